@@ -1,0 +1,68 @@
+// Package cli implements the commands of the quorumcast program.
+//
+// A command reads and writes only the streams of its cobra.Command, and returns
+// an error that names the cause and the next step. Execute prints that error.
+// A command that must clean up on SIGINT or SIGTERM installs its own handler.
+package cli
+
+import (
+	"fmt"
+	"io"
+	"runtime/debug"
+
+	"github.com/spf13/cobra"
+
+	"marrowbasin.example/quorumcast/internal/display"
+)
+
+// Execute runs the command named by arguments and returns its exit status.
+func Execute(arguments []string, input io.Reader, output, errorOutput io.Writer) int {
+	root := newRootCommand()
+	root.SetArgs(append([]string{}, arguments...)) // A nil slice would select os.Args.
+	root.SetIn(input)
+	root.SetOut(output)
+	root.SetErr(errorOutput)
+	if err := root.Execute(); err != nil {
+		fmt.Fprintf(errorOutput, "quorumcast: %s\n", display.EscapeMessage(err.Error()))
+		return 1
+	}
+	return 0
+}
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:           "quorumcast",
+		Short:         "Carry orders co-signed by M of N administrators to every peer",
+		Version:       getVersion(),
+		SilenceErrors: true,
+		SilenceUsage:  true,
+	}
+	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
+		return fmt.Errorf("%w; see '%s --help'", err, command.CommandPath())
+	})
+	addCommandGroup(root, "Create a network and enroll devices:") // Setup commands.
+
+	addCommandGroup(root, "Create, sign and check records:") // Record commands.
+
+	addCommandGroup(root, "Run and operate a peer:") // Peer commands.
+
+	return root
+}
+
+// addCommandGroup adds commands to root under one heading of its help text.
+func addCommandGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title})
+	for _, command := range commands {
+		command.GroupID = title
+		root.AddCommand(command)
+	}
+}
+
+// getVersion returns the module version that the Go toolchain derived from
+// version control at build time.
+func getVersion() string {
+	if information, isAvailable := debug.ReadBuildInfo(); isAvailable && information.Main.Version != "" {
+		return information.Main.Version
+	}
+	return "(devel)"
+}

@@ -1,0 +1,49 @@
+// Package display converts untrusted text into a form that a terminal shows
+// literally.
+package display
+
+import (
+	"strconv"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+)
+
+// Escape returns text as one line in which every character is visible. Control
+// characters, bidirectional and zero-width formatting characters, spaces other
+// than U+0020 and invalid UTF-8 become Go escape sequences. A backslash is
+// doubled, so different inputs never produce the same output.
+func Escape(text string) string {
+	return escape(text, func(character rune) bool { return character != '\\' && isVisible(character) })
+}
+
+// EscapeMessage is Escape for a diagnostic that may span lines and may already
+// contain quoted values: line feeds, tabs and backslashes are kept.
+func EscapeMessage(text string) string {
+	return escape(text, func(character rune) bool {
+		return character == '\n' || character == '\t' || isVisible(character)
+	})
+}
+
+// isVisible excludes the characters that Unicode classifies as letters or marks
+// although fonts draw nothing for them, such as the Hangul filler.
+func isVisible(character rune) bool {
+	return strconv.IsPrint(character) &&
+		!unicode.In(character, unicode.Other_Default_Ignorable_Code_Point, unicode.Variation_Selector)
+}
+
+func escape(text string, isLiteral func(rune) bool) string {
+	var escaped strings.Builder
+	for len(text) > 0 {
+		character, size := utf8.DecodeRuneInString(text)
+		encoded := text[:size]
+		text = text[size:]
+		if isInvalid := character == utf8.RuneError && size == 1; !isInvalid && isLiteral(character) {
+			escaped.WriteString(encoded)
+			continue
+		}
+		quoted := strconv.QuoteToASCII(encoded)
+		escaped.WriteString(quoted[1 : len(quoted)-1])
+	}
+	return escaped.String()
+}

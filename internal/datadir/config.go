@@ -1,0 +1,147 @@
+package datadir
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"net"
+	"os"
+	"strconv"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// DefaultListenAddress binds UDP port 7450 on every IPv4 and IPv6 address.
+const DefaultListenAddress = ":7450"
+
+// Limits of link.mtu.
+const (
+	minMTU = 576
+	maxMTU = 1500
+)
+
+// Config is the content of quorumcast.toml. The annotated template in
+// template.toml documents every key.
+type Config struct {
+	Listen    string        `toml:"listen"`
+	Bootstrap []string      `toml:"bootstrap"`
+	Pinned    []string      `toml:"pinned"`
+	Link      LinkConfig    `toml:"link"`
+	Clock     ClockConfig   `toml:"clock"`
+	Logging   LoggingConfig `toml:"logging"`
+}
+
+// LinkConfig overrides fields of the certificate's link class. A nil field
+// keeps the certified value.
+type LinkConfig struct {
+	UplinkKbit   *float64 `toml:"uplink_kbit"`
+	DownlinkKbit *float64 `toml:"downlink_kbit"`
+	MTU          *int     `toml:"mtu"`
+	NAT          *bool    `toml:"nat"`
+	Metered      *bool    `toml:"metered"`
+}
+
+// ClockConfig states whether the system clock may expire orders.
+type ClockConfig struct {
+	Trusted bool `toml:"trusted"`
+}
+
+// LoggingConfig selects the level and format of diagnostic messages.
+type LoggingConfig struct {
+	Level  slog.Level `toml:"level"`
+	Format string     `toml:"format"`
+}
+
+// DefaultConfig returns the configuration of an empty file.
+func DefaultConfig() Config {
+	return Config{Listen: DefaultListenAddress, Logging: LoggingConfig{Level: slog.LevelInfo, Format: "text"}}
+}
+
+// LoadConfig reads and validates the directory's configuration file. A missing
+// file is equivalent to an empty one.
+func (d Directory) LoadConfig() (Config, error) {
+	content, err := os.ReadFile(d.ConfigPath())
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return Config{}, fmt.Errorf("read configuration: %w", err)
+	}
+	config, err := ParseConfig(content)
+	if err != nil {
+		return Config{}, fmt.Errorf("%s: %w", d.ConfigPath(), err)
+	}
+	return config, nil
+}
+
+// ParseConfig decodes and validates the content of a configuration file.
+// Unknown keys are errors.
+func ParseConfig(content []byte) (Config, error) {
+	config := DefaultConfig()
+	text := transform.NewReader(bytes.NewReader(content), unicode.BOMOverride(transform.Nop))
+	if err := toml.NewDecoder(text).DisallowUnknownFields().Decode(&config); err != nil {
+		return Config{}, describeDecodeError(err)
+	}
+	return config, config.Validate()
+}
+
+func describeDecodeError(err error) error {
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		line, _ := unknown.Errors[0].Position()
+		return fmt.Errorf("line %d: unknown key %q; check its spelling and the [table] above it",
+			line, strings.Join(unknown.Errors[0].Key(), "."))
+	}
+	if invalid, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, column := invalid.Position()
+		return fmt.Errorf("line %d, column %d: %w", line, column, err)
+	}
+	return err
+}
+
+// Validate returns an error that names the first key with an invalid value.
+func (c *Config) Validate() error {
+	if err := validateAddress("listen", c.Listen, true); err != nil {
+		return err
+	}
+	for _, address := range c.Bootstrap {
+		if err := validateAddress("bootstrap", address, false); err != nil {
+			return err
+		}
+	}
+	for _, address := range c.Pinned {
+		if err := validateAddress("pinned", address, false); err != nil {
+			return err
+		}
+	}
+	if c.Logging.Format != "text" && c.Logging.Format != "json" {
+		return fmt.Errorf(`logging.format is %q, expected "text" or "json"`, c.Logging.Format)
+	}
+	return c.Link.validate()
+}
+
+func (l *LinkConfig) validate() error {
+	const maxRateKbit = 1e8
+	isInvalidRate := func(rate *float64) bool { return rate != nil && (!(*rate >= 1) || *rate > maxRateKbit) }
+	switch {
+	case isInvalidRate(l.UplinkKbit):
+		return fmt.Errorf("link.uplink_kbit is %v, expected 1 to %.0f", *l.UplinkKbit, maxRateKbit)
+	case isInvalidRate(l.DownlinkKbit):
+		return fmt.Errorf("link.downlink_kbit is %v, expected 1 to %.0f", *l.DownlinkKbit, maxRateKbit)
+	case l.MTU != nil && (*l.MTU < minMTU || *l.MTU > maxMTU):
+		return fmt.Errorf("link.mtu is %d, expected %d to %d", *l.MTU, minMTU, maxMTU)
+	}
+	return nil
+}
+
+// validateAddress checks the syntax of HOST:PORT. Only a local address may
+// omit the host or use port 0.
+func validateAddress(key, address string, isLocal bool) error {
+	host, portText, splitErr := net.SplitHostPort(address)
+	port, portErr := strconv.ParseUint(portText, 10, 16)
+	if splitErr != nil || portErr != nil || (!isLocal && (host == "" || port == 0)) {
+		return fmt.Errorf("%s address %q is not HOST:PORT, such as 192.0.2.1:7450 or [2001:db8::1]:7450", key, address)
+	}
+	return nil
+}

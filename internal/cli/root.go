@@ -40,7 +40,8 @@ func newRootCommand() *cobra.Command {
 	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see '%s --help'", err, command.CommandPath())
 	})
-	addCommandGroup(root, "Create a network and enroll devices:") // Setup commands.
+	addCommandGroup(root, "Create a network and enroll devices:",
+		newKeyCommand())
 
 	addCommandGroup(root, "Create, sign and check records:") // Record commands.
 

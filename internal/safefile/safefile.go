@@ -1,0 +1,139 @@
+// Package safefile reads and writes the small files that operators handle:
+// reads are bounded, writes are durable, and replacement is atomic.
+package safefile
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+)
+
+// Read returns the content of path, which must not exceed maxSize bytes.
+func Read(path string, maxSize int) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	content, err := ReadAll(file, path, maxSize)
+	return content, errors.Join(err, file.Close())
+}
+
+// ReadAll is Read for a stream; name identifies the stream in errors.
+func ReadAll(reader io.Reader, name string, maxSize int) ([]byte, error) {
+	content, err := io.ReadAll(io.LimitReader(reader, int64(maxSize)+1))
+	if err != nil {
+		return nil, err
+	}
+	if len(content) > maxSize {
+		return nil, fmt.Errorf("%s is too large: the limit is %d bytes", name, maxSize)
+	}
+	return content, nil
+}
+
+// Create durably writes a new file. If path exists, it is left unchanged and
+// the error matches fs.ErrExist.
+func Create(path string, content []byte, mode fs.FileMode) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
+	if err != nil {
+		return err
+	}
+	if err := writeAndClose(file, content); err != nil {
+		return errors.Join(err, os.Remove(path))
+	}
+	return SyncDirectory(filepath.Dir(path))
+}
+
+// Replace durably and atomically sets the content of path. An existing file
+// keeps its permissions, and a symbolic link is followed.
+func Replace(path string, content []byte, mode fs.FileMode) error {
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		path = target
+	}
+	if existing, err := os.Stat(path); err == nil {
+		if !existing.Mode().IsRegular() {
+			return fmt.Errorf("write %s: not a regular file", path)
+		}
+		mode = existing.Mode().Perm()
+	}
+	temporary, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
+	if pathErr, ok := errors.AsType[*fs.PathError](err); ok {
+		return fmt.Errorf("write %s: %w", path, pathErr.Err)
+	} else if err != nil {
+		return err
+	}
+	// File systems without permission bits, such as FAT on a USB drive, refuse
+	// the change; the file then keeps the mode that the mount assigns.
+	_ = temporary.Chmod(mode)
+	if err = writeAndClose(temporary, content); err == nil {
+		err = os.Rename(temporary.Name(), path)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(temporary.Name()))
+	}
+	return SyncDirectory(filepath.Dir(path))
+}
+
+// Erase overwrites the content of path with zeros and removes the file. A
+// symbolic link is followed, and removed too.
+func Erase(path string) error {
+	target, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return err
+	}
+	existing, err := os.Stat(target)
+	if err != nil {
+		return err
+	}
+	if err := os.Chmod(target, 0o600); err != nil {
+		return err
+	}
+	file, err := os.OpenFile(target, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	if err := writeAndClose(file, make([]byte, existing.Size())); err != nil {
+		return err
+	}
+	if err := os.Remove(target); err != nil {
+		return err
+	}
+	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return SyncDirectory(filepath.Dir(target))
+}
+
+// SyncDirectory makes the entries of a directory durable.
+func SyncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// LockDirectory blocks until it holds an exclusive advisory lock on the
+// directory that contains path. Closing the result releases the lock. It
+// serializes read-modify-write cycles on files that Replace renames.
+func LockDirectory(path string) (io.Closer, error) {
+	directory, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(directory.Fd()), syscall.LOCK_EX); err != nil {
+		return nil, errors.Join(fmt.Errorf("lock %s: %w", directory.Name(), err), directory.Close())
+	}
+	return directory, nil
+}
+
+func writeAndClose(file *os.File, content []byte) error {
+	_, err := file.Write(content)
+	if err == nil {
+		err = file.Sync()
+	}
+	return errors.Join(err, file.Close())
+}

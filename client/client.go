@@ -1,0 +1,124 @@
+// Package client is the Go client of a Quorumcast daemon's local API.
+//
+// An application that acts on orders opens a named Consumer, which remembers
+// its position and skips orders that must not be acted on. An application that
+// keeps its own position reads the log with FollowOrders.
+package client
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+
+	"marrowbasin.example/quorumcast/internal/datadir"
+	"marrowbasin.example/quorumcast/internal/unixsocket"
+)
+
+// Client talks to the daemon of one data directory. It is safe for concurrent
+// use, and reconnects by itself after the daemon restarts.
+type Client struct {
+	dataDirectory string
+	transport     *http.Transport
+}
+
+// New returns a client of the daemon that runs on dataDirectory. It does not
+// connect until the first request.
+func New(dataDirectory string) *Client {
+	socketPath := datadir.Directory(dataDirectory).SocketPath()
+	return &Client{dataDirectory: dataDirectory, transport: &http.Transport{
+		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+			return unixsocket.Dial(ctx, socketPath)
+		},
+		DisableCompression: true,
+		ReadBufferSize:     64 << 10,
+	}}
+}
+
+// Close releases idle connections.
+func (c *Client) Close() { c.transport.CloseIdleConnections() }
+
+// Publish hands a text-armored, fully signed record to the peer, and returns
+// once the record is on the peer's disk. Publishing a record again succeeds.
+func (c *Client) Publish(ctx context.Context, armoredRecord []byte) (result PublishResult, err error) {
+	err = c.Call(ctx, http.MethodPost, "/v1/records", armoredRecord, &result)
+	return result, err
+}
+
+// GetStatus returns the peer's state and health.
+func (c *Client) GetStatus(ctx context.Context) (status Status, err error) {
+	err = c.Call(ctx, http.MethodGet, "/v1/status", nil, &status)
+	return status, err
+}
+
+// GetChain returns the peer's current chain, text-armored.
+func (c *Client) GetChain(ctx context.Context) (armoredChain []byte, err error) {
+	err = c.Call(ctx, http.MethodGet, "/v1/chain", nil, &armoredChain)
+	return armoredChain, err
+}
+
+// Call makes one request to any endpoint of the API. A request of type []byte
+// is sent as is, and any other non-nil request as JSON. Likewise, a response of
+// type *[]byte receives the body as is, and any other non-nil response is
+// decoded from JSON. An empty body leaves response unchanged.
+func (c *Client) Call(ctx context.Context, method, path string, request, response any) error {
+	content, isRaw := request.([]byte)
+	if !isRaw && request != nil {
+		var err error
+		if content, err = json.Marshal(request); err != nil {
+			return fmt.Errorf("encode request: %w", err)
+		}
+	}
+	body, err := c.openResponse(ctx, method, path, content)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = body.Close() }()
+	if content, err = io.ReadAll(body); err != nil {
+		return c.wrapConnectionError(ctx, err)
+	}
+	if rawResponse, isRaw := response.(*[]byte); isRaw {
+		*rawResponse = content
+		return nil
+	}
+	if response == nil || len(content) == 0 {
+		return nil
+	}
+	if err := json.Unmarshal(content, response); err != nil {
+		return fmt.Errorf("decode response of %s: %w", path, err)
+	}
+	return nil
+}
+
+// openResponse returns the body of a successful response.
+func (c *Client) openResponse(ctx context.Context, method, path string, content []byte) (io.ReadCloser, error) {
+	request, err := http.NewRequestWithContext(ctx, method, "http://localhost"+path, bytes.NewReader(content))
+	if err != nil {
+		return nil, err
+	}
+	response, err := c.transport.RoundTrip(request)
+	if err != nil {
+		return nil, c.wrapConnectionError(ctx, err)
+	}
+	if response.StatusCode < http.StatusMultipleChoices {
+		return response.Body, nil
+	}
+	defer func() { _ = response.Body.Close() }()
+	apiError := &Error{Code: CodeInvalidRequest, Message: fmt.Sprintf("%s %s: %s", method, path, response.Status)}
+	_ = json.NewDecoder(response.Body).Decode(apiError) // Another body keeps the status line as the message.
+	return nil, apiError
+}
+
+func (c *Client) wrapConnectionError(ctx context.Context, err error) error {
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	if operationError, isOperationError := errors.AsType[*net.OpError](err); isOperationError {
+		err = operationError.Err // Drops the socket address, which may be an alias.
+	}
+	return fmt.Errorf("%w in %s (%w); is 'quorumcast run --data %s' running?", ErrUnavailable, c.dataDirectory, err, c.dataDirectory)
+}

@@ -1,0 +1,108 @@
+package client
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"iter"
+	"net/http"
+	"net/url"
+)
+
+// maxLineSize bounds one encoded order: a base64 payload plus metadata.
+const maxLineSize = 256 << 10
+
+// GetOrder returns the log entry of the order with the given ID, or an Error
+// with CodeNotFound.
+func (c *Client) GetOrder(ctx context.Context, id string) (order Order, err error) {
+	err = c.Call(ctx, http.MethodGet, "/v1/orders/"+url.PathEscape(id), nil, &order)
+	return order, err
+}
+
+// GetOrderRecord returns the signed, text-armored record of an order, or an
+// Error with CodeNotFound.
+func (c *Client) GetOrderRecord(ctx context.Context, id string) (armoredRecord []byte, err error) {
+	err = c.Call(ctx, http.MethodGet, "/v1/orders/"+url.PathEscape(id)+"/record", nil, &armoredRecord)
+	return armoredRecord, err
+}
+
+// ReadOrders iterates over the log, from the entry after the cursor to the
+// current end. An empty cursor selects the beginning. An error ends the
+// iteration.
+func (c *Client) ReadOrders(ctx context.Context, afterCursor string) iter.Seq2[Order, error] {
+	return c.iterateOrders(ctx, "/v1/orders?after="+url.QueryEscape(afterCursor))
+}
+
+// ReadCurrentOrders iterates, in log order, over the order of each subject that
+// targets this device and is not superseded.
+func (c *Client) ReadCurrentOrders(ctx context.Context) iter.Seq2[Order, error] {
+	return c.iterateOrders(ctx, "/v1/current")
+}
+
+// FollowOrders is like ReadOrders, but then waits for new entries until ctx
+// ends. It waits while the daemon is down, and resumes without a gap or a
+// repetition.
+func (c *Client) FollowOrders(ctx context.Context, afterCursor string) iter.Seq2[Order, error] {
+	return func(yield func(Order, error) bool) {
+		cursor, isStopped := afterCursor, false
+		err := retryWhileUnavailable(ctx, func() error {
+			err := c.scanOrders(ctx, "/v1/events?after="+url.QueryEscape(cursor), func(order Order) bool {
+				cursor, isStopped = order.Cursor, !yield(order, nil)
+				return !isStopped
+			})
+			if err == nil && !isStopped {
+				return ErrUnavailable // The daemon ended the stream to shut down.
+			}
+			return err
+		})
+		if err != nil {
+			yield(Order{}, err)
+		}
+	}
+}
+
+func (c *Client) iterateOrders(ctx context.Context, path string) iter.Seq2[Order, error] {
+	return func(yield func(Order, error) bool) {
+		if err := c.scanOrders(ctx, path, func(order Order) bool { return yield(order, nil) }); err != nil {
+			yield(Order{}, err)
+		}
+	}
+}
+
+// scanOrders decodes a stream of JSON Lines or server-sent events. In both, a
+// line holds an order, or an Error that ends the stream.
+func (c *Client) scanOrders(ctx context.Context, path string, handle func(Order) bool) error {
+	body, err := c.openResponse(ctx, http.MethodGet, path, nil)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = body.Close() }()
+	reader := bufio.NewReaderSize(body, maxLineSize)
+	for {
+		line, err := reader.ReadSlice('\n')
+		if err == io.EOF && len(line) == 0 {
+			return nil
+		} else if err != nil {
+			return c.wrapConnectionError(ctx, err)
+		}
+		if line = bytes.TrimPrefix(line, []byte("data: ")); line[0] != '{' {
+			continue
+		}
+		var item struct {
+			Order
+			Error
+		}
+		if err := json.Unmarshal(line, &item); err != nil {
+			return fmt.Errorf("decode response of %s: %w", path, err)
+		}
+		if item.Code != "" {
+			return &item.Error
+		}
+		if !handle(item.Order) {
+			return nil
+		}
+	}
+}

@@ -1,0 +1,224 @@
+// Package netmodel models the path of a packet: the sender's uplink queue, both access delays with
+// jitter, loss, the receiver's downlink queue and the receiver's NAT. It has no clock and no I/O, so the
+// simulator and the cluster runner share it.
+//
+// A runner calls Send on the sender's Access, then Enqueue on the receiver's at the time that Send
+// returned, then Admit at the time that Enqueue returned.
+package netmodel
+
+import (
+	"encoding/binary"
+	"maps"
+	"math/rand/v2"
+	"net/netip"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/lab/scenario"
+)
+
+const (
+	// HeaderSize is the size of the IPv4 and UDP headers.
+	HeaderSize = 28
+	// NATTimeout is how long a NAT admits packets from an address after the last packet to it.
+	NATTimeout = 30 * time.Second
+	// minPathDelay is the delay between peers whose delay_ms is 0. The simulator needs a positive one.
+	minPathDelay = 10 * time.Microsecond
+)
+
+// Packet describes a datagram on its way.
+type Packet struct {
+	// From is the source address that the receiver sees, and To the address that the sender used.
+	From, To netip.AddrPort
+	// Size is the length of the UDP payload.
+	Size int
+}
+
+// Access is the access link and NAT of one peer. Its methods take scenario time, which must not decrease
+// between calls of the same method. It is not safe for concurrent use.
+type Access struct {
+	plan             *scenario.Plan
+	peerIndex        int
+	peer             *scenario.Peer
+	group            *scenario.Group
+	random           *rand.Rand
+	uplink, downlink queue
+	paths            map[int32]pathState
+	mappings         map[uint64]natMapping
+	nextPrune        time.Duration
+	meter            meter
+}
+
+// pathState is the state of the path to one other peer.
+type pathState struct {
+	lastArrival time.Duration
+	wasLost     bool
+}
+
+// natMapping admits packets from one remote address to one public address.
+type natMapping struct {
+	expiresAt     time.Duration
+	publicAddress uint64
+}
+
+// queue is a drop-tail queue in front of a link of fixed rate.
+type queue struct {
+	nanosecondsPerByte float64
+	limit, emptyAt     time.Duration
+}
+
+func newQueue(kbit, limitMilliseconds float64) queue {
+	return queue{8e6 / kbit, scenario.ConvertMilliseconds(limitMilliseconds), -scenario.Forever}
+}
+
+// add returns when the link has transmitted a packet, or false if the queue is full.
+func (q *queue) add(now time.Duration, wireSize int) (time.Duration, bool) {
+	done := max(now, q.emptyAt) + time.Duration(float64(wireSize)*q.nanosecondsPerByte)
+	if q.emptyAt > now && done-now > q.limit {
+		return 0, false
+	}
+	q.emptyAt = done
+	return done, true
+}
+
+// NewAccess returns the access link of a peer.
+func NewAccess(plan *scenario.Plan, peerIndex int) *Access {
+	group, seed := plan.GetGroup(peerIndex), plan.DeriveSeed("access", peerIndex)
+	return &Access{
+		plan: plan, peerIndex: peerIndex, peer: &plan.Peers[peerIndex], group: group,
+		random:    rand.New(rand.NewPCG(binary.BigEndian.Uint64(seed[:]), binary.BigEndian.Uint64(seed[8:]))),
+		uplink:    newQueue(group.Link.UpKbit, group.Link.QueueMilliseconds),
+		downlink:  newQueue(group.Link.DownKbit, group.Link.QueueMilliseconds),
+		paths:     map[int32]pathState{},
+		mappings:  map[uint64]natMapping{},
+		nextPrune: plan.Start,
+		meter:     meter{returnTimes: plan.ListReturnTimes(peerIndex)},
+	}
+}
+
+// GetMinDelay returns the least time from Send to the arrival that it returns, over all pairs of peers.
+func GetMinDelay(plan *scenario.Plan) time.Duration {
+	delay := scenario.Forever
+	for _, group := range plan.Scenario.Groups {
+		delay = min(delay, 2*scenario.ConvertMilliseconds(group.Link.DelayMilliseconds))
+	}
+	return max(delay, minPathDelay)
+}
+
+// Send sends a UDP payload of size bytes. It returns the packet and the time at which it arrives at the
+// downlink queue of the peer FindPeer(to), or false if it is dropped before that.
+func (a *Access) Send(now time.Duration, to netip.AddrPort, size int) (packet Packet, arrival time.Duration, ok bool) {
+	if a.peer.Outages.Contains(now) {
+		return Packet{}, 0, false
+	}
+	a.meter.countSent(now, size+HeaderSize)
+	a.pruneState(now)
+	receiverIndex, isRouted := FindPeer(a.plan, to)
+	if !isRouted {
+		a.uplink.add(now, size+HeaderSize)
+		return Packet{}, 0, false
+	}
+	packet = Packet{From: a.translateSource(now, to), To: to, Size: size}
+	departure, ok := a.uplink.add(now, size+HeaderSize)
+	if !ok {
+		countEvent(&a.meter.UplinkDropCount, now)
+		return Packet{}, 0, false
+	}
+	receiverGroup := a.plan.Peers[receiverIndex].GroupIndex
+	near, far := &a.group.Link, &a.plan.Scenario.Groups[receiverGroup].Link
+	if size+HeaderSize > min(near.MTU, far.MTU) {
+		countEvent(&a.meter.OversizeDropCount, now)
+		return Packet{}, 0, false
+	}
+	path, isKnown := a.paths[int32(receiverIndex)]
+	arrival = departure + max(a.drawDelay(near)+a.drawDelay(far), minPathDelay)
+	if isKnown {
+		arrival = max(arrival, path.lastArrival)
+	}
+	isLost := a.drawLoss(a.plan.GetLoss(departure), isKnown, path.wasLost)
+	a.paths[int32(receiverIndex)] = pathState{arrival, isLost}
+	if isLost || a.peer.Outages.Contains(departure) || a.plan.IsPartitioned(a.peer.GroupIndex, receiverGroup, arrival) {
+		return Packet{}, 0, false
+	}
+	return packet, arrival, true
+}
+
+// Enqueue adds an arriving packet to the downlink queue. It returns when the packet reaches the NAT,
+// or false if it is dropped.
+func (a *Access) Enqueue(now time.Duration, packet Packet) (time.Duration, bool) {
+	if a.peer.Outages.Contains(now) || packet.To.Addr().Unmap() != GetAddress(a.plan, a.peerIndex, now).Addr() {
+		return 0, false
+	}
+	done, ok := a.downlink.add(now, packet.Size+HeaderSize)
+	if !ok {
+		countEvent(&a.meter.DownlinkDropCount, now)
+	}
+	return done, ok && !a.peer.Outages.Contains(done)
+}
+
+// Admit reports whether a packet that leaves the downlink queue reaches the peer's socket.
+func (a *Access) Admit(now time.Duration, packet Packet) bool {
+	if a.group.NAT {
+		mapping, found := a.mappings[packAddress(packet.From)]
+		if !found || now > mapping.expiresAt || mapping.publicAddress != packAddress(packet.To) {
+			countEvent(&a.meter.NATDropCount, now)
+			return false
+		}
+	} else if packet.To.Port() != GetAddress(a.plan, a.peerIndex, now).Port() {
+		return false
+	}
+	a.meter.countReceived(now, packet.Size+HeaderSize)
+	return true
+}
+
+// GetTraffic returns the counters of the link.
+func (a *Access) GetTraffic() Traffic { return a.meter.Traffic }
+
+// translateSource returns the source address of a packet, and opens or refreshes its NAT mapping.
+func (a *Access) translateSource(now time.Duration, to netip.AddrPort) netip.AddrPort {
+	source := GetAddress(a.plan, a.peerIndex, now)
+	if !a.group.NAT {
+		return source
+	}
+	key := packAddress(to)
+	if a.group.NATSymmetric {
+		mapping, found := a.mappings[key]
+		port := uint16(mapping.publicAddress)
+		if !found || now > mapping.expiresAt || uint32(mapping.publicAddress>>16) != getHost(source) {
+			port = uint16(firstNATPort + a.random.IntN(totalPortCount-firstNATPort))
+		}
+		source = netip.AddrPortFrom(source.Addr(), port)
+	}
+	a.mappings[key] = natMapping{now + NATTimeout, packAddress(source)}
+	return source
+}
+
+func (a *Access) drawDelay(link *scenario.Link) time.Duration {
+	return scenario.ConvertMilliseconds(link.DelayMilliseconds + a.random.Float64()*link.JitterMilliseconds)
+}
+
+// drawLoss advances the Gilbert-Elliott chain of a path, which loses every packet in its bad state and
+// none in its good state. A new path starts from the stationary distribution.
+func (a *Access) drawLoss(loss scenario.Loss, isKnown, wasLost bool) bool {
+	share := loss.Percent / 100
+	probability := share
+	if isKnown && loss.MeanBurstPackets > 1 && share > 0 && share < 1 {
+		// Above a share of burst/(burst+1), only longer bursts can give that share.
+		recovery := min(1/loss.MeanBurstPackets, (1-share)/share)
+		probability = recovery * share / (1 - share)
+		if wasLost {
+			probability = 1 - recovery
+		}
+	}
+	return a.random.Float64() < probability
+}
+
+// pruneState removes expired NAT mappings and the state of idle paths, to bound memory.
+func (a *Access) pruneState(now time.Duration) {
+	if now < a.nextPrune {
+		return
+	}
+	a.nextPrune = now + NATTimeout
+	// Admit can lag behind Send by the CPU time of the peer, so mappings stay for another timeout.
+	maps.DeleteFunc(a.mappings, func(_ uint64, mapping natMapping) bool { return mapping.expiresAt+NATTimeout < now })
+	maps.DeleteFunc(a.paths, func(_ int32, path pathState) bool { return path.lastArrival+2*NATTimeout < now })
+}

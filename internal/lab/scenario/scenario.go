@@ -1,0 +1,236 @@
+// Package scenario reads scenario files and expands them into a Plan: a concrete fleet, its orders
+// and a timeline of faults. A Plan depends only on the scenario and its seed, so every process of a
+// run derives the same one.
+//
+// Times are relative to the scenario's time 0, and negative during the warm-up.
+package scenario
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+// Scenario describes a fleet, its links, its traffic and its faults.
+// New and the other constructors of this package fill in the defaults of the file format.
+type Scenario struct {
+	Name            string   `json:"name"`
+	Description     string   `json:"description"`
+	Seed            int64    `json:"seed"`
+	WarmupSeconds   float64  `json:"warmup_s"`
+	DurationSeconds float64  `json:"duration_s" scenario:"required"`
+	Loss            Loss     `json:"loss"`
+	Groups          []Group  `json:"groups" scenario:"required"`
+	History         *History `json:"history,omitempty"`
+	Events          []Event  `json:"events,omitempty"`
+}
+
+// Loss is the random packet loss of each direction of every path.
+type Loss struct {
+	Percent          float64 `json:"percent" scenario:"required"`
+	MeanBurstPackets float64 `json:"mean_burst_packets"`
+}
+
+// Group is a set of peers with the same link, hardware and behavior.
+type Group struct {
+	Name               string   `json:"name" scenario:"required"`
+	Count              int      `json:"count" scenario:"required"`
+	Link               Link     `json:"link" scenario:"required"`
+	NAT                bool     `json:"nat,omitempty"`
+	NATSymmetric       bool     `json:"nat_symmetric,omitempty"`
+	Metered            bool     `json:"metered,omitempty"`
+	VerifyMilliseconds float64  `json:"verify_ms"`
+	FsyncMilliseconds  float64  `json:"fsync_ms"`
+	SeedCount          int      `json:"seed_count,omitempty"`
+	Behavior           Behavior `json:"behavior"`
+	ForgedPerSecond    float64  `json:"forged_per_s,omitempty"`
+	Target             string   `json:"target,omitempty"`
+	MissedHours        float64  `json:"missed_hours,omitempty"`
+	ClockOffsetSeconds float64  `json:"clock_offset_s,omitempty"`
+}
+
+// IsHonest reports whether the group's peers follow the protocol.
+func (g *Group) IsHonest() bool { return g.Behavior == BehaviorHonest }
+
+// Link is the access link of one peer.
+type Link struct {
+	UpKbit             float64 `json:"up_kbit" scenario:"required"`
+	DownKbit           float64 `json:"down_kbit" scenario:"required"`
+	DelayMilliseconds  float64 `json:"delay_ms" scenario:"required"`
+	JitterMilliseconds float64 `json:"jitter_ms"`
+	QueueMilliseconds  float64 `json:"queue_ms"`
+	MTU                int     `json:"mtu"`
+}
+
+// Behavior names what the peers of a group do.
+type Behavior string
+
+// The behaviors of the file format.
+const (
+	BehaviorHonest      Behavior = "honest"
+	BehaviorForge       Behavior = "forge"
+	BehaviorOutsider    Behavior = "outsider"
+	BehaviorDrop        Behavior = "drop"
+	BehaviorStall       Behavior = "stall"
+	BehaviorEclipse     Behavior = "eclipse"
+	BehaviorReplay      Behavior = "replay"
+	BehaviorLeech       Behavior = "leech"
+	BehaviorRemovedKeys Behavior = "removed_keys"
+)
+
+// Stream describes the number, payload sizes and subjects of a series of orders.
+type Stream struct {
+	Count        int     `json:"count"`
+	Arrival      Arrival `json:"arrival"`
+	Sizes        []Size  `json:"sizes"`
+	SubjectCount int     `json:"subject_count"`
+	SubjectZipf  float64 `json:"subject_zipf"`
+}
+
+// Size is one payload size of a stream, with its relative frequency.
+type Size struct {
+	Bytes  int     `json:"bytes" scenario:"required"`
+	Weight float64 `json:"weight" scenario:"required"`
+}
+
+// Arrival is the distribution of the intervals between the orders of a stream.
+type Arrival string
+
+// The arrival processes of the file format.
+const (
+	ArrivalEven    Arrival = "even"
+	ArrivalPoisson Arrival = "poisson"
+)
+
+// History is the stream of orders that precede time 0.
+type History struct {
+	Stream
+	Days float64 `json:"days" scenario:"required"`
+}
+
+// EventType selects the effect of an Event, and which of its fields apply.
+type EventType string
+
+// The event types of the file format.
+const (
+	EventPublish   EventType = "publish"
+	EventRotate    EventType = "rotate"
+	EventPartition EventType = "partition"
+	EventHeal      EventType = "heal"
+	EventStop      EventType = "stop"
+	EventStart     EventType = "start"
+	EventChurn     EventType = "churn"
+	EventSetLoss   EventType = "set_loss"
+)
+
+// StopMode is the way in which a peer stops.
+type StopMode string
+
+// The stop modes of the file format.
+const (
+	StopKill      StopMode = "kill"
+	StopPowerLoss StopMode = "power_loss"
+	StopPause     StopMode = "pause"
+)
+
+// Disk is the state of the disk with which a peer starts.
+type Disk string
+
+// The disk states of the file format.
+const (
+	DiskKept  Disk = "kept"
+	DiskEmpty Disk = "empty"
+	DiskOld   Disk = "old"
+)
+
+// Event is one entry of a scenario's events. eventKeys lists the fields that apply to each type.
+type Event struct {
+	AtSeconds float64   `json:"at_s" scenario:"required"`
+	Type      EventType `json:"type" scenario:"required"`
+	Stream
+	PerMinute        float64    `json:"per_minute"`
+	From             string     `json:"from"`
+	Replace          int        `json:"replace"`
+	Erase            bool       `json:"erase"`
+	Sides            [][]string `json:"sides"`
+	Groups           []string   `json:"groups"`
+	Percent          float64    `json:"percent"`
+	Mode             StopMode   `json:"mode"`
+	Disk             Disk       `json:"disk"`
+	UntilSeconds     float64    `json:"until_s"`
+	MeanUpSeconds    float64    `json:"mean_up_s"`
+	MeanDownSeconds  float64    `json:"mean_down_s"`
+	NewAddress       bool       `json:"new_address"`
+	MeanBurstPackets float64    `json:"mean_burst_packets"`
+}
+
+// New returns a scenario without groups, events or loss.
+func New(name string, durationSeconds float64) *Scenario {
+	return &Scenario{Name: name, WarmupSeconds: 300, DurationSeconds: durationSeconds, Loss: NewLoss(0)}
+}
+
+// NewLoss returns independent loss of the given share of packets.
+func NewLoss(percent float64) Loss { return Loss{Percent: percent, MeanBurstPackets: 1} }
+
+// NewLink returns a link without jitter.
+func NewLink(upKbit, downKbit, delayMilliseconds float64) Link {
+	return Link{UpKbit: upKbit, DownKbit: downKbit, DelayMilliseconds: delayMilliseconds, QueueMilliseconds: 500, MTU: 1280}
+}
+
+// NewGroup returns a group of honest peers without NAT.
+func NewGroup(name string, count int, link Link) Group {
+	return Group{Name: name, Count: count, Link: link, VerifyMilliseconds: 0.07, FsyncMilliseconds: 5, Behavior: BehaviorHonest}
+}
+
+// NewStream returns count evenly spaced orders whose payload sizes are equally frequent.
+func NewStream(count int, payloadSizes ...int) Stream {
+	stream := Stream{Count: count, Arrival: ArrivalEven, SubjectCount: 1000, SubjectZipf: 1.1}
+	for _, payloadSize := range payloadSizes {
+		stream.Sizes = append(stream.Sizes, Size{Bytes: payloadSize, Weight: 1})
+	}
+	return stream
+}
+
+// NewEvent returns an event that applies to all peers of groups.
+func NewEvent(atSeconds float64, eventType EventType, groups ...string) Event {
+	return Event{
+		AtSeconds: atSeconds, Type: eventType, Stream: NewStream(0), Groups: groups,
+		Erase: true, Percent: 100, Mode: StopKill, Disk: DiskKept, MeanBurstPackets: 1,
+	}
+}
+
+// NewPublishEvent returns an event that publishes stream at peers of the group from.
+func NewPublishEvent(atSeconds float64, from string, perMinute float64, stream Stream) Event {
+	event := NewEvent(atSeconds, EventPublish)
+	event.From, event.PerMinute, event.Stream = from, perMinute, stream
+	return event
+}
+
+// FindGroup returns the index of the named group, or -1.
+func (s *Scenario) FindGroup(name string) int {
+	return slices.IndexFunc(s.Groups, func(group Group) bool { return group.Name == name })
+}
+
+// Scale returns a copy whose group sizes and forged rates are multiplied by factor.
+// Every group keeps at least one peer, and all of its bootstrap peers.
+func (s *Scenario) Scale(factor float64) *Scenario {
+	scaled := *s
+	scaled.Groups = slices.Clone(s.Groups)
+	for index := range scaled.Groups {
+		group := &scaled.Groups[index]
+		count := min(math.Round(float64(group.Count)*factor), MaxPeerCount+1)
+		group.Count = max(int(count), group.SeedCount, 1)
+		group.ForgedPerSecond *= factor
+	}
+	return &scaled
+}
+
+// ConvertSeconds converts a time of the file format to a duration.
+func ConvertSeconds(seconds float64) time.Duration {
+	return time.Duration(math.Round(seconds * float64(time.Second)))
+}
+
+// ConvertMilliseconds converts the value of a key that ends in _ms to a duration.
+func ConvertMilliseconds(milliseconds float64) time.Duration {
+	return ConvertSeconds(milliseconds / 1000)
+}

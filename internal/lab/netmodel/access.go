@@ -70,14 +70,14 @@ func newQueue(kbit, limitMilliseconds float64) queue {
 	return queue{8e6 / kbit, scenario.ConvertMilliseconds(limitMilliseconds), -scenario.Forever}
 }
 
-// add returns when the link has transmitted a packet, or false if the queue is full.
+// add returns when the link has transmitted a packet, or false if the packet would wait longer than
+// the limit for its transmission to start.
 func (q *queue) add(now time.Duration, wireSize int) (time.Duration, bool) {
-	done := max(now, q.emptyAt) + time.Duration(float64(wireSize)*q.nanosecondsPerByte)
-	if q.emptyAt > now && done-now > q.limit {
+	if q.emptyAt > now+q.limit {
 		return 0, false
 	}
-	q.emptyAt = done
-	return done, true
+	q.emptyAt = max(now, q.emptyAt) + time.Duration(float64(wireSize)*q.nanosecondsPerByte)
+	return q.emptyAt, true
 }
 
 // NewAccess returns the access link of a peer.

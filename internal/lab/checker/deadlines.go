@@ -1,0 +1,114 @@
+package checker
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/lab/scenario"
+)
+
+// obligation is one order that one disk of one peer is owed.
+type obligation struct {
+	orderIndex int
+	isLive     bool
+	// deliveredAt is scenario.Forever without a delivery.
+	deliveredAt time.Duration
+	// windows are the periods that start before the delivery, in time order.
+	windows []window
+	// queueDoneAt is when the ideal queue finishes the latest copy of the order.
+	queueDoneAt time.Duration
+}
+
+// window is an uninterrupted period in which a peer could obtain an order. Each has its own deadline.
+type window struct {
+	scenario.Interval
+	// promise is the plain deadline, and deadline the one with the extension for slow links.
+	promise, deadline time.Duration
+	isExtensible      bool
+}
+
+// appendWindows appends the windows of o, on a disk of a peer that is available at the given times.
+func (h *holders) appendWindows(windows []window, o *obligation, groupIndex int, available scenario.Intervals) []window {
+	order := &h.plan.Orders[o.orderIndex]
+	var buffer [4]scenario.Interval
+	periods := scenario.AppendIntersection(buffer[:0], available, h.listReachableTimes(o.orderIndex, groupIndex))
+	if o.isLive {
+		periods = scenario.MergeIntervals(append(periods, h.getLivePeriod(o.orderIndex)))
+	}
+	for index, period := range periods {
+		if period.Start > o.deliveredAt || period.Start-order.At > Retention {
+			break
+		}
+		next := window{Interval: period, promise: period.Start + CatchUpTimeout, isExtensible: true}
+		if o.isLive && index == 0 {
+			next.promise, next.isExtensible = period.Start+LiveTimeout, order.PayloadSize > MaxSmallPayloadSize
+		}
+		next.deadline = next.promise
+		windows = append(windows, next)
+	}
+	return windows
+}
+
+// extendDeadlines feeds each order, at the start of each of its windows, into an ideal queue that drains
+// at half of downKbit, and extends the window's deadline to the end of the busy period that contains it.
+// An order that falls due again replaces what the queue still holds of it.
+func extendDeadlines(plan *scenario.Plan, obligations []obligation, downKbit float64) {
+	type arrival struct {
+		obligation *obligation
+		window     *window
+	}
+	arrivals := make([]arrival, 0, len(obligations))
+	for index := range obligations {
+		for windowIndex := range obligations[index].windows {
+			arrivals = append(arrivals, arrival{&obligations[index], &obligations[index].windows[windowIndex]})
+		}
+	}
+	slices.SortStableFunc(arrivals, func(a, b arrival) int { return cmp.Compare(a.window.Start, b.window.Start) })
+	var emptyAt time.Duration
+	busyStart := 0
+	for index, current := range arrivals {
+		now := current.window.Start
+		size := plan.Orders[current.obligation.orderIndex].PayloadSize + OrderOverhead
+		serviceTime := scenario.ConvertMilliseconds(float64(size) * 8 / (downKbit / 2))
+		remaining := min(max(current.obligation.queueDoneAt-now, 0), serviceTime)
+		emptyAt = max(emptyAt, now) - remaining + serviceTime
+		current.obligation.queueDoneAt = emptyAt
+		if index+1 < len(arrivals) && arrivals[index+1].window.Start < emptyAt {
+			continue
+		}
+		for _, finished := range arrivals[busyStart : index+1] {
+			if finished.window.isExtensible {
+				finished.window.deadline = max(finished.window.deadline, emptyAt)
+			}
+		}
+		busyStart = index + 1
+	}
+}
+
+// verdict is the state of an obligation at one time.
+type verdict struct {
+	isMissed, isBeyondPromise bool
+	// isPending is whether a deadline can still be missed.
+	isPending bool
+	// last is the window that decided the verdict.
+	last window
+}
+
+func (o *obligation) judge(now time.Duration) verdict {
+	var result verdict
+	for _, window := range o.windows {
+		// The window is half-open, and the live period may be all of it.
+		isOverdue := func(deadline time.Duration) bool {
+			return deadline <= window.End && deadline < min(o.deliveredAt, now)
+		}
+		result.last = window
+		result.isBeyondPromise = result.isBeyondPromise || isOverdue(window.promise)
+		if isOverdue(window.deadline) {
+			result.isMissed, result.isPending = true, false
+			break
+		}
+		result.isPending = o.deliveredAt == scenario.Forever && window.End > now
+	}
+	return result
+}

@@ -1,0 +1,241 @@
+package checker
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/lab/scenario"
+)
+
+// maxWorstPairCount limits GroupResult.WorstPairs, for each class.
+const maxWorstPairCount = 3
+
+// Class is the kind of an (order, peer) pair.
+type Class int
+
+// The classes whose latencies are reported apart.
+const (
+	ClassSmall Class = iota
+	ClassLarge
+	ClassCatchUp
+	ClassCount
+)
+
+// String returns the prefix of the class's key in the report.
+func (c Class) String() string { return [...]string{"small", "large", "catch_up"}[c] }
+
+// Violations counts the deliveries that broke a safety promise.
+type Violations struct {
+	Invalid   int `json:"invalid"`
+	Duplicate int `json:"duplicate"`
+	Lost      int `json:"lost"`
+}
+
+// Result is the judgement of a run.
+type Result struct {
+	Elapsed    time.Duration
+	Violations Violations
+	// Groups is indexed like the scenario's groups. Those of hostile groups are zero.
+	Groups []GroupResult
+}
+
+// GroupResult is the judgement of one group. Its counts are of (order, peer) pairs.
+type GroupResult struct {
+	MissedCount, BeyondPromiseCount, RefusedSupersededCount int
+	// UndeliveredCount is the number of due pairs without a delivery.
+	UndeliveredCount int
+	// Latencies holds the sorted latencies of each class. A missed pair without a delivery counts with
+	// the time for which it waited.
+	Latencies [ClassCount][]time.Duration
+	// WorstPairs holds the slowest pairs of each class, missed ones first.
+	WorstPairs [ClassCount][]Pair
+	// DeliveredBytes and CatchUpDeliveredBytes are totals of the group.
+	DeliveredBytes, CatchUpDeliveredBytes int64
+	// CatchUpPeriods holds, for each peer of the group, the periods from a return until it was complete.
+	CatchUpPeriods []scenario.Intervals
+}
+
+// Pair describes the delivery of one order at one peer.
+type Pair struct {
+	OrderIndex, PeerIndex, EntryPeerIndex int
+	DueAt, Deadline, Latency              time.Duration
+	IsDelivered, IsMissed                 bool
+}
+
+// evaluator judges one peer after another. Its slices are reused between peers.
+type evaluator struct {
+	*holders
+	now            time.Duration
+	result         Result
+	pendingCount   int
+	isLiveInGroup  []bool
+	unsealedOrders map[int]bool
+	deliveredAt    []time.Duration // by order, on the current disk
+	obligations    []obligation
+	windows        []window
+}
+
+// Evaluate judges the run up to now, which is at least plan.End.
+func (c *Checker) Evaluate(now time.Duration) *Result {
+	e := c.evaluatePeers(now, func(int) bool { return true })
+	for index := range e.result.Groups {
+		for _, latencies := range e.result.Groups[index].Latencies {
+			slices.Sort(latencies)
+		}
+	}
+	return &e.result
+}
+
+// CountPending returns the number of due pairs that are neither delivered nor past their deadline at now,
+// which is at least plan.End. The run goes on until it is 0.
+func (c *Checker) CountPending(now time.Duration) int {
+	return c.evaluatePeers(now, func(peerIndex int) bool {
+		peer := &c.plan.Peers[peerIndex]
+		return len(peer.DiskResets) > 0 || len(c.peers[peerIndex].deliveries) != len(c.orders)-c.heldHistoryCounts[peer.GroupIndex]
+	}).pendingCount
+}
+
+func (c *Checker) evaluatePeers(now time.Duration, isSelected func(peerIndex int) bool) *evaluator {
+	e := &evaluator{
+		holders: newHolders(c), now: now, result: Result{Elapsed: now, Groups: make([]GroupResult, len(c.plan.Scenario.Groups))},
+		isLiveInGroup: make([]bool, len(c.orders)), unsealedOrders: map[int]bool{}, deliveredAt: make([]time.Duration, len(c.orders)),
+	}
+	for groupIndex, group := range c.plan.Scenario.Groups {
+		if !group.IsHonest() {
+			continue
+		}
+		for orderIndex := range c.orders {
+			e.isLiveInGroup[orderIndex] = e.isLive(orderIndex, groupIndex)
+		}
+		first, end := c.plan.GetPeerRange(groupIndex)
+		for peerIndex := first; peerIndex < end; peerIndex++ {
+			if isSelected(peerIndex) {
+				e.evaluatePeer(peerIndex, &e.result.Groups[groupIndex])
+			}
+		}
+	}
+	return e
+}
+
+func (e *evaluator) evaluatePeer(peerIndex int, group *GroupResult) {
+	peer := &e.peers[peerIndex]
+	e.result.Violations.Invalid += peer.invalidCount
+	e.result.Violations.Lost += peer.lostCount
+	returnTimes := e.plan.ListReturnTimes(peerIndex)
+	var catchUpPeriods []scenario.Interval
+	for _, disk := range e.listDisks(peerIndex) {
+		e.collectObligations(peerIndex, disk)
+		extendDeadlines(e.plan, e.obligations, e.plan.GetGroup(peerIndex).Link.DownKbit)
+		for index := range e.obligations {
+			o := &e.obligations[index]
+			if o.deliveredAt == scenario.Forever && e.isRefusable(o.orderIndex) {
+				group.RefusedSupersededCount += min(len(o.windows), 1)
+				continue
+			}
+			e.countPair(peerIndex, o, group)
+			for _, window := range o.windows {
+				if _, isReturn := slices.BinarySearch(returnTimes, window.Start); isReturn && !o.isLive {
+					catchUpPeriods = append(catchUpPeriods, scenario.Interval{Start: window.Start, End: min(window.End, o.deliveredAt, e.now)})
+				}
+			}
+		}
+	}
+	periods := slices.Clone(scenario.MergeIntervals(catchUpPeriods))
+	group.CatchUpPeriods = append(group.CatchUpPeriods, periods)
+	for _, delivery := range peer.deliveries {
+		size := int64(e.plan.Orders[delivery.orderIndex].PayloadSize + OrderOverhead)
+		group.DeliveredBytes += size
+		// A period ends with its last delivery.
+		if periods.Contains(delivery.at - 1) {
+			group.CatchUpDeliveredBytes += size
+		}
+	}
+}
+
+// collectObligations fills e.obligations for one disk of a peer, and counts repeated deliveries.
+func (e *evaluator) collectObligations(peerIndex int, disk diskPeriod) {
+	for orderIndex := disk.historyCount; orderIndex < len(e.deliveredAt); orderIndex++ {
+		e.deliveredAt[orderIndex] = scenario.Forever
+	}
+	for _, delivery := range e.peers[peerIndex].deliveries {
+		switch {
+		case delivery.at < disk.Start || delivery.at >= disk.End:
+		case int(delivery.orderIndex) < disk.historyCount || e.deliveredAt[delivery.orderIndex] != scenario.Forever:
+			e.result.Violations.Duplicate++
+		default:
+			e.deliveredAt[delivery.orderIndex] = delivery.at
+		}
+	}
+	available := scenario.AppendIntersection(nil, e.plan.ListAvailableTimes(peerIndex), scenario.Intervals{disk.Interval})
+	e.obligations, e.windows = e.obligations[:0], e.windows[:0]
+	for orderIndex := disk.historyCount; orderIndex < len(e.deliveredAt); orderIndex++ {
+		o := obligation{orderIndex: orderIndex, deliveredAt: e.deliveredAt[orderIndex]}
+		o.isLive = e.isLiveInGroup[orderIndex] && available.Covers(e.getLivePeriod(orderIndex))
+		first := len(e.windows)
+		e.windows = e.appendWindows(e.windows, &o, e.plan.Peers[peerIndex].GroupIndex, available)
+		o.windows = e.windows[first:]
+		e.obligations = append(e.obligations, o)
+	}
+}
+
+func (e *evaluator) isRefusable(orderIndex int) bool {
+	isUnsealed, found := e.unsealedOrders[orderIndex]
+	if !found {
+		isUnsealed = e.isUnsealed(orderIndex)
+		e.unsealedOrders[orderIndex] = isUnsealed
+	}
+	return isUnsealed
+}
+
+func (e *evaluator) countPair(peerIndex int, o *obligation, group *GroupResult) {
+	if len(o.windows) == 0 {
+		return
+	}
+	verdict := o.judge(e.now)
+	pair := Pair{
+		OrderIndex: o.orderIndex, PeerIndex: peerIndex, EntryPeerIndex: e.Checker.orders[o.orderIndex].entry.peerIndex,
+		DueAt: verdict.last.Start, Deadline: verdict.last.deadline, IsDelivered: o.deliveredAt != scenario.Forever, IsMissed: verdict.isMissed,
+	}
+	if e.Checker.orders[o.orderIndex].isRefused {
+		pair.IsMissed, verdict.isBeyondPromise, verdict.isPending = true, true, false
+	}
+	e.pendingCount += countTrue(verdict.isPending)
+	group.MissedCount += countTrue(pair.IsMissed)
+	group.BeyondPromiseCount += countTrue(verdict.isBeyondPromise)
+	group.UndeliveredCount += countTrue(!pair.IsDelivered)
+	if !pair.IsDelivered && !pair.IsMissed {
+		return
+	}
+	class := ClassCatchUp
+	if o.isLive {
+		class, pair.DueAt = ClassSmall, o.windows[0].Start
+		if e.plan.Orders[o.orderIndex].PayloadSize > MaxSmallPayloadSize {
+			class = ClassLarge
+		}
+	}
+	pair.Latency = max(min(o.deliveredAt, e.now)-pair.DueAt, 0)
+	group.Latencies[class] = append(group.Latencies[class], pair.Latency)
+	group.WorstPairs[class] = insertWorstPair(group.WorstPairs[class], pair)
+}
+
+func insertWorstPair(pairs []Pair, pair Pair) []Pair {
+	position := slices.IndexFunc(pairs, func(other Pair) bool {
+		return cmp.Or(countTrue(pair.IsMissed)-countTrue(other.IsMissed), cmp.Compare(pair.Latency, other.Latency)) > 0
+	})
+	if position < 0 {
+		position = len(pairs)
+	}
+	if position == maxWorstPairCount {
+		return pairs
+	}
+	pairs = slices.Insert(pairs, position, pair)
+	return pairs[:min(len(pairs), maxWorstPairCount)]
+}
+
+func countTrue(condition bool) int {
+	if condition {
+		return 1
+	}
+	return 0
+}

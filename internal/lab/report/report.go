@@ -1,0 +1,282 @@
+// Package report turns the checker's result and the runner's measurements into the report of a run,
+// as JSON, a table or a self-contained page.
+package report
+
+import (
+	"encoding/json"
+	"io"
+	"math"
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/lab/checker"
+	"marrowbasin.example/quorumcast/internal/lab/netmodel"
+	"marrowbasin.example/quorumcast/internal/lab/scenario"
+)
+
+const month = 30 * 24 * time.Hour
+
+// Usage is what a runner measured at one peer, from time 0. A runner leaves zero what it cannot measure.
+type Usage struct {
+	Traffic netmodel.Traffic
+	// SignatureCheckCount counts checks of administrators' signatures, and CertificateCheckCount those
+	// of enrollment keys' signatures.
+	SignatureCheckCount, CertificateCheckCount int64
+	CPUTime                                    time.Duration
+	// MaxCPUPercent is the share of one core in the peer's busiest 10 s.
+	MaxCPUPercent float64
+	// SocketDropCount counts packets that arrived while the socket's receive buffer was full.
+	SocketDropCount int64
+	// The remaining fields describe the end of the run. HonestBanCount is the number of honest
+	// identities that the peer banned.
+	IsRunning                           bool
+	NeighborCount, HostileNeighborCount int
+	HonestBanCount                      int
+	HasForkAlarm, IsMisled              bool
+}
+
+// Report is the outcome of one run.
+type Report struct {
+	Scenario string `json:"scenario"`
+	// Runner is "simulate" or "cluster".
+	Runner         string             `json:"runner"`
+	Seed           int64              `json:"seed"`
+	PeerCount      int                `json:"peer_count"`
+	OrderCount     int                `json:"order_count"`
+	ElapsedSeconds float64            `json:"elapsed_s"`
+	Passed         bool               `json:"passed"`
+	Violations     checker.Violations `json:"violations"`
+	// Groups holds the honest groups.
+	Groups []Group `json:"groups"`
+	// Warnings holds the runner's remarks, such as an order that was refused or a host that limited the run.
+	Warnings []string `json:"warnings,omitempty"`
+}
+
+// Group is the outcome of one honest group. Byte and check counts are means per peer; docs/lab.md
+// defines every key.
+type Group struct {
+	Name                  string    `json:"name"`
+	PeerCount             int       `json:"peer_count"`
+	Missed                int       `json:"missed"`
+	BeyondPromise         int       `json:"beyond_promise"`
+	RefusedSuperseded     int       `json:"refused_superseded"`
+	ForkAlarmCount        int       `json:"fork_alarm_count"`
+	MisledCount           int       `json:"misled_count"`
+	Small                 Latencies `json:"small_ms"`
+	Large                 Latencies `json:"large_ms"`
+	CatchUp               Latencies `json:"catch_up_ms"`
+	SentBytes             int64     `json:"sent_bytes"`
+	ReceivedBytes         int64     `json:"received_bytes"`
+	DeliveredBytes        int64     `json:"delivered_bytes"`
+	CatchUpReceivedBytes  int64     `json:"catch_up_received_bytes"`
+	CatchUpDeliveredBytes int64     `json:"catch_up_delivered_bytes"`
+	SignatureCheckCount   float64   `json:"signature_check_count"`
+	MaxCPUPercent         float64   `json:"cpu_percent_max"`
+
+	Undelivered            int     `json:"undelivered"`
+	CertificateCheckCount  float64 `json:"certificate_check_count"`
+	CPUMilliseconds        float64 `json:"cpu_ms"`
+	SentPacketCount        float64 `json:"sent_packet_count"`
+	MonthlyBytes           int64   `json:"monthly_bytes"`
+	MaxSentBytes           int64   `json:"sent_bytes_max"`
+	MaxBootstrapSentBytes  int64   `json:"bootstrap_sent_bytes_max"`
+	BootstrapSentRatio     float64 `json:"bootstrap_sent_ratio"`
+	UplinkDropCount        float64 `json:"uplink_drop_count"`
+	DownlinkDropCount      float64 `json:"downlink_drop_count"`
+	NATDropCount           float64 `json:"nat_drop_count"`
+	OversizeDropCount      float64 `json:"oversize_drop_count"`
+	SocketDropCount        float64 `json:"socket_drop_count"`
+	NeighborCount          float64 `json:"neighbor_count"`
+	HostileNeighborPercent float64 `json:"hostile_neighbor_percent"`
+	IsolatedPeerCount      int     `json:"isolated_peer_count"`
+	HonestBanCount         int     `json:"honest_ban_count"`
+	WorstPairs             []Pair  `json:"worst_pairs"`
+}
+
+// Latencies summarizes the (order, peer) pairs of one class, in milliseconds.
+type Latencies struct {
+	P50   float64 `json:"p50"`
+	P99   float64 `json:"p99"`
+	Max   float64 `json:"max"`
+	Count int     `json:"count"`
+	// quantiles holds evenly spaced quantiles, from the minimum to the maximum, for the page.
+	quantiles []float64
+}
+
+// Pair is one of the slowest (order, peer) pairs of a group.
+type Pair struct {
+	Class               string  `json:"class"`
+	OrderIndex          int     `json:"order"`
+	PayloadSize         int     `json:"payload_bytes"`
+	PeerIndex           int     `json:"peer"`
+	EntryPeerIndex      int     `json:"entry_peer"`
+	DueSeconds          float64 `json:"due_s"`
+	DeadlineSeconds     float64 `json:"deadline_s"`
+	LatencyMilliseconds float64 `json:"latency_ms"`
+	IsDelivered         bool    `json:"delivered"`
+	IsMissed            bool    `json:"missed"`
+}
+
+// Build returns the report of a run. usages is indexed like plan.Peers.
+func Build(runner string, plan *scenario.Plan, result *checker.Result, usages []Usage) *Report {
+	r := &Report{
+		Scenario: plan.Scenario.Name, Runner: runner, Seed: plan.Scenario.Seed, PeerCount: len(plan.Peers),
+		OrderCount: len(plan.Orders) - plan.HistoryCount, ElapsedSeconds: round(result.Elapsed.Seconds()),
+		Passed: result.Violations == checker.Violations{}, Violations: result.Violations, Groups: []Group{},
+	}
+	for groupIndex, group := range plan.Scenario.Groups {
+		if !group.IsHonest() {
+			continue
+		}
+		first, end := plan.GetPeerRange(groupIndex)
+		summary := summarizeDeliveries(plan, &group, &result.Groups[groupIndex], usages[first:end])
+		summary.addUsage(usages[first:end], result.Elapsed)
+		summary.addBootstrapLoad(plan, groupIndex, usages)
+		r.Groups = append(r.Groups, summary)
+		r.Passed = r.Passed && summary.Missed == 0
+	}
+	return r
+}
+
+// FindGroup returns the named honest group, or nil.
+func (r *Report) FindGroup(name string) *Group {
+	index := slices.IndexFunc(r.Groups, func(group Group) bool { return group.Name == name })
+	if index < 0 {
+		return nil
+	}
+	return &r.Groups[index]
+}
+
+// WriteJSON writes the report as one JSON object.
+func (r *Report) WriteJSON(output io.Writer) error {
+	encoder := json.NewEncoder(output)
+	encoder.SetIndent("", " ")
+	return encoder.Encode(r)
+}
+
+func summarizeDeliveries(plan *scenario.Plan, group *scenario.Group, result *checker.GroupResult, usages []Usage) Group {
+	peerCount := int64(group.Count)
+	summary := Group{
+		Name: group.Name, PeerCount: group.Count, Missed: result.MissedCount, BeyondPromise: result.BeyondPromiseCount,
+		RefusedSuperseded: result.RefusedSupersededCount, Undelivered: result.UndeliveredCount,
+		Small:          summarizeLatencies(result.Latencies[checker.ClassSmall]),
+		Large:          summarizeLatencies(result.Latencies[checker.ClassLarge]),
+		CatchUp:        summarizeLatencies(result.Latencies[checker.ClassCatchUp]),
+		DeliveredBytes: result.DeliveredBytes / peerCount, CatchUpDeliveredBytes: result.CatchUpDeliveredBytes / peerCount,
+		WorstPairs: []Pair{},
+	}
+	for position, periods := range result.CatchUpPeriods {
+		for _, period := range periods {
+			summary.CatchUpReceivedBytes += usages[position].Traffic.CountReceivedBytes(period.Start, period.End)
+		}
+	}
+	summary.CatchUpReceivedBytes /= peerCount
+	for class, pairs := range result.WorstPairs {
+		for _, pair := range pairs {
+			summary.WorstPairs = append(summary.WorstPairs, Pair{
+				Class: checker.Class(class).String(), OrderIndex: pair.OrderIndex, PayloadSize: plan.Orders[pair.OrderIndex].PayloadSize,
+				PeerIndex: pair.PeerIndex, EntryPeerIndex: pair.EntryPeerIndex, DueSeconds: round(pair.DueAt.Seconds()),
+				DeadlineSeconds: round(pair.Deadline.Seconds()), LatencyMilliseconds: convertToMilliseconds(pair.Latency),
+				IsDelivered: pair.IsDelivered, IsMissed: pair.IsMissed,
+			})
+		}
+	}
+	return summary
+}
+
+func (g *Group) addUsage(usages []Usage, elapsed time.Duration) {
+	average := func(getValue func(*Usage) int64) float64 {
+		var total int64
+		for index := range usages {
+			total += getValue(&usages[index])
+		}
+		return round(float64(total) / float64(len(usages)))
+	}
+	g.SentBytes = int64(average(func(u *Usage) int64 { return u.Traffic.SentBytes }))
+	g.ReceivedBytes = int64(average(func(u *Usage) int64 { return u.Traffic.ReceivedBytes }))
+	g.SentPacketCount = average(func(u *Usage) int64 { return u.Traffic.SentPacketCount })
+	g.UplinkDropCount = average(func(u *Usage) int64 { return u.Traffic.UplinkDropCount })
+	g.DownlinkDropCount = average(func(u *Usage) int64 { return u.Traffic.DownlinkDropCount })
+	g.NATDropCount = average(func(u *Usage) int64 { return u.Traffic.NATDropCount })
+	g.OversizeDropCount = average(func(u *Usage) int64 { return u.Traffic.OversizeDropCount })
+	g.SocketDropCount = average(func(u *Usage) int64 { return u.SocketDropCount })
+	g.SignatureCheckCount = average(func(u *Usage) int64 { return u.SignatureCheckCount })
+	g.CertificateCheckCount = average(func(u *Usage) int64 { return u.CertificateCheckCount })
+	g.CPUMilliseconds = convertToMilliseconds(time.Duration(average(func(u *Usage) int64 { return int64(u.CPUTime) })))
+	if elapsed > 0 {
+		g.MonthlyBytes = int64(float64(g.SentBytes+g.ReceivedBytes) * month.Seconds() / elapsed.Seconds())
+	}
+	var runningCount, neighborCount, hostileCount int
+	for index := range usages {
+		usage := &usages[index]
+		g.MaxSentBytes = max(g.MaxSentBytes, usage.Traffic.SentBytes)
+		g.MaxCPUPercent = max(g.MaxCPUPercent, round(usage.MaxCPUPercent))
+		g.HonestBanCount += usage.HonestBanCount
+		if usage.HasForkAlarm {
+			g.ForkAlarmCount++
+		}
+		if usage.IsMisled {
+			g.MisledCount++
+		}
+		if usage.IsRunning {
+			runningCount++
+			neighborCount += usage.NeighborCount
+			hostileCount += usage.HostileNeighborCount
+			if usage.NeighborCount == usage.HostileNeighborCount {
+				g.IsolatedPeerCount++
+			}
+		}
+	}
+	g.NeighborCount = round(float64(neighborCount) / float64(max(runningCount, 1)))
+	g.HostileNeighborPercent = round(100 * float64(hostileCount) / float64(max(neighborCount, 1)))
+}
+
+// addBootstrapLoad compares the group's busiest bootstrap peer with the mean of the honest peers that
+// have the same link, are not bootstrap peers and sent anything.
+func (g *Group) addBootstrapLoad(plan *scenario.Plan, groupIndex int, usages []Usage) {
+	group := &plan.Scenario.Groups[groupIndex]
+	var classBytes, classPeerCount int64
+	for otherIndex, other := range plan.Scenario.Groups {
+		if !other.IsHonest() || other.Link != group.Link {
+			continue
+		}
+		first, end := plan.GetPeerRange(otherIndex)
+		for peerIndex := first; peerIndex < end; peerIndex++ {
+			sentBytes := usages[peerIndex].Traffic.SentBytes
+			if isBootstrap := peerIndex-first < other.SeedCount; !isBootstrap && sentBytes > 0 {
+				classBytes, classPeerCount = classBytes+sentBytes, classPeerCount+1
+			} else if isBootstrap && otherIndex == groupIndex {
+				g.MaxBootstrapSentBytes = max(g.MaxBootstrapSentBytes, sentBytes)
+			}
+		}
+	}
+	if classBytes > 0 {
+		g.BootstrapSentRatio = round(float64(g.MaxBootstrapSentBytes) * float64(classPeerCount) / float64(classBytes))
+	}
+}
+
+// quantileCount is the number of steps in a coverage curve.
+const quantileCount = 200
+
+func summarizeLatencies(sorted []time.Duration) Latencies {
+	if len(sorted) == 0 {
+		return Latencies{}
+	}
+	// getQuantile uses the nearest rank.
+	getQuantile := func(numerator, denominator int64) float64 {
+		rank := (int64(len(sorted))*numerator + denominator - 1) / denominator
+		return convertToMilliseconds(sorted[max(rank, 1)-1])
+	}
+	summary := Latencies{P50: getQuantile(1, 2), P99: getQuantile(99, 100), Max: getQuantile(1, 1), Count: len(sorted)}
+	for step := range int64(quantileCount + 1) {
+		summary.quantiles = append(summary.quantiles, getQuantile(step, quantileCount))
+	}
+	return summary
+}
+
+func convertToMilliseconds(duration time.Duration) float64 {
+	return math.Round(duration.Seconds()*1e4) / 10
+}
+
+// round keeps three decimals.
+func round(value float64) float64 { return math.Round(value*1000) / 1000 }

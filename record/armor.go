@@ -1,0 +1,119 @@
+package record
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/base64"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+const (
+	armorLineLength   = 64
+	armorChecksumSize = 4
+	// maxArmorBlockCount bounds the copies of a record that one quoted mail thread may hold.
+	maxArmorBlockCount = 64
+	armorOwner         = "QUORUMCAST"
+)
+
+// armorMarker matches a BEGIN or END line, also after a mail client has wrapped and quoted it or a
+// chat client has replaced its hyphens with dashes.
+var armorMarker = regexp.MustCompile(`(BEGIN|END)[\s\p{Zs}>]+(QUORUMCAST|SSH)[\s\p{Zs}>]+([A-Z]+)\p{Pd}`)
+
+// encodeArmor returns data and a checksum as base64 between two marker lines.
+func encodeArmor(label string, data []byte) []byte {
+	checksum := sha256.Sum256(data)
+	body := base64.RawStdEncoding.AppendEncode(nil, slices.Concat(data, checksum[:armorChecksumSize]))
+	text := fmt.Appendf(nil, "-----BEGIN %s %s-----\n", armorOwner, strings.ToUpper(label))
+	for line := range slices.Chunk(body, armorLineLength) {
+		text = append(append(text, line...), '\n')
+	}
+	return fmt.Appendf(text, "-----END %s %s-----\n", armorOwner, strings.ToUpper(label))
+}
+
+// decodeText converts text with a UTF-8 or UTF-16 byte order mark to UTF-8 without one.
+func decodeText(text []byte) []byte {
+	// These decoders replace invalid input instead of failing.
+	decoded, _, _ := transform.Bytes(unicode.BOMOverride(transform.Nop), text)
+	return decoded
+}
+
+type armorBlock struct {
+	label string
+	data  []byte
+}
+
+// decodeArmor returns the blocks in text whose markers name owner; there is at least one. Between the
+// markers it ignores every character outside the base64 alphabet, and the checksum detects what that hides.
+func decodeArmor(text []byte, owner string) ([]armorBlock, error) {
+	if len(text) > MaxFileSize {
+		return nil, fmt.Errorf("%w: %d bytes, limit %d", ErrArmor, len(text), MaxFileSize)
+	}
+	text = decodeText(text)
+	var blocks []armorBlock
+	for {
+		begin := armorMarker.FindSubmatchIndex(text)
+		if begin == nil {
+			break
+		}
+		keyword, blockOwner, label := string(text[begin[2]:begin[3]]), string(text[begin[4]:begin[5]]), string(text[begin[6]:begin[7]])
+		text = text[begin[1]:]
+		if keyword != "BEGIN" || blockOwner != owner {
+			continue
+		}
+		end := armorMarker.FindSubmatchIndex(text)
+		if end == nil || string(text[end[2]:end[3]]) != "END" {
+			return nil, fmt.Errorf("%w: the END %s %.20s line is missing; copy the whole text", ErrArmor, owner, label)
+		}
+		data, err := decodeArmorBody(text[:end[0]], owner == armorOwner)
+		if err != nil {
+			return nil, err
+		}
+		if len(blocks) == maxArmorBlockCount {
+			return nil, fmt.Errorf("%w: more than %d blocks", ErrArmor, maxArmorBlockCount)
+		}
+		blocks, text = append(blocks, armorBlock{strings.ToLower(label), data}), text[end[1]:]
+	}
+	if len(blocks) == 0 {
+		return nil, fmt.Errorf("%w: found no line that starts with -----BEGIN %s", ErrArmor, owner)
+	}
+	return blocks, nil
+}
+
+func decodeArmorBody(body []byte, hasChecksum bool) ([]byte, error) {
+	body = slices.DeleteFunc(bytes.Clone(body), func(c byte) bool {
+		return (c < 'A' || c > 'Z') && (c < 'a' || c > 'z') && (c < '0' || c > '9') && c != '+' && c != '/'
+	})
+	data, err := base64.RawStdEncoding.AppendDecode(nil, body)
+	if err == nil && !hasChecksum {
+		return data, nil
+	}
+	if size := len(data) - armorChecksumSize; err == nil && size >= 0 {
+		if checksum := sha256.Sum256(data[:size]); bytes.Equal(checksum[:armorChecksumSize], data[size:]) {
+			return data[:size:size], nil
+		}
+	}
+	return nil, fmt.Errorf("%w: the checksum does not match, so the text was modified or damaged; get a new copy", ErrArmor)
+}
+
+// decodeSingleArmor returns the data of the one distinct block in text, which must have label.
+func decodeSingleArmor(text []byte, label string) ([]byte, error) {
+	blocks, err := decodeArmor(text, armorOwner)
+	if err != nil {
+		return nil, err
+	}
+	for _, block := range blocks {
+		if block.label != label {
+			return nil, fmt.Errorf("%w: the text is labelled %.20q, expected %q", ErrArmor, block.label, label)
+		}
+		if !bytes.Equal(block.data, blocks[0].data) {
+			return nil, fmt.Errorf("%w: the text holds more than one %s; keep one", ErrArmor, label)
+		}
+	}
+	return blocks[0].data, nil
+}

@@ -1,0 +1,188 @@
+package record
+
+import (
+	"crypto/ecdh"
+	"crypto/ed25519"
+	"crypto/hkdf"
+	"crypto/sha256"
+	"fmt"
+	"math"
+
+	"golang.org/x/crypto/ssh"
+)
+
+const (
+	flagOperator = 1 << iota
+	flagNAT
+	flagMetered
+)
+
+// maxBitRate, 1 Tbit/s, bounds a certified link rate.
+const maxBitRate = 1e12
+
+// LinkClass is what an operator knows about a device's access link. Zero means not stated.
+// A certificate rounds rates to 1 bit/s.
+type LinkClass struct {
+	UplinkKbit, DownlinkKbit float64
+	MTU                      int
+	NAT, Metered             bool
+}
+
+// Certificate binds a device's keys to its identity. An enrollment key signs it.
+type Certificate struct {
+	DeviceKey DeviceKey
+	// LinkKey is the X25519 static key of link sessions. See DeriveLinkKey.
+	LinkKey      [32]byte
+	Serial       uint32
+	Name, Region string
+	Groups       []string
+	Link         LinkClass
+	// Operator permits the device to survey the fleet.
+	Operator   bool
+	Extensions []Extension
+	// Issuer and Signature are set by IssueCertificate.
+	Issuer    IssuerID
+	Signature []byte
+}
+
+// DeriveLinkKey derives a device's X25519 key pair from the seed of its Ed25519 key with HKDF-SHA256.
+func DeriveLinkKey(device ed25519.PrivateKey) (private, public [32]byte) {
+	secret, err := hkdf.Key(sha256.New, device.Seed(), nil, "quorumcast link key 1", len(private))
+	if err != nil {
+		panic(fmt.Sprintf("record: derive link key: %v", err))
+	}
+	key, err := ecdh.X25519().NewPrivateKey(secret)
+	if err != nil {
+		panic(fmt.Sprintf("record: derive link key: %v", err))
+	}
+	return [32]byte(secret), [32]byte(key.PublicKey().Bytes())
+}
+
+// SetKeys sets DeviceKey and LinkKey to the public keys of device.
+func (c *Certificate) SetKeys(device ed25519.PrivateKey) {
+	c.DeviceKey = DeviceKey(device[ed25519.SeedSize:])
+	_, c.LinkKey = DeriveLinkKey(device)
+}
+
+// IssueCertificate signs template with a current enrollment key of the chain.
+func (c *Chain) IssueCertificate(template Certificate, enrollmentKey ssh.Signer) (*Certificate, error) {
+	certificate, err := c.signCertificate(template, enrollmentKey)
+	if err != nil {
+		return nil, fmt.Errorf("issue certificate for %q: %w", template.Name, err)
+	}
+	return certificate, nil
+}
+
+func (c *Chain) signCertificate(template Certificate, enrollmentKey ssh.Signer) (*Certificate, error) {
+	key, err := convertPublicKey(enrollmentKey.PublicKey())
+	if err != nil {
+		return nil, err
+	}
+	template.Issuer = key.IssuerID()
+	issuer := c.head.findEnrollmentKey(template.Issuer)
+	if issuer == nil {
+		return nil, fmt.Errorf("%w: %s is not an enrollment key of generation %d", ErrUnknownIssuer, key.Fingerprint(), c.head.Number)
+	}
+	if err := issuer.checkSerial(template.Serial); err != nil {
+		return nil, err
+	}
+	if err := checkPoint(template.DeviceKey); err != nil {
+		return nil, err
+	}
+	signature, err := SignContent(TypeCertificate, c.network, template.encodeContent(), enrollmentKey)
+	if err != nil {
+		return nil, err
+	}
+	template.Signature = signature.Value
+	return DecodeCertificate(template.Encode())
+}
+
+func (c *Certificate) encodeContent() []byte {
+	flags := encodeFlag(c.Operator, flagOperator) | encodeFlag(c.Link.NAT, flagNAT) | encodeFlag(c.Link.Metered, flagMetered)
+	encoded := append(make([]byte, 0, MaxCertificateSize), formatVersion, flags)
+	encoded = append(append(append(encoded, c.Issuer[:]...), c.DeviceKey[:]...), c.LinkKey[:]...)
+	encoded = appendVarint(encoded, c.Serial)
+	encoded = appendGroups(appendField(appendField(encoded, c.Name), c.Region), c.Groups)
+	encoded = appendVarint(encoded, int64(math.Round(c.Link.UplinkKbit*1000)))
+	encoded = appendVarint(encoded, int64(math.Round(c.Link.DownlinkKbit*1000)))
+	return appendExtensions(appendVarint(encoded, c.Link.MTU), c.Extensions)
+}
+
+// Encode returns the wire form: the content, followed by the signature.
+func (c *Certificate) Encode() []byte {
+	return IndexedSignature{Value: c.Signature}.appendTo(c.encodeContent())
+}
+
+// DecodeCertificate decodes a certificate without checking its signature. The result does not alias encoded.
+func DecodeCertificate(encoded []byte) (*Certificate, error) {
+	if len(encoded) > MaxCertificateSize {
+		return nil, fmt.Errorf("%w: certificate has %d bytes, limit %d; shorten its name, region or groups", ErrMalformed, len(encoded), MaxCertificateSize)
+	}
+	d, c := newContentDecoder(encoded), &Certificate{}
+	flags := d.readFlags(flagOperator | flagNAT | flagMetered)
+	c.Operator, c.Link.NAT, c.Link.Metered = flags&flagOperator != 0, flags&flagNAT != 0, flags&flagMetered != 0
+	d.readInto("issuer", c.Issuer[:])
+	d.readInto("device key", c.DeviceKey[:])
+	d.readInto("link key", c.LinkKey[:])
+	c.Serial = d.readUint32("serial")
+	c.Name, c.Region, c.Groups = d.readName("device name"), d.readOptionalName("region"), d.readGroups()
+	c.Link.UplinkKbit = float64(d.readVarint("uplink rate in bit/s", maxBitRate)) / 1000
+	c.Link.DownlinkKbit = float64(d.readVarint("downlink rate in bit/s", maxBitRate)) / 1000
+	c.Link.MTU = d.readCount("MTU", math.MaxUint16)
+	c.Extensions = d.readExtensions()
+	for i := range c.Extensions {
+		c.Extensions[i].Value = append([]byte{}, c.Extensions[i].Value...)
+	}
+	signature := d.readIndexedSignature()
+	if signature.SignerIndex != 0 {
+		d.fail(ErrMalformed, "signer index %d, expected 0", signature.SignerIndex)
+	}
+	c.Signature = append([]byte(nil), signature.Value...)
+	if err := d.finish(); err != nil {
+		return nil, fmt.Errorf("decode certificate: %w", err)
+	}
+	return c, nil
+}
+
+// Armor returns the certificate as text.
+func (c *Certificate) Armor() []byte { return encodeArmor(TypeCertificate.String(), c.Encode()) }
+
+// ParseCertificate parses the result of Certificate.Armor.
+func ParseCertificate(text []byte) (*Certificate, error) {
+	encoded, err := decodeSingleArmor(text, TypeCertificate.String())
+	if err != nil {
+		return nil, err
+	}
+	return DecodeCertificate(encoded)
+}
+
+// SetEntry returns the entry under which a Retirement lists the certificate.
+func (c *Certificate) SetEntry(network NetworkID) SetEntry {
+	return SetEntry{int64(c.Serial), statement{TypeCertificate, network, c.encodeContent()}.computeID()}
+}
+
+// VerifyCertificate checks the certificate's issuer, serial number and signature. If FindRetirement
+// returns its issuer, the caller must also check that the retirement lists it. Revocation is the caller's too.
+func (c *Chain) VerifyCertificate(certificate *Certificate, verify SignatureVerifier) error {
+	var key *PublicKey
+	var err error
+	if issuer := c.head.findEnrollmentKey(certificate.Issuer); issuer != nil {
+		key, err = &issuer.Key, issuer.checkSerial(certificate.Serial)
+	} else if retirement := c.FindRetirement(certificate.Issuer); retirement != nil {
+		key = &retirement.Key
+	} else {
+		err = fmt.Errorf("%w: issuer %x at generation %d of network %q", ErrUnknownIssuer, certificate.Issuer, c.head.Number, c.name)
+	}
+	if err == nil {
+		data := statement{TypeCertificate, c.network, certificate.encodeContent()}.buildSignedData()
+		if data.isSignedBy(key, certificate.Signature, verify) {
+			err = checkPoint(certificate.DeviceKey)
+		} else {
+			err = newSignatureError("enrollment key")
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("verify certificate of %q: %w", certificate.Name, err)
+	}
+	return nil
+}

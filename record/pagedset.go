@@ -1,0 +1,142 @@
+package record
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"sort"
+)
+
+const (
+	setValueSize = 32
+	// A page has at least minPageEntryCount entries (4 KiB), and more if the set would otherwise
+	// need more than preferredPageCount descriptors (12 KiB of the rotation).
+	minPageEntryCount  = 128
+	preferredPageCount = 256
+)
+
+// SetEntry is an element of a PagedSet.
+type SetEntry struct {
+	// Position selects the page: the issue time of an order, the serial number of a certificate,
+	// or 0 for a device key.
+	Position int64
+	Value    [setValueSize]byte
+}
+
+// NewSealEntry returns the entry under which a seal lists an order.
+func NewSealEntry(id OrderID, issuedAt int64) SetEntry { return SetEntry{issuedAt, id} }
+
+// Page holds the values of a range of entries, concatenated in ascending order.
+type Page []byte
+
+// NewPage returns the page of values, which it sorts in place.
+func NewPage(values [][setValueSize]byte) Page {
+	slices.SortFunc(values, compareValues)
+	page := make(Page, 0, len(values)*setValueSize)
+	for i := range values {
+		page = append(page, values[i][:]...)
+	}
+	return page
+}
+
+// Len returns the number of values.
+func (p Page) Len() int { return len(p) / setValueSize }
+
+// At returns the value at index.
+func (p Page) At(index int) [setValueSize]byte { return [setValueSize]byte(p[index*setValueSize:]) }
+
+// Contains reports whether the page lists value.
+func (p Page) Contains(value [setValueSize]byte) bool {
+	_, found := sort.Find(p.Len(), func(i int) int { return bytes.Compare(value[:], p[i*setValueSize:][:setValueSize]) })
+	return found
+}
+
+// PageDescriptor commits to one page, which holds the entries from its bound up to the next page's.
+type PageDescriptor struct {
+	// FirstPosition and FirstPrefix are the position, and the first 8 bytes of the value, of the first entry.
+	FirstPosition int64
+	FirstPrefix   uint64
+	EntryCount    int
+	Hash          Hash
+}
+
+func comparePageBounds(a, b PageDescriptor) int {
+	return cmp.Or(cmp.Compare(a.FirstPosition, b.FirstPosition), cmp.Compare(a.FirstPrefix, b.FirstPrefix))
+}
+
+func (e SetEntry) toPageBound() PageDescriptor {
+	return PageDescriptor{FirstPosition: e.Position, FirstPrefix: binary.BigEndian.Uint64(e.Value[:])}
+}
+
+// Verify returns ErrInvalidPage unless page is the one that was committed to.
+func (p *PageDescriptor) Verify(page Page) error {
+	if len(page) != p.EntryCount*setValueSize || sha256.Sum256(page) != p.Hash {
+		return fmt.Errorf("%w: %d bytes, expected %d entries with SHA-256 %s", ErrInvalidPage, len(page), p.EntryCount, p.Hash)
+	}
+	return nil
+}
+
+// PagedSet commits to a large set by the hashes of its pages, so that a peer can check one element
+// with one page, and can rebuild a page from what it already holds.
+type PagedSet []PageDescriptor
+
+// NewPagedSet splits entries into pages. Repeated entries count once.
+func NewPagedSet(entries []SetEntry) (set PagedSet, pages []Page) {
+	entries = slices.Compact(slices.SortedFunc(slices.Values(entries), func(a, b SetEntry) int {
+		return cmp.Or(cmp.Compare(a.Position, b.Position), compareValues(a.Value, b.Value))
+	}))
+	pageEntryCount := min(MaxPageEntryCount, max(minPageEntryCount, (len(entries)+preferredPageCount-1)/preferredPageCount))
+	for chunk := range slices.Chunk(entries, pageEntryCount) {
+		values := make([][setValueSize]byte, len(chunk))
+		for i, entry := range chunk {
+			values[i] = entry.Value
+		}
+		page, descriptor := NewPage(values), chunk[0].toPageBound()
+		descriptor.EntryCount, descriptor.Hash = len(chunk), sha256.Sum256(page)
+		set, pages = append(set, descriptor), append(pages, page)
+	}
+	return set, pages
+}
+
+// FindPage returns the index of the only page that can list entry, or -1 if none can.
+func (s PagedSet) FindPage(entry SetEntry) int {
+	index, found := slices.BinarySearchFunc(s, entry.toPageBound(), comparePageBounds)
+	if found {
+		return index
+	}
+	return index - 1
+}
+
+// Count returns the number of entries.
+func (s PagedSet) Count() (entryCount int) {
+	for i := range s {
+		entryCount += s[i].EntryCount
+	}
+	return entryCount
+}
+
+func (s PagedSet) appendTo(encoded []byte) []byte {
+	encoded = appendVarint(encoded, len(s))
+	for _, page := range s {
+		encoded = binary.BigEndian.AppendUint64(appendVarint(encoded, page.FirstPosition), page.FirstPrefix)
+		encoded = append(appendVarint(encoded, page.EntryCount), page.Hash[:]...)
+	}
+	return encoded
+}
+
+func (d *decoder) readPagedSet() PagedSet {
+	return slices.Clone(readSortedList(d, "page count", MaxPageCount, func() (page PageDescriptor) {
+		var prefix [8]byte
+		page.FirstPosition = d.readTimestamp("page position")
+		d.readInto("page prefix", prefix[:])
+		page.FirstPrefix = binary.BigEndian.Uint64(prefix[:])
+		if page.EntryCount = d.readCount("page entry count", MaxPageEntryCount); page.EntryCount == 0 {
+			d.fail(ErrMalformed, "page entry count is 0")
+		}
+		d.readInto("page hash", page.Hash[:])
+		return page
+	}, comparePageBounds))
+}

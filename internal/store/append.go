@@ -1,0 +1,269 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"os"
+	"time"
+
+	"marrowbasin.example/quorumcast/record"
+)
+
+const (
+	// MaxBatchSize bounds the envelope and payload bytes of one Append.
+	MaxBatchSize = 256 << 20
+	// writeBufferSize is the size at which a batch's records are written out,
+	// so that a large batch is not copied in memory as a whole.
+	writeBufferSize = 256 << 10
+)
+
+// Order is the input of Append.
+type Order struct {
+	Order *record.VerifiedOrder
+	// Payload is the whole payload, inline or not, already checked against Order.
+	Payload []byte
+	// Recovered flags the backlog after an empty or restored disk.
+	Recovered bool
+}
+
+// pendingRecord is a record before it has a sequence number and a location.
+type pendingRecord struct {
+	recordHeader
+	envelope []byte
+	payload  []byte // nil if inline
+}
+
+// activeSegment holds the open files of the last segment.
+type activeSegment struct {
+	data, index File
+	// needsRollback is set while the data file may hold bytes of a failed append.
+	needsRollback bool
+}
+
+// Append delivers a batch of orders with one sync, and returns the entries that
+// it added. An order that the log already holds adds none, and is stored again
+// under its sequence number if its record is damaged. Readers see the batch
+// only after the sync. After an error they see none of it, and Append may be
+// called again.
+func (s *Store) Append(deliveredAt time.Time, orders []Order) ([]Entry, error) {
+	records := make([]pendingRecord, len(orders))
+	batchSize := 0
+	for index, order := range orders {
+		header := order.Order.Header()
+		if len(order.Payload) != header.PayloadSize {
+			return nil, fmt.Errorf("append order %s: payload size %d, expected %d",
+				order.Order.ID(), len(order.Payload), header.PayloadSize)
+		}
+		records[index] = newPendingRecord(order.Order.ID(), header, order.Order.Encode(), order.Payload)
+		records[index].deliveredAt = deliveredAt.UnixMilli()
+		if order.Recovered {
+			records[index].flags |= flagRecovered
+		}
+		if batchSize += records[index].bodySize(); batchSize > MaxBatchSize {
+			return nil, fmt.Errorf("append %d orders: batch exceeds %d bytes; split it", len(orders), MaxBatchSize)
+		}
+	}
+	return s.appendRecords(records)
+}
+
+func newPendingRecord(id record.OrderID, header *record.Header, envelope, payload []byte) pendingRecord {
+	pending := pendingRecord{envelope: envelope, payload: payload}
+	pending.metadata = metadata{
+		id: id, issuedAt: header.IssuedAt, expiresAt: header.ExpiresAt,
+		generation: header.Generation, payloadSize: uint32(len(payload)),
+		labels: encodeLabels(header.Subject, header.TargetGroups),
+	}
+	if header.OneShot {
+		pending.flags = flagOneShot
+	}
+	pending.envelopeSize, pending.payloadOffset = uint32(len(envelope)), uint32(len(envelope))
+	if header.Body == nil {
+		if offset := bytes.Index(envelope, payload); offset >= 0 {
+			pending.payloadOffset, pending.payload = uint32(offset), nil
+		}
+	}
+	pending.bodyChecksum = crc32.Update(computeChecksum(envelope), castagnoli, pending.payload)
+	return pending
+}
+
+func (s *Store) appendRecords(records []pendingRecord) ([]Entry, error) {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	if s.lock == nil {
+		return nil, ErrNotWritable
+	}
+	if records = s.assignSequences(records); len(records) == 0 {
+		return nil, nil
+	}
+	if err := s.writeRecords(records); err != nil {
+		err = fmt.Errorf("append %d orders to the log: %w; check the disk and its free space", len(records), err)
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.appendError = err
+		return nil, err
+	}
+	// The index is written before readers see the batch, so that after a kill
+	// every visible entry has both copies of its header.
+	var indexRecords []byte
+	for index := range records {
+		indexRecords = records[index].appendEncoded(indexRecords)
+	}
+	summary := &s.segments[len(s.segments)-1]
+	_, err := s.active.index.WriteAt(indexRecords, int64(summary.indexSize))
+	s.logIndexError(err)
+
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	summary.indexSize += len(indexRecords)
+	summary.dataSize = records[len(records)-1].endOffset()
+	var delivered []Entry
+	for index := range records {
+		header := &records[index].recordHeader
+		if header.sequence > s.table.count {
+			delivered = append(delivered, header.toEntry(header.sequence))
+		} else {
+			s.config.Logger.Info("repaired a damaged log entry", "sequence", header.sequence, "order_id", header.id)
+		}
+		summary.newestIssuedAt = max(summary.newestIssuedAt, header.issuedAt)
+		s.applyRecord(header)
+	}
+	s.appendError = nil
+	s.signalChange()
+	return delivered, nil
+}
+
+// assignSequences returns the records that must be written: new orders, with
+// the next sequence numbers, and repairs, with the identity of their entry.
+func (s *Store) assignSequences(records []pendingRecord) []pendingRecord {
+	selected := records[:0]
+	batchIDs := make(map[record.OrderID]bool, len(records))
+	lastSequence := s.LastSequence()
+	for _, pending := range records {
+		if batchIDs[pending.id] {
+			continue
+		}
+		batchIDs[pending.id] = true
+		if pending.sequence = s.findSequence(pending.id); pending.sequence == 0 {
+			lastSequence++
+			pending.sequence, pending.epoch = lastSequence, s.epoch
+		} else {
+			if _, err := s.Read(pending.sequence); !errors.Is(err, ErrDamaged) {
+				continue
+			}
+			original, _ := s.getMetadata(pending.sequence)
+			pending.epoch, pending.deliveredAt = original.epoch, original.deliveredAt
+			pending.flags = original.flags &^ flagBatchStart
+		}
+		selected = append(selected, pending)
+	}
+	return selected
+}
+
+// writeRecords sets the records' locations, writes them and syncs.
+func (s *Store) writeRecords(records []pendingRecord) (err error) {
+	if err := s.prepareActiveSegment(); err != nil {
+		return err
+	}
+	defer func() {
+		if err != nil {
+			s.active.needsRollback = true
+			_ = s.rollBackFailedAppend() // on failure, the next append tries again first
+		}
+	}()
+	summary := s.segments[len(s.segments)-1]
+	records[0].flags |= flagBatchStart
+	offset := summary.dataSize
+	var buffer []byte
+	for index := range records {
+		pending := &records[index]
+		pending.segment, pending.offset = summary.number, uint32(offset+len(buffer))
+		buffer = append(append(pending.appendEncoded(buffer), pending.envelope...), pending.payload...)
+		if len(buffer) >= writeBufferSize || index == len(records)-1 {
+			if _, err := s.active.data.WriteAt(buffer, int64(offset)); err != nil {
+				return err
+			}
+			offset, buffer = offset+len(buffer), buffer[:0]
+		}
+	}
+	return s.active.data.Sync()
+}
+
+// rollBackFailedAppend durably removes the bytes of a failed append. A failed
+// sync is never retried: the kernel may have dropped the pages, and a second
+// sync would then succeed without writing them.
+func (s *Store) rollBackFailedAppend() error {
+	if s.active == nil || !s.active.needsRollback {
+		return nil
+	}
+	if err := s.active.data.Truncate(int64(s.segments[len(s.segments)-1].dataSize)); err != nil {
+		return err
+	}
+	if err := s.active.data.Sync(); err != nil {
+		return err
+	}
+	s.active.needsRollback = false
+	return nil
+}
+
+// prepareActiveSegment ensures an active segment below the size limit that
+// holds synced bytes only.
+func (s *Store) prepareActiveSegment() error {
+	if err := s.rollBackFailedAppend(); err != nil {
+		return err
+	}
+	summary := newSegment(1)
+	if len(s.segments) > 0 {
+		last := s.segments[len(s.segments)-1]
+		if s.active != nil && last.dataSize < s.config.segmentSize {
+			return nil
+		}
+		summary.number = last.number + 1
+	}
+	s.logIndexError(s.closeActiveSegment())
+	active, err := s.openSegmentFiles(summary.number, os.O_CREATE|os.O_TRUNC)
+	if err != nil {
+		return err
+	}
+	header := fileHeader{version: formatVersion, network: s.config.Network, birthTime: active.data.BirthTime()}.encode()
+	if _, err = active.data.WriteAt(header, 0); err == nil {
+		_, err = active.index.WriteAt(header, 0)
+	}
+	if err == nil {
+		err = active.data.Sync()
+	}
+	if err == nil {
+		err = s.config.FileSystem.SyncDirectory(s.logDirectory)
+	}
+	if err != nil {
+		return errors.Join(err, active.data.Close(), active.index.Close())
+	}
+	summary.dataSize, summary.indexSize = len(header), len(header)
+	s.active = active
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.segments = append(s.segments, summary)
+	return nil
+}
+
+func (s *Store) openSegmentFiles(number uint32, flag int) (*activeSegment, error) {
+	data, err := s.config.FileSystem.OpenFile(s.buildSegmentPath(number, dataExtension), os.O_WRONLY|flag)
+	if err != nil {
+		return nil, err
+	}
+	index, err := s.config.FileSystem.OpenFile(s.buildSegmentPath(number, indexExtension), os.O_WRONLY|os.O_CREATE|flag)
+	if err != nil {
+		return nil, errors.Join(err, data.Close())
+	}
+	return &activeSegment{data: data, index: index}, nil
+}
+
+func (s *Store) closeActiveSegment() error {
+	if s.active == nil {
+		return nil
+	}
+	err := errors.Join(s.rollBackFailedAppend(), s.active.index.Sync(), s.active.index.Close(), s.active.data.Close())
+	s.active = nil
+	return err
+}

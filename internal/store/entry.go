@@ -1,0 +1,130 @@
+package store
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"iter"
+	"strconv"
+	"strings"
+
+	"marrowbasin.example/quorumcast/record"
+)
+
+// State says whether an entry's envelope and payload can be read.
+type State uint8
+
+const (
+	// StateStored entries are readable, as far as is known.
+	StateStored State = iota
+	// StateDamaged entries failed a read or a checksum. Appending the same
+	// order repairs the entry under its sequence number.
+	StateDamaged
+	// StatePruned entries keep their metadata, but no envelope or payload.
+	StatePruned
+	// StateLost entries have only a sequence number: both copies of their
+	// metadata were destroyed. Skip them when listing orders.
+	StateLost
+)
+
+// Entry is the metadata of one delivery. Times are Unix milliseconds.
+type Entry struct {
+	Sequence     uint64 // from 1, without gaps
+	ID           record.OrderID
+	Generation   uint32
+	PayloadSize  uint32
+	IssuedAt     int64
+	ExpiresAt    int64 // 0 = none
+	DeliveredAt  int64
+	Subject      string
+	TargetGroups []string
+	OneShot      bool
+	Recovered    bool
+	State        State
+
+	epoch uint32
+}
+
+func (m *metadata) toEntry(sequence uint64) Entry {
+	if m.state == StateLost {
+		return Entry{Sequence: sequence, State: StateLost}
+	}
+	subject, targetGroups := decodeLabels(m.labels)
+	return Entry{
+		Sequence: sequence, ID: m.id, Generation: m.generation, PayloadSize: m.payloadSize,
+		IssuedAt: m.issuedAt, ExpiresAt: m.expiresAt, DeliveredAt: m.deliveredAt,
+		Subject: subject, TargetGroups: targetGroups,
+		OneShot: m.flags&flagOneShot != 0, Recovered: m.flags&flagRecovered != 0,
+		State: m.state, epoch: m.epoch,
+	}
+}
+
+const cursorTagSize = 8
+
+// Cursor returns the text that Store.ResolveCursor maps back to e.Sequence, in
+// this log only. It survives restarts, repair and pruning.
+func (e Entry) Cursor() string {
+	input := byteOrder.AppendUint32(e.ID[:], e.epoch)
+	input = byteOrder.AppendUint64(input, e.Sequence)
+	digest := sha256.Sum256(byteOrder.AppendUint64(input, uint64(e.DeliveredAt)))
+	return fmt.Sprintf("%d-%x", e.Sequence, digest[:cursorTagSize])
+}
+
+// ResolveCursor returns the sequence number of the entry that cursor came
+// from, or 0 for the empty cursor. It returns ErrCursorMismatch if this log
+// does not hold that delivery, as after a wipe or a restore from a backup.
+func (s *Store) ResolveCursor(cursor string) (uint64, error) {
+	if cursor == "" {
+		return 0, nil
+	}
+	sequenceText, tag, _ := strings.Cut(cursor, "-")
+	sequence, err := strconv.ParseUint(sequenceText, 10, 64)
+	if err != nil || len(tag) != 2*cursorTagSize || strings.Trim(tag, "0123456789abcdef") != "" {
+		return 0, fmt.Errorf("%w %.64q: expected the cursor field of a log entry, such as 17-9f86d081884c7d65",
+			ErrInvalidCursor, cursor)
+	}
+	if entry, found := s.GetEntry(sequence); !found || entry.Cursor() != cursor {
+		return 0, fmt.Errorf("cursor %s: %w (last sequence number %d); read again from the start and skip known order IDs",
+			cursor, ErrCursorMismatch, s.LastSequence())
+	}
+	return sequence, nil
+}
+
+// LastSequence returns the newest sequence number, which is the entry count.
+func (s *Store) LastSequence() uint64 {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.table.count
+}
+
+// GetEntry returns the entry with a sequence number, without I/O.
+func (s *Store) GetEntry(sequence uint64) (Entry, bool) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if sequence == 0 || sequence > s.table.count {
+		return Entry{}, false
+	}
+	return s.table.get(sequence).toEntry(sequence), true
+}
+
+// FindEntry returns the entry of an order, without I/O.
+func (s *Store) FindEntry(id record.OrderID) (Entry, bool) {
+	return s.GetEntry(s.findSequence(id))
+}
+
+func (s *Store) findSequence(id record.OrderID) uint64 {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.table.find(id)
+}
+
+// Entries iterates, without I/O, over the entries that follow afterSequence,
+// up to the end of the log. The loop body may call any method of the store.
+func (s *Store) Entries(afterSequence uint64) iter.Seq[Entry] {
+	return func(yield func(Entry) bool) {
+		for sequence := afterSequence + 1; ; sequence++ {
+			if entry, found := s.GetEntry(sequence); !found || !yield(entry) {
+				return
+			}
+		}
+	}
+}

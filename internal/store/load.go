@@ -1,0 +1,179 @@
+package store
+
+import (
+	"fmt"
+	"os"
+)
+
+// maxLostEntryCount bounds the sequence numbers without a record, and so the
+// memory that a file with a wrong sequence number can take.
+const maxLostEntryCount = 1 << 20
+
+// loadLog builds the table from the segment files and repairs what a crash left.
+func (s *Store) loadLog() error {
+	segments, err := s.listSegments()
+	if err != nil {
+		return err
+	}
+	s.segments = segments
+	isOriginal := false
+	for index := range segments {
+		summary := &segments[index]
+		var records []recordHeader
+		if index == len(segments)-1 && !summary.pruned {
+			records, isOriginal, err = s.loadLastSegment(summary)
+		} else {
+			records, err = s.loadSealedSegment(summary)
+		}
+		if err != nil {
+			return err
+		}
+		if err := s.applySegment(summary, records); err != nil {
+			return err
+		}
+	}
+	if status := s.Status(); status.DamagedCount > 0 || status.LostCount > 0 {
+		s.config.Logger.Error("the log is damaged; damaged orders will be fetched again",
+			"damaged_count", status.DamagedCount, "lost_count", status.LostCount)
+	}
+	return s.loadRecoveryMarker(isOriginal)
+}
+
+func (s *Store) applySegment(summary *segment, records []recordHeader) error {
+	for index := range records {
+		header := &records[index]
+		if header.sequence > s.table.count+1+uint64(maxLostEntryCount-s.stateCounts[StateLost]) {
+			return fmt.Errorf("%w: segment %d has sequence number %d after %d; restore the missing segments or remove %s",
+				ErrDamaged, summary.number, header.sequence, s.table.count, s.logDirectory)
+		}
+		if summary.pruned {
+			header.state = StatePruned
+		}
+		summary.newestIssuedAt = max(summary.newestIssuedAt, header.issuedAt)
+		s.applyRecord(header)
+	}
+	return nil
+}
+
+// loadSealedSegment reads a segment that is followed by another, and therefore
+// has no torn tail. It reads only the index if that is complete.
+func (s *Store) loadSealedSegment(summary *segment) ([]recordHeader, error) {
+	index, err := s.readSegmentFile(summary.number, indexExtension)
+	if err != nil {
+		return nil, err
+	}
+	summary.indexSize = len(index.contents)
+	if summary.pruned {
+		summary.dataSize, _ = s.statFile(s.buildSegmentPath(summary.number, prunedExtension))
+		if summary.dataSize == summary.indexSize && index.isComplete(findEndOffset(index.records)) {
+			return index.records, nil
+		}
+	} else {
+		summary.dataSize, _ = s.statFile(s.buildSegmentPath(summary.number, dataExtension))
+		if index.isComplete(summary.dataSize) {
+			return index.records, nil
+		}
+	}
+	contents, err := s.readSegment(*summary)
+	if err != nil {
+		return nil, err
+	}
+	summary.indexSize, err = s.restoreRedundancy(*summary, &contents)
+	s.logIndexError(err)
+	if summary.pruned {
+		summary.dataSize = summary.indexSize
+	}
+	return contents.records, nil
+}
+
+// loadLastSegment reads the segment that was being written, removes its torn
+// tail, and makes it the active segment if it can take further appends.
+// isOriginal is false if its data file is a copy of the one that was written.
+func (s *Store) loadLastSegment(summary *segment) (records []recordHeader, isOriginal bool, err error) {
+	contents, err := s.readSegment(*summary)
+	if err != nil {
+		return nil, false, err
+	}
+	syncedOffset := contents.dropTornTail()
+	data := contents.second.contents
+	endOffset := findEndOffset(contents.records)
+	summary.dataSize = min(endOffset, len(data))
+	if syncedOffset < len(data) {
+		if err := s.commitTail(summary.number, data, syncedOffset, summary.dataSize); err != nil {
+			return nil, false, err
+		}
+	}
+	summary.indexSize, err = s.restoreRedundancy(*summary, &contents)
+	s.logIndexError(err)
+
+	_, birthTime := s.statFile(s.buildSegmentPath(summary.number, dataExtension))
+	recordedBirthTime := contents.findBirthTime()
+	isOriginal = birthTime == recordedBirthTime || birthTime == 0 || recordedBirthTime == 0
+	isIntact := contents.second.hasHeader && contents.second.readError == nil && endOffset <= len(data)
+	if isOriginal && isIntact && !s.config.ReadOnly {
+		if s.active, err = s.openSegmentFiles(summary.number, 0); err != nil {
+			s.appendError = err // the log stays readable, and the next append starts a new segment
+		}
+	}
+	return contents.records, isOriginal, nil
+}
+
+// dropTornTail removes the records of an append that did not complete, and
+// returns the offset up to which the data file is known to have been synced.
+// A bad record below that offset is damage. Above it, only an unbroken series
+// of intact records is kept.
+func (c *segmentContents) dropTornTail() (syncedOffset int) {
+	if len(c.index.records) > 0 {
+		syncedOffset = findEndOffset(c.index.records)
+	}
+	for index := range c.records {
+		if c.records[index].flags&flagBatchStart != 0 {
+			syncedOffset = max(syncedOffset, int(c.records[index].offset))
+		}
+	}
+	nextOffset := max(syncedOffset, fileHeaderSize)
+	for index := range c.records {
+		header := &c.records[index]
+		if int(header.offset) < syncedOffset {
+			continue
+		}
+		if int(header.offset) != nextOffset || header.state == StateDamaged {
+			c.records = c.records[:index]
+			break
+		}
+		nextOffset = header.endOffset()
+	}
+	return syncedOffset
+}
+
+// commitTail makes data[syncedOffset:endOffset] durable and removes the rest.
+// The bytes are written again because a sync that failed in an earlier process
+// leaves them readable, marked clean, and absent from the disk.
+func (s *Store) commitTail(number uint32, data []byte, syncedOffset, endOffset int) error {
+	path := s.buildSegmentPath(number, dataExtension)
+	if s.config.ReadOnly {
+		return useFile(s.config.FileSystem, path, os.O_RDONLY, File.Sync)
+	}
+	if endOffset < len(data) {
+		s.config.Logger.Info("removing an interrupted append from the log", "path", path, "byte_count", len(data)-endOffset)
+	}
+	return useFile(s.config.FileSystem, path, os.O_WRONLY, func(file File) error {
+		if err := file.Truncate(int64(endOffset)); err != nil {
+			return err
+		}
+		if syncedOffset < endOffset {
+			if _, err := file.WriteAt(data[syncedOffset:endOffset], int64(syncedOffset)); err != nil {
+				return err
+			}
+		}
+		return file.Sync()
+	})
+}
+
+// logIndexError reports a failure to write redundant data. It affects no
+// delivery, and Open and Scrub write the data again.
+func (s *Store) logIndexError(err error) {
+	if err != nil {
+		s.config.Logger.Warn("cannot write a log index; it will be rebuilt from the data file", "error", err)
+	}
+}

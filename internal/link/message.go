@@ -1,0 +1,218 @@
+package link
+
+import (
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/wire"
+)
+
+// Priority orders all traffic of the uplink. A lower value is always sent first.
+type Priority uint8
+
+// The priorities. From PriorityBody on, traffic is bulk: it is paced for each link and obeys the congestion window.
+const (
+	PriorityControl Priority = iota
+	PriorityOrder
+	PriorityBody
+	PriorityCatchUp
+	PrioritySurvey
+
+	priorityCount
+)
+
+// MaxMessageSize limits the combined length of Message.Body and Message.Tail.
+const MaxMessageSize = 80 << 10
+
+// maxQueuedBytes limits the unsent and unacknowledged bytes of one link. Send refuses more.
+var maxQueuedBytes = [priorityCount]int{256 << 10, 256 << 10, 256 << 10, 1 << 20, 256 << 10}
+
+const (
+	// maxTotalQueuedBytes limits the queues of all links. Above it, a link may queue only pressuredQueuedBytes
+	// for each priority, so links that do not acknowledge cannot take the memory that the others need.
+	maxTotalQueuedBytes  = 8 << 20
+	pressuredQueuedBytes = 8 << 10
+
+	// frameAccountingSize is charged for each queued frame on top of its data, so empty messages are limited too.
+	frameAccountingSize = 16
+)
+
+// Message is what a protocol package sends. Messages are reliable by default and unordered.
+// A duplicate is rare but possible, so handlers must be idempotent.
+type Message struct {
+	Kind     wire.Kind
+	Priority Priority
+	// Body and Tail are sent as one byte string. The link retains them, and nobody may modify them afterwards.
+	Body, Tail []byte
+	// Unreliable turns retransmission off. It has no effect on a message that must be fragmented.
+	Unreliable bool
+	// Copies is the number of extra transmissions, in separate packets, that do not wait for a loss.
+	Copies int
+	// Delay is how long the message may wait to share a packet with others.
+	Delay time.Duration
+	// Key identifies the message to Cancel.
+	Key uint64
+}
+
+// frame is a queued message, or one fragment of it.
+type frame struct {
+	next       *frame
+	body, tail []byte
+	key        uint64
+	number     uint64 // message number, for duplicate detection; 0 if unreliable
+	// For a fragment: the size of the message, the size of every fragment but the last, and this one's index.
+	messageSize, stride, index int32
+	kind                       wire.Kind
+	priority                   Priority
+	copies                     uint8
+	inFlightCount              uint8 // packets that carry it and are neither acknowledged nor lost
+	queued, started, finished  bool
+}
+
+func (f *frame) getDataSize() int { return len(f.body) + len(f.tail) }
+
+// frameQueue is a singly linked queue. Finished frames are skipped when they reach its head.
+type frameQueue struct{ head, tail *frame }
+
+func (q *frameQueue) pushBack(f *frame) {
+	f.queued, f.next = true, nil
+	if q.head == nil {
+		q.head = f
+	} else {
+		q.tail.next = f
+	}
+	q.tail = f
+}
+
+func (q *frameQueue) pushFront(f *frame) {
+	f.queued, f.next = true, q.head
+	if q.head == nil {
+		q.tail = f
+	}
+	q.head = f
+}
+
+func (q *frameQueue) pop() *frame {
+	f := q.head
+	q.head, f.next, f.queued = f.next, nil, false
+	if q.head == nil {
+		q.tail = nil
+	}
+	return f
+}
+
+// peek returns the first unfinished frame, or nil.
+func (q *frameQueue) peek() *frame {
+	for q.head != nil && q.head.finished {
+		q.pop()
+	}
+	return q.head
+}
+
+// Send queues a message. It returns false if the link is closed, or the message is above a size or queue limit.
+func (l *Link) Send(message Message) bool {
+	if l.closed {
+		return false
+	}
+	if filter := l.endpoint.config.FilterOutgoing; filter != nil {
+		filtered := message // only this copy escapes to the heap
+		if !filter(l, &filtered) {
+			return true
+		}
+		message = filtered
+	}
+	size, queued := len(message.Body)+len(message.Tail), l.sender.queuedBytes[message.Priority]
+	if size > MaxMessageSize || queued+size > maxQueuedBytes[message.Priority] ||
+		(l.endpoint.queuedBytes > maxTotalQueuedBytes && queued > pressuredQueuedBytes) {
+		return false
+	}
+	template := frame{kind: message.Kind, priority: message.Priority, key: message.Key, copies: uint8(message.Copies)}
+	stride := l.MaxUnfragmentedSize()
+	fragmented := size > stride
+	if fragmented || !message.Unreliable {
+		l.sender.lastMessageNumber++
+		template.number = l.sender.lastMessageNumber
+	}
+	if fragmented {
+		stride = l.maxPlaintextSize - maxFragmentFrameOverhead
+		template.messageSize, template.stride = int32(size), int32(stride)
+	}
+	queue := &l.sender.queues[message.Priority]
+	if message.Delay > 0 {
+		queue = &l.sender.delayed
+		l.sender.delayedUntil = min(l.sender.delayedUntil, l.endpoint.now+message.Delay)
+	}
+	for body, tail := message.Body, message.Tail; ; template.index++ {
+		f := new(template)
+		bodySize := min(len(body), stride)
+		tailSize := min(len(tail), stride-bodySize)
+		f.body, f.tail, body, tail = body[:bodySize], tail[:tailSize], body[bodySize:], tail[tailSize:]
+		l.accountQueuedBytes(f.priority, f.getDataSize()+frameAccountingSize)
+		queue.pushBack(f)
+		if len(body)+len(tail) == 0 {
+			break
+		}
+	}
+	l.markDirty()
+	return true
+}
+
+// Cancel stops sending and retransmitting the messages of the given kind and key.
+// A fragmented message whose transmission has started is completed, so that the receiver can release its fragments.
+func (l *Link) Cancel(kind wire.Kind, key uint64) {
+	var unstartedNumber uint64
+	cancel := func(f *frame) {
+		if f.kind != kind || f.key != key {
+			return
+		}
+		if f.index == 0 && !f.started {
+			unstartedNumber = f.number
+		}
+		if f.stride == 0 || f.number == unstartedNumber {
+			l.finishFrame(f)
+		}
+	}
+	for f := l.sender.delayed.head; f != nil; f = f.next {
+		cancel(f)
+	}
+	for priority := range l.sender.queues {
+		for f := l.sender.queues[priority].head; f != nil; f = f.next {
+			cancel(f)
+		}
+	}
+	for _, packet := range l.sender.packets {
+		for _, f := range packet.frames {
+			cancel(f)
+		}
+	}
+}
+
+// finishFrame ends the life of a frame that was acknowledged, canceled or sent unreliably.
+func (l *Link) finishFrame(f *frame) {
+	if !f.finished {
+		l.accountQueuedBytes(f.priority, -f.getDataSize()-frameAccountingSize)
+		f.finished, f.body, f.tail = true, nil, nil
+	}
+}
+
+func (l *Link) accountQueuedBytes(priority Priority, change int) {
+	l.sender.queuedBytes[priority] += change
+	l.endpoint.queuedBytes += change
+}
+
+// releaseDelayed moves every delayed frame to the queue of its priority.
+func (l *Link) releaseDelayed() {
+	for l.sender.delayed.peek() != nil {
+		f := l.sender.delayed.pop()
+		l.sender.queues[f.priority].pushBack(f)
+	}
+	l.sender.delayedUntil = wire.Never
+}
+
+func (l *Link) hasBulkQueued() bool {
+	for priority := PriorityBody; priority < priorityCount; priority++ {
+		if l.sender.queues[priority].peek() != nil {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,103 @@
+package link
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/wire"
+)
+
+const (
+	// maxPartialCount and maxPartialBytes limit the incomplete messages of one link. Both are above what a sender's
+	// queue limits allow, so what is evicted is the remainder of a late duplicate, or hostile.
+	maxPartialCount = 1024
+	maxPartialBytes = 3 << 20
+	// maxTotalPartialBytes limits the incomplete messages of all links. Above it, the largest holder is closed.
+	maxTotalPartialBytes = 8 << 20
+	// fragmentAccountingSize is the memory that a partial message uses for each fragment, received or not.
+	fragmentAccountingSize = 24
+)
+
+// partialMessage collects the fragments of one message.
+type partialMessage struct {
+	kind                wire.Kind
+	number              uint64
+	messageSize, stride int
+	fragments           [][]byte
+	missingCount        int
+	heldBytes           int
+}
+
+func (l *Link) handleFragment(now time.Duration, f fragment) error {
+	r := &l.receiver
+	if r.messages.contains(f.number) {
+		return nil
+	}
+	index := len(r.partials) - 1 // the newest is the most likely
+	for index >= 0 && r.partials[index].number != f.number {
+		index--
+	}
+	if index < 0 {
+		count := (f.messageSize + f.stride - 1) / f.stride
+		index = len(r.partials)
+		r.partials = append(r.partials, &partialMessage{
+			kind: f.kind, number: f.number, messageSize: f.messageSize, stride: f.stride,
+			fragments: make([][]byte, count), missingCount: count,
+		})
+		l.accountPartialBytes(r.partials[index], count*fragmentAccountingSize)
+	}
+	partial := r.partials[index]
+	if partial.kind != f.kind || partial.messageSize != f.messageSize || partial.stride != f.stride {
+		return fmt.Errorf("%w: fragments of message %d disagree on its kind or size", wire.ErrMalformed, f.number)
+	}
+	if partial.fragments[f.index] != nil {
+		return nil
+	}
+	if partial.missingCount--; partial.missingCount == 0 {
+		partial.fragments[f.index] = f.data
+		l.removePartial(index)
+		return l.deliverMessage(now, f.kind, f.number, bytes.Join(partial.fragments, nil))
+	}
+	partial.fragments[f.index] = bytes.Clone(f.data)
+	l.accountPartialBytes(partial, len(f.data))
+	l.enforcePartialLimits()
+	return nil
+}
+
+func (l *Link) accountPartialBytes(partial *partialMessage, change int) {
+	partial.heldBytes += change
+	l.receiver.partialBytes += change
+	l.endpoint.partialBytes += change
+}
+
+func (l *Link) removePartial(index int) {
+	r := &l.receiver
+	l.accountPartialBytes(r.partials[index], -r.partials[index].heldBytes)
+	if r.partials = slices.Delete(r.partials, index, index+1); len(r.partials) == 0 {
+		r.partials = nil
+	}
+}
+
+func (l *Link) releasePartials() {
+	l.endpoint.partialBytes -= l.receiver.partialBytes
+	l.receiver.partials, l.receiver.partialBytes = nil, 0
+}
+
+func (l *Link) enforcePartialLimits() {
+	for len(l.receiver.partials) > maxPartialCount || l.receiver.partialBytes > maxPartialBytes {
+		l.removePartial(0)
+	}
+	if l.endpoint.partialBytes <= maxTotalPartialBytes {
+		return
+	}
+	largest := l
+	for other := range l.endpoint.Links() {
+		if other.receiver.partialBytes > largest.receiver.partialBytes {
+			largest = other
+		}
+	}
+	largest.releasePartials()
+	largest.Close(ReasonOverload)
+}

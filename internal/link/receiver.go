@@ -1,0 +1,135 @@
+package link
+
+import (
+	"errors"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/wire"
+)
+
+const (
+	// numberWindowSize is how many recent packet or message numbers a link remembers.
+	numberWindowSize = 256
+	// acknowledgementRepeatCount acknowledgements report each packet, so that losing a few causes no retransmission.
+	acknowledgementRepeatCount = 5
+	// maxUnacknowledgedCount packets are acknowledged without further delay.
+	maxUnacknowledgedCount = 12
+)
+
+// numberWindow is the set of received numbers among the most recent numberWindowSize.
+type numberWindow struct {
+	largest uint64
+	bits    [numberWindowSize / 64]uint64
+}
+
+func (w *numberWindow) contains(number uint64) bool {
+	return number <= w.largest && w.largest-number < numberWindowSize && w.bits[number%numberWindowSize/64]>>(number%64)&1 == 1
+}
+
+func (w *numberWindow) add(number uint64) {
+	if number > w.largest && number-w.largest >= numberWindowSize {
+		*w = numberWindow{largest: number}
+	}
+	for w.largest < number {
+		w.largest++
+		w.bits[w.largest%numberWindowSize/64] &^= 1 << (w.largest % 64)
+	}
+	if w.largest-number < numberWindowSize {
+		w.bits[number%numberWindowSize/64] |= 1 << (number % 64)
+	}
+}
+
+// receiver is the receiving half of a link.
+type receiver struct {
+	packets, messages   numberWindow
+	largestArrivedAt    time.Duration
+	acknowledgeAt       time.Duration
+	unacknowledgedCount int
+	// reportedLargest holds the largest packet number of the last acknowledgements, oldest first.
+	reportedLargest [acknowledgementRepeatCount]uint64
+
+	partials     []*partialMessage
+	partialBytes int
+}
+
+func (l *Link) buildAcknowledgement(now time.Duration) acknowledgement {
+	r := &l.receiver
+	largest := r.packets.largest
+	bitmap := l.endpoint.bitmap[:(min(largest-r.reportedLargest[0], numberWindowSize)+7)/8]
+	clear(bitmap)
+	for bit := range min(uint64(8*len(bitmap)), largest) {
+		if r.packets.contains(largest - 1 - bit) {
+			bitmap[bit/8] |= 1 << (bit % 8)
+		}
+	}
+	return acknowledgement{largest: largest, arrival: convertToTimestamp(r.largestArrivedAt), delay: now - r.largestArrivedAt, bitmap: bitmap}
+}
+
+func (r *receiver) handleAcknowledgementSent() {
+	r.acknowledgeAt, r.unacknowledgedCount = wire.Never, 0
+	copy(r.reportedLargest[:], r.reportedLargest[1:])
+	r.reportedLargest[acknowledgementRepeatCount-1] = r.packets.largest
+}
+
+// handlePacket processes the plaintext of an authenticated packet.
+func (l *Link) handlePacket(now time.Duration, packetNumber uint64, plaintext []byte) {
+	r := &l.receiver
+	l.lastHeardAt = now
+	l.handleRemoteActivity(now)
+	l.markDirty()
+	if r.packets.add(packetNumber); packetNumber == r.packets.largest {
+		r.largestArrivedAt = now
+	}
+	needsAcknowledgement, err := l.handleFrames(now, plaintext)
+	switch {
+	case errors.Is(err, wire.ErrMisbehavior):
+		l.Close(ReasonBanned)
+	case err != nil:
+		l.Close(ReasonMalformed)
+	case needsAcknowledgement:
+		r.acknowledgeAt = min(r.acknowledgeAt, now+l.path.getAcknowledgementDelay())
+		if r.unacknowledgedCount++; r.unacknowledgedCount >= maxUnacknowledgedCount {
+			r.acknowledgeAt = now
+		}
+	}
+}
+
+func (l *Link) handleFrames(now time.Duration, plaintext []byte) (needsAcknowledgement bool, err error) {
+	reader := wire.NewReader(plaintext)
+	for reader.Len() > 0 && err == nil && !l.closed {
+		frameType := reader.Byte()
+		needsAcknowledgement = needsAcknowledgement || frameType != frameAcknowledgement
+		switch {
+		case frameType >= byte(wire.KindOverlay):
+			if number, body := readMessageFrame(reader); reader.Err() == nil {
+				err = l.deliverMessage(now, wire.Kind(frameType), number, body)
+			}
+		case frameType == frameFragment:
+			if f := readFragmentFrame(reader); reader.Err() == nil {
+				err = l.handleFragment(now, f)
+			}
+		case frameType == frameAcknowledgement:
+			if a := readAcknowledgementFrame(reader); reader.Err() == nil {
+				l.handleAcknowledgement(now, &a)
+			}
+		case frameType == frameClose:
+			l.close(CloseReason(reader.Byte())|reasonRemoteFlag, false)
+		case frameType != framePing:
+			reader.LengthPrefixed() // frame types of later versions state their length
+		}
+	}
+	if err != nil {
+		return false, err
+	}
+	return needsAcknowledgement, reader.Err()
+}
+
+func (l *Link) deliverMessage(now time.Duration, kind wire.Kind, number uint64, body []byte) error {
+	if number != 0 {
+		if l.receiver.messages.contains(number) {
+			return nil
+		}
+		l.receiver.messages.add(number)
+	}
+	return l.endpoint.handler.HandleMessage(now, l, kind, body)
+}

@@ -87,8 +87,22 @@ func FormatPublicKey(key ssh.PublicKey) string {
 	return string(bytes.TrimSpace(ssh.MarshalAuthorizedKey(key)))
 }
 
-// IsKey reports whether content is a private or a public key file.
-func IsKey(content []byte) bool {
+// CheckNotKey returns an error if path holds a key, or is a small file that
+// cannot be read and so might hold one.
+func CheckNotKey(path string) error {
+	if existing, err := os.Stat(path); err == nil && existing.Mode().IsRegular() && existing.Size() <= maxFileSize {
+		content, err := readText(path)
+		if err != nil {
+			return err
+		}
+		if isKey(content) {
+			return fmt.Errorf("%s holds a key, and a key is never overwritten; choose another file name", path)
+		}
+	}
+	return nil
+}
+
+func isKey(content []byte) bool {
 	_, _, _, _, err := ssh.ParseAuthorizedKey(content)
 	return err == nil || isPrivateKey(content)
 }
@@ -121,7 +135,7 @@ func parsePublicKey(path string, content []byte) (ssh.PublicKey, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s is not an OpenSSH key; create one with 'quorumcast key generate'", path)
 	}
-	if IsKey(rest) {
+	if isKey(rest) {
 		return nil, fmt.Errorf("%s holds several public keys, expected one", path)
 	}
 	return key, nil

@@ -22,6 +22,18 @@ func Read(path string, maxSize int) ([]byte, error) {
 	return content, errors.Join(err, file.Close())
 }
 
+// Parse reads path as Read does and returns the result of parse. Its errors name the file.
+func Parse[T any](path string, maxSize int, parse func(content []byte) (T, error)) (value T, err error) {
+	content, err := Read(path, maxSize)
+	if err != nil {
+		return value, err
+	}
+	if value, err = parse(content); err != nil {
+		err = fmt.Errorf("%s: %w", path, err)
+	}
+	return value, err
+}
+
 // ReadAll is Read for a stream; name identifies the stream in errors.
 func ReadAll(reader io.Reader, name string, maxSize int) ([]byte, error) {
 	content, err := io.ReadAll(io.LimitReader(reader, int64(maxSize)+1))

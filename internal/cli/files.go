@@ -1,0 +1,73 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"regexp"
+	"strings"
+
+	"marrowbasin.example/quorumcast/internal/display"
+	"marrowbasin.example/quorumcast/internal/keyfile"
+	"marrowbasin.example/quorumcast/internal/safefile"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// outputFileMode applies to records, chains and reports, which hold no secret.
+const outputFileMode = 0o644
+
+// readChainFile reads an armored chain and verifies every rotation in it.
+func readChainFile(path string) (*record.Chain, error) {
+	return safefile.Parse(path, record.MaxFileSize, record.ParseChain)
+}
+
+// readRecordFile reads an armored order, rotation, revocation or supplement,
+// without checking its signatures.
+func readRecordFile(path string) (*record.File, error) {
+	return safefile.Parse(path, record.MaxFileSize, record.ParseFile)
+}
+
+// readPublicKeyFile reads the .pub file of an administrator or enrollment key.
+func readPublicKeyFile(path string) (record.PublicKey, error) {
+	sshKey, err := keyfile.ReadPublicKey(path)
+	if err != nil {
+		return record.PublicKey{}, err
+	}
+	key, err := record.NewPublicKey(sshKey)
+	if err != nil {
+		return record.PublicKey{}, fmt.Errorf("%s: %w", path, err)
+	}
+	return key, nil
+}
+
+// writeOutputFile atomically creates or replaces path, unless it holds a key.
+func writeOutputFile(path string, content []byte) error {
+	if err := keyfile.CheckNotKey(path); err != nil {
+		return err
+	}
+	return safefile.Replace(path, content, outputFileMode)
+}
+
+// createOutputFile is writeOutputFile for content that must not replace any file.
+func createOutputFile(path string, content []byte) error {
+	err := safefile.Create(path, content, outputFileMode)
+	if errors.Is(err, fs.ErrExist) {
+		return fmt.Errorf("%s already exists and is not overwritten; choose another --out", path)
+	}
+	return err
+}
+
+var plainShellWord = regexp.MustCompile(`^[\w@%+=:,./-]+$`)
+
+// quoteArguments formats values for a suggested command line, so that a shell
+// reads each as one literal word.
+func quoteArguments(values ...string) string {
+	words := make([]string, len(values))
+	for index, value := range values {
+		words[index] = value
+		if !plainShellWord.MatchString(value) {
+			words[index] = "'" + strings.ReplaceAll(display.Escape(value), "'", `'\''`) + "'"
+		}
+	}
+	return strings.Join(words, " ")
+}

@@ -1,0 +1,204 @@
+package overlay
+
+import (
+	"encoding/binary"
+	"errors"
+	"net/netip"
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/link"
+	"marrowbasin.example/quorumcast/internal/session"
+	"marrowbasin.example/quorumcast/internal/wire"
+)
+
+const (
+	// pingRoundCount rounds without a pong end an attempt. At 20% loss, that happens to 5% of live peers.
+	pingRoundCount = 3
+	// overdueRoundCount rounds without a pong make an attempt unlikely to succeed.
+	overdueRoundCount = 2
+
+	minPingInterval = 150 * time.Millisecond
+	minDialTimeout  = 5 * time.Second
+	maxDialTimeout  = 45 * time.Second
+)
+
+// attempt is the process of opening one link. Pings come first: they open both NATs, and they avoid
+// a handshake of about 1.3 kB with a relay that is full.
+type attempt struct {
+	candidate   *candidate
+	address     netip.AddrPort
+	nextRoundAt time.Duration
+	nonce       uint32 // also the token of the dial
+	role        role
+	roundCount  uint8
+	hasPong     bool
+	isDialing   bool
+}
+
+func (a *attempt) isOverdue() bool { return !a.hasPong && a.roundCount > overdueRoundCount }
+
+func (o *Overlay) startAttempt(now time.Duration, c *candidate, linkRole role) {
+	a := &attempt{candidate: c, address: c.address, nonce: o.config.Random.Uint32(), role: linkRole}
+	c.inUse = true
+	o.attempts = append(o.attempts, a)
+	o.runRound(now, a)
+}
+
+func (o *Overlay) advanceAttempts(now time.Duration) {
+	// runRound may remove the attempt, so the iteration goes backward.
+	for index := len(o.attempts) - 1; index >= 0; index-- {
+		if a := o.attempts[index]; o.isDue(now, a.nextRoundAt) {
+			o.runRound(now, a)
+		}
+	}
+}
+
+// runRound sends the next pings of an attempt, or ends it.
+func (o *Overlay) runRound(now time.Duration, a *attempt) {
+	c := a.candidate
+	if a.roundCount++; a.roundCount > pingRoundCount {
+		if a.nextRoundAt = wire.Never; !a.isDialing {
+			o.failAttempt(now, a)
+		}
+		return
+	}
+	interval := max(o.roundTrip*3/2, minPingInterval)
+	if len(c.rendezvous) > 0 {
+		interval = interval * 3 / 2
+	}
+	a.nextRoundAt = now + interval
+	o.wakeAt(a.nextRoundAt)
+	// A flood can exhaust a relay's budget for pongs, so a silent public address is sometimes dialed anyway.
+	if len(c.rendezvous) == 0 && !a.isDialing && c.failureCount%8 == 0 {
+		expectsSlot := a.role != roleChosen || c.isFormer
+		if expectsSlot || a.roundCount == pingRoundCount {
+			o.dialCandidate(now, a)
+		}
+	}
+	if !a.isDialing || a.roundCount > 1 {
+		o.sendPings(a)
+	}
+}
+
+func (o *Overlay) sendPings(a *attempt) {
+	class := o.config.Link
+	request := ping{a.nonce, applicant{o.config.Certificate.Serial, o.getPurpose(a.role)&PurposeUrgent != 0, isHub(class), !IsRelay(class)}}
+	o.config.Endpoint.SendSignal(a.address, request.appendTo([]byte{signalPing}))
+	rendezvous := a.candidate.rendezvous
+	if len(rendezvous) == 0 {
+		return
+	}
+	introduce := binary.BigEndian.AppendUint32(request.appendTo([]byte{signalIntroduce}), a.candidate.serial)
+	introduce = wire.AppendAddrPort(introduce, a.address)
+	for offset := range min(2, len(rendezvous)) {
+		o.config.Endpoint.SendSignal(rendezvous[(2*int(a.roundCount-1)+offset)%len(rendezvous)], introduce)
+	}
+}
+
+func (o *Overlay) getPurpose(linkRole role) (purpose byte) {
+	if linkRole.isNeighbor() {
+		purpose |= PurposeNeighbor
+	}
+	if linkRole == rolePinned || o.isUrgent() {
+		purpose |= PurposeUrgent
+	}
+	if o.isReachable() {
+		purpose |= purposePunchable
+	}
+	return purpose
+}
+
+func (o *Overlay) dialCandidate(now time.Duration, a *attempt) {
+	a.isDialing = true
+	err := o.config.Endpoint.Dial(now, session.DialRequest{
+		Address: a.address, Purpose: o.getPurpose(a.role), Token: uint64(a.nonce),
+		Timeout: min(max(20*o.roundTrip, minDialTimeout), maxDialTimeout), ExpectedRoundTrip: o.roundTrip,
+	})
+	if err != nil {
+		o.failAttempt(now, a)
+	}
+}
+
+func (o *Overlay) findAttempt(token uint64) *attempt {
+	for _, a := range o.attempts {
+		if uint64(a.nonce) == token {
+			return a
+		}
+	}
+	return nil
+}
+
+func (o *Overlay) removeAttempt(now time.Duration, a *attempt) {
+	o.attempts = slices.DeleteFunc(o.attempts, func(other *attempt) bool { return other == a })
+	a.candidate.inUse = false
+	o.wakeAt(now)
+}
+
+func (o *Overlay) failAttempt(now time.Duration, a *attempt) {
+	o.removeAttempt(now, a)
+	a.candidate.recordFailure(now)
+}
+
+func (o *Overlay) handlePong(now time.Duration, from netip.AddrPort, a *attempt, hasSlot bool) {
+	a.hasPong, a.nextRoundAt = true, wire.Never
+	switch {
+	case a.isDialing:
+		o.config.Endpoint.RetryDial(now, a.address)
+	case !hasSlot && a.role == roleChosen:
+		o.removeAttempt(now, a)
+		a.candidate.recordRefusal(now)
+	case a.role == roleChosen && o.hasNeighbor(a.candidate.serial):
+		o.removeAttempt(now, a)
+	default:
+		if len(a.candidate.rendezvous) > 0 {
+			a.address = from
+		}
+		o.dialCandidate(now, a)
+	}
+}
+
+// hasNeighbor reports whether the device with the given serial number is a neighbor.
+func (o *Overlay) hasNeighbor(serial uint32) bool {
+	l := o.config.Endpoint.FindLink(serial)
+	return l != nil && o.IsNeighbor(l)
+}
+
+// HandleDialFailed ends the attempt that made the request.
+func (o *Overlay) HandleDialFailed(now time.Duration, request session.DialRequest, err error) {
+	a := o.findAttempt(request.Token)
+	if a == nil {
+		return
+	}
+	o.failAttempt(now, a)
+	if errors.Is(err, link.ErrOwnIdentity) {
+		o.book.removeCandidate(a.candidate)
+		a.candidate.serial = o.config.Certificate.Serial
+	}
+}
+
+// completeAttempt checks the descriptor of a dialed link against its certificate, and puts the link to use.
+func (o *Overlay) completeAttempt(now time.Duration, l *link.Link) {
+	a, certificate := o.findAttempt(l.Token()), l.Certificate()
+	if a == nil {
+		l.Close(link.ReasonFinished)
+		return
+	}
+	o.removeAttempt(now, a)
+	o.roundTrip += (l.RoundTrip() - o.roundTrip) / 4
+	c := a.candidate
+	if a.role == roleBootstrap || a.role == rolePinned {
+		c.serial = certificate.Serial
+	} else if c.serial != certificate.Serial || !c.stratum.contains(certificate.Link) {
+		o.book.removeCandidate(c)
+		l.Close(link.ReasonFinished)
+		return
+	} else {
+		c.address = l.Address()
+	}
+	c.inUse = true
+	state := o.addLink(now, l, a.role, c)
+	if !a.role.isNeighbor() {
+		o.startVisit(now, state)
+	}
+}

@@ -1,0 +1,88 @@
+package overlay
+
+import (
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/link"
+	"marrowbasin.example/quorumcast/internal/wire"
+)
+
+const (
+	// usefulOrderCount is the number of recent orders of which a useful link has offered at least one.
+	usefulOrderCount = 8
+	// minUsefulLinkCount useful links end replacement. An honest link that is always later offers nothing either,
+	// so silence alone is no reason to replace a link.
+	minUsefulLinkCount = 3
+	// offerTimeout, plus some round trips, is the time that the other links have to offer an order.
+	offerTimeout = 3 * time.Second
+	// minLinkAge keeps the backlog that a new link brings from counting as orders that push missed.
+	minLinkAge = 30 * time.Second
+)
+
+// quality tracks which links deliver orders.
+type quality struct {
+	// orderCount counts the orders that neighbors could have offered.
+	orderCount uint32
+	checkAt    time.Duration
+	rotateAt   time.Duration
+	budget     wire.Budget // replacements
+}
+
+func newReplacementBudget(p pace) wire.Budget { return wire.NewBudget(1/p.visit.Seconds(), 8) }
+
+func (q *quality) isUseful(state *linkState) bool {
+	return state.offeredAtOrder > 0 && q.orderCount-state.offeredAtOrder < usefulOrderCount
+}
+
+// HandleOrderOffered records that l pushed or announced a verified order before this peer told l about it.
+// first is set for the link that was the first to do so.
+func (o *Overlay) HandleOrderOffered(now time.Duration, l *link.Link, first bool) {
+	if first {
+		o.countOrder(now)
+	}
+	if state := o.links.Get(l); state != nil {
+		state.offeredAtOrder = max(o.quality.orderCount, 1)
+	}
+}
+
+// HandleOrderAccepted records an accepted order. live is false if reconciliation had to fetch it.
+func (o *Overlay) HandleOrderAccepted(now time.Duration, live bool) {
+	if !live && o.quality.checkAt == wire.Never && len(o.chosen) > 0 && now-o.chosen[0].link.OpenedAt() > minLinkAge {
+		o.countOrder(now)
+	}
+}
+
+func (o *Overlay) countOrder(now time.Duration) {
+	o.quality.orderCount++
+	o.quality.checkAt = min(o.quality.checkAt, now+offerTimeout+4*o.roundTrip)
+	o.wakeAt(o.quality.checkAt)
+}
+
+// checkQuality retires silent links while too few links offer orders, and a random link now and then.
+// Without the latter, attackers who never fail would in time hold every slot.
+func (o *Overlay) checkQuality(now time.Duration) {
+	q := &o.quality
+	if o.isDue(now, q.rotateAt) {
+		q.rotateAt = now + o.addJitter(o.pace.refresh)
+		o.wakeAt(q.rotateAt)
+		if len(o.chosen) > 0 && o.countChosen().getTotal() >= o.getQuotas().getTotal() {
+			o.chosen[o.config.Random.IntN(len(o.chosen))].isRetiring = true
+		}
+	}
+	if !o.isDue(now, q.checkAt) {
+		return
+	}
+	q.checkAt = wire.Never
+	usefulCount := 0
+	for _, state := range o.links.All() {
+		usefulCount += int(encodeBool(q.isUseful(state) || state.isRetiring))
+	}
+	for _, state := range o.chosen {
+		// The fewer links are useful, the less evidence is needed.
+		isSilent := !q.isUseful(state) && q.orderCount-state.addedAtOrder > uint32(usefulCount*usefulCount)
+		if usefulCount < minUsefulLinkCount && isSilent && !state.isRetiring && q.budget.Take(now, 1) {
+			state.isRetiring = true
+			usefulCount++
+		}
+	}
+}

@@ -1,0 +1,142 @@
+package overlay
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/record"
+)
+
+const (
+	// maxRegistrySize limits the entries of one stratum at the fastest peers.
+	maxRegistrySize = 32768
+	// registrationLifetime lets a relay miss many refreshes, each of which goes to only one of its bootstrap peers.
+	registrationLifetime = 7 * 24 * time.Hour
+	// drawsPerDescriptor random entries compete by affinity for each descriptor of a sample.
+	drawsPerDescriptor = 48
+)
+
+// sampleSizes is the number of descriptors of each stratum in a bootstrap peer's answer.
+var sampleSizes = stratumCounts{10, 14, 7, 8}
+
+type registration struct {
+	descriptor
+	addedAt, refreshedAt time.Duration
+	weight               float32 // inbound limit
+	handoutCount         float32
+}
+
+// registryList is the part of a registry that belongs to one stratum, in about the order of arrival.
+type registryList struct {
+	entries []registration
+	indexes map[uint32]int32 // by serial number
+}
+
+// registry holds the peers that have used this peer as a bootstrap peer. Every entry is first-hand:
+// a handshake has proven its serial number, class and address. So each identity counts once, whatever it claims.
+type registry struct {
+	lists [stratumCount]registryList
+	limit int // entries in each list
+	// computeRank decides which entries a full list keeps.
+	computeRank func(serial uint32) uint32
+	random      *rand.Rand
+}
+
+// register adds or refreshes a peer.
+func (r *registry) register(now time.Duration, d descriptor, class record.LinkClass) {
+	for s := range stratumCount {
+		if s.contains(class) {
+			d.stratum = s
+			r.store(now, &r.lists[s], registration{d, now, now, float32(computeInboundLimit(class)), 0})
+		}
+	}
+}
+
+func (r *registry) store(now time.Duration, list *registryList, entry registration) {
+	if index, isKnown := list.indexes[entry.serial]; isKnown {
+		known := &list.entries[index]
+		known.descriptor, known.weight, known.refreshedAt = entry.descriptor, entry.weight, now
+		return
+	}
+	if list.indexes == nil {
+		list.indexes = make(map[uint32]int32)
+	}
+	index := len(list.entries)
+	if index < r.limit {
+		list.entries = append(list.entries, entry)
+	} else {
+		// The rank also selects the index, so a repeated registration meets the same competitor.
+		rank := r.computeRank(entry.serial)
+		index = int(rank % uint32(r.limit))
+		old := &list.entries[index]
+		if now-old.refreshedAt < registrationLifetime && r.computeRank(old.serial) < rank {
+			return
+		}
+		delete(list.indexes, old.serial)
+		*old = entry
+	}
+	list.indexes[entry.serial] = int32(index)
+}
+
+// buildAnswer samples the registry for the peer with the given serial number.
+func (r *registry) buildAnswer(now time.Duration, serial uint32, sizes stratumCounts) answer {
+	publicCount, leafCount := len(r.lists[stratumPublic].entries), len(r.lists[stratumLeaf].entries)
+	a := answer{
+		population:  publicCount + len(r.lists[stratumNAT].entries) + leafCount,
+		needsLeaves: publicCount < minLinkCount+leafCount/maxTranslatedInboundCount,
+	}
+	if !a.needsLeaves {
+		sizes[stratumLeaf] = 0
+	}
+	for s := range stratumCount {
+		entries := r.lists[s].entries
+		if len(entries) > 0 {
+			a.requeryDelay = max(a.requeryDelay, 2*(now-entries[len(entries)/2].addedAt))
+		}
+		a.descriptors = r.appendSample(a.descriptors, now, s, serial, sizes[s])
+	}
+	return a
+}
+
+// appendSample draws random entries, keeps the 2*size with the best affinity, and appends the half of those
+// that was handed out least. The last step spreads links over relays that joined early and late.
+func (r *registry) appendSample(sample []descriptor, now time.Duration, s stratum, serial uint32, size int) []descriptor {
+	type draw struct {
+		entry *registration
+		score float64
+	}
+	entries, drawCount := r.lists[s].entries, size*drawsPerDescriptor
+	best := make([]draw, 0, 2*size+1)
+	for index := range min(drawCount, len(entries)) {
+		if len(entries) > drawCount {
+			index = r.random.IntN(len(entries))
+		}
+		entry := &entries[index]
+		score := computeAffinity(serial, entry.serial)
+		if s == stratumHub {
+			score /= float64(entry.weight)
+		}
+		if len(best) == 2*size && score >= best[len(best)-1].score ||
+			entry.serial == serial || now-entry.refreshedAt >= registrationLifetime {
+			continue
+		}
+		position, isRepeated := slices.BinarySearchFunc(best, score, func(d draw, score float64) int { return cmp.Compare(d.score, score) })
+		if !isRepeated {
+			best = slices.Insert(best, position, draw{entry, score})[:min(len(best)+1, 2*size)]
+		}
+	}
+	for index := range best {
+		best[index].score = float64(best[index].entry.handoutCount)
+		if s == stratumHub {
+			best[index].score /= float64(best[index].entry.weight)
+		}
+	}
+	slices.SortStableFunc(best, func(a, b draw) int { return cmp.Compare(a.score, b.score) })
+	for _, d := range best[:min(size, len(best))] {
+		d.entry.handoutCount++
+		sample = append(sample, d.entry.descriptor)
+	}
+	return sample
+}

@@ -1,0 +1,278 @@
+package overlay
+
+import (
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/link"
+	"marrowbasin.example/quorumcast/internal/wire"
+)
+
+const (
+	// The longest backoff of one address, by how much the peer needs it.
+	isolatedRetryDelay = 2 * time.Second
+	urgentRetryDelay   = 20 * time.Second
+	optionalRetryDelay = 30 * time.Minute
+
+	// maxAttemptCount limits concurrent connection attempts.
+	maxAttemptCount = 24
+	// probeInterval is the least time between two probes of all neighbors.
+	probeInterval = 20 * time.Second
+)
+
+// selection holds the budgets for connection attempts, which bound the cost of a fleet that is full or unreachable.
+type selection struct {
+	urgentBudget   wire.Budget // fewer than minLinkCount links
+	deficitBudget  wire.Budget // fewer links than the quotas add up to
+	optionalBudget wire.Budget // a better link for an occupied slot
+	nextProbeAt    time.Duration
+}
+
+func (s *selection) resetBudgets(p pace) {
+	s.urgentBudget = wire.NewBudget(1/p.urgentAttempt.Seconds(), 96)
+	s.deficitBudget = wire.NewBudget(1/p.deficitAttempt.Seconds(), 48)
+	s.optionalBudget = wire.NewBudget(1/p.optionalAttempt.Seconds(), 6)
+}
+
+// isUrgent reports whether the peer has so few links that it may miss an order.
+func (o *Overlay) isUrgent() bool { return len(o.chosen) < minLinkCount }
+
+func (o *Overlay) getQuotas() stratumCounts { return getLinkQuotas(o.config.Link, o.canPunch()) }
+
+// countChosen returns the chosen links of each stratum that are not about to be replaced.
+func (o *Overlay) countChosen() (counts stratumCounts) {
+	for _, state := range o.chosen {
+		if !state.isRetiring {
+			counts[state.candidate.stratum]++
+		}
+	}
+	return counts
+}
+
+// fillSlots starts attempts until links and attempts meet the quotas. A stratum without candidates lends its slots
+// to the others, and takes them back when it has candidates again.
+func (o *Overlay) fillSlots(now time.Duration) {
+	quotas, counts, isUrgent := o.getQuotas(), o.countChosen(), o.isUrgent()
+	activeCount := 0
+	for _, a := range o.attempts {
+		// An urgent peer does not wait for addresses that are probably dead.
+		if a.role == roleChosen && !(isUrgent && a.isOverdue()) {
+			counts[a.candidate.stratum]++
+			activeCount++
+		}
+	}
+	// A handshake takes about 5 kbit of the uplink.
+	activeLimit := max(2, int(min(o.config.Link.UplinkKbit/5, maxAttemptCount)))
+	for ; activeCount < activeLimit && len(o.attempts) < maxAttemptCount; activeCount++ {
+		budget := &o.selection.optionalBudget
+		if isUrgent {
+			budget = &o.selection.urgentBudget
+		} else if counts.getTotal() < quotas.getTotal() {
+			budget = &o.selection.deficitBudget
+		}
+		c := o.selectCandidate(now, quotas, counts)
+		if c == nil || !o.isDue(now, budget.ReadyAt(now, 1)) {
+			return
+		}
+		budget.Charge(now, 1)
+		counts[c.stratum]++
+		o.startAttempt(now, c, roleChosen)
+	}
+}
+
+// The preferences among candidates; lower is better.
+const (
+	preferFormer   = iota // former neighbor that has not failed
+	preferDeficit         // fills a slot of its own stratum
+	preferBorrowed        // fills a slot of another stratum; increased by its own stratum's surplus
+	preferLeaf     = 100
+	preferRetry    = 101 // has failed before; the longest wait goes first, so no stratum starves
+	preferNever    = 102
+)
+
+// selectCandidate returns the best candidate to try now, or nil.
+func (o *Overlay) selectCandidate(now time.Duration, quotas, counts stratumCounts) (best *candidate) {
+	var preferences stratumCounts
+	for s := range stratumCount {
+		preferences[s] = o.getStratumPreference(s, quotas, counts)
+	}
+	bestPreference, bestRetryAt := preferNever, time.Duration(0)
+	for _, c := range o.book.candidates {
+		isFormer := c.isFormer && c.failureCount < maxFailureCount
+		preference := preferences[c.stratum]
+		if isFormer {
+			preference = preferFormer
+		}
+		if preference == preferNever || c.inUse || len(c.rendezvous) > 0 && !o.canPunch() {
+			continue
+		}
+		retryAt := c.getRetryTime(o.getMaxRetryDelay(isFormer))
+		if c.failureCount > 0 {
+			preference = preferRetry
+		}
+		if preference > bestPreference || preference == bestPreference &&
+			(retryAt > bestRetryAt || retryAt == bestRetryAt && isWorse(c, best)) {
+			continue
+		}
+		// A visit does not count as a link: a neighbor link replaces it.
+		if l := o.config.Endpoint.FindLink(c.serial); l != nil && (o.IsNeighbor(l) || o.isAwaitingAnswer(l)) {
+			continue
+		}
+		if o.isDue(now, retryAt) {
+			best, bestPreference, bestRetryAt = c, preference, retryAt
+		}
+	}
+	return best
+}
+
+func (o *Overlay) getStratumPreference(s stratum, quotas, counts stratumCounts) int {
+	total := counts.getTotal()
+	switch {
+	case s == stratumLeaf && total < minLinkCount:
+		return preferLeaf
+	case counts[s] < quotas[s]:
+		return preferDeficit
+	case s == stratumLeaf, total >= quotas.getTotal(), s == stratumNAT && o.config.Link.Metered && total >= 2*minLinkCount:
+		return preferNever
+	}
+	return preferBorrowed + counts[s] - quotas[s]
+}
+
+func (o *Overlay) getMaxRetryDelay(isImportant bool) time.Duration {
+	switch {
+	case o.neighborCount == 0:
+		return isolatedRetryDelay
+	case isImportant, o.isUrgent():
+		return urgentRetryDelay
+	}
+	return optionalRetryDelay
+}
+
+// handleWelcome confirms a dialed neighbor link. Only then may it displace another.
+func (o *Overlay) handleWelcome(now time.Duration, state *linkState, body []byte) error {
+	reader := wire.NewReader(body)
+	observed, rendezvous := reader.AddrPort(), readRendezvous(reader)
+	if err := reader.Err(); err != nil || state.isWelcomed || state.candidate == nil {
+		return err
+	}
+	state.isWelcomed = true
+	o.nat.addObservation(state.link.Certificate().Serial, observed)
+	c := state.candidate
+	c.failureCount, c.isFormer = 0, false
+	if len(c.rendezvous) > 0 && len(rendezvous) > 0 && areUsableAddresses(rendezvous, c.address) {
+		c.rendezvous = rendezvous
+	}
+	o.closeSurplus(now, state)
+	o.markStateChanged(now)
+	o.wakeAt(now)
+	return nil
+}
+
+// closeSurplus closes confirmed links above the quotas: retiring ones first, then the newest of the stratum
+// with the largest surplus. It keeps newcomer.
+func (o *Overlay) closeSurplus(now time.Duration, newcomer *linkState) {
+	for quotas := o.getQuotas(); ; {
+		var victim *linkState
+		counts, welcomedCount, largestSurplus := o.countChosen(), 0, 0
+		for _, state := range o.chosen {
+			if !state.isWelcomed {
+				continue
+			}
+			welcomedCount++
+			surplus := counts[state.candidate.stratum] - quotas[state.candidate.stratum]
+			if state.isRetiring {
+				surplus = maxInboundCount
+			}
+			if state != newcomer && (victim == nil || surplus >= largestSurplus) {
+				victim, largestSurplus = state, surplus
+			}
+		}
+		if welcomedCount <= quotas.getTotal() {
+			return
+		}
+		o.closeLink(now, victim, link.ReasonEvicted)
+	}
+}
+
+// handleChosenLoss decides when the candidate of a closed link may be tried again.
+func (o *Overlay) handleChosenLoss(now time.Duration, state *linkState, reason link.CloseReason) {
+	c := state.candidate
+	c.isFormer = false
+	switch reason.Cause() {
+	case link.ReasonTimeout, link.ReasonReset, link.ReasonShutdown, link.ReasonReplaced:
+		// A former neighbor gets its slot back when it returns, which also merges a healed partition.
+		c.isFormer = !state.isRetiring
+		c.recordFailure(now)
+		o.restartSearch(now)
+	case link.ReasonEvicted, link.ReasonFull:
+		c.recordRefusal(now)
+	default:
+		c.failedAt, c.failureCount = now, maxFailureCount
+	}
+	if state.isRetiring {
+		o.book.removeCandidate(c)
+	}
+}
+
+// recordRefusal backs off for longer than after a timeout, since a full relay rarely has a slot soon.
+func (c *candidate) recordRefusal(now time.Duration) {
+	c.isFormer, c.failureCount = false, max(c.failureCount, 6)
+	c.recordFailure(now)
+}
+
+// probeNeighbors tests the other links after one has timed out, since a partition or an outage ends many at once.
+func (o *Overlay) probeNeighbors(now time.Duration) {
+	if now < o.selection.nextProbeAt {
+		return
+	}
+	o.selection.nextProbeAt = now + probeInterval
+	for l, state := range o.links.All() {
+		// The many inbound links of a public relay are tested when their slots are needed.
+		if (state.role != roleInbound || o.admission.limit <= maxTranslatedInboundCount) && now-l.LastHeard() > probeInterval/4 {
+			l.Probe()
+		}
+	}
+}
+
+// handleReconnection forgets the failures of an outage, which say nothing about the candidates.
+func (o *Overlay) handleReconnection(now time.Duration) {
+	for _, c := range slices.Concat(o.book.candidates, o.discovery.bootstrap, o.pinned) {
+		c.failureCount = 0
+	}
+	o.selection.resetBudgets(o.pace)
+	o.restartSearch(now)
+	o.wakeAt(now)
+}
+
+// connectPinned dials the pinned addresses that have no neighbor link.
+func (o *Overlay) connectPinned(now time.Duration) {
+	for _, c := range o.pinned {
+		if c.inUse || c.serial == o.config.Certificate.Serial {
+			continue
+		}
+		if state := o.findConfiguredLink(c); state != nil && state.role.isNeighbor() {
+			continue
+		}
+		if o.isDue(now, c.getRetryTime(o.getMaxRetryDelay(true))) {
+			o.startAttempt(now, c, rolePinned)
+		}
+	}
+}
+
+// findConfiguredLink returns the state of the link to a configured address, or nil.
+func (o *Overlay) findConfiguredLink(c *candidate) *linkState {
+	for l, state := range o.links.All() {
+		if l.IsOpen() && c.matchesLink(l) {
+			return state
+		}
+	}
+	return nil
+}
+
+func (c *candidate) matchesLink(l *link.Link) bool {
+	return l.Address() == c.address || l.Certificate().Serial == c.serial
+}
+
+func (o *Overlay) isPinned(l *link.Link) bool {
+	return slices.ContainsFunc(o.pinned, func(c *candidate) bool { return c.matchesLink(l) })
+}

@@ -1,0 +1,75 @@
+package overlay
+
+import (
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/wire"
+)
+
+const (
+	stateVersion = 1
+	// saveDelay lets the changes of a join share one write.
+	saveDelay = 2 * time.Second
+	// saveInterval is the mean time between writes after the first few, to spare flash memory.
+	saveInterval = 10 * time.Minute
+
+	savedTrusted  = 1
+	savedNeighbor = 2
+)
+
+// saver schedules the writes of the address book.
+type saver struct {
+	saveAt time.Duration
+	delay  time.Duration // doubles with each write, up to saveInterval
+}
+
+func newSaver() saver { return saver{saveAt: wire.Never, delay: saveDelay} }
+
+func (o *Overlay) markStateChanged(now time.Duration) {
+	o.saver.saveAt = min(o.saver.saveAt, now+o.saver.delay)
+	o.wakeAt(o.saver.saveAt)
+}
+
+func (o *Overlay) saveState(now time.Duration) {
+	if o.isDue(now, o.saver.saveAt) {
+		o.saver = saver{saveAt: wire.Never, delay: min(2*o.saver.delay, saveInterval)}
+		o.config.SaveState(o.encodeState())
+	}
+}
+
+func (o *Overlay) encodeState() []byte {
+	encoded := append([]byte{stateVersion, byte(o.nat.score)}, o.book.rankKey[:]...)
+	for _, c := range o.book.candidates {
+		isNeighbor := c.isFormer && c.failureCount < maxFailureCount && o.isUrgent() || c.inUse && o.hasNeighbor(c.serial)
+		encoded = append(c.appendTo(encoded), encodeBool(c.isTrusted)*savedTrusted|encodeBool(isNeighbor)*savedNeighbor)
+		encoded = binary.BigEndian.AppendUint32(encoded, c.source)
+	}
+	return encoded
+}
+
+// restoreState fills the address book. The neighbors of the last run are dialed first, so a restart
+// gives an attacker no new chance to be chosen. After an error, the entries before it remain.
+func (o *Overlay) restoreState(encoded []byte) error {
+	if len(encoded) == 0 {
+		return nil
+	}
+	reader := wire.NewReader(encoded)
+	version, score, rankKey := reader.Byte(), int8(reader.Byte()), reader.Bytes(len(o.book.rankKey))
+	if version != stateVersion {
+		return fmt.Errorf("state version %d, expected %d", version, stateVersion)
+	}
+	o.nat.score = min(max(score, -maxNATScore), maxNATScore)
+	copy(o.book.rankKey[:], rankKey)
+	for reader.Len() > 0 {
+		d, flags, source := readDescriptor(reader), reader.Byte(), reader.Uint32()
+		if reader.Err() != nil {
+			break
+		}
+		if c := o.book.addDescriptor(d, source, flags&savedTrusted != 0, o.book.limits[d.stratum]); c != nil {
+			c.isFormer = flags&savedNeighbor != 0
+		}
+	}
+	return reader.Err()
+}

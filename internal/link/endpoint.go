@@ -164,7 +164,8 @@ func (e *Endpoint) openLink(now time.Duration, s *session.Session) {
 		return
 	}
 	l := &Link{
-		endpoint: e, session: s, slot: slices.Index(e.links, nil), openedAt: now, lastHeardAt: now, deadline: wire.Never,
+		endpoint: e, session: s, slot: slices.Index(e.links, nil), openedAt: now, lastHeardAt: now,
+		confirmedAt: wire.Never, deadline: wire.Never,
 		path: newPath(e.config.Session.Link, certificate.Link, s.HandshakeRoundTrip()),
 	}
 	l.maxPlaintextSize = l.path.packetSize - l.getPacketOverhead()
@@ -190,9 +191,11 @@ func (e *Endpoint) resolveConflict(now time.Duration, s *session.Session) error 
 	if old == nil {
 		return nil
 	}
-	simultaneous := !old.closed && old.IsInitiator() != s.IsInitiator() && now-old.openedAt < 8*old.RetransmitTimeout()
-	if simultaneous && old.IsInitiator() == (localSerial < remoteSerial) {
-		old.Probe() // in case the remote peer restarted within that time
+	// The higher serial number always yields its own dial. The lower one cannot tell a late simultaneous dial from
+	// a restart, so it refuses the dial only until shortly after the other end is known to have the old link.
+	simultaneous := s.IsInitiator() || now-min(now, old.confirmedAt) < 8*old.RetransmitTimeout()
+	if !old.closed && old.IsInitiator() != s.IsInitiator() && old.IsInitiator() == (localSerial < remoteSerial) && simultaneous {
+		old.Probe() // in case the remote peer has restarted
 		return ErrAlreadyLinked
 	}
 	old.Close(ReasonReplaced)

@@ -20,6 +20,7 @@ type Link struct {
 	slot     int // index in Endpoint.links and in every Table; reused after HandleLinkDown
 
 	openedAt, lastHeardAt time.Duration
+	confirmedAt           time.Duration // arrival of the first authenticated packet
 	maxPlaintextSize      int
 
 	sender   sender

@@ -154,7 +154,7 @@ func TestIdleLinkFollowsANewAddressAndNoticesARestart(t *testing.T) {
 }
 
 func TestSimultaneousDialsLeaveOneWorkingLink(t *testing.T) {
-	for seed := range uint64(50) {
+	for seed := range uint64(300) {
 		network := virtualnet.New(seed, 0.2)
 		first, second := newTestNode(network, 1, cellular), newTestNode(network, 2, cellular)
 		first.dial(t, 0, second)

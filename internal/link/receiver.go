@@ -74,7 +74,7 @@ func (r *receiver) handleAcknowledgementSent() {
 // handlePacket processes the plaintext of an authenticated packet.
 func (l *Link) handlePacket(now time.Duration, packetNumber uint64, plaintext []byte) {
 	r := &l.receiver
-	l.lastHeardAt = now
+	l.lastHeardAt, l.confirmedAt = now, min(l.confirmedAt, now)
 	l.handleRemoteActivity(now)
 	l.markDirty()
 	if r.packets.add(packetNumber); packetNumber == r.packets.largest {

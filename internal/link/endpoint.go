@@ -156,7 +156,9 @@ func (l *Link) getPacketOverhead() int { return getHeaderSize(l.Address()) + ses
 func (e *Endpoint) openLink(now time.Duration, s *session.Session) {
 	certificate := s.Certificate()
 	if err := e.resolveConflict(now, s); err != nil {
-		s.Send(now, []byte{frameClose, byte(ReasonReplaced)})
+		if !s.IsInitiator() { // a responder never establishes a session that its initiator drops silently
+			s.Send(now, []byte{frameClose, byte(ReasonReplaced)})
+		}
 		s.Close()
 		if s.IsInitiator() {
 			e.handler.HandleDialFailed(now, session.DialRequest{Address: s.Address(), Purpose: s.Purpose(), Token: s.Token()}, err)

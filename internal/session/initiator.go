@@ -214,11 +214,14 @@ func (t *Table) completeDial(now time.Duration, s *Session, response []byte) err
 	t.removeDial(s)
 	h.noise, h.message = nil, nil
 	h.expiresAt, h.interval = now+pendingTimeout, s.roundTrip*3/2+timerSlack
-	// The host usually sends data now, whose acknowledgment makes a reply to this confirmation unnecessary.
-	s.sendConfirmation(now, false)
 	t.scheduleRetransmission(now, s)
 	t.counters.Established++
 	t.host.HandleEstablished(now, s)
+	// A session that the host has just closed is not confirmed, so it cannot replace another at the responder.
+	if s.state == stateEstablished {
+		// The host usually sends data now, whose acknowledgment makes a reply to this confirmation unnecessary.
+		s.sendConfirmation(now, false)
+	}
 	return nil
 }
 

@@ -1,0 +1,324 @@
+package reconcile
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/ledger"
+	"marrowbasin.example/quorumcast/internal/link"
+	"marrowbasin.example/quorumcast/internal/wire"
+)
+
+const (
+	// The first query has ranges of firstRangeSize known orders, then firstRangeGrowth times as many
+	// in each older range, because most differences are recent.
+	firstRangeSize   = 8
+	firstRangeGrowth = 4
+	// A range that differs is split into at most splitFanOut ranges of at least minSplitSize known orders.
+	splitFanOut  = 24
+	minSplitSize = 12
+	// maxListSize is the number of known orders up to which a range that differs is sent as a list.
+	maxListSize = 48
+	// maxPendingRanges limits the ranges of one comparison. Newest-first order keeps honest ones far below it.
+	maxPendingRanges = 4096
+
+	// A query and an answer each take about messageTime of the slower link, within these bounds.
+	messageTime    = 400 * time.Millisecond
+	minQueryBytes  = 400
+	maxQueryBytes  = 6000
+	minEntryLimit  = 16
+	queryRangeSize = 14
+
+	// lookaheadTime is how much fetching the list of missing small orders must cover before listing pauses.
+	// Without the pause, a slow link would spend minutes on the list before the first order.
+	lookaheadTime = 10 * time.Second
+	// maxExclusiveQueries that find nothing end a comparison's precedence over the others.
+	maxExclusiveQueries = 4
+	// queryTimeoutBase allows for the partner's queue.
+	queryTimeoutBase = 4 * time.Second
+)
+
+// pendingRange is a range that has yet to be compared.
+type pendingRange struct {
+	keys        ledger.Range
+	isDifferent bool // a fingerprint would tell nothing new
+}
+
+// comparison is the search for the orders that one partner holds and this peer does not know.
+type comparison struct {
+	pending        []pendingRange // disjoint, oldest first
+	query          *query
+	isRestartDue   bool // begin with the range of the partner's latest digest
+	queryCount     int
+	fruitlessCount int // queries since the last one that found an order
+}
+
+// query is an unanswered Query.
+type query struct {
+	Query
+	sentAt, timeoutAt time.Duration
+}
+
+func (r *Reconciler) startComparison(p *partner) {
+	if p.comparison == nil {
+		p.comparison = &comparison{}
+	}
+	p.comparison.isRestartDue = true
+}
+
+func (r *Reconciler) endComparison(p *partner) {
+	if p.comparison != nil && p.comparison.query == r.activeQuery {
+		r.activeQuery = nil
+	}
+	p.comparison = nil
+}
+
+func (r *Reconciler) completeComparison(p *partner) {
+	r.endComparison(p)
+	p.isConfirmed, p.isFinalDue, p.notHeldRun = true, true, 0
+	p.isProvisional = p.isProvisional || r.missing.getCount() > 0
+}
+
+// advanceComparisons sends the next query. Only one is normally unanswered, so that several partners do not
+// list the same orders; another partner waits for it no longer than its own answer could take.
+func (r *Reconciler) advanceComparisons(now time.Duration) {
+	var next *partner
+	for _, p := range r.partners.All() {
+		if r.isReadyToQuery(now, p) && (next == nil || hasPrecedence(p, next)) {
+			next = p
+		}
+	}
+	if next == nil {
+		return
+	}
+	if active := r.activeQuery; active != nil {
+		answerTime := link.ComputeTransmitTime(active.EntryLimit*listedEntrySize, r.config.Link.DownlinkKbit)
+		if !r.isDue(now, active.sentAt+3*next.link.RetransmitTimeout()+2*answerTime) {
+			return
+		}
+	}
+	if !r.sendQuery(now, next) {
+		r.completeComparison(next)
+	}
+	r.wakeAt(now) // for the partners that wait
+}
+
+// hasPrecedence prefers a comparison that is under way and productive, and then the faster partner.
+func hasPrecedence(a, b *partner) bool {
+	rank := func(c *comparison) int {
+		switch {
+		case c.fruitlessCount >= maxExclusiveQueries:
+			return c.fruitlessCount / maxExclusiveQueries * 2
+		case c.queryCount == 0:
+			return 1
+		}
+		return 0
+	}
+	if rankA, rankB := rank(a.comparison), rank(b.comparison); rankA != rankB {
+		return rankA < rankB
+	}
+	const typicalAnswerBytes = 4000
+	return a.estimateCompletionTime(typicalAnswerBytes) < b.estimateCompletionTime(typicalAnswerBytes)
+}
+
+func (r *Reconciler) isReadyToQuery(now time.Duration, p *partner) bool {
+	c := p.comparison
+	if c == nil || c.query != nil || !r.isUsable(now, p) {
+		return false
+	}
+	if !c.isRestartDue && (r.hasEnoughListed() || p.getListingAllowance() < minEntryLimit) ||
+		r.missing.getCount()+minEntryLimit > maxMissingOrders {
+		return false
+	}
+	return r.isDue(now, p.exchangeBudget.ReadyAt(now, 1))
+}
+
+func (r *Reconciler) hasEnoughListed() bool {
+	lookahead := computeBytesIn(lookaheadTime, r.config.Link.DownlinkKbit) / estimateTransferBytes(0)
+	return len(r.missing.bySize[sizeSmall]) > max(lookahead, 2*minEntryLimit)
+}
+
+// sendQuery sends the newest pending ranges. It returns false if the comparison is complete.
+func (r *Reconciler) sendQuery(now time.Duration, p *partner) bool {
+	c, local, remote := p.comparison, &r.config.Link, p.getClass()
+	if p.digest.matches(r.summarizeKnown(p.digest.getRange())) {
+		return false
+	}
+	q := &query{sentAt: now, Query: Query{Salt: r.config.Random.Uint32(), EntryLimit: minEntryLimit}}
+	if !r.hasEnoughListed() {
+		affordable := computeBytesIn(messageTime, min(local.DownlinkKbit, remote.UplinkKbit)) / listedEntrySize
+		q.EntryLimit = min(max(affordable, minEntryLimit), MaxListedEntries, maxMissingOrders-r.missing.getCount())
+	}
+	q.EntryLimit = max(0, min(q.EntryLimit, p.getListingAllowance()))
+	if c.isRestartDue {
+		c.isRestartDue, c.pending = false, r.splitRange(nil, p.digest.getRange(), firstRangeSize, firstRangeGrowth)
+		c.pending[len(c.pending)-1].isDifferent = true // as a list, it repairs a recent loss in one round trip
+	}
+	byteLimit := min(max(computeBytesIn(messageTime, min(local.UplinkKbit, remote.DownlinkKbit)), minQueryBytes), maxQueryBytes)
+	for byteCount := 0; byteCount < byteLimit && len(c.pending) > 0 && len(q.Ranges) < MaxQueryRanges; {
+		if described, isDescribed := r.describeNewestRange(c, q.Salt); isDescribed {
+			q.Ranges = append(q.Ranges, described)
+			byteCount += queryRangeSize + 4*len(described.ShortIDs)
+		}
+	}
+	if len(q.Ranges) == 0 {
+		return false
+	}
+	body := q.Encode()
+	q.timeoutAt = now + queryTimeoutBase + 8*p.link.RetransmitTimeout() +
+		4*link.ComputeTransmitTime(len(body), min(local.UplinkKbit, remote.DownlinkKbit)) +
+		4*link.ComputeTransmitTime(q.EntryLimit*listedEntrySize+r.fetcher.outstandingBytes, min(local.DownlinkKbit, remote.UplinkKbit))
+	c.query, r.activeQuery = q, q
+	c.queryCount++
+	p.isProvisional = p.isProvisional || r.missing.getCount() > 0
+	r.progress.queryCount++
+	r.sendUrgent(p, KindQuery, body)
+	return true
+}
+
+// describeNewestRange takes the newest pending range and describes it, unless it has left the window or must be split.
+func (r *Reconciler) describeNewestRange(c *comparison, salt uint32) (QueryRange, bool) {
+	next := c.pending[len(c.pending)-1]
+	c.pending = c.pending[:len(c.pending)-1]
+	if start := r.ledger.WindowStart(); next.keys.From.IssuedAt < start {
+		next.keys.From = ledger.Key{IssuedAt: start}
+	}
+	described := QueryRange{Keys: next.keys}
+	if next.keys.IsEmpty() {
+		return described, false
+	}
+	switch known := r.summarizeKnown(next.keys); {
+	case known.Count <= 2 || next.isDifferent && known.Count <= maxListSize:
+		described.IsList = true
+		for entry := range r.ledger.Index().Descending(next.keys) {
+			described.ShortIDs = append(described.ShortIDs, computeShortID(salt, &entry.ID))
+		}
+		r.missing.visit(next.keys, func(order *missingOrder) {
+			described.ShortIDs = append(described.ShortIDs, computeShortID(salt, &order.ID))
+		})
+	case !next.isDifferent:
+		described.Fingerprint = computeFingerprint(salt, known)
+	default:
+		start := len(c.pending)
+		c.pending = r.splitRange(c.pending, next.keys, max(minSplitSize, known.Count/splitFanOut), 1)
+		if len(c.pending) == start+1 { // false listings with one key; no split can separate them
+			c.pending = c.pending[:start]
+		}
+		return described, false
+	}
+	return described, true
+}
+
+// splitRange appends parts of keys to pending, oldest first. The newest part has about size known orders,
+// and each older one growth times as many.
+func (r *Reconciler) splitRange(pending []pendingRange, keys ledger.Range, size, growth int) []pendingRange {
+	start := len(pending)
+	for ; ; size *= growth {
+		bound, found := r.findKnownSplitKey(keys.To, size)
+		if !found || bound.Compare(keys.From) <= 0 {
+			break
+		}
+		// A bound needs its ID prefix only between orders with the same issue time.
+		if short := (ledger.Key{IssuedAt: bound.IssuedAt}); short.Compare(keys.From) > 0 &&
+			r.summarizeKnown(ledger.Range{From: short, To: bound}).Count == 0 {
+			bound = short
+		}
+		pending, keys.To = append(pending, pendingRange{keys: ledger.Range{From: bound, To: keys.To}}), bound
+	}
+	pending = append(pending, pendingRange{keys: keys})
+	slices.Reverse(pending[start:])
+	return pending
+}
+
+func (r *Reconciler) expireQuery(now time.Duration, p *partner) {
+	c := p.comparison
+	if c == nil || c.query == nil || !r.isDue(now, c.query.timeoutAt) {
+		return
+	}
+	r.endComparison(p)
+	r.startComparison(p)
+	p.comparison.fruitlessCount = c.fruitlessCount + maxExclusiveQueries
+	p.exchangeBudget.Charge(now, 1)
+	r.backOff(now, p, "query timed out")
+}
+
+func (r *Reconciler) handleAnswer(now time.Duration, p *partner, body []byte) error {
+	answer, err := DecodeAnswer(body)
+	c := p.comparison
+	if err != nil || c == nil || c.query == nil || answer.Salt != c.query.Salt {
+		return err
+	}
+	q := c.query
+	if err := checkAnswer(&q.Query, &answer); err != nil {
+		return err
+	}
+	if c.query = nil; r.activeQuery == q {
+		r.activeQuery = nil
+	}
+	var entries []ListedEntry
+	for index, result := range slices.Backward(answer.Ranges) {
+		keys := q.Ranges[index].Keys
+		entries = append(entries, result.Entries...)
+		if result.Outcome == OutcomeTruncated && len(result.Entries) > 0 {
+			keys.To = result.Entries[len(result.Entries)-1].getKey()
+		}
+		isOpen := result.Outcome == OutcomeTruncated || result.Outcome == OutcomeDifferent && result.Count > 0
+		if isOpen && len(c.pending) < maxPendingRanges {
+			c.pending = append(c.pending, pendingRange{keys: keys, isDifferent: true})
+		}
+	}
+	if r.addListed(now, p, entries) > 0 {
+		c.fruitlessCount = 0
+	} else {
+		c.fruitlessCount++
+	}
+	p.exchangeBudget.Charge(now, 1)
+	if len(c.pending) == 0 && !c.isRestartDue {
+		r.completeComparison(p)
+	}
+	r.wakeAt(now)
+	return nil
+}
+
+// checkAnswer verifies that an answer stays within its query.
+func checkAnswer(q *Query, answer *Answer) error {
+	if len(answer.Ranges) != len(q.Ranges) {
+		return fmt.Errorf("%w: answer has %d ranges, expected %d", wire.ErrMalformed, len(answer.Ranges), len(q.Ranges))
+	}
+	entryCount := 0
+	for index, result := range answer.Ranges {
+		asked := &q.Ranges[index]
+		if entryCount += len(result.Entries); entryCount > q.EntryLimit {
+			return fmt.Errorf("%w: answer lists more than %d orders", wire.ErrMalformed, q.EntryLimit)
+		}
+		if asked.IsList && result.Outcome == OutcomeDifferent {
+			return fmt.Errorf("%w: range %d of an answer has a count, expected a listing", wire.ErrMalformed, index)
+		}
+		for _, entry := range result.Entries {
+			if key := entry.getKey(); key.Compare(asked.Keys.From) < 0 || key.Compare(asked.Keys.To) >= 0 {
+				return fmt.Errorf("%w: listed order %s is outside range %d", wire.ErrMalformed, entry.ID, index)
+			}
+		}
+	}
+	return nil
+}
+
+// addListed records the entries that this peer lacks, and returns their number.
+func (r *Reconciler) addListed(now time.Duration, p *partner, entries []ListedEntry) int {
+	entries = slices.DeleteFunc(entries, func(entry ListedEntry) bool {
+		return r.ledger.Contains(entry.ID) || r.missing.find(entry.ID) != nil || r.refused.contains(entry.ID, p)
+	})
+	if len(entries) == 0 {
+		return 0
+	}
+	r.progress.handleListing(now, r.missing.getCount()-r.missing.deferredCount, len(entries))
+	for _, entry := range entries {
+		if r.missing.find(entry.ID) == nil && r.missing.getCount() < maxMissingOrders {
+			isRecent := r.progress.isSynchronized && entry.IssuedAt > r.ledger.NewestIssuedAt()-maxRecentAge.Milliseconds()
+			r.missing.add(&missingOrder{ListedEntry: entry, lister: p, isRecent: isRecent})
+		}
+	}
+	p.isProvisional = true
+	return len(entries)
+}

@@ -1,0 +1,260 @@
+package reconcile
+
+import (
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/ledger"
+	"marrowbasin.example/quorumcast/internal/link"
+	"marrowbasin.example/quorumcast/internal/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+const (
+	// Requests are paced at downlinkShare of the downlink and processorShare of one core, with bursts of
+	// pacingBurst. Neither the modem's queue nor the verification queue then grows, so live orders pass.
+	downlinkShare  = 0.88
+	processorShare = 0.88
+	pacingBurst    = 100 * time.Millisecond
+	minBurstBytes  = 2400
+	// yieldFactor divides the rate of catch-up bodies while live bodies need more than yieldBacklogTime.
+	yieldFactor      = 4
+	yieldBacklogTime = 250 * time.Millisecond
+
+	// maxOutstandingBytes bounds the reassembly memory, and maxTransfers the state for one partner.
+	maxOutstandingBytes = 4 << 20
+	maxTransfers        = 512
+	// A partner's window starts at initialSourceWindow, and grows only by what it delivers in time.
+	initialSourceWindow = 32 << 10
+	minSourceWindow     = 2 << 10
+	maxSourceWindow     = 768 << 10
+
+	envelopeBytes       = 290 // typical, with three signatures and framing
+	packetOverheadBytes = 60
+	typicalPacketBytes  = 1200
+
+	// maxSkippedOrders bounds the search past orders whose sources have no room.
+	maxSkippedOrders = 64
+	// meteredPenalty makes a metered partner the last resort, and failurePenalty one that has just failed.
+	meteredPenalty = 10 * time.Second
+	failurePenalty = 20 * time.Second
+	// maxNotHeldRun refusals in a row end the assumption that a partner holds what others listed.
+	maxNotHeldRun = 24
+
+	// pollInterval is how often conditions without an event are checked: the disk and broadcast's progress.
+	pollInterval = 250 * time.Millisecond
+	// minLiveDeferral is the least time that broadcast gets for an order before catch-up fetches it too.
+	minLiveDeferral = 8 * time.Second
+)
+
+// fetcher holds the limits that all partners share.
+type fetcher struct {
+	byteBudget       wire.Budget
+	burstBytes       float64
+	processorBudget  wire.Budget // in seconds
+	outstandingBytes int
+	partials         []*partial
+}
+
+func newFetcher(class record.LinkClass) fetcher {
+	burstBytes := float64(max(computeBytesIn(pacingBurst, class.DownlinkKbit), minBurstBytes))
+	return fetcher{
+		byteBudget: wire.NewBudget(downlinkShare*link.ConvertToBytesPerSecond(class.DownlinkKbit), burstBytes),
+		burstBytes: burstBytes, processorBudget: wire.NewBudget(processorShare, pacingBurst.Seconds()),
+	}
+}
+
+// estimateTransferBytes returns the downlink bytes of an order with the given payload size.
+func estimateTransferBytes(payloadSize int) int {
+	size := payloadSize + envelopeBytes
+	return size + size*packetOverheadBytes/typicalPacketBytes
+}
+
+func (r *Reconciler) estimateVerificationTime() time.Duration {
+	return time.Duration(r.ledger.Chain().Head().Threshold) * r.config.PublicKeyCost
+}
+
+// estimateCompletionTime returns how long p would take to deliver size more bytes.
+func (p *partner) estimateCompletionTime(size int) time.Duration {
+	class := p.getClass()
+	estimate := max(p.latency, 2*p.link.RoundTrip()) + link.ComputeTransmitTime(p.outstandingBytes+size, class.UplinkKbit)
+	if class.Metered {
+		estimate += meteredPenalty
+	}
+	return estimate
+}
+
+// round is one pass over the missing orders, which ends with one request to each chosen partner.
+type round struct {
+	*Reconciler
+	now              time.Duration
+	sources          []source
+	outstandingLimit int
+	isYielding       bool
+	skippedCount     int
+	unavailable      []*missingOrder
+}
+
+// source is a usable partner, with the request that a round builds for it.
+type source struct {
+	*partner
+	request Request
+}
+
+func (s *source) hasRoom(now time.Duration, size int) bool {
+	return now >= s.busyUntil && len(s.transfers) < maxTransfers && len(s.request.Items) < MaxRequestItems &&
+		(s.outstandingBytes == 0 || s.outstandingBytes+size <= s.window)
+}
+
+// requestOrders requests missing orders, small before large and new before old, as far as the budgets allow.
+func (r *Reconciler) requestOrders(now time.Duration) {
+	f := &r.fetcher
+	if r.missing.getCount() == 0 {
+		return
+	}
+	// Waiting for half a burst lets requests share packets.
+	if !r.isDue(now, max(f.byteBudget.ReadyAt(now, f.burstBytes/2), f.processorBudget.ReadyAt(now, pacingBurst.Seconds()/2))) {
+		return
+	}
+	pass := round{Reconciler: r, now: now}
+	pass.isYielding = r.config.LiveBacklog() > computeBytesIn(yieldBacklogTime, r.config.Link.DownlinkKbit)
+	roundTrip := wire.Never
+	for _, p := range r.partners.All() {
+		if r.isUsable(now, p) {
+			r.isDue(now, p.busyUntil)
+			pass.sources, roundTrip = append(pass.sources, source{partner: p}), min(roundTrip, p.link.MinRoundTrip())
+		}
+	}
+	if len(pass.sources) == 0 {
+		return
+	}
+	// At 20% loss, a request and a response of many packets take about six round trips.
+	pass.outstandingLimit = min(max(computeBytesIn(time.Second+6*roundTrip, r.config.Link.DownlinkKbit), 2*minBurstBytes), maxOutstandingBytes)
+
+	pass.requestSizeClass(sizeSmall)
+	pass.requestPieces()
+	pass.requestSizeClass(sizeMedium)
+	pass.requestSizeClass(sizeLarge)
+
+	for _, s := range pass.sources {
+		if len(s.request.Items) > 0 {
+			r.sendUrgent(s.partner, KindRequest, s.request.Encode())
+			r.wakeAt(now) // to find the next deadline, or to go on after a full request
+		}
+	}
+	for _, order := range pass.unavailable {
+		r.dropMissing(now, order)
+	}
+}
+
+// hasBudget reports whether the round may request more.
+func (pass *round) hasBudget() bool {
+	f := &pass.fetcher
+	if f.outstandingBytes >= pass.outstandingLimit || pass.skippedCount >= maxSkippedOrders {
+		return false
+	}
+	if pass.ledger.UnwrittenBytes()+2*f.outstandingBytes >= ledger.MaxCatchUpBacklogBytes {
+		pass.wakeAt(pass.now + pollInterval/8)
+		return false
+	}
+	return f.byteBudget.Available(pass.now) >= 0 && f.processorBudget.Available(pass.now) >= 0
+}
+
+func (pass *round) requestSizeClass(sizeClass int) {
+	for _, order := range pass.missing.bySize[sizeClass] {
+		if order.isRequested || pass.hasEnvelope(order) {
+			continue
+		}
+		if !pass.hasBudget() {
+			return
+		}
+		if !pass.isLeftToBroadcast(order) {
+			pass.requestOrder(order)
+		}
+	}
+}
+
+// isLeftToBroadcast reports whether broadcast is fetching order and has not had its time yet.
+func (pass *round) isLeftToBroadcast(order *missingOrder) bool {
+	isLive := pass.config.IsLive(order.ID.Prefix())
+	if isLive && order.liveUntil == 0 {
+		order.liveUntil = pass.now + minLiveDeferral
+		if classifySize(order.PayloadSize) != sizeSmall {
+			order.liveUntil += 4 * link.ComputeTransmitTime(max(pass.config.LiveBacklog(), order.PayloadSize), pass.config.Link.DownlinkKbit)
+		}
+	}
+	pass.missing.setDeferred(order, isLive && pass.now < order.liveUntil)
+	if order.isDeferred {
+		pass.wakeAt(pass.now + 4*pollInterval)
+	}
+	return order.isDeferred
+}
+
+func (pass *round) requestOrder(order *missingOrder) {
+	item, size := RequestItem{ID: order.ID, Value: order.PayloadSize}, estimateTransferBytes(order.PayloadSize)
+	s := pass.chooseSource(order, size)
+	if s == nil {
+		return
+	}
+	if pass.needsPieces(order, s.partner) {
+		if !pass.startPartial(order) {
+			pass.skippedCount++
+			return
+		}
+		item.Value, size = 0, estimateTransferBytes(0)
+	}
+	order.isRequested = true
+	pass.fetcher.processorBudget.Charge(pass.now, pass.estimateVerificationTime().Seconds())
+	pass.addTransfer(s, order, item, size)
+}
+
+// chooseSource returns the partner that would deliver size bytes of order first, or nil if the order must wait.
+// It prefers waiting for a fast partner to asking a much slower one.
+func (pass *round) chooseSource(order *missingOrder, size int) *source {
+	var chosen *source
+	chosenTime, bestTime := wire.Never, wire.Never
+	isListerOnly := order.isListerOnly && slices.ContainsFunc(pass.sources, func(s source) bool { return s.partner == order.lister })
+	for index := range pass.sources {
+		s := &pass.sources[index]
+		mayHold := s.isAhead && s.notHeldRun < maxNotHeldRun && order.IssuedAt <= s.digest.Until && !isListerOnly
+		if s.partner != order.lister && !mayHold || pass.refused.contains(order.ID, s.partner) {
+			continue
+		}
+		estimate := s.estimateCompletionTime(size)
+		if s.partner == order.lastFailed {
+			estimate += failurePenalty
+		}
+		bestTime = min(bestTime, estimate)
+		if estimate < chosenTime && s.hasRoom(pass.now, size) {
+			chosen, chosenTime = s, estimate
+		}
+	}
+	switch {
+	case bestTime == wire.Never:
+		pass.unavailable = append(pass.unavailable, order)
+	case chosen != nil && chosenTime <= 2*bestTime+time.Second:
+		return chosen
+	default:
+		pass.skippedCount++
+	}
+	return nil
+}
+
+func (pass *round) addTransfer(s *source, order *missingOrder, item RequestItem, size int) {
+	f := &pass.fetcher
+	if len(s.request.Items) == 0 {
+		s.request.FirstTag = s.nextTag
+	}
+	s.request.Items = append(s.request.Items, item)
+	s.outstandingBytes += size
+	f.outstandingBytes += size
+	t := transfer{order: order, item: item, tag: s.nextTag, size: size, charge: size, sentAt: pass.now}
+	t.expectedTime = 4*s.link.RetransmitTimeout() + link.ComputeTransmitTime(s.outstandingBytes, s.getClass().UplinkKbit) +
+		link.ComputeTransmitTime(f.outstandingBytes+pass.config.LiveBacklog(), pass.config.Link.DownlinkKbit)
+	if pass.isYielding && classifySize(order.PayloadSize) != sizeSmall {
+		t.charge *= yieldFactor
+	}
+	f.byteBudget.Charge(pass.now, float64(t.charge))
+	s.transfers = append(s.transfers, t)
+	s.nextTag++
+}

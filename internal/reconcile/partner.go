@@ -1,0 +1,118 @@
+package reconcile
+
+import (
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/link"
+	"marrowbasin.example/quorumcast/internal/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+const (
+	// A partner can make this peer send exchangeBurst digests and queries that find nothing, and then one
+	// for each probe interval. Each order that it lists and that proves real earns exchangeRefund more.
+	exchangeBurst  = 16
+	exchangeRefund = 2
+
+	// A partner may have initialListingAllowance listed orders outstanding, plus listingAllowanceGrowth
+	// for each one that has proved real. This bounds what a false listing can cost.
+	initialListingAllowance = 256
+	listingAllowanceGrowth  = 8
+
+	minBackoff = time.Second
+	maxBackoff = 2 * time.Minute
+)
+
+// partner is the state of one link.
+type partner struct {
+	link *link.Link
+
+	// The digest exchange.
+	digest         Digest // the latest that the partner sent
+	hasDigest      bool
+	isConfirmed    bool // at some time, the partner had nothing that this peer did not know
+	isAhead        bool // it held more than this peer, so it is asked for orders that others listed
+	isProvisional  bool // its last comparison counted missing orders as known
+	isFinalDue     bool
+	isServed       bool // it is catching up from this peer, until servedUntil
+	evaluateAt     time.Duration
+	exchangedAt    time.Duration // last digest in either direction
+	sentAt         time.Duration // last digest to the partner
+	sentCount      int           // the ledger's count at sentAt
+	residual       residual
+	exchangeBudget wire.Budget
+	comparison     *comparison
+
+	// This peer as a client.
+	listedCount, provenCount int // missing orders that it listed; listed orders that were accepted
+	transfers                []transfer
+	outstandingBytes         int
+	window                   int // limit of outstandingBytes
+	nextTag                  uint16
+	notHeldRun, busyRun      uint8 // consecutive refusals
+	latency                  time.Duration
+	deliveredAt, busyUntil   time.Duration
+	backoff, backoffUntil    time.Duration
+
+	// This peer as a server.
+	servedUntil time.Duration
+	service     *service
+}
+
+func newPartner(l *link.Link, local record.LinkClass) partner {
+	return partner{
+		link: l, evaluateAt: wire.Never, window: initialSourceWindow,
+		exchangeBudget: wire.NewBudget(1/computeProbeInterval(local).Seconds(), exchangeBurst),
+		deliveredAt:    longAgo, busyUntil: longAgo, backoffUntil: longAgo,
+	}
+}
+
+func (p *partner) getClass() *record.LinkClass { return &p.link.Certificate().Link }
+
+func (p *partner) isComparing() bool { return p.comparison != nil || p.evaluateAt != wire.Never }
+
+func (p *partner) getListingAllowance() int {
+	return initialListingAllowance + listingAllowanceGrowth*min(p.provenCount, maxMissingOrders) - p.listedCount
+}
+
+func (p *partner) handleListedOrderAccepted(now time.Duration) {
+	p.provenCount++
+	p.exchangeBudget.Charge(now, -exchangeRefund)
+}
+
+// isUsable reports whether this peer may ask p for anything now.
+func (r *Reconciler) isUsable(now time.Duration, p *partner) bool {
+	return p.hasDigest && p.link.IsOpen() && !r.config.IsBlocked(p.link) && r.isDue(now, p.backoffUntil)
+}
+
+// backOff stops asking p for a time that doubles with each failure. Slowness is no proof, so it never bans.
+func (r *Reconciler) backOff(now time.Duration, p *partner, reason string) {
+	if now < p.backoffUntil {
+		return
+	}
+	p.backoff = min(max(2*p.backoff, minBackoff), maxBackoff)
+	p.backoffUntil = now + p.backoff
+	r.wakeAt(now)
+	if r.warnBudget.Take(now, 1) {
+		r.config.Logger.Info("changing catch-up partner", "reason", reason,
+			"serial", p.link.Certificate().Serial, "address", p.link.Address(), "backoff", p.backoff)
+	}
+}
+
+// sendUrgent sends a short message that the remote peer waits for. On a link with bytes to spare,
+// a second copy saves the retransmission timeout in four of five losses.
+func (r *Reconciler) sendUrgent(p *partner, kind wire.Kind, body []byte) bool {
+	const maxCopyTime = 5 * time.Millisecond
+	message := link.Message{Kind: kind, Priority: link.PriorityOrder, Body: body}
+	local, remote := &r.config.Link, p.getClass()
+	if !local.Metered && !remote.Metered && len(body) <= p.link.MaxUnfragmentedSize() &&
+		link.ComputeTransmitTime(len(body)+packetOverheadBytes, min(local.UplinkKbit, remote.DownlinkKbit)) <= maxCopyTime {
+		message.Copies = 1
+	}
+	return p.link.Send(message)
+}
+
+// computeBytesIn returns the bytes that a link rate in kbit/s carries in duration, at most 1 GiB.
+func computeBytesIn(duration time.Duration, kbit float64) int {
+	return int(min(link.ConvertToBytesPerSecond(kbit)*duration.Seconds(), 1<<30))
+}

@@ -1,0 +1,239 @@
+package reconcile
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/ledger"
+	"marrowbasin.example/quorumcast/internal/link"
+	"marrowbasin.example/quorumcast/internal/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+const (
+	// transferTimeoutBase allows for the partner's queue, which other peers share.
+	transferTimeoutBase = 1500 * time.Millisecond
+	// maxOrderFailures failed transfers drop a missing order, until a comparison lists it again.
+	maxOrderFailures = 4
+	// maxBusyRun busy refusals in a row count as a failure of the partner.
+	maxBusyRun = 4
+	busyDelay  = 300 * time.Millisecond
+)
+
+// transfer is one requested item that has not arrived.
+type transfer struct {
+	order        *missingOrder
+	item         RequestItem
+	tag          uint16
+	size, charge int // estimated bytes, and what the byte budget paid for them
+	sentAt       time.Duration
+	expectedTime time.Duration
+}
+
+func (t *transfer) getDeadline() time.Duration {
+	return t.sentAt + transferTimeoutBase + 2*t.expectedTime
+}
+
+func (p *partner) findTransfer(tag uint16) int {
+	return slices.IndexFunc(p.transfers, func(t transfer) bool { return t.tag == tag })
+}
+
+// finishTransfer removes a transfer. Unless its order is accepted, the item can then be requested again.
+func (r *Reconciler) finishTransfer(p *partner, index int) transfer {
+	t := p.transfers[index]
+	if p.transfers = slices.Delete(p.transfers, index, index+1); len(p.transfers) == 0 {
+		p.transfers = nil
+	}
+	p.outstandingBytes -= t.size
+	r.fetcher.outstandingBytes -= t.size
+	if !t.item.IsPiece {
+		t.order.isRequested = false
+	} else if body := r.findPartial(t.item.ID); body != nil {
+		body.requested &^= 1 << t.item.Value
+	}
+	return t
+}
+
+// completeTransfer finishes a transfer that has delivered verified data, and adapts the partner's window.
+func (r *Reconciler) completeTransfer(now time.Duration, p *partner, index int) {
+	t := r.finishTransfer(p, index)
+	elapsed := now - t.sentAt
+	p.latency += (elapsed - p.latency) / 8
+	p.deliveredAt, p.notHeldRun, p.busyRun = now, 0, 0
+	if elapsed > t.expectedTime {
+		p.window = max(p.window-t.size/2, minSourceWindow)
+		return
+	}
+	// Half a second of the partner's uplink is the most that one client keeps in its queue.
+	limit := computeBytesIn(time.Second/2+4*p.link.MinRoundTrip(), p.getClass().UplinkKbit)
+	p.window = max(min(p.window+t.size, limit, maxSourceWindow), minSourceWindow)
+	p.backoff -= p.backoff / 8
+}
+
+// failTransfer finishes a transfer that has delivered nothing, and returns the budget that it took.
+func (r *Reconciler) failTransfer(now time.Duration, p *partner, index int) *missingOrder {
+	t := r.finishTransfer(p, index)
+	r.fetcher.byteBudget.Charge(now, -float64(t.charge))
+	if !t.item.IsPiece {
+		r.fetcher.processorBudget.Charge(now, -r.estimateVerificationTime().Seconds())
+	}
+	r.wakeAt(now)
+	return t.order
+}
+
+// recordFailure makes the next request for order go to another partner.
+func (r *Reconciler) recordFailure(now time.Duration, p *partner, order *missingOrder) {
+	order.lastFailed = p
+	if order.failureCount++; order.failureCount >= maxOrderFailures && order.lister != nil {
+		r.dropMissing(now, order)
+	}
+}
+
+// expireTransfers cancels the transfers that are overdue, or whose order has arrived from elsewhere.
+func (r *Reconciler) expireTransfers(now time.Duration, p *partner) {
+	var tags []byte
+	hasTimeout, isStalled := false, false
+	for index := len(p.transfers) - 1; index >= 0; index-- {
+		t := &p.transfers[index]
+		isObsolete := t.order.lister == nil
+		if !isObsolete && !r.isDue(now, t.getDeadline()) {
+			continue
+		}
+		if t.size > typicalPacketBytes && len(tags) < 2*MaxRequestItems {
+			tags = binary.BigEndian.AppendUint16(tags, t.tag)
+		}
+		if isObsolete {
+			r.finishTransfer(p, index)
+			continue
+		}
+		hasTimeout, isStalled = true, isStalled || p.deliveredAt < t.sentAt || p.window == minSourceWindow
+		p.latency = max(p.latency, now-t.sentAt)
+		r.recordFailure(now, p, r.failTransfer(now, p, index))
+	}
+	if hasTimeout {
+		p.window = max(p.window/2, minSourceWindow)
+	}
+	if isStalled {
+		r.backOff(now, p, "transfer timed out")
+	}
+	if len(tags) > 0 {
+		p.link.Send(link.Message{Kind: KindCancel, Priority: link.PriorityOrder, Body: tags})
+	}
+}
+
+func (r *Reconciler) handleRefusal(now time.Duration, p *partner, body []byte) error {
+	reader := wire.NewReader(body)
+	reason := reader.Byte()
+	tags, err := decodeTags(reader)
+	if err != nil {
+		return err
+	}
+	for _, tag := range tags {
+		index := p.findTransfer(tag)
+		if index < 0 {
+			continue
+		}
+		order := r.failTransfer(now, p, index)
+		switch {
+		case reason == refusalBusy:
+			r.handleBusy(now, p)
+		case order.lister == p:
+			r.backOff(now, p, "listed order is not served")
+			r.recordFailure(now, p, order)
+		default:
+			p.notHeldRun, order.isListerOnly = min(p.notHeldRun+1, maxNotHeldRun), true
+			r.recordFailure(now, p, order)
+		}
+	}
+	return nil
+}
+
+func (r *Reconciler) handleBusy(now time.Duration, p *partner) {
+	if now < p.busyUntil {
+		return
+	}
+	p.busyUntil, p.window = now+busyDelay+p.link.RoundTrip(), max(p.window/2, minSourceWindow)
+	p.latency += busyDelay
+	if p.busyRun++; p.busyRun >= maxBusyRun {
+		p.busyRun = 0
+		r.backOff(now, p, "partner is busy")
+	}
+}
+
+// handleOrder processes an envelope, with or without its payload.
+func (r *Reconciler) handleOrder(now time.Duration, p *partner, body []byte) error {
+	reader := wire.NewReader(body)
+	tag, envelope, payload := reader.Uint16(), reader.LengthPrefixed(), reader.Rest()
+	if err := reader.Err(); err != nil || r.missing.getCount() == 0 || r.config.IsBlocked(p.link) {
+		return err
+	}
+	var order *missingOrder
+	index := p.findTransfer(tag)
+	if index >= 0 && !p.transfers[index].item.IsPiece {
+		order = p.transfers[index].order
+	} else if decoded, err := record.DecodeEnvelope(r.ledger.Chain().NetworkID(), envelope); err == nil {
+		index, order = -1, r.missing.find(decoded.ID()) // it came after its timeout, and may still be of use
+	}
+	if order == nil || order.lister == nil {
+		return nil
+	}
+	r.wakeAt(now)
+	verified, id, err := r.ledger.Verify(envelope)
+	isIncomplete := err == nil && verified.Header().Body != nil && len(payload) == 0
+	if index >= 0 {
+		if err == nil && (id != order.ID || isIncomplete && verified.Header().PayloadSize <= p.transfers[index].item.Value) {
+			r.recordFailure(now, p, r.failTransfer(now, p, index))
+			r.backOff(now, p, "response does not match the request")
+			return nil
+		}
+		r.completeTransfer(now, p, index)
+	}
+	switch {
+	case isIncomplete:
+		r.handleEnvelope(order, verified)
+		return nil
+	case err == nil:
+		err = r.acceptOrder(now, p, order, verified, payload)
+	}
+	return r.handleRejection(now, p, order, id, err)
+}
+
+// acceptOrder hands a complete order to the ledger. It does not retain payload.
+func (r *Reconciler) acceptOrder(now time.Duration, p *partner, order *missingOrder, verified *record.VerifiedOrder, payload []byte) error {
+	write := ledger.Write{Order: verified, Payload: verified.Header().InlinePayload, Origin: ledger.OriginCatchUp}
+	if verified.Header().Body != nil {
+		write.Payload = r.ledger.Intern(payload)
+	}
+	if err := r.ledger.Accept(now, write); err != nil {
+		return err
+	}
+	r.progress.fetchedCount++
+	if order.isRecent && r.config.OnRecentOrder != nil {
+		r.config.OnRecentOrder(now, verified, write.Payload, p.link)
+	}
+	r.scheduleNotification(now)
+	return nil
+}
+
+// handleRejection acts on the ledger's verdict on a copy of order whose own ID was copyID.
+// It returns err only if that proves misbehavior.
+func (r *Reconciler) handleRejection(now time.Duration, p *partner, order *missingOrder, copyID record.OrderID, err error) error {
+	switch {
+	case err == nil || errors.Is(err, wire.ErrMisbehavior):
+		return err
+	case errors.Is(err, ledger.ErrWriteBacklog): // it is requested again when the disk has caught up
+	case copyID == order.ID && (errors.Is(err, ledger.ErrNotSealed) || errors.Is(err, ledger.ErrTooOld)):
+		r.refused.add(refusal{order.ID, anySource})
+		r.discardPartial(order.ID)
+		r.missing.remove(order)
+	default:
+		r.refused.add(refusal{order.ID, int64(p.link.Certificate().Serial)})
+		r.recordFailure(now, p, order)
+		if r.warnBudget.Take(now, 1) {
+			r.config.Logger.Warn("cannot accept an order from catch-up", "order_id", order.ID, "serial", p.link.Certificate().Serial, "error", err)
+		}
+	}
+	return nil
+}

@@ -70,7 +70,7 @@ func (o *Overlay) runRound(now time.Duration, a *attempt) {
 	a.nextRoundAt = now + interval
 	o.wakeAt(a.nextRoundAt)
 	// A flood can exhaust a relay's budget for pongs, so a silent public address is sometimes dialed anyway.
-	if len(c.rendezvous) == 0 && !a.isDialing && c.failureCount%8 == 0 {
+	if len(c.rendezvous) == 0 && !a.isDialing && (c.failureCount == 0 || c.failureCount%8 == 0 && o.isUrgent()) {
 		expectsSlot := a.role != roleChosen || c.isFormer
 		if expectsSlot || a.roundCount == pingRoundCount {
 			o.dialCandidate(now, a)
@@ -83,7 +83,7 @@ func (o *Overlay) runRound(now time.Duration, a *attempt) {
 
 func (o *Overlay) sendPings(a *attempt) {
 	class := o.config.Link
-	request := ping{a.nonce, applicant{o.config.Certificate.Serial, o.getPurpose(a.role)&PurposeUrgent != 0, isHub(class), !IsRelay(class)}}
+	request := ping{a.nonce, applicant{o.config.Certificate.Serial, o.getPurpose(a)&PurposeUrgent != 0, isHub(class), !IsRelay(class)}}
 	o.config.Endpoint.SendSignal(a.address, request.appendTo([]byte{signalPing}))
 	rendezvous := a.candidate.rendezvous
 	if len(rendezvous) == 0 {
@@ -96,11 +96,12 @@ func (o *Overlay) sendPings(a *attempt) {
 	}
 }
 
-func (o *Overlay) getPurpose(linkRole role) (purpose byte) {
-	if linkRole.isNeighbor() {
+func (o *Overlay) getPurpose(a *attempt) (purpose byte) {
+	if a.role.isNeighbor() {
 		purpose |= PurposeNeighbor
 	}
-	if linkRole == rolePinned || o.isUrgent() {
+	// Every peer starts without links, so the reserved slots are for those whose attempts have failed too.
+	if a.role == rolePinned || o.isUrgent() && (o.selection.failureCount >= minLinkCount || a.candidate.stratum == stratumLeaf || a.candidate.failureCount > 0) {
 		purpose |= PurposeUrgent
 	}
 	if o.isReachable() {
@@ -110,10 +111,14 @@ func (o *Overlay) getPurpose(linkRole role) (purpose byte) {
 }
 
 func (o *Overlay) dialCandidate(now time.Duration, a *attempt) {
+	timeout := min(max(20*o.roundTrip, minDialTimeout), maxDialTimeout)
+	if !a.hasPong {
+		timeout /= 2 // the address may be dead, and each initiation is ten times as large as a ping
+	}
 	a.isDialing = true
 	err := o.config.Endpoint.Dial(now, session.DialRequest{
-		Address: a.address, Purpose: o.getPurpose(a.role), Token: uint64(a.nonce),
-		Timeout: min(max(20*o.roundTrip, minDialTimeout), maxDialTimeout), ExpectedRoundTrip: o.roundTrip,
+		Address: a.address, Purpose: o.getPurpose(a), Token: uint64(a.nonce),
+		Timeout: timeout, ExpectedRoundTrip: o.roundTrip,
 	})
 	if err != nil {
 		o.failAttempt(now, a)
@@ -138,6 +143,7 @@ func (o *Overlay) removeAttempt(now time.Duration, a *attempt) {
 func (o *Overlay) failAttempt(now time.Duration, a *attempt) {
 	o.removeAttempt(now, a)
 	a.candidate.recordFailure(now)
+	o.selection.failureCount++
 }
 
 func (o *Overlay) handlePong(now time.Duration, from netip.AddrPort, a *attempt, hasSlot bool) {
@@ -146,7 +152,7 @@ func (o *Overlay) handlePong(now time.Duration, from netip.AddrPort, a *attempt,
 	case a.isDialing:
 		o.config.Endpoint.RetryDial(now, a.address)
 	case !hasSlot && a.role == roleChosen:
-		o.removeAttempt(now, a)
+		o.failAttempt(now, a)
 		a.candidate.recordRefusal(now)
 	case a.role == roleChosen && o.hasNeighbor(a.candidate.serial):
 		o.removeAttempt(now, a)
@@ -187,13 +193,14 @@ func (o *Overlay) completeAttempt(now time.Duration, l *link.Link) {
 	o.removeAttempt(now, a)
 	o.roundTrip += (l.RoundTrip() - o.roundTrip) / 4
 	c := a.candidate
-	if a.role == roleBootstrap || a.role == rolePinned {
+	switch {
+	case a.role == roleBootstrap || a.role == rolePinned:
 		c.serial = certificate.Serial
-	} else if c.serial != certificate.Serial || !c.stratum.contains(certificate.Link) {
+	case c.serial != certificate.Serial || !c.stratum.contains(certificate.Link):
 		o.book.removeCandidate(c)
 		l.Close(link.ReasonFinished)
 		return
-	} else {
+	default:
 		c.address = l.Address()
 	}
 	c.inUse = true

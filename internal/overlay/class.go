@@ -69,13 +69,13 @@ func (s stratum) contains(class record.LinkClass) bool {
 	return s == getStratum(class) || s == stratumHub && isHub(class)
 }
 
-// computeInboundLimit returns the number of inbound links that a class accepts: 48 at 2 Mbit/s and 317 at 20 Mbit/s.
+// computeInboundLimit returns the number of inbound links that a class accepts: 64 at 2 Mbit/s and 299 at 20 Mbit/s.
 // The limit grows more slowly than the uplink, because the neighbors of a hub take a larger share of each body from it.
 func computeInboundLimit(class record.LinkClass) int {
 	if !isPublicRelay(class) {
 		return maxTranslatedInboundCount
 	}
-	return int(min(48*math.Pow(class.UplinkKbit/2000, 0.82), maxInboundCount))
+	return int(min(64*math.Pow(class.UplinkKbit/2000, 0.67), maxInboundCount))
 }
 
 // getLinkQuotas returns the number of links that a peer chooses in each stratum.
@@ -93,7 +93,7 @@ func getLinkQuotas(class record.LinkClass, canPunch bool) stratumCounts {
 	case class.Metered:
 		return stratumCounts{5, 4, 1}
 	}
-	return stratumCounts{5, 4, 3}
+	return stratumCounts{5, 3, 3}
 }
 
 // pace holds the intervals that bound a peer's background traffic.
@@ -114,7 +114,7 @@ func getPace(class record.LinkClass) pace {
 	case isPublicRelay(class):
 		return pace{2 * time.Second, 4 * time.Second, 8 * time.Second, 3 * time.Minute, 4 * time.Hour}
 	}
-	return pace{2 * time.Second, 8 * time.Second, 90 * time.Second, 30 * time.Minute, 4 * time.Hour}
+	return pace{2 * time.Second, 8 * time.Second, 2 * time.Minute, 30 * time.Minute, 4 * time.Hour}
 }
 
 // computeAffinity returns a public pseudorandom number in (0, 1] for a pair of serial numbers; lower is better.

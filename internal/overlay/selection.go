@@ -26,6 +26,7 @@ type selection struct {
 	deficitBudget  wire.Budget // fewer links than the quotas add up to
 	optionalBudget wire.Budget // a better link for an occupied slot
 	nextProbeAt    time.Duration
+	failureCount   int // attempts that have failed since the last confirmed link
 }
 
 func (s *selection) resetBudgets(p pace) {
@@ -56,7 +57,7 @@ func (o *Overlay) fillSlots(now time.Duration) {
 	activeCount := 0
 	for _, a := range o.attempts {
 		// An urgent peer does not wait for addresses that are probably dead.
-		if a.role == roleChosen && !(isUrgent && a.isOverdue()) {
+		if a.role == roleChosen && (!isUrgent || !a.isOverdue()) {
 			counts[a.candidate.stratum]++
 			activeCount++
 		}
@@ -152,10 +153,10 @@ func (o *Overlay) getMaxRetryDelay(isImportant bool) time.Duration {
 func (o *Overlay) handleWelcome(now time.Duration, state *linkState, body []byte) error {
 	reader := wire.NewReader(body)
 	observed, rendezvous := reader.AddrPort(), readRendezvous(reader)
-	if err := reader.Err(); err != nil || state.isWelcomed || state.candidate == nil {
+	if err := reader.Err(); err != nil || state.isWelcomed || state.role != roleChosen && state.role != rolePinned {
 		return err
 	}
-	state.isWelcomed = true
+	state.isWelcomed, o.selection.failureCount = true, 0
 	o.nat.addObservation(state.link.Certificate().Serial, observed)
 	c := state.candidate
 	c.failureCount, c.isFormer = 0, false

@@ -1,0 +1,227 @@
+package overlay
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/lab/netmodel"
+	"marrowbasin.example/quorumcast/internal/lab/scenario"
+	"marrowbasin.example/quorumcast/internal/link"
+)
+
+func newMixedScenario() *scenario.Scenario {
+	return newScenario(40,
+		newGroup("bootstrap", 2, 2, wiredLink), newGroup("wired", 6, 0, wiredLink), newGroup("router", 12, 0, cellularLink),
+		newGroup("cone", 16, 0, cellularLink, "nat"), newGroup("symmetric", 6, 0, lteMLink, "symmetric", "metered"))
+}
+
+func addStop(s *scenario.Scenario, atSeconds float64, groups ...string) {
+	stop := scenario.NewEvent(atSeconds, scenario.EventStop, groups...)
+	stop.Mode = scenario.StopKill
+	s.Events = append(s.Events, stop)
+}
+
+func addPartition(s *scenario.Scenario, startSeconds, endSeconds float64, sides ...[]string) {
+	partition := scenario.NewEvent(startSeconds, scenario.EventPartition)
+	partition.Sides = sides
+	s.Events = append(s.Events, partition, scenario.NewEvent(endSeconds, scenario.EventHeal))
+}
+
+func countNeighbors(n *node, isCounted func(*node) bool) int {
+	return len(slices.DeleteFunc(n.listNeighbors(), func(other *node) bool { return !isCounted(other) }))
+}
+
+func TestMixedFleetMeetsQuotasAndSettles(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, newMixedScenario())
+	f.runUntil(2 * time.Minute)
+	f.requireConnected(f.nodes)
+	isTranslated := func(n *node) bool { return n.config.Link.NAT }
+	for _, n := range f.nodes {
+		if count := countNeighbors(n, func(other *node) bool { return isHub(other.config.Link) }); count < 4 {
+			t.Errorf("node %d: hub neighbor count %d, expected at least 4", n.index, count)
+		}
+	}
+	for _, n := range f.listGroup("cone") {
+		if count := countNeighbors(n, isTranslated); !n.canPunch() || count == 0 {
+			t.Errorf("node %d behind a cone NAT: canPunch %v, punched link count %d, expected some", n.index, n.canPunch(), count)
+		}
+	}
+	for _, n := range f.listGroup("symmetric") {
+		if n.canPunch() || len(n.chosen) != 11 || n.NeighborCount() != 11 {
+			t.Errorf("leaf %d behind a symmetric NAT: canPunch %v, chosen %d, neighbor count %d, expected false, 11, 11",
+				n.index, n.canPunch(), len(n.chosen), n.NeighborCount())
+		}
+	}
+	f.runUntil(10 * time.Minute)
+	before := f.neighborEventCount
+	f.runUntil(20 * time.Minute)
+	if count := f.neighborEventCount - before; count > len(f.nodes)/4 {
+		t.Errorf("new link ends in 10 idle minutes: %d, expected at most %d", count, len(f.nodes)/4)
+	}
+}
+
+func TestUnusualFleetsConnect(t *testing.T) {
+	t.Parallel()
+	radioLink := scenario.NewLink(9.6, 9.6, 150)
+	radioLink.MTU, radioLink.QueueMilliseconds = 576, 4000
+	for name, groups := range map[string][]scenario.Group{
+		"two peers":        {newGroup("seed", 1, 1, cellularLink), newGroup("other", 1, 0, cellularLink, "nat")},
+		"two leaves":       {newGroup("seed", 1, 1, lteMLink, "metered"), newGroup("other", 1, 0, lteMLink, "metered", "symmetric")},
+		"only radio":       {newGroup("radio", 24, 2, radioLink)},
+		"only metered":     {newGroup("public", 3, 1, lteMLink, "metered"), newGroup("cone", 45, 0, lteMLink, "metered", "nat")},
+		"one public peer":  {newGroup("seed", 1, 1, cellularLink), newGroup("cone", 20, 0, cellularLink, "nat")},
+		"leaf is the seed": {newGroup("seed", 1, 1, lteMLink), newGroup("router", 8, 0, cellularLink)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFleet(t, newScenario(200, groups...))
+			f.runUntil(0)
+			f.requireConnected(f.nodes)
+		})
+	}
+}
+
+func TestPinnedSpurConnectsAndReconnects(t *testing.T) {
+	t.Parallel()
+	s := newScenario(30, newGroup("core", 6, 1, cellularLink), newGroup("near", 1, 0, lteMLink), newGroup("far", 1, 0, lteMLink))
+	// The far end of the spur reaches only the near end, which restarts.
+	addPartition(s, 0, 1000, []string{"core"}, []string{"far"})
+	addStop(s, 10, "near")
+	s.Events = append(s.Events, scenario.NewEvent(100, scenario.EventStart, "near"))
+	f := newFleet(t, s)
+	near, far := f.listGroup("near")[0], f.listGroup("far")[0]
+	f.configure = func(index int, config *Config) {
+		if index == far.index {
+			config.Bootstrap, config.Pinned = nil, []netip.AddrPort{near.getAddress()}
+		}
+	}
+	for _, at := range []time.Duration{0, 130 * time.Second} {
+		f.runUntil(at)
+		if !slices.Contains(far.listNeighbors(), near) {
+			t.Fatalf("time %v: the pinned peer is not a neighbor", at)
+		}
+	}
+}
+
+func TestLateBootstrapAddressJoins(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, newScenario(10, newGroup("peer", 5, 1, cellularLink)))
+	f.configure = func(_ int, config *Config) { config.Bootstrap = nil }
+	f.runUntil(0)
+	for _, n := range f.nodes {
+		n.SetBootstrap(f.getTime(), netmodel.ListBootstrapAddresses(f.plan), nil)
+		n.flush()
+	}
+	f.runUntil(10 * time.Second)
+	f.requireConnected(f.nodes)
+}
+
+// Gossip systems have formed islands when many peers started at the same instant through one seed.
+func TestMassStartFormsOneOverlay(t *testing.T) {
+	t.Parallel()
+	for seed := range int64(12) {
+		s := newScenario(0, newGroup("public", 4, 1, cellularLink), newGroup("cone", 5, 0, cellularLink, "nat"))
+		s.Seed = seed
+		f := newFleet(t, s)
+		f.runUntil(10 * time.Second)
+		f.requireConnected(f.nodes)
+	}
+}
+
+func TestPeerReturnsWithinSecondsWithoutBootstrapPeers(t *testing.T) {
+	t.Parallel()
+	const returnTime = 2 * time.Hour
+	for _, outage := range []string{"restart", "link"} {
+		t.Run(outage, func(t *testing.T) {
+			s := newScenario(40, newGroup("bootstrap", 1, 1, wiredLink), newGroup("router", 6, 0, cellularLink),
+				newGroup("absent", 3, 0, lteMLink, "symmetric", "metered"))
+			addStop(s, 0, "bootstrap")
+			if outage == "restart" {
+				addStop(s, 10, "absent")
+				s.Events = append(s.Events, scenario.NewEvent(returnTime.Seconds(), scenario.EventStart, "absent"))
+			} else {
+				addPartition(s, 10, returnTime.Seconds(), []string{"router"}, []string{"absent"})
+			}
+			f := newFleet(t, s)
+			f.runUntil(returnTime - time.Second)
+			for _, n := range f.listGroup("absent") {
+				if n.Overlay != nil && n.NeighborCount() != 0 {
+					t.Fatalf("node %d: neighbor count %d during the outage, expected 0", n.index, n.NeighborCount())
+				}
+			}
+			f.runUntil(returnTime + 15*time.Second)
+			f.requireConnected(f.nodes)
+		})
+	}
+}
+
+func TestBanClosesLinkAndExpires(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, newScenario(10, newGroup("peer", 3, 1, cellularLink)))
+	f.runUntil(0)
+	judge, offender := f.nodes[1], f.nodes[2]
+	judge.Ban(f.getTime(), offender.device.Certificate)
+	judge.flush()
+	for at := time.Second; at < banDuration; at *= 2 {
+		if f.runUntil(at); judge.endpoint.FindLink(offender.device.Certificate.Serial) != nil {
+			t.Fatalf("time %v: a link to the banned identity is open", at)
+		}
+	}
+	if judge.IsBanned(f.getTime(), f.nodes[0].device.Certificate) {
+		t.Error("another identity is banned")
+	}
+	if f.runUntil(banDuration); judge.IsBanned(f.getTime(), offender.device.Certificate) {
+		t.Errorf("the ban lasts beyond %v", banDuration)
+	}
+}
+
+func TestSilentLinksAreReplacedOnlyWhileFewLinksOffer(t *testing.T) {
+	t.Parallel()
+	for _, offeringCount := range []int{1, minUsefulLinkCount} {
+		t.Run(fmt.Sprint(offeringCount, " links offer"), func(t *testing.T) {
+			f := newFleet(t, newScenario(60, newGroup("router", 24, 1, cellularLink), newGroup("leaf", 1, 0, lteMLink, "symmetric")))
+			f.runUntil(time.Minute)
+			leaf := f.listGroup("leaf")[0]
+			var original []*link.Link
+			for _, state := range leaf.chosen {
+				original = append(original, state.link)
+			}
+			for range 12 {
+				for index, l := range original[:offeringCount] {
+					leaf.HandleOrderOffered(f.getTime(), l, index == 0)
+				}
+				leaf.flush()
+				f.runUntil(f.now + 10*time.Second)
+			}
+			closed := slices.DeleteFunc(slices.Clone(original), (*link.Link).IsOpen)
+			if expected := offeringCount < minUsefulLinkCount; (len(closed) > 0) != expected || !original[0].IsOpen() {
+				t.Errorf("replaced link count %d, expected replacement: %v; offering link open: %v", len(closed), expected, original[0].IsOpen())
+			}
+			if leaf.NeighborCount() < len(original) {
+				t.Errorf("neighbor count %d, expected %d", leaf.NeighborCount(), len(original))
+			}
+		})
+	}
+}
+
+// An attacker with many identities applies first and takes every inbound slot.
+func TestFullRelayAdmitsRecommendedApplicant(t *testing.T) {
+	t.Parallel()
+	smallRelayLink := scenario.NewLink(minRelayKbit, 8000, 10)
+	f := newFleet(t, newScenario(120, newGroup("relay", 1, 1, smallRelayLink), newGroup("crowd", 40, 0, cellularLink, "symmetric")))
+	f.runUntil(0)
+	relay := f.nodes[0]
+	if limit := relay.admission.limit; relay.NeighborCount() < limit || relay.NeighborCount() > limit+limit/4 {
+		t.Fatalf("neighbor count %d, expected the inbound limit %d plus at most the reserve", relay.NeighborCount(), limit)
+	}
+	for serial := uint32(1000); serial < 1400; serial++ {
+		affinity := computeAffinity(serial, relay.device.Certificate.Serial)
+		hasSlot, _ := relay.findSlot(f.getTime()+time.Duration(serial)*time.Second, applicant{serial: serial})
+		if affinity < protectedAffinity && !hasSlot || affinity > 1.0/evictionRatio && hasSlot {
+			t.Errorf("applicant %d with affinity %.3f: hasSlot %v", serial, affinity, hasSlot)
+		}
+	}
+}

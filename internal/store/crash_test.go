@@ -198,6 +198,24 @@ func TestRandomSeriesOfFaults(t *testing.T) {
 	}
 }
 
+// While a segment is pruned its index is the only copy of its IDs, and an
+// index whose sync failed is readable without being on the disk.
+func TestPowerLossDuringPruningKeepsIDsWhoseIndexSyncFailed(t *testing.T) {
+	for seed := range uint64(*seedCount * 30) {
+		m := newMemoryFileSystem(seed)
+		s := openStore(t, buildConfig(m))
+		appendRange(t, s, 1, 6)
+		m.writeBackPartially(m.names[m.listPaths(indexExtension)[0]])
+		appendRange(t, s, 7, 8)
+		m.injectFault = injectFaults(0, 0, m.operationCount+1+int(seed%10))
+		_, _ = s.Prune(7)
+		m.cutPower()
+		if err := checkDeliveries(openStore(t, buildConfig(m)), listEntries(s)); err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+	}
+}
+
 func TestFailedSyncDeliversNothingAndShowsInStatus(t *testing.T) {
 	m := newMemoryFileSystem(1)
 	s := openStore(t, buildConfig(m))

@@ -99,6 +99,9 @@ func (s *Store) readSegmentFile(number uint32, extension string) (segmentFile, e
 // checksum is returned in StateDamaged.
 func scanRecords(contents []byte, number uint32, hasBodies bool) []recordHeader {
 	var records []recordHeader
+	if !hasBodies {
+		records = make([]recordHeader, 0, min(len(contents), defaultSegmentSize)/(fixedHeaderSize+checksumSize))
+	}
 	for position := fileHeaderSize; position < len(contents); {
 		header, valid := decodeRecordHeader(contents[position:])
 		// The stored location rejects a copy of a record inside a payload or in a stale block.

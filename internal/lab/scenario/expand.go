@@ -181,6 +181,7 @@ func (p *Peer) addOutages(event *Event, random *rand.Rand) {
 
 // addEntries sorts the published orders, and draws an entry peer for each of them and each rotation.
 func (e *expander) addEntries() error {
+	generationStarts := []time.Duration{0} // A record enters after the rotation that it depends on.
 	addEntry := func(actionType ActionType, index, groupIndex int, earliest time.Duration) error {
 		peerIndex, at, found := e.FindEntryPeer(groupIndex, earliest, index)
 		if !found {
@@ -190,15 +191,16 @@ func (e *expander) addEntries() error {
 		return nil
 	}
 	for index, rotation := range e.Rotations {
-		if err := addEntry(ActionRotate, index, rotation.FromGroup, rotation.At); err != nil {
+		if err := addEntry(ActionRotate, index, rotation.FromGroup, max(rotation.At, generationStarts[index])); err != nil {
 			return err
 		}
+		generationStarts = append(generationStarts, e.Actions[len(e.Actions)-1].At)
 	}
 	slices.SortStableFunc(e.Orders[e.HistoryCount:], func(a, b Order) int { return cmp.Compare(a.At, b.At) })
 	for index := e.HistoryCount; index < len(e.Orders); index++ {
 		order := &e.Orders[index]
 		order.Generation += uint32(sort.Search(len(e.Rotations), func(index int) bool { return e.Rotations[index].At > order.At }))
-		if err := addEntry(ActionPublish, index, order.FromGroup, order.At); err != nil {
+		if err := addEntry(ActionPublish, index, order.FromGroup, max(order.At, generationStarts[order.Generation-1])); err != nil {
 			return err
 		}
 	}

@@ -1,0 +1,114 @@
+// Package workload signs what a plan needs: the chain, device certificates, orders and rotations.
+// Its keys derive from the scenario's seed, so every process of a run derives the same records.
+package workload
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"runtime"
+	"sync"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/lab/scenario"
+	"marrowbasin.example/quorumcast/internal/testnetwork"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// Workload holds the signed records of a run. Rotate needs exclusive access; all other use may be concurrent.
+type Workload struct {
+	Plan *scenario.Plan
+	// Generations holds the administrators of each generation that has started, genesis first.
+	Generations []*testnetwork.Network
+	// Rotations holds the rotations that have been signed, indexed like Plan.Rotations.
+	Rotations []*record.File
+	// Orders is indexed like Plan.Orders. The orders of a generation are signed when it starts, so those
+	// of later generations are zero, and those whose time has not come are not public yet.
+	Orders []Order
+
+	timeZero int64
+}
+
+// Order is a signed order with the SHA-256 of its payload.
+type Order struct {
+	testnetwork.Order
+	PayloadHash [32]byte
+}
+
+// New signs the orders of generation 1. timeZero is the Unix time of the scenario's time 0 in
+// milliseconds, such as testnetwork.Epoch.
+func New(plan *scenario.Plan, timeZero int64) *Workload {
+	w := &Workload{Plan: plan, Orders: make([]Order, len(plan.Orders)), timeZero: timeZero}
+	w.startGeneration(testnetwork.New(uint64(plan.Scenario.Seed)))
+	return w
+}
+
+// GetIssuedAt converts a scenario time to the Unix time in milliseconds that records carry.
+func (w *Workload) GetIssuedAt(at time.Duration) int64 { return w.timeZero + at.Milliseconds() }
+
+// Enroll returns the credentials of a peer. They state only what an operator knows about its link.
+func (w *Workload) Enroll(peerIndex int) testnetwork.Device {
+	group := w.Plan.GetGroup(peerIndex)
+	return w.Generations[0].Enroll(record.Certificate{
+		Serial: GetSerial(peerIndex), Name: fmt.Sprintf("peer-%d", peerIndex),
+		Link: record.LinkClass{
+			UplinkKbit: group.Link.UpKbit, DownlinkKbit: group.Link.DownKbit, MTU: group.Link.MTU, NAT: group.NAT, Metered: group.Metered,
+		},
+	})
+}
+
+// GetSerial returns the serial number of a peer's certificate.
+func GetSerial(peerIndex int) uint32 { return uint32(peerIndex) + 1 }
+
+// FindPeer returns the peer whose certificate has a serial number.
+func (w *Workload) FindPeer(serial uint32) (peerIndex int, found bool) {
+	return int(serial) - 1, serial >= 1 && serial <= uint32(len(w.Plan.Peers))
+}
+
+// Rotate signs the next rotation of the plan and the orders of the generation that it starts. The rotation
+// seals the outgoing generation's orders for which isHeld is true: those in the entry peer's log.
+func (w *Workload) Rotate(isHeld func(orderIndex int) bool) *record.File {
+	rotation, outgoing := w.Plan.Rotations[len(w.Rotations)], w.Generations[len(w.Rotations)]
+	var sealed []testnetwork.Order
+	for index, order := range w.Plan.Orders {
+		if order.Generation == outgoing.Chain.Generation() && isHeld(index) {
+			sealed = append(sealed, w.Orders[index].Order)
+		}
+	}
+	incoming, file := outgoing.Rotate(testnetwork.RotationOptions{
+		ReplaceCount: rotation.Replace,
+		Draft:        record.RotationDraft{IssuedAt: w.GetIssuedAt(rotation.At), SealedOrders: testnetwork.ListSealEntries(sealed...)},
+	})
+	w.Rotations = append(w.Rotations, file)
+	w.startGeneration(incoming)
+	return file
+}
+
+// IsTrueChain reports whether chain is a prefix of the chain that the administrators have signed.
+func (w *Workload) IsTrueChain(chain *record.Chain) bool {
+	return w.Generations[len(w.Generations)-1].Chain.Contains(chain.Generation(), chain.HeadHash())
+}
+
+// startGeneration signs the orders of a new generation, on all cores.
+func (w *Workload) startGeneration(network *testnetwork.Network) {
+	w.Generations = append(w.Generations, network)
+	var signers sync.WaitGroup
+	signerCount := runtime.GOMAXPROCS(0)
+	for first := range signerCount {
+		signers.Go(func() {
+			for index := first; index < len(w.Orders); index += signerCount {
+				if w.Plan.Orders[index].Generation == network.Chain.Generation() {
+					w.Orders[index] = w.signOrder(network, index)
+				}
+			}
+		})
+	}
+	signers.Wait()
+}
+
+func (w *Workload) signOrder(network *testnetwork.Network, orderIndex int) Order {
+	order, payload := w.Plan.Orders[orderIndex], w.Plan.GeneratePayload(orderIndex)
+	header := record.Header{Subject: order.Subject, IssuedAt: w.GetIssuedAt(order.At)}
+	binary.BigEndian.PutUint64(header.Nonce[:], uint64(orderIndex)+1)
+	return Order{network.SignOrder(header, payload), sha256.Sum256(payload)}
+}

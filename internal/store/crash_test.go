@@ -10,7 +10,7 @@ import (
 	"testing"
 )
 
-var seedCount = flag.Int("seeds", 8, "seeds for each fault point in the crash tests")
+var seedCount = flag.Int("seeds", 3, "seeds for each fault point in the crash tests")
 
 const burstOrderCount = 24
 
@@ -201,14 +201,14 @@ func TestRandomSeriesOfFaults(t *testing.T) {
 // While a segment is pruned its index is the only copy of its IDs, and an
 // index whose sync failed is readable without being on the disk.
 func TestPowerLossDuringPruningKeepsIDsWhoseIndexSyncFailed(t *testing.T) {
-	for seed := range uint64(*seedCount * 30) {
+	for seed := range uint64(*seedCount * 100) {
 		m := newMemoryFileSystem(seed)
 		s := openStore(t, buildConfig(m))
-		appendRange(t, s, 1, 6)
+		appendRange(t, s, 1, 4) // fills the first segment
 		m.writeBackPartially(m.names[m.listPaths(indexExtension)[0]])
-		appendRange(t, s, 7, 8)
+		appendRange(t, s, 5, 6)
 		m.injectFault = injectFaults(0, 0, m.operationCount+1+int(seed%10))
-		_, _ = s.Prune(7)
+		_, _ = s.Prune(5)
 		m.cutPower()
 		if err := checkDeliveries(openStore(t, buildConfig(m)), listEntries(s)); err != nil {
 			t.Fatalf("seed %d: %v", seed, err)

@@ -54,11 +54,12 @@ func (p Page) Contains(value [setValueSize]byte) bool {
 	return found
 }
 
-// PageDescriptor commits to one page, which holds the entries from its bound up to the next page's.
+// PageDescriptor commits to one page, which holds a contiguous range of the sorted entries.
 type PageDescriptor struct {
 	// FirstPosition and FirstPrefix are the position, and the first 8 bytes of the value, of the first entry.
 	FirstPosition int64
 	FirstPrefix   uint64
+	LastPosition  int64
 	EntryCount    int
 	Hash          Hash
 }
@@ -95,7 +96,7 @@ func NewPagedSet(entries []SetEntry) (set PagedSet, pages []Page) {
 			values[i] = entry.Value
 		}
 		page, descriptor := NewPage(values), chunk[0].toPageBound()
-		descriptor.EntryCount, descriptor.Hash = len(chunk), sha256.Sum256(page)
+		descriptor.LastPosition, descriptor.EntryCount, descriptor.Hash = chunk[len(chunk)-1].Position, len(chunk), sha256.Sum256(page)
 		set, pages = append(set, descriptor), append(pages, page)
 	}
 	return set, pages
@@ -104,10 +105,13 @@ func NewPagedSet(entries []SetEntry) (set PagedSet, pages []Page) {
 // FindPage returns the index of the only page that can list entry, or -1 if none can.
 func (s PagedSet) FindPage(entry SetEntry) int {
 	index, found := slices.BinarySearchFunc(s, entry.toPageBound(), comparePageBounds)
-	if found {
-		return index
+	if !found {
+		index--
 	}
-	return index - 1
+	if index < 0 || entry.Position > s[index].LastPosition {
+		return -1
+	}
+	return index
 }
 
 // Count returns the number of entries.
@@ -122,6 +126,7 @@ func (s PagedSet) appendTo(encoded []byte) []byte {
 	encoded = appendVarint(encoded, len(s))
 	for _, page := range s {
 		encoded = binary.BigEndian.AppendUint64(appendVarint(encoded, page.FirstPosition), page.FirstPrefix)
+		encoded = appendVarint(encoded, page.LastPosition-page.FirstPosition)
 		encoded = append(appendVarint(encoded, page.EntryCount), page.Hash[:]...)
 	}
 	return encoded
@@ -133,6 +138,7 @@ func (d *decoder) readPagedSet() PagedSet {
 		page.FirstPosition = d.readTimestamp("page position")
 		d.readInto("page prefix", prefix[:])
 		page.FirstPrefix = binary.BigEndian.Uint64(prefix[:])
+		page.LastPosition = page.FirstPosition + d.readTimestamp("page span")
 		if page.EntryCount = d.readCount("page entry count", MaxPageEntryCount); page.EntryCount == 0 {
 			d.fail(ErrMalformed, "page entry count is 0")
 		}

@@ -9,6 +9,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/crypto/ssh"
@@ -210,7 +211,7 @@ func (n *Network) Rotate(options RotationOptions) (*Network, *record.File) {
 	}
 	draft := options.Draft
 	draft.Membership, draft.RenewalOverride = next.buildMembership(), options.ReplaceCount >= Threshold
-	signers := append(next.Administrators[:Threshold:Threshold], n.Administrators[AdministratorCount-Threshold:]...)
+	signers := slices.Concat(next.Administrators[:Threshold], n.Administrators[AdministratorCount-Threshold:])
 	file := SignWith(must(record.NewRotationFile(n.Chain, draft)), signers...)
 	next.Chain = must(n.Chain.Extend(must(n.Chain.VerifyFile(file, acceptSignature)), acceptSignature))
 	return next, file

@@ -35,7 +35,9 @@ type amendmentSet struct {
 	revoked record.Page
 }
 
-func getPrefix(amendment *record.SignedAmendment) uint64 { return record.OrderID(amendment.ID()).Prefix() }
+func getPrefix(amendment *record.SignedAmendment) uint64 {
+	return record.OrderID(amendment.ID()).Prefix()
+}
 
 func (a *amendmentSet) contains(amendment *record.SignedAmendment) bool {
 	prefix := getPrefix(amendment)

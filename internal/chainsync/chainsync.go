@@ -110,8 +110,8 @@ type linkState struct {
 	// isProvisional marks a link that was opened after its issuer was retired, while the page that must list
 	// its certificate is missing.
 	isProvisional bool
-	isBlocked                       bool
-	closeAt                         time.Duration // while blocked
+	isBlocked     bool
+	closeAt       time.Duration // while blocked
 
 	// isStuck marks a head that the link has failed to prove, or that is on another branch.
 	isRequested, isStuck bool

@@ -33,7 +33,9 @@ type pageSet struct {
 	isDurable bool
 }
 
-func (p *pageSet) getStateName() string { return fmt.Sprintf("%s%d-%d", pageStatePrefix, p.generation, p.index) }
+func (p *pageSet) getStateName() string {
+	return fmt.Sprintf("%s%d-%d", pageStatePrefix, p.generation, p.index)
+}
 
 func (p *pageSet) hasNeededPage() bool { return slices.Contains(p.isNeeded, true) }
 

@@ -18,13 +18,14 @@ const (
 	ReasonFinished                         // the visit has served its purpose
 	ReasonEvicted                          // the overlay chose another neighbor
 	ReasonOverload                         // the link held too much memory
+	ReasonChain                            // the chain head is unproven or on another branch
 
 	reasonRemoteFlag CloseReason = 0x80
 )
 
 var reasonNames = [...]string{
 	"unspecified", "timeout", "reset", "replaced", "shutdown", "malformed message", "banned", "revoked",
-	"full", "finished", "evicted", "overload",
+	"full", "finished", "evicted", "overload", "chain",
 }
 
 // IsRemote reports whether the remote peer closed the link. Its stated reason is only a claim.

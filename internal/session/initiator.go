@@ -244,3 +244,6 @@ func (t *Table) handleConfirmationTimer(now time.Duration, s *Session) {
 	s.sendConfirmation(now, true)
 	t.scheduleRetransmission(now, s)
 }
+
+// IsDialing reports whether any handshake that this device started is in progress.
+func (t *Table) IsDialing() bool { return len(t.dials) > 0 }

@@ -1,0 +1,106 @@
+package peer
+
+import (
+	"errors"
+	"net/netip"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/link"
+	"marrowbasin.example/quorumcast/internal/session"
+	"marrowbasin.example/quorumcast/internal/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+var (
+	errBanned       = errors.New("the device is banned for provable misbehavior")
+	errUnauthorized = errors.New("the device's certificate is not authorized by this peer's chain")
+)
+
+// linkHandler is the Peer in its role as link.Handler: it routes link events to the protocol packages.
+type linkHandler Peer
+
+func (p *linkHandler) SendDatagram(to netip.AddrPort, datagram []byte) {
+	p.packetTarget.addPacket(to, datagram)
+}
+
+func (p *linkHandler) AuthorizeCertificate(now time.Duration, certificate *record.Certificate) error {
+	if p.overlay.IsBanned(now, certificate) {
+		return errBanned
+	}
+	return p.chain.AuthorizeCertificate(now, certificate)
+}
+
+func (p *linkHandler) BuildHello(byte) []byte { return p.chain.BuildHello() }
+
+func (p *linkHandler) HandleDialFailed(now time.Duration, request session.DialRequest, err error) {
+	p.overlay.HandleDialFailed(now, request, err)
+}
+
+func (p *linkHandler) HandleSignal(now time.Duration, from netip.AddrPort, payload []byte) {
+	if interceptor := p.config.Interceptor; interceptor == nil || interceptor.FilterSignal(now, from, payload) {
+		p.overlay.HandleSignal(now, from, payload)
+	}
+}
+
+func (p *linkHandler) HandleLinkUp(now time.Duration, l *link.Link) {
+	if p.overlay.IsBanned(now, l.Certificate()) { // since its handshake was authorized
+		l.Close(link.ReasonBanned)
+	}
+	p.chain.HandleLinkUp(now, l)
+	if !l.IsOpen() || p.chain.IsChainOnly(l) {
+		if l.IsInitiator() {
+			p.HandleDialFailed(now, session.DialRequest{Address: l.Address(), Purpose: l.Purpose(), Token: l.Token()}, errUnauthorized)
+		}
+		return
+	}
+	if p.overlay.HandleLinkUp(now, l); l.IsOpen() {
+		p.reconciler.HandleLinkUp(now, l)
+	}
+	if interceptor := p.config.Interceptor; interceptor != nil {
+		interceptor.HandleLinkUp(now, l)
+	}
+}
+
+func (p *linkHandler) HandleLinkDown(now time.Duration, l *link.Link, reason link.CloseReason) {
+	p.config.Logger.Debug("link closed", "device", l.Certificate().Name, "reason", reason)
+	for _, protocol := range p.protocols {
+		protocol.HandleLinkDown(now, l, reason)
+	}
+	if interceptor := p.config.Interceptor; interceptor != nil {
+		interceptor.HandleLinkDown(now, l, reason)
+	}
+}
+
+func (p *linkHandler) HandleMessage(now time.Duration, l *link.Link, kind wire.Kind, body []byte) error {
+	if interceptor := p.config.Interceptor; interceptor != nil && !interceptor.FilterIncoming(now, l, kind, body) {
+		return nil
+	}
+	index := int(kind.Protocol()-wire.KindOverlay) >> 4
+	if index >= len(p.protocols) || p.isIgnored(l, kind) {
+		return nil
+	}
+	err := p.protocols[index].HandleMessage(now, l, kind, body)
+	switch {
+	case errors.Is(err, wire.ErrMisbehavior):
+		p.counters.Bans++
+		p.overlay.Ban(now, l.Certificate())
+		if p.config.OnBan != nil {
+			p.config.OnBan(l.Certificate(), err)
+		}
+	case err != nil:
+		p.counters.MalformedMessages++
+	}
+	if err != nil {
+		p.config.Logger.Debug("message refused", "device", l.Certificate().Name, "error", err)
+	}
+	return err
+}
+
+// isIgnored reports whether a message must be dropped because the two ends of its link do not agree on the chain.
+// The reconciler applies that rule itself, since it still needs the digests of a blocked link.
+func (p *linkHandler) isIgnored(l *link.Link, kind wire.Kind) bool {
+	if kind.Protocol() == wire.KindBroadcast && p.chain.IsBlocked(l) {
+		return true
+	}
+	return kind.Protocol() != wire.KindChain && p.chain.IsChainOnly(l)
+}

@@ -1,0 +1,240 @@
+// Package peer composes the protocol packages into the core that the daemon and the simulator drive.
+//
+// The core is deterministic and does no I/O. The driver reports each event through a Handle method, then calls
+// Flush to collect the I/O to perform, and NextDeadline for the time of the next HandleTimer. It may report several
+// events before one Flush. Times are monotonic, from any origin. A Peer is not safe for concurrent use.
+package peer
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/broadcast"
+	"marrowbasin.example/quorumcast/internal/chainsync"
+	"marrowbasin.example/quorumcast/internal/ledger"
+	"marrowbasin.example/quorumcast/internal/link"
+	"marrowbasin.example/quorumcast/internal/overlay"
+	"marrowbasin.example/quorumcast/internal/reconcile"
+	"marrowbasin.example/quorumcast/internal/session"
+	"marrowbasin.example/quorumcast/internal/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// The names of state writes that do not belong to chainsync. Both hold only hints, so a failed write is not retried.
+const (
+	addressBookName = "addresses"
+	gapName         = "gap"
+)
+
+// protocol is what every protocol package offers.
+type protocol interface {
+	HandleLinkDown(now time.Duration, l *link.Link, reason link.CloseReason)
+	HandleMessage(now time.Duration, l *link.Link, kind wire.Kind, body []byte) error
+	timer
+}
+
+type timer interface {
+	HandleTimer(now time.Duration)
+	NextDeadline() time.Duration
+}
+
+// Peer is the protocol state of one device.
+type Peer struct {
+	config Config
+	now    time.Duration
+
+	endpoint    *link.Endpoint
+	ledger      *ledger.Ledger
+	overlay     *overlay.Overlay
+	chain       *chainsync.Synchronizer
+	broadcaster *broadcast.Broadcaster
+	reconciler  *reconcile.Reconciler
+	protocols   []protocol // in the order of their kinds
+	timers      []timer
+
+	// pending collects effects between two calls of Flush. During Flush, packets go straight to the caller's Effects.
+	pending             Effects
+	packetTarget        *Effects
+	publications        []*publication
+	retryPublicationsAt time.Duration
+	counters            Counters
+}
+
+// New returns a peer that starts to connect at its first deadline.
+func New(now time.Duration, config Config) (*Peer, error) {
+	if config.Chain == nil || config.Certificate == nil || config.Archive == nil {
+		return nil, errors.New("create peer: Chain, Certificate and Archive are required")
+	}
+	if config.Link == (record.LinkClass{}) {
+		config.Link = config.Certificate.Link
+	}
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	p := &Peer{config: config, now: now, retryPublicationsAt: wire.Never}
+	p.packetTarget = &p.pending
+	// The driver's saved state and index are needed only here.
+	p.config.State, p.config.Index = nil, nil
+	random := rand.New(rand.NewChaCha8(config.Seed))
+
+	linkConfig := link.Config{Session: session.Config{
+		Network: config.Chain.NetworkID(), Certificate: config.Certificate, DeviceKey: config.DeviceKey,
+		CipherSuite: config.CipherSuite, DecodeCertificate: config.DecodeCertificate,
+		Random: random, PublicKeyCost: config.PublicKeyCost, Link: config.Link, Logger: config.Logger,
+	}}
+	if interceptor := config.Interceptor; interceptor != nil {
+		linkConfig.FilterOutgoing = func(l *link.Link, message *link.Message) bool {
+			return interceptor.FilterOutgoing(p.now, l, message)
+		}
+	}
+	p.endpoint = link.NewEndpoint(linkConfig, (*linkHandler)(p))
+	p.endpoint.SetTime(now)
+
+	if config.Index == nil {
+		config.Index = ledger.NewIndex(nil)
+	}
+	p.chain = chainsync.New(now, chainsync.Config{
+		Chain: config.Chain, Certificate: config.Certificate, Link: config.Link, IsLeaf: !overlay.IsRelay(config.Link),
+		Index: config.Index, State: config.State, VerifySignature: config.VerifySignature, Intern: config.Intern, Logger: config.Logger,
+		IsDialing: p.endpoint.Sessions().IsDialing, SaveState: p.saveState,
+		OnUnblocked:    func(now time.Duration, l *link.Link) { p.reconciler.Resynchronize(now, l) },
+		OnChainChanged: p.handleChainChanged, OnSealChanged: p.handleChainChanged,
+	})
+	p.ledger = ledger.New(ledger.Config{
+		Index: config.Index, Archive: config.Archive, Authority: p.chain, Logger: config.Logger,
+		VerifySignature: config.VerifySignature, Intern: config.Intern,
+		OnAccepted: p.handleAccepted, OnRevoked: p.finishPublications,
+	})
+	p.broadcaster = broadcast.New(broadcast.Config{
+		Ledger: p.ledger, Link: config.Link,
+		OnOffered: func(now time.Duration, l *link.Link, first bool) { p.overlay.HandleOrderOffered(now, l, first) },
+	})
+	p.reconciler = reconcile.New(reconcile.Config{
+		Ledger: p.ledger, Link: config.Link, Random: random, PublicKeyCost: config.PublicKeyCost, Logger: config.Logger,
+		SavedState: config.State[gapName], SaveState: func(encoded []byte) { p.saveState(gapName, encoded) },
+		IsBlocked: p.chain.IsBlocked, IsLive: p.broadcaster.IsLive, OnRecentOrder: p.broadcaster.Spread,
+		EncodePieces: config.EncodePieces, DecodePayload: config.DecodePayload,
+	})
+	p.overlay = overlay.New(now, overlay.Config{
+		Endpoint: p.endpoint, Certificate: config.Certificate, Link: config.Link, Random: random,
+		Bootstrap: config.Bootstrap, Pinned: config.Pinned, SavedState: config.State[addressBookName], Logger: config.Logger,
+		OnNeighbor: p.broadcaster.AddNeighbor, IsBusy: p.reconciler.IsBusy,
+		SaveState: func(encoded []byte) { p.saveState(addressBookName, encoded) },
+	})
+	p.protocols = []protocol{p.overlay, p.chain, p.broadcaster, p.reconciler}
+	p.timers = []timer{p.endpoint, p.ledger, p.overlay, p.chain, p.broadcaster, p.reconciler, (*publisher)(p)}
+	if config.Interceptor != nil {
+		p.timers = append(p.timers, config.Interceptor)
+		config.Interceptor.Attach(now, p)
+	}
+	return p, nil
+}
+
+func (p *Peer) setTime(now time.Duration) {
+	p.now = now
+	p.endpoint.SetTime(now)
+}
+
+// HandlePacket processes one received UDP payload. It may modify datagram, and does not retain it.
+func (p *Peer) HandlePacket(now time.Duration, from netip.AddrPort, datagram []byte) {
+	p.now = now
+	p.endpoint.HandleDatagram(now, netip.AddrPortFrom(from.Addr().Unmap(), from.Port()), datagram)
+}
+
+// HandleTimer runs the timers that are due.
+func (p *Peer) HandleTimer(now time.Duration) {
+	p.setTime(now)
+	for _, t := range p.timers {
+		if now >= t.NextDeadline() {
+			t.HandleTimer(now)
+		}
+	}
+}
+
+// HandleOrdersWritten reports the result of Effects.OrderWrites, once for each order.
+// If err is not nil, none of ids was delivered, and the peer repeats the writes later.
+func (p *Peer) HandleOrdersWritten(now time.Duration, ids []record.OrderID, err error) {
+	p.setTime(now)
+	p.ledger.HandleWritten(now, ids, err)
+	if err != nil {
+		err = fmt.Errorf("the order is valid and is being relayed, but this peer could not store it: %w", err)
+	}
+	for _, id := range ids {
+		p.finishPublications(id, err)
+	}
+}
+
+// HandleStateWritten reports the result of one of Effects.StateWrites.
+func (p *Peer) HandleStateWritten(now time.Duration, name string, err error) {
+	p.setTime(now)
+	if err != nil {
+		p.config.Logger.Warn("state was not saved", "name", name, "error", err)
+	}
+	p.chain.HandleSaved(now, name, err)
+	p.retryPublications(now)
+}
+
+// Flush appends to effects everything that the events since the last Flush have caused.
+func (p *Peer) Flush(now time.Duration, effects *Effects) {
+	p.now = now
+	// Work that an event made due runs now, which saves the driver a round through its timer.
+	p.HandleTimer(now)
+	p.pending.moveTo(effects)
+	p.packetTarget = effects
+	p.endpoint.Flush(now)
+	p.packetTarget = &p.pending
+	effects.OrderWrites = append(effects.OrderWrites, p.ledger.TakeWrites()...)
+	p.pending.moveTo(effects)
+}
+
+// NextDeadline returns the time at which to call HandleTimer, or wire.Never. It is valid after Flush.
+func (p *Peer) NextDeadline() time.Duration {
+	deadline := wire.Never
+	for _, t := range p.timers {
+		deadline = min(deadline, t.NextDeadline())
+	}
+	return deadline
+}
+
+// Shutdown closes every link. The next Flush returns the packets that tell the neighbors.
+func (p *Peer) Shutdown(now time.Duration) {
+	p.setTime(now)
+	for l := range p.endpoint.Links() {
+		l.Close(link.ReasonShutdown)
+	}
+}
+
+// SetBootstrap replaces the configured addresses, for host names that resolve after the start.
+func (p *Peer) SetBootstrap(now time.Duration, bootstrap, pinned []netip.AddrPort) {
+	p.setTime(now)
+	p.overlay.SetBootstrap(now, bootstrap, pinned)
+}
+
+// Chain returns the longest chain that the peer has verified and saved.
+func (p *Peer) Chain() *record.Chain { return p.chain.Chain() }
+
+// Ledger returns the set of held orders.
+func (p *Peer) Ledger() *ledger.Ledger { return p.ledger }
+
+// Endpoint returns the peer's links.
+func (p *Peer) Endpoint() *link.Endpoint { return p.endpoint }
+
+// Overlay returns the peer's neighbor selection.
+func (p *Peer) Overlay() *overlay.Overlay { return p.overlay }
+
+func (p *Peer) saveState(name string, data []byte) {
+	p.pending.StateWrites = append(p.pending.StateWrites, StateWrite{Name: name, Data: data})
+}
+
+func (p *Peer) handleChainChanged(now time.Duration) { p.reconciler.HandleChainChanged(now) }
+
+func (p *Peer) handleAccepted(now time.Duration, write ledger.Write) {
+	p.counters.AcceptedOrders[write.Origin]++
+	if write.Origin != ledger.OriginPublish {
+		p.overlay.HandleOrderAccepted(now, write.Origin == ledger.OriginLive)
+	}
+}

@@ -1,0 +1,79 @@
+package peer
+
+import (
+	"net/netip"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/chainsync"
+	"marrowbasin.example/quorumcast/internal/ledger"
+	"marrowbasin.example/quorumcast/internal/reconcile"
+	"marrowbasin.example/quorumcast/internal/session"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// Status is a snapshot of a Peer.
+type Status struct {
+	Generation uint32
+	HeadHash   record.Hash
+	// OrderCount counts the orders on disk, and UnwrittenCount those that are accepted and wait for it.
+	OrderCount, UnwrittenCount int
+	// WriteFailure is the error of the latest write, or nil.
+	WriteFailure error
+	// WindowStart is the issue time, in Unix milliseconds, before which orders are refused.
+	WindowStart int64
+	// Synchronized is true if the peer has neighbors, and holds everything that they are known to hold.
+	Synchronized  bool
+	NeighborCount int
+	Neighbors     []NeighborStatus
+	LossRate      float64
+
+	Chain    chainsync.Status
+	CatchUp  reconcile.Status
+	Sessions session.Counters
+	Counters Counters
+}
+
+// NeighborStatus describes one link that carries broadcast.
+type NeighborStatus struct {
+	Certificate *record.Certificate
+	Address     netip.AddrPort
+	Outbound    bool
+	// Responsive is false while several packets in a row have gone unanswered.
+	Responsive bool
+	RoundTrip  time.Duration
+	// Silence is the time since the last authenticated packet.
+	Silence  time.Duration
+	LossRate float64
+}
+
+// Counters are totals since New.
+type Counters struct {
+	// AcceptedOrders is indexed by ledger.Origin.
+	AcceptedOrders    [ledger.OriginCatchUp + 1]uint64
+	Bans              uint64
+	MalformedMessages uint64
+}
+
+// Status returns a snapshot. Its cost is proportional to the number of links.
+func (p *Peer) Status(now time.Duration) Status {
+	status := Status{
+		Generation: p.Chain().Generation(), HeadHash: p.Chain().HeadHash(),
+		OrderCount: p.ledger.Count() - p.ledger.UnwrittenCount(), UnwrittenCount: p.ledger.UnwrittenCount(),
+		WriteFailure: p.ledger.WriteFailure(), WindowStart: p.ledger.WindowStart(), LossRate: p.endpoint.LossRate(),
+		Chain: p.chain.Status(), CatchUp: p.reconciler.Status(now), Sessions: p.endpoint.Sessions().Counters(), Counters: p.counters,
+	}
+	for l := range p.endpoint.Links() {
+		if !p.overlay.IsNeighbor(l) {
+			continue
+		}
+		status.Neighbors = append(status.Neighbors, NeighborStatus{
+			Certificate: l.Certificate(), Address: l.Address(), Outbound: l.IsInitiator(), Responsive: l.IsResponsive(),
+			RoundTrip: l.RoundTrip(), Silence: now - l.LastHeard(), LossRate: l.LossRate(),
+		})
+		if l.IsResponsive() {
+			status.NeighborCount++
+		}
+	}
+	status.Synchronized = status.NeighborCount > 0 && status.CatchUp.Synchronized && !p.chain.IsDeliveryHeld()
+	return status
+}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"encoding/binary"
 	"iter"
 	"slices"
@@ -62,14 +63,26 @@ func (x *Index) Find(id record.OrderID) (Entry, bool) {
 
 // FindByPrefix returns an ID that starts with prefix.
 func (x *Index) FindByPrefix(prefix uint64) (record.OrderID, bool) {
+	var encoded [8]byte
+	entry, found := x.findByLeadingBytes(binary.BigEndian.AppendUint64(encoded[:0], prefix))
+	return entry.ID, found
+}
+
+// FindByChecksum returns an entry whose ID alone has the given Summary.Checksum.
+func (x *Index) FindByChecksum(checksum uint32) (Entry, bool) {
+	var encoded [4]byte
+	return x.findByLeadingBytes(binary.LittleEndian.AppendUint32(encoded[:0], checksum))
+}
+
+func (x *Index) findByLeadingBytes(leading []byte) (Entry, bool) {
 	var lowest record.OrderID
-	binary.BigEndian.PutUint64(lowest[:], prefix)
+	copy(lowest[:], leading)
 	for _, r := range x.listRuns() {
-		if entry := r.findCeiling(&lowest); entry != nil && entry.ID.Prefix() == prefix {
-			return entry.ID, true
+		if entry := r.findCeiling(&lowest); entry != nil && bytes.HasPrefix(entry.ID[:], leading) {
+			return *entry, true
 		}
 	}
-	return record.OrderID{}, false
+	return Entry{}, false
 }
 
 // Insert adds entry, unless its ID is present.

@@ -32,6 +32,9 @@ type Range struct{ From, To Key }
 // IsEmpty reports whether no key can be in r.
 func (r Range) IsEmpty() bool { return r.From.Compare(r.To) >= 0 }
 
+// Contains reports whether key is in r.
+func (r Range) Contains(key Key) bool { return key.Compare(r.From) >= 0 && key.Compare(r.To) < 0 }
+
 // idSum is a sum of order IDs modulo 2^256, least significant word first.
 type idSum [4]uint64
 
@@ -60,6 +63,18 @@ func (s *Summary) Add(id *record.OrderID) {
 	s.Count++
 	s.sum.addID(id)
 }
+
+// Remove removes id, which must be in the set.
+func (s *Summary) Remove(id *record.OrderID) {
+	var term idSum
+	term.addID(id)
+	s.Count--
+	s.sum.subtract(term)
+}
+
+// Checksum returns the low 32 bits of the sum. If two sets differ by one ID, the difference
+// of their checksums is the first four bytes of that ID, little endian. See Index.FindByChecksum.
+func (s *Summary) Checksum() uint32 { return uint32(s.sum[0]) }
 
 // Append appends the 40-byte canonical encoding of s.
 func (s *Summary) Append(encoded []byte) []byte {

@@ -115,6 +115,9 @@ func (l *Ledger) revoke(write Write, cause error) {
 // HandleWritten takes the result of writes from TakeWrites, once for each. If err is not nil, none of ids
 // was delivered, and TakeWrites returns them again after a delay.
 func (l *Ledger) HandleWritten(now time.Duration, ids []record.OrderID, err error) {
+	if len(ids) == 0 {
+		return
+	}
 	queue := &l.writes
 	for _, id := range ids {
 		write, isUnwritten := queue.unwritten[id]

@@ -15,20 +15,24 @@ const (
 	// in each older range, because most differences are recent.
 	firstRangeSize   = 8
 	firstRangeGrowth = 4
-	// A range that differs is split into at most splitFanOut ranges of at least minSplitSize known orders.
-	splitFanOut  = 24
-	minSplitSize = 12
-	// maxListSize is the number of known orders up to which a range that differs is sent as a list.
+	// A range that differs is split into partsPerDifference parts for each order that the counts differ by,
+	// within these bounds. Most parts then lack at most one order, which the checksum identifies.
+	partsPerDifference = 3
+	minPartCount       = 8
+	maxPartCount       = 256
+	// A range is sent as a list if it has at most maxListSize known orders, and split into such lists
+	// if its parts would have fewer than minPartSize, because short IDs are then smaller than fingerprints.
 	maxListSize = 48
+	minPartSize = 5
 	// maxPendingRanges limits the ranges of one comparison. Newest-first order keeps honest ones far below it.
 	maxPendingRanges = 4096
 
 	// A query and an answer each take about messageTime of the slower link, within these bounds.
 	messageTime    = 400 * time.Millisecond
 	minQueryBytes  = 400
-	maxQueryBytes  = 6000
+	maxQueryBytes  = 10000
 	minEntryLimit  = 16
-	queryRangeSize = 14
+	queryRangeSize = 17
 
 	// lookaheadTime is how much fetching the list of missing small orders must cover before listing pauses.
 	// Without the pause, a slow link would spend minutes on the list before the first order.
@@ -43,6 +47,7 @@ const (
 type pendingRange struct {
 	keys        ledger.Range
 	isDifferent bool // a fingerprint would tell nothing new
+	remoteCount int  // the partner's orders in the range, or 0 if unknown
 }
 
 // comparison is the search for the orders that one partner holds and this peer does not know.
@@ -152,7 +157,7 @@ func (r *Reconciler) sendQuery(now time.Duration, p *partner) bool {
 	}
 	q.EntryLimit = max(0, min(q.EntryLimit, p.getListingAllowance()))
 	if c.isRestartDue {
-		c.isRestartDue, c.pending = false, r.splitRange(nil, p.digest.getRange(), firstRangeSize, firstRangeGrowth)
+		c.isRestartDue, c.pending = false, r.splitRange(p.digest.getRange(), firstRangeSize, firstRangeGrowth)
 		c.pending[len(c.pending)-1].isDifferent = true // as a list, it repairs a recent loss in one round trip
 	}
 	byteLimit := min(max(computeBytesIn(messageTime, min(local.UplinkKbit, remote.DownlinkKbit)), minQueryBytes), maxQueryBytes)
@@ -198,22 +203,36 @@ func (r *Reconciler) describeNewestRange(c *comparison, salt uint32) (QueryRange
 			described.ShortIDs = append(described.ShortIDs, computeShortID(salt, &order.ID))
 		})
 	case !next.isDifferent:
-		described.Fingerprint = computeFingerprint(salt, known)
+		described.Fingerprint, described.Checksum = computeFingerprint(salt, known), known.Checksum()
 	default:
-		start := len(c.pending)
-		c.pending = r.splitRange(c.pending, next.keys, max(minSplitSize, known.Count/splitFanOut), 1)
-		if len(c.pending) == start+1 { // false listings with one key; no split can separate them
-			c.pending = c.pending[:start]
-		}
+		c.pending = append(c.pending, r.splitDifferentRange(next, known.Count)...)
 		return described, false
 	}
 	return described, true
 }
 
-// splitRange appends parts of keys to pending, oldest first. The newest part has about size known orders,
+// splitDifferentRange returns the parts of a range that differs, oldest first.
+func (r *Reconciler) splitDifferentRange(different pendingRange, knownCount int) []pendingRange {
+	surplus := min(different.remoteCount-knownCount, maxPartCount)
+	partSize := knownCount / min(max(partsPerDifference*surplus, minPartCount), maxPartCount)
+	isDense := partSize < minPartSize
+	if isDense {
+		partSize = maxListSize / 4 // a part can be larger than asked for
+	}
+	parts := r.splitRange(different.keys, partSize, 1)
+	if len(parts) == 1 { // false listings with one key; no split can separate them
+		return nil
+	}
+	for index := range parts {
+		parts[index].isDifferent = isDense
+	}
+	return parts
+}
+
+// splitRange returns parts of keys, oldest first. The newest part has about size known orders,
 // and each older one growth times as many.
-func (r *Reconciler) splitRange(pending []pendingRange, keys ledger.Range, size, growth int) []pendingRange {
-	start := len(pending)
+func (r *Reconciler) splitRange(keys ledger.Range, size, growth int) []pendingRange {
+	var pending []pendingRange
 	for ; ; size *= growth {
 		bound, found := r.findKnownSplitKey(keys.To, size)
 		if !found || bound.Compare(keys.From) <= 0 {
@@ -227,7 +246,7 @@ func (r *Reconciler) splitRange(pending []pendingRange, keys ledger.Range, size,
 		pending, keys.To = append(pending, pendingRange{keys: ledger.Range{From: bound, To: keys.To}}), bound
 	}
 	pending = append(pending, pendingRange{keys: keys})
-	slices.Reverse(pending[start:])
+	slices.Reverse(pending)
 	return pending
 }
 
@@ -265,7 +284,8 @@ func (r *Reconciler) handleAnswer(now time.Duration, p *partner, body []byte) er
 		}
 		isOpen := result.Outcome == OutcomeTruncated || result.Outcome == OutcomeDifferent && result.Count > 0
 		if isOpen && len(c.pending) < maxPendingRanges {
-			c.pending = append(c.pending, pendingRange{keys: keys, isDifferent: true})
+			isDifferent := result.Outcome == OutcomeDifferent || q.Ranges[index].IsList
+			c.pending = append(c.pending, pendingRange{keys: keys, isDifferent: isDifferent, remoteCount: result.Count})
 		}
 	}
 	if r.addListed(now, p, entries) > 0 {
@@ -296,7 +316,7 @@ func checkAnswer(q *Query, answer *Answer) error {
 			return fmt.Errorf("%w: range %d of an answer has a count, expected a listing", wire.ErrMalformed, index)
 		}
 		for _, entry := range result.Entries {
-			if key := entry.getKey(); key.Compare(asked.Keys.From) < 0 || key.Compare(asked.Keys.To) >= 0 {
+			if !asked.Keys.Contains(entry.getKey()) {
 				return fmt.Errorf("%w: listed order %s is outside range %d", wire.ErrMalformed, entry.ID, index)
 			}
 		}

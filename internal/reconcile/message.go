@@ -115,6 +115,7 @@ type QueryRange struct {
 	Keys        ledger.Range
 	IsList      bool
 	Fingerprint uint64
+	Checksum    uint32 // lets the receiver identify a single missing order without another round trip
 	ShortIDs    []uint32
 }
 
@@ -156,7 +157,7 @@ func (q *Query) Encode() []byte {
 		appendPrefix(rangeHasFromPrefix, r.Keys.From.Prefix)
 		previous = r.Keys.From
 		if !r.IsList {
-			encoded = binary.BigEndian.AppendUint64(encoded, r.Fingerprint)
+			encoded = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(encoded, r.Fingerprint), r.Checksum)
 			continue
 		}
 		encoded[flagsIndex] |= rangeIsList
@@ -195,7 +196,7 @@ func DecodeQuery(body []byte) (Query, error) {
 				r.ShortIDs = append(r.ShortIDs, reader.Uint32())
 			}
 		} else {
-			r.Fingerprint = reader.Uint64()
+			r.Fingerprint, r.Checksum = reader.Uint64(), reader.Uint32()
 		}
 		q.Ranges, previous = append(q.Ranges, r), r.Keys.From
 	}

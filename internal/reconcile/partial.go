@@ -155,5 +155,5 @@ func (r *Reconciler) addPiece(now time.Duration, p *partner, body *partial, piec
 	if err == nil {
 		err = r.acceptOrder(now, p, order, body.order, payload)
 	}
-	return r.handleRejection(now, p, order, body.id, err)
+	return r.handleRejection(now, p, order, err)
 }

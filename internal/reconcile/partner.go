@@ -101,7 +101,7 @@ func (r *Reconciler) backOff(now time.Duration, p *partner, reason string) {
 
 // sendUrgent sends a short message that the remote peer waits for. On a link with bytes to spare,
 // a second copy saves the retransmission timeout in four of five losses.
-func (r *Reconciler) sendUrgent(p *partner, kind wire.Kind, body []byte) bool {
+func (r *Reconciler) sendUrgent(p *partner, kind wire.Kind, body []byte) {
 	const maxCopyTime = 5 * time.Millisecond
 	message := link.Message{Kind: kind, Priority: link.PriorityOrder, Body: body}
 	local, remote := &r.config.Link, p.getClass()
@@ -109,7 +109,7 @@ func (r *Reconciler) sendUrgent(p *partner, kind wire.Kind, body []byte) bool {
 		link.ComputeTransmitTime(len(body)+packetOverheadBytes, min(local.UplinkKbit, remote.DownlinkKbit)) <= maxCopyTime {
 		message.Copies = 1
 	}
-	return p.link.Send(message)
+	p.link.Send(message)
 }
 
 // computeBytesIn returns the bytes that a link rate in kbit/s carries in duration, at most 1 GiB.

@@ -136,25 +136,42 @@ func (r *Reconciler) handleQuery(now time.Duration, p *partner, body []byte) err
 }
 
 func answerRange(index *ledger.Index, salt uint32, asked *QueryRange, entryLimit int) RangeAnswer {
-	if !asked.IsList {
-		summary := index.Summarize(asked.Keys)
-		if computeFingerprint(salt, summary) == asked.Fingerprint {
-			return RangeAnswer{Outcome: OutcomeComplete}
-		}
-		return RangeAnswer{Outcome: OutcomeDifferent, Count: summary.Count}
-	}
 	var result RangeAnswer
-	for entry := range index.Descending(asked.Keys) {
-		if entry.Pruned || len(asked.ShortIDs) > 0 && slices.Contains(asked.ShortIDs, computeShortID(salt, &entry.ID)) {
-			continue
+	if asked.IsList {
+		for entry := range index.Descending(asked.Keys) {
+			isKnown := len(asked.ShortIDs) > 0 && slices.Contains(asked.ShortIDs, computeShortID(salt, &entry.ID))
+			if !isKnown && !result.addEntry(entry, entryLimit) {
+				break
+			}
 		}
-		if len(result.Entries) == entryLimit {
-			result.Outcome = OutcomeTruncated
-			break
-		}
-		result.Entries = append(result.Entries, ListedEntry{ID: entry.ID, IssuedAt: entry.IssuedAt, PayloadSize: int(entry.PayloadSize)})
+		return result
 	}
-	return result
+	summary := index.Summarize(asked.Keys)
+	if computeFingerprint(salt, summary) == asked.Fingerprint {
+		return result
+	}
+	// The checksums only suggest which order is missing; the fingerprint of the rest confirms it.
+	if entry, found := index.FindByChecksum(summary.Checksum() - asked.Checksum); found && asked.Keys.Contains(entry.Key()) {
+		rest := summary
+		if rest.Remove(&entry.ID); computeFingerprint(salt, rest) == asked.Fingerprint {
+			result.addEntry(&entry, entryLimit)
+			return result
+		}
+	}
+	return RangeAnswer{Outcome: OutcomeDifferent, Count: summary.Count}
+}
+
+// addEntry lists entry if its body can be served. It returns false if the limit has been reached.
+func (a *RangeAnswer) addEntry(entry *ledger.Entry, entryLimit int) bool {
+	if entry.Pruned {
+		return true
+	}
+	if len(a.Entries) == entryLimit {
+		a.Outcome = OutcomeTruncated
+		return false
+	}
+	a.Entries = append(a.Entries, ListedEntry{ID: entry.ID, IssuedAt: entry.IssuedAt, PayloadSize: int(entry.PayloadSize)})
+	return true
 }
 
 func (r *Reconciler) handleRequest(now time.Duration, p *partner, body []byte) error {

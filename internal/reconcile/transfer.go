@@ -183,7 +183,8 @@ func (r *Reconciler) handleOrder(now time.Duration, p *partner, body []byte) err
 	verified, id, err := r.ledger.Verify(envelope)
 	isIncomplete := err == nil && verified.Header().Body != nil && len(payload) == 0
 	if index >= 0 {
-		if err == nil && (id != order.ID || isIncomplete && verified.Header().PayloadSize <= p.transfers[index].item.Value) {
+		isOtherOrder := id != order.ID && id != record.OrderID{} && !errors.Is(err, wire.ErrMisbehavior)
+		if isOtherOrder || isIncomplete && verified.Header().PayloadSize <= p.transfers[index].item.Value {
 			r.recordFailure(now, p, r.failTransfer(now, p, index))
 			r.backOff(now, p, "response does not match the request")
 			return nil
@@ -197,7 +198,7 @@ func (r *Reconciler) handleOrder(now time.Duration, p *partner, body []byte) err
 	case err == nil:
 		err = r.acceptOrder(now, p, order, verified, payload)
 	}
-	return r.handleRejection(now, p, order, id, err)
+	return r.handleRejection(now, p, order, err)
 }
 
 // acceptOrder hands a complete order to the ledger. It does not retain payload.
@@ -217,14 +218,13 @@ func (r *Reconciler) acceptOrder(now time.Duration, p *partner, order *missingOr
 	return nil
 }
 
-// handleRejection acts on the ledger's verdict on a copy of order whose own ID was copyID.
-// It returns err only if that proves misbehavior.
-func (r *Reconciler) handleRejection(now time.Duration, p *partner, order *missingOrder, copyID record.OrderID, err error) error {
+// handleRejection acts on the ledger's verdict on p's copy of order. It returns err only if that proves misbehavior.
+func (r *Reconciler) handleRejection(now time.Duration, p *partner, order *missingOrder, err error) error {
 	switch {
 	case err == nil || errors.Is(err, wire.ErrMisbehavior):
 		return err
 	case errors.Is(err, ledger.ErrWriteBacklog): // it is requested again when the disk has caught up
-	case copyID == order.ID && (errors.Is(err, ledger.ErrNotSealed) || errors.Is(err, ledger.ErrTooOld)):
+	case errors.Is(err, ledger.ErrNotSealed) || errors.Is(err, ledger.ErrTooOld):
 		r.refused.add(refusal{order.ID, anySource})
 		r.discardPartial(order.ID)
 		r.missing.remove(order)

@@ -1,0 +1,136 @@
+package reconcile
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/ledger"
+	"marrowbasin.example/quorumcast/internal/link"
+	"marrowbasin.example/quorumcast/internal/testnetwork"
+	"marrowbasin.example/quorumcast/record"
+)
+
+func TestSlowLinkGetsSmallAndNewOrdersFirst(t *testing.T) {
+	f, small := newFleet(t, 1), getMonth()[560:]
+	large := newOrders(2, testnetwork.Epoch-day/10, 1, 16384)
+	holder, returning := f.addNode(cellular, slices.Concat(small, large)), f.addNode(radio, nil)
+	returning.dial(holder)
+	returning.waitForOrders(10, 30*time.Second)
+	if slices.ContainsFunc(small[:20], func(order testnetwork.Order) bool { return returning.ledger.Contains(order.ID) }) {
+		t.Error("one of the first ten orders is from the older half")
+	}
+	returning.waitForOrders(len(small), time.Minute)
+	if returning.ledger.Contains(large[1].ID) {
+		t.Error("a large order overtook the small ones")
+	}
+	returning.waitForOrders(len(small)+len(large), time.Minute)
+}
+
+func TestPiecesSurviveAChangeOfSource(t *testing.T) {
+	f, orders := newFleet(t, 1), newOrders(1, testnetwork.Epoch, 1, record.MaxPayloadSize)
+	first, second, returning := f.addNode(cellular, orders), f.addNode(cellular, orders), f.addNode(radio, nil)
+	returning.dial(first)
+	f.waitUntil(catchUpDeadline, "half of the pieces", func() bool { return returning.receivedCounts[KindPiece] >= 32 })
+	first.host.Offline = true
+	f.Run(time.Minute)
+	returning.dial(second)
+	returning.waitForOrders(1, time.Minute)
+	expectAtMost(t, "piece messages", returning.receivedCounts[KindPiece], 66)
+}
+
+func TestRestartFetchesOnlyWhatIsNotOnDisk(t *testing.T) {
+	f, orders := newFleet(t, 1), getMonth()
+	holder, returning := f.addNode(cellular, orders), f.addNode(cellular, nil)
+	returning.dial(holder)
+	returning.waitForOrders(250, catchUpDeadline)
+	returning.start()
+	remainingCount := len(orders) - len(returning.disk)
+	returning.dial(holder)
+	returning.waitForOrders(len(orders), catchUpDeadline)
+	expectAtMost(t, "order messages after the restart", returning.receivedCounts[KindOrder], remainingCount)
+}
+
+func TestVerificationIsPacedAndStatusPredictsTheEnd(t *testing.T) {
+	const signatureCost = 10 * time.Millisecond
+	f, orders := newFleet(t, 1), getMonth()
+	holder, returning := f.addNode(cellular, orders), f.addNode(cellular, nil)
+	returning.config.PublicKeyCost = signatureCost
+	returning.dial(holder)
+	firstPart := returning.waitForOrders(200, catchUpDeadline)
+	status := returning.getStatus()
+	secondPart := returning.waitForOrders(len(orders), catchUpDeadline)
+	if status.Synchronized || status.MissingCount != 400 || status.MissingBytes != 400*128 || (status.TimeRemaining-secondPart).Abs() > secondPart/4 {
+		t.Errorf("status %+v, expected 400 missing orders and about %v", status, secondPart)
+	}
+	work := time.Duration(returning.signatureCheckCount) * signatureCost
+	if elapsed := firstPart + secondPart; elapsed < work || elapsed > work*3/2 {
+		t.Errorf("catch-up took %v for %v of verification", elapsed, work)
+	}
+}
+
+func TestLiveOrderIsLeftToBroadcastForABoundedTime(t *testing.T) {
+	f, orders := newFleet(t, 1), getMonth()
+	holder, receiver := f.addNode(cellular, orders), f.addNode(cellular, orders[:599])
+	receiver.config.IsLive = func(prefix uint64) bool { return prefix == orders[599].ID.Prefix() }
+	receiver.dial(holder)
+	f.Run(minLiveDeferral - time.Second)
+	if count := holder.receivedCounts[KindRequest]; count != 0 || !receiver.getStatus().Synchronized {
+		t.Errorf("%d requests and status %+v while broadcast fetches the order", count, receiver.getStatus())
+	}
+	receiver.waitForOrders(len(orders), 10*time.Second)
+}
+
+func TestCatchUpYieldsToLiveBodies(t *testing.T) {
+	orders := newOrders(30, testnetwork.Epoch, 1, 8000)
+	measure := func(liveBacklog int) time.Duration {
+		f := newFleet(t, 1)
+		returning := f.addNode(record.LinkClass{UplinkKbit: 200, DownlinkKbit: 300, MTU: 1280}, nil)
+		returning.config.LiveBacklog = func() int { return liveBacklog }
+		returning.dial(f.addNode(cellular, orders))
+		return returning.waitForOrders(len(orders), catchUpDeadline)
+	}
+	expectAtMost(t, "time without live bodies", measure(0), measure(record.MaxPayloadSize)/2)
+}
+
+func TestFullDiskPausesCatchUp(t *testing.T) {
+	fast := record.LinkClass{UplinkKbit: 100000, DownlinkKbit: 100000, MTU: 1500}
+	f, orders := newFleet(t, 1), newOrders(150, testnetwork.Epoch, 1, record.MaxPayloadSize)
+	holder, returning := f.addNode(fast, orders), f.addNode(fast, nil)
+	returning.isDiskFull = true
+	returning.dial(holder)
+	f.Run(time.Minute)
+	expectAtMost(t, "unwritten bytes", returning.ledger.UnwrittenBytes(), ledger.MaxCatchUpBacklogBytes+2*record.MaxPayloadSize)
+	returning.isDiskFull = false
+	returning.waitForOrders(len(orders), 30*time.Second)
+	expectAtMost(t, "order messages", returning.receivedCounts[KindOrder], len(orders)+3)
+}
+
+func TestDamagedOrderIsFetchedAgain(t *testing.T) {
+	f, orders := newFleet(t, 1), getMonth()
+	intact, damaged, returning := f.addNode(cellular, orders), f.addNode(cellular, orders), f.addNode(cellular, nil)
+	delete(damaged.disk, orders[17].ID)
+	damaged.dial(intact)
+	returning.dial(damaged)
+	returning.waitForOrders(len(orders), catchUpDeadline)
+}
+
+func TestNothingIsTakenFromABlockedLink(t *testing.T) {
+	f, orders := newFleet(t, 1), getMonth()[:20]
+	holder, returning := f.addNode(cellular, orders), f.addNode(cellular, nil)
+	isBlocked := true
+	returning.config.IsBlocked = func(*link.Link) bool { return isBlocked }
+	returning.dial(holder)
+	f.Run(20 * time.Second)
+	expectAtMost(t, "orders from a blocked link", len(returning.disk), 0)
+	isBlocked = false
+	l := returning.endpoint.FindLink(holder.serial)
+	returning.Resynchronize(f.Now(), l)
+	if !returning.IsBusy(l) {
+		t.Error("the link is idle before the catch-up")
+	}
+	returning.waitForOrders(len(orders), 5*time.Second)
+	f.waitUntil(10*time.Second, "both ends idle", func() bool {
+		return !returning.IsBusy(l) && !holder.IsBusy(holder.endpoint.FindLink(returning.serial))
+	})
+}

@@ -1,0 +1,76 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"runtime"
+
+	"github.com/spf13/cobra"
+
+	"marrowbasin.example/quorumcast/internal/lab/faults"
+)
+
+type faultsFlags struct {
+	seed               int64
+	count, workerCount int
+	outputPath         string
+}
+
+func newFaultsCommand() *cobra.Command {
+	var flags faultsFlags
+	command := &cobra.Command{
+		Use:   "faults",
+		Short: "Simulate seeded random fault schedules on small fleets",
+		Long: "Simulate seeded random fault schedules on small fleets: partitions, crashes, old and empty disks, churn, loss,\n" +
+			"rotations and hostile peers. Each failure prints the command that reproduces it.",
+		Example: "  quorumcast-lab faults --count 5000\n" +
+			"  quorumcast-lab faults --seed 17 --out failure.json; quorumcast-lab simulate failure.json --trace 9",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return flags.checkSchedules(command) },
+	}
+	command.Flags().Int64Var(&flags.seed, "seed", 1, "start at seed `N`")
+	command.Flags().IntVar(&flags.count, "count", 1, "run `N` consecutive seeds")
+	command.Flags().IntVar(&flags.workerCount, "workers", 0, "use at most `N` cores (default: all)")
+	command.Flags().StringVar(&flags.outputPath, "out", "", "also write the schedule of --seed to `FILE`, as a scenario for simulate or cluster")
+	return command
+}
+
+func (f *faultsFlags) checkSchedules(command *cobra.Command) error {
+	if f.count < 1 {
+		return fmt.Errorf("--count is %d, expected at least 1", f.count)
+	}
+	if f.outputPath != "" {
+		err := writeFile(f.outputPath, func(output io.Writer) error {
+			encoder := json.NewEncoder(output)
+			encoder.SetIndent("", " ")
+			return encoder.Encode(faults.Generate(f.seed))
+		})
+		if err != nil {
+			return fmt.Errorf("write --out: %w", err)
+		}
+	}
+	configureRuntime(f.workerCount)
+	bar := newProgressBar(command.ErrOrStderr())
+	var doneCount, failureCount int
+	err := faults.CheckRange(command.Context(), f.seed, f.count, runtime.GOMAXPROCS(0), func(_ int64, failure error) {
+		doneCount++
+		if failure != nil {
+			failureCount++
+			bar.clear()
+			fmt.Fprintln(command.OutOrStdout(), failure)
+		}
+		if bar.isUpdateDue() {
+			bar.draw(float64(doneCount)/float64(f.count), fmt.Sprintf("%d of %d seeds, %d failed", doneCount, f.count, failureCount))
+		}
+	})
+	bar.clear()
+	if err != nil {
+		return fmt.Errorf("stopped after %d of %d seeds, of which %d failed: %w", doneCount, f.count, failureCount, err)
+	}
+	if failureCount > 0 {
+		return fmt.Errorf("%d of %d seeds failed; add --out FILE to a command above, and inspect FILE with 'quorumcast-lab simulate'", failureCount, f.count)
+	}
+	fmt.Fprintf(command.OutOrStdout(), "PASSED: seeds %d to %d\n", f.seed, f.seed+int64(f.count)-1)
+	return nil
+}

@@ -1,0 +1,154 @@
+package simulator
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"hash/maphash"
+	"sync"
+
+	"marrowbasin.example/quorumcast/internal/lab/workload"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// internKeyLength is the number of bytes, from each end of a value, that select its entry.
+const internKeyLength = 64
+
+// cache shares immutable bytes and the results of pure functions between peers. It only saves real time
+// and memory: a hit and a miss return the same value and charge the same virtual CPU time.
+// It holds only valid records, so hostile peers cannot make it grow.
+type cache struct {
+	seed maphash.Seed
+	// values holds the workload's envelopes and payloads, and bodies its out-of-line bodies.
+	// They change only between windows.
+	values map[uint64][]byte
+	bodies map[record.BodyCommitment]*body
+	// validSignatures maps the hash of a signature to its *signedMessage.
+	validSignatures sync.Map
+	// certificates maps the hash of an enrolled certificate's encoding to its *decodedCertificate.
+	certificates sync.Map
+}
+
+type decodedCertificate struct {
+	encoded     []byte
+	certificate *record.Certificate
+}
+
+type body struct {
+	payload   []byte
+	getPieces func() ([][]byte, error)
+}
+
+type signedMessage struct{ key, message, signature []byte }
+
+func newCache() *cache {
+	return &cache{seed: maphash.MakeSeed(), values: map[uint64][]byte{}, bodies: map[record.BodyCommitment]*body{}}
+}
+
+func (c *cache) hashValue(value []byte) uint64 {
+	length := min(len(value), internKeyLength)
+	return 3*maphash.Bytes(c.seed, value[:length]) + maphash.Bytes(c.seed, value[len(value)-length:])
+}
+
+func (c *cache) addOrder(order *workload.Order) {
+	c.values[c.hashValue(order.Envelope)] = order.Envelope
+	if commitment := order.Verified.Header().Body; commitment != nil {
+		c.values[c.hashValue(order.Payload)] = order.Payload
+		c.bodies[*commitment] = &body{order.Payload, sync.OnceValues(func() ([][]byte, error) { return commitment.EncodePieces(order.Payload) })}
+	}
+}
+
+// intern returns an immutable copy of value, which is shared if it belongs to the workload.
+func (c *cache) intern(value []byte) []byte {
+	if shared, found := c.values[c.hashValue(value)]; found && bytes.Equal(shared, value) {
+		return shared[:len(shared):len(shared)]
+	}
+	return bytes.Clone(value)
+}
+
+func (c *cache) addCertificate(certificate *record.Certificate) {
+	encoded := certificate.Encode()
+	if decoded, err := record.DecodeCertificate(encoded); err == nil {
+		c.certificates.Store(maphash.Bytes(c.seed, encoded), &decodedCertificate{encoded, decoded})
+	}
+}
+
+func (c *cache) decodeCertificate(encoded []byte) (*record.Certificate, error) {
+	if entry, found := c.certificates.Load(maphash.Bytes(c.seed, encoded)); found {
+		if known := entry.(*decodedCertificate); bytes.Equal(known.encoded, encoded) {
+			return known.certificate, nil
+		}
+	}
+	return record.DecodeCertificate(encoded)
+}
+
+func (c *cache) verifySignature(key ed25519.PublicKey, message, signature []byte) bool {
+	hash := maphash.Bytes(c.seed, signature)
+	if entry, found := c.validSignatures.Load(hash); found {
+		if known := entry.(*signedMessage); bytes.Equal(known.key, key) && bytes.Equal(known.message, message) && bytes.Equal(known.signature, signature) {
+			return true
+		}
+	}
+	if !ed25519.Verify(key, message, signature) {
+		return false
+	}
+	c.validSignatures.Store(hash, &signedMessage{bytes.Clone(key), bytes.Clone(message), bytes.Clone(signature)})
+	return true
+}
+
+func (c *cache) encodePieces(commitment *record.BodyCommitment, payload []byte) ([][]byte, error) {
+	if body := c.bodies[*commitment]; body != nil && bytes.Equal(body.payload, payload) {
+		return body.getPieces()
+	}
+	return commitment.EncodePieces(payload)
+}
+
+// decodePayload skips the decoding if there are enough pieces and all of them are the true ones.
+func (c *cache) decodePayload(commitment *record.BodyCommitment, pieces [][]byte) ([]byte, error) {
+	if body := c.bodies[*commitment]; body != nil {
+		truePieces, err := body.getPieces()
+		trueCount, presentCount := 0, 0
+		for index, piece := range pieces {
+			if piece == nil {
+				continue
+			}
+			presentCount++
+			if index < len(truePieces) && bytes.Equal(piece, truePieces[index]) {
+				trueCount++
+			}
+		}
+		if err == nil && len(pieces) == len(truePieces) && trueCount == presentCount && trueCount >= commitment.DataShardCount() {
+			return body.payload, nil
+		}
+	}
+	return commitment.DecodePayload(pieces)
+}
+
+// verifySignature is the peer's record.SignatureVerifier.
+func (n *node) verifySignature(key ed25519.PublicKey, message, signature []byte) bool {
+	n.cpu.chargeOperation()
+	switch {
+	case n.now < 0:
+	case bytes.Equal(key, n.simulation.workload.Generations[0].EnrollmentKey.Public.Point[:]):
+		n.certificateCheckCount++
+	default:
+		n.signatureCheckCount++
+	}
+	return n.simulation.cache.verifySignature(key, message, signature)
+}
+
+func (n *node) encodePieces(commitment *record.BodyCommitment, payload []byte) ([][]byte, error) {
+	parityCount := commitment.ShardCount() - commitment.DataShardCount()
+	n.cpu.chargeCoding(commitment.Size+commitment.ShardCount()*commitment.ShardLength(), parityCount*commitment.Size)
+	return n.simulation.cache.encodePieces(commitment, payload)
+}
+
+func (n *node) decodePayload(commitment *record.BodyCommitment, pieces [][]byte) ([]byte, error) {
+	missingCount := 0
+	for _, piece := range pieces[:min(len(pieces), commitment.DataShardCount())] {
+		if piece == nil {
+			missingCount++
+		}
+	}
+	n.cpu.chargeCoding(commitment.Size, missingCount*commitment.Size)
+	return n.simulation.cache.decodePayload(commitment, pieces)
+}

@@ -1,0 +1,142 @@
+package simulator
+
+import (
+	"log/slog"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/lab/netmodel"
+	"marrowbasin.example/quorumcast/internal/lab/scenario"
+	"marrowbasin.example/quorumcast/internal/peer"
+	"marrowbasin.example/quorumcast/internal/testnetwork"
+)
+
+const (
+	// maxSocketQueueLength is the number of packets that wait for a busy or paused process.
+	maxSocketQueueLength = 2048
+	// sequenceBits is the part of datagram.rank that holds the sender's sequence number.
+	sequenceBits = 44
+)
+
+// node is one simulated machine: its link, CPU and disk, and the process that runs on it.
+type node struct {
+	simulation *Simulation
+	index      int
+	group      *scenario.Group
+	now        time.Duration
+
+	actions   []scenario.Action // those of the current window
+	arrivals  arrivalHeap
+	downlink  datagramQueue
+	access    *netmodel.Access
+	sentCount uint64
+
+	cpu     processor
+	disk    disk
+	process *process // nil while the peer is stopped
+	device  testnetwork.Device
+
+	startCount                                 int
+	signatureCheckCount, certificateCheckCount int64
+	socketDropCount                            int64
+	honestBanCount                             int
+	// wasMisled is isMisled when the last process ended.
+	wasMisled bool
+	// logger is nil unless the peer is logged or traced.
+	logger   *slog.Logger
+	isTraced bool
+}
+
+// runUntil runs the node's events before end, and returns the time of its next event.
+func (n *node) runUntil(end time.Duration, w *worker) time.Duration {
+	for {
+		actionAt, processAt := scenario.Forever, scenario.Forever
+		if len(n.actions) > 0 {
+			actionAt = n.actions[0].At
+		}
+		if n.process != nil && !n.process.isPaused {
+			processAt = max(n.process.getNextTime(), n.cpu.idleAt, n.now)
+		}
+		arrivalAt, downlinkAt := n.arrivals.getNextTime(), n.downlink.getNextTime()
+		next := min(actionAt, arrivalAt, downlinkAt, processAt)
+		if next >= end {
+			return next
+		}
+		n.now = next
+		switch next {
+		case actionAt:
+			action := n.actions[0]
+			n.actions = n.actions[1:]
+			n.applyAction(action, w)
+			w.stepCount++
+		case arrivalAt:
+			n.enqueueArrival(n.arrivals.pop())
+		case downlinkAt:
+			n.admitDatagram(n.downlink.pop())
+		default:
+			n.runProcess(w)
+			w.stepCount++
+		}
+	}
+}
+
+func (n *node) enqueueArrival(d *datagram) {
+	var isQueued bool
+	if d.at, isQueued = n.access.Enqueue(n.now, d.Packet); isQueued {
+		n.downlink.push(d)
+		return
+	}
+	n.dropDatagram(d, "downlink")
+}
+
+func (n *node) admitDatagram(d *datagram) {
+	switch {
+	case n.process == nil:
+		n.dropDatagram(d, "stopped")
+	case !n.access.Admit(n.now, d.Packet):
+		n.dropDatagram(d, "nat")
+	case n.process.socket.length == maxSocketQueueLength:
+		n.socketDropCount++
+		n.dropDatagram(d, "socket")
+	default:
+		n.process.socket.push(d)
+	}
+}
+
+func (n *node) dropDatagram(d *datagram, cause string) {
+	if n.isTraced {
+		n.logger.Debug("packet dropped", "from", n.simulation.describeAddress(d.From), "size", d.Size, "cause", cause)
+	}
+	d.release()
+}
+
+// sendPacket sends a packet as soon as the CPU has produced it.
+func (n *node) sendPacket(packet peer.Packet, w *worker) {
+	n.cpu.chargePacket(len(packet.Data))
+	route, arrival, isCarried := n.access.Send(n.cpu.idleAt, packet.To, len(packet.Data))
+	if n.isTraced {
+		n.logger.Debug("packet sent", "to", n.simulation.describeAddress(packet.To), "size", len(packet.Data), "lost", !isCarried)
+	}
+	if !isCarried {
+		return
+	}
+	d := newDatagram(packet.Data)
+	n.sentCount++
+	d.Packet, d.at, d.rank = route, arrival, uint64(n.index)<<sequenceBits|n.sentCount
+	d.receiverIndex, _ = netmodel.FindPeer(n.simulation.plan, packet.To)
+	w.transmit(d)
+}
+
+func (n *node) applyAction(action scenario.Action, w *worker) {
+	switch action.Type {
+	case scenario.ActionStart:
+		n.startProcess(action.Disk, w)
+	case scenario.ActionStop:
+		n.stopProcess(action.Mode, w)
+	case scenario.ActionResume:
+		n.process.isPaused = false
+	case scenario.ActionTruncateHistory:
+		n.disk.historyCount = action.Index
+	case scenario.ActionPublish, scenario.ActionRotate:
+		n.publishRecord(action, w)
+	}
+}

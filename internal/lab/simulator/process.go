@@ -1,0 +1,227 @@
+package simulator
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/lab/scenario"
+	"marrowbasin.example/quorumcast/internal/ledger"
+	"marrowbasin.example/quorumcast/internal/peer"
+	"marrowbasin.example/quorumcast/internal/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+const (
+	// maxBatchLength is the number of waiting packets that a process handles before it flushes.
+	maxBatchLength = 32
+	// maxOverdueTimerCount is how often in a row a core may set a deadline that has already passed.
+	maxOverdueTimerCount = 100_000
+	// stateSyncCount is the cost of replacing a file: one sync for it and one for its directory.
+	stateSyncCount = 2
+)
+
+// core is what a process drives: a peer.Peer, or a hostile peer.
+type core interface {
+	HandlePacket(now time.Duration, from netip.AddrPort, datagram []byte)
+	HandleTimer(now time.Duration)
+	HandleOrdersWritten(now time.Duration, ids []record.OrderID, err error)
+	HandleStateWritten(now time.Duration, name string, err error)
+	Flush(now time.Duration, effects *peer.Effects)
+	NextDeadline() time.Duration
+}
+
+// process is one run of a peer's daemon, from its start until it is killed.
+type process struct {
+	core core
+	// honestCore is core, or nil for a hostile peer.
+	honestCore *peer.Peer
+	// startedAt is the origin of the core's clock.
+	startedAt time.Duration
+	isPaused  bool
+	socket    datagramQueue
+
+	timerAt           time.Duration
+	overdueTimerCount int
+	// orderWrites awaits the disk. The first syncingCount are appended, and their sync ends at orderSyncAt.
+	orderWrites  []ledger.Write
+	syncingCount int
+	orderSyncAt  time.Duration
+	// stateWrites awaits the disk. The first one is complete at stateSyncAt.
+	stateWrites []peer.StateWrite
+	stateSyncAt time.Duration
+	// publishing holds the actions whose records the core has neither confirmed nor refused.
+	publishing []scenario.Action
+}
+
+func (p *process) getNextTime() time.Duration {
+	return min(p.socket.getNextTime(), p.timerAt, p.orderSyncAt, p.stateSyncAt)
+}
+
+func (n *node) startProcess(diskKind scenario.Disk, w *worker) {
+	s := n.simulation
+	if diskKind != scenario.DiskKept {
+		n.disk.replace(diskKind, s.plan.CountHeldHistory(s.plan.Peers[n.index].GroupIndex))
+	}
+	n.deliverOrders(n.disk.unannounced)
+	n.disk.unannounced = nil
+	s.checker.RecordRestart(n.index, n.now, n.disk.containsID)
+	if n.startCount == 0 {
+		n.device = s.workload.Enroll(n.index)
+		s.cache.addCertificate(n.device.Certificate)
+	}
+	n.startCount++
+	p := &process{startedAt: n.cpu.beginWork(n.now), orderSyncAt: scenario.Forever, stateSyncAt: scenario.Forever}
+	if err := n.createCore(p); err != nil {
+		panic(fmt.Sprintf("start %d failed: %v", n.startCount, err))
+	}
+	n.process = p
+	n.flushCore(0, w)
+}
+
+// createCore builds the core of a process, at time 0 of its clock.
+func (n *node) createCore(p *process) (err error) {
+	config := n.buildConfig()
+	if n.isTraced {
+		config.Interceptor = messageTracer{n}
+	}
+	p.honestCore, err = peer.New(0, config)
+	p.core = p.honestCore
+	return err
+}
+
+func (n *node) buildConfig() peer.Config {
+	s, logger := n.simulation, n.logger
+	if logger == nil {
+		logger = slog.New(slog.DiscardHandler)
+	}
+	return peer.Config{
+		Chain: s.workload.Generations[0].Chain, Certificate: n.device.Certificate, DeviceKey: n.device.Key,
+		Bootstrap: slices.Clone(s.bootstrap), Index: n.disk.buildIndex(), Archive: &n.disk, State: n.disk.copyState(),
+		Seed: s.plan.DeriveSeed(fmt.Sprintf("core/%d", n.startCount), n.index), PublicKeyCost: n.cpu.operationCost, Logger: logger,
+		VerifySignature: n.verifySignature, CipherSuite: newCipherSuite(n), Intern: s.cache.intern,
+		EncodePieces: n.encodePieces, DecodePayload: n.decodePayload, DecodeCertificate: s.cache.decodeCertificate, OnBan: n.countBan,
+	}
+}
+
+func (n *node) stopProcess(mode scenario.StopMode, w *worker) {
+	p := n.process
+	for _, action := range p.publishing {
+		action.At = n.now
+		w.outcomes = append(w.outcomes, publishOutcome{action: action})
+	}
+	p.publishing = nil
+	switch mode {
+	case scenario.StopPause:
+		p.isPaused = true
+		return
+	case scenario.StopKill:
+		n.disk.unannounced = p.orderWrites[:p.syncingCount]
+	case scenario.StopPowerLoss:
+		n.disk.truncateLog(n.disk.syncedCount)
+	}
+	n.wasMisled, n.process = n.isMisled(), nil
+}
+
+// runProcess hands the core every event that is due, as one batch.
+func (n *node) runProcess(w *worker) {
+	p := n.process
+	now := n.cpu.beginWork(n.now) - p.startedAt
+	if p.orderSyncAt <= n.now {
+		n.finishOrderSync(now)
+	}
+	if p.stateSyncAt <= n.now {
+		write := p.stateWrites[0]
+		p.stateWrites, p.stateSyncAt = slices.Delete(p.stateWrites, 0, 1), scenario.Forever
+		n.disk.replaceState(n.now, write)
+		p.core.HandleStateWritten(now, write.Name, nil)
+	}
+	for range min(p.socket.length, maxBatchLength) {
+		d := p.socket.pop()
+		if n.isTraced {
+			n.logger.Debug("packet received", "from", n.simulation.describeAddress(d.From), "size", d.Size)
+		}
+		n.cpu.chargePacket(d.Size)
+		p.core.HandlePacket(now, d.From, d.data)
+		d.release()
+	}
+	if p.timerAt <= n.now {
+		p.core.HandleTimer(now)
+	}
+	n.flushCore(now, w)
+}
+
+// flushCore performs the core's effects. now is on the core's clock.
+func (n *node) flushCore(now time.Duration, w *worker) {
+	p, effects := n.process, &w.effects
+	p.core.Flush(now, effects)
+	for _, packet := range effects.Packets {
+		n.sendPacket(packet, w)
+	}
+	syncTime := scenario.ConvertMilliseconds(n.group.FsyncMilliseconds)
+	if p.orderWrites = append(p.orderWrites, effects.OrderWrites...); len(p.orderWrites) > 0 && p.syncingCount == 0 {
+		p.syncingCount, p.orderSyncAt = len(p.orderWrites), n.cpu.idleAt+syncTime
+	}
+	if p.stateWrites = append(p.stateWrites, effects.StateWrites...); len(p.stateWrites) > 0 && p.stateSyncAt == scenario.Forever {
+		p.stateSyncAt = n.cpu.idleAt + stateSyncCount*syncTime
+	}
+	for _, result := range effects.PublishResults {
+		n.finishPublish(result, w)
+	}
+	effects.Reset()
+	p.setTimer(now)
+}
+
+func (p *process) setTimer(now time.Duration) {
+	deadline := p.core.NextDeadline()
+	p.timerAt = scenario.Forever
+	if deadline < wire.Never/2 {
+		p.timerAt = p.startedAt + max(deadline, now)
+	}
+	if deadline > now {
+		p.overdueTimerCount = 0
+	} else if p.overdueTimerCount++; p.overdueTimerCount > maxOverdueTimerCount {
+		panic(fmt.Sprintf("busy loop: NextDeadline is %v at core time %v, and was in the past %d times in a row", deadline, now, maxOverdueTimerCount))
+	}
+}
+
+func (n *node) finishOrderSync(now time.Duration) {
+	p := n.process
+	writes := p.orderWrites[:p.syncingCount]
+	n.deliverOrders(writes)
+	ids := make([]record.OrderID, len(writes))
+	for index, write := range writes {
+		ids[index] = write.Order.ID()
+	}
+	p.orderWrites, p.syncingCount, p.orderSyncAt = slices.Clone(p.orderWrites[p.syncingCount:]), 0, scenario.Forever
+	p.core.HandleOrdersWritten(now, ids, nil)
+}
+
+// deliverOrders syncs writes to the log and hands them to the application. Unlike the real store, it does
+// not hide a repeated write, so that the checker sees every one that the core makes.
+func (n *node) deliverOrders(writes []ledger.Write) {
+	s := n.simulation
+	defect := s.options.Defects[n.index]
+	if defect == DefectNoDelivery {
+		return
+	}
+	for _, write := range writes {
+		orderIndex, payloadHash, found := s.checker.FindOrder(write.Order.ID())
+		if found && bytes.Equal(write.Payload, s.workload.Orders[orderIndex].Payload) {
+			n.disk.appendOrder(orderIndex, write.Order.Encode())
+		} else {
+			payloadHash = sha256.Sum256(write.Payload)
+		}
+		s.checker.RecordDelivery(n.index, n.now, write.Order.ID(), payloadHash)
+		if n.logger != nil {
+			n.logger.Info("order delivered", "order", orderIndex, "order_id", write.Order.ID(), "size", len(write.Payload), "origin", write.Origin)
+		}
+	}
+	if defect != DefectNoSync {
+		n.disk.syncedCount = len(n.disk.log)
+	}
+}

@@ -1,0 +1,67 @@
+package simulator
+
+import "time"
+
+// The cost of symmetric work, as a fraction of one public-key operation (verify_ms). At the default of
+// 70 µs, a wake-up or a datagram costs 3.5 µs, encrypting or hashing a byte 2 ns, and multiplying a byte
+// of a Reed-Solomon shard 0.1 ns.
+const (
+	eventsPerOperation      = 20
+	hashedBytesPerOperation = 35_000
+	codedBytesPerOperation  = 700_000
+)
+
+// loadWindowSeconds is the period over which the peak CPU load is taken.
+const loadWindowSeconds = 10
+
+// processor is a peer's single core.
+type processor struct {
+	operationCost time.Duration
+	// idleAt is when the work that has been charged ends.
+	idleAt time.Duration
+
+	// From time 0: the total, the time in each recent second, and the largest sum of those seconds.
+	total, windowTotal, maxWindowTotal time.Duration
+	seconds                            [loadWindowSeconds]time.Duration
+	currentSecond                      int64
+}
+
+// beginWork charges a wake-up at now, or after earlier work, and returns when it began.
+func (p *processor) beginWork(now time.Duration) time.Duration {
+	begin := max(now, p.idleAt)
+	p.idleAt = begin
+	p.charge(p.operationCost / eventsPerOperation)
+	return begin
+}
+
+func (p *processor) chargeOperation() { p.charge(p.operationCost) }
+
+func (p *processor) chargePacket(size int) {
+	p.charge(p.operationCost/eventsPerOperation + p.operationCost*time.Duration(size)/hashedBytesPerOperation)
+}
+
+func (p *processor) chargeCoding(hashedBytes, codedBytes int) {
+	p.charge(time.Duration(float64(p.operationCost) * (float64(hashedBytes)/hashedBytesPerOperation + float64(codedBytes)/codedBytesPerOperation)))
+}
+
+func (p *processor) charge(cost time.Duration) {
+	begin := p.idleAt
+	p.idleAt += cost
+	if begin < 0 {
+		return
+	}
+	second := int64(begin / time.Second)
+	for p.currentSecond = max(p.currentSecond, second-loadWindowSeconds); p.currentSecond < second; {
+		p.currentSecond++
+		expired := &p.seconds[p.currentSecond%loadWindowSeconds]
+		p.windowTotal, *expired = p.windowTotal-*expired, 0
+	}
+	p.seconds[second%loadWindowSeconds] += cost
+	p.total += cost
+	p.windowTotal += cost
+	p.maxWindowTotal = max(p.maxWindowTotal, p.windowTotal)
+}
+
+func (p *processor) getMaxLoadPercent() float64 {
+	return min(100*p.maxWindowTotal.Seconds()/loadWindowSeconds, 100)
+}

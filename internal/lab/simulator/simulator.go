@@ -1,0 +1,212 @@
+// Package simulator runs a scenario in virtual time. It drives the real protocol core of every peer through
+// packet-level links, a single CPU core and a disk that drops unsynced writes. The same scenario and seed
+// give the same report on any number of workers.
+//
+// A test builds a scenario with the constructors of package scenario and calls Run. To look at peers or
+// call them during the run, it uses New, RunUntil, CallPeer and Finish.
+package simulator
+
+import (
+	"context"
+	"io"
+	"net/netip"
+	"runtime"
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/lab/checker"
+	"marrowbasin.example/quorumcast/internal/lab/netmodel"
+	"marrowbasin.example/quorumcast/internal/lab/report"
+	"marrowbasin.example/quorumcast/internal/lab/scenario"
+	"marrowbasin.example/quorumcast/internal/lab/workload"
+	"marrowbasin.example/quorumcast/internal/ledger"
+	"marrowbasin.example/quorumcast/internal/peer"
+	"marrowbasin.example/quorumcast/internal/testnetwork"
+)
+
+// After plan.End, the checker is asked whether the run may end at intervals of minCheckInterval, or of
+// 1/checkResolution of the time since plan.End if that is longer.
+const (
+	minCheckInterval = time.Second
+	checkResolution  = 20
+)
+
+// Defect is a deliberate fault in a peer's driver, which proves that the checker can fail.
+type Defect int
+
+// The defects.
+const (
+	// DefectNoSync delivers orders without syncing the log.
+	DefectNoSync Defect = iota + 1
+	// DefectNoDelivery tells the core that orders were written, and discards them.
+	DefectNoDelivery
+)
+
+// Options configures a simulation. Only Defects affects the report.
+type Options struct {
+	// WorkerCount limits the goroutines that run peers. 0 selects GOMAXPROCS.
+	WorkerCount int
+	// OnProgress, if set, is called after each window with the scenario time.
+	OnProgress func(now time.Duration)
+	// LogOutput receives the log and the deliveries of LoggedPeers and TracedPeers, and every packet and
+	// link message of TracedPeers.
+	LogOutput                io.Writer
+	LoggedPeers, TracedPeers []int
+	// Defects maps the index of a peer to its defect.
+	Defects map[int]Defect
+}
+
+// Simulation is a run in progress. It is not safe for concurrent use.
+type Simulation struct {
+	plan      *scenario.Plan
+	options   Options
+	workload  *workload.Workload
+	checker   *checker.Checker
+	cache     *cache
+	bootstrap []netip.AddrPort
+	// historyIndexes holds the index of each number of history orders that a disk can start with.
+	historyIndexes map[int]*ledger.Index
+
+	nodes        []*node
+	scheduler    *scheduler
+	windowLength time.Duration
+	now          time.Duration
+	actions      []scenario.Action // those that no node has yet
+	warnings     []string
+}
+
+// Run simulates a scenario to its end. An error means that the scenario is invalid, that a peer panicked
+// or that ctx ended; a run that breaks a promise has a report that did not pass.
+func Run(ctx context.Context, description *scenario.Scenario, options Options) (*report.Report, error) {
+	plan, err := scenario.Expand(description)
+	if err != nil {
+		return nil, err
+	}
+	return New(plan, options).Finish(ctx)
+}
+
+// New returns a simulation at the start of the warm-up.
+func New(plan *scenario.Plan, options Options) *Simulation {
+	if options.WorkerCount <= 0 {
+		options.WorkerCount = runtime.GOMAXPROCS(0)
+	}
+	s := &Simulation{
+		plan: plan, options: options, workload: workload.New(plan, testnetwork.Epoch), checker: checker.New(plan), cache: newCache(),
+		bootstrap: netmodel.ListBootstrapAddresses(plan), windowLength: netmodel.GetMinDelay(plan),
+		now: plan.Start, actions: slices.Clone(plan.Actions),
+	}
+	s.registerOrders()
+	s.buildHistoryIndexes()
+	for index := range plan.Peers {
+		group := plan.GetGroup(index)
+		s.nodes = append(s.nodes, &node{
+			simulation: s, index: index, group: group, now: plan.Start, access: netmodel.NewAccess(plan, index),
+			cpu:  processor{operationCost: scenario.ConvertMilliseconds(group.VerifyMilliseconds), idleAt: plan.Start},
+			disk: disk{simulation: s, historyCount: plan.HistoryCount, state: map[string][]byte{}},
+		})
+	}
+	s.attachLoggers()
+	s.scheduler = newScheduler(s.nodes, options.WorkerCount)
+	return s
+}
+
+func (s *Simulation) buildHistoryIndexes() {
+	entries := make([]ledger.Entry, s.plan.HistoryCount)
+	for index := range entries {
+		entries[index] = ledger.NewEntry(s.workload.Orders[index].Verified)
+	}
+	counts := []int{0, len(entries)}
+	for groupIndex := range s.plan.Scenario.Groups {
+		counts = append(counts, s.plan.CountHeldHistory(groupIndex))
+	}
+	s.historyIndexes = map[int]*ledger.Index{}
+	for _, count := range counts {
+		if s.historyIndexes[count] == nil {
+			s.historyIndexes[count] = ledger.NewIndex(entries[:count])
+		}
+	}
+}
+
+// GetWorkload returns the plan and the signed records of the run.
+func (s *Simulation) GetWorkload() *workload.Workload { return s.workload }
+
+// RunUntil runs every event up to and including the scenario time end. After an error, the simulation
+// is unusable.
+func (s *Simulation) RunUntil(ctx context.Context, end time.Duration) error {
+	defer s.scheduler.startWorkers()()
+	for {
+		start := s.scheduler.nextEventAt
+		if len(s.actions) > 0 {
+			start = min(start, s.actions[0].At)
+		}
+		if start > end {
+			s.now = max(s.now, end)
+			return nil
+		}
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		outcomes, err := s.scheduler.runWindow(s.dispatchActions(start, min(start+s.windowLength, end+1)))
+		if err != nil {
+			return err
+		}
+		s.handleOutcomes(outcomes)
+		if s.options.OnProgress != nil {
+			s.options.OnProgress(start)
+		}
+	}
+}
+
+// dispatchActions hands the actions of a window to their nodes, and returns the window's end. It ends the
+// window before a new rotation, whose seal depends on the entry peer's log at that time.
+func (s *Simulation) dispatchActions(start, end time.Duration) time.Duration {
+	for ; len(s.actions) > 0 && s.actions[0].At < end; s.actions = s.actions[1:] {
+		action := s.actions[0]
+		target := s.nodes[action.Peer]
+		if action.Type == scenario.ActionRotate && action.Index == len(s.workload.Rotations) {
+			if action.At > start {
+				return action.At
+			}
+			s.signRotation(target)
+		}
+		target.actions = append(target.actions, action)
+		s.scheduler.wakeNode(action.Peer, action.At)
+	}
+	return end
+}
+
+// CallPeer calls a function with the core of a running honest peer and the time on that core's clock,
+// and then performs the core's effects. It reports false for any other peer.
+func (s *Simulation) CallPeer(peerIndex int, call func(now time.Duration, core *peer.Peer)) bool {
+	n := s.nodes[peerIndex]
+	if n.process == nil || n.process.isPaused || n.process.honestCore == nil {
+		return false
+	}
+	w := &s.scheduler.workers[0]
+	n.now = s.now
+	now := n.cpu.beginWork(n.now) - n.process.startedAt
+	call(now, n.process.honestCore)
+	n.flushCore(now, w)
+	s.scheduler.wakeNode(peerIndex, s.now)
+	return true
+}
+
+// Finish runs until the scenario's end, and further until every due order is delivered or past its
+// deadline, and returns the report.
+func (s *Simulation) Finish(ctx context.Context) (*report.Report, error) {
+	for end := max(s.plan.End, s.now); ; end += max(minCheckInterval, ((end - s.plan.End) / checkResolution).Truncate(time.Second)) {
+		if err := s.RunUntil(ctx, end); err != nil {
+			return nil, err
+		}
+		if len(s.actions) == 0 && s.checker.CountPending(end) == 0 {
+			break
+		}
+	}
+	usages := make([]report.Usage, len(s.nodes))
+	for index, n := range s.nodes {
+		usages[index] = n.measureUsage()
+	}
+	result := report.Build("simulate", s.plan, s.checker.Evaluate(s.now), usages)
+	result.Warnings = s.warnings
+	return result, nil
+}

@@ -171,8 +171,9 @@ func TestCopiedCertificateEstablishesNoSession(t *testing.T) {
 		fleet := newTestFleet(t, 0)
 		owner, honest := fleet.addNode(), fleet.addNode()
 		impostor := fleet.addNode(func(c *Config) { c.Certificate = owner.config.Certificate })
-		if claimsLinkKey {
-			impostor.staticKey.Public = owner.staticKey.Public
+		if !claimsLinkKey {
+			_, ownKey := record.DeriveLinkKey(impostor.config.DeviceKey)
+			impostor.staticKey.Public = ownKey[:]
 		}
 		impostor.dial(honest)
 		honest.dial(impostor)

@@ -18,8 +18,10 @@ const (
 	maxPromptRetryCount = 6
 	// maxRetransmitInterval ends the backoff. It is low because loss, not congestion, is the usual cause of silence.
 	maxRetransmitInterval = 4 * time.Second
-	minRoundTrip          = time.Millisecond
-	maxRoundTrip          = 15 * time.Second
+	// maxConfirmationInterval leaves time for eight confirmations within pendingTimeout, whatever the round trip.
+	maxConfirmationInterval = 2 * time.Second
+	minRoundTrip            = time.Millisecond
+	maxRoundTrip            = 15 * time.Second
 	// timerSlack covers the remote's public-key work and scheduling delays.
 	timerSlack = 30 * time.Millisecond
 )
@@ -213,7 +215,7 @@ func (t *Table) completeDial(now time.Duration, s *Session, response []byte) err
 	s.installKeys(now, toResponder, toInitiator)
 	t.removeDial(s)
 	h.noise, h.message = nil, nil
-	h.expiresAt, h.interval = now+pendingTimeout, s.roundTrip*3/2+timerSlack
+	h.expiresAt, h.interval = now+pendingTimeout, min(s.roundTrip*3/2+timerSlack, maxConfirmationInterval)
 	t.scheduleRetransmission(now, s)
 	t.counters.Established++
 	t.host.HandleEstablished(now, s)

@@ -112,7 +112,7 @@ type Table struct {
 
 // New returns an empty Table.
 func New(config Config, host Host) *Table {
-	private, public := record.DeriveLinkKey(config.DeviceKey)
+	private, _ := record.DeriveLinkKey(config.DeviceKey)
 	keyAgreement := &x25519{staticPrivate: private[:]}
 	if config.CipherSuite == nil {
 		config.CipherSuite = noise.NewCipherSuite(keyAgreement, noise.CipherChaChaPoly, noise.HashBLAKE2s)
@@ -135,7 +135,7 @@ func New(config Config, host Host) *Table {
 	return &Table{
 		config:       config,
 		host:         host,
-		staticKey:    noise.DHKey{Private: private[:], Public: public[:]},
+		staticKey:    noise.DHKey{Private: private[:], Public: config.Certificate.LinkKey[:]},
 		keyAgreement: keyAgreement,
 		presharedKey: deriveNetworkKey(config.Network, "quorumcast session psk v1"),
 		networkMAC:   newAuthenticator(deriveNetworkKey(config.Network, "quorumcast session mac v1")),

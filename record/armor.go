@@ -85,6 +85,15 @@ func decodeArmor(text []byte, owner string) ([]armorBlock, error) {
 	return blocks, nil
 }
 
+// ReadArmorLabel returns the label of the first block in text: "chain", or the name of a Type.
+func ReadArmorLabel(text []byte) (string, error) {
+	blocks, err := decodeArmor(text, armorOwner)
+	if err != nil {
+		return "", err
+	}
+	return blocks[0].label, nil
+}
+
 func decodeArmorBody(body []byte, hasChecksum bool) ([]byte, error) {
 	body = slices.DeleteFunc(bytes.Clone(body), func(c byte) bool {
 		return (c < 'A' || c > 'Z') && (c < 'a' || c > 'z') && (c < '0' || c > '9') && c != '+' && c != '/'

@@ -21,6 +21,14 @@ func readChainFile(path string) (*record.Chain, error) {
 	return safefile.Parse(path, record.MaxFileSize, record.ParseChain)
 }
 
+// readOptionalChainFile returns nil for an empty path.
+func readOptionalChainFile(path string) (*record.Chain, error) {
+	if path == "" {
+		return nil, nil
+	}
+	return readChainFile(path)
+}
+
 // readRecordFile reads an armored order, rotation, revocation or supplement,
 // without checking its signatures.
 func readRecordFile(path string) (*record.File, error) {
@@ -46,6 +54,18 @@ func writeOutputFile(path string, content []byte) error {
 		return err
 	}
 	return safefile.Replace(path, content, outputFileMode)
+}
+
+// writeRecordFile is writeOutputFile for a record. A slip in --out must not
+// destroy a chain or a rotation, which may be the only copy.
+func writeRecordFile(path string, file *record.File) error {
+	if existing, err := readRecordFile(path); err == nil && existing.Rotation() != nil && existing.ID() != file.ID() {
+		return fmt.Errorf("%s holds rotation %s and is not overwritten; choose another --out", path, existing.ID())
+	}
+	if _, err := readChainFile(path); err == nil {
+		return fmt.Errorf("%s holds a chain and is not overwritten; choose another --out", path)
+	}
+	return writeOutputFile(path, file.Armor())
 }
 
 // createOutputFile is writeOutputFile for content that must not replace any file.

@@ -41,9 +41,10 @@ func newRootCommand() *cobra.Command {
 		return fmt.Errorf("%w; see '%s --help'", err, command.CommandPath())
 	})
 	addCommandGroup(root, "Create a network and enroll devices:",
-		newKeyCommand())
+		newKeyCommand(), newGenesisCommand(), newDeviceCommand())
 
-	addCommandGroup(root, "Create, sign and check records:") // Record commands.
+	addCommandGroup(root, "Create, sign and check records:",
+		newOrderCommand(), newSignCommand(), newMergeCommand(), newInspectCommand(), newVerifyCommand())
 
 	addCommandGroup(root, "Run and operate a peer:") // Peer commands.
 

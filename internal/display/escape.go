@@ -3,6 +3,7 @@
 package display
 
 import (
+	"iter"
 	"strconv"
 	"strings"
 	"unicode"
@@ -46,4 +47,24 @@ func escape(text string, isLiteral func(rune) bool) string {
 		escaped.WriteString(quoted[1 : len(quoted)-1])
 	}
 	return escaped.String()
+}
+
+// WrapEscaped yields Escape(text) in rows, each with the number of bytes of
+// text that it shows. A row ends after a line feed, which stays visible, or
+// once it has width characters.
+func WrapEscaped(text string, width int) iter.Seq2[string, int] {
+	return func(yield func(string, int) bool) {
+		var row []rune
+		rowStart := 0
+		for offset := 0; offset < len(text); {
+			character, size := utf8.DecodeRuneInString(text[offset:])
+			row = append(row, []rune(Escape(text[offset:offset+size]))...)
+			if offset += size; character == '\n' || len(row) >= width || offset == len(text) {
+				if !yield(string(row), offset-rowStart) {
+					return
+				}
+				row, rowStart = row[:0], offset
+			}
+		}
+	}
 }

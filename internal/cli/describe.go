@@ -1,0 +1,271 @@
+package cli
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/display"
+	"marrowbasin.example/quorumcast/internal/roster"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// Limits of the default display of a record. They keep its fields on the screen.
+const (
+	payloadLineWidth   = 72
+	maxPayloadRowCount = 40
+	maxListedItemCount = 20
+)
+
+// recordDescription is the decoded content of a record, for people and as JSON.
+// Every value derives from the signed bytes, never from text around them.
+type recordDescription struct {
+	Type        string           `json:"type"`
+	ID          record.Hash      `json:"id"`
+	NetworkID   record.NetworkID `json:"network_id"`
+	NetworkName string           `json:"network_name,omitempty"`
+	Generation  uint32           `json:"generation"`
+	IssuedAt    client.Timestamp `json:"issued_at"`
+	*orderDescription
+	*amendmentDescription
+	Rotation   *rotationDescription   `json:"rotation,omitempty"`
+	Extensions []string               `json:"extensions,omitempty"`
+	Signatures []signatureDescription `json:"signatures"`
+	// Quorums is empty if the chain is not known.
+	Quorums []quorumDescription `json:"quorums,omitempty"`
+}
+
+type orderDescription struct {
+	Subject       string           `json:"subject"`
+	TargetGroups  []string         `json:"target_groups,omitempty"`
+	OneShot       bool             `json:"one_shot"`
+	ExpiresAt     client.Timestamp `json:"expires_at,omitzero"`
+	PayloadSHA256 record.Hash      `json:"payload_sha256"`
+	Payload       []byte           `json:"payload"`
+}
+
+type amendmentDescription struct {
+	Reason         string             `json:"reason"`
+	RevokedDevices []record.DeviceKey `json:"revoked_devices,omitempty"`
+	AdoptedOrders  []record.OrderID   `json:"adopted_orders,omitempty"`
+	// deviceNames labels revoked keys from a local roster.
+	deviceNames map[record.DeviceKey]string
+}
+
+type signatureDescription struct {
+	Fingerprint string `json:"fingerprint"`
+	// IsValid is true if the key made the signature; Quorums says whose key it is.
+	IsValid bool `json:"valid"`
+}
+
+type quorumDescription struct {
+	Generation uint32   `json:"generation"`
+	Threshold  int      `json:"threshold"`
+	Signed     []string `json:"signed"`
+	Missing    []string `json:"missing"`
+}
+
+// describeRecord decodes file for display. With a nil chain, signers are not named.
+func describeRecord(chain *record.Chain, file *record.File) (*recordDescription, error) {
+	description := &recordDescription{
+		Type: file.Type().String(), ID: file.ID(), NetworkID: file.NetworkID(), Generation: file.Generation(),
+		IssuedAt: client.Timestamp{Time: time.UnixMilli(file.IssuedAt())}, Signatures: []signatureDescription{},
+	}
+	var outgoing *record.Generation
+	if chain != nil {
+		quorums, err := chain.ListQuorums(file)
+		if err != nil {
+			return nil, err
+		}
+		description.NetworkName, description.Quorums, outgoing = chain.Name(), describeQuorums(quorums), chain.At(file.Generation())
+	}
+	for _, signature := range file.Signatures() {
+		description.Signatures = append(description.Signatures, signatureDescription{signature.Key.Fingerprint(), file.IsValidSignature(signature)})
+	}
+	var extensions []record.Extension
+	if header := file.Header(); header != nil {
+		extensions, description.orderDescription = header.Extensions, &orderDescription{
+			Subject: header.Subject, TargetGroups: header.TargetGroups, OneShot: header.OneShot, ExpiresAt: client.NewTimestamp(header.ExpiresAt),
+			PayloadSHA256: sha256.Sum256(file.Payload()), Payload: append([]byte{}, file.Payload()...),
+		}
+	} else if amendment := file.Amendment(); amendment != nil {
+		extensions, description.amendmentDescription = amendment.Extensions, &amendmentDescription{
+			Reason: amendment.Reason, RevokedDevices: amendment.RevokedDevices, AdoptedOrders: amendment.AdoptedOrders,
+		}
+	} else {
+		extensions, description.Rotation = file.Rotation().Extensions, describeRotation(file.Rotation(), outgoing)
+	}
+	for _, extension := range extensions {
+		description.Extensions = append(description.Extensions, fmt.Sprintf("%+v", extension))
+	}
+	return description, nil
+}
+
+func describeQuorums(quorums []record.Quorum) (descriptions []quorumDescription) {
+	for _, quorum := range quorums {
+		descriptions = append(descriptions, quorumDescription{quorum.Generation, quorum.Threshold, listNames(quorum.Signed), listNames(quorum.Missing)})
+	}
+	return descriptions
+}
+
+func listNames(administrators []record.Administrator) []string {
+	names := make([]string, len(administrators))
+	for index, administrator := range administrators {
+		names[index] = administrator.Name
+	}
+	return names
+}
+
+// nameDevices labels the keys of a revocation from fleet, which may be nil.
+func (d *recordDescription) nameDevices(fleet *roster.Roster) {
+	if d.amendmentDescription == nil || fleet == nil {
+		return
+	}
+	d.deviceNames = map[record.DeviceKey]string{}
+	for _, key := range d.RevokedDevices {
+		d.deviceNames[key] = "(not in the roster)"
+	}
+	for _, device := range fleet.Devices() {
+		for _, key := range device.ReplacedKeys {
+			d.deviceNames[key] = "(earlier key of " + device.Name + ")"
+		}
+		d.deviceNames[device.DeviceKey] = "(" + device.Name + ")"
+	}
+}
+
+// print writes the description. Unless isFull, long payloads and lists are cut, and say so.
+func (d *recordDescription) print(output io.Writer, isFull bool) {
+	fmt.Fprintf(output, "%s %s\n", strings.ToUpper(d.Type), d.ID)
+	printField(output, "Fingerprint", "%s", formatFingerprint(d.ID))
+	printField(output, "Network", "%s", strings.TrimPrefix(display.Escape(d.NetworkName)+", "+d.NetworkID.String(), ", "))
+	printField(output, "Generation", "%d", d.Generation)
+	printField(output, "Issued", "%s (%s)", d.IssuedAt, formatAge(d.IssuedAt.Time))
+	for _, extension := range d.Extensions {
+		printField(output, "Extension", "%s, NOT UNDERSTOOD by this version", display.Escape(extension))
+	}
+	switch {
+	case d.orderDescription != nil:
+		d.orderDescription.print(output, isFull)
+	case d.amendmentDescription != nil:
+		d.amendmentDescription.print(output, isFull)
+	default:
+		d.Rotation.print(output, isFull)
+	}
+	for _, signature := range d.Signatures {
+		if !signature.IsValid {
+			printField(output, "Signature", "%s, INVALID: the record or the signature was changed", signature.Fingerprint)
+		} else if d.Quorums == nil {
+			printField(output, "Signature", "%s", signature.Fingerprint)
+		}
+	}
+	for _, quorum := range d.Quorums {
+		printField(output, "Signatures", "%s", quorum)
+	}
+}
+
+// summarize returns one line that identifies the record within a batch.
+func (d *recordDescription) summarize() string {
+	summary := d.Type + " " + formatFingerprint(d.ID)
+	if d.orderDescription != nil {
+		summary += "  " + display.Escape(d.Subject)
+	}
+	return summary
+}
+
+func (d *orderDescription) print(output io.Writer, isFull bool) {
+	printField(output, "Subject", `"%s"`, display.Escape(d.Subject))
+	if len(d.TargetGroups) == 0 {
+		printField(output, "Targets", "every device")
+	}
+	for _, group := range d.TargetGroups {
+		printField(output, "Targets", `group "%s"`, display.Escape(group))
+	}
+	if d.OneShot {
+		printField(output, "One-shot", "yes: it neither supersedes other orders nor is superseded")
+	}
+	if d.ExpiresAt.IsZero() {
+		printField(output, "Expires", "never")
+	} else {
+		printField(output, "Expires", "%s (%s)", d.ExpiresAt, formatAge(d.ExpiresAt.Time))
+	}
+	printField(output, "Payload", "%d bytes, SHA-256 %s", len(d.Payload), d.PayloadSHA256)
+	shownSize, rowCount := 0, 0
+	for row, size := range display.WrapEscaped(string(d.Payload), payloadLineWidth) {
+		if rowCount++; rowCount > maxPayloadRowCount && !isFull {
+			fmt.Fprintf(output, "  TRUNCATED: %d more bytes are signed but not shown; 'inspect --full' and 'sign --full' show them\n", len(d.Payload)-shownSize)
+			break
+		}
+		fmt.Fprintf(output, "    | %s\n", row)
+		shownSize += size
+	}
+}
+
+func (d *amendmentDescription) print(output io.Writer, isFull bool) {
+	printField(output, "Reason", `"%s"`, display.Escape(d.Reason))
+	devices := make([]string, len(d.RevokedDevices))
+	for index, key := range d.RevokedDevices {
+		devices[index] = strings.TrimSpace("device " + key.String() + " " + display.Escape(d.deviceNames[key]))
+	}
+	printList(output, "Revokes", devices, isFull)
+	printList(output, "Adopts", d.AdoptedOrders, isFull)
+}
+
+// String returns text such as "generation 1: 2 of 3 (ana, raj); not yet signed: wen, zoe, kim".
+func (q quorumDescription) String() string {
+	text := fmt.Sprintf("generation %d: %d of %d", q.Generation, len(q.Signed), q.Threshold)
+	if len(q.Signed) > 0 {
+		text += " (" + joinEscaped(q.Signed) + ")"
+	}
+	if len(q.Signed) >= q.Threshold {
+		return text + "; complete"
+	}
+	return text + "; not yet signed: " + joinEscaped(q.Missing)
+}
+
+func printField(output io.Writer, label, format string, values ...any) {
+	fmt.Fprintf(output, "  %-13s %s\n", label, fmt.Sprintf(format, values...))
+}
+
+// printList writes one field for each item, which must need no escaping.
+func printList[T any](output io.Writer, label string, items []T, isFull bool) {
+	for index, item := range items {
+		if index == maxListedItemCount && !isFull {
+			fmt.Fprintf(output, "  TRUNCATED: %d more are signed but not shown; 'inspect --full' and 'sign --full' show them\n", len(items)-index)
+			return
+		}
+		printField(output, label, "%v", item)
+	}
+}
+
+func joinEscaped(texts []string) string { return display.Escape(strings.Join(texts, ", ")) }
+
+// formatFingerprint returns the first 128 bits of id in groups that can be read
+// aloud. With fewer, an author could search for two records that share them.
+func formatFingerprint(id record.Hash) string {
+	var groups []string
+	for group := range slices.Chunk(id[:16], 2) {
+		groups = append(groups, fmt.Sprintf("%x", group))
+	}
+	return strings.Join(groups, " ")
+}
+
+func formatTime(unixMilliseconds int64) string {
+	return client.Timestamp{Time: time.UnixMilli(unixMilliseconds)}.String()
+}
+
+// formatAge relates instant to this machine's clock.
+func formatAge(instant time.Time) string {
+	const day = 24 * time.Hour
+	age, pattern := time.Since(instant), "%s ago"
+	if age < 0 {
+		age, pattern = time.Until(instant), "in %s"
+	}
+	if age >= 2*day {
+		return fmt.Sprintf(pattern, fmt.Sprintf("%d days", age/day))
+	}
+	return fmt.Sprintf(pattern, age.Round(time.Second))
+}

@@ -1,0 +1,111 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"marrowbasin.example/quorumcast/internal/safefile"
+	"marrowbasin.example/quorumcast/record"
+)
+
+type inspectOptions struct {
+	chainPath, payloadPath string
+	isJSON, isFull         bool
+}
+
+func newInspectCommand() *cobra.Command {
+	var options inspectOptions
+	command := &cobra.Command{
+		Use:   "inspect RECORD",
+		Short: "Show the content of a record, chain or device certificate",
+		Long: `Show the content of a record, chain or device certificate.
+
+This does not decide whether a record is authorized; 'quorumcast verify' does.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, paths []string) error {
+			text, err := safefile.Read(paths[0], record.MaxFileSize)
+			if err != nil {
+				return err
+			}
+			if err := inspectText(command.OutOrStdout(), text, &options); err != nil {
+				return fmt.Errorf("%s: %w", paths[0], err)
+			}
+			return nil
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.chainPath, "chain", "", "`CHAIN` file, to name the signers")
+	flags.StringVar(&options.payloadPath, "payload-out", "", "write the order's exact payload to `FILE`")
+	flags.BoolVar(&options.isFull, "full", false, "show long payloads and lists in full, and every rotation of a chain")
+	flags.BoolVar(&options.isJSON, "json", false, "print JSON")
+	return command
+}
+
+func inspectText(output io.Writer, text []byte, options *inspectOptions) error {
+	label, err := record.ReadArmorLabel(text)
+	if err != nil {
+		return err
+	}
+	var description any
+	var printText func()
+	switch label {
+	case "chain":
+		chain, err := record.ParseChain(text)
+		if err != nil {
+			return err
+		}
+		described := describeChain(chain)
+		description, printText = described, func() { printChain(output, described, options.isFull) }
+	case record.TypeCertificate.String():
+		certificate, err := record.ParseCertificate(text)
+		if err != nil {
+			return err
+		}
+		described := describeCertificate(certificate)
+		description, printText = described, func() { described.print(output) }
+	default:
+		described, err := inspectRecord(text, options)
+		if err != nil {
+			return err
+		}
+		description, printText = described, func() { described.print(output, options.isFull) }
+	}
+	if options.isJSON {
+		return writeJSON(output, description)
+	}
+	printText()
+	return nil
+}
+
+func printChain(output io.Writer, description *chainDescription, hasHistory bool) {
+	description.print(output)
+	if hasHistory {
+		for _, rotation := range description.Rotations {
+			fmt.Fprintln(output, "ROTATION")
+			rotation.print(output, true)
+		}
+	}
+}
+
+func inspectRecord(text []byte, options *inspectOptions) (*recordDescription, error) {
+	chain, err := readOptionalChainFile(options.chainPath)
+	if err != nil {
+		return nil, err
+	}
+	file, err := record.ParseFile(text)
+	if err != nil {
+		return nil, err
+	}
+	if options.payloadPath != "" {
+		if file.Header() == nil {
+			return nil, fmt.Errorf("--payload-out needs an order, and this is a %s", file.Type())
+		}
+		if err := writeOutputFile(options.payloadPath, file.Payload()); err != nil {
+			return nil, err
+		}
+	}
+	description, err := describeRecord(chain, file)
+	return description, suggestNextStep(err)
+}

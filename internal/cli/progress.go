@@ -1,0 +1,77 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"slices"
+
+	"marrowbasin.example/quorumcast/internal/display"
+	"marrowbasin.example/quorumcast/internal/roster"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// saveDraft writes a new record, and shows it with the next command. fleet may be nil.
+func saveDraft(output io.Writer, chain *record.Chain, chainPath string, item batchItem, fleet *roster.Roster) error {
+	description, err := describeRecord(chain, item.file)
+	if err != nil {
+		return err
+	}
+	if err := writeRecordFile(item.path, item.file); err != nil {
+		return err
+	}
+	description.nameDevices(fleet)
+	description.print(output, false)
+	return printNextStep(output, chain, chainPath, []batchItem{item})
+}
+
+// reportProgress shows whose signatures each record has, and the next command.
+func reportProgress(output io.Writer, chain *record.Chain, chainPath string, batch []batchItem) error {
+	for _, item := range batch {
+		quorums, err := chain.ListQuorums(item.file)
+		if err != nil {
+			return fmt.Errorf("%s: %w", item.path, suggestNextStep(err))
+		}
+		for _, quorum := range describeQuorums(quorums) {
+			fmt.Fprintf(output, "%s: %s\n", display.Escape(item.path), quorum)
+		}
+	}
+	return printNextStep(output, chain, chainPath, batch)
+}
+
+func printNextStep(output io.Writer, chain *record.Chain, chainPath string, batch []batchItem) error {
+	var completePaths, incompletePaths []string
+	keyName, hasCompleteRotation := "FILE", false
+	for _, item := range batch {
+		quorums, err := chain.ListQuorums(item.file)
+		if err != nil {
+			return err
+		}
+		unmetIndex := slices.IndexFunc(quorums, func(quorum record.Quorum) bool { return !quorum.IsMet() })
+		isRotation := item.file.Rotation() != nil
+		if unmetIndex < 0 {
+			completePaths, hasCompleteRotation = append(completePaths, item.path), hasCompleteRotation || isRotation
+			continue
+		}
+		if incompletePaths = append(incompletePaths, item.path); isRotation {
+			keyName = []string{"NEW_KEY", "OLD_KEY"}[unmetIndex]
+		}
+	}
+	if len(incompletePaths) > 0 {
+		fmt.Fprintf(output, "Next: quorumcast sign --chain %s --key %s %s\n", quoteArguments(chainPath), keyName, quoteArguments(incompletePaths...))
+	}
+	if len(completePaths) > 0 {
+		fmt.Fprintf(output, "Next: quorumcast publish --data DIR %s\n", quoteArguments(completePaths...))
+	}
+	if hasCompleteRotation {
+		fmt.Fprintf(output, "Then: quorumcast chain export --data DIR --out %s\n"+
+			"Keep the old keys until 'quorumcast rotation erase' accepts the fleet's confirmations.\n", quoteArguments(chainPath))
+	}
+	return nil
+}
+
+func formatCount(count int, noun string) string {
+	if count != 1 {
+		noun += "s"
+	}
+	return fmt.Sprintf("%d %s", count, noun)
+}

@@ -1,0 +1,98 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"marrowbasin.example/quorumcast/internal/audit"
+	"marrowbasin.example/quorumcast/record"
+)
+
+type verifyOptions struct {
+	chainPath, exportPath string
+	proofPaths            []string
+	isJSON                bool
+}
+
+// verification is the JSON result of the verify command.
+type verification struct {
+	IsValid    bool                `json:"valid"`
+	Type       string              `json:"type"`
+	ID         record.Hash         `json:"id"`
+	Generation uint32              `json:"generation"`
+	Standing   audit.Standing      `json:"standing,omitempty"`
+	Quorums    []quorumDescription `json:"quorums,omitempty"`
+	Error      string              `json:"error,omitempty"`
+}
+
+func newVerifyCommand() *cobra.Command {
+	var options verifyOptions
+	command := &cobra.Command{
+		Use:   "verify --chain CHAIN RECORD",
+		Short: "Check offline that a record is authorized",
+		Long: `Check offline that a record is authorized, and exit with status 0 only if it is.
+
+An order of a superseded generation also needs --proof: the rotation that sealed
+it, or the supplement that adopted it.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, paths []string) error {
+			return runVerify(command.OutOrStdout(), paths[0], &options)
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.chainPath, "chain", "", "current `CHAIN` file")
+	flags.StringArrayVar(&options.proofPaths, "proof", nil, "rotation or supplement `RECORD` that lists the order (repeatable)")
+	flags.StringVar(&options.exportPath, "export-signatures", "", "new `DIR` for the files that ssh-keygen -Y verify needs")
+	flags.BoolVar(&options.isJSON, "json", false, "print JSON")
+	requireFlags(command, "chain")
+	return command
+}
+
+func runVerify(output io.Writer, path string, options *verifyOptions) error {
+	chain, batch, err := readBatch(options.chainPath, append([]string{path}, options.proofPaths...))
+	if err != nil {
+		return err
+	}
+	file, evidence := batch[0].file, audit.NewEvidence(chain)
+	for _, proof := range batch[1:] {
+		if err := evidence.AddRecord(proof.file); err != nil {
+			return fmt.Errorf("--proof %s: %w", proof.path, err)
+		}
+	}
+	result := verification{Type: file.Type().String(), ID: file.ID(), Generation: file.Generation()}
+	if quorums, err := chain.ListQuorums(file); err == nil {
+		result.Quorums = describeQuorums(quorums)
+	}
+	var principals []string
+	if result.Standing, err = evidence.Verify(file); errors.Is(err, audit.ErrSealUnknown) {
+		err = fmt.Errorf("%w; give the rotation's file as --proof", err)
+	} else if err == nil && options.exportPath != "" {
+		if principals, err = audit.ExportSignatures(options.exportPath, chain, file); err != nil {
+			return fmt.Errorf("--export-signatures: %w", err)
+		}
+	}
+	if result.IsValid = err == nil; err != nil {
+		err = fmt.Errorf("%s: %w", path, suggestNextStep(err))
+		result.Error = err.Error()
+	}
+	if options.isJSON {
+		return errors.Join(err, writeJSON(output, result))
+	}
+	if result.IsValid {
+		fmt.Fprintf(output, "VALID %s %s (%s)\n", result.Type, result.ID, strings.ReplaceAll(string(result.Standing), "_", " "))
+	}
+	for _, quorum := range result.Quorums {
+		printField(output, "Signatures", "%s", quorum)
+	}
+	locate := func(name string) string { return quoteArguments(filepath.Join(options.exportPath, name)) }
+	for _, principal := range principals {
+		fmt.Fprintf(output, "ssh-keygen -Y verify -f %s -I %s -n %s -s %s < %s\n",
+			locate(audit.AllowedSignersName), principal, file.Type().Namespace(), locate(principal+audit.SignatureSuffix), locate(audit.StatementName))
+	}
+	return err
+}

@@ -1,0 +1,50 @@
+package enrollment
+
+import (
+	"encoding/json"
+	"fmt"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"marrowbasin.example/quorumcast/record"
+)
+
+// Bundle is the content of an enrollment file: everything that a device with
+// its own key needs to join. It holds no secret.
+type Bundle struct {
+	Chain       *record.Chain
+	Certificate *record.Certificate
+	Bootstrap   []string
+}
+
+type encodedBundle struct {
+	Bootstrap   []string `json:"bootstrap"`
+	Certificate string   `json:"certificate"`
+	Chain       string   `json:"chain"`
+}
+
+// Encode returns the enrollment file: JSON with an armored certificate and chain.
+func (b Bundle) Encode() ([]byte, error) {
+	content, err := json.MarshalIndent(encodedBundle{b.Bootstrap, string(b.Certificate.Armor()), string(b.Chain.Armor())}, "", "  ")
+	return append(content, '\n'), err
+}
+
+// ParseBundle parses an enrollment file and verifies its certificate against its chain.
+func ParseBundle(content []byte) (bundle Bundle, err error) {
+	var encoded encodedBundle
+	if content, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), content); err == nil {
+		err = json.Unmarshal(content, &encoded)
+	}
+	if err != nil {
+		return Bundle{}, fmt.Errorf("not an enrollment file from 'quorumcast device enroll --out': %w", err)
+	}
+	bundle.Bootstrap = encoded.Bootstrap
+	if bundle.Chain, err = record.ParseChain([]byte(encoded.Chain)); err != nil {
+		return Bundle{}, err
+	}
+	if bundle.Certificate, err = record.ParseCertificate([]byte(encoded.Certificate)); err != nil {
+		return Bundle{}, err
+	}
+	return bundle, bundle.Chain.VerifyCertificate(bundle.Certificate, nil)
+}

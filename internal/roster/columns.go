@@ -1,0 +1,263 @@
+package roster
+
+import (
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"marrowbasin.example/quorumcast/record"
+)
+
+// Bounds of a link class. Zero means "not stated".
+const (
+	minMTU      = 576
+	maxMTU      = 1500
+	minRateKbit = 1
+	maxRateKbit = 1e8
+)
+
+// column converts between one cell and a Device. A nil format marks an input-only column.
+type column struct {
+	name       string
+	aliases    []string
+	isRequired bool
+	parse      func(device *Device, cell string) error
+	format     func(device *Device) string
+}
+
+// columns lists every column in the order in which it is parsed and written.
+var columns = []column{
+	{name: "name", aliases: []string{"device_name", "station_name"}, isRequired: true,
+		parse:  func(d *Device, cell string) error { d.Name = cell; return nil },
+		format: func(d *Device) string { return d.Name }},
+	{name: "serial", aliases: []string{"serial_number", "serial_no", "device_serial"}, isRequired: true,
+		parse:  parseSerial,
+		format: func(d *Device) string { return strconv.FormatUint(uint64(d.Serial), 10) }},
+	{name: "region",
+		parse:  func(d *Device, cell string) error { d.Region = cell; return nil },
+		format: func(d *Device) string { return d.Region }},
+	{name: "groups", aliases: []string{"group"},
+		parse:  func(d *Device, cell string) error { d.Groups = SplitGroups(cell); return nil },
+		format: func(d *Device) string { return strings.Join(d.Groups, ";") }},
+	newRateColumn("uplink_kbit", func(d *Device) *float64 { return &d.Link.UplinkKbit }),
+	newRateColumn("downlink_kbit", func(d *Device) *float64 { return &d.Link.DownlinkKbit }),
+	{name: "mtu", parse: parseMTU, format: func(d *Device) string { return formatNumber(float64(d.Link.MTU)) }},
+	newFlagColumn("nat", func(d *Device) *bool { return &d.Link.NAT }),
+	newFlagColumn("metered", func(d *Device) *bool { return &d.Link.Metered }),
+	newFlagColumn("operator", func(d *Device) *bool { return &d.Operator }),
+	{name: "device_key",
+		parse: func(d *Device, cell string) error { return d.DeviceKey.UnmarshalText([]byte(cell)) },
+		format: func(d *Device) string {
+			if !d.HasDeviceKey() {
+				return ""
+			}
+			return d.DeviceKey.String()
+		}},
+	{name: "replaced_keys", parse: parseReplacedKeys, format: formatReplacedKeys},
+	{name: "certificate", parse: parseCertificate, format: formatCertificate},
+	{name: "request", parse: parseRequest},
+}
+
+// ambiguousWords mark a header that was probably meant as one of the optional
+// columns. Ignoring it would issue certificates without that field.
+var ambiguousWords = []string{"group", "groups", "region", "regions", "uplink", "downlink", "mtu", "nat", "metered", "request"}
+
+func (c *column) matches(header string) bool {
+	name := normalizeColumnName(header)
+	isEquivalent := func(candidate string) bool {
+		return strings.ReplaceAll(candidate, "_", "") == strings.ReplaceAll(name, "_", "")
+	}
+	return isEquivalent(c.name) || slices.ContainsFunc(c.aliases, isEquivalent)
+}
+
+func isHeader(cells []string) bool {
+	return !slices.ContainsFunc(columns, func(c column) bool { return c.isRequired && !slices.ContainsFunc(cells, c.matches) })
+}
+
+// locateColumns returns, for each element of columns, its index in header or -1.
+func locateColumns(header []string) (indexes []int, ignored []string, err error) {
+	indexes = slices.Repeat([]int{-1}, len(columns))
+	for cellIndex, cell := range header {
+		columnIndex := slices.IndexFunc(columns, func(c column) bool { return c.matches(cell) })
+		words := strings.Split(normalizeColumnName(cell), "_")
+		switch {
+		case columnIndex >= 0 && indexes[columnIndex] >= 0:
+			return nil, nil, fmt.Errorf("columns %q and %q mean the same; keep one", header[indexes[columnIndex]], cell)
+		case columnIndex >= 0:
+			indexes[columnIndex] = cellIndex
+		case slices.ContainsFunc(words, func(word string) bool { return slices.Contains(ambiguousWords, word) }):
+			return nil, nil, fmt.Errorf("column %q resembles a roster column; rename it to one of %s, or to something unrelated", cell, listColumnNames())
+		case words[0] != "":
+			ignored = append(ignored, cell)
+		}
+	}
+	return indexes, ignored, nil
+}
+
+func listColumnNames() string {
+	names := make([]string, len(columns))
+	for index, column := range columns {
+		names[index] = column.name
+	}
+	return strings.Join(names, ", ")
+}
+
+// SplitGroups returns the sorted, distinct group names in lists whose elements
+// are separated by commas, semicolons, vertical bars or line breaks.
+func SplitGroups(lists ...string) (groups []string) {
+	isSeparator := func(character rune) bool { return strings.ContainsRune(",;|\n", character) }
+	for group := range strings.FieldsFuncSeq(strings.Join(lists, ","), isSeparator) {
+		if group = strings.TrimSpace(group); group != "" {
+			groups = append(groups, group)
+		}
+	}
+	slices.Sort(groups)
+	return slices.Compact(groups)
+}
+
+// zeroFraction matches the decimals of a cell that is formatted as a real
+// number. Three zeros could be a thousands group.
+var zeroFraction = regexp.MustCompile(`[.,]00?$`)
+
+func parseInteger(cell string, minimum, maximum uint64) (uint64, error) {
+	value, err := strconv.ParseUint(zeroFraction.ReplaceAllString(cell, ""), 10, 64)
+	if err != nil || value < minimum || value > maximum {
+		return 0, fmt.Errorf("expected a whole number from %d to %d, without thousands separators", minimum, maximum)
+	}
+	return value, nil
+}
+
+func parseSerial(d *Device, cell string) error {
+	serial, err := parseInteger(cell, 0, 1<<32-1)
+	d.Serial = uint32(serial)
+	return err
+}
+
+func parseMTU(d *Device, cell string) error {
+	mtu, err := parseInteger(cell, minMTU, maxMTU)
+	d.Link.MTU = int(mtu)
+	return err
+}
+
+// thousandsGroup matches a number that is 1,000 times larger in some locales than in others.
+var thousandsGroup = regexp.MustCompile(`^[0-9]{1,3}[.,][0-9]{3}$`)
+
+func newRateColumn(name string, field func(*Device) *float64) column {
+	return column{
+		name: name, aliases: []string{name + "_s", strings.TrimSuffix(name, "kbit") + "kbps"},
+		parse: func(d *Device, cell string) error {
+			if thousandsGroup.MatchString(cell) {
+				return errors.New("ambiguous number; write it without a thousands separator, and with at most two decimals")
+			}
+			rate, err := strconv.ParseFloat(strings.Replace(cell, ",", ".", 1), 64)
+			if isInRange := rate >= minRateKbit && rate <= maxRateKbit; err != nil || !isInRange {
+				return fmt.Errorf("expected kbit/s from %d to %.0f, without a unit or thousands separators", minRateKbit, maxRateKbit)
+			}
+			*field(d) = rate
+			return nil
+		},
+		format: func(d *Device) string { return formatNumber(*field(d)) },
+	}
+}
+
+func formatNumber(value float64) string {
+	if value == 0 {
+		return ""
+	}
+	text := strconv.FormatFloat(value, 'f', -1, 64)
+	if thousandsGroup.MatchString(text) {
+		text += "0"
+	}
+	return text
+}
+
+func newFlagColumn(name string, field func(*Device) *bool) column {
+	return column{
+		name: name,
+		parse: func(d *Device, cell string) error {
+			switch strings.ToLower(cell) {
+			case "true", "yes", "y", "1", "x":
+				*field(d) = true
+			case "false", "no", "n", "0":
+			default:
+				return errors.New("expected yes, no, true, false, 1 or 0")
+			}
+			return nil
+		},
+		format: func(d *Device) string { return strconv.FormatBool(*field(d)) },
+	}
+}
+
+func parseReplacedKeys(d *Device, cell string) error {
+	for text := range strings.FieldsSeq(cell) {
+		var key record.DeviceKey
+		if err := key.UnmarshalText([]byte(text)); err != nil {
+			return err
+		}
+		d.ReplacedKeys = append(d.ReplacedKeys, key)
+	}
+	return nil
+}
+
+func formatReplacedKeys(d *Device) string {
+	texts := make([]string, len(d.ReplacedKeys))
+	for index, key := range d.ReplacedKeys {
+		texts[index] = key.String()
+	}
+	return strings.Join(texts, " ")
+}
+
+func parseCertificate(d *Device, cell string) error {
+	encoded, err := base64.RawStdEncoding.DecodeString(cell)
+	if err != nil {
+		return fmt.Errorf("not the base64 text that enrollment wrote: %w", err)
+	}
+	if d.Issued, err = record.DecodeCertificate(encoded); err != nil {
+		return err
+	}
+	if d.Issued.Serial != d.Serial || (d.HasDeviceKey() && d.DeviceKey != d.Issued.DeviceKey) {
+		return fmt.Errorf("it is the certificate of %q, serial %d, key %s, not of this row; restore the roster from a backup",
+			d.Issued.Name, d.Issued.Serial, d.Issued.DeviceKey)
+	}
+	d.DeviceKey, d.LinkKey = d.Issued.DeviceKey, d.Issued.LinkKey
+	return nil
+}
+
+func formatCertificate(d *Device) string {
+	if d.Issued == nil {
+		return ""
+	}
+	return base64.RawStdEncoding.EncodeToString(d.Issued.Encode())
+}
+
+// FormatRequest returns the enrollment request of a device: its two public
+// keys as one word.
+func FormatRequest(keys *record.Certificate) string {
+	return keys.DeviceKey.String() + ":" + record.Hash(keys.LinkKey).String()
+}
+
+// parseRequest overrides keys from other columns: a request announces a new device.
+func parseRequest(d *Device, cell string) error {
+	deviceKey, linkKey, _ := strings.Cut(cell, ":")
+	if d.DeviceKey.UnmarshalText([]byte(deviceKey)) != nil || (*record.Hash)(&d.LinkKey).UnmarshalText([]byte(linkKey)) != nil {
+		return errors.New("expected the line that 'quorumcast device init' prints: two groups of 64 hexadecimal digits, joined by a colon")
+	}
+	return nil
+}
+
+// SetField parses value as a cell of the named column. It lets command-line
+// flags share the roster's syntax and limits.
+func (d *Device) SetField(columnName, value string) error {
+	index := slices.IndexFunc(columns, func(c column) bool { return c.matches(columnName) })
+	if index < 0 {
+		return fmt.Errorf("unknown roster column %q", columnName)
+	}
+	if value = strings.TrimSpace(value); value == "" {
+		return errors.New("the value is empty")
+	}
+	return columns[index].parse(d, value)
+}

@@ -168,6 +168,7 @@ func TestConcurrentCatchUpsAreCappedAndSpreadBeyondTheSeed(t *testing.T) {
 }
 
 // FuzzHandleMessage injects a message in the middle of a catch-up, as if the partner had sent it.
+// Whatever it says, the catch-up must finish on time with a second, honest partner.
 func FuzzHandleMessage(f *testing.F) {
 	orders := slices.Concat(getMonth()[:3], newOrders(1, testnetwork.Epoch-29*day, 1, 5000))
 	entry := ListedEntry{ID: orders[0].ID, IssuedAt: testnetwork.Epoch, PayloadSize: 128}
@@ -202,6 +203,7 @@ func FuzzHandleMessage(f *testing.F) {
 				}
 			}
 		}
-		returning.waitForOrders(len(orders), 5*time.Minute)
+		returning.dial(network.addNode(cellular, orders))
+		returning.waitForOrders(len(orders), catchUpDeadline)
 	})
 }

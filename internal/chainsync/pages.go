@@ -313,6 +313,18 @@ func (s *Synchronizer) IsSealPending() bool {
 	return slices.ContainsFunc(s.sets, func(set *pageSet) bool { return set.index == record.SetSeal && set.hasNeededPage() })
 }
 
+// IsSealPendingAt reports whether a seal page that covers the issue time is being fetched.
+func (s *Synchronizer) IsSealPendingAt(issuedAt int64) bool {
+	for _, set := range s.sets {
+		for pageIndex, isNeeded := range set.isNeeded {
+			if page := &set.descriptors[pageIndex]; isNeeded && set.index == record.SetSeal && page.FirstPosition <= issuedAt && issuedAt <= page.LastPosition {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 func (s *Synchronizer) noteSealChange() {
 	s.unsealed = unsealedCache{}
 	s.config.OnSealChanged(s.now)

@@ -116,13 +116,13 @@ func New(now time.Duration, config Config) (*Peer, error) {
 	p.reconciler = reconcile.New(reconcile.Config{
 		Ledger: p.ledger, Link: config.Link, Random: random, PublicKeyCost: config.PublicKeyCost, Logger: config.Logger,
 		SavedState: config.State[gapName], SaveState: func(encoded []byte) { p.saveState(gapName, encoded) },
-		IsBlocked: p.chain.IsBlocked, IsLive: p.broadcaster.IsLive, OnRecentOrder: p.broadcaster.Spread,
+		IsBlocked: p.chain.IsBlocked, IsSealPendingAt: p.chain.IsSealPendingAt, IsLive: p.broadcaster.IsLive, OnRecentOrder: p.broadcaster.Spread,
 		EncodePieces: config.EncodePieces, DecodePayload: config.DecodePayload,
 	})
 	p.overlay = overlay.New(now, overlay.Config{
 		Endpoint: p.endpoint, Certificate: config.Certificate, Link: config.Link, Random: random,
 		Bootstrap: config.Bootstrap, Pinned: config.Pinned, SavedState: config.State[addressBookName], Logger: config.Logger,
-		OnNeighbor: p.broadcaster.AddNeighbor, IsBusy: p.reconciler.IsBusy,
+		OnNeighbor: p.handleNeighbor, IsBusy: p.reconciler.IsBusy,
 		SaveState: func(encoded []byte) { p.saveState(addressBookName, encoded) },
 	})
 	p.protocols = []protocol{p.overlay, p.chain, p.broadcaster, p.reconciler}
@@ -228,6 +228,12 @@ func (p *Peer) Overlay() *overlay.Overlay { return p.overlay }
 
 func (p *Peer) saveState(name string, data []byte) {
 	p.pending.StateWrites = append(p.pending.StateWrites, StateWrite{Name: name, Data: data})
+}
+
+// handleNeighbor also reconciles, for orders that were accepted since the link opened and so were never pushed on it.
+func (p *Peer) handleNeighbor(now time.Duration, l *link.Link) {
+	p.broadcaster.AddNeighbor(now, l)
+	p.reconciler.Resynchronize(now, l)
 }
 
 func (p *Peer) handleChainChanged(now time.Duration) { p.reconciler.HandleChainChanged(now) }

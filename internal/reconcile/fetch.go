@@ -150,7 +150,7 @@ func (r *Reconciler) requestOrders(now time.Duration) {
 // hasBudget reports whether the round may request more.
 func (pass *round) hasBudget() bool {
 	f := &pass.fetcher
-	if f.outstandingBytes >= pass.outstandingLimit || pass.skippedCount >= maxSkippedOrders {
+	if f.outstandingBytes >= pass.outstandingLimit {
 		return false
 	}
 	if pass.ledger.UnwrittenBytes()+2*f.outstandingBytes >= ledger.MaxCatchUpBacklogBytes {
@@ -161,14 +161,17 @@ func (pass *round) hasBudget() bool {
 }
 
 func (pass *round) requestSizeClass(sizeClass int) {
+	pass.skippedCount = 0
 	for _, order := range pass.missing.bySize[sizeClass] {
 		if order.isRequested || pass.hasEnvelope(order) {
 			continue
 		}
-		if !pass.hasBudget() {
+		switch {
+		case pass.skippedCount >= maxSkippedOrders || !pass.hasBudget():
 			return
-		}
-		if !pass.isLeftToBroadcast(order) {
+		case pass.config.IsSealPendingAt(order.IssuedAt):
+			pass.skippedCount++
+		case !pass.isLeftToBroadcast(order):
 			pass.requestOrder(order)
 		}
 	}

@@ -134,3 +134,18 @@ func TestNothingIsTakenFromABlockedLink(t *testing.T) {
 		return !returning.IsBusy(l) && !holder.IsBusy(holder.endpoint.FindLink(returning.serial))
 	})
 }
+
+func TestOrdersWaitForTheirSealPage(t *testing.T) {
+	f, orders := newFleet(t, 1), getMonth()[:100]
+	holder, returning := f.addNode(cellular, orders), f.addNode(cellular, nil)
+	sealedUntil := orders[89].Verified.Header().IssuedAt
+	returning.config.IsSealPendingAt = func(issuedAt int64) bool { return issuedAt <= sealedUntil }
+	returning.dial(holder)
+	f.Run(20 * time.Second)
+	if count := returning.receivedCounts[KindOrder]; count != 10 || returning.getStatus().Synchronized {
+		t.Errorf("%d order messages and status %+v before the seal page, expected 10", count, returning.getStatus())
+	}
+	sealedUntil = 0
+	returning.HandleChainChanged(f.Now())
+	returning.waitForOrders(len(orders), 5*time.Second)
+}

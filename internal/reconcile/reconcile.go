@@ -33,6 +33,9 @@ type Config struct {
 
 	// IsBlocked reports that no orders may be taken from a link yet. Call Resynchronize when that ends.
 	IsBlocked func(*link.Link) bool
+	// IsSealPendingAt reports that an order with this issue time could not be accepted yet, because its
+	// seal page has not arrived. Call HandleChainChanged when a page arrives.
+	IsSealPendingAt func(issuedAt int64) bool
 	// IsLive reports that broadcast is fetching the order whose ID has this prefix.
 	IsLive func(prefix uint64) bool
 	// LiveBacklog returns the bytes of live bodies that broadcast awaits. Catch-up yields to them.
@@ -55,6 +58,9 @@ func (c *Config) applyDefaults() {
 	}
 	if c.IsBlocked == nil {
 		c.IsBlocked = func(*link.Link) bool { return false }
+	}
+	if c.IsSealPendingAt == nil {
+		c.IsSealPendingAt = func(int64) bool { return false }
 	}
 	if c.IsLive == nil {
 		c.IsLive = func(uint64) bool { return false }
@@ -169,11 +175,15 @@ func (r *Reconciler) Resynchronize(now time.Duration, l *link.Link) {
 		r.sendDigest(now, p, StageProbe)
 	}
 	p.residual = residual{}
-	r.scheduleEvaluation(p, now)
+	if p.comparison == nil && !p.isConfirmed {
+		r.scheduleEvaluation(p, now)
+	}
+	r.wakeAt(now)
 }
 
 // HandleChainChanged retries the orders that were refused under the previous chain, seals or supplements.
 func (r *Reconciler) HandleChainChanged(now time.Duration) {
+	r.wakeAt(now)
 	if r.refused.isEmpty() {
 		return
 	}

@@ -22,6 +22,10 @@ import (
 // Client talks to the daemon of one data directory. It is safe for concurrent
 // use, and reconnects by itself after the daemon restarts.
 type Client struct {
+	// OnRetry, if set before the first request, is told why a method that waits
+	// for the daemon is waiting, at most once a minute for each call.
+	OnRetry func(error)
+
 	dataDirectory string
 	transport     *http.Transport
 }

@@ -22,7 +22,7 @@ type Consumer struct {
 func (c *Client) OpenConsumer(ctx context.Context, name string, options ConsumerOptions) (*Consumer, error) {
 	var status ConsumerStatus
 	path := getConsumerPath(name)
-	err := retryWhileUnavailable(ctx, func() error { return c.Call(ctx, http.MethodPut, path, options, &status) })
+	err := c.retryWhileUnavailable(ctx, func() error { return c.Call(ctx, http.MethodPut, path, options, &status) })
 	if err != nil {
 		return nil, err
 	}
@@ -61,7 +61,7 @@ func (c *Consumer) Acknowledge(ctx context.Context, acknowledgement Acknowledgem
 
 func (c *Consumer) post(ctx context.Context, operation string, request, response any) error {
 	path := fmt.Sprintf("%s/%s?epoch=%d", c.path, operation, c.epoch)
-	return retryWhileUnavailable(ctx, func() error { return c.client.Call(ctx, http.MethodPost, path, request, response) })
+	return c.client.retryWhileUnavailable(ctx, func() error { return c.client.Call(ctx, http.MethodPost, path, request, response) })
 }
 
 func getConsumerPath(name string) string { return "/v1/consumers/" + url.PathEscape(name) }

@@ -1,6 +1,9 @@
 package client
 
-import "errors"
+import (
+	"errors"
+	"fmt"
+)
 
 // ErrUnavailable is wrapped by the error of a request that could not reach the
 // daemon, or whose connection was lost. Every request may safely be repeated.
@@ -30,6 +33,11 @@ const (
 type Error struct {
 	Code    Code   `json:"code"`
 	Message string `json:"error"`
+}
+
+// NewError returns an *Error with a formatted message.
+func NewError(code Code, format string, arguments ...any) error {
+	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
 }
 
 func (e *Error) Error() string { return e.Message }

@@ -37,9 +37,10 @@ func (c *Client) ReadOrders(ctx context.Context, afterCursor string) iter.Seq2[O
 }
 
 // ReadCurrentOrders iterates, in log order, over the order of each subject that
-// targets this device and is not superseded.
-func (c *Client) ReadCurrentOrders(ctx context.Context) iter.Seq2[Order, error] {
-	return c.iterateOrders(ctx, "/v1/current")
+// targets this device and is neither one-shot nor superseded. The subject must
+// match one of subjectPatterns, if there are any, as in ConsumerOptions.
+func (c *Client) ReadCurrentOrders(ctx context.Context, subjectPatterns ...string) iter.Seq2[Order, error] {
+	return c.iterateOrders(ctx, "/v1/current?"+url.Values{"subject": subjectPatterns}.Encode())
 }
 
 // FollowOrders is like ReadOrders, but then waits for new entries until ctx
@@ -48,7 +49,7 @@ func (c *Client) ReadCurrentOrders(ctx context.Context) iter.Seq2[Order, error] 
 func (c *Client) FollowOrders(ctx context.Context, afterCursor string) iter.Seq2[Order, error] {
 	return func(yield func(Order, error) bool) {
 		cursor, isStopped := afterCursor, false
-		err := retryWhileUnavailable(ctx, func() error {
+		err := c.retryWhileUnavailable(ctx, func() error {
 			err := c.scanOrders(ctx, "/v1/events?after="+url.QueryEscape(cursor), func(order Order) bool {
 				cursor, isStopped = order.Cursor, !yield(order, nil)
 				return !isStopped
@@ -72,8 +73,8 @@ func (c *Client) iterateOrders(ctx context.Context, path string) iter.Seq2[Order
 	}
 }
 
-// scanOrders decodes a stream of JSON Lines or server-sent events. In both, a
-// line holds an order, or an Error that ends the stream.
+// scanOrders decodes a stream of JSON Lines or server-sent events. In both,
+// one line holds one order.
 func (c *Client) scanOrders(ctx context.Context, path string, handle func(Order) bool) error {
 	body, err := c.openResponse(ctx, http.MethodGet, path, nil)
 	if err != nil {
@@ -91,17 +92,11 @@ func (c *Client) scanOrders(ctx context.Context, path string, handle func(Order)
 		if line = bytes.TrimPrefix(line, []byte("data: ")); line[0] != '{' {
 			continue
 		}
-		var item struct {
-			Order
-			Error
-		}
-		if err := json.Unmarshal(line, &item); err != nil {
+		var order Order
+		if err := json.Unmarshal(line, &order); err != nil {
 			return fmt.Errorf("decode response of %s: %w", path, err)
 		}
-		if item.Code != "" {
-			return &item.Error
-		}
-		if !handle(item.Order) {
+		if !handle(order) {
 			return nil
 		}
 	}

@@ -2,11 +2,13 @@ package client
 
 // Status is the state and health of a peer.
 type Status struct {
-	Generation    uint32 `json:"generation"`
-	OrderCount    uint64 `json:"order_count"`
-	NeighborCount int    `json:"neighbor_count"`
-	// Synchronized is true if the peer has neighbors and holds every order that
-	// they are known to hold.
+	Generation uint32 `json:"generation"`
+	// OrderCount is the number of deliveries, which is the last sequence number.
+	OrderCount uint64 `json:"order_count"`
+	// NeighborCount excludes neighbors that have stopped answering.
+	NeighborCount int `json:"neighbor_count"`
+	// Synchronized is true if the peer has neighbors and has delivered every
+	// order that they are known to hold.
 	Synchronized bool `json:"synchronized"`
 	// Healthy is true if Problems is empty.
 	Healthy bool `json:"healthy"`
@@ -21,16 +23,98 @@ type Status struct {
 	ChainHead     string    `json:"chain_head"`
 	DeviceName    string    `json:"device_name"`
 	DeviceSerial  uint32    `json:"device_serial"`
-	DeviceGroups  []string  `json:"device_groups"`
+	DeviceGroups  []string  `json:"device_groups,omitempty"`
 	ListenAddress string    `json:"listen_address"`
 	StartedAt     Timestamp `json:"started_at"`
-	// Cursor identifies the last entry of the log.
+	// Cursor identifies the last entry of the log, and is empty if there is none.
 	Cursor string `json:"cursor"`
+	// NewestIssuedAt is the highest issue time of a verified order.
+	NewestIssuedAt Timestamp `json:"newest_issued_at,omitzero"`
+	// WindowStart is the issue time before which orders are refused.
+	WindowStart Timestamp `json:"window_start,omitzero"`
+	// UnsealedOrders lists orders held here that missed the seal of a rotation.
+	UnsealedOrders []string `json:"unsealed_orders,omitempty"`
+	// LossRate is the recent share of sent packets that were lost, from 0 to 1.
+	LossRate float64 `json:"loss_rate"`
+
+	CatchUp   CatchUpStatus `json:"catch_up"`
+	Storage   StorageStatus `json:"storage"`
+	Counters  Counters      `json:"counters"`
+	Neighbors []Neighbor    `json:"neighbors"`
 }
 
 // Problem is a condition that makes a peer unhealthy.
 type Problem struct {
-	// Code is stable; Message states the cause and the next step.
-	Code    string `json:"code"`
+	Code ProblemCode `json:"code"`
+	// Message states the cause and the next step.
 	Message string `json:"message"`
+}
+
+// ProblemCode identifies a Problem. Codes are stable; messages are not.
+type ProblemCode string
+
+// The problems that a peer reports.
+const (
+	ProblemDiskWriteFailed    ProblemCode = "disk_write_failed"
+	ProblemLogDamaged         ProblemCode = "log_damaged"
+	ProblemNoNeighbors        ProblemCode = "no_neighbors"
+	ProblemFork               ProblemCode = "fork"
+	ProblemCertificateRefused ProblemCode = "certificate_refused"
+	ProblemUnsealedOrders     ProblemCode = "unsealed_orders"
+	ProblemRevocationsOmitted ProblemCode = "revocations_omitted"
+)
+
+// CatchUpStatus estimates, from the neighbors' claims, what remains to be fetched.
+type CatchUpStatus struct {
+	MissingCount     int     `json:"missing_count"`
+	MissingBytes     int64   `json:"missing_bytes"`
+	RemainingSeconds float64 `json:"remaining_s"`
+	// Orders issued between GapFrom and GapUntil left the retention window while
+	// this peer was away, and may never be delivered here.
+	GapFrom  Timestamp `json:"gap_from,omitzero"`
+	GapUntil Timestamp `json:"gap_until,omitzero"`
+}
+
+// StorageStatus describes the log.
+type StorageStatus struct {
+	DiskBytes int64 `json:"disk_bytes"`
+	// UnwrittenCount orders are verified and wait for the disk.
+	UnwrittenCount int `json:"unwritten_count"`
+	// DamagedCount entries are being fetched again.
+	DamagedCount int `json:"damaged_count"`
+	// PrunedCount entries no longer have their payloads.
+	PrunedCount int `json:"pruned_count"`
+	// LostCount entries were destroyed together with their order IDs.
+	LostCount int `json:"lost_count"`
+}
+
+// Counters are totals since the daemon started. Bytes are UDP payloads.
+type Counters struct {
+	PublishedOrders     uint64 `json:"published_orders"`
+	LiveOrders          uint64 `json:"live_orders"`
+	CatchUpOrders       uint64 `json:"catch_up_orders"`
+	ReceivedPackets     uint64 `json:"received_packets"`
+	ReceivedBytes       uint64 `json:"received_bytes"`
+	SentPackets         uint64 `json:"sent_packets"`
+	SentBytes           uint64 `json:"sent_bytes"`
+	FailedSends         uint64 `json:"failed_sends"`
+	InvalidPackets      uint64 `json:"invalid_packets"`
+	MalformedMessages   uint64 `json:"malformed_messages"`
+	Bans                uint64 `json:"bans"`
+	EstablishedSessions uint64 `json:"established_sessions"`
+	FailedDials         uint64 `json:"failed_dials"`
+	RefusedHandshakes   uint64 `json:"refused_handshakes"`
+	ThrottledHandshakes uint64 `json:"throttled_handshakes"`
+}
+
+// Neighbor describes one link that carries orders.
+type Neighbor struct {
+	Name     string `json:"name"`
+	Serial   uint32 `json:"serial"`
+	Address  string `json:"address"`
+	Outbound bool   `json:"outbound"`
+	// Responsive is false while several packets in a row have gone unanswered.
+	Responsive            bool    `json:"responsive"`
+	RoundTripMilliseconds float64 `json:"round_trip_ms"`
+	LossRate              float64 `json:"loss_rate"`
 }

@@ -49,7 +49,18 @@ type Order struct {
 	// Recovered is true for the backlog after an empty or restored disk: this
 	// device may have acted on the order before.
 	Recovered bool `json:"recovered"`
+	// Unavailable is empty, or says why Payload is nil: PayloadPruned or
+	// PayloadDamaged. A Consumer never receives such an entry.
+	Unavailable string `json:"unavailable,omitempty"`
 }
+
+// The values of Order.Unavailable.
+const (
+	// PayloadPruned is permanent: retention or the disk cap removed the payload.
+	PayloadPruned = "pruned"
+	// PayloadDamaged lasts until the peer has fetched the order again.
+	PayloadDamaged = "damaged"
+)
 
 // PublishResult describes a record that is on the peer's disk.
 type PublishResult struct {
@@ -75,6 +86,9 @@ type ConsumerOptions struct {
 	// IncludeRecovered treats recovered orders like any others: they do not wait
 	// for synchronization, and one-shot commands among them are not skipped.
 	IncludeRecovered bool `json:"include_recovered,omitempty"`
+	// StartAtEnd makes a new consumer ignore the orders that the log already
+	// holds. It has no effect on an existing consumer.
+	StartAtEnd bool `json:"start_at_end,omitempty"`
 }
 
 // ConsumerStatus describes a named durable consumer.

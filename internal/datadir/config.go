@@ -14,6 +14,8 @@ import (
 	"github.com/pelletier/go-toml/v2"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"marrowbasin.example/quorumcast/record"
 )
 
 // DefaultListenAddress binds UDP port 7450 on every IPv4 and IPv6 address.
@@ -32,6 +34,8 @@ type Config struct {
 	Bootstrap []string      `toml:"bootstrap"`
 	Pinned    []string      `toml:"pinned"`
 	Link      LinkConfig    `toml:"link"`
+	Storage   StorageConfig `toml:"storage"`
+	Metrics   MetricsConfig `toml:"metrics"`
 	Clock     ClockConfig   `toml:"clock"`
 	Logging   LoggingConfig `toml:"logging"`
 }
@@ -44,6 +48,32 @@ type LinkConfig struct {
 	MTU          *int     `toml:"mtu"`
 	NAT          *bool    `toml:"nat"`
 	Metered      *bool    `toml:"metered"`
+}
+
+// Override returns class with the configured fields replaced.
+func (l *LinkConfig) Override(class record.LinkClass) record.LinkClass {
+	overrideField(&class.UplinkKbit, l.UplinkKbit)
+	overrideField(&class.DownlinkKbit, l.DownlinkKbit)
+	overrideField(&class.MTU, l.MTU)
+	overrideField(&class.NAT, l.NAT)
+	overrideField(&class.Metered, l.Metered)
+	return class
+}
+
+func overrideField[T any](field, value *T) {
+	if value != nil {
+		*field = *value
+	}
+}
+
+// StorageConfig limits the size of the log. A MaxMiB of 0 means no cap.
+type StorageConfig struct {
+	MaxMiB uint32 `toml:"max_mib"`
+}
+
+// MetricsConfig names a TCP address for Prometheus. Empty means none.
+type MetricsConfig struct {
+	Listen string `toml:"listen"`
 }
 
 // ClockConfig states whether the system clock may expire orders.
@@ -112,6 +142,11 @@ func (c *Config) Validate() error {
 	}
 	for _, address := range c.Pinned {
 		if err := validateAddress("pinned", address, false); err != nil {
+			return err
+		}
+	}
+	if c.Metrics.Listen != "" {
+		if err := validateAddress("metrics.listen", c.Metrics.Listen, true); err != nil {
 			return err
 		}
 	}

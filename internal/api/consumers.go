@@ -1,0 +1,94 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"time"
+
+	"marrowbasin.example/quorumcast/client"
+)
+
+// The time for which a request for the next order waits, in seconds.
+const (
+	defaultWaitSeconds = 60
+	maxWaitSeconds     = 3600
+)
+
+func (s *server) serveConsumerList(writer http.ResponseWriter, _ *http.Request) error {
+	return writeJSON(writer, http.StatusOK, s.consumers.List())
+}
+
+func (s *server) serveConsumerOpen(writer http.ResponseWriter, request *http.Request) error {
+	var options client.ConsumerOptions
+	if err := readJSON(request, &options); err != nil {
+		return err
+	}
+	status, err := s.consumers.Open(request.PathValue("name"), options)
+	if err != nil {
+		return err
+	}
+	return writeJSON(writer, http.StatusOK, status)
+}
+
+func (s *server) serveConsumerDelete(writer http.ResponseWriter, request *http.Request) error {
+	if err := s.consumers.Delete(request.PathValue("name")); err != nil {
+		return err
+	}
+	writer.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
+func (s *server) serveConsumerNext(writer http.ResponseWriter, request *http.Request) error {
+	epoch, epochErr := getIntegerParameter(request, "epoch", 0)
+	waitSeconds, waitErr := getIntegerParameter(request, "wait_s", defaultWaitSeconds)
+	// The server notices a closed connection only after the body has been read.
+	_, bodyErr := readBody(request, maxJSONRequestSize)
+	if err := errors.Join(epochErr, waitErr, bodyErr); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), time.Duration(min(waitSeconds, maxWaitSeconds))*time.Second)
+	defer cancel()
+	delivery, isFound, err := s.consumers.Next(ctx, request.PathValue("name"), epoch)
+	if err != nil {
+		return err
+	}
+	if !isFound {
+		writer.WriteHeader(http.StatusNoContent)
+		return nil
+	}
+	return writeJSON(writer, http.StatusOK, delivery)
+}
+
+func (s *server) serveConsumerAcknowledge(writer http.ResponseWriter, request *http.Request) error {
+	var acknowledgement client.Acknowledgement
+	epoch, err := getIntegerParameter(request, "epoch", 0)
+	if err := errors.Join(err, readJSON(request, &acknowledgement)); err != nil {
+		return err
+	}
+	if err := s.consumers.Acknowledge(request.PathValue("name"), epoch, acknowledgement); err != nil {
+		return err
+	}
+	writer.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
+// readJSON refuses unknown fields, since a misspelled filter would select every
+// order. An empty body leaves value unchanged.
+func readJSON(request *http.Request, value any) error {
+	content, err := readBody(request, maxJSONRequestSize)
+	if err != nil || len(content) == 0 {
+		return err
+	}
+	decoder := json.NewDecoder(bytes.NewReader(content))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(value); err != nil {
+		return client.NewError(client.CodeInvalidRequest, "request body: %v", err)
+	}
+	if decoder.More() {
+		return client.NewError(client.CodeInvalidRequest, "request body: unexpected text after the JSON object")
+	}
+	return nil
+}

@@ -1,0 +1,99 @@
+package api
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"iter"
+	"math"
+	"net/http"
+
+	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/record"
+)
+
+func (s *server) serveOrders(writer http.ResponseWriter, request *http.Request) error {
+	afterSequence, err := s.log.ResolveCursor(request.URL.Query().Get("after"))
+	if err != nil {
+		return err
+	}
+	limit, err := getIntegerParameter(request, "limit", math.MaxUint64)
+	if err != nil {
+		return err
+	}
+	writeOrderLines(writer, s.log.ReadOrders(afterSequence), limit)
+	return nil
+}
+
+func (s *server) serveCurrentOrders(writer http.ResponseWriter, request *http.Request) error {
+	writeOrderLines(writer, s.log.ReadCurrentOrders(request.URL.Query()["subject"]), math.MaxUint64)
+	return nil
+}
+
+// writeOrderLines streams up to limit orders as JSON Lines.
+func writeOrderLines(writer http.ResponseWriter, orders iter.Seq[client.Order], limit uint64) {
+	writer.Header().Set("Content-Type", "application/x-ndjson")
+	encoder := json.NewEncoder(writer)
+	for order := range orders {
+		if limit == 0 {
+			return
+		}
+		limit--
+		abortOnError(encoder.Encode(order))
+	}
+}
+
+// serveEvents follows the log as server-sent events. An event's ID is its cursor.
+func (s *server) serveEvents(writer http.ResponseWriter, request *http.Request) error {
+	// A reconnecting EventSource repeats its first URL, so the header wins.
+	sequence, err := s.log.ResolveCursor(cmp.Or(request.Header.Get("Last-Event-ID"), request.URL.Query().Get("after")))
+	if err != nil {
+		return err
+	}
+	writer.Header().Set("Content-Type", "text/event-stream")
+	writer.Header().Set("Cache-Control", "no-store")
+	controller, encoder := http.NewResponseController(writer), json.NewEncoder(writer)
+	for controller.Flush() == nil && s.log.WaitForEntry(request.Context(), sequence) {
+		for order := range s.log.ReadOrders(sequence) {
+			fmt.Fprintf(writer, "id: %s\ndata: ", order.Cursor)
+			abortOnError(encoder.Encode(order))
+			fmt.Fprintln(writer)
+			sequence = order.Sequence
+		}
+	}
+	return nil
+}
+
+// abortOnError breaks the connection, so that a partial stream cannot pass for
+// a complete one.
+func abortOnError(err error) {
+	if err != nil {
+		panic(http.ErrAbortHandler)
+	}
+}
+
+func (s *server) serveOrder(writer http.ResponseWriter, request *http.Request) error {
+	order, err := s.log.GetOrder(request.PathValue("id"))
+	if err != nil {
+		return err
+	}
+	return writeJSON(writer, http.StatusOK, order)
+}
+
+func (s *server) serveOrderRecord(writer http.ResponseWriter, request *http.Request) error {
+	stored, err := s.log.ReadRecord(request.PathValue("id"))
+	if err != nil {
+		return err
+	}
+	chain := s.peer.GetChain()
+	envelope, err := record.DecodeEnvelope(chain.NetworkID(), stored.Envelope)
+	if err != nil {
+		return err
+	}
+	file, err := chain.ExportOrder(envelope, stored.Payload)
+	if err != nil {
+		return err
+	}
+	writeText(writer, file.Armor())
+	return nil
+}

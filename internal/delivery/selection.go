@@ -1,0 +1,100 @@
+package delivery
+
+import (
+	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/store"
+)
+
+// maxDeferredRanges bounds consumerState.Deferred. At the limit, the consumer
+// waits at the entry that it would have deferred.
+const maxDeferredRanges = 4096
+
+// action is what a consumer does with one entry.
+type action int
+
+const (
+	actionSkip action = iota
+	actionDefer
+	actionDeliver
+)
+
+// selectNext advances state to the next order for the consumer, and makes that
+// order outstanding. It returns false if there is none for now.
+func (l *Log) selectNext(state *consumerState) (client.Delivery, bool) {
+	// Read once: during a scan, newer entries must not overtake deferred ones.
+	isRecovering := l.store.IsRecovering()
+	if sequence := state.Outstanding; sequence != 0 {
+		order, chosen := l.chooseAction(state, sequence, isRecovering)
+		if chosen == actionDeliver {
+			state.Attempt++
+			return client.Delivery{Order: order, Attempt: state.Attempt}, true
+		}
+		state.Outstanding, state.Attempt = 0, 0
+		if chosen == actionDefer {
+			state.Deferred.add(sequence)
+			state.UncertainThrough = max(state.UncertainThrough, sequence)
+		}
+	}
+	for sequence := state.Deferred.findNext(0); sequence != 0 && !isRecovering; sequence = state.Deferred.findNext(sequence) {
+		order, chosen := l.chooseAction(state, sequence, isRecovering)
+		if chosen != actionDefer {
+			state.Deferred.removeRange(sequence, sequence)
+		}
+		if chosen == actionDeliver {
+			return startDelivery(state, order), true
+		}
+	}
+	for state.Position < l.store.LastSequence() {
+		order, chosen := l.chooseAction(state, state.Position+1, isRecovering)
+		if chosen == actionDefer && len(state.Deferred) >= maxDeferredRanges {
+			break
+		}
+		state.Position++
+		switch chosen {
+		case actionDefer:
+			state.Deferred.add(state.Position)
+		case actionDeliver:
+			return startDelivery(state, order), true
+		}
+	}
+	return client.Delivery{}, false
+}
+
+func startDelivery(state *consumerState, order client.Order) client.Delivery {
+	state.Outstanding, state.Attempt = order.Sequence, 1
+	if order.Sequence <= state.UncertainThrough {
+		state.Attempt = 2
+	}
+	return client.Delivery{Order: order, Attempt: state.Attempt}
+}
+
+// chooseAction applies the consumer's options to one entry. An order that the
+// consumer needs and can no longer get is recorded in state as failed.
+func (l *Log) chooseAction(state *consumerState, sequence uint64, isRecovering bool) (client.Order, action) {
+	options := &state.Options
+	entry, _ := l.store.GetEntry(sequence)
+	isBacklog := entry.Recovered && !options.IncludeRecovered
+	if isBacklog && isRecovering {
+		return client.Order{}, actionDefer // Before any filter, so that the backlog forms few ranges.
+	}
+	if entry.State == store.StateLost || !matchesSubject(options.Subjects, entry.Subject) {
+		return client.Order{}, actionSkip
+	}
+	groups := options.Groups
+	if len(groups) == 0 {
+		groups = l.deviceGroups
+	}
+	order := l.evaluateEntry(entry, groups)
+	if !order.Targeted || (isBacklog && (order.OneShot || order.Superseded)) ||
+		(order.Superseded && !options.IncludeSuperseded) || (order.Expired && !options.IncludeExpired) {
+		return client.Order{}, actionSkip
+	}
+	switch order = l.loadPayload(order); order.Unavailable {
+	case client.PayloadDamaged:
+		return client.Order{}, actionDefer
+	case client.PayloadPruned:
+		state.setResult(sequence, client.ResultFailed, "the payload was pruned before the consumer read it")
+		return client.Order{}, actionSkip
+	}
+	return order, actionDeliver
+}

@@ -1,0 +1,181 @@
+package daemon
+
+import (
+	"errors"
+	"sync"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/ledger"
+	"marrowbasin.example/quorumcast/internal/peer"
+	"marrowbasin.example/quorumcast/internal/store"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// diskError marks a failed write that is reported to the core, so that it can
+// be told from a refusal when it comes back as the result of Publish.
+type diskError struct{ error }
+
+func (e diskError) Unwrap() error { return e.error }
+
+func markDiskError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return diskError{err}
+}
+
+// diskWork is what accumulated during the previous sync. The core bounds it.
+type diskWork struct {
+	orders     []ledger.Write
+	states     []peer.StateWrite
+	damagedIDs []record.OrderID
+}
+
+// diskWriter is the queue between the event loop and the disk. Queueing never blocks.
+type diskWriter struct {
+	signal chan struct{}
+	mutex  sync.Mutex
+	queued diskWork
+}
+
+func newDiskWriter() *diskWriter { return &diskWriter{signal: make(chan struct{}, 1)} }
+
+func (w *diskWriter) queueWrites(orders []ledger.Write, states []peer.StateWrite) {
+	if len(orders) > 0 || len(states) > 0 {
+		w.updateQueue(func(work *diskWork) {
+			work.orders, work.states = append(work.orders, orders...), append(work.states, states...)
+		})
+	}
+}
+
+// queueDamage may be called while the core is locked.
+func (w *diskWriter) queueDamage(entry store.Entry) {
+	w.updateQueue(func(work *diskWork) { work.damagedIDs = append(work.damagedIDs, entry.ID) })
+}
+
+func (w *diskWriter) updateQueue(update func(*diskWork)) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	update(&w.queued)
+	select {
+	case w.signal <- struct{}{}:
+	default:
+	}
+}
+
+func (w *diskWriter) takeWork() (work diskWork) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	work, w.queued = w.queued, diskWork{}
+	return work
+}
+
+// runDiskWriter commits all orders that arrived during one sync with the next.
+func (d *Daemon) runDiskWriter() {
+	var newestIssuedAt int64 // of the orders on disk, from which the window is rebuilt after a restart
+	for entry := range d.store.Entries(0) {
+		newestIssuedAt = max(newestIssuedAt, entry.IssuedAt)
+	}
+	d.pruneLog(newestIssuedAt)
+	for isRunning := true; isRunning; {
+		select {
+		case <-d.writer.signal:
+		case <-d.ctx.Done():
+			isRunning = false
+		}
+		work := d.writer.takeWork()
+		if len(work.damagedIDs) > 0 {
+			d.requestRepair(work.damagedIDs)
+		}
+		if len(work.orders) > 0 {
+			for _, entry := range d.appendOrders(work.orders, newestIssuedAt) {
+				newestIssuedAt = max(newestIssuedAt, entry.IssuedAt)
+			}
+			d.pruneLog(newestIssuedAt)
+		}
+		for _, write := range work.states {
+			err := d.store.WriteState(write.Name, write.Data)
+			if err != nil {
+				d.options.Logger.Error("state write failed", "error", err)
+			}
+			d.Call(func(now time.Duration, core *peer.Peer) { core.HandleStateWritten(now, write.Name, markDiskError(err)) })
+		}
+	}
+}
+
+// appendOrders delivers writes, and returns the new entries.
+func (d *Daemon) appendOrders(writes []ledger.Write, newestIssuedAt int64) []store.Entry {
+	orders, ids := make([]store.Order, len(writes)), make([]record.OrderID, len(writes))
+	isRecovering := d.store.IsRecovering()
+	for index, write := range writes {
+		ids[index] = write.Order.ID()
+		orders[index] = store.Order{Order: write.Order, Payload: write.Payload, Recovered: isRecovering && isBacklog(write, newestIssuedAt)}
+	}
+	entries, err := d.store.Append(d.options.Now(), orders)
+	d.Call(func(now time.Duration, core *peer.Peer) { core.HandleOrdersWritten(now, ids, markDiskError(err)) })
+	if err != nil {
+		d.options.Logger.Error("orders are not delivered because the disk failed", "order_count", len(orders), "error", err)
+	}
+	d.logDeliveries(entries)
+	return entries
+}
+
+// requestRepair makes the core read damaged orders, upon which it drops them
+// from its index and fetches them again.
+func (d *Daemon) requestRepair(ids []record.OrderID) {
+	for _, id := range ids {
+		d.Call(func(_ time.Duration, core *peer.Peer) { _, _, _ = core.Ledger().Load(id) })
+	}
+}
+
+// maxLoggedDeliveries is the batch size above which deliveries are summarized.
+const maxLoggedDeliveries = 4
+
+func (d *Daemon) logDeliveries(entries []store.Entry) {
+	if len(entries) > maxLoggedDeliveries {
+		d.options.Logger.Info("orders delivered", "order_count", len(entries), "sequence", entries[len(entries)-1].Sequence)
+		return
+	}
+	for _, entry := range entries {
+		d.options.Logger.Info("order delivered", "order_id", entry.ID.String(), "subject", entry.Subject, "sequence", entry.Sequence)
+	}
+}
+
+func (d *Daemon) pruneLog(newestIssuedAt int64) {
+	entries, err := d.store.Prune(ledger.ComputeWindowStart(newestIssuedAt))
+	if err != nil {
+		d.options.Logger.Error("pruning failed", "error", err)
+	}
+	if len(entries) == 0 {
+		return
+	}
+	ids := make([]record.OrderID, len(entries))
+	for index, entry := range entries {
+		ids[index] = entry.ID
+	}
+	d.Call(func(_ time.Duration, core *peer.Peer) { core.Ledger().MarkPruned(ids) })
+}
+
+// buildIndex omits damaged entries, so that the core fetches them again.
+func buildIndex(orderStore *store.Store) *ledger.Index {
+	entries := make([]ledger.Entry, 0, orderStore.LastSequence())
+	for entry := range orderStore.Entries(0) {
+		if entry.State == store.StateStored || entry.State == store.StatePruned {
+			entries = append(entries, ledger.Entry{
+				ID: entry.ID, IssuedAt: entry.IssuedAt, Generation: entry.Generation,
+				PayloadSize: entry.PayloadSize, Pruned: entry.State == store.StatePruned,
+			})
+		}
+	}
+	return ledger.NewIndex(entries)
+}
+
+// archive implements ledger.Archive.
+type archive struct{ store *store.Store }
+
+func (a archive) ReadOrder(id record.OrderID) (envelope, payload []byte, err error) {
+	if envelope, payload, err = a.store.ReadOrder(id); errors.Is(err, store.ErrPruned) {
+		err = ledger.ErrPruned
+	}
+	return envelope, payload, err
+}

@@ -1,0 +1,67 @@
+package daemon
+
+import (
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/ledger"
+	"marrowbasin.example/quorumcast/internal/peer"
+)
+
+const (
+	scrubInterval = 24 * time.Hour
+	// scrubBytesPerSecond checks 30 days of ordinary orders in 5 s, and the
+	// largest possible log in 150 s, without competing with a catch-up.
+	scrubBytesPerSecond = 4 << 20
+	// recoveryPollInterval applies only until the first synchronization.
+	recoveryPollInterval = 200 * time.Millisecond
+	// maxLiveOrderAge is how much older than the newest order a broadcast order
+	// may be during recovery before it counts as backlog.
+	maxLiveOrderAge = time.Hour
+)
+
+// runScrubber finds damage before a neighbor or an application needs the order.
+func (d *Daemon) runScrubber() {
+	for {
+		if err := d.store.Scrub(d.ctx, scrubBytesPerSecond); err != nil && d.ctx.Err() == nil {
+			d.options.Logger.Error("log check failed", "error", err)
+		}
+		if !d.sleep(scrubInterval) {
+			return
+		}
+	}
+}
+
+// watchRecovery ends the recovery of an empty or restored log once the peer is
+// synchronized and the backlog is on disk.
+func (d *Daemon) watchRecovery() {
+	for d.store.IsRecovering() && d.sleep(recoveryPollInterval) {
+		var isComplete bool
+		d.Call(func(now time.Duration, core *peer.Peer) {
+			status := core.Status(now)
+			isComplete = isSynchronized(&status)
+		})
+		// A failure is retried; the disk writer reports a failed disk.
+		if isComplete && d.store.FinishRecovery() == nil {
+			d.options.Logger.Info("first synchronization complete", "order_count", d.store.LastSequence())
+			d.consumers.Wake()
+		}
+	}
+}
+
+// isBacklog reports whether an order that arrives during recovery may have been
+// delivered to this device before. A neighbor can present an old order as a
+// broadcast, so the route alone does not decide.
+func isBacklog(write ledger.Write, newestIssuedAt int64) bool {
+	return write.Origin == ledger.OriginCatchUp ||
+		(write.Origin == ledger.OriginLive && write.Order.Header().IssuedAt < newestIssuedAt-maxLiveOrderAge.Milliseconds())
+}
+
+// sleep returns false at once when the daemon shuts down.
+func (d *Daemon) sleep(duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-d.ctx.Done():
+		return false
+	}
+}

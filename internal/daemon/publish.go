@@ -1,0 +1,54 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/ledger"
+	"marrowbasin.example/quorumcast/internal/peer"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// publishTimeout exceeds every wait of the core, so only a disk that hangs
+// reaches it.
+const publishTimeout = 2 * time.Minute
+
+// Publish hands a record to the core, and returns once it is on disk. A record
+// that fails verification yields an error with client.CodeRefused.
+func (d *Daemon) Publish(ctx context.Context, file *record.File) (client.PublishResult, error) {
+	var token uint64
+	results := make(chan peer.PublishResult, 1)
+	d.Call(func(now time.Duration, core *peer.Peer) {
+		d.loop.lastToken++
+		token = d.loop.lastToken
+		d.loop.publishWaiters[token] = results
+		core.Publish(now, token, file)
+	})
+	var err error
+	select {
+	case result := <-results:
+		if result.Err != nil {
+			return client.PublishResult{}, classifyPublishError(result.Err)
+		}
+		return client.PublishResult{Type: file.Type().String(), ID: file.ID().String(), Duplicate: result.Duplicate}, nil
+	case <-ctx.Done():
+		err = context.Cause(ctx)
+	case <-d.ctx.Done():
+		err = errShuttingDown
+	case <-time.After(publishTimeout):
+		err = fmt.Errorf("timeout after %s", publishTimeout)
+	}
+	d.Call(func(time.Duration, *peer.Peer) { delete(d.loop.publishWaiters, token) })
+	return client.PublishResult{}, fmt.Errorf("the record is not confirmed on disk: %w; publish it again, here or at another peer", err)
+}
+
+// classifyPublishError separates a bad record from a bad disk.
+func classifyPublishError(err error) error {
+	if _, isDiskError := errors.AsType[diskError](err); isDiskError || errors.Is(err, ledger.ErrWriteBacklog) {
+		return err
+	}
+	return client.NewError(client.CodeRefused, "%v", err)
+}

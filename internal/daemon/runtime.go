@@ -1,0 +1,19 @@
+package daemon
+
+import (
+	"os"
+	"runtime"
+)
+
+// threadCount is the daemon's GOMAXPROCS on any machine. With one thread, a
+// disk sync would hold up packets until the runtime's monitor preempts it; more
+// threads cost memory and wake-ups, and the core cannot use them.
+const threadCount = 2
+
+// TuneRuntime configures the Go runtime of a process that runs one daemon. The
+// runtime's own environment variables take precedence.
+func TuneRuntime() {
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(threadCount)
+	}
+}

@@ -1,0 +1,164 @@
+package daemon
+
+import (
+	"encoding/binary"
+	"net"
+	"net/netip"
+	"os"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// newBatchSocket uses recvmmsg and sendmmsg unless socket is wrapped.
+func newBatchSocket(socket Socket) (batchSocket, error) {
+	connection, isUDP := socket.(*net.UDPConn)
+	if !isUDP {
+		return &portableSocket{socket: socket}, nil
+	}
+	rawConnection, err := connection.SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	s := &linuxSocket{connection: rawConnection, isIPv4: connection.LocalAddr().(*net.UDPAddr).AddrPort().Addr().Is4()}
+	s.incoming.initialize()
+	s.outgoing.initialize()
+	for index := range s.buffers {
+		s.incoming.setData(index, s.buffers[index][:])
+	}
+	s.receiveCallback, s.sendCallback = s.callReceive, s.callSend
+	return s, nil
+}
+
+// linuxSocket implements batchSocket without allocations. Sending never waits:
+// a full socket buffer drops the datagram instead of stalling the event loop.
+type linuxSocket struct {
+	connection syscall.RawConn
+	isIPv4     bool
+
+	incoming, outgoing messageVector
+	buffers            [datagramBatchSize][maxDatagramSize]byte
+	received           [datagramBatchSize]datagram
+
+	// Arguments and results of the callbacks, which are bound once because a
+	// closure would be allocated for every call.
+	receiveCallback            func(descriptor uintptr) bool
+	receivedCount              int
+	receiveError               syscall.Errno
+	sendCallback               func(descriptor uintptr) bool
+	queuedCount, acceptedCount int
+}
+
+func (s *linuxSocket) receiveBatch() ([]datagram, error) {
+	if err := s.connection.Read(s.receiveCallback); err != nil {
+		return nil, err
+	}
+	if s.receiveError != 0 {
+		return nil, os.NewSyscallError("recvmmsg", s.receiveError)
+	}
+	for index := range s.receivedCount {
+		s.received[index] = datagram{
+			address: s.incoming.getAddress(index),
+			data:    s.buffers[index][:s.incoming.headers[index].length],
+		}
+		s.incoming.headers[index].message.Namelen = unix.SizeofSockaddrInet6
+	}
+	return s.received[:s.receivedCount], nil
+}
+
+func (s *linuxSocket) callReceive(descriptor uintptr) bool {
+	s.receivedCount, s.receiveError = s.incoming.transfer(unix.SYS_RECVMMSG, descriptor, 0, datagramBatchSize)
+	return s.receiveError != unix.EAGAIN
+}
+
+func (s *linuxSocket) sendBatch(batch []datagram) (failedCount int) {
+	s.acceptedCount = 0
+	for index, outgoing := range batch {
+		if !s.isIPv4 || outgoing.address.Addr().Is4() {
+			s.outgoing.setAddress(s.queuedCount, outgoing.address, s.isIPv4)
+			s.outgoing.setData(s.queuedCount, outgoing.data)
+			s.queuedCount++
+		}
+		if s.queuedCount == datagramBatchSize || index == len(batch)-1 {
+			_ = s.connection.Write(s.sendCallback) // Fails only when closed; acceptedCount shows it.
+			s.queuedCount = 0
+		}
+	}
+	return len(batch) - s.acceptedCount
+}
+
+func (s *linuxSocket) callSend(descriptor uintptr) bool {
+	for index := 0; index < s.queuedCount; {
+		count, errno := s.outgoing.transfer(unix.SYS_SENDMMSG, descriptor, index, s.queuedCount-index)
+		if errno != 0 {
+			index++ // The error concerns only the first datagram, such as an unreachable network.
+			continue
+		}
+		index += count
+		s.acceptedCount += count
+	}
+	return true
+}
+
+// messageVector is an array of struct mmsghdr and the memory that it points to.
+type messageVector struct {
+	headers [datagramBatchSize]struct {
+		message unix.Msghdr
+		length  uint32
+	}
+	segments [datagramBatchSize]unix.Iovec
+	// addresses holds a struct sockaddr_in or sockaddr_in6 for each message.
+	addresses [datagramBatchSize][unix.SizeofSockaddrInet6]byte
+}
+
+func (v *messageVector) initialize() {
+	for index := range v.headers {
+		message := &v.headers[index].message
+		message.Name, message.Namelen = &v.addresses[index][0], unix.SizeofSockaddrInet6
+		message.Iov = &v.segments[index]
+		message.SetIovlen(1)
+	}
+}
+
+func (v *messageVector) setData(index int, data []byte) {
+	v.segments[index].Base = unsafe.SliceData(data)
+	v.segments[index].SetLen(len(data))
+}
+
+func (v *messageVector) setAddress(index int, address netip.AddrPort, isIPv4Socket bool) {
+	encoded := v.addresses[index][:]
+	clear(encoded)
+	binary.BigEndian.PutUint16(encoded[2:], address.Port())
+	if isIPv4Socket {
+		binary.NativeEndian.PutUint16(encoded, unix.AF_INET)
+		*(*[4]byte)(encoded[4:]) = address.Addr().As4()
+	} else {
+		binary.NativeEndian.PutUint16(encoded, unix.AF_INET6)
+		*(*[16]byte)(encoded[8:]) = address.Addr().As16()
+	}
+}
+
+func (v *messageVector) getAddress(index int) netip.AddrPort {
+	encoded := v.addresses[index][:]
+	port := binary.BigEndian.Uint16(encoded[2:])
+	if binary.NativeEndian.Uint16(encoded) == unix.AF_INET {
+		return netip.AddrPortFrom(netip.AddrFrom4([4]byte(encoded[4:])), port)
+	}
+	return netip.AddrPortFrom(netip.AddrFrom16([16]byte(encoded[8:])).Unmap(), port)
+}
+
+// transfer makes one system call for count messages from startIndex. The call
+// cannot block, so it bypasses the Go scheduler, whose entry and exit would wake
+// the runtime's monitor thread for every packet.
+func (v *messageVector) transfer(systemCall, descriptor uintptr, startIndex, count int) (int, syscall.Errno) {
+	for {
+		result, _, errno := unix.RawSyscall6(systemCall, descriptor,
+			uintptr(unsafe.Pointer(&v.headers[startIndex])), uintptr(count), unix.MSG_DONTWAIT, 0, 0)
+		if errno == 0 {
+			return int(result), 0
+		} else if errno != unix.EINTR {
+			return 0, errno
+		}
+	}
+}

@@ -5,6 +5,7 @@ go 1.26.8
 require (
 	filippo.io/edwards25519 v1.2.0
 	github.com/VictoriaMetrics/metrics v1.45.1
+	github.com/eclipse/paho.golang v0.24.0
 	github.com/flynn/noise v1.1.0
 	github.com/hiddeco/sshsig v0.2.0
 	github.com/klauspost/reedsolomon v1.15.0

@@ -46,7 +46,11 @@ func newRootCommand() *cobra.Command {
 	addCommandGroup(root, "Create, sign and check records:",
 		newOrderCommand(), newSignCommand(), newMergeCommand(), newInspectCommand(), newVerifyCommand())
 
-	addCommandGroup(root, "Run and operate a peer:") // Peer commands.
+	addCommandGroup(root, "Run and operate a peer:",
+		newDemoCommand(), newRunCommand(), newPublishCommand(), newStatusCommand(), newChainCommand())
+
+	addCommandGroup(root, "Read and act on orders:",
+		newLogCommand(), newCurrentCommand(), newConsumerCommand())
 
 	return root
 }

@@ -1,0 +1,220 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/url"
+	"os/exec"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/datadir"
+	"marrowbasin.example/quorumcast/internal/display"
+	"marrowbasin.example/quorumcast/internal/handler"
+	"marrowbasin.example/quorumcast/internal/mqttbridge"
+	"marrowbasin.example/quorumcast/internal/safefile"
+)
+
+// maxCredentialFileSize bounds a password file or a bundle of certificates.
+const maxCredentialFileSize = 1 << 20
+
+func newConsumerCommand() *cobra.Command {
+	return newParentCommand("consumer", "Hand orders to an executable or an MQTT broker, and manage consumers",
+		newConsumerExecCommand(), newConsumerMQTTCommand(), newConsumerListCommand(), newConsumerDeleteCommand())
+}
+
+// consumerFlags are common to the commands that run a consumer.
+type consumerFlags struct {
+	dataDirectory, name string
+	options             client.ConsumerOptions
+}
+
+func (f *consumerFlags) addTo(command *cobra.Command) {
+	addDataFlag(command, &f.dataDirectory)
+	flags := command.Flags()
+	flags.StringVar(&f.name, "name", "", "`NAME` under which the peer keeps this consumer's position")
+	requireFlags(command, "name")
+	flags.StringArrayVar(&f.options.Subjects, "subject", nil, "only subjects that match `PATTERN`, where '*' is any text; repeatable")
+	flags.StringArrayVar(&f.options.Groups, "group", nil, "obey only this `GROUP` of the device, and orders to all; repeatable")
+	flags.BoolVar(&f.options.IncludeSuperseded, "include-superseded", false, "do not skip superseded orders")
+	flags.BoolVar(&f.options.IncludeExpired, "include-expired", false, "do not skip expired orders")
+	flags.BoolVar(&f.options.IncludeRecovered, "include-recovered", false, "treat the backlog after an empty or restored disk like other orders")
+	flags.BoolVar(&f.options.StartAtEnd, "start-at-end", false, "if the consumer is new, ignore the orders already in the log")
+}
+
+// runConsumer opens the consumer and calls consume, until a signal arrives.
+func (f *consumerFlags) runConsumer(command *cobra.Command, consume func(context.Context, *client.Consumer, *slog.Logger) error) error {
+	directory := datadir.Directory(f.dataDirectory)
+	if _, err := directory.LoadCertificate(); err != nil {
+		return fmt.Errorf("%w; check --data", err)
+	}
+	config, err := directory.LoadConfig()
+	if err != nil {
+		return err
+	}
+	logger := newLogger(command.ErrOrStderr(), config.Logging).With("consumer", f.name)
+	peer := client.New(f.dataDirectory)
+	defer peer.Close()
+	peer.OnRetry = func(err error) { logger.Warn("waiting for the daemon", "error", err) }
+	return runUntilSignal(command, func(ctx context.Context) error {
+		consumer, err := peer.OpenConsumer(ctx, f.name, f.options)
+		if err != nil {
+			return err
+		}
+		logger.Info("consumer started")
+		return consume(ctx, consumer, logger)
+	})
+}
+
+func newConsumerExecCommand() *cobra.Command {
+	var flags consumerFlags
+	var options handler.Options
+	command := &cobra.Command{
+		Use:   "exec --data DIR --name NAME -- EXECUTABLE [ARGUMENT]...",
+		Short: "Run an executable for each order",
+		Long: "Run an executable for each order, one at a time, with the payload on standard input and metadata in\n" +
+			"QUORUMCAST_* environment variables. Exit status 0 reports the order as applied.",
+		Args: cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if options.Timeout <= 0 || options.MaxAttempts == 0 {
+				return fmt.Errorf("--timeout is %s and --max-attempts is %d; both must be positive", options.Timeout, options.MaxAttempts)
+			}
+			if _, err := exec.LookPath(arguments[0]); err != nil {
+				return err
+			}
+			options.Command, options.Output, options.ErrorOutput = arguments, command.OutOrStdout(), command.ErrOrStderr()
+			return flags.runConsumer(command, func(ctx context.Context, consumer *client.Consumer, logger *slog.Logger) error {
+				options.Logger = logger
+				return handler.Run(ctx, consumer, options)
+			})
+		},
+	}
+	flags.addTo(command)
+	command.Flags().SetInterspersed(false) // Flags after the executable are its own.
+	command.Flags().DurationVar(&options.Timeout, "timeout", time.Minute, "kill an attempt after this time")
+	command.Flags().Uint32Var(&options.MaxAttempts, "max-attempts", 3, "report the order as failed, and move on, after this many attempts")
+	command.Flags().DurationVar(&options.RetryDelay, "retry-delay", time.Second, "pause between attempts")
+	return command
+}
+
+func newConsumerMQTTCommand() *cobra.Command {
+	var flags consumerFlags
+	var options mqttbridge.Options
+	var brokerURL, passwordPath, authorityPath string
+	command := &cobra.Command{
+		Use:   "mqtt --data DIR --name NAME --broker mqtt://HOST[:PORT]",
+		Short: "Forward each order to an MQTT 5 broker",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if err := configureBroker(&options, brokerURL, authorityPath); err != nil {
+				return err
+			}
+			if passwordPath != "" {
+				password, err := safefile.Read(passwordPath, maxCredentialFileSize)
+				if err != nil {
+					return err
+				}
+				options.Password = strings.TrimRight(string(password), "\r\n")
+			}
+			return flags.runConsumer(command, func(ctx context.Context, consumer *client.Consumer, logger *slog.Logger) error {
+				options.Logger = logger
+				return mqttbridge.Run(ctx, consumer, options)
+			})
+		},
+	}
+	flags.addTo(command)
+	command.Flags().StringVar(&brokerURL, "broker", "", "`URL` of the broker: mqtt://HOST[:PORT], or mqtts://HOST[:PORT] for TLS")
+	requireFlags(command, "broker")
+	command.Flags().StringVar(&options.TopicPrefix, "topic-prefix", "quorumcast/orders", "the topic is `PREFIX`/SUBJECT")
+	command.Flags().BoolVar(&options.Raw, "raw", false, "send the payload alone instead of the order as JSON")
+	command.Flags().BoolVar(&options.Retain, "retain", false, "make the broker retain the current order of each subject")
+	command.Flags().StringVar(&options.ClientID, "client-id", "", "MQTT client identifier (default: assigned by the broker)")
+	command.Flags().StringVar(&options.Username, "username", "", "MQTT user name")
+	command.Flags().StringVar(&passwordPath, "password-file", "", "`FILE` that holds the MQTT password")
+	command.Flags().StringVar(&authorityPath, "ca-file", "", "PEM `FILE` of trusted authorities, instead of the system's")
+	return command
+}
+
+// configureBroker sets options.Address and options.TLS.
+func configureBroker(options *mqttbridge.Options, brokerURL, authorityPath string) error {
+	defaultPorts := map[string]string{"mqtt": "1883", "mqtts": "8883"}
+	broker, err := url.Parse(brokerURL)
+	if err != nil || defaultPorts[broker.Scheme] == "" || broker.Hostname() == "" || broker.User != nil {
+		return errors.New("--broker must be mqtt://HOST[:PORT] or mqtts://HOST[:PORT]; credentials go in --username and --password-file")
+	}
+	options.Address = net.JoinHostPort(broker.Hostname(), cmp.Or(broker.Port(), defaultPorts[broker.Scheme]))
+	if broker.Scheme == "mqtts" {
+		options.TLS = &tls.Config{MinVersion: tls.VersionTLS12}
+	}
+	if authorityPath == "" {
+		return nil
+	} else if options.TLS == nil {
+		return errors.New("--ca-file needs a broker URL that starts with mqtts://")
+	}
+	authorities, err := safefile.Read(authorityPath, maxCredentialFileSize)
+	if err != nil {
+		return err
+	}
+	if options.TLS.RootCAs = x509.NewCertPool(); !options.TLS.RootCAs.AppendCertsFromPEM(authorities) {
+		return fmt.Errorf("%s holds no PEM certificate", authorityPath)
+	}
+	return nil
+}
+
+func newConsumerListCommand() *cobra.Command {
+	var dataDirectory string
+	var isJSON bool
+	command := &cobra.Command{
+		Use:   "list --data DIR [--json]",
+		Short: "List the consumers of a running peer",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			peer := client.New(dataDirectory)
+			defer peer.Close()
+			consumers, err := peer.ListConsumers(command.Context())
+			if err != nil {
+				return err
+			} else if isJSON {
+				return writeJSON(command.OutOrStdout(), consumers)
+			}
+			table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
+			fmt.Fprintln(table, "NAME\tUNREAD\tAPPLIED\tFAILED\tSUBJECTS")
+			for _, consumer := range consumers {
+				fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%s\n", consumer.Name, consumer.UnreadCount, consumer.AppliedCount,
+					consumer.FailedCount, cmp.Or(display.Escape(strings.Join(consumer.Options.Subjects, ", ")), "*"))
+			}
+			return table.Flush()
+		},
+	}
+	addDataFlag(command, &dataDirectory)
+	command.Flags().BoolVar(&isJSON, "json", false, "print JSON")
+	return command
+}
+
+func newConsumerDeleteCommand() *cobra.Command {
+	var dataDirectory, name string
+	command := &cobra.Command{
+		Use:   "delete --data DIR --name NAME",
+		Short: "Discard a consumer's position and results",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			peer := client.New(dataDirectory)
+			defer peer.Close()
+			return peer.DeleteConsumer(command.Context(), name)
+		},
+	}
+	addDataFlag(command, &dataDirectory)
+	command.Flags().StringVar(&name, "name", "", "`NAME` of the consumer")
+	requireFlags(command, "name")
+	return command
+}

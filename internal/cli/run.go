@@ -1,0 +1,104 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/pelletier/go-toml/v2"
+	"github.com/spf13/cobra"
+
+	"marrowbasin.example/quorumcast/internal/daemon"
+	"marrowbasin.example/quorumcast/internal/datadir"
+)
+
+func newRunCommand() *cobra.Command {
+	var dataDirectory, listenAddress string
+	var bootstrap []string
+	var lossPercent float64
+	var isCheckOnly bool
+	command := &cobra.Command{
+		Use:   "run --data DIR [--listen HOST:PORT] [--bootstrap HOST:PORT]...",
+		Short: "Run the peer of a data directory until SIGINT or SIGTERM",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			directory := datadir.Directory(dataDirectory)
+			config, err := directory.LoadConfig()
+			if err != nil {
+				return err
+			}
+			if command.Flags().Changed("listen") {
+				config.Listen = listenAddress
+			}
+			config.Bootstrap = append(config.Bootstrap, bootstrap...)
+			if err := errors.Join(config.Validate(), checkLossPercent(lossPercent)); err != nil {
+				return err
+			}
+			if isCheckOnly {
+				if _, err := directory.LoadIdentity(); err != nil {
+					return err
+				}
+				return toml.NewEncoder(command.OutOrStdout()).Encode(config)
+			}
+			daemon.TuneRuntime()
+			// A log reader that exits must not stop the peer.
+			signal.Ignore(syscall.SIGPIPE)
+			return runUntilSignal(command, func(ctx context.Context) error {
+				peer, err := daemon.Start(daemon.Options{
+					Directory: directory, Config: config, LossPercent: lossPercent,
+					Logger: newLogger(command.ErrOrStderr(), config.Logging),
+				})
+				if err != nil {
+					return err
+				}
+				return peer.Run(ctx)
+			})
+		},
+	}
+	addDataFlag(command, &dataDirectory)
+	flags := command.Flags()
+	flags.StringVar(&listenAddress, "listen", "", "UDP `HOST:PORT`, instead of the one in quorumcast.toml (default "+datadir.DefaultListenAddress+")")
+	flags.StringArrayVar(&bootstrap, "bootstrap", nil, "`HOST:PORT` of a peer for the first join, besides those in quorumcast.toml; repeatable")
+	flags.BoolVar(&isCheckOnly, "check", false, "validate the credentials and print the effective configuration, without running")
+	flags.Float64Var(&lossPercent, "simulated-loss", 0, "drop this `PERCENT` of outgoing packets; only on a loopback address")
+	return command
+}
+
+// addDataFlag defines the mandatory flag --data.
+func addDataFlag(command *cobra.Command, dataDirectory *string) {
+	command.Flags().StringVar(dataDirectory, "data", "", "the peer's data directory `DIR`")
+	_ = command.MarkFlagDirname("data") // The flag exists.
+	requireFlags(command, "data")
+}
+
+func checkLossPercent(percent float64) error {
+	if percent >= 0 && percent < 100 {
+		return nil
+	}
+	return fmt.Errorf("packet loss is %v%%, expected at least 0 and less than 100", percent)
+}
+
+// runUntilSignal calls run with a context that SIGINT or SIGTERM ends, which is
+// not a failure. A second signal ends the process at once.
+func runUntilSignal(command *cobra.Command, run func(context.Context) error) error {
+	ctx, stop := signal.NotifyContext(command.Context(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop)
+	if err := run(ctx); ctx.Err() == nil || !errors.Is(err, context.Canceled) {
+		return err
+	}
+	return nil
+}
+
+func newLogger(output io.Writer, config datadir.LoggingConfig) *slog.Logger {
+	options := &slog.HandlerOptions{Level: config.Level}
+	if config.Format == "json" {
+		return slog.New(slog.NewJSONHandler(output, options))
+	}
+	return slog.New(slog.NewTextHandler(output, options))
+}

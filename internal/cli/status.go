@@ -1,0 +1,84 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/display"
+)
+
+func newStatusCommand() *cobra.Command {
+	var dataDirectory string
+	var isJSON bool
+	command := &cobra.Command{
+		Use:   "status --data DIR [--json]",
+		Short: "Show the state and health of a running peer",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			peer := client.New(dataDirectory)
+			defer peer.Close()
+			status, err := peer.GetStatus(command.Context())
+			if err != nil {
+				return err
+			} else if isJSON {
+				return writeJSON(command.OutOrStdout(), status)
+			}
+			return writeStatus(command.OutOrStdout(), &status)
+		},
+	}
+	addDataFlag(command, &dataDirectory)
+	command.Flags().BoolVar(&isJSON, "json", false, "print JSON, with counters")
+	return command
+}
+
+func writeStatus(output io.Writer, status *client.Status) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(table, "Device:\t%s (serial %d) on %s\n", display.Escape(status.DeviceName), status.DeviceSerial, status.ListenAddress)
+	fmt.Fprintf(table, "Network:\t%s (%s)\n", display.Escape(status.NetworkName), status.NetworkID)
+	fmt.Fprintf(table, "Generation:\t%d (%s)\n", status.Generation, status.ChainHead)
+	fmt.Fprintf(table, "Orders:\t%d delivered, %.1f MB on disk\n", status.OrderCount, float64(status.Storage.DiskBytes)/1e6)
+	fmt.Fprintf(table, "Synchronized:\t%s\n", describeSynchronization(status))
+	if catchUp := status.CatchUp; !catchUp.GapFrom.IsZero() {
+		fmt.Fprintf(table, "Gap:\torders issued from %s to %s were too old to fetch\n", catchUp.GapFrom, catchUp.GapUntil)
+	}
+	if status.Healthy {
+		fmt.Fprintln(table, "Health:\tno problems")
+	}
+	for _, problem := range status.Problems {
+		fmt.Fprintf(table, "PROBLEM:\t%s\n", display.Escape(problem.Message))
+	}
+	for _, id := range status.UnsealedOrders {
+		fmt.Fprintf(table, "Unsealed:\t%s\n", id)
+	}
+	fmt.Fprintf(table, "Neighbors:\t%d\n", status.NeighborCount)
+	if err := table.Flush(); err != nil {
+		return err
+	}
+	for _, neighbor := range status.Neighbors {
+		quality := fmt.Sprintf("%.1f ms\t%.0f%% loss", neighbor.RoundTripMilliseconds, 100*neighbor.LossRate)
+		if !neighbor.Responsive {
+			quality = "not answering\t"
+		}
+		fmt.Fprintf(table, "  %s\t%s\t%s\n", display.Escape(neighbor.Name), neighbor.Address, quality)
+	}
+	return table.Flush()
+}
+
+func describeSynchronization(status *client.Status) string {
+	description := "no"
+	switch catchUp := status.CatchUp; {
+	case status.Synchronized:
+		return "yes"
+	case catchUp.MissingCount > 0:
+		description = fmt.Sprintf("no: about %d orders (%.1f MB) and %.0f s remain",
+			catchUp.MissingCount, float64(catchUp.MissingBytes)/1e6, catchUp.RemainingSeconds)
+	}
+	if status.Recovering {
+		description += " (first synchronization of this log)"
+	}
+	return description
+}

@@ -1,0 +1,171 @@
+// Package mqttbridge forwards the orders of a consumer to an MQTT 5 broker.
+package mqttbridge
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"strconv"
+	"strings"
+	"time"
+	"unicode"
+
+	"github.com/eclipse/paho.golang/packets"
+	"github.com/eclipse/paho.golang/paho"
+
+	"marrowbasin.example/quorumcast/client"
+)
+
+const (
+	connectTimeout   = 10 * time.Second
+	keepAliveSeconds = 30
+	// The pause before a reconnection doubles between these limits.
+	minReconnectDelay = 100 * time.Millisecond
+	maxReconnectDelay = 5 * time.Second
+)
+
+// errBroker wraps the failures that a reconnection may resolve.
+var errBroker = errors.New("broker")
+
+// Options describes the broker and the form of messages.
+type Options struct {
+	// Address is the broker's HOST:PORT.
+	Address string
+	// TLS is nil for plain TCP.
+	TLS                *tls.Config
+	ClientID           string
+	Username, Password string
+	// TopicPrefix and a slash precede the order's subject in the topic.
+	TopicPrefix string
+	// Raw sends the payload alone instead of the order as JSON.
+	Raw bool
+	// Retain makes the broker keep the current order of each subject.
+	Retain bool
+	Logger *slog.Logger
+}
+
+// Run forwards orders with QoS 1 until ctx ends, and reconnects as needed. An
+// order is acknowledged only after the broker has acknowledged it. That proves
+// no actuation, so the result is client.ResultNone, or client.ResultFailed if
+// the broker had no subscriber and did not retain the message.
+func Run(ctx context.Context, consumer *client.Consumer, options Options) error {
+	if options.TopicPrefix == "" || strings.ContainsAny(options.TopicPrefix, "+#") {
+		return fmt.Errorf("topic prefix %q must not be empty or contain '+' or '#'", options.TopicPrefix)
+	}
+	for delay := minReconnectDelay; ; delay = min(2*delay, maxReconnectDelay) {
+		startTime := time.Now()
+		err := runConnection(ctx, consumer, options)
+		if ctx.Err() != nil {
+			return ctx.Err()
+		} else if !errors.Is(err, errBroker) {
+			return err
+		}
+		if time.Since(startTime) > connectTimeout+maxReconnectDelay {
+			delay = minReconnectDelay
+		}
+		options.Logger.Warn("reconnecting to broker", "address", options.Address, "error", err)
+		select {
+		case <-ctx.Done():
+		case <-time.After(delay):
+		}
+	}
+}
+
+func runConnection(parent context.Context, consumer *client.Consumer, options Options) error {
+	ctx, cancel := context.WithCancelCause(parent)
+	defer cancel(nil)
+	broker, err := connectBroker(ctx, options)
+	if err != nil {
+		return fmt.Errorf("%w connection: %w", errBroker, err)
+	}
+	defer func() { _ = broker.Disconnect(&paho.Disconnect{}) }() // The connection may be gone already.
+	go func() {
+		<-broker.Done()
+		cancel(fmt.Errorf("%w connection lost", errBroker))
+	}()
+	options.Logger.Info("connected to broker", "address", options.Address)
+	for {
+		delivery, err := consumer.Next(ctx)
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		} else if err != nil {
+			return err
+		}
+		message, err := buildMessage(delivery, options)
+		if err != nil {
+			return err
+		}
+		response, err := broker.Publish(ctx, message)
+		if err != nil {
+			return fmt.Errorf("%w did not accept order %s: %w", errBroker, delivery.ID, err)
+		}
+		acknowledgement := client.Acknowledgement{ID: delivery.ID}
+		if response.ReasonCode == packets.PubackNoMatchingSubscribers && !message.Retain {
+			acknowledgement.Result, acknowledgement.Reason = client.ResultFailed, "no MQTT subscriber for "+message.Topic
+			options.Logger.Error("order has no subscriber", "order_id", delivery.ID, "topic", message.Topic)
+		}
+		if err := consumer.Acknowledge(parent, acknowledgement); err != nil {
+			return err
+		}
+	}
+}
+
+func connectBroker(ctx context.Context, options Options) (*paho.Client, error) {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	dial := new(net.Dialer).DialContext
+	if options.TLS != nil {
+		dial = (&tls.Dialer{Config: options.TLS}).DialContext
+	}
+	connection, err := dial(ctx, "tcp", options.Address)
+	if err != nil {
+		return nil, err
+	}
+	broker := paho.NewClient(paho.ClientConfig{Conn: packets.NewThreadSafeConn(connection)})
+	_, err = broker.Connect(ctx, &paho.Connect{
+		ClientID: options.ClientID, CleanStart: true, KeepAlive: keepAliveSeconds,
+		Username: options.Username, UsernameFlag: options.Username != "",
+		Password: []byte(options.Password), PasswordFlag: options.Password != "",
+	})
+	return broker, err // Connect closes the connection on failure.
+}
+
+func buildMessage(delivery client.Delivery, options Options) (*paho.Publish, error) {
+	message := &paho.Publish{
+		QoS:     1,
+		Topic:   options.TopicPrefix + "/" + escapeTopic(delivery.Subject),
+		Retain:  options.Retain && !delivery.OneShot && !delivery.Superseded,
+		Payload: delivery.Payload,
+		Properties: &paho.PublishProperties{User: paho.UserProperties{
+			{Key: "id", Value: delivery.ID},
+			{Key: "attempt", Value: strconv.FormatUint(uint64(delivery.Attempt), 10)},
+		}},
+	}
+	if options.Raw {
+		return message, nil
+	}
+	var err error
+	message.Properties.ContentType = "application/json"
+	message.Payload, err = json.Marshal(delivery)
+	return message, err
+}
+
+// escapeTopic percent-encodes '%', the wildcards and the unprintable characters,
+// for which a broker may close the connection. Slashes remain level separators.
+func escapeTopic(subject string) string {
+	var topic strings.Builder
+	for _, character := range subject {
+		if unicode.IsPrint(character) && !strings.ContainsRune("%+#", character) {
+			topic.WriteRune(character)
+			continue
+		}
+		for _, encoded := range []byte(string(character)) {
+			fmt.Fprintf(&topic, "%%%02X", encoded)
+		}
+	}
+	return topic.String()
+}

@@ -158,18 +158,3 @@ func (o *Overlay) learnDescriptor(now time.Duration, d descriptor, source uint32
 		o.markStateChanged(now)
 	}
 }
-
-// RewriteAnswer returns the body of a KindAnswer message in which every descriptor is replaced by a public relay
-// that next supplies. The lab builds eclipse attackers with it. A body that cannot be decoded is returned unchanged.
-func RewriteAnswer(body []byte, next func() (serial uint32, address netip.AddrPort)) []byte {
-	reply, err := decodeAnswer(body)
-	if err != nil {
-		return body
-	}
-	reply.descriptors = make([]descriptor, maxDescriptorCount/2)
-	for index := range reply.descriptors {
-		serial, address := next()
-		reply.descriptors[index] = descriptor{serial: serial, address: address, stratum: stratumPublic}
-	}
-	return reply.encode()
-}

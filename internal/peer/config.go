@@ -53,6 +53,8 @@ type Config struct {
 type Interceptor interface {
 	// Attach is called once, at the end of New.
 	Attach(now time.Duration, p *Peer)
+	// ClaimLink returns true to hide a new link from the overlay. HandleLinkUp follows either way.
+	ClaimLink(now time.Duration, l *link.Link) bool
 	HandleLinkUp(now time.Duration, l *link.Link)
 	HandleLinkDown(now time.Duration, l *link.Link, reason link.CloseReason)
 	// FilterIncoming returns false to hide a message from the protocol packages.

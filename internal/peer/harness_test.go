@@ -158,6 +158,7 @@ func (p *testPeer) Flush(now time.Duration) time.Duration {
 type testInterceptor struct{ *testPeer }
 
 func (testInterceptor) Attach(time.Duration, *Peer)                                {}
+func (testInterceptor) ClaimLink(time.Duration, *link.Link) bool                   { return false }
 func (testInterceptor) HandleLinkUp(time.Duration, *link.Link)                     {}
 func (testInterceptor) HandleLinkDown(time.Duration, *link.Link, link.CloseReason) {}
 func (testInterceptor) FilterSignal(time.Duration, netip.AddrPort, []byte) bool    { return true }

@@ -53,10 +53,14 @@ func (p *linkHandler) HandleLinkUp(now time.Duration, l *link.Link) {
 		}
 		return
 	}
-	if p.overlay.HandleLinkUp(now, l); l.IsOpen() {
+	interceptor := p.config.Interceptor
+	if interceptor == nil || !interceptor.ClaimLink(now, l) {
+		p.overlay.HandleLinkUp(now, l)
+	}
+	if l.IsOpen() {
 		p.reconciler.HandleLinkUp(now, l)
 	}
-	if interceptor := p.config.Interceptor; interceptor != nil {
+	if interceptor != nil {
 		interceptor.HandleLinkUp(now, l)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/lab/hostile"
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
 	"marrowbasin.example/quorumcast/internal/ledger"
 	"marrowbasin.example/quorumcast/internal/peer"
@@ -86,6 +87,10 @@ func (n *node) startProcess(diskKind scenario.Disk, w *worker) {
 // createCore builds the core of a process, at time 0 of its clock.
 func (n *node) createCore(p *process) (err error) {
 	config := n.buildConfig()
+	if !n.group.IsHonest() {
+		p.core, err = hostile.New(0, hostile.Config{Workload: n.simulation.workload, PeerIndex: n.index, TimeZero: -p.startedAt, Core: config})
+		return err
+	}
 	if n.isTraced {
 		config.Interceptor = messageTracer{n}
 	}

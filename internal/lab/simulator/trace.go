@@ -98,3 +98,5 @@ func (t messageTracer) FilterSignal(_ time.Duration, from netip.AddrPort, payloa
 func (messageTracer) Attach(time.Duration, *peer.Peer) {}
 func (messageTracer) HandleTimer(time.Duration)        {}
 func (messageTracer) NextDeadline() time.Duration      { return wire.Never }
+
+func (messageTracer) ClaimLink(time.Duration, *link.Link) bool { return false }

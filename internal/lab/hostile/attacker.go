@@ -1,0 +1,149 @@
+package hostile
+
+import (
+	"net/netip"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/lab/scenario"
+	"marrowbasin.example/quorumcast/internal/lab/workload"
+	"marrowbasin.example/quorumcast/internal/link"
+	"marrowbasin.example/quorumcast/internal/overlay"
+	"marrowbasin.example/quorumcast/internal/peer"
+	"marrowbasin.example/quorumcast/internal/wire"
+)
+
+// behavior is one way to misbehave. An attacker calls it only once the attack has started.
+type behavior interface {
+	// handleLinkUp is called for each new link to an honest peer.
+	handleLinkUp(now time.Duration, state *linkState)
+	// filterIncoming returns false to hide a message from the core.
+	filterIncoming(now time.Duration, l *link.Link, kind wire.Kind, body []byte) bool
+	// filterOutgoing may change a message of the core, or drop it by returning false.
+	filterOutgoing(now time.Duration, l *link.Link, message *link.Message) bool
+	// runStep does the behavior's periodic work, and returns the time of its next step or wire.Never.
+	runStep(now time.Duration) time.Duration
+}
+
+// linkState is an attacker's state for one link to an honest peer.
+type linkState struct {
+	link     *link.Link
+	isTarget bool
+	// isDialed is set if the attacker's dialer opened the link, not its core.
+	isDialed bool
+	budget   wire.Budget // unrequested bytes
+}
+
+// attacker connects a behavior to a core. It is the core's peer.Interceptor.
+type attacker struct {
+	*fleetView
+	behavior behavior
+	core     *peer.Peer
+	links    link.Table[linkState]
+	dialer   dialer
+
+	startsEarly bool // the attack includes the warm-up
+	isSending   bool // the outgoing message is the behavior's own
+	stepAt      time.Duration
+}
+
+func (a *attacker) hasStarted(now time.Duration) bool { return a.startsEarly || now >= a.timeZero }
+
+// Attach spreads the first steps of a group's peers over a second.
+func (a *attacker) Attach(now time.Duration, core *peer.Peer) {
+	if !a.startsEarly {
+		now = max(now, a.timeZero)
+	}
+	a.core, a.stepAt = core, now+time.Duration(a.random.Int64N(int64(time.Second)))
+	a.dialer.dialAt = wire.Never
+	if a.dialer.linkLimit > 0 {
+		a.dialer.dialAt = a.stepAt
+	}
+}
+
+// ClaimLink keeps the dialer's links from the overlay. An eclipse attacker also takes all inbound links, so it is never full.
+func (a *attacker) ClaimLink(_ time.Duration, l *link.Link) bool {
+	return isDialerLink(l) || a.group.Behavior == scenario.BehaviorEclipse && !l.IsInitiator() && l.Purpose()&overlay.PurposeNeighbor != 0
+}
+
+func (a *attacker) HandleLinkUp(now time.Duration, l *link.Link) {
+	remote := a.getRemoteGroup(l)
+	if !remote.IsHonest() || !l.IsOpen() {
+		return
+	}
+	state := a.links.Add(l)
+	*state = linkState{link: l, isTarget: a.isTarget(remote), isDialed: isDialerLink(l), budget: a.newVictimBudget(remote)}
+	if a.hasStarted(now) {
+		a.behavior.handleLinkUp(now, state)
+	}
+}
+
+func (a *attacker) HandleLinkDown(_ time.Duration, l *link.Link, reason link.CloseReason) {
+	if isDialerLink(l) {
+		a.dialer.wasRefused = reason.Cause() == link.ReasonFull && l.Purpose()&overlay.PurposeNeighbor != 0
+	}
+	a.links.Delete(l)
+}
+
+func (a *attacker) FilterIncoming(now time.Duration, l *link.Link, kind wire.Kind, body []byte) bool {
+	return !a.hasStarted(now) || a.behavior.filterIncoming(now, l, kind, body)
+}
+
+func (a *attacker) FilterOutgoing(now time.Duration, l *link.Link, message *link.Message) bool {
+	return a.isSending || !a.hasStarted(now) || a.behavior.filterOutgoing(now, l, message)
+}
+
+func (a *attacker) FilterSignal(now time.Duration, from netip.AddrPort, payload []byte) bool {
+	return !a.handleRecruitedPong(now, from, payload)
+}
+
+func (a *attacker) HandleTimer(now time.Duration) {
+	if now >= a.dialer.dialAt {
+		a.runDialer(now)
+	}
+	if now >= a.stepAt {
+		a.stepAt = a.behavior.runStep(now)
+	}
+}
+
+func (a *attacker) NextDeadline() time.Duration { return min(a.stepAt, a.dialer.dialAt) }
+
+// sendMessage sends a message that bypasses behavior.filterOutgoing.
+func (a *attacker) sendMessage(l *link.Link, message link.Message) {
+	a.isSending = true
+	l.Send(message)
+	a.isSending = false
+}
+
+// sendUnrequested sends a message if the victim's share of the traffic cap allows it, and reports whether it did.
+// Retransmissions would exceed the cap, so the message is unreliable.
+func (a *attacker) sendUnrequested(now time.Duration, state *linkState, message link.Message) bool {
+	if !state.link.IsOpen() || !state.budget.Take(now, float64(len(message.Body)+len(message.Tail)+packetOverhead)) {
+		return false
+	}
+	message.Unreliable, message.Priority = true, link.PriorityOrder
+	a.sendMessage(state.link, message)
+	return true
+}
+
+// drawHeldOrder returns the best of a few random orders that the core holds, or nil. A negative score excludes an order.
+func (a *attacker) drawHeldOrder(now time.Duration, computeScore func(*workload.Order) int) (best *workload.Order) {
+	const drawCount = 8
+	publishedCount, bestScore := a.countPublishedOrders(now), -1
+	for range min(drawCount, publishedCount*drawCount) {
+		order := &a.workload.Orders[a.random.IntN(publishedCount)]
+		if order.Verified != nil && a.core.Ledger().Contains(order.ID) {
+			if score := computeScore(order); score > bestScore {
+				best, bestScore = order, score
+			}
+		}
+	}
+	return best
+}
+
+// The next three methods are the defaults of a behavior, which embeds its attacker: they leave the core's own traffic alone.
+
+func (*attacker) handleLinkUp(time.Duration, *linkState) {}
+
+func (*attacker) filterIncoming(time.Duration, *link.Link, wire.Kind, []byte) bool { return true }
+
+func (*attacker) filterOutgoing(time.Duration, *link.Link, *link.Message) bool { return true }

@@ -1,0 +1,28 @@
+package hostile
+
+import (
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/link"
+	"marrowbasin.example/quorumcast/internal/reconcile"
+	"marrowbasin.example/quorumcast/internal/wire"
+)
+
+// drop takes part in the overlay and in nothing else. It returns each digest as its own, so that it looks synchronized.
+type drop struct{ *attacker }
+
+func (d *drop) filterIncoming(_ time.Duration, l *link.Link, kind wire.Kind, body []byte) bool {
+	if kind == reconcile.KindDigest {
+		if digest, err := reconcile.DecodeDigest(body); err == nil && digest.Stage != reconcile.StageFinal {
+			digest.Stage = reconcile.StageFinal
+			d.sendMessage(l, link.Message{Kind: reconcile.KindDigest, Priority: link.PriorityOrder, Body: digest.Encode()})
+		}
+	}
+	return kind.Protocol() == wire.KindOverlay
+}
+
+func (d *drop) filterOutgoing(_ time.Duration, _ *link.Link, message *link.Message) bool {
+	return message.Kind.Protocol() == wire.KindOverlay
+}
+
+func (d *drop) runStep(time.Duration) time.Duration { return wire.Never }

@@ -1,0 +1,148 @@
+package hostile
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"sort"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/lab/netmodel"
+	"marrowbasin.example/quorumcast/internal/lab/scenario"
+	"marrowbasin.example/quorumcast/internal/lab/workload"
+	"marrowbasin.example/quorumcast/internal/link"
+	"marrowbasin.example/quorumcast/internal/wire"
+)
+
+const (
+	// maxDownlinkShare is the scenario format's cap on all unrequested hostile traffic to one victim.
+	maxDownlinkShare = 0.15
+	// typicalNeighborCount converts the hostile share of the fleet to a victim's number of hostile neighbors.
+	typicalNeighborCount = 16
+	// packetOverhead is the size of the IP, UDP, session and frame headers of one message.
+	packetOverhead = 56
+)
+
+// fleetView is what one hostile peer knows about the run.
+type fleetView struct {
+	workload *workload.Workload
+	plan     *scenario.Plan
+	index    int
+	group    *scenario.Group
+	timeZero time.Duration
+	random   *rand.Rand
+}
+
+func newFleetView(config Config) *fleetView {
+	seed := config.Core.Seed
+	seed[0]++ // The core uses the unchanged seed.
+	plan := config.Workload.Plan
+	return &fleetView{
+		workload: config.Workload, plan: plan, index: config.PeerIndex, group: plan.GetGroup(config.PeerIndex),
+		timeZero: config.TimeZero, random: rand.New(rand.NewChaCha8(seed)),
+	}
+}
+
+func (v *fleetView) getAddress(now time.Duration, peerIndex int) netip.AddrPort {
+	return netmodel.GetAddress(v.plan, peerIndex, now-v.timeZero)
+}
+
+// getRemoteGroup returns the group of the peer at the other end of l.
+func (v *fleetView) getRemoteGroup(l *link.Link) *scenario.Group {
+	peerIndex, _ := v.workload.FindPeer(l.Certificate().Serial)
+	return v.plan.GetGroup(peerIndex)
+}
+
+// isTargetOf reports whether the peers of hostile concentrate on those of group.
+func isTargetOf(hostile, group *scenario.Group) bool {
+	return group.IsHonest() && (hostile.Target == "" || hostile.Target == group.Name)
+}
+
+func (v *fleetView) isTarget(group *scenario.Group) bool { return isTargetOf(v.group, group) }
+
+func (v *fleetView) isReachableTarget(group *scenario.Group) bool {
+	return v.isTarget(group) && !group.NAT
+}
+
+func isReachableColluder(group *scenario.Group) bool {
+	return !group.IsHonest() && group.Behavior != scenario.BehaviorOutsider && !group.NAT
+}
+
+// countPeers returns the number of peers in the groups for which isIncluded is true.
+func (v *fleetView) countPeers(isIncluded func(*scenario.Group) bool) (count int) {
+	for index := range v.plan.Scenario.Groups {
+		if group := &v.plan.Scenario.Groups[index]; isIncluded(group) {
+			count += group.Count
+		}
+	}
+	return count
+}
+
+// selectPeer returns the peer at position among the groups for which isIncluded is true. Positions wrap around.
+func (v *fleetView) selectPeer(isIncluded func(*scenario.Group) bool, position int) (peerIndex int, found bool) {
+	position %= max(v.countPeers(isIncluded), 1)
+	for index := range v.plan.Scenario.Groups {
+		if group := &v.plan.Scenario.Groups[index]; isIncluded(group) {
+			if first, _ := v.plan.GetPeerRange(index); position < group.Count {
+				return first + position, true
+			}
+			position -= group.Count
+		}
+	}
+	return 0, false
+}
+
+func (v *fleetView) drawPeer(isIncluded func(*scenario.Group) bool) (peerIndex int, found bool) {
+	return v.selectPeer(isIncluded, int(v.random.Int32()))
+}
+
+// getConcurrentVictimCount returns on how many of its targets a peer of a behavior works at one time.
+func getConcurrentVictimCount(behavior scenario.Behavior) int {
+	switch behavior {
+	case scenario.BehaviorOutsider:
+		return outsiderVictimCount
+	case scenario.BehaviorForge:
+		return forgeDialing.linkLimit
+	case scenario.BehaviorReplay, scenario.BehaviorLeech:
+		return floodDialing.linkLimit
+	case scenario.BehaviorEclipse:
+		return 1 // its dials; its links are silent
+	}
+	return 0
+}
+
+// newVictimBudget returns the unrequested bytes that one attacker may send to one peer of victim: the format's
+// cap, divided by the expected number of attackers that have chosen that peer or are its neighbors.
+func (v *fleetView) newVictimBudget(victim *scenario.Group) wire.Budget {
+	attackerCount := 0.0
+	for index := range v.plan.Scenario.Groups {
+		hostile := &v.plan.Scenario.Groups[index]
+		if victimCount := getConcurrentVictimCount(hostile.Behavior); victimCount > 0 && isTargetOf(hostile, victim) {
+			targetCount := v.countPeers(func(group *scenario.Group) bool {
+				return isTargetOf(hostile, group) && (!group.NAT || victim.NAT)
+			})
+			share := float64(victimCount) / float64(targetCount)
+			if hostile.Behavior != scenario.BehaviorOutsider {
+				share += typicalNeighborCount / float64(len(v.plan.Peers))
+			}
+			attackerCount += float64(hostile.Count) * min(share, 1)
+		}
+	}
+	rate := maxDownlinkShare * link.ConvertToBytesPerSecond(victim.Link.DownKbit) / max(attackerCount, 1)
+	return wire.NewBudget(rate, max(rate/2, float64(victim.Link.MTU)))
+}
+
+// countPublishedOrders returns the number of orders, from the start of the plan's list, that are public at now.
+func (v *fleetView) countPublishedOrders(now time.Duration) int {
+	return sort.Search(len(v.plan.Orders), func(index int) bool { return v.plan.Orders[index].At > now-v.timeZero })
+}
+
+// findPublishedOrder returns the newest signed order that is public at now, or nil.
+func (v *fleetView) findPublishedOrder(now time.Duration) *workload.Order {
+	for index := range slices.Backward(v.workload.Orders[:v.countPublishedOrders(now)]) {
+		if order := &v.workload.Orders[index]; order.Verified != nil {
+			return order
+		}
+	}
+	return nil
+}

@@ -1,0 +1,100 @@
+package hostile
+
+import (
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+const (
+	// minForgeInterval makes high rates come in small batches.
+	minForgeInterval = 10 * time.Millisecond
+	// inFlightTime is the age up to which a victim probably lacks a published order.
+	inFlightTime = 2 * time.Second
+)
+
+// forgeDialing has one link to keep and one to be banned on.
+var forgeDialing = dialPolicy{linkLimit: 2, acceptsVisits: true}
+
+// forgeryPacer turns a group's rate of forgeries into batches of one peer, and supplies their models.
+type forgeryPacer struct {
+	interval time.Duration
+	budget   wire.Budget
+	fallback *record.VerifiedOrder
+}
+
+func newForgeryPacer(v *fleetView) forgeryPacer {
+	rate := v.group.ForgedPerSecond / float64(v.group.Count)
+	if rate <= 0 {
+		return forgeryPacer{interval: wire.Never / 2}
+	}
+	interval := max(time.Duration(float64(time.Second)/rate), minForgeInterval)
+	return forgeryPacer{interval: interval, budget: wire.NewBudget(rate, 1+2*rate*interval.Seconds())}
+}
+
+// selectModel returns the newest public order.
+func (p *forgeryPacer) selectModel(now time.Duration, v *fleetView) *record.VerifiedOrder {
+	if order := v.findPublishedOrder(now); order != nil {
+		return order.Verified
+	}
+	if p.fallback == nil {
+		p.fallback = v.newModelOrder()
+	}
+	return p.fallback
+}
+
+// forge attacks in two ways at once. On one link it sends only forgeries that prove nothing, so its rate is
+// sustained. On all others it sends provable ones, is banned and dials the next victim, which costs the victims
+// a handshake and signature checks each time.
+type forge struct {
+	*attacker
+	pacer forgeryPacer
+	kept  *linkState
+}
+
+func newForge(a *attacker) *forge {
+	a.dialer = dialer{dialPolicy: forgeDialing, isVictim: a.isReachableTarget}
+	return &forge{attacker: a, pacer: newForgeryPacer(a.fleetView)}
+}
+
+// handleLinkUp sends a forgery in the first packet, before the victim can refuse the link.
+func (f *forge) handleLinkUp(now time.Duration, state *linkState) {
+	if state.isTarget && f.pacer.budget.Available(now) > 0 && f.sendForgery(now, state) {
+		f.pacer.budget.Charge(now, 1)
+	}
+}
+
+func (f *forge) runStep(now time.Duration) time.Duration {
+	// Links that end in a ban go first, with one forgery each. The kept link takes the rest of the rate.
+	for _, state := range f.links.All() {
+		if state.isTarget && state != f.kept && f.pacer.budget.Available(now) >= 1 && f.sendForgery(now, state) {
+			f.pacer.budget.Charge(now, 1)
+		}
+	}
+	for f.kept != nil && f.pacer.budget.Available(now) >= 1 && f.sendForgery(now, f.kept) {
+		f.pacer.budget.Charge(now, 1)
+	}
+	return now + f.pacer.interval
+}
+
+func (f *forge) sendForgery(now time.Duration, state *linkState) bool {
+	if f.kept == nil || !f.kept.link.IsOpen() {
+		f.kept = state
+	}
+	model := f.pacer.selectModel(now, f.fleetView)
+	age := time.Duration(f.workload.GetIssuedAt(now-f.timeZero)-model.Header().IssuedAt) * time.Millisecond
+	kind := ForgeryFutureGeneration
+	switch {
+	case state == f.kept:
+	case age < inFlightTime:
+		kind = Forgery(f.random.IntN(ProvableForgeryCount))
+	default: // A copy of an order that the victim holds would cost it nothing.
+		kind = Forgery(f.random.IntN(int(ForgeryTampered) + 1))
+	}
+	push := buildPush(ForgeEnvelope(kind, model, f.random))
+	if len(push.Body) > state.link.MaxUnfragmentedSize() {
+		push = buildPush(ForgeEnvelope(ForgeryInvented, model, f.random))
+	}
+	return f.sendUnrequested(now, state, push)
+}

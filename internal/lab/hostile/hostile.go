@@ -1,0 +1,68 @@
+// Package hostile builds the misbehaving peers of the scenario format, for the simulator and the cluster runner.
+//
+// An enrolled hostile peer is the real core with a peer.Interceptor, so it speaks the real protocol.
+// Hostile peers collude through what the plan and the workload reveal: every peer's address and behavior,
+// and each order from the moment of its publication. They share no mutable state.
+// Only the lab imports this package. docs/hostile-peers.md describes each behavior.
+package hostile
+
+import (
+	"fmt"
+	"net/netip"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/lab/scenario"
+	"marrowbasin.example/quorumcast/internal/lab/workload"
+	"marrowbasin.example/quorumcast/internal/peer"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// Config describes one process of a hostile peer.
+type Config struct {
+	Workload  *workload.Workload
+	PeerIndex int
+	// TimeZero is the scenario's time 0 on the process's clock.
+	TimeZero time.Duration
+	// Core is what an honest peer of the same group would get.
+	Core peer.Config
+}
+
+// Peer has the methods of peer.Peer that a driver needs.
+type Peer interface {
+	HandlePacket(now time.Duration, from netip.AddrPort, datagram []byte)
+	HandleTimer(now time.Duration)
+	HandleOrdersWritten(now time.Duration, ids []record.OrderID, err error)
+	HandleStateWritten(now time.Duration, name string, err error)
+	Flush(now time.Duration, effects *peer.Effects)
+	NextDeadline() time.Duration
+}
+
+// New returns a peer with the behavior of its group.
+func New(now time.Duration, config Config) (Peer, error) {
+	view := newFleetView(config)
+	a := &attacker{fleetView: view}
+	switch behavior := view.group.Behavior; behavior {
+	case scenario.BehaviorOutsider:
+		return newOutsider(now, view, config.Core), nil
+	case scenario.BehaviorForge:
+		a.behavior = newForge(a)
+	case scenario.BehaviorDrop, scenario.BehaviorRemovedKeys:
+		a.behavior = &drop{a}
+	case scenario.BehaviorStall:
+		a.behavior = newStall(a)
+	case scenario.BehaviorEclipse:
+		a.behavior = newEclipse(a)
+	case scenario.BehaviorReplay:
+		a.behavior = newReplay(a)
+	case scenario.BehaviorLeech:
+		a.behavior = newLeech(a)
+	default:
+		return nil, fmt.Errorf("create hostile peer %d: behavior %q is not supported", config.PeerIndex, behavior)
+	}
+	config.Core.Interceptor = a
+	core, err := peer.New(now, config.Core)
+	if err != nil {
+		return nil, fmt.Errorf("create hostile peer %d: %w", config.PeerIndex, err)
+	}
+	return core, nil
+}

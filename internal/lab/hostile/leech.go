@@ -1,0 +1,69 @@
+package hostile
+
+import (
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/lab/workload"
+	"marrowbasin.example/quorumcast/internal/ledger"
+	"marrowbasin.example/quorumcast/internal/link"
+	"marrowbasin.example/quorumcast/internal/reconcile"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// leechItemCount request items fit the smallest MTU.
+const leechItemCount = 13
+
+// leech asks each victim in turn for its largest orders, for the list of all its orders, and for live orders
+// and eager pushes. It never asks a neighbor to send less, and it reconnects to get fresh budgets.
+type leech struct {
+	*attacker
+	stepCount int
+}
+
+func newLeech(a *attacker) *leech {
+	a.dialer = dialer{dialPolicy: floodDialing, isVictim: a.isReachableTarget}
+	return &leech{attacker: a}
+}
+
+func (e *leech) filterOutgoing(_ time.Duration, _ *link.Link, message *link.Message) bool {
+	return !reducesTraffic(message.Kind)
+}
+
+func (e *leech) runStep(now time.Duration) time.Duration {
+	e.stepCount++
+	if message, found := e.buildRequest(now); found {
+		for _, state := range e.links.All() {
+			if state.isTarget {
+				e.sendUnrequested(now, state, message)
+			}
+		}
+	}
+	return now + floodInterval
+}
+
+func (e *leech) buildRequest(now time.Duration) (message link.Message, found bool) {
+	getPayloadSize := func(order *workload.Order) int { return len(order.Payload) }
+	switch e.stepCount % 4 {
+	case 0:
+		everything := reconcile.QueryRange{Keys: ledger.Range{To: ledger.MaxKey}, IsList: true}
+		query := reconcile.Query{Salt: e.random.Uint32(), EntryLimit: reconcile.MaxListedEntries, Ranges: []reconcile.QueryRange{everything}}
+		return link.Message{Kind: reconcile.KindQuery, Body: query.Encode()}, true
+	case 1:
+		order := e.findPublishedOrder(now - floodInterval)
+		if large := e.drawHeldOrder(now, getPayloadSize); large != nil && (order == nil || len(large.Payload) > len(order.Payload)) {
+			order = large
+		}
+		if order == nil {
+			return link.Message{}, false
+		}
+		return buildLiveRequest(order), true
+	}
+	// The tags are far from those of the core's own requests.
+	request := reconcile.Request{FirstTag: 1<<15 | uint16(e.stepCount*leechItemCount)}
+	for range leechItemCount {
+		if order := e.drawHeldOrder(now, getPayloadSize); order != nil {
+			request.Items = append(request.Items, reconcile.RequestItem{ID: order.ID, Value: record.MaxPayloadSize})
+		}
+	}
+	return link.Message{Kind: reconcile.KindRequest, Body: request.Encode()}, len(request.Items) > 0
+}

@@ -58,11 +58,11 @@ func TestSimulateFailsOnMissedDeadline(t *testing.T) {
 
 func TestBadInputNamesCause(t *testing.T) {
 	for expected, arguments := range map[string][]string{
-		"groups[0].nmae: unknown key": {"simulate", writeScenario(t, `{"groups": [{"nmae": "a"}]}`)},
-		"no such file":                {"simulate", "absent.json"},
-		"--scale is 0":                {"simulate", smokePath, "--scale", "0"},
-		"peer index from 0 to 39":     {"simulate", smokePath, "--trace", "40"},
-		"--count is 0":                {"faults", "--count", "0"},
+		"groups[0].label: unknown key": {"simulate", writeScenario(t, `{"groups": [{"label": "a"}]}`)},
+		"no such file":                 {"simulate", "absent.json"},
+		"--scale is 0":                 {"simulate", smokePath, "--scale", "0"},
+		"peer index from 0 to 39":      {"simulate", smokePath, "--trace", "40"},
+		"--count is 0":                 {"faults", "--count", "0"},
 	} {
 		if status, _, errorOutput := runCommand(t, arguments...); status != 1 || !strings.Contains(errorOutput, expected) {
 			t.Errorf("%v: status %d and message %q, expected 1 and %q", arguments, status, errorOutput, expected)

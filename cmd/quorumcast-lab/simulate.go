@@ -3,11 +3,6 @@ package main
 import (
 	"errors"
 	"fmt"
-	"io"
-	"os"
-	"runtime"
-	"runtime/debug"
-	"runtime/pprof"
 	"strconv"
 	"time"
 
@@ -15,13 +10,6 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
 	"marrowbasin.example/quorumcast/internal/lab/simulator"
-)
-
-// The garbage collector's settings, unless GOGC or GOMEMLIMIT is set: few collections while the heap is
-// small, and a limit that lets 60,000 peers fit a machine with 16 GiB.
-const (
-	garbageCollectionPercent = 200
-	softMemoryLimit          = 14 << 30
 )
 
 type simulateFlags struct {
@@ -47,7 +35,7 @@ func newSimulateCommand() *cobra.Command {
 	command.Flags().StringSliceVar(&flags.loggedPeers, "log", nil, "print the log and deliveries of `PEERS` (indexes or group names) on standard error")
 	command.Flags().StringSliceVar(&flags.tracedPeers, "trace", nil, "like --log, with every packet and link message of `PEERS`")
 	command.Flags().StringVar(&flags.cpuProfilePath, "cpuprofile", "", "write a CPU profile to `FILE`")
-	command.Flags().StringVar(&flags.memoryProfilePath, "memprofile", "", "write a heap profile of the end of the run to `FILE`")
+	command.Flags().StringVar(&flags.memoryProfilePath, "memprofile", "", "write a profile of the largest live heap to `FILE`")
 	return command
 }
 
@@ -64,19 +52,21 @@ func (f *simulateFlags) simulate(command *cobra.Command, path string) (err error
 	if options.TracedPeers, err = selectPeers(plan, "--trace", f.tracedPeers); err != nil {
 		return err
 	}
-	if len(options.LoggedPeers)+len(options.TracedPeers) == 0 {
-		options.OnProgress = func(now time.Duration) { bar.showScenarioTime(plan, now) }
+	profiler, err := startProfiler(f.cpuProfilePath, f.memoryProfilePath)
+	if err != nil {
+		return err
+	}
+	options.OnProgress = func(now time.Duration) {
+		profiler.sampleHeap()
+		if len(options.LoggedPeers)+len(options.TracedPeers) == 0 {
+			bar.showScenarioTime(plan, now)
+		}
 	}
 	configureRuntime(f.workerCount)
-	stopProfile, err := startCPUProfile(f.cpuProfilePath)
-	if err != nil {
-		return fmt.Errorf("write --cpuprofile: %w", err)
-	}
-	simulation := simulator.New(plan, options)
-	result, err := simulation.Finish(command.Context())
+	requestHugePages(min(int64(len(plan.Peers))*heapBytesPerPeer, softMemoryLimit))
+	result, err := simulator.New(plan, options).Finish(command.Context())
 	bar.clear()
-	err = errors.Join(err, stopProfile(), writeHeapProfile(f.memoryProfilePath))
-	runtime.KeepAlive(simulation)
+	err = errors.Join(err, profiler.stop())
 	if err != nil {
 		return err
 	}
@@ -98,41 +88,4 @@ func selectPeers(plan *scenario.Plan, flagName string, selectors []string) ([]in
 		}
 	}
 	return indexes, nil
-}
-
-func configureRuntime(workerCount int) {
-	if workerCount > 0 {
-		runtime.GOMAXPROCS(workerCount)
-	}
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(garbageCollectionPercent)
-	}
-	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(softMemoryLimit)
-	}
-}
-
-func startCPUProfile(path string) (stop func() error, err error) {
-	if path == "" {
-		return func() error { return nil }, nil
-	}
-	file, err := os.Create(path)
-	if err != nil {
-		return nil, err
-	}
-	if err := pprof.StartCPUProfile(file); err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return func() error {
-		pprof.StopCPUProfile()
-		return file.Close()
-	}, nil
-}
-
-func writeHeapProfile(path string) error {
-	if path == "" {
-		return nil
-	}
-	runtime.GC()
-	return writeFile(path, func(output io.Writer) error { return pprof.WriteHeapProfile(output) })
 }

@@ -11,6 +11,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
@@ -95,13 +96,17 @@ func NewAccess(plan *scenario.Plan, peerIndex int) *Access {
 	}
 }
 
-// GetMinDelay returns the least time from Send to the arrival that it returns, over all pairs of peers.
-func GetMinDelay(plan *scenario.Plan) time.Duration {
-	delay := scenario.Forever
+// ListMinDelays returns, for each group, the least time from any Send to the arrival at one of its peers.
+func ListMinDelays(plan *scenario.Plan) []time.Duration {
+	var delays []time.Duration
 	for _, group := range plan.Scenario.Groups {
-		delay = min(delay, 2*scenario.ConvertMilliseconds(group.Link.DelayMilliseconds))
+		delays = append(delays, scenario.ConvertMilliseconds(group.Link.DelayMilliseconds))
 	}
-	return max(delay, minPathDelay)
+	senderDelay := slices.Min(delays)
+	for index := range delays {
+		delays[index] = max(senderDelay+delays[index], minPathDelay)
+	}
+	return delays
 }
 
 // Send sends a UDP payload of size bytes. It returns the packet and the time at which it arrives at the

@@ -23,6 +23,8 @@ type node struct {
 	index      int
 	group      *scenario.Group
 	now        time.Duration
+	// extraLookahead is by how much the least delay to this node exceeds the length of a window.
+	extraLookahead time.Duration
 
 	actions   []scenario.Action // those of the current window
 	arrivals  arrivalHeap

@@ -23,17 +23,23 @@ const (
 // between two peers. No packet that is sent in a window arrives in it, so within a window nodes are
 // independent. Each node orders its arrivals by time, sender and sequence number, so neither the number
 // of workers nor their speed affects the result.
+//
+// A node that has an event in a window also runs ahead of it, as far as its own access delay guarantees
+// that nothing else can arrive. That handles more of its events while its memory is in the CPU's cache.
 type scheduler struct {
 	shards  []shard
 	workers []worker
 	// nextEventAt is the time of the earliest event of any node.
 	nextEventAt time.Duration
 
-	windowEnd     time.Duration
+	window        window
 	lastStepCount int
 	nextShard     atomic.Int32
 	busyWorkers   sync.WaitGroup
 }
+
+// window is a period of virtual time. Every event before end runs, and none from horizon on.
+type window struct{ end, horizon time.Duration }
 
 // shard is the unit of work of a window: the nodes whose index has one remainder.
 type shard struct {
@@ -102,10 +108,10 @@ func (s *scheduler) wakeNode(nodeIndex int, at time.Duration) {
 	s.nextEventAt = min(s.nextEventAt, at)
 }
 
-// runWindow runs every event before end, and returns the outcomes of publishing in it, in any order.
-func (s *scheduler) runWindow(end time.Duration) (outcomes []publishOutcome, err error) {
+// runWindow runs a window, and returns the outcomes of publishing in it, in any order.
+func (s *scheduler) runWindow(next window) (outcomes []publishOutcome, err error) {
 	active := s.workers[:min(1+s.lastStepCount/minStepsPerWorker, len(s.workers))]
-	s.windowEnd = end
+	s.window = next
 	s.nextShard.Store(0)
 	s.busyWorkers.Add(len(active) - 1)
 	for index := 1; index < len(active); index++ {
@@ -137,11 +143,11 @@ func (w *worker) runShards() {
 	s := w.scheduler
 	w.nextEventAt, w.stepCount = scenario.Forever, 0
 	for index := int(s.nextShard.Add(1)) - 1; index < len(s.shards); index = int(s.nextShard.Add(1)) - 1 {
-		w.runShard(&s.shards[index], s.windowEnd)
+		w.runShard(&s.shards[index], s.window)
 	}
 }
 
-func (w *worker) runShard(shard *shard, end time.Duration) {
+func (w *worker) runShard(shard *shard, current window) {
 	if shard.incoming.Load() != nil {
 		for next := shard.incoming.Swap(nil); next != nil; {
 			datagram := next
@@ -151,12 +157,12 @@ func (w *worker) runShard(shard *shard, end time.Duration) {
 			shard.lowerWakeTime(position, datagram.at)
 		}
 	}
-	if shard.nextEventAt < end {
+	if shard.nextEventAt < current.end {
 		nextEventAt := scenario.Forever
 		for position, wakeTime := range shard.wakeTimes {
-			if wakeTime < end {
+			if wakeTime < current.end {
 				w.current = shard.nodes[position]
-				wakeTime = w.current.runUntil(end, w)
+				wakeTime = w.current.runUntil(min(current.end+w.current.extraLookahead, current.horizon), w)
 				shard.wakeTimes[position] = wakeTime
 			}
 			nextEventAt = min(nextEventAt, wakeTime)

@@ -90,9 +90,10 @@ func New(plan *scenario.Plan, options Options) *Simulation {
 	if options.WorkerCount <= 0 {
 		options.WorkerCount = runtime.GOMAXPROCS(0)
 	}
+	minDelays := netmodel.ListMinDelays(plan)
 	s := &Simulation{
 		plan: plan, options: options, workload: workload.New(plan, testnetwork.Epoch), checker: checker.New(plan), cache: newCache(),
-		bootstrap: netmodel.ListBootstrapAddresses(plan), windowLength: netmodel.GetMinDelay(plan),
+		bootstrap: netmodel.ListBootstrapAddresses(plan), windowLength: slices.Min(minDelays),
 		now: plan.Start, actions: slices.Clone(plan.Actions),
 	}
 	s.registerOrders()
@@ -101,8 +102,9 @@ func New(plan *scenario.Plan, options Options) *Simulation {
 		group := plan.GetGroup(index)
 		s.nodes = append(s.nodes, &node{
 			simulation: s, index: index, group: group, now: plan.Start, access: netmodel.NewAccess(plan, index),
-			cpu:  processor{operationCost: scenario.ConvertMilliseconds(group.VerifyMilliseconds), idleAt: plan.Start},
-			disk: disk{simulation: s, historyCount: plan.HistoryCount, state: map[string][]byte{}},
+			extraLookahead: minDelays[plan.Peers[index].GroupIndex] - s.windowLength,
+			cpu:            processor{operationCost: scenario.ConvertMilliseconds(group.VerifyMilliseconds), idleAt: plan.Start},
+			disk:           disk{simulation: s, historyCount: plan.HistoryCount, state: map[string][]byte{}},
 		})
 	}
 	s.attachLoggers()
@@ -146,7 +148,7 @@ func (s *Simulation) RunUntil(ctx context.Context, end time.Duration) error {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		outcomes, err := s.scheduler.runWindow(s.dispatchActions(start, min(start+s.windowLength, end+1)))
+		outcomes, err := s.scheduler.runWindow(s.prepareWindow(start, end+1))
 		if err != nil {
 			return err
 		}
@@ -157,22 +159,27 @@ func (s *Simulation) RunUntil(ctx context.Context, end time.Duration) error {
 	}
 }
 
-// dispatchActions hands the actions of a window to their nodes, and returns the window's end. It ends the
-// window before a new rotation, whose seal depends on the entry peer's log at that time.
-func (s *Simulation) dispatchActions(start, end time.Duration) time.Duration {
-	for ; len(s.actions) > 0 && s.actions[0].At < end; s.actions = s.actions[1:] {
+// prepareWindow returns the window from start, which ends by limit, and hands its actions to their nodes.
+// It ends before a new rotation, whose seal depends on the entry peer's log at that time.
+func (s *Simulation) prepareWindow(start, limit time.Duration) window {
+	next := window{end: min(start+s.windowLength, limit), horizon: limit}
+	for ; len(s.actions) > 0; s.actions = s.actions[1:] {
 		action := s.actions[0]
+		isNewRotation := action.Type == scenario.ActionRotate && action.Index == len(s.workload.Rotations)
+		if action.At >= next.end || isNewRotation && action.At > start {
+			return window{min(next.end, action.At), min(next.horizon, action.At)}
+		}
 		target := s.nodes[action.Peer]
-		if action.Type == scenario.ActionRotate && action.Index == len(s.workload.Rotations) {
-			if action.At > start {
-				return action.At
-			}
+		if isNewRotation {
 			s.signRotation(target)
+		}
+		if action.Type == scenario.ActionStop {
+			next.horizon = next.end // What the peer has not confirmed is published again in the next window.
 		}
 		target.actions = append(target.actions, action)
 		s.scheduler.wakeNode(action.Peer, action.At)
 	}
-	return end
+	return next
 }
 
 // CallPeer calls a function with the core of a running honest peer and the time on that core's clock,

@@ -54,8 +54,9 @@ func requirePass(t *testing.T, result *report.Report) {
 	}
 }
 
-func newRestart(stopSeconds, startSeconds float64, group string, mode scenario.StopMode, disk scenario.Disk) []scenario.Event {
-	stop, start := scenario.NewEvent(stopSeconds, scenario.EventStop, group), scenario.NewEvent(startSeconds, scenario.EventStart, group)
+// newRestart stops and starts the cellular peers.
+func newRestart(stopSeconds, startSeconds float64, mode scenario.StopMode, disk scenario.Disk) []scenario.Event {
+	stop, start := scenario.NewEvent(stopSeconds, scenario.EventStop, "cellular"), scenario.NewEvent(startSeconds, scenario.EventStart, "cellular")
 	stop.Mode, start.Disk = mode, disk
 	return []scenario.Event{stop, start}
 }
@@ -88,7 +89,7 @@ func TestReportIsIndependentOfWorkersAndTracing(t *testing.T) {
 }
 
 func TestCheckerCatchesBrokenPeers(t *testing.T) {
-	events := append(newRestart(40, 41, "cellular", scenario.StopPowerLoss, scenario.DiskKept),
+	events := append(newRestart(40, 41, scenario.StopPowerLoss, scenario.DiskKept),
 		scenario.NewPublishEvent(1, "wired", 60, scenario.NewStream(3, 100, 5000)))
 	const brokenPeer = 5
 	requirePass(t, finishRun(t, newSimulation(t, buildFleet(4, 4, events...), Options{})))
@@ -106,7 +107,7 @@ func TestCheckerCatchesBrokenPeers(t *testing.T) {
 // The disk's sync takes 5 s, so the stop falls between the append and the sync.
 func TestOnlyPowerLossDiscardsUnsyncedWrites(t *testing.T) {
 	for mode, isKept := range map[scenario.StopMode]bool{scenario.StopKill: true, scenario.StopPause: true, scenario.StopPowerLoss: false} {
-		description := buildFleet(3, 1, append(newRestart(4, 10, "cellular", mode, scenario.DiskKept),
+		description := buildFleet(3, 1, append(newRestart(4, 10, mode, scenario.DiskKept),
 			scenario.NewPublishEvent(1, "wired", 1, scenario.NewStream(1, 100)))...)
 		description.Groups[1].FsyncMilliseconds = 5000
 		simulation := newSimulation(t, description, Options{})
@@ -122,7 +123,7 @@ func TestOnlyPowerLossDiscardsUnsyncedWrites(t *testing.T) {
 
 func TestReplacedDiskIsFilledAgain(t *testing.T) {
 	for disk, expectedCount := range map[scenario.Disk]int{scenario.DiskKept: 0, scenario.DiskOld: 2, scenario.DiskEmpty: 2 + 10} {
-		description := buildFleet(3, 1, append(newRestart(40, 41, "cellular", scenario.StopKill, disk),
+		description := buildFleet(3, 1, append(newRestart(40, 41, scenario.StopKill, disk),
 			scenario.NewPublishEvent(1, "wired", 60, scenario.NewStream(2, 100)))...)
 		description.History = &scenario.History{Stream: scenario.NewStream(10, 100, 3000), Days: 1}
 		result := finishRun(t, newSimulation(t, description, Options{}))
@@ -134,7 +135,7 @@ func TestReplacedDiskIsFilledAgain(t *testing.T) {
 }
 
 func TestUnconfirmedOrderIsPublishedAgain(t *testing.T) {
-	description := buildFleet(3, 1, append(newRestart(1.001, 5, "cellular", scenario.StopPowerLoss, scenario.DiskKept),
+	description := buildFleet(3, 1, append(newRestart(1.001, 5, scenario.StopPowerLoss, scenario.DiskKept),
 		scenario.NewPublishEvent(1, "cellular", 1, scenario.NewStream(1, 100)))...)
 	description.Groups[1].Link.UpKbit, description.Groups[1].FsyncMilliseconds = 100, 50
 	outage := scenario.NewEvent(0, scenario.EventPartition)
@@ -168,6 +169,9 @@ func TestRunStopsWithContext(t *testing.T) {
 // each other and form islands that never hear of one another.
 func TestMassStartFormsOneOverlay(t *testing.T) {
 	for _, test := range []struct{ wiredCount, cellularCount, seedCount int }{{9, 0, 25}, {3, 6, 25}, {200, 800, *massStartSeedCount}} {
+		if testing.Short() && test.wiredCount > 9 {
+			continue
+		}
 		for seed := range int64(test.seedCount) {
 			description := buildFleet(test.wiredCount, test.cellularCount, scenario.NewPublishEvent(30, "wired", 1, scenario.NewStream(1, 256)))
 			description.Seed, description.WarmupSeconds, description.DurationSeconds = seed, 0, 35

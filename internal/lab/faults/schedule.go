@@ -68,6 +68,7 @@ func Generate(seed int64) *scenario.Scenario {
 	for _, index := range g.random.Perm(len(faults))[:g.drawInteger(1, maxFaultCount)] {
 		faults[index]()
 	}
+	g.endRegionalOrdersAtRotation()
 	return g.Scenario
 }
 
@@ -180,9 +181,24 @@ func (g *generator) addLossChange() {
 }
 
 func (g *generator) addRotation() {
-	rotation := scenario.NewEvent(g.drawSeconds(0, faultSeconds), scenario.EventRotate)
+	rotation := scenario.NewEvent(g.drawSeconds(1, faultSeconds), scenario.EventRotate)
 	rotation.Replace, rotation.From = g.drawInteger(0, 2), backboneGroup
 	g.addEvent(rotation)
+}
+
+// endRegionalOrdersAtRotation moves a region's orders before the rotation if a link fault can keep the
+// rotation from their entry peer. That peer rightly refuses an order of a generation that it cannot learn,
+// and a refused order counts as missed.
+func (g *generator) endRegionalOrdersAtRotation() {
+	findEvent := func(eventType scenario.EventType) int {
+		return slices.IndexFunc(g.Events, func(event scenario.Event) bool { return event.Type == eventType })
+	}
+	rotationIndex := findEvent(scenario.EventRotate)
+	if rotationIndex < 0 || findEvent(scenario.EventPartition) < 0 && findEvent(scenario.EventChurn) < 0 {
+		return
+	}
+	regional := &g.Events[findEvent(scenario.EventPublish)+1]
+	regional.Arrival, regional.PerMinute = scenario.ArrivalEven, float64(regional.Count)*60/g.Events[rotationIndex].AtSeconds
 }
 
 func (g *generator) addEvent(events ...scenario.Event) { g.Events = append(g.Events, events...) }

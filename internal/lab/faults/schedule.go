@@ -25,7 +25,9 @@ const (
 	maxBlackoutSeconds = 5
 	maxHostilePercent  = 20
 	maxFaultCount      = 6
-	backboneGroup      = "backbone"
+	// joinSeconds is how long the bootstrap peers stay reachable after a start on an empty disk.
+	joinSeconds   = 30
+	backboneGroup = "backbone"
 )
 
 var (
@@ -51,6 +53,8 @@ type generator struct {
 	random *rand.Rand
 	// regions holds the names of the router and the device group of each region.
 	regions [][]string
+	// bootstrapOutages holds the periods, in seconds, in which some peer may reach no bootstrap peer.
+	bootstrapOutages [][2]float64
 }
 
 // Generate returns the fault schedule of a seed.
@@ -69,6 +73,7 @@ func Generate(seed int64) *scenario.Scenario {
 		faults[index]()
 	}
 	g.endRegionalOrdersAtRotation()
+	g.keepBootstrapForEmptyDisks()
 	return g.Scenario
 }
 
@@ -144,6 +149,7 @@ func (g *generator) addPartition() {
 			partition.Sides = append(partition.Sides, slices.Clone(region))
 		}
 	}
+	g.bootstrapOutages = append(g.bootstrapOutages, [2]float64{start, end})
 	g.addEvent(partition, scenario.NewEvent(end, scenario.EventHeal))
 }
 
@@ -160,6 +166,9 @@ func (g *generator) addStop(groupName string, percent float64, disk scenario.Dis
 	start, end := g.drawPeriod()
 	stop, restart := scenario.NewEvent(start, scenario.EventStop, groupName), scenario.NewEvent(end, scenario.EventStart, groupName)
 	stop.Percent, stop.Mode, restart.Disk = percent, drawChoice(g, scenario.StopKill, scenario.StopPowerLoss, scenario.StopPause), disk
+	if groupName == backboneGroup {
+		g.bootstrapOutages = append(g.bootstrapOutages, [2]float64{start, end})
+	}
 	g.addEvent(stop, restart)
 }
 
@@ -175,7 +184,7 @@ func (g *generator) addChurn() {
 func (g *generator) addLossChange() {
 	blackout := scenario.NewEvent(g.drawSeconds(0, faultSeconds), scenario.EventSetLoss)
 	blackout.Percent = float64(g.drawInteger(maxLossPercent, 100))
-	change, loss := scenario.NewEvent(blackout.AtSeconds+g.drawSeconds(0.1, maxBlackoutSeconds), scenario.EventSetLoss), g.drawLoss()
+	change, loss := scenario.NewEvent(g.drawSeconds(blackout.AtSeconds+0.1, blackout.AtSeconds+maxBlackoutSeconds), scenario.EventSetLoss), g.drawLoss()
 	change.Percent, change.MeanBurstPackets = loss.Percent, loss.MeanBurstPackets
 	g.addEvent(blackout, change)
 }
@@ -199,6 +208,19 @@ func (g *generator) endRegionalOrdersAtRotation() {
 	}
 	regional := &g.Events[findEvent(scenario.EventPublish)+1]
 	regional.Arrival, regional.PerMinute = scenario.ArrivalEven, float64(regional.Count)*60/g.Events[rotationIndex].AtSeconds
+}
+
+// keepBootstrapForEmptyDisks turns a start on an empty disk into one on an old disk if the bootstrap peers
+// may be unreachable then. An empty disk holds no other address, so no protocol could join.
+func (g *generator) keepBootstrapForEmptyDisks() {
+	for index := range g.Events {
+		event := &g.Events[index]
+		for _, outage := range g.bootstrapOutages {
+			if event.Disk == scenario.DiskEmpty && event.AtSeconds+joinSeconds > outage[0] && event.AtSeconds < outage[1] {
+				event.Disk = scenario.DiskOld
+			}
+		}
+	}
 }
 
 func (g *generator) addEvent(events ...scenario.Event) { g.Events = append(g.Events, events...) }

@@ -131,10 +131,17 @@ func (r *Reconciler) requestOrders(now time.Duration) {
 	// At 20% loss, a request and a response of many packets take about six round trips.
 	pass.outstandingLimit = min(max(computeBytesIn(time.Second+6*roundTrip, r.config.Link.DownlinkKbit), 2*minBurstBytes), maxOutstandingBytes)
 
-	pass.requestSizeClass(sizeSmall)
+	// A processor that cannot keep up with small orders leaves the downlink idle. One larger order
+	// in each round uses it, at the cost of one verification, instead of waiting for the end.
+	if !pass.isYielding && len(r.missing.bySize[sizeSmall]) > maxSkippedOrders &&
+		f.byteBudget.Available(now) >= float64(estimateTransferBytes(record.MaxPayloadSize))+f.burstBytes/4 &&
+		pass.requestSizeClass(sizeLarge, 1) == 0 {
+		pass.requestSizeClass(sizeMedium, 1)
+	}
+	pass.requestSizeClass(sizeSmall, maxMissingOrders)
 	pass.requestPieces()
-	pass.requestSizeClass(sizeMedium)
-	pass.requestSizeClass(sizeLarge)
+	pass.requestSizeClass(sizeMedium, maxMissingOrders)
+	pass.requestSizeClass(sizeLarge, maxMissingOrders)
 
 	for _, s := range pass.sources {
 		if len(s.request.Items) > 0 {
@@ -143,7 +150,9 @@ func (r *Reconciler) requestOrders(now time.Duration) {
 		}
 	}
 	for _, order := range pass.unavailable {
-		r.dropMissing(now, order)
+		if order.lister != nil { // the round may have met it twice
+			r.dropMissing(now, order)
+		}
 	}
 }
 
@@ -160,21 +169,25 @@ func (pass *round) hasBudget() bool {
 	return f.byteBudget.Available(pass.now) >= 0 && f.processorBudget.Available(pass.now) >= 0
 }
 
-func (pass *round) requestSizeClass(sizeClass int) {
+// requestSizeClass requests up to countLimit orders of one size class, and returns their number.
+func (pass *round) requestSizeClass(sizeClass, countLimit int) (count int) {
 	pass.skippedCount = 0
 	for _, order := range pass.missing.bySize[sizeClass] {
 		if order.isRequested || pass.hasEnvelope(order) {
 			continue
 		}
 		switch {
-		case pass.skippedCount >= maxSkippedOrders || !pass.hasBudget():
-			return
+		case count == countLimit || pass.skippedCount >= maxSkippedOrders || !pass.hasBudget():
+			return count
 		case pass.config.IsSealPendingAt(order.IssuedAt):
 			pass.skippedCount++
 		case !pass.isLeftToBroadcast(order):
-			pass.requestOrder(order)
+			if pass.requestOrder(order); order.isRequested {
+				count++
+			}
 		}
 	}
+	return count
 }
 
 // isLeftToBroadcast reports whether broadcast is fetching order and has not had its time yet.

@@ -30,24 +30,41 @@ func NewEntry(order *record.VerifiedOrder) Entry {
 // Key returns the position of e in an Index.
 func (e *Entry) Key() Key { return Key{e.IssuedAt, e.ID.Prefix()} }
 
+func (e *Entry) getStoredSize() int64 {
+	if e.Pruned {
+		return 0
+	}
+	return int64(e.PayloadSize)
+}
+
 // Index is a set of orders, searchable by ID and by issue time. It consists of an immutable base, which
 // clones share, and a short list of later insertions. Methods that do not modify an Index, Clone included,
 // may be called from many goroutines.
 type Index struct {
-	base   *frozenRun
-	recent run
+	base         *frozenRun
+	recent       run
+	payloadBytes int64
 }
 
 // NewIndex returns an index of entries, which must have distinct IDs and may be in any order. It copies them.
 func NewIndex(entries []Entry) *Index {
-	return &Index{base: freezeRun(newRun(slices.Clone(entries)))}
+	x := &Index{base: freezeRun(newRun(slices.Clone(entries)))}
+	for i := range entries {
+		x.payloadBytes += entries[i].getStoredSize()
+	}
+	return x
 }
 
 // Clone returns an independent copy that shares the base of x.
-func (x *Index) Clone() *Index { return &Index{base: x.base, recent: x.recent.clone()} }
+func (x *Index) Clone() *Index {
+	return &Index{base: x.base, recent: x.recent.clone(), payloadBytes: x.payloadBytes}
+}
 
 // Count returns the number of entries.
 func (x *Index) Count() int { return len(x.base.entries) + len(x.recent.entries) }
+
+// PayloadBytes returns the total payload size of the entries that are not pruned.
+func (x *Index) PayloadBytes() int64 { return x.payloadBytes }
 
 func (x *Index) listRuns() [2]*run { return [2]*run{&x.recent, &x.base.run} }
 
@@ -91,6 +108,7 @@ func (x *Index) Insert(entry Entry) {
 		return
 	}
 	x.recent.insert(entry)
+	x.payloadBytes += entry.getStoredSize()
 	if len(x.recent.entries) >= maxRecentEntries {
 		x.base, x.recent = freezeRun(mergeRuns(&x.base.run, &x.recent)), run{}
 	}
@@ -98,9 +116,11 @@ func (x *Index) Insert(entry Entry) {
 
 // Remove deletes the entry of id, if there is one. Removal from the base takes linear time.
 func (x *Index) Remove(id record.OrderID) {
+	entry, found := x.Find(id)
+	x.payloadBytes -= entry.getStoredSize()
 	if x.recent.find(&id) != nil {
 		x.recent.remove(&id)
-	} else if x.base.find(&id) != nil {
+	} else if found {
 		base := x.base.clone()
 		base.remove(&id)
 		x.base = freezeRun(base)
@@ -111,15 +131,19 @@ func (x *Index) Remove(id record.OrderID) {
 func (x *Index) MarkPruned(ids []record.OrderID) {
 	isBaseCopied := false
 	for i := range ids {
-		if entry := x.recent.find(&ids[i]); entry != nil {
-			entry.Pruned = true
-		} else if entry := x.base.find(&ids[i]); entry != nil && !entry.Pruned {
+		if entry, found := x.Find(ids[i]); !found || entry.Pruned {
+			continue
+		}
+		entry := x.recent.find(&ids[i])
+		if entry == nil {
 			if !isBaseCopied {
 				x.base = &frozenRun{run{slices.Clone(x.base.entries), x.base.byID}, x.base.checkpoints}
 				isBaseCopied = true
 			}
-			x.base.find(&ids[i]).Pruned = true
+			entry = x.base.find(&ids[i])
 		}
+		x.payloadBytes -= entry.getStoredSize()
+		entry.Pruned = true
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 )
 
 func newRandomEntry(random *rand.Rand, timeSpan int64) Entry {
-	entry := Entry{IssuedAt: 1 + random.Int64N(timeSpan)}
+	entry := Entry{IssuedAt: 1 + random.Int64N(timeSpan), PayloadSize: random.Uint32N(1000)}
 	for offset := 0; offset < len(entry.ID); offset += 8 {
 		binary.BigEndian.PutUint64(entry.ID[offset:], random.Uint64())
 	}
@@ -53,6 +53,9 @@ func TestIndexAgreesWithSortedList(t *testing.T) {
 			keys := Range{Key{random.Int64N(timeSpan), random.Uint64()}, Key{random.Int64N(2 * timeSpan), random.Uint64()}}
 			checkRange(t, index, model, keys)
 		}
+	}
+	if expected := NewIndex(model).PayloadBytes(); index.PayloadBytes() != expected {
+		t.Errorf("%d payload bytes, expected %d", index.PayloadBytes(), expected)
 	}
 	for _, expected := range model {
 		entry, _ := index.Find(expected.ID)

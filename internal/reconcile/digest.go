@@ -102,7 +102,7 @@ func (r *Reconciler) handleDigest(now time.Duration, p *partner, body []byte) er
 	isMatch, difference := digest.matches(held), digest.Count-held.Count
 	p.isAhead = difference > 0
 	if isMatch && digest.Until == r.ledger.NewestIssuedAt() && r.progress.isSynchronized && !p.isComparing() {
-		p.isConfirmed, p.residual = true, residual{}
+		p.isConfirmed, p.isBehind, p.residual = true, false, residual{}
 		return nil
 	}
 	delay := time.Duration(0)
@@ -127,8 +127,10 @@ func (r *Reconciler) evaluateDigest(now time.Duration, p *partner) {
 	digest := &p.digest
 	held := r.ledger.Index().Summarize(digest.getRange())
 	difference := digest.Count - held.Count
+	isMatch := digest.matches(held)
+	p.isBehind = !isMatch && difference <= 0 || digest.Until < r.ledger.NewestIssuedAt() && now >= r.lastLiveAt+burstMemory
 	switch {
-	case digest.matches(held):
+	case isMatch:
 		r.endComparison(p)
 		p.isConfirmed, p.isAhead, p.residual = true, false, residual{}
 		if digest.Until < r.ledger.NewestIssuedAt() {

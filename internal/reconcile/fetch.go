@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"crypto/ed25519"
 	"slices"
 	"time"
 
@@ -68,6 +69,11 @@ func newFetcher(class record.LinkClass) fetcher {
 func estimateTransferBytes(payloadSize int) int {
 	size := payloadSize + envelopeBytes
 	return size + size*packetOverheadBytes/typicalPacketBytes
+}
+
+// estimateEnvelopeBytes returns a generous size of an envelope without its payload, whatever the threshold.
+func (r *Reconciler) estimateEnvelopeBytes() int {
+	return envelopeBytes + r.ledger.Chain().Head().Threshold*ed25519.SignatureSize
 }
 
 func (r *Reconciler) estimateVerificationTime() time.Duration {

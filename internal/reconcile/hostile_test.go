@@ -140,7 +140,32 @@ func TestClientThatRequestsEverythingRepeatedlyIsBounded(t *testing.T) {
 			t.Errorf("the honest client has %d of %d orders after 15 s", len(returning.disk), len(orders))
 		}
 	}
-	expectAtMost(t, "orders sent to the repeating client", leech.receivedCounts[KindOrder], 2*len(orders)+MaxRequestItems)
+	expectAtMost(t, "orders sent to the repeating client", leech.receivedCounts[KindOrder], 2*len(orders))
+}
+
+func TestMeteredLeafServesOnlyWhenItIsNeeded(t *testing.T) {
+	metered := record.LinkClass{UplinkKbit: 200, DownlinkKbit: 300, MTU: 1280, Metered: true}
+	orders := getMonth()[400:]
+	newLeaf := func(relayOrders []testnetwork.Order) (*fleet, *node) {
+		f := newFleet(t, 1)
+		leaf := f.addNode(metered, orders)
+		leaf.dial(f.addNode(cellular, relayOrders), f.addNode(cellular, relayOrders), f.addNode(cellular, relayOrders))
+		return f, leaf
+	}
+	f, leaf := newLeaf(orders)
+	f.Run(10 * time.Second)
+	f.addNode(cellular, nil).dial(leaf)
+	f.Run(10 * time.Minute)
+	expectAtMost(t, "bytes served to a relay that has other sources", int(leaf.getStatus().ServedBytes), 2*leafClientBurstBytes)
+
+	spur := f.addNode(metered, nil)
+	spur.dial(leaf)
+	spur.waitForOrders(len(orders), catchUpDeadline)
+
+	f, _ = newLeaf(nil) // only the leaf holds the orders
+	for _, relay := range f.nodes[1:] {
+		relay.waitForOrders(len(orders), catchUpDeadline)
+	}
 }
 
 // Servers that accept every sync run out of memory and uplink when a region returns through a few seeds.

@@ -32,6 +32,7 @@ type partner struct {
 	hasDigest      bool
 	isConfirmed    bool // at some time, the partner had nothing that this peer did not know
 	isAhead        bool // it held more than this peer, so it is asked for orders that others listed
+	isBehind       bool // it lacked orders of this peer that were not merely in flight
 	isProvisional  bool // its last comparison counted missing orders as known
 	isFinalDue     bool
 	isServed       bool // it is catching up from this peer, until servedUntil

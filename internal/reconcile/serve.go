@@ -12,108 +12,15 @@ import (
 )
 
 const (
-	// The responses that wait for the uplink may amount to serveQueueTime of it, within these bounds.
-	// Clients share that evenly; one that asks for more is refused as busy and asks elsewhere.
-	serveQueueTime      = 2 * time.Second
-	minServeQueueBytes  = 8 << 10
-	maxServeQueueBytes  = 3 << 20
-	maxClientQueueBytes = 896 << 10
-	// maxServedClients limits the links with queued responses.
-	maxServedClients = 32
-
-	// A client may ask for queryRate queries and for itemRate items or cancellations a second, with bursts of
-	// two seconds. What it receives over time is limited to repeatFactor times the size of the window for each
-	// repeatPeriod, so a client that requests everything repeatedly gets little more than one that needs it.
-	queryRate    = 25
-	itemRate     = 4000
-	repeatFactor = 1.5
-	repeatPeriod = time.Hour
-
-	// Short responses overtake bodies, up to expressShare of the uplink for one client and
-	// totalExpressShare for all. So a lost live order is repaired at once on a link that is full.
-	expressShare      = 0.01
-	totalExpressShare = 0.1
-	expressBurstBytes = 4 << 10
-
-	// servedLinger is how long after its last message a client counts as catching up, plus a few round trips.
-	servedLinger = 3 * time.Second
-
-	// maxCachedBodies limits the bodies whose pieces are cached, and encodeRate the encodings a second.
+	// maxCachedBodies limits the bodies whose pieces are cached.
 	maxCachedBodies = 8
 	pieceCacheTime  = 30 * time.Second
-	encodeRate      = 4
 )
-
-// server holds the limits that all clients share.
-type server struct {
-	queueLimit    int
-	expressBudget wire.Budget
-	encodeBudget  wire.Budget
-	cachedBodies  []cachedBody // least recently used first
-}
 
 type cachedBody struct {
 	id        record.OrderID
 	pieces    [][]byte
 	expiresAt time.Duration
-}
-
-func newServer(class record.LinkClass) server {
-	return server{
-		queueLimit:    min(max(computeBytesIn(serveQueueTime, class.UplinkKbit), minServeQueueBytes), maxServeQueueBytes),
-		expressBudget: wire.NewBudget(totalExpressShare*link.ConvertToBytesPerSecond(class.UplinkKbit), 4*expressBurstBytes),
-		encodeBudget:  wire.NewBudget(encodeRate, 2*encodeRate),
-	}
-}
-
-// service holds the budgets of one client. It is created at the client's first query or request.
-type service struct {
-	queryBudget, itemBudget, expressBudget wire.Budget
-	servedCount                            float64 // whole orders since periodStart, pieces as fractions
-	periodStart                            time.Duration
-}
-
-func (r *Reconciler) startService(now time.Duration, p *partner) *service {
-	if p.service == nil {
-		p.service = &service{
-			queryBudget: wire.NewBudget(queryRate, 2*queryRate), itemBudget: wire.NewBudget(itemRate, 2*itemRate),
-			expressBudget: wire.NewBudget(expressShare*link.ConvertToBytesPerSecond(r.config.Link.UplinkKbit), expressBurstBytes),
-			periodStart:   now,
-		}
-	}
-	p.isServed, p.servedUntil = true, now+servedLinger+4*p.link.RetransmitTimeout()
-	r.wakeAt(p.servedUntil)
-	return p.service
-}
-
-// respond queues a response, at the priority of small orders if it is short and the express budgets allow.
-func (r *Reconciler) respond(now time.Duration, p *partner, message link.Message) bool {
-	size := float64(len(message.Body) + len(message.Tail))
-	message.Priority = link.PriorityCatchUp
-	if size <= expressBurstBytes/2 && r.server.expressBudget.Available(now) >= size && p.service.expressBudget.Take(now, size) {
-		r.server.expressBudget.Charge(now, size)
-		message.Priority = link.PriorityOrder
-	}
-	r.progress.servedBytes += int64(size)
-	return p.link.Send(message)
-}
-
-// computeQueueRoom returns the bytes that may be added to the queue of client. An idle client can always
-// be sent one message, unless maxServedClients others are waiting.
-func (r *Reconciler) computeQueueRoom(client *partner) int {
-	otherCount, otherBytes := 0, 0
-	for l, p := range r.partners.All() {
-		if queued := l.QueuedBytes(link.PriorityCatchUp); queued > 0 && p != client {
-			otherCount, otherBytes = otherCount+1, otherBytes+queued
-		}
-	}
-	if otherCount >= maxServedClients {
-		return 0
-	}
-	// Unacknowledged bytes count as queued, so the round trip adds to the share.
-	share := r.server.queueLimit + computeBytesIn(2*client.link.MinRoundTrip(), r.config.Link.UplinkKbit)
-	share = min(max(share/(otherCount+1), share/2-otherBytes), maxClientQueueBytes)
-	return max(share, 1) - client.link.QueuedBytes(link.PriorityCatchUp)
 }
 
 // handleQuery answers from the index alone. A query over its budget is dropped, and times out at its sender.
@@ -122,11 +29,14 @@ func (r *Reconciler) handleQuery(now time.Duration, p *partner, body []byte) err
 	if err != nil {
 		return err
 	}
-	if !r.startService(now, p).queryBudget.Take(now, 1) || p.link.QueuedBytes(link.PriorityCatchUp) > r.server.queueLimit+link.MaxMessageSize {
+	if !r.admitClient(now, p) || !p.service.queryBudget.Take(now, 1) {
 		return nil
 	}
 	answer := Answer{Salt: q.Salt, Ranges: make([]RangeAnswer, len(q.Ranges))}
 	remaining := q.EntryLimit
+	if p.service.isRationed {
+		remaining = min(remaining, minEntryLimit)
+	}
 	for index := range q.Ranges {
 		answer.Ranges[index] = answerRange(r.ledger.Index(), q.Salt, &q.Ranges[index], remaining)
 		remaining -= len(answer.Ranges[index].Entries)
@@ -179,43 +89,28 @@ func (r *Reconciler) handleRequest(now time.Duration, p *partner, body []byte) e
 	if err != nil {
 		return err
 	}
-	client := r.startService(now, p)
-	if !client.itemBudget.Take(now, float64(len(request.Items)+1)) {
+	if !r.admitClient(now, p) || !p.service.itemBudget.Take(now, float64(len(request.Items)+1)) {
 		return nil
 	}
-	if now-client.periodStart > repeatPeriod {
-		client.servedCount, client.periodStart = 0, now
-	}
-	window := ledger.Range{From: ledger.Key{IssuedAt: r.ledger.WindowStart()}, To: ledger.MaxKey}
-	servedLimit := repeatFactor*float64(r.ledger.Index().Summarize(window).Count) + MaxRequestItems
 	room := r.computeQueueRoom(p)
 	var refusals [2][]byte
 	for index, item := range request.Items {
 		tag, reason := request.FirstTag+uint16(index), refusalBusy
-		if room > 0 && client.servedCount < servedLimit {
+		if room > 0 && r.mayServeOrders(now, p.service) {
 			var message link.Message
 			if message, reason = r.buildResponse(now, tag, item); message.Body != nil && r.respond(now, p, message) {
 				room -= len(message.Body) + len(message.Tail)
-				client.servedCount += item.getWeight()
 				continue
 			}
 		}
 		refusals[reason] = binary.BigEndian.AppendUint16(refusals[reason], tag)
 	}
 	for reason, tags := range refusals {
-		if len(tags) > 0 && p.link.QueuedBytes(link.PriorityCatchUp) <= r.server.queueLimit+link.MaxMessageSize {
+		if len(tags) > 0 {
 			r.respond(now, p, link.Message{Kind: KindRefusal, Body: []byte{byte(reason)}, Tail: tags})
 		}
 	}
 	return nil
-}
-
-// getWeight returns the share of an order that item stands for, at least.
-func (item *RequestItem) getWeight() float64 {
-	if item.IsPiece {
-		return 1.0 / maxPieceCount
-	}
-	return 1
 }
 
 // buildResponse returns the message that answers item, or a message without a body and the reason.

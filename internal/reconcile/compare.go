@@ -132,11 +132,21 @@ func (r *Reconciler) isReadyToQuery(now time.Duration, p *partner) bool {
 	if c == nil || c.query != nil || !r.isUsable(now, p) {
 		return false
 	}
-	if !c.isRestartDue && (r.hasEnoughListed() || p.getListingAllowance() < minEntryLimit) ||
-		r.missing.getCount()+minEntryLimit > maxMissingOrders {
+	if !c.isRestartDue && r.isListingPaused(p) || r.missing.getCount()+minEntryLimit > maxMissingOrders {
 		return false
 	}
 	return r.isDue(now, p.exchangeBudget.ReadyAt(now, 1))
+}
+
+// isListingPaused reports whether a comparison waits for fetching. Its first query never does,
+// so a lost live order is found during a long catch-up too.
+func (r *Reconciler) isListingPaused(p *partner) bool {
+	if r.hasEnoughListed() || p.getListingAllowance() < minEntryLimit {
+		return true
+	}
+	// A partner that holds fewer orders than this peer knows of is probably catching up as well.
+	// Searching its scattered gaps would be long and find nothing.
+	return r.missing.isBacklogged() && p.digest.Count <= r.ledger.Index().Summarize(p.digest.getRange()).Count+r.missing.getCount()
 }
 
 func (r *Reconciler) hasEnoughListed() bool {

@@ -173,9 +173,9 @@ func (r *Reconciler) sendDueDigests(now time.Duration) {
 	}
 	for _, p := range r.partners.All() {
 		switch {
-		case p.isFinalDue && p.listedCount == 0 && p.comparison == nil:
+		case p.isFinalDue && p.listedCount == 0 && p.comparison == nil && !r.missing.isBacklogged():
 			r.finishExchange(now, p)
-		case isNotifying && !p.isFinalDue && p.sentCount != r.ledger.Count() && r.mayLackHeldOrders(p):
+		case isNotifying && p.sentCount != r.ledger.Count() && r.mayLackHeldOrders(p):
 			r.sendDigest(now, p, StageProbe)
 		}
 	}

@@ -15,7 +15,7 @@ const (
 	// Requests are paced at downlinkShare of the downlink and processorShare of one core, with bursts of
 	// pacingBurst. Neither the modem's queue nor the verification queue then grows, so live orders pass.
 	downlinkShare  = 0.88
-	processorShare = 0.88
+	processorShare = 0.92
 	pacingBurst    = 100 * time.Millisecond
 	minBurstBytes  = 2400
 	// yieldFactor divides the rate of catch-up bodies while live bodies need more than yieldBacklogTime.

@@ -60,6 +60,9 @@ type missingSet struct {
 
 func (s *missingSet) getCount() int { return len(s.byID) }
 
+// isBacklogged reports whether more orders are missing than a few lost pushes explain.
+func (s *missingSet) isBacklogged() bool { return s.getCount()-s.deferredCount > maxRecentOrders }
+
 func (s *missingSet) find(id record.OrderID) *missingOrder { return s.byID[id] }
 
 // countFrom returns the number of orders whose key is not below key.

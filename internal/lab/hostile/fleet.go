@@ -103,7 +103,7 @@ func getConcurrentVictimCount(behavior scenario.Behavior) int {
 		return outsiderVictimCount
 	case scenario.BehaviorForge:
 		return forgeDialing.linkLimit
-	case scenario.BehaviorReplay, scenario.BehaviorLeech:
+	case scenario.BehaviorReplay, scenario.BehaviorLeech, scenario.BehaviorRemovedKeys:
 		return floodDialing.linkLimit
 	case scenario.BehaviorEclipse:
 		return 1 // its dials; its links are silent

@@ -46,8 +46,10 @@ func New(now time.Duration, config Config) (Peer, error) {
 		return newOutsider(now, view, config.Core), nil
 	case scenario.BehaviorForge:
 		a.behavior = newForge(a)
-	case scenario.BehaviorDrop, scenario.BehaviorRemovedKeys:
+	case scenario.BehaviorDrop:
 		a.behavior = &drop{a}
+	case scenario.BehaviorRemovedKeys:
+		a.behavior = newRemovedKeys(a)
 	case scenario.BehaviorStall:
 		a.behavior = newStall(a)
 	case scenario.BehaviorEclipse:

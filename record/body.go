@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/bits"
+	"sync"
 
 	"github.com/klauspost/reedsolomon"
 )
@@ -104,9 +105,20 @@ func (b *BodyCommitment) VerifyPiece(index int, piece []byte) error {
 	return nil
 }
 
-func (b *BodyCommitment) newCoder() (reedsolomon.Encoder, error) {
-	return reedsolomon.New(b.DataShardCount(), b.ShardCount()-b.DataShardCount(),
+// coders caches one coder for each data shard count, because a new one allocates up to 800 kB of work
+// space on first use. The garbage collector can release that space; the matrices take under 1 MB in all.
+var coders sync.Map
+
+func (b *BodyCommitment) getCoder() (reedsolomon.Encoder, error) {
+	if coder, found := coders.Load(b.DataShardCount()); found {
+		return coder.(reedsolomon.Encoder), nil
+	}
+	coder, err := reedsolomon.New(b.DataShardCount(), b.ShardCount()-b.DataShardCount(),
 		reedsolomon.WithCauchyMatrix(), reedsolomon.WithMaxGoroutines(1), reedsolomon.WithInversionCache(false))
+	if err == nil {
+		coders.Store(b.DataShardCount(), coder)
+	}
+	return coder, err
 }
 
 // encodeShards returns all shards, each with the capacity for its proof, and the tree by position.
@@ -119,7 +131,7 @@ func (b *BodyCommitment) encodeShards(payload []byte) ([][]byte, []merkleNode, e
 		shards[i] = buffer[i*pieceLength:][:shardLength:pieceLength]
 		payload = payload[copy(shards[i], payload):]
 	}
-	coder, err := b.newCoder()
+	coder, err := b.getCoder()
 	if err == nil {
 		err = coder.Encode(shards)
 	}
@@ -168,7 +180,7 @@ func (b *BodyCommitment) DecodePayload(pieces [][]byte) ([]byte, error) {
 			shards[i] = piece[:shardLength:shardLength]
 		}
 	}
-	coder, err := b.newCoder()
+	coder, err := b.getCoder()
 	if err == nil {
 		err = coder.ReconstructData(shards)
 	}

@@ -173,7 +173,7 @@ func (r *Reconciler) sendDueDigests(now time.Duration) {
 	}
 	for _, p := range r.partners.All() {
 		switch {
-		case p.isFinalDue && p.listedCount == 0 && p.comparison == nil && !r.missing.isBacklogged():
+		case p.isFinalDue && p.comparison == nil && r.missing.getCount() == r.missing.deferredCount && p.listedCount == 0:
 			r.finishExchange(now, p)
 		case isNotifying && p.sentCount != r.ledger.Count() && r.mayLackHeldOrders(p):
 			r.sendDigest(now, p, StageProbe)

@@ -54,6 +54,7 @@ type fetcher struct {
 	burstBytes       float64
 	processorBudget  wire.Budget // in seconds
 	outstandingBytes int
+	deliveredAt      time.Duration // by any partner
 	partials         []*partial
 }
 
@@ -61,7 +62,7 @@ func newFetcher(class record.LinkClass) fetcher {
 	burstBytes := float64(max(computeBytesIn(pacingBurst, class.DownlinkKbit), minBurstBytes))
 	return fetcher{
 		byteBudget: wire.NewBudget(downlinkShare*link.ConvertToBytesPerSecond(class.DownlinkKbit), burstBytes),
-		burstBytes: burstBytes, processorBudget: wire.NewBudget(processorShare, pacingBurst.Seconds()),
+		burstBytes: burstBytes, deliveredAt: longAgo, processorBudget: wire.NewBudget(processorShare, pacingBurst.Seconds()),
 	}
 }
 

@@ -32,7 +32,12 @@ type transfer struct {
 	expectedTime time.Duration
 }
 
-func (t *transfer) getDeadline() time.Duration {
+// computeDeadline returns the time at which t fails. A short item gets no allowance for queues
+// if other partners have delivered since its request and its own has not: a second copy costs little.
+func (r *Reconciler) computeDeadline(p *partner, t *transfer) time.Duration {
+	if t.size <= typicalPacketBytes && p.deliveredAt < t.sentAt && r.fetcher.deliveredAt > t.sentAt {
+		return t.sentAt + t.expectedTime
+	}
 	return t.sentAt + transferTimeoutBase + 2*t.expectedTime
 }
 
@@ -61,7 +66,7 @@ func (r *Reconciler) completeTransfer(now time.Duration, p *partner, index int) 
 	t := r.finishTransfer(p, index)
 	elapsed := now - t.sentAt
 	p.latency += (elapsed - p.latency) / 8
-	p.deliveredAt, p.notHeldRun, p.busyRun = now, 0, 0
+	r.fetcher.deliveredAt, p.deliveredAt, p.notHeldRun, p.busyRun = now, now, 0, 0
 	if elapsed > t.expectedTime {
 		p.window = max(p.window-t.size/2, minSourceWindow)
 		return
@@ -98,7 +103,7 @@ func (r *Reconciler) expireTransfers(now time.Duration, p *partner) {
 	for index := len(p.transfers) - 1; index >= 0; index-- {
 		t := &p.transfers[index]
 		isObsolete := t.order.lister == nil
-		if !isObsolete && !r.isDue(now, t.getDeadline()) {
+		if !isObsolete && !r.isDue(now, r.computeDeadline(p, t)) {
 			continue
 		}
 		if t.size > typicalPacketBytes && len(tags) < 2*MaxRequestItems {

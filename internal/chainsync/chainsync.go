@@ -119,7 +119,8 @@ type linkState struct {
 	// doubles while the link's rotations have unknown parents.
 	nextGeneration, stepBack uint32
 
-	needsAmendments, hasIgnoredPageRequest, isAskedForPages bool
+	needsAmendments bool
+	pageSource      pageSource
 
 	servedGeneration uint32
 	servingBudget    wire.Budget
@@ -134,7 +135,6 @@ func New(now time.Duration, config Config) *Synchronizer {
 		config.Intern = bytes.Clone
 	}
 	s := &Synchronizer{config: config, now: now, unknownPeers: newUnknownIssuerLimit(), saver: saver{retryAt: wire.Never}}
-	s.pageFetch.nextAt = wire.Never
 	s.loadChain()
 	s.loadForkState()
 	s.loadAmendments()
@@ -189,7 +189,7 @@ func (s *Synchronizer) HandleLinkUp(now time.Duration, l *link.Link) {
 		s.sendHead(l, s.BuildHello())
 	}
 	s.dropExpiredSets()
-	s.offerPageSource()
+	s.resetPageSource(state)
 	s.update(now)
 }
 
@@ -199,7 +199,7 @@ func (s *Synchronizer) HandleLinkDown(now time.Duration, l *link.Link, _ link.Cl
 		s.nextFetchAt = now
 	}
 	if s.pageFetch.source == l {
-		s.pageFetch.source, s.pageFetch.nextAt = nil, now
+		s.pageFetch.source = nil
 	}
 	s.links.Delete(l)
 	s.update(now)
@@ -288,7 +288,7 @@ func (s *Synchronizer) updateBlocking(l *link.Link, state *linkState) {
 			s.config.OnUnblocked(s.now, l)
 		}
 	case !wasBlocked || !isKnownHead && state.head.isIn(s.getTip()): // the latter waits only for this peer
-		s.extendBlockedTimeout(l, state)
+		s.extendBlockedTimeout(state)
 		s.scheduleAt(state.closeAt)
 	case s.now >= state.closeAt:
 		l.Close(link.ReasonChain)
@@ -297,17 +297,19 @@ func (s *Synchronizer) updateBlocking(l *link.Link, state *linkState) {
 	}
 }
 
-func (s *Synchronizer) extendBlockedTimeout(l *link.Link, state *linkState) {
-	state.closeAt = s.now + minBlockedTimeout + s.estimateTransferTime(l, record.MaxSignedSize)
+func (s *Synchronizer) extendBlockedTimeout(state *linkState) {
+	state.closeAt = s.now + minBlockedTimeout + s.estimateTransferTime(record.MaxSignedSize)
 }
 
-// estimateTransferTime returns the time for size bytes from l at half the nominal rate.
-func (s *Synchronizer) estimateTransferTime(l *link.Link, size int) time.Duration {
-	rateKbit := s.config.Link.DownlinkKbit
-	if uplinkKbit := l.Certificate().Link.UplinkKbit; uplinkKbit > 0 && !s.IsChainOnly(l) {
-		rateKbit = min(rateKbit, uplinkKbit)
-	}
-	return time.Duration(2 * 8 * float64(size) / rateKbit * float64(time.Millisecond))
+// estimateTransferTime returns the time for size bytes at half the nominal downlink rate.
+func (s *Synchronizer) estimateTransferTime(size int) time.Duration {
+	return time.Duration(2 * 8 * float64(size) / s.config.Link.DownlinkKbit * float64(time.Millisecond))
+}
+
+// estimateResponseTime returns how long to wait for an answer of size bytes before another link is asked.
+// A late answer is still used. The remote peer controls the round-trip time, so its share is capped.
+func (s *Synchronizer) estimateResponseTime(l *link.Link, size int) time.Duration {
+	return min(2*l.RetransmitTimeout(), maxComparisonDuration/4) + s.estimateTransferTime(size)
 }
 
 // getResponseSize returns the size limit that this peer puts in its requests.

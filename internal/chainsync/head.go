@@ -96,7 +96,7 @@ func (s *Synchronizer) handleHead(state *linkState, body []byte) error {
 	switch {
 	case head.Generation > state.head.Generation:
 		state.head, state.needsAmendments = head, true
-		s.offerPageSource()
+		s.resetPageSource(state)
 	case head.Generation == state.head.Generation && head.AmendmentCount > state.head.AmendmentCount:
 		state.head.AmendmentCount, state.head.AmendmentDigest, state.needsAmendments = head.AmendmentCount, head.AmendmentDigest, true
 	}

@@ -2,7 +2,6 @@ package chainsync
 
 import (
 	"encoding/binary"
-	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/link"
@@ -10,80 +9,93 @@ import (
 	"marrowbasin.example/quorumcast/record"
 )
 
-// After a round in which no link had a needed page, the delay doubles between these bounds. The upper
-// one keeps a page that nobody holds within the idle byte budget.
 const (
+	// After each request that a link does not fill, its delay doubles between these bounds. The upper one
+	// keeps a page that nobody holds within the idle byte budget.
 	minPageRetryDelay = 250 * time.Millisecond
 	maxPageRetryDelay = time.Hour
+	// meteredPageDelay lets the other links supply a page before a metered peer pays for it.
+	meteredPageDelay = 2 * time.Second
 )
 
-// pageFetch asks the links for missing pages in turn, one request at a time.
+// pageFetch is the one outstanding page request.
 type pageFetch struct {
-	source     *link.Link    // has an outstanding request
-	nextAt     time.Duration // of the next request, or of the timeout of source
-	retryDelay time.Duration
-	setCursor  int
-	// hasNewSealPages defers Config.OnSealChanged until the fetch pauses.
-	hasNewSealPages bool
+	source    *link.Link // nil if there is none
+	expiresAt time.Duration
+}
+
+// pageSource is a link's position in the queue of links to ask. The earliest askAt goes first, so a link
+// that fails, or a new one, goes to the back.
+type pageSource struct {
+	askAt, retryDelay time.Duration
+	setCursor         int
 }
 
 func (s *Synchronizer) requirePage(set *pageSet, pageIndex int) {
-	if !set.isNeeded[pageIndex] {
-		set.isNeeded[pageIndex], s.pageFetch.retryDelay = true, 0
-		s.offerPageSource()
+	if set.isNeeded[pageIndex] {
+		return
 	}
+	set.isNeeded[pageIndex] = true
+	for _, state := range s.links.All() {
+		s.resetPageSource(state)
+	}
+	s.scheduleAt(s.now)
 }
 
-// offerPageSource ends a retry delay, because there is a new page to fetch or a new link to ask.
-func (s *Synchronizer) offerPageSource() {
-	if s.pageFetch.source == nil && slices.ContainsFunc(s.sets, (*pageSet).hasNeededPage) {
-		s.pageFetch.nextAt = s.now
-		s.scheduleAt(s.now)
-	}
+func (s *Synchronizer) resetPageSource(state *linkState) {
+	state.pageSource.askAt, state.pageSource.retryDelay = s.now, 0
+}
+
+func (s *Synchronizer) postponePageSource(state *linkState) {
+	source := &state.pageSource
+	source.retryDelay = min(max(2*source.retryDelay, minPageRetryDelay), maxPageRetryDelay)
+	source.askAt = s.now + source.retryDelay
+	source.setCursor++
 }
 
 func (s *Synchronizer) requestPages() {
 	fetch := &s.pageFetch
-	if s.now >= fetch.nextAt {
-		if fetch.source != nil {
-			s.links.Get(fetch.source).hasIgnoredPageRequest = true
+	if fetch.source != nil {
+		if s.now < fetch.expiresAt {
+			s.scheduleAt(fetch.expiresAt)
+			return
 		}
-		fetch.source, fetch.nextAt = nil, wire.Never
-		if slices.ContainsFunc(s.sets, (*pageSet).hasNeededPage) {
-			s.askNextLink()
-		}
-		if fetch.source == nil && fetch.hasNewSealPages {
-			fetch.hasNewSealPages = false
-			s.noteSealChange()
+		s.postponePageSource(s.links.Get(fetch.source))
+		fetch.source = nil
+	}
+	var incomplete []*pageSet
+	for _, set := range s.sets {
+		if set.hasNeededPage() {
+			incomplete = append(incomplete, set)
 		}
 	}
-	s.scheduleAt(fetch.nextAt)
-}
-
-// askNextLink sends one request, or ends the round if every link has been asked.
-func (s *Synchronizer) askNextLink() {
-	fetch := &s.pageFetch
-	for fetch.setCursor %= len(s.sets); !s.sets[fetch.setCursor].hasNeededPage(); {
-		fetch.setCursor = (fetch.setCursor + 1) % len(s.sets)
-	}
-	set := s.sets[fetch.setCursor]
-	for l, state := range s.links.All() {
-		if !l.IsOpen() || state.isChainOnly || state.isAskedForPages || state.hasIgnoredPageRequest ||
-			state.head.Generation < set.generation || !state.head.isIn(s.chain) {
-			continue
-		}
-		request, expectedSize := s.encodePageRequest(set)
-		l.Send(link.Message{Kind: KindPageRequest, Priority: link.PriorityControl, Body: request})
-		state.isAskedForPages = true
-		fetch.source, fetch.nextAt = l, s.now+4*l.RetransmitTimeout()+s.estimateTransferTime(l, expectedSize)
+	if len(incomplete) == 0 {
 		return
 	}
-	for _, state := range s.links.All() {
-		state.isAskedForPages, state.hasIgnoredPageRequest = false, false
+	source, askAt := s.selectPageSource()
+	if s.now < askAt {
+		s.scheduleAt(askAt)
+		return
 	}
-	fetch.setCursor++
-	fetch.retryDelay = min(max(2*fetch.retryDelay, minPageRetryDelay), maxPageRetryDelay)
-	fetch.nextAt = s.now + fetch.retryDelay
+	request, expectedSize := s.encodePageRequest(incomplete[s.links.Get(source).pageSource.setCursor%len(incomplete)])
+	source.Send(link.Message{Kind: KindPageRequest, Priority: link.PriorityControl, Body: request})
+	fetch.source, fetch.expiresAt = source, s.now+s.estimateResponseTime(source, expectedSize)
+	s.scheduleAt(fetch.expiresAt)
+}
+
+// selectPageSource returns the next link to ask and the time to ask it, or wire.Never.
+func (s *Synchronizer) selectPageSource() (source *link.Link, askAt time.Duration) {
+	askAt = wire.Never
+	for l, state := range s.links.All() {
+		candidateAt := state.pageSource.askAt
+		if l.Certificate().Link.Metered {
+			candidateAt += meteredPageDelay
+		}
+		if candidateAt < askAt && l.IsOpen() && !state.isChainOnly && state.head.isIn(s.chain) && state.head.Generation > 1 {
+			source, askAt = l, candidateAt
+		}
+	}
+	return source, askAt
 }
 
 func (s *Synchronizer) encodePageRequest(set *pageSet) (request []byte, expectedSize int) {
@@ -140,21 +152,23 @@ func (s *Synchronizer) handlePages(l *link.Link, state *linkState, body []byte) 
 	if err := reader.Err(); err != nil {
 		return err
 	}
-	if s.pageFetch.source == l {
-		s.pageFetch.source, s.pageFetch.nextAt = nil, s.now
-	}
+	var storedCount int
+	var err error
 	set := s.findSet(s.chain.At(generation), index)
-	if set == nil || len(set.pages) == 0 || !state.head.isIn(s.chain) {
-		return nil
+	if set != nil && len(set.pages) > 0 && state.head.isIn(s.chain) {
+		storedCount, err = set.storeEncoded(reader, s.config.Intern)
 	}
-	storedCount, err := set.storeEncoded(reader, s.config.Intern)
-	if storedCount == 0 {
-		return err
+	if storedCount > 0 {
+		state.pageSource.retryDelay = 0
+		s.applyPages(set)
 	}
-	// A link that fills its response is asked again. One that trickles pages waits for its next turn.
-	state.isAskedForPages, state.hasIgnoredPageRequest = 2*len(body) < s.getResponseSize() && set.hasNeededPage(), false
-	s.pageFetch.retryDelay = 0
-	s.applyPages(set)
+	if s.pageFetch.source == l {
+		s.pageFetch.source = nil
+		// A link that sends one page where several fit is not asked again before the others.
+		if storedCount == 0 || set.hasNeededPage() && 3*storedCount*set.descriptors[0].EntryCount*len(record.Hash{}) < s.getResponseSize() {
+			s.postponePageSource(state)
+		}
+	}
 	return err
 }
 
@@ -165,9 +179,7 @@ func (s *Synchronizer) applyPages(set *pageSet) {
 	}
 	switch set.index {
 	case record.SetSeal:
-		if s.pageFetch.hasNewSealPages = true; s.pageFetch.source == nil {
-			s.pageFetch.nextAt = s.now
-		}
+		s.noteSealChange()
 	case record.SetRevokedDevices:
 		s.applyRevokedPages()
 	default:

@@ -28,18 +28,21 @@ func (s *Synchronizer) isUnproven(state *linkState) bool {
 }
 
 // requestRotations asks one link at a time, and adds another whenever an answer is late. A link that
-// never answers is never asked again, so it delays the others once.
+// never answers is never asked again, and the oldest link goes first, so that reconnecting gains nothing.
 func (s *Synchronizer) requestRotations() {
+	var oldest *link.Link
 	for l, state := range s.links.All() {
-		if state.isRequested || !l.IsOpen() || !s.isUnproven(state) {
-			continue
+		if !state.isRequested && l.IsOpen() && s.isUnproven(state) && (oldest == nil || l.OpenedAt() < oldest.OpenedAt()) {
+			oldest = l
 		}
-		if s.now < s.nextFetchAt {
-			s.scheduleAt(s.nextFetchAt)
-			return
-		}
-		s.sendRotationRequest(l, state)
 	}
+	if oldest == nil {
+		return
+	}
+	if s.now >= s.nextFetchAt {
+		s.sendRotationRequest(oldest, s.links.Get(oldest))
+	}
+	s.scheduleAt(s.nextFetchAt)
 }
 
 func (s *Synchronizer) sendRotationRequest(l *link.Link, state *linkState) {
@@ -49,9 +52,9 @@ func (s *Synchronizer) sendRotationRequest(l *link.Link, state *linkState) {
 	first := state.nextGeneration
 	body := binary.AppendUvarint(binary.AppendUvarint(nil, uint64(first)), uint64(s.getResponseSize()))
 	l.Send(link.Message{Kind: KindRotationRequest, Priority: link.PriorityControl, Body: body, Copies: 1})
-	expectedSize := min(int(state.head.Generation-min(first, state.head.Generation)+1)*typicalRotationSize, max(typicalRotationSize, s.getResponseSize()))
-	state.isRequested = true
-	s.nextFetchAt = s.now + min(2*l.RetransmitTimeout()+s.estimateTransferTime(l, expectedSize), maxComparisonDuration/4)
+	missingCount := int(state.head.Generation-min(first, state.head.Generation)) + 1
+	expectedSize := max(typicalRotationSize, min(missingCount*typicalRotationSize, s.getResponseSize()))
+	state.isRequested, s.nextFetchAt = true, s.now+s.estimateResponseTime(l, expectedSize)
 }
 
 // serveRotations answers a request. Rotations that the link has not had yet are free of its budget.
@@ -99,7 +102,7 @@ func (s *Synchronizer) handleRotations(l *link.Link, state *linkState, body []by
 		state.isStuck = true // its rotations do not lead to the head that it claims
 	}
 	if s.staged != nil && s.staged.Generation() > previousTip.Generation() {
-		s.extendBlockedTimeout(l, state)
+		s.extendBlockedTimeout(state)
 		s.commitAt = s.now
 		if s.isUnproven(state) {
 			s.sendRotationRequest(l, state)
@@ -116,6 +119,10 @@ func (s *Synchronizer) applyRotations(l *link.Link, state *linkState, reader *wi
 			return err
 		}
 		rotation, err := record.DecodeRotation(s.chain.NetworkID(), encoded)
+		if err == nil && rotation.Number < state.nextGeneration { // a duplicate of an earlier answer
+			state.isRequested = true
+			return nil
+		}
 		if err == nil {
 			err = s.applyRotation(rotation, s.config.VerifySignature, l.Certificate().Name)
 		}
@@ -128,9 +135,6 @@ func (s *Synchronizer) applyRotations(l *link.Link, state *linkState, reader *wi
 		case err != nil:
 			state.isStuck = true
 			return err
-		case rotation.Number < state.nextGeneration: // not what was requested
-			state.isStuck = true
-			return nil
 		}
 		state.nextGeneration = rotation.Number + 1
 	}
@@ -184,6 +188,7 @@ func (s *Synchronizer) adoptSavedChain() {
 	s.config.Logger.Info("administrator generation changed", "generation", s.chain.Generation(), "head_hash", s.chain.HeadHash())
 	isOtherBranch := !s.chain.Contains(previous.Generation(), previous.HeadHash())
 	s.endAmendments(isOtherBranch)
+	s.announceHead()
 	s.createSets(nil)
 	s.unknownPeers.noteChainChange(s.now)
 	for l, state := range s.links.All() {
@@ -193,7 +198,6 @@ func (s *Synchronizer) adoptSavedChain() {
 		state.needsAmendments = true
 	}
 	s.recheckCertificates()
-	s.announceHead()
 	s.config.OnChainChanged(s.now)
 }
 

@@ -1,0 +1,155 @@
+package chainsync
+
+import (
+	"testing"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/testnetwork"
+	"marrowbasin.example/quorumcast/record"
+)
+
+func (n *testNode) authorize(remote *testNode) error {
+	return n.AuthorizeCertificate(n.fleet.Now(), remote.device.Certificate)
+}
+
+func TestRevocationClosesLinksAndOutlivesRotations(t *testing.T) {
+	f := newTestFleet(t)
+	entry, neighbor, offline, stolen := f.addNode(f.genesis), f.addNode(f.genesis), f.addNode(f.genesis), f.addNode(f.genesis)
+	neighbor.connect(entry, stolen)
+	entry.publish(f.genesis.Revoke(stolen.device.Certificate.DeviceKey))
+	f.waitUntil("the end of the link", func() bool { return neighbor.findLink(stolen) == nil && neighbor.IsSaved() })
+	neighbor.restart()
+	f.expectError(neighbor.authorize(stolen), ErrRevoked)
+
+	offline.connect(neighbor)
+	f.waitUntil("the revocation", func() bool { return offline.authorize(stolen) != nil })
+
+	network := f.genesis
+	for range 2 {
+		var file *record.File
+		network, file = network.Rotate(testnetwork.RotationOptions{Draft: record.RotationDraft{RevokedDevices: neighbor.Status().RevokedDevices}})
+		neighbor.publish(file)
+	}
+	fresh := f.addNode(f.genesis)
+	f.waitForChain(network, offline)
+	fresh.connect(offline)
+	f.waitForChain(network, fresh)
+	fresh.restart()
+	f.expectError(fresh.authorize(stolen), ErrRevoked)
+	if count := fresh.Status().UncommittedRevocationCount; count != 0 || len(fresh.disk) != 3 {
+		t.Errorf("%d uncommitted revocations and %d states, expected 0 and 3", count, len(fresh.disk))
+	}
+}
+
+func TestRevocationsPublishedAtDifferentPeersMerge(t *testing.T) {
+	f := newTestFleet(t)
+	nodes := []*testNode{f.addNode(f.genesis), f.addNode(f.genesis), f.addNode(f.genesis)}
+	for i := range 30 {
+		nodes[i%3].publish(f.genesis.Revoke(record.DeviceKey{byte(i)}))
+	}
+	nodes[1].connect(nodes[0], nodes[2])
+	for _, n := range nodes {
+		f.waitUntil("all revocations", func() bool { return len(n.amendments.current) == 30 })
+	}
+}
+
+func TestRevocationThatARotationOmitsStaysInForce(t *testing.T) {
+	f := newTestFleet(t)
+	n, stolen := f.addNode(f.genesis), f.addNode(f.genesis)
+	_, drafted := sealOrders(f.genesis)
+	n.publish(f.genesis.Revoke(stolen.device.Certificate.DeviceKey))
+	n.publish(drafted)
+	n.restart()
+	if f.expectError(n.authorize(stolen), ErrRevoked); n.Status().UncommittedRevocationCount != 1 {
+		t.Errorf("status %+v, expected one uncommitted revocation", n.Status())
+	}
+}
+
+func TestRetiredEnrollmentKeyKeepsOnlyWhatItIssued(t *testing.T) {
+	f := newTestFleet(t)
+	entry, relay, leaf, genuine := f.addNode(f.genesis), f.addNode(f.genesis), f.addNode(f.genesis), f.addNode(f.genesis)
+	leaf.isLeaf = true
+	leaf.restart()
+	issued := []*record.Certificate{entry.device.Certificate, relay.device.Certificate, leaf.device.Certificate, genuine.device.Certificate}
+	for serial := range uint32(500) {
+		issued = append(issued, &record.Certificate{Serial: 100 + serial, Issuer: issued[0].Issuer})
+	}
+	minted := f.addDevice(f.genesis, f.genesis.NewDevice(400, cellularClass))
+	relay.connect(entry, leaf, minted)
+	second, file := f.genesis.Rotate(testnetwork.RotationOptions{RetireEnrollmentKey: true, Draft: record.RotationDraft{IssuedCertificates: issued}})
+	entry.publish(file)
+	f.waitForChain(second, relay, leaf)
+	if relay.findLink(minted) != nil || !relay.carriesOrdersFrom(leaf) || !leaf.carriesOrdersFrom(relay) {
+		t.Fatal("expected only the minted certificate's link to close")
+	}
+	if size := leaf.receivedBytes[KindPages]; size > 5000 {
+		t.Errorf("the leaf fetched %d bytes, expected one page", size)
+	}
+	genuine.connect(leaf)
+
+	minted.filter = dropKind(KindPages)
+	minted.dial(leaf)
+	if f.RunUntil(time.Minute, func() bool { return leaf.carriesOrdersFrom(minted) }) {
+		t.Error("the leaf accepted orders from a minted certificate")
+	}
+	relay.restart()
+	for _, n := range []*testNode{relay, leaf} {
+		f.expectError(n.authorize(minted), ErrNotIssued)
+		f.expectError(n.authorize(genuine), nil)
+	}
+}
+
+func TestUnknownIssuerGetsASessionForTheChainOnly(t *testing.T) {
+	f := newTestFleet(t)
+	stale := f.addNode(f.genesis)
+	second, file := f.genesis.Rotate(testnetwork.RotationOptions{
+		RetireEnrollmentKey: true, Draft: record.RotationDraft{IssuedCertificates: []*record.Certificate{stale.device.Certificate}},
+	})
+	recent := f.addDevice(second, second.NewDevice(2, cellularClass))
+	recent.publish(file)
+	stale.dial(recent)
+	f.waitUntil("the link", func() bool { return stale.findLink(recent) != nil })
+	if l := stale.findLink(recent); !stale.IsChainOnly(l) || !stale.IsBlocked(l) {
+		t.Fatal("an unverified certificate got a full link")
+	}
+	f.waitUntil("the chain", func() bool { return stale.Chain().Generation() == 2 && stale.findLink(recent) == nil })
+	f.Run(5 * time.Second)
+	stale.connect(recent)
+}
+
+func TestUnknownIssuersAreRateLimitedAndReplaceNoLink(t *testing.T) {
+	f := newTestFleet(t)
+	n, neighbor := f.addNode(f.genesis), f.addNode(f.genesis)
+	n.connect(neighbor)
+	impostor := *neighbor.device.Certificate
+	impostor.Issuer[0]++
+	f.expectError(n.AuthorizeCertificate(f.Now(), &impostor), record.ErrUnknownIssuer)
+	admittedCount := 0
+	for impostor.Serial = 100; impostor.Serial < 1100; impostor.Serial++ {
+		if f.Run(10 * time.Millisecond); n.AuthorizeCertificate(f.Now(), &impostor) == nil {
+			admittedCount++
+		}
+	}
+	if admittedCount < 2 || admittedCount > 4 {
+		t.Errorf("admitted %d of 1000 in 10 s, expected 2 to 4", admittedCount)
+	}
+}
+
+// A handshake is authorized without a signature check while its issuer is unknown. If the rotation that
+// names the issuer arrives before the handshake completes, the signature must still be checked.
+func TestCertificateIsVerifiedIfItsIssuerBecomesKnownDuringTheHandshake(t *testing.T) {
+	f := newTestFleet(t)
+	f.LossRate = 0
+	n := f.addNode(f.genesis)
+	second, file := f.genesis.Rotate(testnetwork.RotationOptions{RetireEnrollmentKey: true})
+	device := second.NewDevice(2, cellularClass)
+	device.Certificate.Operator = true
+	forger := f.addDevice(f.genesis, device)
+	f.Run(maxComparisonDuration)
+	forger.dial(n)
+	f.waitUntil("the authorization", func() bool { return n.unknownPeers.unverifiedUntil > 0 })
+	n.publish(file)
+	if f.RunUntil(time.Minute, func() bool { return n.findLink(forger) != nil }) || n.signatureCount != 2*testnetwork.Threshold+1 {
+		t.Errorf("link %v after %d signature checks, expected a refusal", n.findLink(forger), n.signatureCount)
+	}
+}

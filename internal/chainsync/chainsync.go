@@ -86,7 +86,8 @@ type Synchronizer struct {
 	chain, saving, staged *record.Chain
 	// commitAt is when staged is saved even if its source has not finished.
 	commitAt time.Duration
-	// nextFetchAt is when another link may be asked for rotations although a request is outstanding.
+	// fetchSource was the last link asked for rotations. Another may be asked at nextFetchAt, even without its answer.
+	fetchSource *link.Link
 	nextFetchAt time.Duration
 	// announceUntil is when no handshake with an outdated hello can complete any more.
 	announceUntil time.Duration
@@ -195,8 +196,8 @@ func (s *Synchronizer) HandleLinkUp(now time.Duration, l *link.Link) {
 
 // HandleLinkDown releases the state of l.
 func (s *Synchronizer) HandleLinkDown(now time.Duration, l *link.Link, _ link.CloseReason) {
-	if state := s.links.Get(l); state != nil && state.isRequested {
-		s.nextFetchAt = now
+	if s.fetchSource == l {
+		s.fetchSource, s.nextFetchAt = nil, now
 	}
 	if s.pageFetch.source == l {
 		s.pageFetch.source = nil
@@ -309,7 +310,7 @@ func (s *Synchronizer) estimateTransferTime(size int) time.Duration {
 // estimateResponseTime returns how long to wait for an answer of size bytes before another link is asked.
 // A late answer is still used. The remote peer controls the round-trip time, so its share is capped.
 func (s *Synchronizer) estimateResponseTime(l *link.Link, size int) time.Duration {
-	return min(2*l.RetransmitTimeout(), maxComparisonDuration/4) + s.estimateTransferTime(size)
+	return min(4*l.RetransmitTimeout(), maxComparisonDuration/4) + s.estimateTransferTime(size)
 }
 
 // getResponseSize returns the size limit that this peer puts in its requests.

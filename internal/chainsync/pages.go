@@ -308,11 +308,6 @@ func (s *Synchronizer) IsUnsealed(order *ledger.Entry) bool {
 	return sealer.Rotation.Seal.FindPage(entry) < 0
 }
 
-// IsSealPending reports whether seal pages are being fetched, so that CheckSealed may refuse sealed orders.
-func (s *Synchronizer) IsSealPending() bool {
-	return slices.ContainsFunc(s.sets, func(set *pageSet) bool { return set.index == record.SetSeal && set.hasNeededPage() })
-}
-
 // IsSealPendingAt reports whether a seal page that covers the issue time is being fetched.
 func (s *Synchronizer) IsSealPendingAt(issuedAt int64) bool {
 	for _, set := range s.sets {

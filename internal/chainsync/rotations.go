@@ -54,7 +54,7 @@ func (s *Synchronizer) sendRotationRequest(l *link.Link, state *linkState) {
 	l.Send(link.Message{Kind: KindRotationRequest, Priority: link.PriorityControl, Body: body, Copies: 1})
 	missingCount := int(state.head.Generation-min(first, state.head.Generation)) + 1
 	expectedSize := max(typicalRotationSize, min(missingCount*typicalRotationSize, s.getResponseSize()))
-	state.isRequested, s.nextFetchAt = true, s.now+s.estimateResponseTime(l, expectedSize)
+	state.isRequested, s.fetchSource, s.nextFetchAt = true, l, s.now+s.estimateResponseTime(l, expectedSize)
 }
 
 // serveRotations answers a request. Rotations that the link has not had yet are free of its budget.
@@ -95,7 +95,10 @@ func (s *Synchronizer) handleRotations(l *link.Link, state *linkState, body []by
 	if !state.isRequested {
 		return nil
 	}
-	state.isRequested, state.isStuck, s.nextFetchAt = false, len(body) == 0, s.now
+	state.isRequested, state.isStuck = false, len(body) == 0
+	if s.fetchSource == l {
+		s.nextFetchAt = s.now
+	}
 	previousTip := s.getTip()
 	err := s.applyRotations(l, state, wire.NewReader(body))
 	if state.nextGeneration > state.head.Generation && !state.head.isIn(s.getTip()) {

@@ -23,6 +23,10 @@ type runFlags struct {
 func (f *runFlags) register(command *cobra.Command) {
 	command.Flags().Int64Var(&f.seed, "seed", 0, "use seed `N` instead of the scenario's")
 	command.Flags().Float64Var(&f.scale, "scale", 1, "multiply group sizes and forged rates by `FRACTION`, keeping the bootstrap peers")
+	f.registerOutput(command)
+}
+
+func (f *runFlags) registerOutput(command *cobra.Command) {
 	command.Flags().BoolVar(&f.isJSON, "json", false, "print the report as JSON instead of a table")
 	command.Flags().StringVar(&f.htmlPath, "html", "", "also write a self-contained page with coverage plots to `FILE`")
 }

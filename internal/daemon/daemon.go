@@ -39,10 +39,10 @@ type Options struct {
 	// The remaining fields are hooks for tests and the lab; zero selects the real thing.
 
 	// Socket replaces the one that Config.Listen names. The daemon closes it.
-	Socket          Socket
-	FileSystem      store.FileSystem
-	Interceptor     peer.Interceptor
-	VerifySignature record.SignatureVerifier
+	Socket     Socket
+	FileSystem store.FileSystem
+	// NewCore replaces peer.New, to instrument the core or to make it hostile.
+	NewCore func(now time.Duration, config peer.Config) (*peer.Peer, error)
 	// Now is the wall clock. Timers never depend on it.
 	Now func() time.Time
 	// DisableAPI omits the Unix socket.
@@ -76,6 +76,9 @@ func Start(options Options) (*Daemon, error) {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
+	if options.NewCore == nil {
+		options.NewCore = peer.New
+	}
 	if options.Now == nil {
 		options.Now = time.Now
 	}
@@ -106,7 +109,7 @@ func (d *Daemon) start() (err error) {
 		return err
 	}
 	config := d.buildPeerConfig(states)
-	core, err := peer.New(0, config)
+	core, err := d.options.NewCore(0, config)
 	if err != nil {
 		return fmt.Errorf("start the peer in %s: %w", d.options.Directory, err)
 	}
@@ -164,7 +167,6 @@ func (d *Daemon) buildPeerConfig(states map[string][]byte) peer.Config {
 		Bootstrap: parseLiteralAddresses(d.options.Config.Bootstrap), Pinned: parseLiteralAddresses(d.options.Config.Pinned),
 		Index: buildIndex(d.store), Archive: archive{d.store}, State: states,
 		PublicKeyCost: measurePublicKeyCost(d.identity.DeviceKey), Logger: d.options.Logger,
-		VerifySignature: d.options.VerifySignature, Interceptor: d.options.Interceptor,
 	}
 	_, _ = rand.Read(config.Seed[:]) // It never returns an error.
 	return config

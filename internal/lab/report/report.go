@@ -24,7 +24,8 @@ type Usage struct {
 	SignatureCheckCount, CertificateCheckCount int64
 	CPUTime                                    time.Duration
 	// MaxCPUPercent is the share of one core in the peer's busiest 10 s.
-	MaxCPUPercent float64
+	MaxCPUPercent    float64
+	MaxResidentBytes int64
 	// SocketDropCount counts packets that arrived while the socket's receive buffer was full.
 	SocketDropCount int64
 	// The remaining fields describe the end of the run. HonestBanCount is the number of honest
@@ -48,8 +49,25 @@ type Report struct {
 	Violations     checker.Violations `json:"violations"`
 	// Groups holds the honest groups.
 	Groups []Group `json:"groups"`
+	// Host is nil in a simulation.
+	Host *HostLoad `json:"host,omitempty"`
 	// Warnings holds the runner's remarks, such as an order that was refused or a host that limited the run.
 	Warnings []string `json:"warnings,omitempty"`
+}
+
+// HostLoad shows whether the machines of a run on real processes kept up with the modelled links.
+// docs/cluster.md defines every key.
+type HostLoad struct {
+	MachineCount                int       `json:"machine_count"`
+	LimitedMachineCount         int       `json:"limited_machine_count"`
+	CoreCount                   int       `json:"core_count"`
+	MeanCPUPercent              float64   `json:"cpu_percent_mean"`
+	MaxCPUPercent               float64   `json:"cpu_percent_max"`
+	Lateness                    Latencies `json:"packet_lateness_ms"`
+	Sync                        Latencies `json:"sync_ms"`
+	SocketDropCount             int64     `json:"socket_drop_count"`
+	MaxPublishDelayMilliseconds float64   `json:"publish_delay_ms_max"`
+	MaxClockErrorMilliseconds   float64   `json:"clock_error_ms_max"`
 }
 
 // Group is the outcome of one honest group. Byte and check counts are means per peer; docs/lab.md
@@ -90,6 +108,7 @@ type Group struct {
 	HostileNeighborPercent float64 `json:"hostile_neighbor_percent"`
 	IsolatedPeerCount      int     `json:"isolated_peer_count"`
 	HonestBanCount         int     `json:"honest_ban_count"`
+	MaxResidentBytes       int64   `json:"resident_bytes_max,omitempty"`
 	WorstPairs             []Pair  `json:"worst_pairs"`
 }
 
@@ -211,6 +230,7 @@ func (g *Group) addUsage(usages []Usage, elapsed time.Duration) {
 		usage := &usages[index]
 		g.MaxSentBytes = max(g.MaxSentBytes, usage.Traffic.SentBytes)
 		g.MaxCPUPercent = max(g.MaxCPUPercent, round(usage.MaxCPUPercent))
+		g.MaxResidentBytes = max(g.MaxResidentBytes, usage.MaxResidentBytes)
 		g.HonestBanCount += usage.HonestBanCount
 		if usage.HasForkAlarm {
 			g.ForkAlarmCount++

@@ -107,6 +107,10 @@ func (r *Report) listRemarks() []string {
 			lines = append(lines, fmt.Sprintf("rotations: %s: %d refused as superseded, %d fork alarms, %d misled", g.Name, g.RefusedSuperseded, g.ForkAlarmCount, g.MisledCount))
 		}
 	}
+	if h := r.Host; h != nil {
+		lines = append(lines, fmt.Sprintf("host: %d cores, %g%% busy (peak %g%%); packets late by %g / %g ms, syncs %g / %g ms (p50 / p99)",
+			h.CoreCount, h.MeanCPUPercent, h.MaxCPUPercent, h.Lateness.P50, h.Lateness.P99, h.Sync.P50, h.Sync.P99))
+	}
 	for _, warning := range r.Warnings {
 		lines = append(lines, "warning: "+warning)
 	}

@@ -1,0 +1,167 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"marrowbasin.example/quorumcast/internal/lab/checker"
+	"marrowbasin.example/quorumcast/internal/lab/cluster"
+)
+
+const defaultFirstPort = 7500
+
+type clusterFlags struct {
+	runFlags
+	directory, recordPath, startTime string
+	hosts                            []string
+	shareIndex                       int
+	linger                           time.Duration
+}
+
+func newClusterCommand() *cobra.Command {
+	var flags clusterFlags
+	command := &cobra.Command{
+		Use:   "cluster SCENARIO",
+		Short: "Run a scenario in real time, with one daemon process for each peer",
+		Long: "Run a scenario in real time, with one daemon process for each peer, on real sockets and disks behind the link model.\n" +
+			"With --hosts, each machine runs one share of the peers and writes a record; 'cluster merge' judges the records.\n" +
+			"The exit status of a judgement is 0 only if no promise was violated and no deadline missed.",
+		Example: "  quorumcast-lab cluster scenarios/smoke.json\n" +
+			"  quorumcast-lab cluster scenarios/smoke.json --hosts alpha,beta --share 0 --start 2027-01-08T12:00:00Z --record share-0.json.gz",
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error { return flags.run(command, arguments[0]) },
+	}
+	flags.register(command)
+	command.Flags().StringVar(&flags.directory, "directory", "", "keep the peers' data directories and logs in `DIR` (default: a temporary directory)")
+	command.Flags().StringSliceVar(&flags.hosts, "hosts", nil,
+		fmt.Sprintf("run one share on each `HOST[:PORT]`; its peers use consecutive ports (default port: %d)", defaultFirstPort))
+	command.Flags().IntVar(&flags.shareIndex, "share", 0, "this machine is entry `N` of --hosts, from 0")
+	command.Flags().StringVar(&flags.startTime, "start", "", "begin the warm-up at `TIME`, in RFC 3339 or Unix seconds")
+	command.Flags().StringVar(&flags.recordPath, "record", "", "write this share's record to `FILE`")
+	command.Flags().DurationVar(&flags.linger, "linger", checker.CatchUpTimeout, "with --hosts, go on for `DURATION` after the scenario's end")
+	command.MarkFlagsRequiredTogether("hosts", "share", "start", "record")
+	command.MarkFlagsMutuallyExclusive("hosts", "html")
+	command.AddCommand(newMergeCommand(), &cobra.Command{
+		Use:    "peer",
+		Hidden: true,
+		Args:   cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return cluster.RunPeer(command.InOrStdin(), command.OutOrStdout(), command.ErrOrStderr())
+		},
+	})
+	return command
+}
+
+func (f *clusterFlags) run(command *cobra.Command, path string) (err error) {
+	plan, err := f.loadPlan(command, path)
+	if err != nil {
+		return err
+	}
+	executable, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	bar := newProgressBar(command.ErrOrStderr())
+	options := cluster.Options{
+		PeerCommand: []string{executable, "cluster", "peer"}, Directory: f.directory,
+		OnProgress: func(now time.Duration) { bar.showScenarioTime(plan, now) },
+	}
+	if len(f.hosts) > 0 {
+		if options.Share, err = f.buildShare(); err != nil {
+			return err
+		}
+		// Fail now, not after the run. An empty record also replaces that of an earlier run.
+		if err := os.WriteFile(f.recordPath, nil, 0o666); err != nil {
+			return fmt.Errorf("write --record: %w", err)
+		}
+	}
+	if options.Directory == "" {
+		if options.Directory, err = os.MkdirTemp("", "quorumcast-cluster-"); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, os.RemoveAll(options.Directory)) }()
+	}
+	record, err := cluster.Run(command.Context(), plan, options)
+	bar.clear()
+	if err != nil {
+		return err
+	}
+	if options.Share != nil {
+		return writeFile(f.recordPath, record.Write)
+	}
+	return f.mergeRecords(command, []*cluster.Record{record})
+}
+
+func (f *clusterFlags) buildShare() (*cluster.Share, error) {
+	if f.linger < 0 {
+		return nil, fmt.Errorf("--linger is %v, expected 0 or more", f.linger)
+	}
+	share := &cluster.Share{Index: f.shareIndex, Linger: f.linger}
+	if seconds, err := strconv.ParseInt(f.startTime, 10, 64); err == nil {
+		share.StartTime = time.Unix(seconds, 0)
+	} else if share.StartTime, err = time.Parse(time.RFC3339, f.startTime); err != nil {
+		return nil, fmt.Errorf("--start is %q, expected Unix seconds or a time such as 2027-01-08T12:00:00Z", f.startTime)
+	}
+	for _, host := range f.hosts {
+		if _, _, err := net.SplitHostPort(host); err != nil {
+			host = net.JoinHostPort(strings.Trim(host, "[]"), strconv.Itoa(defaultFirstPort))
+		}
+		resolved, err := net.ResolveUDPAddr("udp", host)
+		if err != nil {
+			return nil, fmt.Errorf("--hosts: %w", err)
+		}
+		address := resolved.AddrPort()
+		share.Hosts = append(share.Hosts, netip.AddrPortFrom(address.Addr().Unmap(), address.Port()))
+	}
+	return share, nil
+}
+
+func newMergeCommand() *cobra.Command {
+	var flags runFlags
+	command := &cobra.Command{
+		Use:   "merge RECORD...",
+		Short: "Judge the records of all shares of a run, and print its report",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, paths []string) error {
+			var records []*cluster.Record
+			for _, path := range paths {
+				record, err := readRecordFile(path)
+				if err != nil {
+					return err
+				}
+				records = append(records, record)
+			}
+			return flags.mergeRecords(command, records)
+		},
+	}
+	flags.registerOutput(command)
+	return command
+}
+
+func readRecordFile(path string) (*cluster.Record, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	record, err := cluster.ReadRecord(file)
+	if err != nil {
+		err = fmt.Errorf("%s: %w", path, err)
+	}
+	return record, errors.Join(err, file.Close())
+}
+
+func (f *runFlags) mergeRecords(command *cobra.Command, records []*cluster.Record) error {
+	result, err := cluster.Merge(records)
+	if err != nil {
+		return err
+	}
+	return f.writeReport(command, result)
+}

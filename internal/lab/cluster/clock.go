@@ -1,0 +1,48 @@
+package cluster
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// clock reads scenario time. It is the machine's monotonic clock, which all processes share and which a step
+// of the wall clock does not move.
+type clock struct {
+	// TimeZero is the monotonic reading at scenario time 0.
+	TimeZero time.Duration
+	// origin is TimeZero as a time.Time, which is cheaper to compare with than a system call.
+	origin time.Time
+}
+
+func readMonotonicClock() time.Duration {
+	var reading unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &reading) // It fails only for an unknown clock.
+	return time.Duration(reading.Nano())
+}
+
+func newClock(timeZero time.Duration) clock {
+	// The shortest of a few readings excludes one that preemption interrupted.
+	result, shortest := clock{TimeZero: timeZero}, time.Hour
+	for range 5 {
+		before := time.Now()
+		reading := readMonotonicClock()
+		if elapsed := time.Since(before); elapsed < shortest {
+			result.origin, shortest = before.Add(timeZero-reading), elapsed
+		}
+	}
+	return result
+}
+
+func (c clock) now() time.Duration { return time.Since(c.origin) }
+
+// sleepUntil returns false if ctx ends first.
+func (c clock) sleepUntil(ctx context.Context, at time.Duration) bool {
+	select {
+	case <-time.After(at - c.now()):
+		return ctx.Err() == nil
+	case <-ctx.Done():
+		return false
+	}
+}

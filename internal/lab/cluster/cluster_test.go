@@ -1,0 +1,226 @@
+package cluster
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"marrowbasin.example/quorumcast/internal/lab/checker"
+	"marrowbasin.example/quorumcast/internal/lab/report"
+	"marrowbasin.example/quorumcast/internal/lab/scenario"
+)
+
+const peerArgument = "run-cluster-peer"
+
+// TestMain lets the test binary serve as the peer process.
+func TestMain(m *testing.M) {
+	if len(os.Args) == 2 && os.Args[1] == peerArgument {
+		if err := RunPeer(os.Stdin, os.Stdout, os.Stderr); err != nil {
+			fmt.Fprintln(os.Stderr, err)
+			os.Exit(1)
+		}
+		return
+	}
+	m.Run()
+}
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// buildScenario returns three peers named "core", and one peer in each further group.
+func buildScenario(durationSeconds float64, groupNames ...string) *scenario.Scenario {
+	description := scenario.New("test", durationSeconds)
+	description.WarmupSeconds, description.Loss = 3, scenario.NewLoss(20)
+	description.Groups = []scenario.Group{scenario.NewGroup("core", 3, scenario.NewLink(5000, 5000, 10))}
+	description.Groups[0].SeedCount = 2
+	for _, name := range groupNames {
+		description.Groups = append(description.Groups, scenario.NewGroup(name, 1, scenario.NewLink(2000, 5000, 20)))
+	}
+	return description
+}
+
+func addRestart(description *scenario.Scenario, group string, stopSeconds, startSeconds float64, mode scenario.StopMode, disk scenario.Disk) {
+	stop, start := scenario.NewEvent(stopSeconds, scenario.EventStop, group), scenario.NewEvent(startSeconds, scenario.EventStart, group)
+	stop.Mode, start.Disk = mode, disk
+	description.Events = append(description.Events, stop, start)
+}
+
+func runScenario(t *testing.T, description *scenario.Scenario, options Options) (*Record, error) {
+	plan, err := scenario.Expand(description)
+	if err != nil {
+		return nil, err
+	}
+	if options.Directory = t.TempDir(); options.PeerCommand == nil {
+		options.PeerCommand = []string{os.Args[0], peerArgument}
+	}
+	return Run(t.Context(), plan, options)
+}
+
+func mergeRecords(t *testing.T, records ...*Record) *report.Report {
+	t.Helper()
+	result, err := Merge(records)
+	requireNoError(t, err)
+	var table strings.Builder
+	requireNoError(t, result.WriteTable(&table))
+	t.Log(table.String())
+	return result
+}
+
+func TestEveryStopModeAndDiskPasses(t *testing.T) {
+	t.Parallel()
+	description := buildScenario(5, "killed", "unpowered", "paused", "wiped", "restored", "returning", "moving")
+	description.History = &scenario.History{Stream: scenario.NewStream(20, 200, 3000), Days: 2}
+	description.Groups[description.FindGroup("returning")].MissedHours = 24
+	description.Groups[description.FindGroup("moving")].NAT = true
+	churn := scenario.NewEvent(0, scenario.EventChurn, "moving")
+	churn.UntilSeconds, churn.MeanUpSeconds, churn.MeanDownSeconds, churn.NewAddress = 3, 1, 0.3, true
+	description.Events = append(description.Events, churn, scenario.NewEvent(2, scenario.EventStart, "returning"),
+		scenario.NewPublishEvent(0, "core", 120, scenario.NewStream(8, 256, 8000)))
+	addRestart(description, "killed", 2, 2.5, scenario.StopKill, scenario.DiskKept)
+	addRestart(description, "unpowered", 2, 2.5, scenario.StopPowerLoss, scenario.DiskKept)
+	addRestart(description, "paused", 1, 3, scenario.StopPause, scenario.DiskKept)
+	addRestart(description, "wiped", 2, 2, scenario.StopKill, scenario.DiskEmpty)
+	addRestart(description, "restored", 2, 3, scenario.StopPowerLoss, scenario.DiskOld)
+	record, err := runScenario(t, description, Options{})
+	requireNoError(t, err)
+	result := mergeRecords(t, record)
+	if !result.Passed || result.Host.Lateness.Count == 0 || result.Host.Sync.Count == 0 {
+		t.Fatalf("passed: %t, host: %+v; expected a pass with packets and syncs measured", result.Passed, result.Host)
+	}
+	for name, minCount := range map[string]int{"wiped": 28, "returning": 10} {
+		if count := result.FindGroup(name).CatchUp.Count; count < minCount*3/4 {
+			t.Errorf("group %s caught up on %d orders, expected about %d", name, count, minCount)
+		}
+	}
+	if group := result.FindGroup("killed"); group.ReceivedBytes < group.DeliveredBytes/2 || group.SignatureCheckCount == 0 {
+		t.Errorf("a restarted peer received %d bytes and made %g signature checks", group.ReceivedBytes, group.SignatureCheckCount)
+	}
+}
+
+// Only a power loss that really discards unsynced writes tells these two peers apart.
+func TestPeerThatNeverSyncsLosesOrdersAtAPowerLoss(t *testing.T) {
+	t.Parallel()
+	for mode, losesOrders := range map[scenario.StopMode]bool{scenario.StopPowerLoss: true, scenario.StopKill: false} {
+		t.Run(string(mode), func(t *testing.T) {
+			t.Parallel()
+			description := buildScenario(15, "broken")
+			description.Loss = scenario.NewLoss(0)
+			description.Events = append(description.Events, scenario.NewPublishEvent(0, "broken", 600, scenario.NewStream(2, 256)))
+			addRestart(description, "broken", 12, 12, mode, scenario.DiskKept)
+			record, err := runScenario(t, description, Options{UnsyncedPeers: []int{3}})
+			requireNoError(t, err)
+			if result := mergeRecords(t, record); result.Passed == losesOrders || (result.Violations.Lost == 2) != losesOrders {
+				t.Errorf("passed: %t, violations: %+v; expected both orders lost: %t", result.Passed, result.Violations, losesOrders)
+			}
+		})
+	}
+}
+
+func TestEveryHostileBehaviorRuns(t *testing.T) {
+	t.Parallel()
+	description := buildScenario(3, "forge", "outsider", "drop", "stall", "eclipse", "replay", "leech", "removed_keys")
+	for index := 1; index < len(description.Groups); index++ {
+		description.Groups[index].Behavior = scenario.Behavior(description.Groups[index].Name)
+	}
+	description.Groups[1].ForgedPerSecond, description.Groups[2].ForgedPerSecond = 50, 50
+	rotation := scenario.NewEvent(1.2, scenario.EventRotate)
+	rotation.From, rotation.Replace = "core", 1
+	description.Events = append(description.Events, rotation, scenario.NewPublishEvent(0, "core", 120, scenario.NewStream(5, 256, 8000)))
+	record, err := runScenario(t, description, Options{})
+	requireNoError(t, err)
+	if result := mergeRecords(t, record); record.FailureCount != 0 || result.Violations != (checker.Violations{}) {
+		t.Errorf("%d processes failed, with violations %+v", record.FailureCount, result.Violations)
+	}
+}
+
+func TestCrashedProcessFailsTheRun(t *testing.T) {
+	t.Parallel()
+	description := buildScenario(0.5)
+	description.WarmupSeconds = 1
+	record, err := runScenario(t, description, Options{PeerCommand: []string{"sh", "-c", "echo last words >&2; exit 3"}})
+	requireNoError(t, err)
+	if result := mergeRecords(t, record); result.Passed || !strings.Contains(strings.Join(result.Warnings, "\n"), "last words") {
+		t.Errorf("passed: %t, warnings %q; expected a failure that quotes the log", result.Passed, result.Warnings)
+	}
+}
+
+// findFreeHosts returns loopback ports, below the ephemeral range, that are each followed by enough free ones.
+func findFreeHosts(t *testing.T, hostCount, portCount int) (hosts []netip.AddrPort) {
+	isFree := func(address netip.AddrPort) bool {
+		listener, err := net.Listen("tcp", address.String())
+		if err != nil {
+			return false
+		}
+		requireNoError(t, listener.Close())
+		connection, err := net.ListenPacket("udp", address.String())
+		return err == nil && connection.Close() == nil
+	}
+	for port, freeCount := uint16(10000+rand.IntN(15000)), 0; len(hosts) < hostCount; port++ {
+		if freeCount++; !isFree(netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), port)) {
+			freeCount = 0
+		} else if freeCount == portCount {
+			hosts, freeCount = append(hosts, netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), port+1-uint16(portCount))), 0
+		}
+	}
+	return hosts
+}
+
+// The rotation enters at share 0, and later orders need its seal at share 1. The entry peer of the last order
+// loses power before it can confirm, so the run passes only if that order is published again.
+func TestSharesAgreeOnRotationsAndMergeIntoOneReport(t *testing.T) {
+	t.Parallel()
+	description := buildScenario(3, "late", "rotating")
+	description.Loss = scenario.NewLoss(0)
+	rotation := scenario.NewEvent(1, scenario.EventRotate)
+	rotation.From, rotation.Replace = "rotating", 1
+	description.Events = append(description.Events, rotation,
+		scenario.NewPublishEvent(0, "rotating", 600, scenario.NewStream(2, 256)),
+		scenario.NewPublishEvent(2, "late", 600, scenario.NewStream(2, 8000)),
+		scenario.NewPublishEvent(3, "core", 600, scenario.NewStream(1, 256)))
+	addRestart(description, "core", 3.000001, 3.5, scenario.StopPowerLoss, scenario.DiskKept)
+
+	hosts, startTime := findFreeHosts(t, 2, 3), time.Now().Add(time.Second)
+	records := make([]*Record, len(hosts))
+	var shares errgroup.Group
+	for index := range hosts {
+		shares.Go(func() error {
+			share := &Share{Hosts: hosts, Index: index, StartTime: startTime, Linger: 12 * time.Second}
+			record, err := runScenario(t, description, Options{Share: share})
+			if err != nil {
+				return err
+			}
+			var encoded bytes.Buffer
+			if err := record.Write(&encoded); err != nil {
+				return err
+			}
+			records[index], err = ReadRecord(&encoded)
+			return err
+		})
+	}
+	requireNoError(t, shares.Wait())
+	if result := mergeRecords(t, records...); !result.Passed || result.Host.MachineCount != 2 {
+		t.Errorf("passed: %t with %d machines, expected a pass with 2", result.Passed, result.Host.MachineCount)
+	}
+	if result := mergeRecords(t, records[0]); result.Passed {
+		t.Error("one of two shares passed alone")
+	}
+	if _, err := Merge([]*Record{records[0], records[0]}); err == nil {
+		t.Error("the same share was merged twice")
+	}
+	records[1].RunID++
+	if _, err := Merge(records); err == nil {
+		t.Error("records of different runs were merged")
+	}
+}

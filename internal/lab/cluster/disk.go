@@ -1,0 +1,145 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/datadir"
+	"marrowbasin.example/quorumcast/internal/lab/workload"
+	"marrowbasin.example/quorumcast/internal/store"
+)
+
+const (
+	directoryMode = 0o750
+	// historyBatchSize orders of the largest size fill a segment.
+	historyBatchSize = 64
+)
+
+// Peers share the files of their history through hard links. These birth times make a store take such a log for a
+// restored copy, to whose segments it never appends, on file systems with and without birth times.
+const (
+	historyBirthTime = 1
+	peerBirthTime    = 2
+)
+
+// labFileSystem adapts a store's file system to shared history, and measures its syncs.
+type labFileSystem struct {
+	store.FileSystem
+	birthTime int64
+	skipsSync bool
+
+	mutex     sync.Mutex
+	syncTimes histogram
+}
+
+type labFile struct {
+	store.File
+	fileSystem *labFileSystem
+	skipsSync  bool
+}
+
+func (l *labFileSystem) OpenFile(path string, flag int) (store.File, error) {
+	// Pruning truncates a data file, which would also truncate it for every other peer.
+	if flag&os.O_TRUNC != 0 {
+		if err := l.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+	}
+	file, err := l.FileSystem.OpenFile(path, flag)
+	if err != nil {
+		return nil, err
+	}
+	return labFile{file, l, l.skipsSync && filepath.Base(filepath.Dir(path)) == store.LogDirectoryName}, nil
+}
+
+// takeSyncTimes returns the durations of the syncs since the last call.
+func (l *labFileSystem) takeSyncTimes() (syncTimes histogram) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	syncTimes, l.syncTimes = l.syncTimes, nil
+	return syncTimes
+}
+
+func (f labFile) BirthTime() int64 { return f.fileSystem.birthTime }
+
+func (f labFile) Sync() error {
+	if f.skipsSync {
+		return nil
+	}
+	startTime := time.Now()
+	err := f.File.Sync()
+	f.fileSystem.mutex.Lock()
+	defer f.fileSystem.mutex.Unlock()
+	f.fileSystem.syncTimes.add(time.Since(startTime))
+	return err
+}
+
+// historyLogs holds one log for each number of history orders that a disk can start with.
+type historyLogs struct {
+	directory string
+	workload  *workload.Workload
+}
+
+func (h historyLogs) getStorePath(orderCount int) string {
+	return filepath.Join(h.directory, fmt.Sprintf("history-%d", orderCount))
+}
+
+// prepare writes the log of the oldest orderCount orders, unless it exists.
+func (h historyLogs) prepare(orderCount int) error {
+	if _, err := os.Stat(h.getStorePath(orderCount)); err == nil {
+		return nil
+	}
+	log, err := store.Open(store.Config{
+		Directory: h.getStorePath(orderCount), Network: h.workload.Generations[0].Chain.NetworkID(),
+		FileSystem: &labFileSystem{FileSystem: store.OSFileSystem{}, birthTime: historyBirthTime},
+	})
+	if err != nil {
+		return err
+	}
+	for orders := range slices.Chunk(h.workload.Orders[:orderCount], historyBatchSize) {
+		batch := make([]store.Order, len(orders))
+		for index, order := range orders {
+			batch[index] = store.Order{Order: order.Verified, Payload: order.Payload}
+		}
+		if _, err = log.Append(time.UnixMilli(orders[len(orders)-1].Verified.Header().IssuedAt), batch); err != nil {
+			break
+		}
+	}
+	return errors.Join(err, log.Close())
+}
+
+// install replaces the log of a stopped peer with a prepared one.
+func (h historyLogs) install(directory datadir.Directory, orderCount int) error {
+	source := filepath.Join(h.getStorePath(orderCount), store.LogDirectoryName)
+	target := filepath.Join(directory.StorePath(), store.LogDirectoryName)
+	entries, err := os.ReadDir(source)
+	err = errors.Join(err, os.RemoveAll(target), os.MkdirAll(target, directoryMode))
+	for _, entry := range entries {
+		if err == nil {
+			err = os.Link(filepath.Join(source, entry.Name()), filepath.Join(target, entry.Name()))
+		}
+	}
+	return err
+}
+
+// copyStateFiles replaces the directory target with a copy of source, in which a running peer may be
+// replacing files.
+func copyStateFiles(source, target string) error {
+	if err := errors.Join(os.RemoveAll(target), os.MkdirAll(target, directoryMode), os.MkdirAll(source, directoryMode)); err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(source)
+	for _, entry := range entries {
+		// State files are replaced and never modified, so a link is a copy.
+		if linkErr := os.Link(filepath.Join(source, entry.Name()), filepath.Join(target, entry.Name())); !errors.Is(linkErr, fs.ErrNotExist) {
+			err = errors.Join(err, linkErr)
+		}
+	}
+	return err
+}

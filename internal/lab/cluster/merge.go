@@ -1,0 +1,195 @@
+package cluster
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/lab/checker"
+	"marrowbasin.example/quorumcast/internal/lab/report"
+	"marrowbasin.example/quorumcast/internal/lab/scenario"
+	"marrowbasin.example/quorumcast/internal/lab/workload"
+	"marrowbasin.example/quorumcast/internal/testnetwork"
+)
+
+// A share was limited by its host if it exceeds one of these. maxLateness, for the 99th percentile of its packets,
+// is the shortest path delay in the sample scenarios.
+const (
+	maxLateness     = 10 * time.Millisecond
+	maxPublishDelay = 100 * time.Millisecond
+)
+
+// Merge judges the records of one run. A run whose records are incomplete does not pass.
+func Merge(records []*Record) (*report.Report, error) {
+	if len(records) == 0 {
+		return nil, errors.New("no records to merge")
+	}
+	plan, err := scenario.Expand(records[0].Scenario)
+	if err != nil {
+		return nil, err
+	}
+	records = slices.SortedFunc(slices.Values(records), func(a, b *Record) int { return cmp.Compare(a.ShareIndex, b.ShareIndex) })
+	for position, share := range records {
+		if position > 0 && share.ShareIndex == records[position-1].ShareIndex {
+			return nil, fmt.Errorf("two records are of share %d; give each share's record once", share.ShareIndex)
+		}
+		if err := share.validate(plan, records[0]); err != nil {
+			return nil, fmt.Errorf("record of share %d: %w", share.ShareIndex, err)
+		}
+	}
+	signed, err := signWorkload(plan, records)
+	if err != nil {
+		return nil, err
+	}
+	judge, end := replayRecords(signed, records), records[0].End
+	result := report.Build("cluster", plan, judge.Evaluate(end), collectUsages(signed, records))
+	addFailure := func(format string, arguments ...any) {
+		result.Passed, result.Warnings = false, append(result.Warnings, fmt.Sprintf(format, arguments...))
+	}
+	if missingCount := records[0].ShareCount - len(records); missingCount > 0 {
+		addFailure("the records of %d of %d shares are missing; their peers count as having delivered nothing", missingCount, records[0].ShareCount)
+	}
+	if pendingCount := judge.CountPending(end); pendingCount > 0 {
+		addFailure("%d deliveries were still due, and not yet late, when the run ended; run it again with a longer --linger", pendingCount)
+	}
+	var warnings []string
+	failureCount := 0
+	for _, share := range records {
+		failureCount, warnings = failureCount+share.FailureCount, append(warnings, share.Warnings...)
+	}
+	if failureCount > 0 {
+		addFailure("%d processes or actions failed; --directory keeps each peer's %s", failureCount, logFileName)
+	}
+	addHostLoad(result, records)
+	result.Warnings = append(result.Warnings, warnings[:min(len(warnings), maxWarningCount)]...)
+	return result, nil
+}
+
+// validate checks that a record belongs to the run of first, and that its indexes are inside the plan.
+func (r *Record) validate(plan *scenario.Plan, first *Record) error {
+	if r.RunID != first.RunID || r.ShareCount != first.ShareCount || r.End != first.End {
+		return fmt.Errorf("it is of another run than share %d; merge only the records of one run", first.ShareIndex)
+	}
+	isOutside := func(index, count int) bool { return index < 0 || index >= count }
+	if isOutside(r.ShareIndex, r.ShareCount) || r.End < plan.End ||
+		slices.ContainsFunc(r.Peers, func(p *PeerRecord) bool { return p == nil || isOutside(p.Index, len(plan.Peers)) }) ||
+		slices.ContainsFunc(r.RefusedOrders, func(index int) bool { return isOutside(index, len(plan.Orders)) }) ||
+		slices.ContainsFunc(r.Republished, func(action scenario.Action) bool { return !isPublishAction(plan, action) }) {
+		return errors.New("it names a share, peer, order or time outside its scenario")
+	}
+	return nil
+}
+
+// signWorkload signs what the run's administrators signed.
+func signWorkload(plan *scenario.Plan, records []*Record) (*workload.Workload, error) {
+	seals := map[int]seal{}
+	for _, share := range records {
+		for _, added := range share.Seals {
+			seals[added.RotationIndex] = added
+		}
+	}
+	signed := workload.New(plan, testnetwork.Epoch)
+	for index := range plan.Rotations {
+		next, found := seals[index]
+		if !found {
+			return nil, fmt.Errorf("no record has the seal of rotation %d; add the record of the share at which it entered", index)
+		}
+		next.signRotation(signed)
+	}
+	return signed, nil
+}
+
+// replayRecords returns a checker that has seen everything in records.
+func replayRecords(signed *workload.Workload, records []*Record) *checker.Checker {
+	judge := checker.New(signed.Plan)
+	for index, order := range signed.Orders {
+		if order.File != nil {
+			judge.RecordOrder(index, order.ID, order.PayloadHash)
+		}
+	}
+	var republished []scenario.Action
+	for _, share := range records {
+		republished = append(republished, share.Republished...)
+		for _, orderIndex := range share.RefusedOrders {
+			judge.RecordRefusal(orderIndex)
+		}
+		for _, peer := range share.Peers {
+			share.replayPeer(judge, signed, peer)
+		}
+	}
+	slices.SortFunc(republished, func(a, b scenario.Action) int { return cmp.Compare(a.At, b.At) })
+	for _, action := range republished {
+		if action.Type == scenario.ActionPublish { // A rotation keeps the seal of its first entry peer.
+			judge.RecordEntry(action)
+		}
+	}
+	return judge
+}
+
+func (r *Record) replayPeer(judge *checker.Checker, signed *workload.Workload, peer *PeerRecord) {
+	for _, batch := range peer.Deliveries {
+		for _, number := range batch.Orders {
+			digest := r.findDigest(signed, number)
+			judge.RecordDelivery(peer.Index, batch.At, digest.ID, digest.PayloadHash)
+		}
+	}
+	for _, restart := range peer.Restarts {
+		isHeld := make(map[[32]byte]bool, len(restart.HeldOrders))
+		for _, number := range restart.HeldOrders {
+			isHeld[r.findDigest(signed, number).ID] = true
+		}
+		judge.RecordRestart(peer.Index, restart.At, func(id [32]byte) bool { return isHeld[id] })
+	}
+}
+
+func collectUsages(signed *workload.Workload, records []*Record) []report.Usage {
+	usages := make([]report.Usage, len(signed.Plan.Peers))
+	trueChain := signed.Generations[len(signed.Generations)-1].Chain
+	for _, share := range records {
+		for _, peer := range share.Peers {
+			usages[peer.Index] = peer.Usage.Usage
+			usages[peer.Index].IsMisled = peer.Usage.Generation != 0 && !trueChain.Contains(peer.Usage.Generation, peer.Usage.HeadHash)
+		}
+	}
+	return usages
+}
+
+// addHostLoad reports how far the machines, rather than the modelled links, determined the result.
+func addHostLoad(result *report.Report, records []*Record) {
+	toMilliseconds := func(duration time.Duration) float64 { return math.Round(duration.Seconds()*1e5) / 100 }
+	load := &report.HostLoad{MachineCount: len(records)}
+	var lateness, syncTimes histogram
+	for _, share := range records {
+		var dropCount int64
+		for _, peer := range share.Peers {
+			dropCount += peer.Usage.SocketDropCount
+		}
+		if share.Lateness.findQuantile(0.99) > maxLateness || share.MaxPublishDelay > maxPublishDelay || dropCount > 0 {
+			load.LimitedMachineCount++
+		}
+		lateness.merge(share.Lateness)
+		syncTimes.merge(share.SyncTimes)
+		load.CoreCount += share.CoreCount
+		load.SocketDropCount += dropCount
+		load.MaxCPUPercent = max(load.MaxCPUPercent, math.Round(share.MaxHostCPUPercent))
+		load.MeanCPUPercent += share.MeanHostCPUPercent / float64(len(records))
+		load.MaxPublishDelayMilliseconds = max(load.MaxPublishDelayMilliseconds, toMilliseconds(share.MaxPublishDelay))
+		load.MaxClockErrorMilliseconds = max(load.MaxClockErrorMilliseconds, toMilliseconds(share.MaxClockError))
+	}
+	summarize := func(h histogram) report.Latencies {
+		summary := report.Latencies{P50: toMilliseconds(h.findQuantile(0.5)), P99: toMilliseconds(h.findQuantile(0.99)), Max: toMilliseconds(h.findQuantile(1))}
+		summary.Count = int(h.countSamples())
+		return summary
+	}
+	load.MeanCPUPercent, load.Lateness, load.Sync = math.Round(load.MeanCPUPercent), summarize(lateness), summarize(syncTimes)
+	result.Host = load
+	if load.LimitedMachineCount > 0 {
+		result.Warnings = append(result.Warnings, fmt.Sprintf(
+			"the host, not the links, limited %d of %d machines: packets were %g ms late (p99), %d overflowed a socket, and a publish was %g ms late, "+
+				"with CPUs up to %g%% busy; latencies are overstated, so use fewer peers for each core",
+			load.LimitedMachineCount, len(records), load.Lateness.P99, load.SocketDropCount, load.MaxPublishDelayMilliseconds, load.MaxCPUPercent))
+	}
+}

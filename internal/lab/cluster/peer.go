@@ -1,0 +1,238 @@
+package cluster
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/daemon"
+	"marrowbasin.example/quorumcast/internal/datadir"
+	"marrowbasin.example/quorumcast/internal/lab/hostile"
+	"marrowbasin.example/quorumcast/internal/lab/scenario"
+	"marrowbasin.example/quorumcast/internal/lab/workload"
+	"marrowbasin.example/quorumcast/internal/peer"
+	"marrowbasin.example/quorumcast/internal/store"
+	"marrowbasin.example/quorumcast/internal/testnetwork"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// maxDeliveryBatchLength bounds the orders that share one delivery time.
+const maxDeliveryBatchLength = 32
+
+// peerProcess is the program that runs as one peer: the real daemon, and an application that reads its log.
+type peerProcess struct {
+	config     peerConfig
+	plan       *scenario.Plan
+	clock      clock
+	logger     *slog.Logger
+	commands   *gob.Decoder
+	socket     *linkSocket
+	fileSystem *labFileSystem
+	daemon     *daemon.Daemon
+	// workload is nil in an honest peer. It is used only while the core is locked.
+	workload *workload.Workload
+
+	enrollmentKey                                              []byte
+	signatureCheckCount, certificateCheckCount, honestBanCount atomic.Int64
+	// cpuBaseline is the CPU time that the process used before time 0.
+	cpuBaseline atomic.Int64
+
+	// mutex guards the fields below.
+	mutex  sync.Mutex
+	events *gob.Encoder
+	usage  processUsage
+}
+
+// RunPeer is the main function of the processes that Run starts with Options.PeerCommand. It returns when the
+// runner has finished with it, and the process must then exit: like a killed daemon, it closes nothing.
+func RunPeer(commands io.Reader, events, logOutput io.Writer) error {
+	p := &peerProcess{commands: gob.NewDecoder(commands), events: gob.NewEncoder(events)}
+	if err := p.commands.Decode(&p.config); err != nil {
+		return fmt.Errorf("read the peer's configuration: %w; only 'quorumcast-lab cluster' starts this command", err)
+	}
+	if err := p.prepare(logOutput); err != nil {
+		return err
+	}
+	group := p.plan.GetGroup(p.config.PeerIndex)
+	if !group.IsHonest() {
+		p.workload = workload.New(p.plan, testnetwork.Epoch)
+	}
+	if group.Behavior == scenario.BehaviorOutsider {
+		return p.runOutsider()
+	}
+	if err := p.startDaemon(); err != nil {
+		return err
+	}
+	results := make(chan error, 2)
+	go func() { results <- p.daemon.Run(context.Background()) }()
+	go func() { results <- p.serveCommands() }()
+	if group.IsHonest() {
+		go p.followLog()
+	}
+	go p.sampleUsage()
+	return <-results
+}
+
+func (p *peerProcess) prepare(logOutput io.Writer) (err error) {
+	p.clock = newClock(p.config.TimeZero)
+	p.logger = slog.New(slog.NewTextHandler(logOutput, &slog.HandlerOptions{ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
+		if attribute.Key == slog.TimeKey {
+			attribute.Value = slog.StringValue(fmt.Sprintf("%.4f", p.clock.now().Seconds()))
+		}
+		return attribute
+	}}))
+	if p.plan, err = scenario.Expand(p.config.Scenario); err != nil {
+		return err
+	}
+	p.fileSystem = &labFileSystem{FileSystem: store.OSFileSystem{}, birthTime: peerBirthTime, skipsSync: p.config.SkipsSync}
+	if p.config.LosesPower {
+		if p.fileSystem.FileSystem, err = newVolatileFileSystem(filepath.Join(p.config.Directory, "unsynced")); err != nil {
+			return err
+		}
+	}
+	socketFile := os.NewFile(socketDescriptor, "socket")
+	connection, err := net.FilePacketConn(socketFile)
+	if err = errors.Join(err, socketFile.Close()); err != nil {
+		return fmt.Errorf("open the inherited UDP socket: %w", err)
+	}
+	p.socket, err = newLinkSocket(connection.(*net.UDPConn), p.plan, &p.config.Layout, p.clock, p.config.PeerIndex)
+	return err
+}
+
+func (p *peerProcess) startDaemon() error {
+	directory := datadir.Directory(p.config.Directory)
+	config, err := directory.LoadConfig()
+	if err != nil {
+		return err
+	}
+	p.enrollmentKey = testnetwork.New(uint64(p.plan.Scenario.Seed)).EnrollmentKey.Public.Point[:]
+	clockOffset := scenario.ConvertSeconds(p.plan.GetGroup(p.config.PeerIndex).ClockOffsetSeconds)
+	p.daemon, err = daemon.Start(daemon.Options{
+		Directory: directory, Config: config, Logger: p.logger, Socket: p.socket, FileSystem: p.fileSystem,
+		NewCore: p.createCore, DisableAPI: true,
+		Now: func() time.Time { return time.UnixMilli(testnetwork.Epoch).Add(p.clock.now() + clockOffset) },
+	})
+	return err
+}
+
+func (p *peerProcess) createCore(now time.Duration, config peer.Config) (*peer.Peer, error) {
+	if p.workload == nil {
+		config.VerifySignature, config.OnBan = p.verifySignature, p.countBan
+		return peer.New(now, config)
+	}
+	core, err := hostile.New(now, hostile.Config{Workload: p.workload, PeerIndex: p.config.PeerIndex, TimeZero: now - p.clock.now(), Core: config})
+	if err != nil {
+		return nil, err
+	}
+	return core.(*peer.Peer), nil // Every hostile peer but an outsider is the real core.
+}
+
+func (p *peerProcess) verifySignature(key ed25519.PublicKey, message, signature []byte) bool {
+	switch {
+	case p.clock.now() < 0:
+	case bytes.Equal(key, p.enrollmentKey):
+		p.certificateCheckCount.Add(1)
+	default:
+		p.signatureCheckCount.Add(1)
+	}
+	return ed25519.Verify(key, message, signature)
+}
+
+func (p *peerProcess) isHonest(certificate *record.Certificate) bool {
+	peerIndex, found := (&workload.Workload{Plan: p.plan}).FindPeer(certificate.Serial)
+	return found && p.plan.GetGroup(peerIndex).IsHonest()
+}
+
+func (p *peerProcess) countBan(certificate *record.Certificate, _ error) {
+	if p.isHonest(certificate) {
+		p.honestBanCount.Add(1)
+	}
+}
+
+// sendEvent ignores a closed pipe: the runner is gone then, and the end of the commands ends the process.
+func (p *peerProcess) sendEvent(outgoing event) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	_ = p.events.Encode(outgoing)
+}
+
+func (p *peerProcess) serveCommands() error {
+	for {
+		var next command
+		if err := p.commands.Decode(&next); err != nil {
+			return fmt.Errorf("read the runner's next command: %w", err)
+		}
+		switch {
+		case next.Finish:
+			p.reportUsage(p.addFinalStatus)
+			return nil
+		case next.Publish != nil:
+			go p.publishRecord(next.Publish)
+		case next.Seal != nil && p.daemon != nil:
+			p.daemon.Call(func(time.Duration, *peer.Peer) { next.Seal.signRotation(p.workload) })
+		}
+	}
+}
+
+func (p *peerProcess) publishRecord(request *publishCommand) {
+	result := &publishedEvent{Action: request.Action}
+	file, err := record.ParseFile(request.File)
+	if err == nil {
+		_, err = p.daemon.Publish(context.Background(), file)
+	}
+	if err != nil {
+		result.Refusal = err.Error()
+	}
+	p.sendEvent(event{At: p.clock.now(), Published: result})
+}
+
+// followLog is the application. It reports what the log holds at the start, and then each entry that no
+// earlier process reported, as soon as it can read it.
+func (p *peerProcess) followLog() {
+	log, started := p.daemon.Store(), &startedEvent{}
+	sequence := min(p.config.HistoryCount+p.config.ReportedCount, log.LastSequence())
+	for heldSequence := p.config.HistoryCount + 1; heldSequence <= sequence; heldSequence++ {
+		if entry, _ := log.GetEntry(heldSequence); entry.State == store.StateStored || entry.State == store.StatePruned {
+			started.HeldOrders = append(started.HeldOrders, entry.ID)
+		}
+	}
+	started.ReportedCount = sequence - min(sequence, p.config.HistoryCount)
+	p.sendEvent(event{At: p.clock.now(), Started: started})
+	for {
+		changed := log.Changed()
+		var batch []orderDigest
+		for ; len(batch) < maxDeliveryBatchLength && sequence < log.LastSequence(); sequence++ {
+			// An unreadable entry has no payload, so the checker counts it as an invalid delivery.
+			result, _ := log.Read(sequence + 1)
+			batch = append(batch, orderDigest{result.ID, sha256.Sum256(result.Payload)})
+		}
+		if len(batch) == 0 {
+			<-changed
+			continue
+		}
+		p.sendEvent(event{At: p.clock.now(), Delivered: batch})
+	}
+}
+
+func (p *peerProcess) addFinalStatus(usage *processUsage) {
+	var status peer.Status
+	p.daemon.Call(func(now time.Duration, core *peer.Peer) { status = core.Status(now) })
+	usage.IsRunning, usage.NeighborCount, usage.HasForkAlarm = true, len(status.Neighbors), status.Chain.Fork != nil
+	for _, neighbor := range status.Neighbors {
+		if !p.isHonest(neighbor.Certificate) {
+			usage.HostileNeighborCount++
+		}
+	}
+}

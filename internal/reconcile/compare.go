@@ -39,6 +39,7 @@ const (
 	lookaheadTime = 10 * time.Second
 	// maxExclusiveQueries that find nothing end a comparison's precedence over the others.
 	maxExclusiveQueries = 4
+	maxHandicap         = 6
 	// queryTimeoutBase allows for the partner's queue.
 	queryTimeoutBase = 4 * time.Second
 )
@@ -56,7 +57,10 @@ type comparison struct {
 	query          *query
 	isRestartDue   bool // begin with the range of the partner's latest digest
 	queryCount     int
-	fruitlessCount int // queries since the last one that found an order
+	fruitlessCount int // queries since the last one that found an order in time
+	// handicap is a random factor on the partner's estimated time. Attackers can afford the fastest links,
+	// so always asking the fastest partner first would mean asking all of them first.
+	handicap time.Duration
 }
 
 // query is an unanswered Query.
@@ -67,7 +71,7 @@ type query struct {
 
 func (r *Reconciler) startComparison(p *partner) {
 	if p.comparison == nil {
-		p.comparison = &comparison{}
+		p.comparison = &comparison{handicap: 1 + time.Duration(r.config.Random.IntN(maxHandicap))}
 	}
 	p.comparison.isRestartDue = true
 }
@@ -97,16 +101,18 @@ func (r *Reconciler) advanceComparisons(now time.Duration) {
 	if next == nil {
 		return
 	}
-	if active := r.activeQuery; active != nil {
-		answerTime := link.ComputeTransmitTime(active.EntryLimit*listedEntrySize, r.config.Link.DownlinkKbit)
-		if !r.isDue(now, active.sentAt+3*next.link.RetransmitTimeout()+2*answerTime) {
-			return
-		}
+	if active := r.activeQuery; active != nil && !r.isDue(now, active.sentAt+r.estimateAnswerTime(active, next)) {
+		return
 	}
 	if !r.sendQuery(now, next) {
 		r.completeComparison(next)
 	}
 	r.wakeAt(now) // for the partners that wait
+}
+
+// estimateAnswerTime returns the time in which p would usually answer q, at 20% loss.
+func (r *Reconciler) estimateAnswerTime(q *query, p *partner) time.Duration {
+	return 3*p.link.RetransmitTimeout() + 2*link.ComputeTransmitTime(q.EntryLimit*listedEntrySize, r.config.Link.DownlinkKbit)
 }
 
 // hasPrecedence prefers a comparison that is under way and productive, and then the faster partner.
@@ -124,7 +130,7 @@ func hasPrecedence(a, b *partner) bool {
 		return rankA < rankB
 	}
 	const typicalAnswerBytes = 4000
-	return a.estimateCompletionTime(typicalAnswerBytes) < b.estimateCompletionTime(typicalAnswerBytes)
+	return a.estimateCompletionTime(typicalAnswerBytes)*a.comparison.handicap < b.estimateCompletionTime(typicalAnswerBytes)*b.comparison.handicap
 }
 
 func (r *Reconciler) isReadyToQuery(now time.Duration, p *partner) bool {
@@ -298,10 +304,12 @@ func (r *Reconciler) handleAnswer(now time.Duration, p *partner, body []byte) er
 			c.pending = append(c.pending, pendingRange{keys: keys, isDifferent: isDifferent, remoteCount: result.Count})
 		}
 	}
-	if r.addListed(now, p, entries) > 0 {
+	if c.fruitlessCount++; r.addListed(now, p, entries) > 0 {
 		c.fruitlessCount = 0
-	} else {
-		c.fruitlessCount++
+	}
+	if elapsed := now - q.sentAt; elapsed > 2*r.estimateAnswerTime(q, p) {
+		c.fruitlessCount += maxExclusiveQueries
+		p.latency = max(p.latency, elapsed)
 	}
 	p.exchangeBudget.Charge(now, 1)
 	if len(c.pending) == 0 && !c.isRestartDue {

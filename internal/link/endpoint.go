@@ -1,7 +1,6 @@
 package link
 
 import (
-	"container/heap"
 	"errors"
 	"iter"
 	"net/netip"
@@ -167,8 +166,8 @@ func (e *Endpoint) openLink(now time.Duration, s *session.Session) {
 	}
 	l := &Link{
 		endpoint: e, session: s, slot: slices.Index(e.links, nil), openedAt: now, lastHeardAt: now,
-		confirmedAt: wire.Never, deadline: wire.Never,
-		path: newPath(e.config.Session.Link, certificate.Link, s.HandshakeRoundTrip()),
+		confirmedAt: wire.Never,
+		path:        newPath(e.config.Session.Link, certificate.Link, s.HandshakeRoundTrip()),
 	}
 	l.maxPlaintextSize = l.path.packetSize - l.getPacketOverhead()
 	l.sender.delayedUntil, l.receiver.acknowledgeAt = wire.Never, wire.Never
@@ -177,7 +176,7 @@ func (e *Endpoint) openLink(now time.Duration, s *session.Session) {
 		l.slot, e.links = len(e.links), append(e.links, nil)
 	}
 	e.links[l.slot], e.bySerial[certificate.Serial], s.Owner = l, l, l
-	heap.Push(&e.timers, l)
+	e.timers.add(l)
 	l.markDirty()
 	e.handler.HandleLinkUp(now, l)
 }
@@ -219,7 +218,7 @@ func (e *Endpoint) finishClose(now time.Duration, l *Link) {
 		e.queuedBytes -= queuedBytes
 	}
 	l.sender = sender{delayedUntil: wire.Never}
-	heap.Remove(&e.timers, l.heapIndex)
+	e.timers.remove(l.heapIndex)
 	delete(e.bySerial, l.Certificate().Serial)
 	e.links[l.slot] = nil
 	e.handler.HandleLinkDown(now, l, l.closeReason)

@@ -28,8 +28,7 @@ type Link struct {
 	path     path
 	liveness liveness
 
-	deadline  time.Duration // key in Endpoint.timers
-	heapIndex int
+	heapIndex int                 // in Endpoint.timers
 	dirty     bool                // in Endpoint.dirty
 	scheduled [priorityCount]bool // in Endpoint.ready
 

@@ -141,16 +141,17 @@ func (l *Link) Send(message Message) bool {
 		queue = &l.sender.delayed
 		l.sender.delayedUntil = min(l.sender.delayedUntil, l.endpoint.now+message.Delay)
 	}
-	for body, tail := message.Body, message.Tail; ; template.index++ {
-		f := new(template)
+	frames := make([]frame, max((size+stride-1)/stride, 1))
+	body, tail := message.Body, message.Tail
+	for index := range frames {
+		f := &frames[index]
+		*f = template
+		f.index = int32(index)
 		bodySize := min(len(body), stride)
 		tailSize := min(len(tail), stride-bodySize)
 		f.body, f.tail, body, tail = body[:bodySize], tail[:tailSize], body[bodySize:], tail[tailSize:]
 		l.accountQueuedBytes(f.priority, f.getDataSize()+frameAccountingSize)
 		queue.pushBack(f)
-		if len(body)+len(tail) == 0 {
-			break
-		}
 	}
 	l.markDirty()
 	return true

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/wire"
@@ -18,7 +19,23 @@ const (
 	maxTotalPartialBytes = 8 << 20
 	// fragmentAccountingSize is the memory that a partial message uses for each fragment, received or not.
 	fragmentAccountingSize = 24
+	// pooledFragmentSize is the capacity of a pooled buffer, which fits a fragment at an MTU of 1,500.
+	pooledFragmentSize = 1472
 )
+
+// The pools keep a bulk transfer from allocating twice its size.
+var (
+	fragmentBuffers = sync.Pool{New: func() any { return new([pooledFragmentSize]byte) }}
+	messageBuffers  = sync.Pool{New: func() any { return new([MaxMessageSize]byte) }}
+)
+
+// copyFragment uses a pooled buffer only if data nearly fills it, because the limits count the bytes of data.
+func copyFragment(data []byte) []byte {
+	if len(data) < pooledFragmentSize*3/4 || len(data) > pooledFragmentSize {
+		return bytes.Clone(data)
+	}
+	return append(fragmentBuffers.Get().(*[pooledFragmentSize]byte)[:0], data...)
+}
 
 // partialMessage collects the fragments of one message.
 type partialMessage struct {
@@ -56,11 +73,16 @@ func (l *Link) handleFragment(now time.Duration, f fragment) error {
 		return nil
 	}
 	if partial.missingCount--; partial.missingCount == 0 {
-		partial.fragments[f.index] = f.data
+		buffer := messageBuffers.Get().(*[MaxMessageSize]byte)
+		defer messageBuffers.Put(buffer)
+		for position, data := range partial.fragments {
+			copy(buffer[position*f.stride:], data)
+		}
+		copy(buffer[f.index*f.stride:], f.data)
 		l.removePartial(index)
-		return l.deliverMessage(now, f.kind, f.number, bytes.Join(partial.fragments, nil))
+		return l.deliverMessage(now, f.kind, f.number, buffer[:f.messageSize:f.messageSize])
 	}
-	partial.fragments[f.index] = bytes.Clone(f.data)
+	partial.fragments[f.index] = copyFragment(f.data)
 	l.accountPartialBytes(partial, len(f.data))
 	l.enforcePartialLimits()
 	return nil
@@ -75,6 +97,11 @@ func (l *Link) accountPartialBytes(partial *partialMessage, change int) {
 func (l *Link) removePartial(index int) {
 	r := &l.receiver
 	l.accountPartialBytes(r.partials[index], -r.partials[index].heldBytes)
+	for _, data := range r.partials[index].fragments {
+		if cap(data) == pooledFragmentSize {
+			fragmentBuffers.Put((*[pooledFragmentSize]byte)(data[:pooledFragmentSize]))
+		}
+	}
 	if r.partials = slices.Delete(r.partials, index, index+1); len(r.partials) == 0 {
 		r.partials = nil
 	}

@@ -1,7 +1,6 @@
 package link
 
 import (
-	"container/heap"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/wire"
@@ -44,9 +43,8 @@ func (e *Endpoint) Flush(now time.Duration) {
 	}
 	for _, l := range e.dirty {
 		l.dirty = false
-		if deadline := l.computeDeadline(now); !l.closed && deadline != l.deadline {
-			l.deadline = deadline
-			heap.Fix(&e.timers, l.heapIndex)
+		if !l.closed {
+			e.timers.setDeadline(l.heapIndex, l.computeDeadline(now))
 		}
 	}
 	clear(e.dirty)
@@ -69,9 +67,8 @@ func (e *Endpoint) HandleTimer(now time.Duration) {
 		e.sessions.HandleTimer(now)
 	}
 	for len(e.timers) > 0 && e.timers[0].deadline <= now {
-		l := e.timers[0]
-		l.deadline = wire.Never // until Flush computes the next
-		heap.Fix(&e.timers, 0)
+		l := e.timers[0].link
+		e.timers.setDeadline(0, wire.Never) // until Flush computes the next
 		if !l.closed {
 			l.handleTimer(now)
 		}
@@ -104,29 +101,5 @@ func (q *linkQueue) pop() *Link {
 		clear(q.links[count:])
 		q.links, q.start = q.links[:count], 0
 	}
-	return l
-}
-
-// timerHeap orders links by deadline. It implements heap.Interface.
-type timerHeap []*Link
-
-func (h timerHeap) Len() int           { return len(h) }
-func (h timerHeap) Less(i, j int) bool { return h[i].deadline < h[j].deadline }
-func (h timerHeap) Swap(i, j int) {
-	h[i], h[j] = h[j], h[i]
-	h[i].heapIndex, h[j].heapIndex = i, j
-}
-
-func (h *timerHeap) Push(value any) {
-	l := value.(*Link)
-	l.heapIndex = len(*h)
-	*h = append(*h, l)
-}
-
-func (h *timerHeap) Pop() any {
-	last := len(*h) - 1
-	l := (*h)[last]
-	(*h)[last] = nil
-	*h = (*h)[:last]
 	return l
 }

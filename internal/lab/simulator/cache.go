@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"hash/maphash"
+	"slices"
 	"sync"
 
 	"marrowbasin.example/quorumcast/internal/lab/workload"
@@ -18,9 +19,9 @@ const internKeyLength = 64
 // It holds only valid records, so hostile peers cannot make it grow.
 type cache struct {
 	seed maphash.Seed
-	// values holds the workload's envelopes and payloads, and bodies its out-of-line bodies.
-	// They change only between windows.
-	values map[uint64][]byte
+	// values maps hashValue to the []byte of the workload's envelopes, payloads and pieces.
+	values sync.Map
+	// bodies holds the workload's out-of-line bodies. It changes only between windows.
 	bodies map[record.BodyCommitment]*body
 	// validSignatures maps the hash of a signature to its *signedMessage.
 	validSignatures sync.Map
@@ -41,7 +42,7 @@ type body struct {
 type signedMessage struct{ key, message, signature []byte }
 
 func newCache() *cache {
-	return &cache{seed: maphash.MakeSeed(), values: map[uint64][]byte{}, bodies: map[record.BodyCommitment]*body{}}
+	return &cache{seed: maphash.MakeSeed(), bodies: map[record.BodyCommitment]*body{}}
 }
 
 func (c *cache) hashValue(value []byte) uint64 {
@@ -49,18 +50,30 @@ func (c *cache) hashValue(value []byte) uint64 {
 	return 3*maphash.Bytes(c.seed, value[:length]) + maphash.Bytes(c.seed, value[len(value)-length:])
 }
 
-func (c *cache) addOrder(order *workload.Order) {
-	c.values[c.hashValue(order.Envelope)] = order.Envelope
-	if commitment := order.Verified.Header().Body; commitment != nil {
-		c.values[c.hashValue(order.Payload)] = order.Payload
-		c.bodies[*commitment] = &body{order.Payload, sync.OnceValues(func() ([][]byte, error) { return commitment.EncodePieces(order.Payload) })}
+func (c *cache) addValues(values ...[]byte) {
+	for _, value := range values {
+		c.values.Store(c.hashValue(value), slices.Clip(value))
 	}
+}
+
+func (c *cache) addOrder(order *workload.Order) {
+	c.addValues(order.Envelope)
+	commitment := order.Verified.Header().Body
+	if commitment == nil {
+		return
+	}
+	c.addValues(order.Payload)
+	c.bodies[*commitment] = &body{order.Payload, sync.OnceValues(func() ([][]byte, error) {
+		pieces, err := commitment.EncodePieces(order.Payload)
+		c.addValues(pieces...)
+		return pieces, err
+	})}
 }
 
 // intern returns an immutable copy of value, which is shared if it belongs to the workload.
 func (c *cache) intern(value []byte) []byte {
-	if shared, found := c.values[c.hashValue(value)]; found && bytes.Equal(shared, value) {
-		return shared[:len(shared):len(shared)]
+	if entry, found := c.values.Load(c.hashValue(value)); found && bytes.Equal(entry.([]byte), value) {
+		return entry.([]byte)
 	}
 	return bytes.Clone(value)
 }

@@ -10,10 +10,12 @@ import (
 )
 
 const (
-	// An applicant evicts an inbound link only if its affinity is evictionRatio times better and the link's
-	// is above protectedAffinity, which a registry's recommendations rarely are. So turnover ends.
-	evictionRatio     = 4
-	protectedAffinity = 1.0 / 16
+	// An applicant evicts a link of its own class only if that link costs evictionRatio times as much,
+	// and more than protectedCost, which a recommended first link rarely does. So turnover ends.
+	evictionRatio = 4
+	protectedCost = 1.0 / 16
+	// A class takes a slot from another that holds shareTolerance times as much of its share.
+	shareTolerance = 1.5
 
 	// maxInboundSilence is the time after which a full relay tests whether an inbound link is still alive.
 	maxInboundSilence = 30 * time.Second
@@ -28,12 +30,19 @@ const (
 	requestBurst      = 12
 )
 
+// slotCosts makes a peer's fifth link give way to another peer's first.
+var slotCosts = [...]float64{1, 2, 8, 16, 32}
+
+// classShares are the shares of a full relay's slots that each class of applicants can claim, so that attackers
+// of one class cannot take the slots of the others. They follow the demand of a typical fleet.
+var classShares = [applicantClassCount]float64{classPublic: 1, classHub: 1, classLeaf: 4, classNAT: 3}
+
 // admission accounts for the links that other peers open.
 type admission struct {
 	limit int
-	isHub bool
-	// counts holds the inbound neighbors: [1] hubs at a hub, which have slots of their own, and [0] all others.
-	counts     [2]int
+	// hubLimit is the number of further slots that a hub keeps for hubs.
+	hubLimit   int
+	counts     [applicantClassCount]int // inbound neighbors
 	visitCount int
 	sweepAt    time.Duration
 	// scanBudget limits the searches through all links that applicants cause when no slot is free.
@@ -43,17 +52,46 @@ type admission struct {
 }
 
 func newAdmission(class record.LinkClass) admission {
-	return admission{limit: computeInboundLimit(class), isHub: isHub(class), sweepAt: wire.Never, scanBudget: wire.NewBudget(500, 100)}
+	a := admission{limit: computeInboundLimit(class), sweepAt: wire.Never, scanBudget: wire.NewBudget(500, 100)}
+	if isHub(class) {
+		a.hubLimit = a.limit / 4
+	}
+	return a
 }
-
-func (a *admission) getCountIndex(remoteIsHub bool) byte { return encodeBool(a.isHub && remoteIsHub) }
 
 func (a *admission) release(state *linkState) {
 	if state.role == roleInboundVisit {
 		a.visitCount--
 	} else {
-		a.counts[a.getCountIndex(isHub(state.link.Certificate().Link))]--
+		a.counts[describeApplicant(state.link).class]--
 	}
+}
+
+// countSharedSlots returns the slots of limit that a class occupies.
+func (a *admission) countSharedSlots(class applicantClass) int {
+	if class == classHub {
+		return max(0, a.counts[class]-a.hubLimit)
+	}
+	return a.counts[class]
+}
+
+// findVictimClass reports whether a slot is free for class. If not, it returns the class that must give up one.
+func (a *admission) findVictimClass(class applicantClass) (isFree bool, victimClass applicantClass) {
+	occupiedCount, victimClass := 0, class
+	largestLoad := shareTolerance * float64(a.countSharedSlots(class)+1) / classShares[class]
+	for other := range applicantClassCount {
+		count := a.countSharedSlots(other)
+		occupiedCount += count
+		if load := float64(count-1) / classShares[other]; load > largestLoad {
+			victimClass, largestLoad = other, load
+		}
+	}
+	return occupiedCount < a.limit || class == classHub && a.counts[class] < a.hubLimit, victimClass
+}
+
+// computeCost orders the applicants of one class at a relay; the highest cost is evicted first.
+func (who applicant) computeCost(relay uint32) float64 {
+	return computeAffinity(who.serial, relay) * slotCosts[min(int(who.slotIndex), len(slotCosts)-1)]
 }
 
 // findSlot reports whether an applicant would be accepted, and the link that would be evicted for it, if any.
@@ -61,29 +99,24 @@ func (o *Overlay) findSlot(now time.Duration, who applicant) (hasSlot bool, vict
 	if o.bans.contains(now, who.serial) || !IsRelay(o.config.Link) && !o.mustLeafRelay(who) {
 		return false, nil
 	}
-	countIndex, limit := o.admission.getCountIndex(who.isHub), o.admission.limit
-	if countIndex == 1 {
-		limit /= 4
-	}
-	if who.isUrgent {
-		limit += limit / 4
-	}
-	if o.admission.counts[countIndex] < limit {
+	isFree, victimClass := o.admission.findVictimClass(who.class)
+	if isFree {
 		return true, nil
 	}
 	o.probeSilentInbound(now)
-	localSerial := o.config.Certificate.Serial
-	worstAffinity := max(evictionRatio*computeAffinity(who.serial, localSerial), protectedAffinity)
-	if worstAffinity >= 1 || !o.admission.scanBudget.Take(now, 1) {
+	if victimClass == who.class && !who.isUrgent || !o.admission.scanBudget.Take(now, 1) {
 		return false, nil
 	}
+	localSerial, highestCost := o.config.Certificate.Serial, 0.0
+	if victimClass == who.class {
+		highestCost = max(evictionRatio*who.computeCost(localSerial), protectedCost)
+	}
 	for l, state := range o.links.All() {
-		certificate := l.Certificate()
-		if state.role != roleInbound || o.admission.getCountIndex(isHub(certificate.Link)) != countIndex {
+		if state.role != roleInbound {
 			continue
 		}
-		if affinity := computeAffinity(certificate.Serial, localSerial); affinity > worstAffinity && !o.isPinned(l) {
-			victim, worstAffinity = state, affinity
+		if other := describeApplicant(l); other.class == victimClass && other.computeCost(localSerial) > highestCost && !o.isPinned(l) {
+			victim, highestCost = state, other.computeCost(localSerial)
 		}
 	}
 	return victim != nil, victim
@@ -92,7 +125,7 @@ func (o *Overlay) findSlot(now time.Duration, who applicant) (hasSlot bool, vict
 // mustLeafRelay reports whether a leaf serves an applicant: only if one of the two evidently lacks relays.
 func (o *Overlay) mustLeafRelay(who applicant) bool {
 	counts := o.countChosen()
-	return who.isUrgent && (who.isLeaf || counts.getTotal()-counts[stratumLeaf] < minLinkCount)
+	return who.isUrgent && (who.class == classLeaf || counts.getTotal()-counts[stratumLeaf] < minLinkCount)
 }
 
 // probeSilentInbound frees the slots of peers that a partition or a power loss has removed without notice.
@@ -101,9 +134,9 @@ func (o *Overlay) probeSilentInbound(now time.Duration) {
 		return
 	}
 	o.admission.nextProbeAt = now + maxInboundSilence/4
-	// One timeout among the probed links is evidence for testing all: see probeNeighbors.
+	// Metered peers pay for a probe, so they get one only after another link has timed out.
 	for l, state := range o.links.All() {
-		if state.role == roleInbound && now-l.LastHeard() > maxInboundSilence && (!l.Certificate().Link.Metered || now < o.selection.nextProbeAt) {
+		if state.role == roleInbound && now-l.LastHeard() > maxInboundSilence && (!l.Certificate().Link.Metered || o.health.hasRecentlyProbedAll(now)) {
 			l.Probe()
 		}
 	}
@@ -111,12 +144,11 @@ func (o *Overlay) probeSilentInbound(now time.Duration) {
 
 // admitLink accepts or refuses a link that the remote peer has opened.
 func (o *Overlay) admitLink(now time.Duration, l *link.Link) {
-	purpose, certificate := l.Purpose(), l.Certificate()
-	if purpose&PurposeNeighbor == 0 {
+	if l.Purpose()&PurposeNeighbor == 0 {
 		o.admitVisit(now, l)
 		return
 	}
-	who := applicant{certificate.Serial, purpose&PurposeUrgent != 0, isHub(certificate.Link), !IsRelay(certificate.Link)}
+	who := describeApplicant(l)
 	if !o.isPinned(l) {
 		hasSlot, victim := o.findSlot(now, who)
 		if !hasSlot {
@@ -127,11 +159,11 @@ func (o *Overlay) admitLink(now time.Duration, l *link.Link) {
 			o.closeLink(now, victim, link.ReasonEvicted)
 		}
 	}
-	o.admission.counts[o.admission.getCountIndex(who.isHub)]++
+	o.admission.counts[who.class]++
 	l.Send(link.Message{Kind: KindWelcome, Body: appendAddresses(wire.AppendAddrPort(nil, l.Address()), o.listRendezvous())})
 	o.addLink(now, l, roleInbound, nil)
 	// A peer without bootstrap addresses of its own knows only those that come to it.
-	if !certificate.Link.NAT && (!who.isLeaf || !IsRelay(o.config.Link)) && o.book.findCandidate(who.serial) == nil {
+	if !l.Certificate().Link.NAT && (who.class != classLeaf || !IsRelay(o.config.Link)) && o.book.findCandidate(who.serial) == nil {
 		o.learnDescriptor(now, describeLink(l, nil), sourceLocal, false, gossipQuota)
 	}
 }

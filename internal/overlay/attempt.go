@@ -3,6 +3,7 @@ package overlay
 import (
 	"encoding/binary"
 	"errors"
+	"math/bits"
 	"net/netip"
 	"slices"
 	"time"
@@ -29,6 +30,7 @@ type attempt struct {
 	candidate   *candidate
 	address     netip.AddrPort
 	nextRoundAt time.Duration
+	applicant   applicant
 	nonce       uint32 // also the token of the dial
 	role        role
 	roundCount  uint8
@@ -39,7 +41,7 @@ type attempt struct {
 func (a *attempt) isOverdue() bool { return !a.hasPong && a.roundCount > overdueRoundCount }
 
 func (o *Overlay) startAttempt(now time.Duration, c *candidate, linkRole role) {
-	a := &attempt{candidate: c, address: c.address, nonce: o.config.Random.Uint32(), role: linkRole}
+	a := &attempt{candidate: c, address: c.address, nonce: o.config.Random.Uint32(), role: linkRole, applicant: o.describeSelf(c, linkRole)}
 	c.inUse = true
 	o.attempts = append(o.attempts, a)
 	o.runRound(now, a)
@@ -70,7 +72,7 @@ func (o *Overlay) runRound(now time.Duration, a *attempt) {
 	a.nextRoundAt = now + interval
 	o.wakeAt(a.nextRoundAt)
 	// A flood can exhaust a relay's budget for pongs, so a silent public address is sometimes dialed anyway.
-	if len(c.rendezvous) == 0 && !a.isDialing && (c.failureCount == 0 || c.failureCount%8 == 0 && o.isUrgent()) {
+	if len(c.rendezvous) == 0 && !a.isDialing && c.failureCount%8 == 0 && o.isUrgent() {
 		expectsSlot := a.role != roleChosen || c.isFormer
 		if expectsSlot || a.roundCount == pingRoundCount {
 			o.dialCandidate(now, a)
@@ -82,8 +84,7 @@ func (o *Overlay) runRound(now time.Duration, a *attempt) {
 }
 
 func (o *Overlay) sendPings(a *attempt) {
-	class := o.config.Link
-	request := ping{a.nonce, applicant{o.config.Certificate.Serial, o.getPurpose(a)&PurposeUrgent != 0, isHub(class), !IsRelay(class)}}
+	request := ping{a.nonce, a.applicant}
 	o.config.Endpoint.SendSignal(a.address, request.appendTo([]byte{signalPing}))
 	rendezvous := a.candidate.rendezvous
 	if len(rendezvous) == 0 {
@@ -96,18 +97,36 @@ func (o *Overlay) sendPings(a *attempt) {
 	}
 }
 
-func (o *Overlay) getPurpose(a *attempt) (purpose byte) {
-	if a.role.isNeighbor() {
-		purpose |= PurposeNeighbor
+// describeSelf returns what this peer claims when it applies to c: its first unused slot of c's stratum,
+// which is urgent if it is one of the first two and other candidates have failed.
+func (o *Overlay) describeSelf(c *candidate, linkRole role) applicant {
+	who := applicant{serial: o.config.Certificate.Serial, class: getApplicantClass(o.config.Link), isUrgent: true}
+	if linkRole != roleChosen {
+		return who
 	}
-	// Every peer starts without links, so the reserved slots are for those whose attempts have failed too.
-	if a.role == rolePinned || o.isUrgent() && (o.selection.failureCount >= minLinkCount || a.candidate.stratum == stratumLeaf || a.candidate.failureCount > 0) {
-		purpose |= PurposeUrgent
+	var usedSlots uint8
+	for _, state := range o.chosen {
+		if state.candidate.stratum == c.stratum && !o.health.isSuspect(state.link) {
+			usedSlots |= 1 << getSlotIndex(state.link.Purpose())
+		}
 	}
-	if o.isReachable() {
-		purpose |= purposePunchable
+	for _, a := range o.attempts {
+		if a.role == roleChosen && a.candidate.stratum == c.stratum && !a.isOverdue() {
+			usedSlots |= 1 << a.applicant.slotIndex
+		}
 	}
-	return purpose
+	failedCount := 0
+	for _, other := range o.book.candidates {
+		failedCount += int(encodeBool(other.stratum == c.stratum && other.failureCount > 0))
+	}
+	who.slotIndex = uint8(min(bits.TrailingZeros8(^usedSlots), maxSlotIndex))
+	who.isUrgent = c.stratum == stratumLeaf && o.isUrgent() || who.slotIndex < 2 && (failedCount >= 2 || c.failureCount > 0)
+	return who
+}
+
+func (o *Overlay) getPurpose(a *attempt) byte {
+	return encodeBool(a.role.isNeighbor())*PurposeNeighbor | encodeBool(a.applicant.isUrgent)*PurposeUrgent |
+		encodeBool(o.isReachable())*purposePunchable | a.applicant.slotIndex<<slotIndexShift
 }
 
 func (o *Overlay) dialCandidate(now time.Duration, a *attempt) {
@@ -143,7 +162,6 @@ func (o *Overlay) removeAttempt(now time.Duration, a *attempt) {
 func (o *Overlay) failAttempt(now time.Duration, a *attempt) {
 	o.removeAttempt(now, a)
 	a.candidate.recordFailure(now)
-	o.selection.failureCount++
 }
 
 func (o *Overlay) handlePong(now time.Duration, from netip.AddrPort, a *attempt, hasSlot bool) {
@@ -152,7 +170,7 @@ func (o *Overlay) handlePong(now time.Duration, from netip.AddrPort, a *attempt,
 	case a.isDialing:
 		o.config.Endpoint.RetryDial(now, a.address)
 	case !hasSlot && a.role == roleChosen:
-		o.failAttempt(now, a)
+		o.removeAttempt(now, a)
 		a.candidate.recordRefusal(now)
 	case a.role == roleChosen && o.hasNeighbor(a.candidate.serial):
 		o.removeAttempt(now, a)

@@ -110,6 +110,9 @@ func (b *addressBook) addDescriptor(d descriptor, source uint32, isTrusted bool,
 // updateCandidate takes a new route to a known identity from a trusted source, or if the known route has failed.
 // The failure count of an untrusted update stays, so repeating an advertisement gains nothing.
 func (b *addressBook) updateCandidate(known *candidate, d descriptor, source uint32, isTrusted bool) *candidate {
+	if isTrusted && !known.isTrusted {
+		known.source, known.isTrusted = source, true
+	}
 	isSame := known.address == d.address && slices.Equal(known.rendezvous, d.rendezvous)
 	if known.inUse || !isTrusted && (isSame || known.failureCount < 2 || known.isFormer) {
 		return nil
@@ -120,9 +123,6 @@ func (b *addressBook) updateCandidate(known *candidate, d descriptor, source uin
 	known.address, known.rendezvous = d.address, d.rendezvous
 	if known.stratum != d.stratum && isTrusted && d.stratum != stratumPublic && b.countPool(d.stratum) < b.limits[d.stratum] {
 		known.stratum = d.stratum
-	}
-	if isTrusted && !known.isTrusted {
-		known.source, known.isTrusted = source, true
 	}
 	return known
 }

@@ -13,7 +13,7 @@ const (
 	// minHubKbit is the uplink that forwards about ten copies of it.
 	minHubKbit = 5000
 
-	// minLinkCount is the number of chosen links below which a peer is urgent: it may use reserved slots and leaves.
+	// minLinkCount is the number of chosen links below which a peer is urgent: it retries sooner and may use leaves.
 	minLinkCount = 4
 	// maxInboundCount limits the inbound links of the fastest peers, for memory.
 	maxInboundCount = 1024
@@ -69,13 +69,13 @@ func (s stratum) contains(class record.LinkClass) bool {
 	return s == getStratum(class) || s == stratumHub && isHub(class)
 }
 
-// computeInboundLimit returns the number of inbound links that a class accepts: 64 at 2 Mbit/s and 299 at 20 Mbit/s.
+// computeInboundLimit returns the number of inbound links that a class accepts: 72 at 2 Mbit/s and 300 at 20 Mbit/s.
 // The limit grows more slowly than the uplink, because the neighbors of a hub take a larger share of each body from it.
 func computeInboundLimit(class record.LinkClass) int {
 	if !isPublicRelay(class) {
 		return maxTranslatedInboundCount
 	}
-	return int(min(64*math.Pow(class.UplinkKbit/2000, 0.67), maxInboundCount))
+	return int(min(72*math.Pow(class.UplinkKbit/2000, 0.62), maxInboundCount))
 }
 
 // getLinkQuotas returns the number of links that a peer chooses in each stratum.
@@ -89,11 +89,9 @@ func getLinkQuotas(class record.LinkClass, canPunch bool) stratumCounts {
 	case !canPunch:
 		return stratumCounts{5, 6, 0}
 	case IsRelay(class):
-		return stratumCounts{4, 2, 3}
-	case class.Metered:
-		return stratumCounts{5, 4, 1}
+		return stratumCounts{4, 3, 2}
 	}
-	return stratumCounts{5, 3, 3}
+	return stratumCounts{5, 3, 2}
 }
 
 // pace holds the intervals that bound a peer's background traffic.

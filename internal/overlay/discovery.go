@@ -15,10 +15,8 @@ const (
 	// maxHubAnswerCount bootstrap peers register a joining hub, so that most registries hold all hubs.
 	maxHubAnswerCount = 8
 
-	// A peer that has joined fewer than smallPopulation peers queries again while the population grows,
-	// until requeryCreditCount answers in a row show no growth.
-	smallPopulation    = 512
-	requeryCreditCount = 2
+	// A relay that has joined fewer than smallPopulation peers queries again, to mix with those that join later.
+	smallPopulation = 512
 
 	// minSearchDelay is the first delay before a peer with free slots asks for more descriptors.
 	minSearchDelay = 500 * time.Millisecond
@@ -34,13 +32,12 @@ type discovery struct {
 	contacts []*contact
 	// missingAnswerCount is the number of answers from bootstrap peers that the current round still needs.
 	missingAnswerCount int
-	hasJoined          bool // the address book has come from a bootstrap peer or from disk
+	hasJoined          bool // the address book holds the sample of a bootstrap peer
 
-	population     int // the largest that a bootstrap peer has reported
-	requeryCredits int
-	requeryAt      time.Duration
-	refreshAt      time.Duration
-	visitAt        time.Duration
+	population              int // the largest that a bootstrap peer has reported
+	requeryAt, requeryDelay time.Duration
+	refreshAt               time.Duration
+	visitAt                 time.Duration
 
 	searchAt, searchDelay time.Duration
 	searchCount           int
@@ -62,7 +59,8 @@ type contact struct {
 
 func (o *Overlay) startDiscovery(now time.Duration) {
 	d := &o.discovery
-	d.hasJoined, d.requeryAt, d.requeryCredits = len(o.book.candidates) > 0, wire.Never, requeryCreditCount
+	d.hasJoined = slices.ContainsFunc(o.book.candidates, func(c *candidate) bool { return c.isTrusted })
+	d.requeryAt = wire.Never
 	d.refreshAt, d.visitAt = now+o.addJitter(o.pace.refresh), now+o.addJitter(o.pace.visit)
 	d.searchAt = wire.Never
 	o.restartSearch(now)
@@ -99,7 +97,7 @@ func (o *Overlay) discoverPeers(now time.Duration) {
 		o.searchPeers(now)
 	}
 	if o.isDue(now, d.requeryAt) {
-		if d.requeryAt = wire.Never; d.population < smallPopulation || counts[stratumHub] < quotas[stratumHub] {
+		if d.requeryAt = wire.Never; o.needsBetterSample(quotas, counts) {
 			o.startRound(1)
 		}
 	}
@@ -116,6 +114,31 @@ func (o *Overlay) discoverPeers(now time.Duration) {
 	o.queryBootstrap(now)
 	o.updateContacts(now)
 	o.endVisits(now)
+}
+
+// scheduleRequery backs off slowly before the first answer, since attackers may be the only neighbors until then.
+func (o *Overlay) scheduleRequery(now, suggestedDelay time.Duration) {
+	d := &o.discovery
+	if d.requeryAt != wire.Never {
+		return
+	}
+	delay := 2 * d.requeryDelay
+	if !d.hasJoined {
+		delay = d.requeryDelay + d.requeryDelay/4
+	}
+	d.requeryDelay = min(max(delay, suggestedDelay, minSearchDelay, 4*o.roundTrip), o.pace.refresh)
+	d.requeryAt = now + o.addJitter(d.requeryDelay)
+	o.wakeAt(d.requeryAt)
+}
+
+// needsBetterSample reports whether the links reflect a registry that was still small, or gossip.
+func (o *Overlay) needsBetterSample(quotas, counts stratumCounts) bool {
+	for s := range stratumCount {
+		if counts[s] < quotas[s] {
+			return true
+		}
+	}
+	return o.discovery.population < smallPopulation && IsRelay(o.config.Link) || slices.ContainsFunc(o.chosen, o.isProvisional)
 }
 
 // searchPeers asks for more descriptors while slots are free and every candidate has been tried:
@@ -213,6 +236,7 @@ func (o *Overlay) queryBootstrap(now time.Duration) {
 	}
 	if !isWaiting {
 		d.missingAnswerCount = 0
+		o.scheduleRequery(now, 0)
 	}
 }
 

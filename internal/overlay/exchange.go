@@ -129,6 +129,9 @@ func (o *Overlay) handleAnswer(now time.Duration, state *linkState, body []byte)
 		}
 		o.learnDescriptor(now, d, source, isTrusted, quota)
 	}
+	if isTrusted && reply.population >= maxDescriptorCount {
+		o.retireProvisionalLinks()
+	}
 	o.wakeAt(now)
 	return nil
 }
@@ -138,14 +141,11 @@ func (o *Overlay) completeContact(now time.Duration, c *contact, reply *answer) 
 	d := &o.discovery
 	c.isAnswered, c.candidate.failureCount = true, 0
 	c.needsRegistration = c.needsRegistration && (IsRelay(o.config.Link) || reply.needsLeaves)
+	if !d.hasJoined {
+		d.requeryAt, d.requeryDelay = wire.Never, 0
+	}
 	d.hasJoined, d.missingAnswerCount = true, max(0, d.missingAnswerCount-1)
-	if reply.population > d.population+d.population/4 {
-		d.requeryCredits = requeryCreditCount
-	}
-	if d.requeryAt == wire.Never && d.requeryCredits > 0 {
-		d.requeryCredits--
-		d.requeryAt = now + o.addJitter(max(reply.requeryDelay, minSearchDelay, 4*o.roundTrip))
-	}
+	o.scheduleRequery(now, reply.requeryDelay)
 	d.population = max(d.population, reply.population)
 	// A registry that has shrunk was lost in a restart, and attackers are the first to register again.
 	isTrusted = reply.population >= int(c.candidate.population/2)

@@ -5,7 +5,9 @@ import (
 	"net/netip"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/link"
 	"marrowbasin.example/quorumcast/internal/wire"
+	"marrowbasin.example/quorumcast/record"
 )
 
 // The link messages. Decoders ignore trailing bytes, so later versions can append fields.
@@ -19,8 +21,12 @@ const (
 // The bits of session.DialRequest.Purpose. A link without PurposeNeighbor is a visit.
 const (
 	PurposeNeighbor  byte = 1 << iota
-	PurposeUrgent         // the initiator has very few links, or the link is pinned
+	PurposeUrgent         // the initiator asks a full relay to evict a link, or a leaf to relay
 	purposePunchable      // the initiator's NAT, if any, allows hole punching
+
+	// The next three bits hold applicant.slotIndex.
+	slotIndexShift = 3
+	maxSlotIndex   = 7
 )
 
 // The flags of a query.
@@ -149,11 +155,47 @@ func encodeBool(value bool) byte {
 	return 0
 }
 
+// applicantClass is the coarse class of a peer that asks for a neighbor link. The values are part of the wire format.
+type applicantClass uint8
+
+const (
+	classPublic applicantClass = iota // public relay
+	classHub
+	classLeaf
+	classNAT // relay behind NAT
+
+	applicantClassCount
+)
+
+func getApplicantClass(class record.LinkClass) applicantClass {
+	switch {
+	case !IsRelay(class):
+		return classLeaf
+	case class.NAT:
+		return classNAT
+	case isHub(class):
+		return classHub
+	}
+	return classPublic
+}
+
 // applicant is what admission needs to know about a peer that asks for a neighbor link.
 type applicant struct {
-	serial                  uint32
-	isUrgent, isHub, isLeaf bool
+	serial   uint32
+	class    applicantClass
+	isUrgent bool
+	// slotIndex is the number of more important links that the applicant claims to have in the same stratum.
+	slotIndex uint8
 }
+
+// describeApplicant returns the initiator of an inbound link.
+func describeApplicant(l *link.Link) applicant {
+	certificate, purpose := l.Certificate(), l.Purpose()
+	return applicant{certificate.Serial, getApplicantClass(certificate.Link), purpose&PurposeUrgent != 0, getSlotIndex(purpose)}
+}
+
+// getSlotIndex returns the slot index in a purpose or in the flags of a ping.
+func getSlotIndex(flags byte) uint8 { return flags >> slotIndexShift & maxSlotIndex }
 
 // ping asks whether a peer is reachable and has a slot for the applicant. It is not authenticated.
 type ping struct {
@@ -163,10 +205,10 @@ type ping struct {
 
 func (p ping) appendTo(encoded []byte) []byte {
 	encoded = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(encoded, p.nonce), p.serial)
-	return append(encoded, encodeBool(p.isUrgent)|encodeBool(p.isHub)<<1|encodeBool(p.isLeaf)<<2)
+	return append(encoded, encodeBool(p.isUrgent)|byte(p.class)<<1|p.slotIndex<<slotIndexShift)
 }
 
 func readPing(reader *wire.Reader) ping {
 	nonce, serial, flags := reader.Uint32(), reader.Uint32(), reader.Byte()
-	return ping{nonce, applicant{serial, flags&1 != 0, flags&2 != 0, flags&4 != 0}}
+	return ping{nonce, applicant{serial, applicantClass(flags>>1) % applicantClassCount, flags&1 != 0, getSlotIndex(flags)}}
 }

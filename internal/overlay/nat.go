@@ -54,9 +54,13 @@ func (o *Overlay) listRendezvous() (addresses []netip.AddrPort) {
 	if !o.config.Link.NAT || !o.isReachable() {
 		return nil
 	}
-	for l, state := range o.links.All() {
-		if (state.isWelcomed || state.role == roleInbound) && !l.Certificate().Link.NAT && len(addresses) < maxRendezvousCount {
-			addresses = append(addresses, l.Address())
+	// Hubs go first: they have the largest budget for signals.
+	for _, isHubPass := range []bool{true, false} {
+		for l, state := range o.links.All() {
+			class := l.Certificate().Link
+			if (state.isWelcomed || state.role == roleInbound) && !class.NAT && isHub(class) == isHubPass && len(addresses) < maxRendezvousCount {
+				addresses = append(addresses, l.Address())
+			}
 		}
 	}
 	return addresses

@@ -83,6 +83,7 @@ type Overlay struct {
 	admission admission
 	discovery discovery
 	quality   quality
+	health    health
 	nat       natDetector
 	saver     saver
 
@@ -105,6 +106,7 @@ func New(now time.Duration, config Config) *Overlay {
 		roundTrip:    100*time.Millisecond + link.ComputeTransmitTime(4000, class.UplinkKbit),
 		signalBudget: wire.NewBudget(signalRate, 8+signalRate),
 		saver:        newSaver(),
+		health:       newHealth(now),
 	}
 	if isHub(class) {
 		o.book.limits[stratumHub] *= 2
@@ -161,12 +163,17 @@ func (o *Overlay) IsNeighbor(l *link.Link) bool {
 }
 
 // NextDeadline returns the time at which HandleTimer must be called.
-func (o *Overlay) NextDeadline() time.Duration { return min(o.maintainAt, o.admission.sweepAt) }
+func (o *Overlay) NextDeadline() time.Duration {
+	return min(o.maintainAt, o.admission.sweepAt, o.health.checkAt)
+}
 
 // HandleTimer runs the work that is due.
 func (o *Overlay) HandleTimer(now time.Duration) {
 	if now >= o.admission.sweepAt {
 		o.closeIdleInboundVisits(now)
+	}
+	if now >= o.health.checkAt {
+		o.checkHealth(now)
 	}
 	if now >= o.maintainAt {
 		o.maintainLinks(now)
@@ -178,6 +185,7 @@ func (o *Overlay) maintainLinks(now time.Duration) {
 	o.maintainAt = wire.Never
 	o.advanceAttempts(now)
 	o.checkQuality(now)
+	o.closeSurplus(now, nil)
 	o.connectPinned(now)
 	o.fillSlots(now)
 	o.discoverPeers(now)

@@ -208,20 +208,27 @@ func TestSilentLinksAreReplacedOnlyWhileFewLinksOffer(t *testing.T) {
 }
 
 // An attacker with many identities applies first and takes every inbound slot.
-func TestFullRelayAdmitsRecommendedApplicant(t *testing.T) {
+func TestFullRelayAdmitsOtherClassesAndRecommendedApplicants(t *testing.T) {
 	t.Parallel()
 	smallRelayLink := scenario.NewLink(minRelayKbit, 8000, 10)
 	f := newFleet(t, newScenario(120, newGroup("relay", 1, 1, smallRelayLink), newGroup("crowd", 40, 0, cellularLink, "symmetric")))
 	f.runUntil(0)
-	relay := f.nodes[0]
-	if limit := relay.admission.limit; relay.NeighborCount() < limit || relay.NeighborCount() > limit+limit/4 {
-		t.Fatalf("neighbor count %d, expected the inbound limit %d plus at most the reserve", relay.NeighborCount(), limit)
+	relay, now := f.nodes[0], f.getTime()
+	if relay.NeighborCount() != relay.admission.limit {
+		t.Fatalf("neighbor count %d, expected the inbound limit %d", relay.NeighborCount(), relay.admission.limit)
 	}
 	for serial := uint32(1000); serial < 1400; serial++ {
+		now += time.Second
 		affinity := computeAffinity(serial, relay.device.Certificate.Serial)
-		hasSlot, _ := relay.findSlot(f.getTime()+time.Duration(serial)*time.Second, applicant{serial: serial})
-		if affinity < protectedAffinity && !hasSlot || affinity > 1.0/evictionRatio && hasSlot {
-			t.Errorf("applicant %d with affinity %.3f: hasSlot %v", serial, affinity, hasSlot)
+		hasSlot, _ := relay.findSlot(now, applicant{serial: serial, class: classNAT, isUrgent: true})
+		if affinity < protectedCost && !hasSlot {
+			t.Errorf("recommended applicant %d, affinity %.3f: refused", serial, affinity)
+		}
+		if hasSlot, _ := relay.findSlot(now, applicant{serial: serial, class: classNAT}); hasSlot {
+			t.Errorf("applicant %d of the same class: accepted without being urgent", serial)
+		}
+		if hasSlot, victim := relay.findSlot(now, applicant{serial: serial, class: classLeaf}); !hasSlot || victim == nil {
+			t.Errorf("applicant %d of another class: hasSlot %v, victim %v, expected an eviction", serial, hasSlot, victim)
 		}
 	}
 }

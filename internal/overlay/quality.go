@@ -86,3 +86,15 @@ func (o *Overlay) checkQuality(now time.Duration) {
 		}
 	}
 }
+
+// isProvisional reports whether a chosen link rests on gossip alone, which attackers dominate.
+func (o *Overlay) isProvisional(state *linkState) bool {
+	return !state.candidate.isTrusted && !o.quality.isUseful(state)
+}
+
+// retireProvisionalLinks lets the sample of a bootstrap peer replace them.
+func (o *Overlay) retireProvisionalLinks() {
+	for _, state := range o.chosen {
+		state.isRetiring = state.isRetiring || o.isProvisional(state)
+	}
+}

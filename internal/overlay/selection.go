@@ -16,17 +16,13 @@ const (
 
 	// maxAttemptCount limits concurrent connection attempts.
 	maxAttemptCount = 24
-	// probeInterval is the least time between two probes of all neighbors.
-	probeInterval = 20 * time.Second
 )
 
 // selection holds the budgets for connection attempts, which bound the cost of a fleet that is full or unreachable.
 type selection struct {
 	urgentBudget   wire.Budget // fewer than minLinkCount links
-	deficitBudget  wire.Budget // fewer links than the quotas add up to
-	optionalBudget wire.Budget // a better link for an occupied slot
-	nextProbeAt    time.Duration
-	failureCount   int // attempts that have failed since the last confirmed link
+	deficitBudget  wire.Budget // fewer links than the quotas add up to, or a fresh candidate
+	optionalBudget wire.Budget // a retry for a better link in an occupied slot
 }
 
 func (s *selection) resetBudgets(p pace) {
@@ -36,14 +32,20 @@ func (s *selection) resetBudgets(p pace) {
 }
 
 // isUrgent reports whether the peer has so few links that it may miss an order.
-func (o *Overlay) isUrgent() bool { return len(o.chosen) < minLinkCount }
+func (o *Overlay) isUrgent() bool {
+	liveCount := 0
+	for _, state := range o.chosen {
+		liveCount += int(encodeBool(!o.health.isSuspect(state.link)))
+	}
+	return liveCount < minLinkCount
+}
 
 func (o *Overlay) getQuotas() stratumCounts { return getLinkQuotas(o.config.Link, o.canPunch()) }
 
-// countChosen returns the chosen links of each stratum that are not about to be replaced.
+// countChosen returns the chosen links of each stratum that are neither suspect nor about to be replaced.
 func (o *Overlay) countChosen() (counts stratumCounts) {
 	for _, state := range o.chosen {
-		if !state.isRetiring {
+		if !state.isRetiring && !o.health.isSuspect(state.link) {
 			counts[state.candidate.stratum]++
 		}
 	}
@@ -65,14 +67,17 @@ func (o *Overlay) fillSlots(now time.Duration) {
 	// A handshake takes about 5 kbit of the uplink.
 	activeLimit := max(2, int(min(o.config.Link.UplinkKbit/5, maxAttemptCount)))
 	for ; activeCount < activeLimit && len(o.attempts) < maxAttemptCount; activeCount++ {
+		c := o.selectCandidate(now, quotas, counts)
+		if c == nil {
+			return
+		}
 		budget := &o.selection.optionalBudget
 		if isUrgent {
 			budget = &o.selection.urgentBudget
-		} else if counts.getTotal() < quotas.getTotal() {
+		} else if counts.getTotal() < quotas.getTotal() || c.failureCount == 0 {
 			budget = &o.selection.deficitBudget
 		}
-		c := o.selectCandidate(now, quotas, counts)
-		if c == nil || !o.isDue(now, budget.ReadyAt(now, 1)) {
+		if !o.isDue(now, budget.ReadyAt(now, 1)) {
 			return
 		}
 		budget.Charge(now, 1)
@@ -136,7 +141,8 @@ func (o *Overlay) getStratumPreference(s stratum, quotas, counts stratumCounts) 
 	case s == stratumLeaf, total >= quotas.getTotal(), s == stratumNAT && o.config.Link.Metered && total >= 2*minLinkCount:
 		return preferNever
 	}
-	return preferBorrowed + counts[s] - quotas[s]
+	// Attackers are mostly public, so a tie goes to the peers behind NAT.
+	return preferBorrowed + 2*(counts[s]-quotas[s]) + int(encodeBool(s != stratumNAT))
 }
 
 func (o *Overlay) getMaxRetryDelay(isImportant bool) time.Duration {
@@ -156,7 +162,7 @@ func (o *Overlay) handleWelcome(now time.Duration, state *linkState, body []byte
 	if err := reader.Err(); err != nil || state.isWelcomed || state.role != roleChosen && state.role != rolePinned {
 		return err
 	}
-	state.isWelcomed, o.selection.failureCount = true, 0
+	state.isWelcomed = true
 	o.nat.addObservation(state.link.Certificate().Serial, observed)
 	c := state.candidate
 	c.failureCount, c.isFormer = 0, false
@@ -170,13 +176,13 @@ func (o *Overlay) handleWelcome(now time.Duration, state *linkState, body []byte
 }
 
 // closeSurplus closes confirmed links above the quotas: retiring ones first, then the newest of the stratum
-// with the largest surplus. It keeps newcomer.
+// with the largest surplus. It keeps newcomer, which may be nil.
 func (o *Overlay) closeSurplus(now time.Duration, newcomer *linkState) {
 	for quotas := o.getQuotas(); ; {
 		var victim *linkState
 		counts, welcomedCount, largestSurplus := o.countChosen(), 0, 0
 		for _, state := range o.chosen {
-			if !state.isWelcomed {
+			if !state.isWelcomed || o.health.isSuspect(state.link) {
 				continue
 			}
 			welcomedCount++
@@ -219,20 +225,6 @@ func (o *Overlay) handleChosenLoss(now time.Duration, state *linkState, reason l
 func (c *candidate) recordRefusal(now time.Duration) {
 	c.isFormer, c.failureCount = false, max(c.failureCount, 6)
 	c.recordFailure(now)
-}
-
-// probeNeighbors tests the other links after one has timed out, since a partition or an outage ends many at once.
-func (o *Overlay) probeNeighbors(now time.Duration) {
-	if now < o.selection.nextProbeAt {
-		return
-	}
-	o.selection.nextProbeAt = now + probeInterval
-	for l, state := range o.links.All() {
-		// The many inbound links of a public relay are tested when their slots are needed.
-		if (state.role != roleInbound || o.admission.limit <= maxTranslatedInboundCount) && now-l.LastHeard() > probeInterval/4 {
-			l.Probe()
-		}
-	}
 }
 
 // handleReconnection forgets the failures of an outage, which say nothing about the candidates.

@@ -1,0 +1,127 @@
+package overlay
+
+import (
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/link"
+	"marrowbasin.example/quorumcast/internal/wire"
+)
+
+const (
+	// maxTotalSilence without a packet from any neighbor starts a test of the links. It leaves half of
+	// the 30 s deadline for finding new ones. Metered peers cannot afford it, and rely on their digests.
+	maxTotalSilence = 15 * time.Second
+	// probeInterval is the least time between two tests of all neighbors.
+	probeInterval = 20 * time.Second
+)
+
+// healthStage is the progress of a test of the links.
+type healthStage uint8
+
+const (
+	stageIdle healthStage = iota
+	stageProbedOne
+	stageProbedThree
+	stageProbedAll
+)
+
+// health notices that the links have died, as in a partition, well before each of them has timed out.
+type health struct {
+	stage     healthStage
+	startedAt time.Duration // of the current test
+	checkAt   time.Duration
+	// probedAllAt is the time of the last test of all neighbors.
+	probedAllAt time.Duration
+	// suspectBefore marks links as dead until they are heard again: those last heard before this time.
+	suspectBefore time.Duration
+}
+
+func newHealth(now time.Duration) health {
+	return health{checkAt: now, probedAllAt: now - probeInterval, suspectBefore: now}
+}
+
+func (h *health) isSuspect(l *link.Link) bool { return l.LastHeard() < h.suspectBefore }
+
+func (h *health) hasRecentlyProbedAll(now time.Duration) bool {
+	return now < h.probedAllAt+probeInterval
+}
+
+// checkHealth probes more and more links while none answers.
+func (o *Overlay) checkHealth(now time.Duration) {
+	h := &o.health
+	if h.stage == stageProbedAll {
+		o.markSuspects(now)
+	}
+	var lastHeard time.Duration
+	for l, state := range o.links.All() {
+		if state.role.isNeighbor() {
+			lastHeard = max(lastHeard, l.LastHeard())
+		}
+	}
+	if h.stage != stageIdle && lastHeard >= h.startedAt {
+		h.stage = stageIdle
+	}
+	h.checkAt = now + max(1500*time.Millisecond, 4*o.roundTrip)
+	switch {
+	case o.config.Link.Metered:
+		h.checkAt = wire.Never
+	case o.neighborCount == 0:
+		h.stage, h.checkAt = stageIdle, now+maxTotalSilence
+	case h.stage == stageIdle && now < lastHeard+maxTotalSilence:
+		h.checkAt = lastHeard + maxTotalSilence
+	case h.stage == stageIdle:
+		h.stage, h.startedAt = stageProbedOne, now
+		o.probeRandomNeighbors(1)
+	case h.stage == stageProbedOne:
+		h.stage = stageProbedThree
+		o.probeRandomNeighbors(2)
+	default:
+		o.probeNeighbors(now)
+	}
+}
+
+// probeRandomNeighbors prefers public relays, which follow an address change and answer quickly.
+func (o *Overlay) probeRandomNeighbors(count int) {
+	for range count {
+		var selected *link.Link
+		bestScore := -1.0
+		for l, state := range o.links.All() {
+			class := l.Certificate().Link
+			score := o.config.Random.Float64() + float64(encodeBool(!class.NAT)+encodeBool(IsRelay(class))+2*encodeBool(l.IsResponsive()))
+			if state.role.isNeighbor() && score > bestScore {
+				selected, bestScore = l, score
+			}
+		}
+		selected.Probe()
+	}
+}
+
+// probeNeighbors tests all links, after total silence or after one has timed out.
+func (o *Overlay) probeNeighbors(now time.Duration) {
+	h := &o.health
+	if h.hasRecentlyProbedAll(now) {
+		return
+	}
+	h.stage, h.probedAllAt, h.checkAt = stageProbedAll, now, now+max(2*time.Second, 6*o.roundTrip)
+	for l, state := range o.links.All() {
+		// The many inbound links of a public relay are tested when their slots are needed.
+		if (state.role != roleInbound || o.admission.limit <= maxTranslatedInboundCount) && now-l.LastHeard() > probeInterval/4 {
+			l.Probe()
+		}
+	}
+}
+
+// markSuspects ends a test of all links. If too few have answered, the others no longer count,
+// so their replacement starts at once. They stay open, since the cause may be a short radio fade.
+func (o *Overlay) markSuspects(now time.Duration) {
+	h, answeredCount := &o.health, 0
+	since := h.probedAllAt - probeInterval/4
+	for _, state := range o.chosen {
+		answeredCount += int(encodeBool(state.link.LastHeard() >= since))
+	}
+	if h.stage = stageIdle; answeredCount < min(minLinkCount, len(o.chosen)) {
+		h.suspectBefore = since
+		o.restartSearch(now)
+		o.wakeAt(now)
+	}
+}

@@ -17,6 +17,11 @@ const (
 	// A class takes a slot from another that holds shareTolerance times as much of its share.
 	shareTolerance = 1.5
 
+	// scarcityFactor multiplies the inbound limit of a public peer that finds almost no public relays.
+	scarcityFactor = 4
+	// maxSpurCount limits the leaves that a leaf serves although it has relays.
+	maxSpurCount = 3
+
 	// maxInboundSilence is the time after which a full relay tests whether an inbound link is still alive.
 	maxInboundSilence = 30 * time.Second
 
@@ -76,7 +81,7 @@ func (a *admission) countSharedSlots(class applicantClass) int {
 }
 
 // findVictimClass reports whether a slot is free for class. If not, it returns the class that must give up one.
-func (a *admission) findVictimClass(class applicantClass) (isFree bool, victimClass applicantClass) {
+func (a *admission) findVictimClass(class applicantClass, limit int) (isFree bool, victimClass applicantClass) {
 	occupiedCount, victimClass := 0, class
 	largestLoad := shareTolerance * float64(a.countSharedSlots(class)+1) / classShares[class]
 	for other := range applicantClassCount {
@@ -86,7 +91,7 @@ func (a *admission) findVictimClass(class applicantClass) (isFree bool, victimCl
 			victimClass, largestLoad = other, load
 		}
 	}
-	return occupiedCount < a.limit || class == classHub && a.counts[class] < a.hubLimit, victimClass
+	return occupiedCount < limit || class == classHub && a.counts[class] < a.hubLimit, victimClass
 }
 
 // computeCost orders the applicants of one class at a relay; the highest cost is evicted first.
@@ -96,10 +101,11 @@ func (who applicant) computeCost(relay uint32) float64 {
 
 // findSlot reports whether an applicant would be accepted, and the link that would be evicted for it, if any.
 func (o *Overlay) findSlot(now time.Duration, who applicant) (hasSlot bool, victim *linkState) {
-	if o.bans.contains(now, who.serial) || !IsRelay(o.config.Link) && !o.mustLeafRelay(who) {
+	limit := o.getInboundLimit(who)
+	if limit == 0 || o.bans.contains(now, who.serial) {
 		return false, nil
 	}
-	isFree, victimClass := o.admission.findVictimClass(who.class)
+	isFree, victimClass := o.admission.findVictimClass(who.class, limit)
 	if isFree {
 		return true, nil
 	}
@@ -122,10 +128,21 @@ func (o *Overlay) findSlot(now time.Duration, who applicant) (hasSlot bool, vict
 	return victim != nil, victim
 }
 
-// mustLeafRelay reports whether a leaf serves an applicant: only if one of the two evidently lacks relays.
-func (o *Overlay) mustLeafRelay(who applicant) bool {
-	counts := o.countChosen()
-	return who.isUrgent && (who.class == classLeaf || counts.getTotal()-counts[stratumLeaf] < minLinkCount)
+// getInboundLimit returns the number of shared slots for an applicant. A peer that finds few public relays
+// concludes that others find few too, and takes more links: slow delivery is better than none.
+func (o *Overlay) getInboundLimit(who applicant) int {
+	counts, limit := o.countChosen(), o.admission.limit
+	isScarce := counts[stratumHub]+counts[stratumPublic] < minLinkCount/2
+	if isScarce && !o.config.Link.NAT {
+		limit = min(scarcityFactor*limit, maxInboundCount)
+	}
+	switch {
+	case IsRelay(o.config.Link), who.isUrgent && isScarce:
+		return limit
+	case who.isUrgent && who.class == classLeaf:
+		return maxSpurCount
+	}
+	return 0
 }
 
 // probeSilentInbound frees the slots of peers that a partition or a power loss has removed without notice.

@@ -73,6 +73,7 @@ func TestUnusualFleetsConnect(t *testing.T) {
 		"two leaves":       {newGroup("seed", 1, 1, lteMLink, "metered"), newGroup("other", 1, 0, lteMLink, "metered", "symmetric")},
 		"only radio":       {newGroup("radio", 24, 2, radioLink)},
 		"only metered":     {newGroup("public", 3, 1, lteMLink, "metered"), newGroup("cone", 45, 0, lteMLink, "metered", "nat")},
+		"few reachable":    {newGroup("public", 6, 1, lteMLink, "metered"), newGroup("symmetric", 40, 0, lteMLink, "metered", "symmetric")},
 		"one public peer":  {newGroup("seed", 1, 1, cellularLink), newGroup("cone", 20, 0, cellularLink, "nat")},
 		"leaf is the seed": {newGroup("seed", 1, 1, lteMLink), newGroup("router", 8, 0, cellularLink)},
 	} {
@@ -211,11 +212,12 @@ func TestSilentLinksAreReplacedOnlyWhileFewLinksOffer(t *testing.T) {
 func TestFullRelayAdmitsOtherClassesAndRecommendedApplicants(t *testing.T) {
 	t.Parallel()
 	smallRelayLink := scenario.NewLink(minRelayKbit, 8000, 10)
-	f := newFleet(t, newScenario(120, newGroup("relay", 1, 1, smallRelayLink), newGroup("crowd", 40, 0, cellularLink, "symmetric")))
+	f := newFleet(t, newScenario(120, newGroup("relay", 4, 1, smallRelayLink), newGroup("crowd", 40, 0, cellularLink, "symmetric")))
 	f.runUntil(0)
-	relay, now := f.nodes[0], f.getTime()
-	if relay.NeighborCount() != relay.admission.limit {
-		t.Fatalf("neighbor count %d, expected the inbound limit %d", relay.NeighborCount(), relay.admission.limit)
+	// The relay that chose the most links itself does not consider relays scarce.
+	relay, now := slices.MaxFunc(f.listGroup("relay"), func(a, b *node) int { return len(a.chosen) - len(b.chosen) }), f.getTime()
+	if count := relay.NeighborCount() - len(relay.chosen); count < relay.admission.limit {
+		t.Fatalf("inbound link count %d, expected the limit %d", count, relay.admission.limit)
 	}
 	for serial := uint32(1000); serial < 1400; serial++ {
 		now += time.Second

@@ -28,6 +28,7 @@ func (d *Daemon) startServers() error {
 		if err != nil {
 			return fmt.Errorf("metrics.listen: %w", err)
 		}
+		d.options.Logger.Info("serving metrics", "address", listener.Addr().String())
 		mux := http.NewServeMux()
 		mux.Handle("GET /metrics", api.NewMetricsHandler(d, d.consumers))
 		d.goroutines.Go(func() { d.serveHTTP(listener, mux) })

@@ -126,11 +126,14 @@ func connectBroker(ctx context.Context, options Options) (*paho.Client, error) {
 		return nil, err
 	}
 	broker := paho.NewClient(paho.ClientConfig{Conn: packets.NewThreadSafeConn(connection)})
-	_, err = broker.Connect(ctx, &paho.Connect{
+	response, err := broker.Connect(ctx, &paho.Connect{
 		ClientID: options.ClientID, CleanStart: true, KeepAlive: keepAliveSeconds,
 		Username: options.Username, UsernameFlag: options.Username != "",
 		Password: []byte(options.Password), PasswordFlag: options.Password != "",
 	})
+	if err != nil && response != nil {
+		err = fmt.Errorf("%w: %s", err, (&packets.Connack{ReasonCode: response.ReasonCode}).Reason())
+	}
 	return broker, err // Connect closes the connection on failure.
 }
 

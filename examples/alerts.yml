@@ -1,0 +1,55 @@
+# Prometheus alert rules for peers that are scraped under the job "quorumcast".
+groups:
+  - name: quorumcast
+    rules:
+      - alert: QuorumcastDown
+        expr: up{job="quorumcast"} == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "The peer at {{ $labels.instance }} does not answer."
+      - alert: QuorumcastCannotDeliver
+        expr: quorumcast_problem{code=~"disk_write_failed|fork|certificate_refused"} == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} reports {{ $labels.code }}; 'quorumcast status' gives the next step."
+      - alert: QuorumcastIsolated
+        expr: quorumcast_neighbors == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has no neighbors and receives no orders."
+      - alert: QuorumcastNeedsAttention
+        expr: quorumcast_problem{code=~"log_damaged|unsealed_orders|revocations_omitted"} == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} reports {{ $labels.code }}; 'quorumcast status' gives the next step."
+      - alert: QuorumcastNotSynchronized
+        expr: quorumcast_synchronized == 0 and quorumcast_neighbors > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has been catching up for 10 minutes."
+      - alert: QuorumcastOldGeneration
+        expr: quorumcast_generation < on (job) group_left max by (job) (quorumcast_generation)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has missed a rotation."
+      - alert: QuorumcastOrderFailed
+        expr: increase(quorumcast_consumer_results_total{result="failed"}[10m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Consumer {{ $labels.consumer }} on {{ $labels.instance }} failed to apply an order."
+      - alert: QuorumcastConsumerStalled
+        expr: quorumcast_consumer_unread_orders > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "Consumer {{ $labels.consumer }} on {{ $labels.instance }} has had unread orders for 5 minutes."
+      - alert: QuorumcastForgeriesReceived
+        expr: increase(quorumcast_bans_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "An enrolled device sent an invalid record to {{ $labels.instance }}; its log names the device."

@@ -1,0 +1,74 @@
+#!/usr/bin/env python3
+"""Apply orders to an SQLite database exactly once, with the standard library only.
+
+Usage: consumer.py DATA_DIRECTORY DATABASE
+
+The effect of an order and its ID are committed in one transaction, so an
+attempt that is repeated after a crash is recognized and has no second effect.
+"""
+
+import base64
+import contextlib
+import http.client
+import json
+import os
+import socket
+import sqlite3
+import sys
+import time
+
+CONSUMER_PATH = "/v1/consumers/python-example"
+
+
+def call_api(data_directory, method, path, request=None):
+    """Return the decoded response, or None if it is empty. Wait while the daemon is down."""
+    while True:
+        try:
+            with contextlib.closing(http.client.HTTPConnection("localhost")) as connection:
+                connection.sock = socket.socket(socket.AF_UNIX)
+                connection.sock.connect(os.path.join(data_directory, "api.sock"))
+                connection.request(method, path, request and json.dumps(request))
+                response = connection.getresponse()
+                status, body = response.status, response.read()
+        except (OSError, http.client.HTTPException) as error:
+            status, body = 503, str(error).encode()
+        if status < 300:
+            return json.loads(body) if body else None
+        if status != 503:
+            sys.exit(f"{method} {path}: {body.decode()}")
+        print(f"waiting for the daemon: {body.decode()}", file=sys.stderr)
+        time.sleep(1)
+
+
+def apply_order(database, order):
+    """Raise ValueError if the payload is not a percentage."""
+    percent = int(base64.b64decode(order["payload"]))
+    if not 0 <= percent <= 100:
+        raise ValueError(f"opening is {percent}%, expected 0 to 100")
+    with database:
+        if database.execute("INSERT OR IGNORE INTO applied VALUES (?)", (order["id"],)).rowcount:
+            database.execute("INSERT OR REPLACE INTO opening VALUES (?, ?)", (order["subject"], percent))
+            print(f"set {order['subject']!r} to {percent}%", flush=True)
+
+
+def run_consumer(data_directory, database_path):
+    database = sqlite3.connect(database_path)
+    database.execute("CREATE TABLE IF NOT EXISTS applied (order_id TEXT PRIMARY KEY)")
+    database.execute("CREATE TABLE IF NOT EXISTS opening (subject TEXT PRIMARY KEY, percent INTEGER)")
+    epoch = call_api(data_directory, "PUT", CONSUMER_PATH, {"subjects": ["intake/*"]})["epoch"]
+    while True:
+        order = call_api(data_directory, "POST", f"{CONSUMER_PATH}/next?epoch={epoch}")
+        if order is None:
+            continue
+        acknowledgement = {"id": order["id"], "result": "applied"}
+        try:
+            apply_order(database, order)
+        except ValueError as error:
+            acknowledgement.update(result="failed", reason=str(error))
+        call_api(data_directory, "POST", f"{CONSUMER_PATH}/ack?epoch={epoch}", acknowledgement)
+
+
+if __name__ == "__main__":
+    if len(sys.argv) != 3:
+        sys.exit(__doc__)
+    run_consumer(sys.argv[1], sys.argv[2])

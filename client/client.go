@@ -65,6 +65,13 @@ func (c *Client) GetChain(ctx context.Context) (armoredChain []byte, err error) 
 	return armoredChain, err
 }
 
+// PinChain makes the peer follow a text-armored chain that the caller vouches
+// for, and clears its fork alarm. It returns the status after the change.
+func (c *Client) PinChain(ctx context.Context, armoredChain []byte) (status Status, err error) {
+	err = c.Call(ctx, http.MethodPost, "/v1/chain/pin", armoredChain, &status)
+	return status, err
+}
+
 // Call makes one request to any endpoint of the API. A request of type []byte
 // is sent as is, and any other non-nil request as JSON. Likewise, a response of
 // type *[]byte receives the body as is, and any other non-nil response is

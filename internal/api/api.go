@@ -31,6 +31,8 @@ type Peer interface {
 	Publish(context.Context, *record.File) (client.PublishResult, error)
 	GetStatus() client.Status
 	GetChain() *record.Chain
+	// PinChain returns once the pinned chain is on disk.
+	PinChain(context.Context, *record.Chain) error
 }
 
 type server struct {
@@ -53,6 +55,7 @@ func NewHandler(peer Peer, log *delivery.Log, consumers *delivery.Consumers) htt
 	add("POST /v1/records", s.servePublish)
 	add("GET /v1/status", s.serveStatus)
 	add("GET /v1/chain", s.serveChain)
+	add("POST /v1/chain/pin", s.servePin)
 	add("GET /v1/orders", s.serveOrders, "after", "limit")
 	add("GET /v1/orders/{id}", s.serveOrder)
 	add("GET /v1/orders/{id}/record", s.serveOrderRecord)
@@ -128,6 +131,21 @@ func (s *server) serveStatus(writer http.ResponseWriter, _ *http.Request) error 
 func (s *server) serveChain(writer http.ResponseWriter, _ *http.Request) error {
 	writeText(writer, s.peer.GetChain().Armor())
 	return nil
+}
+
+func (s *server) servePin(writer http.ResponseWriter, request *http.Request) error {
+	text, err := readBody(request, record.MaxFileSize)
+	if err != nil {
+		return err
+	}
+	chain, err := record.ParseChain(text)
+	if err != nil {
+		return client.NewError(client.CodeRefused, "%v", err)
+	}
+	if err := s.peer.PinChain(request.Context(), chain); err != nil {
+		return err
+	}
+	return s.serveStatus(writer, request)
 }
 
 func readBody(request *http.Request, maxSize int64) ([]byte, error) {

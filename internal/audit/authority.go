@@ -53,13 +53,17 @@ func (e *Evidence) AddRecord(file *record.File) error {
 			e.AddPage(page)
 		}
 	case record.TypeSupplement:
-		for _, id := range file.Amendment().AdoptedOrders {
-			e.adopted[id] = true
-		}
+		e.adoptOrders(file.Amendment().AdoptedOrders)
 	default:
 		return fmt.Errorf("the record is of type %s, expected a rotation or a supplement", file.Type())
 	}
 	return nil
+}
+
+func (e *Evidence) adoptOrders(ids []record.OrderID) {
+	for _, id := range ids {
+		e.adopted[id] = true
+	}
 }
 
 // Verify returns nil if a peer with the same chain would accept the record's

@@ -11,7 +11,7 @@ import (
 )
 
 func newChainCommand() *cobra.Command {
-	return newParentCommand("chain", "Work with a peer's chain of administrator generations", newChainExportCommand())
+	return newParentCommand("chain", "Work with a peer's chain of administrator generations", newChainExportCommand(), newChainPinCommand())
 }
 
 func newChainExportCommand() *cobra.Command {
@@ -32,7 +32,8 @@ func newChainExportCommand() *cobra.Command {
 				return err
 			}
 			// A stale peer must not return an administrator to keys that were removed.
-			if existing, err := readChainFile(outputPath); err == nil && !chain.Contains(existing.Generation(), existing.HeadHash()) {
+			existing, err := readChainFile(outputPath)
+			if err == nil && !chain.Contains(existing.Generation(), existing.HeadHash()) {
 				return fmt.Errorf("%s holds generation %d of %q, which this peer's chain (generation %d) does not contain; "+
 					"export from a peer that is up to date, or choose another --out", outputPath, existing.Generation(), existing.Name(), chain.Generation())
 			}
@@ -41,6 +42,10 @@ func newChainExportCommand() *cobra.Command {
 			}
 			fmt.Fprintf(command.OutOrStdout(), "Wrote %s: network %s, generation %d, head %s\n",
 				display.Escape(outputPath), display.Escape(chain.Name()), chain.Generation(), chain.HeadHash())
+			if chain.Generation() > 1 && (existing == nil || existing.Generation() < chain.Generation()) {
+				fmt.Fprintf(command.OutOrStdout(), "Next, if the replaced keys still exist: publish an order of generation %d, and at several peers run\n"+
+					"  quorumcast rotation confirm --data DIR --out FILE\n", chain.Generation())
+			}
 			return nil
 		},
 	}

@@ -167,11 +167,11 @@ func (d *recordDescription) print(output io.Writer, isFull bool) {
 	}
 }
 
-// summarize returns one line that identifies the record within a batch.
-func (d *recordDescription) summarize() string {
-	summary := d.Type + " " + formatFingerprint(d.ID)
-	if d.orderDescription != nil {
-		summary += "  " + display.Escape(d.Subject)
+// summarizeRecord returns one line that identifies file within a batch.
+func summarizeRecord(file *record.File) string {
+	summary := file.Type().String() + " " + formatFingerprint(file.ID())
+	if header := file.Header(); header != nil {
+		summary += "  " + display.Escape(header.Subject)
 	}
 	return summary
 }

@@ -9,6 +9,7 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/display"
 	"marrowbasin.example/quorumcast/internal/keyfile"
+	"marrowbasin.example/quorumcast/internal/roster"
 	"marrowbasin.example/quorumcast/internal/safefile"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -27,6 +28,14 @@ func readOptionalChainFile(path string) (*record.Chain, error) {
 		return nil, nil
 	}
 	return readChainFile(path)
+}
+
+// readOptionalRoster returns nil for an empty path.
+func readOptionalRoster(path string) (*roster.Roster, error) {
+	if path == "" {
+		return nil, nil
+	}
+	return roster.Load(path)
 }
 
 // readRecordFile reads an armored order, rotation, revocation or supplement,

@@ -12,16 +12,27 @@ import (
 
 // saveDraft writes a new record, and shows it with the next command. fleet may be nil.
 func saveDraft(output io.Writer, chain *record.Chain, chainPath string, item batchItem, fleet *roster.Roster) error {
-	description, err := describeRecord(chain, item.file)
-	if err != nil {
-		return err
-	}
 	if err := writeRecordFile(item.path, item.file); err != nil {
 		return err
 	}
-	description.nameDevices(fleet)
-	description.print(output, false)
+	if err := printRecord(output, chain, item, fleet, false); err != nil {
+		return err
+	}
 	return printNextStep(output, chain, chainPath, []batchItem{item})
+}
+
+// printRecord shows everything that a signer must review. fleet may be nil.
+func printRecord(output io.Writer, chain *record.Chain, item batchItem, fleet *roster.Roster, isFull bool) error {
+	description, err := describeRecord(chain, item.file)
+	if err != nil {
+		return fmt.Errorf("%s: %w", item.path, err)
+	}
+	description.nameDevices(fleet)
+	description.print(output, isFull)
+	if item.file.Type() == record.TypeSupplement {
+		return printAdoptedOrders(output, chain, item, isFull)
+	}
+	return nil
 }
 
 // reportProgress shows whose signatures each record has, and the next command.

@@ -46,8 +46,11 @@ func newRootCommand() *cobra.Command {
 	addCommandGroup(root, "Create, sign and check records:",
 		newOrderCommand(), newSignCommand(), newMergeCommand(), newInspectCommand(), newVerifyCommand())
 
+	addCommandGroup(root, "Change who is trusted:",
+		newRotationCommand(), newRevocationCommand(), newSupplementCommand())
+
 	addCommandGroup(root, "Run and operate a peer:",
-		newDemoCommand(), newRunCommand(), newPublishCommand(), newStatusCommand(), newChainCommand())
+		newDemoCommand(), newRunCommand(), newPublishCommand(), newStatusCommand(), newDoctorCommand(), newChainCommand(), newAuditCommand())
 
 	addCommandGroup(root, "Read and act on orders:",
 		newLogCommand(), newCurrentCommand(), newConsumerCommand())

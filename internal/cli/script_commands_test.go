@@ -32,12 +32,20 @@ var scriptCommands = map[string]func(script *testscript.TestScript, isNegated bo
 	},
 	// generate-keys NAME... writes unencrypted key pairs.
 	"generate-keys": generateKeys,
-	// sign-with RECORD KEY... signs against the chain "chain".
-	"sign-with": func(script *testscript.TestScript, _ bool, arguments []string) {
-		for _, key := range arguments[1:] {
-			script.Check(script.Exec("quorumcast", "sign", "--chain", "chain", "--key", key, "--yes", arguments[0]))
+	// enroll NAME... creates data directories, with the serial numbers that end their names.
+	"enroll": func(script *testscript.TestScript, _ bool, names []string) {
+		for _, name := range names {
+			script.Check(script.Exec("quorumcast", "device", "enroll", "--chain", "chain", "--enrollment-key", "enroll", "--roster", "roster.csv",
+				"--name", name, "--serial", name[strings.LastIndex(name, "-")+1:], "--data", name))
 		}
 	},
+	// sign-order RECORD KEY... drafts an order whose subject is RECORD, and signs it against the chain "chain".
+	"sign-order": func(script *testscript.TestScript, _ bool, arguments []string) {
+		script.Check(script.Exec("quorumcast", "order", "create", "--chain", "chain", "--subject", arguments[0], "--payload", "enroll.pub", "--out", arguments[0]))
+		signRecord(script, false, arguments)
+	},
+	// sign-with RECORD KEY... signs against the chain "chain".
+	"sign-with": signRecord,
 	// write-bytes FILE GO_STRING [COUNT] writes the unquoted string COUNT times.
 	"write-bytes": func(script *testscript.TestScript, _ bool, arguments []string) {
 		text, err := strconv.Unquote(`"` + arguments[1] + `"`)
@@ -83,5 +91,11 @@ func generateKeys(script *testscript.TestScript, _ bool, names []string) {
 		if Execute([]string{"key", "generate", "--no-passphrase", "--out", script.MkAbs(name)}, nil, &output, &output) != 0 {
 			script.Fatalf("generate key %s: %s", name, &output)
 		}
+	}
+}
+
+func signRecord(script *testscript.TestScript, _ bool, arguments []string) {
+	for _, key := range arguments[1:] {
+		script.Check(script.Exec("quorumcast", "sign", "--chain", "chain", "--key", key, "--yes", arguments[0]))
 	}
 }

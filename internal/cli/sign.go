@@ -11,7 +11,6 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/ceremony"
 	"marrowbasin.example/quorumcast/internal/keyfile"
-	"marrowbasin.example/quorumcast/internal/roster"
 	"marrowbasin.example/quorumcast/internal/safefile"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -217,23 +216,17 @@ func suggestAbandoning(err error, options *signOptions) error {
 
 // reviewBatch shows every record and, for several, an index of them.
 func reviewBatch(output io.Writer, chain *record.Chain, batch []batchItem, options *signOptions) error {
-	var fleet *roster.Roster
-	if options.rosterPath != "" {
-		var err error
-		if fleet, err = roster.Load(options.rosterPath); err != nil {
-			return err
-		}
+	fleet, err := readOptionalRoster(options.rosterPath)
+	if err != nil {
+		return err
 	}
 	var summaries []string
 	for _, item := range batch {
-		description, err := describeRecord(chain, item.file)
-		if err != nil {
-			return fmt.Errorf("%s: %w", item.path, err)
+		if err := printRecord(output, chain, item, fleet, options.isFull); err != nil {
+			return err
 		}
-		description.nameDevices(fleet)
-		description.print(output, options.isFull)
 		fmt.Fprintln(output)
-		summaries = append(summaries, description.summarize())
+		summaries = append(summaries, summarizeRecord(item.file))
 	}
 	if len(summaries) > 1 {
 		for index, summary := range summaries {

@@ -1,14 +1,12 @@
 package daemon
 
 import (
-	"fmt"
 	"iter"
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/datadir"
 	"marrowbasin.example/quorumcast/internal/delivery"
-	"marrowbasin.example/quorumcast/internal/store"
 )
 
 // ReadOrdersOffline is client.Client.ReadOrders without a daemon. It changes no
@@ -22,24 +20,16 @@ func ReadOrdersOffline(directory datadir.Directory, afterCursor string) iter.Seq
 }
 
 func scanOrdersOffline(directory datadir.Directory, afterCursor string, yield func(client.Order, error) bool) error {
-	certificate, err := directory.LoadCertificate()
-	if err != nil {
-		return fmt.Errorf("%w; check --data", err)
-	}
-	chain, err := directory.LoadChain()
+	snapshot, err := OpenSnapshot(directory)
 	if err != nil {
 		return err
 	}
+	defer snapshot.Close()
 	config, err := directory.LoadConfig()
 	if err != nil {
 		return err
 	}
-	orderStore, err := store.Open(store.Config{Directory: directory.StorePath(), Network: chain.NetworkID(), ReadOnly: true})
-	if err != nil {
-		return err
-	}
-	defer func() { _ = orderStore.Close() }() // Read-only.
-	log := delivery.NewLog(orderStore, certificate.Groups, getTrustedClock(config, time.Now))
+	log := delivery.NewLog(snapshot.Store, snapshot.Certificate.Groups, getTrustedClock(config, time.Now))
 	afterSequence, err := log.ResolveCursor(afterCursor)
 	if err != nil {
 		return err

@@ -19,21 +19,35 @@ const publishTimeout = 2 * time.Minute
 // Publish hands a record to the core, and returns once it is on disk. A record
 // that fails verification yields an error with client.CodeRefused.
 func (d *Daemon) Publish(ctx context.Context, file *record.File) (client.PublishResult, error) {
+	isDuplicate, err := d.submit(ctx, func(now time.Duration, core *peer.Peer, token uint64) { core.Publish(now, token, file) })
+	if err != nil {
+		return client.PublishResult{}, err
+	}
+	return client.PublishResult{Type: file.Type().String(), ID: file.ID().String(), Duplicate: isDuplicate}, nil
+}
+
+// PinChain makes the peer follow chain, and returns once that is on disk.
+func (d *Daemon) PinChain(ctx context.Context, chain *record.Chain) error {
+	_, err := d.submit(ctx, func(now time.Duration, core *peer.Peer, token uint64) { core.Pin(now, token, chain) })
+	return err
+}
+
+// submit calls start with a new token, and waits for the core's PublishResult.
+func (d *Daemon) submit(ctx context.Context, start func(now time.Duration, core *peer.Peer, token uint64)) (isDuplicate bool, err error) {
 	var token uint64
 	results := make(chan peer.PublishResult, 1)
 	d.Call(func(now time.Duration, core *peer.Peer) {
 		d.loop.lastToken++
 		token = d.loop.lastToken
 		d.loop.publishWaiters[token] = results
-		core.Publish(now, token, file)
+		start(now, core, token)
 	})
-	var err error
 	select {
 	case result := <-results:
 		if result.Err != nil {
-			return client.PublishResult{}, classifyPublishError(result.Err)
+			return false, classifyPublishError(result.Err)
 		}
-		return client.PublishResult{Type: file.Type().String(), ID: file.ID().String(), Duplicate: result.Duplicate}, nil
+		return result.Duplicate, nil
 	case <-ctx.Done():
 		err = context.Cause(ctx)
 	case <-d.ctx.Done():
@@ -42,7 +56,7 @@ func (d *Daemon) Publish(ctx context.Context, file *record.File) (client.Publish
 		err = fmt.Errorf("timeout after %s", publishTimeout)
 	}
 	d.Call(func(time.Duration, *peer.Peer) { delete(d.loop.publishWaiters, token) })
-	return client.PublishResult{}, fmt.Errorf("the record is not confirmed on disk: %w; publish it again, here or at another peer", err)
+	return false, fmt.Errorf("the record is not confirmed on disk: %w; publish it again, here or at another peer", err)
 }
 
 // classifyPublishError separates a bad record from a bad disk.

@@ -25,7 +25,8 @@ const (
 type publication struct {
 	result    PublishResult
 	file      *record.File
-	accepted  bool // only the disk is awaited
+	pinned    *record.Chain // instead of file, for a Pin call
+	accepted  bool          // only the disk is awaited
 	expiresAt time.Duration
 }
 
@@ -37,6 +38,17 @@ func (p *Peer) Publish(now time.Duration, token uint64, file *record.File) {
 	if file.Type() == record.TypeOrder {
 		waiting.result.ID = record.OrderID(file.ID())
 	}
+	p.startPublication(now, waiting)
+}
+
+// Pin makes the peer follow a chain that an operator vouches for; see chainsync.Synchronizer.Pin.
+// Exactly one PublishResult with token follows.
+func (p *Peer) Pin(now time.Duration, token uint64, chain *record.Chain) {
+	p.setTime(now)
+	p.startPublication(now, &publication{result: PublishResult{Token: token}, pinned: chain, expiresAt: now + publishTimeout})
+}
+
+func (p *Peer) startPublication(now time.Duration, waiting *publication) {
 	if len(p.publications) >= maxPublicationCount {
 		waiting.result.Err = fmt.Errorf("%d published records are waiting for the chain or the disk; try again later", maxPublicationCount)
 		p.pending.PublishResults = append(p.pending.PublishResults, waiting.result)
@@ -49,11 +61,11 @@ func (p *Peer) Publish(now time.Duration, token uint64, file *record.File) {
 func (p *Peer) advancePublication(now time.Duration, waiting *publication) bool {
 	result := &waiting.result
 	if !waiting.accepted {
-		result.Duplicate, result.Err = p.acceptRecord(now, waiting.file)
+		result.Duplicate, result.Err = p.acceptRecord(now, waiting)
 		waiting.accepted = result.Err == nil
 	}
 	durable := p.chain.IsSaved()
-	if waiting.file.Type() == record.TypeOrder {
+	if waiting.file != nil && waiting.file.Type() == record.TypeOrder {
 		durable = p.ledger.IsDurable(result.ID)
 	}
 	if (waiting.accepted && !durable) || chainsync.IsTemporary(result.Err) {
@@ -72,7 +84,11 @@ func (p *Peer) advancePublication(now time.Duration, waiting *publication) bool 
 }
 
 // acceptRecord verifies an order even if it is held, so a bad copy is never reported as published.
-func (p *Peer) acceptRecord(now time.Duration, file *record.File) (duplicate bool, err error) {
+func (p *Peer) acceptRecord(now time.Duration, waiting *publication) (duplicate bool, err error) {
+	if waiting.pinned != nil {
+		return false, p.chain.Pin(now, waiting.pinned)
+	}
+	file := waiting.file
 	if file.Type() != record.TypeOrder {
 		return p.chain.Publish(now, file)
 	}

@@ -1,0 +1,109 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"marrowbasin.example/quorumcast/internal/audit"
+	"marrowbasin.example/quorumcast/internal/datadir"
+	"marrowbasin.example/quorumcast/internal/display"
+	"marrowbasin.example/quorumcast/record"
+)
+
+func newAuditCommand() *cobra.Command {
+	return newParentCommand("audit", "Archive a peer's orders, and verify the archive offline", newAuditExportCommand(), newAuditVerifyCommand())
+}
+
+func newAuditExportCommand() *cobra.Command {
+	var dataPath, archivePath string
+	command := &cobra.Command{
+		Use:   "export --data DIR --out ARCHIVE",
+		Short: "Add a peer's chain, signed orders and signed delivery log to an archive directory",
+		Long: `Add a peer's chain, signed orders and signed delivery log to an archive directory.
+
+The daemon may be running. Nothing is removed from the archive, so a daily export
+keeps orders beyond the peer's 30 days. Several peers can share one archive.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			result, err := audit.Export(datadir.Directory(dataPath), archivePath, time.Now())
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(command.OutOrStdout(), "Deliveries: %d; orders added: %d; pruned or damaged before any export: %d\nNext: quorumcast audit verify --network %s %s\n",
+				result.DeliveryCount, result.AddedCount, result.UnavailableCount, result.Network, quoteArguments(archivePath))
+			return nil
+		},
+	}
+	addDataFlag(command, &dataPath)
+	command.Flags().StringVar(&archivePath, "out", "", "`ARCHIVE` directory to create or extend")
+	requireFlags(command, "out")
+	return command
+}
+
+func newAuditVerifyCommand() *cobra.Command {
+	var networkText string
+	var isJSON, isListed bool
+	command := &cobra.Command{
+		Use:   "verify --network ID ARCHIVE",
+		Short: "Verify an archive from the genesis fingerprint alone",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, paths []string) error {
+			var network record.NetworkID
+			if err := network.UnmarshalText([]byte(networkText)); err != nil {
+				return fmt.Errorf("--network: %w", err)
+			}
+			report, err := audit.VerifyArchive(paths[0], network)
+			if err != nil {
+				return err
+			}
+			if !isJSON {
+				printAuditReport(command.OutOrStdout(), report, isListed)
+			} else if err := writeJSON(command.OutOrStdout(), report); err != nil {
+				return err
+			}
+			if len(report.Failures) > 0 {
+				return fmt.Errorf("%s is not valid: %s, the first being %s", paths[0], formatCount(len(report.Failures), "failure"), report.Failures[0])
+			}
+			return nil
+		},
+	}
+	command.Flags().StringVar(&networkText, "network", "", "genesis fingerprint `ID`, from a source other than the archive")
+	command.Flags().BoolVar(&isListed, "list", false, "list each order with its signers and deliveries")
+	command.Flags().BoolVar(&isJSON, "json", false, "print JSON, with every order")
+	requireFlags(command, "network")
+	return command
+}
+
+func printAuditReport(output io.Writer, report *audit.Report, isListed bool) {
+	fmt.Fprintf(output, "Chain: generation %d, head %s\n", report.Generation, report.Head)
+	for _, log := range report.Logs {
+		fmt.Fprintf(output, "Log of %s (key %s) at %s: %d deliveries, %d not archived\n",
+			display.Escape(log.Device), log.DeviceKey, log.ExportedAt, log.DeliveryCount, log.UnavailableCount)
+	}
+	counts := map[audit.Standing]int{}
+	for _, order := range report.Orders {
+		if counts[order.Standing]++; isListed {
+			fmt.Fprintf(output, "ORDER %s\n", order.ID)
+			printField(output, "Subject", `"%s"`, display.Escape(order.Subject))
+			printField(output, "Issued", "%s", order.IssuedAt)
+			printField(output, "Signers", "%s (generation %d, %s)", joinEscaped(order.Signers), order.Generation, order.Standing)
+			for _, device := range slices.Sorted(maps.Keys(order.DeliveredAt)) {
+				printField(output, "Delivered", "%s at %s", order.DeliveredAt[device], display.Escape(device))
+			}
+		}
+	}
+	for _, failure := range report.Failures {
+		fmt.Fprintf(output, "FAIL %s\n", display.Escape(failure))
+	}
+	var parts []string
+	for _, standing := range []audit.Standing{audit.StandingCurrent, audit.StandingSealed, audit.StandingAdopted, audit.StandingAttested} {
+		parts = append(parts, fmt.Sprintf("%d %s", counts[standing], standing))
+	}
+	fmt.Fprintf(output, "Verified %s: %s\n", formatCount(len(report.Orders), "order"), strings.Join(parts, ", "))
+}

@@ -1,0 +1,199 @@
+package cli
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"marrowbasin.example/quorumcast/internal/ceremony"
+	"marrowbasin.example/quorumcast/internal/datadir"
+	"marrowbasin.example/quorumcast/internal/display"
+	"marrowbasin.example/quorumcast/internal/safefile"
+	"marrowbasin.example/quorumcast/record"
+)
+
+func newRotationAbandonCommand() *cobra.Command {
+	var chainPath, keyPath string
+	var isConfirmed bool
+	command := &cobra.Command{
+		Use:   "abandon --chain CHAIN --key FILE [--yes] (ROTATION_ID | RECORD)",
+		Short: "Give up a signed draft, so that this key may sign another successor",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			chain, err := readChainFile(chainPath)
+			if err != nil {
+				return err
+			}
+			var id record.Hash
+			var draft *record.File
+			if id.UnmarshalText([]byte(arguments[0])) != nil {
+				if draft, err = readRecordFile(arguments[0]); err != nil {
+					return err
+				}
+				id = draft.ID()
+			}
+			history := ceremony.LocateHistory(keyPath)
+			if err := checkAbandonable(chain, history, id); err != nil {
+				return err
+			}
+			output := command.OutOrStdout()
+			fmt.Fprintf(output, "A signature cannot be withdrawn. If rotation %s is ever published\n"+
+				"as well as its replacement, the fleet forks. Make sure that no peer has it, and that every copy is deleted.\n", id)
+			if draft != nil {
+				if _, err := chain.VerifyFile(draft, nil); err == nil {
+					fmt.Fprintln(output, "WARNING: this draft is fully signed, so anyone with a copy can publish it. Publishing it and then rotating again is safer.")
+				}
+			}
+			if !isConfirmed {
+				if err := newPrompter(command).confirm("Abandon it?"); err != nil {
+					return err
+				}
+			}
+			if err := history.Abandon(id); err != nil {
+				return err
+			}
+			fmt.Fprintf(output, "Abandoned. Generation %d and this key stay in force.\nNext: quorumcast sign --chain %s --key %s NEW_DRAFT\n",
+				chain.Generation(), quoteArguments(chainPath), quoteArguments(keyPath))
+			return nil
+		},
+	}
+	command.Flags().StringVar(&chainPath, "chain", "", "`CHAIN` file, freshly exported")
+	command.Flags().StringVar(&keyPath, "key", "", "key `FILE` that signed the draft")
+	command.Flags().BoolVarP(&isConfirmed, "yes", "y", false, "do not ask for confirmation")
+	requireFlags(command, "chain", "key")
+	return command
+}
+
+func checkAbandonable(chain *record.Chain, history ceremony.History, id record.Hash) error {
+	for _, generation := range chain.ListGenerations() {
+		if generation.Hash == id {
+			return fmt.Errorf("rotation %s is in the chain as generation %d and cannot be abandoned; draft the next rotation instead", id, generation.Number)
+		}
+	}
+	successors, err := history.ListSuccessors()
+	if err == nil && !slices.ContainsFunc(successors, func(successor ceremony.Successor) bool { return successor.Rotation == id }) {
+		return fmt.Errorf("%s has no rotation %s, so this key has nothing to abandon; check --key", history, id)
+	}
+	return err
+}
+
+func newRotationConfirmCommand() *cobra.Command {
+	var dataPath, outputPath string
+	command := &cobra.Command{
+		Use:   "confirm --data DIR --out FILE",
+		Short: "At a peer, sign a confirmation that it holds the rotation and an order of the new generation",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			content, generation, err := ceremony.Confirm(datadir.Directory(dataPath))
+			if err != nil {
+				return fmt.Errorf("--data %s: %w", dataPath, err)
+			}
+			if err := writeOutputFile(outputPath, content); err != nil {
+				return err
+			}
+			fmt.Fprintf(command.OutOrStdout(), "%s confirms generation %d.\nNext: with the confirmations of %d peers, each administrator whose key was replaced runs\n"+
+				"  quorumcast rotation erase --chain CHAIN --key OLD_KEY CONFIRMATION...\n", display.Escape(outputPath), generation, ceremony.DefaultConfirmationCount)
+			return nil
+		},
+	}
+	addDataFlag(command, &dataPath)
+	command.Flags().StringVar(&outputPath, "out", "", "confirmation `FILE` to write")
+	requireFlags(command, "out")
+	return command
+}
+
+type eraseOptions struct {
+	chainPath, keyPath string
+	dataPaths          []string
+	peerCount          uint
+	isConfirmed        bool
+}
+
+func newRotationEraseCommand() *cobra.Command {
+	var options eraseOptions
+	command := &cobra.Command{
+		Use:   "erase --chain CHAIN --key FILE [--yes] CONFIRMATION...",
+		Short: "Erase a replaced administrator key, once several peers have confirmed the rotation",
+		Long: `Erase a replaced administrator key, once several peers have confirmed the rotation.
+
+Peers that missed the rotation still trust the old keys, so a quorum of them must
+not survive. The key is erased only if the chain has dropped it, and distinct
+peers confirm that they hold that rotation and an order signed by the new keys.`,
+		RunE: func(command *cobra.Command, paths []string) error { return runRotationErase(command, paths, &options) },
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.chainPath, "chain", "", "`CHAIN` file that includes the rotation")
+	flags.StringVar(&options.keyPath, "key", "", "old private key `FILE`")
+	flags.StringArrayVar(&options.dataPaths, "data", nil, "take a confirmation directly from the data `DIR` of a local peer (repeatable)")
+	flags.UintVar(&options.peerCount, "peers", ceremony.DefaultConfirmationCount, "number `N` of peers that must confirm, at least 1")
+	flags.BoolVarP(&options.isConfirmed, "yes", "y", false, "do not ask for confirmation")
+	requireFlags(command, "chain", "key")
+	return command
+}
+
+func runRotationErase(command *cobra.Command, confirmationPaths []string, options *eraseOptions) error {
+	chain, err := readChainFile(options.chainPath)
+	if err != nil {
+		return err
+	}
+	key, publicKey, err := openAdministratorKey(options.keyPath)
+	if err != nil {
+		return err
+	}
+	defer key.Close()
+	if !key.HasPrivateFile() {
+		return fmt.Errorf("%s is a public key; give the private key file", options.keyPath)
+	}
+	erasure, err := ceremony.NewErasure(chain, publicKey)
+	if err == nil {
+		err = collectConfirmations(erasure, confirmationPaths, options)
+	}
+	if err != nil {
+		return fmt.Errorf("%s is not erased: %w", options.keyPath, suggestNextStep(err))
+	}
+	output := command.OutOrStdout()
+	fmt.Fprintf(output, "KEY %s\n", display.Escape(options.keyPath))
+	printField(output, "Administrator", "%s %s", publicKey.Fingerprint(), display.Escape(erasure.Owner))
+	printField(output, "Dropped", "from generation %d of %s", erasure.DroppedAt, display.Escape(chain.Name()))
+	for _, device := range erasure.Devices {
+		printField(output, "Confirmed by", "%s, serial %d", display.Escape(device.Name), device.Serial)
+	}
+	if !options.isConfirmed {
+		if err := newPrompter(command).confirm("Erase this key for good? It must have no other use."); err != nil {
+			return err
+		}
+	}
+	if wasLoaded, err := key.RemoveFromAgent(); err != nil {
+		return fmt.Errorf("remove the key from ssh-agent: %w; stop the agent and run this command again", err)
+	} else if wasLoaded {
+		fmt.Fprintln(output, "Removed the key from ssh-agent.")
+	}
+	if err := safefile.Erase(options.keyPath); err != nil {
+		return err
+	}
+	fmt.Fprintf(output, "Erased %s.\nNext: erase every backup of it in the same way.\n", display.Escape(options.keyPath))
+	return nil
+}
+
+func collectConfirmations(erasure *ceremony.Erasure, paths []string, options *eraseOptions) error {
+	for index, path := range slices.Concat(paths, options.dataPaths) {
+		var content []byte
+		var err error
+		if index < len(paths) {
+			content, err = safefile.Read(path, ceremony.MaxConfirmationSize)
+		} else {
+			content, _, err = ceremony.Confirm(datadir.Directory(path))
+		}
+		if err == nil {
+			err = erasure.AddConfirmation(content)
+		}
+		if err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	if required := max(1, options.peerCount); uint(len(erasure.Devices)) < required {
+		return fmt.Errorf("%d of %d distinct peers have confirmed; run 'quorumcast rotation confirm' at more peers", len(erasure.Devices), required)
+	}
+	return nil
+}

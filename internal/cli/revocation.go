@@ -1,0 +1,91 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"marrowbasin.example/quorumcast/internal/roster"
+	"marrowbasin.example/quorumcast/internal/safefile"
+	"marrowbasin.example/quorumcast/record"
+)
+
+type revocationOptions struct {
+	chainPath, rosterPath, reason, outputPath string
+	certificatePaths                          []string
+	hasReplacedKeys                           bool
+}
+
+func newRevocationCommand() *cobra.Command {
+	var options revocationOptions
+	create := &cobra.Command{
+		Use:   "create --chain CHAIN [--roster FILE] --out RECORD DEVICE...",
+		Short: "Draft the permanent revocation of device keys",
+		Long: `Draft the permanent revocation of device keys.
+
+A DEVICE is a public key of 64 hexadecimal digits or, with --roster, a name. A name
+selects the device's current key and the keys that it replaced.`,
+		RunE: func(command *cobra.Command, devices []string) error {
+			chain, err := readChainFile(options.chainPath)
+			if err != nil {
+				return err
+			}
+			fleet, err := readOptionalRoster(options.rosterPath)
+			if err != nil {
+				return err
+			}
+			keys, err := selectDeviceKeys(devices, fleet, &options)
+			if err != nil {
+				return err
+			}
+			file, err := record.NewRevocationFile(chain, time.Now().UnixMilli(), options.reason, keys)
+			if err != nil {
+				return err
+			}
+			return saveDraft(command.OutOrStdout(), chain, options.chainPath, batchItem{options.outputPath, file}, fleet)
+		},
+	}
+	flags := create.Flags()
+	flags.StringVar(&options.chainPath, "chain", "", "current `CHAIN` file")
+	flags.StringVar(&options.rosterPath, "roster", "", "roster `FILE`, to select devices by name")
+	flags.BoolVar(&options.hasReplacedKeys, "replaced", false, "revoke every key that the roster lists as replaced")
+	flags.StringArrayVar(&options.certificatePaths, "certificate", nil, "revoke the key in the certificate `FILE` (repeatable)")
+	flags.StringVar(&options.reason, "reason", "", "`TEXT` for the signers and for auditors")
+	flags.StringVar(&options.outputPath, "out", "", "`RECORD` file to write")
+	requireFlags(create, "chain", "out")
+	return newParentCommand("revocation", "Exclude stolen or replaced devices", create)
+}
+
+func selectDeviceKeys(devices []string, fleet *roster.Roster, options *revocationOptions) (keys []record.DeviceKey, err error) {
+	if fleet == nil {
+		fleet = &roster.Roster{}
+	}
+	for _, argument := range devices {
+		var key record.DeviceKey
+		if device := fleet.FindByName(argument); device != nil && device.HasDeviceKey() {
+			keys = append(append(keys, device.DeviceKey), device.ReplacedKeys...)
+		} else if key.UnmarshalText([]byte(argument)) == nil {
+			keys = append(keys, key)
+		} else {
+			return nil, fmt.Errorf("%q is neither a key of 64 hexadecimal digits nor the name of an enrolled device in --roster", argument)
+		}
+	}
+	for _, path := range options.certificatePaths {
+		certificate, err := safefile.Parse(path, record.MaxFileSize, record.ParseCertificate)
+		if err != nil {
+			return nil, err
+		}
+		keys = append(keys, certificate.DeviceKey)
+	}
+	if options.hasReplacedKeys {
+		for _, device := range fleet.Devices() {
+			keys = append(keys, device.ReplacedKeys...)
+		}
+	}
+	if len(keys) == 0 {
+		return nil, errors.New("no device is selected; give a key, a name with --roster, --certificate, or --replaced with a roster that has replaced keys")
+	}
+	return keys, nil
+}

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"cmp"
 	"crypto/ecdh"
 	"crypto/ed25519"
 	"crypto/hkdf"
@@ -17,15 +18,25 @@ const (
 	flagMetered
 )
 
-// maxBitRate, 1 Tbit/s, bounds a certified link rate.
-const maxBitRate = 1e12
+// Bounds of a certified link class.
+const (
+	MinRateKbit = 1
+	MinMTU      = 576
+	maxBitRate  = 1e12
+)
 
-// LinkClass is what an operator knows about a device's access link. Zero means not stated.
-// A certificate rounds rates to 1 bit/s.
+// LinkClass is what an operator knows about a device's access link. A certificate states both rates,
+// rounded to 1 bit/s, and the MTU, because peers derive their timers and packet sizes from them.
 type LinkClass struct {
 	UplinkKbit, DownlinkKbit float64
 	MTU                      int
 	NAT, Metered             bool
+}
+
+// WithDefaults replaces zero rates and a zero MTU with those of an ordinary wired link.
+func (c LinkClass) WithDefaults() LinkClass {
+	c.UplinkKbit, c.DownlinkKbit, c.MTU = cmp.Or(c.UplinkKbit, 20_000), cmp.Or(c.DownlinkKbit, 50_000), cmp.Or(c.MTU, 1280)
+	return c
 }
 
 // Certificate binds a device's keys to its identity. An enrollment key signs it.
@@ -64,7 +75,7 @@ func (c *Certificate) SetKeys(device ed25519.PrivateKey) {
 	_, c.LinkKey = DeriveLinkKey(device)
 }
 
-// IssueCertificate signs template with a current enrollment key of the chain.
+// IssueCertificate signs template with a current enrollment key of the chain. It applies LinkClass.WithDefaults.
 func (c *Chain) IssueCertificate(template Certificate, enrollmentKey ssh.Signer) (*Certificate, error) {
 	certificate, err := c.signCertificate(template, enrollmentKey)
 	if err != nil {
@@ -78,7 +89,7 @@ func (c *Chain) signCertificate(template Certificate, enrollmentKey ssh.Signer) 
 	if err != nil {
 		return nil, err
 	}
-	template.Issuer = key.IssuerID()
+	template.Issuer, template.Link = key.IssuerID(), template.Link.WithDefaults()
 	issuer := c.head.findEnrollmentKey(template.Issuer)
 	if issuer == nil {
 		return nil, fmt.Errorf("%w: %s is not an enrollment key of generation %d", ErrUnknownIssuer, key.Fingerprint(), c.head.Number)
@@ -129,6 +140,9 @@ func DecodeCertificate(encoded []byte) (*Certificate, error) {
 	c.Link.UplinkKbit = float64(d.readVarint("uplink rate in bit/s", maxBitRate)) / 1000
 	c.Link.DownlinkKbit = float64(d.readVarint("downlink rate in bit/s", maxBitRate)) / 1000
 	c.Link.MTU = d.readCount("MTU", math.MaxUint16)
+	if min(c.Link.UplinkKbit, c.Link.DownlinkKbit) < MinRateKbit || c.Link.MTU < MinMTU {
+		d.fail(ErrMalformed, "link class %+v, expected rates of at least %d kbit/s and an MTU of at least %d", c.Link, MinRateKbit, MinMTU)
+	}
 	c.Extensions = d.readExtensions()
 	for i := range c.Extensions {
 		c.Extensions[i].Value = append([]byte{}, c.Extensions[i].Value...)

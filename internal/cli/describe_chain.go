@@ -186,9 +186,9 @@ type certificateDescription struct {
 	Region       string           `json:"region,omitempty"`
 	Groups       []string         `json:"groups,omitempty"`
 	DeviceKey    record.DeviceKey `json:"device_key"`
-	UplinkKbit   float64          `json:"uplink_kbit,omitempty"`
-	DownlinkKbit float64          `json:"downlink_kbit,omitempty"`
-	MTU          int              `json:"mtu,omitempty"`
+	UplinkKbit   float64          `json:"uplink_kbit"`
+	DownlinkKbit float64          `json:"downlink_kbit"`
+	MTU          int              `json:"mtu"`
 	NAT          bool             `json:"nat"`
 	Metered      bool             `json:"metered"`
 	Operator     bool             `json:"operator"`
@@ -206,15 +206,13 @@ func (d *certificateDescription) print(output io.Writer) {
 	fmt.Fprintf(output, "DEVICE %s\n", display.Escape(d.Name))
 	printField(output, "Serial", "%d", d.Serial)
 	printField(output, "Device key", "%s", d.DeviceKey)
+	printField(output, "Link", "%.10g kbit/s up, %.10g kbit/s down, MTU %d", d.UplinkKbit, d.DownlinkKbit, d.MTU)
 	for _, field := range []struct {
 		label, value string
 		isStated     bool
 	}{
 		{"Region", display.Escape(d.Region), d.Region != ""},
 		{"Groups", joinEscaped(d.Groups), len(d.Groups) > 0},
-		{"Uplink", fmt.Sprintf("%.10g kbit/s", d.UplinkKbit), d.UplinkKbit != 0},
-		{"Downlink", fmt.Sprintf("%.10g kbit/s", d.DownlinkKbit), d.DownlinkKbit != 0},
-		{"MTU", fmt.Sprint(d.MTU), d.MTU != 0},
 		{"NAT", "yes", d.NAT},
 		{"Metered", "yes", d.Metered},
 		{"Operator", "yes", d.Operator},

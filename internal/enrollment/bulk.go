@@ -157,7 +157,7 @@ func (i *Issuer) publishRow(row *bulkRow, staging, outputDirectory string) error
 	stagedPath, finalPath := filepath.Join(staging, row.getOutputName()), filepath.Join(outputDirectory, row.getOutputName())
 	if row.keyDirectory != "" {
 		installed, err := row.keyDirectory.LoadCertificate()
-		if err != nil || !i.isCurrent(installed, row.device.Certificate) {
+		if err != nil || !i.isCurrent(installed, row.entry.Certificate) {
 			err = row.keyDirectory.Install(i.buildIdentity(row), i.Bootstrap)
 		}
 		if err != nil || string(row.keyDirectory) == finalPath {

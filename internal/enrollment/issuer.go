@@ -174,7 +174,7 @@ func (i *Issuer) completeKeys(device *roster.Device) bool {
 // entry's Issued is nil if it needs a new certificate.
 func (i *Issuer) register(device roster.Device) (*roster.Device, Change, error) {
 	change := ChangeAdded
-	device.Issued, device.ReplacedKeys = nil, nil
+	device.Issued, device.ReplacedKeys, device.Link = nil, nil, device.Link.WithDefaults()
 	if existing := i.roster.FindBySerial(device.Serial); existing != nil && existing.HasDeviceKey() {
 		device.ReplacedKeys = existing.ReplacedKeys
 		switch {

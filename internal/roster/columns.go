@@ -12,11 +12,9 @@ import (
 	"marrowbasin.example/quorumcast/record"
 )
 
-// Bounds of a link class. Zero means "not stated".
+// Upper bounds of a link class. An empty cell selects the default.
 const (
-	minMTU      = 576
 	maxMTU      = 1500
-	minRateKbit = 1
 	maxRateKbit = 1e8
 )
 
@@ -138,7 +136,7 @@ func parseSerial(d *Device, cell string) error {
 }
 
 func parseMTU(d *Device, cell string) error {
-	mtu, err := parseInteger(cell, minMTU, maxMTU)
+	mtu, err := parseInteger(cell, record.MinMTU, maxMTU)
 	d.Link.MTU = int(mtu)
 	return err
 }
@@ -154,8 +152,8 @@ func newRateColumn(name string, field func(*Device) *float64) column {
 				return errors.New("ambiguous number; write it without a thousands separator, and with at most two decimals")
 			}
 			rate, err := strconv.ParseFloat(strings.Replace(cell, ",", ".", 1), 64)
-			if isInRange := rate >= minRateKbit && rate <= maxRateKbit; err != nil || !isInRange {
-				return fmt.Errorf("expected kbit/s from %d to %.0f, without a unit or thousands separators", minRateKbit, maxRateKbit)
+			if isInRange := rate >= record.MinRateKbit && rate <= maxRateKbit; err != nil || !isInRange {
+				return fmt.Errorf("expected kbit/s from %d to %.0f, without a unit or thousands separators", record.MinRateKbit, maxRateKbit)
 			}
 			*field(d) = rate
 			return nil

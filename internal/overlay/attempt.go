@@ -16,6 +16,8 @@ import (
 const (
 	// pingRoundCount rounds without a pong end an attempt. At 20% loss, that happens to 5% of live peers.
 	pingRoundCount = 3
+	// configuredRoundCount outlasts a burst of loss, for a configured address that nothing can replace.
+	configuredRoundCount = 8
 	// overdueRoundCount rounds without a pong make an attempt unlikely to succeed.
 	overdueRoundCount = 2
 
@@ -59,7 +61,11 @@ func (o *Overlay) advanceAttempts(now time.Duration) {
 // runRound sends the next pings of an attempt, or ends it.
 func (o *Overlay) runRound(now time.Duration, a *attempt) {
 	c := a.candidate
-	if a.roundCount++; a.roundCount > pingRoundCount {
+	roundLimit := uint8(pingRoundCount)
+	if a.role == rolePinned || a.role == roleBootstrap && (!o.discovery.hasJoined || o.isUrgent()) {
+		roundLimit = configuredRoundCount
+	}
+	if a.roundCount++; a.roundCount > roundLimit {
 		if a.nextRoundAt = wire.Never; !a.isDialing {
 			o.failAttempt(now, a)
 		}

@@ -18,6 +18,9 @@ const (
 	// A relay that has joined fewer than smallPopulation peers queries again, to mix with those that join later.
 	smallPopulation = 512
 
+	// maxJoinFailureCount failures of a bootstrap address start a slow backoff, if the peer has other neighbors.
+	maxJoinFailureCount = 40
+
 	// minSearchDelay is the first delay before a peer with free slots asks for more descriptors.
 	minSearchDelay = 500 * time.Millisecond
 	// visitCheckInterval is how often the initiator of a visit checks whether it can end.
@@ -116,19 +119,13 @@ func (o *Overlay) discoverPeers(now time.Duration) {
 	o.endVisits(now)
 }
 
-// scheduleRequery backs off slowly before the first answer, since attackers may be the only neighbors until then.
+// scheduleRequery sets the time of the next check of needsBetterSample, with exponential backoff.
 func (o *Overlay) scheduleRequery(now, suggestedDelay time.Duration) {
-	d := &o.discovery
-	if d.requeryAt != wire.Never {
-		return
+	if d := &o.discovery; d.requeryAt == wire.Never {
+		d.requeryDelay = min(max(2*d.requeryDelay, suggestedDelay, minSearchDelay, 4*o.roundTrip), o.pace.refresh)
+		d.requeryAt = now + o.addJitter(d.requeryDelay)
+		o.wakeAt(d.requeryAt)
 	}
-	delay := 2 * d.requeryDelay
-	if !d.hasJoined {
-		delay = d.requeryDelay + d.requeryDelay/4
-	}
-	d.requeryDelay = min(max(delay, suggestedDelay, minSearchDelay, 4*o.roundTrip), o.pace.refresh)
-	d.requeryAt = now + o.addJitter(d.requeryDelay)
-	o.wakeAt(d.requeryAt)
 }
 
 // needsBetterSample reports whether the links reflect a registry that was still small, or gossip.
@@ -197,7 +194,8 @@ func (o *Overlay) visitFreshPeer(now time.Duration) {
 }
 
 // queryBootstrap contacts bootstrap peers until the round has its answers. A peer with neighbors
-// tries each address once in a round. A peer without neighbors does not stop.
+// tries each address once in a round. A peer without neighbors does not stop, and one that has not joined
+// tries for minutes, since attackers may be its only neighbors.
 func (o *Overlay) queryBootstrap(now time.Duration) {
 	d := &o.discovery
 	if d.missingAnswerCount == 0 {
@@ -225,7 +223,8 @@ func (o *Overlay) queryBootstrap(now time.Duration) {
 			if c.inUse || c.serial == o.config.Certificate.Serial || (c.failureCount > 0) != hasFailed || o.findContact(c) != nil {
 				continue
 			}
-			if o.neighborCount > 0 && hasFailed && now-c.failedAt < max(urgentRetryDelay, 40*o.roundTrip) {
+			isPersistent := o.neighborCount == 0 || !d.hasJoined && c.failureCount < maxJoinFailureCount
+			if !isPersistent && hasFailed && now-c.failedAt < max(urgentRetryDelay, 40*o.roundTrip) {
 				continue
 			}
 			isWaiting = true

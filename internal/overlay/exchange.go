@@ -113,7 +113,7 @@ func (o *Overlay) handleAnswer(now time.Duration, state *linkState, body []byte)
 		state.candidate.failureCount = 0
 	}
 	// Everybody knows the bootstrap peers, so they are candidates only while there are few others.
-	if index >= 0 && reply.population < maxDescriptorCount {
+	if index >= 0 && countStratum(reply.descriptors, stratumPublic) < sampleSizes[stratumPublic] {
 		o.learnDescriptor(now, describeLink(l, nil), source, isTrusted, maxDescriptorCount)
 	}
 	for _, d := range reply.descriptors {
@@ -134,6 +134,13 @@ func (o *Overlay) handleAnswer(now time.Duration, state *linkState, body []byte)
 	}
 	o.wakeAt(now)
 	return nil
+}
+
+func countStratum(descriptors []descriptor, s stratum) (count int) {
+	for _, d := range descriptors {
+		count += int(encodeBool(d.stratum == s))
+	}
+	return count
 }
 
 // completeContact records the answer of a bootstrap peer, and reports whether its sample represents the fleet.

@@ -75,6 +75,7 @@ func TestUnusualFleetsConnect(t *testing.T) {
 		"only metered":     {newGroup("public", 3, 1, lteMLink, "metered"), newGroup("cone", 45, 0, lteMLink, "metered", "nat")},
 		"few reachable":    {newGroup("public", 6, 1, lteMLink, "metered"), newGroup("symmetric", 40, 0, lteMLink, "metered", "symmetric")},
 		"one public peer":  {newGroup("seed", 1, 1, cellularLink), newGroup("cone", 20, 0, cellularLink, "nat")},
+		"one relay":        {newGroup("seed", 1, 1, cellularLink), newGroup("symmetric", 100, 0, lteMLink, "symmetric")},
 		"leaf is the seed": {newGroup("seed", 1, 1, lteMLink), newGroup("router", 8, 0, cellularLink)},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -1,14 +1,17 @@
-// Package broadcast spreads live orders: eager push of whole orders along a spanning tree, and lazy
-// announcements on the other links, which repair the tree (Plumtree).
+// Package broadcast spreads live orders.
 //
-// A peer relays only what it has verified, and does not wait for its disk. The package does no I/O and is not
-// safe for concurrent use.
+// Envelopes are pushed on the links that the receiver has chosen, and announced on the others. A large body is
+// erasure coded. The receiver grants each of several neighbors a share of its pieces, checks every piece against the
+// signed root, and forwards it before the body is complete. A peer relays only what it has verified, and does not
+// wait for its disk. docs/protocol-broadcast.md describes the protocol.
+//
+// The package does no I/O and is not safe for concurrent use.
 package broadcast
 
 import (
-	"encoding/binary"
+	"cmp"
 	"errors"
-	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -19,114 +22,208 @@ import (
 	"marrowbasin.example/quorumcast/record"
 )
 
-// The message kinds.
-const (
-	// KindPush carries a length-prefixed envelope, then the body if the payload is not inline.
-	KindPush = wire.KindBroadcast + iota
-	// KindAnnounce carries the 8-byte prefix of an order ID.
-	KindAnnounce
-	// KindRequest carries a prefix. It asks for that order, and makes the link eager.
-	KindRequest
-	// KindPrune is empty. It makes the link lazy.
-	KindPrune
-)
-
-const (
-	// maxAnnouncedCount limits the announcements of unknown orders that are kept for one neighbor.
-	maxAnnouncedCount = 128
-	// announcementLifetime is how long an unanswered request is remembered. Reconciliation repairs the rest.
-	announcementLifetime = 30 * time.Second
-)
-
 // Config configures a Broadcaster.
 type Config struct {
-	Ledger *ledger.Ledger
-	Link   record.LinkClass
-	// OnOffered reports that a neighbor pushed an order, and whether it was the first to.
+	Endpoint      *link.Endpoint
+	Ledger        *ledger.Ledger
+	Link          record.LinkClass
+	Random        *rand.Rand
+	PublicKeyCost time.Duration
+	// EncodePieces and DecodePayload default to the methods of record.BodyCommitment.
+	EncodePieces  func(*record.BodyCommitment, []byte) ([][]byte, error)
+	DecodePayload func(*record.BodyCommitment, [][]byte) ([]byte, error)
+	// OnOffered reports that a neighbor pushed or announced a verified order, and whether it was the first to.
 	OnOffered func(now time.Duration, l *link.Link, first bool)
 }
 
+// neighbor is the state of one link that carries orders.
 type neighbor struct {
-	lazy           bool
-	announcedCount int
-}
-
-// missingOrder is an order that neighbors have announced, but that has not arrived.
-type missingOrder struct {
-	prefix         uint64
-	announcers     []*link.Link
-	requestedCount int // the first so many announcers were asked
-	deadline       time.Duration
+	link    *link.Link
+	class   *record.LinkClass
+	isRelay bool
+	// What the neighbor asked of this peer.
+	pushCopies    uint8
+	pushVersion   uint64
+	requestCredit int // each announcement permits one request
+	// What this peer asked of the neighbor, and how the neighbor responded.
+	subscription   subscription
+	announcedCount int     // its entries in Broadcaster.missing
+	reliability    float64 // recent share of granted pieces that it delivered in time
 }
 
 // Broadcaster is one peer's part of the broadcast protocol.
 type Broadcaster struct {
 	config    Config
-	neighbors link.Table[neighbor]
-	missing   []*missingOrder
-	deadline  time.Duration
+	byLink    link.Table[neighbor]
+	neighbors []*neighbor // fastest uplink first, which is the order in which they get an envelope
+
+	pushBudget    wire.Budget // bytes
+	requestBudget wire.Budget // bytes of requested envelopes
+	encodeBudget  wire.Budget // bodies
+	missing       map[uint64]*missingOrder
+	transfers     []*transfer // oldest first
+	fetches       []*transfer // storage for getFetches
+
+	orderCount                 int // since the subscriptions were last reviewed
+	subscriptionVersion        uint64
+	lastPieceAt, bestRoundTrip time.Duration
+
+	reviewAt, requestAt, grantAt, releaseAt time.Duration
 }
 
 // New returns a Broadcaster without neighbors.
-func New(config Config) *Broadcaster { return &Broadcaster{config: config, deadline: wire.Never} }
+func New(config Config) *Broadcaster {
+	if config.EncodePieces == nil {
+		config.EncodePieces = (*record.BodyCommitment).EncodePieces
+	}
+	if config.DecodePayload == nil {
+		config.DecodePayload = (*record.BodyCommitment).DecodePayload
+	}
+	b := &Broadcaster{
+		config: config, pushBudget: newPushBudget(config.Link), requestBudget: newRequestBudget(config.Link),
+		encodeBudget: newEncodeBudget(config.PublicKeyCost),
+		reviewAt:     wire.Never, requestAt: wire.Never, grantAt: wire.Never, releaseAt: wire.Never,
+	}
+	config.Ledger.Subscribe(b.handleAccepted)
+	return b
+}
 
 // AddNeighbor makes l carry orders.
-func (b *Broadcaster) AddNeighbor(_ time.Duration, l *link.Link) { b.neighbors.Add(l) }
+func (b *Broadcaster) AddNeighbor(now time.Duration, l *link.Link) {
+	n := b.byLink.Add(l)
+	if slices.Contains(b.neighbors, n) {
+		return
+	}
+	n.link, n.class, n.isRelay = l, &l.Certificate().Link, overlay.IsRelay(l.Certificate().Link)
+	n.reliability, n.subscription = 1, newSubscription()
+	b.neighbors = append(b.neighbors, n)
+	b.updateBestRoundTrip()
+	slices.SortStableFunc(b.neighbors, func(x, y *neighbor) int {
+		return cmp.Compare(y.class.UplinkKbit, x.class.UplinkKbit)
+	})
+	b.scheduleReview(now)
+}
 
 // HandleLinkDown forgets l.
-func (b *Broadcaster) HandleLinkDown(_ time.Duration, l *link.Link, _ link.CloseReason) {
-	b.neighbors.Delete(l)
+func (b *Broadcaster) HandleLinkDown(now time.Duration, l *link.Link, _ link.CloseReason) {
+	n := b.byLink.Get(l)
+	b.byLink.Delete(l)
+	index := slices.Index(b.neighbors, n)
+	if index < 0 {
+		return
+	}
+	b.neighbors = slices.Delete(b.neighbors, index, index+1)
+	for _, t := range b.transfers {
+		if t.removeNeighbor(n) {
+			b.grantAt = now
+		}
+	}
+	if n.subscription.copies > 0 {
+		b.reviewAt = now
+	}
 }
 
 // HandleMessage processes a message of this package.
 func (b *Broadcaster) HandleMessage(now time.Duration, l *link.Link, kind wire.Kind, body []byte) error {
-	n, reader := b.neighbors.Get(l), wire.NewReader(body)
-	if n == nil {
+	reader := wire.NewReader(body)
+	if kind == KindSubscribe { // the remote end may regard the link as a neighbor first
+		n := b.byLink.Add(l)
+		if version, copies := reader.Uvarint(), reader.Byte(); version > n.pushVersion {
+			n.pushVersion, n.pushCopies = version, min(copies, maxCopiesPerLink)
+		}
+		return reader.Finish()
+	}
+	n := b.byLink.Get(l)
+	if n == nil || n.link == nil {
 		return nil
 	}
 	switch kind {
-	case KindPush:
-		if envelope, payload := reader.LengthPrefixed(), reader.Rest(); reader.Err() == nil {
-			return b.handlePush(now, l, envelope, payload)
-		}
-	case KindAnnounce:
-		if prefix := reader.Uint64(); reader.Err() == nil {
-			b.handleAnnounce(now, l, n, prefix)
+	case KindEnvelope, KindPartialEnvelope:
+		return b.handleEnvelope(now, n, body, kind == KindEnvelope)
+	case KindAnnounce, KindPartialAnnounce:
+		if prefix := reader.Uint64(); reader.Finish() == nil {
+			b.handleAnnouncement(now, n, prefix, kind == KindAnnounce)
 		}
 	case KindRequest:
-		n.lazy = false
-		if id, held := b.config.Ledger.FindByPrefix(reader.Uint64()); held {
-			if envelope, payload, err := b.config.Ledger.Load(id); err == nil {
-				push(l, envelope, payload)
-			}
+		if prefix := reader.Uint64(); reader.Finish() == nil {
+			b.handleRequest(n, prefix)
 		}
-	case KindPrune:
-		n.lazy = true
+	case KindGrant:
+		grant, err := DecodeGrant(body)
+		if err == nil {
+			b.handleGrant(now, n, &grant)
+		}
+		return err
+	case KindPiece:
+		prefix, index, sequence, piece := reader.Uint64(), int(reader.Byte()), int(reader.Byte()), reader.Rest()
+		if reader.Err() == nil {
+			return b.handlePiece(now, n, prefix, index, sequence, piece)
+		}
+	default:
+		return nil
 	}
-	return reader.Err()
+	return reader.Finish()
 }
 
-func (b *Broadcaster) handlePush(now time.Duration, l *link.Link, envelope, payload []byte) error {
-	order, _, err := b.config.Ledger.Verify(envelope)
-	if errors.Is(err, ledger.ErrDuplicate) {
-		b.config.OnOffered(now, l, false)
-		l.Send(link.Message{Kind: KindPrune})
+// HandleTimer runs the timers that are due.
+func (b *Broadcaster) HandleTimer(now time.Duration) {
+	if now >= b.reviewAt {
+		b.reviewSubscriptions()
 	}
-	if err != nil {
-		return keepMisbehavior(err)
+	if now >= b.requestAt {
+		b.requestMissing(now)
 	}
-	if order.Header().Body == nil {
-		payload = order.Header().InlinePayload
-	} else if err := order.VerifyPayload(payload); err != nil {
-		return fmt.Errorf("%w: %w", wire.ErrMisbehavior, err)
+	if now >= b.releaseAt {
+		b.releaseTransfers(now)
 	}
-	payload = slices.Clone(payload)
-	if err := b.config.Ledger.Accept(now, ledger.Write{Order: order, Payload: payload, Origin: ledger.OriginLive}); err != nil {
-		return keepMisbehavior(err)
+	if now >= b.grantAt {
+		b.grantPieces(now)
 	}
-	b.config.OnOffered(now, l, true)
-	b.Spread(now, order, payload, l)
-	return nil
+}
+
+// NextDeadline returns the time at which to call HandleTimer.
+func (b *Broadcaster) NextDeadline() time.Duration {
+	return min(b.reviewAt, b.requestAt, b.grantAt, b.releaseAt)
+}
+
+// IsLive reports whether the order with the given ID prefix is being fetched with a prospect of success.
+func (b *Broadcaster) IsLive(prefix uint64) bool {
+	if t := b.findTransfer(prefix); t != nil {
+		return t.fetch != nil && !t.fetch.stalled
+	}
+	order := b.missing[prefix]
+	return order != nil && !order.exhausted
+}
+
+// LiveBacklog returns the number of bytes of live bodies that are being fetched.
+func (b *Broadcaster) LiveBacklog() (byteCount int) {
+	for _, t := range b.transfers {
+		if t.fetch != nil && !t.fetch.stalled {
+			byteCount += t.getMissingCount() * t.body.ShardLength()
+		}
+	}
+	return byteCount
+}
+
+// isRelay reports whether this peer forwards orders between relays.
+func (b *Broadcaster) isRelay() bool { return overlay.IsRelay(b.config.Link) }
+
+func (b *Broadcaster) updateBestRoundTrip() {
+	b.bestRoundTrip = time.Minute
+	for _, n := range b.neighbors {
+		b.bestRoundTrip = min(b.bestRoundTrip, n.link.MinRoundTrip())
+	}
+}
+
+// getRoundTrip returns the round trip to n without queues. A hostile neighbor can inflate its own,
+// so it counts only up to a multiple of what the best link achieves.
+func (b *Broadcaster) getRoundTrip(n *neighbor) time.Duration {
+	return min(n.link.MinRoundTrip()*5/4, 3*b.bestRoundTrip+200*time.Millisecond)
+}
+
+// getTimeout returns how long to wait for a reply from n.
+func (b *Broadcaster) getTimeout(n *neighbor) time.Duration {
+	return min(n.link.RetransmitTimeout(), 2*b.getRoundTrip(n)+link.ComputeTransmitTime(4<<10, b.config.Link.DownlinkKbit))
 }
 
 // keepMisbehavior drops an error that does not prove the sender dishonest.
@@ -136,98 +233,3 @@ func keepMisbehavior(err error) error {
 	}
 	return nil
 }
-
-// Spread offers an order that the ledger has accepted to the neighbors. source is nil at the publisher.
-func (b *Broadcaster) Spread(_ time.Duration, order *record.VerifiedOrder, payload []byte, source *link.Link) {
-	prefix := order.ID().Prefix()
-	var announcers []*link.Link
-	if index := b.findMissing(prefix); index >= 0 {
-		announcers = b.missing[index].announcers
-		b.removeMissing(index)
-	}
-	if order.Header().Body == nil {
-		payload = nil
-	}
-	relaying := source == nil || overlay.IsRelay(b.config.Link) || !overlay.IsRelay(source.Certificate().Link)
-	for l, n := range b.neighbors.All() {
-		switch {
-		case l == source || slices.Contains(announcers, l) || (!relaying && overlay.IsRelay(l.Certificate().Link)):
-		case n.lazy:
-			l.Send(link.Message{Kind: KindAnnounce, Priority: link.PriorityOrder, Body: binary.BigEndian.AppendUint64(nil, prefix)})
-		default:
-			push(l, order.Encode(), payload)
-		}
-	}
-}
-
-func push(l *link.Link, envelope, body []byte) {
-	priority := link.PriorityOrder
-	if len(body) > 0 {
-		priority = link.PriorityBody
-	}
-	l.Send(link.Message{Kind: KindPush, Priority: priority, Body: wire.AppendLengthPrefixed(nil, envelope), Tail: body})
-}
-
-func (b *Broadcaster) handleAnnounce(now time.Duration, l *link.Link, n *neighbor, prefix uint64) {
-	if _, held := b.config.Ledger.FindByPrefix(prefix); held || n.announcedCount >= maxAnnouncedCount {
-		return
-	}
-	index := b.findMissing(prefix)
-	if index < 0 {
-		index, b.missing = len(b.missing), append(b.missing, &missingOrder{prefix: prefix, deadline: wire.Never})
-	}
-	order := b.missing[index]
-	if slices.Contains(order.announcers, l) {
-		return
-	}
-	n.announcedCount++
-	if order.requestedCount == len(order.announcers) {
-		order.deadline = now + b.getGraftTimeout(l)
-		b.deadline = min(b.deadline, order.deadline)
-	}
-	order.announcers = append(order.announcers, l)
-}
-
-// getGraftTimeout returns how long a push may take, with one retransmission and a body of moderate size.
-func (b *Broadcaster) getGraftTimeout(l *link.Link) time.Duration {
-	return 2*l.RetransmitTimeout() + link.ComputeTransmitTime(8<<10, b.config.Link.DownlinkKbit)
-}
-
-func (b *Broadcaster) findMissing(prefix uint64) int {
-	return slices.IndexFunc(b.missing, func(order *missingOrder) bool { return order.prefix == prefix })
-}
-
-func (b *Broadcaster) removeMissing(index int) {
-	for _, l := range b.missing[index].announcers {
-		if n := b.neighbors.Get(l); n != nil {
-			n.announcedCount--
-		}
-	}
-	b.missing = slices.Delete(b.missing, index, index+1)
-}
-
-// HandleTimer requests each overdue order from its next announcer.
-func (b *Broadcaster) HandleTimer(now time.Duration) {
-	b.deadline = wire.Never
-	for index, order := range slices.Backward(b.missing) {
-		if now >= order.deadline {
-			if _, held := b.config.Ledger.FindByPrefix(order.prefix); held || order.requestedCount == len(order.announcers) {
-				b.removeMissing(index)
-				continue
-			}
-			l := order.announcers[order.requestedCount]
-			l.Send(link.Message{Kind: KindRequest, Body: binary.BigEndian.AppendUint64(nil, order.prefix)})
-			order.deadline = now + b.getGraftTimeout(l)
-			if order.requestedCount++; order.requestedCount == len(order.announcers) {
-				order.deadline = now + announcementLifetime
-			}
-		}
-		b.deadline = min(b.deadline, order.deadline)
-	}
-}
-
-// NextDeadline returns the time at which to call HandleTimer.
-func (b *Broadcaster) NextDeadline() time.Duration { return b.deadline }
-
-// IsLive reports whether the order with the given ID prefix is being fetched.
-func (b *Broadcaster) IsLive(prefix uint64) bool { return b.findMissing(prefix) >= 0 }

@@ -66,6 +66,8 @@ type Endpoint struct {
 	pacer  wire.Budget
 	sendAt time.Duration
 
+	downlink downlinkMeter
+
 	queuedBytes, partialBytes int
 	loss                      lossEstimator
 	probeAllBudget            wire.Budget
@@ -80,6 +82,7 @@ func NewEndpoint(config Config, handler Handler) *Endpoint {
 	e := &Endpoint{
 		config: config, handler: handler, bySerial: make(map[uint32]*Link), sendAt: wire.Never,
 		pacer:          newPacer(class.UplinkKbit*uplinkUtilization, class.MTU),
+		downlink:       newDownlinkMeter(class),
 		probeAllBudget: wire.NewBudget(1/probeAllInterval.Seconds(), 2),
 		plaintext:      make([]byte, 0, 2*class.MTU), // room for the frame that turns out not to fit
 	}
@@ -93,6 +96,9 @@ func (e *Endpoint) SetTime(now time.Duration) { e.now = now }
 // HandleDatagram processes one received UDP payload, which it may modify.
 func (e *Endpoint) HandleDatagram(now time.Duration, from netip.AddrPort, datagram []byte) {
 	e.now = now
+	size := len(datagram) + getHeaderSize(from)
+	e.chargeDownlink(&e.downlink.urgent, size)
+	e.chargeDownlink(&e.downlink.bulk, size)
 	e.sessions.HandleDatagram(now, from, datagram)
 }
 
@@ -214,8 +220,8 @@ func (e *Endpoint) finishClose(now time.Duration, l *Link) {
 	}
 	l.session.Close()
 	l.releasePartials()
-	for _, queuedBytes := range l.sender.queuedBytes {
-		e.queuedBytes -= queuedBytes
+	for priority, queuedBytes := range l.sender.queuedBytes {
+		l.accountQueuedBytes(Priority(priority), -queuedBytes)
 	}
 	l.sender = sender{delayedUntil: wire.Never}
 	e.timers.remove(l.heapIndex)

@@ -120,7 +120,7 @@ func (l *Link) computeDeadline(now time.Duration) time.Duration {
 	if l.receiver.acknowledgeAt > now {
 		deadline = min(deadline, l.receiver.acknowledgeAt)
 	}
-	if l.hasBulkQueued() {
+	if l.hasPacedFrames() {
 		if readyAt := l.path.pacer.ReadyAt(now, 0); readyAt > now {
 			deadline = min(deadline, readyAt)
 		}

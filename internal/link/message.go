@@ -9,7 +9,8 @@ import (
 // Priority orders all traffic of the uplink. A lower value is always sent first.
 type Priority uint8
 
-// The priorities. From PriorityBody on, traffic is bulk: it is paced for each link and obeys the congestion window.
+// The priorities. All but PriorityControl are paced at the remote downlink's rate. From PriorityBody on,
+// traffic is bulk, and obeys the congestion window.
 const (
 	PriorityControl Priority = iota
 	PriorityOrder
@@ -197,7 +198,9 @@ func (l *Link) finishFrame(f *frame) {
 
 func (l *Link) accountQueuedBytes(priority Priority, change int) {
 	l.sender.queuedBytes[priority] += change
-	l.endpoint.queuedBytes += change
+	if priority != PriorityBody { // all links share the bytes of a live body
+		l.endpoint.queuedBytes += change
+	}
 }
 
 // releaseDelayed moves every delayed frame to the queue of its priority.
@@ -209,8 +212,8 @@ func (l *Link) releaseDelayed() {
 	l.sender.delayedUntil = wire.Never
 }
 
-func (l *Link) hasBulkQueued() bool {
-	for priority := PriorityBody; priority < priorityCount; priority++ {
+func (l *Link) hasPacedFrames() bool {
+	for priority := PriorityOrder; priority < priorityCount; priority++ {
 		if l.sender.queues[priority].peek() != nil {
 			return true
 		}

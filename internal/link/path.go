@@ -19,6 +19,8 @@ const (
 	// congestionLossRate is far above the random loss of any usable link, so it indicates a queue
 	// that overflows before it adds measurable delay.
 	congestionLossRate = 0.55
+	// typicalPacketSize is the size of an envelope, and the smallest MTU.
+	typicalPacketSize = 576
 	// lossSampleCount is the number of recent packets that a loss rate reflects.
 	lossSampleCount = 64
 )
@@ -42,13 +44,13 @@ func (e *lossEstimator) getRate() float64 { return float64((e.lost + 1) / (e.tot
 // path holds what has been measured about the route to a remote peer, and the limits derived from it.
 type path struct {
 	smoothedRoundTrip, roundTripVariation, minRoundTrip time.Duration
-	// packetTime is the transmission time of a full packet at the slowest rate of either end, in either direction.
+	// packetTime is the transmission time of a typical packet at the slowest rate of either end, in either direction.
 	packetTime time.Duration
 	loss       lossEstimator
 
 	bytesPerSecond float64 // nominal rate from this peer to the remote
 	packetSize     int
-	pacer          wire.Budget // for bulk traffic, at the remote downlink's nominal rate
+	pacer          wire.Budget // at the remote downlink's nominal rate
 	window         int         // bytes in flight above which bulk traffic waits
 
 	// One-way delays include the offset between the two clocks, modulo 2^16.
@@ -76,7 +78,7 @@ func newPath(local, remote record.LinkClass, roundTrip time.Duration) path {
 	roundTrip = min(max(roundTrip, timestampUnit), maxRoundTrip)
 	p := path{
 		smoothedRoundTrip: roundTrip, roundTripVariation: roundTrip / 4, minRoundTrip: roundTrip,
-		packetTime:     ComputeTransmitTime(packetSize, min(local.UplinkKbit, local.DownlinkKbit, remote.UplinkKbit, remote.DownlinkKbit)),
+		packetTime:     ComputeTransmitTime(typicalPacketSize, min(local.UplinkKbit, local.DownlinkKbit, remote.UplinkKbit, remote.DownlinkKbit)),
 		bytesPerSecond: ConvertToBytesPerSecond(min(local.UplinkKbit, remote.DownlinkKbit)),
 		packetSize:     packetSize,
 		pacer:          newPacer(remote.DownlinkKbit, packetSize),
@@ -98,7 +100,7 @@ func (p *path) getAcknowledgementDelay() time.Duration {
 }
 
 func (p *path) getRetransmitTimeout() time.Duration {
-	return p.smoothedRoundTrip + max(3*p.roundTripVariation, timerGranularity) + p.getAcknowledgementDelay() + p.packetTime
+	return p.smoothedRoundTrip + max(3*p.roundTripVariation, timerGranularity) + p.getAcknowledgementDelay() + 3*p.packetTime
 }
 
 // getMaxWindow returns the window that sustains the nominal rate when some acknowledgements are lost.
@@ -152,7 +154,7 @@ func (p *path) startRound(now time.Duration) {
 // adjustWindow shrinks the window if a queue stood throughout the round. The target allows for jitter,
 // which grows with the delay of the link.
 func (p *path) adjustWindow() {
-	target := minQueueDelayTarget + p.minRoundTrip/2 + 2*p.packetTime
+	target := minQueueDelayTarget + p.minRoundTrip/2 + 4*p.packetTime
 	overflowing := p.roundPacketCount >= 16 && float64(p.roundLossCount) > congestionLossRate*float64(p.roundPacketCount)
 	if p.roundQueueDelay <= target && !overflowing {
 		p.window = min(p.window+max(p.window/4, p.packetSize), p.getMaxWindow())

@@ -14,6 +14,9 @@ const (
 	acknowledgementRepeatCount = 5
 	// maxUnacknowledgedCount packets are acknowledged without further delay.
 	maxUnacknowledgedCount = 12
+	// On a downlink below maxRepeatingKbit, the acknowledgement of minRepeatedBytes is sent twice.
+	minRepeatedBytes = 256
+	maxRepeatingKbit = 100
 )
 
 // numberWindow is the set of received numbers among the most recent numberWindowSize.
@@ -41,10 +44,10 @@ func (w *numberWindow) add(number uint64) {
 
 // receiver is the receiving half of a link.
 type receiver struct {
-	packets, messages   numberWindow
-	largestArrivedAt    time.Duration
-	acknowledgeAt       time.Duration
-	unacknowledgedCount int
+	packets, messages                        numberWindow
+	largestArrivedAt                         time.Duration
+	acknowledgeAt                            time.Duration
+	unacknowledgedCount, unacknowledgedBytes int
 	// reportedLargest holds the largest packet number of the last acknowledgements, oldest first.
 	reportedLargest [acknowledgementRepeatCount]uint64
 
@@ -65,8 +68,15 @@ func (l *Link) buildAcknowledgement(now time.Duration) acknowledgement {
 	return acknowledgement{largest: largest, arrival: convertToTimestamp(r.largestArrivedAt), delay: now - r.largestArrivedAt, bitmap: bitmap}
 }
 
-func (r *receiver) handleAcknowledgementSent() {
-	r.acknowledgeAt, r.unacknowledgedCount = wire.Never, 0
+// handleAcknowledgementSent leaves the acknowledgement due once more if its loss would make the sender
+// repeat much more than it costs on a slow downlink.
+func (l *Link) handleAcknowledgementSent() {
+	r := &l.receiver
+	repeat := r.unacknowledgedBytes >= minRepeatedBytes && l.endpoint.config.Session.Link.DownlinkKbit < maxRepeatingKbit
+	if !repeat {
+		r.acknowledgeAt = wire.Never
+	}
+	r.unacknowledgedCount, r.unacknowledgedBytes = 0, 0
 	copy(r.reportedLargest[:], r.reportedLargest[1:])
 	r.reportedLargest[acknowledgementRepeatCount-1] = r.packets.largest
 }
@@ -88,6 +98,7 @@ func (l *Link) handlePacket(now time.Duration, packetNumber uint64, plaintext []
 		l.Close(ReasonMalformed)
 	case needsAcknowledgement:
 		r.acknowledgeAt = min(r.acknowledgeAt, now+l.path.getAcknowledgementDelay())
+		r.unacknowledgedBytes += len(plaintext)
 		if r.unacknowledgedCount++; r.unacknowledgedCount >= maxUnacknowledgedCount {
 			r.acknowledgeAt = now
 		}

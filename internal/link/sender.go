@@ -77,7 +77,7 @@ func (l *Link) canSend(now time.Duration, priority Priority) bool {
 	case !l.IsResponsive():
 		return len(s.packets)-s.lostCount < probePacketCount
 	case priority < PriorityBody:
-		return s.inFlightBytes < 2*l.path.getMaxWindow()
+		return s.inFlightBytes < 2*l.path.getMaxWindow() && (priority == PriorityControl || l.path.pacer.Available(now) >= 0)
 	default:
 		return s.inFlightBytes < l.path.window && l.path.pacer.Available(now) >= 0
 	}
@@ -123,7 +123,7 @@ func (l *Link) sendPacket(now time.Duration, priority Priority) {
 	if l.receiver.acknowledgeAt != wire.Never {
 		if extended := appendAcknowledgementFrame(plaintext, l.buildAcknowledgement(now)); len(extended) <= l.maxPlaintextSize {
 			plaintext = extended
-			l.receiver.handleAcknowledgementSent()
+			l.handleAcknowledgementSent()
 		}
 	}
 	number := l.session.Send(now, plaintext)
@@ -228,6 +228,8 @@ func (l *Link) getLossDeadline() time.Duration {
 		return packet.sentAt + l.path.smoothedRoundTrip*9/8
 	}
 	timeout := l.path.getRetransmitTimeout()
+	// On a slow link the likely cause of a timeout is a queue, which a hasty retransmission would lengthen.
+	timeout += time.Duration(min(s.timeoutCount, 4)) * 2 * l.path.packetTime
 	if !l.IsResponsive() {
 		timeout = max(timeout*3/2, min(timeout<<min(s.timeoutCount-unresponsiveTimeoutCount+1, 10), maxBackoff))
 	}

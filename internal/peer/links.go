@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/broadcast"
 	"marrowbasin.example/quorumcast/internal/link"
 	"marrowbasin.example/quorumcast/internal/session"
 	"marrowbasin.example/quorumcast/internal/wire"
@@ -103,7 +104,7 @@ func (p *linkHandler) HandleMessage(now time.Duration, l *link.Link, kind wire.K
 // isIgnored reports whether a message must be dropped because the two ends of its link do not agree on the chain.
 // The reconciler applies that rule itself, since it still needs the digests of a blocked link.
 func (p *linkHandler) isIgnored(l *link.Link, kind wire.Kind) bool {
-	if kind.Protocol() == wire.KindBroadcast && p.chain.IsBlocked(l) {
+	if kind.Protocol() == wire.KindBroadcast && kind != broadcast.KindSubscribe && p.chain.IsBlocked(l) {
 		return true
 	}
 	return kind.Protocol() != wire.KindChain && p.chain.IsChainOnly(l)

@@ -110,13 +110,17 @@ func New(now time.Duration, config Config) (*Peer, error) {
 		OnAccepted: p.handleAccepted, OnRevoked: p.finishPublications,
 	})
 	p.broadcaster = broadcast.New(broadcast.Config{
-		Ledger: p.ledger, Link: config.Link,
+		Endpoint: p.endpoint, Ledger: p.ledger, Link: config.Link, Random: random, PublicKeyCost: config.PublicKeyCost,
+		EncodePieces: config.EncodePieces, DecodePayload: config.DecodePayload,
 		OnOffered: func(now time.Duration, l *link.Link, first bool) { p.overlay.HandleOrderOffered(now, l, first) },
 	})
 	p.reconciler = reconcile.New(reconcile.Config{
 		Ledger: p.ledger, Link: config.Link, Random: random, PublicKeyCost: config.PublicKeyCost, Logger: config.Logger,
 		SavedState: config.State[gapName], SaveState: func(encoded []byte) { p.saveState(gapName, encoded) },
-		IsBlocked: p.chain.IsBlocked, IsSealPendingAt: p.chain.IsSealPendingAt, IsLive: p.broadcaster.IsLive, OnRecentOrder: p.broadcaster.Spread,
+		IsBlocked: p.chain.IsBlocked, IsSealPendingAt: p.chain.IsSealPendingAt, IsLive: p.broadcaster.IsLive, LiveBacklog: p.broadcaster.LiveBacklog,
+		OnRecentOrder: func(now time.Duration, order *record.VerifiedOrder, _ []byte, from *link.Link) {
+			p.broadcaster.Spread(now, order, from)
+		},
 		EncodePieces: config.EncodePieces, DecodePayload: config.DecodePayload,
 	})
 	p.overlay = overlay.New(now, overlay.Config{

@@ -18,7 +18,7 @@ import (
 
 // pushEnvelope sends an envelope that the sender has not checked.
 func pushEnvelope(sender, receiver *testPeer, envelope []byte) {
-	sender.sendTo(receiver, link.Message{Kind: broadcast.KindPush, Body: wire.AppendLengthPrefixed(nil, envelope), Copies: 3})
+	sender.sendTo(receiver, link.Message{Kind: broadcast.KindEnvelope, Body: envelope, Copies: 3})
 }
 
 // forgeSignature returns the envelope of order with one bit of its last signature changed.
@@ -52,7 +52,7 @@ func TestInvalidEnvelopesAreNeitherDeliveredNorAdvertised(t *testing.T) {
 			if digest, err := reconcile.DecodeDigest(message.Body); err != nil || digest.Count != 0 {
 				t.Errorf("digest %+v, error %v; expected an empty set", digest, err)
 			}
-		} else if message.Kind.Protocol() == wire.KindBroadcast {
+		} else if message.Kind.Protocol() == wire.KindBroadcast && message.Kind != broadcast.KindSubscribe {
 			t.Errorf("the relay sent a broadcast message of kind %#x", message.Kind)
 		}
 		return true

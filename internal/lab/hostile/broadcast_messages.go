@@ -12,7 +12,7 @@ import (
 
 // buildPush returns the message that pushes an envelope without an out-of-line body.
 func buildPush(envelope []byte) link.Message {
-	return link.Message{Kind: broadcast.KindPush, Body: wire.AppendLengthPrefixed(nil, envelope)}
+	return link.Message{Kind: broadcast.KindEnvelope, Body: envelope}
 }
 
 // buildAnnouncement claims to hold all of an order.
@@ -27,8 +27,11 @@ func buildLiveRequest(order *workload.Order) link.Message {
 
 // carriesOrderData reports whether a message of this kind brings its receiver closer to a delivery.
 func carriesOrderData(kind wire.Kind) bool {
-	return kind == broadcast.KindPush || kind == reconcile.KindOrder || kind == reconcile.KindPiece || kind == reconcile.KindAnswer
+	return kind == broadcast.KindEnvelope || kind == broadcast.KindPartialEnvelope || kind == broadcast.KindPiece ||
+		kind == reconcile.KindOrder || kind == reconcile.KindPiece || kind == reconcile.KindAnswer
 }
 
 // reducesTraffic reports whether a message of this kind asks its receiver to send less.
-func reducesTraffic(kind wire.Kind) bool { return kind == broadcast.KindPrune }
+func reducesTraffic(kind wire.Kind) bool {
+	return kind == broadcast.KindAnnounce || kind == broadcast.KindSubscribe
+}

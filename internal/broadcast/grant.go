@@ -1,0 +1,230 @@
+package broadcast
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/link"
+	"marrowbasin.example/quorumcast/internal/wire"
+)
+
+// journal/body-transfer.md has the measurements behind these values.
+const (
+	// packetOverhead is what a packet adds to a message: IP, UDP, session and frame headers.
+	packetOverhead = 56
+	// downlinkQueueTarget is the queue that granted pieces may build on the downlink. It covers late grants,
+	// and is what a small order may have to wait.
+	downlinkQueueTarget = 100 * time.Millisecond
+	// minWindowCount pieces keep a very slow link busy while some of them await retransmission.
+	minWindowCount = 4
+	// minGrantCount keeps grants from costing a large share of what they fetch.
+	minGrantCount = 4
+	// maxGrantCopies limits the extra transmissions of a grant.
+	maxGrantCopies = 2
+	// lossMargin is the number of standard deviations of loss that a grant covers in advance.
+	lossMargin = 3.0
+	// stallTimeout without any piece hands a fetch to reconciliation as well.
+	stallTimeout = 8 * time.Second
+
+	// Standing grants go to about standingSourceCount sources that are still receiving. Together they are
+	// standingFactor times what is needed, within the window.
+	standingSourceCount = 6
+	standingFactor      = 2
+	// standingShardFactor shards are reserved for each piece of a standing grant,
+	// because its source will receive only a quarter of all shards.
+	standingShardFactor = 3
+)
+
+func (t *transfer) getPieceSize() int {
+	return pieceHeaderSize + t.body.ShardLength() + t.body.ProofLength() + packetOverhead
+}
+
+// getFetches returns the transfers that are being received, those with the least missing first.
+func (b *Broadcaster) getFetches() []*transfer {
+	fetches := b.fetches[:0]
+	for _, t := range b.transfers {
+		if t.fetch != nil {
+			fetches = append(fetches, t)
+		}
+	}
+	slices.SortStableFunc(fetches, func(x, y *transfer) int { return cmp.Compare(x.getMissingCount(), y.getMissingCount()) })
+	b.fetches = fetches
+	return fetches
+}
+
+// grantPieces divides the downlink among the fetches, and each fetch among its sources.
+//
+// Pieces are not retransmitted, since any shard is as good as another. Instead each fetch keeps enough pieces
+// granted to finish despite loss. A grant that is not served in time stops counting, so a slow,
+// busy or hostile source costs one timeout and then gets a smaller share.
+func (b *Broadcaster) grantPieces(now time.Duration) {
+	fetches, load := b.getFetches(), downlinkLoad{}
+	for _, t := range fetches {
+		for _, s := range t.fetch.sources {
+			if len(s.expiries) > 0 {
+				s.expireGrants(now, b.getIdleTime(t, s))
+			}
+			load.add(s)
+		}
+	}
+	b.grantAt = wire.Never
+	for _, t := range fetches {
+		b.grantFetch(now, t, &load)
+		// A fetch that waits behind others is not stalled, unless it has no whole source to turn to.
+		progressAt := t.activeAt
+		for _, s := range t.fetch.sources {
+			if len(s.expiries) > 0 {
+				b.grantAt = min(b.grantAt, s.expireGrants(now, b.getIdleTime(t, s)))
+			}
+			if s.whole && s.getOverdueCount() == 0 {
+				progressAt = max(progressAt, b.lastPieceAt)
+			}
+		}
+		stallAt := progressAt + stallTimeout + 8*b.getPieceTime(t)
+		if t.fetch.stalled = now >= stallAt; !t.fetch.stalled {
+			b.grantAt = min(b.grantAt, stallAt)
+		}
+	}
+}
+
+// downlinkLoad counts the pieces that are granted: awaited from whole sources, and standing at the others.
+type downlinkLoad struct{ awaitedCount, standingCount int }
+
+func (d *downlinkLoad) add(s *source) {
+	if s.whole {
+		d.awaitedCount += s.getAwaitedCount()
+	} else {
+		d.standingCount += s.getOutstandingCount()
+	}
+}
+
+// getPieceTime returns the time that one piece takes on the downlink.
+func (b *Broadcaster) getPieceTime(t *transfer) time.Duration {
+	return link.ComputeTransmitTime(t.getPieceSize(), b.config.Link.DownlinkKbit)
+}
+
+// getIdleTime returns the time from which the gap since the last piece is too long for loss and jitter to explain.
+func (b *Broadcaster) getIdleTime(t *transfer, s *source) time.Duration {
+	pieceTime := max(b.getPieceTime(t), link.ComputeTransmitTime(t.getPieceSize(), s.neighbor.class.UplinkKbit))
+	return b.lastPieceAt + 4*pieceTime + b.getRoundTrip(s.neighbor)/4
+}
+
+// computeTargetCount returns the number of pieces to await for missingCount to arrive, with a margin of
+// so many standard deviations.
+func computeTargetCount(missingCount int, lossRate, margin float64) int {
+	return int(math.Round((float64(missingCount) + margin*math.Sqrt(float64(missingCount)*lossRate+0.2)) / (1 - lossRate)))
+}
+
+// grantFetch tops up the grants of one fetch, and adds them to total.
+func (b *Broadcaster) grantFetch(now time.Duration, t *transfer, total *downlinkLoad) {
+	sources, own := t.fetch.sources, downlinkLoad{}
+	for _, s := range sources {
+		own.add(s)
+	}
+	lossRate, margin := min(b.config.Endpoint.LossRate(), 0.5), lossMargin
+	if isFrugal(b.config.Link) {
+		margin = 0
+	}
+	if len(sources) == 0 || (own.awaitedCount > 0 && own.awaitedCount >= computeTargetCount(t.getMissingCount(), lossRate, margin*2/3)) {
+		return
+	}
+	for _, s := range sources {
+		s.weight = s.getWeight()
+	}
+	slices.SortStableFunc(sources, func(x, y *source) int { return cmp.Compare(y.weight, x.weight) })
+	windowTime := b.getRoundTrip(sources[0].neighbor) + downlinkQueueTarget
+	if isFrugal(b.config.Link) { // jitter is large on such links, and the backlog below corrects for queues
+		windowTime = max(windowTime, min(sources[0].neighbor.link.RoundTrip()*5/4, 2*windowTime))
+	}
+	windowCount := max(int(float64(windowTime)/float64(b.getPieceTime(t))/(1-lossRate)), minWindowCount)
+	if isFrugal(b.config.Link) {
+		if windowCount -= int(b.config.Endpoint.DownlinkBacklog(link.PriorityBody) / b.getPieceTime(t)); windowCount <= 0 {
+			// The fetch is yielding, not stalled.
+			b.lastPieceAt, b.grantAt = now, min(b.grantAt, now+b.getPieceTime(t))
+			return
+		}
+	}
+	if t.isSentReliably(sources[0].neighbor) {
+		lossRate, margin = 0, 0
+	}
+	neededCount := computeTargetCount(t.getMissingCount(), lossRate, margin) - own.awaitedCount
+	// Unless it completes the body, a grant waits until a quarter of the window is free.
+	if count := min(neededCount, windowCount-total.awaitedCount); count > 0 && (count == neededCount || count >= windowCount/4) {
+		grantedCount := b.grantWholeSources(now, t, count, total.awaitedCount+count)
+		total.awaitedCount, neededCount = total.awaitedCount+grantedCount, neededCount-grantedCount
+	}
+	if neededCount > 0 && total.awaitedCount < windowCount/2 {
+		limit := min(standingFactor*neededCount, windowCount)
+		room := min(limit-own.standingCount, windowCount-total.standingCount)
+		total.standingCount += b.grantStanding(t, (limit+standingSourceCount-1)/standingSourceCount, room)
+	}
+}
+
+// grantWholeSources divides up to count pieces by weight, and returns the number granted.
+// queuedCount pieces in all will then be heading for the downlink.
+func (b *Broadcaster) grantWholeSources(now time.Duration, t *transfer, count, queuedCount int) (grantedCount int) {
+	usable := func(s *source) bool { return s.whole && s.grantedCount < getPieceLimit(t.body) }
+	totalWeight := 0.0
+	for _, s := range t.fetch.sources {
+		if usable(s) {
+			totalWeight += s.weight
+		}
+	}
+	for _, s := range t.fetch.sources {
+		if !usable(s) || grantedCount == count {
+			continue
+		}
+		share := max(minGrantCount, int(math.Ceil(float64(count)*s.weight/totalWeight)))
+		share = min(share, count-grantedCount, getPieceLimit(t.body)-s.grantedCount)
+		b.sendGrant(t, s, share, share)
+		b.awaitGrants(now, t, s, queuedCount)
+		grantedCount += share
+	}
+	return grantedCount
+}
+
+// grantStanding tops up to sourceLimit the grants of sources that are still receiving, so that they forward
+// each piece as it arrives. It grants at most room pieces, and returns the number.
+func (b *Broadcaster) grantStanding(t *transfer, sourceLimit, room int) (grantedCount int) {
+	for _, s := range t.fetch.sources {
+		if s.whole || !b.isCutThrough(s.neighbor) {
+			continue
+		}
+		count := min(sourceLimit-s.getOutstandingCount(), room-grantedCount, t.body.DataShardCount()+minGrantCount-s.grantedCount)
+		if count > sourceLimit/2 {
+			b.sendGrant(t, s, count, count*standingShardFactor)
+			grantedCount += count
+		}
+	}
+	return grantedCount
+}
+
+// sendGrant lets s send pieceCount more pieces, and adds shardCount shards to its choice.
+func (b *Broadcaster) sendGrant(t *transfer, s *source, pieceCount, shardCount int) {
+	t.fetch.reserveShards(s, shardCount)
+	s.grantedCount += pieceCount
+	grant := Grant{Prefix: t.prefix, Limit: s.grantedCount, Shards: s.shards.subtract(t.fetch.held)}
+	// A lost grant costs a round trip, which copies avoid wherever they are cheap against it.
+	copies := int(min(b.getRoundTrip(s.neighbor)/50/link.ComputeTransmitTime(2*packetOverhead, b.config.Link.UplinkKbit), maxGrantCopies))
+	s.neighbor.link.Cancel(KindGrant, t.prefix)
+	s.neighbor.link.Send(link.Message{Kind: KindGrant, Body: grant.Encode(), Key: t.prefix, Copies: copies})
+}
+
+// awaitGrants sets the expiry of everything granted to a whole source since its last one.
+func (b *Broadcaster) awaitGrants(now time.Duration, t *transfer, s *source, queuedCount int) {
+	if s.getOutstandingCount() == 0 {
+		return
+	}
+	wait := b.getRoundTrip(s.neighbor)*5/4 + 2*b.getPieceTime(t) + 20*time.Millisecond
+	if isFrugal(b.config.Link) { // a grant that is served after all costs it a second copy
+		wait += b.getTimeout(s.neighbor)
+	}
+	if t.isSentReliably(s.neighbor) {
+		wait += 2 * b.getTimeout(s.neighbor)
+	}
+	serviceTime := max(time.Duration(queuedCount)*b.getPieceTime(t),
+		link.ComputeTransmitTime(s.getAwaitedCount()*t.getPieceSize(), s.neighbor.class.UplinkKbit))
+	s.expiries = append(s.expiries, expiry{s.grantedCount, now + wait, now + wait + serviceTime})
+}

@@ -1,0 +1,162 @@
+package broadcast
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/link"
+	"marrowbasin.example/quorumcast/internal/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+const (
+	// maxAnnouncedCount limits the announcements of unknown orders that are kept for one neighbor.
+	// Reconciliation repairs whatever is dropped.
+	maxAnnouncedCount = 64
+	// announcementLifetime is how long an order is remembered after all its announcers were asked in vain.
+	announcementLifetime = 20 * time.Second
+	// maxRequestBacklog is the downlink backlog above which a starved peer requests nothing.
+	maxRequestBacklog = 1500 * time.Millisecond
+	// requestTimerResolution bounds how often a flood of announcements can make the peer scan them.
+	requestTimerResolution = 10 * time.Millisecond
+)
+
+// missingOrder is an announced order whose envelope has not arrived. It may not exist.
+type missingOrder struct {
+	prefix         uint64
+	announcedAt    time.Duration
+	offers         []offer
+	requestedCount int // so many of offers, from the start, were asked
+	failedCount    int // and so many did not answer in time
+	deadline       time.Duration
+	exhausted      bool // every request has timed out
+}
+
+// isFrugal reports whether a link should carry little more than one copy of anything.
+func isFrugal(class record.LinkClass) bool { return class.Metered || class.DownlinkKbit < 500 }
+
+// getRepairCopies returns the number of extra copies of a message that a late order waits for.
+func getRepairCopies(class record.LinkClass) int {
+	if isFrugal(class) {
+		return 0
+	}
+	return 1
+}
+
+func (b *Broadcaster) addMissing(now time.Duration, prefix uint64, o offer) {
+	order := b.missing[prefix]
+	if order != nil {
+		if index := findOffer(order.offers, o.neighbor); index >= 0 {
+			order.offers[index].whole = order.offers[index].whole || o.whole
+			return
+		}
+	}
+	if o.neighbor.announcedCount >= maxAnnouncedCount {
+		return
+	}
+	o.neighbor.announcedCount++
+	if order == nil {
+		if b.missing == nil {
+			b.missing = make(map[uint64]*missingOrder)
+		}
+		order = &missingOrder{prefix: prefix, announcedAt: now, deadline: now + b.getPushWait(o.neighbor)}
+		b.missing[prefix] = order
+	} else if order.exhausted {
+		order.exhausted, order.deadline = false, now
+	}
+	order.offers = append(order.offers, o)
+	b.requestAt = min(b.requestAt, order.deadline)
+}
+
+// isStarved reports whether a downlink has no room for a second copy of each envelope during a burst.
+func isStarved(class record.LinkClass) bool { return computeAffordableCopies(class) < 2 }
+
+// getPushWait returns how long to wait for a push after the first announcement. The more a needless request costs,
+// the longer a peer waits for the retransmission of a lost push.
+func (b *Broadcaster) getPushWait(announcer *neighbor) time.Duration {
+	timeout := b.getTimeout(announcer)
+	switch {
+	case isStarved(b.config.Link):
+		return timeout
+	case isFrugal(b.config.Link):
+		return timeout / 2
+	}
+	return timeout / 4
+}
+
+// newRequestBudget paces requests so that the envelopes that answer them fit the downlink.
+func newRequestBudget(class record.LinkClass) wire.Budget {
+	rate := link.ConvertToBytesPerSecond(class.DownlinkKbit) * 0.6
+	return wire.NewBudget(rate, max(rate/4, 3*typicalEnvelopeSize))
+}
+
+// takeMissing forgets a missing order, withdraws its requests, and returns its offers.
+func (b *Broadcaster) takeMissing(prefix uint64) []offer {
+	order := b.missing[prefix]
+	if order == nil {
+		return nil
+	}
+	for index, o := range order.offers {
+		o.neighbor.announcedCount--
+		if index < order.requestedCount {
+			o.neighbor.link.Cancel(KindRequest, prefix)
+		}
+	}
+	if delete(b.missing, prefix); len(b.missing) == 0 {
+		b.missing, b.requestAt = nil, wire.Never
+	}
+	return order.offers
+}
+
+// requestMissing asks further announcers for each overdue order, oldest first.
+func (b *Broadcaster) requestMissing(now time.Duration) {
+	orders := slices.SortedFunc(maps.Values(b.missing), func(x, y *missingOrder) int {
+		return cmp.Or(cmp.Compare(x.announcedAt, y.announcedAt), cmp.Compare(x.prefix, y.prefix))
+	})
+	deadline := wire.Never
+	for _, order := range orders {
+		if now >= order.deadline && order.exhausted {
+			b.takeMissing(order.prefix)
+			continue
+		}
+		if now >= order.deadline {
+			b.requestFromNextAnnouncers(now, order)
+		}
+		deadline = min(deadline, order.deadline)
+	}
+	b.requestAt = max(deadline, now+requestTimerResolution)
+}
+
+func (b *Broadcaster) requestFromNextAnnouncers(now time.Duration, order *missingOrder) {
+	// While a slow downlink is full, a late envelope is probably in its queue, and more requests would only lengthen that.
+	if backlog := b.config.Endpoint.DownlinkBacklog(link.PriorityOrder); isStarved(b.config.Link) && backlog > maxRequestBacklog {
+		order.deadline = now + backlog/2
+		return
+	}
+	for ; order.failedCount < order.requestedCount; order.failedCount++ {
+		order.offers[order.failedCount].neighbor.updateReliability(0)
+	}
+	remaining := order.offers[order.requestedCount:]
+	if len(remaining) == 0 {
+		order.exhausted, order.deadline = true, now+announcementLifetime
+		return
+	}
+	slices.SortStableFunc(remaining, func(x, y offer) int { return cmp.Compare(y.neighbor.getWeight(), x.neighbor.getWeight()) })
+	count := order.requestedCount + 1 // doubles the number asked
+	if isStarved(b.config.Link) {
+		count = 1
+	}
+	for _, o := range remaining[:min(len(remaining), count)] {
+		// A neighbor that seldom answers costs no budget, so false announcements cannot use it up.
+		if o.neighbor.reliability > 0.3 && !b.requestBudget.Take(now, typicalEnvelopeSize) {
+			order.deadline = max(order.deadline, b.requestBudget.ReadyAt(now, typicalEnvelopeSize))
+			return
+		}
+		// A request is small, so even a frugal peer sends it twice.
+		o.neighbor.link.Send(link.Message{Kind: KindRequest, Body: encodePrefix(order.prefix), Key: order.prefix, Copies: 1})
+		order.deadline = max(order.deadline, now+b.getTimeout(o.neighbor))
+		order.requestedCount++
+	}
+}

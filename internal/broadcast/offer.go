@@ -1,0 +1,198 @@
+package broadcast
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/ledger"
+	"marrowbasin.example/quorumcast/internal/link"
+	"marrowbasin.example/quorumcast/internal/overlay"
+	"marrowbasin.example/quorumcast/internal/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+const (
+	// envelopeHeadroom is the share of their own rate that envelopes, which arrive at random times, keep free of bodies.
+	envelopeHeadroom = 0.7
+	// maxRequestCredit limits the requests that a neighbor can save up.
+	maxRequestCredit = 256
+	// maxAnnouncementDelay bounds the batching of announcements, well within the 30 s deadline.
+	maxAnnouncementDelay = 4 * time.Second
+)
+
+// offer records that a neighbor has an order's envelope, and whether it has the body too.
+type offer struct {
+	neighbor *neighbor
+	whole    bool
+}
+
+func findOffer(offers []offer, n *neighbor) int {
+	return slices.IndexFunc(offers, func(o offer) bool { return o.neighbor == n })
+}
+
+// newPushBudget limits pushes to half the uplink, and to a quarter of a second for one order.
+// Neighbors beyond the budget get announcements, whatever they subscribed to.
+func newPushBudget(class record.LinkClass) wire.Budget {
+	rate := link.ConvertToBytesPerSecond(class.UplinkKbit)
+	return wire.NewBudget(rate/2, max(rate/4, 3*typicalEnvelopeSize))
+}
+
+// getAnnouncementDelay returns how long announcements to a peer wait for each other. Their packet headers
+// from a dozen neighbors would otherwise take much of a slow downlink.
+func getAnnouncementDelay(class record.LinkClass) time.Duration {
+	delay := link.ComputeTransmitTime(4<<10, class.DownlinkKbit)
+	if delay < 500*time.Millisecond { // too short to collect a second order
+		return 0
+	}
+	return min(delay, maxAnnouncementDelay)
+}
+
+func (b *Broadcaster) handleEnvelope(now time.Duration, n *neighbor, envelope []byte, whole bool) error {
+	order, id, err := b.config.Ledger.Verify(envelope)
+	if err == nil {
+		b.config.Endpoint.ReserveDownlink(int(float64(len(envelope)+packetOverhead) * envelopeHeadroom))
+	}
+	if err != nil && !errors.Is(err, ledger.ErrDuplicate) {
+		return keepMisbehavior(err)
+	}
+	n.subscription.offerCount++
+	if b.handleKnownOffer(now, id.Prefix(), offer{n, whole}) {
+		return nil
+	}
+	b.config.OnOffered(now, n.link, true)
+	offers := b.takeMissing(id.Prefix())
+	if index := findOffer(offers, n); index >= 0 {
+		offers[index].whole = offers[index].whole || whole
+		n.updateReliability(1)
+	} else {
+		offers = append(offers, offer{n, whole})
+	}
+	for _, o := range offers {
+		if o.neighbor != n && o.neighbor.link.IsOpen() {
+			b.countAnnouncement(now, o.neighbor)
+		}
+	}
+	forwarding := b.isRelay() || !n.isRelay
+	if order.Header().Body != nil {
+		b.startFetch(now, order, offers, forwarding)
+	} else if err := b.config.Ledger.Accept(now, ledger.Write{Order: order, Origin: ledger.OriginLive}); err != nil {
+		return keepMisbehavior(err)
+	} else {
+		b.offerOrder(now, order, true, b.selectLacking(offers, forwarding))
+	}
+	b.orderCount++
+	b.scheduleReview(now)
+	return nil
+}
+
+func (b *Broadcaster) handleAnnouncement(now time.Duration, n *neighbor, prefix uint64, whole bool) {
+	if !b.handleKnownOffer(now, prefix, offer{n, whole}) {
+		b.addMissing(now, prefix, offer{n, whole})
+	} else if n.subscription.copies == 0 {
+		n.subscription.offerCount++
+	}
+}
+
+// countAnnouncement credits a neighbor whose announcement turned out to be of a real order.
+func (b *Broadcaster) countAnnouncement(now time.Duration, n *neighbor) {
+	if n.subscription.copies == 0 {
+		n.subscription.offerCount++
+	}
+	b.config.OnOffered(now, n.link, false)
+}
+
+// handleKnownOffer processes an offer of an order whose envelope this peer has. It returns false for any other.
+func (b *Broadcaster) handleKnownOffer(now time.Duration, prefix uint64, o offer) bool {
+	t := b.findTransfer(prefix)
+	if _, held := b.config.Ledger.FindByPrefix(prefix); !held && t == nil {
+		return false
+	}
+	l := o.neighbor.link
+	b.config.OnOffered(now, l, false)
+	l.Cancel(KindPartialEnvelope, prefix)
+	if t == nil {
+		l.Cancel(KindEnvelope, prefix)
+		l.Cancel(KindAnnounce, prefix)
+	} else {
+		b.handleTransferOffer(now, t, o)
+	}
+	return true
+}
+
+// selectLacking returns a filter for the neighbors that this peer serves and that made none of the offers.
+// A peer that is not forwarding serves only leaves, which link to it when no relay is within their reach.
+func (b *Broadcaster) selectLacking(offers []offer, forwarding bool) func(*neighbor) bool {
+	return func(n *neighbor) bool {
+		return (forwarding || !n.isRelay) && findOffer(offers, n) < 0
+	}
+}
+
+// Spread offers an order that the ledger has accepted by publication or by reconciliation.
+// source is the link that it came from, or nil.
+func (b *Broadcaster) Spread(now time.Duration, order *record.VerifiedOrder, source *link.Link) {
+	var offers []offer
+	forwarding := true
+	if source != nil {
+		offers, forwarding = []offer{{b.byLink.Get(source), true}}, b.isRelay() || !overlay.IsRelay(source.Certificate().Link)
+	}
+	if order.Header().Body != nil {
+		if b.findTransfer(order.ID().Prefix()) != nil { // handleAccepted has completed its fetch, and offered it
+			return
+		}
+		b.addTransfer(now, order, forwarding)
+	}
+	b.offerOrder(now, order, true, b.selectLacking(offers, forwarding))
+}
+
+// offerOrder pushes or announces an order to the selected neighbors.
+func (b *Broadcaster) offerOrder(now time.Duration, order *record.VerifiedOrder, whole bool, selected func(*neighbor) bool) {
+	prefix, envelope := order.ID().Prefix(), order.Encode()
+	encodedPrefix, cost := encodePrefix(prefix), float64(len(envelope)+packetOverhead)
+	for _, n := range b.neighbors {
+		if !selected(n) {
+			continue
+		}
+		if n.pushCopies == 0 || !n.link.IsResponsive() || !b.pushBudget.Take(now, cost) {
+			announce(n, prefix, encodedPrefix, whole)
+			continue
+		}
+		copies := 0
+		if n.pushCopies > 1 && b.pushBudget.Take(now, cost) {
+			copies = 1
+		}
+		sendEnvelope(n, prefix, envelope, whole, copies)
+	}
+}
+
+func announce(n *neighbor, prefix uint64, encodedPrefix []byte, whole bool) {
+	kind := KindPartialAnnounce
+	if whole {
+		kind = KindAnnounce
+	}
+	n.requestCredit = min(n.requestCredit+1, maxRequestCredit)
+	n.link.Send(link.Message{Kind: kind, Priority: link.PriorityOrder, Body: encodedPrefix, Key: prefix, Delay: getAnnouncementDelay(*n.class)})
+}
+
+func sendEnvelope(n *neighbor, prefix uint64, envelope []byte, whole bool, copies int) {
+	kind := KindPartialEnvelope
+	if whole {
+		kind = KindEnvelope
+	}
+	n.link.Send(link.Message{Kind: kind, Priority: link.PriorityOrder, Body: envelope, Key: prefix, Copies: copies})
+}
+
+func (b *Broadcaster) handleRequest(n *neighbor, prefix uint64) {
+	if n.requestCredit == 0 {
+		return
+	}
+	n.requestCredit--
+	if t := b.findTransfer(prefix); t != nil {
+		sendEnvelope(n, prefix, t.order.Encode(), t.fetch == nil, getRepairCopies(*n.class))
+	} else if id, held := b.config.Ledger.FindByPrefix(prefix); held {
+		// A large order without a transfer is not a live one, and this peer would not serve its pieces.
+		if envelope, body, err := b.config.Ledger.Load(id); err == nil && body == nil {
+			sendEnvelope(n, prefix, envelope, true, getRepairCopies(*n.class))
+		}
+	}
+}

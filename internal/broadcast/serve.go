@@ -1,0 +1,123 @@
+package broadcast
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/link"
+	"marrowbasin.example/quorumcast/internal/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// sink is a neighbor to which this peer sends pieces of one body.
+type sink struct {
+	neighbor         *neighbor
+	shards           ShardSet // granted and not yet sent
+	sent             ShardSet
+	limit, sentCount int
+}
+
+func (k *sink) getRemainingCount() int { return k.limit - k.sentCount }
+
+// getPieceLimit returns the most pieces of one body that one link carries. That suffices at 60% loss.
+func getPieceLimit(body *record.BodyCommitment) int { return 3*body.DataShardCount() + 16 }
+
+// newEncodeBudget limits the encoding of bodies, each as costly as about six public-key operations, to a tenth of the CPU.
+func newEncodeBudget(publicKeyCost time.Duration) wire.Budget {
+	return wire.NewBudget(0.1/(6*max(publicKeyCost, 50*time.Microsecond).Seconds()), maxFetchCount)
+}
+
+// isSentReliably reports whether pieces are too large for one packet of n's link, which then retransmits their fragments.
+func (t *transfer) isSentReliably(n *neighbor) bool {
+	return pieceHeaderSize+t.body.ShardLength()+t.body.ProofLength() > n.link.MaxUnfragmentedSize()
+}
+
+func (t *transfer) findSink(n *neighbor) int {
+	return slices.IndexFunc(t.sinks, func(k *sink) bool { return k.neighbor == n })
+}
+
+// removeSink stops the pieces for n. Its record stays while the link is open, as it bounds what n can ask for again.
+func (t *transfer) removeSink(n *neighbor) {
+	index := t.findSink(n)
+	if index < 0 {
+		return
+	}
+	n.link.Cancel(KindPiece, t.prefix)
+	if k := t.sinks[index]; n.link.IsOpen() {
+		k.limit, k.sentCount = 0, getPieceLimit(t.body)
+	} else {
+		t.sinks = slices.Delete(t.sinks, index, index+1)
+	}
+}
+
+func (b *Broadcaster) handleGrant(now time.Duration, n *neighbor, grant *Grant) {
+	t := b.findTransfer(grant.Prefix)
+	if t == nil {
+		return
+	}
+	index := t.findSink(n)
+	if index < 0 {
+		index, t.sinks = len(t.sinks), append(t.sinks, &sink{neighbor: n})
+	}
+	k := t.sinks[index]
+	if limit := min(grant.Limit, getPieceLimit(t.body)); limit > k.limit {
+		k.limit, k.shards = limit, grant.Shards.subtract(k.sent)
+		if t.fetch == nil && k.shards.count() < k.getRemainingCount() { // what was sent and is granted again was lost
+			k.shards = grant.Shards
+		}
+		b.serveSink(now, t, k)
+	}
+}
+
+// serveSink queues every piece that k has granted and this peer has.
+func (b *Broadcaster) serveSink(now time.Duration, t *transfer, k *sink) {
+	if k.getRemainingCount() <= 0 || (t.pieces == nil && !b.encodePieces(now, t)) {
+		return
+	}
+	if t.fetch == nil {
+		t.activeAt = now
+	}
+	start := b.config.Random.IntN(len(t.pieces))
+	for offset := 0; offset < len(t.pieces) && k.getRemainingCount() > 0; offset++ {
+		if index := (start + offset) % len(t.pieces); t.pieces[index] != nil && k.shards.contains(index) {
+			t.sendPiece(k, index)
+		}
+	}
+}
+
+func (t *transfer) sendPiece(k *sink, index int) {
+	header := append(binary.BigEndian.AppendUint64(make([]byte, 0, pieceHeaderSize), t.prefix), byte(index), byte(k.sentCount))
+	k.neighbor.link.Send(link.Message{
+		Kind: KindPiece, Priority: link.PriorityBody, Body: header, Tail: t.pieces[index], Unreliable: true, Key: t.prefix,
+	})
+	k.sentCount++
+	k.sent.Add(index)
+	k.shards.remove(index)
+}
+
+// encodePieces computes all pieces of a whole body, and reports whether it could.
+func (b *Broadcaster) encodePieces(now time.Duration, t *transfer) bool {
+	if !b.encodeBudget.Take(now, 1) {
+		return false
+	}
+	_, payload, err := b.config.Ledger.Load(t.order.ID())
+	if err != nil {
+		return false
+	}
+	var leastRecent *transfer
+	encodedCount := 0
+	for _, other := range b.transfers {
+		if other.fetch == nil && other.pieces != nil {
+			if encodedCount++; leastRecent == nil || other.activeAt < leastRecent.activeAt {
+				leastRecent = other
+			}
+		}
+	}
+	if encodedCount >= maxEncodedCount {
+		leastRecent.pieces = nil
+	}
+	t.pieces, err = b.config.EncodePieces(t.body, payload)
+	b.releaseAt = min(b.releaseAt, now+pieceLifetime)
+	return err == nil
+}

@@ -1,0 +1,129 @@
+package broadcast
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/wire"
+)
+
+// fetch is the receiving side of a transfer.
+type fetch struct {
+	held    ShardSet
+	sources []*source
+	stalled bool
+
+	// shardOrder is a random permutation, so that neighbors collect different shards. Grants to whole sources
+	// take shards from its start and standing grants from its end, so that they overlap as late as possible.
+	shardOrder                  []uint8
+	wholeCursor, standingCursor int
+}
+
+func newFetch(shardCount int, random *rand.Rand) *fetch {
+	f := &fetch{shardOrder: make([]uint8, shardCount)}
+	for index := range f.shardOrder {
+		f.shardOrder[index] = uint8(index)
+	}
+	random.Shuffle(shardCount, func(i, j int) { f.shardOrder[i], f.shardOrder[j] = f.shardOrder[j], f.shardOrder[i] })
+	return f
+}
+
+func (f *fetch) findSource(n *neighbor) *source {
+	for _, s := range f.sources {
+		if s.neighbor == n {
+			return s
+		}
+	}
+	return nil
+}
+
+// reserveShards adds the next count missing shards to the set of s.
+func (f *fetch) reserveShards(s *source, count int) {
+	shardCount := len(f.shardOrder)
+	for step := 0; step < shardCount && count > 0; step++ {
+		var index int
+		if s.whole {
+			index, f.wholeCursor = int(f.shardOrder[f.wholeCursor]), (f.wholeCursor+1)%shardCount
+		} else {
+			f.standingCursor = (f.standingCursor + shardCount - 1) % shardCount
+			index = int(f.shardOrder[f.standingCursor])
+		}
+		if !f.held.contains(index) {
+			s.shards.Add(index)
+			count--
+		}
+	}
+}
+
+// source is a neighbor that has offered a body. All counts are cumulative, in pieces.
+type source struct {
+	neighbor *neighbor
+	whole    bool
+	shards   ShardSet // every shard ever granted
+	weight   float64  // the last result of getWeight
+
+	grantedCount int
+	settledCount int // arrived, or known to be lost
+	expiredCount int // granted so long ago that the fetch no longer counts on them
+	expiries     []expiry
+}
+
+// expiry bounds the time that a whole source has to settle grantedCount pieces.
+type expiry struct {
+	grantedCount int
+	// firstPieceAt is when its first piece is due, and lastPieceAt its last.
+	firstPieceAt, lastPieceAt time.Duration
+}
+
+func (s *source) getOutstandingCount() int { return s.grantedCount - s.settledCount }
+func (s *source) getOverdueCount() int     { return max(0, s.expiredCount-s.settledCount) }
+
+// getAwaitedCount returns the pieces that the fetch counts on. It never counts on a source that is still receiving.
+func (s *source) getAwaitedCount() int {
+	if !s.whole {
+		return 0
+	}
+	return s.getOutstandingCount() - s.getOverdueCount()
+}
+
+// recordArrival settles a piece. Packets of a link arrive in order, so its unreliable predecessors are lost.
+func (s *source) recordArrival(sequence int, reliable bool) {
+	if reliable {
+		sequence = s.settledCount
+	}
+	s.settledCount = min(max(s.settledCount, sequence+1), s.grantedCount)
+	for len(s.expiries) > 0 && s.expiries[0].grantedCount <= s.settledCount {
+		s.expiries = s.expiries[1:]
+		s.neighbor.updateReliability(1)
+	}
+}
+
+// expireGrants stops counting on late pieces, and returns the time of the next expiry. Once the downlink has fallen
+// idle, at idleAt, pieces that are due cannot be waiting in its queue, so there is no reason to wait for the last.
+func (s *source) expireGrants(now, idleAt time.Duration) time.Duration {
+	for ; len(s.expiries) > 0; s.expiries = s.expiries[1:] {
+		next := s.expiries[0]
+		if deadline := min(next.lastPieceAt, max(next.firstPieceAt, idleAt)); now < deadline {
+			return deadline
+		}
+		s.neighbor.updateReliability(max(0, float64(s.settledCount-s.expiredCount)) / float64(next.grantedCount-s.expiredCount))
+		s.expiredCount = next.grantedCount
+	}
+	return wire.Never
+}
+
+func (n *neighbor) updateReliability(sample float64) { n.reliability += 0.3 * (sample - n.reliability) }
+
+// getWeight estimates the rate at which n serves.
+func (n *neighbor) getWeight() float64 {
+	if !n.link.IsOpen() || !n.link.IsResponsive() {
+		return 1e-3
+	}
+	weight := n.class.UplinkKbit * (0.01 + n.reliability*n.reliability)
+	if n.class.Metered {
+		weight /= 100
+	}
+	return weight
+}
+
+func (s *source) getWeight() float64 { return s.neighbor.getWeight() / float64(1+s.getOverdueCount()) }

@@ -1,0 +1,121 @@
+package broadcast
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math"
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/link"
+	"marrowbasin.example/quorumcast/internal/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+const (
+	// typicalEnvelopeSize is the size on the wire of an envelope with a few hundred bytes of payload.
+	typicalEnvelopeSize = 600
+	// burstOrdersPerSecond is the peak rate that the product is specified for: 50 a minute.
+	burstOrdersPerSecond = 50.0 / 60
+	// eagerDownlinkShare is the share of a downlink that pushed envelopes may take in a burst.
+	eagerDownlinkShare = 0.4
+	// maxMeteredCopies keeps a metered peer under twice the bytes that it delivers.
+	maxMeteredCopies = 2
+
+	// minEagerLinkCount pushes hide a few droppers without any timeout. Peers with fast uplinks choose more,
+	// because many others wait for them.
+	minEagerLinkCount = 4
+	maxEagerLinkCount = 16
+	maxCopiesPerLink  = 2
+	// maxMissRate is the accepted probability that all pushes are lost. It is per order and peer, so
+	// it has to be small against the size of a fleet.
+	maxMissRate = 1e-5
+
+	// offerRateGain is the weight of one order in a neighbor's offer rate.
+	offerRateGain = 0.35
+	// incumbentAdvantage keeps noise from changing subscriptions.
+	incumbentAdvantage = 1.25
+)
+
+// subscription is what this peer asked one neighbor to push, and how useful the neighbor has been.
+type subscription struct {
+	copies uint8
+	// offerCount counts the neighbor's offers since the last review. A subscribed neighbor must push to be counted.
+	offerCount int
+	offerRate  float64
+	// penalty grows each time the neighbor loses its subscription for silence, because announcing
+	// without pushing would otherwise win it back.
+	penalty float64
+}
+
+func newSubscription() subscription { return subscription{offerRate: 0.7, penalty: 1} }
+
+// scheduleReview waits for the offers of the current order, and for further changes of neighbors.
+func (b *Broadcaster) scheduleReview(now time.Duration) {
+	b.reviewAt = min(b.reviewAt, now+500*time.Millisecond+2*getAnnouncementDelay(b.config.Link))
+}
+
+// computeAffordableCopies returns how many copies of each envelope a downlink can take during a burst.
+func computeAffordableCopies(class record.LinkClass) int {
+	return int(min(eagerDownlinkShare*link.ConvertToBytesPerSecond(class.DownlinkKbit)/(burstOrdersPerSecond*typicalEnvelopeSize), 1000))
+}
+
+// planPushes returns the number of neighbors that should push each envelope, and the number of copies from each.
+func planPushes(class record.LinkClass, neighborCount int, lossRate float64) (linkCount int, copies uint8) {
+	affordableCount := max(1, computeAffordableCopies(class))
+	if class.Metered {
+		affordableCount = min(affordableCount, maxMeteredCopies)
+	}
+	linkCount = min(max(minEagerLinkCount, int(3*math.Sqrt(class.UplinkKbit/1000))), maxEagerLinkCount, affordableCount, neighborCount)
+	if linkCount*maxCopiesPerLink <= affordableCount && math.Pow(lossRate, float64(linkCount)) > maxMissRate {
+		return linkCount, maxCopiesPerLink
+	}
+	return linkCount, 1
+}
+
+// estimateCost ranks a neighbor as a source of envelopes; less is better. A fast uplink stands for a position
+// near the center of the overlay, as well as for a short queue.
+func (n *neighbor) estimateCost() float64 {
+	latency := n.link.MinRoundTrip()/2 + link.ComputeTransmitTime(16<<10, n.class.UplinkKbit) + 10*time.Millisecond
+	cost := latency.Seconds() * n.subscription.penalty / (0.02 + n.subscription.offerRate)
+	if n.class.Metered || !n.link.IsResponsive() {
+		cost *= 100
+	}
+	if n.subscription.copies > 0 {
+		cost /= incumbentAdvantage
+	}
+	return cost
+}
+
+// reviewSubscriptions subscribes to the best neighbors and unsubscribes from the others.
+func (b *Broadcaster) reviewSubscriptions() {
+	if b.orderCount > 0 {
+		gain := 1 - math.Pow(1-offerRateGain, float64(b.orderCount))
+		for _, n := range b.neighbors {
+			s := &n.subscription
+			s.offerRate += gain * (min(1, float64(s.offerCount)/float64(b.orderCount)) - s.offerRate)
+			s.offerCount = max(0, min(s.offerCount-b.orderCount, 1))
+		}
+	}
+	b.orderCount, b.reviewAt = 0, wire.Never
+	b.updateBestRoundTrip()
+
+	ranked := slices.Clone(b.neighbors)
+	slices.SortStableFunc(ranked, func(x, y *neighbor) int { return cmp.Compare(x.estimateCost(), y.estimateCost()) })
+	linkCount, copies := planPushes(b.config.Link, len(ranked), b.config.Endpoint.LossRate())
+	for rank, n := range ranked {
+		if rank == linkCount {
+			copies = 0
+		}
+		s := &n.subscription
+		if s.copies == copies {
+			continue
+		}
+		if copies == 0 && s.offerRate < 0.5 {
+			s.penalty = min(2*s.penalty, 64)
+		}
+		s.copies = copies
+		b.subscriptionVersion++
+		n.link.Send(link.Message{Kind: KindSubscribe, Body: append(binary.AppendUvarint(nil, b.subscriptionVersion), copies)})
+	}
+}

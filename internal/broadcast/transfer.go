@@ -1,0 +1,219 @@
+package broadcast
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/ledger"
+	"marrowbasin.example/quorumcast/internal/link"
+	"marrowbasin.example/quorumcast/internal/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+const (
+	// maxFetchCount limits the bodies that are being received, and maxTransferCount the bodies that
+	// are being received or served. Reconciliation handles orders beyond these limits.
+	maxFetchCount    = 64
+	maxTransferCount = 128
+	// transferLifetime is how long after the last activity a body is still served. Slow neighbors queue their fetches.
+	transferLifetime = 10 * time.Minute
+	// pieceLifetime is how long after the last activity the encoded pieces of a whole body stay in memory.
+	pieceLifetime = 10 * time.Second
+	// maxEncodedCount limits the whole bodies whose pieces are in memory, at up to 300 kB each.
+	maxEncodedCount = 8
+	// fetchLifetime is how long a fetch survives while no piece of any order arrives.
+	fetchLifetime = time.Minute
+)
+
+// transfer is a live order with an out-of-line body.
+type transfer struct {
+	prefix     uint64
+	order      *record.VerifiedOrder
+	body       *record.BodyCommitment
+	forwarding bool // see selectLacking
+	activeAt   time.Duration
+
+	// pieces is indexed by shard. While fetching it holds those received. Afterwards it holds all, or is nil.
+	pieces [][]byte
+	fetch  *fetch // nil once the body is whole
+	sinks  []*sink
+}
+
+func (t *transfer) getMissingCount() int { return t.body.DataShardCount() - t.fetch.held.count() }
+
+// removeNeighbor reports whether n was a source.
+func (t *transfer) removeNeighbor(n *neighbor) bool {
+	t.removeSink(n)
+	if t.fetch == nil || t.fetch.findSource(n) == nil {
+		return false
+	}
+	t.fetch.sources = slices.DeleteFunc(t.fetch.sources, func(s *source) bool { return s.neighbor == n })
+	return true
+}
+
+func (b *Broadcaster) findTransfer(prefix uint64) *transfer {
+	for _, t := range slices.Backward(b.transfers) {
+		if t.prefix == prefix {
+			return t
+		}
+	}
+	return nil
+}
+
+func (b *Broadcaster) addTransfer(now time.Duration, order *record.VerifiedOrder, forwarding bool) *transfer {
+	if len(b.transfers) >= maxTransferCount {
+		b.removeTransfer(b.transfers[slices.IndexFunc(b.transfers, func(t *transfer) bool { return t.fetch == nil })])
+	}
+	t := &transfer{prefix: order.ID().Prefix(), order: order, body: order.Header().Body, forwarding: forwarding, activeAt: now}
+	b.transfers = append(b.transfers, t)
+	b.releaseAt = min(b.releaseAt, now+pieceLifetime)
+	return t
+}
+
+func (b *Broadcaster) removeTransfer(t *transfer) {
+	b.transfers = slices.DeleteFunc(b.transfers, func(other *transfer) bool { return other == t })
+}
+
+// startFetch begins to receive the body of a verified order. Relays get its envelope at once, so that
+// their grants are in place when the first piece arrives. Leaves get it with the whole body.
+func (b *Broadcaster) startFetch(now time.Duration, order *record.VerifiedOrder, offers []offer, forwarding bool) {
+	if len(b.getFetches()) >= maxFetchCount {
+		return
+	}
+	t := b.addTransfer(now, order, forwarding)
+	t.pieces = make([][]byte, t.body.ShardCount())
+	t.fetch = newFetch(t.body.ShardCount(), b.config.Random)
+	for _, o := range offers {
+		if o.neighbor.link.IsOpen() {
+			b.handleTransferOffer(now, t, o)
+		}
+	}
+	lacking := b.selectLacking(offers, forwarding)
+	b.offerOrder(now, order, false, func(n *neighbor) bool { return lacking(n) && b.isCutThrough(n) })
+}
+
+// isCutThrough reports whether this peer and n exchange pieces of bodies that are not yet whole.
+func (b *Broadcaster) isCutThrough(n *neighbor) bool {
+	return b.isRelay() && n.isRelay
+}
+
+// handleTransferOffer records how much a neighbor has of a body.
+func (b *Broadcaster) handleTransferOffer(now time.Duration, t *transfer, o offer) {
+	if o.whole {
+		t.removeSink(o.neighbor)
+	}
+	if t.fetch == nil {
+		return
+	}
+	s := t.fetch.findSource(o.neighbor)
+	if s == nil {
+		s = &source{neighbor: o.neighbor}
+		t.fetch.sources = append(t.fetch.sources, s)
+	}
+	if o.whole && !s.whole {
+		s.whole = true
+		b.awaitGrants(now, t, s, s.getOutstandingCount())
+	}
+	b.grantAt = now
+}
+
+func (b *Broadcaster) handlePiece(now time.Duration, n *neighbor, prefix uint64, index, sequence int, piece []byte) error {
+	t := b.findTransfer(prefix)
+	if t == nil || t.fetch == nil {
+		return nil
+	}
+	// A piece that was not granted is ignored unchecked, so checking costs no more than what this peer asked for.
+	s := t.fetch.findSource(n)
+	if s == nil || !s.shards.contains(index) {
+		return nil
+	}
+	isNew := !t.fetch.held.contains(index)
+	if isNew {
+		if err := t.body.VerifyPiece(index, piece); err != nil {
+			return fmt.Errorf("%w: order %s: %w", wire.ErrMisbehavior, t.order.ID(), err)
+		}
+		t.pieces[index] = b.config.Ledger.Intern(piece)
+		t.fetch.held.Add(index)
+		t.activeAt, b.lastPieceAt, t.fetch.stalled = now, now, false
+	}
+	s.recordArrival(sequence, t.isSentReliably(n))
+	b.grantAt = now
+	if t.getMissingCount() == 0 {
+		b.acceptBody(now, t)
+	} else if isNew {
+		for _, k := range t.sinks {
+			if k.getRemainingCount() > 0 && k.shards.contains(index) {
+				t.sendPiece(k, index)
+			}
+		}
+	}
+	return nil
+}
+
+// acceptBody decodes a body from verified pieces and hands it to the ledger, which calls handleAccepted.
+// A failure is not the last sender's fault, so the order is left to reconciliation.
+func (b *Broadcaster) acceptBody(now time.Duration, t *transfer) {
+	payload, err := b.config.DecodePayload(t.body, t.pieces)
+	if err == nil {
+		err = b.config.Ledger.Accept(now, ledger.Write{Order: t.order, Payload: payload, Origin: ledger.OriginLive})
+	}
+	if err != nil {
+		b.removeTransfer(t)
+	}
+}
+
+// handleAccepted ends the fetch of an order, however the order reached the ledger.
+func (b *Broadcaster) handleAccepted(now time.Duration, write ledger.Write) {
+	prefix := write.Order.ID().Prefix()
+	b.takeMissing(prefix)
+	t := b.findTransfer(prefix)
+	if t == nil || t.fetch == nil {
+		return
+	}
+	f := t.fetch
+	t.fetch, t.pieces, t.activeAt, b.grantAt = nil, nil, now, now
+	encodedPrefix, served := encodePrefix(prefix), b.selectLacking(nil, t.forwarding)
+	var unaware []*neighbor
+	for _, n := range b.neighbors {
+		switch s := f.findSource(n); {
+		case s != nil && s.getOutstandingCount() > 0:
+			// This announcement stops pieces that are no longer needed, so it is urgent.
+			n.link.Cancel(KindGrant, prefix)
+			n.link.Send(link.Message{Kind: KindAnnounce, Body: encodedPrefix, Copies: 1})
+		case !served(n) || (s != nil && s.whole):
+		case s != nil || b.isCutThrough(n):
+			announce(n, prefix, encodedPrefix, true)
+		default:
+			unaware = append(unaware, n)
+		}
+	}
+	b.offerOrder(now, t.order, true, func(n *neighbor) bool { return slices.Contains(unaware, n) })
+	for _, k := range t.sinks {
+		b.serveSink(now, t, k)
+	}
+	if !t.forwarding && !slices.ContainsFunc(b.neighbors, served) {
+		b.removeTransfer(t)
+	}
+}
+
+// releaseTransfers frees what is no longer in use.
+func (b *Broadcaster) releaseTransfers(now time.Duration) {
+	b.releaseAt = wire.Never
+	b.transfers = slices.DeleteFunc(b.transfers, func(t *transfer) bool {
+		expiresAt := t.activeAt + transferLifetime
+		if t.fetch != nil {
+			expiresAt = max(t.activeAt, b.lastPieceAt) + fetchLifetime
+		} else if now >= t.activeAt+pieceLifetime {
+			t.pieces = nil
+		}
+		if now >= expiresAt {
+			return true
+		}
+		if t.pieces != nil {
+			expiresAt = now + pieceLifetime
+		}
+		b.releaseAt = min(b.releaseAt, expiresAt)
+		return false
+	})
+}

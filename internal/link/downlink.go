@@ -1,0 +1,42 @@
+package link
+
+import (
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+const (
+	// A downlink counts as overloaded above these shares of its nominal rate. Bulk data may use nearly all of it,
+	// because nothing urgent depends on the queue staying short once the urgent traffic has its headroom.
+	urgentUtilization = 0.9
+	bulkUtilization   = 0.98
+	// maxDownlinkBacklog bounds how long a past overload is remembered.
+	maxDownlinkBacklog = 6 * time.Second
+)
+
+// downlinkMeter models the queue that all neighbors share, from the packets that arrive.
+type downlinkMeter struct{ urgent, bulk wire.Budget }
+
+func newDownlinkMeter(class record.LinkClass) downlinkMeter {
+	return downlinkMeter{newPacer(class.DownlinkKbit*urgentUtilization, class.MTU), newPacer(class.DownlinkKbit*bulkUtilization, class.MTU)}
+}
+
+func (e *Endpoint) chargeDownlink(budget *wire.Budget, size int) {
+	if budget.ReadyAt(e.now, 0) < e.now+maxDownlinkBacklog {
+		budget.Charge(e.now, float64(size))
+	}
+}
+
+// ReserveDownlink keeps size bytes of the downlink free of bulk data, as headroom for traffic that arrives at random times.
+func (e *Endpoint) ReserveDownlink(size int) { e.chargeDownlink(&e.downlink.bulk, size) }
+
+// DownlinkBacklog returns how long the downlink would have to stay idle to make up for its recent overload,
+// as it applies to data of the given priority. A receiver requests that much less.
+func (e *Endpoint) DownlinkBacklog(priority Priority) time.Duration {
+	if priority < PriorityBody {
+		return e.downlink.urgent.ReadyAt(e.now, 0) - e.now
+	}
+	return e.downlink.bulk.ReadyAt(e.now, 0) - e.now
+}

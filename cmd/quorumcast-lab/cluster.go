@@ -16,7 +16,10 @@ import (
 	"marrowbasin.example/quorumcast/internal/lab/cluster"
 )
 
-const defaultFirstPort = 7500
+const (
+	defaultFirstPort = 7500
+	directoryUsage   = "keep the peers' data directories and logs in `DIR` (default: a temporary directory)"
+)
 
 type clusterFlags struct {
 	runFlags
@@ -40,7 +43,7 @@ func newClusterCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, arguments []string) error { return flags.run(command, arguments[0]) },
 	}
 	flags.register(command)
-	command.Flags().StringVar(&flags.directory, "directory", "", "keep the peers' data directories and logs in `DIR` (default: a temporary directory)")
+	command.Flags().StringVar(&flags.directory, "directory", "", directoryUsage)
 	command.Flags().StringSliceVar(&flags.hosts, "hosts", nil,
 		fmt.Sprintf("run one share on each `HOST[:PORT]`; its peers use consecutive ports (default port: %d)", defaultFirstPort))
 	command.Flags().IntVar(&flags.shareIndex, "share", 0, "this machine is entry `N` of --hosts, from 0")
@@ -71,8 +74,8 @@ func (f *clusterFlags) run(command *cobra.Command, path string) (err error) {
 	}
 	bar := newProgressBar(command.ErrOrStderr())
 	options := cluster.Options{
-		PeerCommand: []string{executable, "cluster", "peer"}, Directory: f.directory,
-		OnProgress: func(now time.Duration) { bar.showScenarioTime(plan, now) },
+		PeerCommand: []string{executable, "cluster", "peer"},
+		OnProgress:  func(now time.Duration) { bar.showScenarioTime(plan, now) },
 	}
 	if len(f.hosts) > 0 {
 		if options.Share, err = f.buildShare(); err != nil {
@@ -83,12 +86,12 @@ func (f *clusterFlags) run(command *cobra.Command, path string) (err error) {
 			return fmt.Errorf("write --record: %w", err)
 		}
 	}
-	if options.Directory == "" {
-		if options.Directory, err = os.MkdirTemp("", "quorumcast-cluster-"); err != nil {
-			return err
-		}
-		defer func() { err = errors.Join(err, os.RemoveAll(options.Directory)) }()
+	directory, removeDirectory, err := prepareDirectory(f.directory)
+	if err != nil {
+		return err
 	}
+	defer func() { err = errors.Join(err, removeDirectory()) }()
+	options.Directory = directory
 	record, err := cluster.Run(command.Context(), plan, options)
 	bar.clear()
 	if err != nil {
@@ -98,6 +101,21 @@ func (f *clusterFlags) run(command *cobra.Command, path string) (err error) {
 		return writeFile(f.recordPath, record.Write)
 	}
 	return f.mergeRecords(command, []*cluster.Record{record})
+}
+
+// prepareDirectory returns an empty directory: path, which is kept, or if that is empty a temporary one.
+func prepareDirectory(path string) (directory string, remove func() error, err error) {
+	if path == "" {
+		directory, err = os.MkdirTemp("", "quorumcast-lab-")
+		return directory, func() error { return os.RemoveAll(directory) }, err
+	}
+	if err := os.MkdirAll(path, 0o750); err != nil {
+		return "", nil, err
+	}
+	if entries, err := os.ReadDir(path); err != nil || len(entries) > 0 {
+		return "", nil, errors.Join(err, fmt.Errorf("--directory %s is not empty; remove it or choose another", path))
+	}
+	return path, func() error { return nil }, nil
 }
 
 func (f *clusterFlags) buildShare() (*cluster.Share, error) {

@@ -21,9 +21,13 @@ type runFlags struct {
 }
 
 func (f *runFlags) register(command *cobra.Command) {
+	f.registerScenario(command)
+	f.registerOutput(command)
+}
+
+func (f *runFlags) registerScenario(command *cobra.Command) {
 	command.Flags().Int64Var(&f.seed, "seed", 0, "use seed `N` instead of the scenario's")
 	command.Flags().Float64Var(&f.scale, "scale", 1, "multiply group sizes and forged rates by `FRACTION`, keeping the bootstrap peers")
-	f.registerOutput(command)
 }
 
 func (f *runFlags) registerOutput(command *cobra.Command) {

@@ -136,7 +136,7 @@ func (d *Daemon) openStore() (states map[string][]byte, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if states, err = d.store.ReadStates(); err != nil {
+	if states, err = d.store.ReadStates(peer.ListExpendableStates()...); err != nil {
 		return nil, err
 	}
 	d.log = delivery.NewLog(d.store, d.identity.Certificate.Groups, getTrustedClock(d.options.Config, d.options.Now))

@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/datadir"
 	"marrowbasin.example/quorumcast/internal/testnetwork"
 	"marrowbasin.example/quorumcast/record"
@@ -57,11 +56,8 @@ func Enroll(options Options) (*Cluster, error) {
 		if err := datadir.Directory(directory).InstallUnsynced(identity, nil); err != nil {
 			return nil, fmt.Errorf("enroll %s: %w", name, err)
 		}
-		cluster.Peers = append(cluster.Peers, &Peer{
-			Certificate: device.Certificate, Directory: directory, Client: client.New(directory), Address: anyLoopbackAddress,
-			executable: options.Executable,
-			arguments:  []string{"run", "--data", directory, "--simulated-loss", strconv.FormatFloat(options.LossPercent, 'f', -1, 64)},
-		})
+		cluster.Peers = append(cluster.Peers, NewPeer(device.Certificate, directory, anyLoopbackAddress,
+			options.Executable, "run", "--data", directory, "--simulated-loss", strconv.FormatFloat(options.LossPercent, 'f', -1, 64)))
 	}
 	return cluster, nil
 }

@@ -41,6 +41,15 @@ type Peer struct {
 	exited     chan struct{} // closed when command has ended
 }
 
+// NewPeer returns a stopped peer on an enrolled directory. commandLine runs
+// "quorumcast run" on that directory, and lacks only the --listen flag.
+func NewPeer(certificate *record.Certificate, directory, address string, commandLine ...string) *Peer {
+	return &Peer{
+		Certificate: certificate, Directory: directory, Client: client.New(directory), Address: address,
+		executable: commandLine[0], arguments: commandLine[1:],
+	}
+}
+
 // Start returns once the process answers API requests.
 func (p *Peer) Start(ctx context.Context) error {
 	if ctx.Err() != nil {

@@ -30,6 +30,9 @@ const (
 	gapName         = "gap"
 )
 
+// ListExpendableStates returns the names of the state that a peer can safely start without.
+func ListExpendableStates() []string { return []string{addressBookName, gapName} }
+
 // protocol is what every protocol package offers.
 type protocol interface {
 	HandleLinkDown(now time.Duration, l *link.Link, reason link.CloseReason)

@@ -168,6 +168,9 @@ func TestStateSurvivesDamageToEveryByte(t *testing.T) {
 	if _, err := s.ReadStates(); !errors.Is(err, ErrDamaged) {
 		t.Fatalf("with both copies damaged: error %v, expected ErrDamaged", err)
 	}
+	if states, err := s.ReadStates("chain"); err != nil || len(states) != 0 {
+		t.Fatalf("with an expendable file damaged: states %q, error %v; expected neither", states, err)
+	}
 }
 
 // FuzzOpen replaces both files of the last segment. Whatever they hold, the log

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -65,8 +66,9 @@ func (s *Store) changeState(name string, change func(path string) error) error {
 
 // ReadStates returns the data of every state file, by name. A file in which
 // both copies of the data are damaged is an error, because starting without it
-// could roll back the chain. The other files are returned with that error.
-func (s *Store) ReadStates() (map[string][]byte, error) {
+// could roll back the chain. The other files are returned with that error. A
+// damaged file among expendableNames, which the peer can rebuild, is omitted.
+func (s *Store) ReadStates(expendableNames ...string) (map[string][]byte, error) {
 	directory := filepath.Join(s.config.Directory, StateDirectoryName)
 	fileNames, err := s.config.FileSystem.ListDirectory(directory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -85,6 +87,8 @@ func (s *Store) ReadStates() (map[string][]byte, error) {
 		switch {
 		case err == nil:
 			states[name] = data
+		case slices.Contains(expendableNames, name):
+			s.config.Logger.Warn("ignoring an unreadable state file", "path", path, "error", cmp.Or(readErr, err))
 		case readErr != nil:
 			failures = append(failures, readErr)
 		default:

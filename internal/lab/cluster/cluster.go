@@ -18,7 +18,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
-	"os"
 	"path/filepath"
 	"runtime"
 	"sync"
@@ -43,7 +42,7 @@ const (
 type Options struct {
 	// PeerCommand is a program, with arguments, that calls RunPeer.
 	PeerCommand []string
-	// Directory receives each peer's data directory and log file. It must be empty or absent.
+	// Directory is empty, and receives each peer's data directory and log file.
 	Directory string
 	// Share selects a part of the fleet. If it is nil, the whole fleet runs on the loopback interface, from
 	// now until no order is due.
@@ -129,12 +128,6 @@ func Run(ctx context.Context, plan *scenario.Plan, options Options) (*Record, er
 func (r *runner) prepare() error {
 	if err := r.buildLayout(); err != nil {
 		return err
-	}
-	if err := os.MkdirAll(r.options.Directory, directoryMode); err != nil {
-		return err
-	}
-	if entries, err := os.ReadDir(r.options.Directory); err != nil || len(entries) > 0 {
-		return errors.Join(err, fmt.Errorf("directory %s is not empty; remove it or choose another", r.options.Directory))
 	}
 	r.record = Record{
 		Version: recordVersion, RunID: r.layout.RunID, ShareIndex: r.shareIndex, ShareCount: len(r.layout.Hosts),

@@ -58,6 +58,7 @@ type peerProcess struct {
 // RunPeer is the main function of the processes that Run starts with Options.PeerCommand. It returns when the
 // runner has finished with it, and the process must then exit: like a killed daemon, it closes nothing.
 func RunPeer(commands io.Reader, events, logOutput io.Writer) error {
+	daemon.TuneRuntime()
 	p := &peerProcess{commands: gob.NewDecoder(commands), events: gob.NewEncoder(events)}
 	if err := p.commands.Decode(&p.config); err != nil {
 		return fmt.Errorf("read the peer's configuration: %w; only 'quorumcast-lab cluster' starts this command", err)

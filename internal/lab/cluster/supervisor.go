@@ -279,8 +279,7 @@ func (p *childProcess) start(arguments []string, logPath string, socket *os.File
 	defer func() { _ = commandReader.Close() }()
 	p.command, p.input, p.commands = exec.Command(arguments[0], arguments[1:]...), commandWriter, gob.NewEncoder(commandWriter)
 	p.command.Stdin, p.command.Stderr, p.command.ExtraFiles = commandReader, logFile, []*os.File{socket}
-	// A scenario's peer has one core. The runner's environment comes later, and may override that.
-	p.command.Env, p.command.SysProcAttr = append([]string{"GOMAXPROCS=1"}, os.Environ()...), buildProcessAttributes()
+	p.command.SysProcAttr = buildProcessAttributes()
 	output, err := p.command.StdoutPipe()
 	if err == nil {
 		err = p.command.Start()

@@ -4,11 +4,10 @@ import (
 	"context"
 	"os"
 	"slices"
-	"strconv"
-	"strings"
 	"syscall"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/lab/procstat"
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
 )
 
@@ -24,21 +23,6 @@ func readCPUTime() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
-
-// readProcFields returns the numbers on the line of a Linux /proc file that starts with label, or nil.
-func readProcFields(path, label string) (numbers []int64) {
-	contents, _ := os.ReadFile(path) // Other systems have no such file.
-	for line := range strings.Lines(string(contents)) {
-		if fields := strings.Fields(line); len(fields) > 0 && fields[0] == label {
-			for _, field := range fields[1:] {
-				if number, err := strconv.ParseInt(field, 10, 64); err == nil {
-					numbers = append(numbers, number)
-				}
-			}
-		}
-	}
-	return numbers
 }
 
 // sampleUsage measures the process's CPU time every second from time 0, and reports its usage.
@@ -85,10 +69,7 @@ func (p *peerProcess) reportUsage(addStatus func(*processUsage)) {
 	usage.SignatureCheckCount, usage.CertificateCheckCount = p.signatureCheckCount.Load(), p.certificateCheckCount.Load()
 	usage.HonestBanCount = int(p.honestBanCount.Load())
 	usage.CPUTime = readCPUTime() - time.Duration(p.cpuBaseline.Load())
-	// The peak of getrusage would include the runner's memory, which exec inherits.
-	if kibibytes := readProcFields("/proc/self/status", "VmHWM:"); len(kibibytes) > 0 {
-		usage.MaxResidentBytes = kibibytes[0] << 10
-	}
+	usage.MaxResidentBytes = procstat.ReadMaxResidentBytes(os.Getpid())
 	chain := p.daemon.GetChain()
 	usage.Generation, usage.HeadHash = chain.Generation(), chain.HeadHash()
 	if addStatus != nil {
@@ -100,23 +81,13 @@ func (p *peerProcess) reportUsage(addStatus func(*processUsage)) {
 // measureHostLoad returns the share of the machine's CPU time that was not idle, in its busiest second and on
 // average, from time 0 until ctx ends.
 func measureHostLoad(ctx context.Context, clock clock) (maxPercent, meanPercent float64) {
-	const idleColumn, waitColumn, columnCount = 3, 4, 8 // Later columns repeat parts of these.
-	var busyTicks, totalTicks []int64
-	findPercent := func(first int) float64 {
-		last := len(busyTicks) - 1
-		return 100 * float64(busyTicks[last]-busyTicks[first]) / float64(max(totalTicks[last]-totalTicks[first], 1))
+	if !clock.sleepUntil(ctx, 0) {
+		return 0, 0
 	}
-	for at := time.Duration(0); clock.sleepUntil(ctx, at); at = clock.now() + time.Second {
-		columns := readProcFields("/proc/stat", "cpu")
-		if len(columns) < columnCount {
-			break
-		}
-		var total int64
-		for _, ticks := range columns[:columnCount] {
-			total += ticks
-		}
-		busyTicks, totalTicks = append(busyTicks, total-columns[idleColumn]-columns[waitColumn]), append(totalTicks, total)
-		maxPercent, meanPercent = max(maxPercent, findPercent(max(len(busyTicks)-2, 0))), findPercent(0)
+	first := procstat.ReadHostTimes()
+	for previous := first; clock.sleepUntil(ctx, clock.now()+time.Second); {
+		times := procstat.ReadHostTimes()
+		maxPercent, meanPercent, previous = max(maxPercent, times.ComputeBusyPercent(previous)), times.ComputeBusyPercent(first), times
 	}
 	return maxPercent, meanPercent
 }

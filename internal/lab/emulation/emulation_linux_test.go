@@ -58,7 +58,7 @@ func buildPlan(t *testing.T, events ...scenario.Event) *scenario.Plan {
 	description := scenario.New("test", 40)
 	description.WarmupSeconds, description.Groups = 6, []scenario.Group{scenario.NewGroup("all", mockHostCount, scenario.NewLink(9000, 9000, 1))}
 	description.Groups[0].SeedCount = 1
-	description.Events = append(events, scenario.NewPublishEvent(0, "all", 600, scenario.NewStream(2, 1500)))
+	description.Events = slices.Insert(events, 0, scenario.NewPublishEvent(0, "all", 600, scenario.NewStream(2, 1500)))
 	plan, err := scenario.Expand(description)
 	if err != nil {
 		t.Fatal(err)

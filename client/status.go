@@ -17,6 +17,9 @@ type Status struct {
 	// Recovering is true from a start on an empty or restored disk until the
 	// first synchronization.
 	Recovering bool `json:"recovering"`
+	// ComparingChain is true while delivery waits for the neighbors' chain heads,
+	// or for a new rotation to reach the disk.
+	ComparingChain bool `json:"comparing_chain"`
 
 	NetworkName   string    `json:"network_name"`
 	NetworkID     string    `json:"network_id"`
@@ -34,6 +37,8 @@ type Status struct {
 	WindowStart Timestamp `json:"window_start,omitzero"`
 	// UnsealedOrders lists orders held here that missed the seal of a rotation.
 	UnsealedOrders []string `json:"unsealed_orders,omitempty"`
+	// RevokedDeviceCount is the number of device keys that this peer refuses.
+	RevokedDeviceCount int `json:"revoked_device_count"`
 	// LossRate is the recent share of sent packets that were lost, from 0 to 1.
 	LossRate float64 `json:"loss_rate"`
 
@@ -113,6 +118,8 @@ type Neighbor struct {
 	Serial   uint32 `json:"serial"`
 	Address  string `json:"address"`
 	Outbound bool   `json:"outbound"`
+	// Generation is the neighbor's claim, or 0 if its head is not in this peer's chain.
+	Generation uint32 `json:"generation"`
 	// Responsive is false while several packets in a row have gone unanswered.
 	Responsive            bool    `json:"responsive"`
 	RoundTripMilliseconds float64 `json:"round_trip_ms"`

@@ -296,8 +296,8 @@ func (s *Synchronizer) CheckSealed(envelope *record.Envelope) error {
 		ErrNotSealed, record.ErrSuperseded, header.Generation, s.chain.Generation())
 }
 
-// IsUnsealed reports whether a held order is one that every peer on the current chain refuses.
-func (s *Synchronizer) IsUnsealed(order *ledger.Entry) bool {
+// isUnsealed reports whether a held order is one that every peer on the current chain refuses.
+func (s *Synchronizer) isUnsealed(order *ledger.Entry) bool {
 	if order.Generation >= s.chain.Generation() || s.isAdopted(order.ID) {
 		return false
 	}

@@ -18,7 +18,7 @@ func TestRotationSpreadsOverOpenLinks(t *testing.T) {
 	second, file := sealOrders(f.genesis)
 	first.publish(file)
 	f.waitForChain(second, first, middle, last)
-	f.waitUntil("confirmation", func() bool { return middle.Status().ConfirmingLinkCount == 2 })
+	f.waitUntil("confirmation", func() bool { return middle.GetRemoteGeneration(middle.findLink(last)) == 2 })
 	if isDuplicate, err := last.Publish(f.Now(), file); !isDuplicate || err != nil {
 		t.Errorf("second publish: duplicate %t, error %v", isDuplicate, err)
 	}

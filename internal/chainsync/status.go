@@ -1,6 +1,7 @@
 package chainsync
 
 import (
+	"errors"
 	"slices"
 
 	"marrowbasin.example/quorumcast/internal/ledger"
@@ -16,8 +17,6 @@ type Status struct {
 	IsComparing bool
 	// Fork is the fork alarm, or nil.
 	Fork *Fork
-	// ConfirmingLinkCount links have this peer's head, BehindLinkCount an earlier one, and BlockedLinkCount carry no orders.
-	ConfirmingLinkCount, BehindLinkCount, BlockedLinkCount int
 	// MissingPageCount pages are being fetched.
 	MissingPageCount int
 	// UnsealedOrders are held here but missed their seal, so other peers refuse them until a supplement
@@ -50,16 +49,6 @@ func (s *Synchronizer) Status() Status {
 	if s.forks.alarm != nil {
 		status.Fork = new(*s.forks.alarm)
 	}
-	for l, state := range s.links.All() {
-		switch generation, isKnown := s.GetRemoteGeneration(l); {
-		case state.isBlocked || !isKnown:
-			status.BlockedLinkCount++
-		case generation == status.Generation:
-			status.ConfirmingLinkCount++
-		default:
-			status.BehindLinkCount++
-		}
-	}
 	for _, set := range s.sets {
 		for _, isNeeded := range set.isNeeded {
 			if isNeeded {
@@ -72,19 +61,18 @@ func (s *Synchronizer) Status() Status {
 			status.UncommittedRevocationCount++
 		}
 	}
-	if err := s.checkCertificate(s.config.Certificate, skipSignature); err != errIssuedPagePending { //nolint:errorlint // never wrapped
+	if err := s.checkCertificate(s.config.Certificate, skipSignature); !errors.Is(err, errIssuedPagePending) {
 		status.CertificateError = err
 	}
 	return status
 }
 
-// GetRemoteGeneration returns the generation that l claims, and whether its head is in this peer's chain.
-func (s *Synchronizer) GetRemoteGeneration(l *link.Link) (generation uint32, isKnown bool) {
-	state := s.links.Get(l)
-	if state == nil {
-		return 0, false
+// GetRemoteGeneration returns the generation that l claims to have on disk, or 0 if its head is not in this peer's chain.
+func (s *Synchronizer) GetRemoteGeneration(l *link.Link) uint32 {
+	if state := s.links.Get(l); state != nil && state.head.isIn(s.chain) {
+		return state.head.Generation
 	}
-	return state.head.Generation, state.head.isIn(s.chain)
+	return 0
 }
 
 func (s *Synchronizer) isUncommitted(key record.DeviceKey) bool {
@@ -100,7 +88,7 @@ func (s *Synchronizer) listUnsealedOrders() []record.OrderID {
 	}
 	s.unsealed.isValid = true
 	for entry := range s.config.Index.Descending(ledger.Range{From: ledger.Key{IssuedAt: s.getWindowStart()}, To: ledger.MaxKey}) {
-		if len(s.unsealed.ids) < record.MaxListLength && s.IsUnsealed(entry) {
+		if len(s.unsealed.ids) < record.MaxListLength && s.isUnsealed(entry) {
 			s.unsealed.ids = append(s.unsealed.ids, entry.ID)
 		}
 	}

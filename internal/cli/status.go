@@ -63,7 +63,11 @@ func writeStatus(output io.Writer, status *client.Status) error {
 		if !neighbor.Responsive {
 			quality = "not answering\t"
 		}
-		fmt.Fprintf(table, "  %s\t%s\t%s\n", display.Escape(neighbor.Name), neighbor.Address, quality)
+		generation := fmt.Sprint("generation ", neighbor.Generation)
+		if neighbor.Generation == 0 {
+			generation = "unproven chain"
+		}
+		fmt.Fprintf(table, "  %s\t%s\t%s\t%s\n", display.Escape(neighbor.Name), neighbor.Address, generation, quality)
 	}
 	return table.Flush()
 }
@@ -71,6 +75,8 @@ func writeStatus(output io.Writer, status *client.Status) error {
 func describeSynchronization(status *client.Status) string {
 	description := "no"
 	switch catchUp := status.CatchUp; {
+	case status.ComparingChain:
+		description = "no: comparing chains with neighbors"
 	case status.Synchronized:
 		return "yes"
 	case catchUp.MissingCount > 0:

@@ -94,7 +94,12 @@ func (d *Daemon) runDiskWriter() {
 			d.pruneLog(newestIssuedAt)
 		}
 		for _, write := range work.states {
-			err := d.store.WriteState(write.Name, write.Data)
+			var err error
+			if len(write.Data) == 0 {
+				err = d.store.RemoveState(write.Name)
+			} else {
+				err = d.store.WriteState(write.Name, write.Data)
+			}
 			if err != nil {
 				d.options.Logger.Error("state write failed", "error", err)
 			}

@@ -23,12 +23,12 @@ func (d *Daemon) GetStatus() client.Status {
 	storage, certificate := d.store.Status(), d.identity.Certificate
 	status := client.Status{
 		Generation: core.Generation, OrderCount: storage.EntryCount, NeighborCount: core.NeighborCount,
-		Recovering: d.store.IsRecovering(), Problems: listProblems(&core, storage),
+		Recovering: d.store.IsRecovering(), ComparingChain: core.Chain.IsComparing, Problems: listProblems(&core, storage),
 		NetworkName: d.identity.Chain.Name(), NetworkID: d.identity.Chain.NetworkID().String(), ChainHead: core.HeadHash.String(),
 		DeviceName: certificate.Name, DeviceSerial: certificate.Serial, DeviceGroups: certificate.Groups,
 		ListenAddress: d.listenAddress, StartedAt: client.Timestamp{Time: d.startedAt},
 		NewestIssuedAt: client.NewTimestamp(newestIssuedAt), WindowStart: client.NewTimestamp(core.WindowStart),
-		LossRate: core.LossRate, CatchUp: describeCatchUp(core.CatchUp), Counters: describeCounters(&core, traffic),
+		RevokedDeviceCount: len(core.Chain.RevokedDevices), LossRate: core.LossRate, CatchUp: describeCatchUp(core.CatchUp), Counters: describeCounters(&core, traffic),
 		Storage: client.StorageStatus{
 			DiskBytes: storage.DiskBytes, UnwrittenCount: core.UnwrittenCount,
 			DamagedCount: storage.DamagedCount, PrunedCount: storage.PrunedCount, LostCount: storage.LostCount,
@@ -46,7 +46,7 @@ func (d *Daemon) GetStatus() client.Status {
 	for index, neighbor := range core.Neighbors {
 		status.Neighbors[index] = client.Neighbor{
 			Name: neighbor.Certificate.Name, Serial: neighbor.Certificate.Serial, Address: neighbor.Address.String(),
-			Outbound: neighbor.Outbound, Responsive: neighbor.Responsive,
+			Outbound: neighbor.Outbound, Generation: neighbor.Generation, Responsive: neighbor.Responsive,
 			RoundTripMilliseconds: float64(neighbor.RoundTrip.Microseconds()) / 1000, LossRate: neighbor.LossRate,
 		}
 	}

@@ -30,6 +30,7 @@ type Packet struct {
 }
 
 // StateWrite is the new content of one named piece of state, such as the address book.
+// Empty Data is equivalent to no state, so the driver may remove it.
 type StateWrite struct {
 	Name string
 	Data []byte

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net/netip"
 	"testing"
@@ -47,6 +48,7 @@ type testPeer struct {
 	// deliveries lists every order write, and stored holds their envelopes and payloads.
 	deliveries     []record.OrderID
 	stored         map[record.OrderID][2][]byte
+	states         map[string][]byte
 	results        []PublishResult
 	signatureCount int
 	banned         []uint32
@@ -59,7 +61,7 @@ type testPeer struct {
 // addPeer starts a peer whose neighbors are pinned.
 func (f *testFleet) addPeer(class record.LinkClass, pinned ...*testPeer) *testPeer {
 	device := f.keys.NewDevice(uint32(len(f.peers)+1), class)
-	p := &testPeer{host: f.AddHost(), stored: make(map[record.OrderID][2][]byte)}
+	p := &testPeer{host: f.AddHost(), stored: make(map[record.OrderID][2][]byte), states: make(map[string][]byte)}
 	config := Config{
 		Chain: f.keys.Chain, Certificate: device.Certificate, DeviceKey: device.Key, Archive: p,
 		PublicKeyCost: 70 * time.Microsecond, Interceptor: testInterceptor{p},
@@ -82,6 +84,20 @@ func (f *testFleet) addPeer(class record.LinkClass, pinned ...*testPeer) *testPe
 	p.host.Node, p.host.DownlinkKbit = p, class.DownlinkKbit
 	f.peers = append(f.peers, p)
 	return p
+}
+
+// restart replaces p's core with one that has only the disk, and has pinned as its neighbors.
+func (f *testFleet) restart(p *testPeer, pinned ...*testPeer) {
+	config := p.config
+	config.State, config.Index, config.Pinned = maps.Clone(p.states), p.ledger.Index(), nil
+	_, _ = f.random.Read(config.Seed[:])
+	for _, neighbor := range pinned {
+		config.Pinned = append(config.Pinned, neighbor.host.Address)
+	}
+	var err error
+	if p.Peer, err = New(f.Now(), config); err != nil {
+		f.t.Fatal(err)
+	}
 }
 
 func (f *testFleet) addPeers(count int, class record.LinkClass, pinned ...*testPeer) (peers []*testPeer) {
@@ -146,6 +162,7 @@ func (p *testPeer) Flush(now time.Duration) time.Duration {
 			p.HandleOrdersWritten(now, []record.OrderID{id}, nil)
 		}
 		for _, write := range effects.StateWrites {
+			p.states[write.Name] = write.Data
 			p.HandleStateWritten(now, write.Name, nil)
 		}
 		p.results = append(p.results, effects.PublishResults...)

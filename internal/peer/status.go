@@ -38,6 +38,8 @@ type NeighborStatus struct {
 	Certificate *record.Certificate
 	Address     netip.AddrPort
 	Outbound    bool
+	// Generation is the neighbor's claim, or 0 if its head is not in this peer's chain.
+	Generation uint32
 	// Responsive is false while several packets in a row have gone unanswered.
 	Responsive bool
 	RoundTrip  time.Duration
@@ -68,7 +70,7 @@ func (p *Peer) Status(now time.Duration) Status {
 		}
 		status.Neighbors = append(status.Neighbors, NeighborStatus{
 			Certificate: l.Certificate(), Address: l.Address(), Outbound: l.IsInitiator(), Responsive: l.IsResponsive(),
-			RoundTrip: l.RoundTrip(), Silence: now - l.LastHeard(), LossRate: l.LossRate(),
+			RoundTrip: l.RoundTrip(), Silence: now - l.LastHeard(), LossRate: l.LossRate(), Generation: p.chain.GetRemoteGeneration(l),
 		})
 		if l.IsResponsive() {
 			status.NeighborCount++

@@ -72,7 +72,7 @@ func (b *BodyCommitment) ShardLength() int {
 // ProofLength returns the size of each Merkle proof in bytes.
 func (b *BodyCommitment) ProofLength() int { return b.getTreeDepth() * merkleNodeSize }
 
-func (b *BodyCommitment) getTreeDepth() int { return bits.Len(uint(b.DataShardCount() - 1)) }
+func (b *BodyCommitment) getTreeDepth() int { return bits.Len(uint(b.ShardCount() - 1)) }
 
 // hashNode hashes the node at a position of the tree, where the root is 1 and the children of i are
 // 2i and 2i+1. The salt and the position confine a second-preimage search to one node of one order.
@@ -86,10 +86,7 @@ func (b *BodyCommitment) hashNode(prefix byte, position int, left, right []byte)
 // VerifyPiece returns ErrInvalidPiece unless piece is the shard at index followed by its proof.
 func (b *BodyCommitment) VerifyPiece(index int, piece []byte) error {
 	shardLength := b.ShardLength()
-	if index >= b.DataShardCount() && index < b.ShardCount() && len(piece) == shardLength {
-		return nil // parity is outside the root: only the decoded payload can be checked
-	}
-	if index < 0 || index >= b.DataShardCount() || len(piece) != shardLength+b.ProofLength() {
+	if index < 0 || index >= b.ShardCount() || len(piece) != shardLength+b.ProofLength() {
 		return fmt.Errorf("%w: index %d with %d bytes, expected an index below %d with %d bytes",
 			ErrInvalidPiece, index, len(piece), b.ShardCount(), shardLength+b.ProofLength())
 	}
@@ -143,7 +140,7 @@ func (b *BodyCommitment) encodeShards(payload []byte) ([][]byte, []merkleNode, e
 	}
 	firstLeaf := 1 << b.getTreeDepth()
 	tree := make([]merkleNode, 2*firstLeaf) // leaves without a shard stay zero
-	for i, shard := range shards[:b.DataShardCount()] {
+	for i, shard := range shards {
 		tree[firstLeaf+i] = b.hashNode(merkleLeafPrefix, firstLeaf+i, shard, nil)
 	}
 	for position := firstLeaf - 1; position > 0; position-- {
@@ -165,7 +162,7 @@ func (b *BodyCommitment) EncodePieces(payload []byte) ([][]byte, error) {
 	if tree[1] != b.Root {
 		return nil, fmt.Errorf("%w: Merkle root %x, expected %x", ErrPayloadMismatch, tree[1], b.Root)
 	}
-	for i := range b.DataShardCount() {
+	for i := range pieces {
 		for position := len(tree)/2 + i; position > 1; position /= 2 {
 			pieces[i] = append(pieces[i], tree[position^1][:]...)
 		}

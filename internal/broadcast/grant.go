@@ -34,7 +34,7 @@ const (
 	standingFactor      = 2
 	// standingShardFactor shards are reserved for each piece of a standing grant,
 	// because its source will receive only a quarter of all shards.
-	standingShardFactor = 1
+	standingShardFactor = 3
 )
 
 func (t *transfer) getPieceSize() int {

@@ -80,7 +80,7 @@ func (b *Broadcaster) serveSink(now time.Duration, t *transfer, k *sink) {
 	}
 	start := b.config.Random.IntN(len(t.pieces))
 	for offset := 0; offset < len(t.pieces) && k.getRemainingCount() > 0; offset++ {
-		if index := (start + offset) % len(t.pieces); t.pieces[index] != nil && (t.fetch == nil || index < t.body.DataShardCount()) && k.shards.contains(index) {
+		if index := (start + offset) % len(t.pieces); t.pieces[index] != nil && k.shards.contains(index) {
 			t.sendPiece(k, index)
 		}
 	}

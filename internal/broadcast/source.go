@@ -17,15 +17,14 @@ type fetch struct {
 	// take shards from its start and standing grants from its end, so that they overlap as late as possible.
 	shardOrder                  []uint8
 	wholeCursor, standingCursor int
-	chunkCount                  int // the plain chunks come first in shardOrder, since only they can be forwarded
 }
 
-func newFetch(chunkCount, shardCount int, random *rand.Rand) *fetch {
-	f := &fetch{shardOrder: make([]uint8, shardCount), chunkCount: chunkCount}
+func newFetch(shardCount int, random *rand.Rand) *fetch {
+	f := &fetch{shardOrder: make([]uint8, shardCount)}
 	for index := range f.shardOrder {
 		f.shardOrder[index] = uint8(index)
 	}
-	random.Shuffle(chunkCount, func(i, j int) { f.shardOrder[i], f.shardOrder[j] = f.shardOrder[j], f.shardOrder[i] })
+	random.Shuffle(shardCount, func(i, j int) { f.shardOrder[i], f.shardOrder[j] = f.shardOrder[j], f.shardOrder[i] })
 	return f
 }
 
@@ -38,16 +37,6 @@ func (f *fetch) findSource(n *neighbor) *source {
 	return nil
 }
 
-// isReserved reports whether a whole source may still send a chunk, because of its standing grant.
-func (f *fetch) isReserved(index int) bool {
-	for _, s := range f.sources {
-		if s.whole && s.getAwaitedCount() > 0 && s.shards.contains(index) {
-			return true
-		}
-	}
-	return false
-}
-
 // reserveShards adds the next count missing shards to the set of s.
 func (f *fetch) reserveShards(s *source, count int) {
 	shardCount := len(f.shardOrder)
@@ -56,10 +45,10 @@ func (f *fetch) reserveShards(s *source, count int) {
 		if s.whole {
 			index, f.wholeCursor = int(f.shardOrder[f.wholeCursor]), (f.wholeCursor+1)%shardCount
 		} else {
-			f.standingCursor = (f.standingCursor + f.chunkCount - 1) % f.chunkCount
+			f.standingCursor = (f.standingCursor + shardCount - 1) % shardCount
 			index = int(f.shardOrder[f.standingCursor])
 		}
-		if !f.held.contains(index) && (!s.whole || index >= f.chunkCount || !f.isReserved(index)) {
+		if !f.held.contains(index) {
 			s.shards.Add(index)
 			count--
 		}

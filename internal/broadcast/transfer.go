@@ -83,7 +83,7 @@ func (b *Broadcaster) startFetch(now time.Duration, order *record.VerifiedOrder,
 	}
 	t := b.addTransfer(now, order, forwarding)
 	t.pieces = make([][]byte, t.body.ShardCount())
-	t.fetch = newFetch(t.body.DataShardCount(), t.body.ShardCount(), b.config.Random)
+	t.fetch = newFetch(t.body.ShardCount(), b.config.Random)
 	for _, o := range offers {
 		if o.neighbor.link.IsOpen() {
 			b.handleTransferOffer(now, t, o)
@@ -141,7 +141,7 @@ func (b *Broadcaster) handlePiece(now time.Duration, n *neighbor, prefix uint64,
 	b.grantAt = now
 	if t.getMissingCount() == 0 {
 		b.acceptBody(now, t)
-	} else if isNew && index < t.body.DataShardCount() {
+	} else if isNew {
 		for _, k := range t.sinks {
 			if k.getRemainingCount() > 0 && k.shards.contains(index) {
 				t.sendPiece(k, index)

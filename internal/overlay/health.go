@@ -9,8 +9,13 @@ import (
 
 const (
 	// maxTotalSilence without a packet from any neighbor starts a test of the links. It leaves half of
-	// the 30 s deadline for finding new ones. Metered peers cannot afford it, and rely on their digests.
+	// the 30 s deadline for finding new ones.
 	maxTotalSilence = 15 * time.Second
+	// A metered peer cannot always afford that test. It runs it for alertDuration after an order or a start,
+	// since orders come in bursts, and at a mean interval of meteredTestInterval. Otherwise its digests test the links.
+	alertDuration       = 2 * time.Minute
+	meteredTestInterval = 2 * time.Minute
+	meteredTestBurst    = 40
 	// probeInterval is the least time between two tests of all neighbors.
 	probeInterval = 20 * time.Second
 )
@@ -34,10 +39,21 @@ type health struct {
 	probedAllAt time.Duration
 	// suspectBefore marks links as dead until they are heard again: those last heard before this time.
 	suspectBefore time.Duration
+	// alertUntil and meteredBudget limit the tests of a metered peer.
+	alertUntil    time.Duration
+	meteredBudget wire.Budget
 }
 
 func newHealth(now time.Duration) health {
-	return health{checkAt: now, probedAllAt: now - probeInterval, suspectBefore: now}
+	return health{
+		checkAt: now, probedAllAt: now - probeInterval, suspectBefore: now, alertUntil: now + alertDuration,
+		meteredBudget: wire.NewBudget(1/meteredTestInterval.Seconds(), meteredTestBurst),
+	}
+}
+
+// extendAlert makes a metered peer watch for total silence from now on.
+func (h *health) extendAlert(now time.Duration) {
+	h.alertUntil, h.checkAt = now+alertDuration, min(h.checkAt, now+maxTotalSilence)
 }
 
 func (h *health) isSuspect(l *link.Link) bool { return l.LastHeard() < h.suspectBefore }
@@ -63,12 +79,12 @@ func (o *Overlay) checkHealth(now time.Duration) {
 	}
 	h.checkAt = now + max(1500*time.Millisecond, 4*o.roundTrip)
 	switch {
-	case o.config.Link.Metered:
-		h.checkAt = wire.Never
 	case o.neighborCount == 0:
 		h.stage, h.checkAt = stageIdle, now+maxTotalSilence
 	case h.stage == stageIdle && now < lastHeard+maxTotalSilence:
 		h.checkAt = lastHeard + maxTotalSilence
+	case h.stage == stageIdle && o.config.Link.Metered && (now > h.alertUntil || !h.meteredBudget.Take(now, 1)):
+		h.checkAt = wire.Never
 	case h.stage == stageIdle:
 		h.stage, h.startedAt = stageProbedOne, now
 		o.probeRandomNeighbors(1)

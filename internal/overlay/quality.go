@@ -47,6 +47,7 @@ func (o *Overlay) HandleOrderOffered(now time.Duration, l *link.Link, first bool
 
 // HandleOrderAccepted records an accepted order. live is false if reconciliation had to fetch it.
 func (o *Overlay) HandleOrderAccepted(now time.Duration, live bool) {
+	o.health.extendAlert(now)
 	if !live && o.quality.checkAt == wire.Never && len(o.chosen) > 0 && now-o.chosen[0].link.OpenedAt() > minLinkAge {
 		o.countOrder(now)
 	}

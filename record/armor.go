@@ -23,7 +23,23 @@ const (
 
 // armorMarker matches a BEGIN or END line, also after a mail client has wrapped and quoted it or a
 // chat client has replaced its hyphens with dashes.
-var armorMarker = regexp.MustCompile(`(BEGIN|END)[\s\p{Zs}>]+(QUORUMCAST|SSH)[\s\p{Zs}>]+([A-Z]+)\p{Pd}`)
+var armorMarker = regexp.MustCompile(`^(BEGIN|END)[\s\p{Zs}>]+(QUORUMCAST|SSH)[\s\p{Zs}>]+([A-Z]+)\p{Pd}`)
+
+// findArmorMarker returns the submatch indexes of the first marker in text, or nil. It tries armorMarker
+// only where a keyword starts: a regular expression search through the body would dominate parsing.
+func findArmorMarker(text []byte) []int {
+	for offset := range text {
+		if rest := text[offset:]; bytes.HasPrefix(rest, []byte("END")) || bytes.HasPrefix(rest, []byte("BEGIN")) {
+			if indexes := armorMarker.FindSubmatchIndex(rest); indexes != nil {
+				for index := range indexes {
+					indexes[index] += offset
+				}
+				return indexes
+			}
+		}
+	}
+	return nil
+}
 
 // encodeArmor returns data and a checksum as base64 between two marker lines.
 func encodeArmor(label string, data []byte) []byte {
@@ -57,7 +73,7 @@ func decodeArmor(text []byte, owner string) ([]armorBlock, error) {
 	text = decodeText(text)
 	var blocks []armorBlock
 	for {
-		begin := armorMarker.FindSubmatchIndex(text)
+		begin := findArmorMarker(text)
 		if begin == nil {
 			break
 		}
@@ -66,7 +82,7 @@ func decodeArmor(text []byte, owner string) ([]armorBlock, error) {
 		if keyword != "BEGIN" || blockOwner != owner {
 			continue
 		}
-		end := armorMarker.FindSubmatchIndex(text)
+		end := findArmorMarker(text)
 		if end == nil || string(text[end[2]:end[3]]) != "END" {
 			return nil, fmt.Errorf("%w: the END %s %.20s line is missing; copy the whole text", ErrArmor, owner, label)
 		}

@@ -4,12 +4,15 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"encoding/base64"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"iter"
 	"net/http"
 	"net/url"
+	"slices"
 )
 
 // maxLineSize bounds one encoded order: a base64 payload plus metadata.
@@ -84,7 +87,7 @@ func (c *Client) scanOrders(ctx context.Context, path string, handle func(Order)
 	reader := bufio.NewReaderSize(body, maxLineSize)
 	for {
 		line, err := reader.ReadSlice('\n')
-		if err == io.EOF && len(line) == 0 {
+		if errors.Is(err, io.EOF) && len(line) == 0 {
 			return nil
 		} else if err != nil {
 			return c.wrapConnectionError(ctx, err)
@@ -92,12 +95,30 @@ func (c *Client) scanOrders(ctx context.Context, path string, handle func(Order)
 		if line = bytes.TrimPrefix(line, []byte("data: ")); line[0] != '{' {
 			continue
 		}
-		var order Order
-		if err := json.Unmarshal(line, &order); err != nil {
+		order, err := decodeOrder(line)
+		if err != nil {
 			return fmt.Errorf("decode response of %s: %w", path, err)
 		}
 		if !handle(order) {
 			return nil
 		}
 	}
+}
+
+// payloadKey cannot occur inside a JSON string, where quotes are escaped.
+const payloadKey = `,"payload":"`
+
+// decodeOrder is json.Unmarshal, except that it decodes the payload separately:
+// encoding/json would scan its text twice, which takes most of the time.
+func decodeOrder(line []byte) (order Order, err error) {
+	before, remainder, _ := bytes.Cut(line, []byte(payloadKey))
+	encoded, after, _ := bytes.Cut(remainder, []byte(`"`))
+	payload, err := base64.StdEncoding.AppendDecode(nil, encoded)
+	if err != nil || len(payload) == 0 {
+		err = json.Unmarshal(line, &order)
+		return order, err
+	}
+	order.Payload = payload
+	err = json.Unmarshal(slices.Concat(before, after), &order)
+	return order, err
 }

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bufio"
 	"cmp"
 	"encoding/json"
 	"fmt"
@@ -11,6 +12,9 @@ import (
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/record"
 )
+
+// lineBufferSize lets about a hundred small orders share one system call.
+const lineBufferSize = 64 << 10
 
 func (s *server) serveOrders(writer http.ResponseWriter, request *http.Request) error {
 	afterSequence, err := s.log.ResolveCursor(request.URL.Query().Get("after"))
@@ -33,14 +37,16 @@ func (s *server) serveCurrentOrders(writer http.ResponseWriter, request *http.Re
 // writeOrderLines streams up to limit orders as JSON Lines.
 func writeOrderLines(writer http.ResponseWriter, orders iter.Seq[client.Order], limit uint64) {
 	writer.Header().Set("Content-Type", "application/x-ndjson")
-	encoder := json.NewEncoder(writer)
+	buffer := bufio.NewWriterSize(writer, lineBufferSize)
+	encoder := json.NewEncoder(buffer)
 	for order := range orders {
 		if limit == 0 {
-			return
+			break
 		}
 		limit--
 		abortOnError(encoder.Encode(order))
 	}
+	abortOnError(buffer.Flush())
 }
 
 // serveEvents follows the log as server-sent events. An event's ID is its cursor.

@@ -1,7 +1,6 @@
 package datadir
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -110,14 +109,18 @@ func (d Directory) LoadConfig() (Config, error) {
 // Unknown keys are errors.
 func ParseConfig(content []byte) (Config, error) {
 	config := DefaultConfig()
-	text := transform.NewReader(bytes.NewReader(content), unicode.BOMOverride(transform.Nop))
-	if err := toml.NewDecoder(text).DisallowUnknownFields().Decode(&config); err != nil {
-		return Config{}, describeDecodeError(err)
+	text, _, err := transform.String(unicode.BOMOverride(transform.Nop), string(content))
+	if err == nil {
+		err = toml.NewDecoder(strings.NewReader(text)).DisallowUnknownFields().Decode(&config)
 	}
+	if err != nil {
+		return Config{}, describeDecodeError(err, text)
+	}
+	config.Logging.Format = strings.ToLower(config.Logging.Format)
 	return config, config.Validate()
 }
 
-func describeDecodeError(err error) error {
+func describeDecodeError(err error, text string) error {
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		line, _ := unknown.Errors[0].Position()
 		return fmt.Errorf("line %d: unknown key %q; check its spelling and the [table] above it",
@@ -125,7 +128,9 @@ func describeDecodeError(err error) error {
 	}
 	if invalid, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, column := invalid.Position()
-		return fmt.Errorf("line %d, column %d: %w", line, column, err)
+		lines := strings.Split(text, "\n")
+		// %+q reveals typographic quotes and non-breaking spaces.
+		return fmt.Errorf("line %d, column %d, in %+.100q: %w", line, column, strings.TrimSpace(lines[min(line, len(lines))-1]), err)
 	}
 	return err
 }
@@ -175,7 +180,7 @@ func (l *LinkConfig) validate() error {
 func validateAddress(key, address string, isLocal bool) error {
 	host, portText, splitErr := net.SplitHostPort(address)
 	port, portErr := strconv.ParseUint(portText, 10, 16)
-	if splitErr != nil || portErr != nil || (!isLocal && (host == "" || port == 0)) {
+	if splitErr != nil || portErr != nil || strings.ContainsAny(host, " \t/") || (!isLocal && (host == "" || port == 0)) {
 		return fmt.Errorf("%s address %q is not HOST:PORT, such as 192.0.2.1:7450 or [2001:db8::1]:7450", key, address)
 	}
 	return nil

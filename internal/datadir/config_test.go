@@ -44,6 +44,8 @@ func TestParseConfigNamesInvalidKey(t *testing.T) {
 		"[link]\nuplink_kbit = nan":  "link.uplink_kbit is NaN",
 		"[logging]\nformat = 'yaml'": `logging.format is "yaml"`,
 		"[logging]\nlevel = 'loud'":  `"loud"`,
+		"\nlisten = “:1”":            `line 2, column 10, in "listen = \u201c:1\u201d"`,
+		"bootstrap = [' a:1']":       `bootstrap address " a:1"`,
 		"listen = ":                  "line 1",
 	} {
 		if _, err := ParseConfig([]byte(content)); err == nil || !strings.Contains(err.Error(), expected) {

@@ -56,14 +56,14 @@ func TestUnacknowledgedOrderReturnsAsRetryAlsoAfterRestart(t *testing.T) {
 	d := newSynchronizedDevice(t)
 	d.openConsumer("valve", client.ConsumerOptions{})
 	d.deliverOrders(newOrder("open", record.Header{Subject: "intake"}), newOrder("second", record.Header{}))
-	d.expectAttempt("valve", "open", 1)
-	d.expectAttempt("valve", "open", 2)
+	d.expectAttempt("open", 1)
+	d.expectAttempt("open", 2)
 	d.restart(func() {})
 	d.openConsumer("valve", client.ConsumerOptions{StartAtEnd: true})
-	d.expectAttempt("valve", "open", 3)
+	d.expectAttempt("open", 3)
 
 	d.deliverOrders(newOrder("close", record.Header{Subject: "intake", IssuedAt: 1}))
-	d.expectAttempt("valve", "second", 1) // The outstanding order is now superseded.
+	d.expectAttempt("second", 1) // The outstanding order is now superseded.
 	d.expectPayloads("valve", "second", "close")
 	d.restart(func() {})
 	d.expectPayloads("valve")
@@ -121,7 +121,7 @@ func TestOrderUnreadInBackupIsMarkedAsRetry(t *testing.T) {
 	if !d.store.IsRecovering() {
 		t.Skip("the file system records no birth times")
 	}
-	d.expectAttempt("valve", "siren", 2)
+	d.expectAttempt("siren", 2)
 }
 
 func TestDamagedOrderIsDeferredUntilRepaired(t *testing.T) {
@@ -132,7 +132,7 @@ func TestDamagedOrderIsDeferredUntilRepaired(t *testing.T) {
 	d.corruptPayload("close the intake")
 	d.expectPayloads("valve", "next")
 	d.deliverOrders(damaged)
-	d.expectAttempt("valve", "close the intake", 1)
+	d.expectAttempt("close the intake", 1)
 }
 
 func TestResultsAreDurableAndFailureWins(t *testing.T) {

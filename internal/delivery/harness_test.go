@@ -120,13 +120,13 @@ func (d *device) expectPayloads(name string, expected ...string) {
 	}
 }
 
-func (d *device) expectAttempt(name, payload string, attempt uint32) client.Delivery {
+// expectAttempt takes the next order of the consumer "valve", and leaves it outstanding.
+func (d *device) expectAttempt(payload string, attempt uint32) {
 	d.t.Helper()
-	delivery := d.takeNext(name)
+	delivery := d.takeNext("valve")
 	if string(delivery.Payload) != payload || delivery.Attempt != attempt {
 		d.t.Fatalf("received %q, attempt %d, expected %q, attempt %d", delivery.Payload, delivery.Attempt, payload, attempt)
 	}
-	return delivery
 }
 
 // corruptPayload changes payload in the data file, in place.

@@ -3,6 +3,7 @@
 package localcluster
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -23,8 +24,8 @@ const (
 	maxConcurrentStarts = 8
 )
 
-// linkClass is every peer's nominal access link, that of a good 4G connection.
-var linkClass = record.LinkClass{UplinkKbit: 20_000, DownlinkKbit: 50_000, MTU: 1280}
+// defaultLink is a good 4G connection.
+var defaultLink = record.LinkClass{UplinkKbit: 20_000, DownlinkKbit: 50_000, MTU: 1280}
 
 // Options describes a cluster.
 type Options struct {
@@ -34,6 +35,8 @@ type Options struct {
 	Directory   string
 	PeerCount   int
 	LossPercent float64
+	// Link is every peer's nominal access link. The zero value selects defaultLink.
+	Link record.LinkClass
 }
 
 // Cluster is a network and its peers. The first peer has an operator certificate.
@@ -49,7 +52,7 @@ func Enroll(options Options) (*Cluster, error) {
 	for index := range options.PeerCount {
 		name := fmt.Sprintf("station-%d", index+1)
 		device := cluster.Network.Enroll(record.Certificate{
-			Serial: uint32(index + 1), Name: name, Region: regions[index%len(regions)], Link: linkClass, Operator: index == 0,
+			Serial: uint32(index + 1), Name: name, Region: regions[index%len(regions)], Link: cmp.Or(options.Link, defaultLink), Operator: index == 0,
 		})
 		directory := filepath.Join(options.Directory, name)
 		identity := datadir.Identity{DeviceKey: device.Key, Certificate: device.Certificate, Chain: cluster.Network.Chain}

@@ -85,14 +85,19 @@ func waitUntil(t testing.TB, description string, isSatisfied func() bool) {
 type cluster struct {
 	*localcluster.Cluster
 	t         testing.TB
+	program   string
 	published []testnetwork.Order
 }
 
 func enrollCluster(t testing.TB, peerCount int) *cluster {
 	t.Helper()
-	enrolled, err := localcluster.Enroll(localcluster.Options{
-		Executable: executable, Directory: t.TempDir(), PeerCount: peerCount, LossPercent: lossPercent,
-	})
+	return enrollProgram(t, localcluster.Options{Executable: executable, PeerCount: peerCount, LossPercent: lossPercent})
+}
+
+func enrollProgram(t testing.TB, options localcluster.Options) *cluster {
+	t.Helper()
+	options.Directory = t.TempDir()
+	enrolled, err := localcluster.Enroll(options)
 	requireSuccess(t, err)
 	t.Cleanup(func() {
 		enrolled.Close()
@@ -102,7 +107,7 @@ func enrollCluster(t testing.TB, peerCount int) *cluster {
 			}
 		}
 	})
-	return &cluster{Cluster: enrolled, t: t}
+	return &cluster{Cluster: enrolled, t: t, program: options.Executable}
 }
 
 // startCluster returns running peers, which are synchronized if there are several.

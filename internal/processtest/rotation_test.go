@@ -85,6 +85,8 @@ func TestRevokedDeviceLosesItsLinksAtEveryPeer(t *testing.T) {
 	requireSuccess(t, offline.WaitForStatus(ctx, func(status client.Status) bool { return status.Generation == 2 && status.RevokedDeviceCount == 1 }))
 	requireSuccess(t, stolen.Start(ctx))
 	c.publishText("intake/14", "close")
-	requireSuccess(t, offline.WaitForStatus(ctx, func(status client.Status) bool { return status.OrderCount == 1 && status.Counters.RefusedHandshakes > 0 }))
+	requireSuccess(t, offline.WaitForStatus(ctx, func(status client.Status) bool {
+		return status.OrderCount == 1 && status.Counters.RefusedHandshakes > 0
+	}))
 	requireSuccess(t, stolen.CheckLog(ctx, nil))
 }

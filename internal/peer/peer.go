@@ -118,7 +118,7 @@ func New(now time.Duration, config Config) (*Peer, error) {
 		OnOffered: func(now time.Duration, l *link.Link, first bool) { p.overlay.HandleOrderOffered(now, l, first) },
 	})
 	p.reconciler = reconcile.New(reconcile.Config{
-		Ledger: p.ledger, Link: config.Link, Random: random, PublicKeyCost: config.PublicKeyCost, Logger: config.Logger,
+		Ledger: p.ledger, Endpoint: p.endpoint, Link: config.Link, Random: random, PublicKeyCost: config.PublicKeyCost, Logger: config.Logger,
 		SavedState: config.State[gapName], SaveState: func(encoded []byte) { p.saveState(gapName, encoded) },
 		IsBlocked: p.chain.IsBlocked, IsSealPendingAt: p.chain.IsSealPendingAt, IsLive: p.broadcaster.IsLive, LiveBacklog: p.broadcaster.LiveBacklog,
 		OnRecentOrder: func(now time.Duration, order *record.VerifiedOrder, _ []byte, from *link.Link) {

@@ -18,6 +18,8 @@ const (
 	processorShare = 0.92
 	pacingBurst    = 100 * time.Millisecond
 	minBurstBytes  = 2400
+	// maxDownlinkBacklog is the queue above which nothing is requested.
+	maxDownlinkBacklog = 150 * time.Millisecond
 	// yieldFactor divides the rate of catch-up bodies while live bodies need more than yieldBacklogTime.
 	yieldFactor      = 4
 	yieldBacklogTime = 250 * time.Millisecond
@@ -123,6 +125,13 @@ func (r *Reconciler) requestOrders(now time.Duration) {
 	if !r.isDue(now, max(f.byteBudget.ReadyAt(now, f.burstBytes/2), f.processorBudget.ReadyAt(now, pacingBurst.Seconds()/2))) {
 		return
 	}
+	// The pacing knows only its own estimates. Whatever else arrives (live orders, acknowledgements, floods) shows
+	// as a backlog, which must drain first. Only a few small orders do not wait: the push has probably missed them.
+	backlog := r.config.Endpoint.DownlinkBacklog(link.PriorityOrder)
+	isOverloaded := !r.isDue(now, now+backlog-maxDownlinkBacklog)
+	if isOverloaded && r.missing.isBacklogged() {
+		return
+	}
 	pass := round{Reconciler: r, now: now}
 	pass.isYielding = r.config.LiveBacklog() > computeBytesIn(yieldBacklogTime, r.config.Link.DownlinkKbit)
 	roundTrip := wire.Never
@@ -146,9 +155,11 @@ func (r *Reconciler) requestOrders(now time.Duration) {
 		pass.requestSizeClass(sizeMedium, 1)
 	}
 	pass.requestSizeClass(sizeSmall, maxMissingOrders)
-	pass.requestPieces()
-	pass.requestSizeClass(sizeMedium, maxMissingOrders)
-	pass.requestSizeClass(sizeLarge, maxMissingOrders)
+	if !isOverloaded {
+		pass.requestPieces()
+		pass.requestSizeClass(sizeMedium, maxMissingOrders)
+		pass.requestSizeClass(sizeLarge, maxMissingOrders)
+	}
 
 	for _, s := range pass.sources {
 		if len(s.request.Items) > 0 {

@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -148,4 +149,39 @@ func TestOrdersWaitForTheirSealPage(t *testing.T) {
 	sealedUntil = 0
 	returning.HandleChainChanged(f.Now())
 	returning.waitForOrders(len(orders), 5*time.Second)
+}
+
+// TestYearOfOrdersKeepsMemoryFlat sends every order through catch-up, and prunes as the daemon does.
+func TestYearOfOrdersKeepsMemoryFlat(t *testing.T) {
+	const ordersPerDay = 8
+	f := newFleet(t, 1)
+	source, receiver := f.addNode(cellular, nil), f.addNode(cellular, nil)
+	receiver.dial(source)
+	measureHeapAfter := func(firstDay, endDay int64) int {
+		for dayIndex := firstDay; dayIndex < endDay; dayIndex++ {
+			expectedCount := len(receiver.disk) + ordersPerDay
+			source.accept(newOrders(ordersPerDay, testnetwork.Epoch+dayIndex*day, day/ordersPerDay, 2000)...)
+			receiver.waitForOrders(expectedCount, catchUpDeadline)
+			f.Run(3 * time.Minute)
+			for _, n := range f.nodes {
+				for id, write := range n.disk {
+					if write.Order.Header().IssuedAt < n.ledger.WindowStart() {
+						delete(n.disk, id)
+						n.ledger.MarkPruned([]record.OrderID{id})
+					}
+				}
+			}
+		}
+		var statistics runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&statistics)
+		return int(statistics.HeapAlloc)
+	}
+	early := measureHeapAfter(0, 65)
+	growth := (measureHeapAfter(65, 365) - early) / (300 * ordersPerDay * len(f.nodes))
+	t.Logf("heap growth: %d bytes for each order and peer", growth)
+	expectAtMost(t, "heap growth for each order and peer", growth, 120)
+	if gap := receiver.getStatus().Gap; gap != nil {
+		t.Errorf("gap %v, expected none", gap)
+	}
 }

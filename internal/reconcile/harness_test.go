@@ -123,10 +123,6 @@ func (n *node) start() {
 			return !bytes.Equal(signature, make([]byte, ed25519.SignatureSize))
 		},
 	})
-	n.Reconciler = New(Config{
-		Ledger: held, Link: n.class, Random: random, PublicKeyCost: 70 * time.Microsecond,
-		Logger: slog.New(slog.NewTextHandler(&n.log, nil)), SavedState: n.savedState, SaveState: func(state []byte) { n.savedState = state },
-	})
 	n.endpoint = link.NewEndpoint(link.Config{
 		Session: session.Config{
 			Network: administrators.Chain.NetworkID(), Certificate: device.Certificate, DeviceKey: device.Key,
@@ -134,6 +130,10 @@ func (n *node) start() {
 		},
 		FilterOutgoing: func(l *link.Link, message *link.Message) bool { return n.filter == nil || n.filter(l, message) },
 	}, n)
+	n.Reconciler = New(Config{
+		Ledger: held, Endpoint: n.endpoint, Link: n.class, Random: random, PublicKeyCost: 70 * time.Microsecond,
+		Logger: slog.New(slog.NewTextHandler(&n.log, nil)), SavedState: n.savedState, SaveState: func(state []byte) { n.savedState = state },
+	})
 }
 
 func (n *node) resetCounters() {

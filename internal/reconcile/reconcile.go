@@ -22,6 +22,7 @@ import (
 // Config holds the dependencies of a Reconciler. Every function and Logger may be nil.
 type Config struct {
 	Ledger        *ledger.Ledger
+	Endpoint      *link.Endpoint
 	Link          record.LinkClass // this peer's
 	Random        *rand.Rand
 	PublicKeyCost time.Duration

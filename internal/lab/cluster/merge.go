@@ -152,6 +152,7 @@ func collectUsages(signed *workload.Workload, records []*Record) []report.Usage 
 		for _, peer := range share.Peers {
 			usages[peer.Index] = peer.Usage.Usage
 			usages[peer.Index].IsMisled = peer.Usage.Generation != 0 && !trueChain.Contains(peer.Usage.Generation, peer.Usage.HeadHash)
+			usages[peer.Index].IsStale = peer.Usage.IsRunning && !usages[peer.Index].IsMisled && peer.Usage.Generation < trueChain.Generation()
 		}
 	}
 	return usages

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/chainsync"
+	"marrowbasin.example/quorumcast/internal/lab/scenario"
 	"marrowbasin.example/quorumcast/internal/link"
 	"marrowbasin.example/quorumcast/internal/testnetwork"
 	"marrowbasin.example/quorumcast/internal/wire"
@@ -54,6 +55,11 @@ func (r *removedKeys) countLeakedKeys(now time.Duration) (keyCounts []int) {
 		default:
 			keyCounts = append(keyCounts, rotation.Replace)
 		}
+	}
+	// An attacker that will get a quorum does not risk a ban before then.
+	isUnerased := func(rotation scenario.Rotation) bool { return !rotation.Erase }
+	if slices.ContainsFunc(r.plan.Rotations, isUnerased) && !slices.Contains(keyCounts, testnetwork.AdministratorCount) {
+		return nil
 	}
 	return keyCounts
 }

@@ -34,6 +34,8 @@ type Usage struct {
 	NeighborCount, HostileNeighborCount int
 	HonestBanCount                      int
 	HasForkAlarm, IsMisled              bool
+	// IsStale marks a running peer whose chain is true but lacks the last rotation.
+	IsStale bool
 }
 
 // Report is the outcome of one run.
@@ -91,6 +93,7 @@ type Group struct {
 	SignatureCheckCount   float64   `json:"signature_check_count"`
 	MaxCPUPercent         float64   `json:"cpu_percent_max"`
 
+	StaleCount             int     `json:"stale_count"`
 	Undelivered            int     `json:"undelivered"`
 	CertificateCheckCount  float64 `json:"certificate_check_count"`
 	CPUMilliseconds        float64 `json:"cpu_ms"`
@@ -234,6 +237,9 @@ func (g *Group) addUsage(usages []Usage, elapsed time.Duration) {
 		g.HonestBanCount += usage.HonestBanCount
 		if usage.HasForkAlarm {
 			g.ForkAlarmCount++
+		}
+		if usage.IsStale {
+			g.StaleCount++
 		}
 		if usage.IsMisled {
 			g.MisledCount++

@@ -103,8 +103,9 @@ func (r *Report) listRemarks() []string {
 		}
 	}
 	for index := range r.Groups {
-		if g := &r.Groups[index]; g.RefusedSuperseded+g.ForkAlarmCount+g.MisledCount > 0 {
-			lines = append(lines, fmt.Sprintf("rotations: %s: %d refused as superseded, %d fork alarms, %d misled", g.Name, g.RefusedSuperseded, g.ForkAlarmCount, g.MisledCount))
+		if g := &r.Groups[index]; g.RefusedSuperseded+g.ForkAlarmCount+g.MisledCount+g.StaleCount > 0 {
+			lines = append(lines, fmt.Sprintf("rotations: %s: %d refused as superseded, %d fork alarms, %d misled, %d behind the head",
+				g.Name, g.RefusedSuperseded, g.ForkAlarmCount, g.MisledCount, g.StaleCount))
 		}
 	}
 	if h := r.Host; h != nil {

@@ -19,6 +19,7 @@ func (n *node) measureUsage() report.Usage {
 	status := p.honestCore.Status(max(n.simulation.now, n.cpu.idleAt) - p.startedAt)
 	usage.IsRunning, usage.NeighborCount = !p.isPaused, len(status.Neighbors)
 	usage.HasForkAlarm, usage.IsMisled = status.Chain.Fork != nil, n.isMisled()
+	usage.IsStale = usage.IsRunning && !usage.IsMisled && int(status.Generation) < len(n.simulation.workload.Generations)
 	for _, neighbor := range status.Neighbors {
 		if !n.simulation.isHonest(neighbor.Certificate) {
 			usage.HostileNeighborCount++

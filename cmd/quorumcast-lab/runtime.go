@@ -10,7 +10,7 @@ import (
 // small, and a limit that lets 60,000 peers fit a machine with 16 GiB.
 const (
 	garbageCollectionPercent = 200
-	softMemoryLimit          = 14 << 30
+	softMemoryLimit          = 15 << 30
 	// heapBytesPerPeer estimates the size of a simulation's heap, garbage included.
 	heapBytesPerPeer = 768 << 10
 )

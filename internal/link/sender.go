@@ -183,8 +183,7 @@ func (l *Link) handleAcknowledgement(now time.Duration, a *acknowledgement) {
 }
 
 func (s *sender) dropOldestPackets(count int) {
-	clear(s.packets[:count])
-	if s.packets = s.packets[count:]; len(s.packets) == 0 {
+	if s.packets = slices.Delete(s.packets, 0, count); len(s.packets) == 0 {
 		s.packets = nil
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"marrowbasin.example/quorumcast/internal/ledger"
 	"marrowbasin.example/quorumcast/internal/wire"
@@ -246,6 +247,7 @@ func (a *Answer) Encode() []byte {
 	var previous int64
 	for _, r := range a.Ranges {
 		encoded = binary.AppendUvarint(encoded, uint64(r.Count+len(r.Entries))<<2|uint64(r.Outcome))
+		encoded = slices.Grow(encoded, len(r.Entries)*(listedEntrySize+1))
 		for _, entry := range r.Entries {
 			encoded = binary.AppendVarint(append(encoded, entry.ID[:]...), entry.IssuedAt-previous)
 			encoded, previous = binary.AppendUvarint(encoded, uint64(entry.PayloadSize)), entry.IssuedAt
@@ -268,6 +270,7 @@ func DecodeAnswer(body []byte) (Answer, error) {
 		case r.Outcome > OutcomeDifferent || count > MaxListedEntries-entryCount:
 			reader.Fail()
 		}
+		r.Entries = slices.Grow(r.Entries, min(count, reader.Len()/len(record.OrderID{})))
 		for ; count > 0 && reader.Err() == nil; count-- {
 			var entry ListedEntry
 			copy(entry.ID[:], reader.Bytes(len(entry.ID)))

@@ -48,6 +48,9 @@ func (r *Reconciler) handleQuery(now time.Duration, p *partner, body []byte) err
 func answerRange(index *ledger.Index, salt uint32, asked *QueryRange, entryLimit int) RangeAnswer {
 	var result RangeAnswer
 	if asked.IsList {
+		if len(asked.ShortIDs) == 0 {
+			result.Entries = slices.Grow(result.Entries, min(index.Summarize(asked.Keys).Count, entryLimit))
+		}
 		for entry := range index.Descending(asked.Keys) {
 			isKnown := len(asked.ShortIDs) > 0 && slices.Contains(asked.ShortIDs, computeShortID(salt, &entry.ID))
 			if !isKnown && !result.addEntry(entry, entryLimit) {

@@ -7,11 +7,17 @@ import (
 	"marrowbasin.example/quorumcast/internal/ledger"
 	"marrowbasin.example/quorumcast/internal/link"
 	"marrowbasin.example/quorumcast/internal/reconcile"
+	"marrowbasin.example/quorumcast/internal/wire"
 	"marrowbasin.example/quorumcast/record"
 )
 
-// leechItemCount request items fit the smallest MTU.
-const leechItemCount = 13
+const (
+	// leechItemCount request items fit the smallest MTU.
+	leechItemCount = 13
+	// leechSalt and the tags from firstLeechTag tell the leech's queries and requests from those of its core.
+	leechSalt     = 1
+	firstLeechTag = 1 << 15
+)
 
 // leech asks each victim in turn for its largest orders, for the list of all its orders, and for live orders
 // and eager pushes. It never asks a neighbor to send less, and it reconnects to get fresh budgets.
@@ -27,6 +33,18 @@ func newLeech(a *attacker) *leech {
 
 func (e *leech) filterOutgoing(_ time.Duration, _ *link.Link, message *link.Message) bool {
 	return !reducesTraffic(message.Kind)
+}
+
+// filterIncoming discards the responses to the leech's own requests, which its core would only decode and drop.
+func (e *leech) filterIncoming(_ time.Duration, _ *link.Link, kind wire.Kind, body []byte) bool {
+	reader := wire.NewReader(body)
+	switch kind {
+	case reconcile.KindAnswer:
+		return reader.Uint32() != leechSalt
+	case reconcile.KindOrder:
+		return reader.Uint16() < firstLeechTag
+	}
+	return true
 }
 
 func (e *leech) runStep(now time.Duration) time.Duration {
@@ -46,7 +64,7 @@ func (e *leech) buildRequest(now time.Duration) (message link.Message, found boo
 	switch e.stepCount % 4 {
 	case 0:
 		everything := reconcile.QueryRange{Keys: ledger.Range{To: ledger.MaxKey}, IsList: true}
-		query := reconcile.Query{Salt: e.random.Uint32(), EntryLimit: reconcile.MaxListedEntries, Ranges: []reconcile.QueryRange{everything}}
+		query := reconcile.Query{Salt: leechSalt, EntryLimit: reconcile.MaxListedEntries, Ranges: []reconcile.QueryRange{everything}}
 		return link.Message{Kind: reconcile.KindQuery, Body: query.Encode()}, true
 	case 1:
 		order := e.findPublishedOrder(now - floodInterval)
@@ -58,8 +76,7 @@ func (e *leech) buildRequest(now time.Duration) (message link.Message, found boo
 		}
 		return buildLiveRequest(order), true
 	}
-	// The tags are far from those of the core's own requests.
-	request := reconcile.Request{FirstTag: 1<<15 | uint16(e.stepCount*leechItemCount)}
+	request := reconcile.Request{FirstTag: firstLeechTag | uint16(e.stepCount*leechItemCount)}
 	for range leechItemCount {
 		if order := e.drawHeldOrder(now, getPayloadSize); order != nil {
 			request.Items = append(request.Items, reconcile.RequestItem{ID: order.ID, Value: record.MaxPayloadSize})

@@ -19,7 +19,9 @@ import (
 )
 
 const (
-	// maxConcurrentRequests includes open streams. Further requests get status 503.
+	// maxConcurrentRequests applies separately to requests that wait for orders and
+	// to all others, so that leaked streams cannot prevent publishing. Further
+	// requests get status 503.
 	maxConcurrentRequests = 256
 	// maxJSONRequestSize bounds every request body other than a record.
 	maxJSONRequestSize = 16 << 10
@@ -48,9 +50,12 @@ type endpoint func(http.ResponseWriter, *http.Request) error
 func NewHandler(peer Peer, log *delivery.Log, consumers *delivery.Consumers) http.Handler {
 	s := &server{peer: peer, log: log, consumers: consumers}
 	mux := http.NewServeMux()
-	slots := make(chan struct{}, maxConcurrentRequests)
+	slots, waitingSlots := make(chan struct{}, maxConcurrentRequests), make(chan struct{}, maxConcurrentRequests)
 	add := func(pattern string, serve endpoint, parameters ...string) {
 		mux.Handle(pattern, wrapEndpoint(serve, parameters, slots))
+	}
+	addWaiting := func(pattern string, serve endpoint, parameters ...string) {
+		mux.Handle(pattern, wrapEndpoint(serve, parameters, waitingSlots))
 	}
 	add("POST /v1/records", s.servePublish)
 	add("GET /v1/status", s.serveStatus)
@@ -59,12 +64,12 @@ func NewHandler(peer Peer, log *delivery.Log, consumers *delivery.Consumers) htt
 	add("GET /v1/orders", s.serveOrders, "after", "limit")
 	add("GET /v1/orders/{id}", s.serveOrder)
 	add("GET /v1/orders/{id}/record", s.serveOrderRecord)
-	add("GET /v1/events", s.serveEvents, "after")
+	addWaiting("GET /v1/events", s.serveEvents, "after")
 	add("GET /v1/current", s.serveCurrentOrders, "subject")
 	add("GET /v1/consumers", s.serveConsumerList)
 	add("PUT /v1/consumers/{name}", s.serveConsumerOpen)
 	add("DELETE /v1/consumers/{name}", s.serveConsumerDelete)
-	add("POST /v1/consumers/{name}/next", s.serveConsumerNext, "epoch", "wait_s")
+	addWaiting("POST /v1/consumers/{name}/next", s.serveConsumerNext, "epoch", "wait_s")
 	add("POST /v1/consumers/{name}/ack", s.serveConsumerAcknowledge, "epoch")
 	mux.Handle("GET /metrics", NewMetricsHandler(peer, consumers))
 	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {

@@ -17,6 +17,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/datadir"
@@ -61,6 +62,8 @@ type Daemon struct {
 
 	loop   *eventLoop
 	writer *diskWriter
+	// recoveryFailure is set while the end of recovery cannot be written.
+	recoveryFailure atomic.Pointer[error]
 
 	// ctx ends when the daemon starts to shut down, or fails with a cause.
 	ctx        context.Context

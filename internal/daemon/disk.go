@@ -2,13 +2,22 @@ package daemon
 
 import (
 	"errors"
+	"maps"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/ledger"
 	"marrowbasin.example/quorumcast/internal/peer"
 	"marrowbasin.example/quorumcast/internal/store"
 	"marrowbasin.example/quorumcast/record"
+)
+
+const (
+	stateRetryInterval = 5 * time.Second
+	// diskStallTimeout is the duration of one batch above which the disk counts as failed.
+	diskStallTimeout = 30 * time.Second
 )
 
 // diskError marks a failed write that is reported to the core, so that it can
@@ -33,9 +42,10 @@ type diskWork struct {
 
 // diskWriter is the queue between the event loop and the disk. Queueing never blocks.
 type diskWriter struct {
-	signal chan struct{}
-	mutex  sync.Mutex
-	queued diskWork
+	signal    chan struct{}
+	busySince atomic.Pointer[time.Time]
+	mutex     sync.Mutex
+	queued    diskWork
 }
 
 func newDiskWriter() *diskWriter { return &diskWriter{signal: make(chan struct{}, 1)} }
@@ -70,6 +80,14 @@ func (w *diskWriter) takeWork() (work diskWork) {
 	return work
 }
 
+// getBusyDuration returns how long the current work has taken, or 0 if there is none.
+func (w *diskWriter) getBusyDuration() time.Duration {
+	if startTime := w.busySince.Load(); startTime != nil {
+		return time.Since(*startTime)
+	}
+	return 0
+}
+
 // runDiskWriter commits all orders that arrived during one sync with the next.
 func (d *Daemon) runDiskWriter() {
 	var newestIssuedAt int64 // of the orders on disk, from which the window is rebuilt after a restart
@@ -77,35 +95,52 @@ func (d *Daemon) runDiskWriter() {
 		newestIssuedAt = max(newestIssuedAt, entry.IssuedAt)
 	}
 	d.pruneLog(newestIssuedAt)
-	for isRunning := true; isRunning; {
+	// The core does not repeat a failed write of an expendable state, so that is
+	// done here; otherwise the store would report the failure for hours.
+	failedWrites := map[string]peer.StateWrite{}
+	var retryTimer <-chan time.Time
+	for isRunning := true; isRunning; d.writer.busySince.Store(nil) {
+		var retries []peer.StateWrite
 		select {
 		case <-d.writer.signal:
+		case <-retryTimer:
+			retries, retryTimer = slices.Collect(maps.Values(failedWrites)), nil
 		case <-d.ctx.Done():
 			isRunning = false
 		}
+		d.writer.busySince.Store(new(time.Now()))
 		work := d.writer.takeWork()
-		if len(work.damagedIDs) > 0 {
-			d.requestRepair(work.damagedIDs)
-		}
+		d.requestRepair(work.damagedIDs)
 		if len(work.orders) > 0 {
 			for _, entry := range d.appendOrders(work.orders, newestIssuedAt) {
 				newestIssuedAt = max(newestIssuedAt, entry.IssuedAt)
 			}
 			d.pruneLog(newestIssuedAt)
 		}
+		for _, write := range retries {
+			_ = d.writeState(write, failedWrites) // The core has had its answer.
+		}
 		for _, write := range work.states {
-			var err error
-			if len(write.Data) == 0 {
-				err = d.store.RemoveState(write.Name)
-			} else {
-				err = d.store.WriteState(write.Name, write.Data)
-			}
-			if err != nil {
-				d.options.Logger.Error("state write failed", "error", err)
-			}
-			d.Call(func(now time.Duration, core *peer.Peer) { core.HandleStateWritten(now, write.Name, markDiskError(err)) })
+			err := markDiskError(d.writeState(write, failedWrites))
+			d.Call(func(now time.Duration, core *peer.Peer) { core.HandleStateWritten(now, write.Name, err) })
+		}
+		if len(failedWrites) > 0 && retryTimer == nil {
+			retryTimer = time.After(stateRetryInterval)
 		}
 	}
+}
+
+// writeState performs write, and keeps it in failedWrites if it is to be repeated.
+func (d *Daemon) writeState(write peer.StateWrite, failedWrites map[string]peer.StateWrite) (err error) {
+	if len(write.Data) == 0 {
+		err = d.store.RemoveState(write.Name)
+	} else {
+		err = d.store.WriteState(write.Name, write.Data)
+	}
+	if delete(failedWrites, write.Name); err != nil && slices.Contains(peer.ListExpendableStates(), write.Name) {
+		failedWrites[write.Name] = write
+	}
+	return err
 }
 
 // appendOrders delivers writes, and returns the new entries.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/peer"
 	"marrowbasin.example/quorumcast/internal/store"
 	"marrowbasin.example/quorumcast/internal/testnetwork"
 	"marrowbasin.example/quorumcast/record"
@@ -201,4 +202,46 @@ func hasBirthTime(t *testing.T, path string) bool {
 	requireSuccess(t, err)
 	defer func() { requireSuccess(t, file.Close()) }()
 	return file.BirthTime() != 0
+}
+
+func TestDiskThatIsFullFromFirstStartShowsInStatus(t *testing.T) {
+	t.Parallel()
+	var isFull atomic.Bool
+	isFull.Store(true)
+	station := enrollPeer(t, 2, enrollPeer(t, 1).start())
+	station.FileSystem = &hookedFileSystem{beforeWrite: func() error {
+		if isFull.Load() {
+			return syscall.ENOSPC
+		}
+		return nil
+	}}
+	station.start().waitForStatus("the failed end of recovery", func(status client.Status) bool {
+		return hasProblem(status, client.ProblemDiskWriteFailed) && strings.Contains(status.Problems[0].Message, "end of recovery")
+	})
+	station.writer.queueWrites(nil, []peer.StateWrite{{Name: peer.ListExpendableStates()[0], Data: []byte{0}}})
+	station.waitForStatus("the failed state write", func(client.Status) bool { return station.store.Status().WriteError != nil })
+	isFull.Store(false)
+	station.waitForOrderCount(0) // Healthy again without any new order.
+}
+
+func TestWriteThatNeverReturnsShowsInStatus(t *testing.T) {
+	t.Parallel()
+	blocked, released := make(chan struct{}), make(chan struct{})
+	defer close(released)
+	signalBlocked := sync.OnceFunc(func() { close(blocked) })
+	station := enrollPeer(t, 1)
+	station.FileSystem = &hookedFileSystem{beforeSync: func() error {
+		signalBlocked()
+		<-released
+		return nil
+	}}
+	station.start().Call(func(now time.Duration, core *peer.Peer) { core.Publish(now, 0, newOrder("intake", 0, nil).File) })
+	<-blocked
+	if status := station.GetStatus(); hasProblem(status, client.ProblemDiskWriteFailed) {
+		t.Errorf("a write that has just begun is reported: %v", status.Problems)
+	}
+	station.writer.busySince.Store(new(station.writer.busySince.Load().Add(-diskStallTimeout)))
+	if status := station.GetStatus(); !hasProblem(status, client.ProblemDiskWriteFailed) {
+		t.Errorf("problems %v, expected the stalled disk", status.Problems)
+	}
 }

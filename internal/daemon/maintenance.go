@@ -40,11 +40,16 @@ func (d *Daemon) watchRecovery() {
 			status := core.Status(now)
 			isComplete = isSynchronized(&status)
 		})
-		// A failure is retried; the disk writer reports a failed disk.
-		if isComplete && d.store.FinishRecovery() == nil {
-			d.options.Logger.Info("first synchronization complete", "order_count", d.store.LastSequence())
-			d.consumers.Wake()
+		if !isComplete {
+			continue
 		}
+		if err := d.store.FinishRecovery(); err != nil {
+			d.recoveryFailure.Store(&err)
+			continue
+		}
+		d.recoveryFailure.Store(nil)
+		d.options.Logger.Info("first synchronization complete", "order_count", d.store.LastSequence())
+		d.consumers.Wake()
 	}
 }
 

@@ -23,12 +23,13 @@ func (d *Daemon) GetStatus() client.Status {
 	storage, certificate := d.store.Status(), d.identity.Certificate
 	status := client.Status{
 		Generation: core.Generation, OrderCount: storage.EntryCount, NeighborCount: core.NeighborCount,
-		Recovering: d.store.IsRecovering(), ComparingChain: core.Chain.IsComparing, Problems: listProblems(&core, storage),
+		Recovering: d.store.IsRecovering(), ComparingChain: core.Chain.IsComparing, Problems: listProblems(&core, storage, d.findDiskFailure(&core, storage)),
 		NetworkName: d.identity.Chain.Name(), NetworkID: d.identity.Chain.NetworkID().String(), ChainHead: core.HeadHash.String(),
 		DeviceName: certificate.Name, DeviceSerial: certificate.Serial, DeviceGroups: certificate.Groups,
 		ListenAddress: d.listenAddress, StartedAt: client.Timestamp{Time: d.startedAt},
 		NewestIssuedAt: client.NewTimestamp(newestIssuedAt), WindowStart: client.NewTimestamp(core.WindowStart),
-		RevokedDeviceCount: len(core.Chain.RevokedDevices), LossRate: core.LossRate, CatchUp: describeCatchUp(core.CatchUp), Counters: describeCounters(&core, traffic),
+		RevokedDeviceCount: len(core.Chain.RevokedDevices), LossRate: core.LossRate,
+		CatchUp: describeCatchUp(core.CatchUp), Counters: describeCounters(&core, traffic),
 		Storage: client.StorageStatus{
 			DiskBytes: storage.DiskBytes, UnwrittenCount: core.UnwrittenCount,
 			DamagedCount: storage.DamagedCount, PrunedCount: storage.PrunedCount, LostCount: storage.LostCount,
@@ -79,13 +80,23 @@ func describeCounters(core *peer.Status, traffic trafficCounters) client.Counter
 	}
 }
 
-func listProblems(core *peer.Status, storage store.Status) []client.Problem {
+func (d *Daemon) findDiskFailure(core *peer.Status, storage store.Status) error {
+	if duration := d.writer.getBusyDuration(); duration > diskStallTimeout {
+		return fmt.Errorf("a write has not returned for %s; check the disk", duration.Round(time.Second))
+	}
+	if err := d.recoveryFailure.Load(); err != nil {
+		return fmt.Errorf("%w; check the disk and its free space", *err)
+	}
+	return cmp.Or(storage.WriteError, core.WriteFailure)
+}
+
+func listProblems(core *peer.Status, storage store.Status, diskFailure error) []client.Problem {
 	problems := []client.Problem{}
 	add := func(code client.ProblemCode, format string, arguments ...any) {
 		problems = append(problems, client.Problem{Code: code, Message: fmt.Sprintf(format, arguments...)})
 	}
-	if err := cmp.Or(storage.WriteError, core.WriteFailure); err != nil {
-		add(client.ProblemDiskWriteFailed, "%v (%d orders wait for the disk)", err, core.UnwrittenCount)
+	if diskFailure != nil {
+		add(client.ProblemDiskWriteFailed, "%v (%d orders wait for the disk)", diskFailure, core.UnwrittenCount)
 	}
 	if storage.DamagedCount > 0 {
 		add(client.ProblemLogDamaged, "%d log entries are damaged and are being fetched from neighbors; if this recurs, replace the disk", storage.DamagedCount)

@@ -56,9 +56,12 @@ func LoadConsumers(log *Log, states map[string][]byte) (*Consumers, error) {
 			return nil, fmt.Errorf("decode state %q: %w", stateName, err)
 		}
 		c.states[name] = state
-		if lastSequence := log.store.LastSequence(); log.store.IsRecovering() || state.Position > lastSequence {
+		lastSequence := log.store.LastSequence()
+		if isAhead := state.Position > lastSequence; isAhead || log.store.IsRecovering() {
 			state.adaptToRestoredLog(lastSequence)
-			if err := c.saveState(name, state); err != nil {
+			// A position beyond the log must not survive a crash, or it would skip new
+			// orders. Otherwise a full disk is no reason to refuse to start.
+			if err := c.saveState(name, state); err != nil && isAhead {
 				return nil, err
 			}
 		}

@@ -136,13 +136,15 @@ func BenchmarkFootprint(b *testing.B) {
 }
 
 // BenchmarkUplink measures a peer that serves the largest history to an empty
-// one, both with nominal rates of 100 Mbit/s.
+// one over a nominal uplink of 100 Mbit/s.
 func BenchmarkUplink(b *testing.B) {
 	for _, loss := range []float64{0, lossPercent} {
 		b.Run(fmt.Sprintf("loss_%v", loss), func(b *testing.B) {
 			const ipv4AndUDPHeaderSize = 28
 			wired := record.LinkClass{UplinkKbit: 100_000, DownlinkKbit: 100_000, MTU: 1500}
 			c := enrollWithHistory(b, localcluster.Options{PeerCount: 2, LossPercent: loss, Link: wired}, 1, largestHistory)
+			// A peer leaves part of its downlink to live orders, so that would be the limit.
+			requireSuccess(b, os.WriteFile(datadir.Directory(c.Peers[1].Directory).ConfigPath(), []byte("link.downlink_kbit = 200000"), 0o600))
 			requireSuccess(b, c.Start(b.Context(), func() {}))
 			sender, receiver, startTime := c.Peers[0], c.Peers[1], time.Now()
 			b.ReportMetric(measureCPUPercent(b, sender, func() {

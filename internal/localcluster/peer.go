@@ -55,7 +55,7 @@ func (p *Peer) Start(ctx context.Context) error {
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
-	logFile, err := os.OpenFile(p.getLogPath(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	logFile, err := os.OpenFile(p.GetLogPath(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
 	}
@@ -148,8 +148,9 @@ func (p *Peer) endProcess(signal syscall.Signal) {
 
 // ReadLogTail returns the end of what the peer's processes wrote to standard error.
 func (p *Peer) ReadLogTail() string {
-	content, _ := os.ReadFile(p.getLogPath()) // An unreadable log is an empty one.
+	content, _ := os.ReadFile(p.GetLogPath()) // An unreadable log is an empty one.
 	return string(bytes.TrimSpace(content[max(0, len(content)-maxLogTailSize):]))
 }
 
-func (p *Peer) getLogPath() string { return p.Directory + ".log" }
+// GetLogPath returns the file that receives the standard error of the peer's processes.
+func (p *Peer) GetLogPath() string { return p.Directory + ".log" }

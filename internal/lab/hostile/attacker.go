@@ -71,7 +71,7 @@ func (a *attacker) HandleLinkUp(now time.Duration, l *link.Link) {
 		return
 	}
 	state := a.links.Add(l)
-	*state = linkState{link: l, isTarget: a.isTarget(remote), isDialed: isDialerLink(l), budget: a.newVictimBudget(remote)}
+	*state = linkState{link: l, isTarget: a.isTarget(remote), isDialed: isDialerLink(l), budget: a.newVictimBudget(now, remote)}
 	if a.hasStarted(now) {
 		a.behavior.handleLinkUp(now, state)
 	}

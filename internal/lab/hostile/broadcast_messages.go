@@ -10,8 +10,8 @@ import (
 	"marrowbasin.example/quorumcast/internal/wire"
 )
 
-// buildPush returns the message that pushes an envelope without an out-of-line body.
-func buildPush(envelope []byte) link.Message {
+// BuildPush returns the message that pushes an envelope without an out-of-line body.
+func BuildPush(envelope []byte) link.Message {
 	return link.Message{Kind: broadcast.KindEnvelope, Body: envelope}
 }
 

@@ -21,6 +21,8 @@ const (
 	typicalNeighborCount = 16
 	// packetOverhead is the size of the IP, UDP, session and frame headers of one message.
 	packetOverhead = 56
+	// dialCost is the bytes that a victim receives for one dial: two initiations, a confirmation and a digest.
+	dialCost = 800
 )
 
 // fleetView is what one hostile peer knows about the run.
@@ -96,40 +98,57 @@ func (v *fleetView) drawPeer(isIncluded func(*scenario.Group) bool) (peerIndex i
 	return v.selectPeer(isIncluded, int(v.random.Int32()))
 }
 
-// getConcurrentVictimCount returns on how many of its targets a peer of a behavior works at one time.
-func getConcurrentVictimCount(behavior scenario.Behavior) int {
-	switch behavior {
-	case scenario.BehaviorOutsider:
-		return outsiderVictimCount
-	case scenario.BehaviorForge:
-		return forgeDialing.linkLimit
-	case scenario.BehaviorReplay, scenario.BehaviorLeech, scenario.BehaviorRemovedKeys:
-		return floodDialing.linkLimit
-	case scenario.BehaviorEclipse:
-		return 1 // its dials; its links are silent
-	}
-	return 0
-}
-
-// newVictimBudget returns the unrequested bytes that one attacker may send to one peer of victim: the format's
-// cap, divided by the expected number of attackers that have chosen that peer or are its neighbors.
-func (v *fleetView) newVictimBudget(victim *scenario.Group) wire.Budget {
-	attackerCount := 0.0
+// countAttackers returns the expected number of hostile peers that dial one peer of victim in each dialInterval,
+// and the expected number that send it messages at one time, as its neighbors or on links of their own.
+func (v *fleetView) countAttackers(victim *scenario.Group) (dialerCount, senderCount float64) {
 	for index := range v.plan.Scenario.Groups {
 		hostile := &v.plan.Scenario.Groups[index]
-		if victimCount := getConcurrentVictimCount(hostile.Behavior); victimCount > 0 && isTargetOf(hostile, victim) {
-			targetCount := v.countPeers(func(group *scenario.Group) bool {
-				return isTargetOf(hostile, group) && (!group.NAT || victim.NAT)
-			})
-			share := float64(victimCount) / float64(targetCount)
-			if hostile.Behavior != scenario.BehaviorOutsider {
-				share += typicalNeighborCount / float64(len(v.plan.Peers))
-			}
-			attackerCount += float64(hostile.Count) * min(share, 1)
+		if hostile.IsHonest() || !isTargetOf(hostile, victim) {
+			continue
+		}
+		// selection is the probability that one choice of a victim falls on this one.
+		selection := 1 / float64(v.countPeers(func(group *scenario.Group) bool {
+			return isTargetOf(hostile, group) && (!group.NAT || victim.NAT)
+		}))
+		count, adjacency := float64(hostile.Count), typicalNeighborCount/float64(len(v.plan.Peers))
+		switch hostile.Behavior {
+		case scenario.BehaviorDrop, scenario.BehaviorStall:
+		case scenario.BehaviorOutsider: // Its handshakes share the budget of its other packets.
+			senderCount += count * min(outsiderVictimCount*selection, 1)
+		case scenario.BehaviorEclipse:
+			dialerCount += count * selection
+		case scenario.BehaviorForge:
+			dialerCount += count * selection
+			senderCount += count * min(float64(forgeDialing.linkLimit)*selection+adjacency, 1)
+		default:
+			dialerCount += count * selection
+			senderCount += count * min(float64(floodDialing.linkLimit)*selection+adjacency, 1)
 		}
 	}
-	rate := maxDownlinkShare * link.ConvertToBytesPerSecond(victim.Link.DownKbit) / max(attackerCount, 1)
-	return wire.NewBudget(rate, max(rate/2, float64(victim.Link.MTU)))
+	return dialerCount, senderCount
+}
+
+// divideCap divides the format's cap for one peer of victim among its attackers. It returns the probability
+// with which a dial may go ahead, and the bytes a second for one attacker's messages. Dials get at most half.
+func (v *fleetView) divideCap(victim *scenario.Group) (dialProbability, messageRate float64) {
+	capRate := maxDownlinkShare * link.ConvertToBytesPerSecond(victim.Link.DownKbit)
+	dialerCount, senderCount := v.countAttackers(victim)
+	desiredDialRate := dialerCount * dialCost / dialInterval.Seconds()
+	dialRate := min(desiredDialRate, capRate/2)
+	if desiredDialRate > 0 {
+		dialProbability = dialRate / desiredDialRate
+	}
+	return dialProbability, (capRate - dialRate) / max(senderCount, 1)
+}
+
+// newVictimBudget returns the unrequested bytes that this attacker may send on one link to a peer of victim.
+// It starts with half a second's worth, so reconnecting gains little.
+func (v *fleetView) newVictimBudget(now time.Duration, victim *scenario.Group) wire.Budget {
+	_, rate := v.divideCap(victim)
+	burst := max(rate/2, float64(victim.Link.MTU))
+	budget := wire.NewBudget(rate, burst)
+	budget.Charge(now, burst-rate/2)
+	return budget
 }
 
 // countPublishedOrders returns the number of orders, from the start of the plan's list, that are public at now.

@@ -92,9 +92,9 @@ func (f *forge) sendForgery(now time.Duration, state *linkState) bool {
 	default: // A copy of an order that the victim holds would cost it nothing.
 		kind = Forgery(f.random.IntN(int(ForgeryTampered) + 1))
 	}
-	push := buildPush(ForgeEnvelope(kind, model, f.random))
+	push := BuildPush(ForgeEnvelope(kind, model, f.random))
 	if len(push.Body) > state.link.MaxUnfragmentedSize() {
-		push = buildPush(ForgeEnvelope(ForgeryInvented, model, f.random))
+		push = BuildPush(ForgeEnvelope(ForgeryInvented, model, f.random))
 	}
 	return f.sendUnrequested(now, state, push)
 }

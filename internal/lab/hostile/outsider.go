@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"math/rand/v2"
 	"net/netip"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/lab/netmodel"
+	"marrowbasin.example/quorumcast/internal/lab/scenario"
 	"marrowbasin.example/quorumcast/internal/peer"
 	"marrowbasin.example/quorumcast/internal/session"
 	"marrowbasin.example/quorumcast/internal/wire"
@@ -50,31 +52,41 @@ func newOutsider(now time.Duration, view *fleetView, core peer.Config) *outsider
 	for offset := range min(outsiderVictimCount, view.countPeers(view.isReachableTarget)) {
 		victim, _ := view.selectPeer(view.isReachableTarget, view.index*outsiderVictimCount+offset)
 		o.victims = append(o.victims, outsiderVictim{
-			index: victim, budget: view.newVictimBudget(view.plan.GetGroup(victim)), handshakeBudget: wire.NewBudget(1/dialInterval.Seconds(), 1),
+			index: victim, budget: view.newVictimBudget(start, view.plan.GetGroup(victim)), handshakeBudget: wire.NewBudget(1/dialInterval.Seconds(), 1),
 		})
 	}
+	owner, _ := view.drawPeer((*scenario.Group).IsHonest)
+	certificate := ForgeCertificate(view.index, core.Certificate, view.workload.Enroll(owner).Certificate)
 	o.sessions = session.New(session.Config{
-		Network: core.Chain.NetworkID(), Certificate: view.forgeCertificate(core.Certificate), DeviceKey: core.DeviceKey,
+		Network: core.Chain.NetworkID(), Certificate: certificate, DeviceKey: core.DeviceKey,
 		CipherSuite: core.CipherSuite, Random: view.random, PublicKeyCost: core.PublicKeyCost, Link: core.Certificate.Link,
 	}, outsiderHost{o})
 	return o
 }
 
-// forgeCertificate returns one of three certificates that an outsider can present: one with a bad signature,
-// one from an unknown issuer, or a copy of a real one whose private key it lacks.
-func (v *fleetView) forgeCertificate(own *record.Certificate) *record.Certificate {
+// ForgeCertificate returns one of the three certificates that an outsider can present, selected by variant: own with
+// an invalid signature, own with an unknown issuer, or observed, whose private key the outsider lacks.
+func ForgeCertificate(variant int, own, observed *record.Certificate) *record.Certificate {
 	forged := *own
-	switch v.index % 3 {
+	switch variant % 3 {
 	case 0:
-		forged.Name = "outsider"
+		forged.Name += "-forged"
 	case 1:
 		forged.Issuer[0]++
 	default:
-		if owner, found := v.drawPeer(v.isTarget); found {
-			return v.workload.Enroll(owner).Certificate
-		}
+		return observed
 	}
 	return &forged
+}
+
+// BuildForgedPing returns the payload of a signal that asks for a pong and carries envelope.
+func BuildForgedPing(envelope []byte, random *rand.Rand) []byte {
+	return append(appendPing([]byte{signalPing}, random.Uint32(), random.Uint32()), envelope...)
+}
+
+// BuildSessionlessPacket returns a data packet of a random session that carries envelope.
+func BuildSessionlessPacket(envelope []byte, random *rand.Rand) []byte {
+	return append(binary.BigEndian.AppendUint32(make([]byte, 0, 4+len(envelope)), dataPacketType<<24|random.Uint32()>>8), envelope...)
 }
 
 func (o *outsider) HandlePacket(now time.Duration, from netip.AddrPort, datagram []byte) {
@@ -105,11 +117,10 @@ func (o *outsider) sendForgery(now time.Duration) {
 	address := o.getAddress(now, o.victims[o.sentCount%len(o.victims)].index)
 	envelope := ForgeEnvelope(ForgeryInvented, o.pacer.selectModel(now, o.fleetView), o.random)
 	if o.random.IntN(2) == 0 {
-		o.sessions.SendSignal(address, append(appendPing([]byte{signalPing}, o.random.Uint32(), o.random.Uint32()), envelope...))
-		return
+		o.sessions.SendSignal(address, BuildForgedPing(envelope, o.random))
+	} else {
+		outsiderHost{o}.SendDatagram(address, BuildSessionlessPacket(envelope, o.random))
 	}
-	header := binary.BigEndian.AppendUint32(nil, dataPacketType<<24|o.random.Uint32()>>8)
-	outsiderHost{o}.SendDatagram(address, append(header, envelope...))
 }
 
 func (o *outsider) Flush(_ time.Duration, effects *peer.Effects) {

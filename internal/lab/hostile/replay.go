@@ -32,7 +32,7 @@ func (r *replay) runStep(now time.Duration) time.Duration {
 	})
 	if order != nil {
 		signers := r.random.Perm(testnetwork.AdministratorCount)[:testnetwork.Threshold]
-		push := buildPush(r.workload.Generations[order.Verified.Header().Generation-1].EncodeEnvelope(order.File, signers...))
+		push := BuildPush(r.workload.Generations[order.Verified.Header().Generation-1].EncodeEnvelope(order.File, signers...))
 		for l, state := range r.links.All() {
 			if state.isTarget && len(push.Body) <= l.MaxUnfragmentedSize() {
 				r.sendUnrequested(now, state, push)

@@ -14,6 +14,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"sync"
@@ -60,6 +61,7 @@ type Daemon struct {
 	listenAddress string
 	startedAt     time.Time
 
+	socket io.Closer
 	loop   *eventLoop
 	writer *diskWriter
 	// recoveryFailure is set while the end of recovery cannot be written.
@@ -85,7 +87,7 @@ func Start(options Options) (*Daemon, error) {
 	if options.Now == nil {
 		options.Now = time.Now
 	}
-	d := &Daemon{options: options, startedAt: options.Now(), writer: newDiskWriter()}
+	d := &Daemon{options: options, socket: options.Socket, startedAt: options.Now(), writer: newDiskWriter()}
 	d.ctx, d.cancel = context.WithCancelCause(context.Background())
 	if err := d.start(); err != nil {
 		return nil, errors.Join(err, d.Close())
@@ -111,6 +113,7 @@ func (d *Daemon) start() (err error) {
 	if err != nil {
 		return err
 	}
+	d.socket = socket
 	config := d.buildPeerConfig(states)
 	core, err := d.options.NewCore(0, config)
 	if err != nil {
@@ -156,7 +159,7 @@ func (d *Daemon) openSocket() error {
 	if err != nil {
 		return err
 	}
-	d.options.Socket, d.listenAddress = socket, socket.LocalAddr().String()
+	d.options.Socket, d.socket, d.listenAddress = socket, socket, socket.LocalAddr().String()
 	if d.options.LossPercent != 0 && !socket.LocalAddr().(*net.UDPAddr).IP.IsLoopback() {
 		return fmt.Errorf("simulated packet loss needs a loopback address, but the peer listens on %s", d.listenAddress)
 	}
@@ -224,8 +227,8 @@ func (d *Daemon) Close() error {
 			d.loop.shutDown()
 		}
 		d.cancel(errShuttingDown)
-		if d.options.Socket != nil {
-			d.closeError = d.options.Socket.Close()
+		if d.socket != nil {
+			d.closeError = d.socket.Close()
 		}
 		d.goroutines.Wait()
 		if d.store != nil {

@@ -30,7 +30,9 @@ type eventLoop struct {
 	effects   peer.Effects
 	outgoing  []datagram
 	// deadline is when the core needs HandleTimer, and timer is set to it.
-	deadline       time.Duration
+	deadline time.Duration
+	// minTimerDelay leaves the core's timers to the socket's polls under a flood, which saves their own wake-ups.
+	minTimerDelay  time.Duration
 	lastToken      uint64
 	publishWaiters map[uint64]chan<- peer.PublishResult
 	traffic        trafficCounters
@@ -66,6 +68,7 @@ func (l *eventLoop) receivePackets() error {
 			return fmt.Errorf("receive from the UDP socket: %w", err)
 		}
 		l.call(func(now time.Duration, core *peer.Peer) {
+			l.minTimerDelay = 2 * l.socket.getPollInterval()
 			l.traffic.receivedPackets += uint64(len(batch))
 			for _, received := range batch {
 				l.traffic.receivedBytes += uint64(len(received.data))
@@ -119,7 +122,7 @@ func (l *eventLoop) performEffects() {
 		if l.deadline = deadline; deadline == wire.Never {
 			l.timer.Stop()
 		} else {
-			l.timer.Reset(deadline - time.Since(l.origin))
+			l.timer.Reset(max(deadline-time.Since(l.origin), l.minTimerDelay))
 		}
 	}
 }

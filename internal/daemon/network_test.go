@@ -24,10 +24,10 @@ func TestBatchSocketExchangesDatagramsOnBothAddressFamilies(t *testing.T) {
 	t.Parallel()
 	connection, err := listenUDP(":0")
 	requireSuccess(t, err)
-	defer func() { requireSuccess(t, connection.Close()) }()
-	requireSuccess(t, connection.SetReadDeadline(time.Now().Add(liveDeadline)))
 	socket, err := newBatchSocket(connection)
 	requireSuccess(t, err)
+	defer func() { requireSuccess(t, socket.Close()) }()
+	defer time.AfterFunc(liveDeadline, func() { _ = socket.Close() }).Stop()
 	for _, host := range []string{"127.0.0.1", "::1"} {
 		probe, err := listenUDP(net.JoinHostPort(host, "0"))
 		if err != nil {

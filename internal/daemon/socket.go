@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"time"
 )
 
 const (
@@ -40,6 +41,11 @@ type batchSocket interface {
 	// sendBatch returns how many datagrams the operating system refused. Like any
 	// other loss, that is left to the link layer.
 	sendBatch([]datagram) (failedCount int)
+	// getPollInterval returns how often receiveBatch returns under a flood, and 0 otherwise.
+	// Only the goroutine that receives may call it.
+	getPollInterval() time.Duration
+	// Close makes receiveBatch return net.ErrClosed.
+	Close() error
 }
 
 // listenUDP binds address. A wildcard host yields one socket for IPv4 and IPv6.
@@ -79,6 +85,10 @@ func (s *portableSocket) sendBatch(batch []datagram) (failedCount int) {
 	}
 	return failedCount
 }
+
+func (s *portableSocket) getPollInterval() time.Duration { return 0 }
+
+func (s *portableSocket) Close() error { return s.socket.Close() }
 
 func unmapAddress(address netip.AddrPort) netip.AddrPort {
 	return netip.AddrPortFrom(address.Addr().Unmap(), address.Port())

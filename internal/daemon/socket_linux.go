@@ -11,17 +11,17 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// newBatchSocket uses recvmmsg and sendmmsg unless socket is wrapped.
+// newBatchSocket uses recvmmsg and sendmmsg unless socket is wrapped. On success, the result owns socket.
 func newBatchSocket(socket Socket) (batchSocket, error) {
 	connection, isUDP := socket.(*net.UDPConn)
 	if !isUDP {
 		return &portableSocket{socket: socket}, nil
 	}
-	rawConnection, err := connection.SyscallConn()
+	reader, err := newPacedReader(connection)
 	if err != nil {
 		return nil, err
 	}
-	s := &linuxSocket{connection: rawConnection, isIPv4: connection.LocalAddr().(*net.UDPAddr).AddrPort().Addr().Is4()}
+	s := &linuxSocket{pacedReader: reader, isIPv4: connection.LocalAddr().(*net.UDPAddr).AddrPort().Addr().Is4()}
 	s.incoming.initialize()
 	s.outgoing.initialize()
 	for index := range s.buffers {
@@ -34,8 +34,8 @@ func newBatchSocket(socket Socket) (batchSocket, error) {
 // linuxSocket implements batchSocket without allocations. Sending never waits:
 // a full socket buffer drops the datagram instead of stalling the event loop.
 type linuxSocket struct {
-	connection syscall.RawConn
-	isIPv4     bool
+	*pacedReader
+	isIPv4 bool
 
 	incoming, outgoing messageVector
 	buffers            [datagramBatchSize][maxDatagramSize]byte
@@ -51,7 +51,7 @@ type linuxSocket struct {
 }
 
 func (s *linuxSocket) receiveBatch() ([]datagram, error) {
-	if err := s.connection.Read(s.receiveCallback); err != nil {
+	if err := s.read(s.receiveCallback, s.receivedCount == datagramBatchSize); err != nil {
 		return nil, err
 	}
 	if s.receiveError != 0 {
@@ -81,7 +81,7 @@ func (s *linuxSocket) sendBatch(batch []datagram) (failedCount int) {
 			s.queuedCount++
 		}
 		if s.queuedCount == datagramBatchSize || index == len(batch)-1 {
-			_ = s.connection.Write(s.sendCallback) // Fails only when closed; acceptedCount shows it.
+			_ = s.unwatched.Write(s.sendCallback) // Fails only when closed; acceptedCount shows it.
 			s.queuedCount = 0
 		}
 	}

@@ -70,6 +70,7 @@ type Endpoint struct {
 
 	queuedBytes, partialBytes int
 	loss                      lossEstimator
+	acknowledgementBudget     wire.Budget
 	probeAllBudget            wire.Budget
 
 	plaintext []byte
@@ -81,10 +82,11 @@ func NewEndpoint(config Config, handler Handler) *Endpoint {
 	class := config.Session.Link
 	e := &Endpoint{
 		config: config, handler: handler, bySerial: make(map[uint32]*Link), sendAt: wire.Never,
-		pacer:          newPacer(class.UplinkKbit*uplinkUtilization, class.MTU),
-		downlink:       newDownlinkMeter(class),
-		probeAllBudget: wire.NewBudget(1/probeAllInterval.Seconds(), 2),
-		plaintext:      make([]byte, 0, 2*class.MTU), // room for the frame that turns out not to fit
+		pacer:                 newPacer(class.UplinkKbit*uplinkUtilization, class.MTU),
+		downlink:              newDownlinkMeter(class),
+		probeAllBudget:        wire.NewBudget(1/probeAllInterval.Seconds(), 2),
+		plaintext:             make([]byte, 0, 2*class.MTU), // room for the frame that turns out not to fit
+		acknowledgementBudget: wire.NewBudget(sharedAcknowledgementRate, sharedAcknowledgementRate),
 	}
 	e.sessions = session.New(config.Session, sessionHost{Handler: handler, endpoint: e})
 	return e

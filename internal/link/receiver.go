@@ -17,6 +17,14 @@ const (
 	// On a downlink below maxRepeatingKbit, the acknowledgement of minRepeatedBytes is sent twice.
 	minRepeatedBytes = 256
 	maxRepeatingKbit = 100
+
+	// Sending an acknowledgement costs several times as much CPU as receiving a packet, so those that short packets
+	// cause have budgets: one for each link, and sharedAcknowledgementRate a second for all. A link that has exhausted
+	// both gets one in each linkAcknowledgementInterval. The downlink rate already bounds the number of longer packets.
+	maxShortPacketSize          = 480
+	linkAcknowledgementInterval = 500 * time.Millisecond
+	linkAcknowledgementBurst    = 16
+	sharedAcknowledgementRate   = 1000
 )
 
 // numberWindow is the set of received numbers among the most recent numberWindowSize.
@@ -48,6 +56,8 @@ type receiver struct {
 	largestArrivedAt                         time.Duration
 	acknowledgeAt                            time.Duration
 	unacknowledgedCount, unacknowledgedBytes int
+	budgetFullAt                             time.Duration // when the link's acknowledgement budget has refilled
+	isDeferring                              bool          // the pending acknowledgement is over budget
 	// reportedLargest holds the largest packet number of the last acknowledgements, oldest first.
 	reportedLargest [acknowledgementRepeatCount]uint64
 
@@ -97,12 +107,39 @@ func (l *Link) handlePacket(now time.Duration, packetNumber uint64, plaintext []
 	case err != nil:
 		l.Close(ReasonMalformed)
 	case needsAcknowledgement:
-		r.acknowledgeAt = min(r.acknowledgeAt, now+l.path.getAcknowledgementDelay())
-		r.unacknowledgedBytes += len(plaintext)
-		if r.unacknowledgedCount++; r.unacknowledgedCount >= maxUnacknowledgedCount {
-			r.acknowledgeAt = now
+		l.scheduleAcknowledgement(now, len(plaintext))
+	}
+}
+
+func (l *Link) scheduleAcknowledgement(now time.Duration, plaintextSize int) {
+	r := &l.receiver
+	r.unacknowledgedBytes += plaintextSize
+	if plaintextSize > maxShortPacketSize {
+		r.isDeferring = false
+	} else if r.acknowledgeAt == wire.Never {
+		if r.isDeferring = !l.takeAcknowledgementToken(now); r.isDeferring {
+			r.acknowledgeAt = now + linkAcknowledgementInterval
+			r.budgetFullAt += linkAcknowledgementInterval
 		}
 	}
+	if r.isDeferring {
+		return
+	}
+	r.acknowledgeAt = min(r.acknowledgeAt, now+l.path.getAcknowledgementDelay())
+	if r.unacknowledgedCount++; r.unacknowledgedCount >= maxUnacknowledgedCount {
+		r.acknowledgeAt = now
+	}
+}
+
+// takeAcknowledgementToken draws on the link's own budget, and then on the one that all links share.
+func (l *Link) takeAcknowledgementToken(now time.Duration) bool {
+	r := &l.receiver
+	fullAt := max(r.budgetFullAt, now) + linkAcknowledgementInterval
+	if fullAt-now > linkAcknowledgementBurst*linkAcknowledgementInterval {
+		return l.endpoint.acknowledgementBudget.Take(now, 1)
+	}
+	r.budgetFullAt = fullAt
+	return true
 }
 
 func (l *Link) handleFrames(now time.Duration, plaintext []byte) (needsAcknowledgement bool, err error) {

@@ -40,8 +40,8 @@ const (
 	historyPeriod = 30 * time.Second
 	// maxHistoryCount limits the entries of one period. Beyond it, the period ends early.
 	maxHistoryCount = 16384
-	// maxAttemptsPerAddress limits the initiations from one address and port that get CPU after a cookie.
-	maxAttemptsPerAddress = 3
+	// maxUnfinishedPerAddress limits the handshakes with a cookie that one address and port leaves unfinished.
+	maxUnfinishedPerAddress = 1
 	// maxUnfinishedPerPrefix limits the handshakes under grantProven that one IPv4 address or IPv6 /56 leaves unfinished.
 	maxUnfinishedPerPrefix = 32
 	// maxSuccessesPerIdentity is the number of handshakes of one identity beyond which they count as unfinished.
@@ -53,9 +53,9 @@ const (
 type admission struct {
 	operationCost float64 // seconds
 	budgets       [grantNone]wire.Budget
-	attempts      history[netip.AddrPort]
-	unfinished    history[netip.Addr]
-	successes     history[uint32]
+	byAddress     history[netip.AddrPort] // unfinished handshakes
+	byPrefix      history[netip.Addr]     // unfinished handshakes
+	successes     history[uint32]         // by serial number
 }
 
 func newAdmission(publicKeyCost time.Duration) admission {
@@ -74,28 +74,28 @@ func (a *admission) admitAnonymous(now time.Duration) grant {
 	if a.budgets[grantAnonymous].Available(now) <= 0 {
 		return grantNone
 	}
-	a.attempts.expireCounts(now)
-	a.unfinished.expireCounts(now)
+	a.byAddress.expireCounts(now)
+	a.byPrefix.expireCounts(now)
 	a.successes.expireCounts(now)
 	return grantAnonymous
 }
 
 // hasAttemptsLeft counts only attempts that carried a cookie, so a forged source address cannot lock out its owner.
 func (a *admission) hasAttemptsLeft(now time.Duration, from netip.AddrPort) bool {
-	return a.attempts.getCount(now, from) < maxAttemptsPerAddress
+	return a.byAddress.getCount(now, from) < maxUnfinishedPerAddress
 }
 
 func (a *admission) admitProven(now time.Duration, from netip.AddrPort) grant {
 	prefix, granted := getPrefix(from), grantProven
-	if a.unfinished.getCount(now, prefix) >= maxUnfinishedPerPrefix {
+	if a.byPrefix.getCount(now, prefix) >= maxUnfinishedPerPrefix {
 		granted = grantShared
 	}
 	if a.budgets[granted].Available(now) <= 0 {
 		return grantNone
 	}
-	a.attempts.incrementCount(now, from)
+	a.byAddress.incrementCount(now, from)
 	if granted == grantProven {
-		a.unfinished.incrementCount(now, prefix)
+		a.byPrefix.incrementCount(now, prefix)
 	}
 	return granted
 }
@@ -104,11 +104,15 @@ func (a *admission) chargeOperations(now time.Duration, granted grant, operation
 	a.budgets[granted].Charge(now, operationCount*a.operationCost)
 }
 
-// recordSuccess refunds the prefix, so that any number of honest devices can share one NAT.
+// recordSuccess refunds the address and its prefix, so that any number of honest devices can share one NAT.
 func (a *admission) recordSuccess(now time.Duration, granted grant, from netip.AddrPort, serial uint32) {
-	if granted == grantProven && a.successes.getCount(now, serial) < maxSuccessesPerIdentity {
-		a.successes.incrementCount(now, serial)
-		a.unfinished.decrementCount(getPrefix(from))
+	if granted == grantAnonymous || a.successes.getCount(now, serial) >= maxSuccessesPerIdentity {
+		return
+	}
+	a.successes.incrementCount(now, serial)
+	a.byAddress.decrementCount(from)
+	if granted == grantProven {
+		a.byPrefix.decrementCount(getPrefix(from))
 	}
 }
 

@@ -133,8 +133,8 @@ func TestFloodFromUnlimitedAddressesHasBoundedCostAndState(t *testing.T) {
 	}
 	fleet.Run(2 * historyPeriod)
 	fleet.connect(fleet.addNode(), victim)
-	if a := &victim.admission; len(victim.sessions) != 1 || len(a.attempts.current)+len(a.attempts.previous)+len(a.unfinished.previous) != 0 {
-		t.Errorf("%d sessions and %d tracked addresses after the flood, expected 1 and 0", len(victim.sessions), len(a.attempts.previous))
+	if a := &victim.admission; len(victim.sessions) != 1 || len(a.byAddress.current)+len(a.byAddress.previous)+len(a.byPrefix.previous) != 0 {
+		t.Errorf("%d sessions and %d tracked addresses after the flood, expected 1 and 0", len(victim.sessions), len(a.byAddress.previous))
 	}
 }
 

@@ -42,6 +42,10 @@ func (t *Table) handleInitiation(now time.Duration, from netip.AddrPort, datagra
 		t.handleKnownIndex(now, existing, &request)
 		return
 	}
+	if t.responseBudget.Available(now) < 0 {
+		t.countDrop(now, &t.counters.Throttled)
+		return
+	}
 	granted := t.admission.admitAnonymous(now)
 	if granted == grantNone && t.admission.hasAttemptsLeft(now, from) {
 		if !t.checkCookie(now, &request) {
@@ -49,7 +53,7 @@ func (t *Table) handleInitiation(now time.Duration, from netip.AddrPort, datagra
 		}
 		granted = t.admission.admitProven(now, from)
 	}
-	if granted == grantNone || t.responseBudget.Available(now) < 0 {
+	if granted == grantNone {
 		t.countDrop(now, &t.counters.Throttled)
 		return
 	}

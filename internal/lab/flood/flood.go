@@ -14,8 +14,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/lab/hostile"
 	"marrowbasin.example/quorumcast/internal/localcluster"
@@ -93,10 +91,10 @@ type Result struct {
 	FirstSecondCPUPercent float64 `json:"first_second_cpu_percent"`
 	// ResidentBytes is sampled before the flood, at its middle and at its end.
 	ResidentBytes [3]int64 `json:"resident_bytes"`
-	// The remaining fields cover the whole flood.
+	// LogLineCount and BanCount include the first second.
 	LogLineCount int    `json:"log_line_count"`
 	BanCount     uint64 `json:"ban_count"`
-	// OrderCount real orders were published at another daemon. The latencies end with delivery at the flooded one.
+	// OrderCount real orders were then published at another daemon, under the same flood. The latencies end with delivery at the flooded one.
 	OrderCount                int     `json:"order_count"`
 	MedianLatencyMilliseconds float64 `json:"median_latency_ms"`
 	MaxLatencyMilliseconds    float64 `json:"max_latency_ms"`
@@ -174,10 +172,11 @@ func (m *measurement) measure(ctx context.Context) error {
 		return err
 	}
 	senders.Go(func() { m.generator.sendFlood(floodContext) })
-	group, groupContext := errgroup.WithContext(ctx)
-	group.Go(func() error { return m.measureLatencies(groupContext, before.at.Add(settlingTime+m.Duration)) })
-	group.Go(func() error { return m.measureUsage(groupContext, before) })
-	return group.Wait()
+	// Real orders come second, so that the cost of storing and relaying them is not attributed to the flood.
+	if err := m.measureUsage(ctx, before); err != nil {
+		return err
+	}
+	return m.measureLatencies(ctx, time.Now().Add(m.Duration/2))
 }
 
 // processUsage is what the operating system has accounted to a process.

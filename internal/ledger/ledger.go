@@ -144,6 +144,9 @@ func (l *Ledger) Verify(encodedEnvelope []byte) (*record.VerifiedOrder, record.O
 	if err := l.checkAdmissible(envelope); err != nil {
 		return nil, id, err
 	}
+	if envelope.Header().Generation > chain.Generation() {
+		return nil, id, record.ErrUnknownGeneration // without formatting, since a flood of these causes no ban
+	}
 	if index := l.findRemembered(id); index >= 0 {
 		return l.remembered[index], id, nil
 	}

@@ -86,7 +86,7 @@ func NewEndpoint(config Config, handler Handler) *Endpoint {
 		downlink:              newDownlinkMeter(class),
 		probeAllBudget:        wire.NewBudget(1/probeAllInterval.Seconds(), 2),
 		plaintext:             make([]byte, 0, 2*class.MTU), // room for the frame that turns out not to fit
-		acknowledgementBudget: wire.NewBudget(sharedAcknowledgementRate, sharedAcknowledgementRate),
+		acknowledgementBudget: wire.NewBudget(sharedAcknowledgementRate, 2*sharedAcknowledgementRate),
 	}
 	e.sessions = session.New(config.Session, sessionHost{Handler: handler, endpoint: e})
 	return e
@@ -199,6 +199,12 @@ func (e *Endpoint) resolveConflict(now time.Duration, s *session.Session) error 
 	old := e.bySerial[remoteSerial]
 	if old == nil {
 		return nil
+	}
+	// The handshake may have been authorized before the old link existed, on a certificate that nobody could verify.
+	if !old.closed && old.Certificate().LinkKey != s.Certificate().LinkKey {
+		if err := e.handler.AuthorizeCertificate(now, s.Certificate()); err != nil {
+			return err
+		}
 	}
 	// The higher serial number always yields its own dial. The lower one cannot tell a late simultaneous dial from
 	// a restart, so it refuses the dial only until shortly after the other end is known to have the old link.

@@ -39,6 +39,9 @@ type Link struct {
 // Certificate returns the remote peer's certificate.
 func (l *Link) Certificate() *record.Certificate { return l.session.Certificate() }
 
+// Session returns the session under the link. The flood benchmark sends on it, past the link's own limits.
+func (l *Link) Session() *session.Session { return l.session }
+
 // Address returns the remote peer's current address.
 func (l *Link) Address() netip.AddrPort { return l.session.Address() }
 

@@ -22,9 +22,9 @@ const (
 	// cause have budgets: one for each link, and sharedAcknowledgementRate a second for all. A link that has exhausted
 	// both gets one in each linkAcknowledgementInterval. The downlink rate already bounds the number of longer packets.
 	maxShortPacketSize          = 480
-	linkAcknowledgementInterval = 500 * time.Millisecond
+	linkAcknowledgementInterval = time.Second
 	linkAcknowledgementBurst    = 16
-	sharedAcknowledgementRate   = 1000
+	sharedAcknowledgementRate   = 500
 )
 
 // numberWindow is the set of received numbers among the most recent numberWindowSize.

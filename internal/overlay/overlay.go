@@ -99,7 +99,7 @@ func New(now time.Duration, config Config) *Overlay {
 	class := config.Link
 	// Replies to signals may take a tenth of the uplink, at about 60 bytes each.
 	// The upper limit bounds their CPU time.
-	signalRate := min(max(1, link.ConvertToBytesPerSecond(class.UplinkKbit)/600), 1000)
+	signalRate := min(max(1, link.ConvertToBytesPerSecond(class.UplinkKbit)/600), 500)
 	o := &Overlay{
 		config: config, pace: getPace(class), maintainAt: now,
 		book:         addressBook{limits: poolLimits},

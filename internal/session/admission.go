@@ -29,8 +29,8 @@ const (
 
 const (
 	// The shares of one core. A sustained flood from a fixed set of addresses gets only the first and the last.
-	anonymousCPUShare = 0.02
-	provenCPUShare    = 0.13
+	anonymousCPUShare = 0.01
+	provenCPUShare    = 0.11
 	sharedCPUShare    = 0.01
 	cpuBurst          = 100 * time.Millisecond
 	// minBurstOperationCount lets a slow device accept all of its links at once.

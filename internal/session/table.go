@@ -149,7 +149,7 @@ func New(config Config, host Host) *Table {
 		dialBudget:     wire.NewBudget(uplinkRate*0.5, max(uplinkRate*0.05, 2*maxHandshakeSize)),
 		responseBudget: wire.NewBudget(uplinkRate*0.3, max(uplinkRate*0.3, 4*maxHandshakeSize)),
 		replyBudget:    wire.NewBudget(min(uplinkRate*0.1, 200_000), min(max(uplinkRate*0.05, 500), 50_000)),
-		staleBudget:    wire.NewBudget(min(uplinkRate*0.03, 6400), min(max(uplinkRate*0.03, 640), 6400)),
+		staleBudget:    wire.NewBudget(min(uplinkRate*0.03, 3200), min(max(uplinkRate*0.03, 640), 6400)),
 	}
 }
 

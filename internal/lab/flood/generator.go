@@ -2,6 +2,7 @@ package flood
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -24,7 +25,7 @@ import (
 
 const (
 	// ratePerWorker is what one core sends with room to spare.
-	ratePerWorker = 70_000
+	ratePerWorker = 40_000
 	dialInterval  = time.Second
 	// firstSerial is above the serial numbers of the daemons.
 	firstSerial = 100
@@ -181,9 +182,9 @@ func (s *sender) sendForgery(now time.Duration) {
 	envelope := hostile.ForgeEnvelope(kind, s.model, s.random)
 	switch {
 	case s.link != nil:
+		// An unreliable message frame, sent directly: the link would slow down when acknowledgements do.
 		push := hostile.BuildPush(envelope)
-		push.Unreliable = true
-		s.link.Send(push)
+		s.link.Session().Send(now, append(binary.AppendUvarint([]byte{byte(push.Kind)}, uint64(len(push.Body))<<1), push.Body...))
 	case s.options.Source == SourceOutsiders && s.random.IntN(2) == 0:
 		s.endpoint.SendSignal(s.victim, hostile.BuildForgedPing(envelope, s.random))
 	default:

@@ -62,7 +62,8 @@ func (o *Overlay) advanceAttempts(now time.Duration) {
 func (o *Overlay) runRound(now time.Duration, a *attempt) {
 	c := a.candidate
 	roundLimit := uint8(pingRoundCount)
-	if a.role == rolePinned || a.role == roleBootstrap && (!o.discovery.hasJoined || o.isUrgent()) {
+	isEssential := a.role == rolePinned || a.role == roleBootstrap && (!o.discovery.hasJoined || o.isUrgent())
+	if isEssential && c.failureCount < maxJoinFailureCount {
 		roundLimit = configuredRoundCount
 	}
 	if a.roundCount++; a.roundCount > roundLimit {
@@ -196,15 +197,18 @@ func (o *Overlay) hasNeighbor(serial uint32) bool {
 
 // HandleDialFailed ends the attempt that made the request.
 func (o *Overlay) HandleDialFailed(now time.Duration, request session.DialRequest, err error) {
-	a := o.findAttempt(request.Token)
-	if a == nil {
-		return
+	if a := o.findAttempt(request.Token); a != nil && errors.Is(err, link.ErrOwnIdentity) {
+		o.abandonOwnAddress(now, a)
+	} else if a != nil {
+		o.failAttempt(now, a)
 	}
-	o.failAttempt(now, a)
-	if errors.Is(err, link.ErrOwnIdentity) {
-		o.book.removeCandidate(a.candidate)
-		a.candidate.serial = o.config.Certificate.Serial
-	}
+}
+
+// abandonOwnAddress ends an attempt that has reached this peer itself, as a bootstrap peer's own list makes it do.
+func (o *Overlay) abandonOwnAddress(now time.Duration, a *attempt) {
+	o.removeAttempt(now, a)
+	o.book.removeCandidate(a.candidate)
+	a.candidate.serial = o.config.Certificate.Serial
 }
 
 // completeAttempt checks the descriptor of a dialed link against its certificate, and puts the link to use.

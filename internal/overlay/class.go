@@ -112,7 +112,7 @@ func getPace(class record.LinkClass) pace {
 	case isPublicRelay(class):
 		return pace{2 * time.Second, 4 * time.Second, 8 * time.Second, 3 * time.Minute, 4 * time.Hour}
 	}
-	return pace{2 * time.Second, 8 * time.Second, 2 * time.Minute, 30 * time.Minute, 4 * time.Hour}
+	return pace{2 * time.Second, 8 * time.Second, 5 * time.Minute, 30 * time.Minute, 4 * time.Hour}
 }
 
 // computeAffinity returns a public pseudorandom number in (0, 1] for a pair of serial numbers; lower is better.

@@ -80,15 +80,14 @@ func (q *eventQueue) Pop() any {
 // node is one peer. Its Overlay is nil while it is stopped.
 type node struct {
 	*Overlay
-	fleet          *fleet
-	index          int
-	device         testnetwork.Device
-	access         *netmodel.Access
-	endpoint       *link.Endpoint
-	savedState     []byte
-	timerAt        time.Duration
-	startCount     int
-	handshakeCount int
+	fleet      *fleet
+	index      int
+	device     testnetwork.Device
+	access     *netmodel.Access
+	endpoint   *link.Endpoint
+	savedState []byte
+	timerAt    time.Duration
+	startCount int
 }
 
 func newFleet(t testing.TB, s *scenario.Scenario) *fleet {
@@ -239,8 +238,3 @@ func (n *node) AuthorizeCertificate(now time.Duration, certificate *record.Certi
 }
 
 func (n *node) BuildHello(byte) []byte { return nil }
-
-func (n *node) HandleLinkUp(now time.Duration, l *link.Link) {
-	n.handshakeCount += int(encodeBool(l.IsInitiator()))
-	n.Overlay.HandleLinkUp(now, l)
-}

@@ -72,7 +72,10 @@ func (o *Overlay) HandleSignal(now time.Duration, from netip.AddrPort, payload [
 	reader := wire.NewReader(payload)
 	switch reader.Byte() {
 	case signalPing:
-		if request := readPing(reader); reader.Err() == nil {
+		request := readPing(reader)
+		if a := o.findAttempt(uint64(request.nonce)); a != nil && request.serial == o.config.Certificate.Serial {
+			o.abandonOwnAddress(now, a)
+		} else if reader.Err() == nil {
 			o.sendPong(now, from, request)
 		}
 	case signalPong:

@@ -235,3 +235,14 @@ func TestFullRelayAdmitsOtherClassesAndRecommendedApplicants(t *testing.T) {
 		}
 	}
 }
+
+func TestLoneBootstrapPeerStopsDialingItself(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, newScenario(2, newGroup("seed", 1, 1, cellularLink)))
+	f.runUntil(time.Minute)
+	before := f.nodes[0].access.GetTraffic().SentPacketCount
+	f.runUntil(time.Hour)
+	if count := f.nodes[0].access.GetTraffic().SentPacketCount - before; count > 0 {
+		t.Errorf("packets sent after the first minute: %d, expected 0", count)
+	}
+}

@@ -112,7 +112,9 @@ func (r *Reconciler) advanceComparisons(now time.Duration) {
 
 // estimateAnswerTime returns the time in which p would usually answer q, at 20% loss.
 func (r *Reconciler) estimateAnswerTime(q *query, p *partner) time.Duration {
-	return 5*p.link.RetransmitTimeout() + 2*link.ComputeTransmitTime(q.EntryLimit*listedEntrySize, r.config.Link.DownlinkKbit)
+	// An answer on a slow link is one or two packets, and so needs fewer rounds of retransmission.
+	timeout := p.link.RetransmitTimeout()
+	return min(5*timeout, 2*timeout+time.Second) + 2*link.ComputeTransmitTime(q.EntryLimit*listedEntrySize, r.config.Link.DownlinkKbit)
 }
 
 // hasPrecedence prefers a comparison that is under way and productive, and then the faster partner.

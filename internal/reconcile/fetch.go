@@ -18,8 +18,11 @@ const (
 	processorShare = 0.92
 	pacingBurst    = 100 * time.Millisecond
 	minBurstBytes  = 2400
-	// maxDownlinkBacklog is the queue above which nothing is requested.
-	maxDownlinkBacklog = 150 * time.Millisecond
+	// Nothing is requested while the downlink's backlog is above backlogBytes, within these bounds.
+	// The upper one is below the backlog at which broadcast stops asking for live orders.
+	backlogBytes    = 4000
+	minBacklogLimit = 150 * time.Millisecond
+	maxBacklogLimit = time.Second
 	// yieldFactor divides the rate of catch-up bodies while live bodies need more than yieldBacklogTime.
 	yieldFactor      = 4
 	yieldBacklogTime = 250 * time.Millisecond
@@ -54,17 +57,20 @@ const (
 type fetcher struct {
 	byteBudget       wire.Budget
 	burstBytes       float64
+	backlogLimit     time.Duration
 	processorBudget  wire.Budget // in seconds
 	outstandingBytes int
 	deliveredAt      time.Duration // by any partner
+	isDraining       bool          // everything that is missing has been requested, little is outstanding, and there are several sources
 	partials         []*partial
 }
 
 func newFetcher(class record.LinkClass) fetcher {
 	burstBytes := float64(max(computeBytesIn(pacingBurst, class.DownlinkKbit), minBurstBytes))
 	return fetcher{
-		byteBudget: wire.NewBudget(downlinkShare*link.ConvertToBytesPerSecond(class.DownlinkKbit), burstBytes),
-		burstBytes: burstBytes, deliveredAt: longAgo, processorBudget: wire.NewBudget(processorShare, pacingBurst.Seconds()),
+		byteBudget:   wire.NewBudget(downlinkShare*link.ConvertToBytesPerSecond(class.DownlinkKbit), burstBytes),
+		backlogLimit: min(max(link.ComputeTransmitTime(backlogBytes, class.DownlinkKbit), minBacklogLimit), maxBacklogLimit),
+		burstBytes:   burstBytes, deliveredAt: longAgo, processorBudget: wire.NewBudget(processorShare, pacingBurst.Seconds()),
 	}
 }
 
@@ -119,6 +125,7 @@ func (s *source) hasRoom(now time.Duration, size int) bool {
 func (r *Reconciler) requestOrders(now time.Duration) {
 	f := &r.fetcher
 	if r.missing.getCount() == 0 {
+		f.isDraining = false
 		return
 	}
 	// Waiting for half a burst lets requests share packets.
@@ -128,7 +135,7 @@ func (r *Reconciler) requestOrders(now time.Duration) {
 	// The pacing knows only its own estimates. Whatever else arrives (live orders, acknowledgements, floods) shows
 	// as a backlog, which must drain first. Only a few small orders do not wait: the push has probably missed them.
 	backlog := r.config.Endpoint.DownlinkBacklog(link.PriorityOrder)
-	isOverloaded := !r.isDue(now, now+backlog-maxDownlinkBacklog)
+	isOverloaded := !r.isDue(now, now+backlog-f.backlogLimit)
 	if isOverloaded && r.missing.isBacklogged() {
 		return
 	}
@@ -161,6 +168,12 @@ func (r *Reconciler) requestOrders(now time.Duration) {
 		pass.requestSizeClass(sizeLarge, maxMissingOrders)
 	}
 
+	isDraining := len(pass.sources) > 1 && f.outstandingBytes <= maxDrainingBytes && !isOverloaded && pass.hasBudget() &&
+		!pass.isYielding && !r.missing.isBacklogged()
+	if isDraining && !f.isDraining {
+		r.wakeAt(now) // for the deadlines of the hedges
+	}
+	f.isDraining = isDraining
 	for _, s := range pass.sources {
 		if len(s.request.Items) > 0 {
 			r.sendUrgent(s.partner, KindRequest, s.request.Encode())

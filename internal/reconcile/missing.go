@@ -46,6 +46,7 @@ type missingOrder struct {
 	failureCount uint8
 	isRequested  bool // its envelope is on its way
 	isDeferred   bool // broadcast was fetching it at the last check
+	isHedged     bool // it has been requested from two partners at once
 	isListerOnly bool // another partner did not hold it
 	isRecent     bool // see Config.OnRecentOrder
 }

@@ -16,7 +16,7 @@ const (
 	// travels in pieces, which cost 12% more bytes but survive a change of source and let live orders pass.
 	maxWholeTransferTime = 2 * time.Second
 	// maxPartials limits the bodies that are assembled from pieces.
-	maxPartials = 3
+	maxPartials = 8
 )
 
 // partial is a body that is being assembled from data pieces. It outlives its missingOrder,

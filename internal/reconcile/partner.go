@@ -100,13 +100,14 @@ func (r *Reconciler) backOff(now time.Duration, p *partner, reason string) {
 	}
 }
 
-// sendUrgent sends a short message that the remote peer waits for. On a link with bytes to spare,
-// a second copy saves the retransmission timeout in four of five losses.
+// sendUrgent sends a short message that the remote peer waits for. A second copy saves the
+// retransmission timeout in four of five losses, and is sent if it takes a small share of a round trip.
+// On a metered link it is sent only until the partner has delivered, while a live order may depend on it.
 func (r *Reconciler) sendUrgent(p *partner, kind wire.Kind, body []byte) {
-	const maxCopyTime = 5 * time.Millisecond
+	maxCopyTime := max(5*time.Millisecond, p.link.MinRoundTrip()/20)
 	message := link.Message{Kind: kind, Priority: link.PriorityOrder, Body: body}
 	local, remote := &r.config.Link, p.getClass()
-	if !local.Metered && !remote.Metered && len(body) <= p.link.MaxUnfragmentedSize() &&
+	if (!local.Metered && !remote.Metered || p.deliveredAt == longAgo) && len(body) <= p.link.MaxUnfragmentedSize() &&
 		link.ComputeTransmitTime(len(body)+packetOverheadBytes, min(local.UplinkKbit, remote.DownlinkKbit)) <= maxCopyTime {
 		message.Copies = 1
 	}

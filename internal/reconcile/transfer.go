@@ -17,6 +17,9 @@ const (
 	transferTimeoutBase = 1500 * time.Millisecond
 	// maxOrderFailures failed transfers drop a missing order, until a comparison lists it again.
 	maxOrderFailures = 4
+	// maxHedgedBytes is the largest item that is requested twice, and maxDrainingBytes the most that may then be outstanding.
+	maxHedgedBytes   = 1400
+	maxDrainingBytes = 12 << 10
 	// maxBusyRun busy refusals in a row count as a failure of the partner.
 	maxBusyRun = 4
 	busyDelay  = 300 * time.Millisecond
@@ -39,6 +42,13 @@ func (r *Reconciler) computeDeadline(p *partner, t *transfer) time.Duration {
 		return t.sentAt + t.expectedTime
 	}
 	return t.sentAt + transferTimeoutBase + 2*t.expectedTime
+}
+
+// isHedgeDue reports whether a short item should also be requested from another partner, because it is among
+// the last of a catch-up, and waiting for its retransmissions would leave the downlink idle.
+func (r *Reconciler) isHedgeDue(now time.Duration, p *partner, t *transfer) bool {
+	return r.fetcher.isDraining && t.size <= maxHedgedBytes && t.order.lastFailed != p && p.deliveredAt != longAgo &&
+		(t.item.IsPiece || !t.order.isHedged) && r.isDue(now, t.sentAt+t.expectedTime-2*p.link.RetransmitTimeout())
 }
 
 func (p *partner) findTransfer(tag uint16) int {
@@ -104,6 +114,10 @@ func (r *Reconciler) expireTransfers(now time.Duration, p *partner) {
 		t := &p.transfers[index]
 		isObsolete := t.order.lister == nil
 		if !isObsolete && !r.isDue(now, r.computeDeadline(p, t)) {
+			if r.isHedgeDue(now, p, t) {
+				t.order.lastFailed, t.order.isHedged = p, true
+				r.finishTransfer(p, index)
+			}
 			continue
 		}
 		if t.size > typicalPacketBytes && len(tags) < 2*MaxRequestItems {

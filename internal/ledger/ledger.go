@@ -77,6 +77,7 @@ type Ledger struct {
 	subscribers []func(time.Duration, Write)
 	remembered  []*record.VerifiedOrder // oldest first
 	writes      writeQueue
+	dropCount   int
 
 	newestIssuedAt        int64
 	newestDurableIssuedAt int64
@@ -116,6 +117,9 @@ func (l *Ledger) Intern(data []byte) []byte { return l.config.Intern(data) }
 
 // Count returns the number of held orders, pruned ones included.
 func (l *Ledger) Count() int { return l.index.Count() }
+
+// DropCount returns the number of orders that were held and then dropped, as unreadable or unsealed.
+func (l *Ledger) DropCount() int { return l.dropCount }
 
 // Contains reports whether the order is held.
 func (l *Ledger) Contains(id record.OrderID) bool {
@@ -253,6 +257,7 @@ func (l *Ledger) Load(id record.OrderID) (envelope, payload []byte, err error) {
 		} else {
 			l.config.Logger.Error("stored order is unreadable and will be fetched again", "order_id", id, "error", err)
 			l.index.Remove(id)
+			l.dropCount++
 		}
 		return nil, nil, fmt.Errorf("load order %s: %w", id, err)
 	}

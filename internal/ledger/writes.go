@@ -106,6 +106,7 @@ func (l *Ledger) TakeWrites() []Write {
 func (l *Ledger) revoke(write Write, cause error) {
 	l.writes.remove(write)
 	l.index.Remove(write.Order.ID())
+	l.dropCount++
 	l.newestIssuedAt = max(l.newestDurableIssuedAt, l.index.FindNewestIssuedAt())
 	if l.config.OnRevoked != nil {
 		l.config.OnRevoked(write.Order.ID(), cause)

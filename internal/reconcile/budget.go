@@ -67,6 +67,7 @@ type service struct {
 	queryBudget, itemBudget, expressBudget, leafBudget wire.Budget
 
 	isRationed  bool  // the leaf budgets apply to the current message
+	neededFrom  int64 // by its own digest, the client holds every order issued before this time
 	servedBytes int64 // since periodStart
 	periodStart time.Duration
 }
@@ -83,6 +84,10 @@ func (r *Reconciler) admitClient(now time.Duration, p *partner) bool {
 	client := p.service
 	if now-client.periodStart > repeatPeriod {
 		client.servedBytes, client.periodStart = 0, now
+	}
+	client.neededFrom = 0
+	if p.hasDigest && p.digest.matches(r.ledger.Index().Summarize(p.digest.getRange())) {
+		client.neededFrom = p.digest.Until + 1
 	}
 	client.isRationed = r.canLeaveToRelays(p)
 	if client.isRationed && client.leafBudget.Available(now) < 0 ||

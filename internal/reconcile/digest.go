@@ -158,6 +158,19 @@ func (r *Reconciler) replyToProbe(now time.Duration, p *partner) {
 	}
 }
 
+// retractDigests tells every partner that this peer has dropped an order, since a partner
+// serves nothing that the last digest claimed.
+func (r *Reconciler) retractDigests(now time.Duration) {
+	if r.dropCount == r.ledger.DropCount() {
+		return
+	}
+	r.dropCount = r.ledger.DropCount()
+	for _, p := range r.partners.All() {
+		r.sendDigest(now, p, StageProbe)
+		r.scheduleEvaluation(p, now+4*p.link.RetransmitTimeout())
+	}
+}
+
 // scheduleNotification makes an order that catch-up has added spread to the partners that lack it.
 func (r *Reconciler) scheduleNotification(now time.Duration) {
 	if r.notifyAt == wire.Never {

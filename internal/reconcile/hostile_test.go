@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/ledger"
 	"marrowbasin.example/quorumcast/internal/link"
 	"marrowbasin.example/quorumcast/internal/testnetwork"
 	"marrowbasin.example/quorumcast/internal/wire"
@@ -125,6 +126,14 @@ func TestClientThatRequestsEverythingRepeatedlyIsBounded(t *testing.T) {
 	server, leech, returning := f.addNode(cellular, orders), f.addNode(cellular, orders), f.addNode(cellular, nil)
 	leech.dial(server)
 	f.waitUntil(10*time.Second, "link", func() bool { return leech.endpoint.FindLink(server.serial) != nil })
+	// It claims to be empty, and never uses what it gets.
+	leech.filter = func(_ *link.Link, message *link.Message) bool {
+		if message.Kind == KindDigest {
+			message.Body = (&Digest{Stage: StageFinal}).Encode()
+		}
+		return true
+	}
+	leech.sendDigest(f.Now(), leech.partners.Get(leech.endpoint.FindLink(server.serial)), StageProbe)
 	var request Request
 	for _, order := range orders {
 		request.Items = append(request.Items, RequestItem{ID: order.ID, Value: record.MaxPayloadSize})
@@ -141,6 +150,19 @@ func TestClientThatRequestsEverythingRepeatedlyIsBounded(t *testing.T) {
 		}
 	}
 	expectAtMost(t, "orders sent to the repeating client", leech.receivedCounts[KindOrder], 2*len(orders))
+}
+
+func TestClientGetsNothingThatItsDigestClaims(t *testing.T) {
+	f, orders := newFleet(t, 1), getMonth()
+	server, client := f.addNode(cellular, orders), f.addNode(cellular, orders)
+	client.dial(server)
+	f.Run(5 * time.Second)
+	l := client.endpoint.FindLink(server.serial)
+	everything := QueryRange{Keys: ledger.Range{To: ledger.MaxKey}, IsList: true}
+	l.Send(link.Message{Kind: KindQuery, Body: (&Query{EntryLimit: MaxListedEntries, Ranges: []QueryRange{everything}}).Encode()})
+	l.Send(link.Message{Kind: KindRequest, Body: (&Request{Items: []RequestItem{{ID: orders[599].ID}}}).Encode()})
+	f.waitUntil(5*time.Second, "two responses", func() bool { return client.receivedCounts[KindAnswer]+client.receivedCounts[KindRefusal] == 2 })
+	expectAtMost(t, "served bytes", int(server.getStatus().ServedBytes), 10)
 }
 
 func TestMeteredLeafServesOnlyWhenItIsNeeded(t *testing.T) {

@@ -93,6 +93,7 @@ type Reconciler struct {
 	notifyAt    time.Duration // next digest to partners that may lack what catch-up has added
 	lastLiveAt  time.Duration // arrival of the last order by broadcast or publication
 	deadline    time.Duration
+	dropCount   int // Ledger.DropCount at the last digest to every partner
 	warnBudget  wire.Budget
 	activeQuery *query // the latest query, while it is unanswered
 }
@@ -222,6 +223,7 @@ func (r *Reconciler) HandleTimer(now time.Duration) {
 		return
 	}
 	r.deadline = wire.Never
+	r.retractDigests(now)
 	for _, p := range r.partners.All() {
 		r.expireTransfers(now, p)
 		r.expireQuery(now, p)

@@ -38,7 +38,11 @@ func (r *Reconciler) handleQuery(now time.Duration, p *partner, body []byte) err
 		remaining = min(remaining, minEntryLimit)
 	}
 	for index := range q.Ranges {
-		answer.Ranges[index] = answerRange(r.ledger.Index(), q.Salt, &q.Ranges[index], remaining)
+		asked := &q.Ranges[index]
+		if asked.IsList && asked.Keys.From.IssuedAt < p.service.neededFrom {
+			asked.Keys.From = ledger.Key{IssuedAt: p.service.neededFrom}
+		}
+		answer.Ranges[index] = answerRange(r.ledger.Index(), q.Salt, asked, remaining)
 		remaining -= len(answer.Ranges[index].Entries)
 	}
 	r.respond(now, p, link.Message{Kind: KindAnswer, Body: answer.Encode()})
@@ -99,7 +103,9 @@ func (r *Reconciler) handleRequest(now time.Duration, p *partner, body []byte) e
 	var refusals [2][]byte
 	for index, item := range request.Items {
 		tag, reason := request.FirstTag+uint16(index), refusalBusy
-		if room > 0 && r.mayServeOrders(now, p.service) {
+		if entry, found := r.ledger.Index().Find(item.ID); !found || entry.IssuedAt < p.service.neededFrom {
+			reason = refusalNotHeld
+		} else if room > 0 && r.mayServeOrders(now, p.service) {
 			var message link.Message
 			if message, reason = r.buildResponse(now, tag, item); message.Body != nil && r.respond(now, p, message) {
 				room -= len(message.Body) + len(message.Tail)
@@ -128,6 +134,7 @@ func (r *Reconciler) buildResponse(now time.Duration, tag uint16, item RequestIt
 	}
 	envelope, payload, err := r.ledger.Load(item.ID)
 	if err != nil {
+		r.wakeAt(now) // the ledger may have dropped the order
 		return link.Message{}, refusalNotHeld
 	}
 	message := link.Message{Kind: KindOrder, Key: uint64(tag), Body: binary.AppendUvarint(head, uint64(len(envelope))), Tail: envelope}
@@ -144,8 +151,6 @@ func (r *Reconciler) loadPieces(now time.Duration, id record.OrderID) ([][]byte,
 	if index := slices.IndexFunc(s.cachedBodies, func(other cachedBody) bool { return other.id == id }); index >= 0 {
 		body.pieces = s.cachedBodies[index].pieces
 		s.cachedBodies = slices.Delete(s.cachedBodies, index, index+1)
-	} else if !r.ledger.Contains(id) {
-		return nil, refusalNotHeld
 	} else if !s.encodeBudget.Take(now, 1) {
 		return nil, refusalBusy
 	} else if body.pieces = r.encodeDataPieces(id); body.pieces == nil {

@@ -68,6 +68,7 @@ func (p *linkHandler) HandleLinkUp(now time.Duration, l *link.Link) {
 
 func (p *linkHandler) HandleLinkDown(now time.Duration, l *link.Link, reason link.CloseReason) {
 	p.config.Logger.Debug("link closed", "device", l.Certificate().Name, "reason", reason)
+	p.deferred.take(l)
 	for _, protocol := range p.protocols {
 		protocol.HandleLinkDown(now, l, reason)
 	}
@@ -80,8 +81,21 @@ func (p *linkHandler) HandleMessage(now time.Duration, l *link.Link, kind wire.K
 	if interceptor := p.config.Interceptor; interceptor != nil && !interceptor.FilterIncoming(now, l, kind, body) {
 		return nil
 	}
+	switch {
+	case kind.Protocol() != wire.KindChain && p.chain.IsChainOnly(l):
+		return nil
+	// The reconciler applies this rule itself, since it still needs the digests of a blocked link.
+	case kind.Protocol() == wire.KindBroadcast && kind != broadcast.KindSubscribe && p.chain.IsBlocked(l):
+		p.deferred.add(l, kind, body)
+		return nil
+	}
+	return p.dispatchMessage(now, l, kind, body)
+}
+
+// dispatchMessage hands a message to the package that owns its kind, and bans the sender on proof of misbehavior.
+func (p *linkHandler) dispatchMessage(now time.Duration, l *link.Link, kind wire.Kind, body []byte) error {
 	index := int(kind.Protocol()-wire.KindOverlay) >> 4
-	if index >= len(p.protocols) || p.isIgnored(l, kind) {
+	if index >= len(p.protocols) {
 		return nil
 	}
 	err := p.protocols[index].HandleMessage(now, l, kind, body)
@@ -99,13 +113,4 @@ func (p *linkHandler) HandleMessage(now time.Duration, l *link.Link, kind wire.K
 		p.config.Logger.Debug("message refused", "device", l.Certificate().Name, "error", err)
 	}
 	return err
-}
-
-// isIgnored reports whether a message must be dropped because the two ends of its link do not agree on the chain.
-// The reconciler applies that rule itself, since it still needs the digests of a blocked link.
-func (p *linkHandler) isIgnored(l *link.Link, kind wire.Kind) bool {
-	if kind.Protocol() == wire.KindBroadcast && kind != broadcast.KindSubscribe && p.chain.IsBlocked(l) {
-		return true
-	}
-	return kind.Protocol() != wire.KindChain && p.chain.IsChainOnly(l)
 }

@@ -64,6 +64,7 @@ type Peer struct {
 	packetTarget        *Effects
 	publications        []*publication
 	retryPublicationsAt time.Duration
+	deferred            deferredMessages
 	counters            Counters
 }
 
@@ -78,7 +79,7 @@ func New(now time.Duration, config Config) (*Peer, error) {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
-	p := &Peer{config: config, now: now, retryPublicationsAt: wire.Never}
+	p := &Peer{config: config, now: now, retryPublicationsAt: wire.Never, deferred: deferredMessages{replayAt: wire.Never}}
 	p.packetTarget = &p.pending
 	// The driver's saved state and index are needed only here.
 	p.config.State, p.config.Index = nil, nil
@@ -104,7 +105,7 @@ func New(now time.Duration, config Config) (*Peer, error) {
 		Chain: config.Chain, Certificate: config.Certificate, Link: config.Link, IsLeaf: !overlay.IsRelay(config.Link),
 		Index: config.Index, State: config.State, VerifySignature: config.VerifySignature, Intern: config.Intern, Logger: config.Logger,
 		IsDialing: p.endpoint.Sessions().IsDialing, SaveState: p.saveState,
-		OnUnblocked:    func(now time.Duration, l *link.Link) { p.reconciler.Resynchronize(now, l) },
+		OnUnblocked:    p.handleUnblocked,
 		OnChainChanged: p.handleChainChanged, OnSealChanged: p.handleChainChanged,
 	})
 	p.ledger = ledger.New(ledger.Config{
@@ -133,7 +134,7 @@ func New(now time.Duration, config Config) (*Peer, error) {
 		SaveState: func(encoded []byte) { p.saveState(addressBookName, encoded) },
 	})
 	p.protocols = []protocol{p.overlay, p.chain, p.broadcaster, p.reconciler}
-	p.timers = []timer{p.endpoint, p.ledger, p.overlay, p.chain, p.broadcaster, p.reconciler, (*publisher)(p)}
+	p.timers = []timer{p.endpoint, p.ledger, p.overlay, p.chain, (*replayer)(p), p.broadcaster, p.reconciler, (*publisher)(p)}
 	if config.Interceptor != nil {
 		p.timers = append(p.timers, config.Interceptor)
 		config.Interceptor.Attach(now, p)

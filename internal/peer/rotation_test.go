@@ -175,3 +175,19 @@ func TestAdoptedOrderReachesTheFleetOnce(t *testing.T) {
 		t.Errorf("%d deliveries at the peer that already held the order", len(isolated.deliveries))
 	}
 }
+
+func TestOrderThatFollowsARotationNeedsNoReconciliation(t *testing.T) {
+	f := newTestFleet(t, 1)
+	f.LossRate = 0
+	entry := f.addPeer(wiredClass)
+	relay := f.addPeer(cellularClass, entry)
+	last := f.addPeer(cellularClass, relay)
+	f.settle()
+	for _, p := range f.peers {
+		p.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool { return kind.Protocol() != wire.KindReconcile }
+	}
+	f.rotateAt(entry)
+	order := f.newOrder(100)
+	f.requirePublication(entry, order.File, nil)
+	f.requireDelivery(order, liveDeadline, relay, last)
+}

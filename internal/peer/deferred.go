@@ -1,0 +1,80 @@
+package peer
+
+import (
+	"bytes"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/link"
+	"marrowbasin.example/quorumcast/internal/wire"
+)
+
+// Limits on the broadcast messages that wait for their link's chain. Reconciliation repairs what overflows.
+const (
+	maxDeferredLinkBytes  = 8 << 10
+	maxDeferredTotalBytes = 256 << 10
+	// deferredMessageOverhead is charged for each message, so that empty ones are limited too.
+	deferredMessageOverhead = 48
+)
+
+// deferredMessages holds the broadcast messages of blocked links. A rotation blocks nearly every link for a
+// round trip, and an order that follows it closely would otherwise wait seconds for a digest.
+type deferredMessages struct {
+	links     link.Table[deferredQueue]
+	byteCount int
+	// replayAt is wire.Never unless a link with a queue has been unblocked.
+	replayAt time.Duration
+}
+
+type deferredQueue struct {
+	messages  []deferredMessage
+	byteCount int
+}
+
+type deferredMessage struct {
+	kind wire.Kind
+	body []byte
+}
+
+func (d *deferredMessages) add(l *link.Link, kind wire.Kind, body []byte) {
+	queue, size := d.links.Add(l), len(body)+deferredMessageOverhead
+	if queue.byteCount+size <= maxDeferredLinkBytes && d.byteCount+size <= maxDeferredTotalBytes {
+		queue.messages = append(queue.messages, deferredMessage{kind, bytes.Clone(body)})
+		queue.byteCount, d.byteCount = queue.byteCount+size, d.byteCount+size
+	}
+}
+
+func (d *deferredMessages) take(l *link.Link) []deferredMessage {
+	queue := d.links.Get(l)
+	if queue == nil {
+		return nil
+	}
+	d.byteCount -= queue.byteCount
+	d.links.Delete(l)
+	return queue.messages
+}
+
+func (p *Peer) handleUnblocked(now time.Duration, l *link.Link) {
+	if p.deferred.links.Get(l) != nil {
+		p.deferred.replayAt = now
+	}
+	p.reconciler.Resynchronize(now, l)
+}
+
+// replayer is the Peer in its role as the timer of deferred messages.
+type replayer Peer
+
+func (p *replayer) NextDeadline() time.Duration { return p.deferred.replayAt }
+
+func (p *replayer) HandleTimer(now time.Duration) {
+	p.deferred.replayAt = wire.Never
+	for l := range p.deferred.links.All() {
+		if p.chain.IsBlocked(l) {
+			continue
+		}
+		for _, message := range p.deferred.take(l) {
+			if l.IsOpen() && (*linkHandler)(p).dispatchMessage(now, l, message.kind, message.body) != nil {
+				l.Close(link.ReasonMalformed) // unless a ban has closed it
+			}
+		}
+	}
+}

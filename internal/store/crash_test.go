@@ -10,9 +10,16 @@ import (
 	"testing"
 )
 
-var seedCount = flag.Int("seeds", 3, "seeds for each fault point in the crash tests")
+var seedsFlag = flag.Int("seeds", 3, "seeds for each fault point in the crash tests")
 
 const burstOrderCount = 24
+
+func getSeedCount() int {
+	if testing.Short() {
+		return 1
+	}
+	return *seedsFlag
+}
 
 // burst drives a store as the daemon does, and remembers what it was told.
 type burst struct {
@@ -105,9 +112,9 @@ func runAtEveryOperation(t *testing.T, scenario func(b *burst, faultNumber int))
 	_, err := undisturbed.run()
 	requireNoError(t, err)
 	operationCount := undisturbed.fileSystem.operationCount
-	t.Logf("%d fault points, %d seeds each", operationCount, *seedCount)
+	t.Logf("%d fault points, %d seeds each", operationCount, getSeedCount())
 	for faultNumber := 1; faultNumber <= operationCount+1; faultNumber++ {
-		for seed := range *seedCount {
+		for seed := range getSeedCount() {
 			b := &burst{fileSystem: newMemoryFileSystem(uint64(seed<<16 + faultNumber))}
 			scenario(b, faultNumber)
 			if err := b.finish(); err != nil {
@@ -180,7 +187,7 @@ func TestFailureAtEveryOperationThenKillThenPowerLoss(t *testing.T) {
 }
 
 func TestRandomSeriesOfFaults(t *testing.T) {
-	for seed := range uint64(*seedCount * 100) {
+	for seed := range uint64(getSeedCount() * 100) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		b := &burst{fileSystem: newMemoryFileSystem(seed)}
 		for range 8 {
@@ -201,7 +208,7 @@ func TestRandomSeriesOfFaults(t *testing.T) {
 // While a segment is pruned its index is the only copy of its IDs, and an
 // index whose sync failed is readable without being on the disk.
 func TestPowerLossDuringPruningKeepsIDsWhoseIndexSyncFailed(t *testing.T) {
-	for seed := range uint64(*seedCount * 100) {
+	for seed := range uint64(getSeedCount() * 100) {
 		m := newMemoryFileSystem(seed)
 		s := openStore(t, buildConfig(m))
 		appendRange(t, s, 1, 4) // fills the first segment

@@ -54,6 +54,9 @@ func TestDamageToEveryByteIsRepairedWithoutSecondDelivery(t *testing.T) {
 	original, delivered := buildDamageFixture(t)
 	for _, path := range original.listPaths("") {
 		for offset := range original.names[path].cached {
+			if testing.Short() && offset%13 != 0 {
+				continue
+			}
 			m := original.clone(true)
 			m.names[path].cached[offset] ^= 1 << (offset % 8)
 			m = m.clone(true)

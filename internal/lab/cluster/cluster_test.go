@@ -134,6 +134,7 @@ func TestEveryHostileBehaviorRuns(t *testing.T) {
 	for index := 1; index < len(description.Groups); index++ {
 		description.Groups[index].Behavior = scenario.Behavior(description.Groups[index].Name)
 	}
+	description.History = &scenario.History{Stream: scenario.NewStream(5, 200), Days: 2}
 	description.Groups[1].ForgedPerSecond, description.Groups[2].ForgedPerSecond = 50, 50
 	rotation := scenario.NewEvent(1.2, scenario.EventRotate)
 	rotation.From, rotation.Replace = "core", 1

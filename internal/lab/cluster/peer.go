@@ -67,8 +67,12 @@ func RunPeer(commands io.Reader, events, logOutput io.Writer) error {
 		return err
 	}
 	group := p.plan.GetGroup(p.config.PeerIndex)
-	if !group.IsHonest() {
+	switch group.Behavior {
+	case scenario.BehaviorHonest:
+	case scenario.BehaviorReplay, scenario.BehaviorLeech, scenario.BehaviorRemovedKeys:
 		p.workload = workload.New(p.plan, testnetwork.Epoch)
+	default: // The others use no order older than the newest, and signing 30 days takes seconds and 70 MB.
+		p.workload = workload.NewPartial(p.plan, testnetwork.Epoch, max(p.plan.HistoryCount-1, 0))
 	}
 	if group.Behavior == scenario.BehaviorOutsider {
 		return p.runOutsider()

@@ -26,7 +26,8 @@ type Workload struct {
 	// of later generations are zero, and those whose time has not come are not public yet.
 	Orders []Order
 
-	timeZero int64
+	timeZero        int64
+	firstOrderIndex int
 }
 
 // Order is a signed order with the SHA-256 of its payload.
@@ -37,8 +38,12 @@ type Order struct {
 
 // New signs the orders of generation 1. timeZero is the Unix time of the scenario's time 0 in
 // milliseconds, such as testnetwork.Epoch.
-func New(plan *scenario.Plan, timeZero int64) *Workload {
-	w := &Workload{Plan: plan, Orders: make([]Order, len(plan.Orders)), timeZero: timeZero}
+func New(plan *scenario.Plan, timeZero int64) *Workload { return NewPartial(plan, timeZero, 0) }
+
+// NewPartial is New without the orders before firstOrderIndex, which stay zero. It saves the time and memory of
+// a long history. Its keys and orders are the true ones, but its rotations do not seal the omitted orders.
+func NewPartial(plan *scenario.Plan, timeZero int64, firstOrderIndex int) *Workload {
+	w := &Workload{Plan: plan, Orders: make([]Order, len(plan.Orders)), timeZero: timeZero, firstOrderIndex: firstOrderIndex}
 	w.startGeneration(testnetwork.New(uint64(plan.Scenario.Seed)))
 	return w
 }
@@ -71,7 +76,7 @@ func (w *Workload) Rotate(isHeld func(orderIndex int) bool) *record.File {
 	rotation, outgoing := w.Plan.Rotations[len(w.Rotations)], w.Generations[len(w.Rotations)]
 	var sealed []testnetwork.Order
 	for index, order := range w.Plan.Orders {
-		if order.Generation == outgoing.Chain.Generation() && isHeld(index) {
+		if order.Generation == outgoing.Chain.Generation() && index >= w.firstOrderIndex && isHeld(index) {
 			sealed = append(sealed, w.Orders[index].Order)
 		}
 	}
@@ -96,7 +101,7 @@ func (w *Workload) startGeneration(network *testnetwork.Network) {
 	signerCount := runtime.GOMAXPROCS(0)
 	for first := range signerCount {
 		signers.Go(func() {
-			for index := first; index < len(w.Orders); index += signerCount {
+			for index := w.firstOrderIndex + first; index < len(w.Orders); index += signerCount {
 				if w.Plan.Orders[index].Generation == network.Chain.Generation() {
 					w.Orders[index] = w.signOrder(network, index)
 				}

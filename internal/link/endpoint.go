@@ -86,7 +86,7 @@ func NewEndpoint(config Config, handler Handler) *Endpoint {
 		downlink:              newDownlinkMeter(class),
 		probeAllBudget:        wire.NewBudget(1/probeAllInterval.Seconds(), 2),
 		plaintext:             make([]byte, 0, 2*class.MTU), // room for the frame that turns out not to fit
-		acknowledgementBudget: wire.NewBudget(sharedAcknowledgementRate, 2*sharedAcknowledgementRate),
+		acknowledgementBudget: newAcknowledgementBudget(config.Session.PublicKeyCost),
 	}
 	e.sessions = session.New(config.Session, sessionHost{Handler: handler, endpoint: e})
 	return e

@@ -131,6 +131,12 @@ func (l *Link) scheduleAcknowledgement(now time.Duration, plaintextSize int) {
 	}
 }
 
+// newAcknowledgementBudget returns the shared budget. A slow CPU gets less: about 1% of its time,
+// as sending a packet costs a tenth of a public-key operation.
+func newAcknowledgementBudget(publicKeyCost time.Duration) wire.Budget {
+	return wire.NewBudget(min(sharedAcknowledgementRate, 0.1/max(publicKeyCost, time.Microsecond).Seconds()), 2*sharedAcknowledgementRate)
+}
+
 // takeAcknowledgementToken draws on the link's own budget, and then on the one that all links share.
 func (l *Link) takeAcknowledgementToken(now time.Duration) bool {
 	r := &l.receiver

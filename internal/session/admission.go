@@ -28,11 +28,14 @@ const (
 )
 
 const (
-	// The shares of one core. A sustained flood from a fixed set of addresses gets only the first and the last.
+	// The shares of one core. A sustained flood from a fixed set of addresses gets only these two.
 	anonymousCPUShare = 0.01
-	provenCPUShare    = 0.11
 	sharedCPUShare    = 0.01
 	cpuBurst          = 100 * time.Millisecond
+	// The proven share falls from its maximum, which admits 300 joins a second at 70 µs, on devices slower than
+	// fastPublicKeyCost: merely receiving a flood takes more of their time.
+	minProvenCPUShare, maxProvenCPUShare = 0.04, 0.11
+	fastPublicKeyCost                    = 200 * time.Microsecond
 	// minBurstOperationCount lets a slow device accept all of its links at once.
 	minBurstOperationCount = 64
 
@@ -60,6 +63,7 @@ type admission struct {
 
 func newAdmission(publicKeyCost time.Duration) admission {
 	burst := max(cpuBurst, minBurstOperationCount*publicKeyCost).Seconds()
+	provenCPUShare := minProvenCPUShare + (maxProvenCPUShare-minProvenCPUShare)*min(1, fastPublicKeyCost.Seconds()/publicKeyCost.Seconds())
 	return admission{
 		operationCost: publicKeyCost.Seconds(),
 		budgets: [grantNone]wire.Budget{

@@ -125,11 +125,11 @@ func (a *attacker) sendUnrequested(now time.Duration, state *linkState, message 
 	return true
 }
 
-// drawHeldOrder returns the best of a few random orders that the core holds, or nil. A negative score excludes an order.
+// drawHeldOrder returns the best of a few random orders that the core holds, or nil. Scores are not negative.
 func (a *attacker) drawHeldOrder(now time.Duration, computeScore func(*workload.Order) int) (best *workload.Order) {
 	const drawCount = 8
 	publishedCount, bestScore := a.countPublishedOrders(now), -1
-	for range min(drawCount, publishedCount*drawCount) {
+	for range drawCount * min(publishedCount, 1) {
 		order := &a.workload.Orders[a.random.IntN(publishedCount)]
 		if order.Verified != nil && a.core.Ledger().Contains(order.ID) {
 			if score := computeScore(order); score > bestScore {

@@ -2,6 +2,7 @@ package hostile
 
 import (
 	"encoding/binary"
+	"math"
 
 	"marrowbasin.example/quorumcast/internal/broadcast"
 	"marrowbasin.example/quorumcast/internal/lab/workload"
@@ -20,9 +21,16 @@ func buildAnnouncement(order *workload.Order) link.Message {
 	return link.Message{Kind: broadcast.KindAnnounce, Priority: link.PriorityOrder, Body: binary.BigEndian.AppendUint64(nil, order.ID.Prefix())}
 }
 
-// buildLiveRequest asks for all of an order, and for eager pushes of later ones.
-func buildLiveRequest(order *workload.Order) link.Message {
-	return link.Message{Kind: broadcast.KindRequest, Body: binary.BigEndian.AppendUint64(nil, order.ID.Prefix())}
+// buildFullGrant asks for as many pieces of a live order as the format can express.
+func buildFullGrant(order *workload.Order) link.Message {
+	const all = math.MaxUint64
+	grant := broadcast.Grant{Prefix: order.ID.Prefix(), Limit: math.MaxUint8, Shards: broadcast.ShardSet{all, all, all, all}}
+	return link.Message{Kind: broadcast.KindGrant, Body: grant.Encode()}
+}
+
+// buildFullSubscription asks for the most copies of every envelope, with a version that the core never overrides.
+func buildFullSubscription() link.Message {
+	return link.Message{Kind: broadcast.KindSubscribe, Body: append(binary.AppendUvarint(nil, math.MaxUint32), math.MaxUint8)}
 }
 
 // carriesOrderData reports whether a message of this kind brings its receiver closer to a delivery.
@@ -33,5 +41,5 @@ func carriesOrderData(kind wire.Kind) bool {
 
 // reducesTraffic reports whether a message of this kind asks its receiver to send less.
 func reducesTraffic(kind wire.Kind) bool {
-	return kind == broadcast.KindAnnounce || kind == broadcast.KindSubscribe
+	return kind == broadcast.KindSubscribe
 }

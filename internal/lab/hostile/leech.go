@@ -19,8 +19,8 @@ const (
 	firstLeechTag = 1 << 15
 )
 
-// leech asks each victim in turn for its largest orders, for the list of all its orders, and for live orders
-// and eager pushes. It never asks a neighbor to send less, and it reconnects to get fresh budgets.
+// leech asks each victim in turn for its largest orders, for the list of all its orders, for every piece of recent
+// live orders and for eager pushes. It never asks a neighbor to send less, and it reconnects to get fresh budgets.
 type leech struct {
 	*attacker
 	stepCount int
@@ -67,14 +67,13 @@ func (e *leech) buildRequest(now time.Duration) (message link.Message, found boo
 		query := reconcile.Query{Salt: leechSalt, EntryLimit: reconcile.MaxListedEntries, Ranges: []reconcile.QueryRange{everything}}
 		return link.Message{Kind: reconcile.KindQuery, Body: query.Encode()}, true
 	case 1:
-		order := e.findPublishedOrder(now - floodInterval)
-		if large := e.drawHeldOrder(now, getPayloadSize); large != nil && (order == nil || len(large.Payload) > len(order.Payload)) {
-			order = large
+		if order := e.drawRecentBody(now); order != nil {
+			return buildFullGrant(order), true
 		}
-		if order == nil {
-			return link.Message{}, false
+	case 2:
+		if e.stepCount%16 == 2 {
+			return buildFullSubscription(), true
 		}
-		return buildLiveRequest(order), true
 	}
 	request := reconcile.Request{FirstTag: firstLeechTag | uint16(e.stepCount*leechItemCount)}
 	for range leechItemCount {
@@ -83,4 +82,17 @@ func (e *leech) buildRequest(now time.Duration) (message link.Message, found boo
 		}
 	}
 	return link.Message{Kind: reconcile.KindRequest, Body: request.Encode()}, len(request.Items) > 0
+}
+
+// drawRecentBody returns one of the latest published orders that has an out-of-line body, or nil.
+func (e *leech) drawRecentBody(now time.Duration) *workload.Order {
+	const recentCount = 64
+	end := e.countPublishedOrders(now - floodInterval)
+	recent := e.workload.Orders[min(max(e.plan.HistoryCount, end-recentCount), end):end]
+	for _, index := range e.random.Perm(len(recent)) {
+		if order := &recent[index]; order.Verified != nil && order.Verified.Header().Body != nil {
+			return order
+		}
+	}
+	return nil
 }

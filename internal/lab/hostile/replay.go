@@ -24,13 +24,7 @@ func newReplay(a *attacker) *replay {
 }
 
 func (r *replay) runStep(now time.Duration) time.Duration {
-	order := r.drawHeldOrder(now, func(order *workload.Order) int {
-		if order.Verified.Header().Body != nil {
-			return -1
-		}
-		return 0
-	})
-	if order != nil {
+	if order := r.drawHeldOrder(now, func(*workload.Order) int { return 0 }); order != nil {
 		signers := r.random.Perm(testnetwork.AdministratorCount)[:testnetwork.Threshold]
 		push := BuildPush(r.workload.Generations[order.Verified.Header().Generation-1].EncodeEnvelope(order.File, signers...))
 		for l, state := range r.links.All() {

@@ -186,7 +186,7 @@ func (r *Reconciler) sendDueDigests(now time.Duration) {
 	}
 	for _, p := range r.partners.All() {
 		switch {
-		case p.isFinalDue && p.comparison == nil && r.missing.getCount() == r.missing.deferredCount && p.listedCount == 0:
+		case p.isFinalDue && p.comparison == nil && r.missing.getCount() == 0:
 			r.finishExchange(now, p)
 		case isNotifying && p.sentCount != r.ledger.Count() && r.mayLackHeldOrders(p):
 			r.sendDigest(now, p, StageProbe)
@@ -209,12 +209,13 @@ func (r *Reconciler) mayLackHeldOrders(p *partner) bool {
 	return !p.digest.matches(held) || p.digest.Until < r.ledger.NewestIssuedAt()
 }
 
-// finishExchange runs when everything that the partner listed has arrived or has been given up.
+// finishExchange runs when every missing order has arrived or has been given up. Any earlier, the partner
+// would search for differences that are only orders in flight.
 func (r *Reconciler) finishExchange(now time.Duration, p *partner) {
 	p.isFinalDue = false
 	held := r.ledger.Index().Summarize(p.digest.getRange())
 	isMatch := p.digest.matches(held)
-	if !isMatch && r.missing.getCount() == 0 {
+	if !isMatch {
 		p.residual.record(now, p.digest.Count-held.Count)
 	}
 	if p.digest.Stage != StageFinal && (!isMatch || p.digest.Until < r.ledger.NewestIssuedAt()) {

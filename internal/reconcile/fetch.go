@@ -230,7 +230,9 @@ func (pass *round) isLeftToBroadcast(order *missingOrder) bool {
 			order.liveUntil += 4 * link.ComputeTransmitTime(max(pass.config.LiveBacklog(), order.PayloadSize), pass.config.Link.DownlinkKbit)
 		}
 	}
-	pass.missing.setDeferred(order, isLive && pass.now < order.liveUntil)
+	// While other live bodies fill the downlink, a second fetch gains nothing, even if the first has stalled.
+	isQueued := order.liveUntil != 0 && pass.isYielding && classifySize(order.PayloadSize) != sizeSmall
+	pass.missing.setDeferred(order, isQueued || isLive && pass.now < order.liveUntil)
 	if order.isDeferred {
 		pass.wakeAt(pass.now + 4*pollInterval)
 	}

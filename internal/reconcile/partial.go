@@ -89,7 +89,7 @@ func (r *Reconciler) handleEnvelope(order *missingOrder, verified *record.Verifi
 func (pass *round) requestPieces() {
 	for _, body := range pass.fetcher.partials {
 		order := pass.missing.find(body.id)
-		if order == nil || body.order == nil {
+		if order == nil || body.order == nil || pass.isLeftToBroadcast(order) {
 			continue
 		}
 		commitment := body.order.Header().Body

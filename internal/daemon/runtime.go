@@ -6,9 +6,9 @@ import (
 	"runtime/debug"
 )
 
-// threadCount is the daemon's GOMAXPROCS on any machine. With one thread, a
-// disk sync would hold up packets until the runtime's monitor preempts it; more
-// threads cost memory and wake-ups, and the core cannot use them.
+// threadCount is the daemon's GOMAXPROCS on any machine. With one thread, packets
+// would wait behind a long API response or the garbage collector until the runtime
+// preempts it. The core cannot use more threads.
 const threadCount = 2
 
 // garbageCollectionPercent trades a little CPU time during transfers for a lower

@@ -103,7 +103,11 @@ func TestRestartedPeerReplacesItsOldLinks(t *testing.T) {
 	c := startCluster(t, 4)
 	victim := c.Peers[3]
 	var slowest time.Duration
-	for round := range 50 {
+	roundCount := 50
+	if testing.Short() {
+		roundCount = 10
+	}
+	for round := range roundCount {
 		victim.Kill()
 		if round%2 == 1 {
 			victim.Address = "127.0.0.1:0" // As behind a NAT that assigns a new port.

@@ -146,10 +146,13 @@ func (d *Daemon) writeState(write peer.StateWrite, failedWrites map[string]peer.
 // appendOrders delivers writes, and returns the new entries.
 func (d *Daemon) appendOrders(writes []ledger.Write, newestIssuedAt int64) []store.Entry {
 	orders, ids := make([]store.Order, len(writes)), make([]record.OrderID, len(writes))
-	isRecovering := d.store.IsRecovering()
+	isRecovering, provenTime := d.store.IsRecovering(), newestIssuedAt
+	if d.options.Config.Clock.Trusted {
+		provenTime = max(provenTime, d.options.Now().UnixMilli())
+	}
 	for index, write := range writes {
 		ids[index] = write.Order.ID()
-		orders[index] = store.Order{Order: write.Order, Payload: write.Payload, Recovered: isRecovering && isBacklog(write, newestIssuedAt)}
+		orders[index] = store.Order{Order: write.Order, Payload: write.Payload, Recovered: isRecovering && isBacklog(write, provenTime)}
 	}
 	entries, err := d.store.Append(d.options.Now(), orders)
 	d.Call(func(now time.Duration, core *peer.Peer) { core.HandleOrdersWritten(now, ids, markDiskError(err)) })

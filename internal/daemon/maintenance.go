@@ -14,8 +14,8 @@ const (
 	scrubBytesPerSecond = 4 << 20
 	// recoveryPollInterval applies only until the first synchronization.
 	recoveryPollInterval = 200 * time.Millisecond
-	// maxLiveOrderAge is how much older than the newest order a broadcast order
-	// may be during recovery before it counts as backlog.
+	// maxLiveOrderAge is the age above which a broadcast order that arrives
+	// during recovery counts as backlog.
 	maxLiveOrderAge = time.Hour
 )
 
@@ -55,10 +55,11 @@ func (d *Daemon) watchRecovery() {
 
 // isBacklog reports whether an order that arrives during recovery may have been
 // delivered to this device before. A neighbor can present an old order as a
-// broadcast, so the route alone does not decide.
-func isBacklog(write ledger.Write, newestIssuedAt int64) bool {
+// broadcast, so the route alone does not decide. provenTime is the newest issue
+// time on disk or the trusted clock, in Unix milliseconds.
+func isBacklog(write ledger.Write, provenTime int64) bool {
 	return write.Origin == ledger.OriginCatchUp ||
-		(write.Origin == ledger.OriginLive && write.Order.Header().IssuedAt < newestIssuedAt-maxLiveOrderAge.Milliseconds())
+		(write.Origin == ledger.OriginLive && write.Order.Header().IssuedAt < provenTime-maxLiveOrderAge.Milliseconds())
 }
 
 // sleep returns false at once when the daemon shuts down.

@@ -153,3 +153,24 @@ func TestCertificateIsVerifiedIfItsIssuerBecomesKnownDuringTheHandshake(t *testi
 		t.Errorf("link %v after %d signature checks, expected a refusal", n.findLink(forger), n.signatureCount)
 	}
 }
+
+func TestRetirementOfAWholeFleetSpreadsQuickly(t *testing.T) {
+	f := newTestFleet(t)
+	nodes := []*testNode{f.addNode(f.genesis), f.addNode(f.genesis), f.addNode(f.genesis)}
+	nodes[1].connect(nodes[0], nodes[2])
+	var issued []*record.Certificate
+	for _, n := range nodes {
+		issued = append(issued, n.device.Certificate)
+	}
+	for serial := uint32(10); len(issued) < 60000; serial++ {
+		issued = append(issued, &record.Certificate{Serial: serial, Issuer: issued[0].Issuer})
+	}
+	second, file := f.genesis.Rotate(testnetwork.RotationOptions{RetireEnrollmentKey: true, Draft: record.RotationDraft{IssuedCertificates: issued}})
+	nodes[0].publish(file)
+	start, last := f.Now(), nodes[2]
+	isComplete := f.RunUntil(2*time.Minute, func() bool { return last.Chain().Generation() == 2 && len(last.disk) == 2 })
+	t.Logf("rotation of %d bytes, %d bytes of pages over two hops in %v", len(second.Chain.Head().Encode()), last.receivedBytes[KindPages], f.Now()-start)
+	if !isComplete {
+		t.Errorf("%d pages are missing", last.Status().MissingPageCount)
+	}
+}

@@ -44,7 +44,7 @@ const (
 	// handshakeLifetime bounds the time from BuildHello or AuthorizeCertificate to HandleLinkUp.
 	handshakeLifetime = 2 * time.Minute
 
-	// Each link's budget for pages, amendments and repeated rotations, in bytes.
+	// Each link's budget for amendments, and for rotations and pages that it has had before, in bytes.
 	servingBurst, servingRate = 512 << 10, 4 << 10
 )
 
@@ -124,6 +124,7 @@ type linkState struct {
 	pageSource      pageSource
 
 	servedGeneration uint32
+	servedPageBytes  int
 	servingBudget    wire.Budget
 }
 

@@ -128,7 +128,8 @@ func (s *Synchronizer) servePages(l *link.Link, state *linkState, body []byte) e
 		return err
 	}
 	var pages []byte
-	if set := s.findSet(s.chain.At(generation), index); set != nil && state.servingBudget.Available(s.now) > 0 {
+	isRepeated := state.servedPageBytes >= s.countCommittedBytes()
+	if set := s.findSet(s.chain.At(generation), index); set != nil && (!isRepeated || state.servingBudget.Available(s.now) > 0) {
 		for pageIndex := min(len(set.pages), 8*len(bitmap)) - 1; pageIndex >= 0; pageIndex-- {
 			page := set.pages[pageIndex]
 			if page == nil || bitmap[pageIndex/8]>>(pageIndex%8)&1 == 0 {
@@ -140,9 +141,21 @@ func (s *Synchronizer) servePages(l *link.Link, state *linkState, body []byte) e
 			pages = set.appendPage(pages, pageIndex)
 		}
 	}
-	state.servingBudget.Charge(s.now, float64(len(pages)))
+	if isRepeated {
+		state.servingBudget.Charge(s.now, float64(len(pages)))
+	} else {
+		state.servedPageBytes += len(pages)
+	}
 	l.Send(link.Message{Kind: KindPages, Priority: link.PriorityCatchUp, Body: appendSetName(nil, generation, index), Tail: pages})
 	return nil
+}
+
+// countCommittedBytes returns the size of all pages in use: what one link may fetch free of its budget.
+func (s *Synchronizer) countCommittedBytes() (byteCount int) {
+	for _, set := range s.sets {
+		byteCount += set.descriptors.Count() * len(record.Hash{})
+	}
+	return byteCount
 }
 
 // handlePages also accepts late answers: a page is checked by its hash, whoever sent it.

@@ -135,7 +135,7 @@ func DecodeCertificate(encoded []byte) (*Certificate, error) {
 	d.readInto("issuer", c.Issuer[:])
 	d.readInto("device key", c.DeviceKey[:])
 	d.readInto("link key", c.LinkKey[:])
-	c.Serial = d.readUint32("serial")
+	c.Serial = uint32(d.readVarint("serial", uint64(MaxSerial)))
 	c.Name, c.Region, c.Groups = d.readName("device name"), d.readOptionalName("region"), d.readGroups()
 	c.Link.UplinkKbit = float64(d.readVarint("uplink rate in bit/s", maxBitRate)) / 1000
 	c.Link.DownlinkKbit = float64(d.readVarint("downlink rate in bit/s", maxBitRate)) / 1000

@@ -40,6 +40,9 @@ const (
 	MaxPageEntryCount     = 1024 // of one page
 )
 
+// MaxSerial is the largest serial number of a device. Peers use the next value to mean "no device".
+const MaxSerial uint32 = 1<<32 - 2
+
 // MaxClockSkew is how far a record's issue time may be ahead of the clock of a tool that signs it.
 const MaxClockSkew = 5 * time.Minute
 

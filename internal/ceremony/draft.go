@@ -72,15 +72,17 @@ func ListCertificates(chain *record.Chain, rosters []*roster.Roster, revoked []r
 	}
 	for _, fleet := range rosters {
 		for _, device := range fleet.Devices() {
-			switch {
-			case isRevoked[device.DeviceKey], !device.HasDeviceKey():
-			case device.Issued == nil:
+			if isRevoked[device.DeviceKey] || !device.HasDeviceKey() {
+				continue
+			}
+			if device.Issued == nil {
 				return nil, fmt.Errorf("roster line %d: %q has a key but no certificate; use the roster that enrollment wrote", device.Line, device.Name)
-			default:
-				if err := chain.VerifyCertificate(device.Issued, nil); err != nil {
+			}
+			for _, certificate := range device.ListCertificates() {
+				if err := chain.VerifyCertificate(certificate, nil); err != nil {
 					return nil, fmt.Errorf("roster line %d: %w", device.Line, err)
 				}
-				certificates = append(certificates, device.Issued)
+				certificates = append(certificates, certificate)
 			}
 		}
 	}

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"fmt"
-	"math"
 	"regexp"
 	"strconv"
 	"strings"
@@ -85,7 +84,7 @@ var serialRangeSuffix = regexp.MustCompile(`^(.+):([0-9]+)-([0-9]+)$`)
 // parseEnrollmentKey reads FILE.pub[:FIRST-LAST]. The default range has every serial.
 func parseEnrollmentKey(argument string) (key record.EnrollmentKey, hasRange bool, err error) {
 	path := argument
-	key.LastSerial = math.MaxUint32
+	key.LastSerial = record.MaxSerial
 	if match := serialRangeSuffix.FindStringSubmatch(argument); match != nil {
 		first, firstErr := strconv.ParseUint(match[2], 10, 32)
 		last, lastErr := strconv.ParseUint(match[3], 10, 32)

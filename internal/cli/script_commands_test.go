@@ -74,9 +74,11 @@ var scriptCommands = map[string]func(script *testscript.TestScript, isNegated bo
 		script.Setenv(arguments[0], match[1])
 	},
 	// wait-for PATTERN PROGRAM ARGUMENT... repeats PROGRAM until it succeeds and its output matches PATTERN.
-	"wait-for": func(script *testscript.TestScript, _ bool, arguments []string) {
+	// Negated, it waits for a failure whose standard error matches.
+	"wait-for": func(script *testscript.TestScript, isNegated bool, arguments []string) {
 		pattern, deadline := regexp.MustCompile("(?m)"+arguments[0]), time.Now().Add(scriptWaitTimeout)
-		for script.Exec(arguments[1], arguments[2:]...) != nil || !pattern.MatchString(script.ReadFile("stdout")) {
+		stream := map[bool]string{false: "stdout", true: "stderr"}[isNegated]
+		for (script.Exec(arguments[1], arguments[2:]...) != nil) != isNegated || !pattern.MatchString(script.ReadFile(stream)) {
 			if time.Now().After(deadline) {
 				script.Fatalf("no match for %q after %s", arguments[0], scriptWaitTimeout)
 			}

@@ -174,7 +174,8 @@ func (i *Issuer) completeKeys(device *roster.Device) bool {
 // entry's Issued is nil if it needs a new certificate.
 func (i *Issuer) register(device roster.Device) (*roster.Device, Change, error) {
 	change := ChangeAdded
-	device.Issued, device.ReplacedKeys, device.Link = nil, nil, device.Link.WithDefaults()
+	device = roster.Device{Certificate: device.Certificate, Line: device.Line}
+	device.Link = device.Link.WithDefaults()
 	if existing := i.roster.FindBySerial(device.Serial); existing != nil && existing.HasDeviceKey() {
 		device.ReplacedKeys = existing.ReplacedKeys
 		switch {
@@ -183,9 +184,9 @@ func (i *Issuer) register(device roster.Device) (*roster.Device, Change, error) 
 		case existing.DeviceKey != device.DeviceKey:
 			change, device.ReplacedKeys = ChangeReplaced, append(slices.Clip(existing.ReplacedKeys), existing.DeviceKey)
 		case i.isCurrent(existing.Issued, device.Certificate):
-			change, device.Issued = ChangeNone, existing.Issued
+			change, device.Issued, device.EarlierCertificates = ChangeNone, existing.Issued, existing.EarlierCertificates
 		default:
-			change = ChangeReissued
+			change, device.EarlierCertificates = ChangeReissued, existing.ListCertificates()
 		}
 	}
 	if err := i.roster.Put(device); err != nil {

@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"slices"
 	"time"
+
+	"marrowbasin.example/quorumcast/record"
 )
 
 // poolLimits limits the address book's entries in each stratum. The hub pool of a hub is twice as large.
@@ -14,7 +16,7 @@ const (
 	// gossipQuota limits the untested entries of one pool that come from one ordinary peer.
 	gossipQuota = 4
 	// sourceLocal marks entries that this peer has seen itself without choosing them: they share one quota.
-	sourceLocal = ^uint32(0)
+	sourceLocal = record.MaxSerial + 1
 	// maxFailureCount failures end the preference for a former neighbor.
 	maxFailureCount = 250
 )

@@ -56,7 +56,7 @@ var columns = []column{
 			return d.DeviceKey.String()
 		}},
 	{name: "replaced_keys", parse: parseReplacedKeys, format: formatReplacedKeys},
-	{name: "certificate", parse: parseCertificate, format: formatCertificate},
+	{name: "certificates", parse: parseCertificates, format: formatCertificates},
 	{name: "request", parse: parseRequest},
 }
 
@@ -105,11 +105,12 @@ func listColumnNames() string {
 }
 
 // SplitGroups returns the sorted, distinct group names in lists whose elements
-// are separated by commas, semicolons, vertical bars or line breaks.
+// are separated by commas, semicolons, vertical bars or line breaks. It folds
+// them to lower case, so that an order for "Intakes" reaches the group "intakes".
 func SplitGroups(lists ...string) (groups []string) {
 	isSeparator := func(character rune) bool { return strings.ContainsRune(",;|\n", character) }
 	for group := range strings.FieldsFuncSeq(strings.Join(lists, ","), isSeparator) {
-		if group = strings.TrimSpace(group); group != "" {
+		if group = foldName(group); group != "" {
 			groups = append(groups, group)
 		}
 	}
@@ -130,7 +131,7 @@ func parseInteger(cell string, minimum, maximum uint64) (uint64, error) {
 }
 
 func parseSerial(d *Device, cell string) error {
-	serial, err := parseInteger(cell, 0, 1<<32-1)
+	serial, err := parseInteger(cell, 0, uint64(record.MaxSerial))
 	d.Serial = uint32(serial)
 	return err
 }
@@ -209,27 +210,32 @@ func formatReplacedKeys(d *Device) string {
 	return strings.Join(texts, " ")
 }
 
-func parseCertificate(d *Device, cell string) error {
-	encoded, err := base64.RawStdEncoding.DecodeString(cell)
-	if err != nil {
-		return fmt.Errorf("not the base64 text that enrollment wrote: %w", err)
+// parseCertificates reads the certificates of one key, oldest first.
+func parseCertificates(d *Device, cell string) error {
+	for text := range strings.FieldsSeq(cell) {
+		encoded, err := base64.RawStdEncoding.DecodeString(text)
+		if err != nil {
+			return fmt.Errorf("not the base64 text that enrollment wrote: %w", err)
+		}
+		d.EarlierCertificates = d.ListCertificates()
+		if d.Issued, err = record.DecodeCertificate(encoded); err != nil {
+			return err
+		}
+		if d.Issued.Serial != d.Serial || (d.HasDeviceKey() && d.DeviceKey != d.Issued.DeviceKey) {
+			return fmt.Errorf("it is the certificate of %q, serial %d, key %s, not of this row; restore the roster from a backup",
+				d.Issued.Name, d.Issued.Serial, d.Issued.DeviceKey)
+		}
+		d.DeviceKey, d.LinkKey = d.Issued.DeviceKey, d.Issued.LinkKey
 	}
-	if d.Issued, err = record.DecodeCertificate(encoded); err != nil {
-		return err
-	}
-	if d.Issued.Serial != d.Serial || (d.HasDeviceKey() && d.DeviceKey != d.Issued.DeviceKey) {
-		return fmt.Errorf("it is the certificate of %q, serial %d, key %s, not of this row; restore the roster from a backup",
-			d.Issued.Name, d.Issued.Serial, d.Issued.DeviceKey)
-	}
-	d.DeviceKey, d.LinkKey = d.Issued.DeviceKey, d.Issued.LinkKey
 	return nil
 }
 
-func formatCertificate(d *Device) string {
-	if d.Issued == nil {
-		return ""
+func formatCertificates(d *Device) string {
+	var texts []string
+	for _, certificate := range d.ListCertificates() {
+		texts = append(texts, base64.RawStdEncoding.EncodeToString(certificate.Encode()))
 	}
-	return base64.RawStdEncoding.EncodeToString(d.Issued.Encode())
+	return strings.Join(texts, " ")
 }
 
 // FormatRequest returns the enrollment request of a device: its two public

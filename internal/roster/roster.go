@@ -22,6 +22,13 @@ const (
 	MaxFileSize    = 512 << 20
 )
 
+// summaryNames label the sums below a sheet, which would parse as a serial and link rates.
+var summaryNames = []string{"total", "totals", "subtotal", "grand total", "sum"}
+
+// foldName removes the differences between names that people do not notice:
+// letter case, and the kind and number of spaces.
+func foldName(name string) string { return strings.Join(strings.Fields(strings.ToLower(name)), " ") }
+
 // Device is one row of a roster.
 type Device struct {
 	// Certificate holds the row's fields. It is unsigned, and its keys are zero
@@ -30,11 +37,22 @@ type Device struct {
 	// Issued is the device's signed certificate, if the row has one. It has not
 	// been verified.
 	Issued *record.Certificate
+	// EarlierCertificates are for the same key, from before a reissue. The device
+	// may still be using one.
+	EarlierCertificates []*record.Certificate
 	// ReplacedKeys belong to earlier devices of the same name and serial. They
 	// stay valid until they are revoked.
 	ReplacedKeys []record.DeviceKey
 	// Line is the row's line number in the parsed file.
 	Line int
+}
+
+// ListCertificates returns every certificate that the device may be using, oldest first.
+func (d *Device) ListCertificates() []*record.Certificate {
+	if d.Issued == nil {
+		return d.EarlierCertificates
+	}
+	return append(slices.Clip(d.EarlierCertificates), d.Issued)
 }
 
 // HasDeviceKey reports whether the row states the device's public key.
@@ -44,7 +62,7 @@ func (d *Device) HasDeviceKey() bool { return d.DeviceKey != record.DeviceKey{} 
 func (d *Device) HasLinkKey() bool { return d.LinkKey != [32]byte{} }
 
 // Roster is a list of devices with distinct names, serials and keys. Names that
-// differ only in letter case are the same name. The zero value is empty.
+// differ only in letter case or spacing are the same name. The zero value is empty.
 type Roster struct {
 	// IgnoredColumns lists the parsed file's columns that have no meaning here.
 	IgnoredColumns []string
@@ -62,7 +80,7 @@ func (r *Roster) Devices() []*Device { return r.devices }
 func (r *Roster) FindBySerial(serial uint32) *Device { return r.bySerial[serial] }
 
 // FindByName returns the device with name, or nil.
-func (r *Roster) FindByName(name string) *Device { return r.byName[strings.ToLower(name)] }
+func (r *Roster) FindByName(name string) *Device { return r.byName[foldName(name)] }
 
 // FindByKey returns the device whose current key is key, or nil.
 func (r *Roster) FindByKey(key record.DeviceKey) *Device { return r.byKey[key] }
@@ -90,7 +108,7 @@ func (r *Roster) Put(device Device) error {
 		}
 		existing = &Device{}
 		r.devices = append(r.devices, existing)
-		r.bySerial[device.Serial], r.byName[strings.ToLower(device.Name)] = existing, existing
+		r.bySerial[device.Serial], r.byName[foldName(device.Name)] = existing, existing
 	}
 	delete(r.byKey, existing.DeviceKey)
 	if *existing = device; device.HasDeviceKey() {
@@ -142,6 +160,9 @@ func (r *Roster) addRow(cells []string, indexes []int, lineNumber int) error {
 		if err := column.parse(&device, cell); err != nil {
 			return fmt.Errorf("%s %.80q: %w", column.name, cell, err)
 		}
+	}
+	if !device.HasDeviceKey() && slices.Contains(summaryNames, foldName(device.Name)) {
+		return fmt.Errorf("%q looks like a summary row, not a device; delete the row", device.Name)
 	}
 	if earlier := r.FindBySerial(device.Serial); earlier != nil {
 		return fmt.Errorf("duplicate serial %d: line %d already gives it to %q", device.Serial, earlier.Line, earlier.Name)

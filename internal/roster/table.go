@@ -44,6 +44,9 @@ func openTable(content []byte, isHeader func(cells []string) bool) (*table, erro
 		line, rest, _ = strings.Cut(rest, "\n")
 		for _, separator := range separators {
 			if cells, err := newRowReader(line, separator).Read(); err == nil && isHeader(cells) {
+				for strings.TrimSpace(cells[len(cells)-1]) == "" { // Spreadsheets pad rows to the widest.
+					cells = cells[:len(cells)-1]
+				}
 				return &table{header: cells, headerLine: lineNumber, rows: newRowReader(rest, separator)}, nil
 			}
 		}

@@ -1,0 +1,100 @@
+#!/bin/sh
+# Builds static binaries and Debian packages for every supported processor.
+#
+# Usage: packaging/build.sh [OUTPUT_DIRECTORY [TARGET...]]
+# Targets: amd64 arm64 armv7 mipsle (default: all). Output: dist/ by default.
+# Needs Go, and dpkg-deb for the packages. The same commit gives the same bytes.
+set -euf
+umask 022
+
+# Flash is scarce on the smallest ARM devices.
+max_armv7_size=10000000
+
+repository=$(cd "$(dirname "$0")/.." && pwd)
+output_directory=${1:-$repository/dist}
+[ $# -eq 0 ] || shift
+[ $# -gt 0 ] || set -- amd64 arm64 armv7 mipsle
+mkdir -p "$output_directory"
+output_directory=$(cd "$output_directory" && pwd)
+staging_directory=$(mktemp -d)
+trap 'rm -rf "$staging_directory"' EXIT
+cd "$repository"
+
+SOURCE_DATE_EPOCH=${SOURCE_DATE_EPOCH:-$(git log -1 --format=%ct 2>/dev/null || date +%s)}
+export SOURCE_DATE_EPOCH
+# Without VERSION, the commit time makes each later package an upgrade.
+version=${VERSION:-0.0.$SOURCE_DATE_EPOCH}
+export CGO_ENABLED=0
+
+# On the 32-bit targets, only the packages on the path of a packet or a signature
+# keep inlining. That saves 0.85 MB (journal/binary-size.md).
+inlined_packages='runtime internal/... sync/... syscall time bytes slices cmp encoding/binary
+	math math/bits math/rand/v2 net/netip container/... hash/... crypto/subtle
+	crypto/internal/constanttime crypto/internal/fips140deps/... crypto/internal/fips140/edwards25519/...
+	crypto/internal/fips140/sha256 crypto/internal/fips140/sha512 crypto/internal/fips140/subtle
+	crypto/internal/fips140/alias filippo.io/... golang.org/x/crypto/chacha20
+	golang.org/x/crypto/chacha20poly1305 golang.org/x/crypto/blake2s golang.org/x/crypto/internal/...
+	github.com/flynn/... github.com/klauspost/... ./internal/wire ./internal/session ./internal/link
+	./internal/broadcast ./internal/ledger ./internal/reconcile ./internal/peer'
+compact_flags=-gcflags=all=-l
+for package in $inlined_packages; do
+	compact_flags="$compact_flags -gcflags=$package="
+done
+
+# The local API speaks only HTTP/1.1, so HTTP/2 is left out.
+build_program() { # OUTPUT_FILE 'VARIABLE=VALUE...' 'FLAG...'
+	# shellcheck disable=SC2086 # The variables and flags are separate words.
+	env $2 go build -trimpath -tags nethttpomithttp2 -ldflags '-s -w' $3 -o "$1" ./cmd/quorumcast
+}
+
+build_package() { # PROGRAM DEBIAN_ARCHITECTURE
+	root=$staging_directory/$2
+	install -D -m 755 "$1" "$root/usr/bin/quorumcast"
+	install -D -m 644 packaging/quorumcast.service "$root/lib/systemd/system/quorumcast.service"
+	find docs -maxdepth 1 -name '*.md' -exec install -D -m 644 -t "$root/usr/share/doc/quorumcast" {} +
+	install -D -m 644 "$staging_directory/bash" "$root/usr/share/bash-completion/completions/quorumcast"
+	install -D -m 644 "$staging_directory/zsh" "$root/usr/share/zsh/vendor-completions/_quorumcast"
+	install -D -m 644 "$staging_directory/fish" "$root/usr/share/fish/vendor_completions.d/quorumcast.fish"
+	install -D -m 755 -t "$root/DEBIAN" packaging/debian/postinst packaging/debian/prerm packaging/debian/postrm
+	installed_kib=$(($(find "$root" -type f -exec cat {} + | wc -c) / 1024))
+	sed -e "s/@VERSION@/$version/" -e "s/@ARCHITECTURE@/$2/" -e "s/@INSTALLED_SIZE@/$installed_kib/" \
+		packaging/debian/control >"$root/DEBIAN/control"
+	dpkg-deb --root-owner-group --build "$root" "$output_directory/quorumcast_${version}_$2.deb" >/dev/null
+}
+
+if ! command -v dpkg-deb >/dev/null; then
+	echo "build.sh: dpkg-deb is not installed; install the dpkg package" >&2
+	exit 1
+fi
+build_program "$staging_directory/host-program" "" ""
+for shell in bash zsh fish; do
+	"$staging_directory/host-program" completion "$shell" >"$staging_directory/$shell"
+done
+
+for target in "$@"; do
+	case $target in
+	amd64) variables="GOARCH=amd64" debian_architecture=amd64 flags= ;;
+	arm64) variables="GOARCH=arm64" debian_architecture=arm64 flags= ;;
+	armv7) variables="GOARCH=arm GOARM=7" debian_architecture=armhf flags=$compact_flags ;;
+	# Most MIPS routers have no floating-point unit.
+	mipsle) variables="GOARCH=mipsle GOMIPS=softfloat" debian_architecture=mipsel flags=$compact_flags ;;
+	*)
+		echo "build.sh: unknown target '$target', expected amd64, arm64, armv7 or mipsle" >&2
+		exit 1
+		;;
+	esac
+	binary=$output_directory/quorumcast-linux-$target
+	build_program "$binary" "GOOS=linux $variables" "$flags"
+	size=$(wc -c <"$binary")
+	if [ "$target" = armv7 ] && [ "$size" -gt $max_armv7_size ]; then
+		echo "build.sh: $binary has $size bytes, the limit is $max_armv7_size" >&2
+		exit 1
+	fi
+	build_package "$binary" "$debian_architecture"
+	echo "$target: $size bytes"
+done
+
+cd "$output_directory"
+set +f
+sha256sum quorumcast* >SHA256SUMS
+echo "Wrote binaries, packages and SHA256SUMS to $output_directory"

@@ -153,7 +153,11 @@ func TestPagedSetFindsExactlyItsEntries(t *testing.T) {
 			entries[i].Position = int64(random.Uint64() % positionCount)
 			_, _ = random.Read(entries[i].Value[:])
 		}
-		set, pages := record.NewPagedSet(entries[:len(entries)/2])
+		split := record.NewPagedSet
+		if rapid.Bool().Draw(t, "is seal") {
+			split = record.NewSeal
+		}
+		set, pages := split(entries[:len(entries)/2])
 		for i, entry := range entries {
 			index := set.FindPage(entry)
 			if found := index >= 0 && set[index].Verify(pages[index]) == nil && pages[index].Contains(entry.Value); found != (i < set.Count()) {

@@ -12,10 +12,12 @@ import (
 
 const (
 	setValueSize = 32
-	// A page has at least minPageEntryCount entries (4 KiB), and more if the set would otherwise
+	// A page of NewPagedSet has minPageEntryCount entries (4 KiB), and more if the set would otherwise
 	// need more than preferredPageCount descriptors (12 KiB of the rotation).
 	minPageEntryCount  = 128
 	preferredPageCount = 256
+	// lastSealPageEntryCount makes the newest page of a seal fit one packet.
+	lastSealPageEntryCount = 8
 )
 
 // SetEntry is an element of a PagedSet.
@@ -84,21 +86,36 @@ func (p *PageDescriptor) Verify(page Page) error {
 // with one page, and can rebuild a page from what it already holds.
 type PagedSet []PageDescriptor
 
-// NewPagedSet splits entries into pages. Repeated entries count once.
-func NewPagedSet(entries []SetEntry) (set PagedSet, pages []Page) {
+// NewPagedSet splits entries into pages of equal size. Repeated entries count once.
+func NewPagedSet(entries []SetEntry) (PagedSet, []Page) {
+	pageEntryCount := max(minPageEntryCount, (len(entries)+preferredPageCount-1)/preferredPageCount)
+	return splitEntries(entries, func(int) int { return pageEntryCount })
+}
+
+// NewSeal is NewPagedSet with pages that double in size from the newest to the oldest. Peers mostly lack
+// the newest orders, so what they fetch is proportional to what they missed, and the rotation stays small:
+// 9,000 orders take 16 descriptors.
+func NewSeal(entries []SetEntry) (PagedSet, []Page) {
+	return splitEntries(entries, func(laterEntryCount int) int { return max(lastSealPageEntryCount, laterEntryCount) })
+}
+
+// splitEntries cuts pages from the end of the sorted entries.
+func splitEntries(entries []SetEntry, getPageEntryCount func(laterEntryCount int) int) (set PagedSet, pages []Page) {
 	entries = slices.Compact(slices.SortedFunc(slices.Values(entries), func(a, b SetEntry) int {
 		return cmp.Or(cmp.Compare(a.Position, b.Position), compareValues(a.Value, b.Value))
 	}))
-	pageEntryCount := min(MaxPageEntryCount, max(minPageEntryCount, (len(entries)+preferredPageCount-1)/preferredPageCount))
-	for chunk := range slices.Chunk(entries, pageEntryCount) {
+	for end := len(entries); end > 0; {
+		chunk := entries[max(0, end-min(MaxPageEntryCount, getPageEntryCount(len(entries)-end))):end]
 		values := make([][setValueSize]byte, len(chunk))
 		for i, entry := range chunk {
 			values[i] = entry.Value
 		}
 		page, descriptor := NewPage(values), chunk[0].toPageBound()
 		descriptor.LastPosition, descriptor.EntryCount, descriptor.Hash = chunk[len(chunk)-1].Position, len(chunk), sha256.Sum256(page)
-		set, pages = append(set, descriptor), append(pages, page)
+		set, pages, end = append(set, descriptor), append(pages, page), end-len(chunk)
 	}
+	slices.Reverse(set)
+	slices.Reverse(pages)
 	return set, pages
 }
 

@@ -206,19 +206,18 @@ func NewRotationFile(chain *Chain, draft RotationDraft) (*File, error) {
 		RenewalOverride: draft.RenewalOverride, AdoptedOrders: draft.AdoptedOrders,
 	}
 	var attachment []byte
-	attachSet := func(entries []SetEntry) PagedSet {
-		set, pages := NewPagedSet(entries)
+	attachSet := func(set PagedSet, pages []Page) PagedSet {
 		for _, page := range pages {
 			attachment = append(attachment, page...)
 		}
 		return set
 	}
-	rotation.Seal = attachSet(draft.SealedOrders)
+	rotation.Seal = attachSet(NewSeal(draft.SealedOrders))
 	revoked := make([]SetEntry, len(draft.RevokedDevices))
 	for i, key := range draft.RevokedDevices {
 		revoked[i].Value = key
 	}
-	rotation.RevokedDevices = attachSet(revoked)
+	rotation.RevokedDevices = attachSet(NewPagedSet(revoked))
 	for _, key := range rotation.listDroppedEnrollmentKeys(chain.head) {
 		var issued []SetEntry
 		issuer := key.IssuerID()
@@ -227,7 +226,7 @@ func NewRotationFile(chain *Chain, draft RotationDraft) (*File, error) {
 				issued = append(issued, certificate.SetEntry(chain.network))
 			}
 		}
-		rotation.Retirements = append(rotation.Retirements, Retirement{key, attachSet(issued)})
+		rotation.Retirements = append(rotation.Retirements, Retirement{key, attachSet(NewPagedSet(issued))})
 	}
 	file, err := newFile(statement{TypeRotation, chain.network, rotation.Encode()}, attachment)
 	if err == nil {

@@ -36,6 +36,9 @@ const (
 const (
 	// maxResponseSize limits a response, unless its first rotation or page alone is larger.
 	maxResponseSize = 32 << 10
+	// maxUnpacedSize is the largest response that may overtake bulk traffic. The link sends such a message
+	// in one burst, which must fit the queue of a slow downlink.
+	maxUnpacedSize = 2560
 	// responseDuration is the time that one response may occupy the requester's downlink.
 	responseDuration = 2 * time.Second
 	// minBlockedTimeout is how long a link may stay blocked without progress, plus transfer time. It is
@@ -89,6 +92,8 @@ type Synchronizer struct {
 	// fetchSource was the last link asked for rotations. Another may be asked at nextFetchAt, even without its answer.
 	fetchSource *link.Link
 	nextFetchAt time.Duration
+	// lateRequestCount counts the rotation requests since the last answer.
+	lateRequestCount int
 	// announceUntil is when no handshake with an outdated hello can complete any more.
 	announceUntil time.Duration
 

@@ -141,12 +141,16 @@ func (s *Synchronizer) servePages(l *link.Link, state *linkState, body []byte) e
 			pages = set.appendPage(pages, pageIndex)
 		}
 	}
+	priority := link.PriorityCatchUp
+	if !isRepeated && len(pages) <= maxUnpacedSize {
+		priority = link.PriorityOrder // orders that were in flight during the rotation wait for it
+	}
 	if isRepeated {
 		state.servingBudget.Charge(s.now, float64(len(pages)))
 	} else {
 		state.servedPageBytes += len(pages)
 	}
-	l.Send(link.Message{Kind: KindPages, Priority: link.PriorityCatchUp, Body: appendSetName(nil, generation, index), Tail: pages})
+	l.Send(link.Message{Kind: KindPages, Priority: priority, Body: appendSetName(nil, generation, index), Tail: pages})
 	return nil
 }
 
@@ -165,20 +169,20 @@ func (s *Synchronizer) handlePages(l *link.Link, state *linkState, body []byte) 
 	if err := reader.Err(); err != nil {
 		return err
 	}
-	var storedCount int
+	var storedSize int
 	var err error
 	set := s.findSet(s.chain.At(generation), index)
 	if set != nil && len(set.pages) > 0 && state.head.isIn(s.chain) {
-		storedCount, err = set.storeEncoded(reader, s.config.Intern)
+		storedSize, err = set.storeEncoded(reader, s.config.Intern)
 	}
-	if storedCount > 0 {
+	if storedSize > 0 {
 		state.pageSource.retryDelay = 0
 		s.applyPages(set)
 	}
 	if s.pageFetch.source == l {
 		s.pageFetch.source = nil
-		// A link that sends one page where several fit is not asked again before the others.
-		if storedCount == 0 || set.hasNeededPage() && 3*storedCount*set.descriptors[0].EntryCount*len(record.Hash{}) < s.getResponseSize() {
+		// A link that sends little where more would fit is not asked again before the others.
+		if storedSize == 0 || set.hasNeededPage() && 3*storedSize < s.getResponseSize() {
 			s.postponePageSource(state)
 		}
 	}

@@ -48,21 +48,21 @@ func (p *pageSet) store(pageIndex int, page record.Page, intern func([]byte) []b
 	return nil
 }
 
-// storeEncoded keeps the missing pages in a sequence of appendPage results, and returns their number.
-func (p *pageSet) storeEncoded(reader *wire.Reader, intern func([]byte) []byte) (storedCount int, err error) {
+// storeEncoded keeps the missing pages in a sequence of appendPage results, and returns their size.
+func (p *pageSet) storeEncoded(reader *wire.Reader, intern func([]byte) []byte) (storedSize int, err error) {
 	for reader.Len() > 0 {
 		pageIndex, page := reader.Count(len(p.pages)-1), reader.LengthPrefixed()
 		if err := reader.Err(); err != nil {
-			return storedCount, err
+			return storedSize, err
 		}
 		if p.pages[pageIndex] == nil {
 			if err := p.store(pageIndex, page, intern); err != nil {
-				return storedCount, err
+				return storedSize, err
 			}
-			storedCount++
+			storedSize += len(page)
 		}
 	}
-	return storedCount, nil
+	return storedSize, nil
 }
 
 func (p *pageSet) appendPage(encoded []byte, pageIndex int) []byte {

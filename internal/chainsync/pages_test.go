@@ -14,7 +14,7 @@ import (
 
 func TestSealPagesAreRebuiltOrFetched(t *testing.T) {
 	f := newTestFleet(t)
-	orders := signOrders(f.genesis, 300) // pages of 128, 128 and 44
+	orders := signOrders(f.genesis, 300) // pages of 44, 128, 64, 32, 16, 8 and 8
 	second, file := sealOrders(f.genesis, orders...)
 	entry, complete, behind, empty := f.addNode(f.genesis), f.addNode(f.genesis, orders...), f.addNode(f.genesis, orders[:290]...), f.addNode(f.genesis)
 	complete.connect(entry, behind)
@@ -22,7 +22,7 @@ func TestSealPagesAreRebuiltOrFetched(t *testing.T) {
 	entry.publish(file)
 	f.waitForChain(second, complete, behind, empty)
 	backDated, fresh := f.genesis.NewOrder("x", testnetwork.Epoch+1, nil), f.genesis.NewOrder("x", testnetwork.Epoch+1e9, nil)
-	for n, expectedCount := range map[*testNode]int{entry: 0, complete: 0, behind: 44, empty: 300} {
+	for n, expectedCount := range map[*testNode]int{entry: 0, complete: 0, behind: 16, empty: 300} {
 		if count := n.receivedBytes[KindPages] / len(record.OrderID{}); count < expectedCount || count > expectedCount+1 {
 			t.Errorf("node %d fetched %d IDs, expected %d", n.device.Certificate.Serial, count, expectedCount)
 		}

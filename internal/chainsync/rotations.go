@@ -11,7 +11,10 @@ import (
 )
 
 // typicalRotationSize is a rotation that seals 30 days of ordinary traffic. It only sizes a timer.
-const typicalRotationSize = 4 << 10
+const typicalRotationSize = 1536
+
+// maxSharingAnswers bounds how much links that never answer can lengthen the wait for the next one.
+const maxSharingAnswers = 4
 
 // getCommitted returns the chain that this peer can no longer abandon.
 func (s *Synchronizer) getCommitted() *record.Chain { return cmp.Or(s.saving, s.chain) }
@@ -54,7 +57,8 @@ func (s *Synchronizer) sendRotationRequest(l *link.Link, state *linkState) {
 	l.Send(link.Message{Kind: KindRotationRequest, Priority: link.PriorityControl, Body: body, Copies: 1})
 	missingCount := int(state.head.Generation-min(first, state.head.Generation)) + 1
 	expectedSize := max(typicalRotationSize, min(missingCount*typicalRotationSize, s.getResponseSize()))
-	state.isRequested, s.fetchSource, s.nextFetchAt = true, l, s.now+s.estimateResponseTime(l, expectedSize)
+	s.lateRequestCount++ // all their answers may be sharing the downlink
+	state.isRequested, s.fetchSource, s.nextFetchAt = true, l, s.now+s.estimateResponseTime(l, min(s.lateRequestCount, maxSharingAnswers)*expectedSize)
 }
 
 // serveRotations answers a request. Rotations that the link has not had yet are free of its budget.
@@ -81,6 +85,9 @@ func (s *Synchronizer) serveRotations(l *link.Link, state *linkState, body []byt
 		response = wire.AppendLengthPrefixed(response, encoded)
 	}
 	priority := link.PriorityControl
+	if len(response) > maxUnpacedSize {
+		priority = link.PriorityBody
+	}
 	if isRepeated {
 		state.servingBudget.Charge(s.now, float64(len(response)))
 		priority = link.PriorityCatchUp
@@ -95,7 +102,7 @@ func (s *Synchronizer) handleRotations(l *link.Link, state *linkState, body []by
 	if !state.isRequested {
 		return nil
 	}
-	state.isRequested, state.isStuck = false, len(body) == 0
+	state.isRequested, state.isStuck, s.lateRequestCount = false, len(body) == 0, 0
 	if s.fetchSource == l {
 		s.nextFetchAt = s.now
 	}

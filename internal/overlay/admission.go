@@ -31,6 +31,8 @@ const (
 	// visitsPerSlot times the inbound limit is the limit of inbound visits. Above it, the oldest is closed.
 	visitsPerSlot = 4
 
+	// The budget of each link for punches, which cost 1, and queries.
+	queryCost         = 2
 	requestsPerSecond = 0.5
 	requestBurst      = 12
 )

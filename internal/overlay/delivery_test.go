@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -64,7 +65,9 @@ func (s simulation) requireOnTime() *report.Report {
 		s.t.Fatal(err)
 	}
 	if !result.Passed || result.OrderCount == 0 {
-		s.t.Fatalf("order count %d, violations %+v, groups %+v", result.OrderCount, result.Violations, result.Groups)
+		var table strings.Builder
+		_ = result.WriteTable(&table) // a Builder does not fail
+		s.t.Fatalf("expected every order on time:\n%s", &table)
 	}
 	return result
 }

@@ -96,7 +96,7 @@ func (o *Overlay) restartSearch(now time.Duration) {
 func (o *Overlay) discoverPeers(now time.Duration) {
 	d := &o.discovery
 	quotas, counts := o.getQuotas(), o.countChosen()
-	if counts.getTotal() < quotas.getTotal() && o.isDue(now, d.searchAt) {
+	if o.needsSearch(quotas, counts) && o.isDue(now, d.searchAt) {
 		o.searchPeers(now)
 	}
 	if o.isDue(now, d.requeryAt) {
@@ -119,6 +119,13 @@ func (o *Overlay) discoverPeers(now time.Duration) {
 	o.endVisits(now)
 }
 
+// needsSearch reports whether slots are free, or a stratum has candidates but no link.
+func (o *Overlay) needsSearch(quotas, counts stratumCounts) bool {
+	return counts.getTotal() < quotas.getTotal() || slices.ContainsFunc(o.book.candidates, func(c *candidate) bool {
+		return quotas[c.stratum] > 0 && counts[c.stratum] == 0 && c.failureCount > 0
+	})
+}
+
 // scheduleRequery sets the time of the next check of needsBetterSample, with exponential backoff.
 func (o *Overlay) scheduleRequery(now, suggestedDelay time.Duration) {
 	if d := &o.discovery; d.requeryAt == wire.Never {
@@ -138,7 +145,7 @@ func (o *Overlay) needsBetterSample(quotas, counts stratumCounts) bool {
 	return o.discovery.population < smallPopulation && IsRelay(o.config.Link) || slices.ContainsFunc(o.chosen, o.isProvisional)
 }
 
-// searchPeers asks for more descriptors while slots are free and every candidate has been tried:
+// searchPeers asks for more descriptors once every candidate has been tried:
 // a neighbor first, and every second time a bootstrap peer too.
 func (o *Overlay) searchPeers(now time.Duration) {
 	d := &o.discovery

@@ -16,13 +16,19 @@ const registrationsPerSlot = 100
 func (o *Overlay) handleQuery(now time.Duration, state *linkState, body []byte) error {
 	l, reader := state.link, wire.NewReader(body)
 	flags, rendezvous := reader.Byte(), readRendezvous(reader)
-	if err := reader.Err(); err != nil || !state.requestBudget.Take(now, requestBurst/4) {
+	if err := reader.Err(); err != nil {
 		return err
 	}
 	var reply answer
-	if flags&queryRegistry != 0 {
+	switch {
+	case !state.requestBudget.Take(now, queryCost):
+		// An empty answer is as small as the query, and does not leave the sender waiting.
+		if l.QueuedBytes(link.PriorityOrder) > 0 {
+			return nil
+		}
+	case flags&queryRegistry != 0:
 		reply = o.answerAsBootstrap(now, l, flags, rendezvous)
-	} else {
+	default:
 		reply.descriptors = o.sampleNeighborhood(l)
 	}
 	reply.observed = l.Address()
@@ -30,15 +36,21 @@ func (o *Overlay) handleQuery(now time.Duration, state *linkState, body []byte) 
 	return nil
 }
 
-func (o *Overlay) answerAsBootstrap(now time.Duration, l *link.Link, flags byte, rendezvous []netip.AddrPort) answer {
-	d, certificate := &o.discovery, l.Certificate()
-	if d.registry == nil {
-		d.registry = &registry{
+// getRegistry returns the registry, which it creates at the first call.
+func (o *Overlay) getRegistry() *registry {
+	if o.discovery.registry == nil {
+		o.discovery.registry = &registry{
 			limit: min(registrationsPerSlot*o.admission.limit, maxRegistrySize), computeRank: o.book.computeRank, random: o.config.Random,
 		}
 	}
+	return o.discovery.registry
+}
+
+func (o *Overlay) answerAsBootstrap(now time.Duration, l *link.Link, flags byte, rendezvous []netip.AddrPort) answer {
+	certificate, registry := l.Certificate(), o.getRegistry()
 	if !certificate.Link.NAT || len(rendezvous) > 0 && areUsableAddresses(rendezvous, l.Address()) {
-		d.registry.register(now, describeLink(l, rendezvous), certificate.Link)
+		registry.register(now, describeLink(l, rendezvous), certificate.Link)
+		o.markStateChanged(now)
 	}
 	if flags&querySample == 0 {
 		return answer{}
@@ -47,7 +59,7 @@ func (o *Overlay) answerAsBootstrap(now time.Duration, l *link.Link, flags byte,
 	if isHub(certificate.Link) {
 		sizes[stratumHub] *= 2
 	}
-	return d.registry.buildAnswer(now, certificate.Serial, sizes)
+	return registry.buildAnswer(now, certificate.Serial, sizes)
 }
 
 // sampleNeighborhood returns up to gossipQuota descriptors of each stratum: chosen neighbors, which are known to be
@@ -154,7 +166,7 @@ func (o *Overlay) completeContact(now time.Duration, c *contact, reply *answer) 
 	d.hasJoined, d.missingAnswerCount = true, max(0, d.missingAnswerCount-1)
 	o.scheduleRequery(now, reply.requeryDelay)
 	d.population = max(d.population, reply.population)
-	// A registry that has shrunk was lost in a restart, and attackers are the first to register again.
+	// A registry that has shrunk was lost with its disk, and attackers are the first to register again.
 	isTrusted = reply.population >= int(c.candidate.population/2)
 	c.candidate.population = max(c.candidate.population-c.candidate.population/8, uint32(reply.population))
 	return isTrusted

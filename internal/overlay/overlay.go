@@ -117,7 +117,7 @@ func New(now time.Duration, config Config) *Overlay {
 	}
 	o.selection.resetBudgets(o.pace)
 	o.quality = quality{checkAt: wire.Never, rotateAt: now + o.addJitter(o.pace.refresh), budget: newReplacementBudget(o.pace)}
-	if err := o.restoreState(config.SavedState); err != nil {
+	if err := o.restoreState(now, config.SavedState); err != nil {
 		config.Logger.Warn("saved address book is unreadable; joining from the bootstrap addresses", "error", err)
 	}
 	o.startDiscovery(now)

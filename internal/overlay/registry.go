@@ -16,6 +16,8 @@ const (
 	registrationLifetime = 7 * 24 * time.Hour
 	// drawsPerDescriptor random entries compete by affinity for each descriptor of a sample.
 	drawsPerDescriptor = 48
+	// maxPeersPerNATRelay limits the mean number of answers of one registry that name one relay behind NAT.
+	maxPeersPerNATRelay = 24
 )
 
 // sampleSizes is the number of descriptors of each stratum in a bootstrap peer's answer.
@@ -49,12 +51,13 @@ func (r *registry) register(now time.Duration, d descriptor, class record.LinkCl
 	for s := range stratumCount {
 		if s.contains(class) {
 			d.stratum = s
-			r.store(now, &r.lists[s], registration{d, now, now, float32(computeInboundLimit(class)), 0})
+			r.store(now, registration{d, now, now, float32(computeInboundLimit(class)), 0})
 		}
 	}
 }
 
-func (r *registry) store(now time.Duration, list *registryList, entry registration) {
+func (r *registry) store(now time.Duration, entry registration) {
+	list := &r.lists[entry.stratum]
 	if index, isKnown := list.indexes[entry.serial]; isKnown {
 		known := &list.entries[index]
 		known.descriptor, known.weight, known.refreshedAt = entry.descriptor, entry.weight, now
@@ -87,6 +90,9 @@ func (r *registry) buildAnswer(now time.Duration, serial uint32, sizes stratumCo
 		population:  publicCount + len(r.lists[stratumNAT].entries) + leafCount,
 		needsLeaves: publicCount < minLinkCount+leafCount/maxTranslatedInboundCount,
 	}
+	// Relays behind NAT have few slots. Where they are rare, only some peers are told about them.
+	natShare := float64(len(r.lists[stratumNAT].entries)) / float64(max(a.population, 1))
+	sizes[stratumNAT] = min(sizes[stratumNAT], int(natShare*maxPeersPerNATRelay+r.random.Float64()))
 	if !a.needsLeaves {
 		sizes[stratumLeaf] = 0
 	}
@@ -107,7 +113,9 @@ func (r *registry) appendSample(sample []descriptor, now time.Duration, s stratu
 		entry *registration
 		score float64
 	}
-	entries, drawCount := r.lists[s].entries, size*drawsPerDescriptor
+	entries := r.lists[s].entries
+	// Drawing no more than half of a list makes a second sample differ from the first.
+	drawCount := min(size*drawsPerDescriptor, max(len(entries)/2, 6*size))
 	best := make([]draw, 0, 2*size+1)
 	for index := range min(drawCount, len(entries)) {
 		if len(entries) > drawCount {

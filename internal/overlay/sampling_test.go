@@ -191,3 +191,15 @@ func FuzzInput(f *testing.F) {
 		}
 	})
 }
+
+func TestRegistrySurvivesRestart(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, newMixedScenario())
+	f.runUntil(5 * time.Minute)
+	seed := f.nodes[0]
+	expected := seed.getRegistry().buildAnswer(f.getTime(), 0, sampleSizes).population
+	seed.start()
+	if actual := seed.getRegistry().buildAnswer(f.getTime(), 0, sampleSizes).population; actual != expected || expected < 30 {
+		t.Errorf("population %d after the restart, %d before, expected equal and at least 30", actual, expected)
+	}
+}

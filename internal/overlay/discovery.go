@@ -221,17 +221,15 @@ func (o *Overlay) queryBootstrap(now time.Duration) {
 			pendingCount++
 		}
 	}
-	// Addresses that have not failed go first.
-	for _, hasFailed := range []bool{false, true} {
+	// Addresses that have not failed recently go first. Old failures do not count, so that every registry fills.
+	for _, isRetryPass := range []bool{false, true} {
 		for _, c := range d.bootstrap {
 			if pendingCount >= d.missingAnswerCount {
 				return
 			}
-			if c.inUse || c.serial == o.config.Certificate.Serial || (c.failureCount > 0) != hasFailed || o.findContact(c) != nil {
-				continue
-			}
+			hasFailed := c.failureCount > 0 && now-c.failedAt < max(urgentRetryDelay, 40*o.roundTrip)
 			isPersistent := o.neighborCount == 0 || !d.hasJoined && c.failureCount < maxJoinFailureCount
-			if !isPersistent && hasFailed && now-c.failedAt < max(urgentRetryDelay, 40*o.roundTrip) {
+			if c.inUse || c.serial == o.config.Certificate.Serial || hasFailed != isRetryPass || hasFailed && !isPersistent || o.findContact(c) != nil {
 				continue
 			}
 			isWaiting = true

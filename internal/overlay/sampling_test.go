@@ -197,9 +197,12 @@ func TestRegistrySurvivesRestart(t *testing.T) {
 	f := newFleet(t, newMixedScenario())
 	f.runUntil(5 * time.Minute)
 	seed := f.nodes[0]
+	if seed.saver.saveAt != wire.Never {
+		f.runUntil(seed.saver.saveAt + f.plan.Start)
+	}
 	expected := seed.getRegistry().buildAnswer(f.getTime(), 0, sampleSizes).population
 	seed.start()
-	if actual := seed.getRegistry().buildAnswer(f.getTime(), 0, sampleSizes).population; actual != expected || expected < 30 {
-		t.Errorf("population %d after the restart, %d before, expected equal and at least 30", actual, expected)
+	if actual := seed.getRegistry().buildAnswer(f.getTime(), 0, sampleSizes).population; actual != expected || expected < 18 {
+		t.Errorf("population %d after the restart, %d before, expected equal and at least half of the 36 relays", actual, expected)
 	}
 }

@@ -11,9 +11,10 @@ import (
 )
 
 const (
-	merkleNodeSize = 16
-	minShardCount  = 16
-	maxShardCount  = 256 // the size of GF(2^8)
+	// ProofNodeSize is the size in bytes of one node of a Merkle proof.
+	ProofNodeSize = 16
+	minShardCount = 16
+	maxShardCount = 256 // the size of GF(2^8)
 	// shardExpansion is high enough that neighbors that send different ranges of shards rarely overlap.
 	shardExpansion = 4
 
@@ -21,7 +22,7 @@ const (
 	merkleBranchPrefix = 1
 )
 
-type merkleNode = [merkleNodeSize]byte
+type merkleNode = [ProofNodeSize]byte
 
 // BodyCommitment commits to a payload that is too large to be inline. The payload is split into data
 // shards, extended with systematic Cauchy Reed-Solomon parity, and Root covers all shards. A piece is
@@ -31,7 +32,7 @@ type merkleNode = [merkleNodeSize]byte
 type BodyCommitment struct {
 	Size        int
 	PayloadHash Hash
-	Root        [merkleNodeSize]byte
+	Root        [ProofNodeSize]byte
 }
 
 func newBodyCommitment(payload []byte) (*BodyCommitment, error) {
@@ -70,7 +71,7 @@ func (b *BodyCommitment) ShardLength() int {
 }
 
 // ProofLength returns the size of each Merkle proof in bytes.
-func (b *BodyCommitment) ProofLength() int { return b.getTreeDepth() * merkleNodeSize }
+func (b *BodyCommitment) ProofLength() int { return b.getTreeDepth() * ProofNodeSize }
 
 func (b *BodyCommitment) getTreeDepth() int { return bits.Len(uint(b.ShardCount() - 1)) }
 
@@ -92,8 +93,8 @@ func (b *BodyCommitment) VerifyPiece(index int, piece []byte) error {
 	}
 	position := 1<<b.getTreeDepth() + index
 	node := b.hashNode(merkleLeafPrefix, position, piece[:shardLength], nil)
-	for proof := piece[shardLength:]; position > 1; proof, position = proof[merkleNodeSize:], position/2 {
-		left, right := node[:], proof[:merkleNodeSize]
+	for proof := piece[shardLength:]; position > 1; proof, position = proof[ProofNodeSize:], position/2 {
+		left, right := node[:], proof[:ProofNodeSize]
 		if position%2 == 1 {
 			left, right = right, left
 		}

@@ -205,7 +205,7 @@ func (b *Broadcaster) grantStanding(t *transfer, sourceLimit, room int) (granted
 func (b *Broadcaster) sendGrant(t *transfer, s *source, pieceCount, shardCount int) {
 	t.fetch.reserveShards(s, shardCount)
 	s.grantedCount += pieceCount
-	grant := Grant{Prefix: t.prefix, Limit: s.grantedCount, Shards: s.shards.subtract(t.fetch.held)}
+	grant := Grant{Prefix: t.prefix, Limit: s.grantedCount, Shards: s.shards.subtract(t.fetch.held), Held: t.fetch.held}
 	// A lost grant costs a round trip, which copies avoid wherever they are cheap against it.
 	copies := int(min(b.getRoundTrip(s.neighbor)/50/link.ComputeTransmitTime(2*packetOverhead, b.config.Link.UplinkKbit), maxGrantCopies))
 	s.neighbor.link.Cancel(KindGrant, t.prefix)

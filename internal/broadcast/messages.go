@@ -1,6 +1,7 @@
 package broadcast
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math/bits"
 
@@ -26,7 +27,7 @@ const (
 	// KindGrant carries a Grant.
 	KindGrant
 	// KindPiece carries a prefix, the shard index, the number of earlier pieces of that order on this link
-	// (one byte each), and the shard with its proof.
+	// (one byte each), and the shard with its proof. The proof may omit the upper nodes that it shares with one of Grant.Held.
 	KindPiece
 )
 
@@ -57,6 +58,22 @@ func (s ShardSet) count() (count int) {
 	return count
 }
 
+// appendTo appends a length-prefixed little-endian bitmap without trailing zero bytes.
+func (s ShardSet) appendTo(encoded []byte) []byte {
+	bitmap := make([]byte, 0, 32)
+	for _, word := range s {
+		bitmap = binary.LittleEndian.AppendUint64(bitmap, word)
+	}
+	return wire.AppendLengthPrefixed(encoded, bytes.TrimRight(bitmap, "\x00"))
+}
+
+func readShardSet(reader *wire.Reader) (s ShardSet) {
+	for index, b := range reader.Bytes(reader.Count(32)) {
+		s[index/8] |= uint64(b) << (index % 8 * 8)
+	}
+	return s
+}
+
 // Grant permits a neighbor to send pieces of one order. It is cumulative, so a later Grant makes up for a lost one.
 type Grant struct {
 	Prefix uint64
@@ -64,28 +81,20 @@ type Grant struct {
 	Limit int
 	// Shards are the shards that it may choose from. The receiver keeps the sets of its sources nearly disjoint.
 	Shards ShardSet
+	// Held are the shards that the receiver has. It completes a shortened proof from them.
+	Held ShardSet
 }
 
-// Encode returns the body of a KindGrant message: the prefix, Limit in one byte, and Shards as a
-// little-endian bitmap without trailing zero bytes.
+// Encode returns the body of a KindGrant message: the prefix, Limit in one byte, Shards and Held.
 func (g *Grant) Encode() []byte {
-	encoded := append(binary.BigEndian.AppendUint64(make([]byte, 0, 9+32), g.Prefix), byte(g.Limit))
-	for _, word := range g.Shards {
-		encoded = binary.LittleEndian.AppendUint64(encoded, word)
-	}
-	for len(encoded) > 9 && encoded[len(encoded)-1] == 0 {
-		encoded = encoded[:len(encoded)-1]
-	}
-	return encoded
+	encoded := append(binary.BigEndian.AppendUint64(make([]byte, 0, 9+2*33), g.Prefix), byte(g.Limit))
+	return g.Held.appendTo(g.Shards.appendTo(encoded))
 }
 
 // DecodeGrant decodes the body of a KindGrant message.
 func DecodeGrant(body []byte) (Grant, error) {
 	reader := wire.NewReader(body)
-	grant := Grant{Prefix: reader.Uint64(), Limit: int(reader.Byte())}
-	for index, b := range reader.Bytes(min(reader.Len(), 32)) {
-		grant.Shards[index/8] |= uint64(b) << (index % 8 * 8)
-	}
+	grant := Grant{Prefix: reader.Uint64(), Limit: int(reader.Byte()), Shards: readShardSet(reader), Held: readShardSet(reader)}
 	return grant, reader.Finish()
 }
 

@@ -14,7 +14,7 @@ import (
 type sink struct {
 	neighbor         *neighbor
 	shards           ShardSet // granted and not yet sent
-	sent             ShardSet
+	sent, held       ShardSet
 	limit, sentCount int
 }
 
@@ -62,7 +62,7 @@ func (b *Broadcaster) handleGrant(now time.Duration, n *neighbor, grant *Grant) 
 	}
 	k := t.sinks[index]
 	if limit := min(grant.Limit, getPieceLimit(t.body)); limit > k.limit {
-		k.limit, k.shards = limit, grant.Shards.subtract(k.sent)
+		k.limit, k.shards, k.held = limit, grant.Shards.subtract(k.sent), grant.Held
 		if t.fetch == nil && k.shards.count() < k.getRemainingCount() { // what was sent and is granted again was lost
 			k.shards = grant.Shards
 		}
@@ -89,7 +89,7 @@ func (b *Broadcaster) serveSink(now time.Duration, t *transfer, k *sink) {
 func (t *transfer) sendPiece(k *sink, index int) {
 	header := append(binary.BigEndian.AppendUint64(make([]byte, 0, pieceHeaderSize), t.prefix), byte(index), byte(k.sentCount))
 	k.neighbor.link.Send(link.Message{
-		Kind: KindPiece, Priority: link.PriorityBody, Body: header, Tail: t.pieces[index], Unreliable: true, Key: t.prefix,
+		Kind: KindPiece, Priority: link.PriorityBody, Body: header, Tail: t.shortenPiece(index, k.held), Unreliable: true, Key: t.prefix,
 	})
 	k.sentCount++
 	k.sent.Add(index)

@@ -13,19 +13,24 @@ type fetch struct {
 	sources []*source
 	stalled bool
 
-	// shardOrder is a random permutation, so that neighbors collect different shards. Grants to whole sources
+	// shardOrder is a permutation of the shard indexes. Grants to whole sources
 	// take shards from its start and standing grants from its end, so that they overlap as late as possible.
 	shardOrder                  []uint8
 	wholeCursor, standingCursor int
 }
 
-func newFetch(shardCount int, random *rand.Rand) *fetch {
+func newFetch(shardCount int) *fetch {
 	f := &fetch{shardOrder: make([]uint8, shardCount)}
 	for index := range f.shardOrder {
 		f.shardOrder[index] = uint8(index)
 	}
-	random.Shuffle(shardCount, func(i, j int) { f.shardOrder[i], f.shardOrder[j] = f.shardOrder[j], f.shardOrder[i] })
 	return f
+}
+
+// shuffleShards makes a relay collect other shards than its neighbors do, so that they can exchange them.
+// A leaf keeps the natural order, which needs the least decoding and the shortest proofs.
+func (f *fetch) shuffleShards(random *rand.Rand) {
+	random.Shuffle(len(f.shardOrder), func(i, j int) { f.shardOrder[i], f.shardOrder[j] = f.shardOrder[j], f.shardOrder[i] })
 }
 
 func (f *fetch) findSource(n *neighbor) *source {

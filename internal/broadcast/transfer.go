@@ -83,7 +83,10 @@ func (b *Broadcaster) startFetch(now time.Duration, order *record.VerifiedOrder,
 	}
 	t := b.addTransfer(now, order, forwarding)
 	t.pieces = make([][]byte, t.body.ShardCount())
-	t.fetch = newFetch(t.body.ShardCount(), b.config.Random)
+	t.fetch = newFetch(t.body.ShardCount())
+	if b.isRelay() {
+		t.fetch.shuffleShards(b.config.Random)
+	}
 	for _, o := range offers {
 		if o.neighbor.link.IsOpen() {
 			b.handleTransferOffer(now, t, o)
@@ -130,6 +133,7 @@ func (b *Broadcaster) handlePiece(now time.Duration, n *neighbor, prefix uint64,
 	}
 	isNew := !t.fetch.held.contains(index)
 	if isNew {
+		piece = t.completePiece(index, piece)
 		if err := t.body.VerifyPiece(index, piece); err != nil {
 			return fmt.Errorf("%w: order %s: %w", wire.ErrMisbehavior, t.order.ID(), err)
 		}

@@ -109,7 +109,7 @@ func (r *Reconciler) canLeaveToRelays(client *partner) bool {
 	currentCount, behindCount := 0, 0
 	for _, p := range r.partners.All() {
 		switch {
-		case p == client || !p.hasDigest || !overlay.IsRelay(*p.getClass()):
+		case p == client || !p.hasDigest || !p.link.IsResponsive() || !overlay.IsRelay(*p.getClass()):
 		case p.isBehind:
 			behindCount++
 		default:

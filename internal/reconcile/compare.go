@@ -56,6 +56,7 @@ type comparison struct {
 	pending        []pendingRange // disjoint, oldest first
 	query          *query
 	isRestartDue   bool // begin with the range of the partner's latest digest
+	fetchedCount   int  // progress.fetchedCount when the digest was evaluated
 	queryCount     int
 	fruitlessCount int // queries since the last one that found an order in time
 	// handicap is a random factor on the partner's estimated time. Attackers can afford the fastest links,
@@ -73,7 +74,7 @@ func (r *Reconciler) startComparison(p *partner) {
 	if p.comparison == nil {
 		p.comparison = &comparison{handicap: 1 + time.Duration(r.config.Random.IntN(maxHandicap))}
 	}
-	p.comparison.isRestartDue = true
+	p.comparison.isRestartDue, p.comparison.fetchedCount = true, r.progress.fetchedCount
 }
 
 func (r *Reconciler) endComparison(p *partner) {
@@ -104,10 +105,20 @@ func (r *Reconciler) advanceComparisons(now time.Duration) {
 	if active := r.activeQuery; active != nil && !r.isDue(now, active.sentAt+r.estimateAnswerTime(active, next)) {
 		return
 	}
-	if !r.sendQuery(now, next) {
+	if r.hasOvertaken(next) {
+		r.endComparison(next)
+		r.sendDigest(now, next, StageProbe)
+	} else if !r.sendQuery(now, next) {
 		r.completeComparison(next)
 	}
 	r.wakeAt(now) // for the partners that wait
+}
+
+// hasOvertaken reports whether orders from other partners have made p the one that holds less, and so
+// the one to compare first.
+func (r *Reconciler) hasOvertaken(p *partner) bool {
+	return p.comparison.fetchedCount != r.progress.fetchedCount && r.knowsIssueTime(p.digest.Until) &&
+		p.digest.Count < r.ledger.Index().Summarize(p.digest.getRange()).Count
 }
 
 // estimateAnswerTime returns the time in which p would usually answer q, at 20% loss.
@@ -154,7 +165,7 @@ func (r *Reconciler) isListingPaused(p *partner) bool {
 	}
 	// A partner that holds fewer orders than this peer knows of is probably catching up as well.
 	// Searching its scattered gaps would be long and find nothing.
-	return r.missing.isBacklogged() && p.digest.Count <= r.ledger.Index().Summarize(p.digest.getRange()).Count+r.missing.getCount()
+	return r.missing.getCount() > r.missing.deferredCount && p.digest.Count <= r.ledger.Index().Summarize(p.digest.getRange()).Count+r.missing.getCount()
 }
 
 func (r *Reconciler) hasEnoughListed() bool {

@@ -174,6 +174,7 @@ func TestYearOfOrdersKeepsMemoryFlat(t *testing.T) {
 		}
 		var statistics runtime.MemStats
 		runtime.GC()
+		runtime.GC() // pooled buffers survive the first collection
 		runtime.ReadMemStats(&statistics)
 		return int(statistics.HeapAlloc)
 	}

@@ -192,8 +192,8 @@ func (r *Reconciler) handleOrder(now time.Duration, p *partner, body []byte) err
 	index := p.findTransfer(tag)
 	if index >= 0 && !p.transfers[index].item.IsPiece {
 		order = p.transfers[index].order
-	} else if decoded, err := record.DecodeEnvelope(r.ledger.Chain().NetworkID(), envelope); err == nil {
-		index, order = -1, r.missing.find(decoded.ID()) // it came after its timeout, and may still be of use
+	} else {
+		index, order = -1, r.findLateOrder(p, envelope, payload)
 	}
 	if order == nil || order.lister == nil {
 		return nil
@@ -218,6 +218,19 @@ func (r *Reconciler) handleOrder(now time.Duration, p *partner, body []byte) err
 		err = r.acceptOrder(now, p, order, verified, payload)
 	}
 	return r.handleRejection(now, p, order, err)
+}
+
+// findLateOrder returns the missing order that a response completes although its transfer has ended.
+// Anything that p was not asked for is ignored, so it costs no signature check.
+func (r *Reconciler) findLateOrder(p *partner, envelope, payload []byte) *missingOrder {
+	decoded, err := record.DecodeEnvelope(r.ledger.Chain().NetworkID(), envelope)
+	if err != nil || decoded.Header().Body != nil && len(payload) == 0 {
+		return nil
+	}
+	if order := r.missing.find(decoded.ID()); order != nil && order.lastFailed == p && !r.refused.contains(order.ID, p) {
+		return order
+	}
+	return nil
 }
 
 // acceptOrder hands a complete order to the ledger. It does not retain payload.

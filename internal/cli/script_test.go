@@ -21,5 +21,12 @@ func TestScripts(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	testscript.Run(t, testscript.Params{Dir: "testdata/script", RequireExplicitExec: true, Cmds: scriptCommands})
+	testscript.Run(t, testscript.Params{
+		Dir: "testdata/script", RequireExplicitExec: true, Cmds: scriptCommands,
+		Setup: func(environment *testscript.Env) error {
+			// The race detector would otherwise delay the exit of every command by one second.
+			environment.Setenv("GORACE", "atexit_sleep_ms=0")
+			return nil
+		},
+	})
 }

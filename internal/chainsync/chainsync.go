@@ -69,6 +69,8 @@ type Config struct {
 
 	// IsDialing reports whether a handshake that this peer started is in progress.
 	IsDialing func() bool
+	// ReserveDownlink makes bulk transfers leave room for so many bytes.
+	ReserveDownlink func(size int)
 	// SaveState replaces the named state, or removes it if data is empty. HandleSaved must follow.
 	SaveState func(name string, data []byte)
 	// OnUnblocked is called when a link that was blocked may carry orders.
@@ -92,6 +94,8 @@ type Synchronizer struct {
 	// fetchSource was the last link asked for rotations. Another may be asked at nextFetchAt, even without its answer.
 	fetchSource *link.Link
 	nextFetchAt time.Duration
+	// supplier sent the newest rotation, so it is the first to be asked for its pages.
+	supplier *link.Link
 	// lateRequestCount counts the rotation requests since the last answer.
 	lateRequestCount int
 	// announceUntil is when no handshake with an outdated hello can complete any more.
@@ -107,6 +111,8 @@ type Synchronizer struct {
 	saver        saver
 	unsealed     unsealedCache
 	deadline     time.Duration
+
+	sealPendingCount uint64
 }
 
 type linkState struct {
@@ -204,6 +210,9 @@ func (s *Synchronizer) HandleLinkUp(now time.Duration, l *link.Link) {
 func (s *Synchronizer) HandleLinkDown(now time.Duration, l *link.Link, _ link.CloseReason) {
 	if s.fetchSource == l {
 		s.fetchSource, s.nextFetchAt = nil, now
+	}
+	if s.supplier == l {
+		s.supplier = nil
 	}
 	if s.pageFetch.source == l {
 		s.pageFetch.source = nil
@@ -316,7 +325,7 @@ func (s *Synchronizer) estimateTransferTime(size int) time.Duration {
 // estimateResponseTime returns how long to wait for an answer of size bytes before another link is asked.
 // A late answer is still used. The remote peer controls the round-trip time, so its share is capped.
 func (s *Synchronizer) estimateResponseTime(l *link.Link, size int) time.Duration {
-	return min(4*l.RetransmitTimeout(), maxComparisonDuration/4) + s.estimateTransferTime(size)
+	return min(4*l.RetransmitTimeout(), maxComparisonDuration/4+s.estimateTransferTime(maxUnpacedSize)) + s.estimateTransferTime(size)
 }
 
 // getResponseSize returns the size limit that this peer puts in its requests.

@@ -91,7 +91,8 @@ func (n *testNode) restart() {
 			n.signatureCount++
 			return ed25519.Verify(key, message, signature)
 		},
-		IsDialing: n.endpoint.Sessions().IsDialing, SaveState: func(name string, data []byte) { n.pendingName, n.pendingData = name, data },
+		IsDialing: n.endpoint.Sessions().IsDialing, ReserveDownlink: n.endpoint.ReserveDownlink,
+		SaveState:   func(name string, data []byte) { n.pendingName, n.pendingData = name, data },
 		OnUnblocked: func(time.Duration, *link.Link) {}, OnChainChanged: func(time.Duration) {}, OnSealChanged: func(time.Duration) {},
 	})
 }

@@ -79,6 +79,7 @@ func (s *Synchronizer) requestPages() {
 	}
 	request, expectedSize := s.encodePageRequest(incomplete[s.links.Get(source).pageSource.setCursor%len(incomplete)])
 	source.Send(link.Message{Kind: KindPageRequest, Priority: link.PriorityControl, Body: request})
+	s.config.ReserveDownlink(min(expectedSize, maxUnpacedSize))
 	fetch.source, fetch.expiresAt = source, s.now+s.estimateResponseTime(source, expectedSize)
 	s.scheduleAt(fetch.expiresAt)
 }
@@ -91,7 +92,7 @@ func (s *Synchronizer) selectPageSource() (source *link.Link, askAt time.Duratio
 		if l.Certificate().Link.Metered {
 			candidateAt += meteredPageDelay
 		}
-		if candidateAt < askAt && l.IsOpen() && !state.isChainOnly && state.head.isIn(s.chain) && state.head.Generation > 1 {
+		if (candidateAt < askAt || candidateAt == askAt && l == s.supplier) && l.IsOpen() && !state.isChainOnly && state.head.isIn(s.chain) && state.head.Generation > 1 {
 			source, askAt = l, candidateAt
 		}
 	}

@@ -288,6 +288,7 @@ func (s *Synchronizer) CheckSealed(envelope *record.Envelope) error {
 		case entryPresent:
 			return nil
 		case entryPending:
+			s.sealPendingCount++
 			return fmt.Errorf("%w: the order is of generation %d, the current one is %d; try again when the peer has neighbors",
 				ErrSealPending, header.Generation, s.chain.Generation())
 		}
@@ -295,6 +296,9 @@ func (s *Synchronizer) CheckSealed(envelope *record.Envelope) error {
 	return fmt.Errorf("%w: it is of %w %d, the current one is %d; if it is genuine, sign a supplement that adopts it",
 		ErrNotSealed, record.ErrSuperseded, header.Generation, s.chain.Generation())
 }
+
+// SealPendingCount returns how often CheckSealed has returned ErrSealPending.
+func (s *Synchronizer) SealPendingCount() uint64 { return s.sealPendingCount }
 
 // isUnsealed reports whether a held order is one that every peer on the current chain refuses.
 func (s *Synchronizer) isUnsealed(order *ledger.Entry) bool {

@@ -57,6 +57,7 @@ func (s *Synchronizer) sendRotationRequest(l *link.Link, state *linkState) {
 	l.Send(link.Message{Kind: KindRotationRequest, Priority: link.PriorityControl, Body: body, Copies: 1})
 	missingCount := int(state.head.Generation-min(first, state.head.Generation)) + 1
 	expectedSize := max(typicalRotationSize, min(missingCount*typicalRotationSize, s.getResponseSize()))
+	s.config.ReserveDownlink(2 * typicalRotationSize)
 	s.lateRequestCount++ // all their answers may be sharing the downlink
 	state.isRequested, s.fetchSource, s.nextFetchAt = true, l, s.now+s.estimateResponseTime(l, min(s.lateRequestCount, maxSharingAnswers)*expectedSize)
 }
@@ -113,7 +114,7 @@ func (s *Synchronizer) handleRotations(l *link.Link, state *linkState, body []by
 	}
 	if s.staged != nil && s.staged.Generation() > previousTip.Generation() {
 		s.extendBlockedTimeout(state)
-		s.commitAt = s.now
+		s.commitAt, s.supplier = s.now, l
 		if s.isUnproven(state) {
 			s.sendRotationRequest(l, state)
 			s.commitAt = s.nextFetchAt + minComparisonDuration

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/broadcast"
 	"marrowbasin.example/quorumcast/internal/link"
 	"marrowbasin.example/quorumcast/internal/wire"
 )
@@ -16,12 +17,12 @@ const (
 	deferredMessageOverhead = 48
 )
 
-// deferredMessages holds the broadcast messages of blocked links. A rotation blocks nearly every link for a
-// round trip, and an order that follows it closely would otherwise wait seconds for a digest.
+// deferredMessages holds offers of orders that wait for their link's chain or for a seal page. A rotation
+// blocks nearly every link for a round trip, and the orders around it would otherwise wait for a digest.
 type deferredMessages struct {
 	links     link.Table[deferredQueue]
 	byteCount int
-	// replayAt is wire.Never unless a link with a queue has been unblocked.
+	// replayAt is wire.Never unless a queue may have become acceptable.
 	replayAt time.Duration
 }
 
@@ -33,6 +34,11 @@ type deferredQueue struct {
 type deferredMessage struct {
 	kind wire.Kind
 	body []byte
+}
+
+func offersOrder(kind wire.Kind) bool {
+	return kind == broadcast.KindEnvelope || kind == broadcast.KindPartialEnvelope ||
+		kind == broadcast.KindAnnounce || kind == broadcast.KindPartialAnnounce
 }
 
 func (d *deferredMessages) add(l *link.Link, kind wire.Kind, body []byte) {
@@ -58,6 +64,13 @@ func (p *Peer) handleUnblocked(now time.Duration, l *link.Link) {
 		p.deferred.replayAt = now
 	}
 	p.reconciler.Resynchronize(now, l)
+}
+
+func (p *Peer) handleChainChanged(now time.Duration) {
+	if p.deferred.links.Len() > 0 {
+		p.deferred.replayAt = now
+	}
+	p.reconciler.HandleChainChanged(now)
 }
 
 // replayer is the Peer in its role as the timer of deferred messages.

@@ -5,7 +5,6 @@ import (
 	"net/netip"
 	"time"
 
-	"marrowbasin.example/quorumcast/internal/broadcast"
 	"marrowbasin.example/quorumcast/internal/link"
 	"marrowbasin.example/quorumcast/internal/session"
 	"marrowbasin.example/quorumcast/internal/wire"
@@ -84,8 +83,8 @@ func (p *linkHandler) HandleMessage(now time.Duration, l *link.Link, kind wire.K
 	switch {
 	case kind.Protocol() != wire.KindChain && p.chain.IsChainOnly(l):
 		return nil
-	// The reconciler applies this rule itself, since it still needs the digests of a blocked link.
-	case kind.Protocol() == wire.KindBroadcast && kind != broadcast.KindSubscribe && p.chain.IsBlocked(l):
+	// Bodies of verified headers continue. The reconciler blocks itself, since it still needs the link's digests.
+	case offersOrder(kind) && p.chain.IsBlocked(l):
 		p.deferred.add(l, kind, body)
 		return nil
 	}
@@ -98,7 +97,11 @@ func (p *linkHandler) dispatchMessage(now time.Duration, l *link.Link, kind wire
 	if index >= len(p.protocols) {
 		return nil
 	}
+	pendingCount := p.chain.SealPendingCount()
 	err := p.protocols[index].HandleMessage(now, l, kind, body)
+	if offersOrder(kind) && p.chain.SealPendingCount() != pendingCount {
+		p.deferred.add(l, kind, body)
+	}
 	switch {
 	case errors.Is(err, wire.ErrMisbehavior):
 		p.counters.Bans++

@@ -104,7 +104,7 @@ func New(now time.Duration, config Config) (*Peer, error) {
 	p.chain = chainsync.New(now, chainsync.Config{
 		Chain: config.Chain, Certificate: config.Certificate, Link: config.Link, IsLeaf: !overlay.IsRelay(config.Link),
 		Index: config.Index, State: config.State, VerifySignature: config.VerifySignature, Intern: config.Intern, Logger: config.Logger,
-		IsDialing: p.endpoint.Sessions().IsDialing, SaveState: p.saveState,
+		IsDialing: p.endpoint.Sessions().IsDialing, ReserveDownlink: p.endpoint.ReserveDownlink, SaveState: p.saveState,
 		OnUnblocked:    p.handleUnblocked,
 		OnChainChanged: p.handleChainChanged, OnSealChanged: p.handleChainChanged,
 	})
@@ -243,8 +243,6 @@ func (p *Peer) handleNeighbor(now time.Duration, l *link.Link) {
 	p.broadcaster.AddNeighbor(now, l)
 	p.reconciler.Resynchronize(now, l)
 }
-
-func (p *Peer) handleChainChanged(now time.Duration) { p.reconciler.HandleChainChanged(now) }
 
 func (p *Peer) handleAccepted(now time.Duration, write ledger.Write) {
 	p.counters.AcceptedOrders[write.Origin]++

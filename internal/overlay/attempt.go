@@ -62,7 +62,7 @@ func (o *Overlay) advanceAttempts(now time.Duration) {
 func (o *Overlay) runRound(now time.Duration, a *attempt) {
 	c := a.candidate
 	roundLimit := uint8(pingRoundCount)
-	isEssential := a.role == rolePinned || a.role == roleBootstrap && (!o.discovery.hasJoined || o.isUrgent())
+	isEssential := a.role == rolePinned || a.role == roleBootstrap && !o.discovery.hasJoined
 	if isEssential && c.failureCount < maxJoinFailureCount {
 		roundLimit = configuredRoundCount
 	}
@@ -172,7 +172,7 @@ func (o *Overlay) failAttempt(now time.Duration, a *attempt) {
 }
 
 func (o *Overlay) handlePong(now time.Duration, from netip.AddrPort, a *attempt, hasSlot bool) {
-	a.hasPong, a.nextRoundAt = true, wire.Never
+	a.hasPong, a.nextRoundAt, a.candidate.heardAt = true, wire.Never, now
 	switch {
 	case a.isDialing:
 		o.config.Endpoint.RetryDial(now, a.address)

@@ -25,13 +25,14 @@ const (
 type candidate struct {
 	descriptor
 	failedAt     time.Duration
-	rank         uint32 // private keyed hash of the serial number; lower is preferred
-	source       uint32 // serial number of the peer that supplied the entry
-	population   uint32 // for a bootstrap peer: the recent size of its registry
-	failureCount uint8  // consecutive failures and refusals
-	isTrusted    bool   // sampled from the registry of a bootstrap peer
-	isFormer     bool   // was a chosen neighbor until an outage or a restart
-	inUse        bool   // has an attempt or a link that this peer dialed
+	heardAt      time.Duration // last answer of any kind; 0 if there was none
+	rank         uint32        // private keyed hash of the serial number; lower is preferred
+	source       uint32        // serial number of the peer that supplied the entry
+	population   uint32        // for a bootstrap peer: the recent size of its registry
+	failureCount uint8         // consecutive failures and refusals
+	isTrusted    bool          // sampled from the registry of a bootstrap peer
+	isFormer     bool          // was a chosen neighbor until an outage or a restart
+	inUse        bool          // has an attempt or a link that this peer dialed
 }
 
 func (c *candidate) recordFailure(now time.Duration) {
@@ -44,6 +45,15 @@ func (c *candidate) getRetryTime(maxDelay time.Duration) time.Duration {
 		return 0
 	}
 	return c.failedAt + min(time.Second/2<<min(c.failureCount-1, 16), maxDelay)
+}
+
+// getRetryOrder orders candidates whose backoff has ended; lower goes first. It favors those that were heard
+// recently, since after a radio fade they are alive, and is bounded so that the others do not starve.
+func (c *candidate) getRetryOrder() time.Duration {
+	if c.heardAt == 0 {
+		return c.failedAt + urgentRetryDelay
+	}
+	return c.failedAt + min((c.failedAt-c.heardAt)/4, urgentRetryDelay)
 }
 
 // addressBook is a bounded sample of the fleet. No ordinary peer can displace an entry that has not failed.

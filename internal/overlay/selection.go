@@ -14,6 +14,11 @@ const (
 	urgentRetryDelay   = 20 * time.Second
 	optionalRetryDelay = 30 * time.Minute
 
+	// The first earlyFailureCount urgent attempts at a candidate cost less of the budget. So a peer searches
+	// quickly for the first minutes of an outage, and cheaply for the rest.
+	earlyFailureCount = 16
+	earlyAttemptCost  = 0.25
+
 	// maxAttemptCount limits concurrent connection attempts.
 	maxAttemptCount = 24
 )
@@ -26,7 +31,7 @@ type selection struct {
 }
 
 func (s *selection) resetBudgets(p pace) {
-	s.urgentBudget = wire.NewBudget(1/p.urgentAttempt.Seconds(), 96)
+	s.urgentBudget = wire.NewBudget(1/p.urgentAttempt.Seconds(), 32)
 	s.deficitBudget = wire.NewBudget(1/p.deficitAttempt.Seconds(), 48)
 	s.optionalBudget = wire.NewBudget(1/p.optionalAttempt.Seconds(), 6)
 }
@@ -80,7 +85,11 @@ func (o *Overlay) fillSlots(now time.Duration) {
 		if !o.isDue(now, budget.ReadyAt(now, 1)) {
 			return
 		}
-		budget.Charge(now, 1)
+		if isUrgent && c.failureCount < earlyFailureCount {
+			budget.Charge(now, earlyAttemptCost)
+		} else {
+			budget.Charge(now, 1)
+		}
 		counts[c.stratum]++
 		o.startAttempt(now, c, roleChosen)
 	}
@@ -92,7 +101,7 @@ const (
 	preferDeficit         // fills a slot of its own stratum
 	preferBorrowed        // fills a slot of another stratum; increased by its own stratum's surplus
 	preferLeaf     = 100
-	preferRetry    = 101 // has failed before; the longest wait goes first, so no stratum starves
+	preferRetry    = 101 // has failed before; ordered by getRetryOrder
 	preferNever    = 102
 )
 
@@ -102,7 +111,7 @@ func (o *Overlay) selectCandidate(now time.Duration, quotas, counts stratumCount
 	for s := range stratumCount {
 		preferences[s] = o.getStratumPreference(s, quotas, counts)
 	}
-	bestPreference, bestRetryAt := preferNever, time.Duration(0)
+	bestPreference, bestOrder := preferNever, time.Duration(0)
 	for _, c := range o.book.candidates {
 		isFormer := c.isFormer && c.failureCount < maxFailureCount
 		preference := preferences[c.stratum]
@@ -113,11 +122,12 @@ func (o *Overlay) selectCandidate(now time.Duration, quotas, counts stratumCount
 			continue
 		}
 		retryAt := c.getRetryTime(o.getMaxRetryDelay(isFormer))
+		order := time.Duration(0)
 		if c.failureCount > 0 {
-			preference = preferRetry
+			preference, order = preferRetry, c.getRetryOrder()
 		}
 		if preference > bestPreference || preference == bestPreference &&
-			(retryAt > bestRetryAt || retryAt == bestRetryAt && isWorse(c, best)) {
+			(order > bestOrder || order == bestOrder && isWorse(c, best)) {
 			continue
 		}
 		// A visit does not count as a link: a neighbor link replaces it.
@@ -125,7 +135,7 @@ func (o *Overlay) selectCandidate(now time.Duration, quotas, counts stratumCount
 			continue
 		}
 		if o.isDue(now, retryAt) {
-			best, bestPreference, bestRetryAt = c, preference, retryAt
+			best, bestPreference, bestOrder = c, preference, order
 		}
 	}
 	return best
@@ -204,7 +214,7 @@ func (o *Overlay) closeSurplus(now time.Duration, newcomer *linkState) {
 // handleChosenLoss decides when the candidate of a closed link may be tried again.
 func (o *Overlay) handleChosenLoss(now time.Duration, state *linkState, reason link.CloseReason) {
 	c := state.candidate
-	c.isFormer = false
+	c.isFormer, c.heardAt = false, state.link.LastHeard()
 	switch reason.Cause() {
 	case link.ReasonTimeout, link.ReasonReset, link.ReasonShutdown, link.ReasonReplaced:
 		// A former neighbor gets its slot back when it returns, which also merges a healed partition.

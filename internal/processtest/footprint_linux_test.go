@@ -120,7 +120,7 @@ func BenchmarkFootprint(b *testing.B) {
 			startTime := time.Now()
 			requireSuccess(b, relay.Start(b.Context()))
 			b.ReportMetric(float64(time.Since(startTime).Milliseconds()), "start-ms")
-			startProcess(b, exec.Command(executable, "consumer", "exec", "--data", relay.Directory, "--name", "test", "true"))
+			startProcess(b, exec.Command(executable, "consumer", "exec", "--data", relay.Directory, "--name", "test", "--subject", "pumps", "true"))
 			waitForOrderCount(b, relay, h.orderCount)
 			b.ReportMetric(measureCPUPercent(b, relay, func() {
 				for index := range burstCount {

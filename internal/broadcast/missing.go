@@ -19,6 +19,8 @@ const (
 	announcementLifetime = 20 * time.Second
 	// maxRequestBacklog is the downlink backlog above which a starved peer requests nothing.
 	maxRequestBacklog = 1500 * time.Millisecond
+	// deferredEnvelopeTimeout is about the time for a rotation and a seal page on a full starved link.
+	deferredEnvelopeTimeout = 15 * time.Second
 	// requestTimerResolution bounds how often a flood of announcements can make the peer scan them.
 	requestTimerResolution = 10 * time.Millisecond
 )
@@ -31,6 +33,7 @@ type missingOrder struct {
 	requestedCount int // so many of offers, from the start, were asked
 	failedCount    int // and so many did not answer in time
 	deadline       time.Duration
+	wasDeferred    bool
 	exhausted      bool // every request has timed out
 }
 
@@ -158,5 +161,22 @@ func (b *Broadcaster) requestFromNextAnnouncers(now time.Duration, order *missin
 		o.neighbor.link.Send(link.Message{Kind: KindRequest, Body: encodePrefix(order.prefix), Key: order.prefix, Copies: 1})
 		order.deadline = max(order.deadline, now+b.getTimeout(o.neighbor))
 		order.requestedCount++
+	}
+}
+
+// HandleDeferredEnvelope notes that l has answered a request with an envelope that must wait for the chain or
+// a seal page. A starved peer then asks nobody else for a while, since further copies would delay the chain.
+// The envelope is unverified, so this happens once for each order, and only for a link that was asked.
+func (b *Broadcaster) HandleDeferredEnvelope(now time.Duration, l *link.Link, encoded []byte) {
+	if len(b.missing) == 0 || !isStarved(b.config.Link) {
+		return
+	}
+	envelope, err := record.DecodeEnvelope(b.config.Ledger.Chain().NetworkID(), encoded)
+	if err != nil {
+		return
+	}
+	order := b.missing[envelope.ID().Prefix()]
+	if order != nil && !order.wasDeferred && findOffer(order.offers[:order.requestedCount], b.byLink.Get(l)) >= 0 {
+		order.wasDeferred, order.failedCount, order.deadline = true, order.requestedCount, now+deferredEnvelopeTimeout
 	}
 }

@@ -41,12 +41,15 @@ func offersOrder(kind wire.Kind) bool {
 		kind == broadcast.KindAnnounce || kind == broadcast.KindPartialAnnounce
 }
 
-func (d *deferredMessages) add(l *link.Link, kind wire.Kind, body []byte) {
+// add reports whether the message fitted.
+func (d *deferredMessages) add(l *link.Link, kind wire.Kind, body []byte) bool {
 	queue, size := d.links.Add(l), len(body)+deferredMessageOverhead
-	if queue.byteCount+size <= maxDeferredLinkBytes && d.byteCount+size <= maxDeferredTotalBytes {
-		queue.messages = append(queue.messages, deferredMessage{kind, bytes.Clone(body)})
-		queue.byteCount, d.byteCount = queue.byteCount+size, d.byteCount+size
+	if queue.byteCount+size > maxDeferredLinkBytes || d.byteCount+size > maxDeferredTotalBytes {
+		return false
 	}
+	queue.messages = append(queue.messages, deferredMessage{kind, bytes.Clone(body)})
+	queue.byteCount, d.byteCount = queue.byteCount+size, d.byteCount+size
+	return true
 }
 
 func (d *deferredMessages) take(l *link.Link) []deferredMessage {
@@ -57,6 +60,12 @@ func (d *deferredMessages) take(l *link.Link) []deferredMessage {
 	d.byteCount -= queue.byteCount
 	d.links.Delete(l)
 	return queue.messages
+}
+
+func (p *Peer) deferOffer(now time.Duration, l *link.Link, kind wire.Kind, body []byte) {
+	if p.deferred.add(l, kind, body) && (kind == broadcast.KindEnvelope || kind == broadcast.KindPartialEnvelope) {
+		p.broadcaster.HandleDeferredEnvelope(now, l, body)
+	}
 }
 
 func (p *Peer) handleUnblocked(now time.Duration, l *link.Link) {

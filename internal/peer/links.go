@@ -85,7 +85,7 @@ func (p *linkHandler) HandleMessage(now time.Duration, l *link.Link, kind wire.K
 		return nil
 	// Bodies of verified headers continue. The reconciler blocks itself, since it still needs the link's digests.
 	case offersOrder(kind) && p.chain.IsBlocked(l):
-		p.deferred.add(l, kind, body)
+		(*Peer)(p).deferOffer(now, l, kind, body)
 		return nil
 	}
 	return p.dispatchMessage(now, l, kind, body)
@@ -100,7 +100,7 @@ func (p *linkHandler) dispatchMessage(now time.Duration, l *link.Link, kind wire
 	pendingCount := p.chain.SealPendingCount()
 	err := p.protocols[index].HandleMessage(now, l, kind, body)
 	if offersOrder(kind) && p.chain.SealPendingCount() != pendingCount {
-		p.deferred.add(l, kind, body)
+		(*Peer)(p).deferOffer(now, l, kind, body)
 	}
 	switch {
 	case errors.Is(err, wire.ErrMisbehavior):

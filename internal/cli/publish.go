@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -50,6 +51,9 @@ func publishFile(command *cobra.Command, peer *client.Client, path string, isJSO
 	if err != nil {
 		return fmt.Errorf("%s is not published: %w", path, err)
 	}
+	if result.Duplicate || result.Type == record.TypeRotation.String() {
+		defer reportUnsealedOrders(command, peer, result)
+	}
 	if isJSON {
 		return json.NewEncoder(command.OutOrStdout()).Encode(struct {
 			Path string `json:"path"`
@@ -62,4 +66,17 @@ func publishFile(command *cobra.Command, peer *client.Client, path string, isJSO
 	}
 	fmt.Fprintf(command.OutOrStdout(), "%s: %s %s %s\n", display.Escape(path), outcome, result.Type, result.ID)
 	return nil
+}
+
+// reportUnsealedOrders warns of orders that the published rotation leaves out, or that the published order is one.
+// The record is published either way, so a failed status request is not an error.
+func reportUnsealedOrders(command *cobra.Command, peer *client.Client, result client.PublishResult) {
+	status, err := peer.GetStatus(command.Context())
+	if err != nil || result.Type != record.TypeRotation.String() && !slices.Contains(status.UnsealedOrders, result.ID) {
+		return
+	}
+	if count := len(status.UnsealedOrders); count > 0 {
+		fmt.Fprintf(command.ErrOrStderr(), "Warning: %d orders at this peer missed the seal, so peers that lack them refuse them; "+
+			"'quorumcast status' lists them, and 'quorumcast supplement create' adopts them.\n", count)
+	}
 }

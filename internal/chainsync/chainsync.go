@@ -130,6 +130,7 @@ type linkState struct {
 	// nextGeneration is the rotation expected next. stepBack is not 0 during the search for a fork, and
 	// doubles while the link's rotations have unknown parents.
 	nextGeneration, stepBack uint32
+	duplicateCount           uint8
 
 	needsAmendments bool
 	pageSource      pageSource

@@ -1,6 +1,7 @@
 package chainsync
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -87,4 +88,19 @@ func TestPublishedCompetingRotationIsRefused(t *testing.T) {
 	if f.expectError(err, ErrFork); n.Status().Fork == nil {
 		t.Error("no fork alarm")
 	}
+}
+
+func TestLinksOpenWhileAPinIsBeingSaved(t *testing.T) {
+	f := newTestFleet(t)
+	retiring, _ := f.genesis.Rotate(testnetwork.RotationOptions{RetireEnrollmentKey: true})
+	pinned := rotate(f.genesis, 1, "pinned")
+	n := f.addNode(retiring)
+	n.diskError = errors.New("input/output error")
+	f.expectError(n.Pin(f.Now(), pinned.Chain), nil)
+	n.dial(f.addNode(pinned), f.addNode(pinned))
+	if f.Run(time.Minute); n.Status().HeadHash != retiring.Chain.HeadHash() || !n.IsDeliveryHeld() {
+		t.Fatalf("status %+v, expected the old head and held delivery", n.Status())
+	}
+	n.diskError = nil
+	f.waitForChain(pinned, n)
 }

@@ -233,7 +233,7 @@ func (s *Synchronizer) dropExpiredSets() {
 		windowStart = s.getWindowStart()
 	}
 	s.sets = slices.DeleteFunc(s.sets, func(set *pageSet) bool {
-		isExpired := !s.getTip().Contains(set.generation, set.hash) ||
+		isExpired := !s.chain.Contains(set.generation, set.hash) && !s.getTip().Contains(set.generation, set.hash) ||
 			set.index == record.SetSeal && getLastPosition(set.descriptors) < windowStart ||
 			set.index == record.SetRevokedDevices && set.generation < s.chain.Generation()
 		if isExpired {

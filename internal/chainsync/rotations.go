@@ -10,11 +10,14 @@ import (
 	"marrowbasin.example/quorumcast/record"
 )
 
-// typicalRotationSize is a rotation that seals 30 days of ordinary traffic. It only sizes a timer.
-const typicalRotationSize = 1536
-
-// maxSharingAnswers bounds how much links that never answer can lengthen the wait for the next one.
-const maxSharingAnswers = 4
+const (
+	// typicalRotationSize is a rotation that seals 30 days of ordinary traffic. It sizes timers and reservations.
+	typicalRotationSize = 1536
+	// maxSharingAnswers bounds how much links that never answer can lengthen the wait for the next one.
+	maxSharingAnswers = 4
+	// maxDuplicateAnswers bounds the decoding work that a link can cause without progress.
+	maxDuplicateAnswers = 4
+)
 
 // getCommitted returns the chain that this peer can no longer abandon.
 func (s *Synchronizer) getCommitted() *record.Chain { return cmp.Or(s.saving, s.chain) }
@@ -131,7 +134,8 @@ func (s *Synchronizer) applyRotations(l *link.Link, state *linkState, reader *wi
 		}
 		rotation, err := record.DecodeRotation(s.chain.NetworkID(), encoded)
 		if err == nil && rotation.Number < state.nextGeneration { // a duplicate of an earlier answer
-			state.isRequested = true
+			state.duplicateCount++
+			state.isRequested, state.isStuck = state.duplicateCount <= maxDuplicateAnswers, state.duplicateCount > maxDuplicateAnswers
 			return nil
 		}
 		if err == nil {

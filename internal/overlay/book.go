@@ -10,7 +10,8 @@ import (
 )
 
 // poolLimits limits the address book's entries in each stratum. The hub pool of a hub is twice as large.
-var poolLimits = stratumCounts{20, 32, 16, 16}
+// The public pool must hold a relay on this peer's side of any partition, so it is the largest.
+var poolLimits = stratumCounts{20, 56, 16, 16}
 
 const (
 	// gossipQuota limits the untested entries of one pool that come from one ordinary peer.

@@ -17,6 +17,8 @@ const (
 
 	// A relay that has joined fewer than smallPopulation peers queries again, to mix with those that join later.
 	smallPopulation = 512
+	// minPublicPoolSize public candidates miss a side of a partition that has a third of them once in 400,000 times.
+	minPublicPoolSize = 32
 
 	// maxJoinFailureCount failures of a bootstrap address start a slow backoff, if the peer has other neighbors.
 	maxJoinFailureCount = 40
@@ -135,14 +137,15 @@ func (o *Overlay) scheduleRequery(now, suggestedDelay time.Duration) {
 	}
 }
 
-// needsBetterSample reports whether the links reflect a registry that was still small, or gossip.
+// needsBetterSample reports whether the links or the book reflect a registry that was still small, or gossip.
 func (o *Overlay) needsBetterSample(quotas, counts stratumCounts) bool {
 	for s := range stratumCount {
 		if counts[s] < quotas[s] {
 			return true
 		}
 	}
-	return o.discovery.population < smallPopulation && IsRelay(o.config.Link) || slices.ContainsFunc(o.chosen, o.isProvisional)
+	isBookSmall := o.book.countPool(stratumPublic) < minPublicPoolSize
+	return isBookSmall || o.discovery.population < smallPopulation && IsRelay(o.config.Link) || slices.ContainsFunc(o.chosen, o.isProvisional)
 }
 
 // searchPeers asks for more descriptors once every candidate has been tried:
@@ -176,7 +179,7 @@ func (o *Overlay) selectInformant() (best *linkState) {
 	bestScore := -1.0
 	for _, state := range o.links.All() {
 		score := o.config.Random.Float64() + float64(2*encodeBool(o.quality.isUseful(state))+encodeBool(state.role != roleInbound))
-		if state.role.isNeighbor() && state.pendingQueryCount == 0 && score > bestScore {
+		if state.role.isNeighbor() && state.pendingQueryCount == 0 && state.link.IsResponsive() && score > bestScore {
 			best, bestScore = state, score
 		}
 	}

@@ -125,7 +125,7 @@ func (o *Overlay) handleAnswer(now time.Duration, state *linkState, body []byte)
 		state.candidate.failureCount = 0
 	}
 	// Everybody knows the bootstrap peers, so they are candidates only while there are few others.
-	if index >= 0 && countStratum(reply.descriptors, stratumPublic) < sampleSizes[stratumPublic] {
+	if index >= 0 && countStratum(reply.descriptors, stratumPublic) < sampleSizes[stratumPublic]/2 {
 		o.learnDescriptor(now, describeLink(l, nil), source, isTrusted, maxDescriptorCount)
 	}
 	for _, d := range reply.descriptors {

@@ -21,7 +21,7 @@ const (
 )
 
 // sampleSizes is the number of descriptors of each stratum in a bootstrap peer's answer.
-var sampleSizes = stratumCounts{10, 14, 7, 8}
+var sampleSizes = stratumCounts{10, 24, 7, 8}
 
 type registration struct {
 	descriptor

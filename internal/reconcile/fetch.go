@@ -61,7 +61,7 @@ type fetcher struct {
 	processorBudget  wire.Budget // in seconds
 	outstandingBytes int
 	deliveredAt      time.Duration // by any partner
-	isDraining       bool          // everything that is missing has been requested, little is outstanding, and there are several sources
+	isDraining       bool          // few orders are missing, the budgets are idle, and there are several sources
 	partials         []*partial
 }
 

@@ -84,7 +84,7 @@ func TestPeerCutOffFor29DaysCatchesUpWithoutARestart(t *testing.T) {
 	partition := scenario.NewEvent(2, scenario.EventPartition)
 	partition.Sides = [][]string{{"wired"}, {"cellular"}}
 	// To save simulation time, the other side is stopped meanwhile, and holds its orders as history.
-	description := buildFleet(3, 1, absenceSeconds+120, scenario.NewEvent(1, scenario.EventStop, "wired"),
+	description := buildFleet(1, 1, absenceSeconds+120, scenario.NewEvent(1, scenario.EventStop, "wired"),
 		scenario.NewEvent(2, scenario.EventStart, "cellular"), partition,
 		scenario.NewEvent(absenceSeconds-60, scenario.EventStart, "wired"), scenario.NewEvent(absenceSeconds, scenario.EventHeal))
 	description.History = &scenario.History{Stream: scenario.NewStream(300, 128, 512, 16384), Days: 30}
@@ -92,7 +92,7 @@ func TestPeerCutOffFor29DaysCatchesUpWithoutARestart(t *testing.T) {
 	simulation := startSimulation(t, description)
 	finishSimulation(t, simulation)
 	var status peer.Status
-	simulation.CallPeer(3, func(now time.Duration, core *peer.Peer) { status = core.Status(now) })
+	simulation.CallPeer(1, func(now time.Duration, core *peer.Peer) { status = core.Status(now) })
 	if status.OrderCount != 300 || status.CatchUp.FetchedCount < 289 || status.CatchUp.Gap != nil {
 		t.Errorf("%d orders, catch-up %+v; expected 300, of which those of 29 days were fetched", status.OrderCount, status.CatchUp)
 	}

@@ -92,12 +92,15 @@ func TestPublishedCompetingRotationIsRefused(t *testing.T) {
 
 func TestLinksOpenWhileAPinIsBeingSaved(t *testing.T) {
 	f := newTestFleet(t)
-	retiring, _ := f.genesis.Rotate(testnetwork.RotationOptions{RetireEnrollmentKey: true})
 	pinned := rotate(f.genesis, 1, "pinned")
-	n := f.addNode(retiring)
+	n, remote := f.addNode(f.genesis), f.addNode(pinned)
+	retiring, file := f.genesis.Rotate(testnetwork.RotationOptions{
+		RetireEnrollmentKey: true, Draft: record.RotationDraft{IssuedCertificates: []*record.Certificate{remote.device.Certificate}},
+	})
+	n.publish(file)
 	n.diskError = errors.New("input/output error")
 	f.expectError(n.Pin(f.Now(), pinned.Chain), nil)
-	n.dial(f.addNode(pinned), f.addNode(pinned))
+	n.dial(remote)
 	if f.Run(time.Minute); n.Status().HeadHash != retiring.Chain.HeadHash() || !n.IsDeliveryHeld() {
 		t.Fatalf("status %+v, expected the old head and held delivery", n.Status())
 	}

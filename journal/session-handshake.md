@@ -48,6 +48,7 @@ Simulated: 2,500 initiations a second that replay a valid certificate from prove
 | cookies and CPU budgets only | 132 of 500 | 14.3% | 14.3% |
 | plus counts for each address and prefix | 500 of 500 | under 3% | 9 to 10% |
 
+These runs had shares of 2, 13 and 1% and three attempts for each address. [flood-defense.md](flood-defense.md) says why they were lowered.
 With the attacker on four ports of the joiners' own NAT, the figures are 58 and 100 of 100.
 
 The first version of this test passed with either policy. Its flood came in bursts every 20 ms, and honest initiations used the

@@ -45,6 +45,8 @@ type neighbor struct {
 	pushCopies    uint8
 	pushVersion   uint64
 	requestCredit int // each announcement permits one request
+	// refusalDebtUntil is when its budget of refused envelopes has refilled.
+	refusalDebtUntil time.Duration
 	// What this peer asked of the neighbor, and how the neighbor responded.
 	subscription   subscription
 	announcedCount int     // its entries in Broadcaster.missing

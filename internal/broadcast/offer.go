@@ -15,6 +15,10 @@ import (
 const (
 	// envelopeHeadroom is the share of their own rate that envelopes, which arrive at random times, keep free of bodies.
 	envelopeHeadroom = 0.7
+	// Envelopes that are refused without proof cause no ban. A neighbor that sends more than refusalBurst of them, and
+	// then more than one in each refusalInterval, has its envelopes dropped unread. The specified peak rate is below that.
+	refusalInterval = 500 * time.Millisecond
+	refusalBurst    = 16
 	// maxRequestCredit limits the requests that a neighbor can save up.
 	maxRequestCredit = 256
 	// maxAnnouncementDelay bounds the batching of announcements, well within the 30 s deadline.
@@ -49,11 +53,15 @@ func getAnnouncementDelay(class record.LinkClass) time.Duration {
 }
 
 func (b *Broadcaster) handleEnvelope(now time.Duration, n *neighbor, envelope []byte, whole bool) error {
+	if n.refusalDebtUntil-now > refusalBurst*refusalInterval {
+		return nil
+	}
 	order, id, err := b.config.Ledger.Verify(envelope)
 	if err == nil {
 		b.config.Endpoint.ReserveDownlink(int(float64(len(envelope)+packetOverhead) * envelopeHeadroom))
 	}
 	if err != nil && !errors.Is(err, ledger.ErrDuplicate) {
+		n.refusalDebtUntil = max(n.refusalDebtUntil, now) + refusalInterval
 		return keepMisbehavior(err)
 	}
 	n.subscription.offerCount++

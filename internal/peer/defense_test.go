@@ -106,6 +106,23 @@ func TestControlMessagesForUnknownOrdersLeaveBoundedState(t *testing.T) {
 	}
 }
 
+// A flood of envelopes that prove nothing is dropped unread, and the neighbor is heard again once it stops.
+func TestRefusedEnvelopesMuteTheirSenderOnlyWhileTheyLast(t *testing.T) {
+	fleet := newAttackedFleet(t)
+	fleet.LossRate = 0
+	future, _ := fleet.keys.Rotate(testnetwork.RotationOptions{})
+	refused, order := future.NewOrder("intake/14", testnetwork.Epoch, nil), fleet.newOrder(10)
+	for range 100 {
+		pushEnvelope(fleet.attacker, fleet.victim, refused.Envelope)
+	}
+	pushEnvelope(fleet.attacker, fleet.victim, order.Envelope)
+	if fleet.Run(2 * time.Second); fleet.victim.ledger.Contains(order.ID) || len(fleet.victim.banned) > 0 {
+		t.Fatalf("the envelope after the flood was read, or its sender banned: bans %v", fleet.victim.banned)
+	}
+	pushEnvelope(fleet.attacker, fleet.victim, order.Envelope)
+	fleet.requireDelivery(order, time.Second, fleet.victim)
+}
+
 // Anybody who knows the genesis record can present an unverifiable certificate with an honest peer's serial number.
 // If its handshake ends after the real peer has connected, it must not replace the real peer's link.
 func TestUnverifiedCertificateDoesNotReplaceALink(t *testing.T) {

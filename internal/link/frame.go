@@ -14,12 +14,16 @@ const (
 	framePing            = 0x02
 	frameClose           = 0x03
 	frameFragment        = 0x04
+	// frameUnacknowledged wraps a message frame that does not ask for an acknowledgement.
+	frameUnacknowledged = 0x05
 )
 
 const (
 	// The overheads allow for message numbers of 6 bytes, which is 2^42 messages on one link.
 	maxMessageFrameOverhead  = 1 + 2 + 6
 	maxFragmentFrameOverhead = 1 + 1 + 6 + 3 + 2 + 2
+	// shortFrameOverhead is that of an unacknowledged message below 8 KiB, at most.
+	shortFrameOverhead = 1 + 1 + 2
 	// minFragmentStride bounds the number of fragments of one message.
 	minFragmentStride = 256
 
@@ -29,6 +33,9 @@ const (
 
 // appendFrame appends the encoding of a message or fragment frame.
 func appendFrame(encoded []byte, f *frame) []byte {
+	if f.unacknowledged {
+		encoded = append(encoded, frameUnacknowledged)
+	}
 	switch {
 	case f.stride > 0:
 		encoded = append(encoded, frameFragment, byte(f.kind))

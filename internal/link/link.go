@@ -84,6 +84,11 @@ func (l *Link) IsResponsive() bool { return l.sender.timeoutCount < unresponsive
 // MaxUnfragmentedSize returns the size of the largest message that always fits one packet.
 func (l *Link) MaxUnfragmentedSize() int { return l.maxPlaintextSize - maxMessageFrameOverhead }
 
+// ComputeWireSize returns the size, with IP headers, of a packet that holds only one short unacknowledged message.
+func (l *Link) ComputeWireSize(bodySize int) int {
+	return l.getPacketOverhead() + shortFrameOverhead + bodySize
+}
+
 // QueuedBytes returns the size of the messages of one priority that are unsent or unacknowledged.
 func (l *Link) QueuedBytes(priority Priority) int { return l.sender.queuedBytes[priority] }
 

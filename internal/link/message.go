@@ -46,6 +46,9 @@ type Message struct {
 	Body, Tail []byte
 	// Unreliable turns retransmission off. It has no effect on a message that must be fragmented.
 	Unreliable bool
+	// Unacknowledged implies Unreliable, and also saves the acknowledgement, which is as large as a short message.
+	// Congestion control does not see such a message, so its protocol must limit the rate.
+	Unacknowledged bool
 	// Copies is the number of extra transmissions, in separate packets, that do not wait for a loss.
 	Copies int
 	// Delay is how long the message may wait to share a packet with others.
@@ -67,6 +70,7 @@ type frame struct {
 	copies                     uint8
 	inFlightCount              uint8 // packets that carry it and are neither acknowledged nor lost
 	queued, started, finished  bool
+	unacknowledged             bool
 }
 
 func (f *frame) getDataSize() int { return len(f.body) + len(f.tail) }
@@ -129,7 +133,8 @@ func (l *Link) Send(message Message) bool {
 	template := frame{kind: message.Kind, priority: message.Priority, key: message.Key, copies: uint8(message.Copies)}
 	stride := l.MaxUnfragmentedSize()
 	fragmented := size > stride
-	if fragmented || !message.Unreliable {
+	template.unacknowledged = message.Unacknowledged && !fragmented
+	if fragmented || !message.Unreliable && !message.Unacknowledged {
 		l.sender.lastMessageNumber++
 		template.number = l.sender.lastMessageNumber
 	}

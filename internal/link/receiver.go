@@ -152,7 +152,11 @@ func (l *Link) handleFrames(now time.Duration, plaintext []byte) (needsAcknowled
 	reader := wire.NewReader(plaintext)
 	for reader.Len() > 0 && err == nil && !l.closed {
 		frameType := reader.Byte()
-		needsAcknowledgement = needsAcknowledgement || frameType != frameAcknowledgement
+		if frameType == frameUnacknowledged {
+			frameType = reader.Byte()
+		} else if frameType != frameAcknowledgement {
+			needsAcknowledgement = true
+		}
 		switch {
 		case frameType >= byte(wire.KindOverlay):
 			if number, body := readMessageFrame(reader); reader.Err() == nil {

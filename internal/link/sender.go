@@ -117,7 +117,8 @@ func (l *Link) sendPacket(now time.Duration, priority Priority) {
 	plaintext, frames := l.fillPacket(now, l.endpoint.plaintext[:0], max(priority, PriorityOrder))
 	// On an unresponsive link every packet is a ping, so that the verdict does not depend on what is queued.
 	ping := (s.pingPending || !l.IsResponsive()) && l.canSend(now, PriorityControl)
-	if ping && len(frames) == 0 {
+	isTracked := slices.ContainsFunc(frames, func(f *frame) bool { return !f.unacknowledged })
+	if ping = ping && (isTracked || len(plaintext) < l.maxPlaintextSize); ping && !isTracked {
 		plaintext = append(plaintext, framePing)
 	}
 	if l.receiver.acknowledgeAt != wire.Never {
@@ -127,7 +128,10 @@ func (l *Link) sendPacket(now time.Duration, priority Priority) {
 		}
 	}
 	number := l.session.Send(now, plaintext)
-	if len(frames) == 0 && !ping {
+	if !isTracked && !ping {
+		for _, f := range frames {
+			l.finishFrame(f)
+		}
 		return
 	}
 	size := len(plaintext) + l.getPacketOverhead()

@@ -60,7 +60,7 @@ type admission struct {
 
 func newAdmission(class record.LinkClass) admission {
 	a := admission{limit: computeInboundLimit(class), sweepAt: wire.Never, scanBudget: wire.NewBudget(500, 100)}
-	if isHub(class) {
+	if IsHub(class) {
 		a.hubLimit = a.limit / 4
 	}
 	return a
@@ -193,7 +193,7 @@ func describeLink(l *link.Link, rendezvous []netip.AddrPort) descriptor {
 	d := descriptor{address: l.Address(), serial: certificate.Serial, stratum: getStratum(certificate.Link)}
 	if certificate.Link.NAT {
 		d.rendezvous = rendezvous
-	} else if isHub(certificate.Link) {
+	} else if IsHub(certificate.Link) {
 		d.stratum = stratumHub
 	}
 	return d

@@ -49,7 +49,8 @@ func IsRelay(class record.LinkClass) bool { return !class.Metered && class.Uplin
 
 func isPublicRelay(class record.LinkClass) bool { return IsRelay(class) && !class.NAT }
 
-func isHub(class record.LinkClass) bool {
+// IsHub reports whether peers of this class are public relays with a fast uplink.
+func IsHub(class record.LinkClass) bool {
 	return isPublicRelay(class) && class.UplinkKbit >= minHubKbit
 }
 
@@ -66,7 +67,7 @@ func getStratum(class record.LinkClass) stratum {
 
 // contains reports whether a certified class may fill a slot of s.
 func (s stratum) contains(class record.LinkClass) bool {
-	return s == getStratum(class) || s == stratumHub && isHub(class)
+	return s == getStratum(class) || s == stratumHub && IsHub(class)
 }
 
 // computeInboundLimit returns the number of inbound links that a class accepts: 72 at 2 Mbit/s and 300 at 20 Mbit/s.
@@ -82,7 +83,7 @@ func computeInboundLimit(class record.LinkClass) int {
 // Peers that get no inbound links choose more. A link to a peer behind NAT carries keep-alives both ways.
 func getLinkQuotas(class record.LinkClass, canPunch bool) stratumCounts {
 	switch {
-	case isHub(class):
+	case IsHub(class):
 		return stratumCounts{12, 2, 2}
 	case isPublicRelay(class):
 		return stratumCounts{4, 2, 2}

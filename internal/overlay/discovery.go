@@ -72,7 +72,7 @@ func (o *Overlay) startDiscovery(now time.Duration) {
 }
 
 func (o *Overlay) getJoinAnswerCount() int {
-	if isHub(o.config.Link) {
+	if IsHub(o.config.Link) {
 		return maxHubAnswerCount
 	}
 	return joinAnswerCount

@@ -56,7 +56,7 @@ func (o *Overlay) answerAsBootstrap(now time.Duration, l *link.Link, flags byte,
 		return answer{}
 	}
 	sizes := sampleSizes
-	if isHub(certificate.Link) {
+	if IsHub(certificate.Link) {
 		sizes[stratumHub] *= 2
 	}
 	return registry.buildAnswer(now, certificate.Serial, sizes)

@@ -173,7 +173,7 @@ func getApplicantClass(class record.LinkClass) applicantClass {
 		return classLeaf
 	case class.NAT:
 		return classNAT
-	case isHub(class):
+	case IsHub(class):
 		return classHub
 	}
 	return classPublic

@@ -58,7 +58,7 @@ func (o *Overlay) listRendezvous() (addresses []netip.AddrPort) {
 	for _, isHubPass := range []bool{true, false} {
 		for l, state := range o.links.All() {
 			class := l.Certificate().Link
-			if (state.isWelcomed || state.role == roleInbound) && !class.NAT && isHub(class) == isHubPass && len(addresses) < maxRendezvousCount {
+			if (state.isWelcomed || state.role == roleInbound) && !class.NAT && IsHub(class) == isHubPass && len(addresses) < maxRendezvousCount {
 				addresses = append(addresses, l.Address())
 			}
 		}

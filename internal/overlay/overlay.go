@@ -109,7 +109,7 @@ func New(now time.Duration, config Config) *Overlay {
 		saver:        newSaver(),
 		health:       newHealth(now),
 	}
-	if isHub(class) {
+	if IsHub(class) {
 		o.book.limits[stratumHub] *= 2
 	}
 	for index := range o.book.rankKey {

@@ -41,7 +41,7 @@ func TestMixedFleetMeetsQuotasAndSettles(t *testing.T) {
 	f.requireConnected(f.nodes)
 	isTranslated := func(n *node) bool { return n.config.Link.NAT }
 	for _, n := range f.nodes {
-		if count := countNeighbors(n, func(other *node) bool { return isHub(other.config.Link) }); count < 4 {
+		if count := countNeighbors(n, func(other *node) bool { return IsHub(other.config.Link) }); count < 4 {
 			t.Errorf("node %d: hub neighbor count %d, expected at least 4", n.index, count)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/ledger"
 	"marrowbasin.example/quorumcast/internal/link"
+	"marrowbasin.example/quorumcast/internal/survey"
 	"marrowbasin.example/quorumcast/internal/wire"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -35,6 +36,9 @@ type Config struct {
 	// PublicKeyCost is the CPU time of one public-key operation. It sizes the CPU budgets.
 	PublicKeyCost time.Duration
 	Logger        *slog.Logger
+
+	// FindResult returns what the applications did with an order on disk, for receipts. It must not block, and may be nil.
+	FindResult func(record.OrderID) (state survey.State, reason string)
 
 	// The remaining fields are nil in the daemon. The simulator sets them to share memory between peers,
 	// to memoize results and to charge virtual CPU time.

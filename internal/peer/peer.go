@@ -20,6 +20,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/overlay"
 	"marrowbasin.example/quorumcast/internal/reconcile"
 	"marrowbasin.example/quorumcast/internal/session"
+	"marrowbasin.example/quorumcast/internal/survey"
 	"marrowbasin.example/quorumcast/internal/wire"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -56,6 +57,7 @@ type Peer struct {
 	chain       *chainsync.Synchronizer
 	broadcaster *broadcast.Broadcaster
 	reconciler  *reconcile.Reconciler
+	surveyor    *survey.Surveyor
 	protocols   []protocol // in the order of their kinds
 	timers      []timer
 
@@ -133,8 +135,9 @@ func New(now time.Duration, config Config) (*Peer, error) {
 		OnNeighbor: p.handleNeighbor, IsBusy: p.reconciler.IsBusy,
 		SaveState: func(encoded []byte) { p.saveState(addressBookName, encoded) },
 	})
-	p.protocols = []protocol{p.overlay, p.chain, p.broadcaster, p.reconciler}
-	p.timers = []timer{p.endpoint, p.ledger, p.overlay, p.chain, (*replayer)(p), p.broadcaster, p.reconciler, (*publisher)(p)}
+	p.surveyor = p.newSurveyor(random)
+	p.protocols = []protocol{p.overlay, p.chain, p.broadcaster, p.reconciler, p.surveyor}
+	p.timers = []timer{p.endpoint, p.ledger, p.overlay, p.chain, (*replayer)(p), p.broadcaster, p.reconciler, (*publisher)(p), p.surveyor}
 	if config.Interceptor != nil {
 		p.timers = append(p.timers, config.Interceptor)
 		config.Interceptor.Attach(now, p)

@@ -8,6 +8,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/ledger"
 	"marrowbasin.example/quorumcast/internal/reconcile"
 	"marrowbasin.example/quorumcast/internal/session"
+	"marrowbasin.example/quorumcast/internal/survey"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -30,6 +31,7 @@ type Status struct {
 	Chain    chainsync.Status
 	CatchUp  reconcile.Status
 	Sessions session.Counters
+	Surveys  survey.Counters
 	Counters Counters
 }
 
@@ -63,6 +65,7 @@ func (p *Peer) Status(now time.Duration) Status {
 		OrderCount: p.ledger.Count() - p.ledger.UnwrittenCount(), UnwrittenCount: p.ledger.UnwrittenCount(),
 		WriteFailure: p.ledger.WriteFailure(), WindowStart: p.ledger.WindowStart(), LossRate: p.endpoint.LossRate(),
 		Chain: p.chain.Status(), CatchUp: p.reconciler.Status(now), Sessions: p.endpoint.Sessions().Counters(), Counters: p.counters,
+		Surveys: p.surveyor.Counters(),
 	}
 	for l := range p.endpoint.Links() {
 		if !p.overlay.IsNeighbor(l) {

@@ -40,6 +40,8 @@ type attacker struct {
 	core     *peer.Peer
 	links    link.Table[linkState]
 	dialer   dialer
+	// ownReceiptEntry is the encoded survey.Entry of this peer in the latest survey.
+	ownReceiptEntry []byte
 
 	startsEarly bool // the attack includes the warm-up
 	isSending   bool // the outgoing message is the behavior's own
@@ -85,10 +87,16 @@ func (a *attacker) HandleLinkDown(_ time.Duration, l *link.Link, reason link.Clo
 }
 
 func (a *attacker) FilterIncoming(now time.Duration, l *link.Link, kind wire.Kind, body []byte) bool {
+	if kind.Protocol() == wire.KindSurvey {
+		return true
+	}
 	return !a.hasStarted(now) || a.behavior.filterIncoming(now, l, kind, body)
 }
 
 func (a *attacker) FilterOutgoing(now time.Duration, l *link.Link, message *link.Message) bool {
+	if message.Kind.Protocol() == wire.KindSurvey && !a.isSending {
+		return a.filterSurveyMessage(now, l, message)
+	}
 	return a.isSending || !a.hasStarted(now) || a.behavior.filterOutgoing(now, l, message)
 }
 

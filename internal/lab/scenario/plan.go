@@ -16,6 +16,8 @@ type Plan struct {
 	Peers []Peer
 	// BootstrapPeers holds the indexes of the peers whose addresses every peer is configured with.
 	BootstrapPeers []int
+	// Operators holds the indexes of the peers that may start surveys. Expand leaves it empty.
+	Operators []int
 	// Orders holds the history and then the published orders, each in time order.
 	Orders       []Order
 	HistoryCount int

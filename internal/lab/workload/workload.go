@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -55,7 +56,7 @@ func (w *Workload) GetIssuedAt(at time.Duration) int64 { return w.timeZero + at.
 func (w *Workload) Enroll(peerIndex int) testnetwork.Device {
 	group := w.Plan.GetGroup(peerIndex)
 	return w.Generations[0].Enroll(record.Certificate{
-		Serial: GetSerial(peerIndex), Name: fmt.Sprintf("peer-%d", peerIndex),
+		Serial: GetSerial(peerIndex), Name: fmt.Sprintf("peer-%d", peerIndex), Operator: slices.Contains(w.Plan.Operators, peerIndex),
 		Link: record.LinkClass{
 			UplinkKbit: group.Link.UpKbit, DownlinkKbit: group.Link.DownKbit, MTU: group.Link.MTU, NAT: group.NAT, Metered: group.Metered,
 		},

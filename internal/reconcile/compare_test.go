@@ -54,6 +54,9 @@ func newScatteredGaps() []testnetwork.Order {
 }
 
 func TestCostFollowsWhatIsMissing(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long single-threaded simulation")
+	}
 	for _, test := range []struct {
 		name                          string
 		missing                       []testnetwork.Order

@@ -71,10 +71,10 @@ func computeAffordableProbeInterval(class *record.LinkClass) time.Duration {
 }
 
 // computeProbeInterval returns the mean time between a peer's periodic digests, over all its links.
-// The intervals follow from the idle budgets: about 4 bytes a second if metered, and 10 behind NAT,
+// The intervals follow from the idle budgets: about 3 bytes a second if metered, and 10 behind NAT,
 // where partners of the same class send as many again.
 func computeProbeInterval(class record.LinkClass) time.Duration {
-	intervals := [...]time.Duration{55 * time.Second, 40 * time.Second, 10 * time.Second}
+	intervals := [...]time.Duration{70 * time.Second, 40 * time.Second, 10 * time.Second}
 	return max(intervals[rankByteBudget(&class)], computeAffordableProbeInterval(&class))
 }
 

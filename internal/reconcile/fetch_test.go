@@ -153,6 +153,9 @@ func TestOrdersWaitForTheirSealPage(t *testing.T) {
 
 // TestYearOfOrdersKeepsMemoryFlat sends every order through catch-up, and prunes as the daemon does.
 func TestYearOfOrdersKeepsMemoryFlat(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long single-threaded simulation")
+	}
 	const ordersPerDay = 8
 	f := newFleet(t, 1)
 	source, receiver := f.addNode(cellular, nil), f.addNode(cellular, nil)

@@ -192,6 +192,9 @@ func TestMeteredLeafServesOnlyWhenItIsNeeded(t *testing.T) {
 
 // Servers that accept every sync run out of memory and uplink when a region returns through a few seeds.
 func TestConcurrentCatchUpsAreCappedAndSpreadBeyondTheSeed(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long single-threaded simulation")
+	}
 	f, orders := newFleet(t, 1), newOrders(24, testnetwork.Epoch, 1, 4096)
 	seed := f.addNode(cellular, orders)
 	for range 100 {

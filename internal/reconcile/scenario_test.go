@@ -52,6 +52,9 @@ func finishSimulation(t *testing.T, simulation *simulator.Simulation) *report.Re
 
 // When a region returns, syncs pile up at the seeds, and their cost grows with the history that is already shared.
 func TestMassRejoinSpreadsItsLoadAndIgnoresSharedHistory(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long single-threaded simulation")
+	}
 	rejoin := func(days float64) (wired, region report.Group) {
 		description := buildFleet(6+*rejoinPeerCount/30, *rejoinPeerCount, 15,
 			scenario.NewEvent(1, scenario.EventStart, "cellular"),

@@ -225,7 +225,7 @@ func (b *Broadcaster) getRoundTrip(n *neighbor) time.Duration {
 
 // getTimeout returns how long to wait for a reply from n.
 func (b *Broadcaster) getTimeout(n *neighbor) time.Duration {
-	return min(n.link.RetransmitTimeout(), 2*b.getRoundTrip(n)+link.ComputeTransmitTime(4<<10, b.config.Link.DownlinkKbit))
+	return min(n.link.RetransmitTimeout(), 2*b.getRoundTrip(n)+link.ComputeTransmitTime(8<<10, b.config.Link.DownlinkKbit))
 }
 
 // keepMisbehavior drops an error that does not prove the sender dishonest.

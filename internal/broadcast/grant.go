@@ -18,7 +18,9 @@ const (
 	// and is what a small order may have to wait.
 	downlinkQueueTarget = 100 * time.Millisecond
 	// minWindowCount pieces keep a very slow link busy while some of them await retransmission.
-	minWindowCount = 4
+	minWindowCount = 6
+	// maxPacedBacklog is the downlink backlog up to which a frugal peer grants pieces.
+	maxPacedBacklog = 750 * time.Millisecond
 	// minGrantCount keeps grants from costing a large share of what they fetch.
 	minGrantCount = 4
 	// maxGrantCopies limits the extra transmissions of a grant.
@@ -70,8 +72,9 @@ func (b *Broadcaster) grantPieces(now time.Duration) {
 		}
 	}
 	b.grantAt = wire.Never
+	isFull := false
 	for _, t := range fetches {
-		b.grantFetch(now, t, &load)
+		isFull = isFull || b.grantFetch(now, t, &load)
 		// A fetch that waits behind others is not stalled, unless it has no whole source to turn to.
 		progressAt := t.activeAt
 		for _, s := range t.fetch.sources {
@@ -82,7 +85,7 @@ func (b *Broadcaster) grantPieces(now time.Duration) {
 				progressAt = max(progressAt, b.lastPieceAt)
 			}
 		}
-		stallAt := progressAt + stallTimeout + 8*b.getPieceTime(t)
+		stallAt := progressAt + stallTimeout + 8*(b.getPieceTime(t)+b.bestRoundTrip)
 		if t.fetch.stalled = now >= stallAt; !t.fetch.stalled {
 			b.grantAt = min(b.grantAt, stallAt)
 		}
@@ -117,69 +120,100 @@ func computeTargetCount(missingCount int, lossRate, margin float64) int {
 	return int(math.Round((float64(missingCount) + margin*math.Sqrt(float64(missingCount)*lossRate+0.2)) / (1 - lossRate)))
 }
 
-// grantFetch tops up the grants of one fetch, and adds them to total.
-func (b *Broadcaster) grantFetch(now time.Duration, t *transfer, total *downlinkLoad) {
+// getLossMargin returns the standard deviations of loss that the grants of t cover in advance. The surplus is
+// wasted, so a frugal peer does without it as long as another fetch can fill the wait for a replacement.
+func (b *Broadcaster) getLossMargin(t *transfer) float64 {
+	if isFrugal(b.config.Link) && t != b.fetches[len(b.fetches)-1] {
+		return 0
+	}
+	return lossMargin
+}
+
+// computeWindow returns the number of pieces that keep the downlink busy while a grant travels to best and back.
+func (b *Broadcaster) computeWindow(t *transfer, best *neighbor, lossRate float64) int {
+	windowTime := b.getRoundTrip(best) + downlinkQueueTarget
+	if isFrugal(b.config.Link) { // jitter is large on such links, and grantPaced keeps their queue short
+		windowTime *= 2
+	}
+	return max(int(float64(windowTime)/float64(b.getPieceTime(t))/(1-lossRate)), minWindowCount)
+}
+
+// grantFetch tops up the grants of one fetch, and adds them to total. It reports whether the fetch
+// is waiting for room on the downlink, which later fetches must then not take.
+func (b *Broadcaster) grantFetch(now time.Duration, t *transfer, total *downlinkLoad) (isWaiting bool) {
 	sources, own := t.fetch.sources, downlinkLoad{}
 	for _, s := range sources {
 		own.add(s)
 	}
-	lossRate, margin := min(b.config.Endpoint.LossRate(), 0.5), lossMargin
-	if isFrugal(b.config.Link) {
-		margin = 0
-	}
+	lossRate, margin := min(b.config.Endpoint.LossRate(), 0.5), b.getLossMargin(t)
 	if len(sources) == 0 || (own.awaitedCount > 0 && own.awaitedCount >= computeTargetCount(t.getMissingCount(), lossRate, margin*2/3)) {
-		return
+		return false
 	}
 	for _, s := range sources {
 		s.weight = s.getWeight()
 	}
 	slices.SortStableFunc(sources, func(x, y *source) int { return cmp.Compare(y.weight, x.weight) })
-	windowTime := b.getRoundTrip(sources[0].neighbor) + downlinkQueueTarget
-	if isFrugal(b.config.Link) { // jitter is large on such links, and the backlog below corrects for queues
-		windowTime = max(windowTime, min(sources[0].neighbor.link.RoundTrip()*5/4, 2*windowTime))
-	}
-	windowCount := max(int(float64(windowTime)/float64(b.getPieceTime(t))/(1-lossRate)), minWindowCount)
-	if isFrugal(b.config.Link) {
-		if windowCount -= int(b.config.Endpoint.DownlinkBacklog(link.PriorityBody) / b.getPieceTime(t)); windowCount <= 0 {
-			// The fetch is yielding, not stalled.
-			b.lastPieceAt, b.grantAt = now, min(b.grantAt, now+b.getPieceTime(t))
-			return
-		}
-	}
 	if t.isSentReliably(sources[0].neighbor) {
 		lossRate, margin = 0, 0
 	}
+	windowCount := b.computeWindow(t, sources[0].neighbor, lossRate)
 	neededCount := computeTargetCount(t.getMissingCount(), lossRate, margin) - own.awaitedCount
-	// Unless it completes the body, a grant waits until a quarter of the window is free.
-	if count := min(neededCount, windowCount-total.awaitedCount); count > 0 && (count == neededCount || count >= windowCount/4) {
-		grantedCount := b.grantWholeSources(now, t, count, total.awaitedCount+count)
-		total.awaitedCount, neededCount = total.awaitedCount+grantedCount, neededCount-grantedCount
+	if neededCount > 0 && slices.ContainsFunc(sources, t.canServe) {
+		// Unless it completes the body, a grant waits until a quarter of the window is free.
+		count, batchCount := min(neededCount, windowCount-total.awaitedCount), windowCount/4
+		switch {
+		case count < min(neededCount, batchCount):
+			count = 0
+		case isFrugal(b.config.Link):
+			count = b.grantPaced(now, t, min(count, batchCount), total.awaitedCount, lossRate)
+		default:
+			count = b.grantWholeSources(now, t, count, total.awaitedCount)
+		}
+		total.awaitedCount, neededCount = total.awaitedCount+count, neededCount-count
+		isWaiting = neededCount > 0
 	}
 	if neededCount > 0 && total.awaitedCount < windowCount/2 {
 		limit := min(standingFactor*neededCount, windowCount)
 		room := min(limit-own.standingCount, windowCount-total.standingCount)
 		total.standingCount += b.grantStanding(t, (limit+standingSourceCount-1)/standingSourceCount, room)
 	}
+	return isWaiting
+}
+
+// canServe reports whether s has the whole body, and may be granted more of it.
+func (t *transfer) canServe(s *source) bool { return s.whole && s.grantedCount < getPieceLimit(t.body) }
+
+// grantPaced is grantWholeSources for a slow downlink, on which a whole window would be a queue of seconds.
+// It grants only at the rate that other traffic leaves free.
+func (b *Broadcaster) grantPaced(now time.Duration, t *transfer, count, queuedCount int, lossRate float64) int {
+	if wait := b.config.Endpoint.DownlinkBacklog(link.PriorityBody) - maxPacedBacklog; wait > 0 {
+		b.lastPieceAt, b.grantAt = now, min(b.grantAt, now+wait) // the fetch is yielding, not stalled
+		return 0
+	}
+	count = b.grantWholeSources(now, t, count, queuedCount)
+	// The pieces are charged now. handlePiece refunds those that arrive, since the endpoint charges them again.
+	b.config.Endpoint.ReserveDownlink(int(float64(count*t.getPieceSize()) * (1 - lossRate)))
+	b.grantAt = now
+	return count
 }
 
 // grantWholeSources divides up to count pieces by weight, and returns the number granted.
-// queuedCount pieces in all will then be heading for the downlink.
+// queuedCount pieces are already heading for the downlink.
 func (b *Broadcaster) grantWholeSources(now time.Duration, t *transfer, count, queuedCount int) (grantedCount int) {
-	usable := func(s *source) bool { return s.whole && s.grantedCount < getPieceLimit(t.body) }
 	totalWeight := 0.0
 	for _, s := range t.fetch.sources {
-		if usable(s) {
+		if t.canServe(s) {
 			totalWeight += s.weight
 		}
 	}
 	for _, s := range t.fetch.sources {
-		if !usable(s) || grantedCount == count {
+		if !t.canServe(s) || grantedCount == count {
 			continue
 		}
 		share := max(minGrantCount, int(math.Ceil(float64(count)*s.weight/totalWeight)))
 		share = min(share, count-grantedCount, getPieceLimit(t.body)-s.grantedCount)
 		b.sendGrant(t, s, share, share)
-		b.awaitGrants(now, t, s, queuedCount)
+		b.awaitGrants(now, t, s, queuedCount+count)
 		grantedCount += share
 	}
 	return grantedCount
@@ -207,7 +241,7 @@ func (b *Broadcaster) sendGrant(t *transfer, s *source, pieceCount, shardCount i
 	s.grantedCount += pieceCount
 	grant := Grant{Prefix: t.prefix, Limit: s.grantedCount, Shards: s.shards.subtract(t.fetch.held), Held: t.fetch.held}
 	// A lost grant costs a round trip, which copies avoid wherever they are cheap against it.
-	copies := int(min(b.getRoundTrip(s.neighbor)/50/link.ComputeTransmitTime(2*packetOverhead, b.config.Link.UplinkKbit), maxGrantCopies))
+	copies := int(min(b.getRoundTrip(s.neighbor)/25/link.ComputeTransmitTime(2*packetOverhead, b.config.Link.UplinkKbit), maxGrantCopies))
 	s.neighbor.link.Cancel(KindGrant, t.prefix)
 	s.neighbor.link.Send(link.Message{Kind: KindGrant, Body: grant.Encode(), Key: t.prefix, Copies: copies})
 }
@@ -219,7 +253,7 @@ func (b *Broadcaster) awaitGrants(now time.Duration, t *transfer, s *source, que
 	}
 	wait := b.getRoundTrip(s.neighbor)*5/4 + 2*b.getPieceTime(t) + 20*time.Millisecond
 	if isFrugal(b.config.Link) { // a grant that is served after all costs it a second copy
-		wait += b.getTimeout(s.neighbor)
+		wait += b.getRoundTrip(s.neighbor) * 3 / 4
 	}
 	if t.isSentReliably(s.neighbor) {
 		wait += 2 * b.getTimeout(s.neighbor)

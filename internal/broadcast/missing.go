@@ -17,10 +17,13 @@ const (
 	maxAnnouncedCount = 64
 	// announcementLifetime is how long an order is remembered after all its announcers were asked in vain.
 	announcementLifetime = 20 * time.Second
-	// maxRequestBacklog is the downlink backlog above which a starved peer requests nothing.
+	// maxRequestBacklog is the downlink backlog above which a starved peer requests nothing. It rises with
+	// the age of an order, so that old ones are not held back for ever.
 	maxRequestBacklog = 1500 * time.Millisecond
 	// deferredEnvelopeTimeout is about the time for a rotation and a seal page on a full starved link.
 	deferredEnvelopeTimeout = 15 * time.Second
+	// maxPushWait leaves time for two requests within the 30 s deadline.
+	maxPushWait = 5 * time.Second
 	// requestTimerResolution bounds how often a flood of announcements can make the peer scan them.
 	requestTimerResolution = 10 * time.Millisecond
 )
@@ -42,7 +45,7 @@ func isFrugal(class record.LinkClass) bool { return class.Metered || class.Downl
 
 // getRepairCopies returns the number of extra copies of a message that a late order waits for.
 func getRepairCopies(class record.LinkClass) int {
-	if isFrugal(class) {
+	if isStarved(class) {
 		return 0
 	}
 	return 1
@@ -69,6 +72,9 @@ func (b *Broadcaster) addMissing(now time.Duration, prefix uint64, o offer) {
 	} else if order.exhausted {
 		order.exhausted, order.deadline = false, now
 	}
+	if o.neighbor.subscription.copies > 0 && isStarved(b.config.Link) && order.requestedCount == 0 {
+		order.deadline = now // the only push is not coming
+	}
 	order.offers = append(order.offers, o)
 	b.requestAt = min(b.requestAt, order.deadline)
 }
@@ -82,16 +88,16 @@ func (b *Broadcaster) getPushWait(announcer *neighbor) time.Duration {
 	timeout := b.getTimeout(announcer)
 	switch {
 	case isStarved(b.config.Link):
-		return timeout
+		return min(timeout, maxPushWait)
 	case isFrugal(b.config.Link):
-		return timeout / 2
+		return timeout / 3
 	}
 	return timeout / 4
 }
 
 // newRequestBudget paces requests so that the envelopes that answer them fit the downlink.
 func newRequestBudget(class record.LinkClass) wire.Budget {
-	rate := link.ConvertToBytesPerSecond(class.DownlinkKbit) * 0.6
+	rate := link.ConvertToBytesPerSecond(class.DownlinkKbit) * 0.8
 	return wire.NewBudget(rate, max(rate/4, 3*typicalEnvelopeSize))
 }
 
@@ -134,7 +140,8 @@ func (b *Broadcaster) requestMissing(now time.Duration) {
 
 func (b *Broadcaster) requestFromNextAnnouncers(now time.Duration, order *missingOrder) {
 	// While a slow downlink is full, a late envelope is probably in its queue, and more requests would only lengthen that.
-	if backlog := b.config.Endpoint.DownlinkBacklog(link.PriorityOrder); isStarved(b.config.Link) && backlog > maxRequestBacklog {
+	if backlog := b.config.Endpoint.DownlinkBacklog(link.PriorityOrder); isStarved(b.config.Link) &&
+		backlog > maxRequestBacklog+(now-order.announcedAt)/6 {
 		order.deadline = now + backlog/2
 		return
 	}
@@ -146,7 +153,9 @@ func (b *Broadcaster) requestFromNextAnnouncers(now time.Duration, order *missin
 		order.exhausted, order.deadline = true, now+announcementLifetime
 		return
 	}
-	slices.SortStableFunc(remaining, func(x, y offer) int { return cmp.Compare(y.neighbor.getWeight(), x.neighbor.getWeight()) })
+	slices.SortStableFunc(remaining, func(x, y offer) int {
+		return cmp.Compare(y.neighbor.getWeight(), x.neighbor.getWeight())
+	})
 	count := order.requestedCount + 1 // doubles the number asked
 	if isStarved(b.config.Link) {
 		count = 1

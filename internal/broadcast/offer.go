@@ -14,7 +14,7 @@ import (
 
 const (
 	// envelopeHeadroom is the share of their own rate that envelopes, which arrive at random times, keep free of bodies.
-	envelopeHeadroom = 0.7
+	envelopeHeadroom = 0.4
 	// Envelopes that are refused without proof cause no ban. A neighbor that sends more than refusalBurst of them, and
 	// then more than one in each refusalInterval, has its envelopes dropped unread. The specified peak rate is below that.
 	refusalInterval = 500 * time.Millisecond
@@ -45,8 +45,8 @@ func newPushBudget(class record.LinkClass) wire.Budget {
 // getAnnouncementDelay returns how long announcements to a peer wait for each other. Their packet headers
 // from a dozen neighbors would otherwise take much of a slow downlink.
 func getAnnouncementDelay(class record.LinkClass) time.Duration {
-	delay := link.ComputeTransmitTime(4<<10, class.DownlinkKbit)
-	if delay < 500*time.Millisecond { // too short to collect a second order
+	delay := link.ComputeTransmitTime(12<<10, class.DownlinkKbit)
+	if delay < time.Second { // too short to collect a second order
 		return 0
 	}
 	return min(delay, maxAnnouncementDelay)
@@ -57,7 +57,7 @@ func (b *Broadcaster) handleEnvelope(now time.Duration, n *neighbor, envelope []
 		return nil
 	}
 	order, id, err := b.config.Ledger.Verify(envelope)
-	if err == nil {
+	if err == nil && isStarved(b.config.Link) {
 		b.config.Endpoint.ReserveDownlink(int(float64(len(envelope)+packetOverhead) * envelopeHeadroom))
 	}
 	if err != nil && !errors.Is(err, ledger.ErrDuplicate) {
@@ -161,7 +161,7 @@ func (b *Broadcaster) offerOrder(now time.Duration, order *record.VerifiedOrder,
 		if !selected(n) {
 			continue
 		}
-		if n.pushCopies == 0 || !n.link.IsResponsive() || !b.pushBudget.Take(now, cost) {
+		if n.pushCopies == 0 || !b.pushBudget.Take(now, cost) {
 			announce(n, prefix, encodedPrefix, whole)
 			continue
 		}

@@ -131,4 +131,6 @@ func (n *neighbor) getWeight() float64 {
 	return weight
 }
 
-func (s *source) getWeight() float64 { return s.neighbor.getWeight() / float64(1+s.getOverdueCount()) }
+func (s *source) getWeight() float64 {
+	return s.neighbor.getWeight() / float64(1+s.getOverdueCount())
+}

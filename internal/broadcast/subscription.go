@@ -31,6 +31,9 @@ const (
 	// it has to be small against the size of a fleet.
 	maxMissRate = 1e-5
 
+	// maxEagerBacklog is the transfer time of pending bodies above which a peer halves its pushes.
+	maxEagerBacklog = 2 * time.Second
+
 	// offerRateGain is the weight of one order in a neighbor's offer rate.
 	offerRateGain = 0.35
 	// incumbentAdvantage keeps noise from changing subscriptions.
@@ -52,7 +55,7 @@ func newSubscription() subscription { return subscription{offerRate: 0.7, penalt
 
 // scheduleReview waits for the offers of the current order, and for further changes of neighbors.
 func (b *Broadcaster) scheduleReview(now time.Duration) {
-	b.reviewAt = min(b.reviewAt, now+500*time.Millisecond+2*getAnnouncementDelay(b.config.Link))
+	b.reviewAt = min(b.reviewAt, now+500*time.Millisecond+getAnnouncementDelay(b.config.Link))
 }
 
 // computeAffordableCopies returns how many copies of each envelope a downlink can take during a burst.
@@ -103,6 +106,9 @@ func (b *Broadcaster) reviewSubscriptions() {
 	ranked := slices.Clone(b.neighbors)
 	slices.SortStableFunc(ranked, func(x, y *neighbor) int { return cmp.Compare(x.estimateCost(), y.estimateCost()) })
 	linkCount, copies := planPushes(b.config.Link, len(ranked), b.config.Endpoint.LossRate())
+	if link.ComputeTransmitTime(b.LiveBacklog(), b.config.Link.DownlinkKbit) > maxEagerBacklog {
+		linkCount, copies = max(1, linkCount/2), 1
+	}
 	for rank, n := range ranked {
 		if rank == linkCount {
 			copies = 0

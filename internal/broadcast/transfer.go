@@ -131,6 +131,9 @@ func (b *Broadcaster) handlePiece(now time.Duration, n *neighbor, prefix uint64,
 	if s == nil || !s.shards.contains(index) {
 		return nil
 	}
+	if isFrugal(b.config.Link) {
+		b.config.Endpoint.ReserveDownlink(-t.getPieceSize())
+	}
 	isNew := !t.fetch.held.contains(index)
 	if isNew {
 		piece = t.completePiece(index, piece)

@@ -10,7 +10,7 @@ import (
 const (
 	// A downlink counts as overloaded above these shares of its nominal rate. Bulk data may use nearly all of it,
 	// because nothing urgent depends on the queue staying short once the urgent traffic has its headroom.
-	urgentUtilization = 0.9
+	urgentUtilization = 0.95
 	bulkUtilization   = 0.98
 	// maxDownlinkBacklog bounds how long a past overload is remembered.
 	maxDownlinkBacklog = 6 * time.Second
@@ -24,7 +24,7 @@ func newDownlinkMeter(class record.LinkClass) downlinkMeter {
 }
 
 func (e *Endpoint) chargeDownlink(budget *wire.Budget, size int) {
-	if budget.ReadyAt(e.now, 0) < e.now+maxDownlinkBacklog {
+	if size < 0 || budget.ReadyAt(e.now, 0) < e.now+maxDownlinkBacklog {
 		budget.Charge(e.now, float64(size))
 	}
 }

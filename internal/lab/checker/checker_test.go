@@ -202,8 +202,11 @@ func TestOnlyUnsealedOrderMayBeRefused(t *testing.T) {
 	rotation.From = "relay"
 	f := newFixture(t, nil, newPublish(1, 100), newPublish(2, 100), rotation)
 	f.deliver(0, 3, entryPeer, relayPeer)
-	f.deliver(1, 4, entryPeer)
-	if group := f.evaluate().Groups[stationPeer]; group.MissedCount != 1 || group.RefusedSupersededCount != 1 {
-		t.Errorf("%d missed and %d refused as superseded, expected 1 of each", group.MissedCount, group.RefusedSupersededCount)
+	f.deliver(1, 4, stationPeer)
+	f.RecordRefusal(1) // The rotation reached the entry peer before the order was on its disk.
+	for index, expected := range [][2]int{entryPeer: {0, 1}, relayPeer: {0, 1}, stationPeer: {1, 0}} {
+		if group := f.evaluate().Groups[index]; [2]int{group.MissedCount, group.RefusedSupersededCount} != expected {
+			t.Errorf("group %d: %d missed and %d refused as superseded, expected %v", index, group.MissedCount, group.RefusedSupersededCount, expected)
+		}
 	}
 }

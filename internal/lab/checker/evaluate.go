@@ -197,7 +197,7 @@ func (e *evaluator) countPair(peerIndex int, o *obligation, group *GroupResult) 
 		OrderIndex: o.orderIndex, PeerIndex: peerIndex, EntryPeerIndex: e.Checker.orders[o.orderIndex].entry.peerIndex,
 		DueAt: verdict.last.Start, Deadline: verdict.last.deadline, IsDelivered: o.deliveredAt != scenario.Forever, IsMissed: verdict.isMissed,
 	}
-	if e.Checker.orders[o.orderIndex].isRefused {
+	if e.Checker.orders[o.orderIndex].isRefused && !e.isRefusable(o.orderIndex) {
 		pair.IsMissed, verdict.isBeyondPromise, verdict.isPending = true, true, false
 	}
 	e.pendingCount += countTrue(verdict.isPending)

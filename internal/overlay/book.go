@@ -18,6 +18,8 @@ const (
 	gossipQuota = 4
 	// sourceLocal marks entries that this peer has seen itself without choosing them: they share one quota.
 	sourceLocal = record.MaxSerial + 1
+	// unknownSerial is the serial number of a configured address before its first handshake.
+	unknownSerial = record.MaxSerial + 1
 	// maxFailureCount failures end the preference for a former neighbor.
 	maxFailureCount = 250
 )

@@ -179,10 +179,10 @@ func TestPeerReplacesSilentlyDeadNeighbors(t *testing.T) {
 func checkDeadNeighborReplacement(t *testing.T, s *scenario.Scenario) {
 	const cutTime = 5 * time.Second
 	// The run is deterministic, so a first run shows the neighbors of the second.
-	rehearsal, neighborGroups := startSimulation(t, s), []string{}
-	rehearsal.advanceTo(cutTime)
+	firstRun, neighborGroups := startSimulation(t, s), []string{}
+	firstRun.advanceTo(cutTime)
 	publisher := ""
-	for index, links := 1, rehearsal.listLinks(); index < len(s.Groups); index++ {
+	for index, links := 1, firstRun.listLinks(); index < len(s.Groups); index++ {
 		if links[[2]int{0, index}] {
 			neighborGroups = append(neighborGroups, s.Groups[index].Name)
 		} else {

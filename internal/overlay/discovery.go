@@ -156,7 +156,7 @@ func (o *Overlay) searchPeers(now time.Duration) {
 		return a.role == roleChosen && a.candidate.failureCount == 0 && !a.isOverdue()
 	})
 	if !isProgressing {
-		if state := o.selectInformant(); state != nil {
+		if state := o.selectGossipSource(); state != nil {
 			o.sendQuery(state, querySample)
 		}
 		if d.searchCount++; d.searchCount%2 == 0 || o.neighborCount == 0 {
@@ -173,9 +173,9 @@ func (o *Overlay) searchPeers(now time.Duration) {
 	o.wakeAt(d.searchAt)
 }
 
-// selectInformant returns a random neighbor, or nil. It prefers one that has offered orders, which an
+// selectGossipSource returns a random neighbor, or nil. It prefers one that has offered orders, which an
 // eclipse attacker does not do, and then one that this peer chose.
-func (o *Overlay) selectInformant() (best *linkState) {
+func (o *Overlay) selectGossipSource() (best *linkState) {
 	bestScore := -1.0
 	for _, state := range o.links.All() {
 		score := o.config.Random.Float64() + float64(2*encodeBool(o.quality.isUseful(state))+encodeBool(state.role != roleInbound))

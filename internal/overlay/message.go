@@ -148,6 +148,7 @@ func decodeAnswer(body []byte) (answer, error) {
 	return a, reader.Err()
 }
 
+// encodeBool returns 1 for true and 0 for false, for flags and for counting.
 func encodeBool(value bool) byte {
 	if value {
 		return 1

@@ -137,7 +137,6 @@ func (o *Overlay) SetBootstrap(now time.Duration, bootstrap, pinned []netip.Addr
 }
 
 // mergeConfigured returns one candidate for each distinct address, and reuses those in old.
-// The serial number of a configured address is unknown until its first handshake.
 func mergeConfigured(old []*candidate, addresses []netip.AddrPort) (merged []*candidate) {
 	for _, address := range addresses {
 		address = netip.AddrPortFrom(address.Addr().Unmap(), address.Port())
@@ -148,7 +147,7 @@ func mergeConfigured(old []*candidate, addresses []netip.AddrPort) (merged []*ca
 		if index := slices.IndexFunc(old, hasAddress); index >= 0 {
 			merged = append(merged, old[index])
 		} else {
-			merged = append(merged, &candidate{descriptor: descriptor{address: address, serial: sourceLocal}})
+			merged = append(merged, &candidate{descriptor: descriptor{address: address, serial: unknownSerial}})
 		}
 	}
 	return merged

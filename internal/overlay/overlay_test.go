@@ -164,18 +164,18 @@ func TestBanClosesLinkAndExpires(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, newScenario(10, newGroup("peer", 3, 1, cellularLink)))
 	f.runUntil(0)
-	judge, offender := f.nodes[1], f.nodes[2]
-	judge.Ban(f.getTime(), offender.device.Certificate)
-	judge.flush()
+	banning, banned := f.nodes[1], f.nodes[2]
+	banning.Ban(f.getTime(), banned.device.Certificate)
+	banning.flush()
 	for at := time.Second; at < banDuration; at *= 2 {
-		if f.runUntil(at); judge.endpoint.FindLink(offender.device.Certificate.Serial) != nil {
+		if f.runUntil(at); banning.endpoint.FindLink(banned.device.Certificate.Serial) != nil {
 			t.Fatalf("time %v: a link to the banned identity is open", at)
 		}
 	}
-	if judge.IsBanned(f.getTime(), f.nodes[0].device.Certificate) {
+	if banning.IsBanned(f.getTime(), f.nodes[0].device.Certificate) {
 		t.Error("another identity is banned")
 	}
-	if f.runUntil(banDuration); judge.IsBanned(f.getTime(), offender.device.Certificate) {
+	if f.runUntil(banDuration); banning.IsBanned(f.getTime(), banned.device.Certificate) {
 		t.Errorf("the ban lasts beyond %v", banDuration)
 	}
 }
@@ -213,7 +213,7 @@ func TestSilentLinksAreReplacedOnlyWhileFewLinksOffer(t *testing.T) {
 func TestFullRelayAdmitsOtherClassesAndRecommendedApplicants(t *testing.T) {
 	t.Parallel()
 	smallRelayLink := scenario.NewLink(minRelayKbit, 8000, 10)
-	f := newFleet(t, newScenario(120, newGroup("relay", 4, 1, smallRelayLink), newGroup("crowd", 40, 0, cellularLink, "symmetric")))
+	f := newFleet(t, newScenario(120, newGroup("relay", 4, 1, smallRelayLink), newGroup("applicant", 40, 0, cellularLink, "symmetric")))
 	f.runUntil(0)
 	// The relay that chose the most links itself does not consider relays scarce.
 	relay, now := slices.MaxFunc(f.listGroup("relay"), func(a, b *node) int { return len(a.chosen) - len(b.chosen) }), f.getTime()

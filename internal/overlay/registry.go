@@ -27,7 +27,7 @@ type registration struct {
 	descriptor
 	addedAt, refreshedAt time.Duration
 	weight               float32 // inbound limit
-	handoutCount         float32
+	sampleCount          float32
 }
 
 // registryList is the part of a registry that belongs to one stratum, in about the order of arrival.
@@ -107,7 +107,7 @@ func (r *registry) buildAnswer(now time.Duration, serial uint32, sizes stratumCo
 }
 
 // appendSample draws random entries, keeps the 2*size with the best affinity, and appends the half of those
-// that was handed out least. The last step spreads links over relays that joined early and late.
+// that was in the fewest samples. The last step spreads links over relays that joined early and late.
 func (r *registry) appendSample(sample []descriptor, now time.Duration, s stratum, serial uint32, size int) []descriptor {
 	type draw struct {
 		entry *registration
@@ -136,14 +136,14 @@ func (r *registry) appendSample(sample []descriptor, now time.Duration, s stratu
 		}
 	}
 	for index := range best {
-		best[index].score = float64(best[index].entry.handoutCount)
+		best[index].score = float64(best[index].entry.sampleCount)
 		if s == stratumHub {
 			best[index].score /= float64(best[index].entry.weight)
 		}
 	}
 	slices.SortStableFunc(best, func(a, b draw) int { return cmp.Compare(a.score, b.score) })
 	for _, d := range best[:min(size, len(best))] {
-		d.entry.handoutCount++
+		d.entry.sampleCount++
 		sample = append(sample, d.entry.descriptor)
 	}
 	return sample

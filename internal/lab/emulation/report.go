@@ -14,8 +14,12 @@ import (
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
 )
 
-// maxEmulatorLatenessMilliseconds is the 99th percentile above which the machine has slowed a run.
-const maxEmulatorLatenessMilliseconds = 10
+// Above either of these, the machine has slowed a run. The emulator has real-time priority and stays on time while
+// the peers wait for a CPU, and an order's load comes in a burst far above the mean.
+const (
+	maxEmulatorLatenessMilliseconds = 10
+	maxHostCPUPercent               = 50
+)
 
 // Seconds is a latency. It is infinite, which is null in JSON, for a delivery that never came.
 type Seconds float64
@@ -76,6 +80,7 @@ type Report struct {
 	ResidentMiB               Summary            `json:"peak_rss_mib"`
 	CPUPercent                Summary            `json:"cpu_percent_of_one_core"`
 
+	IsHostLimited    bool               `json:"host_limited"`
 	HostCPUPercent   float64            `json:"host_cpu_percent"`
 	EmulatorLateness map[string]float64 `json:"emulator_lateness_ms"`
 	EmulatorDrops    map[string]int64   `json:"emulator_drops"`
@@ -106,6 +111,7 @@ func (b *benchmark) buildReport(m measurements) *Report {
 		ResidentMiB:        summarize(m.residentMiB), CPUPercent: summarize(m.cpuPercent), HostCPUPercent: round(m.hostCPUPercent),
 		EmulatorLateness: m.traffic.Lateness, EmulatorDrops: m.traffic.Totals.Drops,
 	}
+	r.IsHostLimited = r.HostCPUPercent > maxHostCPUPercent || r.EmulatorLateness["p99"] > maxEmulatorLatenessMilliseconds || r.EmulatorDrops["tun_overflow"] > 0
 	var payloadBytes float64
 	for _, action := range b.plan.Actions {
 		if action.Type != scenario.ActionPublish {
@@ -181,8 +187,8 @@ func (r *Report) WriteTable(output io.Writer) error {
 	fmt.Fprintf(writer, "\nsent / payload\t%g\nidle\t%g B/s\n", r.SentPerPayloadByte, r.IdleBytesPerSecond)
 	fmt.Fprintf(writer, "peak RSS\t%g MiB (max %g)\nCPU\t%g%% of a core (max %g%%)\n", r.ResidentMiB.Mean, r.ResidentMiB.Max, r.CPUPercent.Mean, r.CPUPercent.Max)
 	fmt.Fprintf(writer, "host\t%g%% busy, emulator late by %.1f ms (p99)\n", r.HostCPUPercent, r.EmulatorLateness["p99"])
-	if r.EmulatorLateness["p99"] > maxEmulatorLatenessMilliseconds || r.EmulatorDrops["tun_overflow"] > 0 {
-		fmt.Fprintln(writer, "warning: the emulator fell behind, so the host limited this run")
+	if r.IsHostLimited {
+		fmt.Fprintln(writer, "warning: the host was too busy, so latencies are overstated; use an idle machine or a smaller --scale")
 	}
 	return writer.Flush()
 }

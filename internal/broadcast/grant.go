@@ -133,7 +133,7 @@ func (b *Broadcaster) getLossMargin(t *transfer) float64 {
 func (b *Broadcaster) computeWindow(t *transfer, best *neighbor, lossRate float64) int {
 	windowTime := b.getRoundTrip(best) + downlinkQueueTarget
 	if isFrugal(b.config.Link) { // jitter is large on such links, and grantPaced keeps their queue short
-		windowTime *= 2
+		windowTime *= 3
 	}
 	return max(int(float64(windowTime)/float64(b.getPieceTime(t))/(1-lossRate)), minWindowCount)
 }
@@ -260,5 +260,5 @@ func (b *Broadcaster) awaitGrants(now time.Duration, t *transfer, s *source, que
 	}
 	serviceTime := max(time.Duration(queuedCount)*b.getPieceTime(t),
 		link.ComputeTransmitTime(s.getAwaitedCount()*t.getPieceSize(), s.neighbor.class.UplinkKbit))
-	s.expiries = append(s.expiries, expiry{s.grantedCount, now + wait, now + wait + serviceTime})
+	s.expiries = append(s.expiries, expiry{s.grantedCount, now, now + wait, now + wait + serviceTime})
 }

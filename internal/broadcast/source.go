@@ -77,7 +77,7 @@ type source struct {
 type expiry struct {
 	grantedCount int
 	// firstPieceAt is when its first piece is due, and lastPieceAt its last.
-	firstPieceAt, lastPieceAt time.Duration
+	grantedAt, firstPieceAt, lastPieceAt time.Duration
 }
 
 func (s *source) getOutstandingCount() int { return s.grantedCount - s.settledCount }
@@ -100,6 +100,23 @@ func (s *source) recordArrival(sequence int, reliable bool) {
 	for len(s.expiries) > 0 && s.expiries[0].grantedCount <= s.settledCount {
 		s.expiries = s.expiries[1:]
 		s.neighbor.updateReliability(1)
+	}
+}
+
+// findGrantTime returns when the piece with the given sequence number was granted, or 0 if that grant has expired.
+func (s *source) findGrantTime(sequence int) time.Duration {
+	for _, next := range s.expiries {
+		if sequence >= s.expiredCount && sequence < next.grantedCount {
+			return next.grantedAt
+		}
+	}
+	return 0
+}
+
+// settleGrantsBefore gives up the pieces that were granted before a piece of another order that has arrived.
+func (s *source) settleGrantsBefore(grantedAt time.Duration) {
+	for ; len(s.expiries) > 0 && s.expiries[0].grantedAt < grantedAt; s.expiries = s.expiries[1:] {
+		s.settledCount = s.expiries[0].grantedCount
 	}
 }
 
@@ -131,6 +148,7 @@ func (n *neighbor) getWeight() float64 {
 	return weight
 }
 
+// getWeight also spreads grants over equal sources, so that the failure of one leaves the downlink busy.
 func (s *source) getWeight() float64 {
-	return s.neighbor.getWeight() / float64(1+s.getOverdueCount())
+	return s.neighbor.getWeight() / (float64(1+s.getOverdueCount()) + float64(s.getAwaitedCount())/10)
 }

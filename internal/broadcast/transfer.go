@@ -144,6 +144,13 @@ func (b *Broadcaster) handlePiece(now time.Duration, n *neighbor, prefix uint64,
 		t.fetch.held.Add(index)
 		t.activeAt, b.lastPieceAt, t.fetch.stalled = now, now, false
 	}
+	if !t.isSentReliably(n) {
+		for _, other := range b.fetches {
+			if other != t && other.fetch != nil && other.fetch.findSource(n) != nil && !other.isSentReliably(n) {
+				other.fetch.findSource(n).settleGrantsBefore(s.findGrantTime(sequence))
+			}
+		}
+	}
 	s.recordArrival(sequence, t.isSentReliably(n))
 	b.grantAt = now
 	if t.getMissingCount() == 0 {

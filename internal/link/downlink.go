@@ -8,10 +8,10 @@ import (
 )
 
 const (
-	// A downlink counts as overloaded above these shares of its nominal rate. Bulk data may use nearly all of it,
+	// A downlink counts as overloaded above these shares of its nominal rate. Bulk data may use all of it,
 	// because nothing urgent depends on the queue staying short once the urgent traffic has its headroom.
 	urgentUtilization = 0.95
-	bulkUtilization   = 0.98
+	bulkUtilization   = 1.0
 	// maxDownlinkBacklog bounds how long a past overload is remembered.
 	maxDownlinkBacklog = 6 * time.Second
 )

@@ -3,12 +3,14 @@ package hostile
 import (
 	"encoding/binary"
 	"math"
+	"math/rand/v2"
 
 	"marrowbasin.example/quorumcast/internal/broadcast"
 	"marrowbasin.example/quorumcast/internal/lab/workload"
 	"marrowbasin.example/quorumcast/internal/link"
 	"marrowbasin.example/quorumcast/internal/reconcile"
 	"marrowbasin.example/quorumcast/internal/wire"
+	"marrowbasin.example/quorumcast/record"
 )
 
 // BuildPush returns the message that pushes an envelope without an out-of-line body.
@@ -19,6 +21,13 @@ func BuildPush(envelope []byte) link.Message {
 // buildAnnouncement claims to hold all of an order.
 func buildAnnouncement(order *workload.Order) link.Message {
 	return link.Message{Kind: broadcast.KindAnnounce, Priority: link.PriorityOrder, Body: binary.BigEndian.AppendUint64(nil, order.ID.Prefix())}
+}
+
+// buildForgedPiece returns a piece of zeros with the right length, for a random shard of a real order.
+func buildForgedPiece(order *record.VerifiedOrder, random *rand.Rand) link.Message {
+	body := order.Header().Body
+	header := append(binary.BigEndian.AppendUint64(nil, order.ID().Prefix()), byte(random.IntN(body.ShardCount())), 0)
+	return link.Message{Kind: broadcast.KindPiece, Body: header, Tail: make([]byte, body.ShardLength()+body.ProofLength())}
 }
 
 // buildFullGrant asks for as many pieces of a live order as the format can express.

@@ -29,6 +29,14 @@ type dialPolicy struct {
 	acceptsVisits bool
 }
 
+// estimateDialRate returns the dials a second. With a lifetime, each link takes a refused dial and a successful one.
+func (p dialPolicy) estimateDialRate() float64 {
+	if p.lifetime > 0 {
+		return 2 * float64(p.linkLimit) / p.lifetime.Seconds()
+	}
+	return 1 / dialInterval.Seconds()
+}
+
 // dialer opens links to victims.
 type dialer struct {
 	dialPolicy

@@ -19,11 +19,14 @@ type eclipse struct{ drop }
 
 func newEclipse(a *attacker) *eclipse {
 	a.startsEarly = true
-	a.dialer = dialer{dialPolicy: eclipseDialing, isVictim: func(group *scenario.Group) bool {
-		isRelay := overlay.IsRelay(record.LinkClass{UplinkKbit: group.Link.UpKbit, Metered: group.Metered})
-		return group.IsHonest() && !group.NAT && (isRelay || group.Name == a.group.Target)
-	}}
+	a.dialer = dialer{dialPolicy: eclipseDialing, isVictim: func(group *scenario.Group) bool { return !group.NAT && isEclipseVictim(a.group, group) }}
 	return &eclipse{drop{a}}
+}
+
+// isEclipseVictim reports whether the peers of hostile try to fill the slots of group.
+func isEclipseVictim(hostile, group *scenario.Group) bool {
+	isPublicRelay := !group.NAT && overlay.IsRelay(record.LinkClass{UplinkKbit: group.Link.UpKbit, Metered: group.Metered})
+	return group.IsHonest() && (isPublicRelay || group.Name == hostile.Target)
 }
 
 func (e *eclipse) handleLinkUp(_ time.Duration, state *linkState) {

@@ -98,9 +98,14 @@ func (v *fleetView) drawPeer(isIncluded func(*scenario.Group) bool) (peerIndex i
 	return v.selectPeer(isIncluded, int(v.random.Int32()))
 }
 
-// countAttackers returns the expected number of hostile peers that dial one peer of victim in each dialInterval,
-// and the expected number that send it messages at one time, as its neighbors or on links of their own.
-func (v *fleetView) countAttackers(victim *scenario.Group) (dialerCount, senderCount float64) {
+// exposure is the expected attention that one victim gets if no cap applies.
+type exposure struct {
+	dialRate float64 // dials a second
+	// The attackers that send it messages at one time, on links that they dialed and on all others.
+	dialedSenderCount, otherSenderCount float64
+}
+
+func (v *fleetView) estimateExposure(victim *scenario.Group) (e exposure) {
 	for index := range v.plan.Scenario.Groups {
 		hostile := &v.plan.Scenario.Groups[index]
 		if hostile.IsHonest() || !isTargetOf(hostile, victim) {
@@ -110,35 +115,38 @@ func (v *fleetView) countAttackers(victim *scenario.Group) (dialerCount, senderC
 		selection := 1 / float64(v.countPeers(func(group *scenario.Group) bool {
 			return isTargetOf(hostile, group) && (!group.NAT || victim.NAT)
 		}))
-		count, adjacency := float64(hostile.Count), typicalNeighborCount/float64(len(v.plan.Peers))
+		count, policy := float64(hostile.Count), floodDialing
 		switch hostile.Behavior {
 		case scenario.BehaviorDrop, scenario.BehaviorStall:
+			continue
 		case scenario.BehaviorOutsider: // Its handshakes share the budget of its other packets.
-			senderCount += count * min(outsiderVictimCount*selection, 1)
+			e.otherSenderCount += count * min(outsiderVictimCount*selection, 1)
+			continue
 		case scenario.BehaviorEclipse:
-			dialerCount += count * selection
+			if isEclipseVictim(hostile, victim) {
+				e.dialRate += count * selection * eclipseDialing.estimateDialRate()
+			}
+			continue
 		case scenario.BehaviorForge:
-			dialerCount += count * selection
-			senderCount += count * min(float64(forgeDialing.linkLimit)*selection+adjacency, 1)
-		default:
-			dialerCount += count * selection
-			senderCount += count * min(float64(floodDialing.linkLimit)*selection+adjacency, 1)
+			policy = forgeDialing
+		}
+		neighborShare := min(typicalNeighborCount/float64(len(v.plan.Peers)), 1)
+		e.otherSenderCount += count * neighborShare
+		if !victim.NAT || hostile.Target != "" { // Only a named target is reached through its NAT.
+			e.dialRate += count * selection * policy.estimateDialRate()
+			e.dialedSenderCount += count * min(float64(policy.linkLimit)*selection, 1-neighborShare)
 		}
 	}
-	return dialerCount, senderCount
+	return e
 }
 
 // divideCap divides the format's cap for one peer of victim among its attackers. It returns the probability
 // with which a dial may go ahead, and the bytes a second for one attacker's messages. Dials get at most half.
 func (v *fleetView) divideCap(victim *scenario.Group) (dialProbability, messageRate float64) {
-	capRate := maxDownlinkShare * link.ConvertToBytesPerSecond(victim.Link.DownKbit)
-	dialerCount, senderCount := v.countAttackers(victim)
-	desiredDialRate := dialerCount * dialCost / dialInterval.Seconds()
-	dialRate := min(desiredDialRate, capRate/2)
-	if desiredDialRate > 0 {
-		dialProbability = dialRate / desiredDialRate
-	}
-	return dialProbability, (capRate - dialRate) / max(senderCount, 1)
+	capRate, e := maxDownlinkShare*link.ConvertToBytesPerSecond(victim.Link.DownKbit), v.estimateExposure(victim)
+	dialProbability = min(1, capRate/2/max(e.dialRate*dialCost, 1))
+	senderCount := e.otherSenderCount + dialProbability*e.dialedSenderCount
+	return dialProbability, (capRate - dialProbability*e.dialRate*dialCost) / max(senderCount, 1)
 }
 
 // newVictimBudget returns the unrequested bytes that this attacker may send on one link to a peer of victim.

@@ -88,6 +88,9 @@ func (f *forge) sendForgery(now time.Duration, state *linkState) bool {
 	switch {
 	case state == f.kept:
 	case age < inFlightTime:
+		if model.Header().Body != nil && f.random.IntN(2) == 0 {
+			return f.sendUnrequested(now, state, buildForgedPiece(model, f.random))
+		}
 		kind = Forgery(f.random.IntN(ProvableForgeryCount))
 	default: // A copy of an order that the victim holds would cost it nothing.
 		kind = Forgery(f.random.IntN(int(ForgeryTampered) + 1))

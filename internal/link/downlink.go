@@ -12,15 +12,21 @@ const (
 	// because nothing urgent depends on the queue staying short once the urgent traffic has its headroom.
 	urgentUtilization = 0.95
 	bulkUtilization   = 1.0
+	// busyUtilization is above what a flood or a trickle of pieces from hostile neighbors uses.
+	busyUtilization = 0.25
 	// maxDownlinkBacklog bounds how long a past overload is remembered.
 	maxDownlinkBacklog = 6 * time.Second
 )
 
 // downlinkMeter models the queue that all neighbors share, from the packets that arrive.
-type downlinkMeter struct{ urgent, bulk wire.Budget }
+type downlinkMeter struct{ urgent, bulk, busy wire.Budget }
 
 func newDownlinkMeter(class record.LinkClass) downlinkMeter {
-	return downlinkMeter{newPacer(class.DownlinkKbit*urgentUtilization, class.MTU), newPacer(class.DownlinkKbit*bulkUtilization, class.MTU)}
+	return downlinkMeter{
+		urgent: newPacer(class.DownlinkKbit*urgentUtilization, class.MTU),
+		bulk:   newPacer(class.DownlinkKbit*bulkUtilization, class.MTU),
+		busy:   newPacer(class.DownlinkKbit*busyUtilization, class.MTU),
+	}
 }
 
 func (e *Endpoint) chargeDownlink(budget *wire.Budget, size int) {
@@ -40,3 +46,6 @@ func (e *Endpoint) DownlinkBacklog(priority Priority) time.Duration {
 	}
 	return e.downlink.bulk.ReadyAt(e.now, 0) - e.now
 }
+
+// IsDownlinkBusy reports whether packets have lately arrived at more than busyUtilization of the nominal rate.
+func (e *Endpoint) IsDownlinkBusy() bool { return e.downlink.busy.Available(e.now) < 0 }

@@ -101,6 +101,7 @@ func (e *Endpoint) HandleDatagram(now time.Duration, from netip.AddrPort, datagr
 	size := len(datagram) + getHeaderSize(from)
 	e.chargeDownlink(&e.downlink.urgent, size)
 	e.chargeDownlink(&e.downlink.bulk, size)
+	e.chargeDownlink(&e.downlink.busy, size)
 	e.sessions.HandleDatagram(now, from, datagram)
 }
 

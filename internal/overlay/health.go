@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"cmp"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/link"
@@ -62,18 +63,28 @@ func (h *health) hasRecentlyProbedAll(now time.Duration) bool {
 	return now < h.probedAllAt+probeInterval
 }
 
+// findLastHeard returns when a neighbor was last heard. If some have lately offered orders, only they count:
+// otherwise a dropper on no side of a partition would hide the loss of every honest link.
+func (o *Overlay) findLastHeard() time.Duration {
+	var anyHeard, usefulHeard time.Duration
+	for l, state := range o.links.All() {
+		if state.role.isNeighbor() {
+			anyHeard = max(anyHeard, l.LastHeard())
+			if o.quality.isUseful(state) {
+				usefulHeard = max(usefulHeard, l.LastHeard())
+			}
+		}
+	}
+	return cmp.Or(usefulHeard, anyHeard)
+}
+
 // checkHealth probes more and more links while none answers.
 func (o *Overlay) checkHealth(now time.Duration) {
 	h := &o.health
 	if h.stage == stageProbedAll {
 		o.markSuspects(now)
 	}
-	var lastHeard time.Duration
-	for l, state := range o.links.All() {
-		if state.role.isNeighbor() {
-			lastHeard = max(lastHeard, l.LastHeard())
-		}
-	}
+	lastHeard := o.findLastHeard()
 	if h.stage != stageIdle && lastHeard >= h.startedAt {
 		h.stage = stageIdle
 	}
@@ -103,7 +114,7 @@ func (o *Overlay) probeRandomNeighbors(count int) {
 		bestScore := -1.0
 		for l, state := range o.links.All() {
 			class := l.Certificate().Link
-			score := o.config.Random.Float64() + float64(encodeBool(!class.NAT)+encodeBool(IsRelay(class))+2*encodeBool(l.IsResponsive()))
+			score := o.config.Random.Float64() + float64(encodeBool(!class.NAT)+encodeBool(IsRelay(class))+2*encodeBool(l.IsResponsive())+3*encodeBool(o.quality.isUseful(state)))
 			if state.role.isNeighbor() && score > bestScore {
 				selected, bestScore = l, score
 			}

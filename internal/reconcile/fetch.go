@@ -231,7 +231,8 @@ func (pass *round) isLeftToBroadcast(order *missingOrder) bool {
 		}
 	}
 	// While other live bodies fill the downlink, a second fetch gains nothing, even if the first has stalled.
-	isQueued := order.liveUntil != 0 && pass.isYielding && classifySize(order.PayloadSize) != sizeSmall
+	// A backlog alone does not show that: neighbors that stall keep it high on an idle downlink.
+	isQueued := order.liveUntil != 0 && pass.isYielding && pass.config.Endpoint.IsDownlinkBusy() && classifySize(order.PayloadSize) != sizeSmall
 	pass.missing.setDeferred(order, isQueued || isLive && pass.now < order.liveUntil)
 	if order.isDeferred {
 		pass.wakeAt(pass.now + 4*pollInterval)

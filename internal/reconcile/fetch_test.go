@@ -82,6 +82,17 @@ func TestLiveOrderIsLeftToBroadcastForABoundedTime(t *testing.T) {
 	receiver.waitForOrders(len(orders), 10*time.Second)
 }
 
+// Neighbors that send one piece every few seconds kept a live fetch from counting as stalled, and its backlog
+// made catch-up defer the same order without end, although an honest partner held it.
+func TestTrickledLiveBodyIsFetchedByCatchUp(t *testing.T) {
+	f, orders := newFleet(t, 1), newOrders(1, testnetwork.Epoch, 1, record.MaxPayloadSize)
+	receiver := f.addNode(record.LinkClass{UplinkKbit: 200, DownlinkKbit: 300, MTU: 1280}, nil)
+	receiver.config.IsLive = func(uint64) bool { return true }
+	receiver.config.LiveBacklog = func() int { return record.MaxPayloadSize }
+	receiver.dial(f.addNode(cellular, orders))
+	receiver.waitForOrders(1, 30*time.Second)
+}
+
 func TestCatchUpYieldsToLiveBodies(t *testing.T) {
 	orders := newOrders(30, testnetwork.Epoch, 1, 8000)
 	measure := func(liveBacklog int) time.Duration {

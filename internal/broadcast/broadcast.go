@@ -65,12 +65,13 @@ type Broadcaster struct {
 	missing       map[uint64]*missingOrder
 	transfers     []*transfer // oldest first
 	fetches       []*transfer // storage for getFetches
+	awaitingSeal  []ledger.Write
 
 	orderCount                 int // since the subscriptions were last reviewed
 	subscriptionVersion        uint64
 	lastPieceAt, bestRoundTrip time.Duration
 
-	reviewAt, requestAt, grantAt, releaseAt time.Duration
+	reviewAt, requestAt, grantAt, releaseAt, retrySealAt time.Duration
 }
 
 // New returns a Broadcaster without neighbors.
@@ -84,7 +85,7 @@ func New(config Config) *Broadcaster {
 	b := &Broadcaster{
 		config: config, pushBudget: newPushBudget(config.Link), requestBudget: newRequestBudget(config.Link),
 		encodeBudget: newEncodeBudget(config.PublicKeyCost),
-		reviewAt:     wire.Never, requestAt: wire.Never, grantAt: wire.Never, releaseAt: wire.Never,
+		reviewAt:     wire.Never, requestAt: wire.Never, grantAt: wire.Never, releaseAt: wire.Never, retrySealAt: wire.Never,
 	}
 	config.Ledger.Subscribe(b.handleAccepted)
 	return b
@@ -169,6 +170,9 @@ func (b *Broadcaster) HandleMessage(now time.Duration, l *link.Link, kind wire.K
 
 // HandleTimer runs the timers that are due.
 func (b *Broadcaster) HandleTimer(now time.Duration) {
+	if now >= b.retrySealAt {
+		b.retryAwaitingSeal(now)
+	}
 	if now >= b.reviewAt {
 		b.reviewSubscriptions()
 	}
@@ -185,7 +189,7 @@ func (b *Broadcaster) HandleTimer(now time.Duration) {
 
 // NextDeadline returns the time at which to call HandleTimer.
 func (b *Broadcaster) NextDeadline() time.Duration {
-	return min(b.reviewAt, b.requestAt, b.grantAt, b.releaseAt)
+	return min(b.reviewAt, b.requestAt, b.grantAt, b.releaseAt, b.retrySealAt)
 }
 
 // IsLive reports whether the order with the given ID prefix is being fetched with a prospect of success.

@@ -170,7 +170,7 @@ func (b *Broadcaster) handlePiece(now time.Duration, n *neighbor, prefix uint64,
 func (b *Broadcaster) acceptBody(now time.Duration, t *transfer) {
 	payload, err := b.config.DecodePayload(t.body, t.pieces)
 	if err == nil {
-		err = b.config.Ledger.Accept(now, ledger.Write{Order: t.order, Payload: payload, Origin: ledger.OriginLive})
+		err = b.acceptOrAwaitSeal(now, ledger.Write{Order: t.order, Payload: payload, Origin: ledger.OriginLive})
 	}
 	if err != nil {
 		b.removeTransfer(t)

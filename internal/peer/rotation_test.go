@@ -191,3 +191,24 @@ func TestOrderThatFollowsARotationNeedsNoReconciliation(t *testing.T) {
 	f.requirePublication(entry, order.File, nil)
 	f.requireDelivery(order, liveDeadline, relay, last)
 }
+
+// A rotation that overtook a body made the peer discard the complete body while the seal page was on its way.
+func TestCompleteBodyWaitsForItsSealPage(t *testing.T) {
+	f := newTestFleet(t, 1)
+	publisher := f.addPeer(wiredClass)
+	receiver := f.addPeer(record.LinkClass{UplinkKbit: 100, DownlinkKbit: 100, MTU: 1280}, publisher)
+	f.settle()
+	pagesAllowedAt := f.Now() + 20*time.Second
+	receiver.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool {
+		return kind.Protocol() != wire.KindReconcile && (kind != chainsync.KindPages || f.Now() >= pagesAllowedAt)
+	}
+	order := f.newOrder(record.MaxPayloadSize)
+	f.requirePublication(publisher, order.File, nil)
+	f.Run(2 * time.Second)
+	f.rotateAt(publisher, order)
+	f.Run(pagesAllowedAt - f.Now())
+	if receiver.ledger.Contains(order.ID) {
+		t.Fatal("the order was accepted before its seal page arrived")
+	}
+	f.requireDelivery(order, 2*time.Minute, receiver)
+}

@@ -1,0 +1,38 @@
+package broadcast
+
+import (
+	"errors"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/chainsync"
+	"marrowbasin.example/quorumcast/internal/ledger"
+	"marrowbasin.example/quorumcast/internal/wire"
+)
+
+// maxAwaitingSealCount limits the complete bodies that wait for a seal page. Reconciliation fetches further ones again.
+const maxAwaitingSealCount = 8
+
+// acceptOrAwaitSeal returns the error of Ledger.Accept. If a rotation has overtaken the body and its seal page
+// is still being fetched, the body is kept for HandleSealChanged.
+func (b *Broadcaster) acceptOrAwaitSeal(now time.Duration, write ledger.Write) error {
+	err := b.config.Ledger.Accept(now, write)
+	if errors.Is(err, chainsync.ErrSealPending) && len(b.awaitingSeal) < maxAwaitingSealCount {
+		b.awaitingSeal = append(b.awaitingSeal, write)
+	}
+	return err
+}
+
+// HandleSealChanged schedules another attempt to accept the bodies that wait for a seal page.
+func (b *Broadcaster) HandleSealChanged(now time.Duration) {
+	if len(b.awaitingSeal) > 0 {
+		b.retrySealAt = now
+	}
+}
+
+func (b *Broadcaster) retryAwaitingSeal(now time.Duration) {
+	writes := b.awaitingSeal
+	b.awaitingSeal, b.retrySealAt = nil, wire.Never
+	for _, write := range writes {
+		_ = b.acceptOrAwaitSeal(now, write) // An order that is refused or already held needs nothing more.
+	}
+}

@@ -41,7 +41,10 @@ func (e *Envelope) Encode() []byte { return e.encoded }
 
 // VerifiedOrder is an order whose signatures met its generation's threshold.
 // Only a Chain returns a non-zero value.
-type VerifiedOrder struct{ envelope *Envelope }
+type VerifiedOrder struct {
+	envelope *Envelope
+	signers  *Generation
+}
 
 // ID returns the order ID.
 func (o *VerifiedOrder) ID() OrderID { return o.envelope.id }
@@ -68,7 +71,13 @@ func (c *Chain) VerifyEnvelope(envelope *Envelope, verify SignatureVerifier) (*V
 	if err != nil {
 		return nil, fmt.Errorf("verify order %s: %w", envelope.id, err)
 	}
-	return &VerifiedOrder{envelope}, nil
+	return &VerifiedOrder{envelope, generation}, nil
+}
+
+// ContainsSigners reports whether the generation that signed order is in c. It is not if the order was
+// verified on another branch.
+func (c *Chain) ContainsSigners(order *VerifiedOrder) bool {
+	return c.Contains(order.signers.Number, order.signers.Hash)
 }
 
 // ListSigners returns the administrators that the envelope's signatures name, without verifying them.

@@ -247,5 +247,5 @@ func (c *Chain) VerifyOrderFile(file *File, verify SignatureVerifier) (*Verified
 	if err != nil {
 		return nil, err
 	}
-	return &VerifiedOrder{envelope}, nil
+	return &VerifiedOrder{envelope, c.At(envelope.header.Generation)}, nil
 }

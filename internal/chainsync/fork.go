@@ -94,6 +94,9 @@ func (s *Synchronizer) Pin(now time.Duration, chain *record.Chain) error {
 	return nil
 }
 
+// IsPinned reports whether an operator has ever pinned a chain, so that the log may hold orders of another branch.
+func (s *Synchronizer) IsPinned() bool { return s.forks.pinnedGeneration > 0 }
+
 func (s *Synchronizer) saveForkState() {
 	s.saver.add(save{name: forkStateName, encode: func() []byte {
 		encoded := binary.BigEndian.AppendUint32(nil, s.forks.pinnedGeneration)

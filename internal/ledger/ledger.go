@@ -28,6 +28,8 @@ var (
 	ErrTooOld = errors.New("order is older than the retention window")
 	// ErrNotSealed matches every refusal by Authority.CheckSealed.
 	ErrNotSealed = errors.New("order of a superseded generation is not sealed")
+	// ErrAbandonedBranch means that the order was verified on a branch that the peer has since left.
+	ErrAbandonedBranch = errors.New("order is signed by a generation that is not in the pinned chain")
 	// ErrWriteBacklog means that too many accepted orders are waiting for the disk.
 	ErrWriteBacklog = errors.New("too many orders are waiting to be written")
 	// ErrNotHeld means that the order is not in the index.
@@ -63,10 +65,12 @@ type Config struct {
 	VerifySignature record.SignatureVerifier // nil is the standard verifier
 	Intern          func([]byte) []byte      // returns an immutable copy; nil is bytes.Clone
 
+	// IsPinned, if set, reports whether the peer may ever have changed branch. Load then verifies each order.
+	IsPinned func() bool
 	// OnAccepted, if set, is called once for each accepted order.
 	OnAccepted func(now time.Duration, write Write)
 	// OnRevoked, if set, is called when an accepted order is dropped before its write, because a rotation
-	// that arrived meanwhile does not seal it.
+	// that arrived meanwhile does not seal it, or the peer has left its branch.
 	OnRevoked func(id record.OrderID, cause error)
 }
 
@@ -152,7 +156,10 @@ func (l *Ledger) Verify(encodedEnvelope []byte) (*record.VerifiedOrder, record.O
 		return nil, id, record.ErrUnknownGeneration // without formatting, since a flood of these causes no ban
 	}
 	if index := l.findRemembered(id); index >= 0 {
-		return l.remembered[index], id, nil
+		if chain.ContainsSigners(l.remembered[index]) {
+			return l.remembered[index], id, nil
+		}
+		l.remembered = slices.Delete(l.remembered, index, index+1)
 	}
 	if envelope, err = record.DecodeEnvelope(chain.NetworkID(), l.Intern(encodedEnvelope)); err != nil {
 		return nil, id, err
@@ -215,6 +222,9 @@ func (l *Ledger) Accept(now time.Duration, write Write) error {
 	if err := l.checkAdmissible(write.Order.Envelope()); err != nil {
 		return err
 	}
+	if !l.Chain().ContainsSigners(write.Order) {
+		return ErrAbandonedBranch
+	}
 	header := write.Order.Header()
 	if header.Body == nil && write.Payload == nil {
 		write.Payload = header.InlinePayload
@@ -261,10 +271,23 @@ func (l *Ledger) Load(id record.OrderID) (envelope, payload []byte, err error) {
 		}
 		return nil, nil, fmt.Errorf("load order %s: %w", id, err)
 	}
+	if l.config.IsPinned != nil && l.config.IsPinned() && !l.isSignedInChain(envelope) {
+		// Neighbors would ban this peer for the order. It stays held, but is no longer offered.
+		l.MarkPruned([]record.OrderID{id})
+		return nil, nil, fmt.Errorf("load order %s: %w", id, ErrAbandonedBranch)
+	}
 	if entry.PayloadSize <= record.MaxInlinePayloadSize {
 		payload = nil
 	}
 	return envelope, payload, nil
+}
+
+func (l *Ledger) isSignedInChain(encodedEnvelope []byte) bool {
+	envelope, err := record.DecodeEnvelope(l.Chain().NetworkID(), encodedEnvelope)
+	if err == nil {
+		_, err = l.Chain().VerifyEnvelope(envelope, l.config.VerifySignature)
+	}
+	return err == nil
 }
 
 // MarkPruned records that the bodies of ids have been deleted. The orders stay held, so they are neither

@@ -81,8 +81,8 @@ func (q *writeQueue) remove(write Write) {
 }
 
 // TakeWrites returns the orders that the driver must now append and sync, and then report to HandleWritten.
-// It returns none while delivery is held or a failed write waits for its retry. Seals are checked once
-// more, because the chain may have grown since Accept.
+// It returns none while delivery is held or a failed write waits for its retry. Seals and signers are checked
+// once more, because the chain may have grown or changed branch since Accept.
 func (l *Ledger) TakeWrites() []Write {
 	queue := &l.writes
 	if len(queue.queued) == 0 || queue.retryAt != wire.Never || l.config.Authority.IsDeliveryHeld() {
@@ -93,7 +93,11 @@ func (l *Ledger) TakeWrites() []Write {
 	writes := make([]Write, 0, len(ids))
 	for _, id := range ids {
 		write := queue.unwritten[id]
-		if err := l.config.Authority.CheckSealed(write.Order.Envelope()); err != nil {
+		err := ErrAbandonedBranch
+		if l.Chain().ContainsSigners(write.Order) {
+			err = l.config.Authority.CheckSealed(write.Order.Envelope())
+		}
+		if err != nil {
 			l.revoke(write, err)
 			continue
 		}

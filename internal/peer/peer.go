@@ -113,7 +113,7 @@ func New(now time.Duration, config Config) (*Peer, error) {
 	p.ledger = ledger.New(ledger.Config{
 		Index: config.Index, Archive: config.Archive, Authority: p.chain, Logger: config.Logger,
 		VerifySignature: config.VerifySignature, Intern: config.Intern,
-		OnAccepted: p.handleAccepted, OnRevoked: p.finishPublications,
+		IsPinned: p.chain.IsPinned, OnAccepted: p.handleAccepted, OnRevoked: p.finishPublications,
 	})
 	p.broadcaster = broadcast.New(broadcast.Config{
 		Endpoint: p.endpoint, Ledger: p.ledger, Link: config.Link, Random: random, PublicKeyCost: config.PublicKeyCost,

@@ -1,0 +1,76 @@
+package peer
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/ledger"
+	"marrowbasin.example/quorumcast/internal/testnetwork"
+)
+
+// addMisledPeer returns a peer that follows a rotation of leaked keys, and the keys of that branch.
+// Afterwards f.keys is the true branch.
+func (f *testFleet) addMisledPeer() (*testPeer, *testnetwork.Network) {
+	misled := f.addPeer(wiredClass)
+	falseKeys, falseRotation := f.keys.Rotate(testnetwork.RotationOptions{Branch: "false"})
+	f.requirePublication(misled, falseRotation, nil)
+	f.keys, _ = f.keys.Rotate(testnetwork.RotationOptions{})
+	return misled, falseKeys
+}
+
+func (f *testFleet) pinTrueChain(p *testPeer) {
+	f.t.Helper()
+	p.Pin(f.Now(), 2, f.keys.Chain)
+	p.Flush(f.Now())
+	if p.Chain().HeadHash() != f.keys.Chain.HeadHash() {
+		f.t.Fatalf("head %s after the pin, expected %s", p.Chain().HeadHash(), f.keys.Chain.HeadHash())
+	}
+}
+
+// Known failure: an attacker withholds the body of a verified header until the operator has left its branch.
+func TestHeaderVerifiedBeforeAPinIsNotDeliveredAfterIt(t *testing.T) {
+	f := newTestFleet(t, 1)
+	misled, falseKeys := f.addMisledPeer()
+	forged := falseKeys.NewOrder("intake/14", testnetwork.Epoch, make([]byte, 5000))
+	header, _, err := misled.ledger.Verify(forged.Envelope)
+	if err != nil {
+		t.Fatal(err)
+	}
+	f.pinTrueChain(misled)
+	if _, _, err := misled.ledger.Verify(forged.Envelope); err == nil {
+		t.Error("the envelope of the abandoned branch is still accepted as verified")
+	}
+	err = misled.ledger.Accept(f.Now(), ledger.Write{Order: header, Payload: forged.Payload, Origin: ledger.OriginLive})
+	if f.settle(); err == nil || len(misled.deliveries) > 0 {
+		t.Errorf("error %v and %d deliveries, expected a refusal and 0", err, len(misled.deliveries))
+	}
+}
+
+func TestOrderQueuedBeforeAPinIsNotDeliveredAfterIt(t *testing.T) {
+	f := newTestFleet(t, 1)
+	misled, falseKeys := f.addMisledPeer()
+	misled.Publish(f.Now(), 1, falseKeys.NewOrder("intake/14", testnetwork.Epoch, []byte("open")).File)
+	f.pinTrueChain(misled)
+	if f.settle(); len(misled.deliveries) > 0 {
+		t.Errorf("%d deliveries, expected 0", len(misled.deliveries))
+	}
+}
+
+// Known failure: a repaired peer serves what it delivered on the abandoned branch, so every neighbor bans it.
+func TestPinnedPeerIsNotBannedForOrdersOfTheAbandonedBranch(t *testing.T) {
+	f := newTestFleet(t, 1)
+	misled, falseKeys := f.addMisledPeer()
+	forged := falseKeys.NewOrder("intake/14", testnetwork.Epoch, []byte("open"))
+	f.requirePublication(misled, forged.File, nil)
+	f.pinTrueChain(misled)
+	honest := f.addPeer(wiredClass)
+	f.restart(misled, honest)
+	f.Run(5 * time.Minute)
+	if len(honest.banned) > 0 || slices.Contains(honest.deliveries, forged.ID) {
+		t.Errorf("bans %v and deliveries %v at the honest peer, expected none", honest.banned, honest.deliveries)
+	}
+	order := f.newOrder(100)
+	f.requirePublication(honest, order.File, nil)
+	f.requireDelivery(order, liveDeadline, misled)
+}

@@ -107,13 +107,14 @@ func TestConsumerSurvivesWipedLog(t *testing.T) {
 	d.expectPayloads("valve", "c")
 }
 
-func TestOrderUnreadInBackupIsMarkedAsRetry(t *testing.T) {
+// Known failure: a consumer was behind when the backup was made, so after the restore it repeats old commands.
+func TestOrdersUnreadInBackupAreRecoveredBacklog(t *testing.T) {
 	d := newSynchronizedDevice(t)
 	d.openConsumer("valve", client.ConsumerOptions{})
-	d.deliverOrders(newOrder("siren", record.Header{OneShot: true}))
+	d.deliverOrders(newOrder("siren", record.Header{OneShot: true}), newOrder("open", record.Header{Subject: "intake"}), newOrder("pump", record.Header{}))
 	backup := t.TempDir()
 	requireSuccess(t, os.CopyFS(backup, os.DirFS(d.directory)))
-	d.expectPayloads("valve", "siren")
+	d.expectPayloads("valve", "siren", "open", "pump")
 	d.restart(func() {
 		requireSuccess(t, os.RemoveAll(d.directory))
 		requireSuccess(t, os.CopyFS(d.directory, os.DirFS(backup)))
@@ -121,7 +122,13 @@ func TestOrderUnreadInBackupIsMarkedAsRetry(t *testing.T) {
 	if !d.store.IsRecovering() {
 		t.Skip("the file system records no birth times")
 	}
-	d.expectAttempt("siren", 2)
+	d.expectPayloads("valve")
+	d.appendOrders(true, newOrder("close", record.Header{Subject: "intake", IssuedAt: 1}))
+	requireSuccess(t, d.store.FinishRecovery())
+	d.restart(func() {})
+	d.expectAttempt("pump", 2)
+	d.deliverOrders(newOrder("horn", record.Header{OneShot: true}))
+	d.expectPayloads("valve", "pump", "close", "horn")
 }
 
 func TestDamagedOrderIsDeferredUntilRepaired(t *testing.T) {

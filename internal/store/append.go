@@ -221,6 +221,9 @@ func (s *Store) prepareActiveSegment() error {
 		}
 		summary.number = last.number + 1
 	}
+	if err := s.saveRestoreMarker(); err != nil {
+		return err
+	}
 	s.logIndexError(s.closeActiveSegment())
 	active, err := s.openSegmentFiles(summary.number, os.O_CREATE|os.O_TRUNC)
 	if err != nil {

@@ -12,6 +12,10 @@ import (
 // log has been synchronized with the network.
 const recoveryMarkerName = "synchronized"
 
+// restoreMarkerName is a file in the log directory, in the format of a state file. It holds the
+// number of entries that the log had when it was last restored from a copy.
+const restoreMarkerName = "restored"
+
 // IsRecovering reports whether the log was created, or restored from a copy of
 // its files, and FinishRecovery has not been called since. Orders that arrive
 // by catch-up in that time should be appended with Order.Recovered.
@@ -43,6 +47,44 @@ func (s *Store) FinishRecovery() error {
 	defer s.mutex.Unlock()
 	s.recovering = false
 	return nil
+}
+
+// flagRestoredEntries flags the entries that came from a copy as recovered: the device may have acted on
+// them after the copy was made, and newer orders may have superseded them.
+func (s *Store) flagRestoredEntries(isOriginal bool) error {
+	var savedCount uint64
+	contents, err := readFile(s.config.FileSystem, filepath.Join(s.logDirectory, restoreMarkerName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	// After damage to both copies of the count, the flags are lost, but the log stays usable.
+	if data, err := decodeState(contents); err == nil && len(data) == 8 {
+		savedCount = byteOrder.Uint64(data)
+	}
+	restoredCount := min(savedCount, s.table.count)
+	if !isOriginal {
+		restoredCount = s.table.count
+	}
+	if restoredCount != savedCount {
+		s.unsavedRestore = encodeState(byteOrder.AppendUint64(nil, restoredCount))
+	}
+	for sequence := range restoredCount {
+		s.table.get(sequence + 1).flags |= flagRecovered
+	}
+	return nil
+}
+
+// saveRestoreMarker must precede a new segment, after which Open can no longer tell that the log is a copy.
+// It requires s.writeMutex.
+func (s *Store) saveRestoreMarker() error {
+	if s.unsavedRestore == nil {
+		return nil
+	}
+	err := replaceFile(s.config.FileSystem, filepath.Join(s.logDirectory, restoreMarkerName), s.unsavedRestore)
+	if err == nil {
+		s.unsavedRestore = nil
+	}
+	return err
 }
 
 // loadRecoveryMarker sets s.recovering, and removes the marker from a log that

@@ -83,6 +83,8 @@ type Store struct {
 	// writeMutex serializes changes to the log's files. It is taken before mutex.
 	writeMutex sync.Mutex
 	active     *activeSegment // nil until the next append needs one
+	// unsavedRestore is the content for restoreMarkerName, until that is on disk.
+	unsavedRestore []byte
 
 	// stateMutex serializes changes to state files. It is taken after writeMutex.
 	stateMutex sync.Mutex

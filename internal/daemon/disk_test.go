@@ -188,7 +188,7 @@ func TestBacklogAfterEmptyOrRestoredDiskIsRecovered(t *testing.T) {
 			seed.publishOrders(newOrder("intake/15", time.Minute, []byte("close")))
 			station.waitForOrderCount(5)
 			for _, order := range station.readLog() {
-				expected := (disk == "empty" && order.Sequence <= 4) || (disk == "restored" && 2 <= order.Sequence && order.Sequence <= 4)
+				expected := disk != "kept" && order.Sequence <= 4
 				if order.Recovered != expected {
 					t.Errorf("entry %d (%s): recovered %t, expected %t", order.Sequence, order.Subject, order.Recovered, expected)
 				}

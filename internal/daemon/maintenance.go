@@ -58,7 +58,7 @@ func (d *Daemon) watchRecovery() {
 // broadcast, so the route alone does not decide. provenTime is the newest issue
 // time on disk or the trusted clock, in Unix milliseconds.
 func isBacklog(write ledger.Write, provenTime int64) bool {
-	return write.Origin == ledger.OriginCatchUp ||
+	return write.Origin == ledger.OriginCatchUp || write.IsLate ||
 		(write.Origin == ledger.OriginLive && write.Order.Header().IssuedAt < provenTime-maxLiveOrderAge.Milliseconds())
 }
 

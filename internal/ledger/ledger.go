@@ -67,6 +67,8 @@ type Config struct {
 
 	// IsPinned, if set, reports whether the peer may ever have changed branch. Load then verifies each order.
 	IsPinned func() bool
+	// IsLate, if set, reports whether the network had the order before this peer joined.
+	IsLate func(now time.Duration, write Write) bool
 	// OnAccepted, if set, is called once for each accepted order.
 	OnAccepted func(now time.Duration, write Write)
 	// OnRevoked, if set, is called when an accepted order is dropped before its write, because a rotation
@@ -232,6 +234,7 @@ func (l *Ledger) Accept(now time.Duration, write Write) error {
 	if err := write.Order.VerifyPayload(write.Payload); err != nil {
 		return classifiedError{err, wire.ErrMisbehavior}
 	}
+	write.IsLate = l.config.IsLate != nil && l.config.IsLate(now, write)
 	if err := l.writes.add(write); err != nil {
 		return err
 	}

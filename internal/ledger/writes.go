@@ -35,6 +35,8 @@ type Write struct {
 	Order   *record.VerifiedOrder
 	Payload []byte // the whole payload, also if it is inline
 	Origin  Origin
+	// IsLate is set by Accept, from Config.IsLate.
+	IsLate bool
 }
 
 func (w *Write) estimateBytes() int {

@@ -113,6 +113,9 @@ func New(now time.Duration, config Config) (*Peer, error) {
 	p.ledger = ledger.New(ledger.Config{
 		Index: config.Index, Archive: config.Archive, Authority: p.chain, Logger: config.Logger,
 		VerifySignature: config.VerifySignature, Intern: config.Intern,
+		IsLate: func(now time.Duration, write ledger.Write) bool {
+			return p.reconciler.IsLate(now, write, p.chain.IsDeliveryHeld())
+		},
 		IsPinned: p.chain.IsPinned, OnAccepted: p.handleAccepted, OnRevoked: p.finishPublications,
 	})
 	p.broadcaster = broadcast.New(broadcast.Config{

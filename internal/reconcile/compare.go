@@ -367,7 +367,8 @@ func (r *Reconciler) addListed(now time.Duration, p *partner, entries []ListedEn
 	for _, entry := range entries {
 		if r.missing.find(entry.ID) == nil && r.missing.getCount() < maxMissingOrders {
 			isRecent := r.progress.isSynchronized && entry.IssuedAt > r.ledger.NewestIssuedAt()-maxRecentAge.Milliseconds()
-			r.missing.add(&missingOrder{ListedEntry: entry, lister: p, isRecent: isRecent})
+			isLate := !r.config.IsLive(entry.ID.Prefix()) || now < r.join.endsAt
+			r.missing.add(&missingOrder{ListedEntry: entry, lister: p, isRecent: isRecent, isLate: isLate})
 		}
 	}
 	p.isProvisional = true

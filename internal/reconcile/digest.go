@@ -97,6 +97,9 @@ func (r *Reconciler) handleDigest(now time.Duration, p *partner, body []byte) er
 	if err != nil || p.hasDigest && digest == p.digest {
 		return err
 	}
+	if !p.hasDigest {
+		r.join.handleFirstDigest(now, &digest)
+	}
 	p.digest, p.hasDigest, p.exchangedAt, p.notHeldRun = digest, true, now, 0
 	held := r.ledger.Index().Summarize(digest.getRange())
 	isMatch, difference := digest.matches(held), digest.Count-held.Count

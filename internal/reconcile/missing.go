@@ -49,6 +49,7 @@ type missingOrder struct {
 	isHedged     bool // it has been requested from two partners at once
 	isListerOnly bool // another partner did not hold it
 	isRecent     bool // see Config.OnRecentOrder
+	isLate       bool // it was listed before broadcast offered it, or during the join
 }
 
 // missingSet holds the missing orders. It holds no memory while it is empty.

@@ -88,6 +88,7 @@ type Reconciler struct {
 	fetcher  fetcher
 	server   server
 	progress progress
+	join     join
 
 	probeAt     time.Duration // next periodic digest
 	notifyAt    time.Duration // next digest to partners that may lack what catch-up has added
@@ -109,6 +110,7 @@ func New(config Config) *Reconciler {
 		fetcher: newFetcher(config.Link), server: newServer(config.Link),
 		progress: newProgress(config.Ledger, config.SavedState),
 		probeAt:  wire.Never, notifyAt: wire.Never, lastLiveAt: longAgo, deadline: wire.Never,
+		join:       join{endsAt: wire.Never},
 		warnBudget: wire.NewBudget(0.1, 5),
 	}
 	config.Ledger.Subscribe(r.handleAccepted)

@@ -111,10 +111,15 @@ func (p *Peer) retryPublications(now time.Duration) {
 	p.publications = slices.DeleteFunc(p.publications, func(waiting *publication) bool { return p.advancePublication(now, waiting) })
 }
 
-// finishPublications answers the Publish calls that await the write of one order.
+// finishPublications answers the Publish calls that await the write of one order. If a rotation has withdrawn the
+// write until its seal page arrives, they go back to waiting for the chain.
 func (p *Peer) finishPublications(id record.OrderID, err error) {
 	p.publications = slices.DeleteFunc(p.publications, func(waiting *publication) bool {
 		if !waiting.accepted || waiting.result.ID != id {
+			return false
+		}
+		if chainsync.IsTemporary(err) {
+			waiting.accepted = false
 			return false
 		}
 		waiting.result.Err = err

@@ -212,3 +212,18 @@ func TestCompleteBodyWaitsForItsSealPage(t *testing.T) {
 	}
 	f.requireDelivery(order, 2*time.Minute, receiver)
 }
+
+// A peer that had just started accepted an order, learned of a rotation before it wrote the order, and
+// refused the publication at once, although the seal listed the order and its page was on its way.
+func TestPublicationWaitsForASealPageThatWithdrewItsWrite(t *testing.T) {
+	f := newTestFleet(t, 1)
+	neighbor := f.addPeer(wiredClass)
+	order, earlier := f.newOrder(100), f.newOrder(100)
+	f.requirePublication(neighbor, order.File, nil)
+	f.requirePublication(neighbor, earlier.File, nil)
+	publisher := f.addPeer(cellularClass)
+	f.rotateAt(neighbor, order, earlier)
+	f.restart(publisher, neighbor)
+	f.requirePublication(publisher, order.File, nil)
+	f.requireDelivery(order, time.Second, publisher)
+}

@@ -33,3 +33,15 @@ failure had shown in the first 200. Each was traced:
 
 The checker was not loosened for the last two. A scenario file with those faults still reports the misses; the generator
 no longer draws them.
+
+With the overlay and chain defects fixed, two more batches of 7,000 and 8,000 seeds had five distinct failures (simulated):
+
+| seed | cause | fix |
+|---|---|---|
+| 1204 | The entry peer rightly refused an order that a rotation left unsealed, and the checker counted a miss at every peer, even those that delivered it. | The checker: an unsealed order may be refused by its entry peer too. |
+| 5741 | A rotation overtook a 64 KiB body. The complete body was discarded while its seal page was on its way, stallers restarted the fetch as its only sources, and their trickle made catch-up defer the order without end. | The body waits for the page. Catch-up defers only while the downlink is really busy; that alone did not fix the seed. |
+| 5547 | Droppers on no side of a partition stayed audible, so a peer never tested its dead honest links. | Only neighbors that offered recent orders count as heard. In `idle` at a quarter scale this costs up to 1.9 MB a month. A dropper that offered one of the last eight orders still hides a partition. |
+| 1465, 2786 | A peer that had just started accepted a published order, learned of a rotation before writing it, and refused it at once because the seal page had not arrived. | The publication waits for the page. |
+
+Seeds are chaotic: any change to the protocol moves the failures to other seeds. So each of these has a test of its own,
+and each test of a product fix was seen to fail without that fix.

@@ -142,6 +142,20 @@ func TestDamagedOrderIsDeferredUntilRepaired(t *testing.T) {
 	d.expectAttempt("close the intake", 1)
 }
 
+func TestAttemptCountSurvivesDamageAndRepair(t *testing.T) {
+	d := newSynchronizedDevice(t)
+	d.openConsumer("valve", client.ConsumerOptions{})
+	damaged := newOrder("close the intake", record.Header{Subject: "intake"})
+	d.deliverOrders(damaged, newOrder("next", record.Header{}))
+	d.expectAttempt("close the intake", 1)
+	d.expectAttempt("close the intake", 2)
+	d.corruptPayload("close the intake")
+	d.expectPayloads("valve", "next")
+	d.restart(func() {})
+	d.deliverOrders(damaged)
+	d.expectAttempt("close the intake", 3)
+}
+
 func TestResultsAreDurableAndFailureWins(t *testing.T) {
 	d := newSynchronizedDevice(t)
 	order := newOrder("close", record.Header{})

@@ -29,19 +29,24 @@ func (l *Log) selectNext(state *consumerState) (client.Delivery, bool) {
 			state.Attempt++
 			return client.Delivery{Order: order, Attempt: state.Attempt}, true
 		}
-		state.Outstanding, state.Attempt = 0, 0
 		if chosen == actionDefer {
 			state.Deferred.add(sequence)
-			state.UncertainThrough = max(state.UncertainThrough, sequence)
+			if state.DeferredAttempts == nil {
+				state.DeferredAttempts = map[uint64]uint32{}
+			}
+			state.DeferredAttempts[sequence] = state.Attempt
 		}
+		state.Outstanding, state.Attempt = 0, 0
 	}
 	for sequence := state.Deferred.findNext(0); sequence != 0 && !isRecovering; sequence = state.Deferred.findNext(sequence) {
 		order, chosen := l.chooseAction(state, sequence, isRecovering)
+		earlierAttempts := state.DeferredAttempts[sequence]
 		if chosen != actionDefer {
 			state.Deferred.removeRange(sequence, sequence)
+			delete(state.DeferredAttempts, sequence)
 		}
 		if chosen == actionDeliver {
-			return startDelivery(state, order), true
+			return startDelivery(state, order, earlierAttempts), true
 		}
 	}
 	for state.Position < l.store.LastSequence() {
@@ -54,16 +59,16 @@ func (l *Log) selectNext(state *consumerState) (client.Delivery, bool) {
 		case actionDefer:
 			state.Deferred.add(state.Position)
 		case actionDeliver:
-			return startDelivery(state, order), true
+			return startDelivery(state, order, 0), true
 		}
 	}
 	return client.Delivery{}, false
 }
 
-func startDelivery(state *consumerState, order client.Order) client.Delivery {
-	state.Outstanding, state.Attempt = order.Sequence, 1
+func startDelivery(state *consumerState, order client.Order, earlierAttempts uint32) client.Delivery {
+	state.Outstanding, state.Attempt = order.Sequence, earlierAttempts+1
 	if order.Sequence <= state.UncertainThrough {
-		state.Attempt = 2
+		state.Attempt = max(state.Attempt, 2)
 	}
 	return client.Delivery{Order: order, Attempt: state.Attempt}
 }

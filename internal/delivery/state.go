@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -29,6 +30,8 @@ type consumerState struct {
 	// Outstanding is the entry that was handed out Attempt times, or 0.
 	Outstanding uint64 `json:"outstanding,omitempty"`
 	Attempt     uint32 `json:"attempt,omitempty"`
+	// DeferredAttempts has the attempts of the Deferred entries that were once Outstanding.
+	DeferredAttempts map[uint64]uint32 `json:"deferred_attempts,omitempty"`
 	// UncertainThrough is the last entry that may have been handed out without a
 	// record of that here, as when this state comes from a backup.
 	UncertainThrough uint64 `json:"uncertain_through,omitempty"`
@@ -48,6 +51,7 @@ type failure struct {
 func (s *consumerState) clone() *consumerState {
 	copied := *s
 	copied.Deferred, copied.Applied, copied.Failures = slices.Clone(s.Deferred), slices.Clone(s.Applied), slices.Clone(s.Failures)
+	copied.DeferredAttempts = maps.Clone(s.DeferredAttempts)
 	return &copied
 }
 
@@ -91,6 +95,7 @@ func (s *consumerState) adaptToRestoredLog(lastSequence uint64) {
 	s.Position = min(s.Position, lastSequence)
 	s.UncertainThrough = lastSequence
 	s.Deferred.removeRange(lastSequence+1, math.MaxUint64)
+	maps.DeleteFunc(s.DeferredAttempts, func(sequence uint64, _ uint32) bool { return sequence > lastSequence })
 	s.removeResults(lastSequence+1, math.MaxUint64)
 	if s.Outstanding > lastSequence {
 		s.Outstanding, s.Attempt = 0, 0

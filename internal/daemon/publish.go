@@ -19,11 +19,13 @@ const publishTimeout = 2 * time.Minute
 // Publish hands a record to the core, and returns once it is on disk. A record
 // that fails verification yields an error with client.CodeRefused.
 func (d *Daemon) Publish(ctx context.Context, file *record.File) (client.PublishResult, error) {
+	// The core does not hold a damaged entry, so it takes its repair for a new order.
+	_, isDelivered := d.store.FindEntry(record.OrderID(file.ID()))
 	isDuplicate, err := d.submit(ctx, func(now time.Duration, core *peer.Peer, token uint64) { core.Publish(now, token, file) })
 	if err != nil {
 		return client.PublishResult{}, err
 	}
-	return client.PublishResult{Type: file.Type().String(), ID: file.ID().String(), Duplicate: isDuplicate}, nil
+	return client.PublishResult{Type: file.Type().String(), ID: file.ID().String(), Duplicate: isDuplicate || isDelivered}, nil
 }
 
 // PinChain makes the peer follow chain, and returns once that is on disk.

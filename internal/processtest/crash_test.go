@@ -15,6 +15,7 @@ import (
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/datadir"
 	"marrowbasin.example/quorumcast/internal/localcluster"
+	"marrowbasin.example/quorumcast/internal/testnetwork"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -151,8 +152,11 @@ func corruptPayload(t *testing.T, peer *localcluster.Peer, payload []byte) {
 func TestCorruptionIsReportedAndRepairedWithoutSecondDelivery(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
+	orders := map[string]testnetwork.Order{}
 	for index := range 12 {
-		c.publishOrder(c.Peers[0], c.newOrder(fmt.Sprint("valve/", index), newRandomPayload([]int{200, 20000}[index%2])))
+		order := c.newOrder(fmt.Sprint("valve/", index), newRandomPayload([]int{200, 20000}[index%2]))
+		c.publishOrder(c.Peers[0], order)
+		orders[order.ID.String()] = order
 	}
 	c.waitForConvergence(liveDeadline)
 	victim, ctx := c.Peers[2], newContext(t, catchUpDeadline)
@@ -171,6 +175,10 @@ func TestCorruptionIsReportedAndRepairedWithoutSecondDelivery(t *testing.T) {
 	}
 	if entry := readLog(t, victim)[4]; entry.Unavailable != client.PayloadDamaged || entry.Payload != nil {
 		t.Errorf("damaged entry has unavailable %q and %d payload bytes", entry.Unavailable, len(entry.Payload))
+	}
+	// Publishing the order again repairs its entry, and is no new delivery.
+	if result, err := victim.Client.Publish(ctx, orders[original[4].ID].File.Armor()); err != nil || !result.Duplicate {
+		t.Errorf("result %+v and error %v for a damaged order, expected a duplicate", result, err)
 	}
 	requireSuccess(t, c.Peers[0].Start(ctx))
 	requireSuccess(t, c.Peers[1].Start(ctx))

@@ -1,0 +1,116 @@
+package promisecheck
+
+import (
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+)
+
+// buildValidHistory has a control room and a station, whose disk is emptied at 200 s.
+func buildValidHistory() []event {
+	issuedAt := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+	log := []entry{
+		{ID: "open", Subject: "intake", IssuedAt: issuedAt, Superseded: true},
+		{ID: "close", Subject: "intake", IssuedAt: issuedAt.Add(time.Second)},
+		{ID: "siren", Subject: "siren", IssuedAt: issuedAt, OneShot: true},
+	}
+	var events []event
+	addEvent := func(seconds int, observed event) {
+		observed.Time = time.Duration(seconds) * time.Second
+		events = append(events, observed)
+	}
+	for index := range log {
+		log[index].Sequence, log[index].Cursor, log[index].Generation, log[index].Targeted = index+1, log[index].ID, 1, true
+		addEvent(0, event{Kind: kindSigned, Entry: log[index]})
+	}
+	addDisk := func(peer, disk, onlineAt, deliveredAt int, logKind eventKind, actuated ...string) {
+		addEvent(onlineAt, event{Kind: kindOnline, Peer: peer, Disk: disk})
+		addEvent(onlineAt, event{Kind: kindResumed, Peer: peer, Disk: disk})
+		held := slices.Clone(log)
+		for index := range held {
+			held[index].Recovered = disk > 0
+			addEvent(deliveredAt, event{Kind: kindFollowed, Peer: peer, Disk: disk, Entry: held[index]})
+			for _, name := range []string{archiveConsumer, actuatorConsumer} {
+				if handed := held[index]; name == archiveConsumer || slices.Contains(actuated, handed.ID) {
+					handed.Attempt = 1
+					addEvent(deliveredAt, event{Kind: kindHanded, Peer: peer, Disk: disk, Entry: handed, Detail: name})
+					addEvent(deliveredAt, event{Kind: kindAcknowledged, Peer: peer, Disk: disk, Entry: handed, Detail: name})
+				}
+			}
+		}
+		addEvent(deliveredAt, event{Kind: kindStatus, Peer: peer, Disk: disk, Status: peerStatus{Generation: 1, OrderCount: len(log), Synchronized: true}})
+		addEvent(deliveredAt+100, event{Kind: logKind, Peer: peer, Disk: disk, Log: held})
+	}
+	addEvent(10, event{Kind: kindPublished, Entry: log[0], HTTPStatus: http.StatusOK, Status: peerStatus{Generation: 1}})
+	addEvent(11, event{Kind: kindReplayed, Entry: log[0], HTTPStatus: http.StatusOK, Duplicate: true})
+	addEvent(11, event{Kind: kindForged, HTTPStatus: http.StatusUnprocessableEntity})
+	addDisk(0, 0, 0, 10, kindFinalLog, "close", "siren")
+	addDisk(1, 0, 0, 40, kindLog, "close", "siren")
+	addEvent(199, event{Kind: kindOffline, Peer: 1})
+	addEvent(199, event{Kind: kindCursorRefused, Peer: 1, Disk: 1})
+	addDisk(1, 1, 200, 320, kindFinalLog, "close")
+	return events
+}
+
+// mutation changes the last event that has its kind, peer and disk, and the order ID if that is set.
+type mutation struct {
+	name, rule string
+	kind       eventKind
+	peer, disk int
+	id         string
+	mutate     func(*event)
+}
+
+func TestCheckerAcceptsValidHistoryAndDetectsEachViolation(t *testing.T) {
+	if result := checkHistory(buildValidHistory()); len(result.violations) > 0 || result.worstLive != liveDeadline || result.worstCatchUp != catchUpDeadline {
+		t.Fatalf("verdict %+v, expected no violation and deliveries exactly at the deadlines", result)
+	}
+	removeEvent := func(e *event) { e.Kind = "" }
+	for _, m := range []mutation{
+		{"unsigned order", ruleAuthentic, kindFollowed, 1, 0, "", func(e *event) { e.Entry.ID = "forged" }},
+		{"other payload", ruleAuthentic, kindFinalLog, 1, 1, "", func(e *event) { e.Log[0].PayloadHash = "other" }},
+		{"other subject at a consumer", ruleAuthentic, kindHanded, 1, 0, "", func(e *event) { e.Entry.Subject = "other" }},
+		{"accepted forgery", ruleAuthentic, kindForged, 0, 0, "", func(e *event) { e.HTTPStatus = http.StatusOK }},
+		{"refused order", ruleAccepted, kindPublished, 0, 0, "", func(e *event) { e.HTTPStatus = http.StatusUnprocessableEntity }},
+		{"replay accepted as new", ruleOnce, kindReplayed, 0, 0, "", func(e *event) { e.Duplicate = false }},
+		{"repeated entry", ruleOnce, kindLog, 1, 0, "", func(e *event) { e.Log = append(e.Log, e.Log[0]); e.Log[3].Sequence = 4 }},
+		{"sequence gap", ruleOnce, kindLog, 1, 0, "", func(e *event) { e.Log[2].Sequence = 4 }},
+		{"followed twice", ruleOnce, kindFollowed, 1, 0, "", func(e *event) { e.Entry.ID = "open" }},
+		{"lost entry", ruleDurable, kindLog, 1, 0, "", func(e *event) { e.Log = e.Log[:2] }},
+		{"lost confirmation", ruleDurable, kindPublished, 0, 0, "", func(e *event) { e.Entry.ID = "lost" }},
+		{"unrepaired entry", ruleDurable, kindFinalLog, 1, 1, "", func(e *event) { e.Log[0].Unavailable = "damaged" }},
+		{"skipped entry", ruleCursor, kindFollowed, 1, 0, "close", removeEvent},
+		{"undetected empty disk", ruleCursor, kindCursorRefused, 1, 1, "", removeEvent},
+		{"refused valid cursor", ruleCursor, kindCursorRefused, 1, 1, "", func(e *event) { e.Disk = 0 }},
+		{"late live order", ruleDeadline, kindFollowed, 1, 0, "", func(e *event) { e.Time += time.Millisecond }},
+		{"late catch-up", ruleDeadline, kindFollowed, 1, 1, "", func(e *event) { e.Time += time.Millisecond }},
+		{"missed order", ruleDeadline, kindFollowed, 1, 1, "", removeEvent},
+		{"unpublished generation", ruleChain, kindStatus, 1, 0, "", func(e *event) { e.Status.Generation = 2 }},
+		{"missed rotation", ruleChain, kindOffline, 1, 0, "", func(e *event) { e.Kind, e.Status.Generation = kindRotating, 2 }},
+		{"order at a revoked device", ruleRevoked, kindOffline, 1, 0, "", func(e *event) { e.Kind, e.Time = kindRevoked, -time.Second }},
+		{"synchronized too early", ruleSynchronized, kindStatus, 1, 1, "", func(e *event) { e.Status.OrderCount = 2 }},
+		{"missing superseded flag", ruleFlags, kindFinalLog, 1, 1, "", func(e *event) { e.Log[0].Superseded = false }},
+		{"unproven expiry", ruleFlags, kindFinalLog, 1, 1, "", func(e *event) { e.Log[1].Expired = true }},
+		{"acknowledged order again", ruleConsumer, kindAcknowledged, 1, 1, "open", func(e *event) { e.Entry.ID = "close" }},
+		{"repeated attempt 1", ruleConsumer, kindAcknowledged, 1, 1, "open", func(e *event) { e.Kind = kindHanded }},
+		{"order skipped by the archive", ruleConsumer, kindHanded, 0, 0, "open", removeEvent},
+		{"current order skipped", ruleActuator, kindHanded, 0, 0, "close", removeEvent},
+		{"older order after a later one", ruleActuator, kindHanded, 1, 0, "siren", func(e *event) { e.Entry = entry{ID: "open", Subject: "intake", Attempt: 1} }},
+		{"one-shot command after an empty disk", ruleOneShot, kindHanded, 1, 1, "siren", func(e *event) { e.Detail = actuatorConsumer }},
+		{"crash", ruleRunning, kindOffline, 1, 0, "", func(e *event) { e.Kind = kindCrashed }},
+	} {
+		t.Run(m.name, func(t *testing.T) {
+			events := buildValidHistory()
+			for index, observed := range slices.Backward(events) {
+				if observed.Kind == m.kind && observed.Peer == m.peer && observed.Disk == m.disk && (m.id == "" || observed.Entry.ID == m.id) {
+					m.mutate(&events[index])
+					break
+				}
+			}
+			if found := checkHistory(events).violations; !slices.ContainsFunc(found, func(v violation) bool { return v.rule == m.rule }) {
+				t.Errorf("violations %+v, expected one of rule %q", found, m.rule)
+			}
+		})
+	}
+}

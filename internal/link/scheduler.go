@@ -14,7 +14,7 @@ const (
 	// A downlink of referenceDownlinkKbit adds as much weight as an uplink of that rate. A slower one adds
 	// more, up to maxSlownessWeight.
 	referenceDownlinkKbit = 2000
-	maxSlownessWeight     = 20000
+	maxSlownessWeight     = 16000
 )
 
 // Flush reports closed links, and sends what the uplink allows: strictly by priority, and one packet
@@ -122,10 +122,10 @@ func (q *linkQueue) pop() *Link {
 	return entry.link
 }
 
-// getWeight returns the link's share of the uplink within one priority. Live bodies favor the neighbors that pass
+// getWeight returns the link's share of the uplink within one priority. Live orders favor the neighbors that pass
 // them on fastest, and those whose downlink is too slow to make up for lost time (journal/body-transfer.md).
 func (l *Link) getWeight(priority Priority) float64 {
-	if priority != PriorityBody {
+	if priority != PriorityOrder && priority != PriorityBody {
 		return 1
 	}
 	class := &l.Certificate().Link

@@ -121,9 +121,9 @@ func computeTargetCount(missingCount int, lossRate, margin float64) int {
 }
 
 // getLossMargin returns the standard deviations of loss that the grants of t cover in advance. The surplus is
-// wasted, so a frugal peer does without it as long as another fetch can fill the wait for a replacement.
+// wasted, so there is none as long as another fetch can fill the wait for a replacement.
 func (b *Broadcaster) getLossMargin(t *transfer) float64 {
-	if isFrugal(b.config.Link) && t != b.fetches[len(b.fetches)-1] {
+	if t != b.fetches[len(b.fetches)-1] {
 		return 0
 	}
 	return lossMargin
@@ -167,12 +167,12 @@ func (b *Broadcaster) grantFetch(now time.Duration, t *transfer, total *downlink
 		case isFrugal(b.config.Link):
 			count = b.grantPaced(now, t, min(count, batchCount), total.awaitedCount, lossRate)
 		default:
-			count = b.grantWholeSources(now, t, count, total.awaitedCount)
+			count = b.grantWholeSources(now, t, count, total.awaitedCount, windowCount/2)
 		}
 		total.awaitedCount, neededCount = total.awaitedCount+count, neededCount-count
 		isWaiting = neededCount > 0
 	}
-	if neededCount > 0 && total.awaitedCount < windowCount/2 {
+	if neededCount > 0 {
 		limit := min(standingFactor*neededCount, windowCount)
 		room := min(limit-own.standingCount, windowCount-total.standingCount)
 		total.standingCount += b.grantStanding(t, (limit+standingSourceCount-1)/standingSourceCount, room)
@@ -190,7 +190,7 @@ func (b *Broadcaster) grantPaced(now time.Duration, t *transfer, count, queuedCo
 		b.lastPieceAt, b.grantAt = now, min(b.grantAt, now+wait) // the fetch is yielding, not stalled
 		return 0
 	}
-	count = b.grantWholeSources(now, t, count, queuedCount)
+	count = b.grantWholeSources(now, t, count, queuedCount, math.MaxInt)
 	// The pieces are charged now. handlePiece refunds those that arrive, since the endpoint charges them again.
 	b.config.Endpoint.ReserveDownlink(int(float64(count*t.getPieceSize()) * (1 - lossRate)))
 	b.grantAt = now
@@ -198,8 +198,9 @@ func (b *Broadcaster) grantPaced(now time.Duration, t *transfer, count, queuedCo
 }
 
 // grantWholeSources divides up to count pieces by weight, and returns the number granted.
-// queuedCount pieces are already heading for the downlink.
-func (b *Broadcaster) grantWholeSources(now time.Duration, t *transfer, count, queuedCount int) (grantedCount int) {
+// queuedCount pieces are already heading for the downlink. A source gets at most trialCount at a time until it has
+// delivered as many, because the first to have a body is also the busiest.
+func (b *Broadcaster) grantWholeSources(now time.Duration, t *transfer, count, queuedCount, trialCount int) (grantedCount int) {
 	totalWeight := 0.0
 	for _, s := range t.fetch.sources {
 		if t.canServe(s) {
@@ -212,6 +213,12 @@ func (b *Broadcaster) grantWholeSources(now time.Duration, t *transfer, count, q
 		}
 		share := max(minGrantCount, int(math.Ceil(float64(count)*s.weight/totalWeight)))
 		share = min(share, count-grantedCount, getPieceLimit(t.body)-s.grantedCount)
+		if s.settledCount < trialCount {
+			share = min(share, trialCount-s.getAwaitedCount())
+		}
+		if share < min(minGrantCount/2, count-grantedCount) {
+			continue
+		}
 		b.sendGrant(t, s, share, share)
 		b.awaitGrants(now, t, s, queuedCount+count)
 		grantedCount += share

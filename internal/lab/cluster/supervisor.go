@@ -279,7 +279,9 @@ func (p *childProcess) start(arguments []string, logPath string, socket *os.File
 	defer func() { _ = commandReader.Close() }()
 	p.command, p.input, p.commands = exec.Command(arguments[0], arguments[1:]...), commandWriter, gob.NewEncoder(commandWriter)
 	p.command.Stdin, p.command.Stderr, p.command.ExtraFiles = commandReader, logFile, []*os.File{socket}
-	p.command.SysProcAttr = buildProcessAttributes()
+	// A scenario's peer has one core, and a second thread would cost the host half as much CPU again
+	// (journal/cluster-runner.md). The runner's environment comes later, and may override this.
+	p.command.Env, p.command.SysProcAttr = append([]string{"GOMAXPROCS=1"}, os.Environ()...), buildProcessAttributes()
 	output, err := p.command.StdoutPipe()
 	if err == nil {
 		err = p.command.Start()

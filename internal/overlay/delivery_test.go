@@ -78,6 +78,9 @@ func addOrders(s *scenario.Scenario, atSeconds float64, from string, count, payl
 
 // runSeeds runs a test once for each seed.
 func runSeeds(t *testing.T, s *scenario.Scenario, run func(t *testing.T, s *scenario.Scenario)) {
+	if testing.Short() {
+		t.Skip("simulates whole fleets on one goroutine")
+	}
 	for seed := range *seedCount {
 		seeded := *s
 		seeded.Seed, seeded.Events = seed+1, slices.Clone(s.Events)

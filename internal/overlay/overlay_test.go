@@ -79,6 +79,9 @@ func TestUnusualFleetsConnect(t *testing.T) {
 		"leaf is the seed": {newGroup("seed", 1, 1, lteMLink), newGroup("router", 8, 0, cellularLink)},
 	} {
 		t.Run(name, func(t *testing.T) {
+			if testing.Short() && groups[len(groups)-1].Count > 20 {
+				t.Skip("large fleet")
+			}
 			f := newFleet(t, newScenario(200, groups...))
 			f.runUntil(0)
 			f.requireConnected(f.nodes)

@@ -41,3 +41,18 @@ func TestFloodOfShortPacketsDrawsFewAcknowledgements(t *testing.T) {
 		t.Error("a quiet link's message was not acknowledged within two round trips")
 	}
 }
+
+// A neighbor acknowledges a packet number that was never sent, and leaves. Every later packet then counts as
+// overtaken, so it is retransmitted each round trip without a backoff, and the link never times out.
+func TestAcknowledgementOfUnsentPacketClosesTheLink(t *testing.T) {
+	network := virtualnet.New(1, 0)
+	victim, hostile := newTestNode(network, 1, cellular), newTestNode(network, 2, cellular)
+	l := connect(t, network, victim, hostile)
+	hostile.FindLink(victim.getSerial()).session.Send(network.Now(), appendAcknowledgementFrame(nil, acknowledgement{largest: 1 << 40}))
+	network.Run(time.Second)
+	hostile.host.Offline, victim.host.SentBytes = true, 0
+	l.Send(Message{Kind: testKind, Priority: PriorityOrder, Body: make([]byte, 8<<10)})
+	if network.Run(time.Minute); l.IsOpen() || victim.host.SentBytes > 0 {
+		t.Errorf("link open %t and %d bytes sent in a minute, expected a closed link and none", l.IsOpen(), victim.host.SentBytes)
+	}
+}

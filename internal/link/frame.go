@@ -26,6 +26,8 @@ const (
 	shortFrameOverhead = 1 + 1 + 2
 	// minFragmentStride bounds the number of fragments of one message.
 	minFragmentStride = 256
+	// maxFragmentStride also bounds the packets of a link whose ends both state a larger MTU.
+	maxFragmentStride = 1 << 14
 
 	// timestampUnit is the resolution of the times in an acknowledgement.
 	timestampUnit = time.Millisecond
@@ -70,7 +72,7 @@ type fragment struct {
 func readFragmentFrame(reader *wire.Reader) fragment {
 	f := fragment{
 		kind: wire.Kind(reader.Byte()), number: reader.Uvarint(), messageSize: reader.Count(MaxMessageSize),
-		stride: reader.Count(1 << 14), index: reader.Count(MaxMessageSize / minFragmentStride),
+		stride: reader.Count(maxFragmentStride), index: reader.Count(MaxMessageSize / minFragmentStride),
 	}
 	remainingSize := f.messageSize - f.index*f.stride
 	if f.stride < minFragmentStride || remainingSize <= 0 {

@@ -201,3 +201,13 @@ func FuzzHandlePacket(f *testing.F) {
 		}
 	})
 }
+
+func TestFragmentsCrossALinkWithTheLargestMTU(t *testing.T) {
+	network, loopback := virtualnet.New(1, 0), cellular
+	loopback.MTU = 65535
+	sender, receiver := newTestNode(network, 1, loopback), newTestNode(network, 2, loopback)
+	connect(t, network, sender, receiver).Send(Message{Kind: testKind, Body: make([]byte, MaxMessageSize)})
+	if network.Run(10 * time.Second); len(receiver.messages) != 1 {
+		t.Errorf("%d messages and close reasons %v, expected 1 and none", len(receiver.messages), receiver.closeReasons)
+	}
+}

@@ -74,7 +74,7 @@ func ComputeTransmitTime(size int, kbit float64) time.Duration {
 }
 
 func newPath(local, remote record.LinkClass, roundTrip time.Duration) path {
-	packetSize := min(local.MTU, remote.MTU)
+	packetSize := min(local.MTU, remote.MTU, maxFragmentStride)
 	roundTrip = min(max(roundTrip, timestampUnit), maxRoundTrip)
 	p := path{
 		smoothedRoundTrip: roundTrip, roundTripVariation: roundTrip / 4, minRoundTrip: roundTrip,

@@ -167,7 +167,10 @@ func (l *Link) handleFrames(now time.Duration, plaintext []byte) (needsAcknowled
 				err = l.handleFragment(now, f)
 			}
 		case frameType == frameAcknowledgement:
-			if a := readAcknowledgementFrame(reader); reader.Err() == nil {
+			// After the acknowledgement of an unsent packet, every loss would look like reordering and never time out.
+			if a := readAcknowledgementFrame(reader); a.largest >= l.session.NextPacketNumber() {
+				reader.Fail()
+			} else if reader.Err() == nil {
 				l.handleAcknowledgement(now, &a)
 			}
 		case frameType == frameClose:

@@ -90,6 +90,9 @@ func (s *Session) Send(now time.Duration, plaintext []byte) (packetNumber uint64
 	return s.sendEncrypted(now, s.address, typeData, plaintext)
 }
 
+// NextPacketNumber returns the number of the next packet. Every packet sent so far has a lower one.
+func (s *Session) NextPacketNumber() uint64 { return s.nextPacketNumber }
+
 // SendKeepAlive sends KeepAliveSize unauthenticated bytes, which refresh NAT mappings.
 func (s *Session) SendKeepAlive() {
 	if s.state == stateEstablished {

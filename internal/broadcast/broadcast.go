@@ -51,6 +51,8 @@ type neighbor struct {
 	subscription   subscription
 	announcedCount int     // its entries in Broadcaster.missing
 	reliability    float64 // recent share of granted pieces that it delivered in time
+	// hasAbandonedGrant means that it may shorten a proof by shards that this peer has discarded, which is no misbehavior.
+	hasAbandonedGrant bool
 }
 
 // Broadcaster is one peer's part of the broadcast protocol.

@@ -29,13 +29,13 @@ func (t *transfer) shortenPiece(index int, held ShardSet) []byte {
 	return t.pieces[index]
 }
 
-// completePiece undoes shortenPiece. It returns a piece that it cannot complete unchanged, and verification rejects that.
-func (t *transfer) completePiece(index int, piece []byte) []byte {
+// completePiece undoes shortenPiece, and reports whether the piece then has its full length.
+func (t *transfer) completePiece(index int, piece []byte) ([]byte, bool) {
 	proofLength := len(piece) - t.body.ShardLength()
 	if proofLength > 0 && proofLength < t.body.ProofLength() {
 		if other := t.fetch.held.findInBlock(index, proofLength/record.ProofNodeSize); other >= 0 {
-			return slices.Concat(piece, t.pieces[other][len(piece):])
+			return slices.Concat(piece, t.pieces[other][len(piece):]), true
 		}
 	}
-	return piece
+	return piece, proofLength == t.body.ProofLength()
 }

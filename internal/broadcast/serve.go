@@ -96,26 +96,37 @@ func (t *transfer) sendPiece(k *sink, index int) {
 	k.shards.remove(index)
 }
 
-// encodePieces computes all pieces of a whole body, and reports whether it could.
+// isEvictedBefore orders the encoded bodies: those that are no longer fresh first, then the least recently used.
+func (t *transfer) isEvictedBefore(now time.Duration, other *transfer) bool {
+	if isFresh := now < t.freshUntil; isFresh != (now < other.freshUntil) {
+		return !isFresh
+	}
+	return t.activeAt < other.activeAt
+}
+
+// encodePieces computes all pieces of a whole body, and reports whether it could. Only repeated encodings need
+// the budget, so a neighbor that spends it on old bodies cannot keep a new one from being served.
 func (b *Broadcaster) encodePieces(now time.Duration, t *transfer) bool {
-	if !b.encodeBudget.Take(now, 1) {
+	if t.freshUntil == 0 {
+		t.freshUntil = now + freshLifetime
+	} else if !b.encodeBudget.Take(now, 1) {
 		return false
 	}
 	_, payload, err := b.config.Ledger.Load(t.order.ID())
 	if err != nil {
 		return false
 	}
-	var leastRecent *transfer
+	var evicted *transfer
 	encodedCount := 0
 	for _, other := range b.transfers {
 		if other.fetch == nil && other.pieces != nil {
-			if encodedCount++; leastRecent == nil || other.activeAt < leastRecent.activeAt {
-				leastRecent = other
+			if encodedCount++; evicted == nil || other.isEvictedBefore(now, evicted) {
+				evicted = other
 			}
 		}
 	}
 	if encodedCount >= maxEncodedCount {
-		leastRecent.pieces = nil
+		evicted.pieces = nil
 	}
 	t.pieces, err = b.config.EncodePieces(t.body, payload)
 	b.releaseAt = min(b.releaseAt, now+pieceLifetime)

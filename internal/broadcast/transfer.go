@@ -1,6 +1,7 @@
 package broadcast
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"time"
@@ -22,6 +23,8 @@ const (
 	pieceLifetime = 10 * time.Second
 	// maxEncodedCount limits the whole bodies whose pieces are in memory, at up to 300 kB each.
 	maxEncodedCount = 8
+	// freshLifetime is how long the pieces of a body that is being spread are evicted after those of older bodies.
+	freshLifetime = 3 * time.Second
 	// fetchLifetime is how long a fetch survives while no piece of any order arrives.
 	fetchLifetime = time.Minute
 )
@@ -33,6 +36,8 @@ type transfer struct {
 	body       *record.BodyCommitment
 	forwarding bool // see selectLacking
 	activeAt   time.Duration
+	// freshUntil is freshLifetime after the first encoding of the whole body, or 0 before it.
+	freshUntil time.Duration
 
 	// pieces is indexed by shard. While fetching it holds those received. Afterwards it holds all, or is nil.
 	pieces [][]byte
@@ -71,7 +76,17 @@ func (b *Broadcaster) addTransfer(now time.Duration, order *record.VerifiedOrder
 	return t
 }
 
+// abandonGrants marks the sources of a fetch that ends without its body.
+func (t *transfer) abandonGrants() {
+	if t.fetch != nil {
+		for _, s := range t.fetch.sources {
+			s.neighbor.hasAbandonedGrant = true
+		}
+	}
+}
+
 func (b *Broadcaster) removeTransfer(t *transfer) {
+	t.abandonGrants()
 	b.transfers = slices.DeleteFunc(b.transfers, func(other *transfer) bool { return other == t })
 }
 
@@ -131,12 +146,19 @@ func (b *Broadcaster) handlePiece(now time.Duration, n *neighbor, prefix uint64,
 	if s == nil || !s.shards.contains(index) {
 		return nil
 	}
+	isNew := !t.fetch.held.contains(index)
+	if isNew {
+		var isComplete bool
+		if piece, isComplete = t.completePiece(index, piece); !isComplete && n.hasAbandonedGrant {
+			return nil
+		}
+	} else if !bytes.HasPrefix(piece, t.pieces[index][:t.body.ShardLength()]) {
+		return nil // a few bytes must not settle a grant, or refund a whole piece
+	}
 	if isFrugal(b.config.Link) {
 		b.config.Endpoint.ReserveDownlink(-t.getPieceSize())
 	}
-	isNew := !t.fetch.held.contains(index)
 	if isNew {
-		piece = t.completePiece(index, piece)
 		if err := t.body.VerifyPiece(index, piece); err != nil {
 			return fmt.Errorf("%w: order %s: %w", wire.ErrMisbehavior, t.order.ID(), err)
 		}
@@ -222,6 +244,7 @@ func (b *Broadcaster) releaseTransfers(now time.Duration) {
 			t.pieces = nil
 		}
 		if now >= expiresAt {
+			t.abandonGrants()
 			return true
 		}
 		if t.pieces != nil {

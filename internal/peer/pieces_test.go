@@ -1,0 +1,80 @@
+package peer
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/broadcast"
+	"marrowbasin.example/quorumcast/internal/link"
+	"marrowbasin.example/quorumcast/internal/testnetwork"
+	"marrowbasin.example/quorumcast/internal/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// A source shortens proofs by the shards that the last grant listed as held. If the receiver has abandoned that
+// fetch and started another, it cannot complete such a proof, and must not take it for a forgery.
+func TestPieceForAnAbandonedFetchCausesNoBan(t *testing.T) {
+	fleet := newTestFleet(t, 1)
+	source := fleet.addPeer(cellularClass)
+	target := fleet.addPeer(meteredClass, source)
+	fleet.settle()
+	ignoreReconciliation(target)
+	order := fleet.newOrder(record.MaxPayloadSize)
+	body, pieceCount := order.Verified.Header().Body, 0
+	var delayed link.Message
+	source.filterOutgoing = func(_ *link.Link, message *link.Message) bool {
+		if message.Kind != broadcast.KindPiece {
+			return true
+		}
+		if delayed.Tail == nil && len(message.Tail) < body.ShardLength()+body.ProofLength() {
+			delayed = link.Message{Kind: message.Kind, Body: message.Body, Tail: message.Tail}
+		}
+		pieceCount++
+		return pieceCount <= 4 || message.Key == 0 // the test's own message has no key
+	}
+	fleet.publishAt(order, source)
+	if fleet.Run(5 * time.Minute); delayed.Tail == nil || target.broadcaster.IsLive(order.ID.Prefix()) {
+		t.Fatal("expected a shortened piece and an abandoned fetch")
+	}
+	source.sendTo(target, link.Message{Kind: broadcast.KindEnvelope, Body: order.Envelope})
+	fleet.Run(20 * time.Second)
+	source.sendTo(target, delayed)
+	if fleet.Run(5 * time.Second); len(target.banned) > 0 {
+		t.Errorf("the honest source was banned: %v", target.banned)
+	}
+}
+
+// A neighbor asks for pieces of more old bodies than stay encoded, which spends the budget for encoding.
+func TestGrantsForOldBodiesDoNotBlockANewOne(t *testing.T) {
+	fleet := newTestFleet(t, 1)
+	publisher := fleet.addPeer(wiredClass)
+	publisher.config.PublicKeyCost = 20 * time.Millisecond // so that a few grants spend the budget
+	fleet.restart(publisher)
+	honest, hostile := fleet.addPeer(wiredClass, publisher), fleet.addPeer(wiredClass, publisher)
+	fleet.settle()
+	ignoreReconciliation(honest)
+	hostile.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool { return kind.Protocol() < wire.KindBroadcast }
+	var oldOrders []testnetwork.Order
+	for range 12 {
+		order := fleet.newOrder(2000)
+		oldOrders = append(oldOrders, order)
+		fleet.publishAt(order, publisher)
+		fleet.requireDelivery(order, liveDeadline, honest)
+	}
+	fleet.Run(liveDeadline)
+	order := fleet.newOrder(record.MaxPayloadSize)
+	for limit := 1; limit <= 20; limit++ {
+		for _, old := range oldOrders {
+			grant := broadcast.Grant{Prefix: old.ID.Prefix(), Limit: limit}
+			hostile.sendTo(publisher, link.Message{Kind: broadcast.KindGrant, Body: grant.Encode()})
+		}
+		if limit == 10 {
+			fleet.publishAt(order, publisher)
+		}
+		fleet.Run(200 * time.Millisecond)
+	}
+	if !bytes.Equal(honest.stored[order.ID][1], order.Payload) {
+		t.Error("the new order was not delivered within 2 s")
+	}
+}

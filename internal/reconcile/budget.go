@@ -22,11 +22,6 @@ const (
 	// A client may ask for queryRate queries and for itemRate items or cancellations a second, with bursts of two seconds.
 	queryRate = 25
 	itemRate  = 4000
-	// In each repeatPeriod a client gets at most repeatFactor times everything that this peer can serve, plus
-	// repeatSlackBytes. So one that requests everything repeatedly gets little more than one that needs it.
-	repeatFactor     = 1.5
-	repeatSlackBytes = 256 << 10
-	repeatPeriod     = time.Hour
 
 	// Short responses overtake bodies, up to expressShare of the uplink for one client and
 	// totalExpressShare for all. So a lost live order is repaired at once on a link that is full.
@@ -51,7 +46,8 @@ const (
 type server struct {
 	queueLimit                              int
 	expressBudget, leafBudget, encodeBudget wire.Budget
-	cachedBodies                            []cachedBody // least recently used first
+	cachedBodies                            []cachedBody   // least recently used first
+	formerClients                           []formerClient // greatest usage first
 }
 
 func newServer(class record.LinkClass) server {
@@ -66,10 +62,9 @@ func newServer(class record.LinkClass) server {
 type service struct {
 	queryBudget, itemBudget, expressBudget, leafBudget wire.Budget
 
-	isRationed  bool  // the leaf budgets apply to the current message
-	neededFrom  int64 // by its own digest, the client holds every order issued before this time
-	servedBytes int64 // since periodStart
-	periodStart time.Duration
+	isRationed bool  // the leaf budgets apply to the current message
+	neededFrom int64 // by its own digest, the client holds every order issued before this time
+	usage      usage
 }
 
 // admitClient prepares p.service for a query or request, and reports whether that may get any response.
@@ -78,13 +73,11 @@ func (r *Reconciler) admitClient(now time.Duration, p *partner) bool {
 		p.service = &service{
 			queryBudget: wire.NewBudget(queryRate, 2*queryRate), itemBudget: wire.NewBudget(itemRate, 2*itemRate),
 			expressBudget: wire.NewBudget(expressShare*link.ConvertToBytesPerSecond(r.config.Link.UplinkKbit), expressBurstBytes),
-			leafBudget:    wire.NewBudget(leafClientRate, leafClientBurstBytes), periodStart: now,
+			leafBudget:    wire.NewBudget(leafClientRate, leafClientBurstBytes), usage: r.takeFormerUsage(p),
 		}
 	}
 	client := p.service
-	if now-client.periodStart > repeatPeriod {
-		client.servedBytes, client.periodStart = 0, now
-	}
+	client.usage.decay(now, r.computeQuota())
 	client.neededFrom = 0
 	if p.hasDigest && p.digest.matches(r.ledger.Index().Summarize(p.digest.getRange())) {
 		client.neededFrom = p.digest.Until + 1
@@ -124,9 +117,7 @@ func (r *Reconciler) mayServeOrders(now time.Duration, client *service) bool {
 	if client.isRationed && min(client.leafBudget.Available(now), r.server.leafBudget.Available(now)) < 0 {
 		return false
 	}
-	index := r.ledger.Index()
-	servableBytes := index.PayloadBytes() + int64(index.Count())*int64(r.estimateEnvelopeBytes()+listedEntrySize)
-	return client.servedBytes < int64(repeatFactor*float64(servableBytes))+repeatSlackBytes
+	return client.usage.servedBytes < r.computeQuota()
 }
 
 // respond queues a response, at the priority of small orders if it is short and the express budgets allow.
@@ -143,7 +134,7 @@ func (r *Reconciler) respond(now time.Duration, p *partner, message link.Message
 			r.server.leafBudget.Charge(now, size)
 		}
 	}
-	client.servedBytes += int64(size)
+	client.usage.servedBytes += size
 	r.progress.servedBytes += int64(size)
 	return p.link.Send(message)
 }

@@ -152,6 +152,30 @@ func TestClientThatRequestsEverythingRepeatedlyIsBounded(t *testing.T) {
 	expectAtMost(t, "orders sent to the repeating client", leech.receivedCounts[KindOrder], 2*len(orders))
 }
 
+// Budgets that belong to a link are reset by reconnecting. The client here discards its disk after each catch-up.
+func TestReconnectingDoesNotResetTheQuota(t *testing.T) {
+	const orderCount, payloadSize = 128, 16384
+	f, orders := newFleet(t, 1), newOrders(orderCount, testnetwork.Epoch, 1, payloadSize)
+	server, leech := f.addNode(cellular, orders), f.addNode(cellular, nil)
+	restartEmpty := func() {
+		clear(leech.disk)
+		leech.start()
+		leech.dial(server)
+	}
+	restartEmpty()
+	leech.waitForOrders(orderCount, 20*time.Second)
+	for range 6 {
+		restartEmpty()
+		f.Run(20 * time.Second)
+	}
+	expectAtMost(t, "bytes served on seven links", int(server.getStatus().ServedBytes), orderCount*payloadSize*3/2)
+
+	other := f.addNode(cellular, nil)
+	other.dial(server)
+	other.waitForOrders(orderCount, 20*time.Second)
+	leech.waitForOrders(orderCount, quotaPeriod)
+}
+
 func TestClientGetsNothingThatItsDigestClaims(t *testing.T) {
 	f, orders := newFleet(t, 1), getMonth()
 	server, client := f.addNode(cellular, orders), f.addNode(cellular, orders)

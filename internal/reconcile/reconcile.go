@@ -134,6 +134,7 @@ func (r *Reconciler) HandleLinkDown(now time.Duration, l *link.Link, _ link.Clos
 		return
 	}
 	r.partners.Delete(l)
+	r.saveUsage(now, p)
 	r.endComparison(p)
 	for len(p.transfers) > 0 {
 		r.finishTransfer(p, 0)

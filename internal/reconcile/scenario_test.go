@@ -52,6 +52,7 @@ func finishSimulation(t *testing.T, simulation *simulator.Simulation) *report.Re
 
 // When a region returns, syncs pile up at the seeds, and their cost grows with the history that is already shared.
 func TestMassRejoinSpreadsItsLoadAndIgnoresSharedHistory(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("long single-threaded simulation")
 	}
@@ -80,6 +81,7 @@ func TestMassRejoinSpreadsItsLoadAndIgnoresSharedHistory(t *testing.T) {
 
 // Peers that back off without limit, or forget unreachable addresses, stay away after their link has returned.
 func TestPeerCutOffFor29DaysCatchesUpWithoutARestart(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("simulates 29 days")
 	}
@@ -103,6 +105,7 @@ func TestPeerCutOffFor29DaysCatchesUpWithoutARestart(t *testing.T) {
 
 // A gossip cache that has forgotten an order lets a replay be delivered again and start a new wave.
 func TestReplaysCauseNoDeliveryAndNoGossip(t *testing.T) {
+	t.Parallel()
 	description := buildFleet(5, 10, 720, scenario.NewPublishEvent(0, "wired", 60, scenario.NewStream(5, 128, 4096)),
 		scenario.NewEvent(620, scenario.EventStop, "cellular"), scenario.NewEvent(621, scenario.EventStart, "cellular"))
 	description.History = &scenario.History{Stream: scenario.NewStream(70, 128), Days: 35} // some are outside the window
@@ -126,6 +129,7 @@ func TestReplaysCauseNoDeliveryAndNoGossip(t *testing.T) {
 }
 
 func TestLiveOrdersOvertakeCatchUpOnASlowLink(t *testing.T) {
+	t.Parallel()
 	description := buildFleet(6, 0, 200, scenario.NewEvent(1, scenario.EventStart, "radio"),
 		scenario.NewPublishEvent(30, "wired", 10, scenario.NewStream(20, 128, 512)))
 	description.History = &scenario.History{Stream: scenario.NewStream(40, 128, 512, 16384), Days: 1}

@@ -7,12 +7,14 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"strconv"
 	"strings"
 	"time"
 	"unicode"
+	"unicode/utf8"
 
 	"github.com/eclipse/paho.golang/packets"
 	"github.com/eclipse/paho.golang/paho"
@@ -51,10 +53,10 @@ type Options struct {
 // Run forwards orders with QoS 1 until ctx ends, and reconnects as needed. An
 // order is acknowledged only after the broker has acknowledged it. That proves
 // no actuation, so the result is client.ResultNone, or client.ResultFailed if
-// the broker had no subscriber and did not retain the message.
+// the broker can never accept the message, or had no subscriber and did not retain it.
 func Run(ctx context.Context, consumer *client.Consumer, options Options) error {
-	if options.TopicPrefix == "" || strings.ContainsAny(options.TopicPrefix, "+#") {
-		return fmt.Errorf("topic prefix %q must not be empty or contain '+' or '#'", options.TopicPrefix)
+	if prefix := strings.ReplaceAll(options.TopicPrefix, "%", "_"); prefix == "" || escapeTopic(prefix) != prefix || !utf8.ValidString(prefix) {
+		return fmt.Errorf("topic prefix %q must not be empty or contain '+', '#' or unprintable characters", options.TopicPrefix)
 	}
 	for delay := minReconnectDelay; ; delay = min(2*delay, maxReconnectDelay) {
 		startTime := time.Now()
@@ -99,14 +101,14 @@ func runConnection(parent context.Context, consumer *client.Consumer, options Op
 		if err != nil {
 			return err
 		}
-		response, err := broker.Publish(ctx, message)
+		failureReason, err := broker.publishMessage(ctx, message)
 		if err != nil {
 			return fmt.Errorf("%w did not accept order %s: %w", errBroker, delivery.ID, err)
 		}
 		acknowledgement := client.Acknowledgement{ID: delivery.ID}
-		if response.ReasonCode == packets.PubackNoMatchingSubscribers && !message.Retain {
-			acknowledgement.Result, acknowledgement.Reason = client.ResultFailed, "no MQTT subscriber for "+message.Topic
-			options.Logger.Error("order has no subscriber", "order_id", delivery.ID, "topic", message.Topic)
+		if failureReason != "" {
+			acknowledgement.Result, acknowledgement.Reason = client.ResultFailed, failureReason+" for "+message.Topic
+			options.Logger.Error("order was not forwarded", "order_id", delivery.ID, "topic", message.Topic, "reason", failureReason)
 		}
 		if err := consumer.Acknowledge(parent, acknowledgement); err != nil {
 			return err
@@ -114,7 +116,36 @@ func runConnection(parent context.Context, consumer *client.Consumer, options Op
 	}
 }
 
-func connectBroker(ctx context.Context, options Options) (*paho.Client, error) {
+// brokerConnection is a connected client and the limit that its broker stated.
+type brokerConnection struct {
+	*paho.Client
+	maxPacketSize int64 // 0 if there is none
+}
+
+// publishMessage returns an error if another attempt may succeed. Otherwise it returns the reason for which the
+// message reaches nobody, if there is one: repeating such a message would block all later orders.
+func (b *brokerConnection) publishMessage(ctx context.Context, message *paho.Publish) (failureReason string, err error) {
+	// MQTT 5.0, 3.2.2.3.6, forbids a packet above the broker's limit, and the library does not check that.
+	size, err := message.Packet().WriteTo(io.Discard)
+	if err == nil && b.maxPacketSize > 0 && size > b.maxPacketSize {
+		return fmt.Sprintf("MQTT packet size %d exceeds the broker's limit of %d bytes", size, b.maxPacketSize), nil
+	}
+	response, err := b.Publish(ctx, message)
+	if response == nil {
+		return "", err
+	}
+	switch response.ReasonCode {
+	case packets.PubackTopicNameInvalid, packets.PubackPayloadFormatInvalid:
+		return fmt.Sprintf("MQTT reason code %#x", response.ReasonCode), nil
+	case packets.PubackNoMatchingSubscribers:
+		if !message.Retain || len(message.Payload) == 0 { // An empty message is never retained (3.3.1.3).
+			return "no MQTT subscriber", nil
+		}
+	}
+	return "", err
+}
+
+func connectBroker(ctx context.Context, options Options) (*brokerConnection, error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	dial := new(net.Dialer).DialContext
@@ -125,7 +156,7 @@ func connectBroker(ctx context.Context, options Options) (*paho.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	broker := paho.NewClient(paho.ClientConfig{Conn: packets.NewThreadSafeConn(connection)})
+	broker := &brokerConnection{Client: paho.NewClient(paho.ClientConfig{Conn: packets.NewThreadSafeConn(connection)})}
 	response, err := broker.Connect(ctx, &paho.Connect{
 		ClientID: options.ClientID, CleanStart: true, KeepAlive: keepAliveSeconds,
 		Username: options.Username, UsernameFlag: options.Username != "",
@@ -133,6 +164,9 @@ func connectBroker(ctx context.Context, options Options) (*paho.Client, error) {
 	})
 	if err != nil && response != nil {
 		err = fmt.Errorf("%w: %s", err, (&packets.Connack{ReasonCode: response.ReasonCode}).Reason())
+	}
+	if err == nil && response.Properties != nil && response.Properties.MaximumPacketSize != nil {
+		broker.maxPacketSize = int64(*response.Properties.MaximumPacketSize)
 	}
 	return broker, err // Connect closes the connection on failure.
 }

@@ -154,6 +154,9 @@ func TestCurlCanUseTheAPI(t *testing.T) {
 			t.Errorf("%s %q: error %v, output %.300q, expected %.100q and status %s", step.path, step.arguments, err, output, step.expectedText, step.expected)
 		}
 	}
+	if armored, err := c.Peers[0].Client.GetOrderRecord(t.Context(), large.ID.String()); err != nil || string(armored) != string(large.File.Armor()) {
+		t.Errorf("the Go client read a record of %d bytes with error %v, expected the published one", len(armored), err)
+	}
 	log := readLog(t, c.Peers[0])
 	events.waitForOutput("id: " + log[0].Cursor + "\ndata: {\"sequence\":1,")
 	events.waitForOutput("}\n\nid: " + log[1].Cursor + "\n")

@@ -68,7 +68,7 @@ func TestMQTTBridgeForwardsOrdersAsJSON(t *testing.T) {
 	bridge := c.startConsumer("mqtt", "--broker", "mqtt://127.0.0.1:"+b.port)
 	c.publishText("unheard", "close")
 	c.waitForResults(0, 1)
-	bridge.waitForOutput("order has no subscriber")
+	bridge.waitForOutput("no MQTT subscriber")
 
 	subscriber := b.subscribe("-C", "1")
 	order := c.publishOrder(c.Peers[0], c.newOrder("intake/#14 + 100%", newRandomPayload(record.MaxPayloadSize)))
@@ -104,6 +104,19 @@ func TestMQTTBridgeLosesNothingWhileBrokerOrDaemonIsDown(t *testing.T) {
 	if slices.Sort(lines); !slices.Equal(lines, []string{"intake/14 close", "intake/15 open", "marker last"}) {
 		t.Errorf("messages %q, expected the current order of each subject", lines)
 	}
+}
+
+// A broker disconnects a client that exceeds its packet size, so a bridge that repeats the order forwards no later one.
+func TestMQTTBridgeReportsOrdersThatTheBrokerCannotKeep(t *testing.T) {
+	t.Parallel()
+	b, c := newBroker(t, "allow_anonymous true\nmax_packet_size 4096").start(), startCluster(t, 1)
+	bridge := c.startConsumer("mqtt", "--broker", "mqtt://127.0.0.1:"+b.port, "--raw", "--retain")
+	c.publishOrder(c.Peers[0], c.newOrder("schedule", newRandomPayload(8000)))
+	c.publishText("empty", "") // A retained message without a payload only deletes the previous one.
+	c.publishText("intake/14", "close")
+	bridge.waitForOutput("exceeds the broker's limit of 4096 bytes")
+	b.waitForOutput("'quorumcast/orders/intake/14'")
+	c.waitForResults(0, 2)
 }
 
 func writeLoopbackCertificate(t *testing.T) (certificatePath, keyPath string) {

@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 
 	"golang.org/x/sys/unix"
+
+	"marrowbasin.example/quorumcast/internal/safefile"
 )
 
 // FileSystem is the set of file operations that the store uses. The store
@@ -90,13 +92,7 @@ func (OSFileSystem) MakeDirectory(path string) error {
 }
 
 // SyncDirectory implements FileSystem.
-func (OSFileSystem) SyncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
-}
+func (OSFileSystem) SyncDirectory(path string) error { return safefile.SyncDirectory(path) }
 
 // LockFile implements FileSystem with flock(2).
 func (OSFileSystem) LockFile(path string) (io.Closer, error) {

@@ -202,7 +202,7 @@ func TestRegistrySurvivesRestart(t *testing.T) {
 	}
 	expected := seed.getRegistry().buildAnswer(f.getTime(), 0, sampleSizes).population
 	seed.start()
-	if actual := seed.getRegistry().buildAnswer(f.getTime(), 0, sampleSizes).population; actual != expected || expected < 18 {
-		t.Errorf("population %d after the restart, %d before, expected equal and at least half of the 36 relays", actual, expected)
+	if actual := seed.getRegistry().buildAnswer(f.getTime(), 0, sampleSizes).population; actual != expected || expected < 30 {
+		t.Errorf("population %d after the restart, %d before, expected equal and at least 30 of the 36 relays", actual, expected)
 	}
 }

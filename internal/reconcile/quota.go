@@ -57,7 +57,8 @@ func (r *Reconciler) saveUsage(now time.Duration, p *partner) {
 	if p.service == nil || p.service.usage.servedBytes < minSavedUsageBytes {
 		return
 	}
-	clients, quota := append(r.server.formerClients, formerClient{p.service.usage, p.link.Certificate().Serial}), r.computeQuota()
+	clients, quota := r.server.formerClients, r.computeQuota()
+	clients = append(clients, formerClient{p.service.usage, p.link.Certificate().Serial})
 	for index := range clients {
 		clients[index].decay(now, quota)
 	}

@@ -40,14 +40,14 @@ func TestPagesArriveDespiteSilentAndLyingNeighbors(t *testing.T) {
 	f := newTestFleet(t)
 	orders := signOrders(f.genesis, 3)
 	second, file := sealOrders(f.genesis, orders...)
-	returning, silent, liar, honest := f.addNode(f.genesis), f.addNode(second, orders...), f.addNode(second, orders...), f.addNode(second)
+	returning, silent, hostile, honest := f.addNode(f.genesis), f.addNode(second, orders...), f.addNode(second, orders...), f.addNode(second)
 	silent.filter = dropKind(KindPages)
-	liar.filter = func(_ *link.Link, message *link.Message) bool {
+	hostile.filter = func(_ *link.Link, message *link.Message) bool {
 		message.Tail = bytes.Replace(message.Tail, orders[0].ID[:], make([]byte, 32), 1)
 		return true
 	}
 	returning.connect(silent, honest)
-	returning.dial(liar)
+	returning.dial(hostile)
 	f.waitUntil("the ban", func() bool { return len(returning.bans) == 1 })
 	f.expectError(returning.checkSealed(orders[0]), ErrSealPending)
 

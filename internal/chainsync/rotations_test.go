@@ -41,14 +41,14 @@ func TestInvalidRotationLeavesNoTrace(t *testing.T) {
 			rotation := *second.Chain.Head().Rotation
 			modify(&rotation)
 			content := rotation.Encode()
-			victim, liar := f.addNode(f.genesis), f.addNode(second)
-			liar.replaceAnswers(record.EncodeSigned(content,
+			victim, hostile := f.addNode(f.genesis), f.addNode(second)
+			hostile.replaceAnswers(record.EncodeSigned(content,
 				second.SignContent(record.TypeRotation, content, 0, 1, 2), f.genesis.SignContent(record.TypeRotation, content, 0, 1, 2)))
-			victim.dial(liar)
+			victim.dial(hostile)
 			f.Run(2 * time.Minute)
-			if victim.receivedBytes[KindRotations] == 0 || victim.Chain().Generation() != 1 || len(victim.disk) != 0 || victim.findLink(liar) != nil {
+			if victim.receivedBytes[KindRotations] == 0 || victim.Chain().Generation() != 1 || len(victim.disk) != 0 || victim.findLink(hostile) != nil {
 				t.Fatalf("received %d bytes, generation %d, %d states on disk, link %v; expected a refusal and a closed link",
-					victim.receivedBytes[KindRotations], victim.Chain().Generation(), len(victim.disk), victim.findLink(liar))
+					victim.receivedBytes[KindRotations], victim.Chain().Generation(), len(victim.disk), victim.findLink(hostile))
 			}
 			victim.connect(f.addNode(second))
 			f.waitForChain(second, victim)
@@ -60,10 +60,10 @@ func TestUnderSignedRotationIsMisbehavior(t *testing.T) {
 	f := newTestFleet(t)
 	second := rotate(f.genesis, 1, "")
 	content := second.Chain.Head().Rotation.Encode()
-	victim, liar := f.addNode(f.genesis), f.addNode(second)
-	liar.replaceAnswers(record.EncodeSigned(content,
+	victim, hostile := f.addNode(f.genesis), f.addNode(second)
+	hostile.replaceAnswers(record.EncodeSigned(content,
 		second.SignContent(record.TypeRotation, content, 0, 1, 2), f.genesis.SignContent(record.TypeRotation, content, 0, 1)))
-	victim.dial(liar)
+	victim.dial(hostile)
 	f.waitUntil("the ban", func() bool { return len(victim.bans) > 0 })
 	f.expectError(victim.bans[0], record.ErrBelowThreshold)
 }

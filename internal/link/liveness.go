@@ -66,7 +66,7 @@ func (l *Link) handleRemoteActivity(now time.Duration) {
 	l.liveness.staleCount = 0
 	if address := l.Address(); address != l.liveness.address {
 		l.liveness.address = address
-		l.path.forgetDelays()
+		l.path.resetDelays()
 	}
 }
 

@@ -111,8 +111,8 @@ func (p *path) getMaxWindow() int {
 
 func (p *path) getMinWindow() int { return 2 * p.packetSize }
 
-// forgetDelays discards the minima after the route has changed.
-func (p *path) forgetDelays() { p.hasBaseDelay, p.minRoundTrip = false, p.smoothedRoundTrip }
+// resetDelays discards the minima after the route has changed.
+func (p *path) resetDelays() { p.hasBaseDelay, p.minRoundTrip = false, p.smoothedRoundTrip }
 
 // addDelaySample records the acknowledgement of a packet that was sent at sentAt.
 func (p *path) addDelaySample(now, sentAt time.Duration, a *acknowledgement) {

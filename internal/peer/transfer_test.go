@@ -26,7 +26,7 @@ func (f *testFleet) publishAt(order testnetwork.Order, publishers ...*testPeer) 
 }
 
 // A source serves real pieces under other positions, pieces of another shard count, or one corrupt piece among
-// good ones. The order must complete from the other source, and only the liar is penalized.
+// good ones. The order must complete from the other source, and only the hostile source is penalized.
 func TestMisplacedPieceBansOnlyItsSender(t *testing.T) {
 	for name, corrupt := range map[string]func(piece, previous []byte, count int) []byte{
 		"other position":    func(_, previous []byte, _ int) []byte { return previous },
@@ -40,13 +40,13 @@ func TestMisplacedPieceBansOnlyItsSender(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			fleet := newTestFleet(t, 1)
-			honest, liar := fleet.addPeer(cellularClass), fleet.addPeer(wiredClass)
-			target := fleet.addPeer(cellularClass, honest, liar)
+			honest, hostile := fleet.addPeer(cellularClass), fleet.addPeer(wiredClass)
+			target := fleet.addPeer(cellularClass, honest, hostile)
 			fleet.settle()
 			ignoreReconciliation(target)
 			var previous []byte
 			count := 0
-			liar.filterOutgoing = func(_ *link.Link, message *link.Message) bool {
+			hostile.filterOutgoing = func(_ *link.Link, message *link.Message) bool {
 				if message.Kind != broadcast.KindPiece {
 					return true
 				}
@@ -56,12 +56,12 @@ func TestMisplacedPieceBansOnlyItsSender(t *testing.T) {
 				return count > 1
 			}
 			order := fleet.newOrder(record.MaxPayloadSize)
-			fleet.publishAt(order, liar)
+			fleet.publishAt(order, hostile)
 			fleet.RunUntil(liveDeadline, func() bool { return count > 0 })
 			fleet.publishAt(order, honest)
 			fleet.requireDelivery(order, 5*time.Second, target)
-			if !slices.Equal(target.banned, []uint32{liar.getSerial()}) {
-				t.Fatalf("bans %v, expected only peer %d", target.banned, liar.getSerial())
+			if !slices.Equal(target.banned, []uint32{hostile.getSerial()}) {
+				t.Fatalf("bans %v, expected only peer %d", target.banned, hostile.getSerial())
 			}
 		})
 	}

@@ -38,8 +38,8 @@ const (
 
 	// encodeRate limits the bodies that are encoded into pieces each second.
 	encodeRate = 4
-	// servedLinger is how long after its last message a client counts as catching up, plus a few round trips.
-	servedLinger = 3 * time.Second
+	// servedIdleTimeout is how long after its last message a client counts as catching up, plus a few round trips.
+	servedIdleTimeout = 3 * time.Second
 )
 
 // server holds the limits that all clients share.
@@ -62,9 +62,9 @@ func newServer(class record.LinkClass) server {
 type service struct {
 	queryBudget, itemBudget, expressBudget, leafBudget wire.Budget
 
-	isRationed bool  // the leaf budgets apply to the current message
-	neededFrom int64 // by its own digest, the client holds every order issued before this time
-	usage      usage
+	isRateLimited bool  // the leaf budgets apply to the current message
+	neededFrom    int64 // by its own digest, the client holds every order issued before this time
+	usage         usage
 }
 
 // admitClient prepares p.service for a query or request, and reports whether that may get any response.
@@ -82,12 +82,12 @@ func (r *Reconciler) admitClient(now time.Duration, p *partner) bool {
 	if p.hasDigest && p.digest.matches(r.ledger.Index().Summarize(p.digest.getRange())) {
 		client.neededFrom = p.digest.Until + 1
 	}
-	client.isRationed = r.canLeaveToRelays(p)
-	if client.isRationed && client.leafBudget.Available(now) < 0 ||
+	client.isRateLimited = r.canLeaveToRelays(p)
+	if client.isRateLimited && client.leafBudget.Available(now) < 0 ||
 		p.link.QueuedBytes(link.PriorityCatchUp) > r.computeMaxShare(p)+link.MaxMessageSize {
 		return false
 	}
-	p.isServed, p.servedUntil = true, now+servedLinger+4*p.link.RetransmitTimeout()
+	p.isServed, p.servedUntil = true, now+servedIdleTimeout+4*p.link.RetransmitTimeout()
 	r.wakeAt(p.servedUntil)
 	return true
 }
@@ -114,7 +114,7 @@ func (r *Reconciler) canLeaveToRelays(client *partner) bool {
 
 // mayServeOrders reports whether the client's budgets allow one more order or piece.
 func (r *Reconciler) mayServeOrders(now time.Duration, client *service) bool {
-	if client.isRationed && min(client.leafBudget.Available(now), r.server.leafBudget.Available(now)) < 0 {
+	if client.isRateLimited && min(client.leafBudget.Available(now), r.server.leafBudget.Available(now)) < 0 {
 		return false
 	}
 	return client.usage.servedBytes < r.computeQuota()
@@ -128,7 +128,7 @@ func (r *Reconciler) respond(now time.Duration, p *partner, message link.Message
 		r.server.expressBudget.Charge(now, size)
 		message.Priority = link.PriorityOrder
 	}
-	if client.isRationed {
+	if client.isRateLimited {
 		client.leafBudget.Charge(now, size+packetOverheadBytes)
 		if message.Kind == KindOrder || message.Kind == KindPiece {
 			r.server.leafBudget.Charge(now, size)

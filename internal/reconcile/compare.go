@@ -39,7 +39,7 @@ const (
 	lookaheadTime = 10 * time.Second
 	// maxExclusiveQueries that find nothing end a comparison's precedence over the others.
 	maxExclusiveQueries = 4
-	maxHandicap         = 6
+	maxRandomFactor     = 6
 	// queryTimeoutBase allows for the partner's queue.
 	queryTimeoutBase = 4 * time.Second
 )
@@ -53,15 +53,15 @@ type pendingRange struct {
 
 // comparison is the search for the orders that one partner holds and this peer does not know.
 type comparison struct {
-	pending        []pendingRange // disjoint, oldest first
-	query          *query
-	isRestartDue   bool // begin with the range of the partner's latest digest
-	fetchedCount   int  // progress.fetchedCount when the digest was evaluated
-	queryCount     int
-	fruitlessCount int // queries since the last one that found an order in time
-	// handicap is a random factor on the partner's estimated time. Attackers can afford the fastest links,
+	pending           []pendingRange // disjoint, oldest first
+	query             *query
+	isRestartDue      bool // begin with the range of the partner's latest digest
+	fetchedCount      int  // progress.fetchedCount when the digest was evaluated
+	queryCount        int
+	unproductiveCount int // queries since the last one that found an order in time
+	// randomFactor multiplies the partner's estimated time. Attackers can afford the fastest links,
 	// so always asking the fastest partner first would mean asking all of them first.
-	handicap time.Duration
+	randomFactor time.Duration
 }
 
 // query is an unanswered Query.
@@ -72,7 +72,7 @@ type query struct {
 
 func (r *Reconciler) startComparison(p *partner) {
 	if p.comparison == nil {
-		p.comparison = &comparison{handicap: 1 + time.Duration(r.config.Random.IntN(maxHandicap))}
+		p.comparison = &comparison{randomFactor: 1 + time.Duration(r.config.Random.IntN(maxRandomFactor))}
 	}
 	p.comparison.isRestartDue, p.comparison.fetchedCount = true, r.progress.fetchedCount
 }
@@ -132,8 +132,8 @@ func (r *Reconciler) estimateAnswerTime(q *query, p *partner) time.Duration {
 func hasPrecedence(a, b *partner) bool {
 	rank := func(c *comparison) int {
 		switch {
-		case c.fruitlessCount >= maxExclusiveQueries:
-			return c.fruitlessCount / maxExclusiveQueries * 2
+		case c.unproductiveCount >= maxExclusiveQueries:
+			return c.unproductiveCount / maxExclusiveQueries * 2
 		case c.queryCount == 0:
 			return 1
 		}
@@ -143,7 +143,7 @@ func hasPrecedence(a, b *partner) bool {
 		return rankA < rankB
 	}
 	const typicalAnswerBytes = 4000
-	return a.estimateCompletionTime(typicalAnswerBytes)*a.comparison.handicap < b.estimateCompletionTime(typicalAnswerBytes)*b.comparison.handicap
+	return a.estimateCompletionTime(typicalAnswerBytes)*a.comparison.randomFactor < b.estimateCompletionTime(typicalAnswerBytes)*b.comparison.randomFactor
 }
 
 func (r *Reconciler) isReadyToQuery(now time.Duration, p *partner) bool {
@@ -286,7 +286,7 @@ func (r *Reconciler) expireQuery(now time.Duration, p *partner) {
 	}
 	r.endComparison(p)
 	r.startComparison(p)
-	p.comparison.fruitlessCount = c.fruitlessCount + maxExclusiveQueries
+	p.comparison.unproductiveCount = c.unproductiveCount + maxExclusiveQueries
 	p.exchangeBudget.Charge(now, 1)
 	r.backOff(now, p, "query timed out")
 }
@@ -317,11 +317,11 @@ func (r *Reconciler) handleAnswer(now time.Duration, p *partner, body []byte) er
 			c.pending = append(c.pending, pendingRange{keys: keys, isDifferent: isDifferent, remoteCount: result.Count})
 		}
 	}
-	if c.fruitlessCount++; r.addListed(now, p, entries) > 0 {
-		c.fruitlessCount = 0
+	if c.unproductiveCount++; r.addListed(now, p, entries) > 0 {
+		c.unproductiveCount = 0
 	}
 	if elapsed := now - q.sentAt; elapsed > 2*r.estimateAnswerTime(q, p) {
-		c.fruitlessCount += maxExclusiveQueries
+		c.unproductiveCount += maxExclusiveQueries
 		p.latency = max(p.latency, elapsed)
 	}
 	p.exchangeBudget.Charge(now, 1)

@@ -70,7 +70,7 @@ func newFetcher(class record.LinkClass) fetcher {
 	return fetcher{
 		byteBudget:   wire.NewBudget(downlinkShare*link.ConvertToBytesPerSecond(class.DownlinkKbit), burstBytes),
 		backlogLimit: min(max(link.ComputeTransmitTime(backlogBytes, class.DownlinkKbit), minBacklogLimit), maxBacklogLimit),
-		burstBytes:   burstBytes, deliveredAt: longAgo, processorBudget: wire.NewBudget(processorShare, pacingBurst.Seconds()),
+		burstBytes:   burstBytes, deliveredAt: minTime, processorBudget: wire.NewBudget(processorShare, pacingBurst.Seconds()),
 	}
 }
 

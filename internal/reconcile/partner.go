@@ -64,7 +64,7 @@ func newPartner(l *link.Link, local record.LinkClass) partner {
 	return partner{
 		link: l, evaluateAt: wire.Never, window: initialSourceWindow,
 		exchangeBudget: wire.NewBudget(1/computeProbeInterval(local).Seconds(), exchangeBurst),
-		deliveredAt:    longAgo, busyUntil: longAgo, backoffUntil: longAgo,
+		deliveredAt:    minTime, busyUntil: minTime, backoffUntil: minTime,
 	}
 }
 
@@ -107,7 +107,7 @@ func (r *Reconciler) sendUrgent(p *partner, kind wire.Kind, body []byte) {
 	maxCopyTime := max(5*time.Millisecond, p.link.MinRoundTrip()/20)
 	message := link.Message{Kind: kind, Priority: link.PriorityOrder, Body: body}
 	local, remote := &r.config.Link, p.getClass()
-	if (!local.Metered && !remote.Metered || p.deliveredAt == longAgo) && len(body) <= p.link.MaxUnfragmentedSize() &&
+	if (!local.Metered && !remote.Metered || p.deliveredAt == minTime) && len(body) <= p.link.MaxUnfragmentedSize() &&
 		link.ComputeTransmitTime(len(body)+packetOverheadBytes, min(local.UplinkKbit, remote.DownlinkKbit)) <= maxCopyTime {
 		message.Copies = 1
 	}

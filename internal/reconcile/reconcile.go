@@ -99,8 +99,8 @@ type Reconciler struct {
 	activeQuery *query // the latest query, while it is unanswered
 }
 
-// longAgo stands for the time of an event that has not happened. Adding any timeout to it cannot overflow.
-const longAgo = -wire.Never / 2
+// minTime stands for the time of an event that has not happened. Adding any timeout to it cannot overflow.
+const minTime = -wire.Never / 2
 
 // New returns a Reconciler, and subscribes it to config.Ledger.
 func New(config Config) *Reconciler {
@@ -109,7 +109,7 @@ func New(config Config) *Reconciler {
 		config: config, ledger: config.Ledger,
 		fetcher: newFetcher(config.Link), server: newServer(config.Link),
 		progress: newProgress(config.Ledger, config.SavedState),
-		probeAt:  wire.Never, notifyAt: wire.Never, lastLiveAt: longAgo, deadline: wire.Never,
+		probeAt:  wire.Never, notifyAt: wire.Never, lastLiveAt: minTime, deadline: wire.Never,
 		join:       join{endsAt: wire.Never},
 		warnBudget: wire.NewBudget(0.1, 5),
 	}

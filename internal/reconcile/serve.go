@@ -34,7 +34,7 @@ func (r *Reconciler) handleQuery(now time.Duration, p *partner, body []byte) err
 	}
 	answer := Answer{Salt: q.Salt, Ranges: make([]RangeAnswer, len(q.Ranges))}
 	remaining := q.EntryLimit
-	if p.service.isRationed {
+	if p.service.isRateLimited {
 		remaining = min(remaining, minEntryLimit)
 	}
 	for index := range q.Ranges {

@@ -47,7 +47,7 @@ func (r *Reconciler) computeDeadline(p *partner, t *transfer) time.Duration {
 // isHedgeDue reports whether a short item should also be requested from another partner, because it is among
 // the last of a catch-up, and waiting for its retransmissions would leave the downlink idle.
 func (r *Reconciler) isHedgeDue(now time.Duration, p *partner, t *transfer) bool {
-	return r.fetcher.isDraining && t.size <= maxHedgedBytes && t.order.lastFailed != p && p.deliveredAt != longAgo &&
+	return r.fetcher.isDraining && t.size <= maxHedgedBytes && t.order.lastFailed != p && p.deliveredAt != minTime &&
 		(t.item.IsPiece || !t.order.isHedged) && r.isDue(now, t.sentAt+t.expectedTime-2*p.link.RetransmitTimeout())
 }
 

@@ -118,7 +118,7 @@ func (s *Session) Close() {
 
 func (s *Session) installKeys(now time.Duration, send, receive *noise.CipherState) {
 	s.sendCipher, s.receiveCipher, s.rekeyAt = send.Cipher(), receive.Cipher(), now+rekeyInterval
-	s.table.keyAgreement.forgetEphemeral()
+	s.table.keyAgreement.clearEphemeral()
 }
 
 // deriveNextCipher is the REKEY function of the Noise specification.

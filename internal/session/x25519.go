@@ -63,5 +63,5 @@ func (x *x25519) importKey(private []byte) (*ecdh.PrivateKey, error) {
 	return cached.key, nil
 }
 
-// forgetEphemeral drops the last ephemeral key, which could otherwise help to recover its session's first keys.
-func (x *x25519) forgetEphemeral() { x.ephemeral = importedKey{} }
+// clearEphemeral drops the last ephemeral key, which could otherwise help to recover its session's first keys.
+func (x *x25519) clearEphemeral() { x.ephemeral = importedKey{} }

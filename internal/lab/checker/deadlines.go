@@ -95,7 +95,7 @@ type verdict struct {
 	last window
 }
 
-func (o *obligation) judge(now time.Duration) verdict {
+func (o *obligation) computeVerdict(now time.Duration) verdict {
 	var result verdict
 	for _, window := range o.windows {
 		// The window is half-open, and the live period may be all of it.

@@ -192,7 +192,7 @@ func (e *evaluator) countPair(peerIndex int, o *obligation, group *GroupResult) 
 	if len(o.windows) == 0 {
 		return
 	}
-	verdict := o.judge(e.now)
+	verdict := o.computeVerdict(e.now)
 	pair := Pair{
 		OrderIndex: o.orderIndex, PeerIndex: peerIndex, EntryPeerIndex: e.Checker.orders[o.orderIndex].entry.peerIndex,
 		DueAt: verdict.last.Start, Deadline: verdict.last.deadline, IsDelivered: o.deliveredAt != scenario.Forever, IsMissed: verdict.isMissed,

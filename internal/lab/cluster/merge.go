@@ -44,15 +44,15 @@ func Merge(records []*Record) (*report.Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	judge, end := replayRecords(signed, records), records[0].End
-	result := report.Build("cluster", plan, judge.Evaluate(end), collectUsages(signed, records))
+	runChecker, end := replayRecords(signed, records), records[0].End
+	result := report.Build("cluster", plan, runChecker.Evaluate(end), collectUsages(signed, records))
 	addFailure := func(format string, arguments ...any) {
 		result.Passed, result.Warnings = false, append(result.Warnings, fmt.Sprintf(format, arguments...))
 	}
 	if missingCount := records[0].ShareCount - len(records); missingCount > 0 {
 		addFailure("the records of %d of %d shares are missing; their peers count as having delivered nothing", missingCount, records[0].ShareCount)
 	}
-	if pendingCount := judge.CountPending(end); pendingCount > 0 {
+	if pendingCount := runChecker.CountPending(end); pendingCount > 0 {
 		addFailure("%d deliveries were still due, and not yet late, when the run ended; run it again with a longer --linger", pendingCount)
 	}
 	var warnings []string
@@ -104,36 +104,36 @@ func signWorkload(plan *scenario.Plan, records []*Record) (*workload.Workload, e
 
 // replayRecords returns a checker that has seen everything in records.
 func replayRecords(signed *workload.Workload, records []*Record) *checker.Checker {
-	judge := checker.New(signed.Plan)
+	runChecker := checker.New(signed.Plan)
 	for index, order := range signed.Orders {
 		if order.File != nil {
-			judge.RecordOrder(index, order.ID, order.PayloadHash)
+			runChecker.RecordOrder(index, order.ID, order.PayloadHash)
 		}
 	}
 	var republished []scenario.Action
 	for _, share := range records {
 		republished = append(republished, share.Republished...)
 		for _, orderIndex := range share.RefusedOrders {
-			judge.RecordRefusal(orderIndex)
+			runChecker.RecordRefusal(orderIndex)
 		}
 		for _, peer := range share.Peers {
-			share.replayPeer(judge, signed, peer)
+			share.replayPeer(runChecker, signed, peer)
 		}
 	}
 	slices.SortFunc(republished, func(a, b scenario.Action) int { return cmp.Compare(a.At, b.At) })
 	for _, action := range republished {
 		if action.Type == scenario.ActionPublish { // A rotation keeps the seal of its first entry peer.
-			judge.RecordEntry(action)
+			runChecker.RecordEntry(action)
 		}
 	}
-	return judge
+	return runChecker
 }
 
-func (r *Record) replayPeer(judge *checker.Checker, signed *workload.Workload, peer *PeerRecord) {
+func (r *Record) replayPeer(runChecker *checker.Checker, signed *workload.Workload, peer *PeerRecord) {
 	for _, batch := range peer.Deliveries {
 		for _, number := range batch.Orders {
 			digest := r.findDigest(signed, number)
-			judge.RecordDelivery(peer.Index, batch.At, digest.ID, digest.PayloadHash)
+			runChecker.RecordDelivery(peer.Index, batch.At, digest.ID, digest.PayloadHash)
 		}
 	}
 	for _, restart := range peer.Restarts {
@@ -141,7 +141,7 @@ func (r *Record) replayPeer(judge *checker.Checker, signed *workload.Workload, p
 		for _, number := range restart.HeldOrders {
 			isHeld[r.findDigest(signed, number).ID] = true
 		}
-		judge.RecordRestart(peer.Index, restart.At, func(id [32]byte) bool { return isHeld[id] })
+		runChecker.RecordRestart(peer.Index, restart.At, func(id [32]byte) bool { return isHeld[id] })
 	}
 }
 

@@ -19,8 +19,6 @@ const (
 	downlinkQueueTarget = 100 * time.Millisecond
 	// minWindowCount pieces keep a very slow link busy while some of them await retransmission.
 	minWindowCount = 6
-	// maxPacedBacklog is the downlink backlog up to which a frugal peer grants pieces.
-	maxPacedBacklog = 750 * time.Millisecond
 	// minGrantCount keeps grants from costing a large share of what they fetch.
 	minGrantCount = 4
 	// maxGrantCopies limits the extra transmissions of a grant.
@@ -186,7 +184,7 @@ func (t *transfer) canServe(s *source) bool { return s.whole && s.grantedCount <
 // grantPaced is grantWholeSources for a slow downlink, on which a whole window would be a queue of seconds.
 // It grants only at the rate that other traffic leaves free.
 func (b *Broadcaster) grantPaced(now time.Duration, t *transfer, count, queuedCount int, lossRate float64) int {
-	if wait := b.config.Endpoint.DownlinkBacklog(link.PriorityBody) - maxPacedBacklog; wait > 0 {
+	if wait := b.config.Endpoint.DownlinkBacklog(link.PriorityBody); wait > 0 {
 		b.lastPieceAt, b.grantAt = now, min(b.grantAt, now+wait) // the fetch is yielding, not stalled
 		return 0
 	}

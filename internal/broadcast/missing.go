@@ -101,6 +101,19 @@ func newRequestBudget(class record.LinkClass) wire.Budget {
 	return wire.NewBudget(rate, max(rate/4, 3*typicalEnvelopeSize))
 }
 
+// withdrawRequests tells the other neighbors that may be retransmitting a late envelope to stop.
+func (b *Broadcaster) withdrawRequests(prefix uint64, source *neighbor) {
+	order := b.missing[prefix]
+	if order == nil || order.requestedCount == 0 || !isFrugal(b.config.Link) {
+		return
+	}
+	for _, n := range b.neighbors {
+		if n != source && (n.subscription.copies > 0 || findOffer(order.offers[:order.requestedCount], n) >= 0) {
+			n.link.Send(link.Message{Kind: KindPartialAnnounce, Body: encodePrefix(prefix), Unacknowledged: true, Copies: 1})
+		}
+	}
+}
+
 // takeMissing forgets a missing order, withdraws its requests, and returns its offers.
 func (b *Broadcaster) takeMissing(prefix uint64) []offer {
 	order := b.missing[prefix]

@@ -14,7 +14,7 @@ import (
 
 const (
 	// envelopeHeadroom is the share of their own rate that envelopes, which arrive at random times, keep free of bodies.
-	envelopeHeadroom = 0.4
+	envelopeHeadroom = 0.7
 	// Envelopes that are refused without proof cause no ban. A neighbor that sends more than refusalBurst of them, and
 	// then more than one in each refusalInterval, has its envelopes dropped unread. The specified peak rate is below that.
 	refusalInterval = 500 * time.Millisecond
@@ -69,6 +69,7 @@ func (b *Broadcaster) handleEnvelope(now time.Duration, n *neighbor, envelope []
 		return nil
 	}
 	b.config.OnOffered(now, n.link, true)
+	b.withdrawRequests(id.Prefix(), n)
 	offers := b.takeMissing(id.Prefix())
 	if index := findOffer(offers, n); index >= 0 {
 		offers[index].whole = offers[index].whole || whole

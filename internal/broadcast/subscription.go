@@ -37,7 +37,7 @@ const (
 	// offerRateGain is the weight of one order in a neighbor's offer rate.
 	offerRateGain = 0.35
 	// incumbentAdvantage keeps noise from changing subscriptions.
-	incumbentAdvantage = 1.25
+	incumbentAdvantage = 2
 )
 
 // subscription is what this peer asked one neighbor to push, and how useful the neighbor has been.

@@ -211,3 +211,19 @@ func TestFragmentsCrossALinkWithTheLargestMTU(t *testing.T) {
 		t.Errorf("%d messages and close reasons %v, expected 1 and none", len(receiver.messages), receiver.closeReasons)
 	}
 }
+
+func TestCanceledShortMessageIsAbandonedAndItsFragmentsAreReleased(t *testing.T) {
+	network := virtualnet.New(1, 0)
+	sender, receiver := newTestNode(network, 1, cellular), newTestNode(network, 2, radio)
+	l := connect(t, network, sender, receiver)
+	network.Run(time.Minute)
+	l.Send(Message{Kind: testKind, Priority: PriorityOrder, Body: make([]byte, 2000), Key: 7})
+	network.RunUntil(time.Minute, func() bool { return receiver.partialBytes > 0 })
+	l.Cancel(testKind, 7)
+	network.Run(abandonedPartialTimeout + time.Minute)
+	l.Send(Message{Kind: testKind, Priority: PriorityOrder, Body: make([]byte, 1000)})
+	network.Run(time.Minute)
+	if len(receiver.messages) != 1 || len(receiver.messages[0]) != 1000 || receiver.partialBytes != 0 {
+		t.Fatalf("%d messages, %d partial bytes; expected only the second message", len(receiver.messages), receiver.partialBytes)
+	}
+}

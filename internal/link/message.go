@@ -33,6 +33,9 @@ const (
 	maxTotalQueuedBytes  = 8 << 20
 	pressuredQueuedBytes = 8 << 10
 
+	// maxAbandonedSize is the size of the largest message that Cancel abandons halfway.
+	maxAbandonedSize = 2 << 10
+
 	// frameAccountingSize is charged for each queued frame on top of its data, so empty messages are limited too.
 	frameAccountingSize = 16
 )
@@ -164,7 +167,7 @@ func (l *Link) Send(message Message) bool {
 }
 
 // Cancel stops sending and retransmitting the messages of the given kind and key.
-// A fragmented message whose transmission has started is completed, so that the receiver can release its fragments.
+// A long message whose transmission has started is completed, because its receiver would keep the fragments for minutes.
 func (l *Link) Cancel(kind wire.Kind, key uint64) {
 	var unstartedNumber uint64
 	cancel := func(f *frame) {
@@ -174,7 +177,7 @@ func (l *Link) Cancel(kind wire.Kind, key uint64) {
 		if f.index == 0 && !f.started {
 			unstartedNumber = f.number
 		}
-		if f.stride == 0 || f.number == unstartedNumber {
+		if f.messageSize <= maxAbandonedSize || f.number == unstartedNumber {
 			l.finishFrame(f)
 		}
 	}

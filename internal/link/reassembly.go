@@ -17,6 +17,8 @@ const (
 	maxPartialBytes = 3 << 20
 	// maxTotalPartialBytes limits the incomplete messages of all links. Above it, the largest holder is closed.
 	maxTotalPartialBytes = 8 << 20
+	// abandonedPartialTimeout after its last fragment, an incomplete message is taken to be canceled.
+	abandonedPartialTimeout = 10 * time.Minute
 	// fragmentAccountingSize is the memory that a partial message uses for each fragment, received or not.
 	fragmentAccountingSize = 24
 	// pooledFragmentSize is the capacity of a pooled buffer, which fits a fragment at an MTU of 1,500.
@@ -45,12 +47,16 @@ type partialMessage struct {
 	fragments           [][]byte
 	missingCount        int
 	heldBytes           int
+	updatedAt           time.Duration
 }
 
 func (l *Link) handleFragment(now time.Duration, f fragment) error {
 	r := &l.receiver
 	if r.messages.contains(f.number) {
 		return nil
+	}
+	for len(r.partials) > 0 && now-r.partials[0].updatedAt > abandonedPartialTimeout {
+		l.removePartial(0)
 	}
 	index := len(r.partials) - 1 // the newest is the most likely
 	for index >= 0 && r.partials[index].number != f.number {
@@ -66,6 +72,7 @@ func (l *Link) handleFragment(now time.Duration, f fragment) error {
 		l.accountPartialBytes(r.partials[index], count*fragmentAccountingSize)
 	}
 	partial := r.partials[index]
+	partial.updatedAt = now
 	if partial.kind != f.kind || partial.messageSize != f.messageSize || partial.stride != f.stride {
 		return fmt.Errorf("%w: fragments of message %d disagree on its kind or size", wire.ErrMalformed, f.number)
 	}

@@ -49,6 +49,7 @@ type neighbor struct {
 	refusalDebtUntil time.Duration
 	// What this peer asked of the neighbor, and how the neighbor responded.
 	subscription   subscription
+	hasOffered     bool
 	announcedCount int     // its entries in Broadcaster.missing
 	reliability    float64 // recent share of granted pieces that it delivered in time
 	// hasAbandonedGrant means that it may shorten a proof by shards that this peer has discarded, which is no misbehavior.
@@ -70,6 +71,7 @@ type Broadcaster struct {
 	awaitingSeal  []ledger.Write
 
 	orderCount                 int // since the subscriptions were last reviewed
+	recent                     recentOrders
 	subscriptionVersion        uint64
 	lastPieceAt, bestRoundTrip time.Duration
 
@@ -118,6 +120,7 @@ func (b *Broadcaster) HandleLinkDown(now time.Duration, l *link.Link, _ link.Clo
 		return
 	}
 	b.neighbors = slices.Delete(b.neighbors, index, index+1)
+	b.forgetOffers(n)
 	for _, t := range b.transfers {
 		if t.removeNeighbor(n) {
 			b.grantAt = now

@@ -191,7 +191,9 @@ func (b *Broadcaster) grantPaced(now time.Duration, t *transfer, count, queuedCo
 	count = b.grantWholeSources(now, t, count, queuedCount, math.MaxInt)
 	// The pieces are charged now. handlePiece refunds those that arrive, since the endpoint charges them again.
 	b.config.Endpoint.ReserveDownlink(int(float64(count*t.getPieceSize()) * (1 - lossRate)))
-	b.grantAt = now
+	if count > 0 { // the next batch may be due at once
+		b.grantAt = now
+	}
 	return count
 }
 
@@ -211,11 +213,10 @@ func (b *Broadcaster) grantWholeSources(now time.Duration, t *transfer, count, q
 		}
 		share := max(minGrantCount, int(math.Ceil(float64(count)*s.weight/totalWeight)))
 		share = min(share, count-grantedCount, getPieceLimit(t.body)-s.grantedCount)
-		if s.settledCount < trialCount {
-			share = min(share, trialCount-s.getAwaitedCount())
-		}
-		if share < min(minGrantCount/2, count-grantedCount) {
-			continue
+		if room := trialCount - s.getAwaitedCount(); s.settledCount < trialCount && room < share {
+			if share = room; share < minGrantCount/2 {
+				continue
+			}
 		}
 		b.sendGrant(t, s, share, share)
 		b.awaitGrants(now, t, s, queuedCount+count)

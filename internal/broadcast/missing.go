@@ -132,6 +132,25 @@ func (b *Broadcaster) takeMissing(prefix uint64) []offer {
 	return order.offers
 }
 
+// forgetOffers removes the announcements of a neighbor whose link has closed.
+func (b *Broadcaster) forgetOffers(n *neighbor) {
+	for prefix, order := range b.missing {
+		index := findOffer(order.offers, n)
+		if index < 0 {
+			continue
+		}
+		if order.offers = slices.Delete(order.offers, index, index+1); len(order.offers) == 0 {
+			delete(b.missing, prefix)
+		}
+		if index < order.requestedCount {
+			order.requestedCount--
+		}
+		if index < order.failedCount {
+			order.failedCount--
+		}
+	}
+}
+
 // requestMissing asks further announcers for each overdue order, oldest first.
 func (b *Broadcaster) requestMissing(now time.Duration) {
 	orders := slices.SortedFunc(maps.Values(b.missing), func(x, y *missingOrder) int {
@@ -174,8 +193,8 @@ func (b *Broadcaster) requestFromNextAnnouncers(now time.Duration, order *missin
 		count = 1
 	}
 	for _, o := range remaining[:min(len(remaining), count)] {
-		// A neighbor that seldom answers costs no budget, so false announcements cannot use it up.
-		if o.neighbor.reliability > 0.3 && !b.requestBudget.Take(now, typicalEnvelopeSize) {
+		// A neighbor that seldom answers, or has never offered a real order, costs no budget, so false announcements cannot use it up.
+		if o.neighbor.hasOffered && o.neighbor.reliability > 0.3 && !b.requestBudget.Take(now, typicalEnvelopeSize) {
 			order.deadline = max(order.deadline, b.requestBudget.ReadyAt(now, typicalEnvelopeSize))
 			return
 		}

@@ -64,11 +64,12 @@ func (b *Broadcaster) handleEnvelope(now time.Duration, n *neighbor, envelope []
 		n.refusalDebtUntil = max(n.refusalDebtUntil, now) + refusalInterval
 		return keepMisbehavior(err)
 	}
-	n.subscription.offerCount++
 	if b.handleKnownOffer(now, id.Prefix(), offer{n, whole}) {
+		b.creditOffer(now, n, id.Prefix(), offerPushed)
 		return nil
 	}
-	b.config.OnOffered(now, n.link, true)
+	b.addRecentOrder(now, id.Prefix())
+	b.creditOffer(now, n, id.Prefix(), offerPushedFirst)
 	b.withdrawRequests(id.Prefix(), n)
 	offers := b.takeMissing(id.Prefix())
 	if index := findOffer(offers, n); index >= 0 {
@@ -78,8 +79,8 @@ func (b *Broadcaster) handleEnvelope(now time.Duration, n *neighbor, envelope []
 		offers = append(offers, offer{n, whole})
 	}
 	for _, o := range offers {
-		if o.neighbor != n && o.neighbor.link.IsOpen() {
-			b.countAnnouncement(now, o.neighbor)
+		if o.neighbor != n {
+			b.creditOffer(now, o.neighbor, id.Prefix(), offerAnnounced)
 		}
 	}
 	forwarding := b.isRelay() || !n.isRelay
@@ -90,25 +91,15 @@ func (b *Broadcaster) handleEnvelope(now time.Duration, n *neighbor, envelope []
 	} else {
 		b.offerOrder(now, order, true, b.selectLacking(offers, forwarding))
 	}
-	b.orderCount++
-	b.scheduleReview(now)
 	return nil
 }
 
 func (b *Broadcaster) handleAnnouncement(now time.Duration, n *neighbor, prefix uint64, whole bool) {
-	if !b.handleKnownOffer(now, prefix, offer{n, whole}) {
+	if b.handleKnownOffer(now, prefix, offer{n, whole}) {
+		b.creditOffer(now, n, prefix, offerAnnounced)
+	} else {
 		b.addMissing(now, prefix, offer{n, whole})
-	} else if n.subscription.copies == 0 {
-		n.subscription.offerCount++
 	}
-}
-
-// countAnnouncement credits a neighbor whose announcement turned out to be of a real order.
-func (b *Broadcaster) countAnnouncement(now time.Duration, n *neighbor) {
-	if n.subscription.copies == 0 {
-		n.subscription.offerCount++
-	}
-	b.config.OnOffered(now, n.link, false)
 }
 
 // handleKnownOffer processes an offer of an order whose envelope this peer has. It returns false for any other.
@@ -118,7 +109,6 @@ func (b *Broadcaster) handleKnownOffer(now time.Duration, prefix uint64, o offer
 		return false
 	}
 	l := o.neighbor.link
-	b.config.OnOffered(now, l, false)
 	l.Cancel(KindPartialEnvelope, prefix)
 	if t == nil {
 		l.Cancel(KindEnvelope, prefix)

@@ -68,6 +68,7 @@ type source struct {
 	weight   float64  // the last result of getWeight
 
 	grantedCount int
+	arrivedCount int
 	settledCount int // arrived, or known to be lost
 	expiredCount int // granted so long ago that the fetch no longer counts on them
 	expiries     []expiry
@@ -96,10 +97,12 @@ func (s *source) recordArrival(sequence int, reliable bool) {
 	if reliable {
 		sequence = s.settledCount
 	}
+	s.arrivedCount++
 	s.settledCount = min(max(s.settledCount, sequence+1), s.grantedCount)
 	for len(s.expiries) > 0 && s.expiries[0].grantedCount <= s.settledCount {
 		s.expiries = s.expiries[1:]
-		s.neighbor.updateReliability(1)
+		// The sequence number is only the sender's claim. An honest one delivers over half of what it settles.
+		s.neighbor.updateReliability(min(1, 2*float64(s.arrivedCount)/float64(s.settledCount)))
 	}
 }
 

@@ -44,14 +44,57 @@ const (
 type subscription struct {
 	copies uint8
 	// offerCount counts the neighbor's offers since the last review. A subscribed neighbor must push to be counted.
-	offerCount int
-	offerRate  float64
+	offerCount    int
+	creditedSlots uint32 // bits of recentOrders
+	offerRate     float64
 	// penalty grows each time the neighbor loses its subscription for silence, because announcing
 	// without pushing would otherwise win it back.
 	penalty float64
 }
 
 func newSubscription() subscription { return subscription{offerRate: 0.7, penalty: 1} }
+
+// recentOrderCount covers the orders of over half a minute at the peak rate.
+const recentOrderCount = 32
+
+// recentOrders is a ring of the last live orders. Only the first offer of one of them earns a neighbor
+// credit, so that replaying old orders earns none.
+type recentOrders struct {
+	prefixes [recentOrderCount]uint64
+	next     int
+}
+
+type offerType uint8
+
+const (
+	offerAnnounced offerType = iota
+	offerPushed
+	offerPushedFirst
+)
+
+func (b *Broadcaster) addRecentOrder(now time.Duration, prefix uint64) {
+	slot := b.recent.next
+	b.recent.prefixes[slot], b.recent.next = prefix, (slot+1)%recentOrderCount
+	for _, n := range b.neighbors {
+		n.subscription.creditedSlots &^= 1 << slot
+	}
+	b.orderCount++
+	b.scheduleReview(now)
+}
+
+// creditOffer records that n has offered a verified order.
+func (b *Broadcaster) creditOffer(now time.Duration, n *neighbor, prefix uint64, how offerType) {
+	s, slot := &n.subscription, slices.Index(b.recent.prefixes[:], prefix)
+	if slot < 0 || s.creditedSlots>>slot&1 == 1 {
+		return
+	}
+	n.hasOffered = true
+	b.config.OnOffered(now, n.link, how == offerPushedFirst)
+	if how != offerAnnounced || s.copies == 0 {
+		s.creditedSlots |= 1 << slot
+		s.offerCount++
+	}
+}
 
 // scheduleReview waits for the offers of the current order, and for further changes of neighbors.
 func (b *Broadcaster) scheduleReview(now time.Duration) {

@@ -197,3 +197,23 @@ func TestThrottledNeighborHoldsUpNobody(t *testing.T) {
 		t.Fatalf("the last payload differs, or the relay banned %v", relay.banned)
 	}
 }
+
+// A source that accepts grants and sends nothing is granted its whole piece limit, whatever the remainder.
+// The fetch must then go idle instead of running its timer without end, and finish from a later source.
+func TestExhaustedSourceLeavesTheFetchIdle(t *testing.T) {
+	for shardCount := 2; shardCount <= 9; shardCount++ {
+		fleet := newTestFleet(t, 7)
+		silent, late := fleet.addPeer(wiredClass), fleet.addPeer(cellularClass)
+		target := fleet.addPeer(meteredClass, silent, late)
+		fleet.settle()
+		ignoreReconciliation(target)
+		silent.filterOutgoing = func(_ *link.Link, message *link.Message) bool { return message.Kind != broadcast.KindPiece }
+		order, eventCount := fleet.newOrder(shardCount*record.ShardSize), 0
+		fleet.publishAt(order, silent)
+		if fleet.RunUntil(liveDeadline, func() bool { eventCount++; return eventCount > 10000 }) {
+			t.Fatalf("shard count %d: over 10,000 events by %v", shardCount, fleet.Now())
+		}
+		fleet.publishAt(order, late)
+		fleet.requireDelivery(order, liveDeadline, target)
+	}
+}

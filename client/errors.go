@@ -24,6 +24,8 @@ const (
 	CodeCursorMismatch Code = "cursor_mismatch"
 	// CodeConsumerReplaced means that another process opened the consumer.
 	CodeConsumerReplaced Code = "consumer_replaced"
+	// CodeRateLimited means that too many surveys were started. The message says when to try again.
+	CodeRateLimited Code = "rate_limited"
 	// CodeUnavailable means that the request may succeed later, for example once
 	// the disk has space.
 	CodeUnavailable Code = "unavailable"

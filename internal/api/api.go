@@ -35,6 +35,8 @@ type Peer interface {
 	GetChain() *record.Chain
 	// PinChain returns once the pinned chain is on disk.
 	PinChain(context.Context, *record.Chain) error
+	// RunSurvey reports updates until report returns false. It returns an error only before the first.
+	RunSurvey(ctx context.Context, request client.SurveyRequest, report func(client.SurveyUpdate) bool) error
 }
 
 type server struct {
@@ -65,6 +67,7 @@ func NewHandler(peer Peer, log *delivery.Log, consumers *delivery.Consumers) htt
 	add("GET /v1/orders/{id}", s.serveOrder)
 	add("GET /v1/orders/{id}/record", s.serveOrderRecord)
 	addWaiting("GET /v1/events", s.serveEvents, "after")
+	addWaiting("POST /v1/surveys", s.serveSurvey)
 	add("GET /v1/current", s.serveCurrentOrders, "subject")
 	add("GET /v1/consumers", s.serveConsumerList)
 	add("PUT /v1/consumers/{name}", s.serveConsumerOpen)
@@ -201,6 +204,7 @@ var statusByCode = map[client.Code]int{
 	client.CodeRefused:          http.StatusUnprocessableEntity,
 	client.CodeCursorMismatch:   http.StatusConflict,
 	client.CodeConsumerReplaced: http.StatusConflict,
+	client.CodeRateLimited:      http.StatusTooManyRequests,
 	client.CodeUnavailable:      http.StatusServiceUnavailable,
 }
 

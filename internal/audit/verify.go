@@ -30,6 +30,8 @@ type Report struct {
 	Logs       []LogReport      `json:"logs"`
 	// Orders lists the authorized orders by issue time.
 	Orders []OrderReport `json:"orders"`
+	// Surveys lists the verified receipts.
+	Surveys []SurveyReport `json:"surveys,omitempty"`
 	// Failures is empty if the archive is valid.
 	Failures []string `json:"failures"`
 }
@@ -82,6 +84,7 @@ func VerifyArchive(archive string, network record.NetworkID) (*Report, error) {
 	v.readDirectory(amendmentsName, record.MaxSignedSize, v.addAmendment)
 	v.readDirectory(deliveriesName, maxDeliveriesSize, v.addLog)
 	v.readDirectory(ordersName, record.MaxFileSize, v.addOrder)
+	v.readDirectory(receiptsName, maxReceiptsSize, v.addReceipts)
 	if len(v.report.Logs) == 0 {
 		v.addFailure("%s has no valid delivery log, so missing orders cannot be detected", deliveriesName)
 	}

@@ -70,11 +70,8 @@ func (s *Synchronizer) Status() Status {
 // HasForkAlarm reports whether Status.Fork is set.
 func (s *Synchronizer) HasForkAlarm() bool { return s.forks.alarm != nil }
 
-// HasMissedSeal reports whether an order is held here, and refused by every other peer on the current chain.
-func (s *Synchronizer) HasMissedSeal(id record.OrderID) bool {
-	entry, isFound := s.config.Index.Find(id)
-	return isFound && entry.IssuedAt >= s.getWindowStart() && s.isUnsealed(&entry)
-}
+// HasUnsealedOrders reports whether Status.UnsealedOrders is not empty.
+func (s *Synchronizer) HasUnsealedOrders() bool { return len(s.listUnsealedOrders()) > 0 }
 
 // GetRemoteGeneration returns the generation that l claims to have on disk, or 0 if its head is not in this peer's chain.
 func (s *Synchronizer) GetRemoteGeneration(l *link.Link) uint32 {

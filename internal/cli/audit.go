@@ -98,6 +98,10 @@ func printAuditReport(output io.Writer, report *audit.Report, isListed bool) {
 			}
 		}
 	}
+	for _, survey := range report.Surveys {
+		fmt.Fprintf(output, "Receipts for order %s: %d stored, %d applied, %d failed, %d missing the order\n",
+			survey.OrderID, len(survey.Stored), len(survey.Applied), len(survey.Failed), len(survey.Missing))
+	}
 	for _, failure := range report.Failures {
 		fmt.Fprintf(output, "FAIL %s\n", display.Escape(failure))
 	}

@@ -15,7 +15,7 @@ import (
 func newDemoCommand() *cobra.Command {
 	var options demo.Options
 	command := &cobra.Command{
-		Use:   "demo [--peers N] [--loss PERCENT]",
+		Use:   "demo [--peers N] [--loss PERCENT] [--dashboard]",
 		Short: "Run a temporary network of real processes on this machine",
 		Long: "Start a temporary network of real processes on loopback addresses, publish co-signed orders under\n" +
 			"packet loss, show invalid orders being refused and a killed peer catching up, and clean up.",
@@ -38,5 +38,6 @@ func newDemoCommand() *cobra.Command {
 	}
 	command.Flags().IntVar(&options.PeerCount, "peers", 20, "number `N` of peer processes")
 	command.Flags().Float64Var(&options.LossPercent, "loss", 20, "`PERCENT` of packets lost in each direction")
+	command.Flags().BoolVar(&options.ServesDashboard, "dashboard", false, "keep running afterwards, and open the dashboard")
 	return command
 }

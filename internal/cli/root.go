@@ -50,7 +50,8 @@ func newRootCommand() *cobra.Command {
 		newRotationCommand(), newRevocationCommand(), newSupplementCommand())
 
 	addCommandGroup(root, "Run and operate a peer:",
-		newDemoCommand(), newRunCommand(), newPublishCommand(), newStatusCommand(), newDoctorCommand(), newChainCommand(), newAuditCommand())
+		newDemoCommand(), newRunCommand(), newPublishCommand(), newStatusCommand(), newCoverageCommand(), newDashboardCommand(),
+		newDoctorCommand(), newChainCommand(), newAuditCommand())
 
 	addCommandGroup(root, "Read and act on orders:",
 		newLogCommand(), newCurrentCommand(), newConsumerCommand())

@@ -171,7 +171,7 @@ func (d *Daemon) buildPeerConfig(states map[string][]byte) peer.Config {
 		Chain: d.identity.Chain, Certificate: d.identity.Certificate, DeviceKey: d.identity.DeviceKey,
 		Link:      d.options.Config.Link.Override(d.identity.Certificate.Link),
 		Bootstrap: parseLiteralAddresses(d.options.Config.Bootstrap), Pinned: parseLiteralAddresses(d.options.Config.Pinned),
-		Index: buildIndex(d.store), Archive: archive{d.store}, State: states,
+		Index: buildIndex(d.store), Archive: archive{d.store}, State: states, FindResult: d.findResult,
 		PublicKeyCost: measurePublicKeyCost(d.identity.DeviceKey), Logger: d.options.Logger,
 	}
 	_, _ = rand.Read(config.Seed[:]) // It never returns an error.

@@ -46,6 +46,8 @@ type Options struct {
 	Output      io.Writer
 	// IsTerminal allows progress to be redrawn in place.
 	IsTerminal bool
+	// ServesDashboard keeps the network running, with the dashboard, until the context ends.
+	ServesDashboard bool
 }
 
 type demo struct {
@@ -90,6 +92,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		}},
 		{"Try two invalid orders", d.publishInvalidOrders},
 		{"Kill a peer, publish without it, and restart it", d.restartPeer},
+		{"Survey which stations hold the last order", d.surveyOrder},
 		{"Check every log", d.checkLogs},
 	} {
 		fmt.Fprintf(d.Output, "\n%d. %s\n", index+1, step.title)
@@ -98,6 +101,11 @@ func Run(ctx context.Context, options Options) (err error) {
 			return errors.New("the demo was interrupted; its processes and files are removed")
 		} else if err != nil {
 			return fmt.Errorf("demo step %d failed: %w", index+1, err)
+		}
+	}
+	if d.ServesDashboard {
+		if err := d.serveDashboard(ctx); err != nil {
+			return err
 		}
 	}
 	fmt.Fprintln(d.Output, "\nThe demo passed. Stopping the peers and removing their files.")

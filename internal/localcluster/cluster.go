@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"marrowbasin.example/quorumcast/internal/datadir"
+	"marrowbasin.example/quorumcast/internal/roster"
 	"marrowbasin.example/quorumcast/internal/testnetwork"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -63,6 +64,17 @@ func Enroll(options Options) (*Cluster, error) {
 			options.Executable, "run", "--data", directory, "--simulated-loss", strconv.FormatFloat(options.LossPercent, 'f', -1, 64)))
 	}
 	return cluster, nil
+}
+
+// BuildRoster returns the roster of all peers.
+func (c *Cluster) BuildRoster() (*roster.Roster, error) {
+	fleet := new(roster.Roster)
+	for _, peer := range c.Peers {
+		if err := fleet.Put(roster.Device{Certificate: *peer.Certificate, Issued: peer.Certificate}); err != nil {
+			return nil, err
+		}
+	}
+	return fleet, nil
 }
 
 // Start starts every peer, and calls onStarted from any goroutine after each.

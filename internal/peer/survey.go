@@ -7,7 +7,6 @@ import (
 	"marrowbasin.example/quorumcast/internal/link"
 	"marrowbasin.example/quorumcast/internal/overlay"
 	"marrowbasin.example/quorumcast/internal/survey"
-	"marrowbasin.example/quorumcast/record"
 )
 
 // StartSurvey starts to collect receipts. The result may be read whenever the Peer may be called.
@@ -33,11 +32,11 @@ func (p *Peer) newSurveyor(random *rand.Rand) *survey.Surveyor {
 	})
 }
 
-func (p *Peer) getAlarms(id record.OrderID) (alarms survey.Alarms) {
+func (p *Peer) getAlarms() (alarms survey.Alarms) {
 	if p.chain.HasForkAlarm() {
 		alarms |= survey.AlarmFork
 	}
-	if p.chain.HasMissedSeal(id) {
+	if p.chain.HasUnsealedOrders() {
 		alarms |= survey.AlarmUnsealed
 	}
 	if p.ledger.WriteFailure() != nil {

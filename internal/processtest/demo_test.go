@@ -14,9 +14,9 @@ import (
 var demoPeerCount = flag.Int("demo-peers", 12, "number of peers in the demo test")
 
 // startDemo runs the demo outside the checkout, and returns its TMPDIR.
-func startDemo(t *testing.T, peerCount int) (*process, string) {
+func startDemo(t *testing.T, peerCount int, arguments ...string) (*process, string) {
 	directory := t.TempDir()
-	command := exec.Command(executable, "demo", "--peers", fmt.Sprint(peerCount), "--loss", "20")
+	command := exec.Command(executable, append([]string{"demo", "--peers", fmt.Sprint(peerCount), "--loss", "20"}, arguments...)...)
 	command.Dir, command.Env = directory, append(os.Environ(), "TMPDIR="+directory)
 	return startProcess(t, command), directory
 }
@@ -46,7 +46,7 @@ func TestDemoPassesAndCleansUp(t *testing.T) {
 	if err := demo.waitForExit(); err != nil {
 		t.Fatalf("%v\n%s%s", err, &demo.output, &demo.errorOutput)
 	}
-	for _, expected := range []string{"Time to the last peer", "too few signatures", "invalid signature", "caught up on 3 orders", "exactly once"} {
+	for _, expected := range []string{"Time to the last peer", "too few signatures", "invalid signature", "caught up on 3 orders", "signed a receipt", "exactly once"} {
 		demo.waitForOutput(expected)
 	}
 	requireCleanup(t, directory)

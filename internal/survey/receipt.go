@@ -46,7 +46,7 @@ type Alarms uint8
 const (
 	// AlarmFork means that the device has seen two branches of the chain.
 	AlarmFork Alarms = 4 << iota
-	// AlarmUnsealed means that the device holds the surveyed order, and that it missed the seal of a rotation.
+	// AlarmUnsealed means that the device holds an order that missed the seal of a rotation.
 	AlarmUnsealed
 	// AlarmDisk means that the device's latest write failed.
 	AlarmDisk
@@ -70,6 +70,14 @@ type Receipt struct {
 	Reason  string
 	// Encoded is the statement and its signature.
 	Encoded []byte
+}
+
+// ContradictsChain reports whether the device's head is of a generation that chain has, with another hash.
+func (r *Receipt) ContradictsChain(chain *record.Chain) bool {
+	if r.Generation > chain.Generation() {
+		return false
+	}
+	return r.Generation == 0 || [8]byte(chain.At(r.Generation).Hash[:]) != r.HeadPrefix
 }
 
 // Challenge is what a receipt's signature binds besides its own fields.
@@ -137,7 +145,7 @@ func (s *Surveyor) signReceipt(nonce, prefix uint64) []byte {
 			receipt.State, receipt.Reason = s.config.FindResult(id)
 		}
 	}
-	receipt.Alarms = s.config.GetAlarms(challenge.OrderID)
+	receipt.Alarms = s.config.GetAlarms()
 	return challenge.Sign(receipt, s.config.DeviceKey)
 }
 

@@ -44,8 +44,7 @@ type Config struct {
 
 	IsNeighbor        func(*link.Link) bool
 	VerifyCertificate func(*record.Certificate) error
-	// GetAlarms returns this device's alarms, with respect to an order that it may not hold.
-	GetAlarms func(record.OrderID) Alarms
+	GetAlarms         func() Alarms
 	// FindResult returns StateStored, StateApplied or StateFailed for an order on disk. If it is nil, every order is StateStored.
 	FindResult func(record.OrderID) (state State, reason string)
 

@@ -1,0 +1,109 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"iter"
+	"net/http"
+)
+
+// SurveyRequest asks the fleet for receipts. Only a peer with an operator
+// certificate accepts it.
+type SurveyRequest struct {
+	OrderID string `json:"order_id"`
+	// Stations must have distinct serial numbers.
+	Stations []SurveyStation `json:"stations"`
+	// DurationSeconds is at most 600, and 0 selects 55. The survey ends sooner if
+	// every station has confirmed the order.
+	DurationSeconds float64 `json:"duration_s,omitempty"`
+}
+
+// SurveyStation is a device whose receipt is expected.
+type SurveyStation struct {
+	Serial uint32 `json:"serial"`
+	// DeviceKey is in hexadecimal. Only a receipt that it has signed counts.
+	DeviceKey string `json:"device_key"`
+	// AwaitsResult keeps asking until the station reports applied or failed.
+	AwaitsResult bool `json:"awaits_result,omitempty"`
+}
+
+// SurveyUpdate is the progress of a survey since the previous update.
+type SurveyUpdate struct {
+	// Nonce identifies the survey in the receipts' signatures, in hexadecimal.
+	Nonce    string `json:"nonce"`
+	Finished bool   `json:"finished"`
+	// Earlier is this peer's own value, or nil if it does not hold the order.
+	Earlier *EarlierOrders `json:"earlier,omitempty"`
+	// Receipts are verified. Each replaces any earlier one of its station.
+	Receipts []Receipt `json:"receipts"`
+}
+
+// EarlierOrders summarizes the orders on a peer's disk that were issued in the
+// 24 hours before the surveyed one. Equal values mean the same orders.
+type EarlierOrders struct {
+	Count    uint32 `json:"count"`
+	Checksum uint32 `json:"checksum"`
+}
+
+// ReceiptState is what a device states about an order.
+type ReceiptState string
+
+// The states of a Receipt.
+const (
+	ReceiptMissing ReceiptState = "missing"
+	ReceiptStored  ReceiptState = "stored"
+	ReceiptApplied ReceiptState = "applied"
+	ReceiptFailed  ReceiptState = "failed"
+)
+
+// Receipt is a device's signed statement in one survey.
+type Receipt struct {
+	Serial uint32       `json:"serial"`
+	State  ReceiptState `json:"state"`
+	// Reason is the consumer's name and explanation, for ReceiptFailed.
+	Reason     string `json:"reason,omitempty"`
+	Generation uint32 `json:"generation"`
+	// ForkAlarm is true if the device has seen two branches of the chain, and
+	// OtherBranch if its chain head contradicts this peer's chain.
+	ForkAlarm   bool `json:"fork_alarm,omitempty"`
+	OtherBranch bool `json:"other_branch,omitempty"`
+	// UnsealedAlarm is true if the device holds orders that missed a seal.
+	UnsealedAlarm bool `json:"unsealed_alarm,omitempty"`
+	// DiskAlarm is true if the device's latest write failed.
+	DiskAlarm bool          `json:"disk_alarm,omitempty"`
+	Earlier   EarlierOrders `json:"earlier"`
+	// Signed is the receipt as the device encoded and signed it.
+	Signed []byte `json:"signed"`
+}
+
+// Survey starts a survey and iterates over its updates, the last of which is
+// Finished. The survey stops when the iteration does, or when ctx ends.
+func (c *Client) Survey(ctx context.Context, request SurveyRequest) iter.Seq2[SurveyUpdate, error] {
+	return func(yield func(SurveyUpdate, error) bool) {
+		if err := c.scanUpdates(ctx, request, func(update SurveyUpdate) bool { return yield(update, nil) }); err != nil {
+			yield(SurveyUpdate{}, err)
+		}
+	}
+}
+
+func (c *Client) scanUpdates(ctx context.Context, request SurveyRequest, handle func(SurveyUpdate) bool) error {
+	content, err := json.Marshal(request)
+	if err != nil {
+		return fmt.Errorf("encode request: %w", err)
+	}
+	body, err := c.openResponse(ctx, http.MethodPost, "/v1/surveys", content)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = body.Close() }()
+	for decoder := json.NewDecoder(body); ; {
+		var update SurveyUpdate
+		if err := decoder.Decode(&update); err != nil {
+			return c.wrapConnectionError(ctx, err)
+		}
+		if !handle(update) || update.Finished {
+			return nil
+		}
+	}
+}

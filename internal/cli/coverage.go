@@ -1,0 +1,110 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/audit"
+	"marrowbasin.example/quorumcast/internal/coverage"
+	"marrowbasin.example/quorumcast/internal/roster"
+	"marrowbasin.example/quorumcast/internal/survey"
+)
+
+type coverageFlags struct {
+	coverage.Options
+	dataDirectory, rosterPath, archivePath string
+	isJSON, isCSV, listsAll, isWaiting     bool
+}
+
+func newCoverageCommand() *cobra.Command {
+	var flags coverageFlags
+	command := &cobra.Command{
+		Use:   "coverage --data DIR --roster FILE ORDER_ID",
+		Short: "Survey the fleet, and list the stations that have not confirmed an order",
+		Long: `Survey the fleet, and compare the device-signed receipts with the roster.
+
+DIR must be a running peer with an operator certificate. The survey ends when every
+station has confirmed the order, or after --timeout. An interrupt prints what is known.
+"Unconfirmed" means that no receipt arrived; the station may still hold the order.`,
+		Example: "  quorumcast coverage --data DIR --roster roster.csv ORDER_ID\n  quorumcast coverage --data DIR --roster roster.csv --wait --applied --timeout 5m --csv ORDER_ID",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			flags.OrderID = arguments[0]
+			return flags.reportCoverage(command)
+		},
+	}
+	addDataFlag(command, &flags.dataDirectory)
+	addRosterFlag(command, &flags.rosterPath)
+	set := command.Flags()
+	set.DurationVar(&flags.Timeout, "timeout", survey.DefaultDuration, "longest `DURATION` of the survey, at most 10m")
+	set.BoolVar(&flags.isWaiting, "wait", false, "exit with status 1 unless every targeted station confirms in time, and none has failed")
+	set.BoolVar(&flags.AwaitsResults, "applied", false, "keep asking until the stations report applied or failed; --wait then requires applied")
+	set.BoolVar(&flags.AllowsUnknownOrder, "unknown-order", false, "survey an order that this peer does not hold")
+	set.BoolVar(&flags.listsAll, "all", false, "list every station in the table, not only those that need attention")
+	set.BoolVar(&flags.isJSON, "json", false, "print JSON, with every station")
+	set.BoolVar(&flags.isCSV, "csv", false, "print CSV, with every station")
+	set.StringVar(&flags.archivePath, "archive", "", "add the signed receipts to the `ARCHIVE` directory of 'audit export'")
+	command.MarkFlagsMutuallyExclusive("json", "csv")
+	return command
+}
+
+func addRosterFlag(command *cobra.Command, path *string) {
+	command.Flags().StringVar(path, "roster", "", "CSV `FILE` of the enrolled devices, with their keys")
+	requireFlags(command, "roster")
+}
+
+func (f *coverageFlags) reportCoverage(command *cobra.Command) error {
+	if f.Timeout < time.Second || f.Timeout > survey.MaxDuration {
+		return fmt.Errorf("--timeout is %v, expected 1s to %v", f.Timeout, survey.MaxDuration)
+	}
+	fleet, err := roster.Load(f.rosterPath)
+	if err != nil {
+		return err
+	}
+	peer := client.New(f.dataDirectory)
+	defer peer.Close()
+	ctx, stop := signal.NotifyContext(command.Context(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	run, err := coverage.NewSurvey(ctx, peer, fleet, f.Options)
+	if client.HasCode(err, client.CodeNotFound) {
+		return fmt.Errorf("%w; check the ID with 'quorumcast log', or add --unknown-order", err)
+	} else if err != nil {
+		return err
+	}
+	showProgress := func(string) {}
+	if file, isFile := command.ErrOrStderr().(*os.File); isFile && term.IsTerminal(int(file.Fd())) {
+		showProgress = func(text string) { fmt.Fprint(file, "\r\x1b[K", text) }
+	}
+	failure := run.Run(ctx, func(answerCount int) {
+		showProgress(fmt.Sprintf("%d of %d stations have answered; Ctrl-C prints the report", answerCount, len(fleet.Devices())))
+	})
+	showProgress("")
+	report := run.BuildReport()
+	if report.Nonce == "" {
+		return failure
+	} else if ctx.Err() != nil {
+		failure = errors.New("the survey was interrupted, so stations may be unconfirmed that would have answered")
+	}
+	if f.isWaiting {
+		failure = errors.Join(failure, report.CheckGoal(f.AwaitsResults))
+	}
+	if f.archivePath != "" {
+		failure = errors.Join(failure, audit.ExportReceipts(f.archivePath, report, fleet))
+	}
+	switch output := command.OutOrStdout(); {
+	case f.isJSON:
+		return errors.Join(failure, writeJSON(output, report))
+	case f.isCSV:
+		return errors.Join(failure, report.WriteCSV(output))
+	default:
+		return errors.Join(failure, report.WriteTable(output, f.listsAll))
+	}
+}

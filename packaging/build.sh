@@ -35,7 +35,7 @@ inlined_packages='runtime internal/... sync/... syscall time bytes slices cmp en
 	crypto/internal/fips140/alias filippo.io/... golang.org/x/crypto/chacha20
 	golang.org/x/crypto/chacha20poly1305 golang.org/x/crypto/blake2s golang.org/x/crypto/internal/...
 	github.com/flynn/... github.com/klauspost/... ./internal/wire ./internal/session ./internal/link
-	./internal/broadcast ./internal/ledger ./internal/reconcile ./internal/peer'
+	./internal/broadcast ./internal/peer'
 compact_flags=-gcflags=all=-l
 for package in $inlined_packages; do
 	compact_flags="$compact_flags -gcflags=$package="

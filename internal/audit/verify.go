@@ -1,13 +1,13 @@
 package audit
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"sort"
 	"strings"
 
 	"marrowbasin.example/quorumcast/client"
@@ -92,7 +92,8 @@ func VerifyArchive(archive string, network record.NetworkID) (*Report, error) {
 		v.addFailure("order %s is in a signed delivery log, but its file is missing or changed", id)
 	}
 	slices.Sort(v.report.Failures)
-	slices.SortStableFunc(v.report.Orders, func(a, b OrderReport) int { return cmp.Compare(a.IssuedAt.UnixMilli(), b.IssuedAt.UnixMilli()) })
+	orders := v.report.Orders
+	sort.SliceStable(orders, func(a, b int) bool { return orders[a].IssuedAt.Before(orders[b].IssuedAt.Time) })
 	return v.report, nil
 }
 

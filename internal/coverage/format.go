@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sort"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -43,7 +44,7 @@ func (r *Report) WriteTable(output io.Writer, listsAll bool) error {
 	stations := slices.DeleteFunc(slices.Clone(r.Stations), func(station Station) bool {
 		return !listsAll && len(r.Stations) > maxFullTableCount && !station.NeedsAttention()
 	})
-	slices.SortStableFunc(stations, func(a, b Station) int { return cmp.Compare(a.Region, b.Region) })
+	sort.SliceStable(stations, func(a, b int) bool { return stations[a].Region < stations[b].Region })
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	if len(stations) > 0 {
 		fmt.Fprintln(table, "STATION\tSERIAL\tREGION\tSTATE\tGENERATION\tNOTES")

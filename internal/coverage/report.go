@@ -1,9 +1,9 @@
 package coverage
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
+	"sort"
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
@@ -137,7 +137,7 @@ func (s *Survey) BuildReport() *Report {
 			alarmCounts[name]++
 		}
 	}
-	slices.SortFunc(report.Regions, func(a, b Region) int { return cmp.Compare(a.Name, b.Name) })
+	sort.Slice(report.Regions, func(a, b int) bool { return report.Regions[a].Name < report.Regions[b].Name })
 	report.Alarms = s.listAlarms(report, alarmCounts)
 	return report
 }

@@ -3,6 +3,7 @@ package dashboard
 import (
 	"context"
 	"slices"
+	"sort"
 	"sync"
 	"time"
 
@@ -93,7 +94,7 @@ func (l *orderList) listOrders(ctx context.Context, peer *client.Client) []order
 		}
 		views = append(views, *order)
 	}
-	slices.SortStableFunc(views, func(a, b orderView) int { return b.IssuedAt.Compare(a.IssuedAt.Time) })
+	sort.SliceStable(views, func(a, b int) bool { return views[a].IssuedAt.After(views[b].IssuedAt.Time) })
 	return views
 }
 

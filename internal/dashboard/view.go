@@ -1,9 +1,9 @@
 package dashboard
 
 import (
-	"cmp"
 	"context"
 	"slices"
+	"sort"
 	"strconv"
 	"strings"
 	"time"
@@ -122,7 +122,8 @@ func (s *server) buildView(ctx context.Context, filter, search string) view {
 	}
 	words := strings.Fields(strings.ToLower(search))
 	report.Stations = slices.DeleteFunc(report.Stations, func(station coverage.Station) bool { return !matchesQuery(&station, filter, words) })
-	slices.SortStableFunc(report.Regions, func(a, b coverage.Region) int { return cmp.Compare(b.Unconfirmed+b.Failed, a.Unconfirmed+a.Failed) })
+	countExceptions := func(index int) int { return report.Regions[index].Unconfirmed + report.Regions[index].Failed }
+	sort.SliceStable(report.Regions, func(a, b int) bool { return countExceptions(a) > countExceptions(b) })
 	result.Survey, result.MatchCount, result.RegionCount = report, len(report.Stations), len(report.Regions)
 	report.Stations, report.Regions = report.Stations[:min(result.MatchCount, maxStationCount)], report.Regions[:min(result.RegionCount, maxRegionCount)]
 	return result

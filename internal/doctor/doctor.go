@@ -11,6 +11,7 @@ import (
 	"net/netip"
 	"os"
 	"slices"
+	"sort"
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
@@ -112,7 +113,9 @@ func Diagnose(ctx context.Context, directory datadir.Directory, now time.Time) [
 		r.checkNeighbors(status)
 		r.checkBacklog(status)
 	}
-	slices.SortStableFunc(r, func(a, b Finding) int { return slices.Index(checkOrder, a.Check) - slices.Index(checkOrder, b.Check) })
+	sort.SliceStable(r, func(a, b int) bool {
+		return slices.Index(checkOrder, r[a].Check) < slices.Index(checkOrder, r[b].Check)
+	})
 	return r
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sort"
 	"time"
 
 	"marrowbasin.example/quorumcast/record"
@@ -129,7 +130,7 @@ func newCollection(now time.Duration, request Request) (*Collection, error) {
 	for index, station := range request.Stations {
 		c.stations[index] = stationState{Station: station, requestIndex: index}
 	}
-	slices.SortFunc(c.stations, func(a, b stationState) int { return cmp.Compare(a.Serial, b.Serial) })
+	sort.Slice(c.stations, func(a, b int) bool { return c.stations[a].Serial < c.stations[b].Serial })
 	for index := 1; index < len(c.stations); index++ {
 		if serial := c.stations[index].Serial; serial == c.stations[index-1].Serial {
 			return nil, fmt.Errorf("serial number %d is listed twice", serial)

@@ -1,9 +1,9 @@
 package survey
 
 import (
-	"cmp"
 	"encoding/binary"
 	"slices"
+	"sort"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/link"
@@ -162,7 +162,7 @@ func (s *Surveyor) addParents(now time.Duration, current *session, count int, pr
 		}
 		candidates = append(candidates, candidate{l, cost})
 	}
-	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.cost, b.cost) })
+	sort.SliceStable(candidates, func(a, b int) bool { return candidates[a].cost < candidates[b].cost })
 	for _, chosen := range candidates[:min(count, len(candidates))] {
 		next := &parent{link: chosen.link}
 		if len(previous) > 0 {

@@ -21,6 +21,10 @@ const (
 	retryInterval     = 6 * time.Second
 	// firstRetryTime is the age of the survey before which no poll is repeated.
 	firstRetryTime = 28 * time.Second
+	// From urgentRetryTime to DefaultDuration, polls repeat after about urgentRetryInterval. A station with one honest
+	// neighbor then gets ten attempts, of which one in three fails at 20% loss.
+	urgentRetryTime     = 33 * time.Second
+	urgentRetryInterval = 1500 * time.Millisecond
 )
 
 // handlePoll answers without proof that a survey exists, which would cost a leaf more than the answer.
@@ -55,7 +59,11 @@ func (s *Surveyor) pollNeighbors(now time.Duration, current *session) {
 			continue
 		}
 		state.isPolled = true
-		state.pollAt = max(now+l.RoundTrip()+retryInterval/2, current.startedAt+firstRetryTime) + s.drawDelay(retryInterval)
+		interval := retryInterval
+		if age := now - current.startedAt; age >= urgentRetryTime && age < DefaultDuration {
+			interval = urgentRetryInterval
+		}
+		state.pollAt = max(now+l.RoundTrip()+interval/2, current.startedAt+firstRetryTime) + s.drawDelay(interval)
 		body := binary.BigEndian.AppendUint64(encodeNonce(current.nonce), current.orderID.Prefix())
 		s.sendMessage(l, link.Message{Kind: KindPoll, Body: body, Unacknowledged: true})
 	}

@@ -1,0 +1,46 @@
+package surveyrun
+
+import (
+	"testing"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/lab/scenario"
+	"marrowbasin.example/quorumcast/internal/lab/simulator"
+)
+
+// TestSurveyNamesExactlyTheCutOffStations uses basin-flood's fleet, scaled down and with one order.
+func TestSurveyNamesExactlyTheCutOffStations(t *testing.T) {
+	description, err := scenario.Load("../../../scenarios/basin-flood.json")
+	if err != nil {
+		t.Fatal(err)
+	}
+	scale := 0.008
+	if testing.Short() {
+		scale = 0.002
+	}
+	description.History, description.DurationSeconds = nil, 70
+	description.Events = []scenario.Event{scenario.NewPublishEvent(1, "wired", 60, scenario.NewStream(1, 128))}
+	plan, err := scenario.Expand(description.Scale(scale))
+	if err != nil {
+		t.Fatal(err)
+	}
+	run, err := New(plan, Options{OperatorGroup: "wired", CutOffCount: 7, StartAt: 10 * time.Second, Simulator: simulator.Options{WorkerCount: 2}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	report, err := run.Survey(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if len(report.Hidden)+len(report.Misreported) > 0 || report.FinishedAfterSeconds > Deadline.Seconds() || report.InvalidReceiptCount == 0 {
+		t.Errorf("expected an exact list within %v, and invalid receipts that were refused: %+v", Deadline, report)
+	}
+	for _, group := range report.Groups {
+		if group.IsLeaf && group.PeerCount >= 10 && group.MeanBytes >= LeafByteLimit {
+			t.Errorf("leaves of group %s used %d bytes on average, limit %d", group.Name, group.MeanBytes, LeafByteLimit)
+		}
+	}
+	if delivery, err := run.Finish(t.Context()); err != nil || !delivery.Passed {
+		t.Errorf("the order was not delivered on time; error %v", err)
+	}
+}

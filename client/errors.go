@@ -17,7 +17,8 @@ const (
 	CodeInvalidRequest Code = "invalid_request"
 	CodeNotFound       Code = "not_found"
 	CodeTooLarge       Code = "too_large"
-	// CodeRefused means that a published record failed verification.
+	// CodeRefused means that a published record failed verification, or that a
+	// peer without an operator certificate was asked to survey.
 	CodeRefused Code = "refused"
 	// CodeCursorMismatch means that the log is not the one that issued the
 	// cursor: the disk was wiped or restored.

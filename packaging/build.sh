@@ -42,9 +42,9 @@ for package in $inlined_packages; do
 done
 
 # The local API speaks only HTTP/1.1, so HTTP/2 is left out.
-build_program() { # OUTPUT_FILE 'VARIABLE=VALUE...' 'FLAG...'
+build_program() { # OUTPUT_FILE 'VARIABLE=VALUE...' 'FLAG...' ['LINKER_FLAG...']
 	# shellcheck disable=SC2086 # The variables and flags are separate words.
-	env $2 go build -trimpath -tags nethttpomithttp2 -ldflags '-s -w' $3 -o "$1" ./cmd/quorumcast
+	env $2 go build -trimpath -tags nethttpomithttp2 -ldflags "-s -w ${4:-}" $3 -o "$1" ./cmd/quorumcast
 }
 
 build_package() { # PROGRAM DEBIAN_ARCHITECTURE
@@ -72,10 +72,12 @@ for shell in bash zsh fish; do
 done
 
 for target in "$@"; do
+	linker_flags=
 	case $target in
 	amd64) variables="GOARCH=amd64" debian_architecture=amd64 flags= ;;
 	arm64) variables="GOARCH=arm64" debian_architecture=arm64 flags= ;;
-	armv7) variables="GOARCH=arm GOARM=7" debian_architecture=armhf flags=$compact_flags ;;
+	# Segments aligned to 4 KiB pages instead of 64 KiB save up to 0.2 MB.
+	armv7) variables="GOARCH=arm GOARM=7" debian_architecture=armhf flags=$compact_flags linker_flags='-R 4096' ;;
 	# Most MIPS routers have no floating-point unit.
 	mipsle) variables="GOARCH=mipsle GOMIPS=softfloat" debian_architecture=mipsel flags=$compact_flags ;;
 	*)
@@ -84,7 +86,7 @@ for target in "$@"; do
 		;;
 	esac
 	binary=$output_directory/quorumcast-linux-$target
-	build_program "$binary" "GOOS=linux $variables" "$flags"
+	build_program "$binary" "GOOS=linux $variables" "$flags" "$linker_flags"
 	size=$(wc -c <"$binary")
 	if [ "$target" = armv7 ] && [ "$size" -gt $max_armv7_size ]; then
 		echo "build.sh: $binary has $size bytes, the limit is $max_armv7_size" >&2

@@ -7,12 +7,14 @@ import (
 	"marrowbasin.example/quorumcast/internal/wire"
 )
 
+// An operator may start StartBurst surveys at once, and one in each StartInterval.
+// Forwarders allow twice the burst, for surveys that reach them late.
 const (
-	// An operator may start StartBurst surveys at once, and one in each StartInterval.
-	// Forwarders allow twice the burst, for surveys that reach them late.
 	StartBurst    = 6
 	StartInterval = 20 * time.Second
+)
 
+const (
 	// maxNonceCount limits the remembered surveys, and maxOperatorCount the remembered operators. The oldest is forgotten.
 	maxNonceCount    = 256
 	maxOperatorCount = 64

@@ -100,9 +100,13 @@ func (s *Surveyor) verifyNextEntry(now time.Duration, next turn) {
 
 // acceptEntry returns false if no honest forwarder could have sent entry.
 func (s *Surveyor) acceptEntry(now time.Duration, current *session, entry Entry) bool {
+	// Turns are by entry, so an oversized one would take more than its link's share of the downlink.
+	if len(entry.Receipt) > maxReceiptSize || len(entry.Certificate) > record.MaxCertificateSize {
+		return false
+	}
 	if current.collection != nil {
 		s.collectEntry(now, current, entry)
-		return true
+		return len(entry.Certificate) == 0
 	}
 	if !current.pending.contains(entry.Serial) {
 		return true

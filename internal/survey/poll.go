@@ -13,6 +13,8 @@ const (
 	// A peer answers answerBurst polls of one link at once, and answerRate a second.
 	answerRate  = 0.2
 	answerBurst = 16
+	// No poll is answered while the CPU budget is overdrawn by more than maxSigningBacklog.
+	maxSigningBacklog = 50 * time.Millisecond
 
 	// A leaf pays for every poll that comes before a round shows its receipt. So its neighbors poll at random times
 	// in pollWindow, and those that are not hubs only from secondaryPollTime. Each repeats after about retryInterval.
@@ -30,9 +32,10 @@ const (
 // handlePoll answers without proof that a survey exists, which would cost a leaf more than the answer.
 // A neighbor thus learns only what this device states about itself.
 func (s *Surveyor) handlePoll(now time.Duration, l *link.Link, nonce, prefix uint64) {
-	if !s.getLinkState(l).answerBudget.Take(now, 1) {
+	if s.cpuBudget.ReadyAt(now, 0) > now+maxSigningBacklog || !s.getLinkState(l).answerBudget.Take(now, 1) {
 		return
 	}
+	s.cpuBudget.Charge(now, s.config.PublicKeyCost.Seconds())
 	s.sendMessage(l, link.Message{Kind: KindAnswer, Body: append(encodeNonce(nonce), s.signReceipt(nonce, prefix)...), Unacknowledged: true})
 	if !overlay.IsRelay(s.config.Link) { // which gets no announcements until it has fetched a round
 		s.handleOffer(now, l, nonce, 0)

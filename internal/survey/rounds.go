@@ -15,6 +15,8 @@ const (
 	// Each link may make offerBurst offers at once, and offerRate a second. It holds the newest of maxSessionCount surveys.
 	offerRate  = 2
 	offerBurst = 16
+	// A refused round costs its link refusedRoundCost offers, which bounds the signature checks that forgeries cause.
+	refusedRoundCost = 2 * offerBurst
 	// If a fetch has no answer after baseFetchTimeout plus the time for typicalRoundSize bytes, alternativeCount more links are asked.
 	baseFetchTimeout = 700 * time.Millisecond
 	typicalRoundSize = 8 << 10
@@ -166,6 +168,7 @@ func (s *Surveyor) handleRound(now time.Duration, l *link.Link, nonce uint64, bo
 	current := s.admitRound(now, next)
 	if current == nil {
 		s.counters.RefusedRounds++
+		s.getLinkState(l).offerBudget.Charge(now, refusedRoundCost)
 		return nil
 	}
 	s.spreadRound(now, current, next)

@@ -8,7 +8,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/wire"
 )
 
-// drop takes part in the overlay and in nothing else. It returns each digest as its own, so that it looks synchronized.
+// drop takes part in the overlay, and in surveys only to attack them. It returns each digest as its own, so that it looks synchronized.
 type drop struct{ *attacker }
 
 func (d *drop) filterIncoming(_ time.Duration, l *link.Link, kind wire.Kind, body []byte) bool {

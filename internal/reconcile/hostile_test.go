@@ -77,6 +77,21 @@ func TestPartnerThatNeverFinishesIsReplaced(t *testing.T) {
 	}
 }
 
+// Fast neighbors claim to be ahead and then serve nothing. Asking each of them in turn outlasts the live deadline.
+func TestStallersDoNotDelayAnOrderThatAnotherPartnerListed(t *testing.T) {
+	f, orders := newFleet(t, 1), newOrders(1, testnetwork.Epoch, 1, record.MaxPayloadSize)
+	returning := f.addNode(record.LinkClass{UplinkKbit: 200, DownlinkKbit: 300, MTU: 1280}, nil)
+	for range 4 {
+		staller := f.addNode(record.LinkClass{UplinkKbit: 20000, DownlinkKbit: 50000, MTU: 1500}, orders)
+		staller.filter = func(_ *link.Link, message *link.Message) bool { return message.Kind == KindDigest }
+		returning.dial(staller)
+	}
+	honest := f.addNode(record.LinkClass{UplinkKbit: 250, DownlinkKbit: 1000, MTU: 1280}, orders)
+	returning.dial(honest)
+	f.waitUntil(time.Minute, "a listing", func() bool { return returning.missing.getCount() > 0 })
+	t.Logf("fetched in %v", returning.waitForOrders(1, 20*time.Second))
+}
+
 func TestFalseListingsCostBoundedBytes(t *testing.T) {
 	f := newFleet(t, 1)
 	hostile, victim := f.addNode(cellular, getMonth()), f.addNode(cellular, nil)

@@ -47,7 +47,7 @@ type missingOrder struct {
 	isRequested  bool // its envelope is on its way
 	isDeferred   bool // broadcast was fetching it at the last check
 	isHedged     bool // it has been requested from two partners at once
-	isListerOnly bool // another partner did not hold it
+	isListerOnly bool // another partner did not hold it, or never served anything
 	isRecent     bool // see Config.OnRecentOrder
 	isLate       bool // it was listed before broadcast offered it, or during the join
 }

@@ -129,6 +129,9 @@ func (r *Reconciler) expireTransfers(now time.Duration, p *partner) {
 		}
 		hasTimeout, isStalled = true, isStalled || p.deliveredAt < t.sentAt || p.window == minSourceWindow
 		p.latency = max(p.latency, now-t.sentAt)
+		if p.deliveredAt == minTime { // Any number of partners can claim to be ahead, but only the lister has named the order.
+			t.order.isListerOnly = p != t.order.lister
+		}
 		r.recordFailure(now, p, r.failTransfer(now, p, index))
 	}
 	if hasTimeout {

@@ -7,12 +7,13 @@ what it relies on, read the links, the core and the broadcast for defects, and c
 
 ## Specifications
 
-Noise, the security-key signature, Reed-Solomon and MQTT were compared with the source of the libraries in use. The
-texts of the Noise, SSHSIG, POSIX, MQTT and systemd specifications were not at hand, so that part rests on the reader's knowledge.
+The sources were the code of the Noise, SSH, Reed-Solomon and MQTT libraries in use, OpenSSH's `PROTOCOL.sshsig` and
+`PROTOCOL.u2f`, sections 11.3 and 11.4 of the Noise specification, `sd_watchdog_enabled(3)`, and two MQTT 5 requirements
+as quoted by other implementations. The row on `fsync` was checked against no text.
 
 | subject | checked | result |
 |---|---|---|
-| Noise | `IXpsk0`; order of the two ciphers; `REKEY`; nonces that continue across a rekey; state changes only after authentication; the static key against the certificate; the generator's seed | Agrees. The pre-shared key derives from the genesis record, so it binds the network and hides nothing from those who hold that record. |
+| Noise | `IXpsk0`; order of the two ciphers; `REKEY`; nonces that continue across a rekey; state changes only after authentication; the static key against the certificate; the generator's seed | Agrees, but for one point: Noise expects a secret pre-shared key, and ours derives from the genesis record. No authentication rests on it. It binds the network and hides nothing from those who hold that record. |
 | SSHSIG, `sk-ssh-ed25519` | signed data, namespace, hash, application digest, flags and counter | Agrees. User presence is required. |
 | Reed-Solomon | at most 256 shards, above which the library selects another code; equal shard lengths | Agrees. |
 | `fsync`, `rename` | file before directory; a failed sync is never repeated on the same pages | Agrees. `safefile.Create` is not atomic, and `safefile.Replace` keeps the mode but not the owner. |
@@ -71,3 +72,5 @@ sync existed twice and now exists once. The only unreachable function was public
 
 The longest process test is 50 restarts that each wait out the one-second comparison of chain heads, and the longest
 reconciliation test is 29 days of an isolated peer's retries. Neither can shrink without testing less, so both remain.
+On two shared cores with a warm build cache, all tests took 183 s (248 CPU-seconds), and the short run under the race
+detector 287 s (434 CPU-seconds); measured once, on real processes.

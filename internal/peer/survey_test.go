@@ -85,6 +85,17 @@ func TestReceiptsRouteAroundHostileRelays(t *testing.T) {
 	}
 }
 
+func TestLeavesCarryTheReceiptOfARelayAmongDroppers(t *testing.T) {
+	f := newTestFleet(t, 1)
+	operator := f.addOperator(wiredClass)
+	dropper, honest := f.addPeer(wiredClass, operator), f.addPeers(2, wiredClass, operator)
+	surrounded := f.addPeer(cellularClass, dropper)
+	f.addPeers(2, meteredClass, append(honest, surrounded)...)
+	f.settle()
+	dropper.filterOutgoing = func(_ *link.Link, message *link.Message) bool { return message.Kind != survey.KindReceipts }
+	requireStored(t, f.runSurvey(operator, f.broadcastOrder()), surrounded)
+}
+
 func TestSurveyReachesFleetsOfSlowLeaves(t *testing.T) {
 	f := newTestFleet(t, 1)
 	operator := f.addOperator(radioClass)

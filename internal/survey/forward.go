@@ -37,6 +37,8 @@ type forwarding struct {
 	// seen holds the receipts that were queued in this round. It ends loops, and the replay of valid receipts.
 	seen    map[receiptKey]bool
 	samples []sample
+	// hasArrived is set once a round has shown this device's own receipt. It may be pending again for a refresh.
+	hasArrived bool
 }
 
 // receiptKey is not the serial number, which a replaced device shares with its successor.
@@ -102,7 +104,13 @@ func (s *Surveyor) forwardEntry(now time.Duration, current *session, device *rec
 // forwardHeldReceipts sends this device's receipt and those of its neighbors, as far as they are still pending.
 func (s *Surveyor) forwardHeldReceipts(now time.Duration, current *session) {
 	if current.pending.contains(s.config.Certificate.Serial) {
-		s.forwardEntry(now, current, s.config.Certificate, Entry{Receipt: s.signReceipt(current.nonce, current.orderID.Prefix())})
+		receipt := s.signReceipt(current.nonce, current.orderID.Prefix())
+		s.forwardEntry(now, current, s.config.Certificate, Entry{Receipt: receipt})
+		if !current.hasArrived {
+			s.sendDetours(now, current, receipt)
+		}
+	} else {
+		current.hasArrived = true
 	}
 	for l, state := range current.neighbors.All() {
 		if state.answer != nil {

@@ -25,6 +25,9 @@ const (
 	// KindReceipts is a batch of verified receipts. The next batch waits for KindCredit.
 	KindReceipts
 	KindCredit
+	// KindDetour gives a forwarder's own receipt to a leaf, which passes it on as KindDetouredReceipt.
+	KindDetour
+	KindDetouredReceipt
 )
 
 // roundDomain separates the signature of a round from every other use of a device key.

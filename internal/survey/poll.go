@@ -29,10 +29,15 @@ const (
 	urgentRetryInterval = 1500 * time.Millisecond
 )
 
+// takeUnsolicitedTurn reports whether a message of l may cause public-key work, and takes cost from its budget if so.
+func (s *Surveyor) takeUnsolicitedTurn(now time.Duration, l *link.Link, cost float64) bool {
+	return s.cpuBudget.ReadyAt(now, 0) <= now+maxSigningBacklog && s.getLinkState(l).answerBudget.Take(now, cost)
+}
+
 // handlePoll answers without proof that a survey exists, which would cost a leaf more than the answer.
 // A neighbor thus learns only what this device states about itself.
 func (s *Surveyor) handlePoll(now time.Duration, l *link.Link, nonce, prefix uint64) {
-	if s.cpuBudget.ReadyAt(now, 0) > now+maxSigningBacklog || !s.getLinkState(l).answerBudget.Take(now, 1) {
+	if !s.takeUnsolicitedTurn(now, l, 1) {
 		return
 	}
 	s.cpuBudget.Charge(now, s.config.PublicKeyCost.Seconds())

@@ -106,7 +106,7 @@ func (s *Surveyor) Counters() Counters { return s.counters }
 
 // HandleMessage processes one survey message.
 func (s *Surveyor) HandleMessage(now time.Duration, l *link.Link, kind wire.Kind, body []byte) error {
-	if kind > KindCredit || !s.config.IsNeighbor(l) {
+	if kind > KindDetouredReceipt || !s.config.IsNeighbor(l) {
 		return nil
 	}
 	s.counters.WireBytes += uint64(l.ComputeWireSize(len(body)))
@@ -125,7 +125,11 @@ func (s *Surveyor) HandleMessage(now time.Duration, l *link.Link, kind wire.Kind
 		}
 	case kind == KindRound:
 		return s.handleRound(now, l, nonce, body)
+	case kind == KindDetour:
+		s.handleDetour(now, l, nonce, reader.Rest())
 	case current == nil:
+	case kind == KindDetouredReceipt:
+		s.handleDetouredReceipt(now, l, current, reader)
 	case kind == KindFetch:
 		s.handleFetch(l, current)
 	case kind == KindAnswer:

@@ -20,7 +20,7 @@ const nonceSize = 8
 // others, forge sends corrupted ones, and replay and leech flood their links with its own.
 func (a *attacker) filterSurveyMessage(now time.Duration, l *link.Link, message *link.Message) bool {
 	if message.Kind != survey.KindReceipts {
-		return true
+		return message.Kind != survey.KindDetouredReceipt
 	}
 	reader := wire.NewReader(message.Body)
 	nonce := reader.Bytes(nonceSize)

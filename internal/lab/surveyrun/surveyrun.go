@@ -49,6 +49,8 @@ type Report struct {
 	Hidden []int `json:"hidden"`
 	// Misreported lists the honest peers that are unconfirmed although they are not cut off.
 	Misreported []int `json:"misreported"`
+	// Isolated lists those of Misreported that have no honest relay as a neighbor at the end.
+	Isolated []int `json:"isolated"`
 	// ExactAfterSeconds is when the list became exact, or -1. FinishedAfterSeconds is when the survey ended.
 	ExactAfterSeconds    float64 `json:"exact_after_s"`
 	FinishedAfterSeconds float64 `json:"finished_after_s"`
@@ -147,6 +149,7 @@ func (r *Run) Survey(ctx context.Context) (*Report, error) {
 	}
 	report := &Report{
 		Scenario: r.plan.Scenario.Name, Seed: r.plan.Scenario.Seed, PeerCount: len(r.plan.Peers), CutOffCount: r.options.CutOffCount, ExactAfterSeconds: -1,
+		Isolated: []int{},
 	}
 	var elapsed time.Duration
 	for len(report.UnconfirmedCounts) == 0 || !collection.IsFinished() {
@@ -196,6 +199,11 @@ func (r *Run) compareReceipts(report *Report, receipts []*survey.Receipt) {
 	report.UnconfirmedCounts = append(report.UnconfirmedCounts, r.options.CutOffCount+len(report.Misreported))
 }
 
+func (r *Run) isHonestRelay(neighbor peer.NeighborStatus) bool {
+	index, _ := r.GetWorkload().FindPeer(neighbor.Certificate.Serial)
+	return r.plan.GetGroup(index).IsHonest() && !r.isCutOff[index] && overlay.IsRelay(neighbor.Certificate.Link)
+}
+
 func (r *Run) measurePeers(report *Report, orderID record.OrderID, receipts []*survey.Receipt) {
 	for groupIndex := range r.plan.Scenario.Groups {
 		group := &r.plan.Scenario.Groups[groupIndex]
@@ -203,7 +211,11 @@ func (r *Run) measurePeers(report *Report, orderID record.OrderID, receipts []*s
 		var sizes []uint64
 		for index, end := r.plan.GetPeerRange(groupIndex); index < end; index++ {
 			r.CallPeer(index, func(now time.Duration, core *peer.Peer) {
-				counters := core.Status(now).Surveys
+				status := core.Status(now)
+				counters := status.Surveys
+				if slices.Contains(report.Misreported, index) && !slices.ContainsFunc(status.Neighbors, r.isHonestRelay) {
+					report.Isolated = append(report.Isolated, index)
+				}
 				report.InvalidReceiptCount += counters.InvalidReceipts
 				if isConfirmed(receipts[index]) && !core.Ledger().IsDurable(orderID) && !r.isCutOff[index] {
 					report.Hidden = append(report.Hidden, index)

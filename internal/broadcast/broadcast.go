@@ -105,6 +105,9 @@ func (b *Broadcaster) AddNeighbor(now time.Duration, l *link.Link) {
 	n.reliability, n.subscription = 1, newSubscription()
 	b.neighbors = append(b.neighbors, n)
 	b.updateBestRoundTrip()
+	if len(b.getFetches()) > 0 {
+		b.grantAt = now
+	}
 	slices.SortStableFunc(b.neighbors, func(x, y *neighbor) int {
 		return cmp.Compare(y.class.UplinkKbit, x.class.UplinkKbit)
 	})

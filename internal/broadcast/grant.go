@@ -72,6 +72,9 @@ func (b *Broadcaster) grantPieces(now time.Duration) {
 	b.grantAt = wire.Never
 	isFull := false
 	for _, t := range fetches {
+		if !isFull && now > t.activeAt+stallTimeout/2 {
+			b.recruitSources(now, t)
+		}
 		isFull = isFull || b.grantFetch(now, t, &load)
 		// A fetch that waits behind others is not stalled, unless it has no whole source to turn to.
 		progressAt := t.activeAt
@@ -86,6 +89,19 @@ func (b *Broadcaster) grantPieces(now time.Duration) {
 		stallAt := progressAt + stallTimeout + 8*(b.getPieceTime(t)+b.bestRoundTrip)
 		if t.fetch.stalled = now >= stallAt; !t.fetch.stalled {
 			b.grantAt = min(b.grantAt, stallAt)
+		}
+	}
+}
+
+// recruitSources turns to the relays that have not offered a body, once all that have are gone or overdue.
+// They probably hold it by now, and a link that opened after the order passed brings no announcement.
+func (b *Broadcaster) recruitSources(now time.Duration, t *transfer) {
+	if slices.ContainsFunc(t.fetch.sources, func(s *source) bool { return t.canServe(s) && s.getOverdueCount() == 0 }) {
+		return
+	}
+	for _, n := range b.neighbors {
+		if s := t.fetch.findSource(n); n.isRelay && (s == nil || !s.whole) {
+			b.handleTransferOffer(now, t, offer{n, true})
 		}
 	}
 }

@@ -194,7 +194,7 @@ func (b *Broadcaster) requestFromNextAnnouncers(now time.Duration, order *missin
 	}
 	for _, o := range remaining[:min(len(remaining), count)] {
 		// A neighbor that seldom answers, or has never offered a real order, costs no budget, so false announcements cannot use it up.
-		if o.neighbor.hasOffered && o.neighbor.reliability > 0.3 && !b.requestBudget.Take(now, typicalEnvelopeSize) {
+		if o.neighbor.hasOffered && o.neighbor.isReliable() && !b.requestBudget.Take(now, typicalEnvelopeSize) {
 			order.deadline = max(order.deadline, b.requestBudget.ReadyAt(now, typicalEnvelopeSize))
 			return
 		}

@@ -139,6 +139,9 @@ func (s *source) expireGrants(now, idleAt time.Duration) time.Duration {
 
 func (n *neighbor) updateReliability(sample float64) { n.reliability += 0.3 * (sample - n.reliability) }
 
+// isReliable is false after about three requests or grants in a row that n did not serve.
+func (n *neighbor) isReliable() bool { return n.reliability > 0.35 }
+
 // getWeight estimates the rate at which n serves.
 func (n *neighbor) getWeight() float64 {
 	if !n.link.IsOpen() || !n.link.IsResponsive() {

@@ -89,7 +89,9 @@ func (b *Broadcaster) creditOffer(now time.Duration, n *neighbor, prefix uint64,
 		return
 	}
 	n.hasOffered = true
-	b.config.OnOffered(now, n.link, how == offerPushedFirst)
+	if how != offerAnnounced || n.isReliable() {
+		b.config.OnOffered(now, n.link, how == offerPushedFirst)
+	}
 	if how != offerAnnounced || s.copies == 0 {
 		s.creditedSlots |= 1 << slot
 		s.offerCount++

@@ -13,6 +13,9 @@ const (
 	// minUsefulLinkCount useful links end replacement. An honest link that is always later offers nothing either,
 	// so silence alone is no reason to replace a link.
 	minUsefulLinkCount = 3
+	// A leaf forwards nothing, so every honest relay offers to it and silence is evidence. It also has no inbound
+	// links to fall back on when its few useful ones fail together.
+	minLeafUsefulLinkCount = 5
 	// offerTimeout, plus some round trips, is the time that the other links have to offer an order.
 	offerTimeout = 3 * time.Second
 	// minLinkAge keeps the backlog that a new link brings from counting as orders that push missed.
@@ -74,14 +77,17 @@ func (o *Overlay) checkQuality(now time.Duration) {
 		return
 	}
 	q.checkAt = wire.Never
-	usefulCount := 0
+	usefulCount, minCount := 0, minUsefulLinkCount
+	if !IsRelay(o.config.Link) {
+		minCount = minLeafUsefulLinkCount
+	}
 	for _, state := range o.links.All() {
 		usefulCount += int(encodeBool(q.isUseful(state) || state.isRetiring))
 	}
 	for _, state := range o.chosen {
 		// The fewer links are useful, the less evidence is needed.
 		isSilent := !q.isUseful(state) && q.orderCount-state.addedAtOrder > uint32(usefulCount*usefulCount)
-		if usefulCount < minUsefulLinkCount && isSilent && !state.isRetiring && q.budget.Take(now, 1) {
+		if usefulCount < minCount && isSilent && !state.isRetiring && q.budget.Take(now, 1) {
 			state.isRetiring = true
 			usefulCount++
 		}

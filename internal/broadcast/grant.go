@@ -102,6 +102,7 @@ func (b *Broadcaster) recruitSources(now time.Duration, t *transfer) {
 	for _, n := range b.neighbors {
 		if s := t.fetch.findSource(n); n.isRelay && (s == nil || !s.whole) {
 			b.handleTransferOffer(now, t, offer{n, true})
+			t.fetch.findSource(n).isPresumed = true
 		}
 	}
 }
@@ -146,7 +147,7 @@ func (b *Broadcaster) getLossMargin(t *transfer) float64 {
 // computeWindow returns the number of pieces that keep the downlink busy while a grant travels to best and back.
 func (b *Broadcaster) computeWindow(t *transfer, best *neighbor, lossRate float64) int {
 	windowTime := b.getRoundTrip(best) + downlinkQueueTarget
-	if isFrugal(b.config.Link) { // jitter is large on such links, and grantPaced keeps their queue short
+	if isByteLimited(b.config.Link) { // jitter is large on such links, and grantPaced keeps their queue short
 		windowTime *= 3
 	}
 	return max(int(float64(windowTime)/float64(b.getPieceTime(t))/(1-lossRate)), minWindowCount)
@@ -178,7 +179,7 @@ func (b *Broadcaster) grantFetch(now time.Duration, t *transfer, total *downlink
 		switch {
 		case count < min(neededCount, batchCount):
 			count = 0
-		case isFrugal(b.config.Link):
+		case isByteLimited(b.config.Link):
 			count = b.grantPaced(now, t, min(count, batchCount), total.awaitedCount, lossRate)
 		default:
 			count = b.grantWholeSources(now, t, count, total.awaitedCount, windowCount/2)
@@ -274,7 +275,7 @@ func (b *Broadcaster) awaitGrants(now time.Duration, t *transfer, s *source, que
 		return
 	}
 	wait := b.getRoundTrip(s.neighbor)*5/4 + 2*b.getPieceTime(t) + 20*time.Millisecond
-	if isFrugal(b.config.Link) { // a grant that is served after all costs it a second copy
+	if isByteLimited(b.config.Link) { // a grant that is served after all costs it a second copy
 		wait += b.getRoundTrip(s.neighbor) * 3 / 4
 	}
 	if t.isSentReliably(s.neighbor) {

@@ -17,10 +17,10 @@ const (
 	maxAnnouncedCount = 64
 	// announcementLifetime is how long an order is remembered after all its announcers were asked in vain.
 	announcementLifetime = 20 * time.Second
-	// maxRequestBacklog is the downlink backlog above which a starved peer requests nothing. It rises with
+	// maxRequestBacklog is the downlink backlog above which a single-copy peer requests nothing. It rises with
 	// the age of an order, so that old ones are not held back for ever.
 	maxRequestBacklog = 1500 * time.Millisecond
-	// deferredEnvelopeTimeout is about the time for a rotation and a seal page on a full starved link.
+	// deferredEnvelopeTimeout is about the time for a rotation and a seal page on a full single-copy link.
 	deferredEnvelopeTimeout = 15 * time.Second
 	// maxPushWait leaves time for two requests within the 30 s deadline.
 	maxPushWait = 5 * time.Second
@@ -40,12 +40,12 @@ type missingOrder struct {
 	exhausted      bool // every request has timed out
 }
 
-// isFrugal reports whether a link should carry little more than one copy of anything.
-func isFrugal(class record.LinkClass) bool { return class.Metered || class.DownlinkKbit < 500 }
+// isByteLimited reports whether a link should carry little more than one copy of anything.
+func isByteLimited(class record.LinkClass) bool { return class.Metered || class.DownlinkKbit < 500 }
 
 // getRepairCopies returns the number of extra copies of a message that a late order waits for.
 func getRepairCopies(class record.LinkClass) int {
-	if isStarved(class) {
+	if isSingleCopy(class) {
 		return 0
 	}
 	return 1
@@ -72,24 +72,24 @@ func (b *Broadcaster) addMissing(now time.Duration, prefix uint64, o offer) {
 	} else if order.exhausted {
 		order.exhausted, order.deadline = false, now
 	}
-	if o.neighbor.subscription.copies > 0 && isStarved(b.config.Link) && order.requestedCount == 0 {
+	if o.neighbor.subscription.copies > 0 && isSingleCopy(b.config.Link) && order.requestedCount == 0 {
 		order.deadline = now // the only push is not coming
 	}
 	order.offers = append(order.offers, o)
 	b.requestAt = min(b.requestAt, order.deadline)
 }
 
-// isStarved reports whether a downlink has no room for a second copy of each envelope during a burst.
-func isStarved(class record.LinkClass) bool { return computeAffordableCopies(class) < 2 }
+// isSingleCopy reports whether a downlink has no room for a second copy of each envelope during a burst.
+func isSingleCopy(class record.LinkClass) bool { return computeAffordableCopies(class) < 2 }
 
 // getPushWait returns how long to wait for a push after the first announcement. The more a needless request costs,
 // the longer a peer waits for the retransmission of a lost push.
 func (b *Broadcaster) getPushWait(announcer *neighbor) time.Duration {
 	timeout := b.getTimeout(announcer)
 	switch {
-	case isStarved(b.config.Link):
+	case isSingleCopy(b.config.Link):
 		return min(timeout, maxPushWait)
-	case isFrugal(b.config.Link):
+	case isByteLimited(b.config.Link):
 		return timeout / 3
 	}
 	return timeout / 4
@@ -104,7 +104,7 @@ func newRequestBudget(class record.LinkClass) wire.Budget {
 // withdrawRequests tells the other neighbors that may be retransmitting a late envelope to stop.
 func (b *Broadcaster) withdrawRequests(prefix uint64, source *neighbor) {
 	order := b.missing[prefix]
-	if order == nil || order.requestedCount == 0 || !isFrugal(b.config.Link) {
+	if order == nil || order.requestedCount == 0 || !isByteLimited(b.config.Link) {
 		return
 	}
 	for _, n := range b.neighbors {
@@ -172,7 +172,7 @@ func (b *Broadcaster) requestMissing(now time.Duration) {
 
 func (b *Broadcaster) requestFromNextAnnouncers(now time.Duration, order *missingOrder) {
 	// While a slow downlink is full, a late envelope is probably in its queue, and more requests would only lengthen that.
-	if backlog := b.config.Endpoint.DownlinkBacklog(link.PriorityOrder); isStarved(b.config.Link) &&
+	if backlog := b.config.Endpoint.DownlinkBacklog(link.PriorityOrder); isSingleCopy(b.config.Link) &&
 		backlog > maxRequestBacklog+(now-order.announcedAt)/6 {
 		order.deadline = now + backlog/2
 		return
@@ -189,7 +189,7 @@ func (b *Broadcaster) requestFromNextAnnouncers(now time.Duration, order *missin
 		return cmp.Compare(y.neighbor.getWeight(), x.neighbor.getWeight())
 	})
 	count := order.requestedCount + 1 // doubles the number asked
-	if isStarved(b.config.Link) {
+	if isSingleCopy(b.config.Link) {
 		count = 1
 	}
 	for _, o := range remaining[:min(len(remaining), count)] {
@@ -198,7 +198,7 @@ func (b *Broadcaster) requestFromNextAnnouncers(now time.Duration, order *missin
 			order.deadline = max(order.deadline, b.requestBudget.ReadyAt(now, typicalEnvelopeSize))
 			return
 		}
-		// A request is small, so even a frugal peer sends it twice.
+		// A request is small, so even a byte-limited peer sends it twice.
 		o.neighbor.link.Send(link.Message{Kind: KindRequest, Body: encodePrefix(order.prefix), Key: order.prefix, Copies: 1})
 		order.deadline = max(order.deadline, now+b.getTimeout(o.neighbor))
 		order.requestedCount++
@@ -206,10 +206,10 @@ func (b *Broadcaster) requestFromNextAnnouncers(now time.Duration, order *missin
 }
 
 // HandleDeferredEnvelope notes that l has answered a request with an envelope that must wait for the chain or
-// a seal page. A starved peer then asks nobody else for a while, since further copies would delay the chain.
+// a seal page. A single-copy peer then asks nobody else for a while, since further copies would delay the chain.
 // The envelope is unverified, so this happens once for each order, and only for a link that was asked.
 func (b *Broadcaster) HandleDeferredEnvelope(now time.Duration, l *link.Link, encoded []byte) {
-	if len(b.missing) == 0 || !isStarved(b.config.Link) {
+	if len(b.missing) == 0 || !isSingleCopy(b.config.Link) {
 		return
 	}
 	envelope, err := record.DecodeEnvelope(b.config.Ledger.Chain().NetworkID(), encoded)

@@ -57,7 +57,7 @@ func (b *Broadcaster) handleEnvelope(now time.Duration, n *neighbor, envelope []
 		return nil
 	}
 	order, id, err := b.config.Ledger.Verify(envelope)
-	if err == nil && isStarved(b.config.Link) {
+	if err == nil && isSingleCopy(b.config.Link) {
 		b.config.Endpoint.ReserveDownlink(int(float64(len(envelope)+packetOverhead) * envelopeHeadroom))
 	}
 	if err != nil && !errors.Is(err, ledger.ErrDuplicate) {

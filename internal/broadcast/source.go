@@ -62,10 +62,11 @@ func (f *fetch) reserveShards(s *source, count int) {
 
 // source is a neighbor that has offered a body. All counts are cumulative, in pieces.
 type source struct {
-	neighbor *neighbor
-	whole    bool
-	shards   ShardSet // every shard ever granted
-	weight   float64  // the last result of getWeight
+	neighbor   *neighbor
+	whole      bool
+	isPresumed bool     // whole is a guess, not an offer
+	shards     ShardSet // every shard ever granted
+	weight     float64  // the last result of getWeight
 
 	grantedCount int
 	arrivedCount int

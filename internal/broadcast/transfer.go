@@ -129,6 +129,9 @@ func (b *Broadcaster) handleTransferOffer(now time.Duration, t *transfer, o offe
 		s = &source{neighbor: o.neighbor}
 		t.fetch.sources = append(t.fetch.sources, s)
 	}
+	if s.isPresumed && s.arrivedCount == 0 { // it did not have the order, so it ignored the grants
+		*s = source{neighbor: s.neighbor, shards: s.shards}
+	}
 	if o.whole && !s.whole {
 		s.whole = true
 		b.awaitGrants(now, t, s, s.getOutstandingCount())
@@ -155,7 +158,7 @@ func (b *Broadcaster) handlePiece(now time.Duration, n *neighbor, prefix uint64,
 	} else if !bytes.HasPrefix(piece, t.pieces[index][:t.body.ShardLength()]) {
 		return nil // a few bytes must not settle a grant, or refund a whole piece
 	}
-	if isFrugal(b.config.Link) {
+	if isByteLimited(b.config.Link) {
 		b.config.Endpoint.ReserveDownlink(-t.getPieceSize())
 	}
 	if isNew {

@@ -185,7 +185,7 @@ func TestBanClosesLinkAndExpires(t *testing.T) {
 
 func TestSilentLinksAreReplacedOnlyWhileFewLinksOffer(t *testing.T) {
 	t.Parallel()
-	for _, offeringCount := range []int{1, minUsefulLinkCount} {
+	for _, offeringCount := range []int{1, minLeafUsefulLinkCount - 1, minLeafUsefulLinkCount} {
 		t.Run(fmt.Sprint(offeringCount, " links offer"), func(t *testing.T) {
 			f := newFleet(t, newScenario(60, newGroup("router", 24, 1, cellularLink), newGroup("leaf", 1, 0, lteMLink, "symmetric")))
 			f.runUntil(time.Minute)
@@ -194,7 +194,7 @@ func TestSilentLinksAreReplacedOnlyWhileFewLinksOffer(t *testing.T) {
 			for _, state := range leaf.chosen {
 				original = append(original, state.link)
 			}
-			for range 12 {
+			for range 20 { // more than the square of the number of useful links
 				for index, l := range original[:offeringCount] {
 					leaf.HandleOrderOffered(f.getTime(), l, index == 0)
 				}
@@ -202,7 +202,7 @@ func TestSilentLinksAreReplacedOnlyWhileFewLinksOffer(t *testing.T) {
 				f.runUntil(f.now + 10*time.Second)
 			}
 			closed := slices.DeleteFunc(slices.Clone(original), (*link.Link).IsOpen)
-			if expected := offeringCount < minUsefulLinkCount; (len(closed) > 0) != expected || !original[0].IsOpen() {
+			if expected := offeringCount < minLeafUsefulLinkCount; (len(closed) > 0) != expected || !original[0].IsOpen() {
 				t.Errorf("replaced link count %d, expected replacement: %v; offering link open: %v", len(closed), expected, original[0].IsOpen())
 			}
 			if leaf.NeighborCount() < len(original) {

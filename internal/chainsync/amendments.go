@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"marrowbasin.example/quorumcast/internal/link"
 	"marrowbasin.example/quorumcast/internal/wire"
@@ -156,6 +157,20 @@ func (s *Synchronizer) requestAmendments(l *link.Link, state *linkState) {
 		body = binary.BigEndian.AppendUint64(body, held.prefix)
 	}
 	l.Send(link.Message{Kind: KindAmendmentRequest, Priority: link.PriorityControl, Body: body})
+}
+
+// IsAwaitingAmendments reports whether a link claims more amendments than this peer holds. They are requested
+// only once delivery is no longer held. The claim is unproven, so it counts only for maxComparisonDuration from then.
+func (s *Synchronizer) IsAwaitingAmendments(now time.Duration) bool {
+	if now >= s.heldAt+maxComparisonDuration {
+		return false
+	}
+	for _, state := range s.links.All() {
+		if !state.isBlocked && state.head.Generation == s.chain.Generation() && state.head.AmendmentCount > len(s.amendments.current) {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *Synchronizer) serveAmendments(l *link.Link, state *linkState, body []byte) error {

@@ -100,6 +100,8 @@ type Synchronizer struct {
 	lateRequestCount int
 	// announceUntil is when no handshake with an outdated hello can complete any more.
 	announceUntil time.Duration
+	// heldAt is the last update at which delivery was held.
+	heldAt time.Duration
 
 	links        link.Table[linkState]
 	comparison   comparison
@@ -280,6 +282,9 @@ func (s *Synchronizer) scheduleAt(deadline time.Duration) { s.deadline = min(s.d
 // number of links, and runs only for this package's own events.
 func (s *Synchronizer) update(now time.Duration) {
 	s.now, s.deadline = now, wire.Never
+	if s.IsDeliveryHeld() {
+		s.heldAt = now
+	}
 	s.advanceComparison()
 	s.commitStaged()
 	s.requestRotations()

@@ -45,3 +45,25 @@ func TestLateBroadcastIsBacklogAndNewOrderIsNot(t *testing.T) {
 		})
 	}
 }
+
+// Known failure: a peer refuses an adopted order until its supplement arrives, and calls itself synchronized
+// meanwhile. Recovery then ends early, and the order is handed to actuators as a new one.
+func TestPeerIsNotSynchronizedBeforeItHasAdoptedOrders(t *testing.T) {
+	for seed := range uint64(5) {
+		f := newTestFleet(t, seed)
+		neighbor := f.addPeer(wiredClass)
+		adopted := f.newOrder(100)
+		f.requirePublication(neighbor, adopted.File, nil)
+		f.rotateAt(neighbor)
+		f.requirePublication(neighbor, f.keys.Adopt(adopted.ID), nil)
+		f.settle()
+		// Delivery is held while the peer dials an address that does not answer.
+		absent := f.addPeer(wiredClass)
+		absent.host.Offline = true
+		joining := f.addPeer(cellularClass, neighbor, absent)
+		if !f.RunUntil(liveDeadline, func() bool { return joining.Status(f.Now()).Synchronized }) || !joining.ledger.Contains(adopted.ID) {
+			t.Errorf("seed %d: synchronized %t, adopted order held %t, expected both",
+				seed, joining.Status(f.Now()).Synchronized, joining.ledger.Contains(adopted.ID))
+		}
+	}
+}

@@ -79,6 +79,6 @@ func (p *Peer) Status(now time.Duration) Status {
 			status.NeighborCount++
 		}
 	}
-	status.Synchronized = status.NeighborCount > 0 && status.CatchUp.Synchronized && !p.chain.IsDeliveryHeld()
+	status.Synchronized = status.NeighborCount > 0 && status.CatchUp.Synchronized && !p.chain.IsDeliveryHeld() && !p.chain.IsAwaitingAmendments(now)
 	return status
 }

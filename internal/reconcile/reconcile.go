@@ -188,6 +188,7 @@ func (r *Reconciler) Resynchronize(now time.Duration, l *link.Link) {
 
 // HandleChainChanged retries the orders that were refused under the previous chain, seals or supplements.
 func (r *Reconciler) HandleChainChanged(now time.Duration) {
+	r.progress.isRecheckDue = true
 	r.wakeAt(now)
 	if r.refused.isEmpty() {
 		return

@@ -44,6 +44,8 @@ type Status struct {
 // progress tracks whether the peer is synchronized, and how fast it gets there.
 type progress struct {
 	isSynchronized bool
+	// isRecheckDue is set from a change of the chain or a seal until the comparisons that it causes have ended.
+	isRecheckDue bool
 	// completeUntil is the newest issue time when the peer last knew that it lacked nothing.
 	completeUntil int64
 	confirmedAt   time.Duration // of the first confirmation since the peer last had none
@@ -100,6 +102,7 @@ func (r *Reconciler) updateProgress(now time.Duration) {
 		// A partner that has failed or used up its budget cannot keep the peer unsynchronized.
 		isComparing = isComparing || p.isComparing() && p.backoff < 4*minBackoff && p.exchangeBudget.Available(now) >= 1
 	}
+	state.isRecheckDue = state.isRecheckDue && isComparing
 	if confirmedCount == 0 {
 		state.isSynchronized, state.confirmedAt = false, wire.Never
 		return
@@ -121,7 +124,7 @@ func (r *Reconciler) estimateCost(payloadSize int) time.Duration {
 func (r *Reconciler) Status(now time.Duration) Status {
 	state := &r.progress
 	status := Status{
-		Synchronized: state.isSynchronized && r.missing.getCount() == r.missing.deferredCount, Gap: state.gap,
+		Synchronized: state.isSynchronized && !state.isRecheckDue && r.missing.getCount() == r.missing.deferredCount, Gap: state.gap,
 		FetchedCount: state.fetchedCount, QueryCount: state.queryCount, ServedBytes: state.servedBytes,
 	}
 	listedCount := r.missing.getCount()

@@ -17,6 +17,18 @@ Real sizes, with `-trimpath -ldflags '-s -w'`. The first row is from a few commi
 core compile as usual. The list names the packages that keep inlining, so a new command is compact by default. The
 effect on speed was not measured on ARM hardware.
 
+**Room for coverage and the dashboard.** They took the binary to 10,092,706 bytes. Sizes moved only in steps of 64 KiB,
+which showed that the linker pads each segment. Each row includes those above it.
+
+| Change | Bytes |
+|---|---|
+| `-ldflags '-R 4096'` | 10,043,554 |
+| `sort.Slice` for eight cold sorts, each of which had instantiated a generic sort | 9,994,402 |
+| No inlining in `ledger` and `reconcile` | 9,957,538 |
+
+The ARMv7 binary therefore needs a kernel with 4 KiB pages, the usual size. Hashing the names of generic shapes
+(`-d=maxshapelen=1`) was a wrong guess: it added 20 kB. Removing `regexp` would gain nothing, since cobra links it.
+
 **Not built.** An HTTP server of our own would drop TLS, at the price of maintaining a parser. A second binary for the
 administrators' commands would save little, since the daemon needs most of their libraries. These are the next steps
 if the limit is reached; `packaging/build.sh` fails when it is.

@@ -1,0 +1,56 @@
+# What a flood of forged envelopes costs
+
+## Problem
+
+The target is 15% of one core at 20,000 forged envelopes a second, and 25% for a controller that needs 2.2 ms for a signature.
+The expectation was that signature checks would dominate. They do not: bans end them within the first second, and
+the first measurement was still 44 to 62%.
+
+## Real daemon
+
+`quorumcast-lab flood --rate 20000`, real processes. Each row is one run of 4 to 10 s on a shared virtual machine, and includes the rows above it.
+Runs of the same code differed by up to 6 points, so small steps are not significant.
+
+| change | outsiders | enrolled | evasive |
+|---|---|---|---|
+| none | 43.9% | 55.7% | 61.9% |
+| poll the socket every 1 ms above 2,500 wake-ups a second; budgets for acknowledgements and pongs | 30.9% | 17.4% | 30.5% |
+| poll every 1 to 4 ms and run timers on those polls; real orders moved out of the CPU measurement | 26.4% | 12.7% | 19.7% |
+| one unfinished handshake for each address, down from three attempts | 16.5% | 14.6% | 21.0% |
+| halve the budgets for acknowledgements, pongs, stale replies and handshakes without a cookie | 12.5% | 11.4% | 14.5% |
+| no change here, but all 1,000 identities now got neighbor slots instead of 373 | 12.7% | 7.7% | 17.8% |
+| drop envelopes unread from a neighbor that exceeds its budget of refusals | | | 14.5% |
+
+The changes within one row were not measured separately. The third row partly changes the measurement: until then it included
+storing four real orders a second and relaying them to the attackers.
+
+- **Wake-ups.** Evenly spaced packets each wake the process. The Go runtime wakes a thread for every datagram on a descriptor that it watches,
+  so sleeping in the reading goroutine would not be enough. The socket leaves the runtime's poller during a flood.
+- **Replies.** In the profile of the evasive flood, sending acknowledgements took a third of the time, and receiving the packets a twentieth.
+- **A wrong figure.** With acknowledgements deferred, the senders' own links slowed down, and the daemon read 17,600 datagrams a second
+  while the benchmark reported 20,000. The senders now bypass their links, and the report shows both rates.
+
+Closing links that send useless messages was rejected: an attacker can switch to pings or unknown message kinds, and each reconnection costs a handshake.
+
+## Controllers
+
+Simulated: `forged-flood` with 1,000 forgers at 10,000 envelopes a second against 50 controllers, in a fleet of 2,858. That keeps the full scenario's
+load on each controller. A plain `--scale 0.1` is milder, because the controllers soon ban all 200 forgers.
+
+| change | busiest controller, busiest 10 s |
+|---|---|
+| the budgets of a fast peer | 29.6% |
+| handshake share of 4.6% instead of 11%, and 45 shared acknowledgements a second instead of 500 | 22.2% |
+
+A ban does not stop the cost. Each fresh identity is worth one handshake to each victim, so the handshake budget, not the ban list, is the bound.
+
+At `--scale 0.1`, seeds 1 to 5, the last peer outside `joining` was 1.05, 1.05, 1.12, 1.05 and 1.28 times slower than with the attackers made honest.
+Large orders set that figure. For small orders alone the ratios were 1.19, 0.82, 1.16, 1.25 and 1.99, on times of 0.2 to 0.65 s.
+Seed 5 was above 1.5 for small orders in all three versions that were run. In the one that was examined, its slowest deliveries were
+one order at three cellular peers, not at the flooded peers. The cause was not found.
+
+## A bug found by reading
+
+A certificate with an unknown issuer may open a link for the chain only, unless its serial number has a link. That was checked when the handshake
+began. An outsider could begin one with an honest serial number, wait for the real peer to connect, and then finish it, which replaced the real link.
+The check now runs again before a link with another key is replaced.

@@ -70,10 +70,10 @@ type Broadcaster struct {
 	fetches       []*transfer // storage for getFetches
 	awaitingSeal  []ledger.Write
 
-	orderCount                 int // since the subscriptions were last reviewed
-	recent                     recentOrders
-	subscriptionVersion        uint64
-	lastPieceAt, bestRoundTrip time.Duration
+	orderCount                                 int // since the subscriptions were last reviewed
+	recent                                     recentOrders
+	subscriptionVersion                        uint64
+	lastEnvelopeAt, lastPieceAt, bestRoundTrip time.Duration
 
 	reviewAt, requestAt, grantAt, releaseAt, retrySealAt time.Duration
 }

@@ -22,6 +22,8 @@ const (
 	maxRequestBacklog = 1500 * time.Millisecond
 	// deferredEnvelopeTimeout is about the time for a rotation and a seal page on a full single-copy link.
 	deferredEnvelopeTimeout = 15 * time.Second
+	// maxQueuedWait is how long other envelopes can postpone a request.
+	maxQueuedWait = 7 * time.Second
 	// maxPushWait leaves time for two requests within the 30 s deadline.
 	maxPushWait = 5 * time.Second
 	// requestTimerResolution bounds how often a flood of announcements can make the peer scan them.
@@ -30,14 +32,14 @@ const (
 
 // missingOrder is an announced order whose envelope has not arrived. It may not exist.
 type missingOrder struct {
-	prefix         uint64
-	announcedAt    time.Duration
-	offers         []offer
-	requestedCount int // so many of offers, from the start, were asked
-	failedCount    int // and so many did not answer in time
-	deadline       time.Duration
-	wasDeferred    bool
-	exhausted      bool // every request has timed out
+	prefix                   uint64
+	announcedAt, requestedAt time.Duration
+	offers                   []offer
+	requestedCount           int // so many of offers, from the start, were asked
+	failedCount              int // and so many did not answer in time
+	deadline                 time.Duration
+	wasDeferred              bool
+	exhausted                bool // every request has timed out
 }
 
 // isByteLimited reports whether a link should carry little more than one copy of anything.
@@ -170,11 +172,22 @@ func (b *Broadcaster) requestMissing(now time.Duration) {
 	b.requestAt = max(deadline, now+requestTimerResolution)
 }
 
+// getRequestTime returns the earliest time for the next request. While a single-copy downlink is full, or envelopes
+// keep arriving on it, a late one is probably queued behind them, and a request would only lengthen that queue.
+func (b *Broadcaster) getRequestTime(now time.Duration, order *missingOrder) time.Duration {
+	if !isSingleCopy(b.config.Link) {
+		return now
+	}
+	if backlog := b.config.Endpoint.DownlinkBacklog(link.PriorityOrder); backlog > maxRequestBacklog+(now-order.announcedAt)/6 {
+		return now + backlog/2
+	}
+	idleAt := b.lastEnvelopeAt + link.ComputeTransmitTime(4*typicalEnvelopeSize, b.config.Link.DownlinkKbit)
+	return min(idleAt, max(order.announcedAt, order.requestedAt)+maxQueuedWait)
+}
+
 func (b *Broadcaster) requestFromNextAnnouncers(now time.Duration, order *missingOrder) {
-	// While a slow downlink is full, a late envelope is probably in its queue, and more requests would only lengthen that.
-	if backlog := b.config.Endpoint.DownlinkBacklog(link.PriorityOrder); isSingleCopy(b.config.Link) &&
-		backlog > maxRequestBacklog+(now-order.announcedAt)/6 {
-		order.deadline = now + backlog/2
+	if readyAt := b.getRequestTime(now, order); readyAt > now {
+		order.deadline = readyAt
 		return
 	}
 	for ; order.failedCount < order.requestedCount; order.failedCount++ {
@@ -201,6 +214,7 @@ func (b *Broadcaster) requestFromNextAnnouncers(now time.Duration, order *missin
 		// A request is small, so even a byte-limited peer sends it twice.
 		o.neighbor.link.Send(link.Message{Kind: KindRequest, Body: encodePrefix(order.prefix), Key: order.prefix, Copies: 1})
 		order.deadline = max(order.deadline, now+b.getTimeout(o.neighbor))
+		order.requestedAt = now
 		order.requestedCount++
 	}
 }

@@ -58,6 +58,7 @@ func (b *Broadcaster) handleEnvelope(now time.Duration, n *neighbor, envelope []
 	}
 	order, id, err := b.config.Ledger.Verify(envelope)
 	if err == nil && isSingleCopy(b.config.Link) {
+		b.lastEnvelopeAt = now
 		b.config.Endpoint.ReserveDownlink(int(float64(len(envelope)+packetOverhead) * envelopeHeadroom))
 	}
 	if err != nil && !errors.Is(err, ledger.ErrDuplicate) {

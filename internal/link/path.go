@@ -43,7 +43,7 @@ func (e *lossEstimator) getRate() float64 { return float64((e.lost + 1) / (e.tot
 
 // path holds what has been measured about the route to a remote peer, and the limits derived from it.
 type path struct {
-	smoothedRoundTrip, roundTripVariation, minRoundTrip time.Duration
+	smoothedRoundTrip, roundTripVariation, minRoundTrip, peakRoundTrip time.Duration
 	// packetTime is the transmission time of a typical packet at the slowest rate of either end, in either direction.
 	packetTime time.Duration
 	loss       lossEstimator
@@ -77,7 +77,7 @@ func newPath(local, remote record.LinkClass, roundTrip time.Duration) path {
 	packetSize := min(local.MTU, remote.MTU, maxFragmentStride)
 	roundTrip = min(max(roundTrip, timestampUnit), maxRoundTrip)
 	p := path{
-		smoothedRoundTrip: roundTrip, roundTripVariation: roundTrip / 4, minRoundTrip: roundTrip,
+		smoothedRoundTrip: roundTrip, roundTripVariation: roundTrip / 4, minRoundTrip: roundTrip, peakRoundTrip: 2 * roundTrip,
 		packetTime:     ComputeTransmitTime(typicalPacketSize, min(local.UplinkKbit, local.DownlinkKbit, remote.UplinkKbit, remote.DownlinkKbit)),
 		bytesPerSecond: ConvertToBytesPerSecond(min(local.UplinkKbit, remote.DownlinkKbit)),
 		packetSize:     packetSize,
@@ -99,8 +99,14 @@ func (p *path) getAcknowledgementDelay() time.Duration {
 	return min(max(p.packetTime, min(p.minRoundTrip/4, 25*time.Millisecond)), time.Second)
 }
 
+// getVariationAllowance returns how far above its mean the round trip may be. A full queue makes the variation large,
+// but also bounds the round trip, so the recent peak is the better limit then.
+func (p *path) getVariationAllowance() time.Duration {
+	return min(3*p.roundTripVariation, p.peakRoundTrip-p.smoothedRoundTrip)
+}
+
 func (p *path) getRetransmitTimeout() time.Duration {
-	return p.smoothedRoundTrip + max(3*p.roundTripVariation, timerGranularity) + p.getAcknowledgementDelay() + 3*p.packetTime
+	return p.smoothedRoundTrip + max(p.getVariationAllowance(), timerGranularity) + p.getAcknowledgementDelay() + 3*p.packetTime
 }
 
 // getMaxWindow returns the window that sustains the nominal rate when some acknowledgements are lost.
@@ -118,6 +124,7 @@ func (p *path) resetDelays() { p.hasBaseDelay, p.minRoundTrip = false, p.smoothe
 func (p *path) addDelaySample(now, sentAt time.Duration, a *acknowledgement) {
 	sample := min(max(now-sentAt-a.delay, timestampUnit), maxRoundTrip)
 	p.minRoundTrip = min(p.minRoundTrip, sample)
+	p.peakRoundTrip = max(sample, p.peakRoundTrip-(p.peakRoundTrip-sample)/8)
 	p.roundTripVariation += ((p.smoothedRoundTrip - sample).Abs() - p.roundTripVariation) / 4
 	p.smoothedRoundTrip += (sample - p.smoothedRoundTrip) / 8
 

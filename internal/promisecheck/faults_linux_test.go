@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -62,6 +63,7 @@ var faults = []fault{
 	}},
 	{name: "damaged log", inject: func(p *peer, random *rand.Rand, duration time.Duration) {
 		p.restartProcess(syscall.SIGKILL, duration, func() { p.damageLog(random) })
+		p.republishDestroyedOrders()
 	}},
 }
 
@@ -127,6 +129,17 @@ func (p *peer) damageLog(random *rand.Rand) {
 		content[random.IntN(len(content))] ^= 0xff
 	}
 	p.run.requireSuccess(os.WriteFile(path, content, 0o600))
+}
+
+// republishDestroyedOrders does what the author must do if damage hits an order before it has spread: no peer
+// can repair the only copy. Any order that the control room has is left to the peers.
+func (p *peer) republishDestroyedOrders() {
+	for _, held := range p.readLog() {
+		issued, isSigned := p.run.orders.Load(held.ID)
+		if isSigned && held.Unavailable != "" && !slices.Contains(p.run.peers[controlRoomIndex].getFollowedIDs(), held.ID) {
+			p.run.waitUntil("a destroyed order is published again", catchUpDeadline, func() bool { return p.run.offerOrder(p, issued.(order)) })
+		}
+	}
 }
 
 // injectFaults goes through every fault in a seeded order, again and again, on up to half of the peers at a time.

@@ -1,0 +1,103 @@
+# The independent promise check
+
+## Problem
+
+Each package was tested by its author, and the lab's checker sees only log entries. Nothing checked what a client sees
+when faults, ceremonies and consumers meet. [Promises](../docs/promises.md) lists the promises and describes the check.
+All figures here are from real processes on one shared 32-core machine, at a load average of about 40.
+
+## Choices
+
+| Question | Choice | Reason |
+|---|---|---|
+| Loss and partitions | A UDP relay with one socket for each peer | It needs no privileges, and gives one-way partitions and NAT. The kernel had no `netem` |
+| Full disk | `prlimit` on the file size | No privileges, and it can tear an append at any byte |
+| Stepped clocks | Only the authors' clocks, through `--issued-at`, and pauses | A static Go program ignores `LD_PRELOAD`, and time namespaces leave the wall clock alone |
+| Time of delivery | When the follower has the entry | `delivered_at` is the product's own claim |
+
+## Runs
+
+Short: 8 honest peers, 12 s of faults, about 36 orders and 21 faults. Long: 16 peers, 240 s, about 209 orders and 80 faults.
+
+| Run | Product | Seeds | Result |
+|---|---|---|---|
+| 1 | Before any fix | Short 1 to 33 | 22 pass. 8 repeat a one-shot command: 2 by defect 1, 6 by defect 2. 3 abort by test error A |
+| 2 | Before any fix | Long 101, 102 | 101 repeats three one-shot commands (defect 1). 102 aborts by test error A |
+| 3 | Fixes 1, 2, 6, 7 | Short 4 to 33 | 27 pass. One each: defect 4, defect 5, test error B |
+| 4 | The same | Long 101, 102 | Both pass |
+| 5 | Also fixes 4, 5 | Short 1 to 60 | All pass |
+| 6 | The same, on a later main | Short 61 to 120 | 58 pass. 106: defect 3. 77: test error C |
+| 7 | The same | 201: 28 peers, 480 s, 411 orders, 160 faults | Passes, with 15,758 deadlines |
+| 8 | All fixes | Short 61 to 120, long 101 | All pass |
+| 9 | All fixes, and the fix of C | Short 1 to 30 | All pass |
+
+Apart from test error C, the slowest live delivery took 9.9 s and the slowest catch-up 10.0 s. These fleets are small
+and their links fast, so that says nothing about the field's margins.
+
+## Defects found by the check
+
+1. **A restored log was not flagged `recovered`.** A consumer that was behind in the backup got its one-shot commands
+   again, and its old setpoints before the peer had caught up. Two tests expected that, against the design; they now
+   expect the flag. The store records how many entries came from the copy.
+2. **An honest neighbor presented old orders as live.** A peer that catches up broadcasts what it had missed, and a
+   recovering peer handed those one-shot commands out again as attempt 1. The manual said that only a hostile neighbor
+   could. Such an order is now backlog if it was already listed as missing, or arrives in the first 10 s and is no newer
+   than the neighbors' newest. Rejected without measuring: flagging every order during recovery, which skips live
+   commands for hours on a slow link. The rule is a heuristic, because an order does not say when it was first published.
+3. **`synchronized` came before adopted orders.** The peer had refused them under an older chain, or before their
+   supplement. Recovery ended and they arrived as new. The status now waits for the new comparison and for claimed
+   amendments. Run 6 hit it once in 60 seeds, and one run of a mutant below repeated a one-shot command too; that history
+   was not kept, so its cause is unknown.
+4. **`attempt` fell back to 2** when the outstanding order was damaged and repaired.
+5. **Publishing a damaged order** reported `duplicate: false`.
+
+## Defects found by reading
+
+6. **A forged order was delivered after `chain pin`.** A header verified on the false branch stayed verified, so an attacker
+   could withhold the body until after the repair. Queued writes had the same gap. A verified order now names its generation.
+7. **A pinned peer was banned by its neighbors,** because it served what it had delivered on the false branch. It then
+   missed true orders. It now verifies what it serves.
+
+Each of the seven has a regression test. Those of 1 and 3 to 7 were seen to fail before the fix; that of 2 asserts a field
+that the fix added.
+
+## Errors in the check
+
+- **A.** The disk faults assumed that a data file exists, which is false just after a wipe.
+- **B.** The attacker's isolation leaked through another peer's one-way partition. That peer had missed the rotation, and
+  delivered the order of removed keys. This is the case that the threat model excludes, and it shows that it is real: a
+  running peer that is cut off for a second is protected only by the erasure of the old keys.
+- **C.** A peer was killed 110 ms after confirming an order that had not spread, and the damage hit that only copy. Nobody
+  else got the order in 120 s, and nobody could. The check now publishes the file again in that case, and only then.
+
+No deadline, rate, seed or rule changed.
+
+## Can the check fail?
+
+`TestCheckerAcceptsValidHistoryAndDetectsEachViolation` alters a valid history in 31 ways. Six broken builds were also
+run, on short seed 1:
+
+| Mutation | Violations |
+|---|---|
+| Every signature is valid | 159 `authentic`, 21 `deadline` |
+| Seals are not checked | 81 `authentic` |
+| Catch-up ignores a quarter of the orders | 31 `deadline` |
+| Acknowledgements are not saved | 20 `consumer` |
+| Consumers get superseded orders | 57 `actuator` |
+| `publish` confirms before the write | None on seed 1; `durable` on 8 of seeds 2 to 10 |
+
+The counts of `deadline` include the revoked device, which an aborted run has not yet marked as exempt.
+
+## Following the manual
+
+The commands of [Deployment](../docs/deployment.md) and [Key ceremony](../docs/key-ceremony.md) worked as written on four
+peers: both kinds of enrollment, a rotation that retires the enrollment key, a supplement, erasure and a revocation.
+Not tried: the package, systemd, passphrases and a real fork. A revoked device did not learn of its revocation, so
+`doctor` blamed its link.
+
+## Open, from reading
+
+- Orders delivered on a false branch still supersede true ones after a pin. The threat model now says to empty the store.
+- A crash between saving a pinned chain and saving its amendments keeps the false branch's amendments, since saved
+  signatures are not checked again.
+- An order whose write meets a new rotation's missing seal page gets status 422 instead of waiting (seen once).

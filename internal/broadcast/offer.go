@@ -15,7 +15,7 @@ import (
 const (
 	// envelopeHeadroom is the share of their own rate that envelopes, which arrive at random times, keep free of bodies.
 	envelopeHeadroom = 0.7
-	// Envelopes that are refused without proof cause no ban. A neighbor that sends more than refusalBurst of them, and
+	// Repeated envelopes, and those refused without proof, cause no ban. A neighbor that sends more than refusalBurst of them, and
 	// then more than one in each refusalInterval, has its envelopes dropped unread. The specified peak rate is below that.
 	refusalInterval = 500 * time.Millisecond
 	refusalBurst    = 16
@@ -52,6 +52,10 @@ func getAnnouncementDelay(class record.LinkClass) time.Duration {
 	return min(delay, maxAnnouncementDelay)
 }
 
+func (n *neighbor) chargeRefusal(now time.Duration) {
+	n.refusalDebtUntil = max(n.refusalDebtUntil, now) + refusalInterval
+}
+
 func (b *Broadcaster) handleEnvelope(now time.Duration, n *neighbor, envelope []byte, whole bool) error {
 	if n.refusalDebtUntil-now > refusalBurst*refusalInterval {
 		return nil
@@ -62,11 +66,13 @@ func (b *Broadcaster) handleEnvelope(now time.Duration, n *neighbor, envelope []
 		b.config.Endpoint.ReserveDownlink(int(float64(len(envelope)+packetOverhead) * envelopeHeadroom))
 	}
 	if err != nil && !errors.Is(err, ledger.ErrDuplicate) {
-		n.refusalDebtUntil = max(n.refusalDebtUntil, now) + refusalInterval
+		n.chargeRefusal(now)
 		return keepMisbehavior(err)
 	}
 	if b.handleKnownOffer(now, id.Prefix(), offer{n, whole}) {
-		b.creditOffer(now, n, id.Prefix(), offerPushed)
+		if !b.creditOffer(now, n, id.Prefix(), offerPushed) {
+			n.chargeRefusal(now)
+		}
 		return nil
 	}
 	b.addRecentOrder(now, id.Prefix())

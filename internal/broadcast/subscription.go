@@ -82,11 +82,12 @@ func (b *Broadcaster) addRecentOrder(now time.Duration, prefix uint64) {
 	b.scheduleReview(now)
 }
 
-// creditOffer records that n has offered a verified order.
-func (b *Broadcaster) creditOffer(now time.Duration, n *neighbor, prefix uint64, how offerType) {
+// creditOffer records that n has offered a verified order. It returns false for an order that is old,
+// or for which n already has credit.
+func (b *Broadcaster) creditOffer(now time.Duration, n *neighbor, prefix uint64, how offerType) bool {
 	s, slot := &n.subscription, slices.Index(b.recent.prefixes[:], prefix)
 	if slot < 0 || s.creditedSlots>>slot&1 == 1 {
-		return
+		return false
 	}
 	n.hasOffered = true
 	if how != offerAnnounced || n.isReliable() {
@@ -96,6 +97,7 @@ func (b *Broadcaster) creditOffer(now time.Duration, n *neighbor, prefix uint64,
 		s.creditedSlots |= 1 << slot
 		s.offerCount++
 	}
+	return true
 }
 
 // scheduleReview waits for the offers of the current order, and for further changes of neighbors.

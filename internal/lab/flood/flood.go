@@ -32,10 +32,12 @@ const (
 	SourceEnrolled Source = "enrolled"
 	// SourceEvasive are enrolled too, and send only forgeries that prove nothing, so they are never banned.
 	SourceEvasive Source = "evasive"
+	// SourceDuplicate are enrolled, and forge copies of an order that the victim holds. It does not check those, so it bans nobody.
+	SourceDuplicate Source = "duplicate"
 )
 
 // Sources lists every Source.
-var Sources = []Source{SourceOutsiders, SourceEnrolled, SourceEvasive}
+var Sources = []Source{SourceOutsiders, SourceEnrolled, SourceEvasive, SourceDuplicate}
 
 // The limits of Options.
 const (
@@ -108,6 +110,7 @@ type measurement struct {
 	generator         *generator
 	result            Result
 	orders            []testnetwork.Order
+	cursor            string // of the victim's last delivery
 }
 
 // Run starts two daemons, floods one, publishes real orders at the other, and removes everything again.
@@ -152,6 +155,11 @@ func (m *measurement) prepare(ctx context.Context, cluster *localcluster.Cluster
 	}
 	for _, daemon := range cluster.Peers {
 		if err := daemon.WaitForStatus(ctx, func(status client.Status) bool { return status.Synchronized }); err != nil {
+			return err
+		}
+	}
+	if m.Source == SourceDuplicate {
+		if err := m.deliverOrder(ctx, m.generator.model); err != nil {
 			return err
 		}
 	}
@@ -235,16 +243,14 @@ func (m *measurement) measureUsage(ctx context.Context, before sample) (err erro
 // measureLatencies publishes one order at a time until end. Every eighth has the largest payload.
 func (m *measurement) measureLatencies(ctx context.Context, end time.Time) error {
 	var latencies []float64
-	for cursor := ""; time.Now().Before(end); {
+	for time.Now().Before(end) {
 		payload := make([]byte, 256)
 		if len(m.orders)%8 == 7 {
 			payload = make([]byte, record.MaxPayloadSize)
 		}
 		order := m.keys.NewOrder("flood/real", time.Now().UnixMilli(), payload)
-		m.orders = append(m.orders, order)
-		armored, start := order.File.Armor(), time.Now()
-		var err error
-		if cursor, err = m.deliverOrder(ctx, armored, cursor); err != nil {
+		start := time.Now()
+		if err := m.deliverOrder(ctx, order); err != nil {
 			return fmt.Errorf("real order %d: %w", len(m.orders), err)
 		}
 		latencies = append(latencies, time.Since(start).Seconds()*1000)
@@ -258,17 +264,19 @@ func (m *measurement) measureLatencies(ctx context.Context, end time.Time) error
 	return nil
 }
 
-// deliverOrder publishes an order, and returns the cursor of the flooded daemon's next delivery.
-func (m *measurement) deliverOrder(ctx context.Context, armored []byte, afterCursor string) (cursor string, err error) {
+// deliverOrder publishes an order, and waits for the flooded daemon's next delivery.
+func (m *measurement) deliverOrder(ctx context.Context, order testnetwork.Order) error {
+	m.orders = append(m.orders, order)
 	ctx, cancel := context.WithTimeoutCause(ctx, deliveryTimeout, fmt.Errorf("no delivery within %s", deliveryTimeout))
 	defer cancel()
-	if _, err := m.publisher.Client.Publish(ctx, armored); err != nil {
-		return "", err
+	if _, err := m.publisher.Client.Publish(ctx, order.File.Armor()); err != nil {
+		return err
 	}
-	for order, err := range m.victim.Client.FollowOrders(ctx, afterCursor) {
-		return order.Cursor, errors.Join(err, context.Cause(ctx))
+	for delivered, err := range m.victim.Client.FollowOrders(ctx, m.cursor) {
+		m.cursor = delivered.Cursor
+		return errors.Join(err, context.Cause(ctx))
 	}
-	return "", context.Cause(ctx)
+	return context.Cause(ctx)
 }
 
 func sleep(ctx context.Context, duration time.Duration) error {

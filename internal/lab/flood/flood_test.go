@@ -26,7 +26,7 @@ func TestFloodedDaemonDeliversRealOrdersAndBansOnlyOnProof(t *testing.T) {
 		t.Fatal(err)
 	}
 	const identityCount = 20
-	for source, expectedBanCount := range map[Source]uint64{SourceOutsiders: 0, SourceEnrolled: identityCount, SourceEvasive: 0} {
+	for source, expectedBanCount := range map[Source]uint64{SourceOutsiders: 0, SourceEnrolled: identityCount, SourceEvasive: 0, SourceDuplicate: 0} {
 		result, err := Run(t.Context(), Options{Executable: executable, Source: source, Rate: 6000, IdentityCount: identityCount, Duration: MinDuration})
 		if err != nil {
 			t.Fatalf("%s: %v", source, err)

@@ -37,7 +37,7 @@ var attackerClass = record.LinkClass{UplinkKbit: 100_000, DownlinkKbit: 100_000,
 type generator struct {
 	options   Options
 	keys      *testnetwork.Network
-	model     *record.VerifiedOrder // signed and never published, so the victim has to check forgeries of it
+	model     testnetwork.Order // published only for SourceDuplicate; otherwise the victim has to check forgeries of it
 	origin    time.Time
 	victim    netip.AddrPort
 	senders   []*sender
@@ -46,7 +46,7 @@ type generator struct {
 }
 
 func newGenerator(options Options, keys *testnetwork.Network) *generator {
-	return &generator{options: options, keys: keys, model: keys.NewOrder("x", time.Now().UnixMilli(), nil).Verified, origin: time.Now()}
+	return &generator{options: options, keys: keys, model: keys.NewOrder("x", time.Now().UnixMilli(), nil), origin: time.Now()}
 }
 
 // connect opens the sockets, and waits until every enrolled identity has a link to victim.
@@ -175,11 +175,14 @@ func (s *sender) maintainLink(now time.Duration) {
 
 func (s *sender) sendForgery(now time.Duration) {
 	s.maintainLink(now)
-	kind := hostile.ForgeryFutureGeneration
-	if s.options.Source != SourceEvasive {
-		kind = hostile.Forgery(s.random.IntN(hostile.ProvableForgeryCount))
+	kind := hostile.Forgery(s.random.IntN(hostile.ProvableForgeryCount))
+	switch s.options.Source {
+	case SourceEvasive:
+		kind = hostile.ForgeryFutureGeneration
+	case SourceDuplicate:
+		kind = hostile.ForgeryLastSignature
 	}
-	envelope := hostile.ForgeEnvelope(kind, s.model, s.random)
+	envelope := hostile.ForgeEnvelope(kind, s.model.Verified, s.random)
 	switch {
 	case s.link != nil:
 		// An unreliable message frame, sent directly: the link would slow down when acknowledgements do.

@@ -16,6 +16,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/coverage"
 	"marrowbasin.example/quorumcast/internal/roster"
 	"marrowbasin.example/quorumcast/internal/survey"
+	"marrowbasin.example/quorumcast/record"
 )
 
 type coverageFlags struct {
@@ -31,13 +32,16 @@ func newCoverageCommand() *cobra.Command {
 		Short: "Survey the fleet, and list the stations that have not confirmed an order",
 		Long: `Survey the fleet, and compare the device-signed receipts with the roster.
 
+ORDER_ID has 64 hexadecimal digits. The order's record file may be given instead.
 DIR must be a running peer with an operator certificate. The survey ends when every
 station has confirmed the order, or after --timeout. An interrupt prints what is known.
 "Unconfirmed" means that no receipt arrived; the station may still hold the order.`,
 		Example: "  quorumcast coverage --data DIR --roster roster.csv ORDER_ID\n  quorumcast coverage --data DIR --roster roster.csv --wait --applied --timeout 5m --csv ORDER_ID",
 		Args:    cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			flags.OrderID = arguments[0]
+		RunE: func(command *cobra.Command, arguments []string) (err error) {
+			if flags.OrderID, err = resolveOrderID(arguments[0]); err != nil {
+				return err
+			}
 			return flags.reportCoverage(command)
 		},
 	}
@@ -54,6 +58,21 @@ station has confirmed the order, or after --timeout. An interrupt prints what is
 	set.StringVar(&flags.archivePath, "archive", "", "add the signed receipts to the `ARCHIVE` directory of 'audit export'")
 	command.MarkFlagsMutuallyExclusive("json", "csv")
 	return command
+}
+
+// resolveOrderID returns the ID of the order in the file named argument, or argument itself if no such file exists.
+func resolveOrderID(argument string) (string, error) {
+	if _, err := os.Stat(argument); err != nil {
+		return argument, nil //nolint:nilerr // The daemon validates the ID.
+	}
+	file, err := readRecordFile(argument)
+	if err != nil {
+		return "", err
+	}
+	if file.Type() != record.TypeOrder {
+		return "", fmt.Errorf("%s holds a %s, expected an order; publish a drill order and survey that", argument, file.Type())
+	}
+	return file.ID().String(), nil
 }
 
 func addRosterFlag(command *cobra.Command, path *string) {

@@ -62,3 +62,10 @@ Peers keep every revocation that they have verified, report the omission, and pu
 
 My first `removed_keys` attackers offered under-signed rotations as soon as they had one key. In a small `leaked-old-keys` fleet, two of the three honest groups then ended without any alarm, apparently because the attackers were banned before their quorum leaked.
 They now wait for the quorum when one is coming.
+
+## Outsiders and the sessions for unknown issuers
+
+Chain-only sessions had one limit: 2 open, one every 5 s. An outsider's handshakes took every token, so a stale peer's own dials to newly enrolled relays were refused too.
+Nothing in a handshake tells an outsider from such a relay, but an outsider cannot choose whom the peer dials. The limit now applies to each direction.
+A second way remained: an outsider could hold an inbound link under the serial number of the relay being dialed. An own dial now replaces such a link,
+and the rule for simultaneous dials applies only to two links with the same key. A larger common budget was rejected, since any flood exhausts it.

@@ -11,6 +11,7 @@ import (
 )
 
 // Anyone who knows the genesis record can make a certificate with an unknown issuer, so few are admitted.
+// The limits apply to each direction, so that inbound handshakes cannot keep a stale peer's own dials from the chain.
 const (
 	maxChainOnlyLinks     = 2
 	unknownIssuerInterval = 5 * time.Second
@@ -26,14 +27,15 @@ var (
 )
 
 type unknownIssuerLimit struct {
-	budget wire.Budget
+	inboundBudget, outboundBudget wire.Budget
 	// A handshake with an unverified certificate can complete until unverifiedUntil. If the chain changes
 	// before then, its issuer may be known by the time it does, so signatures are checked until recheckUntil.
 	unverifiedUntil, recheckUntil time.Duration
 }
 
 func newUnknownIssuerLimit() unknownIssuerLimit {
-	return unknownIssuerLimit{budget: wire.NewBudget(1/unknownIssuerInterval.Seconds(), maxChainOnlyLinks)}
+	budget := wire.NewBudget(1/unknownIssuerInterval.Seconds(), maxChainOnlyLinks)
+	return unknownIssuerLimit{inboundBudget: budget, outboundBudget: budget}
 }
 
 func (u *unknownIssuerLimit) noteChainChange(now time.Duration) {
@@ -43,8 +45,8 @@ func (u *unknownIssuerLimit) noteChainChange(now time.Duration) {
 }
 
 // AuthorizeCertificate decides whether a handshake may continue. It admits a few certificates that only
-// a longer chain could verify; see IsChainOnly.
-func (s *Synchronizer) AuthorizeCertificate(now time.Duration, certificate *record.Certificate) error {
+// a longer chain could verify; see IsChainOnly. isInitiator is set if this peer dialed.
+func (s *Synchronizer) AuthorizeCertificate(now time.Duration, certificate *record.Certificate, isInitiator bool) error {
 	s.now = now
 	err := s.checkCertificate(certificate, s.config.VerifySignature)
 	isPending := errors.Is(err, errIssuedPagePending)
@@ -53,18 +55,24 @@ func (s *Synchronizer) AuthorizeCertificate(now time.Duration, certificate *reco
 	}
 	chainOnlyCount := 0
 	for l, state := range s.links.All() {
-		// The new link would replace this one, so it must prove that it is the same device.
-		if existing := l.Certificate(); existing.Serial == certificate.Serial && (!isPending || existing.LinkKey != certificate.LinkKey) {
+		// The new link would replace this one, so it must prove that it is the same device. The exception is
+		// an inbound link without identity, which could otherwise block this peer's dials to the serial number that it claims.
+		isReplaceable := isInitiator && state.isChainOnly && !l.IsInitiator()
+		if existing := l.Certificate(); existing.Serial == certificate.Serial && !isReplaceable && (!isPending || existing.LinkKey != certificate.LinkKey) {
 			return err
 		}
-		if state.isChainOnly {
+		if state.isChainOnly && l.IsInitiator() == isInitiator {
 			chainOnlyCount++
 		}
 	}
 	if isPending {
 		return nil
 	}
-	if chainOnlyCount >= maxChainOnlyLinks || !s.unknownPeers.budget.Take(now, 1) {
+	budget := &s.unknownPeers.inboundBudget
+	if isInitiator {
+		budget = &s.unknownPeers.outboundBudget
+	}
+	if chainOnlyCount >= maxChainOnlyLinks || !budget.Take(now, 1) {
 		return err
 	}
 	s.unknownPeers.unverifiedUntil = now + handshakeLifetime

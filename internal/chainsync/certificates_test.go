@@ -4,12 +4,13 @@ import (
 	"testing"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/link"
 	"marrowbasin.example/quorumcast/internal/testnetwork"
 	"marrowbasin.example/quorumcast/record"
 )
 
 func (n *testNode) authorize(remote *testNode) error {
-	return n.AuthorizeCertificate(n.fleet.Now(), remote.device.Certificate)
+	return n.AuthorizeCertificate(n.fleet.Now(), remote.device.Certificate, false)
 }
 
 func TestRevocationClosesLinksAndOutlivesRotations(t *testing.T) {
@@ -123,15 +124,50 @@ func TestUnknownIssuersAreRateLimitedAndReplaceNoLink(t *testing.T) {
 	n.connect(neighbor)
 	impostor := *neighbor.device.Certificate
 	impostor.Issuer[0]++
-	f.expectError(n.AuthorizeCertificate(f.Now(), &impostor), record.ErrUnknownIssuer)
+	f.expectError(n.AuthorizeCertificate(f.Now(), &impostor, true), record.ErrUnknownIssuer)
 	admittedCount := 0
 	for impostor.Serial = 100; impostor.Serial < 1100; impostor.Serial++ {
-		if f.Run(10 * time.Millisecond); n.AuthorizeCertificate(f.Now(), &impostor) == nil {
+		if f.Run(10 * time.Millisecond); n.AuthorizeCertificate(f.Now(), &impostor, false) == nil {
 			admittedCount++
 		}
 	}
 	if admittedCount < 2 || admittedCount > 4 {
 		t.Errorf("admitted %d of 1000 in 10 s, expected 2 to 4", admittedCount)
+	}
+}
+
+// Outsiders hold both inbound chain-only links, one under the serial number of the stale peer's only neighbor,
+// and take every token of the inbound budget. With one limit for both directions, the stale peer never learned the chain.
+func TestOutsidersCannotKeepAStalePeerFromTheChain(t *testing.T) {
+	for _, neighborSerial := range []uint32{1, 100} { // below and above the stale peer's, which decides simultaneous dials
+		f := newTestFleet(t)
+		stale := f.addDevice(f.genesis, f.genesis.NewDevice(50, cellularClass))
+		second, file := f.genesis.Rotate(testnetwork.RotationOptions{
+			RetireEnrollmentKey: true, Draft: record.RotationDraft{IssuedCertificates: []*record.Certificate{stale.device.Certificate}},
+		})
+		neighbor := f.addDevice(second, second.NewDevice(neighborSerial, cellularClass))
+		neighbor.publish(file)
+		var forged record.Certificate
+		for _, serial := range []uint32{neighborSerial, 200} {
+			device := f.genesis.NewDevice(300+serial, cellularClass)
+			device.Certificate.Serial = serial
+			device.Certificate.Issuer[0]++
+			forged = *device.Certificate
+			outsider := f.addDevice(second, device)
+			outsider.publish(file)
+			outsider.filter = func(*link.Link, *link.Message) bool { return false }
+			outsider.dial(stale)
+			f.waitUntil("the outsider's link", func() bool { return stale.findLink(outsider) != nil })
+		}
+		stale.dial(neighbor)
+		forged.Serial++
+		hasChain := f.RunUntil(minBlockedTimeout/2, func() bool {
+			f.expectError(stale.AuthorizeCertificate(f.Now(), &forged, false), record.ErrUnknownIssuer)
+			return stale.Chain().Generation() == 2
+		})
+		if !hasChain {
+			t.Errorf("neighbor serial %d: generation is %d, expected 2", neighborSerial, stale.Chain().Generation())
+		}
 	}
 }
 

@@ -29,7 +29,7 @@ var (
 type Handler interface {
 	// SendDatagram transmits one UDP payload. It must copy datagram.
 	SendDatagram(to netip.AddrPort, datagram []byte)
-	AuthorizeCertificate(now time.Duration, certificate *record.Certificate) error
+	AuthorizeCertificate(now time.Duration, certificate *record.Certificate, isInitiator bool) error
 	BuildHello(purpose byte) []byte
 	HandleDialFailed(now time.Duration, request session.DialRequest, err error)
 	HandleSignal(now time.Duration, from netip.AddrPort, payload []byte)
@@ -202,15 +202,16 @@ func (e *Endpoint) resolveConflict(now time.Duration, s *session.Session) error 
 		return nil
 	}
 	// The handshake may have been authorized before the old link existed, on a certificate that nobody could verify.
-	if !old.closed && old.Certificate().LinkKey != s.Certificate().LinkKey {
-		if err := e.handler.AuthorizeCertificate(now, s.Certificate()); err != nil {
+	isSameDevice := old.Certificate().LinkKey == s.Certificate().LinkKey
+	if !old.closed && !isSameDevice {
+		if err := e.handler.AuthorizeCertificate(now, s.Certificate(), s.IsInitiator()); err != nil {
 			return err
 		}
 	}
 	// The higher serial number always yields its own dial. The lower one cannot tell a late simultaneous dial from
 	// a restart, so it refuses the dial only until shortly after the other end is known to have the old link.
 	simultaneous := s.IsInitiator() || now-min(now, old.confirmedAt) < 8*old.RetransmitTimeout()
-	if !old.closed && old.IsInitiator() != s.IsInitiator() && old.IsInitiator() == (localSerial < remoteSerial) && simultaneous {
+	if !old.closed && isSameDevice && old.IsInitiator() != s.IsInitiator() && old.IsInitiator() == (localSerial < remoteSerial) && simultaneous {
 		old.Probe() // in case the remote peer has restarted
 		return ErrAlreadyLinked
 	}

@@ -61,10 +61,10 @@ func (n *testNode) SendDatagram(to netip.AddrPort, datagram []byte) {
 	n.host.Send(to, datagram)
 }
 
-func (n *testNode) AuthorizeCertificate(time.Duration, *record.Certificate) error { return nil }
-func (n *testNode) BuildHello(byte) []byte                                        { return nil }
-func (n *testNode) HandleDialFailed(time.Duration, session.DialRequest, error)    {}
-func (n *testNode) HandleSignal(time.Duration, netip.AddrPort, []byte)            {}
+func (n *testNode) AuthorizeCertificate(time.Duration, *record.Certificate, bool) error { return nil }
+func (n *testNode) BuildHello(byte) []byte                                              { return nil }
+func (n *testNode) HandleDialFailed(time.Duration, session.DialRequest, error)          {}
+func (n *testNode) HandleSignal(time.Duration, netip.AddrPort, []byte)                  {}
 
 // HandleLinkUp sends at once, as the protocol packages do.
 func (n *testNode) HandleLinkUp(_ time.Duration, l *Link) { l.Probe() }

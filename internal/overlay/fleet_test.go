@@ -230,7 +230,7 @@ func (n *node) SendDatagram(to netip.AddrPort, datagram []byte) {
 	})
 }
 
-func (n *node) AuthorizeCertificate(now time.Duration, certificate *record.Certificate) error {
+func (n *node) AuthorizeCertificate(now time.Duration, certificate *record.Certificate, _ bool) error {
 	if n.IsBanned(now, certificate) {
 		return errors.New("identity is banned")
 	}

@@ -23,11 +23,11 @@ func (p *linkHandler) SendDatagram(to netip.AddrPort, datagram []byte) {
 	p.packetTarget.addPacket(to, datagram)
 }
 
-func (p *linkHandler) AuthorizeCertificate(now time.Duration, certificate *record.Certificate) error {
+func (p *linkHandler) AuthorizeCertificate(now time.Duration, certificate *record.Certificate, isInitiator bool) error {
 	if p.overlay.IsBanned(now, certificate) {
 		return errBanned
 	}
-	return p.chain.AuthorizeCertificate(now, certificate)
+	return p.chain.AuthorizeCertificate(now, certificate, isInitiator)
 }
 
 func (p *linkHandler) BuildHello(byte) []byte { return p.chain.BuildHello() }

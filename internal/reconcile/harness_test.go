@@ -182,11 +182,11 @@ func (n *node) Flush(now time.Duration) time.Duration {
 	return min(n.endpoint.NextDeadline(), n.ledger.NextDeadline(), n.NextDeadline())
 }
 
-func (n *node) SendDatagram(to netip.AddrPort, datagram []byte)               { n.host.Send(to, datagram) }
-func (n *node) AuthorizeCertificate(time.Duration, *record.Certificate) error { return nil }
-func (n *node) BuildHello(byte) []byte                                        { return nil }
-func (n *node) HandleDialFailed(time.Duration, session.DialRequest, error)    {}
-func (n *node) HandleSignal(time.Duration, netip.AddrPort, []byte)            {}
+func (n *node) SendDatagram(to netip.AddrPort, datagram []byte)                     { n.host.Send(to, datagram) }
+func (n *node) AuthorizeCertificate(time.Duration, *record.Certificate, bool) error { return nil }
+func (n *node) BuildHello(byte) []byte                                              { return nil }
+func (n *node) HandleDialFailed(time.Duration, session.DialRequest, error)          {}
+func (n *node) HandleSignal(time.Duration, netip.AddrPort, []byte)                  {}
 
 func (n *node) HandleMessage(now time.Duration, l *link.Link, kind wire.Kind, body []byte) error {
 	n.receivedCounts[kind]++

@@ -129,7 +129,7 @@ func (n *testNode) SendDatagram(to netip.AddrPort, datagram []byte) {
 
 var errTestRefusal = errors.New("refused by the test")
 
-func (n *testNode) AuthorizeCertificate(_ time.Duration, certificate *record.Certificate) error {
+func (n *testNode) AuthorizeCertificate(_ time.Duration, certificate *record.Certificate, _ bool) error {
 	n.operationCount++
 	if slices.Contains(n.refusedSerials, certificate.Serial) {
 		return errTestRefusal

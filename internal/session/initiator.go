@@ -202,7 +202,7 @@ func (t *Table) completeDial(now time.Duration, s *Session, response []byte) err
 	if err != nil {
 		return fmt.Errorf("invalid handshake response: %w", err)
 	}
-	if err := t.host.AuthorizeCertificate(now, remote.certificate); err != nil {
+	if err := t.host.AuthorizeCertificate(now, remote.certificate, true); err != nil {
 		return err
 	}
 	// The response echoes the send time of the initiation that it answers, so retransmission does not distort the sample.

@@ -116,7 +116,7 @@ func (t *Table) answerInitiation(now time.Duration, request *initiation, granted
 		return
 	}
 	t.admission.chargeOperations(now, granted, authorizeOperationCount)
-	if t.host.AuthorizeCertificate(now, remote.certificate) != nil {
+	if t.host.AuthorizeCertificate(now, remote.certificate, false) != nil {
 		t.countDrop(now, &t.counters.Refused)
 		t.sendReply(now, typeRefusal, request, nil)
 		return

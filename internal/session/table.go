@@ -53,7 +53,8 @@ type Host interface {
 	SendDatagram(to netip.AddrPort, datagram []byte)
 	// AuthorizeCertificate checks bans, revocation and the signature. The remote has not yet proven
 	// that it owns the certificate, so a failure must not be held against that identity.
-	AuthorizeCertificate(now time.Duration, certificate *record.Certificate) error
+	// isInitiator is set if this peer dialed.
+	AuthorizeCertificate(now time.Duration, certificate *record.Certificate, isInitiator bool) error
 	// BuildHello returns at most MaxHelloSize bytes for the remote's Session.RemoteHello.
 	BuildHello(purpose byte) []byte
 	// HandleEstablished reports a session whose remote has proven its identity and its address.

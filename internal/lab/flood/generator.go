@@ -214,7 +214,7 @@ func (s *sender) HandleLinkDown(now time.Duration, _ *link.Link, reason link.Clo
 	}
 }
 
-func (*sender) AuthorizeCertificate(time.Duration, *record.Certificate) error    { return nil }
-func (*sender) HandleDialFailed(time.Duration, session.DialRequest, error)       {}
-func (*sender) HandleSignal(time.Duration, netip.AddrPort, []byte)               {}
-func (*sender) HandleMessage(time.Duration, *link.Link, wire.Kind, []byte) error { return nil }
+func (*sender) AuthorizeCertificate(time.Duration, *record.Certificate, bool) error { return nil }
+func (*sender) HandleDialFailed(time.Duration, session.DialRequest, error)          {}
+func (*sender) HandleSignal(time.Duration, netip.AddrPort, []byte)                  {}
+func (*sender) HandleMessage(time.Duration, *link.Link, wire.Kind, []byte) error    { return nil }

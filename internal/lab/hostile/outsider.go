@@ -151,7 +151,7 @@ func (h outsiderHost) SendDatagram(to netip.AddrPort, datagram []byte) {
 	}
 }
 
-func (outsiderHost) AuthorizeCertificate(time.Duration, *record.Certificate) error {
+func (outsiderHost) AuthorizeCertificate(time.Duration, *record.Certificate, bool) error {
 	return errNoCredentials
 }
 func (outsiderHost) BuildHello(byte) []byte                                          { return nil }

@@ -130,6 +130,17 @@ func (s *Synchronizer) acceptAmendment(encoded []byte, verify record.SignatureVe
 	return false, nil
 }
 
+// sendRevocation gives l the signed revocation of its own device, if one of the current generation names it.
+// The link is about to close, so a revocation that is lost or exceeds one packet does not arrive.
+func (s *Synchronizer) sendRevocation(l *link.Link) {
+	for _, held := range s.amendments.current {
+		if slices.Contains(held.RevokedDevices, l.Certificate().DeviceKey) {
+			l.Send(link.Message{Kind: KindAmendment, Priority: link.PriorityControl, Body: held.Encode()})
+			return
+		}
+	}
+}
+
 // endAmendments starts the empty set of a new generation. Revocations of an abandoned branch are void.
 func (s *Synchronizer) endAmendments(isOtherBranch bool) {
 	if len(s.amendments.current) == 0 && !isOtherBranch {
@@ -200,6 +211,9 @@ func (s *Synchronizer) handleAmendment(state *linkState, body []byte) error {
 
 func (s *Synchronizer) saveAmendments() {
 	s.saver.add(save{name: amendmentStateName, encode: func() []byte {
+		if s.isLeavingBranch() {
+			return nil
+		}
 		encoded := wire.AppendLengthPrefixed(nil, s.amendments.revoked)
 		for _, held := range s.amendments.current {
 			encoded = wire.AppendLengthPrefixed(encoded, held.Encode())

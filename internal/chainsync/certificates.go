@@ -141,6 +141,7 @@ func (s *Synchronizer) recheckCertificates() {
 			state.isProvisional = false
 		} else if !errors.Is(err, errIssuedPagePending) {
 			s.config.Logger.Info("closing the link of an invalid certificate", "device", l.Certificate().Name, "error", err)
+			s.sendRevocation(l)
 			l.Close(link.ReasonRevoked)
 		}
 	}

@@ -210,3 +210,15 @@ func TestRetirementOfAWholeFleetSpreadsQuickly(t *testing.T) {
 		t.Errorf("%d pages are missing", last.Status().MissingPageCount)
 	}
 }
+
+// Known failure: a revoked device loses every link without learning why, so its operator suspects the network.
+func TestRevokedDeviceLearnsOfItsRevocation(t *testing.T) {
+	f := newTestFleet(t)
+	f.LossRate = 0 // The revocation is sent once on each link.
+	neighbor, stolen := f.addNode(f.genesis), f.addNode(f.genesis)
+	neighbor.connect(stolen)
+	neighbor.publish(f.genesis.Revoke(stolen.device.Certificate.DeviceKey))
+	f.waitUntil("the end of the link", func() bool { return stolen.findLink(neighbor) == nil && stolen.IsSaved() })
+	stolen.restart()
+	f.expectError(stolen.Status().CertificateError, ErrRevoked)
+}

@@ -82,6 +82,9 @@ func (s *Synchronizer) Pin(now time.Duration, chain *record.Chain) error {
 	}
 	s.now, s.staged = now, nil
 	if !s.chain.Contains(chain.Generation(), chain.HeadHash()) {
+		if s.saving = chain; s.isLeavingBranch() {
+			s.saveAmendments() // Removes them first, so that no crash leaves them beside the other branch.
+		}
 		s.saveChain(chain)
 	}
 	s.forks = forkState{pinnedGeneration: chain.Generation()}
@@ -92,6 +95,11 @@ func (s *Synchronizer) Pin(now time.Duration, chain *record.Chain) error {
 	s.config.Logger.Warn("chain pinned by the operator", "generation", chain.Generation(), "head_hash", chain.HeadHash())
 	s.update(now)
 	return nil
+}
+
+// isLeavingBranch reports whether the chain that is being saved does not extend the one in use.
+func (s *Synchronizer) isLeavingBranch() bool {
+	return s.saving != nil && !s.saving.Contains(s.chain.Generation(), s.chain.HeadHash())
 }
 
 // IsPinned reports whether an operator has ever pinned a chain, so that the log may hold orders of another branch.

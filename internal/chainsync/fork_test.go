@@ -107,3 +107,27 @@ func TestLinksOpenWhileAPinIsBeingSaved(t *testing.T) {
 	n.diskError = nil
 	f.waitForChain(pinned, n)
 }
+
+// Known failure: a crash between the writes of a pin leaves the true chain with the false branch's revocations.
+func TestCrashDuringAPinNeverKeepsTheAbandonedAmendments(t *testing.T) {
+	for writeCount, isSaved := 0, false; !isSaved; writeCount++ {
+		f := newTestFleet(t)
+		trueBranch, falseBranch := rotate(f.genesis, 1, "true"), rotate(f.genesis, 1, "false")
+		misled, honest := f.addNode(f.genesis), f.addNode(trueBranch)
+		misled.connect(f.addNode(falseBranch))
+		misled.publish(falseBranch.Revoke(honest.device.Certificate.DeviceKey))
+
+		f.expectError(misled.Pin(f.Now(), trueBranch.Chain), nil)
+		for range writeCount {
+			misled.disk[misled.pendingName] = misled.pendingData
+			misled.HandleSaved(f.Now(), misled.pendingName, nil)
+		}
+		isSaved = misled.IsSaved()
+		misled.restart()
+		isPinned, revokedCount := misled.Chain().HeadHash() == trueBranch.Chain.HeadHash(), len(misled.Status().RevokedDevices)
+		if isPinned && revokedCount+len(misled.amendments.current) > 0 || isSaved && !isPinned {
+			t.Errorf("crash after %d writes: true head %t, %d revoked devices and %d amendments, expected none with the true head",
+				writeCount, isPinned, revokedCount, len(misled.amendments.current))
+		}
+	}
+}

@@ -198,10 +198,9 @@ func (s *Synchronizer) saveChain(chain *record.Chain) {
 
 // adoptSavedChain puts the chain that has reached the disk into use.
 func (s *Synchronizer) adoptSavedChain() {
-	previous := s.chain
+	isOtherBranch := s.isLeavingBranch()
 	s.chain, s.saving, s.unsealed = s.saving, nil, unsealedCache{}
 	s.config.Logger.Info("administrator generation changed", "generation", s.chain.Generation(), "head_hash", s.chain.HeadHash())
-	isOtherBranch := !s.chain.Contains(previous.Generation(), previous.HeadHash())
 	s.endAmendments(isOtherBranch)
 	s.announceHead()
 	s.createSets(nil)

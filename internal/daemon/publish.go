@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/chainsync"
 	"marrowbasin.example/quorumcast/internal/ledger"
 	"marrowbasin.example/quorumcast/internal/peer"
 	"marrowbasin.example/quorumcast/record"
@@ -61,9 +62,11 @@ func (d *Daemon) submit(ctx context.Context, start func(now time.Duration, core 
 	return false, fmt.Errorf("the record is not confirmed on disk: %w; publish it again, here or at another peer", err)
 }
 
-// classifyPublishError separates a bad record from a bad disk.
+// classifyPublishError separates a bad record from a peer that cannot store or judge it yet. An unknown
+// generation is a refusal, since anyone can claim one.
 func classifyPublishError(err error) error {
-	if _, isDiskError := errors.AsType[diskError](err); isDiskError || errors.Is(err, ledger.ErrWriteBacklog) {
+	_, isDiskError := errors.AsType[diskError](err)
+	if isDiskError || errors.Is(err, ledger.ErrWriteBacklog) || errors.Is(err, chainsync.ErrSealPending) || errors.Is(err, chainsync.ErrChainInDoubt) {
 		return err
 	}
 	return client.NewError(client.CodeRefused, "%v", err)

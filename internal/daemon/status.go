@@ -118,8 +118,10 @@ func listProblems(core *peer.Status, storage store.Status, diskFailure error) []
 	if count := core.Chain.UncommittedRevocationCount; count > 0 {
 		add(client.ProblemRevocationsOmitted, "the last rotation omits %d revoked devices; publish a new revocation of them", count)
 	}
-	if core.NeighborCount == 0 {
-		add(client.ProblemNoNeighbors, "no neighbor answers; check the link, the bootstrap addresses and that outgoing UDP is allowed")
+	if core.NeighborCount == 0 && core.Chain.CertificateError != nil {
+		add(client.ProblemNoNeighbors, "no neighbor answers, because other peers refuse this device")
+	} else if core.NeighborCount == 0 {
+		add(client.ProblemNoNeighbors, "no neighbor answers; check the link, the bootstrap addresses, that outgoing UDP is allowed and that this device was not revoked")
 	}
 	return problems
 }

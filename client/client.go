@@ -6,7 +6,6 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -16,7 +15,6 @@ import (
 	"net/http"
 
 	"marrowbasin.example/quorumcast/internal/datadir"
-	"marrowbasin.example/quorumcast/internal/unixsocket"
 )
 
 // Client talks to the daemon of one data directory. It is safe for concurrent
@@ -27,24 +25,11 @@ type Client struct {
 	OnRetry func(error)
 
 	dataDirectory string
-	transport     *http.Transport
 }
 
-// New returns a client of the daemon that runs on dataDirectory. It does not
-// connect until the first request.
-func New(dataDirectory string) *Client {
-	socketPath := datadir.Directory(dataDirectory).SocketPath()
-	return &Client{dataDirectory: dataDirectory, transport: &http.Transport{
-		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
-			return unixsocket.Dial(ctx, socketPath)
-		},
-		DisableCompression: true,
-		ReadBufferSize:     64 << 10,
-	}}
-}
-
-// Close releases idle connections.
-func (c *Client) Close() { c.transport.CloseIdleConnections() }
+// New returns a client of the daemon that runs on dataDirectory. Each request
+// has a connection of its own, so the client needs no closing.
+func New(dataDirectory string) *Client { return &Client{dataDirectory: dataDirectory} }
 
 // Publish hands a text-armored, fully signed record to the peer, and returns
 // once the record is on the peer's disk. Publishing a record again succeeds.
@@ -107,11 +92,11 @@ func (c *Client) Call(ctx context.Context, method, path string, request, respons
 
 // openResponse returns the body of a successful response.
 func (c *Client) openResponse(ctx context.Context, method, path string, content []byte) (io.ReadCloser, error) {
-	request, err := http.NewRequestWithContext(ctx, method, "http://localhost"+path, bytes.NewReader(content))
+	request, err := http.NewRequestWithContext(ctx, method, "http://localhost"+path, nil)
 	if err != nil {
 		return nil, err
 	}
-	response, err := c.transport.RoundTrip(request)
+	response, err := sendRequest(ctx, datadir.Directory(c.dataDirectory).SocketPath(), request, content)
 	if err != nil {
 		return nil, c.wrapConnectionError(ctx, err)
 	}

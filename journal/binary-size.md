@@ -26,9 +26,23 @@ which showed that the linker pads each segment. Each row includes those above it
 | `sort.Slice` for eight cold sorts, each of which had instantiated a generic sort | 9,994,402 |
 | No inlining in `ledger` and `reconcile` | 9,957,538 |
 
-The ARMv7 binary therefore needs a kernel with 4 KiB pages, the usual size. Hashing the names of generic shapes
+Hashing the names of generic shapes
 (`-d=maxshapelen=1`) was a wrong guess: it added 20 kB. Removing `regexp` would gain nothing, since cobra links it.
 
-**Not built.** An HTTP server of our own would drop TLS, at the price of maintaining a parser. A second binary for the
-administrators' commands would save little, since the daemon needs most of their libraries. These are the next steps
+**A margin.** Later fixes left 18 kB, so any change could break the build. Each row includes those above it.
+
+| Change | Bytes, aligned to 4 KiB | to 16 KiB | to 64 KiB |
+|---|---|---|---|
+| The client writes its request itself instead of using `http.Transport`; two more cold sorts | 9,765,026 | | 9,830,562 |
+| No inlining in `time` | 9,736,354 | | |
+| `sort.Slice` for four more sorts | 9,695,394 | 9,715,874 | 9,830,562 |
+| Two more; inlining only in those of Go's internal packages that the runtime uses, and not in `syscall` | | 9,683,106 | |
+
+The alignment is 16 KiB, so the binary also starts on 64-bit ARM kernels with pages of that size, but not with larger ones.
+Wrong guesses: no inlining in the Reed-Solomon library added 20 kB, and in `slices`, Noise or `peer` it changed nothing.
+The tables for international host names stay, because `net/http` initializes its default transport. The TOML encoder has
+40 kB of code, but replacing it would list every setting a second time.
+
+**Not built.** An HTTP server of our own would mean maintaining a parser, and the MQTT bridge needs TLS anyway. A second binary for the
+administrators' commands would save little, since the daemon needs most of their libraries. That is the next step
 if the limit is reached; `packaging/build.sh` fails when it is.

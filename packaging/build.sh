@@ -27,8 +27,9 @@ version=${VERSION:-0.0.$SOURCE_DATE_EPOCH}
 export CGO_ENABLED=0
 
 # On the 32-bit targets, only the packages on the path of a packet or a signature
-# keep inlining. That saves 0.85 MB (journal/binary-size.md).
-inlined_packages='runtime internal/... sync/... syscall time bytes slices cmp encoding/binary
+# keep inlining. That saves about 0.9 MB (journal/binary-size.md).
+inlined_packages='runtime internal/runtime/... internal/abi internal/bytealg internal/byteorder internal/chacha8rand
+	internal/cpu internal/goarch internal/stringslite internal/sync sync/... bytes slices cmp encoding/binary
 	math math/bits math/rand/v2 net/netip container/... hash/... crypto/subtle
 	crypto/internal/constanttime crypto/internal/fips140deps/... crypto/internal/fips140/edwards25519/...
 	crypto/internal/fips140/sha256 crypto/internal/fips140/sha512 crypto/internal/fips140/subtle
@@ -76,8 +77,8 @@ for target in "$@"; do
 	case $target in
 	amd64) variables="GOARCH=amd64" debian_architecture=amd64 flags= ;;
 	arm64) variables="GOARCH=arm64" debian_architecture=arm64 flags= ;;
-	# Segments aligned to 4 KiB pages instead of 64 KiB save up to 0.2 MB.
-	armv7) variables="GOARCH=arm GOARM=7" debian_architecture=armhf flags=$compact_flags linker_flags='-R 4096' ;;
+	# Segments aligned to pages of 16 KiB instead of 64 KiB save about 0.1 MB.
+	armv7) variables="GOARCH=arm GOARM=7" debian_architecture=armhf flags=$compact_flags linker_flags='-R 16384' ;;
 	# Most MIPS routers have no floating-point unit.
 	mipsle) variables="GOARCH=mipsle GOMIPS=softfloat" debian_architecture=mipsel flags=$compact_flags ;;
 	*)

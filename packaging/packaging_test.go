@@ -60,7 +60,6 @@ func (p program) startPeer(ctx context.Context, t *testing.T, name string, argum
 	}
 	peer := client.New(filepath.Join(p.directory, name))
 	t.Cleanup(func() {
-		peer.Close()
 		t.Logf("%s ended with %v:\n%s", name, command.Wait(), &log)
 	})
 	for {

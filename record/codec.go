@@ -191,7 +191,9 @@ func appendGroups(encoded []byte, groups []string) []byte {
 
 // appendValues appends values as a sorted set.
 func appendValues[T ~[32]byte](encoded []byte, values []T) []byte {
-	values = slices.Compact(slices.SortedFunc(slices.Values(values), compareValues))
+	values = slices.Clone(values)
+	sortValues(values)
+	values = slices.Compact(values)
 	encoded = appendVarint(encoded, len(values))
 	for _, value := range values {
 		encoded = append(encoded, value[:]...)

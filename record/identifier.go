@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
+	"sort"
 	"strings"
 )
 
@@ -119,3 +120,7 @@ func ParseOrderID(text string) (id OrderID, err error) {
 func (id OrderID) Prefix() uint64 { return binary.BigEndian.Uint64(id[:]) }
 
 func compareValues[T ~[32]byte](a, b T) int { return bytes.Compare(a[:], b[:]) }
+
+func sortValues[T ~[32]byte](values []T) {
+	sort.Slice(values, func(a, b int) bool { return compareValues(values[a], values[b]) < 0 })
+}

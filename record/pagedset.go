@@ -36,7 +36,7 @@ type Page []byte
 
 // NewPage returns the page of values, which it sorts in place.
 func NewPage(values [][setValueSize]byte) Page {
-	slices.SortFunc(values, compareValues)
+	sortValues(values)
 	page := make(Page, 0, len(values)*setValueSize)
 	for i := range values {
 		page = append(page, values[i][:]...)
@@ -101,9 +101,11 @@ func NewSeal(entries []SetEntry) (PagedSet, []Page) {
 
 // splitEntries cuts pages from the end of the sorted entries.
 func splitEntries(entries []SetEntry, getPageEntryCount func(laterEntryCount int) int) (set PagedSet, pages []Page) {
-	entries = slices.Compact(slices.SortedFunc(slices.Values(entries), func(a, b SetEntry) int {
-		return cmp.Or(cmp.Compare(a.Position, b.Position), compareValues(a.Value, b.Value))
-	}))
+	entries = slices.Clone(entries)
+	sort.Slice(entries, func(a, b int) bool {
+		return cmp.Or(cmp.Compare(entries[a].Position, entries[b].Position), compareValues(entries[a].Value, entries[b].Value)) < 0
+	})
+	entries = slices.Compact(entries)
 	for end := len(entries); end > 0; {
 		chunk := entries[max(0, end-min(MaxPageEntryCount, getPageEntryCount(len(entries)-end))):end]
 		values := make([][setValueSize]byte, len(chunk))

@@ -22,7 +22,6 @@ func newChainExportCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			peer := client.New(dataDirectory)
-			defer peer.Close()
 			text, err := peer.GetChain(command.Context())
 			if err != nil {
 				return err

@@ -64,7 +64,6 @@ func (f *consumerFlags) runConsumer(command *cobra.Command, consume func(context
 	}
 	logger := newLogger(command.ErrOrStderr(), config.Logging).With("consumer", f.name)
 	peer := client.New(f.dataDirectory)
-	defer peer.Close()
 	peer.OnRetry = func(err error) { logger.Warn("waiting for the daemon", "error", err) }
 	return runUntilSignal(command, func(ctx context.Context) error {
 		consumer, err := peer.OpenConsumer(ctx, f.name, f.options)
@@ -180,7 +179,6 @@ func newConsumerListCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			peer := client.New(dataDirectory)
-			defer peer.Close()
 			consumers, err := peer.ListConsumers(command.Context())
 			if err != nil {
 				return err
@@ -209,7 +207,6 @@ func newConsumerDeleteCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			peer := client.New(dataDirectory)
-			defer peer.Close()
 			return peer.DeleteConsumer(command.Context(), name)
 		},
 	}

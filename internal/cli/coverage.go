@@ -89,7 +89,6 @@ func (f *coverageFlags) reportCoverage(command *cobra.Command) error {
 		return err
 	}
 	peer := client.New(f.dataDirectory)
-	defer peer.Close()
 	ctx, stop := signal.NotifyContext(command.Context(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	run, err := coverage.NewSurvey(ctx, peer, fleet, f.Options)

@@ -28,7 +28,6 @@ some data, so one runs only at the start, for the newest order, and when you ask
 				return err
 			}
 			peer := client.New(dataDirectory)
-			defer peer.Close()
 			return runUntilSignal(command, func(ctx context.Context) error {
 				return dashboard.Serve(ctx, dashboard.Options{Peer: peer, Roster: fleet, Address: address, OnReady: func(url string) {
 					fmt.Fprintf(command.OutOrStdout(), "Dashboard: %s\n", url)

@@ -36,7 +36,6 @@ func newLogCommand() *cobra.Command {
 				return fmt.Errorf("%w; check --data", err)
 			}
 			peer := client.New(dataDirectory)
-			defer peer.Close()
 			peer.OnRetry = func(err error) {
 				fmt.Fprintf(command.ErrOrStderr(), "waiting: %s\n", display.EscapeMessage(err.Error()))
 			}
@@ -61,7 +60,6 @@ func newCurrentCommand() *cobra.Command {
 		Long:  "Print the latest order of each subject that targets this device. In a pattern, '*' matches any text.",
 		RunE: func(command *cobra.Command, subjectPatterns []string) error {
 			peer := client.New(dataDirectory)
-			defer peer.Close()
 			return writeOrders(command.OutOrStdout(), peer.ReadCurrentOrders(command.Context(), subjectPatterns...), isJSON)
 		},
 	}
@@ -75,7 +73,6 @@ func newCurrentCommand() *cobra.Command {
 func readOrders(ctx context.Context, dataDirectory, afterCursor string) iter.Seq2[client.Order, error] {
 	return func(yield func(client.Order, error) bool) {
 		peer := client.New(dataDirectory)
-		defer peer.Close()
 		cursor := afterCursor
 		for order, err := range peer.ReadOrders(ctx, cursor) {
 			if errors.Is(err, client.ErrUnavailable) {

@@ -26,7 +26,6 @@ file. A chain that the peer already contains only clears the alarm.`,
 				return err
 			}
 			peer := client.New(dataPath)
-			defer peer.Close()
 			status, err := peer.GetStatus(command.Context())
 			if err != nil {
 				return err

@@ -25,7 +25,6 @@ func newPublishCommand() *cobra.Command {
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
 			peer := client.New(dataDirectory)
-			defer peer.Close()
 			var failures []error
 			for _, path := range paths {
 				if err := publishFile(command, peer, path, isJSON); err != nil {

@@ -200,6 +200,5 @@ func getPeerStatus(ctx context.Context, dataPath string) (client.Status, error) 
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	peer := client.New(dataPath)
-	defer peer.Close()
 	return peer.GetStatus(ctx)
 }

@@ -20,7 +20,6 @@ func newStatusCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			peer := client.New(dataDirectory)
-			defer peer.Close()
 			status, err := peer.GetStatus(command.Context())
 			if err != nil {
 				return err

@@ -63,7 +63,6 @@ func (p *testPeer) start() *testPeer {
 }
 
 func (p *testPeer) stop() {
-	p.client.Close()
 	if p.Daemon != nil {
 		requireSuccess(p.t, p.Close())
 	}

@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"sort"
 	"strconv"
 	"sync"
 	"time"
@@ -104,6 +105,6 @@ func lookUpAddress(ctx context.Context, name string) ([]netip.AddrPort, error) {
 	for index, host := range hosts {
 		addresses[index] = netip.AddrPortFrom(host.Unmap(), uint16(port))
 	}
-	slices.SortFunc(addresses, netip.AddrPort.Compare)
+	sort.Slice(addresses, func(a, b int) bool { return addresses[a].Compare(addresses[b]) < 0 })
 	return addresses, err
 }

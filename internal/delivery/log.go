@@ -12,6 +12,7 @@ import (
 	"errors"
 	"iter"
 	"slices"
+	"sort"
 	"sync"
 	"time"
 
@@ -104,7 +105,7 @@ func (l *Log) ReadCurrentOrders(subjectPatterns []string) iter.Seq[client.Order]
 		}
 	}
 	l.mutex.Unlock()
-	slices.Sort(sequences)
+	sort.Slice(sequences, func(a, b int) bool { return sequences[a] < sequences[b] })
 	sequences = slices.Compact(sequences)
 	return func(yield func(client.Order) bool) {
 		for _, sequence := range sequences {

@@ -9,7 +9,7 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"slices"
+	"sort"
 	"strings"
 	"time"
 
@@ -153,7 +153,7 @@ func (d *demo) broadcastOrder(ctx context.Context, subject string, payload []byt
 		return err
 	})
 	if err == nil {
-		slices.Sort(latencies)
+		sort.Slice(latencies, func(a, b int) bool { return latencies[a] < latencies[b] })
 		fmt.Fprintf(d.Output, "   Time to the last peer: %s (median %s).\n", formatDuration(latencies[len(peers)-1]), formatDuration(latencies[len(peers)/2]))
 	}
 	return err

@@ -123,7 +123,6 @@ func (r *report) checkStatus(ctx context.Context, directory datadir.Directory) (
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	peer := client.New(string(directory))
-	defer peer.Close()
 	status, err := peer.GetStatus(ctx)
 	if err != nil {
 		r.add(checkDaemon, LevelFail, "%v", err)

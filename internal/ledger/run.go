@@ -79,12 +79,12 @@ func (r *run) clone() run { return run{slices.Clone(r.entries), slices.Clone(r.b
 
 // newRun sorts entries in place and retains them.
 func newRun(entries []Entry) run {
-	slices.SortFunc(entries, compareEntryKeys)
+	sort.Slice(entries, func(a, b int) bool { return compareEntryKeys(entries[a], entries[b]) < 0 })
 	byID := make([]uint32, len(entries))
 	for i := range byID {
 		byID[i] = uint32(i)
 	}
-	slices.SortFunc(byID, func(a, b uint32) int { return bytes.Compare(entries[a].ID[:], entries[b].ID[:]) })
+	sort.Slice(byID, func(a, b int) bool { return bytes.Compare(entries[byID[a]].ID[:], entries[byID[b]].ID[:]) < 0 })
 	return run{entries, byID}
 }
 

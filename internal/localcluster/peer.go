@@ -143,7 +143,6 @@ func (p *Peer) endProcess(signal syscall.Signal) {
 		_ = p.command.Process.Signal(signal) // Fails only if the process has ended.
 		<-p.exited
 	}
-	p.Client.Close()
 }
 
 // ReadLogTail returns the end of what the peer's processes wrote to standard error.

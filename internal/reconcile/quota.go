@@ -1,8 +1,8 @@
 package reconcile
 
 import (
-	"cmp"
 	"slices"
+	"sort"
 	"time"
 )
 
@@ -63,6 +63,6 @@ func (r *Reconciler) saveUsage(now time.Duration, p *partner) {
 		clients[index].decay(now, quota)
 	}
 	clients = slices.DeleteFunc(clients, func(c formerClient) bool { return c.servedBytes < minSavedUsageBytes })
-	slices.SortStableFunc(clients, func(x, y formerClient) int { return cmp.Compare(y.servedBytes, x.servedBytes) })
+	sort.SliceStable(clients, func(x, y int) bool { return clients[x].servedBytes > clients[y].servedBytes })
 	r.server.formerClients = clients[:min(len(clients), maxFormerClients)]
 }

@@ -15,7 +15,7 @@ as quoted by other implementations. The row on `fsync` was checked against no te
 |---|---|---|
 | Noise | `IXpsk0`; order of the two ciphers; `REKEY`; nonces that continue across a rekey; state changes only after authentication; the static key against the certificate; the generator's seed | Agrees, but for one point: Noise expects a secret pre-shared key, and ours derives from the genesis record. No authentication rests on it. It binds the network and hides nothing from those who hold that record. |
 | SSHSIG, `sk-ssh-ed25519` | signed data, namespace, hash, application digest, flags and counter | Agrees. User presence is required. |
-| Reed-Solomon | at most 256 shards, above which the library selects another code; equal shard lengths | Agrees. |
+| Reed-Solomon | at most 256 shards, above which the library selects another code; equal shard lengths | Agrees. Below 20 shards, and without vector instructions, the library builds a table of 32 MB: bodies of 1 to 4 KiB did that on ARMv7 and MIPS. The coder now has at least 20 shards; the format is unchanged. |
 | `fsync`, `rename` | file before directory; a failed sync is never repeated on the same pages | Agrees. `safefile.Create` is not atomic, and `safefile.Replace` keeps the mode but not the owner. |
 | `sd_notify` | abstract sockets, `WATCHDOG_PID`, half the timeout, a watchdog that passes through the core | Agrees. |
 | MQTT 5 | packet size, retained messages, reason codes, topic names | Differed; see below. |

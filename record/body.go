@@ -17,6 +17,10 @@ const (
 	maxShardCount = 256 // the size of GF(2^8)
 	// shardExpansion is high enough that neighbors that send different ranges of shards rarely overlap.
 	shardExpansion = 4
+	// minCoderShardCount keeps the library from building a table of 32 MB, which it does for fewer shards on
+	// processors without vector instructions. A Cauchy shard does not depend on the shard count, so the
+	// surplus ones are discarded.
+	minCoderShardCount = 20
 
 	merkleLeafPrefix   = 0
 	merkleBranchPrefix = 1
@@ -110,11 +114,13 @@ func (b *BodyCommitment) VerifyPiece(index int, piece []byte) error {
 // space on first use. The garbage collector can release that space; the matrices take under 1 MB in all.
 var coders sync.Map
 
+func (b *BodyCommitment) getCoderShardCount() int { return max(minCoderShardCount, b.ShardCount()) }
+
 func (b *BodyCommitment) getCoder() (reedsolomon.Encoder, error) {
 	if coder, found := coders.Load(b.DataShardCount()); found {
 		return coder.(reedsolomon.Encoder), nil
 	}
-	coder, err := reedsolomon.New(b.DataShardCount(), b.ShardCount()-b.DataShardCount(),
+	coder, err := reedsolomon.New(b.DataShardCount(), b.getCoderShardCount()-b.DataShardCount(),
 		reedsolomon.WithCauchyMatrix(), reedsolomon.WithMaxGoroutines(1), reedsolomon.WithInversionCache(false))
 	if err == nil {
 		coders.Store(b.DataShardCount(), coder)
@@ -126,7 +132,7 @@ func (b *BodyCommitment) getCoder() (reedsolomon.Encoder, error) {
 func (b *BodyCommitment) encodeShards(payload []byte) ([][]byte, []merkleNode, error) {
 	shardLength := b.ShardLength()
 	pieceLength := shardLength + b.ProofLength()
-	shards := make([][]byte, b.ShardCount())
+	shards := make([][]byte, b.getCoderShardCount())
 	buffer := make([]byte, len(shards)*pieceLength)
 	for i := range shards {
 		shards[i] = buffer[i*pieceLength:][:shardLength:pieceLength]
@@ -139,6 +145,7 @@ func (b *BodyCommitment) encodeShards(payload []byte) ([][]byte, []merkleNode, e
 	if err != nil {
 		return nil, nil, fmt.Errorf("encode %d shards: %w", len(shards), err)
 	}
+	shards = shards[:b.ShardCount()]
 	firstLeaf := 1 << b.getTreeDepth()
 	tree := make([]merkleNode, 2*firstLeaf) // leaves without a shard stay zero
 	for i, shard := range shards {
@@ -175,7 +182,7 @@ func (b *BodyCommitment) EncodePieces(payload []byte) ([][]byte, error) {
 // nil where missing, and is not modified.
 func (b *BodyCommitment) DecodePayload(pieces [][]byte) ([]byte, error) {
 	shardLength := b.ShardLength()
-	shards := make([][]byte, len(pieces))
+	shards := make([][]byte, max(minCoderShardCount, len(pieces)))
 	for i, piece := range pieces {
 		if len(piece) >= shardLength {
 			shards[i] = piece[:shardLength:shardLength]

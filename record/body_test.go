@@ -2,6 +2,7 @@ package record_test
 
 import (
 	"bytes"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -43,6 +44,20 @@ func TestAnyDataShardCountPiecesRestoreThePayload(t *testing.T) {
 			t.Fatal("DecodePayload modified its argument")
 		}
 	})
+}
+
+// Known failure: without vector instructions, as on ARMv7 and MIPS, the library builds a table of 32 MB for
+// a code of few shards. The table is built once, so its size is sought in the heap, not in this test's allocations.
+func TestSmallBodyBuildsNoLargeTable(t *testing.T) {
+	body, _, pieces := commitPayload(record.MaxInlinePayloadSize + 1)
+	pieces[0] = nil
+	must(body.DecodePayload(pieces))
+	var statistics runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&statistics)
+	if limit := uint64(24 << 20); statistics.HeapAlloc > limit {
+		t.Errorf("live heap of %d bytes, expected at most %d", statistics.HeapAlloc, limit)
+	}
 }
 
 // Known failure: a real fragment is accepted at another position, or under another fragment count.

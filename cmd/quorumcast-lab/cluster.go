@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/netip"
 	"os"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"marrowbasin.example/quorumcast/internal/display"
 	"marrowbasin.example/quorumcast/internal/lab/checker"
 	"marrowbasin.example/quorumcast/internal/lab/cluster"
 )
@@ -25,7 +27,8 @@ type clusterFlags struct {
 	runFlags
 	directory, recordPath, startTime string
 	hosts                            []string
-	shareIndex                       int
+	shareIndex, powerCutShareCount   int
+	isResumed                        bool
 	linger                           time.Duration
 }
 
@@ -50,6 +53,9 @@ func newClusterCommand() *cobra.Command {
 	command.Flags().StringVar(&flags.startTime, "start", "", "begin the warm-up at `TIME`, in RFC 3339 or Unix seconds")
 	command.Flags().StringVar(&flags.recordPath, "record", "", "write this share's record to `FILE`")
 	command.Flags().DurationVar(&flags.linger, "linger", checker.CatchUpTimeout, "with --hosts, go on for `DURATION` after the scenario's end")
+	command.Flags().IntVar(&flags.powerCutShareCount, "power-cut-shares", 0,
+		"put the peers of the first power_loss on the last `N` hosts, where the command exits at that time for a real power cut")
+	command.Flags().BoolVar(&flags.isResumed, "resume", false, "continue this share after its power cut, from --record and --directory")
 	command.MarkFlagsRequiredTogether("hosts", "share", "start", "record")
 	command.MarkFlagsMutuallyExclusive("hosts", "html")
 	command.AddCommand(newMergeCommand(), &cobra.Command{
@@ -77,28 +83,30 @@ func (f *clusterFlags) run(command *cobra.Command, path string) (err error) {
 		PeerCommand: []string{executable, "cluster", "peer"},
 		OnProgress:  func(now time.Duration) { bar.showScenarioTime(plan, now) },
 	}
+	if (f.powerCutShareCount != 0 || f.isResumed) && (len(f.hosts) == 0 || f.directory == "") {
+		return errors.New("--power-cut-shares and --resume need --hosts and --directory")
+	}
 	if len(f.hosts) > 0 {
 		if options.Share, err = f.buildShare(); err != nil {
 			return err
 		}
-		// Fail now, not after the run. An empty record also replaces that of an earlier run.
-		if err := os.WriteFile(f.recordPath, nil, 0o666); err != nil {
-			return fmt.Errorf("write --record: %w", err)
+	}
+	if options.Directory = f.directory; !f.isResumed {
+		var removeDirectory func() error
+		if options.Directory, removeDirectory, err = prepareDirectory(f.directory); err != nil {
+			return err
 		}
+		defer func() { err = errors.Join(err, removeDirectory()) }()
 	}
-	directory, removeDirectory, err := prepareDirectory(f.directory)
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, removeDirectory()) }()
-	options.Directory = directory
 	record, err := cluster.Run(command.Context(), plan, options)
 	bar.clear()
 	if err != nil {
 		return err
 	}
 	if options.Share != nil {
-		return writeFile(f.recordPath, record.Write)
+		return writeFile(f.recordPath, func(output io.Writer) error { // A power cut may follow.
+			return errors.Join(record.Write(output), output.(*os.File).Sync())
+		})
 	}
 	return f.mergeRecords(command, []*cluster.Record{record})
 }
@@ -122,7 +130,7 @@ func (f *clusterFlags) buildShare() (*cluster.Share, error) {
 	if f.linger < 0 {
 		return nil, fmt.Errorf("--linger is %v, expected 0 or more", f.linger)
 	}
-	share := &cluster.Share{Index: f.shareIndex, Linger: f.linger}
+	share := &cluster.Share{Index: f.shareIndex, Linger: f.linger, PowerCutShareCount: f.powerCutShareCount}
 	if seconds, err := strconv.ParseInt(f.startTime, 10, 64); err == nil {
 		share.StartTime = time.Unix(seconds, 0)
 	} else if share.StartTime, err = time.Parse(time.RFC3339, f.startTime); err != nil {
@@ -139,6 +147,15 @@ func (f *clusterFlags) buildShare() (*cluster.Share, error) {
 		address := resolved.AddrPort()
 		share.Hosts = append(share.Hosts, netip.AddrPortFrom(address.Addr().Unmap(), address.Port()))
 	}
+	var err error
+	if f.isResumed {
+		share.Interrupted, err = readRecordFile(f.recordPath)
+	} else { // Fail now, not after the run. An empty record also replaces that of an earlier run.
+		err = os.WriteFile(f.recordPath, nil, 0o666)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("--record: %w", err)
+	}
 	return share, nil
 }
 
@@ -151,11 +168,11 @@ func newMergeCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, paths []string) error {
 			var records []*cluster.Record
 			for _, path := range paths {
-				record, err := readRecordFile(path)
-				if err != nil {
-					return err
+				if record, err := readRecordFile(path); err == nil {
+					records = append(records, record)
+				} else { // A share that failed leaves an empty record, and the report then fails too.
+					command.PrintErrf("skipped %s\n", display.EscapeMessage(err.Error()))
 				}
-				records = append(records, record)
 			}
 			return flags.mergeRecords(command, records)
 		},

@@ -49,6 +49,7 @@ type orderRecord struct {
 type peerRecord struct {
 	deliveries              []delivery // in time order
 	invalidCount, lostCount int
+	isExcluded              bool
 }
 
 type delivery struct {
@@ -91,6 +92,10 @@ func (c *Checker) RecordEntry(action scenario.Action) {
 
 // RecordRefusal records that the entry peer refused an order.
 func (c *Checker) RecordRefusal(orderIndex int) { c.orders[orderIndex].isRefused = true }
+
+// ExcludePeer records that nothing is known about a peer, because its machine was lost. It is not judged, and
+// an order that entered there is owed to other peers only if one of them delivered it.
+func (c *Checker) ExcludePeer(peerIndex int) { c.peers[peerIndex].isExcluded = true }
 
 // FindOrder returns the index of a recorded order, and the SHA-256 of its payload.
 func (c *Checker) FindOrder(id [32]byte) (orderIndex int, payloadHash [32]byte, found bool) {

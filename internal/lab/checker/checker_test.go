@@ -210,3 +210,15 @@ func TestOnlyUnsealedOrderMayBeRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestOrderOfAnExcludedEntryPeerIsOwedOnlyOnceAnotherPeerHasIt(t *testing.T) {
+	f := newFixture(t, nil, newPublish(0, 100), newPublish(5, 100))
+	f.ExcludePeer(entryPeer)
+	f.deliver(0, 1, relayPeer)
+	f.deliver(0, 31, stationPeer)
+	for groupIndex, expectedCount := range []int{entryPeer: 0, relayPeer: 0, stationPeer: 1} {
+		if missedCount := f.evaluate().Groups[groupIndex].MissedCount; missedCount != expectedCount {
+			t.Errorf("group %d missed %d orders, expected %d", groupIndex, missedCount, expectedCount)
+		}
+	}
+}

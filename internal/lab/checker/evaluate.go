@@ -110,8 +110,10 @@ func (c *Checker) evaluatePeers(now time.Duration, isSelected func(peerIndex int
 		}
 		first, end := c.plan.GetPeerRange(groupIndex)
 		for peerIndex := first; peerIndex < end; peerIndex++ {
-			if isSelected(peerIndex) {
-				e.evaluatePeer(peerIndex, &e.result.Groups[groupIndex])
+			if result := &e.result.Groups[groupIndex]; c.peers[peerIndex].isExcluded {
+				result.CatchUpPeriods = append(result.CatchUpPeriods, nil)
+			} else if isSelected(peerIndex) {
+				e.evaluatePeer(peerIndex, result)
 			}
 		}
 	}

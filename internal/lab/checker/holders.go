@@ -63,7 +63,9 @@ func newHolders(c *Checker) *holders {
 		if c.plan.Scenario.Groups[groupIndex].IsHonest() {
 			first, end := c.plan.GetPeerRange(groupIndex)
 			for peerIndex := first; peerIndex < end; peerIndex++ {
-				h.addPeer(peerIndex, &history)
+				if !c.peers[peerIndex].isExcluded {
+					h.addPeer(peerIndex, &history)
+				}
 			}
 		}
 		h.history = append(h.history, history.merge())
@@ -128,7 +130,7 @@ func (h *holders) isLive(orderIndex, groupIndex int) bool {
 	if hasOutage || !entryPeer.Running.Contains(period.Start) || !h.getConnectedTimes(groupIndex, entryPeer.GroupIndex).Covers(period) {
 		return false
 	}
-	if entryPeer.Running.Covers(period) {
+	if entryPeer.Running.Covers(period) && !h.peers[h.Checker.orders[orderIndex].entry.peerIndex].isExcluded {
 		return true
 	}
 	for holderGroup, isStable := range h.getOrder(orderIndex).hasStableHolder {

@@ -24,6 +24,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
 	"marrowbasin.example/quorumcast/internal/lab/workload"
@@ -35,7 +36,9 @@ const (
 	// checkInterval is how often, after the scenario's end, a single share asks whether any order is still due.
 	checkInterval = time.Second
 	// clockTimeout is how long a share that is ready waits for share 0, at least.
-	clockTimeout = 30 * time.Second
+	clockTimeout = 10 * time.Second
+	// powerCutDelay is how long a share whose peers have lost power goes on, to send its republish notices.
+	powerCutDelay = 2 * time.Second
 )
 
 // Options configures Run.
@@ -53,7 +56,7 @@ type Options struct {
 	UnsyncedPeers []int
 }
 
-// Share places a runner in a run on several machines. Only Index differs between them.
+// Share places a runner in a run on several machines. Only Index and Interrupted differ between them.
 type Share struct {
 	// Hosts holds the address and first port of each share. A share of n peers uses n consecutive UDP ports,
 	// and the TCP port with the first number.
@@ -63,6 +66,12 @@ type Share struct {
 	StartTime time.Time
 	// Linger is how long the run goes on after the scenario's end.
 	Linger time.Duration
+	// PowerCutShareCount, if not 0, puts the peers of the scenario's first power loss on that many last shares,
+	// whose machines really lose power. There Run returns just after it has killed them, with their unsynced
+	// writes in the kernel's cache. The caller then cuts the power, and calls Run again with Interrupted.
+	PowerCutShareCount int
+	// Interrupted is the record that Run returned before the power cut. Options.Directory is the same as then.
+	Interrupted *Record
 }
 
 // runner runs one share.
@@ -121,29 +130,45 @@ func Run(ctx context.Context, plan *scenario.Plan, options Options) (*Record, er
 	r.tasks.Wait()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.record.End, r.record.MaxHostCPUPercent, r.record.MeanHostCPUPercent = end, maxLoad, meanLoad
+	r.record.End, r.record.MaxHostCPUPercent = end, max(r.record.MaxHostCPUPercent, maxLoad)
+	if r.isResumed() { // The two periods have equal weights.
+		meanLoad = (meanLoad + r.record.MeanHostCPUPercent) / 2
+	}
+	r.record.MeanHostCPUPercent = meanLoad
 	return &r.record, ctx.Err()
 }
+
+// isResumed reports whether the share continues after a power cut of its machine.
+func (r *runner) isResumed() bool {
+	return r.options.Share != nil && r.options.Share.Interrupted != nil
+}
+
+// awaitsPowerCut reports whether the share ends at a power cut of its machine.
+func (r *runner) awaitsPowerCut() bool { return r.layout.losesPower(r.shareIndex) && !r.isResumed() }
 
 func (r *runner) prepare() error {
 	if err := r.buildLayout(); err != nil {
 		return err
 	}
-	r.record = Record{
-		Version: recordVersion, RunID: r.layout.RunID, ShareIndex: r.shareIndex, ShareCount: len(r.layout.Hosts),
-		Scenario: r.plan.Scenario, CoreCount: runtime.NumCPU(),
-	}
 	r.history = historyLogs{r.options.Directory, r.workload}
 	r.numberOrders()
-	for index := r.shareIndex; index < len(r.plan.Peers); index += len(r.layout.Hosts) {
-		if err := r.addPeer(index); err != nil {
-			return fmt.Errorf("prepare peer %d: %w", index, err)
+	if err := r.prepareRecord(); err != nil {
+		return err
+	}
+	for _, peer := range r.record.Peers {
+		if err := r.addPeer(peer); err != nil {
+			return fmt.Errorf("prepare peer %d: %w", peer.Index, err)
 		}
 	}
 	for _, action := range r.plan.Actions {
-		if supervisor := r.supervisors[action.Peer]; supervisor != nil {
+		isAfterCut := action.At > r.layout.powerCutAt || action.At == r.layout.powerCutAt && action.Type != scenario.ActionStop
+		isDue := !r.layout.losesPower(r.shareIndex) || isAfterCut == r.isResumed()
+		if supervisor := r.supervisors[action.Peer]; supervisor != nil && isDue {
 			supervisor.addAction(action)
 		}
+	}
+	if r.isResumed() {
+		return nil
 	}
 	var installers errgroup.Group
 	installers.SetLimit(runtime.GOMAXPROCS(0))
@@ -152,7 +177,38 @@ func (r *runner) prepare() error {
 			installers.Go(supervisor.installDirectory)
 		}
 	}
-	return installers.Wait()
+	err := installers.Wait()
+	if r.awaitsPowerCut() {
+		unix.Sync() // The credentials were installed without syncs.
+	}
+	return err
+}
+
+// prepareRecord starts the share's record, or continues the one from before a power cut.
+func (r *runner) prepareRecord() error {
+	if r.isResumed() {
+		r.record = *r.options.Share.Interrupted
+		if r.record.RunID != r.layout.RunID || r.record.ShareIndex != r.shareIndex || r.record.ResumedAt != scenario.Forever {
+			return fmt.Errorf("the record is not that of share %d before its power cut; resume with the arguments of the first start", r.shareIndex)
+		}
+		for _, known := range r.record.Seals {
+			r.addSeal(known)
+		}
+		return r.record.validate(r.plan, &r.record)
+	}
+	r.record = Record{
+		Version: recordVersion, RunID: r.layout.RunID, ShareIndex: r.shareIndex, ShareCount: len(r.layout.Hosts),
+		PowerCutShareCount: r.layout.PowerCutShareCount, Scenario: r.plan.Scenario, CoreCount: runtime.NumCPU(),
+	}
+	if r.awaitsPowerCut() {
+		r.record.ResumedAt = scenario.Forever
+	}
+	for index := range r.plan.Peers {
+		if r.layout.findShare(index) == r.shareIndex {
+			r.record.Peers = append(r.record.Peers, &PeerRecord{Index: index, Disk: diskRecord{HistoryCount: r.plan.HistoryCount}})
+		}
+	}
+	return nil
 }
 
 func (r *runner) buildLayout() error {
@@ -160,12 +216,16 @@ func (r *runner) buildLayout() error {
 	if share == nil {
 		r.layout.Hosts = []netip.AddrPort{netip.MustParseAddrPort("127.0.0.1:0")}
 		r.layout.RunID, r.layout.Ports = rand.Uint32(), make([]uint16, len(r.plan.Peers))
-		return nil
+		return r.layout.assignPeers(r.plan)
 	}
 	if share.Index < 0 || share.Index >= len(share.Hosts) {
 		return fmt.Errorf("share index %d is outside the list of %d hosts", share.Index, len(share.Hosts))
 	}
-	portCount := (len(r.plan.Peers)-1)/len(share.Hosts) + 1
+	r.layout, r.shareIndex = layout{Hosts: share.Hosts, PowerCutShareCount: share.PowerCutShareCount}, share.Index
+	if err := r.layout.assignPeers(r.plan); err != nil {
+		return err
+	}
+	portCount := r.layout.portCount
 	for _, host := range share.Hosts {
 		if !host.Addr().IsValid() || host.Addr().Is4() != share.Hosts[0].Addr().Is4() {
 			return fmt.Errorf("hosts %s and %s must both have IPv4 or both have IPv6 addresses", share.Hosts[0], host)
@@ -174,14 +234,15 @@ func (r *runner) buildLayout() error {
 			return fmt.Errorf("host %s needs %d consecutive ports between 1 and 65535; choose another first port", host, portCount)
 		}
 	}
-	identity, err := json.Marshal([]any{r.plan.Scenario, len(share.Hosts), share.StartTime.UnixMilli(), share.Linger})
+	identity, err := json.Marshal([]any{r.plan.Scenario, len(share.Hosts), share.StartTime.UnixMilli(), share.Linger, share.PowerCutShareCount})
 	digest := sha256.Sum256(identity)
-	r.layout, r.shareIndex = layout{RunID: binary.BigEndian.Uint32(digest[:]), Hosts: share.Hosts}, share.Index
+	r.layout.RunID = binary.BigEndian.Uint32(digest[:])
 	return err
 }
 
 // addPeer binds a peer's socket, which the runner keeps so that the port survives restarts.
-func (r *runner) addPeer(index int) error {
+func (r *runner) addPeer(peer *PeerRecord) error {
+	index := peer.Index
 	connection, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(r.layout.getListenAddress(r.layout.getPeerAddress(index))))
 	if err != nil {
 		return err
@@ -194,8 +255,7 @@ func (r *runner) addPeer(index int) error {
 	if err = errors.Join(err, connection.Close()); err != nil {
 		return err
 	}
-	r.supervisors[index] = newSupervisor(r, index, filepath.Join(r.options.Directory, fmt.Sprintf("peer-%d", index)), socket)
-	r.record.Peers = append(r.record.Peers, r.supervisors[index].record)
+	r.supervisors[index] = newSupervisor(r, peer, filepath.Join(r.options.Directory, fmt.Sprintf("peer-%d", index)), socket)
 	return errors.Join(r.history.prepare(r.plan.HistoryCount), r.history.prepare(r.plan.CountHeldHistory(r.plan.Peers[index].GroupIndex)))
 }
 
@@ -226,12 +286,18 @@ func (r *runner) startClock() error {
 		ctx, cancel := context.WithTimeout(r.ctx, max(time.Until(share.StartTime), clockTimeout))
 		defer cancel()
 		offset, maxError, err := r.exchange.measureClockOffset(ctx, r.clock.origin)
-		if err != nil {
-			return fmt.Errorf("read the clock of share 0: %w", err)
+		switch {
+		case errors.Is(err, errRequestRefused) || r.ctx.Err() != nil:
+			return fmt.Errorf("read the clock of share 0: %w", errors.Join(err, r.ctx.Err()))
+		case err != nil: // The loss of one machine must not end the run on all others.
+			r.addWarning("share %d uses its own wall clock, whose error is unknown, because share 0 did not answer: %v", share.Index, err)
+		default:
+			r.clock, r.record.MaxClockError = newClock(r.clock.TimeZero-offset), max(r.record.MaxClockError, maxError)
 		}
-		r.clock, r.record.MaxClockError = newClock(r.clock.TimeZero-offset), maxError
 	}
-	if now := r.clock.now(); now >= 0 {
+	if now := r.clock.now(); r.isResumed() {
+		r.record.ResumedAt = now
+	} else if now >= 0 {
 		return fmt.Errorf("share %d was ready only %v after the warm-up had ended; choose a later start time", share.Index, now.Round(time.Millisecond))
 	} else if now > r.plan.Start {
 		r.addWarning("share %d was ready %v after the start time, which shortened its warm-up", share.Index, (now - r.plan.Start).Round(time.Millisecond))
@@ -244,6 +310,10 @@ func (r *runner) waitForEnd() time.Duration {
 	end := r.plan.End
 	if r.options.Share != nil {
 		end += r.options.Share.Linger
+	}
+	if r.awaitsPowerCut() {
+		r.clock.sleepUntil(r.ctx, r.layout.powerCutAt+powerCutDelay)
+		return end
 	}
 	for r.clock.sleepUntil(r.ctx, min(end, r.clock.now()+progressInterval)) {
 		now := r.clock.now()

@@ -2,6 +2,8 @@ package cluster
 
 import (
 	"bytes"
+	"cmp"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -62,7 +64,7 @@ func runScenario(t *testing.T, description *scenario.Scenario, options Options) 
 	if err != nil {
 		return nil, err
 	}
-	if options.Directory = t.TempDir(); options.PeerCommand == nil {
+	if options.Directory = cmp.Or(options.Directory, t.TempDir()); options.PeerCommand == nil {
 		options.PeerCommand = []string{os.Args[0], peerArgument}
 	}
 	return Run(t.Context(), plan, options)
@@ -178,6 +180,67 @@ func findFreeHosts(t *testing.T, hostCount, portCount int) (hosts []netip.AddrPo
 	return hosts
 }
 
+// runShare returns the share's record as another process would read it.
+func runShare(t *testing.T, description *scenario.Scenario, share *Share, directory string) (*Record, error) {
+	record, err := runScenario(t, description, Options{Share: share, Directory: directory})
+	if err != nil {
+		return nil, err
+	}
+	var encoded bytes.Buffer
+	if err := record.Write(&encoded); err != nil {
+		return nil, err
+	}
+	return ReadRecord(&encoded)
+}
+
+// The last share exits at the power loss, and misses a rotation. Its peer's planned start is before it can resume.
+func TestShareResumesAfterAPowerCutOfItsMachine(t *testing.T) {
+	t.Parallel()
+	description := buildScenario(6, "unpowered", "wiped")
+	description.Loss = scenario.NewLoss(0)
+	rotation := scenario.NewEvent(4.5, scenario.EventRotate)
+	rotation.From, rotation.Replace = "core", 1
+	description.Events = append(description.Events, rotation, scenario.NewPublishEvent(0, "core", 60, scenario.NewStream(6, 256)))
+	addRestart(description, "unpowered", 3.5, 4, scenario.StopPowerLoss, scenario.DiskKept)
+	addRestart(description, "wiped", 3.5, 4, scenario.StopPowerLoss, scenario.DiskEmpty)
+
+	first := Share{Hosts: findFreeHosts(t, 2, 3), StartTime: time.Now().Add(time.Second), Linger: 12 * time.Second, PowerCutShareCount: 1}
+	var steady, resumed *Record
+	var shares errgroup.Group
+	shares.Go(func() (err error) {
+		steady, err = runShare(t, description, &first, "")
+		return err
+	})
+	last, directory := first, t.TempDir()
+	last.Index = 1
+	interrupted, err := runShare(t, description, &last, directory)
+	requireNoError(t, err)
+	var saved bytes.Buffer
+	requireNoError(t, interrupted.Write(&saved))
+	last.Interrupted, err = ReadRecord(&saved)
+	requireNoError(t, err)
+	resumed, err = runShare(t, description, &last, directory)
+	requireNoError(t, errors.Join(err, shares.Wait()))
+
+	result := mergeRecords(t, steady, resumed)
+	if !result.Passed || !strings.Contains(strings.Join(result.Warnings, "\n"), "1 shares resumed after") {
+		t.Errorf("passed: %t, warnings %q; expected a pass that reports the late start", result.Passed, result.Warnings)
+	}
+	if group := result.FindGroup("unpowered"); len(resumed.Peers) != 2 || group.DeliveredBytes != 6*(256+checker.OrderOverhead) {
+		t.Errorf("the last share has %d peers and one delivered %d bytes, expected 2 peers and 6 orders", len(resumed.Peers), group.DeliveredBytes)
+	}
+	for name, records := range map[string][]*Record{"not resumed": {steady, interrupted}, "lost": {steady}} {
+		result := mergeRecords(t, records...)
+		if result.Passed || result.FindGroup("unpowered").Missed != 0 || result.FindGroup("core").Small.Count != 3*6 {
+			t.Errorf("%s: passed: %t, groups %+v; expected a failure without misses that judges the other share", name, result.Passed, result.Groups)
+		}
+	}
+	last.Interrupted = resumed
+	if _, err := runShare(t, description, &last, directory); err == nil {
+		t.Error("a complete record was resumed")
+	}
+}
+
 // The rotation enters at share 0, and later orders need its seal at share 1. The entry peer of the last order
 // loses power before it can confirm, so the run passes only if that order is published again.
 func TestSharesAgreeOnRotationsAndMergeIntoOneReport(t *testing.T) {
@@ -196,17 +259,9 @@ func TestSharesAgreeOnRotationsAndMergeIntoOneReport(t *testing.T) {
 	records := make([]*Record, len(hosts))
 	var shares errgroup.Group
 	for index := range hosts {
-		shares.Go(func() error {
+		shares.Go(func() (err error) {
 			share := &Share{Hosts: hosts, Index: index, StartTime: startTime, Linger: 12 * time.Second}
-			record, err := runScenario(t, description, Options{Share: share})
-			if err != nil {
-				return err
-			}
-			var encoded bytes.Buffer
-			if err := record.Write(&encoded); err != nil {
-				return err
-			}
-			records[index], err = ReadRecord(&encoded)
+			records[index], err = runShare(t, description, share, "")
 			return err
 		})
 	}

@@ -23,6 +23,9 @@ const (
 	clockProbeCount = 20
 )
 
+// errRequestRefused means that a share was reached, and is of another run or found a notice invalid.
+var errRequestRefused = errors.New("check that all shares have the same scenario, seed, hosts and start time")
+
 // notice is one of the two facts that a share cannot derive from the scenario. One field is set.
 type notice struct {
 	Seal *seal `json:",omitempty"`
@@ -77,23 +80,24 @@ func (e *exchange) call(ctx context.Context, shareIndex int, method, resource st
 	if err != nil {
 		return nil, err
 	}
+	request.Close = method == http.MethodPost // Notices are rare, and go to up to 1,000 shares.
 	response, err := e.client.Do(request)
 	if err != nil {
 		return nil, err
 	}
 	answer, err := io.ReadAll(io.LimitReader(response.Body, maxNoticeSize))
 	if response.StatusCode != http.StatusOK {
-		err = fmt.Errorf("share %d answered %q; check that all shares have the same scenario, seed, hosts and start time", shareIndex, response.Status)
+		err = fmt.Errorf("share %d answered %q; %w", shareIndex, response.Status, errRequestRefused)
 	}
 	return answer, errors.Join(err, response.Body.Close())
 }
 
-// retry calls attempt until it succeeds or ctx ends, and returns its last error.
+// retry calls attempt until it succeeds, a share refuses it or ctx ends, and returns its last error.
 func retry(ctx context.Context, attempt func() error) error {
 	for {
 		err := attempt()
-		if err == nil {
-			return nil
+		if err == nil || errors.Is(err, errRequestRefused) {
+			return err
 		}
 		select {
 		case <-ctx.Done():
@@ -117,7 +121,9 @@ func (e *exchange) sendNotice(ctx context.Context, shareIndex int, outgoing noti
 
 // measureClockOffset returns by how much share 0's time since its origin exceeds the time since clockOrigin,
 // and a bound on the error. Machines' clocks differ by as much as the latencies that a run measures.
+// It fails only if no round trip completes before ctx ends.
 func (e *exchange) measureClockOffset(ctx context.Context, clockOrigin time.Time) (offset, maxError time.Duration, err error) {
+	defer e.client.CloseIdleConnections()
 	maxError = scenario.Forever
 	for range clockProbeCount {
 		err = retry(ctx, func() error {
@@ -133,7 +139,7 @@ func (e *exchange) measureClockOffset(ctx context.Context, clockOrigin time.Time
 			}
 			return err
 		})
-		if err != nil {
+		if err != nil && maxError == scenario.Forever {
 			return 0, 0, err
 		}
 	}

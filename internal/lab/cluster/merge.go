@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -22,7 +23,8 @@ const (
 	maxPublishDelay = 100 * time.Millisecond
 )
 
-// Merge judges the records of one run. A run whose records are incomplete does not pass.
+// Merge judges the records of one run. A run whose records are incomplete does not pass, but the peers that
+// they cover are judged by the same rules.
 func Merge(records []*Record) (*report.Report, error) {
 	if len(records) == 0 {
 		return nil, errors.New("no records to merge")
@@ -44,13 +46,27 @@ func Merge(records []*Record) (*report.Report, error) {
 	if err != nil {
 		return nil, err
 	}
+	fleet := layout{Hosts: make([]netip.AddrPort, records[0].ShareCount), PowerCutShareCount: records[0].PowerCutShareCount}
+	if err := fleet.assignPeers(plan); err != nil {
+		return nil, err
+	}
+	lateCount, absentCount, lastResumedAt := extendPowerCut(plan, fleet.powerCutAt, records)
 	runChecker, end := replayRecords(signed, records), records[0].End
+	unobservedCount := excludeUnobservedPeers(runChecker, signed, records)
 	result := report.Build("cluster", plan, runChecker.Evaluate(end), collectUsages(signed, records))
 	addFailure := func(format string, arguments ...any) {
 		result.Passed, result.Warnings = false, append(result.Warnings, fmt.Sprintf(format, arguments...))
 	}
 	if missingCount := records[0].ShareCount - len(records); missingCount > 0 {
-		addFailure("the records of %d of %d shares are missing; their peers count as having delivered nothing", missingCount, records[0].ShareCount)
+		addFailure("the records of %d of %d shares are missing; their %d peers, and any order that never left one of them, are not judged, "+
+			"and count as 0 in the means", missingCount, records[0].ShareCount, unobservedCount)
+	}
+	if absentCount > 0 {
+		addFailure("%d shares did not resume after the power cut; their peers are judged only until %v", absentCount, fleet.powerCutAt)
+	}
+	if lateCount > 0 {
+		result.Warnings = append(result.Warnings, fmt.Sprintf("%d shares resumed after the planned start of their peers, the last at %v; "+
+			"those peers count as stopped until then", lateCount, lastResumedAt.Round(time.Millisecond)))
 	}
 	if pendingCount := runChecker.CountPending(end); pendingCount > 0 {
 		addFailure("%d deliveries were still due, and not yet late, when the run ended; run it again with a longer --linger", pendingCount)
@@ -70,11 +86,11 @@ func Merge(records []*Record) (*report.Report, error) {
 
 // validate checks that a record belongs to the run of first, and that its indexes are inside the plan.
 func (r *Record) validate(plan *scenario.Plan, first *Record) error {
-	if r.RunID != first.RunID || r.ShareCount != first.ShareCount || r.End != first.End {
+	if r.RunID != first.RunID || r.ShareCount != first.ShareCount || r.PowerCutShareCount != first.PowerCutShareCount || r.End != first.End {
 		return fmt.Errorf("it is of another run than share %d; merge only the records of one run", first.ShareIndex)
 	}
 	isOutside := func(index, count int) bool { return index < 0 || index >= count }
-	if isOutside(r.ShareIndex, r.ShareCount) || r.End < plan.End ||
+	if isOutside(r.ShareIndex, r.ShareCount) || r.ShareCount > maxShareCount || r.End < plan.End ||
 		slices.ContainsFunc(r.Peers, func(p *PeerRecord) bool { return p == nil || isOutside(p.Index, len(plan.Peers)) }) ||
 		slices.ContainsFunc(r.RefusedOrders, func(index int) bool { return isOutside(index, len(plan.Orders)) }) ||
 		slices.ContainsFunc(r.Republished, func(action scenario.Action) bool { return !isPublishAction(plan, action) }) {
@@ -83,19 +99,74 @@ func (r *Record) validate(plan *scenario.Plan, first *Record) error {
 	return nil
 }
 
-// signWorkload signs what the run's administrators signed.
-func signWorkload(plan *scenario.Plan, records []*Record) (*workload.Workload, error) {
+// extendPowerCut removes from the plan the time for which peers did not run because their machine was still off.
+// It counts the shares that resumed late and those that never did.
+func extendPowerCut(plan *scenario.Plan, cutAt time.Duration, records []*Record) (lateCount, absentCount int, lastResumedAt time.Duration) {
+	for _, share := range records {
+		if share.ResumedAt <= cutAt {
+			continue
+		}
+		powered := scenario.Intervals{{Start: -scenario.Forever, End: cutAt}, {Start: share.ResumedAt, End: scenario.Forever}}
+		isLate := false
+		for _, peer := range share.Peers {
+			planned := plan.Peers[peer.Index].Running
+			plan.Peers[peer.Index].Running = scenario.AppendIntersection(nil, planned, powered)
+			isLate = isLate || !slices.Equal(planned, plan.Peers[peer.Index].Running)
+		}
+		if share.ResumedAt == scenario.Forever {
+			absentCount++
+		} else if isLate {
+			lateCount, lastResumedAt = lateCount+1, max(lastResumedAt, share.ResumedAt)
+		}
+	}
+	return lateCount, absentCount, lastResumedAt
+}
+
+// excludeUnobservedPeers excludes the peers that no record covers from the judgement, and returns their number.
+func excludeUnobservedPeers(runChecker *checker.Checker, signed *workload.Workload, records []*Record) (excludedCount int) {
+	isObserved, seals := make([]bool, len(signed.Plan.Peers)), collectSeals(records)
+	for _, share := range records {
+		for _, peer := range share.Peers {
+			isObserved[peer.Index] = true
+		}
+	}
+	for peerIndex := range isObserved {
+		if !isObserved[peerIndex] {
+			runChecker.ExcludePeer(peerIndex)
+			excludedCount++
+		}
+	}
+	// A seal shows what its entry peer held, and so which orders no peer may refuse.
+	for _, action := range signed.Plan.Actions {
+		if action.Type != scenario.ActionRotate || isObserved[action.Peer] {
+			continue
+		}
+		for _, orderIndex := range seals[action.Index].OrderIndexes {
+			digest := records[0].findDigest(signed, orderIndex)
+			runChecker.RecordDelivery(action.Peer, action.At, digest.ID, digest.PayloadHash)
+		}
+	}
+	return excludedCount
+}
+
+// collectSeals returns the seals of all records by rotation index.
+func collectSeals(records []*Record) map[int]seal {
 	seals := map[int]seal{}
 	for _, share := range records {
 		for _, added := range share.Seals {
 			seals[added.RotationIndex] = added
 		}
 	}
-	signed := workload.New(plan, testnetwork.Epoch)
+	return seals
+}
+
+// signWorkload signs what the run's administrators signed.
+func signWorkload(plan *scenario.Plan, records []*Record) (*workload.Workload, error) {
+	signed, seals := workload.New(plan, testnetwork.Epoch), collectSeals(records)
 	for index := range plan.Rotations {
 		next, found := seals[index]
 		if !found {
-			return nil, fmt.Errorf("no record has the seal of rotation %d; add the record of the share at which it entered", index)
+			return nil, fmt.Errorf("no record has the seal of rotation %d; the share at which it was to enter did not run", index)
 		}
 		next.signRotation(signed)
 	}

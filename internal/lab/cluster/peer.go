@@ -101,6 +101,9 @@ func (p *peerProcess) prepare(logOutput io.Writer) (err error) {
 	if p.plan, err = scenario.Expand(p.config.Scenario); err != nil {
 		return err
 	}
+	if err := p.config.Layout.assignPeers(p.plan); err != nil {
+		return err
+	}
 	p.fileSystem = &labFileSystem{FileSystem: store.OSFileSystem{}, birthTime: peerBirthTime, skipsSync: p.config.SkipsSync}
 	if p.config.LosesPower {
 		if p.fileSystem.FileSystem, err = newVolatileFileSystem(filepath.Join(p.config.Directory, "unsynced")); err != nil {

@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"net/netip"
 	"slices"
 	"time"
 
@@ -15,35 +14,6 @@ import (
 // standard input, and writes events to its standard output. Its UDP socket is socketDescriptor.
 const socketDescriptor = 3
 
-// layout maps peers to real addresses. Peer i belongs to share i % len(Hosts).
-type layout struct {
-	// RunID separates the packets of runs that use the same ports.
-	RunID uint32
-	// Hosts holds the address and the first port of each share. The share's peers use consecutive UDP ports.
-	Hosts []netip.AddrPort
-	// Ports, if not nil, holds each peer's port instead.
-	Ports []uint16
-}
-
-func (l *layout) findShare(peerIndex int) int { return peerIndex % len(l.Hosts) }
-
-func (l *layout) getPeerAddress(peerIndex int) netip.AddrPort {
-	host := l.Hosts[l.findShare(peerIndex)]
-	if l.Ports != nil {
-		return netip.AddrPortFrom(host.Addr(), l.Ports[peerIndex])
-	}
-	return netip.AddrPortFrom(host.Addr(), host.Port()+uint16(peerIndex/len(l.Hosts)))
-}
-
-// getListenAddress returns what to bind so as to receive at address. On several machines that is every local
-// address, because a machine may resolve its own name differently from the others.
-func (l *layout) getListenAddress(address netip.AddrPort) netip.AddrPort {
-	if slices.ContainsFunc(l.Hosts, func(host netip.AddrPort) bool { return !host.Addr().IsLoopback() }) {
-		return netip.AddrPortFrom(netip.IPv4Unspecified(), address.Port()) // Go binds both address families.
-	}
-	return address
-}
-
 // peerConfig describes one process of a peer.
 type peerConfig struct {
 	Scenario  *scenario.Scenario
@@ -54,7 +24,7 @@ type peerConfig struct {
 	// HistoryCount is the number of entries that the log started with, and ReportedCount the number of later
 	// entries that earlier processes reported.
 	HistoryCount, ReportedCount uint64
-	// LosesPower is true if the scenario ends this process with a power loss.
+	// LosesPower is true if the scenario ends this process with a power loss, and its machine keeps running.
 	LosesPower bool
 	// SkipsSync makes the peer a broken one: see Options.UnsyncedPeers.
 	SkipsSync bool

@@ -3,14 +3,19 @@ package cluster
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
 )
 
-// generationTimeout bounds the wait for the seals that a record's generation depends on.
-const generationTimeout = time.Minute
+const (
+	// generationTimeout bounds the wait for the seals that a record's generation depends on.
+	generationTimeout = time.Minute
+	// sealInterval paces the notices of a seal, so that 1,000 connections do not delay the share's own peers.
+	sealInterval = 5 * time.Millisecond
+)
 
 // numberOrders makes the signed orders known to findOrderNumber. It requires r.mutex.
 func (r *runner) numberOrders() {
@@ -67,6 +72,7 @@ func (r *runner) addSeal(added seal) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.seals[added.RotationIndex] = added
+	r.record.Seals = slices.Collect(maps.Values(r.seals))
 	for next, found := r.seals[len(r.workload.Rotations)]; found; next, found = r.seals[len(r.workload.Rotations)] {
 		next.signRotation(r.workload)
 		r.numberOrders()
@@ -118,20 +124,39 @@ func (s *supervisor) sealLog(rotationIndex int) {
 	r, added := s.runner, seal{RotationIndex: rotationIndex}
 	r.mutex.Lock()
 	isHeld := map[orderDigest]bool{}
-	for _, batch := range s.record.Deliveries[s.firstBatchOnDisk:] {
+	for _, batch := range s.record.Deliveries[s.record.Disk.FirstBatch:] {
 		for _, number := range batch.Orders {
 			isHeld[r.record.findDigest(r.workload, number)] = true
 		}
 	}
 	for index, order := range r.workload.Orders {
-		if int(r.plan.Orders[index].Generation) == rotationIndex+1 && (index < s.historyCount || isHeld[orderDigest{order.ID, order.PayloadHash}]) {
+		if int(r.plan.Orders[index].Generation) == rotationIndex+1 && (index < s.record.Disk.HistoryCount || isHeld[orderDigest{order.ID, order.PayloadHash}]) {
 			added.OrderIndexes = append(added.OrderIndexes, index)
 		}
 	}
-	r.record.Seals = append(r.record.Seals, added)
 	r.mutex.Unlock()
+	r.addSeal(added)
+	r.tasks.Go(func() { r.distributeSeal(added) })
+}
+
+// distributeSeal sends a seal to the other shares: first to those that publish next, because they wait for it.
+func (r *runner) distributeSeal(added seal) {
+	var shareIndexes []int
+	for _, action := range r.plan.Actions {
+		if isPublishAction(r.plan, action) && action.At >= r.plan.Rotations[added.RotationIndex].At {
+			shareIndexes = append(shareIndexes, r.layout.findShare(action.Peer))
+		}
+	}
 	for shareIndex := range r.layout.Hosts {
-		r.sendNotice(shareIndex, notice{Seal: &added})
+		shareIndexes = append(shareIndexes, shareIndex)
+	}
+	isSent := map[int]bool{r.shareIndex: true}
+	for _, shareIndex := range shareIndexes {
+		if !isSent[shareIndex] {
+			isSent[shareIndex] = true
+			r.sendNotice(shareIndex, notice{Seal: &added})
+			r.clock.sleepUntil(r.ctx, r.clock.now()+sealInterval)
+		}
 	}
 }
 

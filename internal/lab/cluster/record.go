@@ -14,10 +14,11 @@ import (
 )
 
 const (
-	recordVersion = 1
+	recordVersion = 2
 	// maxRecordSize bounds a record after decompression.
 	maxRecordSize   = 1 << 30
 	maxWarningCount = 20
+	maxShareCount   = 1 << 20
 )
 
 // Record is what one share observed. It names an order by its number: the index in the plan if both its ID and
@@ -26,13 +27,18 @@ type Record struct {
 	Version                int
 	RunID                  uint32
 	ShareIndex, ShareCount int
+	PowerCutShareCount     int
 	Scenario               *scenario.Scenario
-	// End is the scenario time at which the share stopped.
-	End         time.Duration
+	// End is the scenario time at which the run ends.
+	End time.Duration
+	// ResumedAt is when the share ran again after a power cut of its machine: scenario.Forever until then, and 0
+	// on a machine without one.
+	ResumedAt   time.Duration
 	Peers       []*PeerRecord
 	OtherOrders []orderDigest
-	// Seals, Republished and RefusedOrders concern the records that entered at this share.
-	Seals         []seal
+	// Seals holds every seal that the share knew, so that a merge needs no particular record.
+	Seals []seal
+	// Republished and RefusedOrders concern the records that entered at this share.
 	Republished   []scenario.Action
 	RefusedOrders []int
 	// FailureCount counts processes that crashed and actions that could not be performed.
@@ -51,6 +57,14 @@ type PeerRecord struct {
 	Deliveries []DeliveryBatch `json:",omitempty"`
 	Restarts   []Restart       `json:",omitempty"`
 	Usage      processUsage
+	Disk       diskRecord
+}
+
+// diskRecord describes a peer's present disk. It started with HistoryCount orders, and the peer has reported
+// ReportedCount more, in the batches of PeerRecord.Deliveries from FirstBatch.
+type diskRecord struct {
+	HistoryCount, FirstBatch int
+	ReportedCount            uint64
 }
 
 // DeliveryBatch holds the numbers of the orders that an application read at one time.
@@ -65,21 +79,21 @@ type Restart struct {
 	HeldOrders []int
 }
 
-// addRestart records the log that a process found, on the disk whose deliveries begin at firstBatch.
-func (p *PeerRecord) addRestart(r *runner, at time.Duration, firstBatch int, heldOrders []record.OrderID) {
+// addRestart records the log that a process found on the present disk.
+func (p *PeerRecord) addRestart(r *runner, at time.Duration, heldOrders []record.OrderID) {
 	isHeld := make(map[record.OrderID]bool, len(heldOrders))
 	for _, id := range heldOrders {
 		isHeld[id] = true
 	}
 	restart := Restart{At: at}
-	for _, batch := range p.Deliveries[firstBatch:] {
+	for _, batch := range p.Deliveries[p.Disk.FirstBatch:] {
 		for _, number := range batch.Orders {
 			if isHeld[r.record.findDigest(r.workload, number).ID] {
 				restart.HeldOrders = append(restart.HeldOrders, number)
 			}
 		}
 	}
-	if firstBatch < len(p.Deliveries) {
+	if p.Disk.FirstBatch < len(p.Deliveries) {
 		p.Restarts = append(p.Restarts, restart)
 	}
 }

@@ -40,10 +40,6 @@ type supervisor struct {
 	// runner.mutex guards the fields below.
 	actions []scenario.Action
 	record  *PeerRecord
-	// The present disk started with historyCount orders. The peer has reported reportedCount more, in the
-	// batches of record.Deliveries from firstBatchOnDisk.
-	historyCount, firstBatchOnDisk int
-	reportedCount                  uint64
 }
 
 // childProcess is one process of a peer.
@@ -64,10 +60,10 @@ type childProcess struct {
 	sealCount int
 }
 
-func newSupervisor(r *runner, index int, directory string, socket *os.File) *supervisor {
+func newSupervisor(r *runner, peer *PeerRecord, directory string, socket *os.File) *supervisor {
 	return &supervisor{
-		runner: r, index: index, directory: datadir.Directory(directory), socket: socket,
-		actionSignal: make(chan struct{}, 1), record: &PeerRecord{Index: index}, historyCount: r.plan.HistoryCount,
+		runner: r, index: peer.Index, directory: datadir.Directory(directory), socket: socket,
+		actionSignal: make(chan struct{}, 1), record: peer,
 	}
 }
 
@@ -81,7 +77,7 @@ func (s *supervisor) installDirectory() error {
 	if err := s.directory.InstallUnsynced(identity, bootstrap); err != nil {
 		return err
 	}
-	return r.history.install(s.directory, s.historyCount)
+	return r.history.install(s.directory, s.record.Disk.HistoryCount)
 }
 
 func (s *supervisor) addAction(action scenario.Action) {
@@ -100,7 +96,7 @@ func (s *supervisor) addAction(action scenario.Action) {
 func (s *supervisor) run() {
 	r := s.runner
 	defer s.finishProcess()
-	needsSnapshot := slices.ContainsFunc(r.plan.Peers[s.index].DiskResets, func(reset scenario.DiskReset) bool { return reset.Disk == scenario.DiskOld })
+	needsSnapshot := !r.isResumed() && slices.ContainsFunc(r.plan.Peers[s.index].DiskResets, func(reset scenario.DiskReset) bool { return reset.Disk == scenario.DiskOld })
 	for r.ctx.Err() == nil {
 		r.mutex.Lock()
 		action := scenario.Action{At: scenario.Forever}
@@ -230,7 +226,7 @@ func (s *supervisor) replaceLog(historyCount int) error {
 func (s *supervisor) startDiskRecord(historyCount int) {
 	s.runner.mutex.Lock()
 	defer s.runner.mutex.Unlock()
-	s.historyCount, s.reportedCount, s.firstBatchOnDisk = historyCount, 0, len(s.record.Deliveries)
+	s.record.Disk = diskRecord{HistoryCount: historyCount, FirstBatch: len(s.record.Deliveries)}
 }
 
 func (s *supervisor) startProcess(startAt time.Duration) error {
@@ -239,12 +235,12 @@ func (s *supervisor) startProcess(startAt time.Duration) error {
 	r.mutex.Lock()
 	config := peerConfig{
 		Scenario: r.plan.Scenario, Layout: r.layout, TimeZero: r.clock.TimeZero, PeerIndex: s.index, Directory: string(s.directory),
-		HistoryCount: uint64(s.historyCount), ReportedCount: s.reportedCount, SkipsSync: slices.Contains(r.options.UnsyncedPeers, s.index),
+		HistoryCount: uint64(s.record.Disk.HistoryCount), ReportedCount: s.record.Disk.ReportedCount, SkipsSync: slices.Contains(r.options.UnsyncedPeers, s.index),
 	}
 	if index := slices.IndexFunc(s.actions, func(action scenario.Action) bool {
 		return action.Type == scenario.ActionStop && action.Mode != scenario.StopPause
 	}); index >= 0 {
-		p.stopAt, config.LosesPower = s.actions[index].At, s.actions[index].Mode == scenario.StopPowerLoss
+		p.stopAt, config.LosesPower = s.actions[index].At, s.actions[index].Mode == scenario.StopPowerLoss && !r.awaitsPowerCut()
 	}
 	r.mutex.Unlock()
 	events, err := p.start(r.options.PeerCommand, filepath.Join(string(s.directory), logFileName), s.socket)
@@ -324,8 +320,8 @@ func (s *supervisor) handleEvent(p *childProcess, received *event) {
 	case received.Usage != nil:
 		p.usage = received.Usage
 	case received.Started != nil:
-		s.reportedCount = received.Started.ReportedCount
-		s.record.addRestart(r, p.startAt, s.firstBatchOnDisk, received.Started.HeldOrders)
+		s.record.Disk.ReportedCount = received.Started.ReportedCount
+		s.record.addRestart(r, p.startAt, received.Started.HeldOrders)
 	default:
 		// A kill comes a little after its planned time, but the checker tells disks apart by planned times.
 		batch := DeliveryBatch{At: min(max(received.At, p.startAt+1), p.stopAt-1)}
@@ -333,7 +329,7 @@ func (s *supervisor) handleEvent(p *childProcess, received *event) {
 			batch.Orders = append(batch.Orders, r.findOrderNumber(digest))
 		}
 		s.record.Deliveries = append(s.record.Deliveries, batch)
-		s.reportedCount += uint64(len(batch.Orders))
+		s.record.Disk.ReportedCount += uint64(len(batch.Orders))
 	}
 }
 

@@ -41,7 +41,8 @@ type Order struct {
 	// this device.
 	Targeted bool `json:"targeted"`
 	// Superseded is true if a later order has the same subject and targets this
-	// device. One-shot orders neither supersede nor are superseded.
+	// device. One-shot orders neither supersede nor are superseded. It is also true
+	// of every order of a branch that the peer has left by a pin.
 	Superseded bool `json:"superseded"`
 	// Expired is true if a later order or a trusted clock proves that ExpiresAt
 	// has passed.

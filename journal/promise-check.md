@@ -93,11 +93,18 @@ The counts of `deadline` include the revoked device, which an aborted run has no
 The commands of [Deployment](../docs/deployment.md) and [Key ceremony](../docs/key-ceremony.md) worked as written on four
 peers: both kinds of enrollment, a rotation that retires the enrollment key, a supplement, erasure and a revocation.
 Not tried: the package, systemd, passphrases and a real fork. A revoked device did not learn of its revocation, so
-`doctor` blamed its link.
+`doctor` blamed its link; see below.
 
-## Open, from reading
+## Later fixes, from reading
 
-- Orders delivered on a false branch still supersede true ones after a pin. The threat model now says to empty the store.
-- A crash between saving a pinned chain and saving its amendments keeps the false branch's amendments, since saved
-  signatures are not checked again.
-- An order whose write meets a new rotation's missing seal page gets status 422 instead of waiting (seen once).
+Each has a regression test.
+
+| Defect | Fix |
+|---|---|
+| Orders delivered on a false branch superseded true ones after a pin, and one from the far future made the peer refuse true orders as too old | The pin saves their IDs before the chain, and the log and the window leave them out. Rejected: verifying the log again, which cannot judge pruned orders; emptying it, which destroys the evidence and repeats deliveries |
+| A crash between the writes of a pin kept the false branch's amendments | They are removed before the chain is written |
+| A record whose wait for a seal page timed out got status 422 | Status 503 |
+| A revoked device blamed its link | The last packet of each link carries the revocation |
+
+An order's ID binds the number of its generation, not the hash. So a true order whose header the false branch had
+signed too stays flagged `superseded` until the log is deleted.

@@ -106,6 +106,7 @@ type Synchronizer struct {
 	links        link.Table[linkState]
 	comparison   comparison
 	forks        forkState
+	abandoned    []abandonedBranch
 	amendments   amendmentSet
 	sets         []*pageSet
 	pageFetch    pageFetch
@@ -153,6 +154,7 @@ func New(now time.Duration, config Config) *Synchronizer {
 	s := &Synchronizer{config: config, now: now, unknownPeers: newUnknownIssuerLimit(), saver: saver{retryAt: wire.Never}}
 	s.loadChain()
 	s.loadForkState()
+	s.loadAbandonedBranches()
 	s.loadAmendments()
 	s.loadSets()
 	s.comparison.begin(now)

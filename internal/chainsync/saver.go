@@ -11,6 +11,7 @@ import (
 const (
 	chainStateName     = "chain"
 	forkStateName      = "fork"
+	abandonedStateName = "abandoned"
 	amendmentStateName = "amendments"
 	pageStatePrefix    = "pages-"
 )

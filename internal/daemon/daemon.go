@@ -119,6 +119,7 @@ func (d *Daemon) start() (err error) {
 	if err != nil {
 		return fmt.Errorf("start the peer in %s: %w", d.options.Directory, err)
 	}
+	d.log.SetAbandonedOrders(core.ListAbandonedOrders())
 	d.loop = newEventLoop(core, socket, d.writer, d.options.LossPercent)
 	if err := d.startServers(); err != nil {
 		return err

@@ -90,11 +90,7 @@ func (w *diskWriter) getBusyDuration() time.Duration {
 
 // runDiskWriter commits all orders that arrived during one sync with the next.
 func (d *Daemon) runDiskWriter() {
-	var newestIssuedAt int64 // of the orders on disk, from which the window is rebuilt after a restart
-	for entry := range d.store.Entries(0) {
-		newestIssuedAt = max(newestIssuedAt, entry.IssuedAt)
-	}
-	d.pruneLog(newestIssuedAt)
+	d.pruneLog()
 	// The core does not repeat a failed write of an expendable state, so that is
 	// done here; otherwise the store would report the failure for hours.
 	failedWrites := map[string]peer.StateWrite{}
@@ -112,17 +108,14 @@ func (d *Daemon) runDiskWriter() {
 		work := d.writer.takeWork()
 		d.requestRepair(work.damagedIDs)
 		if len(work.orders) > 0 {
-			for _, entry := range d.appendOrders(work.orders, newestIssuedAt) {
-				newestIssuedAt = max(newestIssuedAt, entry.IssuedAt)
-			}
-			d.pruneLog(newestIssuedAt)
+			d.appendOrders(work.orders)
+			d.pruneLog()
 		}
 		for _, write := range retries {
 			_ = d.writeState(write, failedWrites) // The core has had its answer.
 		}
 		for _, write := range work.states {
-			err := markDiskError(d.writeState(write, failedWrites))
-			d.Call(func(now time.Duration, core *peer.Peer) { core.HandleStateWritten(now, write.Name, err) })
+			d.reportStateWritten(write.Name, markDiskError(d.writeState(write, failedWrites)))
 		}
 		if len(failedWrites) > 0 && retryTimer == nil {
 			retryTimer = time.After(stateRetryInterval)
@@ -143,10 +136,21 @@ func (d *Daemon) writeState(write peer.StateWrite, failedWrites map[string]peer.
 	return err
 }
 
-// appendOrders delivers writes, and returns the new entries.
-func (d *Daemon) appendOrders(writes []ledger.Write, newestIssuedAt int64) []store.Entry {
+// reportStateWritten tells the core, which puts a chain into use once it is written. The log learns of a change
+// of branch in the same call, so before the pin is confirmed.
+func (d *Daemon) reportStateWritten(name string, err error) {
+	d.Call(func(now time.Duration, core *peer.Peer) {
+		previous := core.Chain()
+		if core.HandleStateWritten(now, name, err); core.Chain() != previous {
+			d.log.SetAbandonedOrders(core.ListAbandonedOrders())
+		}
+	})
+}
+
+// appendOrders delivers writes.
+func (d *Daemon) appendOrders(writes []ledger.Write) {
 	orders, ids := make([]store.Order, len(writes)), make([]record.OrderID, len(writes))
-	isRecovering, provenTime := d.store.IsRecovering(), newestIssuedAt
+	isRecovering, provenTime := d.store.IsRecovering(), d.log.FindNewestIssuedAt()
 	if d.options.Config.Clock.Trusted {
 		provenTime = max(provenTime, d.options.Now().UnixMilli())
 	}
@@ -160,7 +164,6 @@ func (d *Daemon) appendOrders(writes []ledger.Write, newestIssuedAt int64) []sto
 		d.options.Logger.Error("orders are not delivered because the disk failed", "order_count", len(orders), "error", err)
 	}
 	d.logDeliveries(entries)
-	return entries
 }
 
 // requestRepair makes the core read damaged orders, upon which it drops them
@@ -184,8 +187,9 @@ func (d *Daemon) logDeliveries(entries []store.Entry) {
 	}
 }
 
-func (d *Daemon) pruneLog(newestIssuedAt int64) {
-	entries, err := d.store.Prune(ledger.ComputeWindowStart(newestIssuedAt))
+// pruneLog uses the window of the orders on disk, which is the one that a restart rebuilds.
+func (d *Daemon) pruneLog() {
+	entries, err := d.store.Prune(ledger.ComputeWindowStart(d.log.FindNewestIssuedAt()))
 	if err != nil {
 		d.options.Logger.Error("pruning failed", "error", err)
 	}

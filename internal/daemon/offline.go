@@ -30,6 +30,7 @@ func scanOrdersOffline(directory datadir.Directory, afterCursor string, yield fu
 		return err
 	}
 	log := delivery.NewLog(snapshot.Store, snapshot.Certificate.Groups, getTrustedClock(config, time.Now))
+	log.SetAbandonedOrders(snapshot.Authority.ListAbandonedOrders())
 	afterSequence, err := log.ResolveCursor(afterCursor)
 	if err != nil {
 		return err

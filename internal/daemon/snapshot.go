@@ -20,7 +20,7 @@ type Snapshot struct {
 	// Authority has the state with which a daemon would start. It has no links,
 	// and saves nothing.
 	Authority *chainsync.Synchronizer
-	// NewestIssuedAt is the highest issue time in the log, or 0.
+	// NewestIssuedAt is the highest issue time in the log, apart from abandoned orders, or 0.
 	NewestIssuedAt int64
 }
 
@@ -49,6 +49,9 @@ func OpenSnapshot(directory datadir.Directory) (*Snapshot, error) {
 		Chain: chain, Certificate: certificate, Index: index, State: states, IsLeaf: true,
 		IsDialing: func() bool { return false }, SaveState: func(string, []byte) {}, OnChainChanged: ignore, OnSealChanged: ignore,
 	})
+	for _, id := range authority.ListAbandonedOrders() {
+		index.Remove(id)
+	}
 	return &Snapshot{certificate, orderStore, authority, index.FindNewestIssuedAt()}, nil
 }
 

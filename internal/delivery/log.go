@@ -31,13 +31,15 @@ type Log struct {
 	trustedClock func() time.Time
 
 	// mutex guards a summary of the entries up to indexedSequence. Readers bring
-	// it up to date, so it costs nothing on the path of a delivery.
+	// it up to date, so it never delays a sync.
 	mutex           sync.Mutex
 	indexedSequence uint64
 	newestIssuedAt  int64
 	// latestSequences has at most one element for each subject in the log and
 	// each group of the device.
 	latestSequences map[subjectKey]uint64
+	// abandoned holds the orders that the summary leaves out.
+	abandoned map[record.OrderID]bool
 }
 
 type subjectKey struct{ subject, group string }
@@ -49,6 +51,30 @@ func NewLog(orderStore *store.Store, deviceGroups []string, trustedClock func() 
 		store: orderStore, deviceGroups: deviceGroups, trustedClock: trustedClock,
 		latestSequences: map[subjectKey]uint64{},
 	}
+}
+
+// SetAbandonedOrders names the orders of branches that the peer has left. They count
+// as superseded, one-shot or not, and neither supersede nor expire other orders.
+func (l *Log) SetAbandonedOrders(ids []record.OrderID) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(ids) == 0 && len(l.abandoned) == 0 {
+		return
+	}
+	l.abandoned = make(map[record.OrderID]bool, len(ids))
+	for _, id := range ids {
+		l.abandoned[id] = true
+	}
+	l.indexedSequence, l.newestIssuedAt = 0, 0
+	clear(l.latestSequences)
+}
+
+// FindNewestIssuedAt returns the highest issue time of an order that is not abandoned, or 0.
+func (l *Log) FindNewestIssuedAt() int64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.updateSummary()
+	return l.newestIssuedAt
 }
 
 // ResolveCursor returns the sequence number of a cursor, or 0 for "".
@@ -166,7 +192,7 @@ func (l *Log) evaluateEntry(entry store.Entry, groups []string) client.Order {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.updateSummary()
-	if !entry.OneShot {
+	if order.Superseded = l.abandoned[entry.ID]; !order.Superseded && !entry.OneShot {
 		latest, isFound := l.findLatestEntry(entry.Subject, groups)
 		order.Superseded = isFound && compareEntries(latest, entry) > 0
 	}
@@ -198,6 +224,9 @@ func (l *Log) loadPayload(order client.Order) client.Order {
 func (l *Log) updateSummary() {
 	for entry := range l.store.Entries(l.indexedSequence) {
 		l.indexedSequence = entry.Sequence
+		if l.abandoned[entry.ID] {
+			continue
+		}
 		l.newestIssuedAt = max(l.newestIssuedAt, entry.IssuedAt)
 		if entry.OneShot || entry.State == store.StateLost {
 			continue

@@ -124,7 +124,7 @@ func (l *Ledger) Intern(data []byte) []byte { return l.config.Intern(data) }
 // Count returns the number of held orders, pruned ones included.
 func (l *Ledger) Count() int { return l.index.Count() }
 
-// DropCount returns the number of orders that were held and then dropped, as unreadable or unsealed.
+// DropCount returns the number of orders that were held and then dropped, as unreadable, unsealed or abandoned.
 func (l *Ledger) DropCount() int { return l.dropCount }
 
 // Contains reports whether the order is held.
@@ -291,6 +291,28 @@ func (l *Ledger) isSignedInChain(encodedEnvelope []byte) bool {
 		_, err = l.Chain().VerifyEnvelope(envelope, l.config.VerifySignature)
 	}
 	return err == nil
+}
+
+// DropAbandoned stops holding those of ids that are on disk, and undoes their effect on the window. They are orders
+// of a branch that the peer has left. Queued ones are left to TakeWrites.
+func (l *Ledger) DropAbandoned(ids []record.OrderID) {
+	previousDropCount := l.dropCount
+	for _, id := range ids {
+		if l.IsDurable(id) {
+			l.index.Remove(id)
+			l.dropCount++
+		}
+	}
+	if l.dropCount == previousDropCount {
+		return
+	}
+	l.newestIssuedAt, l.newestDurableIssuedAt = l.index.FindNewestIssuedAt(), 0
+	for entry := range l.index.Descending(Range{To: MaxKey}) {
+		if l.IsDurable(entry.ID) {
+			l.newestDurableIssuedAt = entry.IssuedAt
+			break
+		}
+	}
 }
 
 // MarkPruned records that the bodies of ids have been deleted. The orders stay held, so they are neither

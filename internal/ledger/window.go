@@ -19,7 +19,7 @@ func ComputeWindowStart(newestIssuedAt int64) int64 {
 }
 
 // NewestIssuedAt returns the end of the window: the highest issue time of an accepted order, or 0.
-// The end that orders on disk have established never moves back.
+// The end that orders on disk have established moves back only by DropAbandoned.
 func (l *Ledger) NewestIssuedAt() int64 { return l.newestIssuedAt }
 
 // WindowStart returns the oldest issue time that the ledger accepts.

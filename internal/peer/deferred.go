@@ -79,6 +79,7 @@ func (p *Peer) handleChainChanged(now time.Duration) {
 	if p.deferred.links.Len() > 0 {
 		p.deferred.replayAt = now
 	}
+	p.ledger.DropAbandoned(p.chain.ListAbandonedOrders())
 	p.broadcaster.HandleSealChanged(now)
 	p.reconciler.HandleChainChanged(now)
 }

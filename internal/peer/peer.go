@@ -118,6 +118,7 @@ func New(now time.Duration, config Config) (*Peer, error) {
 		},
 		IsPinned: p.chain.IsPinned, OnAccepted: p.handleAccepted, OnRevoked: p.finishPublications,
 	})
+	p.ledger.DropAbandoned(p.chain.ListAbandonedOrders())
 	p.broadcaster = broadcast.New(broadcast.Config{
 		Endpoint: p.endpoint, Ledger: p.ledger, Link: config.Link, Random: random, PublicKeyCost: config.PublicKeyCost,
 		EncodePieces: config.EncodePieces, DecodePayload: config.DecodePayload,
@@ -230,6 +231,9 @@ func (p *Peer) SetBootstrap(now time.Duration, bootstrap, pinned []netip.AddrPor
 
 // Chain returns the longest chain that the peer has verified and saved.
 func (p *Peer) Chain() *record.Chain { return p.chain.Chain() }
+
+// ListAbandonedOrders returns the orders that the peer accepted on branches that it has left by Pin.
+func (p *Peer) ListAbandonedOrders() []record.OrderID { return p.chain.ListAbandonedOrders() }
 
 // Ledger returns the set of held orders.
 func (p *Peer) Ledger() *ledger.Ledger { return p.ledger }

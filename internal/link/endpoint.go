@@ -47,6 +47,8 @@ type Config struct {
 	Session session.Config
 	// FilterOutgoing, if not nil, may change each message or drop it by returning false. Only test drivers set it.
 	FilterOutgoing func(*Link, *Message) bool
+	// OnSend, if not nil, observes each message that is queued. Unlike FilterOutgoing, it costs no allocation.
+	OnSend func(kind wire.Kind, body, tail []byte)
 }
 
 // Endpoint owns all links of a peer, and its uplink.

@@ -133,6 +133,9 @@ func (l *Link) Send(message Message) bool {
 		(l.endpoint.queuedBytes > maxTotalQueuedBytes && queued > pressuredQueuedBytes) {
 		return false
 	}
+	if observe := l.endpoint.config.OnSend; observe != nil {
+		observe(message.Kind, message.Body, message.Tail)
+	}
 	template := frame{kind: message.Kind, priority: message.Priority, key: message.Key, copies: uint8(message.Copies)}
 	stride := l.MaxUnfragmentedSize()
 	fragmented := size > stride

@@ -51,6 +51,8 @@ type Config struct {
 	Interceptor       Interceptor
 	// OnBan observes each ban and its proof.
 	OnBan func(*record.Certificate, error)
+	// OnSend observes each message that is queued on a link.
+	OnSend func(kind wire.Kind, body, tail []byte)
 }
 
 // Interceptor stands between the protocol packages and the links. The lab builds hostile peers with it.

@@ -87,7 +87,7 @@ func New(now time.Duration, config Config) (*Peer, error) {
 	p.config.State, p.config.Index = nil, nil
 	random := rand.New(rand.NewChaCha8(config.Seed))
 
-	linkConfig := link.Config{Session: session.Config{
+	linkConfig := link.Config{OnSend: config.OnSend, Session: session.Config{
 		Network: config.Chain.NetworkID(), Certificate: config.Certificate, DeviceKey: config.DeviceKey,
 		CipherSuite: config.CipherSuite, DecodeCertificate: config.DecodeCertificate,
 		Random: random, PublicKeyCost: config.PublicKeyCost, Link: config.Link, Logger: config.Logger,

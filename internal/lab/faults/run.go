@@ -29,9 +29,9 @@ func findFailure(ctx context.Context, seed int64) error {
 		return errors.New(result.DescribeVerdict())
 	}
 	for _, group := range result.Groups {
-		if group.HonestBanCount+group.ForkAlarmCount+group.MisledCount > 0 {
-			return fmt.Errorf("group %s: %d bans of honest peers, %d fork alarms, %d misled peers, expected none",
-				group.Name, group.HonestBanCount, group.ForkAlarmCount, group.MisledCount)
+		if group.HonestBanCount+group.ForkAlarmCount+group.MisledCount > 0 || group.ForgedMessageCount > 0 {
+			return fmt.Errorf("group %s: %d bans of honest peers, %d fork alarms, %d misled peers, %d forged messages relayed, expected none",
+				group.Name, group.HonestBanCount, group.ForkAlarmCount, group.MisledCount, group.ForgedMessageCount)
 		}
 	}
 	return nil

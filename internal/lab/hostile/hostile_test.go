@@ -74,8 +74,8 @@ func simulate(t *testing.T, s *scenario.Scenario) (result outcome) {
 		t.Errorf("violations %+v", violations)
 	}
 	for _, group := range whole.Groups {
-		if group.HonestBanCount > 0 {
-			t.Errorf("group %s banned %d honest peers", group.Name, group.HonestBanCount)
+		if group.HonestBanCount > 0 || group.ForgedMessageCount > 0 {
+			t.Errorf("group %s banned %d honest peers and relayed %d forged messages", group.Name, group.HonestBanCount, group.ForgedMessageCount)
 		}
 	}
 	result.Group = whole.FindGroup("victim")

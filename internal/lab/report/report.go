@@ -28,6 +28,9 @@ type Usage struct {
 	MaxResidentBytes int64
 	// SocketDropCount counts packets that arrived while the socket's receive buffer was full.
 	SocketDropCount int64
+	// AuditedMessageCount counts the envelopes, payloads and pieces that the peer queued, warm-up included,
+	// and ForgedMessageCount those that differ from what was published.
+	AuditedMessageCount, ForgedMessageCount int64
 	// The remaining fields describe the end of the run. HonestBanCount is the number of honest
 	// identities that the peer banned.
 	IsRunning                           bool
@@ -111,6 +114,8 @@ type Group struct {
 	HostileNeighborPercent float64 `json:"hostile_neighbor_percent"`
 	IsolatedPeerCount      int     `json:"isolated_peer_count"`
 	HonestBanCount         int     `json:"honest_ban_count"`
+	AuditedMessageCount    int64   `json:"audited_message_count"`
+	ForgedMessageCount     int64   `json:"forged_message_count"`
 	MaxResidentBytes       int64   `json:"resident_bytes_max,omitempty"`
 	WorstPairs             []Pair  `json:"worst_pairs"`
 }
@@ -235,6 +240,8 @@ func (g *Group) addUsage(usages []Usage, elapsed time.Duration) {
 		g.MaxCPUPercent = max(g.MaxCPUPercent, round(usage.MaxCPUPercent))
 		g.MaxResidentBytes = max(g.MaxResidentBytes, usage.MaxResidentBytes)
 		g.HonestBanCount += usage.HonestBanCount
+		g.AuditedMessageCount += usage.AuditedMessageCount
+		g.ForgedMessageCount += usage.ForgedMessageCount
 		if usage.HasForkAlarm {
 			g.ForkAlarmCount++
 		}

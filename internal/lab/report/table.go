@@ -86,7 +86,7 @@ func (r *Report) buildTables() []table {
 	return tables
 }
 
-// listRemarks describes the worst missed pairs, the effects of rotations and the runner's warnings.
+// listRemarks describes the worst missed pairs, the effects of rotations, the audit of relayed data and the runner's warnings.
 func (r *Report) listRemarks() []string {
 	var lines []string
 	for index := range r.Groups {
@@ -107,6 +107,14 @@ func (r *Report) listRemarks() []string {
 			lines = append(lines, fmt.Sprintf("rotations: %s: %d refused as superseded, %d fork alarms, %d misled, %d behind the head",
 				g.Name, g.RefusedSuperseded, g.ForkAlarmCount, g.MisledCount, g.StaleCount))
 		}
+	}
+	var auditedCount, forgedCount int64
+	for index := range r.Groups {
+		auditedCount += r.Groups[index].AuditedMessageCount
+		forgedCount += r.Groups[index].ForgedMessageCount
+	}
+	if auditedCount > 0 {
+		lines = append(lines, fmt.Sprintf("relayed by honest peers: %d forged of %d envelopes and pieces", forgedCount, auditedCount))
 	}
 	if h := r.Host; h != nil {
 		lines = append(lines, fmt.Sprintf("host: %d cores, %g%% busy (peak %g%%); packets late by %g / %g ms, syncs %g / %g ms (p50 / p99)",

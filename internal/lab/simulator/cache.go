@@ -22,7 +22,8 @@ type cache struct {
 	// values maps hashValue to the []byte of the workload's envelopes, payloads and pieces.
 	values sync.Map
 	// bodies holds the workload's out-of-line bodies. It changes only between windows.
-	bodies map[record.BodyCommitment]*body
+	bodies         map[record.BodyCommitment]*body
+	bodiesByPrefix map[uint64]*body
 	// validSignatures maps the hash of a signature to its *signedMessage.
 	validSignatures sync.Map
 	// certificates maps the hash of an enrolled certificate's encoding to its *decodedCertificate.
@@ -42,7 +43,7 @@ type body struct {
 type signedMessage struct{ key, message, signature []byte }
 
 func newCache() *cache {
-	return &cache{seed: maphash.MakeSeed(), bodies: map[record.BodyCommitment]*body{}}
+	return &cache{seed: maphash.MakeSeed(), bodies: map[record.BodyCommitment]*body{}, bodiesByPrefix: map[uint64]*body{}}
 }
 
 func (c *cache) hashValue(value []byte) uint64 {
@@ -68,12 +69,21 @@ func (c *cache) addOrder(order *workload.Order) {
 		c.addValues(pieces...)
 		return pieces, err
 	})}
+	c.bodiesByPrefix[order.ID.Prefix()] = c.bodies[*commitment]
+}
+
+// findValue returns the shared copy of value if it belongs to the workload, or else nil.
+func (c *cache) findValue(value []byte) []byte {
+	if entry, found := c.values.Load(c.hashValue(value)); found && bytes.Equal(entry.([]byte), value) {
+		return entry.([]byte)
+	}
+	return nil
 }
 
 // intern returns an immutable copy of value, which is shared if it belongs to the workload.
 func (c *cache) intern(value []byte) []byte {
-	if entry, found := c.values.Load(c.hashValue(value)); found && bytes.Equal(entry.([]byte), value) {
-		return entry.([]byte)
+	if shared := c.findValue(value); shared != nil {
+		return shared
 	}
 	return bytes.Clone(value)
 }
@@ -146,12 +156,19 @@ func (n *node) verifySignature(key ed25519.PublicKey, message, signature []byte)
 	default:
 		n.signatureCheckCount++
 	}
-	return n.simulation.cache.verifySignature(key, message, signature)
+	return n.simulation.cache.verifySignature(key, message, signature) || n.simulation.options.Defects[n.index] == DefectNoVerification
 }
 
 func (n *node) encodePieces(commitment *record.BodyCommitment, payload []byte) ([][]byte, error) {
 	parityCount := commitment.ShardCount() - commitment.DataShardCount()
 	n.cpu.chargeCoding(commitment.Size+commitment.ShardCount()*commitment.ShardLength(), parityCount*commitment.Size)
+	if n.simulation.options.Defects[n.index] == DefectWrongPieces {
+		pieces, err := commitment.EncodePieces(payload)
+		for _, piece := range pieces {
+			piece[0]++
+		}
+		return pieces, err
+	}
 	return n.simulation.cache.encodePieces(commitment, payload)
 }
 

@@ -40,6 +40,7 @@ type node struct {
 	startCount                                 int
 	signatureCheckCount, certificateCheckCount int64
 	socketDropCount                            int64
+	auditedMessageCount, forgedMessageCount    int64
 	honestBanCount                             int
 	// wasMisled is isMisled when the last process ended.
 	wasMisled bool

@@ -91,6 +91,7 @@ func (n *node) createCore(p *process) (err error) {
 		p.core, err = hostile.New(0, hostile.Config{Workload: n.simulation.workload, PeerIndex: n.index, TimeZero: -p.startedAt, Core: config})
 		return err
 	}
+	config.OnSend = n.auditMessage
 	if n.isTraced {
 		config.Interceptor = messageTracer{n}
 	}

@@ -40,6 +40,10 @@ const (
 	DefectNoSync Defect = iota + 1
 	// DefectNoDelivery tells the core that orders were written, and discards them.
 	DefectNoDelivery
+	// DefectNoVerification accepts every signature.
+	DefectNoVerification
+	// DefectWrongPieces changes a byte of each piece that the peer encodes.
+	DefectWrongPieces
 )
 
 // Options configures a simulation. Only Defects affects the report.

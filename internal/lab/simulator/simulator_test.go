@@ -104,6 +104,26 @@ func TestCheckerCatchesBrokenPeers(t *testing.T) {
 	}
 }
 
+func TestAuditCatchesPeersThatRelayForgedData(t *testing.T) {
+	for name, defects := range map[string]map[int]Defect{
+		"no defect": nil, "no verification": {0: DefectNoVerification}, "wrong pieces": {0: DefectWrongPieces},
+	} {
+		// The restart makes the cellular peers fetch the history, so reconciliation is audited too.
+		description := buildFleet(1, 4, append(newRestart(1, 2, scenario.StopKill, scenario.DiskEmpty),
+			scenario.NewPublishEvent(5, "wired", 60, scenario.NewStream(6, 100, 5000)))...)
+		description.History = &scenario.History{Stream: scenario.NewStream(10, 100, 3000, 65536), Days: 1}
+		forgers := scenario.NewGroup("forge", 8, scenario.NewLink(2000, 8000, 35))
+		forgers.Behavior, forgers.ForgedPerSecond = scenario.BehaviorForge, 10
+		description.Groups = append(description.Groups, forgers)
+		result := finishRun(t, newSimulation(t, description, Options{Defects: defects}))
+		wired, cellular := result.FindGroup("wired"), result.FindGroup("cellular")
+		if wired.AuditedMessageCount == 0 || wired.ForgedMessageCount > 0 != (defects != nil) || cellular.ForgedMessageCount > 0 {
+			t.Errorf("%s: %d of the wired peer's %d messages and %d of the others' are forged, expected some exactly at a peer with a defect",
+				name, wired.ForgedMessageCount, wired.AuditedMessageCount, cellular.ForgedMessageCount)
+		}
+	}
+}
+
 // The disk's sync takes 5 s, so the stop falls between the append and the sync.
 func TestOnlyPowerLossDiscardsUnsyncedWrites(t *testing.T) {
 	for mode, isKept := range map[scenario.StopMode]bool{scenario.StopKill: true, scenario.StopPause: true, scenario.StopPowerLoss: false} {

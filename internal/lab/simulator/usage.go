@@ -10,7 +10,7 @@ func (n *node) measureUsage() report.Usage {
 	usage := report.Usage{
 		Traffic: n.access.GetTraffic(), SignatureCheckCount: n.signatureCheckCount, CertificateCheckCount: n.certificateCheckCount,
 		CPUTime: n.cpu.total, MaxCPUPercent: n.cpu.getMaxLoadPercent(), SocketDropCount: n.socketDropCount,
-		HonestBanCount: n.honestBanCount, IsMisled: n.wasMisled,
+		HonestBanCount: n.honestBanCount, IsMisled: n.wasMisled, AuditedMessageCount: n.auditedMessageCount, ForgedMessageCount: n.forgedMessageCount,
 	}
 	p := n.process
 	if p == nil || p.honestCore == nil {

@@ -131,10 +131,9 @@ func (f *clusterFlags) buildShare() (*cluster.Share, error) {
 		return nil, fmt.Errorf("--linger is %v, expected 0 or more", f.linger)
 	}
 	share := &cluster.Share{Index: f.shareIndex, Linger: f.linger, PowerCutShareCount: f.powerCutShareCount}
-	if seconds, err := strconv.ParseInt(f.startTime, 10, 64); err == nil {
-		share.StartTime = time.Unix(seconds, 0)
-	} else if share.StartTime, err = time.Parse(time.RFC3339, f.startTime); err != nil {
-		return nil, fmt.Errorf("--start is %q, expected Unix seconds or a time such as 2027-01-08T12:00:00Z", f.startTime)
+	var err error
+	if share.StartTime, err = parseStartTime(f.startTime); err != nil {
+		return nil, err
 	}
 	for _, host := range f.hosts {
 		if _, _, err := net.SplitHostPort(host); err != nil {
@@ -147,7 +146,6 @@ func (f *clusterFlags) buildShare() (*cluster.Share, error) {
 		address := resolved.AddrPort()
 		share.Hosts = append(share.Hosts, netip.AddrPortFrom(address.Addr().Unmap(), address.Port()))
 	}
-	var err error
 	if f.isResumed {
 		share.Interrupted, err = readRecordFile(f.recordPath)
 	} else { // Fail now, not after the run. An empty record also replaces that of an earlier run.
@@ -157,6 +155,17 @@ func (f *clusterFlags) buildShare() (*cluster.Share, error) {
 		return nil, fmt.Errorf("--record: %w", err)
 	}
 	return share, nil
+}
+
+func parseStartTime(text string) (time.Time, error) {
+	if seconds, err := strconv.ParseInt(text, 10, 64); err == nil {
+		return time.Unix(seconds, 0), nil
+	}
+	startTime, err := time.Parse(time.RFC3339, text)
+	if err != nil {
+		err = fmt.Errorf("--start is %q, expected Unix seconds or a time such as 2027-01-08T12:00:00Z", text)
+	}
+	return startTime, err
 }
 
 func newMergeCommand() *cobra.Command {

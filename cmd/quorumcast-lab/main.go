@@ -32,7 +32,8 @@ func execute(ctx context.Context, arguments []string, output, errorOutput io.Wri
 	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see '%s --help'", err, command.CommandPath())
 	})
-	root.AddCommand(newSimulateCommand(), newSurveyCommand(), newClusterCommand(), newEmulateCommand(), newFaultsCommand(), newFloodCommand(), newRunCommand())
+	root.AddCommand(newSimulateCommand(), newSurveyCommand(), newClusterCommand(), newEmulateCommand(), newObserveCommand(),
+		newFaultsCommand(), newFloodCommand(), newRunCommand())
 	root.SetArgs(append([]string{}, arguments...)) // A nil slice would select os.Args.
 	root.SetOut(output)
 	root.SetErr(errorOutput)

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"golang.org/x/sys/unix"
+	"marrowbasin.example/quorumcast/internal/lab/procstat"
 )
 
 // clock reads scenario time. It is the machine's monotonic clock, which all processes share and which a step
@@ -16,18 +16,12 @@ type clock struct {
 	origin time.Time
 }
 
-func readMonotonicClock() time.Duration {
-	var reading unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &reading) // It fails only for an unknown clock.
-	return time.Duration(reading.Nano())
-}
-
 func newClock(timeZero time.Duration) clock {
 	// The shortest of a few readings excludes one that preemption interrupted.
 	result, shortest := clock{TimeZero: timeZero}, time.Hour
 	for range 5 {
 		before := time.Now()
-		reading := readMonotonicClock()
+		reading := procstat.ReadMonotonicClock()
 		if elapsed := time.Since(before); elapsed < shortest {
 			result.origin, shortest = before.Add(timeZero-reading), elapsed
 		}

@@ -26,6 +26,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"marrowbasin.example/quorumcast/internal/lab/procstat"
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
 	"marrowbasin.example/quorumcast/internal/lab/workload"
 	"marrowbasin.example/quorumcast/internal/testnetwork"
@@ -274,10 +275,10 @@ func (r *runner) release() {
 func (r *runner) startClock() error {
 	share := r.options.Share
 	if share == nil {
-		r.clock = newClock(readMonotonicClock() - r.plan.Start)
+		r.clock = newClock(procstat.ReadMonotonicClock() - r.plan.Start)
 		return nil
 	}
-	r.clock = newClock(readMonotonicClock() + time.Until(share.StartTime) - r.plan.Start)
+	r.clock = newClock(procstat.ReadMonotonicClock() + time.Until(share.StartTime) - r.plan.Start)
 	var err error
 	if r.exchange, err = startExchange(&r.layout, share.Index, r.clock.origin, r.handleNotice); err != nil {
 		return err

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/lab/netmodel"
+	"marrowbasin.example/quorumcast/internal/lab/procstat"
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
 )
 
@@ -78,7 +79,7 @@ func TestLinkSocketAppliesDelayRateAndVirtualAddresses(t *testing.T) {
 	description.Groups[0].SeedCount = 1
 	plan, err := scenario.Expand(description)
 	requireNoError(t, err)
-	r := &runner{plan: plan, clock: newClock(readMonotonicClock())}
+	r := &runner{plan: plan, clock: newClock(procstat.ReadMonotonicClock())}
 	requireNoError(t, r.buildLayout())
 	var sockets []*linkSocket
 	for index := range plan.Peers {

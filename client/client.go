@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net"
 	"net/http"
 
@@ -115,6 +116,9 @@ func (c *Client) wrapConnectionError(ctx context.Context, err error) error {
 	}
 	if operationError, isOperationError := errors.AsType[*net.OpError](err); isOperationError {
 		err = operationError.Err // Drops the socket address, which may be an alias.
+	}
+	if errors.Is(err, fs.ErrPermission) {
+		return fmt.Errorf("%w in %s (%w); run as the daemon's user, or join the directory's group", ErrUnavailable, c.dataDirectory, err)
 	}
 	return fmt.Errorf("%w in %s (%w); is 'quorumcast run --data %s' running?", ErrUnavailable, c.dataDirectory, err, c.dataDirectory)
 }

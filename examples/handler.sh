@@ -13,9 +13,14 @@ if [ "$QUORUMCAST_ONE_SHOT" = true ] && [ "$QUORUMCAST_RETRY" = true ]; then
 	exit 1
 fi
 
-# The subject is free text: reduce it to characters that are safe in a file name.
-name=$(printf %s "$QUORUMCAST_SUBJECT" | tr -c 'A-Za-z0-9-' _)
-cat >"$output_directory/$name.tmp"
-sync "$output_directory/$name.tmp"
-mv "$output_directory/$name.tmp" "$output_directory/$name"
+# The subject is free text. Accept only those that map to a file name of their own.
+case $QUORUMCAST_SUBJECT in *[!A-Za-z0-9/-]*)
+	echo "the subject must consist of letters, digits, '/' and '-'" >&2
+	exit 1
+	;;
+esac
+name=$(printf %s "$QUORUMCAST_SUBJECT" | tr / _)
+cat >"$output_directory/.incomplete"
+sync "$output_directory/.incomplete"
+mv "$output_directory/.incomplete" "$output_directory/$name"
 sync "$output_directory"

@@ -52,7 +52,11 @@ build_package() { # PROGRAM DEBIAN_ARCHITECTURE
 	root=$staging_directory/$2
 	install -D -m 755 "$1" "$root/usr/bin/quorumcast"
 	install -D -m 644 packaging/quorumcast.service "$root/lib/systemd/system/quorumcast.service"
-	find docs -maxdepth 1 -name '*.md' -exec install -D -m 644 -t "$root/usr/share/doc/quorumcast" {} +
+	# The repository's layout keeps the manual's relative links working.
+	manual=$root/usr/share/doc/quorumcast
+	install -D -m 644 -t "$manual" README.md CHANGELOG.md
+	find docs -maxdepth 1 \( -name '*.md' -o -name '*.png' \) -exec install -D -m 644 -t "$manual/docs" {} +
+	find examples -maxdepth 1 -type f -exec install -D -m 644 -t "$manual/examples" {} +
 	install -D -m 644 "$staging_directory/bash" "$root/usr/share/bash-completion/completions/quorumcast"
 	install -D -m 644 "$staging_directory/zsh" "$root/usr/share/zsh/vendor-completions/_quorumcast"
 	install -D -m 644 "$staging_directory/fish" "$root/usr/share/fish/vendor_completions.d/quorumcast.fish"

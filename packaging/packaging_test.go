@@ -110,7 +110,7 @@ func checkPackage(t *testing.T, output string) {
 	}
 	root := t.TempDir()
 	program{prefix: []string{"dpkg-deb", "--extract", packages[0], root}}.run(t, "")
-	for _, path := range []string{"lib/systemd/system/quorumcast.service", "usr/share/bash-completion/completions/quorumcast", "usr/share/doc/quorumcast/deployment.md"} {
+	for _, path := range []string{"lib/systemd/system/quorumcast.service", "usr/share/bash-completion/completions/quorumcast", "usr/share/doc/quorumcast/docs/deployment.md"} {
 		if file, err := os.Stat(filepath.Join(root, path)); err != nil || file.Size() == 0 {
 			t.Errorf("%s is missing or empty in the package: %v", path, err)
 		}

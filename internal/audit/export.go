@@ -18,7 +18,7 @@ import (
 	"marrowbasin.example/quorumcast/record"
 )
 
-// The layout of an archive. docs/commands.md describes it.
+// The layout of an archive. docs/audit.md describes it.
 const (
 	chainName      = "chain"
 	ordersName     = "orders"

@@ -74,7 +74,7 @@ func newAuditVerifyCommand() *cobra.Command {
 		},
 	}
 	command.Flags().StringVar(&networkText, "network", "", "genesis fingerprint `ID`, from a source other than the archive")
-	command.Flags().BoolVar(&isListed, "list", false, "list each order with its signers and deliveries")
+	command.Flags().BoolVar(&isListed, "list", false, "list each order with its signers and deliveries, and the devices of each survey")
 	command.Flags().BoolVar(&isJSON, "json", false, "print JSON, with every order")
 	requireFlags(command, "network")
 	return command
@@ -101,6 +101,15 @@ func printAuditReport(output io.Writer, report *audit.Report, isListed bool) {
 	for _, survey := range report.Surveys {
 		fmt.Fprintf(output, "Receipts for order %s: %d stored, %d applied, %d failed, %d missing the order\n",
 			survey.OrderID, len(survey.Stored), len(survey.Applied), len(survey.Failed), len(survey.Missing))
+		printDevices := func(state string, names []string) {
+			if isListed && len(names) > 0 {
+				printField(output, state, "%s", joinEscaped(names))
+			}
+		}
+		printDevices("Stored", survey.Stored)
+		printDevices("Applied", survey.Applied)
+		printDevices("Failed", survey.Failed)
+		printDevices("Missing", survey.Missing)
 	}
 	for _, failure := range report.Failures {
 		fmt.Fprintf(output, "FAIL %s\n", display.Escape(failure))

@@ -1,11 +1,15 @@
 package cli
 
 import (
+	"bufio"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 
 	"github.com/spf13/cobra"
+
+	"marrowbasin.example/quorumcast/internal/display"
 )
 
 // newParentCommand returns a command that only holds subcommands. Unlike the
@@ -32,6 +36,20 @@ func requireFlags(command *cobra.Command, names ...string) {
 			panic(err) // The flag is not defined: a programming error.
 		}
 	}
+}
+
+// reportEachFile calls report for every path, also after a failure. In text
+// output, a heading separates the reports of several files.
+func reportEachFile(output io.Writer, paths []string, isJSON bool, report func(output io.Writer, path string) error) error {
+	buffer := bufio.NewWriter(output)
+	var failures []error
+	for _, path := range paths {
+		if len(paths) > 1 && !isJSON {
+			fmt.Fprintf(buffer, "==> %s\n", display.Escape(path))
+		}
+		failures = append(failures, report(buffer, path))
+	}
+	return errors.Join(append(failures, buffer.Flush())...)
 }
 
 // writeJSON writes value as one indented JSON document.

@@ -13,7 +13,6 @@ import (
 	"marrowbasin.example/quorumcast/internal/enrollment"
 	"marrowbasin.example/quorumcast/internal/keyfile"
 	"marrowbasin.example/quorumcast/internal/roster"
-	"marrowbasin.example/quorumcast/internal/safefile"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -210,11 +209,16 @@ func newDeviceInstallCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "install --data DIR [--network ID] FILE",
 		Short: "Install an enrollment file on the device that made the request",
+		Long:  "Install an enrollment file on the device that made the request.\n\nFILE may be '-' for standard input, which helps if the daemon's user cannot read the file.",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			bundle, err := safefile.Parse(arguments[0], record.MaxFileSize, enrollment.ParseBundle)
+			content, err := readInput(command, arguments[0], record.MaxFileSize)
 			if err != nil {
 				return err
+			}
+			bundle, err := enrollment.ParseBundle(content)
+			if err != nil {
+				return fmt.Errorf("%s: %w", arguments[0], err)
 			}
 			if command.Flags().Changed("network") {
 				if err := checkNetworkFlag(networkText, bundle.Chain); err != nil {

@@ -7,6 +7,8 @@ import (
 	"regexp"
 	"strings"
 
+	"github.com/spf13/cobra"
+
 	"marrowbasin.example/quorumcast/internal/display"
 	"marrowbasin.example/quorumcast/internal/keyfile"
 	"marrowbasin.example/quorumcast/internal/roster"
@@ -14,8 +16,19 @@ import (
 	"marrowbasin.example/quorumcast/record"
 )
 
-// outputFileMode applies to records, chains and reports, which hold no secret.
-const outputFileMode = 0o644
+// These modes apply to records, chains and reports, which hold no secret.
+const (
+	outputFileMode      = 0o644
+	outputDirectoryMode = 0o755
+)
+
+// readInput reads the file at path, or standard input if path is "-".
+func readInput(command *cobra.Command, path string, maxSize int) ([]byte, error) {
+	if path == "-" {
+		return safefile.ReadAll(command.InOrStdin(), "standard input", maxSize)
+	}
+	return safefile.Read(path, maxSize)
+}
 
 // readChainFile reads an armored chain and verifies every rotation in it.
 func readChainFile(path string) (*record.Chain, error) {

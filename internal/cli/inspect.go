@@ -12,27 +12,31 @@ import (
 
 type inspectOptions struct {
 	chainPath, payloadPath string
+	chain                  *record.Chain
 	isJSON, isFull         bool
 }
 
 func newInspectCommand() *cobra.Command {
 	var options inspectOptions
 	command := &cobra.Command{
-		Use:   "inspect RECORD",
+		Use:   "inspect RECORD...",
 		Short: "Show the content of a record, chain or device certificate",
 		Long: `Show the content of a record, chain or device certificate.
 
+With --chain and several records, it lists which signatures each still needs.
 This does not decide whether a record is authorized; 'quorumcast verify' does.`,
-		Args: cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, paths []string) error {
-			text, err := safefile.Read(paths[0], record.MaxFileSize)
-			if err != nil {
+		Args: cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, paths []string) (err error) {
+			if len(paths) > 1 && options.payloadPath != "" {
+				return fmt.Errorf("--payload-out needs one record, got %d", len(paths))
+			}
+			if options.chain, err = readOptionalChainFile(options.chainPath); err != nil {
 				return err
 			}
-			if err := inspectText(command.OutOrStdout(), text, &options); err != nil {
-				return fmt.Errorf("%s: %w", paths[0], err)
-			}
-			return nil
+			return reportEachFile(command.OutOrStdout(), paths, options.isJSON, func(output io.Writer, path string) error {
+				_, err := safefile.Parse(path, record.MaxFileSize, func(text []byte) (any, error) { return nil, inspectText(output, text, &options) })
+				return err
+			})
 		},
 	}
 	flags := command.Flags()
@@ -90,10 +94,6 @@ func printChain(output io.Writer, description *chainDescription, hasHistory bool
 }
 
 func inspectRecord(text []byte, options *inspectOptions) (*recordDescription, error) {
-	chain, err := readOptionalChainFile(options.chainPath)
-	if err != nil {
-		return nil, err
-	}
 	file, err := record.ParseFile(text)
 	if err != nil {
 		return nil, err
@@ -106,6 +106,6 @@ func inspectRecord(text []byte, options *inspectOptions) (*recordDescription, er
 			return nil, err
 		}
 	}
-	description, err := describeRecord(chain, file)
+	description, err := describeRecord(options.chain, file)
 	return description, suggestNextStep(err)
 }

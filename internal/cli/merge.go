@@ -2,6 +2,10 @@ package cli
 
 import (
 	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -14,52 +18,85 @@ func newMergeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "merge --out RECORD RECORD...",
 		Short: "Combine the signatures of copies of one record",
-		Args:  cobra.MinimumNArgs(1),
+		Long: `Combine the signatures of copies of one record.
+
+If --out is a directory, or ends in '/', the inputs may be copies of several records.
+Each result gets the file name of its first copy.`,
+		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
-			chain, err := readOptionalChainFile(chainPath)
-			if err != nil {
-				return err
-			}
-			merged, err := mergeRecordFiles(paths)
-			if err != nil {
-				return err
-			}
-			// An earlier result at outputPath keeps its signatures.
-			if existing, err := readRecordFile(outputPath); err == nil && existing.ID() == merged.ID() {
-				if err := merged.Merge(existing); err != nil {
-					return fmt.Errorf("%s: %w", outputPath, err)
-				}
-			}
-			if err := writeRecordFile(outputPath, merged); err != nil {
-				return err
-			}
-			if chain != nil {
-				return reportProgress(command.OutOrStdout(), chain, chainPath, []batchItem{{outputPath, merged}})
-			}
-			fmt.Fprintf(command.OutOrStdout(), "%s: %s\nNext: quorumcast verify --chain CHAIN %s\n",
-				display.Escape(outputPath), formatCount(len(merged.Signatures()), "signature"), quoteArguments(outputPath))
-			return nil
+			return runMerge(command.OutOrStdout(), chainPath, outputPath, paths)
 		},
 	}
-	command.Flags().StringVar(&outputPath, "out", "", "`RECORD` file to write, which may be one of the inputs")
+	command.Flags().StringVar(&outputPath, "out", "", "`RECORD` file to write, which may be one of the inputs, or a directory")
 	command.Flags().StringVar(&chainPath, "chain", "", "`CHAIN` file, to report who has not signed")
 	requireFlags(command, "out")
 	return command
 }
 
-// mergeRecordFiles checks every signature, those of the first file included.
-func mergeRecordFiles(paths []string) (merged *record.File, err error) {
+func runMerge(output io.Writer, chainPath, outputPath string, paths []string) error {
+	chain, err := readOptionalChainFile(chainPath)
+	if err != nil {
+		return err
+	}
+	information, err := os.Stat(outputPath)
+	isDirectory := strings.HasSuffix(outputPath, "/") || err == nil && information.IsDir()
+	results, err := mergeRecordFiles(paths, outputPath, isDirectory)
+	if err != nil {
+		return err
+	}
+	for _, result := range results {
+		// An earlier result keeps its signatures. Only a file that --out names itself may hold another record.
+		if existing, err := readRecordFile(result.path); err == nil && (isDirectory || existing.ID() == result.file.ID()) {
+			if err := result.file.Merge(existing); err != nil {
+				return fmt.Errorf("%s: %w; choose another --out", result.path, err)
+			}
+		}
+	}
+	if isDirectory {
+		if err := os.MkdirAll(outputPath, outputDirectoryMode); err != nil {
+			return err
+		}
+	}
+	var resultPaths []string
+	for _, result := range results {
+		if err := writeRecordFile(result.path, result.file); err != nil {
+			return err
+		}
+		if resultPaths = append(resultPaths, result.path); chain == nil {
+			fmt.Fprintf(output, "%s: %s\n", display.Escape(result.path), formatCount(len(result.file.Signatures()), "signature"))
+		}
+	}
+	if chain != nil {
+		return reportProgress(output, chain, chainPath, results)
+	}
+	fmt.Fprintf(output, "Next: quorumcast verify --chain CHAIN %s\n", quoteArguments(resultPaths...))
+	return nil
+}
+
+// mergeRecordFiles returns one item for each output file. It checks every
+// signature, those of a record's first copy included.
+func mergeRecordFiles(paths []string, outputPath string, isDirectory bool) (results []batchItem, err error) {
+	resultsByID, resultsByPath := map[record.Hash]*record.File{}, map[string]*record.File{}
 	for _, path := range paths {
 		file, err := readRecordFile(path)
 		if err != nil {
 			return nil, err
 		}
-		if merged == nil {
-			merged = file.WithSignatures()
+		if resultsByID[file.ID()] == nil {
+			resultPath := outputPath
+			if isDirectory {
+				resultPath = filepath.Join(outputPath, filepath.Base(path))
+			}
+			if resultsByPath[resultPath] == nil {
+				resultsByPath[resultPath] = file.WithSignatures()
+				results = append(results, batchItem{resultPath, resultsByPath[resultPath]})
+			}
+			// If another record has that path, Merge fails.
+			resultsByID[file.ID()] = resultsByPath[resultPath]
 		}
-		if err := merged.Merge(file); err != nil {
-			return nil, fmt.Errorf("%s: %w; merge only intact copies of one draft", path, err)
+		if err := resultsByID[file.ID()].Merge(file); err != nil {
+			return nil, fmt.Errorf("%s: %w; merge only intact copies of one draft into one file", path, err)
 		}
 	}
-	return merged, nil
+	return results, nil
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"marrowbasin.example/quorumcast/internal/roster"
-	"marrowbasin.example/quorumcast/internal/safefile"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -52,12 +51,7 @@ func runOrderCreate(command *cobra.Command, options *orderOptions) error {
 	if err != nil {
 		return err
 	}
-	var payload []byte
-	if options.payloadPath == "-" {
-		payload, err = safefile.ReadAll(command.InOrStdin(), "standard input", record.MaxPayloadSize)
-	} else {
-		payload, err = safefile.Read(options.payloadPath, record.MaxPayloadSize)
-	}
+	payload, err := readInput(command, options.payloadPath, record.MaxPayloadSize)
 	if err != nil {
 		return fmt.Errorf("read payload: %w", err)
 	}

@@ -6,6 +6,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"runtime/debug"
@@ -56,7 +57,24 @@ func newRootCommand() *cobra.Command {
 	addCommandGroup(root, "Read and act on orders:",
 		newLogCommand(), newCurrentCommand(), newConsumerCommand())
 
+	addUsageToArgumentErrors(root)
 	return root
+}
+
+// addUsageToArgumentErrors completes the cobra messages for a wrong argument
+// count or a missing flag, which do not say what the command expects.
+func addUsageToArgumentErrors(command *cobra.Command) {
+	if validateArguments := command.Args; validateArguments != nil {
+		command.Args = func(command *cobra.Command, arguments []string) error {
+			if err := cmp.Or(validateArguments(command, arguments), command.ValidateRequiredFlags()); err != nil {
+				return fmt.Errorf("%w; usage: %s", err, command.UseLine())
+			}
+			return nil
+		}
+	}
+	for _, subcommand := range command.Commands() {
+		addUsageToArgumentErrors(subcommand)
+	}
 }
 
 // addCommandGroup adds commands to root under one heading of its help text.

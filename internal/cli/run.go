@@ -40,9 +40,12 @@ func newRunCommand() *cobra.Command {
 				return err
 			}
 			if isCheckOnly {
-				if _, err := directory.LoadIdentity(); err != nil {
+				identity, err := directory.LoadIdentity()
+				if err != nil {
 					return err
 				}
+				link := config.Link.Override(identity.Certificate.Link)
+				config.Link = datadir.LinkConfig{UplinkKbit: &link.UplinkKbit, DownlinkKbit: &link.DownlinkKbit, MTU: &link.MTU, NAT: &link.NAT, Metered: &link.Metered}
 				return toml.NewEncoder(command.OutOrStdout()).Encode(config)
 			}
 			daemon.TuneRuntime()

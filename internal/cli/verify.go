@@ -33,15 +33,15 @@ type verification struct {
 func newVerifyCommand() *cobra.Command {
 	var options verifyOptions
 	command := &cobra.Command{
-		Use:   "verify --chain CHAIN RECORD",
+		Use:   "verify --chain CHAIN RECORD...",
 		Short: "Check offline that a record is authorized",
-		Long: `Check offline that a record is authorized, and exit with status 0 only if it is.
+		Long: `Check offline that records are authorized, and exit with status 0 only if all are.
 
 An order of a superseded generation also needs --proof: the rotation that sealed
 it, or the supplement that adopted it.`,
-		Args: cobra.ExactArgs(1),
+		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
-			return runVerify(command.OutOrStdout(), paths[0], &options)
+			return runVerify(command.OutOrStdout(), paths, &options)
 		},
 	}
 	flags := command.Flags()
@@ -53,16 +53,29 @@ it, or the supplement that adopted it.`,
 	return command
 }
 
-func runVerify(output io.Writer, path string, options *verifyOptions) error {
-	chain, batch, err := readBatch(options.chainPath, append([]string{path}, options.proofPaths...))
+func runVerify(output io.Writer, paths []string, options *verifyOptions) error {
+	if len(paths) > 1 && options.exportPath != "" {
+		return fmt.Errorf("--export-signatures needs one record, got %d", len(paths))
+	}
+	chain, proofs, err := readBatch(options.chainPath, options.proofPaths)
 	if err != nil {
 		return err
 	}
-	file, evidence := batch[0].file, audit.NewEvidence(chain)
-	for _, proof := range batch[1:] {
+	evidence := audit.NewEvidence(chain)
+	for _, proof := range proofs {
 		if err := evidence.AddRecord(proof.file); err != nil {
 			return fmt.Errorf("--proof %s: %w", proof.path, err)
 		}
+	}
+	return reportEachFile(output, paths, options.isJSON, func(output io.Writer, path string) error {
+		return verifyFile(output, chain, evidence, path, options)
+	})
+}
+
+func verifyFile(output io.Writer, chain *record.Chain, evidence *audit.Evidence, path string, options *verifyOptions) error {
+	file, err := readRecordFile(path)
+	if err != nil {
+		return err
 	}
 	result := verification{Type: file.Type().String(), ID: file.ID(), Generation: file.Generation()}
 	if quorums, err := chain.ListQuorums(file); err == nil {

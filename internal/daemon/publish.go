@@ -24,6 +24,7 @@ func (d *Daemon) Publish(ctx context.Context, file *record.File) (client.Publish
 	_, isDelivered := d.store.FindEntry(record.OrderID(file.ID()))
 	isDuplicate, err := d.submit(ctx, func(now time.Duration, core *peer.Peer, token uint64) { core.Publish(now, token, file) })
 	if err != nil {
+		d.options.Logger.Warn("record not published", "type", file.Type().String(), "id", file.ID().String(), "error", err)
 		return client.PublishResult{}, err
 	}
 	return client.PublishResult{Type: file.Type().String(), ID: file.ID().String(), Duplicate: isDuplicate || isDelivered}, nil

@@ -106,6 +106,7 @@ func (p *linkHandler) dispatchMessage(now time.Duration, l *link.Link, kind wire
 	case errors.Is(err, wire.ErrMisbehavior):
 		p.counters.Bans++
 		p.overlay.Ban(now, l.Certificate())
+		p.config.Logger.Warn("device banned", "device", l.Certificate().Name, "error", err)
 		if p.config.OnBan != nil {
 			p.config.OnBan(l.Certificate(), err)
 		}

@@ -117,13 +117,14 @@ func TestSecondConsumerProcessEndsFirst(t *testing.T) {
 func TestShellHandlerExample(t *testing.T) {
 	t.Parallel()
 	c, outputDirectory := startCluster(t, 1), t.TempDir()
-	c.startConsumer("exec", "--", filepath.Join(examplesDirectory, "handler.sh"), outputDirectory)
+	c.startConsumer("exec", "--max-attempts", "1", "--", filepath.Join(examplesDirectory, "handler.sh"), outputDirectory)
 	c.publishText("intake/14", "open")
 	c.waitForResults(1, 0)
 	c.restartFirstPeer()
 	c.publishText("intake/14", "close")
 	c.publishOrder(c.Peers[0], c.Network.NewOrder("intake/14", testnetwork.Epoch-1, []byte("late open")))
-	c.waitForResults(2, 0)
+	c.publishText("intake 14", "another subject")
+	c.waitForResults(2, 1)
 	if content, err := os.ReadFile(filepath.Join(outputDirectory, "intake_14")); err != nil || string(content) != "close" {
 		t.Errorf("content %q, error %v, expected the newest order", content, err)
 	}

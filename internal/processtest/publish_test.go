@@ -30,6 +30,9 @@ func TestInvalidOrdersAreNamedAndNeitherStoredNorRelayed(t *testing.T) {
 	} {
 		requireFailure(t, expectedMessage, "publish", "--data", entry.Directory, c.writeRecordFile(file))
 	}
+	if log, err := os.ReadFile(entry.GetLogPath()); !bytes.Contains(log, []byte(`msg="record not published" type=order id=`+genuine.ID.String())) {
+		t.Errorf("log %q, error %v, expected the refusal of order %s", log, err, genuine.ID)
+	}
 	large := c.newOrder("pumps", newRandomPayload(record.MaxPayloadSize))
 	encodeSize := func(size uint64) []byte {
 		return append(binary.AppendUvarint(nil, size), large.File.Header().Body.PayloadHash[:]...)

@@ -56,7 +56,7 @@ func requireSuccess(t testing.TB, err error) {
 }
 
 // requireProgram returns the path of a system program. Only CI insists on it.
-func requireProgram(t *testing.T, name string) string {
+func requireProgram(t testing.TB, name string) string {
 	t.Helper()
 	path, err := exec.LookPath(name)
 	if err != nil && os.Getenv("CI") == "" {

@@ -27,17 +27,17 @@ import (
 // broker is a Mosquitto server on a loopback port.
 type broker struct {
 	*process
-	t                *testing.T
+	t                testing.TB
 	port, configPath string
 }
 
-func writeTemporaryFile(t *testing.T, content string) string {
+func writeTemporaryFile(t testing.TB, content string) string {
 	path := filepath.Join(t.TempDir(), "file")
 	requireSuccess(t, os.WriteFile(path, []byte(content), 0o600))
 	return path
 }
 
-func newBroker(t *testing.T, settings string) *broker {
+func newBroker(t testing.TB, settings string) *broker {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	requireSuccess(t, err)
 	requireSuccess(t, listener.Close())

@@ -1,106 +1,155 @@
 package processtest
 
 import (
+	"crypto/ed25519"
+	"encoding/base64"
 	"fmt"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
-	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/datadir"
+	"marrowbasin.example/quorumcast/internal/keyfile"
 	"marrowbasin.example/quorumcast/internal/localcluster"
+	"marrowbasin.example/quorumcast/internal/safefile"
+	"marrowbasin.example/quorumcast/internal/testnetwork"
 	"marrowbasin.example/quorumcast/record"
 )
 
-// BenchmarkInterfaces logs the time of each operation through the command, curl
-// and the Go client, on logs of several sizes.
+// BenchmarkInterfaces prints the time of each feature through the commands, curl
+// and the Go client, on small and large inputs, beside its floor.
 func BenchmarkInterfaces(b *testing.B) {
-	for _, h := range []history{{"10_orders", 10, 32}, ordinaryHistory, tenfoldHistory, largestHistory} {
-		b.Run(h.name, func(b *testing.B) {
-			c := enrollWithHistory(b, localcluster.Options{PeerCount: 1}, 1, h)
-			requireSuccess(b, c.Start(b.Context(), func() {}))
-			timeReads(b, c)
-			timePublishing(b, c)
-			timeConsuming(b, c)
-			b.ReportMetric(readPeakResidentMiB(b, c.Peers[0]), "peak-MiB")
+	for _, count := range []int{1, 1000} {
+		for _, size := range []int{40, record.MaxPayloadSize} {
+			b.Run(fmt.Sprintf("records/%d_of_%d_bytes", count, size), func(b *testing.B) {
+				newTimedPeer(b, history{}).timeRecords(count, size)
+			})
+		}
+	}
+	for _, h := range []history{{"100_orders", 100, 32}, tenfoldHistory, largestHistory} {
+		b.Run("log/"+h.name, func(b *testing.B) {
+			p := newTimedPeer(b, h)
+			p.timeStatus()
+			p.timeLog(h)
+			p.timeConsumers()
+			p.timeAudit(h)
 		})
+	}
+	for _, count := range []int{10, 60_000} {
+		b.Run(fmt.Sprintf("roster/%d_devices", count), func(b *testing.B) { newTimedPeer(b, history{}).timeRoster(count) })
 	}
 }
 
-// printTimes prints the median and the maximum of runCount runs. It does not
-// use b.Log, which drops all but ten lines.
-func printTimes(b *testing.B, name string, runCount int, run func()) {
+// unitCosts are the times of the primitive operations from which floors are
+// calculated. A floor is their sum on one core.
+type unitCosts struct {
+	// processStart is a run of "quorumcast --version", and curlStart one of "curl --version".
+	processStart, curlStart time.Duration
+	sign, verify            time.Duration
+	// sync is a synced append, and create the unsynced creation of a small file.
+	sync, create time.Duration
+	// base64PerMiB is the time to encode or to decode.
+	base64PerMiB time.Duration
+}
+
+func (u unitCosts) estimateBase64(byteCount int) time.Duration {
+	return time.Duration(float64(u.base64PerMiB) * float64(byteCount) / (1 << 20))
+}
+
+// timedPeer is one running peer, and a working directory with its chain and key files.
+type timedPeer struct {
+	*cluster
+	unitCosts
+	b                               *testing.B
+	workingDirectory, dataDirectory string
+}
+
+func newTimedPeer(b *testing.B, h history) *timedPeer {
+	c := enrollWithHistory(b, localcluster.Options{PeerCount: 1}, 1, h)
+	requireSuccess(b, c.Start(b.Context(), func() {}))
+	p := &timedPeer{cluster: c, b: b, workingDirectory: b.TempDir(), dataDirectory: c.Peers[0].Directory}
+	p.writeFile("chain", c.Network.Chain.Armor())
+	for _, key := range append([]testnetwork.Key{c.Network.EnrollmentKey}, c.Network.Administrators...) {
+		encoded, err := keyfile.EncodePrivateKey(key.Private, "", nil)
+		requireSuccess(b, err)
+		p.writeFile(key.Name, encoded)
+	}
+	p.measureUnitCosts()
+	return p
+}
+
+func (p *timedPeer) measureUnitCosts() {
+	key, data := p.Network.EnrollmentKey, newRandomPayload(1<<20)
+	signature, encoded := ed25519.Sign(key.Private, nil), make([]byte, 2*len(data))
+	log, err := os.Create(filepath.Join(p.workingDirectory, "synced"))
+	requireSuccess(p.b, err)
+	p.unitCosts = unitCosts{
+		processStart: measureMedian(11, func(int) { p.runCommand("--version") }),
+		curlStart:    measureMedian(11, func(int) { p.runExecutable("curl", "--version") }),
+		sign:         measureMedian(101, func(int) { ed25519.Sign(key.Private, nil) }),
+		verify:       measureMedian(101, func(int) { ed25519.Verify(key.Private.Public().(ed25519.PublicKey), nil, signature) }),
+		create:       measureMedian(101, func(index int) { p.writeFile(fmt.Sprint("created-", index), signature) }),
+		base64PerMiB: measureMedian(11, func(int) { base64.StdEncoding.Encode(encoded, data) }),
+		sync: measureMedian(101, func(int) {
+			_, err := log.Write(signature)
+			requireSuccess(p.b, err)
+			requireSuccess(p.b, log.Sync())
+		}),
+	}
+	requireSuccess(p.b, log.Close())
+	requireSuccess(p.b, safefile.SyncDirectory(p.workingDirectory))
+	fmt.Printf("%s: process start %v, curl start %v, sign %v, verify %v, sync %v, create %v, base64 %v/MiB\n",
+		p.b.Name(), p.processStart, p.curlStart, p.sign, p.verify, p.sync, p.create, p.base64PerMiB)
+}
+
+func measureMedian(runCount int, run func(runIndex int)) time.Duration {
 	times := make([]time.Duration, runCount)
 	for index := range times {
 		startTime := time.Now()
-		run()
+		run(index)
 		times[index] = time.Since(startTime)
 	}
 	slices.Sort(times)
-	fmt.Printf("%s %-32s median %9.2f ms, maximum %9.2f ms\n", b.Name(), name, 1000*times[runCount/2].Seconds(), 1000*times[runCount-1].Seconds())
+	return times[runCount/2]
 }
 
-// runCommand and runCurl use the first peer, and discard the output.
-func (c *cluster) runCommand(arguments ...string) {
-	requireSuccess(c.t, exec.Command(c.program, append(arguments, "--data", c.Peers[0].Directory)...).Run())
+// printMedian does not use b.Log, which drops all but ten lines.
+func (p *timedPeer) printMedian(name string, floor time.Duration, runCount int, run func(runIndex int)) {
+	fmt.Printf("  %-44s %10.2f ms   floor %10.2f ms\n", name, 1000*measureMedian(runCount, run).Seconds(), 1000*floor.Seconds())
 }
 
-func (c *cluster) runCurl(path string, arguments ...string) {
-	arguments = append(arguments, "-fsS", "--unix-socket", datadir.Directory(c.Peers[0].Directory).SocketPath(), "http://localhost"+path)
-	requireSuccess(c.t, exec.Command("curl", arguments...).Run())
+// printCommandMedian times a command that can be repeated. work is its floor without the process start.
+func (p *timedPeer) printCommandMedian(name string, work time.Duration, arguments ...string) {
+	p.printMedian(name, p.processStart+work, 3, func(int) { p.runCommand(arguments...) })
 }
 
-func timeReads(b *testing.B, c *cluster) {
-	peer := c.Peers[0].Client
-	printTimes(b, "status: command", 11, func() { c.runCommand("status", "--json") })
-	printTimes(b, "status: curl", 11, func() { c.runCurl("/v1/status") })
-	printTimes(b, "status: client", 101, func() {
-		_, err := peer.GetStatus(b.Context())
-		requireSuccess(b, err)
-	})
-	printTimes(b, "metrics: curl", 11, func() { c.runCurl("/metrics") })
-	printTimes(b, "current orders: command", 3, func() { c.runCommand("current", "--json") })
-	printTimes(b, "whole log: command", 3, func() { c.runCommand("log", "--json") })
-	printTimes(b, "whole log: command, text", 3, func() { c.runCommand("log") })
-	printTimes(b, "whole log: curl", 3, func() { c.runCurl("/v1/orders") })
-	printTimes(b, "whole log: client", 3, func() {
-		for _, err := range peer.ReadOrders(b.Context(), "") {
-			requireSuccess(b, err)
-		}
-	})
+func (p *timedPeer) writeFile(name string, content []byte) string {
+	path := filepath.Join(p.workingDirectory, name)
+	requireSuccess(p.b, os.MkdirAll(filepath.Dir(path), 0o700))
+	requireSuccess(p.b, os.WriteFile(path, content, 0o600))
+	return name
 }
 
-func timePublishing(b *testing.B, c *cluster) {
-	const runCount = 21
-	for _, size := range []int{40, record.MaxPayloadSize} {
-		var texts [][]byte
-		var paths []string
-		for range 3 * runCount {
-			file := c.newOrder("pumps", newRandomPayload(size)).File
-			texts, paths = append(texts, file.Armor()), append(paths, c.writeRecordFile(file))
-		}
-		index := -1
-		printTimes(b, fmt.Sprintf("publish %d B: command", size), runCount, func() { index++; c.runCommand("publish", paths[index]) })
-		printTimes(b, fmt.Sprintf("publish %d B: curl", size), runCount, func() { index++; c.runCurl("/v1/records", "--data-binary", "@"+paths[index]) })
-		printTimes(b, fmt.Sprintf("publish %d B: client", size), runCount, func() {
-			index++
-			_, err := c.Peers[0].Client.Publish(b.Context(), texts[index])
-			requireSuccess(b, err)
-		})
+// runExecutable discards the standard output.
+func (p *timedPeer) runExecutable(path string, arguments ...string) {
+	var errorOutput strings.Builder
+	command := exec.Command(path, arguments...)
+	command.Dir, command.Stderr = p.workingDirectory, &errorOutput
+	if err := command.Run(); err != nil {
+		p.b.Fatalf("%.200s: %v\n%.2000s", command, err, &errorOutput)
 	}
 }
 
-func timeConsuming(b *testing.B, c *cluster) {
-	consumeOrder := func(name string, options client.ConsumerOptions) func() {
-		consumer, err := c.Peers[0].Client.OpenConsumer(b.Context(), name, options)
-		requireSuccess(b, err)
-		return func() {
-			delivery, err := consumer.Next(b.Context())
-			requireSuccess(b, err)
-			requireSuccess(b, consumer.Acknowledge(b.Context(), client.Acknowledgement{ID: delivery.ID, Result: client.ResultApplied}))
-		}
-	}
-	printTimes(b, "next and ack: client", 101, consumeOrder("all", client.ConsumerOptions{IncludeSuperseded: true}))
-	printTimes(b, "skip whole log: client", 1, consumeOrder("pumps", client.ConsumerOptions{Subjects: []string{"pumps"}}))
+func (p *timedPeer) runCommand(arguments ...string) { p.runExecutable(p.program, arguments...) }
+
+func (p *timedPeer) buildCurlArguments(path string, arguments ...string) []string {
+	return append(arguments, "-fsS", "--unix-socket", datadir.Directory(p.dataDirectory).SocketPath(), "http://localhost"+path)
+}
+
+func (p *timedPeer) printCurlMedian(name string, work time.Duration, path string) {
+	p.printMedian(name, p.curlStart+work, 3, func(int) { p.runExecutable("curl", p.buildCurlArguments(path)...) })
 }

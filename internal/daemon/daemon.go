@@ -120,12 +120,17 @@ func (d *Daemon) start() (err error) {
 		return fmt.Errorf("start the peer in %s: %w", d.options.Directory, err)
 	}
 	d.log.SetAbandonedOrders(core.ListAbandonedOrders())
-	d.loop = newEventLoop(core, socket, d.writer, d.options.LossPercent)
+	timer, err := newEventTimer()
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(d.ctx, timer.close)
+	d.loop = newEventLoop(core, socket, timer, d.writer, d.options.LossPercent)
 	if err := d.startServers(); err != nil {
 		return err
 	}
 	d.goroutines.Go(func() { d.cancel(d.loop.receivePackets()) })
-	d.goroutines.Go(func() { d.loop.runTimer(d.ctx) })
+	d.goroutines.Go(d.loop.runTimer)
 	d.goroutines.Go(d.runDiskWriter)
 	d.goroutines.Go(d.runScrubber)
 	d.goroutines.Go(d.watchRecovery)

@@ -1,7 +1,6 @@
 package daemon
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -13,6 +12,13 @@ import (
 	"marrowbasin.example/quorumcast/internal/wire"
 )
 
+const (
+	// minTimerDelay makes one wake-up send several paced packets. The pacers' bursts cover it.
+	minTimerDelay = time.Millisecond
+	// maxTimerDelay keeps wire.Never within the seconds of a 32-bit timespec.
+	maxTimerDelay = time.Hour
+)
+
 var errShuttingDown = errors.New("the daemon is shutting down")
 
 // eventLoop serializes the events of the core and performs its effects.
@@ -21,7 +27,7 @@ type eventLoop struct {
 	writer          *diskWriter
 	lossProbability float64
 	origin          time.Time // of the core's monotonic time
-	timer           *time.Timer
+	timer           *eventTimer
 
 	// mutex guards the fields below.
 	mutex     sync.Mutex
@@ -31,11 +37,11 @@ type eventLoop struct {
 	outgoing  []datagram
 	// deadline is when the core needs HandleTimer, and timer is set to it.
 	deadline time.Duration
-	// minTimerDelay leaves the core's timers to the socket's polls under a flood, which saves their own wake-ups.
-	minTimerDelay  time.Duration
-	lastToken      uint64
-	publishWaiters map[uint64]chan<- peer.PublishResult
-	traffic        trafficCounters
+	// floodTimerDelay leaves the core's timers to the socket's polls under a flood, which saves their own wake-ups.
+	floodTimerDelay time.Duration
+	lastToken       uint64
+	publishWaiters  map[uint64]chan<- peer.PublishResult
+	traffic         trafficCounters
 }
 
 // trafficCounters count UDP payloads.
@@ -43,10 +49,11 @@ type trafficCounters struct {
 	receivedPackets, receivedBytes, sentPackets, sentBytes, failedSends uint64
 }
 
-func newEventLoop(core *peer.Peer, socket batchSocket, writer *diskWriter, lossPercent float64) *eventLoop {
+func newEventLoop(core *peer.Peer, socket batchSocket, timer *eventTimer, writer *diskWriter, lossPercent float64) *eventLoop {
+	timer.setDelay(minTimerDelay)
 	return &eventLoop{
 		core: core, socket: socket, writer: writer, lossProbability: lossPercent / 100,
-		origin: time.Now(), timer: time.NewTimer(0), publishWaiters: map[uint64]chan<- peer.PublishResult{},
+		origin: time.Now(), timer: timer, publishWaiters: map[uint64]chan<- peer.PublishResult{},
 	}
 }
 
@@ -68,7 +75,7 @@ func (l *eventLoop) receivePackets() error {
 			return fmt.Errorf("receive from the UDP socket: %w", err)
 		}
 		l.call(func(now time.Duration, core *peer.Peer) {
-			l.minTimerDelay = 2 * l.socket.getPollInterval()
+			l.floodTimerDelay = 2 * l.socket.getPollInterval()
 			l.traffic.receivedPackets += uint64(len(batch))
 			for _, received := range batch {
 				l.traffic.receivedBytes += uint64(len(received.data))
@@ -78,13 +85,9 @@ func (l *eventLoop) receivePackets() error {
 	}
 }
 
-func (l *eventLoop) runTimer(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-l.timer.C:
-		}
+// runTimer returns when the timer is closed.
+func (l *eventLoop) runTimer() {
+	for l.timer.waitForExpiry() {
 		l.call(func(now time.Duration, core *peer.Peer) {
 			l.deadline = wire.Never // The timer is no longer set.
 			core.HandleTimer(now)
@@ -119,11 +122,8 @@ func (l *eventLoop) performEffects() {
 	l.sendPackets()
 	l.writer.queueWrites(l.effects.OrderWrites, l.effects.StateWrites)
 	if deadline := l.core.NextDeadline(); deadline != l.deadline {
-		if l.deadline = deadline; deadline == wire.Never {
-			l.timer.Stop()
-		} else {
-			l.timer.Reset(max(deadline-time.Since(l.origin), l.minTimerDelay))
-		}
+		l.deadline = deadline
+		l.timer.setDelay(min(max(deadline-time.Since(l.origin), minTimerDelay, l.floodTimerDelay), maxTimerDelay))
 	}
 }
 

@@ -26,17 +26,22 @@ type behavior interface {
 
 // linkState is an attacker's state for one link to an honest peer.
 type linkState struct {
-	link     *link.Link
-	isTarget bool
+	link        *link.Link
+	victimIndex int
+	isTarget    bool
 	// isDialed is set if the attacker's dialer opened the link, not its core.
 	isDialed bool
 	budget   wire.Budget // unrequested bytes
+	// isCounted is set once the census includes the link. senderCount is the count that budget was computed for.
+	isCounted   bool
+	senderCount int
 }
 
 // attacker connects a behavior to a core. It is the core's peer.Interceptor.
 type attacker struct {
 	*fleetView
 	behavior behavior
+	census   *Census
 	core     *peer.Peer
 	links    link.Table[linkState]
 	dialer   dialer
@@ -73,7 +78,8 @@ func (a *attacker) HandleLinkUp(now time.Duration, l *link.Link) {
 		return
 	}
 	state := a.links.Add(l)
-	*state = linkState{link: l, isTarget: a.isTarget(remote), isDialed: isDialerLink(l), budget: a.newVictimBudget(now, remote)}
+	victimIndex, _ := a.workload.FindPeer(l.Certificate().Serial)
+	*state = linkState{link: l, victimIndex: victimIndex, isTarget: a.isTarget(remote), isDialed: isDialerLink(l), budget: a.newVictimBudget(now, remote)}
 	if a.hasStarted(now) {
 		a.behavior.handleLinkUp(now, state)
 	}
@@ -125,6 +131,11 @@ func (a *attacker) sendMessage(l *link.Link, message link.Message) {
 // sendUnrequested sends a message if the victim's share of the traffic cap allows it, and reports whether it did.
 // Retransmissions would exceed the cap, so the message is unreliable.
 func (a *attacker) sendUnrequested(now time.Duration, state *linkState, message link.Message) bool {
+	if a.census != nil && a.census.countSenders(state) != state.senderCount {
+		state.senderCount = a.census.countSenders(state)
+		victim := a.plan.GetGroup(state.victimIndex)
+		state.budget = newMessageBudget(now, victim, a.computeLinkRate(victim, state.senderCount), state.budget.Available(now))
+	}
 	if !state.link.IsOpen() || !state.budget.Take(now, float64(len(message.Body)+len(message.Tail)+packetOverhead)) {
 		return false
 	}

@@ -101,8 +101,8 @@ func (v *fleetView) drawPeer(isIncluded func(*scenario.Group) bool) (peerIndex i
 // exposure is the expected attention that one victim gets if no cap applies.
 type exposure struct {
 	dialRate float64 // dials a second
-	// The attackers that send it messages at one time, on links that they dialed and on all others.
-	dialedSenderCount, otherSenderCount float64
+	// The attackers that send it messages at one time: on links that they dialed, on other links, and without a link.
+	dialedSenderCount, neighborSenderCount, outsiderCount float64
 }
 
 func (v *fleetView) estimateExposure(victim *scenario.Group) (e exposure) {
@@ -120,7 +120,7 @@ func (v *fleetView) estimateExposure(victim *scenario.Group) (e exposure) {
 		case scenario.BehaviorDrop, scenario.BehaviorStall:
 			continue
 		case scenario.BehaviorOutsider: // Its handshakes share the budget of its other packets.
-			e.otherSenderCount += count * min(outsiderVictimCount*selection, 1)
+			e.outsiderCount += count * min(outsiderVictimCount*selection, 1)
 			continue
 		case scenario.BehaviorEclipse:
 			if isEclipseVictim(hostile, victim) {
@@ -131,7 +131,7 @@ func (v *fleetView) estimateExposure(victim *scenario.Group) (e exposure) {
 			policy = forgeDialing
 		}
 		neighborShare := min(typicalNeighborCount/float64(len(v.plan.Peers)), 1)
-		e.otherSenderCount += count * neighborShare
+		e.neighborSenderCount += count * neighborShare
 		if !victim.NAT || hostile.Target != "" { // Only a named target is reached through its NAT.
 			e.dialRate += count * selection * policy.estimateDialRate()
 			e.dialedSenderCount += count * min(float64(policy.linkLimit)*selection, 1-neighborShare)
@@ -143,19 +143,37 @@ func (v *fleetView) estimateExposure(victim *scenario.Group) (e exposure) {
 // divideCap divides the format's cap for one peer of victim among its attackers. It returns the probability
 // with which a dial may go ahead, and the bytes a second for one attacker's messages. Dials get at most half.
 func (v *fleetView) divideCap(victim *scenario.Group) (dialProbability, messageRate float64) {
-	capRate, e := maxDownlinkShare*link.ConvertToBytesPerSecond(victim.Link.DownKbit), v.estimateExposure(victim)
+	capRate, e := computeCapRate(victim), v.estimateExposure(victim)
 	dialProbability = min(1, capRate/2/max(e.dialRate*dialCost, 1))
-	senderCount := e.otherSenderCount + dialProbability*e.dialedSenderCount
+	senderCount := e.outsiderCount + e.neighborSenderCount + dialProbability*e.dialedSenderCount
 	return dialProbability, (capRate - dialProbability*e.dialRate*dialCost) / max(senderCount, 1)
+}
+
+// computeLinkRate returns the bytes a second for each of exactly linkCount links to one peer of victim.
+// They share what dials and outsiders are expected to leave of the cap.
+func (v *fleetView) computeLinkRate(victim *scenario.Group, linkCount int) float64 {
+	e := v.estimateExposure(victim)
+	dialProbability, expectedRate := v.divideCap(victim)
+	rate := computeCapRate(victim) - dialProbability*e.dialRate*dialCost - e.outsiderCount*expectedRate
+	return max(rate, expectedRate) / float64(linkCount)
+}
+
+func computeCapRate(victim *scenario.Group) float64 {
+	return maxDownlinkShare * link.ConvertToBytesPerSecond(victim.Link.DownKbit)
 }
 
 // newVictimBudget returns the unrequested bytes that this attacker may send on one link to a peer of victim.
 // It starts with half a second's worth, so reconnecting gains little.
 func (v *fleetView) newVictimBudget(now time.Duration, victim *scenario.Group) wire.Budget {
 	_, rate := v.divideCap(victim)
+	return newMessageBudget(now, victim, rate, rate/2)
+}
+
+// newMessageBudget returns a budget of rate bytes a second that holds at most availableBytes at now.
+func newMessageBudget(now time.Duration, victim *scenario.Group, rate, availableBytes float64) wire.Budget {
 	burst := max(rate/2, float64(victim.Link.MTU))
 	budget := wire.NewBudget(rate, burst)
-	budget.Charge(now, burst-rate/2)
+	budget.Charge(now, max(0, burst-availableBytes))
 	return budget
 }
 

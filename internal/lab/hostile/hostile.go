@@ -2,7 +2,7 @@
 //
 // An enrolled hostile peer is the real core with a peer.Interceptor, so it speaks the real protocol.
 // Hostile peers collude through what the plan and the workload reveal: every peer's address and behavior,
-// and each order from the moment of its publication. They share no mutable state.
+// and each order from the moment of its publication. Their only shared mutable state is a Census.
 // Only the lab imports this package. docs/hostile-peers.md describes each behavior.
 package hostile
 
@@ -23,6 +23,8 @@ type Config struct {
 	PeerIndex int
 	// TimeZero is the scenario's time 0 on the process's clock.
 	TimeZero time.Duration
+	// Census is nil if the runner keeps none. Attackers then divide each traffic cap by their expected number.
+	Census *Census
 	// Core is what an honest peer of the same group would get.
 	Core peer.Config
 }
@@ -40,7 +42,7 @@ type Peer interface {
 // New returns a peer with the behavior of its group.
 func New(now time.Duration, config Config) (Peer, error) {
 	view := newFleetView(config)
-	a := &attacker{fleetView: view}
+	a := &attacker{fleetView: view, census: config.Census}
 	switch behavior := view.group.Behavior; behavior {
 	case scenario.BehaviorOutsider:
 		return newOutsider(now, view, config.Core), nil
@@ -65,6 +67,9 @@ func New(now time.Duration, config Config) (Peer, error) {
 	core, err := peer.New(now, config.Core)
 	if err != nil {
 		return nil, fmt.Errorf("create hostile peer %d: %w", config.PeerIndex, err)
+	}
+	if config.Census != nil {
+		config.Census.register(a)
 	}
 	return core, nil
 }

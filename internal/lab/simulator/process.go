@@ -88,7 +88,9 @@ func (n *node) startProcess(diskKind scenario.Disk, w *worker) {
 func (n *node) createCore(p *process) (err error) {
 	config := n.buildConfig()
 	if !n.group.IsHonest() {
-		p.core, err = hostile.New(0, hostile.Config{Workload: n.simulation.workload, PeerIndex: n.index, TimeZero: -p.startedAt, Core: config})
+		p.core, err = hostile.New(0, hostile.Config{
+			Workload: n.simulation.workload, PeerIndex: n.index, TimeZero: -p.startedAt, Census: n.simulation.census, Core: config,
+		})
 		return err
 	}
 	config.OnSend = n.auditMessage

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/lab/checker"
+	"marrowbasin.example/quorumcast/internal/lab/hostile"
 	"marrowbasin.example/quorumcast/internal/lab/netmodel"
 	"marrowbasin.example/quorumcast/internal/lab/report"
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
@@ -67,6 +68,8 @@ type Simulation struct {
 	workload  *workload.Workload
 	checker   *checker.Checker
 	cache     *cache
+	census    *hostile.Census
+	censusAt  time.Duration
 	bootstrap []netip.AddrPort
 	// historyIndexes holds the index of each number of history orders that a disk can start with.
 	historyIndexes map[int]*ledger.Index
@@ -98,7 +101,7 @@ func New(plan *scenario.Plan, options Options) *Simulation {
 	s := &Simulation{
 		plan: plan, options: options, workload: workload.New(plan, testnetwork.Epoch), checker: checker.New(plan), cache: newCache(),
 		bootstrap: netmodel.ListBootstrapAddresses(plan), windowLength: slices.Min(minDelays),
-		now: plan.Start, actions: slices.Clone(plan.Actions),
+		now: plan.Start, actions: slices.Clone(plan.Actions), census: hostile.NewCensus(plan),
 	}
 	s.registerOrders()
 	s.buildHistoryIndexes()
@@ -152,7 +155,11 @@ func (s *Simulation) RunUntil(ctx context.Context, end time.Duration) error {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		outcomes, err := s.scheduler.runWindow(s.prepareWindow(start, end+1))
+		if start >= s.censusAt {
+			s.census.Update(func(peerIndex int) bool { return s.nodes[peerIndex].process != nil })
+			s.censusAt = start.Truncate(hostile.CensusInterval) + hostile.CensusInterval
+		}
+		outcomes, err := s.scheduler.runWindow(s.prepareWindow(start, min(end+1, s.censusAt)))
 		if err != nil {
 			return err
 		}

@@ -8,10 +8,12 @@ import (
 	"slices"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/broadcast"
 	"marrowbasin.example/quorumcast/internal/lab/netmodel"
 	"marrowbasin.example/quorumcast/internal/link"
 	"marrowbasin.example/quorumcast/internal/peer"
 	"marrowbasin.example/quorumcast/internal/wire"
+	"marrowbasin.example/quorumcast/record"
 )
 
 // clockHandler puts a node's scenario time and index in front of each log record.
@@ -72,6 +74,23 @@ func (t messageTracer) describeLink(l *link.Link) string {
 	return t.node.simulation.describePeer(peerIndex)
 }
 
+// findOrderIndex returns the index in the plan of the order that a broadcast message concerns, or -1.
+func (t messageTracer) findOrderIndex(kind wire.Kind, body []byte) int {
+	workload := t.node.simulation.workload
+	prefix := wire.NewReader(body).Uint64()
+	if kind == broadcast.KindEnvelope || kind == broadcast.KindPartialEnvelope {
+		if envelope, err := record.DecodeEnvelope(workload.Generations[0].Chain.NetworkID(), body); err == nil {
+			prefix = envelope.ID().Prefix()
+		}
+	}
+	for index := len(workload.Orders) - 1; index >= 0 && kind.Protocol() == wire.KindBroadcast; index-- {
+		if order := workload.Orders[index].Verified; order != nil && order.ID().Prefix() == prefix {
+			return index
+		}
+	}
+	return -1
+}
+
 func (t messageTracer) HandleLinkUp(_ time.Duration, l *link.Link) {
 	t.node.logger.Debug("link up", "remote", t.describeLink(l), "initiator", l.IsInitiator(), "purpose", l.Purpose())
 }
@@ -81,12 +100,14 @@ func (t messageTracer) HandleLinkDown(_ time.Duration, l *link.Link, reason link
 }
 
 func (t messageTracer) FilterIncoming(_ time.Duration, l *link.Link, kind wire.Kind, body []byte) bool {
-	t.node.logger.Debug("message received", "from", t.describeLink(l), "kind", fmt.Sprintf("%#x", uint8(kind)), "size", len(body))
+	t.node.logger.Debug("message received", "from", t.describeLink(l), "kind", fmt.Sprintf("%#x", uint8(kind)), "size", len(body),
+		"order", t.findOrderIndex(kind, body))
 	return true
 }
 
 func (t messageTracer) FilterOutgoing(_ time.Duration, l *link.Link, message *link.Message) bool {
-	t.node.logger.Debug("message queued", "to", t.describeLink(l), "kind", fmt.Sprintf("%#x", uint8(message.Kind)), "size", len(message.Body)+len(message.Tail))
+	t.node.logger.Debug("message queued", "to", t.describeLink(l), "kind", fmt.Sprintf("%#x", uint8(message.Kind)), "size", len(message.Body)+len(message.Tail),
+		"order", t.findOrderIndex(message.Kind, message.Body))
 	return true
 }
 

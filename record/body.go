@@ -133,9 +133,9 @@ func (b *BodyCommitment) encodeShards(payload []byte) ([][]byte, []merkleNode, e
 	shardLength := b.ShardLength()
 	pieceLength := shardLength + b.ProofLength()
 	shards := make([][]byte, b.getCoderShardCount())
-	buffer := make([]byte, len(shards)*pieceLength)
 	for i := range shards {
-		shards[i] = buffer[i*pieceLength:][:shardLength:pieceLength]
+		// One buffer for all would stay in memory for as long as any piece waits in a link's queue.
+		shards[i] = make([]byte, shardLength, pieceLength)
 		payload = payload[copy(shards[i], payload):]
 	}
 	coder, err := b.getCoder()

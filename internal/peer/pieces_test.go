@@ -78,3 +78,32 @@ func TestGrantsForOldBodiesDoNotBlockANewOne(t *testing.T) {
 		t.Error("the new order was not delivered within 2 s")
 	}
 }
+
+// Known failure: a queued piece keeps the buffer of all pieces of its encoding alive. A slow neighbor asks for one piece
+// at a time from more bodies than stay encoded, so that each of its queued pieces comes from another encoding.
+func TestQueuedPiecesRetainNoWholeEncodings(t *testing.T) {
+	fleet := newTestFleet(t, 1)
+	publisher := fleet.addPeer(wiredClass)
+	hostile := fleet.addPeer(record.LinkClass{UplinkKbit: 2000, DownlinkKbit: 9.6, MTU: 1280}, publisher)
+	fleet.settle()
+	hostile.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool { return kind.Protocol() < wire.KindBroadcast }
+	var orders []testnetwork.Order
+	for range 12 {
+		orders = append(orders, fleet.newOrder(record.MaxPayloadSize))
+		fleet.publishAt(orders[len(orders)-1], publisher)
+	}
+	fleet.Run(liveDeadline)
+	heapBefore := measureLiveHeap()
+	for limit := 1; limit <= 20; limit++ {
+		for _, order := range orders {
+			grant := broadcast.Grant{Prefix: order.ID.Prefix(), Limit: limit}
+			grant.Shards.Add(limit)
+			hostile.sendTo(publisher, link.Message{Kind: broadcast.KindGrant, Body: grant.Encode()})
+			fleet.Run(30 * time.Millisecond)
+		}
+	}
+	growth := measureLiveHeap() - heapBefore
+	if queuedBytes := publisher.endpoint.FindLink(hostile.getSerial()).QueuedBytes(link.PriorityBody); growth > 8<<20 || queuedBytes < 100<<10 {
+		t.Errorf("the heap grew by %d bytes for %d queued bytes, expected at most 8 MiB for at least 100 KiB", growth, queuedBytes)
+	}
+}

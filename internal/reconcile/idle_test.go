@@ -13,12 +13,12 @@ func TestIdleHourFitsTheDailyBudgetWhateverTheHistory(t *testing.T) {
 	if testing.Short() {
 		t.Skip("simulates two hours")
 	}
-	dailyBudgets := map[string]int64{"cellular": 0, "metered": 0}
+	dailyBudgets := map[string]int64{"cellular": 4_000_000, "metered": 2_000_000}
 	measureDailyBytes := func(history *scenario.History) map[string]int64 {
-		description := buildFleet(16, 16, 3600)
+		description := buildFleet(24, 40, 3600)
 		metered := scenario.NewGroup("metered", 16, scenario.NewLink(200, 300, 100))
 		metered.NAT, metered.NATSymmetric, metered.Metered = true, true, true
-		description.Groups, description.History, description.WarmupSeconds = append(description.Groups, metered), history, 120
+		description.Groups, description.History, description.WarmupSeconds = append(description.Groups, metered), history, 300
 		result, dailyBytes := finishSimulation(t, startSimulation(t, description)), map[string]int64{}
 		for name := range dailyBudgets {
 			group := result.FindGroup(name)

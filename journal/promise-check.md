@@ -72,6 +72,25 @@ that the fix added.
 
 No deadline, rate, seed or rule changed.
 
+## Review of changed tests
+
+A reader who had written none of them checked every change to an existing test, to the lab's checker and to the hostile
+behaviors from commit 9acf3be to ab2b48c. [specification-review.md](specification-review.md) covers the earlier ones.
+
+| Change | Verdict |
+|---|---|
+| Correction C (c79f226) | **Easier than needed.** It published again whenever the control room lacked the order, also if another peer held it, which could hide a failed repair. Now it does so only while no other peer has the order |
+| Correction A | As strict: without a data file, every write fails instead, and there is nothing to damage |
+| Correction B | Narrower, but within the threat model. The check no longer lets a stale peer hear removed keys; `TestReturningPeerWithOneHonestNeighborRefusesRemovedKeys` and `leaked-old-keys` do. A and B precede the check's first commit, so only their result was read |
+| Restored log (177af0d) | Stricter: the old expectation repeated a one-shot command |
+| `TestSilentLinksAreReplacedOnlyWhileFewLinksOffer` (5842298) | **Easier.** A leaf with one useful link got 20 orders instead of 12, and the threshold of 3, which still holds for relays, lost its test. Both are restored; only the new case of four useful links has 20 |
+| `TestCorruptionIsReportedAndRepairedWithoutSecondDelivery` (3eef81f) | **Easier.** Publishing repaired the small one of the two entries that neighbors had to repair. A third entry is now damaged for that |
+| The lab's checker can exclude the peers of a lost machine (ab2b48c) | Sound: such a run fails, and a test asserts that |
+| Large overlay fleets skip short runs (f604229) | The same in a full run. They no longer run under the race detector, and have one goroutine each |
+| Hostile peers drop detoured receipts (1ce8dfa); a flood of duplicates (4d446c2); more text required of the demo (0e4b67d) and of the MQTT bridge's reason (8ce5bf1) | Stricter |
+| A new parameter (5f96c81), parallel runs (4985fa1), names (0d9d77e), a shared function (ab2b48c), the threshold of 30 (548f5f1) | No assertion weakened |
+| All others | They only add tests |
+
 ## Can the check fail?
 
 `TestCheckerAcceptsValidHistoryAndDetectsEachViolation` alters a valid history in 31 ways. Six broken builds were also

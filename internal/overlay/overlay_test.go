@@ -185,28 +185,37 @@ func TestBanClosesLinkAndExpires(t *testing.T) {
 
 func TestSilentLinksAreReplacedOnlyWhileFewLinksOffer(t *testing.T) {
 	t.Parallel()
-	for _, offeringCount := range []int{1, minLeafUsefulLinkCount - 1, minLeafUsefulLinkCount} {
-		t.Run(fmt.Sprint(offeringCount, " links offer"), func(t *testing.T) {
+	// Replacement needs more silent orders than the square of the number of useful links.
+	for _, test := range []struct {
+		group                     string
+		offeringCount, orderCount int
+		expected                  bool
+	}{
+		{"leaf", 1, 12, true}, {"leaf", 3, 12, true}, {"leaf", minLeafUsefulLinkCount - 1, 20, true}, {"leaf", minLeafUsefulLinkCount, 30, false},
+		{"router", minUsefulLinkCount - 1, 12, true}, {"router", minUsefulLinkCount, 12, false},
+	} {
+		t.Run(fmt.Sprint(test.offeringCount, " links offer to a ", test.group), func(t *testing.T) {
 			f := newFleet(t, newScenario(60, newGroup("router", 24, 1, cellularLink), newGroup("leaf", 1, 0, lteMLink, "symmetric")))
 			f.runUntil(time.Minute)
-			leaf := f.listGroup("leaf")[0]
+			group := f.listGroup(test.group)
+			receiver := group[len(group)-1]
 			var original []*link.Link
-			for _, state := range leaf.chosen {
+			for _, state := range receiver.chosen {
 				original = append(original, state.link)
 			}
-			for range 20 { // more than the square of the number of useful links
-				for index, l := range original[:offeringCount] {
-					leaf.HandleOrderOffered(f.getTime(), l, index == 0)
+			for range test.orderCount {
+				for index, l := range original[:test.offeringCount] {
+					receiver.HandleOrderOffered(f.getTime(), l, index == 0)
 				}
-				leaf.flush()
+				receiver.flush()
 				f.runUntil(f.now + 10*time.Second)
 			}
 			closed := slices.DeleteFunc(slices.Clone(original), (*link.Link).IsOpen)
-			if expected := offeringCount < minLeafUsefulLinkCount; (len(closed) > 0) != expected || !original[0].IsOpen() {
+			if expected := test.expected; (len(closed) > 0) != expected || !original[0].IsOpen() {
 				t.Errorf("replaced link count %d, expected replacement: %v; offering link open: %v", len(closed), expected, original[0].IsOpen())
 			}
-			if leaf.NeighborCount() < len(original) {
-				t.Errorf("neighbor count %d, expected %d", leaf.NeighborCount(), len(original))
+			if receiver.NeighborCount() < len(original) {
+				t.Errorf("neighbor count %d, expected %d", receiver.NeighborCount(), len(original))
 			}
 		})
 	}

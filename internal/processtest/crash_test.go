@@ -168,16 +168,17 @@ func TestCorruptionIsReportedAndRepairedWithoutSecondDelivery(t *testing.T) {
 	}
 	corruptPayload(t, victim, original[4].Payload)
 	corruptPayload(t, victim, original[7].Payload)
+	corruptPayload(t, victim, original[8].Payload)
 	requireSuccess(t, victim.Start(ctx))
-	requireSuccess(t, victim.WaitForStatus(ctx, func(status client.Status) bool { return status.Storage.DamagedCount == 2 && !status.Healthy }))
-	if output := runProgram(t, executable, "status", "--data", victim.Directory); !strings.Contains(output, "2 log entries are damaged") {
+	requireSuccess(t, victim.WaitForStatus(ctx, func(status client.Status) bool { return status.Storage.DamagedCount == 3 && !status.Healthy }))
+	if output := runProgram(t, executable, "status", "--data", victim.Directory); !strings.Contains(output, "3 log entries are damaged") {
 		t.Errorf("status does not report the damage:\n%s", output)
 	}
 	if entry := readLog(t, victim)[4]; entry.Unavailable != client.PayloadDamaged || entry.Payload != nil {
 		t.Errorf("damaged entry has unavailable %q and %d payload bytes", entry.Unavailable, len(entry.Payload))
 	}
-	// Publishing the order again repairs its entry, and is no new delivery.
-	if result, err := victim.Client.Publish(ctx, orders[original[4].ID].File.Armor()); err != nil || !result.Duplicate {
+	// Publishing the order again repairs its entry, and is no new delivery. The other two are left to neighbors.
+	if result, err := victim.Client.Publish(ctx, orders[original[8].ID].File.Armor()); err != nil || !result.Duplicate {
 		t.Errorf("result %+v and error %v for a damaged order, expected a duplicate", result, err)
 	}
 	requireSuccess(t, c.Peers[0].Start(ctx))

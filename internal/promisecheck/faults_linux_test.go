@@ -132,13 +132,19 @@ func (p *peer) damageLog(random *rand.Rand) {
 }
 
 // republishDestroyedOrders does what the author must do if damage hits an order before it has spread: no peer
-// can repair the only copy. Any order that the control room has is left to the peers.
+// can repair the only copy. An order that any other peer has is left to the peers, unless that peer loses its disk
+// before the order has reached the control room.
 func (p *peer) republishDestroyedOrders() {
 	for _, held := range p.readLog() {
 		issued, isSigned := p.run.orders.Load(held.ID)
-		if isSigned && held.Unavailable != "" && !slices.Contains(p.run.peers[controlRoomIndex].getFollowedIDs(), held.ID) {
-			p.run.waitUntil("a destroyed order is published again", catchUpDeadline, func() bool { return p.run.offerOrder(p, issued.(order)) })
+		if !isSigned || held.Unavailable == "" {
+			continue
 		}
+		isOtherHolder := func(other *peer) bool { return other != p && slices.Contains(other.getFollowedIDs(), held.ID) }
+		p.run.waitUntil("a damaged order reaches the control room or is published again", catchUpDeadline, func() bool {
+			return isOtherHolder(p.run.peers[controlRoomIndex]) ||
+				!slices.ContainsFunc(p.run.peers, isOtherHolder) && p.run.offerOrder(p, issued.(order))
+		})
 	}
 }
 

@@ -18,11 +18,11 @@ import (
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // A second signal ends the program at once.
-	os.Exit(execute(ctx, os.Args[1:], os.Stdout, os.Stderr))
+	os.Exit(executeCommand(ctx, os.Args[1:], os.Stdout, os.Stderr))
 }
 
-// execute runs the command named by arguments and returns its exit status.
-func execute(ctx context.Context, arguments []string, output, errorOutput io.Writer) int {
+// executeCommand runs the command named by arguments and returns its exit status.
+func executeCommand(ctx context.Context, arguments []string, output, errorOutput io.Writer) int {
 	root := &cobra.Command{
 		Use:           "quorumcast-lab",
 		Short:         "Run scenarios against the Quorumcast protocol and check its promises",

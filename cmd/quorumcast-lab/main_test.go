@@ -16,7 +16,7 @@ const smokePath = "../../scenarios/smoke.json"
 func runCommand(t *testing.T, arguments ...string) (status int, output, errorOutput string) {
 	t.Helper()
 	var stdout, stderr bytes.Buffer
-	status = execute(t.Context(), arguments, &stdout, &stderr)
+	status = executeCommand(t.Context(), arguments, &stdout, &stderr)
 	return status, stdout.String(), stderr.String()
 }
 

@@ -12,8 +12,8 @@ import (
 func TestForkRaisesAlarmsAndNobodySwitches(t *testing.T) {
 	for _, lengths := range [][2]int{{1, 1}, {1, 9}, {12, 12}, {70, 3}} {
 		f := newTestFleet(t)
-		common := rotate(f.genesis, 3, "")
-		branches := []*testnetwork.Network{rotate(common, lengths[0], "left"), rotate(common, lengths[1], "right")}
+		common := rotateKeys(f.genesis, 3, "")
+		branches := []*testnetwork.Network{rotateKeys(common, lengths[0], "left"), rotateKeys(common, lengths[1], "right")}
 		nodes := []*testNode{f.addNode(branches[0]), f.addNode(branches[1])}
 		nodes[0].dial(nodes[1])
 		f.Run(2 * time.Minute)
@@ -31,8 +31,8 @@ func TestForkRaisesAlarmsAndNobodySwitches(t *testing.T) {
 
 func TestPeerThatMeetsBothBranchesWaitsForAPin(t *testing.T) {
 	f := newTestFleet(t)
-	common := rotate(f.genesis, 1, "")
-	trueBranch, falseBranch := rotate(common, 2, "true"), rotate(common, 4, "false")
+	common := rotateKeys(f.genesis, 1, "")
+	trueBranch, falseBranch := rotateKeys(common, 2, "true"), rotateKeys(common, 4, "false")
 	returning, honest, hostile := f.addNode(f.genesis), f.addNode(trueBranch), f.addNode(falseBranch)
 	honest.host.Delay = 300 * time.Millisecond
 	for range 2 {
@@ -61,7 +61,7 @@ func TestPeerThatMeetsBothBranchesWaitsForAPin(t *testing.T) {
 
 func TestPinRepairsAMisledPeer(t *testing.T) {
 	f := newTestFleet(t)
-	trueBranch, falseBranch := rotate(f.genesis, 1, "true"), rotate(f.genesis, 3, "false")
+	trueBranch, falseBranch := rotateKeys(f.genesis, 1, "true"), rotateKeys(f.genesis, 3, "false")
 	misled, honest, hostile := f.addNode(f.genesis), f.addNode(trueBranch), f.addNode(falseBranch)
 	misled.connect(hostile)
 	hostile.publish(falseBranch.Revoke(honest.device.Certificate.DeviceKey))
@@ -79,7 +79,7 @@ func TestPinRepairsAMisledPeer(t *testing.T) {
 
 func TestPublishedCompetingRotationIsRefused(t *testing.T) {
 	f := newTestFleet(t)
-	n := f.addNode(rotate(f.genesis, 1, ""))
+	n := f.addNode(rotateKeys(f.genesis, 1, ""))
 	_, competing := f.genesis.Rotate(testnetwork.RotationOptions{Branch: "competing"})
 	_, err := n.Publish(f.Now(), competing)
 	f.expectError(err, ErrChainInDoubt)
@@ -92,7 +92,7 @@ func TestPublishedCompetingRotationIsRefused(t *testing.T) {
 
 func TestLinksOpenWhileAPinIsBeingSaved(t *testing.T) {
 	f := newTestFleet(t)
-	pinned := rotate(f.genesis, 1, "pinned")
+	pinned := rotateKeys(f.genesis, 1, "pinned")
 	n, remote := f.addNode(f.genesis), f.addNode(pinned)
 	retiring, file := f.genesis.Rotate(testnetwork.RotationOptions{
 		RetireEnrollmentKey: true, Draft: record.RotationDraft{IssuedCertificates: []*record.Certificate{remote.device.Certificate}},
@@ -112,7 +112,7 @@ func TestLinksOpenWhileAPinIsBeingSaved(t *testing.T) {
 func TestCrashDuringAPinNeverKeepsTheAbandonedAmendments(t *testing.T) {
 	for writeCount, isSaved := 0, false; !isSaved; writeCount++ {
 		f := newTestFleet(t)
-		trueBranch, falseBranch := rotate(f.genesis, 1, "true"), rotate(f.genesis, 1, "false")
+		trueBranch, falseBranch := rotateKeys(f.genesis, 1, "true"), rotateKeys(f.genesis, 1, "false")
 		misled, honest := f.addNode(f.genesis), f.addNode(trueBranch)
 		misled.connect(f.addNode(falseBranch))
 		misled.publish(falseBranch.Revoke(honest.device.Certificate.DeviceKey))

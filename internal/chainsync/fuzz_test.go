@@ -14,7 +14,7 @@ func FuzzMessages(f *testing.F) {
 	genesis := testnetwork.New(1)
 	orders := signOrders(genesis, 2)
 	second, file := sealOrders(genesis, orders...)
-	third := rotate(second, 1, "")
+	third := rotateKeys(second, 1, "")
 	revocation, err := second.Chain.VerifyFile(second.Revoke(record.DeviceKey{1}), nil)
 	if err != nil {
 		f.Fatal(err)

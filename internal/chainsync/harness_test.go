@@ -219,7 +219,7 @@ func (f *testFleet) expectError(err, expected error) {
 	}
 }
 
-func rotate(network *testnetwork.Network, count int, branch string) *testnetwork.Network {
+func rotateKeys(network *testnetwork.Network, count int, branch string) *testnetwork.Network {
 	for range count {
 		network, _ = network.Rotate(testnetwork.RotationOptions{ReplaceCount: 1, Branch: branch})
 	}

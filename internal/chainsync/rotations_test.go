@@ -37,7 +37,7 @@ func TestInvalidRotationLeavesNoTrace(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newTestFleet(t)
-			second := rotate(f.genesis, 1, "")
+			second := rotateKeys(f.genesis, 1, "")
 			rotation := *second.Chain.Head().Rotation
 			modify(&rotation)
 			content := rotation.Encode()
@@ -58,7 +58,7 @@ func TestInvalidRotationLeavesNoTrace(t *testing.T) {
 
 func TestUnderSignedRotationIsMisbehavior(t *testing.T) {
 	f := newTestFleet(t)
-	second := rotate(f.genesis, 1, "")
+	second := rotateKeys(f.genesis, 1, "")
 	content := second.Chain.Head().Rotation.Encode()
 	victim, hostile := f.addNode(f.genesis), f.addNode(second)
 	hostile.replaceAnswers(record.EncodeSigned(content,
@@ -70,7 +70,7 @@ func TestUnderSignedRotationIsMisbehavior(t *testing.T) {
 
 func TestUnprovenHeadBlocksOnlyItsOwnLink(t *testing.T) {
 	f := newTestFleet(t)
-	victim, honest, silent := f.addNode(f.genesis), f.addNode(f.genesis), f.addNode(rotate(f.genesis, 5, "unproven"))
+	victim, honest, silent := f.addNode(f.genesis), f.addNode(f.genesis), f.addNode(rotateKeys(f.genesis, 5, "unproven"))
 	silent.filter = dropKind(KindRotations)
 	victim.dial(silent, honest)
 	f.waitUntil("the first link", func() bool { return victim.links.Len() > 0 })
@@ -85,7 +85,7 @@ func TestUnprovenHeadBlocksOnlyItsOwnLink(t *testing.T) {
 
 func TestDeliveryWaitsForHeadsAfterAnOutage(t *testing.T) {
 	f := newTestFleet(t)
-	second := rotate(f.genesis, 1, "")
+	second := rotateKeys(f.genesis, 1, "")
 	victim, stale, honest := f.addNode(f.genesis), f.addNode(f.genesis), f.addNode(second)
 	if f.Run(time.Hour); victim.IsDeliveryHeld() {
 		t.Fatal("a peer without links holds its own orders")
@@ -101,7 +101,7 @@ func TestDeliveryWaitsForHeadsAfterAnOutage(t *testing.T) {
 
 func TestChainIsNotUsedBeforeItIsOnDisk(t *testing.T) {
 	f := newTestFleet(t)
-	second := rotate(f.genesis, 1, "")
+	second := rotateKeys(f.genesis, 1, "")
 	victim, honest := f.addNode(f.genesis), f.addNode(second)
 	victim.diskError = errors.New("no space left on device")
 	victim.dial(honest)
@@ -122,7 +122,7 @@ func TestCatchUpOverManyGenerationsIsLinear(t *testing.T) {
 		generationCount = 200
 	}
 	f := newTestFleet(t)
-	head := rotate(f.genesis, generationCount, "")
+	head := rotateKeys(f.genesis, generationCount, "")
 	chainSize := len(head.Chain.Encode())
 	sources := []*testNode{f.addNode(head), f.addNode(head), f.addNode(head), f.addNode(head)}
 	measureHeap := func() int {
@@ -147,7 +147,7 @@ func TestCatchUpOverManyGenerationsIsLinear(t *testing.T) {
 
 func TestRepeatedRequestsExhaustTheLinksBudget(t *testing.T) {
 	f := newTestFleet(t)
-	head := rotate(f.genesis, 50, "")
+	head := rotateKeys(f.genesis, 50, "")
 	server, leech := f.addNode(head), f.addNode(head)
 	leech.connect(server)
 	start := f.Now()

@@ -15,13 +15,13 @@ import (
 // than U+0020 and invalid UTF-8 become Go escape sequences. A backslash is
 // doubled, so different inputs never produce the same output.
 func Escape(text string) string {
-	return escape(text, func(character rune) bool { return character != '\\' && isVisible(character) })
+	return escapeRunes(text, func(character rune) bool { return character != '\\' && isVisible(character) })
 }
 
 // EscapeMessage is Escape for a diagnostic that may span lines and may already
 // contain quoted values: line feeds, tabs and backslashes are kept.
 func EscapeMessage(text string) string {
-	return escape(text, func(character rune) bool {
+	return escapeRunes(text, func(character rune) bool {
 		return character == '\n' || character == '\t' || isVisible(character)
 	})
 }
@@ -33,7 +33,7 @@ func isVisible(character rune) bool {
 		!unicode.In(character, unicode.Other_Default_Ignorable_Code_Point, unicode.Variation_Selector)
 }
 
-func escape(text string, isLiteral func(rune) bool) string {
+func escapeRunes(text string, isLiteral func(rune) bool) string {
 	var escaped strings.Builder
 	for len(text) > 0 {
 		character, size := utf8.DecodeRuneInString(text)

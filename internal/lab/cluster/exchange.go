@@ -92,8 +92,8 @@ func (e *exchange) call(ctx context.Context, shareIndex int, method, resource st
 	return answer, errors.Join(err, response.Body.Close())
 }
 
-// retry calls attempt until it succeeds, a share refuses it or ctx ends, and returns its last error.
-func retry(ctx context.Context, attempt func() error) error {
+// retryUntilSuccess calls attempt until it succeeds, a share refuses it or ctx ends, and returns its last error.
+func retryUntilSuccess(ctx context.Context, attempt func() error) error {
 	for {
 		err := attempt()
 		if err == nil || errors.Is(err, errRequestRefused) {
@@ -113,7 +113,7 @@ func (e *exchange) sendNotice(ctx context.Context, shareIndex int, outgoing noti
 	if err != nil {
 		return err
 	}
-	return retry(ctx, func() error {
+	return retryUntilSuccess(ctx, func() error {
 		_, err := e.call(ctx, shareIndex, http.MethodPost, "notice", body)
 		return err
 	})
@@ -126,7 +126,7 @@ func (e *exchange) measureClockOffset(ctx context.Context, clockOrigin time.Time
 	defer e.client.CloseIdleConnections()
 	maxError = scenario.Forever
 	for range clockProbeCount {
-		err = retry(ctx, func() error {
+		err = retryUntilSuccess(ctx, func() error {
 			before := time.Since(clockOrigin)
 			answer, err := e.call(ctx, 0, http.MethodGet, "clock", nil)
 			if err != nil {

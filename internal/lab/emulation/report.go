@@ -92,23 +92,23 @@ func findQuantile(values []Seconds, quantile float64) Seconds {
 	return slices.Sorted(slices.Values(values))[int(math.Ceil(quantile*float64(len(values))))-1]
 }
 
-func round(value float64) float64 { return math.Round(value*100) / 100 }
+func roundToHundredths(value float64) float64 { return math.Round(value*100) / 100 }
 
-func summarize(values []float64) Summary {
+func summarizeValues(values []float64) Summary {
 	var total float64
 	for _, value := range values {
 		total += value
 	}
-	return Summary{round(total / float64(len(values))), round(slices.Max(values))}
+	return Summary{roundToHundredths(total / float64(len(values))), roundToHundredths(slices.Max(values))}
 }
 
 func (b *benchmark) buildReport(m measurements) *Report {
 	description, peerCount := b.plan.Scenario, float64(len(b.plan.Peers))
 	r := &Report{
 		Scenario: description.Name, Seed: description.Seed, LossPercent: description.Loss.Percent, PeerCount: len(b.plan.Peers),
-		MeasuredSeconds: round(m.traffic.ElapsedSeconds), SentPerPayloadByteByGroup: map[string]float64{},
-		IdleBytesPerSecond: round(float64(m.idle.Totals.SentBytes) / max(m.idle.ElapsedSeconds, 1e-9) / peerCount),
-		ResidentMiB:        summarize(m.residentMiB), CPUPercent: summarize(m.cpuPercent), HostCPUPercent: round(m.hostCPUPercent),
+		MeasuredSeconds: roundToHundredths(m.traffic.ElapsedSeconds), SentPerPayloadByteByGroup: map[string]float64{},
+		IdleBytesPerSecond: roundToHundredths(float64(m.idle.Totals.SentBytes) / max(m.idle.ElapsedSeconds, 1e-9) / peerCount),
+		ResidentMiB:        summarizeValues(m.residentMiB), CPUPercent: summarizeValues(m.cpuPercent), HostCPUPercent: roundToHundredths(m.hostCPUPercent),
 		EmulatorLateness: m.traffic.Lateness, EmulatorDrops: m.traffic.Totals.Drops,
 	}
 	r.IsHostLimited = r.HostCPUPercent > maxHostCPUPercent || r.EmulatorLateness["p99"] > maxEmulatorLatenessMilliseconds || r.EmulatorDrops["tun_overflow"] > 0
@@ -126,13 +126,13 @@ func (b *benchmark) buildReport(m measurements) *Report {
 	r.MedianOverOrders, r.WorstOverOrders = summarizeOrders(r.Orders, 0.5), summarizeOrders(r.Orders, 1)
 	r.Passed = r.WorstOverOrders.LastPeer <= Seconds(checker.LiveTimeout.Seconds())
 	payloadBytes = max(payloadBytes, 1)
-	r.SentPerPayloadByte = round(float64(m.traffic.Totals.SentBytes) / peerCount / payloadBytes)
+	r.SentPerPayloadByte = roundToHundredths(float64(m.traffic.Totals.SentBytes) / peerCount / payloadBytes)
 	for groupIndex, group := range description.Groups {
 		var ratios []float64
 		for index, end := b.plan.GetPeerRange(groupIndex); index < end; index++ {
 			ratios = append(ratios, float64(m.traffic.Hosts[index].SentBytes)/payloadBytes)
 		}
-		r.SentPerPayloadByteByGroup[group.Name] = summarize(ratios).Mean
+		r.SentPerPayloadByteByGroup[group.Name] = summarizeValues(ratios).Mean
 	}
 	return r
 }

@@ -223,7 +223,7 @@ func computeCPUPercent(from, to sample) float64 {
 func (m *measurement) measureUsage(ctx context.Context, before sample) (err error) {
 	var samples [3]sample
 	for index, delay := range [...]time.Duration{settlingTime, m.Duration / 2, m.Duration / 2} {
-		if err := sleep(ctx, delay); err != nil {
+		if err := sleepFor(ctx, delay); err != nil {
 			return err
 		}
 		if samples[index], err = m.takeSample(ctx); err != nil {
@@ -254,7 +254,7 @@ func (m *measurement) measureLatencies(ctx context.Context, end time.Time) error
 			return fmt.Errorf("real order %d: %w", len(m.orders), err)
 		}
 		latencies = append(latencies, time.Since(start).Seconds()*1000)
-		if err := sleep(ctx, publishInterval-time.Since(start)); err != nil {
+		if err := sleepFor(ctx, publishInterval-time.Since(start)); err != nil {
 			return err
 		}
 	}
@@ -279,7 +279,7 @@ func (m *measurement) deliverOrder(ctx context.Context, order testnetwork.Order)
 	return context.Cause(ctx)
 }
 
-func sleep(ctx context.Context, duration time.Duration) error {
+func sleepFor(ctx context.Context, duration time.Duration) error {
 	select {
 	case <-time.After(duration):
 		return nil

@@ -69,7 +69,7 @@ func (g *generator) connect(ctx context.Context, victim netip.AddrPort) error {
 				}
 			})
 		}
-		if err := sleep(ctx, dialInterval/10); err != nil {
+		if err := sleepFor(ctx, dialInterval/10); err != nil {
 			return fmt.Errorf("%d of %d identities have links: %w", linkCount, len(g.senders), err)
 		}
 	}

@@ -55,7 +55,7 @@ type outcome struct {
 	status peer.Status // of the first victim, at the end of the planned duration
 }
 
-func simulate(t *testing.T, s *scenario.Scenario) (result outcome) {
+func simulateScenario(t *testing.T, s *scenario.Scenario) (result outcome) {
 	t.Helper()
 	plan, err := scenario.Expand(s)
 	if err != nil {
@@ -97,7 +97,7 @@ func (o outcome) requireMinimalChecks(t *testing.T) {
 }
 
 func TestHonestFleetSpendsTheThresholdOfChecksOnEachOrder(t *testing.T) {
-	result := simulate(t, newScenario(scenario.BehaviorHonest))
+	result := simulateScenario(t, newScenario(scenario.BehaviorHonest))
 	result.requireDeadlinesMet(t)
 	result.requireMinimalChecks(t)
 }
@@ -105,7 +105,7 @@ func TestHonestFleetSpendsTheThresholdOfChecksOnEachOrder(t *testing.T) {
 func TestForgeIsBannedAndKeepsSending(t *testing.T) {
 	s := newScenario(scenario.BehaviorForge)
 	s.Groups[victimGroup].VerifyMilliseconds = 2.2
-	result := simulate(t, s)
+	result := simulateScenario(t, s)
 	result.requireDeadlinesMet(t)
 	if result.status.Counters.Bans == 0 || result.status.Sessions.Refused == 0 || result.status.Counters.MalformedMessages > 0 {
 		t.Errorf("counters %+v and %+v, expected bans, refused reconnections and only well-formed messages", result.status.Counters, result.status.Sessions)
@@ -119,7 +119,7 @@ func TestForgeIsBannedAndKeepsSending(t *testing.T) {
 func TestOutsiderReachesTheHandshakeButNoOrderCheck(t *testing.T) {
 	s := newScenario(scenario.BehaviorOutsider)
 	s.Groups[victimGroup].VerifyMilliseconds = 2.2
-	result := simulate(t, s)
+	result := simulateScenario(t, s)
 	result.requireDeadlinesMet(t)
 	result.requireMinimalChecks(t)
 	if c := result.status.Sessions; c.Refused == 0 || c.CookiesSent == 0 || c.Throttled == 0 || c.UnknownSession < 1000 || c.Invalid > 0 {
@@ -136,7 +136,7 @@ func TestOrdersCrossOnlyPeersThatRelay(t *testing.T) {
 		partition.Sides = [][]string{{"bootstrap", "other"}, {"victim"}}
 		s.Events = append(s.Events, partition)
 		s.DurationSeconds = 23 // 3 s after the last order
-		results[behavior] = simulate(t, s)
+		results[behavior] = simulateScenario(t, s)
 	}
 	for _, behavior := range []scenario.Behavior{scenario.BehaviorDrop, scenario.BehaviorEclipse} {
 		if status := results[behavior].status; status.OrderCount != historyCount || !status.Synchronized {
@@ -153,7 +153,7 @@ func TestEclipseGetsThroughTheNATOfItsTargets(t *testing.T) {
 	s := newScenario(scenario.BehaviorEclipse)
 	s.Groups[victimGroup].NAT = true
 	inboundCount := 0
-	for _, neighbor := range simulate(t, s).status.Neighbors {
+	for _, neighbor := range simulateScenario(t, s).status.Neighbors {
 		if !neighbor.Outbound && neighbor.Certificate.Serial > firstVictim+3 {
 			inboundCount++
 		}
@@ -164,7 +164,7 @@ func TestEclipseGetsThroughTheNATOfItsTargets(t *testing.T) {
 }
 
 func TestReplayCostsBytesButNoChecks(t *testing.T) {
-	honest, result := simulate(t, newScenario(scenario.BehaviorHonest)), simulate(t, newScenario(scenario.BehaviorReplay))
+	honest, result := simulateScenario(t, newScenario(scenario.BehaviorHonest)), simulateScenario(t, newScenario(scenario.BehaviorReplay))
 	result.requireDeadlinesMet(t)
 	result.requireMinimalChecks(t)
 	if extra := result.ReceivedBytes - honest.ReceivedBytes; extra < 5*durationSeconds*250 || result.status.Counters.Bans > 0 {
@@ -173,7 +173,7 @@ func TestReplayCostsBytesButNoChecks(t *testing.T) {
 }
 
 func TestLeechIsServed(t *testing.T) {
-	honest, result := simulate(t, newScenario(scenario.BehaviorHonest)), simulate(t, newScenario(scenario.BehaviorLeech))
+	honest, result := simulateScenario(t, newScenario(scenario.BehaviorHonest)), simulateScenario(t, newScenario(scenario.BehaviorLeech))
 	result.requireDeadlinesMet(t)
 	if result.SentBytes < 3*honest.SentBytes || result.status.Counters.MalformedMessages > 0 {
 		t.Errorf("sent %d bytes against %d without leeches, and got %d malformed messages; expected three times as many and none",
@@ -188,7 +188,7 @@ func TestUnrequestedTrafficStaysWithinTheCap(t *testing.T) {
 		s.Groups[victimGroup].Link = scenario.NewLink(downlinkKbit, downlinkKbit, 150)
 		s.Events, s.DurationSeconds, s.Loss = nil, seconds, scenario.NewLoss(0)
 		s.History.Stream = scenario.NewStream(historyCount, 128)
-		return simulate(t, s).ReceivedBytes
+		return simulateScenario(t, s).ReceivedBytes
 	}
 	honest := measureReceivedBytes(scenario.BehaviorDrop)
 	for _, behavior := range []scenario.Behavior{scenario.BehaviorForge, scenario.BehaviorOutsider, scenario.BehaviorReplay} {

@@ -47,7 +47,7 @@ func (r *Report) WriteHTML(output io.Writer) error {
 		lastDecade = max(lastDecade, math.Ceil(math.Log10(max(g.Small.Max, g.Large.Max, g.CatchUp.Max, 1))))
 	}
 	getX := func(milliseconds float64) float64 {
-		return round(plotWidth * max(math.Log10(milliseconds)-firstDecade, 0) / (lastDecade - firstDecade))
+		return roundToThousandths(plotWidth * max(math.Log10(milliseconds)-firstDecade, 0) / (lastDecade - firstDecade))
 	}
 	var ticks []tick
 	for decade := firstDecade; decade <= int(lastDecade); decade++ {

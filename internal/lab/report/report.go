@@ -148,7 +148,7 @@ type Pair struct {
 func Build(runner string, plan *scenario.Plan, result *checker.Result, usages []Usage) *Report {
 	r := &Report{
 		Scenario: plan.Scenario.Name, Runner: runner, Seed: plan.Scenario.Seed, PeerCount: len(plan.Peers),
-		OrderCount: len(plan.Orders) - plan.HistoryCount, ElapsedSeconds: round(result.Elapsed.Seconds()),
+		OrderCount: len(plan.Orders) - plan.HistoryCount, ElapsedSeconds: roundToThousandths(result.Elapsed.Seconds()),
 		Passed: result.Violations == checker.Violations{}, Violations: result.Violations, Groups: []Group{},
 	}
 	for groupIndex, group := range plan.Scenario.Groups {
@@ -202,8 +202,8 @@ func summarizeDeliveries(plan *scenario.Plan, group *scenario.Group, result *che
 		for _, pair := range pairs {
 			summary.WorstPairs = append(summary.WorstPairs, Pair{
 				Class: checker.Class(class).String(), OrderIndex: pair.OrderIndex, PayloadSize: plan.Orders[pair.OrderIndex].PayloadSize,
-				PeerIndex: pair.PeerIndex, EntryPeerIndex: pair.EntryPeerIndex, DueSeconds: round(pair.DueAt.Seconds()),
-				DeadlineSeconds: round(pair.Deadline.Seconds()), LatencyMilliseconds: convertToMilliseconds(pair.Latency),
+				PeerIndex: pair.PeerIndex, EntryPeerIndex: pair.EntryPeerIndex, DueSeconds: roundToThousandths(pair.DueAt.Seconds()),
+				DeadlineSeconds: roundToThousandths(pair.Deadline.Seconds()), LatencyMilliseconds: convertToMilliseconds(pair.Latency),
 				IsDelivered: pair.IsDelivered, IsMissed: pair.IsMissed,
 			})
 		}
@@ -217,7 +217,7 @@ func (g *Group) addUsage(usages []Usage, elapsed time.Duration) {
 		for index := range usages {
 			total += getValue(&usages[index])
 		}
-		return round(float64(total) / float64(len(usages)))
+		return roundToThousandths(float64(total) / float64(len(usages)))
 	}
 	g.SentBytes = int64(average(func(u *Usage) int64 { return u.Traffic.SentBytes }))
 	g.ReceivedBytes = int64(average(func(u *Usage) int64 { return u.Traffic.ReceivedBytes }))
@@ -237,7 +237,7 @@ func (g *Group) addUsage(usages []Usage, elapsed time.Duration) {
 	for index := range usages {
 		usage := &usages[index]
 		g.MaxSentBytes = max(g.MaxSentBytes, usage.Traffic.SentBytes)
-		g.MaxCPUPercent = max(g.MaxCPUPercent, round(usage.MaxCPUPercent))
+		g.MaxCPUPercent = max(g.MaxCPUPercent, roundToThousandths(usage.MaxCPUPercent))
 		g.MaxResidentBytes = max(g.MaxResidentBytes, usage.MaxResidentBytes)
 		g.HonestBanCount += usage.HonestBanCount
 		g.AuditedMessageCount += usage.AuditedMessageCount
@@ -260,8 +260,8 @@ func (g *Group) addUsage(usages []Usage, elapsed time.Duration) {
 			}
 		}
 	}
-	g.NeighborCount = round(float64(neighborCount) / float64(max(runningCount, 1)))
-	g.HostileNeighborPercent = round(100 * float64(hostileCount) / float64(max(neighborCount, 1)))
+	g.NeighborCount = roundToThousandths(float64(neighborCount) / float64(max(runningCount, 1)))
+	g.HostileNeighborPercent = roundToThousandths(100 * float64(hostileCount) / float64(max(neighborCount, 1)))
 }
 
 // addBootstrapLoad compares the group's busiest bootstrap peer with the mean of the honest peers that
@@ -284,7 +284,7 @@ func (g *Group) addBootstrapLoad(plan *scenario.Plan, groupIndex int, usages []U
 		}
 	}
 	if classBytes > 0 {
-		g.BootstrapSentRatio = round(float64(g.MaxBootstrapSentBytes) * float64(classPeerCount) / float64(classBytes))
+		g.BootstrapSentRatio = roundToThousandths(float64(g.MaxBootstrapSentBytes) * float64(classPeerCount) / float64(classBytes))
 	}
 }
 
@@ -311,5 +311,5 @@ func convertToMilliseconds(duration time.Duration) float64 {
 	return math.Round(duration.Seconds()*1e4) / 10
 }
 
-// round keeps three decimals.
-func round(value float64) float64 { return math.Round(value*1000) / 1000 }
+// roundToThousandths keeps three decimals.
+func roundToThousandths(value float64) float64 { return math.Round(value*1000) / 1000 }

@@ -35,7 +35,7 @@ func buildReport(t *testing.T, step time.Duration) *Report {
 	return Build("simulate", plan, record.Evaluate(plan.End), usages)
 }
 
-func render(t *testing.T, write func(io.Writer) error) string {
+func renderText(t *testing.T, write func(io.Writer) error) string {
 	t.Helper()
 	var output bytes.Buffer
 	if err := write(&output); err != nil {
@@ -49,7 +49,7 @@ func TestJSONHasFormatKeysAndHonestGroupsOnly(t *testing.T) {
 		Passed bool
 		Groups []map[string]json.RawMessage
 	}
-	if err := json.Unmarshal([]byte(render(t, buildReport(t, time.Millisecond).WriteJSON)), &decoded); err != nil {
+	if err := json.Unmarshal([]byte(renderText(t, buildReport(t, time.Millisecond).WriteJSON)), &decoded); err != nil {
 		t.Fatal(err)
 	}
 	if !decoded.Passed || len(decoded.Groups) != 1 {
@@ -69,7 +69,7 @@ func TestJSONHasFormatKeysAndHonestGroupsOnly(t *testing.T) {
 }
 
 func TestTableNamesMissedPairs(t *testing.T) {
-	table := render(t, buildReport(t, 305*time.Millisecond).WriteTable)
+	table := renderText(t, buildReport(t, 305*time.Millisecond).WriteTable)
 	for _, expected := range []string{"at peer 99 (<script>): due at 0.0 s, deadline 30.0 s, delivered at 30.5 s", "FAILED: 2 missed", "15.25 / 30.20 / 30.50"} {
 		if !strings.Contains(table, expected) {
 			t.Errorf("table lacks %q:\n%s", expected, table)
@@ -78,7 +78,7 @@ func TestTableNamesMissedPairs(t *testing.T) {
 }
 
 func TestPageIsSelfContainedAndEscapesNames(t *testing.T) {
-	page := render(t, buildReport(t, time.Millisecond).WriteHTML)
+	page := renderText(t, buildReport(t, time.Millisecond).WriteHTML)
 	for text, expected := range map[string]bool{"<polyline": true, "&lt;script&gt;": true, "<script": false, "http": false, "ZgotmplZ": false, "NaN": false} {
 		if strings.Contains(page, text) != expected {
 			t.Errorf("page contains %q: %v, expected %v", text, !expected, expected)

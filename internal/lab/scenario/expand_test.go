@@ -15,7 +15,7 @@ func buildScenario(events ...Event) *Scenario {
 	return s
 }
 
-func expand(t *testing.T, s *Scenario) *Plan {
+func expandScenario(t *testing.T, s *Scenario) *Plan {
 	t.Helper()
 	plan, err := Expand(s)
 	if err != nil {
@@ -35,13 +35,13 @@ func countActions(plan *Plan, actionType ActionType) (count int) {
 
 func TestSeedFixesPlan(t *testing.T) {
 	s := buildScenario(NewPublishEvent(1, "b", 60, NewStream(20, 10, 2000)))
-	first := expand(t, s)
-	if second := expand(t, s); !reflect.DeepEqual(first, second) || !slices.Equal(first.GeneratePayload(3), second.GeneratePayload(3)) {
+	first := expandScenario(t, s)
+	if second := expandScenario(t, s); !reflect.DeepEqual(first, second) || !slices.Equal(first.GeneratePayload(3), second.GeneratePayload(3)) {
 		t.Error("the same seed gave two different plans")
 	}
 	other := *s
 	other.Seed++
-	if reflect.DeepEqual(first.Actions, expand(t, &other).Actions) {
+	if reflect.DeepEqual(first.Actions, expandScenario(t, &other).Actions) {
 		t.Error("another seed gave the same actions")
 	}
 	for index, peer := range first.Peers {
@@ -54,7 +54,7 @@ func TestSeedFixesPlan(t *testing.T) {
 func TestOrdersEnterAtRunningPeers(t *testing.T) {
 	stop := NewEvent(5, EventStop, "b")
 	stop.Percent, stop.Mode = 90, StopPause
-	plan := expand(t, buildScenario(NewPublishEvent(0, "b", 60, NewStream(50, 10)), stop, NewEvent(30, EventStart, "b")))
+	plan := expandScenario(t, buildScenario(NewPublishEvent(0, "b", 60, NewStream(50, 10)), stop, NewEvent(30, EventStart, "b")))
 	if stops, resumes := countActions(plan, ActionStop), countActions(plan, ActionResume); stops != 90 || resumes != 90 {
 		t.Errorf("%d stops and %d resumes, expected 90 of each", stops, resumes)
 	}
@@ -73,7 +73,7 @@ func TestMissedHoursStopGroupAndTruncateHistory(t *testing.T) {
 	s := buildScenario()
 	s.History = &History{Stream: NewStream(9000, 10), Days: 30}
 	s.Groups[1].MissedHours = 6
-	plan := expand(t, s)
+	plan := expandScenario(t, s)
 	if held := []int{plan.CountHeldHistory(0), plan.CountHeldHistory(1)}; !slices.Equal(held, []int{9000, 8925}) {
 		t.Errorf("held history is %v, expected [9000 8925]", held)
 	}
@@ -85,7 +85,7 @@ func TestMissedHoursStopGroupAndTruncateHistory(t *testing.T) {
 func TestPartitionSparesGroupsOnNoSide(t *testing.T) {
 	first, second := NewEvent(10, EventPartition), NewEvent(20, EventPartition)
 	first.Sides, second.Sides = [][]string{{"a"}, {"b"}}, [][]string{{"a", "b"}, {"c"}}
-	plan := expand(t, buildScenario(second, first, NewEvent(30, EventHeal)))
+	plan := expandScenario(t, buildScenario(second, first, NewEvent(30, EventHeal)))
 	for _, test := range []struct {
 		groupA, groupB int
 		start, end     time.Duration
@@ -104,7 +104,7 @@ func TestChurnFollowsMeansAndEnds(t *testing.T) {
 	churn := NewEvent(0, EventChurn, "b")
 	churn.Percent, churn.UntilSeconds, churn.MeanUpSeconds, churn.MeanDownSeconds, churn.NewAddress = 50, 1000, 8, 2, true
 	var downTime time.Duration
-	for index, peer := range expand(t, buildScenario(churn)).Peers {
+	for index, peer := range expandScenario(t, buildScenario(churn)).Peers {
 		for _, outage := range peer.Outages {
 			downTime += outage.End - outage.Start
 			if outage.End > 1000*time.Second || !slices.Contains(peer.AddressChanges, outage.End) {
@@ -121,7 +121,7 @@ func TestOrdersFollowRotations(t *testing.T) {
 	rotation := NewEvent(1.5, EventRotate)
 	rotation.From = "a"
 	var generations []uint32
-	for _, order := range expand(t, buildScenario(NewPublishEvent(0, "a", 60, NewStream(4, 10)), rotation)).Orders {
+	for _, order := range expandScenario(t, buildScenario(NewPublishEvent(0, "a", 60, NewStream(4, 10)), rotation)).Orders {
 		generations = append(generations, order.Generation)
 	}
 	if expected := []uint32{1, 1, 2, 2}; !slices.Equal(generations, expected) {

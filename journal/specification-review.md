@@ -46,6 +46,11 @@ The quota has a cost: a device with one neighbor, emptied twice within an hour, 
 Found by reading, and not reproduced: a neighbor that acknowledges only packets without messages can make a peer repeat
 its control messages for as long as it goes on, ahead of orders; and reconnecting resets the limit on live pieces.
 
+A later reading found that a piece in a link's queue kept all pieces of its encoding alive. A slow neighbor that asked
+for one piece at a time of twelve bodies held 45 MB with 213 kB queued (virtual network, real heap). Each piece is now
+allocated by itself. Encoding 64 KiB took 0.58 to 0.84 ms instead of 0.48 to 0.59 ms, in three alternating runs on a busy
+machine (real); buffers of seven pieces were no faster.
+
 ## Changes to tests
 
 Every removed or changed line of the tests, the checker, the network model, the fault generator and the hostile

@@ -16,6 +16,12 @@ var (
 	errUnauthorized = errors.New("the device's certificate is not authorized by this peer's chain")
 )
 
+// Bans are logged at most once in each banWarningInterval, after a burst of banWarningBurst, so that a flood cannot fill the log.
+const (
+	banWarningInterval = 30 * time.Second
+	banWarningBurst    = 2
+)
+
 // linkHandler is the Peer in its role as link.Handler: it routes link events to the protocol packages.
 type linkHandler Peer
 
@@ -106,7 +112,9 @@ func (p *linkHandler) dispatchMessage(now time.Duration, l *link.Link, kind wire
 	case errors.Is(err, wire.ErrMisbehavior):
 		p.counters.Bans++
 		p.overlay.Ban(now, l.Certificate())
-		p.config.Logger.Warn("device banned", "device", l.Certificate().Name, "error", err)
+		if p.banWarningBudget.Take(now, 1) {
+			p.config.Logger.Warn("device banned", "device", l.Certificate().Name, "error", err, "ban_count", p.counters.Bans)
+		}
 		if p.config.OnBan != nil {
 			p.config.OnBan(l.Certificate(), err)
 		}

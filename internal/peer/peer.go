@@ -68,6 +68,7 @@ type Peer struct {
 	retryPublicationsAt time.Duration
 	deferred            deferredMessages
 	counters            Counters
+	banWarningBudget    wire.Budget
 }
 
 // New returns a peer that starts to connect at its first deadline.
@@ -82,6 +83,7 @@ func New(now time.Duration, config Config) (*Peer, error) {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
 	p := &Peer{config: config, now: now, retryPublicationsAt: wire.Never, deferred: deferredMessages{replayAt: wire.Never}}
+	p.banWarningBudget = wire.NewBudget(1/banWarningInterval.Seconds(), banWarningBurst)
 	p.packetTarget = &p.pending
 	// The driver's saved state and index are needed only here.
 	p.config.State, p.config.Index = nil, nil

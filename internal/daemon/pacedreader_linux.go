@@ -23,7 +23,7 @@ const (
 	// The interval halves when a poll finds more than maxBatchesPerPoll full batches, which is about half of
 	// what Linux's default buffer limit holds, and otherwise grows.
 	minPollInterval   = time.Millisecond
-	maxPollInterval   = 4 * time.Millisecond
+	maxPollInterval   = 8 * time.Millisecond
 	maxBatchesPerPoll = 2
 )
 

@@ -116,7 +116,7 @@ func New(config Config, host Host) *Table {
 	private, _ := record.DeriveLinkKey(config.DeviceKey)
 	keyAgreement := &x25519{staticPrivate: private[:]}
 	if config.CipherSuite == nil {
-		config.CipherSuite = noise.NewCipherSuite(keyAgreement, noise.CipherChaChaPoly, noise.HashBLAKE2s)
+		config.CipherSuite = noise.NewCipherSuite(keyAgreement, &chaChaPoly{}, noise.HashBLAKE2s)
 	}
 	if config.DecodeCertificate == nil {
 		config.DecodeCertificate = record.DecodeCertificate

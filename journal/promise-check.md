@@ -125,5 +125,11 @@ Each has a regression test.
 | A record whose wait for a seal page timed out got status 422 | Status 503 |
 | A revoked device blamed its link | The last packet of each link carries the revocation |
 
+**Found by a later run** (short seeds 1 to 12; 11 passed). In seed 5 an author got no confirmation and published a one-shot
+command again, at a peer that had delivered it and then lost its disk. Publications never counted as backlog, so the
+command was repeated. They now follow the rule of defect 2 once a neighbor's digest has arrived. One that precedes every
+digest is still taken for new: presuming otherwise would withhold every order from the consumers of a peer without neighbors.
+With the fix, short seeds 1 to 40 pass.
+
 An order's ID binds the number of its generation, not the hash. So a true order whose header the false branch had
 signed too stays flagged `superseded` until the log is deleted.

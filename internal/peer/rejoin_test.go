@@ -46,6 +46,31 @@ func TestLateBroadcastIsBacklogAndNewOrderIsNot(t *testing.T) {
 	}
 }
 
+// Known failure: an author who got no confirmation publishes a one-shot command again, at a peer that has lost its
+// disk since it delivered the command, and the peer repeats it.
+func TestRepeatedPublicationIsBacklogAndNewOneIsNot(t *testing.T) {
+	f := newTestFleet(t, 1)
+	f.LossRate = 0
+	neighbor := f.addPeer(wiredClass)
+	var writes []ledger.Write
+	recordWrite := func(_ time.Duration, write ledger.Write) { writes = append(writes, write) }
+	neighbor.ledger.Subscribe(recordWrite)
+	old := f.newOrder(100)
+	f.requirePublication(neighbor, old.File, nil)
+	f.settle()
+	joining := f.addPeer(cellularClass, neighbor)
+	joining.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool { return kind != reconcile.KindAnswer }
+	joining.ledger.Subscribe(recordWrite)
+	f.Run(2 * time.Second)
+	joining.Publish(f.Now(), 1, old.File)
+	joining.Publish(f.Now(), 2, f.newOrder(100).File)
+	for index, expected := range []bool{false, true, false} {
+		if write := writes[index]; write.Origin != ledger.OriginPublish || write.IsLate != expected {
+			t.Errorf("write %d has origin %d and IsLate %t, expected a publication and %t", index, write.Origin, write.IsLate, expected)
+		}
+	}
+}
+
 // Known failure: a peer refuses an adopted order until its supplement arrives, and calls itself synchronized
 // meanwhile. Recovery then ends early, and the order is handed to actuators as a new one.
 func TestPeerIsNotSynchronizedBeforeItHasAdoptedOrders(t *testing.T) {

@@ -27,12 +27,14 @@ func (j *join) handleFirstDigest(now time.Duration, digest *Digest) {
 }
 
 // IsLate reports whether an order that is being accepted was probably in the network before this peer
-// joined, whichever way it arrives: a neighbor that has just caught up broadcasts what it had missed.
+// joined, whichever way it arrives: a neighbor that has just caught up broadcasts what it had missed,
+// and an author who got no confirmation publishes again.
 // isComparingChain means that few partners may have answered yet.
 func (r *Reconciler) IsLate(now time.Duration, write ledger.Write, isComparingChain bool) bool {
 	if order := r.missing.find(write.Order.ID()); order != nil && order.isLate {
 		return true
 	}
-	return write.Origin != ledger.OriginPublish && now < r.join.endsAt &&
-		(isComparingChain || r.join.endsAt == wire.Never || write.Order.Header().IssuedAt <= r.join.newestIssuedAt)
+	// A publication is late only on evidence, since it may be the first order of a peer that has no neighbors yet.
+	isPresumedLate := write.Origin != ledger.OriginPublish && (isComparingChain || r.join.endsAt == wire.Never)
+	return now < r.join.endsAt && (isPresumedLate || write.Order.Header().IssuedAt <= r.join.newestIssuedAt)
 }

@@ -26,6 +26,9 @@ const (
 	peerPort = 7450
 	// maxIdlePeriod, or a quarter of the warm-up if that is shorter, ends the warm-up and measures idle traffic.
 	maxIdlePeriod = 30 * time.Second
+	// maxReadingLead, or an eighth of the warm-up if that is shorter, precedes time 0. Reading the counters of 500 hosts
+	// takes tens of milliseconds, which would delay the first order and hide some of its bytes.
+	maxReadingLead = 500 * time.Millisecond
 	// pollInterval is the time between progress reports.
 	pollInterval = 200 * time.Millisecond
 	// drainTime follows the last delivery, so that the byte counts include the copies that were in flight.
@@ -132,7 +135,7 @@ func (b *benchmark) enrollPeers() error {
 	return nil
 }
 
-// measurements covers the time from 0, except for idle.
+// measurements covers the time from just before 0, except for idle.
 type measurements struct {
 	idle, traffic           statistics
 	cpuPercent, residentMiB []float64 // by peer
@@ -155,7 +158,7 @@ func (b *benchmark) measureRun(ctx context.Context) (m measurements, err error) 
 		})
 	}
 	// The first reading ends formation, and the second the idle period.
-	for _, at := range []time.Duration{max(-maxIdlePeriod, b.plan.Start/4), 0} {
+	for _, at := range []time.Duration{max(-maxIdlePeriod, b.plan.Start/4), max(-maxReadingLead, b.plan.Start/8)} {
 		if err := b.waitUntil(ctx, at, nil); err != nil {
 			return m, err
 		}
@@ -172,10 +175,11 @@ func (b *benchmark) measureRun(ctx context.Context) (m measurements, err error) 
 			return m, fmt.Errorf("peer %d had not started by the end of the warm-up of %v; lengthen it", index, -b.plan.Start)
 		}
 	}
+	startTime := time.Now()
 	if err := b.waitForEnd(ctx); err != nil {
 		return m, err
 	}
-	elapsed := time.Since(b.timeZero)
+	elapsed := time.Since(startTime)
 	m.hostCPUPercent = procstat.ReadHostTimes().ComputeBusyPercent(hostTimes)
 	if m.traffic, err = b.emulator.takeStatistics(); err != nil {
 		return m, err

@@ -201,6 +201,7 @@ func (n *node) finishOrderSync(now time.Duration) {
 	p := n.process
 	writes := p.orderWrites[:p.syncingCount]
 	n.deliverOrders(writes)
+	n.cpu.countOrderSync()
 	ids := make([]record.OrderID, len(writes))
 	for index, write := range writes {
 		ids[index] = write.Order.ID()

@@ -11,6 +11,15 @@ const (
 	codedBytesPerOperation  = 700_000
 )
 
+// The kernel's and the Go runtime's work around a sleep and a sync, fitted to real processes on one-core virtual
+// machines (journal/cluster-drill.md). It counts as CPU time but delays nothing, because it shrinks as a process
+// gets busy: a sleep shorter than fullSleepDuration costs in proportion.
+const (
+	sleepCost         = 125 * time.Microsecond
+	fullSleepDuration = time.Millisecond
+	orderSyncCost     = 2 * time.Millisecond
+)
+
 // loadWindowSeconds is the period over which the peak CPU load is taken.
 const loadWindowSeconds = 10
 
@@ -29,10 +38,15 @@ type processor struct {
 // beginWork charges a wake-up at now, or after earlier work, and returns when it began.
 func (p *processor) beginWork(now time.Duration) time.Duration {
 	begin := max(now, p.idleAt)
+	wakeCost, sleepDuration := p.operationCost/eventsPerOperation, min(begin-p.idleAt, fullSleepDuration)
 	p.idleAt = begin
-	p.charge(p.operationCost / eventsPerOperation)
+	// On a slow processor, wakeCost already exceeds sleepCost.
+	p.countTime(begin, max(wakeCost, sleepCost*sleepDuration/fullSleepDuration))
+	p.idleAt += wakeCost
 	return begin
 }
+
+func (p *processor) countOrderSync() { p.countTime(p.idleAt, orderSyncCost) }
 
 func (p *processor) chargeOperation() { p.charge(p.operationCost) }
 
@@ -45,8 +59,12 @@ func (p *processor) chargeCoding(hashedBytes, codedBytes int) {
 }
 
 func (p *processor) charge(cost time.Duration) {
-	begin := p.idleAt
+	p.countTime(p.idleAt, cost)
 	p.idleAt += cost
+}
+
+// countTime adds work that starts at begin to the totals.
+func (p *processor) countTime(begin, cost time.Duration) {
 	if begin < 0 {
 		return
 	}

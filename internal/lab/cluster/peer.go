@@ -13,6 +13,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,6 +21,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/daemon"
 	"marrowbasin.example/quorumcast/internal/datadir"
 	"marrowbasin.example/quorumcast/internal/lab/hostile"
+	"marrowbasin.example/quorumcast/internal/lab/procstat"
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
 	"marrowbasin.example/quorumcast/internal/lab/workload"
 	"marrowbasin.example/quorumcast/internal/peer"
@@ -46,7 +48,7 @@ type peerProcess struct {
 
 	enrollmentKey                                              []byte
 	signatureCheckCount, certificateCheckCount, honestBanCount atomic.Int64
-	// cpuBaseline is the CPU time that the process used before time 0.
+	// cpuBaseline is the CPU time that the process used before time 0, or before it had its plan.
 	cpuBaseline atomic.Int64
 
 	// mutex guards the fields below.
@@ -104,6 +106,11 @@ func (p *peerProcess) prepare(logOutput io.Writer) (err error) {
 	if err := p.config.Layout.assignPeers(p.plan); err != nil {
 		return err
 	}
+	// Expanding 20,000 peers takes about as much memory as the daemon, and is not the daemon's cost.
+	p.plan.Actions = nil
+	debug.FreeOSMemory()
+	procstat.ResetMaxResidentBytes()
+	p.cpuBaseline.Store(int64(readCPUTime()))
 	p.fileSystem = &labFileSystem{FileSystem: store.OSFileSystem{}, birthTime: peerBirthTime, skipsSync: p.config.SkipsSync}
 	if p.config.LosesPower {
 		if p.fileSystem.FileSystem, err = newVolatileFileSystem(filepath.Join(p.config.Directory, "unsynced")); err != nil {

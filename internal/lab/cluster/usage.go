@@ -32,8 +32,8 @@ func (p *peerProcess) sampleUsage() {
 			time.AfterFunc(delay, func() { p.reportUsage(nil) })
 		}
 	}
-	// A process that starts after time 0 counts its start. The phase keeps the peers from waking together.
-	totals := []time.Duration{0}
+	// A process that starts after time 0 counts the daemon's start. The phase keeps the peers from waking together.
+	totals := []time.Duration{time.Duration(p.cpuBaseline.Load())}
 	if p.clock.now() < 0 {
 		p.clock.sleepUntil(context.Background(), 0)
 		totals[0] = readCPUTime()

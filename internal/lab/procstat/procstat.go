@@ -37,6 +37,12 @@ func ReadMaxResidentBytes(processID int) int64 {
 	return 0
 }
 
+// ResetMaxResidentBytes lowers this process's peak resident memory to the present amount.
+func ResetMaxResidentBytes() {
+	const resetPeakCommand = "5"
+	_ = os.WriteFile("/proc/self/clear_refs", []byte(resetPeakCommand), 0) // On failure the peak is overstated.
+}
+
 // ReadCPUTime returns the user and system time of a process whose name has no space.
 func ReadCPUTime(processID int) time.Duration {
 	const userColumn, systemColumn = 13, 14

@@ -49,6 +49,12 @@ func Expand(s *Scenario) (*Plan, error) {
 }
 
 func (e *expander) addFleet() {
+	// Every process of a cluster run expands the scenario, and growing these lists took half of that time.
+	peerCount := 0
+	for _, group := range e.Scenario.Groups {
+		peerCount += group.Count
+	}
+	e.Peers, e.Actions = make([]Peer, 0, peerCount), make([]Action, 0, 2*peerCount)
 	for groupIndex, group := range e.Scenario.Groups {
 		e.groupOffsets = append(e.groupOffsets, len(e.Peers))
 		for position := range group.Count {

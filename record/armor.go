@@ -28,9 +28,19 @@ var armorMarker = regexp.MustCompile(`^(BEGIN|END)[\s\p{Zs}>]+(QUORUMCAST|SSH)[\
 // findArmorMarker returns the submatch indexes of the first marker in text, or nil. It tries armorMarker
 // only where a keyword starts: a regular expression search through the body would dominate parsing.
 func findArmorMarker(text []byte) []int {
-	for offset := range text {
-		if rest := text[offset:]; bytes.HasPrefix(rest, []byte("END")) || bytes.HasPrefix(rest, []byte("BEGIN")) {
-			if indexes := armorMarker.FindSubmatchIndex(rest); indexes != nil {
+	// Both keywords contain one N, which a vectorized search finds.
+	for searchStart := 0; ; {
+		distance := bytes.IndexByte(text[searchStart:], 'N')
+		if distance < 0 {
+			return nil
+		}
+		searchStart += distance + 1
+		for _, keywordStart := range [...]string{"BEGIN", "EN"} {
+			offset := searchStart - len(keywordStart)
+			if offset < 0 || string(text[offset:searchStart]) != keywordStart {
+				continue
+			}
+			if indexes := armorMarker.FindSubmatchIndex(text[offset:]); indexes != nil {
 				for index := range indexes {
 					indexes[index] += offset
 				}
@@ -38,7 +48,6 @@ func findArmorMarker(text []byte) []int {
 			}
 		}
 	}
-	return nil
 }
 
 // encodeArmor returns data and a checksum as base64 between two marker lines.
@@ -46,6 +55,7 @@ func encodeArmor(label string, data []byte) []byte {
 	checksum := sha256.Sum256(data)
 	body := base64.RawStdEncoding.AppendEncode(nil, slices.Concat(data, checksum[:armorChecksumSize]))
 	text := fmt.Appendf(nil, "-----BEGIN %s %s-----\n", armorOwner, strings.ToUpper(label))
+	text = slices.Grow(text, len(body)+len(body)/armorLineLength+len(text))
 	for line := range slices.Chunk(body, armorLineLength) {
 		text = append(append(text, line...), '\n')
 	}
@@ -110,11 +120,23 @@ func ReadArmorLabel(text []byte) (string, error) {
 	return blocks[0].label, nil
 }
 
+// filterBase64 returns the characters of text that are in the base64 alphabet. It has no branch
+// on a character's class, which a processor would mispredict for random data.
+func filterBase64(text []byte) []byte {
+	var increments [256]uint8
+	for _, character := range []byte("ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/") {
+		increments[character] = 1
+	}
+	filtered, length := make([]byte, len(text)), 0
+	for _, character := range text {
+		filtered[length] = character
+		length += int(increments[character])
+	}
+	return filtered[:length]
+}
+
 func decodeArmorBody(body []byte, hasChecksum bool) ([]byte, error) {
-	body = slices.DeleteFunc(bytes.Clone(body), func(c byte) bool {
-		return (c < 'A' || c > 'Z') && (c < 'a' || c > 'z') && (c < '0' || c > '9') && c != '+' && c != '/'
-	})
-	data, err := base64.RawStdEncoding.AppendDecode(nil, body)
+	data, err := base64.RawStdEncoding.AppendDecode(nil, filterBase64(body))
 	if err == nil && !hasChecksum {
 		return data, nil
 	}

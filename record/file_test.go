@@ -2,6 +2,7 @@ package record_test
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -158,5 +159,16 @@ func BenchmarkParseRotationOf90000Orders(b *testing.B) {
 	b.SetBytes(int64(len(text)))
 	for b.Loop() {
 		must(record.ParseFile(text))
+	}
+}
+
+func BenchmarkParseLargestOrder(b *testing.B) {
+	payload := make([]byte, record.MaxPayloadSize)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(payload) // It never fails.
+	text := testnetwork.New(1).NewOrder("pumps", testnetwork.Epoch, payload).File.Armor()
+	for b.Loop() {
+		if _, err := record.ParseFile(text); err != nil {
+			b.Fatal(err)
+		}
 	}
 }

@@ -123,7 +123,10 @@ func SplitGroups(lists ...string) (groups []string) {
 var zeroFraction = regexp.MustCompile(`[.,]00?$`)
 
 func parseInteger(cell string, minimum, maximum uint64) (uint64, error) {
-	value, err := strconv.ParseUint(zeroFraction.ReplaceAllString(cell, ""), 10, 64)
+	if strings.ContainsAny(cell, ".,") {
+		cell = zeroFraction.ReplaceAllString(cell, "")
+	}
+	value, err := strconv.ParseUint(cell, 10, 64)
 	if err != nil || value < minimum || value > maximum {
 		return 0, fmt.Errorf("expected a whole number from %d to %d, without thousands separators", minimum, maximum)
 	}

@@ -38,7 +38,7 @@ func openTable(content []byte, isHeader func(cells []string) bool) (*table, erro
 	if err != nil {
 		return nil, fmt.Errorf("decode text: %w", err)
 	}
-	rest := strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(content))
+	rest := strings.ReplaceAll(strings.ReplaceAll(string(content), "\r\n", "\n"), "\r", "\n")
 	for lineNumber := 1; lineNumber <= maxTitleLineCount+1 && rest != ""; lineNumber++ {
 		var line string
 		line, rest, _ = strings.Cut(rest, "\n")

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 
@@ -60,7 +61,8 @@ type osFile struct{ *os.File }
 
 // OpenFile implements FileSystem.
 func (OSFileSystem) OpenFile(path string, flag int) (File, error) {
-	file, err := os.OpenFile(path, flag, fileMode)
+	// O_NONBLOCK has no effect on a regular file, and saves the four system calls with which os would set and clear it.
+	file, err := os.OpenFile(path, flag|syscall.O_NONBLOCK, fileMode)
 	if err != nil {
 		return nil, err
 	}

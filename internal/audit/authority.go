@@ -73,6 +73,11 @@ func (e *Evidence) Verify(file *record.File) (Standing, error) {
 	if _, err := e.chain.VerifyFile(file, nil); err != nil {
 		return "", err
 	}
+	return e.findStanding(file)
+}
+
+// findStanding is Verify for a record whose signatures have been verified.
+func (e *Evidence) findStanding(file *record.File) (Standing, error) {
 	next := e.chain.At(file.Generation() + 1)
 	switch {
 	case next == nil:

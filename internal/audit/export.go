@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
@@ -56,9 +58,10 @@ type ExportResult struct {
 }
 
 type exporter struct {
-	archive  string
-	snapshot *daemon.Snapshot
-	result   ExportResult
+	archive        string
+	snapshot       *daemon.Snapshot
+	authorityMutex sync.Mutex
+	addedCount     atomic.Int64
 }
 
 // Export adds a peer's chain, orders and delivery log to the directory archive.
@@ -73,30 +76,34 @@ func Export(directory datadir.Directory, archive string, now time.Time) (ExportR
 		return ExportResult{}, err
 	}
 	defer snapshot.Close()
-	e := &exporter{archive: archive, snapshot: snapshot, result: ExportResult{Network: snapshot.Chain().NetworkID()}}
+	e := &exporter{archive: archive, snapshot: snapshot}
 	if err := e.exportChain(); err != nil {
-		return e.result, err
+		return ExportResult{}, err
 	}
-	log := deliveryLog{ExportedAt: client.Timestamp{Time: now}}
-	for entry := range snapshot.Store.Entries(0) {
-		isArchived, err := e.exportOrder(entry)
-		if err != nil {
-			return e.result, err
-		}
-		log.Deliveries = append(log.Deliveries, delivery{entry.Sequence, entry.ID, client.NewTimestamp(entry.DeliveredAt), isArchived})
+	log := deliveryLog{ExportedAt: client.Timestamp{Time: now}, Deliveries: make([]delivery, snapshot.Store.LastSequence())}
+	if err := safefile.ReplaceAll(len(log.Deliveries), fileMode, func(index int) (string, []byte, error) {
+		entry, _ := snapshot.Store.GetEntry(uint64(index) + 1)
+		return e.prepareOrder(entry, &log.Deliveries[index])
+	}); err != nil {
+		return ExportResult{}, err
 	}
 	if err := e.exportAuthority(); err != nil {
-		return e.result, err
+		return ExportResult{}, err
 	}
 	content, err := attestation.Sign(identity, deliveriesNamespace, log)
 	if err != nil {
-		return e.result, err
+		return ExportResult{}, err
+	}
+	result := ExportResult{Network: snapshot.Chain().NetworkID(), DeliveryCount: len(log.Deliveries), AddedCount: int(e.addedCount.Load())}
+	for _, described := range log.Deliveries {
+		if !described.IsArchived {
+			result.UnavailableCount++
+		}
 	}
 	// The first cursor identifies the log, so a wiped disk does not replace the earlier statement.
 	first, _ := snapshot.Store.GetEntry(1)
 	name := fmt.Sprintf("%d-%.8x.json", identity.Certificate.Serial, sha256.Sum256([]byte(first.Cursor())))
-	e.result.DeliveryCount = len(log.Deliveries)
-	return e.result, safefile.Replace(filepath.Join(archive, deliveriesName, name), content, fileMode)
+	return result, safefile.Replace(filepath.Join(archive, deliveriesName, name), content, fileMode)
 }
 
 func (e *exporter) exportChain() error {
@@ -119,33 +126,30 @@ func (e *exporter) exportChain() error {
 	return safefile.Replace(path, chain.Armor(), fileMode)
 }
 
-func (e *exporter) exportOrder(entry store.Entry) (isArchived bool, err error) {
-	path := filepath.Join(e.archive, ordersName, entry.ID.String()+orderSuffix)
+// prepareOrder describes entry in described. It returns the file to add to the archive, or an empty path.
+func (e *exporter) prepareOrder(entry store.Entry, described *delivery) (path string, content []byte, err error) {
+	path = filepath.Join(e.archive, ordersName, entry.ID.String()+orderSuffix)
 	_, err = os.Stat(path)
-	isArchived = err == nil
-	if entry.State != store.StateStored || (isArchived && entry.Generation == e.snapshot.Chain().Generation()) {
-		return e.countOrder(isArchived), nil
+	*described = delivery{entry.Sequence, entry.ID, client.NewTimestamp(entry.DeliveredAt), err == nil}
+	if entry.State != store.StateStored || (described.IsArchived && entry.Generation == e.snapshot.Chain().Generation()) {
+		return "", nil, nil
 	}
 	envelope, file, err := e.snapshot.ReadOrder(entry.ID)
 	if errors.Is(err, store.ErrPruned) || errors.Is(err, store.ErrDamaged) {
-		return e.countOrder(isArchived), nil
+		return "", nil, nil
 	} else if err != nil {
-		return false, err
+		return "", nil, err
 	}
 	// This rebuilds the order's seal page if the peer has released it. Verify reports the outcome.
+	e.authorityMutex.Lock()
 	_ = e.snapshot.Authority.CheckSealed(envelope)
-	if isArchived {
-		return true, nil
+	e.authorityMutex.Unlock()
+	if described.IsArchived {
+		return "", nil, nil
 	}
-	e.result.AddedCount++
-	return true, safefile.Replace(path, file.Armor(), fileMode)
-}
-
-func (e *exporter) countOrder(isArchived bool) bool {
-	if !isArchived {
-		e.result.UnavailableCount++
-	}
-	return isArchived
+	described.IsArchived = true
+	e.addedCount.Add(1)
+	return path, file.Armor(), nil
 }
 
 // exportAuthority writes what the chain only commits to, under names that derive from the content.

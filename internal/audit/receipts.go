@@ -9,6 +9,7 @@ import (
 	"strconv"
 
 	"marrowbasin.example/quorumcast/internal/coverage"
+	"marrowbasin.example/quorumcast/internal/parallel"
 	"marrowbasin.example/quorumcast/internal/roster"
 	"marrowbasin.example/quorumcast/internal/safefile"
 	"marrowbasin.example/quorumcast/internal/survey"
@@ -79,8 +80,9 @@ func (v *archiveVerifier) addReceipts(content []byte) error {
 		return err
 	}
 	challenge := survey.Challenge{Network: v.report.Network, Nonce: nonce, OrderID: file.OrderID}
-	names, keys := map[survey.State][]string{}, map[record.DeviceKey]bool{}
-	for _, signed := range file.Receipts {
+	devices, states := make([]*record.Certificate, len(file.Receipts)), make([]survey.State, len(file.Receipts))
+	if err := parallel.ForEach(len(file.Receipts), func(index int) error {
+		signed := file.Receipts[index]
 		device, err := record.DecodeCertificate(signed.Certificate)
 		if err == nil {
 			err = v.evidence.chain.VerifyCertificate(device, nil)
@@ -91,10 +93,18 @@ func (v *archiveVerifier) addReceipts(content []byte) error {
 		receipt, err := challenge.Verify(signed.Receipt, device.DeviceKey, ed25519.Verify)
 		if err != nil {
 			return fmt.Errorf("device %q: %w", device.Name, err)
-		} else if keys[device.DeviceKey] {
+		}
+		devices[index], states[index] = device, receipt.State
+		return nil
+	}); err != nil {
+		return err
+	}
+	names, keys := map[survey.State][]string{}, map[record.DeviceKey]bool{}
+	for index, device := range devices {
+		if keys[device.DeviceKey] {
 			return fmt.Errorf("device %q has two receipts", device.Name)
 		}
-		names[receipt.State], keys[device.DeviceKey] = append(names[receipt.State], device.Name), true
+		names[states[index]], keys[device.DeviceKey] = append(names[states[index]], device.Name), true
 	}
 	listNames := func(state survey.State) []string { return append([]string{}, names[state]...) }
 	v.report.Surveys = append(v.report.Surveys, SurveyReport{

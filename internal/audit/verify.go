@@ -1,18 +1,23 @@
 package audit
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sort"
 	"strings"
+	"sync"
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/attestation"
 	"marrowbasin.example/quorumcast/internal/ledger"
+	"marrowbasin.example/quorumcast/internal/parallel"
 	"marrowbasin.example/quorumcast/internal/safefile"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -61,7 +66,9 @@ type OrderReport struct {
 type archiveVerifier struct {
 	archive  string
 	evidence *Evidence
-	report   *Report
+	// mutex guards report and deliveredAt while orders are verified concurrently.
+	mutex  sync.Mutex
+	report *Report
 	// deliveredAt has the orders that some log lists as archived and that have not been read yet.
 	deliveredAt map[record.OrderID]map[string]client.Timestamp
 }
@@ -80,11 +87,11 @@ func VerifyArchive(archive string, network record.NetworkID) (*Report, error) {
 		archive: archive, evidence: NewEvidence(chain), deliveredAt: map[record.OrderID]map[string]client.Timestamp{},
 		report: &Report{Network: network, Generation: chain.Generation(), Head: chain.HeadHash(), Logs: []LogReport{}, Orders: []OrderReport{}, Failures: []string{}},
 	}
-	v.readDirectory(sealsName, record.MaxSignedSize, func(page []byte) error { v.evidence.AddPage(page); return nil })
-	v.readDirectory(amendmentsName, record.MaxSignedSize, v.addAmendment)
-	v.readDirectory(deliveriesName, maxDeliveriesSize, v.addLog)
-	v.readDirectory(ordersName, record.MaxFileSize, v.addOrder)
-	v.readDirectory(receiptsName, maxReceiptsSize, v.addReceipts)
+	v.readDirectory(sealsName, 1, record.MaxSignedSize, func(page []byte) error { v.evidence.AddPage(page); return nil })
+	v.readDirectory(amendmentsName, 1, record.MaxSignedSize, v.addAmendment)
+	v.readDirectory(deliveriesName, 1, maxDeliveriesSize, v.addLog)
+	v.readDirectory(ordersName, runtime.GOMAXPROCS(0), record.MaxFileSize, v.addOrder)
+	v.readDirectory(receiptsName, 1, maxReceiptsSize, v.addReceipts)
 	if len(v.report.Logs) == 0 {
 		v.addFailure("%s has no valid delivery log, so missing orders cannot be detected", deliveriesName)
 	}
@@ -93,24 +100,29 @@ func VerifyArchive(archive string, network record.NetworkID) (*Report, error) {
 	}
 	slices.Sort(v.report.Failures)
 	orders := v.report.Orders
-	sort.SliceStable(orders, func(a, b int) bool { return orders[a].IssuedAt.Before(orders[b].IssuedAt.Time) })
+	sort.Slice(orders, func(a, b int) bool {
+		return cmp.Or(orders[a].IssuedAt.Compare(orders[b].IssuedAt.Time), bytes.Compare(orders[a].ID[:], orders[b].ID[:])) < 0
+	})
 	return v.report, nil
 }
 
 func (v *archiveVerifier) addFailure(format string, values ...any) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
 	v.report.Failures = append(v.report.Failures, fmt.Sprintf(format, values...))
 }
 
 // readDirectory accepts a missing directory, because archivers drop empty ones,
 // and skips hidden files, which file managers and interrupted writes leave.
-func (v *archiveVerifier) readDirectory(name string, maxSize int, add func(content []byte) error) {
+func (v *archiveVerifier) readDirectory(name string, workerCount, maxSize int, add func(content []byte) error) {
 	entries, err := os.ReadDir(filepath.Join(v.archive, name))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		v.addFailure("%v", err)
 	}
-	for _, entry := range entries {
+	_ = parallel.ForEachWith(workerCount, len(entries), func(index int) error { // Failures go to the report.
+		entry := entries[index]
 		if strings.HasPrefix(entry.Name(), ".") {
-			continue
+			return nil
 		}
 		content, err := safefile.Read(filepath.Join(v.archive, name, entry.Name()), maxSize)
 		if err == nil {
@@ -119,7 +131,8 @@ func (v *archiveVerifier) readDirectory(name string, maxSize int, add func(conte
 		if err != nil {
 			v.addFailure("%s: %v", filepath.Join(name, entry.Name()), err)
 		}
-	}
+		return nil
+	})
 }
 
 // addAmendment ignores those of superseded generations: a rotation has carried them over.
@@ -168,20 +181,22 @@ func (v *archiveVerifier) addOrder(text []byte) error {
 	order := OrderReport{
 		ID: record.OrderID(file.ID()), Subject: file.Header().Subject, IssuedAt: client.NewTimestamp(file.IssuedAt()), Generation: file.Generation(),
 	}
+	verified, err := v.evidence.chain.VerifyOrderFile(file, nil)
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
 	order.DeliveredAt = v.deliveredAt[order.ID]
 	delete(v.deliveredAt, order.ID)
-	order.Standing, err = v.evidence.Verify(file)
+	if err != nil {
+		return err
+	}
+	order.Standing, err = v.evidence.findStanding(file)
 	if errors.Is(err, ErrNotSealed) && order.DeliveredAt != nil && v.isBeforeSeal(file) {
 		order.Standing, err = StandingAttested, nil
 	}
 	if err != nil {
 		return err
 	}
-	quorums, err := v.evidence.chain.ListQuorums(file)
-	if err != nil {
-		return err
-	}
-	for _, signer := range quorums[0].Signed {
+	for _, signer := range v.evidence.chain.ListSigners(verified.Envelope()) {
 		order.Signers = append(order.Signers, signer.Name)
 	}
 	v.report.Orders = append(v.report.Orders, order)

@@ -1,7 +1,7 @@
 package cli
 
 import (
-	"bufio"
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"marrowbasin.example/quorumcast/internal/display"
+	"marrowbasin.example/quorumcast/internal/parallel"
 )
 
 // newParentCommand returns a command that only holds subcommands. Unlike the
@@ -41,15 +42,34 @@ func requireFlags(command *cobra.Command, names ...string) {
 // reportEachFile calls report for every path, also after a failure. In text
 // output, a heading separates the reports of several files.
 func reportEachFile(output io.Writer, paths []string, isJSON bool, report func(output io.Writer, path string) error) error {
-	buffer := bufio.NewWriter(output)
-	var failures []error
-	for _, path := range paths {
+	return printInOrder(output, len(paths), func(output io.Writer, index int) error {
 		if len(paths) > 1 && !isJSON {
-			fmt.Fprintf(buffer, "==> %s\n", display.Escape(path))
+			fmt.Fprintf(output, "==> %s\n", display.Escape(paths[index]))
 		}
-		failures = append(failures, report(buffer, path))
+		return report(output, paths[index])
+	})
+}
+
+// maxBufferedReportCount bounds the reports that printInOrder holds in memory.
+const maxBufferedReportCount = 64
+
+// printInOrder calls printItem concurrently for each index below count, writes
+// the outputs in the order of the indexes, and returns all errors.
+func printInOrder(output io.Writer, count int, printItem func(output io.Writer, index int) error) error {
+	failures := make([]error, count)
+	for start := 0; start < count; start += maxBufferedReportCount {
+		reports := make([]bytes.Buffer, min(maxBufferedReportCount, count-start))
+		_ = parallel.ForEach(len(reports), func(offset int) error { // A failure does not stop the others.
+			failures[start+offset] = printItem(&reports[offset], start+offset)
+			return nil
+		})
+		for offset := range reports {
+			if _, err := reports[offset].WriteTo(output); err != nil {
+				return err
+			}
+		}
 	}
-	return errors.Join(append(failures, buffer.Flush())...)
+	return errors.Join(failures...)
 }
 
 // writeJSON writes value as one indented JSON document.

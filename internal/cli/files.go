@@ -22,6 +22,9 @@ const (
 	outputDirectoryMode = 0o755
 )
 
+// chainLabel is the armor label of a chain file.
+const chainLabel = "chain"
+
 // readInput reads the file at path, or standard input if path is "-".
 func readInput(command *cobra.Command, path string, maxSize int) ([]byte, error) {
 	if path == "-" {
@@ -78,16 +81,28 @@ func writeOutputFile(path string, content []byte) error {
 	return safefile.Replace(path, content, outputFileMode)
 }
 
-// writeRecordFile is writeOutputFile for a record. A slip in --out must not
-// destroy a chain or a rotation, which may be the only copy.
-func writeRecordFile(path string, file *record.File) error {
-	if existing, err := readRecordFile(path); err == nil && existing.Rotation() != nil && existing.ID() != file.ID() {
-		return fmt.Errorf("%s holds rotation %s and is not overwritten; choose another --out", path, existing.ID())
+// writeRecordFiles is writeOutputFile for records.
+func writeRecordFiles(batch []batchItem) error {
+	return safefile.ReplaceAll(len(batch), outputFileMode, func(index int) (string, []byte, error) {
+		return batch[index].path, batch[index].file.Armor(), checkReplaceable(batch[index])
+	})
+}
+
+// checkReplaceable keeps a slip in --out from destroying a key, a chain or a
+// rotation, which may be the only copy.
+func checkReplaceable(item batchItem) error {
+	if item.path == "" {
+		return errors.New("--out is empty")
 	}
-	if _, err := readChainFile(path); err == nil {
-		return fmt.Errorf("%s holds a chain and is not overwritten; choose another --out", path)
+	switch label, _ := safefile.Parse(item.path, record.MaxFileSize, record.ReadArmorLabel); label {
+	case chainLabel:
+		return fmt.Errorf("%s holds a chain and is not overwritten; choose another --out", item.path)
+	case record.TypeRotation.String():
+		if existing, err := readRecordFile(item.path); err == nil && existing.ID() != item.file.ID() {
+			return fmt.Errorf("%s holds rotation %s and is not overwritten; choose another --out", item.path, existing.ID())
+		}
 	}
-	return writeOutputFile(path, file.Armor())
+	return keyfile.CheckNotKey(item.path)
 }
 
 // createOutputFile is writeOutputFile for content that must not replace any file.

@@ -55,7 +55,7 @@ func inspectText(output io.Writer, text []byte, options *inspectOptions) error {
 	var description any
 	var printText func()
 	switch label {
-	case "chain":
+	case chainLabel:
 		chain, err := record.ParseChain(text)
 		if err != nil {
 			return err

@@ -57,17 +57,16 @@ func runMerge(output io.Writer, chainPath, outputPath string, paths []string) er
 			return err
 		}
 	}
-	var resultPaths []string
-	for _, result := range results {
-		if err := writeRecordFile(result.path, result.file); err != nil {
-			return err
-		}
-		if resultPaths = append(resultPaths, result.path); chain == nil {
-			fmt.Fprintf(output, "%s: %s\n", display.Escape(result.path), formatCount(len(result.file.Signatures()), "signature"))
-		}
+	if err := writeRecordFiles(results); err != nil {
+		return err
 	}
 	if chain != nil {
 		return reportProgress(output, chain, chainPath, results)
+	}
+	var resultPaths []string
+	for _, result := range results {
+		resultPaths = append(resultPaths, result.path)
+		fmt.Fprintf(output, "%s: %s\n", display.Escape(result.path), formatCount(len(result.file.Signatures()), "signature"))
 	}
 	fmt.Fprintf(output, "Next: quorumcast verify --chain CHAIN %s\n", quoteArguments(resultPaths...))
 	return nil
@@ -77,11 +76,12 @@ func runMerge(output io.Writer, chainPath, outputPath string, paths []string) er
 // signature, those of a record's first copy included.
 func mergeRecordFiles(paths []string, outputPath string, isDirectory bool) (results []batchItem, err error) {
 	resultsByID, resultsByPath := map[record.Hash]*record.File{}, map[string]*record.File{}
-	for _, path := range paths {
-		file, err := readRecordFile(path)
-		if err != nil {
-			return nil, err
-		}
+	copies, err := readRecordFiles(paths)
+	if err != nil {
+		return nil, err
+	}
+	for _, item := range copies {
+		path, file := item.path, item.file
 		if resultsByID[file.ID()] == nil {
 			resultPath := outputPath
 			if isDirectory {

@@ -12,13 +12,17 @@ import (
 
 // saveDraft writes a new record, and shows it with the next command. fleet may be nil.
 func saveDraft(output io.Writer, chain *record.Chain, chainPath string, item batchItem, fleet *roster.Roster) error {
-	if err := writeRecordFile(item.path, item.file); err != nil {
+	if err := writeRecordFiles([]batchItem{item}); err != nil {
 		return err
 	}
 	if err := printRecord(output, chain, item, fleet, false); err != nil {
 		return err
 	}
-	return printNextStep(output, chain, chainPath, []batchItem{item})
+	quorums, err := chain.ListQuorums(item.file)
+	if err == nil {
+		printNextStep(output, chainPath, []batchItem{item}, [][]record.Quorum{quorums})
+	}
+	return err
 }
 
 // printRecord shows everything that a signer must review. fleet may be nil.
@@ -37,27 +41,29 @@ func printRecord(output io.Writer, chain *record.Chain, item batchItem, fleet *r
 
 // reportProgress shows whose signatures each record has, and the next command.
 func reportProgress(output io.Writer, chain *record.Chain, chainPath string, batch []batchItem) error {
-	for _, item := range batch {
-		quorums, err := chain.ListQuorums(item.file)
-		if err != nil {
+	quorums := make([][]record.Quorum, len(batch))
+	err := printInOrder(output, len(batch), func(output io.Writer, index int) (err error) {
+		item := batch[index]
+		if quorums[index], err = chain.ListQuorums(item.file); err != nil {
 			return fmt.Errorf("%s: %w", item.path, suggestNextStep(err))
 		}
-		for _, quorum := range describeQuorums(quorums) {
+		for _, quorum := range describeQuorums(quorums[index]) {
 			fmt.Fprintf(output, "%s: %s\n", display.Escape(item.path), quorum)
 		}
+		return nil
+	})
+	if err == nil {
+		printNextStep(output, chainPath, batch, quorums)
 	}
-	return printNextStep(output, chain, chainPath, batch)
+	return err
 }
 
-func printNextStep(output io.Writer, chain *record.Chain, chainPath string, batch []batchItem) error {
+// printNextStep takes the result of ListQuorums for each item of batch.
+func printNextStep(output io.Writer, chainPath string, batch []batchItem, quorums [][]record.Quorum) {
 	var completePaths, incompletePaths []string
 	keyName, hasCompleteRotation := "FILE", false
-	for _, item := range batch {
-		quorums, err := chain.ListQuorums(item.file)
-		if err != nil {
-			return err
-		}
-		unmetIndex := slices.IndexFunc(quorums, func(quorum record.Quorum) bool { return !quorum.IsMet() })
+	for index, item := range batch {
+		unmetIndex := slices.IndexFunc(quorums[index], func(quorum record.Quorum) bool { return !quorum.IsMet() })
 		isRotation := item.file.Rotation() != nil
 		if unmetIndex < 0 {
 			completePaths, hasCompleteRotation = append(completePaths, item.path), hasCompleteRotation || isRotation
@@ -77,7 +83,6 @@ func printNextStep(output io.Writer, chain *record.Chain, chainPath string, batc
 		fmt.Fprintf(output, "Then: quorumcast chain export --data DIR --out %s\n"+
 			"Keep the old keys until 'quorumcast rotation erase' accepts the fleet's confirmations.\n", quoteArguments(chainPath))
 	}
-	return nil
 }
 
 func formatCount(count int, noun string) string {

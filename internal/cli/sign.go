@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/ceremony"
 	"marrowbasin.example/quorumcast/internal/keyfile"
+	"marrowbasin.example/quorumcast/internal/parallel"
 	"marrowbasin.example/quorumcast/internal/safefile"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -59,10 +61,8 @@ ssh-keygen instead, use --external and then --attach.`,
 			if err != nil || options.isExternal {
 				return err
 			}
-			for index := range batch {
-				if err := saveSignatures(&batch[index]); err != nil {
-					return err
-				}
+			if err := saveSignatures(batch); err != nil {
+				return err
 			}
 			return reportProgress(command.OutOrStdout(), chain, options.chainPath, batch)
 		},
@@ -87,14 +87,17 @@ func readBatch(chainPath string, paths []string) (*record.Chain, []batchItem, er
 	if err != nil {
 		return nil, nil, err
 	}
+	batch, err := readRecordFiles(paths)
+	return chain, batch, err
+}
+
+func readRecordFiles(paths []string) ([]batchItem, error) {
 	batch := make([]batchItem, len(paths))
-	for index, path := range paths {
-		batch[index].path = path
-		if batch[index].file, err = readRecordFile(path); err != nil {
-			return nil, nil, err
-		}
-	}
-	return chain, batch, nil
+	return batch, parallel.ForEach(len(paths), func(index int) (err error) {
+		batch[index].path = paths[index]
+		batch[index].file, err = readRecordFile(paths[index])
+		return err
+	})
 }
 
 // checkSignable applies every rule that needs no private key.
@@ -134,10 +137,8 @@ func signBatch(command *cobra.Command, chain *record.Chain, batch []batchItem, o
 		return err
 	}
 	defer key.Close()
-	for _, item := range batch {
-		if err := checkSignable(chain, item, publicKey); err != nil {
-			return err
-		}
+	if err := parallel.ForEach(len(batch), func(index int) error { return checkSignable(chain, batch[index], publicKey) }); err != nil {
+		return err
 	}
 	successor, err := findSuccessor(chain, batch, publicKey)
 	if err != nil {
@@ -220,17 +221,15 @@ func reviewBatch(output io.Writer, chain *record.Chain, batch []batchItem, optio
 	if err != nil {
 		return err
 	}
-	var summaries []string
-	for _, item := range batch {
-		if err := printRecord(output, chain, item, fleet, options.isFull); err != nil {
-			return err
-		}
-		fmt.Fprintln(output)
-		summaries = append(summaries, summarizeRecord(item.file))
+	if err := printInOrder(output, len(batch), func(output io.Writer, index int) error {
+		defer fmt.Fprintln(output)
+		return printRecord(output, chain, batch[index], fleet, options.isFull)
+	}); err != nil {
+		return err
 	}
-	if len(summaries) > 1 {
-		for index, summary := range summaries {
-			fmt.Fprintf(output, "%3d. %s\n", index+1, summary)
+	if len(batch) > 1 {
+		for index, item := range batch {
+			fmt.Fprintf(output, "%3d. %s\n", index+1, summarizeRecord(item.file))
 		}
 	}
 	return nil
@@ -277,20 +276,40 @@ func attachSignatures(chain *record.Chain, batch []batchItem, signaturePaths []s
 	return nil
 }
 
-// saveSignatures merges the item into its file, and so keeps a signature that
+// saveSignatures merges each item into its file, and so keeps a signature that
 // another administrator added to a shared file during the review.
-func saveSignatures(item *batchItem) (err error) {
-	lock, err := safefile.LockDirectory(item.path)
+func saveSignatures(batch []batchItem) error {
+	for len(batch) > 0 {
+		count := 1
+		for count < len(batch) && filepath.Dir(batch[count].path) == filepath.Dir(batch[0].path) {
+			count++
+		}
+		if err := saveSignaturesInDirectory(batch[:count]); err != nil {
+			return err
+		}
+		batch = batch[count:]
+	}
+	return nil
+}
+
+func saveSignaturesInDirectory(batch []batchItem) (err error) {
+	lock, err := safefile.LockDirectory(batch[0].path)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, lock.Close()) }()
-	current, err := readRecordFile(item.path)
-	if err != nil {
+	if err := parallel.ForEach(len(batch), func(index int) error {
+		item := batch[index]
+		current, err := readRecordFile(item.path)
+		if err != nil {
+			return err
+		}
+		if err := item.file.Merge(current); err != nil {
+			return fmt.Errorf("%s changed during the review and was not signed: %w", item.path, err)
+		}
+		return nil
+	}); err != nil {
 		return err
 	}
-	if err := item.file.Merge(current); err != nil {
-		return fmt.Errorf("%s changed during the review and was not signed: %w", item.path, err)
-	}
-	return writeRecordFile(item.path, item.file)
+	return writeRecordFiles(batch)
 }

@@ -40,21 +40,20 @@ copied to RECORD` + adoptedOrdersSuffix + `, from where 'sign' shows them: send 
 			if err != nil {
 				return err
 			}
-			ids := make([]record.OrderID, len(orders))
+			ids, copies := make([]record.OrderID, len(orders)), make([]batchItem, len(orders))
 			for index, order := range orders {
 				ids[index] = record.OrderID(order.ID())
+				copies[index] = batchItem{locateAdoptedOrder(outputPath, ids[index]), order}
 			}
 			file, err := record.NewSupplementFile(chain, time.Now().UnixMilli(), reason, ids)
 			if err != nil {
 				return err
 			}
-			if err := os.MkdirAll(outputPath+adoptedOrdersSuffix, 0o755); err != nil {
+			if err := os.MkdirAll(outputPath+adoptedOrdersSuffix, outputDirectoryMode); err != nil {
 				return err
 			}
-			for index, order := range orders {
-				if err := writeRecordFile(locateAdoptedOrder(outputPath, ids[index]), order); err != nil {
-					return err
-				}
+			if err := writeRecordFiles(copies); err != nil {
+				return err
 			}
 			return saveDraft(command.OutOrStdout(), chain, chainPath, batchItem{outputPath, file}, nil)
 		},

@@ -13,7 +13,7 @@ import (
 )
 
 // Snapshot is a read-only view of what a data directory holds on disk, whether
-// or not its daemon runs. It is not safe for concurrent use.
+// or not its daemon runs. Only Authority is not safe for concurrent use.
 type Snapshot struct {
 	Certificate *record.Certificate
 	Store       *store.Store

@@ -1,20 +1,18 @@
 package enrollment
 
 import (
-	"context"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"runtime"
 	"strconv"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"marrowbasin.example/quorumcast/internal/datadir"
+	"marrowbasin.example/quorumcast/internal/parallel"
 	"marrowbasin.example/quorumcast/internal/roster"
 )
 
@@ -173,17 +171,10 @@ func (i *Issuer) buildIdentity(row *bulkRow) datadir.Identity {
 
 // forEachRow calls process on every processor, and stops at the first error.
 func forEachRow(rows []bulkRow, process func(*bulkRow) error) error {
-	group, ctx := errgroup.WithContext(context.Background())
-	workerCount := runtime.GOMAXPROCS(0)
-	for workerIndex := range workerCount {
-		group.Go(func() error {
-			for index := workerIndex; index < len(rows) && ctx.Err() == nil; index += workerCount {
-				if err := process(&rows[index]); err != nil {
-					return fmt.Errorf("line %d: %w", rows[index].device.Line, err)
-				}
-			}
-			return nil
-		})
-	}
-	return group.Wait()
+	return parallel.ForEach(len(rows), func(index int) error {
+		if err := process(&rows[index]); err != nil {
+			return fmt.Errorf("line %d: %w", rows[index].device.Line, err)
+		}
+		return nil
+	})
 }

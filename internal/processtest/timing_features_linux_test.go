@@ -178,7 +178,7 @@ func (p *timedPeer) timeConsumers() {
 func (p *timedPeer) timeAudit(h history) {
 	n, coding := time.Duration(h.orderCount), p.estimateBase64(h.countPayloadBytes())
 	export := []string{"audit", "export", "--data", p.dataDirectory, "--out", "archive"}
-	p.printMedian("audit export", p.processStart+coding+n*p.create+p.sync, 1, func(int) { p.runCommand(export...) })
+	p.printMedian("audit export", p.processStart+coding+n*(testnetwork.Threshold*p.verify+p.create)+p.sync, 1, func(int) { p.runCommand(export...) })
 	p.printCommandMedian("audit export, nothing new", p.sync, export...)
 	p.printMedian("audit verify", p.processStart+coding+n*testnetwork.Threshold*p.verify, 1, func(int) {
 		p.runCommand("audit", "verify", "--network", p.Network.Chain.NetworkID().String(), "archive")

@@ -30,7 +30,7 @@ func BenchmarkInterfaces(b *testing.B) {
 			})
 		}
 	}
-	for _, h := range []history{{"100_orders", 100, 32}, tenfoldHistory, largestHistory} {
+	for _, h := range []history{{"100_orders", 100, 32}, ordinaryHistory, tenfoldHistory, largestHistory} {
 		b.Run("log/"+h.name, func(b *testing.B) {
 			p := newTimedPeer(b, h)
 			p.timeStatus()

@@ -59,36 +59,6 @@ func Create(path string, content []byte, mode fs.FileMode) error {
 	return SyncDirectory(filepath.Dir(path))
 }
 
-// Replace durably and atomically sets the content of path. An existing file
-// keeps its permissions, and a symbolic link is followed.
-func Replace(path string, content []byte, mode fs.FileMode) error {
-	if target, err := filepath.EvalSymlinks(path); err == nil {
-		path = target
-	}
-	if existing, err := os.Stat(path); err == nil {
-		if !existing.Mode().IsRegular() {
-			return fmt.Errorf("write %s: not a regular file", path)
-		}
-		mode = existing.Mode().Perm()
-	}
-	temporary, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
-	if pathErr, ok := errors.AsType[*fs.PathError](err); ok {
-		return fmt.Errorf("write %s: %w", path, pathErr.Err)
-	} else if err != nil {
-		return err
-	}
-	// File systems without permission bits, such as FAT on a USB drive, refuse
-	// the change; the file then keeps the mode that the mount assigns.
-	_ = temporary.Chmod(mode)
-	if err = writeAndClose(temporary, content); err == nil {
-		err = os.Rename(temporary.Name(), path)
-	}
-	if err != nil {
-		return errors.Join(err, os.Remove(temporary.Name()))
-	}
-	return SyncDirectory(filepath.Dir(path))
-}
-
 // Erase overwrites the content of path with zeros and removes the file. A
 // symbolic link is followed, and removed too.
 func Erase(path string) error {

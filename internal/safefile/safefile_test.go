@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 )
@@ -63,5 +64,33 @@ func TestEraseOverwritesContentBehindEveryLink(t *testing.T) {
 	}
 	if content, err := os.ReadFile(hardLink); !bytes.Equal(content, make([]byte, len("secret"))) {
 		t.Errorf("hard link content %q, error %v, expected zeros", content, err)
+	}
+}
+
+func TestReplaceAllWritesEveryFileAndLeavesNoTemporaryFileAfterAnError(t *testing.T) {
+	const count, failingIndex = maxStagedFileCount + 10, maxStagedFileCount + 5
+	directory, failure := t.TempDir(), errors.New("failure")
+	isFailing := true
+	getFile := func(index int) (string, []byte, error) {
+		if index == 0 {
+			return "", nil, nil
+		} else if index == failingIndex && isFailing {
+			return "", nil, failure
+		}
+		return filepath.Join(directory, strconv.Itoa(index)), []byte(strconv.Itoa(index)), nil
+	}
+	err := ReplaceAll(count, 0o600, getFile)
+	if entries, _ := os.ReadDir(directory); !errors.Is(err, failure) || len(entries) != maxStagedFileCount-1 {
+		t.Fatalf("error %v, file count %d, expected the failure and %d files", err, len(entries), maxStagedFileCount-1)
+	}
+	isFailing = false
+	if err := ReplaceAll(count, 0o600, getFile); err != nil {
+		t.Fatal(err)
+	}
+	for index := 1; index < count; index++ {
+		path, expected, _ := getFile(index)
+		if content, err := os.ReadFile(path); !bytes.Equal(content, expected) {
+			t.Fatalf("%s: content %q, error %v, expected %q", path, content, err, expected)
+		}
 	}
 }

@@ -31,10 +31,12 @@ type linkState struct {
 	isTarget    bool
 	// isDialed is set if the attacker's dialer opened the link, not its core.
 	isDialed bool
-	budget   wire.Budget // unrequested bytes
-	// isCounted is set once the census includes the link. senderCount is the count that budget was computed for.
-	isCounted   bool
-	senderCount int
+	// budget holds the link's expected share of unrequested bytes. Once isCounted is set, the census's allowance replaces it.
+	budget    wire.Budget
+	isCounted bool
+	allowance float64
+	// largestSize is that of the largest unrequested packet that the behavior has tried to send.
+	largestSize float64
 }
 
 // attacker connects a behavior to a core. It is the core's peer.Interceptor.
@@ -42,6 +44,7 @@ type attacker struct {
 	*fleetView
 	behavior behavior
 	census   *Census
+	expenses []expense
 	core     *peer.Peer
 	links    link.Table[linkState]
 	dialer   dialer
@@ -131,12 +134,7 @@ func (a *attacker) sendMessage(l *link.Link, message link.Message) {
 // sendUnrequested sends a message if the victim's share of the traffic cap allows it, and reports whether it did.
 // Retransmissions would exceed the cap, so the message is unreliable.
 func (a *attacker) sendUnrequested(now time.Duration, state *linkState, message link.Message) bool {
-	if a.census != nil && a.census.countSenders(state) != state.senderCount {
-		state.senderCount = a.census.countSenders(state)
-		victim := a.plan.GetGroup(state.victimIndex)
-		state.budget = newMessageBudget(now, victim, a.computeLinkRate(victim, state.senderCount), state.budget.Available(now))
-	}
-	if !state.link.IsOpen() || !state.budget.Take(now, float64(len(message.Body)+len(message.Tail)+packetOverhead)) {
+	if !state.link.IsOpen() || !a.takeAllowance(now, state, float64(len(message.Body)+len(message.Tail)+packetOverhead)) {
 		return false
 	}
 	message.Unreliable, message.Priority = true, link.PriorityOrder

@@ -83,9 +83,10 @@ func (a *attacker) dialVictim(now time.Duration, victim int, address netip.AddrP
 	if dialedCount >= linkLimit || a.core.Endpoint().FindLink(workload.GetSerial(victim)) != nil {
 		return
 	}
-	if probability, _ := a.divideCap(a.plan.GetGroup(victim)); a.isTarget(a.plan.GetGroup(victim)) && a.random.Float64() >= probability {
+	if a.isTarget(a.plan.GetGroup(victim)) && a.random.Float64() >= a.computeDialProbability(now, victim) {
 		return
 	}
+	a.recordExpense(now, victim, dialCost)
 	purpose := overlay.PurposeNeighbor | overlay.PurposeUrgent
 	if a.dialer.wasRefused && a.dialer.acceptsVisits {
 		purpose = 0

@@ -149,13 +149,10 @@ func (v *fleetView) divideCap(victim *scenario.Group) (dialProbability, messageR
 	return dialProbability, (capRate - dialProbability*e.dialRate*dialCost) / max(senderCount, 1)
 }
 
-// computeLinkRate returns the bytes a second for each of exactly linkCount links to one peer of victim.
-// They share what dials and outsiders are expected to leave of the cap.
-func (v *fleetView) computeLinkRate(victim *scenario.Group, linkCount int) float64 {
-	e := v.estimateExposure(victim)
-	dialProbability, expectedRate := v.divideCap(victim)
-	rate := computeCapRate(victim) - dialProbability*e.dialRate*dialCost - e.outsiderCount*expectedRate
-	return max(rate, expectedRate) / float64(linkCount)
+// computeEnrolledRate returns the bytes a second that outsiders are expected to leave of the cap for one peer of victim.
+func (v *fleetView) computeEnrolledRate(victim *scenario.Group) float64 {
+	_, messageRate := v.divideCap(victim)
+	return computeCapRate(victim) - v.estimateExposure(victim).outsiderCount*messageRate
 }
 
 func computeCapRate(victim *scenario.Group) float64 {
@@ -166,14 +163,9 @@ func computeCapRate(victim *scenario.Group) float64 {
 // It starts with half a second's worth, so reconnecting gains little.
 func (v *fleetView) newVictimBudget(now time.Duration, victim *scenario.Group) wire.Budget {
 	_, rate := v.divideCap(victim)
-	return newMessageBudget(now, victim, rate, rate/2)
-}
-
-// newMessageBudget returns a budget of rate bytes a second that holds at most availableBytes at now.
-func newMessageBudget(now time.Duration, victim *scenario.Group, rate, availableBytes float64) wire.Budget {
 	burst := max(rate/2, float64(victim.Link.MTU))
 	budget := wire.NewBudget(rate, burst)
-	budget.Charge(now, max(0, burst-availableBytes))
+	budget.Charge(now, burst-rate/2)
 	return budget
 }
 

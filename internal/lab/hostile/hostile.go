@@ -69,7 +69,7 @@ func New(now time.Duration, config Config) (Peer, error) {
 		return nil, fmt.Errorf("create hostile peer %d: %w", config.PeerIndex, err)
 	}
 	if config.Census != nil {
-		config.Census.register(a)
+		config.Census.attackers[config.PeerIndex] = a
 	}
 	return core, nil
 }

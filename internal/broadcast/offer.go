@@ -148,18 +148,27 @@ func (b *Broadcaster) Spread(now time.Duration, order *record.VerifiedOrder, sou
 		}
 		b.addTransfer(now, order, forwarding)
 	}
-	b.offerOrder(now, order, true, b.selectLacking(offers, forwarding))
+	// Every hub gets a published order pushed: none can have it yet, and few may have subscribed to this peer.
+	lacking := b.selectLacking(offers, forwarding)
+	isEntryHub := func(n *neighbor) bool { return source == nil && overlay.IsHub(*n.class) }
+	b.offerOrderCopies(now, order, true, 1, isEntryHub)
+	b.offerOrder(now, order, true, func(n *neighbor) bool { return lacking(n) && !isEntryHub(n) })
 }
 
-// offerOrder pushes or announces an order to the selected neighbors.
+// offerOrder pushes or announces an order to the selected neighbors, as they have subscribed.
 func (b *Broadcaster) offerOrder(now time.Duration, order *record.VerifiedOrder, whole bool, selected func(*neighbor) bool) {
+	b.offerOrderCopies(now, order, whole, 0, selected)
+}
+
+// offerOrderCopies treats each selected neighbor as subscribed to at least minCopies.
+func (b *Broadcaster) offerOrderCopies(now time.Duration, order *record.VerifiedOrder, whole bool, minCopies uint8, selected func(*neighbor) bool) {
 	prefix, envelope := order.ID().Prefix(), order.Encode()
 	encodedPrefix, cost := encodePrefix(prefix), float64(len(envelope)+packetOverhead)
 	for _, n := range b.neighbors {
 		if !selected(n) {
 			continue
 		}
-		if n.pushCopies == 0 || !b.pushBudget.Take(now, cost) {
+		if max(n.pushCopies, minCopies) == 0 || !b.pushBudget.Take(now, cost) {
 			announce(n, prefix, encodedPrefix, whole)
 			continue
 		}

@@ -358,7 +358,11 @@ func checkAnswer(q *Query, answer *Answer) error {
 // addListed records the entries that this peer lacks, and returns their number.
 func (r *Reconciler) addListed(now time.Duration, p *partner, entries []ListedEntry) int {
 	entries = slices.DeleteFunc(entries, func(entry ListedEntry) bool {
-		return r.ledger.Contains(entry.ID) || r.missing.find(entry.ID) != nil || r.refused.contains(entry.ID, p)
+		order := r.missing.find(entry.ID)
+		if order != nil && order.IssuedAt != entry.IssuedAt {
+			order.addLister(p)
+		}
+		return order != nil || r.ledger.Contains(entry.ID) || r.refused.contains(entry.ID, p)
 	})
 	if len(entries) == 0 {
 		return 0

@@ -263,11 +263,11 @@ func (pass *round) requestOrder(order *missingOrder) {
 func (pass *round) chooseSource(order *missingOrder, size int) *source {
 	var chosen *source
 	chosenTime, bestTime := wire.Never, wire.Never
-	isListerOnly := order.isListerOnly && slices.ContainsFunc(pass.sources, func(s source) bool { return s.partner == order.lister })
+	isListerOnly := order.isListerOnly && slices.ContainsFunc(pass.sources, func(s source) bool { return order.isListedBy(s.partner) })
 	for index := range pass.sources {
 		s := &pass.sources[index]
 		mayHold := s.isAhead && s.notHeldRun < maxNotHeldRun && order.IssuedAt <= s.digest.Until && !isListerOnly
-		if s.partner != order.lister && !mayHold || pass.refused.contains(order.ID, s.partner) {
+		if !mayHold && !order.isListedBy(s.partner) || pass.refused.contains(order.ID, s.partner) {
 			continue
 		}
 		estimate := s.estimateCompletionTime(size)

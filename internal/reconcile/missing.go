@@ -14,6 +14,8 @@ const (
 	maxMissingOrders = 16384
 	// maxRefusedOrders limits the remembered refusals. The oldest is forgotten first.
 	maxRefusedOrders = 2048
+	// maxOtherListers limits missingOrder.otherListers. The earliest is forgotten first.
+	maxOtherListers = 4
 )
 
 // The size classes, in the order in which they are fetched.
@@ -39,9 +41,11 @@ func classifySize(payloadSize int) int {
 // missingOrder is an order that a partner has listed and this peer does not hold.
 type missingOrder struct {
 	ListedEntry
-	lister     *partner // nil once the order is no longer missing
-	lastFailed *partner
-	liveUntil  time.Duration // until then, broadcast may fetch it instead; 0 if it has not been deferred
+	lister *partner // nil once the order is no longer missing
+	// otherListers have listed the ID with another issue time. Either time may be the false one, so all are sources.
+	otherListers []*partner
+	lastFailed   *partner
+	liveUntil    time.Duration // until then, broadcast may fetch it instead; 0 if it has not been deferred
 
 	failureCount uint8
 	isRequested  bool // its envelope is on its way
@@ -50,6 +54,20 @@ type missingOrder struct {
 	isListerOnly bool // another partner did not hold it, or never served anything
 	isRecent     bool // see Config.OnRecentOrder
 	isLate       bool // it was listed before broadcast offered it, or during the join
+}
+
+func (order *missingOrder) isListedBy(p *partner) bool {
+	return p == order.lister || slices.Contains(order.otherListers, p)
+}
+
+func (order *missingOrder) addLister(p *partner) {
+	if order.isListedBy(p) {
+		return
+	}
+	if len(order.otherListers) == maxOtherListers {
+		order.otherListers = slices.Delete(order.otherListers, 0, 1)
+	}
+	order.otherListers = append(order.otherListers, p)
 }
 
 // missingSet holds the missing orders. It holds no memory while it is empty.

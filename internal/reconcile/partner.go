@@ -46,6 +46,7 @@ type partner struct {
 
 	// This peer as a client.
 	listedCount, provenCount int // missing orders that it listed; listed orders that were accepted
+	unverifiableCount        int // orders that it listed or sent, and that were refused before a signature check
 	transfers                []transfer
 	outstandingBytes         int
 	window                   int // limit of outstandingBytes
@@ -97,6 +98,37 @@ func (r *Reconciler) backOff(now time.Duration, p *partner, reason string) {
 	if r.warnBudget.Take(now, 1) {
 		r.config.Logger.Info("changing catch-up partner", "reason", reason,
 			"serial", p.link.Certificate().Serial, "address", p.link.Address(), "backoff", p.backoff)
+	}
+}
+
+// suspendFalseLister stops using a partner that has listed an order with another issue time than its header's.
+// Its other listings then go to their other listers, or are dropped and found again.
+func (r *Reconciler) suspendFalseLister(now time.Duration, p *partner) {
+	r.abandonTransfers(p)
+	p.backoff, p.backoffUntil = maxBackoff, minTime
+	r.backOff(now, p, "listed issue time is false")
+}
+
+// isUnproductive reports whether p has named more orders that anyone could have created than real ones.
+func (p *partner) isUnproductive() bool { return p.unverifiableCount > p.provenCount }
+
+// recordUnverifiable handles an order that was refused for its seal, age or generation, and so without a signature check.
+// Honest peers hold such orders too, so its lister and its sender only yield to partners that may have real ones.
+func (r *Reconciler) recordUnverifiable(now time.Duration, lister, sender *partner) {
+	lister.unverifiableCount++
+	if sender != lister {
+		sender.unverifiableCount++
+	}
+	for _, other := range r.partners.All() {
+		if other.isUnproductive() || other.listedCount == 0 && other.comparison == nil || !r.isUsable(now, other) {
+			continue
+		}
+		for _, p := range []*partner{lister, sender} {
+			if p.isUnproductive() {
+				r.backOff(now, p, "orders are unsealed, too old or of an unknown generation")
+			}
+		}
+		return
 	}
 }
 

@@ -136,9 +136,7 @@ func (r *Reconciler) HandleLinkDown(now time.Duration, l *link.Link, _ link.Clos
 	r.partners.Delete(l)
 	r.saveUsage(now, p)
 	r.endComparison(p)
-	for len(p.transfers) > 0 {
-		r.finishTransfer(p, 0)
-	}
+	r.abandonTransfers(p)
 	r.wakeAt(now)
 }
 
@@ -253,8 +251,13 @@ func (r *Reconciler) handleAccepted(now time.Duration, write ledger.Write) {
 	r.detectGap(write.Origin)
 	r.discardPartial(write.Order.ID())
 	if order := r.missing.find(write.Order.ID()); order != nil {
-		if order.lister != nil {
+		if order.IssuedAt == write.Order.Header().IssuedAt {
 			order.lister.handleListedOrderAccepted(now)
+		} else {
+			r.suspendFalseLister(now, order.lister)
+			for _, p := range order.otherListers {
+				p.handleListedOrderAccepted(now)
+			}
 		}
 		r.progress.completedCost += r.estimateCost(order.PayloadSize)
 		r.missing.remove(order)

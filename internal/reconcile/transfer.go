@@ -71,6 +71,13 @@ func (r *Reconciler) finishTransfer(p *partner, index int) transfer {
 	return t
 }
 
+// abandonTransfers lets other partners be asked for everything that p owes.
+func (r *Reconciler) abandonTransfers(p *partner) {
+	for len(p.transfers) > 0 {
+		r.finishTransfer(p, 0)
+	}
+}
+
 // completeTransfer finishes a transfer that has delivered verified data, and adapts the partner's window.
 func (r *Reconciler) completeTransfer(now time.Duration, p *partner, index int) {
 	t := r.finishTransfer(p, index)
@@ -130,7 +137,7 @@ func (r *Reconciler) expireTransfers(now time.Duration, p *partner) {
 		hasTimeout, isStalled = true, isStalled || p.deliveredAt < t.sentAt || p.window == minSourceWindow
 		p.latency = max(p.latency, now-t.sentAt)
 		if p.deliveredAt == minTime { // Any number of partners can claim to be ahead, but only the lister has named the order.
-			t.order.isListerOnly = p != t.order.lister
+			t.order.isListerOnly = !t.order.isListedBy(p)
 		}
 		r.recordFailure(now, p, r.failTransfer(now, p, index))
 	}
@@ -161,7 +168,7 @@ func (r *Reconciler) handleRefusal(now time.Duration, p *partner, body []byte) e
 		switch {
 		case reason == refusalBusy:
 			r.handleBusy(now, p)
-		case order.lister == p:
+		case order.isListedBy(p):
 			r.backOff(now, p, "listed order is not served")
 			r.recordFailure(now, p, order)
 		default:
@@ -211,7 +218,14 @@ func (r *Reconciler) handleOrder(now time.Duration, p *partner, body []byte) err
 			r.backOff(now, p, "response does not match the request")
 			return nil
 		}
-		r.completeTransfer(now, p, index)
+		if err == nil {
+			r.completeTransfer(now, p, index)
+		} else {
+			r.finishTransfer(p, index) // The bytes have arrived, so the budget is not returned.
+		}
+	}
+	if err != nil && !errors.Is(err, wire.ErrMisbehavior) && !r.config.IsSealPendingAt(order.IssuedAt) {
+		r.recordUnverifiable(now, order.lister, p)
 	}
 	switch {
 	case isIncomplete:

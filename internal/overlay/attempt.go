@@ -24,6 +24,11 @@ const (
 	minPingInterval = 150 * time.Millisecond
 	minDialTimeout  = 5 * time.Second
 	maxDialTimeout  = 45 * time.Second
+
+	// An address that has led to this peer itself is not tried for likelyOwnAddressLifetime if it is a bootstrap
+	// address and this peer is public, as every bootstrap peer is, and otherwise for unlikelyOwnAddressLifetime.
+	likelyOwnAddressLifetime   = 2 * time.Hour
+	unlikelyOwnAddressLifetime = 20 * time.Second
 )
 
 // attempt is the process of opening one link. Pings come first: they open both NATs, and they avoid
@@ -208,7 +213,23 @@ func (o *Overlay) HandleDialFailed(now time.Duration, request session.DialReques
 func (o *Overlay) abandonOwnAddress(now time.Duration, a *attempt) {
 	o.removeAttempt(now, a)
 	o.book.removeCandidate(a.candidate)
-	a.candidate.serial = o.config.Certificate.Serial
+	a.candidate.serial, a.candidate.failedAt = o.config.Certificate.Serial, now
+}
+
+// isOwnAddress reports whether the configured address c has led to this peer within lifetime.
+// The verdict expires, because one reflected ping causes it.
+func (o *Overlay) isOwnAddress(now time.Duration, c *candidate, lifetime time.Duration) bool {
+	if c.serial == o.config.Certificate.Serial && o.isDue(now, c.failedAt+lifetime) {
+		c.serial = unknownSerial
+	}
+	return c.serial == o.config.Certificate.Serial
+}
+
+func (o *Overlay) isOwnBootstrapAddress(now time.Duration, c *candidate) bool {
+	if o.config.Link.NAT {
+		return o.isOwnAddress(now, c, unlikelyOwnAddressLifetime)
+	}
+	return o.isOwnAddress(now, c, likelyOwnAddressLifetime)
 }
 
 // completeAttempt checks the descriptor of a dialed link against its certificate, and puts the link to use.
@@ -225,7 +246,11 @@ func (o *Overlay) completeAttempt(now time.Duration, l *link.Link) {
 	case a.role == roleBootstrap || a.role == rolePinned:
 		c.serial = certificate.Serial
 	case c.serial != certificate.Serial || !c.stratum.contains(certificate.Link):
-		o.book.removeCandidate(c)
+		if a.address == c.address {
+			o.book.removeCandidate(c)
+		} else { // A signal supplied the address, so the descriptor is not refuted.
+			c.recordFailure(now)
+		}
 		l.Close(link.ReasonFinished)
 		return
 	default:

@@ -232,7 +232,7 @@ func (o *Overlay) queryBootstrap(now time.Duration) {
 			}
 			hasFailed := c.failureCount > 0 && now-c.failedAt < max(urgentRetryDelay, 40*o.roundTrip)
 			isPersistent := o.neighborCount == 0 || !d.hasJoined && c.failureCount < maxJoinFailureCount
-			if c.inUse || c.serial == o.config.Certificate.Serial || hasFailed != isRetryPass || hasFailed && !isPersistent || o.findContact(c) != nil {
+			if c.inUse || o.isOwnBootstrapAddress(now, c) || hasFailed != isRetryPass || hasFailed && !isPersistent || o.findContact(c) != nil {
 				continue
 			}
 			isWaiting = true

@@ -74,13 +74,16 @@ func (o *Overlay) HandleSignal(now time.Duration, from netip.AddrPort, payload [
 	case signalPing:
 		request := readPing(reader)
 		if a := o.findAttempt(uint64(request.nonce)); a != nil && request.serial == o.config.Certificate.Serial {
-			o.abandonOwnAddress(now, a)
+			// Rendezvous peers see the ping too, and can echo it. An attempt that has really reached this peer times out.
+			if a.role == rolePinned || a.role == roleBootstrap {
+				o.abandonOwnAddress(now, a)
+			}
 		} else if reader.Err() == nil {
 			o.sendPong(now, from, request)
 		}
 	case signalPong:
 		a, hasSlot := o.findAttempt(uint64(reader.Uint32())), reader.Byte() != 0
-		if reader.Err() == nil && a != nil && !a.hasPong {
+		if reader.Err() == nil && a != nil && !a.hasPong && !slices.Contains(a.candidate.rendezvous, from) {
 			o.handlePong(now, from, a, hasSlot)
 		}
 	case signalIntroduce:

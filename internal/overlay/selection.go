@@ -250,7 +250,7 @@ func (o *Overlay) handleReconnection(now time.Duration) {
 // connectPinned dials the pinned addresses that have no neighbor link.
 func (o *Overlay) connectPinned(now time.Duration) {
 	for _, c := range o.pinned {
-		if c.inUse || c.serial == o.config.Certificate.Serial {
+		if c.inUse || o.isOwnAddress(now, c, unlikelyOwnAddressLifetime) {
 			continue
 		}
 		if state := o.findConfiguredLink(c); state != nil && state.role.isNeighbor() {

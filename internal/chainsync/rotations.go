@@ -202,15 +202,17 @@ func (s *Synchronizer) adoptSavedChain() {
 	s.chain, s.saving, s.unsealed = s.saving, nil, unsealedCache{}
 	s.config.Logger.Info("administrator generation changed", "generation", s.chain.Generation(), "head_hash", s.chain.HeadHash())
 	s.endAmendments(isOtherBranch)
-	s.announceHead()
-	s.createSets(nil)
-	s.unknownPeers.noteChainChange(s.now)
 	for l, state := range s.links.All() {
+		// A link never learns of another branch: its head cannot move back, and the remote peer
+		// would check this peer's earlier offers against the new branch.
 		if isOtherBranch {
-			l.Close(link.ReasonChain) // a head never moves back on a link
+			l.Close(link.ReasonChain)
 		}
 		state.needsAmendments = true
 	}
+	s.announceHead()
+	s.createSets(nil)
+	s.unknownPeers.noteChainChange(s.now)
 	s.recheckCertificates()
 	s.config.OnChainChanged(s.now)
 }

@@ -5,8 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/broadcast"
+	"marrowbasin.example/quorumcast/internal/chainsync"
 	"marrowbasin.example/quorumcast/internal/ledger"
+	"marrowbasin.example/quorumcast/internal/link"
 	"marrowbasin.example/quorumcast/internal/testnetwork"
+	"marrowbasin.example/quorumcast/record"
 )
 
 // addMisledPeer returns a peer that follows a rotation of leaked keys, and the keys of that branch.
@@ -73,4 +77,38 @@ func TestPinnedPeerIsNotBannedForOrdersOfTheAbandonedBranch(t *testing.T) {
 	order := f.newOrder(100)
 	f.requirePublication(honest, order.File, nil)
 	f.requireDelivery(order, liveDeadline, misled)
+}
+
+// An offer from another branch waits for its link's chain. If the sender's head then joins the local chain by a pin,
+// the offer is checked against keys that did not sign it. The seal does not refuse it first if it copies a true header.
+func TestOfferDeferredBeforeAPinDoesNotBanThePinnedPeer(t *testing.T) {
+	f := newTestFleet(t, 1)
+	misled, falseKeys := f.addMisledPeer()
+	header := record.Header{Subject: "intake/14", IssuedAt: testnetwork.Epoch, Nonce: [8]byte{1}}
+	genuine, forged := f.keys.SignOrder(header, []byte("open")), falseKeys.SignOrder(header, []byte("open"))
+	honest := f.addPeer(wiredClass)
+	f.settle()
+	var rotation *record.File
+	f.keys, rotation = f.keys.Rotate(testnetwork.RotationOptions{Draft: record.RotationDraft{SealedOrders: testnetwork.ListSealEntries(genuine)}})
+	f.requirePublication(honest, rotation, nil)
+	f.restart(misled, honest)
+	f.Run(10 * time.Second)
+	misled.sendTo(honest, link.Message{Kind: broadcast.KindEnvelope, Body: forged.Envelope})
+	if !f.RunUntil(10*time.Second, func() bool { return honest.deferred.byteCount > 0 }) {
+		t.Fatal("the honest peer deferred no offer")
+	}
+	// The packet that closes the link is lost, so the honest peer has only what the pinned peer sent before it.
+	misled.filterOutgoing = func(l *link.Link, message *link.Message) bool {
+		if message.Kind == chainsync.KindHead && l.IsOpen() {
+			_ = (*linkHandler)(honest.Peer).HandleMessage(f.Now(), honest.endpoint.FindLink(misled.getSerial()), message.Kind, message.Body)
+			honest.Flush(f.Now())
+		}
+		return true
+	}
+	misled.Pin(f.Now(), 2, f.keys.Chain)
+	misled.Flush(f.Now())
+	misled.filterOutgoing = nil
+	if f.settle(); len(honest.banned) > 0 {
+		t.Errorf("bans %v at the honest peer, expected none", honest.banned)
+	}
 }

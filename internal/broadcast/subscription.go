@@ -54,6 +54,14 @@ type subscription struct {
 
 func newSubscription() subscription { return subscription{offerRate: 0.7, penalty: 1} }
 
+// GetOfferRate returns the share of recent orders that the neighbor at l has offered. A new neighbor starts at 0.7.
+func (b *Broadcaster) GetOfferRate(l *link.Link) float64 {
+	if n := b.byLink.Get(l); n != nil {
+		return n.subscription.offerRate
+	}
+	return 0
+}
+
 // recentOrderCount covers the orders of over half a minute at the peak rate.
 const recentOrderCount = 32
 

@@ -26,6 +26,7 @@ func (p *Peer) newSurveyor(random *rand.Rand) *survey.Surveyor {
 		Endpoint: p.endpoint, Ledger: p.ledger, Certificate: p.config.Certificate, DeviceKey: p.config.DeviceKey, Link: p.config.Link,
 		Random: random, PublicKeyCost: p.config.PublicKeyCost, VerifySignature: p.config.VerifySignature, DecodeCertificate: p.config.DecodeCertificate,
 		VerifyCertificate: p.chain.VerifyCertificate, FindResult: p.config.FindResult, GetAlarms: p.getAlarms,
+		GetOfferRate: p.broadcaster.GetOfferRate,
 		IsNeighbor: func(l *link.Link) bool {
 			return l.Purpose()&overlay.PurposeNeighbor != 0 && !p.chain.IsChainOnly(l)
 		},

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"errors"
+	"flag"
 	"slices"
 	"testing"
 	"time"
@@ -12,6 +13,8 @@ import (
 	"marrowbasin.example/quorumcast/internal/wire"
 	"marrowbasin.example/quorumcast/record"
 )
+
+var surveySeedCount = flag.Int("survey-seeds", 4, "number of seeds for surveys among hostile relays")
 
 var radioClass = record.LinkClass{UplinkKbit: 9.6, DownlinkKbit: 9.6, MTU: 576}
 
@@ -62,7 +65,7 @@ func requireStored(t *testing.T, receipts []*survey.Receipt, peers ...*testPeer)
 
 // The honest route is the slower one, so the rounds always arrive first from relays that drop or corrupt receipts.
 func TestReceiptsRouteAroundHostileRelays(t *testing.T) {
-	for seed := range uint64(4) {
+	for seed := range uint64(*surveySeedCount) {
 		f := newTestFleet(t, seed)
 		operator := f.addOperator(wiredClass)
 		hostile := f.addPeers(4, wiredClass, operator)
@@ -94,6 +97,35 @@ func TestLeavesCarryTheReceiptOfARelayAmongDroppers(t *testing.T) {
 	f.settle()
 	dropper.filterOutgoing = func(_ *link.Link, message *link.Message) bool { return message.Kind != survey.KindReceipts }
 	requireStored(t, f.runSurvey(operator, f.broadcastOrder()), surrounded)
+}
+
+// A leaf that answered every poll paid 211 bytes for each dropper, and a leaf next to the operator paid for
+// the announcement of every round.
+func TestLeavesAmongDroppersSpendUnderTwoKilobytes(t *testing.T) {
+	for seed := range uint64(*surveySeedCount) {
+		f := newTestFleet(t, seed)
+		operator := f.addOperator(wiredClass)
+		droppers, honest := f.addPeers(8, wiredClass, operator), f.addPeers(2, wiredClass, operator)
+		leaves := append(f.addPeers(4, meteredClass, append(honest, droppers...)...), f.addPeer(meteredClass, operator, honest[0]))
+		f.settle()
+		for _, p := range droppers {
+			p.filterOutgoing = func(_ *link.Link, message *link.Message) bool {
+				return message.Kind != survey.KindReceipts && message.Kind.Protocol() != wire.KindBroadcast
+			}
+		}
+		var order testnetwork.Order
+		for range 4 {
+			order = f.broadcastOrder()
+			f.Run(5 * time.Second)
+		}
+		f.addPeer(wiredClass) // It has no link, so the survey runs to its end.
+		requireStored(t, f.runSurvey(operator, order), leaves...)
+		for _, p := range leaves {
+			if wireBytes := p.Status(f.Now()).Surveys.WireBytes; wireBytes >= 2000 {
+				t.Errorf("seed %d: leaf %d spent %d bytes, expected under 2000", seed, p.getSerial(), wireBytes)
+			}
+		}
+	}
 }
 
 func TestSurveyReachesFleetsOfSlowLeaves(t *testing.T) {

@@ -21,7 +21,7 @@ const (
 	// maxCollectionCount limits the surveys that an operator runs at one time.
 	maxCollectionCount = maxSessionCount - 1
 
-	// Rounds are a tenth of the survey's age apart, within these bounds. Their numbers then fit a byte.
+	// Rounds are a twentieth of the survey's age apart, within these bounds. Their numbers then fit a byte.
 	minRoundInterval = 3 * time.Second
 	maxRoundInterval = 15 * time.Second
 
@@ -154,7 +154,7 @@ func (s *Surveyor) Stop(now time.Duration, c *Collection) {
 // advanceCollection delays a round while receipts wait for verification, since forwarders would send them again.
 func (s *Surveyor) advanceCollection(now time.Duration, current *session) {
 	c := current.collection
-	interval := min(max((now-c.startedAt)/10, minRoundInterval), maxRoundInterval)
+	interval := min(max((now-c.startedAt)/20, minRoundInterval), maxRoundInterval)
 	if s.inboxBytes > maxBatchSize {
 		interval = min(2*interval, maxRoundInterval)
 	}

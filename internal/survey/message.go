@@ -35,6 +35,30 @@ const roundDomain = "quorumcast survey round 1\x00"
 
 func encodeNonce(nonce uint64) []byte { return binary.BigEndian.AppendUint64(nil, nonce) }
 
+// poll is the content of a KindPoll message.
+type poll struct {
+	nonce uint64
+	// prefix is the start of the order ID.
+	prefix uint64
+	// isUrgent asks a leaf to answer the sender, whatever it has spent.
+	isUrgent bool
+}
+
+// pollSize is the size of a poll that is not urgent.
+const pollSize = 8 + 8
+
+func (p poll) encode() []byte {
+	encoded := binary.BigEndian.AppendUint64(encodeNonce(p.nonce), p.prefix)
+	if p.isUrgent {
+		encoded = append(encoded, 1)
+	}
+	return encoded
+}
+
+func readPoll(nonce uint64, reader *wire.Reader) poll {
+	return poll{nonce: nonce, prefix: reader.Uint64(), isUrgent: reader.Len() > 0 && reader.Byte()&1 == 1}
+}
+
 // round is the content of a KindRound message.
 type round struct {
 	nonce   uint64

@@ -2,7 +2,6 @@ package survey
 
 import (
 	"bytes"
-	"encoding/binary"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/link"
@@ -16,17 +15,17 @@ const (
 	// No poll is answered while the CPU budget is overdrawn by more than maxSigningBacklog.
 	maxSigningBacklog = 50 * time.Millisecond
 
-	// A leaf pays for every poll that comes before a round shows its receipt. So its neighbors poll at random times
-	// in pollWindow, and those that are not hubs only from secondaryPollTime. Each repeats after about retryInterval.
-	pollWindow        = 14 * time.Second
-	secondaryPollTime = 16 * time.Second
-	retryInterval     = 6 * time.Second
-	// firstRetryTime is the age of the survey before which no poll is repeated.
-	firstRetryTime = 28 * time.Second
-	// From urgentRetryTime to DefaultDuration, polls repeat after about urgentRetryInterval. A station with one honest
-	// neighbor then gets ten attempts, of which one in three fails at 20% loss.
-	urgentRetryTime     = 33 * time.Second
+	// A leaf pays for every poll that comes before a round shows its receipt. So a hub polls at a random time in
+	// pollWindow, and any other forwarder from secondaryPollTime, in secondaryPollWindow. Each repeats after about retryInterval.
+	pollWindow          = 14 * time.Second
+	secondaryPollTime   = 16 * time.Second
+	secondaryPollWindow = 24 * time.Second
+	retryInterval       = 18 * time.Second
+	// From urgentTime, polls are urgent. They repeat after a round trip plus about urgentRetryInterval, and after
+	// DefaultDuration about lateRetryInterval. That is for a station with one honest neighbor.
+	urgentTime          = 43 * time.Second
 	urgentRetryInterval = 1500 * time.Millisecond
+	lateRetryInterval   = 6 * time.Second
 )
 
 // takeUnsolicitedTurn reports whether a message of l may cause public-key work, and takes cost from its budget if so.
@@ -36,14 +35,19 @@ func (s *Surveyor) takeUnsolicitedTurn(now time.Duration, l *link.Link, cost flo
 
 // handlePoll answers without proof that a survey exists, which would cost a leaf more than the answer.
 // A neighbor thus learns only what this device states about itself.
-func (s *Surveyor) handlePoll(now time.Duration, l *link.Link, nonce, prefix uint64) {
+func (s *Surveyor) handlePoll(now time.Duration, l *link.Link, p poll) {
 	if !s.takeUnsolicitedTurn(now, l, 1) {
 		return
 	}
 	s.cpuBudget.Charge(now, s.config.PublicKeyCost.Seconds())
-	s.sendMessage(l, link.Message{Kind: KindAnswer, Body: append(encodeNonce(nonce), s.signReceipt(nonce, prefix)...), Unacknowledged: true})
+	receipt := s.signReceipt(p.nonce, p.prefix)
+	if !s.isForwarder() {
+		s.answerInBursts(now, l, p, receipt)
+		return
+	}
+	s.sendMessage(l, link.Message{Kind: KindAnswer, Body: append(encodeNonce(p.nonce), receipt...), Unacknowledged: true})
 	if !overlay.IsRelay(s.config.Link) { // which gets no announcements until it has fetched a round
-		s.handleOffer(now, l, nonce, 0)
+		s.handleOffer(now, l, p.nonce, 0)
 	}
 }
 
@@ -58,39 +62,54 @@ func (s *Surveyor) pollNeighbors(now time.Duration, current *session) {
 		}
 		state := current.neighbors.Add(l)
 		if state.pollAt == 0 {
-			if state.pollAt = now; !overlay.IsHub(s.config.Link) && current.collection == nil {
-				state.pollAt = max(now, current.startedAt+secondaryPollTime)
-			}
-			state.pollAt += 1 + s.drawDelay(pollWindow)
+			state.pollAt = s.drawFirstPollTime(now, current)
 		}
-		if now < state.pollAt || state.answer != nil || state.isMuted || l.QueuedBytes(link.PrioritySurvey) > 0 {
+		if now < state.pollAt || state.answer != nil || l.QueuedBytes(link.PrioritySurvey) > 0 {
 			continue
 		}
-		state.isPolled = true
-		interval := retryInterval
-		if age := now - current.startedAt; age >= urgentRetryTime && age < DefaultDuration {
-			interval = urgentRetryInterval
-		}
-		state.pollAt = max(now+l.RoundTrip()+interval/2, current.startedAt+firstRetryTime) + s.drawDelay(interval)
-		body := binary.BigEndian.AppendUint64(encodeNonce(current.nonce), current.orderID.Prefix())
-		s.sendMessage(l, link.Message{Kind: KindPoll, Body: body, Unacknowledged: true})
+		state.isPolled, state.pollAt = true, s.drawRetryTime(now, current, l)
+		p := poll{nonce: current.nonce, prefix: current.orderID.Prefix(), isUrgent: now-current.startedAt >= urgentTime}
+		s.sendMessage(l, link.Message{Kind: KindPoll, Body: p.encode(), Unacknowledged: true})
 	}
+}
+
+func (s *Surveyor) drawFirstPollTime(now time.Duration, current *session) time.Duration {
+	start := max(now, current.startedAt+secondaryPollTime)
+	end := current.startedAt + secondaryPollTime + secondaryPollWindow
+	if overlay.IsHub(s.config.Link) || current.collection != nil {
+		start, end = now, now+pollWindow
+	}
+	if now >= current.startedAt+secondaryPollTime { // The forwarder has joined late, or the station is pending again.
+		end = max(min(end, current.startedAt+urgentTime), now+lateRetryInterval)
+	}
+	return start + 1 + s.drawDelay(end-start)
+}
+
+func (s *Surveyor) drawRetryTime(now time.Duration, current *session, l *link.Link) time.Duration {
+	drawAround := func(interval time.Duration) time.Duration {
+		return now + l.RoundTrip() + interval/2 + s.drawDelay(interval)
+	}
+	switch age := now - current.startedAt; {
+	case age >= DefaultDuration:
+		return drawAround(lateRetryInterval)
+	case age >= urgentTime:
+		return drawAround(urgentRetryInterval)
+	}
+	return min(drawAround(retryInterval), current.startedAt+urgentTime+s.drawDelay(2*urgentRetryInterval))
 }
 
 // handleAnswer keeps the receipt until a round shows that it has arrived, so that rerouting costs the neighbor nothing.
 func (s *Surveyor) handleAnswer(now time.Duration, l *link.Link, current *session, encoded []byte) {
-	state, device := current.neighbors.Get(l), l.Certificate()
-	if state == nil || !state.isPolled {
+	state, device := current.neighbors.Add(l), l.Certificate()
+	// A leaf also answers neighbors that have not polled it.
+	if !current.pending.contains(device.Serial) || !state.isPolled && !s.getLinkState(l).answerBudget.Take(now, 1) {
 		return
 	}
 	state.isPolled = false
-	if !current.pending.contains(device.Serial) {
-		return
-	}
 	s.cpuBudget.Charge(now, s.config.PublicKeyCost.Seconds())
 	receipt, err := current.challenge.Verify(bytes.Clone(encoded), device.DeviceKey, s.config.VerifySignature)
-	if err != nil {
-		s.muteNeighbor(state)
+	if err != nil { // Another neighbor may have polled it for another order.
+		s.counters.InvalidReceipts++
 		return
 	}
 	state.answer = receipt.Encoded
@@ -101,7 +120,8 @@ func (s *Surveyor) handleAnswer(now time.Duration, l *link.Link, current *sessio
 	}
 }
 
-// muteNeighbor is no ban, since an operator who signs two surveys with one nonce makes honest receipts look invalid.
+// muteNeighbor ignores the batches of a link, which is still polled for its own receipt.
+// It is no ban, since an operator who signs two surveys with one nonce makes honest receipts look invalid.
 func (s *Surveyor) muteNeighbor(state *neighborState) {
 	state.isMuted = true
 	s.releaseInbox(state)

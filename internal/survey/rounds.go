@@ -65,6 +65,7 @@ type neighborState struct {
 	isMuted bool
 	// failureCount is the number of times that the link was a parent, and receipts did not arrive.
 	failureCount int
+	detourCount  int
 	// pollAt is 0 unless the neighbor is pending. isPolled is set while a poll awaits its answer, the verified receipt.
 	pollAt   time.Duration
 	isPolled bool
@@ -230,7 +231,9 @@ func (s *Surveyor) spreadRound(now time.Duration, current *session, next *round)
 			state.pollAt, state.answer = 0, nil
 		}
 		isPublicRelay := overlay.IsRelay(class) && !class.NAT
-		if isPublicRelay || state.isSubscriber || !isRelay || current.collection != nil || includesNAT && overlay.IsRelay(class) {
+		// A leaf next to the operator hears only of the first round, unless it fetches that.
+		isOperatorOffer := current.collection != nil && (overlay.IsRelay(class) || next.number == 0)
+		if isPublicRelay || state.isSubscriber || !isRelay || isOperatorOffer || includesNAT && overlay.IsRelay(class) {
 			s.sendMessage(l, link.Message{Kind: KindAnnounce, Body: body, Unacknowledged: !isPublicRelay && current.collection == nil})
 		}
 	}

@@ -45,6 +45,8 @@ type Config struct {
 	IsNeighbor        func(*link.Link) bool
 	VerifyCertificate func(*record.Certificate) error
 	GetAlarms         func() Alarms
+	// GetOfferRate returns the share of recent orders that a neighbor has offered.
+	GetOfferRate func(*link.Link) float64
 	// FindResult returns StateStored, StateApplied or StateFailed for an order on disk. If it is nil, every order is StateStored.
 	FindResult func(record.OrderID) (state State, reason string)
 
@@ -72,12 +74,14 @@ type Surveyor struct {
 	sessions []*session // oldest first
 	history  history
 	counters Counters
+	// leafSurveys is oldest first.
+	leafSurveys []*leafSurvey
 
 	cpuBudget, downlinkBudget, startBudget wire.Budget
 	inboxBytes                             int
 	turns                                  []turn
 
-	fetchAt, verifyAt, sendAt, tickAt time.Duration
+	fetchAt, verifyAt, sendAt, tickAt, burstAt time.Duration
 }
 
 // linkState exists only for links that have carried a poll or an announcement.
@@ -97,7 +101,7 @@ func New(config Config) *Surveyor {
 	return &Surveyor{
 		config: config, cpuBudget: wire.NewBudget(cpuShare, cpuSlice.Seconds()), startBudget: wire.NewBudget(1/StartInterval.Seconds(), StartBurst),
 		downlinkBudget: wire.NewBudget(downlinkShare*link.ConvertToBytesPerSecond(config.Link.DownlinkKbit), float64(config.Link.MTU)),
-		fetchAt:        wire.Never, verifyAt: wire.Never, sendAt: wire.Never, tickAt: wire.Never,
+		fetchAt:        wire.Never, verifyAt: wire.Never, sendAt: wire.Never, tickAt: wire.Never, burstAt: wire.Never,
 	}
 }
 
@@ -116,8 +120,8 @@ func (s *Surveyor) HandleMessage(now time.Duration, l *link.Link, kind wire.Kind
 	switch {
 	case reader.Err() != nil:
 	case kind == KindPoll:
-		if prefix := reader.Uint64(); reader.Err() == nil {
-			s.handlePoll(now, l, nonce, prefix)
+		if p := readPoll(nonce, reader); reader.Err() == nil {
+			s.handlePoll(now, l, p)
 		}
 	case kind == KindAnnounce:
 		if number := reader.Byte(); reader.Err() == nil {
@@ -168,6 +172,9 @@ func (s *Surveyor) HandleTimer(now time.Duration) {
 	if now >= s.verifyAt {
 		s.verifyInboxes(now)
 	}
+	if now >= s.burstAt {
+		s.sendDeferredBursts(now)
+	}
 	if now >= s.sendAt {
 		s.sendBatches()
 	}
@@ -175,7 +182,7 @@ func (s *Surveyor) HandleTimer(now time.Duration) {
 
 // NextDeadline returns the time at which to call HandleTimer, or wire.Never.
 func (s *Surveyor) NextDeadline() time.Duration {
-	return min(s.fetchAt, s.tickAt, s.verifyAt, s.sendAt)
+	return min(s.fetchAt, s.tickAt, s.verifyAt, s.sendAt, s.burstAt)
 }
 
 func (s *Surveyor) findSession(nonce uint64) *session {

@@ -117,6 +117,10 @@ func FuzzDecoders(f *testing.F) {
 				t.Errorf("round %x has the wrong validity", encoded)
 			}
 		}
+		reader := wire.NewReader(encoded)
+		if p := readPoll(reader.Uint64(), reader); reader.Err() == nil && !slices.Equal(p.encode()[:pollSize], encoded[:pollSize]) {
+			t.Errorf("poll %x is encoded as %x", encoded, p.encode())
+		}
 		entry := ReadEntry(wire.NewReader(encoded))
 		receipt, err := testChallenge.Verify(entry.Receipt, testDeviceKey, func(ed25519.PublicKey, []byte, []byte) bool { return true })
 		if err == nil && receipt.State != getState(entry.Receipt) {

@@ -32,13 +32,8 @@ func TestSurveyNamesExactlyTheCutOffStations(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if len(report.Hidden)+len(report.Misreported) > 0 || report.FinishedAfterSeconds > Deadline.Seconds() || report.InvalidReceiptCount == 0 {
-		t.Errorf("expected an exact list within %v, and invalid receipts that were refused: %+v", Deadline, report)
-	}
-	for _, group := range report.Groups {
-		if group.IsLeaf && group.PeerCount >= 10 && group.MeanBytes >= LeafByteLimit {
-			t.Errorf("leaves of group %s used %d bytes on average, limit %d", group.Name, group.MeanBytes, LeafByteLimit)
-		}
+	if err := report.Check(); err != nil || report.InvalidReceiptCount == 0 {
+		t.Errorf("error %v, expected none, and invalid receipts that were refused: %+v", err, report)
 	}
 	if delivery, err := run.Finish(t.Context()); err != nil || !delivery.Passed {
 		t.Errorf("the order was not delivered on time; error %v", err)

@@ -33,8 +33,13 @@ func (c clock) now() time.Duration { return time.Since(c.origin) }
 
 // sleepUntil returns false if ctx ends first.
 func (c clock) sleepUntil(ctx context.Context, at time.Duration) bool {
+	return sleepFor(ctx, at-c.now())
+}
+
+// sleepFor returns false if ctx ends first.
+func sleepFor(ctx context.Context, duration time.Duration) bool {
 	select {
-	case <-time.After(at - c.now()):
+	case <-time.After(duration):
 		return ctx.Err() == nil
 	case <-ctx.Done():
 		return false

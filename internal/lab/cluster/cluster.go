@@ -286,7 +286,7 @@ func (r *runner) startClock() error {
 	if share.Index > 0 {
 		ctx, cancel := context.WithTimeout(r.ctx, max(time.Until(share.StartTime), clockTimeout))
 		defer cancel()
-		offset, maxError, err := r.exchange.measureClockOffset(ctx, r.clock.origin)
+		offset, maxError, err := r.exchange.measureClockOffset(ctx, r.clock.origin, time.Until(share.StartTime)/2)
 		switch {
 		case errors.Is(err, errRequestRefused) || r.ctx.Err() != nil:
 			return fmt.Errorf("read the clock of share 0: %w", errors.Join(err, r.ctx.Err()))

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"strconv"
@@ -99,10 +100,8 @@ func retryUntilSuccess(ctx context.Context, attempt func() error) error {
 		if err == nil || errors.Is(err, errRequestRefused) {
 			return err
 		}
-		select {
-		case <-ctx.Done():
+		if !sleepFor(ctx, retryInterval) {
 			return err
-		case <-time.After(retryInterval):
 		}
 	}
 }
@@ -121,11 +120,13 @@ func (e *exchange) sendNotice(ctx context.Context, shareIndex int, outgoing noti
 
 // measureClockOffset returns by how much share 0's time since its origin exceeds the time since clockOrigin,
 // and a bound on the error. Machines' clocks differ by as much as the latencies that a run measures.
-// It fails only if no round trip completes before ctx ends.
-func (e *exchange) measureClockOffset(ctx context.Context, clockOrigin time.Time) (offset, maxError time.Duration, err error) {
+// It fails only if no round trip completes before ctx ends. The probes are spread at random over about
+// spreadDuration: sent at once by 260 shares, they queued at share 0 for 20 ms.
+func (e *exchange) measureClockOffset(ctx context.Context, clockOrigin time.Time, spreadDuration time.Duration) (offset, maxError time.Duration, err error) {
 	defer e.client.CloseIdleConnections()
 	maxError = scenario.Forever
 	for range clockProbeCount {
+		sleepFor(ctx, time.Duration(2*rand.Float64()*float64(spreadDuration)/clockProbeCount))
 		err = retryUntilSuccess(ctx, func() error {
 			before := time.Since(clockOrigin)
 			answer, err := e.call(ctx, 0, http.MethodGet, "clock", nil)

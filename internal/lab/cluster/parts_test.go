@@ -114,7 +114,7 @@ func TestClockOffsetToShareZeroIsMeasured(t *testing.T) {
 	first, err := startExchange(shared, 0, origin, nil)
 	requireNoError(t, err)
 	defer first.stop()
-	offset, maxError, err := first.measureClockOffset(t.Context(), origin.Add(skew))
+	offset, maxError, err := first.measureClockOffset(t.Context(), origin.Add(skew), 0)
 	if err != nil || (offset-skew).Abs() > maxError {
 		t.Errorf("offset %v within %v, expected %v; error %v", offset, maxError, skew, err)
 	}

@@ -155,7 +155,7 @@ func (r *runner) distributeSeal(added seal) {
 		if !isSent[shareIndex] {
 			isSent[shareIndex] = true
 			r.sendNotice(shareIndex, notice{Seal: &added})
-			r.clock.sleepUntil(r.ctx, r.clock.now()+sealInterval)
+			sleepFor(r.ctx, sealInterval)
 		}
 	}
 }

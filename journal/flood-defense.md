@@ -32,6 +32,22 @@ storing four real orders a second and relaying them to the attackers.
 
 Closing links that send useless messages was rejected: an attacker can switch to pings or unknown message kinds, and each reconnection costs a handshake.
 
+### Repeated envelopes
+
+In the profile of `duplicate`, receiving took 20% of the time, decryption and dispatch 30% (much of it, probably, cache misses over 1,000 links), acknowledgements 13 to 19%, and
+the Go scheduler about 25%. The variants below ran alternately with their baseline, at times when the host differed, so compare only within a row.
+
+| change | before | after | kept |
+|---|---|---|---|
+| poll up to 8 ms apart instead of 4 | 17.0, 18.2, 16.8% | 18.0, 16.3, 16.1% | yes |
+| that, and no allocation for the nonce | 18.1, 19.6% | 16.8, 18.4% | yes |
+| 8 ms, sleeping in a raw `nanosleep` that bypasses the scheduler | 17.1, 18.0% | 16.4, 17.7% | no: little gain, and it holds one of two threads |
+| the same as an ordinary system call | 17.1, 18.0% | 18.9, 21.1% | no |
+| 250 shared acknowledgements a second, and 4 s instead of 1 s between those of a link over budget while many are | 12.7, 12.8, 11.9, 12.7% | 11.8, 11.2, 11.5, 11.4% | no: it also delays an honest link's acknowledgements, and that effect was not measured |
+
+Dropping a flooding link's packets before decryption would save about a third. It was rejected on paper: an honest neighbor that is late in a burst can exceed
+the same budget, and would then lose its pieces and acknowledgements too.
+
 ## Controllers
 
 Simulated: `forged-flood` with 1,000 forgers at 10,000 envelopes a second against 50 controllers, in a fleet of 2,858. That keeps the full scenario's

@@ -1,6 +1,7 @@
 package coverage
 
 import (
+	"bufio"
 	"cmp"
 	"encoding/csv"
 	"fmt"
@@ -45,7 +46,8 @@ func (r *Report) WriteTable(output io.Writer, listsAll bool) error {
 		return !listsAll && len(r.Stations) > maxFullTableCount && !station.NeedsAttention()
 	})
 	sort.SliceStable(stations, func(a, b int) bool { return stations[a].Region < stations[b].Region })
-	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	buffer := bufio.NewWriter(output) // A tabwriter writes each cell and each padding separately.
+	table := tabwriter.NewWriter(buffer, 0, 0, 2, ' ', 0)
 	if len(stations) > 0 {
 		fmt.Fprintln(table, "STATION\tSERIAL\tREGION\tSTATE\tGENERATION\tNOTES")
 		for _, station := range stations {
@@ -64,7 +66,7 @@ func (r *Report) WriteTable(output io.Writer, listsAll bool) error {
 	}
 	fmt.Fprintf(table, "Order %.12s \"%s\", after %.1f s: %d stations, %d unconfirmed, %d stored, %d applied, %d failed\n",
 		r.OrderID, display.Escape(r.Subject), r.ElapsedSeconds, r.Counts.Total, r.Counts.Unconfirmed, r.Counts.Stored, r.Counts.Applied, r.Counts.Failed)
-	return table.Flush()
+	return cmp.Or(table.Flush(), buffer.Flush())
 }
 
 func (s *Station) formatNotes() string {

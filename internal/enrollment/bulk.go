@@ -1,12 +1,14 @@
 package enrollment
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 
 	"golang.org/x/sys/unix"
@@ -14,6 +16,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/datadir"
 	"marrowbasin.example/quorumcast/internal/parallel"
 	"marrowbasin.example/quorumcast/internal/roster"
+	"marrowbasin.example/quorumcast/internal/safefile"
 )
 
 const (
@@ -22,6 +25,9 @@ const (
 	// stagingName is the directory, inside the output directory, of outputs
 	// that are not yet durable or not yet in the roster.
 	stagingName = ".incomplete"
+	// Above maxSeparatelySyncedCount new outputs, one sync of the whole system is faster
+	// than one for each file, although it also waits for the writes of other programs.
+	maxSeparatelySyncedCount = 500
 )
 
 // bulkRow is the work for one row of the input.
@@ -101,8 +107,7 @@ func (i *Issuer) selectKey(row *bulkRow, outputDirectory string) (err error) {
 }
 
 // commitRows makes new keys durable in the staging directory, saves the roster,
-// and only then gives the outputs their final names. Two syncs of the whole
-// system replace several for each device.
+// and only then gives the outputs their final names.
 func (i *Issuer) commitRows(rows []bulkRow, outputDirectory string) error {
 	staging := filepath.Join(outputDirectory, stagingName)
 	if err := os.MkdirAll(staging, 0o700); err != nil {
@@ -111,7 +116,9 @@ func (i *Issuer) commitRows(rows []bulkRow, outputDirectory string) error {
 	if err := forEachRow(rows, func(row *bulkRow) error { return i.stageRow(row, staging) }); err != nil {
 		return err
 	}
-	unix.Sync()
+	if err := syncStagedRows(rows, staging); err != nil {
+		return err
+	}
 	if err := i.saveRoster(); err != nil {
 		return err
 	}
@@ -120,8 +127,22 @@ func (i *Issuer) commitRows(rows []bulkRow, outputDirectory string) error {
 	}
 	// Removal fails if an interrupted run with other rows left keys, which its rerun needs.
 	_ = os.Remove(staging)
-	unix.Sync()
-	return nil
+	return safefile.SyncDirectory(outputDirectory)
+}
+
+// syncStagedRows makes the staging directory durable, with the outputs of rows in it.
+func syncStagedRows(rows []bulkRow, staging string) error {
+	rows = slices.DeleteFunc(slices.Clone(rows), func(row bulkRow) bool { return row.keyDirectory != "" })
+	if len(rows) > maxSeparatelySyncedCount {
+		unix.Sync()
+		return nil
+	}
+	err := forEachRow(rows, func(row *bulkRow) error {
+		return filepath.WalkDir(filepath.Join(staging, row.getOutputName()), func(path string, _ fs.DirEntry, err error) error {
+			return cmp.Or(err, safefile.SyncDirectory(path)) // It syncs a regular file too.
+		})
+	})
+	return cmp.Or(err, safefile.SyncDirectory(staging), safefile.SyncDirectory(staging+"/.."), safefile.SyncDirectory(staging+"/../.."))
 }
 
 // getOutputName returns the name of the row's data directory or enrollment file.

@@ -270,3 +270,18 @@ func BenchmarkHandshakeOfBothEnds(b *testing.B) {
 		accepted.Close()
 	}
 }
+
+func TestFastRetransmissionEndsAfterItsDuration(t *testing.T) {
+	fleet := newTestFleet(t, 1)
+	initiator := fleet.addNode()
+	request := DialRequest{Address: fleet.addNode().host.Address, ExpectedRoundTrip: 100 * time.Millisecond, FastRetransmitDuration: time.Second}
+	if err := initiator.Dial(fleet.Now(), request); err != nil {
+		t.Fatal(err)
+	}
+	fleet.Run(time.Second)
+	fastCount := len(initiator.sent)
+	fleet.Run(2 * time.Second)
+	if laterCount := len(initiator.sent) - fastCount; fastCount < 12 || laterCount > 8 {
+		t.Errorf("%d initiations in the first second and %d in the next two, expected at least 12 and at most 8", fastCount, laterCount)
+	}
+}

@@ -44,6 +44,8 @@ type DialRequest struct {
 	Timeout time.Duration
 	// ExpectedRoundTrip sets the first retransmission. If zero, it comes from earlier dials or the link class.
 	ExpectedRoundTrip time.Duration
+	// FastRetransmitDuration is how long the initiation is repeated twice as often, and without backoff.
+	FastRetransmitDuration time.Duration
 }
 
 // Dial starts a handshake. Unless it returns an error, exactly one of Host.HandleEstablished and
@@ -125,6 +127,10 @@ func (t *Table) sendInitiation(now time.Duration, s *Session) {
 	}
 	datagram := appendMilliseconds(appendHeader(t.buffer[:0], typeInitiation, s.index), now-h.startedAt)
 	t.sendDatagram(s.address, t.networkMAC.appendMAC(append(append(datagram, h.message...), h.cookie[:]...), nil))
+	if now-h.startedAt < h.request.FastRetransmitDuration {
+		t.setDeadline(s, min(now+h.interval/2, h.expiresAt))
+		return
+	}
 	t.scheduleRetransmission(now, s)
 }
 

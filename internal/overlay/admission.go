@@ -2,6 +2,7 @@ package overlay
 
 import (
 	"net/netip"
+	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/link"
@@ -21,6 +22,11 @@ const (
 	scarcityFactor = 4
 	// maxSpurCount limits the leaves that a leaf serves although it has relays.
 	maxSpurCount = 3
+
+	// A relay remembers public relays whose inbound link an outage has ended, one for each slotsPerReturn slots,
+	// and exceeds its limit by at most that number to admit them again. Attackers always have a free slot,
+	// so a restarted relay would otherwise replace its honest neighbors with them.
+	slotsPerReturn = 8
 
 	// maxInboundSilence is the time after which a full relay tests whether an inbound link is still alive.
 	maxInboundSilence = 30 * time.Second
@@ -52,6 +58,8 @@ type admission struct {
 	counts     [applicantClassCount]int // inbound neighbors
 	visitCount int
 	sweepAt    time.Duration
+	// absentSerials holds the relays that may return, oldest first. See slotsPerReturn.
+	absentSerials []uint32
 	// scanBudget limits the searches through all links that applicants cause when no slot is free.
 	scanBudget wire.Budget
 	// nextProbeAt is the earliest time of the next search for dead inbound links.
@@ -66,11 +74,17 @@ func newAdmission(class record.LinkClass) admission {
 	return a
 }
 
-func (a *admission) release(state *linkState) {
+func (a *admission) release(state *linkState, reason link.CloseReason) {
 	if state.role == roleInboundVisit {
 		a.visitCount--
-	} else {
-		a.counts[describeApplicant(state.link).class]--
+		return
+	}
+	who := describeApplicant(state.link)
+	a.counts[who.class]--
+	if cause := reason.Cause(); isPublicRelay(state.link.Certificate().Link) && (cause == link.ReasonTimeout || cause == link.ReasonShutdown) {
+		if a.absentSerials = append(a.absentSerials, who.serial); len(a.absentSerials) > a.limit/slotsPerReturn {
+			a.absentSerials = slices.Delete(a.absentSerials, 0, 1)
+		}
 	}
 }
 
@@ -106,6 +120,9 @@ func (o *Overlay) findSlot(now time.Duration, who applicant) (hasSlot bool, vict
 	limit := o.getInboundLimit(who)
 	if limit == 0 || o.bans.contains(now, who.serial) {
 		return false, nil
+	}
+	if slices.Contains(o.admission.absentSerials, who.serial) {
+		limit += limit / slotsPerReturn
 	}
 	isFree, victimClass := o.admission.findVictimClass(who.class, limit)
 	if isFree {
@@ -179,6 +196,7 @@ func (o *Overlay) admitLink(now time.Duration, l *link.Link) {
 		}
 	}
 	o.admission.counts[who.class]++
+	o.admission.absentSerials = slices.DeleteFunc(o.admission.absentSerials, func(serial uint32) bool { return serial == who.serial })
 	l.Send(link.Message{Kind: KindWelcome, Body: appendAddresses(wire.AppendAddrPort(nil, l.Address()), o.listRendezvous())})
 	o.addLink(now, l, roleInbound, nil)
 	// A peer without bootstrap addresses of its own knows only those that come to it.

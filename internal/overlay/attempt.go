@@ -24,6 +24,8 @@ const (
 	minPingInterval = 150 * time.Millisecond
 	minDialTimeout  = 5 * time.Second
 	maxDialTimeout  = 45 * time.Second
+	// For fastStartDuration after its start, a relay repeats handshakes quickly: delivery waits for the last of them.
+	fastStartDuration = 3 * time.Second
 
 	// An address that has led to this peer itself is not tried for likelyOwnAddressLifetime if it is a bootstrap
 	// address and this peer is public, as every bootstrap peer is, and otherwise for unlikelyOwnAddressLifetime.
@@ -146,10 +148,14 @@ func (o *Overlay) dialCandidate(now time.Duration, a *attempt) {
 	if !a.hasPong {
 		timeout /= 2 // the address may be dead, and each initiation is ten times as large as a ping
 	}
+	fastDuration := time.Duration(0)
+	if a.role == roleChosen && IsRelay(o.config.Link) {
+		fastDuration = o.startedAt + fastStartDuration - now
+	}
 	a.isDialing = true
 	err := o.config.Endpoint.Dial(now, session.DialRequest{
 		Address: a.address, Purpose: o.getPurpose(a), Token: uint64(a.nonce),
-		Timeout: timeout, ExpectedRoundTrip: o.roundTrip,
+		Timeout: timeout, ExpectedRoundTrip: o.roundTrip, FastRetransmitDuration: fastDuration,
 	})
 	if err != nil {
 		o.failAttempt(now, a)

@@ -92,6 +92,7 @@ type Overlay struct {
 	signalBudget wire.Budget
 	// maintainAt is the time of the next run of maintainLinks.
 	maintainAt time.Duration
+	startedAt  time.Duration
 }
 
 // New returns an Overlay that starts to connect at its first HandleTimer.
@@ -101,7 +102,7 @@ func New(now time.Duration, config Config) *Overlay {
 	// The upper limit bounds their CPU time.
 	signalRate := min(max(1, link.ConvertToBytesPerSecond(class.UplinkKbit)/600), 500)
 	o := &Overlay{
-		config: config, pace: getPace(class), maintainAt: now,
+		config: config, pace: getPace(class), maintainAt: now, startedAt: now,
 		book:         addressBook{limits: poolLimits},
 		admission:    newAdmission(class),
 		roundTrip:    100*time.Millisecond + link.ComputeTransmitTime(4000, class.UplinkKbit),
@@ -268,7 +269,7 @@ func (o *Overlay) HandleLinkDown(now time.Duration, l *link.Link, reason link.Cl
 			state.candidate.recordFailure(now)
 		}
 	case roleInbound, roleInboundVisit:
-		o.admission.release(state)
+		o.admission.release(state, reason)
 	}
 	if reason == link.ReasonTimeout && state.role.isNeighbor() {
 		o.probeNeighbors(now)

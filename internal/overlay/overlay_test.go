@@ -258,3 +258,32 @@ func TestLoneBootstrapPeerStopsDialingItself(t *testing.T) {
 		t.Errorf("packets sent after the first minute: %d, expected 0", count)
 	}
 }
+
+// Full honest relays gave away the slots of a relay during its power cut. Attackers always have slots, so it returned to them.
+func TestFullRelayAdmitsARelayThatReturnsFromAnOutage(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, newScenario(20, newGroup("relay", 6, 1, cellularLink)))
+	f.runUntil(0)
+	relay, now := slices.MaxFunc(f.nodes, func(a, b *node) int { return a.admission.counts[classPublic] - b.admission.counts[classPublic] }), f.getTime()
+	var absent applicant
+	for l, state := range relay.links.All() {
+		if who := describeApplicant(l); state.role == roleInbound && who.class == classPublic {
+			absent = applicant{serial: who.serial, class: classPublic}
+			relay.closeLink(now, state, link.ReasonTimeout)
+			break
+		}
+	}
+	// Other public relays fill every slot.
+	limit := relay.getInboundLimit(absent)
+	relay.admission.counts = [applicantClassCount]int{classPublic: limit}
+	if hasSlot, victim := relay.findSlot(now, absent); !hasSlot || victim != nil {
+		t.Errorf("returning relay: hasSlot %v, victim %v, expected a slot without an eviction", hasSlot, victim)
+	}
+	if hasSlot, _ := relay.findSlot(now, applicant{serial: 1000, class: classPublic}); hasSlot {
+		t.Error("an unknown relay is admitted above the limit")
+	}
+	relay.admission.counts[classPublic] += limit / slotsPerReturn
+	if hasSlot, _ := relay.findSlot(now, absent); hasSlot {
+		t.Errorf("returning relay: admitted with %d links and a limit of %d", relay.admission.counts[classPublic], limit)
+	}
+}

@@ -40,6 +40,8 @@ const (
 	// maxExclusiveQueries that find nothing end a comparison's precedence over the others.
 	maxExclusiveQueries = 4
 	maxRandomFactor     = 6
+	// maxCheapListingTime is the downlink time of a listing that is worth receiving twice to save waiting.
+	maxCheapListingTime = 4 * time.Millisecond
 	// queryTimeoutBase allows for the partner's queue.
 	queryTimeoutBase = 4 * time.Second
 )
@@ -102,7 +104,7 @@ func (r *Reconciler) advanceComparisons(now time.Duration) {
 	if next == nil {
 		return
 	}
-	if active := r.activeQuery; active != nil && !r.isDue(now, active.sentAt+r.estimateAnswerTime(active, next)) {
+	if active := r.activeQuery; active != nil && !r.isDue(now, active.sentAt+r.computeQueryDelay(active, next)) {
 		return
 	}
 	if r.hasOvertaken(next) {
@@ -112,6 +114,17 @@ func (r *Reconciler) advanceComparisons(now time.Duration) {
 		r.completeComparison(next)
 	}
 	r.wakeAt(now) // for the partners that wait
+}
+
+// computeQueryDelay returns how long next waits for another partner's answer to active. The wait only saves
+// a second listing, so it is short if that would cost little.
+func (r *Reconciler) computeQueryDelay(active *query, next *partner) time.Duration {
+	unknownCount := next.digest.Count - r.ledger.Index().Summarize(next.digest.getRange()).Count - r.missing.getCount()
+	byteCount := minQueryBytes + min(max(unknownCount, 0), maxMissingOrders)*listedEntrySize
+	if !r.config.Link.Metered && !next.getClass().Metered && byteCount < computeBytesIn(maxCheapListingTime, r.config.Link.DownlinkKbit) {
+		return next.link.RetransmitTimeout()
+	}
+	return r.estimateAnswerTime(active, next)
 }
 
 // hasOvertaken reports whether orders from other partners have made p the one that holds less, and so

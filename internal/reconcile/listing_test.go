@@ -99,3 +99,17 @@ func TestFalseIssueTimesDoNotExcludeHonestSources(t *testing.T) {
 		})
 	}
 }
+
+// After a short outage, each partner that claimed to be ahead and never answered cost five retransmission timeouts.
+func TestSilentPartnerBrieflyDelaysAShortListing(t *testing.T) {
+	f, orders := newFleet(t, 1), newOrders(30, testnetwork.Epoch, 1, 128)
+	silent, honest, returning := f.addNode(cellular, orders), f.addNode(cellular, orders), f.addNode(cellular, nil)
+	silent.filter = func(_ *link.Link, message *link.Message) bool { return message.Kind == KindDigest }
+	returning.config.IsBlocked = func(l *link.Link) bool {
+		return l.Certificate().Serial == honest.serial && returning.progress.queryCount == 0
+	}
+	silent.host.Delay = time.Second
+	returning.dial(honest, silent)
+	f.waitUntil(time.Minute, "the first query", func() bool { return returning.progress.queryCount == 1 })
+	f.waitUntil(time.Second, "the second query", func() bool { return returning.progress.queryCount == 2 })
+}

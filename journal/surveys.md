@@ -43,3 +43,27 @@ costs a leaf nothing, and a hub polls only once its own receipt has proved its r
 - **A slow operator** moves the load to the hubs: up to 14 MB with the tablet, against 6 MB. The likely cause is that forwarders take more parents while
   routes form, and send each receipt to all. Dividing receipts among the parents while many stations are pending is the next thing to try.
 - **Delivery.** At 1,799 peers, the scenario missed one deadline with a survey during the burst, and one with the survey after it.
+
+## The tail at full size
+
+All 60,000 peers, with the scenario's own events. Every run ended with the exact list. Traces of each leaf's messages gave three causes for the 138 costly leaves
+of the first row: 101 paid only for polls and answers, 31 carried detours, and 6 were neighbors of the operator, which announced every round to them.
+At 150 s the slow downlinks are still full of bodies, so feedback takes far longer than in the small runs above.
+
+| Variant | Seed | Exact after | Leaves at 2 kB or more, of 28,800 | Worst leaf |
+|---|---|---|---|---|
+| Each poll is answered | 1 | 43 s | 138 | 4.8 kB |
+| The neighbors to which a leaf subscribes poll first; cheaper detours; one announcement to the operator's leaves | 1 | 52 s | 71 | 4.2 kB |
+| The same, paced by the number of subscriptions; relays behind NAT join early; shorter rounds | 1 | 47 s | 37 | 3.0 kB |
+| Instead, the leaf sends bursts to recipients of its choice, and polls are rarer | 1, 2 | 47, 40 s | 2, 0 | 3.8, 1.9 kB |
+| A poll soon after the first burst schedules the second (current) | 1, 2, 3 | 45, 40, 46 s | 2, 1, 2 | 2.7, 2.05, 4.7 kB |
+
+The rows are from different commits of the other packages, and the last has [stronger attackers](traffic-cap.md) on `uhf`. Changes within a row were not measured separately.
+
+- **Scheduling the pollers was the wrong lever.** At 9,000 peers with a light load it left 1 or 2 leaves, but pollers cannot see each other. Once the first choice
+  failed, ten neighbors polled within one feedback time. Only the leaf sees all polls, and knows which neighbors relay orders.
+- **Ignoring polls works now,** unlike above, because the answer does not depend on who polled, and ignored pollers wait about 18 s.
+- **The scheduled second burst** closes gaps of 12 to 14 s without a poll, which both costly leaves of seed 1 had. The counts are too small to show a gain.
+- **The cost** moved to relays: the operator receives 39 MB instead of 32, and a hub spends 2.1 MB instead of 1.6.
+- **What remains** is mostly chance. Six copies to honest relays are all lost for one leaf in 16,000. A smaller receipt would buy more copies, but the signature and headers
+  are 118 of its 141 bytes. A leaf that stayed silent after its eighth copy would be reported wrongly, and would still pay for the polls.

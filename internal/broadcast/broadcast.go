@@ -34,6 +34,8 @@ type Config struct {
 	DecodePayload func(*record.BodyCommitment, [][]byte) ([]byte, error)
 	// OnOffered reports that a neighbor pushed or announced a verified order, and whether it was the first to.
 	OnOffered func(now time.Duration, l *link.Link, first bool)
+	// OnWithheld reports each neighbor that announced an order, once all of them have been asked in vain.
+	OnWithheld func(now time.Duration, l *link.Link)
 }
 
 // neighbor is the state of one link that carries orders.
@@ -42,14 +44,17 @@ type neighbor struct {
 	class   *record.LinkClass
 	isRelay bool
 	// What the neighbor asked of this peer.
-	pushCopies    uint8
-	pushVersion   uint64
-	requestCredit int // each announcement permits one request
+	pushCopies        uint8
+	pushVersion       uint64
+	announcementPhase time.Duration // within getAnnouncementPeriod
+	requestCredit     int           // each announcement permits one request
 	// refusalDebtUntil is when its budget of refused envelopes has refilled.
 	refusalDebtUntil time.Duration
 	// What this peer asked of the neighbor, and how the neighbor responded.
 	subscription   subscription
 	hasOffered     bool
+	isAnswering    bool    // it answered the last request that ended
+	pendingCount   int     // its requests that have not timed out, as of the last requestMissing
 	announcedCount int     // its entries in Broadcaster.missing
 	reliability    float64 // recent share of granted pieces that it delivered in time
 	// hasAbandonedGrant means that it may shorten a proof by shards that this peer has discarded, which is no misbehavior.
@@ -62,18 +67,21 @@ type Broadcaster struct {
 	byLink    link.Table[neighbor]
 	neighbors []*neighbor // fastest uplink first, which is the order in which they get an envelope
 
-	pushBudget    wire.Budget // bytes
-	requestBudget wire.Budget // bytes of requested envelopes
-	encodeBudget  wire.Budget // bodies
-	missing       map[uint64]*missingOrder
-	transfers     []*transfer // oldest first
-	fetches       []*transfer // storage for getFetches
-	awaitingSeal  []ledger.Write
+	pushBudget   wire.Budget // bytes
+	encodeBudget wire.Budget // bodies
+	missing      map[uint64]*missingOrder
+	transfers    []*transfer // oldest first
+	fetches      []*transfer // storage for getFetches
+	dropCount    int         // of the ledger, when transfers were last compared with it
+	awaitingSeal []ledger.Write
 
-	orderCount                                 int // since the subscriptions were last reviewed
-	recent                                     recentOrders
-	subscriptionVersion                        uint64
-	lastEnvelopeAt, lastPieceAt, bestRoundTrip time.Duration
+	orderCount                 int // since the subscriptions were last reviewed
+	recent                     recentOrders
+	subscriptionVersion        uint64
+	pushLinkCount              int  // neighbors that are subscribed to
+	waitingCount               int  // overdue orders that requestMissing could not request
+	isBehind                   bool // so many wait that all pushes are cancelled
+	lastPieceAt, bestRoundTrip time.Duration
 
 	reviewAt, requestAt, grantAt, releaseAt, retrySealAt time.Duration
 }
@@ -87,7 +95,7 @@ func New(config Config) *Broadcaster {
 		config.DecodePayload = (*record.BodyCommitment).DecodePayload
 	}
 	b := &Broadcaster{
-		config: config, pushBudget: newPushBudget(config.Link), requestBudget: newRequestBudget(config.Link),
+		config: config, pushBudget: newPushBudget(config.Link),
 		encodeBudget: newEncodeBudget(config.PublicKeyCost),
 		reviewAt:     wire.Never, requestAt: wire.Never, grantAt: wire.Never, releaseAt: wire.Never, retrySealAt: wire.Never,
 	}
@@ -103,6 +111,9 @@ func (b *Broadcaster) AddNeighbor(now time.Duration, l *link.Link) {
 	}
 	n.link, n.class, n.isRelay = l, &l.Certificate().Link, overlay.IsRelay(l.Certificate().Link)
 	n.reliability, n.subscription = 1, newSubscription()
+	if period := getAnnouncementPeriod(*n.class); period > 0 {
+		n.announcementPhase = time.Duration(b.config.Random.Int64N(int64(period)))
+	}
 	b.neighbors = append(b.neighbors, n)
 	b.updateBestRoundTrip()
 	if len(b.getFetches()) > 0 {
@@ -123,7 +134,7 @@ func (b *Broadcaster) HandleLinkDown(now time.Duration, l *link.Link, _ link.Clo
 		return
 	}
 	b.neighbors = slices.Delete(b.neighbors, index, index+1)
-	b.forgetOffers(n)
+	b.forgetOffers(now, n)
 	for _, t := range b.transfers {
 		if t.removeNeighbor(n) {
 			b.grantAt = now
@@ -146,8 +157,10 @@ func (b *Broadcaster) HandleMessage(now time.Duration, l *link.Link, kind wire.K
 	}
 	n := b.byLink.Get(l)
 	if n == nil || n.link == nil {
+		l.ChargeWaste(len(body))
 		return nil
 	}
+	b.removeDroppedTransfers()
 	switch kind {
 	case KindEnvelope, KindPartialEnvelope:
 		return b.handleEnvelope(now, n, body, kind == KindEnvelope)

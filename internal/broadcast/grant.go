@@ -23,8 +23,6 @@ const (
 	minGrantCount = 4
 	// maxGrantCopies limits the extra transmissions of a grant.
 	maxGrantCopies = 2
-	// lossMargin is the number of standard deviations of loss that a grant covers in advance.
-	lossMargin = 3.0
 	// stallTimeout without any piece hands a fetch to reconciliation as well.
 	stallTimeout = 8 * time.Second
 
@@ -62,25 +60,32 @@ func (b *Broadcaster) getFetches() []*transfer {
 func (b *Broadcaster) grantPieces(now time.Duration) {
 	fetches, load := b.getFetches(), downlinkLoad{}
 	for _, t := range fetches {
+		awaitedCount := load.awaitedCount
 		for _, s := range t.fetch.sources {
 			if len(s.expiries) > 0 {
-				s.expireGrants(now, b.getIdleTime(t, s))
+				b.expireGrants(now, t, s)
 			}
 			load.add(s)
 		}
+		b.countRetry(now, t, load.awaitedCount-awaitedCount)
 	}
 	b.grantAt = wire.Never
 	isFull := false
+	if isSlow(b.config.Link) {
+		for _, t := range fetches {
+			isFull = isFull || b.grantFetch(now, t, t.fetch.getUrgentMargin(now), &load)
+		}
+	}
 	for _, t := range fetches {
 		if !isFull && now > t.activeAt+stallTimeout/2 {
 			b.recruitSources(now, t)
 		}
-		isFull = isFull || b.grantFetch(now, t, &load)
+		isFull = isFull || b.grantFetch(now, t, b.getLossMargin(now, t), &load)
 		// A fetch that waits behind others is not stalled, unless it has no whole source to turn to.
 		progressAt := t.activeAt
 		for _, s := range t.fetch.sources {
 			if len(s.expiries) > 0 {
-				b.grantAt = min(b.grantAt, s.expireGrants(now, b.getIdleTime(t, s)))
+				b.grantAt = min(b.grantAt, b.expireGrants(now, t, s))
 			}
 			if s.whole && s.getOverdueCount() == 0 {
 				progressAt = max(progressAt, b.lastPieceAt)
@@ -92,6 +97,18 @@ func (b *Broadcaster) grantPieces(now time.Duration) {
 		}
 	}
 }
+
+// expireGrants is source.expireGrants, which also releases the downlink that grantPaced reserved for late pieces.
+func (b *Broadcaster) expireGrants(now time.Duration, t *transfer, s *source) time.Duration {
+	overdueCount := s.getOverdueCount()
+	deadline := s.expireGrants(now, b.getIdleTime(t, s))
+	if expiredCount := s.getOverdueCount() - overdueCount; expiredCount > 0 && isByteLimited(b.config.Link) {
+		b.config.Endpoint.ReserveDownlink(-int(float64(expiredCount*t.getPieceSize()) * (1 - b.getLossRate())))
+	}
+	return deadline
+}
+
+func (b *Broadcaster) getLossRate() float64 { return min(b.config.Endpoint.LossRate(), 0.5) }
 
 // recruitSources turns to the relays that have not offered a body, once all that have are gone or overdue.
 // They probably hold it by now, and a link that opened after the order passed brings no announcement.
@@ -129,25 +146,12 @@ func (b *Broadcaster) getIdleTime(t *transfer, s *source) time.Duration {
 	return b.lastPieceAt + 4*pieceTime + b.getRoundTrip(s.neighbor)/4
 }
 
-// computeTargetCount returns the number of pieces to await for missingCount to arrive, with a margin of
-// so many standard deviations.
-func computeTargetCount(missingCount int, lossRate, margin float64) int {
-	return int(math.Round((float64(missingCount) + margin*math.Sqrt(float64(missingCount)*lossRate+0.2)) / (1 - lossRate)))
-}
-
-// getLossMargin returns the standard deviations of loss that the grants of t cover in advance. The surplus is
-// wasted, so there is none as long as another fetch can fill the wait for a replacement.
-func (b *Broadcaster) getLossMargin(t *transfer) float64 {
-	if t != b.fetches[len(b.fetches)-1] {
-		return 0
-	}
-	return lossMargin
-}
-
 // computeWindow returns the number of pieces that keep the downlink busy while a grant travels to best and back.
 func (b *Broadcaster) computeWindow(t *transfer, best *neighbor, lossRate float64) int {
 	windowTime := b.getRoundTrip(best) + downlinkQueueTarget
-	if isByteLimited(b.config.Link) { // jitter is large on such links, and grantPaced keeps their queue short
+	if isSlow(b.config.Link) { // the window alone bounds the queue, in which small orders wait too
+		windowTime = windowTime * 13 / 10
+	} else if isByteLimited(b.config.Link) { // jitter is large on such links, and grantPaced keeps their queue short
 		windowTime *= 3
 	}
 	return max(int(float64(windowTime)/float64(b.getPieceTime(t))/(1-lossRate)), minWindowCount)
@@ -155,12 +159,12 @@ func (b *Broadcaster) computeWindow(t *transfer, best *neighbor, lossRate float6
 
 // grantFetch tops up the grants of one fetch, and adds them to total. It reports whether the fetch
 // is waiting for room on the downlink, which later fetches must then not take.
-func (b *Broadcaster) grantFetch(now time.Duration, t *transfer, total *downlinkLoad) (isWaiting bool) {
+func (b *Broadcaster) grantFetch(now time.Duration, t *transfer, margin float64, total *downlinkLoad) (isWaiting bool) {
 	sources, own := t.fetch.sources, downlinkLoad{}
 	for _, s := range sources {
 		own.add(s)
 	}
-	lossRate, margin := min(b.config.Endpoint.LossRate(), 0.5), b.getLossMargin(t)
+	lossRate := b.getLossRate()
 	if len(sources) == 0 || (own.awaitedCount > 0 && own.awaitedCount >= computeTargetCount(t.getMissingCount(), lossRate, margin*2/3)) {
 		return false
 	}
@@ -185,7 +189,9 @@ func (b *Broadcaster) grantFetch(now time.Duration, t *transfer, total *downlink
 			count = b.grantWholeSources(now, t, count, total.awaitedCount, windowCount/2)
 		}
 		total.awaitedCount, neededCount = total.awaitedCount+count, neededCount-count
-		isWaiting = neededCount > 0
+		if isWaiting = neededCount > 0; !isWaiting && t.fetch.coveredAt == 0 {
+			t.fetch.coveredAt = now
+		}
 	}
 	if neededCount > 0 {
 		limit := min(standingFactor*neededCount, windowCount)
@@ -201,7 +207,11 @@ func (t *transfer) canServe(s *source) bool { return s.whole && s.grantedCount <
 // grantPaced is grantWholeSources for a slow downlink, on which a whole window would be a queue of seconds.
 // It grants only at the rate that other traffic leaves free.
 func (b *Broadcaster) grantPaced(now time.Duration, t *transfer, count, queuedCount int, lossRate float64) int {
-	if wait := b.config.Endpoint.DownlinkBacklog(link.PriorityBody); wait > 0 {
+	wait := b.config.Endpoint.DownlinkBacklog(link.PriorityBody)
+	if isSlow(b.config.Link) && !isSingleCopy(b.config.Link) { // an exact pace leaves it idle after each clump of envelopes
+		wait -= 2 * b.bestRoundTrip
+	}
+	if wait > 0 {
 		b.lastPieceAt, b.grantAt = now, min(b.grantAt, now+wait) // the fetch is yielding, not stalled
 		return 0
 	}
@@ -229,6 +239,9 @@ func (b *Broadcaster) grantWholeSources(now time.Duration, t *transfer, count, q
 			continue
 		}
 		share := max(minGrantCount, int(math.Ceil(float64(count)*s.weight/totalWeight)))
+		if isSlow(b.config.Link) && count-grantedCount-share < minGrantCount-1 { // a remainder would only add a source that can fail
+			share = count
+		}
 		share = min(share, count-grantedCount, getPieceLimit(t.body)-s.grantedCount)
 		if room := trialCount - s.getAwaitedCount(); s.settledCount < trialCount && room < share {
 			if share = room; share < minGrantCount/2 {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/chainsync"
 	"marrowbasin.example/quorumcast/internal/ledger"
 	"marrowbasin.example/quorumcast/internal/link"
 	"marrowbasin.example/quorumcast/internal/overlay"
@@ -14,15 +15,13 @@ import (
 
 const (
 	// envelopeHeadroom is the share of their own rate that envelopes, which arrive at random times, keep free of bodies.
-	envelopeHeadroom = 0.7
+	envelopeHeadroom = 0.55
 	// Repeated envelopes, and those refused without proof, cause no ban. A neighbor that sends more than refusalBurst of them, and
 	// then more than one in each refusalInterval, has its envelopes dropped unread. The specified peak rate is below that.
 	refusalInterval = 500 * time.Millisecond
 	refusalBurst    = 16
 	// maxRequestCredit limits the requests that a neighbor can save up.
 	maxRequestCredit = 256
-	// maxAnnouncementDelay bounds the batching of announcements, well within the 30 s deadline.
-	maxAnnouncementDelay = 4 * time.Second
 )
 
 // offer records that a neighbor has an order's envelope, and whether it has the body too.
@@ -42,43 +41,43 @@ func newPushBudget(class record.LinkClass) wire.Budget {
 	return wire.NewBudget(rate/2, max(rate/4, 3*typicalEnvelopeSize))
 }
 
-// getAnnouncementDelay returns how long announcements to a peer wait for each other. Their packet headers
-// from a dozen neighbors would otherwise take much of a slow downlink.
-func getAnnouncementDelay(class record.LinkClass) time.Duration {
-	delay := link.ComputeTransmitTime(12<<10, class.DownlinkKbit)
-	if delay < time.Second { // too short to collect a second order
-		return 0
-	}
-	return min(delay, maxAnnouncementDelay)
-}
-
-func (n *neighbor) chargeRefusal(now time.Duration) {
+// chargeRefusal counts an envelope of n that was of no use, against both the CPU and the downlink.
+func (n *neighbor) chargeRefusal(now time.Duration, wastedSize int) {
+	n.link.ChargeWaste(wastedSize)
 	n.refusalDebtUntil = max(n.refusalDebtUntil, now) + refusalInterval
 }
 
 func (b *Broadcaster) handleEnvelope(now time.Duration, n *neighbor, envelope []byte, whole bool) error {
 	if n.refusalDebtUntil-now > refusalBurst*refusalInterval {
+		n.link.ChargeWaste(len(envelope))
 		return nil
 	}
 	order, id, err := b.config.Ledger.Verify(envelope)
-	if err == nil && isSingleCopy(b.config.Link) {
-		b.lastEnvelopeAt = now
+	switch {
+	case err == nil && isSingleCopy(b.config.Link):
 		b.config.Endpoint.ReserveDownlink(int(float64(len(envelope)+packetOverhead) * envelopeHeadroom))
-	}
-	if err != nil && !errors.Is(err, ledger.ErrDuplicate) {
-		n.chargeRefusal(now)
+	case err == nil, errors.Is(err, ledger.ErrDuplicate):
+	case errors.Is(err, chainsync.ErrSealPending): // honest neighbors send these around every rotation
+		n.chargeRefusal(now, 0)
+		return nil
+	default:
+		n.chargeRefusal(now, len(envelope))
 		return keepMisbehavior(err)
 	}
 	if b.handleKnownOffer(now, id.Prefix(), offer{n, whole}) {
 		if !b.creditOffer(now, n, id.Prefix(), offerPushed) {
-			n.chargeRefusal(now)
+			n.chargeRefusal(now, len(envelope))
 		}
 		return nil
 	}
-	b.addRecentOrder(now, id.Prefix())
-	b.creditOffer(now, n, id.Prefix(), offerPushedFirst)
+	if !slices.Contains(b.recent.prefixes[:], id.Prefix()) {
+		b.addRecentOrder(now, id.Prefix())
+		b.creditOffer(now, n, id.Prefix(), offerPushedFirst)
+	} else if !b.creditOffer(now, n, id.Prefix(), offerPushed) { // an earlier copy could not be stored or fetched
+		n.chargeRefusal(now, len(envelope))
+	}
 	b.withdrawRequests(id.Prefix(), n)
-	offers := b.takeMissing(id.Prefix())
+	offers := b.takeMissing(now, id.Prefix(), n)
 	if index := findOffer(offers, n); index >= 0 {
 		offers[index].whole = offers[index].whole || whole
 		n.updateReliability(1)
@@ -169,7 +168,7 @@ func (b *Broadcaster) offerOrderCopies(now time.Duration, order *record.Verified
 			continue
 		}
 		if max(n.pushCopies, minCopies) == 0 || !b.pushBudget.Take(now, cost) {
-			announce(n, prefix, encodedPrefix, whole)
+			announce(now, n, prefix, encodedPrefix, whole)
 			continue
 		}
 		copies := 0
@@ -180,13 +179,17 @@ func (b *Broadcaster) offerOrderCopies(now time.Duration, order *record.Verified
 	}
 }
 
-func announce(n *neighbor, prefix uint64, encodedPrefix []byte, whole bool) {
+func announce(now time.Duration, n *neighbor, prefix uint64, encodedPrefix []byte, whole bool) {
 	kind := KindPartialAnnounce
 	if whole {
 		kind = KindAnnounce
 	}
 	n.requestCredit = min(n.requestCredit+1, maxRequestCredit)
-	n.link.Send(link.Message{Kind: kind, Priority: link.PriorityOrder, Body: encodedPrefix, Key: prefix, Delay: getAnnouncementDelay(*n.class)})
+	delay := getAnnouncementPeriod(*n.class)
+	if delay > 0 { // neighbors differ in phase, so one of them is always about to send
+		delay -= (now + n.announcementPhase) % delay
+	}
+	n.link.Send(link.Message{Kind: kind, Priority: link.PriorityOrder, Body: encodedPrefix, Key: prefix, Delay: delay})
 }
 
 func sendEnvelope(n *neighbor, prefix uint64, envelope []byte, whole bool, copies int) {
@@ -194,7 +197,7 @@ func sendEnvelope(n *neighbor, prefix uint64, envelope []byte, whole bool, copie
 	if whole {
 		kind = KindEnvelope
 	}
-	n.link.Send(link.Message{Kind: kind, Priority: link.PriorityOrder, Body: envelope, Key: prefix, Copies: copies})
+	n.link.Send(link.Message{Kind: kind, Priority: link.PriorityOrder, Body: envelope, Key: prefix, Copies: copies, IsUrgent: true})
 }
 
 func (b *Broadcaster) handleRequest(n *neighbor, prefix uint64) {
@@ -202,7 +205,7 @@ func (b *Broadcaster) handleRequest(n *neighbor, prefix uint64) {
 		return
 	}
 	n.requestCredit--
-	if t := b.findTransfer(prefix); t != nil {
+	if t := b.findTransfer(prefix); t != nil && b.config.Ledger.Chain().ContainsSigners(t.order) {
 		sendEnvelope(n, prefix, t.order.Encode(), t.fetch == nil, getRepairCopies(*n.class))
 	} else if id, held := b.config.Ledger.FindByPrefix(prefix); held {
 		// A large order without a transfer is not a live one, and this peer would not serve its pieces.

@@ -33,6 +33,8 @@ func (b *Broadcaster) retryAwaitingSeal(now time.Duration) {
 	writes := b.awaitingSeal
 	b.awaitingSeal, b.retrySealAt = nil, wire.Never
 	for _, write := range writes {
-		_ = b.acceptOrAwaitSeal(now, write) // An order that is refused or already held needs nothing more.
+		if b.acceptOrAwaitSeal(now, write) == nil { // An order that is refused or already held needs nothing more.
+			b.Spread(now, write.Order, nil)
+		}
 	}
 }

@@ -9,9 +9,13 @@ import (
 
 // fetch is the receiving side of a transfer.
 type fetch struct {
-	held    ShardSet
-	sources []*source
-	stalled bool
+	held      ShardSet
+	sources   []*source
+	stalled   bool
+	startedAt time.Duration
+	// coveredAt is when grants last came to cover all missing pieces, or 0. retryCount such grants have fallen short.
+	coveredAt  time.Duration
+	retryCount int
 
 	// shardOrder is a permutation of the shard indexes. Grants to whole sources
 	// take shards from its start and standing grants from its end, so that they overlap as late as possible.
@@ -19,8 +23,8 @@ type fetch struct {
 	wholeCursor, standingCursor int
 }
 
-func newFetch(shardCount int) *fetch {
-	f := &fetch{shardOrder: make([]uint8, shardCount)}
+func newFetch(now time.Duration, shardCount int) *fetch {
+	f := &fetch{startedAt: now, shardOrder: make([]uint8, shardCount)}
 	for index := range f.shardOrder {
 		f.shardOrder[index] = uint8(index)
 	}
@@ -66,6 +70,7 @@ type source struct {
 	whole      bool
 	isPresumed bool     // whole is a guess, not an offer
 	shards     ShardSet // every shard ever granted
+	arrived    ShardSet // every shard that it has delivered
 	weight     float64  // the last result of getWeight
 
 	grantedCount int

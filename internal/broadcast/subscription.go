@@ -13,12 +13,6 @@ import (
 )
 
 const (
-	// typicalEnvelopeSize is the size on the wire of an envelope with a few hundred bytes of payload.
-	typicalEnvelopeSize = 600
-	// burstOrdersPerSecond is the peak rate that the product is specified for: 50 a minute.
-	burstOrdersPerSecond = 50.0 / 60
-	// eagerDownlinkShare is the share of a downlink that pushed envelopes may take in a burst.
-	eagerDownlinkShare = 0.4
 	// maxMeteredCopies keeps a metered peer under twice the bytes that it delivers.
 	maxMeteredCopies = 2
 
@@ -38,15 +32,17 @@ const (
 	offerRateGain = 0.35
 	// incumbentAdvantage keeps noise from changing subscriptions.
 	incumbentAdvantage = 2
+	// slowIncumbentAdvantage multiplies it on a slow downlink, where a queue makes honest pushes late.
+	slowIncumbentAdvantage = 5
 )
 
 // subscription is what this peer asked one neighbor to push, and how useful the neighbor has been.
 type subscription struct {
 	copies uint8
 	// offerCount counts the neighbor's offers since the last review. A subscribed neighbor must push to be counted.
-	offerCount    int
-	creditedSlots uint32 // bits of recentOrders
-	offerRate     float64
+	offerCount               int
+	creditedSlots, sentSlots uint32 // bits of recentOrders: those it has credit for, and those whose envelope it has sent
+	offerRate                float64
 	// penalty grows each time the neighbor loses its subscription for silence, because announcing
 	// without pushing would otherwise win it back.
 	penalty float64
@@ -85,17 +81,24 @@ func (b *Broadcaster) addRecentOrder(now time.Duration, prefix uint64) {
 	b.recent.prefixes[slot], b.recent.next = prefix, (slot+1)%recentOrderCount
 	for _, n := range b.neighbors {
 		n.subscription.creditedSlots &^= 1 << slot
+		n.subscription.sentSlots &^= 1 << slot
 	}
 	b.orderCount++
 	b.scheduleReview(now)
 }
 
 // creditOffer records that n has offered a verified order. It returns false for an order that is old,
-// or for which n already has credit.
+// or whose envelope n has sent before.
 func (b *Broadcaster) creditOffer(now time.Duration, n *neighbor, prefix uint64, how offerType) bool {
 	s, slot := &n.subscription, slices.Index(b.recent.prefixes[:], prefix)
-	if slot < 0 || s.creditedSlots>>slot&1 == 1 {
+	if slot < 0 || s.sentSlots>>slot&1 == 1 {
 		return false
+	}
+	if how != offerAnnounced {
+		s.sentSlots |= 1 << slot
+	}
+	if s.creditedSlots>>slot&1 == 1 {
+		return true
 	}
 	n.hasOffered = true
 	if how != offerAnnounced || n.isReliable() {
@@ -110,12 +113,7 @@ func (b *Broadcaster) creditOffer(now time.Duration, n *neighbor, prefix uint64,
 
 // scheduleReview waits for the offers of the current order, and for further changes of neighbors.
 func (b *Broadcaster) scheduleReview(now time.Duration) {
-	b.reviewAt = min(b.reviewAt, now+500*time.Millisecond+getAnnouncementDelay(b.config.Link))
-}
-
-// computeAffordableCopies returns how many copies of each envelope a downlink can take during a burst.
-func computeAffordableCopies(class record.LinkClass) int {
-	return int(min(eagerDownlinkShare*link.ConvertToBytesPerSecond(class.DownlinkKbit)/(burstOrdersPerSecond*typicalEnvelopeSize), 1000))
+	b.reviewAt = min(b.reviewAt, now+500*time.Millisecond+getAnnouncementPeriod(b.config.Link))
 }
 
 // planPushes returns the number of neighbors that should push each envelope, and the number of copies from each.
@@ -133,7 +131,7 @@ func planPushes(class record.LinkClass, neighborCount int, lossRate float64) (li
 
 // estimateCost ranks a neighbor as a source of envelopes; less is better. A fast uplink stands for a position
 // near the center of the overlay, as well as for a short queue.
-func (n *neighbor) estimateCost() float64 {
+func (b *Broadcaster) estimateCost(n *neighbor) float64 {
 	latency := n.link.MinRoundTrip()/2 + link.ComputeTransmitTime(16<<10, n.class.UplinkKbit) + 10*time.Millisecond
 	cost := latency.Seconds() * n.subscription.penalty / (0.02 + n.subscription.offerRate)
 	if n.class.Metered || !n.link.IsResponsive() {
@@ -141,6 +139,9 @@ func (n *neighbor) estimateCost() float64 {
 	}
 	if n.subscription.copies > 0 {
 		cost /= incumbentAdvantage
+		if isSlow(b.config.Link) {
+			cost /= slowIncumbentAdvantage
+		}
 	}
 	return cost
 }
@@ -159,11 +160,18 @@ func (b *Broadcaster) reviewSubscriptions() {
 	b.updateBestRoundTrip()
 
 	ranked := slices.Clone(b.neighbors)
-	slices.SortStableFunc(ranked, func(x, y *neighbor) int { return cmp.Compare(x.estimateCost(), y.estimateCost()) })
+	slices.SortStableFunc(ranked, func(x, y *neighbor) int { return cmp.Compare(b.estimateCost(x), b.estimateCost(y)) })
 	linkCount, copies := planPushes(b.config.Link, len(ranked), b.config.Endpoint.LossRate())
-	if link.ComputeTransmitTime(b.LiveBacklog(), b.config.Link.DownlinkKbit) > maxEagerBacklog {
+	maxBacklog, extraCopies := maxEagerBacklog, 0
+	if isSlow(b.config.Link) { // until a lost cancellation is retransmitted, every envelope comes twice
+		maxBacklog, extraCopies = maxEagerBacklog/2, 2
+	}
+	if b.isBehind {
+		linkCount = 0
+	} else if link.ComputeTransmitTime(b.LiveBacklog(), b.config.Link.DownlinkKbit) > maxBacklog {
 		linkCount, copies = max(1, linkCount/2), 1
 	}
+	b.pushLinkCount = linkCount
 	for rank, n := range ranked {
 		if rank == linkCount {
 			copies = 0
@@ -177,6 +185,6 @@ func (b *Broadcaster) reviewSubscriptions() {
 		}
 		s.copies = copies
 		b.subscriptionVersion++
-		n.link.Send(link.Message{Kind: KindSubscribe, Body: append(binary.AppendUvarint(nil, b.subscriptionVersion), copies)})
+		n.link.Send(link.Message{Kind: KindSubscribe, Body: append(binary.AppendUvarint(nil, b.subscriptionVersion), copies), Copies: extraCopies})
 	}
 }

@@ -90,6 +90,16 @@ func (b *Broadcaster) removeTransfer(t *transfer) {
 	b.transfers = slices.DeleteFunc(b.transfers, func(other *transfer) bool { return other == t })
 }
 
+// removeDroppedTransfers stops serving the bodies of orders that the ledger has dropped, so they can be fetched again.
+func (b *Broadcaster) removeDroppedTransfers() {
+	if dropCount := b.config.Ledger.DropCount(); dropCount != b.dropCount {
+		b.dropCount = dropCount
+		b.transfers = slices.DeleteFunc(b.transfers, func(t *transfer) bool {
+			return t.fetch == nil && !b.config.Ledger.Contains(t.order.ID())
+		})
+	}
+}
+
 // startFetch begins to receive the body of a verified order. Relays get its envelope at once, so that
 // their grants are in place when the first piece arrives. Leaves get it with the whole body.
 func (b *Broadcaster) startFetch(now time.Duration, order *record.VerifiedOrder, offers []offer, forwarding bool) {
@@ -98,7 +108,10 @@ func (b *Broadcaster) startFetch(now time.Duration, order *record.VerifiedOrder,
 	}
 	t := b.addTransfer(now, order, forwarding)
 	t.pieces = make([][]byte, t.body.ShardCount())
-	t.fetch = newFetch(t.body.ShardCount())
+	t.fetch = newFetch(now, t.body.ShardCount())
+	if isSlow(b.config.Link) { // fewer pushes make room for the body
+		b.reviewAt = now
+	}
 	if b.isRelay() {
 		t.fetch.shuffleShards(b.config.Random)
 	}
@@ -145,8 +158,9 @@ func (b *Broadcaster) handlePiece(now time.Duration, n *neighbor, prefix uint64,
 		return nil
 	}
 	// A piece that was not granted is ignored unchecked, so checking costs no more than what this peer asked for.
+	// So is a repeated one, which must not settle a grant.
 	s := t.fetch.findSource(n)
-	if s == nil || !s.shards.contains(index) {
+	if s == nil || !s.shards.contains(index) || s.arrived.contains(index) {
 		return nil
 	}
 	isNew := !t.fetch.held.contains(index)
@@ -176,6 +190,7 @@ func (b *Broadcaster) handlePiece(now time.Duration, n *neighbor, prefix uint64,
 			}
 		}
 	}
+	s.arrived.Add(index)
 	s.recordArrival(sequence, t.isSentReliably(n))
 	b.grantAt = now
 	if t.getMissingCount() == 0 {
@@ -205,9 +220,13 @@ func (b *Broadcaster) acceptBody(now time.Duration, t *transfer) {
 // handleAccepted ends the fetch of an order, however the order reached the ledger.
 func (b *Broadcaster) handleAccepted(now time.Duration, write ledger.Write) {
 	prefix := write.Order.ID().Prefix()
-	b.takeMissing(prefix)
+	b.takeMissing(now, prefix, nil)
 	t := b.findTransfer(prefix)
-	if t == nil || t.fetch == nil {
+	if t == nil {
+		return
+	}
+	if t.fetch == nil { // the ledger had dropped the order, so it must be offered anew
+		b.removeTransfer(t)
 		return
 	}
 	f := t.fetch
@@ -222,7 +241,7 @@ func (b *Broadcaster) handleAccepted(now time.Duration, write ledger.Write) {
 			n.link.Send(link.Message{Kind: KindAnnounce, Body: encodedPrefix, Copies: 1})
 		case !served(n) || (s != nil && s.whole):
 		case s != nil || b.isCutThrough(n):
-			announce(n, prefix, encodedPrefix, true)
+			announce(now, n, prefix, encodedPrefix, true)
 		default:
 			unaware = append(unaware, n)
 		}

@@ -16,6 +16,12 @@ const (
 	busyUtilization = 0.25
 	// maxDownlinkBacklog bounds how long a past overload is remembered.
 	maxDownlinkBacklog = 6 * time.Second
+
+	// MaxSlowKbit is the downlink rate below which a burst of orders leaves little to spare.
+	MaxSlowKbit = 100
+	// A link may waste maxWasteBurstBytes of a slow downlink, and then maxWasteShare of its rate.
+	maxWasteBurstBytes = 3 << 10
+	maxWasteShare      = 0.01
 )
 
 // downlinkMeter models the queue that all neighbors share, from the packets that arrive.
@@ -49,3 +55,17 @@ func (e *Endpoint) DownlinkBacklog(priority Priority) time.Duration {
 
 // IsDownlinkBusy reports whether packets have lately arrived at more than busyUtilization of the nominal rate.
 func (e *Endpoint) IsDownlinkBusy() bool { return e.downlink.busy.Available(e.now) < 0 }
+
+// ChargeWaste records a received message that an honest peer would seldom send, but that proves nothing. A slow
+// downlink cannot spare a steady stream of those, so their link is closed. That is no ban.
+func (l *Link) ChargeWaste(bodySize int) {
+	e := l.endpoint
+	downlinkKbit := e.config.Session.Link.DownlinkKbit
+	if downlinkKbit >= MaxSlowKbit {
+		return
+	}
+	l.wasteDebtUntil = max(l.wasteDebtUntil, e.now) + ComputeTransmitTime(l.ComputeWireSize(bodySize), downlinkKbit*maxWasteShare)
+	if l.wasteDebtUntil-e.now > ComputeTransmitTime(maxWasteBurstBytes, downlinkKbit*maxWasteShare) {
+		l.Close(ReasonOverload)
+	}
+}

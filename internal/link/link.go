@@ -21,6 +21,7 @@ type Link struct {
 
 	openedAt, lastHeardAt time.Duration
 	confirmedAt           time.Duration // arrival of the first authenticated packet
+	wasteDebtUntil        time.Duration // when the budget of ChargeWaste has refilled
 	maxPlaintextSize      int
 
 	sender   sender

@@ -54,6 +54,8 @@ type Message struct {
 	Unacknowledged bool
 	// Copies is the number of extra transmissions, in separate packets, that do not wait for a loss.
 	Copies int
+	// IsUrgent sends every retransmission but the first twice, which shortens the tail at little cost.
+	IsUrgent bool
 	// Delay is how long the message may wait to share a packet with others.
 	Delay time.Duration
 	// Key identifies the message to Cancel.
@@ -73,7 +75,8 @@ type frame struct {
 	copies                     uint8
 	inFlightCount              uint8 // packets that carry it and are neither acknowledged nor lost
 	queued, started, finished  bool
-	unacknowledged             bool
+	unacknowledged, isUrgent   bool
+	wasLost                    bool
 }
 
 func (f *frame) getDataSize() int { return len(f.body) + len(f.tail) }
@@ -136,7 +139,7 @@ func (l *Link) Send(message Message) bool {
 	if observe := l.endpoint.config.OnSend; observe != nil {
 		observe(message.Kind, message.Body, message.Tail)
 	}
-	template := frame{kind: message.Kind, priority: message.Priority, key: message.Key, copies: uint8(message.Copies)}
+	template := frame{kind: message.Kind, priority: message.Priority, key: message.Key, copies: uint8(message.Copies), isUrgent: message.IsUrgent}
 	stride := l.MaxUnfragmentedSize()
 	fragmented := size > stride
 	template.unacknowledged = message.Unacknowledged && !fragmented

@@ -16,6 +16,8 @@ const (
 	baseDelayPeriod = time.Minute
 	// minQueueDelayTarget is the queueing delay that bulk traffic may always add.
 	minQueueDelayTarget = 30 * time.Millisecond
+	// slowQueuePacketCount is the further queue that bulk traffic may add on a slow path.
+	slowQueuePacketCount = 16
 	// congestionLossRate is far above the random loss of any usable link, so it indicates a queue
 	// that overflows before it adds measurable delay.
 	congestionLossRate = 0.55
@@ -162,6 +164,9 @@ func (p *path) startRound(now time.Duration) {
 // which grows with the delay of the link.
 func (p *path) adjustWindow() {
 	target := minQueueDelayTarget + p.minRoundTrip/2 + 4*p.packetTime
+	if p.bytesPerSecond < ConvertToBytesPerSecond(MaxSlowKbit) { // its receiver keeps a queue on purpose, and bounds it
+		target += slowQueuePacketCount * p.packetTime
+	}
 	overflowing := p.roundPacketCount >= 16 && float64(p.roundLossCount) > congestionLossRate*float64(p.roundPacketCount)
 	if p.roundQueueDelay <= target && !overflowing {
 		p.window = min(p.window+max(p.window/4, p.packetSize), p.getMaxWindow())

@@ -14,9 +14,8 @@ const (
 	acknowledgementRepeatCount = 5
 	// maxUnacknowledgedCount packets are acknowledged without further delay.
 	maxUnacknowledgedCount = 12
-	// On a downlink below maxRepeatingKbit, the acknowledgement of minRepeatedBytes is sent twice.
+	// On a downlink below MaxSlowKbit, the acknowledgement of minRepeatedBytes is sent twice.
 	minRepeatedBytes = 256
-	maxRepeatingKbit = 100
 
 	// Sending an acknowledgement costs several times as much CPU as receiving a packet, so those that short packets
 	// cause have budgets: one for each link, and sharedAcknowledgementRate a second for all. A link that has exhausted
@@ -82,7 +81,7 @@ func (l *Link) buildAcknowledgement(now time.Duration) acknowledgement {
 // repeat much more than it costs on a slow downlink.
 func (l *Link) handleAcknowledgementSent() {
 	r := &l.receiver
-	repeat := r.unacknowledgedBytes >= minRepeatedBytes && l.endpoint.config.Session.Link.DownlinkKbit < maxRepeatingKbit
+	repeat := r.unacknowledgedBytes >= minRepeatedBytes && l.endpoint.config.Session.Link.DownlinkKbit < MaxSlowKbit
 	if !repeat {
 		r.acknowledgeAt = wire.Never
 	}

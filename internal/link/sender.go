@@ -129,8 +129,8 @@ func (l *Link) sendPacket(now time.Duration, priority Priority) {
 	}
 	number := l.session.Send(now, plaintext)
 	if !isTracked && !ping {
-		for _, f := range frames {
-			l.finishFrame(f)
+		for _, f := range slices.Backward(frames) {
+			l.handleFrameSent(f)
 		}
 		return
 	}
@@ -144,14 +144,19 @@ func (l *Link) sendPacket(now time.Duration, priority Priority) {
 	// Lost packets do not use the remote downlink. The bound keeps congestion loss from raising the rate without end.
 	l.path.pacer.Charge(now, float64(size)*(1-min(l.LossRate(), 0.3)))
 	for _, f := range slices.Backward(frames) {
-		f.started = true
 		f.inFlightCount++
-		if f.copies > 0 {
-			f.copies--
-			s.queues[f.priority].pushFront(f)
-		} else if f.number == 0 {
-			l.finishFrame(f)
-		}
+		l.handleFrameSent(f)
+	}
+}
+
+// handleFrameSent queues the next copy of a frame, or ends an unreliable frame that has none left.
+func (l *Link) handleFrameSent(f *frame) {
+	f.started = true
+	if f.copies > 0 {
+		f.copies--
+		l.sender.queues[f.priority].pushFront(f)
+	} else if f.number == 0 {
+		l.finishFrame(f)
 	}
 }
 
@@ -215,6 +220,10 @@ func (l *Link) handlePacketLost(packet *sentPacket) {
 	s.pingPending = s.pingPending || packet.ping
 	for _, f := range slices.Backward(packet.frames) {
 		if f.inFlightCount--; f.inFlightCount == 0 && !f.finished && !f.queued {
+			if f.isUrgent && f.wasLost && l.IsResponsive() {
+				f.copies = 1
+			}
+			f.wasLost = true
 			s.queues[f.priority].pushFront(f)
 		}
 	}

@@ -117,7 +117,10 @@ func New(now time.Duration, config Config) *Overlay {
 		o.book.rankKey[index] = byte(config.Random.Uint32())
 	}
 	o.selection.resetBudgets(o.pace)
-	o.quality = quality{checkAt: wire.Never, rotateAt: now + o.addJitter(o.pace.refresh), budget: newReplacementBudget(o.pace)}
+	o.quality = quality{
+		checkAt: wire.Never, verdictAt: wire.Never, rotateAt: now + o.addJitter(o.pace.refresh),
+		budget: newReplacementBudget(o.pace), starvationBudget: newReplacementBudget(o.pace),
+	}
 	if err := o.restoreState(now, config.SavedState); err != nil {
 		config.Logger.Warn("saved address book is unreadable; joining from the bootstrap addresses", "error", err)
 	}

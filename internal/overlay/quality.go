@@ -15,7 +15,15 @@ const (
 	minUsefulLinkCount = 3
 	// A leaf forwards nothing, so every honest relay offers to it and silence is evidence. It also has no inbound
 	// links to fall back on when its few useful ones fail together.
-	minLeafUsefulLinkCount = 5
+	minLeafUsefulLinkCount = 7
+	// A peer with fewer than minLiveUsefulCount useful links that answer, and an order that nobody serves, is starving.
+	// It searches as an urgent peer does, for starvationDuration after the last such order.
+	minLiveUsefulCount = 2
+	starvationDuration = 20 * time.Second
+	// maxUsefulProbeCount useful links are probed to find out.
+	maxUsefulProbeCount = 8
+	// maxSilentOrderCount orders that a link has not offered are always enough evidence.
+	maxSilentOrderCount = 12
 	// offerTimeout, plus some round trips, is the time that the other links have to offer an order.
 	offerTimeout = 3 * time.Second
 	// minLinkAge keeps the backlog that a new link brings from counting as orders that push missed.
@@ -29,9 +37,15 @@ type quality struct {
 	checkAt    time.Duration
 	rotateAt   time.Duration
 	budget     wire.Budget // replacements
+	// probedAt is when the useful links were probed because an order was not served, and verdictAt when that test ends.
+	probedAt, verdictAt time.Duration
+	starvingUntil       time.Duration // 0 unless the peer is starving
+	starvationBudget    wire.Budget   // replacements, apart from budget so that ordinary ones leave them
 }
 
-func newReplacementBudget(p pace) wire.Budget { return wire.NewBudget(1/p.visit.Seconds(), 8) }
+func newReplacementBudget(p pace) wire.Budget {
+	return wire.NewBudget(1/p.visit.Seconds(), 16)
+}
 
 func (q *quality) isUseful(state *linkState) bool {
 	return state.offeredAtOrder > 0 && q.orderCount-state.offeredAtOrder < usefulOrderCount
@@ -56,6 +70,60 @@ func (o *Overlay) HandleOrderAccepted(now time.Duration, live bool) {
 	}
 }
 
+// HandleOrderWithheld records that l did not serve an order that it announced, and that no other neighbor is left
+// to ask. The order may not exist, so this only starts a test of the useful links.
+func (o *Overlay) HandleOrderWithheld(now time.Duration, l *link.Link) {
+	q := &o.quality
+	if state := o.links.Get(l); state != nil {
+		state.offeredAtOrder = 0
+	}
+	if q.verdictAt != wire.Never {
+		return
+	}
+	q.probedAt, q.verdictAt = now, now+time.Second+2*o.roundTrip
+	o.wakeAt(q.verdictAt)
+	probeCount := 0
+	for other, state := range o.links.All() {
+		if q.isUseful(state) && probeCount < maxUsefulProbeCount {
+			other.Probe()
+			probeCount++
+		}
+	}
+}
+
+// checkStarvation ends the test of the useful links. If too few have been heard, it retires the silent links,
+// which answer probes and so hide the loss from the health check.
+func (o *Overlay) checkStarvation(now time.Duration) {
+	q, liveCount := &o.quality, 0
+	if q.starvingUntil != 0 && o.isDue(now, q.starvingUntil) {
+		q.starvingUntil = 0
+	}
+	if !o.isDue(now, q.verdictAt) {
+		return
+	}
+	q.verdictAt = wire.Never
+	for l, state := range o.links.All() {
+		liveCount += int(encodeBool(q.isUseful(state) && l.LastHeard() >= q.probedAt))
+	}
+	if liveCount >= minLiveUsefulCount || q.orderCount == 0 {
+		q.starvingUntil = 0
+		return
+	}
+	if q.starvingUntil == 0 {
+		o.restartSearch(now)
+	}
+	q.starvingUntil = now + starvationDuration
+	for _, state := range o.chosen {
+		if !state.isRetiring && !q.isUseful(state) && o.hasHadTimeToOffer(now, state) && q.starvationBudget.Take(now, 1) {
+			state.isRetiring = true
+		}
+	}
+}
+
+func (o *Overlay) hasHadTimeToOffer(now time.Duration, state *linkState) bool {
+	return now-state.link.OpenedAt() > 2*offerTimeout+4*o.roundTrip
+}
+
 func (o *Overlay) countOrder(now time.Duration) {
 	o.quality.orderCount++
 	o.quality.checkAt = min(o.quality.checkAt, now+offerTimeout+4*o.roundTrip)
@@ -66,6 +134,7 @@ func (o *Overlay) countOrder(now time.Duration) {
 // Without the latter, attackers who never fail would in time hold every slot.
 func (o *Overlay) checkQuality(now time.Duration) {
 	q := &o.quality
+	o.checkStarvation(now)
 	if o.isDue(now, q.rotateAt) {
 		q.rotateAt = now + o.addJitter(o.pace.refresh)
 		o.wakeAt(q.rotateAt)
@@ -86,7 +155,7 @@ func (o *Overlay) checkQuality(now time.Duration) {
 	}
 	for _, state := range o.chosen {
 		// The fewer links are useful, the less evidence is needed.
-		isSilent := !q.isUseful(state) && q.orderCount-state.addedAtOrder > uint32(usefulCount*usefulCount)
+		isSilent := !q.isUseful(state) && q.orderCount-state.addedAtOrder > uint32(min(usefulCount*usefulCount, maxSilentOrderCount))
 		if usefulCount < minCount && isSilent && !state.isRetiring && q.budget.Take(now, 1) {
 			state.isRetiring = true
 			usefulCount++

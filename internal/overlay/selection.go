@@ -42,7 +42,7 @@ func (o *Overlay) isUrgent() bool {
 	for _, state := range o.chosen {
 		liveCount += int(encodeBool(!o.health.isSuspect(state.link)))
 	}
-	return liveCount < minLinkCount
+	return liveCount < minLinkCount || o.quality.starvingUntil != 0
 }
 
 func (o *Overlay) getQuotas() stratumCounts { return getLinkQuotas(o.config.Link, o.canPunch()) }

@@ -124,7 +124,8 @@ func New(now time.Duration, config Config) (*Peer, error) {
 	p.broadcaster = broadcast.New(broadcast.Config{
 		Endpoint: p.endpoint, Ledger: p.ledger, Link: config.Link, Random: random, PublicKeyCost: config.PublicKeyCost,
 		EncodePieces: config.EncodePieces, DecodePayload: config.DecodePayload,
-		OnOffered: func(now time.Duration, l *link.Link, first bool) { p.overlay.HandleOrderOffered(now, l, first) },
+		OnWithheld: func(now time.Duration, l *link.Link) { p.overlay.HandleOrderWithheld(now, l) },
+		OnOffered:  func(now time.Duration, l *link.Link, first bool) { p.overlay.HandleOrderOffered(now, l, first) },
 	})
 	p.reconciler = reconcile.New(reconcile.Config{
 		Ledger: p.ledger, Endpoint: p.endpoint, Link: config.Link, Random: random, PublicKeyCost: config.PublicKeyCost, Logger: config.Logger,

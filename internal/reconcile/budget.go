@@ -68,7 +68,7 @@ type service struct {
 }
 
 // admitClient prepares p.service for a query or request, and reports whether that may get any response.
-func (r *Reconciler) admitClient(now time.Duration, p *partner) bool {
+func (r *Reconciler) admitClient(now time.Duration, p *partner, messageSize int) bool {
 	if p.service == nil {
 		p.service = &service{
 			queryBudget: wire.NewBudget(queryRate, 2*queryRate), itemBudget: wire.NewBudget(itemRate, 2*itemRate),
@@ -82,7 +82,9 @@ func (r *Reconciler) admitClient(now time.Duration, p *partner) bool {
 	if p.hasDigest && p.digest.matches(r.ledger.Index().Summarize(p.digest.getRange())) {
 		client.neededFrom = p.digest.Until + 1
 	}
-	client.isRateLimited = r.canLeaveToRelays(p)
+	if client.isRateLimited = r.canLeaveToRelays(p); client.isRateLimited {
+		p.link.ChargeWaste(messageSize)
+	}
 	if client.isRateLimited && client.leafBudget.Available(now) < 0 ||
 		p.link.QueuedBytes(link.PriorityCatchUp) > r.computeMaxShare(p)+link.MaxMessageSize {
 		return false

@@ -29,7 +29,7 @@ func (r *Reconciler) handleQuery(now time.Duration, p *partner, body []byte) err
 	if err != nil {
 		return err
 	}
-	if !r.admitClient(now, p) || !p.service.queryBudget.Take(now, 1) {
+	if !r.admitClient(now, p, len(body)) || !p.service.queryBudget.Take(now, 1) {
 		return nil
 	}
 	answer := Answer{Salt: q.Salt, Ranges: make([]RangeAnswer, len(q.Ranges))}
@@ -96,7 +96,7 @@ func (r *Reconciler) handleRequest(now time.Duration, p *partner, body []byte) e
 	if err != nil {
 		return err
 	}
-	if !r.admitClient(now, p) || !p.service.itemBudget.Take(now, float64(len(request.Items)+1)) {
+	if !r.admitClient(now, p, len(body)) || !p.service.itemBudget.Take(now, float64(len(request.Items)+1)) {
 		return nil
 	}
 	room := r.computeQueueRoom(p)

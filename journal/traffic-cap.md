@@ -19,3 +19,5 @@ a fifth of it. The rest, split equally, was under one packet a second for a link
 - A mean below 15% is right where a victim has few hostile links, since one packet a second is then the tighter limit. That explains `nb_iot`.
 - Shares above 15% over 40 s are the bucket's depth and an overdraft, 1.6 points each on `uhf`. They shrink with the length of the period.
 - No deadline was missed in any of the three runs.
+
+The author of the first census checked the token bucket against the scenario format: it is at least as strict as the census for every victim.

@@ -26,6 +26,7 @@ var (
 	wiredClass    = record.LinkClass{UplinkKbit: 20000, DownlinkKbit: 50000, MTU: 1500}
 	cellularClass = record.LinkClass{UplinkKbit: 2000, DownlinkKbit: 8000, MTU: 1280}
 	meteredClass  = record.LinkClass{UplinkKbit: 200, DownlinkKbit: 300, MTU: 1280, NAT: true, Metered: true}
+	uhfClass      = record.LinkClass{UplinkKbit: 9.6, DownlinkKbit: 9.6, MTU: 576}
 )
 
 // testFleet is a few peers on a virtual network with 20% loss.

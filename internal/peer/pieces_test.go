@@ -107,3 +107,29 @@ func TestQueuedPiecesRetainNoWholeEncodings(t *testing.T) {
 		t.Errorf("the heap grew by %d bytes for %d queued bytes, expected at most 8 MiB for at least 100 KiB", growth, queuedBytes)
 	}
 }
+
+// Sources that answer every grant with the same valid piece must not pass for reliable ones.
+func TestRepeatedPiecesDoNotDelayABody(t *testing.T) {
+	fleet := newTestFleet(t, 1)
+	hostile := fleet.addPeers(4, wiredClass)
+	sources := append(fleet.addPeers(4, cellularClass), hostile...)
+	target := fleet.addPeer(meteredClass, sources...)
+	fleet.settle()
+	for _, source := range hostile {
+		firstPieces := map[uint64]link.Message{}
+		source.filterOutgoing = func(_ *link.Link, message *link.Message) bool {
+			if first, found := firstPieces[message.Key]; found && message.Kind == broadcast.KindPiece {
+				message.Body[8], message.Tail = first.Body[8], first.Tail
+			} else if message.Kind == broadcast.KindPiece {
+				firstPieces[message.Key] = *message
+			}
+			return true
+		}
+	}
+	for range 3 {
+		order := fleet.newOrder(record.MaxPayloadSize)
+		fleet.publishAt(order, sources...)
+		fleet.requireDelivery(order, 10*time.Second, target)
+		fleet.Run(10 * time.Second)
+	}
+}

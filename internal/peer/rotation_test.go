@@ -197,7 +197,9 @@ func TestCompleteBodyWaitsForItsSealPage(t *testing.T) {
 	f := newTestFleet(t, 1)
 	publisher := f.addPeer(wiredClass)
 	receiver := f.addPeer(record.LinkClass{UplinkKbit: 100, DownlinkKbit: 100, MTU: 1280}, publisher)
+	downstream := f.addPeer(meteredClass, receiver)
 	f.settle()
+	ignoreReconciliation(downstream)
 	pagesAllowedAt := f.Now() + 20*time.Second
 	receiver.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool {
 		return kind.Protocol() != wire.KindReconcile && (kind != chainsync.KindPages || f.Now() >= pagesAllowedAt)
@@ -211,6 +213,7 @@ func TestCompleteBodyWaitsForItsSealPage(t *testing.T) {
 		t.Fatal("the order was accepted before its seal page arrived")
 	}
 	f.requireDelivery(order, 2*time.Minute, receiver)
+	f.requireDelivery(order, liveDeadline, downstream)
 }
 
 // A peer that had just started accepted an order, learned of a rotation before it wrote the order, and

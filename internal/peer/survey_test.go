@@ -16,8 +16,6 @@ import (
 
 var surveySeedCount = flag.Int("survey-seeds", 4, "number of seeds for surveys among hostile relays")
 
-var radioClass = record.LinkClass{UplinkKbit: 9.6, DownlinkKbit: 9.6, MTU: 576}
-
 // addOperator starts a peer whose certificate has the operator flag.
 func (f *testFleet) addOperator(class record.LinkClass, pinned ...*testPeer) *testPeer {
 	p := f.addPeer(class)
@@ -130,8 +128,8 @@ func TestLeavesAmongDroppersSpendUnderTwoKilobytes(t *testing.T) {
 
 func TestSurveyReachesFleetsOfSlowLeaves(t *testing.T) {
 	f := newTestFleet(t, 1)
-	operator := f.addOperator(radioClass)
-	f.addPeers(2, radioClass, f.addPeer(radioClass, operator))
+	operator := f.addOperator(uhfClass)
+	f.addPeers(2, uhfClass, f.addPeer(uhfClass, operator))
 	f.settle()
 	requireStored(t, f.runSurvey(operator, f.broadcastOrder()), f.peers...)
 }
@@ -214,7 +212,7 @@ func TestOrdersReachASlowOperatorDuringItsSurvey(t *testing.T) {
 	for index := range 80 {
 		f.addPeer(cellularClass, hubs[index%len(hubs)])
 	}
-	operator := f.addOperator(radioClass, hubs...)
+	operator := f.addOperator(uhfClass, hubs...)
 	f.settle()
 	collection, err := operator.StartSurvey(f.Now(), f.buildSurveyRequest(f.broadcastOrder()))
 	if err != nil {

@@ -21,6 +21,8 @@ const (
 
 	minBackoff = time.Second
 	maxBackoff = 2 * time.Minute
+	// maxSoleSourceBackoff applies while no other partner has more orders. The fault may be on this peer's own link.
+	maxSoleSourceBackoff = 30 * time.Second
 )
 
 // partner is the state of one link.
@@ -92,7 +94,17 @@ func (r *Reconciler) backOff(now time.Duration, p *partner, reason string) {
 	if now < p.backoffUntil {
 		return
 	}
-	p.backoff = min(max(2*p.backoff, minBackoff), maxBackoff)
+	limit := maxSoleSourceBackoff
+	for _, other := range r.partners.All() {
+		if other != p && other.isAhead && r.isUsable(now, other) {
+			limit = maxBackoff
+		}
+	}
+	r.suspendPartner(now, p, min(max(2*p.backoff, minBackoff), limit), reason)
+}
+
+func (r *Reconciler) suspendPartner(now time.Duration, p *partner, backoff time.Duration, reason string) {
+	p.backoff = backoff
 	p.backoffUntil = now + p.backoff
 	r.wakeAt(now)
 	if r.warnBudget.Take(now, 1) {
@@ -105,8 +117,7 @@ func (r *Reconciler) backOff(now time.Duration, p *partner, reason string) {
 // Its other listings then go to their other listers, or are dropped and found again.
 func (r *Reconciler) suspendFalseLister(now time.Duration, p *partner) {
 	r.abandonTransfers(p)
-	p.backoff, p.backoffUntil = maxBackoff, minTime
-	r.backOff(now, p, "listed issue time is false")
+	r.suspendPartner(now, p, maxBackoff, "listed issue time is false")
 }
 
 // isUnproductive reports whether p has named more orders that anyone could have created than real ones.

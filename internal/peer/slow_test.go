@@ -1,0 +1,66 @@
+package peer
+
+import (
+	"testing"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/broadcast"
+	"marrowbasin.example/quorumcast/internal/link"
+	"marrowbasin.example/quorumcast/internal/testnetwork"
+	"marrowbasin.example/quorumcast/internal/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// Without a window, the requests for a clump of orders overflow the queue of a slow downlink, time out, and are
+// repeated to every other neighbor.
+func TestClumpOfOrdersCrossesASlowDownlinkAboutOnce(t *testing.T) {
+	fleet := newTestFleet(t, 1)
+	relays := fleet.addPeers(6, wiredClass)
+	target := fleet.addPeer(uhfClass, relays...)
+	fleet.settle()
+	ignoreReconciliation(target)
+	for _, relay := range relays { // so that every order must be requested
+		relay.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool { return kind != broadcast.KindSubscribe }
+	}
+	fleet.restart(target, relays...)
+	fleet.settle()
+	envelopeCount := 0
+	target.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool {
+		if kind == broadcast.KindEnvelope {
+			envelopeCount++
+		}
+		return kind.Protocol() != wire.KindReconcile
+	}
+	orders, start := make([]testnetwork.Order, 36), fleet.Now()
+	for index := range orders {
+		orders[index] = fleet.newOrder(128)
+		fleet.publishAt(orders[index], relays...)
+	}
+	for _, order := range orders {
+		fleet.requireDelivery(order, start+liveDeadline-fleet.Now(), target)
+	}
+	if fleet.Run(liveDeadline); envelopeCount > len(orders)*5/4 {
+		t.Errorf("%d envelopes arrived for %d orders", envelopeCount, len(orders))
+	}
+}
+
+// Replays prove nothing, so they cause no ban. But they can take a sixth of a slow downlink.
+func TestReplaysCloseALinkOnlyOnASlowDownlink(t *testing.T) {
+	for _, class := range []record.LinkClass{uhfClass, cellularClass} {
+		fleet := newTestFleet(t, 1)
+		neighbor := fleet.addPeer(wiredClass)
+		target := fleet.addPeer(class, neighbor)
+		fleet.settle()
+		order := fleet.newOrder(128)
+		fleet.publishAt(order, neighbor)
+		fleet.requireDelivery(order, liveDeadline, target)
+		original := target.endpoint.FindLink(neighbor.getSerial())
+		for count := 0; count < 20 && original.IsOpen(); count++ {
+			neighbor.sendTo(target, link.Message{Kind: broadcast.KindEnvelope, Body: order.Envelope})
+			fleet.Run(time.Second)
+		}
+		if original.IsOpen() != (class == cellularClass) || len(target.banned) > 0 {
+			t.Errorf("downlink of %v kbit/s: link open %v, bans %v", class.DownlinkKbit, original.IsOpen(), target.banned)
+		}
+	}
+}

@@ -54,9 +54,9 @@ Lowering the run's nice value (third row) did nothing, because the kernel groups
 Other jobs are not the only possible cause. A 4G peer uses about 0.45 s of CPU in this scenario, and the simulator
 spreads a 64 KiB order to the median peer in 0.17 s. If such an order costs a peer 15 ms, 500 peers need 7 CPU-seconds
 within about a third of a second, which is most of 32 cores. That is an estimate; an idle machine was not measured. The
-comparison at full size needs an idle machine, or several.
+comparison at full size needs an idle machine, or several: [cluster-drill.md](cluster-drill.md) has it, and the calibration of CPU time.
 
-**The simulator's CPU time is 4 to 16 times too low** (46 against 424 ms for that 4G peer). In a profile with two
+**The simulator's CPU time was 4 to 16 times too low** (46 against 424 ms for that 4G peer). In a profile with two
 threads, 42% of the samples are in Go's scheduler and the kernel's sleep and wake-up, 10% in the runtime's monitor, 13% in
 `sendto`, and 7% in the core's packet handling. The simulator charges 3.5 µs for a wake-up, which on this virtual machine costs tens
 of microseconds. Part of the excess is the runner's own: it wakes once when a packet arrives and again when it is due.

@@ -1,0 +1,110 @@
+# The drill on real machines
+
+Unless stated otherwise, machines are one-core AMD EPYC virtual machines with 4 GiB, joined by tunnels with an MTU of 1,500.
+The tunnels use the machines' own cores, and speeds differ between machines. Each row is one run.
+
+## Runs of `basin-drill`
+
+The last peer is the worst over all groups, simulated / real, for the same commit, scale and seed. No run had a violation.
+
+| commit | peers | machines | power loss | missed | last peer, live, s | catch-up, s | CPUs busy, mean | packets late, p99 ms |
+|---|---|---|---|---|---|---|---|---|
+| 42d780f | 2,000 | 1, with 32 cores | in the process | **103** | 5.7 / 47.7 | 50.0 / 78.7 | 69% | 5,511 |
+| 42d780f | 1,000 | 50 | in the process | 0 | 2.2 / 3.0 | 24.1 / 27.2 | 21% | 344 |
+| about 2b43364 | 1,000 | 50 | real, on 5 machines | 0 | 2.2 / 3.7 | 24.1 / 25.4 | 21% | 410 |
+| 828cd7a | 5,200 | 260 | real, on 26 machines | 0 | 5.2 / 17.7 | 46.6 / 62.9 | 26% | 689 |
+| 3fc7077, wired peers at nice -8 | 600 | 26 | in the process | 0 | 2.0 / 4.5 | 22.1 / 19.9 | 22% | 344 |
+| 3fc7077 | 600 | 26 | in the process | 0 | 2.0 / 6.3 | 22.1 / 28.9 | 22% | 487 |
+
+**The run on one machine failed.** All 103 misses were in the returning region. It had 62 peers for each core, and a dozen
+simulations of other jobs ran beside it when the region returned; the load average passed 1,400, and a sync took 2.8 s
+at p99. It was not repeated on an idle machine.
+
+**One core is enough for the deadlines of 20 peers, but not for their latency.** Each machine gets its part of the 20,000
+forged envelopes a second, and the tunnel takes about a quarter of its busy time. The mean load hides two peaks: all 20
+peers work on a 64 KiB order within the same 300 ms, and 8 of them start and catch up together. On 260 machines, medians of live
+orders were 1.0 to 3.3 times the simulator's. `compare-mixed`, below, shows that this follows the number of peers for each core.
+
+Two tails of that run:
+
+- A wired peer with 332 neighbors was 9 s late while its machine was saturated and lost a quarter of its time to the
+  hypervisor. Such a peer does about a quarter of its machine's work, and gets a twentieth of a saturated core. With
+  nice -8 for wired peers (last two rows), their small orders' p99 was 305 instead of 722 ms, and the worst live
+  order 4.5 instead of 6.3 s; the routers' p99 was up to 56% higher. One pair of runs, so that is weak evidence.
+- One valley peer had the orders of 70.5 to 72 s only at 88 s, 18 s after the partition healed. From 48 s on, its log
+  shows only timeouts with the same three stalling peers. This is the protocol's own tail: the simulator's slowest peers are in the valley too.
+
+## What a run on 1,000 machines needed
+
+| problem | evidence | change |
+|---|---|---|
+| A lost machine counted as 20 peers that deliver nothing, and an order that entered there as missed by all | by reading | Its peers are excluded, the report fails and says so. Every record holds every seal. |
+| Share 0 was needed by all | by reading | A share that cannot reach it uses its own wall clock, with a warning. |
+| Clock probes queued at share 0 | The error bound was 1 ms on 50 machines and 23 ms on 260, and a machine's bounds in two runs were unrelated | Probes are spread over the time before the start. Not measured again on 260 machines. |
+| One share sends a seal to all others at once | by reading | 5 ms apart, first to the shares that publish next. Publishes were at most 36 ms late on 260 machines. |
+| Every process expands the plan | At 20,000 peers, a peak of 27 to 33 MiB | The action list is freed, and the peak and CPU time are counted from then: 20 to 22 MiB. Expanding takes 40 ms. |
+| Joins at the bootstrap peers | One of their machines was 60% busy in the warm-up of 5,200 peers | Give them more cores. |
+| Merge | 997 synthetic records of 20 peers: 10 s and 478 MB | none |
+
+**Power loss on whole machines.** A real cut also kills the runner, and a command may take many seconds to reach a hundred
+machines, so the cut cannot be timed from outside. Instead the runner kills its peers at the planned time, saves its record and
+exits. The cut follows, and discards what they had not synced. An unsynced test file was gone on all 31 machines, and
+the shares ran again 4 to 5 s after the planned cut. Rejected by argument: a journal from which a runner recovers after a cut at any moment. It
+would put a sync, on a disk that the cut spares, behind every delivery.
+
+## CPU time in the simulator
+
+The simulator's CPU time was a sixth to a thirteenth of the real one. The first guess was the runner's own overhead. But an unmodified daemon
+used 170 µs for each packet that it sent (17.3 s, under `observe`), and a router in the runner 175 µs.
+
+The excess of the first run on 50 machines fits two terms: 125 µs for each sleep of 1 ms or more, and 2 ms for each
+sync of the log. Simulated before / after / real, in ms for each peer:
+
+| group | 1,000 peers, the fitted run | 5,200 peers, after / real |
+|---|---|---|
+| wired | 1,222 / 7,386 / 7,790 | 7,583 / 7,854 |
+| router_4g | 314 / 3,100 / 3,214 | 3,385 / 3,598 |
+| cellular_4g | 95 / 1,198 / 1,220 | 1,205 / 1,210 |
+| region | 60 / 573 / 587 | 576 / 585 |
+
+The terms are counted but delay nothing. A fixed delay for each packet was rejected by argument: it would saturate a simulated
+peer at 8,000 packets a second, while a real one takes 20,000 forgeries a second at 7 to 14% because it hardly sleeps. It also
+leaves every seed's latencies and bytes as they were. `lte_m` stays 2.6 times above the real figure, because its `verify_ms` of 2.2
+describes a processor that these machines do not have. On machines with 5 cores, real CPU time was 21 to 34% above the model.
+
+## `compare-mixed` at 500 peers
+
+With 60 s of warm-up and 80 s of duration in both runners; the orders are those of the file. The figures are the largest
+differences from the simulator over the three groups. All runs passed.
+
+| machines | peers for each core | limited machines | p50 | p99 | bytes sent | figures within 25%, of 15 |
+|---|---|---|---|---|---|---|
+| 50 | 10 | 50 | +207% | +414% | +36% | 5 |
+| 260 | 1.9 | 32 | +25% | +31% | +2% | 13 |
+| 50, with 5 cores | 2 | 0 | +14% | +35% | ±2% | 14 |
+
+The second run had the clock error above. **The one figure that still misses 25%** is the p99 of small orders at wired peers,
+57 against 42 ms. Real syncs took 2.7 ms at p50 but 12.8 ms at p99, where the simulator takes a constant 5 ms, and packets were 2.3 ms late at p99
+on each hop. Those are of the size of the gap; the cause was not isolated by an experiment.
+
+## Faults of real machines
+
+`machine-faults` with `observe`, on 40 machines, with the daemon of commit 4cd2cdc. The machines dropped 20% of the packets that they sent
+(except the replaced one, afterwards), and 2,100 orders entered at all of them.
+
+| fault | extent |
+|---|---|
+| power cut | a machine with a slow disk; a bootstrap machine for 30 s; all 40 at once, under load |
+| slow disk | 20 and 10 operations a second, for the last 5 minutes |
+| full disk | 3 machines for 70 s; one daemon was killed and started while its disk was full |
+| pause | 5 s and 80 s |
+| one-way partition | 5 machines that could not send for 45 s; 5 that could not receive for 40 s |
+| replaced machine | 1, with an empty disk |
+| stepped clock | 57 years back, 13 years ahead, 1 hour back, and each back again |
+
+It passed: every order was confirmed, all 40 final logs had 2,100 entries, and there was no miss or violation. The slowest live order took
+7.3 s and the slowest catch-up 10.9 s, both at a slow disk. The outages were written afterwards, from the recorded times of the faults and restarts.
+The run had no rotation, and found nothing to fix in the daemon or the store.
+
+As a control, 10 more machines ran a build without the sync of an append, through the same cut of all machines. It failed
+with 19,770 lost deliveries, so the cut and the judgement both work.

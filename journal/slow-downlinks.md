@@ -41,11 +41,58 @@ The collapse had one cause in several forms. A late envelope looks lost, so the 
 A wrong guess cost several rounds: that the remaining misses were a matter of capacity, and so of constants. Traces of single peers
 found the starved fetch and the stranded one in minutes.
 
+## Second pass: from tens of misses to a few
+
+At full size the result above still missed 8 to 102 deadlines for each seed. Miss counts are too noisy to tune on, so this pass counts the pairs
+that end **within 0, 3, 5, 8 and 12 s of their deadline**, summed over eight seeds on fleets with 500 NB-IoT or 250 to 400 UHF peers.
+Each row has the steps above it. The seeds changed once, where marked, and the same configuration varies by about a third between builds.
+
+| NB-IoT, large orders | 0 s | 3 s | 5 s | 8 s | 12 s |
+|---|---|---|---|---|---|
+| request window, announcements in phases, and the [traffic cap](traffic-cap.md) held for every victim | 41 | 104 | 189 | 406 | 919 |
+| loss margins only below 3 s of backlog; a standing queue of half a round trip | 18 | 53 | 95 | 272 | 723 |
+| margins by age and retries; steadier subscriptions; links that waste the downlink closed | 7 | 24 | 61 | 191 | 569 |
+| the same, on other seeds (two hard ones in place of two easy ones) | 14 | 34 | 75 | 216 | 712 |
+| a window of 1.3 round trips instead of pacing, and a sender that tolerates that queue | 8 | 26 | 39 | 125 | 553 |
+| margins in two passes: at-risk bodies first, spare room last; starvation test; six useful links | 4 | 12 | 30 | 130 | 558 |
+
+Measured alone, at the step where each was added:
+
+| change | without | with |
+|---|---|---|
+| Request window, oldest first, and no pushes while behind (with phased announcements): UHF small orders within 5 s, for each 1,000 peer-runs | 7.3 | 1.0 |
+| Closing wasteful links: NB-IoT large orders within 3 s; received over delivered bytes | 45; 1.57 | 30; 1.49 |
+| A margin for bodies aged 8 to 26 s: the same count | 69 | 30 |
+| Second retransmission of an envelope sent twice: UHF small orders within 8 s | 18 | 9 |
+| Starvation test: NB-IoT small orders missed; last catch-up in `basin-drill`'s valley at scale 0.1, two seeds | 3; 43 s and 30 s | 0; 31 s and 28 s |
+| Seven useful links at a leaf instead of five: NB-IoT small orders within 5 s | 18 | 3 |
+| One push instead of two for LTE-M and satellite: worst byte ratio; last small order | 2.22; 2.7 s | 1.94; 2.9 s |
+
+The largest single misses, 50 to 140 s, were not about rates at all. A leaf with four useful links lost all four in the power cut. Its droppers answered
+probes and a staller kept announcing, so no check fired until the dead links timed out. The same fault delayed a peer by 17.7 s after a partition on
+[real machines](cluster-drill.md).
+
+| attempt that failed | result |
+|---|---|
+| Pull only, without any push, on UHF | small orders within 5 s of the deadline: 2 to 10 |
+| Pull only on NB-IoT | 12 small misses, and large misses tripled |
+| Reliable pieces on NB-IoT | 6% fewer bytes, twice the misses: the last piece waits for the sender's timeout |
+| One source at a time | misses 81 to 122 |
+| Oldest body first, which is earliest deadline first | misses 9 to 11, and the median large order went from 15 s to 31 s |
+| No headroom for envelopes on UHF | no large misses, but 20 small ones |
+| The first retransmission sent twice as well | no gain, and 2% more bytes |
+| Shorter request timeouts, or announcements every 3 s | within noise, or worse |
+
+Wrong guesses. Three sweeps of constants changed nothing, because the worst peers were those whose attackers exceeded the format's cap: 28% of the downlink instead of 15%.
+And the first rule for waste closed links to honest hubs, because an envelope that was requested after its announcement counted as a repeat.
+
+Closing wasteful links helps only against attackers that stop when their link is gone, as the lab's do for peers behind NAT. One that keeps sending to the address still takes its share.
+
 ## What is left
 
-At full size, with 3,360 peers of each class, `basin-flood` still misses some deadlines on these two classes; [performance.md](../docs/performance.md) has the counts.
-There are two kinds. A body finishes a few seconds after its slow-link deadline, on a peer that attackers load or whose hub lost power.
-Or a small order needs just over 30 s after several losses behind a full queue.
+[performance.md](../docs/performance.md) has the counts at full size. In the hardest busy period, the mean NB-IoT peer finishes 13 s before the deadline, and
+one without any loss would finish about 16 s before it. Each repair takes 6 to 7 s and a dead hub about 15 s, so the share of late peers falls by only a factor of
+three for each 3 s. Among 3,360 peers, a few draw two such events.
 
-Not tried: filling the third packet of a piece with the next piece (4% of a UHF link), letting only a few neighbors announce promptly,
-and serving bodies by deadline instead of smallest first.
+Not tried: pushing the first pieces with the envelope, which would save one round trip (about 4 s, or a factor of four), and filling the third packet of a piece with
+the next piece (4% of a UHF link).

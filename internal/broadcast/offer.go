@@ -20,6 +20,8 @@ const (
 	// then more than one in each refusalInterval, has its envelopes dropped unread. The specified peak rate is below that.
 	refusalInterval = 500 * time.Millisecond
 	refusalBurst    = 16
+	// lateEnvelopeAge is by how much an order that is still being pushed may be older than the newest.
+	lateEnvelopeAge = time.Minute
 	// maxRequestCredit limits the requests that a neighbor can save up.
 	maxRequestCredit = 256
 )
@@ -47,6 +49,15 @@ func (n *neighbor) chargeRefusal(now time.Duration, wastedSize int) {
 	n.refusalDebtUntil = max(n.refusalDebtUntil, now) + refusalInterval
 }
 
+// estimateWaste discounts the duplicate of a new order, since an honest push can lose the race against reconciliation.
+func (b *Broadcaster) estimateWaste(id record.OrderID, envelopeSize int) int {
+	entry, _ := b.config.Ledger.Index().Find(id)
+	if b.config.Ledger.NewestIssuedAt()-entry.IssuedAt < lateEnvelopeAge.Milliseconds() {
+		return envelopeSize / 4
+	}
+	return envelopeSize
+}
+
 func (b *Broadcaster) handleEnvelope(now time.Duration, n *neighbor, envelope []byte, whole bool) error {
 	if n.refusalDebtUntil-now > refusalBurst*refusalInterval {
 		n.link.ChargeWaste(len(envelope))
@@ -66,7 +77,7 @@ func (b *Broadcaster) handleEnvelope(now time.Duration, n *neighbor, envelope []
 	}
 	if b.handleKnownOffer(now, id.Prefix(), offer{n, whole}) {
 		if !b.creditOffer(now, n, id.Prefix(), offerPushed) {
-			n.chargeRefusal(now, len(envelope))
+			n.chargeRefusal(now, b.estimateWaste(id, len(envelope)))
 		}
 		return nil
 	}

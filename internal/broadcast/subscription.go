@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	// maxMeteredCopies keeps a metered peer under twice the bytes that it delivers.
-	maxMeteredCopies = 2
+	// One push keeps a metered peer under twice the bytes that it delivers. A slow one gets maxSlowMeteredCopies,
+	// because a request takes it seconds.
+	maxSlowMeteredCopies = 2
 
 	// minEagerLinkCount pushes hide a few droppers without any timeout. Peers with fast uplinks choose more,
 	// because many others wait for them.
@@ -119,8 +120,10 @@ func (b *Broadcaster) scheduleReview(now time.Duration) {
 // planPushes returns the number of neighbors that should push each envelope, and the number of copies from each.
 func planPushes(class record.LinkClass, neighborCount int, lossRate float64) (linkCount int, copies uint8) {
 	affordableCount := max(1, computeAffordableCopies(class))
-	if class.Metered {
-		affordableCount = min(affordableCount, maxMeteredCopies)
+	if class.Metered && isSlow(class) {
+		affordableCount = min(affordableCount, maxSlowMeteredCopies)
+	} else if class.Metered {
+		affordableCount = 1
 	}
 	linkCount = min(max(minEagerLinkCount, int(3*math.Sqrt(class.UplinkKbit/1000))), maxEagerLinkCount, affordableCount, neighborCount)
 	if linkCount*maxCopiesPerLink <= affordableCount && math.Pow(lossRate, float64(linkCount)) > maxMissRate {

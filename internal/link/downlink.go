@@ -19,9 +19,10 @@ const (
 
 	// MaxSlowKbit is the downlink rate below which a burst of orders leaves little to spare.
 	MaxSlowKbit = 100
-	// A link may waste maxWasteBurstBytes of a slow downlink, and then maxWasteShare of its rate.
+	// A link may waste maxWasteBurstBytes of a slow or metered downlink, and then maxWasteShare of its rate, up to maxWasteKbit.
 	maxWasteBurstBytes = 3 << 10
 	maxWasteShare      = 0.01
+	maxWasteKbit       = 0.25
 )
 
 // downlinkMeter models the queue that all neighbors share, from the packets that arrive.
@@ -57,15 +58,16 @@ func (e *Endpoint) DownlinkBacklog(priority Priority) time.Duration {
 func (e *Endpoint) IsDownlinkBusy() bool { return e.downlink.busy.Available(e.now) < 0 }
 
 // ChargeWaste records a received message that an honest peer would seldom send, but that proves nothing. A slow
-// downlink cannot spare a steady stream of those, so their link is closed. That is no ban.
+// or metered downlink cannot spare a steady stream of those, so their link is closed. That is no ban.
 func (l *Link) ChargeWaste(bodySize int) {
 	e := l.endpoint
-	downlinkKbit := e.config.Session.Link.DownlinkKbit
-	if downlinkKbit >= MaxSlowKbit {
+	class := &e.config.Session.Link
+	if class.DownlinkKbit >= MaxSlowKbit && !class.Metered {
 		return
 	}
-	l.wasteDebtUntil = max(l.wasteDebtUntil, e.now) + ComputeTransmitTime(l.ComputeWireSize(bodySize), downlinkKbit*maxWasteShare)
-	if l.wasteDebtUntil-e.now > ComputeTransmitTime(maxWasteBurstBytes, downlinkKbit*maxWasteShare) {
+	wasteKbit := min(class.DownlinkKbit*maxWasteShare, maxWasteKbit)
+	l.wasteDebtUntil = max(l.wasteDebtUntil, e.now) + ComputeTransmitTime(l.ComputeWireSize(bodySize), wasteKbit)
+	if l.wasteDebtUntil-e.now > ComputeTransmitTime(maxWasteBurstBytes, wasteKbit) {
 		l.Close(ReasonOverload)
 	}
 }

@@ -45,8 +45,8 @@ func TestClumpOfOrdersCrossesASlowDownlinkAboutOnce(t *testing.T) {
 }
 
 // Replays prove nothing, so they cause no ban. But they can take a sixth of a slow downlink.
-func TestReplaysCloseALinkOnlyOnASlowDownlink(t *testing.T) {
-	for _, class := range []record.LinkClass{uhfClass, cellularClass} {
+func TestReplaysCloseALinkOnlyOnASlowOrMeteredDownlink(t *testing.T) {
+	for _, class := range []record.LinkClass{uhfClass, meteredClass, cellularClass} {
 		fleet := newTestFleet(t, 1)
 		neighbor := fleet.addPeer(wiredClass)
 		target := fleet.addPeer(class, neighbor)
@@ -55,7 +55,7 @@ func TestReplaysCloseALinkOnlyOnASlowDownlink(t *testing.T) {
 		fleet.publishAt(order, neighbor)
 		fleet.requireDelivery(order, liveDeadline, target)
 		original := target.endpoint.FindLink(neighbor.getSerial())
-		for count := 0; count < 20 && original.IsOpen(); count++ {
+		for count := 0; count < 60 && original.IsOpen(); count++ {
 			neighbor.sendTo(target, link.Message{Kind: broadcast.KindEnvelope, Body: order.Envelope})
 			fleet.Run(time.Second)
 		}

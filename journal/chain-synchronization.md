@@ -69,3 +69,9 @@ Chain-only sessions had one limit: 2 open, one every 5 s. An outsider's handshak
 Nothing in a handshake tells an outsider from such a relay, but an outsider cannot choose whom the peer dials. The limit now applies to each direction.
 A second way remained: an outsider could hold an inbound link under the serial number of the relay being dialed. An own dial now replaces such a link,
 and the rule for simultaneous dials applies only to two links with the same key. A larger common budget was rejected, since any flood exhausts it.
+
+## No new head on a link that a pin closes
+
+A pin announced the new head before it closed the links. A neighbor that processed the head but not the close replayed the offers
+that it had deferred. The seal refuses most of those without a ban, but one that copied a sealed header failed its signature
+check and banned the repaired peer. The links now close first.

@@ -35,3 +35,10 @@ It must: otherwise a flood that exhausts the honest relays' budget for pongs wou
 
 Loss bursts in the model count packets, not time. Three pings to the only bootstrap address often all fell into one burst and
 delayed a join by over a minute, so a peer that has never joined sends eight in each attempt.
+
+## Reflected signals
+
+Found by review, and reproduced in `signal_test.go`. One reflected ping marked a configured address as the peer's own until a
+restart. The mark now expires after 20 s. A public peer cannot tell that reflection from finding itself in the bootstrap
+list, and a lone bootstrap peer should stay silent, so there it lasts 2 hours. A rendezvous peer could also have a candidate
+removed, by echoing the ping or by answering from another address. Both are now ordinary failures of the attempt.

@@ -91,6 +91,16 @@ behaviors from commit 9acf3be to ab2b48c. [specification-review.md](specificatio
 | A new parameter (5f96c81), parallel runs (4985fa1), names (0d9d77e), a shared function (ab2b48c), the threshold of 30 (548f5f1) | No assertion weakened |
 | All others | They only add tests |
 
+### Check of the three restorations
+
+Another reader, who wrote none of these tests or changes, compared 35f49a4 with 9acf3be and ran the three tests. All pass.
+
+| Test | Verdict |
+|---|---|
+| `TestSilentLinksAreReplacedOnlyWhileFewLinksOffer` | **At least as strict.** One useful link and 12 orders is unchanged. "Three useful links end replacement" moved from the leaf, whose threshold is now five, to a relay. Each threshold is tested from both sides. Three mutants fail it: a threshold one higher, one lower, and 12 more orders of evidence |
+| `TestCorruptionIsReportedAndRepairedWithoutSecondDelivery` | **Stricter.** Neighbors alone must repair the same two entries as before, and the final comparison is unchanged. The third entry only adds assertions |
+| `republishDestroyedOrders` | **As strict as a correct test can be, but not identical.** The check did not exist at 9acf3be. Its first version (dd27172) never published again, and so demanded the repair of an order that no peer had. Now it publishes only while no other peer's follower has seen the order, and otherwise fails unless the order reaches the control room in time. One gap remains: a copy that a stopped peer holds, but its follower has not read yet, counts as absent |
+
 ## Can the check fail?
 
 `TestCheckerAcceptsValidHistoryAndDetectsEachViolation` alters a valid history in 31 ways. Six broken builds were also

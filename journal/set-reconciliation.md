@@ -46,3 +46,15 @@ The two changes were made together, since the adaptive split only pays when such
 
 Narrowing each link's range to what both can serve was considered. It hides an order that is signed long before it is published.
 Remembering the difference in count needs three numbers for each link, and is unchanged by orders that both sides add.
+
+## False listings of two more kinds
+
+Found by review; simulated, in `listing_test.go`.
+
+- **Unsealed orders.** The seal refuses them before any signature check, so anyone can create them, and they earned the credit
+  of a delivery. One partner that listed them as the newest stretched 100 orders at 25 kbit/s from 18 s to 208 s. A backoff for each
+  was rejected without measuring, because honest peers hold such orders after a rotation in another partition. The partner now backs off
+  only while another may have real orders: 25 s with one such attacker, 36 s with three, and no change if all holders are honest.
+- **False issue times.** A real ID listed with a time beyond every honest digest made its lister the only source. A silent one
+  delayed 16 orders by 55 s, and with a very slow certified uplink four of them had not arrived after an hour. Later listers now
+  become sources, and the first order that disproves a listed time suspends its lister: 6.4 s.

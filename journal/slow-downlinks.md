@@ -43,7 +43,7 @@ found the starved fetch and the stranded one in minutes.
 
 ## Second pass: from tens of misses to a few
 
-At full size the result above still missed 8 to 102 deadlines for each seed. Miss counts are too noisy to tune on, so this pass counts the pairs
+At full size the result above still missed 8, 80 and 102 deadlines on three seeds. Miss counts are too noisy to tune on, so this pass counts the pairs
 that end **within 0, 3, 5, 8 and 12 s of their deadline**, summed over eight seeds on fleets with 500 NB-IoT or 250 to 400 UHF peers.
 Each row has the steps above it. The seeds changed once, where marked, and the same configuration varies by about a third between builds.
 
@@ -75,11 +75,11 @@ probes and a staller kept announcing, so no check fired until the dead links tim
 | attempt that failed | result |
 |---|---|
 | Pull only, without any push, on UHF | small orders within 5 s of the deadline: 2 to 10 |
-| Pull only on NB-IoT | 12 small misses, and large misses tripled |
+| Pull only on NB-IoT | 12 small misses, and large misses more than doubled |
 | Reliable pieces on NB-IoT | 6% fewer bytes, twice the misses: the last piece waits for the sender's timeout |
 | One source at a time | misses 81 to 122 |
 | Oldest body first, which is earliest deadline first | misses 9 to 11, and the median large order went from 15 s to 31 s |
-| No headroom for envelopes on UHF | no large misses, but 20 small ones |
+| No headroom for envelopes on UHF, with pull only | no large misses, but 20 small ones |
 | The first retransmission sent twice as well | no gain, and 2% more bytes |
 | Shorter request timeouts, or announcements every 3 s | within noise, or worse |
 
@@ -91,7 +91,7 @@ Closing wasteful links helps only against attackers that stop when their link is
 ## What is left
 
 [performance.md](../docs/performance.md) has the counts at full size. In the hardest busy period, the mean NB-IoT peer finishes 13 s before the deadline, and
-one without any loss would finish about 16 s before it. Each repair takes 6 to 7 s and a dead hub about 15 s, so the share of late peers falls by only a factor of
+by estimate one without any loss would finish about 16 s before it. Each repair takes 6 to 7 s and a dead hub about 15 s, so the share of late peers falls by only a factor of
 three for each 3 s. Among 3,360 peers, a few draw two such events.
 
 Not tried: pushing the first pieces with the envelope, which would save one round trip (about 4 s, or a factor of four), and filling the third packet of a piece with

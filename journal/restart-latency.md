@@ -54,7 +54,7 @@ handshake that is still open is the one that matters. A only makes that handshak
 
 ## Cost elsewhere
 
-Nothing was missed before or after. Slowest catch-up, one seed unless stated:
+Nothing was missed in the following, before or after. Slowest catch-up, one seed unless stated:
 
 | Scenario | Before | After |
 |---|---|---|
@@ -65,3 +65,7 @@ Nothing was missed before or after. Slowest catch-up, one seed unless stated:
 | `idle` at 0.02: bytes sent by a peer | 115 kB | 114 kB |
 
 `faults --count 400` passes.
+
+In `basin-flood` at 0.1, the worst small order at a router fell from 2.57 s to 1.07 s. In the same run one UHF peer missed a small
+order (30.7 s; 27.9 s before), 90 s before any restart. Slow links miss deadlines in both versions: a fleet with 550 NB-IoT and UHF
+peers had 29 misses before and 20 after, over four seeds.

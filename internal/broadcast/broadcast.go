@@ -75,13 +75,13 @@ type Broadcaster struct {
 	dropCount    int         // of the ledger, when transfers were last compared with it
 	awaitingSeal []ledger.Write
 
-	orderCount                 int // since the subscriptions were last reviewed
-	recent                     recentOrders
-	subscriptionVersion        uint64
-	pushLinkCount              int  // neighbors that are subscribed to
-	waitingCount               int  // overdue orders that requestMissing could not request
-	isBehind                   bool // so many wait that all pushes are cancelled
-	lastPieceAt, bestRoundTrip time.Duration
+	orderCount                                 int // since the subscriptions were last reviewed
+	recent                                     recentOrders
+	subscriptionVersion                        uint64
+	pushLinkCount                              int  // neighbors that are subscribed to
+	waitingCount                               int  // overdue orders that requestMissing could not request
+	isBehind                                   bool // so many wait that all pushes are cancelled
+	lastEnvelopeAt, lastPieceAt, bestRoundTrip time.Duration
 
 	reviewAt, requestAt, grantAt, releaseAt, retrySealAt time.Duration
 }
@@ -182,6 +182,10 @@ func (b *Broadcaster) HandleMessage(now time.Duration, l *link.Link, kind wire.K
 		prefix, index, sequence, piece := reader.Uint64(), int(reader.Byte()), int(reader.Byte()), reader.Rest()
 		if reader.Err() == nil {
 			return b.handlePiece(now, n, prefix, index, sequence, piece)
+		}
+	case KindPieceCount:
+		if prefix, count := reader.Uint64(), int(reader.Byte()); reader.Finish() == nil {
+			b.handlePieceCount(now, n, prefix, count)
 		}
 	default:
 		return nil

@@ -23,6 +23,10 @@ const (
 	minGrantCount = 4
 	// maxGrantCopies limits the extra transmissions of a grant.
 	maxGrantCopies = 2
+	// burstEndDelay without an envelope probably ends a burst.
+	burstEndDelay = 6 * time.Second
+	// maxQueueWait bounds how much longer a grant lasts because its source reports a long round trip.
+	maxQueueWait = 6 * time.Second
 	// stallTimeout without any piece hands a fetch to reconciliation as well.
 	stallTimeout = 8 * time.Second
 
@@ -204,14 +208,19 @@ func (b *Broadcaster) grantFetch(now time.Duration, t *transfer, margin float64,
 // canServe reports whether s has the whole body, and may be granted more of it.
 func (t *transfer) canServe(s *source) bool { return s.whole && s.grantedCount < getPieceLimit(t.body) }
 
+// getQueueAllowance returns the queue that pieces may build on a slow downlink, which an exact pace leaves idle after
+// every delay. A single-copy downlink can afford one only between bursts.
+func (b *Broadcaster) getQueueAllowance(now time.Duration) time.Duration {
+	if !isSlow(b.config.Link) || isSingleCopy(b.config.Link) && now-b.lastEnvelopeAt < burstEndDelay {
+		return 0
+	}
+	return 2 * b.bestRoundTrip
+}
+
 // grantPaced is grantWholeSources for a slow downlink, on which a whole window would be a queue of seconds.
 // It grants only at the rate that other traffic leaves free.
 func (b *Broadcaster) grantPaced(now time.Duration, t *transfer, count, queuedCount int, lossRate float64) int {
-	wait := b.config.Endpoint.DownlinkBacklog(link.PriorityBody)
-	if isSlow(b.config.Link) && !isSingleCopy(b.config.Link) { // an exact pace leaves it idle after each clump of envelopes
-		wait -= 2 * b.bestRoundTrip
-	}
-	if wait > 0 {
+	if wait := b.config.Endpoint.DownlinkBacklog(link.PriorityBody) - b.getQueueAllowance(now); wait > 0 {
 		b.lastPieceAt, b.grantAt = now, min(b.grantAt, now+wait) // the fetch is yielding, not stalled
 		return 0
 	}
@@ -277,7 +286,7 @@ func (b *Broadcaster) sendGrant(t *transfer, s *source, pieceCount, shardCount i
 	s.grantedCount += pieceCount
 	grant := Grant{Prefix: t.prefix, Limit: s.grantedCount, Shards: s.shards.subtract(t.fetch.held), Held: t.fetch.held}
 	// A lost grant costs a round trip, which copies avoid wherever they are cheap against it.
-	copies := int(min(b.getRoundTrip(s.neighbor)/25/link.ComputeTransmitTime(2*packetOverhead, b.config.Link.UplinkKbit), maxGrantCopies))
+	copies := int(min(b.getRoundTrip(s.neighbor)/20/link.ComputeTransmitTime(2*packetOverhead, b.config.Link.UplinkKbit), maxGrantCopies))
 	s.neighbor.link.Cancel(KindGrant, t.prefix)
 	s.neighbor.link.Send(link.Message{Kind: KindGrant, Body: grant.Encode(), Key: t.prefix, Copies: copies})
 }
@@ -290,6 +299,9 @@ func (b *Broadcaster) awaitGrants(now time.Duration, t *transfer, s *source, que
 	wait := b.getRoundTrip(s.neighbor)*5/4 + 2*b.getPieceTime(t) + 20*time.Millisecond
 	if isByteLimited(b.config.Link) { // a grant that is served after all costs it a second copy
 		wait += b.getRoundTrip(s.neighbor) * 3 / 4
+	}
+	if l := s.neighbor.link; isSlow(b.config.Link) { // what exceeds the jitter is a queue
+		wait += min(max(0, l.RoundTrip()-2*l.MinRoundTrip())*3/2, maxQueueWait)
 	}
 	if t.isSentReliably(s.neighbor) {
 		wait += 2 * b.getTimeout(s.neighbor)

@@ -14,13 +14,13 @@ const (
 	// On a slow downlink a round trip takes seconds, so a fetch whose deadline is at risk gets urgentMargin ahead of
 	// other fetches: once for each retry, or while its age is between urgentAge and hopelessAge. An older one is past
 	// the 30 s deadline, and has until the backlog ends, which waste would only postpone.
-	urgentMargin     = 1.5
+	urgentMargin     = 0.9
 	maxUrgentRetries = 3
 	urgentAge        = 8 * time.Second
 	hopelessAge      = 26 * time.Second
 	// Room that no fetch needs goes to spareMargin, or lateSpareMargin after a retry or urgentAge.
-	spareMargin     = 2.0
-	lateSpareMargin = 5.0
+	spareMargin     = 1.0
+	lateSpareMargin = 4.0
 )
 
 // computeTargetCount returns the number of pieces to await for missingCount to arrive, with the given margin.

@@ -29,6 +29,9 @@ const (
 	// KindPiece carries a prefix, the shard index, the number of earlier pieces of that order on this link
 	// (one byte each), and the shard with its proof. The proof may omit the upper nodes that it shares with one of Grant.Held.
 	KindPiece
+	// KindPieceCount carries a prefix and the number of pieces of that order that the sender has sent on this link (one byte).
+	// It follows the last piece of a grant to a slow peer, which would otherwise learn of its loss only from a timeout.
+	KindPieceCount
 )
 
 // pieceHeaderSize is the size of a KindPiece message before the shard.

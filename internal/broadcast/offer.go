@@ -66,6 +66,7 @@ func (b *Broadcaster) handleEnvelope(now time.Duration, n *neighbor, envelope []
 	order, id, err := b.config.Ledger.Verify(envelope)
 	switch {
 	case err == nil && isSingleCopy(b.config.Link):
+		b.lastEnvelopeAt = now
 		b.config.Endpoint.ReserveDownlink(int(float64(len(envelope)+packetOverhead) * envelopeHeadroom))
 	case err == nil, errors.Is(err, ledger.ErrDuplicate):
 	case errors.Is(err, chainsync.ErrSealPending): // honest neighbors send these around every rotation

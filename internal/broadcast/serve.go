@@ -84,6 +84,13 @@ func (b *Broadcaster) serveSink(now time.Duration, t *transfer, k *sink) {
 			t.sendPiece(k, index)
 		}
 	}
+	if n := k.neighbor; isSlow(*n.class) && !t.isSentReliably(n) {
+		// The first copy shares the packet of the last piece.
+		n.link.Send(link.Message{
+			Kind: KindPieceCount, Priority: link.PriorityBody, Body: append(encodePrefix(t.prefix), byte(k.sentCount)),
+			Unacknowledged: true, Copies: 2,
+		})
+	}
 }
 
 func (t *transfer) sendPiece(k *sink, index int) {

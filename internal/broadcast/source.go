@@ -104,7 +104,12 @@ func (s *source) recordArrival(sequence int, reliable bool) {
 		sequence = s.settledCount
 	}
 	s.arrivedCount++
-	s.settledCount = min(max(s.settledCount, sequence+1), s.grantedCount)
+	s.settlePieces(sequence + 1)
+}
+
+// settlePieces notes that the first count pieces have arrived or are lost.
+func (s *source) settlePieces(count int) {
+	s.settledCount = min(max(s.settledCount, count), s.grantedCount)
 	for len(s.expiries) > 0 && s.expiries[0].grantedCount <= s.settledCount {
 		s.expiries = s.expiries[1:]
 		// The sequence number is only the sender's claim. An honest one delivers over half of what it settles.

@@ -205,6 +205,17 @@ func (b *Broadcaster) handlePiece(now time.Duration, n *neighbor, prefix uint64,
 	return nil
 }
 
+func (b *Broadcaster) handlePieceCount(now time.Duration, n *neighbor, prefix uint64, count int) {
+	t := b.findTransfer(prefix)
+	if t == nil || t.fetch == nil || t.isSentReliably(n) {
+		return
+	}
+	if s := t.fetch.findSource(n); s != nil && min(count, s.grantedCount) > s.settledCount {
+		s.settlePieces(count)
+		b.grantAt = now
+	}
+}
+
 // acceptBody decodes a body from verified pieces and hands it to the ledger, which calls handleAccepted.
 // A failure is not the last sender's fault, so the order is left to reconciliation.
 func (b *Broadcaster) acceptBody(now time.Duration, t *transfer) {

@@ -12,6 +12,8 @@ const (
 	// maxTotalSilence without a packet from any neighbor starts a test of the links. It leaves half of
 	// the 30 s deadline for finding new ones.
 	maxTotalSilence = 15 * time.Second
+	// burstSilence, plus some round trips, replaces it right after an order.
+	burstSilence = 5 * time.Second
 	// A metered peer cannot always afford that test. It runs it for alertDuration after an order or a start,
 	// since orders come in bursts, and at a mean interval of meteredTestInterval. Otherwise its digests test the links.
 	alertDuration       = 2 * time.Minute
@@ -40,6 +42,7 @@ type health struct {
 	probedAllAt time.Duration
 	// suspectBefore marks links as dead until they are heard again: those last heard before this time.
 	suspectBefore time.Duration
+	orderAt       time.Duration // of the last order, or 0
 	// alertUntil and meteredBudget limit the tests of a metered peer.
 	alertUntil    time.Duration
 	meteredBudget wire.Budget
@@ -52,9 +55,20 @@ func newHealth(now time.Duration) health {
 	}
 }
 
-// extendAlert makes a metered peer watch for total silence from now on.
-func (h *health) extendAlert(now time.Duration) {
-	h.alertUntil, h.checkAt = now+alertDuration, min(h.checkAt, now+maxTotalSilence)
+// extendAlert notes an order. It makes a metered peer watch for total silence from now on.
+func (o *Overlay) extendAlert(now time.Duration) {
+	h := &o.health
+	h.orderAt, h.alertUntil = now, now+alertDuration
+	h.checkAt = min(h.checkAt, now+o.getSilenceLimit(now))
+}
+
+// getSilenceLimit returns how long after lastHeard the links are tested. An order is probably part of a burst,
+// so a silence that starts with one is suspicious sooner. That costs at most one probe for each order.
+func (o *Overlay) getSilenceLimit(lastHeard time.Duration) time.Duration {
+	if lastHeard < o.health.orderAt+burstSilence/2 && !o.config.Link.Metered {
+		return min(burstSilence+3*o.roundTrip, maxTotalSilence)
+	}
+	return maxTotalSilence
 }
 
 func (h *health) isSuspect(l *link.Link) bool { return l.LastHeard() < h.suspectBefore }
@@ -92,8 +106,8 @@ func (o *Overlay) checkHealth(now time.Duration) {
 	switch {
 	case o.neighborCount == 0:
 		h.stage, h.checkAt = stageIdle, now+maxTotalSilence
-	case h.stage == stageIdle && now < lastHeard+maxTotalSilence:
-		h.checkAt = lastHeard + maxTotalSilence
+	case h.stage == stageIdle && now < lastHeard+o.getSilenceLimit(lastHeard):
+		h.checkAt = lastHeard + o.getSilenceLimit(lastHeard)
 	case h.stage == stageIdle && o.config.Link.Metered && (now > h.alertUntil || !h.meteredBudget.Take(now, 1)):
 		h.checkAt = wire.Never
 	case h.stage == stageIdle:
@@ -102,6 +116,7 @@ func (o *Overlay) checkHealth(now time.Duration) {
 	case h.stage == stageProbedOne:
 		h.stage = stageProbedThree
 		o.probeRandomNeighbors(2)
+		o.testUsefulLinks(now)
 	default:
 		o.probeNeighbors(now)
 	}

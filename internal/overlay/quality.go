@@ -64,7 +64,7 @@ func (o *Overlay) HandleOrderOffered(now time.Duration, l *link.Link, first bool
 
 // HandleOrderAccepted records an accepted order. live is false if reconciliation had to fetch it.
 func (o *Overlay) HandleOrderAccepted(now time.Duration, live bool) {
-	o.health.extendAlert(now)
+	o.extendAlert(now)
 	if !live && o.quality.checkAt == wire.Never && len(o.chosen) > 0 && now-o.chosen[0].link.OpenedAt() > minLinkAge {
 		o.countOrder(now)
 	}
@@ -73,10 +73,15 @@ func (o *Overlay) HandleOrderAccepted(now time.Duration, live bool) {
 // HandleOrderWithheld records that l did not serve an order that it announced, and that no other neighbor is left
 // to ask. The order may not exist, so this only starts a test of the useful links.
 func (o *Overlay) HandleOrderWithheld(now time.Duration, l *link.Link) {
-	q := &o.quality
 	if state := o.links.Get(l); state != nil {
 		state.offeredAtOrder = 0
 	}
+	o.testUsefulLinks(now)
+}
+
+// testUsefulLinks probes the links that have lately offered orders. checkStarvation evaluates the answers.
+func (o *Overlay) testUsefulLinks(now time.Duration) {
+	q := &o.quality
 	if q.verdictAt != wire.Never {
 		return
 	}

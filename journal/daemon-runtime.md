@@ -18,7 +18,8 @@ publications need only a few syncs, and they reach a neighbor while the local sy
 
 Go's timers fired 0.64 ms late at the median and 1.6 ms at p99 (1,000 sleeps of 0.1 to 3 ms), because the runtime waits
 in whole milliseconds. A timerfd would be finer, at a system call for each change of deadline. Round trips start at
-10 ms and the pacer reaches 94 Mbit/s as it is, so it was not built.
+10 ms and the pacer reaches 94 Mbit/s as it is, so it was not built then. It was later, to save wake-ups:
+see [gossipsub-comparison.md](gossipsub-comparison.md).
 
 ## Garbage collection and threads
 

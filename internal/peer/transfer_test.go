@@ -217,3 +217,18 @@ func TestExhaustedSourceLeavesTheFetchIdle(t *testing.T) {
 		fleet.requireDelivery(order, liveDeadline, target)
 	}
 }
+
+// A publisher without subscribers only announced its orders, so the whole fleet waited for a request.
+func TestPublisherPushesToHubThatHasNotSubscribed(t *testing.T) {
+	fleet := newTestFleet(t, 1)
+	publisher := fleet.addPeer(wiredClass)
+	hub := fleet.addPeer(wiredClass, publisher)
+	hub.filterOutgoing = func(_ *link.Link, message *link.Message) bool {
+		return message.Kind != broadcast.KindSubscribe && message.Kind != broadcast.KindRequest
+	}
+	fleet.settle()
+	ignoreReconciliation(hub)
+	order := fleet.newOrder(256)
+	fleet.publishAt(order, publisher)
+	fleet.requireDelivery(order, time.Second, hub)
+}

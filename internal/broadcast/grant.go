@@ -72,6 +72,9 @@ func (b *Broadcaster) grantPieces(now time.Duration) {
 			load.add(s)
 		}
 		b.countRetry(now, t, load.awaitedCount-awaitedCount)
+		if now > t.activeAt+stallTimeout/2 {
+			b.recruitSources(now, t)
+		}
 	}
 	b.grantAt = wire.Never
 	isFull := false
@@ -81,9 +84,6 @@ func (b *Broadcaster) grantPieces(now time.Duration) {
 		}
 	}
 	for _, t := range fetches {
-		if !isFull && now > t.activeAt+stallTimeout/2 {
-			b.recruitSources(now, t)
-		}
 		isFull = isFull || b.grantFetch(now, t, b.getLossMargin(now, t), &load)
 		// A fetch that waits behind others is not stalled, unless it has no whole source to turn to.
 		progressAt := t.activeAt

@@ -64,3 +64,21 @@ func TestReplaysCloseALinkOnlyOnASlowOrMeteredDownlink(t *testing.T) {
 		}
 	}
 }
+
+// The only neighbor that offered a small body never serves it. The peer must turn to its other neighbors
+// although a large body keeps its downlink full.
+func TestBodyWithoutASourceIsFetchedDuringABacklog(t *testing.T) {
+	fleet := newTestFleet(t, 1)
+	silent, staller := fleet.addPeer(wiredClass), fleet.addPeer(wiredClass)
+	target := fleet.addPeer(uhfClass, silent, staller)
+	fleet.settle()
+	ignoreReconciliation(target)
+	small, large := fleet.newOrder(4096), fleet.newOrder(record.MaxPayloadSize)
+	silent.filterOutgoing = func(_ *link.Link, message *link.Message) bool {
+		return message.Key != small.ID.Prefix() || message.Kind == broadcast.KindPiece
+	}
+	staller.filterOutgoing = func(_ *link.Link, message *link.Message) bool { return message.Kind != broadcast.KindPiece }
+	fleet.publishAt(large, silent)
+	fleet.publishAt(small, silent, staller)
+	fleet.requireDelivery(small, time.Minute, target)
+}

@@ -15,6 +15,19 @@ The last peer is the worst over all groups, simulated / real, for the same commi
 | 828cd7a | 5,200 | 260 | real, on 26 machines | 0 | 5.2 / 17.7 | 46.6 / 62.9 | 26% | 689 |
 | 3fc7077, wired peers at nice -8 | 600 | 26 | in the process | 0 | 2.0 / 4.5 | 22.1 / 19.9 | 22% | 344 |
 | 3fc7077 | 600 | 26 | in the process | 0 | 2.0 / 6.3 | 22.1 / 28.9 | 22% | 487 |
+| 415b132, wired peers at nice -8 | 20,000 | 1,000; 8 of them with 4 cores | real, on 100 machines | **9** | 4.2 / 35.0 | 36.9 / 45.4 | 32% | 974 |
+
+**The run on 1,000 machines failed.** All nine misses were live small orders at returning peers of one machine, at most 5 s late. Without that machine's
+record, the other 999 have no miss, and their last peer is at 24.1 s. It was the most saturated of all: no idle time for 43 s, against 23 s for the next
+and none for the median, while the hypervisor took about 27% of its core. Two of its late peers were due to start at 120 s and logged their start at 130 s.
+They then got the orders of 121 to 124 s only at 156 s, near the end of their catch-up, although catch-up asks for the newest small orders first. Why is not known;
+it is the one sign here of a fault in the product, and the run on one machine failed in the same group.
+The tunnels of six machines also reported missing links at times, and one share could not reach the clock of share 0.
+
+CPU time was within 12% of the simulator's, except for `lte_m`, and bytes sent within 36%. Median latencies of live orders were 1.1 to 4.4 times the simulator's and
+the last peer's up to 40 times. The cause is the shared core, which the simulator rightly does not model: packets left the runner 974 ms late at p99, and
+with 2 peers for each core the medians agree within 14% (`compare-mixed`, below). The run was not repeated. It took 23 minutes, ten of them to start the
+machines; a repeat should have two cores for each machine, or pool eight cores for 80 peers.
 
 **The run on one machine failed.** All 103 misses were in the returning region. It had 62 peers for each core, and a dozen
 simulations of other jobs ran beside it when the region returned; the load average passed 1,400, and a sync took 2.8 s
@@ -33,6 +46,7 @@ Two tails of that run:
   order 4.5 instead of 6.3 s; the routers' p99 was up to 56% higher. One pair of runs, so that is weak evidence.
 - One valley peer had the orders of 70.5 to 72 s only at 88 s, 18 s after the partition healed. From 48 s on, its log
   shows only timeouts with the same three stalling peers. This is the protocol's own tail: the simulator's slowest peers are in the valley too.
+  After the [starvation test](slow-downlinks.md) was added, the valley's last live order took 6.7 s among four times as many peers.
 
 ## What a run on 1,000 machines needed
 

@@ -56,6 +56,9 @@ Each row has the steps above it. The seeds changed once, where marked, and the s
 | a window of 1.3 round trips instead of pacing, and a sender that tolerates that queue | 8 | 26 | 39 | 125 | 553 |
 | margins in two passes: at-risk bodies first, spare room last; starvation test; six useful links | 4 | 12 | 30 | 130 | 558 |
 
+After that, on the six hardest of those seeds: 4, 17, 43, 143 and 600. A count of pieces after each grant, which reveals the loss of the last one, changed little by itself
+(5, 12, 34, 129, 572), but allowed smaller margins (3, 10, 21, 94, 469).
+
 Measured alone, at the step where each was added:
 
 | change | without | with |
@@ -81,9 +84,12 @@ probes and a staller kept announcing, so no check fired until the dead links tim
 | Oldest body first, which is earliest deadline first | misses 9 to 11, and the median large order went from 15 s to 31 s |
 | No headroom for envelopes on UHF, with pull only | no large misses, but 20 small ones |
 | The first retransmission sent twice as well | no gain, and 2% more bytes |
+| A window that shrinks with the recent envelope load | within 5 s: 43 to 24, but more late small orders; not kept |
+| On UHF: a window of 9 pieces, a third acknowledgement, or cancelling pushes earlier | no gain, and the window caused 13 small misses |
 | Shorter request timeouts, or announcements every 3 s | within noise, or worse |
 
 Wrong guesses. Three sweeps of constants changed nothing, because the worst peers were those whose attackers exceeded the format's cap: 28% of the downlink instead of 15%.
+The two passes of margins had a bug that only a full-size run showed: a full window skipped the search for new sources, so one UHF peer in 16,800 never got a body whose last source was a staller.
 And the first rule for waste closed links to honest hubs, because an envelope that was requested after its announcement counted as a repeat.
 
 Closing wasteful links helps only against attackers that stop when their link is gone, as the lab's do for peers behind NAT. One that keeps sending to the address still takes its share.

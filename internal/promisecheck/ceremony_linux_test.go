@@ -58,6 +58,7 @@ func (r *run) createNetwork() {
 			"device", "enroll", "--chain", genesis.chainPath, "--enrollment-key", "enroll", "--roster", "roster.csv", "--data", device.directory,
 			"--name", getDeviceName(index), "--serial", strconv.Itoa(index), "--group", getDeviceGroup(index),
 			fmt.Sprintf("--nat=%t", device.port.isBehindNAT), fmt.Sprintf("--metered=%t", device.port.isBehindNAT && index%4 == 1),
+			fmt.Sprintf("--operator=%t", index == controlRoomIndex),
 		}
 		for _, seed := range r.peers[:bootstrapCount] {
 			if seed != device {

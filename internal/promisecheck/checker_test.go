@@ -23,6 +23,7 @@ const (
 	ruleConsumer     = "consumer"
 	ruleActuator     = "actuator"
 	ruleOneShot      = "one-shot"
+	ruleCoverage     = "coverage"
 	ruleRunning      = "running"
 )
 
@@ -145,6 +146,8 @@ func (c *checker) checkEvent(observed event) {
 		c.checkHandedOrder(observed, peer, disk)
 	case kindAcknowledged:
 		disk.consumers[observed.Detail].acknowledged[id] = true
+	case kindSurveyed:
+		c.checkCoverage(observed, disk)
 	case kindLog:
 		c.checkLog(observed, peer, disk)
 	case kindFinalLog:
@@ -267,6 +270,22 @@ func (c *checker) checkHandedOrder(observed event, peer *peerHistory, disk *disk
 		c.reportViolation(ruleActuator, observed, "received order %.8s after the later order %.8s", order.ID, previous.ID)
 	}
 	consumer.current[order.Subject] = order
+}
+
+// checkCoverage expects that every peer which holds the surveyed order is online. No consumer reports a failure.
+func (c *checker) checkCoverage(observed event, disk *diskHistory) {
+	id, expected := observed.Entry.ID, []string{"unconfirmed"}
+	if _, isHeld := disk.seenAt[id]; isHeld {
+		expected = []string{"stored"}
+	}
+	for _, consumer := range disk.consumers {
+		if consumer.attempts[id] > 0 {
+			expected = []string{"stored", "applied"}
+		}
+	}
+	if !slices.Contains(expected, observed.Detail) {
+		c.reportViolation(ruleCoverage, observed, "order %.8s is reported as %q, expected one of %q", id, observed.Detail, expected)
+	}
 }
 
 func (c *checker) checkLog(observed event, peer *peerHistory, disk *diskHistory) {

@@ -32,6 +32,7 @@ const (
 	kindAcknowledged  eventKind = "acknowledged"   // the peer confirmed the acknowledgement of Entry
 	kindLog           eventKind = "log"            // the whole log, before its disk is replaced
 	kindFinalLog      eventKind = "final_log"      // the whole log, at the end
+	kindSurveyed      eventKind = "surveyed"       // the coverage report for Entry has the state in Detail
 	kindAborted       eventKind = "aborted"        // the run ended early, so later deadlines are not judged
 	kindRevoked       eventKind = "revoked"        // every other peer reports this peer's revocation
 )

@@ -50,6 +50,7 @@ func buildValidHistory() []event {
 	addEvent(199, event{Kind: kindOffline, Peer: 1})
 	addEvent(199, event{Kind: kindCursorRefused, Peer: 1, Disk: 1})
 	addDisk(1, 1, 200, 320, kindFinalLog, "close")
+	addEvent(430, event{Kind: kindSurveyed, Peer: 1, Disk: 1, Entry: log[1], Detail: "applied"})
 	return events
 }
 
@@ -98,6 +99,8 @@ func TestCheckerAcceptsValidHistoryAndDetectsEachViolation(t *testing.T) {
 		{"current order skipped", ruleActuator, kindHanded, 0, 0, "close", removeEvent},
 		{"older order after a later one", ruleActuator, kindHanded, 1, 0, "siren", func(e *event) { e.Entry = entry{ID: "open", Subject: "intake", Attempt: 1} }},
 		{"one-shot command after an empty disk", ruleOneShot, kindHanded, 1, 1, "siren", func(e *event) { e.Detail = actuatorConsumer }},
+		{"holder reported as unconfirmed", ruleCoverage, kindSurveyed, 1, 1, "", func(e *event) { e.Detail = "unconfirmed" }},
+		{"confirmation without the order", ruleCoverage, kindSurveyed, 1, 1, "", func(e *event) { e.Entry.ID = "lost" }},
 		{"crash", ruleRunning, kindOffline, 1, 0, "", func(e *event) { e.Kind = kindCrashed }},
 	} {
 		t.Run(m.name, func(t *testing.T) {

@@ -150,8 +150,10 @@ func (r *run) finishTimeline(random *rand.Rand) {
 	// The attacker's device would relay to the revoked one if it had missed the revocation.
 	r.attacker.stopProcess(syscall.SIGKILL)
 	r.stolenDevice.recordEvent(event{Kind: kindRevoked})
-	r.publishOrder(random, r.issueOrder(random))
+	last := r.issueOrder(random)
+	r.publishOrder(random, last)
 	r.waitForEqualLogs()
+	r.surveyOrder(last.ID)
 	r.waitForPeers("every log is repaired and every consumer has finished", func(p *peer) bool {
 		var consumers []struct {
 			UnreadCount int `json:"unread_count"`

@@ -46,21 +46,33 @@ func TestClumpOfOrdersCrossesASlowDownlinkAboutOnce(t *testing.T) {
 
 // Replays prove nothing, so they cause no ban. But they can take a sixth of a slow downlink.
 func TestReplaysCloseALinkOnlyOnASlowOrMeteredDownlink(t *testing.T) {
-	for _, class := range []record.LinkClass{uhfClass, meteredClass, cellularClass} {
-		fleet := newTestFleet(t, 1)
-		neighbor := fleet.addPeer(wiredClass)
-		target := fleet.addPeer(class, neighbor)
-		fleet.settle()
-		order := fleet.newOrder(128)
-		fleet.publishAt(order, neighbor)
-		fleet.requireDelivery(order, liveDeadline, target)
-		original := target.endpoint.FindLink(neighbor.getSerial())
-		for count := 0; count < 60 && original.IsOpen(); count++ {
-			neighbor.sendTo(target, link.Message{Kind: broadcast.KindEnvelope, Body: order.Envelope})
-			fleet.Run(time.Second)
-		}
-		if original.IsOpen() != (class == cellularClass) || len(target.banned) > 0 {
-			t.Errorf("downlink of %v kbit/s: link open %v, bans %v", class.DownlinkKbit, original.IsOpen(), target.banned)
+	// A duplicate of a new order is charged less, since an honest push can be one.
+	for _, test := range []struct {
+		isOld       bool
+		replayCount int
+	}{{true, 20}, {false, 60}} {
+		for _, class := range []record.LinkClass{uhfClass, meteredClass, cellularClass} {
+			fleet := newTestFleet(t, 1)
+			neighbor := fleet.addPeer(wiredClass)
+			target := fleet.addPeer(class, neighbor)
+			fleet.settle()
+			order := fleet.newOrder(128)
+			fleet.publishAt(order, neighbor)
+			fleet.requireDelivery(order, liveDeadline, target)
+			if test.isOld {
+				fleet.Run(2 * time.Minute)
+				newer := fleet.newOrder(128)
+				fleet.publishAt(newer, neighbor)
+				fleet.requireDelivery(newer, liveDeadline, target)
+			}
+			original := target.endpoint.FindLink(neighbor.getSerial())
+			for count := 0; count < test.replayCount && original.IsOpen(); count++ {
+				neighbor.sendTo(target, link.Message{Kind: broadcast.KindEnvelope, Body: order.Envelope})
+				fleet.Run(time.Second)
+			}
+			if original.IsOpen() != (class == cellularClass) || len(target.banned) > 0 {
+				t.Errorf("downlink of %v kbit/s, %+v: link open %v, bans %v", class.DownlinkKbit, test, original.IsOpen(), target.banned)
+			}
 		}
 	}
 }

@@ -22,6 +22,8 @@ const (
 	refusalBurst    = 16
 	// lateEnvelopeAge is by how much an order that is still being pushed may be older than the newest.
 	lateEnvelopeAge = time.Minute
+	// maxDependentCount limits the relays to which a leaf forwards orders.
+	maxDependentCount = 2
 	// maxRequestCredit limits the requests that a neighbor can save up.
 	maxRequestCredit = 256
 )
@@ -138,11 +140,27 @@ func (b *Broadcaster) handleKnownOffer(now time.Duration, prefix uint64, o offer
 }
 
 // selectLacking returns a filter for the neighbors that this peer serves and that made none of the offers.
-// A peer that is not forwarding serves only leaves, which link to it when no relay is within their reach.
+// A peer that is not forwarding serves only leaves, which link to it when no relay is within their reach,
+// and the relays that depend on it.
 func (b *Broadcaster) selectLacking(offers []offer, forwarding bool) func(*neighbor) bool {
 	return func(n *neighbor) bool {
-		return (forwarding || !n.isRelay) && findOffer(offers, n) < 0
+		return (forwarding || !n.isRelay || b.isDependent(n)) && findOffer(offers, n) < 0
 	}
+}
+
+// isDependent reports whether the relay n has subscribed to this leaf, which it does only if other relays
+// bring it no orders. That is a claim, so only maxDependentCount relays can make a leaf upload.
+func (b *Broadcaster) isDependent(n *neighbor) bool {
+	if n.pushCopies == 0 {
+		return false
+	}
+	earlierCount := 0
+	for _, other := range b.neighbors[:slices.Index(b.neighbors, n)] {
+		if other.isRelay && other.pushCopies > 0 {
+			earlierCount++
+		}
+	}
+	return earlierCount < maxDependentCount
 }
 
 // Spread offers an order that the ledger has accepted by publication or by reconciliation.
@@ -151,6 +169,8 @@ func (b *Broadcaster) Spread(now time.Duration, order *record.VerifiedOrder, sou
 	var offers []offer
 	forwarding := true
 	if source != nil {
+		b.orderCount++ // no neighbor has offered it, which lowers their offer rates
+		b.scheduleReview(now)
 		offers, forwarding = []offer{{b.byLink.Get(source), true}}, b.isRelay() || !overlay.IsRelay(source.Certificate().Link)
 	}
 	if order.Header().Body != nil {

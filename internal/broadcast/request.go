@@ -108,9 +108,19 @@ func (b *Broadcaster) requestMissing(now time.Duration) {
 	b.requestAt, b.waitingCount = wire.Never, waitingCount
 	b.scheduleRequests(now, deadline)
 	// Pushes of new orders would overtake those that wait, so they stop until the peer has caught up.
-	if b.isBehind && len(orders) < minBehindCount || !b.isBehind && freeCount <= 0 && waitingCount >= minBehindCount {
+	if b.isBehind && countCredible(orders) < minBehindCount || !b.isBehind && freeCount <= 0 && min(waitingCount, countCredible(orders)) >= minBehindCount {
 		b.isBehind, b.reviewAt = !b.isBehind, now
 	}
+}
+
+// countCredible returns the number of orders that a reliable neighbor has announced and may still serve.
+func countCredible(orders []*missingOrder) (count int) {
+	for _, order := range orders {
+		if !order.exhausted && slices.ContainsFunc(order.offers, func(o offer) bool { return o.neighbor.isReliable() }) {
+			count++
+		}
+	}
+	return count
 }
 
 // expireRequests ends the requests that have timed out, and counts the others of each neighbor.

@@ -53,7 +53,7 @@ func (t *transfer) removeSink(n *neighbor) {
 
 func (b *Broadcaster) handleGrant(now time.Duration, n *neighbor, grant *Grant) {
 	t := b.findTransfer(grant.Prefix)
-	if t == nil || (n.isRelay && !t.forwarding) {
+	if t == nil || (n.isRelay && !t.forwarding && !b.isDependent(n)) {
 		return
 	}
 	index := t.findSink(n)

@@ -31,6 +31,8 @@ const (
 
 	// offerRateGain is the weight of one order in a neighbor's offer rate.
 	offerRateGain = 0.35
+	// minOfferRate is reached after two orders that a new neighbor has not offered.
+	minOfferRate = 0.3
 	// incumbentAdvantage keeps noise from changing subscriptions.
 	incumbentAdvantage = 2
 	// slowIncumbentAdvantage multiplies it on a slow downlink, where a queue makes honest pushes late.
@@ -149,6 +151,30 @@ func (b *Broadcaster) estimateCost(n *neighbor) float64 {
 	return cost
 }
 
+// rankLeaves moves a relay's leaves behind the other neighbors, and returns linkCount without them, since a subscription
+// makes a leaf upload. But a relay to which fewer than two relays offer orders may have no other path, and keeps them.
+func (b *Broadcaster) rankLeaves(ranked []*neighbor, linkCount int) int {
+	relays, leaves, offeringCount := []*neighbor(nil), []*neighbor(nil), 0
+	for _, n := range ranked {
+		if !n.isRelay {
+			leaves = append(leaves, n)
+			continue
+		}
+		if relays = append(relays, n); n.subscription.offerRate > minOfferRate {
+			offeringCount++
+		}
+	}
+	if offeringCount >= 2 || len(leaves) == 0 {
+		copy(ranked, append(relays, leaves...))
+		return min(linkCount, len(relays))
+	}
+	// The best leaf gets the last subscription, however much it costs.
+	if index := slices.Index(ranked, leaves[0]); index >= linkCount {
+		ranked[index], ranked[linkCount-1] = ranked[linkCount-1], ranked[index]
+	}
+	return linkCount
+}
+
 // reviewSubscriptions subscribes to the best neighbors and unsubscribes from the others.
 func (b *Broadcaster) reviewSubscriptions() {
 	if b.orderCount > 0 {
@@ -165,6 +191,9 @@ func (b *Broadcaster) reviewSubscriptions() {
 	ranked := slices.Clone(b.neighbors)
 	slices.SortStableFunc(ranked, func(x, y *neighbor) int { return cmp.Compare(b.estimateCost(x), b.estimateCost(y)) })
 	linkCount, copies := planPushes(b.config.Link, len(ranked), b.config.Endpoint.LossRate())
+	if b.isRelay() {
+		linkCount = b.rankLeaves(ranked, linkCount)
+	}
 	maxBacklog, extraCopies := maxEagerBacklog, 0
 	if isSlow(b.config.Link) { // until a lost cancellation is retransmitted, every envelope comes twice
 		maxBacklog, extraCopies = maxEagerBacklog/2, 2

@@ -120,6 +120,7 @@ func New(now time.Duration, config Config) *Overlay {
 	o.quality = quality{
 		checkAt: wire.Never, verdictAt: wire.Never, rotateAt: now + o.addJitter(o.pace.refresh),
 		budget: newReplacementBudget(o.pace), starvationBudget: newReplacementBudget(o.pace),
+		testBudget: wire.NewBudget(1/(4*o.pace.deficitAttempt).Seconds(), 16),
 	}
 	if err := o.restoreState(now, config.SavedState); err != nil {
 		config.Logger.Warn("saved address book is unreadable; joining from the bootstrap addresses", "error", err)

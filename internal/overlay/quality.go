@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/link"
@@ -39,6 +40,7 @@ type quality struct {
 	budget     wire.Budget // replacements
 	// probedAt is when the useful links were probed because an order was not served, and verdictAt when that test ends.
 	probedAt, verdictAt time.Duration
+	testBudget          wire.Budget   // tests of the useful links, which a false announcement can start
 	starvingUntil       time.Duration // 0 unless the peer is starving
 	starvationBudget    wire.Budget   // replacements, apart from budget so that ordinary ones leave them
 }
@@ -79,10 +81,10 @@ func (o *Overlay) HandleOrderWithheld(now time.Duration, l *link.Link) {
 	o.testUsefulLinks(now)
 }
 
-// testUsefulLinks probes the links that have lately offered orders. checkStarvation evaluates the answers.
+// testUsefulLinks probes the links that have lately offered orders, and the silent chosen ones. checkStarvation evaluates the answers.
 func (o *Overlay) testUsefulLinks(now time.Duration) {
 	q := &o.quality
-	if q.verdictAt != wire.Never {
+	if q.verdictAt != wire.Never || !q.testBudget.Take(now, 1) {
 		return
 	}
 	q.probedAt, q.verdictAt = now, now+time.Second+2*o.roundTrip
@@ -92,6 +94,8 @@ func (o *Overlay) testUsefulLinks(now time.Duration) {
 		if q.isUseful(state) && probeCount < maxUsefulProbeCount {
 			other.Probe()
 			probeCount++
+		} else if state.role == roleChosen && !q.isUseful(state) {
+			other.Probe()
 		}
 	}
 }
@@ -112,6 +116,10 @@ func (o *Overlay) checkStarvation(now time.Duration) {
 	}
 	if liveCount >= minLiveUsefulCount || q.orderCount == 0 {
 		q.starvingUntil = 0
+		return
+	}
+	// If no link answers, the outage is this peer's own, and every neighbor keeps its claim to its slot.
+	if !slices.ContainsFunc(o.chosen, func(state *linkState) bool { return state.link.LastHeard() >= q.probedAt }) {
 		return
 	}
 	if q.starvingUntil == 0 {

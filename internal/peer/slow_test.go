@@ -94,3 +94,27 @@ func TestBodyWithoutASourceIsFetchedDuringABacklog(t *testing.T) {
 	fleet.publishAt(small, silent, staller)
 	fleet.requireDelivery(small, time.Minute, target)
 }
+
+// A leaf does not forward to relays, unless it is their only path.
+func TestLeafForwardsToARelayThatHasNoOtherPath(t *testing.T) {
+	for seed := range uint64(3) {
+		fleet := newTestFleet(t, seed)
+		relays := fleet.addPeers(3, wiredClass)
+		connected, dependent := fleet.addPeer(wiredClass, relays...), fleet.addPeer(wiredClass)
+		fleet.restart(relays[1], relays[0], relays[2])
+		leaf := fleet.addPeer(meteredClass, relays[0], connected, dependent)
+		fleet.settle()
+		leaf.filterOutgoing = func(l *link.Link, message *link.Message) bool {
+			if message.Kind == broadcast.KindEnvelope && l.Certificate().Serial == connected.getSerial() {
+				t.Errorf("seed %d: the leaf pushed an order to a relay that has three other sources", seed)
+			}
+			return true
+		}
+		for _, size := range []int{256, record.MaxPayloadSize, 256} {
+			order := fleet.newOrder(size)
+			fleet.publishAt(order, relays...)
+			fleet.requireDelivery(order, liveDeadline, dependent)
+			fleet.Run(10 * time.Second)
+		}
+	}
+}

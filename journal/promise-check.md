@@ -103,7 +103,7 @@ Another reader, who wrote none of these tests or changes, compared 35f49a4 with 
 
 ## Can the check fail?
 
-`TestCheckerAcceptsValidHistoryAndDetectsEachViolation` alters a valid history in 31 ways. Six broken builds were also
+`TestCheckerAcceptsValidHistoryAndDetectsEachViolation` alters a valid history in 33 ways. Six broken builds were also
 run, on short seed 1:
 
 | Mutation | Violations |
@@ -143,3 +143,50 @@ With the fix, short seeds 1 to 40 pass.
 
 An order's ID binds the number of its generation, not the hash. So a true order whose header the false branch had
 signed too stays flagged `superseded` until the log is deleted.
+
+## Repetition after the slow-link changes
+
+By a reader who wrote none of the product. Real processes, on the shared 32-core machine. No failed seed was run again on the same build.
+
+| Run | Commit | Seeds | Result | Deadlines | Worst live, catch-up |
+|---|---|---|---|---|---|
+| 10 | 1d52934 | Short 1 to 60 | All pass | 18,807 | 10.5 s, 10.7 s |
+| 11 | 1d52934 | Long 201 to 203 | All pass | 11,231 | 7.1 s, 7.0 s |
+| 12 | f611e06: the same product, with the `coverage` rule | Short 1, 2 and 61 to 100 | **40 of 42 pass.** 64: defect 8. 80: aborted, see below | 12,966 | 9.9 s, 11.1 s |
+| 13 | 1d52934 with the fix of defect 8 | Short 61 to 120 | All pass | 18,759 | 7.5 s, 8.8 s |
+| 14 | 4adef3b, without that fix | Short 121 to 160 | **39 of 40 pass.** 131 repeats a one-shot command | 12,426 | 10.5 s, 5.5 s |
+
+**Defect 8: recovery ended while backlog was left to broadcast.** A wiped peer reported `synchronized` with 30 of 35 orders.
+The other five came 8 s after its first listing, which is the time for which catch-up leaves an announced order to broadcast. They were not flagged
+`recovered`, and two one-shot commands were repeated. Such orders did not count as missing, although they were known to be late.
+A virtual-time test reproduces that: synchronized with 29 of 30. Seed 131 has the same symptom, just after another peer had caught up on
+that order; its history does not prove the same cause. At 2 failures in about 140 seeds, run 13 alone would not show that the fix works.
+The fix makes the end of recovery wait for those orders. Rejected: changing the reconciler's own `Synchronized`, which an existing test fixes.
+The fix was not on main at 4adef3b.
+
+**Seed 80.** A paused daemon ended by SIGHUP in the second in which the shell that had started the check exited. That is what the kernel sends to an
+orphaned process group with a stopped member, and nothing in the repository sends it. Keep the shell open during a run.
+
+### Review of broadcast, link and overlay from 2f2e511 to 1d52934
+
+Simulated at 20% loss, on fleets of 4 to 25 peers.
+
+| Finding | 2f2e511 | 1d52934 | 4adef3b |
+|---|---|---|---|
+| A relay whose only path is an LTE-M leaf: a 256-byte order | 8 to 223 s | 7 to 214 s | At most 1 s, but unchanged if two other relays subscribe to that leaf |
+| The same, after one order of 64 KiB | 16 to 18 min | 6 to 37 h, since fe6255a | At most 1 s; with two other subscribers, 3 h to over 48 h |
+| One false announcement every 5 s: runs in which a slow or metered peer had no push for the whole hour | 0 of 9 | 8 of 9 | 0 of 9 |
+| One every 3 s: further bytes that a metered peer sends in an hour | 252 kB | 899 kB | 257 kB |
+| A peer's own outage: addresses left in a book of 24 | 24 | 18 | 24 |
+
+Wrong guess: that closing wasteful links caused the second row. The figures were the same without it.
+Honest bursts of 50 orders closed 1 of 384 links at 1d52934, and a relay that caught up closed none.
+
+| Change to a test | Verdict |
+|---|---|
+| Replays that close a slow link (b2b2bf7) | **Easier:** 60 instead of 20, and UHF took 25. Duplicates of new orders became cheaper on purpose, but the full charge lost its test. Replays of an old order are now held to 20 |
+| Seven useful links at a leaf instead of five | As strict: the cases follow the constant from both sides |
+| All others in `internal/peer` and `overlay_test.go` | They add tests or assertions, or rename |
+
+The tests of `internal/peer` passed without the piece count, without the pause of pushes, and without broadcast's report of a withheld order.
+The first two now have a test that fails without the rule. The third has none.

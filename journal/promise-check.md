@@ -162,7 +162,7 @@ The other five came 8 s after its first listing, which is the time for which cat
 A virtual-time test reproduces that: synchronized with 29 of 30. Seed 131 has the same symptom, just after another peer had caught up on
 that order; its history does not prove the same cause. At 2 failures in about 140 seeds, run 13 alone would not show that the fix works.
 The fix makes the end of recovery wait for those orders. Rejected: changing the reconciler's own `Synchronized`, which an existing test fixes.
-The fix was not on main at 4adef3b.
+The fix came after 4adef3b.
 
 **Seed 80.** A paused daemon ended by SIGHUP in the second in which the shell that had started the check exited. That is what the kernel sends to an
 orphaned process group with a stopped member, and nothing in the repository sends it. Keep the shell open during a run.

@@ -38,7 +38,7 @@ func (d *Daemon) watchRecovery() {
 		var isComplete bool
 		d.Call(func(now time.Duration, core *peer.Peer) {
 			status := core.Status(now)
-			isComplete = isSynchronized(&status)
+			isComplete = isSynchronized(&status) && !status.CatchUp.IsBacklogDeferred
 		})
 		if !isComplete {
 			continue

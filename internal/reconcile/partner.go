@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/link"
+	"marrowbasin.example/quorumcast/internal/overlay"
 	"marrowbasin.example/quorumcast/internal/wire"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -95,6 +96,9 @@ func (r *Reconciler) backOff(now time.Duration, p *partner, reason string) {
 		return
 	}
 	limit := maxSoleSourceBackoff
+	if !overlay.IsRelay(*p.getClass()) { // faster retries would use up the few bytes that a leaf sends a relay
+		limit = maxBackoff
+	}
 	for _, other := range r.partners.All() {
 		if other != p && other.isAhead && r.isUsable(now, other) {
 			limit = maxBackoff

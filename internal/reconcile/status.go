@@ -29,6 +29,9 @@ type Gap struct{ From, Until int64 }
 type Status struct {
 	// Synchronized is true if this peer has partners, and has everything that they are known to hold.
 	Synchronized bool
+	// IsBacklogDeferred is true while a synchronized peer leaves to broadcast an order that may be older than its return.
+	// A neighbor that has just caught up announces such orders.
+	IsBacklogDeferred bool
 	// MissingCount and MissingBytes (payloads) are estimates from the partners' unverified claims.
 	MissingCount  int
 	MissingBytes  int64
@@ -126,6 +129,11 @@ func (r *Reconciler) Status(now time.Duration) Status {
 	status := Status{
 		Synchronized: state.isSynchronized && !state.isRecheckDue && r.missing.getCount() == r.missing.deferredCount, Gap: state.gap,
 		FetchedCount: state.fetchedCount, QueryCount: state.queryCount, ServedBytes: state.servedBytes,
+	}
+	if status.Synchronized {
+		r.missing.visit(ledger.Range{To: ledger.MaxKey}, func(order *missingOrder) {
+			status.IsBacklogDeferred = status.IsBacklogDeferred || order.isLate
+		})
 	}
 	listedCount := r.missing.getCount()
 	if status.Synchronized || listedCount == 0 {

@@ -118,3 +118,25 @@ func TestLeafForwardsToARelayThatHasNoOtherPath(t *testing.T) {
 		}
 	}
 }
+
+// A leaf confirms an order and is killed before it can offer it. On its return the relays hold more than it does,
+// so at first they do not seem to lack anything. It must still serve them once it has caught up.
+func TestOrderThatOnlyAReturningLeafHoldsReachesTheRelays(t *testing.T) {
+	for seed := range uint64(4) {
+		fleet := newTestFleet(t, seed)
+		first := fleet.addPeer(wiredClass)
+		relays := append(fleet.addPeers(3, wiredClass, first), first)
+		leaf := fleet.addPeer(meteredClass)
+		unique := fleet.newOrder(record.MaxPayloadSize)
+		fleet.publishAt(unique, leaf)
+		fleet.settle()
+		for range 5 {
+			order := fleet.newOrder(128)
+			fleet.publishAt(order, first)
+			fleet.requireDelivery(order, liveDeadline, relays...)
+		}
+		fleet.settle()
+		fleet.restart(leaf, relays...)
+		fleet.requireDelivery(unique, liveDeadline, relays...)
+	}
+}

@@ -105,13 +105,19 @@ func (r *Reconciler) canLeaveToRelays(client *partner) bool {
 	for _, p := range r.partners.All() {
 		switch {
 		case p == client || !p.hasDigest || !p.link.IsResponsive() || !overlay.IsRelay(*p.getClass()):
-		case p.isBehind:
+		case p.isBehind || r.holdsMoreThan(p):
 			behindCount++
 		default:
 			currentCount++
 		}
 	}
 	return currentCount >= 2 && currentCount > behindCount
+}
+
+// holdsMoreThan reports whether this peer now holds more than the last digest of p claimed. Unlike p.isBehind,
+// it notices an order that the partner's own surplus hid until this peer had caught up.
+func (r *Reconciler) holdsMoreThan(p *partner) bool {
+	return r.ledger.Index().Summarize(p.digest.getRange()).Count > p.digest.Count
 }
 
 // mayServeOrders reports whether the client's budgets allow one more order or piece.

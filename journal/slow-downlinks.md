@@ -102,3 +102,15 @@ three for each 3 s. Among 3,360 peers, a few draw two such events.
 
 Not tried: pushing the first pieces with the envelope, which would save one round trip (about 4 s, or a factor of four), and filling the third packet of a piece with
 the next piece (4% of a UHF link).
+
+Misses at full size, by seed:
+
+| commit | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| 42d780f, before this pass and with the old traffic cap | | 80 | 8 | 102 | | |
+| fe6255a | 1 | 6 | 7 | 24 | 4 | |
+| c7a713d | 5 | 5 | 7 | 11 | 1 | 0 |
+| 4adef3b | 4 | 8 | 14 | 11 | 2 | 0 |
+
+The last commit limits how often a withheld order starts the starvation test. Its slowest LTE-M, 4G and NB-IoT peers (11.6, 4.5 and 42 s) are worse than before
+(2.3, 2.2 and 36 s), so stallers may be using up that budget. That was not traced.

@@ -196,7 +196,7 @@ The first two now have a test that fails without the rule. The third has none.
 Seeds 61 to 240 on 4adef3b with that fix: 179 of 180 passed, and no one-shot command was repeated. **Seed 124 failed.** A metered peer confirmed an order and was killed
 before it had offered it. After its restart it refused the order to every relay as busy, for the whole two minutes. It limits what it serves to relays that seem
 up to date, and their digests had seemed so, because they held more than it did when they arrived. It now compares each stored digest with what it holds at the time.
-`TestOrderThatOnlyAReturningLeafHoldsReachesTheRelays` failed before that change.
+`TestOrderThatOnlyAReturningLeafHoldsReachesTheRelays` failed before that change. With it, at fd00f0f, seeds 101 to 200 all passed.
 
 In the simulator, fault seed 544 failed at c7a713d, the only one of 10,000: a partition cut all links of a peer whose restored address book lacked both relays on its side.
 That is a [known limit](../docs/protocol-overlay.md#limits). All 10,000 passed at 4adef3b, but nothing had been changed for this case, so the limit stands.

@@ -24,6 +24,7 @@ const (
 // Each link has its own phase, so a peer with n links notices a new address in about keepAliveInterval/n.
 type liveness struct {
 	keepAliveAt, probeAt time.Duration
+	seenAt               time.Duration
 	expectsKeepAlives    bool
 	staleCount           uint8
 	address              netip.AddrPort
@@ -54,7 +55,11 @@ func (l *Link) checkLiveness(now time.Duration) {
 	}
 }
 
+// LastSeen returns the arrival time of the last packet or keep-alive. Unlike LastHeard, it is not authenticated.
+func (l *Link) LastSeen() time.Duration { return l.liveness.seenAt }
+
 func (l *Link) handleRemoteKeepAlive(now time.Duration) {
+	l.liveness.seenAt = now
 	if l.liveness.expectsKeepAlives {
 		l.liveness.probeAt = now + maxSilence
 	}

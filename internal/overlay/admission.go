@@ -28,7 +28,7 @@ const (
 	// so a restarted relay would otherwise replace its honest neighbors with them.
 	slotsPerReturn = 8
 
-	// maxInboundSilence is the time after which a full relay tests whether an inbound link is still alive.
+	// maxInboundSilence without a packet or a keep-alive makes a full relay probe an inbound link.
 	maxInboundSilence = 30 * time.Second
 
 	// An inbound visit is closed after visitTimeout unless it is busy, and after maxVisitDuration in any case.
@@ -172,7 +172,7 @@ func (o *Overlay) probeSilentInbound(now time.Duration) {
 	o.admission.nextProbeAt = now + maxInboundSilence/4
 	// Metered peers pay for a probe, so they get one only after another link has timed out.
 	for l, state := range o.links.All() {
-		if state.role == roleInbound && now-l.LastHeard() > maxInboundSilence && (!l.Certificate().Link.Metered || o.health.hasRecentlyProbedAll(now)) {
+		if state.role == roleInbound && now-l.LastSeen() > maxInboundSilence && (!l.Certificate().Link.Metered || o.health.hasRecentlyProbedAll(now)) {
 			l.Probe()
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/lab/netmodel"
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
 	"marrowbasin.example/quorumcast/internal/link"
+	"marrowbasin.example/quorumcast/internal/wire"
 )
 
 func newMixedScenario() *scenario.Scenario {
@@ -317,5 +318,30 @@ func TestFullRelayAdmitsARelayThatReturnsFromAnOutage(t *testing.T) {
 	relay.admission.counts[classPublic] += limit / slotsPerReturn
 	if hasSlot, _ := relay.findSlot(now, absent); hasSlot {
 		t.Errorf("returning relay: admitted with %d links and a limit of %d", relay.admission.counts[classPublic], limit)
+	}
+}
+
+// A full relay ignored keep-alives and probed every idle inbound link twice a minute, at the cost of the peers behind NAT.
+func TestFullRelayProbesOnlyLinksWithoutKeepAlives(t *testing.T) {
+	t.Parallel()
+	s := newScenario(20, newGroup("relay", 1, 1, cellularLink), newGroup("applicant", 8, 0, cellularLink, "symmetric"))
+	s.Loss = scenario.NewLoss(0)
+	f := newFleet(t, s)
+	f.runUntil(0)
+	relay, applicants := f.nodes[0], f.listGroup("applicant")
+	for _, n := range applicants { // only their link layers continue
+		n.maintainAt, n.health.checkAt = wire.Never, wire.Never
+	}
+	relay.maintainAt, relay.health.checkAt = wire.Never, wire.Never
+	applicants[0].Overlay = nil
+	f.runUntil(2 * maxInboundSilence)
+	before := relay.access.GetTraffic().SentPacketCount
+	relay.probeSilentInbound(f.getTime())
+	relay.flush()
+	if count := relay.access.GetTraffic().SentPacketCount - before; count != 1 {
+		t.Errorf("probe count %d, expected 1 for the stopped peer", count)
+	}
+	if f.runUntil(f.now + time.Minute); relay.NeighborCount() != len(applicants)-1 {
+		t.Errorf("neighbor count %d, expected %d", relay.NeighborCount(), len(applicants)-1)
 	}
 }

@@ -48,13 +48,13 @@ var slotCosts = [...]float64{1, 2, 8, 16, 32}
 
 // classShares are the shares of a full relay's slots that each class of applicants can claim, so that attackers
 // of one class cannot take the slots of the others. They follow the demand of a typical fleet.
-var classShares = [applicantClassCount]float64{classPublic: 1, classHub: 1, classLeaf: 4, classNAT: 3}
+var classShares = [applicantClassCount]float64{classPublic: 1, classHub: 1, classLeaf: 4, classNAT: 3, classSlowLeaf: 2}
 
 // admission accounts for the links that other peers open.
 type admission struct {
 	limit int
-	// hubLimit is the number of further slots that a hub keeps for hubs.
-	hubLimit   int
+	// reserved holds the further slots that a hub keeps for hubs, and for slow leaves, which take little of its uplink.
+	reserved   [applicantClassCount]int
 	counts     [applicantClassCount]int // inbound neighbors
 	visitCount int
 	sweepAt    time.Duration
@@ -69,7 +69,7 @@ type admission struct {
 func newAdmission(class record.LinkClass) admission {
 	a := admission{limit: computeInboundLimit(class), sweepAt: wire.Never, scanBudget: wire.NewBudget(500, 100)}
 	if IsHub(class) {
-		a.hubLimit = a.limit / 4
+		a.reserved[classHub], a.reserved[classSlowLeaf] = a.limit/4, a.limit/3
 	}
 	return a
 }
@@ -90,10 +90,7 @@ func (a *admission) release(state *linkState, reason link.CloseReason) {
 
 // countSharedSlots returns the slots of limit that a class occupies.
 func (a *admission) countSharedSlots(class applicantClass) int {
-	if class == classHub {
-		return max(0, a.counts[class]-a.hubLimit)
-	}
-	return a.counts[class]
+	return max(0, a.counts[class]-a.reserved[class])
 }
 
 // findVictimClass reports whether a slot is free for class. If not, it returns the class that must give up one.
@@ -107,7 +104,7 @@ func (a *admission) findVictimClass(class applicantClass, limit int) (isFree boo
 			victimClass, largestLoad = other, load
 		}
 	}
-	return occupiedCount < limit || class == classHub && a.counts[class] < a.hubLimit, victimClass
+	return occupiedCount < limit || a.counts[class] < a.reserved[class], victimClass
 }
 
 // computeCost orders the applicants of one class at a relay; the highest cost is evicted first.
@@ -158,7 +155,7 @@ func (o *Overlay) getInboundLimit(who applicant) int {
 	switch {
 	case IsRelay(o.config.Link), who.isUrgent && isScarce:
 		return limit
-	case who.isUrgent && who.class == classLeaf:
+	case who.isUrgent && who.class.isLeaf():
 		return maxSpurCount
 	}
 	return 0
@@ -200,7 +197,7 @@ func (o *Overlay) admitLink(now time.Duration, l *link.Link) {
 	l.Send(link.Message{Kind: KindWelcome, Body: appendAddresses(wire.AppendAddrPort(nil, l.Address()), o.listRendezvous())})
 	o.addLink(now, l, roleInbound, nil)
 	// A peer without bootstrap addresses of its own knows only those that come to it.
-	if !l.Certificate().Link.NAT && (who.class != classLeaf || !IsRelay(o.config.Link)) && o.book.findCandidate(who.serial) == nil {
+	if !l.Certificate().Link.NAT && (!who.class.isLeaf() || !IsRelay(o.config.Link)) && o.book.findCandidate(who.serial) == nil {
 		o.learnDescriptor(now, describeLink(l, nil), sourceLocal, false, gossipQuota)
 	}
 }

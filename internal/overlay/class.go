@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/link"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -15,6 +16,8 @@ const (
 
 	// minLinkCount is the number of chosen links below which a peer is urgent: it retries sooner and may use leaves.
 	minLinkCount = 4
+	// slowLeafHubCount hubs, of which a fifth are hostile, include fewer than two honest ones for 1 in 50,000 slow leaves.
+	slowLeafHubCount = 9
 	// maxInboundCount limits the inbound links of the fastest peers, for memory.
 	maxInboundCount = 1024
 	// maxTranslatedInboundCount limits the inbound links of leaves and of relays behind NAT, for keep-alive bytes.
@@ -48,6 +51,11 @@ func (c stratumCounts) getTotal() (total int) {
 func IsRelay(class record.LinkClass) bool { return !class.Metered && class.UplinkKbit >= minRelayKbit }
 
 func isPublicRelay(class record.LinkClass) bool { return IsRelay(class) && !class.NAT }
+
+// isSlowLeaf reports whether peers of this class need so long to replace a link that they cannot do it within a deadline.
+func isSlowLeaf(class record.LinkClass) bool {
+	return !IsRelay(class) && class.DownlinkKbit < link.MaxSlowKbit
+}
 
 // IsHub reports whether peers of this class are public relays with a fast uplink.
 func IsHub(class record.LinkClass) bool {
@@ -87,6 +95,10 @@ func getLinkQuotas(class record.LinkClass, canPunch bool) stratumCounts {
 		return stratumCounts{12, 2, 2}
 	case isPublicRelay(class):
 		return stratumCounts{4, 2, 2}
+	case isSlowLeaf(class) && canPunch:
+		return stratumCounts{slowLeafHubCount, 0, 1}
+	case isSlowLeaf(class):
+		return stratumCounts{slowLeafHubCount, 2, 0}
 	case !canPunch:
 		return stratumCounts{5, 6, 0}
 	case IsRelay(class):

@@ -29,6 +29,13 @@ const (
 	maxSlotIndex   = 7
 )
 
+// The class in the flags of a ping.
+const (
+	pingClassShift = 1
+	pingClassMask  = 3
+	pingIsSlow     = 1 << 6
+)
+
 // The flags of a query.
 const (
 	queryRegistry byte = 1 << iota // the sender asks the receiver as a bootstrap peer
@@ -163,13 +170,18 @@ const (
 	classPublic applicantClass = iota // public relay
 	classHub
 	classLeaf
-	classNAT // relay behind NAT
+	classNAT      // relay behind NAT
+	classSlowLeaf // a ping carries it as classLeaf with pingIsSlow
 
 	applicantClassCount
 )
 
+func (c applicantClass) isLeaf() bool { return c == classLeaf || c == classSlowLeaf }
+
 func getApplicantClass(class record.LinkClass) applicantClass {
 	switch {
+	case isSlowLeaf(class):
+		return classSlowLeaf
 	case !IsRelay(class):
 		return classLeaf
 	case class.NAT:
@@ -206,10 +218,18 @@ type ping struct {
 
 func (p ping) appendTo(encoded []byte) []byte {
 	encoded = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(encoded, p.nonce), p.serial)
-	return append(encoded, encodeBool(p.isUrgent)|byte(p.class)<<1|p.slotIndex<<slotIndexShift)
+	classFlags := byte(p.class) << pingClassShift
+	if p.class == classSlowLeaf {
+		classFlags = byte(classLeaf)<<pingClassShift | pingIsSlow
+	}
+	return append(encoded, encodeBool(p.isUrgent)|classFlags|p.slotIndex<<slotIndexShift)
 }
 
 func readPing(reader *wire.Reader) ping {
 	nonce, serial, flags := reader.Uint32(), reader.Uint32(), reader.Byte()
-	return ping{nonce, applicant{serial, applicantClass(flags>>1) % applicantClassCount, flags&1 != 0, getSlotIndex(flags)}}
+	class := applicantClass(flags >> pingClassShift & pingClassMask)
+	if class == classLeaf && flags&pingIsSlow != 0 {
+		class = classSlowLeaf
+	}
+	return ping{nonce, applicant{serial, class, flags&1 != 0, getSlotIndex(flags)}}
 }

@@ -25,6 +25,8 @@ const (
 
 	// minSearchDelay is the first delay before a peer with free slots asks for more descriptors.
 	minSearchDelay = 500 * time.Millisecond
+	// restartRequeryDelay lets the former neighbors of a restarted peer answer before it queries a bootstrap peer.
+	restartRequeryDelay = 4 * time.Second
 	// visitCheckInterval is how often the initiator of a visit checks whether it can end.
 	visitCheckInterval = 500 * time.Millisecond
 )
@@ -66,6 +68,10 @@ func (o *Overlay) startDiscovery(now time.Duration) {
 	d := &o.discovery
 	d.hasJoined = slices.ContainsFunc(o.book.candidates, func(c *candidate) bool { return c.isTrusted })
 	d.requeryAt = wire.Never
+	// A saved book may predate relays that have joined since. Only a book that could hold them all gains from asking.
+	if d.hasJoined && o.book.countPool(stratumPublic) < minPublicPoolSize {
+		o.scheduleRequery(now, restartRequeryDelay)
+	}
 	d.refreshAt, d.visitAt = now+o.addJitter(o.pace.refresh), now+o.addJitter(o.pace.visit)
 	d.searchAt = wire.Never
 	o.restartSearch(now)

@@ -41,6 +41,7 @@ type quality struct {
 	// probedAt is when the useful links were probed because an order was not served, and verdictAt when that test ends.
 	probedAt, verdictAt time.Duration
 	testBudget          wire.Budget   // tests of the useful links, which a false announcement can start
+	hasWithheldOrder    bool          // since the last verdict
 	starvingUntil       time.Duration // 0 unless the peer is starving
 	starvationBudget    wire.Budget   // replacements, apart from budget so that ordinary ones leave them
 }
@@ -78,6 +79,7 @@ func (o *Overlay) HandleOrderWithheld(now time.Duration, l *link.Link) {
 	if state := o.links.Get(l); state != nil {
 		state.offeredAtOrder = 0
 	}
+	o.quality.hasWithheldOrder = true
 	o.testUsefulLinks(now)
 }
 
@@ -110,11 +112,13 @@ func (o *Overlay) checkStarvation(now time.Duration) {
 	if !o.isDue(now, q.verdictAt) {
 		return
 	}
-	q.verdictAt = wire.Never
+	// Before the first order every link is silent, so only an announcement is evidence that one should have offered.
+	hasEvidence := q.orderCount > 0 || q.hasWithheldOrder
+	q.verdictAt, q.hasWithheldOrder = wire.Never, false
 	for l, state := range o.links.All() {
 		liveCount += int(encodeBool(q.isUseful(state) && l.LastHeard() >= q.probedAt))
 	}
-	if liveCount >= minLiveUsefulCount || q.orderCount == 0 {
+	if liveCount >= minLiveUsefulCount || !hasEvidence {
 		q.starvingUntil = 0
 		return
 	}

@@ -60,6 +60,7 @@ type linkState struct {
 	requestBudget wire.Budget
 	// addedAtOrder and offeredAtOrder are values of quality.orderCount. The latter is 0 before the first offer.
 	addedAtOrder, offeredAtOrder uint32
+	distrustedUntil              time.Duration // see distrustDuration
 	role                         role
 	isWelcomed                   bool // the remote peer has confirmed a link that this peer dialed
 	isRetiring                   bool // is closed as soon as a replacement is confirmed

@@ -21,6 +21,8 @@ const (
 	// It searches as an urgent peer does, for starvationDuration after the last such order.
 	minLiveUsefulCount = 2
 	starvationDuration = 20 * time.Second
+	// For distrustDuration after a link has withheld an order, its offers do not count: a staller's late envelopes are offers too.
+	distrustDuration = 20 * time.Second
 	// maxUsefulProbeCount useful links are probed to find out.
 	maxUsefulProbeCount = 8
 	// maxSilentOrderCount orders that a link has not offered are always enough evidence.
@@ -60,7 +62,7 @@ func (o *Overlay) HandleOrderOffered(now time.Duration, l *link.Link, first bool
 	if first {
 		o.countOrder(now)
 	}
-	if state := o.links.Get(l); state != nil {
+	if state := o.links.Get(l); state != nil && now >= state.distrustedUntil {
 		state.offeredAtOrder = max(o.quality.orderCount, 1)
 	}
 }
@@ -78,6 +80,9 @@ func (o *Overlay) HandleOrderAccepted(now time.Duration, live bool) {
 func (o *Overlay) HandleOrderWithheld(now time.Duration, l *link.Link) {
 	if state := o.links.Get(l); state != nil {
 		state.offeredAtOrder = 0
+		if !isSlowLeaf(o.config.Link) { // a slow downlink makes honest replies late too
+			state.distrustedUntil = now + distrustDuration
+		}
 	}
 	o.quality.hasWithheldOrder = true
 	o.testUsefulLinks(now)

@@ -6,6 +6,7 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/link"
 	"marrowbasin.example/quorumcast/internal/wire"
+	"marrowbasin.example/quorumcast/record"
 )
 
 const (
@@ -14,6 +15,10 @@ const (
 	// minUsefulLinkCount useful links end replacement. An honest link that is always later offers nothing either,
 	// so silence alone is no reason to replace a link.
 	minUsefulLinkCount = 3
+	// A relay behind NAT has few inbound links or none, and one outage must not end all its useful ones.
+	minTranslatedUsefulLinkCount = 6
+	// minUsefulHubCount is for every peer but a hub. A restarted peer depends on them, since it has lost its inbound links.
+	minUsefulHubCount = 3
 	// A leaf forwards nothing, so every honest relay offers to it and silence is evidence. It also has no inbound
 	// links to fall back on when its few useful ones fail together.
 	minLeafUsefulLinkCount = 7
@@ -168,18 +173,38 @@ func (o *Overlay) checkQuality(now time.Duration) {
 		return
 	}
 	q.checkAt = wire.Never
-	usefulCount, minCount := 0, minUsefulLinkCount
-	if !IsRelay(o.config.Link) {
-		minCount = minLeafUsefulLinkCount
+	// A hub gets orders before the other classes do, so its silence is evidence however many other links are useful.
+	if !IsHub(o.config.Link) {
+		o.retireSilentLinks(now, minUsefulHubCount, func(state *linkState) bool { return IsHub(state.link.Certificate().Link) })
 	}
+	o.retireSilentLinks(now, getMinUsefulCount(o.config.Link), func(*linkState) bool { return true })
+}
+
+func getMinUsefulCount(class record.LinkClass) int {
+	switch {
+	case !IsRelay(class):
+		return minLeafUsefulLinkCount
+	case class.NAT:
+		return minTranslatedUsefulLinkCount
+	}
+	return minUsefulLinkCount
+}
+
+// retireSilentLinks retires silent links among those that isCounted selects, until minCount of them are useful or being replaced.
+func (o *Overlay) retireSilentLinks(now time.Duration, minCount int, isCounted func(*linkState) bool) {
+	q, totalCount, usefulCount := &o.quality, 0, 0
 	for _, state := range o.links.All() {
-		usefulCount += int(encodeBool(q.isUseful(state) || state.isRetiring))
+		if q.isUseful(state) || state.isRetiring {
+			totalCount++
+			usefulCount += int(encodeBool(isCounted(state)))
+		}
 	}
 	for _, state := range o.chosen {
 		// The fewer links are useful, the less evidence is needed.
-		isSilent := !q.isUseful(state) && q.orderCount-state.addedAtOrder > uint32(min(usefulCount*usefulCount, maxSilentOrderCount))
-		if usefulCount < minCount && isSilent && !state.isRetiring && q.budget.Take(now, 1) {
+		isSilent := !q.isUseful(state) && q.orderCount-state.addedAtOrder > uint32(min(totalCount*totalCount, maxSilentOrderCount))
+		if usefulCount < minCount && isSilent && isCounted(state) && !state.isRetiring && q.budget.Take(now, 1) {
 			state.isRetiring = true
+			totalCount++
 			usefulCount++
 		}
 	}

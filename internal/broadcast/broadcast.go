@@ -122,6 +122,7 @@ func (b *Broadcaster) AddNeighbor(now time.Duration, l *link.Link) {
 	slices.SortStableFunc(b.neighbors, func(x, y *neighbor) int {
 		return cmp.Compare(y.class.UplinkKbit, x.class.UplinkKbit)
 	})
+	b.announceRecentOrders(now, n)
 	b.scheduleReview(now)
 }
 

@@ -29,6 +29,9 @@ const (
 	// maxEagerBacklog is the transfer time of pending bodies above which a peer halves its pushes.
 	maxEagerBacklog = 2 * time.Second
 
+	// maxRecentAnnouncementAge covers the time in which a peer detects starvation and opens new links.
+	maxRecentAnnouncementAge = 5 * time.Second
+
 	// offerRateGain is the weight of one order in a neighbor's offer rate.
 	offerRateGain = 0.35
 	// minOfferRate is reached after two orders that a new neighbor has not offered.
@@ -67,8 +70,9 @@ const recentOrderCount = 32
 // recentOrders is a ring of the last live orders. Only the first offer of one of them earns a neighbor
 // credit, so that replaying old orders earns none.
 type recentOrders struct {
-	prefixes [recentOrderCount]uint64
-	next     int
+	prefixes     [recentOrderCount]uint64
+	arrivalTimes [recentOrderCount]time.Duration
+	next         int
 }
 
 type offerType uint8
@@ -81,6 +85,7 @@ const (
 
 func (b *Broadcaster) addRecentOrder(now time.Duration, prefix uint64) {
 	slot := b.recent.next
+	b.recent.arrivalTimes[slot] = now
 	b.recent.prefixes[slot], b.recent.next = prefix, (slot+1)%recentOrderCount
 	for _, n := range b.neighbors {
 		n.subscription.creditedSlots &^= 1 << slot
@@ -88,6 +93,22 @@ func (b *Broadcaster) addRecentOrder(now time.Duration, prefix uint64) {
 	}
 	b.orderCount++
 	b.scheduleReview(now)
+}
+
+// announceRecentOrders tells a new neighbor about the orders that have just passed. Reconciliation would take them
+// for orders in flight, and wait for offers that nobody is going to make.
+func (b *Broadcaster) announceRecentOrders(now time.Duration, n *neighbor) {
+	if !b.isRelay() || isSlow(*n.class) {
+		return
+	}
+	for slot, prefix := range b.recent.prefixes {
+		if now-b.recent.arrivalTimes[slot] > maxRecentAnnouncementAge {
+			continue
+		}
+		if _, isHeld := b.config.Ledger.FindByPrefix(prefix); isHeld {
+			announce(now, n, prefix, encodePrefix(prefix), true)
+		}
+	}
 }
 
 // creditOffer records that n has offered a verified order. It returns false for an order that is old,

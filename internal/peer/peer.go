@@ -130,7 +130,8 @@ func New(now time.Duration, config Config) (*Peer, error) {
 	p.reconciler = reconcile.New(reconcile.Config{
 		Ledger: p.ledger, Endpoint: p.endpoint, Link: config.Link, Random: random, PublicKeyCost: config.PublicKeyCost, Logger: config.Logger,
 		SavedState: config.State[gapName], SaveState: func(encoded []byte) { p.saveState(gapName, encoded) },
-		IsBlocked: p.chain.IsBlocked, IsSealPendingAt: p.chain.IsSealPendingAt, IsLive: p.broadcaster.IsLive, LiveBacklog: p.broadcaster.LiveBacklog,
+		IsBlocked: p.chain.IsBlocked, IsChainPending: p.chain.IsDeliveryHeld, IsSealPendingAt: p.chain.IsSealPendingAt,
+		IsLive: p.broadcaster.IsLive, LiveBacklog: p.broadcaster.LiveBacklog,
 		OnRecentOrder: func(now time.Duration, order *record.VerifiedOrder, _ []byte, from *link.Link) {
 			p.broadcaster.Spread(now, order, from)
 		},

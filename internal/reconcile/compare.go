@@ -40,8 +40,10 @@ const (
 	// maxExclusiveQueries that find nothing end a comparison's precedence over the others.
 	maxExclusiveQueries = 4
 	maxRandomFactor     = 6
-	// maxCheapListingTime is the downlink time of a listing that is worth receiving twice to save waiting.
-	maxCheapListingTime = 4 * time.Millisecond
+	// A listing is worth receiving twice to save waiting if its downlink time is below cheapListingTime,
+	// or below the retransmission timeout divided by cheapListingDivisor.
+	cheapListingTime    = 4 * time.Millisecond
+	cheapListingDivisor = 50
 	// queryTimeoutBase allows for the partner's queue.
 	queryTimeoutBase = 4 * time.Second
 )
@@ -66,10 +68,12 @@ type comparison struct {
 	randomFactor time.Duration
 }
 
-// query is an unanswered Query.
+// query is a Query whose answer has not been applied.
 type query struct {
 	Query
 	sentAt, timeoutAt time.Duration
+	answer            *Answer // nil until it arrives; it then waits while the link is blocked
+	answeredAt        time.Duration
 }
 
 func (r *Reconciler) startComparison(p *partner) {
@@ -121,8 +125,10 @@ func (r *Reconciler) advanceComparisons(now time.Duration) {
 func (r *Reconciler) computeQueryDelay(active *query, next *partner) time.Duration {
 	unknownCount := next.digest.Count - r.ledger.Index().Summarize(next.digest.getRange()).Count - r.missing.getCount()
 	byteCount := minQueryBytes + min(max(unknownCount, 0), maxMissingOrders)*listedEntrySize
-	if !r.config.Link.Metered && !next.getClass().Metered && byteCount < computeBytesIn(maxCheapListingTime, r.config.Link.DownlinkKbit) {
-		return next.link.RetransmitTimeout()
+	timeout := next.link.RetransmitTimeout()
+	cheapBytes := computeBytesIn(max(cheapListingTime, timeout/cheapListingDivisor), r.config.Link.DownlinkKbit)
+	if !r.config.Link.Metered && !next.getClass().Metered && byteCount < cheapBytes {
+		return timeout
 	}
 	return r.estimateAnswerTime(active, next)
 }
@@ -161,13 +167,20 @@ func hasPrecedence(a, b *partner) bool {
 
 func (r *Reconciler) isReadyToQuery(now time.Duration, p *partner) bool {
 	c := p.comparison
-	if c == nil || c.query != nil || !r.isUsable(now, p) {
+	if c == nil || c.query != nil || !r.isUsable(now, p) && !r.mayQueryBlockedPartner(now, p) {
 		return false
 	}
 	if !c.isRestartDue && r.isListingPaused(p) || r.missing.getCount()+minEntryLimit > maxMissingOrders {
 		return false
 	}
 	return r.isDue(now, p.exchangeBudget.ReadyAt(now, 1))
+}
+
+// mayQueryBlockedPartner lets a returning peer send one query while it fetches the rotations that it has missed,
+// which saves a round trip. The answer has no effect until the link is unblocked.
+func (r *Reconciler) mayQueryBlockedPartner(now time.Duration, p *partner) bool {
+	return r.config.IsChainPending() && r.activeQuery == nil && r.missing.getCount() == 0 &&
+		p.isAhead && p.comparison.queryCount == 0 && p.link.IsOpen() && now >= p.backoffUntil
 }
 
 // isListingPaused reports whether a comparison waits for fetching. Its first query never does,
@@ -294,7 +307,7 @@ func (r *Reconciler) splitRange(keys ledger.Range, size, growth int) []pendingRa
 
 func (r *Reconciler) expireQuery(now time.Duration, p *partner) {
 	c := p.comparison
-	if c == nil || c.query == nil || !r.isDue(now, c.query.timeoutAt) {
+	if c == nil || c.query == nil || c.query.answer != nil || !r.isDue(now, c.query.timeoutAt) {
 		return
 	}
 	r.endComparison(p)
@@ -307,18 +320,29 @@ func (r *Reconciler) expireQuery(now time.Duration, p *partner) {
 func (r *Reconciler) handleAnswer(now time.Duration, p *partner, body []byte) error {
 	answer, err := DecodeAnswer(body)
 	c := p.comparison
-	if err != nil || c == nil || c.query == nil || answer.Salt != c.query.Salt {
+	if err != nil || c == nil || c.query == nil || c.query.answer != nil || answer.Salt != c.query.Salt {
 		return err
+	}
+	if err := checkAnswer(&c.query.Query, &answer); err != nil {
+		return err
+	}
+	c.query.answer, c.query.answeredAt = &answer, now
+	r.applyAnswer(now, p)
+	return nil
+}
+
+// applyAnswer continues the comparison with p if its answer has arrived and its link is not blocked.
+func (r *Reconciler) applyAnswer(now time.Duration, p *partner) {
+	c := p.comparison
+	if c == nil || c.query == nil || c.query.answer == nil || r.config.IsBlocked(p.link) {
+		return
 	}
 	q := c.query
-	if err := checkAnswer(&q.Query, &answer); err != nil {
-		return err
-	}
 	if c.query = nil; r.activeQuery == q {
 		r.activeQuery = nil
 	}
 	var entries []ListedEntry
-	for index, result := range slices.Backward(answer.Ranges) {
+	for index, result := range slices.Backward(q.answer.Ranges) {
 		keys := q.Ranges[index].Keys
 		entries = append(entries, result.Entries...)
 		if result.Outcome == OutcomeTruncated && len(result.Entries) > 0 {
@@ -333,7 +357,7 @@ func (r *Reconciler) handleAnswer(now time.Duration, p *partner, body []byte) er
 	if c.unproductiveCount++; r.addListed(now, p, entries) > 0 {
 		c.unproductiveCount = 0
 	}
-	if elapsed := now - q.sentAt; elapsed > 2*r.estimateAnswerTime(q, p) {
+	if elapsed := q.answeredAt - q.sentAt; elapsed > 2*r.estimateAnswerTime(q, p) {
 		c.unproductiveCount += maxExclusiveQueries
 		p.latency = max(p.latency, elapsed)
 	}
@@ -342,7 +366,6 @@ func (r *Reconciler) handleAnswer(now time.Duration, p *partner, body []byte) er
 		r.completeComparison(p)
 	}
 	r.wakeAt(now)
-	return nil
 }
 
 // checkAnswer verifies that an answer stays within its query.

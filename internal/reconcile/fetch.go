@@ -59,6 +59,7 @@ type fetcher struct {
 	burstBytes       float64
 	backlogLimit     time.Duration
 	processorBudget  wire.Budget // in seconds
+	overdueBudget    wire.Budget // in repeated requests for urgent orders
 	outstandingBytes int
 	deliveredAt      time.Duration // by any partner
 	isDraining       bool          // few orders are missing, the budgets are idle, and there are several sources
@@ -71,6 +72,7 @@ func newFetcher(class record.LinkClass) fetcher {
 		byteBudget:   wire.NewBudget(downlinkShare*link.ConvertToBytesPerSecond(class.DownlinkKbit), burstBytes),
 		backlogLimit: min(max(link.ComputeTransmitTime(backlogBytes, class.DownlinkKbit), minBacklogLimit), maxBacklogLimit),
 		burstBytes:   burstBytes, deliveredAt: minTime, processorBudget: wire.NewBudget(processorShare, pacingBurst.Seconds()),
+		overdueBudget: wire.NewBudget(overdueRate, overdueBurst),
 	}
 }
 
@@ -113,7 +115,8 @@ type round struct {
 // source is a usable partner, with the request that a round builds for it.
 type source struct {
 	*partner
-	request Request
+	request       Request
+	responseBytes int // estimated, for request
 }
 
 func (s *source) hasRoom(now time.Duration, size int) bool {
@@ -264,13 +267,17 @@ func (pass *round) chooseSource(order *missingOrder, size int) *source {
 	var chosen *source
 	chosenTime, bestTime := wire.Never, wire.Never
 	isListerOnly := order.isListerOnly && slices.ContainsFunc(pass.sources, func(s source) bool { return order.isListedBy(s.partner) })
+	isUrgent := pass.isUrgent(order)
 	for index := range pass.sources {
 		s := &pass.sources[index]
 		mayHold := s.isAhead && s.notHeldRun < maxNotHeldRun && order.IssuedAt <= s.digest.Until && !isListerOnly
-		if !mayHold && !order.isListedBy(s.partner) || pass.refused.contains(order.ID, s.partner) {
+		if !mayHold && !order.isListedBy(s.partner) || pass.refused.contains(order.ID, s.partner) || s.hasOverdueTransfer(order) {
 			continue
 		}
 		estimate := s.estimateCompletionTime(size)
+		if isUrgent && s.responseBytes+size > expressBurstBytes {
+			estimate += bulkRoundTripCount * s.link.RoundTrip()
+		}
 		if s.partner == order.lastFailed {
 			estimate += failurePenalty
 		}
@@ -280,7 +287,7 @@ func (pass *round) chooseSource(order *missingOrder, size int) *source {
 		}
 	}
 	switch {
-	case bestTime == wire.Never:
+	case bestTime == wire.Never && order.overdueCount == 0:
 		pass.unavailable = append(pass.unavailable, order)
 	case chosen != nil && chosenTime <= 2*bestTime+time.Second:
 		return chosen
@@ -296,11 +303,13 @@ func (pass *round) addTransfer(s *source, order *missingOrder, item RequestItem,
 		s.request.FirstTag = s.nextTag
 	}
 	s.request.Items = append(s.request.Items, item)
+	s.responseBytes += size
 	s.outstandingBytes += size
 	f.outstandingBytes += size
 	t := transfer{order: order, item: item, tag: s.nextTag, size: size, charge: size, sentAt: pass.now}
-	t.expectedTime = 4*s.link.RetransmitTimeout() + link.ComputeTransmitTime(s.outstandingBytes, s.getClass().UplinkKbit) +
+	t.queueTime = link.ComputeTransmitTime(s.outstandingBytes, s.getClass().UplinkKbit) +
 		link.ComputeTransmitTime(f.outstandingBytes+pass.config.LiveBacklog(), pass.config.Link.DownlinkKbit)
+	t.expectedTime = 4*s.link.RetransmitTimeout() + t.queueTime
 	if pass.isYielding && classifySize(order.PayloadSize) != sizeSmall {
 		t.charge *= yieldFactor
 	}

@@ -201,18 +201,21 @@ func TestYearOfOrdersKeepsMemoryFlat(t *testing.T) {
 	}
 }
 
+// With some seeds, the transfers of large orders shared the downlink, timed out together and started again, several times.
 func TestCatchUpFinishesOnALinkFarBelowItsNominalRate(t *testing.T) {
 	orders := slices.Concat(getMonth()[400:], newOrders(8, testnetwork.Epoch-day, 1, record.MaxPayloadSize))
 	const orderBytes = 200*(128+300) + 8*record.MaxPayloadSize
 	for _, realKbit := range []float64{1000, 100} {
-		f := newFleet(t, 1)
-		returning := f.addNode(cellular, nil)
-		returning.host.DownlinkKbit = realKbit
-		for range 6 {
-			returning.dial(f.addNode(cellular, orders))
+		for seed := range uint64(10) {
+			f := newFleet(t, seed)
+			returning := f.addNode(cellular, nil)
+			returning.host.DownlinkKbit = realKbit
+			for range 6 {
+				returning.dial(f.addNode(cellular, orders))
+			}
+			elapsed := returning.waitForOrders(len(orders), time.Hour)
+			expectAtMost(t, "time", elapsed, 3*link.ComputeTransmitTime(orderBytes, realKbit))
+			expectAtMost(t, "received bytes", returning.host.ReceivedBytes, 5*orderBytes/2)
 		}
-		elapsed := returning.waitForOrders(len(orders), time.Hour)
-		expectAtMost(t, "time", elapsed, 3*link.ComputeTransmitTime(orderBytes, realKbit))
-		expectAtMost(t, "received bytes", returning.host.ReceivedBytes, 5*orderBytes/2)
 	}
 }

@@ -48,12 +48,14 @@ type missingOrder struct {
 	liveUntil    time.Duration // until then, broadcast may fetch it instead; 0 if it has not been deferred
 
 	failureCount uint8
-	isRequested  bool // its envelope is on its way
-	isDeferred   bool // broadcast was fetching it at the last check
-	isHedged     bool // it has been requested from two partners at once
-	isListerOnly bool // another partner did not hold it, or never served anything
-	isRecent     bool // see Config.OnRecentOrder
-	isLate       bool // it was listed before broadcast offered it, or during the join
+	timeoutCount uint8 // its transfers, other than pieces, that have timed out
+	overdueCount uint8 // its transfers that are overdue
+	isRequested  bool  // its envelope is on its way, by a transfer that is not overdue
+	isDeferred   bool  // broadcast was fetching it at the last check
+	isHedged     bool  // it has been requested from two partners at once
+	isListerOnly bool  // another partner did not hold it, or never served anything
+	isRecent     bool  // see Config.OnRecentOrder
+	isLate       bool  // it was listed before broadcast offered it, or during the join
 }
 
 func (order *missingOrder) isListedBy(p *partner) bool {

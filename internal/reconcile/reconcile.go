@@ -34,6 +34,8 @@ type Config struct {
 
 	// IsBlocked reports that no orders may be taken from a link yet. Call Resynchronize when that ends.
 	IsBlocked func(*link.Link) bool
+	// IsChainPending reports that this peer is comparing or extending its chain, so blocked links may soon be unblocked.
+	IsChainPending func() bool
 	// IsSealPendingAt reports that an order with this issue time could not be accepted yet, because its
 	// seal page has not arrived. Call HandleChainChanged when a page arrives.
 	IsSealPendingAt func(issuedAt int64) bool
@@ -59,6 +61,9 @@ func (c *Config) applyDefaults() {
 	}
 	if c.IsBlocked == nil {
 		c.IsBlocked = func(*link.Link) bool { return false }
+	}
+	if c.IsChainPending == nil {
+		c.IsChainPending = func() bool { return false }
 	}
 	if c.IsSealPendingAt == nil {
 		c.IsSealPendingAt = func(int64) bool { return false }
@@ -96,7 +101,7 @@ type Reconciler struct {
 	deadline    time.Duration
 	dropCount   int // Ledger.DropCount at the last digest to every partner
 	warnBudget  wire.Budget
-	activeQuery *query // the latest query, while it is unanswered
+	activeQuery *query // the latest query, until its answer is applied
 }
 
 // minTime stands for the time of an event that has not happened. Adding any timeout to it cannot overflow.
@@ -228,6 +233,7 @@ func (r *Reconciler) HandleTimer(now time.Duration) {
 	r.retractDigests(now)
 	for _, p := range r.partners.All() {
 		r.expireTransfers(now, p)
+		r.applyAnswer(now, p)
 		r.expireQuery(now, p)
 		if p.isServed && r.isDue(now, p.servedUntil) {
 			p.isServed = false

@@ -15,6 +15,8 @@ import (
 const (
 	// transferTimeoutBase allows for the partner's queue, which other peers share.
 	transferTimeoutBase = 1500 * time.Millisecond
+	// maxTimeoutDoublings bounds the time for which a stalling partner can hold an order that has timed out before.
+	maxTimeoutDoublings = 2
 	// maxOrderFailures failed transfers drop a missing order, until a comparison lists it again.
 	maxOrderFailures = 4
 	// maxHedgedBytes is the largest item that is requested twice, and maxDrainingBytes the most that may then be outstanding.
@@ -33,21 +35,29 @@ type transfer struct {
 	size, charge int // estimated bytes, and what the byte budget paid for them
 	sentAt       time.Duration
 	expectedTime time.Duration
+	queueTime    time.Duration // the part of expectedTime that the nominal link rates explain
+	isOverdue    bool          // another partner may be asked for the order too; see markOverdue
 }
 
 // computeDeadline returns the time at which t fails. A short item gets no allowance for queues
 // if other partners have delivered since its request and its own has not: a second copy costs little.
+// A long item's timeout doubles with each timeout of its order: if the bottleneck is at this peer, every
+// partner is equally slow, and each cancellation discards the fragments that have arrived.
 func (r *Reconciler) computeDeadline(p *partner, t *transfer) time.Duration {
 	if t.size <= typicalPacketBytes && p.deliveredAt < t.sentAt && r.fetcher.deliveredAt > t.sentAt {
 		return t.sentAt + t.expectedTime
 	}
-	return t.sentAt + transferTimeoutBase + 2*t.expectedTime
+	timeout := transferTimeoutBase + 2*t.expectedTime
+	if t.size > maxHedgedBytes && !t.item.IsPiece {
+		timeout <<= min(t.order.timeoutCount, maxTimeoutDoublings)
+	}
+	return t.sentAt + timeout
 }
 
 // isHedgeDue reports whether a short item should also be requested from another partner, because it is among
 // the last of a catch-up, and waiting for its retransmissions would leave the downlink idle.
 func (r *Reconciler) isHedgeDue(now time.Duration, p *partner, t *transfer) bool {
-	return r.fetcher.isDraining && t.size <= maxHedgedBytes && t.order.lastFailed != p && p.deliveredAt != minTime &&
+	return r.fetcher.isDraining && !t.isOverdue && t.size <= maxHedgedBytes && t.order.lastFailed != p && p.deliveredAt != minTime &&
 		(t.item.IsPiece || !t.order.isHedged) && r.isDue(now, t.sentAt+t.expectedTime-2*p.link.RetransmitTimeout())
 }
 
@@ -63,7 +73,9 @@ func (r *Reconciler) finishTransfer(p *partner, index int) transfer {
 	}
 	p.outstandingBytes -= t.size
 	r.fetcher.outstandingBytes -= t.size
-	if !t.item.IsPiece {
+	if t.isOverdue {
+		t.order.overdueCount--
+	} else if !t.item.IsPiece {
 		t.order.isRequested = false
 	} else if body := r.findPartial(t.item.ID); body != nil {
 		body.requested &^= 1 << t.item.Value
@@ -113,7 +125,7 @@ func (r *Reconciler) recordFailure(now time.Duration, p *partner, order *missing
 	}
 }
 
-// expireTransfers cancels the transfers that are overdue, or whose order has arrived from elsewhere.
+// expireTransfers cancels the transfers that have timed out, or whose order has arrived from elsewhere.
 func (r *Reconciler) expireTransfers(now time.Duration, p *partner) {
 	var tags []byte
 	hasTimeout, isStalled := false, false
@@ -124,10 +136,12 @@ func (r *Reconciler) expireTransfers(now time.Duration, p *partner) {
 			if r.isHedgeDue(now, p, t) {
 				t.order.lastFailed, t.order.isHedged = p, true
 				r.finishTransfer(p, index)
+			} else {
+				r.markOverdue(now, p, t)
 			}
 			continue
 		}
-		if t.size > typicalPacketBytes && len(tags) < 2*MaxRequestItems {
+		if (t.size > typicalPacketBytes || t.isOverdue) && len(tags) < 2*MaxRequestItems {
 			tags = binary.BigEndian.AppendUint16(tags, t.tag)
 		}
 		if isObsolete {
@@ -136,6 +150,9 @@ func (r *Reconciler) expireTransfers(now time.Duration, p *partner) {
 		}
 		hasTimeout, isStalled = true, isStalled || p.deliveredAt < t.sentAt || p.window == minSourceWindow
 		p.latency = max(p.latency, now-t.sentAt)
+		if !t.item.IsPiece {
+			t.order.timeoutCount++
+		}
 		if p.deliveredAt == minTime { // Any number of partners can claim to be ahead, but only the lister has named the order.
 			t.order.isListerOnly = !t.order.isListedBy(p)
 		}

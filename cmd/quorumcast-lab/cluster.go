@@ -147,7 +147,7 @@ func (f *clusterFlags) buildShare() (*cluster.Share, error) {
 		share.Hosts = append(share.Hosts, netip.AddrPortFrom(address.Addr().Unmap(), address.Port()))
 	}
 	if f.isResumed {
-		share.Interrupted, err = readRecordFile(f.recordPath)
+		share.Interrupted, err = decodeFile(f.recordPath, cluster.ReadRecord)
 	} else { // Fail now, not after the run. An empty record also replaces that of an earlier run.
 		err = os.WriteFile(f.recordPath, nil, 0o666)
 	}
@@ -177,7 +177,7 @@ func newMergeCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, paths []string) error {
 			var records []*cluster.Record
 			for _, path := range paths {
-				if record, err := readRecordFile(path); err == nil {
+				if record, err := decodeFile(path, cluster.ReadRecord); err == nil {
 					records = append(records, record)
 				} else { // A share that failed leaves an empty record, and the report then fails too.
 					command.PrintErrf("skipped %s\n", display.EscapeMessage(err.Error()))
@@ -190,16 +190,17 @@ func newMergeCommand() *cobra.Command {
 	return command
 }
 
-func readRecordFile(path string) (*cluster.Record, error) {
+// decodeFile applies decode to the file at path, and names path in its error.
+func decodeFile[T any](path string, decode func(io.Reader) (T, error)) (decoded T, err error) {
 	file, err := os.Open(path)
 	if err != nil {
-		return nil, err
+		return decoded, err
 	}
-	record, err := cluster.ReadRecord(file)
+	decoded, err = decode(file)
 	if err != nil {
 		err = fmt.Errorf("%s: %w", path, err)
 	}
-	return record, errors.Join(err, file.Close())
+	return decoded, errors.Join(err, file.Close())
 }
 
 func (f *runFlags) mergeRecords(command *cobra.Command, records []*cluster.Record) error {

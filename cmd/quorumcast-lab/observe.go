@@ -37,7 +37,7 @@ func newObserveCommand() *cobra.Command {
 				return fmt.Errorf("--history: %w", err)
 			}
 			options.History = history
-			if options.Earlier, err = readHistoryFile(historyPath); err == nil {
+			if options.Earlier, err = decodeFile(historyPath, observer.ReadHistory); err == nil {
 				err = observer.Run(command.Context(), plan, options)
 			}
 			return errors.Join(err, history.Close())
@@ -76,7 +76,7 @@ func newJudgeCommand() *cobra.Command {
 			}
 			var events []observer.Event
 			for _, path := range arguments[1:] {
-				history, err := readHistoryFile(path)
+				history, err := decodeFile(path, observer.ReadHistory)
 				if err != nil {
 					return err
 				}
@@ -92,18 +92,6 @@ func newJudgeCommand() *cobra.Command {
 	flags.register(command)
 	command.Flags().StringVar(&outagesPath, "outages", "", "JSON `FILE` with the periods in which peers were off, paused, cut off or had a full disk")
 	return command
-}
-
-func readHistoryFile(path string) ([]observer.Event, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	events, err := observer.ReadHistory(file)
-	if err != nil {
-		err = fmt.Errorf("%s: %w", path, err)
-	}
-	return events, errors.Join(err, file.Close())
 }
 
 // readOutagesFile returns no outages for an empty path.

@@ -2,11 +2,11 @@ package chainsync
 
 import (
 	"errors"
-	"runtime"
 	"testing"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/link"
+	"marrowbasin.example/quorumcast/internal/testheap"
 	"marrowbasin.example/quorumcast/internal/testnetwork"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -125,16 +125,10 @@ func TestCatchUpOverManyGenerationsIsLinear(t *testing.T) {
 	head := rotateKeys(f.genesis, generationCount, "")
 	chainSize := len(head.Chain.Encode())
 	sources := []*testNode{f.addNode(head), f.addNode(head), f.addNode(head), f.addNode(head)}
-	measureHeap := func() int {
-		var statistics runtime.MemStats
-		runtime.GC()
-		runtime.ReadMemStats(&statistics)
-		return int(statistics.HeapAlloc)
-	}
-	heapBefore, returning := measureHeap(), f.addNode(f.genesis)
+	heapBefore, returning := testheap.MeasureLiveBytes(), f.addNode(f.genesis)
 	returning.dial(sources...)
 	f.waitForChain(head, returning)
-	heapGrowth := measureHeap() - heapBefore - chainSize // the latter is the test's disk
+	heapGrowth := testheap.MeasureLiveBytes() - heapBefore - chainSize // the latter is the test's disk
 	t.Logf("%d generations, %d bytes: %v, %d bytes received, %d written, %d signature checks, %d bytes of heap",
 		generationCount, chainSize, f.Now(), returning.receivedBytes[KindRotations], returning.writtenBytes, returning.signatureCount, heapGrowth)
 	if limit := 2*testnetwork.Threshold*generationCount + 4*len(sources); returning.signatureCount > limit {

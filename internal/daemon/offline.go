@@ -6,7 +6,6 @@ import (
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/datadir"
-	"marrowbasin.example/quorumcast/internal/delivery"
 )
 
 // ReadOrdersOffline is client.Client.ReadOrders without a daemon. It changes no
@@ -29,8 +28,7 @@ func scanOrdersOffline(directory datadir.Directory, afterCursor string, yield fu
 	if err != nil {
 		return err
 	}
-	log := delivery.NewLog(snapshot.Store, snapshot.Certificate.Groups, getTrustedClock(config, time.Now))
-	log.SetAbandonedOrders(snapshot.Authority.ListAbandonedOrders())
+	log := snapshot.newLog(getTrustedClock(config, time.Now))
 	afterSequence, err := log.ResolveCursor(afterCursor)
 	if err != nil {
 		return err

@@ -7,6 +7,7 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/chainsync"
 	"marrowbasin.example/quorumcast/internal/datadir"
+	"marrowbasin.example/quorumcast/internal/delivery"
 	"marrowbasin.example/quorumcast/internal/ledger"
 	"marrowbasin.example/quorumcast/internal/store"
 	"marrowbasin.example/quorumcast/record"
@@ -20,8 +21,6 @@ type Snapshot struct {
 	// Authority has the state with which a daemon would start. It has no links,
 	// and saves nothing.
 	Authority *chainsync.Synchronizer
-	// NewestIssuedAt is the highest issue time in the log, apart from abandoned orders, or 0.
-	NewestIssuedAt int64
 }
 
 // OpenSnapshot changes no file and does not read the device key. The caller
@@ -49,10 +48,10 @@ func OpenSnapshot(directory datadir.Directory) (*Snapshot, error) {
 		Chain: chain, Certificate: certificate, Index: index, State: states, IsLeaf: true,
 		IsDialing: func() bool { return false }, SaveState: func(string, []byte) {}, OnChainChanged: ignore, OnSealChanged: ignore,
 	})
-	for _, id := range authority.ListAbandonedOrders() {
+	for _, id := range authority.ListAbandonedOrders() { // so that it does not list them as unsealed
 		index.Remove(id)
 	}
-	return &Snapshot{certificate, orderStore, authority, index.FindNewestIssuedAt()}, nil
+	return &Snapshot{certificate, orderStore, authority}, nil
 }
 
 // Close releases the log.
@@ -61,8 +60,18 @@ func (s *Snapshot) Close() { _ = s.Store.Close() } // Read-only, so nothing can 
 // Chain returns the peer's current chain.
 func (s *Snapshot) Chain() *record.Chain { return s.Authority.Chain() }
 
+// newLog returns the applications' view of the log. trustedClock may be nil.
+func (s *Snapshot) newLog(trustedClock func() time.Time) *delivery.Log {
+	log := delivery.NewLog(s.Store, s.Certificate.Groups, trustedClock)
+	log.SetAbandonedOrders(s.Authority.ListAbandonedOrders())
+	return log
+}
+
+// FindNewestIssuedAt is delivery.Log.FindNewestIssuedAt. Each call scans the entries.
+func (s *Snapshot) FindNewestIssuedAt() int64 { return s.newLog(nil).FindNewestIssuedAt() }
+
 // GetWindowStart returns the issue time before which the peer refuses orders.
-func (s *Snapshot) GetWindowStart() int64 { return ledger.ComputeWindowStart(s.NewestIssuedAt) }
+func (s *Snapshot) GetWindowStart() int64 { return ledger.ComputeWindowStart(s.FindNewestIssuedAt()) }
 
 // ReadOrder returns the signed record of a delivered order. Its error matches
 // store.ErrPruned if the body has been deleted.

@@ -174,9 +174,10 @@ func (r *report) checkSnapshot(snapshot *daemon.Snapshot, isRunning bool) {
 
 // checkClock compares the clock with signed issue times, the only other source of time.
 func (r *report) checkClock(now time.Time, snapshot *daemon.Snapshot, isTrusted bool) {
-	newest, clock := time.UnixMilli(snapshot.NewestIssuedAt), client.Timestamp{Time: now}
+	newestIssuedAt := snapshot.FindNewestIssuedAt()
+	newest, clock := time.UnixMilli(newestIssuedAt), client.Timestamp{Time: now}
 	switch lag := newest.Sub(now).Round(time.Second); {
-	case snapshot.NewestIssuedAt == 0:
+	case newestIssuedAt == 0:
 		r.pass(checkClock, "%s; there is no order to compare it with", clock)
 	case lag > record.MaxClockSkew && isTrusted:
 		r.add(checkClock, LevelFail, "%s is %s behind the newest order, but clock.trusted is true; correct the clock or the setting", clock, lag)

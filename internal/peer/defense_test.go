@@ -3,7 +3,6 @@ package peer
 import (
 	"encoding/binary"
 	"math/rand/v2"
-	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -14,6 +13,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/link"
 	"marrowbasin.example/quorumcast/internal/overlay"
 	"marrowbasin.example/quorumcast/internal/reconcile"
+	"marrowbasin.example/quorumcast/internal/testheap"
 	"marrowbasin.example/quorumcast/internal/testnetwork"
 	"marrowbasin.example/quorumcast/internal/virtualnet"
 	"marrowbasin.example/quorumcast/internal/wire"
@@ -41,13 +41,6 @@ func (f attackedFleet) requireLiveDelivery(payloadSize int) testnetwork.Order {
 	f.honest.Publish(f.Now(), 0, order.File)
 	f.requireDelivery(order, liveDeadline, f.victim)
 	return order
-}
-
-func measureLiveHeap() int64 {
-	var statistics runtime.MemStats
-	runtime.GC()
-	runtime.ReadMemStats(&statistics)
-	return int64(statistics.HeapAlloc)
 }
 
 // buildControlMessages returns well-formed messages about orders and generations that do not exist.
@@ -80,7 +73,7 @@ func TestControlMessagesForUnknownOrdersLeaveBoundedState(t *testing.T) {
 	fleet := newAttackedFleet(t)
 	model, random := fleet.requireLiveDelivery(100), rand.New(rand.NewPCG(1, 1))
 	var published []testnetwork.Order
-	var heapSizes [3]int64
+	var heapSizes [3]int
 	for phase := range heapSizes {
 		order := fleet.newOrder(5000)
 		for round := range roundsPerPhase {
@@ -96,7 +89,7 @@ func TestControlMessagesForUnknownOrdersLeaveBoundedState(t *testing.T) {
 		if published = append(published, order); !fleet.victim.ledger.IsDurable(order.ID) {
 			t.Fatalf("phase %d: the real order was not delivered within %s", phase, roundsPerPhase/2*5*time.Millisecond)
 		}
-		heapSizes[phase] = measureLiveHeap()
+		heapSizes[phase] = testheap.MeasureLiveBytes()
 	}
 	if growth := heapSizes[2] - heapSizes[0]; growth > maxGrowth {
 		t.Errorf("the heap grew by %d bytes over %d further rounds of messages, limit %d", growth, 2*roundsPerPhase, maxGrowth)

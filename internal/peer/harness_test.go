@@ -74,14 +74,7 @@ func (f *testFleet) addPeer(class record.LinkClass, pinned ...*testPeer) *testPe
 		},
 		OnBan: func(certificate *record.Certificate, _ error) { p.banned = append(p.banned, certificate.Serial) },
 	}
-	_, _ = f.random.Read(config.Seed[:])
-	for _, neighbor := range pinned {
-		config.Pinned = append(config.Pinned, neighbor.host.Address)
-	}
-	var err error
-	if p.Peer, err = New(f.Now(), config); err != nil {
-		f.t.Fatal(err)
-	}
+	f.startCore(p, config, pinned)
 	p.host.Node, p.host.DownlinkKbit = p, class.DownlinkKbit
 	f.peers = append(f.peers, p)
 	return p
@@ -91,6 +84,11 @@ func (f *testFleet) addPeer(class record.LinkClass, pinned ...*testPeer) *testPe
 func (f *testFleet) restart(p *testPeer, pinned ...*testPeer) {
 	config := p.config
 	config.State, config.Index, config.Pinned = maps.Clone(p.states), p.ledger.Index(), nil
+	f.startCore(p, config, pinned)
+}
+
+// startCore gives p a new core from config, with a fresh seed and pinned as its neighbors.
+func (f *testFleet) startCore(p *testPeer, config Config, pinned []*testPeer) {
 	_, _ = f.random.Read(config.Seed[:])
 	for _, neighbor := range pinned {
 		config.Pinned = append(config.Pinned, neighbor.host.Address)

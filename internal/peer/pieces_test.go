@@ -7,6 +7,7 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/broadcast"
 	"marrowbasin.example/quorumcast/internal/link"
+	"marrowbasin.example/quorumcast/internal/testheap"
 	"marrowbasin.example/quorumcast/internal/testnetwork"
 	"marrowbasin.example/quorumcast/internal/wire"
 	"marrowbasin.example/quorumcast/record"
@@ -93,7 +94,7 @@ func TestQueuedPiecesRetainNoWholeEncodings(t *testing.T) {
 		fleet.publishAt(orders[len(orders)-1], publisher)
 	}
 	fleet.Run(liveDeadline)
-	heapBefore := measureLiveHeap()
+	heapBefore := testheap.MeasureLiveBytes()
 	for limit := 1; limit <= 20; limit++ {
 		for _, order := range orders {
 			grant := broadcast.Grant{Prefix: order.ID.Prefix(), Limit: limit}
@@ -102,7 +103,7 @@ func TestQueuedPiecesRetainNoWholeEncodings(t *testing.T) {
 			fleet.Run(30 * time.Millisecond)
 		}
 	}
-	growth := measureLiveHeap() - heapBefore
+	growth := testheap.MeasureLiveBytes() - heapBefore
 	if queuedBytes := publisher.endpoint.FindLink(hostile.getSerial()).QueuedBytes(link.PriorityBody); growth > 8<<20 || queuedBytes < 100<<10 {
 		t.Errorf("the heap grew by %d bytes for %d queued bytes, expected at most 8 MiB for at least 100 KiB", growth, queuedBytes)
 	}

@@ -2,13 +2,13 @@ package peer
 
 import (
 	"bytes"
-	"runtime"
 	"slices"
 	"testing"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/broadcast"
 	"marrowbasin.example/quorumcast/internal/link"
+	"marrowbasin.example/quorumcast/internal/testheap"
 	"marrowbasin.example/quorumcast/internal/testnetwork"
 	"marrowbasin.example/quorumcast/internal/wire"
 	"marrowbasin.example/quorumcast/record"
@@ -179,11 +179,7 @@ func TestThrottledNeighborHoldsUpNobody(t *testing.T) {
 		fast.stored[order.ID] = relay.stored[order.ID] // so that the heap holds one copy of each payload
 		fleet.Run(start + 3*time.Second - fleet.Now())
 		if index == 99 || index == 199 {
-			var statistics runtime.MemStats
-			runtime.GC()
-			runtime.GC() // the second collection empties the pools of the erasure coder
-			runtime.ReadMemStats(&statistics)
-			overheads = append(overheads, int(statistics.HeapAlloc)-len(orders)*record.MaxPayloadSize)
+			overheads = append(overheads, testheap.MeasureLiveBytes()-len(orders)*record.MaxPayloadSize)
 		}
 	}
 	if growth := overheads[1] - overheads[0]; growth > 2<<20 {

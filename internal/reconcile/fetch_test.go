@@ -1,13 +1,13 @@
 package reconcile
 
 import (
-	"runtime"
 	"slices"
 	"testing"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/ledger"
 	"marrowbasin.example/quorumcast/internal/link"
+	"marrowbasin.example/quorumcast/internal/testheap"
 	"marrowbasin.example/quorumcast/internal/testnetwork"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -186,11 +186,7 @@ func TestYearOfOrdersKeepsMemoryFlat(t *testing.T) {
 				}
 			}
 		}
-		var statistics runtime.MemStats
-		runtime.GC()
-		runtime.GC() // pooled buffers survive the first collection
-		runtime.ReadMemStats(&statistics)
-		return int(statistics.HeapAlloc)
+		return testheap.MeasureLiveBytes()
 	}
 	early := measureHeapAfter(0, 65)
 	growth := (measureHeapAfter(65, 365) - early) / (300 * ordersPerDay * len(f.nodes))

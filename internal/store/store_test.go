@@ -5,11 +5,12 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"sync"
 	"testing"
 	"time"
+
+	"marrowbasin.example/quorumcast/internal/testheap"
 )
 
 func TestAppendTakesOneSyncAndDuplicatesTakeNone(t *testing.T) {
@@ -250,13 +251,6 @@ func writeLargeLog(t testing.TB, orderCount int) Config {
 	return config
 }
 
-func measureLiveHeap() int64 {
-	var statistics runtime.MemStats
-	runtime.GC()
-	runtime.ReadMemStats(&statistics)
-	return int64(statistics.HeapAlloc)
-}
-
 // An Open that reads bodies, or keeps them, grows with the size of the history.
 func TestOpenReadsOnlyTheIndexOfSealedSegments(t *testing.T) {
 	const orderCount = 9000
@@ -265,9 +259,9 @@ func TestOpenReadsOnlyTheIndexOfSealedSegments(t *testing.T) {
 	requireNoError(t, err)
 	contents, err := os.ReadFile(paths[0])
 	requireNoError(t, errors.Join(err, os.WriteFile(paths[0], make([]byte, len(contents)), fileMode)))
-	heapBefore := measureLiveHeap()
+	heapBefore := testheap.MeasureLiveBytes()
 	s := openStore(t, config)
-	if size := (measureLiveHeap() - heapBefore) / orderCount; size > 150 {
+	if size := (testheap.MeasureLiveBytes() - heapBefore) / orderCount; size > 150 {
 		t.Errorf("an entry takes %d bytes of memory, expected at most 150", size)
 	}
 	if status := s.Status(); status.EntryCount != orderCount || status.DamagedCount != 0 {
@@ -286,9 +280,9 @@ func BenchmarkOpen(b *testing.B) {
 	for b.Loop() {
 		requireNoError(b, openStore(b, config).Close())
 	}
-	heapBefore := measureLiveHeap()
+	heapBefore := testheap.MeasureLiveBytes()
 	s := openStore(b, config)
-	b.ReportMetric(float64(measureLiveHeap()-heapBefore)/orderCount, "live-B/entry")
+	b.ReportMetric(float64(testheap.MeasureLiveBytes()-heapBefore)/orderCount, "live-B/entry")
 	requireNoError(b, s.Close())
 }
 

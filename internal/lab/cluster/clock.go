@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/lab/procstat"
+	"marrowbasin.example/quorumcast/internal/lab/realtime"
 )
 
 // clock reads scenario time. It is the machine's monotonic clock, which all processes share and which a step
@@ -33,15 +34,5 @@ func (c clock) now() time.Duration { return time.Since(c.origin) }
 
 // sleepUntil returns false if ctx ends first.
 func (c clock) sleepUntil(ctx context.Context, at time.Duration) bool {
-	return sleepFor(ctx, at-c.now())
-}
-
-// sleepFor returns false if ctx ends first.
-func sleepFor(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
+	return realtime.SleepFor(ctx, at-c.now())
 }

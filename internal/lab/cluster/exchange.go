@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/lab/realtime"
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
 )
 
@@ -100,7 +101,7 @@ func retryUntilSuccess(ctx context.Context, attempt func() error) error {
 		if err == nil || errors.Is(err, errRequestRefused) {
 			return err
 		}
-		if !sleepFor(ctx, retryInterval) {
+		if !realtime.SleepFor(ctx, retryInterval) {
 			return err
 		}
 	}
@@ -126,7 +127,7 @@ func (e *exchange) measureClockOffset(ctx context.Context, clockOrigin time.Time
 	defer e.client.CloseIdleConnections()
 	maxError = scenario.Forever
 	for range clockProbeCount {
-		sleepFor(ctx, time.Duration(2*rand.Float64()*float64(spreadDuration)/clockProbeCount))
+		realtime.SleepFor(ctx, time.Duration(2*rand.Float64()*float64(spreadDuration)/clockProbeCount))
 		err = retryUntilSuccess(ctx, func() error {
 			before := time.Since(clockOrigin)
 			answer, err := e.call(ctx, 0, http.MethodGet, "clock", nil)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/lab/realtime"
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
 )
 
@@ -155,7 +156,7 @@ func (r *runner) distributeSeal(added seal) {
 		if !isSent[shareIndex] {
 			isSent[shareIndex] = true
 			r.sendNotice(shareIndex, notice{Seal: &added})
-			sleepFor(r.ctx, sealInterval)
+			realtime.SleepFor(r.ctx, sealInterval)
 		}
 	}
 }

@@ -16,6 +16,7 @@ import (
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/lab/hostile"
+	"marrowbasin.example/quorumcast/internal/lab/realtime"
 	"marrowbasin.example/quorumcast/internal/localcluster"
 	"marrowbasin.example/quorumcast/internal/testnetwork"
 	"marrowbasin.example/quorumcast/record"
@@ -223,8 +224,8 @@ func computeCPUPercent(from, to sample) float64 {
 func (m *measurement) measureUsage(ctx context.Context, before sample) (err error) {
 	var samples [3]sample
 	for index, delay := range [...]time.Duration{settlingTime, m.Duration / 2, m.Duration / 2} {
-		if err := sleepFor(ctx, delay); err != nil {
-			return err
+		if !realtime.SleepFor(ctx, delay) {
+			return context.Cause(ctx)
 		}
 		if samples[index], err = m.takeSample(ctx); err != nil {
 			return err
@@ -254,8 +255,8 @@ func (m *measurement) measureLatencies(ctx context.Context, end time.Time) error
 			return fmt.Errorf("real order %d: %w", len(m.orders), err)
 		}
 		latencies = append(latencies, time.Since(start).Seconds()*1000)
-		if err := sleepFor(ctx, publishInterval-time.Since(start)); err != nil {
-			return err
+		if !realtime.SleepFor(ctx, publishInterval-time.Since(start)) {
+			return context.Cause(ctx)
 		}
 	}
 	slices.Sort(latencies)
@@ -277,15 +278,6 @@ func (m *measurement) deliverOrder(ctx context.Context, order testnetwork.Order)
 		return errors.Join(err, context.Cause(ctx))
 	}
 	return context.Cause(ctx)
-}
-
-func sleepFor(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
 }
 
 // MeasureVerificationCost returns the time to decode and verify one forged envelope, which fails at its first signature.

@@ -15,6 +15,7 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/chainsync"
 	"marrowbasin.example/quorumcast/internal/lab/hostile"
+	"marrowbasin.example/quorumcast/internal/lab/realtime"
 	"marrowbasin.example/quorumcast/internal/link"
 	"marrowbasin.example/quorumcast/internal/overlay"
 	"marrowbasin.example/quorumcast/internal/session"
@@ -69,8 +70,8 @@ func (g *generator) connect(ctx context.Context, victim netip.AddrPort) error {
 				}
 			})
 		}
-		if err := sleepFor(ctx, dialInterval/10); err != nil {
-			return fmt.Errorf("%d of %d identities have links: %w", linkCount, len(g.senders), err)
+		if !realtime.SleepFor(ctx, dialInterval/10) {
+			return fmt.Errorf("%d of %d identities have links: %w", linkCount, len(g.senders), context.Cause(ctx))
 		}
 	}
 	return nil

@@ -21,6 +21,7 @@ import (
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/datadir"
 	"marrowbasin.example/quorumcast/internal/lab/procstat"
+	"marrowbasin.example/quorumcast/internal/lab/realtime"
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
 	"marrowbasin.example/quorumcast/internal/lab/workload"
 	"marrowbasin.example/quorumcast/internal/localcluster"
@@ -89,7 +90,7 @@ func Run(ctx context.Context, plan *scenario.Plan, options Options) error {
 			}
 		}))
 	})
-	o.sleepFor(runCtx, plan.End-o.now())
+	realtime.SleepFor(runCtx, plan.End-o.now())
 	err := context.Cause(runCtx)
 	fail(nil)
 	tasks.Wait()
@@ -103,16 +104,6 @@ func Run(ctx context.Context, plan *scenario.Plan, options Options) error {
 }
 
 func (o *observer) now() time.Duration { return procstat.ReadMonotonicClock() - o.timeZero }
-
-// sleepFor returns false if ctx ends first.
-func (o *observer) sleepFor(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
 
 func (o *observer) recordEvent(observed Event) {
 	o.mutex.Lock()
@@ -186,7 +177,7 @@ func (o *observer) listOpenPublishes() []scenario.Action {
 // publishOrder offers an order from its time until the peer confirms or refuses it.
 func (o *observer) publishOrder(ctx context.Context, action scenario.Action) {
 	order := o.workload.Orders[action.Index]
-	for delay := action.At - o.now(); o.sleepFor(ctx, delay); delay = retryInterval {
+	for delay := action.At - o.now(); realtime.SleepFor(ctx, delay); delay = retryInterval {
 		switch _, err := o.peer.Client.Publish(ctx, order.File.Armor()); {
 		case err == nil:
 			o.recordEvent(Event{Kind: KindConfirmed, ID: order.ID.String()})

@@ -223,7 +223,7 @@ func TestSilentLinksAreReplacedOnlyWhileFewLinksOffer(t *testing.T) {
 }
 
 // Neighbors that answer probes and announce orders can hide that all links which served orders have died.
-// A false announcement alone must replace nothing.
+// While those links answer, a false announcement must replace nothing.
 func TestWithheldOrderReplacesSilentLinksOnlyIfUsefulOnesAreDead(t *testing.T) {
 	t.Parallel()
 	for _, isDead := range []bool{false, true} {
@@ -344,4 +344,57 @@ func TestFullRelayProbesOnlyLinksWithoutKeepAlives(t *testing.T) {
 	if f.runUntil(f.now + time.Minute); relay.NeighborCount() != len(applicants)-1 {
 		t.Errorf("neighbor count %d, expected %d", relay.NeighborCount(), len(applicants)-1)
 	}
+}
+
+// With five hubs, one slow leaf in 150 had fewer than two honest ones, and no time to find more.
+func TestSlowLeafGetsNineHubsThatAreFullForOthers(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, newScenario(40, newGroup("hub", 12, 1, wiredLink), newGroup("router", 6, 0, cellularLink),
+		newGroup("slow", 1, 0, scenario.NewLink(20, 25, 800), "nat", "metered")))
+	f.runUntil(0)
+	slow := f.listGroup("slow")[0]
+	for _, hub := range f.listGroup("hub") {
+		hub.admission.counts[classLeaf] += hub.admission.limit
+	}
+	slow.savedState = nil
+	for _, state := range slices.Clone(slow.chosen) {
+		slow.closeLink(f.getTime(), state, link.ReasonShutdown)
+	}
+	slow.runFor(10 * time.Second)
+	slow.start()
+	slow.runFor(2 * time.Minute)
+	if count := countNeighbors(slow, func(other *node) bool { return IsHub(other.config.Link) }); count < 9 || slow.NeighborCount() != 10 {
+		t.Errorf("hub neighbor count %d of %d, expected at least 9 of 10", count, slow.NeighborCount())
+	}
+	hub := f.nodes[1]
+	if hasSlot, victim := hub.findSlot(f.getTime(), applicant{serial: 1000, class: classSlowLeaf}); !hasSlot || victim != nil {
+		t.Errorf("slow leaf: hasSlot %v, victim %v, expected a slot without an eviction", hasSlot, victim)
+	}
+	if hasSlot, _ := hub.findSlot(f.getTime(), applicant{serial: 1000, class: classLeaf}); hasSlot {
+		t.Error("a leaf that is not slow is admitted above the limit")
+	}
+}
+
+func TestPingCarriesEveryApplicantClass(t *testing.T) {
+	for class := range applicantClassCount {
+		expected := ping{7, applicant{serial: 9, class: class, isUrgent: true, slotIndex: maxSlotIndex}}
+		if actual := readPing(wire.NewReader(expected.appendTo(nil))); actual != expected {
+			t.Errorf("decoded ping %+v, expected %+v", actual, expected)
+		}
+	}
+}
+
+// A peer restarted with an old address book, and a partition then left it only relays that had joined later.
+func TestRestartedPeerLearnsRelaysThatItsBookLacks(t *testing.T) {
+	t.Parallel()
+	s := newScenario(40, newGroup("leaf", 1, 0, lteMLink, "symmetric"), newGroup("early", 12, 1, cellularLink), newGroup("late", 2, 0, cellularLink))
+	addPartition(s, 100, 1000, []string{"leaf", "late"}, []string{"early"})
+	f := newFleet(t, s)
+	f.runUntil(time.Minute)
+	leaf, late := f.nodes[0], f.listGroup("late")
+	leaf.book.candidates = slices.DeleteFunc(leaf.book.candidates, func(c *candidate) bool { return c.serial >= late[0].device.Certificate.Serial })
+	leaf.savedState = leaf.encodeState()
+	leaf.start()
+	f.runUntil(130 * time.Second)
+	f.requireConnected(append([]*node{leaf}, late...))
 }

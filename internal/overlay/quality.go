@@ -47,7 +47,7 @@ type quality struct {
 	budget     wire.Budget // replacements
 	// probedAt is when the useful links were probed because an order was not served, and verdictAt when that test ends.
 	probedAt, verdictAt time.Duration
-	testBudget          wire.Budget   // tests of the useful links, which a false announcement can start
+	testBudget          wire.Budget   // tests that an announcement starts, since it may be false
 	hasWithheldOrder    bool          // since the last verdict
 	starvingUntil       time.Duration // 0 unless the peer is starving
 	starvationBudget    wire.Budget   // replacements, apart from budget so that ordinary ones leave them
@@ -89,14 +89,16 @@ func (o *Overlay) HandleOrderWithheld(now time.Duration, l *link.Link) {
 			state.distrustedUntil = now + distrustDuration
 		}
 	}
-	o.quality.hasWithheldOrder = true
-	o.testUsefulLinks(now)
+	q := &o.quality
+	if q.hasWithheldOrder = true; q.verdictAt == wire.Never && q.testBudget.Take(now, 1) {
+		o.testUsefulLinks(now)
+	}
 }
 
 // testUsefulLinks probes the links that have lately offered orders, and the silent chosen ones. checkStarvation evaluates the answers.
 func (o *Overlay) testUsefulLinks(now time.Duration) {
 	q := &o.quality
-	if q.verdictAt != wire.Never || !q.testBudget.Take(now, 1) {
+	if q.verdictAt != wire.Never {
 		return
 	}
 	q.probedAt, q.verdictAt = now, now+time.Second+2*o.roundTrip

@@ -112,7 +112,7 @@ func (o *Overlay) sendPings(a *attempt) {
 }
 
 // describeSelf returns what this peer claims when it applies to c: its first unused slot of c's stratum,
-// which is urgent if it is one of the first two and other candidates have failed.
+// which is urgent if it is one of the first two and other candidates have failed, or the peer is starving.
 func (o *Overlay) describeSelf(c *candidate, linkRole role) applicant {
 	who := applicant{serial: o.config.Certificate.Serial, class: getApplicantClass(o.config.Link), isUrgent: true}
 	if linkRole != roleChosen {
@@ -120,7 +120,7 @@ func (o *Overlay) describeSelf(c *candidate, linkRole role) applicant {
 	}
 	var usedSlots uint8
 	for _, state := range o.chosen {
-		if state.candidate.stratum == c.stratum && !o.health.isSuspect(state.link) {
+		if state.candidate.stratum == c.stratum && o.occupiesSlot(state) {
 			usedSlots |= 1 << getSlotIndex(state.link.Purpose())
 		}
 	}
@@ -134,7 +134,7 @@ func (o *Overlay) describeSelf(c *candidate, linkRole role) applicant {
 		failedCount += int(encodeBool(other.stratum == c.stratum && other.failureCount > 0))
 	}
 	who.slotIndex = uint8(min(bits.TrailingZeros8(^usedSlots), maxSlotIndex))
-	who.isUrgent = c.stratum == stratumLeaf && o.isUrgent() || who.slotIndex < 2 && (failedCount >= 2 || c.failureCount > 0)
+	who.isUrgent = c.stratum == stratumLeaf && o.isUrgent() || who.slotIndex < 2 && (failedCount >= 2 || c.failureCount > 0 || o.quality.isStarving())
 	return who
 }
 

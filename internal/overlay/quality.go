@@ -26,7 +26,7 @@ const (
 	// It searches as an urgent peer does, for starvationDuration after the last such order.
 	minLiveUsefulCount = 2
 	starvationDuration = 20 * time.Second
-	// For distrustDuration after a link has withheld an order, its offers do not count: a staller's late envelopes are offers too.
+	// For distrustDuration after a link has withheld an order, it is no proof against starvation: a staller's late envelopes are offers too.
 	distrustDuration = 20 * time.Second
 	// maxUsefulProbeCount useful links are probed to find out.
 	maxUsefulProbeCount = 8
@@ -57,6 +57,8 @@ func newReplacementBudget(p pace) wire.Budget {
 	return wire.NewBudget(1/p.visit.Seconds(), 16)
 }
 
+func (q *quality) isStarving() bool { return q.starvingUntil != 0 }
+
 func (q *quality) isUseful(state *linkState) bool {
 	return state.offeredAtOrder > 0 && q.orderCount-state.offeredAtOrder < usefulOrderCount
 }
@@ -67,7 +69,7 @@ func (o *Overlay) HandleOrderOffered(now time.Duration, l *link.Link, first bool
 	if first {
 		o.countOrder(now)
 	}
-	if state := o.links.Get(l); state != nil && now >= state.distrustedUntil {
+	if state := o.links.Get(l); state != nil {
 		state.offeredAtOrder = max(o.quality.orderCount, 1)
 	}
 }
@@ -118,7 +120,7 @@ func (o *Overlay) testUsefulLinks(now time.Duration) {
 // which answer probes and so hide the loss from the health check.
 func (o *Overlay) checkStarvation(now time.Duration) {
 	q, liveCount := &o.quality, 0
-	if q.starvingUntil != 0 && o.isDue(now, q.starvingUntil) {
+	if q.isStarving() && o.isDue(now, q.starvingUntil) {
 		q.starvingUntil = 0
 	}
 	if !o.isDue(now, q.verdictAt) {
@@ -128,7 +130,7 @@ func (o *Overlay) checkStarvation(now time.Duration) {
 	hasEvidence := q.orderCount > 0 || q.hasWithheldOrder
 	q.verdictAt, q.hasWithheldOrder = wire.Never, false
 	for l, state := range o.links.All() {
-		liveCount += int(encodeBool(q.isUseful(state) && l.LastHeard() >= q.probedAt))
+		liveCount += int(encodeBool(q.isUseful(state) && l.LastHeard() >= q.probedAt && now >= state.distrustedUntil))
 	}
 	if liveCount >= minLiveUsefulCount || !hasEvidence {
 		q.starvingUntil = 0
@@ -138,10 +140,12 @@ func (o *Overlay) checkStarvation(now time.Duration) {
 	if !slices.ContainsFunc(o.chosen, func(state *linkState) bool { return state.link.LastHeard() >= q.probedAt }) {
 		return
 	}
-	if q.starvingUntil == 0 {
+	if !q.isStarving() {
 		o.restartSearch(now)
 	}
 	q.starvingUntil = now + starvationDuration
+	// Links that have not answered give up their slots too, without waiting for their timeouts.
+	o.health.suspectBefore = max(o.health.suspectBefore, q.probedAt)
 	for _, state := range o.chosen {
 		if !state.isRetiring && !q.isUseful(state) && o.hasHadTimeToOffer(now, state) && q.starvationBudget.Take(now, 1) {
 			state.isRetiring = true

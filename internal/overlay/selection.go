@@ -42,15 +42,20 @@ func (o *Overlay) isUrgent() bool {
 	for _, state := range o.chosen {
 		liveCount += int(encodeBool(!o.health.isSuspect(state.link)))
 	}
-	return liveCount < minLinkCount || o.quality.starvingUntil != 0
+	return liveCount < minLinkCount || o.quality.isStarving()
 }
 
 func (o *Overlay) getQuotas() stratumCounts { return getLinkQuotas(o.config.Link, o.canPunch()) }
 
-// countChosen returns the chosen links of each stratum that are neither suspect nor about to be replaced.
+// occupiesSlot reports whether a chosen link is neither suspect nor about to be replaced.
+func (o *Overlay) occupiesSlot(state *linkState) bool {
+	return !state.isRetiring && !o.health.isSuspect(state.link)
+}
+
+// countChosen returns the chosen links of each stratum that occupy a slot.
 func (o *Overlay) countChosen() (counts stratumCounts) {
 	for _, state := range o.chosen {
-		if !state.isRetiring && !o.health.isSuspect(state.link) {
+		if o.occupiesSlot(state) {
 			counts[state.candidate.stratum]++
 		}
 	}

@@ -233,6 +233,7 @@ func (o *Overlay) handleChosenLoss(now time.Duration, state *linkState, reason l
 	}
 	if state.isRetiring {
 		o.book.removeCandidate(c)
+		o.markLinkReplaced(now)
 	}
 }
 

@@ -14,6 +14,8 @@ const (
 	saveDelay = 2 * time.Second
 	// saveInterval is the least time between writes after the first few, to spare flash memory.
 	saveInterval = 10 * time.Minute
+	// replacementSaveDelay follows the replacement of a link, so that a power cut does not bring back a silent one.
+	replacementSaveDelay = 5 * time.Second
 	// maxSaveBytesPerSecond makes that time longer for a large registry: about an hour for 60,000 peers.
 	maxSaveBytesPerSecond = 300
 
@@ -32,6 +34,14 @@ func newSaver() saver { return saver{saveAt: wire.Never, delay: saveDelay} }
 func (o *Overlay) markStateChanged(now time.Duration) {
 	o.saver.saveAt = min(o.saver.saveAt, now+o.saver.delay)
 	o.wakeAt(o.saver.saveAt)
+}
+
+// markLinkReplaced saves early. The budgets for replacements bound these writes. A registry is too large for them.
+func (o *Overlay) markLinkReplaced(now time.Duration) {
+	if o.discovery.registry == nil {
+		o.saver.saveAt = min(o.saver.saveAt, now+replacementSaveDelay)
+	}
+	o.markStateChanged(now)
 }
 
 func (o *Overlay) saveState(now time.Duration) {

@@ -100,9 +100,9 @@ func getLinkQuotas(class record.LinkClass, canPunch bool) stratumCounts {
 	case isSlowLeaf(class):
 		return stratumCounts{slowLeafHubCount, 2, 0}
 	case !canPunch:
-		return stratumCounts{5, 6, 0}
+		return stratumCounts{6, 5, 0}
 	case IsRelay(class):
-		return stratumCounts{4, 3, 2}
+		return stratumCounts{5, 2, 2}
 	}
 	return stratumCounts{5, 3, 2}
 }

@@ -52,6 +52,9 @@ func TestMixedFleetMeetsQuotasAndSettles(t *testing.T) {
 		}
 	}
 	for _, n := range f.listGroup("symmetric") {
+		if count := n.countChosen()[stratumHub]; count < 6 {
+			t.Errorf("leaf %d behind a symmetric NAT: chosen hub count %d, expected at least 6", n.index, count)
+		}
 		if n.canPunch() || len(n.chosen) != 11 || n.NeighborCount() != 11 {
 			t.Errorf("leaf %d behind a symmetric NAT: canPunch %v, chosen %d, neighbor count %d, expected false, 11, 11",
 				n.index, n.canPunch(), len(n.chosen), n.NeighborCount())

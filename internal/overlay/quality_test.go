@@ -123,3 +123,34 @@ func TestRelayReplacesSilentLinksBeforeAnOutage(t *testing.T) {
 		})
 	}
 }
+
+// Silent and dead links kept their slot indexes, so full honest relays refused a starving peer. Attackers never refuse.
+func TestStarvingPeerAppliesUrgentlyForItsFirstSlots(t *testing.T) {
+	t.Parallel()
+	receiver, chosen := startReceiver(t, 0, newGroup("leaf", 1, 0, lteMLink, "symmetric"))
+	honest := chosen[:minLeafUsefulLinkCount]
+	receiver.offerOrder(honest)
+	receiver.stopNeighbors(honest)
+	receiver.runFor(time.Second)
+	receiver.HandleOrderWithheld(receiver.fleet.getTime(), chosen[len(chosen)-1])
+	receiver.runFor(receiver.quality.verdictAt - receiver.fleet.getTime())
+	isFirstUrgent := func(a *attempt) bool { return a.applicant.slotIndex == 0 && a.applicant.isUrgent }
+	if len(receiver.attempts) < len(chosen) || !slices.ContainsFunc(receiver.attempts, isFirstUrgent) {
+		t.Errorf("attempt count %d, expected at least %d, with an urgent one for slot 0", len(receiver.attempts), len(chosen))
+	}
+}
+
+// A relay lost power before its next save, and returned to the droppers that it had replaced.
+func TestReplacedLinkIsSavedWithinSeconds(t *testing.T) {
+	t.Parallel()
+	receiver, chosen := startReceiver(t, 0, newGroup("relay", 1, 0, cellularLink, "symmetric"))
+	receiver.saver = saver{saveAt: wire.Never, delay: saveInterval}
+	silent := chosen[0]
+	receiver.links.Get(silent).isRetiring = true
+	receiver.wakeAt(receiver.fleet.getTime())
+	receiver.runFor(3 * replacementSaveDelay)
+	receiver.start()
+	if c := receiver.book.findCandidate(silent.Certificate().Serial); c != nil && c.isFormer {
+		t.Errorf("the saved state names the replaced link to serial %d as a neighbor", c.serial)
+	}
+}

@@ -194,7 +194,9 @@ func FuzzInput(f *testing.F) {
 
 func TestRegistrySurvivesRestart(t *testing.T) {
 	t.Parallel()
-	f := newFleet(t, newMixedScenario())
+	s := newMixedScenario()
+	s.Groups[0].SeedCount = 1 // so that every relay registers at the same peer
+	f := newFleet(t, s)
 	f.runUntil(5 * time.Minute)
 	seed := f.nodes[0]
 	if seed.saver.saveAt != wire.Never {
@@ -202,7 +204,7 @@ func TestRegistrySurvivesRestart(t *testing.T) {
 	}
 	expected := seed.getRegistry().buildAnswer(f.getTime(), 0, sampleSizes).population
 	seed.start()
-	if actual := seed.getRegistry().buildAnswer(f.getTime(), 0, sampleSizes).population; actual != expected || expected < 30 {
-		t.Errorf("population %d after the restart, %d before, expected equal and at least 30 of the 36 relays", actual, expected)
+	if actual := seed.getRegistry().buildAnswer(f.getTime(), 0, sampleSizes).population; actual != expected || expected < 34 {
+		t.Errorf("population %d after the restart, %d before, expected equal and at least 34 of the 36 relays", actual, expected)
 	}
 }

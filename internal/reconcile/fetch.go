@@ -278,9 +278,6 @@ func (pass *round) chooseSource(order *missingOrder, size int) *source {
 		if isUrgent && s.responseBytes+size > expressBurstBytes {
 			estimate += bulkRoundTripCount * s.link.RoundTrip()
 		}
-		if classifySize(order.PayloadSize) != sizeSmall && pass.isLatencyBound(s.partner) {
-			estimate += s.link.RoundTrip() * time.Duration(s.outstandingBytes) / expressBurstBytes
-		}
 		if s.partner == order.lastFailed {
 			estimate += failurePenalty
 		}

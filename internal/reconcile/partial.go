@@ -47,9 +47,6 @@ func (r *Reconciler) hasEnvelope(order *missingOrder) bool {
 }
 
 func (r *Reconciler) needsPieces(order *missingOrder, p *partner) bool {
-	if order.PayloadSize > 2*expressBurstBytes && r.isLatencyBound(p) {
-		return true
-	}
 	return order.PayloadSize > 2*record.ShardSize &&
 		link.ComputeTransmitTime(order.PayloadSize, min(r.config.Link.DownlinkKbit, p.getClass().UplinkKbit)) > maxWholeTransferTime
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/link"
-	"marrowbasin.example/quorumcast/record"
 )
 
 // Requesting the newest orders first does not make them arrive first. Only expressBurstBytes of a partner's responses
@@ -25,9 +24,6 @@ const (
 	// overdueBurst transfers may become overdue at once, and then overdueRate each second.
 	overdueBurst = maxOverdueTransfers * maxUrgentOrders
 	overdueRate  = 0.25
-
-	// minLatencyBoundRoundTrip is above the round trip of a satellite link without queues.
-	minLatencyBoundRoundTrip = 800 * time.Millisecond
 )
 
 // isUrgent reports whether order is among the newest missing small orders. A slow downlink has none:
@@ -54,11 +50,4 @@ func (r *Reconciler) markOverdue(now time.Duration, p *partner, t *transfer) {
 
 func (p *partner) hasOverdueTransfer(order *missingOrder) bool {
 	return order.overdueCount > 0 && slices.ContainsFunc(p.transfers, func(t transfer) bool { return t.order == order })
-}
-
-// isLatencyBound reports whether the round trip to p is so long that its congestion window, and not a link rate,
-// probably limits a transfer. The windows of several partners add up, so bodies are then divided among them.
-func (r *Reconciler) isLatencyBound(p *partner) bool {
-	transmitTime := link.ComputeTransmitTime(record.MaxPayloadSize, min(r.config.Link.DownlinkKbit, p.getClass().UplinkKbit))
-	return p.link.RoundTrip() > max(minLatencyBoundRoundTrip, 2*transmitTime)
 }

@@ -20,8 +20,8 @@ The last peer is the worst over all groups, simulated / real, for the same commi
 **The run on 1,000 machines failed.** All nine misses were live small orders at returning peers of one machine, at most 5 s late. Without that machine's
 record, the other 999 have no miss, and their last peer is at 24.1 s. It was the most saturated of all: no idle time for 43 s, against 23 s for the next
 and none for the median, while the hypervisor took about 27% of its core. Two of its late peers were due to start at 120 s and logged their start at 130 s.
-They then got the orders of 121 to 124 s only at 156 s, near the end of their catch-up, although catch-up asks for the newest small orders first. Why is not known;
-it is the one sign here of a fault in the product, and the run on one machine failed in the same group.
+They then got the orders of 121 to 124 s only at 156 s, near the end of their catch-up, although catch-up asks for the newest small orders first. That was
+[a fault in the product](saturated-rejoin.md), and the run on one machine failed in the same group.
 The tunnels of six machines also reported missing links at times, and one share could not reach the clock of share 0.
 
 CPU time was within 12% of the simulator's, except for `lte_m`, and bytes sent within 36%. Median latencies of live orders were 1.1 to 4.4 times the simulator's and

@@ -21,6 +21,17 @@ order, within a budget, which cost LTE-M peers about 1.3 MB a month in `idle`. A
 Skipping a keep-alive after any other packet would save bytes. We did not, because a burst of orders would then align the
 phases of all links, and a metered peer relies on spread phases to notice a new address.
 
+## Probes of full relays
+
+In `idle`, relays behind NAT used 112 to 121 MB a month over five seeds. A trace of 20 of them showed 9 MB of pings from public relays, and as much again in answers.
+A full relay probes silent inbound links whenever somebody applies, and keep-alives, being unauthenticated, did not count, so every idle link looked silent.
+They count now. A dead peer sends none, and is still probed 30 s after its last sign of life.
+
+On the worst seed, that alone gave 110 MB instead of 121, and 87 instead of 105 at a symmetric tablet. A quarter of the saving is lost, because the relays' pings had
+postponed the peer's own probes. With the [new quotas](overlay-honest-links.md), five seeds give 105 to 108 MB.
+
+Keep-alives could postpone those own probes too, which cost about 20 MB. We did not try it: one surviving link behind NAT would then hide the loss of all hubs.
+
 ## Finding a live relay
 
 On `partition-churn` at scale 0.15, seed 5, one peer missed by 0.5 s. After a long fade it had no link and no budget left, and

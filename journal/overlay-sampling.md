@@ -47,11 +47,15 @@ attackers who apply everywhere outnumber a hub's 320 honest applicants. A public
 With 14 public relays in each answer, a peer that had joined through one bootstrap peer knew no relay on its side of a
 three-way partition, and waited 93 s for the heal. Answers now hold 24, the book 56, and a peer asks again below 32.
 
+A restart ended those queries. On fault seed 544, a peer restarted with an old disk whose book lacked two relays, and 21 s later a partition left it only those.
+A peer whose restored book has fewer than 32 public relays now resumes the queries. That change alone, applied to c7a713d, makes the seed pass.
+A partition within about 4 s of the restart, or with no bootstrap peer running, can still do the same.
+
 ## Number of links
 
 A keep-alive costs 1.15 B/s, and twice that between two NATs. Leaves have 10 links, or 11 behind symmetric NAT. In `basin-flood`
 at scale 0.1, with its attackers, every honest peer at time 0 had an honest relay as neighbor, and all but one had at least three.
-Relays behind NAT first had three NAT links and two public ones, and used 119 of their 120 MB a month; they now have two and three.
+Relays behind NAT first had three NAT links and two public ones, and used 119 of their 120 MB a month; they then had two and three. [Later](overlay-honest-links.md), one public link became a hub.
 
 ## Fleets without enough relays
 

@@ -199,4 +199,4 @@ up to date, and their digests had seemed so, because they held more than it did 
 `TestOrderThatOnlyAReturningLeafHoldsReachesTheRelays` failed before that change. With it, at fd00f0f, seeds 101 to 200 all passed.
 
 In the simulator, fault seed 544 failed at c7a713d, the only one of 10,000: a partition cut all links of a peer whose restored address book lacked both relays on its side.
-That is a [known limit](../docs/protocol-overlay.md#limits). All 10,000 passed at 4adef3b, but nothing had been changed for this case, so the limit stands.
+All 10,000 passed at 4adef3b, by chance; the [cause](overlay-sampling.md#size-of-the-book) was fixed later.

@@ -113,4 +113,4 @@ Misses at full size, by seed:
 | 4adef3b | 4 | 8 | 14 | 11 | 2 | 0 |
 
 The last commit limits how often a withheld order starts the starvation test. Its slowest LTE-M, 4G and NB-IoT peers (11.6, 4.5 and 42 s) are worse than before
-(2.3, 2.2 and 36 s), so stallers may be using up that budget. That was not traced.
+(2.3, 2.2 and 36 s), but that budget was not the cause; see [peers with few honest links](overlay-honest-links.md).

@@ -47,6 +47,7 @@ type neighbor struct {
 	pushCopies        uint8
 	pushVersion       uint64
 	announcementPhase time.Duration // within getAnnouncementPeriod
+	announcedAt       time.Duration // when the last announcement to it was queued
 	requestCredit     int           // each announcement permits one request
 	// refusalDebtUntil is when its budget of refused envelopes has refilled.
 	refusalDebtUntil time.Duration
@@ -59,6 +60,7 @@ type neighbor struct {
 	reliability    float64 // recent share of granted pieces that it delivered in time
 	// hasAbandonedGrant means that it may shorten a proof by shards that this peer has discarded, which is no misbehavior.
 	hasAbandonedGrant bool
+	service           service
 }
 
 // Broadcaster is one peer's part of the broadcast protocol.
@@ -74,14 +76,14 @@ type Broadcaster struct {
 	fetches      []*transfer // storage for getFetches
 	dropCount    int         // of the ledger, when transfers were last compared with it
 	awaitingSeal []ledger.Write
+	feed         *feed // nil unless the downlink is slow
 
-	orderCount                                 int // since the subscriptions were last reviewed
-	recent                                     recentOrders
-	subscriptionVersion                        uint64
-	pushLinkCount                              int  // neighbors that are subscribed to
-	waitingCount                               int  // overdue orders that requestMissing could not request
-	isBehind                                   bool // so many wait that all pushes are cancelled
-	lastEnvelopeAt, lastPieceAt, bestRoundTrip time.Duration
+	orderCount                 int // since the subscriptions were last reviewed
+	recent                     recentOrders
+	subscriptionVersion        uint64
+	pushLinkCount              int // neighbors that are subscribed to
+	waitingCount               int // overdue orders that requestMissing could not request
+	lastPieceAt, bestRoundTrip time.Duration
 
 	reviewAt, requestAt, grantAt, releaseAt, retrySealAt time.Duration
 }
@@ -98,6 +100,9 @@ func New(config Config) *Broadcaster {
 		config: config, pushBudget: newPushBudget(config.Link),
 		encodeBudget: newEncodeBudget(config.PublicKeyCost),
 		reviewAt:     wire.Never, requestAt: wire.Never, grantAt: wire.Never, releaseAt: wire.Never, retrySealAt: wire.Never,
+	}
+	if isSlow(config.Link) {
+		b.feed = newFeed(config.Link)
 	}
 	config.Ledger.Subscribe(b.handleAccepted)
 	return b
@@ -150,11 +155,7 @@ func (b *Broadcaster) HandleLinkDown(now time.Duration, l *link.Link, _ link.Clo
 func (b *Broadcaster) HandleMessage(now time.Duration, l *link.Link, kind wire.Kind, body []byte) error {
 	reader := wire.NewReader(body)
 	if kind == KindSubscribe { // the remote end may regard the link as a neighbor first
-		n := b.byLink.Add(l)
-		if version, copies := reader.Uvarint(), reader.Byte(); version > n.pushVersion {
-			n.pushVersion, n.pushCopies = version, min(copies, maxCopiesPerLink)
-		}
-		return reader.Finish()
+		return b.handleSubscribe(l, reader)
 	}
 	n := b.byLink.Get(l)
 	if n == nil || n.link == nil {
@@ -170,8 +171,8 @@ func (b *Broadcaster) HandleMessage(now time.Duration, l *link.Link, kind wire.K
 			b.handleAnnouncement(now, n, prefix, kind == KindAnnounce)
 		}
 	case KindRequest:
-		if prefix := reader.Uint64(); reader.Finish() == nil {
-			b.handleRequest(n, prefix)
+		if prefix, copies := reader.Uint64(), int(reader.Byte()); reader.Finish() == nil {
+			b.handleRequest(now, n, prefix, min(copies, maxRepairCopies))
 		}
 	case KindGrant:
 		grant, err := DecodeGrant(body)
@@ -200,7 +201,7 @@ func (b *Broadcaster) HandleTimer(now time.Duration) {
 		b.retryAwaitingSeal(now)
 	}
 	if now >= b.reviewAt {
-		b.reviewSubscriptions()
+		b.reviewSubscriptions(now)
 	}
 	if now >= b.requestAt {
 		b.requestMissing(now)
@@ -208,7 +209,9 @@ func (b *Broadcaster) HandleTimer(now time.Duration) {
 	if now >= b.releaseAt {
 		b.releaseTransfers(now)
 	}
-	if now >= b.grantAt {
+	if now >= b.grantAt && b.feed != nil {
+		b.grantFeeder(now)
+	} else if now >= b.grantAt {
 		b.grantPieces(now)
 	}
 }
@@ -245,6 +248,10 @@ func (b *Broadcaster) updateBestRoundTrip() {
 	for _, n := range b.neighbors {
 		b.bestRoundTrip = min(b.bestRoundTrip, n.link.MinRoundTrip())
 	}
+	// A hostile neighbor can feign a short round trip, after which every feeder would seem late.
+	if b.feed != nil && b.feed.feeder != nil {
+		b.bestRoundTrip = max(b.bestRoundTrip, min(b.feed.feeder.link.MinRoundTrip()/2, maxFeederRoundTrip/2))
+	}
 }
 
 // getRoundTrip returns the round trip to n without queues. A hostile neighbor can inflate its own,
@@ -256,6 +263,17 @@ func (b *Broadcaster) getRoundTrip(n *neighbor) time.Duration {
 // getTimeout returns how long to wait for a reply from n.
 func (b *Broadcaster) getTimeout(n *neighbor) time.Duration {
 	return min(n.link.RetransmitTimeout(), 2*b.getRoundTrip(n)+link.ComputeTransmitTime(8<<10, b.config.Link.DownlinkKbit))
+}
+
+// sendControl sends a short message with its copies. A slow peer sends more, since a retransmission takes it seconds.
+func (b *Broadcaster) sendControl(n *neighbor, message link.Message) {
+	if b.feed != nil {
+		message.Copies, message.RetryCopies = slowControlCopies, link.RetryCopies{slowControlCopies, slowControlCopies, slowControlCopies}
+		if message.Kind == KindGrant { // the next one makes up for it
+			message.Copies--
+		}
+	}
+	n.link.Send(message)
 }
 
 // keepMisbehavior drops an error that does not prove the sender dishonest.

@@ -17,16 +17,17 @@ const (
 	// downlinkQueueTarget is the queue that granted pieces may build on the downlink. It covers late grants,
 	// and is what a small order may have to wait.
 	downlinkQueueTarget = 100 * time.Millisecond
-	// minWindowCount pieces keep a very slow link busy while some of them await retransmission.
+	// minWindowCount pieces keep a link busy while some of them await retransmission.
 	minWindowCount = 6
+	// A margin is the number of standard deviations of loss that the grants of a fetch cover in advance. It saves round trips,
+	// and its surplus is wasted. lossMargin is for the last fetch. The others have none, as it fills their wait for a replacement.
+	lossMargin = 3.0
+	// maxLossRate bounds the loss that grants allow for.
+	maxLossRate = 0.5
 	// minGrantCount keeps grants from costing a large share of what they fetch.
 	minGrantCount = 4
 	// maxGrantCopies limits the extra transmissions of a grant.
 	maxGrantCopies = 2
-	// burstEndDelay without an envelope probably ends a burst.
-	burstEndDelay = 6 * time.Second
-	// maxQueueWait bounds how much longer a grant lasts because its source reports a long round trip.
-	maxQueueWait = 6 * time.Second
 	// stallTimeout without any piece hands a fetch to reconciliation as well.
 	stallTimeout = 8 * time.Second
 
@@ -64,41 +65,42 @@ func (b *Broadcaster) getFetches() []*transfer {
 func (b *Broadcaster) grantPieces(now time.Duration) {
 	fetches, load := b.getFetches(), downlinkLoad{}
 	for _, t := range fetches {
-		awaitedCount := load.awaitedCount
 		for _, s := range t.fetch.sources {
 			if len(s.expiries) > 0 {
 				b.expireGrants(now, t, s)
 			}
 			load.add(s)
 		}
-		b.countRetry(now, t, load.awaitedCount-awaitedCount)
-		if now > t.activeAt+stallTimeout/2 {
-			b.recruitSources(now, t)
-		}
+		b.recruitSources(now, t)
 	}
 	b.grantAt = wire.Never
 	isFull := false
-	if isSlow(b.config.Link) {
-		for _, t := range fetches {
-			isFull = isFull || b.grantFetch(now, t, t.fetch.getUrgentMargin(now), &load)
+	for index, t := range fetches {
+		margin := 0.0
+		if index == len(fetches)-1 {
+			margin = lossMargin
 		}
-	}
-	for _, t := range fetches {
-		isFull = isFull || b.grantFetch(now, t, b.getLossMargin(now, t), &load)
-		// A fetch that waits behind others is not stalled, unless it has no whole source to turn to.
-		progressAt := t.activeAt
+		isFull = isFull || b.grantFetch(now, t, margin, &load)
 		for _, s := range t.fetch.sources {
 			if len(s.expiries) > 0 {
 				b.grantAt = min(b.grantAt, b.expireGrants(now, t, s))
 			}
-			if s.whole && s.getOverdueCount() == 0 {
-				progressAt = max(progressAt, b.lastPieceAt)
-			}
 		}
-		stallAt := progressAt + stallTimeout + 8*(b.getPieceTime(t)+b.bestRoundTrip)
-		if t.fetch.stalled = now >= stallAt; !t.fetch.stalled {
-			b.grantAt = min(b.grantAt, stallAt)
+		b.checkStall(now, t)
+	}
+}
+
+// checkStall updates fetch.stalled. A fetch that waits behind others is not stalled, unless it has no whole source to turn to.
+func (b *Broadcaster) checkStall(now time.Duration, t *transfer) {
+	progressAt := t.activeAt
+	for _, s := range t.fetch.sources {
+		if s.whole && s.getOverdueCount() == 0 {
+			progressAt = max(progressAt, b.lastPieceAt, s.neighbor.service.servedAt)
 		}
+	}
+	stallAt := progressAt + stallTimeout + 8*(b.getPieceTime(t)+b.bestRoundTrip)
+	if t.fetch.stalled = now >= stallAt; !t.fetch.stalled {
+		b.grantAt = min(b.grantAt, stallAt)
 	}
 }
 
@@ -112,19 +114,29 @@ func (b *Broadcaster) expireGrants(now time.Duration, t *transfer, s *source) ti
 	return deadline
 }
 
-func (b *Broadcaster) getLossRate() float64 { return min(b.config.Endpoint.LossRate(), 0.5) }
+func (b *Broadcaster) getLossRate() float64 { return min(b.config.Endpoint.LossRate(), maxLossRate) }
 
 // recruitSources turns to the relays that have not offered a body, once all that have are gone or overdue.
 // They probably hold it by now, and a link that opened after the order passed brings no announcement.
 func (b *Broadcaster) recruitSources(now time.Duration, t *transfer) {
-	if slices.ContainsFunc(t.fetch.sources, func(s *source) bool { return t.canServe(s) && s.getOverdueCount() == 0 }) {
+	isServing := func(s *source) bool {
+		return t.canServe(s) && s.getOverdueCount() == 0 && (b.feed == nil || s.passedCount < maxPassedCount)
+	}
+	if now <= t.activeAt+stallTimeout/2 || slices.ContainsFunc(t.fetch.sources, isServing) {
 		return
 	}
 	for _, n := range b.neighbors {
-		if s := t.fetch.findSource(n); n.isRelay && (s == nil || !s.whole) {
-			b.handleTransferOffer(now, t, offer{n, true})
-			t.fetch.findSource(n).isPresumed = true
+		if n.isRelay {
+			b.presumeSource(now, t, n)
 		}
+	}
+}
+
+// presumeSource treats n as a whole source, whatever it has offered.
+func (b *Broadcaster) presumeSource(now time.Duration, t *transfer, n *neighbor) {
+	if s := t.fetch.findSource(n); s == nil || !s.whole {
+		b.handleTransferOffer(now, t, offer{n, true})
+		t.fetch.findSource(n).isPresumed = true
 	}
 }
 
@@ -153,12 +165,21 @@ func (b *Broadcaster) getIdleTime(t *transfer, s *source) time.Duration {
 // computeWindow returns the number of pieces that keep the downlink busy while a grant travels to best and back.
 func (b *Broadcaster) computeWindow(t *transfer, best *neighbor, lossRate float64) int {
 	windowTime := b.getRoundTrip(best) + downlinkQueueTarget
-	if isSlow(b.config.Link) { // the window alone bounds the queue, in which small orders wait too
-		windowTime = windowTime * 13 / 10
-	} else if isByteLimited(b.config.Link) { // jitter is large on such links, and grantPaced keeps their queue short
+	if isByteLimited(b.config.Link) { // jitter is large on such links, and grantPaced keeps their queue short
 		windowTime *= 3
 	}
-	return max(int(float64(windowTime)/float64(b.getPieceTime(t))/(1-lossRate)), minWindowCount)
+	return max(b.countPiecesIn(t, windowTime, lossRate), minWindowCount)
+}
+
+// countPiecesIn returns the number of pieces to send for those that arrive to fill the downlink for duration.
+func (b *Broadcaster) countPiecesIn(t *transfer, duration time.Duration, lossRate float64) int {
+	return int(float64(duration) / float64(b.getPieceTime(t)) / (1 - lossRate))
+}
+
+// computeTargetCount returns the number of pieces to await for missingCount to arrive, with the given margin.
+func computeTargetCount(missingCount int, lossRate, margin float64) int {
+	count := float64(missingCount)
+	return max(missingCount, int(math.Round((count+margin*math.Sqrt(count*lossRate+0.2))/(1-lossRate))))
 }
 
 // grantFetch tops up the grants of one fetch, and adds them to total. It reports whether the fetch
@@ -193,9 +214,7 @@ func (b *Broadcaster) grantFetch(now time.Duration, t *transfer, margin float64,
 			count = b.grantWholeSources(now, t, count, total.awaitedCount, windowCount/2)
 		}
 		total.awaitedCount, neededCount = total.awaitedCount+count, neededCount-count
-		if isWaiting = neededCount > 0; !isWaiting && t.fetch.coveredAt == 0 {
-			t.fetch.coveredAt = now
-		}
+		isWaiting = neededCount > 0
 	}
 	if neededCount > 0 {
 		limit := min(standingFactor*neededCount, windowCount)
@@ -208,19 +227,10 @@ func (b *Broadcaster) grantFetch(now time.Duration, t *transfer, margin float64,
 // canServe reports whether s has the whole body, and may be granted more of it.
 func (t *transfer) canServe(s *source) bool { return s.whole && s.grantedCount < getPieceLimit(t.body) }
 
-// getQueueAllowance returns the queue that pieces may build on a slow downlink, which an exact pace leaves idle after
-// every delay. A single-copy downlink can afford one only between bursts.
-func (b *Broadcaster) getQueueAllowance(now time.Duration) time.Duration {
-	if !isSlow(b.config.Link) || isSingleCopy(b.config.Link) && now-b.lastEnvelopeAt < burstEndDelay {
-		return 0
-	}
-	return 2 * b.bestRoundTrip
-}
-
-// grantPaced is grantWholeSources for a slow downlink, on which a whole window would be a queue of seconds.
+// grantPaced is grantWholeSources for a byte-limited downlink, on which a whole window would be a queue of seconds.
 // It grants only at the rate that other traffic leaves free.
 func (b *Broadcaster) grantPaced(now time.Duration, t *transfer, count, queuedCount int, lossRate float64) int {
-	if wait := b.config.Endpoint.DownlinkBacklog(link.PriorityBody) - b.getQueueAllowance(now); wait > 0 {
+	if wait := b.config.Endpoint.DownlinkBacklog(link.PriorityBody); wait > 0 {
 		b.lastPieceAt, b.grantAt = now, min(b.grantAt, now+wait) // the fetch is yielding, not stalled
 		return 0
 	}
@@ -248,9 +258,6 @@ func (b *Broadcaster) grantWholeSources(now time.Duration, t *transfer, count, q
 			continue
 		}
 		share := max(minGrantCount, int(math.Ceil(float64(count)*s.weight/totalWeight)))
-		if isSlow(b.config.Link) && count-grantedCount-share < minGrantCount-1 { // a remainder would only add a source that can fail
-			share = count
-		}
 		share = min(share, count-grantedCount, getPieceLimit(t.body)-s.grantedCount)
 		if room := trialCount - s.getAwaitedCount(); s.settledCount < trialCount && room < share {
 			if share = room; share < minGrantCount/2 {
@@ -288,7 +295,7 @@ func (b *Broadcaster) sendGrant(t *transfer, s *source, pieceCount, shardCount i
 	// A lost grant costs a round trip, which copies avoid wherever they are cheap against it.
 	copies := int(min(b.getRoundTrip(s.neighbor)/20/link.ComputeTransmitTime(2*packetOverhead, b.config.Link.UplinkKbit), maxGrantCopies))
 	s.neighbor.link.Cancel(KindGrant, t.prefix)
-	s.neighbor.link.Send(link.Message{Kind: KindGrant, Body: grant.Encode(), Key: t.prefix, Copies: copies})
+	b.sendControl(s.neighbor, link.Message{Kind: KindGrant, Body: grant.Encode(), Key: t.prefix, Copies: copies})
 }
 
 // awaitGrants sets the expiry of everything granted to a whole source since its last one.
@@ -296,12 +303,13 @@ func (b *Broadcaster) awaitGrants(now time.Duration, t *transfer, s *source, que
 	if s.getOutstandingCount() == 0 {
 		return
 	}
+	if b.feed != nil { // auditSources expires the grant
+		s.expiries = append(s.expiries, expiry{s.grantedCount, now, now + b.getReplyTime(s.neighbor), wire.Never})
+		return
+	}
 	wait := b.getRoundTrip(s.neighbor)*5/4 + 2*b.getPieceTime(t) + 20*time.Millisecond
 	if isByteLimited(b.config.Link) { // a grant that is served after all costs it a second copy
 		wait += b.getRoundTrip(s.neighbor) * 3 / 4
-	}
-	if l := s.neighbor.link; isSlow(b.config.Link) { // what exceeds the jitter is a queue
-		wait += min(max(0, l.RoundTrip()-2*l.MinRoundTrip())*3/2, maxQueueWait)
 	}
 	if t.isSentReliably(s.neighbor) {
 		wait += 2 * b.getTimeout(s.neighbor)

@@ -6,6 +6,7 @@ import (
 	"math/bits"
 
 	"marrowbasin.example/quorumcast/internal/wire"
+	"marrowbasin.example/quorumcast/record"
 )
 
 // The message kinds. An order is named by the first 8 bytes of its ID, its prefix. A false prefix costs
@@ -13,6 +14,7 @@ import (
 const (
 	// KindSubscribe carries a version number (varint) and the number of copies of each envelope that the sender
 	// asks for (one byte). With 0 copies, which is the initial state, it gets announcements.
+	// A slow peer adds its estimate of the least round trip (milliseconds, two bytes), which sizes its feeder's window.
 	KindSubscribe = wire.KindBroadcast + iota
 	// KindEnvelope carries the envelope of an order that the sender holds whole.
 	KindEnvelope
@@ -22,7 +24,7 @@ const (
 	KindAnnounce
 	// KindPartialAnnounce carries the prefix of an order whose body the sender is still receiving.
 	KindPartialAnnounce
-	// KindRequest carries the prefix of an announced order, and asks for its envelope.
+	// KindRequest carries the prefix of an announced order, and asks for its envelope with a number of extra copies (one byte).
 	KindRequest
 	// KindGrant carries a Grant.
 	KindGrant
@@ -30,12 +32,15 @@ const (
 	// (one byte each), and the shard with its proof. The proof may omit the upper nodes that it shares with one of Grant.Held.
 	KindPiece
 	// KindPieceCount carries a prefix and the number of pieces of that order that the sender has sent on this link (one byte).
-	// It follows the last piece of a grant to a slow peer, which would otherwise learn of its loss only from a timeout.
+	// It follows the pieces that should complete a body at a slow peer, which would otherwise learn of its loss only from a timeout.
 	KindPieceCount
 )
 
 // pieceHeaderSize is the size of a KindPiece message before the shard.
 const pieceHeaderSize = 8 + 1 + 1
+
+// maxPieceSize is the size of the largest shard with its proof.
+const maxPieceSize = record.ShardSize + 8*record.ProofNodeSize
 
 // ShardSet is a set of shard indexes.
 type ShardSet [4]uint64

@@ -1,6 +1,8 @@
 package broadcast
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -21,17 +23,31 @@ const (
 type missingOrder struct {
 	prefix         uint64
 	announcedAt    time.Duration
+	feederAskedAt  time.Duration // when the present feeder was asked, or 0
 	offers         []offer
 	requestedCount int // so many of offers, from the start, were asked
 	failedCount    int // and so many did not answer in time
 	deadline       time.Duration
 	isReserved     bool // the downlink meter has been charged for its envelope
 	wasDeferred    bool
+	isOvertaken    bool // the feeder has delivered something that it would send later
 	exhausted      bool // every request has timed out
 }
 
 // getPendingOffers returns the offers whose requests have not timed out.
 func (m *missingOrder) getPendingOffers() []offer { return m.offers[m.failedCount:m.requestedCount] }
+
+// isCredible reports whether a reliable neighbor has announced the order and may still serve it.
+func (m *missingOrder) isCredible() bool {
+	return !m.exhausted && slices.ContainsFunc(m.offers, func(o offer) bool { return o.neighbor.isReliable() })
+}
+
+// listMissing returns the missing orders, oldest first.
+func (b *Broadcaster) listMissing() []*missingOrder {
+	return slices.SortedFunc(maps.Values(b.missing), func(x, y *missingOrder) int {
+		return cmp.Or(cmp.Compare(x.announcedAt, y.announcedAt), cmp.Compare(x.prefix, y.prefix))
+	})
+}
 
 func (b *Broadcaster) addMissing(now time.Duration, prefix uint64, o offer) {
 	order := b.missing[prefix]
@@ -55,17 +71,20 @@ func (b *Broadcaster) addMissing(now time.Duration, prefix uint64, o offer) {
 	switch {
 	case order.exhausted:
 		order.exhausted, order.deadline = false, now
-	case order.requestedCount == 0:
+	case order.requestedCount == 0 && b.feed == nil:
 		order.deadline = min(order.deadline, now+b.getPushWait(o.neighbor))
 	}
 	order.offers = append(order.offers, o)
+	if b.feed != nil {
+		b.handleFedAnnouncement(now, o.neighbor, order)
+	}
 	b.scheduleRequests(now, order.deadline)
 }
 
 // withdrawRequests tells the other neighbors that may be retransmitting a late envelope to stop.
 func (b *Broadcaster) withdrawRequests(prefix uint64, source *neighbor) {
 	order := b.missing[prefix]
-	if order == nil || order.requestedCount == 0 || !isByteLimited(b.config.Link) {
+	if order == nil || order.requestedCount == 0 && order.feederAskedAt == 0 || !isByteLimited(b.config.Link) {
 		return
 	}
 	for _, n := range b.neighbors {
@@ -87,6 +106,9 @@ func (b *Broadcaster) takeMissing(now time.Duration, prefix uint64, source *neig
 			o.neighbor.link.Cancel(KindRequest, prefix)
 		}
 	}
+	if order.feederAskedAt > 0 && b.feed.feeder != nil {
+		b.feed.feeder.link.Cancel(KindRequest, prefix)
+	}
 	if findOffer(order.getPendingOffers(), source) >= 0 {
 		source.isAnswering = true
 	}
@@ -96,7 +118,7 @@ func (b *Broadcaster) takeMissing(now time.Duration, prefix uint64, source *neig
 	if delete(b.missing, prefix); len(b.missing) == 0 {
 		b.missing, b.requestAt, b.waitingCount = nil, wire.Never, 0
 	}
-	if b.waitingCount > 0 || b.isBehind {
+	if b.waitingCount > 0 {
 		b.scheduleRequests(now, now)
 	}
 	return order.offers

@@ -24,6 +24,8 @@ const (
 	lateEnvelopeAge = time.Minute
 	// maxDependentCount limits the relays to which a leaf forwards orders.
 	maxDependentCount = 2
+	// maxIdleEnvelopeCount unacknowledged envelopes are no backlog.
+	maxIdleEnvelopeCount = 6
 	// maxRequestCredit limits the requests that a neighbor can save up.
 	maxRequestCredit = 256
 )
@@ -68,7 +70,6 @@ func (b *Broadcaster) handleEnvelope(now time.Duration, n *neighbor, envelope []
 	order, id, err := b.config.Ledger.Verify(envelope)
 	switch {
 	case err == nil && isSingleCopy(b.config.Link):
-		b.lastEnvelopeAt = now
 		b.config.Endpoint.ReserveDownlink(int(float64(len(envelope)+packetOverhead) * envelopeHeadroom))
 	case err == nil, errors.Is(err, ledger.ErrDuplicate):
 	case errors.Is(err, chainsync.ErrSealPending): // honest neighbors send these around every rotation
@@ -78,6 +79,7 @@ func (b *Broadcaster) handleEnvelope(now time.Duration, n *neighbor, envelope []
 		n.chargeRefusal(now, len(envelope))
 		return keepMisbehavior(err)
 	}
+	n.service.offeredAt = now
 	if b.handleKnownOffer(now, id.Prefix(), offer{n, whole}) {
 		if !b.creditOffer(now, n, id.Prefix(), offerPushed) {
 			n.chargeRefusal(now, b.estimateWaste(id, len(envelope)))
@@ -89,6 +91,10 @@ func (b *Broadcaster) handleEnvelope(now time.Duration, n *neighbor, envelope []
 		b.creditOffer(now, n, id.Prefix(), offerPushedFirst)
 	} else if !b.creditOffer(now, n, id.Prefix(), offerPushed) { // an earlier copy could not be stored or fetched
 		n.chargeRefusal(now, len(envelope))
+	}
+	publishedAt := now
+	if b.feed != nil {
+		publishedAt = b.handleFedEnvelope(now, n, order)
 	}
 	b.withdrawRequests(id.Prefix(), n)
 	offers := b.takeMissing(now, id.Prefix(), n)
@@ -105,7 +111,7 @@ func (b *Broadcaster) handleEnvelope(now time.Duration, n *neighbor, envelope []
 	}
 	forwarding := b.isRelay() || !n.isRelay
 	if order.Header().Body != nil {
-		b.startFetch(now, order, offers, forwarding)
+		b.startFetch(now, publishedAt, order, offers, forwarding)
 	} else if err := b.config.Ledger.Accept(now, ledger.Write{Order: order, Origin: ledger.OriginLive}); err != nil {
 		return keepMisbehavior(err)
 	} else {
@@ -115,6 +121,7 @@ func (b *Broadcaster) handleEnvelope(now time.Duration, n *neighbor, envelope []
 }
 
 func (b *Broadcaster) handleAnnouncement(now time.Duration, n *neighbor, prefix uint64, whole bool) {
+	n.service.offeredAt = now
 	if b.handleKnownOffer(now, prefix, offer{n, whole}) {
 		b.creditOffer(now, n, prefix, offerAnnounced)
 	} else {
@@ -203,11 +210,11 @@ func (b *Broadcaster) offerOrderCopies(now time.Duration, order *record.Verified
 			announce(now, n, prefix, encodedPrefix, whole)
 			continue
 		}
-		copies := 0
-		if n.pushCopies > 1 && b.pushBudget.Take(now, cost) {
+		copies := 0 // a body waits for its envelope, so that one is worth two copies in any case
+		if n.pushCopies > 1 && (!n.hasBacklog() || order.Header().Body != nil) && b.pushBudget.Take(now, cost) {
 			copies = 1
 		}
-		sendEnvelope(n, prefix, envelope, whole, copies)
+		b.sendEnvelope(now, n, prefix, order.Header().IssuedAt, envelope, whole, copies)
 	}
 }
 
@@ -218,31 +225,48 @@ func announce(now time.Duration, n *neighbor, prefix uint64, encodedPrefix []byt
 	}
 	n.requestCredit = min(n.requestCredit+1, maxRequestCredit)
 	delay := getAnnouncementPeriod(*n.class)
-	if delay > 0 { // neighbors differ in phase, so one of them is always about to send
+	if now > n.announcedAt+2*delay { // the first order of a burst tells whether the feeder works
+		delay = 0
+	}
+	if n.announcedAt = now; delay > 0 { // neighbors differ in phase, so one of them is always about to send
 		delay -= (now + n.announcementPhase) % delay
 	}
 	n.link.Send(link.Message{Kind: kind, Priority: link.PriorityOrder, Body: encodedPrefix, Key: prefix, Delay: delay})
 }
 
-func sendEnvelope(n *neighbor, prefix uint64, envelope []byte, whole bool, copies int) {
+// hasBacklog reports whether a second copy would delay other data for a slow neighbor.
+func (n *neighbor) hasBacklog() bool {
+	return isSlow(*n.class) && (n.link.QueuedBytes(link.PriorityBody) > 0 || n.link.QueuedBytes(link.PriorityOrder) > maxIdleEnvelopeCount*typicalEnvelopeSize)
+}
+
+func (b *Broadcaster) sendEnvelope(now time.Duration, n *neighbor, prefix uint64, issuedAt int64, envelope []byte, whole bool, copies int) {
 	kind := KindPartialEnvelope
 	if whole {
 		kind = KindEnvelope
 	}
-	n.link.Send(link.Message{Kind: kind, Priority: link.PriorityOrder, Body: envelope, Key: prefix, Copies: copies, IsUrgent: true})
+	message := link.Message{Kind: kind, Priority: link.PriorityOrder, Body: envelope, Key: prefix, Copies: copies, RetryCopies: getRetryCopies(*n.class, copies)}
+	if isSlow(*n.class) { // a requested order must not wait behind newer pushes
+		message.Rank = uint32(issuedAt / time.Second.Milliseconds())
+	}
+	n.link.Send(message)
+	if whole && isSlow(*n.class) {
+		b.sendAdvance(now, n, prefix)
+	}
 }
 
-func (b *Broadcaster) handleRequest(n *neighbor, prefix uint64) {
-	if n.requestCredit == 0 {
+func (b *Broadcaster) handleRequest(now time.Duration, n *neighbor, prefix uint64, copies int) {
+	if n.requestCredit == 0 || isSlow(*n.class) && n.link.IsPending(KindEnvelope, prefix) {
 		return
 	}
-	n.requestCredit--
 	if t := b.findTransfer(prefix); t != nil && b.config.Ledger.Chain().ContainsSigners(t.order) {
-		sendEnvelope(n, prefix, t.order.Encode(), t.fetch == nil, getRepairCopies(*n.class))
+		n.requestCredit--
+		b.sendEnvelope(now, n, prefix, t.order.Header().IssuedAt, t.order.Encode(), t.fetch == nil, copies)
 	} else if id, held := b.config.Ledger.FindByPrefix(prefix); held {
+		n.requestCredit--
 		// A large order without a transfer is not a live one, and this peer would not serve its pieces.
 		if envelope, body, err := b.config.Ledger.Load(id); err == nil && body == nil {
-			sendEnvelope(n, prefix, envelope, true, getRepairCopies(*n.class))
+			entry, _ := b.config.Ledger.Index().Find(id)
+			b.sendEnvelope(now, n, prefix, entry.IssuedAt, envelope, true, copies)
 		}
 	}
 }

@@ -2,33 +2,39 @@ package broadcast
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/link"
 	"marrowbasin.example/quorumcast/internal/wire"
-	"marrowbasin.example/quorumcast/record"
 )
 
 const (
 	// announcementLifetime is how long an order is remembered after all its announcers were asked in vain.
 	announcementLifetime = 20 * time.Second
-	// maxPushWait leaves time for two requests within the 30 s deadline.
-	maxPushWait = 5 * time.Second
 	// minRequestWindow keeps a very slow link busy while some envelopes await retransmission.
 	minRequestWindow = 5
 	maxRequestWindow = 1024
-	// minBehindCount orders that wait for a full window mean that the downlink has fallen behind.
-	minBehindCount = 3
+	// maxRepairCopies limits the extra copies of an envelope that a request can ask for.
+	maxRepairCopies = 2
+	// A slow peer asks for one more copy after each repairCopyInterval since the announcement, or singleRepairCopyInterval if it
+	// has room for only one.
+	repairCopyInterval       = 5500 * time.Millisecond
+	singleRepairCopyInterval = 9 * time.Second
+	// minSlowPendingCount requests may go at once to a neighbor of a slow peer, which seldom has an earlier answer to go by.
+	minSlowPendingCount = 3
 	// requestTimerResolution bounds how often a flood of announcements can make the peer scan them.
 	requestTimerResolution = 10 * time.Millisecond
 )
 
-// getRepairCopies returns the number of extra copies of a requested envelope. A slow peer asks a second neighbor instead.
-func getRepairCopies(class record.LinkClass) int {
-	if isSlow(class) {
-		return 0
+// getRepairCopies returns the number of extra copies of a requested envelope. On a slow downlink, which has
+// time for few attempts, it grows with the time since the announcement.
+func (b *Broadcaster) getRepairCopies(age time.Duration) int {
+	switch {
+	case isSingleCopy(b.config.Link):
+		return min(int(age/singleRepairCopyInterval), maxRepairCopies)
+	case isSlow(b.config.Link):
+		return min(int(age/repairCopyInterval), maxRepairCopies)
 	}
 	return 1
 }
@@ -42,18 +48,15 @@ func (b *Broadcaster) getPushWait(announcer *neighbor) time.Duration {
 		return timeout
 	case b.pushLinkCount == 0 || (b.pushLinkCount == 1 && announcer.subscription.copies > 0):
 		return 0
-	case isSingleCopy(b.config.Link):
-		return min(timeout, maxPushWait)
 	case isByteLimited(b.config.Link):
 		return timeout / 3
 	}
 	return timeout / 4
 }
 
-// getRequestTimeout gives the only neighbor that a single-copy peer asks the time to retransmit once.
 func (b *Broadcaster) getRequestTimeout(n *neighbor) time.Duration {
-	if isSingleCopy(b.config.Link) {
-		return b.getTimeout(n) * 8 / 5
+	if b.feed != nil {
+		return b.getReplyTime(n) + b.getGapLimit(n)*4/5
 	}
 	return b.getTimeout(n)
 }
@@ -73,9 +76,7 @@ func (b *Broadcaster) scheduleRequests(now, deadline time.Duration) {
 // Only requests to neighbors that answered their last one count against the window. Any other neighbor gets few at a time.
 // So false announcements hold the window for one timeout at most, and to regain it their sender must be asked for a real order.
 func (b *Broadcaster) requestMissing(now time.Duration) {
-	orders := slices.SortedFunc(maps.Values(b.missing), func(x, y *missingOrder) int {
-		return cmp.Or(cmp.Compare(x.announcedAt, y.announcedAt), cmp.Compare(x.prefix, y.prefix))
-	})
+	orders := b.listMissing()
 	b.expireRequests(now, orders)
 	windowCount := b.computeRequestWindow()
 	freeCount := windowCount
@@ -96,31 +97,19 @@ func (b *Broadcaster) requestMissing(now time.Duration) {
 			for _, o := range order.offers {
 				b.config.OnWithheld(now, o.neighbor.link)
 			}
+		case b.feed != nil && order.isCredible() && now < b.feed.requestBudget.ReadyAt(now, 0):
+			deadline = min(deadline, b.feed.requestBudget.ReadyAt(now, 0))
 		case freeCount > 0:
 			freeCount -= b.requestFromNextAnnouncers(now, order, windowCount)
 		}
 		if now < order.deadline {
 			deadline = min(deadline, order.deadline)
-		} else {
+		} else if b.feed == nil || order.isCredible() {
 			waitingCount++
 		}
 	}
 	b.requestAt, b.waitingCount = wire.Never, waitingCount
 	b.scheduleRequests(now, deadline)
-	// Pushes of new orders would overtake those that wait, so they stop until the peer has caught up.
-	if b.isBehind && countCredible(orders) < minBehindCount || !b.isBehind && freeCount <= 0 && min(waitingCount, countCredible(orders)) >= minBehindCount {
-		b.isBehind, b.reviewAt = !b.isBehind, now
-	}
-}
-
-// countCredible returns the number of orders that a reliable neighbor has announced and may still serve.
-func countCredible(orders []*missingOrder) (count int) {
-	for _, order := range orders {
-		if !order.exhausted && slices.ContainsFunc(order.offers, func(o offer) bool { return o.neighbor.isReliable() }) {
-			count++
-		}
-	}
-	return count
 }
 
 // expireRequests ends the requests that have timed out, and counts the others of each neighbor.
@@ -144,29 +133,45 @@ func (b *Broadcaster) expireRequests(now time.Duration, orders []*missingOrder) 
 	}
 }
 
+// sendRequest returns the number of copies of the envelope that it asks for. A request is small, so even a byte-limited peer repeats it.
+func (b *Broadcaster) sendRequest(now time.Duration, n *neighbor, order *missingOrder) int {
+	copies := b.getRepairCopies(now - order.announcedAt)
+	b.sendControl(n, link.Message{Kind: KindRequest, Body: append(encodePrefix(order.prefix), byte(copies)), Key: order.prefix, Copies: 1})
+	n.service.askedAt = now
+	return 1 + copies
+}
+
 // requestFromNextAnnouncers returns the number of requests that it sends.
 func (b *Broadcaster) requestFromNextAnnouncers(now time.Duration, order *missingOrder, windowCount int) (sentCount int) {
-	canRequest := func(n *neighbor) bool { return n.isAnswering || n.pendingCount < max(1, windowCount/6) }
-	rank := func(o offer) float64 {
-		if !canRequest(o.neighbor) {
-			return 0
+	pendingLimit, count := max(1, windowCount/6), order.requestedCount+1 // doubles the number asked
+	if b.feed != nil {
+		pendingLimit = max(pendingLimit, minSlowPendingCount)
+		if !isSingleCopy(b.config.Link) {
+			count++
 		}
-		return o.neighbor.getWeight()
+	}
+	canRequest := func(n *neighbor) bool { return n.isAnswering || n.pendingCount < pendingLimit }
+	rank := func(o offer) float64 {
+		switch n := o.neighbor; {
+		case !canRequest(n):
+			return -1
+		case b.isFeeder(n): // it has been asked already
+			return 0
+		case b.feed != nil:
+			return b.rateSource(now, n)
+		default:
+			return n.getWeight()
+		}
 	}
 	remaining := order.offers[order.requestedCount:]
 	slices.SortStableFunc(remaining, func(x, y offer) int { return cmp.Compare(rank(y), rank(x)) })
-	count := order.requestedCount + 1 // doubles the number asked
-	if isSingleCopy(b.config.Link) {
-		count = max(1, order.requestedCount)
-	} else if isSlow(b.config.Link) {
-		count++
-	}
 	for _, o := range remaining[:min(len(remaining), count)] {
 		if !canRequest(o.neighbor) {
 			break
 		}
-		// A request is small, so even a byte-limited peer repeats it.
-		o.neighbor.link.Send(link.Message{Kind: KindRequest, Body: encodePrefix(order.prefix), Key: order.prefix, Copies: 1})
+		if copyCount := b.sendRequest(now, o.neighbor, order); b.feed != nil && o.neighbor.isReliable() {
+			b.feed.requestBudget.Charge(now, float64(copyCount))
+		}
 		o.neighbor.pendingCount++
 		order.deadline = max(order.deadline, now+b.getRequestTimeout(o.neighbor))
 		order.requestedCount++

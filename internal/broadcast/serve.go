@@ -67,6 +67,8 @@ func (b *Broadcaster) handleGrant(now time.Duration, n *neighbor, grant *Grant) 
 			k.shards = grant.Shards
 		}
 		b.serveSink(now, t, k)
+	} else { // an advance has covered the grant
+		t.sendPieceCount(k)
 	}
 }
 
@@ -78,17 +80,25 @@ func (b *Broadcaster) serveSink(now time.Duration, t *transfer, k *sink) {
 	if t.fetch == nil {
 		t.activeAt = now
 	}
-	start := b.config.Random.IntN(len(t.pieces))
+	start := 0 // a slow peer recognizes advance pieces by their order
+	if !isSlow(*k.neighbor.class) {
+		start = b.config.Random.IntN(len(t.pieces))
+	}
 	for offset := 0; offset < len(t.pieces) && k.getRemainingCount() > 0; offset++ {
 		if index := (start + offset) % len(t.pieces); t.pieces[index] != nil && k.shards.contains(index) {
 			t.sendPiece(k, index)
 		}
 	}
-	if n := k.neighbor; isSlow(*n.class) && !t.isSentReliably(n) {
+	t.sendPieceCount(k)
+}
+
+// sendPieceCount lets a slow peer notice the loss of the last pieces. Later pieces reveal that of any others.
+func (t *transfer) sendPieceCount(k *sink) {
+	if n := k.neighbor; isSlow(*n.class) && !t.isSentReliably(n) && k.held.count()+k.sent.subtract(k.held).count() >= t.body.DataShardCount() {
 		// The first copy shares the packet of the last piece.
 		n.link.Send(link.Message{
 			Kind: KindPieceCount, Priority: link.PriorityBody, Body: append(encodePrefix(t.prefix), byte(k.sentCount)),
-			Unacknowledged: true, Copies: 2,
+			Unacknowledged: true, Copies: 2, Rank: t.getRank(*n.class),
 		})
 	}
 }
@@ -96,7 +106,8 @@ func (b *Broadcaster) serveSink(now time.Duration, t *transfer, k *sink) {
 func (t *transfer) sendPiece(k *sink, index int) {
 	header := append(binary.BigEndian.AppendUint64(make([]byte, 0, pieceHeaderSize), t.prefix), byte(index), byte(k.sentCount))
 	k.neighbor.link.Send(link.Message{
-		Kind: KindPiece, Priority: link.PriorityBody, Body: header, Tail: t.shortenPiece(index, k.held), Unreliable: true, Key: t.prefix,
+		Kind: KindPiece, Priority: link.PriorityBody, Body: header, Tail: t.shortenPiece(index, k.held), Key: t.prefix,
+		Unreliable: true, RetryCopies: getRetryCopies(*k.neighbor.class, 0), Rank: t.getRank(*k.neighbor.class),
 	})
 	k.sentCount++
 	k.sent.Add(index)

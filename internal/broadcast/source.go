@@ -9,13 +9,10 @@ import (
 
 // fetch is the receiving side of a transfer.
 type fetch struct {
-	held      ShardSet
-	sources   []*source
-	stalled   bool
-	startedAt time.Duration
-	// coveredAt is when grants last came to cover all missing pieces, or 0. retryCount such grants have fallen short.
-	coveredAt  time.Duration
-	retryCount int
+	held     ShardSet
+	sources  []*source
+	stalled  bool
+	deadline time.Duration // of a slow peer's promise
 
 	// shardOrder is a permutation of the shard indexes. Grants to whole sources
 	// take shards from its start and standing grants from its end, so that they overlap as late as possible.
@@ -23,8 +20,8 @@ type fetch struct {
 	wholeCursor, standingCursor int
 }
 
-func newFetch(now time.Duration, shardCount int) *fetch {
-	f := &fetch{startedAt: now, shardOrder: make([]uint8, shardCount)}
+func newFetch(shardCount int) *fetch {
+	f := &fetch{shardOrder: make([]uint8, shardCount)}
 	for index := range f.shardOrder {
 		f.shardOrder[index] = uint8(index)
 	}
@@ -77,6 +74,7 @@ type source struct {
 	arrivedCount int
 	settledCount int // arrived, or known to be lost
 	expiredCount int // granted so long ago that the fetch no longer counts on them
+	passedCount  int // grants since its last piece that it has passed over for later ones
 	expiries     []expiry
 }
 
@@ -103,7 +101,7 @@ func (s *source) recordArrival(sequence int, reliable bool) {
 	if reliable {
 		sequence = s.settledCount
 	}
-	s.arrivedCount++
+	s.arrivedCount, s.passedCount = s.arrivedCount+1, 0
 	s.settlePieces(sequence + 1)
 }
 
@@ -130,7 +128,7 @@ func (s *source) findGrantTime(sequence int) time.Duration {
 // settleGrantsBefore gives up the pieces that were granted before a piece of another order that has arrived.
 func (s *source) settleGrantsBefore(grantedAt time.Duration) {
 	for ; len(s.expiries) > 0 && s.expiries[0].grantedAt < grantedAt; s.expiries = s.expiries[1:] {
-		s.settledCount = s.expiries[0].grantedCount
+		s.settledCount, s.passedCount = s.expiries[0].grantedCount, s.passedCount+1
 	}
 }
 

@@ -13,10 +13,6 @@ import (
 )
 
 const (
-	// One push keeps a metered peer under twice the bytes that it delivers. A slow one gets maxSlowMeteredCopies,
-	// because a request takes it seconds.
-	maxSlowMeteredCopies = 2
-
 	// minEagerLinkCount pushes hide a few droppers without any timeout. Peers with fast uplinks choose more,
 	// because many others wait for them.
 	minEagerLinkCount = 4
@@ -38,8 +34,6 @@ const (
 	minOfferRate = 0.3
 	// incumbentAdvantage keeps noise from changing subscriptions.
 	incumbentAdvantage = 2
-	// slowIncumbentAdvantage multiplies it on a slow downlink, where a queue makes honest pushes late.
-	slowIncumbentAdvantage = 5
 )
 
 // subscription is what this peer asked one neighbor to push, and how useful the neighbor has been.
@@ -143,9 +137,7 @@ func (b *Broadcaster) scheduleReview(now time.Duration) {
 // planPushes returns the number of neighbors that should push each envelope, and the number of copies from each.
 func planPushes(class record.LinkClass, neighborCount int, lossRate float64) (linkCount int, copies uint8) {
 	affordableCount := max(1, computeAffordableCopies(class))
-	if class.Metered && isSlow(class) {
-		affordableCount = min(affordableCount, maxSlowMeteredCopies)
-	} else if class.Metered {
+	if class.Metered { // one push keeps it under twice the bytes that it delivers
 		affordableCount = 1
 	}
 	linkCount = min(max(minEagerLinkCount, int(3*math.Sqrt(class.UplinkKbit/1000))), maxEagerLinkCount, affordableCount, neighborCount)
@@ -165,9 +157,6 @@ func (b *Broadcaster) estimateCost(n *neighbor) float64 {
 	}
 	if n.subscription.copies > 0 {
 		cost /= incumbentAdvantage
-		if isSlow(b.config.Link) {
-			cost /= slowIncumbentAdvantage
-		}
 	}
 	return cost
 }
@@ -197,7 +186,7 @@ func (b *Broadcaster) rankLeaves(ranked []*neighbor, linkCount int) int {
 }
 
 // reviewSubscriptions subscribes to the best neighbors and unsubscribes from the others.
-func (b *Broadcaster) reviewSubscriptions() {
+func (b *Broadcaster) reviewSubscriptions(now time.Duration) {
 	if b.orderCount > 0 {
 		gain := 1 - math.Pow(1-offerRateGain, float64(b.orderCount))
 		for _, n := range b.neighbors {
@@ -208,6 +197,10 @@ func (b *Broadcaster) reviewSubscriptions() {
 	}
 	b.orderCount, b.reviewAt = 0, wire.Never
 	b.updateBestRoundTrip()
+	if b.feed != nil {
+		b.reviewFeeder(now)
+		return
+	}
 
 	ranked := slices.Clone(b.neighbors)
 	slices.SortStableFunc(ranked, func(x, y *neighbor) int { return cmp.Compare(b.estimateCost(x), b.estimateCost(y)) })
@@ -215,13 +208,7 @@ func (b *Broadcaster) reviewSubscriptions() {
 	if b.isRelay() {
 		linkCount = b.rankLeaves(ranked, linkCount)
 	}
-	maxBacklog, extraCopies := maxEagerBacklog, 0
-	if isSlow(b.config.Link) { // until a lost cancellation is retransmitted, every envelope comes twice
-		maxBacklog, extraCopies = maxEagerBacklog/2, 2
-	}
-	if b.isBehind {
-		linkCount = 0
-	} else if link.ComputeTransmitTime(b.LiveBacklog(), b.config.Link.DownlinkKbit) > maxBacklog {
+	if link.ComputeTransmitTime(b.LiveBacklog(), b.config.Link.DownlinkKbit) > maxEagerBacklog {
 		linkCount, copies = max(1, linkCount/2), 1
 	}
 	b.pushLinkCount = linkCount
@@ -236,8 +223,36 @@ func (b *Broadcaster) reviewSubscriptions() {
 		if copies == 0 && s.offerRate < 0.5 {
 			s.penalty = min(2*s.penalty, 64)
 		}
-		s.copies = copies
-		b.subscriptionVersion++
-		n.link.Send(link.Message{Kind: KindSubscribe, Body: append(binary.AppendUvarint(nil, b.subscriptionVersion), copies), Copies: extraCopies})
+		b.subscribe(n, copies)
 	}
+}
+
+// subscribe asks n for the given number of copies of each envelope.
+func (b *Broadcaster) subscribe(n *neighbor, copies uint8) {
+	n.subscription.copies = copies
+	b.subscriptionVersion++
+	body := append(binary.AppendUvarint(nil, b.subscriptionVersion), copies)
+	if b.isFeeder(n) && copies > 0 {
+		b.feed.statedRoundTrip = b.getFeederRoundTrip()
+		body = binary.BigEndian.AppendUint16(body, uint16(b.feed.statedRoundTrip.Milliseconds()))
+	}
+	b.sendControl(n, link.Message{Kind: KindSubscribe, Body: body})
+}
+
+func (b *Broadcaster) handleSubscribe(l *link.Link, reader *wire.Reader) error {
+	n, version, copies, roundTrip := b.byLink.Add(l), reader.Uvarint(), reader.Byte(), time.Duration(0)
+	if reader.Len() > 0 {
+		roundTrip = time.Duration(reader.Uint16()) * time.Millisecond
+	}
+	if err := reader.Finish(); err != nil || version <= n.pushVersion {
+		return err
+	}
+	n.pushVersion, n.pushCopies = version, min(copies, maxCopiesPerLink)
+	if isSlow(l.Certificate().Link) {
+		l.SetWindowRoundTrip(roundTrip)
+		if copies == 0 { // its next feeder sends all of that again
+			l.CancelKinds(KindEnvelope, KindPiece)
+		}
+	}
+	return nil
 }

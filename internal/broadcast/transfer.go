@@ -25,17 +25,20 @@ const (
 	maxEncodedCount = 8
 	// freshLifetime is how long the pieces of a body that is being spread are evicted after those of older bodies.
 	freshLifetime = 3 * time.Second
+	// A body that takes x seconds of a slow downlink ranks as if it had come x*x/rankSeconds seconds later. So one that can meet
+	// the 30 s deadline is not overtaken for long, and a larger one, which has until the backlog ends, goes last.
+	rankSeconds = 3
 	// fetchLifetime is how long a fetch survives while no piece of any order arrives.
 	fetchLifetime = time.Minute
 )
 
 // transfer is a live order with an out-of-line body.
 type transfer struct {
-	prefix     uint64
-	order      *record.VerifiedOrder
-	body       *record.BodyCommitment
-	forwarding bool // see selectLacking
-	activeAt   time.Duration
+	prefix              uint64
+	order               *record.VerifiedOrder
+	body                *record.BodyCommitment
+	forwarding          bool // see selectLacking
+	startedAt, activeAt time.Duration
 	// freshUntil is freshLifetime after the first encoding of the whole body, or 0 before it.
 	freshUntil time.Duration
 
@@ -43,6 +46,16 @@ type transfer struct {
 	pieces [][]byte
 	fetch  *fetch // nil once the body is whole
 	sinks  []*sink
+}
+
+// getRank returns the link.Message.Rank of pieces for a receiver of the given class. At a slow one, a small body
+// overtakes a larger one unless that has waited for long.
+func (t *transfer) getRank(receiver record.LinkClass) uint32 {
+	if !isSlow(receiver) {
+		return 0
+	}
+	seconds := link.ComputeTransmitTime(t.body.Size, receiver.DownlinkKbit).Seconds()
+	return uint32(1 + max(0, t.startedAt.Seconds()) + seconds*seconds/rankSeconds)
 }
 
 func (t *transfer) getMissingCount() int { return t.body.DataShardCount() - t.fetch.held.count() }
@@ -70,7 +83,7 @@ func (b *Broadcaster) addTransfer(now time.Duration, order *record.VerifiedOrder
 	if len(b.transfers) >= maxTransferCount {
 		b.removeTransfer(b.transfers[slices.IndexFunc(b.transfers, func(t *transfer) bool { return t.fetch == nil })])
 	}
-	t := &transfer{prefix: order.ID().Prefix(), order: order, body: order.Header().Body, forwarding: forwarding, activeAt: now}
+	t := &transfer{prefix: order.ID().Prefix(), order: order, body: order.Header().Body, forwarding: forwarding, startedAt: now, activeAt: now}
 	b.transfers = append(b.transfers, t)
 	b.releaseAt = min(b.releaseAt, now+pieceLifetime)
 	return t
@@ -102,16 +115,14 @@ func (b *Broadcaster) removeDroppedTransfers() {
 
 // startFetch begins to receive the body of a verified order. Relays get its envelope at once, so that
 // their grants are in place when the first piece arrives. Leaves get it with the whole body.
-func (b *Broadcaster) startFetch(now time.Duration, order *record.VerifiedOrder, offers []offer, forwarding bool) {
+func (b *Broadcaster) startFetch(now, publishedAt time.Duration, order *record.VerifiedOrder, offers []offer, forwarding bool) {
 	if len(b.getFetches()) >= maxFetchCount {
 		return
 	}
 	t := b.addTransfer(now, order, forwarding)
 	t.pieces = make([][]byte, t.body.ShardCount())
-	t.fetch = newFetch(now, t.body.ShardCount())
-	if isSlow(b.config.Link) { // fewer pushes make room for the body
-		b.reviewAt = now
-	}
+	t.fetch = newFetch(t.body.ShardCount())
+	t.startedAt = publishedAt
 	if b.isRelay() {
 		t.fetch.shuffleShards(b.config.Random)
 	}
@@ -122,6 +133,9 @@ func (b *Broadcaster) startFetch(now time.Duration, order *record.VerifiedOrder,
 	}
 	lacking := b.selectLacking(offers, forwarding)
 	b.offerOrder(now, order, false, func(n *neighbor) bool { return lacking(n) && b.isCutThrough(n) })
+	if b.feed != nil {
+		b.replayEarlyPieces(now, t)
+	}
 }
 
 // isCutThrough reports whether this peer and n exchange pieces of bodies that are not yet whole.
@@ -142,7 +156,8 @@ func (b *Broadcaster) handleTransferOffer(now time.Duration, t *transfer, o offe
 		s = &source{neighbor: o.neighbor}
 		t.fetch.sources = append(t.fetch.sources, s)
 	}
-	if s.isPresumed && s.arrivedCount == 0 { // it did not have the order, so it ignored the grants
+	// It did not have the order, so it ignored the grants. The offer to a slow peer may merely have been delayed.
+	if s.isPresumed && s.arrivedCount == 0 && b.feed == nil {
 		*s = source{neighbor: s.neighbor, shards: s.shards}
 	}
 	if o.whole && !s.whole {
@@ -154,12 +169,18 @@ func (b *Broadcaster) handleTransferOffer(now time.Duration, t *transfer, o offe
 
 func (b *Broadcaster) handlePiece(now time.Duration, n *neighbor, prefix uint64, index, sequence int, piece []byte) error {
 	t := b.findTransfer(prefix)
+	if t == nil && index == sequence {
+		b.keepEarlyPiece(n, prefix, index, piece)
+	}
 	if t == nil || t.fetch == nil {
 		return nil
 	}
 	// A piece that was not granted is ignored unchecked, so checking costs no more than what this peer asked for.
 	// So is a repeated one, which must not settle a grant.
 	s := t.fetch.findSource(n)
+	if s != nil && index == sequence {
+		b.acceptAdvance(now, t, s, index+1)
+	}
 	if s == nil || !s.shards.contains(index) || s.arrived.contains(index) {
 		return nil
 	}
@@ -172,7 +193,7 @@ func (b *Broadcaster) handlePiece(now time.Duration, n *neighbor, prefix uint64,
 	} else if !bytes.HasPrefix(piece, t.pieces[index][:t.body.ShardLength()]) {
 		return nil // a few bytes must not settle a grant, or refund a whole piece
 	}
-	if isByteLimited(b.config.Link) {
+	if isPaced(b.config.Link) {
 		b.config.Endpoint.ReserveDownlink(-t.getPieceSize())
 	}
 	if isNew {
@@ -181,14 +202,11 @@ func (b *Broadcaster) handlePiece(now time.Duration, n *neighbor, prefix uint64,
 		}
 		t.pieces[index] = b.config.Ledger.Intern(piece)
 		t.fetch.held.Add(index)
+		b.recordService(now, n, now)
 		t.activeAt, b.lastPieceAt, t.fetch.stalled = now, now, false
 	}
 	if !t.isSentReliably(n) {
-		for _, other := range b.fetches {
-			if other != t && other.fetch != nil && other.fetch.findSource(n) != nil && !other.isSentReliably(n) {
-				other.fetch.findSource(n).settleGrantsBefore(s.findGrantTime(sequence))
-			}
-		}
+		b.settleEarlierGrants(t, n, s.findGrantTime(sequence))
 	}
 	s.arrived.Add(index)
 	s.recordArrival(sequence, t.isSentReliably(n))
@@ -205,12 +223,31 @@ func (b *Broadcaster) handlePiece(now time.Duration, n *neighbor, prefix uint64,
 	return nil
 }
 
+// settleEarlierGrants gives up the unreliable pieces of other bodies that n would have sent before those of t granted at grantedAt.
+func (b *Broadcaster) settleEarlierGrants(t *transfer, n *neighbor, grantedAt time.Duration) {
+	if b.feed != nil { // an advance overtakes the grants that are on their way
+		grantedAt -= b.getReplyTime(n) * 3 / 2
+	}
+	for _, other := range b.fetches {
+		isAhead := b.feed == nil || other.body.Size <= t.body.Size && other.startedAt <= t.startedAt // see getRank
+		if other != t && isAhead && other.fetch != nil && other.fetch.findSource(n) != nil && !other.isSentReliably(n) {
+			other.fetch.findSource(n).settleGrantsBefore(grantedAt)
+		}
+	}
+}
+
 func (b *Broadcaster) handlePieceCount(now time.Duration, n *neighbor, prefix uint64, count int) {
 	t := b.findTransfer(prefix)
+	if t == nil {
+		b.keepEarlyPiece(n, prefix, count, nil)
+	}
 	if t == nil || t.fetch == nil || t.isSentReliably(n) {
 		return
 	}
-	if s := t.fetch.findSource(n); s != nil && min(count, s.grantedCount) > s.settledCount {
+	if s := t.fetch.findSource(n); s != nil && count > s.settledCount {
+		if count > s.grantedCount {
+			b.acceptAdvance(now, t, s, count)
+		}
 		s.settlePieces(count)
 		b.grantAt = now
 	}

@@ -26,7 +26,10 @@ const (
 )
 
 // downlinkMeter models the queue that all neighbors share, from the packets that arrive.
-type downlinkMeter struct{ urgent, bulk, busy wire.Budget }
+type downlinkMeter struct {
+	urgent, bulk, busy wire.Budget
+	byteCount          int64
+}
 
 func newDownlinkMeter(class record.LinkClass) downlinkMeter {
 	return downlinkMeter{
@@ -35,6 +38,8 @@ func newDownlinkMeter(class record.LinkClass) downlinkMeter {
 		busy:   newPacer(class.DownlinkKbit*busyUtilization, class.MTU),
 	}
 }
+
+func (e *Endpoint) isSlow() bool { return e.config.Session.Link.DownlinkKbit < MaxSlowKbit }
 
 func (e *Endpoint) chargeDownlink(budget *wire.Budget, size int) {
 	if size < 0 || budget.ReadyAt(e.now, 0) < e.now+maxDownlinkBacklog {
@@ -54,6 +59,12 @@ func (e *Endpoint) DownlinkBacklog(priority Priority) time.Duration {
 	return e.downlink.bulk.ReadyAt(e.now, 0) - e.now
 }
 
+// CountReceivedBytes returns the size of all packets that have arrived, with their IP headers.
+func (e *Endpoint) CountReceivedBytes() int64 { return e.downlink.byteCount }
+
+// HasWasteDebt reports whether ChargeWaste has lately been called.
+func (l *Link) HasWasteDebt() bool { return l.wasteDebtUntil > l.endpoint.now }
+
 // IsDownlinkBusy reports whether packets have lately arrived at more than busyUtilization of the nominal rate.
 func (e *Endpoint) IsDownlinkBusy() bool { return e.downlink.busy.Available(e.now) < 0 }
 
@@ -62,7 +73,7 @@ func (e *Endpoint) IsDownlinkBusy() bool { return e.downlink.busy.Available(e.no
 func (l *Link) ChargeWaste(bodySize int) {
 	e := l.endpoint
 	class := &e.config.Session.Link
-	if class.DownlinkKbit >= MaxSlowKbit && !class.Metered {
+	if !e.isSlow() && !class.Metered {
 		return
 	}
 	wasteKbit := min(class.DownlinkKbit*maxWasteShare, maxWasteKbit)

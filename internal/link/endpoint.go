@@ -101,6 +101,7 @@ func (e *Endpoint) SetTime(now time.Duration) { e.now = now }
 func (e *Endpoint) HandleDatagram(now time.Duration, from netip.AddrPort, datagram []byte) {
 	e.now = now
 	size := len(datagram) + getHeaderSize(from)
+	e.downlink.byteCount += int64(size)
 	e.chargeDownlink(&e.downlink.urgent, size)
 	e.chargeDownlink(&e.downlink.bulk, size)
 	e.chargeDownlink(&e.downlink.busy, size)

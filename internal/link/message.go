@@ -1,6 +1,7 @@
 package link
 
 import (
+	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/wire"
@@ -40,6 +41,9 @@ const (
 	frameAccountingSize = 16
 )
 
+// RetryCopies holds the number of extra copies in the first, the second and every later retransmission.
+type RetryCopies [3]uint8
+
 // Message is what a protocol package sends. Messages are reliable by default and unordered.
 // A duplicate is rare but possible, so handlers must be idempotent.
 type Message struct {
@@ -53,11 +57,12 @@ type Message struct {
 	// Congestion control does not see such a message, so its protocol must limit the rate.
 	Unacknowledged bool
 	// Copies is the number of extra transmissions, in separate packets, that do not wait for a loss.
-	Copies int
-	// IsUrgent sends every retransmission but the first twice, which shortens the tail at little cost.
-	IsUrgent bool
+	Copies      int
+	RetryCopies RetryCopies
 	// Delay is how long the message may wait to share a packet with others.
 	Delay time.Duration
+	// Rank, unless it is 0, puts the message ahead of the queued ones of its priority that have a higher rank.
+	Rank uint32
 	// Key identifies the message to Cancel.
 	Key uint64
 }
@@ -70,13 +75,15 @@ type frame struct {
 	number     uint64 // message number, for duplicate detection; 0 if unreliable
 	// For a fragment: the size of the message, the size of every fragment but the last, and this one's index.
 	messageSize, stride, index int32
+	rank                       uint32
 	kind                       wire.Kind
 	priority                   Priority
 	copies                     uint8
+	retryCopies                RetryCopies
 	inFlightCount              uint8 // packets that carry it and are neither acknowledged nor lost
 	queued, started, finished  bool
-	unacknowledged, isUrgent   bool
-	wasLost                    bool
+	unacknowledged             bool
+	lossCount                  uint8
 }
 
 func (f *frame) getDataSize() int { return len(f.body) + len(f.tail) }
@@ -92,6 +99,17 @@ func (q *frameQueue) pushBack(f *frame) {
 		q.tail.next = f
 	}
 	q.tail = f
+}
+
+// insert queues f by its rank.
+func (q *frameQueue) insert(f *frame) {
+	for position := &q.head; f.rank > 0 && *position != nil; position = &(*position).next {
+		if next := *position; next.rank > f.rank && !next.started {
+			f.queued, f.next, *position = true, next, f
+			return
+		}
+	}
+	q.pushBack(f)
 }
 
 func (q *frameQueue) pushFront(f *frame) {
@@ -139,7 +157,7 @@ func (l *Link) Send(message Message) bool {
 	if observe := l.endpoint.config.OnSend; observe != nil {
 		observe(message.Kind, message.Body, message.Tail)
 	}
-	template := frame{kind: message.Kind, priority: message.Priority, key: message.Key, copies: uint8(message.Copies), isUrgent: message.IsUrgent}
+	template := frame{kind: message.Kind, priority: message.Priority, key: message.Key, rank: message.Rank, copies: uint8(message.Copies), retryCopies: message.RetryCopies}
 	stride := l.MaxUnfragmentedSize()
 	fragmented := size > stride
 	template.unacknowledged = message.Unacknowledged && !fragmented
@@ -166,7 +184,7 @@ func (l *Link) Send(message Message) bool {
 		tailSize := min(len(tail), stride-bodySize)
 		f.body, f.tail, body, tail = body[:bodySize], tail[:tailSize], body[bodySize:], tail[tailSize:]
 		l.accountQueuedBytes(f.priority, f.getDataSize()+frameAccountingSize)
-		queue.pushBack(f)
+		queue.insert(f)
 	}
 	l.markDirty()
 	return true
@@ -175,9 +193,18 @@ func (l *Link) Send(message Message) bool {
 // Cancel stops sending and retransmitting the messages of the given kind and key.
 // A long message whose transmission has started is completed, because its receiver would keep the fragments for minutes.
 func (l *Link) Cancel(kind wire.Kind, key uint64) {
+	l.cancelFrames(func(f *frame) bool { return f.kind == kind && f.key == key })
+}
+
+// CancelKinds is Cancel for all messages of the given kinds.
+func (l *Link) CancelKinds(kinds ...wire.Kind) {
+	l.cancelFrames(func(f *frame) bool { return slices.Contains(kinds, f.kind) })
+}
+
+func (l *Link) cancelFrames(isSelected func(*frame) bool) {
 	var unstartedNumber uint64
-	cancel := func(f *frame) {
-		if f.kind != kind || f.key != key {
+	l.visitFrames(func(f *frame) {
+		if !isSelected(f) {
 			return
 		}
 		if f.index == 0 && !f.started {
@@ -186,18 +213,27 @@ func (l *Link) Cancel(kind wire.Kind, key uint64) {
 		if f.messageSize <= maxAbandonedSize || f.number == unstartedNumber {
 			l.finishFrame(f)
 		}
-	}
+	})
+}
+
+// IsPending reports whether a message of the given kind and key is unsent or unacknowledged.
+func (l *Link) IsPending(kind wire.Kind, key uint64) (isPending bool) {
+	l.visitFrames(func(f *frame) { isPending = isPending || f.kind == kind && f.key == key && !f.finished })
+	return isPending
+}
+
+func (l *Link) visitFrames(visit func(*frame)) {
 	for f := l.sender.delayed.head; f != nil; f = f.next {
-		cancel(f)
+		visit(f)
 	}
 	for priority := range l.sender.queues {
 		for f := l.sender.queues[priority].head; f != nil; f = f.next {
-			cancel(f)
+			visit(f)
 		}
 	}
 	for _, packet := range l.sender.packets {
 		for _, f := range packet.frames {
-			cancel(f)
+			visit(f)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/wire"
@@ -16,8 +17,10 @@ const (
 	baseDelayPeriod = time.Minute
 	// minQueueDelayTarget is the queueing delay that bulk traffic may always add.
 	minQueueDelayTarget = 30 * time.Millisecond
-	// slowQueuePacketCount is the further queue that bulk traffic may add on a slow path.
-	slowQueuePacketCount = 16
+	// slowQueuePacketCount is the further queue that does not shrink the window of a slow path.
+	slowQueuePacketCount = 6
+	// slowPaceFactor lets the window govern a slow path, where the pace would inherit the noise of the loss rate.
+	slowPaceFactor = 1.25
 	// congestionLossRate is far above the random loss of any usable link, so it indicates a queue
 	// that overflows before it adds measurable delay.
 	congestionLossRate = 0.55
@@ -46,10 +49,12 @@ func (e *lossEstimator) getRate() float64 { return float64((e.lost + 1) / (e.tot
 // path holds what has been measured about the route to a remote peer, and the limits derived from it.
 type path struct {
 	smoothedRoundTrip, roundTripVariation, minRoundTrip, peakRoundTrip time.Duration
+	windowRoundTrip                                                    time.Duration // see Link.SetWindowRoundTrip
 	// packetTime is the transmission time of a typical packet at the slowest rate of either end, in either direction.
 	packetTime time.Duration
 	loss       lossEstimator
 
+	isSlow         bool    // the remote downlink is below MaxSlowKbit
 	bytesPerSecond float64 // nominal rate from this peer to the remote
 	packetSize     int
 	pacer          wire.Budget // at the remote downlink's nominal rate
@@ -83,7 +88,11 @@ func newPath(local, remote record.LinkClass, roundTrip time.Duration) path {
 		packetTime:     ComputeTransmitTime(typicalPacketSize, min(local.UplinkKbit, local.DownlinkKbit, remote.UplinkKbit, remote.DownlinkKbit)),
 		bytesPerSecond: ConvertToBytesPerSecond(min(local.UplinkKbit, remote.DownlinkKbit)),
 		packetSize:     packetSize,
+		isSlow:         remote.DownlinkKbit < MaxSlowKbit,
 		pacer:          newPacer(remote.DownlinkKbit, packetSize),
+	}
+	if p.isSlow {
+		p.pacer = newPacer(remote.DownlinkKbit*slowPaceFactor, packetSize)
 	}
 	p.window = p.getMaxWindow()
 	p.startRound(0)
@@ -114,6 +123,9 @@ func (p *path) getRetransmitTimeout() time.Duration {
 // getMaxWindow returns the window that sustains the nominal rate when some acknowledgements are lost.
 func (p *path) getMaxWindow() int {
 	duration := 2*p.minRoundTrip + p.getAcknowledgementDelay() + minQueueDelayTarget
+	if p.isSlow { // the window is all that bounds the queue, in which every retransmission waits
+		duration = min(cmp.Or(p.windowRoundTrip, p.minRoundTrip), 2*p.smoothedRoundTrip)*21/10 + 3*p.packetTime
+	}
 	return max(2*p.getMinWindow(), int(min(p.bytesPerSecond*duration.Seconds(), 1<<24)))
 }
 
@@ -164,13 +176,15 @@ func (p *path) startRound(now time.Duration) {
 // which grows with the delay of the link.
 func (p *path) adjustWindow() {
 	target := minQueueDelayTarget + p.minRoundTrip/2 + 4*p.packetTime
-	if p.bytesPerSecond < ConvertToBytesPerSecond(MaxSlowKbit) { // its receiver keeps a queue on purpose, and bounds it
+	overflowing := p.roundPacketCount >= 16 && float64(p.roundLossCount) > congestionLossRate*float64(p.roundPacketCount)
+	if p.isSlow { // getMaxWindow already bounds the queue, unless the link is slower than its nominal rate
 		target += slowQueuePacketCount * p.packetTime
 	}
-	overflowing := p.roundPacketCount >= 16 && float64(p.roundLossCount) > congestionLossRate*float64(p.roundPacketCount)
-	if p.roundQueueDelay <= target && !overflowing {
+	switch {
+	case p.roundQueueDelay <= target && !overflowing:
 		p.window = min(p.window+max(p.window/4, p.packetSize), p.getMaxWindow())
-	} else if p.roundPeakBytes > p.getMinWindow() { // otherwise this link is not the cause
+	case p.isSlow && p.roundPeakBytes < p.window*3/4: // regaining a window would take it many seconds
+	case p.roundPeakBytes > p.getMinWindow(): // otherwise this link is not the cause
 		p.window = max(min(p.window, p.roundPeakBytes)*3/4, p.getMinWindow())
 	}
 }

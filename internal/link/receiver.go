@@ -16,6 +16,8 @@ const (
 	maxUnacknowledgedCount = 12
 	// On a downlink below MaxSlowKbit, the acknowledgement of minRepeatedBytes is sent twice.
 	minRepeatedBytes = 256
+	// An acknowledgement to such a downlink is repeated in slowRepeatCount later packets, since its loss costs seconds.
+	slowRepeatCount = 2
 
 	// Sending an acknowledgement costs several times as much CPU as receiving a packet, so those that short packets
 	// cause have budgets: one for each link, and sharedAcknowledgementRate a second for all. A link that has exhausted
@@ -57,6 +59,7 @@ type receiver struct {
 	unacknowledgedCount, unacknowledgedBytes int
 	budgetFullAt                             time.Duration // when the link's acknowledgement budget has refilled
 	isDeferring                              bool          // the pending acknowledgement is over budget
+	freeRepeatCount                          uint8         // further packets that carry the last acknowledgement, if they are sent anyway
 	// reportedLargest holds the largest packet number of the last acknowledgements, oldest first.
 	reportedLargest [acknowledgementRepeatCount]uint64
 
@@ -81,7 +84,14 @@ func (l *Link) buildAcknowledgement(now time.Duration) acknowledgement {
 // repeat much more than it costs on a slow downlink.
 func (l *Link) handleAcknowledgementSent() {
 	r := &l.receiver
-	repeat := r.unacknowledgedBytes >= minRepeatedBytes && l.endpoint.config.Session.Link.DownlinkKbit < MaxSlowKbit
+	if r.acknowledgeAt == wire.Never {
+		r.freeRepeatCount--
+		return
+	}
+	if l.path.isSlow {
+		r.freeRepeatCount = slowRepeatCount
+	}
+	repeat := r.unacknowledgedBytes >= minRepeatedBytes && l.endpoint.isSlow()
 	if !repeat {
 		r.acknowledgeAt = wire.Never
 	}

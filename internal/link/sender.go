@@ -74,8 +74,11 @@ func (l *Link) canSend(now time.Duration, priority Priority) bool {
 	switch {
 	case l.closed || len(s.packets) >= maxTrackedPacketCount:
 		return false
-	case !l.IsResponsive():
+	// A slow peer's few packets time out together by chance, and its grants must not then wait for the backoff.
+	case !l.IsResponsive() && (priority != PriorityControl || !l.endpoint.isSlow() || l.lastHeardAt <= s.lastTimeoutAt):
 		return len(s.packets)-s.lostCount < probePacketCount
+	case priority == PriorityOrder && l.path.isSlow: // a backlog must wait here, where retransmissions can overtake it
+		return s.inFlightBytes < l.path.window+2*typicalPacketSize && l.path.pacer.Available(now) >= 0
 	case priority < PriorityBody:
 		return s.inFlightBytes < 2*l.path.getMaxWindow() && (priority == PriorityControl || l.path.pacer.Available(now) >= 0)
 	default:
@@ -121,7 +124,7 @@ func (l *Link) sendPacket(now time.Duration, priority Priority) {
 	if ping = ping && (isTracked || len(plaintext) < l.maxPlaintextSize); ping && !isTracked {
 		plaintext = append(plaintext, framePing)
 	}
-	if l.receiver.acknowledgeAt != wire.Never {
+	if l.receiver.acknowledgeAt != wire.Never || l.receiver.freeRepeatCount > 0 {
 		if extended := appendAcknowledgementFrame(plaintext, l.buildAcknowledgement(now)); len(extended) <= l.maxPlaintextSize {
 			plaintext = extended
 			l.handleAcknowledgementSent()
@@ -220,10 +223,10 @@ func (l *Link) handlePacketLost(packet *sentPacket) {
 	s.pingPending = s.pingPending || packet.ping
 	for _, f := range slices.Backward(packet.frames) {
 		if f.inFlightCount--; f.inFlightCount == 0 && !f.finished && !f.queued {
-			if f.isUrgent && f.wasLost && l.IsResponsive() {
-				f.copies = 1
+			if l.IsResponsive() {
+				f.copies = f.retryCopies[f.lossCount]
 			}
-			f.wasLost = true
+			f.lossCount = min(f.lossCount+1, uint8(len(f.retryCopies)-1))
 			s.queues[f.priority].pushFront(f)
 		}
 	}

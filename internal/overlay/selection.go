@@ -62,10 +62,30 @@ func (o *Overlay) countChosen() (counts stratumCounts) {
 	return counts
 }
 
+// isDownlinkNeeded reports whether a slow peer has enough useful links to leave its empty slots until a burst has ended.
+// A new link costs it a handshake and a comparison, and brings a new attacker as often as a new source.
+func (o *Overlay) isDownlinkNeeded(now time.Duration) bool {
+	if o.config.Link.DownlinkKbit >= link.MaxSlowKbit || !o.config.Endpoint.IsDownlinkBusy() {
+		return false
+	}
+	usefulCount := 0
+	for l, state := range o.links.All() {
+		usefulCount += int(encodeBool(o.quality.isUseful(state) && now-l.LastHeard() < maxTotalSilence))
+	}
+	if usefulCount < minLinkCount {
+		return false
+	}
+	o.wakeAt(now + offerTimeout)
+	return true
+}
+
 // fillSlots starts attempts until links and attempts meet the quotas. A stratum without candidates lends its slots
 // to the others, and takes them back when it has candidates again.
 func (o *Overlay) fillSlots(now time.Duration) {
 	quotas, counts, isUrgent := o.getQuotas(), o.countChosen(), o.isUrgent()
+	if !isUrgent && o.isDownlinkNeeded(now) {
+		return
+	}
 	activeCount := 0
 	for _, a := range o.attempts {
 		// An urgent peer does not wait for addresses that are probably dead.

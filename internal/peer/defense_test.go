@@ -54,7 +54,7 @@ func buildControlMessages(random *rand.Rand, model testnetwork.Order) []link.Mes
 	request := reconcile.Request{FirstTag: uint16(random.Uint32()), Items: []reconcile.RequestItem{{ID: id}, {ID: id, IsPiece: true}}}
 	return []link.Message{
 		{Kind: broadcast.KindAnnounce, Body: id[:8]},
-		{Kind: broadcast.KindRequest, Body: id[:8]},
+		{Kind: broadcast.KindRequest, Body: append(id[:8:8], 1)},
 		{Kind: broadcast.KindGrant, Body: (&broadcast.Grant{Prefix: id.Prefix(), Limit: 255}).Encode()},
 		{Kind: broadcast.KindPiece, Body: id[:]},
 		{Kind: broadcast.KindEnvelope, Body: record.EncodeSigned(header.Encode(), model.Verified.Envelope().Signatures())},

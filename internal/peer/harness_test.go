@@ -23,10 +23,11 @@ import (
 const liveDeadline = 30 * time.Second
 
 var (
-	wiredClass    = record.LinkClass{UplinkKbit: 20000, DownlinkKbit: 50000, MTU: 1500}
-	cellularClass = record.LinkClass{UplinkKbit: 2000, DownlinkKbit: 8000, MTU: 1280}
-	meteredClass  = record.LinkClass{UplinkKbit: 200, DownlinkKbit: 300, MTU: 1280, NAT: true, Metered: true}
-	uhfClass      = record.LinkClass{UplinkKbit: 9.6, DownlinkKbit: 9.6, MTU: 576}
+	wiredClass      = record.LinkClass{UplinkKbit: 20000, DownlinkKbit: 50000, MTU: 1500}
+	cellularClass   = record.LinkClass{UplinkKbit: 2000, DownlinkKbit: 8000, MTU: 1280}
+	meteredClass    = record.LinkClass{UplinkKbit: 200, DownlinkKbit: 300, MTU: 1280, NAT: true, Metered: true}
+	narrowbandClass = record.LinkClass{UplinkKbit: 20, DownlinkKbit: 25, MTU: 1280}
+	uhfClass        = record.LinkClass{UplinkKbit: 9.6, DownlinkKbit: 9.6, MTU: 576}
 )
 
 // testFleet is a few peers on a virtual network with 20% loss.

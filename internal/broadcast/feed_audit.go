@@ -1,0 +1,145 @@
+package broadcast
+
+import (
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/wire"
+)
+
+const (
+	// A neighbor that owes streamCount messages must keep the downlink at minUtilization. Loss explains any gap in fewer.
+	streamCount    = 4
+	minUtilization = 0.7
+	// A feeder fails once maxWithheldCount overdue orders wait for feed.requestBudget.
+	maxWithheldCount = 3
+	// A link may be slower than its nominal rate, so those two failures are limited to one in each
+	// rateFailureInterval, after rateFailureBurst.
+	rateFailureInterval = 20 * time.Second
+	rateFailureBurst    = 3
+	// maxQueueExcuse bounds how long a full downlink excuses a neighbor that delivers nothing.
+	maxQueueExcuse = 8 * time.Second
+)
+
+// audit is what a slow peer needs to judge its sources.
+type audit struct {
+	// filledUntil is the time up to which the downlink has kept up with minUtilization. It had receivedBytes at meteredAt.
+	filledUntil, meteredAt time.Duration
+	receivedBytes          int64
+	rateFailureBudget      wire.Budget
+	dueTimes               []time.Duration // storage for listDueTimes
+}
+
+func newAudit() audit {
+	return audit{rateFailureBudget: wire.NewBudget(1/rateFailureInterval.Seconds(), rateFailureBurst)}
+}
+
+// auditSources gives up on every neighbor that is late with what it owes, and returns the time of the next audit.
+func (b *Broadcaster) auditSources(now time.Duration) time.Duration {
+	a, receivedBytes := &b.feed.audit, b.config.Endpoint.CountReceivedBytes()
+	if n := b.feed.feeder; n != nil {
+		credit := b.computeServiceTime(n, int(float64(min(receivedBytes-a.receivedBytes, 1<<20))/minUtilization))
+		a.filledUntil = min(now, max(a.filledUntil, a.meteredAt-b.getGapLimit(n))+credit)
+	}
+	a.receivedBytes, a.meteredAt = receivedBytes, now
+
+	deadline := wire.Never
+	for _, n := range b.neighbors {
+		dueTimes := b.listDueTimes(n)
+		if len(dueTimes) == 0 {
+			continue
+		}
+		stoppedAt := min(b.computeSilenceDeadline(now, n, dueTimes), b.computeWithholdingDeadline(n, dueTimes))
+		if failAt := min(stoppedAt, max(b.computeRateDeadline(n, dueTimes), a.rateFailureBudget.ReadyAt(now, 1))); now < failAt {
+			deadline = min(deadline, failAt)
+			continue
+		}
+		if now < stoppedAt {
+			a.rateFailureBudget.Charge(now, 1)
+		}
+		b.handleServiceFailure(now, n)
+		deadline = now + requestTimerResolution
+	}
+	return deadline
+}
+
+// listDueTimes returns the earliest times, in order, at which the envelopes and pieces that n owes were due.
+func (b *Broadcaster) listDueTimes(n *neighbor) []time.Duration {
+	times := b.feed.audit.dueTimes[:0]
+	for _, t := range b.fetches {
+		if s := t.fetch.findSource(n); s != nil {
+			count := s.grantedCount - s.getAwaitedCount()
+			for _, next := range s.expiries {
+				for ; count < next.grantedCount; count++ {
+					times = append(times, next.firstPieceAt)
+				}
+			}
+		}
+	}
+	if b.isFeeder(n) {
+		for _, order := range b.missing {
+			if order.isCredible() {
+				times = append(times, max(order.announcedAt, max(order.feederAskedAt, b.feed.chosenAt)+b.getReplyTime(n)))
+			}
+		}
+	}
+	slices.Sort(times)
+	b.feed.audit.dueTimes = times
+	return times
+}
+
+// computeSilenceDeadline returns when n counts as stopped because no packet comes from it.
+func (b *Broadcaster) computeSilenceDeadline(now time.Duration, n *neighbor, dueTimes []time.Duration) time.Duration {
+	gapLimit, lastHeard := b.getGapLimit(n), n.link.LastHeard()
+	// The loss of one envelope is too common to condemn a neighbor that was heard lately.
+	deadline := dueTimes[0] + 2*gapLimit
+	if lastHeard < dueTimes[0]-2*gapLimit {
+		deadline = dueTimes[0] + gapLimit*3/5
+	} else if len(dueTimes) > 1 {
+		deadline = min(deadline, dueTimes[1]+gapLimit*3/5)
+	}
+	deadline = max(deadline, lastHeard+gapLimit)
+	// A successor that has stopped too would cost a whole round trip, so it is worth waiting for a sign of one that has not.
+	isSuccessor := func(other *neighbor) bool { return other.isReliable() && b.hasOutlivedFeeder(other) }
+	if now >= deadline && now < deadline+gapLimit && !slices.ContainsFunc(b.neighbors, isSuccessor) {
+		return now + gapLimit/16
+	}
+	return deadline
+}
+
+// computeWithholdingDeadline returns when n counts as stopped because it delivers nothing, although it may be heard.
+func (b *Broadcaster) computeWithholdingDeadline(n *neighbor, dueTimes []time.Duration) time.Duration {
+	deadline := max(n.service.servedAt, dueTimes[0]) + b.getGapLimit(n) + b.getTimeout(n)
+	return max(deadline, min(b.feed.audit.filledUntil+b.getGapLimit(n), deadline+maxQueueExcuse))
+}
+
+// computeRateDeadline returns when n counts as too slow. No neighbor is, while others fill the downlink.
+func (b *Broadcaster) computeRateDeadline(n *neighbor, dueTimes []time.Duration) time.Duration {
+	switch {
+	case b.isFeeder(n) && b.waitingCount >= maxWithheldCount:
+		return b.feed.chosenAt + 2*b.getRequestTimeout(n)
+	case len(dueTimes) >= streamCount:
+		return max(b.feed.audit.filledUntil, dueTimes[streamCount-1]) + b.getGapLimit(n)
+	}
+	return wire.Never
+}
+
+func (b *Broadcaster) handleServiceFailure(now time.Duration, n *neighbor) {
+	b.settleGrants(n)
+	n.updateReliability(0)
+	n.service.failedAt = now
+	if b.isFeeder(n) {
+		b.feed.chosenAt = now // in case there is no other
+		b.chooseFeeder(now)
+	}
+}
+
+// settleGrants stops counting on any piece from n.
+func (b *Broadcaster) settleGrants(n *neighbor) {
+	for _, t := range b.getFetches() {
+		if s := t.fetch.findSource(n); s != nil {
+			s.settledCount, s.expiries = s.grantedCount, nil
+			n.link.Cancel(KindGrant, t.prefix)
+		}
+	}
+}

@@ -1,5 +1,7 @@
 # Bursts on 9.6 and 25 kbit/s
 
+This design, with many sources for each slow peer, is in commit 46a5671. [One feeder](slow-feeder.md) replaced it.
+
 ## Problem
 
 The first shard protocol met its targets on the faster links, and missed 2,970 deadlines on 134 UHF peers (`basin-flood --scale 0.04`).

@@ -21,6 +21,8 @@ const (
 	// when few attempts remain before its deadline: maxMargin for the last, and marginStep less for each further one.
 	maxMargin  = 6.0
 	marginStep = 2.4
+	// backlogMargin is the most while other bodies with about the same deadline wait, which its surplus would make late.
+	backlogMargin = 1.0
 	// spareMargin is the least while the downlink would otherwise fall idle.
 	spareMargin = 0.5
 )
@@ -52,12 +54,22 @@ func (b *Broadcaster) computeDeadline(t *transfer) time.Duration {
 	return max(t.startedAt+liveTimeout, emptyAt)
 }
 
-// getDeadlineMargin returns the margin that t needs to meet its deadline. It is negative while there is ample time.
-func (b *Broadcaster) getDeadlineMargin(now time.Duration, t *transfer) float64 {
+// getDeadlineMargin returns the margin that t needs to meet its deadline, ahead of the later fetches. It is negative while there is ample time.
+func (b *Broadcaster) getDeadlineMargin(now time.Duration, t *transfer, later []*transfer) float64 {
 	remaining := t.fetch.deadline - now
-	if remaining < -liveTimeout/2 { // the peer was cut off, and now works through a backlog
+	attemptTime := 2*b.bestRoundTrip + feederQueueTarget // from a grant until its losses are known
+	if remaining < attemptTime/4 {                       // a margin could only make other bodies late as well
 		return 0
 	}
-	attemptTime := 2*b.bestRoundTrip + feederQueueTarget // from a grant until its losses are known
-	return min(maxMargin, maxMargin-marginStep*(float64(remaining)/float64(attemptTime)-1))
+	margin := min(maxMargin, maxMargin-marginStep*(float64(remaining)/float64(attemptTime)-1))
+	var backlog time.Duration
+	for _, other := range later {
+		if other.fetch.deadline <= t.fetch.deadline+2*attemptTime {
+			backlog += time.Duration(other.getMissingCount()) * b.getPieceTime(other)
+		}
+	}
+	if backlog > attemptTime {
+		return min(margin, backlogMargin)
+	}
+	return margin
 }

@@ -30,13 +30,13 @@ func (b *Broadcaster) grantFeeder(now time.Duration) {
 	}
 	// The feeder sends in the order of fetches, so the grants of later ones do not count against the window of earlier ones.
 	isFull, awaitedCount := false, 0
-	for _, t := range fetches {
+	for index, t := range fetches {
 		awaitedCount += t.fetch.countAwaited()
-		isFull = isFull || b.grantFedFetch(now, t, b.getDeadlineMargin(now, t), feederQueueTarget, &awaitedCount)
+		isFull = isFull || b.grantFedFetch(now, t, b.getDeadlineMargin(now, t, fetches[index+1:]), feederQueueTarget, &awaitedCount)
 	}
 	b.grantAt = auditAt
 	for _, t := range fetches {
-		isFull = isFull || b.grantFedFetch(now, t, max(spareMargin, b.getDeadlineMargin(now, t)), 0, &awaitedCount)
+		isFull = isFull || b.grantFedFetch(now, t, max(spareMargin, b.getDeadlineMargin(now, t, nil)), 0, &awaitedCount)
 		b.checkStall(now, t)
 	}
 	if awaitedCount > 0 { // the next audit must cover the new grants

@@ -251,7 +251,8 @@ func (b *Broadcaster) handleSubscribe(l *link.Link, reader *wire.Reader) error {
 	if isSlow(l.Certificate().Link) {
 		l.SetWindowRoundTrip(roundTrip)
 		if copies == 0 { // its next feeder sends all of that again
-			l.CancelKinds(KindEnvelope, KindPiece)
+			l.CancelKind(KindEnvelope, link.MaxMessageSize)
+			l.CancelKind(KindPiece, 0) // one that lacks only a fragment may still be the first to arrive
 		}
 	}
 	return nil

@@ -1,7 +1,6 @@
 package link
 
 import (
-	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/wire"
@@ -193,15 +192,15 @@ func (l *Link) Send(message Message) bool {
 // Cancel stops sending and retransmitting the messages of the given kind and key.
 // A long message whose transmission has started is completed, because its receiver would keep the fragments for minutes.
 func (l *Link) Cancel(kind wire.Kind, key uint64) {
-	l.cancelFrames(func(f *frame) bool { return f.kind == kind && f.key == key })
+	l.cancelFrames(maxAbandonedSize, func(f *frame) bool { return f.kind == kind && f.key == key })
 }
 
-// CancelKinds is Cancel for all messages of the given kinds.
-func (l *Link) CancelKinds(kinds ...wire.Kind) {
-	l.cancelFrames(func(f *frame) bool { return slices.Contains(kinds, f.kind) })
+// CancelKind is Cancel for all messages of a kind. It completes those above maxSize whose transmission has started.
+func (l *Link) CancelKind(kind wire.Kind, maxSize int) {
+	l.cancelFrames(min(maxSize, maxAbandonedSize), func(f *frame) bool { return f.kind == kind })
 }
 
-func (l *Link) cancelFrames(isSelected func(*frame) bool) {
+func (l *Link) cancelFrames(maxSize int, isSelected func(*frame) bool) {
 	var unstartedNumber uint64
 	l.visitFrames(func(f *frame) {
 		if !isSelected(f) {
@@ -210,7 +209,7 @@ func (l *Link) cancelFrames(isSelected func(*frame) bool) {
 		if f.index == 0 && !f.started {
 			unstartedNumber = f.number
 		}
-		if f.messageSize <= maxAbandonedSize || f.number == unstartedNumber {
+		if int(f.messageSize) <= maxSize || f.number == unstartedNumber {
 			l.finishFrame(f)
 		}
 	})

@@ -48,6 +48,8 @@ type sender struct {
 	delayedUntil      time.Duration
 	lastMessageNumber uint64
 	pingPending       bool
+	// tailProbePending asks for one short packet, whose acknowledgement reveals a loss before it long before the timeout would.
+	tailProbePending bool
 
 	// packets is in order of packet number. The first lostCount have timed out, and the others are in flight.
 	packets       []sentPacket
@@ -89,7 +91,7 @@ func (l *Link) canSend(now time.Duration, priority Priority) bool {
 // hasPacketReady reports whether the link would send a packet if the scheduler chose it at the given priority.
 func (l *Link) hasPacketReady(now time.Duration, priority Priority) bool {
 	if priority == PriorityControl && !l.closed {
-		if now >= l.receiver.acknowledgeAt || (l.sender.pingPending && l.canSend(now, priority)) {
+		if now >= l.receiver.acknowledgeAt || ((l.sender.pingPending || l.sender.tailProbePending) && l.canSend(now, priority)) {
 			return true
 		}
 	}
@@ -119,7 +121,8 @@ func (l *Link) sendPacket(now time.Duration, priority Priority) {
 	l.releaseDelayed()
 	plaintext, frames := l.fillPacket(now, l.endpoint.plaintext[:0], max(priority, PriorityOrder))
 	// On an unresponsive link every packet is a ping, so that the verdict does not depend on what is queued.
-	ping := (s.pingPending || !l.IsResponsive()) && l.canSend(now, PriorityControl)
+	isProbe := s.pingPending || !l.IsResponsive()
+	ping := (isProbe || s.tailProbePending) && l.canSend(now, PriorityControl)
 	isTracked := slices.ContainsFunc(frames, func(f *frame) bool { return !f.unacknowledged })
 	if ping = ping && (isTracked || len(plaintext) < l.maxPlaintextSize); ping && !isTracked {
 		plaintext = append(plaintext, framePing)
@@ -141,7 +144,7 @@ func (l *Link) sendPacket(now time.Duration, priority Priority) {
 	if ping { // repeat it on a link that has started to time out
 		s.pingPending = !l.IsResponsive() && len(s.packets) == s.lostCount
 	}
-	s.packets = append(s.packets, sentPacket{number: number, sentAt: now, frames: frames, size: int32(size), ping: ping})
+	s.packets = append(s.packets, sentPacket{number: number, sentAt: now, frames: frames, size: int32(size), ping: ping && isProbe})
 	s.inFlightBytes += size
 	l.path.roundPeakBytes = max(l.path.roundPeakBytes, s.inFlightBytes)
 	// Lost packets do not use the remote downlink. The bound keeps congestion loss from raising the rate without end.
@@ -150,6 +153,8 @@ func (l *Link) sendPacket(now time.Duration, priority Priority) {
 		f.inFlightCount++
 		l.handleFrameSent(f)
 	}
+	s.tailProbePending = l.path.isSlow && !l.hasPacedFrames() &&
+		slices.ContainsFunc(frames, func(f *frame) bool { return f.stride > 0 && f.retryCopies != RetryCopies{} })
 }
 
 // handleFrameSent queues the next copy of a frame, or ends an unreliable frame that has none left.

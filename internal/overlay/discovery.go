@@ -104,10 +104,11 @@ func (o *Overlay) restartSearch(now time.Duration) {
 func (o *Overlay) discoverPeers(now time.Duration) {
 	d := &o.discovery
 	quotas, counts := o.getQuotas(), o.countChosen()
-	if o.needsSearch(quotas, counts) && o.isDue(now, d.searchAt) {
+	isPostponed := o.isDownlinkNeeded(now)
+	if !isPostponed && o.needsSearch(quotas, counts) && o.isDue(now, d.searchAt) {
 		o.searchPeers(now)
 	}
-	if o.isDue(now, d.requeryAt) {
+	if !isPostponed && o.isDue(now, d.requeryAt) {
 		if d.requeryAt = wire.Never; o.needsBetterSample(quotas, counts) {
 			o.startRound(1)
 		}

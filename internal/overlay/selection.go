@@ -62,10 +62,11 @@ func (o *Overlay) countChosen() (counts stratumCounts) {
 	return counts
 }
 
-// isDownlinkNeeded reports whether a slow peer has enough useful links to leave its empty slots until a burst has ended.
+// isDownlinkNeeded reports whether a slow peer has enough useful links to leave its empty slots and its searches until a burst has ended.
+// If so, it schedules the next check.
 // A new link costs it a handshake and a comparison, and brings a new attacker as often as a new source.
 func (o *Overlay) isDownlinkNeeded(now time.Duration) bool {
-	if o.config.Link.DownlinkKbit >= link.MaxSlowKbit || !o.config.Endpoint.IsDownlinkBusy() {
+	if o.config.Link.DownlinkKbit >= link.MaxSlowKbit || !o.config.Endpoint.IsDownlinkBusy() || o.isUrgent() {
 		return false
 	}
 	usefulCount := 0
@@ -83,7 +84,7 @@ func (o *Overlay) isDownlinkNeeded(now time.Duration) bool {
 // to the others, and takes them back when it has candidates again.
 func (o *Overlay) fillSlots(now time.Duration) {
 	quotas, counts, isUrgent := o.getQuotas(), o.countChosen(), o.isUrgent()
-	if !isUrgent && o.isDownlinkNeeded(now) {
+	if o.isDownlinkNeeded(now) {
 		return
 	}
 	activeCount := 0

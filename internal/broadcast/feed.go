@@ -50,7 +50,7 @@ type service struct{ offeredAt, askedAt, servedAt, failedAt time.Duration }
 func (b *Broadcaster) isFeeder(n *neighbor) bool { return b.feed != nil && n == b.feed.feeder }
 
 func (b *Broadcaster) computeServiceTime(n *neighbor, size int) time.Duration {
-	return link.ComputeTransmitTime(size, min(b.config.Link.DownlinkKbit, n.class.UplinkKbit))
+	return link.ComputeTransmitTime(size, min(b.config.Link.DownlinkKbit/b.feed.audit.slowdown, n.class.UplinkKbit))
 }
 
 // getReplyTime returns the time within which n has usually answered a request or a grant.

@@ -17,6 +17,11 @@ const (
 	// rateFailureInterval, after rateFailureBurst.
 	rateFailureInterval = 20 * time.Second
 	rateFailureBurst    = 3
+	// When two feeders in a row deliver something and still fail, the downlink is the likely cause. The peer then expects
+	// slowdownStep less of it, down to 1/maxSlowdown, and one step more again after each slowdownLifetime.
+	slowdownStep     = 1.5
+	maxSlowdown      = 5
+	slowdownLifetime = 2 * time.Minute
 	// maxQueueExcuse bounds how long a full downlink excuses a neighbor that delivers nothing.
 	maxQueueExcuse = 8 * time.Second
 )
@@ -27,16 +32,22 @@ type audit struct {
 	filledUntil, meteredAt time.Duration
 	receivedBytes          int64
 	rateFailureBudget      wire.Budget
-	dueTimes               []time.Duration // storage for listDueTimes
+	// slowdown is the nominal rate over the expected one, since slowdownAt. The last feeder that delivered something failed at partialFailureAt, or 0.
+	slowdown                     float64
+	slowdownAt, partialFailureAt time.Duration
+	dueTimes                     []time.Duration // storage for listDueTimes
 }
 
 func newAudit() audit {
-	return audit{rateFailureBudget: wire.NewBudget(1/rateFailureInterval.Seconds(), rateFailureBurst)}
+	return audit{slowdown: 1, rateFailureBudget: wire.NewBudget(1/rateFailureInterval.Seconds(), rateFailureBurst)}
 }
 
 // auditSources gives up on every neighbor that is late with what it owes, and returns the time of the next audit.
 func (b *Broadcaster) auditSources(now time.Duration) time.Duration {
 	a, receivedBytes := &b.feed.audit, b.config.Endpoint.CountReceivedBytes()
+	for ; a.slowdown > 1 && now >= a.slowdownAt+slowdownLifetime; a.slowdownAt += slowdownLifetime {
+		a.slowdown = max(1, a.slowdown/slowdownStep)
+	}
 	if n := b.feed.feeder; n != nil {
 		credit := b.computeServiceTime(n, int(float64(min(receivedBytes-a.receivedBytes, 1<<20))/minUtilization))
 		a.filledUntil = min(now, max(a.filledUntil, a.meteredAt-b.getGapLimit(n))+credit)
@@ -129,6 +140,12 @@ func (b *Broadcaster) handleServiceFailure(now time.Duration, n *neighbor) {
 	n.updateReliability(0)
 	n.service.failedAt = now
 	if b.isFeeder(n) {
+		if a := &b.feed.audit; n.service.servedAt > b.feed.chosenAt {
+			if a.partialFailureAt > 0 && now-a.partialFailureAt < failureMemory {
+				a.slowdown, a.slowdownAt = min(a.slowdown*slowdownStep, maxSlowdown), now
+			}
+			a.partialFailureAt = now
+		}
 		b.feed.chosenAt = now // in case there is no other
 		b.chooseFeeder(now)
 	}

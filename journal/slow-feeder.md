@@ -65,3 +65,15 @@ An envelope that arrived late was counted into the wrong busy period, so its bod
 which put it further behind.
 
 Wrong guess: that a single source must be worse under a power cut. Its loss costs a peer about 8 s, which is less than the old design lost to duplicates and idle time in every burst.
+
+## Faults found by an independent review
+
+Simulated, on six relays and one slow peer with 20% loss and 50 small orders at the peak rate (`internal/peer/feed_defense_test.go`).
+
+- **Batches of false announcements.** Three neighbors that each announced 60 false orders every 24 s made a UHF peer miss a deadline in 15 of 80 runs. One honest feeder
+  after another failed, which used up both budgets. Letting an order count against only two feeders left 7 of 80. Also requesting such an order outside the budget,
+  which exposes its announcers, left none. Not lowering the expected rate after such failures did not help (10 of 80, with the first step).
+- **A feeder that sends slowly and pads the downlink** postponed all later requests with each envelope, without limit (1 of 10 runs missed). The delay is now bounded by what it delivers.
+- **A replaced feeder discarded orders that only it had,** and nothing but reconciliation offered them again. It now announces them.
+
+A feeder that reports every piece as lost still delays a body of three pieces to about 22 s. A 4 KiB order takes up to 53 s over three slow hops in a row, and took up to 66 s without feeders.

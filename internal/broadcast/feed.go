@@ -175,17 +175,17 @@ func (b *Broadcaster) handleFedEnvelope(now time.Duration, n *neighbor, order *r
 	if missing := b.missing[order.ID().Prefix()]; missing != nil {
 		offeredAt = missing.announcedAt
 	}
-	b.recordService(now, n, offeredAt)
+	b.recordService(now, n, offeredAt, len(order.Encode()))
 	b.addArrival(offeredAt-b.bestRoundTrip, order.Header().PayloadSize)
 	return offeredAt - b.bestRoundTrip
 }
 
-// recordService notes a new envelope or piece from n.
+// recordService notes a new envelope or piece of the given size from n.
 //
 // On a single-copy downlink, envelopes queue at the feeder. It sends the oldest first, and has now reached those
 // announced at reachedAt. Requesting a later one elsewhere would double the load of a link that is already behind.
-// An earlier one has the time of one retransmission left.
-func (b *Broadcaster) recordService(now time.Duration, n *neighbor, reachedAt time.Duration) {
+// An earlier one has the time of one retransmission left. The feeder earns such delays only by what it delivers.
+func (b *Broadcaster) recordService(now time.Duration, n *neighbor, reachedAt time.Duration, size int) {
 	n.service.servedAt = now
 	if !b.isFeeder(n) || !isSingleCopy(b.config.Link) {
 		return
@@ -193,7 +193,8 @@ func (b *Broadcaster) recordService(now time.Duration, n *neighbor, reachedAt ti
 	for _, order := range b.missing {
 		if order.requestedCount == 0 && !order.isOvertaken {
 			order.isOvertaken = max(order.announcedAt, order.feederAskedAt+b.getReplyTime(n)) < reachedAt-b.getRoundTrip(n)/4
-			order.deadline = max(order.deadline, now+b.getRequestTimeout(n)*4/5)
+			order.queueTime += b.computeServiceTime(n, 2*(size+packetOverhead))
+			order.deadline = max(order.deadline, min(now+b.getRequestTimeout(n)*4/5, order.announcedAt+maxPushWait+order.queueTime))
 		}
 	}
 }

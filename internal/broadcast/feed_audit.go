@@ -13,6 +13,8 @@ const (
 	minUtilization = 0.7
 	// A feeder fails once maxWithheldCount overdue orders wait for feed.requestBudget.
 	maxWithheldCount = 3
+	// maxBlamedCount limits the feeders that one announcement, which may be false, can cause to fail.
+	maxBlamedCount = 2
 	// A link may be slower than its nominal rate, so those two failures are limited to one in each
 	// rateFailureInterval, after rateFailureBurst.
 	rateFailureInterval = 20 * time.Second
@@ -89,7 +91,7 @@ func (b *Broadcaster) listDueTimes(n *neighbor) []time.Duration {
 	}
 	if b.isFeeder(n) {
 		for _, order := range b.missing {
-			if order.isCredible() {
+			if order.isOwed() {
 				times = append(times, max(order.announcedAt, max(order.feederAskedAt, b.feed.chosenAt)+b.getReplyTime(n)))
 			}
 		}
@@ -145,6 +147,11 @@ func (b *Broadcaster) handleServiceFailure(now time.Duration, n *neighbor) {
 				a.slowdown, a.slowdownAt = min(a.slowdown*slowdownStep, maxSlowdown), now
 			}
 			a.partialFailureAt = now
+		}
+		for _, order := range b.missing {
+			if order.announcedAt+b.getReplyTime(n) < now {
+				order.blamedCount++
+			}
 		}
 		b.feed.chosenAt = now // in case there is no other
 		b.chooseFeeder(now)

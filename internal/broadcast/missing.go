@@ -24,9 +24,11 @@ type missingOrder struct {
 	prefix         uint64
 	announcedAt    time.Duration
 	feederAskedAt  time.Duration // when the present feeder was asked, or 0
+	queueTime      time.Duration // for what the feeder has delivered ahead of it, at half the downlink rate
 	offers         []offer
 	requestedCount int // so many of offers, from the start, were asked
 	failedCount    int // and so many did not answer in time
+	blamedCount    int // feeders that have failed an audit while it was due
 	deadline       time.Duration
 	isReserved     bool // the downlink meter has been charged for its envelope
 	wasDeferred    bool
@@ -41,6 +43,10 @@ func (m *missingOrder) getPendingOffers() []offer { return m.offers[m.failedCoun
 func (m *missingOrder) isCredible() bool {
 	return !m.exhausted && slices.ContainsFunc(m.offers, func(o offer) bool { return o.neighbor.isReliable() })
 }
+
+// isOwed reports whether the order counts against a feeder and feed.requestBudget. One that maxBlamedCount feeders
+// have lacked is probably false, and requests for it expose its announcers.
+func (m *missingOrder) isOwed() bool { return m.blamedCount < maxBlamedCount && m.isCredible() }
 
 // listMissing returns the missing orders, oldest first.
 func (b *Broadcaster) listMissing() []*missingOrder {

@@ -210,6 +210,9 @@ func (b *Broadcaster) offerOrderCopies(now time.Duration, order *record.Verified
 			announce(now, n, prefix, encodedPrefix, whole)
 			continue
 		}
+		if isSlow(*n.class) { // handleSubscribe may replace this push with an announcement
+			n.requestCredit = min(n.requestCredit+1, maxRequestCredit)
+		}
 		copies := 0 // a body waits for its envelope, so that one is worth two copies in any case
 		if n.pushCopies > 1 && (!n.hasBacklog() || order.Header().Body != nil) && b.pushBudget.Take(now, cost) {
 			copies = 1

@@ -97,14 +97,14 @@ func (b *Broadcaster) requestMissing(now time.Duration) {
 			for _, o := range order.offers {
 				b.config.OnWithheld(now, o.neighbor.link)
 			}
-		case b.feed != nil && order.isCredible() && now < b.feed.requestBudget.ReadyAt(now, 0):
+		case b.feed != nil && order.isOwed() && now < b.feed.requestBudget.ReadyAt(now, 0):
 			deadline = min(deadline, b.feed.requestBudget.ReadyAt(now, 0))
 		case freeCount > 0:
 			freeCount -= b.requestFromNextAnnouncers(now, order, windowCount)
 		}
 		if now < order.deadline {
 			deadline = min(deadline, order.deadline)
-		} else if b.feed == nil || order.isCredible() {
+		} else if b.feed == nil || order.isOwed() {
 			waitingCount++
 		}
 	}
@@ -169,7 +169,7 @@ func (b *Broadcaster) requestFromNextAnnouncers(now time.Duration, order *missin
 		if !canRequest(o.neighbor) {
 			break
 		}
-		if copyCount := b.sendRequest(now, o.neighbor, order); b.feed != nil && o.neighbor.isReliable() {
+		if copyCount := b.sendRequest(now, o.neighbor, order); b.feed != nil && order.isOwed() && o.neighbor.isReliable() {
 			b.feed.requestBudget.Charge(now, float64(copyCount))
 		}
 		o.neighbor.pendingCount++

@@ -250,8 +250,10 @@ func (b *Broadcaster) handleSubscribe(l *link.Link, reader *wire.Reader) error {
 	n.pushVersion, n.pushCopies = version, min(copies, maxCopiesPerLink)
 	if isSlow(l.Certificate().Link) {
 		l.SetWindowRoundTrip(roundTrip)
-		if copies == 0 { // its next feeder sends all of that again
-			l.CancelKind(KindEnvelope, link.MaxMessageSize)
+		if copies == 0 { // its next feeder sends all of that again, unless only this peer has it
+			for _, prefix := range l.CancelKind(KindEnvelope, link.MaxMessageSize) {
+				l.Send(link.Message{Kind: KindAnnounce, Priority: link.PriorityOrder, Body: encodePrefix(prefix), Key: prefix})
+			}
 			l.CancelKind(KindPiece, 0) // one that lacks only a fragment may still be the first to arrive
 		}
 	}

@@ -202,7 +202,7 @@ func (b *Broadcaster) handlePiece(now time.Duration, n *neighbor, prefix uint64,
 		}
 		t.pieces[index] = b.config.Ledger.Intern(piece)
 		t.fetch.held.Add(index)
-		b.recordService(now, n, now)
+		b.recordService(now, n, now, len(piece))
 		t.activeAt, b.lastPieceAt, t.fetch.stalled = now, now, false
 	}
 	if !t.isSentReliably(n) {

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/wire"
@@ -196,8 +197,16 @@ func (l *Link) Cancel(kind wire.Kind, key uint64) {
 }
 
 // CancelKind is Cancel for all messages of a kind. It completes those above maxSize whose transmission has started.
-func (l *Link) CancelKind(kind wire.Kind, maxSize int) {
-	l.cancelFrames(min(maxSize, maxAbandonedSize), func(f *frame) bool { return f.kind == kind })
+// It returns the sorted keys of the messages that were pending.
+func (l *Link) CancelKind(kind wire.Kind, maxSize int) (keys []uint64) {
+	l.cancelFrames(min(maxSize, maxAbandonedSize), func(f *frame) bool {
+		if f.kind == kind && !f.finished {
+			keys = append(keys, f.key)
+		}
+		return f.kind == kind
+	})
+	slices.Sort(keys)
+	return slices.Compact(keys)
 }
 
 func (l *Link) cancelFrames(maxSize int, isSelected func(*frame) bool) {

@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"encoding/binary"
 	"fmt"
 	"slices"
 	"testing"
@@ -21,6 +20,8 @@ type fedFleet struct {
 	target, feeder *testPeer
 	// receivedBytes is the size of the envelopes and pieces that have reached target.
 	receivedBytes int
+	// feederCount counts the feeders that target has chosen.
+	feederCount int
 }
 
 func newFedFleet(t *testing.T, seed uint64, class record.LinkClass) *fedFleet {
@@ -32,7 +33,11 @@ func newFedFleet(t *testing.T, seed uint64, class record.LinkClass) *fedFleet {
 	}
 	f.target.filterOutgoing = func(l *link.Link, message *link.Message) bool {
 		if reader := wire.NewReader(message.Body); message.Kind == broadcast.KindSubscribe && reader.Uvarint() > 0 && reader.Byte() > 0 {
+			previous := f.feeder
 			f.feeder = f.relays[slices.IndexFunc(f.relays, func(p *testPeer) bool { return p.getSerial() == l.Certificate().Serial })]
+			if f.feeder != previous {
+				f.feederCount++
+			}
 		}
 		return true
 	}
@@ -75,6 +80,10 @@ func (f *fedFleet) runBurst(t *testing.T, beforeOrder func(index int)) (orderByt
 	return orderBytes
 }
 
+func (f *fedFleet) listOtherRelays() []*testPeer {
+	return slices.DeleteFunc(slices.Clone(f.relays), func(p *testPeer) bool { return p == f.feeder })
+}
+
 func carriesData(kind wire.Kind) bool {
 	return kind == broadcast.KindEnvelope || kind == broadcast.KindPiece
 }
@@ -91,7 +100,7 @@ func TestSlowPeerSurvivesItsFeeder(t *testing.T) {
 		"only announces": func(p *testPeer) {
 			p.filterOutgoing = func(_ *link.Link, message *link.Message) bool {
 				if message.Kind == broadcast.KindEnvelope {
-					*message = link.Message{Kind: broadcast.KindAnnounce, Body: binary.BigEndian.AppendUint64(nil, message.Key)}
+					*message = newAnnouncement(message.Key)
 				}
 				return !carriesData(message.Kind)
 			}
@@ -136,13 +145,16 @@ func TestSlowPeerSurvivesItsFeeder(t *testing.T) {
 func TestFalseAnnouncementsCostASlowPeerNoDeadline(t *testing.T) {
 	for _, class := range []record.LinkClass{narrowbandClass, uhfClass} {
 		f := newFedFleet(t, 1, class)
-		attackers := slices.DeleteFunc(slices.Clone(f.relays), func(p *testPeer) bool { return p == f.feeder })[:3]
+		attackers := f.listOtherRelays()[:3]
 		for _, attacker := range attackers {
-			attacker.filterOutgoing = func(_ *link.Link, message *link.Message) bool { return !carriesData(message.Kind) }
+			attacker.filterOutgoing = dropData
 		}
 		f.runBurst(t, func(index int) {
-			attackers[index%3].sendTo(f.target, link.Message{Kind: broadcast.KindAnnounce, Body: binary.BigEndian.AppendUint64(nil, uint64(index))})
+			attackers[index%3].sendTo(f.target, newAnnouncement(uint64(index)))
 		})
+		if limit := 1 + 2*len(attackers); f.feederCount > limit {
+			t.Errorf("%v kbit: %d feeders were chosen, expected at most %d", class.DownlinkKbit, f.feederCount, limit)
+		}
 	}
 }
 
@@ -154,16 +166,23 @@ func TestRequestedOrdersOvertakeNewerPushes(t *testing.T) {
 	dropper.filterOutgoing = func(_ *link.Link, message *link.Message) bool { return message.Kind.Protocol() == wire.KindOverlay }
 	f.target.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool { return kind.Protocol() != wire.KindReconcile }
 	older, newer := f.newOrder(128), make([]testnetwork.Order, 36)
-	successor.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool {
-		if kind == broadcast.KindRequest && newer[0].File == nil { // the pushes are queued just before the request is served
-			for index := range newer {
-				newer[index] = f.newOrder(128)
-				f.publishAt(newer[index], successor)
-			}
+	var request []byte
+	successor.filterIncoming = func(_ *link.Link, kind wire.Kind, body []byte) bool {
+		if kind == broadcast.KindRequest {
+			request = slices.Clone(body)
 		}
-		return true
+		return kind != broadcast.KindRequest
 	}
 	f.publishAt(older, successor)
+	f.RunUntil(liveDeadline, func() bool { return request != nil && f.feeder == successor })
+	f.Run(time.Second)
+	for index := range newer { // the pushes are queued before the request is served
+		newer[index] = f.newOrder(128)
+		f.publishAt(newer[index], successor)
+	}
+	f.Run(100 * time.Millisecond)
+	successor.filterIncoming = nil
+	f.target.sendTo(successor, link.Message{Kind: broadcast.KindRequest, Body: request})
 	f.requireDelivery(older, liveDeadline, f.target)
 	if count := len(f.target.deliveries); f.feeder != successor || count > 4 {
 		t.Errorf("the requested order was delivery %d of 37, expected one of the first 4, from a new feeder", count)
@@ -199,5 +218,13 @@ func TestOverstatedDownlinkDoesNotChurnFeeders(t *testing.T) {
 	f.target.host.DownlinkKbit = narrowbandClass.DownlinkKbit / 2
 	order := f.newOrder(record.MaxPayloadSize)
 	f.publishAt(order, f.relays...)
-	f.requireDelivery(order, link.ComputeTransmitTime(record.MaxPayloadSize*3/2, f.target.host.DownlinkKbit), f.target)
+	timeout := link.ComputeTransmitTime(record.MaxPayloadSize*3/2, f.target.host.DownlinkKbit)
+	f.requireDelivery(order, timeout, f.target)
+	f.settle()
+	before, second := f.feederCount, f.newOrder(record.MaxPayloadSize)
+	f.publishAt(second, f.relays...)
+	f.requireDelivery(second, timeout, f.target)
+	if before > 6 || f.feederCount != before {
+		t.Errorf("%d feeders were chosen for the first body and %d for the second, expected at most 6 and 0", before, f.feederCount-before)
+	}
 }

@@ -10,16 +10,16 @@ import (
 )
 
 // newIdleLink returns a link without loss or traffic.
-func newIdleLink(t *testing.T) (network *virtualnet.Network, l *Link, sender, receiver *testNode) {
+func newIdleLink(t *testing.T) (network *virtualnet.Network, l *Link, receiver *testNode) {
 	network = virtualnet.New(1, 0)
-	sender, receiver = newTestNode(network, 1, cellular), newTestNode(network, 2, cellular)
+	sender, receiver := newTestNode(network, 1, cellular), newTestNode(network, 2, cellular)
 	l = connect(t, network, sender, receiver)
 	network.Run(time.Second)
-	return network, l, sender, receiver
+	return network, l, receiver
 }
 
 func TestRankOrdersQueuedMessages(t *testing.T) {
-	network, l, _, receiver := newIdleLink(t)
+	network, l, receiver := newIdleLink(t)
 	for index, rank := range []uint32{5, 0, 3, 5, 1, 0} {
 		l.Send(Message{Kind: testKind, Priority: PriorityOrder, Body: []byte{byte(index)}, Rank: rank})
 	}
@@ -50,7 +50,7 @@ func (n *droppingNode) HandlePacket(now time.Duration, from netip.AddrPort, data
 }
 
 func TestRetryCopiesApplyToEachRetransmission(t *testing.T) {
-	network, l, _, receiver := newIdleLink(t)
+	network, l, receiver := newIdleLink(t)
 	dropper := &droppingNode{testNode: receiver, minSize: 1000}
 	receiver.host.Node = dropper
 	l.Send(Message{Kind: testKind, Priority: PriorityOrder, Body: make([]byte, dropper.minSize), RetryCopies: RetryCopies{1, 0, 2}})
@@ -64,7 +64,7 @@ func TestRetryCopiesApplyToEachRetransmission(t *testing.T) {
 }
 
 func TestMessageIsPendingUntilAcknowledgedOrCanceled(t *testing.T) {
-	network, l, _, receiver := newIdleLink(t)
+	network, l, receiver := newIdleLink(t)
 	l.Send(Message{Kind: testKind, Body: []byte{1}, Key: 1})
 	l.Send(Message{Kind: testKind, Body: []byte{2}, Key: 2})
 	if !l.IsPending(testKind, 1) || l.IsPending(testKind, 3) || l.IsPending(testKind+1, 1) {

@@ -255,3 +255,28 @@ func TestSlowPeerMeetsDeadlinesAfterAnOutage(t *testing.T) {
 		})
 	}
 }
+
+// Pieces that precede their envelope are kept unverified. Corrupt ones must cost only their sender its link.
+func TestCorruptAdvancePiecesCloseOnlyTheFeeder(t *testing.T) {
+	runOnSlowClasses(t, []uint64{1}, func(t *testing.T, seed uint64, class record.LinkClass) {
+		f := newFedFleet(t, seed, class)
+		f.LossRate = 0
+		order, hostile := f.newOrder(4096), f.feeder
+		hostileLink := f.target.endpoint.FindLink(hostile.getSerial())
+		for index := range byte(40) {
+			body := append(binary.BigEndian.AppendUint64(nil, order.ID.Prefix()), index%4, index%4)
+			hostile.sendTo(f.target, link.Message{Kind: broadcast.KindPiece, Body: append(body, make([]byte, index)...)})
+		}
+		f.Run(5 * time.Second)
+		f.publishAt(order, f.relays...)
+		f.requireDelivery(order, liveDeadline, f.target)
+		if hostileLink.IsOpen() {
+			t.Error("the link to the feeder is open, expected it to be closed")
+		}
+		for _, relay := range f.relays {
+			if relay != hostile && (f.target.endpoint.FindLink(relay.getSerial()) == nil || slices.Contains(f.target.banned, relay.getSerial())) {
+				t.Errorf("honest peer %d was disconnected or banned", relay.getSerial())
+			}
+		}
+	})
+}

@@ -74,6 +74,7 @@ Simulated, on six relays and one slow peer with 20% loss and 50 small orders at 
   after another failed, which used up both budgets. Letting an order count against only two feeders left 7 of 80. Also requesting such an order outside the budget,
   which exposes its announcers, left none. Not lowering the expected rate after such failures did not help (10 of 80, with the first step).
 - **A feeder that sends slowly and pads the downlink** postponed all later requests with each envelope, without limit (1 of 10 runs missed). The delay is now bounded by what it delivers.
+- **A feeder that withholds a quarter of the orders** was never replaced on NB-IoT, since only two orders at a time waited for the budget (4 of 100 runs missed). One now suffices there (0 of 100).
 - **A replaced feeder discarded orders that only it had,** and nothing but reconciliation offered them again. It now announces them.
 
 A feeder that reports every piece as lost still delays a body of three pieces to about 22 s. A 4 KiB order takes up to 53 s over three slow hops in a row, and took up to 66 s without feeders.

@@ -11,7 +11,8 @@ const (
 	// A neighbor that owes streamCount messages must keep the downlink at minUtilization. Loss explains any gap in fewer.
 	streamCount    = 4
 	minUtilization = 0.7
-	// A feeder fails once maxWithheldCount overdue orders wait for feed.requestBudget.
+	// A feeder fails once maxWithheldCount overdue orders wait for feed.requestBudget. Where there is room for two copies,
+	// one is enough: each repair then takes so much of the budget that the second in line can miss its deadline.
 	maxWithheldCount = 3
 	// maxBlamedCount limits the feeders that one announcement, which may be false, can cause to fail.
 	maxBlamedCount = 2
@@ -129,7 +130,7 @@ func (b *Broadcaster) computeWithholdingDeadline(n *neighbor, dueTimes []time.Du
 // computeRateDeadline returns when n counts as too slow. No neighbor is, while others fill the downlink.
 func (b *Broadcaster) computeRateDeadline(n *neighbor, dueTimes []time.Duration) time.Duration {
 	switch {
-	case b.isFeeder(n) && b.waitingCount >= maxWithheldCount:
+	case b.isFeeder(n) && (b.waitingCount >= maxWithheldCount || b.waitingCount > 0 && !isSingleCopy(b.config.Link)):
 		return b.feed.chosenAt + 2*b.getRequestTimeout(n)
 	case len(dueTimes) >= streamCount:
 		return max(b.feed.audit.filledUntil, dueTimes[streamCount-1]) + b.getGapLimit(n)

@@ -98,7 +98,7 @@ func TestBatchesOfFalseAnnouncementsCostASlowPeerNoDeadline(t *testing.T) {
 
 // The feeder and two other neighbors announce a quarter of the orders, and never send them.
 func TestColludingNeighborsCannotWithholdOrders(t *testing.T) {
-	runOnSlowClasses(t, []uint64{0, 1}, func(t *testing.T, seed uint64, class record.LinkClass) {
+	runOnSlowClasses(t, []uint64{0, 1, 18}, func(t *testing.T, seed uint64, class record.LinkClass) {
 		f := newFedFleet(t, seed, class)
 		for _, attacker := range append(f.listOtherRelays()[:2], f.feeder) {
 			attacker.filterOutgoing = func(_ *link.Link, message *link.Message) bool {

@@ -77,4 +77,26 @@ Simulated, on six relays and one slow peer with 20% loss and 50 small orders at 
 - **A feeder that withholds a quarter of the orders** was never replaced on NB-IoT, since only two orders at a time waited for the budget (4 of 100 runs missed). One now suffices there (0 of 100).
 - **A replaced feeder discarded orders that only it had,** and nothing but reconciliation offered them again. It now announces them.
 
-A feeder that reports every piece as lost still delays a body of three pieces to about 22 s. A 4 KiB order takes up to 53 s over three slow hops in a row, and took up to 66 s without feeders.
+A 4 KiB order takes up to 53 s over three slow hops in a row, and took up to 66 s without feeders.
+
+## Hubs that stall
+
+In `basin-flood` the hostile hubs only drop, so they never announce and are never chosen twice. With the same hubs stalling instead, the design above was far worse than the old one.
+A staller always has the freshest offer, so it looked like the safest successor, and each one in a row cost up to 14 s. Missed deadlines for each seed, as small / large:
+
+| | NB-IoT, 500 peers | UHF, 400 peers |
+|---|---|---|
+| old design (4 seeds) | 0.3 / 3.5 | 2.5 / 5.8 |
+| one feeder (4 seeds) | 119 / 38 | 112 / 11 |
+| successors proven by a trial request; no request budget on an idle downlink (7 seeds from here on) | 1.4 / 5.9 | 22 / 3.3 |
+| a trial with the first order; a second budget instead of none; no early failure while the downlink is full | 1.3 / 2.4 | 5.4 / 5.1 |
+| piece counts without pieces fail a feeder; with the review's rule for false announcements | 0 / 1.1 | 40 / 4.6 |
+| a true order clears the suspicion on its announcer's other offers | 0 / 1.1 | 3.1 / 1.4 |
+| a fetch survives while only envelopes arrive; a new feeder's backlog counts from its request | 0.6 / 0.4 | 7.3 / 0 |
+
+A single collapsed peer accounts for 10 to 30 misses, so the last two rows do not differ for small orders. What is left is a UHF link that replays, unbatched announcements of stallers
+and the burst fill together, and two stallers in a row after the power cut. **That variant still misses deadlines.** Not tried: proving a standby during the burst, at about 3% of a UHF link.
+
+Two more variants, measured before these steps on four seeds, as all misses with the old and the new design: losses in bursts of three packets, 108 and 28 on NB-IoT and 514 and 4 on UHF;
+and no loss, none with either. A burst without any order above 4 KiB keeps UHF's deadlines at 30 s: on 200 peers the old design missed 182, and this one none on eight seeds, with three
+pairs within 5 s. There the ping behind the last fragment did help (13 pairs within 5 s without it, 7 with), so it is back for fragmented messages. Margins of whole extra pieces made it worse.

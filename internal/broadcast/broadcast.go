@@ -177,7 +177,7 @@ func (b *Broadcaster) HandleMessage(now time.Duration, l *link.Link, kind wire.K
 	case KindGrant:
 		grant, err := DecodeGrant(body)
 		if err == nil {
-			b.handleGrant(now, n, &grant)
+			b.handleGrant(now, n, &grant, false)
 		}
 		return err
 	case KindPiece:

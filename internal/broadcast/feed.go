@@ -26,26 +26,39 @@ const (
 	// would make further envelopes late.
 	requestShare  = 0.1
 	requestPeriod = 35 * time.Second
+	// They may take more while the downlink is idle for want of a feeder that works.
+	idleRequestShare  = 0.6
+	idleRequestPeriod = 3 * time.Second
 )
 
 // feed is the state of a slow peer.
 type feed struct {
-	feeder          *neighbor
-	chosenAt        time.Duration
-	statedRoundTrip time.Duration // in the last subscription
-	requestBudget   wire.Budget   // envelopes from reliable neighbors other than the feeder
-	audit           audit
-	arrivals        []arrival // in order of publication
-	earlyPieces     []earlyPiece
+	feeder                           *neighbor
+	chosenAt                         time.Duration
+	streamDueAt                      time.Duration // when the feeder first owed streamCount messages, or wire.Never
+	statedRoundTrip                  time.Duration // in the last subscription
+	requestBudget, idleRequestBudget wire.Budget   // envelopes from reliable neighbors other than the feeder
+	audit                            audit
+	arrivals                         []arrival // in order of publication
+	earlyPieces                      []earlyPiece
 }
 
 func newFeed(class record.LinkClass) *feed {
-	requestRate := requestShare * link.ConvertToBytesPerSecond(class.DownlinkKbit) / typicalEnvelopeSize
-	return &feed{requestBudget: wire.NewBudget(requestRate, requestRate*requestPeriod.Seconds()), audit: newAudit()}
+	newBudget := func(share float64, period time.Duration) wire.Budget {
+		rate := share * link.ConvertToBytesPerSecond(class.DownlinkKbit) / typicalEnvelopeSize
+		return wire.NewBudget(rate, rate*period.Seconds())
+	}
+	return &feed{requestBudget: newBudget(requestShare, requestPeriod), idleRequestBudget: newBudget(idleRequestShare, idleRequestPeriod), audit: newAudit()}
 }
 
 // service holds the times of a neighbor's last offer, request, delivery and failure, or 0 before the first.
-type service struct{ offeredAt, askedAt, servedAt, failedAt time.Duration }
+type service struct {
+	offeredAt, askedAt, servedAt, failedAt time.Duration
+	// isProven means that it has delivered in time since its last failure. Offers cost an attacker nothing.
+	isProven bool
+	// lostCount is the number of pieces that it has claimed to send since its last delivery.
+	lostCount int
+}
 
 func (b *Broadcaster) isFeeder(n *neighbor) bool { return b.feed != nil && n == b.feed.feeder }
 
@@ -81,8 +94,8 @@ func (b *Broadcaster) rateSource(now time.Duration, n *neighbor) float64 {
 	if n.link.HasWasteDebt() {
 		score /= 8
 	}
-	if s.servedAt > 0 {
-		score *= 2
+	if s.isProven {
+		score *= 10
 	}
 	if s.failedAt > 0 && now-s.failedAt < failureMemory {
 		score *= 0.001 + 0.1*float64(now-s.failedAt)/float64(failureMemory)
@@ -91,10 +104,10 @@ func (b *Broadcaster) rateSource(now time.Duration, n *neighbor) float64 {
 	switch age := now - s.offeredAt; {
 	case s.offeredAt == 0 || age > failureMemory:
 		return score * (0.02 + n.subscription.offerRate) / 50
-	case age > 2*maxAnnouncementPeriod:
+	case age > 2*maxAnnouncementPeriod && !s.isProven:
 		return score / 10
-	case age > b.bestRoundTrip/4 && !b.hasOutlivedFeeder(n):
-		return score / 7
+	case !b.hasOutlivedFeeder(n) && now-b.feed.feeder.link.LastHeard() >= b.getGapLimit(b.feed.feeder):
+		return score / 15
 	}
 	return score
 }
@@ -129,15 +142,36 @@ func (b *Broadcaster) chooseFeeder(now time.Duration) {
 		b.subscribe(f.feeder, 0)
 		b.settleGrants(f.feeder)
 	}
-	if f.feeder, f.chosenAt, b.grantAt = best, now, now; best == nil {
+	if f.feeder, f.chosenAt, f.streamDueAt, b.grantAt = best, now, wire.Never, now; best == nil {
 		return
 	}
 	b.subscribe(best, uint8(min(max(computeAffordableCopies(b.config.Link), 1), maxCopiesPerLink)))
+	isTrialDue := !best.service.isProven
 	for _, order := range b.listMissing() {
-		if order.feederAskedAt = 0; order.isCredible() {
-			b.askFeeder(now, order)
+		if order.feederAskedAt, order.queueTime, order.isOvertaken = 0, 0, false; !order.isCredible() {
+			continue
+		}
+		b.askFeeder(now, order)
+		// Other neighbors are asked for one order too, so that a proven successor is at hand if this feeder fails.
+		if isTrialDue && len(order.getPendingOffers()) == 0 && len(order.offers)-order.requestedCount > 2 {
+			order.deadline, isTrialDue = now, false
+			b.requestFromNextAnnouncers(now, order, 2, b.computeRequestWindow())
 		}
 	}
+}
+
+// isFeederServing reports whether the feeder has lately delivered something.
+func (b *Broadcaster) isFeederServing(now time.Duration) bool {
+	n := b.feed.feeder
+	return n != nil && n.service.servedAt > b.feed.chosenAt && now-n.service.servedAt < 2*b.getGapLimit(n)
+}
+
+// selectRequestBudget returns the budget for requests to neighbors other than the feeder.
+func (b *Broadcaster) selectRequestBudget(now time.Duration) *wire.Budget {
+	if n := b.feed.feeder; n == nil || !b.isFeederServing(now) && now-b.feed.audit.filledUntil > b.getGapLimit(n)/2 {
+		return &b.feed.idleRequestBudget
+	}
+	return &b.feed.requestBudget
 }
 
 // handleFedAnnouncement follows the announcement of a missing order to a slow peer.
@@ -148,7 +182,11 @@ func (b *Broadcaster) handleFedAnnouncement(now time.Duration, announcer *neighb
 		order.deadline = now
 		return
 	}
-	if len(order.offers) == 1 { // the feeder has the time to retransmit
+	switch {
+	case len(order.offers) > 1:
+	case len(b.missing) == 1 && !b.isFeederServing(now): // the answer proves a successor, in case the feeder has failed
+		order.deadline, order.isTrial = now+b.getGapLimit(n)*3/5, true
+	default: // the feeder has the time to retransmit
 		order.deadline = now + min((b.getReplyTime(n)+b.getGapLimit(n))*4/3, maxPushWait)
 	}
 	// A new feeder has announced, and so will not push, what it got before the subscription.
@@ -164,8 +202,11 @@ func (b *Broadcaster) askFeeder(now time.Duration, order *missingOrder) {
 	}
 	order.feederAskedAt = now
 	b.sendRequest(now, b.feed.feeder, order)
-	if order.requestedCount == 0 {
-		order.deadline = max(order.deadline, min(now+2*b.getRequestTimeout(b.feed.feeder), order.announcedAt+maxFeederWait))
+	switch timeout := b.getRequestTimeout(b.feed.feeder); {
+	case b.feed.feeder.service.isProven:
+		order.deadline = max(order.deadline, min(now+2*timeout, order.announcedAt+maxFeederWait), now+timeout)
+	case order.requestedCount == 0 && !order.isTrial:
+		order.deadline = max(order.deadline, min(now+2*timeout, order.announcedAt+maxFeederWait))
 	}
 }
 
@@ -174,27 +215,44 @@ func (b *Broadcaster) handleFedEnvelope(now time.Duration, n *neighbor, order *r
 	offeredAt := now
 	if missing := b.missing[order.ID().Prefix()]; missing != nil {
 		offeredAt = missing.announcedAt
+		if missing.blamedCount > 0 {
+			b.trustOffers(n)
+		}
+		n.service.isProven = n.service.isProven || findOffer(missing.getPendingOffers(), n) >= 0
 	}
 	b.recordService(now, n, offeredAt, len(order.Encode()))
 	b.addArrival(offeredAt-b.bestRoundTrip, order.Header().PayloadSize)
 	return offeredAt - b.bestRoundTrip
 }
 
+// trustOffers follows the delivery by n of an order that failed feeders lacked. They were at fault, so its other offers are probably true too.
+func (b *Broadcaster) trustOffers(n *neighbor) {
+	for _, order := range b.missing {
+		if findOffer(order.offers, n) >= 0 {
+			order.blamedCount = 0
+		}
+	}
+}
+
 // recordService notes a new envelope or piece of the given size from n.
 //
-// On a single-copy downlink, envelopes queue at the feeder. It sends the oldest first, and has now reached those
+// In a backlog, envelopes queue at the feeder. It sends the oldest first, and has now reached those
 // announced at reachedAt. Requesting a later one elsewhere would double the load of a link that is already behind.
-// An earlier one has the time of one retransmission left. The feeder earns such delays only by what it delivers.
+// On a single-copy downlink, an earlier one has the time of one retransmission left.
+// The feeder earns such delays only by what it delivers.
 func (b *Broadcaster) recordService(now time.Duration, n *neighbor, reachedAt time.Duration, size int) {
-	n.service.servedAt = now
-	if !b.isFeeder(n) || !isSingleCopy(b.config.Link) {
+	n.service.servedAt, n.service.lostCount = now, 0
+	if !b.isFeeder(n) {
 		return
 	}
+	n.service.isProven = true
 	for _, order := range b.missing {
-		if order.requestedCount == 0 && !order.isOvertaken {
+		if !order.isOvertaken {
 			order.isOvertaken = max(order.announcedAt, order.feederAskedAt+b.getReplyTime(n)) < reachedAt-b.getRoundTrip(n)/4
 			order.queueTime += b.computeServiceTime(n, 2*(size+packetOverhead))
-			order.deadline = max(order.deadline, min(now+b.getRequestTimeout(n)*4/5, order.announcedAt+maxPushWait+order.queueTime))
+			if !order.isOvertaken || isSingleCopy(b.config.Link) {
+				order.deadline = max(order.deadline, min(now+b.getRequestTimeout(n)*4/5, max(order.announcedAt, order.feederAskedAt)+maxPushWait+order.queueTime))
+			}
 		}
 	}
 }

@@ -46,7 +46,7 @@ func (b *Broadcaster) sendAdvance(now time.Duration, n *neighbor, prefix uint64)
 	for index := range grant.Limit {
 		grant.Shards.Add(index)
 	}
-	b.handleGrant(now, n, &grant)
+	b.handleGrant(now, n, &grant, true)
 }
 
 // acceptAdvance extends the grant of s to the first count pieces, if this peer has lately asked it for envelopes.

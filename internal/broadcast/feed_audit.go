@@ -25,6 +25,10 @@ const (
 	slowdownStep     = 1.5
 	maxSlowdown      = 5
 	slowdownLifetime = 2 * time.Minute
+	// uselessReliability makes the announcements of a feeder that delivered nothing count for nothing.
+	uselessReliability = 0.1
+	// maxLostCount pieces in a row that were sent and did not arrive are too many even for a proven neighbor.
+	maxLostCount = 10
 	// maxQueueExcuse bounds how long a full downlink excuses a neighbor that delivers nothing.
 	maxQueueExcuse = 8 * time.Second
 )
@@ -59,6 +63,10 @@ func (b *Broadcaster) auditSources(now time.Duration) time.Duration {
 
 	deadline := wire.Never
 	for _, n := range b.neighbors {
+		if b.hasClaimedTooManyLosses(n) {
+			b.handleServiceFailure(now, n)
+			deadline = now + requestTimerResolution
+		}
 		dueTimes := b.listDueTimes(n)
 		if len(dueTimes) == 0 {
 			continue
@@ -75,6 +83,15 @@ func (b *Broadcaster) auditSources(now time.Duration) time.Duration {
 		deadline = now + requestTimerResolution
 	}
 	return deadline
+}
+
+// hasClaimedTooManyLosses reports whether loss cannot explain the pieces that n has counted as sent.
+func (b *Broadcaster) hasClaimedTooManyLosses(n *neighbor) bool {
+	limit := maxLostCount
+	if !n.service.isProven {
+		limit = streamCount - 1
+	}
+	return n.service.lostCount >= limit
 }
 
 // listDueTimes returns the earliest times, in order, at which the envelopes and pieces that n owes were due.
@@ -123,6 +140,18 @@ func (b *Broadcaster) computeSilenceDeadline(now time.Duration, n *neighbor, due
 
 // computeWithholdingDeadline returns when n counts as stopped because it delivers nothing, although it may be heard.
 func (b *Broadcaster) computeWithholdingDeadline(n *neighbor, dueTimes []time.Duration) time.Duration {
+	if f := b.feed; b.isFeeder(n) && n.service.servedAt < f.chosenAt {
+		// A new feeder fails sooner: once it owes more than loss explains, or anything while a proven successor is at hand.
+		hasSuccessor := slices.ContainsFunc(b.neighbors, func(other *neighbor) bool { return other.service.isProven && other.service.servedAt > f.chosenAt })
+		if hasSuccessor && !n.service.isProven {
+			f.streamDueAt = min(f.streamDueAt, dueTimes[0])
+		} else if len(dueTimes) >= streamCount {
+			f.streamDueAt = min(f.streamDueAt, dueTimes[streamCount-1])
+		}
+		if f.streamDueAt != wire.Never {
+			return max(f.streamDueAt, min(max(b.lastPieceAt, f.audit.filledUntil), f.streamDueAt+maxQueueExcuse)) + b.getGapLimit(n)*4/5
+		}
+	}
 	deadline := max(n.service.servedAt, dueTimes[0]) + b.getGapLimit(n) + b.getTimeout(n)
 	return max(deadline, min(b.feed.audit.filledUntil+b.getGapLimit(n), deadline+maxQueueExcuse))
 }
@@ -140,8 +169,10 @@ func (b *Broadcaster) computeRateDeadline(n *neighbor, dueTimes []time.Duration)
 
 func (b *Broadcaster) handleServiceFailure(now time.Duration, n *neighbor) {
 	b.settleGrants(n)
-	n.updateReliability(0)
-	n.service.failedAt = now
+	if n.updateReliability(0); b.isFeeder(n) && n.service.servedAt < b.feed.chosenAt && now-b.feed.audit.filledUntil > b.getGapLimit(n)/2 {
+		n.reliability = min(n.reliability, uselessReliability) // it has delivered nothing to an idle downlink
+	}
+	n.service.failedAt, n.service.isProven, n.service.lostCount = now, false, 0
 	if b.isFeeder(n) {
 		if a := &b.feed.audit; n.service.servedAt > b.feed.chosenAt {
 			if a.partialFailureAt > 0 && now-a.partialFailureAt < failureMemory {
@@ -154,7 +185,7 @@ func (b *Broadcaster) handleServiceFailure(now time.Duration, n *neighbor) {
 				order.blamedCount++
 			}
 		}
-		b.feed.chosenAt = now // in case there is no other
+		b.feed.chosenAt, b.feed.streamDueAt = now, wire.Never // in case there is no other
 		b.chooseFeeder(now)
 	}
 }

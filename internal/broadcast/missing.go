@@ -32,6 +32,7 @@ type missingOrder struct {
 	deadline       time.Duration
 	isReserved     bool // the downlink meter has been charged for its envelope
 	wasDeferred    bool
+	isTrial        bool // other neighbors are asked early
 	isOvertaken    bool // the feeder has delivered something that it would send later
 	exhausted      bool // every request has timed out
 }
@@ -47,6 +48,11 @@ func (m *missingOrder) isCredible() bool {
 // isOwed reports whether the order counts against a feeder and feed.requestBudget. One that maxBlamedCount feeders
 // have lacked is probably false, and requests for it expose its announcers.
 func (m *missingOrder) isOwed() bool { return m.blamedCount < maxBlamedCount && m.isCredible() }
+
+// isNeglected reports whether the feeder has passed over the order, or has used under a quarter of the downlink for earlier ones.
+func (m *missingOrder) isNeglected(now time.Duration) bool {
+	return m.isOvertaken || 2*m.queueTime < now-max(m.announcedAt, m.feederAskedAt)
+}
 
 // listMissing returns the missing orders, oldest first.
 func (b *Broadcaster) listMissing() []*missingOrder {

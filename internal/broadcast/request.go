@@ -97,14 +97,14 @@ func (b *Broadcaster) requestMissing(now time.Duration) {
 			for _, o := range order.offers {
 				b.config.OnWithheld(now, o.neighbor.link)
 			}
-		case b.feed != nil && order.isOwed() && now < b.feed.requestBudget.ReadyAt(now, 0):
-			deadline = min(deadline, b.feed.requestBudget.ReadyAt(now, 0))
+		case b.feed != nil && order.isCredible() && now < b.selectRequestBudget(now).ReadyAt(now, 0):
+			deadline = min(deadline, b.selectRequestBudget(now).ReadyAt(now, 0), now+time.Second)
 		case freeCount > 0:
-			freeCount -= b.requestFromNextAnnouncers(now, order, windowCount)
+			freeCount -= b.requestFromNextAnnouncers(now, order, b.countNextRequests(order), windowCount)
 		}
 		if now < order.deadline {
 			deadline = min(deadline, order.deadline)
-		} else if b.feed == nil || order.isOwed() {
+		} else if b.feed == nil || order.isOwed() && order.isNeglected(now) {
 			waitingCount++
 		}
 	}
@@ -141,14 +141,19 @@ func (b *Broadcaster) sendRequest(now time.Duration, n *neighbor, order *missing
 	return 1 + copies
 }
 
-// requestFromNextAnnouncers returns the number of requests that it sends.
-func (b *Broadcaster) requestFromNextAnnouncers(now time.Duration, order *missingOrder, windowCount int) (sentCount int) {
-	pendingLimit, count := max(1, windowCount/6), order.requestedCount+1 // doubles the number asked
+// countNextRequests returns the number of further announcers to ask, which doubles the number asked. A slow peer with room for it starts with two.
+func (b *Broadcaster) countNextRequests(order *missingOrder) int {
+	if b.feed != nil && (!isSingleCopy(b.config.Link) || order.isTrial && order.requestedCount == 0) {
+		return order.requestedCount + 2
+	}
+	return order.requestedCount + 1
+}
+
+// requestFromNextAnnouncers asks up to count announcers, and returns the number of requests that it sends.
+func (b *Broadcaster) requestFromNextAnnouncers(now time.Duration, order *missingOrder, count, windowCount int) (sentCount int) {
+	pendingLimit := max(1, windowCount/6)
 	if b.feed != nil {
 		pendingLimit = max(pendingLimit, minSlowPendingCount)
-		if !isSingleCopy(b.config.Link) {
-			count++
-		}
 	}
 	canRequest := func(n *neighbor) bool { return n.isAnswering || n.pendingCount < pendingLimit }
 	rank := func(o offer) float64 {
@@ -170,7 +175,7 @@ func (b *Broadcaster) requestFromNextAnnouncers(now time.Duration, order *missin
 			break
 		}
 		if copyCount := b.sendRequest(now, o.neighbor, order); b.feed != nil && order.isOwed() && o.neighbor.isReliable() {
-			b.feed.requestBudget.Charge(now, float64(copyCount))
+			b.selectRequestBudget(now).Charge(now, float64(copyCount))
 		}
 		o.neighbor.pendingCount++
 		order.deadline = max(order.deadline, now+b.getRequestTimeout(o.neighbor))

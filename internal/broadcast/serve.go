@@ -16,6 +16,7 @@ type sink struct {
 	shards           ShardSet // granted and not yet sent
 	sent, held       ShardSet
 	limit, sentCount int
+	grantedCount     int // limit without an advance
 }
 
 func (k *sink) getRemainingCount() int { return k.limit - k.sentCount }
@@ -51,7 +52,17 @@ func (t *transfer) removeSink(n *neighbor) {
 	}
 }
 
-func (b *Broadcaster) handleGrant(now time.Duration, n *neighbor, grant *Grant) {
+// forgetAdvances follows the cancellation of the pieces for n, whose next grants must be served in full.
+func (b *Broadcaster) forgetAdvances(n *neighbor) {
+	for _, t := range b.transfers {
+		if index := t.findSink(n); index >= 0 && t.sinks[index].limit > 0 {
+			k := t.sinks[index]
+			k.limit, k.sentCount, k.sent = k.grantedCount, k.grantedCount, ShardSet{}
+		}
+	}
+}
+
+func (b *Broadcaster) handleGrant(now time.Duration, n *neighbor, grant *Grant, isAdvance bool) {
 	t := b.findTransfer(grant.Prefix)
 	if t == nil || (n.isRelay && !t.forwarding && !b.isDependent(n)) {
 		return
@@ -61,7 +72,11 @@ func (b *Broadcaster) handleGrant(now time.Duration, n *neighbor, grant *Grant) 
 		index, t.sinks = len(t.sinks), append(t.sinks, &sink{neighbor: n})
 	}
 	k := t.sinks[index]
-	if limit := min(grant.Limit, getPieceLimit(t.body)); limit > k.limit {
+	limit := min(grant.Limit, getPieceLimit(t.body))
+	if !isAdvance {
+		k.grantedCount = max(k.grantedCount, limit)
+	}
+	if limit > k.limit {
 		k.limit, k.shards, k.held = limit, grant.Shards.subtract(k.sent), grant.Held
 		if t.fetch == nil && k.shards.count() < k.getRemainingCount() { // what was sent and is granted again was lost
 			k.shards = grant.Shards

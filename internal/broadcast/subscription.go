@@ -255,6 +255,7 @@ func (b *Broadcaster) handleSubscribe(l *link.Link, reader *wire.Reader) error {
 				l.Send(link.Message{Kind: KindAnnounce, Priority: link.PriorityOrder, Body: encodePrefix(prefix), Key: prefix})
 			}
 			l.CancelKind(KindPiece, 0) // one that lacks only a fragment may still be the first to arrive
+			b.forgetAdvances(n)
 		}
 	}
 	return nil

@@ -248,6 +248,7 @@ func (b *Broadcaster) handlePieceCount(now time.Duration, n *neighbor, prefix ui
 		if count > s.grantedCount {
 			b.acceptAdvance(now, t, s, count)
 		}
+		n.service.lostCount += min(count, s.grantedCount) - s.settledCount
 		s.settlePieces(count)
 		b.grantAt = now
 	}
@@ -310,6 +311,9 @@ func (b *Broadcaster) releaseTransfers(now time.Duration) {
 		expiresAt := t.activeAt + transferLifetime
 		if t.fetch != nil {
 			expiresAt = max(t.activeAt, b.lastPieceAt) + fetchLifetime
+			if b.feed != nil && b.feed.feeder != nil { // envelopes alone can fill a slow downlink for that long
+				expiresAt = max(expiresAt, b.feed.feeder.service.servedAt+fetchLifetime)
+			}
 		} else if now >= t.activeAt+pieceLifetime {
 			t.pieces = nil
 		}

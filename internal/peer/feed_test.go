@@ -162,8 +162,9 @@ func TestFalseAnnouncementsCostASlowPeerNoDeadline(t *testing.T) {
 func TestRequestedOrdersOvertakeNewerPushes(t *testing.T) {
 	f := newFedFleet(t, 1, uhfClass)
 	f.LossRate = 0
-	dropper, successor := f.feeder, f.relays[(slices.Index(f.relays, f.feeder)+1)%len(f.relays)]
-	dropper.filterOutgoing = func(_ *link.Link, message *link.Message) bool { return message.Kind.Protocol() == wire.KindOverlay }
+	successor := f.listOtherRelays()[0]
+	f.feeder.host.Offline = true
+	f.Run(8 * time.Second)
 	f.target.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool { return kind.Protocol() != wire.KindReconcile }
 	older, newer := f.newOrder(128), make([]testnetwork.Order, 36)
 	var request []byte

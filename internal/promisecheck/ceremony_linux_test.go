@@ -47,7 +47,11 @@ func (r *run) createNetwork() {
 	r.runCommand(append([]string{"genesis", "create", "--name", "Promise check", "--threshold", strconv.Itoa(threshold),
 		"--enrollment-key", "enroll.pub", "--out", genesis.chainPath}, flags...)...)
 	for index := range r.peerCount + 2 {
-		port, err := r.relay.addPort(index, index >= bootstrapCount && index < r.peerCount && index%2 == 1)
+		link, isBehindNAT := r.getSlowLink(index), index >= bootstrapCount && index < r.peerCount && index%2 == 1
+		if link != nil {
+			isBehindNAT = link.isCellular
+		}
+		port, err := r.relay.addPort(index, isBehindNAT, link)
 		r.requireSuccess(err)
 		directory := filepath.Join(r.directory, getDeviceName(index))
 		r.devices = append(r.devices, &peer{run: r, index: index, directory: directory, port: port, client: newSocketClient(directory), isRecorded: index <= r.peerCount})
@@ -57,8 +61,17 @@ func (r *run) createNetwork() {
 		arguments := []string{
 			"device", "enroll", "--chain", genesis.chainPath, "--enrollment-key", "enroll", "--roster", "roster.csv", "--data", device.directory,
 			"--name", getDeviceName(index), "--serial", strconv.Itoa(index), "--group", getDeviceGroup(index),
-			fmt.Sprintf("--nat=%t", device.port.isBehindNAT), fmt.Sprintf("--metered=%t", device.port.isBehindNAT && index%4 == 1),
-			fmt.Sprintf("--operator=%t", index == controlRoomIndex),
+			fmt.Sprintf("--nat=%t", device.port.isBehindNAT), fmt.Sprintf("--operator=%t", index == controlRoomIndex),
+		}
+		if link := device.port.link; link != nil {
+			arguments = append(arguments, link.getEnrollmentFlags()...)
+			device.recordEvent(event{Kind: kindSlowLink, DownlinkKbit: link.downlinkKbit})
+		} else {
+			arguments = append(arguments, fmt.Sprintf("--metered=%t", device.port.isBehindNAT && index%4 == 1))
+		}
+		if index == controlRoomIndex && r.slowPeerCount > 0 {
+			// Slow peers prefer a feeder with a fast uplink, and would otherwise end at the one peer that never fails.
+			arguments = append(arguments, "--uplink-kbit", "2000")
 		}
 		for _, seed := range r.peers[:bootstrapCount] {
 			if seed != device {

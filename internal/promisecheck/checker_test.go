@@ -37,9 +37,8 @@ type violation struct {
 // verdict is the result of checking a history.
 type verdict struct {
 	violations []violation
-	// pairCount is the number of (order, disk) pairs that had a deadline.
-	pairCount               int
-	worstLive, worstCatchUp time.Duration
+	// times has one element for each downlink rate in kbit/s. Rate 0 stands for the links without a limit.
+	times map[float64]deliveryTimes
 }
 
 // diskHistory is what clients observed between two replacements of one peer's disk.
@@ -68,6 +67,7 @@ type peerHistory struct {
 	actuatedDisks map[string]int
 	isRevoked     bool
 	revokedAt     time.Duration
+	downlinkKbit  float64 // 0 unless the link is slow
 }
 
 type checker struct {
@@ -85,7 +85,8 @@ type checker struct {
 // checkHistory checks events, in which no fault follows a peer's last kindOnline, against every rule.
 func checkHistory(events []event) verdict {
 	c := &checker{
-		orders: map[string]entry{}, signedAt: map[string]time.Duration{}, adoptedAt: map[string]time.Duration{},
+		verdict: verdict{times: map[float64]deliveryTimes{}},
+		orders:  map[string]entry{}, signedAt: map[string]time.Duration{}, adoptedAt: map[string]time.Duration{},
 		generation: 1, abortedAt: never, peers: map[int]*peerHistory{}, disks: map[[2]int]*diskHistory{},
 	}
 	for _, observed := range events {
@@ -128,6 +129,8 @@ func (c *checker) checkEvent(observed event) {
 		c.generation = observed.Status.Generation
 	case kindPublished, kindReplayed, kindForged:
 		c.checkResponse(observed, disk)
+	case kindSlowLink:
+		peer.downlinkKbit = observed.DownlinkKbit
 	case kindOnline:
 		disk.intervals = append(disk.intervals, onlineInterval{observed.Time, never})
 	case kindOffline:

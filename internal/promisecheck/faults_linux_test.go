@@ -32,11 +32,7 @@ var faults = []fault{
 	{name: "stop", inject: func(p *peer, _ *rand.Rand, duration time.Duration) {
 		p.restartProcess(syscall.SIGTERM, duration, func() {})
 	}},
-	{name: "pause", inject: func(p *peer, _ *rand.Rand, duration time.Duration) {
-		p.run.requireSuccess(p.process.Signal(syscall.SIGSTOP))
-		sleepFor(p.run.ctx, duration)
-		p.run.requireSuccess(p.process.Signal(syscall.SIGCONT))
-	}},
+	{name: "pause", inject: func(p *peer, _ *rand.Rand, duration time.Duration) { p.pauseProcess(duration) }},
 	{name: "partition", isShared: true, inject: func(p *peer, _ *rand.Rand, duration time.Duration) { p.partitionPeer(duration, false, false) }},
 	{name: "inbound partition", isShared: true, inject: func(p *peer, _ *rand.Rand, duration time.Duration) { p.partitionPeer(duration, true, false) }},
 	{name: "outbound partition", isShared: true, inject: func(p *peer, _ *rand.Rand, duration time.Duration) { p.partitionPeer(duration, false, true) }},
@@ -76,6 +72,12 @@ func (p *peer) restartProcess(signal syscall.Signal, downtime time.Duration, cha
 	p.startProcess()
 	// The next fault may use the files, and replays use the follower's view.
 	p.run.waitUntil(getDeviceName(p.index)+" answers after its start", liveDeadline, func() bool { return p.hasResumed.Load() })
+}
+
+func (p *peer) pauseProcess(duration time.Duration) {
+	p.run.requireSuccess(p.process.Signal(syscall.SIGSTOP))
+	sleepFor(p.run.ctx, duration)
+	p.run.requireSuccess(p.process.Signal(syscall.SIGCONT))
 }
 
 func (p *peer) removeStore() {
@@ -167,7 +169,7 @@ func (r *run) injectFaults(random *rand.Rand) {
 		for range victimCount {
 			slots <- struct{}{}
 			victim, faultRandom := r.choosePeer(random), forkRandom(random)
-			for victim.index == controlRoomIndex || !victim.busyMutex.TryLock() {
+			for victim.index == controlRoomIndex || victim.port.link != nil && !*failSlowPeers || !victim.busyMutex.TryLock() {
 				victim = r.choosePeer(random)
 			}
 			victim.recordEvent(event{Kind: kindOffline, Detail: chosen.name})

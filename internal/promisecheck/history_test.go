@@ -21,6 +21,7 @@ const (
 	kindPublished     eventKind = "published"      // the response to a signed order
 	kindReplayed      eventKind = "replayed"       // the response to an order that the peer had delivered
 	kindForged        eventKind = "forged"         // the response to an unauthorized order
+	kindSlowLink      eventKind = "slow_link"      // the peer's downlink is limited to DownlinkKbit
 	kindOnline        eventKind = "online"         // the peer runs, with a working disk, in the main partition
 	kindOffline       eventKind = "offline"        // the fault in Detail begins
 	kindCrashed       eventKind = "crashed"        // a process ended that no fault ended
@@ -57,6 +58,7 @@ type entry struct {
 	TargetGroups []string  `json:"target_groups,omitzero"`
 	OneShot      bool      `json:"one_shot,omitzero"`
 	PayloadHash  string    `json:"payload_hash,omitzero"`
+	PayloadSize  int       `json:"payload_size,omitzero"`
 	Targeted     bool      `json:"targeted,omitzero"`
 	Superseded   bool      `json:"superseded,omitzero"`
 	Expired      bool      `json:"expired,omitzero"`
@@ -93,13 +95,14 @@ type event struct {
 	Kind eventKind     `json:"kind"`
 	Peer int           `json:"peer"`
 	// Disk counts the replacements of the peer's disk. It is unknownDisk if a request overlapped one.
-	Disk       int        `json:"disk"`
-	Entry      entry      `json:"entry,omitzero"`
-	Log        []entry    `json:"log,omitzero"`
-	Status     peerStatus `json:"status,omitzero"`
-	HTTPStatus int        `json:"http_status,omitzero"`
-	Duplicate  bool       `json:"duplicate,omitzero"`
-	Detail     string     `json:"detail,omitzero"`
+	Disk         int        `json:"disk"`
+	Entry        entry      `json:"entry,omitzero"`
+	Log          []entry    `json:"log,omitzero"`
+	Status       peerStatus `json:"status,omitzero"`
+	HTTPStatus   int        `json:"http_status,omitzero"`
+	Duplicate    bool       `json:"duplicate,omitzero"`
+	DownlinkKbit float64    `json:"downlink_kbit,omitzero"`
+	Detail       string     `json:"detail,omitzero"`
 }
 
 const unknownDisk = -1

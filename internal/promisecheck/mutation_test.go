@@ -3,6 +3,7 @@ package promisecheck
 import (
 	"net/http"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 )
@@ -64,7 +65,7 @@ type mutation struct {
 }
 
 func TestCheckerAcceptsValidHistoryAndDetectsEachViolation(t *testing.T) {
-	if result := checkHistory(buildValidHistory()); len(result.violations) > 0 || result.worstLive != liveDeadline || result.worstCatchUp != catchUpDeadline {
+	if result := checkHistory(buildValidHistory()); len(result.violations) > 0 || result.times[0].worstLive != liveDeadline || result.times[0].worstCatchUp != catchUpDeadline {
 		t.Fatalf("verdict %+v, expected no violation and deliveries exactly at the deadlines", result)
 	}
 	removeEvent := func(e *event) { e.Kind = "" }
@@ -115,5 +116,47 @@ func TestCheckerAcceptsValidHistoryAndDetectsEachViolation(t *testing.T) {
 				t.Errorf("violations %+v, expected one of rule %q", found, m.rule)
 			}
 		})
+	}
+}
+
+// At 9.6 kbit/s, the rule for slow links drains 600 bytes/s. Peer 1 has that link and is online from 100 s.
+func TestSlowLinkDeadlineIsExtendedOnlyToTheEndOfTheBusyPeriod(t *testing.T) {
+	type publication struct{ seconds, payloadSize int }
+	for _, testCase := range []struct {
+		name string
+		// publications are deliveries at the control room. The last one is due at peer 1 at deadlineSeconds.
+		publications    []publication
+		deadlineSeconds int
+	}{
+		{"short busy period", []publication{{200, 5700}}, 230},
+		{"large order", []publication{{200, 29700}}, 250},
+		{"large order behind another", []publication{{200, 29700}, {210, 5700}}, 260},
+		{"large order after the busy period", []publication{{200, 29700}, {251, 5700}}, 281},
+		{"small order behind a large one", []publication{{200, 29700}, {210, maxSmallPayloadSize}}, 240},
+		{"small backlog", []publication{{0, 300}}, 220},
+		{"large backlog", []publication{{0, 89700}, {0, 300}}, 251},
+	} {
+		for _, delay := range []time.Duration{-time.Millisecond, time.Millisecond} {
+			events := []event{
+				{Kind: kindSlowLink, Peer: 1, DownlinkKbit: 9.6},
+				{Kind: kindOnline},
+				{Kind: kindOnline, Peer: 1, Time: 100 * time.Second},
+				{Kind: kindOnline, Peer: 2, Time: 100 * time.Second},
+			}
+			for index, published := range testCase.publications {
+				order := entry{ID: strconv.Itoa(index), Sequence: index + 1, PayloadSize: published.payloadSize}
+				heldAt := time.Duration(published.seconds) * time.Second
+				deliveredAt := max(heldAt, 101*time.Second)
+				events = append(events, event{Kind: kindSigned, Entry: order}, event{Kind: kindFollowed, Entry: order, Time: heldAt},
+					event{Kind: kindFollowed, Peer: 2, Entry: order, Time: deliveredAt})
+				if index == len(testCase.publications)-1 {
+					deliveredAt = time.Duration(testCase.deadlineSeconds)*time.Second + delay
+				}
+				events = append(events, event{Kind: kindFollowed, Peer: 1, Entry: order, Time: deliveredAt})
+			}
+			if found := checkHistory(events).violations; (len(found) > 0) != (delay > 0) {
+				t.Errorf("%s, delivered %s after the deadline: violations %+v", testCase.name, delay, found)
+			}
+		}
 	}
 }

@@ -34,6 +34,9 @@ type order struct {
 func (r *run) draftOrder(random *rand.Rand, authority generation) order {
 	drafted := order{path: fmt.Sprintf("orders/%d", r.fileCount.Add(1))}
 	sizes := []int{16, 256, 256, 256, 1024, 1025, 1025 + random.IntN(maxPayloadSize-1025), maxPayloadSize}
+	if r.slowPeerCount > 0 {
+		sizes = slowPayloadSizes
+	}
 	drafted.payload = make([]byte, sizes[random.IntN(len(sizes))])
 	for index := range drafted.payload {
 		drafted.payload[index] = byte(random.Uint32())
@@ -43,7 +46,7 @@ func (r *run) draftOrder(random *rand.Rand, authority generation) order {
 	offsets := []time.Duration{0, 0, 0, 0, 0, -time.Minute, -time.Duration(random.IntN(29*24)) * time.Hour, 290 * time.Second}
 	drafted.entry = entry{
 		Subject: fmt.Sprintf("intake/%d", random.IntN(subjectCount)), Generation: authority.number, OneShot: random.IntN(4) == 0,
-		IssuedAt: now.Add(offsets[random.IntN(len(offsets))]), PayloadHash: hashPayload(drafted.payload),
+		IssuedAt: now.Add(offsets[random.IntN(len(offsets))]), PayloadHash: hashPayload(drafted.payload), PayloadSize: len(drafted.payload),
 	}
 	arguments := []string{
 		"order", "create", "--chain", authority.chainPath, "--subject", drafted.Subject, "--payload", drafted.path + ".payload",
@@ -95,8 +98,13 @@ func (r *run) offerOrder(target *peer, issued order) bool {
 }
 
 // publishOrder offers the same file to random peers until one confirms it, as docs/api.md instructs.
+// A large order goes only to fast peers, as docs/deployment.md instructs.
 func (r *run) publishOrder(random *rand.Rand, issued order) {
-	for !r.offerOrder(r.choosePeer(random), issued) {
+	targets := r.peers
+	if issued.PayloadSize > maxSmallPayloadSize {
+		targets = r.peers[:r.peerCount-r.slowPeerCount]
+	}
+	for !r.offerOrder(targets[random.IntN(len(targets))], issued) {
 		if !sleepFor(r.ctx, publishRetryDelay) {
 			return
 		}

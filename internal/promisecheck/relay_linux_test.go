@@ -26,8 +26,11 @@ type relayPort struct {
 	socket        *net.UDPConn
 	listenAddress netip.AddrPort
 	isBehindNAT   bool
+	link          *slowLink // nil for a link without a rate limit
 	// The other fields are protected by the relay's mutex.
-	sentAt map[*relayPort]time.Time
+	sentAt, arrivesAt map[*relayPort]time.Time
+	uplink, downlink  linkQueue
+	receivedBytes     map[*relayPort]int
 	// Packets flow between equal partitions. The main one is 0.
 	partition int
 	// canSendAcross and canReceiveAcross make a partition one-way.
@@ -44,7 +47,7 @@ type relay struct {
 	readers sync.WaitGroup
 }
 
-func (r *relay) addPort(peerIndex int, isBehindNAT bool) (*relayPort, error) {
+func (r *relay) addPort(peerIndex int, isBehindNAT bool, link *slowLink) (*relayPort, error) {
 	host := byte(peerIndex + 1)
 	socket, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 71, host, 1)})
 	if err != nil {
@@ -53,7 +56,10 @@ func (r *relay) addPort(peerIndex int, isBehindNAT bool) (*relayPort, error) {
 	_ = socket.SetReadBuffer(relayBufferSize) // A smaller buffer only adds loss.
 	// Reusing the socket's port number keeps concurrent runs from choosing the same listenAddress.
 	listenAddress := netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 72, host, 1}), socket.LocalAddr().(*net.UDPAddr).AddrPort().Port())
-	port := &relayPort{socket: socket, listenAddress: listenAddress, isBehindNAT: isBehindNAT, sentAt: map[*relayPort]time.Time{}}
+	port := &relayPort{
+		socket: socket, listenAddress: listenAddress, isBehindNAT: isBehindNAT, link: link,
+		sentAt: map[*relayPort]time.Time{}, arrivesAt: map[*relayPort]time.Time{}, receivedBytes: map[*relayPort]int{},
+	}
 	r.updatePorts(func() { r.ports[listenAddress] = port })
 	r.readers.Go(func() {
 		buffer := make([]byte, 2048)
@@ -81,18 +87,24 @@ func (r *relay) forwardPacket(source netip.AddrPort, to *relayPort, packet []byt
 	if from == nil || len(packet) == 0 {
 		return
 	}
+	var uplinkDelay time.Duration
+	if from.link != nil {
+		var isQueued bool
+		if uplinkDelay, isQueued = from.uplink.enqueuePacket(from.link, from.link.uplinkKbit, packet); !isQueued {
+			return
+		}
+	}
 	from.sentAt[to] = time.Now()
 	if from.partition != to.partition && !from.canSendAcross && !to.canReceiveAcross ||
 		from.generation < to.minRemoteGeneration || to.generation < from.minRemoteGeneration ||
 		to.isBehindNAT && time.Since(to.sentAt[from]) > natMappingTimeout || r.random.Float64() < lossProbability {
 		return
 	}
+	delay := minPacketDelay + r.addAccessDelay(from, to, uplinkDelay)
 	sendCopy := func(maxJitter time.Duration, corruptionMask byte) {
 		copied := bytes.Clone(packet)
 		copied[r.random.IntN(len(copied))] ^= corruptionMask
-		time.AfterFunc(minPacketDelay+time.Duration(r.random.Int64N(int64(maxJitter))), func() {
-			_, _ = from.socket.WriteToUDPAddrPort(copied, to.listenAddress) // A failure is a lost packet.
-		})
+		time.AfterFunc(delay+time.Duration(r.random.Int64N(int64(maxJitter))), func() { r.deliverPacket(from, to, copied) })
 	}
 	sendCopy(maxPacketJitter, 0)
 	if r.random.Float64() < corruptionProbability {

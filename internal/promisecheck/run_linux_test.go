@@ -5,6 +5,7 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net/netip"
 	"os"
@@ -23,6 +24,8 @@ var (
 	firstSeed      = flag.Uint64("seed", 1, "first seed")
 	seedCount      = flag.Uint64("seeds", 1, "number of seeds; -parallel limits how many run at a time")
 	peerCount      = flag.Int("peers", 8, "number of honest peers, 8 to 200")
+	slowPeerCount  = flag.Int("slow-peers", 0, "number of the honest peers, at most a quarter, that have NB-IoT or UHF links; limits payloads to 4 KiB")
+	failSlowPeers  = flag.Bool("fail-slow-peers", true, "apply the faults to the slow peers too, and not only to their neighbors")
 	duration       = flag.Duration("duration", 12*time.Second, "time during which faults begin and orders are issued")
 	faultInterval  = flag.Duration("fault-interval", 700*time.Millisecond, "time between faults")
 	orderInterval  = flag.Duration("order-interval", 400*time.Millisecond, "time between orders")
@@ -39,13 +42,13 @@ const (
 
 // run is one seeded execution. The seed fixes the random choices; the timing of real processes still varies.
 type run struct {
-	ctx                     context.Context
-	abort                   context.CancelCauseFunc
-	executable, directory   string
-	peerCount               int
-	duration, faultInterval time.Duration
-	history                 history
-	relay                   relay
+	ctx                      context.Context
+	abort                    context.CancelCauseFunc
+	executable, directory    string
+	peerCount, slowPeerCount int
+	duration, faultInterval  time.Duration
+	history                  history
+	relay                    relay
 	// devices holds peers, stolenDevice and attacker.
 	devices, peers         []*peer
 	stolenDevice, attacker *peer
@@ -91,7 +94,7 @@ func (r *run) waitUntil(description string, timeout time.Duration, isSatisfied f
 }
 
 func (r *run) waitForPeers(description string, isSatisfied func(*peer) bool) {
-	r.waitUntil(description, catchUpDeadline, func() bool {
+	r.waitUntil(description, catchUpDeadline+r.getSlowTransferTime(), func() bool {
 		return !slices.ContainsFunc(r.peers, func(p *peer) bool { return !isSatisfied(p) })
 	})
 }
@@ -135,6 +138,10 @@ func (r *run) executeTimeline(random *rand.Rand) {
 	} {
 		actorRandom := forkRandom(random)
 		actors.Go(func() { actor(actorRandom) })
+	}
+	if r.slowPeerCount > 0 {
+		actorRandom := forkRandom(random)
+		actors.Go(func() { r.repeatAction(actorRandom, neighborFaultInterval, r.failBusiestNeighbor) })
 	}
 	actors.Wait()
 	r.finishTimeline(random)
@@ -187,7 +194,7 @@ func checkSeed(t *testing.T, executable string, seed uint64) {
 	}
 	random := rand.New(rand.NewPCG(seed, 0))
 	r := &run{
-		executable: executable, directory: directory, peerCount: *peerCount, duration: *duration, faultInterval: *faultInterval,
+		executable: executable, directory: directory, peerCount: *peerCount, slowPeerCount: *slowPeerCount, duration: *duration, faultInterval: *faultInterval,
 		history: history{origin: time.Now()}, relay: relay{random: forkRandom(random), ports: map[netip.AddrPort]*relayPort{}},
 	}
 	r.ctx, r.abort = context.WithCancelCause(t.Context())
@@ -227,10 +234,17 @@ func reportVerdict(t *testing.T, events []event, result verdict) {
 	for _, observed := range events {
 		eventCounts[observed.Kind]++
 	}
-	t.Logf("%d orders (%d adopted), %d faults, %d forgeries, %d replays, %d handed to consumers, %d deadlines; "+
-		"worst live %.1f s, worst catch-up %.1f s; violations %v",
+	t.Logf("%d orders (%d adopted), %d faults, %d forgeries, %d replays, %d handed to consumers; violations %v",
 		eventCounts[kindSigned], eventCounts[kindAdopted], eventCounts[kindOffline], eventCounts[kindForged], eventCounts[kindReplayed],
-		eventCounts[kindHanded], result.pairCount, result.worstLive.Seconds(), result.worstCatchUp.Seconds(), violationCounts)
+		eventCounts[kindHanded], violationCounts)
+	for _, downlinkKbit := range slices.Sorted(maps.Keys(result.times)) {
+		linkName, times := "fast links", result.times[downlinkKbit]
+		if downlinkKbit > 0 {
+			linkName = fmt.Sprintf("%g kbit/s", downlinkKbit)
+		}
+		t.Logf("%s: %d deadlines (%d met by an extension); worst live %.1f s, worst catch-up %.1f s",
+			linkName, times.pairCount, times.extendedCount, times.worstLive.Seconds(), times.worstCatchUp.Seconds())
+	}
 }
 
 func TestPromisesHoldUnderFaults(t *testing.T) {

@@ -154,9 +154,12 @@ func (d *Daemon) appendOrders(writes []ledger.Write) {
 	if d.options.Config.Clock.Trusted {
 		provenTime = max(provenTime, d.options.Now().UnixMilli())
 	}
+	recoveryGeneration := d.store.GetRecoveryGeneration()
 	for index, write := range writes {
+		// A supplement can adopt an order after recovery has ended. The lost disk may have held that order.
+		isRecovered := isRecovering && isBacklog(write, provenTime) || write.Order.Header().Generation < recoveryGeneration
 		ids[index] = write.Order.ID()
-		orders[index] = store.Order{Order: write.Order, Payload: write.Payload, Recovered: isRecovering && isBacklog(write, provenTime)}
+		orders[index] = store.Order{Order: write.Order, Payload: write.Payload, Recovered: isRecovered}
 	}
 	entries, err := d.store.Append(d.options.Now(), orders)
 	d.Call(func(now time.Duration, core *peer.Peer) { core.HandleOrdersWritten(now, ids, markDiskError(err)) })

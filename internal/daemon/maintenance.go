@@ -17,6 +17,9 @@ const (
 	// maxLiveOrderAge is the age above which a broadcast order that arrives
 	// during recovery counts as backlog.
 	maxLiveOrderAge = time.Hour
+	// minEmptyLogNeighborCount is the number of neighbors with which recovery may end
+	// without any order. A peer with fewer bootstrap addresses needs only that many.
+	minEmptyLogNeighborCount = 3
 )
 
 // runScrubber finds damage before a neighbor or an application needs the order.
@@ -36,14 +39,19 @@ func (d *Daemon) runScrubber() {
 func (d *Daemon) watchRecovery() {
 	for d.store.IsRecovering() && d.sleep(recoveryPollInterval) {
 		var isComplete bool
+		var generation uint32
 		d.Call(func(now time.Duration, core *peer.Peer) {
 			status := core.Status(now)
-			isComplete = isSynchronized(&status) && !status.CatchUp.IsBacklogDeferred
+			isComplete, generation = isSynchronized(&status) && !status.CatchUp.IsBacklogDeferred, status.Generation
+			// A neighbor that agrees with an empty log may have lost its disk too.
+			if status.OrderCount == 0 && status.NeighborCount < min(minEmptyLogNeighborCount, len(d.options.Config.Bootstrap)) {
+				isComplete = false
+			}
 		})
 		if !isComplete {
 			continue
 		}
-		if err := d.store.FinishRecovery(); err != nil {
+		if err := d.store.FinishRecovery(generation); err != nil {
 			d.recoveryFailure.Store(&err)
 			continue
 		}

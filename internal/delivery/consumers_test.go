@@ -85,7 +85,7 @@ func TestRecoveredBacklogWaitsAndYieldsOnlyCurrentOrders(t *testing.T) {
 	if unreadCount := d.consumers.List()[0].UnreadCount; unreadCount != 4 {
 		t.Errorf("unread count %d, expected 4", unreadCount)
 	}
-	requireSuccess(t, d.store.FinishRecovery())
+	requireSuccess(t, d.store.FinishRecovery(1))
 	d.expectPayloads("default", "close")
 	if unreadCount := d.consumers.List()[0].UnreadCount; unreadCount != 0 {
 		t.Errorf("unread count %d, expected 0", unreadCount)
@@ -124,7 +124,7 @@ func TestOrdersUnreadInBackupAreRecoveredBacklog(t *testing.T) {
 	}
 	d.expectPayloads("valve")
 	d.appendOrders(true, newOrder("close", record.Header{Subject: "intake", IssuedAt: 1}))
-	requireSuccess(t, d.store.FinishRecovery())
+	requireSuccess(t, d.store.FinishRecovery(1))
 	d.restart(func() {})
 	d.expectAttempt("pump", 2)
 	d.deliverOrders(newOrder("horn", record.Header{OneShot: true}))

@@ -44,7 +44,7 @@ func newDevice(t *testing.T) *device {
 
 func newSynchronizedDevice(t *testing.T) *device {
 	d := newDevice(t)
-	requireSuccess(t, d.store.FinishRecovery())
+	requireSuccess(t, d.store.FinishRecovery(1))
 	return d
 }
 

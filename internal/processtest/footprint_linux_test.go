@@ -48,7 +48,7 @@ func enrollWithHistory(b *testing.B, options localcluster.Options, holderCount i
 	for _, peer := range c.Peers[:holderCount] {
 		orderStore, err := store.Open(store.Config{Directory: datadir.Directory(peer.Directory).StorePath(), Network: c.Network.Chain.NetworkID()})
 		requireSuccess(b, err)
-		requireSuccess(b, orderStore.FinishRecovery())
+		requireSuccess(b, orderStore.FinishRecovery(1))
 		stores = append(stores, orderStore)
 	}
 	var batch []store.Order

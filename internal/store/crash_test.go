@@ -59,7 +59,7 @@ func (b *burst) run() (*Store, error) {
 			}
 			b.windowStart = max(b.windowStart, int64(first-4))
 			_, pruneErr := s.Prune(b.windowStart)
-			failures = append(failures, err, pruneErr, s.FinishRecovery())
+			failures = append(failures, err, pruneErr, s.FinishRecovery(1))
 		}
 	}
 	return s, errors.Join(failures...)

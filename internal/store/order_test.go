@@ -71,7 +71,7 @@ func writeFixture(t *testing.T, directory string) {
 	_, err := s.Prune(testnetwork.Epoch + 1)
 	requireNoError(t, err)
 	requireNoError(t, s.WriteState("example", []byte("state data")))
-	requireNoError(t, s.FinishRecovery())
+	requireNoError(t, s.FinishRecovery(1))
 	requireNoError(t, s.Close())
 }
 

@@ -4,12 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 )
 
-// recoveryMarkerName is an empty file in the log directory. It exists once the
-// log has been synchronized with the network.
+// recoveryMarkerName is a file in the log directory, in the format of a state file. It exists once the
+// log has been synchronized with the network, and holds the generation of the chain at that time.
 const recoveryMarkerName = "synchronized"
 
 // restoreMarkerName is a file in the log directory, in the format of a state file. It holds the
@@ -25,8 +24,15 @@ func (s *Store) IsRecovering() bool {
 	return s.recovering
 }
 
-// FinishRecovery durably records that the backlog has been delivered.
-func (s *Store) FinishRecovery() error {
+// GetRecoveryGeneration returns the generation that FinishRecovery recorded, or 0.
+func (s *Store) GetRecoveryGeneration() uint32 {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.recoveryGeneration
+}
+
+// FinishRecovery durably records that the backlog has been delivered, under a chain that ends at generation.
+func (s *Store) FinishRecovery(generation uint32) error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	if s.lock == nil {
@@ -38,14 +44,14 @@ func (s *Store) FinishRecovery() error {
 	// The next Open identifies the log as the original by its last segment.
 	err := s.prepareActiveSegment()
 	if err == nil {
-		err = replaceFile(s.config.FileSystem, filepath.Join(s.logDirectory, recoveryMarkerName), nil)
+		err = replaceFile(s.config.FileSystem, filepath.Join(s.logDirectory, recoveryMarkerName), encodeState(byteOrder.AppendUint32(nil, generation)))
 	}
 	if err != nil {
 		return fmt.Errorf("record the end of recovery: %w", err)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.recovering = false
+	s.recovering, s.recoveryGeneration = false, generation
 	return nil
 }
 
@@ -91,8 +97,12 @@ func (s *Store) saveRestoreMarker() error {
 // has no segments or is a copy.
 func (s *Store) loadRecoveryMarker(isOriginal bool) error {
 	fileSystem, path := s.config.FileSystem, filepath.Join(s.logDirectory, recoveryMarkerName)
-	err := useFile(fileSystem, path, os.O_RDONLY, func(File) error { return nil })
+	contents, err := readFile(fileSystem, path)
 	s.recovering = err != nil || !isOriginal
+	// An empty or damaged marker still ends recovery, with generation 0.
+	if data, err := decodeState(contents); err == nil && len(data) == 4 && !s.recovering {
+		s.recoveryGeneration = byteOrder.Uint32(data)
+	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}

@@ -92,14 +92,16 @@ type Store struct {
 
 	// mutex guards the fields below and is never held during I/O. Holders of
 	// writeMutex may read segments without it.
-	mutex        sync.RWMutex
-	table        entryTable
-	segments     []segment
-	stateCounts  [StateLost + 1]int // of entries; the count for StateStored is unused
-	recovering   bool
-	appendError  error
-	stateErrors  map[string]error
-	changeSignal chan struct{}
+	mutex       sync.RWMutex
+	table       entryTable
+	segments    []segment
+	stateCounts [StateLost + 1]int // of entries; the count for StateStored is unused
+	recovering  bool
+	// recoveryGeneration is the generation of the chain when recovery ended.
+	recoveryGeneration uint32
+	appendError        error
+	stateErrors        map[string]error
+	changeSignal       chan struct{}
 }
 
 // Status describes the health and size of a Store.

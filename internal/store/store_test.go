@@ -103,11 +103,11 @@ func TestRecoveryLastsUntilFinishedAndRestartsAfterARestore(t *testing.T) {
 		}
 		return s
 	}
-	requireNoError(t, reopen("new log", true).FinishRecovery())
+	requireNoError(t, reopen("new log", true).FinishRecovery(1))
 	appendRange(t, reopen("synchronized and empty", false), 1, 3)
 	m = m.clone(false)
 	appendRange(t, reopen("restored from a copy", true), 4, 5)
-	requireNoError(t, reopen("restarted during recovery", true).FinishRecovery())
+	requireNoError(t, reopen("restarted during recovery", true).FinishRecovery(1))
 	reopen("synchronized again", false)
 	for _, path := range append(m.listPaths(dataExtension), m.listPaths(indexExtension)...) {
 		delete(m.durableNames, path)

@@ -100,3 +100,10 @@ and the burst fill together, and two stallers in a row after the power cut. **Th
 Two more variants, measured before these steps on four seeds, as all misses with the old and the new design: losses in bursts of three packets, 108 and 28 on NB-IoT and 514 and 4 on UHF;
 and no loss, none with either. A burst without any order above 4 KiB keeps UHF's deadlines at 30 s: on 200 peers the old design missed 182, and this one none on eight seeds, with three
 pairs within 5 s. There the ping behind the last fragment did help (13 pairs within 5 s without it, 7 with), so it is back for fragmented messages. Margins of whole extra pieces made it worse.
+
+## A slow peer that has just returned
+
+The [promise check](promise-check.md) found live orders up to 57 s late at slow peers that had just restarted: only reconciliation could find what was published while they connected.
+Such a peer now asks its feeder for the last 30 s. Missed deadlines in 30 seeds, with 8 slow peers that are off for 14 s: 9 became 1 with a kept disk, and 77 became 40 with an empty one.
+Without an address book, NB-IoT needs 20 s to reach its first neighbor, which leaves one attempt. Announcing 15 s to every new slow link gave 2 and 21,
+but also acts in every burst, and was not measured at full size. Neither is a full fix.

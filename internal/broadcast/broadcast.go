@@ -48,6 +48,7 @@ type neighbor struct {
 	pushVersion       uint64
 	announcementPhase time.Duration // within getAnnouncementPeriod
 	announcedAt       time.Duration // when the last announcement to it was queued
+	hasReturned       bool          // it has sent flagReturning
 	requestCredit     int           // each announcement permits one request
 	// refusalDebtUntil is when its budget of refused envelopes has refilled.
 	refusalDebtUntil time.Duration
@@ -119,6 +120,9 @@ func (b *Broadcaster) AddNeighbor(now time.Duration, l *link.Link) {
 	if period := getAnnouncementPeriod(*n.class); period > 0 {
 		n.announcementPhase = time.Duration(b.config.Random.Int64N(int64(period)))
 	}
+	if b.feed != nil && len(b.neighbors) == 0 {
+		b.feed.connectedAt = now
+	}
 	b.neighbors = append(b.neighbors, n)
 	b.updateBestRoundTrip()
 	if len(b.getFetches()) > 0 {
@@ -127,7 +131,9 @@ func (b *Broadcaster) AddNeighbor(now time.Duration, l *link.Link) {
 	slices.SortStableFunc(b.neighbors, func(x, y *neighbor) int {
 		return cmp.Compare(y.class.UplinkKbit, x.class.UplinkKbit)
 	})
-	b.announceRecentOrders(now, n)
+	if !isSlow(*n.class) { // a slow peer asks one neighbor for them, if it needs them
+		b.announceRecentOrders(now, n, maxRecentAnnouncementAge)
+	}
 	b.scheduleReview(now)
 }
 
@@ -155,7 +161,7 @@ func (b *Broadcaster) HandleLinkDown(now time.Duration, l *link.Link, _ link.Clo
 func (b *Broadcaster) HandleMessage(now time.Duration, l *link.Link, kind wire.Kind, body []byte) error {
 	reader := wire.NewReader(body)
 	if kind == KindSubscribe { // the remote end may regard the link as a neighbor first
-		return b.handleSubscribe(l, reader)
+		return b.handleSubscribe(now, l, reader)
 	}
 	n := b.byLink.Get(l)
 	if n == nil || n.link == nil {

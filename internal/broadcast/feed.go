@@ -35,6 +35,7 @@ const (
 type feed struct {
 	feeder                           *neighbor
 	chosenAt                         time.Duration
+	connectedAt                      time.Duration // when the peer last got a neighbor after having none
 	streamDueAt                      time.Duration // when the feeder first owed streamCount messages, or wire.Never
 	statedRoundTrip                  time.Duration // in the last subscription
 	requestBudget, idleRequestBudget wire.Budget   // envelopes from reliable neighbors other than the feeder
@@ -120,7 +121,7 @@ func (b *Broadcaster) reviewFeeder(now time.Duration) {
 		b.chooseFeeder(now)
 	}
 	if f.feeder != nil && b.getFeederRoundTrip() < f.statedRoundTrip*15/16 {
-		b.subscribe(f.feeder, f.feeder.subscription.copies)
+		b.subscribe(now, f.feeder, f.feeder.subscription.copies)
 	}
 }
 
@@ -139,13 +140,13 @@ func (b *Broadcaster) chooseFeeder(now time.Duration) {
 	}
 	if f.feeder != nil {
 		f.feeder.service.askedAt = now
-		b.subscribe(f.feeder, 0)
+		b.subscribe(now, f.feeder, 0)
 		b.settleGrants(f.feeder)
 	}
 	if f.feeder, f.chosenAt, f.streamDueAt, b.grantAt = best, now, wire.Never, now; best == nil {
 		return
 	}
-	b.subscribe(best, uint8(min(max(computeAffordableCopies(b.config.Link), 1), maxCopiesPerLink)))
+	b.subscribe(now, best, uint8(min(max(computeAffordableCopies(b.config.Link), 1), maxCopiesPerLink)))
 	isTrialDue := !best.service.isProven
 	for _, order := range b.listMissing() {
 		if order.feederAskedAt, order.queueTime, order.isOvertaken = 0, 0, false; !order.isCredible() {
@@ -179,7 +180,7 @@ func (b *Broadcaster) handleFedAnnouncement(now time.Duration, announcer *neighb
 	b.grantAt = min(b.grantAt, now+requestTimerResolution)
 	n := b.feed.feeder
 	if n == nil {
-		order.deadline = now
+		order.deadline, b.reviewAt = now, now
 		return
 	}
 	switch {

@@ -36,6 +36,10 @@ const (
 	KindPieceCount
 )
 
+// flagReturning, in the copies of a slow peer's KindSubscribe, asks for announcements of the orders that may still meet
+// their deadline. Reconciliation would take several of its round trips to find them.
+const flagReturning = 0x80
+
 // pieceHeaderSize is the size of a KindPiece message before the shard.
 const pieceHeaderSize = 8 + 1 + 1
 

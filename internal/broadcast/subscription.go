@@ -91,12 +91,12 @@ func (b *Broadcaster) addRecentOrder(now time.Duration, prefix uint64) {
 
 // announceRecentOrders tells a new neighbor about the orders that have just passed. Reconciliation would take them
 // for orders in flight, and wait for offers that nobody is going to make.
-func (b *Broadcaster) announceRecentOrders(now time.Duration, n *neighbor) {
-	if !b.isRelay() || isSlow(*n.class) {
+func (b *Broadcaster) announceRecentOrders(now time.Duration, n *neighbor, maxAge time.Duration) {
+	if !b.isRelay() {
 		return
 	}
 	for slot, prefix := range b.recent.prefixes {
-		if now-b.recent.arrivalTimes[slot] > maxRecentAnnouncementAge {
+		if now-b.recent.arrivalTimes[slot] > maxAge {
 			continue
 		}
 		if _, isHeld := b.config.Ledger.FindByPrefix(prefix); isHeld {
@@ -223,23 +223,26 @@ func (b *Broadcaster) reviewSubscriptions(now time.Duration) {
 		if copies == 0 && s.offerRate < 0.5 {
 			s.penalty = min(2*s.penalty, 64)
 		}
-		b.subscribe(n, copies)
+		b.subscribe(now, n, copies)
 	}
 }
 
 // subscribe asks n for the given number of copies of each envelope.
-func (b *Broadcaster) subscribe(n *neighbor, copies uint8) {
+func (b *Broadcaster) subscribe(now time.Duration, n *neighbor, copies uint8) {
 	n.subscription.copies = copies
 	b.subscriptionVersion++
 	body := append(binary.AppendUvarint(nil, b.subscriptionVersion), copies)
 	if b.isFeeder(n) && copies > 0 {
+		if now < b.feed.connectedAt+liveTimeout {
+			body[len(body)-1] |= flagReturning
+		}
 		b.feed.statedRoundTrip = b.getFeederRoundTrip()
 		body = binary.BigEndian.AppendUint16(body, uint16(b.feed.statedRoundTrip.Milliseconds()))
 	}
 	b.sendControl(n, link.Message{Kind: KindSubscribe, Body: body})
 }
 
-func (b *Broadcaster) handleSubscribe(l *link.Link, reader *wire.Reader) error {
+func (b *Broadcaster) handleSubscribe(now time.Duration, l *link.Link, reader *wire.Reader) error {
 	n, version, copies, roundTrip := b.byLink.Add(l), reader.Uvarint(), reader.Byte(), time.Duration(0)
 	if reader.Len() > 0 {
 		roundTrip = time.Duration(reader.Uint16()) * time.Millisecond
@@ -247,9 +250,13 @@ func (b *Broadcaster) handleSubscribe(l *link.Link, reader *wire.Reader) error {
 	if err := reader.Finish(); err != nil || version <= n.pushVersion {
 		return err
 	}
-	n.pushVersion, n.pushCopies = version, min(copies, maxCopiesPerLink)
+	n.pushVersion, n.pushCopies = version, min(copies&^flagReturning, maxCopiesPerLink)
 	if isSlow(l.Certificate().Link) {
 		l.SetWindowRoundTrip(roundTrip)
+		if copies&flagReturning != 0 && n.link != nil && !n.hasReturned {
+			n.hasReturned = true
+			b.announceRecentOrders(now, n, liveTimeout)
+		}
 		if copies == 0 { // its next feeder sends all of that again, unless only this peer has it
 			for _, prefix := range l.CancelKind(KindEnvelope, link.MaxMessageSize) {
 				l.Send(link.Message{Kind: KindAnnounce, Priority: link.PriorityOrder, Body: encodePrefix(prefix), Key: prefix})

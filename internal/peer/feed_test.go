@@ -229,3 +229,15 @@ func TestOverstatedDownlinkDoesNotChurnFeeders(t *testing.T) {
 		t.Errorf("%d feeders were chosen for the first body and %d for the second, expected at most 6 and 0", before, f.feederCount-before)
 	}
 }
+
+// Reconciliation needs several round trips of a slow link to find the orders that passed while a peer was connecting.
+func TestReturningSlowPeerGetsRecentOrdersFromItsFeeder(t *testing.T) {
+	f := newFedFleet(t, 1, narrowbandClass)
+	f.target.host.Offline = true
+	f.restart(f.target, f.relays...)
+	order, start := f.newOrder(128), f.Now()
+	f.publishAt(order, f.relays...)
+	f.Run(time.Second)
+	f.target.host.Offline = false
+	f.requireDelivery(order, start+liveDeadline-f.Now(), f.target)
+}

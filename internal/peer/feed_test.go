@@ -233,10 +233,12 @@ func TestOverstatedDownlinkDoesNotChurnFeeders(t *testing.T) {
 // Reconciliation needs several round trips of a slow link to find the orders that passed while a peer was connecting.
 func TestReturningSlowPeerGetsRecentOrdersFromItsFeeder(t *testing.T) {
 	f := newFedFleet(t, 1, narrowbandClass)
+	publisher := f.addPeer(wiredClass, f.relays...)
+	f.settle()
 	f.target.host.Offline = true
 	f.restart(f.target, f.relays...)
 	order, start := f.newOrder(128), f.Now()
-	f.publishAt(order, f.relays...)
+	f.publishAt(order, publisher)
 	f.Run(time.Second)
 	f.target.host.Offline = false
 	f.requireDelivery(order, start+liveDeadline-f.Now(), f.target)

@@ -200,3 +200,73 @@ up to date, and their digests had seemed so, because they held more than it did 
 
 In the simulator, fault seed 544 failed at c7a713d, the only one of 10,000: a partition cut all links of a peer whose restored address book lacked both relays on its side.
 All 10,000 passed at 4adef3b, by chance; the [cause](overlay-sampling.md#size-of-the-book) was fixed later.
+
+## Repetition with slow links
+
+By a reader who wrote none of the product. Real processes, confined to 5 cores of the shared machine, which runs 15 to 18 saturated. No failed seed was
+run again on the same build. Without `-slow-peers`, the load, the faults and the deadlines are as before.
+
+| Run | Commit | Seeds | Result | Deadlines | Worst live, catch-up |
+|---|---|---|---|---|---|
+| 15 | 91e4389 | Short 3001, 3025 to 3031, 3046 | **7 of 9 pass.** 3028, 3031: defect 9. The batch of 60 was stopped to free the cores, which interrupted 3022 to 3024 | 2,566 | 4.4 s, 6.2 s |
+| 16 | 91e4389 | Long 3101 to 3103 | All pass | 12,991 | 12.1 s, 15.4 s |
+| 17 | 91e4389 | 3201: 28 peers, 480 s | **Fails.** 38 repeated one-shot commands: defect 10 | 13,829 | 14.6 s, 7.6 s |
+| 22 | 91e4389 | Short 3061 to 3080 | All pass | 6,184 | 5.7 s, 10.8 s |
+| 23 | Trial build A | Short 3021 to 3040 | All pass | 5,848 | 5.6 s, 5.6 s |
+| 24 | Trial build A | 3201: 28 peers, 480 s | Passes | 12,114 | 11.4 s, 10.3 s |
+| 27 | Trial build B | Long 3111, 3112 | Both pass | 7,183 | 14.3 s, 9.3 s |
+| 28 | Trial build B | Short 3701 to 3730 | All pass | 9,161 | 7.5 s, 12.7 s |
+
+Build A is 441d1a3 with a relay that announces the last 15 s to every new slow neighbor. Build B is 38d2c00 with the second fix of defect 10.
+
+The runs below have 12 fast, 2 NB-IoT and 2 UHF peers, and 20 orders a minute for 240 s: on average half of the load for which UHF has the promise.
+The counts are those of the slow peers. Every late order arrived in the end, unless the peer's disk was replaced first. Apart from defect 9 in seed 3305, only `deadline` was violated.
+
+| Run | Commit | Faults besides those of neighbors | Seeds | Pass | Missed deadlines, of about |
+|---|---|---|---|---|---|
+| 18 | 91e4389 | At all peers | 3301, 3302 | **0 of 2** | 17 of 760 |
+| 19 | 91e4389 | At all peers | 3303 to 3305 | **0 of 3** | 13 of 1,490 |
+| 20 | 91e4389 | At fast peers (`-fail-slow-peers=false`) | 3401 to 3403 | **1 of 3** | 6 of 1,050 |
+| 21 | 91e4389 | One (also `-fault-interval 240s`) | 3501 to 3503 | **1 of 3** | 14 of 1,020 |
+| 25 | Trial build A | At all peers | 3301, 3302 | **0 of 2** | 12 of 750 |
+| 26 | 38d2c00 | At all peers | 3601 to 3603 | **0 of 3** | 24 of 1,360, and 2 at fast peers: defect 13 |
+| 29 | Trial build B | One | 3511, 3512 | **0 of 2** | 18 of 680 |
+
+In run 21, 48 of 60 neighbor faults hit the slow peer's busiest sender, and the others its second. Two rules apply to slow peers only, and were chosen before
+the first run: the scenarios' extension to the end of the busy period, and 120 s for an order that some peer had before the slow peer's return.
+An order that spreads only after a partition has 30 s from its delivery at a connected peer, as on fast links; the scenarios would allow 120 s.
+
+**Defect 9: an order adopted after recovery was not flagged `recovered`.** A wiped peer refused the orders that had missed a seal, and ended its recovery
+before the supplement existed. It then repeated their one-shot commands. The saturated cores stretched the ceremony to 16 and 25 s, which exposed the defect; a real one takes longer.
+In seed 3305, recovery ended 54 ms after a rotation, and sealed orders followed unflagged. Since 441d1a3 the log records the generation at the end of recovery,
+and flags every later order of an older one. `TestOrderAdoptedAfterRecoveryIsRecoveredBacklog` fails at 91e4389.
+
+**Defect 10: two wiped peers ended each other's recovery.** One reported its first synchronization with 0 of 214 orders, 2.5 s after another empty peer had joined its partition.
+
+| Attempt | `TestTwoEmptyPeersDoNotEndEachOthersRecovery` |
+|---|---|
+| 91e4389 | Fails 2 of 2 |
+| An empty log never ends recovery | Fails: a new network never reports `synchronized` |
+| First fix (441d1a3): an empty log needs three neighbors, or one for each bootstrap address | Passed once, and was wrongly taken for a fix. Then fails 20 of 21 |
+| Also: a peer with an empty log does not broadcast what it catches up | Fails 12 of 20: a new neighbor counted before its digest had arrived |
+| Second fix, also: only partners that have confirmed count | Passes 30 of 30 |
+
+The second fix and that test are not in 38d2c00. It is a mitigation: enough peers that have lost the same orders, or two with the same backup, still confirm each other. A digest does not say that its sender is recovering.
+
+**Defect 11: a slow peer that has just returned gets live orders late.** In runs 18 and 19, 27 of 30 misses were orders published within 20 s of the return. Nobody announces
+an order that passes during the handshakes, so it waits for catch-up. The simulator shows the same without a host: 12 wired, 4 NB-IoT and 4 UHF peers, the same load,
+an outage of 14 s at the slow peers, seeds 1 to 30.
+
+| Missed deadlines, simulated | 91e4389 | Announcing 15 s | 38d2c00 |
+|---|---|---|---|
+| Kept disk | 9 | 2 | 1 |
+| Empty disk | 77 | 21 | 40 |
+
+**Defect 12, open: repeated failures of feeders delay orders at a slow peer that never fails.** In runs 21 and 29, small orders took up to 47 s, and those of 4 KiB up to 115 s.
+29 of the 32 misses were on UHF. Fast peers had every live order in 8 s, so the host was not the cause. Simulated, with a fixed sequence of victims instead of the busiest sender,
+3 of 40 seeds fail at 91e4389, and 8 of 40 with two key rotations. The mechanism was not isolated. In seed 3502, three sealed orders arrived together 32 s after
+the peer had the rotation, which suggests a late seal page.
+
+**Defect 13, open: an order stayed for 217 s at the slow peer that had confirmed it.** In seed 3602, a wiped UHF peer confirmed 128 bytes 15 s after its start, and just after it had fetched the chain.
+It was down for 53 s of that time. Every other peer got the order only when the publisher's own catch-up was about to end. Probably the first push reached nobody, and relays do not
+query a partner that is far behind. This was seen once.

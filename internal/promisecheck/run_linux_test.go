@@ -116,7 +116,7 @@ func (r *run) repeatAction(random *rand.Rand, interval time.Duration, action fun
 	}
 }
 
-func (r *run) executeTimeline(random *rand.Rand) {
+func (r *run) startNetwork() {
 	r.createNetwork()
 	for _, device := range r.devices {
 		device.startProcess()
@@ -126,6 +126,10 @@ func (r *run) executeTimeline(random *rand.Rand) {
 		status, _ := p.getStatus(r.ctx)
 		return status.Synchronized
 	})
+}
+
+func (r *run) executeTimeline(random *rand.Rand) {
+	r.startNetwork()
 	var actors sync.WaitGroup
 	for _, actor := range []func(*rand.Rand){
 		r.injectFaults,
@@ -186,20 +190,19 @@ func (r *run) waitForEqualLogs() {
 	})
 }
 
-func checkSeed(t *testing.T, executable string, seed uint64) {
+// checkRun completes the configuration in r, executes its timeline, and checks the history.
+func checkRun(t *testing.T, r *run, seed uint64, executeTimeline func(*run, *rand.Rand)) {
 	// The directory of t.TempDir can be too long for a socket address, and is removed after a failure.
 	directory, err := os.MkdirTemp("", fmt.Sprintf("promise-%d-", seed))
 	if err != nil {
 		t.Fatal(err)
 	}
 	random := rand.New(rand.NewPCG(seed, 0))
-	r := &run{
-		executable: executable, directory: directory, peerCount: *peerCount, slowPeerCount: *slowPeerCount, duration: *duration, faultInterval: *faultInterval,
-		history: history{origin: time.Now()}, relay: relay{random: forkRandom(random), ports: map[netip.AddrPort]*relayPort{}},
-	}
+	r.directory, r.history.origin = directory, time.Now()
+	r.relay.random, r.relay.ports = forkRandom(random), map[netip.AddrPort]*relayPort{}
 	r.ctx, r.abort = context.WithCancelCause(t.Context())
 	var timeline sync.WaitGroup
-	timeline.Go(func() { r.executeTimeline(random) })
+	timeline.Go(func() { executeTimeline(r, random) })
 	timeline.Wait()
 	if err := context.Cause(r.ctx); err != nil {
 		t.Errorf("the run was aborted: %v", err)
@@ -247,7 +250,8 @@ func reportVerdict(t *testing.T, events []event, result verdict) {
 	}
 }
 
-func TestPromisesHoldUnderFaults(t *testing.T) {
+// prepareExecutable returns the path of the program, which it builds unless -executable is set.
+func prepareExecutable(t *testing.T) string {
 	if testing.Short() {
 		t.Skip("the race detector does not apply to the built program")
 	}
@@ -258,10 +262,17 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 			t.Fatalf("build quorumcast: %v: %s", err, output)
 		}
 	}
+	return executable
+}
+
+func TestPromisesHoldUnderFaults(t *testing.T) {
+	t.Parallel()
+	executable := prepareExecutable(t)
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
-			checkSeed(t, executable, seed)
+			r := &run{executable: executable, peerCount: *peerCount, slowPeerCount: *slowPeerCount, duration: *duration, faultInterval: *faultInterval}
+			checkRun(t, r, seed, (*run).executeTimeline)
 		})
 	}
 }

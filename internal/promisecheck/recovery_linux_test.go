@@ -1,0 +1,57 @@
+package promisecheck
+
+import (
+	"math/rand/v2"
+	"slices"
+	"syscall"
+	"testing"
+)
+
+// checkTimeline runs timeline on three peers without random faults, and checks its history.
+func checkTimeline(t *testing.T, timeline func(*run, *rand.Rand)) {
+	t.Parallel()
+	checkRun(t, &run{executable: prepareExecutable(t), peerCount: bootstrapCount}, 1, func(r *run, random *rand.Rand) {
+		r.startNetwork()
+		timeline(r, random)
+	})
+}
+
+func (r *run) waitForOrder(id string) {
+	r.waitForPeers("every peer has order "+id, func(p *peer) bool { return slices.Contains(p.getFollowedIDs(), id) })
+}
+
+func checkOnlyEntryIsRecovered(t *testing.T, station *peer) {
+	if log := station.readLog(); len(log) != 1 || !log[0].Recovered {
+		t.Errorf("peer %d: log %+v, expected one entry with recovered set", station.index, log)
+	}
+}
+
+// A station delivers an order that misses a seal, loses its disk, and synchronizes before the supplement
+// exists. The adopted order must be flagged as recovered, also after a restart, or a one-shot command is repeated.
+func TestOrderAdoptedAfterRecoveryIsRecoveredBacklog(t *testing.T) {
+	checkTimeline(t, func(r *run, random *rand.Rand) {
+		outgoing, controlRoom, station := r.authority, r.peers[controlRoomIndex], r.peers[1]
+		incoming, flags := r.generateKeys(2)
+		waitForSynchronization := func() {
+			r.waitForPeers("every peer is synchronized at generation 2", func(p *peer) bool {
+				status, _ := p.getStatus(r.ctx)
+				return status.Generation == incoming.number && status.Synchronized
+			})
+		}
+		r.runCommand(append([]string{"rotation", "create", "--chain", outgoing.chainPath, "--data", controlRoom.directory, "--out", "rotation"}, flags...)...)
+		issued := r.issueOrder(random)
+		r.publishOrder(random, issued)
+		r.waitForOrder(issued.ID)
+		r.history.append(event{Kind: kindRotating, Status: peerStatus{Generation: incoming.number}})
+		r.publishRecord("rotation", outgoing.chainPath, slices.Concat(incoming.keyPaths[:threshold], outgoing.keyPaths[:threshold]))
+		r.runCommand("chain", "export", "--data", controlRoom.directory, "--out", incoming.chainPath)
+		r.authority = incoming
+		waitForSynchronization()
+		station.restartProcess(syscall.SIGKILL, 0, station.removeStore)
+		waitForSynchronization()
+		station.restartProcess(syscall.SIGKILL, 0, func() {})
+		r.adoptUnsealedOrders(outgoing.number, "rotation")
+		r.waitForOrder(issued.ID)
+		checkOnlyEntryIsRecovered(t, station)
+	})
+}

@@ -16,8 +16,15 @@ The last peer is the worst over all groups, simulated / real, for the same commi
 | 3fc7077, wired peers at nice -8 | 600 | 26 | in the process | 0 | 2.0 / 4.5 | 22.1 / 19.9 | 22% | 344 |
 | 3fc7077 | 600 | 26 | in the process | 0 | 2.0 / 6.3 | 22.1 / 28.9 | 22% | 487 |
 | 415b132, wired peers at nice -8 | 20,000 | 1,000; 8 of them with 4 cores | real, on 100 machines | **9** | 4.2 / 35.0 | 36.9 / 45.4 | 32% | 974 |
+| 91e4389, wired peers at nice -8 | 20,000 | 1,000 with 2 cores; 8 of them with 4 | real, on 100 machines | 0 | 2.8 / 4.4 | 30.7 / 34.1 | 19% | 36 |
 
-**The run on 1,000 machines failed.** All nine misses were live small orders at returning peers of one machine, at most 5 s late. Without that machine's
+**The second run on 1,000 machines passed.** Two things changed at once, so it does not show which was needed: each machine had two cores, and catch-up now
+[delivers the newest orders first on a saturated CPU](saturated-rejoin.md). The returning region's last live order took 3.5 s instead of 35 s, and its catch-up 8.9 s instead of 45 s.
+Bytes sent were within 5% of the simulator's, CPU time within 32% (except `lte_m`), and medians of live orders within 32%, apart from large orders at wired peers (247 against 122 ms).
+The slowest small orders were published within a second of the late restart of the machines that had lost power, and were late only there. The run took 23 minutes, 13 of them
+to start the machines and copy the program.
+
+**The first run on 1,000 machines failed.** All nine misses were live small orders at returning peers of one machine, at most 5 s late. Without that machine's
 record, the other 999 have no miss, and their last peer is at 24.1 s. It was the most saturated of all: no idle time for 43 s, against 23 s for the next
 and none for the median, while the hypervisor took about 27% of its core. Two of its late peers were due to start at 120 s and logged their start at 130 s.
 They then got the orders of 121 to 124 s only at 156 s, near the end of their catch-up, although catch-up asks for the newest small orders first. That was
@@ -26,8 +33,7 @@ The tunnels of six machines also reported missing links at times, and one share 
 
 CPU time was within 12% of the simulator's, except for `lte_m`, and bytes sent within 36%. Median latencies of live orders were 1.1 to 4.4 times the simulator's and
 the last peer's up to 40 times. The cause is the shared core, which the simulator rightly does not model: packets left the runner 974 ms late at p99, and
-with 2 peers for each core the medians agree within 14% (`compare-mixed`, below). The run was not repeated. It took 23 minutes, ten of them to start the
-machines; a repeat should have two cores for each machine, or pool eight cores for 80 peers.
+with 2 peers for each core the medians agree within 14% (`compare-mixed`, below). It took 23 minutes, ten of them to start the machines.
 
 **The run on one machine failed.** All 103 misses were in the returning region. It had 62 peers for each core, and a dozen
 simulations of other jobs ran beside it when the region returned; the load average passed 1,400, and a sync took 2.8 s

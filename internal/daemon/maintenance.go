@@ -44,7 +44,7 @@ func (d *Daemon) watchRecovery() {
 			status := core.Status(now)
 			isComplete, generation = isSynchronized(&status) && !status.CatchUp.IsBacklogDeferred, status.Generation
 			// A neighbor that agrees with an empty log may have lost its disk too.
-			if status.OrderCount == 0 && status.NeighborCount < min(minEmptyLogNeighborCount, len(d.options.Config.Bootstrap)) {
+			if status.OrderCount == 0 && status.CatchUp.ConfirmedCount < min(minEmptyLogNeighborCount, len(d.options.Config.Bootstrap)) {
 				isComplete = false
 			}
 		})

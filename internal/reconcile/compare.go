@@ -406,7 +406,9 @@ func (r *Reconciler) addListed(now time.Duration, p *partner, entries []ListedEn
 	r.progress.handleListing(now, r.missing.getCount()-r.missing.deferredCount, len(entries))
 	for _, entry := range entries {
 		if r.missing.find(entry.ID) == nil && r.missing.getCount() < maxMissingOrders {
-			isRecent := r.progress.isSynchronized && entry.IssuedAt > r.ledger.NewestIssuedAt()-maxRecentAge.Milliseconds()
+			// An empty log has no newest order, and its neighbors would take the broadcast of its backlog for new orders.
+			newestIssuedAt := r.ledger.NewestIssuedAt()
+			isRecent := r.progress.isSynchronized && newestIssuedAt > 0 && entry.IssuedAt > newestIssuedAt-maxRecentAge.Milliseconds()
 			isLate := !r.config.IsLive(entry.ID.Prefix()) || now < r.join.endsAt
 			r.missing.add(&missingOrder{ListedEntry: entry, lister: p, isRecent: isRecent, isLate: isLate})
 		}

@@ -32,6 +32,8 @@ type Status struct {
 	// IsBacklogDeferred is true while a synchronized peer leaves to broadcast an order that may be older than its return.
 	// A neighbor that has just caught up announces such orders.
 	IsBacklogDeferred bool
+	// ConfirmedCount is the number of partners that are known to hold nothing that this peer lacks.
+	ConfirmedCount int
 	// MissingCount and MissingBytes (payloads) are estimates from the partners' unverified claims.
 	MissingCount  int
 	MissingBytes  int64
@@ -129,6 +131,11 @@ func (r *Reconciler) Status(now time.Duration) Status {
 	status := Status{
 		Synchronized: state.isSynchronized && !state.isRecheckDue && r.missing.getCount() == r.missing.deferredCount, Gap: state.gap,
 		FetchedCount: state.fetchedCount, QueryCount: state.queryCount, ServedBytes: state.servedBytes,
+	}
+	for _, p := range r.partners.All() {
+		if p.isConfirmed {
+			status.ConfirmedCount++
+		}
 	}
 	if status.Synchronized {
 		r.missing.visit(ledger.Range{To: ledger.MaxKey}, func(order *missingOrder) {

@@ -251,7 +251,7 @@ and flags every later order of an older one. `TestOrderAdoptedAfterRecoveryIsRec
 | Also: a peer with an empty log does not broadcast what it catches up | Fails 12 of 20: a new neighbor counted before its digest had arrived |
 | Second fix, also: only partners that have confirmed count | Passes 30 of 30 |
 
-The second fix and that test are not in 38d2c00. It is a mitigation: enough peers that have lost the same orders, or two with the same backup, still confirm each other. A digest does not say that its sender is recovering.
+The second fix was committed after these runs. It is a mitigation: enough peers that have lost the same orders, or two with the same backup, still confirm each other. A digest does not say that its sender is recovering.
 
 **Defect 11: a slow peer that has just returned gets live orders late.** In runs 18 and 19, 27 of 30 misses were orders published within 20 s of the return. Nobody announces
 an order that passes during the handshakes, so it waits for catch-up. The simulator shows the same without a host: 12 wired, 4 NB-IoT and 4 UHF peers, the same load,

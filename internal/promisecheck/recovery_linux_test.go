@@ -5,6 +5,7 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"time"
 )
 
 // checkTimeline runs timeline on three peers without random faults, and checks its history.
@@ -53,5 +54,31 @@ func TestOrderAdoptedAfterRecoveryIsRecoveredBacklog(t *testing.T) {
 		r.adoptUnsealedOrders(outgoing.number, "rotation")
 		r.waitForOrder(issued.ID)
 		checkOnlyEntryIsRecovered(t, station)
+	})
+}
+
+// Two stations lose their disks and reach only each other for 15 s. Their equal, empty logs must not end
+// recovery, or the backlog arrives as new after the partition and its one-shot commands are repeated.
+func TestTwoEmptyPeersDoNotEndEachOthersRecovery(t *testing.T) {
+	checkTimeline(t, func(r *run, random *rand.Rand) {
+		issued, stations := r.issueOrder(random), r.peers[1:]
+		r.publishOrder(random, issued)
+		r.waitForOrder(issued.ID)
+		for _, station := range stations {
+			station.stopProcess(syscall.SIGKILL)
+			station.removeStore()
+			r.relay.updatePorts(func() { station.port.partition = 1 })
+		}
+		for _, station := range stations {
+			station.startProcess()
+		}
+		sleepFor(r.ctx, 15*time.Second)
+		for _, station := range stations {
+			r.relay.updatePorts(func() { station.port.partition = 0 })
+		}
+		r.waitForOrder(issued.ID)
+		for _, station := range stations {
+			checkOnlyEntryIsRecovered(t, station)
+		}
 	})
 }

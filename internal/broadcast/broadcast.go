@@ -77,6 +77,7 @@ type Broadcaster struct {
 	fetches      []*transfer // storage for getFetches
 	dropCount    int         // of the ledger, when transfers were last compared with it
 	awaitingSeal []ledger.Write
+	retained     []retainedPublication
 	feed         *feed // nil unless the downlink is slow
 
 	orderCount                 int // since the subscriptions were last reviewed
@@ -86,7 +87,7 @@ type Broadcaster struct {
 	waitingCount               int // overdue orders that requestMissing could not request
 	lastPieceAt, bestRoundTrip time.Duration
 
-	reviewAt, requestAt, grantAt, releaseAt, retrySealAt time.Duration
+	reviewAt, requestAt, grantAt, releaseAt, retrySealAt, reannounceAt time.Duration
 }
 
 // New returns a Broadcaster without neighbors.
@@ -101,6 +102,7 @@ func New(config Config) *Broadcaster {
 		config: config, pushBudget: newPushBudget(config.Link),
 		encodeBudget: newEncodeBudget(config.PublicKeyCost),
 		reviewAt:     wire.Never, requestAt: wire.Never, grantAt: wire.Never, releaseAt: wire.Never, retrySealAt: wire.Never,
+		reannounceAt: wire.Never,
 	}
 	if isSlow(config.Link) {
 		b.feed = newFeed(config.Link)
@@ -134,6 +136,7 @@ func (b *Broadcaster) AddNeighbor(now time.Duration, l *link.Link) {
 	if !isSlow(*n.class) { // a slow peer asks one neighbor for them, if it needs them
 		b.announceRecentOrders(now, n, maxRecentAnnouncementAge)
 	}
+	b.offerRetained(now, n)
 	b.scheduleReview(now)
 }
 
@@ -206,6 +209,10 @@ func (b *Broadcaster) HandleTimer(now time.Duration) {
 	if now >= b.retrySealAt {
 		b.retryAwaitingSeal(now)
 	}
+	if now >= b.reannounceAt {
+		b.reannounceAt = wire.Never
+		b.announceRetained(now, b.neighbors...)
+	}
 	if now >= b.reviewAt {
 		b.reviewSubscriptions(now)
 	}
@@ -224,7 +231,7 @@ func (b *Broadcaster) HandleTimer(now time.Duration) {
 
 // NextDeadline returns the time at which to call HandleTimer.
 func (b *Broadcaster) NextDeadline() time.Duration {
-	return min(b.reviewAt, b.requestAt, b.grantAt, b.releaseAt, b.retrySealAt)
+	return min(b.reviewAt, b.requestAt, b.grantAt, b.releaseAt, b.retrySealAt, b.reannounceAt)
 }
 
 // IsLive reports whether the order with the given ID prefix is being fetched with a prospect of success.

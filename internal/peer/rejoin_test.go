@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/broadcast"
 	"marrowbasin.example/quorumcast/internal/ledger"
 	"marrowbasin.example/quorumcast/internal/link"
 	"marrowbasin.example/quorumcast/internal/reconcile"
@@ -59,7 +60,9 @@ func TestRepeatedPublicationIsBacklogAndNewOneIsNot(t *testing.T) {
 	f.requirePublication(neighbor, old.File, nil)
 	f.settle()
 	joining := f.addPeer(cellularClass, neighbor)
-	joining.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool { return kind != reconcile.KindAnswer }
+	joining.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool {
+		return kind != reconcile.KindAnswer && kind != broadcast.KindAnnounce
+	}
 	joining.ledger.Subscribe(recordWrite)
 	f.Run(2 * time.Second)
 	joining.Publish(f.Now(), 1, old.File)

@@ -125,6 +125,9 @@ func (r *Reconciler) estimateCost(payloadSize int) time.Duration {
 		time.Duration(float64(r.estimateVerificationTime())/processorShare))
 }
 
+// IsCatchingUp reports whether the peer may lack more than a few recent orders.
+func (r *Reconciler) IsCatchingUp() bool { return !r.progress.isSynchronized }
+
 // Status returns the current progress.
 func (r *Reconciler) Status(now time.Duration) Status {
 	state := &r.progress

@@ -1,0 +1,66 @@
+package peer
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/link"
+	"marrowbasin.example/quorumcast/internal/wire"
+)
+
+// newBackloggedPublisher returns a new slow peer whose catch-up takes minutes. Its neighbors reconcile with it only afterwards.
+func newBackloggedPublisher(t *testing.T) (f *testFleet, publisher *testPeer, relays []*testPeer) {
+	f = newTestFleet(t, 1)
+	relays = f.addPeers(3, wiredClass)
+	f.addPeer(wiredClass, relays...)
+	f.settle()
+	for range 400 {
+		f.publishAt(f.newOrder(900), relays...)
+		f.Run(time.Second)
+	}
+	return f, f.addPeer(narrowbandClass, relays...), relays
+}
+
+func waitUntilConnected(f *testFleet, p *testPeer) {
+	f.t.Helper()
+	if !f.RunUntil(10*time.Minute, func() bool { return p.Status(f.Now()).NeighborCount == len(p.config.Pinned) }) {
+		f.t.Fatalf("peer %d did not connect within 10 minutes", p.getSerial())
+	}
+}
+
+func TestOrderPublishedOfflineSpreadsBeforeItsPublisherHasCaughtUp(t *testing.T) {
+	for _, payloadSize := range []int{128, 4096} {
+		for _, outage := range []time.Duration{time.Second, 20 * time.Minute} {
+			t.Run(fmt.Sprintf("%d bytes after %v", payloadSize, outage), func(t *testing.T) {
+				f, publisher, relays := newBackloggedPublisher(t)
+				publisher.host.Offline = true
+				order := f.newOrder(payloadSize)
+				f.publishAt(order, publisher)
+				f.Run(outage)
+				// Its digest then ends with an order that the relays know, and only shows that it is behind.
+				f.publishAt(f.newOrder(128), append(relays, publisher)...)
+				publisher.host.Offline = false
+				waitUntilConnected(f, publisher)
+				f.requireDelivery(order, liveDeadline, relays...)
+			})
+		}
+	}
+}
+
+func TestOrderPublishedDuringCatchUpSurvivesDroppedOffers(t *testing.T) {
+	f, publisher, relays := newBackloggedPublisher(t)
+	waitUntilConnected(f, publisher)
+	f.Run(15 * time.Second)
+	droppedUntil := f.Now() + 3*time.Second
+	for _, relay := range relays {
+		relay.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool {
+			return f.Now() > droppedUntil || kind.Protocol() != wire.KindBroadcast
+		}
+	}
+	order := f.newOrder(128)
+	f.publishAt(order, publisher)
+	f.Run(time.Second)
+	f.publishAt(f.newOrder(128), append(relays, publisher)...)
+	f.requireDelivery(order, liveDeadline-time.Second, relays...)
+}

@@ -63,4 +63,69 @@ A star marks a run in which the emulator was over 2.5 ms late (p99), because the
 | | mixed | 4: 2.195, 11: 1.294 | 4: 2.070 | 4: 5.46 |
 | | burst | 3: 1.185, 11: 1.129 | | 3: 47 of 50 orders complete |
 
-The manual's figures are those of the last two commits. Its footprint is from `cee7bf4`.
+## Five seeds for both systems
+
+The manual's figures are these runs, all at `05e41a3`. None was repeated or omitted. Each Quorumcast run at 20% loss was followed
+by gossipsub's on the same seed. The scenarios' own seeds ran on one virtual machine, and seeds 11 to 14 on a second, whose host
+was busier: its CPUs waited 118 to 322 s in total during each seed's eight runs. Time allowed only seven runs at 0% loss.
+
+| scenario | seed | system | worst order | median order | sent / payload | RSS, MiB | CPU, % | lateness p99, ms |
+|---|---|---|---|---|---|---|---|---|
+| small | 1 | Quorumcast | 0.171 | 0.115 | 27.10 | 14.6 | 0.21 | 2.3 |
+| small | 1 | gossipsub | 0.119 | 0.110 | 62.73 | 21.5 | 0.23 | 0.4 |
+| small | 1 | Quorumcast, 0% loss | 0.127 | 0.107 | 17.19 | 14.6 | 0.17 | 0.8 |
+| small | 11 | Quorumcast | 0.136 | 0.106 | 27.07 | 14.6 | 0.18 | 0.5 |
+| small | 11 | gossipsub | 0.113 | 0.110 | 62.87 | 21.5 | 0.22 | 0.4 |
+| small | 11 | Quorumcast, 0% loss | 0.192 | 0.162 | 17.21 | 14.6 | 0.27 | 3.9 |
+| small | 12 | Quorumcast | 0.179 | 0.138 | 27.15 | 14.6 | 0.22 | 5.5 |
+| small | 12 | gossipsub | 0.122 | 0.114 | 62.86 | 21.5 | 0.21 | 0.5 |
+| small | 13 | Quorumcast | 0.116 | 0.108 | 27.01 | 14.6 | 0.19 | 0.8 |
+| small | 13 | gossipsub | 0.113 | 0.111 | 62.97 | 21.5 | 0.21 | 1.0 |
+| small | 14 | Quorumcast | 0.188 | 0.163 | 27.28 | 14.6 | 0.30 | 2.8 |
+| small | 14 | gossipsub | 0.133 | 0.114 | 62.34 | 21.5 | 0.30 | 2.4 |
+| large | 2 | Quorumcast | 1.153 | 1.049 | 2.81 | 17.4 | 0.48 | 1.5 |
+| large | 2 | gossipsub | 3.235 | 2.829 | 4.80 | 22.1 | 0.38 | 0.6 |
+| large | 2 | Quorumcast, 0% loss | 1.062 | 1.012 | 2.07 | 17.2 | 0.39 | 1.2 |
+| large | 11 | Quorumcast | 1.133 | 1.020 | 2.82 | 17.3 | 0.47 | 0.8 |
+| large | 11 | gossipsub | 3.209 | 2.830 | 4.82 | 22.2 | 0.37 | 1.3 |
+| large | 11 | Quorumcast, 0% loss | 1.264 | 1.214 | 2.13 | 17.3 | 0.55 | 3.8 |
+| large | 12 | Quorumcast | 1.622 | 1.070 | 2.84 | 17.4 | 0.50 | 11.1 |
+| large | 12 | gossipsub | 3.726 | 3.118 | 4.81 | 22.1 | 0.37 | 1.8 |
+| large | 13 | Quorumcast | 1.161 | 1.062 | 2.76 | 17.3 | 0.45 | 1.6 |
+| large | 13 | gossipsub | 3.544 | 3.076 | 4.80 | 22.2 | 0.38 | 1.5 |
+| large | 14 | Quorumcast | 1.382 | 1.298 | 2.87 | 17.4 | 0.63 | 3.6 |
+| large | 14 | gossipsub | 4.446 | 2.977 | 4.83 | 22.3 | 0.54 | 6.9 |
+| mixed | 4 | Quorumcast | 1.985 | 0.111 | 3.83 | 17.1 | 0.69 | 0.6 |
+| mixed | 4 | gossipsub | 6.060 | 0.863 | 4.02 | 24.7 | 0.33 | 0.4 |
+| mixed | 4 | Quorumcast, 0% loss | 2.027 | 0.109 | 2.76 | 17.1 | 0.61 | 0.8 |
+| mixed | 11 | Quorumcast | 1.810 | 0.114 | 3.76 | 17.5 | 0.70 | 4.1 |
+| mixed | 11 | gossipsub | 9.413 | 1.206 | 3.95 | 25.0 | 0.44 | 2.5 |
+| mixed | 11 | Quorumcast, 0% loss | 1.473 | 0.158 | 2.71 | 17.5 | 0.80 | 4.3 |
+| mixed | 12 | Quorumcast | 1.162 | 0.109 | 4.89 | 16.8 | 0.48 | 0.8 |
+| mixed | 12 | gossipsub | 6.728 | 1.507 | 3.89 | 25.0 | 0.35 | 0.4 |
+| mixed | 13 | Quorumcast | 1.251 | 0.162 | 4.32 | 16.9 | 0.64 | 4.1 |
+| mixed | 13 | gossipsub | 5.120 | 0.863 | 4.03 | 24.4 | 0.41 | 4.5 |
+| mixed | 14 | Quorumcast | 1.793 | 0.170 | 5.00 | 16.8 | 0.66 | 3.6 |
+| mixed | 14 | gossipsub | 5.536 | 0.879 | 4.00 | 24.5 | 0.52 | 0.9 |
+| burst | 3 | Quorumcast | 1.104 | 0.994 | 2.81 | 21.0 | 2.83 | 1.1 |
+| burst | 3 | gossipsub | 47 of 50 complete | 27.658 | 3.11 | 24.7 | 0.27 | 0.4 |
+| burst | 3 | Quorumcast, 0% loss | 1.034 | 0.969 | 2.03 | 20.7 | 2.29 | 0.5 |
+| burst | 11 | Quorumcast | 1.151 | 0.999 | 2.83 | 21.0 | 2.69 | 0.6 |
+| burst | 11 | gossipsub | 49 of 50 complete | 19.957 | 3.13 | 24.7 | 0.25 | 0.4 |
+| burst | 12 | Quorumcast | 1.177 | 1.025 | 2.83 | 21.0 | 2.82 | 2.4 |
+| burst | 12 | gossipsub | 59.866 | 17.525 | 3.12 | 24.7 | 0.34 | 1.4 |
+| burst | 13 | Quorumcast | 3.872 | 1.217 | 2.76 | 21.2 | 3.60 | 4.3 |
+| burst | 13 | gossipsub | 60.022 | 21.705 | 3.13 | 24.7 | 0.50 | 1.2 |
+| burst | 14 | Quorumcast | 1.580 | 1.180 | 2.86 | 21.2 | 3.67 | 4.5 |
+| burst | 14 | gossipsub | 46 of 50 complete | 20.589 | 3.13 | 24.7 | 0.40 | 1.6 |
+
+Seven of Quorumcast's eight misses came with a lateness over 2 ms. That is a correlation: the earlier commits were not run
+alternately, so these runs do not exclude a regression. In `compare-small` on seed 1 only the first order was over the target.
+In `compare-burst` on seed 13 the three slowest orders were the fourth to the sixth, and the maximum lateness was 199 ms.
+
+| footprint, three concurrent runs | 1 | 2 | 3 |
+|---|---|---|---|
+| peak RSS, MiB | 23.95 | 24.65 | 24.47 |
+| idle CPU, % | 0.016 | 0.013 | 0.014 |
+| Mbit/s and sender's CPU in %, 0% loss | 94.2, 20.0 | 94.2, 19.9 | 94.2, 20.1 |
+| the same, 20% loss | 94.7, 17.5 | 94.9, 17.5 | 95.2, 17.5 |

@@ -78,7 +78,7 @@ func (s *Synchronizer) requestPages() {
 		return
 	}
 	request, expectedSize := s.encodePageRequest(incomplete[s.links.Get(source).pageSource.setCursor%len(incomplete)])
-	source.Send(link.Message{Kind: KindPageRequest, Priority: link.PriorityControl, Body: request})
+	s.sendExchange(source, link.Message{Kind: KindPageRequest, Priority: link.PriorityControl, Body: request})
 	s.config.ReserveDownlink(min(expectedSize, maxUnpacedSize))
 	fetch.source, fetch.expiresAt = source, s.now+s.estimateResponseTime(source, expectedSize)
 	s.scheduleAt(fetch.expiresAt)
@@ -151,7 +151,7 @@ func (s *Synchronizer) servePages(l *link.Link, state *linkState, body []byte) e
 	} else {
 		state.servedPageBytes += len(pages)
 	}
-	l.Send(link.Message{Kind: KindPages, Priority: priority, Body: appendSetName(nil, generation, index), Tail: pages})
+	s.sendExchange(l, link.Message{Kind: KindPages, Priority: priority, Body: appendSetName(nil, generation, index), Tail: pages})
 	return nil
 }
 

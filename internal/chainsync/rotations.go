@@ -57,7 +57,7 @@ func (s *Synchronizer) sendRotationRequest(l *link.Link, state *linkState) {
 	}
 	first := state.nextGeneration
 	body := binary.AppendUvarint(binary.AppendUvarint(nil, uint64(first)), uint64(s.getResponseSize()))
-	l.Send(link.Message{Kind: KindRotationRequest, Priority: link.PriorityControl, Body: body, Copies: 1})
+	s.sendExchange(l, link.Message{Kind: KindRotationRequest, Priority: link.PriorityControl, Body: body, Copies: 1})
 	missingCount := int(state.head.Generation-min(first, state.head.Generation)) + 1
 	expectedSize := max(typicalRotationSize, min(missingCount*typicalRotationSize, s.getResponseSize()))
 	s.config.ReserveDownlink(2 * typicalRotationSize)
@@ -97,7 +97,7 @@ func (s *Synchronizer) serveRotations(l *link.Link, state *linkState, body []byt
 		priority = link.PriorityCatchUp
 	}
 	state.servedGeneration = max(state.servedGeneration, min(next-1, s.chain.Generation()))
-	l.Send(link.Message{Kind: KindRotations, Priority: priority, Body: response})
+	s.sendExchange(l, link.Message{Kind: KindRotations, Priority: priority, Body: response})
 	return nil
 }
 

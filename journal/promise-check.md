@@ -262,11 +262,14 @@ an outage of 14 s at the slow peers, seeds 1 to 30.
 | Kept disk | 9 | 2 | 1 |
 | Empty disk | 77 | 21 | 40 |
 
-**Defect 12, open: repeated failures of feeders delay orders at a slow peer that never fails.** In runs 21 and 29, small orders took up to 47 s, and those of 4 KiB up to 115 s.
+**Defect 12, partly fixed: repeated failures of feeders delay orders at a slow peer that never fails.** In runs 21 and 29, small orders took up to 47 s, and those of 4 KiB up to 115 s.
 29 of the 32 misses were on UHF. Fast peers had every live order in 8 s, so the host was not the cause. Simulated, with a fixed sequence of victims instead of the busiest sender,
 3 of 40 seeds fail at 91e4389, and 8 of 40 with two key rotations. The mechanism was not isolated. In seed 3502, three sealed orders arrived together 32 s after
-the peer had the rotation, which suggests a late seal page.
+the peer had the rotation, which suggests a late seal page. A trace later confirmed that, and 6f013ce [halves the simulated misses](slow-feeder.md#orders-that-a-rotation-overtakes).
 
-**Defect 13, open: an order stayed for 217 s at the slow peer that had confirmed it.** In seed 3602, a wiped UHF peer confirmed 128 bytes 15 s after its start, and just after it had fetched the chain.
+**Defect 13: an order stayed for 217 s at the slow peer that had confirmed it.** In seed 3602, a wiped UHF peer confirmed 128 bytes 15 s after its start, and just after it had fetched the chain.
 It was down for 53 s of that time. Every other peer got the order only when the publisher's own catch-up was about to end. Probably the first push reached nobody, and relays do not
 query a partner that is far behind. This was seen once.
+`internal/peer/publication_test.go` reproduces it in five cases, which all fail before 649eb99. The order must not be the publisher's newest, since an unknown issue time in a digest starts a comparison:
+a first version of the test missed that, and passed without any fix. A peer that publishes while disconnected or catching up now announces the order again after 10 s, and to its next neighbors.
+The list is in memory, so a restart before then brings the delay back.

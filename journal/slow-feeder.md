@@ -101,6 +101,25 @@ Two more variants, measured before these steps on four seeds, as all misses with
 and no loss, none with either. A burst without any order above 4 KiB keeps UHF's deadlines at 30 s: on 200 peers the old design missed 182, and this one none on eight seeds, with three
 pairs within 5 s. There the ping behind the last fragment did help (13 pairs within 5 s without it, 7 with), so it is back for fragmented messages. Margins of whole extra pieces made it worse.
 
+## At full size
+
+`basin-flood`, 60,000 peers, simulated. The old design missed 4, 8, 14, 11 and 2 deadlines on seeds 1 to 5. One feeder missed 1 on seed 2 at 65e9743, and none on seeds 1 to 5 at 91e4389.
+The closest delivery of seed 4 had 0.1 s left, so this does not show that no seed misses.
+
+## Orders that a rotation overtakes
+
+With a neighbor failing every 12 s and two rotations, most late small orders had been issued just before a rotation. A trace showed five seal page requests in a row,
+4.3 s apart: each request or its response was one packet, sent once. Missed deadlines, simulated with 8 slow peers:
+
+| | seeds | all | small orders |
+|---|---|---|---|
+| before | 120 | 38 | 20 |
+| the broadcaster keeps envelopes that wait for a seal page (reverted: the peer already does) | 120 | 34 | 18 |
+| before | 300 | 95 | 36 |
+| four copies of rotation and page requests, two of short responses | 300 | 48 | 4 |
+
+What remains is nearly all bodies of 4 KiB. In the first 120 seeds, every late body was on UHF.
+
 ## A slow peer that has just returned
 
 The [promise check](promise-check.md) found live orders up to 57 s late at slow peers that had just restarted: only reconciliation could find what was published while they connected.

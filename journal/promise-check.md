@@ -273,3 +273,18 @@ query a partner that is far behind. This was seen once.
 `internal/peer/publication_test.go` reproduces it in five cases, which all fail before 649eb99. The order must not be the publisher's newest, since an unknown issue time in a digest starts a comparison:
 a first version of the test missed that, and passed without any fix. A peer that publishes while disconnected or catching up now announces the order again after 10 s, and to its next neighbors.
 The list is in memory, so a restart before then brings the delay back.
+
+## Runs after these fixes
+
+| Commit | Run | Passed | Violations |
+|---|---|---|---|
+| 649eb99 | Short, seeds 4001 to 4024 | 24 of 24 | |
+| 649eb99 | Slow links, all faults, seeds 3602 and 3603 | 2 of 2 | |
+| 6f013ce | The same, seeds 3602 to 3604, while other jobs saturated the host | **0 of 3** | 30 deadlines, and defect 14 |
+
+The two slow batches differ in host load as well as in commit, so they do not compare the commits.
+
+**Defect 14: a wiped slow peer repeated a one-shot command.** In seed 3603, an order from 14 s before the peer's start arrived 66 s after it, unflagged and in the middle of its recovery.
+So it came by broadcast, probably from another slow peer that was late itself, and the evidence rule covered only the first 10 s. A broadcast during recovery is now also backlog
+if it is older than both the daemon's start and a held order. The price: a one-shot command that was drafted before the start, and is published during the recovery, may be skipped.
+An order with an issue time in the future is not covered. The rule has a unit test; the run itself was not reproduced.

@@ -157,7 +157,7 @@ func (d *Daemon) appendOrders(writes []ledger.Write) {
 	recoveryGeneration := d.store.GetRecoveryGeneration()
 	for index, write := range writes {
 		// A supplement can adopt an order after recovery has ended. The lost disk may have held that order.
-		isRecovered := isRecovering && isBacklog(write, provenTime) || write.Order.Header().Generation < recoveryGeneration
+		isRecovered := isRecovering && isBacklog(write, provenTime, d.startedAt.UnixMilli()) || write.Order.Header().Generation < recoveryGeneration
 		ids[index] = write.Order.ID()
 		orders[index] = store.Order{Order: write.Order, Payload: write.Payload, Recovered: isRecovered}
 	}

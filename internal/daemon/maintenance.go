@@ -64,10 +64,12 @@ func (d *Daemon) watchRecovery() {
 // isBacklog reports whether an order that arrives during recovery may have been
 // delivered to this device before. A neighbor can present an old order as a
 // broadcast, so the route alone does not decide. provenTime is the newest issue
-// time on disk or the trusted clock, in Unix milliseconds.
-func isBacklog(write ledger.Write, provenTime int64) bool {
+// time on disk or the trusted clock, and startedAt is the wall clock at the
+// daemon's start, which counts only up to provenTime. Both are Unix milliseconds.
+func isBacklog(write ledger.Write, provenTime, startedAt int64) bool {
+	oldestLiveTime := max(provenTime-maxLiveOrderAge.Milliseconds(), min(startedAt, provenTime))
 	return write.Origin == ledger.OriginCatchUp || write.IsLate ||
-		(write.Origin == ledger.OriginLive && write.Order.Header().IssuedAt < provenTime-maxLiveOrderAge.Milliseconds())
+		(write.Origin == ledger.OriginLive && write.Order.Header().IssuedAt < oldestLiveTime)
 }
 
 // sleep returns false at once when the daemon shuts down.

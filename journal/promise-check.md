@@ -288,3 +288,6 @@ The two slow batches differ in host load as well as in commit, so they do not co
 So it came by broadcast, probably from another slow peer that was late itself, and the evidence rule covered only the first 10 s. A broadcast during recovery is now also backlog
 if it is older than both the daemon's start and a held order. The price: a one-shot command that was drafted before the start, and is published during the recovery, may be skipped.
 An order with an issue time in the future is not covered. The rule has a unit test; the run itself was not reproduced.
+
+Short runs then passed 24 of 24 at 6f013ce (seeds 4101 to 4124) and 20 of 20 at 75ac459 (4201 to 4220). Three slow runs at 75ac459 gave no result: their paused peers got SIGHUP
+at the same instant, when the shell that had started the runs ended. Their partial histories list late orders, which were not analyzed.

@@ -104,7 +104,7 @@ func New(config Config) *Broadcaster {
 		reviewAt:     wire.Never, requestAt: wire.Never, grantAt: wire.Never, releaseAt: wire.Never, retrySealAt: wire.Never,
 		reannounceAt: wire.Never,
 	}
-	if isSlow(config.Link) {
+	if link.IsSlow(config.Link) {
 		b.feed = newFeed(config.Link)
 	}
 	config.Ledger.Subscribe(b.handleAccepted)
@@ -133,7 +133,7 @@ func (b *Broadcaster) AddNeighbor(now time.Duration, l *link.Link) {
 	slices.SortStableFunc(b.neighbors, func(x, y *neighbor) int {
 		return cmp.Compare(y.class.UplinkKbit, x.class.UplinkKbit)
 	})
-	if !isSlow(*n.class) { // a slow peer asks one neighbor for them, if it needs them
+	if !link.IsSlow(*n.class) { // a slow peer asks one neighbor for them, if it needs them
 		b.announceRecentOrders(now, n, maxRecentAnnouncementAge)
 	}
 	b.offerRetained(now, n)

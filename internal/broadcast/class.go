@@ -23,12 +23,8 @@ const (
 // isByteLimited reports whether a link should carry little more than one copy of anything.
 func isByteLimited(class record.LinkClass) bool { return class.Metered || class.DownlinkKbit < 500 }
 
-// isSlow reports whether a burst fills a downlink for so long that deadlines depend on how it is used.
-// A peer on such a link has a feeder.
-func isSlow(class record.LinkClass) bool { return class.DownlinkKbit < link.MaxSlowKbit }
-
 // isPaced reports whether a receiver paces its own grants. A slow one leaves that to its feeder.
-func isPaced(class record.LinkClass) bool { return isByteLimited(class) && !isSlow(class) }
+func isPaced(class record.LinkClass) bool { return isByteLimited(class) && !link.IsSlow(class) }
 
 // isSingleCopy reports whether a downlink has no room for a second copy of each envelope during a burst.
 func isSingleCopy(class record.LinkClass) bool { return computeAffordableCopies(class) < 2 }
@@ -44,7 +40,7 @@ func getRetryCopies(receiver record.LinkClass, firstCopies int) link.RetryCopies
 	switch {
 	case isSingleCopy(receiver):
 		return link.RetryCopies{0, 1, 2}
-	case isSlow(receiver):
+	case link.IsSlow(receiver):
 		return link.RetryCopies{uint8(max(1, firstCopies)), 3, 3}
 	}
 	return link.RetryCopies{0, 1, 1}
@@ -53,7 +49,7 @@ func getRetryCopies(receiver record.LinkClass, firstCopies int) link.RetryCopies
 // getAnnouncementPeriod returns the interval at which a neighbor sends its announcements to a slow peer, or 0 for
 // any other. Their packet headers from a dozen neighbors would otherwise take much of the downlink.
 func getAnnouncementPeriod(class record.LinkClass) time.Duration {
-	if !isSlow(class) {
+	if !link.IsSlow(class) {
 		return 0
 	}
 	return min(link.ComputeTransmitTime(12<<10, class.DownlinkKbit), maxAnnouncementPeriod)

@@ -210,8 +210,8 @@ func (b *Broadcaster) offerOrderCopies(now time.Duration, order *record.Verified
 			announce(now, n, prefix, encodedPrefix, whole)
 			continue
 		}
-		if isSlow(*n.class) { // handleSubscribe may replace this push with an announcement
-			n.requestCredit = min(n.requestCredit+1, maxRequestCredit)
+		if link.IsSlow(*n.class) { // handleSubscribe may replace this push with an announcement
+			n.addRequestCredit()
 		}
 		copies := 0 // a body waits for its envelope, so that one is worth two copies in any case
 		if n.pushCopies > 1 && (!n.hasBacklog() || order.Header().Body != nil) && b.pushBudget.Take(now, cost) {
@@ -226,7 +226,7 @@ func announce(now time.Duration, n *neighbor, prefix uint64, encodedPrefix []byt
 	if whole {
 		kind = KindAnnounce
 	}
-	n.requestCredit = min(n.requestCredit+1, maxRequestCredit)
+	n.addRequestCredit()
 	delay := getAnnouncementPeriod(*n.class)
 	if now > n.announcedAt+2*delay { // the first order of a burst tells whether the feeder works
 		delay = 0
@@ -237,9 +237,11 @@ func announce(now time.Duration, n *neighbor, prefix uint64, encodedPrefix []byt
 	n.link.Send(link.Message{Kind: kind, Priority: link.PriorityOrder, Body: encodedPrefix, Key: prefix, Delay: delay})
 }
 
+func (n *neighbor) addRequestCredit() { n.requestCredit = min(n.requestCredit+1, maxRequestCredit) }
+
 // hasBacklog reports whether a second copy would delay other data for a slow neighbor.
 func (n *neighbor) hasBacklog() bool {
-	return isSlow(*n.class) && (n.link.QueuedBytes(link.PriorityBody) > 0 || n.link.QueuedBytes(link.PriorityOrder) > maxIdleEnvelopeCount*typicalEnvelopeSize)
+	return link.IsSlow(*n.class) && (n.link.QueuedBytes(link.PriorityBody) > 0 || n.link.QueuedBytes(link.PriorityOrder) > maxIdleEnvelopeCount*typicalEnvelopeSize)
 }
 
 func (b *Broadcaster) sendEnvelope(now time.Duration, n *neighbor, prefix uint64, issuedAt int64, envelope []byte, whole bool, copies int) {
@@ -248,17 +250,17 @@ func (b *Broadcaster) sendEnvelope(now time.Duration, n *neighbor, prefix uint64
 		kind = KindEnvelope
 	}
 	message := link.Message{Kind: kind, Priority: link.PriorityOrder, Body: envelope, Key: prefix, Copies: copies, RetryCopies: getRetryCopies(*n.class, copies)}
-	if isSlow(*n.class) { // a requested order must not wait behind newer pushes
+	if link.IsSlow(*n.class) { // a requested order must not wait behind newer pushes
 		message.Rank = uint32(issuedAt / time.Second.Milliseconds())
 	}
 	n.link.Send(message)
-	if whole && isSlow(*n.class) {
+	if whole && link.IsSlow(*n.class) {
 		b.sendAdvance(now, n, prefix)
 	}
 }
 
 func (b *Broadcaster) handleRequest(now time.Duration, n *neighbor, prefix uint64, copies int) {
-	if n.requestCredit == 0 || isSlow(*n.class) && n.link.IsPending(KindEnvelope, prefix) {
+	if n.requestCredit == 0 || link.IsSlow(*n.class) && n.link.IsPending(KindEnvelope, prefix) {
 		return
 	}
 	if t := b.findTransfer(prefix); t != nil && b.config.Ledger.Chain().ContainsSigners(t.order) {

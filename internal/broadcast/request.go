@@ -33,7 +33,7 @@ func (b *Broadcaster) getRepairCopies(age time.Duration) int {
 	switch {
 	case isSingleCopy(b.config.Link):
 		return min(int(age/singleRepairCopyInterval), maxRepairCopies)
-	case isSlow(b.config.Link):
+	case link.IsSlow(b.config.Link):
 		return min(int(age/repairCopyInterval), maxRepairCopies)
 	}
 	return 1

@@ -96,7 +96,7 @@ func (b *Broadcaster) serveSink(now time.Duration, t *transfer, k *sink) {
 		t.activeAt = now
 	}
 	start := 0 // a slow peer recognizes advance pieces by their order
-	if !isSlow(*k.neighbor.class) {
+	if !link.IsSlow(*k.neighbor.class) {
 		start = b.config.Random.IntN(len(t.pieces))
 	}
 	for offset := 0; offset < len(t.pieces) && k.getRemainingCount() > 0; offset++ {
@@ -109,7 +109,7 @@ func (b *Broadcaster) serveSink(now time.Duration, t *transfer, k *sink) {
 
 // sendPieceCount lets a slow peer notice the loss of the last pieces. Later pieces reveal that of any others.
 func (t *transfer) sendPieceCount(k *sink) {
-	if n := k.neighbor; isSlow(*n.class) && !t.isSentReliably(n) && k.held.count()+k.sent.subtract(k.held).count() >= t.body.DataShardCount() {
+	if n := k.neighbor; link.IsSlow(*n.class) && !t.isSentReliably(n) && k.held.count()+k.sent.subtract(k.held).count() >= t.body.DataShardCount() {
 		// The first copy shares the packet of the last piece.
 		n.link.Send(link.Message{
 			Kind: KindPieceCount, Priority: link.PriorityBody, Body: append(encodePrefix(t.prefix), byte(k.sentCount)),

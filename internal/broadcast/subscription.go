@@ -251,7 +251,7 @@ func (b *Broadcaster) handleSubscribe(now time.Duration, l *link.Link, reader *w
 		return err
 	}
 	n.pushVersion, n.pushCopies = version, min(copies&^flagReturning, maxCopiesPerLink)
-	if isSlow(l.Certificate().Link) {
+	if link.IsSlow(l.Certificate().Link) {
 		l.SetWindowRoundTrip(roundTrip)
 		if copies&flagReturning != 0 && n.link != nil && !n.hasReturned {
 			n.hasReturned = true

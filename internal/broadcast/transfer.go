@@ -51,7 +51,7 @@ type transfer struct {
 // getRank returns the link.Message.Rank of pieces for a receiver of the given class. At a slow one, a small body
 // overtakes a larger one unless that has waited for long.
 func (t *transfer) getRank(receiver record.LinkClass) uint32 {
-	if !isSlow(receiver) {
+	if !link.IsSlow(receiver) {
 		return 0
 	}
 	seconds := link.ComputeTransmitTime(t.body.Size, receiver.DownlinkKbit).Seconds()

@@ -11,7 +11,7 @@ const (
 // sendExchange sends a request for rotations or pages, or its response. Orders in flight wait for both exchanges,
 // and one lost packet costs a slow link 4 to 7 s of their deadline, so short messages do not wait for a loss there.
 func (s *Synchronizer) sendExchange(l *link.Link, message link.Message) {
-	if min(s.config.Link.DownlinkKbit, l.Certificate().Link.DownlinkKbit) < link.MaxSlowKbit {
+	if link.IsSlow(s.config.Link) || link.IsSlow(l.Certificate().Link) {
 		switch size := len(message.Body) + len(message.Tail); {
 		case size <= maxRequestSize:
 			message.Copies = requestCopies

@@ -39,7 +39,10 @@ func newDownlinkMeter(class record.LinkClass) downlinkMeter {
 	}
 }
 
-func (e *Endpoint) isSlow() bool { return e.config.Session.Link.DownlinkKbit < MaxSlowKbit }
+// IsSlow reports whether a burst fills the downlink of class for so long that deadlines depend on how it is used.
+func IsSlow(class record.LinkClass) bool { return class.DownlinkKbit < MaxSlowKbit }
+
+func (e *Endpoint) isSlow() bool { return IsSlow(e.config.Session.Link) }
 
 func (e *Endpoint) chargeDownlink(budget *wire.Budget, size int) {
 	if size < 0 || budget.ReadyAt(e.now, 0) < e.now+maxDownlinkBacklog {

@@ -88,7 +88,7 @@ func newPath(local, remote record.LinkClass, roundTrip time.Duration) path {
 		packetTime:     ComputeTransmitTime(typicalPacketSize, min(local.UplinkKbit, local.DownlinkKbit, remote.UplinkKbit, remote.DownlinkKbit)),
 		bytesPerSecond: ConvertToBytesPerSecond(min(local.UplinkKbit, remote.DownlinkKbit)),
 		packetSize:     packetSize,
-		isSlow:         remote.DownlinkKbit < MaxSlowKbit,
+		isSlow:         IsSlow(remote),
 		pacer:          newPacer(remote.DownlinkKbit, packetSize),
 	}
 	if p.isSlow {

@@ -54,7 +54,7 @@ func isPublicRelay(class record.LinkClass) bool { return IsRelay(class) && !clas
 
 // isSlowLeaf reports whether peers of this class need so long to replace a link that they cannot do it within a deadline.
 func isSlowLeaf(class record.LinkClass) bool {
-	return !IsRelay(class) && class.DownlinkKbit < link.MaxSlowKbit
+	return !IsRelay(class) && link.IsSlow(class)
 }
 
 // IsHub reports whether peers of this class are public relays with a fast uplink.

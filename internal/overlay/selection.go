@@ -66,7 +66,7 @@ func (o *Overlay) countChosen() (counts stratumCounts) {
 // If so, it schedules the next check.
 // A new link costs it a handshake and a comparison, and brings a new attacker as often as a new source.
 func (o *Overlay) isDownlinkNeeded(now time.Duration) bool {
-	if o.config.Link.DownlinkKbit >= link.MaxSlowKbit || !o.config.Endpoint.IsDownlinkBusy() || o.isUrgent() {
+	if !link.IsSlow(o.config.Link) || !o.config.Endpoint.IsDownlinkBusy() || o.isUrgent() {
 		return false
 	}
 	usefulCount := 0

@@ -30,7 +30,7 @@ const (
 // it is the bottleneck itself, and cannot spare second copies.
 func (r *Reconciler) isUrgent(order *missingOrder) bool {
 	small := r.missing.bySize[sizeSmall]
-	return r.config.Link.DownlinkKbit >= link.MaxSlowKbit && classifySize(order.PayloadSize) == sizeSmall &&
+	return !link.IsSlow(r.config.Link) && classifySize(order.PayloadSize) == sizeSmall &&
 		(len(small) <= maxUrgentOrders || order.getKey().Compare(small[maxUrgentOrders].getKey()) > 0)
 }
 

@@ -119,7 +119,7 @@ func (e *exporter) exportChain() error {
 		return fmt.Errorf("%s is of another network or branch than the peer's chain; export into another directory", path)
 	}
 	for _, name := range []string{ordersName, sealsName, amendmentsName, deliveriesName} {
-		if err := os.MkdirAll(filepath.Join(e.archive, name), directoryMode); err != nil {
+		if err := safefile.MakeDirectory(filepath.Join(e.archive, name), directoryMode); err != nil {
 			return err
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"crypto/ed25519"
 	"encoding/json"
 	"fmt"
-	"os"
 	"path/filepath"
 	"strconv"
 
@@ -62,7 +61,7 @@ func ExportReceipts(archive string, report *coverage.Report, fleet *roster.Roste
 	}
 	content, err := json.Marshal(file)
 	if err == nil {
-		err = os.MkdirAll(filepath.Join(archive, receiptsName), directoryMode)
+		err = safefile.MakeDirectory(filepath.Join(archive, receiptsName), directoryMode)
 	}
 	if err != nil {
 		return fmt.Errorf("archive receipts: %w", err)

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"marrowbasin.example/quorumcast/internal/display"
+	"marrowbasin.example/quorumcast/internal/safefile"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -53,7 +54,7 @@ func runMerge(output io.Writer, chainPath, outputPath string, paths []string) er
 		}
 	}
 	if isDirectory {
-		if err := os.MkdirAll(outputPath, outputDirectoryMode); err != nil {
+		if err := safefile.MakeDirectory(outputPath, outputDirectoryMode); err != nil {
 			return err
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"path/filepath"
 	"time"
 
@@ -14,6 +13,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/daemon"
 	"marrowbasin.example/quorumcast/internal/datadir"
 	"marrowbasin.example/quorumcast/internal/display"
+	"marrowbasin.example/quorumcast/internal/safefile"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -49,7 +49,7 @@ copied to RECORD` + adoptedOrdersSuffix + `, from where 'sign' shows them: send 
 			if err != nil {
 				return err
 			}
-			if err := os.MkdirAll(outputPath+adoptedOrdersSuffix, outputDirectoryMode); err != nil {
+			if err := safefile.MakeDirectory(outputPath+adoptedOrdersSuffix, outputDirectoryMode); err != nil {
 				return err
 			}
 			if err := writeRecordFiles(copies); err != nil {

@@ -84,22 +84,22 @@ func (d Directory) EnsureDeviceKey() (ed25519.PrivateKey, error) {
 	if _, key, err = ed25519.GenerateKey(nil); err != nil {
 		return nil, err
 	}
-	return key, d.writeDeviceKey(key, safefile.Create)
+	return key, d.writeDeviceKey(key, safefile.MakeDirectory, safefile.Create)
 }
 
 // fileWriter has the signature of os.WriteFile.
 type fileWriter func(path string, content []byte, mode fs.FileMode) error
 
-func (d Directory) writeDeviceKey(key ed25519.PrivateKey, write fileWriter) error {
+func (d Directory) writeDeviceKey(key ed25519.PrivateKey, makeDirectory func(path string, mode fs.FileMode) error, write fileWriter) error {
 	encoded, err := keyfile.EncodePrivateKey(key, "", nil)
 	if err != nil {
 		return err
 	}
 	// Ancestors stay traversable: the directory may be handed to a service account later.
-	if err := os.MkdirAll(filepath.Dir(filepath.Clean(string(d))), 0o755); err != nil {
+	if err := makeDirectory(filepath.Dir(filepath.Clean(string(d))), 0o755); err != nil {
 		return err
 	}
-	if err := os.MkdirAll(string(d), directoryMode); err != nil {
+	if err := makeDirectory(string(d), directoryMode); err != nil {
 		return err
 	}
 	return write(d.DeviceKeyPath(), encoded, deviceKeyMode)
@@ -122,7 +122,7 @@ func (d Directory) Install(identity Identity, bootstrap []string) error {
 	}
 	switch existingKey, err := d.LoadDeviceKey(); {
 	case errors.Is(err, fs.ErrNotExist):
-		if err := d.writeDeviceKey(identity.DeviceKey, safefile.Create); err != nil {
+		if err := d.writeDeviceKey(identity.DeviceKey, safefile.MakeDirectory, safefile.Create); err != nil {
 			return err
 		}
 	case err != nil:
@@ -150,7 +150,7 @@ func (d Directory) InstallUnsynced(identity Identity, bootstrap []string) error 
 	if _, err := os.Lstat(d.DeviceKeyPath()); err == nil {
 		return fmt.Errorf("%s: %w", d.DeviceKeyPath(), fs.ErrExist)
 	}
-	if err := d.writeDeviceKey(identity.DeviceKey, os.WriteFile); err != nil {
+	if err := d.writeDeviceKey(identity.DeviceKey, os.MkdirAll, os.WriteFile); err != nil {
 		return err
 	}
 	if err := os.WriteFile(d.ConfigPath(), config, publicFileMode); err != nil {

@@ -11,8 +11,6 @@ import (
 	"slices"
 	"strconv"
 
-	"golang.org/x/sys/unix"
-
 	"marrowbasin.example/quorumcast/internal/datadir"
 	"marrowbasin.example/quorumcast/internal/parallel"
 	"marrowbasin.example/quorumcast/internal/roster"
@@ -25,7 +23,7 @@ const (
 	// stagingName is the directory, inside the output directory, of outputs
 	// that are not yet durable or not yet in the roster.
 	stagingName = ".incomplete"
-	// Above maxSeparatelySyncedCount new outputs, one sync of the whole system is faster
+	// Above maxSeparatelySyncedCount new outputs, one sync of the whole file system is faster
 	// than one for each file, although it also waits for the writes of other programs.
 	maxSeparatelySyncedCount = 500
 )
@@ -110,7 +108,7 @@ func (i *Issuer) selectKey(row *bulkRow, outputDirectory string) (err error) {
 // and only then gives the outputs their final names.
 func (i *Issuer) commitRows(rows []bulkRow, outputDirectory string) error {
 	staging := filepath.Join(outputDirectory, stagingName)
-	if err := os.MkdirAll(staging, 0o700); err != nil {
+	if err := safefile.MakeDirectory(staging, 0o700); err != nil {
 		return err
 	}
 	if err := forEachRow(rows, func(row *bulkRow) error { return i.stageRow(row, staging) }); err != nil {
@@ -134,15 +132,16 @@ func (i *Issuer) commitRows(rows []bulkRow, outputDirectory string) error {
 func syncStagedRows(rows []bulkRow, staging string) error {
 	rows = slices.DeleteFunc(slices.Clone(rows), func(row bulkRow) bool { return row.keyDirectory != "" })
 	if len(rows) > maxSeparatelySyncedCount {
-		unix.Sync()
-		return nil
+		if err := safefile.SyncFileSystem(staging); !errors.Is(err, errors.ErrUnsupported) {
+			return err
+		}
 	}
 	err := forEachRow(rows, func(row *bulkRow) error {
 		return filepath.WalkDir(filepath.Join(staging, row.getOutputName()), func(path string, _ fs.DirEntry, err error) error {
 			return cmp.Or(err, safefile.SyncDirectory(path)) // It syncs a regular file too.
 		})
 	})
-	return cmp.Or(err, safefile.SyncDirectory(staging), safefile.SyncDirectory(staging+"/.."), safefile.SyncDirectory(staging+"/../.."))
+	return cmp.Or(err, safefile.SyncDirectory(staging))
 }
 
 // getOutputName returns the name of the row's data directory or enrollment file.

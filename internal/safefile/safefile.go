@@ -89,6 +89,21 @@ func Erase(path string) error {
 	return SyncDirectory(filepath.Dir(target))
 }
 
+// MakeDirectory is a durable os.MkdirAll. The sync of a file inside a new directory does not cover that directory's own entry.
+func MakeDirectory(path string, mode fs.FileMode) error {
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return os.MkdirAll(path, mode) // It refuses a file.
+	}
+	parent := filepath.Dir(filepath.Clean(path))
+	if err := MakeDirectory(parent, mode); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(path, mode); err != nil {
+		return err
+	}
+	return SyncDirectory(parent)
+}
+
 // SyncDirectory makes the entries of a directory durable.
 func SyncDirectory(path string) error {
 	directory, err := os.Open(path)

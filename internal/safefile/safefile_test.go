@@ -94,3 +94,21 @@ func TestReplaceAllWritesEveryFileAndLeavesNoTemporaryFileAfterAnError(t *testin
 		}
 	}
 }
+
+func TestMakeDirectoryCreatesAncestorsAndRefusesAFile(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "parent", "child")
+	for range 2 {
+		if err := MakeDirectory(directory+"/", 0o700); err != nil {
+			t.Fatal(err)
+		}
+	}
+	path := filepath.Join(directory, "file")
+	if err := Create(path, nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for _, invalid := range []string{path, filepath.Join(path, "below"), ""} {
+		if err := MakeDirectory(invalid, 0o700); err == nil {
+			t.Errorf("path %q was accepted, expected an error", invalid)
+		}
+	}
+}

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"iter"
 	"net"
 	"net/http"
 
@@ -121,4 +122,14 @@ func (c *Client) wrapConnectionError(ctx context.Context, err error) error {
 		return fmt.Errorf("%w in %s (%w); run as the daemon's user, or join the directory's group", ErrUnavailable, c.dataDirectory, err)
 	}
 	return fmt.Errorf("%w in %s (%w); is 'quorumcast run --data %s' running?", ErrUnavailable, c.dataDirectory, err, c.dataDirectory)
+}
+
+// iterateScan yields each value that scan handles, and then its error, if there is one.
+func iterateScan[T any](scan func(handle func(T) bool) error) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
+		if err := scan(func(value T) bool { return yield(value, nil) }); err != nil {
+			var zero T
+			yield(zero, err)
+		}
+	}
 }

@@ -69,11 +69,7 @@ func (c *Client) FollowOrders(ctx context.Context, afterCursor string) iter.Seq2
 }
 
 func (c *Client) iterateOrders(ctx context.Context, path string) iter.Seq2[Order, error] {
-	return func(yield func(Order, error) bool) {
-		if err := c.scanOrders(ctx, path, func(order Order) bool { return yield(order, nil) }); err != nil {
-			yield(Order{}, err)
-		}
-	}
+	return iterateScan(func(handle func(Order) bool) error { return c.scanOrders(ctx, path, handle) })
 }
 
 // scanOrders decodes a stream of JSON Lines or server-sent events. In both,

@@ -80,11 +80,7 @@ type Receipt struct {
 // Survey starts a survey and iterates over its updates, the last of which is
 // Finished. The survey stops when the iteration does, or when ctx ends.
 func (c *Client) Survey(ctx context.Context, request SurveyRequest) iter.Seq2[SurveyUpdate, error] {
-	return func(yield func(SurveyUpdate, error) bool) {
-		if err := c.scanUpdates(ctx, request, func(update SurveyUpdate) bool { return yield(update, nil) }); err != nil {
-			yield(SurveyUpdate{}, err)
-		}
-	}
+	return iterateScan(func(handle func(SurveyUpdate) bool) error { return c.scanUpdates(ctx, request, handle) })
 }
 
 func (c *Client) scanUpdates(ctx context.Context, request SurveyRequest, handle func(SurveyUpdate) bool) error {

@@ -107,11 +107,11 @@ func (e *Evidence) findOrder(id record.OrderID, issuedAt int64, sealer *record.G
 			return StandingSealed, nil
 		}
 	}
-	return "", fmt.Errorf("order %s is signed by the superseded generation %d: %w", id, sealer.Number-1, ErrNotSealed)
+	return "", fmt.Errorf("order %s is signed by the superseded generation %d: %w", id, sealer.Number-1, errNotSealed)
 }
 
 // Reasons why an order of a superseded generation is not authorized.
 var (
 	ErrSealUnknown = errors.New("it is valid only if the next rotation sealed it, and that page of the seal is not available")
-	ErrNotSealed   = errors.New("the next rotation did not seal it, so peers refuse it unless a supplement adopts it")
+	errNotSealed   = errors.New("the next rotation did not seal it, so peers refuse it unless a supplement adopts it")
 )

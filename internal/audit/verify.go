@@ -190,7 +190,7 @@ func (v *archiveVerifier) addOrder(text []byte) error {
 		return err
 	}
 	order.Standing, err = v.evidence.findStanding(file)
-	if errors.Is(err, ErrNotSealed) && order.DeliveredAt != nil && v.isBeforeSeal(file) {
+	if errors.Is(err, errNotSealed) && order.DeliveredAt != nil && v.isBeforeSeal(file) {
 		order.Standing, err = StandingAttested, nil
 	}
 	if err != nil {

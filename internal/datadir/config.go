@@ -98,16 +98,16 @@ func (d Directory) LoadConfig() (Config, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return Config{}, fmt.Errorf("read configuration: %w", err)
 	}
-	config, err := ParseConfig(content)
+	config, err := parseConfig(content)
 	if err != nil {
 		return Config{}, fmt.Errorf("%s: %w", d.ConfigPath(), err)
 	}
 	return config, nil
 }
 
-// ParseConfig decodes and validates the content of a configuration file.
+// parseConfig decodes and validates the content of a configuration file.
 // Unknown keys are errors.
-func ParseConfig(content []byte) (Config, error) {
+func parseConfig(content []byte) (Config, error) {
 	config := DefaultConfig()
 	text, _, err := transform.String(unicode.BOMOverride(transform.Nop), string(content))
 	if err == nil {

@@ -8,7 +8,7 @@ import (
 )
 
 func TestTemplateHasDefaultValues(t *testing.T) {
-	config, err := ParseConfig(configTemplate)
+	config, err := parseConfig(configTemplate)
 	if err != nil || !reflect.DeepEqual(config, DefaultConfig()) {
 		t.Fatalf("template parsed to %+v, error %v, expected %+v", config, err, DefaultConfig())
 	}
@@ -20,14 +20,14 @@ func TestRenderConfigSetsBootstrapAddresses(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	config, err := ParseConfig(content)
+	config, err := parseConfig(content)
 	if err != nil || !slices.Equal(config.Bootstrap, expected) {
 		t.Fatalf("bootstrap %v, error %v, expected %v", config.Bootstrap, err, expected)
 	}
 }
 
 func TestParseConfigAcceptsByteOrderMarkAndCRLF(t *testing.T) {
-	config, err := ParseConfig([]byte("\ufefflisten = \":1\"\r\n[link]\r\nuplink_kbit = 20\r\n"))
+	config, err := parseConfig([]byte("\ufefflisten = \":1\"\r\n[link]\r\nuplink_kbit = 20\r\n"))
 	if err != nil || config.Listen != ":1" || *config.Link.UplinkKbit != 20 {
 		t.Fatalf("config %+v, error %v", config, err)
 	}
@@ -48,7 +48,7 @@ func TestParseConfigNamesInvalidKey(t *testing.T) {
 		"bootstrap = [' a:1']":       `bootstrap address " a:1"`,
 		"listen = ":                  "line 1",
 	} {
-		if _, err := ParseConfig([]byte(content)); err == nil || !strings.Contains(err.Error(), expected) {
+		if _, err := parseConfig([]byte(content)); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("content %q: error %v, expected it to contain %q", content, err, expected)
 		}
 	}
@@ -58,7 +58,7 @@ func FuzzParseConfig(f *testing.F) {
 	f.Add(configTemplate)
 	f.Add([]byte("bootstrap = ['a:1']\n[link]\nmtu = 576\n"))
 	f.Fuzz(func(t *testing.T, content []byte) {
-		if _, err := ParseConfig(content); err != nil && err.Error() == "" {
+		if _, err := parseConfig(content); err != nil && err.Error() == "" {
 			t.Fatal("error message is empty")
 		}
 	})

@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// BundleSuffix follows the serial in the name of an enrollment file.
-	BundleSuffix = ".enrollment"
+	// bundleSuffix follows the serial in the name of an enrollment file.
+	bundleSuffix = ".enrollment"
 	// stagingName is the directory, inside the output directory, of outputs
 	// that are not yet durable or not yet in the roster.
 	stagingName = ".incomplete"
@@ -148,7 +148,7 @@ func syncStagedRows(rows []bulkRow, staging string) error {
 func (r *bulkRow) getOutputName() string {
 	name := strconv.FormatUint(uint64(r.device.Serial), 10)
 	if r.key == nil {
-		return name + BundleSuffix
+		return name + bundleSuffix
 	}
 	return name
 }

@@ -75,15 +75,15 @@ func Generate(path, comment string, passphrase []byte) (ssh.PublicKey, error) {
 	if err := safefile.Create(path, encoded, 0o600); err != nil {
 		return nil, err
 	}
-	line := fmt.Appendf(nil, "%s %s\n", FormatPublicKey(publicKey), comment)
+	line := fmt.Appendf(nil, "%s %s\n", formatPublicKey(publicKey), comment)
 	if err := safefile.Create(path+PublicSuffix, line, 0o644); err != nil {
 		return nil, errors.Join(err, os.Remove(path))
 	}
 	return publicKey, nil
 }
 
-// FormatPublicKey returns the type and base64 fields of a public key file.
-func FormatPublicKey(key ssh.PublicKey) string {
+// formatPublicKey returns the type and base64 fields of a public key file.
+func formatPublicKey(key ssh.PublicKey) string {
 	return string(bytes.TrimSpace(ssh.MarshalAuthorizedKey(key)))
 }
 

@@ -18,8 +18,8 @@ import (
 
 // Limits of a roster.
 const (
-	MaxDeviceCount = 1 << 20
-	MaxFileSize    = 512 << 20
+	maxDeviceCount = 1 << 20
+	maxFileSize    = 512 << 20
 )
 
 // summaryNames label the sums below a sheet, which would parse as a serial and link rates.
@@ -100,8 +100,8 @@ func (r *Roster) Put(device Device) error {
 			device.Name, other.Name)
 	}
 	if existing == nil {
-		if len(r.devices) == MaxDeviceCount {
-			return fmt.Errorf("more than %d devices", MaxDeviceCount)
+		if len(r.devices) == maxDeviceCount {
+			return fmt.Errorf("more than %d devices", maxDeviceCount)
 		}
 		if r.devices == nil {
 			r.bySerial, r.byName, r.byKey = map[uint32]*Device{}, map[string]*Device{}, map[record.DeviceKey]*Device{}
@@ -118,7 +118,7 @@ func (r *Roster) Put(device Device) error {
 }
 
 // Load reads and parses a roster file.
-func Load(path string) (*Roster, error) { return safefile.Parse(path, MaxFileSize, Parse) }
+func Load(path string) (*Roster, error) { return safefile.Parse(path, maxFileSize, Parse) }
 
 // Parse reads a roster as spreadsheets save it. Only the columns "name" and
 // "serial" are required. Errors name the line and the value.

@@ -35,8 +35,6 @@ const (
 const (
 	// DataOverhead is the number of bytes that Session.Send adds to a plaintext.
 	DataOverhead = dataHeaderSize + tagSize
-	// KeepAliveSize is the size of the datagram that Session.SendKeepAlive sends.
-	KeepAliveSize = headerSize
 	// MaxHelloSize limits the result of Host.BuildHello.
 	MaxHelloSize = 40
 	// MaxSignalSize limits the payload of Table.SendSignal.

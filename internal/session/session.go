@@ -67,9 +67,6 @@ func (s *Session) Certificate() *record.Certificate { return s.certificate }
 // Address returns the remote's most recently proven address, to which all data goes.
 func (s *Session) Address() netip.AddrPort { return s.address }
 
-// IsAddressProven is false while the remote sends from a new address that has not yet answered a challenge.
-func (s *Session) IsAddressProven() bool { return !s.isMoving }
-
 // IsInitiator reports whether this end dialed.
 func (s *Session) IsInitiator() bool { return s.initiator }
 
@@ -93,7 +90,7 @@ func (s *Session) Send(now time.Duration, plaintext []byte) (packetNumber uint64
 // NextPacketNumber returns the number of the next packet. Every packet sent so far has a lower one.
 func (s *Session) NextPacketNumber() uint64 { return s.nextPacketNumber }
 
-// SendKeepAlive sends KeepAliveSize unauthenticated bytes, which refresh NAT mappings.
+// SendKeepAlive sends headerSize unauthenticated bytes, which refresh NAT mappings.
 func (s *Session) SendKeepAlive() {
 	if s.state == stateEstablished {
 		s.table.sendDatagram(s.address, appendHeader(s.table.buffer[:0], typeKeepAlive, s.index))
@@ -231,7 +228,6 @@ func (s *Session) followAddress(now time.Duration, from netip.AddrPort, packetNu
 	}
 	if from != s.address && packetType == typeChallengeAnswer && t.cookieMAC.verifyCookie(now, from, plaintext) {
 		s.address = from
-		t.counters.AddressChanges++
 	}
 	s.isMoving = from != s.address
 	// Only data and confirmations cause a challenge: otherwise two ends could exchange challenges and answers forever.

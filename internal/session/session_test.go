@@ -160,8 +160,8 @@ func TestUnprovenAddressGetsNoDataAndNoAmplification(t *testing.T) {
 	}
 	pair.outgoing.sendEncrypted(pair.Now(), victim.host.Address, typeChallengeAnswer, make([]byte, cookieSize))
 	pair.receiver.HandleDatagram(pair.Now(), victim.host.Address, pair.sender.getLastSent())
-	if pair.incoming.Address() != pair.sender.host.Address || pair.incoming.IsAddressProven() {
-		t.Errorf("address %s, proven %t; expected the old address and a pending change", pair.incoming.Address(), pair.incoming.IsAddressProven())
+	if pair.incoming.Address() != pair.sender.host.Address || !pair.incoming.isMoving {
+		t.Errorf("address %s, isMoving %t; expected the old address and a pending change", pair.incoming.Address(), pair.incoming.isMoving)
 	}
 	pair.Run(time.Second)
 	if received := victim.host.ReceivedBytes; received == 0 || received > forgedByteCount {
@@ -203,8 +203,8 @@ func TestStaleRepliesAreRateLimited(t *testing.T) {
 	for index := range 20000 {
 		node.HandleDatagram(time.Duration(index)*50*time.Microsecond, makeAddress(index, 1), appendHeader(nil, typeKeepAlive, uint32(index)))
 	}
-	if count := len(node.sent); count == 0 || count > 400 || len(node.sent[0]) != KeepAliveSize {
-		t.Errorf("%d replies to 20,000 keep-alives in 1 s, expected 1 to 400 of %d bytes", count, KeepAliveSize)
+	if count := len(node.sent); count == 0 || count > 400 || len(node.sent[0]) != headerSize {
+		t.Errorf("%d replies to 20,000 keep-alives in 1 s, expected 1 to 400 of %d bytes", count, headerSize)
 	}
 }
 

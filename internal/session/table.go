@@ -76,7 +76,6 @@ type Host interface {
 type Counters struct {
 	Established    uint64 // sessions, in both roles
 	DialsFailed    uint64
-	AddressChanges uint64
 	CookiesSent    uint64
 	Refused        uint64 // initiations whose certificate was not authorized
 	Throttled      uint64 // initiations dropped by a CPU or uplink budget

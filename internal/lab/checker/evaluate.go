@@ -212,7 +212,7 @@ func (e *evaluator) countPair(peerIndex int, o *obligation, group *GroupResult) 
 	class := ClassCatchUp
 	if o.isLive {
 		class, pair.DueAt = ClassSmall, o.windows[0].Start
-		if e.plan.Orders[o.orderIndex].PayloadSize > MaxSmallPayloadSize {
+		if e.plan.Orders[o.orderIndex].PayloadSize > maxSmallPayloadSize {
 			class = ClassLarge
 		}
 	}

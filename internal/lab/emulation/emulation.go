@@ -17,6 +17,7 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/datadir"
 	"marrowbasin.example/quorumcast/internal/lab/procstat"
+	"marrowbasin.example/quorumcast/internal/lab/realtime"
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
 	"marrowbasin.example/quorumcast/internal/lab/workload"
 	"marrowbasin.example/quorumcast/internal/localcluster"
@@ -215,12 +216,7 @@ func (b *benchmark) waitUntil(ctx context.Context, end time.Duration, isDone fun
 }
 
 func (b *benchmark) sleepUntil(ctx context.Context, at time.Duration) bool {
-	select {
-	case <-time.After(time.Until(b.timeZero.Add(at))):
-		return true
-	case <-ctx.Done():
-		return false
-	}
+	return realtime.SleepFor(ctx, time.Until(b.timeZero.Add(at)))
 }
 
 // runPeer starts a peer, and then follows its log as an application does.

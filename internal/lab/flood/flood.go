@@ -42,10 +42,10 @@ var Sources = []Source{SourceOutsiders, SourceEnrolled, SourceEvasive, SourceDup
 
 // The limits of Options.
 const (
-	MaxRate          = 1_000_000
-	MaxIdentityCount = 1200
-	MinDuration      = time.Second
-	MaxDuration      = time.Hour
+	maxRate          = 1_000_000
+	maxIdentityCount = 1200
+	minDuration      = time.Second
+	maxDuration      = time.Hour
 )
 
 const (
@@ -72,12 +72,12 @@ func (o *Options) Validate() error {
 	switch {
 	case !slices.Contains(Sources, o.Source):
 		return fmt.Errorf("source is %q, expected one of %q", o.Source, Sources)
-	case o.Rate < 1 || o.Rate > MaxRate:
-		return fmt.Errorf("rate is %d, expected 1 to %d", o.Rate, MaxRate)
-	case o.IdentityCount < 1 || o.IdentityCount > MaxIdentityCount:
-		return fmt.Errorf("identity count is %d, expected 1 to %d", o.IdentityCount, MaxIdentityCount)
-	case o.Duration < MinDuration || o.Duration > MaxDuration:
-		return fmt.Errorf("duration is %s, expected %s to %s", o.Duration, MinDuration, MaxDuration)
+	case o.Rate < 1 || o.Rate > maxRate:
+		return fmt.Errorf("rate is %d, expected 1 to %d", o.Rate, maxRate)
+	case o.IdentityCount < 1 || o.IdentityCount > maxIdentityCount:
+		return fmt.Errorf("identity count is %d, expected 1 to %d", o.IdentityCount, maxIdentityCount)
+	case o.Duration < minDuration || o.Duration > maxDuration:
+		return fmt.Errorf("duration is %s, expected %s to %s", o.Duration, minDuration, maxDuration)
 	}
 	return nil
 }

@@ -27,7 +27,7 @@ func TestFloodedDaemonDeliversRealOrdersAndBansOnlyOnProof(t *testing.T) {
 	}
 	const identityCount = 20
 	for source, expectedBanCount := range map[Source]uint64{SourceOutsiders: 0, SourceEnrolled: identityCount, SourceEvasive: 0, SourceDuplicate: 0} {
-		result, err := Run(t.Context(), Options{Executable: executable, Source: source, Rate: 6000, IdentityCount: identityCount, Duration: MinDuration})
+		result, err := Run(t.Context(), Options{Executable: executable, Source: source, Rate: 6000, IdentityCount: identityCount, Duration: minDuration})
 		if err != nil {
 			t.Fatalf("%s: %v", source, err)
 		}
@@ -40,7 +40,7 @@ func TestFloodedDaemonDeliversRealOrdersAndBansOnlyOnProof(t *testing.T) {
 func TestOptionsOutsideTheLimitsAreRefused(t *testing.T) {
 	for expected, options := range map[string]Options{
 		"source":         {Source: "friends", Rate: 1, IdentityCount: 1, Duration: time.Second},
-		"rate":           {Source: SourceEnrolled, Rate: MaxRate + 1, IdentityCount: 1, Duration: time.Second},
+		"rate":           {Source: SourceEnrolled, Rate: maxRate + 1, IdentityCount: 1, Duration: time.Second},
 		"identity count": {Source: SourceEnrolled, Rate: 1, Duration: time.Second},
 		"duration":       {Source: SourceEnrolled, Rate: 1, IdentityCount: 1},
 	} {

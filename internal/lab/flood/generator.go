@@ -85,7 +85,7 @@ func (g *generator) addSender(index int) error {
 	}
 	device := g.keys.NewDevice(uint32(firstSerial+index), attackerClass)
 	if g.options.Source == SourceOutsiders {
-		device.Certificate = hostile.ForgeCertificate(index, device.Certificate, g.keys.NewDevice(uint32(firstSerial+MaxIdentityCount+index), attackerClass).Certificate)
+		device.Certificate = hostile.ForgeCertificate(index, device.Certificate, g.keys.NewDevice(uint32(firstSerial+maxIdentityCount+index), attackerClass).Certificate)
 	}
 	s := &sender{generator: g, socket: socket, random: rand.New(rand.NewPCG(rand.Uint64(), 0)), purpose: overlay.PurposeNeighbor | overlay.PurposeUrgent}
 	s.dialAt = time.Since(g.origin) + time.Duration(s.random.Int64N(int64(dialInterval)))

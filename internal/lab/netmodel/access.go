@@ -20,8 +20,8 @@ import (
 const (
 	// HeaderSize is the size of the IPv4 and UDP headers.
 	HeaderSize = 28
-	// NATTimeout is how long a NAT admits packets from an address after the last packet to it.
-	NATTimeout = 30 * time.Second
+	// natTimeout is how long a NAT admits packets from an address after the last packet to it.
+	natTimeout = 30 * time.Second
 	// minPathDelay is the delay between peers whose delay_ms is 0. The simulator needs a positive one.
 	minPathDelay = 10 * time.Microsecond
 )
@@ -193,7 +193,7 @@ func (a *Access) translateSource(now time.Duration, to netip.AddrPort) netip.Add
 		}
 		source = netip.AddrPortFrom(source.Addr(), port)
 	}
-	a.mappings[key] = natMapping{now + NATTimeout, packAddress(source)}
+	a.mappings[key] = natMapping{now + natTimeout, packAddress(source)}
 	return source
 }
 
@@ -222,8 +222,8 @@ func (a *Access) pruneState(now time.Duration) {
 	if now < a.nextPrune {
 		return
 	}
-	a.nextPrune = now + NATTimeout
+	a.nextPrune = now + natTimeout
 	// Admit can lag behind Send by the CPU time of the peer, so mappings stay for another timeout.
-	maps.DeleteFunc(a.mappings, func(_ uint64, mapping natMapping) bool { return mapping.expiresAt+NATTimeout < now })
-	maps.DeleteFunc(a.paths, func(_ int32, path pathState) bool { return path.lastArrival+2*NATTimeout < now })
+	maps.DeleteFunc(a.mappings, func(_ uint64, mapping natMapping) bool { return mapping.expiresAt+natTimeout < now })
+	maps.DeleteFunc(a.paths, func(_ int32, path pathState) bool { return path.lastArrival+2*natTimeout < now })
 }

@@ -13,8 +13,8 @@ import (
 	"strings"
 )
 
-// MaxFileSize limits the size of a scenario file in bytes.
-const MaxFileSize = 16 << 20
+// maxFileSize limits the size of a scenario file in bytes.
+const maxFileSize = 16 << 20
 
 // keySet lists the keys that a JSON object must have and may have.
 type keySet struct{ required, optional []string }
@@ -50,7 +50,7 @@ func Load(path string) (*Scenario, error) {
 		return nil, fmt.Errorf("read scenario: %w", err)
 	}
 	defer func() { _ = file.Close() }()
-	text, err := io.ReadAll(io.LimitReader(file, MaxFileSize+1))
+	text, err := io.ReadAll(io.LimitReader(file, maxFileSize+1))
 	if err != nil {
 		return nil, fmt.Errorf("read scenario: %w", err)
 	}
@@ -63,8 +63,8 @@ func Load(path string) (*Scenario, error) {
 
 // Parse decodes and validates a scenario. An error names the path of the key, such as groups[2].link.mtu.
 func Parse(text []byte) (*Scenario, error) {
-	if len(text) > MaxFileSize {
-		return nil, fmt.Errorf("file is larger than the limit of %d bytes", MaxFileSize)
+	if len(text) > maxFileSize {
+		return nil, fmt.Errorf("file is larger than the limit of %d bytes", maxFileSize)
 	}
 	text = bytes.TrimPrefix(text, []byte("\ufeff"))
 	var document json.RawMessage

@@ -218,7 +218,7 @@ func (s *Scenario) Scale(factor float64) *Scenario {
 	scaled.Groups = slices.Clone(s.Groups)
 	for index := range scaled.Groups {
 		group := &scaled.Groups[index]
-		count := min(math.Round(float64(group.Count)*factor), MaxPeerCount+1)
+		count := min(math.Round(float64(group.Count)*factor), maxPeerCount+1)
 		group.Count = max(int(count), group.SeedCount, 1)
 		group.ForgedPerSecond *= factor
 	}

@@ -9,12 +9,12 @@ import (
 
 // Limits of a scenario.
 const (
-	// MaxPeerCount is the number of peers that the virtual address space holds.
-	MaxPeerCount = 1 << 20
-	// MaxOrderCount limits the history and the published orders together.
-	MaxOrderCount = 2_000_000
-	// AdministratorCount is the size of every generation of administrators.
-	AdministratorCount = 5
+	// maxPeerCount is the number of peers that the virtual address space holds.
+	maxPeerCount = 1 << 20
+	// maxOrderCount limits the history and the published orders together.
+	maxOrderCount = 2_000_000
+	// administratorCount is the size of every generation of administrators.
+	administratorCount = 5
 
 	maxGroupCount   = 256
 	maxNameLength   = 32
@@ -50,7 +50,7 @@ func (s *Scenario) Validate() error {
 		peerCount += float64(s.Groups[index].Count)
 		seedCount += float64(s.Groups[index].SeedCount)
 	}
-	v.require(peerCount <= MaxPeerCount, "groups", "the sum of count is %.0f, above the limit of %d", peerCount, MaxPeerCount)
+	v.require(peerCount <= maxPeerCount, "groups", "the sum of count is %.0f, above the limit of %d", peerCount, maxPeerCount)
 	v.require(seedCount > 0, "groups", "no group has a seed_count, so no peer can join")
 	if s.History != nil {
 		v.checkStream("history", s.History.Stream)
@@ -65,7 +65,7 @@ func (s *Scenario) Validate() error {
 			outageCount += peerCount * event.Percent / 100 * (event.UntilSeconds - event.AtSeconds) / (event.MeanUpSeconds + event.MeanDownSeconds)
 		}
 	}
-	v.require(orderCount <= MaxOrderCount, "events", "the sum of count is %.0f, above the limit of %d", orderCount, MaxOrderCount)
+	v.require(orderCount <= maxOrderCount, "events", "the sum of count is %.0f, above the limit of %d", orderCount, maxOrderCount)
 	v.require(outageCount <= maxOutageCount, "events", "mean_up_s and mean_down_s give up to %.0f outages, above the limit of %d", outageCount, maxOutageCount)
 	return v.err
 }
@@ -75,7 +75,7 @@ func (v *validator) checkGroup(index int) {
 	isPrintable := !strings.ContainsFunc(group.Name, unicode.IsControl)
 	v.require(group.Name != "" && len(group.Name) <= maxNameLength && isPrintable, path+".name", "%.40q is not 1 to %d printable bytes", group.Name, maxNameLength)
 	v.require(v.scenario.FindGroup(group.Name) == index, path+".name", "%q is the name of an earlier group", group.Name)
-	v.checkRange(path+".count", float64(group.Count), 1, MaxPeerCount)
+	v.checkRange(path+".count", float64(group.Count), 1, maxPeerCount)
 	v.checkRange(path+".link.up_kbit", group.Link.UpKbit, minRate, maxRate)
 	v.checkRange(path+".link.down_kbit", group.Link.DownKbit, minRate, maxRate)
 	v.checkRange(path+".link.delay_ms", group.Link.DelayMilliseconds, 0, maxMilliseconds)
@@ -108,7 +108,7 @@ func (v *validator) checkEvent(path string, event *Event) {
 		v.require(float64(event.Count)/event.PerMinute*60 <= maxSeconds, path+".per_minute", "%g makes the stream longer than %d s", event.PerMinute, maxSeconds)
 		v.checkEntryGroup(path+".from", event.From)
 	case EventRotate:
-		v.checkRange(path+".replace", float64(event.Replace), 0, AdministratorCount)
+		v.checkRange(path+".replace", float64(event.Replace), 0, administratorCount)
 		v.checkEntryGroup(path+".from", event.From)
 	case EventPartition:
 		v.require(len(event.Sides) >= 2, path+".sides", "%d sides, expected at least 2", len(event.Sides))
@@ -135,7 +135,7 @@ func (v *validator) checkEvent(path string, event *Event) {
 }
 
 func (v *validator) checkStream(path string, stream Stream) {
-	v.checkRange(path+".count", float64(stream.Count), 1, MaxOrderCount)
+	v.checkRange(path+".count", float64(stream.Count), 1, maxOrderCount)
 	v.keep(checkChoice(path+".arrival", stream.Arrival, ArrivalEven, ArrivalPoisson))
 	var totalWeight float64
 	for index, size := range stream.Sizes {

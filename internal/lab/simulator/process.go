@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"log/slog"
-	"net/netip"
 	"slices"
 	"time"
 
@@ -26,19 +25,10 @@ const (
 	stateSyncCount = 2
 )
 
-// core is what a process drives: a peer.Peer, or a hostile peer.
-type core interface {
-	HandlePacket(now time.Duration, from netip.AddrPort, datagram []byte)
-	HandleTimer(now time.Duration)
-	HandleOrdersWritten(now time.Duration, ids []record.OrderID, err error)
-	HandleStateWritten(now time.Duration, name string, err error)
-	Flush(now time.Duration, effects *peer.Effects)
-	NextDeadline() time.Duration
-}
-
 // process is one run of a peer's daemon, from its start until it is killed.
 type process struct {
-	core core
+	// core is a peer.Peer, or a hostile peer.
+	core hostile.Peer
 	// honestCore is core, or nil for a hostile peer.
 	honestCore *peer.Peer
 	// startedAt is the origin of the core's clock.

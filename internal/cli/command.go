@@ -1,16 +1,19 @@
 package cli
 
 import (
-	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
-	"marrowbasin.example/quorumcast/internal/display"
-	"marrowbasin.example/quorumcast/internal/parallel"
+	"marrowbasin.example/quorumcast/internal/datadir"
 )
 
 // newParentCommand returns a command that only holds subcommands. Unlike the
@@ -39,42 +42,36 @@ func requireFlags(command *cobra.Command, names ...string) {
 	}
 }
 
-// reportEachFile calls report for every path, also after a failure. In text
-// output, a heading separates the reports of several files.
-func reportEachFile(output io.Writer, paths []string, isJSON bool, report func(output io.Writer, path string) error) error {
-	return printInOrder(output, len(paths), func(output io.Writer, index int) error {
-		if len(paths) > 1 && !isJSON {
-			fmt.Fprintf(output, "==> %s\n", display.Escape(paths[index]))
-		}
-		return report(output, paths[index])
-	})
-}
-
-// maxBufferedReportCount bounds the reports that printInOrder holds in memory.
-const maxBufferedReportCount = 64
-
-// printInOrder calls printItem concurrently for each index below count, writes
-// the outputs in the order of the indexes, and returns all errors.
-func printInOrder(output io.Writer, count int, printItem func(output io.Writer, index int) error) error {
-	failures := make([]error, count)
-	for start := 0; start < count; start += maxBufferedReportCount {
-		reports := make([]bytes.Buffer, min(maxBufferedReportCount, count-start))
-		_ = parallel.ForEach(len(reports), func(offset int) error { // A failure does not stop the others.
-			failures[start+offset] = printItem(&reports[offset], start+offset)
-			return nil
-		})
-		for offset := range reports {
-			if _, err := reports[offset].WriteTo(output); err != nil {
-				return err
-			}
-		}
-	}
-	return errors.Join(failures...)
-}
-
 // writeJSON writes value as one indented JSON document.
 func writeJSON(output io.Writer, value any) error {
 	encoder := json.NewEncoder(output)
 	encoder.SetIndent("", "  ")
 	return encoder.Encode(value)
+}
+
+// addDataFlag defines the mandatory flag --data.
+func addDataFlag(command *cobra.Command, dataDirectory *string) {
+	command.Flags().StringVar(dataDirectory, "data", "", "the peer's data directory `DIR`")
+	_ = command.MarkFlagDirname("data") // The flag exists.
+	requireFlags(command, "data")
+}
+
+// runUntilSignal calls run with a context that SIGINT or SIGTERM ends, which is
+// not a failure. A second signal ends the process at once.
+func runUntilSignal(command *cobra.Command, run func(context.Context) error) error {
+	ctx, stop := signal.NotifyContext(command.Context(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop)
+	if err := run(ctx); ctx.Err() == nil || !errors.Is(err, context.Canceled) {
+		return err
+	}
+	return nil
+}
+
+func newLogger(output io.Writer, config datadir.LoggingConfig) *slog.Logger {
+	options := &slog.HandlerOptions{Level: config.Level}
+	if config.Format == "json" {
+		return slog.New(slog.NewJSONHandler(output, options))
+	}
+	return slog.New(slog.NewTextHandler(output, options))
 }

@@ -3,13 +3,8 @@ package cli
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
-	"crypto/x509"
-	"errors"
 	"fmt"
 	"log/slog"
-	"net"
-	"net/url"
 	"os/exec"
 	"strings"
 	"text/tabwriter"
@@ -21,12 +16,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/datadir"
 	"marrowbasin.example/quorumcast/internal/display"
 	"marrowbasin.example/quorumcast/internal/handler"
-	"marrowbasin.example/quorumcast/internal/mqttbridge"
-	"marrowbasin.example/quorumcast/internal/safefile"
 )
-
-// maxCredentialFileSize bounds a password file or a bundle of certificates.
-const maxCredentialFileSize = 1 << 20
 
 func newConsumerCommand() *cobra.Command {
 	return newParentCommand("consumer", "Hand orders to an executable or an MQTT broker, and manage consumers",
@@ -104,70 +94,6 @@ func newConsumerExecCommand() *cobra.Command {
 	command.Flags().Uint32Var(&options.MaxAttempts, "max-attempts", 3, "report the order as failed, and move on, after this many attempts")
 	command.Flags().DurationVar(&options.RetryDelay, "retry-delay", time.Second, "pause between attempts")
 	return command
-}
-
-func newConsumerMQTTCommand() *cobra.Command {
-	var flags consumerFlags
-	var options mqttbridge.Options
-	var brokerURL, passwordPath, authorityPath string
-	command := &cobra.Command{
-		Use:   "mqtt --data DIR --name NAME --broker mqtt://HOST[:PORT]",
-		Short: "Forward each order to an MQTT 5 broker",
-		Args:  cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			if err := configureBroker(&options, brokerURL, authorityPath); err != nil {
-				return err
-			}
-			if passwordPath != "" {
-				password, err := safefile.Read(passwordPath, maxCredentialFileSize)
-				if err != nil {
-					return err
-				}
-				options.Password = strings.TrimRight(string(password), "\r\n")
-			}
-			return flags.runConsumer(command, func(ctx context.Context, consumer *client.Consumer, logger *slog.Logger) error {
-				options.Logger = logger
-				return mqttbridge.Run(ctx, consumer, options)
-			})
-		},
-	}
-	flags.addTo(command)
-	command.Flags().StringVar(&brokerURL, "broker", "", "`URL` of the broker: mqtt://HOST[:PORT], or mqtts://HOST[:PORT] for TLS")
-	requireFlags(command, "broker")
-	command.Flags().StringVar(&options.TopicPrefix, "topic-prefix", "quorumcast/orders", "the topic is `PREFIX`/SUBJECT")
-	command.Flags().BoolVar(&options.Raw, "raw", false, "send the payload alone instead of the order as JSON")
-	command.Flags().BoolVar(&options.Retain, "retain", false, "make the broker retain the current order of each subject")
-	command.Flags().StringVar(&options.ClientID, "client-id", "", "MQTT client identifier (default: assigned by the broker)")
-	command.Flags().StringVar(&options.Username, "username", "", "MQTT user name")
-	command.Flags().StringVar(&passwordPath, "password-file", "", "`FILE` that holds the MQTT password")
-	command.Flags().StringVar(&authorityPath, "ca-file", "", "PEM `FILE` of trusted authorities, instead of the system's")
-	return command
-}
-
-// configureBroker sets options.Address and options.TLS.
-func configureBroker(options *mqttbridge.Options, brokerURL, authorityPath string) error {
-	defaultPorts := map[string]string{"mqtt": "1883", "mqtts": "8883"}
-	broker, err := url.Parse(brokerURL)
-	if err != nil || defaultPorts[broker.Scheme] == "" || broker.Hostname() == "" || broker.User != nil {
-		return errors.New("--broker must be mqtt://HOST[:PORT] or mqtts://HOST[:PORT]; credentials go in --username and --password-file")
-	}
-	options.Address = net.JoinHostPort(broker.Hostname(), cmp.Or(broker.Port(), defaultPorts[broker.Scheme]))
-	if broker.Scheme == "mqtts" {
-		options.TLS = &tls.Config{MinVersion: tls.VersionTLS12}
-	}
-	if authorityPath == "" {
-		return nil
-	} else if options.TLS == nil {
-		return errors.New("--ca-file needs a broker URL that starts with mqtts://")
-	}
-	authorities, err := safefile.Read(authorityPath, maxCredentialFileSize)
-	if err != nil {
-		return err
-	}
-	if options.TLS.RootCAs = x509.NewCertPool(); !options.TLS.RootCAs.AppendCertsFromPEM(authorities) {
-		return fmt.Errorf("%s holds no PEM certificate", authorityPath)
-	}
-	return nil
 }
 
 func newConsumerListCommand() *cobra.Command {

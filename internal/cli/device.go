@@ -3,7 +3,6 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 
 	"github.com/spf13/cobra"
@@ -11,7 +10,6 @@ import (
 	"marrowbasin.example/quorumcast/internal/datadir"
 	"marrowbasin.example/quorumcast/internal/display"
 	"marrowbasin.example/quorumcast/internal/enrollment"
-	"marrowbasin.example/quorumcast/internal/keyfile"
 	"marrowbasin.example/quorumcast/internal/roster"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -44,164 +42,6 @@ it in the "request" column of a sheet. A rerun prints the same request.`,
 	command.Flags().StringVar(&dataPath, "data", "", "data `DIR` to create")
 	requireFlags(command, "data")
 	return command
-}
-
-type enrollOptions struct {
-	chainPath, keyPath, rosterPath  string
-	dataPath, outputPath, sheetPath string
-	bootstrap, groups               []string
-	mayReplace                      bool
-}
-
-// deviceFieldFlags set the roster column of the same name.
-var deviceFieldFlags = []struct {
-	name, usage string
-	isBoolean   bool
-}{
-	{name: "name", usage: "unique `NAME` of the device"},
-	{name: "serial", usage: "unique serial number `N`; count up from 0 or 1"},
-	{name: "region", usage: "`REGION` under which reports list the device"},
-	{name: "uplink-kbit", usage: "uplink `RATE` in kbit/s (default 20000)"},
-	{name: "downlink-kbit", usage: "downlink `RATE` in kbit/s (default 50000)"},
-	{name: "mtu", usage: "largest IP packet of the link, in `BYTES` (default 1280)"},
-	{name: "nat", usage: "the device is behind NAT", isBoolean: true},
-	{name: "metered", usage: "the link is billed by volume", isBoolean: true},
-	{name: "operator", usage: "the device may survey the fleet's coverage", isBoolean: true},
-	{name: "request", usage: "`TEXT` that 'device init' printed on the device"},
-}
-
-func newDeviceEnrollCommand() *cobra.Command {
-	var options enrollOptions
-	command := &cobra.Command{
-		Use:   "enroll --chain CHAIN --enrollment-key FILE (--name NAME --serial N (--data DIR | --out FILE) | --from CSV --out DIR)",
-		Short: "Issue device certificates, and record them in the roster",
-		Long: `Issue device certificates, and record them in the roster.
-
-  --data DIR             creates a data directory that 'quorumcast run' can use.
-  --out FILE             writes an enrollment file for 'device install', for the
-                         key in --request, or else for the key in the roster.
-  --from CSV --out DIR   enrolls every row of a sheet, and is safe to rerun. A row
-                         with a request gets DIR/SERIAL.enrollment. A row without
-                         gets a new key, in the data directory DIR/SERIAL.
-
-Keep the roster: coverage, revocation and retiring the enrollment key need it.`,
-		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return runEnroll(command, &options) },
-	}
-	flags := command.Flags()
-	flags.StringVar(&options.chainPath, "chain", "", "`CHAIN` file of the network")
-	flags.StringVar(&options.keyPath, "enrollment-key", "", "private key `FILE`, or the .pub file of a key in ssh-agent")
-	flags.StringVar(&options.rosterPath, "roster", "", "roster `FILE` to update (default: beside the enrollment key)")
-	flags.StringVar(&options.dataPath, "data", "", "data `DIR` to create")
-	flags.StringVar(&options.outputPath, "out", "", "`PATH` of the enrollment file, or with --from of the output directory")
-	flags.StringVar(&options.sheetPath, "from", "", "`CSV` sheet of devices, with at least the columns name and serial")
-	flags.StringArrayVar(&options.bootstrap, "bootstrap", nil, "`HOST:PORT` of a peer for the first join (repeatable)")
-	flags.StringArrayVar(&options.groups, "group", nil, "`GROUP` that orders can target (repeatable)")
-	flags.BoolVar(&options.mayReplace, "replace", false, "with --from, accept new keys for enrolled devices")
-	for _, field := range deviceFieldFlags {
-		if field.isBoolean {
-			flags.Bool(field.name, false, field.usage)
-		} else {
-			flags.String(field.name, "", field.usage)
-		}
-		command.MarkFlagsMutuallyExclusive("from", field.name)
-	}
-	requireFlags(command, "chain", "enrollment-key")
-	command.MarkFlagsOneRequired("name", "from")
-	command.MarkFlagsRequiredTogether("name", "serial")
-	command.MarkFlagsOneRequired("data", "out")
-	for _, other := range []string{"out", "from", "request"} {
-		command.MarkFlagsMutuallyExclusive("data", other)
-	}
-	command.MarkFlagsMutuallyExclusive("from", "group")
-	return command
-}
-
-func runEnroll(command *cobra.Command, options *enrollOptions) error {
-	chain, err := readChainFile(options.chainPath)
-	if err != nil {
-		return err
-	}
-	key, err := keyfile.Open(options.keyPath)
-	if err != nil {
-		return err
-	}
-	defer key.Close()
-	if err := newPrompter(command).unlockKey(key, options.keyPath); err != nil {
-		return err
-	}
-	if options.rosterPath == "" {
-		options.rosterPath = enrollment.GetDefaultRosterPath(options.keyPath, chain.NetworkID())
-	}
-	issuer, err := enrollment.Open(enrollment.Config{Chain: chain, Signer: key, RosterPath: options.rosterPath, Bootstrap: options.bootstrap})
-	if err != nil {
-		return err
-	}
-	if options.sheetPath != "" {
-		err = enrollSheet(command.OutOrStdout(), issuer, options)
-	} else {
-		err = enrollDevice(command, issuer, options)
-	}
-	return errors.Join(err, issuer.Close())
-}
-
-func enrollDevice(command *cobra.Command, issuer *enrollment.Issuer, options *enrollOptions) (err error) {
-	var device roster.Device
-	device.Groups = roster.SplitGroups(options.groups...)
-	for _, field := range deviceFieldFlags {
-		if flag := command.Flags().Lookup(field.name); flag.Changed {
-			if err := device.SetField(field.name, flag.Value.String()); err != nil {
-				return fmt.Errorf("--%s %q: %w", field.name, flag.Value, err)
-			}
-		}
-	}
-	var entry *roster.Device
-	var change enrollment.Change
-	var nextStep string
-	if options.dataPath != "" {
-		entry, change, err = issuer.EnrollDirectory(device, datadir.Directory(options.dataPath))
-		nextStep = "quorumcast run --data " + quoteArguments(options.dataPath)
-	} else {
-		entry, change, err = issuer.EnrollRequest(device, options.outputPath)
-		nextStep = fmt.Sprintf("on the device, quorumcast device install --data DIR --network %s %s", issuer.Chain.NetworkID(), quoteArguments(options.outputPath))
-	}
-	if err != nil {
-		return err
-	}
-	output := command.OutOrStdout()
-	describeCertificate(entry.Issued).print(output)
-	fmt.Fprintf(output, "Roster: %s\n", display.Escape(options.rosterPath))
-	if change == enrollment.ChangeReplaced {
-		fmt.Fprintf(output, "This device REPLACES an earlier one, whose key stays valid until it is revoked:\n  quorumcast revocation create --chain %s --out revocation.txt %s\n",
-			quoteArguments(options.chainPath), entry.ReplacedKeys[len(entry.ReplacedKeys)-1])
-	}
-	fmt.Fprintf(output, "Next: %s\n", nextStep)
-	return nil
-}
-
-func enrollSheet(output io.Writer, issuer *enrollment.Issuer, options *enrollOptions) error {
-	sheet, err := roster.Load(options.sheetPath)
-	if err != nil {
-		return err
-	}
-	if len(sheet.Devices()) == 0 {
-		return fmt.Errorf("%s has a header but no devices", options.sheetPath)
-	}
-	counts, err := issuer.EnrollAll(sheet.Devices(), options.outputPath, options.mayReplace)
-	if err != nil {
-		return fmt.Errorf("enroll %s: %w", options.sheetPath, err)
-	}
-	fmt.Fprintf(output, "Devices: %d added, %d unchanged, %d reissued, %d replaced\nOutput: %s\nRoster: %s\n",
-		counts[enrollment.ChangeAdded], counts[enrollment.ChangeNone], counts[enrollment.ChangeReissued], counts[enrollment.ChangeReplaced],
-		display.Escape(options.outputPath), display.Escape(options.rosterPath))
-	if len(sheet.IgnoredColumns) > 0 {
-		fmt.Fprintf(output, "Ignored columns: %s\n", joinEscaped(sheet.IgnoredColumns))
-	}
-	if counts[enrollment.ChangeReplaced] > 0 {
-		fmt.Fprintf(output, "Replaced keys stay valid until they are revoked:\n  quorumcast revocation create --chain %s --roster %s --replaced --out revocation.txt\n",
-			quoteArguments(options.chainPath), quoteArguments(options.rosterPath))
-	}
-	return nil
 }
 
 func newDeviceInstallCommand() *cobra.Command {

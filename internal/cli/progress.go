@@ -84,10 +84,3 @@ func printNextStep(output io.Writer, chainPath string, batch []batchItem, quorum
 			"Keep the old keys until 'quorumcast rotation erase' accepts the fleet's confirmations.\n", quoteArguments(chainPath))
 	}
 }
-
-func formatCount(count int, noun string) string {
-	if count != 1 {
-		noun += "s"
-	}
-	return fmt.Sprintf("%d %s", count, noun)
-}

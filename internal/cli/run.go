@@ -4,9 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"log/slog"
-	"os"
 	"os/signal"
 	"syscall"
 
@@ -72,36 +69,9 @@ func newRunCommand() *cobra.Command {
 	return command
 }
 
-// addDataFlag defines the mandatory flag --data.
-func addDataFlag(command *cobra.Command, dataDirectory *string) {
-	command.Flags().StringVar(dataDirectory, "data", "", "the peer's data directory `DIR`")
-	_ = command.MarkFlagDirname("data") // The flag exists.
-	requireFlags(command, "data")
-}
-
 func checkLossPercent(percent float64) error {
 	if percent >= 0 && percent < 100 {
 		return nil
 	}
 	return fmt.Errorf("packet loss is %v%%, expected at least 0 and less than 100", percent)
-}
-
-// runUntilSignal calls run with a context that SIGINT or SIGTERM ends, which is
-// not a failure. A second signal ends the process at once.
-func runUntilSignal(command *cobra.Command, run func(context.Context) error) error {
-	ctx, stop := signal.NotifyContext(command.Context(), os.Interrupt, syscall.SIGTERM)
-	defer stop()
-	context.AfterFunc(ctx, stop)
-	if err := run(ctx); ctx.Err() == nil || !errors.Is(err, context.Canceled) {
-		return err
-	}
-	return nil
-}
-
-func newLogger(output io.Writer, config datadir.LoggingConfig) *slog.Logger {
-	options := &slog.HandlerOptions{Level: config.Level}
-	if config.Format == "json" {
-		return slog.New(slog.NewJSONHandler(output, options))
-	}
-	return slog.New(slog.NewTextHandler(output, options))
 }

@@ -28,12 +28,6 @@ type signOptions struct {
 	isConfirmed, isFull, isExternal bool
 }
 
-// batchItem is one record of a command that takes several.
-type batchItem struct {
-	path string
-	file *record.File
-}
-
 func newSignCommand() *cobra.Command {
 	var options signOptions
 	command := &cobra.Command{
@@ -80,24 +74,6 @@ ssh-keygen instead, use --external and then --attach.`,
 	command.MarkFlagsMutuallyExclusive("key", "attach")
 	command.MarkFlagsMutuallyExclusive("external", "attach")
 	return command
-}
-
-func readBatch(chainPath string, paths []string) (*record.Chain, []batchItem, error) {
-	chain, err := readChainFile(chainPath)
-	if err != nil {
-		return nil, nil, err
-	}
-	batch, err := readRecordFiles(paths)
-	return chain, batch, err
-}
-
-func readRecordFiles(paths []string) ([]batchItem, error) {
-	batch := make([]batchItem, len(paths))
-	return batch, parallel.ForEach(len(paths), func(index int) (err error) {
-		batch[index].path = paths[index]
-		batch[index].file, err = readRecordFile(paths[index])
-		return err
-	})
 }
 
 // checkSignable applies every rule that needs no private key.

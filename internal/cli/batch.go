@@ -1,0 +1,69 @@
+package cli
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+
+	"marrowbasin.example/quorumcast/internal/display"
+	"marrowbasin.example/quorumcast/internal/parallel"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// batchItem is one record of a command that takes several.
+type batchItem struct {
+	path string
+	file *record.File
+}
+
+func readBatch(chainPath string, paths []string) (*record.Chain, []batchItem, error) {
+	chain, err := readChainFile(chainPath)
+	if err != nil {
+		return nil, nil, err
+	}
+	batch, err := readRecordFiles(paths)
+	return chain, batch, err
+}
+
+func readRecordFiles(paths []string) ([]batchItem, error) {
+	batch := make([]batchItem, len(paths))
+	return batch, parallel.ForEach(len(paths), func(index int) (err error) {
+		batch[index].path = paths[index]
+		batch[index].file, err = readRecordFile(paths[index])
+		return err
+	})
+}
+
+// reportEachFile calls report for every path, also after a failure. In text
+// output, a heading separates the reports of several files.
+func reportEachFile(output io.Writer, paths []string, isJSON bool, report func(output io.Writer, path string) error) error {
+	return printInOrder(output, len(paths), func(output io.Writer, index int) error {
+		if len(paths) > 1 && !isJSON {
+			fmt.Fprintf(output, "==> %s\n", display.Escape(paths[index]))
+		}
+		return report(output, paths[index])
+	})
+}
+
+// maxBufferedReportCount bounds the reports that printInOrder holds in memory.
+const maxBufferedReportCount = 64
+
+// printInOrder calls printItem concurrently for each index below count, writes
+// the outputs in the order of the indexes, and returns all errors.
+func printInOrder(output io.Writer, count int, printItem func(output io.Writer, index int) error) error {
+	failures := make([]error, count)
+	for start := 0; start < count; start += maxBufferedReportCount {
+		reports := make([]bytes.Buffer, min(maxBufferedReportCount, count-start))
+		_ = parallel.ForEach(len(reports), func(offset int) error { // A failure does not stop the others.
+			failures[start+offset] = printItem(&reports[offset], start+offset)
+			return nil
+		})
+		for offset := range reports {
+			if _, err := reports[offset].WriteTo(output); err != nil {
+				return err
+			}
+		}
+	}
+	return errors.Join(failures...)
+}

@@ -77,7 +77,6 @@ type Broadcaster struct {
 	fetches      []*transfer // storage for getFetches
 	dropCount    int         // of the ledger, when transfers were last compared with it
 	awaitingSeal []ledger.Write
-	retained     []retainedPublication
 	feed         *feed // nil unless the downlink is slow
 
 	orderCount                 int // since the subscriptions were last reviewed
@@ -87,7 +86,7 @@ type Broadcaster struct {
 	waitingCount               int // overdue orders that requestMissing could not request
 	lastPieceAt, bestRoundTrip time.Duration
 
-	reviewAt, requestAt, grantAt, releaseAt, retrySealAt, reannounceAt time.Duration
+	reviewAt, requestAt, grantAt, releaseAt, retrySealAt time.Duration
 }
 
 // New returns a Broadcaster without neighbors.
@@ -102,7 +101,6 @@ func New(config Config) *Broadcaster {
 		config: config, pushBudget: newPushBudget(config.Link),
 		encodeBudget: newEncodeBudget(config.PublicKeyCost),
 		reviewAt:     wire.Never, requestAt: wire.Never, grantAt: wire.Never, releaseAt: wire.Never, retrySealAt: wire.Never,
-		reannounceAt: wire.Never,
 	}
 	if link.IsSlow(config.Link) {
 		b.feed = newFeed(config.Link)
@@ -136,7 +134,6 @@ func (b *Broadcaster) AddNeighbor(now time.Duration, l *link.Link) {
 	if !link.IsSlow(*n.class) { // a slow peer asks one neighbor for them, if it needs them
 		b.announceRecentOrders(now, n, maxRecentAnnouncementAge)
 	}
-	b.offerRetained(now, n)
 	b.scheduleReview(now)
 }
 
@@ -209,10 +206,6 @@ func (b *Broadcaster) HandleTimer(now time.Duration) {
 	if now >= b.retrySealAt {
 		b.retryAwaitingSeal(now)
 	}
-	if now >= b.reannounceAt {
-		b.reannounceAt = wire.Never
-		b.announceRetained(now, b.neighbors...)
-	}
 	if now >= b.reviewAt {
 		b.reviewSubscriptions(now)
 	}
@@ -231,7 +224,7 @@ func (b *Broadcaster) HandleTimer(now time.Duration) {
 
 // NextDeadline returns the time at which to call HandleTimer.
 func (b *Broadcaster) NextDeadline() time.Duration {
-	return min(b.reviewAt, b.requestAt, b.grantAt, b.releaseAt, b.retrySealAt, b.reannounceAt)
+	return min(b.reviewAt, b.requestAt, b.grantAt, b.releaseAt, b.retrySealAt)
 }
 
 // IsLive reports whether the order with the given ID prefix is being fetched with a prospect of success.

@@ -64,7 +64,7 @@ type Daemon struct {
 	socket io.Closer
 	loop   *eventLoop
 	writer *diskWriter
-	// recoveryFailure is set while the end of recovery cannot be written.
+	// recoveryFailure is set while the progress of recovery cannot be written.
 	recoveryFailure atomic.Pointer[error]
 
 	// ctx ends when the daemon starts to shut down, or fails with a cause.
@@ -177,6 +177,8 @@ func (d *Daemon) buildPeerConfig(states map[string][]byte) peer.Config {
 		Chain: d.identity.Chain, Certificate: d.identity.Certificate, DeviceKey: d.identity.DeviceKey,
 		Link:      d.options.Config.Link.Override(d.identity.Certificate.Link),
 		Bootstrap: parseLiteralAddresses(d.options.Config.Bootstrap), Pinned: parseLiteralAddresses(d.options.Config.Pinned),
+		ContactCount: max(len(d.options.Config.Bootstrap), len(d.options.Config.Pinned)),
+		Published:    listPublishedOrders(d.store), IsRecovering: d.store.IsRecovering(),
 		Index: buildIndex(d.store), Archive: archive{d.store}, State: states, FindResult: d.findResult,
 		PublicKeyCost: measurePublicKeyCost(d.identity.DeviceKey), Logger: d.options.Logger,
 	}

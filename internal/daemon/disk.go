@@ -150,16 +150,12 @@ func (d *Daemon) reportStateWritten(name string, err error) {
 // appendOrders delivers writes.
 func (d *Daemon) appendOrders(writes []ledger.Write) {
 	orders, ids := make([]store.Order, len(writes)), make([]record.OrderID, len(writes))
-	isRecovering, provenTime := d.store.IsRecovering(), d.log.FindNewestIssuedAt()
-	if d.options.Config.Clock.Trusted {
-		provenTime = max(provenTime, d.options.Now().UnixMilli())
-	}
 	recoveryGeneration := d.store.GetRecoveryGeneration()
 	for index, write := range writes {
 		// A supplement can adopt an order after recovery has ended. The lost disk may have held that order.
-		isRecovered := isRecovering && isBacklog(write, provenTime, d.startedAt.UnixMilli()) || write.Order.Header().Generation < recoveryGeneration
+		isRecovered := write.IsBacklog || write.Order.Header().Generation < recoveryGeneration
 		ids[index] = write.Order.ID()
-		orders[index] = store.Order{Order: write.Order, Payload: write.Payload, Recovered: isRecovered}
+		orders[index] = store.Order{Order: write.Order, Payload: write.Payload, Recovered: isRecovered, Published: write.Origin == ledger.OriginPublish}
 	}
 	entries, err := d.store.Append(d.options.Now(), orders)
 	d.Call(func(now time.Duration, core *peer.Peer) { core.HandleOrdersWritten(now, ids, markDiskError(err)) })
@@ -218,6 +214,15 @@ func buildIndex(orderStore *store.Store) *ledger.Index {
 		}
 	}
 	return ledger.NewIndex(entries)
+}
+
+func listPublishedOrders(orderStore *store.Store) (ids []record.OrderID) {
+	for entry := range orderStore.Entries(0) {
+		if entry.Published {
+			ids = append(ids, entry.ID)
+		}
+	}
+	return ids
 }
 
 // archive implements ledger.Archive.

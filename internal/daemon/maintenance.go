@@ -3,8 +3,8 @@ package daemon
 import (
 	"time"
 
-	"marrowbasin.example/quorumcast/internal/ledger"
 	"marrowbasin.example/quorumcast/internal/peer"
+	"marrowbasin.example/quorumcast/record"
 )
 
 const (
@@ -12,14 +12,9 @@ const (
 	// scrubBytesPerSecond checks 30 days of ordinary orders in 5 s, and the
 	// largest possible log in 150 s, without competing with a catch-up.
 	scrubBytesPerSecond = 4 << 20
-	// recoveryPollInterval applies only until the first synchronization.
-	recoveryPollInterval = 200 * time.Millisecond
-	// maxLiveOrderAge is the age above which a broadcast order that arrives
-	// during recovery counts as backlog.
-	maxLiveOrderAge = time.Hour
-	// minEmptyLogNeighborCount is the number of neighbors with which recovery may end
-	// without any order. A peer with fewer bootstrap addresses needs only that many.
-	minEmptyLogNeighborCount = 3
+	// recoveryPollInterval applies only until the first synchronization. A live order can wait that long for its consumers.
+	recoveryPollInterval  = 50 * time.Millisecond
+	recoveryRetryInterval = 200 * time.Millisecond
 )
 
 // runScrubber finds damage before a neighbor or an application needs the order.
@@ -34,42 +29,38 @@ func (d *Daemon) runScrubber() {
 	}
 }
 
-// watchRecovery ends the recovery of an empty or restored log once the peer is
-// synchronized and the backlog is on disk.
+// watchRecovery records which orders of an empty or restored log have proved live, and then the end of its recovery.
+// Consumers skip a one-shot order that is still flagged at that end.
 func (d *Daemon) watchRecovery() {
+	var liveIDs []record.OrderID // until they are recorded
 	for d.store.IsRecovering() && d.sleep(recoveryPollInterval) {
 		var isComplete bool
 		var generation uint32
-		d.Call(func(now time.Duration, core *peer.Peer) {
-			status := core.Status(now)
-			isComplete, generation = isSynchronized(&status) && !status.CatchUp.IsBacklogDeferred, status.Generation
-			// A neighbor that agrees with an empty log may have lost its disk too.
-			if status.OrderCount == 0 && status.CatchUp.ConfirmedCount < min(minEmptyLogNeighborCount, len(d.options.Config.Bootstrap)) {
-				isComplete = false
-			}
+		d.Call(func(_ time.Duration, core *peer.Peer) {
+			liveIDs, isComplete, generation = append(liveIDs, core.TakeLiveOrders()...), !core.IsRecovering(), core.Chain().Generation()
 		})
-		if !isComplete {
+		if len(liveIDs) == 0 && !isComplete {
 			continue
 		}
-		if err := d.store.FinishRecovery(generation); err != nil {
+		var err error
+		if len(liveIDs) > 0 {
+			err = d.store.MarkLive(liveIDs)
+		}
+		if err == nil && isComplete {
+			err = d.store.FinishRecovery(generation)
+		}
+		if err != nil {
 			d.recoveryFailure.Store(&err)
+			d.sleep(recoveryRetryInterval)
 			continue
 		}
+		liveIDs = nil
 		d.recoveryFailure.Store(nil)
-		d.options.Logger.Info("first synchronization complete", "order_count", d.store.LastSequence())
 		d.consumers.Wake()
+		if isComplete {
+			d.options.Logger.Info("first synchronization complete", "order_count", d.store.LastSequence())
+		}
 	}
-}
-
-// isBacklog reports whether an order that arrives during recovery may have been
-// delivered to this device before. A neighbor can present an old order as a
-// broadcast, so the route alone does not decide. provenTime is the newest issue
-// time on disk or the trusted clock, and startedAt is the wall clock at the
-// daemon's start, which counts only up to provenTime. Both are Unix milliseconds.
-func isBacklog(write ledger.Write, provenTime, startedAt int64) bool {
-	oldestLiveTime := max(provenTime-maxLiveOrderAge.Milliseconds(), min(startedAt, provenTime))
-	return write.Origin == ledger.OriginCatchUp || write.IsLate ||
-		(write.Origin == ledger.OriginLive && write.Order.Header().IssuedAt < oldestLiveTime)
 }
 
 // sleep returns false at once when the daemon shuts down.

@@ -218,7 +218,7 @@ func (c *Consumers) FindResult(id record.OrderID) (combined client.Result, reaso
 	return combined, ""
 }
 
-// Wake makes waiting calls of Next look again. Call it when recovery has ended.
+// Wake makes waiting calls of Next look again. Call it after Store.MarkLive and Store.FinishRecovery.
 func (c *Consumers) Wake() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -238,3 +238,16 @@ func TestInvalidConsumerRequestsNameTheCause(t *testing.T) {
 	d.restart(func() {})
 	requireSuccess(t, open("extra"))
 }
+
+func TestOrderMarkedLiveReachesConsumerDuringRecovery(t *testing.T) {
+	d := newDevice(t)
+	d.openConsumer("valve", client.ConsumerOptions{})
+	old, live := newOrder("old siren", record.Header{OneShot: true}), newOrder("live siren", record.Header{OneShot: true})
+	d.appendOrders(true, old, live)
+	d.expectPayloads("valve")
+	requireSuccess(t, d.store.MarkLive([]record.OrderID{live.ID}))
+	d.restart(func() {})
+	d.expectPayloads("valve", "live siren")
+	requireSuccess(t, d.store.FinishRecovery(1))
+	d.expectPayloads("valve")
+}

@@ -38,7 +38,7 @@ func (l *Log) selectNext(state *consumerState) (client.Delivery, bool) {
 		}
 		state.Outstanding, state.Attempt = 0, 0
 	}
-	for sequence := state.Deferred.findNext(0); sequence != 0 && !isRecovering; sequence = state.Deferred.findNext(sequence) {
+	for sequence := state.Deferred.findNext(0); sequence != 0; sequence = state.Deferred.findNext(sequence) {
 		order, chosen := l.chooseAction(state, sequence, isRecovering)
 		earlierAttempts := state.DeferredAttempts[sequence]
 		if chosen != actionDefer {

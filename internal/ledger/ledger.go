@@ -67,8 +67,10 @@ type Config struct {
 
 	// IsPinned, if set, reports whether the peer may ever have changed branch. Load then verifies each order.
 	IsPinned func() bool
-	// IsLate, if set, reports whether the network had the order before this peer joined.
-	IsLate func(now time.Duration, write Write) bool
+	// IsRecovering, if set, reports whether a lost disk may have held the orders that are accepted now.
+	IsRecovering func() bool
+	// TakeIfLive reports whether such an order has proved new before its write. It is required with IsRecovering.
+	TakeIfLive func(record.OrderID) bool
 	// OnAccepted, if set, is called once for each accepted order.
 	OnAccepted func(now time.Duration, write Write)
 	// OnRevoked, if set, is called when an accepted order is dropped before its write, because a rotation
@@ -234,7 +236,7 @@ func (l *Ledger) Accept(now time.Duration, write Write) error {
 	if err := write.Order.VerifyPayload(write.Payload); err != nil {
 		return classifiedError{err, wire.ErrMisbehavior}
 	}
-	write.IsLate = l.config.IsLate != nil && l.config.IsLate(now, write)
+	write.IsBacklog = l.config.IsRecovering != nil && l.config.IsRecovering()
 	if err := l.writes.add(write); err != nil {
 		return err
 	}

@@ -35,8 +35,8 @@ type Write struct {
 	Order   *record.VerifiedOrder
 	Payload []byte // the whole payload, also if it is inline
 	Origin  Origin
-	// IsLate is set by Accept, from Config.IsLate.
-	IsLate bool
+	// IsBacklog means that a lost disk may have held the order. The ledger sets it.
+	IsBacklog bool
 }
 
 func (w *Write) estimateBytes() int {
@@ -102,6 +102,10 @@ func (l *Ledger) TakeWrites() []Write {
 		if err != nil {
 			l.revoke(write, err)
 			continue
+		}
+		if write.IsBacklog && l.config.TakeIfLive(id) {
+			write.IsBacklog = false
+			queue.unwritten[id] = write
 		}
 		writes = append(writes, write)
 	}

@@ -24,10 +24,16 @@ type Config struct {
 	// Link describes the access link. The zero value selects the certificate's class.
 	Link              record.LinkClass
 	Bootstrap, Pinned []netip.AddrPort
+	// ContactCount is the length of the longer of those lists as configured, if host names in it resolve later.
+	ContactCount int
 
 	// Index lists the orders on disk, and Archive reads them. The Peer takes ownership of Index.
 	Index   *ledger.Index
 	Archive ledger.Archive
+	// Published lists the orders on disk that were written with ledger.OriginPublish, oldest first.
+	Published []record.OrderID
+	// IsRecovering means that the disk was empty or restored, and that Peer.IsRecovering has not ended since.
+	IsRecovering bool
 	// State holds the last synced StateWrite of each name.
 	State map[string][]byte
 

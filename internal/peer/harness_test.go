@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/ledger"
 	"marrowbasin.example/quorumcast/internal/link"
 	"marrowbasin.example/quorumcast/internal/overlay"
 	"marrowbasin.example/quorumcast/internal/testnetwork"
@@ -54,6 +55,9 @@ type testPeer struct {
 	results        []PublishResult
 	signatureCount int
 	banned         []uint32
+	// published lists the writes of publications, and backlog is true for the orders that consumers would skip.
+	published []record.OrderID
+	backlog   map[record.OrderID]bool
 
 	// filterOutgoing and filterIncoming are optional.
 	filterOutgoing func(*link.Link, *link.Message) bool
@@ -63,7 +67,7 @@ type testPeer struct {
 // addPeer starts a peer whose neighbors are pinned.
 func (f *testFleet) addPeer(class record.LinkClass, pinned ...*testPeer) *testPeer {
 	device := f.keys.NewDevice(uint32(len(f.peers)+1), class)
-	p := &testPeer{host: f.AddHost(), stored: make(map[record.OrderID][2][]byte), states: make(map[string][]byte)}
+	p := &testPeer{host: f.AddHost(), stored: make(map[record.OrderID][2][]byte), states: make(map[string][]byte), backlog: make(map[record.OrderID]bool)}
 	config := Config{
 		Chain: f.keys.Chain, Certificate: device.Certificate, DeviceKey: device.Key, Archive: p,
 		PublicKeyCost: 70 * time.Microsecond, Interceptor: testInterceptor{p},
@@ -85,6 +89,17 @@ func (f *testFleet) addPeer(class record.LinkClass, pinned ...*testPeer) *testPe
 func (f *testFleet) restart(p *testPeer, pinned ...*testPeer) {
 	config := p.config
 	config.State, config.Index, config.Pinned = maps.Clone(p.states), p.ledger.Index(), nil
+	config.Published, config.IsRecovering = p.published, p.IsRecovering()
+	f.startCore(p, config, pinned)
+}
+
+// restore replaces p's core with one whose disk holds only backup, which is nil for an empty disk.
+func (f *testFleet) restore(p *testPeer, backup *ledger.Index, pinned ...*testPeer) {
+	config := p.config
+	config.Index, config.Pinned, config.IsRecovering = backup, nil, true
+	p.published = nil
+	clear(p.backlog)
+	clear(p.states)
 	f.startCore(p, config, pinned)
 }
 
@@ -159,7 +174,13 @@ func (p *testPeer) Flush(now time.Duration) time.Duration {
 		for _, write := range effects.OrderWrites {
 			id := write.Order.ID()
 			p.deliveries, p.stored[id] = append(p.deliveries, id), [2][]byte{write.Order.Encode(), write.Payload}
+			if p.backlog[id] = write.IsBacklog; write.Origin == ledger.OriginPublish {
+				p.published = append(p.published, id)
+			}
 			p.HandleOrdersWritten(now, []record.OrderID{id}, nil)
+		}
+		for _, id := range p.TakeLiveOrders() {
+			p.backlog[id] = false
 		}
 		for _, write := range effects.StateWrites {
 			p.states[write.Name] = write.Data

@@ -86,7 +86,7 @@ func New(now time.Duration, config Config) (*Peer, error) {
 	p.banWarningBudget = wire.NewBudget(1/banWarningInterval.Seconds(), banWarningBurst)
 	p.packetTarget = &p.pending
 	// The driver's saved state and index are needed only here.
-	p.config.State, p.config.Index = nil, nil
+	p.config.State, p.config.Index, p.config.Published = nil, nil, nil
 	random := rand.New(rand.NewChaCha8(config.Seed))
 
 	linkConfig := link.Config{OnSend: config.OnSend, Session: session.Config{
@@ -115,10 +115,9 @@ func New(now time.Duration, config Config) (*Peer, error) {
 	p.ledger = ledger.New(ledger.Config{
 		Index: config.Index, Archive: config.Archive, Authority: p.chain, Logger: config.Logger,
 		VerifySignature: config.VerifySignature, Intern: config.Intern,
-		IsLate: func(now time.Duration, write ledger.Write) bool {
-			return p.reconciler.IsLate(now, write, p.chain.IsDeliveryHeld())
-		},
-		IsPinned: p.chain.IsPinned, OnAccepted: p.handleAccepted, OnRevoked: p.finishPublications,
+		IsRecovering: func() bool { return p.reconciler.IsAwaitingBacklog() },
+		TakeIfLive:   func(id record.OrderID) bool { return p.reconciler.TakeIfLive(id) },
+		IsPinned:     p.chain.IsPinned, OnAccepted: p.handleAccepted, OnRevoked: p.finishPublications,
 	})
 	p.ledger.DropAbandoned(p.chain.ListAbandonedOrders())
 	p.broadcaster = broadcast.New(broadcast.Config{
@@ -129,6 +128,7 @@ func New(now time.Duration, config Config) (*Peer, error) {
 	})
 	p.reconciler = reconcile.New(reconcile.Config{
 		Ledger: p.ledger, Endpoint: p.endpoint, Link: config.Link, Random: random, PublicKeyCost: config.PublicKeyCost, Logger: config.Logger,
+		Contacts: (*contacts)(p), StartedAt: now, IsRecovering: config.IsRecovering, Published: config.Published, IsChainCurrent: p.isChainCurrent,
 		SavedState: config.State[gapName], SaveState: func(encoded []byte) { p.saveState(gapName, encoded) },
 		IsBlocked: p.chain.IsBlocked, IsChainPending: p.chain.IsDeliveryHeld, IsSealPendingAt: p.chain.IsSealPendingAt,
 		IsLive: p.broadcaster.IsLive, LiveBacklog: p.broadcaster.LiveBacklog,

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/link"
+	"marrowbasin.example/quorumcast/internal/reconcile"
+	"marrowbasin.example/quorumcast/internal/testnetwork"
 	"marrowbasin.example/quorumcast/internal/wire"
 )
 
@@ -63,4 +65,33 @@ func TestOrderPublishedDuringCatchUpSurvivesDroppedOffers(t *testing.T) {
 	f.Run(time.Second)
 	f.publishAt(f.newOrder(128), append(relays, publisher)...)
 	f.requireDelivery(order, liveDeadline-time.Second, relays...)
+}
+
+// Known failure: only memory listed the publications that no neighbor had, so after a restart they waited for the whole catch-up.
+func TestPublishedOrderSpreadsAfterItsPublisherHasRestarted(t *testing.T) {
+	for payloadSize, timeout := range map[int]time.Duration{128: liveDeadline, 4096: liveDeadline, 32 << 10: 2 * liveDeadline} {
+		for _, age := range []time.Duration{0, 29 * 24 * time.Hour} {
+			t.Run(fmt.Sprintf("%d bytes issued %v ago", payloadSize, age), func(t *testing.T) {
+				f, publisher, relays := newBackloggedPublisher(t)
+				waitUntilConnected(f, publisher)
+				f.Run(20 * time.Second)
+				publisher.host.Offline = true
+				order := f.keys.NewOrder("intake/14", testnetwork.Epoch+(f.Now()-age).Milliseconds(), make([]byte, payloadSize))
+				f.publishAt(order, publisher)
+				f.Run(time.Second)
+				f.publishAt(f.newOrder(128), append(relays, publisher)...)
+				f.Run(time.Second)
+				f.restart(publisher, relays...)
+				// One of the relays takes no orders from the publisher.
+				relays[0].filterIncoming = func(l *link.Link, kind wire.Kind, _ []byte) bool {
+					return l.Certificate().Serial != publisher.getSerial() || kind != reconcile.KindOffer
+				}
+				publisher.host.Offline = false
+				waitUntilConnected(f, publisher)
+				if f.requireDelivery(order, timeout, relays...); publisher.Status(f.Now()).Synchronized {
+					t.Error("the publisher is synchronized, expected the order to spread during its catch-up")
+				}
+			})
+		}
+	}
 }

@@ -98,7 +98,7 @@ func (p *Peer) acceptRecord(now time.Duration, waiting *publication) (duplicate 
 	}
 	err = p.ledger.Accept(now, ledger.Write{Order: order, Payload: file.Payload(), Origin: ledger.OriginPublish})
 	if err == nil {
-		p.broadcaster.Publish(now, order, p.reconciler.IsCatchingUp())
+		p.broadcaster.Spread(now, order, nil)
 	}
 	if errors.Is(err, ledger.ErrDuplicate) {
 		return true, nil

@@ -28,7 +28,8 @@ func TestLateBroadcastIsBacklogAndNewOrderIsNot(t *testing.T) {
 			old := f.newOrder(100)
 			f.requirePublication(neighbor, old.File, nil)
 			f.settle()
-			joining := f.addPeer(cellularClass, neighbor)
+			joining := f.addPeer(cellularClass)
+			f.restore(joining, nil, neighbor)
 			joining.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool { return kind != test.withheld }
 			var writes []ledger.Write
 			joining.ledger.Subscribe(func(_ time.Duration, write ledger.Write) { writes = append(writes, write) })
@@ -38,9 +39,10 @@ func TestLateBroadcastIsBacklogAndNewOrderIsNot(t *testing.T) {
 			current := f.newOrder(100)
 			f.requirePublication(neighbor, current.File, nil)
 			f.requireDelivery(current, liveDeadline, joining)
+			f.Run(liveDeadline)
 			for index, expected := range []bool{true, false} {
-				if write := writes[index]; write.Origin != ledger.OriginLive || write.IsLate != expected {
-					t.Errorf("write %d has origin %d and IsLate %t, expected a live order and %t", index, write.Origin, write.IsLate, expected)
+				if write := writes[index]; write.Origin != ledger.OriginLive || joining.backlog[write.Order.ID()] != expected {
+					t.Errorf("write %d has origin %d and backlog %t, expected a live order and %t", index, write.Origin, joining.backlog[write.Order.ID()], expected)
 				}
 			}
 		})
@@ -55,11 +57,13 @@ func TestRepeatedPublicationIsBacklogAndNewOneIsNot(t *testing.T) {
 	neighbor := f.addPeer(wiredClass)
 	var writes []ledger.Write
 	recordWrite := func(_ time.Duration, write ledger.Write) { writes = append(writes, write) }
+	f.restore(neighbor, nil)
 	neighbor.ledger.Subscribe(recordWrite)
 	old := f.newOrder(100)
 	f.requirePublication(neighbor, old.File, nil)
 	f.settle()
-	joining := f.addPeer(cellularClass, neighbor)
+	joining := f.addPeer(cellularClass)
+	f.restore(joining, nil, neighbor)
 	joining.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool {
 		return kind != reconcile.KindAnswer && kind != broadcast.KindAnnounce
 	}
@@ -67,9 +71,11 @@ func TestRepeatedPublicationIsBacklogAndNewOneIsNot(t *testing.T) {
 	f.Run(2 * time.Second)
 	joining.Publish(f.Now(), 1, old.File)
 	joining.Publish(f.Now(), 2, f.newOrder(100).File)
+	f.Run(liveDeadline)
 	for index, expected := range []bool{false, true, false} {
-		if write := writes[index]; write.Origin != ledger.OriginPublish || write.IsLate != expected {
-			t.Errorf("write %d has origin %d and IsLate %t, expected a publication and %t", index, write.Origin, write.IsLate, expected)
+		write, publisher := writes[index], []*testPeer{neighbor, joining, joining}[index]
+		if isBacklog := publisher.backlog[write.Order.ID()]; write.Origin != ledger.OriginPublish || isBacklog != expected {
+			t.Errorf("write %d has origin %d and backlog %t, expected a publication and %t", index, write.Origin, isBacklog, expected)
 		}
 	}
 }

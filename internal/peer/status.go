@@ -22,7 +22,7 @@ type Status struct {
 	WriteFailure error
 	// WindowStart is the issue time, in Unix milliseconds, before which orders are refused.
 	WindowStart int64
-	// Synchronized is true if the peer has neighbors, and holds everything that they are known to hold.
+	// Synchronized is true if the peer has neighbors, holds everything that they are known to hold, and is not recovering.
 	Synchronized  bool
 	NeighborCount int
 	Neighbors     []NeighborStatus
@@ -79,6 +79,6 @@ func (p *Peer) Status(now time.Duration) Status {
 			status.NeighborCount++
 		}
 	}
-	status.Synchronized = status.NeighborCount > 0 && status.CatchUp.Synchronized && !p.chain.IsDeliveryHeld() && !p.chain.IsAwaitingAmendments(now)
+	status.Synchronized = status.NeighborCount > 0 && status.CatchUp.Synchronized && p.isChainCurrent(now) && !p.IsRecovering()
 	return status
 }

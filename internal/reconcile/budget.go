@@ -98,7 +98,7 @@ func (r *Reconciler) admitClient(now time.Duration, p *partner, messageSize int)
 // partners hold all that it holds. An honest client then has better sources, so serving it would only spend
 // a slow or metered uplink. A leaf is a full source for other leaves, and for orders that the relays lack.
 func (r *Reconciler) canLeaveToRelays(client *partner) bool {
-	if overlay.IsRelay(r.config.Link) || !overlay.IsRelay(*client.getClass()) {
+	if overlay.IsRelay(r.config.Link) || !overlay.IsRelay(*client.getClass()) || client.hasOffer && len(r.outbox.orders) > 0 {
 		return false
 	}
 	currentCount, behindCount := 0, 0
@@ -145,6 +145,14 @@ func (r *Reconciler) respond(now time.Duration, p *partner, message link.Message
 	client.usage.servedBytes += size
 	r.progress.servedBytes += int64(size)
 	return p.link.Send(message)
+}
+
+// sendShortResponse sends a response that is shorter than its query, and so needs no share of the queue.
+func (r *Reconciler) sendShortResponse(now time.Duration, p *partner, kind wire.Kind, body []byte) {
+	if p.service.isRateLimited {
+		p.service.leafBudget.Charge(now, float64(len(body)+packetOverheadBytes))
+	}
+	r.sendUrgent(p, kind, body)
 }
 
 // computeMaxShare returns the queue of a client that has the uplink to itself.

@@ -406,11 +406,9 @@ func (r *Reconciler) addListed(now time.Duration, p *partner, entries []ListedEn
 	r.progress.handleListing(now, r.missing.getCount()-r.missing.deferredCount, len(entries))
 	for _, entry := range entries {
 		if r.missing.find(entry.ID) == nil && r.missing.getCount() < maxMissingOrders {
-			// An empty log has no newest order, and its neighbors would take the broadcast of its backlog for new orders.
-			newestIssuedAt := r.ledger.NewestIssuedAt()
-			isRecent := r.progress.isSynchronized && newestIssuedAt > 0 && entry.IssuedAt > newestIssuedAt-maxRecentAge.Milliseconds()
-			isLate := !r.config.IsLive(entry.ID.Prefix()) || now < r.join.endsAt
-			r.missing.add(&missingOrder{ListedEntry: entry, lister: p, isRecent: isRecent, isLate: isLate})
+			// A recovering peer cannot tell a lost push from backlog, which its neighbors would take for new orders.
+			isRecent := r.progress.isSynchronized && !r.recovery.isActive && entry.IssuedAt > r.ledger.NewestIssuedAt()-maxRecentAge.Milliseconds()
+			r.missing.add(&missingOrder{ListedEntry: entry, lister: p, isRecent: isRecent})
 		}
 	}
 	p.isProvisional = true

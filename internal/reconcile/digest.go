@@ -88,8 +88,9 @@ func (r *Reconciler) sendDigest(now time.Duration, p *partner, stage Stage) {
 	digest := Digest{Stage: stage, Salt: r.config.Random.Uint32(), From: r.ledger.WindowStart(), Until: r.ledger.NewestIssuedAt()}
 	summary := r.ledger.Index().Summarize(digest.getRange())
 	digest.Count, digest.Fingerprint = summary.Count, computeFingerprint(digest.Salt, summary)
+	digest.Sender = r.getSenderState()
 	p.link.Send(link.Message{Kind: KindDigest, Priority: link.PriorityOrder, Body: digest.Encode()})
-	p.exchangedAt, p.sentAt, p.sentCount = now, now, r.ledger.Count()
+	p.exchangedAt, p.sentAt, p.sentCount, p.sentState = now, now, r.ledger.Count(), digest.Sender
 }
 
 func (r *Reconciler) handleDigest(now time.Duration, p *partner, body []byte) error {
@@ -97,9 +98,7 @@ func (r *Reconciler) handleDigest(now time.Duration, p *partner, body []byte) er
 	if err != nil || p.hasDigest && digest == p.digest {
 		return err
 	}
-	if !p.hasDigest {
-		r.join.handleFirstDigest(now, &digest)
-	}
+	r.handleSenderState(now, p, digest.Sender)
 	p.digest, p.hasDigest, p.exchangedAt, p.notHeldRun = digest, true, now, 0
 	held := r.ledger.Index().Summarize(digest.getRange())
 	isMatch, difference := digest.matches(held), digest.Count-held.Count

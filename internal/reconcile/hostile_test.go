@@ -270,6 +270,10 @@ func FuzzHandleMessage(f *testing.F) {
 		{0, 4, 0, 1, 2, 3},
 		{refusalNotHeld, 0, 0, 0, 1},
 		{0, 0},
+		(&Answer{Ranges: []RangeAnswer{{Entries: []ListedEntry{entry}}}}).Encode(),
+		{1, 3},
+		append([]byte{1}, orders[0].ID[:8]...),
+		{1, 0xff, 0x7f},
 	} {
 		for _, delay := range []uint8{3, 6, 12, 30} {
 			f.Add(uint8(kind), delay, body)
@@ -286,7 +290,7 @@ func FuzzHandleMessage(f *testing.F) {
 				if c := n.partners.Get(l).comparison; c != nil && c.query != nil && len(message) >= 4 {
 					binary.BigEndian.PutUint32(message, c.query.Salt)
 				}
-				err := n.HandleMessage(network.Now(), l, wire.KindReconcile+wire.Kind(kind%8), message)
+				err := n.HandleMessage(network.Now(), l, wire.KindReconcile+wire.Kind(kind%12), message)
 				if err != nil && !errors.Is(err, wire.ErrMalformed) && !errors.Is(err, wire.ErrMisbehavior) {
 					t.Fatalf("unclassified error: %v", err)
 				}

@@ -13,14 +13,18 @@ import (
 
 // The message kinds. docs/protocol-reconciliation.md gives their encodings.
 const (
-	KindDigest  = wire.KindReconcile + iota // Digest
-	KindQuery                               // Query
-	KindAnswer                              // Answer
-	KindRequest                             // Request
-	KindOrder                               // tag, length-prefixed envelope, payload
-	KindPiece                               // tag, piece index, piece
-	KindRefusal                             // refusal reason, tags
-	KindCancel                              // tags
+	KindDigest        = wire.KindReconcile + iota // Digest
+	KindQuery                                     // Query
+	KindAnswer                                    // Answer
+	KindRequest                                   // Request
+	KindOrder                                     // tag, length-prefixed envelope, payload
+	KindPiece                                     // tag, piece index, piece
+	KindRefusal                                   // refusal reason, tags
+	KindCancel                                    // tags
+	KindOffer                                     // Answer with one range, whose salt is the offer's number
+	KindOfferAnswer                               // number, bit mask of the lacking orders
+	KindArrivalQuery                              // number, ID prefixes
+	KindArrivalAnswer                             // number, then age and arrivalKind of each order
 )
 
 // Limits of the wire format. A message above them is malformed.
@@ -78,6 +82,7 @@ const (
 // Until is the sender's newest issue time.
 type Digest struct {
 	Stage       Stage
+	Sender      SenderState
 	Salt        uint32
 	From, Until int64
 	Count       int
@@ -94,7 +99,8 @@ func (d *Digest) matches(summary ledger.Summary) bool {
 
 // Encode returns the body of a KindDigest message.
 func (d *Digest) Encode() []byte {
-	encoded := binary.BigEndian.AppendUint32(append(make([]byte, 0, 32), byte(d.Stage)), d.Salt)
+	flags := byte(d.Stage) | byte(d.Sender.Completeness)<<2 | byte(encodeBool(d.Sender.IsRecovering))<<4
+	encoded := binary.BigEndian.AppendUint32(append(make([]byte, 0, 32), flags), d.Salt)
 	encoded = binary.AppendUvarint(encoded, uint64(d.From))
 	encoded = binary.AppendUvarint(encoded, uint64(d.Until-d.From))
 	encoded = binary.AppendUvarint(encoded, uint64(d.Count))
@@ -104,7 +110,9 @@ func (d *Digest) Encode() []byte {
 // DecodeDigest decodes the body of a KindDigest message. It ignores trailing bytes, which later versions may add.
 func DecodeDigest(body []byte) (Digest, error) {
 	reader := wire.NewReader(body)
-	d := Digest{Stage: min(Stage(reader.Byte()), StageFinal), Salt: reader.Uint32(), From: readTime(reader, math.MaxInt64-1)}
+	flags := reader.Byte()
+	d := Digest{Stage: min(Stage(flags&3), StageFinal), Salt: reader.Uint32(), From: readTime(reader, math.MaxInt64-1)}
+	d.Sender = SenderState{Completeness: min(Completeness(flags>>2&3), CompletenessFull), IsRecovering: flags>>4&1 != 0}
 	d.Until = d.From + readTime(reader, math.MaxInt64-1-d.From)
 	d.Count, d.Fingerprint = reader.Count(maxSetSize), reader.Uint64()
 	return d, reader.Err()

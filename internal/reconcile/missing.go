@@ -55,7 +55,6 @@ type missingOrder struct {
 	isHedged     bool  // it has been requested from two partners at once
 	isListerOnly bool  // another partner did not hold it, or never served anything
 	isRecent     bool  // see Config.OnRecentOrder
-	isLate       bool  // it was listed before broadcast offered it, or during the join
 }
 
 func (order *missingOrder) isListedBy(p *partner) bool {

@@ -29,11 +29,6 @@ type Gap struct{ From, Until int64 }
 type Status struct {
 	// Synchronized is true if this peer has partners, and has everything that they are known to hold.
 	Synchronized bool
-	// IsBacklogDeferred is true while a synchronized peer leaves to broadcast an order that may be older than its return.
-	// A neighbor that has just caught up announces such orders.
-	IsBacklogDeferred bool
-	// ConfirmedCount is the number of partners that are known to hold nothing that this peer lacks.
-	ConfirmedCount int
 	// MissingCount and MissingBytes (payloads) are estimates from the partners' unverified claims.
 	MissingCount  int
 	MissingBytes  int64
@@ -49,6 +44,7 @@ type Status struct {
 // progress tracks whether the peer is synchronized, and how fast it gets there.
 type progress struct {
 	isSynchronized bool
+	isComparing    bool // with a partner that has not failed
 	// isRecheckDue is set from a change of the chain or a seal until the comparisons that it causes have ended.
 	isRecheckDue bool
 	// completeUntil is the newest issue time when the peer last knew that it lacked nothing.
@@ -107,7 +103,7 @@ func (r *Reconciler) updateProgress(now time.Duration) {
 		// A partner that has failed or used up its budget cannot keep the peer unsynchronized.
 		isComparing = isComparing || p.isComparing() && p.backoff < 4*minBackoff && p.exchangeBudget.Available(now) >= 1
 	}
-	state.isRecheckDue = state.isRecheckDue && isComparing
+	state.isComparing, state.isRecheckDue = isComparing, state.isRecheckDue && isComparing
 	if confirmedCount == 0 {
 		state.isSynchronized, state.confirmedAt = false, wire.Never
 		return
@@ -125,25 +121,12 @@ func (r *Reconciler) estimateCost(payloadSize int) time.Duration {
 		time.Duration(float64(r.estimateVerificationTime())/processorShare))
 }
 
-// IsCatchingUp reports whether the peer may lack more than a few recent orders.
-func (r *Reconciler) IsCatchingUp() bool { return !r.progress.isSynchronized }
-
 // Status returns the current progress.
 func (r *Reconciler) Status(now time.Duration) Status {
 	state := &r.progress
 	status := Status{
 		Synchronized: state.isSynchronized && !state.isRecheckDue && r.missing.getCount() == r.missing.deferredCount, Gap: state.gap,
 		FetchedCount: state.fetchedCount, QueryCount: state.queryCount, ServedBytes: state.servedBytes,
-	}
-	for _, p := range r.partners.All() {
-		if p.isConfirmed {
-			status.ConfirmedCount++
-		}
-	}
-	if status.Synchronized {
-		r.missing.visit(ledger.Range{To: ledger.MaxKey}, func(order *missingOrder) {
-			status.IsBacklogDeferred = status.IsBacklogDeferred || order.isLate
-		})
 	}
 	listedCount := r.missing.getCount()
 	if status.Synchronized || listedCount == 0 {

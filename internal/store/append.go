@@ -26,6 +26,8 @@ type Order struct {
 	Payload []byte
 	// Recovered flags the backlog after an empty or restored disk.
 	Recovered bool
+	// Published flags an order that was handed to this peer locally.
+	Published bool
 }
 
 // pendingRecord is a record before it has a sequence number and a location.
@@ -60,6 +62,9 @@ func (s *Store) Append(deliveredAt time.Time, orders []Order) ([]Entry, error) {
 		records[index].deliveredAt = deliveredAt.UnixMilli()
 		if order.Recovered {
 			records[index].flags |= flagRecovered
+		}
+		if order.Published {
+			records[index].flags |= flagPublished
 		}
 		if batchSize += records[index].bodySize(); batchSize > MaxBatchSize {
 			return nil, fmt.Errorf("append %d orders: batch exceeds %d bytes; split it", len(orders), MaxBatchSize)

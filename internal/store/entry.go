@@ -39,6 +39,7 @@ type Entry struct {
 	TargetGroups []string
 	OneShot      bool
 	Recovered    bool
+	Published    bool
 	State        State
 
 	epoch uint32
@@ -53,7 +54,7 @@ func (m *metadata) toEntry(sequence uint64) Entry {
 		Sequence: sequence, ID: m.id, Generation: m.generation, PayloadSize: m.payloadSize,
 		IssuedAt: m.issuedAt, ExpiresAt: m.expiresAt, DeliveredAt: m.deliveredAt,
 		Subject: subject, TargetGroups: targetGroups,
-		OneShot: m.flags&flagOneShot != 0, Recovered: m.flags&flagRecovered != 0,
+		OneShot: m.flags&flagOneShot != 0, Recovered: m.flags&flagRecovered != 0, Published: m.flags&flagPublished != 0,
 		State: m.state, epoch: m.epoch,
 	}
 }

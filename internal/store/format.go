@@ -30,6 +30,7 @@ const (
 	// flagBatchStart marks the first record of an append. Everything before
 	// it in the segment was synced when it was written.
 	flagBatchStart
+	flagPublished
 )
 
 var (

@@ -36,6 +36,9 @@ func (s *Store) loadLog() error {
 		s.config.Logger.Error("the log is damaged; damaged orders will be fetched again",
 			"damaged_count", status.DamagedCount, "lost_count", status.LostCount)
 	}
+	if err := s.loadLiveMarks(); err != nil {
+		return err
+	}
 	if err := s.flagRestoredEntries(isOriginal); err != nil {
 		return err
 	}

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+
+	"marrowbasin.example/quorumcast/record"
 )
 
 // recoveryMarkerName is a file in the log directory, in the format of a state file. It exists once the
@@ -15,9 +17,19 @@ const recoveryMarkerName = "synchronized"
 // number of entries that the log had when it was last restored from a copy.
 const restoreMarkerName = "restored"
 
+// liveMarkerName is a file in the log directory, in the format of a state file. It lists the entries whose
+// recovered flag MarkLive has cleared, each as its sequence number and its delivery time. The time tells
+// the entry from one that takes its number after a restore.
+const (
+	liveMarkerName = "live"
+	liveMarkSize   = 16
+	// maxLiveMarkCount is 100 days of ordinary orders. The oldest mark is dropped first.
+	maxLiveMarkCount = 1 << 15
+)
+
 // IsRecovering reports whether the log was created, or restored from a copy of
-// its files, and FinishRecovery has not been called since. Orders that arrive
-// by catch-up in that time should be appended with Order.Recovered.
+// its files, and FinishRecovery has not been called since. Orders that the
+// lost log may have held should be appended with Order.Recovered.
 func (s *Store) IsRecovering() bool {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
@@ -52,6 +64,54 @@ func (s *Store) FinishRecovery(generation uint32) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.recovering, s.recoveryGeneration = false, generation
+	return nil
+}
+
+// MarkLive durably clears Entry.Recovered of orders that have proved to be newer than the loss of the log.
+func (s *Store) MarkLive(ids []record.OrderID) error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	if s.lock == nil {
+		return ErrNotWritable
+	}
+	marks := s.liveMarks
+	for _, id := range ids {
+		if entry, found := s.FindEntry(id); found {
+			marks = byteOrder.AppendUint64(byteOrder.AppendUint64(marks, entry.Sequence), uint64(entry.DeliveredAt))
+		}
+	}
+	addedMarks := marks[len(s.liveMarks):]
+	marks = marks[max(0, len(marks)-maxLiveMarkCount*liveMarkSize):]
+	if err := replaceFile(s.config.FileSystem, filepath.Join(s.logDirectory, liveMarkerName), encodeState(marks)); err != nil {
+		return fmt.Errorf("record %d live orders during recovery: %w", len(ids), err)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.liveMarks = marks
+	s.applyLiveMarks(addedMarks)
+	return nil
+}
+
+func (s *Store) applyLiveMarks(marks []byte) {
+	for ; len(marks) >= liveMarkSize; marks = marks[liveMarkSize:] {
+		if sequence := byteOrder.Uint64(marks); sequence >= 1 && sequence <= s.table.count {
+			if entry := s.table.get(sequence); uint64(entry.deliveredAt) == byteOrder.Uint64(marks[8:]) {
+				entry.flags &^= flagRecovered
+			}
+		}
+	}
+}
+
+// loadLiveMarks must precede flagRestoredEntries. After damage to both copies of the marks, their entries are recovered again.
+func (s *Store) loadLiveMarks() error {
+	contents, err := readFile(s.config.FileSystem, filepath.Join(s.logDirectory, liveMarkerName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if marks, err := decodeState(contents); err == nil {
+		s.liveMarks = marks
+		s.applyLiveMarks(marks)
+	}
 	return nil
 }
 

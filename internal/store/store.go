@@ -85,6 +85,8 @@ type Store struct {
 	active     *activeSegment // nil until the next append needs one
 	// unsavedRestore is the content for restoreMarkerName, until that is on disk.
 	unsavedRestore []byte
+	// liveMarks is the content of liveMarkerName.
+	liveMarks []byte
 
 	// stateMutex serializes changes to state files. It is taken after writeMutex.
 	stateMutex sync.Mutex

@@ -27,6 +27,10 @@ type disk struct {
 	envelopes map[int32][]byte
 	// unannounced holds the appends of a killed process, which the next process syncs and delivers.
 	unannounced []ledger.Write
+	// published lists the orders in log that were published at this peer.
+	published []record.OrderID
+	// isRecovering is set from a replacement of the disk until the core has ended its recovery.
+	isRecovering bool
 
 	state map[string][]byte
 	// stateAtTimeZero is nil until state changes after time 0.
@@ -98,6 +102,7 @@ func (d *disk) replaceState(now time.Duration, write peer.StateWrite) {
 // replace makes the disk an empty one, or the one of time 0, which held historyCount orders.
 func (d *disk) replace(kind scenario.Disk, historyCount int) {
 	d.truncateLog(0)
+	d.published, d.isRecovering = nil, true
 	if d.stateAtTimeZero == nil {
 		d.stateAtTimeZero = d.state
 	}

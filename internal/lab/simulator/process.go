@@ -83,7 +83,7 @@ func (n *node) createCore(p *process) (err error) {
 		})
 		return err
 	}
-	config.OnSend = n.auditMessage
+	config.OnSend, config.Published, config.IsRecovering = n.auditMessage, n.disk.published, n.disk.isRecovering
 	if n.isTraced {
 		config.Interceptor = messageTracer{n}
 	}
@@ -122,6 +122,7 @@ func (n *node) stopProcess(mode scenario.StopMode, w *worker) {
 	case scenario.StopPowerLoss:
 		n.disk.truncateLog(n.disk.syncedCount)
 	}
+	n.disk.isRecovering = p.honestCore != nil && p.honestCore.IsRecovering()
 	n.wasMisled, n.process = n.isMisled(), nil
 }
 
@@ -212,6 +213,9 @@ func (n *node) deliverOrders(writes []ledger.Write) {
 		orderIndex, payloadHash, found := s.checker.FindOrder(write.Order.ID())
 		if found && bytes.Equal(write.Payload, s.workload.Orders[orderIndex].Payload) {
 			n.disk.appendOrder(orderIndex, write.Order.Encode())
+			if write.Origin == ledger.OriginPublish {
+				n.disk.published = append(n.disk.published, write.Order.ID())
+			}
 		} else {
 			payloadHash = sha256.Sum256(write.Payload)
 		}

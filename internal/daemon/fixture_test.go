@@ -1,10 +1,10 @@
 package daemon
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/json"
-	"flag"
-	"fmt"
-	"math/rand/v2"
+	"log/slog"
 	"net"
 	"net/netip"
 	"os"
@@ -13,15 +13,12 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"time"
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/datadir"
-	"marrowbasin.example/quorumcast/internal/testnetwork"
+	"marrowbasin.example/quorumcast/internal/store"
 	"marrowbasin.example/quorumcast/record"
 )
-
-var fixtureOutput = flag.String("write-fixture", "", "new directory in which to write a data directory of the current version")
 
 // fixtureContent is what the version that wrote a fixture reported for it. Orders
 // omit their payloads, which the signed records in the fixture's log commit to.
@@ -29,7 +26,13 @@ type fixtureContent struct {
 	Status    client.Status           `json:"status"`
 	Orders    []client.Order          `json:"orders"`
 	Consumers []client.ConsumerStatus `json:"consumers"`
-	// NextOrder is valid and unpublished. RemovedKeysOrder is signed by generation 1 and not sealed.
+	// RecoveryGeneration is the generation at the end of the log's recovery, or 0 if that was not recorded.
+	RecoveryGeneration uint32 `json:"recovery_generation"`
+	// NextAttempt is the attempt with which the consumer "gate" gets its outstanding order. The default is 3.
+	NextAttempt uint32 `json:"next_attempt"`
+	// AbandonedOrders were delivered on a branch that a pin has left.
+	AbandonedOrders []string `json:"abandoned_orders"`
+	// NextOrder is valid and unpublished. RemovedKeysOrder is signed by the previous generation and not sealed.
 	NextOrder        string `json:"next_order"`
 	RemovedKeysOrder string `json:"removed_keys_order"`
 }
@@ -56,7 +59,33 @@ func (s *isolatedSocket) Close() error {
 	return nil
 }
 
-// TestReleasedDataDirectoriesOpen starts a daemon on a copy of each directory that a released version wrote.
+// inPlaceFileSystem records no creation times, so the store takes a copy of a fixture for the original, as after an upgrade.
+type inPlaceFileSystem struct{ store.OSFileSystem }
+
+type inPlaceFile struct{ store.File }
+
+func (s inPlaceFileSystem) OpenFile(path string, flag int) (store.File, error) {
+	file, err := s.OSFileSystem.OpenFile(path, flag)
+	if err != nil {
+		return nil, err
+	}
+	return inPlaceFile{file}, nil
+}
+
+func (inPlaceFile) BirthTime() int64 { return 0 }
+
+// warningWriter fails the test on each log line. State that cannot be decoded is often only logged, and then rebuilt.
+type warningWriter struct{ t *testing.T }
+
+func (w warningWriter) Write(line []byte) (int, error) {
+	if !bytes.Contains(line, []byte("record not published")) {
+		w.t.Errorf("the daemon logged %s", line)
+	}
+	return len(line), nil
+}
+
+// TestReleasedDataDirectoriesOpen starts a daemon on each directory that a released version wrote: as after an
+// upgrade, and as after the restore of a backup.
 func TestReleasedDataDirectoriesOpen(t *testing.T) {
 	t.Parallel()
 	fixtures, err := filepath.Glob("testdata/version*")
@@ -64,46 +93,87 @@ func TestReleasedDataDirectoriesOpen(t *testing.T) {
 		t.Fatalf("fixtures %q, error %v, expected at least one", fixtures, err)
 	}
 	for _, fixture := range fixtures {
-		t.Run(filepath.Base(fixture), func(t *testing.T) {
-			var expected fixtureContent
-			encoded, err := os.ReadFile(filepath.Join(fixture, "expected.json"))
-			requireSuccess(t, err)
-			requireSuccess(t, json.Unmarshal(encoded, &expected))
-			directory, socket := datadir.Directory(filepath.Join(t.TempDir(), "peer")), &isolatedSocket{closed: make(chan struct{})}
-			requireSuccess(t, os.CopyFS(string(directory), os.DirFS(filepath.Join(fixture, "data"))))
-			config, err := directory.LoadConfig()
-			requireSuccess(t, err)
-			p := &testPeer{t: t, Options: Options{Directory: directory, Config: config, Socket: socket}, client: client.New(string(directory))}
-			t.Cleanup(p.stop)
-			p.start()
-
-			checkFixtureLog(p, expected)
-			checkFixtureConsumers(p, expected)
-			checkFixtureAuthority(p, expected)
-			for _, neighbor := range expected.Status.Neighbors {
-				p.waitForStatus("a packet to the saved address "+neighbor.Address, func(client.Status) bool {
-					_, isDialed := socket.destinations.Load(neighbor.Address)
-					return isDialed
-				})
+		t.Run(filepath.Base(fixture)+"/upgraded", func(t *testing.T) {
+			t.Parallel()
+			p, expected := copyFixture(t, fixture)
+			p.FileSystem = inPlaceFileSystem{}
+			p.Logger = slog.New(slog.NewTextHandler(warningWriter{t}, &slog.HandlerOptions{Level: slog.LevelWarn}))
+			checkFixtureRecovery(p.start(), expected)
+			checkFixture(p, expected)
+		})
+		t.Run(filepath.Base(fixture)+"/restored", func(t *testing.T) {
+			t.Parallel()
+			p, expected := copyFixture(t, fixture)
+			var orders []client.Order
+			for order, err := range ReadOrdersOffline(p.Directory, "") {
+				requireSuccess(t, err)
+				orders = append(orders, order)
 			}
+			compareFixtureOrders(t, orders, expected)
+			checkFixture(p.start(), expected)
 		})
 	}
 }
 
-// readLogMetadata clears the flag that a copy of the files sets.
-func (p *testPeer) readLogMetadata() []client.Order {
-	orders := p.readLog()
+// copyFixture returns a peer that has not started.
+func copyFixture(t *testing.T, fixture string) (p *testPeer, expected fixtureContent) {
+	encoded, err := os.ReadFile(filepath.Join(fixture, "expected.json"))
+	requireSuccess(t, err)
+	requireSuccess(t, json.Unmarshal(encoded, &expected))
+	directory, socket := datadir.Directory(filepath.Join(t.TempDir(), "peer")), &isolatedSocket{closed: make(chan struct{})}
+	requireSuccess(t, os.CopyFS(string(directory), os.DirFS(filepath.Join(fixture, "data"))))
+	config, err := directory.LoadConfig()
+	requireSuccess(t, err)
+	p = &testPeer{t: t, Options: Options{Directory: directory, Config: config, Socket: socket}, client: client.New(string(directory))}
+	t.Cleanup(p.stop)
+	return p, expected
+}
+
+func checkFixture(p *testPeer, expected fixtureContent) {
+	checkFixtureLog(p, expected)
+	checkFixtureConsumers(p, expected)
+	checkFixtureAuthority(p, expected)
+	for _, neighbor := range expected.Status.Neighbors {
+		p.waitForStatus("a packet to the saved address "+neighbor.Address, func(client.Status) bool {
+			_, isDialed := p.Socket.(*isolatedSocket).destinations.Load(neighbor.Address)
+			return isDialed
+		})
+	}
+}
+
+// checkFixtureRecovery checks the state that a copy of the files resets.
+func checkFixtureRecovery(p *testPeer, expected fixtureContent) {
+	if generation := p.store.GetRecoveryGeneration(); p.store.IsRecovering() || generation != expected.RecoveryGeneration {
+		p.t.Errorf("recovering %t, generation %d, expected a recovery that ended at generation %d", p.store.IsRecovering(), generation, expected.RecoveryGeneration)
+	}
+	if orders := p.readLog(); !slices.EqualFunc(orders, expected.Orders, func(a, b client.Order) bool { return a.Recovered == b.Recovered }) {
+		p.t.Errorf("log %+v, expected the recovered flags of %+v", removePayloads(orders), expected.Orders)
+	}
+}
+
+func removePayloads(orders []client.Order) []client.Order {
 	for index := range orders {
-		orders[index].Payload, orders[index].Recovered = nil, false
+		orders[index].Payload = nil
 	}
 	return orders
 }
 
-func checkFixtureLog(p *testPeer, expected fixtureContent) {
-	if orders := p.readLogMetadata(); !reflect.DeepEqual(orders, expected.Orders) {
-		p.t.Errorf("log %+v, expected %+v", orders, expected.Orders)
+// compareFixtureOrders ignores the flag that a copy of the files sets.
+func compareFixtureOrders(t testing.TB, orders []client.Order, expected fixtureContent) {
+	if !slices.EqualFunc(removePayloads(orders), expected.Orders, func(a, b client.Order) bool {
+		a.Recovered = b.Recovered
+		return reflect.DeepEqual(a, b)
+	}) {
+		t.Errorf("log %+v, expected %+v", orders, expected.Orders)
 	}
+}
+
+func checkFixtureLog(p *testPeer, expected fixtureContent) {
+	compareFixtureOrders(p.t, p.readLog(), expected)
 	for _, order := range p.readLog() {
+		if order.Unavailable != "" || slices.Contains(expected.AbandonedOrders, order.ID) {
+			continue // The peer has no record to return.
+		}
 		text, err := p.client.GetOrderRecord(p.t.Context(), order.ID)
 		requireSuccess(p.t, err)
 		file, err := record.ParseFile(text)
@@ -121,14 +191,16 @@ func checkFixtureConsumers(p *testPeer, expected fixtureContent) {
 	if consumers := p.consumers.List(); !reflect.DeepEqual(consumers, expected.Consumers) {
 		p.t.Errorf("consumers %+v, expected %+v", consumers, expected.Consumers)
 	}
-	failedID, err := record.ParseOrderID(expected.Orders[1].ID)
+	failedIndex := slices.IndexFunc(expected.Orders, func(order client.Order) bool { return order.Subject == "pumps/schedule" })
+	failedID, err := record.ParseOrderID(expected.Orders[failedIndex].ID)
 	requireSuccess(p.t, err)
 	if result, reason := p.consumers.FindResult(failedID); result != client.ResultFailed || reason != "gate: torque limit" {
 		p.t.Errorf("result %q, reason %q, expected the saved failure", result, reason)
 	}
 	delivery, _, err := p.consumers.Next(p.t.Context(), "gate", 0)
-	if err != nil || delivery.ID != expected.Orders[2].ID || delivery.Attempt != 3 {
-		p.t.Errorf("delivery of entry %d, attempt %d, error %v, expected entry 3, attempt 3", delivery.Sequence, delivery.Attempt, err)
+	outstanding, attempt := expected.Orders[failedIndex+1], cmp.Or(expected.NextAttempt, 3)
+	if err != nil || delivery.ID != outstanding.ID || delivery.Attempt != attempt {
+		p.t.Errorf("delivery of entry %d, attempt %d, error %v, expected entry %d, attempt %d", delivery.Sequence, delivery.Attempt, err, outstanding.Sequence, attempt)
 	}
 }
 
@@ -137,6 +209,13 @@ func checkFixtureAuthority(p *testPeer, expected fixtureContent) {
 	if status.ChainHead != expected.Status.ChainHead || status.RevokedDeviceCount != expected.Status.RevokedDeviceCount || len(status.UnsealedOrders) > 0 {
 		p.t.Errorf("status %+v, expected the chain head and revocations of %+v, and no unsealed order", status, expected.Status)
 	}
+	problems := slices.DeleteFunc(status.Problems, func(problem client.Problem) bool { return problem.Code == client.ProblemNoNeighbors })
+	if !slices.Equal(problems, expected.Status.Problems) {
+		p.t.Errorf("problems %+v, expected %+v", problems, expected.Status.Problems)
+	}
+	if catchUp := expected.Status.CatchUp; !status.CatchUp.GapFrom.Equal(catchUp.GapFrom.Time) || !status.CatchUp.GapUntil.Equal(catchUp.GapUntil.Time) {
+		p.t.Errorf("catch-up %+v, expected the gap of %+v", status.CatchUp, catchUp)
+	}
 	if _, err := p.client.Publish(p.t.Context(), []byte(expected.RemovedKeysOrder)); !client.HasCode(err, client.CodeRefused) {
 		p.t.Errorf("order of removed keys: error %v, expected a refusal", err)
 	}
@@ -144,72 +223,5 @@ func checkFixtureAuthority(p *testPeer, expected fixtureContent) {
 	requireSuccess(p.t, err)
 	if count := len(p.readLog()); count != len(expected.Orders)+1 {
 		p.t.Errorf("entry count %d after a new order, expected %d", count, len(expected.Orders)+1)
-	}
-}
-
-// TestWriteFixture adds a fixture, once for each release that changes a file format.
-func TestWriteFixture(t *testing.T) {
-	if *fixtureOutput == "" {
-		t.Skip("needs -write-fixture")
-	}
-	seed := enrollPeer(t, 1).start()
-	other, p := enrollPeer(t, 2, seed).start(), enrollPeer(t, 3, seed).start()
-	p.waitForStatus("both neighbors", func(status client.Status) bool { return status.NeighborCount == 2 && status.Synchronized })
-	content := publishFixtureRecords(p)
-	other.waitForOrderCount(int(p.GetStatus().OrderCount))
-	for name, options := range map[string]client.ConsumerOptions{
-		"gate": {IncludeSuperseded: true, IncludeRecovered: true}, "pumps": {Subjects: []string{"pumps/*"}, StartAtEnd: true},
-	} {
-		_, err := p.consumers.Open(name, options)
-		requireSuccess(t, err)
-	}
-	// The third order stays outstanding after two attempts.
-	for _, result := range []client.Result{client.ResultApplied, client.ResultFailed, client.ResultNone, client.ResultNone} {
-		delivery, _, err := p.consumers.Next(t.Context(), "gate", 0)
-		requireSuccess(t, err)
-		if result != client.ResultNone {
-			requireSuccess(t, p.consumers.Acknowledge("gate", 0, client.Acknowledgement{ID: delivery.ID, Result: result, Reason: "torque limit"}))
-		}
-	}
-	time.Sleep(10 * time.Second) // The address book is saved after a delay.
-	content.Status, content.Orders, content.Consumers = p.GetStatus(), p.readLogMetadata(), p.consumers.List()
-	p.stop()
-	requireSuccess(t, os.CopyFS(filepath.Join(*fixtureOutput, "data"), os.DirFS(string(p.Directory))))
-	encoded, err := json.MarshalIndent(content, "", "  ")
-	requireSuccess(t, err)
-	requireSuccess(t, os.WriteFile(filepath.Join(*fixtureOutput, "expected.json"), append(encoded, '\n'), 0o600))
-}
-
-// publishFixtureRecords publishes every type of record, across one rotation.
-func publishFixtureRecords(p *testPeer) fixtureContent {
-	publishFile := func(file *record.File) {
-		_, err := p.client.Publish(p.t.Context(), file.Armor())
-		requireSuccess(p.t, err)
-	}
-	largePayload := make([]byte, record.MaxPayloadSize)
-	_, _ = rand.NewChaCha8([32]byte{}).Read(largePayload) // It never fails.
-	sealed := []testnetwork.Order{
-		newOrder("intake/14", 0, []byte("open")), newOrder("pumps/schedule", time.Second, largePayload),
-		network.SignOrder(record.Header{Subject: "siren", IssuedAt: testnetwork.Epoch + 2000, OneShot: true}, nil),
-		network.SignOrder(record.Header{Subject: "valve", IssuedAt: testnetwork.Epoch, ExpiresAt: testnetwork.Epoch + 1000, TargetGroups: []string{"south"}}, []byte("40")),
-	}
-	adopted := newOrder("intake/15", 3*time.Second, []byte("close"))
-	p.publishOrders(append(sealed, adopted)...)
-	stolen := make([]record.DeviceKey, 2)
-	for index := range stolen {
-		stolen[index] = network.Enroll(record.Certificate{Serial: uint32(17 + index), Name: fmt.Sprint("tablet-", index), Link: p.identity.Certificate.Link}).Certificate.DeviceKey
-	}
-	publishFile(network.Revoke(stolen[0]))
-	next, rotation := network.Rotate(testnetwork.RotationOptions{
-		ReplaceCount: 1, Draft: record.RotationDraft{IssuedAt: testnetwork.Epoch, SealedOrders: testnetwork.ListSealEntries(sealed...), RevokedDevices: stolen[:1]},
-	})
-	for _, file := range []*record.File{rotation, next.Adopt(adopted.ID), next.Revoke(stolen[1])} {
-		publishFile(file)
-	}
-	later := testnetwork.Epoch + time.Hour.Milliseconds()
-	p.publishOrders(next.NewOrder("intake/14", later, []byte("close")), next.NewOrder("pumps/limits", later, largePayload[:3000]))
-	return fixtureContent{
-		NextOrder:        string(next.NewOrder("intake/14", later+1, []byte("open")).File.Armor()),
-		RemovedKeysOrder: string(network.NewOrder("intake/14", later+1, []byte("flood")).File.Armor()),
 	}
 }

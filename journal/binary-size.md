@@ -43,6 +43,10 @@ Wrong guesses: no inlining in the Reed-Solomon library added 20 kB, and in `slic
 The tables for international host names stay, because `net/http` initializes its default transport. The TOML encoder has
 40 kB of code, but replacing it would list every setting a second time.
 
+**No further margin.** At 9,896,098 bytes, each of these was tried alone: the earlier garbage collector, and no inlining in `broadcast` or in `link`,
+saved 16 kB each; no inlining in `slices`, `bytes`, `net/netip` or `sync` saved nothing; inlining in `record`, `cli`, `reflect`, `encoding/json` or the NIST
+field arithmetic added 16 to 49 kB. The linker's removal of unused methods is in effect. None was adopted.
+
 **Not built.** An HTTP server of our own would mean maintaining a parser, and the MQTT bridge needs TLS anyway. A second binary for the
 administrators' commands would save little, since the daemon needs most of their libraries. That is the next step
 if the limit is reached; `packaging/build.sh` fails when it is.

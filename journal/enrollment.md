@@ -10,7 +10,7 @@ nobody has a record of. So every enrollment updates one, by default beside the k
 three minutes for the fleet (calculated, not built). Instead, keys go unsynced into a staging directory, one `sync(2)`
 makes them durable, the roster is replaced, and then the directories get their final names. A crash before the roster
 leaves keys that nobody has seen, which a rerun discards. A crash after it leaves keys that a rerun finds and renames.
-Small batches now [sync only their own files](command-timing.md).
+Small batches now [sync only their own files](command-timing.md), and large ones [use `syncfs(2)`](specification-review.md#second-review).
 
 Real, on two cores of a shared AMD EPYC virtual machine with ext4, one run each:
 

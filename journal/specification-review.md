@@ -79,3 +79,26 @@ The longest process test is 50 restarts that each wait out the one-second compar
 reconciliation test is 29 days of an isolated peer's retries. Neither can shrink without testing less, so both remain.
 On two shared cores with a warm build cache, all tests took 183 s (248 CPU-seconds), and the short run under the race
 detector 287 s (434 CPU-seconds); measured once, on real processes.
+
+## Second review
+
+It covered the changes from commit 4f30d7e to b419a13 that touch a specification. The sources were Linux's `fsync(2)`, `sync(2)`, `rename(2)`,
+`open(2)` and `timerfd_create(2)` (man-pages 6.03), the Noise specification's nonce layout, and the Noise library.
+
+| change | result |
+|---|---|
+| Bulk enrollment syncs its own files, or calls `sync(2)` above 500 devices | **Differed.** `sync(2)` "is always successful", so after a failed writeback the roster could pin keys that were not on disk. It now calls `syncfs(2)`, which reports that since Linux 5.8. Other systems sync each file. |
+| New directories | **Differed.** Syncing a file and its directory does not cover the directory's own entry. `device init` printed its request without that sync, and `merge`, `supplement create` and the audit archive omitted it too. `safefile.MakeDirectory` now syncs each parent. |
+| `safefile.ReplaceAll` | Agrees: all files are synced before any rename, and each directory afterwards. |
+| The recovery marker has content | Agrees: it is written like a state file. |
+| The store opens files with `O_NONBLOCK` | No effect on a regular file today, but `open(2)` advises against depending on that, and the open fails instead of waiting if another process holds a lease. Left as it is. |
+| A ChaChaPoly wrapper without allocation | Agrees: 32 zero bits and the little-endian counter. No test would have noticed a difference, since both ends use the wrapper; one now compares it with the library. |
+| At least 20 shards in the coder; one allocation for each | Agrees. The test against the Cauchy formula covers a body that has surplus shards. |
+| A `timerfd` for the core | Agrees. A delay of zero would disarm it, and the least is 1 ms. |
+| SSHSIG, MQTT, `sd_notify` | Their code has not changed. |
+
+Both fixes were checked with `strace`, not with a failing disk or a power cut.
+
+**Structure.** Outside test support, `deadcode` finds only the public `record.ParsePublicKey`, which stays for other programs. A type-checked search for identifiers without a
+reader led to the removal of one counter, and of two names that only a test used; counters that tests read stay. Nearly all pairs of repeated lines are imports, constants and command declarations. An interface, a
+sleep and an iterator adapter existed twice and now exist once. Files of the commands, the cluster runner and the signing code that had two jobs were split.

@@ -76,7 +76,9 @@ func TestRelease(t *testing.T) {
 	if *targetList == "" {
 		t.Skip("run with -targets amd64,armv7")
 	}
-	targets, output := strings.Split(*targetList, ","), t.TempDir()
+	// The package and the exchanges need amd64.
+	targets := append([]string{"amd64"}, slices.DeleteFunc(strings.Split(*targetList, ","), func(target string) bool { return target == "amd64" })...)
+	output := t.TempDir()
 	t.Log(program{prefix: []string{"./build.sh", output}}.run(t, strings.Join(targets, " ")))
 	program{[]string{"sha256sum"}, output}.run(t, "--check SHA256SUMS")
 	locateBinary := func(target string) string { return filepath.Join(output, "quorumcast-linux-"+target) }

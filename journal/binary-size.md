@@ -46,6 +46,8 @@ The tables for international host names stay, because `net/http` initializes its
 **No further margin.** At 9,896,098 bytes, each of these was tried alone: the earlier garbage collector, and no inlining in `broadcast` or in `link`,
 saved 16 kB each; no inlining in `slices`, `bytes`, `net/netip` or `sync` saved nothing; inlining in `record`, `cli`, `reflect`, `encoding/json` or the NIST
 field arithmetic added 16 to 49 kB. The linker's removal of unused methods is in effect. None was adopted.
+The new recovery rules then took the binary to 9,961,634 bytes. From there, no inlining in any of this project's internal packages saves 66 kB, and
+none in the runtime 82 kB. Both slow the path of a packet by an amount that was not measured.
 
 **Not built.** An HTTP server of our own would mean maintaining a parser, and the MQTT bridge needs TLS anyway. A second binary for the
 administrators' commands would save little, since the daemon needs most of their libraries. That is the next step

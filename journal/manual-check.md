@@ -48,6 +48,6 @@ spreadsheet may have rounded it.
 
 **The fixture was incomplete.** It had no `fork`, `abandoned` or `gap` state, restore marker, pruned segment, retirement or registry,
 and its recovery marker predates the generation in it. Worse, the test opened a copy, which the store rightly takes for a restored
-backup: it removed that marker unread. `version1.1` has all of these, and both fixtures are now also opened on a file system without creation
+backup: it removed that marker unread. `version1.1` has all of these, and the live marks and publication flags of commit 13487c7, and both fixtures are now also opened on a file system without creation
 times, as an upgrade finds them. Deleting any one state file or marker from the new fixture fails the test, except for the three sets of pages,
 which a peer rebuilds or fetches. For pages that cannot be decoded it logs a warning, and any warning fails the test.

@@ -28,6 +28,8 @@ type fixtureContent struct {
 	Consumers []client.ConsumerStatus `json:"consumers"`
 	// RecoveryGeneration is the generation at the end of the log's recovery, or 0 if that was not recorded.
 	RecoveryGeneration uint32 `json:"recovery_generation"`
+	// PublishedSequences are the entries that the log marks as published at this peer.
+	PublishedSequences []uint64 `json:"published_sequences"`
 	// NextAttempt is the attempt with which the consumer "gate" gets its outstanding order. The default is 3.
 	NextAttempt uint32 `json:"next_attempt"`
 	// AbandonedOrders were delivered on a branch that a pin has left.
@@ -168,7 +170,19 @@ func compareFixtureOrders(t testing.TB, orders []client.Order, expected fixtureC
 	}
 }
 
+func (p *testPeer) listPublishedSequences() (sequences []uint64) {
+	for entry := range p.store.Entries(0) {
+		if entry.Published {
+			sequences = append(sequences, entry.Sequence)
+		}
+	}
+	return sequences
+}
+
 func checkFixtureLog(p *testPeer, expected fixtureContent) {
+	if sequences := p.listPublishedSequences(); !slices.Equal(sequences, expected.PublishedSequences) {
+		p.t.Errorf("published entries %v, expected %v", sequences, expected.PublishedSequences)
+	}
 	compareFixtureOrders(p.t, p.readLog(), expected)
 	for _, order := range p.readLog() {
 		if order.Unavailable != "" || slices.Contains(expected.AbandonedOrders, order.ID) {

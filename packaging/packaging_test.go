@@ -20,7 +20,7 @@ import (
 )
 
 // A build for each target takes about a minute on two cores, so the test runs only on request.
-var targetList = flag.String("targets", "", "comma-separated targets of build.sh to build and run, starting with the host's, amd64")
+var targetList = flag.String("targets", "", "comma-separated targets of build.sh to build and run, besides amd64")
 
 var emulators = map[string]string{"arm64": "qemu-aarch64", "armv7": "qemu-arm", "mipsle": "qemu-mipsel"}
 

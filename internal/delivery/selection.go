@@ -38,7 +38,16 @@ func (l *Log) selectNext(state *consumerState) (client.Delivery, bool) {
 		}
 		state.Outstanding, state.Attempt = 0, 0
 	}
-	for sequence := state.Deferred.findNext(0); sequence != 0; sequence = state.Deferred.findNext(sequence) {
+	candidates := &state.Deferred
+	if isRecovering { // A scan of the whole backlog after every append would take quadratic time.
+		candidates = new(sequenceSet)
+		for _, sequence := range l.store.ListLiveSequences() {
+			if state.Deferred.contains(sequence) {
+				candidates.add(sequence)
+			}
+		}
+	}
+	for sequence := candidates.findNext(0); sequence != 0; sequence = candidates.findNext(sequence) {
 		order, chosen := l.chooseAction(state, sequence, isRecovering)
 		earlierAttempts := state.DeferredAttempts[sequence]
 		if chosen != actionDefer {

@@ -89,7 +89,7 @@ func (r *Reconciler) computeCompleteness(now time.Duration) Completeness {
 	}
 	// A slow peer can be minutes behind a burst without knowing of the orders that it lacks.
 	if (level == CompletenessNone || link.IsSlow(r.config.Link)) &&
-		(state.hasMetRecoveredPartner || r.hasMetContacts() || now >= r.progress.confirmedAt+recoveryTimeout) {
+		(state.hasMetRecoveredPartner || r.hasMetContacts() || now >= r.progress.synchronizedAt+recoveryTimeout) {
 		level = CompletenessLocal
 	}
 	if r.progress.isComparing || r.missing.getCount() > r.missing.deferredCount {
@@ -157,7 +157,7 @@ func (r *Reconciler) isBacklogComplete(now time.Duration) bool {
 	}
 	// No digest is full in a network that is new, entirely restored or entirely slow. Unlike a partition, it has its bootstrap peers.
 	isWholeNetwork := best == CompletenessLocal && !isContactIncomplete && !r.recovery.hasSeenFullDigest && r.hasMetContacts()
-	if best != CompletenessFull && !isWholeNetwork && !r.isDue(now, r.progress.confirmedAt+recoveryTimeout) {
+	if best != CompletenessFull && !isWholeNetwork && !r.isDue(now, r.progress.synchronizedAt+recoveryTimeout) {
 		return false
 	}
 	r.wakeAt(now + pollInterval)

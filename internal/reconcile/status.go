@@ -48,9 +48,10 @@ type progress struct {
 	// isRecheckDue is set from a change of the chain or a seal until the comparisons that it causes have ended.
 	isRecheckDue bool
 	// completeUntil is the newest issue time when the peer last knew that it lacked nothing.
-	completeUntil int64
-	confirmedAt   time.Duration // of the first confirmation since the peer last had none
-	gap           *Gap
+	completeUntil  int64
+	confirmedAt    time.Duration // of the first confirmation since the peer last had none
+	synchronizedAt time.Duration // when isSynchronized was last set
+	gap            *Gap
 
 	startedAt, completedCost time.Duration // of the current catch-up; see estimateCost
 	fetchedCount, queryCount int
@@ -111,7 +112,7 @@ func (r *Reconciler) updateProgress(now time.Duration) {
 	state.confirmedAt = min(state.confirmedAt, now)
 	if !state.isSynchronized && !isComparing && r.missing.getCount() == r.missing.deferredCount &&
 		(confirmedCount >= confirmationQuorum || r.isDue(now, state.confirmedAt+confirmationDelay)) {
-		state.isSynchronized, state.completeUntil = true, r.ledger.NewestIssuedAt()
+		state.isSynchronized, state.synchronizedAt, state.completeUntil = true, now, r.ledger.NewestIssuedAt()
 	}
 }
 

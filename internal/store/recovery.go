@@ -92,6 +92,17 @@ func (s *Store) MarkLive(ids []record.OrderID) error {
 	return nil
 }
 
+// ListLiveSequences returns the sequence numbers of the entries that MarkLive was given, in the order of the calls.
+// After a restore, some may be flagged again.
+func (s *Store) ListLiveSequences() (sequences []uint64) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	for marks := s.liveMarks; len(marks) >= liveMarkSize; marks = marks[liveMarkSize:] {
+		sequences = append(sequences, byteOrder.Uint64(marks))
+	}
+	return sequences
+}
+
 func (s *Store) applyLiveMarks(marks []byte) {
 	for ; len(marks) >= liveMarkSize; marks = marks[liveMarkSize:] {
 		if sequence := byteOrder.Uint64(marks); sequence >= 1 && sequence <= s.table.count {

@@ -85,8 +85,6 @@ type Store struct {
 	active     *activeSegment // nil until the next append needs one
 	// unsavedRestore is the content for restoreMarkerName, until that is on disk.
 	unsavedRestore []byte
-	// liveMarks is the content of liveMarkerName.
-	liveMarks []byte
 
 	// stateMutex serializes changes to state files. It is taken after writeMutex.
 	stateMutex sync.Mutex
@@ -99,6 +97,7 @@ type Store struct {
 	segments    []segment
 	stateCounts [StateLost + 1]int // of entries; the count for StateStored is unused
 	recovering  bool
+	liveMarks   []byte // the content of liveMarkerName; changed under writeMutex too
 	// recoveryGeneration is the generation of the chain when recovery ended.
 	recoveryGeneration uint32
 	appendError        error

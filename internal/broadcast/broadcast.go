@@ -36,6 +36,8 @@ type Config struct {
 	OnOffered func(now time.Duration, l *link.Link, first bool)
 	// OnWithheld reports each neighbor that announced an order, once all of them have been asked in vain.
 	OnWithheld func(now time.Duration, l *link.Link)
+	// OnOffersDropped reports that a neighbor will not get some offers, so it needs a digest.
+	OnOffersDropped func(now time.Duration, l *link.Link)
 }
 
 // neighbor is the state of one link that carries orders.
@@ -48,7 +50,8 @@ type neighbor struct {
 	pushVersion       uint64
 	announcementPhase time.Duration // within getAnnouncementPeriod
 	announcedAt       time.Duration // when the last announcement to it was queued
-	hasReturned       bool          // it has sent flagReturning
+	heldTags          []uint16      // from its last backfill request
+	backfilledSlots   uint32        // bits of recentOrders that it has had by backfill
 	requestCredit     int           // each announcement permits one request
 	// refusalDebtUntil is when its budget of refused envelopes has refilled.
 	refusalDebtUntil time.Duration
@@ -85,12 +88,13 @@ type Broadcaster struct {
 	pushLinkCount              int // neighbors that are subscribed to
 	waitingCount               int // overdue orders that requestMissing could not request
 	lastPieceAt, bestRoundTrip time.Duration
+	resumedUntil               time.Duration // see HandleResume
 
 	reviewAt, requestAt, grantAt, releaseAt, retrySealAt time.Duration
 }
 
 // New returns a Broadcaster without neighbors.
-func New(config Config) *Broadcaster {
+func New(now time.Duration, config Config) *Broadcaster {
 	if config.EncodePieces == nil {
 		config.EncodePieces = (*record.BodyCommitment).EncodePieces
 	}
@@ -103,7 +107,7 @@ func New(config Config) *Broadcaster {
 		reviewAt:     wire.Never, requestAt: wire.Never, grantAt: wire.Never, releaseAt: wire.Never, retrySealAt: wire.Never,
 	}
 	if link.IsSlow(config.Link) {
-		b.feed = newFeed(config.Link)
+		b.feed = newFeed(now, config.Link)
 	}
 	config.Ledger.Subscribe(b.handleAccepted)
 	return b
@@ -120,21 +124,21 @@ func (b *Broadcaster) AddNeighbor(now time.Duration, l *link.Link) {
 	if period := getAnnouncementPeriod(*n.class); period > 0 {
 		n.announcementPhase = time.Duration(b.config.Random.Int64N(int64(period)))
 	}
-	if b.feed != nil && len(b.neighbors) == 0 {
-		b.feed.connectedAt = now
-	}
 	b.neighbors = append(b.neighbors, n)
 	b.updateBestRoundTrip()
-	if len(b.getFetches()) > 0 {
+	if len(b.getFetches()) > 0 || b.feed != nil {
 		b.grantAt = now
 	}
 	slices.SortStableFunc(b.neighbors, func(x, y *neighbor) int {
 		return cmp.Compare(y.class.UplinkKbit, x.class.UplinkKbit)
 	})
-	if !link.IsSlow(*n.class) { // a slow peer asks one neighbor for them, if it needs them
-		b.announceRecentOrders(now, n, maxRecentAnnouncementAge)
+	if link.IsSlow(*n.class) { // it asks a new feeder for whatever others have announced
+		n.requestCredit += recentOrderCount
 	}
-	b.scheduleReview(now)
+	b.announceRecentOrders(now, n)
+	if b.scheduleReview(now); b.feed != nil && (b.feed.feeder == nil || n.isRelay && !b.feed.feeder.isRelay) {
+		b.reviewAt = now
+	}
 }
 
 // HandleLinkDown forgets l.
@@ -183,6 +187,7 @@ func (b *Broadcaster) HandleMessage(now time.Duration, l *link.Link, kind wire.K
 	case KindGrant:
 		grant, err := DecodeGrant(body)
 		if err == nil {
+			b.restoreTransfer(now, n, grant.Prefix)
 			b.handleGrant(now, n, &grant, false)
 		}
 		return err

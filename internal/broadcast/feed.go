@@ -15,6 +15,8 @@ import (
 const (
 	// failureMemory is how long a failure ranks a neighbor below those without one.
 	failureMemory = 30 * time.Second
+	// halfScoreSilence without a packet halves a neighbor's score, since it may have stopped.
+	halfScoreSilence = 3 * time.Second
 	// maxFeederRoundTrip bounds what the feeder's own round trip counts for, since it can feign a long one.
 	maxFeederRoundTrip = 4 * time.Second
 
@@ -35,7 +37,8 @@ const (
 type feed struct {
 	feeder                           *neighbor
 	chosenAt                         time.Duration
-	connectedAt                      time.Duration // when the peer last got a neighbor after having none
+	probedAt                         time.Duration // of the last probeSuccessors
+	startedAt                        time.Duration
 	streamDueAt                      time.Duration // when the feeder first owed streamCount messages, or wire.Never
 	statedRoundTrip                  time.Duration // in the last subscription
 	requestBudget, idleRequestBudget wire.Budget   // envelopes from reliable neighbors other than the feeder
@@ -44,12 +47,12 @@ type feed struct {
 	earlyPieces                      []earlyPiece
 }
 
-func newFeed(class record.LinkClass) *feed {
+func newFeed(now time.Duration, class record.LinkClass) *feed {
 	newBudget := func(share float64, period time.Duration) wire.Budget {
 		rate := share * link.ConvertToBytesPerSecond(class.DownlinkKbit) / typicalEnvelopeSize
 		return wire.NewBudget(rate, rate*period.Seconds())
 	}
-	return &feed{requestBudget: newBudget(requestShare, requestPeriod), idleRequestBudget: newBudget(idleRequestShare, idleRequestPeriod), audit: newAudit()}
+	return &feed{startedAt: now, requestBudget: newBudget(requestShare, requestPeriod), idleRequestBudget: newBudget(idleRequestShare, idleRequestPeriod), audit: newAudit()}
 }
 
 // service holds the times of a neighbor's last offer, request, delivery and failure, or 0 before the first.
@@ -59,9 +62,19 @@ type service struct {
 	isProven bool
 	// lostCount is the number of pieces that it has claimed to send since its last delivery.
 	lostCount int
+	// solicitedCount envelopes may still come for the last backfill request. Duplicates among them are not its fault.
+	solicitedCount int
 }
 
 func (b *Broadcaster) isFeeder(n *neighbor) bool { return b.feed != nil && n == b.feed.feeder }
+
+// GetFeeder returns the link to a slow peer's feeder, or nil.
+func (b *Broadcaster) GetFeeder() *link.Link {
+	if b.feed == nil || b.feed.feeder == nil {
+		return nil
+	}
+	return b.feed.feeder.link
+}
 
 func (b *Broadcaster) computeServiceTime(n *neighbor, size int) time.Duration {
 	return link.ComputeTransmitTime(size, min(b.config.Link.DownlinkKbit/b.feed.audit.slowdown, n.class.UplinkKbit))
@@ -83,9 +96,9 @@ func (b *Broadcaster) getFeederRoundTrip() time.Duration {
 	return max(b.bestRoundTrip*9/8, b.feed.feeder.link.MinRoundTrip()-b.bestRoundTrip*3/2)
 }
 
-// hasOutlivedFeeder reports whether n has offered an order so long after the feeder's last packet that jitter cannot explain it.
+// hasOutlivedFeeder reports whether n, which has offered orders, has been heard so long after the feeder's last packet that jitter cannot explain it.
 func (b *Broadcaster) hasOutlivedFeeder(n *neighbor) bool {
-	return b.feed.feeder == nil || n.service.offeredAt > b.feed.feeder.link.LastHeard()+b.bestRoundTrip*2/3
+	return b.feed.feeder == nil || n.service.offeredAt > 0 && n.link.LastHeard() > b.feed.feeder.link.LastHeard()+b.bestRoundTrip*2/3
 }
 
 // rateSource ranks a neighbor as a source for a slow peer; more is better. Round trips say little, as the peer's own link dominates them.
@@ -100,6 +113,12 @@ func (b *Broadcaster) rateSource(now time.Duration, n *neighbor) float64 {
 	}
 	if s.failedAt > 0 && now-s.failedAt < failureMemory {
 		score *= 0.001 + 0.1*float64(now-s.failedAt)/float64(failureMemory)
+	}
+	if silence := float64(now-n.link.LastHeard()) / float64(halfScoreSilence); !b.isFeeder(n) || s.failedAt >= b.feed.chosenAt { // the audit judges the feeder's
+		score /= 1 + min(silence*silence, 30)
+	}
+	if n.link.UnansweredSince() < now-b.getReplyTime(n) {
+		score /= 10
 	}
 	// Whatever stopped the feeder may have stopped others, so the more recent an offer, the better.
 	switch age := now - s.offeredAt; {
@@ -121,7 +140,7 @@ func (b *Broadcaster) reviewFeeder(now time.Duration) {
 		b.chooseFeeder(now)
 	}
 	if f.feeder != nil && b.getFeederRoundTrip() < f.statedRoundTrip*15/16 {
-		b.subscribe(now, f.feeder, f.feeder.subscription.copies)
+		b.subscribe(f.feeder, f.feeder.subscription.copies)
 	}
 }
 
@@ -140,13 +159,14 @@ func (b *Broadcaster) chooseFeeder(now time.Duration) {
 	}
 	if f.feeder != nil {
 		f.feeder.service.askedAt = now
-		b.subscribe(now, f.feeder, 0)
+		b.subscribe(f.feeder, 0)
 		b.settleGrants(f.feeder)
 	}
 	if f.feeder, f.chosenAt, f.streamDueAt, b.grantAt = best, now, wire.Never, now; best == nil {
 		return
 	}
-	b.subscribe(now, best, uint8(min(max(computeAffordableCopies(b.config.Link), 1), maxCopiesPerLink)))
+	b.subscribe(best, uint8(min(max(computeAffordableCopies(b.config.Link), 1), maxCopiesPerLink)), b.encodeBackfill(now)...)
+	best.service.askedAt, best.service.solicitedCount = now, recentOrderCount
 	isTrialDue := !best.service.isProven
 	for _, order := range b.listMissing() {
 		if order.feederAskedAt, order.queueTime, order.isOvertaken = 0, 0, false; !order.isCredible() {

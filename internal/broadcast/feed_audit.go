@@ -1,6 +1,7 @@
 package broadcast
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -20,15 +21,17 @@ const (
 	// rateFailureInterval, after rateFailureBurst.
 	rateFailureInterval = 20 * time.Second
 	rateFailureBurst    = 3
-	// When two feeders in a row deliver something and still fail, the downlink is the likely cause. The peer then expects
+	// When two feeders in a row deliver something and fail while they are still heard, the downlink is the likely cause. The peer then expects
 	// slowdownStep less of it, down to 1/maxSlowdown, and one step more again after each slowdownLifetime.
 	slowdownStep     = 1.5
 	maxSlowdown      = 5
-	slowdownLifetime = 2 * time.Minute
+	slowdownLifetime = 5 * time.Minute
 	// uselessReliability makes the announcements of a feeder that delivered nothing count for nothing.
 	uselessReliability = 0.1
 	// maxLostCount pieces in a row that were sent and did not arrive are too many even for a proven neighbor.
 	maxLostCount = 10
+	// successorProbeCount neighbors are probed while the feeder pauses.
+	successorProbeCount = 4
 	// maxQueueExcuse bounds how long a full downlink excuses a neighbor that delivers nothing.
 	maxQueueExcuse = 8 * time.Second
 )
@@ -42,6 +45,7 @@ type audit struct {
 	// slowdown is the nominal rate over the expected one, since slowdownAt. The last feeder that delivered something failed at partialFailureAt, or 0.
 	slowdown                     float64
 	slowdownAt, partialFailureAt time.Duration
+	failedFeeder                 *neighbor       // it delivered something, and has not been heard since its failure
 	dueTimes                     []time.Duration // storage for listDueTimes
 }
 
@@ -52,9 +56,7 @@ func newAudit() audit {
 // auditSources gives up on every neighbor that is late with what it owes, and returns the time of the next audit.
 func (b *Broadcaster) auditSources(now time.Duration) time.Duration {
 	a, receivedBytes := &b.feed.audit, b.config.Endpoint.CountReceivedBytes()
-	for ; a.slowdown > 1 && now >= a.slowdownAt+slowdownLifetime; a.slowdownAt += slowdownLifetime {
-		a.slowdown = max(1, a.slowdown/slowdownStep)
-	}
+	b.updateSlowdown(now)
 	if n := b.feed.feeder; n != nil {
 		credit := b.computeServiceTime(n, int(float64(min(receivedBytes-a.receivedBytes, 1<<20))/minUtilization))
 		a.filledUntil = min(now, max(a.filledUntil, a.meteredAt-b.getGapLimit(n))+credit)
@@ -68,8 +70,14 @@ func (b *Broadcaster) auditSources(now time.Duration) time.Duration {
 			deadline = now + requestTimerResolution
 		}
 		dueTimes := b.listDueTimes(n)
+		if len(dueTimes) == 0 && b.isFeeder(n) && n.link.LastHeard() <= b.feed.chosenAt && len(b.neighbors) > 1 && n.service.failedAt < b.feed.chosenAt {
+			dueTimes = append(dueTimes, b.feed.chosenAt+b.getReplyTime(n)) // the acknowledgement of the subscription
+		}
 		if len(dueTimes) == 0 {
 			continue
+		}
+		if b.isFeeder(n) {
+			deadline = min(deadline, b.probeSuccessors(now, dueTimes[0]))
 		}
 		stoppedAt := min(b.computeSilenceDeadline(now, n, dueTimes), b.computeWithholdingDeadline(n, dueTimes))
 		if failAt := min(stoppedAt, max(b.computeRateDeadline(n, dueTimes), a.rateFailureBudget.ReadyAt(now, 1))); now < failAt {
@@ -83,6 +91,49 @@ func (b *Broadcaster) auditSources(now time.Duration) time.Duration {
 		deadline = now + requestTimerResolution
 	}
 	return deadline
+}
+
+// updateSlowdown counts the failure of a feeder that is heard again at once. One that has stopped says nothing about the downlink.
+func (b *Broadcaster) updateSlowdown(now time.Duration) {
+	a := &b.feed.audit
+	for ; a.slowdown > 1 && now >= a.slowdownAt+slowdownLifetime; a.slowdownAt += slowdownLifetime {
+		a.slowdown = max(1, a.slowdown/slowdownStep)
+	}
+	n := a.failedFeeder
+	if n == nil || n.link.LastHeard() <= n.service.failedAt {
+		return
+	}
+	if a.failedFeeder = nil; now-n.service.failedAt > b.getReplyTime(n)+b.getGapLimit(n) {
+		return
+	}
+	if a.partialFailureAt > 0 && now-a.partialFailureAt < failureMemory {
+		a.slowdown, a.slowdownAt = min(a.slowdown*slowdownStep, maxSlowdown), now
+	}
+	a.partialFailureAt = now
+}
+
+// probeSuccessors tests the best neighbors once the feeder owes something and has paused, so that one of them is known
+// to be running if it fails. It returns the time at which to call it again.
+func (b *Broadcaster) probeSuccessors(now, dueAt time.Duration) time.Duration {
+	f := b.feed
+	quietSince := max(f.feeder.link.LastHeard(), f.chosenAt)
+	probeAt := max(dueAt, quietSince+b.getGapLimit(f.feeder)/2)
+	if f.probedAt > quietSince {
+		probeAt = max(probeAt, f.probedAt+b.getGapLimit(f.feeder))
+	}
+	if now < probeAt {
+		return probeAt
+	}
+	f.probedAt = now
+	ranked := slices.Clone(b.neighbors)
+	slices.SortStableFunc(ranked, func(x, y *neighbor) int { return cmp.Compare(b.rateSource(now, y), b.rateSource(now, x)) })
+	f.feeder.link.Probe()
+	for _, n := range ranked[:min(len(ranked), successorProbeCount)] {
+		if n.link.UnansweredSince() == wire.Never {
+			n.link.Probe()
+		}
+	}
+	return now + b.getGapLimit(f.feeder)
 }
 
 // hasClaimedTooManyLosses reports whether loss cannot explain the pieces that n has counted as sent.
@@ -119,6 +170,16 @@ func (b *Broadcaster) listDueTimes(n *neighbor) []time.Duration {
 	return times
 }
 
+// getAcknowledgementTime returns the time within which n has usually acknowledged a packet. On new links,
+// the least round trip rests on a single sample, and is as long as the mean.
+func (b *Broadcaster) getAcknowledgementTime(n *neighbor) time.Duration {
+	roundTrip := 2 * b.bestRoundTrip
+	for _, other := range b.neighbors {
+		roundTrip = min(roundTrip, max(other.link.RoundTrip()*4/3, b.bestRoundTrip))
+	}
+	return roundTrip + b.computeServiceTime(n, 3*typicalEnvelopeSize)
+}
+
 // computeSilenceDeadline returns when n counts as stopped because no packet comes from it.
 func (b *Broadcaster) computeSilenceDeadline(now time.Duration, n *neighbor, dueTimes []time.Duration) time.Duration {
 	gapLimit, lastHeard := b.getGapLimit(n), n.link.LastHeard()
@@ -130,6 +191,14 @@ func (b *Broadcaster) computeSilenceDeadline(now time.Duration, n *neighbor, due
 		deadline = min(deadline, dueTimes[1]+gapLimit*3/5)
 	}
 	deadline = max(deadline, lastHeard+gapLimit)
+	if f := b.feed; b.isFeeder(n) && lastHeard <= max(f.chosenAt, f.probedAt) { // it has not acknowledged a subscription or a probe
+		sentAt := max(f.probedAt, dueTimes[0])
+		if lastHeard <= f.chosenAt {
+			sentAt = f.chosenAt
+		}
+		sentAt = max(sentAt, min(f.audit.filledUntil-b.bestRoundTrip, sentAt+maxQueueExcuse))
+		deadline = min(deadline, sentAt+b.getAcknowledgementTime(n))
+	}
 	// A successor that has stopped too would cost a whole round trip, so it is worth waiting for a sign of one that has not.
 	isSuccessor := func(other *neighbor) bool { return other.isReliable() && b.hasOutlivedFeeder(other) }
 	if now >= deadline && now < deadline+gapLimit && !slices.ContainsFunc(b.neighbors, isSuccessor) {
@@ -174,11 +243,8 @@ func (b *Broadcaster) handleServiceFailure(now time.Duration, n *neighbor) {
 	}
 	n.service.failedAt, n.service.isProven, n.service.lostCount = now, false, 0
 	if b.isFeeder(n) {
-		if a := &b.feed.audit; n.service.servedAt > b.feed.chosenAt {
-			if a.partialFailureAt > 0 && now-a.partialFailureAt < failureMemory {
-				a.slowdown, a.slowdownAt = min(a.slowdown*slowdownStep, maxSlowdown), now
-			}
-			a.partialFailureAt = now
+		if n.service.servedAt > b.feed.chosenAt {
+			b.feed.audit.failedFeeder = n
 		}
 		for _, order := range b.missing {
 			if order.announcedAt+b.getReplyTime(n) < now {

@@ -68,7 +68,7 @@ func (b *Broadcaster) getDeadlineMargin(now time.Duration, t *transfer, later []
 			backlog += time.Duration(other.getMissingCount()) * b.getPieceTime(other)
 		}
 	}
-	if backlog > attemptTime {
+	if backlog > attemptTime/10 {
 		return min(margin, backlogMargin)
 	}
 	return margin

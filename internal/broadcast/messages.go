@@ -15,6 +15,7 @@ const (
 	// KindSubscribe carries a version number (varint) and the number of copies of each envelope that the sender
 	// asks for (one byte). With 0 copies, which is the initial state, it gets announcements.
 	// A slow peer adds its estimate of the least round trip (milliseconds, two bytes), which sizes its feeder's window.
+	// To a new feeder it also adds a backfill request.
 	KindSubscribe = wire.KindBroadcast + iota
 	// KindEnvelope carries the envelope of an order that the sender holds whole.
 	KindEnvelope
@@ -35,10 +36,6 @@ const (
 	// It follows the pieces that should complete a body at a slow peer, which would otherwise learn of its loss only from a timeout.
 	KindPieceCount
 )
-
-// flagReturning, in the copies of a slow peer's KindSubscribe, asks for announcements of the orders that may still meet
-// their deadline. Reconciliation would take several of its round trips to find them.
-const flagReturning = 0x80
 
 // pieceHeaderSize is the size of a KindPiece message before the shard.
 const pieceHeaderSize = 8 + 1 + 1

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"marrowbasin.example/quorumcast/internal/chainsync"
 	"marrowbasin.example/quorumcast/internal/ledger"
 	"marrowbasin.example/quorumcast/internal/link"
 	"marrowbasin.example/quorumcast/internal/overlay"
@@ -49,7 +48,11 @@ func newPushBudget(class record.LinkClass) wire.Budget {
 
 // chargeRefusal counts an envelope of n that was of no use, against both the CPU and the downlink.
 func (n *neighbor) chargeRefusal(now time.Duration, wastedSize int) {
-	n.link.ChargeWaste(wastedSize)
+	if s := &n.service; s.solicitedCount > 0 && now-s.askedAt < failureMemory {
+		s.solicitedCount--
+	} else {
+		n.link.ChargeWaste(wastedSize)
+	}
 	n.refusalDebtUntil = max(n.refusalDebtUntil, now) + refusalInterval
 }
 
@@ -72,8 +75,11 @@ func (b *Broadcaster) handleEnvelope(now time.Duration, n *neighbor, envelope []
 	case err == nil && isSingleCopy(b.config.Link):
 		b.config.Endpoint.ReserveDownlink(int(float64(len(envelope)+packetOverhead) * envelopeHeadroom))
 	case err == nil, errors.Is(err, ledger.ErrDuplicate):
-	case errors.Is(err, chainsync.ErrSealPending): // honest neighbors send these around every rotation
+	case errors.Is(err, ledger.ErrSealPending): // honest neighbors send these around every rotation
 		n.chargeRefusal(now, 0)
+		return nil
+	case errors.Is(err, record.ErrUnknownGeneration) && b.isFeeder(n): // it has overtaken its sender's head
+		n.chargeRefusal(now, len(envelope)/4)
 		return nil
 	default:
 		n.chargeRefusal(now, len(envelope))
@@ -88,6 +94,8 @@ func (b *Broadcaster) handleEnvelope(now time.Duration, n *neighbor, envelope []
 	}
 	if !slices.Contains(b.recent.prefixes[:], id.Prefix()) {
 		b.addRecentOrder(now, id.Prefix())
+		b.orderCount++
+		b.scheduleReview(now)
 		b.creditOffer(now, n, id.Prefix(), offerPushedFirst)
 	} else if !b.creditOffer(now, n, id.Prefix(), offerPushed) { // an earlier copy could not be stored or fetched
 		n.chargeRefusal(now, len(envelope))
@@ -180,6 +188,17 @@ func (b *Broadcaster) Spread(now time.Duration, order *record.VerifiedOrder, sou
 		b.scheduleReview(now)
 		offers, forwarding = []offer{{b.byLink.Get(source), true}}, b.isRelay() || !overlay.IsRelay(source.Certificate().Link)
 	}
+	if !slices.Contains(b.recent.prefixes[:], order.ID().Prefix()) {
+		slot := b.addRecentOrder(now, order.ID().Prefix())
+		for _, n := range b.neighbors { // an echo is no offer
+			n.subscription.creditedSlots |= 1 << slot
+		}
+		if source != nil {
+			b.recent.lateSlots |= 1 << slot
+		} else if !b.isRelay() || !slices.ContainsFunc(b.neighbors, func(n *neighbor) bool { return n.link.IsResponsive() }) {
+			b.recent.publishedSlots |= 1 << slot
+		}
+	}
 	if order.Header().Body != nil {
 		if b.findTransfer(order.ID().Prefix()) != nil { // handleAccepted has completed its fetch, and offered it
 			return
@@ -203,10 +222,11 @@ func (b *Broadcaster) offerOrderCopies(now time.Duration, order *record.Verified
 	prefix, envelope := order.ID().Prefix(), order.Encode()
 	encodedPrefix, cost := encodePrefix(prefix), float64(len(envelope)+packetOverhead)
 	for _, n := range b.neighbors {
-		if !selected(n) {
+		if !selected(n) || b.isTooLateFor(n, prefix) {
 			continue
 		}
-		if max(n.pushCopies, minCopies) == 0 || !b.pushBudget.Take(now, cost) {
+		b.dropStaleOffers(now, n)
+		if max(n.pushCopies, minCopies) == 0 || slices.Contains(n.heldTags, uint16(prefix)) || !b.pushBudget.Take(now, cost) {
 			announce(now, n, prefix, encodedPrefix, whole)
 			continue
 		}
@@ -260,18 +280,28 @@ func (b *Broadcaster) sendEnvelope(now time.Duration, n *neighbor, prefix uint64
 }
 
 func (b *Broadcaster) handleRequest(now time.Duration, n *neighbor, prefix uint64, copies int) {
-	if n.requestCredit == 0 || link.IsSlow(*n.class) && n.link.IsPending(KindEnvelope, prefix) {
-		return
+	if b.restoreTransfer(now, n, prefix); n.requestCredit > 0 && b.sendHeldEnvelope(now, n, prefix, copies) {
+		n.requestCredit--
+	}
+}
+
+// sendHeldEnvelope sends an envelope that n has asked for, and reports whether that took any work.
+func (b *Broadcaster) sendHeldEnvelope(now time.Duration, n *neighbor, prefix uint64, copies int) bool {
+	if link.IsSlow(*n.class) && n.link.IsPending(KindEnvelope, prefix) {
+		return false
 	}
 	if t := b.findTransfer(prefix); t != nil && b.config.Ledger.Chain().ContainsSigners(t.order) {
-		n.requestCredit--
 		b.sendEnvelope(now, n, prefix, t.order.Header().IssuedAt, t.order.Encode(), t.fetch == nil, copies)
-	} else if id, held := b.config.Ledger.FindByPrefix(prefix); held {
-		n.requestCredit--
-		// A large order without a transfer is not a live one, and this peer would not serve its pieces.
-		if envelope, body, err := b.config.Ledger.Load(id); err == nil && body == nil {
-			entry, _ := b.config.Ledger.Index().Find(id)
-			b.sendEnvelope(now, n, prefix, entry.IssuedAt, envelope, true, copies)
-		}
+		return true
 	}
+	id, isHeld := b.config.Ledger.FindByPrefix(prefix)
+	if !isHeld {
+		return false
+	}
+	// A large order without a transfer is not a live one, and this peer would not serve its pieces.
+	if envelope, body, err := b.config.Ledger.Load(id); err == nil && body == nil {
+		entry, _ := b.config.Ledger.Index().Find(id)
+		b.sendEnvelope(now, n, prefix, entry.IssuedAt, envelope, true, copies)
+	}
+	return true
 }

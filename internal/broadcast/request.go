@@ -7,6 +7,7 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/link"
 	"marrowbasin.example/quorumcast/internal/wire"
+	"marrowbasin.example/quorumcast/record"
 )
 
 const (
@@ -29,11 +30,11 @@ const (
 
 // getRepairCopies returns the number of extra copies of a requested envelope. On a slow downlink, which has
 // time for few attempts, it grows with the time since the announcement.
-func (b *Broadcaster) getRepairCopies(age time.Duration) int {
+func getRepairCopies(receiver record.LinkClass, age time.Duration) int {
 	switch {
-	case isSingleCopy(b.config.Link):
+	case isSingleCopy(receiver):
 		return min(int(age/singleRepairCopyInterval), maxRepairCopies)
-	case link.IsSlow(b.config.Link):
+	case link.IsSlow(receiver):
 		return min(int(age/repairCopyInterval), maxRepairCopies)
 	}
 	return 1
@@ -135,7 +136,7 @@ func (b *Broadcaster) expireRequests(now time.Duration, orders []*missingOrder) 
 
 // sendRequest returns the number of copies of the envelope that it asks for. A request is small, so even a byte-limited peer repeats it.
 func (b *Broadcaster) sendRequest(now time.Duration, n *neighbor, order *missingOrder) int {
-	copies := b.getRepairCopies(now - order.announcedAt)
+	copies := getRepairCopies(b.config.Link, now-order.announcedAt)
 	b.sendControl(n, link.Message{Kind: KindRequest, Body: append(encodePrefix(order.prefix), byte(copies)), Key: order.prefix, Copies: 1})
 	n.service.askedAt = now
 	return 1 + copies

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"time"
 
-	"marrowbasin.example/quorumcast/internal/chainsync"
 	"marrowbasin.example/quorumcast/internal/ledger"
 	"marrowbasin.example/quorumcast/internal/wire"
 )
@@ -16,7 +15,7 @@ const maxAwaitingSealCount = 8
 // is still being fetched, the body is kept for HandleSealChanged.
 func (b *Broadcaster) acceptOrAwaitSeal(now time.Duration, write ledger.Write) error {
 	err := b.config.Ledger.Accept(now, write)
-	if errors.Is(err, chainsync.ErrSealPending) && len(b.awaitingSeal) < maxAwaitingSealCount {
+	if errors.Is(err, ledger.ErrSealPending) && len(b.awaitingSeal) < maxAwaitingSealCount {
 		b.awaitingSeal = append(b.awaitingSeal, write)
 	}
 	return err

@@ -64,9 +64,11 @@ const recentOrderCount = 32
 // recentOrders is a ring of the last live orders. Only the first offer of one of them earns a neighbor
 // credit, so that replaying old orders earns none.
 type recentOrders struct {
-	prefixes     [recentOrderCount]uint64
-	arrivalTimes [recentOrderCount]time.Duration
-	next         int
+	prefixes       [recentOrderCount]uint64
+	arrivalTimes   [recentOrderCount]time.Duration
+	next           int
+	lateSlots      uint32 // bits of the orders that may have been published long before they arrived
+	publishedSlots uint32 // bits of the orders that were published at this peer
 }
 
 type offerType uint8
@@ -77,29 +79,32 @@ const (
 	offerPushedFirst
 )
 
-func (b *Broadcaster) addRecentOrder(now time.Duration, prefix uint64) {
-	slot := b.recent.next
+func (b *Broadcaster) addRecentOrder(now time.Duration, prefix uint64) (slot int) {
+	slot = b.recent.next
 	b.recent.arrivalTimes[slot] = now
+	b.recent.publishedSlots &^= 1 << slot
+	if b.recent.lateSlots &^= 1 << slot; now < b.resumedUntil {
+		b.recent.lateSlots |= 1 << slot
+	}
 	b.recent.prefixes[slot], b.recent.next = prefix, (slot+1)%recentOrderCount
 	for _, n := range b.neighbors {
 		n.subscription.creditedSlots &^= 1 << slot
 		n.subscription.sentSlots &^= 1 << slot
+		n.backfilledSlots &^= 1 << slot
 	}
-	b.orderCount++
-	b.scheduleReview(now)
+	return slot
 }
 
 // announceRecentOrders tells a new neighbor about the orders that have just passed. Reconciliation would take them
-// for orders in flight, and wait for offers that nobody is going to make.
-func (b *Broadcaster) announceRecentOrders(now time.Duration, n *neighbor, maxAge time.Duration) {
-	if !b.isRelay() {
-		return
-	}
+// for orders in flight, and wait for offers that nobody is going to make. Own publications may have reached only neighbors that had stopped.
+func (b *Broadcaster) announceRecentOrders(now time.Duration, n *neighbor) {
+	isForwarded := b.isRelay() && !link.IsSlow(*n.class) // a slow peer asks its feeder for them
 	for slot, prefix := range b.recent.prefixes {
-		if now-b.recent.arrivalTimes[slot] > maxAge {
+		age, isPublished := now-b.recent.arrivalTimes[slot], b.recent.publishedSlots>>slot&1 == 1
+		if isDue := isForwarded && age <= maxRecentAnnouncementAge || isPublished && age <= liveTimeout; !isDue {
 			continue
 		}
-		if _, isHeld := b.config.Ledger.FindByPrefix(prefix); isHeld {
+		if _, isHeld := b.config.Ledger.FindByPrefix(prefix); isHeld && !b.isTooLateFor(n, prefix) {
 			announce(now, n, prefix, encodePrefix(prefix), true)
 		}
 	}
@@ -223,23 +228,20 @@ func (b *Broadcaster) reviewSubscriptions(now time.Duration) {
 		if copies == 0 && s.offerRate < 0.5 {
 			s.penalty = min(2*s.penalty, 64)
 		}
-		b.subscribe(now, n, copies)
+		b.subscribe(n, copies)
 	}
 }
 
 // subscribe asks n for the given number of copies of each envelope.
-func (b *Broadcaster) subscribe(now time.Duration, n *neighbor, copies uint8) {
+func (b *Broadcaster) subscribe(n *neighbor, copies uint8, backfill ...byte) {
 	n.subscription.copies = copies
 	b.subscriptionVersion++
 	body := append(binary.AppendUvarint(nil, b.subscriptionVersion), copies)
 	if b.isFeeder(n) && copies > 0 {
-		if now < b.feed.connectedAt+liveTimeout {
-			body[len(body)-1] |= flagReturning
-		}
 		b.feed.statedRoundTrip = b.getFeederRoundTrip()
 		body = binary.BigEndian.AppendUint16(body, uint16(b.feed.statedRoundTrip.Milliseconds()))
 	}
-	b.sendControl(n, link.Message{Kind: KindSubscribe, Body: body})
+	b.sendControl(n, link.Message{Kind: KindSubscribe, Body: append(body, backfill...)})
 }
 
 func (b *Broadcaster) handleSubscribe(now time.Duration, l *link.Link, reader *wire.Reader) error {
@@ -247,15 +249,15 @@ func (b *Broadcaster) handleSubscribe(now time.Duration, l *link.Link, reader *w
 	if reader.Len() > 0 {
 		roundTrip = time.Duration(reader.Uint16()) * time.Millisecond
 	}
+	backfill := readBackfill(reader)
 	if err := reader.Finish(); err != nil || version <= n.pushVersion {
 		return err
 	}
-	n.pushVersion, n.pushCopies = version, min(copies&^flagReturning, maxCopiesPerLink)
+	n.pushVersion, n.pushCopies = version, min(copies, maxCopiesPerLink)
 	if link.IsSlow(l.Certificate().Link) {
 		l.SetWindowRoundTrip(roundTrip)
-		if copies&flagReturning != 0 && n.link != nil && !n.hasReturned {
-			n.hasReturned = true
-			b.announceRecentOrders(now, n, liveTimeout)
+		if backfill.maxAge > 0 && n.link != nil {
+			b.sendBackfill(now, n, backfill)
 		}
 		if copies == 0 { // its next feeder sends all of that again, unless only this peer has it
 			for _, prefix := range l.CancelKind(KindEnvelope, link.MaxMessageSize) {
@@ -263,6 +265,7 @@ func (b *Broadcaster) handleSubscribe(now time.Duration, l *link.Link, reader *w
 			}
 			l.CancelKind(KindPiece, 0) // one that lacks only a fragment may still be the first to arrive
 			b.forgetAdvances(n)
+			n.heldTags = nil
 		}
 	}
 	return nil

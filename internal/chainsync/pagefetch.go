@@ -1,7 +1,9 @@
 package chainsync
 
 import (
+	"cmp"
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/link"
@@ -15,7 +17,8 @@ const (
 	minPageRetryDelay = 250 * time.Millisecond
 	maxPageRetryDelay = time.Hour
 	// meteredPageDelay lets the other links supply a page before a metered peer pays for it.
-	meteredPageDelay = 2 * time.Second
+	meteredPageDelay  = 2 * time.Second
+	maxSilencePenalty = 15 * time.Second
 )
 
 // pageFetch is the one outstanding page request.
@@ -64,7 +67,7 @@ func (s *Synchronizer) requestPages() {
 		fetch.source = nil
 	}
 	var incomplete []*pageSet
-	for _, set := range s.sets {
+	for _, set := range slices.Backward(s.sets) { // live orders wait for the newest
 		if set.hasNeededPage() {
 			incomplete = append(incomplete, set)
 		}
@@ -84,16 +87,22 @@ func (s *Synchronizer) requestPages() {
 	s.scheduleAt(fetch.expiresAt)
 }
 
-// selectPageSource returns the next link to ask and the time to ask it, or wire.Never.
+// selectPageSource returns the next link to ask and the time to ask it, or wire.Never. Among those that are due,
+// a link ranks lower by the time since it was heard, up to maxSilencePenalty, because it may have stopped.
 func (s *Synchronizer) selectPageSource() (source *link.Link, askAt time.Duration) {
 	askAt = wire.Never
+	bestRank := wire.Never
 	for l, state := range s.links.All() {
+		if !l.IsOpen() || state.isChainOnly || !state.head.isIn(s.chain) || state.head.Generation <= 1 {
+			continue
+		}
 		candidateAt := state.pageSource.askAt
 		if l.Certificate().Link.Metered {
 			candidateAt += meteredPageDelay
 		}
-		if (candidateAt < askAt || candidateAt == askAt && l == s.supplier) && l.IsOpen() && !state.isChainOnly && state.head.isIn(s.chain) && state.head.Generation > 1 {
-			source, askAt = l, candidateAt
+		rank := candidateAt + min(s.now-l.LastHeard(), maxSilencePenalty)
+		if candidateAt = max(candidateAt, s.now); cmp.Or(cmp.Compare(candidateAt, askAt), cmp.Compare(rank, bestRank)) < 0 || candidateAt == askAt && rank == bestRank && l == s.supplier {
+			source, askAt, bestRank = l, candidateAt, rank
 		}
 	}
 	return source, askAt

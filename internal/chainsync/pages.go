@@ -17,8 +17,6 @@ import (
 var (
 	// ErrNotSealed means that the order's generation is superseded, and neither its seal nor a supplement lists it.
 	ErrNotSealed = errors.New("order is not sealed")
-	// ErrSealPending means that the seal page that would list the order is being fetched. Config.OnSealChanged follows.
-	ErrSealPending = errors.New("seal page has not arrived yet")
 )
 
 // pageSet holds the pages of one record.PagedSet of one rotation.
@@ -290,7 +288,7 @@ func (s *Synchronizer) CheckSealed(envelope *record.Envelope) error {
 		case entryPending:
 			s.sealPendingCount++
 			return fmt.Errorf("%w: the order is of generation %d, the current one is %d; try again when the peer has neighbors",
-				ErrSealPending, header.Generation, s.chain.Generation())
+				ledger.ErrSealPending, header.Generation, s.chain.Generation())
 		}
 	}
 	return fmt.Errorf("%w: it is of %w %d, the current one is %d; if it is genuine, sign a supplement that adopts it",

@@ -49,7 +49,7 @@ func TestPagesArriveDespiteSilentAndLyingNeighbors(t *testing.T) {
 	returning.connect(silent, honest)
 	returning.dial(hostile)
 	f.waitUntil("the ban", func() bool { return len(returning.bans) == 1 })
-	f.expectError(returning.checkSealed(orders[0]), ErrSealPending)
+	f.expectError(returning.checkSealed(orders[0]), ledger.ErrSealPending)
 
 	honest.publish(file) // restores the pages that it lacks
 	f.waitForChain(second, returning)

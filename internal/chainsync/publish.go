@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/ledger"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -14,7 +15,7 @@ var ErrChainInDoubt = errors.New("the peer has not confirmed its chain yet")
 // IsTemporary reports whether a record that was refused with err may be accepted once this peer has
 // fetched more of the chain.
 func IsTemporary(err error) bool {
-	return errors.Is(err, record.ErrUnknownGeneration) || errors.Is(err, ErrSealPending) || errors.Is(err, ErrChainInDoubt)
+	return errors.Is(err, record.ErrUnknownGeneration) || errors.Is(err, ledger.ErrSealPending) || errors.Is(err, ErrChainInDoubt)
 }
 
 // Publish accepts a rotation, revocation or supplement from a local user. The record is durable and in

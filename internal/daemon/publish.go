@@ -67,7 +67,7 @@ func (d *Daemon) submit(ctx context.Context, start func(now time.Duration, core 
 // generation is a refusal, since anyone can claim one.
 func classifyPublishError(err error) error {
 	_, isDiskError := errors.AsType[diskError](err)
-	if isDiskError || errors.Is(err, ledger.ErrWriteBacklog) || errors.Is(err, chainsync.ErrSealPending) || errors.Is(err, chainsync.ErrChainInDoubt) {
+	if isDiskError || errors.Is(err, ledger.ErrWriteBacklog) || errors.Is(err, ledger.ErrSealPending) || errors.Is(err, chainsync.ErrChainInDoubt) {
 		return err
 	}
 	return client.NewError(client.CodeRefused, "%v", err)

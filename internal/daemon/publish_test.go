@@ -14,7 +14,7 @@ import (
 // Known failure: a valid record whose wait for a seal page timed out is reported as refused, so nobody retries it.
 func TestOnlyAFinalVerdictIsARefusal(t *testing.T) {
 	for cause, expected := range map[error]bool{
-		chainsync.ErrSealPending: false, chainsync.ErrChainInDoubt: false, ledger.ErrWriteBacklog: false,
+		ledger.ErrSealPending: false, chainsync.ErrChainInDoubt: false, ledger.ErrWriteBacklog: false,
 		chainsync.ErrNotSealed: true, record.ErrUnknownGeneration: true, record.ErrBelowThreshold: true,
 	} {
 		apiError, isAPIError := errors.AsType[*client.Error](classifyPublishError(fmt.Errorf("publish: %w", cause)))

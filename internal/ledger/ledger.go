@@ -28,6 +28,8 @@ var (
 	ErrTooOld = errors.New("order is older than the retention window")
 	// ErrNotSealed matches every refusal by Authority.CheckSealed.
 	ErrNotSealed = errors.New("order of a superseded generation is not sealed")
+	// ErrSealPending means that the seal page that would list the order is being fetched.
+	ErrSealPending = errors.New("seal page has not arrived yet")
 	// ErrAbandonedBranch means that the order was verified on a branch that the peer has since left.
 	ErrAbandonedBranch = errors.New("order is signed by a generation that is not in the pinned chain")
 	// ErrWriteBacklog means that too many accepted orders are waiting for the disk.
@@ -244,6 +246,9 @@ func (l *Ledger) Accept(now time.Duration, write Write) error {
 		l.remembered = slices.Delete(l.remembered, index, index+1)
 	}
 	l.index.Insert(NewEntry(write.Order))
+	if len(l.writes.awaitingSeal) == 0 {
+		l.writes.sealExpiresAt = now + sealTimeout
+	}
 	l.newestIssuedAt = max(l.newestIssuedAt, header.IssuedAt)
 	for _, onAccepted := range l.subscribers {
 		onAccepted(now, write)
@@ -288,11 +293,17 @@ func (l *Ledger) Load(id record.OrderID) (envelope, payload []byte, err error) {
 }
 
 func (l *Ledger) isSignedInChain(encodedEnvelope []byte) bool {
-	envelope, err := record.DecodeEnvelope(l.Chain().NetworkID(), encodedEnvelope)
-	if err == nil {
-		_, err = l.Chain().VerifyEnvelope(envelope, l.config.VerifySignature)
-	}
+	_, err := l.VerifyStored(encodedEnvelope)
 	return err == nil
+}
+
+// VerifyStored checks the signatures of an envelope that Load has returned, which Verify would refuse as a duplicate.
+func (l *Ledger) VerifyStored(encodedEnvelope []byte) (*record.VerifiedOrder, error) {
+	envelope, err := record.DecodeEnvelope(l.Chain().NetworkID(), encodedEnvelope)
+	if err != nil {
+		return nil, err
+	}
+	return l.Chain().VerifyEnvelope(envelope, l.config.VerifySignature)
 }
 
 // DropAbandoned stops holding those of ids that are on disk, and undoes their effect on the window. They are orders

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -18,6 +19,8 @@ const (
 
 	minRetryDelay = time.Second
 	maxRetryDelay = 10 * time.Second
+	// sealTimeout after its acceptance, an order that a rotation has overtaken stops waiting for its seal page.
+	sealTimeout = 30 * time.Second
 )
 
 // Origin tells how an order reached this peer.
@@ -48,6 +51,9 @@ type writeQueue struct {
 	unwritten map[record.OrderID]Write // queued or with the driver; nil when empty
 	queued    []record.OrderID         // not with the driver
 	byteCount int
+	// awaitingSeal holds the orders that return to queued when a seal page arrives, and are revoked at sealExpiresAt.
+	awaitingSeal  []record.OrderID
+	sealExpiresAt time.Duration
 
 	failure    error // of the latest write
 	retryDelay time.Duration
@@ -99,7 +105,10 @@ func (l *Ledger) TakeWrites() []Write {
 		if l.Chain().ContainsSigners(write.Order) {
 			err = l.config.Authority.CheckSealed(write.Order.Envelope())
 		}
-		if err != nil {
+		if errors.Is(err, ErrSealPending) {
+			queue.awaitingSeal = append(queue.awaitingSeal, id)
+			continue
+		} else if err != nil {
 			l.revoke(write, err)
 			continue
 		}
@@ -110,6 +119,11 @@ func (l *Ledger) TakeWrites() []Write {
 		writes = append(writes, write)
 	}
 	return writes
+}
+
+// HandleSealChanged makes TakeWrites check the orders that wait for a seal page again.
+func (l *Ledger) HandleSealChanged() {
+	l.writes.queued, l.writes.awaitingSeal = append(l.writes.awaitingSeal, l.writes.queued...), nil
 }
 
 // revoke undoes Accept, including its effect on the window.
@@ -165,12 +179,24 @@ func (l *Ledger) UnwrittenBytes() int { return l.writes.byteCount }
 // WriteFailure returns the error of the latest write, or nil if it succeeded.
 func (l *Ledger) WriteFailure() error { return l.writes.failure }
 
-// HandleTimer ends the delay after a failed write, if it is due.
+// HandleTimer ends the delay after a failed write and the wait for a seal page, if they are due.
 func (l *Ledger) HandleTimer(now time.Duration) {
 	if now >= l.writes.retryAt {
 		l.writes.retryAt = wire.Never
 	}
+	if now >= l.writes.sealExpiresAt {
+		ids := l.writes.awaitingSeal
+		l.writes.awaitingSeal = nil
+		for _, id := range ids {
+			l.revoke(l.writes.unwritten[id], ErrSealPending)
+		}
+	}
 }
 
 // NextDeadline returns the time at which HandleTimer must be called.
-func (l *Ledger) NextDeadline() time.Duration { return l.writes.retryAt }
+func (l *Ledger) NextDeadline() time.Duration {
+	if len(l.writes.awaitingSeal) > 0 {
+		return min(l.writes.retryAt, l.writes.sealExpiresAt)
+	}
+	return l.writes.retryAt
+}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/session"
+	"marrowbasin.example/quorumcast/internal/wire"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -66,6 +67,14 @@ func (l *Link) OpenedAt() time.Duration { return l.openedAt }
 
 // LastHeard returns the arrival time of the last authenticated packet.
 func (l *Link) LastHeard() time.Duration { return l.lastHeardAt }
+
+// UnansweredSince returns since when this peer has been waiting for any packet in reply to its own, or wire.Never.
+func (l *Link) UnansweredSince() time.Duration {
+	if l.sender.unansweredSince <= l.lastHeardAt {
+		return wire.Never
+	}
+	return l.sender.unansweredSince
+}
 
 // RoundTrip returns the smoothed round-trip time.
 func (l *Link) RoundTrip() time.Duration { return l.path.smoothedRoundTrip }

@@ -13,6 +13,8 @@ const (
 	timerGranularity = 2 * time.Millisecond
 	// maxRoundTrip bounds what a remote peer can make a timer wait by delaying its acknowledgements.
 	maxRoundTrip = 20 * time.Second
+	// maxRoundTripStep bounds a sample that includes a suspension of either process, which would lengthen timeouts for minutes.
+	maxRoundTripStep = 3 * time.Second
 	// baseDelayPeriod is how long a minimum of the one-way delay is kept, at least. It bounds the effect of clock drift.
 	baseDelayPeriod = time.Minute
 	// minQueueDelayTarget is the queueing delay that bulk traffic may always add.
@@ -136,7 +138,7 @@ func (p *path) resetDelays() { p.hasBaseDelay, p.minRoundTrip = false, p.smoothe
 
 // addDelaySample records the acknowledgement of a packet that was sent at sentAt.
 func (p *path) addDelaySample(now, sentAt time.Duration, a *acknowledgement) {
-	sample := min(max(now-sentAt-a.delay, timestampUnit), maxRoundTrip)
+	sample := min(max(now-sentAt-a.delay, timestampUnit), maxRoundTrip, 2*p.smoothedRoundTrip+maxRoundTripStep)
 	p.minRoundTrip = min(p.minRoundTrip, sample)
 	p.peakRoundTrip = max(sample, p.peakRoundTrip-(p.peakRoundTrip-sample)/8)
 	p.roundTripVariation += ((p.smoothedRoundTrip - sample).Abs() - p.roundTripVariation) / 4

@@ -58,8 +58,10 @@ type sender struct {
 	// largestAcknowledged is one more than the largest acknowledged packet number, or 0.
 	largestAcknowledged uint64
 
-	timeoutCount  int
-	lastTimeoutAt time.Duration
+	// unansweredSince is when the first packet that needs an acknowledgement was sent after the remote peer was last heard.
+	unansweredSince time.Duration
+	timeoutCount    int
+	lastTimeoutAt   time.Duration
 }
 
 // Probe tests the link with a packet that is retransmitted until it is acknowledged or the link times out.
@@ -146,6 +148,9 @@ func (l *Link) sendPacket(now time.Duration, priority Priority) {
 	}
 	s.packets = append(s.packets, sentPacket{number: number, sentAt: now, frames: frames, size: int32(size), ping: ping && isProbe})
 	s.inFlightBytes += size
+	if s.unansweredSince <= l.lastHeardAt {
+		s.unansweredSince = now + 1
+	}
 	l.path.roundPeakBytes = max(l.path.roundPeakBytes, s.inFlightBytes)
 	// Lost packets do not use the remote downlink. The bound keeps congestion loss from raising the rate without end.
 	l.path.pacer.Charge(now, float64(size)*(1-min(l.LossRate(), 0.3)))

@@ -36,6 +36,8 @@ const (
 	maxVisitDuration = 10 * time.Minute
 	// visitsPerSlot times the inbound limit is the limit of inbound visits. Above it, the oldest is closed.
 	visitsPerSlot = 4
+	// One inbound visit for each slotsPerFeed slots may carry broadcast.
+	slotsPerFeed = 4
 
 	// The budget of each link for punches, which cost 1, and queries.
 	queryCost         = 2
@@ -54,10 +56,10 @@ var classShares = [applicantClassCount]float64{classPublic: 1, classHub: 1, clas
 type admission struct {
 	limit int
 	// reserved holds the further slots that a hub keeps for hubs, and for slow leaves, which take little of its uplink.
-	reserved   [applicantClassCount]int
-	counts     [applicantClassCount]int // inbound neighbors
-	visitCount int
-	sweepAt    time.Duration
+	reserved              [applicantClassCount]int
+	counts                [applicantClassCount]int // inbound neighbors
+	visitCount, feedCount int
+	sweepAt               time.Duration
 	// absentSerials holds the relays that may return, oldest first. See slotsPerReturn.
 	absentSerials []uint32
 	// scanBudget limits the searches through all links that applicants cause when no slot is free.
@@ -77,6 +79,7 @@ func newAdmission(class record.LinkClass) admission {
 func (a *admission) release(state *linkState, reason link.CloseReason) {
 	if state.role == roleInboundVisit {
 		a.visitCount--
+		a.feedCount -= int(encodeBool(state.isFeed))
 		return
 	}
 	who := describeApplicant(state.link)
@@ -86,6 +89,18 @@ func (a *admission) release(state *linkState, reason link.CloseReason) {
 			a.absentSerials = slices.Delete(a.absentSerials, 0, 1)
 		}
 	}
+}
+
+// admitFeed reports whether a visit with purposeFeed may carry broadcast, and counts an inbound one.
+func (a *admission) admitFeed(l *link.Link) bool {
+	if l.IsInitiator() {
+		return true
+	}
+	if !link.IsSlow(l.Certificate().Link) || a.feedCount >= a.limit/slotsPerFeed {
+		return false
+	}
+	a.feedCount++
+	return true
 }
 
 // countSharedSlots returns the slots of limit that a class occupies.
@@ -234,7 +249,7 @@ func (o *Overlay) closeIdleInboundVisits(now time.Duration) {
 	for l, state := range o.links.All() {
 		age := now - l.OpenedAt()
 		if state.role == roleInboundVisit && (age >= maxVisitDuration ||
-			age >= max(visitTimeout, 8*l.RetransmitTimeout()) && !o.config.IsBusy(l)) {
+			age >= max(visitTimeout, 8*l.RetransmitTimeout()) && !o.config.IsBusy(l) && (!state.isFeed || age > 2*maxFeedDuration)) {
 			o.closeLink(now, state, link.ReasonFinished)
 		}
 	}

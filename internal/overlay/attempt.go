@@ -22,8 +22,10 @@ const (
 	overdueRoundCount = 2
 
 	minPingInterval = 150 * time.Millisecond
-	minDialTimeout  = 5 * time.Second
-	maxDialTimeout  = 45 * time.Second
+	// minLeafPingInterval allows for a leaf on the slowest link, since a descriptor does not state the rate.
+	minLeafPingInterval = 1500 * time.Millisecond
+	minDialTimeout      = 5 * time.Second
+	maxDialTimeout      = 45 * time.Second
 	// For fastStartDuration after its start, a relay repeats handshakes quickly: delivery waits for the last of them.
 	fastStartDuration = 3 * time.Second
 
@@ -38,6 +40,7 @@ const (
 type attempt struct {
 	candidate   *candidate
 	address     netip.AddrPort
+	startedAt   time.Duration
 	nextRoundAt time.Duration
 	applicant   applicant
 	nonce       uint32 // also the token of the dial
@@ -50,7 +53,7 @@ type attempt struct {
 func (a *attempt) isOverdue() bool { return !a.hasPong && a.roundCount > overdueRoundCount }
 
 func (o *Overlay) startAttempt(now time.Duration, c *candidate, linkRole role) {
-	a := &attempt{candidate: c, address: c.address, nonce: o.config.Random.Uint32(), role: linkRole, applicant: o.describeSelf(c, linkRole)}
+	a := &attempt{candidate: c, address: c.address, startedAt: now, nonce: o.config.Random.Uint32(), role: linkRole, applicant: o.describeSelf(c, linkRole)}
 	c.inUse = true
 	o.attempts = append(o.attempts, a)
 	o.runRound(now, a)
@@ -61,6 +64,8 @@ func (o *Overlay) advanceAttempts(now time.Duration) {
 	for index := len(o.attempts) - 1; index >= 0; index-- {
 		if a := o.attempts[index]; o.isDue(now, a.nextRoundAt) {
 			o.runRound(now, a)
+		} else if a.hasPong && !a.isDialing && o.hasDialRoom(now, a) {
+			o.dialCandidate(now, a)
 		}
 	}
 }
@@ -80,15 +85,18 @@ func (o *Overlay) runRound(now time.Duration, a *attempt) {
 		return
 	}
 	interval := max(o.roundTrip*3/2, minPingInterval)
+	if c.stratum == stratumLeaf {
+		interval = max(interval, minLeafPingInterval)
+	}
 	if len(c.rendezvous) > 0 {
 		interval = interval * 3 / 2
 	}
 	a.nextRoundAt = now + interval
 	o.wakeAt(a.nextRoundAt)
 	// A flood can exhaust a relay's budget for pongs, so a silent public address is sometimes dialed anyway.
-	if len(c.rendezvous) == 0 && !a.isDialing && c.failureCount%8 == 0 && o.isUrgent() {
+	if len(c.rendezvous) == 0 && c.stratum != stratumLeaf && !a.isDialing && c.failureCount%8 == 0 && o.isUrgent() {
 		expectsSlot := a.role != roleChosen || c.isFormer
-		if expectsSlot || a.roundCount == pingRoundCount {
+		if (expectsSlot || a.roundCount == pingRoundCount) && o.hasDialRoom(now, a) {
 			o.dialCandidate(now, a)
 		}
 	}
@@ -139,23 +147,40 @@ func (o *Overlay) describeSelf(c *candidate, linkRole role) applicant {
 }
 
 func (o *Overlay) getPurpose(a *attempt) byte {
-	return encodeBool(a.role.isNeighbor())*PurposeNeighbor | encodeBool(a.applicant.isUrgent)*PurposeUrgent |
+	needsFeed := a.role == roleBootstrap && link.IsSlow(o.config.Link) && o.neighborCount == 0
+	return encodeBool(a.role.isNeighbor())*PurposeNeighbor | encodeBool(needsFeed)*purposeFeed | encodeBool(a.applicant.isUrgent)*PurposeUrgent |
 		encodeBool(o.isReachable())*purposePunchable | a.applicant.slotIndex<<slotIndexShift
 }
 
+// getDialLimit returns the number of concurrent handshakes, each of which takes about 5 kbit of the uplink.
+func (o *Overlay) getDialLimit() int {
+	return max(2, int(min(o.config.Link.UplinkKbit/5, maxAttemptCount)))
+}
+
+// hasDialRoom reports whether a may start its handshake. An address that has answered does not wait for those that have not.
+func (o *Overlay) hasDialRoom(now time.Duration, a *attempt) bool {
+	dialCount := 0
+	for _, other := range o.attempts {
+		dialCount += int(encodeBool(other.role == roleChosen && other.isDialing && (other.hasPong || !a.hasPong)))
+	}
+	return a.role != roleChosen || dialCount < o.getDialLimit() && !o.isDownlinkNeeded(now)
+}
+
 func (o *Overlay) dialCandidate(now time.Duration, a *attempt) {
-	timeout := min(max(20*o.roundTrip, minDialTimeout), maxDialTimeout)
+	roundTrip, fastDuration := o.roundTrip, time.Duration(0)
+	if a.candidate.stratum == stratumLeaf { // repeating initiations at this peer's usual rate would fill a slow downlink for seconds
+		roundTrip = max(roundTrip, now-a.startedAt+minLeafPingInterval/2)
+	} else if a.role == roleChosen && IsRelay(o.config.Link) {
+		fastDuration = o.startedAt + fastStartDuration - now
+	}
+	timeout := min(max(20*roundTrip, minDialTimeout), maxDialTimeout)
 	if !a.hasPong {
 		timeout /= 2 // the address may be dead, and each initiation is ten times as large as a ping
-	}
-	fastDuration := time.Duration(0)
-	if a.role == roleChosen && IsRelay(o.config.Link) {
-		fastDuration = o.startedAt + fastStartDuration - now
 	}
 	a.isDialing = true
 	err := o.config.Endpoint.Dial(now, session.DialRequest{
 		Address: a.address, Purpose: o.getPurpose(a), Token: uint64(a.nonce),
-		Timeout: timeout, ExpectedRoundTrip: o.roundTrip, FastRetransmitDuration: fastDuration,
+		Timeout: timeout, ExpectedRoundTrip: roundTrip, FastRetransmitDuration: fastDuration,
 	})
 	if err != nil {
 		o.failAttempt(now, a)
@@ -169,6 +194,11 @@ func (o *Overlay) findAttempt(token uint64) *attempt {
 		}
 	}
 	return nil
+}
+
+// isAttempting reports whether a link to address is being opened. A second would replace it, even a neighbor link by a visit.
+func (o *Overlay) isAttempting(address netip.AddrPort) bool {
+	return slices.ContainsFunc(o.attempts, func(a *attempt) bool { return a.address == address })
 }
 
 func (o *Overlay) removeAttempt(now time.Duration, a *attempt) {
@@ -196,7 +226,9 @@ func (o *Overlay) handlePong(now time.Duration, from netip.AddrPort, a *attempt,
 		if len(a.candidate.rendezvous) > 0 {
 			a.address = from
 		}
-		o.dialCandidate(now, a)
+		if o.hasDialRoom(now, a) {
+			o.dialCandidate(now, a)
+		}
 	}
 }
 

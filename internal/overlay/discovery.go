@@ -27,6 +27,8 @@ const (
 	minSearchDelay = 500 * time.Millisecond
 	// restartRequeryDelay lets the former neighbors of a restarted peer answer before it queries a bootstrap peer.
 	restartRequeryDelay = 4 * time.Second
+	// maxFeedDuration is how long a visit may stay a slow peer's feeder once it has neighbors.
+	maxFeedDuration = time.Minute
 	// visitCheckInterval is how often the initiator of a visit checks whether it can end.
 	visitCheckInterval = 500 * time.Millisecond
 )
@@ -260,6 +262,9 @@ func (o *Overlay) startContact(now time.Duration, c *candidate) bool {
 		o.queryContact(now, c, state)
 		return true
 	}
+	if o.isAttempting(c.address) {
+		return false
+	}
 	if c.failureCount > 0 {
 		// The budget that candidates use is not shared, so neither starves the other.
 		delay := o.pace.urgentAttempt * time.Duration(len(o.discovery.bootstrap))
@@ -307,6 +312,11 @@ func (o *Overlay) sendQuery(state *linkState, flags byte) bool {
 	return !o.config.Link.NAT || len(rendezvous) > 0
 }
 
+// isFeeding reports whether the end of a visit would interrupt the live orders of a slow peer that has just returned.
+func (o *Overlay) isFeeding(now time.Duration, l *link.Link) bool {
+	return link.IsSlow(o.config.Link) && l == o.config.GetFeeder() && now-l.OpenedAt() < maxFeedDuration
+}
+
 func (o *Overlay) isAwaitingAnswer(l *link.Link) bool {
 	state := o.links.Get(l)
 	return state != nil && state.pendingQueryCount > 0
@@ -351,6 +361,7 @@ func (o *Overlay) endVisits(now time.Duration) {
 		isNeeded := age < visitTimeout && (state.pendingQueryCount > 0 || c != nil && c.needsRegistration)
 		// A peer with neighbors catches up from them, so that a mass return does not load the bootstrap peers.
 		mayCatchUp := age < maxVisitDuration && (state.role == roleVisit || o.neighborCount < minLinkCount/2)
+		isNeeded = isNeeded || state.isFeed && (mayCatchUp || o.isFeeding(now, state.link))
 		if isNeeded || mayCatchUp && o.config.IsBusy(state.link) {
 			o.wakeAt(now + max(visitCheckInterval, state.link.RoundTrip()))
 		} else {

@@ -27,6 +27,9 @@ const (
 	// The next three bits hold applicant.slotIndex.
 	slotIndexShift = 3
 	maxSlotIndex   = 7
+
+	// purposeFeed asks a bootstrap peer for live orders during the visit. A slow peer needs most of a deadline to reach its first neighbor.
+	purposeFeed byte = 1 << 6
 )
 
 // The class in the flags of a ping.

@@ -33,9 +33,14 @@ type Config struct {
 	OnNeighbor func(now time.Duration, l *link.Link)
 	// IsBusy reports whether a visit must stay open for catch-up.
 	IsBusy func(l *link.Link) bool
+	// GetFeeder returns the link that brings a slow peer its live orders, or nil.
+	GetFeeder func() *link.Link
 	// SaveState persists the address book. It may retain its argument.
 	SaveState func(encoded []byte)
 }
+
+// maxInitialRoundTrip bounds the guess from the uplink rate. A slow radio has a short round trip, and pings are cheap to repeat.
+const maxInitialRoundTrip = 1700 * time.Millisecond
 
 // role says why a link exists.
 type role uint8
@@ -64,6 +69,7 @@ type linkState struct {
 	role                         role
 	isWelcomed                   bool // the remote peer has confirmed a link that this peer dialed
 	isRetiring                   bool // is closed as soon as a replacement is confirmed
+	isFeed                       bool // a visit that carries broadcast; see purposeFeed
 	pendingQueryCount            uint8
 }
 
@@ -106,7 +112,7 @@ func New(now time.Duration, config Config) *Overlay {
 		config: config, pace: getPace(class), maintainAt: now, startedAt: now,
 		book:         addressBook{limits: poolLimits},
 		admission:    newAdmission(class),
-		roundTrip:    100*time.Millisecond + link.ComputeTransmitTime(4000, class.UplinkKbit),
+		roundTrip:    min(100*time.Millisecond+link.ComputeTransmitTime(4000, class.UplinkKbit), maxInitialRoundTrip),
 		signalBudget: wire.NewBudget(signalRate, 8+signalRate),
 		saver:        newSaver(),
 		health:       newHealth(now),
@@ -235,6 +241,8 @@ func (o *Overlay) addLink(now time.Duration, l *link.Link, linkRole role, c *can
 		if o.neighborCount++; o.neighborCount == 1 {
 			o.handleReconnection(now)
 		}
+	}
+	if state.isFeed = !linkRole.isNeighbor() && l.Purpose()&purposeFeed != 0 && o.admission.admitFeed(l); state.isFeed || linkRole.isNeighbor() {
 		o.config.OnNeighbor(now, l)
 	}
 	return state

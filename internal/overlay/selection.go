@@ -21,6 +21,8 @@ const (
 
 	// maxAttemptCount limits concurrent connection attempts.
 	maxAttemptCount = 24
+	// minUrgentAttemptCount attempts may run at once at an urgent peer, whatever its uplink.
+	minUrgentAttemptCount = 6
 )
 
 // selection holds the budgets for connection attempts, which bound the cost of a fleet that is full or unreachable.
@@ -71,7 +73,7 @@ func (o *Overlay) isDownlinkNeeded(now time.Duration) bool {
 	}
 	usefulCount := 0
 	for l, state := range o.links.All() {
-		usefulCount += int(encodeBool(o.quality.isUseful(state) && now-l.LastHeard() < maxTotalSilence))
+		usefulCount += int(encodeBool((o.quality.isUseful(state) || state.role.isNeighbor() && now-l.OpenedAt() < minLinkAge) && now-l.LastHeard() < maxTotalSilence))
 	}
 	if usefulCount < minLinkCount {
 		return false
@@ -95,8 +97,10 @@ func (o *Overlay) fillSlots(now time.Duration) {
 			activeCount++
 		}
 	}
-	// A handshake takes about 5 kbit of the uplink.
-	activeLimit := max(2, int(min(o.config.Link.UplinkKbit/5, maxAttemptCount)))
+	activeLimit := o.getDialLimit()
+	if isUrgent { // pings are cheap, and show which addresses are worth a handshake
+		activeLimit = max(activeLimit, minUrgentAttemptCount)
+	}
 	for ; activeCount < activeLimit && len(o.attempts) < maxAttemptCount; activeCount++ {
 		c := o.selectCandidate(now, quotas, counts)
 		if c == nil {
@@ -137,11 +141,14 @@ func (o *Overlay) selectCandidate(now time.Duration, quotas, counts stratumCount
 	for s := range stratumCount {
 		preferences[s] = o.getStratumPreference(s, quotas, counts)
 	}
+	if preferences[stratumLeaf] != preferNever && !o.needsLeaves(now) {
+		preferences[stratumLeaf] = preferNever
+	}
 	bestPreference, bestOrder := preferNever, time.Duration(0)
 	for _, c := range o.book.candidates {
 		isFormer := c.isFormer && c.failureCount < maxFailureCount
 		preference := preferences[c.stratum]
-		if isFormer {
+		if isFormer && (c.stratum != stratumLeaf || preference != preferNever) {
 			preference = preferFormer
 		}
 		if preference == preferNever || c.inUse || len(c.rendezvous) > 0 && !o.canPunch() {
@@ -157,7 +164,7 @@ func (o *Overlay) selectCandidate(now time.Duration, quotas, counts stratumCount
 			continue
 		}
 		// A visit does not count as a link: a neighbor link replaces it.
-		if l := o.config.Endpoint.FindLink(c.serial); l != nil && (o.IsNeighbor(l) || o.isAwaitingAnswer(l)) {
+		if l := o.config.Endpoint.FindLink(c.serial); l != nil && (o.IsNeighbor(l) || o.isAwaitingAnswer(l) || o.isFeeding(now, l)) || o.isAttempting(c.address) {
 			continue
 		}
 		if o.isDue(now, retryAt) {
@@ -165,6 +172,16 @@ func (o *Overlay) selectCandidate(now time.Duration, quotas, counts stratumCount
 		}
 	}
 	return best
+}
+
+// needsLeaves reports whether too few relays serve this peer, and they have had time to answer after its start.
+// A link costs a slow leaf seconds of its downlink, which it may need for its own deadlines.
+func (o *Overlay) needsLeaves(now time.Duration) bool {
+	relayCount := 0
+	for l, state := range o.links.All() {
+		relayCount += int(encodeBool(state.role.isNeighbor() && IsRelay(l.Certificate().Link) && l.IsResponsive() && !o.health.isSuspect(l)))
+	}
+	return (relayCount < minLiveUsefulCount || o.quality.isStarving()) && o.isDue(now, o.startedAt+fastStartDuration+4*o.roundTrip)
 }
 
 func (o *Overlay) getStratumPreference(s stratum, quotas, counts stratumCounts) int {

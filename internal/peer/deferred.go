@@ -80,6 +80,7 @@ func (p *Peer) handleChainChanged(now time.Duration) {
 		p.deferred.replayAt = now
 	}
 	p.ledger.DropAbandoned(p.chain.ListAbandonedOrders())
+	p.ledger.HandleSealChanged()
 	p.broadcaster.HandleSealChanged(now)
 	p.reconciler.HandleChainChanged(now)
 }

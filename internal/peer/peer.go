@@ -31,6 +31,9 @@ const (
 	gapName         = "gap"
 )
 
+// maxTimerDelay after a deadline means that the process was suspended.
+const maxTimerDelay = 5 * time.Second
+
 // ListExpendableStates returns the names of the state that a peer can safely start without.
 func ListExpendableStates() []string { return []string{addressBookName, gapName} }
 
@@ -48,8 +51,9 @@ type timer interface {
 
 // Peer is the protocol state of one device.
 type Peer struct {
-	config Config
-	now    time.Duration
+	config   Config
+	now      time.Duration
+	deadline time.Duration // when the driver should next call HandleTimer
 
 	endpoint    *link.Endpoint
 	ledger      *ledger.Ledger
@@ -82,7 +86,7 @@ func New(now time.Duration, config Config) (*Peer, error) {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
-	p := &Peer{config: config, now: now, retryPublicationsAt: wire.Never, deferred: deferredMessages{replayAt: wire.Never}}
+	p := &Peer{config: config, now: now, deadline: wire.Never, retryPublicationsAt: wire.Never, deferred: deferredMessages{replayAt: wire.Never}}
 	p.banWarningBudget = wire.NewBudget(1/banWarningInterval.Seconds(), banWarningBurst)
 	p.packetTarget = &p.pending
 	// The driver's saved state and index are needed only here.
@@ -120,18 +124,19 @@ func New(now time.Duration, config Config) (*Peer, error) {
 		IsPinned:     p.chain.IsPinned, OnAccepted: p.handleAccepted, OnRevoked: p.finishPublications,
 	})
 	p.ledger.DropAbandoned(p.chain.ListAbandonedOrders())
-	p.broadcaster = broadcast.New(broadcast.Config{
+	p.broadcaster = broadcast.New(now, broadcast.Config{
 		Endpoint: p.endpoint, Ledger: p.ledger, Link: config.Link, Random: random, PublicKeyCost: config.PublicKeyCost,
 		EncodePieces: config.EncodePieces, DecodePayload: config.DecodePayload,
-		OnWithheld: func(now time.Duration, l *link.Link) { p.overlay.HandleOrderWithheld(now, l) },
-		OnOffered:  func(now time.Duration, l *link.Link, first bool) { p.overlay.HandleOrderOffered(now, l, first) },
+		OnWithheld:      func(now time.Duration, l *link.Link) { p.overlay.HandleOrderWithheld(now, l) },
+		OnOffersDropped: func(now time.Duration, l *link.Link) { p.reconciler.SendDigest(now, l) },
+		OnOffered:       func(now time.Duration, l *link.Link, first bool) { p.overlay.HandleOrderOffered(now, l, first) },
 	})
 	p.reconciler = reconcile.New(reconcile.Config{
 		Ledger: p.ledger, Endpoint: p.endpoint, Link: config.Link, Random: random, PublicKeyCost: config.PublicKeyCost, Logger: config.Logger,
 		Contacts: (*contacts)(p), StartedAt: now, IsRecovering: config.IsRecovering, Published: config.Published, IsChainCurrent: p.isChainCurrent,
 		SavedState: config.State[gapName], SaveState: func(encoded []byte) { p.saveState(gapName, encoded) },
 		IsBlocked: p.chain.IsBlocked, IsChainPending: p.chain.IsDeliveryHeld, IsSealPendingAt: p.chain.IsSealPendingAt,
-		IsLive: p.broadcaster.IsLive, LiveBacklog: p.broadcaster.LiveBacklog,
+		IsLive: p.broadcaster.IsLive, LiveBacklog: p.broadcaster.LiveBacklog, GetFeeder: p.broadcaster.GetFeeder,
 		OnRecentOrder: func(now time.Duration, order *record.VerifiedOrder, _ []byte, from *link.Link) {
 			p.broadcaster.Spread(now, order, from)
 		},
@@ -140,7 +145,7 @@ func New(now time.Duration, config Config) (*Peer, error) {
 	p.overlay = overlay.New(now, overlay.Config{
 		Endpoint: p.endpoint, Certificate: config.Certificate, Link: config.Link, Random: random,
 		Bootstrap: config.Bootstrap, Pinned: config.Pinned, SavedState: config.State[addressBookName], Logger: config.Logger,
-		OnNeighbor: p.handleNeighbor, IsBusy: p.reconciler.IsBusy,
+		OnNeighbor: p.handleNeighbor, IsBusy: p.reconciler.IsBusy, GetFeeder: p.broadcaster.GetFeeder,
 		SaveState: func(encoded []byte) { p.saveState(addressBookName, encoded) },
 	})
 	p.surveyor = p.newSurveyor(random)
@@ -154,13 +159,16 @@ func New(now time.Duration, config Config) (*Peer, error) {
 }
 
 func (p *Peer) setTime(now time.Duration) {
-	p.now = now
+	if p.now = now; now-maxTimerDelay > p.deadline {
+		p.deadline = wire.Never
+		p.broadcaster.HandleResume(now)
+	}
 	p.endpoint.SetTime(now)
 }
 
 // HandlePacket processes one received UDP payload. It may modify datagram, and does not retain it.
 func (p *Peer) HandlePacket(now time.Duration, from netip.AddrPort, datagram []byte) {
-	p.now = now
+	p.setTime(now)
 	p.endpoint.HandleDatagram(now, netip.AddrPortFrom(from.Addr().Unmap(), from.Port()), datagram)
 }
 
@@ -216,6 +224,7 @@ func (p *Peer) NextDeadline() time.Duration {
 	for _, t := range p.timers {
 		deadline = min(deadline, t.NextDeadline())
 	}
+	p.deadline = max(deadline, p.now)
 	return deadline
 }
 

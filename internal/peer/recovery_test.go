@@ -141,24 +141,38 @@ func TestNetworkWithoutRecoveredPeerBecomesSynchronized(t *testing.T) {
 		orderCount int
 		timeout    time.Duration
 	}{"new": {wiredClass, 0, liveDeadline}, "restored": {wiredClass, 5, liveDeadline}, "slow": {uhfClass, 5, 2 * time.Minute}} {
-		t.Run(name, func(t *testing.T) {
-			f := newTestFleet(t, 1)
-			peers := f.addPeers(4, test.class)
-			for range test.orderCount {
-				f.publishNewOrder(peers[2])
-			}
-			f.Run(time.Second)
-			for _, p := range peers { // The list includes the first two peers' own addresses.
-				p.config.Bootstrap = []netip.AddrPort{peers[0].host.Address, peers[1].host.Address}
-				f.restore(p, p.ledger.Index(), peers[0], peers[1])
-			}
-			f.requireEndOfRecovery(test.timeout, peers...)
-			for _, p := range peers {
-				if p.ledger.Count() != test.orderCount {
-					t.Errorf("peer %d is synchronized with %d orders, expected %d", p.getSerial(), p.ledger.Count(), test.orderCount)
+		// Every peer must meet the bootstrap peers 0 and 1, but they need not meet peer 2 before they end their own recovery.
+		for _, holderIndex := range []int{0, 2} {
+			t.Run(fmt.Sprintf("%s with the orders at peer %d", name, holderIndex), func(t *testing.T) {
+				for seed := range uint64(5) {
+					f := newTestFleet(t, seed)
+					peers := f.addPeers(4, test.class)
+					for range test.orderCount {
+						f.publishNewOrder(peers[holderIndex])
+					}
+					f.Run(time.Second)
+					for _, p := range peers { // The list includes the first two peers' own addresses.
+						p.config.Bootstrap = []netip.AddrPort{peers[0].host.Address, peers[1].host.Address}
+						f.restore(p, p.ledger.Index(), peers[0], peers[1])
+					}
+					isComplete := func() bool {
+						completeCount := 0
+						for _, p := range peers {
+							hasEnded, count := !p.IsRecovering() && p.Status(f.Now()).Synchronized, p.ledger.Count()
+							if hasEnded && count == test.orderCount {
+								completeCount++
+							} else if hasEnded && holderIndex == 0 {
+								t.Fatalf("seed %d: peer %d is synchronized with %d orders, expected %d", seed, p.getSerial(), count, test.orderCount)
+							}
+						}
+						return completeCount == len(peers)
+					}
+					if !f.RunUntil(test.timeout, isComplete) {
+						t.Errorf("seed %d: not every peer is synchronized with %d orders after %v", seed, test.orderCount, test.timeout)
+					}
 				}
-			}
-		})
+			})
+		}
 	}
 }
 

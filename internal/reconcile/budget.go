@@ -28,6 +28,8 @@ const (
 	expressShare      = 0.01
 	totalExpressShare = 0.1
 	expressBurstBytes = 4 << 10
+	// slowExpressShare of a slow client's downlink keeps its catch-up from overtaking its live bodies.
+	slowExpressShare = 0.05
 
 	// A leaf that is not needed as a source sends each client leafClientBurstBytes and then leafClientRate
 	// bytes a second, and orders to all clients within leafBurstBytes and leafRate (5 MB a month).
@@ -70,9 +72,13 @@ type service struct {
 // admitClient prepares p.service for a query or request, and reports whether that may get any response.
 func (r *Reconciler) admitClient(now time.Duration, p *partner, messageSize int) bool {
 	if p.service == nil {
+		expressRate, expressBurst := expressShare*link.ConvertToBytesPerSecond(r.config.Link.UplinkKbit), float64(expressBurstBytes)
+		if class := p.getClass(); link.IsSlow(*class) {
+			expressRate, expressBurst = min(expressRate, slowExpressShare*link.ConvertToBytesPerSecond(class.DownlinkKbit)), expressBurstBytes/2
+		}
 		p.service = &service{
 			queryBudget: wire.NewBudget(queryRate, 2*queryRate), itemBudget: wire.NewBudget(itemRate, 2*itemRate),
-			expressBudget: wire.NewBudget(expressShare*link.ConvertToBytesPerSecond(r.config.Link.UplinkKbit), expressBurstBytes),
+			expressBudget: wire.NewBudget(expressRate, expressBurst),
 			leafBudget:    wire.NewBudget(leafClientRate, leafClientBurstBytes), usage: r.takeFormerUsage(p),
 		}
 	}

@@ -307,7 +307,7 @@ func (r *Reconciler) splitRange(keys ledger.Range, size, growth int) []pendingRa
 
 func (r *Reconciler) expireQuery(now time.Duration, p *partner) {
 	c := p.comparison
-	if c == nil || c.query == nil || c.query.answer != nil || !r.isDue(now, c.query.timeoutAt) {
+	if c == nil || c.query == nil || c.query.answer != nil || !r.isDue(now, c.query.timeoutAt) && !r.isSilent(now, p) {
 		return
 	}
 	r.endComparison(p)

@@ -89,8 +89,18 @@ func (r *Reconciler) sendDigest(now time.Duration, p *partner, stage Stage) {
 	summary := r.ledger.Index().Summarize(digest.getRange())
 	digest.Count, digest.Fingerprint = summary.Count, computeFingerprint(digest.Salt, summary)
 	digest.Sender = r.getSenderState()
+	if stage == StageProbe || digest.Sender != p.sentState { // the retransmission of an older digest would replace this one
+		p.link.CancelKind(KindDigest, link.MaxMessageSize)
+	}
 	p.link.Send(link.Message{Kind: KindDigest, Priority: link.PriorityOrder, Body: digest.Encode()})
 	p.exchangedAt, p.sentAt, p.sentCount, p.sentState = now, now, r.ledger.Count(), digest.Sender
+}
+
+// SendDigest lets the remote end of l find what it lacks.
+func (r *Reconciler) SendDigest(now time.Duration, l *link.Link) {
+	if p := r.partners.Get(l); p != nil {
+		r.sendDigest(now, p, StageProbe)
+	}
 }
 
 func (r *Reconciler) handleDigest(now time.Duration, p *partner, body []byte) error {

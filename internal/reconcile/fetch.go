@@ -7,6 +7,7 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/ledger"
 	"marrowbasin.example/quorumcast/internal/link"
+	"marrowbasin.example/quorumcast/internal/overlay"
 	"marrowbasin.example/quorumcast/internal/wire"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -44,6 +45,8 @@ const (
 	// meteredPenalty makes a metered partner the last resort, and failurePenalty one that has just failed.
 	meteredPenalty = 10 * time.Second
 	failurePenalty = 20 * time.Second
+	// secondSenderPenalty keeps a slow peer's catch-up at its feeder, whose queue lets live orders overtake it.
+	secondSenderPenalty = 15 * time.Second
 	// maxNotHeldRun refusals in a row end the assumption that a partner holds what others listed.
 	maxNotHeldRun = 24
 
@@ -105,6 +108,7 @@ func (p *partner) estimateCompletionTime(size int) time.Duration {
 type round struct {
 	*Reconciler
 	now              time.Duration
+	feeder           *partner // or nil
 	sources          []source
 	outstandingLimit int
 	isYielding       bool
@@ -137,12 +141,14 @@ func (r *Reconciler) requestOrders(now time.Duration) {
 	}
 	// The pacing knows only its own estimates. Whatever else arrives (live orders, acknowledgements, floods) shows
 	// as a backlog, which must drain first. Only a few small orders do not wait: the push has probably missed them.
+	// A feeder holds its responses back itself.
 	backlog := r.config.Endpoint.DownlinkBacklog(link.PriorityOrder)
-	isOverloaded := !r.isDue(now, now+backlog-f.backlogLimit)
+	feeder := r.findUsableFeeder(now)
+	isOverloaded := feeder == nil && !r.isDue(now, now+backlog-f.backlogLimit)
 	if isOverloaded && r.missing.isBacklogged() {
 		return
 	}
-	pass := round{Reconciler: r, now: now}
+	pass := round{Reconciler: r, now: now, feeder: feeder}
 	pass.isYielding = r.config.LiveBacklog() > computeBytesIn(yieldBacklogTime, r.config.Link.DownlinkKbit)
 	roundTrip := wire.Never
 	for _, p := range r.partners.All() {
@@ -188,6 +194,16 @@ func (r *Reconciler) requestOrders(now time.Duration) {
 			r.dropMissing(now, order)
 		}
 	}
+}
+
+// findUsableFeeder returns a slow peer's feeder if it can serve the catch-up, or nil.
+func (r *Reconciler) findUsableFeeder(now time.Duration) *partner {
+	if l := r.config.GetFeeder(); l != nil {
+		if p := r.partners.Get(l); p != nil && p.isAhead && overlay.IsRelay(*p.getClass()) && r.isUsable(now, p) {
+			return p
+		}
+	}
+	return nil
 }
 
 // hasBudget reports whether the round may request more.
@@ -277,6 +293,9 @@ func (pass *round) chooseSource(order *missingOrder, size int) *source {
 		estimate := s.estimateCompletionTime(size)
 		if isUrgent && s.responseBytes+size > expressBurstBytes {
 			estimate += bulkRoundTripCount * s.link.RoundTrip()
+		}
+		if pass.feeder != nil && s.partner != pass.feeder {
+			estimate += secondSenderPenalty
 		}
 		if s.partner == order.lastFailed {
 			estimate += failurePenalty

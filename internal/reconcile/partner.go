@@ -90,7 +90,26 @@ func (p *partner) handleListedOrderAccepted(now time.Duration) {
 
 // isUsable reports whether this peer may ask p for anything now.
 func (r *Reconciler) isUsable(now time.Duration, p *partner) bool {
-	return p.hasDigest && p.link.IsOpen() && !r.config.IsBlocked(p.link) && r.isDue(now, p.backoffUntil)
+	return p.hasDigest && p.link.IsOpen() && !r.config.IsBlocked(p.link) && r.isDue(now, p.backoffUntil) && !r.isSilent(now, p)
+}
+
+// computeSilenceDeadline returns when a slow peer gives up on a partner that has not even acknowledged its packets.
+// Its other timeouts, which allow for queues and retransmissions, take most of a minute.
+func (r *Reconciler) computeSilenceDeadline(p *partner) time.Duration {
+	since := p.link.UnansweredSince()
+	if since == wire.Never || !link.IsSlow(r.config.Link) {
+		return wire.Never
+	}
+	return since + 2*p.link.RetransmitTimeout()
+}
+
+// isSilent polls while it is true, since an acknowledgement ends it without an event.
+func (r *Reconciler) isSilent(now time.Duration, p *partner) bool {
+	if !r.isDue(now, r.computeSilenceDeadline(p)) {
+		return false
+	}
+	r.wakeAt(now + p.link.RetransmitTimeout())
+	return true
 }
 
 // backOff stops asking p for a time that doubles with each failure. Slowness is no proof, so it never bans.

@@ -60,6 +60,8 @@ type Config struct {
 	IsSealPendingAt func(issuedAt int64) bool
 	// IsLive reports that broadcast is fetching the order whose ID has this prefix.
 	IsLive func(prefix uint64) bool
+	// GetFeeder returns the link that brings a slow peer its live orders, or nil.
+	GetFeeder func() *link.Link
 	// LiveBacklog returns the bytes of live bodies that broadcast awaits. Catch-up yields to them.
 	LiveBacklog func() int
 	// OnRecentOrder is called after the ledger has accepted an order that this peer's other
@@ -92,6 +94,9 @@ func (c *Config) applyDefaults() {
 	}
 	if c.IsLive == nil {
 		c.IsLive = func(uint64) bool { return false }
+	}
+	if c.GetFeeder == nil {
+		c.GetFeeder = func() *link.Link { return nil }
 	}
 	if c.LiveBacklog == nil {
 		c.LiveBacklog = func() int { return 0 }

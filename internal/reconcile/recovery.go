@@ -150,10 +150,11 @@ func (r *Reconciler) isBacklogComplete(now time.Duration) bool {
 	best, isContactIncomplete := CompletenessNone, false
 	for _, p := range r.partners.All() {
 		completeness := p.digest.Sender.Completeness
-		if p.isConfirmed && !p.isComparing() {
+		isCompared := p.isConfirmed && !p.isComparing()
+		if isCompared {
 			best = max(best, completeness)
 		}
-		isContactIncomplete = isContactIncomplete || completeness == CompletenessNone && r.config.Contacts.IsConfigured(p.link.Address())
+		isContactIncomplete = isContactIncomplete || (completeness == CompletenessNone || !isCompared) && r.config.Contacts.IsConfigured(p.link.Address())
 	}
 	// No digest is full in a network that is new, entirely restored or entirely slow. Unlike a partition, it has its bootstrap peers.
 	isWholeNetwork := best == CompletenessLocal && !isContactIncomplete && !r.recovery.hasSeenFullDigest && r.hasMetContacts()

@@ -132,7 +132,7 @@ func (r *Reconciler) expireTransfers(now time.Duration, p *partner) {
 	for index := len(p.transfers) - 1; index >= 0; index-- {
 		t := &p.transfers[index]
 		isObsolete := t.order.lister == nil
-		if !isObsolete && !r.isDue(now, r.computeDeadline(p, t)) {
+		if !isObsolete && !r.isDue(now, r.computeDeadline(p, t)) && !r.isSilent(now, p) {
 			if r.isHedgeDue(now, p, t) {
 				t.order.lastFailed, t.order.isHedged = p, true
 				r.finishTransfer(p, index)

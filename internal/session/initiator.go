@@ -22,6 +22,8 @@ const (
 	maxConfirmationInterval = 2 * time.Second
 	minRoundTrip            = time.Millisecond
 	maxRoundTrip            = 15 * time.Second
+	// maxRoundTripExcess bounds the sample of a handshake during which either process was suspended.
+	maxRoundTripExcess = 3 * time.Second
 	// timerSlack covers the remote's public-key work and scheduling delays.
 	timerSlack = 30 * time.Millisecond
 )
@@ -215,6 +217,9 @@ func (t *Table) completeDial(now time.Duration, s *Session, response []byte) err
 	elapsed := now - h.startedAt
 	echoed := time.Duration(uint16(elapsed.Milliseconds())-binary.BigEndian.Uint16(response[headerSize:])) * time.Millisecond
 	s.roundTrip = max(min(echoed+elapsed%time.Millisecond, elapsed, maxRoundTrip), minRoundTrip)
+	if expected := h.request.ExpectedRoundTrip; expected > 0 {
+		s.roundTrip = min(s.roundTrip, 2*expected+maxRoundTripExcess)
+	}
 	t.updateTypicalRoundTrip(s.roundTrip)
 
 	s.state, s.certificate, s.remoteHello = stateEstablished, remote.certificate, remote.hello

@@ -1,0 +1,109 @@
+package broadcast
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/link"
+	"marrowbasin.example/quorumcast/internal/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// maxOfferAge is how long offers wait for a slow neighbor that does not answer. It covers the backoff of its link.
+const maxOfferAge = 12 * time.Second
+
+// backfill asks a new feeder to push the orders that it got within maxAge, except those whose prefixes end in one of
+// heldTags. A slow peer may have had no announcement of them, and has no time for the round trips of reconciliation.
+type backfill struct {
+	maxAge   time.Duration
+	heldTags []uint16
+}
+
+// encodeBackfill asks for the orders since this peer's start that can still meet their deadline.
+func (b *Broadcaster) encodeBackfill(now time.Duration) []byte {
+	maxAge := min(now-b.feed.startedAt+time.Second+b.bestRoundTrip, liveTimeout)
+	encoded := []byte{byte(maxAge / time.Second)}
+	for _, prefix := range b.recent.prefixes {
+		if prefix != 0 {
+			encoded = binary.BigEndian.AppendUint16(encoded, uint16(prefix))
+		}
+	}
+	return encoded
+}
+
+// readBackfill reads the optional end of a subscription.
+func readBackfill(reader *wire.Reader) (request backfill) {
+	if reader.Len() > 0 {
+		request.maxAge = min(time.Duration(reader.Byte())*time.Second, liveTimeout)
+	}
+	for reader.Len() > 1 && len(request.heldTags) < recentOrderCount {
+		request.heldTags = append(request.heldTags, reader.Uint16())
+	}
+	return request
+}
+
+// sendBackfill sends each order at most once, so repeating a subscription gains nothing.
+func (b *Broadcaster) sendBackfill(now time.Duration, n *neighbor, request backfill) {
+	n.heldTags = request.heldTags
+	for offset := range recentOrderCount {
+		slot := (b.recent.next + offset) % recentOrderCount
+		prefix := b.recent.prefixes[slot]
+		if now-b.recent.arrivalTimes[slot] < request.maxAge && n.backfilledSlots>>slot&1 == 0 && !slices.Contains(request.heldTags, uint16(prefix)) && !b.isTooLateFor(n, prefix) {
+			n.backfilledSlots |= 1 << slot
+			n.addRequestCredit()
+			b.sendHeldEnvelope(now, n, prefix, min(getRepairCopies(*n.class, now-b.recent.arrivalTimes[slot]), 1))
+		}
+	}
+}
+
+// restoreTransfer lets a slow neighbor fetch a held body that has no transfer, as after this peer's restart.
+// It takes one request credit, and leaves half of the transfers to live orders.
+func (b *Broadcaster) restoreTransfer(now time.Duration, n *neighbor, prefix uint64) {
+	if !link.IsSlow(*n.class) || n.requestCredit == 0 || len(b.transfers) >= maxTransferCount/2 || b.findTransfer(prefix) != nil {
+		return
+	}
+	id, _ := b.config.Ledger.FindByPrefix(prefix)
+	if entry, isHeld := b.config.Ledger.Index().Find(id); !isHeld || entry.PayloadSize <= record.MaxInlinePayloadSize {
+		return
+	}
+	n.requestCredit--
+	envelope, _, err := b.config.Ledger.Load(id)
+	if err != nil {
+		return
+	}
+	if order, err := b.config.Ledger.VerifyStored(envelope); err == nil {
+		t := b.addTransfer(now, order, b.isRelay())
+		t.startedAt -= time.Duration(min(b.config.Ledger.NewestIssuedAt()-order.Header().IssuedAt, transferLifetime.Milliseconds())) * time.Millisecond
+		t.freshUntil = now // its pieces yield to those of live orders
+	}
+}
+
+// dropStaleOffers leaves to reconciliation what a slow neighbor has missed during an outage. On its return,
+// those orders would otherwise take its downlink ahead of the ones that can still meet their deadline.
+func (b *Broadcaster) dropStaleOffers(now time.Duration, n *neighbor) {
+	if !link.IsSlow(*n.class) || n.link.UnansweredSince() > now-maxOfferAge {
+		return
+	}
+	for slot, prefix := range b.recent.prefixes {
+		if now-b.recent.arrivalTimes[slot] > maxOfferAge {
+			for _, kind := range []wire.Kind{KindEnvelope, KindPartialEnvelope, KindAnnounce, KindPartialAnnounce, KindPiece} {
+				n.link.Cancel(kind, prefix)
+			}
+		}
+	}
+	b.config.OnOffersDropped(now, n.link)
+}
+
+// HandleResume notes that this peer has not run for a while, so the packets that have queued up for it are old.
+func (b *Broadcaster) HandleResume(now time.Duration) { b.resumedUntil = now + time.Second }
+
+// isTooLateFor reports whether an order is left to n's reconciliation. A single-copy peer cannot tell it from those
+// that still have a live deadline, and has no room for both.
+func (b *Broadcaster) isTooLateFor(n *neighbor, prefix uint64) bool {
+	if b.recent.lateSlots == 0 || !b.isRelay() || !isSingleCopy(*n.class) {
+		return false
+	}
+	slot := slices.Index(b.recent.prefixes[:], prefix)
+	return slot >= 0 && b.recent.lateSlots>>slot&1 == 1
+}

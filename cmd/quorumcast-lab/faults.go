@@ -15,6 +15,7 @@ type faultsFlags struct {
 	seed               int64
 	count, workerCount int
 	outputPath         string
+	hasSlowLinks       bool
 }
 
 func newFaultsCommand() *cobra.Command {
@@ -25,6 +26,7 @@ func newFaultsCommand() *cobra.Command {
 		Long: "Simulate seeded random fault schedules on small fleets: partitions, crashes, old and empty disks, churn, loss,\n" +
 			"rotations and hostile peers. Each failure prints the command that reproduces it.",
 		Example: "  quorumcast-lab faults --count 5000\n" +
+			"  quorumcast-lab faults --slow-links --count 600\n" +
 			"  quorumcast-lab faults --seed 17 --out failure.json; quorumcast-lab simulate failure.json --trace 9",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return flags.checkSchedules(command) },
@@ -33,6 +35,7 @@ func newFaultsCommand() *cobra.Command {
 	command.Flags().IntVar(&flags.count, "count", 1, "run `N` consecutive seeds")
 	command.Flags().IntVar(&flags.workerCount, "workers", 0, "use at most `N` cores (default: all)")
 	command.Flags().StringVar(&flags.outputPath, "out", "", "also write the schedule of --seed to `FILE`, as a scenario for simulate or cluster")
+	command.Flags().BoolVar(&flags.hasSlowLinks, "slow-links", false, "use schedules of constant faults among 12 fast, 2 NB-IoT and 2 UHF peers")
 	return command
 }
 
@@ -40,11 +43,15 @@ func (f *faultsFlags) checkSchedules(command *cobra.Command) error {
 	if f.count < 1 {
 		return fmt.Errorf("--count is %d, expected at least 1", f.count)
 	}
+	family := faults.Regional
+	if f.hasSlowLinks {
+		family = faults.SlowLinks
+	}
 	if f.outputPath != "" {
 		err := writeFile(f.outputPath, func(output io.Writer) error {
 			encoder := json.NewEncoder(output)
 			encoder.SetIndent("", " ")
-			return encoder.Encode(faults.Generate(f.seed))
+			return encoder.Encode(family.Generate(f.seed))
 		})
 		if err != nil {
 			return fmt.Errorf("write --out: %w", err)
@@ -52,13 +59,14 @@ func (f *faultsFlags) checkSchedules(command *cobra.Command) error {
 	}
 	configureRuntime(f.workerCount)
 	bar := newProgressBar(command.ErrOrStderr())
-	var doneCount, failureCount int
-	err := faults.CheckRange(command.Context(), f.seed, f.count, runtime.GOMAXPROCS(0), func(_ int64, failure error) {
+	var doneCount, failureCount, missedCount int
+	err := family.CheckRange(command.Context(), f.seed, f.count, runtime.GOMAXPROCS(0), func(result faults.Result) {
 		doneCount++
-		if failure != nil {
+		missedCount += result.MissedCount
+		if result.Failure != nil {
 			failureCount++
 			bar.clear()
-			fmt.Fprintln(command.OutOrStdout(), failure)
+			fmt.Fprintln(command.OutOrStdout(), result.Failure)
 		}
 		if bar.isUpdateDue() {
 			bar.draw(float64(doneCount)/float64(f.count), fmt.Sprintf("%d of %d seeds, %d failed", doneCount, f.count, failureCount))
@@ -66,10 +74,11 @@ func (f *faultsFlags) checkSchedules(command *cobra.Command) error {
 	})
 	bar.clear()
 	if err != nil {
-		return fmt.Errorf("stopped after %d of %d seeds, of which %d failed: %w", doneCount, f.count, failureCount, err)
+		return fmt.Errorf("stopped after %d of %d seeds, of which %d failed, with %d missed deadlines: %w", doneCount, f.count, failureCount, missedCount, err)
 	}
 	if failureCount > 0 {
-		return fmt.Errorf("%d of %d seeds failed; add --out FILE to a command above, and inspect FILE with 'quorumcast-lab simulate'", failureCount, f.count)
+		return fmt.Errorf("%d of %d seeds failed, with %d missed deadlines in total; add --out FILE to a command above, and inspect FILE with 'quorumcast-lab simulate'",
+			failureCount, f.count, missedCount)
 	}
 	fmt.Fprintf(command.OutOrStdout(), "PASSED: seeds %d to %d\n", f.seed, f.seed+int64(f.count)-1)
 	return nil

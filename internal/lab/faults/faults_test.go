@@ -16,10 +16,10 @@ func TestRandomFaultSchedulesKeepPromises(t *testing.T) {
 		seedCount = 10
 	}
 	defer debug.SetGCPercent(debug.SetGCPercent(1000)) // A small fleet's heap is a few megabytes.
-	err := CheckRange(t.Context(), 1, seedCount, runtime.GOMAXPROCS(0), func(_ int64, failure error) {
+	err := Regional.CheckRange(t.Context(), 1, seedCount, runtime.GOMAXPROCS(0), func(result Result) {
 		checkedCount++
-		if failure != nil {
-			t.Error(failure)
+		if result.Failure != nil {
+			t.Error(result.Failure)
 		}
 	})
 	if err != nil || checkedCount != seedCount {
@@ -30,12 +30,12 @@ func TestRandomFaultSchedulesKeepPromises(t *testing.T) {
 func TestSchedulesAreScenarioFilesAndUseEveryFault(t *testing.T) {
 	used := map[string]bool{}
 	for seed := range int64(200) {
-		schedule := Generate(seed)
+		schedule := Regional.Generate(seed)
 		encoded, err := json.Marshal(schedule)
 		if err != nil {
 			t.Fatal(err)
 		}
-		if parsed, err := scenario.Parse(encoded); err != nil || !reflect.DeepEqual(parsed, Generate(seed)) {
+		if parsed, err := scenario.Parse(encoded); err != nil || !reflect.DeepEqual(parsed, Regional.Generate(seed)) {
 			t.Fatalf("seed %d: the written schedule differs from a second Generate: error %v", seed, err)
 		}
 		for _, event := range schedule.Events {

@@ -8,50 +8,82 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"marrowbasin.example/quorumcast/internal/lab/checker"
+	"marrowbasin.example/quorumcast/internal/lab/scenario"
 	"marrowbasin.example/quorumcast/internal/lab/simulator"
 )
 
-// Check simulates the schedule of a seed. An error describes the failure and the command that reproduces it.
-// Besides a failed report, a ban of an honest peer, a fork alarm and a peer on a hostile chain are failures.
-func Check(ctx context.Context, seed int64) error {
-	if err := findFailure(ctx, seed); err != nil {
-		return fmt.Errorf("seed %d: %w\n  reproduce: go run ./cmd/quorumcast-lab faults --seed %d", seed, err, seed)
-	}
-	return nil
+// Family is a distribution of fault schedules.
+type Family struct {
+	// Generate returns the schedule of a seed.
+	Generate func(seed int64) *scenario.Scenario
+	// command is the subcommand of quorumcast-lab, with the flags that select the family.
+	command string
 }
 
-func findFailure(ctx context.Context, seed int64) error {
-	result, err := simulator.Run(ctx, Generate(seed), simulator.Options{WorkerCount: 1})
+var (
+	// Regional schedules have a few faults of any type, and hostile peers, on a backbone with two or three regions.
+	Regional = Family{Generate: generateRegional, command: "faults"}
+	// SlowLinks schedules have constant faults among 12 fast peers, 2 on NB-IoT and 2 on UHF radio.
+	SlowLinks = Family{Generate: generateSlowLinks, command: "faults --slow-links"}
+)
+
+// Result is the outcome of one schedule.
+type Result struct {
+	// Failure is nil, or describes the failure and the command that reproduces it.
+	Failure error
+	// MissedCount is the number of (order, peer) pairs that missed their deadline.
+	MissedCount int
+	// IsSafe means that the run has finished, and has no failure other than missed deadlines.
+	IsSafe bool
+}
+
+// Check simulates the schedule of a seed. Besides a failed report, a ban of an honest peer, a fork alarm
+// and a peer on a hostile chain are failures.
+func (f Family) Check(ctx context.Context, seed int64) Result {
+	result := simulateSchedule(ctx, f.Generate(seed))
+	if result.Failure != nil {
+		result.Failure = fmt.Errorf("seed %d: %w\n  reproduce: go run ./cmd/quorumcast-lab %s --seed %d", seed, result.Failure, f.command, seed)
+	}
+	return result
+}
+
+func simulateSchedule(ctx context.Context, schedule *scenario.Scenario) Result {
+	report, err := simulator.Run(ctx, schedule, simulator.Options{WorkerCount: 1})
 	if err != nil {
-		return err
+		return Result{Failure: err}
 	}
-	if !result.Passed {
-		return errors.New(result.DescribeVerdict())
+	result := Result{IsSafe: report.Violations == checker.Violations{}}
+	if !report.Passed {
+		result.Failure = errors.New(report.DescribeVerdict())
 	}
-	for _, group := range result.Groups {
+	for _, group := range report.Groups {
+		result.MissedCount += group.Missed
 		if group.HonestBanCount+group.ForkAlarmCount+group.MisledCount > 0 || group.ForgedMessageCount > 0 {
-			return fmt.Errorf("group %s: %d bans of honest peers, %d fork alarms, %d misled peers, %d forged messages relayed, expected none",
-				group.Name, group.HonestBanCount, group.ForkAlarmCount, group.MisledCount, group.ForgedMessageCount)
+			result.IsSafe = false
+			result.Failure = errors.Join(result.Failure, fmt.Errorf(
+				"group %s: %d bans of honest peers, %d fork alarms, %d misled peers, %d forged messages relayed, expected none",
+				group.Name, group.HonestBanCount, group.ForkAlarmCount, group.MisledCount, group.ForgedMessageCount))
 		}
 	}
-	return nil
+	return result
 }
 
 // CheckRange checks count seeds from firstSeed, on workerCount goroutines. It passes the result of each
 // Check to onResult, one call at a time, and stops early if ctx ends.
-func CheckRange(ctx context.Context, firstSeed int64, count, workerCount int, onResult func(seed int64, failure error)) error {
+func (f Family) CheckRange(ctx context.Context, firstSeed int64, count, workerCount int, onResult func(Result)) error {
 	var workers errgroup.Group
 	var mutex sync.Mutex
 	workers.SetLimit(workerCount)
 	for seed := firstSeed; seed-firstSeed < int64(count) && ctx.Err() == nil; seed++ {
 		workers.Go(func() error {
-			failure := Check(ctx, seed)
+			result := f.Check(ctx, seed)
 			if err := ctx.Err(); err != nil {
 				return err
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
-			onResult(seed, failure)
+			onResult(result)
 			return nil
 		})
 	}

@@ -45,7 +45,7 @@ var (
 	}
 )
 
-// generator draws one schedule. The fleet is a backbone with the bootstrap peers, and regions of a router
+// generator draws one schedule. The fleet of Regional is a backbone with the bootstrap peers, and regions of a router
 // group without NAT and a device group. Faults never take all routers from a region, and partitions keep
 // regions whole: two peers behind NAT have no path without a third, and the promises assume a path.
 type generator struct {
@@ -57,11 +57,15 @@ type generator struct {
 	bootstrapOutages [][2]float64
 }
 
-// Generate returns the fault schedule of a seed.
-func Generate(seed int64) *scenario.Scenario {
-	g := &generator{Scenario: scenario.New("faults", recoverySeconds+quietSeconds+10), random: rand.New(rand.NewPCG(uint64(seed), 0))}
-	g.Seed, g.WarmupSeconds, g.Loss = seed, warmupSeconds, g.drawLoss()
-	g.Description = fmt.Sprintf("Random fault schedule %d.", seed)
+func newGenerator(name string, durationSeconds float64, seed int64) *generator {
+	g := &generator{Scenario: scenario.New(name, durationSeconds), random: rand.New(rand.NewPCG(uint64(seed), 0))}
+	g.Seed, g.WarmupSeconds = seed, warmupSeconds
+	return g
+}
+
+func generateRegional(seed int64) *scenario.Scenario {
+	g := newGenerator("faults", recoverySeconds+quietSeconds+10, seed)
+	g.Description, g.Loss = fmt.Sprintf("Random fault schedule %d.", seed), g.drawLoss()
 	g.addFleet()
 	if g.drawChance(0.6) {
 		g.addHistory()

@@ -1,0 +1,57 @@
+package faults
+
+import (
+	"encoding/json"
+	"reflect"
+	"runtime"
+	"runtime/debug"
+	"strings"
+	"testing"
+
+	"marrowbasin.example/quorumcast/internal/lab/scenario"
+)
+
+// Slow peers miss a deadline in some of these schedules. That may cost time, but never safety.
+func TestSlowLinkSchedulesAreSafe(t *testing.T) {
+	seedCount, checkedCount := 36, 0
+	if testing.Short() {
+		seedCount = 4
+	}
+	defer debug.SetGCPercent(debug.SetGCPercent(1000)) // A small fleet's heap is a few megabytes.
+	err := SlowLinks.CheckRange(t.Context(), 1, seedCount, runtime.GOMAXPROCS(0), func(result Result) {
+		checkedCount++
+		switch {
+		case !result.IsSafe:
+			t.Error(result.Failure)
+		case (result.Failure != nil) != (result.MissedCount > 0):
+			t.Errorf("%d missed deadlines and failure %v, expected both or neither", result.MissedCount, result.Failure)
+		case result.Failure != nil && !strings.Contains(result.Failure.Error(), "faults --slow-links --seed"):
+			t.Errorf("failure %q, expected a command with --slow-links", result.Failure)
+		}
+	})
+	if err != nil || checkedCount != seedCount {
+		t.Errorf("checked %d of %d seeds: error %v", checkedCount, seedCount, err)
+	}
+}
+
+func TestSlowLinkSchedulesAreScenarioFilesAndUseEveryFault(t *testing.T) {
+	used := map[string]bool{}
+	for seed := range int64(50) {
+		schedule := SlowLinks.Generate(seed)
+		encoded, err := json.Marshal(schedule)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if parsed, err := scenario.Parse(encoded); err != nil || !reflect.DeepEqual(parsed, SlowLinks.Generate(seed)) {
+			t.Fatalf("seed %d: the written schedule differs from a second Generate: error %v", seed, err)
+		}
+		for _, event := range schedule.Events {
+			used[string(event.Type)], used[string(event.Mode)], used[string(event.Disk)] = true, true, true
+		}
+	}
+	for _, name := range []string{"publish", "rotate", "partition", "heal", "stop", "start", "kill", "pause", "kept", "empty"} {
+		if !used[name] {
+			t.Errorf("schedules use %v, expected also %q", used, name)
+		}
+	}
+}

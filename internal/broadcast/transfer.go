@@ -284,7 +284,7 @@ func (b *Broadcaster) handleAccepted(now time.Duration, write ledger.Write) {
 	var unaware []*neighbor
 	for _, n := range b.neighbors {
 		switch s := f.findSource(n); {
-		case s != nil && s.getOutstandingCount() > 0:
+		case s != nil && (s.getOutstandingCount() > 0 || t.isSentReliably(n) && s.arrivedCount < s.grantedCount):
 			// This announcement stops pieces that are no longer needed, so it is urgent.
 			n.link.Cancel(KindGrant, prefix)
 			n.link.Send(link.Message{Kind: KindAnnounce, Body: encodedPrefix, Copies: 1})

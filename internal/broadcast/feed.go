@@ -15,8 +15,6 @@ import (
 const (
 	// failureMemory is how long a failure ranks a neighbor below those without one.
 	failureMemory = 30 * time.Second
-	// halfScoreSilence without a packet halves a neighbor's score, since it may have stopped.
-	halfScoreSilence = 3 * time.Second
 	// maxFeederRoundTrip bounds what the feeder's own round trip counts for, since it can feign a long one.
 	maxFeederRoundTrip = 4 * time.Second
 
@@ -113,9 +111,6 @@ func (b *Broadcaster) rateSource(now time.Duration, n *neighbor) float64 {
 	}
 	if s.failedAt > 0 && now-s.failedAt < failureMemory {
 		score *= 0.001 + 0.1*float64(now-s.failedAt)/float64(failureMemory)
-	}
-	if silence := float64(now-n.link.LastHeard()) / float64(halfScoreSilence); !b.isFeeder(n) || s.failedAt >= b.feed.chosenAt { // the audit judges the feeder's
-		score /= 1 + min(silence*silence, 30)
 	}
 	if n.link.UnansweredSince() < now-b.getReplyTime(n) {
 		score /= 10

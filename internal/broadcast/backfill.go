@@ -57,14 +57,16 @@ func (b *Broadcaster) sendBackfill(now time.Duration, n *neighbor, request backf
 	}
 }
 
-// restoreTransfer lets a slow neighbor fetch a held body that has no transfer, as after this peer's restart.
+// restoreTransfer lets a slow neighbor fetch a recent body that has no transfer, as after this relay's restart.
 // It takes one request credit, and leaves half of the transfers to live orders.
 func (b *Broadcaster) restoreTransfer(now time.Duration, n *neighbor, prefix uint64) {
-	if !link.IsSlow(*n.class) || n.requestCredit == 0 || len(b.transfers) >= maxTransferCount/2 || b.findTransfer(prefix) != nil {
+	if !b.isRelay() || !link.IsSlow(*n.class) || n.requestCredit == 0 || len(b.transfers) >= maxTransferCount/2 || b.findTransfer(prefix) != nil {
 		return
 	}
 	id, _ := b.config.Ledger.FindByPrefix(prefix)
-	if entry, isHeld := b.config.Ledger.Index().Find(id); !isHeld || entry.PayloadSize <= record.MaxInlinePayloadSize {
+	entry, isHeld := b.config.Ledger.Index().Find(id)
+	ageMilliseconds := b.config.Ledger.NewestIssuedAt() - entry.IssuedAt
+	if !isHeld || entry.PayloadSize <= record.MaxInlinePayloadSize || ageMilliseconds > transferLifetime.Milliseconds() {
 		return
 	}
 	n.requestCredit--
@@ -73,8 +75,8 @@ func (b *Broadcaster) restoreTransfer(now time.Duration, n *neighbor, prefix uin
 		return
 	}
 	if order, err := b.config.Ledger.VerifyStored(envelope); err == nil {
-		t := b.addTransfer(now, order, b.isRelay())
-		t.startedAt -= time.Duration(min(b.config.Ledger.NewestIssuedAt()-order.Header().IssuedAt, transferLifetime.Milliseconds())) * time.Millisecond
+		t := b.addTransfer(now, order, true)
+		t.startedAt -= time.Duration(ageMilliseconds) * time.Millisecond
 		t.freshUntil = now // its pieces yield to those of live orders
 	}
 }

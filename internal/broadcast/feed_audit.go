@@ -196,7 +196,7 @@ func (b *Broadcaster) computeSilenceDeadline(now time.Duration, n *neighbor, due
 		if lastHeard <= f.chosenAt {
 			sentAt = f.chosenAt
 		}
-		sentAt = max(sentAt, min(f.audit.filledUntil-b.bestRoundTrip, sentAt+maxQueueExcuse))
+		sentAt = max(sentAt, min(max(f.audit.filledUntil, b.lastPieceAt)-b.bestRoundTrip, sentAt+maxQueueExcuse))
 		deadline = min(deadline, sentAt+b.getAcknowledgementTime(n))
 	}
 	// A successor that has stopped too would cost a whole round trip, so it is worth waiting for a sign of one that has not.

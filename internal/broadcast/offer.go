@@ -193,7 +193,7 @@ func (b *Broadcaster) Spread(now time.Duration, order *record.VerifiedOrder, sou
 		for _, n := range b.neighbors { // an echo is no offer
 			n.subscription.creditedSlots |= 1 << slot
 		}
-		if source != nil {
+		if b.recent.lateSlots &^= 1 << slot; source != nil {
 			b.recent.lateSlots |= 1 << slot
 		} else if !b.isRelay() || !slices.ContainsFunc(b.neighbors, func(n *neighbor) bool { return n.link.IsResponsive() }) {
 			b.recent.publishedSlots |= 1 << slot
@@ -222,7 +222,11 @@ func (b *Broadcaster) offerOrderCopies(now time.Duration, order *record.Verified
 	prefix, envelope := order.ID().Prefix(), order.Encode()
 	encodedPrefix, cost := encodePrefix(prefix), float64(len(envelope)+packetOverhead)
 	for _, n := range b.neighbors {
-		if !selected(n) || b.isTooLateFor(n, prefix) {
+		if !selected(n) {
+			continue
+		}
+		if b.isTooLateFor(n, prefix) { // this peer may be its only neighbor
+			b.config.OnOffersDropped(now, n.link)
 			continue
 		}
 		b.dropStaleOffers(now, n)

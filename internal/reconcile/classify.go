@@ -37,16 +37,18 @@ const (
 
 // pendingOrder is an accepted order that is backlog until partners show otherwise.
 type pendingOrder struct {
-	id       record.OrderID
-	issuedAt int64
-	origin   ledger.Origin
-	pollAt   time.Duration
-	// The reports of the current poll: held before this peer's start, and arrivalPrompt since.
-	earlierCount, promptCount uint8
-	pollCount                 uint8
-	hasUncertainReport        bool
-	hasEarlierReport          bool
+	id               record.OrderID
+	issuedAt         int64
+	origin           ledger.Origin
+	pollAt           time.Duration
+	reports          reportCounts // of the current poll
+	pollCount        uint8
+	hasWeakMajority  bool
+	hasEarlierReport bool
 }
+
+// reportCounts counts the partners that held an order before this peer's start, and the others by their arrivalKind.
+type reportCounts struct{ earlier, late, uncertain, prompt uint8 }
 
 // poll is one KindArrivalQuery to several partners.
 type poll struct {
@@ -154,7 +156,7 @@ func (r *Reconciler) startPoll(now time.Duration) {
 	countLimit := min(max(computeBytesIn(messageTime, class.UplinkKbit)/(8*queriedPartnerCount), minEntryLimit), maxArrivalQueryCount)
 	for _, order := range c.pending {
 		if len(next.orders) < countLimit && r.isDue(now, order.pollAt) {
-			order.earlierCount, order.promptCount = 0, 0
+			order.reports = reportCounts{}
 			next.orders, body = append(next.orders, order), binary.BigEndian.AppendUint64(body, order.id.Prefix())
 		}
 	}
@@ -216,12 +218,14 @@ func (r *Reconciler) handleArrivalAnswer(now time.Duration, p *partner, body []b
 		switch {
 		case kind == arrivalNotHeld:
 		case acceptedAt < r.config.StartedAt:
-			order.earlierCount++
+			order.reports.earlier++
 			order.hasEarlierReport = true
 		case kind == arrivalPrompt:
-			order.promptCount++
+			order.reports.prompt++
 		case kind == arrivalUncertain:
-			order.hasUncertainReport = true
+			order.reports.uncertain++
+		default:
+			order.reports.late++
 		}
 	}
 	current.isAnswered = true
@@ -243,13 +247,16 @@ func (r *Reconciler) finishPoll(now time.Duration) {
 	for _, order := range finished.orders {
 		order.pollAt = now + minPollDelay<<order.pollCount
 		order.pollCount++
+		// A partner that has restarted since may have held the order earlier, so its report counts against a liar's.
+		reports := order.reports
+		order.hasWeakMajority = order.hasWeakMajority || reports.prompt+reports.uncertain > reports.earlier+reports.late
 		switch {
-		case order.earlierCount > order.promptCount || order.earlierCount > 0 && finished.sentAt < r.config.StartedAt+vetoDuration:
+		case reports.earlier > reports.prompt || reports.earlier > 0 && finished.sentAt < r.config.StartedAt+vetoDuration:
 			c.decideOrder(order, false)
-		case order.promptCount > order.earlierCount:
+		case reports.prompt > reports.earlier+reports.late:
 			c.decideOrder(order, true)
 		case order.pollCount >= maxPollCount || order.pollCount >= minPollCount && r.recovery.isBacklogComplete:
-			c.decideOrder(order, !order.hasEarlierReport && (order.hasUncertainReport || order.origin == ledger.OriginPublish))
+			c.decideOrder(order, !order.hasEarlierReport && (order.hasWeakMajority || order.origin == ledger.OriginPublish))
 		}
 	}
 }

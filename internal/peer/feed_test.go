@@ -174,15 +174,23 @@ func TestRequestedOrdersOvertakeNewerPushes(t *testing.T) {
 		}
 		return kind != broadcast.KindRequest
 	}
+	successor.filterOutgoing = func(_ *link.Link, message *link.Message) bool { // the backfill would make the request needless
+		return message.Kind != broadcast.KindEnvelope || message.Key != older.ID.Prefix()
+	}
 	f.publishAt(older, successor)
-	f.RunUntil(liveDeadline, func() bool { return request != nil && f.feeder == successor })
+	if !f.RunUntil(liveDeadline, func() bool { return request != nil && f.feeder == successor }) {
+		t.Fatalf("the successor is not the feeder or has no request after %v", liveDeadline)
+	}
 	f.Run(time.Second)
 	for index := range newer { // the pushes are queued before the request is served
 		newer[index] = f.newOrder(128)
 		f.publishAt(newer[index], successor)
 	}
 	f.Run(100 * time.Millisecond)
-	successor.filterIncoming = nil
+	if f.target.ledger.Contains(older.ID) {
+		t.Fatal("the order arrived before its request was served")
+	}
+	successor.filterIncoming, successor.filterOutgoing = nil, nil
 	f.target.sendTo(successor, link.Message{Kind: broadcast.KindRequest, Body: request})
 	f.requireDelivery(older, liveDeadline, f.target)
 	if count := len(f.target.deliveries); f.feeder != successor || count > 4 {

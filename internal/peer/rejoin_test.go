@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"marrowbasin.example/quorumcast/internal/broadcast"
 	"marrowbasin.example/quorumcast/internal/ledger"
 	"marrowbasin.example/quorumcast/internal/link"
 	"marrowbasin.example/quorumcast/internal/reconcile"
@@ -39,6 +38,7 @@ func TestLateBroadcastIsBacklogAndNewOrderIsNot(t *testing.T) {
 			current := f.newOrder(100)
 			f.requirePublication(neighbor, current.File, nil)
 			f.requireDelivery(current, liveDeadline, joining)
+			f.requireLive(current, time.Second, joining)
 			f.Run(liveDeadline)
 			for index, expected := range []bool{true, false} {
 				if write := writes[index]; write.Origin != ledger.OriginLive || joining.backlog[write.Order.ID()] != expected {
@@ -64,13 +64,13 @@ func TestRepeatedPublicationIsBacklogAndNewOneIsNot(t *testing.T) {
 	f.settle()
 	joining := f.addPeer(cellularClass)
 	f.restore(joining, nil, neighbor)
-	joining.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool {
-		return kind != reconcile.KindAnswer && kind != broadcast.KindAnnounce
-	}
+	joining.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool { return kind != reconcile.KindAnswer }
 	joining.ledger.Subscribe(recordWrite)
 	f.Run(2 * time.Second)
 	joining.Publish(f.Now(), 1, old.File)
-	joining.Publish(f.Now(), 2, f.newOrder(100).File)
+	current := f.newOrder(100)
+	joining.Publish(f.Now(), 2, current.File)
+	f.requireLive(current, 5*time.Second, joining) // the neighbor is recovering too, so one poll does not decide
 	f.Run(liveDeadline)
 	for index, expected := range []bool{false, true, false} {
 		write, publisher := writes[index], []*testPeer{neighbor, joining, joining}[index]

@@ -1,0 +1,42 @@
+package ledger
+
+import (
+	"errors"
+	"testing"
+
+	"marrowbasin.example/quorumcast/internal/testnetwork"
+	"marrowbasin.example/quorumcast/internal/wire"
+)
+
+// Known failure: a rotation overtakes a queued write, and the order is dropped although its seal page is about to arrive.
+// Delivering it without that page would admit an order of removed keys.
+func TestQueuedOrderWaitsForItsSealPage(t *testing.T) {
+	for name, test := range map[string]struct {
+		sealError                error
+		writeCount, revokedCount int
+	}{
+		"the page lists it": {nil, 1, 0},
+		"the page omits it": {errors.New("not in the seal"), 0, 1},
+		"no page arrives":   {ErrSealPending, 0, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, order := newFixture(t), newOrder(testnetwork.Epoch, 100)
+			f.expectError(f.offer(order), nil)
+			f.sealError = ErrSealPending
+			if count := f.flush(nil); count != 0 || !f.Contains(order.ID) || f.NextDeadline() != sealTimeout {
+				t.Fatalf("%d writes, held %t, deadline %v; expected 0, true, %v", count, f.Contains(order.ID), f.NextDeadline(), sealTimeout)
+			}
+			f.sealError = test.sealError
+			f.HandleSealChanged()
+			count := f.flush(nil)
+			f.HandleTimer(sealTimeout)
+			f.HandleSealChanged()
+			if count += f.flush(nil); count != test.writeCount || len(f.revoked) != test.revokedCount {
+				t.Errorf("%d writes and %d revocations, expected %d and %d", count, len(f.revoked), test.writeCount, test.revokedCount)
+			}
+			if f.UnwrittenBytes() != 0 || f.NextDeadline() != wire.Never {
+				t.Errorf("%d unwritten bytes, deadline %v; expected 0 and none", f.UnwrittenBytes(), f.NextDeadline())
+			}
+		})
+	}
+}

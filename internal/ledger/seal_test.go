@@ -40,3 +40,19 @@ func TestQueuedOrderWaitsForItsSealPage(t *testing.T) {
 		})
 	}
 }
+
+func TestLaterOrderNeitherWaitsForASealPageNorExtendsTheWait(t *testing.T) {
+	f, overtaken, later := newFixture(t), newOrder(testnetwork.Epoch, 100), newOrder(testnetwork.Epoch+1, 100)
+	f.expectError(f.offer(overtaken), nil)
+	f.sealError = ErrSealPending
+	f.flush(nil)
+	f.sealError = nil // the later order is of the new generation
+	f.expectError(f.Accept(sealTimeout/2, Write{Order: later.Verified, Payload: later.Payload, Origin: OriginLive}), nil)
+	f.HandleTimer(sealTimeout - 1)
+	if count := f.flush(nil); count != 1 || !f.IsDurable(later.ID) || !f.Contains(overtaken.ID) {
+		t.Fatalf("%d writes, later order durable %t, overtaken order held %t; expected 1, true, true", count, f.IsDurable(later.ID), f.Contains(overtaken.ID))
+	}
+	if f.HandleTimer(sealTimeout); f.Contains(overtaken.ID) {
+		t.Errorf("the overtaken order is held after %v, expected it to be revoked", sealTimeout)
+	}
+}

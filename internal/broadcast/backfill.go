@@ -97,9 +97,6 @@ func (b *Broadcaster) dropStaleOffers(now time.Duration, n *neighbor) {
 	b.config.OnOffersDropped(now, n.link)
 }
 
-// HandleResume notes that this peer has not run for a while, so the packets that have queued up for it are old.
-func (b *Broadcaster) HandleResume(now time.Duration) { b.resumedUntil = now + time.Second }
-
 // isTooLateFor reports whether an order is left to n's reconciliation. A single-copy peer cannot tell it from those
 // that still have a live deadline, and has no room for both.
 func (b *Broadcaster) isTooLateFor(n *neighbor, prefix uint64) bool {

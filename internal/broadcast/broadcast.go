@@ -36,6 +36,8 @@ type Config struct {
 	OnOffered func(now time.Duration, l *link.Link, first bool)
 	// OnWithheld reports each neighbor that announced an order, once all of them have been asked in vain.
 	OnWithheld func(now time.Duration, l *link.Link)
+	// IsResuming reports that the process has just been suspended, so the packets that arrive may be old.
+	IsResuming func(now time.Duration) bool
 	// OnOffersDropped reports that a neighbor will not get some offers, so it needs a digest.
 	OnOffersDropped func(now time.Duration, l *link.Link)
 }
@@ -88,7 +90,6 @@ type Broadcaster struct {
 	pushLinkCount              int // neighbors that are subscribed to
 	waitingCount               int // overdue orders that requestMissing could not request
 	lastPieceAt, bestRoundTrip time.Duration
-	resumedUntil               time.Duration // see HandleResume
 
 	reviewAt, requestAt, grantAt, releaseAt, retrySealAt time.Duration
 }

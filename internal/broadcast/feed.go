@@ -112,7 +112,7 @@ func (b *Broadcaster) rateSource(now time.Duration, n *neighbor) float64 {
 	if s.failedAt > 0 && now-s.failedAt < failureMemory {
 		score *= 0.001 + 0.1*float64(now-s.failedAt)/float64(failureMemory)
 	}
-	if n.link.UnansweredSince() < now-b.getReplyTime(n) {
+	if n.link.UnansweredSince() < now-b.getReplyTime(n)/2 {
 		score /= 10
 	}
 	// Whatever stopped the feeder may have stopped others, so the more recent an offer, the better.

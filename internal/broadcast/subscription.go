@@ -83,7 +83,7 @@ func (b *Broadcaster) addRecentOrder(now time.Duration, prefix uint64) (slot int
 	slot = b.recent.next
 	b.recent.arrivalTimes[slot] = now
 	b.recent.publishedSlots &^= 1 << slot
-	if b.recent.lateSlots &^= 1 << slot; now < b.resumedUntil {
+	if b.recent.lateSlots &^= 1 << slot; b.config.IsResuming(now) {
 		b.recent.lateSlots |= 1 << slot
 	}
 	b.recent.prefixes[slot], b.recent.next = prefix, (slot+1)%recentOrderCount

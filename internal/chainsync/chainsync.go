@@ -137,6 +137,7 @@ type linkState struct {
 
 	needsAmendments bool
 	pageSource      pageSource
+	earlyPages      []byte // a KindPages for a rotation that is not in use yet, or nil
 
 	servedGeneration uint32
 	servedPageBytes  int

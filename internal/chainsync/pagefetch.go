@@ -1,6 +1,7 @@
 package chainsync
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"slices"
@@ -178,6 +179,10 @@ func (s *Synchronizer) handlePages(l *link.Link, state *linkState, body []byte) 
 	generation, index := readSetName(reader)
 	if err := reader.Err(); err != nil {
 		return err
+	}
+	if generation > s.chain.Generation() && len(body) <= maxEarlyPagesSize+2*binary.MaxVarintLen32 && link.IsSlow(s.config.Link) {
+		state.earlyPages = bytes.Clone(body)
+		return nil
 	}
 	var storedSize int
 	var err error

@@ -97,6 +97,9 @@ func (s *Synchronizer) serveRotations(l *link.Link, state *linkState, body []byt
 		priority = link.PriorityCatchUp
 	}
 	state.servedGeneration = max(state.servedGeneration, min(next-1, s.chain.Generation()))
+	if !isRepeated && next > s.chain.Generation() && link.IsSlow(l.Certificate().Link) {
+		s.sendNewestSealPages(l)
+	}
 	s.sendExchange(l, link.Message{Kind: KindRotations, Priority: priority, Body: response})
 	return nil
 }
@@ -212,6 +215,7 @@ func (s *Synchronizer) adoptSavedChain() {
 	}
 	s.announceHead()
 	s.createSets(nil)
+	s.applyEarlyPages()
 	s.unknownPeers.noteChainChange(s.now)
 	s.recheckCertificates()
 	s.config.OnChainChanged(s.now)

@@ -182,7 +182,7 @@ func (e *Endpoint) openLink(now time.Duration, s *session.Session) {
 		path:        newPath(e.config.Session.Link, certificate.Link, s.HandshakeRoundTrip()),
 	}
 	l.maxPlaintextSize = l.path.packetSize - l.getPacketOverhead()
-	l.sender.delayedUntil, l.receiver.acknowledgeAt = wire.Never, wire.Never
+	l.sender.delayedUntil, l.sender.unansweredSince, l.receiver.acknowledgeAt = wire.Never, wire.Never, wire.Never
 	l.startLiveness(now)
 	if l.slot < 0 {
 		l.slot, e.links = len(e.links), append(e.links, nil)
@@ -236,7 +236,7 @@ func (e *Endpoint) finishClose(now time.Duration, l *Link) {
 	for priority, queuedBytes := range l.sender.queuedBytes {
 		l.accountQueuedBytes(Priority(priority), -queuedBytes)
 	}
-	l.sender = sender{delayedUntil: wire.Never}
+	l.sender = sender{delayedUntil: wire.Never, unansweredSince: wire.Never}
 	e.timers.remove(l.heapIndex)
 	delete(e.bySerial, l.Certificate().Serial)
 	e.links[l.slot] = nil

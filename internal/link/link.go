@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/session"
-	"marrowbasin.example/quorumcast/internal/wire"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -70,9 +69,6 @@ func (l *Link) LastHeard() time.Duration { return l.lastHeardAt }
 
 // UnansweredSince returns since when this peer has been waiting for any packet in reply to its own, or wire.Never.
 func (l *Link) UnansweredSince() time.Duration {
-	if l.sender.unansweredSince <= l.lastHeardAt {
-		return wire.Never
-	}
 	return l.sender.unansweredSince
 }
 

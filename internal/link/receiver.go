@@ -104,6 +104,9 @@ func (l *Link) handleAcknowledgementSent() {
 func (l *Link) handlePacket(now time.Duration, packetNumber uint64, plaintext []byte) {
 	r := &l.receiver
 	l.lastHeardAt, l.confirmedAt = now, min(l.confirmedAt, now)
+	if now-l.path.minRoundTrip >= l.sender.unansweredSince { // an earlier packet was already on its way
+		l.sender.unansweredSince = wire.Never
+	}
 	l.handleRemoteActivity(now)
 	l.markDirty()
 	if r.packets.add(packetNumber); packetNumber == r.packets.largest {

@@ -58,7 +58,7 @@ type sender struct {
 	// largestAcknowledged is one more than the largest acknowledged packet number, or 0.
 	largestAcknowledged uint64
 
-	// unansweredSince is when the first packet that needs an acknowledgement was sent after the remote peer was last heard.
+	// unansweredSince is when the first packet that needs an acknowledgement was sent after the last answer, or wire.Never.
 	unansweredSince time.Duration
 	timeoutCount    int
 	lastTimeoutAt   time.Duration
@@ -148,9 +148,7 @@ func (l *Link) sendPacket(now time.Duration, priority Priority) {
 	}
 	s.packets = append(s.packets, sentPacket{number: number, sentAt: now, frames: frames, size: int32(size), ping: ping && isProbe})
 	s.inFlightBytes += size
-	if s.unansweredSince <= l.lastHeardAt {
-		s.unansweredSince = now + 1
-	}
+	s.unansweredSince = min(s.unansweredSince, now)
 	l.path.roundPeakBytes = max(l.path.roundPeakBytes, s.inFlightBytes)
 	// Lost packets do not use the remote downlink. The bound keeps congestion loss from raising the rate without end.
 	l.path.pacer.Charge(now, float64(size)*(1-min(l.LossRate(), 0.3)))
@@ -217,6 +215,9 @@ func (l *Link) recordOutcome(lost bool) {
 
 func (l *Link) handlePacketAcknowledged(packet *sentPacket, inFlight bool) {
 	l.sender.timeoutCount = 0
+	if packet.sentAt >= l.sender.unansweredSince {
+		l.sender.unansweredSince = wire.Never
+	}
 	l.recordOutcome(false)
 	for _, f := range packet.frames {
 		l.finishFrame(f)

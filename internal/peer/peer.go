@@ -31,8 +31,11 @@ const (
 	gapName         = "gap"
 )
 
-// maxTimerDelay after a deadline means that the process was suspended.
-const maxTimerDelay = 5 * time.Second
+// An event that comes maxTimerDelay after a deadline means that the process was suspended. For resumeDuration it then gets old packets.
+const (
+	maxTimerDelay  = 5 * time.Second
+	resumeDuration = time.Second
+)
 
 // ListExpendableStates returns the names of the state that a peer can safely start without.
 func ListExpendableStates() []string { return []string{addressBookName, gapName} }
@@ -51,9 +54,10 @@ type timer interface {
 
 // Peer is the protocol state of one device.
 type Peer struct {
-	config   Config
-	now      time.Duration
-	deadline time.Duration // when the driver should next call HandleTimer
+	config       Config
+	now          time.Duration
+	resumedUntil time.Duration
+	deadline     time.Duration // when the driver should next call HandleTimer
 
 	endpoint    *link.Endpoint
 	ledger      *ledger.Ledger
@@ -86,7 +90,7 @@ func New(now time.Duration, config Config) (*Peer, error) {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
-	p := &Peer{config: config, now: now, deadline: wire.Never, retryPublicationsAt: wire.Never, deferred: deferredMessages{replayAt: wire.Never}}
+	p := &Peer{config: config, now: now, deadline: wire.Never, resumedUntil: now, retryPublicationsAt: wire.Never, deferred: deferredMessages{replayAt: wire.Never}}
 	p.banWarningBudget = wire.NewBudget(1/banWarningInterval.Seconds(), banWarningBurst)
 	p.packetTarget = &p.pending
 	// The driver's saved state and index are needed only here.
@@ -129,6 +133,7 @@ func New(now time.Duration, config Config) (*Peer, error) {
 		EncodePieces: config.EncodePieces, DecodePayload: config.DecodePayload,
 		OnWithheld:      func(now time.Duration, l *link.Link) { p.overlay.HandleOrderWithheld(now, l) },
 		OnOffersDropped: func(now time.Duration, l *link.Link) { p.reconciler.SendDigest(now, l) },
+		IsResuming:      p.isResuming,
 		OnOffered:       func(now time.Duration, l *link.Link, first bool) { p.overlay.HandleOrderOffered(now, l, first) },
 	})
 	p.reconciler = reconcile.New(reconcile.Config{
@@ -136,7 +141,7 @@ func New(now time.Duration, config Config) (*Peer, error) {
 		Contacts: (*contacts)(p), StartedAt: now, IsRecovering: config.IsRecovering, Published: config.Published, IsChainCurrent: p.isChainCurrent,
 		SavedState: config.State[gapName], SaveState: func(encoded []byte) { p.saveState(gapName, encoded) },
 		IsBlocked: p.chain.IsBlocked, IsChainPending: p.chain.IsDeliveryHeld, IsSealPendingAt: p.chain.IsSealPendingAt,
-		IsLive: p.broadcaster.IsLive, LiveBacklog: p.broadcaster.LiveBacklog, GetFeeder: p.broadcaster.GetFeeder,
+		IsLive: p.broadcaster.IsLive, LiveBacklog: p.broadcaster.LiveBacklog, IsResuming: p.isResuming, GetFeeder: p.broadcaster.GetFeeder,
 		OnRecentOrder: func(now time.Duration, order *record.VerifiedOrder, _ []byte, from *link.Link) {
 			p.broadcaster.Spread(now, order, from)
 		},
@@ -161,10 +166,12 @@ func New(now time.Duration, config Config) (*Peer, error) {
 func (p *Peer) setTime(now time.Duration) {
 	if p.now = now; now-maxTimerDelay > p.deadline {
 		p.deadline = wire.Never
-		p.broadcaster.HandleResume(now)
+		p.resumedUntil = now + resumeDuration
 	}
 	p.endpoint.SetTime(now)
 }
+
+func (p *Peer) isResuming(now time.Duration) bool { return now < p.resumedUntil }
 
 // HandlePacket processes one received UDP payload. It may modify datagram, and does not retain it.
 func (p *Peer) HandlePacket(now time.Duration, from netip.AddrPort, datagram []byte) {

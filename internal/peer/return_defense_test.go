@@ -169,3 +169,42 @@ func TestOldBodiesAreNotServedAsLiveOnes(t *testing.T) {
 		t.Errorf("%d bytes of day-old bodies arrived by broadcast, expected 0", pieceBytes)
 	}
 }
+
+// One of two honest partners gets a new command by reconciliation. Its report must not cancel the other's.
+func TestPartnerThatLostThePushDoesNotMakeNewCommandBacklog(t *testing.T) {
+	for seed := range uint64(5) {
+		f := newTestFleet(t, seed)
+		relays, station := f.addRelays(200), f.addPeer(uhfClass)
+		f.restore(station, nil, relays[:2]...)
+		f.Run(30 * time.Second)
+		relays[1].filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool { return kind.Protocol() != wire.KindBroadcast }
+		station.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool { return kind.Protocol() != wire.KindBroadcast }
+		command := f.newCommand(0)
+		f.publishAt(command, relays[0])
+		f.requireDelivery(command, time.Minute, relays[1])
+		station.filterIncoming = nil
+		pushEnvelope(relays[0], station, command.Envelope)
+		f.requireEndOfRecovery(20*time.Minute, station)
+		if station.backlog[command.ID] {
+			t.Errorf("seed %d: a command from 30 s after the start is backlog, expected a live order", seed)
+		}
+	}
+}
+
+// A partner that was suspended gets an old command from its socket's queue, long after the station's start.
+func TestResumedPartnerDoesNotMakeOldCommandLive(t *testing.T) {
+	for seed := range uint64(5) {
+		f := newTestFleet(t, seed)
+		f.LossRate = 0
+		relays, station := f.addRelays(3), f.addPeer(cellularClass)
+		resume := f.suspend(relays[1])
+		command := f.newCommand(0)
+		f.publishAt(command, relays[0])
+		f.Run(20 * time.Second)
+		f.restore(station, nil, relays[1])
+		f.Run(5 * time.Second)
+		resume()
+		f.requireEndOfRecovery(5*time.Minute, station)
+		f.requireBacklog(command, station)
+	}
+}

@@ -24,10 +24,11 @@ type arrivalKind uint8
 
 const (
 	arrivalNotHeld   arrivalKind = iota
-	arrivalLate                  // by catch-up, or forgotten: the order may be any older
+	arrivalLate                  // by reconciliation, at a synchronized peer
 	arrivalUncertain             // live, at a peer that was slow, recovering or not synchronized
 	arrivalPrompt                // live, at any other peer: the order was published seconds earlier
-	arrivalKindBits  = 2
+	arrivalUnknown               // forgotten, or part of a backlog: the order may be any older
+	arrivalKindBits  = 3
 )
 
 type arrival struct {
@@ -46,7 +47,10 @@ type arrivalLog struct {
 
 func (r *Reconciler) recordArrival(now time.Duration, write ledger.Write) {
 	entry := arrival{acceptedAt: now, shortID: uint32(write.Order.ID().Prefix() >> 32), kind: arrivalPrompt}
-	if listed := r.missing.find(write.Order.ID()); write.Origin == ledger.OriginCatchUp || listed != nil && !listed.isRecent {
+	listed := r.missing.find(write.Order.ID())
+	if listed != nil && !listed.isRecent || r.config.IsResuming(now) {
+		entry.kind = arrivalUnknown
+	} else if write.Origin == ledger.OriginCatchUp {
 		entry.kind = arrivalLate
 	} else if r.recovery.isActive || !r.progress.isSynchronized || link.IsSlow(r.config.Link) {
 		entry.kind = arrivalUncertain
@@ -67,7 +71,7 @@ func (r *Reconciler) findArrival(now time.Duration, prefix uint64) arrival {
 	if index := slices.IndexFunc(r.arrivals.arrivals, func(a arrival) bool { return a.shortID == uint32(prefix>>32) }); index >= 0 {
 		return r.arrivals.arrivals[index]
 	}
-	return arrival{acceptedAt: r.arrivals.startsAt, kind: arrivalLate}
+	return arrival{acceptedAt: r.arrivals.startsAt, kind: arrivalUnknown}
 }
 
 // handleArrivalQuery reports for how long this peer has held each order. The answer is shorter than the query.

@@ -48,7 +48,7 @@ type pendingOrder struct {
 }
 
 // reportCounts counts the partners that held an order before this peer's start, and the others by their arrivalKind.
-type reportCounts struct{ earlier, late, uncertain, prompt uint8 }
+type reportCounts struct{ earlier, unknown, uncertain, prompt uint8 }
 
 // poll is one KindArrivalQuery to several partners.
 type poll struct {
@@ -224,8 +224,8 @@ func (r *Reconciler) handleArrivalAnswer(now time.Duration, p *partner, body []b
 			order.reports.prompt++
 		case kind == arrivalUncertain:
 			order.reports.uncertain++
-		default:
-			order.reports.late++
+		case kind != arrivalLate:
+			order.reports.unknown++
 		}
 	}
 	current.isAnswered = true
@@ -247,13 +247,18 @@ func (r *Reconciler) finishPoll(now time.Duration) {
 	for _, order := range finished.orders {
 		order.pollAt = now + minPollDelay<<order.pollCount
 		order.pollCount++
-		// A partner that has restarted since may have held the order earlier, so its report counts against a liar's.
+		// A partner that has restarted counts against a liar. An order from catch-up is probably backlog, so one that
+		// has not answered counts against it too: a partner that was cut off takes an old push for prompt.
 		reports := order.reports
-		order.hasWeakMajority = order.hasWeakMajority || reports.prompt+reports.uncertain > reports.earlier+reports.late
+		contraryCount := reports.earlier + reports.unknown
+		if order.origin == ledger.OriginCatchUp {
+			contraryCount += uint8(len(finished.awaited))
+		}
+		order.hasWeakMajority = order.hasWeakMajority || reports.prompt+reports.uncertain > contraryCount
 		switch {
 		case reports.earlier > reports.prompt || reports.earlier > 0 && finished.sentAt < r.config.StartedAt+vetoDuration:
 			c.decideOrder(order, false)
-		case reports.prompt > reports.earlier+reports.late:
+		case reports.prompt > contraryCount:
 			c.decideOrder(order, true)
 		case order.pollCount >= maxPollCount || order.pollCount >= minPollCount && r.recovery.isBacklogComplete:
 			c.decideOrder(order, !order.hasEarlierReport && (order.hasWeakMajority || order.origin == ledger.OriginPublish))

@@ -20,6 +20,10 @@ const (
 	initialListingAllowance = 256
 	listingAllowanceGrowth  = 8
 
+	// A slow peer sends slowCopies more of each query or request of up to maxSlowCopiedBytes, so silence soon means failure.
+	slowCopies         = 2
+	maxSlowCopiedBytes = 160
+
 	minBackoff = time.Second
 	maxBackoff = 2 * time.Minute
 	// maxSoleSourceBackoff applies while no other partner has more orders. The fault may be on this peer's own link.
@@ -100,7 +104,7 @@ func (r *Reconciler) computeSilenceDeadline(p *partner) time.Duration {
 	if since == wire.Never || !link.IsSlow(r.config.Link) {
 		return wire.Never
 	}
-	return since + 2*p.link.RetransmitTimeout()
+	return since + p.link.RetransmitTimeout()*5/4
 }
 
 // isSilent polls while it is true, since an acknowledgement ends it without an event.
@@ -179,6 +183,9 @@ func (r *Reconciler) sendUrgent(p *partner, kind wire.Kind, body []byte) {
 	if (!local.Metered && !remote.Metered || p.deliveredAt == minTime) && len(body) <= p.link.MaxUnfragmentedSize() &&
 		link.ComputeTransmitTime(len(body)+packetOverheadBytes, min(local.UplinkKbit, remote.DownlinkKbit)) <= maxCopyTime {
 		message.Copies = 1
+	}
+	if link.IsSlow(*local) && len(body) <= maxSlowCopiedBytes {
+		message.Copies = slowCopies
 	}
 	p.link.Send(message)
 }

@@ -60,6 +60,8 @@ type Config struct {
 	IsSealPendingAt func(issuedAt int64) bool
 	// IsLive reports that broadcast is fetching the order whose ID has this prefix.
 	IsLive func(prefix uint64) bool
+	// IsResuming reports that the process has just been suspended, so the packets that arrive may be old.
+	IsResuming func(now time.Duration) bool
 	// GetFeeder returns the link that brings a slow peer its live orders, or nil.
 	GetFeeder func() *link.Link
 	// LiveBacklog returns the bytes of live bodies that broadcast awaits. Catch-up yields to them.
@@ -94,6 +96,9 @@ func (c *Config) applyDefaults() {
 	}
 	if c.IsLive == nil {
 		c.IsLive = func(uint64) bool { return false }
+	}
+	if c.IsResuming == nil {
+		c.IsResuming = func(time.Duration) bool { return false }
 	}
 	if c.GetFeeder == nil {
 		c.GetFeeder = func() *link.Link { return nil }

@@ -18,7 +18,7 @@ const (
 	// A synchronized peer that finds at most maxRecentOrders missing treats those within maxRecentAge
 	// of its newest order as live orders that the push missed.
 	maxRecentOrders = 16
-	maxRecentAge    = 2 * time.Minute
+	maxRecentAge    = 10 * time.Minute
 )
 
 // Gap is a span of issue times, in Unix milliseconds, that left the retention window while this peer was away.

@@ -10,9 +10,6 @@ import (
 	"marrowbasin.example/quorumcast/record"
 )
 
-// maxOfferAge is how long offers wait for a slow neighbor that does not answer. It covers the backoff of its link.
-const maxOfferAge = 12 * time.Second
-
 // backfill asks a new feeder to push the orders that it got within maxAge, except those whose prefixes end in one of
 // heldTags. A slow peer may have had no announcement of them, and has no time for the round trips of reconciliation.
 type backfill struct {
@@ -79,30 +76,4 @@ func (b *Broadcaster) restoreTransfer(now time.Duration, n *neighbor, prefix uin
 		t.startedAt -= time.Duration(ageMilliseconds) * time.Millisecond
 		t.freshUntil = now // its pieces yield to those of live orders
 	}
-}
-
-// dropStaleOffers leaves to reconciliation what a slow neighbor has missed during an outage. On its return,
-// those orders would otherwise take its downlink ahead of the ones that can still meet their deadline.
-func (b *Broadcaster) dropStaleOffers(now time.Duration, n *neighbor) {
-	if !link.IsSlow(*n.class) || n.link.UnansweredSince() > now-maxOfferAge {
-		return
-	}
-	for slot, prefix := range b.recent.prefixes {
-		if now-b.recent.arrivalTimes[slot] > maxOfferAge {
-			for _, kind := range []wire.Kind{KindEnvelope, KindPartialEnvelope, KindAnnounce, KindPartialAnnounce, KindPiece} {
-				n.link.Cancel(kind, prefix)
-			}
-		}
-	}
-	b.config.OnOffersDropped(now, n.link)
-}
-
-// isTooLateFor reports whether an order is left to n's reconciliation. A single-copy peer cannot tell it from those
-// that still have a live deadline, and has no room for both.
-func (b *Broadcaster) isTooLateFor(n *neighbor, prefix uint64) bool {
-	if b.recent.lateSlots == 0 || !b.isRelay() || !isSingleCopy(*n.class) {
-		return false
-	}
-	slot := slices.Index(b.recent.prefixes[:], prefix)
-	return slot >= 0 && b.recent.lateSlots>>slot&1 == 1
 }

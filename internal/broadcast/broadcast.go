@@ -59,7 +59,6 @@ type neighbor struct {
 	refusalDebtUntil time.Duration
 	// What this peer asked of the neighbor, and how the neighbor responded.
 	subscription   subscription
-	hasOffered     bool
 	isAnswering    bool    // it answered the last request that ended
 	pendingCount   int     // its requests that have not timed out, as of the last requestMissing
 	announcedCount int     // its entries in Broadcaster.missing

@@ -94,9 +94,10 @@ func (b *Broadcaster) getFeederRoundTrip() time.Duration {
 	return max(b.bestRoundTrip*9/8, b.feed.feeder.link.MinRoundTrip()-b.bestRoundTrip*3/2)
 }
 
-// hasOutlivedFeeder reports whether n, which has offered orders, has been heard so long after the feeder's last packet that jitter cannot explain it.
+// hasOutlivedFeeder reports whether n, which has offered orders and owes no acknowledgement,
+// has been heard so long after the feeder's last packet that jitter cannot explain it.
 func (b *Broadcaster) hasOutlivedFeeder(n *neighbor) bool {
-	return b.feed.feeder == nil || n.service.offeredAt > 0 && n.link.LastHeard() > b.feed.feeder.link.LastHeard()+b.bestRoundTrip*2/3
+	return b.feed.feeder == nil || n.service.offeredAt > 0 && n.link.UnansweredSince() == wire.Never && n.link.LastHeard() > b.feed.feeder.link.LastHeard()+b.bestRoundTrip*2/3
 }
 
 // rateSource ranks a neighbor as a source for a slow peer; more is better. Round trips say little, as the peer's own link dominates them.

@@ -21,9 +21,9 @@ const (
 	// rateFailureInterval, after rateFailureBurst.
 	rateFailureInterval = 20 * time.Second
 	rateFailureBurst    = 3
-	// When two feeders in a row deliver something and fail while they are still heard, the downlink is the likely cause. The peer then expects
-	// slowdownStep less of it, down to 1/maxSlowdown, and one step more again after each slowdownLifetime.
-	slowdownStep     = 1.5
+	// When two feeders in a row deliver something and fail while they are still heard, the downlink is the likely cause. The peer then divides
+	// the expected rate by slowdownStep, up to maxSlowdown in all, and undoes one step after each slowdownLifetime.
+	slowdownStep     = 2
 	maxSlowdown      = 5
 	slowdownLifetime = 5 * time.Minute
 	// uselessReliability makes the announcements of a feeder that delivered nothing count for nothing.

@@ -25,9 +25,6 @@ const (
 	// maxEagerBacklog is the transfer time of pending bodies above which a peer halves its pushes.
 	maxEagerBacklog = 2 * time.Second
 
-	// maxRecentAnnouncementAge covers the time in which a peer detects starvation and opens new links.
-	maxRecentAnnouncementAge = 5 * time.Second
-
 	// offerRateGain is the weight of one order in a neighbor's offer rate.
 	offerRateGain = 0.35
 	// minOfferRate is reached after two orders that a new neighbor has not offered.
@@ -58,19 +55,6 @@ func (b *Broadcaster) GetOfferRate(l *link.Link) float64 {
 	return 0
 }
 
-// recentOrderCount covers the orders of over half a minute at the peak rate.
-const recentOrderCount = 32
-
-// recentOrders is a ring of the last live orders. Only the first offer of one of them earns a neighbor
-// credit, so that replaying old orders earns none.
-type recentOrders struct {
-	prefixes       [recentOrderCount]uint64
-	arrivalTimes   [recentOrderCount]time.Duration
-	next           int
-	lateSlots      uint32 // bits of the orders that may have been published long before they arrived
-	publishedSlots uint32 // bits of the orders that were published at this peer
-}
-
 type offerType uint8
 
 const (
@@ -78,37 +62,6 @@ const (
 	offerPushed
 	offerPushedFirst
 )
-
-func (b *Broadcaster) addRecentOrder(now time.Duration, prefix uint64) (slot int) {
-	slot = b.recent.next
-	b.recent.arrivalTimes[slot] = now
-	b.recent.publishedSlots &^= 1 << slot
-	if b.recent.lateSlots &^= 1 << slot; b.config.IsResuming(now) {
-		b.recent.lateSlots |= 1 << slot
-	}
-	b.recent.prefixes[slot], b.recent.next = prefix, (slot+1)%recentOrderCount
-	for _, n := range b.neighbors {
-		n.subscription.creditedSlots &^= 1 << slot
-		n.subscription.sentSlots &^= 1 << slot
-		n.backfilledSlots &^= 1 << slot
-	}
-	return slot
-}
-
-// announceRecentOrders tells a new neighbor about the orders that have just passed. Reconciliation would take them
-// for orders in flight, and wait for offers that nobody is going to make. Own publications may have reached only neighbors that had stopped.
-func (b *Broadcaster) announceRecentOrders(now time.Duration, n *neighbor) {
-	isForwarded := b.isRelay() && !link.IsSlow(*n.class) // a slow peer asks its feeder for them
-	for slot, prefix := range b.recent.prefixes {
-		age, isPublished := now-b.recent.arrivalTimes[slot], b.recent.publishedSlots>>slot&1 == 1
-		if isDue := isForwarded && age <= maxRecentAnnouncementAge || isPublished && age <= liveTimeout; !isDue {
-			continue
-		}
-		if _, isHeld := b.config.Ledger.FindByPrefix(prefix); isHeld && !b.isTooLateFor(n, prefix) {
-			announce(now, n, prefix, encodePrefix(prefix), true)
-		}
-	}
-}
 
 // creditOffer records that n has offered a verified order. It returns false for an order that is old,
 // or whose envelope n has sent before.
@@ -123,7 +76,6 @@ func (b *Broadcaster) creditOffer(now time.Duration, n *neighbor, prefix uint64,
 	if s.creditedSlots>>slot&1 == 1 {
 		return true
 	}
-	n.hasOffered = true
 	if how != offerAnnounced || n.isReliable() {
 		b.config.OnOffered(now, n.link, how == offerPushedFirst)
 	}

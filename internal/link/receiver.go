@@ -104,7 +104,7 @@ func (l *Link) handleAcknowledgementSent() {
 func (l *Link) handlePacket(now time.Duration, packetNumber uint64, plaintext []byte) {
 	r := &l.receiver
 	l.lastHeardAt, l.confirmedAt = now, min(l.confirmedAt, now)
-	if now-l.path.minRoundTrip >= l.sender.unansweredSince { // an earlier packet was already on its way
+	if now-l.path.minRoundTrip-l.path.packetTime >= l.sender.unansweredSince { // an earlier packet may have been on its way, or in a queue
 		l.sender.unansweredSince = wire.Never
 	}
 	l.handleRemoteActivity(now)

@@ -261,9 +261,6 @@ func (p *Peer) Ledger() *ledger.Ledger { return p.ledger }
 // Endpoint returns the peer's links.
 func (p *Peer) Endpoint() *link.Endpoint { return p.endpoint }
 
-// Overlay returns the peer's neighbor selection.
-func (p *Peer) Overlay() *overlay.Overlay { return p.overlay }
-
 func (p *Peer) saveState(name string, data []byte) {
 	p.pending.StateWrites = append(p.pending.StateWrites, StateWrite{Name: name, Data: data})
 }

@@ -45,9 +45,7 @@ type NeighborStatus struct {
 	// Responsive is false while several packets in a row have gone unanswered.
 	Responsive bool
 	RoundTrip  time.Duration
-	// Silence is the time since the last authenticated packet.
-	Silence  time.Duration
-	LossRate float64
+	LossRate   float64
 }
 
 // Counters are totals since New.
@@ -73,7 +71,7 @@ func (p *Peer) Status(now time.Duration) Status {
 		}
 		status.Neighbors = append(status.Neighbors, NeighborStatus{
 			Certificate: l.Certificate(), Address: l.Address(), Outbound: l.IsInitiator(), Responsive: l.IsResponsive(),
-			RoundTrip: l.RoundTrip(), Silence: now - l.LastHeard(), LossRate: l.LossRate(), Generation: p.chain.GetRemoteGeneration(l),
+			RoundTrip: l.RoundTrip(), LossRate: l.LossRate(), Generation: p.chain.GetRemoteGeneration(l),
 		})
 		if l.IsResponsive() {
 			status.NeighborCount++

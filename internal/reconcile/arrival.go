@@ -47,12 +47,12 @@ type arrivalLog struct {
 
 func (r *Reconciler) recordArrival(now time.Duration, write ledger.Write) {
 	entry := arrival{acceptedAt: now, shortID: uint32(write.Order.ID().Prefix() >> 32), kind: arrivalPrompt}
-	listed := r.missing.find(write.Order.ID())
-	if listed != nil && !listed.isRecent || r.config.IsResuming(now) {
+	switch listed := r.missing.find(write.Order.ID()); {
+	case listed != nil && !listed.isRecent || r.config.IsResuming(now):
 		entry.kind = arrivalUnknown
-	} else if write.Origin == ledger.OriginCatchUp {
+	case write.Origin == ledger.OriginCatchUp:
 		entry.kind = arrivalLate
-	} else if r.recovery.isActive || !r.progress.isSynchronized || link.IsSlow(r.config.Link) {
+	case r.recovery.isActive || !r.progress.isSynchronized || link.IsSlow(r.config.Link):
 		entry.kind = arrivalUncertain
 	}
 	log := &r.arrivals

@@ -23,6 +23,8 @@ const (
 	ruleConsumer     = "consumer"
 	ruleActuator     = "actuator"
 	ruleOneShot      = "one-shot"
+	ruleBacklog      = "backlog"
+	ruleLive         = "live"
 	ruleCoverage     = "coverage"
 	ruleRunning      = "running"
 )
@@ -51,6 +53,12 @@ type diskHistory struct {
 	// hasResumed is true once this disk's log has accepted the follower's cursor.
 	hasResumed bool
 	consumers  map[string]*consumerHistory
+	// startTimes has the time at which each process accepted the follower.
+	startTimes     []time.Duration
+	synchronizedAt time.Duration            // the first time, or never
+	actuatedAt     map[string]time.Duration // by order ID, when the actuator first had it
+	// expiredIDs and recoveredIDs hold the flags in the last reading of the log.
+	expiredIDs, recoveredIDs map[string]bool
 }
 
 type consumerHistory struct {
@@ -77,7 +85,9 @@ type checker struct {
 	adoptedAt map[string]time.Duration // never for an unsealed order without a supplement
 	// generation is the newest one that may have been published.
 	generation int
+	rotatedAt  map[int]time.Duration // by new generation
 	abortedAt  time.Duration
+	endedAt    time.Duration // of the last event before the end or the abort
 	peers      map[int]*peerHistory
 	disks      map[[2]int]*diskHistory
 }
@@ -87,12 +97,14 @@ func checkHistory(events []event) verdict {
 	c := &checker{
 		verdict: verdict{times: map[float64]deliveryTimes{}},
 		orders:  map[string]entry{}, signedAt: map[string]time.Duration{}, adoptedAt: map[string]time.Duration{},
-		generation: 1, abortedAt: never, peers: map[int]*peerHistory{}, disks: map[[2]int]*diskHistory{},
+		generation: 1, rotatedAt: map[int]time.Duration{}, abortedAt: never, peers: map[int]*peerHistory{}, disks: map[[2]int]*diskHistory{},
 	}
 	for _, observed := range events {
 		c.checkEvent(observed)
+		c.endedAt = min(max(c.endedAt, observed.Time), c.abortedAt)
 	}
 	c.checkDeadlines()
+	c.checkNewCommands()
 	return c.verdict
 }
 
@@ -107,7 +119,10 @@ func (c *checker) getHistories(observed event) (*peerHistory, *diskHistory) {
 	}
 	key := [2]int{observed.Peer, observed.Disk}
 	if c.disks[key] == nil {
-		c.disks[key] = &diskHistory{peer: observed.Peer, disk: observed.Disk, seenAt: map[string]time.Duration{}, consumers: map[string]*consumerHistory{}}
+		c.disks[key] = &diskHistory{
+			peer: observed.Peer, disk: observed.Disk, seenAt: map[string]time.Duration{}, consumers: map[string]*consumerHistory{},
+			synchronizedAt: never, actuatedAt: map[string]time.Duration{}, expiredIDs: map[string]bool{}, recoveredIDs: map[string]bool{},
+		}
 		for _, name := range []string{archiveConsumer, actuatorConsumer} {
 			c.disks[key].consumers[name] = &consumerHistory{map[string]int{}, map[string]bool{}, map[string]entry{}}
 		}
@@ -126,7 +141,7 @@ func (c *checker) checkEvent(observed event) {
 	case kindAdopted:
 		c.adoptedAt[id] = observed.Time
 	case kindRotating:
-		c.generation = observed.Status.Generation
+		c.generation, c.rotatedAt[observed.Status.Generation] = observed.Status.Generation, observed.Time
 	case kindPublished, kindReplayed, kindForged:
 		c.checkResponse(observed, disk)
 	case kindSlowLink:
@@ -182,19 +197,15 @@ func (c *checker) checkStatus(observed event, disk *diskHistory) {
 		c.reportViolation(ruleChain, observed, "generation %d, expected %d to %d", generation, disk.generation, c.generation)
 	}
 	disk.generation = observed.Status.Generation
+	if observed.Status.Synchronized {
+		disk.synchronizedAt = min(disk.synchronizedAt, observed.Time)
+	}
 	// A peer that returns with another disk must not claim to be synchronized before it has the orders
 	// that were due everywhere when it returned.
 	if !observed.Status.Synchronized || observed.Disk == 0 || len(disk.intervals) != 1 || disk.intervals[0].end != never {
 		return
 	}
-	_, reference := c.getHistories(event{Peer: controlRoomIndex})
-	dueCount := 0
-	for id, seenAt := range reference.seenAt {
-		if _, isUnsealed := c.adoptedAt[id]; !isUnsealed && seenAt+liveDeadline < disk.intervals[0].start {
-			dueCount++
-		}
-	}
-	if observed.Status.OrderCount < dueCount {
+	if dueCount := len(c.listBacklog(disk.intervals[0].start)); observed.Status.OrderCount < dueCount {
 		c.reportViolation(ruleSynchronized, observed, "synchronized with %d orders, expected at least %d", observed.Status.OrderCount, dueCount)
 	}
 }
@@ -228,6 +239,7 @@ func (c *checker) checkFollower(observed event, peer *peerHistory, disk *diskHis
 			}
 		}
 		peer.followedDisk, disk.hasResumed = observed.Disk, true
+		disk.startTimes = append(disk.startTimes, observed.Time)
 	default:
 		c.checkAuthentic(observed, observed.Entry)
 		if observed.Entry.Sequence != len(peer.followed)+1 {
@@ -248,6 +260,12 @@ func isTargeted(order entry, peerIndex int) bool {
 	return len(order.TargetGroups) == 0 || slices.Contains(order.TargetGroups, getDeviceGroup(peerIndex))
 }
 
+func isSuperseded(order entry, others []entry, peerIndex int) bool {
+	return !order.OneShot && slices.ContainsFunc(others, func(other entry) bool {
+		return !other.OneShot && other.Subject == order.Subject && isTargeted(other, peerIndex) && compareRecency(other, order) > 0
+	})
+}
+
 func (c *checker) checkHandedOrder(observed event, peer *peerHistory, disk *diskHistory) {
 	order, name, consumer := observed.Entry, observed.Detail, disk.consumers[observed.Detail]
 	c.checkAuthentic(observed, order)
@@ -259,6 +277,10 @@ func (c *checker) checkHandedOrder(observed event, peer *peerHistory, disk *disk
 	if name != actuatorConsumer {
 		return
 	}
+	if _, isRetry := disk.actuatedAt[order.ID]; !isRetry {
+		disk.actuatedAt[order.ID] = observed.Time
+	}
+	c.checkBacklogOrder(observed, disk)
 	if order.Superseded || order.Expired {
 		c.reportViolation(ruleActuator, observed, "received the superseded or expired order %.8s", order.ID)
 	}
@@ -299,6 +321,7 @@ func (c *checker) checkLog(observed event, peer *peerHistory, disk *diskHistory)
 			c.reportViolation(ruleOnce, observed, "log entry %d has sequence %d and order %.8s, repeated %t", index+1, delivered.Sequence, delivered.ID, held[delivered.ID])
 		}
 		held[delivered.ID] = true
+		disk.expiredIDs[delivered.ID], disk.recoveredIDs[delivered.ID] = delivered.Expired, delivered.Recovered
 	}
 	visible := slices.Clone(disk.confirmed)
 	for _, consumer := range disk.consumers {
@@ -328,9 +351,7 @@ func (c *checker) checkFinalLog(observed event, peer *peerHistory, disk *diskHis
 	}
 	for _, order := range observed.Log {
 		targeted := isTargeted(order, observed.Peer)
-		superseded := !order.OneShot && slices.ContainsFunc(observed.Log, func(other entry) bool {
-			return !other.OneShot && other.Subject == order.Subject && isTargeted(other, observed.Peer) && compareRecency(other, order) > 0
-		})
+		superseded := isSuperseded(order, observed.Log, observed.Peer)
 		expired := !order.ExpiresAt.IsZero() && slices.ContainsFunc(observed.Log, func(other entry) bool {
 			return other.IssuedAt.Sub(order.ExpiresAt) >= expiryMargin
 		})

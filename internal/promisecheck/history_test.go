@@ -130,6 +130,16 @@ func (h *history) getEvents() []event {
 	return slices.Clip(h.events)
 }
 
+func readHistory(path string) (events []event, err error) {
+	content, err := os.ReadFile(path)
+	for decoder := json.NewDecoder(bytes.NewReader(content)); err == nil && decoder.More(); {
+		var observed event
+		err = decoder.Decode(&observed)
+		events = append(events, observed)
+	}
+	return events, err
+}
+
 // writeHistory writes events to path as JSON Lines.
 func writeHistory(path string, events []event) error {
 	var content bytes.Buffer

@@ -1,6 +1,7 @@
 package promisecheck
 
 import (
+	"cmp"
 	"net/http"
 	"slices"
 	"strconv"
@@ -100,6 +101,9 @@ func TestCheckerAcceptsValidHistoryAndDetectsEachViolation(t *testing.T) {
 		{"current order skipped", ruleActuator, kindHanded, 0, 0, "close", removeEvent},
 		{"older order after a later one", ruleActuator, kindHanded, 1, 0, "siren", func(e *event) { e.Entry = entry{ID: "open", Subject: "intake", Attempt: 1} }},
 		{"one-shot command after an empty disk", ruleOneShot, kindHanded, 1, 1, "siren", func(e *event) { e.Detail = actuatorConsumer }},
+		{"old one-shot command without the flag", ruleBacklog, kindHanded, 1, 1, "siren", func(e *event) { e.Detail, e.Entry.Recovered = actuatorConsumer, false }},
+		{"recovered one-shot command", ruleBacklog, kindHanded, 1, 0, "siren", func(e *event) { e.Entry.Recovered = true }},
+		{"intermediate order of the backlog", ruleBacklog, kindHanded, 1, 1, "open", func(e *event) { e.Detail, e.Entry.Superseded = actuatorConsumer, false }},
 		{"holder reported as unconfirmed", ruleCoverage, kindSurveyed, 1, 1, "", func(e *event) { e.Detail = "unconfirmed" }},
 		{"confirmation without the order", ruleCoverage, kindSurveyed, 1, 1, "", func(e *event) { e.Entry.ID = "lost" }},
 		{"crash", ruleRunning, kindOffline, 1, 0, "", func(e *event) { e.Kind = kindCrashed }},
@@ -116,6 +120,50 @@ func TestCheckerAcceptsValidHistoryAndDetectsEachViolation(t *testing.T) {
 				t.Errorf("violations %+v, expected one of rule %q", found, m.rule)
 			}
 		})
+	}
+}
+
+// Peer 1 starts on an empty disk at 100 s and is still recovering. Peers 2 and 3 are its other neighbors.
+func TestSkippedNewCommandIsAViolationOutsideTheDocumentedLimits(t *testing.T) {
+	command := entry{ID: "siren", Sequence: 1, Generation: 1, OneShot: true, Recovered: true}
+	createEvent := func(seconds int, kind eventKind, peer int) event {
+		return event{Time: time.Duration(seconds) * time.Second, Kind: kind, Peer: peer, Entry: command, Detail: actuatorConsumer,
+			Status: peerStatus{Generation: 1, Synchronized: true}, Log: []entry{command}}
+	}
+	rotation := event{Time: 111 * time.Second, Kind: kindRotating, Status: peerStatus{Generation: 2}}
+	interruptPeer := func(peer, offlineAt, onlineAt int) []event {
+		return []event{createEvent(offlineAt, kindOffline, peer), createEvent(onlineAt, kindOnline, peer)}
+	}
+	for _, testCase := range []struct {
+		name        string
+		signedAt    int // the command arrives at 112 s
+		extraEvents []event
+		isViolation bool
+	}{
+		{"skipped", 105, nil, true},
+		{"handed out at the deadline", 105, []event{createEvent(172, kindHanded, 1)}, false},
+		{"handed out late", 105, []event{createEvent(173, kindHanded, 1)}, true},
+		{"signed just after the start", 104, nil, false},
+		{"generation superseded", 105, []event{rotation}, false},
+		{"restart during the polls", 105, append(interruptPeer(1, 141, 150), createEvent(149, kindResumed, 1)), false},
+		{"restart after the polls", 105, append(interruptPeer(1, 142, 150), createEvent(149, kindResumed, 1)), true},
+		{"partition during the polls", 105, interruptPeer(1, 113, 150), true},
+		{"one neighbor returned", 105, interruptPeer(2, 101, 110), true},
+		{"two neighbors returned", 105, slices.Concat(interruptPeer(2, 101, 110), interruptPeer(3, 101, 110)), false},
+		{"two neighbors returned, handed out late", 105, slices.Concat(interruptPeer(2, 101, 110), interruptPeer(3, 101, 110), []event{createEvent(173, kindHanded, 1)}), true},
+		{"two neighbors returned after recovery", 105, slices.Concat(interruptPeer(2, 101, 110), interruptPeer(3, 101, 110), []event{createEvent(102, kindStatus, 1)}), true},
+	} {
+		events := []event{createEvent(100, kindOnline, 1), createEvent(100, kindResumed, 1), createEvent(testCase.signedAt, kindSigned, 0),
+			createEvent(112, kindFollowed, 1), createEvent(300, kindLog, 1)}
+		for _, peer := range []int{0, 2, 3} {
+			events = append(events, createEvent(0, kindOnline, peer), createEvent(1, kindStatus, peer), createEvent(111, kindFollowed, peer))
+		}
+		events = append(events, testCase.extraEvents...)
+		slices.SortStableFunc(events, func(a, b event) int { return cmp.Compare(a.Time, b.Time) })
+		found := checkHistory(events).violations
+		if slices.ContainsFunc(found, func(v violation) bool { return v.rule == ruleLive }) != testCase.isViolation {
+			t.Errorf("%s: violations %+v, expected one of rule %q: %t", testCase.name, found, ruleLive, testCase.isViolation)
+		}
 	}
 }
 

@@ -27,6 +27,39 @@ func checkOnlyEntryIsRecovered(t *testing.T, station *peer) {
 	}
 }
 
+// The slow peers lose their disks and need a minute or more for the backlog, while new orders are published.
+// No other peer fails, so the rule for new commands has no exception for unreliable neighbors.
+func TestRecoveringSlowPeersGetNewCommands(t *testing.T) {
+	if *slowPeerCount == 0 {
+		t.Skip("-slow-peers is not set")
+	}
+	const backlogOrderCount = 80
+	checkSeeds(t, func(r *run, random *rand.Rand) {
+		r.startNetwork()
+		stations := r.peers[r.peerCount-r.slowPeerCount:]
+		for _, station := range stations {
+			station.recordEvent(event{Kind: kindOffline, Detail: "empty disk"})
+			station.stopProcess(syscall.SIGKILL)
+			station.removeStore()
+		}
+		for range backlogOrderCount {
+			r.publishOrder(random, r.issueOrder(random))
+		}
+		sleepFor(r.ctx, liveDeadline)
+		for _, station := range stations {
+			station.startProcess()
+			station.recordEvent(event{Kind: kindOnline})
+		}
+		r.repeatAction(random, *orderInterval, func(random *rand.Rand) { r.publishOrder(random, r.issueOrder(random)) })
+		r.waitForEqualLogs()
+		sleepFor(r.ctx, pollDuration)
+		for _, p := range r.peers {
+			p.stopProcess(syscall.SIGKILL)
+			p.recordEvent(event{Kind: kindFinalLog, Log: p.readLog()})
+		}
+	})
+}
+
 // A station delivers an order that misses a seal, loses its disk, and synchronizes before the supplement
 // exists. The adopted order must be flagged as recovered, also after a restart, or a one-shot command is repeated.
 func TestOrderAdoptedAfterRecoveryIsRecoveredBacklog(t *testing.T) {

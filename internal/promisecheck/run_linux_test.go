@@ -30,6 +30,7 @@ var (
 	faultInterval  = flag.Duration("fault-interval", 700*time.Millisecond, "time between faults")
 	orderInterval  = flag.Duration("order-interval", 400*time.Millisecond, "time between orders")
 	executablePath = flag.String("executable", "", "absolute path of the quorumcast program (default: build it)")
+	historyPattern = flag.String("histories", "", "glob pattern of the history.jsonl files that TestKeptHistories checks")
 	keepFiles      = flag.Bool("keep", false, "keep the history and the data directories of runs that pass, too")
 )
 
@@ -265,14 +266,37 @@ func prepareExecutable(t *testing.T) string {
 	return executable
 }
 
-func TestPromisesHoldUnderFaults(t *testing.T) {
+func TestPromisesHoldUnderFaults(t *testing.T) { checkSeeds(t, (*run).executeTimeline) }
+
+// TestKeptHistories applies the current rules to earlier runs.
+func TestKeptHistories(t *testing.T) {
+	if *historyPattern == "" {
+		t.Skip("-histories is not set")
+	}
+	paths, err := filepath.Glob(*historyPattern)
+	if len(paths) == 0 {
+		t.Fatalf("-histories %q matches no file, error %v", *historyPattern, err)
+	}
+	for _, path := range paths {
+		t.Run(filepath.Base(filepath.Dir(path)), func(t *testing.T) {
+			events, err := readHistory(path)
+			if err != nil {
+				t.Fatal(err)
+			}
+			reportVerdict(t, events, checkHistory(events))
+		})
+	}
+}
+
+// checkSeeds runs executeTimeline once for each seed, on the fleet that the flags describe.
+func checkSeeds(t *testing.T, executeTimeline func(*run, *rand.Rand)) {
 	t.Parallel()
 	executable := prepareExecutable(t)
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
 			r := &run{executable: executable, peerCount: *peerCount, slowPeerCount: *slowPeerCount, duration: *duration, faultInterval: *faultInterval}
-			checkRun(t, r, seed, (*run).executeTimeline)
+			checkRun(t, r, seed, executeTimeline)
 		})
 	}
 }

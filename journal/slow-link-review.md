@@ -13,7 +13,8 @@ All figures are simulated, in the harness of `internal/peer` at 20% loss, and de
 | `restoreTransfer` serves any held body outside the budgets of reconciliation, and each new link of a slow peer has 32 credits for it | A metered leaf sent 8.1 MB on one link in 21 minutes, against under 0.1 MB at fcce482. A fast accomplice pulled 6.2 MB of day-old bodies from a relay at live priority | Only at relays, and only for orders within 10 minutes of the newest |
 
 0964b19 fixed all three, the first by counting every *late* report against the *prompt* ones. At that commit, one of two honest partners that
-gets a new command by reconciliation ties the vote, and the command is skipped in 4 of 5 seeds. The proposed fix passes both cases.
+gets a new command by reconciliation ties the vote, and the command is skipped in 4 of 5 seeds. The proposed fix passes both cases, but
+one restarted partner would then veto a new command. Instead, a fifth kind of report now tells an unknown age from a repaired push, and only the former counts against. It passes both cases too.
 
 One documented limit is easier to reach than it reads. Three restored stations form a line behind a gateway that is down, and each pins only
 its predecessor. The second reports *local*, so the third ends its recovery and later repeats a one-shot command, in 10 of 10 seeds.

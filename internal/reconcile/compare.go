@@ -36,7 +36,9 @@ const (
 
 	// lookaheadTime is how much fetching the list of missing small orders must cover before listing pauses.
 	// Without the pause, a slow link would spend minutes on the list before the first order.
-	lookaheadTime = 10 * time.Second
+	lookaheadTime     = 10 * time.Second
+	slowLookaheadTime = 20 * time.Second
+	maxListingTime    = 2 * time.Second
 	// maxExclusiveQueries that find nothing end a comparison's precedence over the others.
 	maxExclusiveQueries = 4
 	maxRandomFactor     = 6
@@ -195,8 +197,21 @@ func (r *Reconciler) isListingPaused(p *partner) bool {
 }
 
 func (r *Reconciler) hasEnoughListed() bool {
-	lookahead := computeBytesIn(lookaheadTime, r.config.Link.DownlinkKbit) / estimateTransferBytes(0)
+	duration := lookaheadTime
+	if link.IsSlow(r.config.Link) {
+		duration = slowLookaheadTime
+	}
+	lookahead := computeBytesIn(duration, r.config.Link.DownlinkKbit) / estimateTransferBytes(0)
 	return len(r.missing.bySize[sizeSmall]) > max(lookahead, 2*minEntryLimit)
+}
+
+// computeListingTime returns the downlink time of one answer. A slow link gets one answer for each long round trip, which must list
+// more than the link can fetch meanwhile.
+func (r *Reconciler) computeListingTime(p *partner) time.Duration {
+	if !link.IsSlow(r.config.Link) {
+		return messageTime
+	}
+	return min(messageTime+p.link.MinRoundTrip()/2, maxListingTime)
 }
 
 // sendQuery sends the newest pending ranges. It returns false if the comparison is complete.
@@ -207,7 +222,7 @@ func (r *Reconciler) sendQuery(now time.Duration, p *partner) bool {
 	}
 	q := &query{sentAt: now, Query: Query{Salt: r.config.Random.Uint32(), EntryLimit: minEntryLimit}}
 	if !r.hasEnoughListed() {
-		affordable := computeBytesIn(messageTime, min(local.DownlinkKbit, remote.UplinkKbit)) / listedEntrySize
+		affordable := computeBytesIn(r.computeListingTime(p), min(local.DownlinkKbit, remote.UplinkKbit)) / listedEntrySize
 		q.EntryLimit = min(max(affordable, minEntryLimit), MaxListedEntries, maxMissingOrders-r.missing.getCount())
 	}
 	q.EntryLimit = max(0, min(q.EntryLimit, p.getListingAllowance()))

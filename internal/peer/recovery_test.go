@@ -249,6 +249,45 @@ func TestNewCommandWhosePushIsLostIsLive(t *testing.T) {
 	}
 }
 
+// Known failure: the time that a query spent in retransmission was added to the order's age, which then preceded the start.
+func TestDelayedPollDoesNotSkipNewCommand(t *testing.T) {
+	for seed := range uint64(5) {
+		f := newTestFleet(t, seed)
+		relays, station := f.addRelays(200), f.addPeer(narrowbandClass)
+		isPolling := false
+		station.filterOutgoing = func(_ *link.Link, message *link.Message) bool {
+			isPolling = isPolling || message.Kind == reconcile.KindArrivalQuery
+			return true
+		}
+		f.restore(station, nil, relays...)
+		f.Run(6 * time.Second)
+		command := f.newCommand(0)
+		f.publishAt(command, relays[0])
+		if !f.RunUntil(liveDeadline, func() bool { return isPolling }) {
+			t.Fatalf("seed %d: no poll within %v", seed, liveDeadline)
+		}
+		setOffline(true, relays...)
+		f.Run(6 * time.Second)
+		setOffline(false, relays...)
+		f.requireLive(command, time.Minute, station)
+	}
+}
+
+// Known failure: each poll waited for a partner that had stopped, and no other poll started meanwhile.
+func TestStoppedPartnerDelaysNewCommandByOneRetransmission(t *testing.T) {
+	for seed := range uint64(5) {
+		f := newTestFleet(t, seed)
+		relays, station := f.addRelays(200), f.addPeer(narrowbandClass)
+		relays[2].filterOutgoing = func(_ *link.Link, message *link.Message) bool { return message.Kind != reconcile.KindArrivalAnswer }
+		f.restore(station, nil, relays...)
+		f.Run(20 * time.Second)
+		command := f.newCommand(0)
+		f.publishAt(command, relays[0])
+		f.requireDelivery(command, liveDeadline, station)
+		f.requireLive(command, 12*time.Second, station)
+	}
+}
+
 func TestOneHostilePartnerCannotWithholdLiveOrdersForLong(t *testing.T) {
 	for name, report := range map[string][]byte{"silent": nil, "false age": {0xff, 0xff, 0xff, 0x7f}} {
 		t.Run(name, func(t *testing.T) {

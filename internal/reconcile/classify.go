@@ -48,14 +48,15 @@ type pendingOrder struct {
 }
 
 // reportCounts counts the partners that held an order before this peer's start, and the others by their arrivalKind.
-type reportCounts struct{ earlier, unknown, uncertain, prompt uint8 }
+// An ambiguous answer took so long that the partner may have accepted the order before the start or after it.
+type reportCounts struct{ earlier, ambiguous, unknown, uncertain, prompt uint8 }
 
 // poll is one KindArrivalQuery to several partners.
 type poll struct {
 	orders            []*pendingOrder
 	awaited           []*partner
 	sentAt, timeoutAt time.Duration
-	isAnswered        bool
+	answerCount       int
 }
 
 type classifier struct {
@@ -201,7 +202,7 @@ func encodeBool(value bool) int {
 	return 0
 }
 
-// handleArrivalAnswer measures each age from the sending of the query, which can only make an order seem older.
+// handleArrivalAnswer knows only that the partner measured each age between the sending of the query and now.
 func (r *Reconciler) handleArrivalAnswer(now time.Duration, p *partner, body []byte) error {
 	reader, current := wire.NewReader(body), r.classifier.poll
 	p.hasMissedPoll = false
@@ -211,14 +212,17 @@ func (r *Reconciler) handleArrivalAnswer(now time.Duration, p *partner, body []b
 	for _, order := range current.orders {
 		report := reader.Uvarint()
 		kind := arrivalKind(report & (1<<arrivalKindBits - 1))
-		acceptedAt := current.sentAt - time.Duration(min(report>>arrivalKindBits, uint64(maxArrivalAge/time.Millisecond)))*time.Millisecond
+		age := time.Duration(min(report>>arrivalKindBits, uint64(maxArrivalAge/time.Millisecond))) * time.Millisecond
 		if order.origin != ledger.OriginPublish { // this peer's own push is prompt
-			acceptedAt -= inFlightTime
+			age += inFlightTime
 		}
 		switch {
 		case kind == arrivalNotHeld:
-		case acceptedAt < r.config.StartedAt:
+		case now-age < r.config.StartedAt:
 			order.reports.earlier++
+			order.hasEarlierReport = true
+		case current.sentAt-age < r.config.StartedAt:
+			order.reports.ambiguous++
 			order.hasEarlierReport = true
 		case kind == arrivalPrompt:
 			order.reports.prompt++
@@ -228,8 +232,12 @@ func (r *Reconciler) handleArrivalAnswer(now time.Duration, p *partner, body []b
 			order.reports.unknown++
 		}
 	}
-	current.isAnswered = true
+	current.answerCount++
 	current.awaited = slices.DeleteFunc(current.awaited, func(other *partner) bool { return other == p })
+	if len(current.awaited) == 1 && current.answerCount > 1 {
+		// The full timeout is over 25 s on a slow link, and a stopped partner would delay every order by it.
+		current.timeoutAt = min(current.timeoutAt, now+time.Second+current.awaited[0].link.RetransmitTimeout())
+	}
 	r.wakeAt(now)
 	return reader.Finish()
 }
@@ -241,7 +249,7 @@ func (r *Reconciler) finishPoll(now time.Duration) {
 	for _, p := range finished.awaited {
 		p.hasMissedPoll = true
 	}
-	if !finished.isAnswered {
+	if finished.answerCount == 0 {
 		return
 	}
 	for _, order := range finished.orders {
@@ -250,15 +258,16 @@ func (r *Reconciler) finishPoll(now time.Duration) {
 		// A partner that has restarted counts against a liar. An order from catch-up is probably backlog, so one that
 		// has not answered counts against it too: a partner that was cut off takes an old push for prompt.
 		reports := order.reports
-		contraryCount := reports.earlier + reports.unknown
+		contraryCount := reports.earlier + reports.ambiguous + reports.unknown
+		hasVeto := finished.sentAt < r.config.StartedAt+vetoDuration
 		if order.origin == ledger.OriginCatchUp {
 			contraryCount += uint8(len(finished.awaited))
 		}
 		order.hasWeakMajority = order.hasWeakMajority || reports.prompt+reports.uncertain > contraryCount
 		switch {
-		case reports.earlier > reports.prompt || reports.earlier > 0 && finished.sentAt < r.config.StartedAt+vetoDuration:
+		case reports.earlier > reports.prompt || reports.earlier > 0 && hasVeto:
 			c.decideOrder(order, false)
-		case reports.prompt > contraryCount:
+		case reports.prompt > contraryCount && (reports.ambiguous == 0 || !hasVeto):
 			c.decideOrder(order, true)
 		case order.pollCount >= maxPollCount || order.pollCount >= minPollCount && r.recovery.isBacklogComplete:
 			c.decideOrder(order, !order.hasEarlierReport && (order.hasWeakMajority || order.origin == ledger.OriginPublish))

@@ -17,6 +17,7 @@ The last peer is the worst over all groups, simulated / real, for the same commi
 | 3fc7077 | 600 | 26 | in the process | 0 | 2.0 / 6.3 | 22.1 / 28.9 | 22% | 487 |
 | 415b132, wired peers at nice -8 | 20,000 | 1,000; 8 of them with 4 cores | real, on 100 machines | **9** | 4.2 / 35.0 | 36.9 / 45.4 | 32% | 974 |
 | 91e4389, wired peers at nice -8 | 20,000 | 1,000 with 2 cores; 8 of them with 4 | real, on 100 machines | 0 | 2.8 / 4.4 | 30.7 / 34.1 | 19% | 36 |
+| b419a13 | 2,000 | 1, with 32 cores | in the process | 0 | 2.3 / 27.7 | 19.3 / 50.1 | 60% | 2,317 |
 
 **The second run on 1,000 machines passed.** Two things changed at once, so it does not show which was needed: each machine had two cores, and catch-up now
 [delivers the newest orders first on a saturated CPU](saturated-rejoin.md). The returning region's last live order took 3.5 s instead of 35 s, and its catch-up 8.9 s instead of 45 s.
@@ -35,9 +36,10 @@ CPU time was within 12% of the simulator's, except for `lte_m`, and bytes sent w
 the last peer's up to 40 times. The cause is the shared core, which the simulator rightly does not model: packets left the runner 974 ms late at p99, and
 with 2 peers for each core the medians agree within 14% (`compare-mixed`, below). It took 23 minutes, ten of them to start the machines.
 
-**The run on one machine failed.** All 103 misses were in the returning region. It had 62 peers for each core, and a dozen
+**The first run on one machine failed.** All 103 misses were in the returning region. It had 62 peers for each core, and a dozen
 simulations of other jobs ran beside it when the region returned; the load average passed 1,400, and a sync took 2.8 s
-at p99. It was not repeated on an idle machine.
+at p99. The second, on the idle machine and with later code, passed with 2.3 s to spare. The host still set its latencies, which are far
+above the simulator's: packets left 2.3 s late and a sync took 4.6 s at p99.
 
 **One core is enough for the deadlines of 20 peers, but not for their latency.** Each machine gets its part of the 20,000
 forged envelopes a second, and the tunnel takes about a quarter of its busy time. The mean load hides two peaks: all 20

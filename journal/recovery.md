@@ -42,6 +42,14 @@ for a recovery of hours. So it is a veto only for the 2 minutes in which an hone
 **Failure:** the first version cleared the flag only after the write. Two process tests showed that a peer without neighbors then handed its
 own publications out in another order, or lost one to a restart. A verdict that precedes the write now applies to the write.
 
+**Two more failures,** which the promise check found on slow links once it stopped trusting the `recovered` flag. Both have a test that fails before b7e46c2.
+
+- A poll waited 26 to 42 s for a stopped partner, and no other poll started meanwhile. It now ends one retransmission timeout after the second answer.
+  Ending it at once was rejected, because the third partner holds the veto.
+- An age was counted from the sending of the query, so a query that took 10 s made a new command seem older than the start, for good. Such an answer now only causes another poll.
+
+The queue of undecided orders is in memory. A restart leaves them flagged, so their one-shot commands are skipped.
+
 ## Publications
 
 Letting partners compare with a peer that is far behind does not work: it holds a scattered subset, so every fingerprint differs, and

@@ -3,7 +3,7 @@
 ## Problem
 
 With `-slow-peers 4`, nearly every run of the [promise check](promise-check.md) missed deadlines on NB-IoT and UHF, about 2% of them. A real run takes seven minutes and
-leaves no trace of messages, so its timeline was rebuilt as random scenarios: 12 fast and 4 slow peers, an order every 3 s, and about a third of the fast peers down at any time.
+leaves no trace of messages, so its timeline was rebuilt as random scenarios: 12 fast and 4 slow peers, an order every 3 s, and 38% of the fast peers down at any time.
 They are now `quorumcast-lab faults --slow-links`. A seed takes half a second, and the misses for each run were close to the real ones.
 
 Unless stated otherwise, figures are simulated with a script that preceded that command. They are **missed deadlines at slow peers, summed over seeds**, and two runs of
@@ -22,7 +22,7 @@ Each row has the steps above it; 150 seeds.
 | Reconciliation leaves a silent partner | | 134 | 156 | 335 |
 | Feeding visits, pings to six addresses, leaves as the last resort | 25 | 60 | 105 | 190 |
 
-The first step was the largest, and nothing had pointed to it. A restarted relay with few neighbors dialed the UHF peers, and repeated its initiation every 60 ms for 3 s. That filled
+The first step was the largest, and nothing had pointed to it. A restarted relay with few neighbors dialed the UHF peers, and repeated its initiation at the pace of a fast link. That filled
 their downlink for 4 s at each restart.
 
 What a step gains alone, as misses without and with it:
@@ -49,7 +49,25 @@ What a step gains alone, as misses without and with it:
 Several of these differences are within the noise. Those steps stayed because a trace showed the fault that they remove.
 The exact [recovery](recovery.md) costs about a sixth more misses, through its polls and digests.
 
-RESULT
+With `quorumcast-lab faults --slow-links --count 600`, **537 seeds fail at b419a13 and 126 at b7e46c2,** with 253 missed deadlines and no other violation.
+
+## An empty disk, a backlog and a burst
+
+Here no neighbor fails: 20 NB-IoT and 20 UHF peers start on empty disks 75 s before a burst, as in [recovery.md](recovery.md#results). Missed deadlines in 12 seeds, NB-IoT / UHF.
+Single seeds vary so much that a factor of two means little.
+
+| Build | 600 small orders behind | 1,000 mixed orders behind |
+|---|---|---|
+| b419a13 | 18,296 / 1,748 | 359 / 64 |
+| 6715386 | 7,033 / 659 | 65 / 59 |
+| Longer answers, and 20 s of lookahead (kept) | 120 / 147 | 86 / 47 |
+| The same with 10 s of lookahead | 627 / 380 | |
+| Also: catch-up is canceled at a former feeder | 338 / 421 | 24 / 6 |
+| Also: the feeder is queried first, a query outlasts silence, and an unanswered feeder keeps its score | 160 / 268 | 45 / 21 |
+
+An answer listed 0.4 s of the downlink, and a round trip takes 2 to 4 s, so the link waited for listings. The last two rows were dropped, since each gains in one column and loses in the other.
+In the remaining misses, the peer has often chosen a dropper as its feeder, and catch-up from other senders fills its downlink, which excuses that feeder for about 15 s.
+Not tried: pausing such catch-up while live orders are missing.
 
 ## Faults that affected every peer
 
@@ -58,7 +76,7 @@ The traces showed four that no slow link is needed for.
 - **An accepted order was dropped if a rotation overtook it** while delivery was held, and its seal page had not arrived. Only reconciliation brought it back.
 - **A visit to a bootstrap peer replaced the neighbor link** that was being opened to the same address, and was then closed as finished.
 - **The retransmission of an old digest replaced a newer one.** In an entirely restored fleet, 6% of 300 runs then waited minutes for the next periodic digest. None does now.
-- **A suspension counted as a round trip,** of up to 15 s in a handshake. Pings were then 12 s apart, and a peer stayed isolated for 45 s.
+- **A suspension counted as a round trip,** of up to 15 s in a handshake. The timers that derive from it grew accordingly, and a peer stayed isolated for 45 s.
 
 ## What failed
 

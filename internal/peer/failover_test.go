@@ -6,8 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"marrowbasin.example/quorumcast/internal/broadcast"
-	"marrowbasin.example/quorumcast/internal/link"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -30,28 +28,6 @@ func newServedFleet(t *testing.T, seed uint64, class record.LinkClass) *fedFleet
 	f.requireDelivery(f.publishOrders(1, 128, f.relays...)[0], liveDeadline, f.target)
 	f.Run(15 * time.Second)
 	return f
-}
-
-// Whatever stops a feeder may stop other relays just after their last announcement. Each cost a round trip as the next feeder.
-// On NB-IoT, the choice can precede the answers to the probes; TestSuccessorThatDoesNotAcknowledgeIsLeftQuickly bounds that cost.
-func TestSuccessorThatHasStoppedTooIsNotChosen(t *testing.T) {
-	for _, seed := range failoverSeeds {
-		f := newServedFleet(t, seed, uhfClass)
-		others, trackFeeder := f.listOtherRelays(), f.target.filterOutgoing
-		f.target.filterOutgoing = func(l *link.Link, message *link.Message) bool { // so that only probes show who is running
-			return trackFeeder(l, message) && message.Kind != broadcast.KindRequest
-		}
-		f.feeder.host.Offline = true
-		order := f.publishOrders(1, 128, others[0])[0]
-		f.Run(time.Millisecond)
-		others[0].host.Offline = true
-		f.Run(100 * time.Millisecond)
-		f.publishAt(order, others[1:]...)
-		if f.waitForNextFeeder(); f.feeder.host.Offline {
-			t.Errorf("seed %d: the next feeder is stopped relay %d, expected one of the 4 running ones", seed, f.feeder.getSerial())
-		}
-		f.requireDelivery(order, liveDeadline, f.target)
-	}
 }
 
 // filteringNode drops the packets from one address, including those that are already in flight.

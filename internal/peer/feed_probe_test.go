@@ -30,6 +30,7 @@ func TestPacketInFlightDoesNotAnswerASuccessorProbe(t *testing.T) {
 	})
 }
 
+// Whatever stops a feeder may stop other relays just after their last announcement. Each cost a round trip as the next feeder.
 func TestSuccessorIsNotChosenBeforeItsProbeCanReturn(t *testing.T) {
 	runOnSlowClasses(t, failoverSeeds, func(t *testing.T, seed uint64, class record.LinkClass) {
 		f := newServedFleet(t, seed, class)

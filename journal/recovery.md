@@ -48,6 +48,10 @@ own publications out in another order, or lost one to a restart. A verdict that 
   Ending it at once was rejected, because the third partner holds the veto.
 - An age was counted from the sending of the query, so a query that took 10 s made a new command seem older than the start, for good. Such an answer now only causes another poll.
 
+A review showed that each fix could repeat an old command (`internal/peer/recovery_poll_test.go`, 10 of 10 seeds). With one prompt report, one "not held" and the holder offline for 3 s,
+the shorter timeout lost the veto; a single live report now keeps the full timeout. And one liar won the poll after two ambiguous answers; missing answers now count against it.
+An outage of the holder that outlasts the full timeout, 7 s in that test, still repeats the command.
+
 The queue of undecided orders is in memory. A restart leaves them flagged, so their one-shot commands are skipped.
 
 ## Publications

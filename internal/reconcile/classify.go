@@ -234,7 +234,9 @@ func (r *Reconciler) handleArrivalAnswer(now time.Duration, p *partner, body []b
 	}
 	current.answerCount++
 	current.awaited = slices.DeleteFunc(current.awaited, func(other *partner) bool { return other == p })
-	if len(current.awaited) == 1 && current.answerCount > 1 {
+	// A single report of a live arrival may be false, so the last answer then gets the full timeout.
+	hasSingleLiveReport := func(order *pendingOrder) bool { return order.reports.prompt+order.reports.uncertain == 1 }
+	if len(current.awaited) == 1 && current.answerCount > 1 && !slices.ContainsFunc(current.orders, hasSingleLiveReport) {
 		// The full timeout is over 25 s on a slow link, and a stopped partner would delay every order by it.
 		current.timeoutAt = min(current.timeoutAt, now+time.Second+current.awaited[0].link.RetransmitTimeout())
 	}
@@ -260,7 +262,7 @@ func (r *Reconciler) finishPoll(now time.Duration) {
 		reports := order.reports
 		contraryCount := reports.earlier + reports.ambiguous + reports.unknown
 		hasVeto := finished.sentAt < r.config.StartedAt+vetoDuration
-		if order.origin == ledger.OriginCatchUp {
+		if order.origin == ledger.OriginCatchUp || order.hasEarlierReport { // a missing answer does not revoke an ambiguous one
 			contraryCount += uint8(len(finished.awaited))
 		}
 		order.hasWeakMajority = order.hasWeakMajority || reports.prompt+reports.uncertain > contraryCount

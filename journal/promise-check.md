@@ -291,3 +291,25 @@ An order with an issue time in the future is not covered. The rule has a unit te
 
 Short runs then passed 24 of 24 at 6f013ce (seeds 4101 to 4124) and 20 of 20 at 75ac459 (4201 to 4220). Three slow runs at 75ac459 gave no result: their paused peers got SIGHUP
 at the same instant, when the shell that had started the runs ended. Their partial histories list late orders, which were not analyzed.
+
+## After the new recovery and slow-link failover
+
+[recovery.md](recovery.md) replaces the mitigations of defects 2, 8, 10, 13 and 14, and [slow-failover.md](slow-failover.md) has the work on 11 and 12.
+Real processes on one shared machine. No failed seed was run again on the same build. *Slow* has all faults; *wipe* has no fault but the empty disks of two slow peers.
+
+| Commit | Slow | Missed deadlines at slow peers | Short | Long | 28 peers | Wipe |
+|---|---|---|---|---|---|---|
+| Trial build before f8a61ab | **6 of 12** | 9 | | | | |
+| f8a61ab | **6 of 12** | | | | | |
+| Traced build before 8d63ae2 | **13 of 24** | | | | | |
+| 6715386, by a reader who wrote none of it; load average up to 337 | **8 of 24** (6001 on) | 51 of 9,093 | 100 of 100 | 3 of 3 | 1 of 1 | **14 of 16** |
+| The same with traces | **3 of 12** | | | | | **23 of 24** |
+| b7e46c2 | **14 of 24** (7001 on) | 19 of 9,126 | 60 of 60 | 3 of 3 | | 16 of 16 |
+| a3bde9f, beside 30 simulations | **10 of 24** (8001 on) | 43 of 9,140 | 60 of 60 | 3 of 3 | 1 of 1 | 16 of 16 |
+
+**Defect 15** (seed 5204, third row): a partner that had been suspended reported an old order as prompt, and a wiped peer repeated that one-shot command. 8d63ae2 fixes it. No later run repeated one.
+
+The checker had trusted the `recovered` flag, so it could not see a new command that was wrongly skipped. The rules `live` and `backlog` were added at 6715386, where 12 of 24 slow runs pass without them.
+They found **defects 16 and 17,** the [two failures of polls](recovery.md#backlog-or-live). 17 is fixed, and 16 only in part: commands that waited over 60 s fell from 19 in 7 runs to 4 in 2 at b7e46c2, and were 11 in 5
+at a3bde9f, which gives up part of the shorter timeout for safety. At 6715386, 59 of the 245 new commands that arrived during a recovery were never handed out, many because the daemon was stopped
+before its poll ended. `live` excused all of them as documented limits, and that count was not repeated. Not tried: several polls at once, and keeping undecided orders across a restart.

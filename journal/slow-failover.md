@@ -49,7 +49,22 @@ What a step gains alone, as misses without and with it:
 Several of these differences are within the noise. Those steps stayed because a trace showed the fault that they remove.
 The exact [recovery](recovery.md) costs about a sixth more misses, through its polls and digests.
 
-With `quorumcast-lab faults --slow-links --count 600`, **537 seeds fail at b419a13 and 126 at b7e46c2,** with 253 missed deadlines and no other violation.
+With `quorumcast-lab faults --slow-links --count 600`, **537 seeds fail at b419a13 and 129 at a3bde9f,** with 238 missed deadlines.
+
+**Bursts with stalling hubs probably got worse.** On 400 UHF peers, seeds 11 to 26:
+
+| Build | Missed deadlines | Seeds with a miss |
+|---|---|---|
+| b419a13 | 230 | 4 |
+| e6cd163 | 393 | 8 |
+| a3bde9f | 432 | 8 |
+| With an unanswered feeder that keeps its score | 515 | 6 |
+| With a whole reply time before the penalty for an unanswered probe | 830 | 9 |
+| Without the answered probe in `hasOutlivedFeeder` | 590 | 9 |
+| With both of the last two | 585 | 9 |
+
+One seed gives half of each sum, so the four seeds that guided the steps above were too few. The cause is not known. With bursts of three losses, seeds 1 to 3 have 20 misses at b419a13,
+9 at 6715386 and 61 at b7e46c2. `basin-flood` itself, whose hostile hubs drop, misses nothing on seeds 1 to 5 at b7e46c2.
 
 ## An empty disk, a backlog and a burst
 

@@ -42,3 +42,8 @@ its predecessor. The second reports *local*, so the third ends its recovery and 
 
 `TestQueuedOrderWaitsForItsSealPage` is new: the seal and rotation tests of `ledger` and `peer` passed if a queued order was delivered while its page was pending.
 No test of `peer` or `reconcile` fails if older digests are not cancelled, and no recovery test of `peer` fails if an uncompared contact counts as complete.
+
+## From f8a61ab to 1d46107
+
+Another reader found the [two ways to repeat a one-shot command](recovery.md#backlog-or-live) that b7e46c2 had opened, and nothing in broadcast, overlay, link or chainsync.
+No existing test had become easier. The lab's code and most new tests were not read.

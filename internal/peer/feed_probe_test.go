@@ -9,14 +9,20 @@ import (
 	"marrowbasin.example/quorumcast/record"
 )
 
+// dropRequests extends p's outgoing filter, so that only probes show which relays are running.
+func dropRequests(p *testPeer) {
+	filter := p.filterOutgoing
+	p.filterOutgoing = func(l *link.Link, message *link.Message) bool {
+		return filter(l, message) && message.Kind != broadcast.KindRequest
+	}
+}
+
 // Whatever stops a feeder may stop other relays just after their last announcement. Each cost a round trip as the next feeder.
 func TestPacketInFlightDoesNotAnswerASuccessorProbe(t *testing.T) {
 	runOnSlowClasses(t, failoverSeeds, func(t *testing.T, seed uint64, class record.LinkClass) {
 		f := newServedFleet(t, seed, class)
-		others, trackFeeder := f.listOtherRelays(), f.target.filterOutgoing
-		f.target.filterOutgoing = func(l *link.Link, message *link.Message) bool { // so that only probes show who is running
-			return trackFeeder(l, message) && message.Kind != broadcast.KindRequest
-		}
+		others := f.listOtherRelays()
+		dropRequests(f.target)
 		f.feeder.host.Offline = true
 		order := f.publishOrders(1, 128, others[2:]...)[0]
 		f.Run(100 * time.Millisecond)
@@ -30,14 +36,11 @@ func TestPacketInFlightDoesNotAnswerASuccessorProbe(t *testing.T) {
 	})
 }
 
-// Whatever stops a feeder may stop other relays just after their last announcement. Each cost a round trip as the next feeder.
 func TestSuccessorIsNotChosenBeforeItsProbeCanReturn(t *testing.T) {
 	runOnSlowClasses(t, failoverSeeds, func(t *testing.T, seed uint64, class record.LinkClass) {
 		f := newServedFleet(t, seed, class)
-		others, trackFeeder := f.listOtherRelays(), f.target.filterOutgoing
-		f.target.filterOutgoing = func(l *link.Link, message *link.Message) bool { // so that only probes show who is running
-			return trackFeeder(l, message) && message.Kind != broadcast.KindRequest
-		}
+		others := f.listOtherRelays()
+		dropRequests(f.target)
 		f.feeder.host.Offline = true
 		order := f.publishOrders(1, 128, others[0])[0]
 		f.Run(time.Millisecond)

@@ -38,7 +38,8 @@ const (
 	// Without the pause, a slow link would spend minutes on the list before the first order.
 	lookaheadTime     = 10 * time.Second
 	slowLookaheadTime = 20 * time.Second
-	maxListingTime    = 2 * time.Second
+	// maxListingTime bounds the downlink time of one answer on a slow link.
+	maxListingTime = 2 * time.Second
 	// maxExclusiveQueries that find nothing end a comparison's precedence over the others.
 	maxExclusiveQueries = 4
 	maxRandomFactor     = 6
@@ -193,7 +194,7 @@ func (r *Reconciler) isListingPaused(p *partner) bool {
 	}
 	// A partner that holds fewer orders than this peer knows of is probably catching up as well.
 	// Searching its scattered gaps would be long and find nothing.
-	return r.missing.getCount() > r.missing.deferredCount && p.digest.Count <= r.ledger.Index().Summarize(p.digest.getRange()).Count+r.missing.getCount()
+	return r.missing.countUndeferred() > 0 && p.digest.Count <= r.ledger.Index().Summarize(p.digest.getRange()).Count+r.missing.getCount()
 }
 
 func (r *Reconciler) hasEnoughListed() bool {
@@ -418,7 +419,7 @@ func (r *Reconciler) addListed(now time.Duration, p *partner, entries []ListedEn
 	if len(entries) == 0 {
 		return 0
 	}
-	r.progress.handleListing(now, r.missing.getCount()-r.missing.deferredCount, len(entries))
+	r.progress.handleListing(now, r.missing.countUndeferred(), len(entries))
 	for _, entry := range entries {
 		if r.missing.find(entry.ID) == nil && r.missing.getCount() < maxMissingOrders {
 			// A recovering peer cannot tell a lost push from backlog, which its neighbors would take for new orders.

@@ -81,6 +81,9 @@ type missingSet struct {
 
 func (s *missingSet) getCount() int { return len(s.byID) }
 
+// countUndeferred returns the number of missing orders that are not left to broadcast.
+func (s *missingSet) countUndeferred() int { return s.getCount() - s.deferredCount }
+
 // isBacklogged reports whether more orders are missing than a few lost pushes explain.
 func (s *missingSet) isBacklogged() bool { return s.getCount()-s.deferredCount > maxRecentOrders }
 

@@ -47,7 +47,7 @@ func (o *outbox) add(id record.OrderID, readyAt time.Duration) {
 // sendOffer asks one partner at a time, so that a slow uplink sends each order once. The partner broadcasts it.
 func (r *Reconciler) sendOffer(now time.Duration) {
 	o := &r.outbox
-	if len(o.orders) == 0 || r.progress.isSynchronized && r.missing.getCount() == r.missing.deferredCount || !r.isDue(now, o.offerAt) {
+	if len(o.orders) == 0 || r.progress.isSynchronized && r.missing.countUndeferred() == 0 || !r.isDue(now, o.offerAt) {
 		return
 	}
 	o.orders = slices.DeleteFunc(o.orders, func(order *outboxOrder) bool {

@@ -92,7 +92,7 @@ func (r *Reconciler) computeCompleteness(now time.Duration) Completeness {
 		(state.hasMetRecoveredPartner || r.hasMetContacts() || now >= r.progress.synchronizedAt+recoveryTimeout) {
 		level = CompletenessLocal
 	}
-	if r.progress.isComparing || r.missing.getCount() > r.missing.deferredCount {
+	if r.progress.isComparing || r.missing.countUndeferred() > 0 {
 		return min(level, state.completeness)
 	}
 	return level

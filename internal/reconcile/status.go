@@ -110,7 +110,7 @@ func (r *Reconciler) updateProgress(now time.Duration) {
 		return
 	}
 	state.confirmedAt = min(state.confirmedAt, now)
-	if !state.isSynchronized && !isComparing && r.missing.getCount() == r.missing.deferredCount &&
+	if !state.isSynchronized && !isComparing && r.missing.countUndeferred() == 0 &&
 		(confirmedCount >= confirmationQuorum || r.isDue(now, state.confirmedAt+confirmationDelay)) {
 		state.isSynchronized, state.synchronizedAt, state.completeUntil = true, now, r.ledger.NewestIssuedAt()
 	}
@@ -126,7 +126,7 @@ func (r *Reconciler) estimateCost(payloadSize int) time.Duration {
 func (r *Reconciler) Status(now time.Duration) Status {
 	state := &r.progress
 	status := Status{
-		Synchronized: state.isSynchronized && !state.isRecheckDue && r.missing.getCount() == r.missing.deferredCount, Gap: state.gap,
+		Synchronized: state.isSynchronized && !state.isRecheckDue && r.missing.countUndeferred() == 0, Gap: state.gap,
 		FetchedCount: state.fetchedCount, QueryCount: state.queryCount, ServedBytes: state.servedBytes,
 	}
 	listedCount := r.missing.getCount()

@@ -52,6 +52,16 @@ A review showed that each fix could repeat an old command (`internal/peer/recove
 the shorter timeout lost the veto; a single live report now keeps the full timeout. And one liar won the poll after two ambiguous answers; missing answers now count against it.
 An outage of the holder that outlasts the full timeout, 7 s in that test, still repeats the command.
 
+**Open: a stalled recovery** fails `TestBacklogAfterEmptyOrRestoredDiskIsRecovered/empty` in about 1 of 80 runs under the race detector. A gateway sends a full digest, and then local ones,
+because its only partner is now recovering. That station has seen a full digest, refuses the local ones, and waits for the timeout of an hour.
+
+| Attempt | Result |
+|---|---|
+| A link that has carried a full digest keeps that level | 4 failures in about 300 runs: the neighbor link replaces the visit |
+| The serial of the last full digest keeps it, unless it is recovering | No failure in 480 runs. Not kept: the ARMv7 binary was 10,786 bytes over its limit, and **short seed 9106, one of 20, repeated a one-shot command** |
+
+That repetition was not diagnosed, so it may not depend on the attempt. Three peers had lost their disks within 2 s, and a fourth 4 s before them.
+
 The queue of undecided orders is in memory. A restart leaves them flagged, so their one-shot commands are skipped.
 
 ## Publications

@@ -16,7 +16,7 @@ import (
 	"net"
 	"net/http"
 
-	"marrowbasin.example/quorumcast/internal/datadir"
+	"marrowbasin.example/quorumcast/internal/node/datadir"
 )
 
 // Client talks to the daemon of one data directory. It is safe for concurrent

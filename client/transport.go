@@ -8,7 +8,7 @@ import (
 	"net"
 	"net/http"
 
-	"marrowbasin.example/quorumcast/internal/unixsocket"
+	"marrowbasin.example/quorumcast/internal/osutil/unixsocket"
 )
 
 // responseBufferSize holds several entries of a streamed log.

@@ -7,8 +7,8 @@ import (
 	"net/http"
 	"testing"
 
-	"marrowbasin.example/quorumcast/internal/datadir"
-	"marrowbasin.example/quorumcast/internal/unixsocket"
+	"marrowbasin.example/quorumcast/internal/node/datadir"
+	"marrowbasin.example/quorumcast/internal/osutil/unixsocket"
 )
 
 func serveHandler(t *testing.T, handler http.HandlerFunc) *Client {

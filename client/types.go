@@ -63,15 +63,6 @@ const (
 	PayloadDamaged = "damaged"
 )
 
-// PublishResult describes a record that is on the peer's disk.
-type PublishResult struct {
-	// Type is the record type, such as "order" or "rotation".
-	Type string `json:"type"`
-	ID   string `json:"id"`
-	// Duplicate is true if the peer already held the record.
-	Duplicate bool `json:"duplicate"`
-}
-
 // ConsumerOptions selects the orders that a consumer receives. The zero value
 // is the safe default for an actuator: every order that targets this device and
 // is neither superseded, expired nor a recovered one-shot command.

@@ -35,8 +35,8 @@ inlined_packages='runtime internal/runtime/... internal/abi internal/bytealg int
 	crypto/internal/fips140/sha256 crypto/internal/fips140/sha512 crypto/internal/fips140/subtle
 	crypto/internal/fips140/alias filippo.io/... golang.org/x/crypto/chacha20
 	golang.org/x/crypto/chacha20poly1305 golang.org/x/crypto/blake2s golang.org/x/crypto/internal/...
-	github.com/flynn/... github.com/klauspost/... ./internal/wire ./internal/session ./internal/link
-	./internal/broadcast ./internal/peer'
+	github.com/flynn/... github.com/klauspost/... ./internal/protocol/wire ./internal/protocol/session ./internal/protocol/link
+	./internal/protocol/broadcast ./internal/protocol/peer'
 compact_flags=-gcflags=all=-l
 for package in $inlined_packages; do
 	compact_flags="$compact_flags -gcflags=$package="

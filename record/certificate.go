@@ -56,6 +56,9 @@ type Certificate struct {
 	Signature []byte
 }
 
+// ListTargets returns the values of Header.TargetGroups that address the device. The caller must not modify the result.
+func (c *Certificate) ListTargets() []string { return c.Groups }
+
 // DeriveLinkKey derives a device's X25519 key pair from the seed of its Ed25519 key with HKDF-SHA256.
 func DeriveLinkKey(device ed25519.PrivateKey) (private, public [32]byte) {
 	secret, err := hkdf.Key(sha256.New, device.Seed(), nil, "quorumcast link key 1", len(private))

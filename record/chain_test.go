@@ -7,14 +7,14 @@ import (
 
 	"pgregory.net/rapid"
 
-	"marrowbasin.example/quorumcast/internal/testnetwork"
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
 )
 
 // Known failure: a threshold of 0, above the key count, or absent makes every record valid, or none.
 func TestMeaninglessThresholdIsRefused(t *testing.T) {
-	first := testnetwork.New(1)
-	second, _ := first.Rotate(testnetwork.RotationOptions{})
+	first := credentials.New(1)
+	second, _ := first.Rotate(credentials.RotationOptions{})
 	for _, size := range []struct{ threshold, keyCount int }{{0, 5}, {-1, 5}, {6, 5}, {2, 5}, {2, 4}, {0, 0}, {1, 0}} {
 		rotation := copyRotation(second)
 		rotation.Threshold, rotation.Administrators = size.threshold, rotation.Administrators[:size.keyCount]
@@ -25,7 +25,7 @@ func TestMeaninglessThresholdIsRefused(t *testing.T) {
 		_, err = first.Chain.Extend(encodeRotation(first, second, rotation.Encode()), nil)
 		expectError(t, err, record.ErrInvalidThreshold)
 	}
-	thresholdAndCount := []byte{testnetwork.Threshold, testnetwork.AdministratorCount, byte(len("admin-1"))}
+	thresholdAndCount := []byte{credentials.Threshold, credentials.AdministratorCount, byte(len("admin-1"))}
 	removeThreshold := func(content []byte) []byte {
 		return bytes.Replace(content, thresholdAndCount, thresholdAndCount[1:], 1)
 	}
@@ -38,7 +38,7 @@ func TestMeaninglessThresholdIsRefused(t *testing.T) {
 }
 
 func TestRenewalRule(t *testing.T) {
-	first := testnetwork.New(1)
+	first := credentials.New(1)
 	for _, test := range []struct {
 		carriedCount, departingCount int
 		override                     bool
@@ -48,7 +48,7 @@ func TestRenewalRule(t *testing.T) {
 		{2, 1, false, record.ErrRenewalRequired}, {0, 3, false, record.ErrRenewalRequired},
 		{2, 1, true, nil}, {0, 5, true, nil}, {3, 0, true, record.ErrRenewalRequired},
 	} {
-		second, _ := first.Rotate(testnetwork.RotationOptions{ReplaceCount: test.departingCount})
+		second, _ := first.Rotate(credentials.RotationOptions{ReplaceCount: test.departingCount})
 		rotation := copyRotation(second)
 		rotation.RenewalOverride = test.override
 		for i := range test.carriedCount {
@@ -67,9 +67,9 @@ func TestRenewalRule(t *testing.T) {
 }
 
 func TestDroppedKeyNeverReturns(t *testing.T) {
-	first := testnetwork.New(1)
-	second, _ := first.Rotate(testnetwork.RotationOptions{RetireEnrollmentKey: true})
-	third, _ := second.Rotate(testnetwork.RotationOptions{})
+	first := credentials.New(1)
+	second, _ := first.Rotate(credentials.RotationOptions{RetireEnrollmentKey: true})
+	third, _ := second.Rotate(credentials.RotationOptions{})
 	dropped := first.Administrators[0].Public
 	for name, modify := range map[string]func(*record.Rotation){
 		"as an administrator": func(r *record.Rotation) { r.Administrators[4].Key = dropped },
@@ -92,8 +92,8 @@ func TestDroppedKeyNeverReturns(t *testing.T) {
 }
 
 func TestIncomingGenerationSignsFirst(t *testing.T) {
-	first := testnetwork.New(1)
-	second, signed := first.Rotate(testnetwork.RotationOptions{ReplaceCount: 1})
+	first := credentials.New(1)
+	second, signed := first.Rotate(credentials.RotationOptions{ReplaceCount: 1})
 	file := signed.WithSignatures()
 	expectError(t, file.Sign(first.Chain, first.EnrollmentKey.Signer), record.ErrUnknownSigner)
 	for _, key := range second.Administrators[2:] {
@@ -115,9 +115,9 @@ func TestIncomingGenerationSignsFirst(t *testing.T) {
 }
 
 func TestBranchesShareNoState(t *testing.T) {
-	first := testnetwork.New(1)
-	left, _ := first.Rotate(testnetwork.RotationOptions{Draft: record.RotationDraft{AdoptedOrders: []record.OrderID{{1}}}})
-	right, _ := first.Rotate(testnetwork.RotationOptions{Branch: "right"})
+	first := credentials.New(1)
+	left, _ := first.Rotate(credentials.RotationOptions{Draft: record.RotationDraft{AdoptedOrders: []record.OrderID{{1}}}})
+	right, _ := first.Rotate(credentials.RotationOptions{Branch: "right"})
 	if !left.Chain.IsAdopted(record.OrderID{1}) || right.Chain.IsAdopted(record.OrderID{1}) || left.Chain.Truncate(1).IsAdopted(record.OrderID{1}) {
 		t.Error("an adopted order is not confined to its branch")
 	}
@@ -127,10 +127,10 @@ func TestBranchesShareNoState(t *testing.T) {
 }
 
 func TestLongChainRoundTrip(t *testing.T) {
-	network := testnetwork.New(1)
+	network := credentials.New(1)
 	hashes := []record.Hash{network.Chain.HeadHash()}
 	for range 70 {
-		network, _ = network.Rotate(testnetwork.RotationOptions{ReplaceCount: 1})
+		network, _ = network.Rotate(credentials.RotationOptions{ReplaceCount: 1})
 		hashes = append(hashes, network.Chain.HeadHash())
 	}
 	chain := must(record.ParseChain(network.Chain.Armor()))
@@ -168,7 +168,7 @@ func TestPagedSetFindsExactlyItsEntries(t *testing.T) {
 }
 
 func TestCertificateFollowsItsEnrollmentKey(t *testing.T) {
-	first := testnetwork.New(1)
+	first := credentials.New(1)
 	template := record.Certificate{
 		Serial: 7, Name: "pump-7", Region: "north", Groups: []string{"pumps", "intakes"}, Operator: true,
 		Link: record.LinkClass{UplinkKbit: 9.6, DownlinkKbit: 20.25, MTU: 576, NAT: true, Metered: true},
@@ -178,7 +178,7 @@ func TestCertificateFollowsItsEnrollmentKey(t *testing.T) {
 		t.Errorf("decoded %+v", issued)
 	}
 	minted := first.NewDevice(7, record.LinkClass{}).Certificate
-	second, file := first.Rotate(testnetwork.RotationOptions{
+	second, file := first.Rotate(credentials.RotationOptions{
 		RetireEnrollmentKey: true, Draft: record.RotationDraft{IssuedCertificates: []*record.Certificate{issued}},
 	})
 	expectError(t, second.Chain.VerifyCertificate(issued, nil), nil)
@@ -199,9 +199,9 @@ func TestCertificateFollowsItsEnrollmentKey(t *testing.T) {
 }
 
 func BenchmarkDecodeChainOf1000Generations(b *testing.B) {
-	network := testnetwork.New(1)
+	network := credentials.New(1)
 	for range 1000 {
-		network, _ = network.Rotate(testnetwork.RotationOptions{ReplaceCount: 1})
+		network, _ = network.Rotate(credentials.RotationOptions{ReplaceCount: 1})
 	}
 	encoded := network.Chain.Encode()
 	b.SetBytes(int64(len(encoded)))

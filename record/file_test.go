@@ -11,12 +11,12 @@ import (
 
 	"golang.org/x/text/encoding/unicode"
 
-	"marrowbasin.example/quorumcast/internal/testnetwork"
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
 )
 
 func TestArmorSurvivesMailAndChat(t *testing.T) {
-	file := testnetwork.New(1).NewOrder("intake/14", epoch, generatePayload(1500)).File
+	file := credentials.New(1).NewOrder("intake/14", epoch, generatePayload(1500)).File
 	text := string(file.Armor())
 	for name, modified := range map[string]string{
 		"CRLF and byte order mark": "\ufeff" + strings.ReplaceAll(text, "\n", "\r\n"),
@@ -34,7 +34,7 @@ func TestArmorSurvivesMailAndChat(t *testing.T) {
 }
 
 func TestUnreadableTextNamesTheCause(t *testing.T) {
-	network := testnetwork.New(1)
+	network := credentials.New(1)
 	text := string(network.NewOrder("a", epoch, nil).File.Armor())
 	lines := strings.SplitAfter(text, "\n")
 	for expected, modified := range map[string]string{
@@ -54,7 +54,7 @@ func TestUnreadableTextNamesTheCause(t *testing.T) {
 }
 
 func TestMergeCombinesParallelSignatures(t *testing.T) {
-	network := testnetwork.New(1)
+	network := credentials.New(1)
 	file := network.NewOrder("s", epoch, nil).File
 	thread := append(network.Sign(file, 4, 1).Armor(), network.Sign(file, 1, 2).Armor()...)
 	merged := must(record.ParseFile(thread))
@@ -68,14 +68,14 @@ func TestMergeCombinesParallelSignatures(t *testing.T) {
 }
 
 func TestFileRefusalNamesTheCause(t *testing.T) {
-	network := testnetwork.New(1)
-	second, _ := network.Rotate(testnetwork.RotationOptions{})
+	network := credentials.New(1)
+	second, _ := network.Rotate(credentials.RotationOptions{})
 	file := network.NewOrder("s", epoch, []byte("open")).File
 	for expected, refused := range map[error]*record.File{
 		record.ErrBelowThreshold:    network.Sign(file, 0, 1),
-		record.ErrUnknownSigner:     testnetwork.SignWith(file, network.Administrators[0], network.Administrators[1], network.EnrollmentKey),
+		record.ErrUnknownSigner:     credentials.SignWith(file, network.Administrators[0], network.Administrators[1], network.EnrollmentKey),
 		record.ErrInvalidSignature:  must(record.DecodeFile(bytes.Replace(file.Encode(), []byte("open"), []byte("shut"), 1))),
-		record.ErrWrongNetwork:      testnetwork.New(2).NewOrder("s", epoch, nil).File,
+		record.ErrWrongNetwork:      credentials.New(2).NewOrder("s", epoch, nil).File,
 		record.ErrUnknownGeneration: second.NewOrder("s", epoch, nil).File,
 	} {
 		_, err := network.Chain.VerifyFile(refused, nil)
@@ -85,9 +85,9 @@ func TestFileRefusalNamesTheCause(t *testing.T) {
 
 // A signer sees the attached payload, so a header that commits to anything else must not even parse.
 func TestParsingRecomputesCommitments(t *testing.T) {
-	network := testnetwork.New(1)
+	network := credentials.New(1)
 	order := network.NewOrder("s", epoch, generatePayload(3000))
-	_, rotation := network.Rotate(testnetwork.RotationOptions{Draft: record.RotationDraft{SealedOrders: testnetwork.ListSealEntries(order)}})
+	_, rotation := network.Rotate(credentials.RotationOptions{Draft: record.RotationDraft{SealedOrders: credentials.ListSealEntries(order)}})
 	body := order.File.Header().Body
 	for _, test := range []struct {
 		file     *record.File
@@ -125,7 +125,7 @@ func TestSignaturesInteroperateWithSSHKeygen(t *testing.T) {
 		}
 		return output
 	}
-	network := testnetwork.New(1)
+	network := credentials.New(1)
 	file := network.NewOrder("s", epoch, nil).File
 	namespace := file.Type().Namespace()
 
@@ -154,7 +154,7 @@ func BenchmarkParseRotationOf90000Orders(b *testing.B) {
 	for i := range entries {
 		entries[i] = record.NewSealEntry(record.OrderID{byte(i), byte(i >> 8), byte(i >> 16)}, epoch+int64(i))
 	}
-	_, file := testnetwork.New(1).Rotate(testnetwork.RotationOptions{Draft: record.RotationDraft{SealedOrders: entries}})
+	_, file := credentials.New(1).Rotate(credentials.RotationOptions{Draft: record.RotationDraft{SealedOrders: entries}})
 	text := file.Armor()
 	b.SetBytes(int64(len(text)))
 	for b.Loop() {
@@ -165,7 +165,7 @@ func BenchmarkParseRotationOf90000Orders(b *testing.B) {
 func BenchmarkParseLargestOrder(b *testing.B) {
 	payload := make([]byte, record.MaxPayloadSize)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(payload) // It never fails.
-	text := testnetwork.New(1).NewOrder("pumps", testnetwork.Epoch, payload).File.Armor()
+	text := credentials.New(1).NewOrder("pumps", credentials.Epoch, payload).File.Armor()
 	for b.Loop() {
 		if _, err := record.ParseFile(text); err != nil {
 			b.Fatal(err)

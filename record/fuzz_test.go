@@ -6,7 +6,7 @@ import (
 	"encoding/hex"
 	"testing"
 
-	"marrowbasin.example/quorumcast/internal/testnetwork"
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -29,7 +29,7 @@ func fuzzCanonical(f *testing.F, recordType string, reencode func(encoded []byte
 }
 
 func FuzzEnvelope(f *testing.F) {
-	chain := testnetwork.New(1).Chain
+	chain := credentials.New(1).Chain
 	fuzzCanonical(f, "order", func(encoded []byte) []byte {
 		envelope, err := record.DecodeEnvelope(chain.NetworkID(), encoded)
 		if err != nil {
@@ -44,7 +44,7 @@ func FuzzEnvelope(f *testing.F) {
 }
 
 func FuzzRotation(f *testing.F) {
-	chain := testnetwork.New(1).Chain
+	chain := credentials.New(1).Chain
 	fuzzCanonical(f, "rotation", func(encoded []byte) []byte {
 		rotation, err := record.DecodeRotation(chain.NetworkID(), encoded)
 		if err != nil {
@@ -57,7 +57,7 @@ func FuzzRotation(f *testing.F) {
 }
 
 func FuzzCertificate(f *testing.F) {
-	chain := testnetwork.New(1).Chain
+	chain := credentials.New(1).Chain
 	fuzzCanonical(f, "certificate", func(encoded []byte) []byte {
 		certificate, err := record.DecodeCertificate(encoded)
 		if err != nil {
@@ -69,7 +69,7 @@ func FuzzCertificate(f *testing.F) {
 }
 
 func FuzzAmendment(f *testing.F) {
-	chain := testnetwork.New(1).Chain
+	chain := credentials.New(1).Chain
 	fuzzCanonical(f, "amendment", func(encoded []byte) []byte {
 		amendment, err := record.DecodeAmendment(chain.NetworkID(), encoded)
 		if err != nil || len(amendment.Extensions) > 0 || chain.VerifyAmendment(amendment, acceptSignature) != nil {
@@ -98,14 +98,14 @@ func FuzzChain(f *testing.F) {
 }
 
 func listSampleFiles() []*record.File {
-	network := testnetwork.New(1)
+	network := credentials.New(1)
 	order := network.NewOrder("s", epoch, generatePayload(1100))
-	_, rotation := network.Rotate(testnetwork.RotationOptions{Draft: record.RotationDraft{SealedOrders: testnetwork.ListSealEntries(order)}})
+	_, rotation := network.Rotate(credentials.RotationOptions{Draft: record.RotationDraft{SealedOrders: credentials.ListSealEntries(order)}})
 	return []*record.File{network.NewOrder("s", epoch, nil).File, order.File, rotation, network.Revoke(record.DeviceKey{1}), network.Adopt(order.ID)}
 }
 
 func FuzzFile(f *testing.F) {
-	chain := testnetwork.New(1).Chain
+	chain := credentials.New(1).Chain
 	for _, file := range listSampleFiles() {
 		f.Add(file.Encode())
 	}

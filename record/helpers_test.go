@@ -13,11 +13,11 @@ import (
 	"filippo.io/edwards25519"
 	"golang.org/x/crypto/ssh"
 
-	"marrowbasin.example/quorumcast/internal/testnetwork"
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
 )
 
-const epoch = testnetwork.Epoch
+const epoch = credentials.Epoch
 
 func must[T any](value T, err error) T {
 	if err != nil {
@@ -55,13 +55,13 @@ func countChecks(checkCount *int) record.SignatureVerifier {
 }
 
 // encodeRotation signs any content with the first three administrators of both generations.
-func encodeRotation(outgoing, incoming *testnetwork.Network, content []byte) []byte {
+func encodeRotation(outgoing, incoming *credentials.Network, content []byte) []byte {
 	return record.EncodeSigned(content,
 		incoming.SignContent(record.TypeRotation, content, 0, 1, 2), outgoing.SignContent(record.TypeRotation, content, 0, 1, 2))
 }
 
 // copyRotation returns the rotation that started network's generation, in a form that a test may modify.
-func copyRotation(network *testnetwork.Network) *record.Rotation {
+func copyRotation(network *credentials.Network) *record.Rotation {
 	rotation := *network.Chain.Head().Rotation
 	rotation.Administrators, rotation.EnrollmentKeys = slices.Clone(rotation.Administrators), slices.Clone(rotation.EnrollmentKeys)
 	return &rotation
@@ -69,7 +69,7 @@ func copyRotation(network *testnetwork.Network) *record.Rotation {
 
 // nonceSigner makes valid Ed25519 signatures with a chosen nonce, as a dishonest administrator can.
 type nonceSigner struct {
-	testnetwork.Key
+	credentials.Key
 	nonce byte
 }
 
@@ -89,7 +89,7 @@ func (s nonceSigner) Sign(_ io.Reader, message []byte) (*ssh.Signature, error) {
 
 // softwareSecurityKey signs as a FIDO token does.
 type softwareSecurityKey struct {
-	testnetwork.Key
+	credentials.Key
 	flags byte
 }
 
@@ -107,7 +107,7 @@ func (k softwareSecurityKey) Sign(_ io.Reader, message []byte) (*ssh.Signature, 
 
 // newSecurityKeyChain returns a 1-of-1 chain whose administrator has a security key.
 func newSecurityKeyChain() (*record.Chain, softwareSecurityKey) {
-	network := testnetwork.New(1)
+	network := credentials.New(1)
 	token := softwareSecurityKey{network.NewKey("token", ""), 0x01}
 	return must(record.NewChain("tokens", record.Membership{
 		Threshold: 1, Administrators: []record.Administrator{{Name: "token", Key: token.getKey()}},

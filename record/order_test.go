@@ -9,13 +9,13 @@ import (
 	"testing"
 	"time"
 
-	"marrowbasin.example/quorumcast/internal/testnetwork"
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
 )
 
 // Known failure: a verifier counts one signer several times, by repeating a signature or with distinct valid ones.
 func TestRepeatedSignerDoesNotReachThreshold(t *testing.T) {
-	network := testnetwork.New(1)
+	network := credentials.New(1)
 	file := network.NewOrder("intake/14", epoch, []byte("open")).File
 	for _, signerIndexes := range [][]int{{0, 0, 0}, {0, 0, 1}, {0, 1, 0}} {
 		for _, nonceStep := range []int{0, 1} {
@@ -45,11 +45,11 @@ func TestRepeatedSignerDoesNotReachThreshold(t *testing.T) {
 
 // Known failure: the ID covers the signatures, so the same order in different bytes is delivered again.
 func TestOrderIDIgnoresSignatures(t *testing.T) {
-	network := testnetwork.New(1)
+	network := credentials.New(1)
 	order := network.NewOrder("intake/14", epoch, []byte("close"))
 	subsetCount := 0
-	for mask := range uint(1 << testnetwork.AdministratorCount) {
-		if bits.OnesCount(mask) < testnetwork.Threshold {
+	for mask := range uint(1 << credentials.AdministratorCount) {
+		if bits.OnesCount(mask) < credentials.Threshold {
 			continue
 		}
 		subsetCount++
@@ -75,16 +75,16 @@ func TestOrderIDIgnoresSignatures(t *testing.T) {
 }
 
 func TestVerificationStopsAtFirstInvalidSignature(t *testing.T) {
-	network := testnetwork.New(1)
+	network := credentials.New(1)
 	order := network.NewOrder("s", epoch, nil)
 	checkCount := 0
 	must(verifyEnvelope(network.Chain, order.Envelope, countChecks(&checkCount)))
 	must(network.Chain.VerifyOrderFile(network.Sign(order.File, 0, 1, 2, 3, 4), countChecks(&checkCount)))
-	if checkCount != 2*testnetwork.Threshold {
-		t.Errorf("%d checks for two valid orders, expected %d", checkCount, 2*testnetwork.Threshold)
+	if checkCount != 2*credentials.Threshold {
+		t.Errorf("%d checks for two valid orders, expected %d", checkCount, 2*credentials.Threshold)
 	}
 	checkCount = 0
-	_, err := verifyEnvelope(testnetwork.New(2).Chain, order.Envelope, countChecks(&checkCount))
+	_, err := verifyEnvelope(credentials.New(2).Chain, order.Envelope, countChecks(&checkCount))
 	expectError(t, err, record.ErrInvalidSignature)
 	if checkCount != 1 {
 		t.Errorf("%d checks for a forged order, expected 1", checkCount)
@@ -92,7 +92,7 @@ func TestVerificationStopsAtFirstInvalidSignature(t *testing.T) {
 }
 
 func TestEveryBitOfAnEnvelopeIsProtected(t *testing.T) {
-	network := testnetwork.New(1)
+	network := credentials.New(1)
 	header := record.Header{Subject: "s", IssuedAt: epoch, ExpiresAt: epoch + 1, TargetGroups: []string{"north"}, OneShot: true}
 	order := network.SignOrder(header, generatePayload(2000))
 	for bit := range 8 * len(order.Envelope) {
@@ -105,14 +105,14 @@ func TestEveryBitOfAnEnvelopeIsProtected(t *testing.T) {
 }
 
 func TestSignatureOfOneTypeDoesNotVerifyAsAnother(t *testing.T) {
-	network := testnetwork.New(1)
+	network := credentials.New(1)
 	encoded := must(network.Chain.VerifyFile(network.Revoke(record.DeviceKey{1}), nil))
 	encoded[0] = byte(record.TypeSupplement)
 	expectError(t, network.Chain.VerifyAmendment(must(record.DecodeAmendment(network.Chain.NetworkID(), encoded)), nil), record.ErrInvalidSignature)
 }
 
 func TestOrderLimitsNameTheField(t *testing.T) {
-	chain := testnetwork.New(1).Chain
+	chain := credentials.New(1).Chain
 	for expected, header := range map[string]record.Header{
 		"subject is empty":                 {},
 		"subject has 256 bytes, limit 255": {Subject: strings.Repeat("s", 256)},
@@ -131,7 +131,7 @@ func TestOrderLimitsNameTheField(t *testing.T) {
 }
 
 func TestEnvelopeSizes(t *testing.T) {
-	network := testnetwork.New(1)
+	network := credentials.New(1)
 	if overhead := len(network.NewOrder("intake/14", epoch, make([]byte, 256)).Envelope) - 256; overhead > 231 {
 		t.Errorf("a small order has %d bytes of overhead, expected at most 231", overhead)
 	}
@@ -153,13 +153,13 @@ func TestEnvelopeSizes(t *testing.T) {
 }
 
 func TestIssueTimeMayBeFiveMinutesAhead(t *testing.T) {
-	file := testnetwork.New(1).NewOrder("s", epoch, nil).File
+	file := credentials.New(1).NewOrder("s", epoch, nil).File
 	expectError(t, file.CheckIssueTime(time.UnixMilli(epoch).Add(-5*time.Minute)), nil)
 	expectError(t, file.CheckIssueTime(time.UnixMilli(epoch-1).Add(-5*time.Minute)), record.ErrIssuedInFuture)
 }
 
 func TestExportedOrderVerifiesOffline(t *testing.T) {
-	network := testnetwork.New(1)
+	network := credentials.New(1)
 	for _, size := range []int{0, 10, 5000} {
 		order := network.NewOrder("s", epoch, generatePayload(size))
 		exported := must(network.Chain.ExportOrder(order.Verified.Envelope(), order.Payload))
@@ -172,7 +172,7 @@ func TestExportedOrderVerifiesOffline(t *testing.T) {
 }
 
 func BenchmarkVerifyEnvelope(b *testing.B) {
-	network := testnetwork.New(1)
+	network := credentials.New(1)
 	envelope := network.NewOrder("intake/14", epoch, make([]byte, 256)).Envelope
 	for b.Loop() {
 		must(verifyEnvelope(network.Chain, envelope, nil))
@@ -180,7 +180,7 @@ func BenchmarkVerifyEnvelope(b *testing.B) {
 }
 
 func BenchmarkDecodeEnvelope(b *testing.B) {
-	envelope := testnetwork.New(1).NewOrder("intake/14", epoch, make([]byte, 256)).Envelope
+	envelope := credentials.New(1).NewOrder("intake/14", epoch, make([]byte, 256)).Envelope
 	for b.Loop() {
 		must(record.DecodeEnvelope(record.NetworkID{}, envelope))
 	}

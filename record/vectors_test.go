@@ -10,7 +10,7 @@ import (
 	"slices"
 	"testing"
 
-	"marrowbasin.example/quorumcast/internal/testnetwork"
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -93,11 +93,11 @@ func (f *vectorFile) add(recordType, chain, name, expected string, encoded []byt
 }
 
 func generateVectors() *vectorFile {
-	first := testnetwork.New(1)
+	first := credentials.New(1)
 	order := first.SignOrder(record.Header{Subject: "intake/14", IssuedAt: epoch, ExpiresAt: epoch + 60000, TargetGroups: []string{"north"}}, []byte("close"))
 	device := first.NewDevice(7, record.LinkClass{UplinkKbit: 9.6, DownlinkKbit: 9.6, MTU: 576, Metered: true}).Certificate
-	second, _ := first.Rotate(testnetwork.RotationOptions{ReplaceCount: 1, RetireEnrollmentKey: true, Draft: record.RotationDraft{
-		IssuedAt: epoch + 1000, SealedOrders: testnetwork.ListSealEntries(order), RevokedDevices: []record.DeviceKey{{1}},
+	second, _ := first.Rotate(credentials.RotationOptions{ReplaceCount: 1, RetireEnrollmentKey: true, Draft: record.RotationDraft{
+		IssuedAt: epoch + 1000, SealedOrders: credentials.ListSealEntries(order), RevokedDevices: []record.DeviceKey{{1}},
 		IssuedCertificates: []*record.Certificate{device},
 	}})
 	tokenChain, token := newSecurityKeyChain()
@@ -132,7 +132,7 @@ func generateVectors() *vectorFile {
 	return f
 }
 
-func (f *vectorFile) addOrders(first, second *testnetwork.Network, file *record.File) {
+func (f *vectorFile) addOrders(first, second *credentials.Network, file *record.File) {
 	add := func(name, expected string, encoded []byte) *vector {
 		return f.add("order", "first", name, expected, encoded)
 	}
@@ -168,10 +168,10 @@ func (f *vectorFile) addOrders(first, second *testnetwork.Network, file *record.
 	add("signer index 5", "unknown_signer", slices.Concat(envelope[:len(envelope)-65], []byte{5}, envelope[len(envelope)-64:]))
 	add("tampered payload", "invalid_signature", bytes.Replace(envelope, []byte("close"), []byte("open!"), 1))
 	add("another namespace", "invalid_signature", record.EncodeSigned(content, first.SignContent(record.TypeRotation, content, 0, 1, 2)))
-	add("another network", "invalid_signature", testnetwork.New(2).NewOrder("s", epoch, nil).Envelope)
+	add("another network", "invalid_signature", credentials.New(2).NewOrder("s", epoch, nil).Envelope)
 }
 
-func (f *vectorFile) addRotations(first, second *testnetwork.Network) {
+func (f *vectorFile) addRotations(first, second *credentials.Network) {
 	add := func(name, expected string, modify func(*record.Rotation)) {
 		rotation := copyRotation(second)
 		modify(rotation)
@@ -188,7 +188,7 @@ func (f *vectorFile) addRotations(first, second *testnetwork.Network) {
 	f.add("rotation", "second", "repeated number", "superseded", encodeRotation(first, second, content))
 	f.add("rotation", "first", "signed only by the incoming generation", "below_threshold", record.EncodeSigned(content, second.SignContent(record.TypeRotation, content, 0, 1, 2), nil))
 	f.add("rotation", "first", "signed twice by the outgoing generation", "invalid_signature", encodeRotation(first, first, content))
-	third, _ := second.Rotate(testnetwork.RotationOptions{Draft: record.RotationDraft{RevokedDevices: []record.DeviceKey{{1}}}})
+	third, _ := second.Rotate(credentials.RotationOptions{Draft: record.RotationDraft{RevokedDevices: []record.DeviceKey{{1}}}})
 	forgetful := copyRotation(third)
 	forgetful.RevokedDevices = nil
 	f.add("rotation", "second", "fewer revoked devices", "malformed", encodeRotation(second, third, forgetful.Encode()))

@@ -13,7 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"marrowbasin.example/quorumcast/internal/datadir"
+	"marrowbasin.example/quorumcast/internal/node/datadir"
 )
 
 // newParentCommand returns a command that only holds subcommands. Unlike the

@@ -5,7 +5,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"os/exec"
+	osexec "os/exec"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -13,9 +13,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"marrowbasin.example/quorumcast/client"
-	"marrowbasin.example/quorumcast/internal/datadir"
+	"marrowbasin.example/quorumcast/internal/bridge/exec"
 	"marrowbasin.example/quorumcast/internal/display"
-	"marrowbasin.example/quorumcast/internal/handler"
+	"marrowbasin.example/quorumcast/internal/node/datadir"
 )
 
 func newConsumerCommand() *cobra.Command {
@@ -67,7 +67,7 @@ func (f *consumerFlags) runConsumer(command *cobra.Command, consume func(context
 
 func newConsumerExecCommand() *cobra.Command {
 	var flags consumerFlags
-	var options handler.Options
+	var options exec.Options
 	command := &cobra.Command{
 		Use:   "exec --data DIR --name NAME -- EXECUTABLE [ARGUMENT]...",
 		Short: "Run an executable for each order",
@@ -78,13 +78,13 @@ func newConsumerExecCommand() *cobra.Command {
 			if options.Timeout <= 0 || options.MaxAttempts == 0 {
 				return fmt.Errorf("--timeout is %s and --max-attempts is %d; both must be positive", options.Timeout, options.MaxAttempts)
 			}
-			if _, err := exec.LookPath(arguments[0]); err != nil {
+			if _, err := osexec.LookPath(arguments[0]); err != nil {
 				return err
 			}
 			options.Command, options.Output, options.ErrorOutput = arguments, command.OutOrStdout(), command.ErrOrStderr()
 			return flags.runConsumer(command, func(ctx context.Context, consumer *client.Consumer, logger *slog.Logger) error {
 				options.Logger = logger
-				return handler.Run(ctx, consumer, options)
+				return exec.Run(ctx, consumer, options)
 			})
 		},
 	}

@@ -15,8 +15,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"marrowbasin.example/quorumcast/client"
-	"marrowbasin.example/quorumcast/internal/mqttbridge"
-	"marrowbasin.example/quorumcast/internal/safefile"
+	"marrowbasin.example/quorumcast/internal/bridge/mqtt"
+	"marrowbasin.example/quorumcast/internal/osutil/safefile"
 )
 
 // maxCredentialFileSize bounds a password file or a bundle of certificates.
@@ -24,7 +24,7 @@ const maxCredentialFileSize = 1 << 20
 
 func newConsumerMQTTCommand() *cobra.Command {
 	var flags consumerFlags
-	var options mqttbridge.Options
+	var options mqtt.Options
 	var brokerURL, passwordPath, authorityPath string
 	command := &cobra.Command{
 		Use:   "mqtt --data DIR --name NAME --broker mqtt://HOST[:PORT]",
@@ -43,7 +43,7 @@ func newConsumerMQTTCommand() *cobra.Command {
 			}
 			return flags.runConsumer(command, func(ctx context.Context, consumer *client.Consumer, logger *slog.Logger) error {
 				options.Logger = logger
-				return mqttbridge.Run(ctx, consumer, options)
+				return mqtt.Run(ctx, consumer, options)
 			})
 		},
 	}
@@ -61,7 +61,7 @@ func newConsumerMQTTCommand() *cobra.Command {
 }
 
 // configureBroker sets options.Address and options.TLS.
-func configureBroker(options *mqttbridge.Options, brokerURL, authorityPath string) error {
+func configureBroker(options *mqtt.Options, brokerURL, authorityPath string) error {
 	defaultPorts := map[string]string{"mqtt": "1883", "mqtts": "8883"}
 	broker, err := url.Parse(brokerURL)
 	if err != nil || defaultPorts[broker.Scheme] == "" || broker.Hostname() == "" || broker.User != nil {

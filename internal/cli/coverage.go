@@ -12,10 +12,10 @@ import (
 	"golang.org/x/term"
 
 	"marrowbasin.example/quorumcast/client"
-	"marrowbasin.example/quorumcast/internal/audit"
-	"marrowbasin.example/quorumcast/internal/coverage"
-	"marrowbasin.example/quorumcast/internal/roster"
-	"marrowbasin.example/quorumcast/internal/survey"
+	"marrowbasin.example/quorumcast/internal/admin/audit"
+	"marrowbasin.example/quorumcast/internal/admin/coverage"
+	"marrowbasin.example/quorumcast/internal/admin/roster"
+	"marrowbasin.example/quorumcast/internal/protocol/survey"
 	"marrowbasin.example/quorumcast/record"
 )
 

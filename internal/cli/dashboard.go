@@ -7,8 +7,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"marrowbasin.example/quorumcast/client"
-	"marrowbasin.example/quorumcast/internal/dashboard"
-	"marrowbasin.example/quorumcast/internal/roster"
+	"marrowbasin.example/quorumcast/internal/admin/dashboard"
+	"marrowbasin.example/quorumcast/internal/admin/roster"
 )
 
 func newDashboardCommand() *cobra.Command {

@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"marrowbasin.example/quorumcast/internal/demo"
+	"marrowbasin.example/quorumcast/internal/cli/demo"
 )
 
 func newDemoCommand() *cobra.Command {

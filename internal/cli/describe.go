@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/admin/roster"
 	"marrowbasin.example/quorumcast/internal/display"
-	"marrowbasin.example/quorumcast/internal/roster"
 	"marrowbasin.example/quorumcast/record"
 )
 

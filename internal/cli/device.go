@@ -7,10 +7,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"marrowbasin.example/quorumcast/internal/datadir"
+	"marrowbasin.example/quorumcast/internal/admin/enrollment"
+	"marrowbasin.example/quorumcast/internal/admin/roster"
 	"marrowbasin.example/quorumcast/internal/display"
-	"marrowbasin.example/quorumcast/internal/enrollment"
-	"marrowbasin.example/quorumcast/internal/roster"
+	"marrowbasin.example/quorumcast/internal/node/datadir"
 	"marrowbasin.example/quorumcast/record"
 )
 

@@ -7,11 +7,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"marrowbasin.example/quorumcast/internal/datadir"
+	"marrowbasin.example/quorumcast/internal/admin/enrollment"
+	"marrowbasin.example/quorumcast/internal/admin/keyfile"
+	"marrowbasin.example/quorumcast/internal/admin/roster"
 	"marrowbasin.example/quorumcast/internal/display"
-	"marrowbasin.example/quorumcast/internal/enrollment"
-	"marrowbasin.example/quorumcast/internal/keyfile"
-	"marrowbasin.example/quorumcast/internal/roster"
+	"marrowbasin.example/quorumcast/internal/node/datadir"
 )
 
 type enrollOptions struct {

@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"marrowbasin.example/quorumcast/internal/datadir"
+	"marrowbasin.example/quorumcast/internal/admin/doctor"
 	"marrowbasin.example/quorumcast/internal/display"
-	"marrowbasin.example/quorumcast/internal/doctor"
+	"marrowbasin.example/quorumcast/internal/node/datadir"
 )
 
 func newDoctorCommand() *cobra.Command {

@@ -9,10 +9,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"marrowbasin.example/quorumcast/internal/admin/keyfile"
+	"marrowbasin.example/quorumcast/internal/admin/roster"
 	"marrowbasin.example/quorumcast/internal/display"
-	"marrowbasin.example/quorumcast/internal/keyfile"
-	"marrowbasin.example/quorumcast/internal/roster"
-	"marrowbasin.example/quorumcast/internal/safefile"
+	"marrowbasin.example/quorumcast/internal/osutil/safefile"
 	"marrowbasin.example/quorumcast/record"
 )
 

@@ -7,8 +7,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/crypto/ssh"
 
+	"marrowbasin.example/quorumcast/internal/admin/keyfile"
 	"marrowbasin.example/quorumcast/internal/display"
-	"marrowbasin.example/quorumcast/internal/keyfile"
 )
 
 func newKeyCommand() *cobra.Command {

@@ -12,9 +12,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"marrowbasin.example/quorumcast/client"
-	"marrowbasin.example/quorumcast/internal/daemon"
-	"marrowbasin.example/quorumcast/internal/datadir"
 	"marrowbasin.example/quorumcast/internal/display"
+	"marrowbasin.example/quorumcast/internal/node/daemon"
+	"marrowbasin.example/quorumcast/internal/node/datadir"
 )
 
 // maxPreviewSize is how many bytes of a payload the text form of the log shows.

@@ -5,8 +5,8 @@ import (
 	"io"
 	"slices"
 
+	"marrowbasin.example/quorumcast/internal/admin/roster"
 	"marrowbasin.example/quorumcast/internal/display"
-	"marrowbasin.example/quorumcast/internal/roster"
 	"marrowbasin.example/quorumcast/record"
 )
 

@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
+	"marrowbasin.example/quorumcast/internal/admin/keyfile"
 	"marrowbasin.example/quorumcast/internal/display"
-	"marrowbasin.example/quorumcast/internal/keyfile"
 )
 
 // prompter asks questions on standard error and reads answers from standard

@@ -11,10 +11,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"marrowbasin.example/quorumcast/client"
-	"marrowbasin.example/quorumcast/internal/ceremony"
-	"marrowbasin.example/quorumcast/internal/daemon"
-	"marrowbasin.example/quorumcast/internal/datadir"
-	"marrowbasin.example/quorumcast/internal/roster"
+	"marrowbasin.example/quorumcast/internal/admin/ceremony"
+	"marrowbasin.example/quorumcast/internal/admin/roster"
+	"marrowbasin.example/quorumcast/internal/node/daemon"
+	"marrowbasin.example/quorumcast/internal/node/datadir"
 	"marrowbasin.example/quorumcast/record"
 )
 

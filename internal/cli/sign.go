@@ -10,10 +10,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"marrowbasin.example/quorumcast/internal/ceremony"
-	"marrowbasin.example/quorumcast/internal/keyfile"
+	"marrowbasin.example/quorumcast/internal/admin/ceremony"
+	"marrowbasin.example/quorumcast/internal/admin/keyfile"
+	"marrowbasin.example/quorumcast/internal/osutil/safefile"
 	"marrowbasin.example/quorumcast/internal/parallel"
-	"marrowbasin.example/quorumcast/internal/safefile"
 	"marrowbasin.example/quorumcast/record"
 )
 

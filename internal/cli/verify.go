@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"marrowbasin.example/quorumcast/internal/audit"
+	"marrowbasin.example/quorumcast/internal/admin/audit"
 	"marrowbasin.example/quorumcast/record"
 )
 

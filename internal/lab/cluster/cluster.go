@@ -16,7 +16,7 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
 	"marrowbasin.example/quorumcast/internal/lab/workload"
-	"marrowbasin.example/quorumcast/internal/testnetwork"
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 )
 
 const (
@@ -95,7 +95,7 @@ func Run(ctx context.Context, plan *scenario.Plan, options Options) (*Record, er
 	runCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	r := &runner{
-		plan: plan, options: options, ctx: runCtx, workload: workload.New(plan, testnetwork.Epoch),
+		plan: plan, options: options, ctx: runCtx, workload: workload.New(plan, credentials.Epoch),
 		supervisors: make([]*supervisor, len(plan.Peers)), orderNumbers: map[orderDigest]int{},
 		seals: map[int]seal{}, sealSignal: make(chan struct{}),
 	}

@@ -10,9 +10,9 @@ import (
 	"sync"
 	"time"
 
-	"marrowbasin.example/quorumcast/internal/datadir"
 	"marrowbasin.example/quorumcast/internal/lab/workload"
-	"marrowbasin.example/quorumcast/internal/store"
+	"marrowbasin.example/quorumcast/internal/node/datadir"
+	"marrowbasin.example/quorumcast/internal/node/store"
 )
 
 const (

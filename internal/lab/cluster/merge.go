@@ -13,7 +13,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/lab/report"
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
 	"marrowbasin.example/quorumcast/internal/lab/workload"
-	"marrowbasin.example/quorumcast/internal/testnetwork"
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 )
 
 // A share was limited by its host if it exceeds one of these. maxLateness, for the 99th percentile of its packets,
@@ -162,7 +162,7 @@ func collectSeals(records []*Record) map[int]seal {
 
 // signWorkload signs what the run's administrators signed.
 func signWorkload(plan *scenario.Plan, records []*Record) (*workload.Workload, error) {
-	signed, seals := workload.New(plan, testnetwork.Epoch), collectSeals(records)
+	signed, seals := workload.New(plan, credentials.Epoch), collectSeals(records)
 	for index := range plan.Rotations {
 		next, found := seals[index]
 		if !found {

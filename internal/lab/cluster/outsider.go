@@ -7,7 +7,7 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/lab/hostile"
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
-	"marrowbasin.example/quorumcast/internal/peer"
+	"marrowbasin.example/quorumcast/internal/protocol/peer"
 )
 
 // runOutsider drives a hostile peer without credentials. It has no core and no disk, so it needs no daemon.

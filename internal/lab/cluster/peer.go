@@ -18,15 +18,15 @@ import (
 	"sync/atomic"
 	"time"
 
-	"marrowbasin.example/quorumcast/internal/daemon"
-	"marrowbasin.example/quorumcast/internal/datadir"
 	"marrowbasin.example/quorumcast/internal/lab/hostile"
 	"marrowbasin.example/quorumcast/internal/lab/procstat"
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
 	"marrowbasin.example/quorumcast/internal/lab/workload"
-	"marrowbasin.example/quorumcast/internal/peer"
-	"marrowbasin.example/quorumcast/internal/store"
-	"marrowbasin.example/quorumcast/internal/testnetwork"
+	"marrowbasin.example/quorumcast/internal/node/daemon"
+	"marrowbasin.example/quorumcast/internal/node/datadir"
+	"marrowbasin.example/quorumcast/internal/node/store"
+	"marrowbasin.example/quorumcast/internal/protocol/peer"
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -72,9 +72,9 @@ func RunPeer(commands io.Reader, events, logOutput io.Writer) error {
 	switch group.Behavior {
 	case scenario.BehaviorHonest:
 	case scenario.BehaviorReplay, scenario.BehaviorLeech, scenario.BehaviorRemovedKeys:
-		p.workload = workload.New(p.plan, testnetwork.Epoch)
+		p.workload = workload.New(p.plan, credentials.Epoch)
 	default: // The others use no order older than the newest, and signing 30 days takes seconds and 70 MB.
-		p.workload = workload.NewPartial(p.plan, testnetwork.Epoch, max(p.plan.HistoryCount-1, 0))
+		p.workload = workload.NewPartial(p.plan, credentials.Epoch, max(p.plan.HistoryCount-1, 0))
 	}
 	if group.Behavior == scenario.BehaviorOutsider {
 		return p.runOutsider()
@@ -132,12 +132,12 @@ func (p *peerProcess) startDaemon() error {
 	if err != nil {
 		return err
 	}
-	p.enrollmentKey = testnetwork.New(uint64(p.plan.Scenario.Seed)).EnrollmentKey.Public.Point[:]
+	p.enrollmentKey = credentials.New(uint64(p.plan.Scenario.Seed)).EnrollmentKey.Public.Point[:]
 	clockOffset := scenario.ConvertSeconds(p.plan.GetGroup(p.config.PeerIndex).ClockOffsetSeconds)
 	p.daemon, err = daemon.Start(daemon.Options{
 		Directory: directory, Config: config, Logger: p.logger, Socket: p.socket, FileSystem: p.fileSystem,
 		NewCore: p.createCore, DisableAPI: true,
-		Now: func() time.Time { return time.UnixMilli(testnetwork.Epoch).Add(p.clock.now() + clockOffset) },
+		Now: func() time.Time { return time.UnixMilli(credentials.Epoch).Add(p.clock.now() + clockOffset) },
 	})
 	return err
 }

@@ -14,7 +14,7 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/lab/netmodel"
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
-	"marrowbasin.example/quorumcast/internal/wire"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
 )
 
 const (

@@ -11,10 +11,10 @@ import (
 	"syscall"
 	"time"
 
-	"marrowbasin.example/quorumcast/internal/datadir"
 	"marrowbasin.example/quorumcast/internal/lab/netmodel"
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
-	"marrowbasin.example/quorumcast/internal/store"
+	"marrowbasin.example/quorumcast/internal/node/datadir"
+	"marrowbasin.example/quorumcast/internal/node/store"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"slices"
 	"sync"
 
-	"marrowbasin.example/quorumcast/internal/store"
+	"marrowbasin.example/quorumcast/internal/node/store"
 )
 
 // volatileFileSystem keeps the page cache in the process: a write reaches the real file only in Sync, and a

@@ -15,12 +15,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"marrowbasin.example/quorumcast/internal/datadir"
+	"marrowbasin.example/quorumcast/internal/cli/localcluster"
 	"marrowbasin.example/quorumcast/internal/lab/procstat"
 	"marrowbasin.example/quorumcast/internal/lab/realtime"
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
 	"marrowbasin.example/quorumcast/internal/lab/workload"
-	"marrowbasin.example/quorumcast/internal/localcluster"
+	"marrowbasin.example/quorumcast/internal/node/datadir"
 )
 
 const (

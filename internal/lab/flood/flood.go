@@ -15,10 +15,10 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/cli/localcluster"
 	"marrowbasin.example/quorumcast/internal/lab/hostile"
 	"marrowbasin.example/quorumcast/internal/lab/realtime"
-	"marrowbasin.example/quorumcast/internal/localcluster"
-	"marrowbasin.example/quorumcast/internal/testnetwork"
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -106,11 +106,11 @@ type Result struct {
 // measurement is a run in progress.
 type measurement struct {
 	Options
-	keys              *testnetwork.Network
+	keys              *credentials.Network
 	victim, publisher *localcluster.Peer
 	generator         *generator
 	result            Result
-	orders            []testnetwork.Order
+	orders            []credentials.Order
 	cursor            string // of the victim's last delivery
 }
 
@@ -266,7 +266,7 @@ func (m *measurement) measureLatencies(ctx context.Context, end time.Time) error
 }
 
 // deliverOrder publishes an order, and waits for the flooded daemon's next delivery.
-func (m *measurement) deliverOrder(ctx context.Context, order testnetwork.Order) error {
+func (m *measurement) deliverOrder(ctx context.Context, order credentials.Order) error {
 	m.orders = append(m.orders, order)
 	ctx, cancel := context.WithTimeoutCause(ctx, deliveryTimeout, fmt.Errorf("no delivery within %s", deliveryTimeout))
 	defer cancel()
@@ -283,8 +283,8 @@ func (m *measurement) deliverOrder(ctx context.Context, order testnetwork.Order)
 // MeasureVerificationCost returns the time to decode and verify one forged envelope, which fails at its first signature.
 func MeasureVerificationCost() time.Duration {
 	const roundCount, envelopesPerRound = 10, 100
-	keys, random := testnetwork.New(1), rand.New(rand.NewPCG(1, 1))
-	forged := hostile.ForgeEnvelope(hostile.ForgeryInvented, keys.NewOrder("x", testnetwork.Epoch, nil).Verified, random)
+	keys, random := credentials.New(1), rand.New(rand.NewPCG(1, 1))
+	forged := hostile.ForgeEnvelope(hostile.ForgeryInvented, keys.NewOrder("x", credentials.Epoch, nil).Verified, random)
 	fastest := time.Hour
 	for range roundCount {
 		start := time.Now()

@@ -13,14 +13,14 @@ import (
 	"sync/atomic"
 	"time"
 
-	"marrowbasin.example/quorumcast/internal/chainsync"
 	"marrowbasin.example/quorumcast/internal/lab/hostile"
 	"marrowbasin.example/quorumcast/internal/lab/realtime"
-	"marrowbasin.example/quorumcast/internal/link"
-	"marrowbasin.example/quorumcast/internal/overlay"
-	"marrowbasin.example/quorumcast/internal/session"
-	"marrowbasin.example/quorumcast/internal/testnetwork"
-	"marrowbasin.example/quorumcast/internal/wire"
+	"marrowbasin.example/quorumcast/internal/protocol/chain"
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/overlay"
+	"marrowbasin.example/quorumcast/internal/protocol/session"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -37,8 +37,8 @@ var attackerClass = record.LinkClass{UplinkKbit: 100_000, DownlinkKbit: 100_000,
 // generator sends the flood from one socket and one loopback address for each identity.
 type generator struct {
 	options   Options
-	keys      *testnetwork.Network
-	model     testnetwork.Order // published only for SourceDuplicate; otherwise the victim has to check forgeries of it
+	keys      *credentials.Network
+	model     credentials.Order // published only for SourceDuplicate; otherwise the victim has to check forgeries of it
 	origin    time.Time
 	victim    netip.AddrPort
 	senders   []*sender
@@ -46,7 +46,7 @@ type generator struct {
 	sentCount atomic.Int64
 }
 
-func newGenerator(options Options, keys *testnetwork.Network) *generator {
+func newGenerator(options Options, keys *credentials.Network) *generator {
 	return &generator{options: options, keys: keys, model: keys.NewOrder("x", time.Now().UnixMilli(), nil), origin: time.Now()}
 }
 
@@ -201,7 +201,7 @@ func (s *sender) SendDatagram(_ netip.AddrPort, datagram []byte) {
 	_, _ = s.socket.WriteToUDPAddrPort(datagram, s.victim) // A failed send is a lost packet.
 }
 
-func (s *sender) BuildHello(byte) []byte { return chainsync.NewHead(s.keys.Chain).Encode() }
+func (s *sender) BuildHello(byte) []byte { return chain.NewHead(s.keys.Chain).Encode() }
 
 func (s *sender) HandleLinkUp(_ time.Duration, l *link.Link) {
 	s.link = l

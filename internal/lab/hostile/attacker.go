@@ -6,10 +6,10 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
 	"marrowbasin.example/quorumcast/internal/lab/workload"
-	"marrowbasin.example/quorumcast/internal/link"
-	"marrowbasin.example/quorumcast/internal/overlay"
-	"marrowbasin.example/quorumcast/internal/peer"
-	"marrowbasin.example/quorumcast/internal/wire"
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/overlay"
+	"marrowbasin.example/quorumcast/internal/protocol/peer"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
 )
 
 // behavior is one way to misbehave. An attacker calls it only once the attack has started.
@@ -148,7 +148,7 @@ func (a *attacker) drawHeldOrder(now time.Duration, computeScore func(*workload.
 	publishedCount, bestScore := a.countPublishedOrders(now), -1
 	for range drawCount * min(publishedCount, 1) {
 		order := &a.workload.Orders[a.random.IntN(publishedCount)]
-		if order.Verified != nil && a.core.Ledger().Contains(order.ID) {
+		if order.Verified != nil && a.core.OrderSet().Contains(order.ID) {
 			if score := computeScore(order); score > bestScore {
 				best, bestScore = order, score
 			}

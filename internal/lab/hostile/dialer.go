@@ -7,9 +7,9 @@ import (
 	"marrowbasin.example/quorumcast/internal/lab/netmodel"
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
 	"marrowbasin.example/quorumcast/internal/lab/workload"
-	"marrowbasin.example/quorumcast/internal/link"
-	"marrowbasin.example/quorumcast/internal/overlay"
-	"marrowbasin.example/quorumcast/internal/session"
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/overlay"
+	"marrowbasin.example/quorumcast/internal/protocol/session"
 )
 
 const (

@@ -3,9 +3,9 @@ package hostile
 import (
 	"time"
 
-	"marrowbasin.example/quorumcast/internal/link"
-	"marrowbasin.example/quorumcast/internal/reconcile"
-	"marrowbasin.example/quorumcast/internal/wire"
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
 )
 
 // drop takes part in the overlay, and in surveys only to attack them. It returns each digest as its own, so that it looks synchronized.

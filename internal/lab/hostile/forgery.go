@@ -6,7 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"marrowbasin.example/quorumcast/internal/testnetwork"
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -57,6 +57,6 @@ func ForgeEnvelope(kind Forgery, model *record.VerifiedOrder, random *rand.Rand)
 // newModelOrder returns an order that nobody publishes, as the source of forgeries while no real order is public.
 // Its signatures come from other keys, so no forgery reveals a valid order.
 func (v *fleetView) newModelOrder() *record.VerifiedOrder {
-	strangers := testnetwork.New(uint64(v.plan.Scenario.Seed) + 1)
+	strangers := credentials.New(uint64(v.plan.Scenario.Seed) + 1)
 	return strangers.NewOrder("x", v.workload.GetIssuedAt(0), nil).Verified
 }

@@ -11,8 +11,8 @@ import (
 	"marrowbasin.example/quorumcast/internal/lab/report"
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
 	"marrowbasin.example/quorumcast/internal/lab/simulator"
-	"marrowbasin.example/quorumcast/internal/peer"
-	"marrowbasin.example/quorumcast/internal/testnetwork"
+	"marrowbasin.example/quorumcast/internal/protocol/peer"
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -91,7 +91,7 @@ func (o outcome) requireDeadlinesMet(t *testing.T) {
 
 func (o outcome) requireMinimalChecks(t *testing.T) {
 	t.Helper()
-	if expected := float64(testnetwork.Threshold * orderCount); o.SignatureCheckCount != expected {
+	if expected := float64(credentials.Threshold * orderCount); o.SignatureCheckCount != expected {
 		t.Errorf("%g signature checks for %d orders, expected %g", o.SignatureCheckCount, orderCount, expected)
 	}
 }
@@ -200,8 +200,8 @@ func TestUnrequestedTrafficStaysWithinTheCap(t *testing.T) {
 }
 
 func TestForgeriesAreWellFormedAndInvalid(t *testing.T) {
-	keys, random := testnetwork.New(1), rand.New(rand.NewPCG(1, 1))
-	model := keys.NewOrder("intake/14", testnetwork.Epoch, []byte("open"))
+	keys, random := credentials.New(1), rand.New(rand.NewPCG(1, 1))
+	model := keys.NewOrder("intake/14", credentials.Epoch, []byte("open"))
 	for kind := hostile.ForgeryInvented; kind <= hostile.ForgeryFutureGeneration; kind++ {
 		envelope, err := record.DecodeEnvelope(keys.Chain.NetworkID(), hostile.ForgeEnvelope(kind, model.Verified, random))
 		if err != nil {
@@ -220,7 +220,7 @@ func TestDeviceProgramContainsNoLabCode(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if packages := string(output); strings.Contains(packages, "/internal/lab/") || !strings.Contains(packages, "/internal/peer\n") {
-		t.Errorf("cmd/quorumcast depends on:\n%s\nexpected internal/peer and nothing in internal/lab", packages)
+	if packages := string(output); strings.Contains(packages, "/internal/lab/") || !strings.Contains(packages, "/internal/protocol/peer\n") {
+		t.Errorf("cmd/quorumcast depends on:\n%s\nexpected internal/protocol/peer and nothing in internal/lab", packages)
 	}
 }

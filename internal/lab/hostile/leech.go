@@ -4,10 +4,10 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/lab/workload"
-	"marrowbasin.example/quorumcast/internal/ledger"
-	"marrowbasin.example/quorumcast/internal/link"
-	"marrowbasin.example/quorumcast/internal/reconcile"
-	"marrowbasin.example/quorumcast/internal/wire"
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -63,7 +63,7 @@ func (e *leech) buildRequest(now time.Duration) (message link.Message, found boo
 	getPayloadSize := func(order *workload.Order) int { return len(order.Payload) }
 	switch e.stepCount % 4 {
 	case 0:
-		everything := reconcile.QueryRange{Keys: ledger.Range{To: ledger.MaxKey}, IsList: true}
+		everything := reconcile.QueryRange{Keys: orderset.Range{To: orderset.MaxKey}, IsList: true}
 		query := reconcile.Query{Salt: leechSalt, EntryLimit: reconcile.MaxListedEntries, Ranges: []reconcile.QueryRange{everything}}
 		return link.Message{Kind: reconcile.KindQuery, Body: query.Encode()}, true
 	case 1:

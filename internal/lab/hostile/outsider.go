@@ -10,9 +10,9 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/lab/netmodel"
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
-	"marrowbasin.example/quorumcast/internal/peer"
-	"marrowbasin.example/quorumcast/internal/session"
-	"marrowbasin.example/quorumcast/internal/wire"
+	"marrowbasin.example/quorumcast/internal/protocol/peer"
+	"marrowbasin.example/quorumcast/internal/protocol/session"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/record"
 )
 

@@ -4,11 +4,11 @@ import (
 	"slices"
 	"time"
 
-	"marrowbasin.example/quorumcast/internal/chainsync"
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
-	"marrowbasin.example/quorumcast/internal/link"
-	"marrowbasin.example/quorumcast/internal/testnetwork"
-	"marrowbasin.example/quorumcast/internal/wire"
+	"marrowbasin.example/quorumcast/internal/protocol/chain"
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -36,7 +36,7 @@ type removedKeys struct {
 	// keyCounts holds, for each generation from 1, how many of its first administrators' keys have leaked.
 	keyCounts []int
 	// branch is the competing chain, and branchRotations its wire forms from generation 2.
-	branch          *testnetwork.Network
+	branch          *credentials.Network
 	branchRotations [][]byte
 	envelopes       [][]byte
 }
@@ -51,14 +51,14 @@ func (r *removedKeys) countLeakedKeys(now time.Duration) (keyCounts []int) {
 		switch elapsed := now - r.timeZero - rotation.At; {
 		case elapsed < 0 || index >= len(r.workload.Generations):
 		case !rotation.Erase && elapsed >= leakDelay:
-			keyCounts = append(keyCounts, testnetwork.AdministratorCount)
+			keyCounts = append(keyCounts, credentials.AdministratorCount)
 		default:
 			keyCounts = append(keyCounts, rotation.Replace)
 		}
 	}
 	// An attacker that will get a quorum does not risk a ban before then.
 	isUnerased := func(rotation scenario.Rotation) bool { return !rotation.Erase }
-	if slices.ContainsFunc(r.plan.Rotations, isUnerased) && !slices.Contains(keyCounts, testnetwork.AdministratorCount) {
+	if slices.ContainsFunc(r.plan.Rotations, isUnerased) && !slices.Contains(keyCounts, credentials.AdministratorCount) {
 		return nil
 	}
 	return keyCounts
@@ -69,7 +69,7 @@ func (r *removedKeys) countLeakedKeys(now time.Duration) (keyCounts []int) {
 func (r *removedKeys) signAsGeneration(generationIndex int, recordType record.Type, content []byte) (signatures []record.IndexedSignature) {
 	for offset := range r.keyCounts {
 		source := (generationIndex + offset) % len(r.keyCounts)
-		for keyIndex := 0; keyIndex < r.keyCounts[source] && len(signatures) < testnetwork.Threshold; keyIndex++ {
+		for keyIndex := 0; keyIndex < r.keyCounts[source] && len(signatures) < credentials.Threshold; keyIndex++ {
 			signature := r.workload.Generations[source].SignContent(recordType, content, keyIndex)[0]
 			signatures = append(signatures, record.IndexedSignature{SignerIndex: len(signatures), Value: signature.Value})
 		}
@@ -81,7 +81,7 @@ func (r *removedKeys) signAsGeneration(generationIndex int, recordType record.Ty
 func (r *removedKeys) forgeRecords(now time.Duration) {
 	var candidates []int
 	for index, keyCount := range r.keyCounts {
-		if keyCount >= testnetwork.Threshold || slices.Max(r.keyCounts) < testnetwork.Threshold {
+		if keyCount >= credentials.Threshold || slices.Max(r.keyCounts) < credentials.Threshold {
 			candidates = append(candidates, index)
 		}
 	}
@@ -90,7 +90,7 @@ func (r *removedKeys) forgeRecords(now time.Duration) {
 
 	r.branch, r.branchRotations = parent, nil
 	for int(r.branch.Chain.Generation()) < len(r.plan.Rotations)+2 {
-		next, file := r.branch.Rotate(testnetwork.RotationOptions{Branch: "hostile"})
+		next, file := r.branch.Rotate(credentials.RotationOptions{Branch: "hostile"})
 		if r.branch == parent {
 			for _, generation := range parent.Chain.ListGenerations()[1:] {
 				r.branchRotations = append(r.branchRotations, generation.Encode())
@@ -117,18 +117,18 @@ func (r *removedKeys) forgeRecords(now time.Duration) {
 
 func (r *removedKeys) handleLinkUp(_ time.Duration, state *linkState) {
 	if r.branch != nil && r.tactic != tacticRollback {
-		r.sendMessage(state.link, link.Message{Kind: chainsync.KindHead, Body: chainsync.NewHead(r.branch.Chain).Encode(), Copies: 1})
+		r.sendMessage(state.link, link.Message{Kind: chain.KindHead, Body: chain.NewHead(r.branch.Chain).Encode(), Copies: 1})
 	}
 }
 
 func (r *removedKeys) filterIncoming(now time.Duration, l *link.Link, kind wire.Kind, body []byte) bool {
-	if kind == chainsync.KindRotationRequest && r.tactic == tacticFork {
+	if kind == chain.KindRotationRequest && r.tactic == tacticFork {
 		first := wire.NewReader(body).Count(len(r.branchRotations) + 1)
 		var response []byte
 		for _, rotation := range r.branchRotations[max(first-2, 0):] {
 			response = wire.AppendLengthPrefixed(response, rotation)
 		}
-		r.sendMessage(l, link.Message{Kind: chainsync.KindRotations, Body: response})
+		r.sendMessage(l, link.Message{Kind: chain.KindRotations, Body: response})
 	}
 	return r.drop.filterIncoming(now, l, kind, body)
 }

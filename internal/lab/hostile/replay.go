@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/lab/workload"
-	"marrowbasin.example/quorumcast/internal/testnetwork"
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 )
 
 // floodInterval is the format's limit for replay and leech: one packet a second on each link.
@@ -25,7 +25,7 @@ func newReplay(a *attacker) *replay {
 
 func (r *replay) runStep(now time.Duration) time.Duration {
 	if order := r.drawHeldOrder(now, func(*workload.Order) int { return 0 }); order != nil {
-		signers := r.random.Perm(testnetwork.AdministratorCount)[:testnetwork.Threshold]
+		signers := r.random.Perm(credentials.AdministratorCount)[:credentials.Threshold]
 		push := BuildPush(r.workload.Generations[order.Verified.Header().Generation-1].EncodeEnvelope(order.File, signers...))
 		for l, state := range r.links.All() {
 			if state.isTarget && len(push.Body) <= l.MaxUnfragmentedSize() {

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"marrowbasin.example/quorumcast/internal/link"
-	"marrowbasin.example/quorumcast/internal/wire"
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/lab/report"
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
 	"marrowbasin.example/quorumcast/internal/lab/workload"
-	"marrowbasin.example/quorumcast/internal/testnetwork"
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -55,7 +55,7 @@ func Judge(description *scenario.Scenario, events []Event, outages []Outage) (*r
 		return nil, err
 	}
 	j := &judge{Checker: checker.New(plan), orders: map[string]workload.Order{}, peers: make([]peerState, len(plan.Peers)), isConfirmed: map[string]bool{}}
-	for index, order := range workload.New(plan, testnetwork.Epoch).Orders {
+	for index, order := range workload.New(plan, credentials.Epoch).Orders {
 		j.orders[order.ID.String()] = order
 		j.RecordOrder(index, order.ID, order.PayloadHash)
 	}

@@ -19,13 +19,13 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
-	"marrowbasin.example/quorumcast/internal/datadir"
+	"marrowbasin.example/quorumcast/internal/cli/localcluster"
 	"marrowbasin.example/quorumcast/internal/lab/procstat"
 	"marrowbasin.example/quorumcast/internal/lab/realtime"
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
 	"marrowbasin.example/quorumcast/internal/lab/workload"
-	"marrowbasin.example/quorumcast/internal/localcluster"
-	"marrowbasin.example/quorumcast/internal/testnetwork"
+	"marrowbasin.example/quorumcast/internal/node/datadir"
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 )
 
 // retryInterval separates the attempts to publish an order at a peer that is unavailable.
@@ -73,7 +73,7 @@ func Run(ctx context.Context, plan *scenario.Plan, options Options) error {
 	if options.PeerIndex < 0 || options.PeerIndex >= len(plan.Peers) {
 		return fmt.Errorf("peer index is %d, expected 0 to %d", options.PeerIndex, len(plan.Peers)-1)
 	}
-	o := &observer{options: options, workload: workload.New(plan, testnetwork.Epoch)}
+	o := &observer{options: options, workload: workload.New(plan, credentials.Epoch)}
 	runCtx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	o.fail = fail

@@ -13,7 +13,7 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
 	"marrowbasin.example/quorumcast/internal/lab/workload"
-	"marrowbasin.example/quorumcast/internal/testnetwork"
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 )
 
 // buildPlan returns two orders, at 0 s and 0.5 s, that enter at peer 0.
@@ -35,7 +35,7 @@ func buildPlan(t *testing.T, otherPeerCount int, durationSeconds float64) *scena
 
 func TestJudgeAcceptsValidHistoriesAndDetectsEachViolation(t *testing.T) {
 	plan := buildPlan(t, 1, 300)
-	orders := workload.New(plan, testnetwork.Epoch).Orders
+	orders := workload.New(plan, credentials.Epoch).Orders
 	newEvent := func(kind EventKind, peerIndex int, seconds float64) Event {
 		return Event{Kind: kind, PeerIndex: peerIndex, At: scenario.ConvertSeconds(seconds)}
 	}

@@ -3,9 +3,9 @@ package simulator
 import (
 	"bytes"
 
-	"marrowbasin.example/quorumcast/internal/broadcast"
-	"marrowbasin.example/quorumcast/internal/reconcile"
-	"marrowbasin.example/quorumcast/internal/wire"
+	"marrowbasin.example/quorumcast/internal/protocol/broadcast"
+	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/record"
 )
 

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
-	"marrowbasin.example/quorumcast/internal/ledger"
-	"marrowbasin.example/quorumcast/internal/peer"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/internal/protocol/peer"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -26,7 +26,7 @@ type disk struct {
 	// envelopes holds those that differ from the workload's, by having other signers.
 	envelopes map[int32][]byte
 	// unannounced holds the appends of a killed process, which the next process syncs and delivers.
-	unannounced []ledger.Write
+	unannounced []orderset.Write
 	// published lists the orders in log that were published at this peer.
 	published []record.OrderID
 	// isRecovering is set from a replacement of the disk until the core has ended its recovery.
@@ -37,7 +37,7 @@ type disk struct {
 	stateAtTimeZero map[string][]byte
 }
 
-// ReadOrder implements ledger.Archive.
+// ReadOrder implements orderset.Archive.
 func (d *disk) ReadOrder(id record.OrderID) (envelope, payload []byte, err error) {
 	orderIndex, _, found := d.simulation.checker.FindOrder(id)
 	if !found || !d.containsOrder(orderIndex) {
@@ -123,10 +123,10 @@ func (d *disk) copyState() map[string][]byte {
 }
 
 // buildIndex returns the index of the log, which shares its history with other peers.
-func (d *disk) buildIndex() *ledger.Index {
+func (d *disk) buildIndex() *orderset.Index {
 	index := d.simulation.historyIndexes[d.historyCount].Clone()
 	for _, orderIndex := range d.log {
-		index.Insert(ledger.NewEntry(d.simulation.workload.Orders[orderIndex].Verified))
+		index.Insert(orderset.NewEntry(d.simulation.workload.Orders[orderIndex].Verified))
 	}
 	return index
 }

@@ -6,8 +6,8 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/lab/netmodel"
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
-	"marrowbasin.example/quorumcast/internal/peer"
-	"marrowbasin.example/quorumcast/internal/testnetwork"
+	"marrowbasin.example/quorumcast/internal/protocol/peer"
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 )
 
 const (
@@ -35,7 +35,7 @@ type node struct {
 	cpu     processor
 	disk    disk
 	process *process // nil while the peer is stopped
-	device  testnetwork.Device
+	device  credentials.Device
 
 	startCount                                 int
 	signatureCheckCount, certificateCheckCount int64

@@ -10,9 +10,9 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/lab/hostile"
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
-	"marrowbasin.example/quorumcast/internal/ledger"
-	"marrowbasin.example/quorumcast/internal/peer"
-	"marrowbasin.example/quorumcast/internal/wire"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/internal/protocol/peer"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -39,7 +39,7 @@ type process struct {
 	timerAt           time.Duration
 	overdueTimerCount int
 	// orderWrites awaits the disk. The first syncingCount are appended, and their sync ends at orderSyncAt.
-	orderWrites  []ledger.Write
+	orderWrites  []orderset.Write
 	syncingCount int
 	orderSyncAt  time.Duration
 	// stateWrites awaits the disk. The first one is complete at stateSyncAt.
@@ -203,7 +203,7 @@ func (n *node) finishOrderSync(now time.Duration) {
 
 // deliverOrders syncs writes to the log and hands them to the application. Unlike the real store, it does
 // not hide a repeated write, so that the checker sees every one that the core makes.
-func (n *node) deliverOrders(writes []ledger.Write) {
+func (n *node) deliverOrders(writes []orderset.Write) {
 	s := n.simulation
 	defect := s.options.Defects[n.index]
 	if defect == DefectNoDelivery {
@@ -213,7 +213,7 @@ func (n *node) deliverOrders(writes []ledger.Write) {
 		orderIndex, payloadHash, found := s.checker.FindOrder(write.Order.ID())
 		if found && bytes.Equal(write.Payload, s.workload.Orders[orderIndex].Payload) {
 			n.disk.appendOrder(orderIndex, write.Order.Encode())
-			if write.Origin == ledger.OriginPublish {
+			if write.Origin == orderset.OriginPublish {
 				n.disk.published = append(n.disk.published, write.Order.ID())
 			}
 		} else {

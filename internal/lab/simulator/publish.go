@@ -7,7 +7,7 @@ import (
 	"sort"
 
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
-	"marrowbasin.example/quorumcast/internal/peer"
+	"marrowbasin.example/quorumcast/internal/protocol/peer"
 )
 
 // maxWarningCount limits the warnings of a report.

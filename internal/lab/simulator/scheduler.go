@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
-	"marrowbasin.example/quorumcast/internal/peer"
+	"marrowbasin.example/quorumcast/internal/protocol/peer"
 )
 
 const (

@@ -20,9 +20,9 @@ import (
 	"marrowbasin.example/quorumcast/internal/lab/report"
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
 	"marrowbasin.example/quorumcast/internal/lab/workload"
-	"marrowbasin.example/quorumcast/internal/ledger"
-	"marrowbasin.example/quorumcast/internal/peer"
-	"marrowbasin.example/quorumcast/internal/testnetwork"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/internal/protocol/peer"
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 )
 
 // After plan.End, the checker is asked whether the run may end at intervals of minCheckInterval, or of
@@ -72,7 +72,7 @@ type Simulation struct {
 	censusAt  time.Duration
 	bootstrap []netip.AddrPort
 	// historyIndexes holds the index of each number of history orders that a disk can start with.
-	historyIndexes map[int]*ledger.Index
+	historyIndexes map[int]*orderset.Index
 
 	nodes        []*node
 	scheduler    *scheduler
@@ -99,7 +99,7 @@ func New(plan *scenario.Plan, options Options) *Simulation {
 	}
 	minDelays := netmodel.ListMinDelays(plan)
 	s := &Simulation{
-		plan: plan, options: options, workload: workload.New(plan, testnetwork.Epoch), checker: checker.New(plan), cache: newCache(),
+		plan: plan, options: options, workload: workload.New(plan, credentials.Epoch), checker: checker.New(plan), cache: newCache(),
 		bootstrap: netmodel.ListBootstrapAddresses(plan), windowLength: slices.Min(minDelays),
 		now: plan.Start, actions: slices.Clone(plan.Actions), census: hostile.NewCensus(plan),
 	}
@@ -120,18 +120,18 @@ func New(plan *scenario.Plan, options Options) *Simulation {
 }
 
 func (s *Simulation) buildHistoryIndexes() {
-	entries := make([]ledger.Entry, s.plan.HistoryCount)
+	entries := make([]orderset.Entry, s.plan.HistoryCount)
 	for index := range entries {
-		entries[index] = ledger.NewEntry(s.workload.Orders[index].Verified)
+		entries[index] = orderset.NewEntry(s.workload.Orders[index].Verified)
 	}
 	counts := []int{0, len(entries)}
 	for groupIndex := range s.plan.Scenario.Groups {
 		counts = append(counts, s.plan.CountHeldHistory(groupIndex))
 	}
-	s.historyIndexes = map[int]*ledger.Index{}
+	s.historyIndexes = map[int]*orderset.Index{}
 	for _, count := range counts {
 		if s.historyIndexes[count] == nil {
-			s.historyIndexes[count] = ledger.NewIndex(entries[:count])
+			s.historyIndexes[count] = orderset.NewIndex(entries[:count])
 		}
 	}
 }

@@ -11,7 +11,7 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/lab/report"
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
-	"marrowbasin.example/quorumcast/internal/peer"
+	"marrowbasin.example/quorumcast/internal/protocol/peer"
 )
 
 var massStartSeedCount = flag.Int("mass-start-seeds", 1, "number of seeds for the mass start of 1,000 peers")

@@ -8,11 +8,11 @@ import (
 	"slices"
 	"time"
 
-	"marrowbasin.example/quorumcast/internal/broadcast"
 	"marrowbasin.example/quorumcast/internal/lab/netmodel"
-	"marrowbasin.example/quorumcast/internal/link"
-	"marrowbasin.example/quorumcast/internal/peer"
-	"marrowbasin.example/quorumcast/internal/wire"
+	"marrowbasin.example/quorumcast/internal/protocol/broadcast"
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/peer"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/record"
 )
 

@@ -12,9 +12,9 @@ import (
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
 	"marrowbasin.example/quorumcast/internal/lab/simulator"
 	"marrowbasin.example/quorumcast/internal/lab/workload"
-	"marrowbasin.example/quorumcast/internal/overlay"
-	"marrowbasin.example/quorumcast/internal/peer"
-	"marrowbasin.example/quorumcast/internal/survey"
+	"marrowbasin.example/quorumcast/internal/protocol/overlay"
+	"marrowbasin.example/quorumcast/internal/protocol/peer"
+	"marrowbasin.example/quorumcast/internal/protocol/survey"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -217,7 +217,7 @@ func (r *Run) measurePeers(report *Report, orderID record.OrderID, receipts []*s
 					report.Isolated = append(report.Isolated, index)
 				}
 				report.InvalidReceiptCount += counters.InvalidReceipts
-				if isConfirmed(receipts[index]) && !core.Ledger().IsDurable(orderID) && !r.isCutOff[index] {
+				if isConfirmed(receipts[index]) && !core.OrderSet().IsDurable(orderID) && !r.isCutOff[index] {
 					report.Hidden = append(report.Hidden, index)
 				}
 				if index == r.operator {

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
-	"marrowbasin.example/quorumcast/internal/testnetwork"
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -20,7 +20,7 @@ import (
 type Workload struct {
 	Plan *scenario.Plan
 	// Generations holds the administrators of each generation that has started, genesis first.
-	Generations []*testnetwork.Network
+	Generations []*credentials.Network
 	// Rotations holds the rotations that have been signed, indexed like Plan.Rotations.
 	Rotations []*record.File
 	// Orders is indexed like Plan.Orders. The orders of a generation are signed when it starts, so those
@@ -33,19 +33,19 @@ type Workload struct {
 
 // Order is a signed order with the SHA-256 of its payload.
 type Order struct {
-	testnetwork.Order
+	credentials.Order
 	PayloadHash [32]byte
 }
 
 // New signs the orders of generation 1. timeZero is the Unix time of the scenario's time 0 in
-// milliseconds, such as testnetwork.Epoch.
+// milliseconds, such as credentials.Epoch.
 func New(plan *scenario.Plan, timeZero int64) *Workload { return NewPartial(plan, timeZero, 0) }
 
 // NewPartial is New without the orders before firstOrderIndex, which stay zero. It saves the time and memory of
 // a long history. Its keys and orders are the true ones, but its rotations do not seal the omitted orders.
 func NewPartial(plan *scenario.Plan, timeZero int64, firstOrderIndex int) *Workload {
 	w := &Workload{Plan: plan, Orders: make([]Order, len(plan.Orders)), timeZero: timeZero, firstOrderIndex: firstOrderIndex}
-	w.startGeneration(testnetwork.New(uint64(plan.Scenario.Seed)))
+	w.startGeneration(credentials.New(uint64(plan.Scenario.Seed)))
 	return w
 }
 
@@ -53,7 +53,7 @@ func NewPartial(plan *scenario.Plan, timeZero int64, firstOrderIndex int) *Workl
 func (w *Workload) GetIssuedAt(at time.Duration) int64 { return w.timeZero + at.Milliseconds() }
 
 // Enroll returns the credentials of a peer. They state only what an operator knows about its link.
-func (w *Workload) Enroll(peerIndex int) testnetwork.Device {
+func (w *Workload) Enroll(peerIndex int) credentials.Device {
 	group := w.Plan.GetGroup(peerIndex)
 	return w.Generations[0].Enroll(record.Certificate{
 		Serial: GetSerial(peerIndex), Name: fmt.Sprintf("peer-%d", peerIndex), Operator: slices.Contains(w.Plan.Operators, peerIndex),
@@ -75,15 +75,15 @@ func (w *Workload) FindPeer(serial uint32) (peerIndex int, found bool) {
 // seals the outgoing generation's orders for which isHeld is true: those in the entry peer's log.
 func (w *Workload) Rotate(isHeld func(orderIndex int) bool) *record.File {
 	rotation, outgoing := w.Plan.Rotations[len(w.Rotations)], w.Generations[len(w.Rotations)]
-	var sealed []testnetwork.Order
+	var sealed []credentials.Order
 	for index, order := range w.Plan.Orders {
 		if order.Generation == outgoing.Chain.Generation() && index >= w.firstOrderIndex && isHeld(index) {
 			sealed = append(sealed, w.Orders[index].Order)
 		}
 	}
-	incoming, file := outgoing.Rotate(testnetwork.RotationOptions{
+	incoming, file := outgoing.Rotate(credentials.RotationOptions{
 		ReplaceCount: rotation.Replace,
-		Draft:        record.RotationDraft{IssuedAt: w.GetIssuedAt(rotation.At), SealedOrders: testnetwork.ListSealEntries(sealed...)},
+		Draft:        record.RotationDraft{IssuedAt: w.GetIssuedAt(rotation.At), SealedOrders: credentials.ListSealEntries(sealed...)},
 	})
 	w.Rotations = append(w.Rotations, file)
 	w.startGeneration(incoming)
@@ -96,7 +96,7 @@ func (w *Workload) IsTrueChain(chain *record.Chain) bool {
 }
 
 // startGeneration signs the orders of a new generation, on all cores.
-func (w *Workload) startGeneration(network *testnetwork.Network) {
+func (w *Workload) startGeneration(network *credentials.Network) {
 	w.Generations = append(w.Generations, network)
 	var signers sync.WaitGroup
 	signerCount := runtime.GOMAXPROCS(0)
@@ -112,7 +112,7 @@ func (w *Workload) startGeneration(network *testnetwork.Network) {
 	signers.Wait()
 }
 
-func (w *Workload) signOrder(network *testnetwork.Network, orderIndex int) Order {
+func (w *Workload) signOrder(network *credentials.Network, orderIndex int) Order {
 	order, payload := w.Plan.Orders[orderIndex], w.Plan.GeneratePayload(orderIndex)
 	header := record.Header{Subject: order.Subject, IssuedAt: w.GetIssuedAt(order.At)}
 	binary.BigEndian.PutUint64(header.Nonce[:], uint64(orderIndex)+1)

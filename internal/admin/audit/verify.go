@@ -1,0 +1,210 @@
+package audit
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sort"
+	"strings"
+	"sync"
+
+	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/admin/attestation"
+	"marrowbasin.example/quorumcast/internal/osutil/safefile"
+	"marrowbasin.example/quorumcast/internal/parallel"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// StandingAttested is that of an order that was past retention when its
+// generation ended, so that no seal could list it. That it was signed before
+// the rotation rests on the signed delivery log of a device.
+const StandingAttested Standing = "attested"
+
+// Report is the result of VerifyArchive.
+type Report struct {
+	Network    record.NetworkID `json:"network_id"`
+	Generation uint32           `json:"generation"`
+	Head       record.Hash      `json:"head"`
+	Logs       []LogReport      `json:"logs"`
+	// Orders lists the authorized orders by issue time.
+	Orders []OrderReport `json:"orders"`
+	// Surveys lists the verified receipts.
+	Surveys []SurveyReport `json:"surveys,omitempty"`
+	// Failures is empty if the archive is valid.
+	Failures []string `json:"failures"`
+}
+
+// LogReport describes one device's verified delivery log.
+type LogReport struct {
+	Device        string           `json:"device"`
+	DeviceKey     record.DeviceKey `json:"device_key"`
+	ExportedAt    client.Timestamp `json:"exported_at"`
+	DeliveryCount int              `json:"delivery_count"`
+	// UnavailableCount orders had been pruned or damaged before any export.
+	UnavailableCount int `json:"unavailable_count"`
+}
+
+// OrderReport says who authorized one order, and where it was delivered.
+type OrderReport struct {
+	ID         record.OrderID   `json:"id"`
+	Subject    string           `json:"subject"`
+	IssuedAt   client.Timestamp `json:"issued_at"`
+	Generation uint32           `json:"generation"`
+	Signers    []string         `json:"signers"`
+	Standing   Standing         `json:"standing"`
+	// DeliveredAt is by device name, and by that device's clock.
+	DeliveredAt map[string]client.Timestamp `json:"delivered_at"`
+}
+
+type archiveVerifier struct {
+	archive  string
+	evidence *Evidence
+	// mutex guards report and deliveredAt while orders are verified concurrently.
+	mutex  sync.Mutex
+	report *Report
+	// deliveredAt has the orders that some log lists as archived and that have not been read yet.
+	deliveredAt map[record.OrderID]map[string]client.Timestamp
+}
+
+// VerifyArchive checks a result of Export, trusting only network. An error means
+// that the chain is unusable; any other defect is in Report.Failures.
+func VerifyArchive(archive string, network record.NetworkID) (*Report, error) {
+	chain, err := safefile.Parse(filepath.Join(archive, chainName), record.MaxFileSize, record.ParseChain)
+	if err != nil {
+		return nil, err
+	}
+	if chain.NetworkID() != network {
+		return nil, fmt.Errorf("%w: the archive's genesis fingerprint is %s, expected %s", record.ErrWrongNetwork, chain.NetworkID(), network)
+	}
+	v := &archiveVerifier{
+		archive: archive, evidence: NewEvidence(chain), deliveredAt: map[record.OrderID]map[string]client.Timestamp{},
+		report: &Report{Network: network, Generation: chain.Generation(), Head: chain.HeadHash(), Logs: []LogReport{}, Orders: []OrderReport{}, Failures: []string{}},
+	}
+	v.readDirectory(sealsName, 1, record.MaxSignedSize, func(page []byte) error { v.evidence.AddPage(page); return nil })
+	v.readDirectory(amendmentsName, 1, record.MaxSignedSize, v.addAmendment)
+	v.readDirectory(deliveriesName, 1, maxDeliveriesSize, v.addLog)
+	v.readDirectory(ordersName, runtime.GOMAXPROCS(0), record.MaxFileSize, v.addOrder)
+	v.readDirectory(receiptsName, 1, maxReceiptsSize, v.addReceipts)
+	if len(v.report.Logs) == 0 {
+		v.addFailure("%s has no valid delivery log, so missing orders cannot be detected", deliveriesName)
+	}
+	for id := range v.deliveredAt {
+		v.addFailure("order %s is in a signed delivery log, but its file is missing or changed", id)
+	}
+	slices.Sort(v.report.Failures)
+	orders := v.report.Orders
+	sort.Slice(orders, func(a, b int) bool {
+		return cmp.Or(orders[a].IssuedAt.Compare(orders[b].IssuedAt.Time), bytes.Compare(orders[a].ID[:], orders[b].ID[:])) < 0
+	})
+	return v.report, nil
+}
+
+func (v *archiveVerifier) addFailure(format string, values ...any) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.report.Failures = append(v.report.Failures, fmt.Sprintf(format, values...))
+}
+
+// readDirectory accepts a missing directory, because archivers drop empty ones,
+// and skips hidden files, which file managers and interrupted writes leave.
+func (v *archiveVerifier) readDirectory(name string, workerCount, maxSize int, add func(content []byte) error) {
+	entries, err := os.ReadDir(filepath.Join(v.archive, name))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		v.addFailure("%v", err)
+	}
+	_ = parallel.ForEachWith(workerCount, len(entries), func(index int) error { // Failures go to the report.
+		entry := entries[index]
+		if strings.HasPrefix(entry.Name(), ".") {
+			return nil
+		}
+		content, err := safefile.Read(filepath.Join(v.archive, name, entry.Name()), maxSize)
+		if err == nil {
+			err = add(content)
+		}
+		if err != nil {
+			v.addFailure("%s: %v", filepath.Join(name, entry.Name()), err)
+		}
+		return nil
+	})
+}
+
+// addAmendment ignores those of superseded generations: a rotation has carried them over.
+func (v *archiveVerifier) addAmendment(encoded []byte) error {
+	chain := v.evidence.chain
+	amendment, err := record.DecodeAmendment(chain.NetworkID(), encoded)
+	if err != nil || amendment.Generation < chain.Generation() {
+		return err
+	}
+	if err := chain.VerifyAmendment(amendment, nil); err != nil {
+		return err
+	}
+	v.evidence.adoptOrders(amendment.AdoptedOrders)
+	return nil
+}
+
+func (v *archiveVerifier) addLog(content []byte) error {
+	var log deliveryLog
+	device, err := attestation.Verify(v.evidence.chain, deliveriesNamespace, content, &log)
+	if err != nil {
+		return err
+	}
+	summary := LogReport{Device: device.Name, DeviceKey: device.DeviceKey, ExportedAt: log.ExportedAt, DeliveryCount: len(log.Deliveries)}
+	for _, entry := range log.Deliveries {
+		if !entry.IsArchived {
+			summary.UnavailableCount++
+			continue
+		}
+		if v.deliveredAt[entry.ID] == nil {
+			v.deliveredAt[entry.ID] = map[string]client.Timestamp{}
+		}
+		v.deliveredAt[entry.ID][device.Name] = entry.DeliveredAt
+	}
+	v.report.Logs = append(v.report.Logs, summary)
+	return nil
+}
+
+func (v *archiveVerifier) addOrder(text []byte) error {
+	file, err := record.ParseFile(text)
+	if err != nil {
+		return err
+	}
+	if file.Header() == nil {
+		return fmt.Errorf("the record is of type %s, expected an order", file.Type())
+	}
+	order := OrderReport{
+		ID: record.OrderID(file.ID()), Subject: file.Header().Subject, IssuedAt: client.NewTimestamp(file.IssuedAt()), Generation: file.Generation(),
+	}
+	verified, err := v.evidence.chain.VerifyOrderFile(file, nil)
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	order.DeliveredAt = v.deliveredAt[order.ID]
+	delete(v.deliveredAt, order.ID)
+	if err != nil {
+		return err
+	}
+	order.Standing, err = v.evidence.findStanding(file)
+	if errors.Is(err, errNotSealed) && order.DeliveredAt != nil && v.isBeforeSeal(file) {
+		order.Standing, err = StandingAttested, nil
+	}
+	if err != nil {
+		return err
+	}
+	for _, signer := range v.evidence.chain.ListSigners(verified.Envelope()) {
+		order.Signers = append(order.Signers, signer.Name)
+	}
+	v.report.Orders = append(v.report.Orders, order)
+	return nil
+}
+
+// isBeforeSeal reports whether the order is older than the retention window that the next rotation sealed.
+func (v *archiveVerifier) isBeforeSeal(order *record.File) bool {
+	seal := v.evidence.chain.At(order.Generation() + 1).Rotation.Seal
+	return len(seal) > 0 && order.IssuedAt() < orderset.ComputeWindowStart(seal[len(seal)-1].LastPosition)
+}

@@ -1,0 +1,125 @@
+package ceremony
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"marrowbasin.example/quorumcast/internal/admin/attestation"
+	"marrowbasin.example/quorumcast/internal/node/daemon"
+	"marrowbasin.example/quorumcast/internal/node/datadir"
+	"marrowbasin.example/quorumcast/internal/node/store"
+	"marrowbasin.example/quorumcast/record"
+)
+
+const (
+	// DefaultConfirmationCount peers hold a rotation before old keys are erased,
+	// so that it survives the loss of two disks.
+	DefaultConfirmationCount = 3
+	// MaxConfirmationSize is far above one envelope and certificate.
+	MaxConfirmationSize = 64 << 10
+
+	confirmationNamespace = "quorumcast-confirmation"
+)
+
+// confirmation is a device's statement that its disk holds a chain and an order
+// of that chain's newest generation. The order proves, without trust in the
+// device, that the generation's keys are in working hands.
+type confirmation struct {
+	Generation uint32      `json:"generation"`
+	Head       record.Hash `json:"head"`
+	Envelope   []byte      `json:"envelope"`
+}
+
+// Confirm returns the signed confirmation of the peer in directory, and the
+// generation that it confirms.
+func Confirm(directory datadir.Directory) (content []byte, generation uint32, err error) {
+	identity, err := directory.LoadIdentity()
+	if err != nil {
+		return nil, 0, err
+	}
+	snapshot, err := daemon.OpenSnapshot(directory)
+	if err != nil {
+		return nil, 0, err
+	}
+	defer snapshot.Close()
+	status := snapshot.Authority.Status()
+	if err := checkPeer(status); err != nil {
+		return nil, 0, err
+	}
+	if status.Generation == 1 {
+		return nil, 0, errors.New("the peer is at generation 1; publish the rotation, and wait until it arrives")
+	}
+	for entry := range snapshot.Store.Entries(0) {
+		if entry.Generation == status.Generation && entry.State == store.StateStored {
+			envelope, _, err := snapshot.ReadOrder(entry.ID)
+			if err != nil {
+				return nil, 0, err
+			}
+			content, err = attestation.Sign(identity, confirmationNamespace, confirmation{status.Generation, status.HeadHash, envelope.Encode()})
+			return content, status.Generation, err
+		}
+	}
+	return nil, 0, fmt.Errorf("the peer has delivered no order of generation %d; sign and publish one, such as a drill, to prove that the new keys work", status.Generation)
+}
+
+// Erasure collects the evidence that one former administrator key may be erased.
+type Erasure struct {
+	// Owner held the key until the rotation to DroppedAt.
+	Owner     string
+	DroppedAt uint32
+	// Devices have confirmed that rotation. Their keys and serials are distinct.
+	Devices []*record.Certificate
+
+	chain *record.Chain
+}
+
+// NewErasure refuses a key that chain still needs, or has never listed.
+func NewErasure(chain *record.Chain, key record.PublicKey) (*Erasure, error) {
+	for _, generation := range slices.Backward(chain.ListGenerations()) {
+		index := generation.FindAdministrator(key)
+		if index < 0 {
+			continue
+		}
+		owner := generation.Administrators[index].Name
+		if generation == chain.Head() {
+			return nil, fmt.Errorf("key %s of %q belongs to the current generation %d, and the fleet needs it; if a published rotation replaced it, update the chain file with 'quorumcast chain export'",
+				key.Fingerprint(), owner, generation.Number)
+		}
+		return &Erasure{Owner: owner, DroppedAt: generation.Number + 1, chain: chain}, nil
+	}
+	return nil, fmt.Errorf("key %s was never an administrator's in this chain, so it may be a new key or serve another network", key.Fingerprint())
+}
+
+// AddConfirmation verifies a result of Confirm. A device counts once.
+func (e *Erasure) AddConfirmation(content []byte) error {
+	var statement confirmation
+	device, err := attestation.Verify(e.chain, confirmationNamespace, content, &statement)
+	switch {
+	case err != nil:
+		return err
+	case statement.Generation > e.chain.Generation():
+		return fmt.Errorf("%w: %q is at generation %d, the chain ends at %d", record.ErrUnknownGeneration, device.Name, statement.Generation, e.chain.Generation())
+	case !e.chain.Contains(statement.Generation, statement.Head):
+		return fmt.Errorf("fork: %q has rotation %s to generation %d, which is not in this chain; keep the old keys and tell every administrator",
+			device.Name, statement.Head, statement.Generation)
+	case statement.Generation < e.DroppedAt:
+		return fmt.Errorf("%q confirms generation %d, which still uses this key; get a confirmation of generation %d", device.Name, statement.Generation, e.DroppedAt)
+	}
+	envelope, err := record.DecodeEnvelope(e.chain.NetworkID(), statement.Envelope)
+	if err != nil {
+		return err
+	}
+	if generation := envelope.Header().Generation; generation != statement.Generation {
+		return fmt.Errorf("%q presents an order of generation %d, expected %d", device.Name, generation, statement.Generation)
+	}
+	if _, err := e.chain.VerifyEnvelope(envelope, nil); err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(e.Devices, func(other *record.Certificate) bool {
+		return other.DeviceKey == device.DeviceKey || other.Serial == device.Serial
+	}) {
+		e.Devices = append(e.Devices, device)
+	}
+	return nil
+}

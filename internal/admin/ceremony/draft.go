@@ -1,0 +1,135 @@
+package ceremony
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"marrowbasin.example/quorumcast/internal/admin/roster"
+	"marrowbasin.example/quorumcast/internal/node/daemon"
+	"marrowbasin.example/quorumcast/internal/node/store"
+	"marrowbasin.example/quorumcast/internal/protocol/chain"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// checkPeer refuses a peer whose view of the chain is in doubt.
+func checkPeer(status chain.Status) error {
+	if fork := status.Fork; fork != nil {
+		return fmt.Errorf("the peer has a fork alarm: generation %d is both %s and %s; resolve it with 'quorumcast chain pin' first",
+			fork.Generation, fork.Hashes[0], fork.Hashes[1])
+	}
+	if status.CertificateError != nil {
+		return fmt.Errorf("other peers refuse this peer: %w; use another one", status.CertificateError)
+	}
+	return nil
+}
+
+// CheckSource returns an error unless the peer is on the same chain head as the
+// administrator, and holds everything that the head commits to.
+func CheckSource(chain *record.Chain, snapshot *daemon.Snapshot) error {
+	status, held := snapshot.Authority.Status(), snapshot.Chain()
+	switch {
+	case held.NetworkID() != chain.NetworkID():
+		return fmt.Errorf("%w: the peer is in network %s, the chain file is of %s", record.ErrWrongNetwork, held.NetworkID(), chain.NetworkID())
+	case !held.Contains(chain.Generation(), chain.HeadHash()):
+		return fmt.Errorf("the peer's chain (generation %d, head %s) does not contain the chain file's (generation %d, head %s); use a peer that is up to date",
+			held.Generation(), held.HeadHash(), chain.Generation(), chain.HeadHash())
+	case held.Generation() > chain.Generation():
+		return fmt.Errorf("the chain file ends at generation %d, the peer is at %d; update it with 'quorumcast chain export'", chain.Generation(), held.Generation())
+	case status.MissingPageCount > 0:
+		return fmt.Errorf("the peer is still fetching %d pages of the last rotation; wait until it is synchronized", status.MissingPageCount)
+	}
+	return checkPeer(status)
+}
+
+// NewDraft returns a rotation draft with what the peer knows: the outgoing
+// generation's retained orders, adopted orders, and all revoked devices.
+func NewDraft(chain *record.Chain, snapshot *daemon.Snapshot) (record.RotationDraft, error) {
+	if err := CheckSource(chain, snapshot); err != nil {
+		return record.RotationDraft{}, err
+	}
+	status, windowStart := snapshot.Authority.Status(), snapshot.GetWindowStart()
+	draft := record.RotationDraft{AdoptedOrders: status.AdoptedOrders, RevokedDevices: status.RevokedDevices}
+	for entry := range snapshot.Store.Entries(0) {
+		if entry.State != store.StateLost && entry.Generation == chain.Generation() && entry.IssuedAt >= windowStart {
+			draft.SealedOrders = append(draft.SealedOrders, record.NewSealEntry(entry.ID, entry.IssuedAt))
+		}
+	}
+	return draft, nil
+}
+
+// SelectThreshold returns the valid threshold for administratorCount that is nearest to outgoing.
+func SelectThreshold(outgoing, administratorCount int) int {
+	return min(max(outgoing, administratorCount/2+1), administratorCount)
+}
+
+// ListCertificates returns the certificates in rosters that chain verifies,
+// other than those of revoked devices. A row that was never enrolled has none.
+func ListCertificates(chain *record.Chain, rosters []*roster.Roster, revoked []record.DeviceKey) (certificates []*record.Certificate, err error) {
+	isRevoked := map[record.DeviceKey]bool{}
+	for _, key := range revoked {
+		isRevoked[key] = true
+	}
+	for _, fleet := range rosters {
+		for _, device := range fleet.Devices() {
+			if isRevoked[device.DeviceKey] || !device.HasDeviceKey() {
+				continue
+			}
+			if device.Issued == nil {
+				return nil, fmt.Errorf("roster line %d: %q has a key but no certificate; use the roster that enrollment wrote", device.Line, device.Name)
+			}
+			for _, certificate := range device.ListCertificates() {
+				if err := chain.VerifyCertificate(certificate, nil); err != nil {
+					return nil, fmt.Errorf("roster line %d: %w", device.Line, err)
+				}
+				certificates = append(certificates, certificate)
+			}
+		}
+	}
+	return certificates, nil
+}
+
+// ErrNoCertificates means that a rotation would invalidate every certificate of an enrollment key.
+var ErrNoCertificates = errors.New("no given roster has a certificate of this key, so every device that it enrolled would be excluded")
+
+// CheckEnrollmentChange returns an error if draft would exclude enrolled
+// devices, by retiring an enrollment key or narrowing its range. sample is the
+// certificate of a device that is known to be in service: a roster that lacks
+// it is the wrong or an outdated one.
+func CheckEnrollmentChange(chain *record.Chain, draft *record.RotationDraft, sample *record.Certificate, mayBeUnused bool) error {
+	for _, outgoing := range chain.Head().EnrollmentKeys {
+		index := slices.IndexFunc(draft.Membership.EnrollmentKeys, func(key record.EnrollmentKey) bool { return key.Key == outgoing.Key })
+		incoming := outgoing
+		if index >= 0 {
+			if incoming = draft.Membership.EnrollmentKeys[index]; incoming.FirstSerial <= outgoing.FirstSerial && incoming.LastSerial >= outgoing.LastSerial {
+				continue
+			}
+		}
+		if err := checkIssued(chain.NetworkID(), incoming, draft.IssuedCertificates, sample, mayBeUnused); err != nil {
+			return fmt.Errorf("enrollment key %s: %w", outgoing.Key.Fingerprint(), err)
+		}
+	}
+	return nil
+}
+
+func checkIssued(network record.NetworkID, key record.EnrollmentKey, certificates []*record.Certificate, sample *record.Certificate, mayBeUnused bool) error {
+	issuer, sampleEntry := key.Key.IssuerID(), sample.SetEntry(network)
+	issuedCount, hasSample := 0, sample.Issuer != issuer
+	for _, certificate := range certificates {
+		if certificate.Issuer != issuer {
+			continue
+		}
+		if certificate.Serial < key.FirstSerial || certificate.Serial > key.LastSerial {
+			return fmt.Errorf("the range %d to %d would exclude %q, serial %d", key.FirstSerial, key.LastSerial, certificate.Name, certificate.Serial)
+		}
+		issuedCount++
+		hasSample = hasSample || certificate.SetEntry(network) == sampleEntry
+	}
+	switch {
+	case issuedCount == 0 && !mayBeUnused:
+		return ErrNoCertificates
+	case !hasSample:
+		return fmt.Errorf("no given roster has the certificate that %q uses, so devices in service would be excluded; give the current roster", sample.Name)
+	}
+	return nil
+}

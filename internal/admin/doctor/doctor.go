@@ -1,0 +1,251 @@
+// Package doctor diagnoses one peer from its data directory and, if its daemon
+// runs, from its status. It changes nothing and sends no packet to other peers.
+package doctor
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"slices"
+	"sort"
+	"time"
+
+	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/node/daemon"
+	"marrowbasin.example/quorumcast/internal/node/datadir"
+	"marrowbasin.example/quorumcast/record"
+)
+
+const (
+	// requestTimeout bounds the status request, and the name lookups together.
+	requestTimeout = 10 * time.Second
+	// minFreeBytes holds a few minutes of the largest burst.
+	minFreeBytes = 16 << 20
+	// fullRetentionBytes holds 30 days of 300 largest orders a day.
+	fullRetentionBytes = 640 << 20
+	// minNeighborCount makes it unlikely that every neighbor is hostile or down.
+	minNeighborCount = 4
+	// maxLossRate is the loss up to which delivery deadlines are promised.
+	maxLossRate = 0.2
+	// maxOrderSilence is how far a trusted clock may be ahead of the newest order without comment.
+	maxOrderSilence = 30 * 24 * time.Hour
+)
+
+// Level is the severity of a Finding.
+type Level string
+
+// The levels. Only LevelFail means that the peer is not doing its job.
+const (
+	LevelOK      Level = "ok"
+	LevelWarning Level = "warn"
+	LevelFail    Level = "fail"
+)
+
+// The checks, in the order of a report.
+const (
+	checkConfiguration = "configuration"
+	checkIdentity      = "identity"
+	checkDaemon        = "daemon"
+	checkChain         = "chain"
+	checkClock         = "clock"
+	checkDisk          = "disk"
+	checkReachability  = "reachability"
+	checkBacklog       = "backlog"
+)
+
+var checkOrder = []string{checkConfiguration, checkIdentity, checkDaemon, checkChain, checkClock, checkDisk, checkReachability, checkBacklog}
+
+var checkByProblem = map[client.ProblemCode]string{
+	client.ProblemDiskWriteFailed:    checkDisk,
+	client.ProblemLogDamaged:         checkDisk,
+	client.ProblemNoNeighbors:        checkReachability,
+	client.ProblemFork:               checkChain,
+	client.ProblemUnsealedOrders:     checkChain,
+	client.ProblemRevocationsOmitted: checkChain,
+	client.ProblemCertificateRefused: checkIdentity,
+}
+
+// Finding is one result of one check.
+type Finding struct {
+	Check string `json:"check"`
+	Level Level  `json:"level"`
+	// Message states the cause and the next step, unless Level is LevelOK.
+	Message string `json:"message"`
+}
+
+type report []Finding
+
+func (r *report) add(check string, level Level, format string, values ...any) {
+	*r = append(*r, Finding{check, level, fmt.Sprintf(format, values...)})
+}
+
+// pass adds a LevelOK finding unless the check already has another.
+func (r *report) pass(check, format string, values ...any) {
+	if !slices.ContainsFunc(*r, func(finding Finding) bool { return finding.Check == check }) {
+		r.add(check, LevelOK, format, values...)
+	}
+}
+
+// Diagnose runs every check whose prerequisites hold.
+func Diagnose(ctx context.Context, directory datadir.Directory, now time.Time) []Finding {
+	var r report
+	config, err := directory.LoadConfig()
+	if err != nil {
+		r.add(checkConfiguration, LevelFail, "%v", err)
+	}
+	r.pass(checkConfiguration, "listen %s, %d bootstrap and %d pinned addresses", config.Listen, len(config.Bootstrap), len(config.Pinned))
+	status, isRunning := r.checkStatus(ctx, directory)
+	r.checkIdentity(directory)
+	r.checkSpace(directory, status.Storage.DiskBytes, config.Storage.MaxMiB)
+	r.checkAddresses(ctx, slices.Concat(config.Bootstrap, config.Pinned))
+	if snapshot, err := daemon.OpenSnapshot(directory); err != nil {
+		r.add(checkChain, LevelFail, "%v", err)
+	} else {
+		r.checkSnapshot(snapshot, isRunning)
+		r.checkClock(now, snapshot, config.Clock.Trusted)
+		snapshot.Close()
+	}
+	if isRunning {
+		r.checkNeighbors(status)
+		r.checkBacklog(status)
+	}
+	sort.SliceStable(r, func(a, b int) bool {
+		return slices.Index(checkOrder, r[a].Check) < slices.Index(checkOrder, r[b].Check)
+	})
+	return r
+}
+
+func (r *report) checkStatus(ctx context.Context, directory datadir.Directory) (status client.Status, isRunning bool) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	peer := client.New(string(directory))
+	status, err := peer.GetStatus(ctx)
+	if err != nil {
+		r.add(checkDaemon, LevelFail, "%v", err)
+		return status, false
+	}
+	for _, problem := range status.Problems {
+		r.add(cmp.Or(checkByProblem[problem.Code], checkDaemon), LevelFail, "%s", problem.Message)
+	}
+	r.pass(checkDaemon, "running since %s on %s", status.StartedAt, status.ListenAddress)
+	return status, true
+}
+
+func (r *report) checkIdentity(directory datadir.Directory) {
+	identity, err := directory.LoadIdentity()
+	if errors.Is(err, os.ErrPermission) {
+		r.add(checkIdentity, LevelWarning, "not checked: %v; run this command as the daemon's user", err)
+		return
+	} else if err != nil {
+		r.add(checkIdentity, LevelFail, "%v", err)
+		return
+	}
+	keyFile, keyErr := os.Stat(directory.DeviceKeyPath())
+	directoryFile, directoryErr := os.Stat(string(directory))
+	switch {
+	case keyErr != nil || directoryErr != nil:
+		r.add(checkIdentity, LevelFail, "%v", cmp.Or(keyErr, directoryErr))
+	case keyFile.Mode().Perm()&0o077 != 0:
+		r.add(checkIdentity, LevelWarning, "%s has mode %#o, so other users can read it; set mode 0600", directory.DeviceKeyPath(), keyFile.Mode().Perm())
+	case getOwner(keyFile) != getOwner(directoryFile):
+		r.add(checkIdentity, LevelWarning, "%s belongs to user %d and its directory to user %d; give both to the daemon's user",
+			directory.DeviceKeyPath(), getOwner(keyFile), getOwner(directoryFile))
+	}
+	r.pass(checkIdentity, "device %s, serial %d, key %s", identity.Certificate.Name, identity.Certificate.Serial, identity.Certificate.DeviceKey)
+}
+
+func (r *report) checkSnapshot(snapshot *daemon.Snapshot, isRunning bool) {
+	// A running daemon has reported these conditions with its status.
+	if status := snapshot.Authority.Status(); !isRunning {
+		if status.Fork != nil {
+			r.add(checkChain, LevelFail, "fork alarm at generation %d; start the daemon and run 'quorumcast chain pin'", status.Fork.Generation)
+		}
+		if status.CertificateError != nil {
+			r.add(checkChain, LevelFail, "other peers refuse this device: %v; enroll it again with a new key", status.CertificateError)
+		}
+	}
+	chain := snapshot.Chain()
+	r.pass(checkChain, "network %s (%s), generation %d, head %s", chain.Name(), chain.NetworkID(), chain.Generation(), chain.HeadHash())
+}
+
+// checkClock compares the clock with signed issue times, the only other source of time.
+func (r *report) checkClock(now time.Time, snapshot *daemon.Snapshot, isTrusted bool) {
+	newestIssuedAt := snapshot.FindNewestIssuedAt()
+	newest, clock := time.UnixMilli(newestIssuedAt), client.Timestamp{Time: now}
+	switch lag := newest.Sub(now).Round(time.Second); {
+	case newestIssuedAt == 0:
+		r.pass(checkClock, "%s; there is no order to compare it with", clock)
+	case lag > record.MaxClockSkew && isTrusted:
+		r.add(checkClock, LevelFail, "%s is %s behind the newest order, but clock.trusted is true; correct the clock or the setting", clock, lag)
+	case lag > record.MaxClockSkew:
+		r.add(checkClock, LevelWarning, "%s is %s behind the newest order; delivery is unaffected, but delivered_at is wrong until you set the clock", clock, lag)
+	case -lag > maxOrderSilence && isTrusted:
+		r.add(checkClock, LevelWarning, "%s is %s ahead of the newest order; if it is wrong, clock.trusted makes consumers skip valid orders", clock, -lag)
+	default:
+		r.pass(checkClock, "%s; the newest order was issued at %s", clock, client.Timestamp{Time: newest})
+	}
+}
+
+func (r *report) checkSpace(directory datadir.Directory, logBytes int64, maxMiB uint32) {
+	freeBytes, isVolatile, err := examineFileSystem(string(directory))
+	neededBytes := int64(fullRetentionBytes)
+	if maxMiB != 0 {
+		neededBytes = min(neededBytes, int64(maxMiB)<<20)
+	}
+	switch {
+	case err != nil:
+		r.add(checkDisk, LevelFail, "examine the file system of %s: %v", directory, err)
+	case freeBytes < minFreeBytes:
+		r.add(checkDisk, LevelFail, "%d KiB are free, and a full disk delivers nothing; free space, or set storage.max_mib", freeBytes>>10)
+	case isVolatile:
+		r.add(checkDisk, LevelWarning, "%s is in RAM, so a reboot loses the key and the log; move it to persistent storage", directory)
+	case freeBytes+logBytes < neededBytes:
+		r.add(checkDisk, LevelWarning, "%d MiB are free, but the log can grow to %d MiB; free space, or lower storage.max_mib", freeBytes>>20, neededBytes>>20)
+	}
+	r.pass(checkDisk, "%d MiB free", freeBytes>>20)
+}
+
+func (r *report) checkAddresses(ctx context.Context, addresses []string) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	for _, address := range addresses {
+		if _, err := netip.ParseAddrPort(address); err == nil {
+			continue
+		}
+		host, _, err := net.SplitHostPort(address)
+		if err == nil {
+			_, err = net.DefaultResolver.LookupHost(ctx, host)
+		}
+		if err != nil {
+			r.add(checkReachability, LevelWarning, "%s does not resolve: %v; check DNS, or use an IP address", address, err)
+		}
+	}
+}
+
+func (r *report) checkNeighbors(status client.Status) {
+	if status.NeighborCount > 0 && status.NeighborCount < minNeighborCount {
+		r.add(checkReachability, LevelWarning, "only %d neighbors; unless the fleet is that small, check that UDP may reach any address and port", status.NeighborCount)
+	}
+	if status.NeighborCount > 0 && status.LossRate > maxLossRate {
+		r.add(checkReachability, LevelWarning, "%.0f%% of packets are lost, and deadlines are promised up to %.0f%%; check the signal and link.mtu", 100*status.LossRate, 100*maxLossRate)
+	}
+	r.pass(checkReachability, "%d neighbors, %.0f%% loss", status.NeighborCount, 100*status.LossRate)
+}
+
+func (r *report) checkBacklog(status client.Status) {
+	catchUp := status.CatchUp
+	if !catchUp.GapUntil.IsZero() {
+		r.add(checkBacklog, LevelWarning, "orders issued from %s to %s left the retention window while this peer was away; check the station's state by hand", catchUp.GapFrom, catchUp.GapUntil)
+	}
+	switch {
+	case catchUp.MissingCount > 0:
+		r.add(checkBacklog, LevelWarning, "%d orders (%d bytes) are missing; catch-up needs about %.0f s more", catchUp.MissingCount, catchUp.MissingBytes, catchUp.RemainingSeconds)
+	case !status.Synchronized:
+		r.add(checkBacklog, LevelWarning, "not synchronized: the peer has not finished comparing its %d orders with a neighbor's", status.OrderCount)
+	}
+	r.pass(checkBacklog, "synchronized, %d orders delivered", status.OrderCount)
+}

@@ -1,0 +1,213 @@
+// Package enrollment issues device certificates, one at a time or in bulk, and
+// records each in the fleet's roster.
+//
+// The roster is written before any certificate is handed out. A certificate
+// that the roster lacks would stop working when its enrollment key is retired.
+package enrollment
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"strings"
+
+	"golang.org/x/crypto/ssh"
+
+	"marrowbasin.example/quorumcast/internal/admin/keyfile"
+	"marrowbasin.example/quorumcast/internal/admin/roster"
+	"marrowbasin.example/quorumcast/internal/node/datadir"
+	"marrowbasin.example/quorumcast/internal/osutil/safefile"
+	"marrowbasin.example/quorumcast/record"
+)
+
+const publicFileMode = 0o644
+
+// Config describes an Issuer.
+type Config struct {
+	Chain *record.Chain
+	// Signer is an enrollment key of the chain's current generation. It must be
+	// safe for concurrent use.
+	Signer     ssh.Signer
+	RosterPath string
+	Bootstrap  []string
+}
+
+// Issuer holds the roster's lock until Close.
+type Issuer struct {
+	Config
+	issuerID record.IssuerID
+	roster   *roster.Roster
+	lock     io.Closer
+}
+
+// Change is the effect of enrollment on one device.
+type Change int
+
+// The possible changes.
+const (
+	// ChangeNone means that the roster already has this certificate.
+	ChangeNone Change = iota
+	// ChangeAdded means that the name and serial are new.
+	ChangeAdded
+	// ChangeReissued means that the same key got other fields or another issuer.
+	ChangeReissued
+	// ChangeReplaced means that the name and serial moved to a new key.
+	ChangeReplaced
+)
+
+// GetDefaultRosterPath returns the roster that is kept beside an enrollment key.
+func GetDefaultRosterPath(keyPath string, network record.NetworkID) string {
+	return fmt.Sprintf("%s.roster-%.8s.csv", strings.TrimSuffix(keyPath, keyfile.PublicSuffix), network)
+}
+
+// Open locks and reads the roster, which need not exist yet.
+func Open(config Config) (*Issuer, error) {
+	key, err := record.NewPublicKey(config.Signer.PublicKey())
+	if err != nil {
+		return nil, err
+	}
+	if _, err := datadir.RenderConfig(config.Bootstrap); err != nil {
+		return nil, err
+	}
+	issuer := &Issuer{Config: config, issuerID: key.IssuerID()}
+	if issuer.lock, err = safefile.LockDirectory(config.RosterPath); err != nil {
+		return nil, err
+	}
+	if err := issuer.loadRoster(); err != nil {
+		return nil, errors.Join(err, issuer.Close())
+	}
+	return issuer, nil
+}
+
+func (i *Issuer) loadRoster() (err error) {
+	if i.roster, err = roster.Load(i.RosterPath); errors.Is(err, fs.ErrNotExist) {
+		i.roster = &roster.Roster{}
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if len(i.roster.IgnoredColumns) > 0 {
+		return fmt.Errorf("%s has the columns %q, which rewriting it would lose; give such a sheet as --from, and another file as --roster",
+			i.RosterPath, i.roster.IgnoredColumns)
+	}
+	return nil
+}
+
+// Close releases the roster.
+func (i *Issuer) Close() error { return i.lock.Close() }
+
+func (i *Issuer) saveRoster() error {
+	if err := safefile.Replace(i.RosterPath, i.roster.Encode(), publicFileMode); err != nil {
+		return fmt.Errorf("%w; name a writable roster with --roster", err)
+	}
+	return nil
+}
+
+// EnrollDirectory enrolls a device in a local data directory. It generates the
+// key unless the directory has one.
+func (i *Issuer) EnrollDirectory(device roster.Device, directory datadir.Directory) (*roster.Device, Change, error) {
+	if existing, err := directory.LoadCertificate(); err == nil {
+		return nil, 0, fmt.Errorf("%s is already enrolled as %q, serial %d, and its key is never overwritten; choose another --data, or reissue the certificate with --out",
+			directory, existing.Name, existing.Serial)
+	}
+	key, err := directory.LoadDeviceKey()
+	if errors.Is(err, fs.ErrNotExist) {
+		_, key, err = ed25519.GenerateKey(nil)
+	}
+	if err != nil {
+		return nil, 0, err
+	}
+	device.SetKeys(key)
+	return i.enrollOne(device, func(certificate *record.Certificate) error {
+		return directory.Install(datadir.Identity{DeviceKey: key, Certificate: certificate, Chain: i.Chain}, i.Bootstrap)
+	})
+}
+
+// EnrollRequest writes the enrollment file of a device that holds its own key.
+// If device has no keys, those in the roster are used.
+func (i *Issuer) EnrollRequest(device roster.Device, outputPath string) (*roster.Device, Change, error) {
+	if err := keyfile.CheckNotKey(outputPath); err != nil {
+		return nil, 0, err
+	}
+	if !i.completeKeys(&device) {
+		return nil, 0, fmt.Errorf("%s has no key for serial %d; run 'quorumcast device init' on the device, and give its output as --request",
+			i.RosterPath, device.Serial)
+	}
+	return i.enrollOne(device, func(certificate *record.Certificate) error {
+		content, err := Bundle{i.Chain, certificate, i.Bootstrap}.Encode()
+		if err != nil {
+			return err
+		}
+		return safefile.Replace(outputPath, content, publicFileMode)
+	})
+}
+
+func (i *Issuer) enrollOne(device roster.Device, deliver func(*record.Certificate) error) (*roster.Device, Change, error) {
+	entry, change, err := i.register(device)
+	if err != nil {
+		return nil, 0, fmt.Errorf("%s: %w", i.RosterPath, err)
+	}
+	if err := i.sign(entry); err != nil {
+		return nil, 0, err
+	}
+	if err := i.saveRoster(); err != nil {
+		return nil, 0, err
+	}
+	return entry, change, deliver(entry.Issued)
+}
+
+// completeKeys takes the keys that device lacks from its roster entry, and
+// reports whether it then has both.
+func (i *Issuer) completeKeys(device *roster.Device) bool {
+	existing := i.roster.FindBySerial(device.Serial)
+	if existing != nil && !device.HasLinkKey() && (!device.HasDeviceKey() || device.DeviceKey == existing.DeviceKey) {
+		device.DeviceKey, device.LinkKey = existing.DeviceKey, existing.LinkKey
+	}
+	return device.HasLinkKey()
+}
+
+// register puts device, which has both keys, into the roster in memory. The
+// entry's Issued is nil if it needs a new certificate.
+func (i *Issuer) register(device roster.Device) (*roster.Device, Change, error) {
+	change := ChangeAdded
+	device = roster.Device{Certificate: device.Certificate, Line: device.Line}
+	device.Link = device.Link.WithDefaults()
+	if existing := i.roster.FindBySerial(device.Serial); existing != nil && existing.HasDeviceKey() {
+		device.ReplacedKeys = existing.ReplacedKeys
+		switch {
+		case slices.Contains(existing.ReplacedKeys, device.DeviceKey):
+			return nil, 0, fmt.Errorf("key %s of %q was replaced earlier; use the new device's request", device.DeviceKey, device.Name)
+		case existing.DeviceKey != device.DeviceKey:
+			change, device.ReplacedKeys = ChangeReplaced, append(slices.Clip(existing.ReplacedKeys), existing.DeviceKey)
+		case i.isCurrent(existing.Issued, device.Certificate):
+			change, device.Issued, device.EarlierCertificates = ChangeNone, existing.Issued, existing.EarlierCertificates
+		default:
+			change, device.EarlierCertificates = ChangeReissued, existing.ListCertificates()
+		}
+	}
+	if err := i.roster.Put(device); err != nil {
+		return nil, 0, err
+	}
+	return i.roster.FindBySerial(device.Serial), change, nil
+}
+
+// isCurrent reports whether issued is what this issuer would produce for template.
+func (i *Issuer) isCurrent(issued *record.Certificate, template record.Certificate) bool {
+	if issued == nil {
+		return false
+	}
+	template.Issuer, template.Signature = i.issuerID, issued.Signature
+	return bytes.Equal(template.Encode(), issued.Encode())
+}
+
+// sign gives entry a certificate, unless it has one that the chain verifies.
+func (i *Issuer) sign(entry *roster.Device) (err error) {
+	if entry.Issued == nil || i.Chain.VerifyCertificate(entry.Issued, nil) != nil {
+		entry.Issued, err = i.Chain.IssueCertificate(entry.Certificate, i.Signer)
+	}
+	return err
+}

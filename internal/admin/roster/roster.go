@@ -1,0 +1,191 @@
+// Package roster reads and writes the list of a fleet's devices as CSV. The
+// same format is the input of bulk enrollment, its output, and the list that
+// coverage reports compare receipts with.
+package roster
+
+import (
+	"bytes"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"marrowbasin.example/quorumcast/internal/osutil/safefile"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// Limits of a roster.
+const (
+	maxDeviceCount = 1 << 20
+	maxFileSize    = 512 << 20
+)
+
+// summaryNames label the sums below a sheet, which would parse as a serial and link rates.
+var summaryNames = []string{"total", "totals", "subtotal", "grand total", "sum"}
+
+// foldName removes the differences between names that people do not notice:
+// letter case, and the kind and number of spaces.
+func foldName(name string) string { return strings.Join(strings.Fields(strings.ToLower(name)), " ") }
+
+// Device is one row of a roster.
+type Device struct {
+	// Certificate holds the row's fields. It is unsigned, and its keys are zero
+	// unless the row states them.
+	record.Certificate
+	// Issued is the device's signed certificate, if the row has one. It has not
+	// been verified.
+	Issued *record.Certificate
+	// EarlierCertificates are for the same key, from before a reissue. The device
+	// may still be using one.
+	EarlierCertificates []*record.Certificate
+	// ReplacedKeys belong to earlier devices of the same name and serial. They
+	// stay valid until they are revoked.
+	ReplacedKeys []record.DeviceKey
+	// Line is the row's line number in the parsed file.
+	Line int
+}
+
+// ListCertificates returns every certificate that the device may be using, oldest first.
+func (d *Device) ListCertificates() []*record.Certificate {
+	if d.Issued == nil {
+		return d.EarlierCertificates
+	}
+	return append(slices.Clip(d.EarlierCertificates), d.Issued)
+}
+
+// HasDeviceKey reports whether the row states the device's public key.
+func (d *Device) HasDeviceKey() bool { return d.DeviceKey != record.DeviceKey{} }
+
+// HasLinkKey reports whether the row states the device's link key.
+func (d *Device) HasLinkKey() bool { return d.LinkKey != [32]byte{} }
+
+// Roster is a list of devices with distinct names, serials and keys. Names that
+// differ only in letter case or spacing are the same name. The zero value is empty.
+type Roster struct {
+	// IgnoredColumns lists the parsed file's columns that have no meaning here.
+	IgnoredColumns []string
+
+	devices  []*Device
+	bySerial map[uint32]*Device
+	byName   map[string]*Device
+	byKey    map[record.DeviceKey]*Device
+}
+
+// Devices returns the devices in the order in which they were added.
+func (r *Roster) Devices() []*Device { return r.devices }
+
+// FindBySerial returns the device with serial, or nil.
+func (r *Roster) FindBySerial(serial uint32) *Device { return r.bySerial[serial] }
+
+// FindByName returns the device with name, or nil.
+func (r *Roster) FindByName(name string) *Device { return r.byName[foldName(name)] }
+
+// FindByKey returns the device whose current key is key, or nil.
+func (r *Roster) FindByKey(key record.DeviceKey) *Device { return r.byKey[key] }
+
+// Put adds device, or updates the device that has the same name and serial. It
+// refuses a name, serial or key that belongs to another device.
+func (r *Roster) Put(device Device) error {
+	existing := r.FindBySerial(device.Serial)
+	if existing != nil && existing != r.FindByName(device.Name) {
+		return fmt.Errorf("duplicate serial %d: it belongs to %q; give %q another serial", device.Serial, existing.Name, device.Name)
+	}
+	if other := r.FindByName(device.Name); other != existing {
+		return fmt.Errorf("duplicate name %q: it belongs to serial %d; give serial %d another name", device.Name, other.Serial, device.Serial)
+	}
+	if other := r.FindByKey(device.DeviceKey); other != nil && other != existing {
+		return fmt.Errorf("duplicate device key: %q has the key of %q, as after cloning a disk; run 'quorumcast device init' in an empty directory on one of them",
+			device.Name, other.Name)
+	}
+	if existing == nil {
+		if len(r.devices) == maxDeviceCount {
+			return fmt.Errorf("more than %d devices", maxDeviceCount)
+		}
+		if r.devices == nil {
+			r.bySerial, r.byName, r.byKey = map[uint32]*Device{}, map[string]*Device{}, map[record.DeviceKey]*Device{}
+		}
+		existing = &Device{}
+		r.devices = append(r.devices, existing)
+		r.bySerial[device.Serial], r.byName[foldName(device.Name)] = existing, existing
+	}
+	delete(r.byKey, existing.DeviceKey)
+	if *existing = device; device.HasDeviceKey() {
+		r.byKey[device.DeviceKey] = existing
+	}
+	return nil
+}
+
+// Load reads and parses a roster file.
+func Load(path string) (*Roster, error) { return safefile.Parse(path, maxFileSize, Parse) }
+
+// Parse reads a roster as spreadsheets save it. Only the columns "name" and
+// "serial" are required. Errors name the line and the value.
+func Parse(content []byte) (*Roster, error) {
+	rows, err := openTable(content, isHeader)
+	if err != nil {
+		return nil, err
+	}
+	roster := &Roster{}
+	var indexes []int
+	if indexes, roster.IgnoredColumns, err = locateColumns(rows.header); err != nil {
+		return nil, fmt.Errorf("line %d: %w", rows.headerLine, err)
+	}
+	for {
+		cells, lineNumber, err := rows.readRow()
+		if errors.Is(err, io.EOF) {
+			return roster, nil
+		} else if err != nil {
+			return nil, err
+		}
+		if err := roster.addRow(cells, indexes, lineNumber); err != nil {
+			return nil, fmt.Errorf("line %d: %w", lineNumber, err)
+		}
+	}
+}
+
+func (r *Roster) addRow(cells []string, indexes []int, lineNumber int) error {
+	device := Device{Line: lineNumber}
+	for columnIndex, column := range columns {
+		cell := ""
+		if cellIndex := indexes[columnIndex]; cellIndex >= 0 {
+			cell = cells[cellIndex]
+		}
+		if cell == "" && column.isRequired {
+			return fmt.Errorf("%s is empty", column.name)
+		} else if cell == "" {
+			continue
+		}
+		if err := column.parse(&device, cell); err != nil {
+			return fmt.Errorf("%s %.80q: %w", column.name, cell, err)
+		}
+	}
+	if !device.HasDeviceKey() && slices.Contains(summaryNames, foldName(device.Name)) {
+		return fmt.Errorf("%q looks like a summary row, not a device; delete the row", device.Name)
+	}
+	if earlier := r.FindBySerial(device.Serial); earlier != nil {
+		return fmt.Errorf("duplicate serial %d: line %d already gives it to %q", device.Serial, earlier.Line, earlier.Name)
+	}
+	return r.Put(device)
+}
+
+// Encode returns the roster as CSV that Parse and spreadsheets read.
+func (r *Roster) Encode() []byte {
+	written := slices.DeleteFunc(slices.Clone(columns), func(c column) bool { return c.format == nil })
+	cells := make([]string, len(written))
+	for index, column := range written {
+		cells[index] = column.name
+	}
+	var content bytes.Buffer
+	writer := csv.NewWriter(&content)
+	_ = writer.Write(cells) // Writes to a bytes.Buffer cannot fail.
+	for _, device := range r.devices {
+		for index, column := range written {
+			cells[index] = ProtectCell(column.format(device))
+		}
+		_ = writer.Write(cells)
+	}
+	writer.Flush()
+	return content.Bytes()
+}

@@ -1,0 +1,218 @@
+// Package api serves a peer's local HTTP/JSON API. Package client defines its
+// JSON types, and docs/api.md its endpoints.
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+
+	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/node/delivery"
+	"marrowbasin.example/quorumcast/record"
+)
+
+const (
+	// maxConcurrentRequests applies separately to requests that wait for orders and
+	// to all others, so that leaked streams cannot prevent publishing. Further
+	// requests get status 503.
+	maxConcurrentRequests = 256
+	// maxJSONRequestSize bounds every request body other than a record.
+	maxJSONRequestSize = 16 << 10
+)
+
+// Peer is the running peer behind the API.
+type Peer interface {
+	// Publish returns once the record is on disk.
+	Publish(context.Context, *record.File) (client.PublishResult, error)
+	GetStatus() client.Status
+	GetChain() *record.Chain
+	// PinChain returns once the pinned chain is on disk.
+	PinChain(context.Context, *record.Chain) error
+	// RunSurvey reports updates until report returns false. It returns an error only before the first.
+	RunSurvey(ctx context.Context, request client.SurveyRequest, report func(client.SurveyUpdate) bool) error
+}
+
+type server struct {
+	peer      Peer
+	log       *delivery.Log
+	consumers *delivery.Consumers
+}
+
+// endpoint writes a successful response, or returns an error without writing.
+type endpoint func(http.ResponseWriter, *http.Request) error
+
+// NewHandler returns the handler of every endpoint.
+func NewHandler(peer Peer, log *delivery.Log, consumers *delivery.Consumers) http.Handler {
+	s := &server{peer: peer, log: log, consumers: consumers}
+	mux := http.NewServeMux()
+	slots, waitingSlots := make(chan struct{}, maxConcurrentRequests), make(chan struct{}, maxConcurrentRequests)
+	add := func(pattern string, serve endpoint, parameters ...string) {
+		mux.Handle(pattern, wrapEndpoint(serve, parameters, slots))
+	}
+	addWaiting := func(pattern string, serve endpoint, parameters ...string) {
+		mux.Handle(pattern, wrapEndpoint(serve, parameters, waitingSlots))
+	}
+	add("POST /v1/records", s.servePublish)
+	add("GET /v1/status", s.serveStatus)
+	add("GET /v1/chain", s.serveChain)
+	add("POST /v1/chain/pin", s.servePin)
+	add("GET /v1/orders", s.serveOrders, "after", "limit")
+	add("GET /v1/orders/{id}", s.serveOrder)
+	add("GET /v1/orders/{id}/record", s.serveOrderRecord)
+	addWaiting("GET /v1/events", s.serveEvents, "after")
+	addWaiting("POST /v1/surveys", s.serveSurvey)
+	add("GET /v1/current", s.serveCurrentOrders, "subject")
+	add("GET /v1/consumers", s.serveConsumerList)
+	add("PUT /v1/consumers/{name}", s.serveConsumerOpen)
+	add("DELETE /v1/consumers/{name}", s.serveConsumerDelete)
+	addWaiting("POST /v1/consumers/{name}/next", s.serveConsumerNext, "epoch", "wait_s")
+	add("POST /v1/consumers/{name}/ack", s.serveConsumerAcknowledge, "epoch")
+	mux.Handle("GET /metrics", NewMetricsHandler(peer, consumers))
+	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
+		writeError(writer, client.NewError(client.CodeNotFound,
+			"no endpoint %s %.200q; check the method and the path", request.Method, request.URL.Path))
+	})
+	return mux
+}
+
+// wrapEndpoint adds the concurrency limit, error responses and a check of the
+// query, since a misspelled cursor parameter would replay the whole log.
+func wrapEndpoint(serve endpoint, parameters []string, slots chan struct{}) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		select {
+		case slots <- struct{}{}:
+			defer func() { <-slots }()
+		default:
+			writeError(writer, fmt.Errorf("%d requests are in progress, which is the limit; close unused streams", cap(slots)))
+			return
+		}
+		err := checkQuery(request.URL.RawQuery, parameters)
+		if err == nil {
+			err = serve(writer, request)
+		}
+		if err != nil {
+			writeError(writer, err)
+		}
+	}
+}
+
+func checkQuery(rawQuery string, parameters []string) error {
+	query, err := url.ParseQuery(rawQuery)
+	if err != nil {
+		return client.NewError(client.CodeInvalidRequest, "query: %v", err)
+	}
+	for name := range query {
+		if !slices.Contains(parameters, name) {
+			return client.NewError(client.CodeInvalidRequest, "unknown parameter %.40q, expected one of %q", name, parameters)
+		}
+	}
+	return nil
+}
+
+func (s *server) servePublish(writer http.ResponseWriter, request *http.Request) error {
+	text, err := readBody(request, record.MaxFileSize)
+	if err != nil {
+		return err
+	}
+	file, err := record.ParseFile(text)
+	if err != nil {
+		return client.NewError(client.CodeRefused, "%v", err)
+	}
+	result, err := s.peer.Publish(request.Context(), file)
+	if err != nil {
+		return err
+	}
+	return writeJSON(writer, http.StatusOK, result)
+}
+
+func (s *server) serveStatus(writer http.ResponseWriter, _ *http.Request) error {
+	return writeJSON(writer, http.StatusOK, s.peer.GetStatus())
+}
+
+func (s *server) serveChain(writer http.ResponseWriter, _ *http.Request) error {
+	writeText(writer, s.peer.GetChain().Armor())
+	return nil
+}
+
+func (s *server) servePin(writer http.ResponseWriter, request *http.Request) error {
+	text, err := readBody(request, record.MaxFileSize)
+	if err != nil {
+		return err
+	}
+	chain, err := record.ParseChain(text)
+	if err != nil {
+		return client.NewError(client.CodeRefused, "%v", err)
+	}
+	if err := s.peer.PinChain(request.Context(), chain); err != nil {
+		return err
+	}
+	return s.serveStatus(writer, request)
+}
+
+func readBody(request *http.Request, maxSize int64) ([]byte, error) {
+	var content []byte
+	var err error
+	if request.ContentLength <= maxSize {
+		content, err = io.ReadAll(io.LimitReader(request.Body, maxSize+1))
+	}
+	if size := max(request.ContentLength, int64(len(content))); size > maxSize {
+		return nil, client.NewError(client.CodeTooLarge, "the request body exceeds the limit of %d bytes", maxSize)
+	}
+	return content, err
+}
+
+// getIntegerParameter returns defaultValue if the query lacks the parameter.
+func getIntegerParameter(request *http.Request, name string, defaultValue uint64) (uint64, error) {
+	query := request.URL.Query()
+	if !query.Has(name) {
+		return defaultValue, nil
+	}
+	value, err := strconv.ParseUint(query.Get(name), 10, 64)
+	if err != nil {
+		return 0, client.NewError(client.CodeInvalidRequest, "%s is %.40q, expected a non-negative integer", name, query.Get(name))
+	}
+	return value, nil
+}
+
+func writeJSON(writer http.ResponseWriter, status int, value any) error {
+	encoded, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	writer.Header().Set("Content-Type", "application/json")
+	writer.WriteHeader(status)
+	_, _ = writer.Write(append(encoded, '\n')) // The client may have gone.
+	return nil
+}
+
+func writeText(writer http.ResponseWriter, text []byte) {
+	writer.Header().Set("Content-Type", "text/plain; charset=utf-8")
+	_, _ = writer.Write(text) // The client may have gone.
+}
+
+var statusByCode = map[client.Code]int{
+	client.CodeInvalidRequest:   http.StatusBadRequest,
+	client.CodeNotFound:         http.StatusNotFound,
+	client.CodeTooLarge:         http.StatusRequestEntityTooLarge,
+	client.CodeRefused:          http.StatusUnprocessableEntity,
+	client.CodeCursorMismatch:   http.StatusConflict,
+	client.CodeConsumerReplaced: http.StatusConflict,
+	client.CodeRateLimited:      http.StatusTooManyRequests,
+	client.CodeUnavailable:      http.StatusServiceUnavailable,
+}
+
+// writeError treats any error other than a *client.Error as temporary.
+func writeError(writer http.ResponseWriter, err error) {
+	apiError, isAPIError := errors.AsType[*client.Error](err)
+	if !isAPIError {
+		apiError = &client.Error{Code: client.CodeUnavailable, Message: err.Error()}
+	}
+	_ = writeJSON(writer, statusByCode[apiError.Code], apiError) // Two strings always encode.
+}

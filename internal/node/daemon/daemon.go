@@ -1,0 +1,260 @@
+// Package daemon drives the protocol core with a real socket, disk and clock,
+// and serves the local API.
+//
+// The core is single-threaded. Whichever goroutine has an event for it (the
+// socket reader, the timer, the disk writer or an API request) locks it, applies
+// the event and sends the resulting packets, so that forwarding a packet takes
+// no goroutine switch. Disk writes are queued for the disk writer, which never
+// holds the lock during I/O.
+package daemon
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/node/datadir"
+	"marrowbasin.example/quorumcast/internal/node/delivery"
+	"marrowbasin.example/quorumcast/internal/node/store"
+	"marrowbasin.example/quorumcast/internal/protocol/peer"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// Options configures Start.
+type Options struct {
+	Directory datadir.Directory
+	Config    datadir.Config
+	// Logger defaults to discarding.
+	Logger *slog.Logger
+	// LossPercent of outgoing packets are dropped at random, for demonstrations.
+	// It requires a loopback address.
+	LossPercent float64
+
+	// The remaining fields are hooks for tests and the lab; zero selects the real thing.
+
+	// Socket replaces the one that Config.Listen names. The daemon closes it.
+	Socket     Socket
+	FileSystem store.FileSystem
+	// NewCore replaces peer.New, to instrument the core or to make it hostile.
+	NewCore func(now time.Duration, config peer.Config) (*peer.Peer, error)
+	// Now is the wall clock. Timers never depend on it.
+	Now func() time.Time
+	// DisableAPI omits the Unix socket.
+	DisableAPI bool
+}
+
+// Daemon is a running peer. Its methods are safe for concurrent use.
+type Daemon struct {
+	options       Options
+	identity      datadir.Identity
+	store         *store.Store
+	log           *delivery.Log
+	consumers     *delivery.Consumers
+	listenAddress string
+	startedAt     time.Time
+
+	socket io.Closer
+	loop   *eventLoop
+	writer *diskWriter
+	// recoveryFailure is set while the progress of recovery cannot be written.
+	recoveryFailure atomic.Pointer[error]
+
+	// ctx ends when the daemon starts to shut down, or fails with a cause.
+	ctx        context.Context
+	cancel     context.CancelCauseFunc
+	goroutines sync.WaitGroup
+	closeOnce  sync.Once
+	closeError error
+}
+
+// Start opens the data directory and starts the peer. The API accepts requests
+// when it returns. The caller must call Close or Run.
+func Start(options Options) (*Daemon, error) {
+	if options.Logger == nil {
+		options.Logger = slog.New(slog.DiscardHandler)
+	}
+	if options.NewCore == nil {
+		options.NewCore = peer.New
+	}
+	if options.Now == nil {
+		options.Now = time.Now
+	}
+	d := &Daemon{options: options, socket: options.Socket, startedAt: options.Now(), writer: newDiskWriter()}
+	d.ctx, d.cancel = context.WithCancelCause(context.Background())
+	if err := d.start(); err != nil {
+		return nil, errors.Join(err, d.Close())
+	}
+	options.Logger.Info("peer started", "device", d.identity.Certificate.Name, "network", d.identity.Chain.Name(),
+		"address", d.listenAddress, "order_count", d.store.LastSequence())
+	return d, nil
+}
+
+func (d *Daemon) start() (err error) {
+	if d.identity, err = d.options.Directory.LoadIdentity(); err != nil {
+		return err
+	}
+	// The store's lock comes first: a second daemon must not touch the sockets.
+	states, err := d.openStore()
+	if err != nil {
+		return err
+	}
+	if err := d.openSocket(); err != nil {
+		return err
+	}
+	socket, err := newBatchSocket(d.options.Socket)
+	if err != nil {
+		return err
+	}
+	d.socket = socket
+	config := d.buildPeerConfig(states)
+	core, err := d.options.NewCore(0, config)
+	if err != nil {
+		return fmt.Errorf("start the peer in %s: %w", d.options.Directory, err)
+	}
+	d.log.SetAbandonedOrders(core.ListAbandonedOrders())
+	timer, err := newEventTimer()
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(d.ctx, timer.close)
+	d.loop = newEventLoop(core, socket, timer, d.writer, d.options.LossPercent)
+	if err := d.startServers(); err != nil {
+		return err
+	}
+	d.goroutines.Go(func() { d.cancel(d.loop.receivePackets()) })
+	d.goroutines.Go(d.loop.runTimer)
+	d.goroutines.Go(d.runDiskWriter)
+	d.goroutines.Go(d.runScrubber)
+	d.goroutines.Go(d.watchRecovery)
+	d.goroutines.Go(d.resolveHostNames)
+	return nil
+}
+
+// openStore returns the state files that belong to the core.
+func (d *Daemon) openStore() (states map[string][]byte, err error) {
+	d.store, err = store.Open(store.Config{
+		Directory: d.options.Directory.StorePath(), Network: d.identity.Chain.NetworkID(),
+		FileSystem: d.options.FileSystem, MaxDiskBytes: int64(d.options.Config.Storage.MaxMiB) << 20,
+		OnDamage: d.writer.queueDamage, Logger: d.options.Logger,
+	})
+	if err != nil {
+		return nil, err
+	}
+	if states, err = d.store.ReadStates(peer.ListExpendableStates()...); err != nil {
+		return nil, err
+	}
+	d.log = delivery.NewLog(d.store, d.identity.Certificate.Groups, getTrustedClock(d.options.Config, d.options.Now))
+	d.consumers, err = delivery.LoadConsumers(d.log, states)
+	return states, err
+}
+
+func (d *Daemon) openSocket() error {
+	if d.options.Socket != nil {
+		d.listenAddress = d.options.Config.Listen
+		return nil
+	}
+	socket, err := listenUDP(d.options.Config.Listen)
+	if err != nil {
+		return err
+	}
+	d.options.Socket, d.socket, d.listenAddress = socket, socket, socket.LocalAddr().String()
+	if d.options.LossPercent != 0 && !socket.LocalAddr().(*net.UDPAddr).IP.IsLoopback() {
+		return fmt.Errorf("simulated packet loss needs a loopback address, but the peer listens on %s", d.listenAddress)
+	}
+	return nil
+}
+
+func (d *Daemon) buildPeerConfig(states map[string][]byte) peer.Config {
+	config := peer.Config{
+		Chain: d.identity.Chain, Certificate: d.identity.Certificate, DeviceKey: d.identity.DeviceKey,
+		Link:      d.options.Config.Link.Override(d.identity.Certificate.Link),
+		Bootstrap: parseLiteralAddresses(d.options.Config.Bootstrap), Pinned: parseLiteralAddresses(d.options.Config.Pinned),
+		ContactCount: max(len(d.options.Config.Bootstrap), len(d.options.Config.Pinned)),
+		Published:    listPublishedOrders(d.store), IsRecovering: d.store.IsRecovering(),
+		Index: buildIndex(d.store), Archive: archive{d.store}, State: states, FindResult: d.findResult,
+		PublicKeyCost: measurePublicKeyCost(d.identity.DeviceKey), Logger: d.options.Logger,
+	}
+	_, _ = rand.Read(config.Seed[:]) // It never returns an error.
+	return config
+}
+
+// measurePublicKeyCost times a signature check. The fastest of a few excludes
+// table initialization and preemption.
+func measurePublicKeyCost(key ed25519.PrivateKey) time.Duration {
+	message := []byte("quorumcast cost measurement")
+	signature, cost := ed25519.Sign(key, message), time.Second
+	for range 5 {
+		startTime := time.Now()
+		ed25519.Verify(key.Public().(ed25519.PublicKey), message, signature)
+		cost = min(cost, time.Since(startTime))
+	}
+	return max(cost, time.Microsecond)
+}
+
+// Run reports readiness to a service manager, waits until ctx ends or the
+// daemon fails, and closes the daemon.
+func (d *Daemon) Run(ctx context.Context) error {
+	d.notify("READY=1")
+	var watchdogTicks <-chan time.Time
+	if interval := getWatchdogInterval(); interval > 0 {
+		watchdogTicks = time.Tick(interval)
+	}
+	for {
+		select {
+		case <-watchdogTicks:
+			d.Call(func(time.Duration, *peer.Peer) {}) // Blocks if the core hangs.
+			d.notify("WATCHDOG=1")
+		case <-ctx.Done():
+			d.notify("STOPPING=1")
+			return d.Close()
+		case <-d.ctx.Done():
+			return errors.Join(context.Cause(d.ctx), d.Close())
+		}
+	}
+}
+
+func (d *Daemon) notify(message string) {
+	if err := notifyServiceManager(message); err != nil {
+		d.options.Logger.Warn("service manager is unreachable", "error", err)
+	}
+}
+
+// Close tells the neighbors, finishes the queued writes and releases the data
+// directory.
+func (d *Daemon) Close() error {
+	d.closeOnce.Do(func() {
+		if d.loop != nil {
+			d.loop.shutDown()
+		}
+		d.cancel(errShuttingDown)
+		if d.socket != nil {
+			d.closeError = d.socket.Close()
+		}
+		d.goroutines.Wait()
+		if d.store != nil {
+			d.closeError = errors.Join(d.closeError, d.store.Close())
+		}
+	})
+	return d.closeError
+}
+
+// Call runs use with exclusive access to the core, and then performs the
+// core's effects. use must not block.
+func (d *Daemon) Call(use func(now time.Duration, core *peer.Peer)) { d.loop.call(use) }
+
+// Store returns the log, for reading.
+func (d *Daemon) Store() *store.Store { return d.store }
+
+// GetChain returns the peer's current chain.
+func (d *Daemon) GetChain() (chain *record.Chain) {
+	d.Call(func(_ time.Duration, core *peer.Peer) { chain = core.Chain() })
+	return chain
+}

@@ -1,0 +1,236 @@
+package daemon
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/node/store"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/internal/protocol/peer"
+	"marrowbasin.example/quorumcast/record"
+)
+
+const (
+	stateRetryInterval = 5 * time.Second
+	// diskStallTimeout is the duration of one batch above which the disk counts as failed.
+	diskStallTimeout = 30 * time.Second
+)
+
+// diskError marks a failed write that is reported to the core, so that it can
+// be told from a refusal when it comes back as the result of Publish.
+type diskError struct{ error }
+
+func (e diskError) Unwrap() error { return e.error }
+
+func markDiskError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return diskError{err}
+}
+
+// diskWork is what accumulated during the previous sync. The core bounds it.
+type diskWork struct {
+	orders     []orderset.Write
+	states     []peer.StateWrite
+	damagedIDs []record.OrderID
+}
+
+// diskWriter is the queue between the event loop and the disk. Queueing never blocks.
+type diskWriter struct {
+	signal    chan struct{}
+	busySince atomic.Pointer[time.Time]
+	mutex     sync.Mutex
+	queued    diskWork
+}
+
+func newDiskWriter() *diskWriter { return &diskWriter{signal: make(chan struct{}, 1)} }
+
+func (w *diskWriter) queueWrites(orders []orderset.Write, states []peer.StateWrite) {
+	if len(orders) > 0 || len(states) > 0 {
+		w.updateQueue(func(work *diskWork) {
+			work.orders, work.states = append(work.orders, orders...), append(work.states, states...)
+		})
+	}
+}
+
+// queueDamage may be called while the core is locked.
+func (w *diskWriter) queueDamage(entry store.Entry) {
+	w.updateQueue(func(work *diskWork) { work.damagedIDs = append(work.damagedIDs, entry.ID) })
+}
+
+func (w *diskWriter) updateQueue(update func(*diskWork)) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	update(&w.queued)
+	select {
+	case w.signal <- struct{}{}:
+	default:
+	}
+}
+
+func (w *diskWriter) takeWork() (work diskWork) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	work, w.queued = w.queued, diskWork{}
+	return work
+}
+
+// getBusyDuration returns how long the current work has taken, or 0 if there is none.
+func (w *diskWriter) getBusyDuration() time.Duration {
+	if startTime := w.busySince.Load(); startTime != nil {
+		return time.Since(*startTime)
+	}
+	return 0
+}
+
+// runDiskWriter commits all orders that arrived during one sync with the next.
+func (d *Daemon) runDiskWriter() {
+	d.pruneLog()
+	// The core does not repeat a failed write of an expendable state, so that is
+	// done here; otherwise the store would report the failure for hours.
+	failedWrites := map[string]peer.StateWrite{}
+	var retryTimer <-chan time.Time
+	for isRunning := true; isRunning; d.writer.busySince.Store(nil) {
+		var retries []peer.StateWrite
+		select {
+		case <-d.writer.signal:
+		case <-retryTimer:
+			retries, retryTimer = slices.Collect(maps.Values(failedWrites)), nil
+		case <-d.ctx.Done():
+			isRunning = false
+		}
+		d.writer.busySince.Store(new(time.Now()))
+		work := d.writer.takeWork()
+		d.requestRepair(work.damagedIDs)
+		if len(work.orders) > 0 {
+			d.appendOrders(work.orders)
+			d.pruneLog()
+		}
+		for _, write := range retries {
+			_ = d.writeState(write, failedWrites) // The core has had its answer.
+		}
+		for _, write := range work.states {
+			d.reportStateWritten(write.Name, markDiskError(d.writeState(write, failedWrites)))
+		}
+		if len(failedWrites) > 0 && retryTimer == nil {
+			retryTimer = time.After(stateRetryInterval)
+		}
+	}
+}
+
+// writeState performs write, and keeps it in failedWrites if it is to be repeated.
+func (d *Daemon) writeState(write peer.StateWrite, failedWrites map[string]peer.StateWrite) (err error) {
+	if len(write.Data) == 0 {
+		err = d.store.RemoveState(write.Name)
+	} else {
+		err = d.store.WriteState(write.Name, write.Data)
+	}
+	if delete(failedWrites, write.Name); err != nil && slices.Contains(peer.ListExpendableStates(), write.Name) {
+		failedWrites[write.Name] = write
+	}
+	return err
+}
+
+// reportStateWritten tells the core, which puts a chain into use once it is written. The log learns of a change
+// of branch in the same call, so before the pin is confirmed.
+func (d *Daemon) reportStateWritten(name string, err error) {
+	d.Call(func(now time.Duration, core *peer.Peer) {
+		previous := core.Chain()
+		if core.HandleStateWritten(now, name, err); core.Chain() != previous {
+			d.log.SetAbandonedOrders(core.ListAbandonedOrders())
+		}
+	})
+}
+
+// appendOrders delivers writes.
+func (d *Daemon) appendOrders(writes []orderset.Write) {
+	orders, ids := make([]store.Order, len(writes)), make([]record.OrderID, len(writes))
+	recoveryGeneration := d.store.GetRecoveryGeneration()
+	for index, write := range writes {
+		// A supplement can adopt an order after recovery has ended. The lost disk may have held that order.
+		isRecovered := write.IsBacklog || write.Order.Header().Generation < recoveryGeneration
+		ids[index] = write.Order.ID()
+		orders[index] = store.Order{Order: write.Order, Payload: write.Payload, Recovered: isRecovered, Published: write.Origin == orderset.OriginPublish}
+	}
+	entries, err := d.store.Append(d.options.Now(), orders)
+	d.Call(func(now time.Duration, core *peer.Peer) { core.HandleOrdersWritten(now, ids, markDiskError(err)) })
+	if err != nil {
+		d.options.Logger.Error("orders are not delivered because the disk failed", "order_count", len(orders), "error", err)
+	}
+	d.logDeliveries(entries)
+}
+
+// requestRepair makes the core read damaged orders, upon which it drops them
+// from its index and fetches them again.
+func (d *Daemon) requestRepair(ids []record.OrderID) {
+	for _, id := range ids {
+		d.Call(func(_ time.Duration, core *peer.Peer) { _, _, _ = core.OrderSet().Load(id) })
+	}
+}
+
+// maxLoggedDeliveries is the batch size above which deliveries are summarized.
+const maxLoggedDeliveries = 4
+
+func (d *Daemon) logDeliveries(entries []store.Entry) {
+	if len(entries) > maxLoggedDeliveries {
+		d.options.Logger.Info("orders delivered", "order_count", len(entries), "sequence", entries[len(entries)-1].Sequence)
+		return
+	}
+	for _, entry := range entries {
+		d.options.Logger.Info("order delivered", "order_id", entry.ID.String(), "subject", entry.Subject, "sequence", entry.Sequence)
+	}
+}
+
+// pruneLog uses the window of the orders on disk, which is the one that a restart rebuilds.
+func (d *Daemon) pruneLog() {
+	entries, err := d.store.Prune(orderset.ComputeWindowStart(d.log.FindNewestIssuedAt()))
+	if err != nil {
+		d.options.Logger.Error("pruning failed", "error", err)
+	}
+	if len(entries) == 0 {
+		return
+	}
+	ids := make([]record.OrderID, len(entries))
+	for index, entry := range entries {
+		ids[index] = entry.ID
+	}
+	d.Call(func(_ time.Duration, core *peer.Peer) { core.OrderSet().MarkPruned(ids) })
+}
+
+// buildIndex omits damaged entries, so that the core fetches them again.
+func buildIndex(orderStore *store.Store) *orderset.Index {
+	entries := make([]orderset.Entry, 0, orderStore.LastSequence())
+	for entry := range orderStore.Entries(0) {
+		if entry.State == store.StateStored || entry.State == store.StatePruned {
+			entries = append(entries, orderset.Entry{
+				ID: entry.ID, IssuedAt: entry.IssuedAt, Generation: entry.Generation,
+				PayloadSize: entry.PayloadSize, Pruned: entry.State == store.StatePruned,
+			})
+		}
+	}
+	return orderset.NewIndex(entries)
+}
+
+func listPublishedOrders(orderStore *store.Store) (ids []record.OrderID) {
+	for entry := range orderStore.Entries(0) {
+		if entry.Published {
+			ids = append(ids, entry.ID)
+		}
+	}
+	return ids
+}
+
+// archive implements orderset.Archive.
+type archive struct{ store *store.Store }
+
+func (a archive) ReadOrder(id record.OrderID) (envelope, payload []byte, err error) {
+	if envelope, payload, err = a.store.ReadOrder(id); errors.Is(err, store.ErrPruned) {
+		err = orderset.ErrPruned
+	}
+	return envelope, payload, err
+}

@@ -1,0 +1,241 @@
+package daemon
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"log/slog"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"sync"
+	"testing"
+
+	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/node/datadir"
+	"marrowbasin.example/quorumcast/internal/node/store"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// fixtureContent is what the version that wrote a fixture reported for it. Orders
+// omit their payloads, which the signed records in the fixture's log commit to.
+type fixtureContent struct {
+	Status    client.Status           `json:"status"`
+	Orders    []client.Order          `json:"orders"`
+	Consumers []client.ConsumerStatus `json:"consumers"`
+	// RecoveryGeneration is the generation at the end of the log's recovery, or 0 if that was not recorded.
+	RecoveryGeneration uint32 `json:"recovery_generation"`
+	// PublishedSequences are the entries that the log marks as published at this peer.
+	PublishedSequences []uint64 `json:"published_sequences"`
+	// NextAttempt is the attempt with which the consumer "gate" gets its outstanding order. The default is 3.
+	NextAttempt uint32 `json:"next_attempt"`
+	// AbandonedOrders were delivered on a branch that a pin has left.
+	AbandonedOrders []string `json:"abandoned_orders"`
+	// NextOrder is valid and unpublished. RemovedKeysOrder is signed by the previous generation and not sealed.
+	NextOrder        string `json:"next_order"`
+	RemovedKeysOrder string `json:"removed_keys_order"`
+}
+
+// isolatedSocket records the destinations of packets and sends none, because the
+// loopback ports in a fixture's address book may belong to other programs by now.
+type isolatedSocket struct {
+	destinations sync.Map
+	closed       chan struct{}
+}
+
+func (s *isolatedSocket) ReadFromUDPAddrPort([]byte) (int, netip.AddrPort, error) {
+	<-s.closed
+	return 0, netip.AddrPort{}, net.ErrClosed
+}
+
+func (s *isolatedSocket) WriteToUDPAddrPort(data []byte, to netip.AddrPort) (int, error) {
+	s.destinations.Store(to.String(), true)
+	return len(data), nil
+}
+
+func (s *isolatedSocket) Close() error {
+	close(s.closed)
+	return nil
+}
+
+// inPlaceFileSystem records no creation times, so the store takes a copy of a fixture for the original, as after an upgrade.
+type inPlaceFileSystem struct{ store.OSFileSystem }
+
+type inPlaceFile struct{ store.File }
+
+func (s inPlaceFileSystem) OpenFile(path string, flag int) (store.File, error) {
+	file, err := s.OSFileSystem.OpenFile(path, flag)
+	if err != nil {
+		return nil, err
+	}
+	return inPlaceFile{file}, nil
+}
+
+func (inPlaceFile) BirthTime() int64 { return 0 }
+
+// warningWriter fails the test on each log line. State that cannot be decoded is often only logged, and then rebuilt.
+type warningWriter struct{ t *testing.T }
+
+func (w warningWriter) Write(line []byte) (int, error) {
+	if !bytes.Contains(line, []byte("record not published")) {
+		w.t.Errorf("the daemon logged %s", line)
+	}
+	return len(line), nil
+}
+
+// TestReleasedDataDirectoriesOpen starts a daemon on each directory that a released version wrote: as after an
+// upgrade, and as after the restore of a backup.
+func TestReleasedDataDirectoriesOpen(t *testing.T) {
+	t.Parallel()
+	fixtures, err := filepath.Glob("testdata/version*")
+	if err != nil || len(fixtures) == 0 {
+		t.Fatalf("fixtures %q, error %v, expected at least one", fixtures, err)
+	}
+	for _, fixture := range fixtures {
+		t.Run(filepath.Base(fixture)+"/upgraded", func(t *testing.T) {
+			t.Parallel()
+			p, expected := copyFixture(t, fixture)
+			p.FileSystem = inPlaceFileSystem{}
+			p.Logger = slog.New(slog.NewTextHandler(warningWriter{t}, &slog.HandlerOptions{Level: slog.LevelWarn}))
+			checkFixtureRecovery(p.start(), expected)
+			checkFixture(p, expected)
+		})
+		t.Run(filepath.Base(fixture)+"/restored", func(t *testing.T) {
+			t.Parallel()
+			p, expected := copyFixture(t, fixture)
+			var orders []client.Order
+			for order, err := range ReadOrdersOffline(p.Directory, "") {
+				requireSuccess(t, err)
+				orders = append(orders, order)
+			}
+			compareFixtureOrders(t, orders, expected)
+			checkFixture(p.start(), expected)
+		})
+	}
+}
+
+// copyFixture returns a peer that has not started.
+func copyFixture(t *testing.T, fixture string) (p *testPeer, expected fixtureContent) {
+	encoded, err := os.ReadFile(filepath.Join(fixture, "expected.json"))
+	requireSuccess(t, err)
+	requireSuccess(t, json.Unmarshal(encoded, &expected))
+	directory, socket := datadir.Directory(filepath.Join(t.TempDir(), "peer")), &isolatedSocket{closed: make(chan struct{})}
+	requireSuccess(t, os.CopyFS(string(directory), os.DirFS(filepath.Join(fixture, "data"))))
+	config, err := directory.LoadConfig()
+	requireSuccess(t, err)
+	p = &testPeer{t: t, Options: Options{Directory: directory, Config: config, Socket: socket}, client: client.New(string(directory))}
+	t.Cleanup(p.stop)
+	return p, expected
+}
+
+func checkFixture(p *testPeer, expected fixtureContent) {
+	checkFixtureLog(p, expected)
+	checkFixtureConsumers(p, expected)
+	checkFixtureAuthority(p, expected)
+	for _, neighbor := range expected.Status.Neighbors {
+		p.waitForStatus("a packet to the saved address "+neighbor.Address, func(client.Status) bool {
+			_, isDialed := p.Socket.(*isolatedSocket).destinations.Load(neighbor.Address)
+			return isDialed
+		})
+	}
+}
+
+// checkFixtureRecovery checks the state that a copy of the files resets.
+func checkFixtureRecovery(p *testPeer, expected fixtureContent) {
+	if generation := p.store.GetRecoveryGeneration(); p.store.IsRecovering() || generation != expected.RecoveryGeneration {
+		p.t.Errorf("recovering %t, generation %d, expected a recovery that ended at generation %d", p.store.IsRecovering(), generation, expected.RecoveryGeneration)
+	}
+	if orders := p.readLog(); !slices.EqualFunc(orders, expected.Orders, func(a, b client.Order) bool { return a.Recovered == b.Recovered }) {
+		p.t.Errorf("log %+v, expected the recovered flags of %+v", removePayloads(orders), expected.Orders)
+	}
+}
+
+func removePayloads(orders []client.Order) []client.Order {
+	for index := range orders {
+		orders[index].Payload = nil
+	}
+	return orders
+}
+
+// compareFixtureOrders ignores the flag that a copy of the files sets.
+func compareFixtureOrders(t testing.TB, orders []client.Order, expected fixtureContent) {
+	if !slices.EqualFunc(removePayloads(orders), expected.Orders, func(a, b client.Order) bool {
+		a.Recovered = b.Recovered
+		return reflect.DeepEqual(a, b)
+	}) {
+		t.Errorf("log %+v, expected %+v", orders, expected.Orders)
+	}
+}
+
+func (p *testPeer) listPublishedSequences() (sequences []uint64) {
+	for entry := range p.store.Entries(0) {
+		if entry.Published {
+			sequences = append(sequences, entry.Sequence)
+		}
+	}
+	return sequences
+}
+
+func checkFixtureLog(p *testPeer, expected fixtureContent) {
+	if sequences := p.listPublishedSequences(); !slices.Equal(sequences, expected.PublishedSequences) {
+		p.t.Errorf("published entries %v, expected %v", sequences, expected.PublishedSequences)
+	}
+	compareFixtureOrders(p.t, p.readLog(), expected)
+	for _, order := range p.readLog() {
+		if order.Unavailable != "" || slices.Contains(expected.AbandonedOrders, order.ID) {
+			continue // The peer has no record to return.
+		}
+		text, err := p.client.GetOrderRecord(p.t.Context(), order.ID)
+		requireSuccess(p.t, err)
+		file, err := record.ParseFile(text)
+		requireSuccess(p.t, err)
+		if file.ID().String() != order.ID || !slices.Equal(file.Payload(), order.Payload) {
+			p.t.Errorf("entry %d has the record of order %s, expected %s with the entry's payload", order.Sequence, file.ID(), order.ID)
+		}
+		if result, err := p.client.Publish(p.t.Context(), text); err != nil || !result.Duplicate {
+			p.t.Errorf("replay of entry %d: result %+v, error %v, expected a duplicate", order.Sequence, result, err)
+		}
+	}
+}
+
+func checkFixtureConsumers(p *testPeer, expected fixtureContent) {
+	if consumers := p.consumers.List(); !reflect.DeepEqual(consumers, expected.Consumers) {
+		p.t.Errorf("consumers %+v, expected %+v", consumers, expected.Consumers)
+	}
+	failedIndex := slices.IndexFunc(expected.Orders, func(order client.Order) bool { return order.Subject == "pumps/schedule" })
+	failedID, err := record.ParseOrderID(expected.Orders[failedIndex].ID)
+	requireSuccess(p.t, err)
+	if result, reason := p.consumers.FindResult(failedID); result != client.ResultFailed || reason != "gate: torque limit" {
+		p.t.Errorf("result %q, reason %q, expected the saved failure", result, reason)
+	}
+	delivery, _, err := p.consumers.Next(p.t.Context(), "gate", 0)
+	outstanding, attempt := expected.Orders[failedIndex+1], cmp.Or(expected.NextAttempt, 3)
+	if err != nil || delivery.ID != outstanding.ID || delivery.Attempt != attempt {
+		p.t.Errorf("delivery of entry %d, attempt %d, error %v, expected entry %d, attempt %d", delivery.Sequence, delivery.Attempt, err, outstanding.Sequence, attempt)
+	}
+}
+
+func checkFixtureAuthority(p *testPeer, expected fixtureContent) {
+	status := p.GetStatus()
+	if status.ChainHead != expected.Status.ChainHead || status.RevokedDeviceCount != expected.Status.RevokedDeviceCount || len(status.UnsealedOrders) > 0 {
+		p.t.Errorf("status %+v, expected the chain head and revocations of %+v, and no unsealed order", status, expected.Status)
+	}
+	problems := slices.DeleteFunc(status.Problems, func(problem client.Problem) bool { return problem.Code == client.ProblemNoNeighbors })
+	if !slices.Equal(problems, expected.Status.Problems) {
+		p.t.Errorf("problems %+v, expected %+v", problems, expected.Status.Problems)
+	}
+	if catchUp := expected.Status.CatchUp; !status.CatchUp.GapFrom.Equal(catchUp.GapFrom.Time) || !status.CatchUp.GapUntil.Equal(catchUp.GapUntil.Time) {
+		p.t.Errorf("catch-up %+v, expected the gap of %+v", status.CatchUp, catchUp)
+	}
+	if _, err := p.client.Publish(p.t.Context(), []byte(expected.RemovedKeysOrder)); !client.HasCode(err, client.CodeRefused) {
+		p.t.Errorf("order of removed keys: error %v, expected a refusal", err)
+	}
+	_, err := p.client.Publish(p.t.Context(), []byte(expected.NextOrder))
+	requireSuccess(p.t, err)
+	if count := len(p.readLog()); count != len(expected.Orders)+1 {
+		p.t.Errorf("entry count %d after a new order, expected %d", count, len(expected.Orders)+1)
+	}
+}

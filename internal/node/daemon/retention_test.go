@@ -1,0 +1,74 @@
+package daemon
+
+import (
+	"io/fs"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/record"
+)
+
+func measureDirectorySize(t *testing.T, path string) (size int64) {
+	t.Helper()
+	requireSuccess(t, filepath.WalkDir(path, func(_ string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		info, err := entry.Info()
+		if err == nil {
+			size += info.Size()
+		}
+		return err
+	}))
+	return size
+}
+
+// A daemon takes one 64 KiB order for each day of a year, with a restart every 100 days. Its files must
+// stay within the window's bodies, two partly expired segments and the metadata of every order.
+func TestYearOfOrdersKeepsDiskFlat(t *testing.T) {
+	if testing.Short() {
+		t.Skip("signs and stores 24 MB")
+	}
+	t.Parallel()
+	const (
+		day, dayCount, restartDayCount = 24 * time.Hour, 365, 100
+		retainedCount                  = int(orderset.Retention / day)
+		// maxMetadataSize covers both copies of the record header, which holds the ID and the subject.
+		maxMetadataSize, maxRecordSize, segmentSize = 256, record.MaxPayloadSize + 512, 4 << 20
+	)
+	station, payload := enrollPeer(t, 1).start(), make([]byte, record.MaxPayloadSize)
+	for count := 1; count <= dayCount; count++ {
+		_, err := station.Publish(t.Context(), newOrder("pumps", time.Duration(count)*day, payload).File)
+		requireSuccess(t, err)
+		if count%restartDayCount != 0 && count != dayCount {
+			continue
+		}
+		station.stop() // which waits for the pruning
+		size := measureDirectorySize(t, station.Directory.StorePath())
+		if limit := int64((retainedCount+1)*maxRecordSize + 2*segmentSize + count*maxMetadataSize); size > limit {
+			t.Fatalf("day %d: %d bytes on disk, expected at most %d", count, size, limit)
+		}
+		station.start()
+	}
+	log := station.readLog()
+	if len(log) != dayCount || log[0].Unavailable != client.PayloadPruned {
+		t.Fatalf("%d entries, expected %d with the oldest pruned", len(log), dayCount)
+	}
+	for _, order := range log[len(log)-retainedCount-1:] {
+		if len(order.Payload) != len(payload) {
+			t.Errorf("entry %d is inside the window, but its payload is %q", order.Sequence, order.Unavailable)
+		}
+	}
+	prunedPaths, err := filepath.Glob(filepath.Join(station.Directory.StorePath(), "log", "*.pruned"))
+	requireSuccess(t, err)
+	var prunedSize int64
+	for _, path := range prunedPaths {
+		prunedSize += 2 * measureDirectorySize(t, path) // the index file is its copy
+	}
+	if prunedCount := int64(station.GetStatus().Storage.PrunedCount); prunedSize == 0 || prunedSize > prunedCount*maxMetadataSize {
+		t.Errorf("%d bytes remain of %d pruned orders, expected at most %d for each", prunedSize, prunedCount, maxMetadataSize)
+	}
+}

@@ -1,0 +1,89 @@
+package daemon
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/node/datadir"
+	"marrowbasin.example/quorumcast/internal/node/delivery"
+	"marrowbasin.example/quorumcast/internal/node/store"
+	"marrowbasin.example/quorumcast/internal/protocol/chain"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// Snapshot is a read-only view of what a data directory holds on disk, whether
+// or not its daemon runs. Only Authority is not safe for concurrent use.
+type Snapshot struct {
+	Certificate *record.Certificate
+	Store       *store.Store
+	// Authority has the state with which a daemon would start. It has no links,
+	// and saves nothing.
+	Authority *chain.Synchronizer
+}
+
+// OpenSnapshot changes no file and does not read the device key. The caller
+// must call Close.
+func OpenSnapshot(directory datadir.Directory) (*Snapshot, error) {
+	certificate, err := directory.LoadCertificate()
+	if err != nil {
+		return nil, fmt.Errorf("%w; check --data", err)
+	}
+	enrolled, err := directory.LoadChain()
+	if err != nil {
+		return nil, err
+	}
+	orderStore, err := store.Open(store.Config{Directory: directory.StorePath(), Network: enrolled.NetworkID(), ReadOnly: true})
+	if err != nil {
+		return nil, err
+	}
+	// The states are read after the log, so the chain covers every order in it.
+	states, err := orderStore.ReadStates()
+	if err != nil {
+		return nil, errors.Join(err, orderStore.Close())
+	}
+	index, ignore := buildIndex(orderStore), func(time.Duration) {}
+	authority := chain.New(0, chain.Config{
+		Chain: enrolled, Certificate: certificate, Index: index, State: states, IsLeaf: true,
+		IsDialing: func() bool { return false }, SaveState: func(string, []byte) {}, OnChainChanged: ignore, OnSealChanged: ignore,
+	})
+	for _, id := range authority.ListAbandonedOrders() { // so that it does not list them as unsealed
+		index.Remove(id)
+	}
+	return &Snapshot{certificate, orderStore, authority}, nil
+}
+
+// Close releases the log.
+func (s *Snapshot) Close() { _ = s.Store.Close() } // Read-only, so nothing can be lost.
+
+// Chain returns the peer's current chain.
+func (s *Snapshot) Chain() *record.Chain { return s.Authority.Chain() }
+
+// newLog returns the applications' view of the log. trustedClock may be nil.
+func (s *Snapshot) newLog(trustedClock func() time.Time) *delivery.Log {
+	log := delivery.NewLog(s.Store, s.Certificate.Groups, trustedClock)
+	log.SetAbandonedOrders(s.Authority.ListAbandonedOrders())
+	return log
+}
+
+// FindNewestIssuedAt is delivery.Log.FindNewestIssuedAt. Each call scans the entries.
+func (s *Snapshot) FindNewestIssuedAt() int64 { return s.newLog(nil).FindNewestIssuedAt() }
+
+// GetWindowStart returns the issue time before which the peer refuses orders.
+func (s *Snapshot) GetWindowStart() int64 { return orderset.ComputeWindowStart(s.FindNewestIssuedAt()) }
+
+// ReadOrder returns the signed record of a delivered order. Its error matches
+// store.ErrPruned if the body has been deleted.
+func (s *Snapshot) ReadOrder(id record.OrderID) (*record.Envelope, *record.File, error) {
+	encoded, payload, err := s.Store.ReadOrder(id)
+	if err != nil {
+		return nil, nil, fmt.Errorf("read order %s: %w", id, err)
+	}
+	envelope, err := record.DecodeEnvelope(s.Chain().NetworkID(), encoded)
+	if err != nil {
+		return nil, nil, err
+	}
+	file, err := s.Chain().ExportOrder(envelope, payload)
+	return envelope, file, err
+}

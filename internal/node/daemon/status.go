@@ -1,0 +1,127 @@
+package daemon
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/node/store"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/internal/protocol/peer"
+	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
+)
+
+// GetStatus returns the peer's state and health.
+func (d *Daemon) GetStatus() client.Status {
+	var core peer.Status
+	var traffic trafficCounters
+	var newestIssuedAt int64
+	d.Call(func(now time.Duration, p *peer.Peer) {
+		core, traffic, newestIssuedAt = p.Status(now), d.loop.traffic, p.OrderSet().NewestIssuedAt()
+	})
+	storage, certificate := d.store.Status(), d.identity.Certificate
+	status := client.Status{
+		Generation: core.Generation, OrderCount: storage.EntryCount, NeighborCount: core.NeighborCount,
+		Recovering: d.store.IsRecovering(), ComparingChain: core.Chain.IsComparing, Problems: listProblems(&core, storage, d.findDiskFailure(&core, storage)),
+		NetworkName: d.identity.Chain.Name(), NetworkID: d.identity.Chain.NetworkID().String(), ChainHead: core.HeadHash.String(),
+		DeviceName: certificate.Name, DeviceSerial: certificate.Serial, DeviceGroups: certificate.Groups,
+		ListenAddress: d.listenAddress, StartedAt: client.Timestamp{Time: d.startedAt},
+		NewestIssuedAt: client.NewTimestamp(newestIssuedAt), WindowStart: client.NewTimestamp(core.WindowStart),
+		RevokedDeviceCount: len(core.Chain.RevokedDevices), LossRate: core.LossRate,
+		CatchUp: describeCatchUp(core.CatchUp), Counters: describeCounters(&core, traffic),
+		Storage: client.StorageStatus{
+			DiskBytes: storage.DiskBytes, UnwrittenCount: core.UnwrittenCount,
+			DamagedCount: storage.DamagedCount, PrunedCount: storage.PrunedCount, LostCount: storage.LostCount,
+		},
+		Neighbors: make([]client.Neighbor, len(core.Neighbors)),
+	}
+	status.Synchronized = isSynchronized(&core) && !status.Recovering
+	status.Healthy = len(status.Problems) == 0
+	if entry, isFound := d.store.GetEntry(storage.EntryCount); isFound {
+		status.Cursor = entry.Cursor()
+	}
+	for _, id := range core.Chain.UnsealedOrders {
+		status.UnsealedOrders = append(status.UnsealedOrders, id.String())
+	}
+	for index, neighbor := range core.Neighbors {
+		status.Neighbors[index] = client.Neighbor{
+			Name: neighbor.Certificate.Name, Serial: neighbor.Certificate.Serial, Address: neighbor.Address.String(),
+			Outbound: neighbor.Outbound, Generation: neighbor.Generation, Responsive: neighbor.Responsive,
+			RoundTripMilliseconds: float64(neighbor.RoundTrip.Microseconds()) / 1000, LossRate: neighbor.LossRate,
+		}
+	}
+	return status
+}
+
+// isSynchronized is stricter than the core, for which an order in memory is held.
+func isSynchronized(core *peer.Status) bool { return core.Synchronized && core.UnwrittenCount == 0 }
+
+func describeCatchUp(progress reconcile.Status) client.CatchUpStatus {
+	status := client.CatchUpStatus{
+		MissingCount: progress.MissingCount, MissingBytes: progress.MissingBytes,
+		RemainingSeconds: progress.TimeRemaining.Round(100 * time.Millisecond).Seconds(),
+	}
+	if gap := progress.Gap; gap != nil {
+		status.GapFrom, status.GapUntil = client.NewTimestamp(gap.From), client.NewTimestamp(gap.Until)
+	}
+	return status
+}
+
+func describeCounters(core *peer.Status, traffic trafficCounters) client.Counters {
+	accepted := core.Counters.AcceptedOrders
+	return client.Counters{
+		PublishedOrders: accepted[orderset.OriginPublish], LiveOrders: accepted[orderset.OriginLive], CatchUpOrders: accepted[orderset.OriginCatchUp],
+		ReceivedPackets: traffic.receivedPackets, ReceivedBytes: traffic.receivedBytes,
+		SentPackets: traffic.sentPackets, SentBytes: traffic.sentBytes, FailedSends: traffic.failedSends,
+		InvalidPackets: core.Sessions.Invalid, MalformedMessages: core.Counters.MalformedMessages, Bans: core.Counters.Bans,
+		EstablishedSessions: core.Sessions.Established, FailedDials: core.Sessions.DialsFailed,
+		RefusedHandshakes: core.Sessions.Refused, ThrottledHandshakes: core.Sessions.Throttled,
+	}
+}
+
+func (d *Daemon) findDiskFailure(core *peer.Status, storage store.Status) error {
+	if duration := d.writer.getBusyDuration(); duration > diskStallTimeout {
+		return fmt.Errorf("a write has not returned for %s; check the disk", duration.Round(time.Second))
+	}
+	if err := d.recoveryFailure.Load(); err != nil {
+		return fmt.Errorf("%w; check the disk and its free space", *err)
+	}
+	return cmp.Or(storage.WriteError, core.WriteFailure)
+}
+
+func listProblems(core *peer.Status, storage store.Status, diskFailure error) []client.Problem {
+	problems := []client.Problem{}
+	add := func(code client.ProblemCode, format string, arguments ...any) {
+		problems = append(problems, client.Problem{Code: code, Message: fmt.Sprintf(format, arguments...)})
+	}
+	if diskFailure != nil {
+		add(client.ProblemDiskWriteFailed, "%v (%d orders wait for the disk)", diskFailure, core.UnwrittenCount)
+	}
+	if storage.DamagedCount > 0 {
+		add(client.ProblemLogDamaged, "%d log entries are damaged and are being fetched from neighbors; if this recurs, replace the disk", storage.DamagedCount)
+	}
+	if fork := core.Chain.Fork; fork != nil {
+		consequence := "this peer stays on its branch"
+		if fork.IsUndecided {
+			consequence = "this peer delivers nothing"
+		}
+		add(client.ProblemFork, "generation %d is both %s and %s, and %s; confirm the true chain with the administrators and run 'quorumcast chain pin'",
+			fork.Generation, fork.Hashes[0], fork.Hashes[1], consequence)
+	}
+	if err := core.Chain.CertificateError; err != nil {
+		add(client.ProblemCertificateRefused, "other peers refuse this device: %v; enroll it again with a new key", err)
+	}
+	if count := len(core.Chain.UnsealedOrders); count > 0 {
+		add(client.ProblemUnsealedOrders, "%d orders delivered here missed the seal of a rotation, so other peers refuse them; publish a supplement that adopts them", count)
+	}
+	if count := core.Chain.UncommittedRevocationCount; count > 0 {
+		add(client.ProblemRevocationsOmitted, "the last rotation omits %d revoked devices; publish a new revocation of them", count)
+	}
+	if core.NeighborCount == 0 && core.Chain.CertificateError != nil {
+		add(client.ProblemNoNeighbors, "no neighbor answers, because other peers refuse this device")
+	} else if core.NeighborCount == 0 {
+		add(client.ProblemNoNeighbors, "no neighbor answers; check the link, the bootstrap addresses, that outgoing UDP is allowed and that this device was not revoked")
+	}
+	return problems
+}

@@ -1,0 +1,141 @@
+package delivery
+
+import (
+	"bytes"
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/node/store"
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
+	"marrowbasin.example/quorumcast/record"
+)
+
+var network = credentials.New(1)
+
+func requireSuccess(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// device has a real store, and belongs to the groups "pumps" and "valves".
+type device struct {
+	t            *testing.T
+	directory    string
+	trustedClock func() time.Time
+	store        *store.Store
+	log          *Log
+	consumers    *Consumers
+}
+
+// newDevice returns a device that has not been synchronized yet.
+func newDevice(t *testing.T) *device {
+	d := &device{t: t, directory: filepath.Join(t.TempDir(), "store")}
+	d.restart(func() {})
+	t.Cleanup(func() { requireSuccess(t, d.store.Close()) })
+	return d
+}
+
+func newSynchronizedDevice(t *testing.T) *device {
+	d := newDevice(t)
+	requireSuccess(t, d.store.FinishRecovery(1))
+	return d
+}
+
+// restart calls changeFiles while the store is closed.
+func (d *device) restart(changeFiles func()) {
+	d.t.Helper()
+	if d.store != nil {
+		requireSuccess(d.t, d.store.Close())
+	}
+	changeFiles()
+	var err error
+	d.store, err = store.Open(store.Config{Directory: d.directory, Network: network.Chain.NetworkID()})
+	requireSuccess(d.t, err)
+	states, err := d.store.ReadStates()
+	requireSuccess(d.t, err)
+	d.log = NewLog(d.store, []string{"pumps", "valves"}, d.trustedClock)
+	d.consumers, err = LoadConsumers(d.log, states)
+	requireSuccess(d.t, err)
+}
+
+// newOrder takes the header's times as minutes after credentials.Epoch. Tests
+// identify an order by its payload.
+func newOrder(payload string, header record.Header) credentials.Order {
+	header.IssuedAt = credentials.Epoch + header.IssuedAt*time.Minute.Milliseconds()
+	if header.ExpiresAt != 0 {
+		header.ExpiresAt = credentials.Epoch + header.ExpiresAt*time.Minute.Milliseconds()
+	}
+	if header.Subject == "" {
+		header.Subject = payload
+	}
+	return network.SignOrder(header, []byte(payload))
+}
+
+func (d *device) appendOrders(isRecovered bool, orders ...credentials.Order) {
+	d.t.Helper()
+	var batch []store.Order
+	for _, order := range orders {
+		batch = append(batch, store.Order{Order: order.Verified, Payload: order.Payload, Recovered: isRecovered})
+	}
+	_, err := d.store.Append(time.Now(), batch)
+	requireSuccess(d.t, err)
+}
+
+func (d *device) deliverOrders(orders ...credentials.Order) { d.appendOrders(false, orders...) }
+
+func (d *device) openConsumer(name string, options client.ConsumerOptions) client.ConsumerStatus {
+	d.t.Helper()
+	status, err := d.consumers.Open(name, options)
+	requireSuccess(d.t, err)
+	return status
+}
+
+// takeNext does not wait. The Attempt of its result is 0 if there is no order.
+func (d *device) takeNext(name string) client.Delivery {
+	d.t.Helper()
+	ctx, cancel := context.WithCancel(d.t.Context())
+	cancel()
+	delivery, _, err := d.consumers.Next(ctx, name, 0)
+	requireSuccess(d.t, err)
+	return delivery
+}
+
+// expectPayloads applies every available order, and compares their payloads.
+func (d *device) expectPayloads(name string, expected ...string) {
+	d.t.Helper()
+	var payloads []string
+	for delivery := d.takeNext(name); delivery.Attempt > 0; delivery = d.takeNext(name) {
+		payloads = append(payloads, string(delivery.Payload))
+		requireSuccess(d.t, d.consumers.Acknowledge(name, 0, client.Acknowledgement{ID: delivery.ID, Result: client.ResultApplied}))
+	}
+	if !slices.Equal(payloads, expected) {
+		d.t.Fatalf("consumer %s received %q, expected %q", name, payloads, expected)
+	}
+}
+
+// expectAttempt takes the next order of the consumer "valve", and leaves it outstanding.
+func (d *device) expectAttempt(payload string, attempt uint32) {
+	d.t.Helper()
+	delivery := d.takeNext("valve")
+	if string(delivery.Payload) != payload || delivery.Attempt != attempt {
+		d.t.Fatalf("received %q, attempt %d, expected %q, attempt %d", delivery.Payload, delivery.Attempt, payload, attempt)
+	}
+}
+
+// corruptPayload changes payload in the data file, in place.
+func (d *device) corruptPayload(payload string) {
+	paths, err := filepath.Glob(filepath.Join(d.directory, store.LogDirectoryName, "*"))
+	requireSuccess(d.t, err)
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		requireSuccess(d.t, err)
+		requireSuccess(d.t, os.WriteFile(path, bytes.ReplaceAll(content, []byte(payload), make([]byte, len(payload))), 0o600))
+	}
+}

@@ -1,0 +1,196 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"marrowbasin.example/quorumcast/internal/osutil/safefile"
+)
+
+// FileSystem is the set of file operations that the store uses. The store
+// assumes only POSIX guarantees: file contents are durable after File.Sync,
+// and a created, renamed or removed name is durable after SyncDirectory.
+// Implementations must be safe for concurrent use.
+type FileSystem interface {
+	// OpenFile takes the flags of os.OpenFile.
+	OpenFile(path string, flag int) (File, error)
+	Rename(oldPath, newPath string) error
+	Remove(path string) error
+	// ListDirectory returns the names in a directory, in any order.
+	ListDirectory(path string) ([]string, error)
+	// MakeDirectory creates one directory. An existing one is not an error.
+	MakeDirectory(path string) error
+	SyncDirectory(path string) error
+	// LockFile takes an exclusive lock that ends with Close or with the
+	// process. It returns ErrLocked if the lock is held.
+	LockFile(path string) (io.Closer, error)
+}
+
+// File is an open file of a FileSystem.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	Truncate(size int64) error
+	// Sync makes the contents durable. After an error, the writes since the
+	// last successful Sync may be readable and yet never reach the disk, even
+	// if a later Sync succeeds.
+	Sync() error
+	Size() (int64, error)
+	// BirthTime returns the creation time in Unix nanoseconds, or 0 if the
+	// file system records none. A copy of a file has another birth time.
+	BirthTime() int64
+}
+
+// OSFileSystem is the FileSystem of the operating system.
+type OSFileSystem struct{}
+
+// The group may read, so that an auditor's account can open the log read-only.
+const (
+	fileMode      = 0o640
+	directoryMode = 0o750
+)
+
+type osFile struct{ *os.File }
+
+// OpenFile implements FileSystem.
+func (OSFileSystem) OpenFile(path string, flag int) (File, error) {
+	// O_NONBLOCK has no effect on a regular file, and saves the four system calls with which os would set and clear it.
+	file, err := os.OpenFile(path, flag|syscall.O_NONBLOCK, fileMode)
+	if err != nil {
+		return nil, err
+	}
+	return osFile{file}, nil
+}
+
+// Rename implements FileSystem.
+func (OSFileSystem) Rename(oldPath, newPath string) error { return os.Rename(oldPath, newPath) }
+
+// Remove implements FileSystem.
+func (OSFileSystem) Remove(path string) error { return os.Remove(path) }
+
+// ListDirectory implements FileSystem.
+func (OSFileSystem) ListDirectory(path string) ([]string, error) {
+	directory, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	names, err := directory.Readdirnames(-1)
+	return names, errors.Join(err, directory.Close())
+}
+
+// MakeDirectory implements FileSystem.
+func (OSFileSystem) MakeDirectory(path string) error {
+	if err := os.Mkdir(path, directoryMode); !errors.Is(err, os.ErrExist) {
+		return err
+	}
+	return nil
+}
+
+// SyncDirectory implements FileSystem.
+func (OSFileSystem) SyncDirectory(path string) error { return safefile.SyncDirectory(path) }
+
+// LockFile implements FileSystem with flock(2).
+func (OSFileSystem) LockFile(path string) (io.Closer, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, fileMode)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		if errors.Is(err, unix.EWOULDBLOCK) {
+			err = ErrLocked
+		}
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+func (f osFile) Size() (int64, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}
+
+// maxFileSize bounds the memory that reading one file takes. The store writes
+// no larger file: see MaxBatchSize and MaxStateSize.
+const maxFileSize = 1 << 29
+
+// useFile opens path, calls use and closes the file.
+func useFile(fileSystem FileSystem, path string, flag int, use func(File) error) error {
+	file, err := fileSystem.OpenFile(path, flag)
+	if err != nil {
+		return err
+	}
+	return errors.Join(use(file), file.Close())
+}
+
+// readFile returns the contents of path. With an I/O error it also returns the
+// contents, in which the unreadable blocks are zero.
+func readFile(fileSystem FileSystem, path string) (contents []byte, err error) {
+	const blockSize = 4096
+	err = useFile(fileSystem, path, os.O_RDONLY, func(file File) error {
+		size, err := file.Size()
+		if err != nil {
+			return err
+		}
+		if size > maxFileSize {
+			return fmt.Errorf("read %s: size %d exceeds the limit of %d bytes", path, size, maxFileSize)
+		}
+		contents = make([]byte, size)
+		count, err := file.ReadAt(contents, 0)
+		if err == nil || errors.Is(err, io.EOF) {
+			contents = contents[:count]
+			return nil
+		}
+		for offset := count - count%blockSize; offset < len(contents); offset += blockSize {
+			block := contents[offset:min(offset+blockSize, len(contents))]
+			if _, blockErr := file.ReadAt(block, int64(offset)); blockErr != nil {
+				clear(block)
+			}
+		}
+		return err
+	})
+	return contents, err
+}
+
+// writeFile creates or truncates path, writes contents and syncs them.
+func writeFile(fileSystem FileSystem, path string, contents []byte) error {
+	return writeAndSync(fileSystem, path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, contents)
+}
+
+func writeAndSync(fileSystem FileSystem, path string, flag int, contents []byte) error {
+	return useFile(fileSystem, path, flag, func(file File) error {
+		if _, err := file.WriteAt(contents, 0); err != nil {
+			return err
+		}
+		return file.Sync()
+	})
+}
+
+const temporarySuffix = ".tmp"
+
+// replaceFile replaces path atomically and durably.
+func replaceFile(fileSystem FileSystem, path string, contents []byte) error {
+	temporaryPath := path + temporarySuffix
+	if err := writeFile(fileSystem, temporaryPath, contents); err != nil {
+		_ = fileSystem.Remove(temporaryPath) // frees space; the next attempt truncates a leftover
+		return err
+	}
+	if err := fileSystem.Rename(temporaryPath, path); err != nil {
+		return err
+	}
+	return fileSystem.SyncDirectory(filepath.Dir(path))
+}
+
+// overwriteFile writes contents over the start of an existing file and syncs it.
+func overwriteFile(fileSystem FileSystem, path string, contents []byte) error {
+	return writeAndSync(fileSystem, path, os.O_WRONLY, contents)
+}

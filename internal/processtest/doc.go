@@ -1,3 +1,0 @@
-// Package processtest tests the quorumcast program as users run it: separate
-// processes, real sockets and disks, signals, and stock tools beside them.
-package processtest

@@ -1,0 +1,148 @@
+package chain
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// Anyone who knows the genesis record can make a certificate with an unknown issuer, so few are admitted.
+// The limits apply to each direction, so that inbound handshakes cannot keep a stale peer's own dials from the chain.
+const (
+	maxChainOnlyLinks     = 2
+	unknownIssuerInterval = 5 * time.Second
+)
+
+var (
+	// ErrRevoked means that the administrators have revoked the device's key.
+	ErrRevoked = errors.New("device is revoked")
+	// ErrNotIssued means that the certificate's enrollment key was retired, and the rotation does not list it.
+	ErrNotIssued = errors.New("certificate is not among those that its retired enrollment key issued")
+
+	errIssuedPagePending = errors.New("the page that lists the certificate has not arrived yet")
+)
+
+type unknownIssuerLimit struct {
+	inboundBudget, outboundBudget wire.Budget
+	// A handshake with an unverified certificate can complete until unverifiedUntil. If the chain changes
+	// before then, its issuer may be known by the time it does, so signatures are checked until recheckUntil.
+	unverifiedUntil, recheckUntil time.Duration
+}
+
+func newUnknownIssuerLimit() unknownIssuerLimit {
+	budget := wire.NewBudget(1/unknownIssuerInterval.Seconds(), maxChainOnlyLinks)
+	return unknownIssuerLimit{inboundBudget: budget, outboundBudget: budget}
+}
+
+func (u *unknownIssuerLimit) noteChainChange(now time.Duration) {
+	if now < u.unverifiedUntil {
+		u.recheckUntil = u.unverifiedUntil
+	}
+}
+
+// AuthorizeCertificate decides whether a handshake may continue. It admits a few certificates that only
+// a longer chain could verify; see IsChainOnly. isInitiator is set if this peer dialed.
+func (s *Synchronizer) AuthorizeCertificate(now time.Duration, certificate *record.Certificate, isInitiator bool) error {
+	s.now = now
+	err := s.checkCertificate(certificate, s.config.VerifySignature)
+	isPending := errors.Is(err, errIssuedPagePending)
+	if !isPending && !needsLongerChain(err) {
+		return err
+	}
+	chainOnlyCount := 0
+	for l, state := range s.links.All() {
+		// The new link would replace this one, so it must prove that it is the same device. The exception is
+		// an inbound link without identity, which could otherwise block this peer's dials to the serial number that it claims.
+		isReplaceable := isInitiator && state.isChainOnly && !l.IsInitiator()
+		if existing := l.Certificate(); existing.Serial == certificate.Serial && !isReplaceable && (!isPending || existing.LinkKey != certificate.LinkKey) {
+			return err
+		}
+		if state.isChainOnly && l.IsInitiator() == isInitiator {
+			chainOnlyCount++
+		}
+	}
+	if isPending {
+		return nil
+	}
+	budget := &s.unknownPeers.inboundBudget
+	if isInitiator {
+		budget = &s.unknownPeers.outboundBudget
+	}
+	if chainOnlyCount >= maxChainOnlyLinks || !budget.Take(now, 1) {
+		return err
+	}
+	s.unknownPeers.unverifiedUntil = now + handshakeLifetime
+	return nil
+}
+
+func needsLongerChain(err error) bool {
+	return errors.Is(err, record.ErrUnknownIssuer) || errors.Is(err, record.ErrSerialOutOfRange)
+}
+
+// VerifyCertificate checks a certificate that did not come from a handshake, such as one in a receipt.
+func (s *Synchronizer) VerifyCertificate(certificate *record.Certificate) error {
+	return s.checkCertificate(certificate, s.config.VerifySignature)
+}
+
+// checkCertificate applies every rule, cheapest first. It requests the page that it lacks.
+func (s *Synchronizer) checkCertificate(certificate *record.Certificate, verify record.SignatureVerifier) error {
+	if s.amendments.revoked.Contains(certificate.DeviceKey) {
+		return fmt.Errorf("%w: %q, key %s", ErrRevoked, certificate.Name, certificate.DeviceKey)
+	}
+	if err := s.chain.VerifyCertificate(certificate, verify); err != nil {
+		return err
+	}
+	set := s.findRetirementSet(certificate.Issuer)
+	if set == nil {
+		return nil
+	}
+	switch s.lookUp(set, certificate.SetEntry(s.chain.NetworkID())) {
+	case entryAbsent:
+		return fmt.Errorf("%w: %q, serial %d", ErrNotIssued, certificate.Name, certificate.Serial)
+	case entryPending:
+		return errIssuedPagePending
+	}
+	return nil
+}
+
+// admitLink repeats the checks of the handshake, since the chain may have changed, and closes l if they fail.
+func (s *Synchronizer) admitLink(l *link.Link, state *linkState) bool {
+	verify := skipSignature
+	if s.now < s.unknownPeers.recheckUntil {
+		verify = s.config.VerifySignature
+	}
+	switch err := s.checkCertificate(l.Certificate(), verify); {
+	case err == nil:
+	case errors.Is(err, errIssuedPagePending):
+		state.isProvisional = true
+	case needsLongerChain(err) && state.head.Generation > s.chain.Generation():
+		state.isChainOnly = true
+	default:
+		s.links.Delete(l)
+		l.Close(link.ReasonRevoked)
+	}
+	return l.IsOpen()
+}
+
+// recheckCertificates closes the links whose certificates are no longer valid. A link that was open
+// before its issuer was retired keeps carrying orders until the page arrives, because otherwise a
+// retirement would stop the whole fleet at once.
+func (s *Synchronizer) recheckCertificates() {
+	for l, state := range s.links.All() {
+		if state.isChainOnly {
+			continue
+		}
+		err := s.checkCertificate(l.Certificate(), skipSignature)
+		if err == nil {
+			state.isProvisional = false
+		} else if !errors.Is(err, errIssuedPagePending) {
+			s.config.Logger.Info("closing the link of an invalid certificate", "device", l.Certificate().Name, "error", err)
+			s.sendRevocation(l)
+			l.Close(link.ReasonRevoked)
+		}
+	}
+}

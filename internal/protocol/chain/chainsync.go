@@ -1,0 +1,343 @@
+// Package chain keeps a peer's administrator chain current, and decides from it which certificates and
+// which orders of superseded generations the peer accepts.
+//
+// Peers exchange chain heads in the handshake and whenever a head changes. A link whose head is not in
+// the local chain carries no orders until its rotations have been fetched, verified and saved. The
+// package also spreads revocations and seal supplements, and the pages that rotations commit to.
+//
+// It does no I/O and is not safe for concurrent use. docs/protocol-chain.md describes the protocol.
+package chain
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// The message kinds of this package.
+const (
+	KindHead             = wire.KindChain + iota // the sender's Head
+	KindRotationRequest                          // first generation, size limit
+	KindRotations                                // length-prefixed consecutive rotations
+	KindPageRequest                              // generation, set index, size limit, bitmap of pages
+	KindPages                                    // generation, set index, then page index and page, repeated
+	KindAmendmentRequest                         // ID prefixes of the amendments that the sender holds
+	KindAmendment                                // one revocation or supplement
+)
+
+const (
+	// maxResponseSize limits a response, unless its first rotation or page alone is larger.
+	maxResponseSize = 32 << 10
+	// maxUnpacedSize is the largest response that may overtake bulk traffic. The link sends such a message
+	// in one burst, which must fit the queue of a slow downlink.
+	maxUnpacedSize = 2560
+	// responseDuration is the time that one response may occupy the requester's downlink.
+	responseDuration = 2 * time.Second
+	// minBlockedTimeout is how long a link may stay blocked without progress, plus transfer time. It is
+	// long enough for the other side of a fork to fetch the evidence too.
+	minBlockedTimeout = 30 * time.Second
+	// handshakeLifetime bounds the time from BuildHello or AuthorizeCertificate to HandleLinkUp.
+	handshakeLifetime = 2 * time.Minute
+
+	// Each link's budget for amendments, and for rotations and pages that it has had before, in bytes.
+	servingBurst, servingRate = 512 << 10, 4 << 10
+)
+
+// Config holds the dependencies of a Synchronizer. Only Logger, VerifySignature and Intern may be nil.
+type Config struct {
+	Chain       *record.Chain // as enrolled
+	Certificate *record.Certificate
+	Link        record.LinkClass // with both rates set
+	// IsLeaf makes the peer fetch a retirement's pages only for the certificates that it meets.
+	IsLeaf bool
+	// Index is the order set's index. It is only read.
+	Index *orderset.Index
+	// State holds the result of earlier SaveState calls, by name. Other names are ignored.
+	State map[string][]byte
+
+	VerifySignature record.SignatureVerifier
+	Intern          func([]byte) []byte // returns an immutable copy
+	Logger          *slog.Logger
+
+	// IsDialing reports whether a handshake that this peer started is in progress.
+	IsDialing func() bool
+	// ReserveDownlink makes bulk transfers leave room for so many bytes.
+	ReserveDownlink func(size int)
+	// SaveState replaces the named state, or removes it if data is empty. HandleSaved must follow.
+	SaveState func(name string, data []byte)
+	// OnUnblocked is called when a link that was blocked may carry orders.
+	OnUnblocked func(now time.Duration, l *link.Link)
+	// OnChainChanged is called when Chain returns another chain.
+	OnChainChanged func(now time.Duration)
+	// OnSealChanged is called when CheckSealed may accept an order that it has refused.
+	OnSealChanged func(now time.Duration)
+}
+
+// Synchronizer holds the chain and everything that derives from it. It implements orderset.Authority.
+type Synchronizer struct {
+	config Config
+	now    time.Duration // of the latest event
+
+	// chain is on disk and in use. saving is being written, and staged is verified but could still be
+	// abandoned. Each is nil or extends the one before it, except that Pin may save another branch.
+	chain, saving, staged *record.Chain
+	// commitAt is when staged is saved even if its source has not finished.
+	commitAt time.Duration
+	// fetchSource was the last link asked for rotations. Another may be asked at nextFetchAt, even without its answer.
+	fetchSource *link.Link
+	nextFetchAt time.Duration
+	// supplier sent the newest rotation, so it is the first to be asked for its pages.
+	supplier *link.Link
+	// lateRequestCount counts the rotation requests since the last answer.
+	lateRequestCount int
+	// announceUntil is when no handshake with an outdated hello can complete any more.
+	announceUntil time.Duration
+	// heldAt is the last update at which delivery was held.
+	heldAt time.Duration
+
+	links        link.Table[linkState]
+	comparison   comparison
+	forks        forkState
+	abandoned    []abandonedBranch
+	amendments   amendmentSet
+	sets         []*pageSet
+	pageFetch    pageFetch
+	unknownPeers unknownIssuerLimit
+	saver        saver
+	unsealed     unsealedCache
+	deadline     time.Duration
+
+	sealPendingCount uint64
+}
+
+type linkState struct {
+	head Head
+	// isChainOnly marks a certificate from an unknown issuer, which proves no identity.
+	isChainOnly bool
+	// isProvisional marks a link that was opened after its issuer was retired, while the page that must list
+	// its certificate is missing.
+	isProvisional bool
+	isBlocked     bool
+	closeAt       time.Duration // while blocked
+
+	// isStuck marks a head that the link has failed to prove, or that is on another branch.
+	isRequested, isStuck bool
+	// nextGeneration is the rotation expected next. stepBack is not 0 during the search for a fork, and
+	// doubles while the link's rotations have unknown parents.
+	nextGeneration, stepBack uint32
+	duplicateCount           uint8
+
+	needsAmendments bool
+	pageSource      pageSource
+	earlyPages      []byte // a KindPages for a rotation that is not in use yet, or nil
+
+	servedGeneration uint32
+	servedPageBytes  int
+	servingBudget    wire.Budget
+}
+
+// New returns a Synchronizer that continues from config.State, and begins the comparison of heads.
+func New(now time.Duration, config Config) *Synchronizer {
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	if config.Intern == nil {
+		config.Intern = bytes.Clone
+	}
+	s := &Synchronizer{config: config, now: now, unknownPeers: newUnknownIssuerLimit(), saver: saver{retryAt: wire.Never}}
+	s.loadChain()
+	s.loadForkState()
+	s.loadAbandonedBranches()
+	s.loadAmendments()
+	s.loadSets()
+	s.comparison.begin(now)
+	s.deadline = now
+	return s
+}
+
+// skipSignature is the verifier for what this peer has verified before.
+func skipSignature(ed25519.PublicKey, []byte, []byte) bool { return true }
+
+// Chain returns the chain that is in use. It is on disk.
+func (s *Synchronizer) Chain() *record.Chain { return s.chain }
+
+// IsDeliveryHeld reports whether the chain may be stale or is in doubt, so that no order may be delivered.
+func (s *Synchronizer) IsDeliveryHeld() bool {
+	return s.comparison.isActive || s.staged != nil || s.saving != nil || s.forks.isUndecided()
+}
+
+// IsBlocked reports whether messages about orders from l must be ignored. Config.OnUnblocked ends that.
+func (s *Synchronizer) IsBlocked(l *link.Link) bool {
+	state := s.links.Get(l)
+	return state == nil || state.isBlocked
+}
+
+// IsChainOnly reports whether l's certificate is unverified. Such a link stays so until it closes, and no
+// other package may see it.
+func (s *Synchronizer) IsChainOnly(l *link.Link) bool {
+	state := s.links.Get(l)
+	return state == nil || state.isChainOnly
+}
+
+// HandleLinkUp must be called before any other package's. It may close l.
+func (s *Synchronizer) HandleLinkUp(now time.Duration, l *link.Link) {
+	s.now = now
+	head, err := DecodeHead(l.RemoteHello())
+	if err != nil {
+		l.Close(link.ReasonMalformed)
+		return
+	}
+	wasIsolated := s.isIsolated()
+	state := s.links.Add(l)
+	state.head, state.needsAmendments, state.servingBudget = head, true, wire.NewBudget(servingRate, servingBurst)
+	if !s.admitLink(l, state) {
+		return
+	}
+	if wasIsolated && !state.isChainOnly {
+		s.comparison.begin(now)
+	}
+	if now < s.announceUntil {
+		s.sendHead(l, s.BuildHello())
+	}
+	s.dropExpiredSets()
+	s.resetPageSource(state)
+	s.update(now)
+}
+
+// HandleLinkDown releases the state of l.
+func (s *Synchronizer) HandleLinkDown(now time.Duration, l *link.Link, _ link.CloseReason) {
+	if s.fetchSource == l {
+		s.fetchSource, s.nextFetchAt = nil, now
+	}
+	if s.supplier == l {
+		s.supplier = nil
+	}
+	if s.pageFetch.source == l {
+		s.pageFetch.source = nil
+	}
+	s.links.Delete(l)
+	s.update(now)
+}
+
+// HandleMessage processes a message of this package, from any link, blocked or not.
+func (s *Synchronizer) HandleMessage(now time.Duration, l *link.Link, kind wire.Kind, body []byte) (err error) {
+	state := s.links.Get(l)
+	if state == nil || state.isChainOnly && kind != KindRotations {
+		return nil
+	}
+	s.now = now
+	switch kind {
+	case KindHead:
+		err = s.handleHead(state, body)
+	case KindRotationRequest:
+		return s.serveRotations(l, state, body)
+	case KindRotations:
+		err = s.handleRotations(l, state, body)
+	case KindPageRequest:
+		return s.servePages(l, state, body)
+	case KindPages:
+		err = s.handlePages(l, state, body)
+	case KindAmendmentRequest:
+		return s.serveAmendments(l, state, body)
+	case KindAmendment:
+		err = s.handleAmendment(state, body)
+	default:
+		return nil
+	}
+	s.update(now)
+	return classifyError(state, err)
+}
+
+// classifyError turns an error about a record into the consequence for its link.
+func classifyError(state *linkState, err error) error {
+	switch {
+	case errors.Is(err, wire.ErrMalformed):
+		return err
+	case !record.IsProvablyInvalid(err):
+		return nil
+	case state.isChainOnly: // a ban would hit whichever device the certificate claims to be
+		return fmt.Errorf("%w: %w", wire.ErrMalformed, err)
+	}
+	return fmt.Errorf("%w: %w", wire.ErrMisbehavior, err)
+}
+
+// HandleTimer runs the work that is due.
+func (s *Synchronizer) HandleTimer(now time.Duration) {
+	if now >= s.deadline {
+		s.update(now)
+	}
+}
+
+// NextDeadline returns the time at which HandleTimer must be called. It may be in the past.
+func (s *Synchronizer) NextDeadline() time.Duration { return s.deadline }
+
+func (s *Synchronizer) scheduleAt(deadline time.Duration) { s.deadline = min(s.deadline, deadline) }
+
+// update derives all work and the next deadline from the current state. It takes time linear in the
+// number of links, and runs only for this package's own events.
+func (s *Synchronizer) update(now time.Duration) {
+	s.now, s.deadline = now, wire.Never
+	if s.IsDeliveryHeld() {
+		s.heldAt = now
+	}
+	s.advanceComparison()
+	s.commitStaged()
+	s.requestRotations()
+	for l, state := range s.links.All() {
+		if l.IsOpen() {
+			s.updateBlocking(l, state)
+			s.requestAmendments(l, state)
+		}
+	}
+	s.requestPages()
+	s.startNextSave()
+}
+
+func (s *Synchronizer) updateBlocking(l *link.Link, state *linkState) {
+	isKnownHead := state.head.isIn(s.chain)
+	wasBlocked := state.isBlocked
+	state.isBlocked = !isKnownHead || state.isChainOnly || state.isProvisional
+	switch {
+	case state.isChainOnly && state.head.isIn(s.getTip()):
+		l.Close(link.ReasonFinished) // the next handshake verifies the certificate
+	case !state.isBlocked:
+		if wasBlocked {
+			s.config.OnUnblocked(s.now, l)
+		}
+	case !wasBlocked || !isKnownHead && state.head.isIn(s.getTip()): // the latter waits only for this peer
+		s.extendBlockedTimeout(state)
+		s.scheduleAt(state.closeAt)
+	case s.now >= state.closeAt:
+		l.Close(link.ReasonChain)
+	default:
+		s.scheduleAt(state.closeAt)
+	}
+}
+
+func (s *Synchronizer) extendBlockedTimeout(state *linkState) {
+	state.closeAt = s.now + minBlockedTimeout + s.estimateTransferTime(record.MaxSignedSize)
+}
+
+// estimateTransferTime returns the time for size bytes at half the nominal downlink rate.
+func (s *Synchronizer) estimateTransferTime(size int) time.Duration {
+	return time.Duration(2 * 8 * float64(size) / s.config.Link.DownlinkKbit * float64(time.Millisecond))
+}
+
+// estimateResponseTime returns how long to wait for an answer of size bytes before another link is asked.
+// A late answer is still used. The remote peer controls the round-trip time, so its share is capped.
+func (s *Synchronizer) estimateResponseTime(l *link.Link, size int) time.Duration {
+	return min(4*l.RetransmitTimeout(), maxComparisonDuration/4+s.estimateTransferTime(maxUnpacedSize)) + s.estimateTransferTime(size)
+}
+
+// getResponseSize returns the size limit that this peer puts in its requests.
+func (s *Synchronizer) getResponseSize() int {
+	return int(min(maxResponseSize, s.config.Link.DownlinkKbit*1000/8*responseDuration.Seconds()))
+}

@@ -1,0 +1,24 @@
+package chain
+
+import "marrowbasin.example/quorumcast/record"
+
+// ListSealPages returns the seal pages that this peer holds, for an audit.
+// CheckSealed adds those that it can rebuild from the index.
+func (s *Synchronizer) ListSealPages() (pages []record.Page) {
+	for _, set := range s.sets {
+		for _, page := range set.pages {
+			if set.index == record.SetSeal && page != nil {
+				pages = append(pages, page)
+			}
+		}
+	}
+	return pages
+}
+
+// ListAmendments returns the revocations and supplements of the current generation, for an audit.
+func (s *Synchronizer) ListAmendments() (amendments []*record.SignedAmendment) {
+	for _, held := range s.amendments.current {
+		amendments = append(amendments, held.SignedAmendment)
+	}
+	return amendments
+}

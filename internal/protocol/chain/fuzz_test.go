@@ -1,0 +1,43 @@
+package chain
+
+import (
+	"testing"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// FuzzMessages sends a script of messages, each a kind and a length-prefixed body, from an enrolled peer.
+func FuzzMessages(f *testing.F) {
+	genesis := credentials.New(1)
+	orders := signOrders(genesis, 2)
+	second, file := sealOrders(genesis, orders...)
+	third := rotateKeys(second, 1, "")
+	revocation, err := second.Chain.VerifyFile(second.Revoke(record.DeviceKey{1}), nil)
+	if err != nil {
+		f.Fatal(err)
+	}
+	encode := func(kind wire.Kind, body []byte) []byte { return wire.AppendLengthPrefixed([]byte{byte(kind)}, body) }
+	f.Add(append(encode(KindHead, NewHead(third.Chain).Encode()), encode(KindRotations, wire.AppendLengthPrefixed(nil, third.Chain.Head().Encode()))...))
+	f.Add(append(encode(KindRotationRequest, []byte{2, 100}), encode(KindPageRequest, []byte{2, 0, 100, 1})...))
+	f.Add(encode(KindPages, wire.AppendLengthPrefixed([]byte{2, 0, 0}, file.Pages()[record.SetSeal][0])))
+	f.Add(append(encode(KindAmendment, revocation), encode(KindAmendmentRequest, make([]byte, 8))...))
+
+	f.Fuzz(func(t *testing.T, script []byte) {
+		fleet := newTestFleet(t)
+		victim, sender := fleet.addNode(second), fleet.addNode(second)
+		victim.connect(sender)
+		l := victim.findLink(sender)
+		for reader := wire.NewReader(script); reader.Len() > 0 && l.IsOpen(); fleet.Run(time.Millisecond) {
+			_ = victim.HandleMessage(fleet.Now(), l, wire.Kind(reader.Byte()), reader.LengthPrefixed())
+		}
+		fleet.Run(2 * time.Minute)
+		status := victim.Status()
+		if !third.Chain.Contains(status.Generation, status.HeadHash) || status.Generation < 2 || status.Fork != nil ||
+			len(status.RevokedDevices) > 1 || victim.IsDeliveryHeld() {
+			t.Fatalf("unsigned input changed the status to %+v", status)
+		}
+	})
+}

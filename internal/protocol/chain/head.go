@@ -1,0 +1,145 @@
+package chain
+
+import (
+	"encoding/binary"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+const (
+	// maxComparisonDuration bounds how long delivery waits for heads after a start or an outage.
+	maxComparisonDuration = 10 * time.Second
+	// The comparison ends after minComparisonDuration if no handshake is in progress. While some are, it
+	// ends after quorumComparisonDuration, which covers a few retransmissions, if comparisonLinkCount
+	// outbound links have answered. Inbound links do not count, because an attacker can open any number.
+	minComparisonDuration    = time.Second
+	quorumComparisonDuration = 3 * time.Second
+	comparisonLinkCount      = 4
+	comparisonPollInterval   = 500 * time.Millisecond
+)
+
+// headHashSize is enough against second preimages; whole hashes are checked when rotations are fetched.
+const headHashSize = 16
+
+// Head is what a peer claims about its chain. It travels as the hello and in KindHead.
+type Head struct {
+	Generation uint32
+	HashPrefix [headHashSize]byte
+	// AmendmentCount and AmendmentDigest summarize the revocations and supplements of that generation.
+	AmendmentCount  int
+	AmendmentDigest uint64
+}
+
+// NewHead returns the head of a peer that has chain and no amendments.
+func NewHead(chain *record.Chain) Head {
+	hash := chain.HeadHash()
+	return Head{Generation: chain.Generation(), HashPrefix: [headHashSize]byte(hash[:])}
+}
+
+// Encode returns at most 29 bytes, and 18 for a young chain without amendments.
+func (h Head) Encode() []byte {
+	encoded := append(binary.AppendUvarint(nil, uint64(h.Generation)), h.HashPrefix[:]...)
+	encoded = binary.AppendUvarint(encoded, uint64(h.AmendmentCount))
+	if h.AmendmentCount > 0 {
+		encoded = binary.BigEndian.AppendUint64(encoded, h.AmendmentDigest)
+	}
+	return encoded
+}
+
+// DecodeHead decodes the result of Head.Encode. It ignores trailing bytes, which later versions may use.
+func DecodeHead(encoded []byte) (head Head, err error) {
+	reader := wire.NewReader(encoded)
+	head.Generation = uint32(reader.Count(record.MaxGeneration))
+	copy(head.HashPrefix[:], reader.Bytes(headHashSize))
+	if head.AmendmentCount = reader.Count(maxAmendmentCount); head.AmendmentCount > 0 {
+		head.AmendmentDigest = reader.Uint64()
+	}
+	if head.Generation == 0 {
+		reader.Fail()
+	}
+	return head, reader.Err()
+}
+
+func (h Head) isIn(chain *record.Chain) bool {
+	generation := chain.At(h.Generation)
+	return generation != nil && [headHashSize]byte(generation.Hash[:]) == h.HashPrefix
+}
+
+// BuildHello returns this peer's head, for a handshake.
+func (s *Synchronizer) BuildHello() []byte {
+	head := NewHead(s.chain)
+	head.AmendmentCount, head.AmendmentDigest = len(s.amendments.current), s.amendments.digest
+	return head.Encode()
+}
+
+func (s *Synchronizer) sendHead(l *link.Link, head []byte) {
+	l.Send(link.Message{Kind: KindHead, Priority: link.PriorityControl, Body: head, Copies: 1})
+}
+
+func (s *Synchronizer) announceHead() {
+	s.announceUntil = s.now + handshakeLifetime
+	head := s.BuildHello()
+	for l := range s.links.All() {
+		s.sendHead(l, head)
+	}
+}
+
+// handleHead accepts only a head that is ahead of the previous one, because messages are unordered.
+func (s *Synchronizer) handleHead(state *linkState, body []byte) error {
+	head, err := DecodeHead(body)
+	if err != nil {
+		return err
+	}
+	switch {
+	case head.Generation > state.head.Generation:
+		state.head, state.needsAmendments = head, true
+		s.resetPageSource(state)
+	case head.Generation == state.head.Generation && head.AmendmentCount > state.head.AmendmentCount:
+		state.head.AmendmentCount, state.head.AmendmentDigest, state.needsAmendments = head.AmendmentCount, head.AmendmentDigest, true
+	}
+	return nil
+}
+
+// comparison is the period after a start or an outage in which the peer collects heads before it delivers
+// an order or commits to a branch.
+type comparison struct {
+	isActive  bool
+	startedAt time.Duration
+}
+
+func (c *comparison) begin(now time.Duration) { c.isActive, c.startedAt = true, now }
+
+// isIsolated reports whether no link could have told this peer about a rotation.
+func (s *Synchronizer) isIsolated() bool {
+	for l, state := range s.links.All() {
+		if l.IsOpen() && l.IsResponsive() && !state.isChainOnly {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *Synchronizer) advanceComparison() {
+	if !s.comparison.isActive {
+		return
+	}
+	outboundCount, hasOpenClaim := 0, false
+	for l, state := range s.links.All() {
+		if s.isUnproven(state) {
+			hasOpenClaim = true
+		} else if l.IsInitiator() && !state.isStuck {
+			outboundCount++
+		}
+	}
+	elapsed := s.now - s.comparison.startedAt
+	hasEnoughHeads := elapsed >= minComparisonDuration && !s.config.IsDialing() ||
+		elapsed >= quorumComparisonDuration && outboundCount >= comparisonLinkCount
+	if hasEnoughHeads && !hasOpenClaim || elapsed >= maxComparisonDuration {
+		s.comparison.isActive = false
+		return
+	}
+	s.scheduleAt(s.comparison.startedAt + elapsed.Truncate(comparisonPollInterval) + comparisonPollInterval)
+}

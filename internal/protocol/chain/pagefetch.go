@@ -1,0 +1,220 @@
+package chain
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+const (
+	// After each request that a link does not fill, its delay doubles between these bounds. The upper one
+	// keeps a page that nobody holds within the idle byte budget.
+	minPageRetryDelay = 250 * time.Millisecond
+	maxPageRetryDelay = time.Hour
+	// meteredPageDelay lets the other links supply a page before a metered peer pays for it.
+	meteredPageDelay  = 2 * time.Second
+	maxSilencePenalty = 15 * time.Second
+)
+
+// pageFetch is the one outstanding page request.
+type pageFetch struct {
+	source    *link.Link // nil if there is none
+	expiresAt time.Duration
+}
+
+// pageSource is a link's position in the queue of links to ask. The earliest askAt goes first, so a link
+// that fails, or a new one, goes to the back.
+type pageSource struct {
+	askAt, retryDelay time.Duration
+	setCursor         int
+}
+
+func (s *Synchronizer) requirePage(set *pageSet, pageIndex int) {
+	if set.isNeeded[pageIndex] {
+		return
+	}
+	set.isNeeded[pageIndex] = true
+	for _, state := range s.links.All() {
+		s.resetPageSource(state)
+	}
+	s.scheduleAt(s.now)
+}
+
+func (s *Synchronizer) resetPageSource(state *linkState) {
+	state.pageSource.askAt, state.pageSource.retryDelay = s.now, 0
+}
+
+func (s *Synchronizer) postponePageSource(state *linkState) {
+	source := &state.pageSource
+	source.retryDelay = min(max(2*source.retryDelay, minPageRetryDelay), maxPageRetryDelay)
+	source.askAt = s.now + source.retryDelay
+	source.setCursor++
+}
+
+func (s *Synchronizer) requestPages() {
+	fetch := &s.pageFetch
+	if fetch.source != nil {
+		if s.now < fetch.expiresAt {
+			s.scheduleAt(fetch.expiresAt)
+			return
+		}
+		s.postponePageSource(s.links.Get(fetch.source))
+		fetch.source = nil
+	}
+	var incomplete []*pageSet
+	for _, set := range slices.Backward(s.sets) { // live orders wait for the newest
+		if set.hasNeededPage() {
+			incomplete = append(incomplete, set)
+		}
+	}
+	if len(incomplete) == 0 {
+		return
+	}
+	source, askAt := s.selectPageSource()
+	if s.now < askAt {
+		s.scheduleAt(askAt)
+		return
+	}
+	request, expectedSize := s.encodePageRequest(incomplete[s.links.Get(source).pageSource.setCursor%len(incomplete)])
+	s.sendExchange(source, link.Message{Kind: KindPageRequest, Priority: link.PriorityControl, Body: request})
+	s.config.ReserveDownlink(min(expectedSize, maxUnpacedSize))
+	fetch.source, fetch.expiresAt = source, s.now+s.estimateResponseTime(source, expectedSize)
+	s.scheduleAt(fetch.expiresAt)
+}
+
+// selectPageSource returns the next link to ask and the time to ask it, or wire.Never. Among those that are due,
+// a link ranks lower by the time since it was heard, up to maxSilencePenalty, because it may have stopped.
+func (s *Synchronizer) selectPageSource() (source *link.Link, askAt time.Duration) {
+	askAt = wire.Never
+	bestRank := wire.Never
+	for l, state := range s.links.All() {
+		if !l.IsOpen() || state.isChainOnly || !state.head.isIn(s.chain) || state.head.Generation <= 1 {
+			continue
+		}
+		candidateAt := state.pageSource.askAt
+		if l.Certificate().Link.Metered {
+			candidateAt += meteredPageDelay
+		}
+		rank := candidateAt + min(s.now-l.LastHeard(), maxSilencePenalty)
+		if candidateAt = max(candidateAt, s.now); cmp.Or(cmp.Compare(candidateAt, askAt), cmp.Compare(rank, bestRank)) < 0 || candidateAt == askAt && rank == bestRank && l == s.supplier {
+			source, askAt, bestRank = l, candidateAt, rank
+		}
+	}
+	return source, askAt
+}
+
+func (s *Synchronizer) encodePageRequest(set *pageSet) (request []byte, expectedSize int) {
+	bitmap, largestSize := make([]byte, (len(set.pages)+7)/8), 0
+	for pageIndex, isNeeded := range set.isNeeded {
+		if isNeeded {
+			bitmap[pageIndex/8] |= 1 << (pageIndex % 8)
+			size := set.descriptors[pageIndex].EntryCount * len(record.Hash{})
+			expectedSize, largestSize = expectedSize+size, max(largestSize, size)
+		}
+	}
+	request = binary.AppendUvarint(appendSetName(nil, set.generation, set.index), uint64(s.getResponseSize()))
+	return append(request, bitmap...), max(largestSize, min(expectedSize, s.getResponseSize()))
+}
+
+func appendSetName(encoded []byte, generation uint32, index int) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(encoded, uint64(generation)), uint64(index))
+}
+
+func readSetName(reader *wire.Reader) (generation uint32, index int) {
+	return uint32(reader.Count(record.MaxGeneration)), reader.Count(record.SetFirstRetirement + record.MaxEnrollmentKeyCount)
+}
+
+// servePages answers with the requested pages that this peer has, newest first, and possibly with none.
+func (s *Synchronizer) servePages(l *link.Link, state *linkState, body []byte) error {
+	reader := wire.NewReader(body)
+	generation, index := readSetName(reader)
+	sizeLimit, bitmap := min(reader.Uvarint(), maxResponseSize), reader.Rest()
+	if err := reader.Err(); err != nil {
+		return err
+	}
+	var pages []byte
+	isRepeated := state.servedPageBytes >= s.countCommittedBytes()
+	if set := s.findSet(s.chain.At(generation), index); set != nil && (!isRepeated || state.servingBudget.Available(s.now) > 0) {
+		for pageIndex := min(len(set.pages), 8*len(bitmap)) - 1; pageIndex >= 0; pageIndex-- {
+			page := set.pages[pageIndex]
+			if page == nil || bitmap[pageIndex/8]>>(pageIndex%8)&1 == 0 {
+				continue
+			}
+			if len(pages) > 0 && uint64(len(pages)+len(page)) > sizeLimit {
+				break
+			}
+			pages = set.appendPage(pages, pageIndex)
+		}
+	}
+	priority := link.PriorityCatchUp
+	if !isRepeated && len(pages) <= maxUnpacedSize {
+		priority = link.PriorityOrder // orders that were in flight during the rotation wait for it
+	}
+	if isRepeated {
+		state.servingBudget.Charge(s.now, float64(len(pages)))
+	} else {
+		state.servedPageBytes += len(pages)
+	}
+	s.sendExchange(l, link.Message{Kind: KindPages, Priority: priority, Body: appendSetName(nil, generation, index), Tail: pages})
+	return nil
+}
+
+// countCommittedBytes returns the size of all pages in use: what one link may fetch free of its budget.
+func (s *Synchronizer) countCommittedBytes() (byteCount int) {
+	for _, set := range s.sets {
+		byteCount += set.descriptors.Count() * len(record.Hash{})
+	}
+	return byteCount
+}
+
+// handlePages also accepts late answers: a page is checked by its hash, whoever sent it.
+func (s *Synchronizer) handlePages(l *link.Link, state *linkState, body []byte) error {
+	reader := wire.NewReader(body)
+	generation, index := readSetName(reader)
+	if err := reader.Err(); err != nil {
+		return err
+	}
+	if generation > s.chain.Generation() && len(body) <= maxEarlyPagesSize+2*binary.MaxVarintLen32 && link.IsSlow(s.config.Link) {
+		state.earlyPages = bytes.Clone(body)
+		return nil
+	}
+	var storedSize int
+	var err error
+	set := s.findSet(s.chain.At(generation), index)
+	if set != nil && len(set.pages) > 0 && state.head.isIn(s.chain) {
+		storedSize, err = set.storeEncoded(reader, s.config.Intern)
+	}
+	if storedSize > 0 {
+		state.pageSource.retryDelay = 0
+		s.applyPages(set)
+	}
+	if s.pageFetch.source == l {
+		s.pageFetch.source = nil
+		// A link that sends little where more would fit is not asked again before the others.
+		if storedSize == 0 || set.hasNeededPage() && 3*storedSize < s.getResponseSize() {
+			s.postponePageSource(state)
+		}
+	}
+	return err
+}
+
+// applyPages acts on new pages of a set that the chain in use commits to.
+func (s *Synchronizer) applyPages(set *pageSet) {
+	if set.isDurable && !set.hasNeededPage() {
+		s.saveSet(set)
+	}
+	switch set.index {
+	case record.SetSeal:
+		s.noteSealChange()
+	case record.SetRevokedDevices:
+		s.applyRevokedPages()
+	default:
+		s.recheckCertificates()
+	}
+}

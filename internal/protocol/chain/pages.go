@@ -1,0 +1,328 @@
+package chain
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+var (
+	// ErrNotSealed means that the order's generation is superseded, and neither its seal nor a supplement lists it.
+	ErrNotSealed = errors.New("order is not sealed")
+)
+
+// pageSet holds the pages of one record.PagedSet of one rotation.
+type pageSet struct {
+	generation  uint32 // that the rotation starts
+	hash        record.Hash
+	index       int // in Rotation.ListSets
+	descriptors record.PagedSet
+	pages       []record.Page // nil where missing
+	isNeeded    []bool        // missing, and to be fetched
+	// isDurable is false for a leaf's partial copy of a retirement, which is not worth a write per page.
+	isDurable bool
+}
+
+func (p *pageSet) getStateName() string {
+	return fmt.Sprintf("%s%d-%d", pageStatePrefix, p.generation, p.index)
+}
+
+func (p *pageSet) hasNeededPage() bool { return slices.Contains(p.isNeeded, true) }
+
+// store keeps page if it is the one committed to at pageIndex.
+func (p *pageSet) store(pageIndex int, page record.Page, intern func([]byte) []byte) error {
+	if err := p.descriptors[pageIndex].Verify(page); err != nil {
+		return err
+	}
+	p.pages[pageIndex], p.isNeeded[pageIndex] = intern(page), false
+	return nil
+}
+
+// storeEncoded keeps the missing pages in a sequence of appendPage results, and returns their size.
+func (p *pageSet) storeEncoded(reader *wire.Reader, intern func([]byte) []byte) (storedSize int, err error) {
+	for reader.Len() > 0 {
+		pageIndex, page := reader.Count(len(p.pages)-1), reader.LengthPrefixed()
+		if err := reader.Err(); err != nil {
+			return storedSize, err
+		}
+		if p.pages[pageIndex] == nil {
+			if err := p.store(pageIndex, page, intern); err != nil {
+				return storedSize, err
+			}
+			storedSize += len(page)
+		}
+	}
+	return storedSize, nil
+}
+
+func (p *pageSet) appendPage(encoded []byte, pageIndex int) []byte {
+	return wire.AppendLengthPrefixed(binary.AppendUvarint(encoded, uint64(pageIndex)), p.pages[pageIndex])
+}
+
+func (s *Synchronizer) saveSet(set *pageSet) {
+	s.saver.add(save{name: set.getStateName(), encode: func() (encoded []byte) {
+		for pageIndex, page := range set.pages {
+			if page != nil {
+				encoded = set.appendPage(encoded, pageIndex)
+			}
+		}
+		return s.config.Intern(encoded)
+	}})
+}
+
+func (s *Synchronizer) removeState(name string) {
+	s.saver.add(save{name: name, encode: func() []byte { return nil }})
+}
+
+func (s *Synchronizer) findSet(generation *record.Generation, index int) *pageSet {
+	for _, set := range s.sets {
+		if generation != nil && set.index == index && set.hash == generation.Hash {
+			return set
+		}
+	}
+	return nil
+}
+
+func (s *Synchronizer) findRetirementSet(issuer record.IssuerID) *pageSet {
+	retirement := s.chain.FindRetirement(issuer)
+	if retirement == nil {
+		return nil
+	}
+	for _, set := range s.sets {
+		if set.index >= record.SetFirstRetirement && s.chain.Contains(set.generation, set.hash) &&
+			&s.chain.At(set.generation).Rotation.Retirements[set.index-record.SetFirstRetirement] == retirement {
+			return set
+		}
+	}
+	panic(fmt.Sprintf("chainsync: no page set for the retired issuer %x", issuer))
+}
+
+func (s *Synchronizer) addSet(generation *record.Generation, index int) *pageSet {
+	descriptors := generation.Rotation.ListSets()[index]
+	set := &pageSet{
+		generation: generation.Number, hash: generation.Hash, index: index, descriptors: descriptors,
+		pages: make([]record.Page, len(descriptors)), isNeeded: make([]bool, len(descriptors)),
+		isDurable: index < record.SetFirstRetirement || !s.config.IsLeaf,
+	}
+	s.sets = append(s.sets, set)
+	return set
+}
+
+func (s *Synchronizer) getWindowStart() int64 {
+	return orderset.ComputeWindowStart(s.config.Index.FindNewestIssuedAt())
+}
+
+func getLastPosition(set record.PagedSet) int64 {
+	if len(set) == 0 {
+		return -1
+	}
+	return set[len(set)-1].LastPosition
+}
+
+// loadSets restores the saved pages, and removes the states of sets that are no longer in use.
+func (s *Synchronizer) loadSets() {
+	s.createSets(s.config.State)
+	for _, name := range slices.Sorted(maps.Keys(s.config.State)) {
+		isInUse := slices.ContainsFunc(s.sets, func(set *pageSet) bool { return set.getStateName() == name })
+		if strings.HasPrefix(name, pageStatePrefix) && len(s.config.State[name]) > 0 && !isInUse {
+			s.removeState(name)
+		}
+	}
+	s.config.State = nil
+}
+
+// createSets makes s.sets match the chain: every retirement, the head's revoked devices, and the seals
+// that reach into the retention window.
+func (s *Synchronizer) createSets(state map[string][]byte) {
+	rotations := s.chain.ListGenerations()[1:]
+	// A peer with an empty disk has no window yet, but the seals show how recent the newest order is.
+	windowStart := s.getWindowStart()
+	for _, generation := range rotations {
+		windowStart = max(windowStart, orderset.ComputeWindowStart(getLastPosition(generation.Rotation.Seal)))
+	}
+	s.dropExpiredSets()
+	for _, generation := range rotations {
+		for index, descriptors := range generation.Rotation.ListSets() {
+			isInUse := index >= record.SetFirstRetirement ||
+				index == record.SetSeal && getLastPosition(descriptors) >= windowStart ||
+				index == record.SetRevokedDevices && len(descriptors) > 0 && generation == s.chain.Head()
+			if isInUse && s.findSet(generation, index) == nil {
+				set := s.addSet(generation, index)
+				s.fillSet(set, state[set.getStateName()], windowStart)
+			}
+		}
+	}
+	s.applyRevokedPages()
+}
+
+// fillSet takes a new set's pages from the saved state, rebuilds others, and requests the rest.
+func (s *Synchronizer) fillSet(set *pageSet, saved []byte, windowStart int64) {
+	if _, err := set.storeEncoded(wire.NewReader(saved), func(page []byte) []byte { return page }); err != nil {
+		s.config.Logger.Warn("saved pages are unusable and will be fetched again", "name", set.getStateName(), "error", err)
+	}
+	rebuiltCount := s.rebuildPages(set)
+	for pageIndex, page := range set.pages {
+		if page == nil && set.isDurable && (set.index != record.SetSeal || set.descriptors[pageIndex].LastPosition >= windowStart) {
+			s.requirePage(set, pageIndex)
+		}
+	}
+	if rebuiltCount > 0 && !set.hasNeededPage() {
+		s.saveSet(set)
+		s.scheduleAt(s.now)
+	}
+}
+
+// rebuildPages computes missing pages from the local log or the known revocations, and returns the
+// number whose hashes match.
+func (s *Synchronizer) rebuildPages(set *pageSet) (rebuiltCount int) {
+	if !slices.ContainsFunc(set.pages, func(page record.Page) bool { return page == nil }) {
+		return 0
+	}
+	values := make([][][32]byte, len(set.pages))
+	collect := func(entry record.SetEntry) {
+		if pageIndex := set.descriptors.FindPage(entry); pageIndex >= 0 && set.pages[pageIndex] == nil {
+			values[pageIndex] = append(values[pageIndex], entry.Value)
+		}
+	}
+	switch set.index {
+	case record.SetSeal:
+		keys := orderset.Range{From: orderset.Key{IssuedAt: set.descriptors[0].FirstPosition}, To: orderset.Key{IssuedAt: getLastPosition(set.descriptors) + 1}}
+		for entry := range s.config.Index.Descending(keys) {
+			if entry.Generation == set.generation-1 && !s.isAdopted(entry.ID) {
+				collect(record.NewSealEntry(entry.ID, entry.IssuedAt))
+			}
+		}
+	case record.SetRevokedDevices:
+		for _, key := range listPageValues(s.amendments.revoked) {
+			collect(record.SetEntry{Value: key})
+		}
+	}
+	for pageIndex := range values {
+		if len(values[pageIndex]) == set.descriptors[pageIndex].EntryCount && set.store(pageIndex, record.NewPage(values[pageIndex]), s.config.Intern) == nil {
+			rebuiltCount++
+		}
+	}
+	return rebuiltCount
+}
+
+// applyRevokedPages puts the revocations that the head commits to into force.
+func (s *Synchronizer) applyRevokedPages() {
+	if set := s.findSet(s.chain.Head(), record.SetRevokedDevices); set != nil {
+		s.revokeDevices(listPageValues(slices.Concat(set.pages...)))
+	}
+}
+
+// dropExpiredSets releases seals that the window has passed, and sets that the chain has left behind.
+func (s *Synchronizer) dropExpiredSets() {
+	if len(s.sets) == 0 {
+		return
+	}
+	// While delivery is held, the index can hold orders that will be refused, so its window is not reliable.
+	windowStart := int64(math.MinInt64)
+	if s.config.Index.Count() > 0 && !s.IsDeliveryHeld() && s.now >= s.announceUntil {
+		windowStart = s.getWindowStart()
+	}
+	s.sets = slices.DeleteFunc(s.sets, func(set *pageSet) bool {
+		isExpired := !s.chain.Contains(set.generation, set.hash) && !s.getTip().Contains(set.generation, set.hash) ||
+			set.index == record.SetSeal && getLastPosition(set.descriptors) < windowStart ||
+			set.index == record.SetRevokedDevices && set.generation < s.chain.Generation()
+		if isExpired {
+			s.removeState(set.getStateName())
+		}
+		return isExpired
+	})
+}
+
+type lookupResult uint8
+
+const (
+	entryAbsent lookupResult = iota
+	entryPresent
+	entryPending
+)
+
+// lookUp searches set for entry, and requests the page if it is missing.
+func (s *Synchronizer) lookUp(set *pageSet, entry record.SetEntry) lookupResult {
+	result := set.search(entry)
+	if result == entryPending {
+		s.requirePage(set, set.descriptors.FindPage(entry))
+	}
+	return result
+}
+
+func (p *pageSet) search(entry record.SetEntry) lookupResult {
+	switch pageIndex := p.descriptors.FindPage(entry); {
+	case pageIndex >= 0 && p.pages[pageIndex] == nil:
+		return entryPending
+	case pageIndex >= 0 && p.pages[pageIndex].Contains(entry.Value):
+		return entryPresent
+	}
+	return entryAbsent
+}
+
+// CheckSealed returns nil unless the order's generation is superseded and the order is not known to be
+// sealed or adopted. It does not check signatures.
+func (s *Synchronizer) CheckSealed(envelope *record.Envelope) error {
+	header := envelope.Header()
+	if header.Generation >= s.chain.Generation() || s.isAdopted(envelope.ID()) {
+		return nil
+	}
+	sealer, entry := s.chain.At(header.Generation+1), record.NewSealEntry(envelope.ID(), header.IssuedAt)
+	if sealer.Rotation.Seal.FindPage(entry) >= 0 {
+		set := s.findSet(sealer, record.SetSeal)
+		if set == nil {
+			set = s.addSet(sealer, record.SetSeal)
+			s.fillSet(set, nil, math.MaxInt64)
+		}
+		switch s.lookUp(set, entry) {
+		case entryPresent:
+			return nil
+		case entryPending:
+			s.sealPendingCount++
+			return fmt.Errorf("%w: the order is of generation %d, the current one is %d; try again when the peer has neighbors",
+				orderset.ErrSealPending, header.Generation, s.chain.Generation())
+		}
+	}
+	return fmt.Errorf("%w: it is of %w %d, the current one is %d; if it is genuine, sign a supplement that adopts it",
+		ErrNotSealed, record.ErrSuperseded, header.Generation, s.chain.Generation())
+}
+
+// SealPendingCount returns how often CheckSealed has returned ErrSealPending.
+func (s *Synchronizer) SealPendingCount() uint64 { return s.sealPendingCount }
+
+// isUnsealed reports whether a held order is one that every peer on the current chain refuses.
+func (s *Synchronizer) isUnsealed(order *orderset.Entry) bool {
+	if order.Generation >= s.chain.Generation() || s.isAdopted(order.ID) {
+		return false
+	}
+	sealer, entry := s.chain.At(order.Generation+1), record.NewSealEntry(order.ID, order.IssuedAt)
+	if set := s.findSet(sealer, record.SetSeal); set != nil {
+		return set.search(entry) == entryAbsent
+	}
+	return sealer.Rotation.Seal.FindPage(entry) < 0
+}
+
+// IsSealPendingAt reports whether a seal page that covers the issue time is being fetched.
+func (s *Synchronizer) IsSealPendingAt(issuedAt int64) bool {
+	for _, set := range s.sets {
+		for pageIndex, isNeeded := range set.isNeeded {
+			if page := &set.descriptors[pageIndex]; isNeeded && set.index == record.SetSeal && page.FirstPosition <= issuedAt && issuedAt <= page.LastPosition {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (s *Synchronizer) noteSealChange() {
+	s.unsealed = unsealedCache{}
+	s.config.OnSealChanged(s.now)
+}

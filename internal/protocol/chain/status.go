@@ -1,0 +1,102 @@
+package chain
+
+import (
+	"errors"
+	"slices"
+
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// Status describes the chain that a peer really holds.
+type Status struct {
+	Generation uint32
+	HeadHash   record.Hash
+	// IsComparing is true while delivery waits for the heads of neighbors, or for a new chain to be saved.
+	IsComparing bool
+	// Fork is the fork alarm, or nil.
+	Fork *Fork
+	// MissingPageCount pages are being fetched.
+	MissingPageCount int
+	// UnsealedOrders are held here but missed their seal, so other peers refuse them until a supplement
+	// adopts them. The newest record.MaxListLength are listed.
+	UnsealedOrders []record.OrderID
+	// RevokedDevices and AdoptedOrders are what the next rotation must carry over.
+	RevokedDevices []record.DeviceKey
+	AdoptedOrders  []record.OrderID
+	// UncommittedRevocationCount devices were revoked in an earlier generation, but the rotation omitted
+	// them. They stay revoked here; peers that missed the revocation need a new one.
+	UncommittedRevocationCount int
+	// CertificateError says why other peers refuse this device, or is nil.
+	CertificateError error
+	// SaveError is the failure of the latest state write, or nil.
+	SaveError error
+}
+
+// unsealedCache is valid until the chain, a seal or the supplements change: the order set admits no new unsealed order.
+type unsealedCache struct {
+	isValid bool
+	ids     []record.OrderID
+}
+
+// Status returns the current status.
+func (s *Synchronizer) Status() Status {
+	status := Status{
+		Generation: s.chain.Generation(), HeadHash: s.chain.HeadHash(), IsComparing: s.IsDeliveryHeld() && !s.forks.isUndecided(),
+		UnsealedOrders: s.listUnsealedOrders(), AdoptedOrders: s.amendments.listAdoptedOrders(), SaveError: s.saver.failure,
+	}
+	if s.forks.alarm != nil {
+		status.Fork = new(*s.forks.alarm)
+	}
+	for _, set := range s.sets {
+		for _, isNeeded := range set.isNeeded {
+			if isNeeded {
+				status.MissingPageCount++
+			}
+		}
+	}
+	for _, key := range listPageValues(s.amendments.revoked) {
+		if status.RevokedDevices = append(status.RevokedDevices, key); s.isUncommitted(key) {
+			status.UncommittedRevocationCount++
+		}
+	}
+	if err := s.checkCertificate(s.config.Certificate, skipSignature); !errors.Is(err, errIssuedPagePending) {
+		status.CertificateError = err
+	}
+	return status
+}
+
+// HasForkAlarm reports whether Status.Fork is set.
+func (s *Synchronizer) HasForkAlarm() bool { return s.forks.alarm != nil }
+
+// HasUnsealedOrders reports whether Status.UnsealedOrders is not empty.
+func (s *Synchronizer) HasUnsealedOrders() bool { return len(s.listUnsealedOrders()) > 0 }
+
+// GetRemoteGeneration returns the generation that l claims to have on disk, or 0 if its head is not in this peer's chain.
+func (s *Synchronizer) GetRemoteGeneration(l *link.Link) uint32 {
+	if state := s.links.Get(l); state != nil && state.head.isIn(s.chain) {
+		return state.head.Generation
+	}
+	return 0
+}
+
+func (s *Synchronizer) isUncommitted(key record.DeviceKey) bool {
+	if set := s.findSet(s.chain.Head(), record.SetRevokedDevices); set != nil && set.search(record.SetEntry{Value: key}) != entryAbsent {
+		return false
+	}
+	return !slices.ContainsFunc(s.amendments.current, func(held heldAmendment) bool { return slices.Contains(held.RevokedDevices, key) })
+}
+
+func (s *Synchronizer) listUnsealedOrders() []record.OrderID {
+	if s.chain.Generation() == 1 || s.unsealed.isValid {
+		return s.unsealed.ids
+	}
+	s.unsealed.isValid = true
+	for entry := range s.config.Index.Descending(orderset.Range{From: orderset.Key{IssuedAt: s.getWindowStart()}, To: orderset.MaxKey}) {
+		if len(s.unsealed.ids) < record.MaxListLength && s.isUnsealed(entry) {
+			s.unsealed.ids = append(s.unsealed.ids, entry.ID)
+		}
+	}
+	return s.unsealed.ids
+}

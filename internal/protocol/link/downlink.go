@@ -1,0 +1,87 @@
+package link
+
+import (
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+const (
+	// A downlink counts as overloaded above these shares of its nominal rate. Bulk data may use all of it,
+	// because nothing urgent depends on the queue staying short once the urgent traffic has its headroom.
+	urgentUtilization = 0.95
+	bulkUtilization   = 1.0
+	// busyUtilization is above what a flood or a trickle of pieces from hostile neighbors uses.
+	busyUtilization = 0.25
+	// maxDownlinkBacklog bounds how long a past overload is remembered.
+	maxDownlinkBacklog = 6 * time.Second
+
+	// MaxSlowKbit is the downlink rate below which a burst of orders leaves little to spare.
+	MaxSlowKbit = 100
+	// A link may waste maxWasteBurstBytes of a slow or metered downlink, and then maxWasteShare of its rate, up to maxWasteKbit.
+	maxWasteBurstBytes = 3 << 10
+	maxWasteShare      = 0.01
+	maxWasteKbit       = 0.25
+)
+
+// downlinkMeter models the queue that all neighbors share, from the packets that arrive.
+type downlinkMeter struct {
+	urgent, bulk, busy wire.Budget
+	byteCount          int64
+}
+
+func newDownlinkMeter(class record.LinkClass) downlinkMeter {
+	return downlinkMeter{
+		urgent: newPacer(class.DownlinkKbit*urgentUtilization, class.MTU),
+		bulk:   newPacer(class.DownlinkKbit*bulkUtilization, class.MTU),
+		busy:   newPacer(class.DownlinkKbit*busyUtilization, class.MTU),
+	}
+}
+
+// IsSlow reports whether a burst fills the downlink of class for so long that deadlines depend on how it is used.
+func IsSlow(class record.LinkClass) bool { return class.DownlinkKbit < MaxSlowKbit }
+
+func (e *Endpoint) isSlow() bool { return IsSlow(e.config.Session.Link) }
+
+func (e *Endpoint) chargeDownlink(budget *wire.Budget, size int) {
+	if size < 0 || budget.ReadyAt(e.now, 0) < e.now+maxDownlinkBacklog {
+		budget.Charge(e.now, float64(size))
+	}
+}
+
+// ReserveDownlink keeps size bytes of the downlink free of bulk data, as headroom for traffic that arrives at random times.
+func (e *Endpoint) ReserveDownlink(size int) { e.chargeDownlink(&e.downlink.bulk, size) }
+
+// DownlinkBacklog returns how long the downlink would have to stay idle to make up for its recent overload,
+// as it applies to data of the given priority. A receiver requests that much less.
+func (e *Endpoint) DownlinkBacklog(priority Priority) time.Duration {
+	if priority < PriorityBody {
+		return e.downlink.urgent.ReadyAt(e.now, 0) - e.now
+	}
+	return e.downlink.bulk.ReadyAt(e.now, 0) - e.now
+}
+
+// CountReceivedBytes returns the size of all packets that have arrived, with their IP headers.
+func (e *Endpoint) CountReceivedBytes() int64 { return e.downlink.byteCount }
+
+// HasWasteDebt reports whether ChargeWaste has lately been called.
+func (l *Link) HasWasteDebt() bool { return l.wasteDebtUntil > l.endpoint.now }
+
+// IsDownlinkBusy reports whether packets have lately arrived at more than busyUtilization of the nominal rate.
+func (e *Endpoint) IsDownlinkBusy() bool { return e.downlink.busy.Available(e.now) < 0 }
+
+// ChargeWaste records a received message that an honest peer would seldom send, but that proves nothing. A slow
+// or metered downlink cannot spare a steady stream of those, so their link is closed. That is no ban.
+func (l *Link) ChargeWaste(bodySize int) {
+	e := l.endpoint
+	class := &e.config.Session.Link
+	if !e.isSlow() && !class.Metered {
+		return
+	}
+	wasteKbit := min(class.DownlinkKbit*maxWasteShare, maxWasteKbit)
+	l.wasteDebtUntil = max(l.wasteDebtUntil, e.now) + ComputeTransmitTime(l.ComputeWireSize(bodySize), wasteKbit)
+	if l.wasteDebtUntil-e.now > ComputeTransmitTime(maxWasteBurstBytes, wasteKbit) {
+		l.Close(ReasonOverload)
+	}
+}

@@ -1,0 +1,305 @@
+package link
+
+import (
+	"errors"
+	"iter"
+	"net/netip"
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/session"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// The sizes of the IP and UDP headers.
+const (
+	headerSizeIPv4 = 20 + 8
+	headerSizeIPv6 = 40 + 8
+)
+
+var (
+	// ErrAlreadyLinked is the result of a dial that lost against a simultaneous dial by the remote peer.
+	ErrAlreadyLinked = errors.New("a link to this identity already exists")
+	// ErrOwnIdentity is the result of a dial that reached this peer itself, or a clone of it.
+	ErrOwnIdentity = errors.New("the remote peer has this peer's own serial number")
+)
+
+// Handler receives an Endpoint's events, and supplies what its handshakes need.
+type Handler interface {
+	// SendDatagram transmits one UDP payload. It must copy datagram.
+	SendDatagram(to netip.AddrPort, datagram []byte)
+	AuthorizeCertificate(now time.Duration, certificate *record.Certificate, isInitiator bool) error
+	BuildHello(purpose byte) []byte
+	HandleDialFailed(now time.Duration, request session.DialRequest, err error)
+	HandleSignal(now time.Duration, from netip.AddrPort, payload []byte)
+
+	// HandleLinkUp comes after the HandleLinkDown of any link that l replaces.
+	HandleLinkUp(now time.Duration, l *Link)
+	HandleLinkDown(now time.Duration, l *Link, reason CloseReason)
+	// HandleMessage must not retain body. An error closes the link.
+	HandleMessage(now time.Duration, l *Link, kind wire.Kind, body []byte) error
+}
+
+// Config configures an Endpoint.
+type Config struct {
+	// Session.Link must be complete: its rates pace the uplink.
+	Session session.Config
+	// FilterOutgoing, if not nil, may change each message or drop it by returning false. Only test drivers set it.
+	FilterOutgoing func(*Link, *Message) bool
+	// OnSend, if not nil, observes each message that is queued. Unlike FilterOutgoing, it costs no allocation.
+	OnSend func(kind wire.Kind, body, tail []byte)
+}
+
+// Endpoint owns all links of a peer, and its uplink.
+type Endpoint struct {
+	config   Config
+	handler  Handler
+	sessions *session.Table
+	now      time.Duration
+
+	links    []*Link // by slot; nil where free
+	bySerial map[uint32]*Link
+	timers   timerHeap
+	dirty    []*Link
+	closing  []*Link
+
+	ready  [priorityCount]linkQueue
+	pacer  wire.Budget
+	sendAt time.Duration
+
+	downlink downlinkMeter
+
+	queuedBytes, partialBytes int
+	loss                      lossEstimator
+	acknowledgementBudget     wire.Budget
+	probeAllBudget            wire.Budget
+
+	plaintext []byte
+	bitmap    [numberWindowSize / 8]byte
+}
+
+// NewEndpoint returns an Endpoint without links.
+func NewEndpoint(config Config, handler Handler) *Endpoint {
+	class := config.Session.Link
+	e := &Endpoint{
+		config: config, handler: handler, bySerial: make(map[uint32]*Link), sendAt: wire.Never,
+		pacer:                 newPacer(class.UplinkKbit*uplinkUtilization, class.MTU),
+		downlink:              newDownlinkMeter(class),
+		probeAllBudget:        wire.NewBudget(1/probeAllInterval.Seconds(), 2),
+		plaintext:             make([]byte, 0, 2*class.MTU), // room for the frame that turns out not to fit
+		acknowledgementBudget: newAcknowledgementBudget(config.Session.PublicKeyCost),
+	}
+	e.sessions = session.New(config.Session, sessionHost{Handler: handler, endpoint: e})
+	return e
+}
+
+// SetTime tells the Endpoint the time of an event that does not otherwise pass through it.
+func (e *Endpoint) SetTime(now time.Duration) { e.now = now }
+
+// HandleDatagram processes one received UDP payload, which it may modify.
+func (e *Endpoint) HandleDatagram(now time.Duration, from netip.AddrPort, datagram []byte) {
+	e.now = now
+	size := len(datagram) + getHeaderSize(from)
+	e.downlink.byteCount += int64(size)
+	e.chargeDownlink(&e.downlink.urgent, size)
+	e.chargeDownlink(&e.downlink.bulk, size)
+	e.chargeDownlink(&e.downlink.busy, size)
+	e.sessions.HandleDatagram(now, from, datagram)
+}
+
+// Dial starts a handshake. Unless it returns an error, Handler.HandleLinkUp or Handler.HandleDialFailed follows.
+func (e *Endpoint) Dial(now time.Duration, request session.DialRequest) error {
+	return e.sessions.Dial(now, request)
+}
+
+// RetryDial retransmits the pending handshake with address at once.
+func (e *Endpoint) RetryDial(now time.Duration, address netip.AddrPort) {
+	e.sessions.RetryDial(now, address)
+}
+
+// SendSignal sends a datagram outside any session, for hole punching.
+func (e *Endpoint) SendSignal(to netip.AddrPort, payload []byte) { e.sessions.SendSignal(to, payload) }
+
+// Sessions returns the session table under the links.
+func (e *Endpoint) Sessions() *session.Table { return e.sessions }
+
+// Links iterates over the open links in a deterministic order.
+func (e *Endpoint) Links() iter.Seq[*Link] {
+	return func(yield func(*Link) bool) {
+		for index := 0; index < len(e.links); index++ {
+			if l := e.links[index]; l != nil && !l.closed && !yield(l) {
+				return
+			}
+		}
+	}
+}
+
+// FindLink returns the open link to the device with the given serial number, or nil.
+func (e *Endpoint) FindLink(serial uint32) *Link {
+	if l := e.bySerial[serial]; l != nil && !l.closed {
+		return l
+	}
+	return nil
+}
+
+// LossRate returns the recent share of lost packets over all links, from 0 to 1.
+func (e *Endpoint) LossRate() float64 { return e.loss.getRate() }
+
+// ProbeAll probes every link.
+func (e *Endpoint) ProbeAll() {
+	for l := range e.Links() {
+		l.Probe()
+	}
+}
+
+// getHeaderSize returns the size of the IP and UDP headers of a packet to address.
+func getHeaderSize(address netip.AddrPort) int {
+	if address.Addr().Unmap().Is4() {
+		return headerSizeIPv4
+	}
+	return headerSizeIPv6
+}
+
+func (l *Link) getPacketOverhead() int { return getHeaderSize(l.Address()) + session.DataOverhead }
+
+// openLink creates the link of a new session, unless another link to the same identity takes precedence.
+func (e *Endpoint) openLink(now time.Duration, s *session.Session) {
+	certificate := s.Certificate()
+	if err := e.resolveConflict(now, s); err != nil {
+		if !s.IsInitiator() { // a responder never establishes a session that its initiator drops silently
+			s.Send(now, []byte{frameClose, byte(ReasonReplaced)})
+		}
+		s.Close()
+		if s.IsInitiator() {
+			e.handler.HandleDialFailed(now, session.DialRequest{Address: s.Address(), Purpose: s.Purpose(), Token: s.Token()}, err)
+		}
+		return
+	}
+	l := &Link{
+		endpoint: e, session: s, slot: slices.Index(e.links, nil), openedAt: now, lastHeardAt: now,
+		confirmedAt: wire.Never,
+		path:        newPath(e.config.Session.Link, certificate.Link, s.HandshakeRoundTrip()),
+	}
+	l.maxPlaintextSize = l.path.packetSize - l.getPacketOverhead()
+	l.sender.delayedUntil, l.sender.unansweredSince, l.receiver.acknowledgeAt = wire.Never, wire.Never, wire.Never
+	l.startLiveness(now)
+	if l.slot < 0 {
+		l.slot, e.links = len(e.links), append(e.links, nil)
+	}
+	e.links[l.slot], e.bySerial[certificate.Serial], s.Owner = l, l, l
+	e.timers.add(l)
+	l.markDirty()
+	e.handler.HandleLinkUp(now, l)
+}
+
+// resolveConflict keeps one link for each identity. A new session replaces an old link, because the remote peer
+// may have restarted. After simultaneous dials, both ends keep the one from the lower serial number.
+func (e *Endpoint) resolveConflict(now time.Duration, s *session.Session) error {
+	localSerial, remoteSerial := e.config.Session.Certificate.Serial, s.Certificate().Serial
+	if remoteSerial == localSerial {
+		return ErrOwnIdentity
+	}
+	old := e.bySerial[remoteSerial]
+	if old == nil {
+		return nil
+	}
+	// The handshake may have been authorized before the old link existed, on a certificate that nobody could verify.
+	isSameDevice := old.Certificate().LinkKey == s.Certificate().LinkKey
+	if !old.closed && !isSameDevice {
+		if err := e.handler.AuthorizeCertificate(now, s.Certificate(), s.IsInitiator()); err != nil {
+			return err
+		}
+	}
+	// The higher serial number always yields its own dial. The lower one cannot tell a late simultaneous dial from
+	// a restart, so it refuses the dial only until shortly after the other end is known to have the old link.
+	simultaneous := s.IsInitiator() || now-min(now, old.confirmedAt) < 8*old.RetransmitTimeout()
+	if !old.closed && isSameDevice && old.IsInitiator() != s.IsInitiator() && old.IsInitiator() == (localSerial < remoteSerial) && simultaneous {
+		old.Probe() // in case the remote peer has restarted
+		return ErrAlreadyLinked
+	}
+	old.Close(ReasonReplaced)
+	e.finishClose(now, old)
+	return nil
+}
+
+// finishClose releases a closed link, once.
+func (e *Endpoint) finishClose(now time.Duration, l *Link) {
+	if e.links[l.slot] != l {
+		return
+	}
+	if l.notifyRemote {
+		l.sendClose(now)
+	}
+	l.session.Close()
+	l.releasePartials()
+	for priority, queuedBytes := range l.sender.queuedBytes {
+		l.accountQueuedBytes(Priority(priority), -queuedBytes)
+	}
+	l.sender = sender{delayedUntil: wire.Never, unansweredSince: wire.Never}
+	e.timers.remove(l.heapIndex)
+	delete(e.bySerial, l.Certificate().Serial)
+	e.links[l.slot] = nil
+	e.handler.HandleLinkDown(now, l, l.closeReason)
+}
+
+// sendClose sends the last control messages and the reason, twice, since nothing is retransmitted afterwards.
+// If both are lost, the remote peer gets a stale reply to its next packet.
+func (l *Link) sendClose(now time.Duration) {
+	l.releaseDelayed()
+	plaintext := l.endpoint.plaintext[:0]
+	for queue := &l.sender.queues[PriorityControl]; queue.peek() != nil; {
+		if extended := appendFrame(plaintext, queue.pop()); len(extended)+2 <= l.maxPlaintextSize {
+			plaintext = extended
+		}
+	}
+	plaintext = append(plaintext, frameClose, byte(l.closeReason))
+	for range 2 {
+		l.session.Send(now, plaintext)
+	}
+}
+
+// sessionHost connects a session.Table to an Endpoint. Events that do not concern links go straight to the Handler.
+type sessionHost struct {
+	Handler
+	endpoint *Endpoint
+}
+
+// SendDatagram charges every packet to the uplink, including those that bypass the scheduler. The debt that
+// such packets can cause is bounded, so that replies to a flood cannot silence established links.
+func (h sessionHost) SendDatagram(to netip.AddrPort, datagram []byte) {
+	e := h.endpoint
+	if e.pacer.Available(e.now) > -float64(4*e.config.Session.Link.MTU) {
+		e.pacer.Charge(e.now, float64(len(datagram)+getHeaderSize(to)))
+	}
+	h.Handler.SendDatagram(to, datagram)
+}
+
+func (h sessionHost) HandleEstablished(now time.Duration, s *session.Session) {
+	h.endpoint.openLink(now, s)
+}
+
+func (sessionHost) HandlePlaintext(now time.Duration, s *session.Session, packetNumber uint64, plaintext []byte) {
+	if l := getOpenLink(s); l != nil {
+		l.handlePacket(now, packetNumber, plaintext)
+	}
+}
+
+func (sessionHost) HandleStale(now time.Duration, s *session.Session) {
+	if l := getOpenLink(s); l != nil {
+		l.handleStale(now)
+	}
+}
+
+func (sessionHost) HandleKeepAlive(now time.Duration, s *session.Session) {
+	if l := getOpenLink(s); l != nil {
+		l.handleRemoteKeepAlive(now)
+	}
+}
+
+func getOpenLink(s *session.Session) *Link {
+	if l, ok := s.Owner.(*Link); ok && !l.closed {
+		return l
+	}
+	return nil
+}

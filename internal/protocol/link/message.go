@@ -1,0 +1,283 @@
+package link
+
+import (
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+)
+
+// Priority orders all traffic of the uplink. A lower value is always sent first.
+type Priority uint8
+
+// The priorities. All but PriorityControl are paced at the remote downlink's rate. From PriorityBody on,
+// traffic is bulk, and obeys the congestion window.
+const (
+	PriorityControl Priority = iota
+	PriorityOrder
+	PriorityBody
+	PriorityCatchUp
+	PrioritySurvey
+
+	priorityCount
+)
+
+// MaxMessageSize limits the combined length of Message.Body and Message.Tail.
+const MaxMessageSize = 80 << 10
+
+// maxQueuedBytes limits the unsent and unacknowledged bytes of one link. Send refuses more.
+var maxQueuedBytes = [priorityCount]int{256 << 10, 256 << 10, 256 << 10, 1 << 20, 256 << 10}
+
+const (
+	// maxTotalQueuedBytes limits the queues of all links. Above it, a link may queue only pressuredQueuedBytes
+	// for each priority, so links that do not acknowledge cannot take the memory that the others need.
+	maxTotalQueuedBytes  = 8 << 20
+	pressuredQueuedBytes = 8 << 10
+
+	// maxAbandonedSize is the size of the largest message that Cancel abandons halfway.
+	maxAbandonedSize = 2 << 10
+
+	// frameAccountingSize is charged for each queued frame on top of its data, so empty messages are limited too.
+	frameAccountingSize = 16
+)
+
+// RetryCopies holds the number of extra copies in the first, the second and every later retransmission.
+type RetryCopies [3]uint8
+
+// Message is what a protocol package sends. Messages are reliable by default and unordered.
+// A duplicate is rare but possible, so handlers must be idempotent.
+type Message struct {
+	Kind     wire.Kind
+	Priority Priority
+	// Body and Tail are sent as one byte string. The link retains them, and nobody may modify them afterwards.
+	Body, Tail []byte
+	// Unreliable turns retransmission off. It has no effect on a message that must be fragmented.
+	Unreliable bool
+	// Unacknowledged implies Unreliable, and also saves the acknowledgement, which is as large as a short message.
+	// Congestion control does not see such a message, so its protocol must limit the rate.
+	Unacknowledged bool
+	// Copies is the number of extra transmissions, in separate packets, that do not wait for a loss.
+	Copies      int
+	RetryCopies RetryCopies
+	// Delay is how long the message may wait to share a packet with others.
+	Delay time.Duration
+	// Rank, unless it is 0, puts the message ahead of the queued ones of its priority that have a higher rank.
+	Rank uint32
+	// Key identifies the message to Cancel.
+	Key uint64
+	// OrderPrefix is the ID prefix of the order whose envelope or payload the message carries, or 0. The link ignores it.
+	// Config.FilterOutgoing uses it to name the successors of that order.
+	OrderPrefix uint64
+}
+
+// frame is a queued message, or one fragment of it.
+type frame struct {
+	next       *frame
+	body, tail []byte
+	key        uint64
+	number     uint64 // message number, for duplicate detection; 0 if unreliable
+	// For a fragment: the size of the message, the size of every fragment but the last, and this one's index.
+	messageSize, stride, index int32
+	rank                       uint32
+	kind                       wire.Kind
+	priority                   Priority
+	copies                     uint8
+	retryCopies                RetryCopies
+	inFlightCount              uint8 // packets that carry it and are neither acknowledged nor lost
+	queued, started, finished  bool
+	unacknowledged             bool
+	lossCount                  uint8
+}
+
+func (f *frame) getDataSize() int { return len(f.body) + len(f.tail) }
+
+// frameQueue is a singly linked queue. Finished frames are skipped when they reach its head.
+type frameQueue struct{ head, tail *frame }
+
+func (q *frameQueue) pushBack(f *frame) {
+	f.queued, f.next = true, nil
+	if q.head == nil {
+		q.head = f
+	} else {
+		q.tail.next = f
+	}
+	q.tail = f
+}
+
+// insert queues f by its rank.
+func (q *frameQueue) insert(f *frame) {
+	for position := &q.head; f.rank > 0 && *position != nil; position = &(*position).next {
+		if next := *position; next.rank > f.rank && !next.started {
+			f.queued, f.next, *position = true, next, f
+			return
+		}
+	}
+	q.pushBack(f)
+}
+
+func (q *frameQueue) pushFront(f *frame) {
+	f.queued, f.next = true, q.head
+	if q.head == nil {
+		q.tail = f
+	}
+	q.head = f
+}
+
+func (q *frameQueue) pop() *frame {
+	f := q.head
+	q.head, f.next, f.queued = f.next, nil, false
+	if q.head == nil {
+		q.tail = nil
+	}
+	return f
+}
+
+// peek returns the first unfinished frame, or nil.
+func (q *frameQueue) peek() *frame {
+	for q.head != nil && q.head.finished {
+		q.pop()
+	}
+	return q.head
+}
+
+// Send queues a message. It returns false if the link is closed, or the message is above a size or queue limit.
+func (l *Link) Send(message Message) bool {
+	if l.closed {
+		return false
+	}
+	if filter := l.endpoint.config.FilterOutgoing; filter != nil {
+		filtered := message // only this copy escapes to the heap
+		if !filter(l, &filtered) {
+			return true
+		}
+		message = filtered
+	}
+	size, queued := len(message.Body)+len(message.Tail), l.sender.queuedBytes[message.Priority]
+	if size > MaxMessageSize || queued+size > maxQueuedBytes[message.Priority] ||
+		(l.endpoint.queuedBytes > maxTotalQueuedBytes && queued > pressuredQueuedBytes) {
+		return false
+	}
+	if observe := l.endpoint.config.OnSend; observe != nil {
+		observe(message.Kind, message.Body, message.Tail)
+	}
+	template := frame{kind: message.Kind, priority: message.Priority, key: message.Key, rank: message.Rank, copies: uint8(message.Copies), retryCopies: message.RetryCopies}
+	stride := l.MaxUnfragmentedSize()
+	fragmented := size > stride
+	template.unacknowledged = message.Unacknowledged && !fragmented
+	if fragmented || !message.Unreliable && !message.Unacknowledged {
+		l.sender.lastMessageNumber++
+		template.number = l.sender.lastMessageNumber
+	}
+	if fragmented {
+		stride = l.maxPlaintextSize - maxFragmentFrameOverhead
+		template.messageSize, template.stride = int32(size), int32(stride)
+	}
+	queue := &l.sender.queues[message.Priority]
+	if message.Delay > 0 {
+		queue = &l.sender.delayed
+		l.sender.delayedUntil = min(l.sender.delayedUntil, l.endpoint.now+message.Delay)
+	}
+	frames := make([]frame, max((size+stride-1)/stride, 1))
+	body, tail := message.Body, message.Tail
+	for index := range frames {
+		f := &frames[index]
+		*f = template
+		f.index = int32(index)
+		bodySize := min(len(body), stride)
+		tailSize := min(len(tail), stride-bodySize)
+		f.body, f.tail, body, tail = body[:bodySize], tail[:tailSize], body[bodySize:], tail[tailSize:]
+		l.accountQueuedBytes(f.priority, f.getDataSize()+frameAccountingSize)
+		queue.insert(f)
+	}
+	l.markDirty()
+	return true
+}
+
+// Cancel stops sending and retransmitting the messages of the given kind and key.
+// A long message whose transmission has started is completed, because its receiver would keep the fragments for minutes.
+func (l *Link) Cancel(kind wire.Kind, key uint64) {
+	l.cancelFrames(maxAbandonedSize, func(f *frame) bool { return f.kind == kind && f.key == key })
+}
+
+// CancelKind is Cancel for all messages of a kind. It completes those above maxSize whose transmission has started.
+// It returns the sorted keys of the messages that were pending.
+func (l *Link) CancelKind(kind wire.Kind, maxSize int) (keys []uint64) {
+	l.cancelFrames(min(maxSize, maxAbandonedSize), func(f *frame) bool {
+		if f.kind == kind && !f.finished {
+			keys = append(keys, f.key)
+		}
+		return f.kind == kind
+	})
+	slices.Sort(keys)
+	return slices.Compact(keys)
+}
+
+func (l *Link) cancelFrames(maxSize int, isSelected func(*frame) bool) {
+	var unstartedNumber uint64
+	l.visitFrames(func(f *frame) {
+		if !isSelected(f) {
+			return
+		}
+		if f.index == 0 && !f.started {
+			unstartedNumber = f.number
+		}
+		if int(f.messageSize) <= maxSize || f.number == unstartedNumber {
+			l.finishFrame(f)
+		}
+	})
+}
+
+// IsPending reports whether a message of the given kind and key is unsent or unacknowledged.
+func (l *Link) IsPending(kind wire.Kind, key uint64) (isPending bool) {
+	l.visitFrames(func(f *frame) { isPending = isPending || f.kind == kind && f.key == key && !f.finished })
+	return isPending
+}
+
+func (l *Link) visitFrames(visit func(*frame)) {
+	for f := l.sender.delayed.head; f != nil; f = f.next {
+		visit(f)
+	}
+	for priority := range l.sender.queues {
+		for f := l.sender.queues[priority].head; f != nil; f = f.next {
+			visit(f)
+		}
+	}
+	for _, packet := range l.sender.packets {
+		for _, f := range packet.frames {
+			visit(f)
+		}
+	}
+}
+
+// finishFrame ends the life of a frame that was acknowledged, canceled or sent unreliably.
+func (l *Link) finishFrame(f *frame) {
+	if !f.finished {
+		l.accountQueuedBytes(f.priority, -f.getDataSize()-frameAccountingSize)
+		f.finished, f.body, f.tail = true, nil, nil
+	}
+}
+
+func (l *Link) accountQueuedBytes(priority Priority, change int) {
+	l.sender.queuedBytes[priority] += change
+	if priority != PriorityBody { // all links share the bytes of a live body
+		l.endpoint.queuedBytes += change
+	}
+}
+
+// releaseDelayed moves every delayed frame to the queue of its priority.
+func (l *Link) releaseDelayed() {
+	for l.sender.delayed.peek() != nil {
+		f := l.sender.delayed.pop()
+		l.sender.queues[f.priority].pushBack(f)
+	}
+	l.sender.delayedUntil = wire.Never
+}
+
+func (l *Link) hasPacedFrames() bool {
+	for priority := PriorityOrder; priority < priorityCount; priority++ {
+		if l.sender.queues[priority].peek() != nil {
+			return true
+		}
+	}
+	return false
+}

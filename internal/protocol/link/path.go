@@ -1,0 +1,192 @@
+package link
+
+import (
+	"cmp"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+const (
+	// timerGranularity is the least allowance for variation in a timeout: drivers fire timers about this late.
+	timerGranularity = 2 * time.Millisecond
+	// maxRoundTrip bounds what a remote peer can make a timer wait by delaying its acknowledgements.
+	maxRoundTrip = 20 * time.Second
+	// maxRoundTripStep bounds a sample that includes a suspension of either process, which would lengthen timeouts for minutes.
+	maxRoundTripStep = 3 * time.Second
+	// baseDelayPeriod is how long a minimum of the one-way delay is kept, at least. It bounds the effect of clock drift.
+	baseDelayPeriod = time.Minute
+	// minQueueDelayTarget is the queueing delay that bulk traffic may always add.
+	minQueueDelayTarget = 30 * time.Millisecond
+	// slowQueuePacketCount is the further queue that does not shrink the window of a slow path.
+	slowQueuePacketCount = 6
+	// slowPaceFactor lets the window govern a slow path, where the pace would inherit the noise of the loss rate.
+	slowPaceFactor = 1.25
+	// congestionLossRate is far above the random loss of any usable link, so it indicates a queue
+	// that overflows before it adds measurable delay.
+	congestionLossRate = 0.55
+	// typicalPacketSize is the size of an envelope, and the smallest MTU.
+	typicalPacketSize = 576
+	// lossSampleCount is the number of recent packets that a loss rate reflects.
+	lossSampleCount = 64
+)
+
+// lossEstimator is a decaying average of packet outcomes.
+type lossEstimator struct{ lost, total float32 }
+
+func (e *lossEstimator) addSample(lost bool, sampleCount float32) {
+	if e.total >= sampleCount {
+		e.lost, e.total = e.lost*(1-1/sampleCount), e.total*(1-1/sampleCount)
+	}
+	e.total++
+	if lost {
+		e.lost++
+	}
+}
+
+// getRate starts from a prior of one loss in five packets.
+func (e *lossEstimator) getRate() float64 { return float64((e.lost + 1) / (e.total + 5)) }
+
+// path holds what has been measured about the route to a remote peer, and the limits derived from it.
+type path struct {
+	smoothedRoundTrip, roundTripVariation, minRoundTrip, peakRoundTrip time.Duration
+	windowRoundTrip                                                    time.Duration // see Link.SetWindowRoundTrip
+	// packetTime is the transmission time of a typical packet at the slowest rate of either end, in either direction.
+	packetTime time.Duration
+	loss       lossEstimator
+
+	isSlow         bool    // the remote downlink is below MaxSlowKbit
+	bytesPerSecond float64 // nominal rate from this peer to the remote
+	packetSize     int
+	pacer          wire.Budget // at the remote downlink's nominal rate
+	window         int         // bytes in flight above which bulk traffic waits
+
+	// One-way delays include the offset between the two clocks, modulo 2^16.
+	baseDelays     [2]uint16 // minima of the current and the previous period
+	hasBaseDelay   bool
+	baseDelayUntil time.Duration
+
+	// A round lasts one round trip, and ends with one adjustment of the window.
+	roundEndsAt                      time.Duration
+	roundQueueDelay                  time.Duration // the least seen
+	roundPeakBytes                   int
+	roundPacketCount, roundLossCount int
+}
+
+// ConvertToBytesPerSecond converts a link rate in kbit/s.
+func ConvertToBytesPerSecond(kbit float64) float64 { return kbit * 125 }
+
+// ComputeTransmitTime returns the time that size bytes take at a link rate in kbit/s.
+func ComputeTransmitTime(size int, kbit float64) time.Duration {
+	return time.Duration(float64(size) / ConvertToBytesPerSecond(kbit) * float64(time.Second))
+}
+
+func newPath(local, remote record.LinkClass, roundTrip time.Duration) path {
+	packetSize := min(local.MTU, remote.MTU, maxFragmentStride)
+	roundTrip = min(max(roundTrip, timestampUnit), maxRoundTrip)
+	p := path{
+		smoothedRoundTrip: roundTrip, roundTripVariation: roundTrip / 4, minRoundTrip: roundTrip, peakRoundTrip: 2 * roundTrip,
+		packetTime:     ComputeTransmitTime(typicalPacketSize, min(local.UplinkKbit, local.DownlinkKbit, remote.UplinkKbit, remote.DownlinkKbit)),
+		bytesPerSecond: ConvertToBytesPerSecond(min(local.UplinkKbit, remote.DownlinkKbit)),
+		packetSize:     packetSize,
+		isSlow:         IsSlow(remote),
+		pacer:          newPacer(remote.DownlinkKbit, packetSize),
+	}
+	if p.isSlow {
+		p.pacer = newPacer(remote.DownlinkKbit*slowPaceFactor, packetSize)
+	}
+	p.window = p.getMaxWindow()
+	p.startRound(0)
+	return p
+}
+
+// newPacer returns a budget in bytes whose burst covers a late timer.
+func newPacer(kbit float64, packetSize int) wire.Budget {
+	rate := ConvertToBytesPerSecond(kbit)
+	return wire.NewBudget(rate, max(float64(packetSize), rate*2*timerGranularity.Seconds()))
+}
+
+// getAcknowledgementDelay returns how long a receiver waits for more packets, or for a message to share a packet with.
+func (p *path) getAcknowledgementDelay() time.Duration {
+	return min(max(p.packetTime, min(p.minRoundTrip/4, 25*time.Millisecond)), time.Second)
+}
+
+// getVariationAllowance returns how far above its mean the round trip may be. A full queue makes the variation large,
+// but also bounds the round trip, so the recent peak is the better limit then.
+func (p *path) getVariationAllowance() time.Duration {
+	return min(3*p.roundTripVariation, p.peakRoundTrip-p.smoothedRoundTrip)
+}
+
+func (p *path) getRetransmitTimeout() time.Duration {
+	return p.smoothedRoundTrip + max(p.getVariationAllowance(), timerGranularity) + p.getAcknowledgementDelay() + 3*p.packetTime
+}
+
+// getMaxWindow returns the window that sustains the nominal rate when some acknowledgements are lost.
+func (p *path) getMaxWindow() int {
+	duration := 2*p.minRoundTrip + p.getAcknowledgementDelay() + minQueueDelayTarget
+	if p.isSlow { // the window is all that bounds the queue, in which every retransmission waits
+		duration = min(cmp.Or(p.windowRoundTrip, p.minRoundTrip), 2*p.smoothedRoundTrip)*21/10 + 3*p.packetTime
+	}
+	return max(2*p.getMinWindow(), int(min(p.bytesPerSecond*duration.Seconds(), 1<<24)))
+}
+
+func (p *path) getMinWindow() int { return 2 * p.packetSize }
+
+// resetDelays discards the minima after the route has changed.
+func (p *path) resetDelays() { p.hasBaseDelay, p.minRoundTrip = false, p.smoothedRoundTrip }
+
+// addDelaySample records the acknowledgement of a packet that was sent at sentAt.
+func (p *path) addDelaySample(now, sentAt time.Duration, a *acknowledgement) {
+	sample := min(max(now-sentAt-a.delay, timestampUnit), maxRoundTrip, 2*p.smoothedRoundTrip+maxRoundTripStep)
+	p.minRoundTrip = min(p.minRoundTrip, sample)
+	p.peakRoundTrip = max(sample, p.peakRoundTrip-(p.peakRoundTrip-sample)/8)
+	p.roundTripVariation += ((p.smoothedRoundTrip - sample).Abs() - p.roundTripVariation) / 4
+	p.smoothedRoundTrip += (sample - p.smoothedRoundTrip) / 8
+
+	delay := a.arrival - convertToTimestamp(sentAt)
+	switch {
+	case !p.hasBaseDelay || now >= p.baseDelayUntil+baseDelayPeriod:
+		p.baseDelays, p.hasBaseDelay, p.baseDelayUntil = [2]uint16{delay, delay}, true, now+baseDelayPeriod
+	case now >= p.baseDelayUntil:
+		p.baseDelays, p.baseDelayUntil = [2]uint16{delay, p.baseDelays[0]}, now+baseDelayPeriod
+	case int16(delay-p.baseDelays[0]) < 0:
+		p.baseDelays[0] = delay
+	}
+	queueDelay := time.Duration(max(int16(delay-p.baseDelays[0]), int16(delay-p.baseDelays[1]))) * timestampUnit
+	p.roundQueueDelay = min(p.roundQueueDelay, queueDelay)
+	if now >= p.roundEndsAt {
+		p.adjustWindow()
+		p.startRound(now)
+	}
+}
+
+func (p *path) addLossSample(lost bool) {
+	p.loss.addSample(lost, lossSampleCount)
+	p.roundPacketCount++
+	if lost {
+		p.roundLossCount++
+	}
+}
+
+func (p *path) startRound(now time.Duration) {
+	p.roundEndsAt, p.roundQueueDelay = now+p.smoothedRoundTrip, wire.Never
+	p.roundPeakBytes, p.roundPacketCount, p.roundLossCount = 0, 0, 0
+}
+
+// adjustWindow shrinks the window if a queue stood throughout the round. The target allows for jitter,
+// which grows with the delay of the link.
+func (p *path) adjustWindow() {
+	target := minQueueDelayTarget + p.minRoundTrip/2 + 4*p.packetTime
+	overflowing := p.roundPacketCount >= 16 && float64(p.roundLossCount) > congestionLossRate*float64(p.roundPacketCount)
+	if p.isSlow { // getMaxWindow already bounds the queue, unless the link is slower than its nominal rate
+		target += slowQueuePacketCount * p.packetTime
+	}
+	switch {
+	case p.roundQueueDelay <= target && !overflowing:
+		p.window = min(p.window+max(p.window/4, p.packetSize), p.getMaxWindow())
+	case p.isSlow && p.roundPeakBytes < p.window*3/4: // regaining a window would take it many seconds
+	case p.roundPeakBytes > p.getMinWindow(): // otherwise this link is not the cause
+		p.window = max(min(p.window, p.roundPeakBytes)*3/4, p.getMinWindow())
+	}
+}

@@ -1,0 +1,208 @@
+package link
+
+import (
+	"errors"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+)
+
+const (
+	// numberWindowSize is how many recent packet or message numbers a link remembers.
+	numberWindowSize = 256
+	// acknowledgementRepeatCount acknowledgements report each packet, so that losing a few causes no retransmission.
+	acknowledgementRepeatCount = 5
+	// maxUnacknowledgedCount packets are acknowledged without further delay.
+	maxUnacknowledgedCount = 12
+	// On a downlink below MaxSlowKbit, the acknowledgement of minRepeatedBytes is sent twice.
+	minRepeatedBytes = 256
+	// An acknowledgement to such a downlink is repeated in slowRepeatCount later packets, since its loss costs seconds.
+	slowRepeatCount = 2
+
+	// Sending an acknowledgement costs several times as much CPU as receiving a packet, so those that short packets
+	// cause have budgets: one for each link, and sharedAcknowledgementRate a second for all. A link that has exhausted
+	// both gets one in each linkAcknowledgementInterval. The downlink rate already bounds the number of longer packets.
+	maxShortPacketSize          = 480
+	linkAcknowledgementInterval = time.Second
+	linkAcknowledgementBurst    = 16
+	sharedAcknowledgementRate   = 500
+)
+
+// numberWindow is the set of received numbers among the most recent numberWindowSize.
+type numberWindow struct {
+	largest uint64
+	bits    [numberWindowSize / 64]uint64
+}
+
+func (w *numberWindow) contains(number uint64) bool {
+	return number <= w.largest && w.largest-number < numberWindowSize && w.bits[number%numberWindowSize/64]>>(number%64)&1 == 1
+}
+
+func (w *numberWindow) add(number uint64) {
+	if number > w.largest && number-w.largest >= numberWindowSize {
+		*w = numberWindow{largest: number}
+	}
+	for w.largest < number {
+		w.largest++
+		w.bits[w.largest%numberWindowSize/64] &^= 1 << (w.largest % 64)
+	}
+	if w.largest-number < numberWindowSize {
+		w.bits[number%numberWindowSize/64] |= 1 << (number % 64)
+	}
+}
+
+// receiver is the receiving half of a link.
+type receiver struct {
+	packets, messages                        numberWindow
+	largestArrivedAt                         time.Duration
+	acknowledgeAt                            time.Duration
+	unacknowledgedCount, unacknowledgedBytes int
+	budgetFullAt                             time.Duration // when the link's acknowledgement budget has refilled
+	isDeferring                              bool          // the pending acknowledgement is over budget
+	freeRepeatCount                          uint8         // further packets that carry the last acknowledgement, if they are sent anyway
+	// reportedLargest holds the largest packet number of the last acknowledgements, oldest first.
+	reportedLargest [acknowledgementRepeatCount]uint64
+
+	partials     []*partialMessage
+	partialBytes int
+}
+
+func (l *Link) buildAcknowledgement(now time.Duration) acknowledgement {
+	r := &l.receiver
+	largest := r.packets.largest
+	bitmap := l.endpoint.bitmap[:(min(largest-r.reportedLargest[0], numberWindowSize)+7)/8]
+	clear(bitmap)
+	for bit := range min(uint64(8*len(bitmap)), largest) {
+		if r.packets.contains(largest - 1 - bit) {
+			bitmap[bit/8] |= 1 << (bit % 8)
+		}
+	}
+	return acknowledgement{largest: largest, arrival: convertToTimestamp(r.largestArrivedAt), delay: now - r.largestArrivedAt, bitmap: bitmap}
+}
+
+// handleAcknowledgementSent leaves the acknowledgement due once more if its loss would make the sender
+// repeat much more than it costs on a slow downlink.
+func (l *Link) handleAcknowledgementSent() {
+	r := &l.receiver
+	if r.acknowledgeAt == wire.Never {
+		r.freeRepeatCount--
+		return
+	}
+	if l.path.isSlow {
+		r.freeRepeatCount = slowRepeatCount
+	}
+	repeat := r.unacknowledgedBytes >= minRepeatedBytes && l.endpoint.isSlow()
+	if !repeat {
+		r.acknowledgeAt = wire.Never
+	}
+	r.unacknowledgedCount, r.unacknowledgedBytes = 0, 0
+	copy(r.reportedLargest[:], r.reportedLargest[1:])
+	r.reportedLargest[acknowledgementRepeatCount-1] = r.packets.largest
+}
+
+// handlePacket processes the plaintext of an authenticated packet.
+func (l *Link) handlePacket(now time.Duration, packetNumber uint64, plaintext []byte) {
+	r := &l.receiver
+	l.lastHeardAt, l.confirmedAt = now, min(l.confirmedAt, now)
+	if now-l.path.minRoundTrip-l.path.packetTime >= l.sender.unansweredSince { // an earlier packet may have been on its way, or in a queue
+		l.sender.unansweredSince = wire.Never
+	}
+	l.handleRemoteActivity(now)
+	l.markDirty()
+	if r.packets.add(packetNumber); packetNumber == r.packets.largest {
+		r.largestArrivedAt = now
+	}
+	needsAcknowledgement, err := l.handleFrames(now, plaintext)
+	switch {
+	case errors.Is(err, wire.ErrMisbehavior):
+		l.Close(ReasonBanned)
+	case err != nil:
+		l.Close(ReasonMalformed)
+	case needsAcknowledgement:
+		l.scheduleAcknowledgement(now, len(plaintext))
+	}
+}
+
+func (l *Link) scheduleAcknowledgement(now time.Duration, plaintextSize int) {
+	r := &l.receiver
+	r.unacknowledgedBytes += plaintextSize
+	if plaintextSize > maxShortPacketSize {
+		r.isDeferring = false
+	} else if r.acknowledgeAt == wire.Never {
+		if r.isDeferring = !l.takeAcknowledgementToken(now); r.isDeferring {
+			r.acknowledgeAt = now + linkAcknowledgementInterval
+			r.budgetFullAt += linkAcknowledgementInterval
+		}
+	}
+	if r.isDeferring {
+		return
+	}
+	r.acknowledgeAt = min(r.acknowledgeAt, now+l.path.getAcknowledgementDelay())
+	if r.unacknowledgedCount++; r.unacknowledgedCount >= maxUnacknowledgedCount {
+		r.acknowledgeAt = now
+	}
+}
+
+// newAcknowledgementBudget returns the shared budget. A slow CPU gets less: about 1% of its time,
+// as sending a packet costs a tenth of a public-key operation.
+func newAcknowledgementBudget(publicKeyCost time.Duration) wire.Budget {
+	return wire.NewBudget(min(sharedAcknowledgementRate, 0.1/max(publicKeyCost, time.Microsecond).Seconds()), 2*sharedAcknowledgementRate)
+}
+
+// takeAcknowledgementToken draws on the link's own budget, and then on the one that all links share.
+func (l *Link) takeAcknowledgementToken(now time.Duration) bool {
+	r := &l.receiver
+	fullAt := max(r.budgetFullAt, now) + linkAcknowledgementInterval
+	if fullAt-now > linkAcknowledgementBurst*linkAcknowledgementInterval {
+		return l.endpoint.acknowledgementBudget.Take(now, 1)
+	}
+	r.budgetFullAt = fullAt
+	return true
+}
+
+func (l *Link) handleFrames(now time.Duration, plaintext []byte) (needsAcknowledgement bool, err error) {
+	reader := wire.NewReader(plaintext)
+	for reader.Len() > 0 && err == nil && !l.closed {
+		frameType := reader.Byte()
+		if frameType == frameUnacknowledged {
+			frameType = reader.Byte()
+		} else if frameType != frameAcknowledgement {
+			needsAcknowledgement = true
+		}
+		switch {
+		case frameType >= byte(wire.KindOverlay):
+			if number, body := readMessageFrame(reader); reader.Err() == nil {
+				err = l.deliverMessage(now, wire.Kind(frameType), number, body)
+			}
+		case frameType == frameFragment:
+			if f := readFragmentFrame(reader); reader.Err() == nil {
+				err = l.handleFragment(now, f)
+			}
+		case frameType == frameAcknowledgement:
+			// After the acknowledgement of an unsent packet, every loss would look like reordering and never time out.
+			if a := readAcknowledgementFrame(reader); a.largest >= l.session.NextPacketNumber() {
+				reader.Fail()
+			} else if reader.Err() == nil {
+				l.handleAcknowledgement(now, &a)
+			}
+		case frameType == frameClose:
+			l.close(CloseReason(reader.Byte())|reasonRemoteFlag, false)
+		case frameType != framePing:
+			reader.LengthPrefixed() // frame types of later versions state their length
+		}
+	}
+	if err != nil {
+		return false, err
+	}
+	return needsAcknowledgement, reader.Err()
+}
+
+func (l *Link) deliverMessage(now time.Duration, kind wire.Kind, number uint64, body []byte) error {
+	if number != 0 {
+		if l.receiver.messages.contains(number) {
+			return nil
+		}
+		l.receiver.messages.add(number)
+	}
+	return l.endpoint.handler.HandleMessage(now, l, kind, body)
+}

@@ -1,0 +1,285 @@
+package link
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+)
+
+// At 20% loss in each direction, one exchange in three fails. So the first timeouts indicate nothing,
+// and a link is given up only after so many that chance cannot explain them.
+const (
+	// unresponsiveTimeoutCount consecutive timeouts stop bulk traffic and start the backoff.
+	unresponsiveTimeoutCount = 3
+	// deadTimeoutCount consecutive timeouts close a link that has also been silent for minDeadSilence.
+	deadTimeoutCount = 11
+	minDeadSilence   = 10 * time.Second
+	// maxTimeoutCount consecutive timeouts close a link that is heard but acknowledges nothing.
+	maxTimeoutCount = 30
+	// maxBackoff bounds the backoff, unless the measured timeout is longer. It is the recovery time after a radio fade.
+	maxBackoff = 1500 * time.Millisecond
+	// probePacketCount is the number of packets for each timeout on an unresponsive link.
+	probePacketCount = 2
+
+	// maxTrackedPacketCount limits the packets that await an acknowledgement. Above it, nothing is sent.
+	maxTrackedPacketCount = 4096
+	// maxLostPacketCount limits the timed-out packets that are remembered in case their acknowledgement is only late.
+	maxLostPacketCount = 64
+	// reorderPacketCount later packets must be acknowledged before a packet counts as lost at once.
+	reorderPacketCount = 3
+)
+
+// sentPacket is a packet that awaits an acknowledgement.
+type sentPacket struct {
+	number uint64
+	sentAt time.Duration
+	frames []*frame
+	size   int32
+	ping   bool
+}
+
+// sender is the sending half of a link.
+type sender struct {
+	queues            [priorityCount]frameQueue
+	queuedBytes       [priorityCount]int
+	delayed           frameQueue
+	delayedUntil      time.Duration
+	lastMessageNumber uint64
+	pingPending       bool
+	// tailProbePending asks for one short packet, whose acknowledgement reveals a loss before it long before the timeout would.
+	tailProbePending bool
+
+	// packets is in order of packet number. The first lostCount have timed out, and the others are in flight.
+	packets       []sentPacket
+	lostCount     int
+	inFlightBytes int
+	// largestAcknowledged is one more than the largest acknowledged packet number, or 0.
+	largestAcknowledged uint64
+
+	// unansweredSince is when the first packet that needs an acknowledgement was sent after the last answer, or wire.Never.
+	unansweredSince time.Duration
+	timeoutCount    int
+	lastTimeoutAt   time.Duration
+}
+
+// Probe tests the link with a packet that is retransmitted until it is acknowledged or the link times out.
+func (l *Link) Probe() {
+	if !l.closed {
+		l.sender.pingPending = true
+		l.markDirty()
+	}
+}
+
+// canSend reports whether the link's own limits allow a packet of the given priority.
+func (l *Link) canSend(now time.Duration, priority Priority) bool {
+	s := &l.sender
+	switch {
+	case l.closed || len(s.packets) >= maxTrackedPacketCount:
+		return false
+	// A slow peer's few packets time out together by chance, and its grants must not then wait for the backoff.
+	case !l.IsResponsive() && (priority != PriorityControl || !l.endpoint.isSlow() || l.lastHeardAt <= s.lastTimeoutAt):
+		return len(s.packets)-s.lostCount < probePacketCount
+	case priority == PriorityOrder && l.path.isSlow: // a backlog must wait here, where retransmissions can overtake it
+		return s.inFlightBytes < l.path.window+2*typicalPacketSize && l.path.pacer.Available(now) >= 0
+	case priority < PriorityBody:
+		return s.inFlightBytes < 2*l.path.getMaxWindow() && (priority == PriorityControl || l.path.pacer.Available(now) >= 0)
+	default:
+		return s.inFlightBytes < l.path.window && l.path.pacer.Available(now) >= 0
+	}
+}
+
+// hasPacketReady reports whether the link would send a packet if the scheduler chose it at the given priority.
+func (l *Link) hasPacketReady(now time.Duration, priority Priority) bool {
+	if priority == PriorityControl && !l.closed {
+		if now >= l.receiver.acknowledgeAt || ((l.sender.pingPending || l.sender.tailProbePending) && l.canSend(now, priority)) {
+			return true
+		}
+	}
+	return l.sender.queues[priority].peek() != nil && l.canSend(now, priority)
+}
+
+// fillPacket appends queued frames up to the given priority while they fit, and returns those that it took.
+func (l *Link) fillPacket(now time.Duration, plaintext []byte, lastPriority Priority) ([]byte, []*frame) {
+	var frames []*frame
+	for priority := PriorityControl; priority <= lastPriority; priority++ {
+		queue := &l.sender.queues[priority]
+		for queue.peek() != nil && l.canSend(now, priority) {
+			extended := appendFrame(plaintext, queue.head)
+			if len(extended) > l.maxPlaintextSize {
+				break
+			}
+			plaintext, frames = extended, append(frames, queue.pop())
+		}
+	}
+	return plaintext, frames
+}
+
+// sendPacket sends one packet with everything that fits. Bulk frames join only at the bulk priority that was
+// scheduled, so they never make an urgent packet longer.
+func (l *Link) sendPacket(now time.Duration, priority Priority) {
+	s := &l.sender
+	l.releaseDelayed()
+	plaintext, frames := l.fillPacket(now, l.endpoint.plaintext[:0], max(priority, PriorityOrder))
+	// On an unresponsive link every packet is a ping, so that the verdict does not depend on what is queued.
+	isProbe := s.pingPending || !l.IsResponsive()
+	ping := (isProbe || s.tailProbePending) && l.canSend(now, PriorityControl)
+	isTracked := slices.ContainsFunc(frames, func(f *frame) bool { return !f.unacknowledged })
+	if ping = ping && (isTracked || len(plaintext) < l.maxPlaintextSize); ping && !isTracked {
+		plaintext = append(plaintext, framePing)
+	}
+	if l.receiver.acknowledgeAt != wire.Never || l.receiver.freeRepeatCount > 0 {
+		if extended := appendAcknowledgementFrame(plaintext, l.buildAcknowledgement(now)); len(extended) <= l.maxPlaintextSize {
+			plaintext = extended
+			l.handleAcknowledgementSent()
+		}
+	}
+	number := l.session.Send(now, plaintext)
+	if !isTracked && !ping {
+		for _, f := range slices.Backward(frames) {
+			l.handleFrameSent(f)
+		}
+		return
+	}
+	size := len(plaintext) + l.getPacketOverhead()
+	if ping { // repeat it on a link that has started to time out
+		s.pingPending = !l.IsResponsive() && len(s.packets) == s.lostCount
+	}
+	s.packets = append(s.packets, sentPacket{number: number, sentAt: now, frames: frames, size: int32(size), ping: ping && isProbe})
+	s.inFlightBytes += size
+	s.unansweredSince = min(s.unansweredSince, now)
+	l.path.roundPeakBytes = max(l.path.roundPeakBytes, s.inFlightBytes)
+	// Lost packets do not use the remote downlink. The bound keeps congestion loss from raising the rate without end.
+	l.path.pacer.Charge(now, float64(size)*(1-min(l.LossRate(), 0.3)))
+	for _, f := range slices.Backward(frames) {
+		f.inFlightCount++
+		l.handleFrameSent(f)
+	}
+	s.tailProbePending = l.path.isSlow && !l.hasPacedFrames() &&
+		slices.ContainsFunc(frames, func(f *frame) bool { return f.stride > 0 && f.retryCopies != RetryCopies{} })
+}
+
+// handleFrameSent queues the next copy of a frame, or ends an unreliable frame that has none left.
+func (l *Link) handleFrameSent(f *frame) {
+	f.started = true
+	if f.copies > 0 {
+		f.copies--
+		l.sender.queues[f.priority].pushFront(f)
+	} else if f.number == 0 {
+		l.finishFrame(f)
+	}
+}
+
+func (l *Link) handleAcknowledgement(now time.Duration, a *acknowledgement) {
+	s := &l.sender
+	s.largestAcknowledged = max(s.largestAcknowledged, a.largest+1)
+	// Only packets up to a.largest can be settled. The reordered ones among them move up to the unaffected rest.
+	end, _ := slices.BinarySearchFunc(s.packets, a.largest+1, func(p sentPacket, number uint64) int { return cmp.Compare(p.number, number) })
+	start := end
+	for index := end - 1; index >= 0; index-- {
+		packet, inFlight := s.packets[index], index >= s.lostCount
+		switch {
+		case a.contains(packet.number):
+			if packet.number == a.largest {
+				l.path.addDelaySample(now, packet.sentAt, a)
+			}
+			l.handlePacketAcknowledged(&packet, inFlight)
+		case inFlight && packet.number+reorderPacketCount > a.largest:
+			start--
+			s.packets[start] = packet
+		default:
+			// A packet below the bitmap may have arrived, with all its acknowledgements lost.
+			if a.largest-packet.number <= uint64(8*len(a.bitmap)) {
+				l.recordOutcome(true)
+			}
+			if inFlight {
+				l.handlePacketLost(&packet)
+			}
+		}
+	}
+	s.lostCount = max(0, s.lostCount-end)
+	s.dropOldestPackets(start)
+}
+
+func (s *sender) dropOldestPackets(count int) {
+	if s.packets = slices.Delete(s.packets, 0, count); len(s.packets) == 0 {
+		s.packets = nil
+	}
+}
+
+func (l *Link) recordOutcome(lost bool) {
+	l.path.addLossSample(lost)
+	l.endpoint.loss.addSample(lost, 4*lossSampleCount)
+}
+
+func (l *Link) handlePacketAcknowledged(packet *sentPacket, inFlight bool) {
+	l.sender.timeoutCount = 0
+	if packet.sentAt >= l.sender.unansweredSince {
+		l.sender.unansweredSince = wire.Never
+	}
+	l.recordOutcome(false)
+	for _, f := range packet.frames {
+		l.finishFrame(f)
+	}
+	if inFlight {
+		l.sender.inFlightBytes -= int(packet.size)
+	}
+}
+
+// handlePacketLost requeues the frames of a packet that no other transmission covers, ahead of new frames.
+func (l *Link) handlePacketLost(packet *sentPacket) {
+	s := &l.sender
+	s.inFlightBytes -= int(packet.size)
+	s.pingPending = s.pingPending || packet.ping
+	for _, f := range slices.Backward(packet.frames) {
+		if f.inFlightCount--; f.inFlightCount == 0 && !f.finished && !f.queued {
+			if l.IsResponsive() {
+				f.copies = f.retryCopies[f.lossCount]
+			}
+			f.lossCount = min(f.lossCount+1, uint8(len(f.retryCopies)-1))
+			s.queues[f.priority].pushFront(f)
+		}
+	}
+}
+
+// getLossDeadline returns the time at which the oldest packet in flight counts as lost.
+func (l *Link) getLossDeadline() time.Duration {
+	s := &l.sender
+	if s.lostCount == len(s.packets) {
+		return wire.Never
+	}
+	packet := &s.packets[s.lostCount]
+	if packet.number < s.largestAcknowledged { // overtaken: wait only for reordering
+		return packet.sentAt + l.path.smoothedRoundTrip*9/8
+	}
+	timeout := l.path.getRetransmitTimeout()
+	// On a slow link the likely cause of a timeout is a queue, which a hasty retransmission would lengthen.
+	timeout += time.Duration(min(s.timeoutCount, 4)) * 2 * l.path.packetTime
+	if !l.IsResponsive() {
+		timeout = max(timeout*3/2, min(timeout<<min(s.timeoutCount-unresponsiveTimeoutCount+1, 10), maxBackoff))
+	}
+	// Later packets cause further acknowledgements, which make up for a lost one. Wait for a few of them.
+	return min(s.packets[len(s.packets)-1].sentAt, packet.sentAt+3*l.path.getAcknowledgementDelay()) + timeout
+}
+
+func (l *Link) detectTimeouts(now time.Duration) {
+	s := &l.sender
+	for now >= l.getLossDeadline() {
+		packet := &s.packets[s.lostCount]
+		s.lostCount++
+		l.handlePacketLost(packet)
+		// Packets that were in flight together count as one timeout.
+		if packet.number >= s.largestAcknowledged && packet.sentAt >= s.lastTimeoutAt {
+			s.timeoutCount++
+			s.lastTimeoutAt = now
+		}
+	}
+	if excess := s.lostCount - maxLostPacketCount; excess > 0 {
+		s.lostCount -= excess
+		s.dropOldestPackets(excess)
+	}
+	if s.timeoutCount >= maxTimeoutCount || (s.timeoutCount >= deadTimeoutCount && now-l.lastHeardAt >= minDeadSilence) {
+		l.Close(ReasonTimeout)
+	}
+}

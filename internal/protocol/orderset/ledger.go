@@ -1,0 +1,333 @@
+// Package orderset tracks the orders that a peer holds and decides which new ones it admits. It is the only
+// path to a write: an order is accepted once, inside the retention window and under the rotation seals,
+// and is queued until the driver reports that it is on disk.
+//
+// An OrderSet is not safe for concurrent use.
+package orderset
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// maxRememberedHeaders limits the verified headers that await a body. The oldest is forgotten first,
+// which costs one more verification if its body does arrive.
+const maxRememberedHeaders = 256
+
+var (
+	// ErrDuplicate means that the order is already held.
+	ErrDuplicate = errors.New("order is already held")
+	// ErrTooOld means that the order was issued before the start of the retention window.
+	ErrTooOld = errors.New("order is older than the retention window")
+	// ErrNotSealed matches every refusal by Authority.CheckSealed.
+	ErrNotSealed = errors.New("order of a superseded generation is not sealed")
+	// ErrSealPending means that the seal page that would list the order is being fetched.
+	ErrSealPending = errors.New("seal page has not arrived yet")
+	// ErrAbandonedBranch means that the order was verified on a branch that the peer has since left.
+	ErrAbandonedBranch = errors.New("order is signed by a generation that is not in the pinned chain")
+	// ErrWriteBacklog means that too many accepted orders are waiting for the disk.
+	ErrWriteBacklog = errors.New("too many orders are waiting to be written")
+	// ErrNotHeld means that the order is not in the index.
+	ErrNotHeld = errors.New("order is not held")
+	// ErrPruned means that the order was delivered and its body has been deleted.
+	ErrPruned = errors.New("order body was pruned")
+)
+
+// Archive reads orders that are on disk.
+type Archive interface {
+	// ReadOrder returns an order's envelope and its payload, which may be nil if it is inline. The order set's
+	// callers retain both. An error that wraps ErrPruned marks the entry as pruned; after any other error
+	// the order is dropped from the index, so that it is fetched again.
+	ReadOrder(record.OrderID) (envelope, payload []byte, err error)
+}
+
+// Authority is the peer's current knowledge of the administrator chain.
+type Authority interface {
+	Chain() *record.Chain
+	// CheckSealed returns an error if the order belongs to a superseded generation and is not known to be sealed.
+	CheckSealed(*record.Envelope) error
+	// IsDeliveryHeld reports whether writes must wait, because the chain may be stale.
+	IsDeliveryHeld() bool
+}
+
+// Config holds the dependencies of an OrderSet.
+type Config struct {
+	Index     *Index // the orders on disk; the order set takes ownership. nil is an empty index
+	Archive   Archive
+	Authority Authority
+	Logger    *slog.Logger // nil discards
+
+	VerifySignature record.SignatureVerifier // nil is the standard verifier
+	Intern          func([]byte) []byte      // returns an immutable copy; nil is bytes.Clone
+
+	// IsPinned, if set, reports whether the peer may ever have changed branch. Load then verifies each order.
+	IsPinned func() bool
+	// IsRecovering, if set, reports whether a lost disk may have held the orders that are accepted now.
+	IsRecovering func() bool
+	// TakeIfLive reports whether such an order has proved new before its write. It is required with IsRecovering.
+	TakeIfLive func(record.OrderID) bool
+	// OnAccepted, if set, is called once for each accepted order.
+	OnAccepted func(now time.Duration, write Write)
+	// OnRevoked, if set, is called when an accepted order is dropped before its write, because a rotation
+	// that arrived meanwhile does not seal it, or the peer has left its branch.
+	OnRevoked func(id record.OrderID, cause error)
+}
+
+// OrderSet is the set of held orders and the queue of their writes.
+type OrderSet struct {
+	config      Config
+	index       *Index
+	subscribers []func(time.Duration, Write)
+	remembered  []*record.VerifiedOrder // oldest first
+	writes      writeQueue
+	dropCount   int
+
+	newestIssuedAt        int64
+	newestDurableIssuedAt int64
+}
+
+// New returns an order set that holds the orders of config.Index.
+func New(config Config) *OrderSet {
+	if config.Index == nil {
+		config.Index = NewIndex(nil)
+	}
+	if config.Intern == nil {
+		config.Intern = bytes.Clone
+	}
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	newest := config.Index.FindNewestIssuedAt()
+	return &OrderSet{
+		config: config, index: config.Index, writes: writeQueue{retryAt: wire.Never},
+		newestIssuedAt: newest, newestDurableIssuedAt: newest,
+	}
+}
+
+// Subscribe adds a function that is called for each accepted order, before Config.OnAccepted.
+func (l *OrderSet) Subscribe(onAccepted func(now time.Duration, write Write)) {
+	l.subscribers = append(l.subscribers, onAccepted)
+}
+
+// Index returns the held orders, including those that are not on disk yet. The caller must not modify it.
+func (l *OrderSet) Index() *Index { return l.index }
+
+// Chain returns the chain against which orders are verified.
+func (l *OrderSet) Chain() *record.Chain { return l.config.Authority.Chain() }
+
+// Intern returns an immutable copy of data, such as a payload for Accept.
+func (l *OrderSet) Intern(data []byte) []byte { return l.config.Intern(data) }
+
+// Count returns the number of held orders, pruned ones included.
+func (l *OrderSet) Count() int { return l.index.Count() }
+
+// DropCount returns the number of orders that were held and then dropped, as unreadable, unsealed or abandoned.
+func (l *OrderSet) DropCount() int { return l.dropCount }
+
+// Contains reports whether the order is held.
+func (l *OrderSet) Contains(id record.OrderID) bool {
+	_, found := l.index.Find(id)
+	return found
+}
+
+// FindByPrefix returns the ID of a held order that starts with prefix.
+func (l *OrderSet) FindByPrefix(prefix uint64) (record.OrderID, bool) {
+	return l.index.FindByPrefix(prefix)
+}
+
+// Verify checks an envelope, cheapest check first, and does not retain encodedEnvelope. The ID is valid
+// whenever the envelope can be decoded. A failure leaves no state behind. The error wraps
+// wire.ErrMisbehavior only if no honest peer could have relayed the envelope.
+//
+// A verified header whose body is out of line is remembered, so further copies cost no signature check.
+// For such a copy the result is the first one, which may have another signer subset.
+func (l *OrderSet) Verify(encodedEnvelope []byte) (*record.VerifiedOrder, record.OrderID, error) {
+	chain := l.Chain()
+	envelope, err := record.DecodeEnvelope(chain.NetworkID(), encodedEnvelope)
+	if err != nil {
+		return nil, record.OrderID{}, markMisbehavior(err)
+	}
+	id := envelope.ID()
+	if err := l.checkAdmissible(envelope); err != nil {
+		return nil, id, err
+	}
+	if envelope.Header().Generation > chain.Generation() {
+		return nil, id, record.ErrUnknownGeneration // without formatting, since a flood of these causes no ban
+	}
+	if index := l.findRemembered(id); index >= 0 {
+		if chain.ContainsSigners(l.remembered[index]) {
+			return l.remembered[index], id, nil
+		}
+		l.remembered = slices.Delete(l.remembered, index, index+1)
+	}
+	if envelope, err = record.DecodeEnvelope(chain.NetworkID(), l.Intern(encodedEnvelope)); err != nil {
+		return nil, id, err
+	}
+	order, err := chain.VerifyEnvelope(envelope, l.config.VerifySignature)
+	if err != nil {
+		return nil, id, markMisbehavior(err)
+	}
+	if order.Header().Body != nil {
+		if len(l.remembered) == maxRememberedHeaders {
+			l.remembered = slices.Delete(l.remembered, 0, 1)
+		}
+		l.remembered = append(l.remembered, order)
+	}
+	return order, id, nil
+}
+
+// classifiedError matches a sentinel as well as its cause, and keeps the cause's text for people who publish.
+type classifiedError struct {
+	error
+	sentinel error
+}
+
+func (e classifiedError) Unwrap() []error { return []error{e.error, e.sentinel} }
+
+func markMisbehavior(err error) error {
+	if record.IsProvablyInvalid(err) {
+		return classifiedError{err, wire.ErrMisbehavior}
+	}
+	return err
+}
+
+func (l *OrderSet) findRemembered(id record.OrderID) int {
+	return slices.IndexFunc(l.remembered, func(order *record.VerifiedOrder) bool { return order.ID() == id })
+}
+
+// checkAdmissible applies the rules that depend on this peer's state rather than on the order's validity.
+func (l *OrderSet) checkAdmissible(envelope *record.Envelope) error {
+	if l.Contains(envelope.ID()) {
+		return ErrDuplicate
+	}
+	if issuedAt := envelope.Header().IssuedAt; issuedAt < l.WindowStart() {
+		return fmt.Errorf("%w: issued_at %s is more than %d days before the newest order (%s); create and sign a new order",
+			ErrTooOld, formatTime(issuedAt), Retention/(24*time.Hour), formatTime(l.newestIssuedAt))
+	}
+	if err := l.config.Authority.CheckSealed(envelope); err != nil {
+		return classifiedError{err, ErrNotSealed}
+	}
+	return nil
+}
+
+func formatTime(unixMilliseconds int64) string {
+	return time.UnixMilli(unixMilliseconds).UTC().Format(time.RFC3339)
+}
+
+// Accept admits a verified order with its payload, which it retains. The order is held and can be loaded
+// at once, and its write is queued. For an inline order, write.Payload may be nil.
+// A payload that does not match the header yields an error that wraps wire.ErrMisbehavior.
+func (l *OrderSet) Accept(now time.Duration, write Write) error {
+	if err := l.checkAdmissible(write.Order.Envelope()); err != nil {
+		return err
+	}
+	if !l.Chain().ContainsSigners(write.Order) {
+		return ErrAbandonedBranch
+	}
+	header := write.Order.Header()
+	if header.Body == nil && write.Payload == nil {
+		write.Payload = header.InlinePayload
+	}
+	if err := write.Order.VerifyPayload(write.Payload); err != nil {
+		return classifiedError{err, wire.ErrMisbehavior}
+	}
+	write.IsBacklog = l.config.IsRecovering != nil && l.config.IsRecovering()
+	if err := l.writes.add(write); err != nil {
+		return err
+	}
+	if index := l.findRemembered(write.Order.ID()); index >= 0 {
+		l.remembered = slices.Delete(l.remembered, index, index+1)
+	}
+	l.index.Insert(NewEntry(write.Order))
+	if len(l.writes.awaitingSeal) == 0 {
+		l.writes.sealExpiresAt = now + sealTimeout
+	}
+	l.newestIssuedAt = max(l.newestIssuedAt, header.IssuedAt)
+	for _, onAccepted := range l.subscribers {
+		onAccepted(now, write)
+	}
+	if l.config.OnAccepted != nil {
+		l.config.OnAccepted(now, write)
+	}
+	return nil
+}
+
+// Load returns the envelope of a held order and its payload, which is nil if it is inline.
+// The caller may retain both, and must not modify them.
+func (l *OrderSet) Load(id record.OrderID) (envelope, payload []byte, err error) {
+	entry, found := l.index.Find(id)
+	if !found {
+		return nil, nil, ErrNotHeld
+	}
+	if entry.Pruned {
+		return nil, nil, ErrPruned
+	}
+	if write, isUnwritten := l.writes.unwritten[id]; isUnwritten {
+		envelope, payload = write.Order.Encode(), write.Payload
+	} else if envelope, payload, err = l.config.Archive.ReadOrder(id); err != nil {
+		if errors.Is(err, ErrPruned) {
+			l.MarkPruned([]record.OrderID{id})
+		} else {
+			l.config.Logger.Error("stored order is unreadable and will be fetched again", "order_id", id, "error", err)
+			l.index.Remove(id)
+			l.dropCount++
+		}
+		return nil, nil, fmt.Errorf("load order %s: %w", id, err)
+	}
+	if l.config.IsPinned != nil && l.config.IsPinned() && !l.isSignedInChain(envelope) {
+		// Neighbors would ban this peer for the order. It stays held, but is no longer offered.
+		l.MarkPruned([]record.OrderID{id})
+		return nil, nil, fmt.Errorf("load order %s: %w", id, ErrAbandonedBranch)
+	}
+	if entry.PayloadSize <= record.MaxInlinePayloadSize {
+		payload = nil
+	}
+	return envelope, payload, nil
+}
+
+func (l *OrderSet) isSignedInChain(encodedEnvelope []byte) bool {
+	_, err := l.VerifyStored(encodedEnvelope)
+	return err == nil
+}
+
+// VerifyStored checks the signatures of an envelope that Load has returned, which Verify would refuse as a duplicate.
+func (l *OrderSet) VerifyStored(encodedEnvelope []byte) (*record.VerifiedOrder, error) {
+	envelope, err := record.DecodeEnvelope(l.Chain().NetworkID(), encodedEnvelope)
+	if err != nil {
+		return nil, err
+	}
+	return l.Chain().VerifyEnvelope(envelope, l.config.VerifySignature)
+}
+
+// DropAbandoned stops holding those of ids that are on disk, and undoes their effect on the window. They are orders
+// of a branch that the peer has left. Queued ones are left to TakeWrites.
+func (l *OrderSet) DropAbandoned(ids []record.OrderID) {
+	previousDropCount := l.dropCount
+	for _, id := range ids {
+		if l.IsDurable(id) {
+			l.index.Remove(id)
+			l.dropCount++
+		}
+	}
+	if l.dropCount == previousDropCount {
+		return
+	}
+	l.newestIssuedAt, l.newestDurableIssuedAt = l.index.FindNewestIssuedAt(), 0
+	for entry := range l.index.Descending(Range{To: MaxKey}) {
+		if l.IsDurable(entry.ID) {
+			l.newestDurableIssuedAt = entry.IssuedAt
+			break
+		}
+	}
+}
+
+// MarkPruned records that the bodies of ids have been deleted. The orders stay held, so they are neither
+// fetched nor delivered again, but they are no longer offered to other peers.
+func (l *OrderSet) MarkPruned(ids []record.OrderID) { l.index.MarkPruned(ids) }

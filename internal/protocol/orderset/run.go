@@ -1,0 +1,144 @@
+package orderset
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+
+	"marrowbasin.example/quorumcast/record"
+)
+
+// checkpointInterval is the number of entries between two stored prefix sums.
+const checkpointInterval = 16
+
+// run is a list of entries that can be searched by key and by ID.
+type run struct {
+	entries []Entry  // ascending by key
+	byID    []uint32 // indexes into entries, ascending by ID
+}
+
+func compareEntryKeys(a, b Entry) int { return a.Key().Compare(b.Key()) }
+
+// searchKey returns the number of entries below key.
+func (r *run) searchKey(key Key) int {
+	return sort.Search(len(r.entries), func(i int) bool { return r.entries[i].Key().Compare(key) >= 0 })
+}
+
+// searchID returns the number of entries whose ID is below id.
+func (r *run) searchID(id *record.OrderID) int {
+	return sort.Search(len(r.byID), func(i int) bool { return bytes.Compare(r.entries[r.byID[i]].ID[:], id[:]) >= 0 })
+}
+
+// findCeiling returns the entry with the lowest ID that is not below id, or nil.
+func (r *run) findCeiling(id *record.OrderID) *Entry {
+	if position := r.searchID(id); position < len(r.byID) {
+		return &r.entries[r.byID[position]]
+	}
+	return nil
+}
+
+// find returns the entry of id, or nil.
+func (r *run) find(id *record.OrderID) *Entry {
+	if entry := r.findCeiling(id); entry != nil && entry.ID == *id {
+		return entry
+	}
+	return nil
+}
+
+// findBounds returns the indexes of the first entry in keys and of the first entry after it.
+func (r *run) findBounds(keys Range) (start, end int) {
+	start = r.searchKey(keys.From)
+	return start, max(start, r.searchKey(keys.To))
+}
+
+func (r *run) insert(entry Entry) {
+	index, position := r.searchKey(entry.Key()), r.searchID(&entry.ID)
+	for i, other := range r.byID {
+		if other >= uint32(index) {
+			r.byID[i]++
+		}
+	}
+	r.entries = slices.Insert(r.entries, index, entry)
+	r.byID = slices.Insert(r.byID, position, uint32(index))
+}
+
+// remove deletes the entry of id, which must be in r.
+func (r *run) remove(id *record.OrderID) {
+	position := r.searchID(id)
+	index := r.byID[position]
+	r.entries = slices.Delete(r.entries, int(index), int(index)+1)
+	r.byID = slices.Delete(r.byID, position, position+1)
+	for i, other := range r.byID {
+		if other > index {
+			r.byID[i]--
+		}
+	}
+}
+
+func (r *run) clone() run { return run{slices.Clone(r.entries), slices.Clone(r.byID)} }
+
+// newRun sorts entries in place and retains them.
+func newRun(entries []Entry) run {
+	sort.Slice(entries, func(a, b int) bool { return compareEntryKeys(entries[a], entries[b]) < 0 })
+	byID := make([]uint32, len(entries))
+	for i := range byID {
+		byID[i] = uint32(i)
+	}
+	sort.Slice(byID, func(a, b int) bool { return bytes.Compare(entries[byID[a]].ID[:], entries[byID[b]].ID[:]) < 0 })
+	return run{entries, byID}
+}
+
+// mergeRuns returns the union of two disjoint runs, in linear time.
+func mergeRuns(large, small *run) run {
+	count := len(large.entries) + len(small.entries)
+	merged := run{make([]Entry, 0, count), make([]uint32, 0, count)}
+	largeIndexes, smallIndexes := make([]uint32, len(large.entries)), make([]uint32, len(small.entries))
+	for i, j := 0, 0; i+j < count; {
+		if j == len(small.entries) || i < len(large.entries) && compareEntryKeys(large.entries[i], small.entries[j]) <= 0 {
+			merged.entries, largeIndexes[i] = append(merged.entries, large.entries[i]), uint32(i+j)
+			i++
+		} else {
+			merged.entries, smallIndexes[j] = append(merged.entries, small.entries[j]), uint32(i+j)
+			j++
+		}
+	}
+	copied := 0
+	copyLargeUntil := func(end int) {
+		for ; copied < end; copied++ {
+			merged.byID = append(merged.byID, largeIndexes[large.byID[copied]])
+		}
+	}
+	for _, index := range small.byID {
+		copyLargeUntil(large.searchID(&small.entries[index].ID))
+		merged.byID = append(merged.byID, smallIndexes[index])
+	}
+	copyLargeUntil(len(large.byID))
+	return merged
+}
+
+// frozenRun is a run that is never modified, with prefix sums for constant-time range sums.
+type frozenRun struct {
+	run
+	checkpoints []idSum // checkpoints[i] is the sum of the first i*checkpointInterval IDs
+}
+
+func freezeRun(source run) *frozenRun {
+	checkpoints := make([]idSum, 1, 1+len(source.entries)/checkpointInterval)
+	var sum idSum
+	for i := range source.entries {
+		sum.addID(&source.entries[i].ID)
+		if (i+1)%checkpointInterval == 0 {
+			checkpoints = append(checkpoints, sum)
+		}
+	}
+	return &frozenRun{source, checkpoints}
+}
+
+// sumPrefix returns the sum of the first count IDs.
+func (r *frozenRun) sumPrefix(count int) idSum {
+	sum := r.checkpoints[count/checkpointInterval]
+	for i := count - count%checkpointInterval; i < count; i++ {
+		sum.addID(&r.entries[i].ID)
+	}
+	return sum
+}

@@ -1,0 +1,202 @@
+package orderset
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+const (
+	// MaxCatchUpBacklogBytes is the size of unwritten orders above which catch-up orders are refused.
+	MaxCatchUpBacklogBytes = 8 << 20
+	// maxBacklogBytes is the size of unwritten orders above which every order is refused.
+	maxBacklogBytes = 12 << 20
+	// writeOverheadBytes estimates the memory of a queued write, apart from its envelope and payload.
+	writeOverheadBytes = 512
+
+	minRetryDelay = time.Second
+	maxRetryDelay = 10 * time.Second
+	// sealTimeout after its acceptance, an order that a rotation has overtaken stops waiting for its seal page.
+	sealTimeout = 30 * time.Second
+)
+
+// Origin tells how an order reached this peer.
+type Origin uint8
+
+// The origins of an order.
+const (
+	OriginPublish Origin = iota // handed to this peer locally
+	OriginLive                  // broadcast
+	OriginCatchUp               // reconciliation
+)
+
+// Write is an accepted order. Appending it to the log and syncing is its delivery.
+type Write struct {
+	Order   *record.VerifiedOrder
+	Payload []byte // the whole payload, also if it is inline
+	Origin  Origin
+	// IsBacklog means that a lost disk may have held the order. The order set sets it.
+	IsBacklog bool
+}
+
+func (w *Write) estimateBytes() int {
+	return len(w.Order.Encode()) + len(w.Payload) + writeOverheadBytes
+}
+
+// writeQueue holds accepted orders until they are on disk.
+type writeQueue struct {
+	unwritten map[record.OrderID]Write // queued or with the driver; nil when empty
+	queued    []record.OrderID         // not with the driver
+	byteCount int
+	// awaitingSeal holds the orders that return to queued when a seal page arrives, and are revoked at sealExpiresAt.
+	awaitingSeal  []record.OrderID
+	sealExpiresAt time.Duration
+
+	failure    error // of the latest write
+	retryDelay time.Duration
+	retryAt    time.Duration
+}
+
+func (q *writeQueue) add(write Write) error {
+	limit := maxBacklogBytes
+	if write.Origin == OriginCatchUp {
+		limit = MaxCatchUpBacklogBytes
+	}
+	if q.byteCount >= limit {
+		if q.failure != nil {
+			return fmt.Errorf("%w: %d bytes, limit %d; the last write failed: %w", ErrWriteBacklog, q.byteCount, limit, q.failure)
+		}
+		return fmt.Errorf("%w: %d bytes, limit %d; check the disk and try again", ErrWriteBacklog, q.byteCount, limit)
+	}
+	if q.unwritten == nil {
+		q.unwritten = make(map[record.OrderID]Write)
+	}
+	q.unwritten[write.Order.ID()] = write
+	q.queued = append(q.queued, write.Order.ID())
+	q.byteCount += write.estimateBytes()
+	return nil
+}
+
+func (q *writeQueue) remove(write Write) {
+	delete(q.unwritten, write.Order.ID())
+	q.byteCount -= write.estimateBytes()
+	if len(q.unwritten) == 0 {
+		q.unwritten = nil
+	}
+}
+
+// TakeWrites returns the orders that the driver must now append and sync, and then report to HandleWritten.
+// It returns none while delivery is held or a failed write waits for its retry. Seals and signers are checked
+// once more, because the chain may have grown or changed branch since Accept.
+func (l *OrderSet) TakeWrites() []Write {
+	queue := &l.writes
+	if len(queue.queued) == 0 || queue.retryAt != wire.Never || l.config.Authority.IsDeliveryHeld() {
+		return nil
+	}
+	ids := queue.queued
+	queue.queued = nil
+	writes := make([]Write, 0, len(ids))
+	for _, id := range ids {
+		write := queue.unwritten[id]
+		err := ErrAbandonedBranch
+		if l.Chain().ContainsSigners(write.Order) {
+			err = l.config.Authority.CheckSealed(write.Order.Envelope())
+		}
+		if errors.Is(err, ErrSealPending) {
+			queue.awaitingSeal = append(queue.awaitingSeal, id)
+			continue
+		} else if err != nil {
+			l.revoke(write, err)
+			continue
+		}
+		if write.IsBacklog && l.config.TakeIfLive(id) {
+			write.IsBacklog = false
+			queue.unwritten[id] = write
+		}
+		writes = append(writes, write)
+	}
+	return writes
+}
+
+// HandleSealChanged makes TakeWrites check the orders that wait for a seal page again.
+func (l *OrderSet) HandleSealChanged() {
+	l.writes.queued, l.writes.awaitingSeal = append(l.writes.awaitingSeal, l.writes.queued...), nil
+}
+
+// revoke undoes Accept, including its effect on the window.
+func (l *OrderSet) revoke(write Write, cause error) {
+	l.writes.remove(write)
+	l.index.Remove(write.Order.ID())
+	l.dropCount++
+	l.newestIssuedAt = max(l.newestDurableIssuedAt, l.index.FindNewestIssuedAt())
+	if l.config.OnRevoked != nil {
+		l.config.OnRevoked(write.Order.ID(), cause)
+	}
+}
+
+// HandleWritten takes the result of writes from TakeWrites, once for each. If err is not nil, none of ids
+// was delivered, and TakeWrites returns them again after a delay.
+func (l *OrderSet) HandleWritten(now time.Duration, ids []record.OrderID, err error) {
+	if len(ids) == 0 {
+		return
+	}
+	queue := &l.writes
+	for _, id := range ids {
+		write, isUnwritten := queue.unwritten[id]
+		switch {
+		case !isUnwritten:
+		case err != nil:
+			queue.queued = append(queue.queued, id)
+		default:
+			queue.remove(write)
+			l.newestDurableIssuedAt = max(l.newestDurableIssuedAt, write.Order.Header().IssuedAt)
+		}
+	}
+	queue.failure = err
+	if err == nil {
+		queue.retryDelay = 0
+	} else if queue.retryAt == wire.Never {
+		queue.retryDelay = min(max(2*queue.retryDelay, minRetryDelay), maxRetryDelay)
+		queue.retryAt = now + queue.retryDelay
+	}
+}
+
+// IsDurable reports whether the order has been delivered.
+func (l *OrderSet) IsDurable(id record.OrderID) bool {
+	_, isUnwritten := l.writes.unwritten[id]
+	return !isUnwritten && l.Contains(id)
+}
+
+// UnwrittenCount returns the number of held orders that are not on disk yet.
+func (l *OrderSet) UnwrittenCount() int { return len(l.writes.unwritten) }
+
+// UnwrittenBytes returns the memory that those orders occupy.
+func (l *OrderSet) UnwrittenBytes() int { return l.writes.byteCount }
+
+// WriteFailure returns the error of the latest write, or nil if it succeeded.
+func (l *OrderSet) WriteFailure() error { return l.writes.failure }
+
+// HandleTimer ends the delay after a failed write and the wait for a seal page, if they are due.
+func (l *OrderSet) HandleTimer(now time.Duration) {
+	if now >= l.writes.retryAt {
+		l.writes.retryAt = wire.Never
+	}
+	if now >= l.writes.sealExpiresAt {
+		ids := l.writes.awaitingSeal
+		l.writes.awaitingSeal = nil
+		for _, id := range ids {
+			l.revoke(l.writes.unwritten[id], ErrSealPending)
+		}
+	}
+}
+
+// NextDeadline returns the time at which HandleTimer must be called.
+func (l *OrderSet) NextDeadline() time.Duration {
+	if len(l.writes.awaitingSeal) > 0 {
+		return min(l.writes.retryAt, l.writes.sealExpiresAt)
+	}
+	return l.writes.retryAt
+}

@@ -1,0 +1,302 @@
+package overlay
+
+import (
+	"encoding/binary"
+	"errors"
+	"math/bits"
+	"net/netip"
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/session"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+)
+
+const (
+	// pingRoundCount rounds without a pong end an attempt. At 20% loss, that happens to 5% of live peers.
+	pingRoundCount = 3
+	// configuredRoundCount outlasts a burst of loss, for a configured address that nothing can replace.
+	configuredRoundCount = 8
+	// overdueRoundCount rounds without a pong make an attempt unlikely to succeed.
+	overdueRoundCount = 2
+
+	minPingInterval = 150 * time.Millisecond
+	// minLeafPingInterval allows for a leaf on the slowest link, since a descriptor does not state the rate.
+	minLeafPingInterval = 1500 * time.Millisecond
+	minDialTimeout      = 5 * time.Second
+	maxDialTimeout      = 45 * time.Second
+	// For fastStartDuration after its start, a relay repeats handshakes quickly: delivery waits for the last of them.
+	fastStartDuration = 3 * time.Second
+
+	// An address that has led to this peer itself is not tried for likelyOwnAddressLifetime if it is a bootstrap
+	// address and this peer is public, as every bootstrap peer is, and otherwise for unlikelyOwnAddressLifetime.
+	likelyOwnAddressLifetime   = 2 * time.Hour
+	unlikelyOwnAddressLifetime = 20 * time.Second
+)
+
+// attempt is the process of opening one link. Pings come first: they open both NATs, and they avoid
+// a handshake of about 1.3 kB with a relay that is full.
+type attempt struct {
+	candidate   *candidate
+	address     netip.AddrPort
+	startedAt   time.Duration
+	nextRoundAt time.Duration
+	applicant   applicant
+	nonce       uint32 // also the token of the dial
+	role        role
+	roundCount  uint8
+	hasPong     bool
+	isDialing   bool
+}
+
+func (a *attempt) isOverdue() bool { return !a.hasPong && a.roundCount > overdueRoundCount }
+
+func (o *Overlay) startAttempt(now time.Duration, c *candidate, linkRole role) {
+	a := &attempt{candidate: c, address: c.address, startedAt: now, nonce: o.config.Random.Uint32(), role: linkRole, applicant: o.describeSelf(c, linkRole)}
+	c.inUse = true
+	o.attempts = append(o.attempts, a)
+	o.runRound(now, a)
+}
+
+func (o *Overlay) advanceAttempts(now time.Duration) {
+	// runRound may remove the attempt, so the iteration goes backward.
+	for index := len(o.attempts) - 1; index >= 0; index-- {
+		if a := o.attempts[index]; o.isDue(now, a.nextRoundAt) {
+			o.runRound(now, a)
+		} else if a.hasPong && !a.isDialing && o.hasDialRoom(now, a) {
+			o.dialCandidate(now, a)
+		}
+	}
+}
+
+// runRound sends the next pings of an attempt, or ends it.
+func (o *Overlay) runRound(now time.Duration, a *attempt) {
+	c := a.candidate
+	roundLimit := uint8(pingRoundCount)
+	isEssential := a.role == rolePinned || a.role == roleBootstrap && !o.discovery.hasJoined
+	if isEssential && c.failureCount < maxJoinFailureCount {
+		roundLimit = configuredRoundCount
+	}
+	if a.roundCount++; a.roundCount > roundLimit {
+		if a.nextRoundAt = wire.Never; !a.isDialing {
+			o.failAttempt(now, a)
+		}
+		return
+	}
+	interval := max(o.roundTrip*3/2, minPingInterval)
+	if c.stratum == stratumLeaf {
+		interval = max(interval, minLeafPingInterval)
+	}
+	if len(c.rendezvous) > 0 {
+		interval = interval * 3 / 2
+	}
+	a.nextRoundAt = now + interval
+	o.wakeAt(a.nextRoundAt)
+	// A flood can exhaust a relay's budget for pongs, so a silent public address is sometimes dialed anyway.
+	if len(c.rendezvous) == 0 && c.stratum != stratumLeaf && !a.isDialing && c.failureCount%8 == 0 && o.isUrgent() {
+		expectsSlot := a.role != roleChosen || c.isFormer
+		if (expectsSlot || a.roundCount == pingRoundCount) && o.hasDialRoom(now, a) {
+			o.dialCandidate(now, a)
+		}
+	}
+	if !a.isDialing || a.roundCount > 1 {
+		o.sendPings(a)
+	}
+}
+
+func (o *Overlay) sendPings(a *attempt) {
+	request := ping{a.nonce, a.applicant}
+	o.config.Endpoint.SendSignal(a.address, request.appendTo([]byte{signalPing}))
+	rendezvous := a.candidate.rendezvous
+	if len(rendezvous) == 0 {
+		return
+	}
+	introduce := binary.BigEndian.AppendUint32(request.appendTo([]byte{signalIntroduce}), a.candidate.serial)
+	introduce = wire.AppendAddrPort(introduce, a.address)
+	for offset := range min(2, len(rendezvous)) {
+		o.config.Endpoint.SendSignal(rendezvous[(2*int(a.roundCount-1)+offset)%len(rendezvous)], introduce)
+	}
+}
+
+// describeSelf returns what this peer claims when it applies to c: its first unused slot of c's stratum,
+// which is urgent if it is one of the first two and other candidates have failed, or the peer is starving.
+func (o *Overlay) describeSelf(c *candidate, linkRole role) applicant {
+	who := applicant{serial: o.config.Certificate.Serial, class: getApplicantClass(o.config.Link), isUrgent: true}
+	if linkRole != roleChosen {
+		return who
+	}
+	var usedSlots uint8
+	for _, state := range o.chosen {
+		if state.candidate.stratum == c.stratum && o.occupiesSlot(state) {
+			usedSlots |= 1 << getSlotIndex(state.link.Purpose())
+		}
+	}
+	for _, a := range o.attempts {
+		if a.role == roleChosen && a.candidate.stratum == c.stratum && !a.isOverdue() {
+			usedSlots |= 1 << a.applicant.slotIndex
+		}
+	}
+	failedCount := 0
+	for _, other := range o.book.candidates {
+		failedCount += int(encodeBool(other.stratum == c.stratum && other.failureCount > 0))
+	}
+	who.slotIndex = uint8(min(bits.TrailingZeros8(^usedSlots), maxSlotIndex))
+	who.isUrgent = c.stratum == stratumLeaf && o.isUrgent() || who.slotIndex < 2 && (failedCount >= 2 || c.failureCount > 0 || o.quality.isStarving())
+	return who
+}
+
+func (o *Overlay) getPurpose(a *attempt) byte {
+	needsFeed := a.role == roleBootstrap && link.IsSlow(o.config.Link) && o.neighborCount == 0
+	return encodeBool(a.role.isNeighbor())*PurposeNeighbor | encodeBool(needsFeed)*purposeFeed | encodeBool(a.applicant.isUrgent)*PurposeUrgent |
+		encodeBool(o.isReachable())*purposePunchable | a.applicant.slotIndex<<slotIndexShift
+}
+
+// getDialLimit returns the number of concurrent handshakes, each of which takes about 5 kbit of the uplink.
+func (o *Overlay) getDialLimit() int {
+	return max(2, int(min(o.config.Link.UplinkKbit/5, maxAttemptCount)))
+}
+
+// hasDialRoom reports whether a may start its handshake. An address that has answered does not wait for those that have not.
+func (o *Overlay) hasDialRoom(now time.Duration, a *attempt) bool {
+	dialCount := 0
+	for _, other := range o.attempts {
+		dialCount += int(encodeBool(other.role == roleChosen && other.isDialing && (other.hasPong || !a.hasPong)))
+	}
+	return a.role != roleChosen || dialCount < o.getDialLimit() && !o.isDownlinkNeeded(now)
+}
+
+func (o *Overlay) dialCandidate(now time.Duration, a *attempt) {
+	roundTrip, fastDuration := o.roundTrip, time.Duration(0)
+	if a.candidate.stratum == stratumLeaf { // repeating initiations at this peer's usual rate would fill a slow downlink for seconds
+		roundTrip = max(roundTrip, now-a.startedAt+minLeafPingInterval/2)
+	} else if a.role == roleChosen && IsRelay(o.config.Link) {
+		fastDuration = o.startedAt + fastStartDuration - now
+	}
+	timeout := min(max(20*roundTrip, minDialTimeout), maxDialTimeout)
+	if !a.hasPong {
+		timeout /= 2 // the address may be dead, and each initiation is ten times as large as a ping
+	}
+	a.isDialing = true
+	err := o.config.Endpoint.Dial(now, session.DialRequest{
+		Address: a.address, Purpose: o.getPurpose(a), Token: uint64(a.nonce),
+		Timeout: timeout, ExpectedRoundTrip: roundTrip, FastRetransmitDuration: fastDuration,
+	})
+	if err != nil {
+		o.failAttempt(now, a)
+	}
+}
+
+func (o *Overlay) findAttempt(token uint64) *attempt {
+	for _, a := range o.attempts {
+		if uint64(a.nonce) == token {
+			return a
+		}
+	}
+	return nil
+}
+
+// isAttempting reports whether a link to address is being opened. A second would replace it, even a neighbor link by a visit.
+func (o *Overlay) isAttempting(address netip.AddrPort) bool {
+	return slices.ContainsFunc(o.attempts, func(a *attempt) bool { return a.address == address })
+}
+
+func (o *Overlay) removeAttempt(now time.Duration, a *attempt) {
+	o.attempts = slices.DeleteFunc(o.attempts, func(other *attempt) bool { return other == a })
+	a.candidate.inUse = false
+	o.wakeAt(now)
+}
+
+func (o *Overlay) failAttempt(now time.Duration, a *attempt) {
+	o.removeAttempt(now, a)
+	a.candidate.recordFailure(now)
+}
+
+func (o *Overlay) handlePong(now time.Duration, from netip.AddrPort, a *attempt, hasSlot bool) {
+	a.hasPong, a.nextRoundAt, a.candidate.heardAt = true, wire.Never, now
+	switch {
+	case a.isDialing:
+		o.config.Endpoint.RetryDial(now, a.address)
+	case !hasSlot && a.role == roleChosen:
+		o.removeAttempt(now, a)
+		a.candidate.recordRefusal(now)
+	case a.role == roleChosen && o.hasNeighbor(a.candidate.serial):
+		o.removeAttempt(now, a)
+	default:
+		if len(a.candidate.rendezvous) > 0 {
+			a.address = from
+		}
+		if o.hasDialRoom(now, a) {
+			o.dialCandidate(now, a)
+		}
+	}
+}
+
+// hasNeighbor reports whether the device with the given serial number is a neighbor.
+func (o *Overlay) hasNeighbor(serial uint32) bool {
+	l := o.config.Endpoint.FindLink(serial)
+	return l != nil && o.IsNeighbor(l)
+}
+
+// HandleDialFailed ends the attempt that made the request.
+func (o *Overlay) HandleDialFailed(now time.Duration, request session.DialRequest, err error) {
+	if a := o.findAttempt(request.Token); a != nil && errors.Is(err, link.ErrOwnIdentity) {
+		o.abandonOwnAddress(now, a)
+	} else if a != nil {
+		o.failAttempt(now, a)
+	}
+}
+
+// abandonOwnAddress ends an attempt that has reached this peer itself, as a bootstrap peer's own list makes it do.
+func (o *Overlay) abandonOwnAddress(now time.Duration, a *attempt) {
+	o.removeAttempt(now, a)
+	o.book.removeCandidate(a.candidate)
+	a.candidate.serial, a.candidate.failedAt = o.config.Certificate.Serial, now
+}
+
+// isOwnAddress reports whether the configured address c has led to this peer within lifetime.
+// The verdict expires, because one reflected ping causes it.
+func (o *Overlay) isOwnAddress(now time.Duration, c *candidate, lifetime time.Duration) bool {
+	if c.serial == o.config.Certificate.Serial && o.isDue(now, c.failedAt+lifetime) {
+		c.serial = unknownSerial
+	}
+	return c.serial == o.config.Certificate.Serial
+}
+
+func (o *Overlay) isOwnBootstrapAddress(now time.Duration, c *candidate) bool {
+	if o.config.Link.NAT {
+		return o.isOwnAddress(now, c, unlikelyOwnAddressLifetime)
+	}
+	return o.isOwnAddress(now, c, likelyOwnAddressLifetime)
+}
+
+// completeAttempt checks the descriptor of a dialed link against its certificate, and puts the link to use.
+func (o *Overlay) completeAttempt(now time.Duration, l *link.Link) {
+	a, certificate := o.findAttempt(l.Token()), l.Certificate()
+	if a == nil {
+		l.Close(link.ReasonFinished)
+		return
+	}
+	o.removeAttempt(now, a)
+	o.roundTrip += (l.RoundTrip() - o.roundTrip) / 4
+	c := a.candidate
+	switch {
+	case a.role == roleBootstrap || a.role == rolePinned:
+		c.serial = certificate.Serial
+	case c.serial != certificate.Serial || !c.stratum.contains(certificate.Link):
+		if a.address == c.address {
+			o.book.removeCandidate(c)
+		} else { // A signal supplied the address, so the descriptor is not refuted.
+			c.recordFailure(now)
+		}
+		l.Close(link.ReasonFinished)
+		return
+	default:
+		c.address = l.Address()
+	}
+	c.inUse = true
+	state := o.addLink(now, l, a.role, c)
+	if !a.role.isNeighbor() {
+		o.startVisit(now, state)
+	}
+}

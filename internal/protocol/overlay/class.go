@@ -1,0 +1,140 @@
+package overlay
+
+import (
+	"math"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/record"
+)
+
+const (
+	// minRelayKbit is the uplink that forwards one copy of the largest stated burst, 437 kbit/s.
+	minRelayKbit = 500
+	// minHubKbit is the uplink that forwards about ten copies of it.
+	minHubKbit = 5000
+
+	// minLinkCount is the number of chosen links below which a peer is urgent: it retries sooner and may use leaves.
+	minLinkCount = 4
+	// slowLeafHubCount hubs, of which a fifth are hostile, include fewer than two honest ones for 1 in 50,000 slow leaves.
+	slowLeafHubCount = 9
+	// maxInboundCount limits the inbound links of the fastest peers, for memory.
+	maxInboundCount = 1024
+	// maxTranslatedInboundCount limits the inbound links of leaves and of relays behind NAT, for keep-alive bytes.
+	maxTranslatedInboundCount = 12
+)
+
+// stratum is one of the sets of peers that are sampled separately. An attacker must dominate all of them.
+type stratum uint8
+
+// The values are part of the wire format.
+const (
+	stratumHub    stratum = iota // public relays with a fast uplink
+	stratumPublic                // all public relays, hubs included
+	stratumNAT                   // relays behind a NAT that allows hole punching
+	stratumLeaf                  // reachable leaves, for fleets with too few relays
+
+	stratumCount
+)
+
+// stratumCounts holds one number for each stratum.
+type stratumCounts [stratumCount]int
+
+func (c stratumCounts) getTotal() (total int) {
+	for _, count := range c {
+		total += count
+	}
+	return total
+}
+
+// IsRelay reports whether peers of this class offer to forward orders. The others are leaves.
+func IsRelay(class record.LinkClass) bool { return !class.Metered && class.UplinkKbit >= minRelayKbit }
+
+func isPublicRelay(class record.LinkClass) bool { return IsRelay(class) && !class.NAT }
+
+// isSlowLeaf reports whether peers of this class need so long to replace a link that they cannot do it within a deadline.
+func isSlowLeaf(class record.LinkClass) bool {
+	return !IsRelay(class) && link.IsSlow(class)
+}
+
+// IsHub reports whether peers of this class are public relays with a fast uplink.
+func IsHub(class record.LinkClass) bool {
+	return isPublicRelay(class) && class.UplinkKbit >= minHubKbit
+}
+
+// getStratum returns the stratum in which a class is sampled uniformly.
+func getStratum(class record.LinkClass) stratum {
+	switch {
+	case !IsRelay(class):
+		return stratumLeaf
+	case class.NAT:
+		return stratumNAT
+	}
+	return stratumPublic
+}
+
+// contains reports whether a certified class may fill a slot of s.
+func (s stratum) contains(class record.LinkClass) bool {
+	return s == getStratum(class) || s == stratumHub && IsHub(class)
+}
+
+// computeInboundLimit returns the number of inbound links that a class accepts: 72 at 2 Mbit/s and 300 at 20 Mbit/s.
+// The limit grows more slowly than the uplink, because the neighbors of a hub take a larger share of each body from it.
+func computeInboundLimit(class record.LinkClass) int {
+	if !isPublicRelay(class) {
+		return maxTranslatedInboundCount
+	}
+	return int(min(72*math.Pow(class.UplinkKbit/2000, 0.62), maxInboundCount))
+}
+
+// getLinkQuotas returns the number of links that a peer chooses in each stratum.
+// Peers that get no inbound links choose more. A link to a peer behind NAT carries keep-alives both ways.
+func getLinkQuotas(class record.LinkClass, canPunch bool) stratumCounts {
+	switch {
+	case IsHub(class):
+		return stratumCounts{12, 2, 2}
+	case isPublicRelay(class):
+		return stratumCounts{4, 2, 2}
+	case isSlowLeaf(class) && canPunch:
+		return stratumCounts{slowLeafHubCount, 0, 1}
+	case isSlowLeaf(class):
+		return stratumCounts{slowLeafHubCount, 2, 0}
+	case !canPunch:
+		return stratumCounts{6, 5, 0}
+	case IsRelay(class):
+		return stratumCounts{5, 2, 2}
+	}
+	return stratumCounts{5, 3, 2}
+}
+
+// pace holds the intervals that bound a peer's background traffic.
+type pace struct {
+	// The mean intervals between connection attempts, once their bursts are spent.
+	urgentAttempt, deficitAttempt, optionalAttempt time.Duration
+	// visit is the interval between digest checks with fresh peers.
+	visit time.Duration
+	// refresh is the interval between queries to a bootstrap peer, and between replacements of a random link.
+	refresh time.Duration
+}
+
+// getPace keeps the background traffic of metered peers near 1 B/s, and of other peers behind NAT near 4 B/s.
+func getPace(class record.LinkClass) pace {
+	switch {
+	case class.Metered:
+		return pace{4 * time.Second, time.Minute, 10 * time.Minute, 2 * time.Hour, 24 * time.Hour}
+	case isPublicRelay(class):
+		return pace{2 * time.Second, 4 * time.Second, 8 * time.Second, 3 * time.Minute, 4 * time.Hour}
+	}
+	return pace{2 * time.Second, 8 * time.Second, 5 * time.Minute, 30 * time.Minute, 4 * time.Hour}
+}
+
+// computeAffinity returns a public pseudorandom number in (0, 1] for a pair of serial numbers; lower is better.
+// Registries recommend pairs with a low value and full relays prefer them. Serial numbers are certified, so an
+// attacker who applies everywhere gets a low value at only a few relays. The mixing function is the SplitMix64
+// finalizer; nothing relies on it being one-way.
+func computeAffinity(applicant, relay uint32) float64 {
+	x := (uint64(applicant)<<32 | uint64(relay)) + 0x9e3779b97f4a7c15
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return float64((x^x>>31)>>32+1) / (1 << 32)
+}

@@ -1,0 +1,371 @@
+package overlay
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+)
+
+const (
+	// joinAnswerCount bootstrap peers answer a joining peer, so that no single one decides its neighbors.
+	joinAnswerCount = 3
+	// maxHubAnswerCount bootstrap peers register a joining hub, so that most registries hold all hubs.
+	maxHubAnswerCount = 8
+
+	// A relay that has joined fewer than smallPopulation peers queries again, to mix with those that join later.
+	smallPopulation = 512
+	// minPublicPoolSize public candidates miss a side of a partition that has a third of them once in 400,000 times.
+	minPublicPoolSize = 32
+
+	// maxJoinFailureCount failures of a bootstrap address start a slow backoff, if the peer has other neighbors.
+	maxJoinFailureCount = 40
+
+	// minSearchDelay is the first delay before a peer with free slots asks for more descriptors.
+	minSearchDelay = 500 * time.Millisecond
+	// restartRequeryDelay lets the former neighbors of a restarted peer answer before it queries a bootstrap peer.
+	restartRequeryDelay = 4 * time.Second
+	// maxFeedDuration is how long a visit may stay a slow peer's feeder once it has neighbors.
+	maxFeedDuration = time.Minute
+	// visitCheckInterval is how often the initiator of a visit checks whether it can end.
+	visitCheckInterval = 500 * time.Millisecond
+)
+
+// discovery holds the state of the search for descriptors.
+type discovery struct {
+	bootstrap []*candidate
+	visits    []*linkState // the links with roleVisit and roleBootstrap
+	// contacts holds the bootstrap peers that have been queried in the current or the last round.
+	contacts []*contact
+	// missingAnswerCount is the number of answers from bootstrap peers that the current round still needs.
+	missingAnswerCount int
+	hasJoined          bool // the address book holds the sample of a bootstrap peer
+
+	population              int // the largest that a bootstrap peer has reported
+	requeryAt, requeryDelay time.Duration
+	refreshAt               time.Duration
+	visitAt                 time.Duration
+
+	searchAt, searchDelay time.Duration
+	searchCount           int
+
+	// registry is nil until a peer uses this one as a bootstrap peer.
+	registry *registry
+}
+
+// contact is one bootstrap peer's part in a round.
+type contact struct {
+	candidate *candidate
+	// state is the link that carries the query: a visit, or a neighbor link that existed already.
+	state *linkState
+	// needsRegistration is set while this peer, which is behind NAT, has not named rendezvous peers.
+	needsRegistration bool
+	isAnswered        bool
+	queriedAt         time.Duration
+}
+
+func (o *Overlay) startDiscovery(now time.Duration) {
+	d := &o.discovery
+	d.hasJoined = slices.ContainsFunc(o.book.candidates, func(c *candidate) bool { return c.isTrusted })
+	d.requeryAt = wire.Never
+	// A saved book may predate relays that have joined since. Only a book that could hold them all gains from asking.
+	if d.hasJoined && o.book.countPool(stratumPublic) < minPublicPoolSize {
+		o.scheduleRequery(now, restartRequeryDelay)
+	}
+	d.refreshAt, d.visitAt = now+o.addJitter(o.pace.refresh), now+o.addJitter(o.pace.visit)
+	d.searchAt = wire.Never
+	o.restartSearch(now)
+}
+
+func (o *Overlay) getJoinAnswerCount() int {
+	if IsHub(o.config.Link) {
+		return maxHubAnswerCount
+	}
+	return joinAnswerCount
+}
+
+// startRound requests answers from answerCount distinct bootstrap peers, unless a round is in progress.
+func (o *Overlay) startRound(answerCount int) {
+	d := &o.discovery
+	if d.missingAnswerCount == 0 {
+		d.missingAnswerCount = answerCount
+		d.contacts = slices.DeleteFunc(d.contacts, func(c *contact) bool { return c.isAnswered && !c.needsRegistration })
+		o.config.Random.Shuffle(len(d.bootstrap), func(i, j int) { d.bootstrap[i], d.bootstrap[j] = d.bootstrap[j], d.bootstrap[i] })
+	}
+}
+
+// restartSearch resets the backoff of the search, after evidence that the set of reachable peers has changed.
+func (o *Overlay) restartSearch(now time.Duration) {
+	d := &o.discovery
+	d.searchDelay = max(minSearchDelay, 4*o.roundTrip)
+	d.searchAt = min(d.searchAt, now+o.addJitter(2*d.searchDelay))
+}
+
+func (o *Overlay) discoverPeers(now time.Duration) {
+	d := &o.discovery
+	quotas, counts := o.getQuotas(), o.countChosen()
+	isPostponed := o.isDownlinkNeeded(now)
+	if !isPostponed && o.needsSearch(quotas, counts) && o.isDue(now, d.searchAt) {
+		o.searchPeers(now)
+	}
+	if !isPostponed && o.isDue(now, d.requeryAt) {
+		if d.requeryAt = wire.Never; o.needsBetterSample(quotas, counts) {
+			o.startRound(1)
+		}
+	}
+	if o.isDue(now, d.refreshAt) {
+		d.refreshAt = now + o.addJitter(o.pace.refresh)
+		o.wakeAt(d.refreshAt)
+		o.startRound(1)
+	}
+	if o.isDue(now, d.visitAt) {
+		d.visitAt = now + o.addJitter(o.pace.visit)
+		o.wakeAt(d.visitAt)
+		o.visitFreshPeer(now)
+	}
+	o.queryBootstrap(now)
+	o.updateContacts(now)
+	o.endVisits(now)
+}
+
+// needsSearch reports whether slots are free, or a stratum has candidates but no link.
+func (o *Overlay) needsSearch(quotas, counts stratumCounts) bool {
+	return counts.getTotal() < quotas.getTotal() || slices.ContainsFunc(o.book.candidates, func(c *candidate) bool {
+		return quotas[c.stratum] > 0 && counts[c.stratum] == 0 && c.failureCount > 0
+	})
+}
+
+// scheduleRequery sets the time of the next check of needsBetterSample, with exponential backoff.
+func (o *Overlay) scheduleRequery(now, suggestedDelay time.Duration) {
+	if d := &o.discovery; d.requeryAt == wire.Never {
+		d.requeryDelay = min(max(2*d.requeryDelay, suggestedDelay, minSearchDelay, 4*o.roundTrip), o.pace.refresh)
+		d.requeryAt = now + o.addJitter(d.requeryDelay)
+		o.wakeAt(d.requeryAt)
+	}
+}
+
+// needsBetterSample reports whether the links or the book reflect a registry that was still small, or gossip.
+func (o *Overlay) needsBetterSample(quotas, counts stratumCounts) bool {
+	for s := range stratumCount {
+		if counts[s] < quotas[s] {
+			return true
+		}
+	}
+	isBookSmall := o.book.countPool(stratumPublic) < minPublicPoolSize
+	return isBookSmall || o.discovery.population < smallPopulation && IsRelay(o.config.Link) || slices.ContainsFunc(o.chosen, o.isProvisional)
+}
+
+// searchPeers asks for more descriptors once every candidate has been tried:
+// a neighbor first, and every second time a bootstrap peer too.
+func (o *Overlay) searchPeers(now time.Duration) {
+	d := &o.discovery
+	isProgressing := slices.ContainsFunc(o.attempts, func(a *attempt) bool {
+		return a.role == roleChosen && a.candidate.failureCount == 0 && !a.isOverdue()
+	})
+	if !isProgressing {
+		if state := o.selectGossipSource(); state != nil {
+			o.sendQuery(state, querySample)
+		}
+		if d.searchCount++; d.searchCount%2 == 0 || o.neighborCount == 0 {
+			o.startRound(1)
+		}
+		if d.registry != nil {
+			for _, entry := range d.registry.buildAnswer(now, o.config.Certificate.Serial, sampleSizes).descriptors {
+				o.learnDescriptor(now, entry, sourceLocal, false, gossipQuota)
+			}
+		}
+		d.searchDelay = min(2*d.searchDelay, o.pace.visit)
+	}
+	d.searchAt = now + o.addJitter(d.searchDelay)
+	o.wakeAt(d.searchAt)
+}
+
+// selectGossipSource returns a random neighbor, or nil. It prefers one that has offered orders, which an
+// eclipse attacker does not do, and then one that this peer chose.
+func (o *Overlay) selectGossipSource() (best *linkState) {
+	bestScore := -1.0
+	for _, state := range o.links.All() {
+		score := o.config.Random.Float64() + float64(2*encodeBool(o.quality.isUseful(state))+encodeBool(state.role != roleInbound))
+		if state.role.isNeighbor() && state.pendingQueryCount == 0 && state.link.IsResponsive() && score > bestScore {
+			best, bestScore = state, score
+		}
+	}
+	return best
+}
+
+// visitFreshPeer opens a short link to a random public candidate. Reconciliation compares digests on it,
+// so it repairs an eclipse or a partition that the neighbors cannot see.
+func (o *Overlay) visitFreshPeer(now time.Duration) {
+	var selected *candidate
+	eligibleCount := 0
+	for _, c := range o.book.candidates {
+		if !c.inUse && len(c.rendezvous) == 0 && (c.stratum != stratumLeaf || !IsRelay(o.config.Link)) && o.config.Endpoint.FindLink(c.serial) == nil {
+			if eligibleCount++; o.config.Random.IntN(eligibleCount) == 0 {
+				selected = c
+			}
+		}
+	}
+	if selected != nil {
+		o.startAttempt(now, selected, roleVisit)
+	}
+}
+
+// queryBootstrap contacts bootstrap peers until the round has its answers. A peer with neighbors
+// tries each address once in a round. A peer without neighbors does not stop, and one that has not joined
+// tries for minutes, since attackers may be its only neighbors.
+func (o *Overlay) queryBootstrap(now time.Duration) {
+	d := &o.discovery
+	if d.missingAnswerCount == 0 {
+		return
+	}
+	pendingCount, isWaiting := 0, false
+	for _, a := range o.attempts {
+		if a.role == roleBootstrap {
+			isWaiting = true
+			pendingCount += int(encodeBool(!a.isOverdue()))
+		}
+	}
+	for _, c := range d.contacts {
+		if !c.isAnswered && c.state.link.IsOpen() && now-c.queriedAt < visitTimeout {
+			isWaiting = true
+			pendingCount++
+		}
+	}
+	// Addresses that have not failed recently go first. Old failures do not count, so that every registry fills.
+	for _, isRetryPass := range []bool{false, true} {
+		for _, c := range d.bootstrap {
+			if pendingCount >= d.missingAnswerCount {
+				return
+			}
+			hasFailed := c.failureCount > 0 && now-c.failedAt < max(urgentRetryDelay, 40*o.roundTrip)
+			isPersistent := o.neighborCount == 0 || !d.hasJoined && c.failureCount < maxJoinFailureCount
+			if c.inUse || o.isOwnBootstrapAddress(now, c) || hasFailed != isRetryPass || hasFailed && !isPersistent || o.findContact(c) != nil {
+				continue
+			}
+			isWaiting = true
+			if o.startContact(now, c) {
+				pendingCount++
+			}
+		}
+	}
+	if !isWaiting {
+		d.missingAnswerCount = 0
+		o.scheduleRequery(now, 0)
+	}
+}
+
+// startContact queries a bootstrap peer on an existing link or starts an attempt, unless it has to wait.
+func (o *Overlay) startContact(now time.Duration, c *candidate) bool {
+	if state := o.findConfiguredLink(c); state != nil {
+		o.queryContact(now, c, state)
+		return true
+	}
+	if o.isAttempting(c.address) {
+		return false
+	}
+	if c.failureCount > 0 {
+		// The budget that candidates use is not shared, so neither starves the other.
+		delay := o.pace.urgentAttempt * time.Duration(len(o.discovery.bootstrap))
+		if !o.isDue(now, c.getRetryTime(min(delay, time.Duration(c.failureCount)*minSearchDelay))) {
+			return false
+		}
+	}
+	o.startAttempt(now, c, roleBootstrap)
+	return true
+}
+
+func (o *Overlay) findContact(c *candidate) *contact {
+	for _, existing := range o.discovery.contacts {
+		if existing.candidate == c {
+			return existing
+		}
+	}
+	return nil
+}
+
+func (o *Overlay) startVisit(now time.Duration, state *linkState) {
+	o.discovery.visits = append(o.discovery.visits, state)
+	if state.role == roleBootstrap {
+		o.queryContact(now, state.candidate, state)
+	} else {
+		o.sendQuery(state, querySample)
+	}
+}
+
+func (o *Overlay) queryContact(now time.Duration, c *candidate, state *linkState) {
+	c.serial = state.link.Certificate().Serial
+	isRegistered := o.sendQuery(state, queryRegistry|querySample)
+	o.discovery.contacts = append(o.discovery.contacts, &contact{candidate: c, state: state, queriedAt: now, needsRegistration: !isRegistered})
+	o.wakeAt(now + visitTimeout)
+}
+
+// sendQuery reports whether the query says how to reach this peer.
+func (o *Overlay) sendQuery(state *linkState, flags byte) bool {
+	var rendezvous []netip.AddrPort
+	if flags&queryRegistry != 0 {
+		rendezvous = o.listRendezvous()
+	}
+	state.pendingQueryCount++
+	state.link.Send(link.Message{Kind: KindQuery, Body: appendAddresses([]byte{flags}, rendezvous)})
+	return !o.config.Link.NAT || len(rendezvous) > 0
+}
+
+// isFeeding reports whether the end of a visit would interrupt the live orders of a slow peer that has just returned.
+func (o *Overlay) isFeeding(now time.Duration, l *link.Link) bool {
+	return link.IsSlow(o.config.Link) && l == o.config.GetFeeder() && now-l.OpenedAt() < maxFeedDuration
+}
+
+func (o *Overlay) isAwaitingAnswer(l *link.Link) bool {
+	state := o.links.Get(l)
+	return state != nil && state.pendingQueryCount > 0
+}
+
+// updateContacts drops contacts that never answered, and registers a peer behind NAT once it has rendezvous peers.
+// That happens on the link of the first query, which saves a handshake.
+func (o *Overlay) updateContacts(now time.Duration) {
+	o.discovery.contacts = slices.DeleteFunc(o.discovery.contacts, func(c *contact) bool {
+		isExpired := now-c.queriedAt >= visitTimeout
+		if !c.isAnswered && (isExpired || !c.state.link.IsOpen()) {
+			c.candidate.recordFailure(now)
+			o.wakeAt(now)
+			return true
+		}
+		if c.isAnswered && c.needsRegistration {
+			state := o.findConfiguredLink(c.candidate)
+			count := len(o.listRendezvous())
+			isLate := o.isDue(now, c.queriedAt+min(max(4*minSearchDelay, 12*o.roundTrip), visitTimeout/2))
+			if state != nil && (count == maxRendezvousCount || count > 0 && isLate) {
+				o.sendQuery(state, queryRegistry)
+				c.needsRegistration = false
+			} else if !o.canPunch() || o.isDue(now, c.queriedAt+visitTimeout) {
+				c.needsRegistration = false
+			}
+		}
+		if !c.isAnswered {
+			o.wakeAt(c.queriedAt + visitTimeout)
+		} else {
+			c.state = nil // lets the closed link be collected
+		}
+		return false
+	})
+}
+
+// endVisits closes the visits that have their answer and carry no catch-up.
+func (o *Overlay) endVisits(now time.Duration) {
+	for index := len(o.discovery.visits) - 1; index >= 0; index-- {
+		state := o.discovery.visits[index]
+		age := now - state.link.OpenedAt()
+		c := o.findContact(state.candidate)
+		isNeeded := age < visitTimeout && (state.pendingQueryCount > 0 || c != nil && c.needsRegistration)
+		// A peer with neighbors catches up from them, so that a mass return does not load the bootstrap peers.
+		mayCatchUp := age < maxVisitDuration && (state.role == roleVisit || o.neighborCount < minLinkCount/2)
+		isNeeded = isNeeded || state.isFeed && (mayCatchUp || o.isFeeding(now, state.link))
+		if isNeeded || mayCatchUp && o.config.IsBusy(state.link) {
+			o.wakeAt(now + max(visitCheckInterval, state.link.RoundTrip()))
+		} else {
+			o.closeLink(now, state, link.ReasonFinished)
+		}
+	}
+}

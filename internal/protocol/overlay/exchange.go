@@ -1,0 +1,179 @@
+package overlay
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+)
+
+// registrationsPerSlot times the inbound limit is the limit of each list of a peer's registry.
+const registrationsPerSlot = 100
+
+// handleQuery answers from the registry if asked as a bootstrap peer, and from the address book otherwise.
+func (o *Overlay) handleQuery(now time.Duration, state *linkState, body []byte) error {
+	l, reader := state.link, wire.NewReader(body)
+	flags, rendezvous := reader.Byte(), readRendezvous(reader)
+	if err := reader.Err(); err != nil {
+		return err
+	}
+	var reply answer
+	switch {
+	case !state.requestBudget.Take(now, queryCost):
+		// An empty answer is as small as the query, and does not leave the sender waiting.
+		if l.QueuedBytes(link.PriorityOrder) > 0 {
+			return nil
+		}
+	case flags&queryRegistry != 0:
+		reply = o.answerAsBootstrap(now, l, flags, rendezvous)
+	default:
+		reply.descriptors = o.sampleNeighborhood(l)
+	}
+	reply.observed = l.Address()
+	l.Send(link.Message{Kind: KindAnswer, Priority: link.PriorityOrder, Body: reply.encode()})
+	return nil
+}
+
+// getRegistry returns the registry, which it creates at the first call.
+func (o *Overlay) getRegistry() *registry {
+	if o.discovery.registry == nil {
+		o.discovery.registry = &registry{
+			limit: min(registrationsPerSlot*o.admission.limit, maxRegistrySize), computeRank: o.book.computeRank, random: o.config.Random,
+		}
+	}
+	return o.discovery.registry
+}
+
+func (o *Overlay) answerAsBootstrap(now time.Duration, l *link.Link, flags byte, rendezvous []netip.AddrPort) answer {
+	certificate, registry := l.Certificate(), o.getRegistry()
+	if !certificate.Link.NAT || len(rendezvous) > 0 && areUsableAddresses(rendezvous, l.Address()) {
+		registry.register(now, describeLink(l, rendezvous), certificate.Link)
+		o.markStateChanged(now)
+	}
+	if flags&querySample == 0 {
+		return answer{}
+	}
+	sizes := sampleSizes
+	if IsHub(certificate.Link) {
+		sizes[stratumHub] *= 2
+	}
+	return registry.buildAnswer(now, certificate.Serial, sizes)
+}
+
+// sampleNeighborhood returns up to gossipQuota descriptors of each stratum: chosen neighbors, which are known to be
+// alive, then candidates that have not failed. One inbound neighbor keeps peers that joined late in circulation.
+func (o *Overlay) sampleNeighborhood(recipient *link.Link) (sample []descriptor) {
+	var counts stratumCounts
+	add := func(d descriptor) {
+		if counts[d.stratum] < gossipQuota && d.serial != recipient.Certificate().Serial {
+			counts[d.stratum]++
+			sample = append(sample, d)
+		}
+	}
+	if inbound := o.selectInboundRelay(); inbound != nil {
+		// The unspecified address stands for the sender, who may not know its own public address.
+		add(describeLink(inbound, []netip.AddrPort{senderAddress}))
+	}
+	candidates := slices.Clone(o.book.candidates)
+	o.config.Random.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
+	for _, isLinked := range []bool{true, false} {
+		for _, c := range candidates {
+			if c.failureCount == 0 && o.hasNeighbor(c.serial) == isLinked && (isLinked || c.isTrusted) {
+				add(c.descriptor)
+			}
+		}
+	}
+	return sample
+}
+
+// senderAddress, as a rendezvous address, stands for the sender of the answer.
+var senderAddress = netip.AddrPortFrom(netip.IPv4Unspecified(), 0)
+
+// selectInboundRelay returns a random inbound neighbor that others can reach, or nil.
+func (o *Overlay) selectInboundRelay() (selected *link.Link) {
+	eligibleCount := 0
+	for l, state := range o.links.All() {
+		class := l.Certificate().Link
+		if state.role != roleInbound || !IsRelay(class) && IsRelay(o.config.Link) ||
+			class.NAT && (o.config.Link.NAT || l.Purpose()&purposePunchable == 0) {
+			continue
+		}
+		if eligibleCount++; o.config.Random.IntN(eligibleCount) == 0 {
+			selected = l
+		}
+	}
+	return selected
+}
+
+// handleAnswer adds the descriptors of a requested answer to the address book.
+func (o *Overlay) handleAnswer(now time.Duration, state *linkState, body []byte) error {
+	if state.pendingQueryCount == 0 {
+		return nil
+	}
+	reply, err := decodeAnswer(body)
+	if err != nil {
+		return err
+	}
+	state.pendingQueryCount--
+	l, source := state.link, state.link.Certificate().Serial
+	o.nat.addObservation(source, reply.observed)
+	index := slices.IndexFunc(o.discovery.contacts, func(c *contact) bool { return c.state == state && !c.isAnswered })
+	isTrusted := index >= 0 && o.completeContact(now, o.discovery.contacts[index], &reply)
+	if state.candidate != nil && !state.role.isNeighbor() {
+		state.candidate.failureCount = 0
+	}
+	// Everybody knows the bootstrap peers, so they are candidates only while there are few others.
+	if index >= 0 && countStratum(reply.descriptors, stratumPublic) < sampleSizes[stratumPublic]/2 {
+		o.learnDescriptor(now, describeLink(l, nil), source, isTrusted, maxDescriptorCount)
+	}
+	for _, d := range reply.descriptors {
+		if len(d.rendezvous) == 1 && d.rendezvous[0] == senderAddress {
+			d.rendezvous[0] = l.Address()
+		}
+		if !isUsableAddress(d.address, l.Address()) || !areUsableAddresses(d.rendezvous, l.Address()) {
+			continue
+		}
+		quota := gossipQuota
+		if isTrusted {
+			quota = o.book.limits[d.stratum] / min(len(o.discovery.bootstrap)+1, 3) * 2
+		}
+		o.learnDescriptor(now, d, source, isTrusted, quota)
+	}
+	if isTrusted && reply.population >= maxDescriptorCount {
+		o.retireProvisionalLinks()
+	}
+	o.wakeAt(now)
+	return nil
+}
+
+func countStratum(descriptors []descriptor, s stratum) (count int) {
+	for _, d := range descriptors {
+		count += int(encodeBool(d.stratum == s))
+	}
+	return count
+}
+
+// completeContact records the answer of a bootstrap peer, and reports whether its sample represents the fleet.
+func (o *Overlay) completeContact(now time.Duration, c *contact, reply *answer) (isTrusted bool) {
+	d := &o.discovery
+	c.isAnswered, c.candidate.failureCount = true, 0
+	c.needsRegistration = c.needsRegistration && (IsRelay(o.config.Link) || reply.needsLeaves)
+	if !d.hasJoined {
+		d.requeryAt, d.requeryDelay = wire.Never, 0
+	}
+	d.hasJoined, d.missingAnswerCount = true, max(0, d.missingAnswerCount-1)
+	o.scheduleRequery(now, reply.requeryDelay)
+	d.population = max(d.population, reply.population)
+	// A registry that has shrunk was lost with its disk, and attackers are the first to register again.
+	isTrusted = reply.population >= int(c.candidate.population/2)
+	c.candidate.population = max(c.candidate.population-c.candidate.population/8, uint32(reply.population))
+	return isTrusted
+}
+
+func (o *Overlay) learnDescriptor(now time.Duration, d descriptor, source uint32, isTrusted bool, quota int) {
+	if d.serial != o.config.Certificate.Serial && !o.bans.contains(now, d.serial) && o.book.addDescriptor(d, source, isTrusted, quota) != nil {
+		o.markStateChanged(now)
+	}
+}

@@ -1,0 +1,312 @@
+// Package overlay chooses a peer's neighbors and keeps them alive: bootstrap, peer sampling, NAT traversal,
+// admission, link replacement and bans.
+//
+// The package does no I/O and is not safe for concurrent use. docs/protocol-overlay.md describes the protocol.
+package overlay
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// Config configures an Overlay. Every callback is required.
+type Config struct {
+	Endpoint    *link.Endpoint
+	Certificate *record.Certificate
+	// Link is the local class. Decisions about other peers use the classes in their certificates.
+	Link   record.LinkClass
+	Random *rand.Rand
+	// Bootstrap peers supply the first addresses. Pinned peers are always neighbors.
+	Bootstrap, Pinned []netip.AddrPort
+	// SavedState is the last argument of SaveState, or nil.
+	SavedState []byte
+	Logger     *slog.Logger
+
+	// OnNeighbor is called at both ends, from HandleLinkUp, for a link that carries broadcast. Other links are visits.
+	OnNeighbor func(now time.Duration, l *link.Link)
+	// IsBusy reports whether a visit must stay open for catch-up.
+	IsBusy func(l *link.Link) bool
+	// GetFeeder returns the link that brings a slow peer its live orders, or nil.
+	GetFeeder func() *link.Link
+	// SaveState persists the address book. It may retain its argument.
+	SaveState func(encoded []byte)
+}
+
+// maxInitialRoundTrip bounds the guess from the uplink rate. A slow radio has a short round trip, and pings are cheap to repeat.
+const maxInitialRoundTrip = 1700 * time.Millisecond
+
+// role says why a link exists.
+type role uint8
+
+const (
+	roleChosen       role = iota // neighbor that this peer selected from its address book
+	rolePinned                   // neighbor that the operator configured
+	roleInbound                  // neighbor that selected this peer
+	roleVisit                    // short link to a fresh peer
+	roleBootstrap                // short link to a bootstrap peer
+	roleInboundVisit             // short link that the remote peer opened
+)
+
+func (r role) isNeighbor() bool { return r <= roleInbound }
+
+// linkState is the overlay's state for one link.
+type linkState struct {
+	link *link.Link
+	// candidate is the entry that was dialed, or nil for an inbound link.
+	candidate *candidate
+	// requestBudget limits the queries and punches that this link may cause.
+	requestBudget wire.Budget
+	// addedAtOrder and offeredAtOrder are values of quality.orderCount. The latter is 0 before the first offer.
+	addedAtOrder, offeredAtOrder uint32
+	distrustedUntil              time.Duration // see distrustDuration
+	role                         role
+	isWelcomed                   bool // the remote peer has confirmed a link that this peer dialed
+	isRetiring                   bool // is closed as soon as a replacement is confirmed
+	isFeed                       bool // a visit that carries broadcast; see purposeFeed
+	pendingQueryCount            uint8
+}
+
+// Overlay maintains the links of one peer.
+type Overlay struct {
+	config Config
+	pace   pace
+	book   addressBook
+	bans   banList
+
+	links         link.Table[linkState]
+	chosen        []*linkState // the links with roleChosen
+	neighborCount int
+	pinned        []*candidate
+	attempts      []*attempt
+
+	selection selection
+	admission admission
+	discovery discovery
+	quality   quality
+	health    health
+	nat       natDetector
+	saver     saver
+
+	// roundTrip estimates the round-trip time to a peer that has no link yet.
+	roundTrip    time.Duration
+	signalBudget wire.Budget
+	// maintainAt is the time of the next run of maintainLinks.
+	maintainAt time.Duration
+	startedAt  time.Duration
+}
+
+// New returns an Overlay that starts to connect at its first HandleTimer.
+func New(now time.Duration, config Config) *Overlay {
+	class := config.Link
+	// Replies to signals may take a tenth of the uplink, at about 60 bytes each.
+	// The upper limit bounds their CPU time.
+	signalRate := min(max(1, link.ConvertToBytesPerSecond(class.UplinkKbit)/600), 500)
+	o := &Overlay{
+		config: config, pace: getPace(class), maintainAt: now, startedAt: now,
+		book:         addressBook{limits: poolLimits},
+		admission:    newAdmission(class),
+		roundTrip:    min(100*time.Millisecond+link.ComputeTransmitTime(4000, class.UplinkKbit), maxInitialRoundTrip),
+		signalBudget: wire.NewBudget(signalRate, 8+signalRate),
+		saver:        newSaver(),
+		health:       newHealth(now),
+	}
+	if IsHub(class) {
+		o.book.limits[stratumHub] *= 2
+	}
+	for index := range o.book.rankKey {
+		o.book.rankKey[index] = byte(config.Random.Uint32())
+	}
+	o.selection.resetBudgets(o.pace)
+	o.quality = quality{
+		checkAt: wire.Never, verdictAt: wire.Never, rotateAt: now + o.addJitter(o.pace.refresh),
+		budget: newReplacementBudget(o.pace), starvationBudget: newReplacementBudget(o.pace),
+		testBudget: wire.NewBudget(1/(4*o.pace.deficitAttempt).Seconds(), 16),
+	}
+	if err := o.restoreState(now, config.SavedState); err != nil {
+		config.Logger.Warn("saved address book is unreadable; joining from the bootstrap addresses", "error", err)
+	}
+	o.startDiscovery(now)
+	o.SetBootstrap(now, config.Bootstrap, config.Pinned)
+	return o
+}
+
+// SetBootstrap replaces the configured addresses, for host names that resolve after the start.
+// Existing links stay open.
+func (o *Overlay) SetBootstrap(now time.Duration, bootstrap, pinned []netip.AddrPort) {
+	o.discovery.bootstrap = mergeConfigured(o.discovery.bootstrap, bootstrap)
+	o.pinned = mergeConfigured(o.pinned, pinned)
+	if !o.discovery.hasJoined {
+		o.startRound(o.getJoinAnswerCount())
+	}
+	o.wakeAt(now)
+}
+
+// mergeConfigured returns one candidate for each distinct address, and reuses those in old.
+func mergeConfigured(old []*candidate, addresses []netip.AddrPort) (merged []*candidate) {
+	for _, address := range addresses {
+		address = netip.AddrPortFrom(address.Addr().Unmap(), address.Port())
+		hasAddress := func(c *candidate) bool { return c.address == address }
+		if slices.ContainsFunc(merged, hasAddress) {
+			continue
+		}
+		if index := slices.IndexFunc(old, hasAddress); index >= 0 {
+			merged = append(merged, old[index])
+		} else {
+			merged = append(merged, &candidate{descriptor: descriptor{address: address, serial: unknownSerial}})
+		}
+	}
+	return merged
+}
+
+// NeighborCount returns the number of links that carry broadcast.
+func (o *Overlay) NeighborCount() int { return o.neighborCount }
+
+// IsNeighbor reports whether l carries broadcast.
+func (o *Overlay) IsNeighbor(l *link.Link) bool {
+	state := o.links.Get(l)
+	return state != nil && state.role.isNeighbor()
+}
+
+// NextDeadline returns the time at which HandleTimer must be called.
+func (o *Overlay) NextDeadline() time.Duration {
+	return min(o.maintainAt, o.admission.sweepAt, o.health.checkAt)
+}
+
+// HandleTimer runs the work that is due.
+func (o *Overlay) HandleTimer(now time.Duration) {
+	if now >= o.admission.sweepAt {
+		o.closeIdleInboundVisits(now)
+	}
+	if now >= o.health.checkAt {
+		o.checkHealth(now)
+	}
+	if now >= o.maintainAt {
+		o.maintainLinks(now)
+	}
+}
+
+// maintainLinks runs every step that depends on time or on the set of links. Each step requests its next run.
+func (o *Overlay) maintainLinks(now time.Duration) {
+	o.maintainAt = wire.Never
+	o.advanceAttempts(now)
+	o.checkQuality(now)
+	o.closeSurplus(now, nil)
+	o.connectPinned(now)
+	o.fillSlots(now)
+	o.discoverPeers(now)
+	o.saveState(now)
+}
+
+func (o *Overlay) wakeAt(deadline time.Duration) { o.maintainAt = min(o.maintainAt, deadline) }
+
+// isDue reports whether deadline has passed. If not, it schedules maintainLinks for then.
+func (o *Overlay) isDue(now, deadline time.Duration) bool {
+	if now < deadline {
+		o.wakeAt(deadline)
+	}
+	return now >= deadline
+}
+
+// addJitter returns a random duration from 0.5 to 1.5 times mean, so that peers do not act in step.
+func (o *Overlay) addJitter(mean time.Duration) time.Duration {
+	return mean/2 + time.Duration(o.config.Random.Int64N(int64(mean)))
+}
+
+// HandleLinkUp decides whether a new link is a neighbor or a visit, or closes it.
+func (o *Overlay) HandleLinkUp(now time.Duration, l *link.Link) {
+	if l.IsInitiator() {
+		o.completeAttempt(now, l)
+	} else {
+		o.admitLink(now, l)
+	}
+}
+
+func (o *Overlay) addLink(now time.Duration, l *link.Link, linkRole role, c *candidate) *linkState {
+	state := o.links.Add(l)
+	*state = linkState{
+		link: l, candidate: c, role: linkRole, addedAtOrder: o.quality.orderCount,
+		requestBudget: wire.NewBudget(requestsPerSecond, requestBurst),
+	}
+	if linkRole == roleChosen {
+		o.chosen = append(o.chosen, state)
+	}
+	if linkRole.isNeighbor() {
+		if o.neighborCount++; o.neighborCount == 1 {
+			o.handleReconnection(now)
+		}
+	}
+	if state.isFeed = !linkRole.isNeighbor() && l.Purpose()&purposeFeed != 0 && o.admission.admitFeed(l); state.isFeed || linkRole.isNeighbor() {
+		o.config.OnNeighbor(now, l)
+	}
+	return state
+}
+
+// closeLink closes a link and frees its slot at once.
+func (o *Overlay) closeLink(now time.Duration, state *linkState, reason link.CloseReason) {
+	state.link.Close(reason)
+	o.HandleLinkDown(now, state.link, reason)
+}
+
+// HandleLinkDown frees the link's slot and starts its replacement.
+func (o *Overlay) HandleLinkDown(now time.Duration, l *link.Link, reason link.CloseReason) {
+	state := o.links.Get(l)
+	if state == nil {
+		return
+	}
+	o.links.Delete(l)
+	isThisLink := func(other *linkState) bool { return other == state }
+	o.discovery.visits = slices.DeleteFunc(o.discovery.visits, isThisLink)
+	if state.candidate != nil {
+		state.candidate.inUse = false
+	}
+	if state.role.isNeighbor() {
+		if o.neighborCount--; o.neighborCount == 0 && reason != link.ReasonReplaced && reason != link.ReasonShutdown {
+			o.config.Logger.Warn("no neighbors left; reconnecting", "reason", reason.String())
+		}
+	}
+	switch state.role {
+	case roleChosen:
+		o.chosen = slices.DeleteFunc(o.chosen, isThisLink)
+		o.handleChosenLoss(now, state, reason)
+	case rolePinned:
+		state.candidate.recordFailure(now)
+	case roleBootstrap:
+		if state.pendingQueryCount > 0 {
+			state.candidate.recordFailure(now)
+		}
+	case roleInbound, roleInboundVisit:
+		o.admission.release(state, reason)
+	}
+	if reason == link.ReasonTimeout && state.role.isNeighbor() {
+		o.probeNeighbors(now)
+	}
+	if state.role != roleInboundVisit || o.neighborCount < minLinkCount {
+		o.wakeAt(now)
+	}
+}
+
+// HandleMessage processes one overlay message. It ignores unknown kinds.
+func (o *Overlay) HandleMessage(now time.Duration, l *link.Link, kind wire.Kind, body []byte) error {
+	state := o.links.Get(l)
+	if state == nil {
+		return nil
+	}
+	switch kind {
+	case KindWelcome:
+		return o.handleWelcome(now, state, body)
+	case KindQuery:
+		return o.handleQuery(now, state, body)
+	case KindAnswer:
+		return o.handleAnswer(now, state, body)
+	case KindPunch:
+		return o.handlePunch(now, state, body)
+	}
+	return nil
+}

@@ -1,0 +1,80 @@
+package peer
+
+import (
+	"crypto/ed25519"
+	"log/slog"
+	"net/netip"
+	"time"
+
+	"github.com/flynn/noise"
+
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/internal/protocol/survey"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// Config is everything that a Peer knows when it starts.
+type Config struct {
+	// Chain is the chain that enrollment installed. A longer one may be in State.
+	Chain       *record.Chain
+	Certificate *record.Certificate
+	DeviceKey   ed25519.PrivateKey
+	// Link describes the access link. The zero value selects the certificate's class.
+	Link              record.LinkClass
+	Bootstrap, Pinned []netip.AddrPort
+	// ContactCount is the length of the longer of those lists as configured, if host names in it resolve later.
+	ContactCount int
+
+	// Index lists the orders on disk, and Archive reads them. The Peer takes ownership of Index.
+	Index   *orderset.Index
+	Archive orderset.Archive
+	// Published lists the orders on disk that were written with orderset.OriginPublish, oldest first.
+	Published []record.OrderID
+	// IsRecovering means that the disk was empty or restored, and that Peer.IsRecovering has not ended since.
+	IsRecovering bool
+	// State holds the last synced StateWrite of each name.
+	State map[string][]byte
+
+	// Seed must be secret, and fresh at every start: ephemeral keys derive from it.
+	Seed [32]byte
+	// PublicKeyCost is the CPU time of one public-key operation. It sizes the CPU budgets.
+	PublicKeyCost time.Duration
+	Logger        *slog.Logger
+
+	// FindResult returns what the applications did with an order on disk, for receipts. It must not block, and may be nil.
+	FindResult func(record.OrderID) (state survey.State, reason string)
+
+	// The remaining fields are nil in the daemon. The simulator sets them to share memory between peers,
+	// to memoize results and to charge virtual CPU time.
+	VerifySignature   record.SignatureVerifier
+	CipherSuite       noise.CipherSuite
+	DecodeCertificate func(encoded []byte) (*record.Certificate, error)
+	Intern            func([]byte) []byte
+	EncodePieces      func(*record.BodyCommitment, []byte) ([][]byte, error)
+	DecodePayload     func(*record.BodyCommitment, [][]byte) ([]byte, error)
+	Interceptor       Interceptor
+	// OnBan observes each ban and its proof.
+	OnBan func(*record.Certificate, error)
+	// OnSend observes each message that is queued on a link.
+	OnSend func(kind wire.Kind, body, tail []byte)
+}
+
+// Interceptor stands between the protocol packages and the links. The lab builds hostile peers with it.
+type Interceptor interface {
+	// Attach is called once, at the end of New.
+	Attach(now time.Duration, p *Peer)
+	// ClaimLink returns true to hide a new link from the overlay. HandleLinkUp follows either way.
+	ClaimLink(now time.Duration, l *link.Link) bool
+	HandleLinkUp(now time.Duration, l *link.Link)
+	HandleLinkDown(now time.Duration, l *link.Link, reason link.CloseReason)
+	// FilterIncoming returns false to hide a message from the protocol packages.
+	FilterIncoming(now time.Duration, l *link.Link, kind wire.Kind, body []byte) bool
+	// FilterOutgoing may change a message, or drop it by returning false. It sees the Interceptor's own messages too.
+	FilterOutgoing(now time.Duration, l *link.Link, message *link.Message) bool
+	// FilterSignal returns false to hide a connectionless message from the overlay.
+	FilterSignal(now time.Duration, from netip.AddrPort, payload []byte) bool
+	HandleTimer(now time.Duration)
+	NextDeadline() time.Duration
+}

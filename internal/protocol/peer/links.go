@@ -1,0 +1,128 @@
+package peer
+
+import (
+	"errors"
+	"net/netip"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/session"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+var (
+	errBanned       = errors.New("the device is banned for provable misbehavior")
+	errUnauthorized = errors.New("the device's certificate is not authorized by this peer's chain")
+)
+
+// Bans are logged at most once in each banWarningInterval, after a burst of banWarningBurst, so that a flood cannot fill the log.
+const (
+	banWarningInterval = 30 * time.Second
+	banWarningBurst    = 2
+)
+
+// linkHandler is the Peer in its role as link.Handler: it routes link events to the protocol packages.
+type linkHandler Peer
+
+func (p *linkHandler) SendDatagram(to netip.AddrPort, datagram []byte) {
+	p.packetTarget.addPacket(to, datagram)
+}
+
+func (p *linkHandler) AuthorizeCertificate(now time.Duration, certificate *record.Certificate, isInitiator bool) error {
+	if p.overlay.IsBanned(now, certificate) {
+		return errBanned
+	}
+	return p.chain.AuthorizeCertificate(now, certificate, isInitiator)
+}
+
+func (p *linkHandler) BuildHello(byte) []byte { return p.chain.BuildHello() }
+
+func (p *linkHandler) HandleDialFailed(now time.Duration, request session.DialRequest, err error) {
+	p.overlay.HandleDialFailed(now, request, err)
+}
+
+func (p *linkHandler) HandleSignal(now time.Duration, from netip.AddrPort, payload []byte) {
+	if interceptor := p.config.Interceptor; interceptor == nil || interceptor.FilterSignal(now, from, payload) {
+		p.overlay.HandleSignal(now, from, payload)
+	}
+}
+
+func (p *linkHandler) HandleLinkUp(now time.Duration, l *link.Link) {
+	if p.overlay.IsBanned(now, l.Certificate()) { // since its handshake was authorized
+		l.Close(link.ReasonBanned)
+	}
+	p.chain.HandleLinkUp(now, l)
+	if !l.IsOpen() || p.chain.IsChainOnly(l) {
+		if l.IsInitiator() {
+			p.HandleDialFailed(now, session.DialRequest{Address: l.Address(), Purpose: l.Purpose(), Token: l.Token()}, errUnauthorized)
+		}
+		return
+	}
+	interceptor := p.config.Interceptor
+	if interceptor == nil || !interceptor.ClaimLink(now, l) {
+		p.overlay.HandleLinkUp(now, l)
+	}
+	if l.IsOpen() {
+		p.reconciler.HandleLinkUp(now, l)
+	}
+	if interceptor != nil {
+		interceptor.HandleLinkUp(now, l)
+	}
+}
+
+func (p *linkHandler) HandleLinkDown(now time.Duration, l *link.Link, reason link.CloseReason) {
+	p.config.Logger.Debug("link closed", "device", l.Certificate().Name, "reason", reason)
+	p.deferred.take(l)
+	for _, protocol := range p.protocols {
+		protocol.HandleLinkDown(now, l, reason)
+	}
+	if interceptor := p.config.Interceptor; interceptor != nil {
+		interceptor.HandleLinkDown(now, l, reason)
+	}
+}
+
+func (p *linkHandler) HandleMessage(now time.Duration, l *link.Link, kind wire.Kind, body []byte) error {
+	if interceptor := p.config.Interceptor; interceptor != nil && !interceptor.FilterIncoming(now, l, kind, body) {
+		return nil
+	}
+	switch {
+	case kind.Protocol() != wire.KindChain && p.chain.IsChainOnly(l):
+		return nil
+	// Bodies of verified headers continue. The reconciler blocks itself, since it still needs the link's digests.
+	case offersOrder(kind) && p.chain.IsBlocked(l):
+		(*Peer)(p).deferOffer(now, l, kind, body)
+		return nil
+	}
+	return p.dispatchMessage(now, l, kind, body)
+}
+
+// dispatchMessage hands a message to the package that owns its kind, and bans the sender on proof of misbehavior.
+func (p *linkHandler) dispatchMessage(now time.Duration, l *link.Link, kind wire.Kind, body []byte) error {
+	index := int(kind.Protocol()-wire.KindOverlay) >> 4
+	if index >= len(p.protocols) {
+		return nil
+	}
+	pendingCount := p.chain.SealPendingCount()
+	err := p.protocols[index].HandleMessage(now, l, kind, body)
+	if offersOrder(kind) && p.chain.SealPendingCount() != pendingCount {
+		(*Peer)(p).deferOffer(now, l, kind, body)
+	}
+	switch {
+	case errors.Is(err, wire.ErrMisbehavior):
+		p.counters.Bans++
+		p.overlay.Ban(now, l.Certificate())
+		if p.banWarningBudget.Take(now, 1) {
+			p.config.Logger.Warn("device banned", "device", l.Certificate().Name, "error", err, "ban_count", p.counters.Bans)
+		}
+		if p.config.OnBan != nil {
+			p.config.OnBan(l.Certificate(), err)
+		}
+	case err != nil:
+		p.counters.MalformedMessages++
+	}
+	if err != nil {
+		p.config.Logger.Debug("message refused", "device", l.Certificate().Name, "error", err)
+	}
+	return err
+}

@@ -1,0 +1,279 @@
+// Package peer composes the protocol packages into the core that the daemon and the simulator drive.
+//
+// The core is deterministic and does no I/O. The driver reports each event through a Handle method, then calls
+// Flush to collect the I/O to perform, and NextDeadline for the time of the next HandleTimer. It may report several
+// events before one Flush. Times are monotonic, from any origin. A Peer is not safe for concurrent use.
+package peer
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/broadcast"
+	"marrowbasin.example/quorumcast/internal/protocol/chain"
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/internal/protocol/overlay"
+	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
+	"marrowbasin.example/quorumcast/internal/protocol/session"
+	"marrowbasin.example/quorumcast/internal/protocol/survey"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// The names of state writes that do not belong to chainsync. Both hold only hints, so a failed write is not retried.
+const (
+	addressBookName = "addresses"
+	gapName         = "gap"
+)
+
+// An event that comes maxTimerDelay after a deadline means that the process was suspended. For resumeDuration it then gets old packets.
+const (
+	maxTimerDelay  = 5 * time.Second
+	resumeDuration = time.Second
+)
+
+// ListExpendableStates returns the names of the state that a peer can safely start without.
+func ListExpendableStates() []string { return []string{addressBookName, gapName} }
+
+// protocol is what every protocol package offers.
+type protocol interface {
+	HandleLinkDown(now time.Duration, l *link.Link, reason link.CloseReason)
+	HandleMessage(now time.Duration, l *link.Link, kind wire.Kind, body []byte) error
+	timer
+}
+
+type timer interface {
+	HandleTimer(now time.Duration)
+	NextDeadline() time.Duration
+}
+
+// Peer is the protocol state of one device.
+type Peer struct {
+	config       Config
+	now          time.Duration
+	resumedUntil time.Duration
+	deadline     time.Duration // when the driver should next call HandleTimer
+
+	endpoint    *link.Endpoint
+	orderSet    *orderset.OrderSet
+	overlay     *overlay.Overlay
+	chain       *chain.Synchronizer
+	broadcaster *broadcast.Broadcaster
+	reconciler  *reconcile.Reconciler
+	surveyor    *survey.Surveyor
+	protocols   []protocol // in the order of their kinds
+	timers      []timer
+
+	// pending collects effects between two calls of Flush. During Flush, packets go straight to the caller's Effects.
+	pending             Effects
+	packetTarget        *Effects
+	publications        []*publication
+	retryPublicationsAt time.Duration
+	deferred            deferredMessages
+	counters            Counters
+	banWarningBudget    wire.Budget
+}
+
+// New returns a peer that starts to connect at its first deadline.
+func New(now time.Duration, config Config) (*Peer, error) {
+	if config.Chain == nil || config.Certificate == nil || config.Archive == nil {
+		return nil, errors.New("create peer: Chain, Certificate and Archive are required")
+	}
+	if config.Link == (record.LinkClass{}) {
+		config.Link = config.Certificate.Link
+	}
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	p := &Peer{config: config, now: now, deadline: wire.Never, resumedUntil: now, retryPublicationsAt: wire.Never, deferred: deferredMessages{replayAt: wire.Never}}
+	p.banWarningBudget = wire.NewBudget(1/banWarningInterval.Seconds(), banWarningBurst)
+	p.packetTarget = &p.pending
+	// The driver's saved state and index are needed only here.
+	p.config.State, p.config.Index, p.config.Published = nil, nil, nil
+	random := rand.New(rand.NewChaCha8(config.Seed))
+
+	linkConfig := link.Config{OnSend: config.OnSend, Session: session.Config{
+		Network: config.Chain.NetworkID(), Certificate: config.Certificate, DeviceKey: config.DeviceKey,
+		CipherSuite: config.CipherSuite, DecodeCertificate: config.DecodeCertificate,
+		Random: random, PublicKeyCost: config.PublicKeyCost, Link: config.Link, Logger: config.Logger,
+	}}
+	if interceptor := config.Interceptor; interceptor != nil {
+		linkConfig.FilterOutgoing = func(l *link.Link, message *link.Message) bool {
+			return interceptor.FilterOutgoing(p.now, l, message)
+		}
+	}
+	p.endpoint = link.NewEndpoint(linkConfig, (*linkHandler)(p))
+	p.endpoint.SetTime(now)
+
+	if config.Index == nil {
+		config.Index = orderset.NewIndex(nil)
+	}
+	p.chain = chain.New(now, chain.Config{
+		Chain: config.Chain, Certificate: config.Certificate, Link: config.Link, IsLeaf: !overlay.IsRelay(config.Link),
+		Index: config.Index, State: config.State, VerifySignature: config.VerifySignature, Intern: config.Intern, Logger: config.Logger,
+		IsDialing: p.endpoint.Sessions().IsDialing, ReserveDownlink: p.endpoint.ReserveDownlink, SaveState: p.saveState,
+		OnUnblocked:    p.handleUnblocked,
+		OnChainChanged: p.handleChainChanged, OnSealChanged: p.handleChainChanged,
+	})
+	p.orderSet = orderset.New(orderset.Config{
+		Index: config.Index, Archive: config.Archive, Authority: p.chain, Logger: config.Logger,
+		VerifySignature: config.VerifySignature, Intern: config.Intern,
+		IsRecovering: func() bool { return p.reconciler.IsAwaitingBacklog() },
+		TakeIfLive:   func(id record.OrderID) bool { return p.reconciler.TakeIfLive(id) },
+		IsPinned:     p.chain.IsPinned, OnAccepted: p.handleAccepted, OnRevoked: p.finishPublications,
+	})
+	p.orderSet.DropAbandoned(p.chain.ListAbandonedOrders())
+	p.broadcaster = broadcast.New(now, broadcast.Config{
+		Endpoint: p.endpoint, OrderSet: p.orderSet, Link: config.Link, Random: random, PublicKeyCost: config.PublicKeyCost,
+		EncodePieces: config.EncodePieces, DecodePayload: config.DecodePayload,
+		OnWithheld:      func(now time.Duration, l *link.Link) { p.overlay.HandleOrderWithheld(now, l) },
+		OnOffersDropped: func(now time.Duration, l *link.Link) { p.reconciler.SendDigest(now, l) },
+		IsResuming:      p.isResuming,
+		OnOffered:       func(now time.Duration, l *link.Link, first bool) { p.overlay.HandleOrderOffered(now, l, first) },
+	})
+	p.reconciler = reconcile.New(reconcile.Config{
+		OrderSet: p.orderSet, Endpoint: p.endpoint, Link: config.Link, Random: random, PublicKeyCost: config.PublicKeyCost, Logger: config.Logger,
+		Contacts: (*contacts)(p), StartedAt: now, IsRecovering: config.IsRecovering, Published: config.Published, IsChainCurrent: p.isChainCurrent,
+		SavedState: config.State[gapName], SaveState: func(encoded []byte) { p.saveState(gapName, encoded) },
+		IsBlocked: p.chain.IsBlocked, IsChainPending: p.chain.IsDeliveryHeld, IsSealPendingAt: p.chain.IsSealPendingAt,
+		IsLive: p.broadcaster.IsLive, LiveBacklog: p.broadcaster.LiveBacklog, IsResuming: p.isResuming, GetFeeder: p.broadcaster.GetFeeder,
+		OnRecentOrder: func(now time.Duration, order *record.VerifiedOrder, _ []byte, from *link.Link) {
+			p.broadcaster.Spread(now, order, from)
+		},
+		EncodePieces: config.EncodePieces, DecodePayload: config.DecodePayload,
+	})
+	p.overlay = overlay.New(now, overlay.Config{
+		Endpoint: p.endpoint, Certificate: config.Certificate, Link: config.Link, Random: random,
+		Bootstrap: config.Bootstrap, Pinned: config.Pinned, SavedState: config.State[addressBookName], Logger: config.Logger,
+		OnNeighbor: p.handleNeighbor, IsBusy: p.reconciler.IsBusy, GetFeeder: p.broadcaster.GetFeeder,
+		SaveState: func(encoded []byte) { p.saveState(addressBookName, encoded) },
+	})
+	p.surveyor = p.newSurveyor(random)
+	p.protocols = []protocol{p.overlay, p.chain, p.broadcaster, p.reconciler, p.surveyor}
+	p.timers = []timer{p.endpoint, p.orderSet, p.overlay, p.chain, (*replayer)(p), p.broadcaster, p.reconciler, (*publisher)(p), p.surveyor}
+	if config.Interceptor != nil {
+		p.timers = append(p.timers, config.Interceptor)
+		config.Interceptor.Attach(now, p)
+	}
+	return p, nil
+}
+
+func (p *Peer) setTime(now time.Duration) {
+	if p.now = now; now-maxTimerDelay > p.deadline {
+		p.deadline = wire.Never
+		p.resumedUntil = now + resumeDuration
+	}
+	p.endpoint.SetTime(now)
+}
+
+func (p *Peer) isResuming(now time.Duration) bool { return now < p.resumedUntil }
+
+// HandlePacket processes one received UDP payload. It may modify datagram, and does not retain it.
+func (p *Peer) HandlePacket(now time.Duration, from netip.AddrPort, datagram []byte) {
+	p.setTime(now)
+	p.endpoint.HandleDatagram(now, netip.AddrPortFrom(from.Addr().Unmap(), from.Port()), datagram)
+}
+
+// HandleTimer runs the timers that are due.
+func (p *Peer) HandleTimer(now time.Duration) {
+	p.setTime(now)
+	for _, t := range p.timers {
+		if now >= t.NextDeadline() {
+			t.HandleTimer(now)
+		}
+	}
+}
+
+// HandleOrdersWritten reports the result of Effects.OrderWrites, once for each order.
+// If err is not nil, none of ids was delivered, and the peer repeats the writes later.
+func (p *Peer) HandleOrdersWritten(now time.Duration, ids []record.OrderID, err error) {
+	p.setTime(now)
+	p.orderSet.HandleWritten(now, ids, err)
+	if err != nil {
+		err = fmt.Errorf("the order is valid and is being relayed, but this peer could not store it: %w", err)
+	}
+	for _, id := range ids {
+		p.finishPublications(id, err)
+	}
+}
+
+// HandleStateWritten reports the result of one of Effects.StateWrites.
+func (p *Peer) HandleStateWritten(now time.Duration, name string, err error) {
+	p.setTime(now)
+	if err != nil {
+		p.config.Logger.Warn("state was not saved", "name", name, "error", err)
+	}
+	p.chain.HandleSaved(now, name, err)
+	p.retryPublications(now)
+}
+
+// Flush appends to effects everything that the events since the last Flush have caused.
+func (p *Peer) Flush(now time.Duration, effects *Effects) {
+	p.now = now
+	// Work that an event made due runs now, which saves the driver a round through its timer.
+	p.HandleTimer(now)
+	p.pending.moveTo(effects)
+	p.packetTarget = effects
+	p.endpoint.Flush(now)
+	p.packetTarget = &p.pending
+	effects.OrderWrites = append(effects.OrderWrites, p.orderSet.TakeWrites()...)
+	p.pending.moveTo(effects)
+}
+
+// NextDeadline returns the time at which to call HandleTimer, or wire.Never. It is valid after Flush.
+func (p *Peer) NextDeadline() time.Duration {
+	deadline := wire.Never
+	for _, t := range p.timers {
+		deadline = min(deadline, t.NextDeadline())
+	}
+	p.deadline = max(deadline, p.now)
+	return deadline
+}
+
+// Shutdown closes every link. The next Flush returns the packets that tell the neighbors.
+func (p *Peer) Shutdown(now time.Duration) {
+	p.setTime(now)
+	for l := range p.endpoint.Links() {
+		l.Close(link.ReasonShutdown)
+	}
+}
+
+// SetBootstrap replaces the configured addresses, for host names that resolve after the start.
+func (p *Peer) SetBootstrap(now time.Duration, bootstrap, pinned []netip.AddrPort) {
+	p.setTime(now)
+	p.overlay.SetBootstrap(now, bootstrap, pinned)
+}
+
+// Chain returns the longest chain that the peer has verified and saved.
+func (p *Peer) Chain() *record.Chain { return p.chain.Chain() }
+
+// ListAbandonedOrders returns the orders that the peer accepted on branches that it has left by Pin.
+func (p *Peer) ListAbandonedOrders() []record.OrderID { return p.chain.ListAbandonedOrders() }
+
+// OrderSet returns the set of held orders.
+func (p *Peer) OrderSet() *orderset.OrderSet { return p.orderSet }
+
+// Endpoint returns the peer's links.
+func (p *Peer) Endpoint() *link.Endpoint { return p.endpoint }
+
+func (p *Peer) saveState(name string, data []byte) {
+	p.pending.StateWrites = append(p.pending.StateWrites, StateWrite{Name: name, Data: data})
+}
+
+// handleNeighbor also reconciles, for orders that were accepted since the link opened and so were never pushed on it.
+func (p *Peer) handleNeighbor(now time.Duration, l *link.Link) {
+	p.broadcaster.AddNeighbor(now, l)
+	p.reconciler.Resynchronize(now, l)
+}
+
+func (p *Peer) handleAccepted(now time.Duration, write orderset.Write) {
+	p.counters.AcceptedOrders[write.Origin]++
+	if write.Origin != orderset.OriginPublish {
+		p.overlay.HandleOrderAccepted(now, write.Origin == orderset.OriginLive)
+	}
+}

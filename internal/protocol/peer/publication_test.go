@@ -1,0 +1,97 @@
+package peer
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
+)
+
+// newBackloggedPublisher returns a new slow peer whose catch-up takes minutes. Its neighbors reconcile with it only afterwards.
+func newBackloggedPublisher(t *testing.T) (f *testFleet, publisher *testPeer, relays []*testPeer) {
+	f = newTestFleet(t, 1)
+	relays = f.addPeers(3, wiredClass)
+	f.addPeer(wiredClass, relays...)
+	f.settle()
+	for range 400 {
+		f.publishAt(f.newOrder(900), relays...)
+		f.Run(time.Second)
+	}
+	return f, f.addPeer(narrowbandClass, relays...), relays
+}
+
+func waitUntilConnected(f *testFleet, p *testPeer) {
+	f.t.Helper()
+	if !f.RunUntil(10*time.Minute, func() bool { return p.Status(f.Now()).NeighborCount == len(p.config.Pinned) }) {
+		f.t.Fatalf("peer %d did not connect within 10 minutes", p.getSerial())
+	}
+}
+
+func TestOrderPublishedOfflineSpreadsBeforeItsPublisherHasCaughtUp(t *testing.T) {
+	for _, payloadSize := range []int{128, 4096} {
+		for _, outage := range []time.Duration{time.Second, 20 * time.Minute} {
+			t.Run(fmt.Sprintf("%d bytes after %v", payloadSize, outage), func(t *testing.T) {
+				f, publisher, relays := newBackloggedPublisher(t)
+				publisher.host.Offline = true
+				order := f.newOrder(payloadSize)
+				f.publishAt(order, publisher)
+				f.Run(outage)
+				// Its digest then ends with an order that the relays know, and only shows that it is behind.
+				f.publishAt(f.newOrder(128), append(relays, publisher)...)
+				publisher.host.Offline = false
+				waitUntilConnected(f, publisher)
+				f.requireDelivery(order, liveDeadline, relays...)
+			})
+		}
+	}
+}
+
+func TestOrderPublishedDuringCatchUpSurvivesDroppedOffers(t *testing.T) {
+	f, publisher, relays := newBackloggedPublisher(t)
+	waitUntilConnected(f, publisher)
+	f.Run(15 * time.Second)
+	droppedUntil := f.Now() + 3*time.Second
+	for _, relay := range relays {
+		relay.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool {
+			return f.Now() > droppedUntil || kind.Protocol() != wire.KindBroadcast
+		}
+	}
+	order := f.newOrder(128)
+	f.publishAt(order, publisher)
+	f.Run(time.Second)
+	f.publishAt(f.newOrder(128), append(relays, publisher)...)
+	f.requireDelivery(order, liveDeadline-time.Second, relays...)
+}
+
+// Known failure: only memory listed the publications that no neighbor had, so after a restart they waited for the whole catch-up.
+func TestPublishedOrderSpreadsAfterItsPublisherHasRestarted(t *testing.T) {
+	for payloadSize, timeout := range map[int]time.Duration{128: liveDeadline, 4096: liveDeadline, 32 << 10: 2 * liveDeadline} {
+		for _, age := range []time.Duration{0, 29 * 24 * time.Hour} {
+			t.Run(fmt.Sprintf("%d bytes issued %v ago", payloadSize, age), func(t *testing.T) {
+				f, publisher, relays := newBackloggedPublisher(t)
+				waitUntilConnected(f, publisher)
+				f.Run(20 * time.Second)
+				publisher.host.Offline = true
+				order := f.keys.NewOrder("intake/14", credentials.Epoch+(f.Now()-age).Milliseconds(), make([]byte, payloadSize))
+				f.publishAt(order, publisher)
+				f.Run(time.Second)
+				f.publishAt(f.newOrder(128), append(relays, publisher)...)
+				f.Run(time.Second)
+				f.restart(publisher, relays...)
+				// One of the relays takes no orders from the publisher.
+				relays[0].filterIncoming = func(l *link.Link, kind wire.Kind, _ []byte) bool {
+					return l.Certificate().Serial != publisher.getSerial() || kind != reconcile.KindOffer
+				}
+				publisher.host.Offline = false
+				waitUntilConnected(f, publisher)
+				if f.requireDelivery(order, timeout, relays...); publisher.Status(f.Now()).Synchronized {
+					t.Error("the publisher is synchronized, expected the order to spread during its catch-up")
+				}
+			})
+		}
+	}
+}

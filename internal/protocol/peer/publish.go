@@ -1,0 +1,135 @@
+package peer
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/chain"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+const (
+	// maxPublicationCount limits the Publish calls that have no result yet.
+	maxPublicationCount = 1024
+	// publishTimeout is how long a Publish call waits for the chain and the disk.
+	publishTimeout = 30 * time.Second
+	// publishRetryInterval is the interval at which a record that needs a longer chain is tried again.
+	publishRetryInterval = 250 * time.Millisecond
+)
+
+// publication is a Publish call that has no result yet.
+type publication struct {
+	result    PublishResult
+	file      *record.File
+	pinned    *record.Chain // instead of file, for a Pin call
+	accepted  bool          // only the disk is awaited
+	expiresAt time.Duration
+}
+
+// Publish verifies a record, stores it and spreads it. Exactly one PublishResult with token follows.
+// A record that needs a longer chain waits for it. The peer retains file.
+func (p *Peer) Publish(now time.Duration, token uint64, file *record.File) {
+	p.setTime(now)
+	waiting := &publication{result: PublishResult{Token: token}, file: file, expiresAt: now + publishTimeout}
+	if file.Type() == record.TypeOrder {
+		waiting.result.ID = record.OrderID(file.ID())
+	}
+	p.startPublication(now, waiting)
+}
+
+// Pin makes the peer follow a chain that an operator vouches for; see chain.Synchronizer.Pin.
+// Exactly one PublishResult with token follows.
+func (p *Peer) Pin(now time.Duration, token uint64, chain *record.Chain) {
+	p.setTime(now)
+	p.startPublication(now, &publication{result: PublishResult{Token: token}, pinned: chain, expiresAt: now + publishTimeout})
+}
+
+func (p *Peer) startPublication(now time.Duration, waiting *publication) {
+	if len(p.publications) >= maxPublicationCount {
+		waiting.result.Err = fmt.Errorf("%d published records are waiting for the chain or the disk; try again later", maxPublicationCount)
+		p.pending.PublishResults = append(p.pending.PublishResults, waiting.result)
+	} else if !p.advancePublication(now, waiting) {
+		p.publications = append(p.publications, waiting)
+	}
+}
+
+// advancePublication reports whether it has issued the publication's result.
+func (p *Peer) advancePublication(now time.Duration, waiting *publication) bool {
+	result := &waiting.result
+	if !waiting.accepted {
+		result.Duplicate, result.Err = p.acceptRecord(now, waiting)
+		waiting.accepted = result.Err == nil
+	}
+	durable := p.chain.IsSaved()
+	if waiting.file != nil && waiting.file.Type() == record.TypeOrder {
+		durable = p.orderSet.IsDurable(result.ID)
+	}
+	if (waiting.accepted && !durable) || chain.IsTemporary(result.Err) {
+		if now < waiting.expiresAt {
+			p.retryPublicationsAt = min(p.retryPublicationsAt, now+publishRetryInterval)
+			return false
+		}
+		if waiting.accepted {
+			result.Err = fmt.Errorf("the record is valid, but is not on this peer's disk after %v; check status, then publish it again", publishTimeout)
+		} else {
+			result.Err = fmt.Errorf("no change after %v: %w", publishTimeout, result.Err)
+		}
+	}
+	p.pending.PublishResults = append(p.pending.PublishResults, *result)
+	return true
+}
+
+// acceptRecord verifies an order even if it is held, so a bad copy is never reported as published.
+func (p *Peer) acceptRecord(now time.Duration, waiting *publication) (duplicate bool, err error) {
+	if waiting.pinned != nil {
+		return false, p.chain.Pin(now, waiting.pinned)
+	}
+	file := waiting.file
+	if file.Type() != record.TypeOrder {
+		return p.chain.Publish(now, file)
+	}
+	order, err := p.Chain().VerifyOrderFile(file, p.config.VerifySignature)
+	if err != nil {
+		return false, err
+	}
+	err = p.orderSet.Accept(now, orderset.Write{Order: order, Payload: file.Payload(), Origin: orderset.OriginPublish})
+	if err == nil {
+		p.broadcaster.Spread(now, order, nil)
+	}
+	if errors.Is(err, orderset.ErrDuplicate) {
+		return true, nil
+	}
+	return false, err
+}
+
+func (p *Peer) retryPublications(now time.Duration) {
+	p.retryPublicationsAt = wire.Never
+	p.publications = slices.DeleteFunc(p.publications, func(waiting *publication) bool { return p.advancePublication(now, waiting) })
+}
+
+// finishPublications answers the Publish calls that await the write of one order. If a rotation has withdrawn the
+// write until its seal page arrives, they go back to waiting for the chain.
+func (p *Peer) finishPublications(id record.OrderID, err error) {
+	p.publications = slices.DeleteFunc(p.publications, func(waiting *publication) bool {
+		if !waiting.accepted || waiting.result.ID != id {
+			return false
+		}
+		if chain.IsTemporary(err) {
+			waiting.accepted = false
+			return false
+		}
+		waiting.result.Err = err
+		p.pending.PublishResults = append(p.pending.PublishResults, waiting.result)
+		return true
+	})
+}
+
+// publisher is the Peer in its role as the timer of publications.
+type publisher Peer
+
+func (p *publisher) HandleTimer(now time.Duration) { (*Peer)(p).retryPublications(now) }
+func (p *publisher) NextDeadline() time.Duration   { return p.retryPublicationsAt }

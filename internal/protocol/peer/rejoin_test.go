@@ -1,0 +1,103 @@
+package peer
+
+import (
+	"testing"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+)
+
+// Known failure: a neighbor that gets an order late broadcasts it, so a peer with an empty disk takes an old
+// one-shot command for a live one, and repeats it.
+func TestLateBroadcastIsBacklogAndNewOrderIsNot(t *testing.T) {
+	for name, test := range map[string]struct {
+		withheld  wire.Kind
+		pushDelay time.Duration
+	}{
+		"before the listing": {reconcile.KindAnswer, 5 * time.Second},
+		"after the listing":  {reconcile.KindOrder, 12 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newTestFleet(t, 1)
+			f.LossRate = 0
+			neighbor := f.addPeer(wiredClass)
+			old := f.newOrder(100)
+			f.requirePublication(neighbor, old.File, nil)
+			f.settle()
+			joining := f.addPeer(cellularClass)
+			f.restore(joining, nil, neighbor)
+			joining.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool { return kind != test.withheld }
+			var writes []orderset.Write
+			joining.orderSet.Subscribe(func(_ time.Duration, write orderset.Write) { writes = append(writes, write) })
+			f.Run(test.pushDelay)
+			pushEnvelope(neighbor, joining, old.Envelope)
+			f.requireDelivery(old, time.Second, joining)
+			current := f.newOrder(100)
+			f.requirePublication(neighbor, current.File, nil)
+			f.requireDelivery(current, liveDeadline, joining)
+			f.requireLive(current, time.Second, joining)
+			f.Run(liveDeadline)
+			for index, expected := range []bool{true, false} {
+				if write := writes[index]; write.Origin != orderset.OriginLive || joining.backlog[write.Order.ID()] != expected {
+					t.Errorf("write %d has origin %d and backlog %t, expected a live order and %t", index, write.Origin, joining.backlog[write.Order.ID()], expected)
+				}
+			}
+		})
+	}
+}
+
+// Known failure: an author who got no confirmation publishes a one-shot command again, at a peer that has lost its
+// disk since it delivered the command, and the peer repeats it.
+func TestRepeatedPublicationIsBacklogAndNewOneIsNot(t *testing.T) {
+	f := newTestFleet(t, 1)
+	f.LossRate = 0
+	neighbor := f.addPeer(wiredClass)
+	var writes []orderset.Write
+	recordWrite := func(_ time.Duration, write orderset.Write) { writes = append(writes, write) }
+	f.restore(neighbor, nil)
+	neighbor.orderSet.Subscribe(recordWrite)
+	old := f.newOrder(100)
+	f.requirePublication(neighbor, old.File, nil)
+	f.settle()
+	joining := f.addPeer(cellularClass)
+	f.restore(joining, nil, neighbor)
+	joining.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool { return kind != reconcile.KindAnswer }
+	joining.orderSet.Subscribe(recordWrite)
+	f.Run(2 * time.Second)
+	joining.Publish(f.Now(), 1, old.File)
+	current := f.newOrder(100)
+	joining.Publish(f.Now(), 2, current.File)
+	f.requireLive(current, 5*time.Second, joining) // the neighbor is recovering too, so one poll does not decide
+	f.Run(liveDeadline)
+	for index, expected := range []bool{false, true, false} {
+		write, publisher := writes[index], []*testPeer{neighbor, joining, joining}[index]
+		if isBacklog := publisher.backlog[write.Order.ID()]; write.Origin != orderset.OriginPublish || isBacklog != expected {
+			t.Errorf("write %d has origin %d and backlog %t, expected a publication and %t", index, write.Origin, isBacklog, expected)
+		}
+	}
+}
+
+// Known failure: a peer refuses an adopted order until its supplement arrives, and calls itself synchronized
+// meanwhile. Recovery then ends early, and the order is handed to actuators as a new one.
+func TestPeerIsNotSynchronizedBeforeItHasAdoptedOrders(t *testing.T) {
+	for seed := range uint64(5) {
+		f := newTestFleet(t, seed)
+		neighbor := f.addPeer(wiredClass)
+		adopted := f.newOrder(100)
+		f.requirePublication(neighbor, adopted.File, nil)
+		f.rotateAt(neighbor)
+		f.requirePublication(neighbor, f.keys.Adopt(adopted.ID), nil)
+		f.settle()
+		// Delivery is held while the peer dials an address that does not answer.
+		absent := f.addPeer(wiredClass)
+		absent.host.Offline = true
+		joining := f.addPeer(cellularClass, neighbor, absent)
+		if !f.RunUntil(liveDeadline, func() bool { return joining.Status(f.Now()).Synchronized }) || !joining.orderSet.Contains(adopted.ID) {
+			t.Errorf("seed %d: synchronized %t, adopted order held %t, expected both",
+				seed, joining.Status(f.Now()).Synchronized, joining.orderSet.Contains(adopted.ID))
+		}
+	}
+}

@@ -1,0 +1,210 @@
+package peer
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"net/netip"
+	"testing"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/broadcast"
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
+)
+
+// suspendedNode is a stopped process, whose socket keeps its packets.
+type suspendedNode struct {
+	senders   []netip.AddrPort
+	datagrams [][]byte
+}
+
+func (s *suspendedNode) HandlePacket(_ time.Duration, from netip.AddrPort, datagram []byte) {
+	s.senders, s.datagrams = append(s.senders, from), append(s.datagrams, bytes.Clone(datagram))
+}
+func (*suspendedNode) HandleTimer(time.Duration)         {}
+func (*suspendedNode) Flush(time.Duration) time.Duration { return wire.Never }
+
+// suspend stops p, and returns the function that resumes it.
+func (f *testFleet) suspend(p *testPeer) (resume func()) {
+	node := &suspendedNode{}
+	p.host.Node = node
+	return func() {
+		p.host.Node = p
+		for index, datagram := range node.datagrams {
+			p.HandlePacket(f.Now(), node.senders[index], datagram)
+		}
+	}
+}
+
+// Known failure: a relay that resumes offers nothing to a single-copy peer for a second, and sends it no digest either.
+func TestResumedGatewayServesItsSpur(t *testing.T) {
+	for _, isLocal := range []bool{false, true} {
+		t.Run(fmt.Sprint("published at the gateway ", isLocal), func(t *testing.T) {
+			for seed := range uint64(10) {
+				f := newTestFleet(t, seed)
+				relays := f.addRelays(1)
+				spur := f.addPeer(uhfClass, relays[0])
+				f.settle()
+				f.Run(time.Duration(seed) * 3 * time.Second)
+				resume := f.suspend(relays[0])
+				f.Run(15 * time.Second)
+				resume()
+				publisher := relays[1]
+				if isLocal {
+					publisher = relays[0]
+				}
+				order, start := f.publishNewOrder(publisher), f.Now()
+				f.RunUntil(10*time.Minute, func() bool { return spur.orderSet.IsDurable(order.ID) })
+				if elapsed := f.Now() - start; elapsed > liveDeadline {
+					t.Errorf("seed %d: delivery took %v, expected at most %v", seed, elapsed, liveDeadline)
+				}
+			}
+		})
+	}
+}
+
+// Known failure: a grant for an old body makes a metered leaf upload it three times, outside the budget of reconciliation.
+func TestSlowNeighborCannotMakeLeafUploadOldBodies(t *testing.T) {
+	f := newTestFleet(t, 1)
+	relays := f.addRelays(0)
+	class := meteredClass
+	class.NAT = false
+	leaf := f.addPeer(class, relays...)
+	f.settle()
+	var orders []credentials.Order
+	for range 32 {
+		orders = append(orders, f.newOrder(64<<10))
+		f.publishAt(orders[len(orders)-1], relays[0])
+		f.requireDelivery(orders[len(orders)-1], time.Minute, leaf)
+	}
+	f.Run(11 * time.Minute)
+	class = narrowbandClass
+	class.DownlinkKbit = 99
+	hostile := f.addPeer(class, leaf)
+	hostile.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool {
+		return kind.Protocol() != wire.KindReconcile && kind.Protocol() != wire.KindBroadcast
+	}
+	f.settle()
+	sentBytes := leaf.host.SentBytes
+	for _, order := range orders {
+		for _, limit := range []int{100, 255} {
+			grant := broadcast.Grant{Prefix: order.ID.Prefix(), Limit: limit, Shards: broadcast.ShardSet{1<<64 - 1, 1<<64 - 1, 1<<64 - 1, 1<<64 - 1}}
+			hostile.sendTo(leaf, link.Message{Kind: broadcast.KindGrant, Body: grant.Encode()})
+			f.Run(20 * time.Second)
+		}
+	}
+	if count := leaf.host.SentBytes - sentBytes; count > 100<<10 {
+		t.Errorf("the metered leaf sent %d bytes in 21 minutes, expected at most %d", count, 100<<10)
+	}
+}
+
+// Known failure: a partner that has restarted reports the orders on its disk as no older than its start, so it does not
+// contradict one hostile partner that reports an old command as new.
+func TestOneHostilePartnerCannotRepeatOldCommand(t *testing.T) {
+	for seed := range uint64(5) {
+		f := newTestFleet(t, seed)
+		relays := f.addRelays(0)
+		station := f.addPeer(cellularClass, relays...)
+		f.settle()
+		command := f.newCommand(0)
+		f.publishAt(command, relays[0])
+		f.requireDelivery(command, liveDeadline, append(relays, station)...)
+		f.Run(time.Hour)
+		relays[2].filterOutgoing = func(_ *link.Link, message *link.Message) bool {
+			if message.Kind == reconcile.KindArrivalAnswer {
+				message.Body = binary.AppendUvarint(message.Body[:1:1], 3) // prompt, 0 ms ago
+			}
+			return true
+		}
+		setOffline(true, relays...)
+		f.restore(station, nil, relays...)
+		f.Run(2 * time.Second)
+		f.restart(relays[0])
+		f.restart(relays[1], relays[0])
+		setOffline(false, relays...)
+		station.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool { return kind != reconcile.KindOrder }
+		f.RunUntil(time.Minute, func() bool { return station.Status(f.Now()).NeighborCount == len(relays) })
+		station.filterIncoming = nil
+		f.requireEndOfRecovery(10*time.Minute, station)
+		f.requireBacklog(command, station)
+	}
+}
+
+// Known failure: a slow neighbor restores the transfers of old bodies, which any fast one then pulls ahead of all catch-up.
+func TestOldBodiesAreNotServedAsLiveOnes(t *testing.T) {
+	f := newTestFleet(t, 1)
+	relay := f.addPeer(wiredClass)
+	var orders []credentials.Order
+	for range 32 {
+		orders = append(orders, f.newOrder(64<<10))
+		f.publishAt(orders[len(orders)-1], relay)
+	}
+	f.Run(24 * time.Hour)
+	f.publishNewOrder(relay)
+	slow, fast := f.addPeer(narrowbandClass, relay), f.addPeer(wiredClass, relay)
+	pieceBytes := 0
+	for _, p := range []*testPeer{slow, fast} {
+		p.filterIncoming = func(_ *link.Link, kind wire.Kind, body []byte) bool {
+			if kind == broadcast.KindPiece {
+				pieceBytes += len(body)
+			}
+			return kind.Protocol() != wire.KindReconcile && kind.Protocol() != wire.KindBroadcast
+		}
+	}
+	f.settle()
+	for _, order := range orders {
+		grant := broadcast.Grant{Prefix: order.ID.Prefix()}
+		slow.sendTo(relay, link.Message{Kind: broadcast.KindGrant, Body: grant.Encode()})
+	}
+	f.Run(20 * time.Second)
+	for _, order := range orders {
+		grant := broadcast.Grant{Prefix: order.ID.Prefix(), Limit: 255, Shards: broadcast.ShardSet{1<<64 - 1, 1<<64 - 1, 1<<64 - 1, 1<<64 - 1}}
+		fast.sendTo(relay, link.Message{Kind: broadcast.KindGrant, Body: grant.Encode()})
+		f.Run(time.Second)
+	}
+	if pieceBytes > 0 {
+		t.Errorf("%d bytes of day-old bodies arrived by broadcast, expected 0", pieceBytes)
+	}
+}
+
+// One of two honest partners gets a new command by reconciliation. Its report must not cancel the other's.
+func TestPartnerThatLostThePushDoesNotMakeNewCommandBacklog(t *testing.T) {
+	for seed := range uint64(5) {
+		f := newTestFleet(t, seed)
+		relays, station := f.addRelays(200), f.addPeer(uhfClass)
+		f.restore(station, nil, relays[:2]...)
+		f.Run(30 * time.Second)
+		relays[1].filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool { return kind.Protocol() != wire.KindBroadcast }
+		station.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool { return kind.Protocol() != wire.KindBroadcast }
+		command := f.newCommand(0)
+		f.publishAt(command, relays[0])
+		f.requireDelivery(command, time.Minute, relays[1])
+		station.filterIncoming = nil
+		pushEnvelope(relays[0], station, command.Envelope)
+		f.requireEndOfRecovery(20*time.Minute, station)
+		if station.backlog[command.ID] {
+			t.Errorf("seed %d: a command from 30 s after the start is backlog, expected a live order", seed)
+		}
+	}
+}
+
+// A partner that was suspended gets an old command from its socket's queue, long after the station's start.
+func TestResumedPartnerDoesNotMakeOldCommandLive(t *testing.T) {
+	for seed := range uint64(5) {
+		f := newTestFleet(t, seed)
+		f.LossRate = 0
+		relays, station := f.addRelays(3), f.addPeer(cellularClass)
+		resume := f.suspend(relays[1])
+		command := f.newCommand(0)
+		f.publishAt(command, relays[0])
+		f.Run(20 * time.Second)
+		f.restore(station, nil, relays[1])
+		f.Run(5 * time.Second)
+		resume()
+		f.requireEndOfRecovery(5*time.Minute, station)
+		f.requireBacklog(command, station)
+	}
+}

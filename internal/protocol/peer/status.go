@@ -1,0 +1,82 @@
+package peer
+
+import (
+	"net/netip"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/chain"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
+	"marrowbasin.example/quorumcast/internal/protocol/session"
+	"marrowbasin.example/quorumcast/internal/protocol/survey"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// Status is a snapshot of a Peer.
+type Status struct {
+	Generation uint32
+	HeadHash   record.Hash
+	// OrderCount counts the orders on disk, and UnwrittenCount those that are accepted and wait for it.
+	OrderCount, UnwrittenCount int
+	// WriteFailure is the error of the latest write, or nil.
+	WriteFailure error
+	// WindowStart is the issue time, in Unix milliseconds, before which orders are refused.
+	WindowStart int64
+	// Synchronized is true if the peer has neighbors, holds everything that they are known to hold, and is not recovering.
+	Synchronized  bool
+	NeighborCount int
+	Neighbors     []NeighborStatus
+	LossRate      float64
+
+	Chain    chain.Status
+	CatchUp  reconcile.Status
+	Sessions session.Counters
+	Surveys  survey.Counters
+	Counters Counters
+}
+
+// NeighborStatus describes one link that carries broadcast.
+type NeighborStatus struct {
+	Certificate *record.Certificate
+	Address     netip.AddrPort
+	Outbound    bool
+	// Generation is the neighbor's claim, or 0 if its head is not in this peer's chain.
+	Generation uint32
+	// Responsive is false while several packets in a row have gone unanswered.
+	Responsive bool
+	RoundTrip  time.Duration
+	LossRate   float64
+}
+
+// Counters are totals since New.
+type Counters struct {
+	// AcceptedOrders is indexed by orderset.Origin.
+	AcceptedOrders    [orderset.OriginCatchUp + 1]uint64
+	Bans              uint64
+	MalformedMessages uint64
+}
+
+// Status returns a snapshot. Its cost is proportional to the number of links.
+func (p *Peer) Status(now time.Duration) Status {
+	status := Status{
+		Generation: p.Chain().Generation(), HeadHash: p.Chain().HeadHash(),
+		OrderCount: p.orderSet.Count() - p.orderSet.UnwrittenCount(), UnwrittenCount: p.orderSet.UnwrittenCount(),
+		WriteFailure: p.orderSet.WriteFailure(), WindowStart: p.orderSet.WindowStart(), LossRate: p.endpoint.LossRate(),
+		Chain: p.chain.Status(), CatchUp: p.reconciler.Status(now), Sessions: p.endpoint.Sessions().Counters(), Counters: p.counters,
+		Surveys: p.surveyor.Counters(),
+	}
+	for l := range p.endpoint.Links() {
+		if !p.overlay.IsNeighbor(l) {
+			continue
+		}
+		status.Neighbors = append(status.Neighbors, NeighborStatus{
+			Certificate: l.Certificate(), Address: l.Address(), Outbound: l.IsInitiator(), Responsive: l.IsResponsive(),
+			RoundTrip: l.RoundTrip(), LossRate: l.LossRate(), Generation: p.chain.GetRemoteGeneration(l),
+		})
+		if l.IsResponsive() {
+			status.NeighborCount++
+		}
+	}
+	status.Synchronized = status.NeighborCount > 0 && status.CatchUp.Synchronized && p.isChainCurrent(now) && !p.IsRecovering()
+	return status
+}

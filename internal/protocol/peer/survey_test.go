@@ -1,0 +1,229 @@
+package peer
+
+import (
+	"errors"
+	"flag"
+	"slices"
+	"testing"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/survey"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
+	"marrowbasin.example/quorumcast/record"
+)
+
+var surveySeedCount = flag.Int("survey-seeds", 4, "number of seeds for surveys among hostile relays")
+
+// addOperator starts a peer whose certificate has the operator flag.
+func (f *testFleet) addOperator(class record.LinkClass, pinned ...*testPeer) *testPeer {
+	p := f.addPeer(class)
+	device := f.keys.Enroll(record.Certificate{Serial: p.getSerial(), Name: "operator", Link: class, Operator: true})
+	p.config.Certificate, p.config.DeviceKey = device.Certificate, device.Key
+	f.restart(p, pinned...)
+	return p
+}
+
+// broadcastOrder returns an order that every peer has delivered.
+func (f *testFleet) broadcastOrder() credentials.Order {
+	f.t.Helper()
+	order := f.newOrder(100)
+	f.peers[0].Publish(f.Now(), 1, order.File)
+	f.requireDelivery(order, liveDeadline, f.peers...)
+	return order
+}
+
+func (f *testFleet) buildSurveyRequest(order credentials.Order) survey.Request {
+	request := survey.Request{OrderID: order.ID, IssuedAt: f.Now().Milliseconds(), Duration: survey.DefaultDuration}
+	for _, p := range f.peers {
+		request.Stations = append(request.Stations, survey.Station{Serial: p.getSerial(), Key: p.config.Certificate.DeviceKey})
+	}
+	return request
+}
+
+// runSurvey returns the receipts, indexed like f.peers.
+func (f *testFleet) runSurvey(operator *testPeer, order credentials.Order) []*survey.Receipt {
+	f.t.Helper()
+	collection, err := operator.StartSurvey(f.Now(), f.buildSurveyRequest(order))
+	if err != nil || !f.RunUntil(time.Minute, collection.IsFinished) {
+		f.t.Fatalf("the survey did not end within a minute; error %v", err)
+	}
+	return collection.ListReceipts()
+}
+
+func requireStored(t *testing.T, receipts []*survey.Receipt, peers ...*testPeer) {
+	t.Helper()
+	for _, p := range peers {
+		if receipt := receipts[p.getSerial()-1]; receipt == nil || receipt.State != survey.StateStored {
+			t.Errorf("peer %d has receipt %+v, expected the state stored", p.getSerial(), receipt)
+		}
+	}
+}
+
+// The honest route is the slower one, so the rounds always arrive first from relays that drop or corrupt receipts.
+func TestReceiptsRouteAroundHostileRelays(t *testing.T) {
+	for seed := range uint64(*surveySeedCount) {
+		f := newTestFleet(t, seed)
+		operator := f.addOperator(wiredClass)
+		hostile := f.addPeers(4, wiredClass, operator)
+		honest := f.addPeer(cellularClass, f.addPeer(cellularClass, operator))
+		relay := f.addPeer(wiredClass, append(hostile, honest)...)
+		leaves := f.addPeers(5, meteredClass, append(hostile[:3:3], relay)...)
+		f.settle()
+		order := f.broadcastOrder()
+		for index, p := range hostile {
+			p.filterOutgoing = func(_ *link.Link, message *link.Message) bool {
+				if message.Kind == survey.KindReceipts {
+					message.Body = slices.Clone(message.Body)
+					message.Body[len(message.Body)-1]++
+					return index == 0 && len(message.Body) < 100 // Only a batch of one receipt, which is now invalid.
+				}
+				return true
+			}
+		}
+		requireStored(t, f.runSurvey(operator, order), append(leaves, relay, honest)...)
+	}
+}
+
+func TestLeavesCarryTheReceiptOfARelayAmongDroppers(t *testing.T) {
+	f := newTestFleet(t, 1)
+	operator := f.addOperator(wiredClass)
+	dropper, honest := f.addPeer(wiredClass, operator), f.addPeers(2, wiredClass, operator)
+	surrounded := f.addPeer(cellularClass, dropper)
+	f.addPeers(2, meteredClass, append(honest, surrounded)...)
+	f.settle()
+	dropper.filterOutgoing = func(_ *link.Link, message *link.Message) bool { return message.Kind != survey.KindReceipts }
+	requireStored(t, f.runSurvey(operator, f.broadcastOrder()), surrounded)
+}
+
+// A leaf that answered every poll paid 211 bytes for each dropper, and a leaf next to the operator paid for
+// the announcement of every round.
+func TestLeavesAmongDroppersSpendUnderTwoKilobytes(t *testing.T) {
+	for seed := range uint64(*surveySeedCount) {
+		f := newTestFleet(t, seed)
+		operator := f.addOperator(wiredClass)
+		droppers, honest := f.addPeers(8, wiredClass, operator), f.addPeers(2, wiredClass, operator)
+		leaves := append(f.addPeers(4, meteredClass, append(honest, droppers...)...), f.addPeer(meteredClass, operator, honest[0]))
+		f.settle()
+		for _, p := range droppers {
+			p.filterOutgoing = func(_ *link.Link, message *link.Message) bool {
+				return message.Kind != survey.KindReceipts && message.Kind.Protocol() != wire.KindBroadcast
+			}
+		}
+		var order credentials.Order
+		for range 4 {
+			order = f.broadcastOrder()
+			f.Run(5 * time.Second)
+		}
+		f.addPeer(wiredClass) // It has no link, so the survey runs to its end.
+		requireStored(t, f.runSurvey(operator, order), leaves...)
+		for _, p := range leaves {
+			if wireBytes := p.Status(f.Now()).Surveys.WireBytes; wireBytes >= 2000 {
+				t.Errorf("seed %d: leaf %d spent %d bytes, expected under 2000", seed, p.getSerial(), wireBytes)
+			}
+		}
+	}
+}
+
+func TestSurveyReachesFleetsOfSlowLeaves(t *testing.T) {
+	f := newTestFleet(t, 1)
+	operator := f.addOperator(uhfClass)
+	f.addPeers(2, uhfClass, f.addPeer(uhfClass, operator))
+	f.settle()
+	requireStored(t, f.runSurvey(operator, f.broadcastOrder()), f.peers...)
+}
+
+func TestOnlyAnOperatorStartsASurvey(t *testing.T) {
+	f := newTestFleet(t, 1)
+	impostor := f.addPeer(wiredClass)
+	relay := f.addPeer(wiredClass, impostor)
+	distant := f.addPeer(wiredClass, relay)
+	f.settle()
+	order := f.broadcastOrder()
+	if _, err := impostor.StartSurvey(f.Now(), f.buildSurveyRequest(order)); !errors.Is(err, survey.ErrNotOperator) {
+		t.Fatalf("error is %v, expected %v", err, survey.ErrNotOperator)
+	}
+	impostor.config.Certificate.Operator = true // which its signature does not cover
+	receipts := f.runSurvey(impostor, order)
+	if counters := relay.Status(f.Now()).Surveys; counters.RefusedRounds == 0 || counters.JoinedSurveys > 0 {
+		t.Errorf("the relay's counters are %+v, expected refused rounds and no survey", counters)
+	}
+	if wireBytes := distant.Status(f.Now()).Surveys.WireBytes; wireBytes > 0 || receipts[2] != nil {
+		t.Errorf("a peer two hops away spent %d bytes and sent receipt %+v, expected nothing", wireBytes, receipts[2])
+	}
+}
+
+func TestSurveysAreRateLimited(t *testing.T) {
+	f := newTestFleet(t, 1)
+	operator := f.addOperator(wiredClass)
+	request := f.buildSurveyRequest(f.newOrder(100))
+	for range survey.StartBurst {
+		collection, err := operator.StartSurvey(f.Now(), request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		operator.StopSurvey(f.Now(), collection)
+	}
+	if _, err := operator.StartSurvey(f.Now(), request); !errors.Is(err, survey.ErrRateLimited) {
+		t.Fatalf("error is %v, expected %v", err, survey.ErrRateLimited)
+	}
+	f.Run(survey.StartInterval)
+	if _, err := operator.StartSurvey(f.Now(), request); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestReceiptsCoverEarlierOrdersAndFollowLateDelivery(t *testing.T) {
+	f := newTestFleet(t, 1)
+	operator := f.addOperator(wiredClass)
+	relay := f.addPeer(wiredClass, operator)
+	current, behind := f.addPeer(wiredClass, relay), f.addPeer(wiredClass, relay)
+	f.settle()
+	f.broadcastOrder()
+	behind.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool {
+		return kind.Protocol() != wire.KindBroadcast && kind.Protocol() != wire.KindReconcile
+	}
+	var order credentials.Order
+	for range 2 {
+		f.Run(time.Second)
+		order = f.newOrder(100)
+		operator.Publish(f.Now(), 1, order.File)
+		f.requireDelivery(order, liveDeadline, current)
+	}
+	collection, err := operator.StartSurvey(f.Now(), f.buildSurveyRequest(order))
+	if err != nil || !f.RunUntil(liveDeadline, func() bool { return collection.ListReceipts()[3] != nil }) || collection.ListReceipts()[3].State != survey.StateMissing {
+		t.Fatalf("expected a receipt that states a missing order; error %v", err)
+	}
+	behind.Publish(f.Now(), 1, order.File)
+	f.RunUntil(time.Minute, collection.IsFinished)
+	receipts := collection.ListReceipts()
+	requireStored(t, receipts, f.peers...)
+	if own := receipts[0].Earlier; own.Count != 2 || receipts[2].Earlier != own || receipts[3].Earlier.Count != 1 {
+		t.Errorf("earlier orders are %+v, %+v and %+v, expected 2, the same, and 1", own, receipts[2].Earlier, receipts[3].Earlier)
+	}
+}
+
+// A survey of many stations fills a slow operator's downlink for as long as it runs.
+func TestOrdersReachASlowOperatorDuringItsSurvey(t *testing.T) {
+	f := newTestFleet(t, 1)
+	hubs := f.addPeers(1, wiredClass)
+	hubs = append(hubs, f.addPeers(3, wiredClass, hubs[0])...)
+	for index := range 80 {
+		f.addPeer(cellularClass, hubs[index%len(hubs)])
+	}
+	operator := f.addOperator(uhfClass, hubs...)
+	f.settle()
+	collection, err := operator.StartSurvey(f.Now(), f.buildSurveyRequest(f.broadcastOrder()))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for range 4 {
+		f.Run(3 * time.Second)
+		order := f.newOrder(100)
+		hubs[0].Publish(f.Now(), 1, order.File)
+		f.requireDelivery(order, liveDeadline/3, f.peers...)
+	}
+	f.RunUntil(time.Minute, collection.IsFinished)
+	requireStored(t, collection.ListReceipts(), f.peers...)
+}

@@ -1,0 +1,432 @@
+package reconcile
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+)
+
+const (
+	// The first query has ranges of firstRangeSize known orders, then firstRangeGrowth times as many
+	// in each older range, because most differences are recent.
+	firstRangeSize   = 8
+	firstRangeGrowth = 4
+	// A range that differs is split into partsPerDifference parts for each order that the counts differ by,
+	// within these bounds. Most parts then lack at most one order, which the checksum identifies.
+	partsPerDifference = 3
+	minPartCount       = 8
+	maxPartCount       = 256
+	// A range is sent as a list if it has at most maxListSize known orders, and split into such lists
+	// if its parts would have fewer than minPartSize, because short IDs are then smaller than fingerprints.
+	maxListSize = 48
+	minPartSize = 5
+	// maxPendingRanges limits the ranges of one comparison. Newest-first order keeps honest ones far below it.
+	maxPendingRanges = 4096
+
+	// A query and an answer each take about messageTime of the slower link, within these bounds.
+	messageTime    = 400 * time.Millisecond
+	minQueryBytes  = 400
+	maxQueryBytes  = 10000
+	minEntryLimit  = 16
+	queryRangeSize = 17
+
+	// lookaheadTime is how much fetching the list of missing small orders must cover before listing pauses.
+	// Without the pause, a slow link would spend minutes on the list before the first order.
+	lookaheadTime     = 10 * time.Second
+	slowLookaheadTime = 20 * time.Second
+	// maxListingTime bounds the downlink time of one answer on a slow link.
+	maxListingTime = 2 * time.Second
+	// maxExclusiveQueries that find nothing end a comparison's precedence over the others.
+	maxExclusiveQueries = 4
+	maxRandomFactor     = 6
+	// A listing is worth receiving twice to save waiting if its downlink time is below cheapListingTime,
+	// or below the retransmission timeout divided by cheapListingDivisor.
+	cheapListingTime    = 4 * time.Millisecond
+	cheapListingDivisor = 50
+	// queryTimeoutBase allows for the partner's queue.
+	queryTimeoutBase = 4 * time.Second
+)
+
+// pendingRange is a range that has yet to be compared.
+type pendingRange struct {
+	keys        orderset.Range
+	isDifferent bool // a fingerprint would tell nothing new
+	remoteCount int  // the partner's orders in the range, or 0 if unknown
+}
+
+// comparison is the search for the orders that one partner holds and this peer does not know.
+type comparison struct {
+	pending           []pendingRange // disjoint, oldest first
+	query             *query
+	isRestartDue      bool // begin with the range of the partner's latest digest
+	fetchedCount      int  // progress.fetchedCount when the digest was evaluated
+	queryCount        int
+	unproductiveCount int // queries since the last one that found an order in time
+	// randomFactor multiplies the partner's estimated time. Attackers can afford the fastest links,
+	// so always asking the fastest partner first would mean asking all of them first.
+	randomFactor time.Duration
+}
+
+// query is a Query whose answer has not been applied.
+type query struct {
+	Query
+	sentAt, timeoutAt time.Duration
+	answer            *Answer // nil until it arrives; it then waits while the link is blocked
+	answeredAt        time.Duration
+}
+
+func (r *Reconciler) startComparison(p *partner) {
+	if p.comparison == nil {
+		p.comparison = &comparison{randomFactor: 1 + time.Duration(r.config.Random.IntN(maxRandomFactor))}
+	}
+	p.comparison.isRestartDue, p.comparison.fetchedCount = true, r.progress.fetchedCount
+}
+
+func (r *Reconciler) endComparison(p *partner) {
+	if p.comparison != nil && p.comparison.query == r.activeQuery {
+		r.activeQuery = nil
+	}
+	p.comparison = nil
+}
+
+func (r *Reconciler) completeComparison(p *partner) {
+	r.endComparison(p)
+	p.isConfirmed, p.isFinalDue, p.notHeldRun = true, true, 0
+	p.isProvisional = p.isProvisional || r.missing.getCount() > 0
+}
+
+// advanceComparisons sends the next query. Only one is normally unanswered, so that several partners do not
+// list the same orders; another partner waits for it no longer than its own answer could take.
+func (r *Reconciler) advanceComparisons(now time.Duration) {
+	var next *partner
+	for _, p := range r.partners.All() {
+		if r.isReadyToQuery(now, p) && (next == nil || hasPrecedence(p, next)) {
+			next = p
+		}
+	}
+	if next == nil {
+		return
+	}
+	if active := r.activeQuery; active != nil && !r.isDue(now, active.sentAt+r.computeQueryDelay(active, next)) {
+		return
+	}
+	if r.hasOvertaken(next) {
+		r.endComparison(next)
+		r.sendDigest(now, next, StageProbe)
+	} else if !r.sendQuery(now, next) {
+		r.completeComparison(next)
+	}
+	r.wakeAt(now) // for the partners that wait
+}
+
+// computeQueryDelay returns how long next waits for another partner's answer to active. The wait only saves
+// a second listing, so it is short if that would cost little.
+func (r *Reconciler) computeQueryDelay(active *query, next *partner) time.Duration {
+	unknownCount := next.digest.Count - r.orderSet.Index().Summarize(next.digest.getRange()).Count - r.missing.getCount()
+	byteCount := minQueryBytes + min(max(unknownCount, 0), maxMissingOrders)*listedEntrySize
+	timeout := next.link.RetransmitTimeout()
+	cheapBytes := computeBytesIn(max(cheapListingTime, timeout/cheapListingDivisor), r.config.Link.DownlinkKbit)
+	if !r.config.Link.Metered && !next.getClass().Metered && byteCount < cheapBytes {
+		return timeout
+	}
+	return r.estimateAnswerTime(active, next)
+}
+
+// hasOvertaken reports whether orders from other partners have made p the one that holds less, and so
+// the one to compare first.
+func (r *Reconciler) hasOvertaken(p *partner) bool {
+	return p.comparison.fetchedCount != r.progress.fetchedCount && r.knowsIssueTime(p.digest.Until) &&
+		p.digest.Count < r.orderSet.Index().Summarize(p.digest.getRange()).Count
+}
+
+// estimateAnswerTime returns the time in which p would usually answer q, at 20% loss.
+func (r *Reconciler) estimateAnswerTime(q *query, p *partner) time.Duration {
+	// An answer on a slow link is one or two packets, and so needs fewer rounds of retransmission.
+	timeout := p.link.RetransmitTimeout()
+	return min(5*timeout, 2*timeout+time.Second) + 2*link.ComputeTransmitTime(q.EntryLimit*listedEntrySize, r.config.Link.DownlinkKbit)
+}
+
+// hasPrecedence prefers a comparison that is under way and productive, and then the faster partner.
+func hasPrecedence(a, b *partner) bool {
+	rank := func(c *comparison) int {
+		switch {
+		case c.unproductiveCount >= maxExclusiveQueries:
+			return c.unproductiveCount / maxExclusiveQueries * 2
+		case c.queryCount == 0:
+			return 1
+		}
+		return 0
+	}
+	if rankA, rankB := rank(a.comparison), rank(b.comparison); rankA != rankB {
+		return rankA < rankB
+	}
+	const typicalAnswerBytes = 4000
+	return a.estimateCompletionTime(typicalAnswerBytes)*a.comparison.randomFactor < b.estimateCompletionTime(typicalAnswerBytes)*b.comparison.randomFactor
+}
+
+func (r *Reconciler) isReadyToQuery(now time.Duration, p *partner) bool {
+	c := p.comparison
+	if c == nil || c.query != nil || !r.isUsable(now, p) && !r.mayQueryBlockedPartner(now, p) {
+		return false
+	}
+	if !c.isRestartDue && r.isListingPaused(p) || r.missing.getCount()+minEntryLimit > maxMissingOrders {
+		return false
+	}
+	return r.isDue(now, p.exchangeBudget.ReadyAt(now, 1))
+}
+
+// mayQueryBlockedPartner lets a returning peer send one query while it fetches the rotations that it has missed,
+// which saves a round trip. The answer has no effect until the link is unblocked.
+func (r *Reconciler) mayQueryBlockedPartner(now time.Duration, p *partner) bool {
+	return r.config.IsChainPending() && r.activeQuery == nil && r.missing.getCount() == 0 &&
+		p.isAhead && p.comparison.queryCount == 0 && p.link.IsOpen() && now >= p.backoffUntil
+}
+
+// isListingPaused reports whether a comparison waits for fetching. Its first query never does,
+// so a lost live order is found during a long catch-up too.
+func (r *Reconciler) isListingPaused(p *partner) bool {
+	if r.hasEnoughListed() || p.getListingAllowance() < minEntryLimit {
+		return true
+	}
+	// A partner that holds fewer orders than this peer knows of is probably catching up as well.
+	// Searching its scattered gaps would be long and find nothing.
+	return r.missing.countUndeferred() > 0 && p.digest.Count <= r.orderSet.Index().Summarize(p.digest.getRange()).Count+r.missing.getCount()
+}
+
+func (r *Reconciler) hasEnoughListed() bool {
+	duration := lookaheadTime
+	if link.IsSlow(r.config.Link) {
+		duration = slowLookaheadTime
+	}
+	lookahead := computeBytesIn(duration, r.config.Link.DownlinkKbit) / estimateTransferBytes(0)
+	return len(r.missing.bySize[sizeSmall]) > max(lookahead, 2*minEntryLimit)
+}
+
+// computeListingTime returns the downlink time of one answer. A slow link gets one answer for each long round trip, which must list
+// more than the link can fetch meanwhile.
+func (r *Reconciler) computeListingTime(p *partner) time.Duration {
+	if !link.IsSlow(r.config.Link) {
+		return messageTime
+	}
+	return min(messageTime+p.link.MinRoundTrip()/2, maxListingTime)
+}
+
+// sendQuery sends the newest pending ranges. It returns false if the comparison is complete.
+func (r *Reconciler) sendQuery(now time.Duration, p *partner) bool {
+	c, local, remote := p.comparison, &r.config.Link, p.getClass()
+	if p.digest.matches(r.summarizeKnown(p.digest.getRange())) {
+		return false
+	}
+	q := &query{sentAt: now, Query: Query{Salt: r.config.Random.Uint32(), EntryLimit: minEntryLimit}}
+	if !r.hasEnoughListed() {
+		affordable := computeBytesIn(r.computeListingTime(p), min(local.DownlinkKbit, remote.UplinkKbit)) / listedEntrySize
+		q.EntryLimit = min(max(affordable, minEntryLimit), MaxListedEntries, maxMissingOrders-r.missing.getCount())
+	}
+	q.EntryLimit = max(0, min(q.EntryLimit, p.getListingAllowance()))
+	if c.isRestartDue {
+		c.isRestartDue, c.pending = false, r.splitRange(p.digest.getRange(), firstRangeSize, firstRangeGrowth)
+		c.pending[len(c.pending)-1].isDifferent = true // as a list, it repairs a recent loss in one round trip
+	}
+	byteLimit := min(max(computeBytesIn(messageTime, min(local.UplinkKbit, remote.DownlinkKbit)), minQueryBytes), maxQueryBytes)
+	for byteCount := 0; byteCount < byteLimit && len(c.pending) > 0 && len(q.Ranges) < MaxQueryRanges; {
+		if described, isDescribed := r.describeNewestRange(c, q.Salt); isDescribed {
+			q.Ranges = append(q.Ranges, described)
+			byteCount += queryRangeSize + 4*len(described.ShortIDs)
+		}
+	}
+	if len(q.Ranges) == 0 {
+		return false
+	}
+	body := q.Encode()
+	q.timeoutAt = now + queryTimeoutBase + 8*p.link.RetransmitTimeout() +
+		4*link.ComputeTransmitTime(len(body), min(local.UplinkKbit, remote.DownlinkKbit)) +
+		4*link.ComputeTransmitTime(q.EntryLimit*listedEntrySize+r.fetcher.outstandingBytes, min(local.DownlinkKbit, remote.UplinkKbit))
+	c.query, r.activeQuery = q, q
+	c.queryCount++
+	p.isProvisional = p.isProvisional || r.missing.getCount() > 0
+	r.progress.queryCount++
+	r.sendUrgent(p, KindQuery, body)
+	return true
+}
+
+// describeNewestRange takes the newest pending range and describes it, unless it has left the window or must be split.
+func (r *Reconciler) describeNewestRange(c *comparison, salt uint32) (QueryRange, bool) {
+	next := c.pending[len(c.pending)-1]
+	c.pending = c.pending[:len(c.pending)-1]
+	if start := r.orderSet.WindowStart(); next.keys.From.IssuedAt < start {
+		next.keys.From = orderset.Key{IssuedAt: start}
+	}
+	described := QueryRange{Keys: next.keys}
+	if next.keys.IsEmpty() {
+		return described, false
+	}
+	switch known := r.summarizeKnown(next.keys); {
+	case known.Count <= 2 || next.isDifferent && known.Count <= maxListSize:
+		described.IsList = true
+		for entry := range r.orderSet.Index().Descending(next.keys) {
+			described.ShortIDs = append(described.ShortIDs, computeShortID(salt, &entry.ID))
+		}
+		r.missing.visit(next.keys, func(order *missingOrder) {
+			described.ShortIDs = append(described.ShortIDs, computeShortID(salt, &order.ID))
+		})
+	case !next.isDifferent:
+		described.Fingerprint, described.Checksum = computeFingerprint(salt, known), known.Checksum()
+	default:
+		c.pending = append(c.pending, r.splitDifferentRange(next, known.Count)...)
+		return described, false
+	}
+	return described, true
+}
+
+// splitDifferentRange returns the parts of a range that differs, oldest first.
+func (r *Reconciler) splitDifferentRange(different pendingRange, knownCount int) []pendingRange {
+	surplus := min(different.remoteCount-knownCount, maxPartCount)
+	partSize := knownCount / min(max(partsPerDifference*surplus, minPartCount), maxPartCount)
+	isDense := partSize < minPartSize
+	if isDense {
+		partSize = maxListSize / 4 // a part can be larger than asked for
+	}
+	parts := r.splitRange(different.keys, partSize, 1)
+	if len(parts) == 1 { // false listings with one key; no split can separate them
+		return nil
+	}
+	for index := range parts {
+		parts[index].isDifferent = isDense
+	}
+	return parts
+}
+
+// splitRange returns parts of keys, oldest first. The newest part has about size known orders,
+// and each older one growth times as many.
+func (r *Reconciler) splitRange(keys orderset.Range, size, growth int) []pendingRange {
+	var pending []pendingRange
+	for ; ; size *= growth {
+		bound, found := r.findKnownSplitKey(keys.To, size)
+		if !found || bound.Compare(keys.From) <= 0 {
+			break
+		}
+		// A bound needs its ID prefix only between orders with the same issue time.
+		if short := (orderset.Key{IssuedAt: bound.IssuedAt}); short.Compare(keys.From) > 0 &&
+			r.summarizeKnown(orderset.Range{From: short, To: bound}).Count == 0 {
+			bound = short
+		}
+		pending, keys.To = append(pending, pendingRange{keys: orderset.Range{From: bound, To: keys.To}}), bound
+	}
+	pending = append(pending, pendingRange{keys: keys})
+	slices.Reverse(pending)
+	return pending
+}
+
+func (r *Reconciler) expireQuery(now time.Duration, p *partner) {
+	c := p.comparison
+	if c == nil || c.query == nil || c.query.answer != nil || !r.isDue(now, c.query.timeoutAt) && !r.isSilent(now, p) {
+		return
+	}
+	r.endComparison(p)
+	r.startComparison(p)
+	p.comparison.unproductiveCount = c.unproductiveCount + maxExclusiveQueries
+	p.exchangeBudget.Charge(now, 1)
+	r.backOff(now, p, "query timed out")
+}
+
+func (r *Reconciler) handleAnswer(now time.Duration, p *partner, body []byte) error {
+	answer, err := DecodeAnswer(body)
+	c := p.comparison
+	if err != nil || c == nil || c.query == nil || c.query.answer != nil || answer.Salt != c.query.Salt {
+		return err
+	}
+	if err := checkAnswer(&c.query.Query, &answer); err != nil {
+		return err
+	}
+	c.query.answer, c.query.answeredAt = &answer, now
+	r.applyAnswer(now, p)
+	return nil
+}
+
+// applyAnswer continues the comparison with p if its answer has arrived and its link is not blocked.
+func (r *Reconciler) applyAnswer(now time.Duration, p *partner) {
+	c := p.comparison
+	if c == nil || c.query == nil || c.query.answer == nil || r.config.IsBlocked(p.link) {
+		return
+	}
+	q := c.query
+	if c.query = nil; r.activeQuery == q {
+		r.activeQuery = nil
+	}
+	var entries []ListedEntry
+	for index, result := range slices.Backward(q.answer.Ranges) {
+		keys := q.Ranges[index].Keys
+		entries = append(entries, result.Entries...)
+		if result.Outcome == OutcomeTruncated && len(result.Entries) > 0 {
+			keys.To = result.Entries[len(result.Entries)-1].getKey()
+		}
+		isOpen := result.Outcome == OutcomeTruncated || result.Outcome == OutcomeDifferent && result.Count > 0
+		if isOpen && len(c.pending) < maxPendingRanges {
+			isDifferent := result.Outcome == OutcomeDifferent || q.Ranges[index].IsList
+			c.pending = append(c.pending, pendingRange{keys: keys, isDifferent: isDifferent, remoteCount: result.Count})
+		}
+	}
+	if c.unproductiveCount++; r.addListed(now, p, entries) > 0 {
+		c.unproductiveCount = 0
+	}
+	if elapsed := q.answeredAt - q.sentAt; elapsed > 2*r.estimateAnswerTime(q, p) {
+		c.unproductiveCount += maxExclusiveQueries
+		p.latency = max(p.latency, elapsed)
+	}
+	p.exchangeBudget.Charge(now, 1)
+	if len(c.pending) == 0 && !c.isRestartDue {
+		r.completeComparison(p)
+	}
+	r.wakeAt(now)
+}
+
+// checkAnswer verifies that an answer stays within its query.
+func checkAnswer(q *Query, answer *Answer) error {
+	if len(answer.Ranges) != len(q.Ranges) {
+		return fmt.Errorf("%w: answer has %d ranges, expected %d", wire.ErrMalformed, len(answer.Ranges), len(q.Ranges))
+	}
+	entryCount := 0
+	for index, result := range answer.Ranges {
+		asked := &q.Ranges[index]
+		if entryCount += len(result.Entries); entryCount > q.EntryLimit {
+			return fmt.Errorf("%w: answer lists more than %d orders", wire.ErrMalformed, q.EntryLimit)
+		}
+		if asked.IsList && result.Outcome == OutcomeDifferent {
+			return fmt.Errorf("%w: range %d of an answer has a count, expected a listing", wire.ErrMalformed, index)
+		}
+		for _, entry := range result.Entries {
+			if !asked.Keys.Contains(entry.getKey()) {
+				return fmt.Errorf("%w: listed order %s is outside range %d", wire.ErrMalformed, entry.ID, index)
+			}
+		}
+	}
+	return nil
+}
+
+// addListed records the entries that this peer lacks, and returns their number.
+func (r *Reconciler) addListed(now time.Duration, p *partner, entries []ListedEntry) int {
+	entries = slices.DeleteFunc(entries, func(entry ListedEntry) bool {
+		order := r.missing.find(entry.ID)
+		if order != nil && order.IssuedAt != entry.IssuedAt {
+			order.addLister(p)
+		}
+		return order != nil || r.orderSet.Contains(entry.ID) || r.refused.contains(entry.ID, p)
+	})
+	if len(entries) == 0 {
+		return 0
+	}
+	r.progress.handleListing(now, r.missing.countUndeferred(), len(entries))
+	for _, entry := range entries {
+		if r.missing.find(entry.ID) == nil && r.missing.getCount() < maxMissingOrders {
+			// A recovering peer cannot tell a lost push from backlog, which its neighbors would take for new orders.
+			isRecent := r.progress.isSynchronized && !r.recovery.isActive && entry.IssuedAt > r.orderSet.NewestIssuedAt()-maxRecentAge.Milliseconds()
+			r.missing.add(&missingOrder{ListedEntry: entry, lister: p, isRecent: isRecent})
+		}
+	}
+	p.isProvisional = true
+	return len(entries)
+}

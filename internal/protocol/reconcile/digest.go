@@ -1,0 +1,254 @@
+package reconcile
+
+import (
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+const (
+	// digestExchangeBytes is the cost of one digest and its acknowledgement at 20% loss, with IP headers.
+	digestExchangeBytes = 200
+	// maxProbeShare is the share of a slow link that periodic digests may use.
+	maxProbeShare = 0.01
+	// maxUnprobedTime is how long a peer leaves probing to a partner with a tighter byte budget.
+	maxUnprobedTime = time.Hour
+
+	// Within burstMemory of a live order, a difference of up to maxInFlightDifference orders is probably
+	// in flight, and is examined only if it outlasts settleDelay and a few round trips.
+	burstMemory           = 15 * time.Second
+	maxInFlightDifference = 8
+	settleDelay           = time.Second
+	maxSettleDelay        = 5 * time.Second
+
+	// While catch-up adds orders, partners are told at intervals of at least minNotifyInterval,
+	// which use at most maxNotifyShare of the uplink.
+	minNotifyInterval = 3 * time.Second
+	maxNotifyShare    = 0.02
+
+	minResidualRecheck = time.Minute
+	maxResidualRecheck = 6 * time.Hour
+)
+
+// residual is a difference between two peers that comparing does not remove: one of them refuses orders
+// of the other, or has pruned their bodies. Orders that both add leave the difference in count unchanged,
+// so a digest with the same difference needs no new comparison until recheckAt.
+type residual struct {
+	countDifference int
+	interval        time.Duration // 0 if there is no residual
+	recheckAt       time.Duration
+}
+
+// record notes a comparison that yielded nothing. The first is not trusted, since a burst can cause it.
+func (d *residual) record(now time.Duration, countDifference int) {
+	if d.interval == 0 || d.countDifference != countDifference {
+		*d = residual{countDifference: countDifference, interval: minResidualRecheck, recheckAt: now}
+		return
+	}
+	d.recheckAt, d.interval = now+d.interval, min(4*d.interval, maxResidualRecheck)
+}
+
+func (d *residual) explains(now time.Duration, countDifference int) bool {
+	return d.interval != 0 && d.countDifference == countDifference && now < d.recheckAt
+}
+
+// rankByteBudget is lower for a link class that may spend fewer bytes when idle.
+func rankByteBudget(class *record.LinkClass) int {
+	switch {
+	case class.Metered:
+		return 0
+	case class.NAT || computeAffordableProbeInterval(class) > time.Second:
+		return 1
+	}
+	return 2
+}
+
+func computeAffordableProbeInterval(class *record.LinkClass) time.Duration {
+	return link.ComputeTransmitTime(digestExchangeBytes, maxProbeShare*min(class.UplinkKbit, class.DownlinkKbit))
+}
+
+// computeProbeInterval returns the mean time between a peer's periodic digests, over all its links.
+// The intervals follow from the idle budgets: about 3 bytes a second if metered, and 10 behind NAT,
+// where partners of the same class send as many again.
+func computeProbeInterval(class record.LinkClass) time.Duration {
+	intervals := [...]time.Duration{70 * time.Second, 40 * time.Second, 10 * time.Second}
+	return max(intervals[rankByteBudget(&class)], computeAffordableProbeInterval(&class))
+}
+
+func (r *Reconciler) scheduleProbe(now time.Duration) {
+	interval := computeProbeInterval(r.config.Link)
+	r.probeAt = now + interval*3/4 + time.Duration(r.config.Random.Int64N(int64(interval/2)))
+	r.wakeAt(r.probeAt)
+}
+
+func (r *Reconciler) sendDigest(now time.Duration, p *partner, stage Stage) {
+	digest := Digest{Stage: stage, Salt: r.config.Random.Uint32(), From: r.orderSet.WindowStart(), Until: r.orderSet.NewestIssuedAt()}
+	summary := r.orderSet.Index().Summarize(digest.getRange())
+	digest.Count, digest.Fingerprint = summary.Count, computeFingerprint(digest.Salt, summary)
+	digest.Sender = r.getSenderState()
+	if stage == StageProbe || digest.Sender != p.sentState { // the retransmission of an older digest would replace this one
+		p.link.CancelKind(KindDigest, link.MaxMessageSize)
+	}
+	p.link.Send(link.Message{Kind: KindDigest, Priority: link.PriorityOrder, Body: digest.Encode()})
+	p.exchangedAt, p.sentAt, p.sentCount, p.sentState = now, now, r.orderSet.Count(), digest.Sender
+}
+
+// SendDigest lets the remote end of l find what it lacks.
+func (r *Reconciler) SendDigest(now time.Duration, l *link.Link) {
+	if p := r.partners.Get(l); p != nil {
+		r.sendDigest(now, p, StageProbe)
+	}
+}
+
+func (r *Reconciler) handleDigest(now time.Duration, p *partner, body []byte) error {
+	digest, err := DecodeDigest(body)
+	if err != nil || p.hasDigest && digest == p.digest {
+		return err
+	}
+	r.handleSenderState(now, p, digest.Sender)
+	p.digest, p.hasDigest, p.exchangedAt, p.notHeldRun = digest, true, now, 0
+	held := r.orderSet.Index().Summarize(digest.getRange())
+	isMatch, difference := digest.matches(held), digest.Count-held.Count
+	p.isAhead = difference > 0
+	if isMatch && digest.Until == r.orderSet.NewestIssuedAt() && r.progress.isSynchronized && !p.isComparing() {
+		p.isConfirmed, p.isBehind, p.residual = true, false, residual{}
+		return nil
+	}
+	delay := time.Duration(0)
+	if now < r.lastLiveAt+burstMemory && max(difference, -difference) <= maxInFlightDifference {
+		delay = min(settleDelay+2*p.link.RoundTrip(), maxSettleDelay)
+	}
+	r.scheduleEvaluation(p, now+delay)
+	return nil
+}
+
+func (r *Reconciler) scheduleEvaluation(p *partner, deadline time.Duration) {
+	if p.hasDigest {
+		p.evaluateAt = min(p.evaluateAt, deadline)
+		r.wakeAt(p.evaluateAt)
+	}
+}
+
+// evaluateDigest decides who acts on the partner's digest. The peer that seems to hold less compares first,
+// and its final digest then lets the other compare, so one difference is not searched from both ends at once.
+func (r *Reconciler) evaluateDigest(now time.Duration, p *partner) {
+	p.evaluateAt = wire.Never
+	digest := &p.digest
+	held := r.orderSet.Index().Summarize(digest.getRange())
+	difference := digest.Count - held.Count
+	isMatch := digest.matches(held)
+	p.isBehind = !isMatch && difference <= 0 || digest.Until < r.orderSet.NewestIssuedAt() && now >= r.lastLiveAt+burstMemory
+	switch {
+	case isMatch:
+		r.endComparison(p)
+		p.isConfirmed, p.isAhead, p.residual = true, false, residual{}
+		if digest.Until < r.orderSet.NewestIssuedAt() {
+			r.replyToProbe(now, p)
+		}
+	case p.residual.explains(now, difference) && r.knowsIssueTime(digest.Until):
+	case digest.Stage != StageProbe || difference >= 0 || p.comparison != nil || !r.knowsIssueTime(digest.Until):
+		r.startComparison(p)
+	default:
+		r.replyToProbe(now, p)
+	}
+}
+
+// knowsIssueTime reports whether an order with this issue time is held, or would be too old anyway.
+func (r *Reconciler) knowsIssueTime(issuedAt int64) bool {
+	keys := orderset.Range{From: orderset.Key{IssuedAt: issuedAt}, To: orderset.Key{IssuedAt: issuedAt + 1}}
+	return issuedAt < r.orderSet.WindowStart() || r.orderSet.Index().Summarize(keys).Count > 0
+}
+
+// replyToProbe tells a partner that it is behind, unless the same information has just crossed its probe.
+func (r *Reconciler) replyToProbe(now time.Duration, p *partner) {
+	isCrossing := p.sentCount == r.orderSet.Count() && p.exchangedAt-p.sentAt < 4*p.link.RetransmitTimeout()
+	if p.digest.Stage == StageProbe && !isCrossing && p.exchangeBudget.Take(now, 1) {
+		r.sendDigest(now, p, StageReply)
+	}
+}
+
+// retractDigests tells every partner that this peer has dropped an order, since a partner
+// serves nothing that the last digest claimed.
+func (r *Reconciler) retractDigests(now time.Duration) {
+	if r.dropCount == r.orderSet.DropCount() {
+		return
+	}
+	r.dropCount = r.orderSet.DropCount()
+	for _, p := range r.partners.All() {
+		r.sendDigest(now, p, StageProbe)
+		r.scheduleEvaluation(p, now+4*p.link.RetransmitTimeout())
+	}
+}
+
+// scheduleNotification makes an order that catch-up has added spread to the partners that lack it.
+func (r *Reconciler) scheduleNotification(now time.Duration) {
+	if r.notifyAt == wire.Never {
+		cost := link.ComputeTransmitTime(r.partners.Len()*digestExchangeBytes, maxNotifyShare*r.config.Link.UplinkKbit)
+		r.notifyAt = now + max(minNotifyInterval, cost)
+	}
+}
+
+func (r *Reconciler) sendDueDigests(now time.Duration) {
+	isNotifying := r.notifyAt != wire.Never && (r.missing.getCount() == 0 || r.isDue(now, r.notifyAt))
+	if isNotifying {
+		r.notifyAt = wire.Never
+	}
+	for _, p := range r.partners.All() {
+		switch {
+		case p.isFinalDue && p.comparison == nil && r.missing.getCount() == 0:
+			r.finishExchange(now, p)
+		case isNotifying && p.sentCount != r.orderSet.Count() && r.mayLackHeldOrders(p):
+			r.sendDigest(now, p, StageProbe)
+		}
+	}
+	if r.isDue(now, r.probeAt) {
+		r.sendPeriodicDigest(now)
+	}
+}
+
+// mayLackHeldOrders reports whether the partner's last digest leaves open that it lacks an order of this peer.
+func (r *Reconciler) mayLackHeldOrders(p *partner) bool {
+	if !p.hasDigest {
+		return true
+	}
+	held := r.orderSet.Index().Summarize(p.digest.getRange())
+	if p.digest.Count > held.Count {
+		return false // this peer is still behind it, and will send a final digest
+	}
+	return !p.digest.matches(held) || p.digest.Until < r.orderSet.NewestIssuedAt()
+}
+
+// finishExchange runs when every missing order has arrived or has been given up. Any earlier, the partner
+// would search for differences that are only orders in flight.
+func (r *Reconciler) finishExchange(now time.Duration, p *partner) {
+	p.isFinalDue = false
+	held := r.orderSet.Index().Summarize(p.digest.getRange())
+	isMatch := p.digest.matches(held)
+	if !isMatch {
+		p.residual.record(now, p.digest.Count-held.Count)
+	}
+	if p.digest.Stage != StageFinal && (!isMatch || p.digest.Until < r.orderSet.NewestIssuedAt()) {
+		r.sendDigest(now, p, StageFinal)
+	}
+}
+
+// sendPeriodicDigest probes the link that has gone longest without a digest. A link to a peer with
+// a tighter byte budget is left to that peer, which alone knows how many links share its budget.
+func (r *Reconciler) sendPeriodicDigest(now time.Duration) {
+	var oldest *partner
+	for _, p := range r.partners.All() {
+		isResponsible := rankByteBudget(p.getClass()) >= rankByteBudget(&r.config.Link) || now-p.exchangedAt > maxUnprobedTime
+		if isResponsible && (oldest == nil || p.exchangedAt < oldest.exchangedAt) {
+			oldest = p
+		}
+	}
+	if oldest != nil {
+		r.sendDigest(now, oldest, StageProbe)
+	}
+	if r.probeAt = wire.Never; r.partners.Len() > 0 {
+		r.scheduleProbe(now)
+	}
+}

@@ -1,0 +1,271 @@
+// Package session turns datagrams into authenticated, encrypted sessions between enrolled devices.
+//
+// It owns the Noise handshake and its retransmission, cookies and handshake budgets, the replay
+// window, rekeying and address changes. Data packets are unreliable; package link adds loss recovery.
+// A Table performs no I/O, reads no clock and is not safe for concurrent use.
+// docs/protocol-sessions.md describes the protocol.
+package session
+
+import (
+	"container/heap"
+	"crypto/ed25519"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"time"
+
+	"github.com/flynn/noise"
+
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+const (
+	defaultPublicKeyCost = 100 * time.Microsecond
+	defaultUplinkKbit    = 1000
+	summaryInterval      = time.Minute
+	// minSummaryCount is the number of dropped datagrams below which no summary is logged.
+	minSummaryCount = 1000
+)
+
+// Config holds the identity and the resources of the local device.
+type Config struct {
+	Network     record.NetworkID
+	Certificate *record.Certificate
+	DeviceKey   ed25519.PrivateKey
+	// CipherSuite is nil for 25519, ChaChaPoly and BLAKE2s.
+	CipherSuite noise.CipherSuite
+	// DecodeCertificate is nil for record.DecodeCertificate. A simulator sets it to share equal certificates.
+	DecodeCertificate func(encoded []byte) (*record.Certificate, error)
+	// Random supplies ephemeral keys, so it must be cryptographically secure and freshly seeded at every start.
+	Random *rand.Rand
+	// PublicKeyCost is the CPU time of one signature check or key agreement.
+	PublicKeyCost time.Duration
+	Link          record.LinkClass
+	Logger        *slog.Logger
+}
+
+// Host is the layer above a Table. Its Handle methods may call the Table and its sessions, except
+// for HandleDatagram and HandleTimer. Byte slices are valid only during the call.
+type Host interface {
+	// SendDatagram copies datagram and sends it.
+	SendDatagram(to netip.AddrPort, datagram []byte)
+	// AuthorizeCertificate checks bans, revocation and the signature. The remote has not yet proven
+	// that it owns the certificate, so a failure must not be held against that identity.
+	// isInitiator is set if this peer dialed.
+	AuthorizeCertificate(now time.Duration, certificate *record.Certificate, isInitiator bool) error
+	// BuildHello returns at most MaxHelloSize bytes for the remote's Session.RemoteHello.
+	BuildHello(purpose byte) []byte
+	// HandleEstablished reports a session whose remote has proven its identity and its address.
+	// The initiator gets it first; the responder gets it with the initiator's first encrypted packet.
+	HandleEstablished(now time.Duration, session *Session)
+	// HandleDialFailed reports the end of a dial that established no session.
+	HandleDialFailed(now time.Duration, request DialRequest, err error)
+	// HandlePlaintext delivers each packet at most once. Packet numbers have gaps even without loss.
+	HandlePlaintext(now time.Duration, session *Session, packetNumber uint64, plaintext []byte)
+	// HandleStale is an unauthenticated hint that the remote does not know the session, or not at our address.
+	HandleStale(now time.Duration, session *Session)
+	// HandleKeepAlive reports an unauthenticated keep-alive from the session's address.
+	HandleKeepAlive(now time.Duration, session *Session)
+	// HandleSignal delivers a connectionless payload, which only the network MAC authenticates.
+	HandleSignal(now time.Duration, from netip.AddrPort, payload []byte)
+}
+
+// Counters are totals since New.
+type Counters struct {
+	Established    uint64 // sessions, in both roles
+	DialsFailed    uint64
+	CookiesSent    uint64
+	Refused        uint64 // initiations whose certificate was not authorized
+	Throttled      uint64 // initiations dropped by a CPU or uplink budget
+	Invalid        uint64 // datagrams with a wrong length, type, MAC or authentication tag
+	Replayed       uint64 // duplicates, and packets older than the replay window
+	UnknownSession uint64
+}
+
+// Table holds all sessions and handshakes of one UDP port.
+type Table struct {
+	config       Config
+	host         Host
+	staticKey    noise.DHKey
+	keyAgreement *x25519 // unused with Config.CipherSuite
+	presharedKey [32]byte
+	networkMAC   authenticator
+	cookieMAC    authenticator
+
+	sessions     map[uint32]*Session // by index, including those still in their handshake
+	timers       handshakeHeap
+	dials        []*Session // awaiting a response; at most maxDialCount
+	pendingCount int        // awaiting a confirmation; at most maxPendingCount
+	admission    admission
+
+	uplinkRate                                           float64 // bytes per second
+	dialBudget, responseBudget, replyBudget, staleBudget wire.Budget
+	typicalRoundTrip                                     time.Duration // over recent dials; 0 before the first
+
+	buffer        []byte // the datagram being built
+	counters      Counters
+	summarized    uint64 // dropped datagrams at the last summary
+	nextSummaryAt time.Duration
+}
+
+// New returns an empty Table.
+func New(config Config, host Host) *Table {
+	private, _ := record.DeriveLinkKey(config.DeviceKey)
+	keyAgreement := &x25519{staticPrivate: private[:]}
+	if config.CipherSuite == nil {
+		config.CipherSuite = noise.NewCipherSuite(keyAgreement, &chaChaPoly{}, noise.HashBLAKE2s)
+	}
+	if config.DecodeCertificate == nil {
+		config.DecodeCertificate = record.DecodeCertificate
+	}
+	if config.PublicKeyCost <= 0 {
+		config.PublicKeyCost = defaultPublicKeyCost
+	}
+	if config.Link.UplinkKbit <= 0 {
+		config.Link.UplinkKbit = defaultUplinkKbit
+	}
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	var cookieKey [32]byte
+	randomReader{config.Random}.fillBuffer(cookieKey[:])
+	uplinkRate := config.Link.UplinkKbit * 1000 / 8
+	return &Table{
+		config:       config,
+		host:         host,
+		staticKey:    noise.DHKey{Private: private[:], Public: config.Certificate.LinkKey[:]},
+		keyAgreement: keyAgreement,
+		presharedKey: deriveNetworkKey(config.Network, "quorumcast session psk v1"),
+		networkMAC:   newAuthenticator(deriveNetworkKey(config.Network, "quorumcast session mac v1")),
+		cookieMAC:    newAuthenticator(cookieKey),
+		sessions:     map[uint32]*Session{},
+		admission:    newAdmission(config.PublicKeyCost),
+		uplinkRate:   uplinkRate,
+
+		// These datagrams bypass the link scheduler, so each kind has a share of the uplink in bytes.
+		// Cookies and stale replies also have an absolute limit, because each costs a system call.
+		dialBudget:     wire.NewBudget(uplinkRate*0.5, max(uplinkRate*0.05, 2*maxHandshakeSize)),
+		responseBudget: wire.NewBudget(uplinkRate*0.3, max(uplinkRate*0.3, 4*maxHandshakeSize)),
+		replyBudget:    wire.NewBudget(min(uplinkRate*0.1, 200_000), min(max(uplinkRate*0.05, 500), 50_000)),
+		staleBudget:    wire.NewBudget(min(uplinkRate*0.03, 3200), min(max(uplinkRate*0.03, 640), 6400)),
+	}
+}
+
+// Counters returns the totals since New.
+func (t *Table) Counters() Counters { return t.counters }
+
+// HandleDatagram processes one received datagram. It may modify datagram, and does not retain it.
+func (t *Table) HandleDatagram(now time.Duration, from netip.AddrPort, datagram []byte) {
+	if len(datagram) < headerSize {
+		t.countDrop(now, &t.counters.Invalid)
+		return
+	}
+	switch datagram[0] {
+	case typeInitiation:
+		t.handleInitiation(now, from, datagram)
+	case typeResponse, typeCookie, typeRefusal, typeCollision:
+		t.handleDialReply(now, datagram)
+	case typeSignal:
+		t.handleSignal(now, from, datagram)
+	case typeKeepAlive, typeStale:
+		t.handleHint(now, from, datagram)
+	default:
+		t.handleEncrypted(now, from, datagram)
+	}
+}
+
+// SendSignal sends a connectionless payload of at most MaxSignalSize bytes, unencrypted and once.
+func (t *Table) SendSignal(to netip.AddrPort, payload []byte) {
+	if len(payload) > MaxSignalSize {
+		panic(fmt.Sprintf("session: signal size %d, limit %d", len(payload), MaxSignalSize))
+	}
+	t.sendDatagram(to, t.networkMAC.appendMAC(append(append(t.buffer[:0], typeSignal), payload...), nil))
+}
+
+func (t *Table) handleSignal(now time.Duration, from netip.AddrPort, datagram []byte) {
+	if len(datagram) <= 1+MaxSignalSize+macSize {
+		if message, valid := t.networkMAC.verifyMAC(datagram, nil); valid {
+			t.host.HandleSignal(now, from, message[1:])
+			return
+		}
+	}
+	t.countDrop(now, &t.counters.Invalid)
+}
+
+// handleHint processes a keep-alive or a stale reply. Neither is authenticated, so neither changes a session.
+func (t *Table) handleHint(now time.Duration, from netip.AddrPort, datagram []byte) {
+	s := t.sessions[readIndex(datagram)]
+	switch {
+	case len(datagram) != headerSize:
+		t.countDrop(now, &t.counters.Invalid)
+	case s == nil || s.address != from:
+		t.countDrop(now, &t.counters.UnknownSession)
+		if datagram[0] == typeKeepAlive {
+			t.sendStale(now, from, readIndex(datagram))
+		}
+	case s.state != stateEstablished:
+	case datagram[0] == typeKeepAlive:
+		t.host.HandleKeepAlive(now, s)
+	default:
+		t.host.HandleStale(now, s)
+	}
+}
+
+func (t *Table) sendStale(now time.Duration, to netip.AddrPort, index uint32) {
+	if t.staleBudget.Take(now, headerSize+ipOverhead) {
+		t.sendDatagram(to, appendHeader(t.buffer[:0], typeStale, index))
+	}
+}
+
+// sendDatagram sends a datagram that was appended to t.buffer[:0], and keeps its capacity for the next.
+func (t *Table) sendDatagram(to netip.AddrPort, datagram []byte) {
+	t.buffer = datagram
+	t.host.SendDatagram(to, datagram)
+}
+
+// NextDeadline returns when HandleTimer is next due, or wire.Never. Only handshakes have timers.
+func (t *Table) NextDeadline() time.Duration {
+	if len(t.timers) == 0 {
+		return wire.Never
+	}
+	return t.timers[0].handshake.deadline
+}
+
+// HandleTimer retransmits and expires handshakes.
+func (t *Table) HandleTimer(now time.Duration) {
+	for t.NextDeadline() <= now {
+		switch s := t.timers[0]; s.state {
+		case stateDialing:
+			t.handleDialTimer(now, s)
+		case stateEstablished:
+			t.handleConfirmationTimer(now, s)
+		default:
+			s.Close()
+		}
+	}
+}
+
+func (t *Table) setDeadline(s *Session, deadline time.Duration) {
+	s.handshake.deadline = deadline
+	heap.Fix(&t.timers, s.handshake.heapIndex)
+}
+
+// computeSendTime returns how long a datagram of size bytes occupies the uplink.
+func (t *Table) computeSendTime(size int) time.Duration {
+	return time.Duration(float64(size+ipOverhead) / t.uplinkRate * float64(time.Second))
+}
+
+// countDrop increments counter, and logs at most one summary in each summaryInterval.
+func (t *Table) countDrop(now time.Duration, counter *uint64) {
+	*counter++
+	c := &t.counters
+	total := c.Refused + c.Throttled + c.Invalid + c.Replayed + c.UnknownSession
+	if total-t.summarized < minSummaryCount || now < t.nextSummaryAt {
+		return
+	}
+	t.config.Logger.Info("dropped datagrams", "since_last_summary", total-t.summarized, "refused_total", c.Refused,
+		"throttled_total", c.Throttled, "invalid_total", c.Invalid, "replayed_total", c.Replayed, "unknown_session_total", c.UnknownSession)
+	t.summarized, t.nextSummaryAt = total, now+summaryInterval
+}

@@ -1,0 +1,143 @@
+package survey
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/overlay"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+)
+
+const (
+	// A leaf answers a poll with a burst of burstSize copies of its receipt, until it has sent maxCopyCount.
+	// With a poll or two from each of eleven neighbors, that is just under 2 kB.
+	burstSize    = 3
+	maxCopyCount = 8
+	// Bursts are feedbackTime plus a round trip of at most maxFeedbackRoundTrip apart, since pollers see their effect late.
+	feedbackTime         = 6 * time.Second
+	maxFeedbackRoundTrip = 3 * time.Second
+	// A poll from minDeferralTime after the first burst schedules the second. Behind a full downlink, the next
+	// poll may come too late to leave time for a third.
+	minDeferralTime = 4 * time.Second
+	// maxRecipientCount is well above the neighbors of a leaf. Beyond it, the oldest entry is forgotten.
+	maxRecipientCount = 32
+	// A neighbor that has offered less than minOfferRate of the recent orders is likely to drop receipts too.
+	minOfferRate = 0.3
+)
+
+// leafSurvey is what a leaf that forwards nothing remembers of one survey.
+type leafSurvey struct {
+	nonce     uint64
+	wireBytes int
+	// copyCount copies of answer have been sent in bursts, the last at lastBurstAt. The next may follow
+	// feedbackDelay later, and does so without another poll if isDeferred is set.
+	answer                     []byte
+	copyCount                  int
+	lastBurstAt, feedbackDelay time.Duration
+	isDeferred                 bool
+	recipients                 []recipient
+}
+
+// recipient is a neighbor that has polled, or has been sent something.
+type recipient struct {
+	serial    uint32
+	sentCount int
+	// isWaiting is set if it has polled since then, so it takes part in the survey and lacks the receipt.
+	isWaiting bool
+}
+
+// getLeafSurvey replaces the oldest of maxSessionCount entries, which costs only bytes if that survey still runs.
+func (s *Surveyor) getLeafSurvey(nonce uint64) *leafSurvey {
+	if index := slices.IndexFunc(s.leafSurveys, func(known *leafSurvey) bool { return known.nonce == nonce }); index >= 0 {
+		return s.leafSurveys[index]
+	}
+	added := &leafSurvey{nonce: nonce}
+	s.leafSurveys = append(slices.Delete(s.leafSurveys, 0, max(0, len(s.leafSurveys)+1-maxSessionCount)), added)
+	return added
+}
+
+func (v *leafSurvey) getRecipient(l *link.Link) *recipient {
+	serial := l.Certificate().Serial
+	if index := slices.IndexFunc(v.recipients, func(r recipient) bool { return r.serial == serial }); index >= 0 {
+		return &v.recipients[index]
+	}
+	v.recipients = append(v.recipients[max(0, len(v.recipients)+1-maxRecipientCount):], recipient{serial: serial})
+	return &v.recipients[len(v.recipients)-1]
+}
+
+// answerInBursts takes a poll only as a sign that the receipt has not arrived. The leaf chooses the recipients,
+// since it knows better than the poller's schedule which neighbors work. An urgent poll is always answered directly.
+func (s *Surveyor) answerInBursts(now time.Duration, from *link.Link, p poll, receipt []byte) {
+	survey := s.getLeafSurvey(p.nonce)
+	survey.wireBytes += from.ComputeWireSize(pollSize)
+	survey.getRecipient(from).isWaiting = true
+	if answer := append(encodeNonce(p.nonce), receipt...); !slices.Equal(answer, survey.answer) {
+		survey.answer, survey.copyCount, survey.feedbackDelay = answer, 0, 0
+	}
+	switch elapsed := now - survey.lastBurstAt; {
+	case p.isUrgent:
+		s.sendFromLeaf(survey, from, link.Message{Kind: KindAnswer, Body: survey.answer})
+	case elapsed >= survey.feedbackDelay:
+		survey.feedbackDelay = feedbackTime + min(from.RoundTrip(), maxFeedbackRoundTrip)
+		s.getLinkState(from).answerBudget.Charge(now, float64(s.sendBurst(now, survey)))
+	case elapsed >= minDeferralTime && survey.copyCount <= burstSize:
+		survey.isDeferred = true
+		s.burstAt = min(s.burstAt, survey.lastBurstAt+survey.feedbackDelay)
+	}
+}
+
+// sendBurst returns the number of copies that it sent.
+func (s *Surveyor) sendBurst(now time.Duration, survey *leafSurvey) int {
+	ranked := s.rankRecipients(survey)
+	count := min(len(ranked), burstSize, maxCopyCount-survey.copyCount)
+	for _, l := range ranked[:count] {
+		s.sendFromLeaf(survey, l, link.Message{Kind: KindAnswer, Body: survey.answer})
+	}
+	survey.copyCount, survey.lastBurstAt, survey.isDeferred = survey.copyCount+count, now, false
+	return count
+}
+
+func (s *Surveyor) sendDeferredBursts(now time.Duration) {
+	s.burstAt = wire.Never
+	for _, survey := range s.leafSurveys {
+		if dueAt := survey.lastBurstAt + survey.feedbackDelay; survey.isDeferred && dueAt <= now {
+			s.sendBurst(now, survey)
+		} else if survey.isDeferred {
+			s.burstAt = min(s.burstAt, dueAt)
+		}
+	}
+}
+
+func (s *Surveyor) sendFromLeaf(survey *leafSurvey, l *link.Link, message link.Message) {
+	state := survey.getRecipient(l)
+	state.sentCount, state.isWaiting = state.sentCount+1, false
+	survey.wireBytes += l.ComputeWireSize(len(message.Body))
+	message.Unacknowledged = true
+	s.sendMessage(l, message)
+}
+
+// rankRecipients returns the neighbors, first those that are most likely to bring a receipt to the operator.
+func (s *Surveyor) rankRecipients(survey *leafSurvey) []*link.Link {
+	links, costs := slices.Collect(s.listNeighbors()), map[*link.Link]float64{}
+	for _, l := range links {
+		state, class := survey.getRecipient(l), l.Certificate().Link
+		cost := 2*float64(state.sentCount) + s.config.Random.Float64()/4
+		if state.isWaiting {
+			cost -= 0.75
+		}
+		if s.config.GetOfferRate(l) < minOfferRate || !l.IsResponsive() {
+			cost += 2.5
+		}
+		if !overlay.IsHub(class) {
+			cost += 0.5
+		}
+		if class.NAT && !state.isWaiting { // It may not have joined the survey yet.
+			cost++
+		}
+		costs[l] = cost
+	}
+	slices.SortStableFunc(links, func(a, b *link.Link) int { return cmp.Compare(costs[a], costs[b]) })
+	return links
+}

@@ -1,0 +1,129 @@
+package survey
+
+import (
+	"bytes"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/overlay"
+)
+
+const (
+	// A peer answers answerBurst polls of one link at once, and answerRate a second.
+	answerRate  = 0.2
+	answerBurst = 16
+	// No poll is answered while the CPU budget is overdrawn by more than maxSigningBacklog.
+	maxSigningBacklog = 50 * time.Millisecond
+
+	// A leaf pays for every poll that comes before a round shows its receipt. So a hub polls at a random time in
+	// pollWindow, and any other forwarder from secondaryPollTime, in secondaryPollWindow. Each repeats after about retryInterval.
+	pollWindow          = 14 * time.Second
+	secondaryPollTime   = 16 * time.Second
+	secondaryPollWindow = 24 * time.Second
+	retryInterval       = 18 * time.Second
+	// From urgentTime, polls are urgent. They repeat after a round trip plus about urgentRetryInterval, and after
+	// DefaultDuration about lateRetryInterval. That is for a station with one honest neighbor.
+	urgentTime          = 43 * time.Second
+	urgentRetryInterval = 1500 * time.Millisecond
+	lateRetryInterval   = 6 * time.Second
+)
+
+// takeUnsolicitedTurn reports whether a message of l may cause public-key work, and takes cost from its budget if so.
+func (s *Surveyor) takeUnsolicitedTurn(now time.Duration, l *link.Link, cost float64) bool {
+	return s.cpuBudget.ReadyAt(now, 0) <= now+maxSigningBacklog && s.getLinkState(l).answerBudget.Take(now, cost)
+}
+
+// handlePoll answers without proof that a survey exists, which would cost a leaf more than the answer.
+// A neighbor thus learns only what this device states about itself.
+func (s *Surveyor) handlePoll(now time.Duration, l *link.Link, p poll) {
+	if !s.takeUnsolicitedTurn(now, l, 1) {
+		return
+	}
+	s.cpuBudget.Charge(now, s.config.PublicKeyCost.Seconds())
+	receipt := s.signReceipt(p.nonce, p.prefix)
+	if !s.isForwarder() {
+		s.answerInBursts(now, l, p, receipt)
+		return
+	}
+	s.sendMessage(l, link.Message{Kind: KindAnswer, Body: append(encodeNonce(p.nonce), receipt...), Unacknowledged: true})
+	if !overlay.IsRelay(s.config.Link) { // which gets no announcements until it has fetched a round
+		s.handleOffer(now, l, p.nonce, 0)
+	}
+}
+
+// pollNeighbors waits until this peer's own receipt has arrived, which proves that it has a route to the operator.
+func (s *Surveyor) pollNeighbors(now time.Duration, current *session) {
+	if current.collection == nil && current.pending.contains(s.config.Certificate.Serial) && now-current.startedAt < secondaryPollTime {
+		return
+	}
+	for l := range s.listNeighbors() {
+		if !current.pending.contains(l.Certificate().Serial) {
+			continue
+		}
+		state := current.neighbors.Add(l)
+		if state.pollAt == 0 {
+			state.pollAt = s.drawFirstPollTime(now, current)
+		}
+		if now < state.pollAt || state.answer != nil || l.QueuedBytes(link.PrioritySurvey) > 0 {
+			continue
+		}
+		state.isPolled, state.pollAt = true, s.drawRetryTime(now, current, l)
+		p := poll{nonce: current.nonce, prefix: current.orderID.Prefix(), isUrgent: now-current.startedAt >= urgentTime}
+		s.sendMessage(l, link.Message{Kind: KindPoll, Body: p.encode(), Unacknowledged: true})
+	}
+}
+
+func (s *Surveyor) drawFirstPollTime(now time.Duration, current *session) time.Duration {
+	start := max(now, current.startedAt+secondaryPollTime)
+	end := current.startedAt + secondaryPollTime + secondaryPollWindow
+	if overlay.IsHub(s.config.Link) || current.collection != nil {
+		start, end = now, now+pollWindow
+	}
+	if now >= current.startedAt+secondaryPollTime { // The forwarder has joined late, or the station is pending again.
+		end = max(min(end, current.startedAt+urgentTime), now+lateRetryInterval)
+	}
+	return start + 1 + s.drawDelay(end-start)
+}
+
+func (s *Surveyor) drawRetryTime(now time.Duration, current *session, l *link.Link) time.Duration {
+	drawAround := func(interval time.Duration) time.Duration {
+		return now + l.RoundTrip() + interval/2 + s.drawDelay(interval)
+	}
+	switch age := now - current.startedAt; {
+	case age >= DefaultDuration:
+		return drawAround(lateRetryInterval)
+	case age >= urgentTime:
+		return drawAround(urgentRetryInterval)
+	}
+	return min(drawAround(retryInterval), current.startedAt+urgentTime+s.drawDelay(2*urgentRetryInterval))
+}
+
+// handleAnswer keeps the receipt until a round shows that it has arrived, so that rerouting costs the neighbor nothing.
+func (s *Surveyor) handleAnswer(now time.Duration, l *link.Link, current *session, encoded []byte) {
+	state, device := current.neighbors.Add(l), l.Certificate()
+	// A leaf also answers neighbors that have not polled it.
+	if !current.pending.contains(device.Serial) || !state.isPolled && !s.getLinkState(l).answerBudget.Take(now, 1) {
+		return
+	}
+	state.isPolled = false
+	s.cpuBudget.Charge(now, s.config.PublicKeyCost.Seconds())
+	receipt, err := current.challenge.Verify(bytes.Clone(encoded), device.DeviceKey, s.config.VerifySignature)
+	if err != nil { // Another neighbor may have polled it for another order.
+		s.counters.InvalidReceipts++
+		return
+	}
+	state.answer = receipt.Encoded
+	if current.collection != nil {
+		current.collection.addReceipt(now, device.Serial, device.DeviceKey, receipt)
+	} else {
+		s.forwardEntry(now, current, device, Entry{Receipt: receipt.Encoded})
+	}
+}
+
+// muteNeighbor ignores the batches of a link, which is still polled for its own receipt.
+// It is no ban, since an operator who signs two surveys with one nonce makes honest receipts look invalid.
+func (s *Surveyor) muteNeighbor(state *neighborState) {
+	state.isMuted = true
+	s.releaseInbox(state)
+	s.counters.InvalidReceipts++
+}

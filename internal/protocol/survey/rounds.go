@@ -1,0 +1,256 @@
+package survey
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/overlay"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+const (
+	// Each link may make offerBurst offers at once, and offerRate a second. It holds the newest of maxSessionCount surveys.
+	offerRate  = 2
+	offerBurst = 16
+	// A refused round costs its link refusedRoundCost offers, which bounds the signature checks that forgeries cause.
+	refusedRoundCost = 2 * offerBurst
+	// If a fetch has no answer after baseFetchTimeout plus the time for typicalRoundSize bytes, alternativeCount more links are asked.
+	baseFetchTimeout = 700 * time.Millisecond
+	typicalRoundSize = 8 << 10
+	alternativeCount = 2
+
+	// A leaf with fewer than minRelayLinkCount outbound links to relays is a forwarder.
+	minRelayLinkCount = 2
+	// Relays behind NAT are needed only for the last few stations. They get the rounds of up to
+	// maxEarlyRoundSize bytes, and all rounds from lateJoinTime.
+	maxEarlyRoundSize = 1 << 10
+	lateJoinTime      = 24 * time.Second
+
+	// sessionTimeout is the time without a new round after which a forwarder forgets a survey.
+	sessionTimeout = 2 * maxRoundInterval
+	tickInterval   = 500 * time.Millisecond
+)
+
+// offer is a link's claim that it holds a round.
+type offer struct {
+	nonce  uint64
+	number uint8
+	// timeoutAt is 0 until the round has been requested. isAwaited is set until the link has answered.
+	timeoutAt time.Duration
+	isAwaited bool
+}
+
+// session is one survey at a forwarder, or at its operator.
+type session struct {
+	*round
+	challenge Challenge
+	operator  *record.Certificate
+	// startedAt is the start of the survey on this peer's clock, and roundAt the arrival of round.
+	startedAt, roundAt time.Duration
+	neighbors          link.Table[neighborState]
+	// collection is nil except at the operator, which needs no forwarding.
+	collection *Collection
+	forwarding
+}
+
+// neighborState is the state of one link in one survey.
+type neighborState struct {
+	// isSubscriber is set for a link that has fetched a round, and servedRound is the last that it got.
+	isSubscriber bool
+	servedRound  uint8
+	// isMuted is set for a link that has sent an invalid receipt.
+	isMuted bool
+	// failureCount is the number of times that the link was a parent, and receipts did not arrive.
+	failureCount int
+	detourCount  int
+	// pollAt is 0 unless the neighbor is pending. isPolled is set while a poll awaits its answer, the verified receipt.
+	pollAt   time.Duration
+	isPolled bool
+	answer   []byte
+	// inbox is the unverified rest of a batch of inboxSize bytes.
+	inbox     []byte
+	inboxSize int
+}
+
+func (s *Surveyor) isNewRound(nonce uint64, number uint8) bool {
+	if current := s.findSession(nonce); current != nil {
+		return number > current.number
+	}
+	return !s.history.containsNonce(nonce)
+}
+
+func (s *Surveyor) findOffer(l *link.Link, nonce uint64) *offer {
+	if state := s.links.Get(l); state != nil {
+		if index := slices.IndexFunc(state.offers, func(o offer) bool { return o.nonce == nonce }); index >= 0 {
+			return &state.offers[index]
+		}
+	}
+	return nil
+}
+
+// handleOffer fetches a new round from l, unless another link has just been asked for it.
+func (s *Surveyor) handleOffer(now time.Duration, l *link.Link, nonce uint64, number uint8) {
+	state := s.getLinkState(l)
+	if !state.offerBudget.Take(now, 1) || !s.isForwarder() {
+		return
+	}
+	held := s.findOffer(l, nonce)
+	if held == nil {
+		state.offers = append(slices.Delete(state.offers, 0, max(0, len(state.offers)+1-maxSessionCount)), offer{nonce: nonce})
+		held = &state.offers[len(state.offers)-1]
+	} else if number <= held.number {
+		return
+	}
+	held.number, held.timeoutAt = number, 0
+	if !s.isNewRound(nonce, number) {
+		return
+	}
+	for other := range s.links.All() {
+		if o := s.findOffer(other, nonce); o != nil && o.isAwaited && o.timeoutAt > now {
+			s.fetchAt = min(s.fetchAt, o.timeoutAt)
+			return
+		}
+	}
+	s.fetchRound(now, l, held)
+}
+
+// fetchRound has a timeout that no neighbor can influence.
+func (s *Surveyor) fetchRound(now time.Duration, l *link.Link, o *offer) {
+	o.timeoutAt, o.isAwaited = now+baseFetchTimeout+link.ComputeTransmitTime(typicalRoundSize, s.config.Link.DownlinkKbit), true
+	s.fetchAt = min(s.fetchAt, o.timeoutAt)
+	s.sendMessage(l, link.Message{Kind: KindFetch, Body: encodeNonce(o.nonce)})
+}
+
+// fetchAlternatives requests the rounds that have not arrived from random other links that offer them.
+func (s *Surveyor) fetchAlternatives(now time.Duration) {
+	type candidate struct {
+		link  *link.Link
+		offer *offer
+	}
+	var candidates []candidate
+	for l, state := range s.links.All() {
+		for index := range state.offers {
+			if o := &state.offers[index]; o.timeoutAt == 0 && s.isNewRound(o.nonce, o.number) {
+				candidates = append(candidates, candidate{l, o})
+			}
+		}
+	}
+	s.fetchAt = wire.Never
+	fetchCounts := map[uint64]int{}
+	for _, index := range s.config.Random.Perm(len(candidates)) {
+		c := candidates[index]
+		if fetchCounts[c.offer.nonce]++; fetchCounts[c.offer.nonce] <= alternativeCount {
+			s.fetchRound(now, c.link, c.offer)
+		}
+	}
+}
+
+// handleFetch serves each round once.
+func (s *Surveyor) handleFetch(l *link.Link, current *session) {
+	if state := current.neighbors.Add(l); !state.isSubscriber || state.servedRound < current.number {
+		state.isSubscriber, state.servedRound = true, current.number
+		s.sendMessage(l, link.Message{Kind: KindRound, Body: current.encoded})
+	}
+}
+
+func (s *Surveyor) handleRound(now time.Duration, l *link.Link, nonce uint64, body []byte) error {
+	o := s.findOffer(l, nonce)
+	if o == nil || !o.isAwaited {
+		return nil
+	}
+	o.isAwaited = false
+	next, err := decodeRound(bytes.Clone(body))
+	if err != nil || !s.isNewRound(nonce, next.number) {
+		return err
+	}
+	current := s.admitRound(now, next)
+	if current == nil {
+		s.counters.RefusedRounds++
+		s.getLinkState(l).offerBudget.Charge(now, refusedRoundCost)
+		return nil
+	}
+	s.spreadRound(now, current, next)
+	s.reviewParents(now, current, l)
+	s.forwardHeldReceipts(now, current)
+	return nil
+}
+
+// admitRound returns the session of a valid round, which it creates for a new survey, or nil.
+func (s *Surveyor) admitRound(now time.Duration, next *round) *session {
+	network := s.config.OrderSet.Chain().NetworkID()
+	if current := s.findSession(next.nonce); current != nil {
+		// An operator that signs rounds without pause gains nothing: they are refused here, and never spread.
+		isTimely := now-current.startedAt >= time.Duration(next.number)*minRoundInterval/4 || len(next.pending) == 0
+		if isTimely && next.orderID == current.orderID && next.isSignedBy(network, current.operator.DeviceKey, s.config.VerifySignature) {
+			return current
+		}
+		return nil
+	}
+	operator, err := s.config.DecodeCertificate(next.certificate)
+	if err != nil || !operator.Operator || s.config.VerifyCertificate(operator) != nil ||
+		!next.isSignedBy(network, operator.DeviceKey, s.config.VerifySignature) || !s.history.admitSurvey(now, operator.Serial, next) {
+		return nil
+	}
+	return s.addSession(now, next, operator)
+}
+
+func (s *Surveyor) addSession(now time.Duration, first *round, operator *record.Certificate) *session {
+	if len(s.sessions) == maxSessionCount {
+		// The operator's own surveys are fewer than maxSessionCount, so one of another operator is found.
+		s.removeSession(s.sessions[slices.IndexFunc(s.sessions, func(old *session) bool { return old.collection == nil || old.collection.isFinished })])
+	}
+	current := &session{
+		round: first, operator: operator, startedAt: now - first.elapsed,
+		challenge: Challenge{Network: s.config.OrderSet.Chain().NetworkID(), Nonce: first.nonce, OrderID: first.orderID},
+	}
+	s.sessions = append(s.sessions, current)
+	s.history.addNonce(first.nonce)
+	s.counters.JoinedSurveys++
+	s.tickAt = min(s.tickAt, now+s.drawDelay(tickInterval))
+	return current
+}
+
+func (s *Surveyor) removeSession(current *session) {
+	for _, state := range current.neighbors.All() {
+		s.releaseInbox(state)
+	}
+	s.sessions = slices.DeleteFunc(s.sessions, func(other *session) bool { return other == current })
+}
+
+// spreadRound makes next the current round, and announces it to the neighbors that forward.
+func (s *Surveyor) spreadRound(now time.Duration, current *session, next *round) {
+	current.round, current.roundAt, current.seen = next, now, nil
+	body := append(encodeNonce(next.nonce), next.number)
+	isRelay, includesNAT := overlay.IsRelay(s.config.Link), len(next.encoded) <= maxEarlyRoundSize || next.elapsed >= lateJoinTime
+	for l := range s.listNeighbors() {
+		state, class := current.neighbors.Add(l), l.Certificate().Link
+		if !next.pending.contains(l.Certificate().Serial) {
+			state.pollAt, state.answer = 0, nil
+		}
+		isPublicRelay := overlay.IsRelay(class) && !class.NAT
+		// A leaf next to the operator hears only of the first round, unless it fetches that.
+		isOperatorOffer := current.collection != nil && (overlay.IsRelay(class) || next.number == 0)
+		if isPublicRelay || state.isSubscriber || !isRelay || isOperatorOffer || includesNAT && overlay.IsRelay(class) {
+			s.sendMessage(l, link.Message{Kind: KindAnnounce, Body: body, Unacknowledged: !isPublicRelay && current.collection == nil})
+		}
+	}
+}
+
+func (s *Surveyor) tickSessions(now time.Duration) {
+	for _, current := range slices.Clone(s.sessions) {
+		if current.collection != nil {
+			s.advanceCollection(now, current)
+		}
+		if now-current.roundAt >= sessionTimeout {
+			s.removeSession(current)
+		} else if len(current.pending) > 0 {
+			s.pollNeighbors(now, current)
+		}
+	}
+	if s.tickAt = wire.Never; len(s.sessions) > 0 {
+		s.tickAt = now + tickInterval
+	}
+}

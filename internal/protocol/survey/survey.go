@@ -1,0 +1,244 @@
+// Package survey collects device-signed receipts for an order at an operator's peer.
+//
+// The operator signs a round every few seconds, which lists the stations that are still pending. Rounds spread among
+// the forwarders, which are mostly relays. A forwarder polls its pending neighbors, verifies every receipt, and passes
+// it to a parent. The next round shows whether it arrived; if not, the forwarder changes parents.
+//
+// Nothing else depends on this package. It never bans a peer, and closes a link only for a message that does not parse.
+// It does no I/O and is not safe for concurrent use. docs/protocol-survey.md describes the protocol.
+package survey
+
+import (
+	"crypto/ed25519"
+	"iter"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/internal/protocol/overlay"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+const (
+	// maxSessionCount limits the surveys in which a peer takes part at one time. A new one replaces the oldest.
+	maxSessionCount = 4
+	// Verifying receipts takes at most cpuShare of the time, in slices of cpuSlice, so that an order never waits long.
+	cpuShare = 0.5
+	cpuSlice = 2 * time.Millisecond
+	// downlinkShare is the part of the downlink for which a peer grants credit.
+	downlinkShare = 0.5
+)
+
+// Config holds the dependencies of a Surveyor.
+type Config struct {
+	Endpoint      *link.Endpoint
+	OrderSet      *orderset.OrderSet
+	Certificate   *record.Certificate
+	DeviceKey     ed25519.PrivateKey
+	Link          record.LinkClass
+	Random        *rand.Rand
+	PublicKeyCost time.Duration
+
+	IsNeighbor        func(*link.Link) bool
+	VerifyCertificate func(*record.Certificate) error
+	GetAlarms         func() Alarms
+	// GetOfferRate returns the share of recent orders that a neighbor has offered.
+	GetOfferRate func(*link.Link) float64
+	// FindResult returns StateStored, StateApplied or StateFailed for an order on disk. If it is nil, every order is StateStored.
+	FindResult func(record.OrderID) (state State, reason string)
+
+	// VerifySignature and DecodeCertificate are nil except in the simulator.
+	VerifySignature   record.SignatureVerifier
+	DecodeCertificate func([]byte) (*record.Certificate, error)
+}
+
+// Counters are totals since New.
+type Counters struct {
+	// WireBytes is the size of the survey messages sent and received, each with the headers of one packet.
+	// That is exact for polls and answers. It omits the retransmissions and acknowledgements of forwarders.
+	WireBytes uint64
+	// JoinedSurveys counts the surveys in which this peer was a forwarder or the operator.
+	JoinedSurveys uint64
+	// RefusedRounds were invalid, replayed, above the rate limit, or not from an operator.
+	RefusedRounds   uint64
+	InvalidReceipts uint64
+}
+
+// Surveyor is one peer's part in all surveys.
+type Surveyor struct {
+	config   Config
+	links    link.Table[linkState]
+	sessions []*session // oldest first
+	history  history
+	counters Counters
+	// leafSurveys is oldest first.
+	leafSurveys []*leafSurvey
+
+	cpuBudget, downlinkBudget, startBudget wire.Budget
+	inboxBytes                             int
+	turns                                  []turn
+
+	fetchAt, verifyAt, sendAt, tickAt, burstAt time.Duration
+}
+
+// linkState exists only for links that have carried a poll or an announcement.
+type linkState struct {
+	answerBudget, offerBudget wire.Budget
+	offers                    []offer
+}
+
+// New returns a Surveyor, which is idle until a survey starts.
+func New(config Config) *Surveyor {
+	if config.VerifySignature == nil {
+		config.VerifySignature = ed25519.Verify
+	}
+	if config.DecodeCertificate == nil {
+		config.DecodeCertificate = record.DecodeCertificate
+	}
+	return &Surveyor{
+		config: config, cpuBudget: wire.NewBudget(cpuShare, cpuSlice.Seconds()), startBudget: wire.NewBudget(1/StartInterval.Seconds(), StartBurst),
+		downlinkBudget: wire.NewBudget(downlinkShare*link.ConvertToBytesPerSecond(config.Link.DownlinkKbit), float64(config.Link.MTU)),
+		fetchAt:        wire.Never, verifyAt: wire.Never, sendAt: wire.Never, tickAt: wire.Never, burstAt: wire.Never,
+	}
+}
+
+// Counters returns the totals.
+func (s *Surveyor) Counters() Counters { return s.counters }
+
+// HandleMessage processes one survey message.
+func (s *Surveyor) HandleMessage(now time.Duration, l *link.Link, kind wire.Kind, body []byte) error {
+	if kind > KindDetouredReceipt || !s.config.IsNeighbor(l) {
+		return nil
+	}
+	s.counters.WireBytes += uint64(l.ComputeWireSize(len(body)))
+	reader := wire.NewReader(body)
+	nonce := reader.Uint64()
+	current := s.findSession(nonce)
+	switch {
+	case reader.Err() != nil:
+	case kind == KindPoll:
+		if p := readPoll(nonce, reader); reader.Err() == nil {
+			s.handlePoll(now, l, p)
+		}
+	case kind == KindAnnounce:
+		if number := reader.Byte(); reader.Err() == nil {
+			s.handleOffer(now, l, nonce, number)
+		}
+	case kind == KindRound:
+		return s.handleRound(now, l, nonce, body)
+	case kind == KindDetour:
+		s.handleDetour(now, l, nonce, reader.Rest())
+	case current == nil:
+	case kind == KindDetouredReceipt:
+		s.handleDetouredReceipt(now, l, current, reader)
+	case kind == KindFetch:
+		s.handleFetch(l, current)
+	case kind == KindAnswer:
+		s.handleAnswer(now, l, current, reader.Rest())
+	case kind == KindReceipts:
+		s.handleBatch(now, l, current, reader.Rest())
+	case kind == KindCredit:
+		s.handleCredit(l, current)
+	}
+	return reader.Err()
+}
+
+// HandleLinkDown releases the state of l.
+func (s *Surveyor) HandleLinkDown(now time.Duration, l *link.Link, _ link.CloseReason) {
+	s.links.Delete(l)
+	for _, current := range s.sessions {
+		if state := current.neighbors.Get(l); state != nil {
+			s.releaseInbox(state)
+			current.neighbors.Delete(l)
+		}
+		if index := current.findParent(l); index >= 0 {
+			current.parents = slices.Delete(current.parents, index, index+1)
+			s.addParents(now, current, 1, nil)
+		}
+	}
+}
+
+// HandleTimer runs the timers that are due.
+func (s *Surveyor) HandleTimer(now time.Duration) {
+	if now >= s.fetchAt {
+		s.fetchAlternatives(now)
+	}
+	if now >= s.tickAt {
+		s.tickSessions(now)
+	}
+	if now >= s.verifyAt {
+		s.verifyInboxes(now)
+	}
+	if now >= s.burstAt {
+		s.sendDeferredBursts(now)
+	}
+	if now >= s.sendAt {
+		s.sendBatches()
+	}
+}
+
+// NextDeadline returns the time at which to call HandleTimer, or wire.Never.
+func (s *Surveyor) NextDeadline() time.Duration {
+	return min(s.fetchAt, s.tickAt, s.verifyAt, s.sendAt, s.burstAt)
+}
+
+func (s *Surveyor) findSession(nonce uint64) *session {
+	for _, current := range s.sessions {
+		if current.nonce == nonce {
+			return current
+		}
+	}
+	return nil
+}
+
+func (s *Surveyor) getLinkState(l *link.Link) *linkState {
+	state := s.links.Get(l)
+	if state == nil {
+		state = s.links.Add(l)
+		state.answerBudget, state.offerBudget = wire.NewBudget(answerRate, answerBurst), wire.NewBudget(offerRate, offerBurst)
+	}
+	return state
+}
+
+func (s *Surveyor) listNeighbors() iter.Seq[*link.Link] {
+	return func(yield func(*link.Link) bool) {
+		for l := range s.config.Endpoint.Links() {
+			if s.config.IsNeighbor(l) && !yield(l) {
+				return
+			}
+		}
+	}
+}
+
+// isForwarder reports whether this peer fetches rounds. A leaf does only where relays are scarce.
+func (s *Surveyor) isForwarder() bool {
+	if overlay.IsRelay(s.config.Link) {
+		return true
+	}
+	relayCount := 0
+	for l := range s.listNeighbors() {
+		if !overlay.IsRelay(l.Certificate().Link) {
+			return true
+		}
+		if l.IsInitiator() {
+			relayCount++
+		}
+	}
+	return relayCount < minRelayLinkCount
+}
+
+// sendMessage sends at the lowest priority. The next round makes up for a message that the link refuses.
+func (s *Surveyor) sendMessage(l *link.Link, message link.Message) {
+	message.Priority = link.PrioritySurvey
+	if l.Send(message) {
+		s.counters.WireBytes += uint64(l.ComputeWireSize(len(message.Body)))
+	}
+}
+
+// drawDelay returns a uniform random duration below limit.
+func (s *Surveyor) drawDelay(limit time.Duration) time.Duration {
+	return time.Duration(s.config.Random.Int64N(int64(limit)))
+}

@@ -1,0 +1,193 @@
+package promises
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"time"
+)
+
+const (
+	administratorCount = 5
+	threshold          = 3
+	bootstrapCount     = 3
+	confirmationCount  = 3
+)
+
+// generation is what the administrators hold.
+type generation struct {
+	number    int
+	chainPath string
+	keyPaths  []string
+}
+
+// generateKeys also returns the --admin flags that name the keys.
+func (r *run) generateKeys(number int) (generated generation, flags []string) {
+	generated = generation{number: number, chainPath: fmt.Sprintf("chain-%d", number)}
+	for index := range administratorCount {
+		keyPath := fmt.Sprintf("key-%d-%d", number, index)
+		r.runCommand("key", "generate", "--no-passphrase", "--out", keyPath)
+		// Each rotation replaces one administrator and renews the keys of the others.
+		flags = append(flags, "--admin", fmt.Sprintf("admin%d=%s.pub", index+number, keyPath))
+		generated.keyPaths = append(generated.keyPaths, keyPath)
+	}
+	return generated, flags
+}
+
+// createNetwork enrolls the honest peers, then the device that will be revoked, and then the attacker's.
+func (r *run) createNetwork() {
+	r.requireSuccess(os.Mkdir(filepath.Join(r.directory, "orders"), 0o700))
+	genesis, flags := r.generateKeys(1)
+	r.authority = genesis
+	r.runCommand("key", "generate", "--no-passphrase", "--out", "enroll")
+	r.runCommand(append([]string{"genesis", "create", "--name", "Promise check", "--threshold", strconv.Itoa(threshold),
+		"--enrollment-key", "enroll.pub", "--out", genesis.chainPath}, flags...)...)
+	for index := range r.peerCount + 2 {
+		link, isBehindNAT := r.getSlowLink(index), index >= bootstrapCount && index < r.peerCount && index%2 == 1
+		if link != nil {
+			isBehindNAT = link.isCellular
+		}
+		port, err := r.relay.addPort(index, isBehindNAT, link)
+		r.requireSuccess(err)
+		directory := filepath.Join(r.directory, getDeviceName(index))
+		r.devices = append(r.devices, &peer{run: r, index: index, directory: directory, port: port, client: newSocketClient(directory), isRecorded: index <= r.peerCount})
+	}
+	r.peers, r.stolenDevice, r.attacker = r.devices[:r.peerCount], r.devices[r.peerCount], r.devices[r.peerCount+1]
+	for index, device := range r.devices {
+		arguments := []string{
+			"device", "enroll", "--chain", genesis.chainPath, "--enrollment-key", "enroll", "--roster", "roster.csv", "--data", device.directory,
+			"--name", getDeviceName(index), "--serial", strconv.Itoa(index), "--group", getDeviceGroup(index),
+			fmt.Sprintf("--nat=%t", device.port.isBehindNAT), fmt.Sprintf("--operator=%t", index == controlRoomIndex),
+		}
+		if link := device.port.link; link != nil {
+			arguments = append(arguments, link.getEnrollmentFlags()...)
+			device.recordEvent(event{Kind: kindSlowLink, DownlinkKbit: link.downlinkKbit})
+		} else {
+			arguments = append(arguments, fmt.Sprintf("--metered=%t", device.port.isBehindNAT && index%4 == 1))
+		}
+		if index == controlRoomIndex && r.slowPeerCount > 0 {
+			// Slow peers prefer a feeder with a fast uplink, and would otherwise end at the one peer that never fails.
+			arguments = append(arguments, "--uplink-kbit", "2000")
+		}
+		for _, seed := range r.peers[:bootstrapCount] {
+			if seed != device {
+				arguments = append(arguments, "--bootstrap", seed.port.socket.LocalAddr().String())
+			}
+		}
+		r.runCommand(arguments...)
+	}
+}
+
+func getDeviceName(index int) string { return fmt.Sprintf("peer-%d", index) }
+
+// publishRecord signs a rotation, revocation or supplement, and publishes it in the control room.
+func (r *run) publishRecord(path, chainPath string, keyPaths []string) {
+	r.signRecord(path, chainPath, keyPaths)
+	r.runCommand("publish", "--data", r.peers[controlRoomIndex].directory, path)
+}
+
+// rotateKeys follows docs/key-ceremony.md while orders keep being issued. Only it changes r.authority.
+// It returns an order that the removed keys signed outside the seal.
+func (r *run) rotateKeys(random *rand.Rand) order {
+	outgoing, controlRoom := r.authority, r.peers[controlRoomIndex]
+	incoming, flags := r.generateKeys(outgoing.number + 1)
+	rotationPath := fmt.Sprintf("rotation-%d", incoming.number)
+	r.waitUntil("the control room is synchronized", catchUpDeadline, func() bool {
+		status, _ := controlRoom.getStatus(r.ctx)
+		return status.Synchronized
+	})
+	r.runCommand(append([]string{"rotation", "create", "--chain", outgoing.chainPath, "--data", controlRoom.directory, "--out", rotationPath}, flags...)...)
+	r.offerOrder(controlRoom, r.issueOrder(random)) // At least this order misses the seal.
+	r.history.append(event{Kind: kindRotating, Status: peerStatus{Generation: incoming.number}})
+	r.publishRecord(rotationPath, outgoing.chainPath, slices.Concat(incoming.keyPaths[:threshold], outgoing.keyPaths[:threshold]))
+	r.runCommand("chain", "export", "--data", controlRoom.directory, "--out", incoming.chainPath)
+	r.authorityMutex.Lock()
+	r.authority = incoming
+	r.authorityMutex.Unlock()
+
+	leaked := r.draftOrder(random, outgoing)
+	r.signRecord(leaked.path, outgoing.chainPath, outgoing.keyPaths[:threshold])
+	r.adoptUnsealedOrders(outgoing.number, rotationPath)
+	r.publishOrder(random, r.issueOrder(random))
+	r.eraseKeys(outgoing)
+	return leaked
+}
+
+func (r *run) adoptUnsealedOrders(outgoingNumber int, rotationPath string) {
+	var unsealed []order
+	supplementPath := rotationPath + ".supplement"
+	arguments := []string{"supplement", "create", "--chain", r.authority.chainPath, "--out", supplementPath}
+	for _, value := range r.orders.Range {
+		if issued := value.(order); issued.Generation == outgoingNumber {
+			if _, err := r.tryCommand("verify", "--chain", r.authority.chainPath, "--proof", rotationPath, issued.path); err != nil {
+				r.history.append(event{Kind: kindUnsealed, Entry: entry{ID: issued.ID}})
+				unsealed, arguments = append(unsealed, issued), append(arguments, issued.path)
+			}
+		}
+	}
+	r.runCommand(arguments...)
+	r.publishRecord(supplementPath, r.authority.chainPath, r.authority.keyPaths[:threshold])
+	for _, adopted := range unsealed {
+		r.history.append(event{Kind: kindAdopted, Entry: entry{ID: adopted.ID}})
+	}
+}
+
+func (r *run) eraseKeys(outgoing generation) {
+	confirmations := map[string]bool{}
+	var paths []string
+	r.waitUntil("enough peers confirm the rotation", catchUpDeadline, func() bool {
+		for _, confirmer := range r.peers {
+			path := fmt.Sprintf("confirmation-%d-%d", outgoing.number, confirmer.index)
+			if len(paths) < confirmationCount && !confirmations[path] && confirmer.busyMutex.TryLock() {
+				if status, _ := confirmer.getStatus(r.ctx); status.Generation == r.authority.number {
+					if _, err := r.tryCommand("rotation", "confirm", "--data", confirmer.directory, "--out", path); err == nil {
+						confirmations[path], paths = true, append(paths, path)
+					}
+				}
+				confirmer.busyMutex.Unlock()
+			}
+		}
+		return len(paths) == confirmationCount
+	})
+	for _, keyPath := range outgoing.keyPaths {
+		r.runCommand(append([]string{"rotation", "erase", "--yes", "--chain", r.authority.chainPath, "--key", keyPath}, paths...)...)
+	}
+}
+
+// runCeremonies makes two rotations and a revocation during the faults. The attacker's device is cut off
+// during each rotation, so it accepts the order of the removed keys. It then offers that order to the peers
+// that know the rotation: the threat model promises nothing for a stale peer that hears the attacker first.
+func (r *run) runCeremonies(random *rand.Rand) {
+	start := time.Now()
+	for rotationIndex := range 2 {
+		sleepFor(r.ctx, r.duration*time.Duration(1+2*rotationIndex)/5-time.Since(start))
+		r.waitUntil("the attacker's device has the current chain", catchUpDeadline, func() bool {
+			status, _ := r.attacker.getStatus(r.ctx)
+			return status.Generation == r.authority.number
+		})
+		r.relay.updatePorts(func() { r.attacker.port.minRemoteGeneration = math.MaxInt })
+		leaked := r.rotateKeys(random)
+		file := r.readFile(leaked.path)
+		r.waitUntil("the attacker's device accepts the order of removed keys", catchUpDeadline, func() bool {
+			return r.attacker.offerRecord(kindForged, 0, leaked.ID, "", file)
+		})
+		r.relay.updatePorts(func() { r.attacker.port.minRemoteGeneration = r.authority.number })
+		for _, target := range r.peers {
+			if target.busyMutex.TryLock() {
+				if status, _ := target.getStatus(r.ctx); status.Generation == r.authority.number {
+					target.offerRecord(kindForged, target.disk.Load(), leaked.ID, "removed keys", file)
+				}
+				target.busyMutex.Unlock()
+			}
+		}
+		if rotationIndex == 0 {
+			r.runCommand("revocation", "create", "--chain", r.authority.chainPath, "--roster", "roster.csv", "--reason", "stolen",
+				"--out", "revocation", getDeviceName(r.stolenDevice.index))
+			r.publishRecord("revocation", r.authority.chainPath, r.authority.keyPaths[:threshold])
+		}
+	}
+}

@@ -1,0 +1,384 @@
+package promises
+
+import (
+	"cmp"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+)
+
+// The rules, as docs/promises.md names them.
+const (
+	ruleAuthentic    = "authentic"
+	ruleAccepted     = "accepted"
+	ruleOnce         = "once"
+	ruleDurable      = "durable"
+	ruleCursor       = "cursor"
+	ruleDeadline     = "deadline"
+	ruleChain        = "chain"
+	ruleRevoked      = "revoked"
+	ruleSynchronized = "synchronized"
+	ruleFlags        = "flags"
+	ruleConsumer     = "consumer"
+	ruleActuator     = "actuator"
+	ruleOneShot      = "one-shot"
+	ruleBacklog      = "backlog"
+	ruleLive         = "live"
+	ruleCoverage     = "coverage"
+	ruleRunning      = "running"
+)
+
+// expiryMargin is how much later than expires_at an order must be issued to prove the expiry.
+const expiryMargin = 5 * time.Minute
+
+type violation struct {
+	rule, message string
+}
+
+// verdict is the result of checking a history.
+type verdict struct {
+	violations []violation
+	// times has one element for each downlink rate in kbit/s. Rate 0 stands for the links without a limit.
+	times map[float64]deliveryTimes
+}
+
+// diskHistory is what clients observed between two replacements of one peer's disk.
+type diskHistory struct {
+	peer, disk int
+	seenAt     map[string]time.Duration // by order ID, when the follower first had it
+	confirmed  []string
+	intervals  []onlineInterval
+	generation int
+	// hasResumed is true once this disk's log has accepted the follower's cursor.
+	hasResumed bool
+	consumers  map[string]*consumerHistory
+	// startTimes has the time at which each process accepted the follower.
+	startTimes     []time.Duration
+	synchronizedAt time.Duration            // the first time, or never
+	actuatedAt     map[string]time.Duration // by order ID, when the actuator first had it
+	// expiredIDs and recoveredIDs hold the flags in the last reading of the log.
+	expiredIDs, recoveredIDs map[string]bool
+}
+
+type consumerHistory struct {
+	attempts     map[string]int
+	acknowledged map[string]bool
+	current      map[string]entry // by subject, the last order that was handed out
+}
+
+type peerHistory struct {
+	followed []entry
+	// followedDisk is the disk that last accepted the follower's cursor.
+	followedDisk int
+	// actuatedDisks has the disk on which the actuator last received each one-shot command.
+	actuatedDisks map[string]int
+	isRevoked     bool
+	revokedAt     time.Duration
+	downlinkKbit  float64 // 0 unless the link is slow
+}
+
+type checker struct {
+	verdict
+	orders    map[string]entry
+	signedAt  map[string]time.Duration
+	adoptedAt map[string]time.Duration // never for an unsealed order without a supplement
+	// generation is the newest one that may have been published.
+	generation int
+	rotatedAt  map[int]time.Duration // by new generation
+	abortedAt  time.Duration
+	endedAt    time.Duration // of the last event before the end or the abort
+	peers      map[int]*peerHistory
+	disks      map[[2]int]*diskHistory
+}
+
+// checkHistory checks events, in which no fault follows a peer's last kindOnline, against every rule.
+func checkHistory(events []event) verdict {
+	c := &checker{
+		verdict: verdict{times: map[float64]deliveryTimes{}},
+		orders:  map[string]entry{}, signedAt: map[string]time.Duration{}, adoptedAt: map[string]time.Duration{},
+		generation: 1, rotatedAt: map[int]time.Duration{}, abortedAt: never, peers: map[int]*peerHistory{}, disks: map[[2]int]*diskHistory{},
+	}
+	for _, observed := range events {
+		c.checkEvent(observed)
+		c.endedAt = min(max(c.endedAt, observed.Time), c.abortedAt)
+	}
+	c.checkDeadlines()
+	c.checkNewCommands()
+	return c.verdict
+}
+
+func (c *checker) reportViolation(rule string, at event, format string, arguments ...any) {
+	location := fmt.Sprintf("%.3f s, peer %d, disk %d: ", at.Time.Seconds(), at.Peer, at.Disk)
+	c.violations = append(c.violations, violation{rule, location + fmt.Sprintf(format, arguments...)})
+}
+
+func (c *checker) getHistories(observed event) (*peerHistory, *diskHistory) {
+	if c.peers[observed.Peer] == nil {
+		c.peers[observed.Peer] = &peerHistory{actuatedDisks: map[string]int{}}
+	}
+	key := [2]int{observed.Peer, observed.Disk}
+	if c.disks[key] == nil {
+		c.disks[key] = &diskHistory{
+			peer: observed.Peer, disk: observed.Disk, seenAt: map[string]time.Duration{}, consumers: map[string]*consumerHistory{},
+			synchronizedAt: never, actuatedAt: map[string]time.Duration{}, expiredIDs: map[string]bool{}, recoveredIDs: map[string]bool{},
+		}
+		for _, name := range []string{archiveConsumer, actuatorConsumer} {
+			c.disks[key].consumers[name] = &consumerHistory{map[string]int{}, map[string]bool{}, map[string]entry{}}
+		}
+	}
+	return c.peers[observed.Peer], c.disks[key]
+}
+
+func (c *checker) checkEvent(observed event) {
+	peer, disk := c.getHistories(observed)
+	id := observed.Entry.ID
+	switch observed.Kind {
+	case kindSigned:
+		c.orders[id], c.signedAt[id] = observed.Entry, observed.Time
+	case kindUnsealed:
+		c.adoptedAt[id] = never
+	case kindAdopted:
+		c.adoptedAt[id] = observed.Time
+	case kindRotating:
+		c.generation, c.rotatedAt[observed.Status.Generation] = observed.Status.Generation, observed.Time
+	case kindPublished, kindReplayed, kindForged:
+		c.checkResponse(observed, disk)
+	case kindSlowLink:
+		peer.downlinkKbit = observed.DownlinkKbit
+	case kindOnline:
+		disk.intervals = append(disk.intervals, onlineInterval{observed.Time, never})
+	case kindOffline:
+		disk.intervals[len(disk.intervals)-1].end = observed.Time
+	case kindRevoked:
+		peer.isRevoked, peer.revokedAt = true, observed.Time
+	case kindAborted:
+		c.abortedAt = observed.Time
+	case kindCrashed:
+		c.reportViolation(ruleRunning, observed, "the process ended: %s", observed.Detail)
+	case kindStatus:
+		c.checkStatus(observed, disk)
+	case kindResumed, kindCursorRefused, kindFollowed:
+		c.checkFollower(observed, peer, disk)
+	case kindHanded:
+		c.checkHandedOrder(observed, peer, disk)
+	case kindAcknowledged:
+		disk.consumers[observed.Detail].acknowledged[id] = true
+	case kindSurveyed:
+		c.checkCoverage(observed, disk)
+	case kindLog:
+		c.checkLog(observed, peer, disk)
+	case kindFinalLog:
+		c.checkLog(observed, peer, disk)
+		c.checkFinalLog(observed, peer, disk)
+	}
+}
+
+func (c *checker) checkResponse(observed event, disk *diskHistory) {
+	id, isConfirmed, isRefused := observed.Entry.ID, observed.HTTPStatus == http.StatusOK, observed.HTTPStatus == http.StatusUnprocessableEntity
+	switch {
+	case observed.Kind == kindForged:
+		if isConfirmed {
+			c.reportViolation(ruleAuthentic, observed, "accepted a forgery: %s", observed.Detail)
+		}
+	case observed.Disk == unknownDisk:
+	case isConfirmed:
+		disk.confirmed = append(disk.confirmed, id)
+		if observed.Kind == kindReplayed && !observed.Duplicate {
+			c.reportViolation(ruleOnce, observed, "the replay of order %.8s is not reported as a duplicate", id)
+		}
+	case isRefused && c.orders[id].Generation == c.generation && observed.Status.Generation == c.generation:
+		c.reportViolation(ruleAccepted, observed, "refused order %.8s of the current generation: %s", id, observed.Detail)
+	}
+}
+
+func (c *checker) checkStatus(observed event, disk *diskHistory) {
+	if generation := observed.Status.Generation; generation < disk.generation || generation > c.generation {
+		c.reportViolation(ruleChain, observed, "generation %d, expected %d to %d", generation, disk.generation, c.generation)
+	}
+	disk.generation = observed.Status.Generation
+	if observed.Status.Synchronized {
+		disk.synchronizedAt = min(disk.synchronizedAt, observed.Time)
+	}
+	// A peer that returns with another disk must not claim to be synchronized before it has the orders
+	// that were due everywhere when it returned.
+	if !observed.Status.Synchronized || observed.Disk == 0 || len(disk.intervals) != 1 || disk.intervals[0].end != never {
+		return
+	}
+	if dueCount := len(c.listBacklog(disk.intervals[0].start)); observed.Status.OrderCount < dueCount {
+		c.reportViolation(ruleSynchronized, observed, "synchronized with %d orders, expected at least %d", observed.Status.OrderCount, dueCount)
+	}
+}
+
+// checkAuthentic compares a delivered entry with what the administrators signed.
+func (c *checker) checkAuthentic(observed event, delivered entry) {
+	signed, isSigned := c.orders[delivered.ID]
+	if !isSigned {
+		c.reportViolation(ruleAuthentic, observed, "delivered the unauthorized order %.8s, subject %q", delivered.ID, delivered.Subject)
+	} else if delivered.Subject != signed.Subject || delivered.Generation != signed.Generation || delivered.OneShot != signed.OneShot ||
+		!delivered.IssuedAt.Equal(signed.IssuedAt) || !delivered.ExpiresAt.Equal(signed.ExpiresAt) ||
+		!slices.Equal(delivered.TargetGroups, signed.TargetGroups) || delivered.Unavailable == "" && delivered.PayloadHash != signed.PayloadHash {
+		c.reportViolation(ruleAuthentic, observed, "delivered %+v, expected %+v", delivered, signed)
+	}
+	if peer := c.peers[observed.Peer]; peer.isRevoked && c.signedAt[delivered.ID] > peer.revokedAt {
+		c.reportViolation(ruleRevoked, observed, "the revoked device received order %.8s", delivered.ID)
+	}
+}
+
+func (c *checker) checkFollower(observed event, peer *peerHistory, disk *diskHistory) {
+	switch observed.Kind {
+	case kindCursorRefused:
+		if peer.followedDisk == observed.Disk {
+			c.reportViolation(ruleCursor, observed, "refused a cursor of the same disk")
+		}
+		peer.followed = nil
+	case kindResumed:
+		if !disk.hasResumed {
+			for _, held := range peer.followed {
+				disk.seenAt[held.ID] = observed.Time
+			}
+		}
+		peer.followedDisk, disk.hasResumed = observed.Disk, true
+		disk.startTimes = append(disk.startTimes, observed.Time)
+	default:
+		c.checkAuthentic(observed, observed.Entry)
+		if observed.Entry.Sequence != len(peer.followed)+1 {
+			c.reportViolation(ruleCursor, observed, "followed sequence %d, expected %d", observed.Entry.Sequence, len(peer.followed)+1)
+		}
+		if _, isRepeated := disk.seenAt[observed.Entry.ID]; isRepeated {
+			c.reportViolation(ruleOnce, observed, "followed order %.8s twice", observed.Entry.ID)
+		}
+		peer.followed, disk.seenAt[observed.Entry.ID] = append(peer.followed, observed.Entry), observed.Time
+	}
+}
+
+func compareRecency(a, b entry) int {
+	return cmp.Or(cmp.Compare(a.Generation, b.Generation), a.IssuedAt.Compare(b.IssuedAt), cmp.Compare(a.ID, b.ID))
+}
+
+func isTargeted(order entry, peerIndex int) bool {
+	return len(order.TargetGroups) == 0 || slices.Contains(order.TargetGroups, getDeviceGroup(peerIndex))
+}
+
+func isSuperseded(order entry, others []entry, peerIndex int) bool {
+	return !order.OneShot && slices.ContainsFunc(others, func(other entry) bool {
+		return !other.OneShot && other.Subject == order.Subject && isTargeted(other, peerIndex) && compareRecency(other, order) > 0
+	})
+}
+
+func (c *checker) checkHandedOrder(observed event, peer *peerHistory, disk *diskHistory) {
+	order, name, consumer := observed.Entry, observed.Detail, disk.consumers[observed.Detail]
+	c.checkAuthentic(observed, order)
+	if consumer.acknowledged[order.ID] || order.Attempt <= consumer.attempts[order.ID] || order.Unavailable != "" || !isTargeted(order, observed.Peer) {
+		c.reportViolation(ruleConsumer, observed, "%s received %+v after attempt %d, acknowledged %t",
+			name, order, consumer.attempts[order.ID], consumer.acknowledged[order.ID])
+	}
+	consumer.attempts[order.ID] = order.Attempt
+	if name != actuatorConsumer {
+		return
+	}
+	if _, isRetry := disk.actuatedAt[order.ID]; !isRetry {
+		disk.actuatedAt[order.ID] = observed.Time
+	}
+	c.checkBacklogOrder(observed, disk)
+	if order.Superseded || order.Expired {
+		c.reportViolation(ruleActuator, observed, "received the superseded or expired order %.8s", order.ID)
+	}
+	if order.OneShot {
+		if earlierDisk, isRepeated := peer.actuatedDisks[order.ID]; isRepeated && earlierDisk != observed.Disk {
+			c.reportViolation(ruleOneShot, observed, "one-shot order %.8s from disk %d was handed out again, attempt %d", order.ID, earlierDisk, order.Attempt)
+		}
+		peer.actuatedDisks[order.ID] = observed.Disk
+		return
+	}
+	if previous := consumer.current[order.Subject]; compareRecency(order, previous) < 0 {
+		c.reportViolation(ruleActuator, observed, "received order %.8s after the later order %.8s", order.ID, previous.ID)
+	}
+	consumer.current[order.Subject] = order
+}
+
+// checkCoverage expects that every peer which holds the surveyed order is online. No consumer reports a failure.
+func (c *checker) checkCoverage(observed event, disk *diskHistory) {
+	id, expected := observed.Entry.ID, []string{"unconfirmed"}
+	if _, isHeld := disk.seenAt[id]; isHeld {
+		expected = []string{"stored"}
+	}
+	for _, consumer := range disk.consumers {
+		if consumer.attempts[id] > 0 {
+			expected = []string{"stored", "applied"}
+		}
+	}
+	if !slices.Contains(expected, observed.Detail) {
+		c.reportViolation(ruleCoverage, observed, "order %.8s is reported as %q, expected one of %q", id, observed.Detail, expected)
+	}
+}
+
+func (c *checker) checkLog(observed event, peer *peerHistory, disk *diskHistory) {
+	held := map[string]bool{}
+	for index, delivered := range observed.Log {
+		c.checkAuthentic(observed, delivered)
+		if held[delivered.ID] || delivered.Sequence != index+1 {
+			c.reportViolation(ruleOnce, observed, "log entry %d has sequence %d and order %.8s, repeated %t", index+1, delivered.Sequence, delivered.ID, held[delivered.ID])
+		}
+		held[delivered.ID] = true
+		disk.expiredIDs[delivered.ID], disk.recoveredIDs[delivered.ID] = delivered.Expired, delivered.Recovered
+	}
+	visible := slices.Clone(disk.confirmed)
+	for _, consumer := range disk.consumers {
+		for id := range consumer.attempts {
+			visible = append(visible, id)
+		}
+	}
+	for _, id := range visible {
+		if !held[id] {
+			c.reportViolation(ruleDurable, observed, "the log lacks order %.8s, which was confirmed or handed to a consumer", id)
+		}
+	}
+	for index, followed := range peer.followed {
+		if disk.hasResumed && (index >= len(observed.Log) || observed.Log[index].ID != followed.ID || observed.Log[index].Cursor != followed.Cursor) {
+			c.reportViolation(ruleDurable, observed, "log entry %d is not the followed order %.8s", index+1, followed.ID)
+		}
+	}
+}
+
+// checkFinalLog checks what must hold once the clients have read everything.
+func (c *checker) checkFinalLog(observed event, peer *peerHistory, disk *diskHistory) {
+	if len(peer.followed) != len(observed.Log) {
+		c.reportViolation(ruleCursor, observed, "followed %d entries, expected %d", len(peer.followed), len(observed.Log))
+	}
+	if !peer.isRevoked && disk.generation != c.generation {
+		c.reportViolation(ruleChain, observed, "final generation %d, expected %d", disk.generation, c.generation)
+	}
+	for _, order := range observed.Log {
+		targeted := isTargeted(order, observed.Peer)
+		superseded := isSuperseded(order, observed.Log, observed.Peer)
+		expired := !order.ExpiresAt.IsZero() && slices.ContainsFunc(observed.Log, func(other entry) bool {
+			return other.IssuedAt.Sub(order.ExpiresAt) >= expiryMargin
+		})
+		if order.Targeted != targeted || order.Superseded != superseded || order.Expired != expired {
+			c.reportViolation(ruleFlags, observed, "%+v, expected targeted %t, superseded %t, expired %t", order, targeted, superseded, expired)
+		}
+		if peer.isRevoked {
+			continue
+		}
+		if order.Unavailable != "" {
+			c.reportViolation(ruleDurable, observed, "order %.8s is still %s", order.ID, order.Unavailable)
+		}
+		if targeted && !c.hasReceived(observed, archiveConsumer, order.ID) {
+			c.reportViolation(ruleConsumer, observed, "%s never received order %.8s", archiveConsumer, order.ID)
+		}
+		if targeted && !superseded && !expired && (!order.OneShot || !order.Recovered) && !c.hasReceived(observed, actuatorConsumer, order.ID) {
+			c.reportViolation(ruleActuator, observed, "never received the current order %.8s", order.ID)
+		}
+	}
+}
+
+// hasReceived includes the peer's earlier disks, since a restored one has the consumer's earlier position.
+func (c *checker) hasReceived(observed event, consumerName, id string) bool {
+	for diskIndex := range observed.Disk + 1 {
+		if disk := c.disks[[2]int{observed.Peer, diskIndex}]; disk != nil && disk.consumers[consumerName].attempts[id] > 0 {
+			return true
+		}
+	}
+	return false
+}

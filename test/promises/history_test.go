@@ -1,0 +1,153 @@
+package promises
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"os"
+	"slices"
+	"sync"
+	"time"
+)
+
+type eventKind string
+
+const (
+	kindSigned        eventKind = "signed"         // a quorum signed Entry
+	kindUnsealed      eventKind = "unsealed"       // a rotation omitted Entry from its seal
+	kindAdopted       eventKind = "adopted"        // a published supplement lists Entry
+	kindRotating      eventKind = "rotating"       // the rotation to Status.Generation is about to be published
+	kindPublished     eventKind = "published"      // the response to a signed order
+	kindReplayed      eventKind = "replayed"       // the response to an order that the peer had delivered
+	kindForged        eventKind = "forged"         // the response to an unauthorized order
+	kindSlowLink      eventKind = "slow_link"      // the peer's downlink is limited to DownlinkKbit
+	kindOnline        eventKind = "online"         // the peer runs, with a working disk, in the main partition
+	kindOffline       eventKind = "offline"        // the fault in Detail begins
+	kindCrashed       eventKind = "crashed"        // a process ended that no fault ended
+	kindStatus        eventKind = "status"         // the status changed
+	kindResumed       eventKind = "resumed"        // the follower's cursor was accepted
+	kindCursorRefused eventKind = "cursor_refused" // the follower restarts from the first entry
+	kindFollowed      eventKind = "followed"       // the follower received Entry
+	kindHanded        eventKind = "handed"         // the consumer in Detail received Entry
+	kindAcknowledged  eventKind = "acknowledged"   // the peer confirmed the acknowledgement of Entry
+	kindLog           eventKind = "log"            // the whole log, before its disk is replaced
+	kindFinalLog      eventKind = "final_log"      // the whole log, at the end
+	kindSurveyed      eventKind = "surveyed"       // the coverage report for Entry has the state in Detail
+	kindAborted       eventKind = "aborted"        // the run ended early, so later deadlines are not judged
+	kindRevoked       eventKind = "revoked"        // every other peer reports this peer's revocation
+)
+
+// The consumers that run at every peer.
+const (
+	// archiveConsumer skips nothing that targets the device.
+	archiveConsumer = "archive"
+	// actuatorConsumer has the default options.
+	actuatorConsumer = "actuator"
+)
+
+// entry is an order as docs/api.md describes it, with a hash in place of the payload.
+type entry struct {
+	ID           string    `json:"id"`
+	Sequence     int       `json:"sequence,omitzero"`
+	Cursor       string    `json:"cursor,omitzero"`
+	Subject      string    `json:"subject,omitzero"`
+	Generation   int       `json:"generation,omitzero"`
+	IssuedAt     time.Time `json:"issued_at,omitzero"`
+	ExpiresAt    time.Time `json:"expires_at,omitzero"`
+	TargetGroups []string  `json:"target_groups,omitzero"`
+	OneShot      bool      `json:"one_shot,omitzero"`
+	PayloadHash  string    `json:"payload_hash,omitzero"`
+	PayloadSize  int       `json:"payload_size,omitzero"`
+	Targeted     bool      `json:"targeted,omitzero"`
+	Superseded   bool      `json:"superseded,omitzero"`
+	Expired      bool      `json:"expired,omitzero"`
+	Recovered    bool      `json:"recovered,omitzero"`
+	Unavailable  string    `json:"unavailable,omitzero"`
+	Attempt      int       `json:"attempt,omitzero"`
+}
+
+func hashPayload(payload []byte) string {
+	hash := sha256.Sum256(payload)
+	return hex.EncodeToString(hash[:])
+}
+
+func parseEntry(line []byte) (entry, error) {
+	var parsed struct {
+		entry
+		Payload []byte `json:"payload"`
+	}
+	err := json.Unmarshal(line, &parsed)
+	parsed.PayloadHash = hashPayload(parsed.Payload)
+	return parsed.entry, err
+}
+
+type peerStatus struct {
+	Generation         int  `json:"generation"`
+	OrderCount         int  `json:"order_count"`
+	RevokedDeviceCount int  `json:"revoked_device_count"`
+	Synchronized       bool `json:"synchronized"`
+}
+
+// event is one observation of a client, or one action of the test.
+type event struct {
+	Time time.Duration `json:"time"`
+	Kind eventKind     `json:"kind"`
+	Peer int           `json:"peer"`
+	// Disk counts the replacements of the peer's disk. It is unknownDisk if a request overlapped one.
+	Disk         int        `json:"disk"`
+	Entry        entry      `json:"entry,omitzero"`
+	Log          []entry    `json:"log,omitzero"`
+	Status       peerStatus `json:"status,omitzero"`
+	HTTPStatus   int        `json:"http_status,omitzero"`
+	Duplicate    bool       `json:"duplicate,omitzero"`
+	DownlinkKbit float64    `json:"downlink_kbit,omitzero"`
+	Detail       string     `json:"detail,omitzero"`
+}
+
+const unknownDisk = -1
+
+// getDeviceGroup returns the one group in the certificate of a peer.
+func getDeviceGroup(peerIndex int) string { return []string{"intakes", "pumps"}[peerIndex%2] }
+
+// history is the list of events in the order of their times. It is safe for concurrent use.
+type history struct {
+	origin time.Time
+	mutex  sync.Mutex
+	events []event
+}
+
+func (h *history) append(observed event) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	observed.Time = time.Since(h.origin)
+	h.events = append(h.events, observed)
+}
+
+func (h *history) getEvents() []event {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return slices.Clip(h.events)
+}
+
+func readHistory(path string) (events []event, err error) {
+	content, err := os.ReadFile(path)
+	for decoder := json.NewDecoder(bytes.NewReader(content)); err == nil && decoder.More(); {
+		var observed event
+		err = decoder.Decode(&observed)
+		events = append(events, observed)
+	}
+	return events, err
+}
+
+// writeHistory writes events to path as JSON Lines.
+func writeHistory(path string, events []event) error {
+	var content bytes.Buffer
+	encoder := json.NewEncoder(&content)
+	for _, observed := range events {
+		if err := encoder.Encode(observed); err != nil {
+			return err
+		}
+	}
+	return os.WriteFile(path, content.Bytes(), 0o600)
+}

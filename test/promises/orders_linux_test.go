@@ -1,0 +1,188 @@
+package promises
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strings"
+	"time"
+)
+
+const (
+	publishTimeout = 3 * time.Second
+	// publishRetryDelay is the pause before the same file goes to another peer.
+	publishRetryDelay = 500 * time.Millisecond
+	subjectCount      = 6
+	maxPayloadSize    = 65536
+	armorChecksumSize = 4
+)
+
+// order is a record file, and what its author put into it.
+type order struct {
+	entry
+	path     string
+	payload  []byte
+	unsigned []byte
+}
+
+// draftOrder creates an unsigned order. Issue times imitate authors whose clocks are weeks behind or minutes ahead.
+func (r *run) draftOrder(random *rand.Rand, authority generation) order {
+	drafted := order{path: fmt.Sprintf("orders/%d", r.fileCount.Add(1))}
+	sizes := []int{16, 256, 256, 256, 1024, 1025, 1025 + random.IntN(maxPayloadSize-1025), maxPayloadSize}
+	if r.slowPeerCount > 0 {
+		sizes = slowPayloadSizes
+	}
+	drafted.payload = make([]byte, sizes[random.IntN(len(sizes))])
+	for index := range drafted.payload {
+		drafted.payload[index] = byte(random.Uint32())
+	}
+	r.writeFile(drafted.path+".payload", drafted.payload)
+	now := time.Now().UTC().Truncate(time.Millisecond)
+	offsets := []time.Duration{0, 0, 0, 0, 0, -time.Minute, -time.Duration(random.IntN(29*24)) * time.Hour, 290 * time.Second}
+	drafted.entry = entry{
+		Subject: fmt.Sprintf("intake/%d", random.IntN(subjectCount)), Generation: authority.number, OneShot: random.IntN(4) == 0,
+		IssuedAt: now.Add(offsets[random.IntN(len(offsets))]), PayloadHash: hashPayload(drafted.payload), PayloadSize: len(drafted.payload),
+	}
+	arguments := []string{
+		"order", "create", "--chain", authority.chainPath, "--subject", drafted.Subject, "--payload", drafted.path + ".payload",
+		"--issued-at", drafted.IssuedAt.Format(time.RFC3339Nano), "--out", drafted.path, fmt.Sprintf("--one-shot=%t", drafted.OneShot),
+	}
+	if random.IntN(4) == 0 {
+		drafted.TargetGroups = []string{getDeviceGroup(random.IntN(2))}
+		arguments = append(arguments, "--group", drafted.TargetGroups[0])
+	}
+	if random.IntN(6) == 0 && !drafted.IssuedAt.After(now) {
+		drafted.ExpiresAt = now.Add(time.Minute)
+		arguments = append(arguments, "--expires-at", drafted.ExpiresAt.Format(time.RFC3339Nano))
+	}
+	r.runCommand(arguments...)
+	var inspected struct {
+		ID string `json:"id"`
+	}
+	r.requireSuccess(json.Unmarshal(r.runCommand("inspect", "--json", drafted.path), &inspected))
+	drafted.ID, drafted.unsigned = inspected.ID, r.readFile(drafted.path)
+	return drafted
+}
+
+func (r *run) signRecord(path, chainPath string, keyPaths []string) {
+	for _, keyPath := range keyPaths {
+		r.runCommand("sign", "--yes", "--chain", chainPath, "--key", keyPath, path)
+	}
+}
+
+// issueOrder has the current generation sign a new order. Some orders get a second file with other signers, for replays.
+func (r *run) issueOrder(random *rand.Rand) order {
+	r.authorityMutex.RLock()
+	defer r.authorityMutex.RUnlock()
+	issued := r.draftOrder(random, r.authority)
+	r.signRecord(issued.path, r.authority.chainPath, r.authority.keyPaths[:threshold])
+	replayPath := issued.path
+	if random.IntN(4) == 0 {
+		replayPath += ".replay"
+		r.writeFile(replayPath, issued.unsigned)
+		r.signRecord(replayPath, r.authority.chainPath, r.authority.keyPaths[administratorCount-threshold:])
+	}
+	r.history.append(event{Kind: kindSigned, Entry: issued.entry})
+	r.orders.Store(issued.ID, issued)
+	r.replayPaths.Store(issued.ID, replayPath)
+	return issued
+}
+
+func (r *run) offerOrder(target *peer, issued order) bool {
+	return target.offerRecord(kindPublished, target.disk.Load(), issued.ID, "signed", r.readFile(issued.path))
+}
+
+// publishOrder offers the same file to random peers until one confirms it, as docs/api.md instructs.
+// A large order goes only to fast peers, as docs/deployment.md instructs.
+func (r *run) publishOrder(random *rand.Rand, issued order) {
+	targets := r.peers
+	if issued.PayloadSize > maxSmallPayloadSize {
+		targets = r.peers[:r.peerCount-r.slowPeerCount]
+	}
+	for !r.offerOrder(targets[random.IntN(len(targets))], issued) {
+		if !sleepFor(r.ctx, publishRetryDelay) {
+			return
+		}
+	}
+}
+
+// replayOrder offers a peer an order that it has delivered. Any other peer could get a missed order this way.
+func (r *run) replayOrder(random *rand.Rand) {
+	target := r.choosePeer(random)
+	if !target.busyMutex.TryLock() {
+		return
+	}
+	disk, ids := target.disk.Load(), target.getFollowedIDs()
+	target.busyMutex.Unlock()
+	if len(ids) > 0 {
+		id := ids[random.IntN(len(ids))]
+		if path, isSigned := r.replayPaths.Load(id); isSigned {
+			target.offerRecord(kindReplayed, disk, id, "replay", r.readFile(path.(string)))
+		}
+	}
+}
+
+// decodeArmor and encodeArmor follow docs/record-format.md.
+func (r *run) decodeArmor(text []byte) []byte {
+	lines := strings.Split(string(text), "-----")
+	data, err := base64.RawStdEncoding.DecodeString(lines[2])
+	r.requireSuccess(err)
+	return data[:len(data)-armorChecksumSize]
+}
+
+func encodeArmor(data []byte) []byte {
+	checksum := sha256.Sum256(data)
+	body := base64.RawStdEncoding.EncodeToString(slices.Concat(data, checksum[:armorChecksumSize]))
+	return []byte("-----BEGIN QUORUMCAST ORDER-----\n" + body + "\n-----END QUORUMCAST ORDER-----\n")
+}
+
+// offerForgeries offers well-formed files that lack a quorum's signatures over their content.
+func (r *run) offerForgeries(random *rand.Rand) {
+	r.authorityMutex.RLock()
+	forged, donor := r.draftOrder(random, r.authority), r.draftOrder(random, r.authority)
+	r.signRecord(forged.path, r.authority.chainPath, r.authority.keyPaths[:threshold-1])
+	r.signRecord(donor.path, r.authority.chainPath, r.authority.keyPaths[:threshold])
+	r.authorityMutex.RUnlock()
+	// A file ends with a one-byte count and the signatures.
+	splitFile := func(drafted order) (content, signatures []byte) {
+		data, contentSize := r.decodeArmor(r.readFile(drafted.path)), len(r.decodeArmor(drafted.unsigned))-1
+		return data[:contentSize], data[contentSize+1:]
+	}
+	content, signatures := splitFile(forged)
+	donorContent, donorSignatures := splitFile(donor)
+	signatureSize := len(donorSignatures) / threshold
+	tamperedContent := bytes.Clone(donorContent)
+	tamperedContent[bytes.Index(donorContent, donor.payload)+random.IntN(len(donor.payload))] ^= 1
+	tamperedSubject := bytes.Replace(donorContent, []byte("intake/"), []byte("outlet/"), 1)
+	quorum := []byte{threshold}
+	for _, forgery := range []struct {
+		description string
+		data        []byte
+	}{
+		{"unsigned", slices.Concat(content, []byte{0})},
+		{"under-signed", slices.Concat(content, []byte{threshold - 1}, signatures)},
+		{"repeated signer", slices.Concat(content, quorum, signatures, signatures[:signatureSize])},
+		{"signatures of another order", slices.Concat(content, quorum, donorSignatures)},
+		{"last signature of another order", slices.Concat(content, quorum, signatures, donorSignatures[len(signatures):])},
+		{"tampered payload", slices.Concat(tamperedContent, quorum, donorSignatures)},
+		{"tampered subject", slices.Concat(tamperedSubject, quorum, donorSignatures)},
+	} {
+		target := r.choosePeer(random)
+		target.offerRecord(kindForged, target.disk.Load(), forged.ID, forgery.description, encodeArmor(forgery.data))
+	}
+}
+
+func (r *run) readFile(path string) []byte {
+	content, err := os.ReadFile(r.directory + "/" + path)
+	r.requireSuccess(err)
+	return content
+}
+
+func (r *run) writeFile(path string, content []byte) {
+	r.requireSuccess(os.WriteFile(r.directory+"/"+path, content, 0o600))
+}

@@ -1,0 +1,259 @@
+package promises
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+const (
+	pollInterval = 100 * time.Millisecond
+	maxLineSize  = 1 << 20
+	// unacknowledgedProbability is how often a consumer asks for the next order without acknowledging, as after its crash.
+	unacknowledgedProbability = 0.1
+	// maxActuationTime is the longest time between receiving an order and acknowledging it.
+	maxActuationTime = 40 * time.Millisecond
+)
+
+// peer is a data directory, its daemon process, and the clients on that device.
+type peer struct {
+	run       *run
+	index     int
+	directory string
+	port      *relayPort
+	client    *http.Client
+	// isRecorded is false for the attacker's device.
+	isRecorded bool
+	disk       atomic.Int64
+	// busyMutex is held by the fault that affects the peer. It protects the process fields.
+	busyMutex  sync.Mutex
+	process    *os.Process
+	goroutines sync.WaitGroup
+	isStopping atomic.Bool
+	// hasResumed is true once the current process has accepted the follower.
+	hasResumed atomic.Bool
+
+	mutex       sync.Mutex // protects the fields below
+	cursor      string
+	followedIDs []string
+}
+
+func (p *peer) recordEvent(observed event) {
+	if observed.Peer = p.index; observed.Disk != unknownDisk {
+		observed.Disk = int(p.disk.Load())
+	}
+	if p.isRecorded {
+		p.run.history.append(observed)
+	}
+}
+
+func newSocketClient(directory string) *http.Client {
+	return &http.Client{Transport: &http.Transport{DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "unix", filepath.Join(directory, "api.sock"))
+	}}}
+}
+
+func (p *peer) startProcess() {
+	logFile, err := os.OpenFile(p.directory+".log", os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	p.run.requireSuccess(err)
+	command := exec.Command(p.run.executable, "run", "--data", p.directory, "--listen", p.port.listenAddress.String())
+	// The wrapper makes standard error a pipe, to which the file size limit of a full disk does not apply.
+	command.Stderr, command.SysProcAttr = struct{ io.Writer }{logFile}, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	p.run.requireSuccess(command.Start())
+	ctx, cancel := context.WithCancel(p.run.ctx)
+	p.process = command.Process
+	p.isStopping.Store(false)
+	p.hasResumed.Store(false)
+	p.goroutines.Go(func() {
+		err := command.Wait()
+		_ = logFile.Close() // The log is only for diagnosis.
+		if !p.isStopping.Load() {
+			p.recordEvent(event{Kind: kindCrashed, Detail: fmt.Sprint(err)})
+		}
+		cancel()
+	})
+	var lastStatus peerStatus
+	for _, runClient := range []func(){
+		func() { p.followLog(ctx) },
+		func() {
+			p.consumeOrders(ctx, archiveConsumer, `{"include_superseded":true,"include_expired":true,"include_recovered":true}`)
+		},
+		func() { p.consumeOrders(ctx, actuatorConsumer, `{}`) },
+		func() {
+			if status, ok := p.getStatus(ctx); ok && status != lastStatus {
+				lastStatus = status
+				p.recordEvent(event{Kind: kindStatus, Status: status})
+				p.run.relay.updatePorts(func() { p.port.generation = status.Generation })
+			}
+		},
+	} {
+		p.goroutines.Go(func() {
+			for sleepFor(ctx, pollInterval) {
+				runClient()
+			}
+		})
+	}
+}
+
+// stopProcess returns once the process and its clients have ended.
+func (p *peer) stopProcess(signal syscall.Signal) {
+	if p.process != nil {
+		p.isStopping.Store(true)
+		_ = p.process.Signal(signal) // It fails only if the process has ended.
+		p.goroutines.Wait()
+		p.client.CloseIdleConnections()
+	}
+}
+
+// sendRequest returns the response's status and body, or status 0 if there was no complete response.
+func (p *peer) sendRequest(ctx context.Context, method, path string, body []byte) (int, []byte) {
+	request, err := http.NewRequestWithContext(ctx, method, "http://localhost/v1/"+path, bytes.NewReader(body))
+	p.run.requireSuccess(err)
+	response, err := p.client.Do(request)
+	if err != nil {
+		return 0, nil
+	}
+	defer func() { _ = response.Body.Close() }()
+	content, err := io.ReadAll(response.Body)
+	if err != nil {
+		return 0, nil
+	}
+	return response.StatusCode, content
+}
+
+func (p *peer) getJSON(ctx context.Context, path string, result any) bool {
+	code, body := p.sendRequest(ctx, http.MethodGet, path, nil)
+	return code == http.StatusOK && json.Unmarshal(body, result) == nil
+}
+
+func (p *peer) getStatus(ctx context.Context) (status peerStatus, ok bool) {
+	ok = p.getJSON(ctx, "status", &status)
+	return status, ok
+}
+
+// followLog reads the event stream from the saved cursor until the stream ends.
+func (p *peer) followLog(ctx context.Context) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://localhost/v1/events", nil)
+	p.run.requireSuccess(err)
+	if p.cursor != "" {
+		request.Header.Set("Last-Event-ID", p.cursor)
+	}
+	response, err := p.client.Do(request)
+	if err != nil {
+		return
+	}
+	defer func() { _ = response.Body.Close() }()
+	if response.StatusCode == http.StatusConflict {
+		p.recordEvent(event{Kind: kindCursorRefused})
+		p.mutex.Lock()
+		p.cursor, p.followedIDs = "", nil
+		p.mutex.Unlock()
+	}
+	if response.StatusCode != http.StatusOK {
+		return
+	}
+	p.recordEvent(event{Kind: kindResumed})
+	p.hasResumed.Store(true)
+	for reader := bufio.NewReaderSize(response.Body, maxLineSize); ; {
+		line, err := reader.ReadSlice('\n')
+		if err != nil {
+			return
+		}
+		if data, isData := bytes.CutPrefix(line, []byte("data: ")); isData {
+			followed, err := parseEntry(data)
+			p.run.requireSuccess(err)
+			p.recordEvent(event{Kind: kindFollowed, Entry: followed})
+			p.mutex.Lock()
+			p.cursor, p.followedIDs = followed.Cursor, append(p.followedIDs, followed.ID)
+			p.mutex.Unlock()
+		}
+	}
+}
+
+func (p *peer) getFollowedIDs() []string {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.followedIDs
+}
+
+// consumeOrders opens a consumer and acknowledges its orders until a request fails.
+func (p *peer) consumeOrders(ctx context.Context, name, options string) {
+	path := "consumers/" + name
+	if code, _ := p.sendRequest(ctx, http.MethodPut, path, []byte(options)); code != http.StatusOK {
+		return
+	}
+	for {
+		code, body := p.sendRequest(ctx, http.MethodPost, path+"/next", nil)
+		if code != http.StatusOK {
+			return
+		}
+		handed, err := parseEntry(body)
+		p.run.requireSuccess(err)
+		p.recordEvent(event{Kind: kindHanded, Entry: handed, Detail: name})
+		if sleepFor(ctx, rand.N(maxActuationTime)); rand.Float64() < unacknowledgedProbability {
+			continue
+		}
+		if code, _ := p.sendRequest(ctx, http.MethodPost, path+"/ack", fmt.Appendf(nil, `{"id":%q,"result":"applied"}`, handed.ID)); code != http.StatusNoContent {
+			return
+		}
+		p.recordEvent(event{Kind: kindAcknowledged, Entry: entry{ID: handed.ID}, Detail: name})
+	}
+}
+
+// readLog uses the log command, which also works while the daemon is stopped.
+func (p *peer) readLog() (entries []entry) {
+	for line := range bytes.Lines(p.run.runCommand("log", "--json", "--data", p.directory)) {
+		parsed, err := parseEntry(line)
+		p.run.requireSuccess(err)
+		entries = append(entries, parsed)
+	}
+	return entries
+}
+
+// offerRecord posts a record file, records the response as an event of the given kind, and returns true if
+// the peer confirmed it. disk is the peer's disk when the caller decided to send the record.
+func (p *peer) offerRecord(kind eventKind, disk int64, id, description string, file []byte) bool {
+	ctx, cancel := context.WithTimeout(p.run.ctx, publishTimeout)
+	defer cancel()
+	status, _ := p.getStatus(ctx)
+	code, body := p.sendRequest(ctx, http.MethodPost, "records", file)
+	var response struct {
+		Duplicate bool   `json:"duplicate"`
+		Error     string `json:"error"`
+	}
+	if code != 0 {
+		p.run.requireSuccess(json.Unmarshal(body, &response))
+	}
+	observed := event{Kind: kind, Entry: entry{ID: id}, Status: status, HTTPStatus: code, Duplicate: response.Duplicate, Detail: description + ": " + response.Error}
+	// The mutex orders this event with a replacement of the disk.
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.disk.Load() != disk {
+		observed.Disk = unknownDisk
+	}
+	p.recordEvent(observed)
+	return code == http.StatusOK
+}
+
+// sleepFor returns false if ctx ends first.
+func sleepFor(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return ctx.Err() == nil
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,302 @@
+package promises
+
+import (
+	"bytes"
+	"context"
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"net/netip"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+)
+
+var (
+	firstSeed      = flag.Uint64("seed", 1, "first seed")
+	seedCount      = flag.Uint64("seeds", 1, "number of seeds; -parallel limits how many run at a time")
+	peerCount      = flag.Int("peers", 8, "number of honest peers, 8 to 200")
+	slowPeerCount  = flag.Int("slow-peers", 0, "number of the honest peers, at most a quarter, that have NB-IoT or UHF links; limits payloads to 4 KiB")
+	failSlowPeers  = flag.Bool("fail-slow-peers", true, "apply the faults to the slow peers too, and not only to their neighbors")
+	duration       = flag.Duration("duration", 12*time.Second, "time during which faults begin and orders are issued")
+	faultInterval  = flag.Duration("fault-interval", 700*time.Millisecond, "time between faults")
+	orderInterval  = flag.Duration("order-interval", 400*time.Millisecond, "time between orders")
+	executablePath = flag.String("executable", "", "absolute path of the quorumcast program (default: build it)")
+	historyPattern = flag.String("histories", "", "glob pattern of the history.jsonl files that TestKeptHistories checks")
+	keepFiles      = flag.Bool("keep", false, "keep the history and the data directories of runs that pass, too")
+)
+
+const (
+	forgeryInterval = 4 * time.Second
+	replayInterval  = 500 * time.Millisecond
+	// maxReportedViolations bounds the messages of one rule in one run.
+	maxReportedViolations = 5
+)
+
+// run is one seeded execution. The seed fixes the random choices; the timing of real processes still varies.
+type run struct {
+	ctx                      context.Context
+	abort                    context.CancelCauseFunc
+	executable, directory    string
+	peerCount, slowPeerCount int
+	duration, faultInterval  time.Duration
+	history                  history
+	relay                    relay
+	// devices holds peers, stolenDevice and attacker.
+	devices, peers         []*peer
+	stolenDevice, attacker *peer
+
+	authorityMutex      sync.RWMutex // held for reading while an order is signed
+	authority           generation
+	fileCount           atomic.Int64
+	orders, replayPaths sync.Map // by order ID
+}
+
+// requireSuccess aborts the run and ends the calling goroutine if err is not nil.
+func (r *run) requireSuccess(err error) {
+	if err != nil {
+		r.abort(err)
+		runtime.Goexit()
+	}
+}
+
+func (r *run) tryCommand(arguments ...string) ([]byte, error) {
+	var standardError bytes.Buffer
+	command := exec.CommandContext(r.ctx, r.executable, arguments...)
+	// The environment is empty so that no command reaches the user's ssh-agent.
+	command.Dir, command.Env, command.Stderr = r.directory, []string{}, &standardError
+	output, err := command.Output()
+	if err != nil {
+		return nil, fmt.Errorf("quorumcast %q: %w: %s", arguments, err, &standardError)
+	}
+	return output, nil
+}
+
+func (r *run) runCommand(arguments ...string) []byte {
+	output, err := r.tryCommand(arguments...)
+	r.requireSuccess(err)
+	return output
+}
+
+func (r *run) waitUntil(description string, timeout time.Duration, isSatisfied func() bool) {
+	for start := time.Now(); !isSatisfied(); {
+		if !sleepFor(r.ctx, pollInterval) || time.Since(start) > timeout {
+			r.requireSuccess(fmt.Errorf("timeout of %s while waiting until %s", timeout, description))
+		}
+	}
+}
+
+func (r *run) waitForPeers(description string, isSatisfied func(*peer) bool) {
+	r.waitUntil(description, catchUpDeadline+r.getSlowTransferTime(), func() bool {
+		return !slices.ContainsFunc(r.peers, func(p *peer) bool { return !isSatisfied(p) })
+	})
+}
+
+func (r *run) choosePeer(random *rand.Rand) *peer { return r.peers[random.IntN(len(r.peers))] }
+
+func forkRandom(random *rand.Rand) *rand.Rand {
+	return rand.New(rand.NewPCG(random.Uint64(), random.Uint64()))
+}
+
+// repeatAction starts action at every interval of the run, without waiting for earlier ones.
+func (r *run) repeatAction(random *rand.Rand, interval time.Duration, action func(*rand.Rand)) {
+	var active sync.WaitGroup
+	defer active.Wait()
+	for range r.duration / interval {
+		if actionRandom := forkRandom(random); sleepFor(r.ctx, interval) {
+			active.Go(func() { action(actionRandom) })
+		}
+	}
+}
+
+func (r *run) startNetwork() {
+	r.createNetwork()
+	for _, device := range r.devices {
+		device.startProcess()
+		device.recordEvent(event{Kind: kindOnline})
+	}
+	r.waitForPeers("every peer has joined", func(p *peer) bool {
+		status, _ := p.getStatus(r.ctx)
+		return status.Synchronized
+	})
+}
+
+func (r *run) executeTimeline(random *rand.Rand) {
+	r.startNetwork()
+	var actors sync.WaitGroup
+	for _, actor := range []func(*rand.Rand){
+		r.injectFaults,
+		r.runCeremonies,
+		func(random *rand.Rand) {
+			r.repeatAction(random, *orderInterval, func(random *rand.Rand) { r.publishOrder(random, r.issueOrder(random)) })
+		},
+		func(random *rand.Rand) { r.repeatAction(random, forgeryInterval, r.offerForgeries) },
+		func(random *rand.Rand) { r.repeatAction(random, replayInterval, r.replayOrder) },
+	} {
+		actorRandom := forkRandom(random)
+		actors.Go(func() { actor(actorRandom) })
+	}
+	if r.slowPeerCount > 0 {
+		actorRandom := forkRandom(random)
+		actors.Go(func() { r.repeatAction(actorRandom, neighborFaultInterval, r.failBusiestNeighbor) })
+	}
+	actors.Wait()
+	r.finishTimeline(random)
+}
+
+// finishTimeline waits for the fleet to converge, and then for one order that the revoked device must not get.
+func (r *run) finishTimeline(random *rand.Rand) {
+	r.waitForPeers("every peer has the chain and the revocation", func(p *peer) bool {
+		status, _ := p.getStatus(r.ctx)
+		return status.Generation == r.authority.number && status.RevokedDeviceCount == 1
+	})
+	r.waitForEqualLogs()
+	// The attacker's device would relay to the revoked one if it had missed the revocation.
+	r.attacker.stopProcess(syscall.SIGKILL)
+	r.stolenDevice.recordEvent(event{Kind: kindRevoked})
+	last := r.issueOrder(random)
+	r.publishOrder(random, last)
+	r.waitForEqualLogs()
+	r.surveyOrder(last.ID)
+	r.waitForPeers("every log is repaired and every consumer has finished", func(p *peer) bool {
+		var consumers []struct {
+			UnreadCount int `json:"unread_count"`
+		}
+		return !slices.ContainsFunc(p.readLog(), func(held entry) bool { return held.Unavailable != "" }) &&
+			p.getJSON(r.ctx, "consumers", &consumers) && len(consumers) == 2 && consumers[0].UnreadCount+consumers[1].UnreadCount == 0
+	})
+	// The final logs are read from the files, after a kill.
+	for _, p := range r.peers {
+		p.stopProcess(syscall.SIGKILL)
+		p.recordEvent(event{Kind: kindFinalLog, Log: p.readLog()})
+	}
+	r.stolenDevice.stopProcess(syscall.SIGKILL)
+	r.stolenDevice.recordEvent(event{Kind: kindLog, Log: r.stolenDevice.readLog()})
+}
+
+func (r *run) waitForEqualLogs() {
+	r.waitForPeers("every follower has the same orders", func(p *peer) bool {
+		status, _ := p.getStatus(r.ctx)
+		ids := slices.Sorted(slices.Values(p.getFollowedIDs()))
+		return status.Synchronized && status.OrderCount == len(ids) &&
+			slices.Equal(ids, slices.Sorted(slices.Values(r.peers[controlRoomIndex].getFollowedIDs())))
+	})
+}
+
+// checkRun completes the configuration in r, executes its timeline, and checks the history.
+func checkRun(t *testing.T, r *run, seed uint64, executeTimeline func(*run, *rand.Rand)) {
+	// The directory of t.TempDir can be too long for a socket address, and is removed after a failure.
+	directory, err := os.MkdirTemp("", fmt.Sprintf("promise-%d-", seed))
+	if err != nil {
+		t.Fatal(err)
+	}
+	random := rand.New(rand.NewPCG(seed, 0))
+	r.directory, r.history.origin = directory, time.Now()
+	r.relay.random, r.relay.ports = forkRandom(random), map[netip.AddrPort]*relayPort{}
+	r.ctx, r.abort = context.WithCancelCause(t.Context())
+	var timeline sync.WaitGroup
+	timeline.Go(func() { executeTimeline(r, random) })
+	timeline.Wait()
+	if err := context.Cause(r.ctx); err != nil {
+		t.Errorf("the run was aborted: %v", err)
+		r.history.append(event{Kind: kindAborted, Detail: err.Error()})
+	}
+	r.abort(nil)
+	for _, device := range r.devices {
+		device.stopProcess(syscall.SIGKILL)
+	}
+	r.relay.closePorts()
+
+	events := r.history.getEvents()
+	reportVerdict(t, events, checkHistory(events))
+	if !t.Failed() && !*keepFiles {
+		err = os.RemoveAll(directory)
+	} else {
+		t.Logf("history.jsonl and the peers' files are in %s", directory)
+		err = writeHistory(filepath.Join(directory, "history.jsonl"), events)
+	}
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+func reportVerdict(t *testing.T, events []event, result verdict) {
+	violationCounts, eventCounts := map[string]int{}, map[eventKind]int{}
+	for _, found := range result.violations {
+		if violationCounts[found.rule]++; violationCounts[found.rule] <= maxReportedViolations {
+			t.Errorf("%s: %s", found.rule, found.message)
+		}
+	}
+	for _, observed := range events {
+		eventCounts[observed.Kind]++
+	}
+	t.Logf("%d orders (%d adopted), %d faults, %d forgeries, %d replays, %d handed to consumers; violations %v",
+		eventCounts[kindSigned], eventCounts[kindAdopted], eventCounts[kindOffline], eventCounts[kindForged], eventCounts[kindReplayed],
+		eventCounts[kindHanded], violationCounts)
+	for _, downlinkKbit := range slices.Sorted(maps.Keys(result.times)) {
+		linkName, times := "fast links", result.times[downlinkKbit]
+		if downlinkKbit > 0 {
+			linkName = fmt.Sprintf("%g kbit/s", downlinkKbit)
+		}
+		t.Logf("%s: %d deadlines (%d met by an extension); worst live %.1f s, worst catch-up %.1f s",
+			linkName, times.pairCount, times.extendedCount, times.worstLive.Seconds(), times.worstCatchUp.Seconds())
+	}
+}
+
+// prepareExecutable returns the path of the program, which it builds unless -executable is set.
+func prepareExecutable(t *testing.T) string {
+	if testing.Short() {
+		t.Skip("the race detector does not apply to the built program")
+	}
+	executable := *executablePath
+	if executable == "" {
+		executable = filepath.Join(t.TempDir(), "quorumcast")
+		if output, err := exec.Command("go", "build", "-o", executable, "../../cmd/quorumcast").CombinedOutput(); err != nil {
+			t.Fatalf("build quorumcast: %v: %s", err, output)
+		}
+	}
+	return executable
+}
+
+func TestPromisesHoldUnderFaults(t *testing.T) { checkSeeds(t, (*run).executeTimeline) }
+
+// TestKeptHistories applies the current rules to earlier runs.
+func TestKeptHistories(t *testing.T) {
+	if *historyPattern == "" {
+		t.Skip("-histories is not set")
+	}
+	paths, err := filepath.Glob(*historyPattern)
+	if len(paths) == 0 {
+		t.Fatalf("-histories %q matches no file, error %v", *historyPattern, err)
+	}
+	for _, path := range paths {
+		t.Run(filepath.Base(filepath.Dir(path)), func(t *testing.T) {
+			events, err := readHistory(path)
+			if err != nil {
+				t.Fatal(err)
+			}
+			reportVerdict(t, events, checkHistory(events))
+		})
+	}
+}
+
+// checkSeeds runs executeTimeline once for each seed, on the fleet that the flags describe.
+func checkSeeds(t *testing.T, executeTimeline func(*run, *rand.Rand)) {
+	t.Parallel()
+	executable := prepareExecutable(t)
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			t.Parallel()
+			r := &run{executable: executable, peerCount: *peerCount, slowPeerCount: *slowPeerCount, duration: *duration, faultInterval: *faultInterval}
+			checkRun(t, r, seed, executeTimeline)
+		})
+	}
+}

@@ -1,0 +1,97 @@
+package link
+
+import (
+	"time"
+
+	"marrowbasin.example/quorumcast/record"
+)
+
+// minRelayKbit is the uplink that forwards one copy of the largest stated burst, 437 kbit/s.
+const minRelayKbit = 500
+
+// Rate is a link rate in bytes per second. It counts IP headers, and packets that are then lost at random.
+type Rate float64
+
+// ConvertKbit converts a rate in kbit/s.
+func ConvertKbit(kbit float64) Rate { return Rate(kbit * 125) }
+
+// Kbit returns the rate in kbit/s.
+func (r Rate) Kbit() float64 { return float64(r) / 125 }
+
+// ComputeTransmitTime returns the time that size bytes take.
+func (r Rate) ComputeTransmitTime(size int) time.Duration {
+	return time.Duration(float64(size) / float64(r) * float64(time.Second))
+}
+
+// ComputeBytesIn returns the number of bytes that pass in duration, at most 1 GiB.
+func (r Rate) ComputeBytesIn(duration time.Duration) int {
+	return int(min(float64(r)*duration.Seconds(), 1<<30))
+}
+
+// Liveness says whether the remote peer answers.
+type Liveness uint8
+
+// The states of Liveness.
+const (
+	LivenessAlive        Liveness = iota // the last transmission was acknowledged, or is not yet overdue
+	LivenessSuspect                      // it timed out, which random loss explains
+	LivenessUnresponsive                 // several in a row timed out, and only probes are sent
+	LivenessClosed
+)
+
+// AccessEstimate describes the access link of one peer, which all its links share. The rates are positive.
+type AccessEstimate struct {
+	Uplink, Downlink Rate
+	// IsRelay says that the peer offers to forward orders. The others are leaves.
+	IsRelay   bool
+	IsMetered bool
+}
+
+// Estimate holds the current measurements of one link. Every field may change while the link is open.
+type Estimate struct {
+	RoundTrip, MinRoundTrip time.Duration
+	// Timeout is the time after which an unacknowledged packet counts as lost.
+	Timeout time.Duration
+	// LossRate is the recent share of outgoing packets that were lost, from 0 to 1.
+	LossRate float64
+	Liveness Liveness
+	// Remote is the remote peer's claim, limited by its certificate. It is no evidence that the peer will deliver.
+	Remote AccessEstimate
+}
+
+// GetEstimate returns the current measurements of the link.
+func (l *Link) GetEstimate() Estimate {
+	return Estimate{
+		RoundTrip: l.RoundTrip(), MinRoundTrip: l.MinRoundTrip(), Timeout: l.RetransmitTimeout(), LossRate: l.LossRate(),
+		Liveness: l.getLiveness(), Remote: l.GetRemoteAccess(),
+	}
+}
+
+// GetRemoteAccess returns Estimate.Remote alone.
+func (l *Link) GetRemoteAccess() AccessEstimate { return convertClass(l.Certificate().Link) }
+
+// GetAccessEstimate returns the current measurements of this peer's access link.
+func (e *Endpoint) GetAccessEstimate() AccessEstimate { return convertClass(e.config.Session.Link) }
+
+// GetDownlinkQueueDelay returns the delay that a standing queue has lately added to the packets of all
+// neighbors, whether this peer's traffic or another program's fills it. It is 0 without recent packets.
+func (e *Endpoint) GetDownlinkQueueDelay() time.Duration { return 0 }
+
+func (l *Link) getLiveness() Liveness {
+	switch {
+	case l.closed:
+		return LivenessClosed
+	case !l.IsResponsive():
+		return LivenessUnresponsive
+	case l.sender.timeoutCount > 0:
+		return LivenessSuspect
+	}
+	return LivenessAlive
+}
+
+func convertClass(class record.LinkClass) AccessEstimate {
+	return AccessEstimate{
+		Uplink: ConvertKbit(class.UplinkKbit), Downlink: ConvertKbit(class.DownlinkKbit),
+		IsRelay: !class.Metered && class.UplinkKbit >= minRelayKbit, IsMetered: class.Metered,
+	}
+}

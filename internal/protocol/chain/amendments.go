@@ -40,8 +40,8 @@ func getPrefix(amendment *record.SignedAmendment) uint64 {
 	return record.OrderID(amendment.ID()).Prefix()
 }
 
-func (a *amendmentSet) contains(amendment *record.SignedAmendment) bool {
-	prefix := getPrefix(amendment)
+func (a *amendmentSet) containsID(id record.Hash) bool {
+	prefix := record.OrderID(id).Prefix()
 	return slices.ContainsFunc(a.current, func(held heldAmendment) bool { return held.prefix == prefix })
 }
 
@@ -102,7 +102,7 @@ func (s *Synchronizer) acceptAmendment(encoded []byte, verify record.SignatureVe
 	if err != nil {
 		return false, err
 	}
-	if s.amendments.contains(amendment) {
+	if s.amendments.containsID(amendment.ID()) {
 		return true, nil
 	}
 	if err := s.amendments.checkCapacity(amendment); err != nil {

@@ -298,16 +298,29 @@ func (s *Synchronizer) CheckSealed(envelope *record.Envelope) error {
 // SealPendingCount returns how often CheckSealed has returned ErrSealPending.
 func (s *Synchronizer) SealPendingCount() uint64 { return s.sealPendingCount }
 
-// isUnsealed reports whether a held order is one that every peer on the current chain refuses.
+// IsSealed reports whether the order is of the current generation, or a held seal page or a supplement lists it.
+// Unlike CheckSealed, it requests no page.
+func (s *Synchronizer) IsSealed(entry orderset.Entry) bool {
+	return s.searchSeal(&entry) == entryPresent
+}
+
+// isUnsealed reports whether the order is one that every peer on the current chain refuses.
 func (s *Synchronizer) isUnsealed(order *orderset.Entry) bool {
+	return s.searchSeal(order) == entryAbsent
+}
+
+func (s *Synchronizer) searchSeal(order *orderset.Entry) lookupResult {
 	if order.Generation >= s.chain.Generation() || s.isAdopted(order.ID) {
-		return false
+		return entryPresent
 	}
 	sealer, entry := s.chain.At(order.Generation+1), record.NewSealEntry(order.ID, order.IssuedAt)
 	if set := s.findSet(sealer, record.SetSeal); set != nil {
-		return set.search(entry) == entryAbsent
+		return set.search(entry)
 	}
-	return sealer.Rotation.Seal.FindPage(entry) < 0
+	if sealer.Rotation.Seal.FindPage(entry) < 0 {
+		return entryAbsent
+	}
+	return entryPending
 }
 
 // IsSealPendingAt reports whether a seal page that covers the issue time is being fetched.

@@ -2,6 +2,7 @@ package chain
 
 import (
 	"bytes"
+	"io"
 	"slices"
 	"testing"
 	"time"
@@ -54,6 +55,34 @@ func TestPagesArriveDespiteSilentAndLyingNeighbors(t *testing.T) {
 	honest.publish(file) // restores the pages that it lacks
 	f.waitForChain(second, returning)
 	f.expectError(returning.checkSealed(orders[0]), nil)
+}
+
+func TestRecordIsHeldOnlyOnDiskAndWithItsSeal(t *testing.T) {
+	f := newTestFleet(t)
+	orders := signOrders(f.genesis, 2)
+	second, rotation := sealOrders(f.genesis, orders[0])
+	n, supplement := f.addNode(second), second.Adopt(orders[1].ID)
+	expectState := func(expected ...bool) {
+		t.Helper()
+		actual := []bool{
+			n.HoldsRecord(rotation.ID()), n.IsSealed(orderset.NewEntry(orders[0].Verified)),
+			n.HoldsRecord(supplement.ID()), n.IsSealed(orderset.NewEntry(orders[1].Verified)),
+		}
+		if !slices.Equal(actual, expected) {
+			t.Fatalf("rotation held, order sealed, supplement held, order adopted: %v, expected %v", actual, expected)
+		}
+	}
+	expectState(false, false, false, false)
+	n.publish(rotation)
+	expectState(true, true, false, false)
+	n.diskError = io.ErrShortWrite
+	_, err := n.Publish(f.Now(), supplement)
+	f.expectError(err, nil)
+	f.Run(time.Second)
+	expectState(true, true, false, true)
+	n.diskError = nil
+	f.waitUntil("the save", n.IsSaved)
+	expectState(true, true, true, true)
 }
 
 func TestPageThatNobodyHoldsCostsLittle(t *testing.T) {

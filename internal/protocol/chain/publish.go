@@ -37,10 +37,24 @@ func (s *Synchronizer) Publish(now time.Duration, file *record.File) (isDuplicat
 		return s.publishRotation(file, encoded)
 	}
 	adoptedCount := len(s.amendments.listAdoptedOrders()) + len(file.Amendment().AdoptedOrders)
-	if amendment, err := record.DecodeAmendment(file.NetworkID(), encoded); err == nil && !s.amendments.contains(amendment) && adoptedCount > record.MaxListLength {
+	if amendment, err := record.DecodeAmendment(file.NetworkID(), encoded); err == nil && !s.amendments.containsID(amendment.ID()) && adoptedCount > record.MaxListLength {
 		return false, fmt.Errorf("%w: %d adopted orders, limit %d; publish a rotation, which carries them over", ErrAmendmentLimit, adoptedCount, record.MaxListLength)
 	}
 	return s.acceptAmendment(encoded, skipSignature)
+}
+
+// HoldsRecord reports whether the rotation with its seal pages, the revocation or the supplement with id is on disk.
+func (s *Synchronizer) HoldsRecord(id record.Hash) bool {
+	if s.amendments.containsID(id) {
+		return !s.saver.isPending(amendmentStateName)
+	}
+	for _, generation := range s.chain.ListGenerations()[1:] {
+		if generation.Hash == id {
+			seal := s.findSet(generation, record.SetSeal) // nil if it is empty or precedes the retention window
+			return seal == nil || !seal.hasNeededPage() && !s.saver.isPending(seal.getStateName())
+		}
+	}
+	return false
 }
 
 // publishRotation queues the pages before the chain, because no other peer may be able to supply them.

@@ -46,6 +46,11 @@ func (w *saver) add(next save) {
 	w.queue = append(w.queue, next)
 }
 
+// isPending reports whether a write of the named state is queued or in progress.
+func (w *saver) isPending(name string) bool {
+	return slices.ContainsFunc(w.queue, func(queued save) bool { return queued.name == name })
+}
+
 func (s *Synchronizer) startNextSave() {
 	w := &s.saver
 	switch {

@@ -108,6 +108,8 @@ func TestCheckerComputesDeadlines(t *testing.T) {
 	bridged := partition
 	bridged.Sides = [][]string{{"entry"}, {"station"}}
 	kept := scenario.DiskKept
+	fade := scenario.NewEvent(11, scenario.EventSetLink, "station")
+	fade.Link = scenario.NewLink(8, 8, 5)
 	for name, test := range map[string]struct {
 		events          []scenario.Event
 		deadlineSeconds float64
@@ -117,6 +119,7 @@ func TestCheckerComputesDeadlines(t *testing.T) {
 		"live":                              {[]scenario.Event{newPublish(1, 100)}, 31, ClassSmall, false},
 		"small order behind a large one":    {[]scenario.Event{newPublish(1, 1000), newPublish(2, 59_700)}, 31, ClassSmall, false},
 		"large order on a slow link":        {[]scenario.Event{newPublish(1, 49_700)}, 51, ClassLarge, true},
+		"link that fades":                   {[]scenario.Event{newPublish(1, 49_700), fade}, 91, ClassLarge, true},
 		"busy period includes later orders": {[]scenario.Event{newPublish(1, 49_700), newPublish(40, 9700), newPublish(62, 9700)}, 61, ClassLarge, true},
 		"stop after the live period":        {[]scenario.Event{newPublish(1, 100), newStop(31, "station"), newStart(31.001, "station", kept)}, 31, ClassSmall, false},
 		"entry peer stops after relaying":   {[]scenario.Event{newPublish(1, 100), newStop(2, "entry")}, 31, ClassSmall, false},
@@ -140,7 +143,7 @@ func TestCheckerComputesDeadlines(t *testing.T) {
 				}
 			}
 			f.deliver(0, test.deadlineSeconds+lateness, stationPeer)
-			group := f.evaluate().Groups[stationPeer]
+			group := f.evaluate().Groups[len(f.plan.ReportGroups)-1]
 			missCount := 0
 			for _, pair := range group.WorstPairs[test.class] {
 				if pair.OrderIndex == 0 {

@@ -51,9 +51,10 @@ func (h *holders) appendWindows(windows []window, o *obligation, groupIndex int,
 }
 
 // extendDeadlines feeds each order, at the start of each of its windows, into an ideal queue that drains
-// at half of downKbit, and extends the window's deadline to the end of the busy period that contains it.
+// at half of the peer's downlink rate, and extends the window's deadline to the end of the busy period that contains it.
 // An order that falls due again replaces what the queue still holds of it.
-func extendDeadlines(plan *scenario.Plan, obligations []obligation, downKbit float64) {
+func extendDeadlines(plan *scenario.Plan, obligations []obligation, peerIndex int) {
+	clock := drainClock{plan.GetGroup(peerIndex).Link.DownKbit, plan.Peers[peerIndex].LinkChanges}
 	type arrival struct {
 		obligation *obligation
 		window     *window
@@ -68,22 +69,52 @@ func extendDeadlines(plan *scenario.Plan, obligations []obligation, downKbit flo
 	var emptyAt time.Duration
 	busyStart := 0
 	for index, current := range arrivals {
-		now := current.window.Start
+		now := clock.convertToDrainTime(current.window.Start)
 		size := plan.Orders[current.obligation.orderIndex].PayloadSize + OrderOverhead
-		serviceTime := scenario.ConvertMilliseconds(float64(size) * 8 / (downKbit / 2))
+		serviceTime := scenario.ConvertMilliseconds(float64(size) * 8 / (clock.initialKbit / 2))
 		remaining := min(max(current.obligation.queueDoneAt-now, 0), serviceTime)
 		emptyAt = max(emptyAt, now) - remaining + serviceTime
 		current.obligation.queueDoneAt = emptyAt
-		if index+1 < len(arrivals) && arrivals[index+1].window.Start < emptyAt {
+		if index+1 < len(arrivals) && clock.convertToDrainTime(arrivals[index+1].window.Start) < emptyAt {
 			continue
 		}
 		for _, finished := range arrivals[busyStart : index+1] {
 			if finished.window.isExtensible {
-				finished.window.deadline = max(finished.window.deadline, emptyAt)
+				finished.window.deadline = max(finished.window.deadline, clock.convertToScenarioTime(emptyAt))
 			}
 		}
 		busyStart = index + 1
 	}
+}
+
+// drainClock converts between scenario time and drain time, in which the ideal queue keeps its initial rate:
+// drain time advances in proportion to the current downlink rate.
+type drainClock struct {
+	initialKbit float64
+	changes     []scenario.LinkChange
+}
+
+// findSegment returns the start, on both clocks, and the speed of the last period of constant rate whose start is reached.
+func (c drainClock) findSegment(isReached func(start, drainStart time.Duration) bool) (start, drainStart time.Duration, speed float64) {
+	speed = 1
+	for _, change := range c.changes {
+		drainTime := drainStart + time.Duration(float64(change.At-start)*speed)
+		if !isReached(change.At, drainTime) {
+			break
+		}
+		start, drainStart, speed = change.At, drainTime, change.Link.DownKbit/c.initialKbit
+	}
+	return start, drainStart, speed
+}
+
+func (c drainClock) convertToDrainTime(at time.Duration) time.Duration {
+	start, drainStart, speed := c.findSegment(func(start, _ time.Duration) bool { return start <= at })
+	return drainStart + time.Duration(float64(at-start)*speed)
+}
+
+func (c drainClock) convertToScenarioTime(drainTime time.Duration) time.Duration {
+	start, drainStart, speed := c.findSegment(func(_, drainStart time.Duration) bool { return drainStart <= drainTime })
+	return start + time.Duration(float64(drainTime-drainStart)/speed)
 }
 
 // verdict is the state of an obligation at one time.

@@ -36,7 +36,7 @@ type Violations struct {
 type Result struct {
 	Elapsed    time.Duration
 	Violations Violations
-	// Groups is indexed like the scenario's groups. Those of hostile groups are zero.
+	// Groups is indexed like Plan.ReportGroups. Those of hostile groups are zero.
 	Groups []GroupResult
 }
 
@@ -98,19 +98,18 @@ func (c *Checker) CountPending(now time.Duration) int {
 
 func (c *Checker) evaluatePeers(now time.Duration, isSelected func(peerIndex int) bool) *evaluator {
 	e := &evaluator{
-		holders: newHolders(c), now: now, result: Result{Elapsed: now, Groups: make([]GroupResult, len(c.plan.Scenario.Groups))},
+		holders: newHolders(c), now: now, result: Result{Elapsed: now, Groups: make([]GroupResult, len(c.plan.ReportGroups))},
 		isLiveInGroup: make([]bool, len(c.orders)), unsealedOrders: map[int]bool{}, deliveredAt: make([]time.Duration, len(c.orders)),
 	}
-	for groupIndex, group := range c.plan.Scenario.Groups {
-		if !group.IsHonest() {
+	for resultIndex, group := range c.plan.ReportGroups {
+		if !c.plan.Scenario.Groups[group.GroupIndex].IsHonest() {
 			continue
 		}
 		for orderIndex := range c.orders {
-			e.isLiveInGroup[orderIndex] = e.isLive(orderIndex, groupIndex)
+			e.isLiveInGroup[orderIndex] = e.isLive(orderIndex, group.GroupIndex)
 		}
-		first, end := c.plan.GetPeerRange(groupIndex)
-		for peerIndex := first; peerIndex < end; peerIndex++ {
-			if result := &e.result.Groups[groupIndex]; c.peers[peerIndex].isExcluded {
+		for _, peerIndex := range group.Peers {
+			if result := &e.result.Groups[resultIndex]; c.peers[peerIndex].isExcluded {
 				result.CatchUpPeriods = append(result.CatchUpPeriods, nil)
 			} else if isSelected(peerIndex) {
 				e.evaluatePeer(peerIndex, result)
@@ -128,7 +127,7 @@ func (e *evaluator) evaluatePeer(peerIndex int, group *GroupResult) {
 	var catchUpPeriods []scenario.Interval
 	for _, disk := range e.listDisks(peerIndex) {
 		e.collectObligations(peerIndex, disk)
-		extendDeadlines(e.plan, e.obligations, e.plan.GetGroup(peerIndex).Link.DownKbit)
+		extendDeadlines(e.plan, e.obligations, peerIndex)
 		for index := range e.obligations {
 			o := &e.obligations[index]
 			if o.deliveredAt == scenario.Forever && e.isRefusable(o.orderIndex) {

@@ -38,8 +38,6 @@ type linkSocket struct {
 	clock      clock
 	peerIndex  int
 	startedAt  time.Duration
-	// byteTime is the time that a byte takes on the downlink.
-	byteTime float64
 
 	// Only the reading goroutine uses these fields.
 	frame         []byte
@@ -74,8 +72,7 @@ func newLinkSocket(connection *net.UDPConn, plan *scenario.Plan, layout *layout,
 	}
 	s := &linkSocket{
 		connection: connection, raw: raw, plan: plan, layout: layout, clock: clock, peerIndex: peerIndex,
-		startedAt: clock.now(), byteTime: 8e6 / plan.GetGroup(peerIndex).Link.DownKbit,
-		frame: make([]byte, maxFrameSize), lastArrival: -scenario.Forever, access: netmodel.NewAccess(plan, peerIndex),
+		startedAt: clock.now(), frame: make([]byte, maxFrameSize), lastArrival: -scenario.Forever, access: netmodel.NewAccess(plan, peerIndex),
 	}
 	// The socket outlives a peer's processes, so it has queued and dropped packets while the peer was stopped.
 	err = s.receiveQueuedFrames()
@@ -123,7 +120,8 @@ func (s *linkSocket) waitForFrames() error {
 	if len(s.downlink) > 0 {
 		wakeAt = s.downlink[0].at // Later arrivals queue behind it.
 	} else if len(s.arrivals) > 0 {
-		wakeAt = s.arrivals[0].at + time.Duration(float64(s.arrivals[0].Size+netmodel.HeaderSize)*s.byteTime)
+		next := s.arrivals[0]
+		wakeAt = next.at + netmodel.ComputeTransmissionTime(next.Size, s.plan.GetLink(s.peerIndex, next.at).DownKbit)
 	}
 	if wakeAt != scenario.Forever {
 		deadline = s.clock.origin.Add(wakeAt)

@@ -56,12 +56,14 @@ type attacker struct {
 	stepAt      time.Duration
 }
 
-func (a *attacker) hasStarted(now time.Duration) bool { return a.startsEarly || now >= a.timeZero }
+func (a *attacker) hasStarted(now time.Duration) bool {
+	return a.startsEarly || now >= a.getAttackStart()
+}
 
 // Attach spreads the first steps of a group's peers over a second.
 func (a *attacker) Attach(now time.Duration, core *peer.Peer) {
 	if !a.startsEarly {
-		now = max(now, a.timeZero)
+		now = max(now, a.getAttackStart())
 	}
 	a.core, a.stepAt = core, now+time.Duration(a.random.Int64N(int64(time.Second)))
 	a.dialer.dialAt = wire.Never
@@ -103,7 +105,7 @@ func (a *attacker) FilterIncoming(now time.Duration, l *link.Link, kind wire.Kin
 }
 
 func (a *attacker) FilterOutgoing(now time.Duration, l *link.Link, message *link.Message) bool {
-	if message.Kind.Protocol() == wire.KindSurvey && !a.isSending {
+	if message.Kind.Protocol() == wire.KindSurvey && !a.isSending && a.hasStarted(now) {
 		return a.filterSurveyMessage(now, l, message)
 	}
 	return a.isSending || !a.hasStarted(now) || a.behavior.filterOutgoing(now, l, message)

@@ -45,6 +45,11 @@ func newFleetView(config Config) *fleetView {
 	}
 }
 
+// getAttackStart returns the group's hostile_from_s on the process's clock.
+func (v *fleetView) getAttackStart() time.Duration {
+	return v.timeZero + scenario.ConvertSeconds(v.group.HostileFromSeconds)
+}
+
 func (v *fleetView) getAddress(now time.Duration, peerIndex int) netip.AddrPort {
 	return netmodel.GetAddress(v.plan, peerIndex, now-v.timeZero)
 }

@@ -47,7 +47,7 @@ type outsiderVictim struct {
 }
 
 func newOutsider(now time.Duration, view *fleetView, core peer.Config) *outsider {
-	start := max(now, view.timeZero) + time.Duration(view.random.Int64N(int64(time.Second)))
+	start := max(now, view.getAttackStart()) + time.Duration(view.random.Int64N(int64(time.Second)))
 	o := &outsider{fleetView: view, pacer: newForgeryPacer(view), floodAt: start, dialAt: start}
 	for offset := range min(outsiderVictimCount, view.countPeers(view.isReachableTarget)) {
 		victim, _ := view.selectPeer(view.isReachableTarget, view.index*outsiderVictimCount+offset)

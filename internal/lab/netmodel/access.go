@@ -20,8 +20,8 @@ import (
 const (
 	// HeaderSize is the size of the IPv4 and UDP headers.
 	HeaderSize = 28
-	// natTimeout is how long a NAT admits packets from an address after the last packet to it.
-	natTimeout = 30 * time.Second
+	// pruneInterval is the time between removals of expired NAT mappings and idle paths.
+	pruneInterval = 30 * time.Second
 	// minPathDelay is the delay between peers whose delay_ms is 0. The simulator needs a positive one.
 	minPathDelay = 10 * time.Microsecond
 )
@@ -61,23 +61,21 @@ type natMapping struct {
 	publicAddress uint64
 }
 
-// queue is a drop-tail queue in front of a link of fixed rate.
-type queue struct {
-	nanosecondsPerByte float64
-	limit, emptyAt     time.Duration
-}
+// queue is a drop-tail queue in front of one direction of a link. A change of the link applies to the packets added after it.
+type queue struct{ emptyAt time.Duration }
 
-func newQueue(kbit, limitMilliseconds float64) queue {
-	return queue{8e6 / kbit, scenario.ConvertMilliseconds(limitMilliseconds), -scenario.Forever}
+// ComputeTransmissionTime returns the time that a UDP payload of size bytes takes on a link of the given rate.
+func ComputeTransmissionTime(size int, kbit float64) time.Duration {
+	return time.Duration(float64(size+HeaderSize) * (8e6 / kbit))
 }
 
 // add returns when the link has transmitted a packet, or false if the packet would wait longer than
 // the limit for its transmission to start.
-func (q *queue) add(now time.Duration, wireSize int) (time.Duration, bool) {
-	if q.emptyAt > now+q.limit {
+func (q *queue) add(now time.Duration, size int, kbit, limitMilliseconds float64) (time.Duration, bool) {
+	if q.emptyAt > now+scenario.ConvertMilliseconds(limitMilliseconds) {
 		return 0, false
 	}
-	q.emptyAt = max(now, q.emptyAt) + time.Duration(float64(wireSize)*q.nanosecondsPerByte)
+	q.emptyAt = max(now, q.emptyAt) + ComputeTransmissionTime(size, kbit)
 	return q.emptyAt, true
 }
 
@@ -87,8 +85,8 @@ func NewAccess(plan *scenario.Plan, peerIndex int) *Access {
 	return &Access{
 		plan: plan, peerIndex: peerIndex, peer: &plan.Peers[peerIndex], group: group,
 		random:    rand.New(rand.NewPCG(binary.BigEndian.Uint64(seed[:]), binary.BigEndian.Uint64(seed[8:]))),
-		uplink:    newQueue(group.Link.UpKbit, group.Link.QueueMilliseconds),
-		downlink:  newQueue(group.Link.DownKbit, group.Link.QueueMilliseconds),
+		uplink:    queue{-scenario.Forever},
+		downlink:  queue{-scenario.Forever},
 		paths:     map[int32]pathState{},
 		mappings:  map[uint64]natMapping{},
 		nextPrune: plan.Start,
@@ -101,6 +99,11 @@ func ListMinDelays(plan *scenario.Plan) []time.Duration {
 	var delays []time.Duration
 	for _, group := range plan.Scenario.Groups {
 		delays = append(delays, scenario.ConvertMilliseconds(group.Link.DelayMilliseconds))
+	}
+	for _, peer := range plan.Peers {
+		for _, change := range peer.LinkChanges {
+			delays[peer.GroupIndex] = min(delays[peer.GroupIndex], scenario.ConvertMilliseconds(change.Link.DelayMilliseconds))
+		}
 	}
 	senderDelay := slices.Min(delays)
 	for index := range delays {
@@ -118,18 +121,21 @@ func (a *Access) Send(now time.Duration, to netip.AddrPort, size int) (packet Pa
 	a.meter.countSent(now, size+HeaderSize)
 	a.pruneState(now)
 	receiverIndex, isRouted := FindPeer(a.plan, to)
+	near := a.plan.GetLink(a.peerIndex, now)
+	departure, ok := a.uplink.add(now, size, near.UpKbit, near.QueueMilliseconds)
 	if !isRouted {
-		a.uplink.add(now, size+HeaderSize)
 		return Packet{}, 0, false
 	}
 	packet = Packet{From: a.translateSource(now, to), To: to, Size: size}
-	departure, ok := a.uplink.add(now, size+HeaderSize)
+	if !a.group.LossBeforeNAT {
+		a.refreshMapping(now, packet)
+	}
 	if !ok {
 		countEvent(&a.meter.UplinkDropCount, now)
 		return Packet{}, 0, false
 	}
 	receiverGroup := a.plan.Peers[receiverIndex].GroupIndex
-	near, far := &a.group.Link, &a.plan.Scenario.Groups[receiverGroup].Link
+	far := a.plan.GetLink(receiverIndex, now)
 	if size+HeaderSize > min(near.MTU, far.MTU) {
 		countEvent(&a.meter.OversizeDropCount, now)
 		return Packet{}, 0, false
@@ -141,7 +147,13 @@ func (a *Access) Send(now time.Duration, to netip.AddrPort, size int) (packet Pa
 	}
 	isLost := a.drawLoss(a.plan.GetLoss(departure), isKnown, path.wasLost)
 	a.paths[int32(receiverIndex)] = pathState{arrival, isLost}
-	if isLost || a.peer.Outages.Contains(departure) || a.plan.IsPartitioned(a.peer.GroupIndex, receiverGroup, arrival) {
+	if isLost || a.peer.Outages.Contains(departure) {
+		return Packet{}, 0, false
+	}
+	if a.group.LossBeforeNAT {
+		a.refreshMapping(now, packet)
+	}
+	if a.plan.IsPartitioned(a.peer.GroupIndex, receiverGroup, arrival) {
 		return Packet{}, 0, false
 	}
 	return packet, arrival, true
@@ -153,7 +165,8 @@ func (a *Access) Enqueue(now time.Duration, packet Packet) (time.Duration, bool)
 	if a.peer.Outages.Contains(now) || packet.To.Addr().Unmap() != GetAddress(a.plan, a.peerIndex, now).Addr() {
 		return 0, false
 	}
-	done, ok := a.downlink.add(now, packet.Size+HeaderSize)
+	link := a.plan.GetLink(a.peerIndex, now)
+	done, ok := a.downlink.add(now, packet.Size, link.DownKbit, link.QueueMilliseconds)
 	if !ok {
 		countEvent(&a.meter.DownlinkDropCount, now)
 	}
@@ -178,23 +191,28 @@ func (a *Access) Admit(now time.Duration, packet Packet) bool {
 // GetTraffic returns the counters of the link.
 func (a *Access) GetTraffic() Traffic { return a.meter.Traffic }
 
-// translateSource returns the source address of a packet, and opens or refreshes its NAT mapping.
+// translateSource returns the source address of a packet beyond the NAT.
 func (a *Access) translateSource(now time.Duration, to netip.AddrPort) netip.AddrPort {
 	source := GetAddress(a.plan, a.peerIndex, now)
 	if !a.group.NAT {
 		return source
 	}
-	key := packAddress(to)
 	if a.group.NATSymmetric {
-		mapping, found := a.mappings[key]
+		mapping, found := a.mappings[packAddress(to)]
 		port := uint16(mapping.publicAddress)
 		if !found || now > mapping.expiresAt || uint32(mapping.publicAddress>>16) != getHost(source) {
 			port = uint16(firstNATPort + a.random.IntN(totalPortCount-firstNATPort))
 		}
 		source = netip.AddrPortFrom(source.Addr(), port)
 	}
-	a.mappings[key] = natMapping{now + natTimeout, packAddress(source)}
 	return source
+}
+
+// refreshMapping opens or extends the NAT mapping of an outbound packet.
+func (a *Access) refreshMapping(now time.Duration, packet Packet) {
+	if a.group.NAT {
+		a.mappings[packAddress(packet.To)] = natMapping{now + scenario.ConvertSeconds(a.group.NATTimeoutSeconds), packAddress(packet.From)}
+	}
 }
 
 func (a *Access) drawDelay(link *scenario.Link) time.Duration {
@@ -222,8 +240,8 @@ func (a *Access) pruneState(now time.Duration) {
 	if now < a.nextPrune {
 		return
 	}
-	a.nextPrune = now + natTimeout
-	// Admit can lag behind Send by the CPU time of the peer, so mappings stay for another timeout.
-	maps.DeleteFunc(a.mappings, func(_ uint64, mapping natMapping) bool { return mapping.expiresAt+natTimeout < now })
-	maps.DeleteFunc(a.paths, func(_ int32, path pathState) bool { return path.lastArrival+2*natTimeout < now })
+	a.nextPrune = now + pruneInterval
+	// Admit can lag behind Send by the CPU time of the peer, so mappings stay for another interval.
+	maps.DeleteFunc(a.mappings, func(_ uint64, mapping natMapping) bool { return mapping.expiresAt+pruneInterval < now })
+	maps.DeleteFunc(a.paths, func(_ int32, path pathState) bool { return path.lastArrival+2*pruneInterval < now })
 }

@@ -159,3 +159,43 @@ func TestTrafficCountsBytesSinceReturn(t *testing.T) {
 		t.Errorf("%d bytes from 10 s to 12.5 s and %d from time 0, expected 200 and 500", count, traffic.ReceivedBytes)
 	}
 }
+
+func TestOnlyCarriedPacketRefreshesACarrierNAT(t *testing.T) {
+	for _, isLossBeforeNAT := range []bool{false, true} {
+		n := newNetwork(t, func(s *scenario.Scenario) {
+			s.Groups[0].NAT, s.Groups[0].NATTimeoutSeconds, s.Groups[0].LossBeforeNAT = true, 10, isLossBeforeNAT
+			s.Events = []scenario.Event{scenario.NewEvent(4, scenario.EventSetLoss), scenario.NewEvent(6, scenario.EventSetLoss)}
+			s.Events[1].Percent = 0
+		})
+		request, _, _ := n.carry(0, 0, n.getAddress(1), 10)
+		n.carry(5*time.Second, 0, n.getAddress(1), 10)
+		for index, expected := range []bool{true, !isLossBeforeNAT, false} {
+			at := time.Duration(8+4*index) * time.Second
+			if _, _, isAdmitted := n.carry(at, 1, request.From, 10); isAdmitted != expected {
+				t.Errorf("loss_before_nat %v: reply at %v admitted: %v, expected %v", isLossBeforeNAT, at, isAdmitted, expected)
+			}
+		}
+	}
+}
+
+func TestSetLinkReplacesRateDelayAndMTU(t *testing.T) {
+	n := newNetwork(t, func(s *scenario.Scenario) {
+		s.Events = []scenario.Event{scenario.NewEvent(1, scenario.EventSetLink, "b")}
+		s.Events[0].Link = scenario.Link{UpKbit: 100, DownKbit: 100, DelayMilliseconds: 1, MTU: 1000}
+	})
+	if _, at, _ := n.carry(0, 0, n.getAddress(1), 1000-HeaderSize); at != (8+10+10+8)*time.Millisecond {
+		t.Errorf("arrival before the change at %v, expected 36ms", at)
+	}
+	if _, at, _ := n.carry(time.Second, 0, n.getAddress(1), 1000-HeaderSize); at != (1000+8+10+1+80)*time.Millisecond {
+		t.Errorf("arrival after the change at %v, expected 1.099s", at)
+	}
+	if _, _, isCarried := n.carry(2*time.Second, 0, n.getAddress(1), 1001-HeaderSize); isCarried {
+		t.Error("a packet above the new MTU was carried")
+	}
+	if delay := ListMinDelays(n.plan)[0]; delay != 11*time.Millisecond {
+		t.Errorf("least delay to group a is %v, expected 11ms", delay)
+	}
+	if groups := n.plan.ReportGroups; len(groups[1].Peers) != 0 || groups[3].Name != "b_slowed" {
+		t.Errorf("report groups are %+v, expected the peer of b in b_slowed", groups)
+	}
+}

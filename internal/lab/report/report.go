@@ -151,14 +151,17 @@ func Build(runner string, plan *scenario.Plan, result *checker.Result, usages []
 		OrderCount: len(plan.Orders) - plan.HistoryCount, ElapsedSeconds: roundToThousandths(result.Elapsed.Seconds()),
 		Passed: result.Violations == checker.Violations{}, Violations: result.Violations, Groups: []Group{},
 	}
-	for groupIndex, group := range plan.Scenario.Groups {
-		if !group.IsHonest() {
+	for resultIndex, group := range plan.ReportGroups {
+		if len(group.Peers) == 0 || !plan.Scenario.Groups[group.GroupIndex].IsHonest() {
 			continue
 		}
-		first, end := plan.GetPeerRange(groupIndex)
-		summary := summarizeDeliveries(plan, &group, &result.Groups[groupIndex], usages[first:end])
-		summary.addUsage(usages[first:end], result.Elapsed)
-		summary.addBootstrapLoad(plan, groupIndex, usages)
+		groupUsages := make([]Usage, len(group.Peers))
+		for position, peerIndex := range group.Peers {
+			groupUsages[position] = usages[peerIndex]
+		}
+		summary := summarizeDeliveries(plan, group.Name, &result.Groups[resultIndex], groupUsages)
+		summary.addUsage(groupUsages, result.Elapsed)
+		summary.addBootstrapLoad(plan, group, usages)
 		r.Groups = append(r.Groups, summary)
 		r.Passed = r.Passed && summary.Missed == 0
 	}
@@ -181,10 +184,10 @@ func (r *Report) WriteJSON(output io.Writer) error {
 	return encoder.Encode(r)
 }
 
-func summarizeDeliveries(plan *scenario.Plan, group *scenario.Group, result *checker.GroupResult, usages []Usage) Group {
-	peerCount := int64(group.Count)
+func summarizeDeliveries(plan *scenario.Plan, name string, result *checker.GroupResult, usages []Usage) Group {
+	peerCount := int64(len(usages))
 	summary := Group{
-		Name: group.Name, PeerCount: group.Count, Missed: result.MissedCount, BeyondPromise: result.BeyondPromiseCount,
+		Name: name, PeerCount: len(usages), Missed: result.MissedCount, BeyondPromise: result.BeyondPromiseCount,
 		RefusedSuperseded: result.RefusedSupersededCount, Undelivered: result.UndeliveredCount,
 		Small:          summarizeLatencies(result.Latencies[checker.ClassSmall]),
 		Large:          summarizeLatencies(result.Latencies[checker.ClassLarge]),
@@ -266,8 +269,8 @@ func (g *Group) addUsage(usages []Usage, elapsed time.Duration) {
 
 // addBootstrapLoad compares the group's busiest bootstrap peer with the mean of the honest peers that
 // have the same link, are not bootstrap peers and sent anything.
-func (g *Group) addBootstrapLoad(plan *scenario.Plan, groupIndex int, usages []Usage) {
-	group := &plan.Scenario.Groups[groupIndex]
+func (g *Group) addBootstrapLoad(plan *scenario.Plan, reported scenario.ReportGroup, usages []Usage) {
+	group := &plan.Scenario.Groups[reported.GroupIndex]
 	var classBytes, classPeerCount int64
 	for otherIndex, other := range plan.Scenario.Groups {
 		if !other.IsHonest() || other.Link != group.Link {
@@ -278,7 +281,7 @@ func (g *Group) addBootstrapLoad(plan *scenario.Plan, groupIndex int, usages []U
 			sentBytes := usages[peerIndex].Traffic.SentBytes
 			if isBootstrap := peerIndex-first < other.SeedCount; !isBootstrap && sentBytes > 0 {
 				classBytes, classPeerCount = classBytes+sentBytes, classPeerCount+1
-			} else if isBootstrap && otherIndex == groupIndex {
+			} else if isBootstrap && slices.Contains(reported.Peers, peerIndex) {
 				g.MaxBootstrapSentBytes = max(g.MaxBootstrapSentBytes, sentBytes)
 			}
 		}

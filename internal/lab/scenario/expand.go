@@ -40,6 +40,7 @@ func Expand(s *Scenario) (*Plan, error) {
 		peer.Outages = MergeIntervals(peer.Outages)
 		slices.Sort(peer.AddressChanges)
 	}
+	e.addReportGroups()
 	if err := e.addEntries(); err != nil {
 		return nil, err
 	}
@@ -69,6 +70,30 @@ func (e *expander) addFleet() {
 	random := e.NewRandom("start", 0)
 	for index := range e.Peers {
 		e.startPeer(index, e.Start+ConvertSeconds(random.Float64()*e.Scenario.WarmupSeconds/2), DiskKept)
+	}
+}
+
+func (e *expander) addReportGroups() {
+	e.ReportGroups = make([]ReportGroup, len(e.Scenario.Groups))
+	for groupIndex, group := range e.Scenario.Groups {
+		isSlower := func(change LinkChange) bool {
+			before, after := group.Link, change.Link
+			return after.UpKbit < before.UpKbit || after.DownKbit < before.DownKbit || after.MTU < before.MTU ||
+				after.DelayMilliseconds > before.DelayMilliseconds || after.JitterMilliseconds > before.JitterMilliseconds
+		}
+		var unchanged, slowed []int
+		first, end := e.GetPeerRange(groupIndex)
+		for index := first; index < end; index++ {
+			if slices.ContainsFunc(e.Peers[index].LinkChanges, isSlower) {
+				slowed = append(slowed, index)
+			} else {
+				unchanged = append(unchanged, index)
+			}
+		}
+		e.ReportGroups[groupIndex] = ReportGroup{group.Name, groupIndex, unchanged}
+		if len(slowed) > 0 {
+			e.ReportGroups = append(e.ReportGroups, ReportGroup{group.Name + "_slowed", groupIndex, slowed})
+		}
 	}
 }
 
@@ -124,6 +149,10 @@ func (e *expander) applyEvent(event *Event, random *rand.Rand) {
 	case EventChurn:
 		for _, index := range e.selectPeers(event.Groups, event.Percent, random) {
 			e.Peers[index].addOutages(event, random)
+		}
+	case EventSetLink:
+		for _, index := range e.selectPeers(event.Groups, event.Percent, random) {
+			e.Peers[index].LinkChanges = append(e.Peers[index].LinkChanges, LinkChange{at, &event.Link})
 		}
 	case EventSetLoss:
 		e.losses = append(e.losses, lossChange{at, Loss{event.Percent, event.MeanBurstPackets}})
@@ -223,6 +252,7 @@ func drawOrders(stream Stream, random *rand.Rand) []Order {
 			PayloadSize: stream.Sizes[drawSize(random)].Bytes,
 			Subject:     fmt.Sprintf("station/%d", drawSubject(random)+1),
 			Generation:  1,
+			IsOneShot:   stream.OneShotPercent > 0 && random.Float64()*100 < stream.OneShotPercent,
 		}
 	}
 	return orders

@@ -23,13 +23,14 @@ func (k keySet) listAll() []string { return slices.Concat(k.required, k.optional
 
 // eventKeys lists the keys of each event type, besides at_s and type.
 var eventKeys = map[EventType]keySet{
-	EventPublish:   {[]string{"count", "per_minute", "sizes", "from"}, []string{"arrival", "subject_count", "subject_zipf"}},
+	EventPublish:   {[]string{"count", "per_minute", "sizes", "from"}, []string{"arrival", "subject_count", "subject_zipf", "one_shot_percent"}},
 	EventRotate:    {[]string{"replace", "from"}, []string{"erase"}},
 	EventPartition: {[]string{"sides"}, nil},
 	EventHeal:      {},
 	EventStop:      {[]string{"groups"}, []string{"percent", "mode"}},
 	EventStart:     {[]string{"groups"}, []string{"disk"}},
 	EventChurn:     {[]string{"groups", "until_s", "mean_up_s", "mean_down_s"}, []string{"percent", "new_address"}},
+	EventSetLink:   {[]string{"groups", "link"}, []string{"percent"}},
 	EventSetLoss:   {[]string{"percent"}, []string{"mean_burst_packets"}},
 }
 

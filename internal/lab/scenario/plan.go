@@ -14,6 +14,9 @@ type Plan struct {
 	Scenario *Scenario
 	// Peers holds the peers of each group consecutively, in the order of the groups.
 	Peers []Peer
+	// ReportGroups starts with the scenario's groups, in their order, without the peers that a set_link event slows.
+	// One entry follows for each group that has such peers.
+	ReportGroups []ReportGroup
 	// BootstrapPeers holds the indexes of the peers whose addresses every peer is configured with.
 	BootstrapPeers []int
 	// Operators holds the indexes of the peers that may start surveys. Expand leaves it empty.
@@ -46,6 +49,21 @@ type Peer struct {
 	AddressChanges []time.Duration
 	// DiskResets lists its starts on an empty or old disk.
 	DiskResets []DiskReset
+	// LinkChanges lists the replacements of its real link, in time order.
+	LinkChanges []LinkChange
+}
+
+// LinkChange is the effect of a set_link event on one peer.
+type LinkChange struct {
+	At   time.Duration
+	Link *Link
+}
+
+// ReportGroup is a part of a scenario's group that the report lists on its own. It may be empty.
+type ReportGroup struct {
+	Name       string
+	GroupIndex int
+	Peers      []int
 }
 
 // DiskReset is the replacement of a peer's disk.
@@ -60,10 +78,22 @@ type Order struct {
 	At          time.Duration
 	PayloadSize int
 	Subject     string
+	IsOneShot   bool
 	// Generation is 1 plus the number of earlier rotations.
 	Generation uint32
 	// FromGroup is the index of the group at which a published order enters.
 	FromGroup int
+}
+
+// oneShotLifetime is the time from the issue of a one-shot command to its expiry.
+const oneShotLifetime = 24 * time.Hour
+
+// GetExpiry returns when the order expires, or Forever.
+func (o *Order) GetExpiry() time.Duration {
+	if o.IsOneShot {
+		return o.At + oneShotLifetime
+	}
+	return Forever
 }
 
 // Rotation is one rotate event.
@@ -139,6 +169,16 @@ func (p *Plan) GeneratePayload(orderIndex int) []byte {
 // GetGroup returns the group of a peer.
 func (p *Plan) GetGroup(peerIndex int) *Group {
 	return &p.Scenario.Groups[p.Peers[peerIndex].GroupIndex]
+}
+
+// GetLink returns the real link of a peer at a time.
+func (p *Plan) GetLink(peerIndex int, at time.Duration) *Link {
+	for _, change := range slices.Backward(p.Peers[peerIndex].LinkChanges) {
+		if change.At <= at {
+			return change.Link
+		}
+	}
+	return &p.GetGroup(peerIndex).Link
 }
 
 // GetPeerRange returns the half-open range of the indexes of a group's peers.

@@ -38,11 +38,16 @@ type Group struct {
 	Link               Link     `json:"link" scenario:"required"`
 	NAT                bool     `json:"nat,omitempty"`
 	NATSymmetric       bool     `json:"nat_symmetric,omitempty"`
+	NATTimeoutSeconds  float64  `json:"nat_timeout_s"`
+	LossBeforeNAT      bool     `json:"loss_before_nat,omitempty"`
+	Undeclared         bool     `json:"undeclared,omitempty"`
+	DeclaredRateFactor float64  `json:"declared_rate_factor"`
 	Metered            bool     `json:"metered,omitempty"`
 	VerifyMilliseconds float64  `json:"verify_ms"`
 	FsyncMilliseconds  float64  `json:"fsync_ms"`
 	SeedCount          int      `json:"seed_count,omitempty"`
 	Behavior           Behavior `json:"behavior"`
+	HostileFromSeconds float64  `json:"hostile_from_s,omitempty"`
 	ForgedPerSecond    float64  `json:"forged_per_s,omitempty"`
 	Target             string   `json:"target,omitempty"`
 	MissedHours        float64  `json:"missed_hours,omitempty"`
@@ -80,11 +85,12 @@ const (
 
 // Stream describes the number, payload sizes and subjects of a series of orders.
 type Stream struct {
-	Count        int     `json:"count"`
-	Arrival      Arrival `json:"arrival"`
-	Sizes        []Size  `json:"sizes"`
-	SubjectCount int     `json:"subject_count"`
-	SubjectZipf  float64 `json:"subject_zipf"`
+	Count          int     `json:"count"`
+	Arrival        Arrival `json:"arrival"`
+	Sizes          []Size  `json:"sizes"`
+	SubjectCount   int     `json:"subject_count"`
+	SubjectZipf    float64 `json:"subject_zipf"`
+	OneShotPercent float64 `json:"one_shot_percent"`
 }
 
 // Size is one payload size of a stream, with its relative frequency.
@@ -120,6 +126,7 @@ const (
 	EventStop      EventType = "stop"
 	EventStart     EventType = "start"
 	EventChurn     EventType = "churn"
+	EventSetLink   EventType = "set_link"
 	EventSetLoss   EventType = "set_loss"
 )
 
@@ -162,6 +169,7 @@ type Event struct {
 	MeanDownSeconds  float64    `json:"mean_down_s"`
 	NewAddress       bool       `json:"new_address"`
 	MeanBurstPackets float64    `json:"mean_burst_packets"`
+	Link             Link       `json:"link"`
 }
 
 // New returns a scenario without groups, events or loss.
@@ -179,7 +187,10 @@ func NewLink(upKbit, downKbit, delayMilliseconds float64) Link {
 
 // NewGroup returns a group of honest peers without NAT.
 func NewGroup(name string, count int, link Link) Group {
-	return Group{Name: name, Count: count, Link: link, VerifyMilliseconds: 0.07, FsyncMilliseconds: 5, Behavior: BehaviorHonest}
+	return Group{
+		Name: name, Count: count, Link: link, NATTimeoutSeconds: 30, DeclaredRateFactor: 1,
+		VerifyMilliseconds: 0.07, FsyncMilliseconds: 5, Behavior: BehaviorHonest,
+	}
 }
 
 // NewStream returns count evenly spaced orders whose payload sizes are equally frequent.

@@ -25,6 +25,7 @@ const (
 	maxMilliseconds = 3_600_000
 	minRate         = 0.001
 	maxRate         = 1e9
+	maxRateFactor   = 1000
 )
 
 // validator keeps the first error of a series of checks.
@@ -76,12 +77,13 @@ func (v *validator) checkGroup(index int) {
 	v.require(group.Name != "" && len(group.Name) <= maxNameLength && isPrintable, path+".name", "%.40q is not 1 to %d printable bytes", group.Name, maxNameLength)
 	v.require(v.scenario.FindGroup(group.Name) == index, path+".name", "%q is the name of an earlier group", group.Name)
 	v.checkRange(path+".count", float64(group.Count), 1, maxPeerCount)
-	v.checkRange(path+".link.up_kbit", group.Link.UpKbit, minRate, maxRate)
-	v.checkRange(path+".link.down_kbit", group.Link.DownKbit, minRate, maxRate)
-	v.checkRange(path+".link.delay_ms", group.Link.DelayMilliseconds, 0, maxMilliseconds)
-	v.checkRange(path+".link.jitter_ms", group.Link.JitterMilliseconds, 0, maxMilliseconds)
-	v.checkRange(path+".link.queue_ms", group.Link.QueueMilliseconds, 0, maxMilliseconds)
-	v.checkRange(path+".link.mtu", float64(group.Link.MTU), 576, 65535)
+	v.checkLink(path+".link", group.Link)
+	v.checkRange(path+".nat_timeout_s", group.NATTimeoutSeconds, minRate, maxSeconds)
+	v.require(group.NAT || !group.LossBeforeNAT, path+".loss_before_nat", "requires nat")
+	v.checkRange(path+".declared_rate_factor", group.DeclaredRateFactor, minRate, maxRateFactor)
+	v.require(!group.Undeclared || group.DeclaredRateFactor == 1, path+".declared_rate_factor", "an undeclared group states no rate")
+	v.checkRange(path+".hostile_from_s", group.HostileFromSeconds, 0, maxSeconds)
+	v.require(group.HostileFromSeconds == 0 || !group.IsHonest(), path+".hostile_from_s", "requires a hostile behavior")
 	v.require(group.NAT || !group.NATSymmetric, path+".nat_symmetric", "requires nat")
 	v.checkRange(path+".verify_ms", group.VerifyMilliseconds, 0, maxMilliseconds)
 	v.checkRange(path+".fsync_ms", group.FsyncMilliseconds, 0, maxMilliseconds)
@@ -127,6 +129,10 @@ func (v *validator) checkEvent(path string, event *Event) {
 		v.checkRange(path+".until_s", event.UntilSeconds, event.AtSeconds, maxSeconds)
 		v.checkRange(path+".mean_up_s", event.MeanUpSeconds, minRate, maxSeconds)
 		v.checkRange(path+".mean_down_s", event.MeanDownSeconds, minRate, maxSeconds)
+	case EventSetLink:
+		v.checkGroupNames(path+".groups", event.Groups)
+		v.checkRange(path+".percent", event.Percent, 0, 100)
+		v.checkLink(path+".link", event.Link)
 	case EventSetLoss:
 		v.checkLoss(path, Loss{event.Percent, event.MeanBurstPackets})
 	default:
@@ -146,6 +152,16 @@ func (v *validator) checkStream(path string, stream Stream) {
 	v.require(totalWeight > 0, path+".sizes", "expected at least one size with a positive weight")
 	v.checkRange(path+".subject_count", float64(stream.SubjectCount), 1, maxSubjectCount)
 	v.checkRange(path+".subject_zipf", stream.SubjectZipf, 0, 100)
+	v.checkRange(path+".one_shot_percent", stream.OneShotPercent, 0, 100)
+}
+
+func (v *validator) checkLink(path string, link Link) {
+	v.checkRange(path+".up_kbit", link.UpKbit, minRate, maxRate)
+	v.checkRange(path+".down_kbit", link.DownKbit, minRate, maxRate)
+	v.checkRange(path+".delay_ms", link.DelayMilliseconds, 0, maxMilliseconds)
+	v.checkRange(path+".jitter_ms", link.JitterMilliseconds, 0, maxMilliseconds)
+	v.checkRange(path+".queue_ms", link.QueueMilliseconds, 0, maxMilliseconds)
+	v.checkRange(path+".mtu", float64(link.MTU), 576, 65535)
 }
 
 func (v *validator) checkLoss(path string, loss Loss) {

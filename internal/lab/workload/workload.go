@@ -55,11 +55,14 @@ func (w *Workload) GetIssuedAt(at time.Duration) int64 { return w.timeZero + at.
 // Enroll returns the credentials of a peer. They state only what an operator knows about its link.
 func (w *Workload) Enroll(peerIndex int) credentials.Device {
 	group := w.Plan.GetGroup(peerIndex)
+	link := record.LinkClass{Metered: group.Metered}
+	if !group.Undeclared {
+		link.UplinkKbit, link.DownlinkKbit = group.Link.UpKbit*group.DeclaredRateFactor, group.Link.DownKbit*group.DeclaredRateFactor
+		link.MTU, link.NAT = group.Link.MTU, group.NAT
+	}
 	return w.Generations[0].Enroll(record.Certificate{
 		Serial: GetSerial(peerIndex), Name: fmt.Sprintf("peer-%d", peerIndex), Operator: slices.Contains(w.Plan.Operators, peerIndex),
-		Link: record.LinkClass{
-			UplinkKbit: group.Link.UpKbit, DownlinkKbit: group.Link.DownKbit, MTU: group.Link.MTU, NAT: group.NAT, Metered: group.Metered,
-		},
+		Link: link,
 	})
 }
 
@@ -114,7 +117,10 @@ func (w *Workload) startGeneration(network *credentials.Network) {
 
 func (w *Workload) signOrder(network *credentials.Network, orderIndex int) Order {
 	order, payload := w.Plan.Orders[orderIndex], w.Plan.GeneratePayload(orderIndex)
-	header := record.Header{Subject: order.Subject, IssuedAt: w.GetIssuedAt(order.At)}
+	header := record.Header{Subject: order.Subject, IssuedAt: w.GetIssuedAt(order.At), OneShot: order.IsOneShot}
+	if expiry := order.GetExpiry(); expiry != scenario.Forever {
+		header.ExpiresAt = w.GetIssuedAt(expiry)
+	}
 	binary.BigEndian.PutUint64(header.Nonce[:], uint64(orderIndex)+1)
 	return Order{network.SignOrder(header, payload), sha256.Sum256(payload)}
 }

@@ -76,9 +76,9 @@ type armorBlock struct {
 
 // decodeArmor returns the blocks in text whose markers name owner; there is at least one. Between the
 // markers it ignores every character outside the base64 alphabet, and the checksum detects what that hides.
-func decodeArmor(text []byte, owner string) ([]armorBlock, error) {
-	if len(text) > MaxFileSize {
-		return nil, fmt.Errorf("%w: %d bytes, limit %d", ErrArmor, len(text), MaxFileSize)
+func decodeArmor(text []byte, owner string, maxSize int) ([]armorBlock, error) {
+	if len(text) > maxSize {
+		return nil, fmt.Errorf("%w: %d bytes, limit %d", ErrArmor, len(text), maxSize)
 	}
 	text = decodeText(text)
 	var blocks []armorBlock
@@ -111,9 +111,9 @@ func decodeArmor(text []byte, owner string) ([]armorBlock, error) {
 	return blocks, nil
 }
 
-// ReadArmorLabel returns the label of the first block in text: "chain", or the name of a Type.
+// ReadArmorLabel returns the label of the first block in text: "chain", BatchLabel, or the name of a Type.
 func ReadArmorLabel(text []byte) (string, error) {
-	blocks, err := decodeArmor(text, armorOwner)
+	blocks, err := decodeArmor(text, armorOwner, MaxDocumentSize)
 	if err != nil {
 		return "", err
 	}
@@ -150,7 +150,7 @@ func decodeArmorBody(body []byte, hasChecksum bool) ([]byte, error) {
 
 // decodeSingleArmor returns the data of the one distinct block in text, which must have label.
 func decodeSingleArmor(text []byte, label string) ([]byte, error) {
-	blocks, err := decodeArmor(text, armorOwner)
+	blocks, err := decodeArmor(text, armorOwner, MaxFileSize)
 	if err != nil {
 		return nil, err
 	}

@@ -8,6 +8,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"math"
+	"slices"
 
 	"golang.org/x/crypto/ssh"
 )
@@ -54,10 +55,9 @@ type Certificate struct {
 	// Issuer and Signature are set by IssueCertificate.
 	Issuer    IssuerID
 	Signature []byte
-}
 
-// ListTargets returns the values of Header.TargetGroups that address the device. The caller must not modify the result.
-func (c *Certificate) ListTargets() []string { return c.Groups }
+	targetCache *targetCache
+}
 
 // DeriveLinkKey derives a device's X25519 key pair from the seed of its Ed25519 key with HKDF-SHA256.
 func DeriveLinkKey(device ed25519.PrivateKey) (private, public [32]byte) {
@@ -102,6 +102,9 @@ func (c *Chain) signCertificate(template Certificate, enrollmentKey ssh.Signer) 
 	}
 	if err := checkPoint(template.DeviceKey); err != nil {
 		return nil, err
+	}
+	if index := slices.IndexFunc(template.Groups, IsDeviceTarget); index >= 0 {
+		return nil, fmt.Errorf("%w: group %q has the prefix of a device target", ErrMalformed, template.Groups[index])
 	}
 	signature, err := SignContent(TypeCertificate, c.network, template.encodeContent(), enrollmentKey)
 	if err != nil {
@@ -158,6 +161,7 @@ func DecodeCertificate(encoded []byte) (*Certificate, error) {
 	if err := d.finish(); err != nil {
 		return nil, fmt.Errorf("decode certificate: %w", err)
 	}
+	c.CacheTargets()
 	return c, nil
 }
 

@@ -110,30 +110,14 @@ func splitPages(rotation *Rotation, attachment []byte) (pages [][]Page, rest []b
 // ParseFile parses the result of File.Armor, also after mail quoting, rewrapping, or a change of line
 // endings or text encoding. Several copies of one record, as in a mail thread, are merged.
 func ParseFile(text []byte) (*File, error) {
-	blocks, err := decodeArmor(text, armorOwner)
+	document, err := parseDocument(text, MaxFileSize)
 	if err != nil {
 		return nil, err
 	}
-	var merged *File
-	for _, block := range blocks {
-		if block.label == chainArmorLabel || block.label == TypeCertificate.String() {
-			return nil, fmt.Errorf("%w: the text holds a %s, expected an order, rotation, revocation or supplement", ErrArmor, block.label)
-		}
-		file, err := DecodeFile(block.data)
-		switch {
-		case err != nil:
-		case block.label != file.Type().String():
-			err = fmt.Errorf("%w: the text is labelled %.20q, but its type is %s", ErrArmor, block.label, file.Type())
-		case merged == nil:
-			merged = file
-		default:
-			err = merged.Merge(file)
-		}
-		if err != nil {
-			return nil, err
-		}
+	if document.isBatch {
+		return nil, newLabelError(BatchLabel)
 	}
-	return merged, nil
+	return document.files[0], nil
 }
 
 // DecodeFile decodes the result of File.Encode. It retains encoded.

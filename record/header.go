@@ -23,7 +23,7 @@ type Header struct {
 	Subject string
 	// IssuedAt and ExpiresAt are Unix times in milliseconds. An ExpiresAt of 0 means never.
 	IssuedAt, ExpiresAt int64
-	// TargetGroups is empty for an order to every device.
+	// TargetGroups holds groups and results of FormatDeviceTarget. It is empty for an order to every device.
 	TargetGroups []string
 	// OneShot marks a command that neither supersedes other orders nor is superseded.
 	OneShot     bool
@@ -52,10 +52,10 @@ func newPayloadSizeError(size int) error {
 	return fmt.Errorf("%w: %d bytes, limit %d", ErrPayloadTooLarge, size, MaxPayloadSize)
 }
 
-// Targets reports whether the order applies to a device that belongs to deviceGroups.
-func (h *Header) Targets(deviceGroups []string) bool {
+// Targets reports whether the order applies to a device whose Certificate.ListTargets returns deviceTargets.
+func (h *Header) Targets(deviceTargets []string) bool {
 	return len(h.TargetGroups) == 0 ||
-		slices.ContainsFunc(h.TargetGroups, func(group string) bool { return slices.Contains(deviceGroups, group) })
+		slices.ContainsFunc(h.TargetGroups, func(group string) bool { return slices.Contains(deviceTargets, group) })
 }
 
 // Encode returns the header's content. It does not check limits; decoding does.

@@ -29,6 +29,13 @@ const (
 	MaxFileSize = 32 << 20
 )
 
+// Limits of a batch.
+const (
+	MaxBatchOrderCount = 1000
+	// MaxDocumentSize bounds armored text that may be a batch. MaxBatchOrderCount payloads of MaxPayloadSize take 90 MB.
+	MaxDocumentSize = 128 << 20
+)
+
 // Limits of the chain and its amendments.
 const (
 	MaxAdministratorCount = 32 // a signer index has five bits

@@ -22,7 +22,7 @@ func readBatch(chainPath string, paths []string) (*record.Chain, []batchItem, er
 	if err != nil {
 		return nil, nil, err
 	}
-	batch, err := readRecordFiles(paths)
+	batch, err := loadRecords(paths)
 	return chain, batch, err
 }
 

@@ -21,6 +21,8 @@ type Status struct {
 	// or for a new rotation to reach the disk.
 	ComparingChain bool `json:"comparing_chain"`
 
+	// Version is the version of the daemon's program.
+	Version       string    `json:"version"`
 	NetworkName   string    `json:"network_name"`
 	NetworkID     string    `json:"network_id"`
 	ChainHead     string    `json:"chain_head"`

@@ -45,7 +45,7 @@ done
 # The local API speaks only HTTP/1.1, so HTTP/2 is left out.
 build_program() { # OUTPUT_FILE 'VARIABLE=VALUE...' 'FLAG...' ['LINKER_FLAG...']
 	# shellcheck disable=SC2086 # The variables and flags are separate words.
-	env $2 go build -trimpath -tags nethttpomithttp2 -ldflags "-s -w ${4:-}" $3 -o "$1" ./cmd/quorumcast
+	env $2 go build -trimpath -tags nethttpomithttp2 -ldflags "-s -w -X marrowbasin.example/quorumcast/internal/version.release=$version ${4:-}" $3 -o "$1" ./cmd/quorumcast
 }
 
 build_package() { # PROGRAM DEBIAN_ARCHITECTURE

@@ -9,11 +9,11 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
 	"marrowbasin.example/quorumcast/internal/display"
+	"marrowbasin.example/quorumcast/internal/version"
 )
 
 // Execute runs the command named by arguments and returns its exit status.
@@ -34,7 +34,7 @@ func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "quorumcast",
 		Short:         "Carry orders co-signed by M of N administrators to every peer",
-		Version:       getVersion(),
+		Version:       version.Get(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
@@ -84,13 +84,4 @@ func addCommandGroup(root *cobra.Command, title string, commands ...*cobra.Comma
 		command.GroupID = title
 		root.AddCommand(command)
 	}
-}
-
-// getVersion returns the module version that the Go toolchain derived from
-// version control at build time.
-func getVersion() string {
-	if information, isAvailable := debug.ReadBuildInfo(); isAvailable && information.Main.Version != "" {
-		return information.Main.Version
-	}
-	return "(devel)"
 }

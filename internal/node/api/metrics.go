@@ -35,6 +35,8 @@ func NewMetricsHandler(peer Peer, consumers *delivery.Consumers) http.Handler {
 func (p *metricsPage) addHealth(status *client.Status) {
 	p.startFamily("info", "Always 1; the labels identify the peer and its chain.")
 	p.addSample(1, "network", status.NetworkName, "device", status.DeviceName, "chain_head", status.ChainHead)
+	p.startFamily("build_info", "Always 1; the label is the version of the program.")
+	p.addSample(1, "version", status.Version)
 	p.startFamily("problem", "1 while the peer reports the problem in its status.")
 	for _, code := range problemCodes {
 		isPresent := slices.ContainsFunc(status.Problems, func(problem client.Problem) bool { return problem.Code == code })

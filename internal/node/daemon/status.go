@@ -10,6 +10,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
 	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
+	"marrowbasin.example/quorumcast/internal/version"
 )
 
 // GetStatus returns the peer's state and health.
@@ -26,7 +27,7 @@ func (d *Daemon) GetStatus() client.Status {
 		Recovering: d.store.IsRecovering(), ComparingChain: core.Chain.IsComparing, Problems: listProblems(&core, storage, d.findDiskFailure(&core, storage)),
 		NetworkName: d.identity.Chain.Name(), NetworkID: d.identity.Chain.NetworkID().String(), ChainHead: core.HeadHash.String(),
 		DeviceName: certificate.Name, DeviceSerial: certificate.Serial, DeviceGroups: certificate.Groups,
-		ListenAddress: d.listenAddress, StartedAt: client.Timestamp{Time: d.startedAt},
+		Version: version.Get(), ListenAddress: d.listenAddress, StartedAt: client.Timestamp{Time: d.startedAt},
 		NewestIssuedAt: client.NewTimestamp(newestIssuedAt), WindowStart: client.NewTimestamp(core.WindowStart),
 		RevokedDeviceCount: len(core.Chain.RevokedDevices), LossRate: core.LossRate,
 		CatchUp: describeCatchUp(core.CatchUp), Counters: describeCounters(&core, traffic),

@@ -13,6 +13,7 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
 	"marrowbasin.example/quorumcast/internal/lab/workload"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -34,6 +35,7 @@ type Peer interface {
 	HandlePacket(now time.Duration, from netip.AddrPort, datagram []byte)
 	HandleTimer(now time.Duration)
 	HandleOrdersWritten(now time.Duration, ids []record.OrderID, err error)
+	HandleOrderRead(now time.Duration, result orderset.ReadResult)
 	HandleStateWritten(now time.Duration, name string, err error)
 	Flush(now time.Duration, effects *peer.Effects)
 	NextDeadline() time.Duration

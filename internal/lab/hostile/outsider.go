@@ -10,6 +10,7 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/lab/netmodel"
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
 	"marrowbasin.example/quorumcast/internal/protocol/session"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
@@ -161,3 +162,5 @@ func (outsiderHost) HandlePlaintext(time.Duration, *session.Session, uint64, []b
 func (outsiderHost) HandleStale(time.Duration, *session.Session)                     {}
 func (outsiderHost) HandleKeepAlive(time.Duration, *session.Session)                 {}
 func (outsiderHost) HandleSignal(time.Duration, netip.AddrPort, []byte)              {}
+
+func (*outsider) HandleOrderRead(time.Duration, orderset.ReadResult) {}

@@ -158,6 +158,14 @@ func (n *node) runProcess(w *worker) {
 func (n *node) flushCore(now time.Duration, w *worker) {
 	p, effects := n.process, &w.effects
 	p.core.Flush(now, effects)
+	for len(effects.OrderReads) > 0 { // Reads take no simulated time.
+		for _, id := range effects.OrderReads {
+			envelope, payload, err := n.disk.ReadOrder(id)
+			p.core.HandleOrderRead(now, orderset.ReadResult{ID: id, Envelope: envelope, Payload: payload, Err: err})
+		}
+		effects.OrderReads = effects.OrderReads[:0]
+		p.core.Flush(now, effects)
+	}
 	for _, packet := range effects.Packets {
 		n.sendPacket(packet, w)
 	}

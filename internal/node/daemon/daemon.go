@@ -132,6 +132,7 @@ func (d *Daemon) start() (err error) {
 	d.goroutines.Go(func() { d.cancel(d.loop.receivePackets()) })
 	d.goroutines.Go(d.loop.runTimer)
 	d.goroutines.Go(d.runDiskWriter)
+	d.goroutines.Go(d.runDiskReader)
 	d.goroutines.Go(d.runScrubber)
 	d.goroutines.Go(d.watchRecovery)
 	d.goroutines.Go(d.resolveHostNames)

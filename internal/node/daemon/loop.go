@@ -10,6 +10,7 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
 )
 
 const (
@@ -28,6 +29,7 @@ type eventLoop struct {
 	lossProbability float64
 	origin          time.Time // of the core's monotonic time
 	timer           *eventTimer
+	readSignal      chan struct{}
 
 	// mutex guards the fields below.
 	mutex     sync.Mutex
@@ -42,6 +44,7 @@ type eventLoop struct {
 	lastToken       uint64
 	publishWaiters  map[uint64]chan<- peer.PublishResult
 	traffic         trafficCounters
+	queuedReads     []record.OrderID
 }
 
 // trafficCounters count UDP payloads.
@@ -54,6 +57,7 @@ func newEventLoop(core *peer.Peer, socket batchSocket, timer *eventTimer, writer
 	return &eventLoop{
 		core: core, socket: socket, writer: writer, lossProbability: lossPercent / 100,
 		origin: time.Now(), timer: timer, publishWaiters: map[uint64]chan<- peer.PublishResult{},
+		readSignal: make(chan struct{}, 1),
 	}
 }
 
@@ -120,6 +124,7 @@ func (l *eventLoop) performEffects() {
 		return
 	}
 	l.sendPackets()
+	l.queueReads(l.effects.OrderReads)
 	l.writer.queueWrites(l.effects.OrderWrites, l.effects.StateWrites)
 	if deadline := l.core.NextDeadline(); deadline != l.deadline {
 		l.deadline = deadline

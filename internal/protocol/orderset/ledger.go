@@ -87,6 +87,7 @@ type OrderSet struct {
 	subscribers []func(time.Duration, Write)
 	remembered  []*record.VerifiedOrder // oldest first
 	writes      writeQueue
+	reads       readQueue
 	dropCount   int
 
 	newestIssuedAt        int64

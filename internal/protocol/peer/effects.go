@@ -14,6 +14,8 @@ type Effects struct {
 	// OrderWrites must be appended to the log and synced before the driver calls Peer.HandleOrdersWritten.
 	// That synced append is the delivery. Nothing may show an order to an application before it.
 	OrderWrites []orderset.Write
+	// OrderReads must each be read from the log, in any order, and reported to Peer.HandleOrderRead.
+	OrderReads []record.OrderID
 	// StateWrites must each replace the named state atomically, in order, and be synced before
 	// the driver calls Peer.HandleStateWritten.
 	StateWrites []StateWrite
@@ -55,7 +57,7 @@ func (e *Effects) Reset() {
 	clear(e.StateWrites)
 	*e = Effects{
 		Packets: e.Packets[:0], OrderWrites: e.OrderWrites[:0], StateWrites: e.StateWrites[:0],
-		PublishResults: e.PublishResults[:0], packetData: e.packetData[:0],
+		PublishResults: e.PublishResults[:0], packetData: e.packetData[:0], OrderReads: e.OrderReads[:0],
 	}
 }
 

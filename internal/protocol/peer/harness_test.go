@@ -182,12 +182,16 @@ func (p *testPeer) Flush(now time.Duration) time.Duration {
 		for _, id := range p.TakeLiveOrders() {
 			p.backlog[id] = false
 		}
+		for _, id := range effects.OrderReads {
+			envelope, payload, err := p.ReadOrder(id)
+			p.HandleOrderRead(now, orderset.ReadResult{ID: id, Envelope: envelope, Payload: payload, Err: err})
+		}
 		for _, write := range effects.StateWrites {
 			p.states[write.Name] = write.Data
 			p.HandleStateWritten(now, write.Name, nil)
 		}
 		p.results = append(p.results, effects.PublishResults...)
-		if len(effects.OrderWrites)+len(effects.StateWrites) == 0 {
+		if len(effects.OrderWrites)+len(effects.OrderReads)+len(effects.StateWrites) == 0 {
 			return p.NextDeadline()
 		}
 	}

@@ -202,6 +202,12 @@ func (p *Peer) HandleOrdersWritten(now time.Duration, ids []record.OrderID, err 
 	}
 }
 
+// HandleOrderRead reports the result of one of Effects.OrderReads; see orderset.OrderSet.HandleRead.
+func (p *Peer) HandleOrderRead(now time.Duration, result orderset.ReadResult) {
+	p.setTime(now)
+	p.orderSet.HandleRead(now, result)
+}
+
 // HandleStateWritten reports the result of one of Effects.StateWrites.
 func (p *Peer) HandleStateWritten(now time.Duration, name string, err error) {
 	p.setTime(now)
@@ -222,6 +228,7 @@ func (p *Peer) Flush(now time.Duration, effects *Effects) {
 	p.endpoint.Flush(now)
 	p.packetTarget = &p.pending
 	effects.OrderWrites = append(effects.OrderWrites, p.orderSet.TakeWrites()...)
+	effects.OrderReads = append(effects.OrderReads, p.orderSet.TakeReads()...)
 	p.pending.moveTo(effects)
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -51,6 +52,9 @@ func newDeviceEnrollCommand() *cobra.Command {
   --from CSV --out DIR   enrolls every row of a sheet, and is safe to rerun. A row
                          with a request gets DIR/SERIAL.enrollment. A row without
                          gets a new key, in the data directory DIR/SERIAL.
+
+A name and serial that are in the roster keep the region, groups, link class and
+operator flag that you do not state. To clear one, use --group '' or --nat=false.
 
 Keep the roster: coverage, revocation and retiring the enrollment key need it.`,
 		Args: cobra.NoArgs,
@@ -115,7 +119,11 @@ func runEnroll(command *cobra.Command, options *enrollOptions) error {
 
 func enrollDevice(command *cobra.Command, issuer *enrollment.Issuer, options *enrollOptions) (err error) {
 	var device roster.Device
-	device.Groups = roster.SplitGroups(options.groups...)
+	if command.Flags().Changed("group") {
+		if err := device.SetField("groups", strings.Join(options.groups, ",")); err != nil {
+			return fmt.Errorf("--group: %w", err)
+		}
+	}
 	for _, field := range deviceFieldFlags {
 		if flag := command.Flags().Lookup(field.name); flag.Changed {
 			if err := device.SetField(field.name, flag.Value.String()); err != nil {
@@ -123,25 +131,28 @@ func enrollDevice(command *cobra.Command, issuer *enrollment.Issuer, options *en
 			}
 		}
 	}
-	var entry *roster.Device
-	var change enrollment.Change
+	var result enrollment.Result
 	var nextStep string
 	if options.dataPath != "" {
-		entry, change, err = issuer.EnrollDirectory(device, datadir.Directory(options.dataPath))
+		result, err = issuer.EnrollDirectory(device, datadir.Directory(options.dataPath))
 		nextStep = "quorumcast run --data " + quoteArguments(options.dataPath)
 	} else {
-		entry, change, err = issuer.EnrollRequest(device, options.outputPath)
+		result, err = issuer.EnrollRequest(device, options.outputPath)
 		nextStep = fmt.Sprintf("on the device, quorumcast device install --data DIR --network %s %s", issuer.Chain.NetworkID(), quoteArguments(options.outputPath))
 	}
 	if err != nil {
 		return err
 	}
-	output := command.OutOrStdout()
+	output, entry := command.OutOrStdout(), result.Entry
 	describeCertificate(entry.Issued).print(output)
 	fmt.Fprintf(output, "Roster: %s\n", display.Escape(options.rosterPath))
-	if change == enrollment.ChangeReplaced {
+	if len(result.InheritedColumns) > 0 {
+		fmt.Fprintf(output, "Inherited from the roster: %s\n", strings.Join(result.InheritedColumns, ", "))
+	}
+	if result.Change == enrollment.ChangeReplaced {
 		fmt.Fprintf(output, "This device REPLACES an earlier one, whose key stays valid until it is revoked:\n  quorumcast revocation create --chain %s --out revocation.txt %s\n",
 			quoteArguments(options.chainPath), entry.ReplacedKeys[len(entry.ReplacedKeys)-1])
+		warnOfMissingBootstrap(output, options)
 	}
 	fmt.Fprintf(output, "Next: %s\n", nextStep)
 	return nil
@@ -155,19 +166,36 @@ func enrollSheet(output io.Writer, issuer *enrollment.Issuer, options *enrollOpt
 	if len(sheet.Devices()) == 0 {
 		return fmt.Errorf("%s has a header but no devices", options.sheetPath)
 	}
-	counts, err := issuer.EnrollAll(sheet.Devices(), options.outputPath, options.mayReplace)
+	results, err := issuer.EnrollAll(sheet.Devices(), options.outputPath, options.mayReplace)
 	if err != nil {
 		return fmt.Errorf("enroll %s: %w", options.sheetPath, err)
+	}
+	counts, inheritingCount := map[enrollment.Change]int{}, 0
+	for _, result := range results {
+		if counts[result.Change]++; len(result.InheritedColumns) > 0 {
+			inheritingCount++
+		}
 	}
 	fmt.Fprintf(output, "Devices: %d added, %d unchanged, %d reissued, %d replaced\nOutput: %s\nRoster: %s\n",
 		counts[enrollment.ChangeAdded], counts[enrollment.ChangeNone], counts[enrollment.ChangeReissued], counts[enrollment.ChangeReplaced],
 		display.Escape(options.outputPath), display.Escape(options.rosterPath))
+	if inheritingCount > 0 {
+		fmt.Fprintf(output, "Inherited from the roster: the fields that the sheet omits, for %s\n", formatCount(inheritingCount, "device"))
+	}
 	if len(sheet.IgnoredColumns) > 0 {
 		fmt.Fprintf(output, "Ignored columns: %s\n", joinEscaped(sheet.IgnoredColumns))
 	}
 	if counts[enrollment.ChangeReplaced] > 0 {
 		fmt.Fprintf(output, "Replaced keys stay valid until they are revoked:\n  quorumcast revocation create --chain %s --roster %s --replaced --out revocation.txt\n",
 			quoteArguments(options.chainPath), quoteArguments(options.rosterPath))
+		warnOfMissingBootstrap(output, options)
 	}
 	return nil
+}
+
+// warnOfMissingBootstrap covers the one setting of enrollment that a spare cannot inherit: the roster does not hold it.
+func warnOfMissingBootstrap(output io.Writer, options *enrollOptions) {
+	if len(options.bootstrap) == 0 {
+		fmt.Fprintln(output, "WARNING: a spare does not inherit bootstrap addresses or other settings, and no --bootstrap was given; set them in its quorumcast.toml.")
+	}
 }

@@ -38,14 +38,14 @@ type bulkRow struct {
 	entry        *roster.Device
 }
 
-// EnrollAll enrolls devices and returns the number of each Change. A device
+// EnrollAll enrolls devices and returns one Result for each. A device
 // without a known key gets a generated key in the data directory
 // outputDirectory/SERIAL; any other gets outputDirectory/SERIAL.enrollment.
 //
 // Nothing is written unless every row is acceptable. After an interruption at
 // any point, the same call completes the work, and never generates a second key
 // for a device in the roster.
-func (i *Issuer) EnrollAll(devices []*roster.Device, outputDirectory string, mayReplace bool) (map[Change]int, error) {
+func (i *Issuer) EnrollAll(devices []*roster.Device, outputDirectory string, mayReplace bool) ([]Result, error) {
 	rows := make([]bulkRow, len(devices))
 	for index, device := range devices {
 		rows[index].device = *device
@@ -53,23 +53,22 @@ func (i *Issuer) EnrollAll(devices []*roster.Device, outputDirectory string, may
 	if err := forEachRow(rows, func(row *bulkRow) error { return i.selectKey(row, outputDirectory) }); err != nil {
 		return nil, err
 	}
-	changeCounts := map[Change]int{}
+	results := make([]Result, len(rows))
 	for index := range rows {
 		row := &rows[index]
-		entry, change, err := i.register(row.device)
-		if err == nil && change == ChangeReplaced && !mayReplace {
+		result, err := i.register(row.device)
+		if err == nil && result.Change == ChangeReplaced && !mayReplace {
 			err = fmt.Errorf("%q is enrolled with another key; if the device was replaced, add --replace", row.device.Name)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("line %d conflicts with %s: %w", row.device.Line, i.RosterPath, err)
 		}
-		row.entry = entry
-		changeCounts[change]++
+		row.entry, results[index] = result.Entry, result
 	}
 	if err := forEachRow(rows, func(row *bulkRow) error { return i.sign(row.entry) }); err != nil {
 		return nil, err
 	}
-	return changeCounts, i.commitRows(rows, outputDirectory)
+	return results, i.commitRows(rows, outputDirectory)
 }
 
 // selectKey finds or generates the keys of a row.

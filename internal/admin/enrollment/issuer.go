@@ -59,6 +59,14 @@ const (
 	ChangeReplaced
 )
 
+// Result is the outcome of enrollment for one device.
+type Result struct {
+	Entry  *roster.Device
+	Change Change
+	// InheritedColumns names the fields that the device took from its earlier roster entry.
+	InheritedColumns []string
+}
+
 // GetDefaultRosterPath returns the roster that is kept beside an enrollment key.
 func GetDefaultRosterPath(keyPath string, network record.NetworkID) string {
 	return fmt.Sprintf("%s.roster-%.8s.csv", strings.TrimSuffix(keyPath, keyfile.PublicSuffix), network)
@@ -109,9 +117,9 @@ func (i *Issuer) saveRoster() error {
 
 // EnrollDirectory enrolls a device in a local data directory. It generates the
 // key unless the directory has one.
-func (i *Issuer) EnrollDirectory(device roster.Device, directory datadir.Directory) (*roster.Device, Change, error) {
+func (i *Issuer) EnrollDirectory(device roster.Device, directory datadir.Directory) (Result, error) {
 	if existing, err := directory.LoadCertificate(); err == nil {
-		return nil, 0, fmt.Errorf("%s is already enrolled as %q, serial %d, and its key is never overwritten; choose another --data, or reissue the certificate with --out",
+		return Result{}, fmt.Errorf("%s is already enrolled as %q, serial %d, and its key is never overwritten; choose another --data, or reissue the certificate with --out",
 			directory, existing.Name, existing.Serial)
 	}
 	key, err := directory.LoadDeviceKey()
@@ -119,7 +127,7 @@ func (i *Issuer) EnrollDirectory(device roster.Device, directory datadir.Directo
 		_, key, err = ed25519.GenerateKey(nil)
 	}
 	if err != nil {
-		return nil, 0, err
+		return Result{}, err
 	}
 	device.SetKeys(key)
 	return i.enrollOne(device, func(certificate *record.Certificate) error {
@@ -129,12 +137,12 @@ func (i *Issuer) EnrollDirectory(device roster.Device, directory datadir.Directo
 
 // EnrollRequest writes the enrollment file of a device that holds its own key.
 // If device has no keys, those in the roster are used.
-func (i *Issuer) EnrollRequest(device roster.Device, outputPath string) (*roster.Device, Change, error) {
+func (i *Issuer) EnrollRequest(device roster.Device, outputPath string) (Result, error) {
 	if err := keyfile.CheckNotKey(outputPath); err != nil {
-		return nil, 0, err
+		return Result{}, err
 	}
 	if !i.completeKeys(&device) {
-		return nil, 0, fmt.Errorf("%s has no key for serial %d; run 'quorumcast device init' on the device, and give its output as --request",
+		return Result{}, fmt.Errorf("%s has no key for serial %d; run 'quorumcast device init' on the device, and give its output as --request",
 			i.RosterPath, device.Serial)
 	}
 	return i.enrollOne(device, func(certificate *record.Certificate) error {
@@ -146,18 +154,18 @@ func (i *Issuer) EnrollRequest(device roster.Device, outputPath string) (*roster
 	})
 }
 
-func (i *Issuer) enrollOne(device roster.Device, deliver func(*record.Certificate) error) (*roster.Device, Change, error) {
-	entry, change, err := i.register(device)
+func (i *Issuer) enrollOne(device roster.Device, deliver func(*record.Certificate) error) (Result, error) {
+	result, err := i.register(device)
 	if err != nil {
-		return nil, 0, fmt.Errorf("%s: %w", i.RosterPath, err)
+		return Result{}, fmt.Errorf("%s: %w", i.RosterPath, err)
 	}
-	if err := i.sign(entry); err != nil {
-		return nil, 0, err
+	if err := i.sign(result.Entry); err != nil {
+		return Result{}, err
 	}
 	if err := i.saveRoster(); err != nil {
-		return nil, 0, err
+		return Result{}, err
 	}
-	return entry, change, deliver(entry.Issued)
+	return result, deliver(result.Entry.Issued)
 }
 
 // completeKeys takes the keys that device lacks from its roster entry, and
@@ -172,15 +180,22 @@ func (i *Issuer) completeKeys(device *roster.Device) bool {
 
 // register puts device, which has both keys, into the roster in memory. The
 // entry's Issued is nil if it needs a new certificate.
-func (i *Issuer) register(device roster.Device) (*roster.Device, Change, error) {
-	change := ChangeAdded
+func (i *Issuer) register(device roster.Device) (result Result, err error) {
+	change, existing := ChangeAdded, i.roster.FindBySerial(device.Serial)
+	if existing != nil {
+		// An empty cell clears a field, except in the row of a spare. That includes a rerun of the same sheet.
+		isSpare := existing.DeviceKey != device.DeviceKey || len(existing.ReplacedKeys) > 0 && device.HasRequest
+		if result.InheritedColumns, err = device.Inherit(existing, isSpare); err != nil {
+			return Result{}, err
+		}
+	}
 	device = roster.Device{Certificate: device.Certificate, Line: device.Line}
 	device.Link = device.Link.WithDefaults()
-	if existing := i.roster.FindBySerial(device.Serial); existing != nil && existing.HasDeviceKey() {
+	if existing != nil && existing.HasDeviceKey() {
 		device.ReplacedKeys = existing.ReplacedKeys
 		switch {
 		case slices.Contains(existing.ReplacedKeys, device.DeviceKey):
-			return nil, 0, fmt.Errorf("key %s of %q was replaced earlier; use the new device's request", device.DeviceKey, device.Name)
+			return Result{}, fmt.Errorf("key %s of %q was replaced earlier; use the new device's request", device.DeviceKey, device.Name)
 		case existing.DeviceKey != device.DeviceKey:
 			change, device.ReplacedKeys = ChangeReplaced, append(slices.Clip(existing.ReplacedKeys), existing.DeviceKey)
 		case i.isCurrent(existing.Issued, device.Certificate):
@@ -190,9 +205,10 @@ func (i *Issuer) register(device roster.Device) (*roster.Device, Change, error) 
 		}
 	}
 	if err := i.roster.Put(device); err != nil {
-		return nil, 0, err
+		return Result{}, err
 	}
-	return i.roster.FindBySerial(device.Serial), change, nil
+	result.Entry, result.Change = i.roster.FindBySerial(device.Serial), change
+	return result, nil
 }
 
 // isCurrent reports whether issued is what this issuer would produce for template.

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 
+	"marrowbasin.example/quorumcast/internal/admin/sheet"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -23,8 +24,10 @@ type column struct {
 	name       string
 	aliases    []string
 	isRequired bool
-	parse      func(device *Device, cell string) error
-	format     func(device *Device) string
+	// isInherited marks a property of the station, which outlasts its hardware.
+	isInherited bool
+	parse       func(device *Device, cell string) error
+	format      func(device *Device) string
 }
 
 // columns lists every column in the order in which it is parsed and written.
@@ -35,15 +38,15 @@ var columns = []column{
 	{name: "serial", aliases: []string{"serial_number", "serial_no", "device_serial"}, isRequired: true,
 		parse:  parseSerial,
 		format: func(d *Device) string { return strconv.FormatUint(uint64(d.Serial), 10) }},
-	{name: "region",
+	{name: "region", isInherited: true,
 		parse:  func(d *Device, cell string) error { d.Region = cell; return nil },
 		format: func(d *Device) string { return d.Region }},
-	{name: "groups", aliases: []string{"group"},
+	{name: "groups", aliases: []string{"group"}, isInherited: true,
 		parse:  func(d *Device, cell string) error { d.Groups = SplitGroups(cell); return nil },
 		format: func(d *Device) string { return strings.Join(d.Groups, ";") }},
 	newRateColumn("uplink_kbit", func(d *Device) *float64 { return &d.Link.UplinkKbit }),
 	newRateColumn("downlink_kbit", func(d *Device) *float64 { return &d.Link.DownlinkKbit }),
-	{name: "mtu", parse: parseMTU, format: func(d *Device) string { return formatNumber(float64(d.Link.MTU)) }},
+	{name: "mtu", isInherited: true, parse: parseMTU, format: func(d *Device) string { return formatNumber(float64(d.Link.MTU)) }},
 	newFlagColumn("nat", func(d *Device) *bool { return &d.Link.NAT }),
 	newFlagColumn("metered", func(d *Device) *bool { return &d.Link.Metered }),
 	newFlagColumn("operator", func(d *Device) *bool { return &d.Operator }),
@@ -60,49 +63,22 @@ var columns = []column{
 	{name: "request", parse: parseRequest},
 }
 
-// ambiguousWords mark a header that was probably meant as one of the optional
-// columns. Ignoring it would issue certificates without that field.
-var ambiguousWords = []string{"group", "groups", "region", "regions", "uplink", "downlink", "mtu", "nat", "metered", "request"}
-
-func (c *column) matches(header string) bool {
-	name := normalizeColumnName(header)
-	isEquivalent := func(candidate string) bool {
-		return strings.ReplaceAll(candidate, "_", "") == strings.ReplaceAll(name, "_", "")
+// buildSchema returns the schema whose column indexes are those of columns.
+func buildSchema() *sheet.Schema {
+	schema := &sheet.Schema{
+		Name:           "roster",
+		AmbiguousWords: []string{"group", "groups", "region", "regions", "uplink", "downlink", "mtu", "nat", "metered", "request"},
 	}
-	return isEquivalent(c.name) || slices.ContainsFunc(c.aliases, isEquivalent)
-}
-
-func isHeader(cells []string) bool {
-	return !slices.ContainsFunc(columns, func(c column) bool { return c.isRequired && !slices.ContainsFunc(cells, c.matches) })
-}
-
-// locateColumns returns, for each element of columns, its index in header or -1.
-func locateColumns(header []string) (indexes []int, ignored []string, err error) {
-	indexes = slices.Repeat([]int{-1}, len(columns))
-	for cellIndex, cell := range header {
-		columnIndex := slices.IndexFunc(columns, func(c column) bool { return c.matches(cell) })
-		words := strings.Split(normalizeColumnName(cell), "_")
-		switch {
-		case columnIndex >= 0 && indexes[columnIndex] >= 0:
-			return nil, nil, fmt.Errorf("columns %q and %q mean the same; keep one", header[indexes[columnIndex]], cell)
-		case columnIndex >= 0:
-			indexes[columnIndex] = cellIndex
-		case slices.ContainsFunc(words, func(word string) bool { return slices.Contains(ambiguousWords, word) }):
-			return nil, nil, fmt.Errorf("column %q resembles a roster column; rename it to one of %s, or to something unrelated", cell, listColumnNames())
-		case words[0] != "":
-			ignored = append(ignored, cell)
+	for _, column := range columns {
+		schema.Columns = append(schema.Columns, column.listNames())
+		if column.isRequired {
+			schema.Required = append(schema.Required, column.listNames())
 		}
 	}
-	return indexes, ignored, nil
+	return schema
 }
 
-func listColumnNames() string {
-	names := make([]string, len(columns))
-	for index, column := range columns {
-		names[index] = column.name
-	}
-	return strings.Join(names, ", ")
-}
+func (c *column) listNames() sheet.Column { return append(sheet.Column{c.name}, c.aliases...) }
 
 // SplitGroups returns the sorted, distinct group names in lists whose elements
 // are separated by commas, semicolons, vertical bars or line breaks. It folds
@@ -110,7 +86,7 @@ func listColumnNames() string {
 func SplitGroups(lists ...string) (groups []string) {
 	isSeparator := func(character rune) bool { return strings.ContainsRune(",;|\n", character) }
 	for group := range strings.FieldsFuncSeq(strings.Join(lists, ","), isSeparator) {
-		if group = foldName(group); group != "" {
+		if group = record.FoldName(group); group != "" {
 			groups = append(groups, group)
 		}
 	}
@@ -150,7 +126,7 @@ var thousandsGroup = regexp.MustCompile(`^[0-9]{1,3}[.,][0-9]{3}$`)
 
 func newRateColumn(name string, field func(*Device) *float64) column {
 	return column{
-		name: name, aliases: []string{name + "_s", strings.TrimSuffix(name, "kbit") + "kbps"},
+		name: name, isInherited: true, aliases: []string{name + "_s", strings.TrimSuffix(name, "kbit") + "kbps"},
 		parse: func(d *Device, cell string) error {
 			if thousandsGroup.MatchString(cell) {
 				return errors.New("ambiguous number; write it without a thousands separator, and with at most two decimals")
@@ -179,16 +155,10 @@ func formatNumber(value float64) string {
 
 func newFlagColumn(name string, field func(*Device) *bool) column {
 	return column{
-		name: name,
-		parse: func(d *Device, cell string) error {
-			switch strings.ToLower(cell) {
-			case "true", "yes", "y", "1", "x":
-				*field(d) = true
-			case "false", "no", "n", "0":
-			default:
-				return errors.New("expected yes, no, true, false, 1 or 0")
-			}
-			return nil
+		name: name, isInherited: true,
+		parse: func(d *Device, cell string) (err error) {
+			*field(d), err = sheet.ParseBool(cell)
+			return err
 		},
 		format: func(d *Device) string { return strconv.FormatBool(*field(d)) },
 	}
@@ -253,18 +223,43 @@ func parseRequest(d *Device, cell string) error {
 	if d.DeviceKey.UnmarshalText([]byte(deviceKey)) != nil || (*record.Hash)(&d.LinkKey).UnmarshalText([]byte(linkKey)) != nil {
 		return errors.New("expected the line that 'quorumcast device init' prints: two groups of 64 hexadecimal digits, joined by a colon")
 	}
+	d.HasRequest = true
 	return nil
 }
 
-// SetField parses value as a cell of the named column. It lets command-line
-// flags share the roster's syntax and limits.
+// SetField parses value as a cell of the named column, and excludes that column from Inherit.
+// It lets command-line flags share the roster's syntax and limits.
 func (d *Device) SetField(columnName, value string) error {
-	index := slices.IndexFunc(columns, func(c column) bool { return c.matches(columnName) })
+	index := slices.IndexFunc(columns, func(c column) bool { return c.listNames().Matches(columnName) })
 	if index < 0 {
 		return fmt.Errorf("unknown roster column %q", columnName)
 	}
-	if value = strings.TrimSpace(value); value == "" {
+	if value = strings.TrimSpace(value); value == "" && !columns[index].isInherited {
 		return errors.New("the value is empty")
 	}
+	d.statedColumns |= 1 << index
 	return columns[index].parse(d, value)
+}
+
+// Inherit copies from existing the region, groups, link class and operator flag that d does not state, and
+// returns the names of the columns that changed. Unless inheritsEmptyCells, an empty cell states the default.
+func (d *Device) Inherit(existing *Device, inheritsEmptyCells bool) (columnNames []string, err error) {
+	excludedColumns := d.statedColumns
+	if !inheritsEmptyCells {
+		excludedColumns |= d.emptyColumns
+	}
+	var unset, defaults Device
+	defaults.Link = defaults.Link.WithDefaults()
+	for index, column := range columns {
+		if !column.isInherited || excludedColumns&(1<<index) != 0 || column.format(d) != column.format(&unset) {
+			continue
+		}
+		if cell := column.format(existing); cell != "" && cell != column.format(&defaults) {
+			if err := column.parse(d, cell); err != nil {
+				return nil, fmt.Errorf("inherit %s %q: %w", column.name, cell, err)
+			}
+			columnNames = append(columnNames, column.name)
+		}
+	}
+	return columnNames, nil
 }

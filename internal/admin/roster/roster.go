@@ -6,12 +6,11 @@ package roster
 import (
 	"bytes"
 	"encoding/csv"
-	"errors"
 	"fmt"
-	"io"
 	"slices"
-	"strings"
+	"sync"
 
+	"marrowbasin.example/quorumcast/internal/admin/sheet"
 	"marrowbasin.example/quorumcast/internal/osutil/safefile"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -21,13 +20,6 @@ const (
 	maxDeviceCount = 1 << 20
 	maxFileSize    = 512 << 20
 )
-
-// summaryNames label the sums below a sheet, which would parse as a serial and link rates.
-var summaryNames = []string{"total", "totals", "subtotal", "grand total", "sum"}
-
-// foldName removes the differences between names that people do not notice:
-// letter case, and the kind and number of spaces.
-func foldName(name string) string { return strings.Join(strings.Fields(strings.ToLower(name)), " ") }
 
 // Device is one row of a roster.
 type Device struct {
@@ -43,8 +35,13 @@ type Device struct {
 	// ReplacedKeys belong to earlier devices of the same name and serial. They
 	// stay valid until they are revoked.
 	ReplacedKeys []record.DeviceKey
+	// HasRequest is true if the keys come from the output of "device init".
+	HasRequest bool
 	// Line is the row's line number in the parsed file.
 	Line int
+
+	// statedColumns and emptyColumns have one bit for each element of columns that got a value or an empty cell.
+	statedColumns, emptyColumns uint32
 }
 
 // ListCertificates returns every certificate that the device may be using, oldest first.
@@ -71,6 +68,9 @@ type Roster struct {
 	bySerial map[uint32]*Device
 	byName   map[string]*Device
 	byKey    map[record.DeviceKey]*Device
+
+	targetMutex sync.Mutex
+	byTarget    map[string][]int // nil until getTargetIndex builds it
 }
 
 // Devices returns the devices in the order in which they were added.
@@ -80,7 +80,7 @@ func (r *Roster) Devices() []*Device { return r.devices }
 func (r *Roster) FindBySerial(serial uint32) *Device { return r.bySerial[serial] }
 
 // FindByName returns the device with name, or nil.
-func (r *Roster) FindByName(name string) *Device { return r.byName[foldName(name)] }
+func (r *Roster) FindByName(name string) *Device { return r.byName[record.FoldName(name)] }
 
 // FindByKey returns the device whose current key is key, or nil.
 func (r *Roster) FindByKey(key record.DeviceKey) *Device { return r.byKey[key] }
@@ -108,8 +108,10 @@ func (r *Roster) Put(device Device) error {
 		}
 		existing = &Device{}
 		r.devices = append(r.devices, existing)
-		r.bySerial[device.Serial], r.byName[foldName(device.Name)] = existing, existing
+		r.bySerial[device.Serial], r.byName[record.FoldName(device.Name)] = existing, existing
 	}
+	device.CacheTargets()
+	r.byTarget = nil
 	delete(r.byKey, existing.DeviceKey)
 	if *existing = device; device.HasDeviceKey() {
 		r.byKey[device.DeviceKey] = existing
@@ -123,45 +125,35 @@ func Load(path string) (*Roster, error) { return safefile.Parse(path, maxFileSiz
 // Parse reads a roster as spreadsheets save it. Only the columns "name" and
 // "serial" are required. Errors name the line and the value.
 func Parse(content []byte) (*Roster, error) {
-	rows, err := openTable(content, isHeader)
+	rows, err := sheet.Open(content, buildSchema())
 	if err != nil {
 		return nil, err
 	}
-	roster := &Roster{}
-	var indexes []int
-	if indexes, roster.IgnoredColumns, err = locateColumns(rows.header); err != nil {
-		return nil, fmt.Errorf("line %d: %w", rows.headerLine, err)
+	roster := &Roster{IgnoredColumns: rows.IgnoredColumns}
+	if err := rows.ForEachRow(func(cells []string, lineNumber int) error { return roster.addRow(rows, cells, lineNumber) }); err != nil {
+		return nil, err
 	}
-	for {
-		cells, lineNumber, err := rows.readRow()
-		if errors.Is(err, io.EOF) {
-			return roster, nil
-		} else if err != nil {
-			return nil, err
-		}
-		if err := roster.addRow(cells, indexes, lineNumber); err != nil {
-			return nil, fmt.Errorf("line %d: %w", lineNumber, err)
-		}
-	}
+	return roster, nil
 }
 
-func (r *Roster) addRow(cells []string, indexes []int, lineNumber int) error {
+func (r *Roster) addRow(rows *sheet.Sheet, cells []string, lineNumber int) error {
 	device := Device{Line: lineNumber}
 	for columnIndex, column := range columns {
-		cell := ""
-		if cellIndex := indexes[columnIndex]; cellIndex >= 0 {
-			cell = cells[cellIndex]
-		}
+		cell := cells[columnIndex]
 		if cell == "" && column.isRequired {
 			return fmt.Errorf("%s is empty", column.name)
 		} else if cell == "" {
+			if rows.HasColumn(columnIndex) {
+				device.emptyColumns |= 1 << columnIndex
+			}
 			continue
 		}
+		device.statedColumns |= 1 << columnIndex
 		if err := column.parse(&device, cell); err != nil {
 			return fmt.Errorf("%s %.80q: %w", column.name, cell, err)
 		}
 	}
-	if !device.HasDeviceKey() && slices.Contains(summaryNames, foldName(device.Name)) {
+	if !device.HasDeviceKey() && sheet.IsSummaryLabel(device.Name) {
 		return fmt.Errorf("%q looks like a summary row, not a device; delete the row", device.Name)
 	}
 	if earlier := r.FindBySerial(device.Serial); earlier != nil {
@@ -182,10 +174,13 @@ func (r *Roster) Encode() []byte {
 	_ = writer.Write(cells) // Writes to a bytes.Buffer cannot fail.
 	for _, device := range r.devices {
 		for index, column := range written {
-			cells[index] = ProtectCell(column.format(device))
+			cells[index] = sheet.ProtectCell(column.format(device))
 		}
 		_ = writer.Write(cells)
 	}
 	writer.Flush()
 	return content.Bytes()
 }
+
+// ProtectCell is sheet.ProtectCell, for reports that list the devices of a roster.
+func ProtectCell(text string) string { return sheet.ProtectCell(text) }

@@ -1,4 +1,4 @@
-package roster
+package sheet
 
 import (
 	"encoding/csv"
@@ -7,7 +7,6 @@ import (
 	"io"
 	"slices"
 	"strings"
-	"unicode"
 	"unicode/utf8"
 
 	textunicode "golang.org/x/text/encoding/unicode"
@@ -28,12 +27,13 @@ const (
 type table struct {
 	header     []string
 	headerLine int
+	body       string // the text after the header
 	rows       *csv.Reader
 }
 
-// openTable finds the first line whose cells satisfy isHeader under one of the
+// openTable finds the first line whose cells are a header of schema under one of the
 // separators, and positions the table after it.
-func openTable(content []byte, isHeader func(cells []string) bool) (*table, error) {
+func openTable(content []byte, schema *Schema) (*table, error) {
 	content, _, err := transform.Bytes(textunicode.BOMOverride(transform.Nop), content)
 	if err != nil {
 		return nil, fmt.Errorf("decode text: %w", err)
@@ -43,15 +43,16 @@ func openTable(content []byte, isHeader func(cells []string) bool) (*table, erro
 		var line string
 		line, rest, _ = strings.Cut(rest, "\n")
 		for _, separator := range separators {
-			if cells, err := newRowReader(line, separator).Read(); err == nil && isHeader(cells) {
-				for strings.TrimSpace(cells[len(cells)-1]) == "" { // Spreadsheets pad rows to the widest.
+			if cells, err := newRowReader(line, separator).Read(); err == nil && schema.isHeader(cells) {
+				trimCells(cells)
+				for cells[len(cells)-1] == "" { // Spreadsheets pad rows to the widest.
 					cells = cells[:len(cells)-1]
 				}
-				return &table{header: cells, headerLine: lineNumber, rows: newRowReader(rest, separator)}, nil
+				return &table{header: cells, headerLine: lineNumber, body: rest, rows: newRowReader(rest, separator)}, nil
 			}
 		}
 	}
-	return nil, errors.New(`no header row with the columns "name" and "serial"; save the sheet as "CSV UTF-8" with such a row`)
+	return nil, fmt.Errorf(`no header row with the columns "%s"; save the sheet as "CSV UTF-8" with such a row`, joinColumnNames(schema.Required, `" and "`))
 }
 
 func newRowReader(text string, separator rune) *csv.Reader {
@@ -62,23 +63,44 @@ func newRowReader(text string, separator rune) *csv.Reader {
 	return reader
 }
 
+// readCells returns the next record and its line number, or io.EOF.
+func (t *table) readCells() ([]string, int, error) {
+	startOffset := t.rows.InputOffset()
+	cells, err := t.rows.Read()
+	if err == nil {
+		lineNumber, _ := t.rows.FieldPos(0)
+		return cells, t.headerLine + lineNumber, nil
+	}
+	parseErr, isParseError := errors.AsType[*csv.ParseError](err)
+	if !isParseError {
+		return nil, 0, io.EOF // A string reader fails in no other way.
+	}
+	lineNumber := t.headerLine + parseErr.StartLine
+	// A spreadsheet copies a cell such as {"gate":1} to the clipboard without quoting it. LazyQuotes would accept
+	// that, but would also let an unclosed quote consume the following rows.
+	line := strings.Trim(t.body[startOffset:t.rows.InputOffset()], "\n")
+	if t.rows.Comma == '\t' && !strings.Contains("\t"+line, "\t\"") {
+		return strings.Split(line, "\t"), lineNumber, nil
+	}
+	return nil, 0, fmt.Errorf("line %d: %w; enclose the cell in quotes, and double the quotes inside it", lineNumber, parseErr.Err)
+}
+
+func trimCells(cells []string) {
+	for index, cell := range cells {
+		cells[index] = unprotectCell(strings.TrimSpace(cell))
+	}
+}
+
 // readRow returns the next row that is not empty, with one trimmed cell for
 // each header cell, and its line number. It returns io.EOF after the last row.
 func (t *table) readRow() (cells []string, lineNumber int, err error) {
 	isFilled := func(cell string) bool { return cell != "" }
 	for !slices.ContainsFunc(cells, isFilled) {
-		if cells, err = t.rows.Read(); err != nil {
-			if parseErr, ok := errors.AsType[*csv.ParseError](err); ok {
-				return nil, 0, fmt.Errorf("line %d: %w", t.headerLine+parseErr.StartLine, parseErr.Err)
-			}
-			return nil, 0, io.EOF // A string reader fails in no other way.
+		if cells, lineNumber, err = t.readCells(); err != nil {
+			return nil, 0, err
 		}
-		for index, cell := range cells {
-			cells[index] = unprotectCell(strings.TrimSpace(cell))
-		}
+		trimCells(cells)
 	}
-	lineNumber, _ = t.rows.FieldPos(0)
-	lineNumber += t.headerLine
 	for index, cell := range cells {
 		if !utf8.ValidString(cell) {
 			return nil, 0, fmt.Errorf(`line %d: %q is not UTF-8; save the sheet as "CSV UTF-8"`, lineNumber, cell)
@@ -93,14 +115,8 @@ func (t *table) readRow() (cells []string, lineNumber int, err error) {
 	return row, lineNumber, nil
 }
 
-// normalizeColumnName makes "Uplink (kbit)" equal to "uplink_kbit".
-func normalizeColumnName(name string) string {
-	isDelimiter := func(character rune) bool { return !unicode.IsLetter(character) && !unicode.IsDigit(character) }
-	return strings.Join(strings.FieldsFunc(strings.ToLower(name), isDelimiter), "_")
-}
-
 // ProtectCell keeps a spreadsheet from evaluating text as a formula, by
-// prefixing an apostrophe where necessary. Parse removes that apostrophe.
+// prefixing an apostrophe where necessary. Reading a sheet removes that apostrophe.
 func ProtectCell(text string) string {
 	if text != "" && strings.IndexByte(formulaPrefixes, text[0]) >= 0 {
 		return "'" + text

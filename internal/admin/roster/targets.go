@@ -1,0 +1,93 @@
+package roster
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/agnivade/levenshtein"
+
+	"marrowbasin.example/quorumcast/record"
+)
+
+// maxSuggestionDistance is the largest edit distance at which a name is offered as the intended one.
+const maxSuggestionDistance = 2
+
+// everyDeviceKey is the key of the target index that lists all devices. No target is empty.
+const everyDeviceKey = ""
+
+// getTargetIndex returns the ascending indexes in Devices of the devices that each target addresses.
+func (r *Roster) getTargetIndex() map[string][]int {
+	r.targetMutex.Lock()
+	defer r.targetMutex.Unlock()
+	if r.byTarget == nil {
+		r.byTarget = make(map[string][]int, len(r.devices))
+		for index, device := range r.devices {
+			r.byTarget[everyDeviceKey] = append(r.byTarget[everyDeviceKey], index)
+			certificate := &device.Certificate
+			if device.Issued != nil { // A device obeys its certificate, also if the row was edited since.
+				certificate = device.Issued
+			}
+			for _, target := range certificate.ListTargets() {
+				r.byTarget[target] = append(r.byTarget[target], index)
+			}
+		}
+	}
+	return r.byTarget
+}
+
+// ListTargeted returns the ascending indexes in Devices of the devices that an order with targets
+// addresses. The caller must not modify the result.
+func (r *Roster) ListTargeted(targets []string) (indexes []int) {
+	byTarget := r.getTargetIndex()
+	if len(targets) == 0 {
+		return byTarget[everyDeviceKey]
+	}
+	if len(targets) == 1 {
+		return byTarget[targets[0]]
+	}
+	for _, target := range targets {
+		indexes = append(indexes, byTarget[target]...)
+	}
+	slices.Sort(indexes)
+	return slices.Compact(indexes)
+}
+
+// CheckTargets returns an error for the first element of targets that addresses no device.
+func (r *Roster) CheckTargets(targets []string) error {
+	byTarget := r.getTargetIndex()
+	for _, target := range targets {
+		if len(byTarget[target]) == 0 {
+			return &unknownTargetError{target, byTarget}
+		}
+	}
+	return nil
+}
+
+// unknownTargetError defers the search for a similar name, which scans the fleet, until it is printed.
+type unknownTargetError struct {
+	target   string
+	byTarget map[string][]int
+}
+
+func (e *unknownTargetError) Error() string {
+	kind, name := record.DescribeTarget(e.target)
+	message := fmt.Sprintf("the roster has no %s %q", kind, name)
+	var closest []string
+	minDistance := maxSuggestionDistance
+	for candidate := range e.byTarget {
+		_, candidateName := record.DescribeTarget(candidate)
+		distance := levenshtein.ComputeDistance(name, candidateName)
+		if candidate == everyDeviceKey || distance > minDistance {
+			continue
+		}
+		if distance < minDistance {
+			closest, minDistance = nil, distance
+		}
+		closest = append(closest, candidate)
+	}
+	if len(closest) != 1 { // A guess between gate-14 and gate-15 could move the wrong gate.
+		return message
+	}
+	kind, name = record.DescribeTarget(closest[0])
+	return fmt.Sprintf("%s (the closest is %s %q)", message, kind, name)
+}

@@ -1,0 +1,130 @@
+// Package sheet reads tables as spreadsheets save them and as people paste them: with any common
+// separator, line ending or Unicode encoding, title rows, empty rows, and headers in any letter case.
+package sheet
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"unicode"
+
+	"marrowbasin.example/quorumcast/record"
+)
+
+// summaryLabels start the row of sums below a table.
+var summaryLabels = []string{"total", "totals", "subtotal", "grand total", "sum"}
+
+// IsSummaryLabel reports whether cell labels a row of sums, which would otherwise parse as data.
+func IsSummaryLabel(cell string) bool { return slices.Contains(summaryLabels, record.FoldName(cell)) }
+
+// Column lists the names of one column, the canonical one first.
+type Column []string
+
+// Matches reports whether header is a name of the column, ignoring letter case and punctuation.
+func (c Column) Matches(header string) bool {
+	name := strings.Join(splitWords(header), "")
+	return slices.ContainsFunc(c, func(candidate string) bool { return strings.ReplaceAll(candidate, "_", "") == name })
+}
+
+func splitWords(header string) []string {
+	isDelimiter := func(character rune) bool { return !unicode.IsLetter(character) && !unicode.IsDigit(character) }
+	return strings.FieldsFunc(strings.ToLower(header), isDelimiter)
+}
+
+// Schema describes one kind of sheet.
+type Schema struct {
+	// Name is the kind of sheet, for error messages.
+	Name    string
+	Columns []Column
+	// Required identifies the header: the first row that has a match for each element.
+	Required []Column
+	// AmbiguousWords mark an unknown header that was probably meant as one of Columns. It is refused, not ignored.
+	AmbiguousWords []string
+}
+
+func (s *Schema) isHeader(cells []string) bool {
+	return !slices.ContainsFunc(s.Required, func(column Column) bool { return !slices.ContainsFunc(cells, column.Matches) })
+}
+
+func joinColumnNames(columns []Column, separator string) string {
+	names := make([]string, len(columns))
+	for index, column := range columns {
+		names[index] = column[0]
+	}
+	return strings.Join(names, separator)
+}
+
+// Sheet is a table whose header has been matched with a Schema.
+type Sheet struct {
+	// IgnoredColumns lists the headers that the schema does not define.
+	IgnoredColumns []string
+	table          *table
+	// cellIndexes holds the index in a row of each element of Schema.Columns, or -1.
+	cellIndexes []int
+}
+
+// Open finds the header in content.
+func Open(content []byte, schema *Schema) (*Sheet, error) {
+	rows, err := openTable(content, schema)
+	if err != nil {
+		return nil, err
+	}
+	s := &Sheet{table: rows, cellIndexes: slices.Repeat([]int{-1}, len(schema.Columns))}
+	for cellIndex, cell := range rows.header {
+		columnIndex := slices.IndexFunc(schema.Columns, func(column Column) bool { return column.Matches(cell) })
+		words := splitWords(cell)
+		switch {
+		case columnIndex >= 0 && s.HasColumn(columnIndex):
+			return nil, fmt.Errorf("line %d: columns %q and %q mean the same; keep one", rows.headerLine, rows.header[s.cellIndexes[columnIndex]], cell)
+		case columnIndex >= 0:
+			s.cellIndexes[columnIndex] = cellIndex
+		case slices.ContainsFunc(words, func(word string) bool { return slices.Contains(schema.AmbiguousWords, word) }):
+			return nil, fmt.Errorf("line %d: column %q resembles a %s column; rename it to one of %s, or to something unrelated",
+				rows.headerLine, cell, schema.Name, joinColumnNames(schema.Columns, ", "))
+		case len(words) > 0:
+			s.IgnoredColumns = append(s.IgnoredColumns, cell)
+		}
+	}
+	return s, nil
+}
+
+// HasColumn reports whether the header has the element of Schema.Columns at columnIndex.
+func (s *Sheet) HasColumn(columnIndex int) bool { return s.cellIndexes[columnIndex] >= 0 }
+
+// ForEachRow calls process for each row that is neither empty nor a repeated header, with one trimmed cell
+// for each element of Schema.Columns. It stops at the first error, and adds the line number to it.
+func (s *Sheet) ForEachRow(process func(cells []string, lineNumber int) error) error {
+	for {
+		row, lineNumber, err := s.table.readRow()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if slices.Equal(row, s.table.header) {
+			continue
+		}
+		cells := make([]string, len(s.cellIndexes))
+		for columnIndex, cellIndex := range s.cellIndexes {
+			if cellIndex >= 0 {
+				cells[columnIndex] = row[cellIndex]
+			}
+		}
+		if err := process(cells, lineNumber); err != nil {
+			return fmt.Errorf("line %d: %w", lineNumber, err)
+		}
+	}
+}
+
+// ParseBool parses a cell that says yes or no. An empty cell means no.
+func ParseBool(cell string) (bool, error) {
+	switch strings.ToLower(cell) {
+	case "true", "yes", "y", "1", "x":
+		return true, nil
+	case "false", "no", "n", "0", "":
+		return false, nil
+	}
+	return false, errors.New("expected yes, no, true, false, 1 or 0")
+}

@@ -17,6 +17,14 @@ const (
 	unknownIssuerInterval = 5 * time.Second
 )
 
+// A retired enrollment key can still mint certificates, each of which costs a page to refute.
+const (
+	maxInboundProvisionalLinks = 64
+	// A leaf fetches pages for inboundPageBurst callers at once, and then for one in each inboundPageInterval.
+	inboundPageBurst    = 4
+	inboundPageInterval = time.Minute
+)
+
 var (
 	// ErrRevoked means that the administrators have revoked the device's key.
 	ErrRevoked = errors.New("device is revoked")
@@ -27,7 +35,7 @@ var (
 )
 
 type unknownIssuerLimit struct {
-	inboundBudget, outboundBudget wire.Budget
+	inboundBudget, outboundBudget, pageBudget wire.Budget
 	// A handshake with an unverified certificate can complete until unverifiedUntil. If the chain changes
 	// before then, its issuer may be known by the time it does, so signatures are checked until recheckUntil.
 	unverifiedUntil, recheckUntil time.Duration
@@ -35,7 +43,7 @@ type unknownIssuerLimit struct {
 
 func newUnknownIssuerLimit() unknownIssuerLimit {
 	budget := wire.NewBudget(1/unknownIssuerInterval.Seconds(), maxChainOnlyLinks)
-	return unknownIssuerLimit{inboundBudget: budget, outboundBudget: budget}
+	return unknownIssuerLimit{inboundBudget: budget, outboundBudget: budget, pageBudget: wire.NewBudget(1/inboundPageInterval.Seconds(), inboundPageBurst)}
 }
 
 func (u *unknownIssuerLimit) noteChainChange(now time.Duration) {
@@ -48,25 +56,16 @@ func (u *unknownIssuerLimit) noteChainChange(now time.Duration) {
 // a longer chain could verify; see IsChainOnly. isInitiator is set if this peer dialed.
 func (s *Synchronizer) AuthorizeCertificate(now time.Duration, certificate *record.Certificate, isInitiator bool) error {
 	s.now = now
-	err := s.checkCertificate(certificate, s.config.VerifySignature)
-	isPending := errors.Is(err, errIssuedPagePending)
-	if !isPending && !needsLongerChain(err) {
+	err := s.checkCertificate(certificate, s.config.VerifySignature, (*pageSet).search)
+	chainOnlyCount, provisionalCount := s.countUnverifiedLinks(isInitiator)
+	switch {
+	case errors.Is(err, errIssuedPagePending):
+		if isInitiator || provisionalCount < maxInboundProvisionalLinks && (!s.config.IsLeaf || s.unknownPeers.pageBudget.Take(now, 1)) {
+			return nil
+		}
 		return err
-	}
-	chainOnlyCount := 0
-	for l, state := range s.links.All() {
-		// The new link would replace this one, so it must prove that it is the same device. The exception is
-		// an inbound link without identity, which could otherwise block this peer's dials to the serial number that it claims.
-		isReplaceable := isInitiator && state.isChainOnly && !l.IsInitiator()
-		if existing := l.Certificate(); existing.Serial == certificate.Serial && !isReplaceable && (!isPending || existing.LinkKey != certificate.LinkKey) {
-			return err
-		}
-		if state.isChainOnly && l.IsInitiator() == isInitiator {
-			chainOnlyCount++
-		}
-	}
-	if isPending {
-		return nil
+	case !needsLongerChain(err):
+		return err
 	}
 	budget := &s.unknownPeers.inboundBudget
 	if isInitiator {
@@ -79,17 +78,30 @@ func (s *Synchronizer) AuthorizeCertificate(now time.Duration, certificate *reco
 	return nil
 }
 
+func (s *Synchronizer) countUnverifiedLinks(isInitiator bool) (chainOnlyCount, provisionalCount int) {
+	for l, state := range s.links.All() {
+		switch {
+		case l.IsInitiator() != isInitiator:
+		case state.isChainOnly:
+			chainOnlyCount++
+		case state.isProvisional:
+			provisionalCount++
+		}
+	}
+	return chainOnlyCount, provisionalCount
+}
+
 func needsLongerChain(err error) bool {
 	return errors.Is(err, record.ErrUnknownIssuer) || errors.Is(err, record.ErrSerialOutOfRange)
 }
 
 // VerifyCertificate checks a certificate that did not come from a handshake, such as one in a receipt.
 func (s *Synchronizer) VerifyCertificate(certificate *record.Certificate) error {
-	return s.checkCertificate(certificate, s.config.VerifySignature)
+	return s.checkCertificate(certificate, s.config.VerifySignature, s.lookUp)
 }
 
-// checkCertificate applies every rule, cheapest first. It requests the page that it lacks.
-func (s *Synchronizer) checkCertificate(certificate *record.Certificate, verify record.SignatureVerifier) error {
+// checkCertificate applies every rule, cheapest first.
+func (s *Synchronizer) checkCertificate(certificate *record.Certificate, verify record.SignatureVerifier, search setSearch) error {
 	if s.amendments.revoked.Contains(certificate.DeviceKey) {
 		return fmt.Errorf("%w: %q, key %s", ErrRevoked, certificate.Name, certificate.DeviceKey)
 	}
@@ -100,7 +112,7 @@ func (s *Synchronizer) checkCertificate(certificate *record.Certificate, verify 
 	if set == nil {
 		return nil
 	}
-	switch s.lookUp(set, certificate.SetEntry(s.chain.NetworkID())) {
+	switch search(set, certificate.SetEntry(s.chain.NetworkID())) {
 	case entryAbsent:
 		return fmt.Errorf("%w: %q, serial %d", ErrNotIssued, certificate.Name, certificate.Serial)
 	case entryPending:
@@ -115,7 +127,7 @@ func (s *Synchronizer) admitLink(l *link.Link, state *linkState) bool {
 	if s.now < s.unknownPeers.recheckUntil {
 		verify = s.config.VerifySignature
 	}
-	switch err := s.checkCertificate(l.Certificate(), verify); {
+	switch err := s.checkCertificate(l.Certificate(), verify, s.lookUp); {
 	case err == nil:
 	case errors.Is(err, errIssuedPagePending):
 		state.isProvisional = true
@@ -136,10 +148,11 @@ func (s *Synchronizer) recheckCertificates() {
 		if state.isChainOnly {
 			continue
 		}
-		err := s.checkCertificate(l.Certificate(), skipSignature)
-		if err == nil {
+		switch err := s.checkCertificate(l.Certificate(), skipSignature, s.lookUp); {
+		case err == nil && state.isProvisional && l.IsOpen():
 			state.isProvisional = false
-		} else if !errors.Is(err, errIssuedPagePending) {
+			s.config.OnVerified(s.now, l)
+		case err != nil && !errors.Is(err, errIssuedPagePending):
 			s.config.Logger.Info("closing the link of an invalid certificate", "device", l.Certificate().Name, "error", err)
 			s.sendRevocation(l)
 			l.Close(link.ReasonRevoked)

@@ -122,9 +122,16 @@ func TestUnknownIssuersAreRateLimitedAndReplaceNoLink(t *testing.T) {
 	f := newTestFleet(t)
 	n, neighbor := f.addNode(f.genesis), f.addNode(f.genesis)
 	n.connect(neighbor)
-	impostor := *neighbor.device.Certificate
-	impostor.Issuer[0]++
-	f.expectError(n.AuthorizeCertificate(f.Now(), &impostor, true), record.ErrUnknownIssuer)
+	device := f.genesis.NewDevice(99, cellularClass)
+	device.Certificate.Serial = neighbor.device.Certificate.Serial
+	device.Certificate.Issuer[0]++
+	original, impostor := n.findLink(neighbor), *device.Certificate
+	outsider := f.addDevice(rotateKeys(f.genesis, 1, ""), device)
+	outsider.filter = dropKind(KindRotations)
+	outsider.dial(n)
+	if f.waitUntil("the outsider's link", func() bool { return n.links.Len() == 2 }); n.findLink(neighbor) != original {
+		t.Fatal("an unverified certificate replaced the link of its serial number")
+	}
 	admittedCount := 0
 	for impostor.Serial = 100; impostor.Serial < 1100; impostor.Serial++ {
 		if f.Run(10 * time.Millisecond); n.AuthorizeCertificate(f.Now(), &impostor, false) == nil {

@@ -73,6 +73,8 @@ type Config struct {
 	ReserveDownlink func(size int)
 	// SaveState replaces the named state, or removes it if data is empty. HandleSaved must follow.
 	SaveState func(name string, data []byte)
+	// OnVerified is called when the certificate of a provisional link has proved valid.
+	OnVerified func(now time.Duration, l *link.Link)
 	// OnUnblocked is called when a link that was blocked may carry orders.
 	OnUnblocked func(now time.Duration, l *link.Link)
 	// OnChainChanged is called when Chain returns another chain.
@@ -180,11 +182,17 @@ func (s *Synchronizer) IsBlocked(l *link.Link) bool {
 	return state == nil || state.isBlocked
 }
 
-// IsChainOnly reports whether l's certificate is unverified. Such a link stays so until it closes, and no
-// other package may see it.
+// IsChainOnly reports whether l's certificate is unverified, so that no other package may see l.
 func (s *Synchronizer) IsChainOnly(l *link.Link) bool {
 	state := s.links.Get(l)
-	return state == nil || state.isChainOnly
+	return state == nil || state.isChainOnly || state.isProvisional
+}
+
+// IsProvisional reports whether l is chain-only just until a page of its retired issuer arrives. Config.OnVerified
+// then follows, or l is closed. Any other chain-only link stays so until it closes.
+func (s *Synchronizer) IsProvisional(l *link.Link) bool {
+	state := s.links.Get(l)
+	return state != nil && state.isProvisional
 }
 
 // HandleLinkUp must be called before any other package's. It may close l.
@@ -263,7 +271,7 @@ func classifyError(state *linkState, err error) error {
 		return err
 	case !record.IsProvablyInvalid(err):
 		return nil
-	case state.isChainOnly: // a ban would hit whichever device the certificate claims to be
+	case state.isChainOnly || state.isProvisional: // such keys are unlimited, and would displace other bans
 		return fmt.Errorf("%w: %w", wire.ErrMalformed, err)
 	}
 	return fmt.Errorf("%w: %w", wire.ErrMisbehavior, err)

@@ -93,6 +93,7 @@ func (n *testNode) restart() {
 		},
 		IsDialing: n.endpoint.Sessions().IsDialing, ReserveDownlink: n.endpoint.ReserveDownlink,
 		SaveState:   func(name string, data []byte) { n.pendingName, n.pendingData = name, data },
+		OnVerified:  func(time.Duration, *link.Link) {},
 		OnUnblocked: func(time.Duration, *link.Link) {}, OnChainChanged: func(time.Duration) {}, OnSealChanged: func(time.Duration) {},
 	})
 }

@@ -249,6 +249,9 @@ const (
 	entryPending
 )
 
+// setSearch is Synchronizer.lookUp, or pageSet.search where no page may be requested.
+type setSearch func(*pageSet, record.SetEntry) lookupResult
+
 // lookUp searches set for entry, and requests the page if it is missing.
 func (s *Synchronizer) lookUp(set *pageSet, entry record.SetEntry) lookupResult {
 	result := set.search(entry)

@@ -61,7 +61,7 @@ func (s *Synchronizer) Status() Status {
 			status.UncommittedRevocationCount++
 		}
 	}
-	if err := s.checkCertificate(s.config.Certificate, skipSignature); !errors.Is(err, errIssuedPagePending) {
+	if err := s.checkCertificate(s.config.Certificate, skipSignature, s.lookUp); !errors.Is(err, errIssuedPagePending) {
 		status.CertificateError = err
 	}
 	return status

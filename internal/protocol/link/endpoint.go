@@ -58,8 +58,8 @@ type Endpoint struct {
 	sessions *session.Table
 	now      time.Duration
 
-	links    []*Link // by slot; nil where free
-	bySerial map[uint32]*Link
+	links    []*Link            // by slot; nil where free
+	bySerial map[uint32][]*Link // oldest first; devices with different keys can share a serial number
 	timers   timerHeap
 	dirty    []*Link
 	closing  []*Link
@@ -83,7 +83,7 @@ type Endpoint struct {
 func NewEndpoint(config Config, handler Handler) *Endpoint {
 	class := config.Session.Link
 	e := &Endpoint{
-		config: config, handler: handler, bySerial: make(map[uint32]*Link), sendAt: wire.Never,
+		config: config, handler: handler, bySerial: make(map[uint32][]*Link), sendAt: wire.Never,
 		pacer:                 newPacer(class.UplinkKbit*uplinkUtilization, class.MTU),
 		downlink:              newDownlinkMeter(class),
 		probeAllBudget:        wire.NewBudget(1/probeAllInterval.Seconds(), 2),
@@ -135,10 +135,12 @@ func (e *Endpoint) Links() iter.Seq[*Link] {
 	}
 }
 
-// FindLink returns the open link to the device with the given serial number, or nil.
+// FindLink returns the oldest open link to a device with the given serial number, or nil.
 func (e *Endpoint) FindLink(serial uint32) *Link {
-	if l := e.bySerial[serial]; l != nil && !l.closed {
-		return l
+	for _, l := range e.bySerial[serial] {
+		if !l.closed {
+			return l
+		}
 	}
 	return nil
 }
@@ -187,34 +189,28 @@ func (e *Endpoint) openLink(now time.Duration, s *session.Session) {
 	if l.slot < 0 {
 		l.slot, e.links = len(e.links), append(e.links, nil)
 	}
-	e.links[l.slot], e.bySerial[certificate.Serial], s.Owner = l, l, l
+	e.links[l.slot], e.bySerial[certificate.Serial], s.Owner = l, append(e.bySerial[certificate.Serial], l), l
 	e.timers.add(l)
 	l.markDirty()
 	e.handler.HandleLinkUp(now, l)
 }
 
-// resolveConflict keeps one link for each identity. A new session replaces an old link, because the remote peer
+// resolveConflict keeps one link for each serial number and link key. A new session replaces an old link, because the remote peer
 // may have restarted. After simultaneous dials, both ends keep the one from the lower serial number.
 func (e *Endpoint) resolveConflict(now time.Duration, s *session.Session) error {
 	localSerial, remoteSerial := e.config.Session.Certificate.Serial, s.Certificate().Serial
 	if remoteSerial == localSerial {
 		return ErrOwnIdentity
 	}
-	old := e.bySerial[remoteSerial]
-	if old == nil {
+	index := slices.IndexFunc(e.bySerial[remoteSerial], func(l *Link) bool { return l.Certificate().LinkKey == s.Certificate().LinkKey })
+	if index < 0 {
 		return nil
 	}
-	// The handshake may have been authorized before the old link existed, on a certificate that nobody could verify.
-	isSameDevice := old.Certificate().LinkKey == s.Certificate().LinkKey
-	if !old.closed && !isSameDevice {
-		if err := e.handler.AuthorizeCertificate(now, s.Certificate(), s.IsInitiator()); err != nil {
-			return err
-		}
-	}
+	old := e.bySerial[remoteSerial][index]
 	// The higher serial number always yields its own dial. The lower one cannot tell a late simultaneous dial from
 	// a restart, so it refuses the dial only until shortly after the other end is known to have the old link.
 	simultaneous := s.IsInitiator() || now-min(now, old.confirmedAt) < 8*old.RetransmitTimeout()
-	if !old.closed && isSameDevice && old.IsInitiator() != s.IsInitiator() && old.IsInitiator() == (localSerial < remoteSerial) && simultaneous {
+	if !old.closed && old.IsInitiator() != s.IsInitiator() && old.IsInitiator() == (localSerial < remoteSerial) && simultaneous {
 		old.Probe() // in case the remote peer has restarted
 		return ErrAlreadyLinked
 	}
@@ -238,7 +234,10 @@ func (e *Endpoint) finishClose(now time.Duration, l *Link) {
 	}
 	l.sender = sender{delayedUntil: wire.Never, unansweredSince: wire.Never}
 	e.timers.remove(l.heapIndex)
-	delete(e.bySerial, l.Certificate().Serial)
+	serial := l.Certificate().Serial
+	if e.bySerial[serial] = slices.DeleteFunc(e.bySerial[serial], func(other *Link) bool { return other == l }); len(e.bySerial[serial]) == 0 {
+		delete(e.bySerial, serial)
+	}
 	e.links[l.slot] = nil
 	e.handler.HandleLinkDown(now, l, l.closeReason)
 }

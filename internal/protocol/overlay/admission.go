@@ -130,7 +130,7 @@ func (who applicant) computeCost(relay uint32) float64 {
 // findSlot reports whether an applicant would be accepted, and the link that would be evicted for it, if any.
 func (o *Overlay) findSlot(now time.Duration, who applicant) (hasSlot bool, victim *linkState) {
 	limit := o.getInboundLimit(who)
-	if limit == 0 || o.bans.contains(now, who.serial) {
+	if limit == 0 {
 		return false, nil
 	}
 	if slices.Contains(o.admission.absentSerials, who.serial) {

@@ -282,7 +282,7 @@ func (o *Overlay) completeAttempt(now time.Duration, l *link.Link) {
 	c := a.candidate
 	switch {
 	case a.role == roleBootstrap || a.role == rolePinned:
-		c.serial = certificate.Serial
+		c.setIdentity(certificate)
 	case c.serial != certificate.Serial || !c.stratum.contains(certificate.Link):
 		if a.address == c.address {
 			o.book.removeCandidate(c)

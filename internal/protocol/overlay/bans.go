@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"net/netip"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
@@ -14,16 +15,29 @@ const (
 	maxBanCount = 16384
 )
 
-// banList holds identities, never addresses: honest peers share addresses with attackers behind carrier NAT.
+// banList identifies a device by its link key, the only value that a handshake proves. A stolen or minted
+// certificate can share the serial number of an honest device, and a minted one also its DeviceKey.
 type banList struct {
-	expiries map[uint32]time.Duration // by serial number
-	queue    []uint32                 // the keys of expiries, oldest first
+	linkKeys banSet[[32]byte]
+	// origins filters pings and descriptors, which carry no key, to save handshakes that would be refused.
+	origins banSet[origin]
 }
 
-func (b *banList) contains(now time.Duration, serial uint32) bool { return now < b.expiries[serial] }
+// origin includes the serial number, because honest peers share addresses with attackers behind carrier NAT.
+type origin struct {
+	address netip.AddrPort
+	serial  uint32
+}
 
-func (b *banList) add(now time.Duration, serial uint32) {
-	if b.contains(now, serial) {
+type banSet[Key comparable] struct {
+	expiries map[Key]time.Duration
+	queue    []Key // the keys of expiries, oldest first
+}
+
+func (b *banSet[Key]) contains(now time.Duration, key Key) bool { return now < b.expiries[key] }
+
+func (b *banSet[Key]) add(now time.Duration, key Key) {
+	if b.contains(now, key) {
 		return
 	}
 	for len(b.queue) > 0 && (len(b.queue) >= maxBanCount || !b.contains(now, b.queue[0])) {
@@ -31,23 +45,23 @@ func (b *banList) add(now time.Duration, serial uint32) {
 		b.queue = b.queue[1:]
 	}
 	if b.expiries == nil {
-		b.expiries = make(map[uint32]time.Duration)
+		b.expiries = make(map[Key]time.Duration)
 	}
-	b.expiries[serial], b.queue = now+banDuration, append(b.queue, serial)
+	b.expiries[key], b.queue = now+banDuration, append(b.queue, key)
 }
 
-// Ban refuses an identity for banDuration and closes its link. The caller must have proof of misbehavior.
-func (o *Overlay) Ban(now time.Duration, certificate *record.Certificate) {
-	o.bans.add(now, certificate.Serial)
-	if l := o.config.Endpoint.FindLink(certificate.Serial); l != nil {
-		l.Close(link.ReasonBanned)
-	}
-	if c := o.book.findCandidate(certificate.Serial); c != nil {
+// Ban closes l and refuses its device for banDuration. The caller must have proof of misbehavior.
+func (o *Overlay) Ban(now time.Duration, l *link.Link) {
+	certificate := l.Certificate()
+	o.bans.linkKeys.add(now, certificate.LinkKey)
+	o.bans.origins.add(now, origin{l.Address(), certificate.Serial})
+	l.Close(link.ReasonBanned)
+	if c := o.book.findCandidate(certificate.Serial); c != nil && c.address == l.Address() {
 		o.book.removeCandidate(c)
 	}
 }
 
-// IsBanned reports whether a handshake with this identity must be refused.
+// IsBanned reports whether a handshake with this device must be refused.
 func (o *Overlay) IsBanned(now time.Duration, certificate *record.Certificate) bool {
-	return o.bans.contains(now, certificate.Serial)
+	return o.bans.linkKeys.contains(now, certificate.LinkKey)
 }

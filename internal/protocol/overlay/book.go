@@ -27,6 +27,7 @@ const (
 // candidate is an entry of the address book, or a configured address.
 type candidate struct {
 	descriptor
+	linkKey      *[32]byte // of a configured address, after its first handshake
 	failedAt     time.Duration
 	heardAt      time.Duration // last answer of any kind; 0 if there was none
 	rank         uint32        // private keyed hash of the serial number; lower is preferred
@@ -36,6 +37,15 @@ type candidate struct {
 	isTrusted    bool          // sampled from the registry of a bootstrap peer
 	isFormer     bool          // was a chosen neighbor until an outage or a restart
 	inUse        bool          // has an attempt or a link that this peer dialed
+}
+
+// setIdentity records the device that has answered at a configured address.
+func (c *candidate) setIdentity(certificate *record.Certificate) {
+	c.serial, c.linkKey = certificate.Serial, &certificate.LinkKey
+}
+
+func (c *candidate) hasIdentity(certificate *record.Certificate) bool {
+	return c.serial == certificate.Serial && c.linkKey != nil && *c.linkKey == certificate.LinkKey
 }
 
 func (c *candidate) recordFailure(now time.Duration) {

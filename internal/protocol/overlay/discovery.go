@@ -295,7 +295,7 @@ func (o *Overlay) startVisit(now time.Duration, state *linkState) {
 }
 
 func (o *Overlay) queryContact(now time.Duration, c *candidate, state *linkState) {
-	c.serial = state.link.Certificate().Serial
+	c.setIdentity(state.link.Certificate())
 	isRegistered := o.sendQuery(state, queryRegistry|querySample)
 	o.discovery.contacts = append(o.discovery.contacts, &contact{candidate: c, state: state, queriedAt: now, needsRegistration: !isRegistered})
 	o.wakeAt(now + visitTimeout)

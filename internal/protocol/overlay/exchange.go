@@ -173,7 +173,7 @@ func (o *Overlay) completeContact(now time.Duration, c *contact, reply *answer) 
 }
 
 func (o *Overlay) learnDescriptor(now time.Duration, d descriptor, source uint32, isTrusted bool, quota int) {
-	if d.serial != o.config.Certificate.Serial && !o.bans.contains(now, d.serial) && o.book.addDescriptor(d, source, isTrusted, quota) != nil {
+	if d.serial != o.config.Certificate.Serial && !o.bans.origins.contains(now, origin{d.address, d.serial}) && o.book.addDescriptor(d, source, isTrusted, quota) != nil {
 		o.markStateChanged(now)
 	}
 }

@@ -104,6 +104,7 @@ func (o *Overlay) HandleSignal(now time.Duration, from netip.AddrPort, payload [
 func (o *Overlay) sendPong(now time.Duration, to netip.AddrPort, request ping) {
 	if o.signalBudget.Take(now, 1) {
 		hasSlot, _ := o.findSlot(now, request.applicant)
+		hasSlot = hasSlot && !o.bans.origins.contains(now, origin{to, request.serial})
 		o.config.Endpoint.SendSignal(to, append(binary.BigEndian.AppendUint32([]byte{signalPong}, request.nonce), encodeBool(hasSlot)))
 	}
 }

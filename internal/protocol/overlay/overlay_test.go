@@ -172,7 +172,7 @@ func TestBanClosesLinkAndExpires(t *testing.T) {
 	f := newFleet(t, newScenario(10, newGroup("peer", 3, 1, cellularLink)))
 	f.runUntil(0)
 	banning, banned := f.nodes[1], f.nodes[2]
-	banning.Ban(f.getTime(), banned.device.Certificate)
+	banning.Ban(f.getTime(), banning.endpoint.FindLink(banned.device.Certificate.Serial))
 	banning.flush()
 	for at := time.Second; at < banDuration; at *= 2 {
 		if f.runUntil(at); banning.endpoint.FindLink(banned.device.Certificate.Serial) != nil {

@@ -140,7 +140,7 @@ func TestDescriptorThatContradictsCertificateIsDropped(t *testing.T) {
 }
 
 func TestBanListIsBounded(t *testing.T) {
-	var bans banList
+	var bans banSet[uint32]
 	for serial := range uint32(3 * maxBanCount) {
 		bans.add(time.Second, serial)
 	}

@@ -317,7 +317,7 @@ func (o *Overlay) findConfiguredLink(c *candidate) *linkState {
 }
 
 func (c *candidate) matchesLink(l *link.Link) bool {
-	return l.Address() == c.address || l.Certificate().Serial == c.serial
+	return l.Address() == c.address || c.hasIdentity(l.Certificate())
 }
 
 func (o *Overlay) isPinned(l *link.Link) bool {

@@ -53,12 +53,23 @@ func (p *linkHandler) HandleLinkUp(now time.Duration, l *link.Link) {
 		l.Close(link.ReasonBanned)
 	}
 	p.chain.HandleLinkUp(now, l)
-	if !l.IsOpen() || p.chain.IsChainOnly(l) {
-		if l.IsInitiator() {
-			p.HandleDialFailed(now, session.DialRequest{Address: l.Address(), Purpose: l.Purpose(), Token: l.Token()}, errUnauthorized)
-		}
-		return
+	switch {
+	case l.IsOpen() && !p.chain.IsChainOnly(l):
+		p.handleVerifiedLink(now, l)
+	case !p.chain.IsProvisional(l):
+		p.failDial(now, l)
 	}
+}
+
+// failDial ends the overlay's attempt that opened l, a link that the overlay will never see.
+func (p *linkHandler) failDial(now time.Duration, l *link.Link) {
+	if l.IsInitiator() {
+		p.HandleDialFailed(now, session.DialRequest{Address: l.Address(), Purpose: l.Purpose(), Token: l.Token()}, errUnauthorized)
+	}
+}
+
+// handleVerifiedLink passes a link whose certificate is valid to the other protocol packages.
+func (p *linkHandler) handleVerifiedLink(now time.Duration, l *link.Link) {
 	interceptor := p.config.Interceptor
 	if interceptor == nil || !interceptor.ClaimLink(now, l) {
 		p.overlay.HandleLinkUp(now, l)
@@ -74,6 +85,9 @@ func (p *linkHandler) HandleLinkUp(now time.Duration, l *link.Link) {
 func (p *linkHandler) HandleLinkDown(now time.Duration, l *link.Link, reason link.CloseReason) {
 	p.config.Logger.Debug("link closed", "device", l.Certificate().Name, "reason", reason)
 	p.deferred.take(l)
+	if p.chain.IsProvisional(l) {
+		p.failDial(now, l)
+	}
 	for _, protocol := range p.protocols {
 		protocol.HandleLinkDown(now, l, reason)
 	}
@@ -88,6 +102,9 @@ func (p *linkHandler) HandleMessage(now time.Duration, l *link.Link, kind wire.K
 	}
 	switch {
 	case kind.Protocol() != wire.KindChain && p.chain.IsChainOnly(l):
+		if p.chain.IsProvisional(l) {
+			p.deferred.add(l, kind, body)
+		}
 		return nil
 	// Bodies of verified headers continue. The reconciler blocks itself, since it still needs the link's digests.
 	case offersOrder(kind) && p.chain.IsBlocked(l):
@@ -111,7 +128,7 @@ func (p *linkHandler) dispatchMessage(now time.Duration, l *link.Link, kind wire
 	switch {
 	case errors.Is(err, wire.ErrMisbehavior):
 		p.counters.Bans++
-		p.overlay.Ban(now, l.Certificate())
+		p.overlay.Ban(now, l)
 		if p.banWarningBudget.Take(now, 1) {
 			p.config.Logger.Warn("device banned", "device", l.Certificate().Name, "error", err, "ban_count", p.counters.Bans)
 		}

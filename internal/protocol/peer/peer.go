@@ -117,7 +117,7 @@ func New(now time.Duration, config Config) (*Peer, error) {
 		Chain: config.Chain, Certificate: config.Certificate, Link: config.Link, IsLeaf: !overlay.IsRelay(config.Link),
 		Index: config.Index, State: config.State, VerifySignature: config.VerifySignature, Intern: config.Intern, Logger: config.Logger,
 		IsDialing: p.endpoint.Sessions().IsDialing, ReserveDownlink: p.endpoint.ReserveDownlink, SaveState: p.saveState,
-		OnUnblocked:    p.handleUnblocked,
+		OnUnblocked: p.handleUnblocked, OnVerified: (*linkHandler)(p).handleVerifiedLink,
 		OnChainChanged: p.handleChainChanged, OnSealChanged: p.handleChainChanged,
 	})
 	p.orderSet = orderset.New(orderset.Config{

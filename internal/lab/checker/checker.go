@@ -1,8 +1,9 @@
-// Package checker judges a run from what was published and what each peer's application was handed.
+// Package checker judges a run from what was published and what each peer's log and consumer were handed.
 // It never reads a peer's own counters, and serves both the simulator and the cluster runner.
 package checker
 
 import (
+	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
@@ -22,8 +23,7 @@ const (
 
 // Checker collects the record of one run. Times are scenario times.
 //
-// Calls of RecordDelivery and RecordRestart for different peers may run concurrently with each other.
-// Every other call needs exclusive access.
+// The Record methods that take a peerIndex may run concurrently for different peers. Every other call needs exclusive access.
 type Checker struct {
 	plan      *scenario.Plan
 	orders    []orderRecord
@@ -32,6 +32,7 @@ type Checker struct {
 	peers     []peerRecord
 	// heldHistoryCounts is Plan.CountHeldHistory for each group.
 	heldHistoryCounts []int
+	isLogOnly         bool
 }
 
 // entry is the peer that was handed a record, and when.
@@ -44,12 +45,17 @@ type orderRecord struct {
 	id, payloadHash [32]byte
 	entry           entry
 	isRefused       bool
+	// confirmation is nil until an entry peer reports success.
+	confirmation *entry
 }
 
 type peerRecord struct {
-	deliveries              []delivery // in time order
-	invalidCount, lostCount int
-	isExcluded              bool
+	// deliveries, headers and consumed are in time order.
+	deliveries, headers []delivery
+	consumed            []consumption
+	// findings holds the violations that need no other peer's record.
+	findings   findings
+	isExcluded bool
 }
 
 type delivery struct {
@@ -64,11 +70,23 @@ func New(plan *scenario.Plan) *Checker {
 		rotations: make([]entry, len(plan.Rotations)), peers: make([]peerRecord, len(plan.Peers)),
 	}
 	for _, action := range plan.Actions {
-		c.RecordEntry(action)
+		switch action.Type {
+		case scenario.ActionPublish:
+			c.orders[action.Index].entry = entry{action.Peer, action.At}
+		case scenario.ActionRotate:
+			c.rotations[action.Index] = entry{action.Peer, action.At}
+		}
 	}
 	for groupIndex := range plan.Scenario.Groups {
 		c.heldHistoryCounts = append(c.heldHistoryCounts, plan.CountHeldHistory(groupIndex))
 	}
+	return c
+}
+
+// NewLogOnly is New for a run without consumers, in which an order arrives when it is in the log.
+func NewLogOnly(plan *scenario.Plan) *Checker {
+	c := New(plan)
+	c.isLogOnly = true
 	return c
 }
 
@@ -79,14 +97,19 @@ func (c *Checker) RecordOrder(orderIndex int, id, payloadHash [32]byte) {
 	c.indexByID[id] = int32(orderIndex)
 }
 
-// RecordEntry records that an order or a rotation was published again, at action.Peer, because its
-// entry peer stopped before it confirmed. It ignores other actions.
+// RecordEntry records that an order was published again, at action.Peer, because its entry peer stopped before it
+// confirmed. That peer becomes the entry peer if the live period has not ended. A rotation keeps its first entry peer,
+// whose log it seals.
 func (c *Checker) RecordEntry(action scenario.Action) {
-	switch action.Type {
-	case scenario.ActionPublish:
+	if action.Type == scenario.ActionPublish && action.At < c.plan.Orders[action.Index].At+LiveTimeout {
 		c.orders[action.Index].entry = entry{action.Peer, action.At}
-	case scenario.ActionRotate:
-		c.rotations[action.Index] = entry{action.Peer, action.At}
+	}
+}
+
+// RecordConfirmation records that action.Peer told the publisher, by action.At, that an order is on other peers' disks.
+func (c *Checker) RecordConfirmation(action scenario.Action) {
+	if action.Type == scenario.ActionPublish {
+		c.orders[action.Index].confirmation = &entry{action.Peer, action.At}
 	}
 }
 
@@ -106,19 +129,32 @@ func (c *Checker) FindOrder(id [32]byte) (orderIndex int, payloadHash [32]byte, 
 	return int(index), c.orders[index].payloadHash, true
 }
 
-// RecordDelivery records that a peer's application was handed an order. The calls for one peer are in
+// RecordDelivery records that an order is in a peer's log. The calls for one peer are in
 // time order, and leave out the history that its disk started with.
 func (c *Checker) RecordDelivery(peerIndex int, at time.Duration, id, payloadHash [32]byte) {
+	if orderIndex, isValid := c.checkValidity(peerIndex, at, id, payloadHash); isValid {
+		c.peers[peerIndex].deliveries = append(c.peers[peerIndex].deliveries, delivery{at, orderIndex})
+	}
+}
+
+// checkValidity counts a violation unless the administrators signed the order. It reports false for every order at a hostile peer.
+func (c *Checker) checkValidity(peerIndex int, at time.Duration, id, payloadHash [32]byte) (orderIndex int32, isValid bool) {
 	if !c.plan.GetGroup(peerIndex).IsHonest() {
-		return
+		return 0, false
 	}
-	peer := &c.peers[peerIndex]
-	orderIndex, expectedHash, found := c.FindOrder(id)
+	index, expectedHash, found := c.FindOrder(id)
 	if !found || payloadHash != expectedHash {
-		peer.invalidCount++
-		return
+		findings := &c.peers[peerIndex].findings
+		findings.add(&findings.Invalid, "invalid: peer %d delivered %x at %v, which was not published with that payload", peerIndex, id[:8], at)
+		return 0, false
 	}
-	peer.deliveries = append(peer.deliveries, delivery{at, int32(orderIndex)})
+	return int32(index), true
+}
+
+// RecordForgery records that an honest peer sent order data that the administrators did not sign.
+func (c *Checker) RecordForgery(peerIndex int, at time.Duration) {
+	findings := &c.peers[peerIndex].findings
+	findings.add(&findings.RelayedForgery, "relayed_forgery: peer %d sent forged order data at %v", peerIndex, at)
 }
 
 // RecordRestart compares a peer's log after a restart with the deliveries that were recorded on the same
@@ -126,12 +162,12 @@ func (c *Checker) RecordDelivery(peerIndex int, at time.Duration, id, payloadHas
 func (c *Checker) RecordRestart(peerIndex int, at time.Duration, isHeld func(id [32]byte) bool) {
 	peer := &c.peers[peerIndex]
 	for _, disk := range c.listDisks(peerIndex) {
-		if at < disk.Start || at >= disk.End {
+		if !disk.contains(at) {
 			continue
 		}
 		for _, delivery := range peer.deliveries {
 			if delivery.at >= disk.Start && delivery.at <= at && !isHeld(c.orders[delivery.orderIndex].id) {
-				peer.lostCount++
+				peer.findings.add(&peer.findings.Lost, "lost: peer %d lacks order %d after its start at %v", peerIndex, delivery.orderIndex, at)
 			}
 		}
 	}
@@ -158,3 +194,14 @@ func (c *Checker) listDisks(peerIndex int) []diskPeriod {
 	}
 	return disks
 }
+
+// wasHeld reports whether an order was in a peer's log at a time.
+func (c *Checker) wasHeld(peerIndex, orderIndex int, at time.Duration) bool {
+	disks := c.listDisks(peerIndex)
+	disk := disks[slices.IndexFunc(disks, func(disk diskPeriod) bool { return at < disk.End })]
+	return orderIndex < disk.historyCount || slices.ContainsFunc(c.peers[peerIndex].deliveries, func(d delivery) bool {
+		return int(d.orderIndex) == orderIndex && d.at >= disk.Start && d.at <= at
+	})
+}
+
+func (d diskPeriod) contains(at time.Duration) bool { return at >= d.Start && at < d.End }

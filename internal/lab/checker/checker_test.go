@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"strconv"
 	"testing"
 
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
@@ -37,6 +38,7 @@ func newFixture(t *testing.T, history *scenario.History, events ...scenario.Even
 	}
 	f := &fixture{New(plan), t}
 	for index := range plan.Orders {
+		plan.Orders[index].Subject = strconv.Itoa(index)
 		f.RecordOrder(index, getID(index), getID(index))
 	}
 	return f
@@ -58,10 +60,23 @@ func newStart(atSeconds float64, group string, disk scenario.Disk) scenario.Even
 	return event
 }
 
+// deliver puts an order in the logs of peers, and hands it to their consumers at once.
 func (f *fixture) deliver(orderIndex int, seconds float64, peers ...int) {
 	for _, peerIndex := range peers {
-		f.RecordDelivery(peerIndex, scenario.ConvertSeconds(seconds), getID(orderIndex), getID(orderIndex))
+		f.appendToLog(orderIndex, seconds, peerIndex)
+		if orderIndex < len(f.orders) {
+			f.handOut(orderIndex, seconds, peerIndex, 1)
+		}
 	}
+}
+
+func (f *fixture) appendToLog(orderIndex int, seconds float64, peerIndex int) {
+	f.RecordDelivery(peerIndex, scenario.ConvertSeconds(seconds), getID(orderIndex), getID(orderIndex))
+}
+
+func (f *fixture) handOut(orderIndex int, seconds float64, peerIndex int, attempt uint32) {
+	at := scenario.ConvertSeconds(seconds)
+	f.RecordHandout(peerIndex, Handout{at, at, getID(orderIndex), getID(orderIndex), attempt})
 }
 
 // deliverUpstream delivers every published order at once at the entry and the relay peer.
@@ -223,5 +238,15 @@ func TestOrderOfAnExcludedEntryPeerIsOwedOnlyOnceAnotherPeerHasIt(t *testing.T) 
 		if missedCount := f.evaluate().Groups[groupIndex].MissedCount; missedCount != expectedCount {
 			t.Errorf("group %d missed %d orders, expected %d", groupIndex, missedCount, expectedCount)
 		}
+	}
+}
+
+func TestRotationDoesNotExcuseAnEarlierMiss(t *testing.T) {
+	rotation := scenario.NewEvent(40, scenario.EventRotate)
+	rotation.From = "relay"
+	f := newFixture(t, nil, newPublish(1, 100), rotation)
+	f.deliver(0, 1, entryPeer)
+	if group := f.evaluate().Groups[stationPeer]; group.MissedCount != 1 || group.RefusedSupersededCount != 0 {
+		t.Errorf("%d missed and %d refused as superseded, expected 1 and 0", group.MissedCount, group.RefusedSupersededCount)
 	}
 }

@@ -12,9 +12,9 @@ import (
 type obligation struct {
 	orderIndex int
 	isLive     bool
-	// deliveredAt is scenario.Forever without a delivery.
-	deliveredAt time.Duration
-	// windows are the periods that start before the delivery, in time order.
+	progress
+	recovery *recovery
+	// windows are the periods that start before the arrival, in time order.
 	windows []window
 	// queueDoneAt is when the ideal queue finishes the latest copy of the order.
 	queueDoneAt time.Duration
@@ -37,7 +37,7 @@ func (h *holders) appendWindows(windows []window, o *obligation, groupIndex int,
 		periods = scenario.MergeIntervals(append(periods, h.getLivePeriod(o.orderIndex)))
 	}
 	for index, period := range periods {
-		if period.Start > o.deliveredAt || period.Start-order.At > Retention {
+		if period.Start > o.arrivedAt || period.Start-order.At > Retention {
 			break
 		}
 		next := window{Interval: period, promise: period.Start + CatchUpTimeout, isExtensible: true}
@@ -122,6 +122,8 @@ type verdict struct {
 	isMissed, isBeyondPromise bool
 	// isPending is whether a deadline can still be missed.
 	isPending bool
+	// isLogJudged is whether the deadline applied to the log, because the peer could not reach enough witnesses.
+	isLogJudged bool
 	// last is the window that decided the verdict.
 	last window
 }
@@ -129,17 +131,26 @@ type verdict struct {
 func (o *obligation) computeVerdict(now time.Duration) verdict {
 	var result verdict
 	for _, window := range o.windows {
+		allowance, doneAt := o.recovery, o.arrivedAt
+		if result.isLogJudged = allowance.blockedAt <= window.deadline && window.promise < allowance.consumerDeadline && o.loggedAt <= allowance.closedBy; result.isLogJudged {
+			doneAt = o.loggedAt
+		}
 		// The window is half-open, and the live period may be all of it.
-		isOverdue := func(deadline time.Duration) bool {
-			return deadline <= window.End && deadline < min(o.deliveredAt, now)
+		isOverdue := func(deadline, doneAt time.Duration) bool {
+			return deadline <= window.End && deadline < min(doneAt, now)
 		}
 		result.last = window
-		result.isBeyondPromise = result.isBeyondPromise || isOverdue(window.promise)
-		if isOverdue(window.deadline) {
-			result.isMissed, result.isPending = true, false
+		result.isBeyondPromise = result.isBeyondPromise || isOverdue(window.promise, doneAt)
+		result.isMissed = isOverdue(window.deadline, doneAt)
+		if result.isLogJudged && !result.isMissed && allowance.consumerDeadline != scenario.Forever {
+			doneAt = o.arrivedAt
+			if deadline := max(window.deadline, allowance.consumerDeadline); isOverdue(deadline, doneAt) {
+				result.isMissed, result.isBeyondPromise, result.isLogJudged, result.last.deadline = true, true, false, deadline
+			}
+		}
+		if result.isPending = !result.isMissed && doneAt == scenario.Forever && window.End > now; result.isMissed {
 			break
 		}
-		result.isPending = o.deliveredAt == scenario.Forever && window.End > now
 	}
 	return result
 }

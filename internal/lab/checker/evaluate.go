@@ -25,17 +25,14 @@ const (
 // String returns the prefix of the class's key in the report.
 func (c Class) String() string { return [...]string{"small", "large", "catch_up"}[c] }
 
-// Violations counts the deliveries that broke a safety promise.
-type Violations struct {
-	Invalid   int `json:"invalid"`
-	Duplicate int `json:"duplicate"`
-	Lost      int `json:"lost"`
-}
-
 // Result is the judgement of a run.
 type Result struct {
 	Elapsed    time.Duration
 	Violations Violations
+	// ViolationExamples describes the first violations.
+	ViolationExamples []string
+	// OutsideAssumptionCount counts the repeated and reverted orders that too few witnesses held when a disk was replaced.
+	OutsideAssumptionCount int
 	// Groups is indexed like Plan.ReportGroups. Those of hostile groups are zero.
 	Groups []GroupResult
 }
@@ -61,24 +58,33 @@ type Pair struct {
 	OrderIndex, PeerIndex, EntryPeerIndex int
 	DueAt, Deadline, Latency              time.Duration
 	IsDelivered, IsMissed                 bool
+	// LoggedAt is when the order was in the log, or scenario.Forever.
+	LoggedAt time.Duration
 }
 
 // evaluator judges one peer after another. Its slices are reused between peers.
 type evaluator struct {
 	*holders
+	succession
 	now            time.Duration
 	result         Result
 	pendingCount   int
 	isLiveInGroup  []bool
 	unsealedOrders map[int]bool
-	deliveredAt    []time.Duration // by order, on the current disk
-	obligations    []obligation
-	windows        []window
+	// recoveringTimes holds, for each witness, when it is recovering itself.
+	recoveringTimes map[int]scenario.Intervals
+	// isPendingOnly omits the work that cannot change pendingCount.
+	isPendingOnly bool
+	found         findings   // of the current peer
+	progress      []progress // by order, on the current disk
+	obligations   []obligation
+	windows       []window
 }
 
 // Evaluate judges the run up to now, which is at least plan.End.
 func (c *Checker) Evaluate(now time.Duration) *Result {
-	e := c.evaluatePeers(now, func(int) bool { return true })
+	e := c.evaluatePeers(now, false)
+	e.checkConfirmations()
 	for index := range e.result.Groups {
 		for _, latencies := range e.result.Groups[index].Latencies {
 			slices.Sort(latencies)
@@ -90,17 +96,16 @@ func (c *Checker) Evaluate(now time.Duration) *Result {
 // CountPending returns the number of due pairs that are neither delivered nor past their deadline at now,
 // which is at least plan.End. The run goes on until it is 0.
 func (c *Checker) CountPending(now time.Duration) int {
-	return c.evaluatePeers(now, func(peerIndex int) bool {
-		peer := &c.plan.Peers[peerIndex]
-		return len(peer.DiskResets) > 0 || len(c.peers[peerIndex].deliveries) != len(c.orders)-c.heldHistoryCounts[peer.GroupIndex]
-	}).pendingCount
+	return c.evaluatePeers(now, true).pendingCount
 }
 
-func (c *Checker) evaluatePeers(now time.Duration, isSelected func(peerIndex int) bool) *evaluator {
+func (c *Checker) evaluatePeers(now time.Duration, isPendingOnly bool) *evaluator {
 	e := &evaluator{
 		holders: newHolders(c), now: now, result: Result{Elapsed: now, Groups: make([]GroupResult, len(c.plan.ReportGroups))},
-		isLiveInGroup: make([]bool, len(c.orders)), unsealedOrders: map[int]bool{}, deliveredAt: make([]time.Duration, len(c.orders)),
+		isLiveInGroup: make([]bool, len(c.orders)), unsealedOrders: map[int]bool{}, progress: make([]progress, len(c.orders)),
+		succession: newSuccession(c), isPendingOnly: isPendingOnly,
 	}
+	e.findRecoveringTimes()
 	for resultIndex, group := range c.plan.ReportGroups {
 		if !c.plan.Scenario.Groups[group.GroupIndex].IsHonest() {
 			continue
@@ -111,7 +116,7 @@ func (c *Checker) evaluatePeers(now time.Duration, isSelected func(peerIndex int
 		for _, peerIndex := range group.Peers {
 			if result := &e.result.Groups[resultIndex]; c.peers[peerIndex].isExcluded {
 				result.CatchUpPeriods = append(result.CatchUpPeriods, nil)
-			} else if isSelected(peerIndex) {
+			} else {
 				e.evaluatePeer(peerIndex, result)
 			}
 		}
@@ -121,27 +126,37 @@ func (c *Checker) evaluatePeers(now time.Duration, isSelected func(peerIndex int
 
 func (e *evaluator) evaluatePeer(peerIndex int, group *GroupResult) {
 	peer := &e.peers[peerIndex]
-	e.result.Violations.Invalid += peer.invalidCount
-	e.result.Violations.Lost += peer.lostCount
+	e.found = findings{}
 	returnTimes := e.plan.ListReturnTimes(peerIndex)
 	var catchUpPeriods []scenario.Interval
 	for _, disk := range e.listDisks(peerIndex) {
+		if e.collectProgress(peerIndex, disk) && e.isPendingOnly {
+			continue
+		}
 		e.collectObligations(peerIndex, disk)
 		extendDeadlines(e.plan, e.obligations, peerIndex)
 		for index := range e.obligations {
 			o := &e.obligations[index]
-			if o.deliveredAt == scenario.Forever && e.isRefusable(o.orderIndex) {
+			isRefused := e.isRightlyRefused(o)
+			e.checkSkip(peerIndex, disk, o, isRefused || e.Checker.orders[o.orderIndex].isRefused)
+			if isRefused {
 				group.RefusedSupersededCount += min(len(o.windows), 1)
 				continue
 			}
 			e.countPair(peerIndex, o, group)
 			for _, window := range o.windows {
 				if _, isReturn := slices.BinarySearch(returnTimes, window.Start); isReturn && !o.isLive {
-					catchUpPeriods = append(catchUpPeriods, scenario.Interval{Start: window.Start, End: min(window.End, o.deliveredAt, e.now)})
+					catchUpPeriods = append(catchUpPeriods, scenario.Interval{Start: window.Start, End: min(window.End, o.arrivedAt, e.now)})
 				}
 			}
 		}
 	}
+	if e.isPendingOnly {
+		return
+	}
+	e.checkHandouts(peerIndex)
+	e.result.addFindings(&peer.findings)
+	e.result.addFindings(&e.found)
 	periods := slices.Clone(scenario.MergeIntervals(catchUpPeriods))
 	group.CatchUpPeriods = append(group.CatchUpPeriods, periods)
 	for _, delivery := range peer.deliveries {
@@ -154,30 +169,33 @@ func (e *evaluator) evaluatePeer(peerIndex int, group *GroupResult) {
 	}
 }
 
-// collectObligations fills e.obligations for one disk of a peer, and counts repeated deliveries.
+// listDiskTimes returns when a peer is available with one of its disks.
+func (c *Checker) listDiskTimes(peerIndex int, disk diskPeriod) scenario.Intervals {
+	return scenario.AppendIntersection(nil, c.plan.ListAvailableTimes(peerIndex), scenario.Intervals{disk.Interval})
+}
+
+// collectObligations fills e.obligations from e.progress, for one disk of a peer.
 func (e *evaluator) collectObligations(peerIndex int, disk diskPeriod) {
-	for orderIndex := disk.historyCount; orderIndex < len(e.deliveredAt); orderIndex++ {
-		e.deliveredAt[orderIndex] = scenario.Forever
-	}
-	for _, delivery := range e.peers[peerIndex].deliveries {
-		switch {
-		case delivery.at < disk.Start || delivery.at >= disk.End:
-		case int(delivery.orderIndex) < disk.historyCount || e.deliveredAt[delivery.orderIndex] != scenario.Forever:
-			e.result.Violations.Duplicate++
-		default:
-			e.deliveredAt[delivery.orderIndex] = delivery.at
-		}
-	}
-	available := scenario.AppendIntersection(nil, e.plan.ListAvailableTimes(peerIndex), scenario.Intervals{disk.Interval})
+	available := e.listDiskTimes(peerIndex, disk)
+	allowance := e.findRecovery(peerIndex, disk, available)
 	e.obligations, e.windows = e.obligations[:0], e.windows[:0]
-	for orderIndex := disk.historyCount; orderIndex < len(e.deliveredAt); orderIndex++ {
-		o := obligation{orderIndex: orderIndex, deliveredAt: e.deliveredAt[orderIndex]}
+	for orderIndex := disk.historyCount; orderIndex < len(e.progress); orderIndex++ {
+		o := obligation{orderIndex: orderIndex, progress: e.progress[orderIndex], recovery: &allowance}
 		o.isLive = e.isLiveInGroup[orderIndex] && available.Covers(e.getLivePeriod(orderIndex))
 		first := len(e.windows)
 		e.windows = e.appendWindows(e.windows, &o, e.plan.Peers[peerIndex].GroupIndex, available)
 		o.windows = e.windows[first:]
 		e.obligations = append(e.obligations, o)
 	}
+}
+
+// isRightlyRefused reports whether a rotation left the order of o unsealed before its deadline had passed, and the
+// consumer never got it.
+func (e *evaluator) isRightlyRefused(o *obligation) bool {
+	if o.handedAt != scenario.Forever || o.arrivedAt != scenario.Forever && o.arrivedAt == o.loggedAt || !e.isRefusable(o.orderIndex) {
+		return false
+	}
+	return !o.computeVerdict(e.rotations[e.plan.Orders[o.orderIndex].Generation-1].at).isMissed
 }
 
 func (e *evaluator) isRefusable(orderIndex int) bool {
@@ -194,9 +212,14 @@ func (e *evaluator) countPair(peerIndex int, o *obligation, group *GroupResult) 
 		return
 	}
 	verdict := o.computeVerdict(e.now)
+	doneAt := o.arrivedAt
+	if verdict.isLogJudged {
+		doneAt = o.loggedAt
+	}
 	pair := Pair{
 		OrderIndex: o.orderIndex, PeerIndex: peerIndex, EntryPeerIndex: e.Checker.orders[o.orderIndex].entry.peerIndex,
-		DueAt: verdict.last.Start, Deadline: verdict.last.deadline, IsDelivered: o.deliveredAt != scenario.Forever, IsMissed: verdict.isMissed,
+		DueAt: verdict.last.Start, Deadline: verdict.last.deadline, IsDelivered: doneAt != scenario.Forever, IsMissed: verdict.isMissed,
+		LoggedAt: o.loggedAt,
 	}
 	if e.Checker.orders[o.orderIndex].isRefused && !e.isRefusable(o.orderIndex) {
 		pair.IsMissed, verdict.isBeyondPromise, verdict.isPending = true, true, false
@@ -215,7 +238,7 @@ func (e *evaluator) countPair(peerIndex int, o *obligation, group *GroupResult) 
 			class = ClassLarge
 		}
 	}
-	pair.Latency = max(min(o.deliveredAt, e.now)-pair.DueAt, 0)
+	pair.Latency = max(min(doneAt, e.now)-pair.DueAt, 0)
 	group.Latencies[class] = append(group.Latencies[class], pair.Latency)
 	group.WorstPairs[class] = insertWorstPair(group.WorstPairs[class], pair)
 }

@@ -1,7 +1,6 @@
 package checker
 
 import (
-	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
@@ -177,9 +176,5 @@ func (h *holders) isUnsealed(orderIndex int) bool {
 		return false
 	}
 	rotation := h.rotations[rotationIndex]
-	disks := h.listDisks(rotation.peerIndex)
-	disk := disks[slices.IndexFunc(disks, func(disk diskPeriod) bool { return rotation.at < disk.End })]
-	return orderIndex >= disk.historyCount && !slices.ContainsFunc(h.peers[rotation.peerIndex].deliveries, func(d delivery) bool {
-		return int(d.orderIndex) == orderIndex && d.at >= disk.Start && d.at <= rotation.at
-	})
+	return !h.wasHeld(rotation.peerIndex, orderIndex, rotation.at)
 }

@@ -54,7 +54,7 @@ func Judge(description *scenario.Scenario, events []Event, outages []Outage) (*r
 	if err := addFaults(plan, events, outages); err != nil {
 		return nil, err
 	}
-	j := &judge{Checker: checker.New(plan), orders: map[string]workload.Order{}, peers: make([]peerState, len(plan.Peers)), isConfirmed: map[string]bool{}}
+	j := &judge{Checker: checker.NewLogOnly(plan), orders: map[string]workload.Order{}, peers: make([]peerState, len(plan.Peers)), isConfirmed: map[string]bool{}}
 	for index, order := range workload.New(plan, credentials.Epoch).Orders {
 		j.orders[order.ID.String()] = order
 		j.RecordOrder(index, order.ID, order.PayloadHash)

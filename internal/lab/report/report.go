@@ -52,6 +52,9 @@ type Report struct {
 	ElapsedSeconds float64            `json:"elapsed_s"`
 	Passed         bool               `json:"passed"`
 	Violations     checker.Violations `json:"violations"`
+	// ViolationExamples describes the first violations.
+	ViolationExamples []string `json:"violation_examples,omitempty"`
+	OutsideAssumption int      `json:"outside_assumption"`
 	// Groups holds the honest groups.
 	Groups []Group `json:"groups"`
 	// Host is nil in a simulation.
@@ -142,6 +145,8 @@ type Pair struct {
 	LatencyMilliseconds float64 `json:"latency_ms"`
 	IsDelivered         bool    `json:"delivered"`
 	IsMissed            bool    `json:"missed"`
+	// IsLoggedInTime marks a miss that the consumer caused, and not the network.
+	IsLoggedInTime bool `json:"logged_in_time"`
 }
 
 // Build returns the report of a run. usages is indexed like plan.Peers.
@@ -150,6 +155,7 @@ func Build(runner string, plan *scenario.Plan, result *checker.Result, usages []
 		Scenario: plan.Scenario.Name, Runner: runner, Seed: plan.Scenario.Seed, PeerCount: len(plan.Peers),
 		OrderCount: len(plan.Orders) - plan.HistoryCount, ElapsedSeconds: roundToThousandths(result.Elapsed.Seconds()),
 		Passed: result.Violations == checker.Violations{}, Violations: result.Violations, Groups: []Group{},
+		ViolationExamples: result.ViolationExamples, OutsideAssumption: result.OutsideAssumptionCount,
 	}
 	for resultIndex, group := range plan.ReportGroups {
 		if len(group.Peers) == 0 || !plan.Scenario.Groups[group.GroupIndex].IsHonest() {
@@ -207,7 +213,7 @@ func summarizeDeliveries(plan *scenario.Plan, name string, result *checker.Group
 				Class: checker.Class(class).String(), OrderIndex: pair.OrderIndex, PayloadSize: plan.Orders[pair.OrderIndex].PayloadSize,
 				PeerIndex: pair.PeerIndex, EntryPeerIndex: pair.EntryPeerIndex, DueSeconds: roundToThousandths(pair.DueAt.Seconds()),
 				DeadlineSeconds: roundToThousandths(pair.Deadline.Seconds()), LatencyMilliseconds: convertToMilliseconds(pair.Latency),
-				IsDelivered: pair.IsDelivered, IsMissed: pair.IsMissed,
+				IsDelivered: pair.IsDelivered, IsMissed: pair.IsMissed, IsLoggedInTime: pair.LoggedAt <= pair.Deadline,
 			})
 		}
 	}

@@ -24,7 +24,7 @@ func buildReport(t *testing.T, step time.Duration) *Report {
 	if err != nil {
 		t.Fatal(err)
 	}
-	record := checker.New(plan)
+	record := checker.NewLogOnly(plan)
 	record.RecordOrder(0, [32]byte{1}, [32]byte{2})
 	usages := make([]Usage, len(plan.Peers))
 	for index := range 100 {

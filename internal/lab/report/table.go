@@ -3,6 +3,7 @@ package report
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -53,7 +54,7 @@ func (r *Report) DescribeVerdict() string {
 	for index := range r.Groups {
 		missedCount += r.Groups[index].Missed
 	}
-	return fmt.Sprintf("%s: %d missed, %d invalid, %d duplicate, %d lost", verdict, missedCount, r.Violations.Invalid, r.Violations.Duplicate, r.Violations.Lost)
+	return fmt.Sprintf("%s: %d missed, %v", verdict, missedCount, r.Violations)
 }
 
 func (r *Report) buildTables() []table {
@@ -86,8 +87,8 @@ func (r *Report) buildTables() []table {
 	return tables
 }
 
-// listRemarks describes the worst missed pairs, the effects of rotations, the audit of relayed data and the runner's warnings.
-func (r *Report) listRemarks() []string {
+// ListFailures describes the first violations and the worst missed pairs.
+func (r *Report) ListFailures() []string {
 	var lines []string
 	for index := range r.Groups {
 		for _, pair := range r.Groups[index].WorstPairs {
@@ -98,9 +99,21 @@ func (r *Report) listRemarks() []string {
 			if pair.IsDelivered {
 				outcome = fmt.Sprintf("delivered at %.1f s", pair.DueSeconds+pair.LatencyMilliseconds/1000)
 			}
+			if pair.IsLoggedInTime {
+				outcome += ", although it was in the log in time"
+			}
 			lines = append(lines, fmt.Sprintf("missed: order %d (%s, %d B) at peer %d (%s): due at %.1f s, deadline %.1f s, %s",
 				pair.OrderIndex, pair.Class, pair.PayloadSize, pair.PeerIndex, r.Groups[index].Name, pair.DueSeconds, pair.DeadlineSeconds, outcome))
 		}
+	}
+	return slices.Concat(r.ViolationExamples, lines)
+}
+
+// listRemarks describes the failures, the effects of rotations, the audit of relayed data and the runner's warnings.
+func (r *Report) listRemarks() []string {
+	lines := r.ListFailures()
+	if r.OutsideAssumption > 0 {
+		lines = append(lines, fmt.Sprintf("outside the assumption of recovery: %d repeated or reverted orders that too few witnesses held", r.OutsideAssumption))
 	}
 	for index := range r.Groups {
 		if g := &r.Groups[index]; g.RefusedSuperseded+g.ForkAlarmCount+g.MisledCount+g.StaleCount > 0 {

@@ -69,8 +69,8 @@ func AppendIntersection(result, a, b Intervals) Intervals {
 	return result
 }
 
-// invert returns the times that are not in the set.
-func (s Intervals) invert() Intervals {
+// Invert returns the times that are not in the set.
+func (s Intervals) Invert() Intervals {
 	inverse, start := Intervals{}, -Forever
 	for _, interval := range s {
 		inverse = append(inverse, Interval{start, interval.Start})

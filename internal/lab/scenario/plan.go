@@ -215,7 +215,7 @@ func (p *Plan) ListConnectedTimes(groupA, groupB int) Intervals {
 			separated = append(separated, Interval{change.at, end})
 		}
 	}
-	return MergeIntervals(separated).invert()
+	return MergeIntervals(separated).Invert()
 }
 
 // ListAvailableTimes returns when a peer runs with its link up.
@@ -224,7 +224,7 @@ func (p *Plan) ListAvailableTimes(peerIndex int) Intervals {
 	if len(peer.Outages) == 0 {
 		return peer.Running
 	}
-	return AppendIntersection(nil, peer.Running, peer.Outages.invert())
+	return AppendIntersection(nil, peer.Running, peer.Outages.Invert())
 }
 
 // ListReturnTimes returns the sorted times, from time 0, at which a peer starts, its link comes up,

@@ -95,9 +95,7 @@ func (s *Simulation) handleOutcomes(outcomes []publishOutcome) {
 		action.Peer, action.At = peerIndex, at
 		position := sort.Search(len(s.actions), func(index int) bool { return s.actions[index].At > at })
 		s.actions = slices.Insert(s.actions, position, action)
-		if action.Type == scenario.ActionPublish {
-			s.checker.RecordEntry(action) // A rotation keeps the seal of its first entry peer.
-		}
+		s.checker.RecordEntry(action)
 	}
 }
 

@@ -99,7 +99,7 @@ func New(plan *scenario.Plan, options Options) *Simulation {
 	}
 	minDelays := netmodel.ListMinDelays(plan)
 	s := &Simulation{
-		plan: plan, options: options, workload: workload.New(plan, credentials.Epoch), checker: checker.New(plan), cache: newCache(),
+		plan: plan, options: options, workload: workload.New(plan, credentials.Epoch), checker: checker.NewLogOnly(plan), cache: newCache(),
 		bootstrap: netmodel.ListBootstrapAddresses(plan), windowLength: slices.Min(minDelays),
 		now: plan.Start, actions: slices.Clone(plan.Actions), census: hostile.NewCensus(plan),
 	}

@@ -1,0 +1,205 @@
+package checker
+
+import (
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/lab/scenario"
+)
+
+const (
+	// snapshotMargin is how long after a start on an empty or old disk a new one-shot command may still be skipped.
+	snapshotMargin = 10 * time.Second
+	// commandTimeout is how long a run goes on after a one-shot command's deadline, to tell a late one from a skipped one.
+	commandTimeout = 5 * time.Minute
+)
+
+// Handout is an order that a consumer got.
+type Handout struct {
+	// RequestedAt is when the consumer asked for its next order. What the peer learned after that does not make it stale.
+	RequestedAt, At time.Duration
+	ID, PayloadHash [32]byte
+	Attempt         uint32
+}
+
+type consumptionKind uint8
+
+const (
+	firstAttempt consumptionKind = iota
+	laterAttempt
+	reportedSkip
+	silentSkip
+)
+
+// consumption is a Handout or a skipped one-shot command.
+type consumption struct {
+	requestedAt, at time.Duration
+	orderIndex      int32
+	kind            consumptionKind
+}
+
+func (c *consumption) isHandout() bool { return c.kind <= laterAttempt }
+
+// RecordHeader records that a peer verified the header of an order.
+func (c *Checker) RecordHeader(peerIndex int, at time.Duration, id [32]byte) {
+	if orderIndex, found := c.indexByID[id]; found {
+		c.peers[peerIndex].headers = append(c.peers[peerIndex].headers, delivery{at, orderIndex})
+	}
+}
+
+// RecordHandout records that a peer's consumer got an order. Before time 0, it got the history that its disk started with.
+func (c *Checker) RecordHandout(peerIndex int, handout Handout) {
+	kind := laterAttempt
+	if handout.Attempt <= 1 {
+		kind = firstAttempt
+	}
+	if orderIndex, isValid := c.checkValidity(peerIndex, handout.At, handout.ID, handout.PayloadHash); isValid {
+		c.peers[peerIndex].consumed = append(c.peers[peerIndex].consumed, consumption{handout.RequestedAt, handout.At, orderIndex, kind})
+	}
+}
+
+// RecordSkip records that a peer's consumer passed over a one-shot command in its log, and whether its receipt says so.
+func (c *Checker) RecordSkip(peerIndex int, at time.Duration, id [32]byte, isReported bool) {
+	kind := silentSkip
+	if isReported {
+		kind = reportedSkip
+	}
+	if orderIndex, found := c.indexByID[id]; found {
+		c.peers[peerIndex].consumed = append(c.peers[peerIndex].consumed, consumption{at, at, orderIndex, kind})
+	}
+}
+
+// progress is what happened to one order on one disk. Each time is scenario.Forever until then.
+type progress struct {
+	loggedAt, handedAt, skippedAt time.Duration
+	// arrivedAt is when the order was in the log, and the consumer had it or could rightly skip it.
+	arrivedAt    time.Duration
+	isSkipSilent bool
+}
+
+// collectProgress fills e.progress for one disk of a peer, counts repeated deliveries, and reports whether every order arrived.
+func (e *evaluator) collectProgress(peerIndex int, disk diskPeriod) (isComplete bool) {
+	const never = scenario.Forever
+	for orderIndex := disk.historyCount; orderIndex < len(e.progress); orderIndex++ {
+		e.progress[orderIndex] = progress{loggedAt: never, handedAt: never, skippedAt: never}
+	}
+	for _, logged := range e.peers[peerIndex].deliveries {
+		switch p := &e.progress[logged.orderIndex]; {
+		case !disk.contains(logged.at):
+		case int(logged.orderIndex) < disk.historyCount || p.loggedAt != never:
+			e.found.add(&e.found.Duplicate, "duplicate: peer %d delivered order %d again at %v", peerIndex, logged.orderIndex, logged.at)
+		default:
+			p.loggedAt = logged.at
+		}
+	}
+	for _, consumed := range e.peers[peerIndex].consumed {
+		switch p := &e.progress[consumed.orderIndex]; {
+		case !disk.contains(consumed.at):
+		case consumed.isHandout():
+			p.handedAt = min(p.handedAt, consumed.at)
+		default:
+			p.skippedAt, p.isSkipSilent = min(p.skippedAt, consumed.at), p.isSkipSilent || consumed.kind == silentSkip
+		}
+	}
+	isComplete = true
+	for orderIndex := disk.historyCount; orderIndex < len(e.progress); orderIndex++ {
+		p, order := &e.progress[orderIndex], &e.plan.Orders[orderIndex]
+		switch {
+		case e.isLogOnly:
+			p.arrivedAt = p.loggedAt
+		case p.handedAt != never:
+			p.arrivedAt = max(p.loggedAt, p.handedAt)
+		case !order.IsOneShot:
+			p.arrivedAt = max(p.loggedAt, e.supersededAt[orderIndex])
+		case mayPrecedeDisk(order, disk):
+			p.arrivedAt = max(p.loggedAt, p.skippedAt)
+		default:
+			p.arrivedAt = max(p.loggedAt, p.skippedAt, order.GetExpiry())
+		}
+		if p.arrivedAt > max(e.now, p.loggedAt) && p.handedAt == never {
+			p.arrivedAt = never
+		}
+		isComplete = isComplete && p.arrivedAt != never
+	}
+	return isComplete
+}
+
+// mayPrecedeDisk reports whether a peer may assume that the disk before this one held an order.
+func mayPrecedeDisk(order *scenario.Order, disk diskPeriod) bool {
+	return order.At <= disk.Start+snapshotMargin
+}
+
+// checkSkip counts a one-shot command that the consumer did not get, unless it was right to skip it and said so.
+func (e *evaluator) checkSkip(peerIndex int, disk diskPeriod, o *obligation, isRefused bool) {
+	order := &e.plan.Orders[o.orderIndex]
+	if e.isLogOnly || !order.IsOneShot || o.handedAt != scenario.Forever {
+		return
+	}
+	switch verdict := o.computeVerdict(e.now); {
+	case o.isSkipSilent:
+		e.found.add(&e.found.Skipped, "skipped: peer %d skipped command %d at %v without reporting it", peerIndex, o.orderIndex, o.skippedAt)
+	case isRefused || mayPrecedeDisk(order, disk) || order.GetExpiry() <= min(o.skippedAt, e.now):
+	case o.skippedAt != scenario.Forever:
+		e.found.add(&e.found.Skipped, "skipped: peer %d skipped command %d, published at %v, at %v", peerIndex, o.orderIndex, order.At, o.skippedAt)
+	case !verdict.isMissed || disk.End != scenario.Forever:
+	case e.now <= verdict.last.deadline+commandTimeout && o.windows[len(o.windows)-1].End > e.now:
+		e.pendingCount++
+	default:
+		e.found.add(&e.found.Skipped, "skipped: peer %d never got command %d, published at %v", peerIndex, o.orderIndex, order.At)
+	}
+}
+
+// checkHandouts counts the orders that a peer's consumer should not have got.
+func (e *evaluator) checkHandouts(peerIndex int) {
+	peer, disks := &e.peers[peerIndex], e.listDisks(peerIndex)
+	// Both maps hold the index of the last disk on which the consumer got an order.
+	handouts, firstAttempts := map[int32]int{}, map[int32]int{}
+	findDisk := func(diskIndexes map[int32]int, orderIndex int32) (int, bool) {
+		diskIndex, found := diskIndexes[orderIndex]
+		return diskIndex, found || int(orderIndex) < disks[0].historyCount
+	}
+	for diskIndex, disk := range disks {
+		verifiedAt := map[int32]time.Duration{}
+		for _, verified := range slices.Concat(peer.headers, peer.deliveries) {
+			if at, found := verifiedAt[verified.orderIndex]; disk.contains(verified.at) && (!found || verified.at < at) {
+				verifiedAt[verified.orderIndex] = verified.at
+			}
+		}
+		// findEarlier returns the one of candidates that the consumer got before, and that the peer had to remember.
+		findEarlier := func(diskIndexes map[int32]int, candidates ...int32) (int32, bool) {
+			isOutside := false
+			for _, candidate := range candidates {
+				if earlierDisk, found := findDisk(diskIndexes, candidate); found {
+					if earlierDisk == diskIndex || e.isWithinAssumption(peerIndex, int(candidate), disk.Start) {
+						return candidate, true
+					}
+					isOutside = true
+				}
+			}
+			e.result.OutsideAssumptionCount += countTrue(isOutside)
+			return 0, false
+		}
+		for _, got := range peer.consumed {
+			if !got.isHandout() || !disk.contains(got.at) {
+				continue
+			}
+			successors := e.successors[got.orderIndex]
+			if successor, found := findEarlier(handouts, successors...); found {
+				e.found.add(&e.found.Reverted, "reverted: peer %d got order %d at %v, after its successor %d", peerIndex, got.orderIndex, got.at, successor)
+			}
+			if position := slices.IndexFunc(successors, func(successor int32) bool {
+				at, found := verifiedAt[successor]
+				return int(successor) < disk.historyCount || found && at < got.requestedAt
+			}); position >= 0 {
+				e.found.add(&e.found.Stale, "stale: peer %d got order %d at %v, after the header of its successor %d", peerIndex, got.orderIndex, got.at, successors[position])
+			}
+			if e.plan.Orders[got.orderIndex].IsOneShot && got.kind == firstAttempt {
+				if _, found := findEarlier(firstAttempts, got.orderIndex); found {
+					e.found.add(&e.found.Repeated, "repeated: peer %d got command %d as a first attempt again at %v", peerIndex, got.orderIndex, got.at)
+				}
+				firstAttempts[got.orderIndex] = diskIndex
+			}
+			handouts[got.orderIndex] = diskIndex
+		}
+	}
+}

@@ -1,0 +1,79 @@
+package checker
+
+import (
+	"fmt"
+	"strings"
+)
+
+// Examples are kept of the first maxExamplesPerKind violations of each kind at a peer, and of maxExampleCount in all.
+const (
+	maxExamplesPerKind = 2
+	maxExampleCount    = 10
+)
+
+// Violations counts the events that broke a safety promise. docs/lab.md defines each.
+type Violations struct {
+	Invalid           int `json:"invalid"`
+	Duplicate         int `json:"duplicate"`
+	Lost              int `json:"lost"`
+	Reverted          int `json:"reverted"`
+	Stale             int `json:"stale"`
+	Repeated          int `json:"repeated"`
+	Skipped           int `json:"skipped"`
+	RelayedForgery    int `json:"relayed_forgery"`
+	FalseConfirmation int `json:"false_confirmation"`
+}
+
+type namedCounter struct {
+	name  string
+	count *int
+}
+
+func (v *Violations) listCounters() []namedCounter {
+	return []namedCounter{
+		{"invalid", &v.Invalid}, {"duplicate", &v.Duplicate}, {"lost", &v.Lost}, {"reverted", &v.Reverted}, {"stale", &v.Stale},
+		{"repeated", &v.Repeated}, {"skipped", &v.Skipped}, {"relayed_forgery", &v.RelayedForgery}, {"false_confirmation", &v.FalseConfirmation},
+	}
+}
+
+// Add adds the counts of other.
+func (v *Violations) Add(other Violations) {
+	counters := v.listCounters()
+	for index, counter := range other.listCounters() {
+		*counters[index].count += *counter.count
+	}
+}
+
+// String lists the counts that are not 0.
+func (v Violations) String() string {
+	var parts []string
+	for _, counter := range v.listCounters() {
+		if *counter.count > 0 {
+			parts = append(parts, fmt.Sprintf("%d %s", *counter.count, counter.name))
+		}
+	}
+	if parts == nil {
+		return "no violation"
+	}
+	return strings.Join(parts, ", ")
+}
+
+// findings is the violations of one peer, with descriptions of the first ones.
+type findings struct {
+	Violations
+	examples []string
+}
+
+// add increments counter, a field of f.
+func (f *findings) add(counter *int, format string, arguments ...any) {
+	if *counter++; *counter <= maxExamplesPerKind {
+		f.examples = append(f.examples, fmt.Sprintf(format, arguments...))
+	}
+}
+
+func (r *Result) addFindings(f *findings) {
+	if len(f.examples) > 0 {
+		r.Violations.Add(f.Violations)
+		r.ViolationExamples = append(r.ViolationExamples, f.examples[:min(len(f.examples), maxExampleCount-len(r.ViolationExamples))]...)
+	}
+}

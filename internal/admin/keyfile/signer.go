@@ -2,6 +2,7 @@ package keyfile
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/pem"
 	"errors"
 	"fmt"
@@ -22,6 +23,7 @@ type Key struct {
 	publicKey      ssh.PublicKey
 	signer         ssh.Signer
 	agentSocket    net.Conn
+	agentClient    agent.Agent // the only reader of agentSocket
 }
 
 // Open reads a private key file, or a public key file whose private key is in
@@ -94,21 +96,22 @@ func (k *Key) Unlock(readPassphrase PassphraseReader) error {
 }
 
 func (k *Key) findInAgent() error {
-	socketPath := os.Getenv("SSH_AUTH_SOCK")
-	if socketPath == "" {
+	address := cmp.Or(os.Getenv("SSH_AUTH_SOCK"), defaultAgentAddress)
+	if address == "" {
 		return errors.New("SSH_AUTH_SOCK names no ssh-agent")
 	}
-	socket, err := net.Dial("unix", socketPath)
+	socket, err := dialAgent(address)
 	if err != nil {
 		return fmt.Errorf("ssh-agent is unreachable: %w", err)
 	}
-	signers, err := agent.NewClient(socket).Signers()
+	client := agent.NewClient(socket)
+	signers, err := client.Signers()
 	if err != nil {
 		return errors.Join(fmt.Errorf("ssh-agent did not list its keys: %w", err), socket.Close())
 	}
 	for _, signer := range signers {
 		if bytes.Equal(signer.PublicKey().Marshal(), k.publicKey.Marshal()) {
-			k.signer, k.agentSocket = signer, socket
+			k.signer, k.agentSocket, k.agentClient = signer, socket, client
 			return nil
 		}
 	}
@@ -126,7 +129,7 @@ func (k *Key) RemoveFromAgent() (wasLoaded bool, err error) {
 	if isLoaded := k.agentSocket != nil || k.findInAgent() == nil; !isLoaded {
 		return false, nil
 	}
-	return true, agent.NewClient(k.agentSocket).Remove(k.publicKey)
+	return true, k.agentClient.Remove(k.publicKey)
 }
 
 // Close releases the connection to ssh-agent, if any.

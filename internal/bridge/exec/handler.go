@@ -12,7 +12,6 @@ import (
 	"os/exec"
 	"strconv"
 	"strings"
-	"syscall"
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
@@ -91,9 +90,7 @@ func runAttempt(delivery client.Delivery, options Options) (failure string, err 
 	command.Env = append(os.Environ(), buildEnvironment(delivery)...)
 	command.Stdin = bytes.NewReader(delivery.Payload)
 	command.Stdout, command.Stderr = options.Output, io.MultiWriter(&errorTail, options.ErrorOutput)
-	// A separate process group keeps Ctrl-C from interrupting an actuation.
-	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
+	setProcessGroup(command)
 	command.WaitDelay = pipeTimeout
 	if err := command.Start(); err != nil {
 		return "", fmt.Errorf("start handler for order %s: %w", delivery.ID, err)

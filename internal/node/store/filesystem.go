@@ -8,8 +8,7 @@ import (
 	"path/filepath"
 	"syscall"
 
-	"golang.org/x/sys/unix"
-
+	"marrowbasin.example/quorumcast/internal/osutil/filelock"
 	"marrowbasin.example/quorumcast/internal/osutil/safefile"
 )
 
@@ -102,8 +101,8 @@ func (OSFileSystem) LockFile(path string) (io.Closer, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		if errors.Is(err, unix.EWOULDBLOCK) {
+	if err := filelock.TryLock(file); err != nil {
+		if errors.Is(err, filelock.ErrHeld) {
 			err = ErrLocked
 		}
 		return nil, errors.Join(err, file.Close())

@@ -9,7 +9,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"syscall"
+
+	"marrowbasin.example/quorumcast/internal/osutil/filelock"
 )
 
 // Read returns the content of path, which must not exceed maxSize bytes.
@@ -104,24 +105,15 @@ func MakeDirectory(path string, mode fs.FileMode) error {
 	return SyncDirectory(parent)
 }
 
-// SyncDirectory makes the entries of a directory durable.
-func SyncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
-}
-
 // LockDirectory blocks until it holds an exclusive advisory lock on the
 // directory that contains path. Closing the result releases the lock. It
 // serializes read-modify-write cycles on files that Replace renames.
 func LockDirectory(path string) (io.Closer, error) {
-	directory, err := os.Open(filepath.Dir(path))
+	directory, err := filelock.OpenForDirectory(filepath.Dir(path))
 	if err != nil {
 		return nil, err
 	}
-	if err := syscall.Flock(int(directory.Fd()), syscall.LOCK_EX); err != nil {
+	if err := filelock.Lock(directory); err != nil {
 		return nil, errors.Join(fmt.Errorf("lock %s: %w", directory.Name(), err), directory.Close())
 	}
 	return directory, nil

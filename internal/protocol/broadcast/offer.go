@@ -273,7 +273,7 @@ func (b *Broadcaster) sendEnvelope(now time.Duration, n *neighbor, prefix uint64
 	if whole {
 		kind = KindEnvelope
 	}
-	message := link.Message{Kind: kind, Priority: link.PriorityOrder, Body: envelope, Key: prefix, Copies: copies, RetryCopies: getRetryCopies(*n.class, copies)}
+	message := link.Message{Kind: kind, Priority: link.PriorityOrder, Body: envelope, Key: prefix, OrderPrefix: prefix, Copies: copies, RetryCopies: getRetryCopies(*n.class, copies)}
 	if link.IsSlow(*n.class) { // a requested order must not wait behind newer pushes
 		message.Rank = uint32(issuedAt / time.Second.Milliseconds())
 	}

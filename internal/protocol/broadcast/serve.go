@@ -121,7 +121,7 @@ func (t *transfer) sendPieceCount(k *sink) {
 func (t *transfer) sendPiece(k *sink, index int) {
 	header := append(binary.BigEndian.AppendUint64(make([]byte, 0, pieceHeaderSize), t.prefix), byte(index), byte(k.sentCount))
 	k.neighbor.link.Send(link.Message{
-		Kind: KindPiece, Priority: link.PriorityBody, Body: header, Tail: t.shortenPiece(index, k.held), Key: t.prefix,
+		Kind: KindPiece, Priority: link.PriorityBody, Body: header, Tail: t.shortenPiece(index, k.held), Key: t.prefix, OrderPrefix: t.prefix,
 		Unreliable: true, RetryCopies: getRetryCopies(*k.neighbor.class, 0), Rank: t.getRank(*k.neighbor.class),
 	})
 	k.sentCount++

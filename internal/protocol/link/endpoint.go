@@ -47,6 +47,9 @@ type Config struct {
 	Session session.Config
 	// FilterOutgoing, if not nil, may change each message or drop it by returning false. Only test drivers set it.
 	FilterOutgoing func(*Link, *Message) bool
+	// BuildWrapper, if not nil, sees each message that has an OrderPrefix. Unless it returns nil, the message is sent
+	// with the kind wire.KindSuccessor, after the result and its own kind. Cancel still knows it by its own kind.
+	BuildWrapper func(l *Link, orderPrefix uint64) []byte
 	// OnSend, if not nil, observes each message that is queued. Unlike FilterOutgoing, it costs no allocation.
 	OnSend func(kind wire.Kind, body, tail []byte)
 }

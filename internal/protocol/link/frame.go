@@ -40,14 +40,14 @@ func appendFrame(encoded []byte, f *frame) []byte {
 	}
 	switch {
 	case f.stride > 0:
-		encoded = append(encoded, frameFragment, byte(f.kind))
+		encoded = append(encoded, frameFragment, byte(f.encodedKind))
 		for _, field := range [...]uint64{f.number, uint64(f.messageSize), uint64(f.stride), uint64(f.index)} {
 			encoded = binary.AppendUvarint(encoded, field)
 		}
 	case f.number == 0:
-		encoded = binary.AppendUvarint(append(encoded, byte(f.kind)), uint64(f.getDataSize())<<1)
+		encoded = binary.AppendUvarint(append(encoded, byte(f.encodedKind)), uint64(f.getDataSize())<<1)
 	default:
-		encoded = binary.AppendUvarint(append(encoded, byte(f.kind)), uint64(f.getDataSize())<<1|1)
+		encoded = binary.AppendUvarint(append(encoded, byte(f.encodedKind)), uint64(f.getDataSize())<<1|1)
 		encoded = binary.AppendUvarint(encoded, f.number)
 	}
 	return append(append(encoded, f.body...), f.tail...)

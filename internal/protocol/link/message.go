@@ -65,8 +65,8 @@ type Message struct {
 	Rank uint32
 	// Key identifies the message to Cancel.
 	Key uint64
-	// OrderPrefix is the ID prefix of the order whose envelope or payload the message carries, or 0. The link ignores it.
-	// Config.FilterOutgoing uses it to name the successors of that order.
+	// OrderPrefix is the ID prefix of the order whose envelope or payload the message carries, or 0.
+	// See Config.BuildWrapper.
 	OrderPrefix uint64
 }
 
@@ -79,7 +79,7 @@ type frame struct {
 	// For a fragment: the size of the message, the size of every fragment but the last, and this one's index.
 	messageSize, stride, index int32
 	rank                       uint32
-	kind                       wire.Kind
+	kind, encodedKind          wire.Kind
 	priority                   Priority
 	copies                     uint8
 	retryCopies                RetryCopies
@@ -152,7 +152,8 @@ func (l *Link) Send(message Message) bool {
 		}
 		message = filtered
 	}
-	size, queued := len(message.Body)+len(message.Tail), l.sender.queuedBytes[message.Priority]
+	wrapper := l.buildWrapper(&message)
+	size, queued := len(wrapper)+len(message.Body)+len(message.Tail), l.sender.queuedBytes[message.Priority]
 	if size > MaxMessageSize || queued+size > maxQueuedBytes[message.Priority] ||
 		(l.endpoint.queuedBytes > maxTotalQueuedBytes && queued > pressuredQueuedBytes) {
 		return false
@@ -160,7 +161,11 @@ func (l *Link) Send(message Message) bool {
 	if observe := l.endpoint.config.OnSend; observe != nil {
 		observe(message.Kind, message.Body, message.Tail)
 	}
-	template := frame{kind: message.Kind, priority: message.Priority, key: message.Key, rank: message.Rank, copies: uint8(message.Copies), retryCopies: message.RetryCopies}
+	template := frame{kind: message.Kind, encodedKind: message.Kind, priority: message.Priority, key: message.Key, rank: message.Rank, copies: uint8(message.Copies), retryCopies: message.RetryCopies}
+	if wrapper != nil {
+		template.encodedKind = wire.KindSuccessor
+		message.prepend(wrapper)
+	}
 	stride := l.MaxUnfragmentedSize()
 	fragmented := size > stride
 	template.unacknowledged = message.Unacknowledged && !fragmented
@@ -191,6 +196,25 @@ func (l *Link) Send(message Message) bool {
 	}
 	l.markDirty()
 	return true
+}
+
+// buildWrapper returns the bytes that precede the body of message, or nil.
+func (l *Link) buildWrapper(message *Message) []byte {
+	if build := l.endpoint.config.BuildWrapper; build != nil && message.OrderPrefix != 0 {
+		if wrapper := build(l, message.OrderPrefix); wrapper != nil {
+			return append(wrapper, byte(message.Kind))
+		}
+	}
+	return nil
+}
+
+// prepend avoids a copy of the longer part, which other links share.
+func (m *Message) prepend(head []byte) {
+	if len(m.Tail) == 0 {
+		m.Body, m.Tail = head, m.Body
+	} else {
+		m.Body = append(head, m.Body...)
+	}
 }
 
 // Cancel stops sending and retransmitting the messages of the given kind and key.

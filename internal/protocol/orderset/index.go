@@ -12,31 +12,6 @@ import (
 // maxRecentEntries is the number of inserted entries at which an Index merges them into a new base.
 const maxRecentEntries = 1024
 
-// Entry describes one held order.
-type Entry struct {
-	ID          record.OrderID
-	IssuedAt    int64 // Unix milliseconds, as signed
-	Generation  uint32
-	PayloadSize uint32
-	Pruned      bool // the order was delivered, and its body is gone
-}
-
-// NewEntry returns the entry of order.
-func NewEntry(order *record.VerifiedOrder) Entry {
-	header := order.Header()
-	return Entry{ID: order.ID(), IssuedAt: header.IssuedAt, Generation: header.Generation, PayloadSize: uint32(header.PayloadSize)}
-}
-
-// Key returns the position of e in an Index.
-func (e *Entry) Key() Key { return Key{e.IssuedAt, e.ID.Prefix()} }
-
-func (e *Entry) getStoredSize() int64 {
-	if e.Pruned {
-		return 0
-	}
-	return int64(e.PayloadSize)
-}
-
 // Index is a set of orders, searchable by ID and by issue time. It consists of an immutable base, which
 // clones share, and a short list of later insertions. Methods that do not modify an Index, Clone included,
 // may be called from many goroutines.
@@ -80,9 +55,14 @@ func (x *Index) Find(id record.OrderID) (Entry, bool) {
 
 // FindByPrefix returns an ID that starts with prefix.
 func (x *Index) FindByPrefix(prefix uint64) (record.OrderID, bool) {
-	var encoded [8]byte
-	entry, found := x.findByLeadingBytes(binary.BigEndian.AppendUint64(encoded[:0], prefix))
+	entry, found := x.FindEntryByPrefix(prefix)
 	return entry.ID, found
+}
+
+// FindEntryByPrefix returns an entry whose ID starts with prefix.
+func (x *Index) FindEntryByPrefix(prefix uint64) (Entry, bool) {
+	var encoded [8]byte
+	return x.findByLeadingBytes(binary.BigEndian.AppendUint64(encoded[:0], prefix))
 }
 
 // FindByChecksum returns an entry whose ID alone has the given Summary.Checksum.
@@ -137,7 +117,7 @@ func (x *Index) MarkPruned(ids []record.OrderID) {
 		entry := x.recent.find(&ids[i])
 		if entry == nil {
 			if !isBaseCopied {
-				x.base = &frozenRun{run{slices.Clone(x.base.entries), x.base.byID}, x.base.checkpoints}
+				x.base = &frozenRun{run{slices.Clone(x.base.entries), x.base.byID}, x.base.checkpoints, x.base.bySubject}
 				isBaseCopied = true
 			}
 			entry = x.base.find(&ids[i])

@@ -120,6 +120,7 @@ func mergeRuns(large, small *run) run {
 type frozenRun struct {
 	run
 	checkpoints []idSum // checkpoints[i] is the sum of the first i*checkpointInterval IDs
+	bySubject   *subjectIndex
 }
 
 func freezeRun(source run) *frozenRun {
@@ -131,7 +132,7 @@ func freezeRun(source run) *frozenRun {
 			checkpoints = append(checkpoints, sum)
 		}
 	}
-	return &frozenRun{source, checkpoints}
+	return &frozenRun{source, checkpoints, new(subjectIndex)}
 }
 
 // sumPrefix returns the sum of the first count IDs.

@@ -57,6 +57,8 @@ type Config struct {
 	Interceptor       Interceptor
 	// OnBan observes each ban and its proof.
 	OnBan func(*record.Certificate, error)
+	// OnHeaderVerified observes each header from the network whose signatures are valid.
+	OnHeaderVerified func(record.OrderID)
 	// OnSend observes each message that is queued on a link.
 	OnSend func(kind wire.Kind, body, tail []byte)
 }

@@ -81,6 +81,7 @@ func (p *Peer) handleChainChanged(now time.Duration) {
 	}
 	p.orderSet.DropAbandoned(p.chain.ListAbandonedOrders())
 	p.orderSet.HandleSealChanged()
+	p.successors.HandleChainChanged()
 	p.broadcaster.HandleSealChanged(now)
 	p.reconciler.HandleChainChanged(now)
 }

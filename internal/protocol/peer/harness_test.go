@@ -38,6 +38,8 @@ type testFleet struct {
 	keys   *credentials.Network
 	random *rand.ChaCha8
 	peers  []*testPeer
+
+	subjectCount int
 }
 
 func newTestFleet(t testing.TB, seed uint64) *testFleet {
@@ -125,11 +127,12 @@ func (f *testFleet) addPeers(count int, class record.LinkClass, pinned ...*testP
 // settle runs until links are open and the comparisons that follow a start are over.
 func (f *testFleet) settle() { f.Run(time.Minute) }
 
-// newOrder returns a signed order with a random payload.
+// newOrder returns a signed order with a random payload and a subject of its own, so that it supersedes nothing.
 func (f *testFleet) newOrder(payloadSize int) credentials.Order {
 	payload := make([]byte, payloadSize)
 	_, _ = f.random.Read(payload)
-	return f.keys.NewOrder("intake/14", credentials.Epoch+f.Now().Milliseconds(), payload)
+	f.subjectCount++
+	return f.keys.NewOrder(fmt.Sprintf("gate/%04d", f.subjectCount), credentials.Epoch+f.Now().Milliseconds(), payload)
 }
 
 // requireDelivery fails the test unless every peer delivers order, with its exact payload, within timeout.

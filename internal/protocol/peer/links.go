@@ -7,6 +7,7 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/session"
+	"marrowbasin.example/quorumcast/internal/protocol/successor"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -89,7 +90,9 @@ func (p *linkHandler) HandleLinkDown(now time.Duration, l *link.Link, reason lin
 		p.failDial(now, l)
 	}
 	for _, protocol := range p.protocols {
-		protocol.HandleLinkDown(now, l, reason)
+		if protocol != nil {
+			protocol.HandleLinkDown(now, l, reason)
+		}
 	}
 	if interceptor := p.config.Interceptor; interceptor != nil {
 		interceptor.HandleLinkDown(now, l, reason)
@@ -97,6 +100,9 @@ func (p *linkHandler) HandleLinkDown(now time.Duration, l *link.Link, reason lin
 }
 
 func (p *linkHandler) HandleMessage(now time.Duration, l *link.Link, kind wire.Kind, body []byte) error {
+	if kind == successor.KindSuperseded && !p.chain.IsChainOnly(l) { // The message inside comes back here.
+		return p.successors.HandleMessage(now, l, kind, body)
+	}
 	if interceptor := p.config.Interceptor; interceptor != nil && !interceptor.FilterIncoming(now, l, kind, body) {
 		return nil
 	}
@@ -117,7 +123,7 @@ func (p *linkHandler) HandleMessage(now time.Duration, l *link.Link, kind wire.K
 // dispatchMessage hands a message to the package that owns its kind, and bans the sender on proof of misbehavior.
 func (p *linkHandler) dispatchMessage(now time.Duration, l *link.Link, kind wire.Kind, body []byte) error {
 	index := int(kind.Protocol()-wire.KindOverlay) >> 4
-	if index >= len(p.protocols) {
+	if index >= len(p.protocols) || p.protocols[index] == nil {
 		return nil
 	}
 	pendingCount := p.chain.SealPendingCount()

@@ -20,6 +20,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/overlay"
 	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
 	"marrowbasin.example/quorumcast/internal/protocol/session"
+	"marrowbasin.example/quorumcast/internal/protocol/successor"
 	"marrowbasin.example/quorumcast/internal/protocol/survey"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/record"
@@ -30,6 +31,9 @@ const (
 	addressBookName = "addresses"
 	gapName         = "gap"
 )
+
+// successorsName is the state of package successor, which repeats a failed write.
+const successorsName = "successors"
 
 // An event that comes maxTimerDelay after a deadline means that the process was suspended. For resumeDuration it then gets old packets.
 const (
@@ -66,7 +70,8 @@ type Peer struct {
 	broadcaster *broadcast.Broadcaster
 	reconciler  *reconcile.Reconciler
 	surveyor    *survey.Surveyor
-	protocols   []protocol // in the order of their kinds
+	successors  *successor.Tracker
+	protocols   []protocol // in the order of their kinds; nil for an unused one
 	timers      []timer
 
 	// pending collects effects between two calls of Flush. During Flush, packets go straight to the caller's Effects.
@@ -97,7 +102,7 @@ func New(now time.Duration, config Config) (*Peer, error) {
 	p.config.State, p.config.Index, p.config.Published = nil, nil, nil
 	random := rand.New(rand.NewChaCha8(config.Seed))
 
-	linkConfig := link.Config{OnSend: config.OnSend, Session: session.Config{
+	linkConfig := link.Config{OnSend: config.OnSend, BuildWrapper: p.buildWrapper, Session: session.Config{
 		Network: config.Chain.NetworkID(), Certificate: config.Certificate, DeviceKey: config.DeviceKey,
 		CipherSuite: config.CipherSuite, DecodeCertificate: config.DecodeCertificate,
 		Random: random, PublicKeyCost: config.PublicKeyCost, Link: config.Link, Logger: config.Logger,
@@ -125,9 +130,14 @@ func New(now time.Duration, config Config) (*Peer, error) {
 		VerifySignature: config.VerifySignature, Intern: config.Intern,
 		IsRecovering: func() bool { return p.reconciler.IsAwaitingBacklog() },
 		TakeIfLive:   func(id record.OrderID) bool { return p.reconciler.TakeIfLive(id) },
-		IsPinned:     p.chain.IsPinned, OnAccepted: p.handleAccepted, OnRevoked: p.finishPublications,
+		IsPinned:     p.chain.IsPinned, OnAccepted: p.handleAccepted, OnRevoked: p.handleRevoked,
+		OnVerified: p.handleVerified, IsWriteHeld: func(order *record.VerifiedOrder) bool { return p.successors.IsWriteHeld(order) },
 	})
 	p.orderSet.DropAbandoned(p.chain.ListAbandonedOrders())
+	p.successors = successor.New(now, successor.Config{
+		Endpoint: p.endpoint, OrderSet: p.orderSet, Certificate: config.Certificate, Dispatch: (*linkHandler)(p).HandleMessage,
+		SavedState: config.State[successorsName], SaveState: func(encoded []byte) { p.saveState(successorsName, encoded) },
+	})
 	p.broadcaster = broadcast.New(now, broadcast.Config{
 		Endpoint: p.endpoint, OrderSet: p.orderSet, Link: config.Link, Random: random, PublicKeyCost: config.PublicKeyCost,
 		EncodePieces: config.EncodePieces, DecodePayload: config.DecodePayload,
@@ -154,8 +164,8 @@ func New(now time.Duration, config Config) (*Peer, error) {
 		SaveState: func(encoded []byte) { p.saveState(addressBookName, encoded) },
 	})
 	p.surveyor = p.newSurveyor(random)
-	p.protocols = []protocol{p.overlay, p.chain, p.broadcaster, p.reconciler, p.surveyor}
-	p.timers = []timer{p.endpoint, p.orderSet, p.overlay, p.chain, (*replayer)(p), p.broadcaster, p.reconciler, (*publisher)(p), p.surveyor}
+	p.protocols = []protocol{p.overlay, p.chain, p.broadcaster, p.reconciler, p.surveyor, nil, p.successors}
+	p.timers = []timer{p.endpoint, p.orderSet, p.overlay, p.chain, (*replayer)(p), p.successors, p.broadcaster, p.reconciler, (*publisher)(p), p.surveyor}
 	if config.Interceptor != nil {
 		p.timers = append(p.timers, config.Interceptor)
 		config.Interceptor.Attach(now, p)
@@ -198,6 +208,9 @@ func (p *Peer) HandleOrdersWritten(now time.Duration, ids []record.OrderID, err 
 		err = fmt.Errorf("the order is valid and is being relayed, but this peer could not store it: %w", err)
 	}
 	for _, id := range ids {
+		if err == nil {
+			p.successors.HandleWritten(id)
+		}
 		p.finishPublications(id, err)
 	}
 }
@@ -213,6 +226,9 @@ func (p *Peer) HandleStateWritten(now time.Duration, name string, err error) {
 	p.setTime(now)
 	if err != nil {
 		p.config.Logger.Warn("state was not saved", "name", name, "error", err)
+	}
+	if name == successorsName {
+		p.successors.HandleSaved(now, err)
 	}
 	p.chain.HandleSaved(now, name, err)
 	p.retryPublications(now)

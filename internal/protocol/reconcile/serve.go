@@ -130,14 +130,14 @@ func (r *Reconciler) buildResponse(now time.Duration, tag uint16, item RequestIt
 		if item.Value >= len(pieces) {
 			return link.Message{}, reason
 		}
-		return link.Message{Kind: KindPiece, Key: uint64(tag), Body: binary.AppendUvarint(head, uint64(item.Value)), Tail: pieces[item.Value]}, refusalBusy
+		return link.Message{Kind: KindPiece, Key: uint64(tag), OrderPrefix: item.ID.Prefix(), Body: binary.AppendUvarint(head, uint64(item.Value)), Tail: pieces[item.Value]}, refusalBusy
 	}
 	envelope, payload, err := r.orderSet.Load(item.ID)
 	if err != nil {
 		r.wakeAt(now) // the order set may have dropped the order
 		return link.Message{}, refusalNotHeld
 	}
-	message := link.Message{Kind: KindOrder, Key: uint64(tag), Body: binary.AppendUvarint(head, uint64(len(envelope))), Tail: envelope}
+	message := link.Message{Kind: KindOrder, Key: uint64(tag), OrderPrefix: item.ID.Prefix(), Body: binary.AppendUvarint(head, uint64(len(envelope))), Tail: envelope}
 	if len(payload) > 0 && len(payload) <= item.Value {
 		message.Body, message.Tail = append(message.Body, envelope...), payload
 	}

@@ -67,6 +67,24 @@ func (r *Reader) readInteger(size int) (value uint64) {
 // Byte reads one byte.
 func (r *Reader) Byte() byte { return byte(r.readInteger(1)) }
 
+// Flags reads what EncodeFlags wrote. It ignores further bits.
+func (r *Reader) Flags(flags ...*bool) {
+	encoded := r.Byte()
+	for index, flag := range flags {
+		*flag = encoded>>index&1 != 0
+	}
+}
+
+// EncodeFlags packs up to eight flags, the first in the lowest bit.
+func EncodeFlags(flags ...bool) (encoded byte) {
+	for index, isSet := range flags {
+		if isSet {
+			encoded |= 1 << index
+		}
+	}
+	return encoded
+}
+
 // Uint16 reads two bytes.
 func (r *Reader) Uint16() uint16 { return uint16(r.readInteger(2)) }
 

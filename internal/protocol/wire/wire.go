@@ -11,6 +11,9 @@ import (
 // Never is the deadline of a timer that is not set.
 const Never = time.Duration(math.MaxInt64)
 
+// Past is before every event. Adding a timeout to it cannot overflow.
+const Past = -Never / 2
+
 // Kind identifies the type of a link message. Its high four bits select the protocol package.
 // Receivers ignore kinds that they do not know, so later versions can add kinds.
 type Kind uint8
@@ -23,6 +26,7 @@ const (
 	KindReconcile Kind = 0x40
 	KindSurvey    Kind = 0x50
 	KindWitness   Kind = 0x60
+	KindSuccessor Kind = 0x70
 )
 
 // Protocol returns the first kind of the package that owns k.

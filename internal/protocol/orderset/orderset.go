@@ -73,6 +73,10 @@ type Config struct {
 	IsRecovering func() bool
 	// TakeIfLive reports whether such an order has proved new before its write. It is required with IsRecovering.
 	TakeIfLive func(record.OrderID) bool
+	// IsWriteHeld, if set, reports whether the write of one order must wait for a state write.
+	IsWriteHeld func(*record.VerifiedOrder) bool
+	// OnVerified, if set, is called whenever the signatures of a header from the network have been checked.
+	OnVerified func(*record.VerifiedOrder)
 	// OnAccepted, if set, is called once for each accepted order.
 	OnAccepted func(now time.Duration, write Write)
 	// OnRevoked, if set, is called when an accepted order is dropped before its write, because a rotation
@@ -171,9 +175,9 @@ func (l *OrderSet) Verify(encodedEnvelope []byte) (*record.VerifiedOrder, record
 	if envelope, err = record.DecodeEnvelope(chain.NetworkID(), l.Intern(encodedEnvelope)); err != nil {
 		return nil, id, err
 	}
-	order, err := chain.VerifyEnvelope(envelope, l.config.VerifySignature)
+	order, err := l.verifySignatures(envelope)
 	if err != nil {
-		return nil, id, markMisbehavior(err)
+		return nil, id, err
 	}
 	if order.Header().Body != nil {
 		if len(l.remembered) == maxRememberedHeaders {
@@ -182,6 +186,27 @@ func (l *OrderSet) Verify(encodedEnvelope []byte) (*record.VerifiedOrder, record
 		l.remembered = append(l.remembered, order)
 	}
 	return order, id, nil
+}
+
+// VerifyHeader is like Verify, but checks only the signatures: the order may be held, too old or unsealed.
+// The result aliases encodedEnvelope.
+func (l *OrderSet) VerifyHeader(encodedEnvelope []byte) (*record.VerifiedOrder, error) {
+	envelope, err := record.DecodeEnvelope(l.Chain().NetworkID(), encodedEnvelope)
+	if err != nil {
+		return nil, markMisbehavior(err)
+	}
+	return l.verifySignatures(envelope)
+}
+
+func (l *OrderSet) verifySignatures(envelope *record.Envelope) (*record.VerifiedOrder, error) {
+	order, err := l.Chain().VerifyEnvelope(envelope, l.config.VerifySignature)
+	if err != nil {
+		return nil, markMisbehavior(err)
+	}
+	if l.config.OnVerified != nil {
+		l.config.OnVerified(order)
+	}
+	return order, nil
 }
 
 // classifiedError matches a sentinel as well as its cause, and keeps the cause's text for people who publish.
@@ -246,7 +271,9 @@ func (l *OrderSet) Accept(now time.Duration, write Write) error {
 	if index := l.findRemembered(write.Order.ID()); index >= 0 {
 		l.remembered = slices.Delete(l.remembered, index, index+1)
 	}
-	l.index.Insert(NewEntry(write.Order))
+	entry := NewEntry(write.Order)
+	entry.ArrivedAt, entry.Origin, entry.IsAcceptedSinceStart = now.Milliseconds(), write.Origin, true
+	l.index.Insert(entry)
 	if len(l.writes.awaitingSeal) == 0 {
 		l.writes.sealExpiresAt = now + sealTimeout
 	}

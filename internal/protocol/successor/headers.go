@@ -1,0 +1,82 @@
+package successor
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+)
+
+const (
+	// maxRequestCount limits the headers that are awaited from one link, and those that it may request at once.
+	maxRequestCount = 1024
+	// headersPerSecond is the sustained rate at which one link may request headers.
+	headersPerSecond = 20
+	// An unanswered request is repeated at doubling intervals, since the budget or a missing rotation can void it.
+	maxAttemptCount    = 4
+	minRequestInterval = time.Second
+)
+
+type headerRequest struct {
+	prefix       uint64
+	sendAt       time.Duration
+	attemptCount int
+}
+
+// RequestHeader asks l for the header of an order at sendAt, unless it is known by then.
+func (t *Tracker) RequestHeader(sendAt time.Duration, l *link.Link, prefix uint64) {
+	state := t.getLinkState(l)
+	isRequested := slices.ContainsFunc(state.requests, func(request headerRequest) bool { return request.prefix == prefix })
+	if !isRequested && len(state.requests) < maxRequestCount {
+		state.requests = append(state.requests, headerRequest{prefix: prefix, sendAt: sendAt})
+		t.wakeAt(sendAt)
+	}
+}
+
+func (t *Tracker) sendRequests(now time.Duration, l *link.Link, state *linkState) {
+	state.requests = slices.DeleteFunc(state.requests, func(request headerRequest) bool {
+		return t.IsHeaderKnown(request.prefix) || request.attemptCount == maxAttemptCount && now >= request.sendAt
+	})
+	for index := range state.requests {
+		request := &state.requests[index]
+		if now >= request.sendAt {
+			l.Send(link.Message{Kind: KindHeaderRequest, Body: binary.BigEndian.AppendUint64(nil, request.prefix)})
+			state.answerCredit = min(state.answerCredit+1, maxRequestCount)
+			request.sendAt = now + max(minRequestInterval, 4*l.GetEstimate().Timeout)<<request.attemptCount
+			request.attemptCount++
+		}
+		t.wakeAt(request.sendAt)
+	}
+}
+
+func (t *Tracker) handleHeaderRequest(now time.Duration, l *link.Link, body []byte) error {
+	reader := wire.NewReader(body)
+	id, isHeld := t.config.OrderSet.FindByPrefix(reader.Uint64())
+	if err := reader.Finish(); err != nil || !isHeld || !t.getLinkState(l).serveBudget.Take(now, 1) {
+		return err
+	}
+	t.config.OrderSet.Read(now, id, func(_ time.Duration, result orderset.ReadResult) {
+		if result.Err == nil { // The copy releases the payload, which may share its storage.
+			l.Send(link.Message{Kind: KindHeader, Body: slices.Clone(result.Envelope)})
+		}
+	})
+	return nil
+}
+
+// handleHeader accepts an unsealed header too: a neighbor or a lost disk may have acted on that order.
+func (t *Tracker) handleHeader(l *link.Link, envelope []byte) error {
+	state := t.links.Get(l)
+	if state == nil || state.answerCredit == 0 {
+		l.ChargeWaste(len(envelope))
+		return nil
+	}
+	state.answerCredit--
+	if _, err := t.config.OrderSet.VerifyHeader(envelope); errors.Is(err, wire.ErrMisbehavior) {
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,123 @@
+// Package successor keeps an actuator from going back to an order whose successor is already known.
+//
+// A peer that sends data of a superseded order names the successors that it holds. The receiver processes that
+// data only after it has verified their headers, so a false claim withholds nothing but the sender's own copy.
+// A verified header supersedes earlier orders at once, and is saved until its order is in the log.
+//
+// The package does no I/O and is not safe for concurrent use. docs/protocol-witnesses.md describes the protocol.
+package successor
+
+import (
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// The kinds of messages.
+const (
+	// KindSuperseded carries a count and the ID prefixes of successors, then the kind and body of another message.
+	KindSuperseded = wire.KindSuccessor + iota
+	// KindHeaderRequest carries an ID prefix.
+	KindHeaderRequest
+	// KindHeader carries an envelope.
+	KindHeader
+)
+
+// Config holds the dependencies of a Tracker.
+type Config struct {
+	Endpoint    *link.Endpoint
+	OrderSet    *orderset.OrderSet
+	Certificate *record.Certificate
+	// SavedState is the last argument of SaveState that was written, or nil.
+	SavedState []byte
+	// SaveState must be followed by Tracker.HandleSaved.
+	SaveState func(encoded []byte)
+	// Dispatch processes the message inside one of KindSuperseded.
+	Dispatch func(now time.Duration, l *link.Link, kind wire.Kind, body []byte) error
+}
+
+// Tracker is one peer's part of the protocol.
+type Tracker struct {
+	config  Config
+	pending pendingHeaders
+	links   link.Table[linkState]
+	// deferredBytes is the sum of linkState.deferredBytes.
+	deferredBytes int
+	deadline      time.Duration
+}
+
+// linkState exists only for links that have used the protocol.
+type linkState struct {
+	deferred      []deferredMessage
+	deferredBytes int
+	requests      []headerRequest
+	// answerCredit is the number of headers that the link may still send.
+	answerCredit int
+	serveBudget  wire.Budget
+}
+
+// New returns a Tracker, and subscribes it to config.OrderSet.
+func New(now time.Duration, config Config) *Tracker {
+	t := &Tracker{config: config, deadline: wire.Never}
+	t.config.SavedState = nil
+	t.restorePending(now, config.SavedState)
+	config.OrderSet.Subscribe(func(_ time.Duration, write orderset.Write) {
+		delete(t.pending.byPrefix, write.Order.ID().Prefix())
+		t.wakeForDeferred()
+	})
+	return t
+}
+
+func (t *Tracker) getLinkState(l *link.Link) *linkState {
+	state := t.links.Get(l)
+	if state == nil {
+		state = t.links.Add(l)
+		state.serveBudget = wire.NewBudget(headersPerSecond, maxRequestCount)
+	}
+	return state
+}
+
+// HandleMessage processes one message. It ignores unknown kinds.
+func (t *Tracker) HandleMessage(now time.Duration, l *link.Link, kind wire.Kind, body []byte) error {
+	switch kind {
+	case KindSuperseded:
+		return t.handleSuperseded(now, l, body)
+	case KindHeaderRequest:
+		return t.handleHeaderRequest(now, l, body)
+	case KindHeader:
+		return t.handleHeader(l, body)
+	}
+	return nil
+}
+
+// HandleLinkDown drops the messages of l that await a header.
+func (t *Tracker) HandleLinkDown(_ time.Duration, l *link.Link, _ link.CloseReason) {
+	if state := t.links.Get(l); state != nil {
+		t.deferredBytes -= state.deferredBytes
+		t.links.Delete(l)
+	}
+}
+
+// NextDeadline returns the time at which HandleTimer must be called.
+func (t *Tracker) NextDeadline() time.Duration { return t.deadline }
+
+func (t *Tracker) wakeAt(deadline time.Duration) { t.deadline = min(t.deadline, deadline) }
+
+func (t *Tracker) wakeForDeferred() {
+	if t.deferredBytes > 0 {
+		t.wakeAt(wire.Past)
+	}
+}
+
+// HandleTimer derives all work from the state.
+func (t *Tracker) HandleTimer(now time.Duration) {
+	t.deadline = wire.Never
+	for l, state := range t.links.All() {
+		t.releaseDeferred(now, l, state)
+		t.sendRequests(now, l, state)
+	}
+	t.savePending(now)
+}

@@ -1,0 +1,105 @@
+package successor
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+)
+
+const (
+	// maxSuccessorCount is above the number of targets of any device.
+	maxSuccessorCount = 32
+	// Messages beyond these limits, or older than deferralTimeout, are dropped. Their protocol repairs that like a loss.
+	maxDeferredLinkBytes  = 512 << 10
+	maxDeferredTotalBytes = 4 << 20
+	deferralTimeout       = time.Minute
+	// reservedLinkBytes may be deferred beyond maxDeferredTotalBytes, so that liars cannot take all of it.
+	reservedLinkBytes = 8 << 10
+	// deferredMessageOverhead is charged for each message, so that empty ones are limited too.
+	deferredMessageOverhead = 320
+)
+
+// deferredMessage waits for the headers of successors.
+type deferredMessage struct {
+	successors []uint64
+	kind       wire.Kind
+	body       []byte
+	expiresAt  time.Duration
+}
+
+// BuildWrapper returns the start of a message of KindSuperseded, or nil if this peer holds no successor of the order
+// that concerns the remote end of l.
+func (t *Tracker) BuildWrapper(l *link.Link, orderPrefix uint64) []byte {
+	index := t.config.OrderSet.Index()
+	entry, isKnown := t.findHeader(orderPrefix)
+	if !isKnown {
+		return nil
+	}
+	isProvable := func(successor *orderset.Entry) bool { return !successor.Pruned }
+	successors, _ := index.ListCoveringSuccessors(&entry, l.Certificate().ListTargets(), isProvable)
+	if len(successors) == 0 {
+		return nil
+	}
+	wrapper := []byte{byte(len(successors))}
+	for _, successor := range successors {
+		wrapper = binary.BigEndian.AppendUint64(wrapper, successor.ID.Prefix())
+	}
+	return wrapper
+}
+
+func (t *Tracker) handleSuperseded(now time.Duration, l *link.Link, body []byte) error {
+	reader, message := wire.NewReader(body), deferredMessage{expiresAt: now + deferralTimeout}
+	for range reader.Count(maxSuccessorCount) {
+		if prefix := reader.Uint64(); !t.IsHeaderKnown(prefix) {
+			message.successors = append(message.successors, prefix)
+		}
+	}
+	message.kind, message.body = wire.Kind(reader.Byte()), reader.Rest()
+	if reader.Err() != nil || message.kind < wire.KindOverlay || message.kind == KindSuperseded {
+		return wire.ErrMalformed
+	}
+	if len(message.successors) == 0 {
+		return t.config.Dispatch(now, l, message.kind, message.body)
+	}
+	// A successor that is itself new is usually on its way, and a slow downlink cannot spare a second copy.
+	requestAt := now + t.config.Endpoint.GetAccessEstimate().Downlink.ComputeTransmitTime(2<<10)
+	for _, prefix := range message.successors {
+		t.RequestHeader(requestAt, l, prefix)
+	}
+	state, size := t.getLinkState(l), len(message.body)+deferredMessageOverhead
+	limit := maxDeferredLinkBytes
+	if t.deferredBytes > maxDeferredTotalBytes {
+		limit = reservedLinkBytes
+	}
+	if state.deferredBytes+size <= limit {
+		message.body = bytes.Clone(message.body)
+		state.deferred = append(state.deferred, message)
+		state.deferredBytes += size
+		t.deferredBytes += size
+	}
+	return nil
+}
+
+// releaseDeferred dispatches the messages of l whose successors have all been verified.
+func (t *Tracker) releaseDeferred(now time.Duration, l *link.Link, state *linkState) {
+	messages := state.deferred
+	state.deferred = nil
+	for _, message := range messages {
+		message.successors = slices.DeleteFunc(message.successors, t.IsHeaderKnown)
+		if len(message.successors) > 0 && now < message.expiresAt {
+			state.deferred = append(state.deferred, message)
+			t.wakeAt(message.expiresAt)
+			continue
+		}
+		state.deferredBytes -= len(message.body) + deferredMessageOverhead
+		t.deferredBytes -= len(message.body) + deferredMessageOverhead
+		if len(message.successors) == 0 && l.IsOpen() && t.config.Dispatch(now, l, message.kind, message.body) != nil {
+			l.Close(link.ReasonMalformed) // unless a ban has closed it
+		}
+	}
+}

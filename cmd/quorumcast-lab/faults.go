@@ -8,14 +8,16 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"marrowbasin.example/quorumcast/internal/lab/checker"
 	"marrowbasin.example/quorumcast/internal/lab/faults"
+	"marrowbasin.example/quorumcast/internal/lab/scenario"
 )
 
 type faultsFlags struct {
-	seed               int64
-	count, workerCount int
-	outputPath         string
-	hasSlowLinks       bool
+	seed                    int64
+	count, workerCount      int
+	outputPath, shrinkPath  string
+	hasSlowLinks, hasFleets bool
 }
 
 func newFaultsCommand() *cobra.Command {
@@ -36,6 +38,11 @@ func newFaultsCommand() *cobra.Command {
 	command.Flags().IntVar(&flags.workerCount, "workers", 0, "use at most `N` cores (default: all)")
 	command.Flags().StringVar(&flags.outputPath, "out", "", "also write the schedule of --seed to `FILE`, as a scenario for simulate or cluster")
 	command.Flags().BoolVar(&flags.hasSlowLinks, "slow-links", false, "use schedules of constant faults among 12 fast, 2 NB-IoT and 2 UHF peers")
+	command.Flags().BoolVar(&flags.hasFleets, "fleets", false, "draw whole fleets of 200 to 5,000 peers")
+	command.Flags().StringVar(&flags.shrinkPath, "shrink", "", "reduce the failure of --seed to a small scenario, and write it to `FILE`")
+	command.MarkFlagsMutuallyExclusive("fleets", "slow-links")
+	command.MarkFlagsMutuallyExclusive("shrink", "count")
+	command.MarkFlagsMutuallyExclusive("shrink", "out")
 	return command
 }
 
@@ -47,22 +54,25 @@ func (f *faultsFlags) checkSchedules(command *cobra.Command) error {
 	if f.hasSlowLinks {
 		family = faults.SlowLinks
 	}
+	if f.hasFleets {
+		family = faults.Fleets
+	}
+	configureRuntime(f.workerCount)
+	if f.shrinkPath != "" {
+		return f.shrinkSchedule(command, family.Generate(f.seed))
+	}
 	if f.outputPath != "" {
-		err := writeFile(f.outputPath, func(output io.Writer) error {
-			encoder := json.NewEncoder(output)
-			encoder.SetIndent("", " ")
-			return encoder.Encode(family.Generate(f.seed))
-		})
-		if err != nil {
+		if err := writeSchedule(f.outputPath, family.Generate(f.seed)); err != nil {
 			return fmt.Errorf("write --out: %w", err)
 		}
 	}
-	configureRuntime(f.workerCount)
 	bar := newProgressBar(command.ErrOrStderr())
 	var doneCount, failureCount, missedCount int
+	var violations checker.Violations
 	err := family.CheckRange(command.Context(), f.seed, f.count, runtime.GOMAXPROCS(0), func(result faults.Result) {
 		doneCount++
 		missedCount += result.MissedCount
+		violations.Add(result.Violations)
 		if result.Failure != nil {
 			failureCount++
 			bar.clear()
@@ -77,9 +87,29 @@ func (f *faultsFlags) checkSchedules(command *cobra.Command) error {
 		return fmt.Errorf("stopped after %d of %d seeds, of which %d failed, with %d missed deadlines: %w", doneCount, f.count, failureCount, missedCount, err)
 	}
 	if failureCount > 0 {
-		return fmt.Errorf("%d of %d seeds failed, with %d missed deadlines in total; add --out FILE to a command above, and inspect FILE with 'quorumcast-lab simulate'",
-			failureCount, f.count, missedCount)
+		return fmt.Errorf("%d of %d seeds failed, with %d missed deadlines and %v in total; add --out FILE or --shrink FILE"+
+			" to a command above, and inspect FILE with 'quorumcast-lab simulate'",
+			failureCount, f.count, missedCount, violations)
 	}
 	fmt.Fprintf(command.OutOrStdout(), "PASSED: seeds %d to %d\n", f.seed, f.seed+int64(f.count)-1)
 	return nil
+}
+
+func (f *faultsFlags) shrinkSchedule(command *cobra.Command, schedule *scenario.Scenario) error {
+	smallest, result := faults.Shrink(command.Context(), schedule)
+	if result.Failure == nil {
+		return fmt.Errorf("seed %d passes, so --shrink has no failure to reduce", f.seed)
+	}
+	if err := writeSchedule(f.shrinkPath, smallest); err != nil {
+		return fmt.Errorf("write --shrink: %w", err)
+	}
+	return fmt.Errorf("%s: %w", f.shrinkPath, result.Failure)
+}
+
+func writeSchedule(path string, description *scenario.Scenario) error {
+	return writeFile(path, func(output io.Writer) error {
+		encoder := json.NewEncoder(output)
+		encoder.SetIndent("", " ")
+		return encoder.Encode(description)
+	})
 }

@@ -15,8 +15,8 @@ const (
 	CatchUpTimeout = 120 * time.Second
 	// Retention is the age above which a returning peer is not owed an order.
 	Retention = 30 * 24 * time.Hour
-	// maxSmallPayloadSize is the largest payload whose live deadline a slow link does not extend.
-	maxSmallPayloadSize = 1000
+	// MaxSmallPayloadSize is the largest payload whose live deadline a slow link does not extend.
+	MaxSmallPayloadSize = 1000
 	// OrderOverhead is added to the payload size in the ideal queue and in the delivered bytes.
 	OrderOverhead = 300
 )

@@ -12,6 +12,9 @@ const (
 	snapshotMargin = 10 * time.Second
 	// commandTimeout is how long a run goes on after a one-shot command's deadline, to tell a late one from a skipped one.
 	commandTimeout = 5 * time.Minute
+	// A verified header is on disk after headerSaveDelay and headerSyncCount syncs: two each for its file and for two queued ones.
+	headerSaveDelay = 250 * time.Millisecond
+	headerSyncCount = 6
 )
 
 // Handout is an order that a consumer got.
@@ -159,12 +162,7 @@ func (e *evaluator) checkHandouts(peerIndex int) {
 		return diskIndex, found || int(orderIndex) < disks[0].historyCount
 	}
 	for diskIndex, disk := range disks {
-		verifiedAt := map[int32]time.Duration{}
-		for _, verified := range slices.Concat(peer.headers, peer.deliveries) {
-			if at, found := verifiedAt[verified.orderIndex]; disk.contains(verified.at) && (!found || verified.at < at) {
-				verifiedAt[verified.orderIndex] = verified.at
-			}
-		}
+		knownTimes := e.listKnownTimes(peerIndex, disk)
 		// findEarlier returns the one of candidates that the consumer got before, and that the peer had to remember.
 		findEarlier := func(diskIndexes map[int32]int, candidates ...int32) (int32, bool) {
 			isOutside := false
@@ -188,8 +186,7 @@ func (e *evaluator) checkHandouts(peerIndex int) {
 				e.found.add(&e.found.Reverted, "reverted: peer %d got order %d at %v, after its successor %d", peerIndex, got.orderIndex, got.at, successor)
 			}
 			if position := slices.IndexFunc(successors, func(successor int32) bool {
-				at, found := verifiedAt[successor]
-				return int(successor) < disk.historyCount || found && at < got.requestedAt
+				return int(successor) < disk.historyCount || scenario.MergeIntervals(slices.Clone(knownTimes[successor])).Contains(got.requestedAt-1)
 			}); position >= 0 {
 				e.found.add(&e.found.Stale, "stale: peer %d got order %d at %v, after the header of its successor %d", peerIndex, got.orderIndex, got.at, successors[position])
 			}
@@ -202,4 +199,21 @@ func (e *evaluator) checkHandouts(peerIndex int) {
 			handouts[got.orderIndex] = diskIndex
 		}
 	}
+}
+
+// listKnownTimes returns when a peer knew the header of each order on one disk. Verifying and saving a header cannot be
+// atomic, so one that was verified too shortly before the end of its process is known only until then.
+func (e *evaluator) listKnownTimes(peerIndex int, disk diskPeriod) map[int32][]scenario.Interval {
+	peer, exits, knownTimes := &e.peers[peerIndex], e.plan.Peers[peerIndex].Exits, map[int32][]scenario.Interval{}
+	saveTime := headerSaveDelay + headerSyncCount*scenario.ConvertMilliseconds(e.plan.GetGroup(peerIndex).FsyncMilliseconds)
+	for position, verified := range slices.Concat(peer.headers, peer.deliveries) {
+		known := scenario.Interval{Start: verified.at, End: disk.End}
+		if next, _ := slices.BinarySearch(exits, verified.at+1); position < len(peer.headers) && next < len(exits) && exits[next] < verified.at+saveTime {
+			known.End = exits[next]
+		}
+		if disk.contains(verified.at) {
+			knownTimes[verified.orderIndex] = append(knownTimes[verified.orderIndex], known)
+		}
+	}
+	return knownTimes
 }

@@ -75,6 +75,8 @@ func TestCheckerFindsEachConsumerViolation(t *testing.T) {
 		"late handout":             {disk: kept, before: []step{{4, "delivery", openOrder}, {5, "log", closeOrder}, {33, "handout", closeOrder}}, missedCount: 1},
 		"reverted":                 {disk: kept, before: []step{{4, "delivery", closeOrder}, {5, "delivery", openOrder}}, expected: Violations{Reverted: 1, Stale: 1}},
 		"stale after a header":     {disk: kept, before: append([]step{{3, "header", closeOrder}}, inOrder...), expected: Violations{Stale: 1}},
+		"header before a restart":  {disk: kept, after: append([]step{{49, "header", closeOrder}}, replayed[:2]...), expected: Violations{Stale: 1}, missedCount: 2},
+		"header too late to save":  {disk: kept, after: append([]step{{49.9, "header", closeOrder}}, replayed[:2]...), missedCount: 2},
 		"second attempt":           {disk: kept, before: inOrder, after: []step{{61, "second attempt", earlyCommand}}},
 		"repeated":                 {disk: kept, before: inOrder, after: []step{{61, "handout", earlyCommand}}, expected: Violations{Repeated: 1}},
 		"repeated without witness": {disk: kept, before: inOrder, after: []step{{61, "handout", earlyCommand}}, isWitnessLate: true, expected: Violations{Repeated: 1}},

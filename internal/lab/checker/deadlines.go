@@ -42,7 +42,7 @@ func (h *holders) appendWindows(windows []window, o *obligation, groupIndex int,
 		}
 		next := window{Interval: period, promise: period.Start + CatchUpTimeout, isExtensible: true}
 		if o.isLive && index == 0 {
-			next.promise, next.isExtensible = period.Start+LiveTimeout, order.PayloadSize > maxSmallPayloadSize
+			next.promise, next.isExtensible = period.Start+LiveTimeout, order.PayloadSize > MaxSmallPayloadSize
 		}
 		next.deadline = next.promise
 		windows = append(windows, next)

@@ -234,7 +234,7 @@ func (e *evaluator) countPair(peerIndex int, o *obligation, group *GroupResult) 
 	class := ClassCatchUp
 	if o.isLive {
 		class, pair.DueAt = ClassSmall, o.windows[0].Start
-		if e.plan.Orders[o.orderIndex].PayloadSize > maxSmallPayloadSize {
+		if e.plan.Orders[o.orderIndex].PayloadSize > MaxSmallPayloadSize {
 			class = ClassLarge
 		}
 	}

@@ -44,6 +44,16 @@ func (v *Violations) Add(other Violations) {
 	}
 }
 
+// GetFirstName returns the report's key of the first count that is not 0, or "".
+func (v Violations) GetFirstName() string {
+	for _, counter := range v.listCounters() {
+		if *counter.count > 0 {
+			return counter.name
+		}
+	}
+	return ""
+}
+
 // String lists the counts that are not 0.
 func (v Violations) String() string {
 	var parts []string

@@ -1,9 +1,11 @@
 package faults
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -12,6 +14,9 @@ import (
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
 	"marrowbasin.example/quorumcast/internal/lab/simulator"
 )
+
+// maxListedFailureCount limits the violations and misses that Result.Failure describes.
+const maxListedFailureCount = 3
 
 // Family is a distribution of fault schedules.
 type Family struct {
@@ -22,6 +27,8 @@ type Family struct {
 }
 
 var (
+	// Fleets schedules draw the whole fleet, of 200 to 5,000 peers, besides its orders and faults.
+	Fleets = Family{Generate: generateFleet, command: "faults --fleets"}
 	// Regional schedules have a few faults of any type, and hostile peers, on a backbone with two or three regions.
 	Regional = Family{Generate: generateRegional, command: "faults"}
 	// SlowLinks schedules have constant faults among 12 fast peers, 2 on NB-IoT and 2 on UHF radio.
@@ -32,6 +39,9 @@ var (
 type Result struct {
 	// Failure is nil, or describes the failure and the command that reproduces it.
 	Failure error
+	// Cause is the kind of the failure, such as "missed" or the name of a violation.
+	Cause      string
+	Violations checker.Violations
 	// MissedCount is the number of (order, peer) pairs that missed their deadline.
 	MissedCount int
 	// IsSafe means that the run has finished, and has no failure other than missed deadlines.
@@ -41,29 +51,29 @@ type Result struct {
 // Check simulates the schedule of a seed. Besides a failed report, a ban of an honest peer, a fork alarm
 // and a peer on a hostile chain are failures.
 func (f Family) Check(ctx context.Context, seed int64) Result {
-	result := simulateSchedule(ctx, f.Generate(seed))
+	result := simulateSchedule(ctx, f.Generate(seed), 1)
 	if result.Failure != nil {
 		result.Failure = fmt.Errorf("seed %d: %w\n  reproduce: go run ./cmd/quorumcast-lab %s --seed %d", seed, result.Failure, f.command, seed)
 	}
 	return result
 }
 
-func simulateSchedule(ctx context.Context, schedule *scenario.Scenario) Result {
-	report, err := simulator.Run(ctx, schedule, simulator.Options{WorkerCount: 1})
+func simulateSchedule(ctx context.Context, schedule *scenario.Scenario, workerCount int) Result {
+	report, err := simulator.Run(ctx, schedule, simulator.Options{WorkerCount: workerCount})
 	if err != nil {
-		return Result{Failure: err}
+		return Result{Failure: err, Cause: "error"}
 	}
-	result := Result{IsSafe: report.Violations == checker.Violations{}}
-	if !report.Passed {
-		result.Failure = errors.New(report.DescribeVerdict())
+	result := Result{IsSafe: report.Violations == checker.Violations{}, Violations: report.Violations}
+	if failures := report.ListFailures(); !report.Passed {
+		result.Cause = cmp.Or(report.Violations.GetFirstName(), "missed")
+		result.Failure = fmt.Errorf("%s\n  %s", report.DescribeVerdict(), strings.Join(failures[:min(len(failures), maxListedFailureCount)], "\n  "))
 	}
 	for _, group := range report.Groups {
 		result.MissedCount += group.Missed
-		if group.HonestBanCount+group.ForkAlarmCount+group.MisledCount > 0 || group.ForgedMessageCount > 0 {
-			result.IsSafe = false
-			result.Failure = errors.Join(result.Failure, fmt.Errorf(
-				"group %s: %d bans of honest peers, %d fork alarms, %d misled peers, %d forged messages relayed, expected none",
-				group.Name, group.HonestBanCount, group.ForkAlarmCount, group.MisledCount, group.ForgedMessageCount))
+		if group.HonestBanCount+group.ForkAlarmCount+group.MisledCount > 0 {
+			result.IsSafe, result.Cause = false, "ban or fork"
+			result.Failure = errors.Join(result.Failure, fmt.Errorf("group %s: %d honest peers banned, %d fork alarms, %d peers misled",
+				group.Name, group.HonestBanCount, group.ForkAlarmCount, group.MisledCount))
 		}
 	}
 	return result

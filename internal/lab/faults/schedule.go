@@ -1,4 +1,4 @@
-// Package faults generates seeded random fault schedules on small fleets and runs them in the simulator.
+// Package faults generates seeded random fault schedules and runs them in the simulator.
 // A schedule is an ordinary scenario, so the checker judges safety throughout, and every deadline that
 // the faults leave in force.
 package faults
@@ -25,6 +25,8 @@ const (
 	maxBlackoutSeconds = 5
 	maxHostilePercent  = 20
 	maxFaultCount      = 6
+	maxSubjectCount    = 30
+	oneShotPercent     = 30
 	// joinSeconds is how long the bootstrap peers stay reachable after a start on an empty disk.
 	joinSeconds   = 30
 	backboneGroup = "backbone"
@@ -39,6 +41,10 @@ var (
 
 	payloadSizes = []scenario.Size{{Bytes: 128, Weight: 55}, {Bytes: 1000, Weight: 20}, {Bytes: 1025, Weight: 10}, {Bytes: 8192, Weight: 12}, {Bytes: 65536, Weight: 3}}
 
+	disks = []scenario.Disk{scenario.DiskKept, scenario.DiskEmpty, scenario.DiskOld}
+	// clockOffsets includes a clock that is decades behind.
+	clockOffsets = []float64{0, 0, -86400, 366 * 86400, -1.7e9}
+
 	hostileBehaviors = []scenario.Behavior{
 		scenario.BehaviorForge, scenario.BehaviorOutsider, scenario.BehaviorDrop, scenario.BehaviorStall,
 		scenario.BehaviorEclipse, scenario.BehaviorReplay, scenario.BehaviorLeech, scenario.BehaviorRemovedKeys,
@@ -50,7 +56,8 @@ var (
 // regions whole: two peers behind NAT have no path without a third, and the promises assume a path.
 type generator struct {
 	*scenario.Scenario
-	random *rand.Rand
+	random       *rand.Rand
+	subjectCount int
 	// regions holds the names of the router and the device group of each region.
 	regions [][]string
 	// bootstrapOutages holds the periods, in seconds, in which some peer may reach no bootstrap peer.
@@ -60,6 +67,7 @@ type generator struct {
 func newGenerator(name string, durationSeconds float64, seed int64) *generator {
 	g := &generator{Scenario: scenario.New(name, durationSeconds), random: rand.New(rand.NewPCG(uint64(seed), 0))}
 	g.Seed, g.WarmupSeconds = seed, warmupSeconds
+	g.subjectCount = int(g.drawLogUniform(1, maxSubjectCount))
 	return g
 }
 
@@ -91,7 +99,7 @@ func (g *generator) addFleet() {
 		devices := scenario.NewGroup(fmt.Sprintf("device_%d", region), g.drawInteger(2, 6), drawChoice(g, cellularLink, weakLink, meteredLink))
 		devices.NAT, devices.Metered = g.drawChance(0.8), devices.Link == meteredLink
 		devices.NATSymmetric = devices.NAT && g.drawChance(0.4)
-		devices.ClockOffsetSeconds = drawChoice(g, 0, 0, -86400, 366*86400, -1.7e9)
+		devices.ClockOffsetSeconds = drawChoice(g, clockOffsets...)
 		if g.drawChance(0.5) {
 			devices.VerifyMilliseconds, devices.FsyncMilliseconds = 2.2, drawChoice(g, 30.0, 300)
 		}
@@ -104,16 +112,20 @@ func (g *generator) addFleet() {
 }
 
 func (g *generator) addHostileGroup(maxCount int) {
-	behavior := drawChoice(g, hostileBehaviors...)
-	group := scenario.NewGroup(string(behavior), g.drawInteger(1, maxCount), drawChoice(g, wiredLink, cellularLink))
-	group.Behavior = behavior
-	if behavior == scenario.BehaviorForge || behavior == scenario.BehaviorOutsider {
-		group.ForgedPerSecond = float64(g.drawInteger(1, 20))
-	}
+	group := scenario.NewGroup("", g.drawInteger(1, maxCount), drawChoice(g, wiredLink, cellularLink))
+	g.drawBehavior(&group)
+	group.Name = string(group.Behavior)
 	if g.drawChance(0.5) {
 		group.Target = drawChoice(g, g.Groups...).Name
 	}
 	g.Groups = append(g.Groups, group)
+}
+
+func (g *generator) drawBehavior(group *scenario.Group) {
+	group.Behavior = drawChoice(g, hostileBehaviors...)
+	if group.Behavior == scenario.BehaviorForge || group.Behavior == scenario.BehaviorOutsider {
+		group.ForgedPerSecond = float64(g.drawInteger(1, 20))
+	}
 }
 
 func (g *generator) addHistory() {
@@ -121,7 +133,7 @@ func (g *generator) addHistory() {
 	if g.drawChance(0.5) {
 		devices := &g.Groups[g.FindGroup(drawChoice(g, g.regions...)[1])]
 		devices.MissedHours = math.Ceil(g.random.Float64() * g.History.Days * 24)
-		g.addEvent(scenario.NewEvent(g.drawSeconds(0, faultSeconds), scenario.EventStart, devices.Name))
+		g.addEvent(scenario.NewEvent(g.drawUniform(0, faultSeconds), scenario.EventStart, devices.Name))
 	}
 }
 
@@ -136,8 +148,15 @@ func (g *generator) addOrders(startSeconds, lengthSeconds float64, count int) {
 	g.addEvent(scenario.NewPublishEvent(startSeconds, group.Name, float64(stream.Count)*60/lengthSeconds, stream))
 }
 
+// newStream returns a stream on the schedule's few subjects, so that many of its orders supersede each other.
+func (g *generator) newStream(count int, payloadSizes ...int) scenario.Stream {
+	stream := scenario.NewStream(count, payloadSizes...)
+	stream.SubjectCount, stream.OneShotPercent = g.subjectCount, oneShotPercent
+	return stream
+}
+
 func (g *generator) buildStream(count int) scenario.Stream {
-	stream := scenario.NewStream(count)
+	stream := g.newStream(count)
 	stream.Sizes, stream.Arrival = payloadSizes, drawChoice(g, scenario.ArrivalEven, scenario.ArrivalPoisson)
 	return stream
 }
@@ -158,12 +177,12 @@ func (g *generator) addPartition() {
 }
 
 func (g *generator) addCrash() {
-	g.addStop(drawChoice(g, g.regions...)[1], drawChoice(g, 30.0, 60, 100), drawChoice(g, scenario.DiskKept, scenario.DiskEmpty, scenario.DiskOld))
+	g.addStop(drawChoice(g, g.regions...)[1], drawChoice(g, 30.0, 60, 100), drawChoice(g, disks...))
 }
 
 // addRouterCrash stops one or two peers without NAT, which leaves their group at least one.
 func (g *generator) addRouterCrash() {
-	g.addStop(drawChoice(g, backboneGroup, drawChoice(g, g.regions...)[0]), 40, drawChoice(g, scenario.DiskKept, scenario.DiskOld))
+	g.addStop(drawChoice(g, backboneGroup, drawChoice(g, g.regions...)[0]), 40, drawChoice(g, disks...))
 }
 
 func (g *generator) addStop(groupName string, percent float64, disk scenario.Disk) {
@@ -176,25 +195,27 @@ func (g *generator) addStop(groupName string, percent float64, disk scenario.Dis
 	g.addEvent(stop, restart)
 }
 
-func (g *generator) addChurn() {
+func (g *generator) addChurn() { g.addGroupChurn(drawChoice(g, g.regions...)[1]) }
+
+func (g *generator) addGroupChurn(groupName string) {
 	start, end := g.drawPeriod()
-	churn := scenario.NewEvent(start, scenario.EventChurn, drawChoice(g, g.regions...)[1])
+	churn := scenario.NewEvent(start, scenario.EventChurn, groupName)
 	churn.Percent, churn.UntilSeconds, churn.NewAddress = drawChoice(g, 50.0, 100), end, g.drawChance(0.5)
-	churn.MeanUpSeconds, churn.MeanDownSeconds = g.drawSeconds(1, 20), g.drawSeconds(0.2, 10)
+	churn.MeanUpSeconds, churn.MeanDownSeconds = g.drawUniform(1, 20), g.drawUniform(0.2, 10)
 	g.addEvent(churn)
 }
 
 // addLossChange sets a loss of up to 100% for a few seconds, and then a new promised one.
 func (g *generator) addLossChange() {
-	blackout := scenario.NewEvent(g.drawSeconds(0, faultSeconds), scenario.EventSetLoss)
+	blackout := scenario.NewEvent(g.drawUniform(0, faultSeconds), scenario.EventSetLoss)
 	blackout.Percent = float64(g.drawInteger(maxLossPercent, 100))
-	change, loss := scenario.NewEvent(g.drawSeconds(blackout.AtSeconds+0.1, blackout.AtSeconds+maxBlackoutSeconds), scenario.EventSetLoss), g.drawLoss()
+	change, loss := scenario.NewEvent(g.drawUniform(blackout.AtSeconds+0.1, blackout.AtSeconds+maxBlackoutSeconds), scenario.EventSetLoss), g.drawLoss()
 	change.Percent, change.MeanBurstPackets = loss.Percent, loss.MeanBurstPackets
 	g.addEvent(blackout, change)
 }
 
 func (g *generator) addRotation() {
-	rotation := scenario.NewEvent(g.drawSeconds(1, faultSeconds), scenario.EventRotate)
+	rotation := scenario.NewEvent(g.drawUniform(1, faultSeconds), scenario.EventRotate)
 	rotation.Replace, rotation.From = g.drawInteger(0, 2), backboneGroup
 	g.addEvent(rotation)
 }
@@ -235,12 +256,16 @@ func (g *generator) drawLoss() scenario.Loss {
 
 // drawPeriod returns the start and the end of a fault. A third of the faults last at most 2 s.
 func (g *generator) drawPeriod() (startSeconds, endSeconds float64) {
-	start := g.drawSeconds(0, faultSeconds)
-	return start, g.drawSeconds(start+0.01, drawChoice(g, start+2, recoverySeconds, recoverySeconds))
+	start := g.drawUniform(0, faultSeconds)
+	return start, g.drawUniform(start+0.01, drawChoice(g, start+2, recoverySeconds, recoverySeconds))
 }
 
-func (g *generator) drawSeconds(low, high float64) float64 {
+func (g *generator) drawUniform(low, high float64) float64 {
 	return math.Round((low+g.random.Float64()*(high-low))*1000) / 1000
+}
+
+func (g *generator) drawLogUniform(low, high float64) float64 {
+	return math.Round(low*math.Pow(high/low, g.random.Float64())*1000) / 1000
 }
 
 func (g *generator) drawInteger(low, high int) int { return low + g.random.IntN(high-low+1) }

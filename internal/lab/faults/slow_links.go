@@ -59,14 +59,14 @@ func generateSlowLinks(seed int64) *scenario.Scenario {
 	entryNames := g.names
 	if seed%2 == 0 {
 		entryNames = g.names[:1] // Another peer may lack the generation of an order, and would rightly refuse it.
-		for _, atSeconds := range []float64{g.drawSeconds(40, 80), g.drawSeconds(130, 180)} {
+		for _, atSeconds := range []float64{g.drawUniform(40, 80), g.drawUniform(130, 180)} {
 			rotation := scenario.NewEvent(atSeconds, scenario.EventRotate)
 			rotation.Replace, rotation.From = 1, g.names[0]
 			g.addEvent(rotation)
 		}
 	}
 	for index := range outageCount {
-		g.addOutage(float64((index+1)*outageInterval) + g.drawSeconds(0, 0.1))
+		g.addOutage(float64((index+1)*outageInterval) + g.drawUniform(0, 0.1))
 	}
 	for index := range neighborOutageCount {
 		g.addNeighborOutage((float64(index) + 1.5) * neighborOutageInterval)
@@ -100,9 +100,9 @@ func (g *slowLinkGenerator) addPeers() {
 }
 
 // addOutage kills one peer (40%), pauses one (10%), or takes one to four and isolates each (30%), kills them (10%),
-// or kills them and empties their disks (10%).
+// or kills them and empties or restores their disks (10%).
 func (g *slowLinkGenerator) addOutage(start float64) {
-	end := g.drawSeconds(start+0.3, start+0.3+g.drawSeconds(0, maxOutageSeconds))
+	end := g.drawUniform(start+0.3, start+0.3+g.drawUniform(0, maxOutageSeconds))
 	mode, disk, isPartition, peerCount := scenario.StopKill, scenario.DiskKept, false, g.drawInteger(1, 4)
 	switch decile := g.random.IntN(10); {
 	case decile < 4:
@@ -112,7 +112,7 @@ func (g *slowLinkGenerator) addOutage(start float64) {
 	case decile < 8:
 		isPartition = true
 	case decile < 9:
-		disk = scenario.DiskEmpty
+		disk = drawChoice(g.generator, scenario.DiskEmpty, scenario.DiskEmpty, scenario.DiskOld)
 	}
 	names := g.listAvailable(g.names[1:], start, end)
 	g.random.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
@@ -169,7 +169,7 @@ func (g *slowLinkGenerator) addOrder(atSeconds float64, entryNames []string) {
 		entryNames = entryNames[:min(len(entryNames), fastPeerCount)]
 	}
 	entryName := drawChoice(g.generator, g.listAvailable(entryNames, atSeconds-1, atSeconds+entrySeconds)...)
-	g.addEvent(scenario.NewPublishEvent(atSeconds, entryName, 60, scenario.NewStream(1, size)))
+	g.addEvent(scenario.NewPublishEvent(atSeconds, entryName, 60, g.newStream(1, size)))
 }
 
 // listAvailable returns those of names that have no outage within 1 s of the period from start to end.

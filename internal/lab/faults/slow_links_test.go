@@ -49,7 +49,7 @@ func TestSlowLinkSchedulesAreScenarioFilesAndUseEveryFault(t *testing.T) {
 			used[string(event.Type)], used[string(event.Mode)], used[string(event.Disk)] = true, true, true
 		}
 	}
-	for _, name := range []string{"publish", "rotate", "partition", "heal", "stop", "start", "kill", "pause", "kept", "empty"} {
+	for _, name := range []string{"publish", "rotate", "partition", "heal", "stop", "start", "kill", "pause", "kept", "empty", "old"} {
 		if !used[name] {
 			t.Errorf("schedules use %v, expected also %q", used, name)
 		}

@@ -179,7 +179,9 @@ func (e *expander) stopPeer(index int, at time.Duration, mode StopMode) {
 	case !e.isPaused[index] || mode == StopPause:
 		return
 	}
-	e.isPaused[index] = mode == StopPause
+	if e.isPaused[index] = mode == StopPause; mode != StopPause {
+		peer.Exits = append(peer.Exits, at)
+	}
 	e.Actions = append(e.Actions, Action{At: at, Type: ActionStop, Peer: index, Mode: mode})
 }
 

@@ -43,6 +43,8 @@ type Peer struct {
 	GroupIndex int
 	// Running is when the peer's process runs and is not paused.
 	Running Intervals
+	// Exits lists the times at which its process is killed or loses power.
+	Exits []time.Duration
 	// Outages is when its access link is down.
 	Outages Intervals
 	// AddressChanges lists the times at which it gets a new address.

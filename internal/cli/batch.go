@@ -26,15 +26,6 @@ func readBatch(chainPath string, paths []string) (*record.Chain, []batchItem, er
 	return chain, batch, err
 }
 
-func readRecordFiles(paths []string) ([]batchItem, error) {
-	batch := make([]batchItem, len(paths))
-	return batch, parallel.ForEach(len(paths), func(index int) (err error) {
-		batch[index].path = paths[index]
-		batch[index].file, err = readRecordFile(paths[index])
-		return err
-	})
-}
-
 // reportEachFile calls report for every path, also after a failure. In text
 // output, a heading separates the reports of several files.
 func reportEachFile(output io.Writer, paths []string, isJSON bool, report func(output io.Writer, path string) error) error {

@@ -45,6 +45,9 @@ type orderDescription struct {
 	ExpiresAt     client.Timestamp `json:"expires_at,omitzero"`
 	PayloadSHA256 record.Hash      `json:"payload_sha256"`
 	Payload       []byte           `json:"payload"`
+	// StationCount is the number of targeted devices in fleet, a local roster. Both are nil without one.
+	StationCount *int `json:"station_count,omitempty"`
+	fleet        *roster.Roster
 }
 
 type amendmentDescription struct {
@@ -119,8 +122,11 @@ func listNames(administrators []record.Administrator) []string {
 	return names
 }
 
-// nameDevices labels the keys of a revocation from fleet, which may be nil.
+// nameDevices resolves the targets of an order, or the keys of a revocation, in fleet, which may be nil.
 func (d *recordDescription) nameDevices(fleet *roster.Roster) {
+	if d.orderDescription != nil && fleet != nil {
+		d.fleet, d.StationCount = fleet, new(len(fleet.ListTargeted(d.TargetGroups)))
+	}
 	if d.amendmentDescription == nil || fleet == nil {
 		return
 	}
@@ -139,13 +145,8 @@ func (d *recordDescription) nameDevices(fleet *roster.Roster) {
 // print writes the description. Unless isFull, long payloads and lists are cut, and say so.
 func (d *recordDescription) print(output io.Writer, isFull bool) {
 	fmt.Fprintf(output, "%s %s\n", strings.ToUpper(d.Type), d.ID)
-	printField(output, "Fingerprint", "%s", formatFingerprint(d.ID))
-	printField(output, "Network", "%s", strings.TrimPrefix(display.Escape(d.NetworkName)+", "+d.NetworkID.String(), ", "))
-	printField(output, "Generation", "%d", d.Generation)
-	printField(output, "Issued", "%s (%s)", d.IssuedAt, formatAge(d.IssuedAt.Time))
-	for _, extension := range d.Extensions {
-		printField(output, "Extension", "%s, NOT UNDERSTOOD by this version", display.Escape(extension))
-	}
+	d.printOrigin(output, d.ID)
+	d.printExtensions(output)
 	switch {
 	case d.orderDescription != nil:
 		d.orderDescription.print(output, isFull)
@@ -154,22 +155,53 @@ func (d *recordDescription) print(output io.Writer, isFull bool) {
 	default:
 		d.Rotation.print(output, isFull)
 	}
-	for _, signature := range d.Signatures {
-		if !signature.IsValid {
-			printField(output, "Signature", "%s, INVALID: the record or the signature was changed", signature.Fingerprint)
-		} else if d.Quorums == nil {
-			printField(output, "Signature", "%s", signature.Fingerprint)
-		}
+	for _, line := range d.listKeyLines() {
+		printField(output, "Signature", "%s", line)
 	}
 	for _, quorum := range d.Quorums {
 		printField(output, "Signatures", "%s", quorum)
 	}
 }
 
-// summarizeRecord returns one line that identifies file within a batch.
-func summarizeRecord(file *record.File) string {
-	summary := file.Type().String() + " " + formatFingerprint(file.ID())
-	if header := file.Header(); header != nil {
+// printOrigin writes the fingerprint of id, and the record's network, generation and issue time.
+func (d *recordDescription) printOrigin(output io.Writer, id record.Hash) {
+	printField(output, "Fingerprint", "%s", formatFingerprint(id))
+	printField(output, "Network", "%s", strings.TrimPrefix(display.Escape(d.NetworkName)+", "+d.NetworkID.String(), ", "))
+	printField(output, "Generation", "%d", d.Generation)
+	printField(output, "Issued", "%s (%s)", d.IssuedAt, formatAge(d.IssuedAt.Time))
+}
+
+func (d *recordDescription) printExtensions(output io.Writer) {
+	for _, extension := range d.Extensions {
+		printField(output, "Extension", "%s, NOT UNDERSTOOD by this version", display.Escape(extension))
+	}
+}
+
+// listKeyLines describes the invalid signatures and, if the chain is not known, the valid ones.
+func (d *recordDescription) listKeyLines() (lines []string) {
+	for _, signature := range d.Signatures {
+		if !signature.IsValid {
+			lines = append(lines, signature.Fingerprint+", INVALID: the record or the signature was changed")
+		} else if d.Quorums == nil {
+			lines = append(lines, signature.Fingerprint)
+		}
+	}
+	return lines
+}
+
+func listQuorumLines(quorums []quorumDescription) (lines []string) {
+	for _, quorum := range quorums {
+		lines = append(lines, quorum.String())
+	}
+	return lines
+}
+
+// summarizeDocument returns one line that identifies document among several.
+func summarizeDocument(document *record.Document) string {
+	summary := document.Label() + " " + formatFingerprint(document.ID())
+	if document.IsBatch() {
+		summary += "  " + formatCount(len(document.Files()), "order")
+	} else if header := document.Files()[0].Header(); header != nil {
 		summary += "  " + display.Escape(header.Subject)
 	}
 	return summary
@@ -177,11 +209,11 @@ func summarizeRecord(file *record.File) string {
 
 func (d *orderDescription) print(output io.Writer, isFull bool) {
 	printField(output, "Subject", `"%s"`, display.Escape(d.Subject))
-	if len(d.TargetGroups) == 0 {
-		printField(output, "Targets", "every device")
+	for _, label := range d.listTargetLabels() {
+		printField(output, "Targets", "%s", label)
 	}
-	for _, group := range d.TargetGroups {
-		printField(output, "Targets", `group "%s"`, display.Escape(group))
+	if d.fleet != nil {
+		printField(output, "Stations", "%d of the roster's %d", *d.StationCount, len(d.fleet.Devices()))
 	}
 	if d.OneShot {
 		printField(output, "One-shot", "yes: it neither supersedes other orders nor is superseded")
@@ -191,16 +223,36 @@ func (d *orderDescription) print(output io.Writer, isFull bool) {
 	} else {
 		printField(output, "Expires", "%s (%s)", d.ExpiresAt, formatAge(d.ExpiresAt.Time))
 	}
-	printField(output, "Payload", "%d bytes, SHA-256 %s", len(d.Payload), d.PayloadSHA256)
+	printField(output, "Payload", "%s", d.formatPayloadDigest())
+	printPayload(output, d.Payload, maxPayloadRowCount, isFull)
+}
+
+func (d *orderDescription) listTargetLabels() (labels []string) {
+	if len(d.TargetGroups) == 0 {
+		return []string{"every device"}
+	}
+	for _, target := range d.TargetGroups {
+		labels = append(labels, formatTarget(target, d.fleet))
+	}
+	return labels
+}
+
+func (d *orderDescription) formatPayloadDigest() string {
+	return fmt.Sprintf("%d bytes, SHA-256 %s", len(d.Payload), d.PayloadSHA256)
+}
+
+// printPayload writes payload in escaped rows: all of them if isFull, and otherwise up to maxRowCount.
+func printPayload(output io.Writer, payload []byte, maxRowCount int, isFull bool) (isTruncated bool) {
 	shownSize, rowCount := 0, 0
-	for row, size := range display.WrapEscaped(string(d.Payload), payloadLineWidth) {
-		if rowCount++; rowCount > maxPayloadRowCount && !isFull {
-			fmt.Fprintf(output, "  TRUNCATED: %d more bytes are signed but not shown; 'inspect --full' and 'sign --full' show them\n", len(d.Payload)-shownSize)
-			break
+	for row, size := range display.WrapEscaped(string(payload), payloadLineWidth) {
+		if rowCount++; rowCount > maxRowCount && !isFull {
+			fmt.Fprintf(output, "  TRUNCATED: %d more bytes are signed but not shown; 'inspect --full' and 'sign --full' show them\n", len(payload)-shownSize)
+			return true
 		}
 		fmt.Fprintf(output, "    | %s\n", row)
 		shownSize += size
 	}
+	return false
 }
 
 func (d *amendmentDescription) print(output io.Writer, isFull bool) {

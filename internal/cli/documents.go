@@ -22,6 +22,40 @@ func readDocument(path string) (documentFile, error) {
 	return documentFile{path, document}, err
 }
 
+func readDocuments(paths []string) ([]documentFile, error) {
+	documents := make([]documentFile, len(paths))
+	return documents, parallel.ForEach(len(paths), func(index int) (err error) {
+		documents[index], err = readDocument(paths[index])
+		return err
+	})
+}
+
+// writeDocuments is writeOutputFile for records and batches.
+func writeDocuments(documents []documentFile) error {
+	return safefile.ReplaceAll(len(documents), outputFileMode, func(index int) (string, []byte, error) {
+		document := documents[index]
+		return document.path, document.Armor(), checkReplaceable(batchItem{document.path, document.Files()[0]})
+	})
+}
+
+// listItems returns every record of documents, in sequence.
+func listItems(documents ...documentFile) (items []batchItem) {
+	for _, document := range documents {
+		for _, file := range document.Files() {
+			items = append(items, batchItem{document.path, file})
+		}
+	}
+	return items
+}
+
+// formatLocation names the record at index, for an error message.
+func (d documentFile) formatLocation(index int) string {
+	if !d.IsBatch() {
+		return d.path
+	}
+	return fmt.Sprintf("%s: order %d", d.path, index+1)
+}
+
 // loadRecords reads record and batch files, and returns each distinct record once, in the order of first
 // occurrence, with the signatures of all its copies and the path of the first. It does not check quorums.
 // The error joins those of the files that are unreadable or cannot be merged; the other records are still returned.

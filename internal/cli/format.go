@@ -27,6 +27,11 @@ func printList[T any](output io.Writer, label string, items []T, isFull bool) {
 	}
 }
 
+// quoteText returns the escaped text in quotes, which the text cannot close.
+func quoteText(text string) string {
+	return `"` + strings.ReplaceAll(display.Escape(text), `"`, `\"`) + `"`
+}
+
 func joinEscaped(texts []string) string { return display.Escape(strings.Join(texts, ", ")) }
 
 // formatFingerprint returns the first 128 bits of id in groups that can be read

@@ -6,22 +6,24 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"marrowbasin.example/quorumcast/internal/admin/roster"
 	"marrowbasin.example/quorumcast/internal/osutil/safefile"
 	"marrowbasin.example/quorumcast/record"
 )
 
 type inspectOptions struct {
-	chainPath, payloadPath string
-	chain                  *record.Chain
-	isJSON, isFull         bool
+	chainPath, payloadPath, rosterPath string
+	fleet                              *roster.Roster
+	chain                              *record.Chain
+	isJSON, isFull                     bool
 }
 
 func newInspectCommand() *cobra.Command {
 	var options inspectOptions
 	command := &cobra.Command{
 		Use:   "inspect RECORD...",
-		Short: "Show the content of a record, chain or device certificate",
-		Long: `Show the content of a record, chain or device certificate.
+		Short: "Show the content of a record, batch, chain or device certificate",
+		Long: `Show the content of a record, batch, chain or device certificate.
 
 With --chain and several records, it lists which signatures each still needs.
 This does not decide whether a record is authorized; 'quorumcast verify' does.`,
@@ -33,14 +35,18 @@ This does not decide whether a record is authorized; 'quorumcast verify' does.`,
 			if options.chain, err = readOptionalChainFile(options.chainPath); err != nil {
 				return err
 			}
+			if options.fleet, err = readOptionalRoster(options.rosterPath); err != nil {
+				return err
+			}
 			return reportEachFile(command.OutOrStdout(), paths, options.isJSON, func(output io.Writer, path string) error {
-				_, err := safefile.Parse(path, record.MaxFileSize, func(text []byte) (any, error) { return nil, inspectText(output, text, &options) })
+				_, err := safefile.Parse(path, record.MaxDocumentSize, func(text []byte) (any, error) { return nil, inspectText(output, text, &options) })
 				return err
 			})
 		},
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.chainPath, "chain", "", "`CHAIN` file, to name the signers")
+	flags.StringVar(&options.rosterPath, "roster", "", "roster `FILE`, to count the stations that each order targets")
 	flags.StringVar(&options.payloadPath, "payload-out", "", "write the order's exact payload to `FILE`")
 	flags.BoolVar(&options.isFull, "full", false, "show long payloads and lists in full, and every rotation of a chain")
 	flags.BoolVar(&options.isJSON, "json", false, "print JSON")
@@ -70,7 +76,7 @@ func inspectText(output io.Writer, text []byte, options *inspectOptions) error {
 		described := describeCertificate(certificate)
 		description, printText = described, func() { described.print(output) }
 	default:
-		described, err := inspectRecord(text, options)
+		described, err := inspectDocument(text, options)
 		if err != nil {
 			return err
 		}
@@ -93,19 +99,33 @@ func printChain(output io.Writer, description *chainDescription, hasHistory bool
 	}
 }
 
-func inspectRecord(text []byte, options *inspectOptions) (*recordDescription, error) {
-	file, err := record.ParseFile(text)
+// documentDescription is a *recordDescription or a *batchDescription.
+type documentDescription interface {
+	print(output io.Writer, isFull bool)
+}
+
+func inspectDocument(text []byte, options *inspectOptions) (documentDescription, error) {
+	document, err := record.ParseDocument(text)
 	if err != nil {
 		return nil, err
 	}
+	file := document.Files()[0]
 	if options.payloadPath != "" {
-		if file.Header() == nil {
-			return nil, fmt.Errorf("--payload-out needs an order, and this is a %s", file.Type())
+		if document.Label() != record.TypeOrder.String() {
+			return nil, fmt.Errorf("--payload-out needs an order, and this is a %s", document.Label())
 		}
 		if err := writeOutputFile(options.payloadPath, file.Payload()); err != nil {
 			return nil, err
 		}
 	}
+	if document.IsBatch() {
+		description, err := describeBatch(options.chain, document, options.fleet)
+		return description, suggestNextStep(err)
+	}
 	description, err := describeRecord(options.chain, file)
-	return description, suggestNextStep(err)
+	if err != nil {
+		return nil, suggestNextStep(err)
+	}
+	description.nameDevices(options.fleet)
+	return description, nil
 }

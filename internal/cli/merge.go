@@ -18,8 +18,8 @@ func newMergeCommand() *cobra.Command {
 	var outputPath, chainPath string
 	command := &cobra.Command{
 		Use:   "merge --out RECORD RECORD...",
-		Short: "Combine the signatures of copies of one record",
-		Long: `Combine the signatures of copies of one record.
+		Short: "Combine the signatures of copies of one record or batch",
+		Long: `Combine the signatures of copies of one record or batch.
 
 If --out is a directory, or ends in '/', the inputs may be copies of several records.
 Each result gets the file name of its first copy.`,
@@ -40,15 +40,15 @@ func runMerge(output io.Writer, chainPath, outputPath string, paths []string) er
 		return err
 	}
 	information, err := os.Stat(outputPath)
-	isDirectory := strings.HasSuffix(outputPath, "/") || err == nil && information.IsDir()
-	results, err := mergeRecordFiles(paths, outputPath, isDirectory)
+	isDirectory := strings.HasSuffix(filepath.ToSlash(outputPath), "/") || err == nil && information.IsDir()
+	results, err := mergeDocuments(paths, outputPath, isDirectory)
 	if err != nil {
 		return err
 	}
 	for _, result := range results {
 		// An earlier result keeps its signatures. Only a file that --out names itself may hold another record.
-		if existing, err := readRecordFile(result.path); err == nil && (isDirectory || existing.ID() == result.file.ID()) {
-			if err := result.file.Merge(existing); err != nil {
+		if existing, err := readDocument(result.path); err == nil && (isDirectory || existing.ID() == result.ID()) {
+			if err := result.Merge(existing.Document); err != nil {
 				return fmt.Errorf("%s: %w; choose another --out", result.path, err)
 			}
 		}
@@ -58,44 +58,48 @@ func runMerge(output io.Writer, chainPath, outputPath string, paths []string) er
 			return err
 		}
 	}
-	if err := writeRecordFiles(results); err != nil {
+	if err := writeDocuments(results); err != nil {
 		return err
 	}
 	if chain != nil {
-		return reportProgress(output, chain, chainPath, results)
+		return reportProgress(output, chain, chainPath, listItems(results...))
 	}
 	var resultPaths []string
 	for _, result := range results {
 		resultPaths = append(resultPaths, result.path)
-		fmt.Fprintf(output, "%s: %s\n", display.Escape(result.path), formatCount(len(result.file.Signatures()), "signature"))
+		var lines []string
+		for _, file := range result.Files() {
+			lines = append(lines, formatCount(len(file.Signatures()), "signature"))
+		}
+		fmt.Fprintf(output, "%s: %s\n", display.Escape(result.path), strings.Join(summarizeLines(lines, len(lines)), "; "))
 	}
 	fmt.Fprintf(output, "Next: quorumcast verify --chain CHAIN %s\n", quoteArguments(resultPaths...))
 	return nil
 }
 
-// mergeRecordFiles returns one item for each output file. It checks every
+// mergeDocuments returns one document for each output file. It checks every
 // signature, those of a record's first copy included.
-func mergeRecordFiles(paths []string, outputPath string, isDirectory bool) (results []batchItem, err error) {
-	resultsByID, resultsByPath := map[record.Hash]*record.File{}, map[string]*record.File{}
-	copies, err := readRecordFiles(paths)
+func mergeDocuments(paths []string, outputPath string, isDirectory bool) (results []documentFile, err error) {
+	resultsByID, resultsByPath := map[record.Hash]*record.Document{}, map[string]*record.Document{}
+	copies, err := readDocuments(paths)
 	if err != nil {
 		return nil, err
 	}
 	for _, item := range copies {
-		path, file := item.path, item.file
-		if resultsByID[file.ID()] == nil {
+		path, document := item.path, item.Document
+		if resultsByID[document.ID()] == nil {
 			resultPath := outputPath
 			if isDirectory {
 				resultPath = filepath.Join(outputPath, filepath.Base(path))
 			}
 			if resultsByPath[resultPath] == nil {
-				resultsByPath[resultPath] = file.WithSignatures()
-				results = append(results, batchItem{resultPath, resultsByPath[resultPath]})
+				resultsByPath[resultPath] = document.WithoutSignatures()
+				results = append(results, documentFile{resultPath, resultsByPath[resultPath]})
 			}
 			// If another record has that path, Merge fails.
-			resultsByID[file.ID()] = resultsByPath[resultPath]
+			resultsByID[document.ID()] = resultsByPath[resultPath]
 		}
-		if err := resultsByID[file.ID()].Merge(file); err != nil {
+		if err := resultsByID[document.ID()].Merge(document); err != nil {
 			return nil, fmt.Errorf("%s: %w; merge only intact copies of one draft into one file", path, err)
 		}
 	}

@@ -1,99 +1,198 @@
 package cli
 
 import (
-	"crypto/rand"
+	"cmp"
 	"fmt"
+	"io"
+	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"marrowbasin.example/quorumcast/internal/admin/drafting"
 	"marrowbasin.example/quorumcast/internal/admin/roster"
+	"marrowbasin.example/quorumcast/internal/osutil/safefile"
 	"marrowbasin.example/quorumcast/record"
 )
 
 type orderOptions struct {
-	chainPath, payloadPath, outputPath string
-	subject, issuedAt, expiresAt       string
-	expiresIn                          time.Duration
-	groups                             []string
-	isOneShot                          bool
+	targetOptions
+	chainPath, payloadPath, sheetPath, outputPath string
+	subject, issuedAt, expiresAt                  string
+	expiresIn                                     time.Duration
+	groups, devices                               []string
+	isOneShot, hasNoExpiry                        bool
 }
 
 func newOrderCommand() *cobra.Command {
 	var options orderOptions
 	create := &cobra.Command{
-		Use:   "create --chain CHAIN --subject TEXT --payload FILE --out RECORD",
-		Short: "Draft an unsigned order",
-		Args:  cobra.NoArgs,
-		RunE:  func(command *cobra.Command, _ []string) error { return runOrderCreate(command, &options) },
+		Use:   "create --chain CHAIN (--subject TEXT --payload FILE | --from SHEET) --out RECORD",
+		Short: "Draft an unsigned order, or a batch of orders from a spreadsheet",
+		Long: `Draft an unsigned order, or a batch of orders from a spreadsheet.
+
+SHEET is CSV or tab-separated text, with a header and one order in each row:
+
+  subject                  what the order controls
+  payload or payload_file  the text, or a path relative to the sheet
+  groups, devices          the targets, separated by commas; * is every device
+  one_shot                 yes or no
+  expires                  a duration such as 30m, an RFC 3339 time, or never
+
+Only the subject and the payload are required; the flags supply the rest. The batch
+is one file, which sign, inspect, verify, merge and publish take like a record.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return runOrderCreate(command, &options) },
 	}
 	flags := create.Flags()
 	flags.StringVar(&options.chainPath, "chain", "", "current `CHAIN` file")
 	flags.StringVar(&options.subject, "subject", "", "`TEXT` that names what the order controls; a later order with the same subject supersedes this one")
 	flags.StringVar(&options.payloadPath, "payload", "", "`FILE` of up to 65536 bytes, or - for standard input")
+	flags.StringVar(&options.sheetPath, "from", "", "`SHEET` of orders, or - for standard input")
 	flags.StringVar(&options.outputPath, "out", "", "`RECORD` file to write")
 	flags.StringArrayVar(&options.groups, "group", nil, "device `GROUP` that the order targets (repeatable; default: every device)")
+	flags.StringArrayVar(&options.devices, "device", nil, "`NAME` of a device that the order targets (repeatable)")
 	flags.BoolVar(&options.isOneShot, "one-shot", false, "the order neither supersedes others nor is superseded")
-	flags.DurationVar(&options.expiresIn, "expires-in", 0, "`DURATION` of validity, such as 30m or 12h (default: no expiry)")
+	flags.DurationVar(&options.expiresIn, "expires-in", 0, fmt.Sprintf("`DURATION` of validity, such as 30m or 12h (default: %s with --one-shot, otherwise no expiry)", drafting.DefaultOneShotLifetime))
 	flags.StringVar(&options.expiresAt, "expires-at", "", "end of validity, as an RFC 3339 `TIME`")
+	flags.BoolVar(&options.hasNoExpiry, "no-expiry", false, "a one-shot command never expires")
 	flags.StringVar(&options.issuedAt, "issued-at", "", "issue `TIME` in RFC 3339 (default: now)")
-	requireFlags(create, "chain", "subject", "payload", "out")
-	create.MarkFlagsMutuallyExclusive("expires-in", "expires-at")
+	options.addFlags(create)
+	requireFlags(create, "chain", "out")
+	create.MarkFlagsOneRequired("subject", "from")
+	create.MarkFlagsMutuallyExclusive("subject", "from")
+	create.MarkFlagsRequiredTogether("subject", "payload")
+	create.MarkFlagsMutuallyExclusive("expires-in", "expires-at", "no-expiry")
 	return newParentCommand("order", "Draft orders", create)
 }
 
-func runOrderCreate(command *cobra.Command, options *orderOptions) error {
-	chain, err := readChainFile(options.chainPath)
-	if err != nil {
-		return err
-	}
-	header, err := buildHeader(command, options)
-	if err != nil {
-		return err
-	}
-	payload, err := readInput(command, options.payloadPath, record.MaxPayloadSize)
-	if err != nil {
-		return fmt.Errorf("read payload: %w", err)
-	}
-	file, err := record.NewOrderFile(chain, header, payload)
-	if err != nil {
-		return err
-	}
-	if err := checkRecordTimes(file, time.Now()); err != nil {
-		return err
-	}
-	return saveDraft(command.OutOrStdout(), chain, options.chainPath, batchItem{options.outputPath, file}, nil)
+// orderDrafter holds the inputs that a single order and a sheet share.
+type orderDrafter struct {
+	*orderOptions
+	command *cobra.Command
+	chain   *record.Chain
+	fleet   *roster.Roster // nil without a roster
+	// defaults holds the values of the flags, without the payload.
+	defaults drafting.Draft
+	// issueTime is a Unix time in milliseconds.
+	issueTime int64
 }
 
-func buildHeader(command *cobra.Command, options *orderOptions) (header record.Header, err error) {
-	header = record.Header{Subject: options.subject, OneShot: options.isOneShot, TargetGroups: roster.SplitGroups(options.groups...)}
-	if len(options.groups) > 0 && len(header.TargetGroups) == 0 {
-		return header, fmt.Errorf("--group %q names no group; omit the flag to target every device", options.groups[0])
+func runOrderCreate(command *cobra.Command, options *orderOptions) (err error) {
+	drafter, output, hasSheet := &orderDrafter{orderOptions: options, command: command}, command.OutOrStdout(), command.Flags().Changed("from")
+	if drafter.chain, err = readChainFile(options.chainPath); err != nil {
+		return err
 	}
-	_, _ = rand.Read(header.Nonce[:]) // crypto/rand.Read never returns an error.
-	header.IssuedAt = time.Now().UnixMilli()
-	flags := command.Flags()
-	if flags.Changed("issued-at") {
-		if header.IssuedAt, err = parseTimeFlag("issued-at", options.issuedAt); err != nil {
-			return header, err
+	if drafter.fleet, err = options.loadRoster(output, drafter.chain, options.chainPath, hasSheet || options.hasTargetFlags()); err != nil {
+		return err
+	}
+	if err := drafter.parseFlags(); err != nil {
+		return err
+	}
+	draftDocument := drafter.draftOrder
+	if hasSheet {
+		draftDocument = drafter.draftBatch
+	}
+	document, err := draftDocument()
+	if err != nil {
+		return err
+	}
+	return saveDocumentDraft(output, drafter.chain, options.chainPath, documentFile{options.outputPath, document}, drafter.fleet)
+}
+
+func (o *orderOptions) hasTargetFlags() bool { return len(o.groups)+len(o.devices) > 0 }
+
+func (d *orderDrafter) parseFlags() (err error) {
+	d.defaults = drafting.Draft{Subject: d.subject, IsOneShot: d.isOneShot, Expiry: drafting.Expiry{Lifetime: d.expiresIn, IsNever: d.hasNoExpiry}}
+	if d.command.Flags().Changed("expires-in") && d.expiresIn <= 0 {
+		return fmt.Errorf("--expires-in %s: expected a positive duration; for no expiry, use --no-expiry", d.expiresIn)
+	}
+	if d.defaults.Expiry.Deadline, err = parseTimeFlag(d.command, "expires-at"); err != nil {
+		return err
+	}
+	if d.issueTime, err = parseTimeFlag(d.command, "issued-at"); err != nil {
+		return err
+	}
+	if d.hasTargetFlags() {
+		if d.defaults.Targets, err = drafting.ParseTargets(d.groups, d.devices, d.fleet); err != nil {
+			return fmt.Errorf("--group %q, --device %q: %w", d.groups, d.devices, err)
 		}
 	}
-	if flags.Changed("expires-in") {
-		header.ExpiresAt = header.IssuedAt + options.expiresIn.Milliseconds()
-	} else if flags.Changed("expires-at") {
-		header.ExpiresAt, err = parseTimeFlag("expires-at", options.expiresAt)
-	}
-	return header, err
+	return nil
 }
 
-// parseTimeFlag returns Unix milliseconds. It requires a time zone, because a
-// local time would be ambiguous between the sites of the signers.
-func parseTimeFlag(name, text string) (int64, error) {
-	parsed, err := time.Parse(time.RFC3339, text)
-	if err != nil || parsed.UnixMilli() <= 0 {
-		return 0, fmt.Errorf("--%s %q: expected an RFC 3339 time after 1970 with a zone, such as 2027-03-01T18:30:00Z", name, text)
+// getIssueTime is called after the input is read, which can take minutes at a terminal.
+func (d *orderDrafter) getIssueTime() int64 { return cmp.Or(d.issueTime, time.Now().UnixMilli()) }
+
+func (d *orderDrafter) draftOrder() (_ *record.Document, err error) {
+	draft := d.defaults
+	if draft.Payload, err = readInput(d.command, d.payloadPath, record.MaxPayloadSize); err != nil {
+		return nil, fmt.Errorf("read payload: %w", err)
 	}
-	return parsed.UnixMilli(), nil
+	file, err := draft.Build(d.chain, d.getIssueTime())
+	if err != nil {
+		return nil, err
+	}
+	document := record.NewDocument(file)
+	return document, d.checkOrders(document, func(int) string { return "create order" })
+}
+
+func (d *orderDrafter) draftBatch() (*record.Document, error) {
+	if isSameFile(d.sheetPath, d.outputPath) {
+		return nil, fmt.Errorf("%s is the sheet and is not overwritten; choose another --out", d.outputPath)
+	}
+	content, err := readInput(d.command, d.sheetPath, drafting.MaxSheetSize)
+	if err != nil {
+		return nil, err
+	}
+	parser := drafting.SheetParser{Defaults: d.defaults, Fleet: d.fleet, ReadPayload: func(path string) ([]byte, error) {
+		if !filepath.IsAbs(path) {
+			path = filepath.Join(filepath.Dir(d.sheetPath), path)
+		}
+		return safefile.Read(path, record.MaxPayloadSize)
+	}}
+	drafts, ignoredColumns, err := parser.Parse(content)
+	if err != nil {
+		return nil, fmt.Errorf("--from %s: %w", d.sheetPath, err)
+	}
+	if len(ignoredColumns) > 0 {
+		fmt.Fprintf(d.command.OutOrStdout(), "Ignored columns: %s\n", joinEscaped(ignoredColumns))
+	}
+	batch, err := drafting.BuildBatch(d.chain, drafts, d.getIssueTime(), d.fleet)
+	if err != nil {
+		return nil, fmt.Errorf("--from %s: %w", d.sheetPath, err)
+	}
+	return batch, d.checkOrders(batch, func(index int) string { return fmt.Sprintf("--from %s: line %d", d.sheetPath, drafts[index].Line) })
+}
+
+// checkOrders refuses what a signer would refuse. getLocation names the order at an index.
+func (d *orderDrafter) checkOrders(document *record.Document, getLocation func(index int) string) error {
+	for index, file := range document.Files() {
+		if err := checkRecordTimes(file, time.Now()); err != nil {
+			return fmt.Errorf("%s: %w", getLocation(index), err)
+		}
+	}
+	return d.checkTargets(d.fleet, document.Files(), getLocation)
+}
+
+func isSameFile(firstPath, secondPath string) bool {
+	first, firstErr := os.Stat(firstPath)
+	second, secondErr := os.Stat(secondPath)
+	return firstErr == nil && secondErr == nil && os.SameFile(first, second)
+}
+
+// parseTimeFlag returns Unix milliseconds, or 0 if the flag is not set.
+func parseTimeFlag(command *cobra.Command, name string) (int64, error) {
+	flag := command.Flags().Lookup(name)
+	if !flag.Changed {
+		return 0, nil
+	}
+	parsed, err := drafting.ParseTime(flag.Value.String())
+	if err != nil {
+		return 0, fmt.Errorf("--%s %q: %w", name, flag.Value, err)
+	}
+	return parsed, nil
 }
 
 // checkRecordTimes refuses a record that is issued in the future or has expired.
@@ -103,4 +202,18 @@ func checkRecordTimes(file *record.File, now time.Time) error {
 			formatTime(header.ExpiresAt), formatTime(now.UnixMilli()))
 	}
 	return file.CheckIssueTime(now)
+}
+
+// printTransferWarning says when orders need longer than the delivery deadline on the slowest link. fleet may be nil.
+func printTransferWarning(output io.Writer, orders []*record.File, fleet *roster.Roster) {
+	estimate := drafting.EstimateTransfer(orders, fleet)
+	if estimate.Duration <= drafting.DeliveryDeadline {
+		return
+	}
+	source := "assumed, because no roster states a rate"
+	if estimate.DeviceName != "" {
+		source = "device " + quoteText(estimate.DeviceName)
+	}
+	printField(output, "WARNING", "too large to reach the slowest links in %s: %d bytes need about %s at %g kbit/s (%s); issue the urgent orders separately, and first",
+		drafting.DeliveryDeadline, estimate.Size, estimate.Duration.Round(time.Second), estimate.DownlinkKbit, source)
 }

@@ -7,22 +7,48 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/admin/roster"
 	"marrowbasin.example/quorumcast/internal/display"
+	"marrowbasin.example/quorumcast/internal/parallel"
 	"marrowbasin.example/quorumcast/record"
 )
 
 // saveDraft writes a new record, and shows it with the next command. fleet may be nil.
 func saveDraft(output io.Writer, chain *record.Chain, chainPath string, item batchItem, fleet *roster.Roster) error {
-	if err := writeRecordFiles([]batchItem{item}); err != nil {
+	return saveDocumentDraft(output, chain, chainPath, documentFile{item.path, record.NewDocument(item.file)}, fleet)
+}
+
+// saveDocumentDraft is saveDraft for a record or a batch.
+func saveDocumentDraft(output io.Writer, chain *record.Chain, chainPath string, document documentFile, fleet *roster.Roster) error {
+	if err := writeDocuments([]documentFile{document}); err != nil {
 		return err
 	}
-	if err := printRecord(output, chain, item, fleet, false); err != nil {
+	if err := printDocument(output, chain, document, fleet, false); err != nil {
 		return err
 	}
-	quorums, err := chain.ListQuorums(item.file)
+	firstItem := listItems(document)[0] // The orders of a new batch all need the same signatures.
+	if firstItem.file.Header() != nil {
+		printTransferWarning(output, document.Files(), fleet)
+		printDeviceTargetNote(output, document.Files())
+	}
+	quorums, err := chain.ListQuorums(firstItem.file)
 	if err == nil {
-		printNextStep(output, chainPath, []batchItem{item}, [][]record.Quorum{quorums})
+		printNextStep(output, chainPath, []batchItem{firstItem}, [][]record.Quorum{quorums})
 	}
 	return err
+}
+
+// printDocument is printRecord for a record or a batch.
+func printDocument(output io.Writer, chain *record.Chain, document documentFile, fleet *roster.Roster, isFull bool) error {
+	if document.IsBatch() {
+		description, err := describeBatch(chain, document.Document, fleet)
+		if err != nil {
+			return fmt.Errorf("%s: %w", document.path, err)
+		}
+		description.print(output, isFull)
+	} else if err := printRecord(output, chain, listItems(document)[0], fleet, isFull); err != nil {
+		return err
+	}
+	printTargetWarning(output, document.Files(), fleet)
+	return nil
 }
 
 // printRecord shows everything that a signer must review. fleet may be nil.
@@ -42,20 +68,25 @@ func printRecord(output io.Writer, chain *record.Chain, item batchItem, fleet *r
 // reportProgress shows whose signatures each record has, and the next command.
 func reportProgress(output io.Writer, chain *record.Chain, chainPath string, batch []batchItem) error {
 	quorums := make([][]record.Quorum, len(batch))
-	err := printInOrder(output, len(batch), func(output io.Writer, index int) (err error) {
-		item := batch[index]
-		if quorums[index], err = chain.ListQuorums(item.file); err != nil {
-			return fmt.Errorf("%s: %w", item.path, suggestNextStep(err))
-		}
-		for _, quorum := range describeQuorums(quorums[index]) {
-			fmt.Fprintf(output, "%s: %s\n", display.Escape(item.path), quorum)
+	if err := parallel.ForEach(len(batch), func(index int) (err error) {
+		if quorums[index], err = chain.ListQuorums(batch[index].file); err != nil {
+			return fmt.Errorf("%s: %w", batch[index].path, suggestNextStep(err))
 		}
 		return nil
-	})
-	if err == nil {
-		printNextStep(output, chainPath, batch, quorums)
+	}); err != nil {
+		return err
 	}
-	return err
+	for start, end := 0, 0; start < len(batch); start = end {
+		var lines []string
+		for ; end < len(batch) && batch[end].path == batch[start].path; end++ {
+			lines = append(lines, listQuorumLines(describeQuorums(quorums[end]))...)
+		}
+		for _, line := range summarizeLines(lines, end-start) {
+			fmt.Fprintf(output, "%s: %s\n", display.Escape(batch[start].path), line)
+		}
+	}
+	printNextStep(output, chainPath, batch, quorums)
+	return nil
 }
 
 // printNextStep takes the result of ListQuorums for each item of batch.
@@ -74,10 +105,10 @@ func printNextStep(output io.Writer, chainPath string, batch []batchItem, quorum
 		}
 	}
 	if len(incompletePaths) > 0 {
-		fmt.Fprintf(output, "Next: quorumcast sign --chain %s --key %s %s\n", quoteArguments(chainPath), keyName, quoteArguments(incompletePaths...))
+		fmt.Fprintf(output, "Next: quorumcast sign --chain %s --key %s %s\n", quoteArguments(chainPath), keyName, quoteArguments(slices.Compact(incompletePaths)...))
 	}
 	if len(completePaths) > 0 {
-		fmt.Fprintf(output, "Next: quorumcast publish --data DIR %s\n", quoteArguments(completePaths...))
+		fmt.Fprintf(output, "Next: quorumcast publish --data DIR %s\n", quoteArguments(slices.Compact(completePaths)...))
 	}
 	if hasCompleteRotation {
 		fmt.Fprintf(output, "Then: quorumcast chain export --data DIR --out %s\n"+

@@ -59,11 +59,14 @@ var scriptCommands = map[string]func(script *testscript.TestScript, isNegated bo
 	},
 	// tamper RECORD OLD NEW changes signed bytes, and keeps the signatures and a valid armor checksum.
 	"tamper": func(script *testscript.TestScript, _ bool, arguments []string) {
-		file, err := readRecordFile(script.MkAbs(arguments[0]))
+		document, err := readDocument(script.MkAbs(arguments[0]))
 		script.Check(err)
-		file, err = record.DecodeFile(bytes.Replace(file.Encode(), []byte(arguments[1]), []byte(arguments[2]), 1))
-		script.Check(err)
-		script.Check(os.WriteFile(script.MkAbs(arguments[0]), file.Armor(), 0o600))
+		for _, file := range document.Files() {
+			changed, err := record.DecodeFile(bytes.Replace(file.Encode(), []byte(arguments[1]), []byte(arguments[2]), 1))
+			script.Check(err)
+			*file = *changed
+		}
+		script.Check(os.WriteFile(document.path, document.Armor(), 0o600))
 	},
 	// capture VARIABLE FILE PATTERN sets VARIABLE to the first group of PATTERN in FILE or stdout.
 	"capture": func(script *testscript.TestScript, _ bool, arguments []string) {

@@ -17,13 +17,9 @@ import (
 	"marrowbasin.example/quorumcast/record"
 )
 
-const (
-	statementSuffix  = ".statement"
-	maxSignatureSize = 64 << 10
-)
-
 type signOptions struct {
-	chainPath, keyPath, rosterPath  string
+	targetOptions
+	chainPath, keyPath              string
 	signaturePaths                  []string
 	isConfirmed, isFull, isExternal bool
 }
@@ -37,36 +33,20 @@ func newSignCommand() *cobra.Command {
 
 The display is decoded from the bytes that are signed, with every invisible
 character escaped. One confirmation and one passphrase cover all the records.
-If any record is refused, none is signed.
+If any record is refused, none is signed. A batch is shown as one table with one
+fingerprint.
 
 FILE is a private key, or the .pub file of a key in ssh-agent. To sign with stock
 ssh-keygen instead, use --external and then --attach.`,
 		Args: cobra.MinimumNArgs(1),
-		RunE: func(command *cobra.Command, paths []string) error {
-			chain, batch, err := readBatch(options.chainPath, paths)
-			if err != nil {
-				return err
-			}
-			if len(options.signaturePaths) > 0 {
-				err = attachSignatures(chain, batch, options.signaturePaths)
-			} else {
-				err = signBatch(command, chain, batch, &options)
-			}
-			if err != nil || options.isExternal {
-				return err
-			}
-			if err := saveSignatures(batch); err != nil {
-				return err
-			}
-			return reportProgress(command.OutOrStdout(), chain, options.chainPath, batch)
-		},
+		RunE: func(command *cobra.Command, paths []string) error { return runSign(command, paths, &options) },
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.chainPath, "chain", "", "current `CHAIN` file")
 	flags.StringVar(&options.keyPath, "key", "", "private key `FILE`, or the .pub file of a key in ssh-agent")
 	flags.BoolVarP(&options.isConfirmed, "yes", "y", false, "do not ask for confirmation")
 	flags.BoolVar(&options.isFull, "full", false, "show long payloads and lists in full")
-	flags.StringVar(&options.rosterPath, "roster", "", "roster `FILE` that names the devices of a revocation")
+	options.addFlags(command)
 	flags.BoolVar(&options.isExternal, "external", false, "after the review, write RECORD"+statementSuffix+" for ssh-keygen -Y sign instead of signing")
 	flags.StringArrayVar(&options.signaturePaths, "attach", nil, "add the signature in `FILE.sig`, made by ssh-keygen -Y sign (repeatable)")
 	requireFlags(command, "chain")
@@ -74,6 +54,29 @@ ssh-keygen instead, use --external and then --attach.`,
 	command.MarkFlagsMutuallyExclusive("key", "attach")
 	command.MarkFlagsMutuallyExclusive("external", "attach")
 	return command
+}
+
+func runSign(command *cobra.Command, paths []string, options *signOptions) error {
+	chain, err := readChainFile(options.chainPath)
+	if err != nil {
+		return err
+	}
+	documents, err := readDocuments(paths)
+	if err != nil {
+		return err
+	}
+	if len(options.signaturePaths) > 0 {
+		err = attachSignatures(chain, listItems(documents...), options.signaturePaths)
+	} else {
+		err = signDocuments(command, chain, documents, options)
+	}
+	if err != nil || options.isExternal {
+		return err
+	}
+	if err := saveSignatures(documents); err != nil {
+		return err
+	}
+	return reportProgress(command.OutOrStdout(), chain, options.chainPath, listItems(documents...))
 }
 
 // checkSignable applies every rule that needs no private key.
@@ -106,8 +109,9 @@ func suggestNextStep(err error) error {
 	return err
 }
 
-// signBatch reviews the records and signs them in memory, or writes their statements.
-func signBatch(command *cobra.Command, chain *record.Chain, batch []batchItem, options *signOptions) error {
+// signDocuments reviews the records and signs them in memory, or writes their statements.
+func signDocuments(command *cobra.Command, chain *record.Chain, documents []documentFile, options *signOptions) error {
+	batch := listItems(documents...)
 	key, publicKey, err := openAdministratorKey(options.keyPath)
 	if err != nil {
 		return err
@@ -127,7 +131,7 @@ func signBatch(command *cobra.Command, chain *record.Chain, batch []batchItem, o
 		}
 	}
 	prompts := newPrompter(command)
-	if err := reviewBatch(command.OutOrStdout(), chain, batch, options); err != nil {
+	if err := reviewDocuments(command.OutOrStdout(), chain, documents, options); err != nil {
 		return err
 	}
 	if !options.isConfirmed {
@@ -146,7 +150,7 @@ func signBatch(command *cobra.Command, chain *record.Chain, batch []batchItem, o
 		}
 	}
 	if options.isExternal {
-		return writeStatements(command.OutOrStdout(), batch, options)
+		return writeStatements(command.OutOrStdout(), documents, options)
 	}
 	for _, item := range batch {
 		if err := item.file.Sign(chain, key); err != nil {
@@ -191,101 +195,66 @@ func suggestAbandoning(err error, options *signOptions) error {
 	return err
 }
 
-// reviewBatch shows every record and, for several, an index of them.
-func reviewBatch(output io.Writer, chain *record.Chain, batch []batchItem, options *signOptions) error {
-	fleet, err := readOptionalRoster(options.rosterPath)
+// reviewDocuments checks the targets of every order, and shows every document and, for several, an index of them.
+func reviewDocuments(output io.Writer, chain *record.Chain, documents []documentFile, options *signOptions) error {
+	needsRoster := slices.ContainsFunc(documents, func(document documentFile) bool { return document.IsBatch() || hasTargets(document.Files()[0]) })
+	fleet, err := options.loadRoster(output, chain, options.chainPath, needsRoster)
 	if err != nil {
 		return err
 	}
-	if err := printInOrder(output, len(batch), func(output io.Writer, index int) error {
+	for _, document := range documents {
+		if err := options.checkTargets(fleet, document.Files(), document.formatLocation); err != nil {
+			return err
+		}
+	}
+	if err := printInOrder(output, len(documents), func(output io.Writer, index int) error {
 		defer fmt.Fprintln(output)
-		return printRecord(output, chain, batch[index], fleet, options.isFull)
+		return printDocument(output, chain, documents[index], fleet, options.isFull)
 	}); err != nil {
 		return err
 	}
-	if len(batch) > 1 {
-		for index, item := range batch {
-			fmt.Fprintf(output, "%3d. %s\n", index+1, summarizeRecord(item.file))
+	if len(documents) > 1 {
+		for index, document := range documents {
+			fmt.Fprintf(output, "%3d. %s\n", index+1, summarizeDocument(document.Document))
 		}
 	}
 	return nil
 }
 
-func writeStatements(output io.Writer, batch []batchItem, options *signOptions) error {
-	fmt.Fprintln(output, "Next:")
-	for _, item := range batch {
-		statementPath := item.path + statementSuffix
-		if err := writeOutputFile(statementPath, item.file.Statement()); err != nil {
-			return err
-		}
-		fmt.Fprintf(output, "  ssh-keygen -Y sign -f PRIVATE_KEY -n %s %s\n  quorumcast sign --chain %s --attach %s\n",
-			item.file.Type().Namespace(), quoteArguments(statementPath), quoteArguments(options.chainPath), quoteArguments(statementPath+".sig", item.path))
-	}
-	return nil
-}
-
-// attachSignatures adds each signature, in memory, to the record in batch that it is valid for.
-func attachSignatures(chain *record.Chain, batch []batchItem, signaturePaths []string) error {
-	for _, path := range signaturePaths {
-		text, err := safefile.Read(path, maxSignatureSize)
-		if err != nil {
-			return err
-		}
-		var signature record.Signature
-		index := slices.IndexFunc(batch, func(item batchItem) bool {
-			signature, err = record.ParseSignature(item.file.Type(), text)
-			return err == nil && item.file.IsValidSignature(signature)
-		})
-		if index < 0 && err == nil {
-			err = fmt.Errorf("%w for the given records; sign the %s file that 'quorumcast sign --external' writes", record.ErrInvalidSignature, statementSuffix)
-		}
-		if err == nil {
-			err = checkSignable(chain, batch[index], signature.Key)
-		}
-		if err == nil {
-			err = batch[index].file.AddSignature(signature)
-		}
-		if err != nil {
-			return fmt.Errorf("attach %s: %w", path, err)
-		}
-	}
-	return nil
-}
-
-// saveSignatures merges each item into its file, and so keeps a signature that
+// saveSignatures merges each document into its file, and so keeps a signature that
 // another administrator added to a shared file during the review.
-func saveSignatures(batch []batchItem) error {
-	for len(batch) > 0 {
+func saveSignatures(documents []documentFile) error {
+	for len(documents) > 0 {
 		count := 1
-		for count < len(batch) && filepath.Dir(batch[count].path) == filepath.Dir(batch[0].path) {
+		for count < len(documents) && filepath.Dir(documents[count].path) == filepath.Dir(documents[0].path) {
 			count++
 		}
-		if err := saveSignaturesInDirectory(batch[:count]); err != nil {
+		if err := saveSignaturesInDirectory(documents[:count]); err != nil {
 			return err
 		}
-		batch = batch[count:]
+		documents = documents[count:]
 	}
 	return nil
 }
 
-func saveSignaturesInDirectory(batch []batchItem) (err error) {
-	lock, err := safefile.LockDirectory(batch[0].path)
+func saveSignaturesInDirectory(documents []documentFile) (err error) {
+	lock, err := safefile.LockDirectory(documents[0].path)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, lock.Close()) }()
-	if err := parallel.ForEach(len(batch), func(index int) error {
-		item := batch[index]
-		current, err := readRecordFile(item.path)
+	if err := parallel.ForEach(len(documents), func(index int) error {
+		document := documents[index]
+		current, err := readDocument(document.path)
 		if err != nil {
 			return err
 		}
-		if err := item.file.Merge(current); err != nil {
-			return fmt.Errorf("%s changed during the review and was not signed: %w", item.path, err)
+		if err := document.Merge(current.Document); err != nil {
+			return fmt.Errorf("%s changed during the review and was not signed: %w", document.path, err)
 		}
 		return nil
 	}); err != nil {
 		return err
 	}
-	return writeRecordFiles(batch)
+	return writeDocuments(documents)
 }

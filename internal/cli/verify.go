@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"marrowbasin.example/quorumcast/internal/admin/audit"
+	"marrowbasin.example/quorumcast/internal/parallel"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -28,6 +30,8 @@ type verification struct {
 	Standing   audit.Standing      `json:"standing,omitempty"`
 	Quorums    []quorumDescription `json:"quorums,omitempty"`
 	Error      string              `json:"error,omitempty"`
+	// Orders holds the result of each order of a batch.
+	Orders []verification `json:"orders,omitempty"`
 }
 
 func newVerifyCommand() *cobra.Command {
@@ -72,26 +76,70 @@ func runVerify(output io.Writer, paths []string, options *verifyOptions) error {
 	})
 }
 
-func verifyFile(output io.Writer, chain *record.Chain, evidence *audit.Evidence, path string, options *verifyOptions) error {
-	file, err := readRecordFile(path)
-	if err != nil {
-		return err
-	}
-	result := verification{Type: file.Type().String(), ID: file.ID(), Generation: file.Generation()}
+// verifyRecord checks the record at index of document. The result holds the text of the error too.
+func verifyRecord(chain *record.Chain, evidence *audit.Evidence, document documentFile, index int) (result verification, err error) {
+	file := document.Files()[index]
+	result = verification{Type: file.Type().String(), ID: file.ID(), Generation: file.Generation()}
 	if quorums, err := chain.ListQuorums(file); err == nil {
 		result.Quorums = describeQuorums(quorums)
 	}
-	var principals []string
 	if result.Standing, err = evidence.Verify(file); errors.Is(err, audit.ErrSealUnknown) {
 		err = fmt.Errorf("%w; give the rotation's file as --proof", err)
-	} else if err == nil && options.exportPath != "" {
+	}
+	if result.IsValid = err == nil; err != nil {
+		err = fmt.Errorf("%s: %w", document.formatLocation(index), suggestNextStep(err))
+		result.Error = err.Error()
+	}
+	return result, err
+}
+
+// verifyBatch succeeds only if every order of batch is authorized.
+func verifyBatch(output io.Writer, chain *record.Chain, evidence *audit.Evidence, batch documentFile, options *verifyOptions) (err error) {
+	if options.exportPath != "" {
+		return fmt.Errorf("--export-signatures needs one record, and %s is a batch; 'quorumcast audit export' writes each delivered order as one", batch.path)
+	}
+	files := batch.Files()
+	result := verification{Type: batch.Label(), ID: batch.ID(), Generation: files[0].Generation(), Orders: make([]verification, len(files))}
+	failures := make([]error, len(files))
+	_ = parallel.ForEach(len(files), func(index int) error { // A failure does not stop the others.
+		result.Orders[index], failures[index] = verifyRecord(chain, evidence, batch, index)
+		return nil
+	})
+	failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil })
+	if result.IsValid = len(failures) == 0; !result.IsValid {
+		err = fmt.Errorf("%d of %d orders are not authorized; the first is %w", len(failures), len(files), failures[0])
+		result.Error = err.Error()
+	}
+	if options.isJSON {
+		return errors.Join(err, writeJSON(output, result))
+	}
+	var standings, quorumLines []string
+	for _, order := range result.Orders {
+		standings, quorumLines = append(standings, string(order.Standing)), append(quorumLines, listQuorumLines(order.Quorums)...)
+	}
+	if result.IsValid {
+		fmt.Fprintf(output, "VALID batch %s of %s (%s)\n", result.ID, formatCount(len(files), "order"), strings.Join(summarizeLines(standings, len(files)), "; "))
+	}
+	for _, line := range summarizeLines(quorumLines, len(files)) {
+		printField(output, "Signatures", "%s", line)
+	}
+	return err
+}
+
+func verifyFile(output io.Writer, chain *record.Chain, evidence *audit.Evidence, path string, options *verifyOptions) error {
+	document, err := readDocument(path)
+	if err != nil {
+		return err
+	} else if document.IsBatch() {
+		return verifyBatch(output, chain, evidence, document, options)
+	}
+	file := document.Files()[0]
+	result, err := verifyRecord(chain, evidence, document, 0)
+	var principals []string
+	if err == nil && options.exportPath != "" {
 		if principals, err = audit.ExportSignatures(options.exportPath, chain, file); err != nil {
 			return fmt.Errorf("--export-signatures: %w", err)
 		}
-	}
-	if result.IsValid = err == nil; err != nil {
-		err = fmt.Errorf("%s: %w", path, suggestNextStep(err))
-		result.Error = err.Error()
 	}
 	if options.isJSON {
 		return errors.Join(err, writeJSON(output, result))

@@ -59,6 +59,8 @@ func (r *run) draftOrder(random *rand.Rand, authority generation) order {
 	if random.IntN(6) == 0 && !drafted.IssuedAt.After(now) {
 		drafted.ExpiresAt = now.Add(time.Minute)
 		arguments = append(arguments, "--expires-at", drafted.ExpiresAt.Format(time.RFC3339Nano))
+	} else {
+		arguments = append(arguments, "--no-expiry")
 	}
 	r.runCommand(arguments...)
 	var inspected struct {

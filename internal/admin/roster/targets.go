@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -15,6 +16,11 @@ const maxSuggestionDistance = 2
 // everyDeviceKey is the key of the target index that lists all devices. No target is empty.
 const everyDeviceKey = ""
 
+// GetEffectiveCertificate returns Issued, which the device obeys also if its row was edited since, or else the row's fields.
+func (d *Device) GetEffectiveCertificate() *record.Certificate {
+	return cmp.Or(d.Issued, &d.Certificate)
+}
+
 // getTargetIndex returns the ascending indexes in Devices of the devices that each target addresses.
 func (r *Roster) getTargetIndex() map[string][]int {
 	r.targetMutex.Lock()
@@ -23,11 +29,7 @@ func (r *Roster) getTargetIndex() map[string][]int {
 		r.byTarget = make(map[string][]int, len(r.devices))
 		for index, device := range r.devices {
 			r.byTarget[everyDeviceKey] = append(r.byTarget[everyDeviceKey], index)
-			certificate := &device.Certificate
-			if device.Issued != nil { // A device obeys its certificate, also if the row was edited since.
-				certificate = device.Issued
-			}
-			for _, target := range certificate.ListTargets() {
+			for _, target := range device.GetEffectiveCertificate().ListTargets() {
 				r.byTarget[target] = append(r.byTarget[target], index)
 			}
 		}

@@ -42,6 +42,8 @@ type Schema struct {
 	Required []Column
 	// AmbiguousWords mark an unknown header that was probably meant as one of Columns. It is refused, not ignored.
 	AmbiguousWords []string
+	// RefusesUnnamedColumns makes a value under an empty header an error, unless it is a row number.
+	RefusesUnnamedColumns bool
 }
 
 func (s *Schema) isHeader(cells []string) bool {
@@ -61,6 +63,8 @@ type Sheet struct {
 	// IgnoredColumns lists the headers that the schema does not define.
 	IgnoredColumns []string
 	table          *table
+	// refusedIndexes lists the cells to which Schema.RefusesUnnamedColumns applies.
+	refusedIndexes []int
 	// cellIndexes holds the index in a row of each element of Schema.Columns, or -1.
 	cellIndexes []int
 }
@@ -85,6 +89,8 @@ func Open(content []byte, schema *Schema) (*Sheet, error) {
 				rows.headerLine, cell, schema.Name, joinColumnNames(schema.Columns, ", "))
 		case len(words) > 0:
 			s.IgnoredColumns = append(s.IgnoredColumns, cell)
+		case schema.RefusesUnnamedColumns:
+			s.refusedIndexes = append(s.refusedIndexes, cellIndex)
 		}
 	}
 	return s, nil
@@ -105,6 +111,11 @@ func (s *Sheet) ForEachRow(process func(cells []string, lineNumber int) error) e
 		}
 		if slices.Equal(row, s.table.header) {
 			continue
+		}
+		for _, cellIndex := range s.refusedIndexes {
+			if strings.TrimFunc(row[cellIndex], unicode.IsDigit) != "" {
+				return fmt.Errorf("line %d: cell %d (%.80q) has no header; name its column", lineNumber, cellIndex+1, row[cellIndex])
+			}
 		}
 		cells := make([]string, len(s.cellIndexes))
 		for columnIndex, cellIndex := range s.cellIndexes {

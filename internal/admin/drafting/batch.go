@@ -1,0 +1,126 @@
+package drafting
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"marrowbasin.example/quorumcast/internal/admin/roster"
+	"marrowbasin.example/quorumcast/internal/parallel"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// overlap says whether two orders target a common station.
+type overlap int
+
+const (
+	overlapNone overlap = iota
+	overlapUnknown
+	overlapCertain
+)
+
+// audience is the set of stations that one order targets.
+type audience struct {
+	targets []string
+	// stationIndexes is the result of Roster.ListTargeted, and isComplete is true if the roster has every target.
+	stationIndexes []int
+	isComplete     bool
+	hasGroup       bool
+}
+
+func newAudience(targets []string, fleet *roster.Roster) audience {
+	a := audience{targets: targets, hasGroup: slices.ContainsFunc(targets, func(target string) bool { return !record.IsDeviceTarget(target) })}
+	if fleet != nil {
+		a.stationIndexes, a.isComplete = fleet.ListTargeted(targets), fleet.CheckTargets(targets) == nil
+	}
+	return a
+}
+
+func (a *audience) findOverlap(other *audience) overlap {
+	switch {
+	case len(a.targets) == 0 || len(other.targets) == 0 || hasCommonElement(a.targets, other.targets) || hasCommonElement(a.stationIndexes, other.stationIndexes):
+		return overlapCertain
+	case a.isComplete && other.isComplete || !a.hasGroup && !other.hasGroup:
+		return overlapNone
+	}
+	return overlapUnknown
+}
+
+// hasCommonElement takes two ascending lists.
+func hasCommonElement[T int | string](first, second []T) bool {
+	if len(first) > len(second) {
+		first, second = second, first
+	}
+	return slices.ContainsFunc(first, func(element T) bool {
+		_, isFound := slices.BinarySearch(second, element)
+		return isFound
+	})
+}
+
+// BuildBatch returns the unsigned orders of drafts, in the same sequence. fleet may be nil.
+//
+// Orders arrive in any sequence, so two for one subject and station could move an actuator twice. BuildBatch refuses
+// them where it can tell. Otherwise the later draft is issued 1 ms after the earlier one, and so supersedes it.
+func BuildBatch(chain *record.Chain, drafts []Draft, issuedAt int64, fleet *roster.Roster) (*record.Document, error) {
+	audiences, issueOffsets, indexesBySubject := make([]audience, len(drafts)), make([]int64, len(drafts)), map[string][]int{}
+	for index := range drafts {
+		draft, subject := &drafts[index], record.FoldName(drafts[index].Subject)
+		audiences[index] = newAudience(draft.Targets, fleet)
+		for _, earlierIndex := range indexesBySubject[subject] {
+			if err := checkConflict(&drafts[earlierIndex], draft, audiences[index].findOverlap(&audiences[earlierIndex])); err != nil {
+				return nil, err
+			}
+			if audiences[index].hasGroup || audiences[earlierIndex].hasGroup { // Group membership can change.
+				issueOffsets[index] = max(issueOffsets[index], issueOffsets[earlierIndex]+1)
+			}
+		}
+		indexesBySubject[subject] = append(indexesBySubject[subject], index)
+	}
+	orders := make([]*record.File, len(drafts))
+	if err := parallel.ForEach(len(drafts), func(index int) (err error) {
+		if orders[index], err = drafts[index].Build(chain, issuedAt+issueOffsets[index]); err != nil {
+			return fmt.Errorf("line %d: %w", drafts[index].Line, err)
+		}
+		return nil
+	}); err != nil {
+		return nil, err
+	}
+	return record.NewBatch(orders)
+}
+
+// checkConflict takes two drafts whose subjects are equal under record.FoldName.
+func checkConflict(earlier, later *Draft, commonStations overlap) error {
+	switch {
+	case earlier.Subject != later.Subject:
+		return fmt.Errorf("lines %d and %d have the subjects %q and %q, which stations treat as different; use one spelling", earlier.Line, later.Line, earlier.Subject, later.Subject)
+	case commonStations != overlapCertain:
+	case !earlier.IsOneShot && !later.IsOneShot:
+		return fmt.Errorf("lines %d and %d both set subject %q at the same station, which could act on one and then the other; keep one row, or separate their targets",
+			earlier.Line, later.Line, later.Subject)
+	case earlier.IsOneShot && later.IsOneShot && bytes.Equal(earlier.Payload, later.Payload):
+		return fmt.Errorf("lines %d and %d give the same one-shot command for subject %q to the same station, which would execute it twice; keep one row",
+			earlier.Line, later.Line, later.Subject)
+	}
+	return nil
+}
+
+// Interaction is a pair of orders with one subject that may target a common station.
+type Interaction struct{ EarlierIndex, LaterIndex int }
+
+// ListInteractions returns, for each element of orders that has one, the Interaction with the nearest
+// element before it. It uses only signed fields and fleet, which may be nil.
+func ListInteractions(orders []*record.File, fleet *roster.Roster) (interactions []Interaction) {
+	audiences, indexesBySubject := make([]audience, len(orders)), map[string][]int{}
+	for index, order := range orders {
+		header := order.Header()
+		audiences[index] = newAudience(header.TargetGroups, fleet)
+		for _, earlierIndex := range slices.Backward(indexesBySubject[header.Subject]) {
+			if audiences[index].findOverlap(&audiences[earlierIndex]) != overlapNone {
+				interactions = append(interactions, Interaction{earlierIndex, index})
+				break
+			}
+		}
+		indexesBySubject[header.Subject] = append(indexesBySubject[header.Subject], index)
+	}
+	return interactions
+}

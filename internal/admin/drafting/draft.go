@@ -1,0 +1,93 @@
+// Package drafting turns the rows of a spreadsheet into a batch of unsigned orders, and finds what its signers
+// should know: orders that supersede each other, and the time that the batch takes on a slow link.
+package drafting
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/admin/roster"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// DefaultOneShotLifetime covers the collection of signatures and a short outage. It bounds how late a returning
+// station executes a command, and which commands a restored disk image can repeat (journal/order-batches.md).
+const DefaultOneShotLifetime = time.Hour
+
+// everyDeviceWildcard is the group or device that stands for the whole fleet.
+const everyDeviceWildcard = "*"
+
+// Expiry states the end of an order's validity. At most one field is set, and the zero value selects the default.
+type Expiry struct {
+	Lifetime time.Duration
+	// Deadline is a Unix time in milliseconds.
+	Deadline int64
+	IsNever  bool
+}
+
+// ParseTime returns Unix milliseconds. It requires a time zone, because a
+// local time would be ambiguous between the sites of the signers.
+func ParseTime(text string) (int64, error) {
+	parsed, err := time.Parse(time.RFC3339, text)
+	if err != nil || parsed.UnixMilli() <= 0 {
+		return 0, errors.New("expected an RFC 3339 time after 1970 with a zone, such as 2027-03-01T18:30:00Z")
+	}
+	return parsed.UnixMilli(), nil
+}
+
+// Draft is what an author states about one order.
+type Draft struct {
+	Subject string
+	Payload []byte
+	// Targets becomes record.Header.TargetGroups.
+	Targets   []string
+	IsOneShot bool
+	Expiry    Expiry
+	// Line is the line number of the draft's row in a sheet.
+	Line int
+}
+
+// Build returns the unsigned order, with a random nonce. issuedAt is a Unix time in milliseconds.
+func (d *Draft) Build(chain *record.Chain, issuedAt int64) (*record.File, error) {
+	header := record.Header{Subject: d.Subject, TargetGroups: d.Targets, OneShot: d.IsOneShot, IssuedAt: issuedAt, ExpiresAt: d.Expiry.Deadline}
+	if d.Expiry.Lifetime != 0 {
+		header.ExpiresAt = issuedAt + d.Expiry.Lifetime.Milliseconds()
+	} else if d.IsOneShot && d.Expiry == (Expiry{}) { // A back-dated command gets the whole default lifetime too.
+		header.ExpiresAt = max(issuedAt, time.Now().UnixMilli()) + DefaultOneShotLifetime.Milliseconds()
+	}
+	_, _ = rand.Read(header.Nonce[:]) // crypto/rand.Read never returns an error.
+	return record.NewOrderFile(chain, header, d.Payload)
+}
+
+// ParseTargets returns the targets in lists of group and device names, or nil for the wildcard "*". Lists that name
+// nothing are an error, so that an empty cell or variable never widens an order to every device. fleet may be nil.
+func ParseTargets(groupLists, deviceLists []string, fleet *roster.Roster) ([]string, error) {
+	var deviceNames []string
+	for _, list := range deviceLists {
+		if fleet != nil && fleet.FindByName(list) != nil { // A device name may contain a separator.
+			deviceNames = append(deviceNames, list)
+		} else {
+			deviceNames = append(deviceNames, roster.SplitGroups(list)...)
+		}
+	}
+	targets := roster.SplitGroups(groupLists...)
+	hasWildcard := slices.Contains(targets, everyDeviceWildcard) || slices.Contains(deviceNames, everyDeviceWildcard)
+	for _, name := range deviceNames {
+		targets = append(targets, record.FormatDeviceTarget(name))
+	}
+	slices.Sort(targets)
+	switch targets = slices.Compact(targets); {
+	case len(targets) == 0:
+		return nil, fmt.Errorf("the order names no group or device; write %s to target every device", everyDeviceWildcard)
+	case hasWildcard && len(targets) > 1:
+		return nil, fmt.Errorf("%s targets every device, and cannot be combined with other targets", everyDeviceWildcard)
+	case hasWildcard:
+		return nil, nil
+	case len(targets) > record.MaxGroupCount:
+		return nil, fmt.Errorf("the order names %d groups and devices, limit %d; divide them among several orders", len(targets), record.MaxGroupCount)
+	}
+	return targets, nil
+}

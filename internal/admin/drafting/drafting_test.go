@@ -1,0 +1,140 @@
+package drafting
+
+import (
+	"fmt"
+	"io/fs"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/admin/roster"
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
+	"marrowbasin.example/quorumcast/record"
+)
+
+var testChain = credentials.New(1).Chain
+
+func parseSheet(text string, fleet *roster.Roster) ([]Draft, error) {
+	parser := SheetParser{Fleet: fleet, ReadPayload: func(string) ([]byte, error) { return nil, fs.ErrNotExist }}
+	drafts, _, err := parser.Parse([]byte(text))
+	return drafts, err
+}
+
+func draftBatch(text string, fleet *roster.Roster) (*record.Document, error) {
+	drafts, err := parseSheet(text, fleet)
+	if err != nil {
+		return nil, err
+	}
+	return BuildBatch(testChain, drafts, credentials.Epoch, fleet)
+}
+
+func TestSpreadsheetVariantsGiveTheSameDrafts(t *testing.T) {
+	expected := []Draft{
+		{Subject: "gate", Payload: []byte(`{"open":0}`), Targets: []string{"DEVICE:zoë", "north"}, Expiry: Expiry{Lifetime: 2 * time.Hour}},
+		{Subject: "level", Payload: []byte("-5\n6"), IsOneShot: true, Expiry: Expiry{IsNever: true}},
+	}
+	const header, rows = "subject,payload,groups,devices,one_shot,expires\n", "gate,\"{\"\"open\"\":0}\",north,zoë,,2h\nlevel,\"-5\n6\",*,,yes,never\n"
+	for name, text := range map[string]string{
+		"clean":                    header + rows,
+		"byte order mark and CRLF": "\ufeff" + strings.ReplaceAll(header+rows, "\n", "\r\n"),
+		"title and second header":  "Subject,Flood night\n\n" + header + ",,,\n" + header + rows,
+		"semicolons":               "sep=;\nSubject;PAYLOAD;Group;Station;One-shot?;Expires in;Author\ngate;\"{\"\"open\"\":0}\";North;ZOË;FALSE;2 Hours;a\nlevel;\"'-5\n6\";;*;TRUE;Never\n",
+		"clipboard":                strings.ReplaceAll(header, ",", "\t") + "gate\t{\"open\":0}\tnorth\tzoë\t\t120 min\r\nlevel\t\"-5\n6\"\t*\t\tx\tnever\r\n",
+	} {
+		actual, err := parseSheet(text, nil)
+		for index := range actual {
+			actual[index].Line = 0
+		}
+		if err != nil || !reflect.DeepEqual(actual, expected) {
+			t.Errorf("%s: drafts %+v, error %v, expected %+v", name, actual, err, expected)
+		}
+	}
+}
+
+func TestAmbiguousOrInvalidSheetNamesCause(t *testing.T) {
+	for _, testCase := range [][2]string{
+		{"subject,text\na,b", `no header row with the columns "subject" and "payload"`},
+		{"subject,payload\n", "no orders"},
+		{"subject,payload\n,b", "line 2: subject is empty"},
+		{"subject,payload\na,", "line 2: payload is empty"},
+		{"subject,payload\na,#REF!", "error of a spreadsheet formula"},
+		{"subject,payload\na,1\nTotal,1", "summary row"},
+		{"subject,payload\na,close, then lock", "beyond the header"},
+		{"subject\tpayload\na\t\"close\nb\topen", "line 2: extraneous or missing"},
+		{"subject,payload,payload_file\na,b,c", "both set"},
+		{"subject,payload_file\na,absent", "line 2: file does not exist"},
+		{"subject,payload,site\na,b,gate", "would target every device"},
+		{"subject,,payload\na,gate,b", "has no header"},
+		{"subject,payload,target\na,b,gate", "resembles a batch column"},
+		{"subject,payload,group\na,b,north\nc,d,", "line 3: the order names no group or device"},
+		{"subject,payload,group,device\na,b,*,gate", "cannot be combined"},
+		{"subject,payload,device\na,b,a|b|c|d|e|f|g|h|i|j|k|l|m|n|o|p|q", "17 groups and devices, limit 16"},
+		{"subject,payload,expires\na,b,01/02/2027 18:00", "with a zone"},
+		{"subject,payload,expires\na,b,0", "positive duration"},
+		{"subject,payload,one_shot\na,b,maybe", "expected yes, no"},
+		{"subject,payload\na," + strings.Repeat("x", record.MaxPayloadSize+1), "line 2: create order: payload too large"},
+		{"subject,payload" + strings.Repeat("\na,b", record.MaxBatchOrderCount+1), "more than 1000 orders"},
+		{"subject,payload\na,open\na,close", `lines 2 and 3 both set subject "a"`},
+		{"subject,payload\ngate,open\nGate,close", "use one spelling"},
+		{"subject,payload,one_shot\na,pulse,yes\na,pulse,yes", "execute it twice"},
+	} {
+		if _, err := draftBatch(testCase[0], nil); err == nil || !strings.Contains(err.Error(), testCase[1]) {
+			t.Errorf("sheet %.80q: error %v, expected %q", testCase[0], err, testCase[1])
+		}
+	}
+}
+
+func TestLaterRowOfOneSubjectIsIssuedLater(t *testing.T) {
+	fleet, err := roster.Parse([]byte("name,serial,groups\na,1,north\n\"b, east\",2,south"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, testCase := range []struct {
+		rows     string
+		fleet    *roster.Roster
+		expected string
+	}{
+		{"s,1,north,\ns,2,south,", nil, "1 ms, [{0 1}]"},
+		{"s,1,north,\ns,2,south,", fleet, "1 ms, []"},
+		{"s,1,north,\ns,2,west,", fleet, "1 ms, [{0 1}]"},
+		{"s,1,north,\ns,2,,\"b, east\"", fleet, "1 ms, []"},
+		{"s,1,,a\ns,2,,c", nil, "0 ms, []"},
+	} {
+		batch, err := draftBatch("subject,payload,group,device\n"+testCase.rows, testCase.fleet)
+		if err != nil {
+			t.Fatal(err)
+		}
+		orders := batch.Files()
+		if actual := fmt.Sprintf("%d ms, %v", orders[1].IssuedAt()-orders[0].IssuedAt(), ListInteractions(orders, testCase.fleet)); actual != testCase.expected {
+			t.Errorf("rows %q: issue interval and interactions %s, expected %s", testCase.rows, actual, testCase.expected)
+		}
+	}
+}
+
+func TestTransferEstimateAssumesSlowestLinkWithoutStatedRates(t *testing.T) {
+	batch, err := draftBatch("subject,payload\na,"+strings.Repeat("x", 900), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for rows, expected := range map[string]time.Duration{"a,1,\nb,2,50000": 2 * time.Second, "a,1,192\nb,2,96\nc,3,": 200 * time.Millisecond} {
+		fleet, err := roster.Parse([]byte("name,serial,downlink_kbit\n" + rows))
+		if actual := EstimateTransfer(batch.Files(), fleet).Duration; err != nil || actual != expected {
+			t.Errorf("roster %q: duration %s, error %v, expected %s", rows, actual, err, expected)
+		}
+	}
+}
+
+func FuzzDraftedBatchSurvivesArmor(f *testing.F) {
+	f.Add("title\nsubject;payload;group;device;one_shot;expires\na;b;c;d;yes;2 h\n")
+	f.Add("subject\tpayload\na\t{\"b\":1}\nc\t\"d\ne\"\n")
+	f.Fuzz(func(t *testing.T, text string) {
+		batch, err := draftBatch(text, nil)
+		if err != nil {
+			return
+		}
+		if parsed, err := record.ParseDocument(batch.Armor()); err != nil || parsed.ID() != batch.ID() {
+			t.Fatalf("sheet %q: error %v, expected batch %s", text, err, batch.ID())
+		}
+	})
+}

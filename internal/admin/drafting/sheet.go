@@ -1,0 +1,152 @@
+package drafting
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/admin/roster"
+	"marrowbasin.example/quorumcast/internal/admin/sheet"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// MaxSheetSize bounds a sheet, in bytes. It admits a full batch whose cells hold the largest payloads.
+const MaxSheetSize = record.MaxDocumentSize
+
+// Indexes in orderSchema.Columns.
+const (
+	subjectColumn = iota
+	payloadColumn
+	payloadFileColumn
+	groupsColumn
+	devicesColumn
+	oneShotColumn
+	expiresColumn
+	notesColumn
+)
+
+var orderSchema = sheet.Schema{
+	Name: "batch", RefusesUnnamedColumns: true,
+	Columns: []sheet.Column{
+		subjectColumn:     {"subject"},
+		payloadColumn:     {"payload"},
+		payloadFileColumn: {"payload_file"},
+		groupsColumn:      {"groups", "group", "target_groups", "target_group"},
+		devicesColumn:     {"devices", "device", "device_name", "stations", "station", "station_name"},
+		oneShotColumn:     {"one_shot"},
+		expiresColumn:     {"expires", "expires_in", "expires_at", "expiry"},
+		notesColumn:       {"notes", "note", "comments", "comment"},
+	},
+	Required: []sheet.Column{{"subject"}, {"payload", "payload_file"}},
+	AmbiguousWords: []string{
+		"subject", "payload", "group", "groups", "device", "devices", "station", "stations", "target", "targets", "region", "regions",
+		"shot", "oneshot", "once", "expires", "expire", "expiry", "expiration", "valid", "validity", "ttl", "issued",
+	},
+}
+
+// formulaErrors are what a spreadsheet saves for a formula that failed.
+var formulaErrors = []string{"#N/A", "#REF!", "#VALUE!", "#NAME?", "#DIV/0!", "#NUM!", "#NULL!", "#SPILL!", "#CALC!", "#ERROR!"}
+
+// SheetParser reads one Draft from each row of a sheet.
+type SheetParser struct {
+	// Defaults supplies Targets for a sheet without target columns, and IsOneShot and Expiry for empty cells.
+	Defaults Draft
+	// Fleet may be nil.
+	Fleet *roster.Roster
+	// ReadPayload returns the content of the file that a payload_file cell names.
+	ReadPayload func(path string) ([]byte, error)
+}
+
+// Parse returns the drafts in content, and the headers that it ignored. Errors name the line and the value.
+func (p *SheetParser) Parse(content []byte) (drafts []Draft, ignoredColumns []string, err error) {
+	rows, err := sheet.Open(content, &orderSchema)
+	if err != nil {
+		return nil, nil, err
+	}
+	hasTargetColumn := rows.HasColumn(groupsColumn) || rows.HasColumn(devicesColumn)
+	if hasTargetColumn && p.Defaults.Targets != nil {
+		return nil, nil, errors.New("the sheet has a column of targets, so --group and --device would have no effect; omit them")
+	}
+	if !hasTargetColumn && p.Defaults.Targets == nil && len(rows.IgnoredColumns) > 0 {
+		return nil, nil, fmt.Errorf(`column %q is unknown, and without a column "groups" or "devices" each order would target every device; rename it to one of those, or to "notes"`,
+			rows.IgnoredColumns[0])
+	}
+	err = rows.ForEachRow(func(cells []string, lineNumber int) error {
+		if len(drafts) == record.MaxBatchOrderCount {
+			return fmt.Errorf("more than %d orders; divide the sheet", record.MaxBatchOrderCount)
+		}
+		draft, err := p.parseRow(cells, hasTargetColumn)
+		draft.Line = lineNumber
+		drafts = append(drafts, draft)
+		return err
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	if len(drafts) == 0 {
+		return nil, nil, errors.New("the sheet has a header but no orders")
+	}
+	return drafts, rows.IgnoredColumns, nil
+}
+
+func (p *SheetParser) parseRow(cells []string, hasTargetColumn bool) (draft Draft, err error) {
+	for columnIndex, cell := range cells[:notesColumn] {
+		if slices.Contains(formulaErrors, cell) {
+			return draft, fmt.Errorf("%s %q is the error of a spreadsheet formula; correct the formula", orderSchema.Columns[columnIndex][0], cell)
+		}
+	}
+	draft = p.Defaults
+	if draft.Subject = cells[subjectColumn]; draft.Subject == "" {
+		return draft, errors.New("subject is empty")
+	} else if sheet.IsSummaryLabel(draft.Subject) {
+		return draft, fmt.Errorf("%q looks like a summary row, not an order; delete the row", draft.Subject)
+	}
+	if draft.Payload, err = p.parsePayload(cells[payloadColumn], cells[payloadFileColumn]); err != nil {
+		return draft, err
+	}
+	if hasTargetColumn {
+		if draft.Targets, err = ParseTargets([]string{cells[groupsColumn]}, []string{cells[devicesColumn]}, p.Fleet); err != nil {
+			return draft, err
+		}
+	}
+	if cell := cells[oneShotColumn]; cell != "" {
+		if draft.IsOneShot, err = sheet.ParseBool(cell); err != nil {
+			return draft, fmt.Errorf("one_shot %.80q: %w", cell, err)
+		}
+	}
+	if cell := cells[expiresColumn]; cell != "" {
+		draft.Expiry, err = parseExpiry(cell)
+	}
+	return draft, err
+}
+
+func (p *SheetParser) parsePayload(text, path string) ([]byte, error) {
+	switch {
+	case text != "" && path != "":
+		return nil, errors.New("payload and payload_file are both set; keep one")
+	case path != "":
+		return p.ReadPayload(path)
+	case text == "":
+		return nil, errors.New("payload is empty")
+	}
+	return []byte(text), nil
+}
+
+// durationUnits converts a duration as people type it to the syntax of time.ParseDuration.
+var durationUnits = strings.NewReplacer(" ", "", "hours", "h", "hour", "h", "minutes", "m", "minute", "m", "mins", "m", "min", "m")
+
+func parseExpiry(cell string) (Expiry, error) {
+	if strings.EqualFold(cell, "never") {
+		return Expiry{IsNever: true}, nil
+	}
+	if lifetime, err := time.ParseDuration(durationUnits.Replace(record.FoldName(cell))); err == nil && lifetime > 0 {
+		return Expiry{Lifetime: lifetime}, nil
+	}
+	deadline, err := ParseTime(cell)
+	if err != nil {
+		return Expiry{}, fmt.Errorf(`expires %.80q: %w, or a positive duration such as 30m or 12h, or "never"`, cell, err)
+	}
+	return Expiry{Deadline: deadline}, nil
+}

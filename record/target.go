@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"golang.org/x/text/unicode/norm"
 )
 
 // A device target is an element of Header.TargetGroups that addresses one device by name. Enrollment
@@ -25,7 +27,7 @@ func FoldName(name string) string { return strings.Join(strings.Fields(strings.T
 
 // FormatDeviceTarget returns the element of Header.TargetGroups that addresses the device with deviceName.
 func FormatDeviceTarget(deviceName string) string {
-	name := strings.ReplaceAll(FoldName(deviceName), ",", escapedComma)
+	name := strings.ReplaceAll(FoldName(norm.NFC.String(deviceName)), ",", escapedComma)
 	if len(deviceTargetPrefix)+len(name) <= MaxNameSize {
 		return deviceTargetPrefix + name
 	}

@@ -7,7 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
+
+	"golang.org/x/text/unicode/norm"
 
 	"marrowbasin.example/quorumcast/internal/admin/roster"
 	"marrowbasin.example/quorumcast/record"
@@ -31,11 +34,12 @@ type Expiry struct {
 // ParseTime returns Unix milliseconds. It requires a time zone, because a
 // local time would be ambiguous between the sites of the signers.
 func ParseTime(text string) (int64, error) {
-	parsed, err := time.Parse(time.RFC3339, text)
-	if err != nil || parsed.UnixMilli() <= 0 {
-		return 0, errors.New("expected an RFC 3339 time after 1970 with a zone, such as 2027-03-01T18:30:00Z")
+	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04:05Z0700", "2006-01-02T15:04Z07:00"} {
+		if parsed, err := time.Parse(layout, strings.Replace(text, " ", "T", 1)); err == nil && parsed.UnixMilli() > 0 {
+			return parsed.UnixMilli(), nil
+		}
 	}
-	return parsed.UnixMilli(), nil
+	return 0, errors.New("expected an RFC 3339 time after 1970 with a zone, such as 2027-03-01T18:30:00Z")
 }
 
 // Draft is what an author states about one order.
@@ -74,6 +78,9 @@ func ParseTargets(groupLists, deviceLists []string, fleet *roster.Roster) ([]str
 		}
 	}
 	targets := roster.SplitGroups(groupLists...)
+	for index, group := range targets {
+		targets[index] = resolveGroup(group, fleet)
+	}
 	hasWildcard := slices.Contains(targets, everyDeviceWildcard) || slices.Contains(deviceNames, everyDeviceWildcard)
 	for _, name := range deviceNames {
 		targets = append(targets, record.FormatDeviceTarget(name))
@@ -90,4 +97,14 @@ func ParseTargets(groupLists, deviceLists []string, fleet *roster.Roster) ([]str
 		return nil, fmt.Errorf("the order names %d groups and devices, limit %d; divide them among several orders", len(targets), record.MaxGroupCount)
 	}
 	return targets, nil
+}
+
+// resolveGroup returns group in the Unicode normalization form that fleet has, if any. Devices compare the bytes of groups.
+func resolveGroup(group string, fleet *roster.Roster) string {
+	for _, candidate := range []string{group, norm.NFC.String(group), norm.NFD.String(group)} {
+		if fleet != nil && fleet.CheckTargets([]string{candidate}) == nil {
+			return candidate
+		}
+	}
+	return group
 }

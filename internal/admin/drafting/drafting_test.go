@@ -52,6 +52,20 @@ func TestSpreadsheetVariantsGiveTheSameDrafts(t *testing.T) {
 	}
 }
 
+func TestPastedSpellingsGiveTheSameDraft(t *testing.T) {
+	fleet, err := roster.Parse([]byte("name,serial,groups\nZoë,1,süd"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	expected := []Draft{{Subject: "tür 1", Payload: []byte("close"), Targets: []string{"DEVICE:zoë", "süd"}, Expiry: Expiry{Deadline: 60_000}, Line: 2}}
+	for _, deadline := range []string{"1970-01-01 00:01:00Z", "1970-01-01T01:01:00+0100", "1970-01-01 00:01Z"} {
+		actual, err := parseSheet("subject,payload,group,device,expires\ntu\u0308r\u00a01,close,su\u0308d,Zoe\u0308,"+deadline, fleet)
+		if err != nil || !reflect.DeepEqual(actual, expected) {
+			t.Errorf("expires %q: drafts %+v, error %v, expected %+v", deadline, actual, err, expected)
+		}
+	}
+}
+
 func TestAmbiguousOrInvalidSheetNamesCause(t *testing.T) {
 	for _, testCase := range [][2]string{
 		{"subject,text\na,b", `no header row with the columns "subject" and "payload"`},

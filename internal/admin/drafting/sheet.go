@@ -6,6 +6,9 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode"
+
+	"golang.org/x/text/unicode/norm"
 
 	"marrowbasin.example/quorumcast/internal/admin/roster"
 	"marrowbasin.example/quorumcast/internal/admin/sheet"
@@ -98,7 +101,7 @@ func (p *SheetParser) parseRow(cells []string, hasTargetColumn bool) (draft Draf
 		}
 	}
 	draft = p.Defaults
-	if draft.Subject = cells[subjectColumn]; draft.Subject == "" {
+	if draft.Subject = normalizeSubject(cells[subjectColumn]); draft.Subject == "" {
 		return draft, errors.New("subject is empty")
 	} else if sheet.IsSummaryLabel(draft.Subject) {
 		return draft, fmt.Errorf("%q looks like a summary row, not an order; delete the row", draft.Subject)
@@ -120,6 +123,17 @@ func (p *SheetParser) parseRow(cells []string, hasTargetColumn bool) (draft Draf
 		draft.Expiry, err = parseExpiry(cell)
 	}
 	return draft, err
+}
+
+// normalizeSubject replaces the no-break spaces and decomposed accents of pasted text. With them,
+// an order would not supersede one whose subject looks the same.
+func normalizeSubject(cell string) string {
+	return strings.Map(func(character rune) rune {
+		if unicode.Is(unicode.Zs, character) {
+			return ' '
+		}
+		return character
+	}, norm.NFC.String(cell))
 }
 
 func (p *SheetParser) parsePayload(text, path string) ([]byte, error) {

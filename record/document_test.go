@@ -73,7 +73,8 @@ func TestMalformedBatchIsRefused(t *testing.T) {
 }
 
 func FuzzBatch(f *testing.F) {
-	f.Add(encodeBatch(newOrderFiles(credentials.New(1))))
+	network := credentials.New(1)
+	f.Add(encodeBatch(network.NewOrder("a", epoch, nil).File.WithSignatures(), network.NewOrder("b", epoch, nil).File))
 	fuzzCanonical(f, record.BatchLabel, func(encoded []byte) []byte {
 		batch, err := record.ParseDocument(armorBatch(encoded))
 		if err != nil {

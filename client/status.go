@@ -69,6 +69,9 @@ const (
 	ProblemCertificateRefused ProblemCode = "certificate_refused"
 	ProblemUnsealedOrders     ProblemCode = "unsealed_orders"
 	ProblemRevocationsOmitted ProblemCode = "revocations_omitted"
+	ProblemConsumerDead       ProblemCode = "consumer_dead"
+	ProblemOrderFailed        ProblemCode = "order_failed"
+	ProblemCommandSkipped     ProblemCode = "command_skipped"
 )
 
 // CatchUpStatus estimates, from the neighbors' claims, what remains to be fetched.

@@ -20,7 +20,7 @@ func (t Timestamp) String() string { return t.UTC().Format("2006-01-02T15:04:05.
 // MarshalJSON implements json.Marshaler.
 func (t Timestamp) MarshalJSON() ([]byte, error) { return []byte(`"` + t.String() + `"`), nil }
 
-// Order is one entry of a peer's log. Superseded, Expired and Recovered are
+// Order is one entry of a peer's log. Superseded and the fields after it are
 // evaluated when the entry is read.
 type Order struct {
 	// Sequence is the position in this peer's log, gapless from 1.
@@ -44,12 +44,17 @@ type Order struct {
 	// device. One-shot orders neither supersede nor are superseded. It is also true
 	// of every order of a branch that the peer has left by a pin.
 	Superseded bool `json:"superseded"`
-	// Expired is true if a later order or a trusted clock proves that ExpiresAt
-	// has passed.
+	// Expired is true if ExpiresAt has passed according to a later order, a trusted
+	// clock, or most of the clocks of the device and its witnesses.
 	Expired bool `json:"expired"`
+	// ExpiryUnknown is true if the order can expire, and too few clocks have answered to tell whether it has.
+	ExpiryUnknown bool `json:"expiry_unknown"`
 	// Recovered is true for the backlog after an empty or restored disk: this
 	// device may have acted on the order before.
 	Recovered bool `json:"recovered"`
+	// Held is empty, or says why nothing may act on the order yet: HeldRecovery,
+	// HeldUnsealed or HeldClock. A Consumer never receives such an entry.
+	Held string `json:"held,omitempty"`
 	// Unavailable is empty, or says why Payload is nil: PayloadPruned or
 	// PayloadDamaged. A Consumer never receives such an entry.
 	Unavailable string `json:"unavailable,omitempty"`
@@ -61,6 +66,16 @@ const (
 	PayloadPruned = "pruned"
 	// PayloadDamaged lasts until the peer has fetched the order again.
 	PayloadDamaged = "damaged"
+)
+
+// The values of Order.Held.
+const (
+	// HeldRecovery lasts until the witnesses have told whether a lost disk held the order or a successor.
+	HeldRecovery = "recovery"
+	// HeldUnsealed means that the order was signed by replaced keys, and that no seal or supplement lists it.
+	HeldUnsealed = "unsealed"
+	// HeldClock lasts until the witnesses' clocks have answered, at most 10 s after a start.
+	HeldClock = "clock"
 )
 
 // ConsumerOptions selects the orders that a consumer receives. The zero value
@@ -75,13 +90,33 @@ type ConsumerOptions struct {
 	Groups            []string `json:"groups,omitempty"`
 	IncludeSuperseded bool     `json:"include_superseded,omitempty"`
 	IncludeExpired    bool     `json:"include_expired,omitempty"`
-	// IncludeRecovered treats recovered orders like any others: they do not wait
-	// for synchronization, and one-shot commands among them are not skipped.
+	// IncludeRecovered treats recovered orders like any others: one-shot
+	// commands among them are not skipped.
 	IncludeRecovered bool `json:"include_recovered,omitempty"`
 	// StartAtEnd makes a new consumer ignore the orders that the log already
 	// holds. It has no effect on an existing consumer.
 	StartAtEnd bool `json:"start_at_end,omitempty"`
+	// RetryDelaySeconds is the delay after the first failed attempt, or 0 for 1 s. It doubles up to 15 s.
+	RetryDelaySeconds float64 `json:"retry_delay_s,omitempty"`
+	// OneShotRetry is OneShotRetryNever, OneShotRetryAlways or empty. If it is empty, a one-shot
+	// command is handed out until it is acknowledged, and its failure is final.
+	OneShotRetry string `json:"one_shot_retry,omitempty"`
 }
+
+// The values of ConsumerOptions.OneShotRetry.
+const (
+	// OneShotRetryNever also fails a command that an earlier process of the consumer left unacknowledged.
+	OneShotRetryNever = "never"
+	// OneShotRetryAlways applies Acknowledgement.Retry to one-shot commands too.
+	OneShotRetryAlways = "always"
+)
+
+const (
+	// MaxRunningCount bounds the orders of a consumer that have ResultRunning.
+	MaxRunningCount = 64
+	// MaxWaitingCount is the value at which ConsumerStatus.WaitingCount saturates.
+	MaxWaitingCount = 1000
+)
 
 // ConsumerStatus describes a named durable consumer.
 type ConsumerStatus struct {
@@ -92,10 +127,44 @@ type ConsumerStatus struct {
 	Epoch uint64 `json:"epoch"`
 	// UnreadCount is the number of log entries that the consumer has yet to
 	// acknowledge or skip.
-	UnreadCount  uint64 `json:"unread_count"`
+	UnreadCount uint64 `json:"unread_count"`
+	// WaitingCount is the number of those that wait for nothing but the consumer. It includes the
+	// outstanding order, RunningCount orders with ResultRunning, and RetryingCount that failed.
+	WaitingCount  uint64 `json:"waiting_count"`
+	RunningCount  uint64 `json:"running_count"`
+	RetryingCount uint64 `json:"retrying_count"`
+	// These counts only grow. An order that fails several times is counted once.
 	AppliedCount uint64 `json:"applied_count"`
 	FailedCount  uint64 `json:"failed_count"`
+	SkippedCount uint64 `json:"skipped_count"`
+	// FailedCommandCount and SkippedCommandCount are the one-shot commands in FailedCount and SkippedCount.
+	FailedCommandCount  uint64 `json:"failed_command_count"`
+	SkippedCommandCount uint64 `json:"skipped_command_count"`
+	// Connected is true while a process waits for an order, and for up to 2 minutes while it works on one.
+	Connected bool `json:"connected"`
+	// IdleSeconds is the time since the consumer's last request, or since the start of the daemon.
+	IdleSeconds uint64 `json:"idle_s"`
+	// Dead is true if orders wait, and the consumer is not connected and has been idle for 30 s.
+	Dead       bool              `json:"dead"`
+	Unresolved []UnresolvedOrder `json:"unresolved,omitempty"`
 }
+
+// UnresolvedOrder is a failed order that is neither superseded nor expired, or a failed or skipped one-shot
+// command that was issued within 24 hours of the newest order. An acknowledgement with ResultNone dismisses it.
+type UnresolvedOrder struct {
+	ID      string `json:"id"`
+	Subject string `json:"subject"`
+	OneShot bool   `json:"one_shot"`
+	// Outcome is OutcomeFailed or OutcomeSkipped.
+	Outcome string `json:"outcome"`
+	Reason  string `json:"reason"`
+}
+
+// The values of UnresolvedOrder.Outcome.
+const (
+	OutcomeFailed  = "failed"
+	OutcomeSkipped = "skipped"
+)
 
 // Delivery is an order that was handed to a consumer.
 type Delivery struct {
@@ -114,6 +183,8 @@ const (
 	ResultNone    Result = ""
 	ResultApplied Result = "applied"
 	ResultFailed  Result = "failed"
+	// ResultRunning is provisional: until the final result, the consumer gets orders of other subjects.
+	ResultRunning Result = "running"
 )
 
 // Acknowledgement completes a Delivery.
@@ -122,4 +193,7 @@ type Acknowledgement struct {
 	Result Result `json:"result,omitempty"`
 	// Reason explains a failure. The peer keeps its first 200 bytes.
 	Reason string `json:"reason,omitempty"`
+	// Retry, with ResultFailed, asks for the order again after a delay, until it is superseded or
+	// expires. It has no effect on a one-shot command, except with OneShotRetryAlways.
+	Retry bool `json:"retry,omitempty"`
 }

@@ -92,3 +92,31 @@ func readJSON(request *http.Request, value any) error {
 	}
 	return nil
 }
+
+func (p *metricsPage) addConsumers(consumers []client.ConsumerStatus) {
+	addGauge := func(name, help string, getValue func(client.ConsumerStatus) float64) {
+		p.startFamily(name, help)
+		for _, consumer := range consumers {
+			p.addSample(getValue(consumer), "consumer", consumer.Name)
+		}
+	}
+	addGauge("consumer_unread_orders", "Log entries that the consumer has yet to acknowledge or skip.",
+		func(consumer client.ConsumerStatus) float64 { return float64(consumer.UnreadCount) })
+	addGauge("consumer_retrying_orders", "Orders that failed and await another attempt.",
+		func(consumer client.ConsumerStatus) float64 { return float64(consumer.RetryingCount) })
+	addGauge("consumer_unresolved_orders", "Failed orders and skipped one-shot commands that need attention.",
+		func(consumer client.ConsumerStatus) float64 { return float64(len(consumer.Unresolved)) })
+	addGauge("consumer_dead", "1 if orders wait for the consumer and no process requests them.",
+		func(consumer client.ConsumerStatus) float64 { return convertBool(consumer.Dead) })
+	p.startFamily("consumer_results_total", "Orders that the consumer applied, failed or skipped.")
+	for _, consumer := range consumers {
+		p.addSample(float64(consumer.AppliedCount), "consumer", consumer.Name, "result", string(client.ResultApplied))
+		p.addSample(float64(consumer.FailedCount), "consumer", consumer.Name, "result", client.OutcomeFailed)
+		p.addSample(float64(consumer.SkippedCount), "consumer", consumer.Name, "result", client.OutcomeSkipped)
+	}
+	p.startFamily("consumer_missed_commands_total", "One-shot commands that the consumer failed or skipped.")
+	for _, consumer := range consumers {
+		p.addSample(float64(consumer.FailedCommandCount), "consumer", consumer.Name, "result", client.OutcomeFailed)
+		p.addSample(float64(consumer.SkippedCommandCount), "consumer", consumer.Name, "result", client.OutcomeSkipped)
+	}
+}

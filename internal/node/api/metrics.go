@@ -17,6 +17,7 @@ import (
 var problemCodes = []client.ProblemCode{
 	client.ProblemDiskWriteFailed, client.ProblemLogDamaged, client.ProblemNoNeighbors, client.ProblemFork,
 	client.ProblemCertificateRefused, client.ProblemUnsealedOrders, client.ProblemRevocationsOmitted,
+	client.ProblemConsumerDead, client.ProblemOrderFailed, client.ProblemCommandSkipped,
 }
 
 // NewMetricsHandler serves the status in the Prometheus text format, version 0.0.4.
@@ -76,18 +77,6 @@ func (p *metricsPage) addCounters(counters *client.Counters) {
 	p.addMetric("failed_dials_total", "Outgoing handshakes that failed.", float64(counters.FailedDials))
 	p.addMetric("refused_handshakes_total", "Incoming handshakes with an unauthorized certificate.", float64(counters.RefusedHandshakes))
 	p.addMetric("throttled_handshakes_total", "Incoming handshakes dropped by a rate limit.", float64(counters.ThrottledHandshakes))
-}
-
-func (p *metricsPage) addConsumers(consumers []client.ConsumerStatus) {
-	p.startFamily("consumer_unread_orders", "Log entries that the consumer has yet to acknowledge or skip.")
-	for _, consumer := range consumers {
-		p.addSample(float64(consumer.UnreadCount), "consumer", consumer.Name)
-	}
-	p.startFamily("consumer_results_total", "Results that the consumer has reported.")
-	for _, consumer := range consumers {
-		p.addSample(float64(consumer.AppliedCount), "consumer", consumer.Name, "result", string(client.ResultApplied))
-		p.addSample(float64(consumer.FailedCount), "consumer", consumer.Name, "result", string(client.ResultFailed))
-	}
 }
 
 // metricsPage builds one response. The values are a snapshot of the status, so

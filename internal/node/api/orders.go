@@ -30,7 +30,11 @@ func (s *server) serveOrders(writer http.ResponseWriter, request *http.Request) 
 }
 
 func (s *server) serveCurrentOrders(writer http.ResponseWriter, request *http.Request) error {
-	writeOrderLines(writer, s.log.ReadCurrentOrders(request.URL.Query()["subject"]), math.MaxUint64)
+	orders, err := s.log.ReadCurrentOrders(request.URL.Query()["subject"])
+	if err != nil {
+		return err
+	}
+	writeOrderLines(writer, orders, math.MaxUint64)
 	return nil
 }
 

@@ -126,6 +126,7 @@ func (d *Daemon) start() (err error) {
 	}
 	context.AfterFunc(d.ctx, timer.close)
 	d.loop = newEventLoop(core, socket, timer, d.writer, d.options.LossPercent)
+	d.loop.wakeConsumers = d.consumers.Wake
 	if err := d.startServers(); err != nil {
 		return err
 	}
@@ -152,9 +153,7 @@ func (d *Daemon) openStore() (states map[string][]byte, err error) {
 	if states, err = d.store.ReadStates(peer.ListExpendableStates()...); err != nil {
 		return nil, err
 	}
-	d.log = delivery.NewLog(d.store, d.identity.Certificate.Groups, getTrustedClock(d.options.Config, d.options.Now))
-	d.consumers, err = delivery.LoadConsumers(d.log, states)
-	return states, err
+	return states, d.openDelivery(states)
 }
 
 func (d *Daemon) openSocket() error {

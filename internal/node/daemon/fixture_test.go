@@ -17,6 +17,7 @@ import (
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/node/datadir"
 	"marrowbasin.example/quorumcast/internal/node/store"
+	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -160,10 +161,10 @@ func removePayloads(orders []client.Order) []client.Order {
 	return orders
 }
 
-// compareFixtureOrders ignores the flag that a copy of the files sets.
+// compareFixtureOrders ignores the flags that a copy of the files sets.
 func compareFixtureOrders(t testing.TB, orders []client.Order, expected fixtureContent) {
 	if !slices.EqualFunc(removePayloads(orders), expected.Orders, func(a, b client.Order) bool {
-		a.Recovered = b.Recovered
+		a.Recovered, a.Held = b.Recovered, b.Held
 		return reflect.DeepEqual(a, b)
 	}) {
 		t.Errorf("log %+v, expected %+v", orders, expected.Orders)
@@ -202,16 +203,27 @@ func checkFixtureLog(p *testPeer, expected fixtureContent) {
 }
 
 func checkFixtureConsumers(p *testPeer, expected fixtureContent) {
-	if consumers := p.consumers.List(); !reflect.DeepEqual(consumers, expected.Consumers) {
+	var consumers []client.ConsumerStatus
+	for _, status := range p.consumers.List() { // The fixtures have only the fields of the first release.
+		consumers = append(consumers, client.ConsumerStatus{Name: status.Name, Options: status.Options, Epoch: status.Epoch,
+			UnreadCount: status.UnreadCount, AppliedCount: status.AppliedCount, FailedCount: status.FailedCount})
+	}
+	if !reflect.DeepEqual(consumers, expected.Consumers) {
 		p.t.Errorf("consumers %+v, expected %+v", consumers, expected.Consumers)
 	}
 	failedIndex := slices.IndexFunc(expected.Orders, func(order client.Order) bool { return order.Subject == "pumps/schedule" })
 	failedID, err := record.ParseOrderID(expected.Orders[failedIndex].ID)
 	requireSuccess(p.t, err)
-	if result, reason := p.consumers.FindResult(failedID); result != client.ResultFailed || reason != "gate: torque limit" {
-		p.t.Errorf("result %q, reason %q, expected the saved failure", result, reason)
+	if result, reason := p.consumers.FindResult(failedID, p.assessOrder); result != eligibility.OutcomeFailed || reason != "gate: torque limit" {
+		p.t.Errorf("outcome %d, reason %q, expected the saved failure", result, reason)
 	}
-	delivery, _, err := p.consumers.Next(p.t.Context(), "gate", 0)
+	delivery, isFound, err := p.consumers.TakeNext("gate", 0)
+	if p.GetStatus().Recovering { // No witness has answered the restored copy.
+		if isFound || err != nil {
+			p.t.Errorf("delivery of entry %d, error %v, expected none during the recovery", delivery.Sequence, err)
+		}
+		return
+	}
 	outstanding, attempt := expected.Orders[failedIndex+1], cmp.Or(expected.NextAttempt, 3)
 	if err != nil || delivery.ID != outstanding.ID || delivery.Attempt != attempt {
 		p.t.Errorf("delivery of entry %d, attempt %d, error %v, expected entry %d, attempt %d", delivery.Sequence, delivery.Attempt, err, outstanding.Sequence, attempt)
@@ -224,6 +236,11 @@ func checkFixtureAuthority(p *testPeer, expected fixtureContent) {
 		p.t.Errorf("status %+v, expected the chain head and revocations of %+v, and no unsealed order", status, expected.Status)
 	}
 	problems := slices.DeleteFunc(status.Problems, func(problem client.Problem) bool { return problem.Code == client.ProblemNoNeighbors })
+	if index := slices.IndexFunc(problems, func(problem client.Problem) bool { return problem.Code == client.ProblemOrderFailed }); index >= 0 {
+		problems = slices.Delete(problems, index, index+1)
+	} else {
+		p.t.Errorf("problems %+v, expected the saved failure of the consumer", problems)
+	}
 	if !slices.Equal(problems, expected.Status.Problems) {
 		p.t.Errorf("problems %+v, expected %+v", problems, expected.Status.Problems)
 	}

@@ -29,6 +29,7 @@ type eventLoop struct {
 	lossProbability float64
 	origin          time.Time // of the core's monotonic time
 	timer           *eventTimer
+	wakeConsumers   func()
 	readSignal      chan struct{}
 
 	// mutex guards the fields below.
@@ -119,6 +120,9 @@ func (l *eventLoop) performEffects() {
 			delete(l.publishWaiters, result.Token)
 			waiter <- result
 		}
+	}
+	if l.effects.IsEligibilityChanged {
+		l.wakeConsumers()
 	}
 	if l.isStopped {
 		return

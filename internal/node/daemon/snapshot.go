@@ -62,7 +62,7 @@ func (s *Snapshot) Chain() *record.Chain { return s.Authority.Chain() }
 
 // newLog returns the applications' view of the log. trustedClock may be nil.
 func (s *Snapshot) newLog(trustedClock func() time.Time) *delivery.Log {
-	log := delivery.NewLog(s.Store, s.Certificate.Groups, trustedClock)
+	log := delivery.NewLog(delivery.Config{Storage: s.Store, Targets: s.Certificate.ListTargets(), TrustedClock: trustedClock})
 	log.SetAbandonedOrders(s.Authority.ListAbandonedOrders())
 	return log
 }

@@ -38,6 +38,7 @@ func (d *Daemon) GetStatus() client.Status {
 		Neighbors: make([]client.Neighbor, len(core.Neighbors)),
 	}
 	status.Synchronized = isSynchronized(&core) && !status.Recovering
+	status.Problems = append(status.Problems, d.consumers.ListProblems()...)
 	status.Healthy = len(status.Problems) == 0
 	if entry, isFound := d.store.GetEntry(storage.EntryCount); isFound {
 		status.Cursor = entry.Cursor()

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
 	"marrowbasin.example/quorumcast/internal/protocol/survey"
 	"marrowbasin.example/quorumcast/record"
@@ -102,10 +103,13 @@ func (d *Daemon) buildSurveyUpdate(collection *survey.Collection, stations []sur
 
 // findResult is the core's peer.Config.FindResult.
 func (d *Daemon) findResult(id record.OrderID) (survey.State, string) {
-	switch result, reason := d.consumers.FindResult(id); result {
-	case client.ResultApplied:
+	assess := func(id record.OrderID, targets []string) eligibility.Assessment {
+		return d.loop.core.AssessOrder(time.Since(d.loop.origin), id, targets)
+	}
+	switch result, reason := d.consumers.FindResult(id, assess); result {
+	case eligibility.OutcomeApplied:
 		return survey.StateApplied, ""
-	case client.ResultFailed:
+	case eligibility.OutcomeFailed:
 		return survey.StateFailed, reason
 	default:
 		return survey.StateStored, ""

@@ -3,12 +3,11 @@ package delivery
 import (
 	"context"
 	"encoding/json"
-	"fmt"
 	"maps"
 	"regexp"
 	"slices"
-	"strings"
 	"sync"
+	"time"
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/record"
@@ -19,95 +18,88 @@ const (
 	maxConsumerCount = 64
 	// stateNamePrefix precedes a consumer's name in the name of its state file.
 	stateNamePrefix = "consumer."
+	// maxConsumerNameLength leaves room for stateNamePrefix in a file name.
+	maxConsumerNameLength = 64
 )
 
 var consumerNamePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9_.-]*$`)
 
-// maxConsumerNameLength leaves room for stateNamePrefix in a file name.
-const maxConsumerNameLength = 64
-
-// Consumers is the set of named durable consumers of a Log. A change is on disk
-// before the call that makes it returns.
+// Consumers is the set of named durable consumers of a Log. A change is on disk before the call that makes it returns.
+//
+// The lock order is changeMutex, the core (in Config.Assess), then either mutex or Log.mutex, then the store.
 type Consumers struct {
 	log *Log
 
-	// changeMutex serializes changes, and is held during disk writes.
+	// changeMutex serializes changes and guards registry. It is held during disk writes, never while a client is awaited.
 	changeMutex sync.Mutex
+	registry    registry
 
 	// mutex guards the fields below and is never held during I/O.
 	mutex sync.Mutex
 	// states holds values that are replaced, never modified.
-	states  map[string]*consumerState
+	states     map[string]*consumerState
+	activities map[string]activity
+	wakeCount  uint64
+	// changed is closed to wake the waiting calls of Next. It is nil if none has asked for it.
 	changed chan struct{}
 }
 
-// LoadConsumers takes the consumers' files out of states, the result of
-// store.ReadStates. It must be called before anything is appended to the log.
-func LoadConsumers(log *Log, states map[string][]byte) (*Consumers, error) {
-	c := &Consumers{log: log, states: map[string]*consumerState{}, changed: make(chan struct{})}
-	for stateName, encoded := range states {
-		name, isConsumer := strings.CutPrefix(stateName, stateNamePrefix)
-		if !isConsumer {
-			continue
-		}
-		delete(states, stateName)
-		state := new(consumerState)
-		if err := json.Unmarshal(encoded, state); err != nil {
-			return nil, fmt.Errorf("decode state %q: %w", stateName, err)
-		}
-		c.states[name] = state
-		lastSequence := log.store.LastSequence()
-		if isAhead := state.Position > lastSequence; isAhead || log.store.IsRecovering() {
-			state.adaptToRestoredLog(lastSequence)
-			// A position beyond the log must not survive a crash, or it would skip new
-			// orders. Otherwise a full disk is no reason to refuse to start.
-			if err := c.saveState(name, state); err != nil && isAhead {
-				return nil, err
-			}
-		}
-	}
-	return c, nil
-}
-
-// Open creates a consumer, or replaces the options of an existing one, and
-// starts a new epoch.
+// Open creates a consumer, or replaces the options of an existing one, and starts a new epoch.
 func (c *Consumers) Open(name string, options client.ConsumerOptions) (client.ConsumerStatus, error) {
-	if len(name) > maxConsumerNameLength || !consumerNamePattern.MatchString(name) {
-		return client.ConsumerStatus{}, client.NewError(client.CodeInvalidRequest,
-			"consumer name %.80q must have 1 to %d lowercase letters, digits, '_', '.' or '-'", name, maxConsumerNameLength)
-	}
-	for _, group := range options.Groups {
-		if !slices.Contains(c.log.deviceGroups, group) {
-			return client.ConsumerStatus{}, client.NewError(client.CodeInvalidRequest,
-				"group %q is not one of this device's groups %q", group, c.log.deviceGroups)
-		}
+	if err := c.validateOptions(name, &options); err != nil {
+		return client.ConsumerStatus{}, err
 	}
 	c.changeMutex.Lock()
 	defer c.changeMutex.Unlock()
 	state, err := c.copyState(name, 0)
 	if err != nil {
-		if len(c.List()) >= maxConsumerCount {
+		if len(c.copyStates()) >= maxConsumerCount {
 			return client.ConsumerStatus{}, client.NewError(client.CodeInvalidRequest,
 				"this peer has %d consumers, which is the limit; delete one first", maxConsumerCount)
 		}
-		if state = new(consumerState); options.StartAtEnd {
+		state = newConsumerState()
+		if state.Version, state.RecoveredThrough = stateVersion, c.registry.getRecoveredThrough(name); options.StartAtEnd {
 			state.Position = c.log.store.LastSequence()
 		}
 	}
 	state.Options = options
 	state.Epoch++
+	c.log.endAttempts(state)
 	if err := c.saveState(name, state); err != nil {
 		return client.ConsumerStatus{}, err
 	}
+	c.recordRequest(name, 0)
 	c.Wake() // Refuses the waiting calls of the previous epoch.
-	return c.describeState(name, state), nil
+	c.registry.addName(name)
+	return c.describeState(name, state), c.registry.save(c.log.store)
+}
+
+func (c *Consumers) validateOptions(name string, options *client.ConsumerOptions) error {
+	if len(name) > maxConsumerNameLength || !consumerNamePattern.MatchString(name) {
+		return client.NewError(client.CodeInvalidRequest,
+			"consumer name %.80q must have 1 to %d lowercase letters, digits, '_', '.' or '-'", name, maxConsumerNameLength)
+	}
+	deviceGroups := slices.DeleteFunc(slices.Clone(c.log.config.Targets), record.IsDeviceTarget)
+	for _, group := range options.Groups {
+		if !slices.Contains(deviceGroups, group) {
+			return client.NewError(client.CodeInvalidRequest, "group %q is not one of this device's groups %q", group, deviceGroups)
+		}
+	}
+	if retry := options.OneShotRetry; retry != "" && retry != client.OneShotRetryNever && retry != client.OneShotRetryAlways {
+		return client.NewError(client.CodeInvalidRequest, `one_shot_retry is %.40q, expected "never", "always" or none`, retry)
+	}
+	if seconds := options.RetryDelaySeconds; seconds < 0 || seconds > maxRetryDelay.Seconds() {
+		return client.NewError(client.CodeInvalidRequest, "retry_delay_s is %g, expected 0 to %g", seconds, maxRetryDelay.Seconds())
+	}
+	return nil
 }
 
 // Delete removes a consumer with its position and results.
 func (c *Consumers) Delete(name string) error {
 	c.changeMutex.Lock()
 	defer c.changeMutex.Unlock()
-	if _, err := c.copyState(name, 0); err != nil {
+	state, err := c.copyState(name, 0)
+	if err != nil {
 		return err
 	}
 	if err := c.log.store.RemoveState(stateNamePrefix + name); err != nil {
@@ -116,66 +108,90 @@ func (c *Consumers) Delete(name string) error {
 	c.mutex.Lock()
 	delete(c.states, name)
 	c.mutex.Unlock()
+	c.recordRequest(name, 0)
 	c.Wake()
-	return nil
+	c.registry.removeName(name, max(state.Position, state.UncertainThrough, state.RecoveredThrough))
+	return c.registry.save(c.log.store)
 }
 
-// List returns every consumer, sorted by name.
-func (c *Consumers) List() []client.ConsumerStatus {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	statuses := make([]client.ConsumerStatus, 0, len(c.states))
-	for _, name := range slices.Sorted(maps.Keys(c.states)) {
-		statuses = append(statuses, c.describeState(name, c.states[name]))
-	}
-	return statuses
-}
-
-// Next returns the consumer's next order. If there is none, it waits until ctx
-// ends and then returns false. An epoch of 0 is not checked.
+// Next is TakeNext, but if there is no order, it waits for one until ctx ends.
 func (c *Consumers) Next(ctx context.Context, name string, epoch uint64) (client.Delivery, bool, error) {
+	c.recordRequest(name, 1)
+	defer c.recordRequest(name, -1)
 	for {
-		c.mutex.Lock()
-		consumersChanged := c.changed
-		c.mutex.Unlock()
-		logChanged := c.log.store.Changed()
-		if delivery, isFound, err := c.takeNext(name, epoch); isFound || err != nil {
+		consumersChanged, logChanged := c.getChangeSignal(), c.log.store.Changed()
+		if delivery, isFound, err := c.TakeNext(name, epoch); isFound || err != nil {
 			return delivery, isFound, err
+		}
+		var timeout <-chan time.Time
+		if deadline, exists := c.FindDeadline(name); exists {
+			timeout = time.After(deadline - c.log.config.Clock())
 		}
 		select {
 		case <-logChanged:
 		case <-consumersChanged:
+		case <-timeout:
 		case <-ctx.Done():
+		}
+		if ctx.Err() != nil { // An order must not be handed to a client that has left.
 			return client.Delivery{}, false, nil
 		}
 	}
 }
 
-func (c *Consumers) takeNext(name string, epoch uint64) (client.Delivery, bool, error) {
+// TakeNext returns the consumer's next order, or false if there is none. One may become available after a change of
+// the log, after Wake or Acknowledge, and at the time of FindDeadline. An epoch of 0 is not checked.
+func (c *Consumers) TakeNext(name string, epoch uint64) (client.Delivery, bool, error) {
 	c.changeMutex.Lock()
 	defer c.changeMutex.Unlock()
 	state, err := c.copyState(name, epoch)
 	if err != nil {
 		return client.Delivery{}, false, err
 	}
-	delivery, isFound := c.log.selectNext(state)
-	if !isFound {
-		// Skips are not worth a disk write: after a restart they are decided again.
-		c.setState(name, state)
-		return client.Delivery{}, false, nil
+	c.recordRequest(name, 0)
+	state.isRescanDue = state.isRescanDue || state.hasDamagedEntry
+	search := selection{log: c.log, state: state}
+	for {
+		isFound := search.selectNext()
+		if search.isSaveNeeded {
+			if err := c.saveState(name, search.state); err != nil && isFound {
+				return client.Delivery{}, false, err
+			}
+			// A successor may have become known during the write.
+			if isFound && c.log.decideEntry(search.state, search.delivery.Sequence, c.log.config.Assess).action != actionDeliver {
+				search.withdrawDelivery()
+				continue
+			}
+		}
+		c.setState(name, search.state)
+		return search.delivery, isFound, nil
 	}
-	if err := c.saveState(name, state); err != nil {
-		return client.Delivery{}, false, err
-	}
-	return delivery, true, nil
 }
 
-// Acknowledge completes the outstanding order, or updates the result of an
-// earlier one. An epoch of 0 is not checked.
+// FindDeadline returns the time of Config.Clock at which to repeat a TakeNext that found nothing, if there is one.
+func (c *Consumers) FindDeadline(name string) (deadline time.Duration, exists bool) {
+	c.mutex.Lock()
+	state := c.states[name]
+	c.mutex.Unlock()
+	if state == nil {
+		return 0, false
+	}
+	sequence, deadline := state.findNextRetry()
+	if state.isRescanDue {
+		if rescanTime := state.rescanBudget.ReadyAt(c.log.config.Clock(), 0); sequence == 0 || rescanTime < deadline {
+			return rescanTime, true
+		}
+	}
+	return deadline, sequence != 0
+}
+
+// Acknowledge reports on an order that was handed out. An epoch of 0 is not checked.
 func (c *Consumers) Acknowledge(name string, epoch uint64, acknowledgement client.Acknowledgement) error {
 	result := acknowledgement.Result
-	if result != client.ResultNone && result != client.ResultApplied && result != client.ResultFailed {
-		return client.NewError(client.CodeInvalidRequest, `result is %.40q, expected "applied", "failed" or none`, result)
+	if !slices.Contains([]client.Result{client.ResultNone, client.ResultApplied, client.ResultFailed, client.ResultRunning}, result) {
+		return client.NewError(client.CodeInvalidRequest, `result is %.40q, expected "applied", "failed", "running" or none`, result)
+	} else if acknowledgement.Retry && result != client.ResultFailed {
+		return client.NewError(client.CodeInvalidRequest, `retry requires the result "failed", not %q`, result)
 	}
 	entry, err := c.log.findEntry(acknowledgement.ID)
 	if err != nil {
@@ -187,61 +203,80 @@ func (c *Consumers) Acknowledge(name string, epoch uint64, acknowledgement clien
 	if err != nil {
 		return err
 	}
-	if entry.Sequence > state.Position || state.Deferred.contains(entry.Sequence) {
-		return client.NewError(client.CodeInvalidRequest, "order %s has not been handed to consumer %q yet", entry.ID, name)
+	c.recordRequest(name, 0)
+	if err := c.log.applyAcknowledgement(state, entry, acknowledgement); err != nil {
+		return err
 	}
-	if state.Outstanding == entry.Sequence {
-		state.Outstanding, state.Attempt = 0, 0
-	}
-	state.setResult(entry.Sequence, result, acknowledgement.Reason)
+	defer c.signalChange() // A call of Next may wait for the subject, or need a new deadline.
 	return c.saveState(name, state)
 }
 
-// FindResult combines what the consumers reported for an order: ResultFailed,
-// with the consumer's name and reason, if any failed; otherwise ResultApplied if
-// any applied it. It never waits for the disk, so the event loop may call it.
-func (c *Consumers) FindResult(id record.OrderID) (combined client.Result, reason string) {
-	entry, isFound := c.log.store.FindEntry(id)
-	if !isFound {
-		return client.ResultNone, ""
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for _, name := range slices.Sorted(maps.Keys(c.states)) {
-		switch result, reason := c.states[name].getResult(entry.Sequence); result {
-		case client.ResultFailed:
-			return result, name + ": " + reason
-		case client.ResultApplied:
-			combined = result
-		}
-	}
-	return combined, ""
-}
-
-// Wake makes waiting calls of Next look again. Call it after Store.MarkLive and Store.FinishRecovery.
+// Wake makes the consumers assess their held orders again. Call it after peer.Effects.IsEligibilityChanged.
 func (c *Consumers) Wake() {
 	c.mutex.Lock()
+	c.wakeCount++
+	c.mutex.Unlock()
+	c.signalChange()
+}
+
+func (c *Consumers) signalChange() {
+	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	close(c.changed)
-	c.changed = make(chan struct{})
+	if c.changed != nil {
+		close(c.changed)
+		c.changed = nil
+	}
+}
+
+func (c *Consumers) getChangeSignal() <-chan struct{} {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.changed == nil {
+		c.changed = make(chan struct{})
+	}
+	return c.changed
+}
+
+// recordRequest notes a request of a consumer, and adds waitingCallDelta to the number of its calls of Next.
+func (c *Consumers) recordRequest(name string, waitingCallDelta int) {
+	now := c.log.config.Clock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if count := c.activities[name].waitingCallCount + waitingCallDelta; count > 0 || c.states[name] != nil {
+		c.activities[name] = activity{waitingCallCount: count, lastRequestTime: now}
+	} else {
+		delete(c.activities, name)
+	}
+}
+
+// copyStates returns the present states, which must not be modified.
+func (c *Consumers) copyStates() map[string]*consumerState {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return maps.Clone(c.states)
 }
 
 // copyState returns a modifiable copy of a consumer's state.
 func (c *Consumers) copyState(name string, epoch uint64) (*consumerState, error) {
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	state, exists := c.states[name]
-	if !exists {
+	state, wakeCount := c.states[name], c.wakeCount
+	c.mutex.Unlock()
+	if state == nil {
 		return nil, client.NewError(client.CodeNotFound, "consumer %.80q does not exist; open it first", name)
 	}
 	if epoch != 0 && epoch != state.Epoch {
 		return nil, client.NewError(client.CodeConsumerReplaced,
 			"consumer %q was opened by another process (epoch %d, now %d); give each process its own name", name, epoch, state.Epoch)
 	}
-	return state.clone(), nil
+	state = state.clone()
+	if state.wakeCount != wakeCount {
+		state.wakeCount, state.isRescanDue = wakeCount, true
+	}
+	return state, nil
 }
 
 func (c *Consumers) saveState(name string, state *consumerState) error {
+	state.LogEpoch, state.FirstCursor, state.PositionCursor = c.log.config.LogEpoch, c.log.findCursor(1), c.log.findCursor(state.Position)
 	encoded, err := json.Marshal(state)
 	if err != nil {
 		return err
@@ -249,6 +284,7 @@ func (c *Consumers) saveState(name string, state *consumerState) error {
 	if err := c.log.store.WriteState(stateNamePrefix+name, encoded); err != nil {
 		return err
 	}
+	state.savedPosition = state.Position
 	c.setState(name, state)
 	return nil
 }
@@ -257,12 +293,4 @@ func (c *Consumers) setState(name string, state *consumerState) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.states[name] = state
-}
-
-func (c *Consumers) describeState(name string, state *consumerState) client.ConsumerStatus {
-	return client.ConsumerStatus{
-		Name: name, Options: state.Options, Epoch: state.Epoch,
-		UnreadCount:  c.log.store.LastSequence() - state.Position + state.Deferred.countElements() + min(state.Outstanding, 1),
-		AppliedCount: state.AppliedCount, FailedCount: state.FailedCount,
-	}
 }

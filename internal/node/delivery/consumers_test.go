@@ -9,6 +9,7 @@ import (
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/node/store"
+	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -77,16 +78,18 @@ func TestRecoveredBacklogWaitsAndYieldsOnlyCurrentOrders(t *testing.T) {
 		newOrder("old level", record.Header{Subject: "level"}))
 	d.deliverOrders(newOrder("live siren", record.Header{OneShot: true, IssuedAt: 9}), newOrder("live level", record.Header{Subject: "level", IssuedAt: 9}))
 	d.expectPayloads("default", "live siren", "live level")
-	d.expectPayloads("everything", "open", "old siren", "live siren", "live level")
+	d.expectPayloads("everything", "live siren", "live level")
 
 	d.restart(func() {}) // A crash in the middle of the recovery.
 	d.appendOrders(true, newOrder("close", record.Header{Subject: "intake", IssuedAt: 1}))
 	d.expectPayloads("default")
-	if unreadCount := d.consumers.List()[0].UnreadCount; unreadCount != 4 {
-		t.Errorf("unread count %d, expected 4", unreadCount)
+	if unreadCount := d.consumers.List()[0].UnreadCount; unreadCount != 2 { // Superseded orders are skipped at once.
+		t.Errorf("unread count %d, expected 2", unreadCount)
 	}
 	requireSuccess(t, d.store.FinishRecovery(1))
+	d.consumers.Wake()
 	d.expectPayloads("default", "close")
+	d.expectPayloads("everything", "old siren", "close")
 	if unreadCount := d.consumers.List()[0].UnreadCount; unreadCount != 0 {
 		t.Errorf("unread count %d, expected 0", unreadCount)
 	}
@@ -100,9 +103,7 @@ func TestConsumerSurvivesWipedLog(t *testing.T) {
 	d.restart(func() { requireSuccess(t, os.RemoveAll(filepath.Join(d.directory, store.LogDirectoryName))) })
 	fresh := newOrder("c", record.Header{})
 	d.deliverOrders(fresh) // It reuses sequence number 1.
-	if result, _ := d.consumers.FindResult(fresh.ID); result != client.ResultNone {
-		t.Errorf("a new order inherited the result %q", result)
-	}
+	d.expectOutcome(fresh, eligibility.OutcomePending, "valve")
 	d.restart(func() {})
 	d.expectPayloads("valve", "c")
 }
@@ -128,7 +129,7 @@ func TestOrdersUnreadInBackupAreRecoveredBacklog(t *testing.T) {
 	d.restart(func() {})
 	d.expectAttempt("pump", 2)
 	d.deliverOrders(newOrder("horn", record.Header{OneShot: true}))
-	d.expectPayloads("valve", "pump", "close", "horn")
+	d.expectPayloads("valve", "pump", "horn", "close")
 }
 
 func TestDamagedOrderIsDeferredUntilRepaired(t *testing.T) {
@@ -160,21 +161,19 @@ func TestResultsAreDurableAndFailureWins(t *testing.T) {
 	d := newSynchronizedDevice(t)
 	order := newOrder("close", record.Header{})
 	d.deliverOrders(order)
-	acknowledge := func(name string, result client.Result, reason string, expected client.Result, expectedReason string) {
+	acknowledge := func(name string, result client.Result, reason string, expected eligibility.Outcome, expectedReason string) {
 		t.Helper()
 		d.openConsumer(name, client.ConsumerOptions{})
 		d.takeNext(name)
 		requireSuccess(t, d.consumers.Acknowledge(name, 0, client.Acknowledgement{ID: order.ID.String(), Result: result, Reason: reason}))
 		d.restart(func() {})
-		if combined, reason := d.consumers.FindResult(order.ID); combined != expected || reason != expectedReason {
-			t.Fatalf("result %q with reason %q, expected %q with %q", combined, reason, expected, expectedReason)
-		}
+		d.expectOutcome(order, expected, expectedReason)
 	}
-	acknowledge("logger", client.ResultNone, "", client.ResultNone, "")
-	acknowledge("display", client.ResultApplied, "", client.ResultApplied, "")
-	acknowledge("valve", client.ResultFailed, "x"+strings.Repeat("é", 200), client.ResultFailed, "valve: x"+strings.Repeat("é", 99))
-	acknowledge("valve", client.ResultApplied, "", client.ResultApplied, "")
-	acknowledge("valve", client.ResultApplied, "", client.ResultApplied, "")
+	acknowledge("logger", client.ResultNone, "", eligibility.OutcomeStored, "")
+	acknowledge("display", client.ResultApplied, "", eligibility.OutcomeApplied, "")
+	acknowledge("valve", client.ResultFailed, "x"+strings.Repeat("é", 200), eligibility.OutcomeFailed, "valve: x"+strings.Repeat("é", 99))
+	acknowledge("valve", client.ResultApplied, "", eligibility.OutcomeApplied, "")
+	acknowledge("valve", client.ResultApplied, "", eligibility.OutcomeApplied, "")
 	if status := d.consumers.List()[2]; status.AppliedCount != 1 || status.FailedCount != 1 {
 		t.Errorf("status %+v, expected each result counted once", status)
 	}
@@ -182,14 +181,15 @@ func TestResultsAreDurableAndFailureWins(t *testing.T) {
 
 func TestResultsAreBounded(t *testing.T) {
 	var state consumerState
-	const lastSequence = 10_000
-	for sequence := uint64(1); sequence <= lastSequence; sequence++ {
-		state.setResult(sequence, []client.Result{client.ResultApplied, client.ResultFailed}[sequence%2], "jammed")
+	const lastSequence = 2*maxResultRanges + 2*maxReportCount
+	for sequence := uint64(2); sequence <= 2*maxResultRanges; sequence += 2 {
+		state.Applied.add(sequence)
 	}
-	oldest, _ := state.getResult(1)
-	newest, _ := state.getResult(lastSequence)
-	if len(state.Applied) != maxAppliedRanges || len(state.Failures) != maxFailures || oldest != client.ResultNone || newest != client.ResultApplied {
-		t.Errorf("%d ranges, %d failures, oldest result %q, newest %q", len(state.Applied), len(state.Failures), oldest, newest)
+	for sequence := uint64(2*maxResultRanges - 1); sequence <= lastSequence; sequence++ {
+		state.setResult(store.Entry{Sequence: sequence}, []client.Result{client.ResultApplied, client.ResultFailed}[sequence%2], "jammed")
+	}
+	if len(state.Applied) != maxResultRanges || len(state.Failures) != maxReportCount || state.ForgottenThrough != 2*maxReportCount || !state.Applied.contains(lastSequence) {
+		t.Errorf("%d ranges, %d failures, forgotten through %d", len(state.Applied), len(state.Failures), state.ForgottenThrough)
 	}
 }
 

@@ -3,6 +3,7 @@ package delivery
 import (
 	"bytes"
 	"context"
+	"iter"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,6 +12,7 @@ import (
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/node/store"
+	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -60,7 +62,7 @@ func (d *device) restart(changeFiles func()) {
 	requireSuccess(d.t, err)
 	states, err := d.store.ReadStates()
 	requireSuccess(d.t, err)
-	d.log = NewLog(d.store, []string{"pumps", "valves"}, d.trustedClock)
+	d.log = NewLog(Config{Storage: d.store, Targets: []string{"pumps", "valves"}, TrustedClock: d.trustedClock})
 	d.consumers, err = LoadConsumers(d.log, states)
 	requireSuccess(d.t, err)
 }
@@ -137,5 +139,19 @@ func (d *device) corruptPayload(payload string) {
 		content, err := os.ReadFile(path)
 		requireSuccess(d.t, err)
 		requireSuccess(d.t, os.WriteFile(path, bytes.ReplaceAll(content, []byte(payload), make([]byte, len(payload))), 0o600))
+	}
+}
+
+func (d *device) readCurrent(subjectPatterns ...string) iter.Seq[client.Order] {
+	d.t.Helper()
+	orders, err := d.log.ReadCurrentOrders(subjectPatterns)
+	requireSuccess(d.t, err)
+	return orders
+}
+
+func (d *device) expectOutcome(order credentials.Order, expected eligibility.Outcome, expectedReason string) {
+	d.t.Helper()
+	if outcome, reason := d.consumers.FindResult(order.ID, d.log.config.Assess); outcome != expected || reason != expectedReason {
+		d.t.Errorf("order %q: outcome %d with reason %q, expected %d with %q", order.Payload, outcome, reason, expected, expectedReason)
 	}
 }

@@ -6,51 +6,78 @@
 package delivery
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"iter"
 	"slices"
-	"sort"
 	"sync"
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/node/store"
+	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
 	"marrowbasin.example/quorumcast/record"
 )
 
-// everyGroup stands for an order without target groups. No group has this name.
-const everyGroup = ""
+// Storage is the part of *store.Store that this package uses.
+type Storage interface {
+	LastSequence() uint64
+	GetEntry(sequence uint64) (store.Entry, bool)
+	FindEntry(id record.OrderID) (store.Entry, bool)
+	Read(sequence uint64) (store.Record, error)
+	WriteState(name string, data []byte) error
+	RemoveState(name string) error
+	// ResolveCursor is used only by Log.ResolveCursor.
+	ResolveCursor(cursor string) (uint64, error)
+	// Changed is used only by the methods that block.
+	Changed() <-chan struct{}
+}
+
+// Config configures NewLog. Only Storage is required.
+type Config struct {
+	Storage Storage
+	// Targets is the result of record.Certificate.ListTargets.
+	Targets []string
+	// LogEpoch changes at each wipe, restore or loss of entries.
+	LogEpoch uint64
+	// Assess may lock the core. It is never called by Consumers.FindResult, Consumers.Wake or Log.SetAbandonedOrders,
+	// nor with a lock that they need, so those may be called while the core is locked.
+	Assess eligibility.Assessor
+	// Clock returns the monotonic time. The default is the real time since NewLog.
+	Clock func() time.Duration
+	// TrustedClock is nil unless the operator has declared the wall clock correct.
+	TrustedClock func() time.Time
+	// History summarizes the first entries of Storage, which then need no scan.
+	History *Summary
+}
 
 // Log evaluates the entries of a store for one device.
 type Log struct {
-	store        *store.Store
-	deviceGroups []string
-	trustedClock func() time.Time
+	store  Storage
+	config Config
 
-	// mutex guards a summary of the entries up to indexedSequence. Readers bring
-	// it up to date, so it never delays a sync.
-	mutex           sync.Mutex
-	indexedSequence uint64
-	newestIssuedAt  int64
-	// latestSequences has at most one element for each subject in the log and
-	// each group of the device.
-	latestSequences map[subjectKey]uint64
+	// mutex guards the fields below. Readers bring the summary up to date, so it never delays a sync.
+	mutex sync.Mutex
+	// summary covers the entries after those of history, and only the device's targets.
+	history *Summary
+	summary Summary
 	// abandoned holds the orders that the summary leaves out.
 	abandoned map[record.OrderID]bool
 }
 
-type subjectKey struct{ subject, group string }
-
-// NewLog returns the view for a device that belongs to deviceGroups.
-// trustedClock is nil unless the operator has declared the clock correct.
-func NewLog(orderStore *store.Store, deviceGroups []string, trustedClock func() time.Time) *Log {
-	return &Log{
-		store: orderStore, deviceGroups: deviceGroups, trustedClock: trustedClock,
-		latestSequences: map[subjectKey]uint64{},
+// NewLog returns the view of config.Storage for one device.
+func NewLog(config Config) *Log {
+	if config.Assess == nil {
+		config.Assess = func(record.OrderID, []string) eligibility.Assessment { return eligibility.Assessment{} }
 	}
+	if config.Clock == nil {
+		origin := time.Now()
+		config.Clock = func() time.Duration { return time.Since(origin) }
+	}
+	history := cmp.Or(config.History, new(Summary))
+	return &Log{store: config.Storage, config: config, history: history,
+		summary: Summary{lastSequence: history.lastSequence, newestIssuedAt: history.newestIssuedAt}}
 }
 
 // SetAbandonedOrders names the orders of branches that the peer has left. They count
@@ -65,8 +92,7 @@ func (l *Log) SetAbandonedOrders(ids []record.OrderID) {
 	for _, id := range ids {
 		l.abandoned[id] = true
 	}
-	l.indexedSequence, l.newestIssuedAt = 0, 0
-	clear(l.latestSequences)
+	l.history, l.summary = new(Summary), Summary{}
 }
 
 // FindNewestIssuedAt returns the highest issue time of an order that is not abandoned, or 0.
@@ -74,7 +100,7 @@ func (l *Log) FindNewestIssuedAt() int64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.updateSummary()
-	return l.newestIssuedAt
+	return l.summary.newestIssuedAt
 }
 
 // ResolveCursor returns the sequence number of a cursor, or 0 for "".
@@ -91,8 +117,8 @@ func (l *Log) ResolveCursor(cursor string) (uint64, error) {
 // ReadOrders iterates from the entry after afterSequence to the end of the log.
 func (l *Log) ReadOrders(afterSequence uint64) iter.Seq[client.Order] {
 	return func(yield func(client.Order) bool) {
-		for entry := range l.store.Entries(afterSequence) {
-			if entry.State != store.StateLost && !yield(l.loadPayload(l.evaluateEntry(entry, l.deviceGroups))) {
+		for entry := range l.iterateEntries(afterSequence) {
+			if entry.State != store.StateLost && !yield(l.readOrder(entry)) {
 				return
 			}
 		}
@@ -104,7 +130,7 @@ func (l *Log) ReadOrders(afterSequence uint64) iter.Seq[client.Order] {
 func (l *Log) WaitForEntry(ctx context.Context, afterSequence uint64) bool {
 	for ctx.Err() == nil {
 		changed := l.store.Changed()
-		for entry := range l.store.Entries(afterSequence) {
+		for entry := range l.iterateEntries(afterSequence) {
 			if entry.State != store.StateLost {
 				return true
 			}
@@ -117,28 +143,60 @@ func (l *Log) WaitForEntry(ctx context.Context, afterSequence uint64) bool {
 	return false
 }
 
-// ReadCurrentOrders iterates, in log order, over the order of each subject that
-// targets this device, is not one-shot and is not superseded at the time of the
-// call. The subject must match one of subjectPatterns, if there are any.
-func (l *Log) ReadCurrentOrders(subjectPatterns []string) iter.Seq[client.Order] {
+// ReadCurrentOrders iterates, in log order, over the order of each subject that targets this device, is not one-shot
+// and is not superseded at the time of the call. The subject must match one of subjectPatterns, if there are any.
+// It fails with client.CodeUnavailable if the current order of a matching subject is not known yet.
+func (l *Log) ReadCurrentOrders(subjectPatterns []string) (iter.Seq[client.Order], error) {
 	var sequences []uint64
+	for _, subject := range l.listSubjects(subjectPatterns) {
+		current, isFound := l.evaluateLatestEntry(subject)
+		switch {
+		case current.Hold != eligibility.HoldNone:
+			return nil, client.NewError(client.CodeUnavailable, "the current order of subject %q is not known yet: order %s is held (%s)",
+				subject, current.entry.ID, holdReasons[current.Hold])
+		case current.hasPendingSuccessor():
+			return nil, client.NewError(client.CodeUnavailable, "the current order of subject %q is not known yet: order %s has not arrived completely",
+				subject, current.PendingSuccessor)
+		case isFound && current.History != eligibility.HistoryUnknowable:
+			sequences = append(sequences, current.entry.Sequence)
+		}
+	}
+	slices.Sort(sequences)
+	return func(yield func(client.Order) bool) {
+		for _, sequence := range sequences {
+			if entry, _ := l.store.GetEntry(sequence); !yield(l.readOrder(entry)) {
+				return
+			}
+		}
+	}, nil
+}
+
+// listSubjects returns the sorted subjects of the summary that match subjectPatterns.
+func (l *Log) listSubjects(subjectPatterns []string) (subjects []string) {
 	l.mutex.Lock()
 	l.updateSummary()
-	for key := range l.latestSequences {
-		if matchesSubject(subjectPatterns, key.subject) {
-			latest, _ := l.findLatestEntry(key.subject, l.deviceGroups)
-			sequences = append(sequences, latest.Sequence)
+	for _, summary := range []*Summary{l.history, &l.summary} {
+		for key := range summary.latestSequences {
+			subjects = append(subjects, key.subject)
 		}
 	}
 	l.mutex.Unlock()
-	sort.Slice(sequences, func(a, b int) bool { return sequences[a] < sequences[b] })
-	sequences = slices.Compact(sequences)
-	return func(yield func(client.Order) bool) {
-		for _, sequence := range sequences {
-			entry, _ := l.store.GetEntry(sequence)
-			if !yield(l.loadPayload(l.evaluateEntry(entry, l.deviceGroups))) {
-				return
-			}
+	subjects = slices.DeleteFunc(subjects, func(subject string) bool { return !matchesSubject(subjectPatterns, subject) })
+	slices.Sort(subjects)
+	return slices.Compact(subjects)
+}
+
+// evaluateLatestEntry evaluates the latest order of subject. It starts again if a successor is appended meanwhile.
+func (l *Log) evaluateLatestEntry(subject string) (evaluation, bool) {
+	for {
+		l.mutex.Lock()
+		entry, isFound := l.findLatestEntry(subject, l.config.Targets)
+		l.mutex.Unlock()
+		if !isFound {
+			return evaluation{}, false
+		}
+		if latest := l.evaluateEntry(entry, l.config.Targets, l.config.Assess); !latest.isSupersededInLog {
+			return latest, true
 		}
 	}
 }
@@ -149,7 +207,7 @@ func (l *Log) GetOrder(id string) (client.Order, error) {
 	if err != nil {
 		return client.Order{}, err
 	}
-	return l.loadPayload(l.evaluateEntry(entry, l.deviceGroups)), nil
+	return l.readOrder(entry), nil
 }
 
 // ReadRecord returns the envelope and payload of the order whose ID is given in
@@ -178,32 +236,10 @@ func (l *Log) findEntry(id string) (store.Entry, error) {
 	return entry, nil
 }
 
-// evaluateEntry describes entry, without its payload, for a reader that obeys
-// the orders of groups, a subset of the device's groups.
-func (l *Log) evaluateEntry(entry store.Entry, groups []string) client.Order {
-	order := client.Order{
-		Sequence: entry.Sequence, Cursor: entry.Cursor(), ID: entry.ID.String(),
-		Subject: entry.Subject, Generation: entry.Generation, TargetGroups: entry.TargetGroups,
-		IssuedAt: client.NewTimestamp(entry.IssuedAt), ExpiresAt: client.NewTimestamp(entry.ExpiresAt),
-		DeliveredAt: client.Timestamp{Time: time.UnixMilli(entry.DeliveredAt).UTC()},
-		OneShot:     entry.OneShot, Recovered: entry.Recovered,
-		Targeted: (&record.Header{TargetGroups: entry.TargetGroups}).Targets(groups),
-	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.updateSummary()
-	if order.Superseded = l.abandoned[entry.ID]; !order.Superseded && !entry.OneShot {
-		latest, isFound := l.findLatestEntry(entry.Subject, groups)
-		order.Superseded = isFound && compareEntries(latest, entry) > 0
-	}
-	// Signers accept an issue time up to MaxClockSkew ahead of their clocks, so
-	// without this margin its author's fast clock could expire other orders.
-	provenTime := l.newestIssuedAt - record.MaxClockSkew.Milliseconds()
-	if l.trustedClock != nil {
-		provenTime = max(provenTime, l.trustedClock().UnixMilli())
-	}
-	order.Expired = entry.ExpiresAt != 0 && provenTime >= entry.ExpiresAt
-	return order
+// readOrder describes entry, with its payload, for a reader of the log.
+func (l *Log) readOrder(entry store.Entry) client.Order {
+	evaluated := l.evaluateEntry(entry, l.config.Targets, l.config.Assess)
+	return l.loadPayload(evaluated.describeOrder())
 }
 
 // loadPayload sets either order.Payload or order.Unavailable.
@@ -222,48 +258,38 @@ func (l *Log) loadPayload(order client.Order) client.Order {
 
 // updateSummary requires l.mutex.
 func (l *Log) updateSummary() {
-	for entry := range l.store.Entries(l.indexedSequence) {
-		l.indexedSequence = entry.Sequence
-		if l.abandoned[entry.ID] {
-			continue
+	isTarget := func(group string) bool { return slices.Contains(l.config.Targets, group) }
+	for entry := range l.iterateEntries(l.summary.lastSequence) {
+		if l.summary.lastSequence = entry.Sequence; !l.abandoned[entry.ID] {
+			l.summary.addEntry(entry, l.store.GetEntry, isTarget)
 		}
-		l.newestIssuedAt = max(l.newestIssuedAt, entry.IssuedAt)
-		if entry.OneShot || entry.State == store.StateLost {
-			continue
-		}
-		if len(entry.TargetGroups) == 0 {
-			l.offerLatestEntry(entry, everyGroup)
-		}
-		for _, group := range entry.TargetGroups {
-			if slices.Contains(l.deviceGroups, group) {
-				l.offerLatestEntry(entry, group)
-			}
-		}
-	}
-}
-
-func (l *Log) offerLatestEntry(entry store.Entry, group string) {
-	key := subjectKey{entry.Subject, group}
-	if latest, isFound := l.store.GetEntry(l.latestSequences[key]); !isFound || compareEntries(entry, latest) > 0 {
-		l.latestSequences[key] = entry.Sequence
 	}
 }
 
 // findLatestEntry returns the latest order of subject that targets every device
 // or one of groups. It requires l.mutex.
 func (l *Log) findLatestEntry(subject string, groups []string) (latest store.Entry, isFound bool) {
-	latest, isFound = l.store.GetEntry(l.latestSequences[subjectKey{subject, everyGroup}])
-	for _, group := range groups {
-		entry, exists := l.store.GetEntry(l.latestSequences[subjectKey{subject, group}])
-		if exists && (!isFound || compareEntries(entry, latest) > 0) {
-			latest, isFound = entry, true
+	l.updateSummary()
+	for _, group := range append([]string{everyGroup}, groups...) {
+		key := subjectKey{subject, group}
+		for _, sequence := range [...]uint64{l.history.latestSequences[key], l.summary.latestSequences[key]} {
+			if sequence == 0 {
+				continue
+			}
+			if entry, _ := l.store.GetEntry(sequence); !isFound || compareEntries(entry, latest) > 0 {
+				latest, isFound = entry, true
+			}
 		}
 	}
 	return latest, isFound
 }
 
-// compareEntries orders entries by generation, issue time and ID, which every
-// peer does alike whatever the order of arrival.
-func compareEntries(a, b store.Entry) int {
-	return cmp.Or(cmp.Compare(a.Generation, b.Generation), cmp.Compare(a.IssuedAt, b.IssuedAt), bytes.Compare(a.ID[:], b.ID[:]))
+// iterateEntries iterates from the entry after afterSequence to the end of the log.
+func (l *Log) iterateEntries(afterSequence uint64) iter.Seq[store.Entry] {
+	return func(yield func(store.Entry) bool) {
+		entry, isFound := l.store.GetEntry(afterSequence + 1)
+		for isFound && yield(entry) {
+			entry, isFound = l.store.GetEntry(entry.Sequence + 1)
+		}
+	}
 }

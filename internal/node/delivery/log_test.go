@@ -13,6 +13,7 @@ import (
 	"pgregory.net/rapid"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -46,14 +47,14 @@ func TestSupersessionIgnoresArrivalOrderOtherGroupsAndOneShots(t *testing.T) {
 	)
 	expectSelected(t, d.log.ReadOrders(0), isSuperseded, "late open")
 	expectSelected(t, d.log.ReadOrders(0), func(order client.Order) bool { return !order.Targeted }, "open elsewhere")
-	expectSelected(t, d.log.ReadCurrentOrders(nil), isAnyOrder, "close", "pump")
-	expectSelected(t, d.log.ReadCurrentOrders([]string{"p*"}), isAnyOrder, "pump")
+	expectSelected(t, d.readCurrent(), isAnyOrder, "close", "pump")
+	expectSelected(t, d.readCurrent("p*"), isAnyOrder, "pump")
 
 	// A later generation wins even with an earlier issue time, and flags change when read.
 	nextGeneration, _ := network.Rotate(credentials.RotationOptions{})
 	d.deliverOrders(nextGeneration.NewOrder("intake", credentials.Epoch-1, []byte("rotated")))
 	expectSelected(t, d.log.ReadOrders(0), isSuperseded, "close", "late open", "open elsewhere")
-	expectSelected(t, d.log.ReadCurrentOrders(nil), isAnyOrder, "pump", "rotated")
+	expectSelected(t, d.readCurrent(), isAnyOrder, "pump", "rotated")
 }
 
 func TestPeersAgreeOnCurrentOrderWhenIssueTimesAreEqual(t *testing.T) {
@@ -65,7 +66,7 @@ func TestPeersAgreeOnCurrentOrderWhenIssueTimesAreEqual(t *testing.T) {
 	for range 2 {
 		d := newSynchronizedDevice(t)
 		d.deliverOrders(orders...)
-		expectSelected(t, d.log.ReadCurrentOrders(nil), isAnyOrder, expected)
+		expectSelected(t, d.readCurrent(), isAnyOrder, expected)
 		slices.Reverse(orders)
 	}
 }
@@ -97,9 +98,7 @@ func TestPrunedOrderStillSupersedes(t *testing.T) {
 	requireSuccess(t, err)
 	d.restart(func() {})
 	d.expectPayloads("valve")
-	if result, reason := d.consumers.FindResult(newer.ID); result != client.ResultFailed || !strings.Contains(reason, "pruned") {
-		t.Errorf("result %q with reason %q, expected a failure that names pruning", result, reason)
-	}
+	d.expectOutcome(newer, eligibility.OutcomeSkipped, ReasonPruned)
 }
 
 func FuzzMatchesPattern(f *testing.F) {

@@ -2,102 +2,98 @@ package delivery
 
 import (
 	"maps"
-	"math"
 	"slices"
-	"strings"
+	"time"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
 )
 
-const (
-	// maxAppliedRanges and maxFailures bound the results that a consumer keeps.
-	// Those of the oldest orders are forgotten first.
-	maxAppliedRanges = 512
-	maxFailures      = 64
-	// maxReasonSize is the length to which the reason of a failure is cut.
-	maxReasonSize = 200
-)
+// stateVersion is consumerState.Version. The first release wrote none.
+const stateVersion = 2
 
-// consumerState is the persisted state of a consumer. Every entry up to
+// consumerState is the state of a consumer; the exported fields are persisted. Every entry up to
 // Position has been acknowledged or skipped, unless it is Outstanding or Deferred.
 type consumerState struct {
+	Version  int                    `json:"version"`
 	Options  client.ConsumerOptions `json:"options"`
 	Epoch    uint64                 `json:"epoch"`
 	Position uint64                 `json:"position"`
-	// Deferred entries wait for the end of recovery or for a repair, so that the
-	// orders behind them need not.
+	// LogEpoch, and the cursors of the entries 1 and Position, identify the log that the sequence numbers refer to.
+	LogEpoch       uint64 `json:"log_epoch,omitempty"`
+	FirstCursor    string `json:"first_cursor,omitempty"`
+	PositionCursor string `json:"position_cursor,omitempty"`
+	// Deferred entries are held, damaged, queued, running or await a retry, so that the orders behind them need not wait.
 	Deferred sequenceSet `json:"deferred,omitempty"`
 	// Outstanding is the entry that was handed out Attempt times, or 0.
 	Outstanding uint64 `json:"outstanding,omitempty"`
 	Attempt     uint32 `json:"attempt,omitempty"`
 	// DeferredAttempts has the attempts of the Deferred entries that were once Outstanding.
 	DeferredAttempts map[uint64]uint32 `json:"deferred_attempts,omitempty"`
+	// Running has the Deferred entries that were acknowledged with client.ResultRunning.
+	Running sequenceSet `json:"running,omitempty"`
 	// UncertainThrough is the last entry that may have been handed out without a
 	// record of that here, as when this state comes from a backup.
 	UncertainThrough uint64 `json:"uncertain_through,omitempty"`
+	// RecoveredThrough is the last entry that a lost state of this consumer may have covered.
+	RecoveredThrough uint64 `json:"recovered_through,omitempty"`
+	results
 
-	Applied      sequenceSet `json:"applied,omitempty"`
-	Failures     []failure   `json:"failures,omitempty"`
-	AppliedCount uint64      `json:"applied_count"`
-	FailedCount  uint64      `json:"failed_count"`
+	// savedPosition is the Position that this process last wrote.
+	savedPosition uint64
+	// ready and backlog are the queues of Deferred entries that can be handed out: new and recovered ones.
+	ready, backlog sequenceSet
+	// retryTimes has the monotonic time of the next attempt of each Deferred entry that failed.
+	retryTimes map[uint64]time.Duration
+	// isRescanDue means that one of the other Deferred entries may no longer wait.
+	isRescanDue bool
+	// hasDamagedEntry means that any change of the log may end the wait of one of them.
+	hasDamagedEntry bool
+	rescanBudget    wire.Budget
+	// wakeCount is the value of Consumers.wakeCount at the last selection.
+	wakeCount uint64
 }
 
-type failure struct {
-	Sequence uint64 `json:"sequence"`
-	Reason   string `json:"reason"`
+func newConsumerState() *consumerState {
+	return &consumerState{isRescanDue: true, rescanBudget: wire.NewBudget(rescanRatePerSecond, rescanBurst)}
 }
 
-// clone returns a copy that may be modified, apart from its Options.
+// clone returns a copy that may be modified, apart from its Options. The methods of results copy what they modify.
 func (s *consumerState) clone() *consumerState {
 	copied := *s
-	copied.Deferred, copied.Applied, copied.Failures = slices.Clone(s.Deferred), slices.Clone(s.Applied), slices.Clone(s.Failures)
-	copied.DeferredAttempts = maps.Clone(s.DeferredAttempts)
+	for _, set := range []*sequenceSet{&copied.Deferred, &copied.Running, &copied.ready, &copied.backlog} {
+		*set = slices.Clone(*set)
+	}
+	copied.DeferredAttempts, copied.retryTimes = maps.Clone(s.DeferredAttempts), maps.Clone(s.retryTimes)
 	return &copied
 }
 
-// getResult returns what the consumer reported for an entry.
-func (s *consumerState) getResult(sequence uint64) (result client.Result, reason string) {
-	if index := slices.IndexFunc(s.Failures, func(f failure) bool { return f.Sequence == sequence }); index >= 0 {
-		return client.ResultFailed, s.Failures[index].Reason
-	}
-	if s.Applied.contains(sequence) {
-		return client.ResultApplied, ""
-	}
-	return client.ResultNone, ""
-}
-
-// setResult replaces the result of an entry, unless result is ResultNone.
-func (s *consumerState) setResult(sequence uint64, result client.Result, reason string) {
-	if previous, _ := s.getResult(sequence); result == client.ResultNone || result == previous {
-		return
-	}
-	s.removeResults(sequence, sequence)
-	if result == client.ResultApplied {
-		s.Applied.add(sequence)
-		s.Applied = s.Applied[max(0, len(s.Applied)-maxAppliedRanges):]
-		s.AppliedCount++
-		return
-	}
-	reason = strings.ToValidUTF8(reason[:min(len(reason), maxReasonSize)], "")
-	s.Failures = append(s.Failures[max(0, len(s.Failures)+1-maxFailures):], failure{sequence, reason})
-	s.FailedCount++
-}
-
-func (s *consumerState) removeResults(first, last uint64) {
-	s.Applied.removeRange(first, last)
-	s.Failures = slices.DeleteFunc(s.Failures, func(f failure) bool { return first <= f.Sequence && f.Sequence <= last })
-}
-
-// adaptToRestoredLog handles a log that was emptied or restored and now ends at
-// lastSequence: later sequence numbers will name other orders, and the state
-// itself may be older than what the application has done.
-func (s *consumerState) adaptToRestoredLog(lastSequence uint64) {
-	s.Position = min(s.Position, lastSequence)
-	s.UncertainThrough = lastSequence
-	s.Deferred.removeRange(lastSequence+1, math.MaxUint64)
-	maps.DeleteFunc(s.DeferredAttempts, func(sequence uint64, _ uint32) bool { return sequence > lastSequence })
-	s.removeResults(lastSequence+1, math.MaxUint64)
-	if s.Outstanding > lastSequence {
+// deferOutstanding moves the outstanding entry, if there is one, to Deferred.
+func (s *consumerState) deferOutstanding() {
+	if s.Outstanding != 0 {
+		s.deferEntry(s.Outstanding, s.Attempt)
 		s.Outstanding, s.Attempt = 0, 0
 	}
+}
+
+// deferEntry makes an entry that was handed out attempt times Deferred, and in no queue.
+func (s *consumerState) deferEntry(sequence uint64, attempt uint32) {
+	s.removeDeferred(sequence)
+	if s.Deferred.add(sequence); s.DeferredAttempts == nil {
+		s.DeferredAttempts = map[uint64]uint32{}
+	}
+	s.DeferredAttempts[sequence] = attempt
+}
+
+func (s *consumerState) removeDeferred(sequence uint64) {
+	for _, set := range []*sequenceSet{&s.Deferred, &s.ready, &s.backlog} {
+		set.remove(sequence)
+	}
+	delete(s.DeferredAttempts, sequence)
+	delete(s.retryTimes, sequence)
+}
+
+// hasPassed reports whether the consumer will not get the entry again.
+func (s *consumerState) hasPassed(sequence uint64) bool {
+	return sequence <= s.Position && sequence != s.Outstanding && !s.Deferred.contains(sequence)
 }

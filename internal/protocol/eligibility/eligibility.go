@@ -80,4 +80,6 @@ const (
 	OutcomeSkipped
 	// OutcomeHeld means that the order targets the device, and waits for the end of a Hold.
 	OutcomeHeld
+	// OutcomePending means that a consumer will get the order, or has it, and has not acknowledged it yet.
+	OutcomePending
 )

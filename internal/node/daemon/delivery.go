@@ -1,0 +1,26 @@
+package daemon
+
+import (
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/node/delivery"
+	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// openDelivery takes the consumers' files out of states.
+func (d *Daemon) openDelivery(states map[string][]byte) (err error) {
+	d.log = delivery.NewLog(delivery.Config{
+		Storage: d.store, Targets: d.identity.Certificate.ListTargets(), Assess: d.assessOrder,
+		TrustedClock: getTrustedClock(d.options.Config, d.options.Now),
+	})
+	d.consumers, err = delivery.LoadConsumers(d.log, states)
+	return err
+}
+
+// assessOrder locks the core, so it must not be called within Call. An assessment has no effects to perform.
+func (d *Daemon) assessOrder(id record.OrderID, targets []string) eligibility.Assessment {
+	d.loop.mutex.Lock()
+	defer d.loop.mutex.Unlock()
+	return d.loop.core.AssessOrder(time.Since(d.loop.origin), id, targets)
+}

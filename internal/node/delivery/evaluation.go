@@ -1,0 +1,127 @@
+package delivery
+
+import (
+	"time"
+
+	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/node/store"
+	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// The reasons that Consumers.FindResult gives with eligibility.OutcomeSkipped.
+const (
+	ReasonSuperseded       = "superseded"
+	ReasonSuccessorOverdue = "successor overdue"
+	ReasonExpired          = "expired"
+	ReasonRecovered        = "recovered one-shot command"
+	ReasonUnknowable       = "older than the recovery snapshot"
+	ReasonPruned           = "payload pruned"
+	ReasonNoMatch          = "no consumer matches"
+	// ReasonPassed means that the consumer started after the order, or skipped it for a cause that no longer holds.
+	ReasonPassed = "passed over by the consumer"
+)
+
+var holdReasons = [...]string{
+	eligibility.HoldSnapshotOpen: client.HeldRecovery, eligibility.HoldSnapshotListing: client.HeldRecovery,
+	eligibility.HoldUnsealed: client.HeldUnsealed, eligibility.HoldClock: client.HeldClock,
+}
+
+// evaluation is what the log and the core know about an entry, for a reader that obeys some of the device's targets.
+type evaluation struct {
+	eligibility.Assessment
+	entry                                    store.Entry
+	isTargeted, isSupersededInLog, isExpired bool
+}
+
+// evaluateEntry evaluates entry for a reader that obeys groups. It must be called without l.mutex.
+func (l *Log) evaluateEntry(entry store.Entry, groups []string, assess eligibility.Assessor) evaluation {
+	// The assessment comes first: a successor stops being pending only after it is in the log.
+	e := evaluation{Assessment: assess(entry.ID, groups), entry: entry, isTargeted: isTargeted(entry, groups)}
+	l.applyOldRecoveryGate(&e)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.updateSummary()
+	if e.isSupersededInLog = l.abandoned[entry.ID]; !e.isSupersededInLog && !entry.OneShot {
+		latest, isFound := l.findLatestEntry(entry.Subject, groups)
+		e.isSupersededInLog = isFound && compareEntries(latest, entry) > 0
+	}
+	// Signers accept an issue time up to MaxClockSkew ahead of their clocks, so
+	// without this margin its author's fast clock could expire other orders.
+	provenTime := l.summary.newestIssuedAt - record.MaxClockSkew.Milliseconds()
+	if l.config.TrustedClock != nil {
+		provenTime = max(provenTime, l.config.TrustedClock().UnixMilli())
+		if e.Expiry == eligibility.ExpiryUnknown {
+			e.Expiry = eligibility.ExpiryNotReached
+		}
+	}
+	e.isExpired = entry.ExpiresAt != 0 && (provenTime >= entry.ExpiresAt || e.Expiry == eligibility.ExpiryReached)
+	return e
+}
+
+// applyOldRecoveryGate holds the entries that the store flags as recovered until the store's recovery ends.
+// Delete it together with Store.MarkLive.
+func (l *Log) applyOldRecoveryGate(e *evaluation) {
+	if storage, hasGate := l.store.(interface{ IsRecovering() bool }); hasGate && e.entry.Recovered {
+		if storage.IsRecovering() {
+			e.Hold = eligibility.HoldSnapshotListing
+		}
+		e.entry, _ = l.store.GetEntry(e.entry.Sequence) // MarkLive may have cleared the flag.
+	}
+}
+
+func isTargeted(entry store.Entry, groups []string) bool {
+	return (&record.Header{TargetGroups: entry.TargetGroups}).Targets(groups)
+}
+
+func (e *evaluation) hasPendingSuccessor() bool {
+	return !e.entry.OneShot && e.PendingSuccessor != record.OrderID{}
+}
+
+func (e *evaluation) isSuperseded() bool { return e.isSupersededInLog || e.hasPendingSuccessor() }
+
+// isHistoryKnown reports whether isRecovered is final.
+func (e *evaluation) isHistoryKnown() bool {
+	return e.Hold != eligibility.HoldSnapshotOpen && e.Hold != eligibility.HoldSnapshotListing
+}
+
+func (e *evaluation) isRecovered() bool {
+	return e.entry.Recovered || e.History == eligibility.HistoryRecovered || e.History == eligibility.HistoryUnknowable
+}
+
+// findSkipReason returns why a consumer with options will not get the order, or "".
+func (e *evaluation) findSkipReason(options *client.ConsumerOptions) string {
+	isBacklog := e.isHistoryKnown() && e.isRecovered() && !options.IncludeRecovered
+	switch {
+	case e.isSuperseded() && (isBacklog || !options.IncludeSuperseded):
+		if !e.isSupersededInLog && e.IsSuccessorOverdue {
+			return ReasonSuccessorOverdue
+		}
+		return ReasonSuperseded
+	case isBacklog && e.entry.OneShot:
+		return ReasonRecovered
+	case isBacklog && e.History == eligibility.HistoryUnknowable:
+		return ReasonUnknowable
+	case e.isExpired && !options.IncludeExpired:
+		return ReasonExpired
+	case e.entry.State == store.StatePruned:
+		return ReasonPruned
+	}
+	return ""
+}
+
+// describeOrder returns the order without its payload.
+func (e *evaluation) describeOrder() client.Order {
+	entry := &e.entry
+	return client.Order{
+		Sequence: entry.Sequence, Cursor: entry.Cursor(), ID: entry.ID.String(),
+		Subject: entry.Subject, Generation: entry.Generation, TargetGroups: entry.TargetGroups,
+		IssuedAt: client.NewTimestamp(entry.IssuedAt), ExpiresAt: client.NewTimestamp(entry.ExpiresAt),
+		DeliveredAt: client.Timestamp{Time: time.UnixMilli(entry.DeliveredAt).UTC()},
+		OneShot:     entry.OneShot, Targeted: e.isTargeted, Superseded: e.isSuperseded(), Expired: e.isExpired,
+		ExpiryUnknown: entry.ExpiresAt != 0 && !e.isExpired && e.Expiry == eligibility.ExpiryUnknown,
+		// A reader of the log that ignores Held must not take a possibly recovered order for a new one.
+		Recovered: e.isRecovered() || !e.isHistoryKnown(),
+		Held:      holdReasons[e.Hold],
+	}
+}

@@ -1,0 +1,84 @@
+package delivery
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// outcomeRank orders the outcomes of several consumers. The highest is the outcome of the device.
+type outcomeRank int
+
+const (
+	rankNoMatch outcomeRank = iota
+	rankPassed
+	rankAcknowledged
+	rankSkipped
+	rankApplied
+	rankPending
+	rankHeld
+	rankFailed
+)
+
+var rankedOutcomes = [...]eligibility.Outcome{
+	rankNoMatch: eligibility.OutcomeSkipped, rankPassed: eligibility.OutcomeSkipped, rankAcknowledged: eligibility.OutcomeStored,
+	rankSkipped: eligibility.OutcomeSkipped, rankApplied: eligibility.OutcomeApplied, rankPending: eligibility.OutcomePending,
+	rankHeld: eligibility.OutcomeHeld, rankFailed: eligibility.OutcomeFailed,
+}
+
+// FindResult combines what the consumers did, or will do, with an order. The reason of a failure or of a pending order
+// starts with the consumer's name. It uses assess instead of Config.Assess and never waits for the disk, so the core may call it.
+func (c *Consumers) FindResult(id record.OrderID, assess eligibility.Assessor) (outcome eligibility.Outcome, reason string) {
+	entry, isFound := c.log.store.FindEntry(id)
+	if !isFound {
+		return eligibility.OutcomeStored, ""
+	}
+	states := c.copyStates()
+	rank, reason := rankNoMatch, ReasonNoMatch
+	if len(states) == 0 {
+		if rank, reason = c.log.rankOutcome("", newConsumerState(), entry.Sequence, assess); rank == rankPending {
+			rank = rankAcknowledged
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(states)) {
+		if consumerRank, consumerReason := c.log.rankOutcome(name, states[name], entry.Sequence, assess); consumerRank > rank {
+			rank, reason = consumerRank, consumerReason
+		}
+	}
+	if rank == rankNoMatch && !isTargeted(entry, c.log.config.Targets) {
+		return eligibility.OutcomeStored, ""
+	}
+	return rankedOutcomes[rank], reason
+}
+
+// rankOutcome derives the reason of a skip again instead of storing it, so it has one for an order of any age.
+func (l *Log) rankOutcome(name string, state *consumerState, sequence uint64, assess eligibility.Assessor) (outcomeRank, string) {
+	switch {
+	case state.Failed.contains(sequence):
+		return rankFailed, name + ": " + findReason(state.Failures, sequence)
+	case state.Applied.contains(sequence):
+		return rankApplied, ""
+	case state.Acknowledged.contains(sequence):
+		return rankAcknowledged, ""
+	case state.Outstanding == sequence || state.Running.contains(sequence):
+		return rankPending, name
+	}
+	decided, hasPassed := l.decideEntry(state, sequence, assess), state.hasPassed(sequence)
+	skipReason := cmp.Or(findReason(state.SkippedCommands, sequence), decided.skipReason)
+	switch {
+	case decided.action == actionIgnore:
+		return rankNoMatch, ReasonNoMatch
+	case hasPassed && sequence <= state.ForgottenThrough && skipReason != ReasonRecovered:
+		return rankAcknowledged, ""
+	case skipReason != "":
+		return rankSkipped, skipReason
+	case hasPassed:
+		return rankPassed, ReasonPassed
+	case decided.Hold != eligibility.HoldNone:
+		return rankHeld, holdReasons[decided.Hold]
+	}
+	return rankPending, name
+}

@@ -1,0 +1,114 @@
+package delivery
+
+import (
+	"slices"
+	"strings"
+
+	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/node/store"
+)
+
+const (
+	// maxResultRanges bounds each set of results to about 44 KB on disk. The oldest are forgotten first.
+	maxResultRanges = 1 << 14
+	// maxReportCount bounds the reasons of failures, and of skipped commands, that a consumer keeps.
+	maxReportCount = 64
+	// maxReasonSize is the length to which the reason of a failure is cut.
+	maxReasonSize = 200
+)
+
+// results is what a consumer reported. An entry that it has passed and that is in none of the sets was skipped.
+// Copies of a results share their slices, so the methods replace a slice instead of modifying it.
+type results struct {
+	Applied sequenceSet `json:"applied,omitempty"`
+	Failed  sequenceSet `json:"failed,omitempty"`
+	// Acknowledged has the entries with client.ResultNone.
+	Acknowledged sequenceSet `json:"acknowledged,omitempty"`
+	// ForgottenThrough is the last entry whose result may be missing from the sets.
+	ForgottenThrough uint64   `json:"forgotten_through,omitempty"`
+	Failures         []report `json:"failures,omitempty"`
+	SkippedCommands  []report `json:"skipped_commands,omitempty"`
+
+	AppliedCount        uint64 `json:"applied_count"`
+	FailedCount         uint64 `json:"failed_count"`
+	SkippedCount        uint64 `json:"skipped_count,omitempty"`
+	FailedCommandCount  uint64 `json:"failed_command_count,omitempty"`
+	SkippedCommandCount uint64 `json:"skipped_command_count,omitempty"`
+}
+
+// report is the reason of a failure or a skip.
+type report struct {
+	Sequence    uint64 `json:"sequence"`
+	Reason      string `json:"reason"`
+	IsDismissed bool   `json:"dismissed,omitempty"`
+}
+
+func appendReport(reports []report, sequence uint64, reason string) []report {
+	reason = strings.ToValidUTF8(reason[:min(len(reason), maxReasonSize)], "")
+	return append(slices.Clip(reports[max(0, len(reports)+1-maxReportCount):]), report{Sequence: sequence, Reason: reason})
+}
+
+// findReason returns "" if reports has none for sequence.
+func findReason(reports []report, sequence uint64) string {
+	if index := slices.IndexFunc(reports, func(r report) bool { return r.Sequence == sequence }); index >= 0 {
+		return reports[index].Reason
+	}
+	return ""
+}
+
+// setResult replaces the result of entry. A repeated result is counted once.
+func (r *results) setResult(entry store.Entry, result client.Result, reason string) {
+	sequence := entry.Sequence
+	wasApplied, wasFailed := r.Applied.contains(sequence), r.Failed.contains(sequence)
+	r.removeResults(sequence, sequence)
+	set := &r.Acknowledged
+	switch result {
+	case client.ResultApplied:
+		if set = &r.Applied; !wasApplied {
+			r.AppliedCount++
+		}
+	case client.ResultFailed:
+		if set, r.Failures = &r.Failed, appendReport(r.Failures, sequence, reason); !wasFailed {
+			if r.FailedCount++; entry.OneShot {
+				r.FailedCommandCount++
+			}
+		}
+	}
+	if set.add(sequence); len(*set) > maxResultRanges {
+		r.ForgottenThrough = max(r.ForgottenThrough, (*set)[0][1])
+		*set = (*set)[1:]
+	}
+}
+
+// recordSkip counts a skipped entry. Only a recent command gets a report, so that a backlog evicts none that matters.
+func (r *results) recordSkip(entry store.Entry, reason string, isRecent bool) {
+	if r.SkippedCount++; !entry.OneShot {
+		return
+	}
+	if r.SkippedCommandCount++; isRecent {
+		r.SkippedCommands = appendReport(r.SkippedCommands, entry.Sequence, reason)
+	}
+}
+
+// dismissReports keeps the result of an entry, but stops listing it as unresolved.
+func (r *results) dismissReports(sequence uint64) {
+	for _, reports := range []*[]report{&r.Failures, &r.SkippedCommands} {
+		*reports = slices.Clone(*reports)
+		for index := range *reports {
+			if (*reports)[index].Sequence == sequence {
+				(*reports)[index].IsDismissed = true
+			}
+		}
+	}
+}
+
+// removeResults removes first to last, inclusive. Afterwards r shares no slice.
+func (r *results) removeResults(first, last uint64) {
+	for _, set := range []*sequenceSet{&r.Applied, &r.Failed, &r.Acknowledged} {
+		*set = slices.Clone(*set)
+		set.removeRange(first, last)
+	}
+	for _, reports := range []*[]report{&r.Failures, &r.SkippedCommands} {
+		*reports = slices.DeleteFunc(slices.Clone(*reports), func(r report) bool { return first <= r.Sequence && r.Sequence <= last })
+	}
+}

@@ -1,0 +1,117 @@
+package delivery
+
+import (
+	"cmp"
+	"time"
+
+	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/node/store"
+)
+
+const (
+	// The delay before a retry doubles from ConsumerOptions.RetryDelaySeconds, or defaultRetryDelay, up to maxBackoff.
+	// Each attempt costs two synced writes, and maxBackoff bounds how long an order waits for a repaired actuator.
+	defaultRetryDelay = time.Second
+	maxBackoff        = 15 * time.Second
+	maxRetryDelay     = 24 * time.Hour
+	// maxRetryCount bounds the orders of a consumer that await a retry. Further failures are final.
+	maxRetryCount = 4096
+	// No retry starts while runningRetryLimit orders are running, so that attempts that
+	// block until their timeout leave a consumer capacity for new orders.
+	runningRetryLimit = 4
+)
+
+// reasonInterrupted is the reason of a failure under client.OneShotRetryNever.
+const reasonInterrupted = "the consumer stopped before it reported a result; the command may have run"
+
+// applyAcknowledgement is the retry rule. It updates state for the acknowledgement of entry.
+func (l *Log) applyAcknowledgement(state *consumerState, entry store.Entry, acknowledgement client.Acknowledgement) error {
+	sequence := entry.Sequence
+	isActive := state.Outstanding == sequence || state.Running.contains(sequence)
+	if state.Outstanding == sequence {
+		state.deferOutstanding()
+	}
+	attempt := state.DeferredAttempts[sequence]
+	if attempt == 0 && state.Deferred.contains(sequence) && !entry.OneShot {
+		// The first attempt at a recovered order is not saved, so a restart forgets it.
+		if decided := l.decideEntry(state, sequence, l.config.Assess); decided.isRecovered() {
+			attempt, isActive = uncertainAttempt, true
+			state.deferEntry(sequence, attempt)
+		}
+	}
+	switch {
+	case sequence > state.Position || attempt == 0 && state.Deferred.contains(sequence):
+		return client.NewError(client.CodeInvalidRequest, "order %s has not been handed to this consumer yet", entry.ID)
+	case acknowledgement.Result == client.ResultRunning:
+		if state.Running.add(sequence); !isActive || state.Running.countElements() > client.MaxRunningCount {
+			return client.NewError(client.CodeInvalidRequest,
+				`result "running" requires that order %s is outstanding, and that fewer than %d orders are running`, entry.ID, client.MaxRunningCount)
+		}
+		return nil
+	case acknowledgement.Result == client.ResultNone && !isActive:
+		state.dismissReports(sequence)
+	default:
+		state.setResult(entry, acknowledgement.Result, acknowledgement.Reason)
+	}
+	if state.Running.contains(sequence) {
+		state.Running.remove(sequence)
+		state.isRescanDue = true // Other orders of the subject may wait.
+	}
+	if acknowledgement.Retry && attempt > 0 && len(state.retryTimes) < maxRetryCount && state.allowsRetry(entry) {
+		state.scheduleRetry(sequence, l.config.Clock()+computeRetryDelay(&state.Options, attempt))
+	} else {
+		state.removeDeferred(sequence)
+	}
+	return nil
+}
+
+func (s *consumerState) allowsRetry(entry store.Entry) bool {
+	return !entry.OneShot || s.Options.OneShotRetry == client.OneShotRetryAlways
+}
+
+func computeRetryDelay(options *client.ConsumerOptions, attempt uint32) time.Duration {
+	delay := cmp.Or(time.Duration(options.RetryDelaySeconds*float64(time.Second)), defaultRetryDelay)
+	for ; attempt > 1 && delay < maxBackoff; attempt-- {
+		delay = min(2*delay, maxBackoff)
+	}
+	return delay
+}
+
+// endAttempts handles the orders that the previous process of a consumer left unfinished, under the options of the new one.
+func (l *Log) endAttempts(state *consumerState) {
+	state.deferOutstanding()
+	for sequence := range state.Deferred.iterateElements() {
+		if state.DeferredAttempts[sequence] == 0 {
+			continue
+		}
+		switch entry, _ := l.store.GetEntry(sequence); {
+		case state.allowsRetry(entry):
+		case state.Failed.contains(sequence):
+			state.removeDeferred(sequence)
+		case state.Options.OneShotRetry == client.OneShotRetryNever:
+			state.setResult(entry, client.ResultFailed, reasonInterrupted)
+			state.removeDeferred(sequence)
+		}
+	}
+	state.Running, state.isRescanDue = nil, true
+}
+
+func (s *consumerState) scheduleRetry(sequence uint64, retryTime time.Duration) {
+	if s.retryTimes == nil {
+		s.retryTimes = map[uint64]time.Duration{}
+	}
+	s.retryTimes[sequence] = retryTime
+}
+
+// findNextRetry returns the retry that is due first, or sequence number 0 if none may start.
+func (s *consumerState) findNextRetry() (sequence uint64, retryTime time.Duration) {
+	if s.Running.countElements() >= runningRetryLimit {
+		return 0, 0
+	}
+	for candidate, candidateTime := range s.retryTimes {
+		if sequence == 0 || cmp.Or(cmp.Compare(candidateTime, retryTime), cmp.Compare(candidate, sequence)) < 0 {
+			sequence, retryTime = candidate, candidateTime
+		}
+	}
+	return sequence, retryTime
+}

@@ -1,0 +1,62 @@
+package delivery
+
+import (
+	"bytes"
+	"cmp"
+
+	"marrowbasin.example/quorumcast/internal/node/store"
+)
+
+// everyGroup stands for an order without target groups. No group has this name.
+const everyGroup = ""
+
+// Summary holds the newest issue time and the latest order of each subject and target, for a prefix of a log.
+type Summary struct {
+	lastSequence    uint64
+	newestIssuedAt  int64
+	latestSequences map[subjectKey]uint64
+}
+
+type subjectKey struct{ subject, group string }
+
+// NewSummary summarizes entries, which have the sequence numbers 1 to len(entries), for devices with any targets.
+// The result is immutable, so every log that starts with these entries can share it as Config.History.
+func NewSummary(entries []store.Entry) *Summary {
+	summary := new(Summary)
+	getEntry := func(sequence uint64) (store.Entry, bool) { return entries[sequence-1], true }
+	for _, entry := range entries {
+		summary.addEntry(entry, getEntry, func(string) bool { return true })
+	}
+	return summary
+}
+
+func (s *Summary) addEntry(entry store.Entry, getEntry func(uint64) (store.Entry, bool), isTarget func(group string) bool) {
+	s.lastSequence, s.newestIssuedAt = entry.Sequence, max(s.newestIssuedAt, entry.IssuedAt)
+	if entry.OneShot || entry.State == store.StateLost {
+		return
+	}
+	groups := entry.TargetGroups
+	if len(groups) == 0 {
+		groups = []string{everyGroup}
+	}
+	for _, group := range groups {
+		if group != everyGroup && !isTarget(group) {
+			continue
+		}
+		key := subjectKey{entry.Subject, group}
+		if sequence, exists := s.latestSequences[key]; exists {
+			if latest, _ := getEntry(sequence); compareEntries(latest, entry) > 0 {
+				continue
+			}
+		} else if s.latestSequences == nil {
+			s.latestSequences = map[subjectKey]uint64{}
+		}
+		s.latestSequences[key] = entry.Sequence
+	}
+}
+
+// compareEntries orders entries by generation, issue time and ID, which every
+// peer does alike whatever the order of arrival.
+func compareEntries(a, b store.Entry) int {
+	return cmp.Or(cmp.Compare(a.Generation, b.Generation), cmp.Compare(a.IssuedAt, b.IssuedAt), bytes.Compare(a.ID[:], b.ID[:]))
+}

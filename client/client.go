@@ -6,6 +6,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -27,11 +28,14 @@ type Client struct {
 	OnRetry func(error)
 
 	dataDirectory string
+	transport     *http.Transport
 }
 
 // New returns a client of the daemon that runs on dataDirectory. Each request
 // has a connection of its own, so the client needs no closing.
-func New(dataDirectory string) *Client { return &Client{dataDirectory: dataDirectory} }
+func New(dataDirectory string) *Client {
+	return &Client{dataDirectory: dataDirectory, transport: newTransport(datadir.Directory(dataDirectory).SocketPath())}
+}
 
 // Publish hands a text-armored, fully signed record to the peer, and returns
 // once the record is on the peer's disk. Publishing a record again succeeds.
@@ -94,11 +98,14 @@ func (c *Client) Call(ctx context.Context, method, path string, request, respons
 
 // openResponse returns the body of a successful response.
 func (c *Client) openResponse(ctx context.Context, method, path string, content []byte) (io.ReadCloser, error) {
-	request, err := http.NewRequestWithContext(ctx, method, "http://localhost"+path, nil)
+	request, err := http.NewRequestWithContext(ctx, method, "http://localhost"+path, bytes.NewReader(content))
 	if err != nil {
 		return nil, err
 	}
-	response, err := sendRequest(ctx, datadir.Directory(c.dataDirectory).SocketPath(), request, content)
+	if len(content) > maxEagerContentSize {
+		request.Header.Set("Expect", "100-continue")
+	}
+	response, err := c.transport.RoundTrip(request)
 	if err != nil {
 		return nil, c.wrapConnectionError(ctx, err)
 	}

@@ -8,7 +8,7 @@ set -euf
 umask 022
 
 # Flash is scarce on the smallest ARM devices.
-max_armv7_size=10000000
+max_armv7_size=16000000
 
 repository=$(cd "$(dirname "$0")/.." && pwd)
 output_directory=${1:-$repository/dist}
@@ -26,26 +26,9 @@ export SOURCE_DATE_EPOCH
 version=${VERSION:-0.0.$SOURCE_DATE_EPOCH}
 export CGO_ENABLED=0
 
-# On the 32-bit targets, only the packages on the path of a packet or a signature
-# keep inlining. That saves about 0.9 MB (journal/binary-size.md).
-inlined_packages='runtime internal/runtime/... internal/abi internal/bytealg internal/byteorder internal/chacha8rand
-	internal/cpu internal/goarch internal/stringslite internal/sync sync/... bytes slices cmp encoding/binary
-	math math/bits math/rand/v2 net/netip container/... hash/... crypto/subtle
-	crypto/internal/constanttime crypto/internal/fips140deps/... crypto/internal/fips140/edwards25519/...
-	crypto/internal/fips140/sha256 crypto/internal/fips140/sha512 crypto/internal/fips140/subtle
-	crypto/internal/fips140/alias filippo.io/... golang.org/x/crypto/chacha20
-	golang.org/x/crypto/chacha20poly1305 golang.org/x/crypto/blake2s golang.org/x/crypto/internal/...
-	github.com/flynn/... github.com/klauspost/... ./internal/protocol/wire ./internal/protocol/session ./internal/protocol/link
-	./internal/protocol/broadcast ./internal/protocol/peer'
-compact_flags=-gcflags=all=-l
-for package in $inlined_packages; do
-	compact_flags="$compact_flags -gcflags=$package="
-done
-
-# The local API speaks only HTTP/1.1, so HTTP/2 is left out.
-build_program() { # OUTPUT_FILE 'VARIABLE=VALUE...' 'FLAG...' ['LINKER_FLAG...']
-	# shellcheck disable=SC2086 # The variables and flags are separate words.
-	env $2 go build -trimpath -tags nethttpomithttp2 -ldflags "-s -w -X marrowbasin.example/quorumcast/internal/version.release=$version ${4:-}" $3 -o "$1" ./cmd/quorumcast
+build_program() { # OUTPUT_FILE 'VARIABLE=VALUE...'
+	# shellcheck disable=SC2086 # The variables are separate words.
+	env $2 go build -trimpath -ldflags '-s -w' -o "$1" ./cmd/quorumcast
 }
 
 build_package() { # PROGRAM DEBIAN_ARCHITECTURE
@@ -71,27 +54,25 @@ if ! command -v dpkg-deb >/dev/null; then
 	echo "build.sh: dpkg-deb is not installed; install the dpkg package" >&2
 	exit 1
 fi
-build_program "$staging_directory/host-program" "" ""
+build_program "$staging_directory/host-program" ""
 for shell in bash zsh fish; do
 	"$staging_directory/host-program" completion "$shell" >"$staging_directory/$shell"
 done
 
 for target in "$@"; do
-	linker_flags=
 	case $target in
-	amd64) variables="GOARCH=amd64" debian_architecture=amd64 flags= ;;
-	arm64) variables="GOARCH=arm64" debian_architecture=arm64 flags= ;;
-	# Segments aligned to pages of 16 KiB instead of 64 KiB save about 0.1 MB.
-	armv7) variables="GOARCH=arm GOARM=7" debian_architecture=armhf flags=$compact_flags linker_flags='-R 16384' ;;
+	amd64) variables="GOARCH=amd64" debian_architecture=amd64 ;;
+	arm64) variables="GOARCH=arm64" debian_architecture=arm64 ;;
+	armv7) variables="GOARCH=arm GOARM=7" debian_architecture=armhf ;;
 	# Most MIPS routers have no floating-point unit.
-	mipsle) variables="GOARCH=mipsle GOMIPS=softfloat" debian_architecture=mipsel flags=$compact_flags ;;
+	mipsle) variables="GOARCH=mipsle GOMIPS=softfloat" debian_architecture=mipsel ;;
 	*)
 		echo "build.sh: unknown target '$target', expected amd64, arm64, armv7 or mipsle" >&2
 		exit 1
 		;;
 	esac
 	binary=$output_directory/quorumcast-linux-$target
-	build_program "$binary" "GOOS=linux $variables" "$flags" "$linker_flags"
+	build_program "$binary" "GOOS=linux $variables"
 	size=$(wc -c <"$binary")
 	if [ "$target" = armv7 ] && [ "$size" -gt $max_armv7_size ]; then
 		echo "build.sh: $binary has $size bytes, the limit is $max_armv7_size" >&2

@@ -56,7 +56,7 @@ func Enroll(options Options) (*Cluster, error) {
 			Serial: uint32(index + 1), Name: name, Region: regions[index%len(regions)], Link: cmp.Or(options.Link, defaultLink), Operator: index == 0,
 		})
 		directory := filepath.Join(options.Directory, name)
-		identity := datadir.Identity{DeviceKey: device.Key, Certificate: device.Certificate, Chain: cluster.Network.Chain}
+		identity := datadir.Identity{DeviceKey: device.Key, Certificate: device.Certificate, Chain: cluster.Network.Chain, IsNeverRun: true}
 		if err := datadir.Directory(directory).InstallUnsynced(identity, nil); err != nil {
 			return nil, fmt.Errorf("enroll %s: %w", name, err)
 		}

@@ -136,6 +136,9 @@ func copyStateFiles(source, target string) error {
 	}
 	entries, err := os.ReadDir(source)
 	for _, entry := range entries {
+		if filepath.Ext(entry.Name()) != ".state" {
+			continue // With a link to its epoch marker, an old store would pass for the current one.
+		}
 		// State files are replaced and never modified, so a link is a copy.
 		if linkErr := os.Link(filepath.Join(source, entry.Name()), filepath.Join(target, entry.Name())); !errors.Is(linkErr, fs.ErrNotExist) {
 			err = errors.Join(err, linkErr)

@@ -53,7 +53,7 @@ func (s *supervisor) installDirectory() error {
 	for _, address := range netmodel.ListBootstrapAddresses(r.plan) {
 		bootstrap = append(bootstrap, address.String())
 	}
-	identity := datadir.Identity{DeviceKey: device.Key, Certificate: device.Certificate, Chain: r.workload.Generations[0].Chain}
+	identity := datadir.Identity{DeviceKey: device.Key, Certificate: device.Certificate, Chain: r.workload.Generations[0].Chain, IsNeverRun: true}
 	if err := s.directory.InstallUnsynced(identity, bootstrap); err != nil {
 		return err
 	}

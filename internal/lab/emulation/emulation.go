@@ -125,7 +125,7 @@ func (b *benchmark) enrollPeers() error {
 	for index, host := range b.emulator.hosts {
 		device := b.workload.Enroll(index)
 		directory := filepath.Join(b.options.Directory, device.Certificate.Name)
-		identity := datadir.Identity{DeviceKey: device.Key, Certificate: device.Certificate, Chain: b.workload.Generations[0].Chain}
+		identity := datadir.Identity{DeviceKey: device.Key, Certificate: device.Certificate, Chain: b.workload.Generations[0].Chain, IsNeverRun: true}
 		if err := datadir.Directory(directory).InstallUnsynced(identity, bootstrap); err != nil {
 			return err
 		}

@@ -126,7 +126,7 @@ func (o *observer) startDaemon(ctx context.Context) error {
 		if started.IsNewDisk = true; len(o.options.Earlier) > 0 {
 			return fmt.Errorf("data directory %s is gone; for a replaced disk, begin a new history file", directory)
 		}
-		identity := datadir.Identity{DeviceKey: device.Key, Certificate: device.Certificate, Chain: o.workload.Generations[0].Chain}
+		identity := datadir.Identity{DeviceKey: device.Key, Certificate: device.Certificate, Chain: o.workload.Generations[0].Chain, IsNeverRun: true}
 		if err := datadir.Directory(directory).Install(identity, o.options.Bootstrap); err != nil {
 			return err
 		}

@@ -145,12 +145,12 @@ func (d *Daemon) openStore() (states map[string][]byte, err error) {
 	d.store, err = store.Open(store.Config{
 		Directory: d.options.Directory.StorePath(), Network: d.identity.Chain.NetworkID(),
 		FileSystem: d.options.FileSystem, MaxDiskBytes: int64(d.options.Config.Storage.MaxMiB) << 20,
-		OnDamage: d.writer.queueDamage, Logger: d.options.Logger,
+		NeverRunPath: d.options.Directory.NeverRunPath(), OnDamage: d.writer.queueDamage, Logger: d.options.Logger,
 	})
 	if err != nil {
 		return nil, err
 	}
-	if states, err = d.store.ReadStates(peer.ListExpendableStates()...); err != nil {
+	if states, err = d.store.ReadStates(); err != nil {
 		return nil, err
 	}
 	return states, d.openDelivery(states)

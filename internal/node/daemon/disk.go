@@ -188,7 +188,7 @@ func (d *Daemon) logDeliveries(entries []store.Entry) {
 
 // pruneLog uses the window of the orders on disk, which is the one that a restart rebuilds.
 func (d *Daemon) pruneLog() {
-	entries, err := d.store.Prune(orderset.ComputeWindowStart(d.log.FindNewestIssuedAt()))
+	entries, err := d.store.Prune(orderset.ComputeWindowStart(d.log.FindNewestIssuedAt()), nil)
 	if err != nil {
 		d.options.Logger.Error("pruning failed", "error", err)
 	}

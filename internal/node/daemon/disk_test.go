@@ -228,14 +228,19 @@ func TestWriteThatNeverReturnsShowsInStatus(t *testing.T) {
 	t.Parallel()
 	blocked, released := make(chan struct{}), make(chan struct{})
 	defer close(released)
+	var isStarted atomic.Bool
 	signalBlocked := sync.OnceFunc(func() { close(blocked) })
 	station := enrollPeer(t, 1)
 	station.FileSystem = &hookedFileSystem{beforeSync: func() error {
-		signalBlocked()
-		<-released
+		if isStarted.Load() {
+			signalBlocked()
+			<-released
+		}
 		return nil
 	}}
-	station.start().Call(func(now time.Duration, core *peer.Peer) { core.Publish(now, 0, newOrder("intake", 0, nil).File) })
+	station.start()
+	isStarted.Store(true)
+	station.Call(func(now time.Duration, core *peer.Peer) { core.Publish(now, 0, newOrder("intake", 0, nil).File) })
 	<-blocked
 	if status := station.GetStatus(); hasProblem(status, client.ProblemDiskWriteFailed) {
 		t.Errorf("a write that has just begun is reported: %v", status.Problems)

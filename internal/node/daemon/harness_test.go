@@ -44,7 +44,7 @@ func enrollPeer(t testing.TB, serial uint32, bootstrap ...*testPeer) *testPeer {
 	t.Helper()
 	device := network.NewDevice(serial, record.LinkClass{UplinkKbit: 100_000, DownlinkKbit: 100_000, MTU: 1500})
 	directory := datadir.Directory(filepath.Join(t.TempDir(), "peer"))
-	requireSuccess(t, directory.InstallUnsynced(datadir.Identity{DeviceKey: device.Key, Certificate: device.Certificate, Chain: network.Chain}, nil))
+	requireSuccess(t, directory.InstallUnsynced(datadir.Identity{DeviceKey: device.Key, Certificate: device.Certificate, Chain: network.Chain, IsNeverRun: true}, nil))
 	p := &testPeer{t: t, Options: Options{Directory: directory, Config: datadir.DefaultConfig(), LossPercent: 20}, client: client.New(string(directory))}
 	p.Config.Listen = "127.0.0.1:0"
 	for _, seed := range bootstrap {

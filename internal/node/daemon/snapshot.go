@@ -34,7 +34,9 @@ func OpenSnapshot(directory datadir.Directory) (*Snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
-	orderStore, err := store.Open(store.Config{Directory: directory.StorePath(), Network: enrolled.NetworkID(), ReadOnly: true})
+	orderStore, err := store.Open(store.Config{
+		Directory: directory.StorePath(), NeverRunPath: directory.NeverRunPath(), Network: enrolled.NetworkID(), ReadOnly: true,
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -20,9 +20,10 @@ func (d Directory) ChainPath() string { return d.join("chain") }
 // ConfigPath is the configuration file.
 func (d Directory) ConfigPath() string { return d.join("quorumcast.toml") }
 
-// StorePath is the directory of everything that the daemon writes: the order
-// log, protocol state and consumer positions. Without it, the data directory
-// holds exactly what enrollment installed.
+// NeverRunPath is an empty file that exists from a first enrollment until the daemon's first start.
+func (d Directory) NeverRunPath() string { return d.join("never-run") }
+
+// StorePath is the directory of the order log, protocol state and consumer positions.
 func (d Directory) StorePath() string { return d.join("store") }
 
 // SocketPath is the Unix socket of the local API.

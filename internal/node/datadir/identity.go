@@ -26,6 +26,9 @@ type Identity struct {
 	DeviceKey   ed25519.PrivateKey
 	Certificate *record.Certificate
 	Chain       *record.Chain
+	// IsNeverRun tells Install and InstallUnsynced that no device, including one that this one replaces, has acted for this
+	// station. They ignore it in a directory that is already enrolled. LoadIdentity does not set it.
+	IsNeverRun bool
 }
 
 // Validate checks that the certificate is for the device key, and that the chain verifies it.
@@ -161,10 +164,20 @@ func (d Directory) InstallUnsynced(identity Identity, bootstrap []string) error 
 
 // writeCredentials writes the certificate last: it marks enrollment as complete.
 func (d Directory) writeCredentials(identity Identity, write fileWriter) error {
+	if identity.IsNeverRun && isAbsent(d.CertificatePath()) && isAbsent(d.StorePath()) {
+		if err := write(d.NeverRunPath(), nil, publicFileMode); err != nil {
+			return err
+		}
+	}
 	if err := write(d.ChainPath(), identity.Chain.Armor(), publicFileMode); err != nil {
 		return err
 	}
 	return write(d.CertificatePath(), identity.Certificate.Armor(), publicFileMode)
+}
+
+func isAbsent(path string) bool {
+	_, err := os.Lstat(path)
+	return errors.Is(err, fs.ErrNotExist)
 }
 
 // selectLongerChain returns whichever of chain and the installed chain extends the other.

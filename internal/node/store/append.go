@@ -118,10 +118,18 @@ func (s *Store) appendRecords(records []pendingRecord) ([]Entry, error) {
 	summary := &s.segments[len(s.segments)-1]
 	_, err := s.active.index.WriteAt(indexRecords, int64(summary.indexSize))
 	s.logIndexError(err)
+	delivered := s.commitRecords(summary, records, len(indexRecords))
+	if err := s.advanceMarker(); err != nil {
+		s.config.Logger.Warn("cannot rename the epoch marker; consumers wait until that succeeds", "error", err)
+	}
+	return delivered, nil
+}
 
+// commitRecords shows synced records to readers, and returns the new entries.
+func (s *Store) commitRecords(summary *segment, records []pendingRecord, addedIndexSize int) []Entry {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	summary.indexSize += len(indexRecords)
+	summary.indexSize += addedIndexSize
 	summary.dataSize = records[len(records)-1].endOffset()
 	var delivered []Entry
 	for index := range records {
@@ -136,7 +144,7 @@ func (s *Store) appendRecords(records []pendingRecord) ([]Entry, error) {
 	}
 	s.appendError = nil
 	s.signalChange()
-	return delivered, nil
+	return delivered
 }
 
 // assignSequences returns the records that must be written: new orders, with
@@ -152,13 +160,13 @@ func (s *Store) assignSequences(records []pendingRecord) []pendingRecord {
 		batchIDs[pending.id] = true
 		if pending.sequence = s.findSequence(pending.id); pending.sequence == 0 {
 			lastSequence++
-			pending.sequence, pending.epoch = lastSequence, s.epoch
+			pending.sequence, pending.startID = lastSequence, s.startID
 		} else {
 			if _, err := s.Read(pending.sequence); !errors.Is(err, ErrDamaged) {
 				continue
 			}
 			original, _ := s.getMetadata(pending.sequence)
-			pending.epoch, pending.deliveredAt = original.epoch, original.deliveredAt
+			pending.startID, pending.deliveredAt = original.startID, original.deliveredAt
 			pending.flags = original.flags &^ flagBatchStart
 		}
 		selected = append(selected, pending)
@@ -168,6 +176,9 @@ func (s *Store) assignSequences(records []pendingRecord) []pendingRecord {
 
 // writeRecords sets the records' locations, writes them and syncs.
 func (s *Store) writeRecords(records []pendingRecord) (err error) {
+	if err := s.saveEpoch(); err != nil {
+		return err
+	}
 	if err := s.prepareActiveSegment(); err != nil {
 		return err
 	}
@@ -225,9 +236,6 @@ func (s *Store) prepareActiveSegment() error {
 			return nil
 		}
 		summary.number = last.number + 1
-	}
-	if err := s.saveRestoreMarker(); err != nil {
-		return err
 	}
 	s.logIndexError(s.closeActiveSegment())
 	active, err := s.openSegmentFiles(summary.number, os.O_CREATE|os.O_TRUNC)

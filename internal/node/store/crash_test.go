@@ -58,7 +58,7 @@ func (b *burst) run() (*Store, error) {
 				b.confirmedState++
 			}
 			b.windowStart = max(b.windowStart, int64(first-4))
-			_, pruneErr := s.Prune(b.windowStart)
+			_, pruneErr := s.Prune(b.windowStart, nil)
 			failures = append(failures, err, pruneErr, s.FinishRecovery(1))
 		}
 	}
@@ -215,7 +215,7 @@ func TestPowerLossDuringPruningKeepsIDsWhoseIndexSyncFailed(t *testing.T) {
 		m.writeBackPartially(m.names[m.listPaths(indexExtension)[0]])
 		appendRange(t, s, 5, 6)
 		m.injectFault = injectFaults(0, 0, m.operationCount+1+int(seed%10))
-		_, _ = s.Prune(5)
+		_, _ = s.Prune(5, nil)
 		m.cutPower()
 		if err := checkDeliveries(openStore(t, buildConfig(m)), listEntries(s)); err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
@@ -267,7 +267,7 @@ func TestFullDiskDeliversNothingUntilPruningFreesSpace(t *testing.T) {
 		m.cutPower()
 		s = openStore(t, buildConfig(m)) // a full disk must not prevent a start
 		m.capacity = max(capacity, m.countUsedBytes())
-		_, err = s.Prune(int64(number))
+		_, err = s.Prune(int64(number), nil)
 		requireNoError(t, err)
 		appendRange(t, s, number, number)
 		if err := checkDeliveries(s, delivered); err != nil || s.LastSequence() != uint64(number) {

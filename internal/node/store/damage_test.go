@@ -16,7 +16,7 @@ func buildDamageFixture(t testing.TB) (*memoryFileSystem, []Entry) {
 	m := newMemoryFileSystem(1)
 	s := openStore(t, buildConfig(m))
 	appendRange(t, s, 1, damageOrderCount)
-	_, err := s.Prune(6)
+	_, err := s.Prune(6, nil)
 	requireNoError(t, err)
 	if pruned, data := len(m.listPaths(prunedExtension)), len(m.listPaths(dataExtension)); pruned != 1 || data != 2 {
 		t.Fatalf("fixture has %d pruned and %d data files, expected 1 and 2", pruned, data)
@@ -52,7 +52,7 @@ func repairLog(t *testing.T, m *memoryFileSystem, delivered []Entry) (int, error
 // whose damage must not be taken for a torn tail.
 func TestDamageToEveryByteIsRepairedWithoutSecondDelivery(t *testing.T) {
 	original, delivered := buildDamageFixture(t)
-	for _, path := range original.listPaths("") {
+	for _, path := range listSegmentPaths(original) {
 		for offset := range original.names[path].cached {
 			if testing.Short() && offset%13 != 0 {
 				continue
@@ -83,7 +83,7 @@ func TestLossOfAnyOneFileIsRepairedWithoutSecondDelivery(t *testing.T) {
 		"truncated": func(m *memoryFileSystem, path string) { m.names[path].cached = m.names[path].cached[:200] },
 		"extended":  func(m *memoryFileSystem, path string) { m.names[path].cached = slices.Repeat(m.names[path].cached, 2) },
 	} {
-		for _, path := range original.listPaths("") {
+		for _, path := range listSegmentPaths(original) {
 			m := original.clone(true)
 			damage(m, path)
 			if _, err := repairLog(t, m.clone(true), delivered); err != nil {
@@ -171,8 +171,10 @@ func TestStateSurvivesDamageToEveryByte(t *testing.T) {
 	if _, err := s.ReadStates(); !errors.Is(err, ErrDamaged) {
 		t.Fatalf("with both copies damaged: error %v, expected ErrDamaged", err)
 	}
-	if states, err := s.ReadStates("chain"); err != nil || len(states) != 0 {
-		t.Fatalf("with an expendable file damaged: states %q, error %v; expected neither", states, err)
+	m.restartProcess()
+	reopened := openStore(t, buildConfig(m))
+	if states, err := reopened.ReadStates(); err != nil || len(states) != 0 || reopened.GetEpoch() == s.GetEpoch() {
+		t.Fatalf("after a restart: states %q, error %v; expected neither, and a new epoch", states, err)
 	}
 }
 
@@ -225,10 +227,11 @@ func FuzzRecordHeader(f *testing.F) {
 }
 
 func FuzzState(f *testing.F) {
-	f.Add(encodeState([]byte("state")))
+	f.Add(encodeState([]byte("state"), fileIdentity{}))
 	f.Fuzz(func(t *testing.T, contents []byte) {
 		_, _ = decodeState(contents)
-		if data, err := decodeState(encodeState(contents)); err != nil || !slices.Equal(data, contents) {
+		compareStateTrailer(contents, fileIdentity{})
+		if data, err := decodeState(encodeState(contents, fileIdentity{})); err != nil || !slices.Equal(data, contents) {
 			t.Fatalf("state %x decodes as %x, error %v", contents, data, err)
 		}
 	})

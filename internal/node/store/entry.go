@@ -42,7 +42,7 @@ type Entry struct {
 	Published    bool
 	State        State
 
-	epoch uint32
+	startID uint32
 }
 
 func (m *metadata) toEntry(sequence uint64) Entry {
@@ -55,7 +55,7 @@ func (m *metadata) toEntry(sequence uint64) Entry {
 		IssuedAt: m.issuedAt, ExpiresAt: m.expiresAt, DeliveredAt: m.deliveredAt,
 		Subject: subject, TargetGroups: targetGroups,
 		OneShot: m.flags&flagOneShot != 0, Recovered: m.flags&flagRecovered != 0, Published: m.flags&flagPublished != 0,
-		State: m.state, epoch: m.epoch,
+		State: m.state, startID: m.startID,
 	}
 }
 
@@ -64,7 +64,7 @@ const cursorTagSize = 8
 // Cursor returns the text that Store.ResolveCursor maps back to e.Sequence, in
 // this log only. It survives restarts, repair and pruning.
 func (e Entry) Cursor() string {
-	input := byteOrder.AppendUint32(e.ID[:], e.epoch)
+	input := byteOrder.AppendUint32(e.ID[:], e.startID)
 	input = byteOrder.AppendUint64(input, e.Sequence)
 	digest := sha256.Sum256(byteOrder.AppendUint64(input, uint64(e.DeliveredAt)))
 	return fmt.Sprintf("%d-%x", e.Sequence, digest[:cursorTagSize])

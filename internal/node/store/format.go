@@ -88,7 +88,7 @@ type metadata struct {
 	expiresAt   int64
 	deliveredAt int64
 	labels      string // see encodeLabels; shared between entries
-	epoch       uint32 // random for each Open; makes cursors unique to this log
+	startID     uint32 // random for each Open; makes cursors unique to this log
 	generation  uint32
 	payloadSize uint32
 	segment     uint32
@@ -128,7 +128,7 @@ func (h *recordHeader) appendEncoded(buffer []byte) []byte {
 		buffer = byteOrder.AppendUint64(buffer, uint64(field))
 	}
 	for _, field := range [...]uint32{
-		h.segment, h.offset, h.epoch, h.generation, h.envelopeSize, h.payloadOffset, h.payloadSize, h.bodyChecksum,
+		h.segment, h.offset, h.startID, h.generation, h.envelopeSize, h.payloadOffset, h.payloadSize, h.bodyChecksum,
 	} {
 		buffer = byteOrder.AppendUint32(buffer, field)
 	}
@@ -156,7 +156,7 @@ func decodeRecordHeader(data []byte) (header recordHeader, valid bool) {
 			deliveredAt: int64(byteOrder.Uint64(data[60:])),
 			segment:     byteOrder.Uint32(data[68:]),
 			offset:      byteOrder.Uint32(data[72:]),
-			epoch:       byteOrder.Uint32(data[76:]),
+			startID:     byteOrder.Uint32(data[76:]),
 			generation:  byteOrder.Uint32(data[80:]),
 			payloadSize: byteOrder.Uint32(data[92:]),
 			flags:       data[100],

@@ -111,3 +111,7 @@ func checkDeliveries(s *Store, delivered []Entry) error {
 }
 
 func listEntries(s *Store) []Entry { return slices.Collect(s.Entries(0)) }
+
+func listSegmentPaths(m *memoryFileSystem) []string {
+	return slices.Concat(m.listPaths(prunedExtension), m.listPaths(dataExtension), m.listPaths(indexExtension))
+}

@@ -9,14 +9,39 @@ import (
 // memory that a file with a wrong sequence number can take.
 const maxLostEntryCount = 1 << 20
 
-// loadLog builds the table from the segment files and repairs what a crash left.
-func (s *Store) loadLog() error {
-	segments, err := s.listSegments()
+// load reads the log and selects its epoch.
+func (s *Store) load() error {
+	evidence, err := s.readEpochEvidence()
 	if err != nil {
 		return err
 	}
+	isOriginal, err := s.loadLog()
+	if err != nil {
+		return err
+	}
+	if err := s.loadLiveMarks(); err != nil {
+		return err
+	}
+	evidence.isLegacy = len(evidence.markers.names) == 0 && !evidence.hasEpochFile &&
+		isOriginal && s.stateCounts[StateLost] == 0 && s.hasFinishedLegacyRecovery()
+	if err := s.selectEpoch(&evidence); err != nil {
+		return err
+	}
+	// A full disk must not prevent a start: the peer still serves its log, and pruning may free space.
+	if err := s.saveEpoch(); err != nil {
+		s.config.Logger.Error("nothing is delivered until the disk accepts writes", "error", err)
+	}
+	return s.loadRecoveryMarker()
+}
+
+// loadLog builds the table from the segment files and repairs what a crash left.
+// isOriginal is that of loadLastSegment, and false for an empty log.
+func (s *Store) loadLog() (isOriginal bool, err error) {
+	segments, err := s.listSegments()
+	if err != nil {
+		return false, err
+	}
 	s.segments = segments
-	isOriginal := false
 	for index := range segments {
 		summary := &segments[index]
 		var records []recordHeader
@@ -26,23 +51,17 @@ func (s *Store) loadLog() error {
 			records, err = s.loadSealedSegment(summary)
 		}
 		if err != nil {
-			return err
+			return false, err
 		}
 		if err := s.applySegment(summary, records); err != nil {
-			return err
+			return false, err
 		}
 	}
 	if status := s.Status(); status.DamagedCount > 0 || status.LostCount > 0 {
 		s.config.Logger.Error("the log is damaged; damaged orders will be fetched again",
 			"damaged_count", status.DamagedCount, "lost_count", status.LostCount)
 	}
-	if err := s.loadLiveMarks(); err != nil {
-		return err
-	}
-	if err := s.flagRestoredEntries(isOriginal); err != nil {
-		return err
-	}
-	return s.loadRecoveryMarker(isOriginal)
+	return isOriginal, nil
 }
 
 func (s *Store) applySegment(summary *segment, records []recordHeader) error {
@@ -94,7 +113,7 @@ func (s *Store) loadSealedSegment(summary *segment) ([]recordHeader, error) {
 
 // loadLastSegment reads the segment that was being written, removes its torn
 // tail, and makes it the active segment if it can take further appends.
-// isOriginal is false if its data file is a copy of the one that was written.
+// isOriginal is false if its data file is a copy of the one that was written, or if both file headers are damaged.
 func (s *Store) loadLastSegment(summary *segment) (records []recordHeader, isOriginal bool, err error) {
 	contents, err := s.readSegment(*summary)
 	if err != nil {
@@ -121,7 +140,7 @@ func (s *Store) loadLastSegment(summary *segment) (records []recordHeader, isOri
 			s.appendError = err // the log stays readable, and the next append starts a new segment
 		}
 	}
-	return contents.records, isOriginal, nil
+	return contents.records, isOriginal && (contents.second.hasHeader || contents.index.hasHeader), nil
 }
 
 // dropTornTail removes the records of an append that did not complete, and

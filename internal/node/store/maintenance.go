@@ -8,14 +8,17 @@ import (
 	"io/fs"
 	"slices"
 	"time"
+
+	"marrowbasin.example/quorumcast/record"
 )
 
 // Prune removes the bodies of every segment whose orders were all issued before
 // windowStart (Unix milliseconds). While the log exceeds Config.MaxDiskBytes it
 // then removes further segments, oldest orders first. The last segment is
-// always kept. It returns the entries that it moved to StatePruned,
-// also with an error. It does no I/O if there is nothing to remove.
-func (s *Store) Prune(windowStart int64) ([]Entry, error) {
+// always kept, and so is one with an order for which mustKeep, which may be nil,
+// returns true. mustKeep may read the store. Prune returns the entries that it moved
+// to StatePruned, also with an error. It does no I/O if there is nothing to remove.
+func (s *Store) Prune(windowStart int64, mustKeep func(record.OrderID) bool) ([]Entry, error) {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	if s.lock == nil {
@@ -34,6 +37,9 @@ func (s *Store) Prune(windowStart int64) ([]Entry, error) {
 		if summary.newestIssuedAt >= windowStart && !exceedsCap {
 			break
 		}
+		if mustKeep != nil && slices.ContainsFunc(s.listSegmentOrders(summary.number), mustKeep) {
+			continue
+		}
 		entries, err := s.pruneSegment(summary)
 		pruned = append(pruned, entries...)
 		if err != nil {
@@ -41,6 +47,18 @@ func (s *Store) Prune(windowStart int64) ([]Entry, error) {
 		}
 	}
 	return pruned, nil
+}
+
+// listSegmentOrders returns the orders whose current record is in a segment.
+func (s *Store) listSegmentOrders(number uint32) (ids []record.OrderID) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	for index := range s.table.count {
+		if entry := s.table.get(index + 1); entry.segment == number {
+			ids = append(ids, entry.id)
+		}
+	}
+	return ids
 }
 
 // pruneSegment needs no free space unless the index must be rebuilt first.

@@ -344,5 +344,7 @@ func (f memoryFile) Size() (int64, error) {
 	return int64(len(f.inode.cached)), nil
 }
 
-func (f memoryFile) BirthTime() int64 { return f.inode.birthTime }
-func (memoryFile) Close() error       { return nil }
+func (f memoryFile) ModificationTime() int64 { return f.inode.birthTime }
+func (f memoryFile) Inode() uint64           { return uint64(f.inode.birthTime) }
+func (f memoryFile) BirthTime() int64        { return f.inode.birthTime }
+func (memoryFile) Close() error              { return nil }

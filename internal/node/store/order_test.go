@@ -47,7 +47,7 @@ func TestSignedOrdersAreReadBackWithTheirMetadata(t *testing.T) {
 		expected := Entry{
 			Sequence: uint64(index + 1), ID: order.ID, Generation: 1, PayloadSize: uint32(len(order.Payload)),
 			IssuedAt: header.IssuedAt, ExpiresAt: header.ExpiresAt, DeliveredAt: 7, Subject: header.Subject,
-			TargetGroups: header.TargetGroups, OneShot: header.OneShot, Recovered: index == 2, Published: index == 1, epoch: result.epoch,
+			TargetGroups: header.TargetGroups, OneShot: header.OneShot, Recovered: index == 2, Published: index == 1, startID: result.startID,
 		}
 		if !reflect.DeepEqual(result.Entry, expected) || !bytes.Equal(result.Payload, order.Payload) {
 			t.Errorf("entry %+v with %d payload bytes, expected %+v", result.Entry, len(result.Payload), expected)
@@ -68,7 +68,7 @@ func writeFixture(t *testing.T, directory string) {
 		_, err := s.Append(time.UnixMilli(credentials.Epoch), []Order{{Order: order.Verified, Payload: order.Payload}})
 		requireNoError(t, err)
 	}
-	_, err := s.Prune(credentials.Epoch + 1)
+	_, err := s.Prune(credentials.Epoch + 1, nil)
 	requireNoError(t, err)
 	requireNoError(t, s.WriteState("example", []byte("state data")))
 	requireNoError(t, s.FinishRecovery(1))

@@ -1,31 +1,14 @@
 package store
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
 	"path/filepath"
 
 	"marrowbasin.example/quorumcast/record"
 )
 
-// recoveryMarkerName is a file in the log directory, in the format of a state file. It exists once the
-// log has been synchronized with the network, and holds the generation of the chain at that time.
-const recoveryMarkerName = "synchronized"
-
-// restoreMarkerName is a file in the log directory, in the format of a state file. It holds the
-// number of entries that the log had when it was last restored from a copy.
-const restoreMarkerName = "restored"
-
-// liveMarkerName is a file in the log directory, in the format of a state file. It lists the entries whose
-// recovered flag MarkLive has cleared, each as its sequence number and its delivery time. The time tells
-// the entry from one that takes its number after a restore.
-const (
-	liveMarkerName = "live"
-	liveMarkSize   = 16
-	// maxLiveMarkCount is 100 days of ordinary orders. The oldest mark is dropped first.
-	maxLiveMarkCount = 1 << 15
-)
+// maxLiveMarkCount is 100 days of ordinary orders. The oldest mark is dropped first.
+const maxLiveMarkCount = 1 << 15
 
 // IsRecovering reports whether the log was created, or restored from a copy of
 // its files, and FinishRecovery has not been called since. Orders that the
@@ -53,10 +36,9 @@ func (s *Store) FinishRecovery(generation uint32) error {
 	if !s.IsRecovering() {
 		return nil
 	}
-	// The next Open identifies the log as the original by its last segment.
-	err := s.prepareActiveSegment()
+	err := s.saveEpoch()
 	if err == nil {
-		err = replaceFile(s.config.FileSystem, filepath.Join(s.logDirectory, recoveryMarkerName), encodeState(byteOrder.AppendUint32(nil, generation)))
+		err = writeStateFile(s.config.FileSystem, filepath.Join(s.logDirectory, legacySynchronizedName), byteOrder.AppendUint32(nil, generation))
 	}
 	if err != nil {
 		return fmt.Errorf("record the end of recovery: %w", err)
@@ -82,7 +64,7 @@ func (s *Store) MarkLive(ids []record.OrderID) error {
 	}
 	addedMarks := marks[len(s.liveMarks):]
 	marks = marks[max(0, len(marks)-maxLiveMarkCount*liveMarkSize):]
-	if err := replaceFile(s.config.FileSystem, filepath.Join(s.logDirectory, liveMarkerName), encodeState(marks)); err != nil {
+	if err := writeStateFile(s.config.FileSystem, filepath.Join(s.logDirectory, legacyLiveName), marks); err != nil {
 		return fmt.Errorf("record %d live orders during recovery: %w", len(ids), err)
 	}
 	s.mutex.Lock()
@@ -103,86 +85,11 @@ func (s *Store) ListLiveSequences() (sequences []uint64) {
 	return sequences
 }
 
-func (s *Store) applyLiveMarks(marks []byte) {
-	for ; len(marks) >= liveMarkSize; marks = marks[liveMarkSize:] {
-		if sequence := byteOrder.Uint64(marks); sequence >= 1 && sequence <= s.table.count {
-			if entry := s.table.get(sequence); uint64(entry.deliveredAt) == byteOrder.Uint64(marks[8:]) {
-				entry.flags &^= flagRecovered
-			}
-		}
-	}
-}
-
-// loadLiveMarks must precede flagRestoredEntries. After damage to both copies of the marks, their entries are recovered again.
-func (s *Store) loadLiveMarks() error {
-	contents, err := readFile(s.config.FileSystem, filepath.Join(s.logDirectory, liveMarkerName))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if marks, err := decodeState(contents); err == nil {
-		s.liveMarks = marks
-		s.applyLiveMarks(marks)
-	}
-	return nil
-}
-
-// flagRestoredEntries flags the entries that came from a copy as recovered: the device may have acted on
-// them after the copy was made, and newer orders may have superseded them.
-func (s *Store) flagRestoredEntries(isOriginal bool) error {
-	var savedCount uint64
-	contents, err := readFile(s.config.FileSystem, filepath.Join(s.logDirectory, restoreMarkerName))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	// After damage to both copies of the count, the flags are lost, but the log stays usable.
-	if data, err := decodeState(contents); err == nil && len(data) == 8 {
-		savedCount = byteOrder.Uint64(data)
-	}
-	restoredCount := min(savedCount, s.table.count)
-	if !isOriginal {
-		restoredCount = s.table.count
-	}
-	if restoredCount != savedCount {
-		s.unsavedRestore = encodeState(byteOrder.AppendUint64(nil, restoredCount))
-	}
-	for sequence := range restoredCount {
-		s.table.get(sequence + 1).flags |= flagRecovered
-	}
-	return nil
-}
-
-// saveRestoreMarker must precede a new segment, after which Open can no longer tell that the log is a copy.
-// It requires s.writeMutex.
-func (s *Store) saveRestoreMarker() error {
-	if s.unsavedRestore == nil {
-		return nil
-	}
-	err := replaceFile(s.config.FileSystem, filepath.Join(s.logDirectory, restoreMarkerName), s.unsavedRestore)
-	if err == nil {
-		s.unsavedRestore = nil
-	}
-	return err
-}
-
-// loadRecoveryMarker sets s.recovering, and removes the marker from a log that
-// has no segments or is a copy.
-func (s *Store) loadRecoveryMarker(isOriginal bool) error {
-	fileSystem, path := s.config.FileSystem, filepath.Join(s.logDirectory, recoveryMarkerName)
-	contents, err := readFile(fileSystem, path)
-	s.recovering = err != nil || !isOriginal
-	// An empty or damaged marker still ends recovery, with generation 0.
-	if data, err := decodeState(contents); err == nil && len(data) == 4 && !s.recovering {
+// loadRecoveryMarker sets s.recovering.
+func (s *Store) loadRecoveryMarker() error {
+	data, exists, err := s.readOptionalFile(filepath.Join(s.logDirectory, legacySynchronizedName))
+	if s.recovering = !exists || s.isEpochNew; len(data) == 4 && !s.recovering {
 		s.recoveryGeneration = byteOrder.Uint32(data)
 	}
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	if err != nil || isOriginal || s.config.ReadOnly {
-		return err
-	}
-	s.config.Logger.Warn("the log was emptied or restored from a copy; its backlog will be flagged as recovered")
-	if err := fileSystem.Remove(path); err != nil {
-		return err
-	}
-	return fileSystem.SyncDirectory(s.logDirectory)
+	return err
 }

@@ -1,13 +1,11 @@
 package store
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strings"
 )
 
@@ -15,12 +13,23 @@ const (
 	// MaxStateSize bounds the data of one state file.
 	MaxStateSize = 64 << 20
 
-	stateMagic      = "QCSTA\n"
-	stateHeaderSize = len(stateMagic) + 2 + 4
-	stateExtension  = ".state"
+	stateExtension = ".state"
 )
 
 var stateNamePattern = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.-]{0,127}$`)
+
+// isCriticalState reports whether an older version of a state, or none, could make a consumer repeat an order or act on
+// one of removed keys. Its loss starts a new epoch. The peer rebuilds every other state from the network.
+func isCriticalState(name string) bool {
+	return name == "chain" || strings.HasPrefix(name, "consumer") || isIrreplaceableState(name)
+}
+
+// isIrreplaceableState reports whether a state records an operator's choice of a branch, which no recovery can learn.
+func isIrreplaceableState(name string) bool { return name == "fork" || name == "abandoned" }
+
+func (s *Store) buildStatePath(name string) string {
+	return filepath.Join(s.stateDirectory, name+stateExtension)
+}
 
 // WriteState atomically and durably replaces the state file name, which has up
 // to 128 letters, digits, dots, hyphens and underscores. After an error or a
@@ -30,18 +39,44 @@ func (s *Store) WriteState(name string, data []byte) error {
 		return fmt.Errorf("write state %q: size %d exceeds the limit of %d bytes", name, len(data), MaxStateSize)
 	}
 	return s.changeState(name, func(path string) error {
-		return replaceFile(s.config.FileSystem, path, encodeState(data))
+		if !isCriticalState(name) {
+			return writeStateFile(s.config.FileSystem, path, data)
+		}
+		if err := s.advanceMarker(); err != nil { // synced together with the state
+			return err
+		}
+		if err := writeStateFile(s.config.FileSystem, path, data); err != nil || s.criticalStates[name] {
+			return err
+		}
+		return s.recordCriticalState(name, true)
 	})
 }
 
 // RemoveState durably removes a state file. A missing one is not an error.
 func (s *Store) RemoveState(name string) error {
 	return s.changeState(name, func(path string) error {
-		if err := s.config.FileSystem.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
+		if isCriticalState(name) {
+			if err := s.recordCriticalState(name, false); err != nil {
+				return err
+			}
 		}
-		return s.config.FileSystem.SyncDirectory(filepath.Dir(path))
+		return removeFile(s.config.FileSystem, path)
 	})
+}
+
+// recordCriticalState durably updates the marker's count of critical states. It requires s.stateMutex.
+func (s *Store) recordCriticalState(name string, exists bool) error {
+	s.mutex.Lock()
+	if exists {
+		s.criticalStates[name] = true
+	} else {
+		delete(s.criticalStates, name)
+	}
+	s.mutex.Unlock()
+	if err := s.advanceMarker(); err != nil {
+		return err
+	}
+	return s.config.FileSystem.SyncDirectory(s.stateDirectory)
 }
 
 func (s *Store) changeState(name string, change func(path string) error) error {
@@ -53,7 +88,10 @@ func (s *Store) changeState(name string, change func(path string) error) error {
 	if s.lock == nil {
 		return ErrNotWritable
 	}
-	err := change(filepath.Join(s.config.Directory, StateDirectoryName, name+stateExtension))
+	err := s.saveEpoch()
+	if err == nil {
+		err = change(s.buildStatePath(name))
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err != nil {
@@ -64,60 +102,76 @@ func (s *Store) changeState(name string, change func(path string) error) error {
 	return s.stateErrors[name]
 }
 
-// ReadStates returns the data of every state file, by name. A file in which
-// both copies of the data are damaged is an error, because starting without it
-// could roll back the chain. The other files are returned with that error. A
-// damaged file among expendableNames, which the peer can rebuild, is omitted.
-func (s *Store) ReadStates(expendableNames ...string) (map[string][]byte, error) {
-	directory := filepath.Join(s.config.Directory, StateDirectoryName)
-	fileNames, err := s.config.FileSystem.ListDirectory(directory)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("list state files: %w", err)
+// ReadStates returns the data of every state file, by name. An unreadable file that the peer can rebuild is omitted, and
+// so is one for which Open has started a new epoch. Any other is an error, with which the remaining files are returned.
+func (s *Store) ReadStates() (map[string][]byte, error) {
+	names, err := s.listStateNames()
+	if err != nil {
+		return nil, err
 	}
 	states := map[string][]byte{}
 	var failures []error
-	for _, fileName := range fileNames {
-		name, isState := strings.CutSuffix(fileName, stateExtension)
-		if !isState || !stateNamePattern.MatchString(name) {
-			continue
-		}
-		path := filepath.Join(directory, fileName)
-		contents, readErr := readFile(s.config.FileSystem, path)
-		data, err := decodeState(contents)
-		switch {
+	for _, name := range names {
+		switch data, _, err := readStateFile(s.config.FileSystem, s.buildStatePath(name)); {
 		case err == nil:
 			states[name] = data
-		case slices.Contains(expendableNames, name):
-			s.config.Logger.Warn("ignoring an unreadable state file", "path", path, "error", cmp.Or(readErr, err))
-		case readErr != nil:
-			failures = append(failures, readErr)
+		case errors.Is(err, fs.ErrNotExist): // removed since the listing
+		case s.isStateRequired(name):
+			failures = append(failures, err)
 		default:
-			failures = append(failures, fmt.Errorf("read %s: %w", path, err))
+			s.config.Logger.Warn("ignoring an unreadable state file", "name", name, "error", err)
 		}
 	}
 	return states, errors.Join(failures...)
 }
 
-// encodeState returns two checksummed copies of data.
-func encodeState(data []byte) []byte {
-	encoded := byteOrder.AppendUint16([]byte(stateMagic), formatVersion)
-	encoded = append(byteOrder.AppendUint32(encoded, uint32(len(data))), data...)
-	return slices.Repeat(byteOrder.AppendUint32(encoded, computeChecksum(encoded)), 2)
+func (s *Store) isStateRequired(name string) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.criticalStates[name] || s.config.ReadOnly && isCriticalState(name)
 }
 
-func decodeState(contents []byte) ([]byte, error) {
-	for _, encoded := range [][]byte{contents, contents[len(contents)/2:]} {
-		if len(encoded) < stateHeaderSize || string(encoded[:len(stateMagic)]) != stateMagic {
-			continue
-		}
-		end := stateHeaderSize + int(min(byteOrder.Uint32(encoded[len(stateMagic)+2:]), MaxStateSize))
-		if len(encoded) < end+checksumSize || byteOrder.Uint32(encoded[end:]) != computeChecksum(encoded[:end]) {
-			continue
-		}
-		if version := byteOrder.Uint16(encoded[len(stateMagic):]); version != formatVersion {
-			return nil, fmt.Errorf("%w: file has version %d, supported version %d", ErrUnsupportedVersion, version, formatVersion)
-		}
-		return slices.Clone(encoded[stateHeaderSize:end]), nil
+func (s *Store) listStateDirectory() ([]string, error) {
+	fileNames, err := s.config.FileSystem.ListDirectory(s.stateDirectory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("list state files: %w", err)
 	}
-	return nil, fmt.Errorf("%w: both copies fail their checksum; restore the file, or remove it to rebuild it from the network", ErrDamaged)
+	return fileNames, nil
+}
+
+func (s *Store) listStateNames() (names []string, err error) {
+	fileNames, err := s.listStateDirectory()
+	for _, fileName := range fileNames {
+		if name, isState := strings.CutSuffix(fileName, stateExtension); isState && stateNamePattern.MatchString(name) {
+			names = append(names, name)
+		}
+	}
+	return names, err
+}
+
+// inspectCriticalStates fails on an error that says nothing about a file's contents, such as a permission error.
+func (s *Store) inspectCriticalStates() (map[string]stateCondition, error) {
+	names, err := s.listStateNames()
+	conditions := map[string]stateCondition{}
+	for _, name := range names {
+		if !isCriticalState(name) {
+			continue
+		}
+		switch _, condition, err := readStateFile(s.config.FileSystem, s.buildStatePath(name)); {
+		case err == nil || errors.Is(err, ErrDamaged):
+			conditions[name] = condition
+		case !errors.Is(err, fs.ErrNotExist):
+			return nil, err
+		}
+	}
+	return conditions, err
+}
+
+// rewriteState moves a state into conditionOriginal.
+func (s *Store) rewriteState(name string) error {
+	data, _, err := readStateFile(s.config.FileSystem, s.buildStatePath(name))
+	if err != nil {
+		return err
+	}
+	return writeStateFile(s.config.FileSystem, s.buildStatePath(name), data)
 }

@@ -9,6 +9,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -55,6 +56,8 @@ type Config struct {
 	// Directory holds all files of the store. Open creates it; its parent must exist.
 	Directory string
 	Network   record.NetworkID
+	// NeverRunPath, if set, names the file that a first enrollment creates. Open removes it: see IsNeverRun.
+	NeverRunPath string
 	// FileSystem defaults to OSFileSystem.
 	FileSystem FileSystem
 	// MaxDiskBytes is the size of the log above which Prune removes bodies
@@ -76,19 +79,26 @@ type Config struct {
 // Store is an open data directory. All methods are safe for concurrent use,
 // and reads never wait for a write or a sync.
 type Store struct {
-	config       Config
-	logDirectory string
-	epoch        uint32
+	config         Config
+	logDirectory   string
+	stateDirectory string
+	startID        uint32
+	epoch          uint64
+	isNeverRun     bool
+	isEpochNew     bool
 
 	// writeMutex serializes changes to the log's files. It is taken before mutex.
 	writeMutex sync.Mutex
 	active     *activeSegment // nil until the next append needs one
-	// unsavedRestore is the content for restoreMarkerName, until that is on disk.
-	unsavedRestore []byte
 
 	// stateMutex serializes changes to state files. It is taken after writeMutex.
 	stateMutex sync.Mutex
 	lock       io.Closer // nil if read-only or closed; changed under both mutexes above
+
+	// markerMutex guards the next two fields. It is taken after writeMutex or stateMutex.
+	markerMutex sync.Mutex
+	marker      marker
+	epochWrites []func() error // see saveEpoch
 
 	// mutex guards the fields below and is never held during I/O. Holders of
 	// writeMutex may read segments without it.
@@ -100,6 +110,8 @@ type Store struct {
 	liveMarks   []byte // the content of liveMarkerName; changed under writeMutex too
 	// recoveryGeneration is the generation of the chain when recovery ended.
 	recoveryGeneration uint32
+	criticalStates     map[string]bool // the names of those on disk; changed under stateMutex too
+	epochError         error
 	appendError        error
 	stateErrors        map[string]error
 	changeSignal       chan struct{}
@@ -137,16 +149,18 @@ func Open(config Config) (*Store, error) {
 		}
 	}
 	s := &Store{
-		config:       config,
-		logDirectory: filepath.Join(config.Directory, LogDirectoryName),
-		epoch:        rand.Uint32(),
-		table:        newEntryTable(),
-		stateErrors:  map[string]error{},
-		changeSignal: make(chan struct{}),
+		config:         config,
+		logDirectory:   filepath.Join(config.Directory, LogDirectoryName),
+		startID:        rand.Uint32(),
+		stateDirectory: filepath.Join(config.Directory, StateDirectoryName),
+		criticalStates: map[string]bool{},
+		table:          newEntryTable(),
+		stateErrors:    map[string]error{},
+		changeSignal:   make(chan struct{}),
 	}
 	err := s.prepareDirectory()
 	if err == nil {
-		err = s.loadLog()
+		err = s.load()
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open the log in %s: %w", config.Directory, err), s.Close())
@@ -209,7 +223,7 @@ func (s *Store) Status() Status {
 		DamagedCount: s.stateCounts[StateDamaged],
 		PrunedCount:  s.stateCounts[StatePruned],
 		LostCount:    s.stateCounts[StateLost],
-		WriteError:   s.appendError,
+		WriteError:   cmp.Or(s.appendError, s.epochError),
 	}
 	for _, segment := range s.segments {
 		status.DiskBytes += int64(segment.dataSize + segment.indexSize)

@@ -122,7 +122,7 @@ func TestPruneKeepsIDsAndEverythingInsideTheWindow(t *testing.T) {
 	appendRange(t, s, 1, 20) // catch-up delivers old orders after new ones
 	appendRange(t, s, 41, 50)
 	delivered := listEntries(s)
-	pruned, err := s.Prune(25)
+	pruned, err := s.Prune(25, nil)
 	requireNoError(t, err)
 	if len(pruned) < 15 || slices.ContainsFunc(pruned, func(entry Entry) bool { return entry.IssuedAt >= 25 }) {
 		t.Fatalf("pruned %+v, expected most orders below 25 and no other", pruned)
@@ -136,8 +136,9 @@ func TestPruneKeepsIDsAndEverythingInsideTheWindow(t *testing.T) {
 	if entries, err := appendNumbers(s, int(pruned[0].IssuedAt)); err != nil || len(entries) != 0 {
 		t.Errorf("replay of a pruned order added %d entries, error %v", len(entries), err)
 	}
-	if status := s.Status(); status.PrunedCount != len(pruned) || status.DiskBytes != int64(m.countUsedBytes()) {
-		t.Errorf("status %+v, expected %d pruned entries and %d bytes", status, len(pruned), m.countUsedBytes())
+	logSize := m.countUsedBytes() - len(m.names[s.buildEpochPath()].cached)
+	if status := s.Status(); status.PrunedCount != len(pruned) || status.DiskBytes != int64(logSize) {
+		t.Errorf("status %+v, expected %d pruned entries and %d bytes", status, len(pruned), logSize)
 	}
 }
 
@@ -147,7 +148,7 @@ func TestDiskCapPrunesOldestOrdersFirst(t *testing.T) {
 	for number := 1; number <= 100; number++ {
 		_, err := s.appendRecords([]pendingRecord{buildSizedRecord(number, 65536)})
 		requireNoError(t, err)
-		_, err = s.Prune(0)
+		_, err = s.Prune(0, nil)
 		requireNoError(t, err)
 		if used := m.countUsedBytes(); used > MinDiskCap || number > 20 && used < MinDiskCap*3/4 {
 			t.Fatalf("after order %d the log takes %d bytes, expected just under %d", number, used, MinDiskCap)
@@ -222,7 +223,7 @@ func TestReadsDuringAppendAndPruneReportNoDamage(t *testing.T) {
 	})
 	for number := 1; number <= 100; number++ {
 		_, appendErr := appendNumbers(s, number)
-		if _, err := s.Prune(int64(number - 8)); err != nil || appendErr != nil {
+		if _, err := s.Prune(int64(number-8), nil); err != nil || appendErr != nil {
 			t.Error(err, appendErr)
 		}
 	}

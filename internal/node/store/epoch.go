@@ -1,0 +1,194 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+)
+
+// epochFileSuffix, after Config.Directory, names a file with the newest epoch, in the format of a state file.
+// It lies outside the store, to detect one that was moved away and back with its original files.
+const epochFileSuffix = ".epoch"
+
+// GetEpoch identifies the latest loss of the log. It is a random number other than 0, which Open replaces if the store is
+// new, was restored, or may have lost entries or a critical state. It is 0 for a log that predates epochs, had finished
+// its recovery and has lost nothing since.
+//
+// The epoch is on disk when Open returns. If the disk fails, Status shows that, and no write succeeds before the epoch is
+// saved. A read-only store that finds a loss returns a number that was never saved.
+func (s *Store) GetEpoch() uint64 { return s.epoch }
+
+// IsNeverRun reports whether the epoch began with the file Config.NeverRunPath, so that no earlier log existed.
+func (s *Store) IsNeverRun() bool { return s.isNeverRun }
+
+// epochEvidence is what the files say about the store's past.
+type epochEvidence struct {
+	markers         markerListing
+	states          map[string]stateCondition // critical states only
+	hasEpochFile    bool
+	savedEpoch      []byte // nil if the epoch file is missing or damaged
+	hasNeverRunFile bool
+	// isLegacy means that the log predates epochs, had finished its recovery, and is intact.
+	isLegacy bool
+}
+
+func (s *Store) buildEpochPath() string { return filepath.Clean(s.config.Directory) + epochFileSuffix }
+
+// readEpochEvidence must precede loadLog: under a running daemon, the marker then never covers more than the table.
+func (s *Store) readEpochEvidence() (evidence epochEvidence, err error) {
+	if evidence.markers, err = s.listMarkers(); err != nil {
+		return evidence, err
+	}
+	if evidence.states, err = s.inspectCriticalStates(); err != nil {
+		return evidence, err
+	}
+	if evidence.savedEpoch, evidence.hasEpochFile, err = s.readOptionalFile(s.buildEpochPath()); err != nil {
+		return evidence, err
+	}
+	if s.config.NeverRunPath != "" {
+		_, evidence.hasNeverRunFile, err = s.readOptionalFile(s.config.NeverRunPath)
+	}
+	return evidence, err
+}
+
+// findLoss returns why the store may lack something that it once held, or "".
+func (s *Store) findLoss(evidence *epochEvidence) string {
+	for name, condition := range evidence.states {
+		switch {
+		case condition == conditionDamaged && !isIrreplaceableState(name):
+			return fmt.Sprintf("the state %q is damaged", name)
+		case condition == conditionCopied, condition == conditionUnidentified && !evidence.isLegacy:
+			return fmt.Sprintf("the state %q was restored from a copy", name)
+		}
+	}
+	switch newest := evidence.markers.newest; {
+	case evidence.isLegacy:
+		return ""
+	case len(evidence.markers.names) == 0:
+		return "the store has no epoch marker"
+	case evidence.markers.hasCopy:
+		return "the store was restored from a copy"
+	case len(evidence.savedEpoch) == 8 && byteOrder.Uint64(evidence.savedEpoch) != newest.epoch:
+		return "another store was used in this data directory"
+	case len(evidence.states) < newest.stateCount:
+		return "a state file was removed"
+	case s.table.count < newest.entryCount:
+		return fmt.Sprintf("the log has %d entries, expected at least %d", s.table.count, newest.entryCount)
+	case s.table.updateDigest(0, 0, newest.entryCount) != newest.entryDigest:
+		return "entries of the log were lost or replaced"
+	}
+	return ""
+}
+
+// selectEpoch continues the epoch or starts a new one, and plans the writes that save the result.
+func (s *Store) selectEpoch(evidence *epochEvidence) error {
+	loss := s.findLoss(evidence)
+	switch {
+	case loss != "":
+		hasPast := len(s.segments) > 0 || len(evidence.markers.names) > 0 || len(evidence.states) > 0 || evidence.hasEpochFile
+		s.marker = marker{
+			epoch: 1 + rand.Uint64N(math.MaxUint64), isNeverRun: evidence.hasNeverRunFile && !hasPast, inheritedCount: s.table.count,
+		}
+		if hasPast {
+			s.config.Logger.Warn("the store may have lost data; starting a recovery", "reason", loss)
+		}
+	case evidence.isLegacy:
+		restoredCount, err := s.readLegacyRestoredCount()
+		if err != nil {
+			return err
+		}
+		s.marker = marker{inheritedCount: restoredCount}
+	default:
+		s.marker = evidence.markers.newest
+	}
+	s.epoch, s.isNeverRun, s.isEpochNew = s.marker.epoch, s.marker.isNeverRun, loss != ""
+	s.marker.inheritedCount = min(s.marker.inheritedCount, s.table.count)
+	for index := range s.marker.inheritedCount {
+		s.table.get(index + 1).flags |= flagRecovered
+	}
+	for name, condition := range evidence.states {
+		if condition != conditionDamaged || isIrreplaceableState(name) {
+			s.criticalStates[name] = true
+		}
+	}
+	if !s.config.ReadOnly {
+		s.epochWrites = s.planEpochWrites(evidence, loss != "")
+	}
+	return nil
+}
+
+// planEpochWrites orders the writes so that a crash between any two neither hides a loss nor suggests one.
+func (s *Store) planEpochWrites(evidence *epochEvidence, isEpochNew bool) (writes []func() error) {
+	fileSystem := s.config.FileSystem
+	planRemoval := func(path string) {
+		writes = append(writes, func() error { return removeFile(fileSystem, path) })
+	}
+	if evidence.hasNeverRunFile && !s.isNeverRun {
+		planRemoval(s.config.NeverRunPath)
+	}
+	if isEpochNew {
+		planRemoval(filepath.Join(s.logDirectory, legacySynchronizedName))
+	}
+	writeEpochFile := func() error {
+		return writeStateFile(fileSystem, s.buildEpochPath(), byteOrder.AppendUint64(nil, s.epoch))
+	}
+	if isEpochNew && len(evidence.markers.names) > 0 {
+		writes = append(writes, writeEpochFile) // invalidates all old markers at once
+	}
+	for _, name := range evidence.markers.names {
+		if name != s.marker.encodeName() {
+			planRemoval(filepath.Join(s.stateDirectory, name))
+		}
+	}
+	if isEpochNew || evidence.isLegacy {
+		for _, name := range slices.Sorted(maps.Keys(evidence.states)) {
+			if !s.criticalStates[name] {
+				planRemoval(s.buildStatePath(name))
+			} else if condition := evidence.states[name]; condition == conditionCopied || condition == conditionUnidentified {
+				writes = append(writes, func() error { return s.rewriteState(name) })
+			}
+		}
+		writes = append(writes, s.createMarker)
+	}
+	writes = append(writes, s.renameMarker, func() error { return fileSystem.SyncDirectory(s.stateDirectory) })
+	if isEpochNew || evidence.savedEpoch == nil {
+		writes = append(writes, writeEpochFile)
+	}
+	if evidence.hasNeverRunFile && s.isNeverRun {
+		planRemoval(s.config.NeverRunPath)
+	}
+	return writes
+}
+
+// saveEpoch performs the planned writes that have not succeeded yet. It must succeed before an append or a change of a state.
+func (s *Store) saveEpoch() (err error) {
+	s.markerMutex.Lock()
+	defer s.markerMutex.Unlock()
+	for ; len(s.epochWrites) > 0; s.epochWrites = s.epochWrites[1:] {
+		if err = s.epochWrites[0](); err != nil {
+			err = fmt.Errorf("save the epoch of the log: %w", err)
+			break
+		}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.epochError = err
+	return err
+}
+
+// readOptionalFile returns the data of a file in the format of a state file, or nil if it is missing or damaged.
+func (s *Store) readOptionalFile(path string) (data []byte, exists bool, err error) {
+	data, _, err = readStateFile(s.config.FileSystem, path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, false, nil
+	}
+	if errors.Is(err, ErrDamaged) {
+		err = nil
+	}
+	return data, true, err
+}

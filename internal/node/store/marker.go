@@ -1,0 +1,156 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc64"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+)
+
+const (
+	markerPrefix = "epoch-"
+	markerFormat = markerPrefix + "%x-%t-%d-%d-%x-%d-%d-%x-%x"
+	// maxMarkerListingCount bounds the listings of a read-only store, whose daemon may rename the marker at any time.
+	maxMarkerListingCount = 100
+)
+
+// marker describes the newest contents that the store has had. It is the name of an empty file in the state directory,
+// which is renamed at each change. Copying a backup over the store cannot undo that: the copy either leaves the newer
+// name in place, or creates the older one as a file with another identity.
+type marker struct {
+	epoch          uint64
+	isNeverRun     bool
+	inheritedCount uint64 // of entries that the log had when the epoch began
+	entryCount     uint64 // of synced entries; the log may have more
+	entryDigest    uint64 // of the first entryCount entries
+	stateCount     int    // of synced critical states; the directory may have more
+	changeCount    uint64
+	identity       fileIdentity // of the marker's file
+}
+
+func (m marker) encodeName() string {
+	return fmt.Sprintf(markerFormat, m.epoch, m.isNeverRun, m.inheritedCount, m.entryCount, m.entryDigest,
+		m.stateCount, m.changeCount, m.identity.birthTime, m.identity.inode)
+}
+
+func decodeMarkerName(name string) (m marker, valid bool) {
+	_, err := fmt.Sscanf(name, markerFormat, &m.epoch, &m.isNeverRun, &m.inheritedCount, &m.entryCount, &m.entryDigest,
+		&m.stateCount, &m.changeCount, &m.identity.birthTime, &m.identity.inode)
+	return m, err == nil && m.encodeName() == name
+}
+
+// fileIdentity distinguishes a file from its copies. It survives renaming, chown and chmod.
+type fileIdentity struct {
+	birthTime uint64 // 0 if the file system records none
+	inode     uint64
+}
+
+func getFileIdentity(file File) fileIdentity {
+	return fileIdentity{birthTime: uint64(file.BirthTime()), inode: file.Inode()}
+}
+
+// isSameFile prefers birth times, because file systems reuse inode numbers, and some assign them at each mount.
+func (i fileIdentity) isSameFile(other fileIdentity) bool {
+	if i.birthTime != 0 && other.birthTime != 0 {
+		return i.birthTime == other.birthTime
+	}
+	return i.inode == other.inode
+}
+
+// markerListing describes the marker files. A power loss during a rename can leave one file with several names.
+type markerListing struct {
+	names   []string
+	newest  marker
+	hasCopy bool // some name does not describe its file
+}
+
+func (s *Store) listMarkers() (listing markerListing, err error) {
+	for range maxMarkerListingCount {
+		listing, err = s.listMarkersOnce()
+		if mayHaveRaced := errors.Is(err, fs.ErrNotExist) || len(listing.names) == 0; !mayHaveRaced || !s.config.ReadOnly {
+			break
+		}
+	}
+	return listing, err
+}
+
+func (s *Store) listMarkersOnce() (listing markerListing, err error) {
+	names, err := s.listStateDirectory()
+	if err != nil {
+		return listing, err
+	}
+	for _, name := range names {
+		if !strings.HasPrefix(name, markerPrefix) {
+			continue
+		}
+		decoded, valid := decodeMarkerName(name)
+		err := useFile(s.config.FileSystem, filepath.Join(s.stateDirectory, name), os.O_RDONLY, func(file File) error {
+			listing.hasCopy = listing.hasCopy || !valid || !decoded.identity.isSameFile(getFileIdentity(file))
+			return nil
+		})
+		if err != nil {
+			return listing, err
+		}
+		listing.names = append(listing.names, name)
+		if decoded.changeCount >= listing.newest.changeCount {
+			listing.newest = decoded
+		}
+	}
+	return listing, nil
+}
+
+func (s *Store) buildMarkerPath(m marker) string {
+	return filepath.Join(s.stateDirectory, m.encodeName())
+}
+
+// createMarker gives s.marker a new file, without syncing the directory. It requires s.markerMutex.
+func (s *Store) createMarker() error {
+	temporaryPath := filepath.Join(s.stateDirectory, "marker"+temporarySuffix)
+	err := useFile(s.config.FileSystem, temporaryPath, os.O_WRONLY|os.O_CREATE, func(file File) error {
+		s.marker.identity = getFileIdentity(file)
+		return file.Sync()
+	})
+	if err != nil {
+		return err
+	}
+	return s.config.FileSystem.Rename(temporaryPath, s.buildMarkerPath(s.marker))
+}
+
+// advanceMarker renames the marker so that it covers every entry of the table. The next sync of the state directory makes
+// that durable. A consumer's state is written before it gets an order, so an append needs no second sync.
+func (s *Store) advanceMarker() error {
+	s.markerMutex.Lock()
+	defer s.markerMutex.Unlock()
+	return s.renameMarker()
+}
+
+// renameMarker is advanceMarker for the holder of s.markerMutex.
+func (s *Store) renameMarker() error {
+	next := s.marker
+	next.changeCount++
+	s.mutex.RLock()
+	next.entryDigest = s.table.updateDigest(next.entryDigest, next.entryCount, s.table.count)
+	next.entryCount, next.stateCount = s.table.count, len(s.criticalStates)
+	s.mutex.RUnlock()
+	if err := s.config.FileSystem.Rename(s.buildMarkerPath(s.marker), s.buildMarkerPath(next)); err != nil {
+		return err
+	}
+	s.marker = next
+	return nil
+}
+
+// updateDigest extends the digest of the entries up to afterSequence to those up to lastSequence.
+// Repair and pruning do not change it.
+func (t *entryTable) updateDigest(digest, afterSequence, lastSequence uint64) uint64 {
+	polynomial := crc64.MakeTable(crc64.ECMA)
+	var input []byte
+	for sequence := afterSequence + 1; sequence <= lastSequence; sequence++ {
+		entry := t.get(sequence)
+		input = byteOrder.AppendUint32(append(input[:0], entry.id[:8]...), entry.startID)
+		digest = crc64.Update(digest, polynomial, input)
+	}
+	return digest
+}

@@ -72,8 +72,7 @@ func newDeviceInstallCommand() *cobra.Command {
 			} else if err != nil {
 				return err
 			}
-			identity := datadir.Identity{DeviceKey: key, Certificate: bundle.Certificate, Chain: bundle.Chain}
-			if err := directory.Install(identity, bundle.Bootstrap); err != nil {
+			if err := directory.Install(bundle.BuildIdentity(key), bundle.Bootstrap); err != nil {
 				return err
 			}
 			output := command.OutOrStdout()

@@ -35,7 +35,7 @@ type bulkRow struct {
 	key ed25519.PrivateKey
 	// keyDirectory already holds key, from an earlier run. It is empty for a new key.
 	keyDirectory datadir.Directory
-	entry        *roster.Device
+	result       Result
 }
 
 // EnrollAll enrolls devices and returns one Result for each. A device
@@ -63,9 +63,9 @@ func (i *Issuer) EnrollAll(devices []*roster.Device, outputDirectory string, may
 		if err != nil {
 			return nil, fmt.Errorf("line %d conflicts with %s: %w", row.device.Line, i.RosterPath, err)
 		}
-		row.entry, results[index] = result.Entry, result
+		row.result, results[index] = result, result
 	}
-	if err := forEachRow(rows, func(row *bulkRow) error { return i.sign(row.entry) }); err != nil {
+	if err := forEachRow(rows, func(row *bulkRow) error { return i.sign(row.result.Entry) }); err != nil {
 		return nil, err
 	}
 	return results, i.commitRows(rows, outputDirectory)
@@ -156,7 +156,7 @@ func (i *Issuer) stageRow(row *bulkRow, staging string) error {
 	path := filepath.Join(staging, row.getOutputName())
 	switch {
 	case row.key == nil:
-		content, err := Bundle{i.Chain, row.entry.Issued, i.Bootstrap}.Encode()
+		content, err := i.buildBundle(row.result).Encode()
 		if err != nil {
 			return err
 		}
@@ -174,7 +174,7 @@ func (i *Issuer) publishRow(row *bulkRow, staging, outputDirectory string) error
 	stagedPath, finalPath := filepath.Join(staging, row.getOutputName()), filepath.Join(outputDirectory, row.getOutputName())
 	if row.keyDirectory != "" {
 		installed, err := row.keyDirectory.LoadCertificate()
-		if err != nil || !i.isCurrent(installed, row.entry.Certificate) {
+		if err != nil || !i.isCurrent(installed, row.result.Entry.Certificate) {
 			err = row.keyDirectory.Install(i.buildIdentity(row), i.Bootstrap)
 		}
 		if err != nil || string(row.keyDirectory) == finalPath {
@@ -185,7 +185,7 @@ func (i *Issuer) publishRow(row *bulkRow, staging, outputDirectory string) error
 }
 
 func (i *Issuer) buildIdentity(row *bulkRow) datadir.Identity {
-	return datadir.Identity{DeviceKey: row.key, Certificate: row.entry.Issued, Chain: i.Chain}
+	return i.buildBundle(row.result).BuildIdentity(row.key)
 }
 
 // forEachRow calls process on every processor, and stops at the first error.

@@ -1,12 +1,14 @@
 package enrollment
 
 import (
+	"crypto/ed25519"
 	"encoding/json"
 	"fmt"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
+	"marrowbasin.example/quorumcast/internal/node/datadir"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -16,17 +18,25 @@ type Bundle struct {
 	Chain       *record.Chain
 	Certificate *record.Certificate
 	Bootstrap   []string
+	// IsFirstEnrollment is false for a spare, a reissue, and a file of the first release.
+	IsFirstEnrollment bool
+}
+
+// BuildIdentity returns what the device with key installs.
+func (b Bundle) BuildIdentity(key ed25519.PrivateKey) datadir.Identity {
+	return datadir.Identity{DeviceKey: key, Certificate: b.Certificate, Chain: b.Chain, IsNeverRun: b.IsFirstEnrollment}
 }
 
 type encodedBundle struct {
-	Bootstrap   []string `json:"bootstrap"`
-	Certificate string   `json:"certificate"`
-	Chain       string   `json:"chain"`
+	Bootstrap         []string `json:"bootstrap"`
+	Certificate       string   `json:"certificate"`
+	Chain             string   `json:"chain"`
+	IsFirstEnrollment bool     `json:"first_enrollment,omitempty"`
 }
 
 // Encode returns the enrollment file: JSON with an armored certificate and chain.
 func (b Bundle) Encode() ([]byte, error) {
-	content, err := json.MarshalIndent(encodedBundle{b.Bootstrap, string(b.Certificate.Armor()), string(b.Chain.Armor())}, "", "  ")
+	content, err := json.MarshalIndent(encodedBundle{b.Bootstrap, string(b.Certificate.Armor()), string(b.Chain.Armor()), b.IsFirstEnrollment}, "", "  ")
 	return append(content, '\n'), err
 }
 
@@ -39,7 +49,7 @@ func ParseBundle(content []byte) (bundle Bundle, err error) {
 	if err != nil {
 		return Bundle{}, fmt.Errorf("not an enrollment file from 'quorumcast device enroll --out': %w", err)
 	}
-	bundle.Bootstrap = encoded.Bootstrap
+	bundle.Bootstrap, bundle.IsFirstEnrollment = encoded.Bootstrap, encoded.IsFirstEnrollment
 	if bundle.Chain, err = record.ParseChain([]byte(encoded.Chain)); err != nil {
 		return Bundle{}, err
 	}

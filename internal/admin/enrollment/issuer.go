@@ -65,6 +65,9 @@ type Result struct {
 	Change Change
 	// InheritedColumns names the fields that the device took from its earlier roster entry.
 	InheritedColumns []string
+	// isFirstEnrollment is true if the roster had no entry for the station, not even one without a key. Only then
+	// is it certain that no earlier device executed commands there.
+	isFirstEnrollment bool
 }
 
 // GetDefaultRosterPath returns the roster that is kept beside an enrollment key.
@@ -130,8 +133,8 @@ func (i *Issuer) EnrollDirectory(device roster.Device, directory datadir.Directo
 		return Result{}, err
 	}
 	device.SetKeys(key)
-	return i.enrollOne(device, func(certificate *record.Certificate) error {
-		return directory.Install(datadir.Identity{DeviceKey: key, Certificate: certificate, Chain: i.Chain}, i.Bootstrap)
+	return i.enrollOne(device, func(result Result) error {
+		return directory.Install(i.buildBundle(result).BuildIdentity(key), i.Bootstrap)
 	})
 }
 
@@ -145,8 +148,8 @@ func (i *Issuer) EnrollRequest(device roster.Device, outputPath string) (Result,
 		return Result{}, fmt.Errorf("%s has no key for serial %d; run 'quorumcast device init' on the device, and give its output as --request",
 			i.RosterPath, device.Serial)
 	}
-	return i.enrollOne(device, func(certificate *record.Certificate) error {
-		content, err := Bundle{i.Chain, certificate, i.Bootstrap}.Encode()
+	return i.enrollOne(device, func(result Result) error {
+		content, err := i.buildBundle(result).Encode()
 		if err != nil {
 			return err
 		}
@@ -154,7 +157,7 @@ func (i *Issuer) EnrollRequest(device roster.Device, outputPath string) (Result,
 	})
 }
 
-func (i *Issuer) enrollOne(device roster.Device, deliver func(*record.Certificate) error) (Result, error) {
+func (i *Issuer) enrollOne(device roster.Device, deliver func(Result) error) (Result, error) {
 	result, err := i.register(device)
 	if err != nil {
 		return Result{}, fmt.Errorf("%s: %w", i.RosterPath, err)
@@ -165,7 +168,11 @@ func (i *Issuer) enrollOne(device roster.Device, deliver func(*record.Certificat
 	if err := i.saveRoster(); err != nil {
 		return Result{}, err
 	}
-	return result, deliver(result.Entry.Issued)
+	return result, deliver(result)
+}
+
+func (i *Issuer) buildBundle(result Result) Bundle {
+	return Bundle{Chain: i.Chain, Certificate: result.Entry.Issued, Bootstrap: i.Bootstrap, IsFirstEnrollment: result.isFirstEnrollment}
 }
 
 // completeKeys takes the keys that device lacks from its roster entry, and
@@ -207,7 +214,7 @@ func (i *Issuer) register(device roster.Device) (result Result, err error) {
 	if err := i.roster.Put(device); err != nil {
 		return Result{}, err
 	}
-	result.Entry, result.Change = i.roster.FindBySerial(device.Serial), change
+	result.Entry, result.Change, result.isFirstEnrollment = i.roster.FindBySerial(device.Serial), change, existing == nil
 	return result, nil
 }
 

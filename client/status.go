@@ -44,6 +44,9 @@ type Status struct {
 	// LossRate is the recent share of sent packets that were lost, from 0 to 1.
 	LossRate float64 `json:"loss_rate"`
 
+	// Checkpoint is nil if the peer cannot tell whether it is current.
+	Checkpoint *CheckpointStatus `json:"checkpoint,omitempty"`
+
 	CatchUp   CatchUpStatus `json:"catch_up"`
 	Storage   StorageStatus `json:"storage"`
 	Counters  Counters      `json:"counters"`
@@ -73,6 +76,15 @@ const (
 	ProblemOrderFailed        ProblemCode = "order_failed"
 	ProblemCommandSkipped     ProblemCode = "command_skipped"
 )
+
+// CheckpointStatus describes the latest checkpoint of a witness for which the peer has every header.
+type CheckpointStatus struct {
+	// Current is true if the checkpoint is recent.
+	Current bool `json:"current"`
+	// Witness is the name of its signer. It is empty if the peer has had no such checkpoint since it started.
+	Witness    string  `json:"witness"`
+	AgeSeconds float64 `json:"age_s"`
+}
 
 // CatchUpStatus estimates, from the neighbors' claims, what remains to be fetched.
 type CatchUpStatus struct {

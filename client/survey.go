@@ -11,11 +11,13 @@ import (
 // SurveyRequest asks the fleet for receipts. Only a peer with an operator
 // certificate accepts it.
 type SurveyRequest struct {
-	OrderID string `json:"order_id"`
+	// OrderID and OrderIDs together name 1 to 1,000 orders. The IDs of orders in the peer's log may be short.
+	OrderID  string   `json:"order_id,omitempty"`
+	OrderIDs []string `json:"order_ids,omitempty"`
 	// Stations must have distinct serial numbers.
 	Stations []SurveyStation `json:"stations"`
 	// DurationSeconds is at most 600, and 0 selects 55. The survey ends sooner if
-	// every station has confirmed the order.
+	// every station has confirmed every order.
 	DurationSeconds float64 `json:"duration_s,omitempty"`
 }
 
@@ -24,7 +26,9 @@ type SurveyStation struct {
 	Serial uint32 `json:"serial"`
 	// DeviceKey is in hexadecimal. Only a receipt that it has signed counts.
 	DeviceKey string `json:"device_key"`
-	// AwaitsResult keeps asking until the station reports applied or failed.
+	// AwaitsConsumers keeps asking while an order is held or pending at the station.
+	AwaitsConsumers bool `json:"awaits_consumers,omitempty"`
+	// AwaitsResult keeps asking until each order that targets the station is applied, failed or skipped.
 	AwaitsResult bool `json:"awaits_result,omitempty"`
 }
 
@@ -33,14 +37,16 @@ type SurveyUpdate struct {
 	// Nonce identifies the survey in the receipts' signatures, in hexadecimal.
 	Nonce    string `json:"nonce"`
 	Finished bool   `json:"finished"`
-	// Earlier is this peer's own value, or nil if it does not hold the order.
+	// RevokedSerials lists, in the first update, the stations that are not asked because their keys are revoked.
+	RevokedSerials []uint32 `json:"revoked_serials,omitempty"`
+	// Earlier is this peer's own value, or nil if it lacks one of the orders.
 	Earlier *EarlierOrders `json:"earlier,omitempty"`
 	// Receipts are verified. Each replaces any earlier one of its station.
 	Receipts []Receipt `json:"receipts"`
 }
 
 // EarlierOrders summarizes the orders on a peer's disk that were issued in the
-// 24 hours before the surveyed one. Equal values mean the same orders.
+// 24 hours before the newest surveyed one. Equal values mean the same orders.
 type EarlierOrders struct {
 	Count    uint32 `json:"count"`
 	Checksum uint32 `json:"checksum"`
@@ -55,14 +61,34 @@ const (
 	ReceiptStored  ReceiptState = "stored"
 	ReceiptApplied ReceiptState = "applied"
 	ReceiptFailed  ReceiptState = "failed"
+	// ReceiptSkipped means that the order targets the device, which will not act on it.
+	ReceiptSkipped ReceiptState = "skipped"
+	// ReceiptHeld means that the device's peer does not hand out the order yet.
+	ReceiptHeld ReceiptState = "held"
+	// ReceiptPending means that a consumer has yet to acknowledge the order.
+	ReceiptPending ReceiptState = "pending"
+	// ReceiptUntargeted means that the order is stored, and that the device is not among its targets.
+	ReceiptUntargeted ReceiptState = "untargeted"
 )
+
+// OrderResult is the state of Count consecutive orders of a survey, in ascending order of ID.
+type OrderResult struct {
+	Count int          `json:"count"`
+	State ReceiptState `json:"state"`
+	// Reason explains the states failed, skipped, held and pending, as far as the receipt has room.
+	Reason string `json:"reason,omitempty"`
+}
 
 // Receipt is a device's signed statement in one survey.
 type Receipt struct {
-	Serial uint32       `json:"serial"`
-	State  ReceiptState `json:"state"`
-	// Reason is the consumer's name and explanation, for ReceiptFailed.
-	Reason     string `json:"reason,omitempty"`
+	Serial uint32 `json:"serial"`
+	// Results covers every order of the survey.
+	Results []OrderResult `json:"results"`
+	// State and Reason are set if the survey has one order. State is ReceiptStored for a pending or untargeted one.
+	State  ReceiptState `json:"state,omitempty"`
+	Reason string       `json:"reason,omitempty"`
+	// Version is that of the device's program.
+	Version    string `json:"version"`
 	Generation uint32 `json:"generation"`
 	// ForkAlarm is true if the device has seen two branches of the chain, and
 	// OtherBranch if its chain head contradicts this peer's chain.
@@ -71,8 +97,16 @@ type Receipt struct {
 	// UnsealedAlarm is true if the device holds orders that missed a seal.
 	UnsealedAlarm bool `json:"unsealed_alarm,omitempty"`
 	// DiskAlarm is true if the device's latest write failed.
-	DiskAlarm bool          `json:"disk_alarm,omitempty"`
-	Earlier   EarlierOrders `json:"earlier"`
+	DiskAlarm bool `json:"disk_alarm,omitempty"`
+	// RecoveringAlarm is true if the device has lost its log, and has not finished its recovery.
+	RecoveringAlarm bool `json:"recovering_alarm,omitempty"`
+	// SuccessorOverdueAlarm is true if a surveyed order has a successor whose payload should have arrived by now.
+	SuccessorOverdueAlarm bool `json:"successor_overdue_alarm,omitempty"`
+	// ClonedAlarm is true if another device uses the same key.
+	ClonedAlarm bool `json:"cloned_alarm,omitempty"`
+	// NotCurrentAlarm is true if the device has no recent checkpoint of a witness.
+	NotCurrentAlarm bool          `json:"not_current_alarm,omitempty"`
+	Earlier         EarlierOrders `json:"earlier"`
 	// Signed is the receipt as the device encoded and signed it.
 	Signed []byte `json:"signed"`
 }

@@ -24,7 +24,7 @@ func newSurveyCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "survey SCENARIO",
 		Short: "Simulate a scenario with stations cut off, and check that a survey names exactly those",
-		Long: "Simulate a scenario with stations cut off, and survey one of its orders. The exit status is 0 only if the unconfirmed\n" +
+		Long: "Simulate a scenario with stations cut off, and survey some of its orders. The exit status is 0 only if the unconfirmed\n" +
 			"honest peers are exactly those that are cut off, within 60 s, and no leaf spent 2 kB on the survey.",
 		Example: "  quorumcast-lab survey scenarios/basin-flood.json --scale 0.05",
 		Args:    cobra.ExactArgs(1),
@@ -38,6 +38,7 @@ func newSurveyCommand() *cobra.Command {
 	set.IntVar(&flags.options.CutOffCount, "cut-off", 37, "cut off `N` random honest peers at time 0")
 	set.DurationVar(&flags.options.StartAt, "at", 150*time.Second, "start the survey at scenario `TIME`")
 	set.IntVar(&flags.options.OrderIndex, "order", 0, "survey the published order with `INDEX`, counted from 0")
+	set.IntVar(&flags.options.OrderCount, "order-count", 1, "survey `N` consecutive orders from --order")
 	set.BoolVar(&flags.checksDelivery, "finish", false, "run the scenario to its end, and also check its delivery deadlines")
 	return command
 }

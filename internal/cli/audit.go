@@ -99,8 +99,8 @@ func printAuditReport(output io.Writer, report *audit.Report, isListed bool) {
 		}
 	}
 	for _, survey := range report.Surveys {
-		fmt.Fprintf(output, "Receipts for order %s: %d stored, %d applied, %d failed, %d missing the order\n",
-			survey.OrderID, len(survey.Stored), len(survey.Applied), len(survey.Failed), len(survey.Missing))
+		fmt.Fprintf(output, "Receipts for order %s: %d stored, %d applied, %d failed, %d skipped, %d held, %d pending, %d missing the order\n",
+			survey.OrderID, len(survey.Stored), len(survey.Applied), len(survey.Failed), len(survey.Skipped), len(survey.Held), len(survey.Pending), len(survey.Missing))
 		printDevices := func(state string, names []string) {
 			if isListed && len(names) > 0 {
 				printField(output, state, "%s", joinEscaped(names))
@@ -109,6 +109,9 @@ func printAuditReport(output io.Writer, report *audit.Report, isListed bool) {
 		printDevices("Stored", survey.Stored)
 		printDevices("Applied", survey.Applied)
 		printDevices("Failed", survey.Failed)
+		printDevices("Skipped", survey.Skipped)
+		printDevices("Held", survey.Held)
+		printDevices("Pending", survey.Pending)
 		printDevices("Missing", survey.Missing)
 	}
 	for _, failure := range report.Failures {

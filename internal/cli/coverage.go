@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 	"time"
 
@@ -22,24 +23,24 @@ import (
 type coverageFlags struct {
 	coverage.Options
 	dataDirectory, rosterPath, archivePath string
-	isJSON, isCSV, listsAll, isWaiting     bool
+	isJSON, isCSV, listsAll                bool
 }
 
 func newCoverageCommand() *cobra.Command {
 	var flags coverageFlags
 	command := &cobra.Command{
-		Use:   "coverage --data DIR --roster FILE ORDER_ID",
-		Short: "Survey the fleet, and list the stations that have not confirmed an order",
+		Use:   "coverage --data DIR --roster FILE ORDER_ID...",
+		Short: "Survey the fleet, and list what each station did with an order or a batch",
 		Long: `Survey the fleet, and compare the device-signed receipts with the roster.
 
-ORDER_ID has 64 hexadecimal digits. The order's record file may be given instead.
-DIR must be a running peer with an operator certificate. The survey ends when every
-station has confirmed the order, or after --timeout. An interrupt prints what is known.
+ORDER_ID has 8 to 64 hexadecimal digits. An order's file or a batch file may be given instead.
+One survey covers them all. DIR must be a running peer with an operator certificate. The survey
+ends when every station has confirmed, or after --timeout. An interrupt prints what is known.
 "Unconfirmed" means that no receipt arrived; the station may still hold the order.`,
-		Example: "  quorumcast coverage --data DIR --roster roster.csv ORDER_ID\n  quorumcast coverage --data DIR --roster roster.csv --wait --applied --timeout 5m --csv ORDER_ID",
-		Args:    cobra.ExactArgs(1),
+		Example: "  quorumcast coverage --data DIR --roster roster.csv ORDER_ID\n  quorumcast coverage --data DIR --roster roster.csv --wait --applied --targeted flood.qc",
+		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
-			if flags.OrderID, err = resolveOrderID(arguments[0]); err != nil {
+			if flags.OrderIDs, err = listOrderIDs(arguments); err != nil {
 				return err
 			}
 			return flags.reportCoverage(command)
@@ -49,9 +50,10 @@ station has confirmed the order, or after --timeout. An interrupt prints what is
 	addRosterFlag(command, &flags.rosterPath)
 	set := command.Flags()
 	set.DurationVar(&flags.Timeout, "timeout", survey.DefaultDuration, "longest `DURATION` of the survey, at most 10m")
-	set.BoolVar(&flags.isWaiting, "wait", false, "exit with status 1 unless every targeted station confirms in time, and none has failed")
-	set.BoolVar(&flags.AwaitsResults, "applied", false, "keep asking until the stations report applied or failed; --wait then requires applied")
-	set.BoolVar(&flags.AllowsUnknownOrder, "unknown-order", false, "survey an order that this peer does not hold")
+	set.BoolVar(&flags.AwaitsConsumers, "wait", false, "wait for the stations' consumers, and exit with status 1 unless every targeted station ends as stored or applied")
+	set.BoolVar(&flags.AwaitsResults, "applied", false, "keep asking until the stations report applied, failed or skipped; --wait then requires applied")
+	set.BoolVar(&flags.AllowsUnknownOrder, "unknown-order", false, "survey orders that this peer does not hold, by their whole IDs")
+	set.BoolVar(&flags.OmitsUntargeted, "targeted", false, "survey only the stations that the orders target")
 	set.BoolVar(&flags.listsAll, "all", false, "list every station in the table, not only those that need attention")
 	set.BoolVar(&flags.isJSON, "json", false, "print JSON, with every station")
 	set.BoolVar(&flags.isCSV, "csv", false, "print CSV, with every station")
@@ -60,19 +62,26 @@ station has confirmed the order, or after --timeout. An interrupt prints what is
 	return command
 }
 
-// resolveOrderID returns the ID of the order in the file named argument, or argument itself if no such file exists.
-func resolveOrderID(argument string) (string, error) {
-	if _, err := os.Stat(argument); err != nil {
-		return argument, nil //nolint:nilerr // The daemon validates the ID.
+// listOrderIDs returns the IDs of the orders in those arguments that name files, and then the other arguments.
+func listOrderIDs(arguments []string) (ids []string, err error) {
+	var paths, statedIDs []string
+	for _, argument := range arguments {
+		if _, err := os.Stat(argument); err != nil && strings.Trim(strings.TrimSpace(argument), "0123456789abcdefABCDEF") == "" {
+			statedIDs = append(statedIDs, argument)
+		} else if err != nil {
+			return nil, fmt.Errorf("%.80q is neither an order ID of 8 to 64 hexadecimal digits nor a file: %w", argument, errors.Unwrap(err))
+		} else {
+			paths = append(paths, argument)
+		}
 	}
-	file, err := readRecordFile(argument)
-	if err != nil {
-		return "", err
+	items, err := loadRecords(paths)
+	for _, item := range items {
+		if item.file.Type() != record.TypeOrder {
+			return nil, fmt.Errorf("%s holds a %s, expected an order; publish a drill order and survey that", item.path, item.file.Type())
+		}
+		ids = append(ids, item.file.ID().String())
 	}
-	if file.Type() != record.TypeOrder {
-		return "", fmt.Errorf("%s holds a %s, expected an order; publish a drill order and survey that", argument, file.Type())
-	}
-	return file.ID().String(), nil
+	return append(ids, statedIDs...), err
 }
 
 func addRosterFlag(command *cobra.Command, path *string) {
@@ -93,7 +102,7 @@ func (f *coverageFlags) reportCoverage(command *cobra.Command) error {
 	defer stop()
 	run, err := coverage.NewSurvey(ctx, peer, fleet, f.Options)
 	if client.HasCode(err, client.CodeNotFound) {
-		return fmt.Errorf("%w; check the ID with 'quorumcast log', or add --unknown-order", err)
+		return fmt.Errorf("%w; check the ID with 'quorumcast log', or give all 64 digits and --unknown-order", err)
 	} else if err != nil {
 		return err
 	}
@@ -101,8 +110,8 @@ func (f *coverageFlags) reportCoverage(command *cobra.Command) error {
 	if file, isFile := command.ErrOrStderr().(*os.File); isFile && term.IsTerminal(int(file.Fd())) {
 		showProgress = func(text string) { fmt.Fprint(file, "\r\x1b[K", text) }
 	}
-	failure := run.Run(ctx, func(answerCount int) {
-		showProgress(fmt.Sprintf("%d of %d stations have answered; Ctrl-C prints the report", answerCount, len(fleet.Devices())))
+	failure := run.Run(ctx, func(answerCount, stationCount int) {
+		showProgress(fmt.Sprintf("%d of %d stations have answered; Ctrl-C prints the report", answerCount, stationCount))
 	})
 	showProgress("")
 	report := run.BuildReport()
@@ -111,7 +120,7 @@ func (f *coverageFlags) reportCoverage(command *cobra.Command) error {
 	} else if ctx.Err() != nil {
 		failure = errors.New("the survey was interrupted, so stations may be unconfirmed that would have answered")
 	}
-	if f.isWaiting {
+	if f.AwaitsConsumers {
 		failure = errors.Join(failure, report.CheckGoal(f.AwaitsResults))
 	}
 	if f.archivePath != "" {

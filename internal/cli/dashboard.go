@@ -8,7 +8,6 @@ import (
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/admin/dashboard"
-	"marrowbasin.example/quorumcast/internal/admin/roster"
 )
 
 func newDashboardCommand() *cobra.Command {
@@ -19,17 +18,13 @@ func newDashboardCommand() *cobra.Command {
 		Long: `Serve a page with live orders, coverage by region, unconfirmed stations and alarms.
 
 DIR must be a running peer with an operator certificate. The page is served on a loopback
-address only, under a secret path that changes at every start. A survey costs every station
-some data, so one runs only at the start, for the newest order, and when you ask for it.`,
+address only, under a secret path that changes at every start. It follows the log and the
+roster file, and surveys new orders by itself. Each survey costs every station some data.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			fleet, err := roster.Load(rosterPath)
-			if err != nil {
-				return err
-			}
 			peer := client.New(dataDirectory)
 			return runUntilSignal(command, func(ctx context.Context) error {
-				return dashboard.Serve(ctx, dashboard.Options{Peer: peer, Roster: fleet, Address: address, OnReady: func(url string) {
+				return dashboard.Serve(ctx, dashboard.Options{Peer: peer, RosterPath: rosterPath, Address: address, OnReady: func(url string) {
 					fmt.Fprintf(command.OutOrStdout(), "Dashboard: %s\n", url)
 				}})
 			})

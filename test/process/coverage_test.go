@@ -3,6 +3,7 @@ package process
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -25,7 +26,7 @@ func (c *cluster) surveyUntil(options coverage.Options, isSatisfied func(*covera
 	defer cancel()
 	survey, err := coverage.NewSurvey(ctx, c.Peers[0].Client, fleet, options)
 	requireSuccess(c.t, err)
-	err = survey.Run(ctx, func(int) {
+	err = survey.Run(ctx, func(int, int) {
 		if isSatisfied(survey.BuildReport()) {
 			cancel()
 		}
@@ -54,7 +55,7 @@ func TestCoverageFollowsResultsThatArriveDuringTheSurvey(t *testing.T) {
 	reportResult(t, c.Peers[0], client.ResultApplied, "")
 	reportResult(t, c.Peers[1], client.ResultFailed, "jammed\x1b[2J")
 	reportLast := sync.OnceFunc(func() { reportResult(t, c.Peers[2], client.ResultApplied, "") })
-	report := c.surveyUntil(coverage.Options{OrderID: order.ID.String(), AwaitsResults: true}, func(report *coverage.Report) bool {
+	report := c.surveyUntil(coverage.Options{OrderIDs: []string{order.ID.String()}, AwaitsResults: true}, func(report *coverage.Report) bool {
 		if report.Stations[2].State == coverage.StateStored {
 			reportLast()
 		}
@@ -82,7 +83,7 @@ func TestCoverageNeverReportsCutOffStationsAsUpdated(t *testing.T) {
 	}
 	c.rotate()
 	requireSuccess(t, c.Peers[1].WaitForStatus(newContext(t, liveDeadline), func(status client.Status) bool { return status.Generation == 2 }))
-	options := coverage.Options{OrderID: order.ID.String()}
+	options := coverage.Options{OrderIDs: []string{order.ID.String()}}
 	report := c.surveyUntil(options, func(report *coverage.Report) bool { return report.Stations[1].Generation == 2 })
 	for _, station := range report.Stations[2:] {
 		if station.State != coverage.StateUnconfirmed || station.Generation != 0 || report.CheckGoal(false) == nil {
@@ -106,11 +107,49 @@ func TestCoverageReportsAnOrderThatMissedTheSeal(t *testing.T) {
 	_, rotation := c.Network.Rotate(credentials.RotationOptions{ReplaceCount: 1, Draft: record.RotationDraft{}})
 	runProgram(t, executable, "publish", "--data", c.Peers[0].Directory, c.writeRecordFile(rotation))
 	requireSuccess(t, c.Peers[1].Start(newContext(t, liveDeadline)))
-	report := c.surveyUntil(coverage.Options{OrderID: order.ID.String(), Timeout: time.Minute}, func(report *coverage.Report) bool {
+	report := c.surveyUntil(coverage.Options{OrderIDs: []string{order.ID.String()}, Timeout: time.Minute}, func(report *coverage.Report) bool {
 		return report.Stations[1].Generation != 0
 	})
 	holder, other := report.Stations[0], report.Stations[1]
 	if !report.MissedSeal || !slices.Contains(holder.Alarms, "unsealed_orders") || other.State != coverage.StateUnconfirmed || !strings.Contains(other.Detail, "lacks the order") {
 		t.Errorf("the report is %+v, expected a missed seal and a station that lacks the order", report)
+	}
+}
+
+func TestCoverageWaitsForAConsumerThatHasYetToAct(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 2)
+	_, err := c.Peers[1].Client.OpenConsumer(newContext(t, liveDeadline), "valve", client.ConsumerOptions{})
+	requireSuccess(t, err)
+	order, wasPending := c.publishText("intake/14", "close"), false
+	report := c.surveyUntil(coverage.Options{OrderIDs: []string{order.ID.String()[:9]}, AwaitsConsumers: true}, func(report *coverage.Report) bool {
+		if !wasPending && report.Stations[1].State == coverage.StatePending && report.CheckGoal(false) != nil {
+			wasPending = true
+			reportResult(t, c.Peers[1], client.ResultApplied, "")
+		}
+		return report.Finished
+	})
+	if !wasPending || report.Stations[1].State != coverage.StateApplied || report.CheckGoal(false) != nil {
+		t.Errorf("the station ends as %+v and was pending: %t, expected pending and then applied", report.Stations[1], wasPending)
+	}
+}
+
+// BenchmarkCoverageOfABatch runs the command for 50 orders at 200 stations, without loss. Use -benchtime 5x, for the rate limit.
+func BenchmarkCoverageOfABatch(b *testing.B) {
+	c := enrollProgram(b, localcluster.Options{Executable: executable, PeerCount: 200})
+	requireSuccess(b, c.Start(newContext(b, catchUpDeadline), func() {}))
+	c.waitForConvergence(catchUpDeadline)
+	arguments := []string{"coverage", "--wait", "--data", c.Peers[0].Directory, "--roster", c.writeRoster(len(c.Peers), nil)}
+	issuedAt := time.Now().UnixMilli()
+	for index := range 50 {
+		order := c.Network.NewOrder(fmt.Sprint("gate/", index), issuedAt, []byte("close"))
+		c.publishOrder(c.Peers[0], order)
+		arguments = append(arguments, order.ID.String()[:12])
+	}
+	c.waitForConvergence(liveDeadline)
+	for b.Loop() {
+		startTime := time.Now()
+		runProgram(b, executable, arguments...)
+		b.Logf("%v", time.Since(startTime))
 	}
 }

@@ -19,6 +19,7 @@ import (
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/admin/roster"
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -36,8 +37,8 @@ func (p *process) waitForDashboardURL() string {
 	return dashboardURLPattern.FindStringSubmatch(p.output.String())[1]
 }
 
-// startDashboard adds stations that have never run to the roster, until it has stationCount.
-func (c *cluster) startDashboard(stationCount int, describe func(*record.Certificate)) (*process, string) {
+// writeRoster adds stations that have never run to the roster, until it has stationCount. It always returns the same path.
+func (c *cluster) writeRoster(stationCount int, describe func(*record.Certificate)) string {
 	c.t.Helper()
 	fleet, err := c.BuildRoster()
 	requireSuccess(c.t, err)
@@ -46,9 +47,14 @@ func (c *cluster) startDashboard(stationCount int, describe func(*record.Certifi
 		describe(&station)
 		requireSuccess(c.t, fleet.Put(roster.Device{Certificate: station}))
 	}
-	path := filepath.Join(c.t.TempDir(), "roster.csv")
+	path := filepath.Join(c.Peers[0].Directory, "roster.csv")
 	requireSuccess(c.t, os.WriteFile(path, fleet.Encode(), 0o600))
-	dashboard := startProcess(c.t, exec.Command(executable, "dashboard", "--data", c.Peers[0].Directory, "--roster", path))
+	return path
+}
+
+func (c *cluster) startDashboard(stationCount int, describe func(*record.Certificate)) (*process, string) {
+	c.t.Helper()
+	dashboard := startProcess(c.t, exec.Command(executable, "dashboard", "--data", c.Peers[0].Directory, "--roster", c.writeRoster(stationCount, describe)))
 	return dashboard, dashboard.waitForDashboardURL()
 }
 
@@ -88,6 +94,27 @@ func (b *browser) waitForText(selector, text string) {
 	b.waitForCondition(fmt.Sprintf("document.querySelector(%q)?.textContent.includes(%q)", selector, text))
 }
 
+func (b *browser) saveScreenshot(path string) {
+	b.t.Helper()
+	image, err := chromedp.Run(b.ctx, chromedp.CaptureScreenshot())
+	requireSuccess(b.t, err)
+	requireSuccess(b.t, os.WriteFile(path, image, 0o644))
+}
+
+func TestDashboardShowsALateFailureAndANewStation(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 2)
+	_, url := c.startDashboard(2, nil)
+	page := openPage(t, url)
+	c.publishText("intake/14", "close")
+	page.waitForText("#counts", "failed0unconfirmed0stored2")
+	reportResult(t, c.Peers[1], client.ResultFailed, "jammed")
+	page.waitForText("#stations", "valve: jammed")
+	c.writeRoster(3, func(station *record.Certificate) { station.Name = "new-pump" })
+	page.waitForText("#stations", "new-pumpunconfirmedno receipt")
+	page.waitForText("#counts", "failed1unconfirmed1stored1")
+}
+
 func TestDashboardShowsLargeRosterInBrowser(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
@@ -101,7 +128,7 @@ func TestDashboardShowsLargeRosterInBrowser(t *testing.T) {
 	})
 	page := openPage(t, url)
 	page.waitForText("#orders .signers", "Signed by "+c.Network.Chain.ListSigners(c.published[0].Verified.Envelope())[0].Name)
-	page.waitForText("#counts", "unconfirmed59,997failed1stored2")
+	page.waitForText("#counts", "failed1unconfirmed59,997stored2")
 	page.waitForText("#match-count", "200 of 59,998")
 	page.waitForText("#regions", "district-")
 	page.waitForText("#stations", "valve: "+markup)
@@ -113,15 +140,16 @@ func TestDashboardShowsLargeRosterInBrowser(t *testing.T) {
 	t.Logf("typing a name and finding it among %d stations took %v", largeRosterCount, time.Since(startTime))
 	page.waitForText("#stations", "pump-59999district-499unconfirmed")
 
-	c.publishText(markup, "open")
-	page.waitForText("#orders li", markup)
-	page.runActions(chromedp.Click(chromedp.CSS("#orders li button")))
+	c.publishOrder(c.Peers[0], c.Network.NewOrder(markup, credentials.Epoch+time.Second.Milliseconds(), []byte(markup)))
 	page.waitForText("#title", markup)
+	page.waitForText("#counts", "unconfirmed59,997pending1")
 	page.waitForCondition(`!window.injected && !document.querySelector("img, b") && document.querySelectorAll("*").length < 5000`)
 
 	requireSuccess(t, c.Peers[0].Stop())
 	page.waitForText("#alarms", "out of date")
 	page.waitForText("#alarms", "the survey is incomplete")
+	requireSuccess(t, c.Peers[0].Start(newContext(t, liveDeadline)))
+	page.waitForNoText("#alarms")
 }
 
 func TestDashboardRefusesForeignHostsAndRequestsWithoutTheSecret(t *testing.T) {
@@ -158,7 +186,7 @@ func TestDemoServesDashboardUntilInterrupted(t *testing.T) {
 	t.Parallel()
 	demo, directory := startDemo(t, 4, "--dashboard")
 	page := openPage(t, demo.waitForDashboardURL())
-	page.waitForText("#counts", "unconfirmed1failed0stored3")
+	page.waitForText("#counts", "failed0unconfirmed1stored3")
 	page.waitForText("#stations", "station-4")
 	requireSuccess(t, demo.endWithSignal(syscall.SIGINT))
 	requireCleanup(t, directory)
@@ -172,22 +200,28 @@ func TestDashboardScreenshot(t *testing.T) {
 		t.Skip("-screenshot is not set")
 	}
 	c := startCluster(t, 60)
-	for index, subject := range []string{"pumps/schedule", "reservoir/level-limit", "valve/3", "drill/weekly", "spillway/2", "intake/14"} {
-		issuedAt := time.Now().Add(time.Duration(index-5) * 7 * time.Minute)
+	for index, subject := range []string{"pumps/schedule", "reservoir/level-limit", "drill/weekly"} {
+		issuedAt := time.Now().Add(time.Duration(index-3) * 7 * time.Minute)
 		c.publishOrder(c.Peers[0], c.Network.NewOrder(subject, issuedAt.UnixMilli(), []byte("close")))
 	}
+	issuedAt, payloads := time.Now().UnixMilli(), []string{"close", "close to 20%", "close, then lock out"}
+	for index, payload := range payloads {
+		c.publishOrder(c.Peers[0], c.Network.NewOrder(fmt.Sprint("intake/", 14+index), issuedAt, []byte(payload)))
+	}
 	c.waitForConvergence(liveDeadline)
-	for index, peer := range c.Peers[:45] {
+	for index, peer := range c.Peers[:55] {
 		ctx := newContext(t, liveDeadline)
 		consumer, err := peer.Client.OpenConsumer(ctx, "gate", client.ConsumerOptions{Subjects: []string{"intake/*"}})
 		requireSuccess(t, err)
-		delivery, err := consumer.Next(ctx)
-		requireSuccess(t, err)
-		acknowledgement := client.Acknowledgement{ID: delivery.ID, Result: client.ResultApplied}
-		if index == 17 {
-			acknowledgement.Result, acknowledgement.Reason = client.ResultFailed, "torque limit"
+		for orderIndex := 0; orderIndex < len(payloads) && (index != 30 || orderIndex < 2); orderIndex++ {
+			delivery, err := consumer.Next(ctx)
+			requireSuccess(t, err)
+			acknowledgement := client.Acknowledgement{ID: delivery.ID, Result: client.ResultApplied}
+			if index == 17 && orderIndex == 0 {
+				acknowledgement.Result, acknowledgement.Reason = client.ResultFailed, "torque limit"
+			}
+			requireSuccess(t, consumer.Acknowledge(ctx, acknowledgement))
 		}
-		requireSuccess(t, consumer.Acknowledge(ctx, acknowledgement))
 	}
 	_, url := c.startDashboard(67, func(station *record.Certificate) {
 		station.Name, station.Region = fmt.Sprintf("station-%d", station.Serial), "north"
@@ -196,9 +230,8 @@ func TestDashboardScreenshot(t *testing.T) {
 		}
 	})
 	page := openPage(t, url)
-	page.waitForText("#counts", "unconfirmed7failed1")
-	page.runActions(chromedp.EmulateViewport(1360, 600))
-	image, err := chromedp.Run(page.ctx, chromedp.CaptureScreenshot())
-	requireSuccess(t, err)
-	requireSuccess(t, os.WriteFile(*screenshotPath, image, 0o644))
+	page.waitForText("#counts", "failed1unconfirmed7pending1")
+	page.waitForText("#orders", "1 failed 7 unconfirmed")
+	page.runActions(chromedp.EmulateViewport(1360, 940))
+	page.saveScreenshot(*screenshotPath)
 }

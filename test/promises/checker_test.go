@@ -308,6 +308,12 @@ func (c *checker) checkCoverage(observed event, disk *diskHistory) {
 			expected = []string{"stored", "applied"}
 		}
 	}
+	if _, isHeld := disk.seenAt[id]; isHeld && isTargeted(c.orders[id], observed.Peer) {
+		expected = append(expected, "pending")
+	}
+	if c.peers[observed.Peer].isRevoked {
+		expected = []string{"revoked"}
+	}
 	if !slices.Contains(expected, observed.Detail) {
 		c.reportViolation(ruleCoverage, observed, "order %.8s is reported as %q, expected one of %q", id, observed.Detail, expected)
 	}

@@ -9,17 +9,14 @@ import (
 	"slices"
 )
 
-// unconfirmedSurveyTimeout ends the survey of the revoked device, which would otherwise wait 55 s for its receipt.
-const unconfirmedSurveyTimeout = "2s"
-
 // surveyOrder records the coverage report of the honest peers, and then that of the revoked device.
 func (r *run) surveyOrder(id string) {
 	r.surveyDevices(id, r.peers)
-	r.surveyDevices(id, []*peer{r.stolenDevice}, "--timeout", unconfirmedSurveyTimeout)
+	r.surveyDevices(id, []*peer{r.stolenDevice})
 }
 
 // surveyDevices runs the coverage command with the rows of devices. One that the report omits gets an empty state.
-func (r *run) surveyDevices(id string, devices []*peer, flags ...string) {
+func (r *run) surveyDevices(id string, devices []*peer) {
 	roster, err := os.ReadFile(filepath.Join(r.directory, "roster.csv"))
 	r.requireSuccess(err)
 	rows := slices.Collect(bytes.Lines(roster)) // the header, and then the devices in the order of enrollment
@@ -37,7 +34,7 @@ func (r *run) surveyDevices(id string, devices []*peer, flags ...string) {
 		} `json:"stations"`
 	}
 	arguments := []string{"coverage", "--json", "--data", r.peers[controlRoomIndex].directory, "--roster", rosterPath, id}
-	r.requireSuccess(json.Unmarshal(r.runCommand(append(arguments, flags...)...), &report))
+	r.requireSuccess(json.Unmarshal(r.runCommand(arguments...), &report))
 	states := map[int]string{}
 	for _, station := range report.Stations {
 		states[station.Serial] = station.State

@@ -2,9 +2,11 @@ package audit
 
 import (
 	"crypto/ed25519"
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strconv"
 
 	"marrowbasin.example/quorumcast/internal/admin/coverage"
@@ -23,9 +25,11 @@ const (
 
 // receiptFile holds the receipts of one survey. Every field is covered by the devices' signatures.
 type receiptFile struct {
-	OrderID  record.OrderID  `json:"order_id"`
-	Nonce    string          `json:"nonce"`
-	Receipts []signedReceipt `json:"receipts"`
+	// OrderIDs is in ascending order. A file with receipts of format 1 has OrderID instead.
+	OrderIDs []record.OrderID `json:"order_ids"`
+	OrderID  record.OrderID   `json:"order_id,omitzero"`
+	Nonce    string           `json:"nonce"`
+	Receipts []signedReceipt  `json:"receipts"`
 }
 
 type signedReceipt struct {
@@ -33,7 +37,8 @@ type signedReceipt struct {
 	Receipt     []byte `json:"receipt"`
 }
 
-// SurveyReport lists the devices that have signed each state in one survey, by name.
+// SurveyReport lists the devices that have signed each state for one order in one survey, by name.
+// Stored includes the devices that the order does not target.
 type SurveyReport struct {
 	OrderID record.OrderID `json:"order_id"`
 	Nonce   string         `json:"nonce"`
@@ -41,14 +46,20 @@ type SurveyReport struct {
 	Stored  []string       `json:"stored"`
 	Applied []string       `json:"applied"`
 	Failed  []string       `json:"failed"`
+	Skipped []string       `json:"skipped"`
+	Held    []string       `json:"held"`
+	Pending []string       `json:"pending"`
 }
 
 // ExportReceipts adds the receipts of a survey of fleet to the directory archive.
 func ExportReceipts(archive string, report *coverage.Report, fleet *roster.Roster) error {
-	file := receiptFile{Nonce: report.Nonce}
-	if err := file.OrderID.UnmarshalText([]byte(report.OrderID)); err != nil {
-		return err
+	file := receiptFile{Nonce: report.Nonce, OrderIDs: make([]record.OrderID, len(report.Orders))}
+	for index, order := range report.Orders {
+		if err := file.OrderIDs[index].UnmarshalText([]byte(order.ID)); err != nil {
+			return err
+		}
 	}
+	survey.SortOrderIDs(file.OrderIDs)
 	for _, station := range report.Stations {
 		if station.Signed == nil {
 			continue
@@ -66,7 +77,7 @@ func ExportReceipts(archive string, report *coverage.Report, fleet *roster.Roste
 	if err != nil {
 		return fmt.Errorf("archive receipts: %w", err)
 	}
-	return safefile.Replace(filepath.Join(archive, receiptsName, report.OrderID+"-"+report.Nonce+".json"), content, fileMode)
+	return safefile.Replace(filepath.Join(archive, receiptsName, report.Orders[0].ID+"-"+report.Nonce+".json"), content, fileMode)
 }
 
 func (v *archiveVerifier) addReceipts(content []byte) error {
@@ -78,8 +89,11 @@ func (v *archiveVerifier) addReceipts(content []byte) error {
 	if err != nil {
 		return err
 	}
-	challenge := survey.Challenge{Network: v.report.Network, Nonce: nonce, OrderID: file.OrderID}
-	devices, states := make([]*record.Certificate, len(file.Receipts)), make([]survey.State, len(file.Receipts))
+	verifyReceipt, err := file.newVerifier(v.report.Network, nonce)
+	if err != nil {
+		return err
+	}
+	devices, results := make([]*record.Certificate, len(file.Receipts)), make([]survey.Results, len(file.Receipts))
 	if err := parallel.ForEach(len(file.Receipts), func(index int) error {
 		signed := file.Receipts[index]
 		device, err := record.DecodeCertificate(signed.Certificate)
@@ -89,26 +103,79 @@ func (v *archiveVerifier) addReceipts(content []byte) error {
 		if err != nil {
 			return err
 		}
-		receipt, err := challenge.Verify(signed.Receipt, device.DeviceKey, ed25519.Verify)
-		if err != nil {
+		devices[index] = device
+		if results[index], err = verifyReceipt(signed.Receipt, device.DeviceKey); err != nil {
 			return fmt.Errorf("device %q: %w", device.Name, err)
 		}
-		devices[index], states[index] = device, receipt.State
 		return nil
 	}); err != nil {
 		return err
 	}
-	names, keys := map[survey.State][]string{}, map[record.DeviceKey]bool{}
+	reports, keys := make([]SurveyReport, len(file.OrderIDs)), map[record.DeviceKey]bool{}
+	for index, id := range file.OrderIDs {
+		empty := []string{}
+		reports[index] = SurveyReport{id, file.Nonce, empty, empty, empty, empty, empty, empty, empty}
+	}
 	for index, device := range devices {
 		if keys[device.DeviceKey] {
 			return fmt.Errorf("device %q has two receipts", device.Name)
 		}
-		names[states[index]], keys[device.DeviceKey] = append(names[states[index]], device.Name), true
+		keys[device.DeviceKey] = true
+		remaining := reports
+		for _, result := range results[index] {
+			for range result.Count {
+				remaining[0].addDevice(result.State, device.Name)
+				remaining = remaining[1:]
+			}
+		}
 	}
-	listNames := func(state survey.State) []string { return append([]string{}, names[state]...) }
-	v.report.Surveys = append(v.report.Surveys, SurveyReport{
-		OrderID: file.OrderID, Nonce: file.Nonce, Missing: listNames(survey.StateMissing), Stored: listNames(survey.StateStored),
-		Applied: listNames(survey.StateApplied), Failed: listNames(survey.StateFailed),
-	})
+	v.report.Surveys = append(v.report.Surveys, reports...)
 	return nil
+}
+
+func (r *SurveyReport) addDevice(state survey.State, name string) {
+	names := [...]*[]string{
+		survey.StateMissing: &r.Missing, survey.StateStored: &r.Stored, survey.StateApplied: &r.Applied, survey.StateFailed: &r.Failed,
+		survey.StateSkipped: &r.Skipped, survey.StateHeld: &r.Held, survey.StatePending: &r.Pending, survey.StateUntargeted: &r.Stored,
+	}[state]
+	*names = append(*names, name)
+}
+
+type receiptVerifier func(encoded []byte, key record.DeviceKey) (survey.Results, error)
+
+// newVerifier also sets f.OrderIDs for a file of format 1.
+func (f *receiptFile) newVerifier(network record.NetworkID, nonce uint64) (receiptVerifier, error) {
+	if f.OrderIDs == nil {
+		f.OrderIDs = []record.OrderID{f.OrderID}
+		return func(encoded []byte, key record.DeviceKey) (survey.Results, error) {
+			return verifyFormat1Receipt(encoded, key, network, nonce, f.OrderID)
+		}, nil
+	}
+	orders, err := survey.NewSelection(f.OrderIDs)
+	challenge := survey.Challenge{Network: network, Nonce: nonce, Orders: orders}
+	return func(encoded []byte, key record.DeviceKey) (survey.Results, error) {
+		receipt, err := challenge.Verify(encoded, key, ed25519.Verify)
+		if err != nil {
+			return nil, err
+		}
+		return receipt.Results, nil
+	}, err
+}
+
+// verifyFormat1Receipt checks a receipt that only archives still hold. The low two bits of its
+// first byte are the state. For StateMissing it binds only the first 8 bytes of id.
+func verifyFormat1Receipt(encoded []byte, key record.DeviceKey, network record.NetworkID, nonce uint64, id record.OrderID) (survey.Results, error) {
+	statementSize := len(encoded) - ed25519.SignatureSize
+	if statementSize <= 0 {
+		return nil, survey.ErrInvalidReceipt
+	}
+	state := survey.State(encoded[0] & 3)
+	if state == survey.StateMissing {
+		clear(id[8:])
+	}
+	message := slices.Concat([]byte("quorumcast survey receipt 1\x00"), network[:], binary.BigEndian.AppendUint64(nil, nonce), id[:], encoded[:statementSize])
+	if !ed25519.Verify(key[:], message, encoded[statementSize:]) {
+		return nil, survey.ErrInvalidReceipt
+	}
+	return survey.Results{{Count: 1, State: state}}, nil
 }

@@ -17,22 +17,30 @@ import (
 
 // Options describes a survey.
 type Options struct {
-	OrderID string
+	// OrderIDs may be short.
+	OrderIDs []string
 	// Timeout is the longest duration. 0 selects the daemon's default.
 	Timeout time.Duration
-	// AwaitsResults keeps asking the targeted stations until they report applied or failed.
+	// AwaitsConsumers keeps asking a station while an order is held or pending there.
+	AwaitsConsumers bool
+	// AwaitsResults keeps asking a station until each order that targets it is applied, failed or skipped.
 	AwaitsResults bool
-	// AllowsUnknownOrder surveys an order that the operator's peer does not hold.
+	// AllowsUnknownOrder surveys orders that the operator's peer does not hold.
 	AllowsUnknownOrder bool
+	// OmitsUntargeted neither asks nor reports the stations that no order targets.
+	OmitsUntargeted bool
 }
 
 // Survey is one survey of a roster. Its methods are safe for concurrent use.
 type Survey struct {
 	peer    *client.Client
 	fleet   *roster.Roster
+	devices []*roster.Device
 	options Options
-	// order has only an ID if the peer does not hold it.
-	order     client.Order
+	// orders have no payloads. One that the peer does not hold has only an ID.
+	orders []client.Order
+	// sortedIDs is the order of the results in a receipt.
+	sortedIDs []string
 	startedAt time.Time
 
 	// mutex guards the fields below.
@@ -40,27 +48,56 @@ type Survey struct {
 	status    client.Status
 	latest    client.SurveyUpdate
 	updatedAt time.Time
-	receipts  map[uint32]*client.Receipt
+	receipts  map[uint32]*receipt
+	isRevoked map[uint32]bool
+	// distinctResults lets the stations that state the same results share them, and their evaluation.
+	distinctResults map[string]*[]client.OrderResult
 }
 
-// NewSurvey looks up the order. Run starts the survey.
+// receipt has its Results in sharedResults.
+type receipt struct {
+	client.Receipt
+	sharedResults *[]client.OrderResult
+}
+
+// NewSurvey looks up the orders. Run starts the survey.
 func NewSurvey(ctx context.Context, peer *client.Client, fleet *roster.Roster, options Options) (*Survey, error) {
 	if err := CheckRoster(fleet); err != nil {
 		return nil, err
 	}
-	id, err := record.ParseOrderID(options.OrderID)
-	if err != nil {
-		return nil, err
+	var orders []client.Order
+	for _, text := range options.OrderIDs {
+		order, err := peer.GetOrder(ctx, text)
+		if id, parseErr := record.ParseOrderID(text); parseErr == nil && options.AllowsUnknownOrder && client.HasCode(err, client.CodeNotFound) {
+			order = client.Order{ID: id.String()}
+		} else if err != nil {
+			return nil, err
+		}
+		if order.Payload = nil; !slices.ContainsFunc(orders, func(other client.Order) bool { return other.ID == order.ID }) {
+			orders = append(orders, order)
+		}
 	}
-	s := &Survey{peer: peer, fleet: fleet, options: options, receipts: map[uint32]*client.Receipt{}, startedAt: time.Now()}
-	if s.order, err = peer.GetOrder(ctx, id.String()); options.AllowsUnknownOrder && client.HasCode(err, client.CodeNotFound) {
-		s.order = client.Order{ID: id.String()}
-	} else if err != nil {
-		return nil, err
-	}
-	s.updatedAt = s.startedAt
-	s.status, err = peer.GetStatus(ctx)
+	status, err := peer.GetStatus(ctx)
+	s := newSurvey(fleet, orders, status, options)
+	s.peer = peer
 	return s, err
+}
+
+func newSurvey(fleet *roster.Roster, orders []client.Order, status client.Status, options Options) *Survey {
+	now := time.Now()
+	s := &Survey{
+		fleet: fleet, devices: fleet.Devices(), options: options, orders: orders, status: status, startedAt: now, updatedAt: now,
+		receipts: map[uint32]*receipt{}, isRevoked: map[uint32]bool{}, distinctResults: map[string]*[]client.OrderResult{},
+	}
+	for _, order := range orders {
+		s.sortedIDs = append(s.sortedIDs, order.ID)
+	}
+	slices.Sort(s.sortedIDs)
+	if options.OmitsUntargeted {
+		matcher := newTargetMatcher(orders)
+		s.devices = slices.DeleteFunc(slices.Clone(s.devices), func(device *roster.Device) bool { return !slices.Contains(*matcher.matchDevice(device), true) })
+	}
+	return s
 }
 
 // CheckRoster refuses a roster with which no station could be confirmed.
@@ -71,19 +108,25 @@ func CheckRoster(fleet *roster.Roster) error {
 	return nil
 }
 
-// Run returns when the survey has ended. It calls onUpdate after each update, with the number of stations that have answered.
-func (s *Survey) Run(ctx context.Context, onUpdate func(answerCount int)) error {
-	request := client.SurveyRequest{OrderID: s.order.ID, DurationSeconds: s.options.Timeout.Seconds()}
-	for _, device := range s.fleet.Devices() {
+// ContainsOrder reports whether the order with the whole id is surveyed.
+func (s *Survey) ContainsOrder(id string) bool {
+	_, isFound := slices.BinarySearch(s.sortedIDs, id)
+	return isFound
+}
+
+// Run returns when the survey has ended. It calls onUpdate after each update.
+func (s *Survey) Run(ctx context.Context, onUpdate func(answerCount, stationCount int)) error {
+	request := client.SurveyRequest{OrderIDs: s.sortedIDs, DurationSeconds: s.options.Timeout.Seconds()}
+	for _, device := range s.devices {
 		if device.HasDeviceKey() {
 			request.Stations = append(request.Stations, client.SurveyStation{
-				Serial: device.Serial, DeviceKey: device.DeviceKey.String(), AwaitsResult: s.options.AwaitsResults && s.isTargeted(device),
+				Serial: device.Serial, DeviceKey: device.DeviceKey.String(), AwaitsConsumers: s.options.AwaitsConsumers, AwaitsResult: s.options.AwaitsResults,
 			})
 		}
 	}
 	for update, err := range s.peer.Survey(ctx, request) {
 		if err != nil {
-			return fmt.Errorf("survey order %.12s: %w", s.order.ID, err)
+			return fmt.Errorf("run the survey: %w", err)
 		}
 		onUpdate(s.applyUpdate(update))
 	}
@@ -96,16 +139,20 @@ func (s *Survey) Run(ctx context.Context, onUpdate func(answerCount int)) error 
 	return err
 }
 
-func (s *Survey) applyUpdate(update client.SurveyUpdate) (answerCount int) {
+func (s *Survey) applyUpdate(update client.SurveyUpdate) (answerCount, stationCount int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for index := range update.Receipts {
-		s.receipts[update.Receipts[index].Serial] = &update.Receipts[index]
+	for _, serial := range update.RevokedSerials {
+		s.isRevoked[serial] = true
+	}
+	for _, received := range update.Receipts {
+		key := fmt.Sprintf("%#v", received.Results)
+		if s.distinctResults[key] == nil {
+			s.distinctResults[key] = new(received.Results)
+		}
+		received.Results = nil
+		s.receipts[received.Serial] = &receipt{received, s.distinctResults[key]}
 	}
 	s.latest, s.updatedAt = update, time.Now()
-	return len(s.receipts)
-}
-
-func (s *Survey) isTargeted(device *roster.Device) bool {
-	return len(s.order.TargetGroups) == 0 || slices.ContainsFunc(device.Groups, func(group string) bool { return slices.Contains(s.order.TargetGroups, group) })
+	return len(s.receipts), len(s.devices) - len(s.isRevoked)
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/csv"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"sort"
 	"strconv"
@@ -16,8 +17,12 @@ import (
 	"marrowbasin.example/quorumcast/internal/display"
 )
 
-// maxFullTableCount is the size of the largest roster whose table lists every station by default.
-const maxFullTableCount = 50
+const (
+	// maxFullTableCount is the size of the largest roster whose table lists every station by default.
+	maxFullTableCount = 50
+	// maxVersionCount limits the versions in the table, since each station can state its own.
+	maxVersionCount = 10
+)
 
 func (s *Station) formatGeneration() string {
 	if s.Generation == 0 {
@@ -26,59 +31,136 @@ func (s *Station) formatGeneration() string {
 	return strconv.FormatUint(uint64(s.Generation), 10)
 }
 
-// WriteCSV writes one row for each station.
+// WriteCSV writes one row for each result of each station, or one for a station without results.
 func (r *Report) WriteCSV(output io.Writer) error {
-	rows := [][]string{{"name", "serial", "region", "targeted", "state", "detail", "generation", "fork_alarm", "alarms"}}
+	writer := csv.NewWriter(output)
+	formatCell := func(text string) string { return roster.ProtectCell(display.Escape(text)) }
+	_ = writer.Write([]string{"name", "serial", "region", "targeted", "state", "detail", "generation", "fork_alarm", "alarms", "version", "orders"}) // See writer.Error.
 	for _, station := range r.Stations {
-		rows = append(rows, []string{
-			roster.ProtectCell(station.Name), fmt.Sprint(station.Serial), roster.ProtectCell(station.Region), strconv.FormatBool(station.Targeted),
-			string(station.State), roster.ProtectCell(display.Escape(station.Detail)), station.formatGeneration(),
-			strconv.FormatBool(station.ForkAlarm), strings.Join(station.Alarms, " "),
-		})
+		results := station.Results
+		if results == nil {
+			results = []Result{{State: station.State, Detail: station.Detail}}
+		}
+		for _, result := range results {
+			_ = writer.Write([]string{
+				roster.ProtectCell(station.Name), fmt.Sprint(station.Serial), roster.ProtectCell(station.Region), strconv.FormatBool(station.Targeted),
+				string(result.State), formatCell(result.Detail), station.formatGeneration(),
+				strconv.FormatBool(station.ForkAlarm), strings.Join(station.Alarms, " "), formatCell(station.Version), formatCell(r.formatOrders(result.Orders)),
+			})
+		}
 	}
-	return csv.NewWriter(output).WriteAll(rows)
+	writer.Flush()
+	return writer.Error()
+}
+
+func (r *Report) formatOrders(indexes []int) string {
+	if len(indexes) == len(r.Orders) {
+		return "all"
+	}
+	names := make([]string, len(indexes))
+	for nameIndex, index := range indexes {
+		names[nameIndex] = r.Orders[index].formatShortID() + " " + r.Orders[index].Subject
+	}
+	return strings.Join(names, "; ")
 }
 
 // WriteTable ends with the summary, which a long list would otherwise push off the screen.
 // For a large roster it lists only the stations that need attention, unless listsAll is set.
 func (r *Report) WriteTable(output io.Writer, listsAll bool) error {
-	stations := slices.DeleteFunc(slices.Clone(r.Stations), func(station Station) bool {
-		return !listsAll && len(r.Stations) > maxFullTableCount && !station.NeedsAttention()
-	})
-	sort.SliceStable(stations, func(a, b int) bool { return stations[a].Region < stations[b].Region })
 	buffer := bufio.NewWriter(output) // A tabwriter writes each cell and each padding separately.
 	table := tabwriter.NewWriter(buffer, 0, 0, 2, ' ', 0)
-	if len(stations) > 0 {
-		fmt.Fprintln(table, "STATION\tSERIAL\tREGION\tSTATE\tGENERATION\tNOTES")
-		for _, station := range stations {
-			fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\t%s\n", display.Escape(station.Name), station.Serial, display.Escape(station.Region),
-				station.State, cmp.Or(station.formatGeneration(), "unknown"), station.formatNotes())
-		}
-		fmt.Fprintln(table)
+	r.writeStations(table, listsAll || len(r.Stations) <= maxFullTableCount)
+	writeCounts(table, "REGION\tSTATIONS", r.Regions, func(region Region) (string, Counts) {
+		return display.Escape(cmp.Or(region.Name, "(none)")), region.Counts
+	})
+	title := fmt.Sprintf(`Order %.12s "%s"`, r.OrderID, display.Escape(r.Subject))
+	if len(r.Orders) > 1 {
+		title = fmt.Sprintf("%d orders", len(r.Orders))
+		writeCounts(table, "ORDER\tSUBJECT\tTARGETED", r.Orders, func(order Order) (string, Counts) {
+			return order.formatShortID() + "\t" + display.Escape(order.Subject), order.Counts
+		})
 	}
-	fmt.Fprintln(table, "REGION\tSTATIONS\tUNCONFIRMED\tSTORED\tAPPLIED\tFAILED")
-	for _, region := range r.Regions {
-		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\t%d\n", display.Escape(cmp.Or(region.Name, "(none)")), region.Total, region.Unconfirmed, region.Stored, region.Applied, region.Failed)
-	}
-	fmt.Fprintln(table)
+	fmt.Fprintf(table, "Versions: %s\n", r.formatVersions())
 	for _, alarm := range r.Alarms {
 		fmt.Fprintf(table, "ALARM %s\n", display.Escape(alarm))
 	}
-	fmt.Fprintf(table, "Order %.12s \"%s\", after %.1f s: %d stations, %d unconfirmed, %d stored, %d applied, %d failed\n",
-		r.OrderID, display.Escape(r.Subject), r.ElapsedSeconds, r.Counts.Total, r.Counts.Unconfirmed, r.Counts.Stored, r.Counts.Applied, r.Counts.Failed)
+	fmt.Fprintf(table, "%s, after %.1f s: %d stations, %s\n", title, r.ElapsedSeconds, r.Counts.Total, r.Counts.formatStates())
+	if r.Targeted != r.Counts {
+		fmt.Fprintf(table, "Targeted: %d of those, %s\n", r.Targeted.Total, r.Targeted.formatStates())
+	}
 	return cmp.Or(table.Flush(), buffer.Flush())
 }
 
-func (s *Station) formatNotes() string {
+func (r *Report) writeStations(table io.Writer, listsAll bool) {
+	stations := slices.DeleteFunc(slices.Clone(r.Stations), func(station Station) bool {
+		return !listsAll && !station.NeedsAttention() && (station.State != StateRevoked || !station.Targeted)
+	})
+	if len(stations) == 0 {
+		return
+	}
+	sort.SliceStable(stations, func(a, b int) bool { return stations[a].Region < stations[b].Region })
+	fmt.Fprintln(table, "STATION\tSERIAL\tREGION\tSTATE\tGENERATION\tNOTES")
+	for _, station := range stations {
+		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\t%s\n", display.Escape(station.Name), station.Serial, display.Escape(station.Region),
+			station.State, cmp.Or(station.formatGeneration(), "unknown"), r.formatNotes(&station))
+	}
+	fmt.Fprintln(table)
+}
+
+// writeCounts writes a table with a column for each shown state, after the columns of heading.
+func writeCounts[Row any](table io.Writer, heading string, rows []Row, describeRow func(Row) (label string, counts Counts)) {
+	labels, counts := make([]string, len(rows)), make([]Counts, len(rows))
+	for index, row := range rows {
+		labels[index], counts[index] = describeRow(row)
+	}
+	states := listShownStates(counts...)
+	fmt.Fprint(table, heading)
+	for _, state := range states {
+		fmt.Fprint(table, "\t", strings.ToUpper(string(state)))
+	}
+	for index, label := range labels {
+		fmt.Fprintf(table, "\n%s\t%d", label, counts[index].Total)
+		for _, state := range states {
+			fmt.Fprintf(table, "\t%d", *counts[index].getCounter(state))
+		}
+	}
+	fmt.Fprint(table, "\n\n")
+}
+
+// formatVersions lists the most frequent version first.
+func (r *Report) formatVersions() string {
+	versions := slices.SortedFunc(maps.Keys(r.Versions), func(a, b string) int { return cmp.Or(r.Versions[b]-r.Versions[a], strings.Compare(a, b)) })
+	var parts []string
+	otherCount, unknownCount := 0, r.Counts.Total-r.Counts.Revoked
+	for index, version := range versions {
+		if unknownCount -= r.Versions[version]; index < maxVersionCount {
+			parts = append(parts, fmt.Sprintf("%s (%d)", display.Escape(version), r.Versions[version]))
+		} else {
+			otherCount += r.Versions[version]
+		}
+	}
+	if otherCount > 0 {
+		parts = append(parts, fmt.Sprintf("other (%d)", otherCount))
+	}
+	if unknownCount > 0 || len(parts) == 0 {
+		parts = append(parts, fmt.Sprintf("unknown (%d)", unknownCount))
+	}
+	return strings.Join(parts, ", ")
+}
+
+func (r *Report) formatNotes(station *Station) string {
 	var notes []string
-	for _, name := range s.Alarms {
+	for _, name := range station.Alarms {
 		notes = append(notes, "ALARM "+name)
 	}
-	if !s.Targeted {
+	if !station.Targeted {
 		notes = append(notes, "not targeted")
 	}
-	if s.Detail != "" {
-		notes = append(notes, display.Escape(s.Detail))
+	if station.Detail != "" {
+		notes = append(notes, display.Escape(station.Detail))
+	}
+	if len(r.Versions) > 1 && station.Version != "" {
+		notes = append(notes, "version "+display.Escape(station.Version))
 	}
 	return strings.Join(notes, "; ")
 }

@@ -2,31 +2,23 @@ package coverage
 
 import (
 	"fmt"
+	"maps"
 	"slices"
-	"sort"
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/admin/roster"
 )
 
-// State is the coverage of one station.
-type State string
-
-// The states. A station is unconfirmed until it has signed that the order is on its disk.
-const (
-	StateUnconfirmed State = "unconfirmed"
-	StateStored      State = "stored"
-	StateApplied     State = "applied"
-	StateFailed      State = "failed"
-)
+const noTargetDescription = "no station of the roster is among its targets, or only revoked ones"
 
 // Report is the result of a survey, or its progress.
 type Report struct {
+	// OrderID, Subject and TargetGroups are empty unless the report has one order.
 	OrderID      string   `json:"order_id"`
 	Subject      string   `json:"subject"`
 	TargetGroups []string `json:"target_groups,omitempty"`
-	// MissedSeal is true if the operator's peer holds the order and every other peer on its chain refuses it.
+	// MissedSeal is true if any order has.
 	MissedSeal bool `json:"missed_seal"`
 	// Generation is that of the operator's peer.
 	Generation     uint32           `json:"generation"`
@@ -34,35 +26,34 @@ type Report struct {
 	StartedAt      client.Timestamp `json:"started_at"`
 	ElapsedSeconds float64          `json:"elapsed_s"`
 	Finished       bool             `json:"finished"`
-	Counts         Counts           `json:"counts"`
+	// Counts covers every station, and Targeted those that an order targets.
+	Counts   Counts  `json:"counts"`
+	Targeted Counts  `json:"targeted_counts"`
+	Orders   []Order `json:"orders"`
+	// Versions is the number of receipts that state each version of the program.
+	Versions map[string]int `json:"versions"`
 	// Regions is sorted by name, and Stations is in the roster's order.
 	Regions  []Region  `json:"regions"`
 	Alarms   []string  `json:"alarms"`
 	Stations []Station `json:"stations"`
 }
 
-// Counts is the number of stations in each state.
-type Counts struct {
-	Total       int `json:"total"`
-	Unconfirmed int `json:"unconfirmed"`
-	Stored      int `json:"stored"`
-	Applied     int `json:"applied"`
-	Failed      int `json:"failed"`
+// Order is the coverage of one order.
+type Order struct {
+	ID           string   `json:"id"`
+	Subject      string   `json:"subject"`
+	TargetGroups []string `json:"target_groups,omitempty"`
+	// MissedSeal is true if the operator's peer holds the order and every other peer on its chain refuses it.
+	MissedSeal bool `json:"missed_seal"`
+	// Counts covers the stations that the order targets.
+	Counts Counts `json:"counts"`
+	// isKnown is true if the operator's peer holds the order.
+	isKnown bool
 }
 
-func (c *Counts) addStation(state State) {
-	c.Total++
-	switch state {
-	case StateUnconfirmed:
-		c.Unconfirmed++
-	case StateStored:
-		c.Stored++
-	case StateApplied:
-		c.Applied++
-	case StateFailed:
-		c.Failed++
-	}
-}
+func (o *Order) formatShortID() string { return fmt.Sprintf("%.12s", o.ID) }
+
+func (o *Order) targetsNobody() bool { return o.Counts.Total == o.Counts.Revoked }
 
 // Region counts the stations of one region.
 type Region struct {
@@ -70,16 +61,20 @@ type Region struct {
 	Counts
 }
 
-// Station is one row of the roster. Without a receipt, nothing is assumed: Generation is 0 and no alarm is set.
+// Station is one row of the roster. Without a receipt, nothing is assumed: Generation is 0, Version is empty and no alarm is set.
 type Station struct {
 	Name     string `json:"name"`
 	Serial   uint32 `json:"serial"`
 	Region   string `json:"region"`
 	Targeted bool   `json:"targeted"`
-	State    State  `json:"state"`
-	// Detail is the reason for StateUnconfirmed or StateFailed.
-	Detail     string `json:"detail,omitempty"`
-	Generation uint32 `json:"generation,omitempty"`
+	// State is the worst among the orders that target the station or, if none does, among all.
+	State State `json:"state"`
+	// Detail explains the states that need attention.
+	Detail string `json:"detail,omitempty"`
+	// Results covers the orders that target the station, worst first. It is nil in a report of one order, and must not be modified.
+	Results    []Result `json:"results,omitempty"`
+	Generation uint32   `json:"generation,omitempty"`
+	Version    string   `json:"version,omitempty"`
 	// ForkAlarm is true if the station has seen a fork, or follows another branch than the operator's peer.
 	ForkAlarm bool `json:"fork_alarm"`
 	// Alarms lists the names of the station's conditions.
@@ -88,123 +83,139 @@ type Station struct {
 	Signed []byte `json:"-"`
 }
 
-// NeedsAttention reports whether the station is unconfirmed, has failed or has an alarm.
-func (s *Station) NeedsAttention() bool {
-	return s.State == StateUnconfirmed || s.State == StateFailed || len(s.Alarms) > 0
-}
-
-// conditions lists the alarms of a station, with the text that follows their count in Report.Alarms.
-var conditions = []struct {
-	name, description string
-	isRaised          func(*Survey, *client.Receipt) bool
-}{
-	{"fork", "have seen a fork of the chain, or follow another branch; confirm the true chain with the administrators and pin it there",
-		func(_ *Survey, r *client.Receipt) bool { return r.ForkAlarm || r.OtherBranch }},
-	{"old_generation", "are on an older generation than this peer",
-		func(s *Survey, r *client.Receipt) bool { return r.Generation < s.status.Generation }},
-	{"new_generation", "are on a newer generation than this peer",
-		func(s *Survey, r *client.Receipt) bool { return r.Generation > s.status.Generation }},
-	{"unsealed_orders", "hold orders that missed the seal of a rotation; 'quorumcast status' lists them there",
-		func(_ *Survey, r *client.Receipt) bool { return r.UnsealedAlarm }},
-	{"disk", "cannot write to their disk",
-		func(_ *Survey, r *client.Receipt) bool { return r.DiskAlarm }},
-	{"earlier_orders", "hold this order, but not the same orders of the 24 hours before it as this peer",
-		func(s *Survey, r *client.Receipt) bool {
-			return r.State != client.ReceiptMissing && s.latest.Earlier != nil && r.Earlier != *s.latest.Earlier
-		}},
-}
+// NeedsAttention reports whether the station's state does, or it has an alarm.
+func (s *Station) NeedsAttention() bool { return s.State.NeedsAttention() || len(s.Alarms) > 0 }
 
 // BuildReport returns what is known so far.
 func (s *Survey) BuildReport() *Report {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	return s.buildReport(s.orders, s.devices, s.status)
+}
+
+// BuildPartialReport returns what is known so far about those of orderIDs that are surveyed.
+// fleet, and the status of the operator's peer, may be newer than the survey.
+func (s *Survey) BuildPartialReport(orderIDs []string, fleet *roster.Roster, status client.Status) *Report {
+	orders := slices.DeleteFunc(slices.Clone(s.orders), func(order client.Order) bool { return !slices.Contains(orderIDs, order.ID) })
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.buildReport(orders, fleet.Devices(), status)
+}
+
+// buildReport requires s.mutex.
+func (s *Survey) buildReport(orders []client.Order, devices []*roster.Device, status client.Status) *Report {
 	report := &Report{
-		OrderID: s.order.ID, Subject: s.order.Subject, TargetGroups: s.order.TargetGroups, MissedSeal: slices.Contains(s.status.UnsealedOrders, s.order.ID),
 		Generation: s.status.Generation, Nonce: s.latest.Nonce, StartedAt: client.Timestamp{Time: s.startedAt},
 		ElapsedSeconds: s.updatedAt.Sub(s.startedAt).Round(100 * time.Millisecond).Seconds(), Finished: s.latest.Finished,
-		Stations: make([]Station, len(s.fleet.Devices())),
+		Stations: make([]Station, len(devices)), Versions: map[string]int{},
 	}
-	regionIndexes, alarmCounts := map[string]int{}, map[string]int{}
-	for index, device := range s.fleet.Devices() {
-		station := s.describeStation(device)
-		if _, isKnown := regionIndexes[station.Region]; !isKnown {
-			regionIndexes[station.Region], report.Regions = len(report.Regions), append(report.Regions, Region{Name: station.Region})
+	if len(orders) == 1 {
+		report.OrderID, report.Subject, report.TargetGroups = orders[0].ID, orders[0].Subject, orders[0].TargetGroups
+	}
+	resultIndexes := make([]int, len(orders))
+	for index, order := range orders {
+		missedSeal := slices.Contains(status.UnsealedOrders, order.ID)
+		report.Orders = append(report.Orders, Order{ID: order.ID, Subject: order.Subject, TargetGroups: order.TargetGroups, MissedSeal: missedSeal, isKnown: order.Sequence != 0})
+		report.MissedSeal = report.MissedSeal || missedSeal
+		resultIndexes[index], _ = slices.BinarySearch(s.sortedIDs, order.ID)
+	}
+	matcher, evaluations := newTargetMatcher(orders), map[evidence]*evaluation{}
+	for index, device := range devices {
+		known, signed := s.findEvidence(device)
+		known.isTargeted = matcher.matchDevice(device)
+		evaluated := evaluations[known]
+		if evaluated == nil {
+			evaluated = evaluateEvidence(known, report.Orders, resultIndexes)
+			evaluations[known] = evaluated
+		}
+		evaluated.stationCount++
+		station := Station{Name: device.Name, Serial: device.Serial, Region: device.Region, Targeted: len(evaluated.results) > 0, State: evaluated.state, Detail: evaluated.detail}
+		if len(orders) > 1 {
+			station.Results = evaluated.results
+		}
+		if signed != nil {
+			station.Generation, station.Version, station.Signed = signed.Generation, signed.Version, signed.Signed
+			station.ForkAlarm, station.Alarms = signed.ForkAlarm || signed.OtherBranch, s.listStationAlarms(signed)
+			report.Versions[signed.Version]++
 		}
 		report.Stations[index] = station
-		report.Counts.addStation(station.State)
-		report.Regions[regionIndexes[station.Region]].addStation(station.State)
-		for _, name := range station.Alarms {
-			alarmCounts[name]++
-		}
 	}
-	sort.Slice(report.Regions, func(a, b int) bool { return report.Regions[a].Name < report.Regions[b].Name })
-	report.Alarms = s.listAlarms(report, alarmCounts)
+	for _, evaluated := range evaluations {
+		report.addCounts(evaluated)
+	}
+	report.Regions, report.Alarms = report.CountRegions(func(*Station) bool { return true }), report.listAlarms(status.Problems)
 	return report
 }
 
-func (s *Survey) describeStation(device *roster.Device) Station {
-	station := Station{Name: device.Name, Serial: device.Serial, Region: device.Region, Targeted: s.isTargeted(device), State: StateUnconfirmed}
-	receipt := s.receipts[device.Serial]
-	switch {
+// findEvidence leaves isTargeted unset. The receipt is nil if there is none.
+func (s *Survey) findEvidence(device *roster.Device) (evidence, *receipt) {
+	switch surveyed, signed := s.fleet.FindBySerial(device.Serial), s.receipts[device.Serial]; {
 	case !device.HasDeviceKey():
-		station.Detail = "no key in the roster"
-		return station
-	case receipt == nil:
-		station.Detail = "no receipt"
-		return station
-	case receipt.State == client.ReceiptMissing:
-		station.Detail = "answers, but lacks the order"
+		return evidence{state: StateUnconfirmed, detail: "no key in the roster"}, nil
+	case surveyed == nil || surveyed.DeviceKey != device.DeviceKey:
+		return evidence{state: StateUnconfirmed, detail: "enrolled after the survey started"}, nil
+	case s.isRevoked[device.Serial]:
+		return evidence{state: StateRevoked, detail: "enroll a replacement, or remove its row"}, nil
+	case signed == nil:
+		return evidence{state: StateUnconfirmed, detail: "no receipt"}, nil
 	default:
-		station.State, station.Detail = State(receipt.State), receipt.Reason
+		return evidence{results: signed.sharedResults}, signed
 	}
-	station.Generation, station.ForkAlarm, station.Signed = receipt.Generation, receipt.ForkAlarm || receipt.OtherBranch, receipt.Signed
-	for _, condition := range conditions {
-		if condition.isRaised(s, receipt) {
-			station.Alarms = append(station.Alarms, condition.name)
-		}
-	}
-	return station
 }
 
-func (s *Survey) listAlarms(report *Report, alarmCounts map[string]int) []string {
-	alarms := []string{}
-	if report.MissedSeal {
-		alarms = append(alarms, "this order missed the seal of a rotation, so stations that lack it refuse it; adopt it with 'quorumcast supplement create'")
+func (r *Report) addCounts(evaluated *evaluation) {
+	r.Counts.addStations(evaluated.state, evaluated.stationCount)
+	if len(evaluated.results) > 0 {
+		r.Targeted.addStations(evaluated.state, evaluated.stationCount)
 	}
-	if s.order.Sequence == 0 {
-		alarms = append(alarms, "this peer does not hold the order, so its subject and targets are unknown")
-	}
-	for _, problem := range s.status.Problems {
-		alarms = append(alarms, DescribeProblem(problem))
-	}
-	for _, condition := range conditions {
-		if count := alarmCounts[condition.name]; count > 0 {
-			alarms = append(alarms, fmt.Sprintf("%s: %d of %d stations %s", condition.name, count, report.Counts.Total, condition.description))
+	for _, result := range evaluated.results {
+		for _, index := range result.Orders {
+			r.Orders[index].Counts.addStations(result.State, evaluated.stationCount)
 		}
 	}
-	return alarms
 }
 
-// DescribeProblem returns the alarm for a problem of the operator's own peer.
-func DescribeProblem(problem client.Problem) string { return "this peer: " + problem.Message }
-
-// CheckGoal returns an error unless every targeted station has stored the order, or applied it if
-// requiresApplied is set, and none has failed.
-func (r *Report) CheckGoal(requiresApplied bool) error {
-	var targeted Counts
+// CountRegions counts the stations that isIncluded selects. The result is sorted by name.
+func (r *Report) CountRegions(isIncluded func(*Station) bool) []Region {
+	counts := map[string]*Counts{}
 	for index := range r.Stations {
-		if r.Stations[index].Targeted {
-			targeted.addStation(r.Stations[index].State)
+		if station := &r.Stations[index]; isIncluded(station) {
+			if counts[station.Region] == nil {
+				counts[station.Region] = new(Counts)
+			}
+			counts[station.Region].addStations(station.State, 1)
 		}
 	}
-	switch {
-	case targeted.Total == 0:
-		return fmt.Errorf("no station of the roster is in the order's target groups %q", r.TargetGroups)
-	case requiresApplied && targeted.Applied < targeted.Total:
-		return fmt.Errorf("%d of %d targeted stations have not applied the order: %d unconfirmed, %d only stored, %d failed",
-			targeted.Total-targeted.Applied, targeted.Total, targeted.Unconfirmed, targeted.Stored, targeted.Failed)
-	case targeted.Unconfirmed+targeted.Failed > 0:
-		return fmt.Errorf("of %d targeted stations, %d are unconfirmed and %d have failed", targeted.Total, targeted.Unconfirmed, targeted.Failed)
+	regions := make([]Region, 0, len(counts))
+	for _, name := range slices.Sorted(maps.Keys(counts)) {
+		regions = append(regions, Region{name, *counts[name]})
+	}
+	return regions
+}
+
+// describeOrders names the first orders that isIncluded selects, or returns "".
+func (r *Report) describeOrders(isIncluded func(*Order) bool) string {
+	var names []string
+	for index := range r.Orders {
+		if order := &r.Orders[index]; isIncluded(order) {
+			names = append(names, fmt.Sprintf("order %s %q", order.formatShortID(), order.Subject))
+		}
+	}
+	return joinFirst(names, ", ")
+}
+
+// CheckGoal returns an error unless each order is stored or applied at every station that it targets,
+// or applied if requiresApplied is set. Revoked stations do not count, but every order needs another.
+func (r *Report) CheckGoal(requiresApplied bool) error {
+	if names := r.describeOrders((*Order).targetsNobody); names != "" {
+		return fmt.Errorf("%s: %s", names, noTargetDescription)
+	}
+	shortCount, expected := r.Targeted.CountExceptions(), "stored or applied"
+	if requiresApplied {
+		shortCount, expected = shortCount+r.Targeted.Stored, "applied"
+	}
+	if shortCount > 0 {
+		return fmt.Errorf("of %d targeted stations, %d are not in the state %s: %s", r.Targeted.Total, shortCount, expected, r.Targeted.formatStates())
 	}
 	return nil
 }

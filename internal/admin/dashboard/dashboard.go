@@ -21,7 +21,6 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
-	"marrowbasin.example/quorumcast/internal/admin/coverage"
 	"marrowbasin.example/quorumcast/internal/admin/roster"
 )
 
@@ -39,14 +38,18 @@ var (
 	pageMarkup string
 	//go:embed page/dashboard.js
 	pageScript string
+	//go:embed page/elements.js
+	elementScript string
 	//go:embed page/dashboard.css
 	pageStyle string
 )
 
 // Options configures Serve.
 type Options struct {
-	Peer   *client.Client
-	Roster *roster.Roster
+	Peer *client.Client
+	// RosterPath is loaded again whenever it changes. If it is empty, Roster is used.
+	RosterPath string
+	Roster     *roster.Roster
 	// Address is a loopback HOST:PORT.
 	Address string
 	// OnReady receives the page's URL.
@@ -55,19 +58,12 @@ type Options struct {
 
 type server struct {
 	Options
-	// ctx ends the background work.
-	ctx context.Context
 	// secret is the first element of every path. Any local user can reach a loopback port,
 	// and any web page can post to it, but neither may read orders or start surveys.
-	secret     string
-	orders     orderList
-	goroutines sync.WaitGroup
-
-	// startMutex serializes the starts of surveys.
-	startMutex sync.Mutex
-	// mutex guards current, which is nil before the first survey.
-	mutex   sync.Mutex
-	current *surveyRun
+	secret    string
+	orders    orderList
+	roster    rosterWatcher
+	scheduler *scheduler
 }
 
 // Serve returns nil when ctx ends.
@@ -76,12 +72,15 @@ func Serve(ctx context.Context, options Options) error {
 	if err != nil || !isLoopbackHost(host) {
 		return fmt.Errorf("the dashboard's address is %q, expected a loopback HOST:PORT such as 127.0.0.1:8470; use 'ssh -L' for remote access", options.Address)
 	}
-	if err := coverage.CheckRoster(options.Roster); err != nil {
+	s := &server{Options: options, secret: rand.Text(), roster: rosterWatcher{path: options.RosterPath, fleet: options.Roster}}
+	s.scheduler = newScheduler(s.Peer, &s.orders, &s.roster)
+	s.roster.reloadIfChanged()
+	if _, err := s.roster.getRoster(); err != nil {
 		return err
 	}
+	var goroutines sync.WaitGroup
+	defer goroutines.Wait()
 	ctx, cancel := context.WithCancel(ctx)
-	s := &server{Options: options, ctx: ctx, secret: rand.Text()}
-	defer s.goroutines.Wait()
 	defer cancel()
 	if err := s.orders.readLog(ctx, s.Peer); err != nil {
 		return err
@@ -90,12 +89,12 @@ func Serve(ctx context.Context, options Options) error {
 	if err != nil {
 		return fmt.Errorf("serve the dashboard: %w", err)
 	}
-	s.goroutines.Go(func() { s.orders.followLog(ctx, s.Peer) })
-	if newest := s.orders.listOrders(ctx, s.Peer); len(newest) > 0 {
-		if err := s.startSurvey(newest[0].ID); client.HasCode(err, client.CodeRefused) {
-			return errors.Join(err, listener.Close())
-		}
+	s.scheduler.demandFollowedOrders(demandRequested)
+	if err := s.scheduler.startDueSurvey(ctx); client.HasCode(err, client.CodeRefused) {
+		return errors.Join(err, listener.Close())
 	}
+	goroutines.Go(func() { s.orders.followLog(ctx, s.Peer) })
+	goroutines.Go(func() { s.scheduler.runSchedule(ctx) })
 	options.OnReady(fmt.Sprintf("http://%s/%s/", listener.Addr(), s.secret))
 	httpServer := &http.Server{Handler: s, ReadHeaderTimeout: readHeaderTimeout, BaseContext: func(net.Listener) context.Context { return ctx }}
 	context.AfterFunc(ctx, func() { _ = httpServer.Close() })
@@ -131,22 +130,21 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		http.Error(writer, "open the whole URL that 'quorumcast dashboard' printed", http.StatusNotFound)
 		return
 	}
-	switch query := request.URL.Query(); request.Method + " " + name {
+	switch request.Method + " " + name {
 	case "GET ":
 		writeFile(writer, "text/html", pageMarkup)
 	case "GET dashboard.js":
 		writeFile(writer, "text/javascript", pageScript)
+	case "GET elements.js":
+		writeFile(writer, "text/javascript", elementScript)
 	case "GET dashboard.css":
 		writeFile(writer, "text/css", pageStyle)
 	case "GET view":
-		header.Set("Content-Type", "application/json")
-		_ = json.NewEncoder(writer).Encode(s.buildView(request.Context(), query.Get("filter"), query.Get("search"))) // The browser may have gone.
+		s.serveView(writer, request)
 	case "GET stations.csv":
-		s.serveCSV(writer)
+		s.serveCSV(writer, request)
 	case "POST survey":
-		if err := s.startSurvey(query.Get("order")); err != nil {
-			http.Error(writer, err.Error(), http.StatusConflict)
-		}
+		s.serveSurveyRequest(writer, request)
 	default:
 		http.NotFound(writer, request)
 	}
@@ -157,12 +155,36 @@ func writeFile(writer http.ResponseWriter, mediaType, content string) {
 	_, _ = io.WriteString(writer, content) // The browser may have gone.
 }
 
-func (s *server) serveCSV(writer http.ResponseWriter) {
-	report, _ := s.getReport()
-	if report == nil {
-		http.Error(writer, "no survey has run yet", http.StatusNotFound)
+func (s *server) serveView(writer http.ResponseWriter, request *http.Request) {
+	writer.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(writer).Encode(s.buildView(request.Context(), request.URL.Query())) // The browser may have gone.
+}
+
+func (s *server) listSelectedIDs(request *http.Request) []string {
+	orders, _ := s.orders.listOrders()
+	_, selected := selectOrders(orders, request.URL.Query())
+	return listIDs(selected)
+}
+
+// serveSurveyRequest only records a demand, so a survey that the peer refuses for now starts as soon as it can.
+func (s *server) serveSurveyRequest(writer http.ResponseWriter, request *http.Request) {
+	ids := s.listSelectedIDs(request)
+	if len(ids) == 0 {
+		http.Error(writer, "no listed order is selected", http.StatusConflict)
 		return
 	}
+	s.scheduler.addDemand(ids, demandRequested)
+	s.serveView(writer, request)
+}
+
+func (s *server) serveCSV(writer http.ResponseWriter, request *http.Request) {
+	ids := s.listSelectedIDs(request)
+	run, _ := s.scheduler.findRun(ids)
+	if run == nil {
+		http.Error(writer, "no survey covers the selected orders yet", http.StatusNotFound)
+		return
+	}
+	fleet, _ := s.roster.getRoster() // The view reports the error.
 	writer.Header().Set("Content-Type", "text/csv; charset=utf-8")
-	_ = report.WriteCSV(writer) // The browser may have gone.
+	_ = run.survey.BuildPartialReport(ids, fleet, client.Status{}).WriteCSV(writer) // The browser may have gone.
 }

@@ -1,9 +1,11 @@
 package dashboard
 
 import (
+	"cmp"
 	"context"
+	"maps"
+	"net/url"
 	"slices"
-	"sort"
 	"strconv"
 	"strings"
 	"time"
@@ -13,9 +15,11 @@ import (
 )
 
 const (
-	// maxStationCount and maxRegionCount limit the rows of one view. The search and the CSV file reach the others.
-	maxStationCount = 200
-	maxRegionCount  = 200
+	// These limit the rows of one view. The search and the CSV file reach the other stations.
+	maxStationCount    = 200
+	maxRegionCount     = 200
+	maxRegionNameCount = 1000
+	maxBatchCount      = 100
 	// statusTimeout keeps the page alive while the daemon hangs.
 	statusTimeout = 3 * time.Second
 )
@@ -23,118 +27,190 @@ const (
 // view is everything that the page shows.
 type view struct {
 	// Status is nil if the daemon does not answer.
-	Status *client.Status `json:"status"`
-	Alarms []string       `json:"alarms"`
-	Orders []orderView    `json:"orders"`
-	// Survey is nil before the first survey. Its stations are the first of the MatchCount that the query selects,
-	// and its regions those of RegionCount with the most unconfirmed stations.
-	Survey      *coverage.Report `json:"survey"`
-	MatchCount  int              `json:"match_count"`
-	RegionCount int              `json:"region_count"`
+	Status  *client.Status `json:"status"`
+	Alarms  []string       `json:"alarms"`
+	Batches []batchView    `json:"batches"`
+	// Orders are those of the selected batch. SelectedCount of them are selected: all, or one.
+	Orders        []orderView `json:"orders"`
+	SelectedCount int         `json:"selected_count"`
+	// IsOutdated is true if the page is fixed on a batch that is not the newest.
+	IsOutdated bool `json:"outdated"`
+	// IsQueued is true if a selected order awaits a survey. WaitReason may say why.
+	IsQueued   bool   `json:"queued"`
+	WaitReason string `json:"wait_reason"`
+
+	// Survey is nil unless one contains every selected order. Its stations are the worst of the MatchCount that the query
+	// selects, and its regions the worst of RegionCount, with their targeted stations.
+	Survey           *coverage.Report `json:"survey"`
+	SurveyAgeSeconds float64          `json:"survey_age_s"`
 	// IsIncomplete is true if the survey broke off.
 	IsIncomplete bool `json:"incomplete"`
+	MatchCount   int  `json:"match_count"`
+	// HiddenCount stations match the search, but not the filters.
+	HiddenCount int      `json:"hidden_count"`
+	RegionCount int      `json:"region_count"`
+	RegionNames []string `json:"region_names"`
 }
 
-// surveyRun is a survey in the background.
-type surveyRun struct {
-	survey *coverage.Survey
-	cancel context.CancelFunc
-	// err is valid once done is closed.
-	done chan struct{}
-	err  error
+// batchView summarizes a batch. Its ID is that of one of its orders.
+type batchView struct {
+	ID         string           `json:"id"`
+	Subject    string           `json:"subject"`
+	IssuedAt   client.Timestamp `json:"issued_at"`
+	OrderCount int              `json:"order_count"`
+	// Of its orders, UnsurveyedCount have no survey. In the latest survey of ExceptionCount, a targeted station needs attention or none is targeted.
+	UnsurveyedCount int  `json:"unsurveyed_count"`
+	ExceptionCount  int  `json:"exception_count"`
+	IsSelected      bool `json:"selected"`
 }
 
-// startSurvey replaces the current survey once the daemon has accepted the new one, so a refusal loses nothing.
-func (s *server) startSurvey(orderID string) error {
-	s.startMutex.Lock()
-	defer s.startMutex.Unlock()
-	survey, err := coverage.NewSurvey(s.ctx, s.Peer, s.Roster, coverage.Options{OrderID: orderID})
-	if err != nil {
-		return err
-	}
-	ctx, cancel := context.WithCancel(s.ctx)
-	run, updates := &surveyRun{survey: survey, cancel: cancel, done: make(chan struct{})}, make(chan struct{}, 1)
-	go func() {
-		defer close(run.done)
-		defer cancel()
-		run.err = survey.Run(ctx, func(int) {
-			select {
-			case updates <- struct{}{}:
-			default:
-			}
-		})
-	}()
-	select {
-	case <-updates:
-	case <-run.done:
-		if run.err != nil {
-			return run.err
+func compareSubjects(a, b orderView) int { return strings.Compare(a.Subject, b.Subject) }
+
+func compareWorstFirst(a, b *coverage.Counts) int {
+	return cmp.Or(b.Failed+b.Skipped-a.Failed-a.Skipped, b.CountExceptions()-a.CountExceptions())
+}
+
+func summarizeBatch(batch []orderView, shownIDs []string) batchView {
+	first := slices.MinFunc(batch, compareSubjects)
+	summary := batchView{ID: first.ID, Subject: first.Subject, IssuedAt: first.IssuedAt, OrderCount: len(batch), IsSelected: slices.Contains(shownIDs, first.ID)}
+	for _, order := range batch {
+		if order.Counts == nil {
+			summary.UnsurveyedCount++
+		} else if order.Counts.CountExceptions() > 0 || order.Counts.Total == order.Counts.Revoked {
+			summary.ExceptionCount++
 		}
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.current != nil {
-		s.current.cancel()
-	}
-	s.current = run
-	return nil
+	return summary
 }
 
-// getReport returns nil before the first survey, and the error of one that broke off.
-func (s *server) getReport() (*coverage.Report, error) {
-	s.mutex.Lock()
-	run := s.current
-	s.mutex.Unlock()
-	if run == nil {
-		return nil, nil
+// selectOrders returns the batch of the order that query names as "batch" or "order", or else the followed orders.
+// selected is the same, or only the order that query names as "order". Both are nil for an unknown ID.
+func selectOrders(orders []orderView, query url.Values) (shown, selected []orderView) {
+	id := cmp.Or(query.Get("order"), query.Get("batch"))
+	if shown = findBatch(orders, id); id == "" {
+		shown = selectFollowed(orders)
 	}
-	select {
-	case <-run.done:
-		return run.survey.BuildReport(), run.err
-	default:
-		return run.survey.BuildReport(), nil
-	}
+	return slices.Clone(shown), slices.DeleteFunc(slices.Clone(shown), func(order orderView) bool { return query.Get("order") != "" && order.ID != id })
 }
 
-func (s *server) buildView(ctx context.Context, filter, search string) view {
+func (s *server) buildView(ctx context.Context, query url.Values) *view {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	result := view{Alarms: []string{}, Orders: s.orders.listOrders(ctx, s.Peer)}
-	if status, err := s.Peer.GetStatus(ctx); err != nil {
-		result.Alarms = append(result.Alarms, "the page is out of date: "+err.Error())
-	} else {
-		result.Status = &status
-		for _, problem := range status.Problems {
-			result.Alarms = append(result.Alarms, coverage.DescribeProblem(problem))
-		}
+	v := &view{Alarms: []string{}}
+	status, err := s.Peer.GetStatus(ctx)
+	v.addStatus(status, err)
+	orders, _ := s.orders.listOrders()
+	shown, selected := selectOrders(orders, query)
+	s.orders.loadSigners(ctx, s.Peer, shown)
+	v.addOrders(orders, shown, status.UnsealedOrders)
+
+	fleet, err := s.roster.getRoster()
+	if err != nil {
+		v.addAlarm("the page uses an earlier roster, so it may omit stations: " + err.Error())
 	}
-	report, err := s.getReport()
-	if result.IsIncomplete = err != nil; result.IsIncomplete {
-		result.Alarms = append(result.Alarms, "the survey is incomplete: "+err.Error())
+	run, waitReason := s.scheduler.findRun(listIDs(selected))
+	v.SelectedCount, v.WaitReason = len(selected), waitReason
+	v.IsQueued = slices.ContainsFunc(selected, func(order orderView) bool { return order.demand != demandNone })
+	if run == nil {
+		return v
 	}
-	if report == nil {
-		return result
+	if _, err := run.getOutcome(); err != nil {
+		v.IsIncomplete = true
+		v.addAlarm("the survey is incomplete: " + err.Error())
 	}
-	for _, alarm := range report.Alarms {
-		if !slices.Contains(result.Alarms, alarm) {
-			result.Alarms = append(result.Alarms, alarm)
-		}
-	}
-	words := strings.Fields(strings.ToLower(search))
-	report.Stations = slices.DeleteFunc(report.Stations, func(station coverage.Station) bool { return !matchesQuery(&station, filter, words) })
-	countExceptions := func(index int) int { return report.Regions[index].Unconfirmed + report.Regions[index].Failed }
-	sort.SliceStable(report.Regions, func(a, b int) bool { return countExceptions(a) > countExceptions(b) })
-	result.Survey, result.MatchCount, result.RegionCount = report, len(report.Stations), len(report.Regions)
-	report.Stations, report.Regions = report.Stations[:min(result.MatchCount, maxStationCount)], report.Regions[:min(result.RegionCount, maxRegionCount)]
-	return result
+	v.addReport(run.survey.BuildPartialReport(listIDs(selected), fleet, status))
+	v.selectStations(query)
+	return v
 }
 
-// matchesQuery requires each of words in the name, the region or the serial number.
-// filter is a state, "attention" or "all".
-func matchesQuery(station *coverage.Station, filter string, words []string) bool {
-	if filter != "all" && filter != string(station.State) && (filter != "attention" || !station.NeedsAttention()) {
-		return false
+func (v *view) addAlarm(alarm string) {
+	if !slices.Contains(v.Alarms, alarm) {
+		v.Alarms = append(v.Alarms, alarm)
+	}
+}
+
+func (v *view) addStatus(status client.Status, err error) {
+	if err != nil {
+		v.addAlarm("the page is out of date: " + err.Error())
+		return
+	}
+	v.Status = &status
+	for _, problem := range status.Problems {
+		v.addAlarm(coverage.DescribeProblem(problem))
+	}
+	if status.Checkpoint != nil && !status.Checkpoint.Current {
+		v.addAlarm("this peer has no recent checkpoint of a witness, so newer orders may exist that the page does not show")
+	}
+}
+
+func (v *view) addOrders(all, shown []orderView, unsealedIDs []string) {
+	shownIDs, batches := listIDs(shown), splitBatches(all)
+	for _, batch := range batches[:min(len(batches), maxBatchCount)] {
+		v.Batches = append(v.Batches, summarizeBatch(batch, shownIDs))
+	}
+	for index := range shown {
+		shown[index].State = shown[index].computeState(all, unsealedIDs)
+	}
+	slices.SortStableFunc(shown, func(a, b orderView) int {
+		return cmp.Or(compareWorstFirst(cmp.Or(a.Counts, new(coverage.Counts)), cmp.Or(b.Counts, new(coverage.Counts))), compareSubjects(a, b))
+	})
+	v.Orders = shown
+	v.IsOutdated = slices.ContainsFunc(selectFollowed(all), func(order orderView) bool { return !slices.Contains(shownIDs, order.ID) })
+}
+
+func (v *view) addReport(report *coverage.Report) {
+	for _, alarm := range report.Alarms {
+		v.addAlarm(alarm)
+	}
+	for _, region := range report.Regions[:min(len(report.Regions), maxRegionNameCount)] {
+		v.RegionNames = append(v.RegionNames, region.Name)
+	}
+	regions := report.CountRegions(func(station *coverage.Station) bool { return station.Targeted })
+	slices.SortStableFunc(regions, func(a, b coverage.Region) int { return compareWorstFirst(&a.Counts, &b.Counts) })
+	v.Survey, v.SurveyAgeSeconds, v.RegionCount = report, time.Since(report.StartedAt.Time).Seconds(), len(regions)
+	report.Regions, report.Orders = regions[:min(len(regions), maxRegionCount)], nil // v.Orders has the counts.
+}
+
+// selectStations applies the query's "search", "region" and "filter", which is a state, "attention" or "all".
+// It puts the worst targeted stations first, so that the row limit never hides a failure behind silent stations.
+func (v *view) selectStations(query url.Values) {
+	words, filter := strings.Fields(strings.ToLower(query.Get("search"))), cmp.Or(query.Get("filter"), "attention")
+	region, hasRegion := query.Get("region"), query.Has("region")
+	byRank := map[int][]coverage.Station{}
+	for index := range v.Survey.Stations {
+		switch station := &v.Survey.Stations[index]; {
+		case !matchesWords(station, words):
+		case hasRegion && station.Region != region, filter != "all" && filter != string(station.State) && (filter != "attention" || !station.NeedsAttention()):
+			v.HiddenCount++
+		default:
+			v.MatchCount++
+			if rank := rankStation(station); len(byRank[rank]) < maxStationCount {
+				station.Results = nil
+				byRank[rank] = append(byRank[rank], *station)
+			}
+		}
+	}
+	stations := []coverage.Station{}
+	for _, rank := range slices.Sorted(maps.Keys(byRank)) {
+		stations = append(stations, byRank[rank]...)
+	}
+	v.Survey.Stations = stations[:min(len(stations), maxStationCount)]
+}
+
+func rankStation(station *coverage.Station) int {
+	if station.Targeted {
+		return station.State.Rank()
+	}
+	return station.State.Rank() + coverage.StateRevoked.Rank() + 1
+}
+
+// matchesWords requires each of words in the name, the region or the serial number, or as the whole version.
+func matchesWords(station *coverage.Station, words []string) bool {
+	if len(words) == 0 {
+		return true
 	}
 	text := strings.ToLower(station.Name + " " + station.Region + " " + strconv.FormatUint(uint64(station.Serial), 10))
-	return !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(text, word) })
+	return !slices.ContainsFunc(words, func(word string) bool {
+		return !strings.Contains(text, word) && !strings.EqualFold(station.Version, word)
+	})
 }

@@ -55,9 +55,11 @@ const (
 	checkDisk          = "disk"
 	checkReachability  = "reachability"
 	checkBacklog       = "backlog"
+	checkCheckpoint    = "checkpoint"
+	checkConsumers     = "consumers"
 )
 
-var checkOrder = []string{checkConfiguration, checkIdentity, checkDaemon, checkChain, checkClock, checkDisk, checkReachability, checkBacklog}
+var checkOrder = []string{checkConfiguration, checkIdentity, checkDaemon, checkChain, checkClock, checkDisk, checkReachability, checkBacklog, checkCheckpoint, checkConsumers}
 
 var checkByProblem = map[client.ProblemCode]string{
 	client.ProblemDiskWriteFailed:    checkDisk,
@@ -67,6 +69,9 @@ var checkByProblem = map[client.ProblemCode]string{
 	client.ProblemUnsealedOrders:     checkChain,
 	client.ProblemRevocationsOmitted: checkChain,
 	client.ProblemCertificateRefused: checkIdentity,
+	client.ProblemConsumerDead:       checkConsumers,
+	client.ProblemOrderFailed:        checkConsumers,
+	client.ProblemCommandSkipped:     checkConsumers,
 }
 
 // Finding is one result of one check.
@@ -112,6 +117,7 @@ func Diagnose(ctx context.Context, directory datadir.Directory, now time.Time) [
 	if isRunning {
 		r.checkNeighbors(status)
 		r.checkBacklog(status)
+		r.checkCheckpoint(status.Checkpoint)
 	}
 	sort.SliceStable(r, func(a, b int) bool {
 		return slices.Index(checkOrder, r[a].Check) < slices.Index(checkOrder, r[b].Check)
@@ -130,6 +136,11 @@ func (r *report) checkStatus(ctx context.Context, directory datadir.Directory) (
 	}
 	for _, problem := range status.Problems {
 		r.add(cmp.Or(checkByProblem[problem.Code], checkDaemon), LevelFail, "%s", problem.Message)
+	}
+	if consumers, err := peer.ListConsumers(ctx); err != nil {
+		r.add(checkConsumers, LevelFail, "%v", err)
+	} else {
+		r.checkConsumers(consumers)
 	}
 	r.pass(checkDaemon, "running since %s on %s", status.StartedAt, status.ListenAddress)
 	return status, true
@@ -234,6 +245,20 @@ func (r *report) checkNeighbors(status client.Status) {
 		r.add(checkReachability, LevelWarning, "%.0f%% of packets are lost, and deadlines are promised up to %.0f%%; check the signal and link.mtu", 100*status.LossRate, 100*maxLossRate)
 	}
 	r.pass(checkReachability, "%d neighbors, %.0f%% loss", status.NeighborCount, 100*status.LossRate)
+}
+
+// checkCheckpoint only warns, since a peer delivers without its witnesses.
+func (r *report) checkCheckpoint(checkpoint *client.CheckpointStatus) {
+	const advice = "check that its bootstrap peers run and are reachable"
+	switch {
+	case checkpoint == nil || checkpoint.Witness == "":
+		r.add(checkCheckpoint, LevelWarning, "cannot tell whether this peer has the newest orders: it has no checkpoint of a witness; %s", advice)
+	case !checkpoint.Current:
+		r.add(checkCheckpoint, LevelWarning, "cannot tell whether this peer has the newest orders: the last checkpoint, of %q, is %.0f s old; %s",
+			checkpoint.Witness, checkpoint.AgeSeconds, advice)
+	default:
+		r.pass(checkCheckpoint, "current: the checkpoint of %q is %.0f s old", checkpoint.Witness, checkpoint.AgeSeconds)
+	}
 }
 
 func (r *report) checkBacklog(status client.Status) {

@@ -17,11 +17,11 @@ func (d *demo) surveyOrder(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	survey, err := coverage.NewSurvey(ctx, d.cluster.Peers[0].Client, fleet, coverage.Options{OrderID: d.published[len(d.published)-1].ID.String()})
+	survey, err := coverage.NewSurvey(ctx, d.cluster.Peers[0].Client, fleet, coverage.Options{OrderIDs: []string{d.published[len(d.published)-1].ID.String()}, AwaitsConsumers: true})
 	if err != nil {
 		return err
 	}
-	if err := survey.Run(ctx, func(int) {}); err != nil {
+	if err := survey.Run(ctx, func(int, int) {}); err != nil {
 		return err
 	}
 	report := survey.BuildReport()

@@ -1,6 +1,7 @@
 package hostile
 
 import (
+	"crypto/ed25519"
 	"slices"
 	"time"
 
@@ -34,7 +35,7 @@ func (a *attacker) filterSurveyMessage(now time.Duration, l *link.Link, message 
 			body = append(body, a.ownReceiptEntry...)
 		case a.group.Behavior == scenario.BehaviorForge:
 			entry.Receipt = slices.Clone(entry.Receipt)
-			entry.Receipt[0] ^= byte(survey.StateStored | survey.StateApplied)
+			entry.Receipt[len(entry.Receipt)-ed25519.SignatureSize-1] ^= byte(survey.StateStored | survey.StateApplied)
 			body = entry.Append(body)
 		}
 	}

@@ -33,10 +33,10 @@ type Options struct {
 	OperatorGroup string
 	// CutOffCount random honest peers lose their link at time 0.
 	CutOffCount int
-	// StartAt is the scenario time of the survey, and OrderIndex selects among the published orders.
-	StartAt    time.Duration
-	OrderIndex int
-	Simulator  simulator.Options
+	// StartAt is the scenario time of the survey, which covers OrderCount of the published orders, from OrderIndex.
+	StartAt                time.Duration
+	OrderIndex, OrderCount int
+	Simulator              simulator.Options
 }
 
 // Report is the outcome. All figures are simulated.
@@ -103,8 +103,9 @@ func New(plan *scenario.Plan, options Options) (*Run, error) {
 	if groupIndex < 0 || !plan.Scenario.Groups[groupIndex].IsHonest() {
 		return nil, fmt.Errorf("operator group %q is not an honest group of scenario %s", options.OperatorGroup, plan.Scenario.Name)
 	}
-	if index := plan.HistoryCount + options.OrderIndex; options.OrderIndex < 0 || index >= len(plan.Orders) || plan.Orders[index].At > options.StartAt {
-		return nil, fmt.Errorf("scenario %s does not publish order %d before the survey at %v", plan.Scenario.Name, options.OrderIndex, options.StartAt)
+	if index := plan.HistoryCount + options.OrderIndex + options.OrderCount - 1; options.OrderIndex < 0 || options.OrderCount < 1 ||
+		index >= len(plan.Orders) || plan.Orders[index].At > options.StartAt {
+		return nil, fmt.Errorf("scenario %s does not publish %d orders from index %d before the survey at %v", plan.Scenario.Name, options.OrderCount, options.OrderIndex, options.StartAt)
 	}
 	r := &Run{plan: plan, options: options, operator: -1, isCutOff: make([]bool, len(plan.Peers))}
 	// Peers that stop would be unconfirmed too, and those at which an order enters would hold it.
@@ -157,7 +158,7 @@ func (r *Run) Survey(ctx context.Context) (*Report, error) {
 		if err := r.RunUntil(ctx, r.options.StartAt+elapsed); err != nil {
 			return nil, err
 		}
-		r.compareReceipts(report, collection.ListReceipts())
+		r.compareReceipts(report, collection)
 		if report.FinishedAfterSeconds = elapsed.Seconds(); report.ExactAfterSeconds < 0 && len(report.Hidden)+len(report.Misreported) == 0 {
 			report.ExactAfterSeconds = elapsed.Seconds()
 		}
@@ -165,15 +166,17 @@ func (r *Run) Survey(ctx context.Context) (*Report, error) {
 	if err := r.RunUntil(ctx, r.options.StartAt+elapsed+drainTime); err != nil {
 		return nil, err
 	}
-	r.measurePeers(report, request.OrderID, collection.ListReceipts())
+	r.measurePeers(report, request.OrderIDs, collection)
 	return report, nil
 }
 
 func (r *Run) buildRequest() survey.Request {
 	signed := r.GetWorkload()
-	request := survey.Request{
-		OrderID: signed.Orders[r.plan.HistoryCount+r.options.OrderIndex].ID, IssuedAt: signed.GetIssuedAt(r.options.StartAt), Duration: survey.DefaultDuration,
+	request := survey.Request{IssuedAt: signed.GetIssuedAt(r.options.StartAt), Duration: survey.DefaultDuration}
+	for index := range r.options.OrderCount {
+		request.OrderIDs = append(request.OrderIDs, signed.Orders[r.plan.HistoryCount+r.options.OrderIndex+index].ID)
 	}
+	survey.SortOrderIDs(request.OrderIDs)
 	for index := range r.plan.Peers {
 		request.Stations = append(request.Stations, survey.Station{Serial: workload.GetSerial(index), Key: signed.Enroll(index).Certificate.DeviceKey})
 	}
@@ -181,16 +184,18 @@ func (r *Run) buildRequest() survey.Request {
 }
 
 func isConfirmed(receipt *survey.Receipt) bool {
-	return receipt != nil && receipt.State != survey.StateMissing
+	return receipt != nil && !receipt.Results.Contains(survey.StateMissing)
 }
 
-func (r *Run) compareReceipts(report *Report, receipts []*survey.Receipt) {
+func isApplicationResult(result survey.Result) bool { return result.State > survey.StateStored }
+
+func (r *Run) compareReceipts(report *Report, collection *survey.Collection) {
 	report.Hidden, report.Misreported = []int{}, []int{}
-	for index, receipt := range receipts {
-		switch {
+	for index := range r.plan.Peers {
+		switch receipt := collection.FindReceipt(workload.GetSerial(index)); {
 		case !r.plan.GetGroup(index).IsHonest():
 		// No simulated peer has an application, so any other state is a relay's invention.
-		case receipt != nil && (r.isCutOff[index] || receipt.State > survey.StateStored):
+		case receipt != nil && (r.isCutOff[index] || slices.ContainsFunc(receipt.Results, isApplicationResult)):
 			report.Hidden = append(report.Hidden, index)
 		case !r.isCutOff[index] && !isConfirmed(receipt):
 			report.Misreported = append(report.Misreported, index)
@@ -204,7 +209,7 @@ func (r *Run) isHonestRelay(neighbor peer.NeighborStatus) bool {
 	return r.plan.GetGroup(index).IsHonest() && !r.isCutOff[index] && overlay.IsRelay(neighbor.Certificate.Link)
 }
 
-func (r *Run) measurePeers(report *Report, orderID record.OrderID, receipts []*survey.Receipt) {
+func (r *Run) measurePeers(report *Report, orderIDs []record.OrderID, collection *survey.Collection) {
 	for groupIndex := range r.plan.Scenario.Groups {
 		group := &r.plan.Scenario.Groups[groupIndex]
 		result := GroupReport{Name: group.Name, IsLeaf: !overlay.IsRelay(record.LinkClass{UplinkKbit: group.Link.UpKbit, Metered: group.Metered})}
@@ -217,7 +222,8 @@ func (r *Run) measurePeers(report *Report, orderID record.OrderID, receipts []*s
 					report.Isolated = append(report.Isolated, index)
 				}
 				report.InvalidReceiptCount += counters.InvalidReceipts
-				if isConfirmed(receipts[index]) && !core.OrderSet().IsDurable(orderID) && !r.isCutOff[index] {
+				lacksOrder := slices.ContainsFunc(orderIDs, func(id record.OrderID) bool { return !core.OrderSet().IsDurable(id) })
+				if isConfirmed(collection.FindReceipt(workload.GetSerial(index))) && lacksOrder && !r.isCutOff[index] {
 					report.Hidden = append(report.Hidden, index)
 				}
 				if index == r.operator {

@@ -24,7 +24,7 @@ func TestSurveyNamesExactlyTheCutOffStations(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	run, err := New(plan, Options{OperatorGroup: "wired", CutOffCount: 7, StartAt: 10 * time.Second, Simulator: simulator.Options{WorkerCount: 2}})
+	run, err := New(plan, Options{OperatorGroup: "wired", CutOffCount: 7, OrderCount: 1, StartAt: 10 * time.Second, Simulator: simulator.Options{WorkerCount: 2}})
 	if err != nil {
 		t.Fatal(err)
 	}

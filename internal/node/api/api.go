@@ -15,6 +15,7 @@ import (
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/node/delivery"
+	"marrowbasin.example/quorumcast/internal/protocol/survey"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -36,7 +37,7 @@ type Peer interface {
 	// PinChain returns once the pinned chain is on disk.
 	PinChain(context.Context, *record.Chain) error
 	// RunSurvey reports updates until report returns false. It returns an error only before the first.
-	RunSurvey(ctx context.Context, request client.SurveyRequest, report func(client.SurveyUpdate) bool) error
+	RunSurvey(ctx context.Context, request survey.Request, report func(client.SurveyUpdate) bool) error
 }
 
 type server struct {
@@ -67,7 +68,7 @@ func NewHandler(peer Peer, log *delivery.Log, consumers *delivery.Consumers) htt
 	add("GET /v1/orders/{id}", s.serveOrder)
 	add("GET /v1/orders/{id}/record", s.serveOrderRecord)
 	addWaiting("GET /v1/events", s.serveEvents, "after")
-	addWaiting("POST /v1/surveys", s.serveSurvey)
+	addWaiting("POST /v1/surveys", s.newSurveyEndpoint())
 	add("GET /v1/current", s.serveCurrentOrders, "subject")
 	add("GET /v1/consumers", s.serveConsumerList)
 	add("PUT /v1/consumers/{name}", s.serveConsumerOpen)

@@ -1,31 +1,161 @@
 package api
 
 import (
-	"bytes"
+	"cmp"
 	"encoding/json"
+	"fmt"
+	"io"
 	"net/http"
+	"slices"
+	"strings"
+	"time"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/protocol/survey"
+	"marrowbasin.example/quorumcast/record"
 )
 
-// maxSurveyRequestSize holds 500,000 stations.
-const maxSurveyRequestSize = 64 << 20
+const (
+	// maxSurveyRequestSize bounds a body, which is never in memory as a whole.
+	maxSurveyRequestSize = 64 << 20
+	// maxSurveyValueSize bounds each station, and each other field. It holds survey.MaxOrderCount IDs.
+	maxSurveyValueSize = 128 << 10
+	// maxSurveyRequestCount leaves room for requests whose surveys have just been stopped.
+	maxSurveyRequestCount = survey.MaxCollectionCount + 1
+)
+
+// newSurveyEndpoint refuses a surplus request before it has cost any memory.
+func (s *server) newSurveyEndpoint() endpoint {
+	slots := make(chan struct{}, maxSurveyRequestCount)
+	return func(writer http.ResponseWriter, request *http.Request) error {
+		select {
+		case slots <- struct{}{}:
+			defer func() { <-slots }()
+			return s.serveSurvey(writer, request)
+		default:
+			return client.NewError(client.CodeRateLimited, "%v: %d requests are open, which is the limit; wait for one to end", survey.ErrRateLimited, cap(slots))
+		}
+	}
+}
 
 // serveSurvey streams the updates of a survey as JSON Lines. The survey stops with the request.
 func (s *server) serveSurvey(writer http.ResponseWriter, request *http.Request) error {
-	content, err := readBody(request, maxSurveyRequestSize)
+	parsed, err := readSurveyRequest(request.Body, s.log.ResolveOrderID)
 	if err != nil {
 		return err
 	}
-	var surveyRequest client.SurveyRequest
-	decoder := json.NewDecoder(bytes.NewReader(content))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&surveyRequest); err != nil {
-		return client.NewError(client.CodeInvalidRequest, "request body: %.200s", err.Error())
-	}
 	writer.Header().Set("Content-Type", "application/x-ndjson")
 	controller, encoder := http.NewResponseController(writer), json.NewEncoder(writer)
-	return s.peer.RunSurvey(request.Context(), surveyRequest, func(update client.SurveyUpdate) bool {
+	return s.peer.RunSurvey(request.Context(), parsed, func(update client.SurveyUpdate) bool {
 		return encoder.Encode(update) == nil && controller.Flush() == nil
 	})
+}
+
+// readSurveyRequest decodes a client.SurveyRequest. Its errors are of type *client.Error.
+func readSurveyRequest(body io.Reader, resolveOrderID func(string) (record.OrderID, error)) (parsed survey.Request, err error) {
+	d := surveyDecoder{body: io.LimitedReader{R: body, N: maxSurveyValueSize}}
+	d.Decoder = json.NewDecoder(&d.body)
+	d.DisallowUnknownFields()
+	if err := d.readRequest(); d.body.N <= 0 || len(d.stations) > survey.MaxStationCount {
+		return parsed, client.NewError(client.CodeTooLarge, "the request exceeds %d bytes, %d bytes in one value, or %d stations; survey the roster in parts",
+			maxSurveyRequestSize, maxSurveyValueSize, survey.MaxStationCount)
+	} else if err != nil {
+		return parsed, client.NewError(client.CodeInvalidRequest, "request body: %.200s", err.Error())
+	}
+	if d.seconds < 0 || d.seconds > survey.MaxDuration.Seconds() {
+		return parsed, client.NewError(client.CodeInvalidRequest, "the survey's duration is %g s, expected at most %g s", d.seconds, survey.MaxDuration.Seconds())
+	}
+	if d.orderID != "" {
+		d.orderIDs = append(d.orderIDs, d.orderID)
+	}
+	if len(d.orderIDs) == 0 || len(d.orderIDs) > survey.MaxOrderCount {
+		return parsed, client.NewError(client.CodeInvalidRequest, "order_id and order_ids name %d orders, expected 1 to %d", len(d.orderIDs), survey.MaxOrderCount)
+	}
+	ids := make([]record.OrderID, len(d.orderIDs))
+	for index, text := range d.orderIDs {
+		if ids[index], err = resolveOrderID(text); err != nil {
+			return parsed, err
+		}
+	}
+	survey.SortOrderIDs(ids)
+	duration := cmp.Or(time.Duration(d.seconds*float64(time.Second)), survey.DefaultDuration)
+	return survey.Request{OrderIDs: slices.Compact(ids), Stations: d.stations, Duration: duration}, nil
+}
+
+// surveyDecoder converts the stations one at a time, since their text takes three times the memory.
+type surveyDecoder struct {
+	*json.Decoder
+	body io.LimitedReader
+	// valueOffset is where the current value starts in the body.
+	valueOffset int64
+
+	orderID  string
+	orderIDs []string
+	seconds  float64
+	stations []survey.Station
+}
+
+func (d *surveyDecoder) readRequest() error {
+	if err := d.readContainer('{', d.readField); err != nil {
+		return err
+	}
+	// The server notices a closed connection only after the body has been read.
+	_, err := io.Copy(io.Discard, &d.body)
+	return err
+}
+
+// readContainer calls readElement for each element of the object or array that starts with opening.
+func (d *surveyDecoder) readContainer(opening json.Delim, readElement func() error) error {
+	if token, err := d.Token(); err != nil || token == nil {
+		return err
+	} else if token != opening {
+		return fmt.Errorf("found %v, expected %v", token, opening)
+	}
+	for d.More() {
+		offset := min(d.InputOffset(), maxSurveyRequestSize)
+		d.body.N, d.valueOffset = d.body.N+offset-d.valueOffset, offset
+		if err := readElement(); err != nil {
+			return err
+		}
+	}
+	_, err := d.Token()
+	return err
+}
+
+func (d *surveyDecoder) readField() error {
+	name, err := d.Token()
+	if err != nil {
+		return err
+	}
+	switch strings.ToLower(fmt.Sprint(name)) {
+	case "order_id":
+		return d.Decode(&d.orderID)
+	case "order_ids":
+		return d.Decode(&d.orderIDs)
+	case "duration_s":
+		return d.Decode(&d.seconds)
+	case "stations":
+		return d.readContainer('[', d.readStation)
+	}
+	return fmt.Errorf("unknown field %q", name)
+}
+
+func (d *surveyDecoder) readStation() error {
+	var decoded client.SurveyStation
+	if err := d.Decode(&decoded); err != nil {
+		return err
+	}
+	station := survey.Station{Serial: decoded.Serial}
+	if decoded.AwaitsResult {
+		station.Goal = survey.GoalResult
+	} else if decoded.AwaitsConsumers {
+		station.Goal = survey.GoalSettled
+	}
+	if err := station.Key.UnmarshalText([]byte(decoded.DeviceKey)); err != nil {
+		return fmt.Errorf("device_key of serial %d: %w", station.Serial, err)
+	}
+	if d.stations = append(d.stations, station); len(d.stations) > survey.MaxStationCount {
+		return fmt.Errorf("more than %d stations", survey.MaxStationCount)
+	}
+	return nil
 }

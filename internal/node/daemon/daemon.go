@@ -25,6 +25,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/node/delivery"
 	"marrowbasin.example/quorumcast/internal/node/store"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
+	"marrowbasin.example/quorumcast/internal/version"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -179,7 +180,7 @@ func (d *Daemon) buildPeerConfig(states map[string][]byte) peer.Config {
 		Bootstrap: parseLiteralAddresses(d.options.Config.Bootstrap), Pinned: parseLiteralAddresses(d.options.Config.Pinned),
 		ContactCount: max(len(d.options.Config.Bootstrap), len(d.options.Config.Pinned)),
 		Published:    listPublishedOrders(d.store), IsRecovering: d.store.IsRecovering(),
-		Index: buildIndex(d.store), Archive: archive{d.store}, State: states, FindResult: d.findResult,
+		Index: buildIndex(d.store), Archive: archive{d.store}, State: states, FindResult: d.findResult, Version: version.Get(),
 		PublicKeyCost: measurePublicKeyCost(d.identity.DeviceKey), Logger: d.options.Logger,
 	}
 	_, _ = rand.Read(config.Seed[:]) // It never returns an error.

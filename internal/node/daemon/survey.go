@@ -1,7 +1,6 @@
 package daemon
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,24 +13,32 @@ import (
 	"marrowbasin.example/quorumcast/record"
 )
 
-// surveyUpdateInterval is the time between two updates of a survey.
-const surveyUpdateInterval = 250 * time.Millisecond
+const (
+	// surveyUpdateInterval is the time between two updates of a survey, unless the first was full.
+	surveyUpdateInterval = 250 * time.Millisecond
+	// maxUpdateReceiptCount bounds the memory of one update, and the time for which it locks the core.
+	maxUpdateReceiptCount = 500
+)
 
 var receiptStates = [...]client.ReceiptState{
 	survey.StateMissing: client.ReceiptMissing, survey.StateStored: client.ReceiptStored,
 	survey.StateApplied: client.ReceiptApplied, survey.StateFailed: client.ReceiptFailed,
+	survey.StateSkipped: client.ReceiptSkipped, survey.StateHeld: client.ReceiptHeld,
+	survey.StatePending: client.ReceiptPending, survey.StateUntargeted: client.ReceiptUntargeted,
+}
+
+var outcomeStates = [...]survey.State{
+	eligibility.OutcomeStored: survey.StateStored, eligibility.OutcomeApplied: survey.StateApplied, eligibility.OutcomeFailed: survey.StateFailed,
+	eligibility.OutcomeSkipped: survey.StateSkipped, eligibility.OutcomeHeld: survey.StateHeld, eligibility.OutcomePending: survey.StatePending,
 }
 
 // RunSurvey reports updates until the survey ends, ctx ends or report returns
 // false. It returns an error only before the first update.
-func (d *Daemon) RunSurvey(ctx context.Context, request client.SurveyRequest, report func(client.SurveyUpdate) bool) error {
-	parsed, err := parseSurveyRequest(request)
-	if err != nil {
-		return client.NewError(client.CodeInvalidRequest, "%v", err)
-	}
-	parsed.IssuedAt = d.options.Now().UnixMilli()
+func (d *Daemon) RunSurvey(ctx context.Context, request survey.Request, report func(client.SurveyUpdate) bool) error {
+	request.IssuedAt = d.options.Now().UnixMilli()
 	var collection *survey.Collection
-	d.Call(func(now time.Duration, core *peer.Peer) { collection, err = core.StartSurvey(now, parsed) })
+	var err error
+	d.Call(func(now time.Duration, core *peer.Peer) { collection, err = core.StartSurvey(now, request) })
 	switch {
 	case errors.Is(err, survey.ErrRateLimited):
 		return client.NewError(client.CodeRateLimited, "%v", err)
@@ -41,12 +48,17 @@ func (d *Daemon) RunSurvey(ctx context.Context, request client.SurveyRequest, re
 		return client.NewError(client.CodeInvalidRequest, "%v", err)
 	}
 	defer d.Call(func(now time.Duration, core *peer.Peer) { core.StopSurvey(now, collection) })
-	d.options.Logger.Info("survey started", "order_id", parsed.OrderID, "station_count", len(parsed.Stations))
+	d.options.Logger.Info("survey started", "order_id", request.OrderIDs[0], "order_count", len(request.OrderIDs), "station_count", len(request.Stations))
+	request.Stations = nil // The collection has a copy.
 
-	reported := make([]*survey.Receipt, len(parsed.Stations))
-	for ticks := time.Tick(surveyUpdateInterval); ; {
-		if update := d.buildSurveyUpdate(collection, parsed.Stations, reported); !report(update) || update.Finished {
+	ticks := time.Tick(surveyUpdateInterval)
+	for revokedSerials := collection.ListRevokedSerials(); ; revokedSerials = nil {
+		update := d.buildSurveyUpdate(collection, request.OrderIDs)
+		if update.RevokedSerials = revokedSerials; !report(update) || update.Finished {
 			return nil
+		}
+		if len(update.Receipts) == maxUpdateReceiptCount {
+			continue
 		}
 		select {
 		case <-ctx.Done():
@@ -56,62 +68,50 @@ func (d *Daemon) RunSurvey(ctx context.Context, request client.SurveyRequest, re
 	}
 }
 
-func parseSurveyRequest(request client.SurveyRequest) (parsed survey.Request, err error) {
-	if parsed.OrderID, err = record.ParseOrderID(request.OrderID); err != nil {
-		return parsed, err
-	}
-	if seconds := request.DurationSeconds; seconds < 0 || seconds > survey.MaxDuration.Seconds() {
-		return parsed, fmt.Errorf("the survey's duration is %g s, expected at most %g s", seconds, survey.MaxDuration.Seconds())
-	}
-	parsed.Duration = cmp.Or(time.Duration(request.DurationSeconds*float64(time.Second)), survey.DefaultDuration)
-	parsed.Stations = make([]survey.Station, len(request.Stations))
-	for index, station := range request.Stations {
-		parsed.Stations[index] = survey.Station{Serial: station.Serial, AwaitsResult: station.AwaitsResult}
-		if err := parsed.Stations[index].Key.UnmarshalText([]byte(station.DeviceKey)); err != nil {
-			return parsed, fmt.Errorf("device_key of serial %d: %w", station.Serial, err)
-		}
-	}
-	return parsed, nil
-}
-
-// buildSurveyUpdate lists the receipts that are not in reported, and adds them to it.
-func (d *Daemon) buildSurveyUpdate(collection *survey.Collection, stations []survey.Station, reported []*survey.Receipt) client.SurveyUpdate {
-	challenge := collection.Challenge()
-	update := client.SurveyUpdate{Nonce: fmt.Sprintf("%016x", challenge.Nonce), Receipts: []client.Receipt{}}
-	var receipts []*survey.Receipt
-	var chain *record.Chain
+// buildSurveyUpdate lists receipts that no earlier update has listed.
+func (d *Daemon) buildSurveyUpdate(collection *survey.Collection, orderIDs []record.OrderID) client.SurveyUpdate {
+	update := client.SurveyUpdate{Nonce: fmt.Sprintf("%016x", collection.Nonce()), Receipts: []client.Receipt{}}
 	d.Call(func(_ time.Duration, core *peer.Peer) {
-		receipts, update.Finished, chain = collection.ListReceipts(), collection.IsFinished(), core.Chain()
-		if core.OrderSet().Contains(challenge.OrderID) {
-			update.Earlier = new(client.EarlierOrders(survey.SummarizeEarlier(core.OrderSet(), challenge.OrderID)))
+		for _, serial := range collection.TakeChangedSerials(maxUpdateReceiptCount) {
+			update.Receipts = append(update.Receipts, describeReceipt(serial, collection.FindReceipt(serial), core.Chain()))
+		}
+		update.Finished = collection.IsFinished() && len(update.Receipts) < maxUpdateReceiptCount
+		if earlier, isHeld := survey.SummarizeEarlier(core.OrderSet(), orderIDs); isHeld {
+			update.Earlier = new(client.EarlierOrders(earlier))
 		}
 	})
-	for index, receipt := range receipts {
-		if receipt == reported[index] {
-			continue
-		}
-		reported[index] = receipt
-		update.Receipts = append(update.Receipts, client.Receipt{
-			Serial: stations[index].Serial, State: receiptStates[receipt.State], Reason: receipt.Reason, Generation: receipt.Generation,
-			ForkAlarm: receipt.Alarms&survey.AlarmFork != 0, OtherBranch: receipt.ContradictsChain(chain),
-			UnsealedAlarm: receipt.Alarms&survey.AlarmUnsealed != 0, DiskAlarm: receipt.Alarms&survey.AlarmDisk != 0,
-			Earlier: client.EarlierOrders(receipt.Earlier), Signed: receipt.Encoded,
-		})
-	}
 	return update
 }
 
+func describeReceipt(serial uint32, receipt *survey.Receipt, chain *record.Chain) client.Receipt {
+	isRaised := func(alarm survey.Alarms) bool { return receipt.Alarms&alarm != 0 }
+	described := client.Receipt{
+		Serial: serial, Generation: receipt.Generation, Version: receipt.Version, Earlier: client.EarlierOrders(receipt.Earlier), Signed: receipt.Encoded,
+		ForkAlarm: isRaised(survey.AlarmFork), OtherBranch: receipt.ContradictsChain(chain), UnsealedAlarm: isRaised(survey.AlarmUnsealed),
+		DiskAlarm: isRaised(survey.AlarmDisk), RecoveringAlarm: isRaised(survey.AlarmRecovering), SuccessorOverdueAlarm: isRaised(survey.AlarmSuccessorOverdue),
+		ClonedAlarm: isRaised(survey.AlarmCloned), NotCurrentAlarm: isRaised(survey.AlarmNotCurrent),
+	}
+	for _, result := range receipt.Results {
+		described.Results = append(described.Results, client.OrderResult{Count: result.Count, State: receiptStates[result.State], Reason: result.Reason})
+	}
+	if first := described.Results[0]; len(described.Results) == 1 && first.Count == 1 {
+		described.State, described.Reason = first.State, first.Reason
+		if first.State == client.ReceiptPending || first.State == client.ReceiptUntargeted {
+			described.State, described.Reason = client.ReceiptStored, ""
+		}
+	}
+	return described
+}
+
 // findResult is the core's peer.Config.FindResult.
-func (d *Daemon) findResult(id record.OrderID) (survey.State, string) {
-	assess := func(id record.OrderID, targets []string) eligibility.Assessment {
-		return d.loop.core.AssessOrder(time.Since(d.loop.origin), id, targets)
+func (d *Daemon) findResult(id record.OrderID, assess eligibility.Assessor) (survey.State, string) {
+	entry, isFound := d.store.FindEntry(id)
+	if !isFound {
+		return survey.StateMissing, ""
 	}
-	switch result, reason := d.consumers.FindResult(id, assess); result {
-	case eligibility.OutcomeApplied:
-		return survey.StateApplied, ""
-	case eligibility.OutcomeFailed:
-		return survey.StateFailed, reason
-	default:
-		return survey.StateStored, ""
+	outcome, reason := d.consumers.FindResult(id, assess)
+	if header := (record.Header{TargetGroups: entry.TargetGroups}); outcome == eligibility.OutcomeStored && !header.Targets(d.identity.Certificate.ListTargets()) {
+		return survey.StateUntargeted, ""
 	}
+	return outcomeStates[outcome], reason
 }

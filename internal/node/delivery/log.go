@@ -225,9 +225,9 @@ func (l *Log) ReadRecord(id string) (store.Record, error) {
 }
 
 func (l *Log) findEntry(id string) (store.Entry, error) {
-	orderID, err := record.ParseOrderID(id)
+	orderID, err := l.ResolveOrderID(id)
 	if err != nil {
-		return store.Entry{}, client.NewError(client.CodeInvalidRequest, "%v", err)
+		return store.Entry{}, err
 	}
 	entry, isFound := l.store.FindEntry(orderID)
 	if !isFound {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/flynn/noise"
 
+	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/survey"
@@ -44,7 +45,9 @@ type Config struct {
 	Logger        *slog.Logger
 
 	// FindResult returns what the applications did with an order on disk, for receipts. It must not block, and may be nil.
-	FindResult func(record.OrderID) (state survey.State, reason string)
+	FindResult func(record.OrderID, eligibility.Assessor) (state survey.State, reason string)
+	// Version is that of the program, for receipts.
+	Version string
 
 	// The remaining fields are nil in the daemon. The simulator sets them to share memory between peers,
 	// to memoize results and to charge virtual CPU time.

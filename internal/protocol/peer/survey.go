@@ -1,12 +1,16 @@
 package peer
 
 import (
+	"cmp"
 	"math/rand/v2"
+	"slices"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/overlay"
 	"marrowbasin.example/quorumcast/internal/protocol/survey"
+	"marrowbasin.example/quorumcast/record"
 )
 
 // StartSurvey starts to collect receipts. The result may be read whenever the Peer may be called.
@@ -25,7 +29,8 @@ func (p *Peer) newSurveyor(random *rand.Rand) *survey.Surveyor {
 	return survey.New(survey.Config{
 		Endpoint: p.endpoint, OrderSet: p.orderSet, Certificate: p.config.Certificate, DeviceKey: p.config.DeviceKey, Link: p.config.Link,
 		Random: random, PublicKeyCost: p.config.PublicKeyCost, VerifySignature: p.config.VerifySignature, DecodeCertificate: p.config.DecodeCertificate,
-		VerifyCertificate: p.chain.VerifyCertificate, FindResult: p.config.FindResult, GetAlarms: p.getAlarms,
+		VerifyCertificate: p.chain.VerifyCertificate, IsRevoked: p.chain.IsRevoked, FindResult: p.findResult, GetAlarms: p.getAlarms,
+		Version:      cmp.Or(p.config.Version, "unknown"),
 		GetOfferRate: p.broadcaster.GetOfferRate,
 		IsNeighbor: func(l *link.Link) bool {
 			return l.Purpose()&overlay.PurposeNeighbor != 0 && !p.chain.IsChainOnly(l)
@@ -33,7 +38,23 @@ func (p *Peer) newSurveyor(random *rand.Rand) *survey.Surveyor {
 	})
 }
 
-func (p *Peer) getAlarms() (alarms survey.Alarms) {
+func (p *Peer) findResult(now time.Duration, id record.OrderID) (state survey.State, reason string) {
+	if p.config.FindResult == nil {
+		return survey.StateStored, ""
+	}
+	return p.config.FindResult(id, func(id record.OrderID, targets []string) eligibility.Assessment {
+		return p.AssessOrder(now, id, targets)
+	})
+}
+
+func (p *Peer) getAlarms(now time.Duration, surveyedIDs []record.OrderID) (alarms survey.Alarms) {
+	if p.IsRecovering() {
+		alarms |= survey.AlarmRecovering
+	}
+	targets := p.config.Certificate.ListTargets()
+	if slices.ContainsFunc(surveyedIDs, func(id record.OrderID) bool { return p.AssessOrder(now, id, targets).IsSuccessorOverdue }) {
+		alarms |= survey.AlarmSuccessorOverdue
+	}
 	if p.chain.HasForkAlarm() {
 		alarms |= survey.AlarmFork
 	}

@@ -34,28 +34,39 @@ func (f *testFleet) broadcastOrder() credentials.Order {
 	return order
 }
 
-func (f *testFleet) buildSurveyRequest(order credentials.Order) survey.Request {
-	request := survey.Request{OrderID: order.ID, IssuedAt: f.Now().Milliseconds(), Duration: survey.DefaultDuration}
+func (f *testFleet) buildSurveyRequest(orders ...credentials.Order) survey.Request {
+	request := survey.Request{IssuedAt: f.Now().Milliseconds(), Duration: survey.DefaultDuration}
+	for _, order := range orders {
+		request.OrderIDs = append(request.OrderIDs, order.ID)
+	}
+	survey.SortOrderIDs(request.OrderIDs)
 	for _, p := range f.peers {
 		request.Stations = append(request.Stations, survey.Station{Serial: p.getSerial(), Key: p.config.Certificate.DeviceKey})
 	}
 	return request
 }
 
-// runSurvey returns the receipts, indexed like f.peers.
-func (f *testFleet) runSurvey(operator *testPeer, order credentials.Order) []*survey.Receipt {
+// listReceipts returns the receipts, indexed like f.peers.
+func (f *testFleet) listReceipts(collection *survey.Collection) (receipts []*survey.Receipt) {
+	for _, p := range f.peers {
+		receipts = append(receipts, collection.FindReceipt(p.getSerial()))
+	}
+	return receipts
+}
+
+func (f *testFleet) runSurvey(operator *testPeer, orders ...credentials.Order) []*survey.Receipt {
 	f.t.Helper()
-	collection, err := operator.StartSurvey(f.Now(), f.buildSurveyRequest(order))
+	collection, err := operator.StartSurvey(f.Now(), f.buildSurveyRequest(orders...))
 	if err != nil || !f.RunUntil(time.Minute, collection.IsFinished) {
 		f.t.Fatalf("the survey did not end within a minute; error %v", err)
 	}
-	return collection.ListReceipts()
+	return f.listReceipts(collection)
 }
 
 func requireStored(t *testing.T, receipts []*survey.Receipt, peers ...*testPeer) {
 	t.Helper()
 	for _, p := range peers {
-		if receipt := receipts[p.getSerial()-1]; receipt == nil || receipt.State != survey.StateStored {
+		if receipt := receipts[p.getSerial()-1]; receipt == nil || len(receipt.Results) != 1 || !receipt.Results.Contains(survey.StateStored) {
 			t.Errorf("peer %d has receipt %+v, expected the state stored", p.getSerial(), receipt)
 		}
 	}
@@ -192,12 +203,12 @@ func TestReceiptsCoverEarlierOrdersAndFollowLateDelivery(t *testing.T) {
 		f.requireDelivery(order, liveDeadline, current)
 	}
 	collection, err := operator.StartSurvey(f.Now(), f.buildSurveyRequest(order))
-	if err != nil || !f.RunUntil(liveDeadline, func() bool { return collection.ListReceipts()[3] != nil }) || collection.ListReceipts()[3].State != survey.StateMissing {
+	if err != nil || !f.RunUntil(liveDeadline, func() bool { return f.listReceipts(collection)[3] != nil }) || !f.listReceipts(collection)[3].Results.Contains(survey.StateMissing) {
 		t.Fatalf("expected a receipt that states a missing order; error %v", err)
 	}
 	behind.Publish(f.Now(), 1, order.File)
 	f.RunUntil(time.Minute, collection.IsFinished)
-	receipts := collection.ListReceipts()
+	receipts := f.listReceipts(collection)
 	requireStored(t, receipts, f.peers...)
 	if own := receipts[0].Earlier; own.Count != 2 || receipts[2].Earlier != own || receipts[3].Earlier.Count != 1 {
 		t.Errorf("earlier orders are %+v, %+v and %+v, expected 2, the same, and 1", own, receipts[2].Earlier, receipts[3].Earlier)
@@ -225,5 +236,26 @@ func TestOrdersReachASlowOperatorDuringItsSurvey(t *testing.T) {
 		f.requireDelivery(order, liveDeadline/3, f.peers...)
 	}
 	f.RunUntil(time.Minute, collection.IsFinished)
-	requireStored(t, collection.ListReceipts(), f.peers...)
+	requireStored(t, f.listReceipts(collection), f.peers...)
+}
+
+// Forwarders refuse a survey that is much older than its operator's newest.
+func TestOperatorWithTheSameSerialDoesNotLockOutSurveys(t *testing.T) {
+	f := newTestFleet(t, 1)
+	relays := f.addRelays(0)
+	operator := f.addOperator(wiredClass, relays...)
+	stations := f.addPeers(10, meteredClass, relays...)
+	f.settle()
+	order, honest := f.broadcastOrder(), f.peers
+	request := f.buildSurveyRequest(order)
+	request.IssuedAt += (365 * 24 * time.Hour).Milliseconds()
+	hostile := f.addPeer(wiredClass)
+	f.setIdentity(hostile, f.keys.Enroll(record.Certificate{Serial: operator.getSerial(), Name: "minted", Link: wiredClass, Operator: true}), relays[0])
+	f.RunUntil(time.Minute, func() bool { return hostile.Status(f.Now()).NeighborCount > 0 })
+	_, err := hostile.StartSurvey(f.Now(), request)
+	if f.Run(20 * time.Second); err != nil || relays[0].Status(f.Now()).Surveys.JoinedSurveys != 1 {
+		t.Fatalf("the relay did not join the first survey; error %v", err)
+	}
+	hostile.host.Offline, f.peers = true, honest
+	requireStored(t, f.runSurvey(operator, order), stations...)
 }

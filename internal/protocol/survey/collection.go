@@ -1,136 +1,89 @@
 package survey
 
 import (
-	"bytes"
 	"cmp"
-	"errors"
 	"fmt"
-	"math"
 	"slices"
-	"sort"
 	"time"
 
 	"marrowbasin.example/quorumcast/record"
 )
 
+// A station whose receipt is not final is pending again after half as long as the survey has run,
+// and then for as long as it has run, within these bounds.
 const (
-	// DefaultDuration leaves time to print the report within a minute.
-	DefaultDuration = 55 * time.Second
-	// MaxDuration is the longest survey.
-	MaxDuration = 10 * time.Minute
-	// maxCollectionCount limits the surveys that an operator runs at one time.
-	maxCollectionCount = maxSessionCount - 1
-
-	// Rounds are a twentieth of the survey's age apart, within these bounds. Their numbers then fit a byte.
-	minRoundInterval = 3 * time.Second
-	maxRoundInterval = 15 * time.Second
-
-	// A station whose receipt is short of its goal is pending again for refreshWindow, after
-	// half as long as the survey has run, from minRefreshDelay to maxRefreshDelay.
-	refreshWindow   = 10 * time.Second
-	minRefreshDelay = 6 * time.Second
-	maxRefreshDelay = time.Minute
+	minRefreshDelay  = time.Second
+	maxRefreshDelay  = time.Minute
+	minRefreshWindow = 3 * time.Second
+	maxRefreshWindow = 10 * time.Second
 )
 
-// Errors of Start.
-var (
-	ErrNotOperator = errors.New("this device's certificate lacks the operator flag")
-	ErrRateLimited = errors.New("too many surveys")
+// Goal is the condition that a station must reach for a survey to end early. While the survey runs, a station
+// is asked again if it is short of its goal, or has an order that is held, pending or failed.
+type Goal uint8
+
+// Each goal includes the one before it.
+const (
+	// GoalStored is reached when every order is on disk.
+	GoalStored Goal = iota
+	// GoalSettled is reached when no order is held, or waits for a consumer.
+	GoalSettled
+	// GoalResult is reached when every order that targets the station is applied, failed or skipped.
+	GoalResult
 )
+
+func (g Goal) isReachedBy(results Results) bool {
+	if g == GoalStored {
+		return !results.Contains(StateMissing)
+	}
+	return results.isSettled() && (g == GoalSettled || !results.Contains(StateStored))
+}
 
 // Station is a device whose receipt is expected.
 type Station struct {
 	Serial uint32
 	Key    record.DeviceKey
-	// AwaitsResult keeps asking until the state is StateApplied or StateFailed, and not only StateStored.
-	AwaitsResult bool
-}
-
-// Request describes a survey.
-type Request struct {
-	OrderID record.OrderID
-	// IssuedAt is the wall clock in Unix milliseconds.
-	IssuedAt int64
-	// Stations must have distinct serial numbers.
-	Stations []Station
-	// Duration is at most MaxDuration. The survey ends sooner if every station has reached its goal.
-	Duration time.Duration
+	Goal   Goal
 }
 
 // Collection is a survey at its operator. It stays readable after its end.
 type Collection struct {
 	challenge         Challenge
 	stations          []stationState // by serial number
+	revokedSerials    []uint32
 	startedAt, endsAt time.Duration
+	// changedIndexes lists the stations whose isChanged is set.
+	changedIndexes []int32
 	// openCount stations are short of their goal.
 	openCount  int
 	isFinished bool
 }
 
+// stationState holds its receipt in encoded form, which takes a third of the memory.
 type stationState struct {
 	Station
-	requestIndex int
-	receipt      *Receipt
-	refreshAt    time.Duration
+	hasReachedGoal, isFinal, isChanged bool
+	// isAcknowledged is set once a round has shown the arrival of receipt.
+	isAcknowledged bool
+	receipt        []byte
+	refreshAt      time.Duration
 }
 
-func (s *stationState) hasReachedGoal() bool {
-	return s.receipt != nil && (s.receipt.State > StateStored || s.receipt.State == StateStored && !s.AwaitsResult)
-}
-
-// Challenge returns what the receipts are signed for.
-func (c *Collection) Challenge() Challenge { return c.challenge }
-
-// IsFinished reports whether the survey has ended.
-func (c *Collection) IsFinished() bool { return c.isFinished }
-
-// ListReceipts returns the verified receipt of each of Request.Stations, or nil. The receipts are immutable.
-func (c *Collection) ListReceipts() []*Receipt {
-	receipts := make([]*Receipt, len(c.stations))
-	for index := range c.stations {
-		receipts[c.stations[index].requestIndex] = c.stations[index].receipt
-	}
-	return receipts
-}
-
-// Start begins a survey.
-func (s *Surveyor) Start(now time.Duration, request Request) (*Collection, error) {
-	if !s.config.Certificate.Operator {
-		return nil, fmt.Errorf("%w; run this at a peer that was enrolled with --operator", ErrNotOperator)
-	}
-	c, err := newCollection(now, request)
-	if err != nil {
-		return nil, err
-	}
-	runningCount := 0
-	for _, other := range s.sessions {
-		if other.collection != nil && !other.collection.isFinished {
-			runningCount++
-		}
-	}
-	if runningCount >= maxCollectionCount {
-		return nil, fmt.Errorf("%w: %d are running, which is the limit; wait for one to end", ErrRateLimited, runningCount)
-	}
-	if !s.startBudget.Take(now, 1) {
-		return nil, fmt.Errorf("%w: the limit is %d at once and one every %v; try again in %.0f s",
-			ErrRateLimited, StartBurst, StartInterval, math.Ceil((s.startBudget.ReadyAt(now, 1) - now).Seconds()))
-	}
-	first := round{nonce: s.config.Random.Uint64(), orderID: request.OrderID, issuedAt: max(request.IssuedAt, 0), certificate: s.config.Certificate.Encode()}
-	current := s.addSession(now, &first, s.config.Certificate)
-	current.collection, c.challenge = c, current.challenge
-	s.issueRound(now, current, 0)
-	return c, nil
-}
-
-func newCollection(now time.Duration, request Request) (*Collection, error) {
+// newCollection leaves out the stations whose keys are revoked, since they cannot answer.
+func newCollection(now time.Duration, request Request, isRevoked func(record.DeviceKey) bool) (*Collection, error) {
 	if request.Duration <= 0 || request.Duration > MaxDuration {
 		return nil, fmt.Errorf("survey duration is %v, expected more than 0 and at most %v", request.Duration, MaxDuration)
 	}
-	c := &Collection{stations: make([]stationState, len(request.Stations)), startedAt: now, endsAt: now + request.Duration, openCount: len(request.Stations)}
-	for index, station := range request.Stations {
-		c.stations[index] = stationState{Station: station, requestIndex: index}
+	c := &Collection{stations: make([]stationState, 0, len(request.Stations)), startedAt: now, endsAt: now + request.Duration}
+	for _, station := range request.Stations {
+		if isRevoked(station.Key) {
+			c.revokedSerials = append(c.revokedSerials, station.Serial)
+		} else {
+			c.stations = append(c.stations, stationState{Station: station})
+		}
 	}
-	sort.Slice(c.stations, func(a, b int) bool { return c.stations[a].Serial < c.stations[b].Serial })
+	c.openCount = len(c.stations)
+	slices.SortFunc(c.stations, func(a, b stationState) int { return cmp.Compare(a.Serial, b.Serial) })
 	for index := 1; index < len(c.stations); index++ {
 		if serial := c.stations[index].Serial; serial == c.stations[index-1].Serial {
 			return nil, fmt.Errorf("serial number %d is listed twice", serial)
@@ -142,92 +95,77 @@ func newCollection(now time.Duration, request Request) (*Collection, error) {
 	return c, nil
 }
 
-// Stop ends a survey, unless it has ended. A round without pending stations tells the forwarders.
-func (s *Surveyor) Stop(now time.Duration, c *Collection) {
-	if !c.isFinished {
-		c.isFinished = true
-		current := s.findSession(c.challenge.Nonce)
-		s.issueRound(now, current, current.number+1)
+// Nonce identifies the survey in the receipts' signatures.
+func (c *Collection) Nonce() uint64 { return c.challenge.Nonce }
+
+// IsFinished reports whether the survey has ended.
+func (c *Collection) IsFinished() bool { return c.isFinished }
+
+// ListRevokedSerials returns the stations that are not asked, because their keys were revoked before the start.
+func (c *Collection) ListRevokedSerials() []uint32 { return c.revokedSerials }
+
+// FindReceipt returns the verified receipt of a station, or nil.
+func (c *Collection) FindReceipt(serial uint32) *Receipt {
+	if index, isFound := c.findStation(serial); isFound {
+		receipt, _ := decodeReceipt(c.stations[index].receipt, len(c.challenge.Orders.prefixes)) // It fails only if there is none.
+		return receipt
 	}
+	return nil
 }
 
-// advanceCollection delays a round while receipts wait for verification, since forwarders would send them again.
-func (s *Surveyor) advanceCollection(now time.Duration, current *session) {
-	c := current.collection
-	interval := min(max((now-c.startedAt)/20, minRoundInterval), maxRoundInterval)
-	if s.inboxBytes > maxBatchSize {
-		interval = min(2*interval, maxRoundInterval)
+// TakeChangedSerials returns up to limit stations whose receipts have changed since they were last returned.
+func (c *Collection) TakeChangedSerials(limit int) (serials []uint32) {
+	for _, index := range c.changedIndexes[:min(limit, len(c.changedIndexes))] {
+		c.stations[index].isChanged, serials = false, append(serials, c.stations[index].Serial)
 	}
-	if c.openCount == 0 || now >= c.endsAt {
-		s.Stop(now, c)
-	} else if !c.isFinished && now-current.roundAt >= interval {
-		s.issueRound(now, current, current.number+1)
-	}
+	c.changedIndexes = c.changedIndexes[len(serials):]
+	return serials
 }
 
-func (s *Surveyor) issueRound(now time.Duration, current *session, number uint8) {
-	c, next := current.collection, *current.round
-	next.number, next.elapsed, next.pending = number, min(now-c.startedAt, MaxDuration), nil
-	if !c.isFinished {
-		s.collectEntry(now, current, Entry{Serial: s.config.Certificate.Serial, Receipt: s.signReceipt(next.nonce, next.orderID.Prefix())})
-		next.pending = c.selectPending(now)
-	}
-	next.sign(current.challenge.Network, s.config.DeviceKey)
-	s.spreadRound(now, current, &next)
-}
-
-// selectPending keeps a station pending for a whole refreshWindow, whatever arrives. Otherwise a relay could
-// hide its progress by replaying its earlier receipt.
+// selectPending keeps a station pending for a whole refresh window, unless a newer receipt arrives.
+// Otherwise a relay could hide its progress by replaying its earlier receipt.
 func (c *Collection) selectPending(now time.Duration) (pending serialSet) {
 	for index := range c.stations {
 		station := &c.stations[index]
 		switch {
-		case station.hasReachedGoal():
-		case station.receipt != nil && now >= station.refreshAt+refreshWindow:
-			station.refreshAt = c.computeRefreshTime(now)
-		case station.receipt == nil || now >= station.refreshAt:
+		case station.isFinal:
+		case station.receipt == nil:
+			pending.add(station.Serial)
+		case !station.isAcknowledged || now >= station.refreshAt+min(max(station.refreshAt-c.startedAt, minRefreshWindow), maxRefreshWindow):
+			station.isAcknowledged, station.refreshAt = true, now+min(max((now-c.startedAt)/2, minRefreshDelay), maxRefreshDelay)
+		case now >= station.refreshAt:
 			pending.add(station.Serial)
 		}
 	}
 	return pending
 }
 
-func (c *Collection) computeRefreshTime(now time.Duration) time.Duration {
-	return now + min(max((now-c.startedAt)/2, minRefreshDelay), maxRefreshDelay)
+func (c *Collection) findStation(serial uint32) (index int, isFound bool) {
+	return slices.BinarySearchFunc(c.stations, serial, func(s stationState, serial uint32) int { return cmp.Compare(s.Serial, serial) })
 }
 
-// findImprovable returns the station with serial if a receipt with state would be news, or else nil.
-func (c *Collection) findImprovable(serial uint32, state State) *stationState {
-	index, isFound := slices.BinarySearchFunc(c.stations, serial, func(s stationState, serial uint32) int { return cmp.Compare(s.Serial, serial) })
-	if !isFound || c.isFinished || c.stations[index].receipt != nil && c.stations[index].receipt.State >= state {
-		return nil
-	}
-	return &c.stations[index]
-}
-
-// collectEntry verifies against the pinned key. A failure may come from a replaced device, through an honest forwarder.
-func (s *Surveyor) collectEntry(now time.Duration, current *session, entry Entry) {
-	station := current.collection.findImprovable(entry.Serial, getState(entry.Receipt))
-	if station == nil {
-		return
-	}
-	s.cpuBudget.Charge(now, s.config.PublicKeyCost.Seconds())
-	receipt, err := current.challenge.Verify(bytes.Clone(entry.Receipt), station.Key, s.config.VerifySignature)
-	if err != nil {
-		s.counters.InvalidReceipts++
-		return
-	}
-	current.collection.addReceipt(now, entry.Serial, station.Key, receipt)
+// findOutdated returns the index of the station with serial, and whether the unverified receipt would replace the one that it has.
+func (c *Collection) findOutdated(serial uint32, receipt []byte) (index int, isOutdated bool) {
+	index, isFound := c.findStation(serial)
+	return index, isFound && !c.isFinished && (c.stations[index].receipt == nil || getRevision(receipt).supersedes(getRevision(c.stations[index].receipt)))
 }
 
 // addReceipt records a receipt that key has signed.
-func (c *Collection) addReceipt(now time.Duration, serial uint32, key record.DeviceKey, receipt *Receipt) {
-	station := c.findImprovable(serial, receipt.State)
-	if station == nil || station.Key != key {
+func (c *Collection) addReceipt(serial uint32, key record.DeviceKey, receipt *Receipt) {
+	index, isOutdated := c.findOutdated(serial, receipt.Encoded)
+	if !isOutdated || c.stations[index].Key != key {
 		return
 	}
-	wasOpen := !station.hasReachedGoal()
-	if station.receipt, station.refreshAt = receipt, c.computeRefreshTime(now); wasOpen && station.hasReachedGoal() {
+	station := &c.stations[index]
+	if station.hasReachedGoal {
+		c.openCount++
+	}
+	if station.hasReachedGoal = station.Goal.isReachedBy(receipt.Results); station.hasReachedGoal {
 		c.openCount--
 	}
+	station.isFinal = station.hasReachedGoal && receipt.Results.isSettled() && !receipt.Results.Contains(StateFailed)
+	if !station.isChanged {
+		c.changedIndexes = append(c.changedIndexes, int32(index))
+	}
+	station.receipt, station.isChanged, station.isAcknowledged = receipt.Encoded, true, false
 }

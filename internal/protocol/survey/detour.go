@@ -35,9 +35,9 @@ func (s *Surveyor) sendDetours(now time.Duration, current *session, receipt []by
 	}
 }
 
-// handleDetour passes on only a neighbor's own receipt. A leaf cannot verify it, since it does not know the order ID.
+// handleDetour passes on only a neighbor's own receipt. A leaf cannot verify it, since it does not know the order IDs.
 func (s *Surveyor) handleDetour(now time.Duration, from *link.Link, nonce uint64, receipt []byte) {
-	if len(receipt) > maxReceiptSize || !s.getLinkState(from).answerBudget.Take(now, detourCost) {
+	if len(receipt) > maxCarrierBytes || !s.getLinkState(from).answerBudget.Take(now, detourCost) {
 		return
 	}
 	entry := Entry{Serial: from.Certificate().Serial, Certificate: from.Certificate().Encode(), Receipt: receipt}

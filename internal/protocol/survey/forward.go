@@ -1,7 +1,6 @@
 package survey
 
 import (
-	"encoding/binary"
 	"slices"
 	"sort"
 	"time"
@@ -17,8 +16,9 @@ const (
 	maxParentCount = 3
 	// maxQueueBytes limits the receipts that wait for one parent. Further ones are dropped, and sent again next round.
 	maxQueueBytes = 512 << 10
-	// maxSeenCount limits the receipts that a forwarder passes on in one round.
-	maxSeenCount = 1 << 17
+	// In one round, a forwarder passes on the receipts of maxSeenCount devices, and maxRevisionCount of each.
+	maxSeenCount     = 1 << 17
+	maxRevisionCount = 4
 
 	// A batch takes batchTime on its link, within these bounds. It waits batchDelay for more receipts.
 	minBatchSize = 512
@@ -35,20 +35,23 @@ const (
 type forwarding struct {
 	parents []*parent
 	// seen holds the receipts that were queued in this round. It ends loops, and the replay of valid receipts.
-	seen    map[receiptKey]bool
+	// Its key is the prefix of the device key, not the serial number, which a replaced device shares with its successor.
+	seen    map[[8]byte]seenReceipts
 	samples []sample
-	// hasArrived is set once a round has shown this device's own receipt. It may be pending again for a refresh.
-	hasArrived bool
 }
 
-// receiptKey is not the serial number, which a replaced device shares with its successor.
-type receiptKey struct {
-	keyPrefix uint64
-	state     State
+type seenReceipts struct {
+	latest revision
+	count  uint8
 }
 
-func newReceiptKey(device *record.Certificate, receipt []byte) receiptKey {
-	return receiptKey{binary.BigEndian.Uint64(device.DeviceKey[:]), getState(receipt)}
+// isNew reports whether an unverified receipt of device would be passed on.
+func (f *forwarding) isNew(device *record.Certificate, receipt []byte) bool {
+	seen, isKnown := f.seen[[8]byte(device.DeviceKey[:])]
+	if !isKnown {
+		return len(f.seen) < maxSeenCount
+	}
+	return seen.count < maxRevisionCount && getRevision(receipt).supersedes(seen.latest)
 }
 
 type sample struct {
@@ -73,26 +76,28 @@ func (f *forwarding) findParent(l *link.Link) int {
 	return slices.IndexFunc(f.parents, func(p *parent) bool { return p.link == l })
 }
 
+func (v *session) isOperator(l *link.Link) bool {
+	return l.Certificate().DeviceKey == v.operator.DeviceKey
+}
+
 // isBacklogged ignores a slow parent as long as another keeps up.
 func (f *forwarding) isBacklogged() bool {
 	return len(f.parents) > 0 && !slices.ContainsFunc(f.parents, func(p *parent) bool { return p.queuedBytes < maxQueueBytes/2 })
 }
 
-// forwardEntry queues a verified receipt of device for every parent, once in each round.
-func (s *Surveyor) forwardEntry(now time.Duration, current *session, device *record.Certificate, entry Entry) {
-	key := newReceiptKey(device, entry.Receipt)
-	if current.seen[key] || len(current.seen) >= maxSeenCount {
+// forwardReceipt queues a verified receipt of device for every parent, once in each round.
+func (s *Surveyor) forwardReceipt(now time.Duration, current *session, device *record.Certificate, receipt *Receipt) {
+	if !current.isNew(device, receipt.Encoded) {
 		return
 	}
 	if current.seen == nil {
-		current.seen = map[receiptKey]bool{}
+		current.seen = map[[8]byte]seenReceipts{}
 	}
-	current.seen[key] = true
-	if entry.Serial = device.Serial; entry.Certificate == nil {
-		entry.Certificate = device.Encode()
-	}
-	// A station that lacks the order stays pending, so it says nothing about the route.
-	if len(current.samples) < maxSampleCount && (key.state != StateMissing || device == s.config.Certificate) {
+	key := [8]byte(device.DeviceKey[:])
+	current.seen[key] = seenReceipts{receipt.revision, current.seen[key].count + 1}
+	entry := Entry{Serial: device.Serial, Certificate: device.Encode(), Receipt: receipt.Encoded}
+	// A station whose states will change is soon pending again, so it says nothing about the route.
+	if len(current.samples) < maxSampleCount && (receipt.Results.isSettled() || device == s.config.Certificate) {
 		current.samples = append(current.samples, sample{device.Serial, now})
 	}
 	for _, p := range current.parents {
@@ -104,38 +109,40 @@ func (s *Surveyor) forwardEntry(now time.Duration, current *session, device *rec
 // forwardHeldReceipts sends this device's receipt and those of its neighbors, as far as they are still pending.
 func (s *Surveyor) forwardHeldReceipts(now time.Duration, current *session) {
 	if current.pending.contains(s.config.Certificate.Serial) {
-		receipt := s.signReceipt(current.nonce, current.orderID.Prefix())
-		s.forwardEntry(now, current, s.config.Certificate, Entry{Receipt: receipt})
-		if !current.hasArrived {
-			s.sendDetours(now, current, receipt)
+		receipt := s.signReceipt(now, current.nonce, current.orders.prefixes)
+		s.forwardReceipt(now, current, s.config.Certificate, receipt)
+		if current.feedbackTime == 0 {
+			s.sendDetours(now, current, receipt.Encoded)
 		}
-	} else {
-		current.hasArrived = true
+	} else if current.feedbackTime == 0 && current.number > 0 {
+		current.feedbackTime = now - current.startedAt
 	}
 	for l, state := range current.neighbors.All() {
 		if state.answer != nil {
-			s.forwardEntry(now, current, l.Certificate(), Entry{Receipt: state.answer})
+			s.forwardReceipt(now, current, l.Certificate(), state.answer)
 		}
 	}
 }
 
 // reviewParents replaces the parents if the round, which came from source, lacks most of what they were given.
 func (s *Surveyor) reviewParents(now time.Duration, current *session, source *link.Link) {
-	balance := 0
+	arrivedCount, lostCount := 0, 0
 	for _, sent := range current.samples {
 		if !current.pending.contains(sent.serial) {
-			balance++
+			arrivedCount++
 		} else if now-sent.queuedAt >= minFeedbackTime {
-			balance--
+			lostCount++
 		}
 	}
-	current.samples = nil
+	if arrivedCount+lostCount > 0 { // Otherwise the round came too soon to judge them.
+		current.samples = nil
+	}
 	if len(current.parents) == 0 {
-		if operator := s.config.Endpoint.FindLink(current.operator.Serial); operator != nil && s.findOffer(operator, current.nonce) != nil {
+		if operator := s.config.Endpoint.FindLink(current.operator.Serial); operator != nil && current.isOperator(operator) && s.findOffer(operator, current.nonce) != nil {
 			source = operator
 		}
 		current.parents = []*parent{{link: source}}
-	} else if balance < 0 {
+	} else if lostCount > arrivedCount {
 		failed := current.parents
 		for _, p := range failed {
 			current.neighbors.Add(p.link).failureCount++
@@ -165,7 +172,7 @@ func (s *Surveyor) addParents(now time.Duration, current *session, count int, pr
 		if !overlay.IsHub(device.Link) {
 			cost += 0.5
 		}
-		if device.Serial == current.operator.Serial {
+		if current.isOperator(l) {
 			cost = -1
 		}
 		candidates = append(candidates, candidate{l, cost})
@@ -210,7 +217,7 @@ func (s *Surveyor) sendBatch(current *session, p *parent) {
 	body, entryCount := encodeNonce(current.nonce), 0
 	for ; len(p.queue) > 0 && len(body) < sizeLimit; p.queue = p.queue[1:] {
 		entry := p.queue[0]
-		if p.queuedBytes -= entry.getSize(); remote.Serial == current.operator.Serial {
+		if p.queuedBytes -= entry.getSize(); current.isOperator(p.link) {
 			entry.Certificate = nil
 		}
 		if current.pending.contains(entry.Serial) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
 )
 
 // An operator may start StartBurst surveys at once, and one in each StartInterval.
@@ -28,8 +29,9 @@ type history struct {
 	operators []operatorRecord // least recently used first
 }
 
+// operatorRecord goes by device key. A stolen device shares its serial number with its replacement, and could lock that out.
 type operatorRecord struct {
-	serial         uint32
+	key            record.DeviceKey
 	budget         wire.Budget
 	newestIssuedAt int64
 	admittedAt     time.Duration
@@ -38,14 +40,14 @@ type operatorRecord struct {
 func (h *history) containsNonce(nonce uint64) bool { return slices.Contains(h.nonces, nonce) }
 
 func (h *history) addNonce(nonce uint64) {
-	h.nonces = append(slices.Delete(h.nonces, 0, max(0, len(h.nonces)+1-maxNonceCount)), nonce)
+	h.nonces = appendBounded(h.nonces, nonce, maxNonceCount)
 }
 
 // admitSurvey decides on the first round seen of a survey, whose signature is valid.
 // A refused survey is offered again with its next round, and may then be admitted.
-func (h *history) admitSurvey(now time.Duration, serial uint32, first *round) bool {
-	operator := operatorRecord{serial: serial, budget: wire.NewBudget(1/StartInterval.Seconds(), 2*StartBurst)}
-	index := slices.IndexFunc(h.operators, func(known operatorRecord) bool { return known.serial == serial })
+func (h *history) admitSurvey(now time.Duration, key record.DeviceKey, first *round) bool {
+	operator := operatorRecord{key: key, budget: wire.NewBudget(1/StartInterval.Seconds(), 2*StartBurst)}
+	index := slices.IndexFunc(h.operators, func(known operatorRecord) bool { return known.key == key })
 	if index >= 0 && now-h.operators[index].admittedAt < operatorTimeout {
 		operator = h.operators[index]
 	}

@@ -101,7 +101,7 @@ func (s *Surveyor) verifyNextEntry(now time.Duration, next turn) {
 // acceptEntry returns false if no honest forwarder could have sent entry.
 func (s *Surveyor) acceptEntry(now time.Duration, current *session, entry Entry) bool {
 	// Turns are by entry, so an oversized one would take more than its link's share of the downlink.
-	if len(entry.Receipt) > maxReceiptSize || len(entry.Certificate) > record.MaxCertificateSize {
+	if len(entry.Receipt) > computeMaxReceiptSize(len(current.orders.prefixes)) || len(entry.Certificate) > record.MaxCertificateSize {
 		return false
 	}
 	if current.collection != nil {
@@ -115,17 +115,18 @@ func (s *Surveyor) acceptEntry(now time.Duration, current *session, entry Entry)
 	if err != nil || device.Serial != entry.Serial {
 		return false
 	}
-	if current.seen[newReceiptKey(device, entry.Receipt)] {
+	if !current.isNew(device, entry.Receipt) {
 		return true
 	}
 	s.cpuBudget.Charge(now, 2*s.config.PublicKeyCost.Seconds())
-	if _, err := current.challenge.Verify(entry.Receipt, device.DeviceKey, s.config.VerifySignature); err != nil {
+	// The copy keeps a queue from holding a whole batch for one entry.
+	receipt, err := current.challenge.Verify(bytes.Clone(entry.Receipt), device.DeviceKey, s.config.VerifySignature)
+	if err != nil {
 		return false
 	}
 	if err := s.config.VerifyCertificate(device); err != nil {
 		return !record.IsProvablyInvalid(err) // The sender may have another chain, or lack a revocation.
 	}
-	// The copies keep a queue from holding a whole batch for one entry.
-	s.forwardEntry(now, current, device, Entry{Certificate: bytes.Clone(entry.Certificate), Receipt: bytes.Clone(entry.Receipt)})
+	s.forwardReceipt(now, current, device, receipt)
 	return true
 }

@@ -11,12 +11,12 @@ import (
 )
 
 const (
-	// A leaf answers a poll with a burst of burstSize copies of its receipt, until it has sent maxCopyCount.
+	// A leaf answers a poll with a burst of burstSize copies of its receipt, as long as they fit maxCopyBytes, or in two bursts.
 	// With a poll or two from each of eleven neighbors, that is just under 2 kB.
 	burstSize    = 3
-	maxCopyCount = 8
-	// Bursts are feedbackTime plus a round trip of at most maxFeedbackRoundTrip apart, since pollers see their effect late.
-	feedbackTime         = 6 * time.Second
+	maxCopyBytes = 1150
+	// Bursts are burstInterval plus a round trip of at most maxFeedbackRoundTrip apart, since pollers see their effect late.
+	burstInterval        = 6 * time.Second
 	maxFeedbackRoundTrip = 3 * time.Second
 	// A poll from minDeferralTime after the first burst schedules the second. Behind a full downlink, the next
 	// poll may come too late to leave time for a third.
@@ -54,7 +54,7 @@ func (s *Surveyor) getLeafSurvey(nonce uint64) *leafSurvey {
 		return s.leafSurveys[index]
 	}
 	added := &leafSurvey{nonce: nonce}
-	s.leafSurveys = append(slices.Delete(s.leafSurveys, 0, max(0, len(s.leafSurveys)+1-maxSessionCount)), added)
+	s.leafSurveys = appendBounded(s.leafSurveys, added, maxSessionCount)
 	return added
 }
 
@@ -63,24 +63,26 @@ func (v *leafSurvey) getRecipient(l *link.Link) *recipient {
 	if index := slices.IndexFunc(v.recipients, func(r recipient) bool { return r.serial == serial }); index >= 0 {
 		return &v.recipients[index]
 	}
-	v.recipients = append(v.recipients[max(0, len(v.recipients)+1-maxRecipientCount):], recipient{serial: serial})
+	v.recipients = appendBounded(v.recipients, recipient{serial: serial}, maxRecipientCount)
 	return &v.recipients[len(v.recipients)-1]
 }
 
 // answerInBursts takes a poll only as a sign that the receipt has not arrived. The leaf chooses the recipients,
 // since it knows better than the poller's schedule which neighbors work. An urgent poll is always answered directly.
-func (s *Surveyor) answerInBursts(now time.Duration, from *link.Link, p poll, receipt []byte) {
+func (s *Surveyor) answerInBursts(now time.Duration, from *link.Link, p poll, receipt *Receipt) {
 	survey := s.getLeafSurvey(p.nonce)
-	survey.wireBytes += from.ComputeWireSize(pollSize)
 	survey.getRecipient(from).isWaiting = true
-	if answer := append(encodeNonce(p.nonce), receipt...); !slices.Equal(answer, survey.answer) {
-		survey.answer, survey.copyCount, survey.feedbackDelay = answer, 0, 0
+	if answer := append(encodeNonce(p.nonce), receipt.Encoded...); !slices.Equal(answer, survey.answer) {
+		// A consumer that works through a batch changes the receipt between any two polls, so only its last step is sent at once.
+		if survey.answer, survey.copyCount = answer, 0; receipt.Results.isSettled() {
+			survey.feedbackDelay = 0
+		}
 	}
 	switch elapsed := now - survey.lastBurstAt; {
 	case p.isUrgent:
 		s.sendFromLeaf(survey, from, link.Message{Kind: KindAnswer, Body: survey.answer})
 	case elapsed >= survey.feedbackDelay:
-		survey.feedbackDelay = feedbackTime + min(from.RoundTrip(), maxFeedbackRoundTrip)
+		survey.feedbackDelay = burstInterval + min(from.RoundTrip(), maxFeedbackRoundTrip)
 		s.getLinkState(from).answerBudget.Charge(now, float64(s.sendBurst(now, survey)))
 	case elapsed >= minDeferralTime && survey.copyCount <= burstSize:
 		survey.isDeferred = true
@@ -91,7 +93,12 @@ func (s *Surveyor) answerInBursts(now time.Duration, from *link.Link, p poll, re
 // sendBurst returns the number of copies that it sent.
 func (s *Surveyor) sendBurst(now time.Duration, survey *leafSurvey) int {
 	ranked := s.rankRecipients(survey)
-	count := min(len(ranked), burstSize, maxCopyCount-survey.copyCount)
+	if len(ranked) == 0 {
+		survey.isDeferred = false
+		return 0
+	}
+	maxCopyCount := max(2*burstSize, maxCopyBytes/ranked[0].ComputeWireSize(len(survey.answer)))
+	count := max(0, min(len(ranked), burstSize, maxCopyCount-survey.copyCount))
 	for _, l := range ranked[:count] {
 		s.sendFromLeaf(survey, l, link.Message{Kind: KindAnswer, Body: survey.answer})
 	}

@@ -28,42 +28,61 @@ const (
 	// KindDetour gives a forwarder's own receipt to a leaf, which passes it on as KindDetouredReceipt.
 	KindDetour
 	KindDetouredReceipt
+	// KindListRequest asks the sender of a poll to repeat it with the list of the orders.
+	KindListRequest
 )
 
 // roundDomain separates the signature of a round from every other use of a device key.
-const roundDomain = "quorumcast survey round 1\x00"
+const roundDomain = "quorumcast survey round 2\x00"
 
 func encodeNonce(nonce uint64) []byte { return binary.BigEndian.AppendUint64(nil, nonce) }
+
+// The flags of a poll.
+const (
+	flagUrgent = 1 << iota
+	flagSpan
+)
 
 // poll is the content of a KindPoll message.
 type poll struct {
 	nonce uint64
-	// prefix is the start of the order ID.
-	prefix uint64
+	// If prefixes is nil, the orders are those in span, provided that the digest of their prefixes starts with checksum.
+	prefixes prefixList
+	span     span
+	checksum [8]byte
 	// isUrgent asks a leaf to answer the sender, whatever it has spent.
 	isUrgent bool
 }
 
-// pollSize is the size of a poll that is not urgent.
-const pollSize = 8 + 8
-
 func (p poll) encode() []byte {
-	encoded := binary.BigEndian.AppendUint64(encodeNonce(p.nonce), p.prefix)
+	var flags byte
 	if p.isUrgent {
-		encoded = append(encoded, 1)
+		flags = flagUrgent
 	}
-	return encoded
+	if p.prefixes != nil {
+		return p.prefixes.append(append(encodeNonce(p.nonce), flags))
+	}
+	return append(p.span.append(append(encodeNonce(p.nonce), flags|flagSpan)), p.checksum[:]...)
 }
 
 func readPoll(nonce uint64, reader *wire.Reader) poll {
-	return poll{nonce: nonce, prefix: reader.Uint64(), isUrgent: reader.Len() > 0 && reader.Byte()&1 == 1}
+	flags := reader.Byte()
+	p := poll{nonce: nonce, isUrgent: flags&flagUrgent != 0}
+	if flags&flagSpan == 0 {
+		p.prefixes = readPrefixList(reader, reader.Len()/8)
+	} else {
+		p.span = readSpan(reader)
+		copy(p.checksum[:], reader.Bytes(len(p.checksum)))
+	}
+	return p
 }
 
 // round is the content of a KindRound message.
 type round struct {
-	nonce   uint64
-	number  uint8
-	orderID record.OrderID
+	nonce  uint64
+	number uint8
+	orders Selection
+	span   span
 	// issuedAt is the start of the survey on the operator's clock, in Unix milliseconds, and elapsed the time since.
 	issuedAt    int64
 	elapsed     time.Duration
@@ -75,7 +94,8 @@ type round struct {
 
 // sign sets r.encoded.
 func (r *round) sign(network record.NetworkID, key ed25519.PrivateKey) {
-	content := append(append(encodeNonce(r.nonce), r.number), r.orderID[:]...)
+	content := binary.AppendUvarint(append(encodeNonce(r.nonce), r.number), uint64(len(r.orders.prefixes)))
+	content = r.span.append(append(r.orders.prefixes.append(content), r.orders.idDigest[:]...))
 	content = binary.AppendUvarint(binary.AppendUvarint(content, uint64(r.issuedAt)), uint64(r.elapsed.Milliseconds()))
 	content = wire.AppendLengthPrefixed(wire.AppendLengthPrefixed(content, r.certificate), r.pending.encode())
 	r.encoded = slices.Concat(content, ed25519.Sign(key, buildRoundMessage(network, content)))
@@ -90,8 +110,10 @@ func buildRoundMessage(network record.NetworkID, content []byte) []byte {
 func decodeRound(encoded []byte) (*round, error) {
 	reader := wire.NewReader(encoded)
 	r := &round{nonce: reader.Uint64(), number: reader.Byte(), encoded: encoded}
-	copy(r.orderID[:], reader.Bytes(len(r.orderID)))
-	r.issuedAt = int64(reader.Uvarint() & (1<<62 - 1))
+	r.orders.prefixes = readPrefixList(reader, reader.Count(MaxOrderCount))
+	r.orders.prefixDigest = r.orders.prefixes.computeDigest()
+	copy(r.orders.idDigest[:], reader.Bytes(len(r.orders.idDigest)))
+	r.span, r.issuedAt = readSpan(reader), readMilliseconds(reader)
 	r.elapsed = time.Duration(reader.Count(int(MaxDuration.Milliseconds()))) * time.Millisecond
 	r.certificate = reader.LengthPrefixed()
 	pending := reader.LengthPrefixed()

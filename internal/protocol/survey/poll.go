@@ -21,6 +21,9 @@ const (
 	secondaryPollTime   = 16 * time.Second
 	secondaryPollWindow = 24 * time.Second
 	retryInterval       = 18 * time.Second
+	// Where rounds come sooner, the first three shrink in proportion, until pollWindow is feedbackFactor times
+	// the forwarder's own feedback time plus the round trip.
+	feedbackFactor = 5
 	// From urgentTime, polls are urgent. They repeat after a round trip plus about urgentRetryInterval, and after
 	// DefaultDuration about lateRetryInterval. That is for a station with one honest neighbor.
 	urgentTime          = 43 * time.Second
@@ -35,25 +38,47 @@ func (s *Surveyor) takeUnsolicitedTurn(now time.Duration, l *link.Link, cost flo
 
 // handlePoll answers without proof that a survey exists, which would cost a leaf more than the answer.
 // A neighbor thus learns only what this device states about itself.
-func (s *Surveyor) handlePoll(now time.Duration, l *link.Link, p poll) {
+func (s *Surveyor) handlePoll(now time.Duration, l *link.Link, p poll, pollSize int) {
 	if !s.takeUnsolicitedTurn(now, l, 1) {
 		return
 	}
-	s.cpuBudget.Charge(now, s.config.PublicKeyCost.Seconds())
-	receipt := s.signReceipt(p.nonce, p.prefix)
-	if !s.isForwarder() {
-		s.answerInBursts(now, l, p, receipt)
-		return
+	isForwarder := s.isForwarder()
+	if !isForwarder {
+		s.getLeafSurvey(p.nonce).wireBytes += l.ComputeWireSize(pollSize)
 	}
-	s.sendMessage(l, link.Message{Kind: KindAnswer, Body: append(encodeNonce(p.nonce), receipt...), Unacknowledged: true})
-	if !overlay.IsRelay(s.config.Link) { // which gets no announcements until it has fetched a round
+	switch prefixes := s.resolveOrders(p); {
+	case prefixes == nil:
+		s.sendMessage(l, link.Message{Kind: KindListRequest, Body: encodeNonce(p.nonce)})
+	case isForwarder:
+		s.sendMessage(l, link.Message{Kind: KindAnswer, Body: append(encodeNonce(p.nonce), s.signReceipt(now, p.nonce, prefixes).Encoded...), Unacknowledged: true})
+	default:
+		s.answerInBursts(now, l, p, s.signReceipt(now, p.nonce, prefixes))
+	}
+	if isForwarder && !overlay.IsRelay(s.config.Link) { // which gets no announcements until it has fetched a round
 		s.handleOffer(now, l, p.nonce, 0)
 	}
 }
 
+// resolveOrders returns nil if p has no list, and neither an earlier poll nor the orders in its span match its checksum.
+func (s *Surveyor) resolveOrders(p poll) prefixList {
+	if p.prefixes != nil {
+		return p.prefixes
+	}
+	prefixes := p.span.listPrefixes(s.config.OrderSet)
+	if digest := prefixes.computeDigest(); [8]byte(digest[:]) == p.checksum {
+		return prefixes
+	}
+	for _, own := range s.ownReceipts {
+		if own.challenge.Nonce == p.nonce && [8]byte(own.challenge.Orders.prefixDigest[:]) == p.checksum {
+			return own.challenge.Orders.prefixes
+		}
+	}
+	return nil
+}
+
 // pollNeighbors waits until this peer's own receipt has arrived, which proves that it has a route to the operator.
 func (s *Surveyor) pollNeighbors(now time.Duration, current *session) {
-	if current.collection == nil && current.pending.contains(s.config.Certificate.Serial) && now-current.startedAt < secondaryPollTime {
+	if current.collection == nil && current.feedbackTime == 0 && now-current.startedAt < secondaryPollTime {
 		return
 	}
 	for l := range s.listNeighbors() {
@@ -62,25 +87,46 @@ func (s *Surveyor) pollNeighbors(now time.Duration, current *session) {
 		}
 		state := current.neighbors.Add(l)
 		if state.pollAt == 0 {
-			state.pollAt = s.drawFirstPollTime(now, current)
+			state.pollAt = s.drawFirstPollTime(now, current, l)
 		}
 		if now < state.pollAt || state.answer != nil || l.QueuedBytes(link.PrioritySurvey) > 0 {
 			continue
 		}
-		state.isPolled, state.pollAt = true, s.drawRetryTime(now, current, l)
-		p := poll{nonce: current.nonce, prefix: current.orderID.Prefix(), isUrgent: now-current.startedAt >= urgentTime}
-		s.sendMessage(l, link.Message{Kind: KindPoll, Body: p.encode(), Unacknowledged: true})
+		state.pollAt = s.drawRetryTime(now, current, l)
+		s.sendMessage(l, link.Message{Kind: KindPoll, Body: current.startPoll(now, state, len(current.orders.prefixes) == 1), Unacknowledged: true})
 	}
 }
 
-func (s *Surveyor) drawFirstPollTime(now time.Duration, current *session) time.Duration {
-	start := max(now, current.startedAt+secondaryPollTime)
-	end := current.startedAt + secondaryPollTime + secondaryPollWindow
-	if overlay.IsHub(s.config.Link) || current.collection != nil {
-		start, end = now, now+pollWindow
+// startPoll returns the body of a poll for the neighbor with state.
+func (v *session) startPoll(now time.Duration, state *neighborState, hasList bool) []byte {
+	state.isPolled, state.mayRequestList = true, !hasList
+	p := poll{nonce: v.nonce, span: v.span, checksum: [8]byte(v.orders.prefixDigest[:]), isUrgent: now-v.startedAt >= urgentTime}
+	if hasList {
+		p.prefixes = v.orders.prefixes
 	}
-	if now >= current.startedAt+secondaryPollTime { // The forwarder has joined late, or the station is pending again.
-		end = max(min(end, current.startedAt+urgentTime), now+lateRetryInterval)
+	return p.encode()
+}
+
+// handleListRequest serves a station that lacks a surveyed order, or holds others in the same span.
+func (s *Surveyor) handleListRequest(now time.Duration, l *link.Link, current *session) {
+	if state := current.neighbors.Get(l); state != nil && state.mayRequestList {
+		s.sendMessage(l, link.Message{Kind: KindPoll, Body: current.startPoll(now, state, true)})
+	}
+}
+
+func (s *Surveyor) drawFirstPollTime(now time.Duration, current *session, l *link.Link) time.Duration {
+	factor := 1.0
+	if current.feedbackTime > 0 || current.collection != nil {
+		factor = min(1, feedbackFactor*(current.feedbackTime+max(l.RoundTrip(), time.Millisecond)).Seconds()/pollWindow.Seconds())
+	}
+	scale := func(duration time.Duration) time.Duration { return time.Duration(factor * float64(duration)) }
+	secondaryAt := current.startedAt + scale(secondaryPollTime)
+	start, end := max(now, secondaryAt), secondaryAt+scale(secondaryPollWindow)
+	if overlay.IsHub(s.config.Link) || current.collection != nil {
+		start, end = now, now+scale(pollWindow)
+	}
+	if now >= secondaryAt { // The forwarder has joined late, or the station is pending again.
+		end = max(min(end, current.startedAt+urgentTime), now+scale(lateRetryInterval))
 	}
 	return start + 1 + s.drawDelay(end-start)
 }
@@ -108,15 +154,15 @@ func (s *Surveyor) handleAnswer(now time.Duration, l *link.Link, current *sessio
 	state.isPolled = false
 	s.cpuBudget.Charge(now, s.config.PublicKeyCost.Seconds())
 	receipt, err := current.challenge.Verify(bytes.Clone(encoded), device.DeviceKey, s.config.VerifySignature)
-	if err != nil { // Another neighbor may have polled it for another order.
+	if err != nil { // Another neighbor may have polled it for other orders.
 		s.counters.InvalidReceipts++
 		return
 	}
-	state.answer = receipt.Encoded
+	state.answer = receipt
 	if current.collection != nil {
-		current.collection.addReceipt(now, device.Serial, device.DeviceKey, receipt)
+		current.collection.addReceipt(device.Serial, device.DeviceKey, receipt)
 	} else {
-		s.forwardEntry(now, current, device, Entry{Receipt: receipt.Encoded})
+		s.forwardReceipt(now, current, device, receipt)
 	}
 }
 

@@ -6,68 +6,85 @@ import (
 	"errors"
 	"math"
 	"slices"
-	"strings"
 	"time"
 
-	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/record"
 )
 
 const (
 	// receiptDomain separates the signature of a receipt from every other use of a device key.
-	receiptDomain = "quorumcast survey receipt 1\x00"
-	// EarlierPeriod is the span of issue times, before the surveyed order, that a receipt also covers.
+	receiptDomain = "quorumcast survey receipt 2\x00"
+	// EarlierPeriod is the span of issue times, before the newest surveyed order, that a receipt also covers.
 	EarlierPeriod = 24 * time.Hour
-	// maxReasonSize is the length to which the reason of a failure is cut.
-	maxReasonSize = 120
-	// maxReceiptSize leaves room for the fields of later versions.
-	maxReceiptSize = 320
-	stateMask      = 3
+	// maxVersionSize is the length to which the program's version is cut.
+	maxVersionSize = 48
+	// baseReceiptSize holds everything but the runs of the results, with room for the fields of later versions.
+	baseReceiptSize = 448
 )
 
-var errInvalidReceipt = errors.New("the receipt is not signed by this device for this order and survey")
+// ErrInvalidReceipt is the error of every failed verification.
+var ErrInvalidReceipt = errors.New("the receipt is not signed by this device for this order and survey")
 
-// State is what a device states about the surveyed order. Of two receipts, the higher state prevails.
-type State uint8
-
-// The values are part of the wire format.
-const (
-	StateMissing State = iota
-	StateStored
-	StateApplied
-	StateFailed
-)
+func computeMaxReceiptSize(orderCount int) int { return baseReceiptSize + maxRunSize*orderCount }
 
 // Alarms is a set of conditions at a device.
-type Alarms uint8
+type Alarms uint32
 
-// The values are part of the wire format.
+// The values are part of the wire format, which has room for more.
 const (
 	// AlarmFork means that the device has seen two branches of the chain.
-	AlarmFork Alarms = 4 << iota
+	AlarmFork Alarms = 1 << iota
 	// AlarmUnsealed means that the device holds an order that missed the seal of a rotation.
 	AlarmUnsealed
 	// AlarmDisk means that the device's latest write failed.
 	AlarmDisk
+	// AlarmRecovering means that the device has lost its log, and has not finished its recovery.
+	AlarmRecovering
+	// AlarmSuccessorOverdue means that a surveyed order has a successor whose body should have arrived by now.
+	AlarmSuccessorOverdue
+	// AlarmCloned means that another device uses the same key.
+	AlarmCloned
+	// AlarmNotCurrent means that the device has no recent checkpoint of a witness, so it may lack newer orders.
+	AlarmNotCurrent
 )
 
-// Earlier summarizes the orders on a device's disk that were issued in the EarlierPeriod before the surveyed one.
+// Earlier summarizes the orders on a device's disk that were issued in the EarlierPeriod before the newest surveyed one.
 type Earlier struct {
 	Count    uint32
 	Checksum uint32
 }
 
+// revision orders the receipts of one process of a device. States do not: a failed order can be applied later.
+type revision struct {
+	process uint16 // random
+	number  uint32
+}
+
+func readRevision(reader *wire.Reader) revision {
+	return revision{reader.Uint16(), uint32(reader.Uvarint())}
+}
+
+// getRevision returns the revision that an unverified receipt claims.
+func getRevision(encoded []byte) revision { return readRevision(wire.NewReader(encoded)) }
+
+// supersedes is also true across a restart, where the order is unknown. Both receipts are then of the same survey.
+func (r revision) supersedes(other revision) bool {
+	return r.process != other.process || r.number > other.number
+}
+
 // Receipt is a device's signed statement for one survey.
 type Receipt struct {
-	State      State
+	revision   revision
+	Results    Results
 	Alarms     Alarms
 	Generation uint32
 	// HeadPrefix is the start of the hash of the device's chain head.
 	HeadPrefix [8]byte
-	// Earlier is zero for StateMissing, and Reason is empty except for StateFailed.
+	// Earlier is zero if an order is missing.
 	Earlier Earlier
-	Reason  string
+	// Version is that of the device's program.
+	Version string
 	// Encoded is the statement and its signature.
 	Encoded []byte
 }
@@ -80,86 +97,59 @@ func (r *Receipt) ContradictsChain(chain *record.Chain) bool {
 	return r.Generation == 0 || [8]byte(chain.At(r.Generation).Hash[:]) != r.HeadPrefix
 }
 
+func (r *Receipt) encodeStatement() []byte {
+	statement := binary.AppendUvarint(binary.BigEndian.AppendUint16(nil, r.revision.process), uint64(r.revision.number))
+	statement = binary.AppendUvarint(binary.AppendUvarint(statement, uint64(r.Alarms)), uint64(r.Generation))
+	statement = binary.AppendUvarint(append(statement, r.HeadPrefix[:]...), uint64(r.Earlier.Count))
+	statement = binary.BigEndian.AppendUint32(statement, r.Earlier.Checksum)
+	return r.Results.append(wire.AppendLengthPrefixed(statement, []byte(truncateText(r.Version, maxVersionSize))))
+}
+
+// decodeReceipt retains encoded, and checks no signature.
+func decodeReceipt(encoded []byte, orderCount int) (*Receipt, error) {
+	if len(encoded) <= ed25519.SignatureSize || len(encoded) > computeMaxReceiptSize(orderCount) {
+		return nil, ErrInvalidReceipt
+	}
+	statement, _ := splitSignature(encoded)
+	reader := wire.NewReader(statement)
+	receipt := &Receipt{revision: readRevision(reader), Alarms: Alarms(reader.Uvarint()), Generation: uint32(reader.Count(math.MaxInt32)), Encoded: encoded}
+	copy(receipt.HeadPrefix[:], reader.Bytes(len(receipt.HeadPrefix)))
+	receipt.Earlier = Earlier{Count: uint32(reader.Count(math.MaxInt32)), Checksum: reader.Uint32()}
+	receipt.Version = string(reader.Bytes(reader.Count(maxVersionSize)))
+	receipt.Results = readResults(reader, orderCount)
+	return receipt, reader.Err()
+}
+
 // Challenge is what a receipt's signature binds besides its own fields.
 type Challenge struct {
 	Network record.NetworkID
 	Nonce   uint64
-	OrderID record.OrderID
+	Orders  Selection
 }
 
-// buildMessage binds only a prefix of the ID for StateMissing, since that is all that such a device knows.
-func (c Challenge) buildMessage(state State, statement []byte) []byte {
-	if state == StateMissing {
-		clear(c.OrderID[8:])
+// buildMessage binds only the prefixes of the IDs if an order is missing, since that is all that such a device knows.
+func (c *Challenge) buildMessage(results Results, statement []byte) []byte {
+	digest := c.Orders.idDigest
+	if results.Contains(StateMissing) {
+		digest = c.Orders.prefixDigest
 	}
-	return slices.Concat([]byte(receiptDomain), c.Network[:], encodeNonce(c.Nonce), c.OrderID[:], statement)
+	return slices.Concat([]byte(receiptDomain), c.Network[:], encodeNonce(c.Nonce), digest[:], statement)
 }
 
 // Sign returns the encoding of receipt, with the signature of key.
-func (c Challenge) Sign(receipt Receipt, key ed25519.PrivateKey) []byte {
-	statement := binary.AppendUvarint([]byte{byte(receipt.State) | byte(receipt.Alarms)}, uint64(receipt.Generation))
-	statement = binary.AppendUvarint(append(statement, receipt.HeadPrefix[:]...), uint64(receipt.Earlier.Count))
-	statement = binary.BigEndian.AppendUint32(statement, receipt.Earlier.Checksum)
-	if receipt.State == StateFailed {
-		reason := strings.ToValidUTF8(receipt.Reason[:min(len(receipt.Reason), maxReasonSize)], "")
-		statement = wire.AppendLengthPrefixed(statement, []byte(reason))
-	}
-	return slices.Concat(statement, ed25519.Sign(key, c.buildMessage(receipt.State, statement)))
+func (c *Challenge) Sign(receipt *Receipt, key ed25519.PrivateKey) []byte {
+	statement := receipt.encodeStatement()
+	return slices.Concat(statement, ed25519.Sign(key, c.buildMessage(receipt.Results, statement)))
 }
 
 // Verify decodes a receipt of the device with key. The result retains encoded.
-func (c Challenge) Verify(encoded []byte, key record.DeviceKey, verify record.SignatureVerifier) (*Receipt, error) {
-	if len(encoded) <= ed25519.SignatureSize || len(encoded) > maxReceiptSize {
-		return nil, errInvalidReceipt
+func (c *Challenge) Verify(encoded []byte, key record.DeviceKey, verify record.SignatureVerifier) (*Receipt, error) {
+	receipt, err := decodeReceipt(encoded, len(c.Orders.prefixes))
+	if err != nil {
+		return nil, ErrInvalidReceipt
 	}
-	statement, signature := splitSignature(encoded)
-	reader := wire.NewReader(statement)
-	receipt := &Receipt{State: getState(encoded), Alarms: Alarms(reader.Byte() &^ stateMask), Encoded: encoded}
-	receipt.Generation = uint32(reader.Count(math.MaxInt32))
-	copy(receipt.HeadPrefix[:], reader.Bytes(len(receipt.HeadPrefix)))
-	receipt.Earlier = Earlier{Count: uint32(reader.Count(math.MaxInt32)), Checksum: reader.Uint32()}
-	if receipt.State == StateFailed {
-		receipt.Reason = string(reader.LengthPrefixed())
-	}
-	if reader.Err() != nil || !verify(key[:], c.buildMessage(receipt.State, statement), signature) {
-		return nil, errInvalidReceipt
+	if statement, signature := splitSignature(encoded); !verify(key[:], c.buildMessage(receipt.Results, statement), signature) {
+		return nil, ErrInvalidReceipt
 	}
 	return receipt, nil
-}
-
-// getState returns the state that an unverified receipt claims.
-func getState(encoded []byte) State {
-	return State(wire.NewReader(encoded).Byte() & stateMask)
-}
-
-// signReceipt returns this device's receipt for the order whose ID starts with prefix.
-func (s *Surveyor) signReceipt(nonce, prefix uint64) []byte {
-	chain := s.config.OrderSet.Chain()
-	head := chain.HeadHash()
-	challenge := Challenge{Network: chain.NetworkID(), Nonce: nonce}
-	binary.BigEndian.PutUint64(challenge.OrderID[:], prefix)
-	receipt := Receipt{Generation: chain.Generation(), HeadPrefix: [8]byte(head[:])}
-	if id, isFound := s.config.OrderSet.FindByPrefix(prefix); isFound && s.config.OrderSet.IsDurable(id) {
-		challenge.OrderID, receipt.State, receipt.Earlier = id, StateStored, SummarizeEarlier(s.config.OrderSet, id)
-		if s.config.FindResult != nil {
-			receipt.State, receipt.Reason = s.config.FindResult(id)
-		}
-	}
-	receipt.Alarms = s.config.GetAlarms()
-	return challenge.Sign(receipt, s.config.DeviceKey)
-}
-
-// SummarizeEarlier returns what a receipt states about the orders before id, which orders must hold.
-func SummarizeEarlier(orders *orderset.OrderSet, id record.OrderID) Earlier {
-	entry, _ := orders.Index().Find(id)
-	keys := orderset.Range{From: orderset.Key{IssuedAt: entry.IssuedAt - EarlierPeriod.Milliseconds()}, To: entry.Key()}
-	summary := orders.Index().Summarize(keys)
-	if orders.UnwrittenCount() > 0 {
-		for earlier := range orders.Index().Descending(keys) {
-			if !orders.IsDurable(earlier.ID) {
-				summary.Remove(&earlier.ID)
-			}
-		}
-	}
-	return Earlier{Count: uint32(summary.Count), Checksum: summary.Checksum()}
 }

@@ -14,9 +14,9 @@ import (
 const (
 	// Each link may make offerBurst offers at once, and offerRate a second. It holds the newest of maxSessionCount surveys.
 	offerRate  = 2
-	offerBurst = 16
+	offerBurst = 32
 	// A refused round costs its link refusedRoundCost offers, which bounds the signature checks that forgeries cause.
-	refusedRoundCost = 2 * offerBurst
+	refusedRoundCost = offerBurst + 8*offerRate
 	// If a fetch has no answer after baseFetchTimeout plus the time for typicalRoundSize bytes, alternativeCount more links are asked.
 	baseFetchTimeout = 700 * time.Millisecond
 	typicalRoundSize = 8 << 10
@@ -25,13 +25,16 @@ const (
 	// A leaf with fewer than minRelayLinkCount outbound links to relays is a forwarder.
 	minRelayLinkCount = 2
 	// Relays behind NAT are needed only for the last few stations. They get the rounds of up to
-	// maxEarlyRoundSize bytes, and all rounds from lateJoinTime.
+	// maxEarlyRoundSize bytes besides the list of orders, and all rounds from lateJoinTime.
 	maxEarlyRoundSize = 1 << 10
 	lateJoinTime      = 24 * time.Second
 
 	// sessionTimeout is the time without a new round after which a forwarder forgets a survey.
 	sessionTimeout = 2 * maxRoundInterval
 	tickInterval   = 500 * time.Millisecond
+	// Ticks are quickTickInterval apart while a survey is younger than quickTickPeriod.
+	quickTickInterval = 100 * time.Millisecond
+	quickTickPeriod   = 3 * time.Second
 )
 
 // offer is a link's claim that it holds a round.
@@ -50,7 +53,9 @@ type session struct {
 	operator  *record.Certificate
 	// startedAt is the start of the survey on this peer's clock, and roundAt the arrival of round.
 	startedAt, roundAt time.Duration
-	neighbors          link.Table[neighborState]
+	// feedbackTime is the survey's age when a round first showed that this peer's receipt had arrived, or 0.
+	feedbackTime time.Duration
+	neighbors    link.Table[neighborState]
 	// collection is nil except at the operator, which needs no forwarding.
 	collection *Collection
 	forwarding
@@ -69,7 +74,9 @@ type neighborState struct {
 	// pollAt is 0 unless the neighbor is pending. isPolled is set while a poll awaits its answer, the verified receipt.
 	pollAt   time.Duration
 	isPolled bool
-	answer   []byte
+	answer   *Receipt
+	// mayRequestList is set while the latest poll, which had no list of orders, may be repeated with one.
+	mayRequestList bool
 	// inbox is the unverified rest of a batch of inboxSize bytes.
 	inbox     []byte
 	inboxSize int
@@ -99,7 +106,7 @@ func (s *Surveyor) handleOffer(now time.Duration, l *link.Link, nonce uint64, nu
 	}
 	held := s.findOffer(l, nonce)
 	if held == nil {
-		state.offers = append(slices.Delete(state.offers, 0, max(0, len(state.offers)+1-maxSessionCount)), offer{nonce: nonce})
+		state.offers = appendBounded(state.offers, offer{nonce: nonce}, maxSessionCount)
 		held = &state.offers[len(state.offers)-1]
 	} else if number <= held.number {
 		return
@@ -183,15 +190,15 @@ func (s *Surveyor) admitRound(now time.Duration, next *round) *session {
 	network := s.config.OrderSet.Chain().NetworkID()
 	if current := s.findSession(next.nonce); current != nil {
 		// An operator that signs rounds without pause gains nothing: they are refused here, and never spread.
-		isTimely := now-current.startedAt >= time.Duration(next.number)*minRoundInterval/4 || len(next.pending) == 0
-		if isTimely && next.orderID == current.orderID && next.isSignedBy(network, current.operator.DeviceKey, s.config.VerifySignature) {
+		isTimely := now-current.startedAt >= (time.Duration(next.number)-quickRoundCount)*minRoundInterval/4 || len(next.pending) == 0
+		if isTimely && next.orders.prefixDigest == current.orders.prefixDigest && next.isSignedBy(network, current.operator.DeviceKey, s.config.VerifySignature) {
 			return current
 		}
 		return nil
 	}
 	operator, err := s.config.DecodeCertificate(next.certificate)
 	if err != nil || !operator.Operator || s.config.VerifyCertificate(operator) != nil ||
-		!next.isSignedBy(network, operator.DeviceKey, s.config.VerifySignature) || !s.history.admitSurvey(now, operator.Serial, next) {
+		!next.isSignedBy(network, operator.DeviceKey, s.config.VerifySignature) || !s.history.admitSurvey(now, operator.DeviceKey, next) {
 		return nil
 	}
 	return s.addSession(now, next, operator)
@@ -204,12 +211,12 @@ func (s *Surveyor) addSession(now time.Duration, first *round, operator *record.
 	}
 	current := &session{
 		round: first, operator: operator, startedAt: now - first.elapsed,
-		challenge: Challenge{Network: s.config.OrderSet.Chain().NetworkID(), Nonce: first.nonce, OrderID: first.orderID},
+		challenge: Challenge{Network: s.config.OrderSet.Chain().NetworkID(), Nonce: first.nonce, Orders: first.orders},
 	}
 	s.sessions = append(s.sessions, current)
 	s.history.addNonce(first.nonce)
 	s.counters.JoinedSurveys++
-	s.tickAt = min(s.tickAt, now+s.drawDelay(tickInterval))
+	s.tickAt = min(s.tickAt, now+s.drawDelay(quickTickInterval))
 	return current
 }
 
@@ -224,7 +231,7 @@ func (s *Surveyor) removeSession(current *session) {
 func (s *Surveyor) spreadRound(now time.Duration, current *session, next *round) {
 	current.round, current.roundAt, current.seen = next, now, nil
 	body := append(encodeNonce(next.nonce), next.number)
-	isRelay, includesNAT := overlay.IsRelay(s.config.Link), len(next.encoded) <= maxEarlyRoundSize || next.elapsed >= lateJoinTime
+	isRelay, includesNAT := overlay.IsRelay(s.config.Link), len(next.encoded)-8*len(next.orders.prefixes) <= maxEarlyRoundSize || next.elapsed >= lateJoinTime
 	for l := range s.listNeighbors() {
 		state, class := current.neighbors.Add(l), l.Certificate().Link
 		if !next.pending.contains(l.Certificate().Serial) {
@@ -250,7 +257,10 @@ func (s *Surveyor) tickSessions(now time.Duration) {
 			s.pollNeighbors(now, current)
 		}
 	}
-	if s.tickAt = wire.Never; len(s.sessions) > 0 {
-		s.tickAt = now + tickInterval
+	s.tickAt = wire.Never
+	for _, current := range s.sessions {
+		if s.tickAt = min(s.tickAt, now+tickInterval); now-current.startedAt < quickTickPeriod {
+			s.tickAt = now + quickTickInterval
+		}
 	}
 }

@@ -1,4 +1,4 @@
-// Package survey collects device-signed receipts for an order at an operator's peer.
+// Package survey collects device-signed receipts for a set of orders at an operator's peer.
 //
 // The operator signs a round every few seconds, which lists the stations that are still pending. Rounds spread among
 // the forwarders, which are mostly relays. A forwarder polls its pending neighbors, verifies every receipt, and passes
@@ -41,14 +41,18 @@ type Config struct {
 	Link          record.LinkClass
 	Random        *rand.Rand
 	PublicKeyCost time.Duration
+	// Version is that of the program.
+	Version string
 
 	IsNeighbor        func(*link.Link) bool
 	VerifyCertificate func(*record.Certificate) error
-	GetAlarms         func() Alarms
+	IsRevoked         func(record.DeviceKey) bool
+	// GetAlarms receives the surveyed orders that are on disk.
+	GetAlarms func(now time.Duration, ids []record.OrderID) Alarms
 	// GetOfferRate returns the share of recent orders that a neighbor has offered.
 	GetOfferRate func(*link.Link) float64
-	// FindResult returns StateStored, StateApplied or StateFailed for an order on disk. If it is nil, every order is StateStored.
-	FindResult func(record.OrderID) (state State, reason string)
+	// FindResult returns the state of an order on disk.
+	FindResult func(now time.Duration, id record.OrderID) (state State, reason string)
 
 	// VerifySignature and DecodeCertificate are nil except in the simulator.
 	VerifySignature   record.SignatureVerifier
@@ -74,8 +78,10 @@ type Surveyor struct {
 	sessions []*session // oldest first
 	history  history
 	counters Counters
-	// leafSurveys is oldest first.
+	// leafSurveys and ownReceipts are oldest first.
 	leafSurveys []*leafSurvey
+	ownReceipts []ownReceipt
+	revision    revision
 
 	cpuBudget, downlinkBudget, startBudget wire.Budget
 	inboxBytes                             int
@@ -99,7 +105,8 @@ func New(config Config) *Surveyor {
 		config.DecodeCertificate = record.DecodeCertificate
 	}
 	return &Surveyor{
-		config: config, cpuBudget: wire.NewBudget(cpuShare, cpuSlice.Seconds()), startBudget: wire.NewBudget(1/StartInterval.Seconds(), StartBurst),
+		revision: revision{process: uint16(config.Random.Uint32())},
+		config:   config, cpuBudget: wire.NewBudget(cpuShare, cpuSlice.Seconds()), startBudget: wire.NewBudget(1/StartInterval.Seconds(), StartBurst),
 		downlinkBudget: wire.NewBudget(downlinkShare*link.ConvertToBytesPerSecond(config.Link.DownlinkKbit), float64(config.Link.MTU)),
 		fetchAt:        wire.Never, verifyAt: wire.Never, sendAt: wire.Never, tickAt: wire.Never, burstAt: wire.Never,
 	}
@@ -110,7 +117,7 @@ func (s *Surveyor) Counters() Counters { return s.counters }
 
 // HandleMessage processes one survey message.
 func (s *Surveyor) HandleMessage(now time.Duration, l *link.Link, kind wire.Kind, body []byte) error {
-	if kind > KindDetouredReceipt || !s.config.IsNeighbor(l) {
+	if kind > KindListRequest || !s.config.IsNeighbor(l) {
 		return nil
 	}
 	s.counters.WireBytes += uint64(l.ComputeWireSize(len(body)))
@@ -121,7 +128,7 @@ func (s *Surveyor) HandleMessage(now time.Duration, l *link.Link, kind wire.Kind
 	case reader.Err() != nil:
 	case kind == KindPoll:
 		if p := readPoll(nonce, reader); reader.Err() == nil {
-			s.handlePoll(now, l, p)
+			s.handlePoll(now, l, p, len(body))
 		}
 	case kind == KindAnnounce:
 		if number := reader.Byte(); reader.Err() == nil {
@@ -136,6 +143,8 @@ func (s *Surveyor) HandleMessage(now time.Duration, l *link.Link, kind wire.Kind
 		s.handleDetouredReceipt(now, l, current, reader)
 	case kind == KindFetch:
 		s.handleFetch(l, current)
+	case kind == KindListRequest:
+		s.handleListRequest(now, l, current)
 	case kind == KindAnswer:
 		s.handleAnswer(now, l, current, reader.Rest())
 	case kind == KindReceipts:
@@ -236,6 +245,11 @@ func (s *Surveyor) sendMessage(l *link.Link, message link.Message) {
 	if l.Send(message) {
 		s.counters.WireBytes += uint64(l.ComputeWireSize(len(message.Body)))
 	}
+}
+
+// appendBounded appends element, after it has removed the first elements that would make the length exceed limit.
+func appendBounded[T any](elements []T, element T, limit int) []T {
+	return append(slices.Delete(elements, 0, max(0, len(elements)+1-limit)), element)
 }
 
 // drawDelay returns a uniform random duration below limit.

@@ -2,6 +2,8 @@ package survey
 
 import (
 	"crypto/ed25519"
+	"math"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -16,15 +18,26 @@ import (
 var (
 	testKey       = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	testDeviceKey = record.DeviceKey(testKey[ed25519.SeedSize:])
-	testChallenge = Challenge{Network: record.NetworkID{1}, Nonce: 2, OrderID: record.OrderID{0: 3, 31: 4}}
+	testOrderIDs  = []record.OrderID{{0: 3, 31: 4}, {0: 5}, {0: 6}}
+	testChallenge = newTestChallenge(1, 2, testOrderIDs...)
 )
 
+func newTestChallenge(network byte, nonce uint64, ids ...record.OrderID) Challenge {
+	orders, err := NewSelection(ids)
+	if err != nil {
+		panic(err)
+	}
+	return Challenge{record.NetworkID{network}, nonce, orders}
+}
+
 func TestReceiptBindsEveryFieldAndItsChallenge(t *testing.T) {
-	signed := Receipt{State: StateFailed, Alarms: AlarmFork, Generation: 300, HeadPrefix: [8]byte{5}, Earlier: Earlier{6, 7}, Reason: strings.Repeat("€", 100)}
+	signed := &Receipt{
+		revision: revision{8, 9}, Results: Results{{2, StateApplied, ""}, {1, StateFailed, strings.Repeat("€", 100)}},
+		Alarms: AlarmFork | AlarmNotCurrent, Generation: 300, HeadPrefix: [8]byte{5}, Earlier: Earlier{6, 7}, Version: "1.2.3",
+	}
 	encoded := testChallenge.Sign(signed, testKey)
-	receipt, err := testChallenge.Verify(encoded, testDeviceKey, ed25519.Verify)
-	if err != nil || receipt.State != signed.State || receipt.Alarms != signed.Alarms || receipt.Generation != signed.Generation ||
-		receipt.HeadPrefix != signed.HeadPrefix || receipt.Earlier != signed.Earlier || receipt.Reason != signed.Reason[:maxReasonSize] {
+	signed.Encoded, signed.Results[1].Reason = encoded, signed.Results[1].Reason[:maxReasonSize]
+	if receipt, err := testChallenge.Verify(encoded, testDeviceKey, ed25519.Verify); err != nil || !reflect.DeepEqual(receipt, signed) {
 		t.Fatalf("decoded %+v with error %v, expected %+v", receipt, err, signed)
 	}
 	for index := range encoded {
@@ -35,14 +48,36 @@ func TestReceiptBindsEveryFieldAndItsChallenge(t *testing.T) {
 		}
 	}
 	for name, other := range map[string]Challenge{
-		"network": {record.NetworkID{9}, testChallenge.Nonce, testChallenge.OrderID},
-		"nonce":   {testChallenge.Network, 9, testChallenge.OrderID},
-		"order":   {testChallenge.Network, testChallenge.Nonce, record.OrderID{0: 3, 31: 9}},
+		"network":     newTestChallenge(9, 2, testOrderIDs...),
+		"nonce":       newTestChallenge(1, 9, testOrderIDs...),
+		"order":       newTestChallenge(1, 2, record.OrderID{0: 3, 31: 9}, testOrderIDs[1], testOrderIDs[2]),
+		"order count": newTestChallenge(1, 2, testOrderIDs[:2]...),
 	} {
 		if _, err := other.Verify(encoded, testDeviceKey, ed25519.Verify); err == nil {
 			t.Errorf("the receipt is valid for another %s", name)
 		}
 	}
+}
+
+func TestReceiptKeepsEveryStateWithinItsSizeLimit(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		orderCount := rapid.SampledFrom([]int{1, 2, 50, MaxOrderCount}).Draw(t, "order count")
+		reasonSize := rapid.IntRange(1, maxReasonSize).Draw(t, "reason size")
+		signed := &Receipt{revision: revision{1, math.MaxUint32}, Alarms: math.MaxUint32, Generation: math.MaxInt32, Version: strings.Repeat("v", 100)}
+		for remainingCount := orderCount; remainingCount > 0; {
+			state, letter := State(rapid.IntRange(0, int(StateUntargeted)).Draw(t, "state")), rapid.ByteRange(1, 127).Draw(t, "letter")
+			for range min(remainingCount, rapid.SampledFrom([]int{1, 1, 1, 40}).Draw(t, "count")) {
+				signed.Results.addOrder(state, strings.Repeat(string(rune(letter)), reasonSize))
+				remainingCount--
+			}
+		}
+		receipt, err := decodeReceipt(testChallenge.Sign(signed, testKey), orderCount)
+		if err != nil || !slices.EqualFunc(receipt.Results, signed.Results, func(decoded, expected Result) bool {
+			return decoded == expected || decoded == Result{expected.Count, expected.State, ""}
+		}) {
+			t.Fatalf("decoded %+v with error %v, expected %+v", receipt, err, signed)
+		}
+	})
 }
 
 func TestSerialSetHoldsExactlyItsMembers(t *testing.T) {
@@ -71,45 +106,82 @@ func TestHistoryLimitsEachOperatorAndRefusesOldSurveys(t *testing.T) {
 	var h history
 	current, admittedCount := &round{issuedAt: 1e9}, 0
 	for range 100 {
-		if h.admitSurvey(0, 1, current) {
+		if h.admitSurvey(0, testDeviceKey, current) {
 			admittedCount++
 		}
 	}
-	if admittedCount != 2*StartBurst || !h.admitSurvey(0, 2, current) {
+	if admittedCount != 2*StartBurst || !h.admitSurvey(0, record.DeviceKey{}, current) {
 		t.Errorf("%d surveys were admitted at once, expected %d and no effect on another operator", admittedCount, 2*StartBurst)
 	}
 	old := &round{issuedAt: current.issuedAt - 2*MaxDuration.Milliseconds()}
-	if h.admitSurvey(time.Minute, 1, old) || !h.admitSurvey(time.Minute, 1, current) {
+	if h.admitSurvey(time.Minute, testDeviceKey, old) || !h.admitSurvey(time.Minute, testDeviceKey, current) {
 		t.Error("after a minute, expected a replayed survey to be refused and a current one admitted")
 	}
-	if !h.admitSurvey(time.Minute+operatorTimeout, 1, old) {
+	if !h.admitSurvey(time.Minute+operatorTimeout, testDeviceKey, old) {
 		t.Error("an operator whose clock was corrected stays locked out")
 	}
 }
 
-// A relay that holds a station's earlier receipt could otherwise keep the station from being asked again.
-func TestReplayedReceiptDoesNotEndARefresh(t *testing.T) {
-	c, err := newCollection(0, Request{Stations: []Station{{Serial: 1, Key: testDeviceKey}}, Duration: time.Minute})
+func newTestCollection(t *testing.T) *Collection {
+	t.Helper()
+	request := Request{Stations: []Station{{Serial: 1, Key: testDeviceKey, Goal: GoalSettled}}, Duration: time.Minute}
+	c, err := newCollection(0, request, func(record.DeviceKey) bool { return false })
 	if err != nil {
 		t.Fatal(err)
 	}
-	c.addReceipt(0, 1, testDeviceKey, &Receipt{State: StateMissing})
+	c.challenge = testChallenge
+	return c
+}
+
+func newTestReceipt(process uint16, number uint32, state State) *Receipt {
+	receipt := &Receipt{revision: revision{process, number}, Results: Results{{Count: len(testOrderIDs), State: state}}}
+	receipt.Encoded = testChallenge.Sign(receipt, testKey)
+	return receipt
+}
+
+// A relay that holds a station's earlier receipt could otherwise keep the station from being asked again.
+func TestReplayedReceiptDoesNotEndARefresh(t *testing.T) {
+	c := newTestCollection(t)
+	c.addReceipt(1, testDeviceKey, newTestReceipt(1, 1, StateMissing))
 	if c.selectPending(time.Second).contains(1) {
 		t.Error("a station that has just answered is pending")
 	}
-	c.addReceipt(minRefreshDelay, 1, testDeviceKey, &Receipt{State: StateMissing})
-	c.addReceipt(minRefreshDelay, 1, record.DeviceKey{}, &Receipt{State: StateStored})
+	c.addReceipt(1, testDeviceKey, newTestReceipt(1, 1, StateMissing))
+	c.addReceipt(1, record.DeviceKey{}, newTestReceipt(1, 2, StateStored))
 	if !c.selectPending(minRefreshDelay + time.Second).contains(1) {
 		t.Error("a replayed receipt, or one of another key, ended the refresh")
 	}
 }
 
+func TestLatestReceiptPrevails(t *testing.T) {
+	c := newTestCollection(t)
+	for _, step := range []struct {
+		description       string
+		receipt           *Receipt
+		expectedState     State
+		expectedOpenCount int
+	}{
+		{"first", newTestReceipt(1, 5, StatePending), StatePending, 1},
+		{"failure", newTestReceipt(1, 6, StateFailed), StateFailed, 0},
+		{"successful retry", newTestReceipt(1, 7, StateApplied), StateApplied, 0},
+		{"replay", newTestReceipt(1, 6, StateFailed), StateApplied, 0},
+		{"restart on an empty disk", newTestReceipt(2, 1, StateHeld), StateHeld, 1},
+	} {
+		c.addReceipt(1, testDeviceKey, step.receipt)
+		if results := c.FindReceipt(1).Results; !results.Contains(step.expectedState) || c.openCount != step.expectedOpenCount {
+			t.Errorf("%s: results %v and open count %d, expected state %d and %d", step.description, results, c.openCount, step.expectedState, step.expectedOpenCount)
+		}
+	}
+}
+
 func FuzzDecoders(f *testing.F) {
-	valid := round{nonce: 1, certificate: []byte{2}}
+	valid := round{nonce: 1, orders: testChallenge.Orders, certificate: []byte{2}}
 	valid.pending.add(1000)
 	valid.sign(testChallenge.Network, testKey)
 	f.Add(valid.encoded)
-	f.Add(Entry{Serial: 1, Receipt: testChallenge.Sign(Receipt{State: StateFailed}, testKey)}.Append(nil))
+	f.Add(Entry{Serial: 1, Receipt: newTestReceipt(1, 1, StateFailed).Encoded}.Append(nil))
+	f.Add(poll{span: span{1, 2}}.encode())
+	f.Add(poll{prefixes: testChallenge.Orders.prefixes}.encode())
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		if decoded, err := decodeRound(encoded); err == nil {
 			decoded.pending.contains(1000)
@@ -118,13 +190,13 @@ func FuzzDecoders(f *testing.F) {
 			}
 		}
 		reader := wire.NewReader(encoded)
-		if p := readPoll(reader.Uint64(), reader); reader.Err() == nil && !slices.Equal(p.encode()[:pollSize], encoded[:pollSize]) {
+		if p := readPoll(reader.Uint64(), reader); reader.Err() == nil && !reflect.DeepEqual(p, readPoll(p.nonce, wire.NewReader(p.encode()[8:]))) {
 			t.Errorf("poll %x is encoded as %x", encoded, p.encode())
 		}
 		entry := ReadEntry(wire.NewReader(encoded))
 		receipt, err := testChallenge.Verify(entry.Receipt, testDeviceKey, func(ed25519.PublicKey, []byte, []byte) bool { return true })
-		if err == nil && receipt.State != getState(entry.Receipt) {
-			t.Errorf("receipt %x has two states", entry.Receipt)
+		if err == nil && receipt.revision != getRevision(entry.Receipt) {
+			t.Errorf("receipt %x has two revisions", entry.Receipt)
 		}
 	})
 }

@@ -1,123 +1,171 @@
 "use strict";
-// Text from users and devices enters the page only through createElement and setText, never as markup.
 
 const refreshMilliseconds = 1000;
-const states = ["unconfirmed", "failed", "stored", "applied"];
-const getElement = (id) => document.getElementById(id);
+const maxVersionCount = 10;
+// states starts with the worst. The others than usualStates are shown only where they occur.
+const states = ["failed", "skipped", "unconfirmed", "held", "pending", "stored", "applied", "revoked"];
+const usualStates = ["failed", "unconfirmed", "stored", "applied"];
 const formatCount = (count) => count.toLocaleString("en-US");
+const formatQuantity = (count, noun) => `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
 const formatTime = (timestamp) => timestamp.slice(0, 19).replace("T", " ") + " UTC";
+const formatAge = (seconds) => (seconds < 120 ? `${Math.round(seconds)} s` : `${Math.floor(seconds / 60)} min`);
 
-// escapeText makes control and formatting characters visible, since they can hide or reorder text.
-const escapeText = (text) => text.replace(/[\p{Cc}\p{Cf}\p{Zl}\p{Zp}]/gu, (c) => `\\u{${c.codePointAt(0).toString(16)}}`);
+// selection is empty while the page follows new orders. Otherwise it names a batch, or one order of it.
+let selection = {};
 
-function setText(id, text) {
-  if (getElement(id).textContent !== escapeText(text)) getElement(id).textContent = escapeText(text);
+function createTally(counts) {
+  if (!counts) return [createElement("span", "count unconfirmed", "not surveyed")];
+  const occurring = states.filter((state) => counts[state] > 0);
+  if (occurring.length === 0) return [createElement("span", "count failed", "no station")];
+  const segments = occurring.map((state) => {
+    const segment = createElement("span", state);
+    segment.style.flexGrow = counts[state];
+    return segment;
+  });
+  return [createElement("div", "bar", ...segments), ...occurring.flatMap((state) => [createElement("span", `count ${state}`, `${formatCount(counts[state])} ${state}`), " "])];
 }
 
-function createElement(tag, className, ...children) {
-  const element = document.createElement(tag);
-  element.className = className;
-  element.append(...children.map((child) => (typeof child === "string" ? escapeText(child) : child)));
-  return element;
+function describeBatchCoverage(batch) {
+  if (batch.exception_count > 0) return ["unconfirmed", batch.order_count > 1 ? `attention needed for ${formatQuantity(batch.exception_count, "order")}` : "attention needed"];
+  return batch.unsurveyed_count > 0 ? ["muted", "not surveyed"] : ["applied", "confirmed when last surveyed"];
 }
 
-// renderList leaves an unchanged list alone, which keeps the focus and the selected text.
-const renderedItems = new Map();
-function renderList(id, items, createItem) {
-  const encoded = JSON.stringify(items);
-  if (renderedItems.get(id) !== encoded) getElement(id).replaceChildren(...items.map(createItem));
-  renderedItems.set(id, encoded);
+function createBatch(batch) {
+  return createElement("li", "", createElement("button", { "data-batch": batch.id, "aria-current": batch.selected },
+    createElement("strong", "", batch.order_count > 1 ? `${batch.order_count} orders: ${batch.subject}, …` : batch.subject),
+    createElement("span", "muted", formatTime(batch.issued_at)),
+    createElement("span", ...describeBatchCoverage(batch))));
+}
+
+function createPayload(order) {
+  if (order.unavailable) return [createElement("span", "muted", `The payload is ${order.unavailable}.`)];
+  const omittedSize = order.payload_size - new TextEncoder().encode(order.text).length;
+  const note = order.text ? `and ${formatQuantity(omittedSize, "more byte")}` : `${formatQuantity(omittedSize, "byte")} of binary data`;
+  const lines = order.text.replace(/\r?\n$/, "").split(/\r?\n/);
+  return [createElement("code", "", lines.join(" ↵ ")), createElement("span", "muted", omittedSize > 0 ? ` ${note}` : "")];
 }
 
 function createOrder(order) {
-  const button = createElement("button", "", "Survey");
-  button.onclick = () => startSurvey(order.id);
-  const targets = order.target_groups ? ` · for ${order.target_groups.join(", ")}` : "";
-  return createElement("li", order.isSelected ? "selected" : "",
-    createElement("strong", "", order.subject),
-    createElement("span", "signers", order.signers?.length ? `Signed by ${order.signers.join(", ")}` : "Signers unavailable"),
-    createElement("span", "muted", `${formatTime(order.issued_at)} · ${order.id.slice(0, 8)}${targets}`),
-    createElement("span", "failed", order.isUnsealed ? "Missed the seal of a rotation" : ""),
-    button);
+  const isInForce = order.state === "in force" || order.state === "one-shot";
+  return createElement("tr", "",
+    createElement("td", "",
+      createElement("button", { class: "link", "data-order": order.id, "aria-pressed": order.id === selection.order }, order.subject),
+      createElement("div", "muted", `${order.id.slice(0, 12)} for ${order.targets?.join(", ") ?? "all stations"}`)),
+    createElement("td", "", ...createPayload(order),
+      createElement("div", "muted signers", order.signers?.length ? `Signed by ${order.signers.join(", ")}` : "Signers unavailable")),
+    createElement("td", "",
+      createElement("div", isInForce ? "state" : "state failed", order.state),
+      createElement("div", "muted", order.expires_at ? `until ${formatTime(order.expires_at)}` : "no expiry")),
+    createElement("td", "", ...createTally(order.counts)));
 }
 
 function createRegion(region) {
-  const segments = states.filter((state) => region[state] > 0).reverse().map((state) => {
-    const segment = createElement("span", state);
-    segment.style.flexGrow = region[state];
-    segment.title = `${formatCount(region[state])} ${state}`;
-    return segment;
-  });
-  const createCount = (state) => createElement("td", `number ${region[state] > 0 ? state : "muted"}`, formatCount(region[state]));
+  // The region filter serves the keyboard, so these buttons add no tab stops.
   return createElement("tr", "",
-    createElement("td", "", region.name || "(none)"),
-    createElement("td", "", createElement("div", "bar", ...segments)),
-    createElement("td", "number", formatCount(region.stored + region.applied)),
-    createCount("unconfirmed"), createCount("failed"));
+    createElement("td", "", createElement("button", { class: "link", "data-region": `=${region.name}`, tabindex: -1 }, region.name || "(none)")),
+    createElement("td", "", ...createTally(region)));
 }
 
 function createStation(station) {
   const notes = [...(station.alarms ?? []).map((name) => `ALARM ${name}`), station.targeted ? "" : "not targeted", station.detail];
-  const name = createElement("td", "", station.name);
-  name.title = `Serial ${station.serial}`;
-  return createElement("tr", "", name,
+  const title = `Serial ${station.serial}, generation ${station.generation ?? "unknown"}, version ${escapeText(station.version ?? "unknown")}`;
+  return createElement("tr", "",
+    createElement("td", { title }, station.name),
     createElement("td", "", station.region),
-    createElement("td", station.state, station.state),
-    createElement("td", "number", String(station.generation ?? "?")),
+    createElement("td", `count ${station.state}`, station.state),
     createElement("td", station.alarms ? "failed" : "muted", notes.filter(Boolean).join("; ")));
 }
 
-function renderSurvey(view) {
-  const survey = view.survey;
-  setText("title", `${survey.subject} · order ${survey.order_id.slice(0, 8)}`);
-  const ageMinutes = Math.floor((Date.now() - Date.parse(survey.started_at)) / 60000);
-  const outcome = view.incomplete ? "broke off after" : "ended after";
-  setText("progress", survey.finished || view.incomplete
-    ? `Survey of ${formatTime(survey.started_at)} (${ageMinutes} min ago), ${outcome} ${survey.elapsed_s} s. It is not updated.`
-    : `Surveying for ${Math.round(survey.elapsed_s)} s. Unconfirmed stations may still answer.`);
-  renderList("counts", [...states, "total"].map((state) => [state, survey.counts[state]]), ([state, count]) =>
-    createElement("div", "", createElement("dt", "", state), createElement("dd", count > 0 ? state : "", formatCount(count))));
-  renderList("regions", survey.regions, createRegion);
-  renderList("stations", survey.stations, createStation);
-  setText("region-count", `${formatCount(survey.regions.length)} of ${formatCount(view.region_count)} regions, worst first`);
-  setText("match-count", `${formatCount(survey.stations.length)} of ${formatCount(view.match_count)} matching stations`);
+function describeCheckpoint(status) {
+  const checkpoint = status?.checkpoint;
+  if (!checkpoint?.witness) return "Checkpoint: cannot tell whether this peer is current";
+  return `Checkpoint: ${formatAge(checkpoint.age_s)} old, from ${checkpoint.witness}${checkpoint.current ? "" : ", not current"}`;
 }
 
-const renderAlarms = (alarms) => renderList("alarms", alarms, (alarm) => createElement("li", "", alarm));
+function describeSelection(view) {
+  const orders = view.orders ?? [];
+  if (view.selected_count === 0) return view.batches ? "The selected orders are no longer listed" : "No order yet";
+  if (view.selected_count > 1) return `${view.selected_count} orders`;
+  const order = orders.find(({ id }) => id === selection.order) ?? orders[0];
+  return `${order.subject} · order ${order.id.slice(0, 12)}${orders.length > 1 ? ` · 1 of ${orders.length} orders` : ""}`;
+}
 
-function renderView(view) {
-  const status = view.status;
+function describeProgress(view) {
+  const survey = view.survey;
+  if (!survey) return view.selected_count > 0 ? "No survey is available, so nothing is known about the stations." : "";
+  const untargetedCount = survey.counts.total - survey.targeted_counts.total;
+  const others = untargetedCount > 0
+    ? ` Not targeted: ${formatQuantity(untargetedCount, "station")}, ${formatCount(survey.counts.unconfirmed - survey.targeted_counts.unconfirmed)} of them unconfirmed.` : "";
+  if (!survey.finished && !view.incomplete) return `Surveying for ${Math.round(survey.elapsed_s)} s. States may still change.${others}`;
+  return `Surveyed ${formatAge(view.survey_age_s)} ago; it ${view.incomplete ? "broke off" : "ended"} after ${survey.elapsed_s} s. Later changes are not shown.${others}`;
+}
+
+function renderSummary(view) {
+  const counts = view.survey?.targeted_counts;
+  setText("title", describeSelection(view));
+  setText("outdated", view.outdated ? "Newer orders exist, and these figures say nothing about them." : "");
+  setText("queue", view.queued ? `Waiting for a survey${view.wait_reason ? `: ${view.wait_reason}` : ""}.` : "");
+  setText("progress", describeProgress(view));
+  const otherCount = (view.batches ?? []).reduce((sum, batch) => sum + (batch.selected ? 0 : batch.exception_count), 0);
+  setText("other-exceptions", otherCount > 0 ? `Attention is also needed for ${formatQuantity(otherCount, "other order")} in the history.` : "");
+  const shownStates = counts ? [...states.filter((state) => counts[state] > 0 || usualStates.includes(state)), "total"] : [];
+  renderList("counts", shownStates, (state) => state, (state) => createElement("div", "",
+    createElement("dt", "count", state === "total" ? "targeted" : state), createElement("dd", `count ${counts[state] > 0 ? state : ""}`, formatCount(counts[state]))));
+  const versions = Object.entries(view.survey?.versions ?? {}).sort((a, b) => b[1] - a[1]).map(([version, count]) => `${version} (${formatCount(count)})`);
+  setText("versions", versions.length > 0 ? `Versions: ${versions.slice(0, maxVersionCount).join(", ")}${versions.length > maxVersionCount ? ", …" : ""}` : "");
+  getElement("follow").setAttribute("aria-pressed", Object.keys(selection).length === 0);
+}
+
+function renderStations(view) {
+  const { stations = [], regions = [] } = view.survey ?? {};
+  // A value is "" or "=" and a name, which may be empty. The chosen region stays listed, so the filter never changes by itself.
+  const regionValues = new Set(["", ...(view.region_names ?? []).map((name) => `=${name}`), ...regions.map(({ name }) => `=${name}`), getElement("region").value]);
+  renderList("region", [...regionValues], (value) => value, (value) => createElement("option", { value }, value ? value.slice(1) || "(none)" : "All regions"));
+  renderList("regions", regions, (region) => region.name, createRegion);
+  renderList("stations", stations, (station) => station.serial, createStation);
+  setText("region-count", view.survey ? `${formatCount(regions.length)} of ${formatQuantity(view.region_count, "region")}, worst first` : "");
+  setText("match-count", view.survey
+    ? `${formatCount(stations.length)} of ${formatQuantity(view.match_count, "matching station")}, worst first; the filters hide ${formatCount(view.hidden_count)}` : "");
+  const isHiding = view.hidden_count > 0 && getElement("search").value.trim() !== "";
+  if (!isHiding && document.activeElement === getElement("clear-filters")) getElement("search").focus();
+  getElement("hidden").hidden = !isHiding;
+  setText("hidden-count", isHiding ? `The filters hide ${formatQuantity(view.hidden_count, "station")} that the search finds.` : "");
+  getElement("download").href = `stations.csv?${new URLSearchParams(selection)}`;
+}
+
+function renderPeer(status, alarms) {
   if (status) setText("network", status.network_name);
   setText("peer", status
-    ? `${status.device_name} · generation ${status.generation} · ${status.neighbor_count} neighbors · ${status.synchronized ? "" : "not "}synchronized`
+    ? `${status.device_name} · generation ${status.generation} · ${formatQuantity(status.neighbor_count, "neighbor")} · ${status.synchronized ? "" : "not "}synchronized`
     : "The peer does not answer");
-  renderAlarms(view.alarms);
-  renderList("orders", view.orders.map((order) =>
-    ({ ...order, isSelected: order.id === view.survey?.order_id, isUnsealed: status?.unsealed_orders?.includes(order.id) })), createOrder);
-  if (view.survey) renderSurvey(view);
+  setText("checkpoint", describeCheckpoint(status));
+  getElement("checkpoint").classList.toggle("uncertain", !status?.checkpoint?.current);
+  document.body.classList.toggle("stale", !status);
+  renderList("alarms", alarms, (alarm) => alarm, (alarm) => createElement("li", "", alarm));
 }
 
-// refreshView discards a response that a later request has overtaken.
+function renderView(view) {
+  renderPeer(view.status, view.alarms);
+  renderSummary(view);
+  renderList("orders", view.orders ?? [], (order) => order.id, createOrder);
+  renderList("batches", view.batches ?? [], (batch) => batch.id, createBatch);
+  renderStations(view);
+}
+
+// refreshView discards a response that a later request has overtaken. With the path "survey", it also requests a survey.
 let requestCount = 0;
-async function refreshView() {
+async function refreshView(path = "view", method = "GET") {
   const requestNumber = ++requestCount;
+  const query = new URLSearchParams({ ...selection, filter: getElement("filter").value, search: getElement("search").value });
+  if (getElement("region").value) query.set("region", getElement("region").value.slice(1));
   try {
-    const query = new URLSearchParams({ filter: getElement("filter").value, search: getElement("search").value });
-    const view = await (await fetch(`view?${query}`, { signal: AbortSignal.timeout(10 * refreshMilliseconds) })).json();
+    const response = await fetch(`${path}?${query}`, { method, signal: AbortSignal.timeout(10 * refreshMilliseconds) });
+    if (!response.ok) throw new Error((await response.text()).trim());
+    const view = await response.json();
     if (requestNumber === requestCount) renderView(view);
   } catch (error) {
-    renderAlarms([`the page is out of date: 'quorumcast dashboard' does not answer (${error.message})`]);
+    if (requestNumber === requestCount) renderPeer(null, [`the page is out of date: 'quorumcast dashboard' does not answer (${error.message})`]);
   }
-}
-
-async function startSurvey(orderID) {
-  try {
-    const response = await fetch(`survey?order=${orderID}`, { method: "POST" });
-    setText("refusal", (await response.text()).trim());
-  } catch (error) {
-    setText("refusal", `The survey did not start: ${error.message}`);
-  }
-  await refreshView();
 }
 
 async function refreshPeriodically() {
@@ -125,5 +173,18 @@ async function refreshPeriodically() {
   setTimeout(refreshPeriodically, refreshMilliseconds);
 }
 
-getElement("search").oninput = getElement("filter").onchange = refreshView;
+function handleClick(button) {
+  const { batch, order, region } = button.dataset;
+  if (button.id === "survey") return refreshView("survey", "POST");
+  if (button.id === "follow") selection = {};
+  if (button.id === "clear-filters") [getElement("filter").value, getElement("region").value] = ["all", ""];
+  if (batch) selection = { batch };
+  if (order) selection = selection.order === order ? { batch: order } : { order };
+  if (region) getElement("region").value = region;
+  return refreshView();
+}
+
+document.addEventListener("click", ({ target }) => target.closest("button") && handleClick(target.closest("button")));
+document.addEventListener("input", () => refreshView());
+getElement("filter").append(...states.map((state) => createElement("option", { value: state }, state[0].toUpperCase() + state.slice(1))));
 refreshPeriodically();

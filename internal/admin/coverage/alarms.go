@@ -1,0 +1,78 @@
+package coverage
+
+import (
+	"fmt"
+	"slices"
+
+	"marrowbasin.example/quorumcast/client"
+)
+
+// conditions lists the alarms of a station, with the text that follows their count in Report.Alarms.
+var conditions = []struct {
+	name, description string
+	isRaised          func(*Survey, *receipt) bool
+}{
+	{"fork", "have seen a fork of the chain, or follow another branch; confirm the true chain with the administrators and pin it there",
+		func(_ *Survey, r *receipt) bool { return r.ForkAlarm || r.OtherBranch }},
+	{"old_generation", "are on an older generation than this peer",
+		func(s *Survey, r *receipt) bool { return r.Generation < s.status.Generation }},
+	{"new_generation", "are on a newer generation than this peer",
+		func(s *Survey, r *receipt) bool { return r.Generation > s.status.Generation }},
+	{"unsealed_orders", "hold orders that missed the seal of a rotation; 'quorumcast status' lists them there",
+		func(_ *Survey, r *receipt) bool { return r.UnsealedAlarm }},
+	{"disk", "cannot write to their disk",
+		func(_ *Survey, r *receipt) bool { return r.DiskAlarm }},
+	{"recovering", "have lost their log and are still recovering; 'quorumcast status' there says what they wait for",
+		func(_ *Survey, r *receipt) bool { return r.RecoveringAlarm }},
+	{"successor_overdue", "know of a later order with the same subject, whose payload is overdue",
+		func(_ *Survey, r *receipt) bool { return r.SuccessorOverdueAlarm }},
+	{"cloned_identity", "share their key with another device, for which their receipt says nothing; enroll one of the two again",
+		func(_ *Survey, r *receipt) bool { return r.ClonedAlarm }},
+	{"not_current", "have no recent checkpoint of a witness, so they may lack newer orders",
+		func(_ *Survey, r *receipt) bool { return r.NotCurrentAlarm }},
+	{"earlier_orders", "hold what was surveyed, but not the same orders of the 24 hours before it as this peer",
+		func(s *Survey, r *receipt) bool {
+			return s.latest.Earlier != nil && r.Earlier != *s.latest.Earlier &&
+				!slices.ContainsFunc(*r.sharedResults, func(result client.OrderResult) bool { return result.State == client.ReceiptMissing })
+		}},
+}
+
+func (s *Survey) listStationAlarms(signed *receipt) (names []string) {
+	for _, condition := range conditions {
+		if condition.isRaised(s, signed) {
+			names = append(names, condition.name)
+		}
+	}
+	return names
+}
+
+func (r *Report) listAlarms(problems []client.Problem) []string {
+	alarms := []string{}
+	addOrderAlarm := func(description string, isRaised func(*Order) bool) {
+		if names := r.describeOrders(isRaised); names != "" {
+			alarms = append(alarms, names+": "+description)
+		}
+	}
+	addOrderAlarm("missed the seal of a rotation, so stations that lack it refuse it; adopt it with 'quorumcast supplement create'",
+		func(order *Order) bool { return order.MissedSeal })
+	addOrderAlarm("this peer does not hold the order, so its subject and targets are unknown", func(order *Order) bool { return !order.isKnown })
+	addOrderAlarm(noTargetDescription, (*Order).targetsNobody)
+	for _, problem := range problems {
+		alarms = append(alarms, DescribeProblem(problem))
+	}
+	stationCounts := map[string]int{}
+	for index := range r.Stations {
+		for _, name := range r.Stations[index].Alarms {
+			stationCounts[name]++
+		}
+	}
+	for _, condition := range conditions {
+		if count := stationCounts[condition.name]; count > 0 {
+			alarms = append(alarms, fmt.Sprintf("%s: %d of %d stations %s", condition.name, count, r.Counts.Total, condition.description))
+		}
+	}
+	return alarms
+}
+
+// DescribeProblem returns the alarm for a problem of the operator's own peer.
+func DescribeProblem(problem client.Problem) string { return "this peer: " + problem.Message }

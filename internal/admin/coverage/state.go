@@ -1,0 +1,94 @@
+package coverage
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// State is the coverage of an order at a station.
+type State string
+
+// The states. An order is unconfirmed until the station has signed that it is on its disk.
+const (
+	StateUnconfirmed State = "unconfirmed"
+	StateStored      State = "stored"
+	StateApplied     State = "applied"
+	StateFailed      State = "failed"
+	StateSkipped     State = "skipped"
+	StateHeld        State = "held"
+	StatePending     State = "pending"
+	// StateRevoked is that of a station whose key the administrators have revoked. It is not asked.
+	StateRevoked State = "revoked"
+)
+
+// statesBySeverity starts with the worst state.
+var statesBySeverity = []State{StateFailed, StateSkipped, StateUnconfirmed, StateHeld, StatePending, StateStored, StateApplied, StateRevoked}
+
+// Rank is lower for a worse state.
+func (s State) Rank() int { return slices.Index(statesBySeverity, s) }
+
+// NeedsAttention reports whether the station has not done, or may not have done, what it can with the order.
+func (s State) NeedsAttention() bool { return s.Rank() < StateStored.Rank() }
+
+// Counts is the number of stations in each state.
+type Counts struct {
+	Total       int `json:"total"`
+	Unconfirmed int `json:"unconfirmed"`
+	Stored      int `json:"stored"`
+	Applied     int `json:"applied"`
+	Failed      int `json:"failed"`
+	Skipped     int `json:"skipped"`
+	Held        int `json:"held"`
+	Pending     int `json:"pending"`
+	Revoked     int `json:"revoked"`
+}
+
+// getCounter takes a state that this program does not know as unconfirmed.
+func (c *Counts) getCounter(state State) *int {
+	switch state {
+	case StateStored:
+		return &c.Stored
+	case StateApplied:
+		return &c.Applied
+	case StateFailed:
+		return &c.Failed
+	case StateSkipped:
+		return &c.Skipped
+	case StateHeld:
+		return &c.Held
+	case StatePending:
+		return &c.Pending
+	case StateRevoked:
+		return &c.Revoked
+	default:
+		return &c.Unconfirmed
+	}
+}
+
+func (c *Counts) addStations(state State, count int) {
+	c.Total += count
+	*c.getCounter(state) += count
+}
+
+// CountExceptions returns the number of stations whose states need attention.
+func (c *Counts) CountExceptions() int { return c.Total - c.Stored - c.Applied - c.Revoked }
+
+// listShownStates returns the four usual states, and the others as far as they occur.
+func listShownStates(counts ...Counts) []State {
+	states := []State{StateUnconfirmed, StateStored, StateApplied, StateFailed}
+	for _, state := range []State{StateSkipped, StateHeld, StatePending, StateRevoked} {
+		if slices.ContainsFunc(counts, func(c Counts) bool { return *c.getCounter(state) > 0 }) {
+			states = append(states, state)
+		}
+	}
+	return states
+}
+
+func (c *Counts) formatStates() string {
+	var parts []string
+	for _, state := range listShownStates(*c) {
+		parts = append(parts, fmt.Sprintf("%d %s", *c.getCounter(state), state))
+	}
+	return strings.Join(parts, ", ")
+}

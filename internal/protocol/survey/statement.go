@@ -1,0 +1,84 @@
+package survey
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// ownReceipt is the latest receipt that this device has signed in one survey.
+type ownReceipt struct {
+	challenge Challenge
+	receipt   *Receipt
+}
+
+// signReceipt returns this device's receipt for the orders with prefixes. An unchanged statement keeps its
+// revision and signature, so that it is news to nobody.
+func (s *Surveyor) signReceipt(now time.Duration, nonce uint64, prefixes prefixList) *Receipt {
+	receipt, heldIDs := s.buildStatement(now, prefixes)
+	s.cpuBudget.Charge(now, s.config.PublicKeyCost.Seconds()*float64(len(prefixes))/skipsPerOperation)
+	challenge := Challenge{s.config.OrderSet.Chain().NetworkID(), nonce, Selection{prefixes, computeIDDigest(heldIDs), prefixes.computeDigest()}}
+	index := slices.IndexFunc(s.ownReceipts, func(own ownReceipt) bool {
+		return own.challenge.Nonce == nonce && own.challenge.Orders.prefixDigest == challenge.Orders.prefixDigest
+	})
+	if index >= 0 {
+		previous := s.ownReceipts[index].receipt
+		receipt.revision = previous.revision
+		if statement, _ := splitSignature(previous.Encoded); bytes.Equal(statement, receipt.encodeStatement()) {
+			return previous
+		}
+		s.ownReceipts = slices.Delete(s.ownReceipts, index, index+1)
+	}
+	s.revision.number++
+	s.cpuBudget.Charge(now, s.config.PublicKeyCost.Seconds())
+	receipt.revision = s.revision
+	receipt.Encoded = challenge.Sign(receipt, s.config.DeviceKey)
+	s.ownReceipts = appendBounded(s.ownReceipts, ownReceipt{challenge, receipt}, maxSessionCount)
+	return receipt
+}
+
+// buildStatement returns an unsigned receipt, and the IDs of the orders that are on disk.
+func (s *Surveyor) buildStatement(now time.Duration, prefixes prefixList) (receipt *Receipt, heldIDs []record.OrderID) {
+	orders := s.config.OrderSet
+	head := orders.Chain().HeadHash()
+	receipt = &Receipt{Generation: orders.Chain().Generation(), HeadPrefix: [8]byte(head[:]), Version: s.config.Version}
+	for _, prefix := range prefixes {
+		if id, isFound := orders.FindByPrefix(prefix); isFound && orders.IsDurable(id) {
+			heldIDs = append(heldIDs, id)
+			receipt.Results.addOrder(s.config.FindResult(now, id))
+		} else {
+			receipt.Results.addOrder(StateMissing, "")
+		}
+	}
+	if len(heldIDs) == len(prefixes) {
+		receipt.Earlier, _ = SummarizeEarlier(orders, heldIDs)
+	}
+	receipt.Alarms = s.config.GetAlarms(now, heldIDs)
+	return receipt, heldIDs
+}
+
+// SummarizeEarlier returns what a receipt states about the orders before the newest of ids, or false if orders lacks one of ids.
+func SummarizeEarlier(orders *orderset.OrderSet, ids []record.OrderID) (Earlier, bool) {
+	var keys orderset.Range
+	for _, id := range ids {
+		entry, isFound := orders.Index().Find(id)
+		if !isFound {
+			return Earlier{}, false
+		}
+		if entry.Key().Compare(keys.To) > 0 {
+			keys = orderset.Range{From: orderset.Key{IssuedAt: entry.IssuedAt - EarlierPeriod.Milliseconds()}, To: entry.Key()}
+		}
+	}
+	summary := orders.Index().Summarize(keys)
+	if orders.UnwrittenCount() > 0 {
+		for earlier := range orders.Index().Descending(keys) {
+			if !orders.IsDurable(earlier.ID) {
+				summary.Remove(&earlier.ID)
+			}
+		}
+	}
+	return Earlier{Count: uint32(summary.Count), Checksum: summary.Checksum()}, true
+}

@@ -1,0 +1,129 @@
+package process
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/admin/roster"
+	"marrowbasin.example/quorumcast/internal/osutil/unixsocket"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// mockPeer serves the part of the local API that the dashboard uses, with conditions that are slow or impossible to cause at real peers.
+type mockPeer struct {
+	t                     *testing.T
+	directory, rosterPath string
+
+	// mutex guards the fields below. Running surveys repeat receipts, whose single result stands for every order.
+	mutex       sync.Mutex
+	status      client.Status
+	orders      []client.Order
+	receipts    []client.Receipt
+	surveyError error
+	surveyCount int
+}
+
+// startMockPeer has stationCount stations in two regions, which have applied every order. Their names start with namePrefix.
+func startMockPeer(t *testing.T, stationCount int, namePrefix string) *mockPeer {
+	t.Helper()
+	m := &mockPeer{t: t, directory: t.TempDir(), rosterPath: filepath.Join(t.TempDir(), "roster.csv"), status: client.Status{Generation: 2, DeviceName: namePrefix}}
+	fleet := new(roster.Roster)
+	for serial := uint32(1); int(serial) <= stationCount; serial++ {
+		requireSuccess(t, fleet.Put(roster.Device{Certificate: record.Certificate{
+			Serial: serial, Name: fmt.Sprint(namePrefix, serial), Region: namePrefix + []string{"east", "west"}[serial%2], DeviceKey: sha256.Sum256(fmt.Append(nil, serial)),
+		}}))
+		m.receipts = append(m.receipts, client.Receipt{Serial: serial, Generation: 2, Version: "1.0", Results: []client.OrderResult{{State: client.ReceiptApplied}}})
+	}
+	requireSuccess(t, os.WriteFile(m.rosterPath, fleet.Encode(), 0o600))
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /v1/status", func(writer http.ResponseWriter, _ *http.Request) {
+		m.runLocked(func() { _ = json.NewEncoder(writer).Encode(m.status) })
+	})
+	mux.HandleFunc("GET /v1/orders", func(http.ResponseWriter, *http.Request) {})
+	mux.HandleFunc("GET /v1/orders/{id}", func(writer http.ResponseWriter, request *http.Request) {
+		m.runLocked(func() {
+			_ = json.NewEncoder(writer).Encode(m.orders[slices.IndexFunc(m.orders, func(order client.Order) bool { return order.ID == request.PathValue("id") })])
+		})
+	})
+	mux.HandleFunc("GET /v1/events", m.serveEvents)
+	mux.HandleFunc("POST /v1/surveys", m.serveSurvey)
+	listener, err := unixsocket.Listen(filepath.Join(m.directory, "api.sock"))
+	requireSuccess(t, err)
+	server := &http.Server{Handler: mux, ReadHeaderTimeout: liveDeadline}
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(func() { _ = server.Close() })
+	return m
+}
+
+func (m *mockPeer) runLocked(function func()) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	function()
+}
+
+// streamLines calls writeLines repeatedly, with the mutex held, until ctx ends.
+func (m *mockPeer) streamLines(ctx context.Context, writer http.ResponseWriter, writeLines func(*json.Encoder)) {
+	for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
+		m.runLocked(func() { writeLines(json.NewEncoder(writer)) })
+		_ = http.NewResponseController(writer).Flush()
+	}
+}
+
+func (m *mockPeer) serveEvents(writer http.ResponseWriter, request *http.Request) {
+	index := 0
+	m.streamLines(request.Context(), writer, func(encoder *json.Encoder) {
+		for ; index < len(m.orders); index++ {
+			_ = encoder.Encode(m.orders[index])
+		}
+	})
+}
+
+func (m *mockPeer) serveSurvey(writer http.ResponseWriter, request *http.Request) {
+	var surveyed client.SurveyRequest
+	err := json.NewDecoder(request.Body).Decode(&surveyed)
+	m.runLocked(func() {
+		if m.surveyCount++; m.surveyError != nil {
+			err = m.surveyError
+		}
+	})
+	if err != nil {
+		writer.WriteHeader(http.StatusTooManyRequests)
+		_ = json.NewEncoder(writer).Encode(err)
+		return
+	}
+	m.streamLines(request.Context(), writer, func(encoder *json.Encoder) {
+		for _, receipt := range m.receipts {
+			receipt.Results[0].Count = len(surveyed.OrderIDs)
+		}
+		_ = encoder.Encode(client.SurveyUpdate{Nonce: "1", Earlier: new(client.EarlierOrders), Receipts: m.receipts})
+	})
+}
+
+// addBatch gives the orders their IDs and one issue time.
+func (m *mockPeer) addBatch(orders ...client.Order) {
+	m.runLocked(func() {
+		issuedAt := client.NewTimestamp(int64(1000 * (len(m.orders) + 1)))
+		for _, order := range orders {
+			order.Sequence, order.Cursor, order.IssuedAt = uint64(len(m.orders)+1), strconv.Itoa(len(m.orders)), issuedAt
+			order.ID = record.OrderID(sha256.Sum256([]byte(order.Cursor))).String()
+			m.orders = append(m.orders, order)
+		}
+	})
+}
+
+func (m *mockPeer) openDashboard() (*process, *browser) {
+	dashboard := startProcess(m.t, exec.Command(executable, "dashboard", "--data", m.directory, "--roster", m.rosterPath))
+	return dashboard, openPage(m.t, dashboard.waitForDashboardURL())
+}

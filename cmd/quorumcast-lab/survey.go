@@ -83,6 +83,9 @@ func writeSurveyTable(output io.Writer, result *surveyrun.Report) error {
 	fmt.Fprintf(output, "%s, seed %d, simulated: %d peers, %d cut off\n", result.Scenario, result.Seed, result.PeerCount, result.CutOffCount)
 	fmt.Fprintf(output, "Wrongly confirmed: %d %v; wrongly unconfirmed: %d %v\n", len(result.Hidden), result.Hidden[:min(len(result.Hidden), listedCount)],
 		len(result.Misreported), result.Misreported[:min(len(result.Misreported), listedCount)])
+	if result.IncompleteCount > 0 {
+		fmt.Fprintf(output, "%d peers rightly state that they lack an order.\n", result.IncompleteCount)
+	}
 	if len(result.Isolated) > 0 {
 		fmt.Fprintf(output, "Of the wrongly unconfirmed, %d have no honest relay as a neighbor.\n", len(result.Isolated))
 	}

@@ -47,8 +47,10 @@ type Report struct {
 	CutOffCount int    `json:"cut_off_count"`
 	// Hidden lists the honest peers that are confirmed without holding the order, or although they are cut off.
 	Hidden []int `json:"hidden"`
-	// Misreported lists the honest peers that are unconfirmed although they are not cut off.
+	// Misreported lists the honest peers that are unconfirmed although they are neither cut off nor incomplete.
 	Misreported []int `json:"misreported"`
+	// IncompleteCount honest peers have rightly stated that they lack a surveyed order.
+	IncompleteCount int `json:"incomplete_count"`
 	// Isolated lists those of Misreported that have no honest relay as a neighbor at the end.
 	Isolated []int `json:"isolated"`
 	// ExactAfterSeconds is when the list became exact, or -1. FinishedAfterSeconds is when the survey ended.
@@ -95,6 +97,7 @@ type Run struct {
 	options  Options
 	operator int
 	isCutOff []bool
+	orderIDs []record.OrderID
 }
 
 // New adds the operator and the outages to plan.
@@ -142,6 +145,7 @@ func (r *Run) Survey(ctx context.Context) (*Report, error) {
 		return nil, err
 	}
 	request := r.buildRequest()
+	r.orderIDs = request.OrderIDs
 	var collection *survey.Collection
 	var err error
 	r.CallPeer(r.operator, func(now time.Duration, core *peer.Peer) { collection, err = core.StartSurvey(now, request) })
@@ -166,7 +170,7 @@ func (r *Run) Survey(ctx context.Context) (*Report, error) {
 	if err := r.RunUntil(ctx, r.options.StartAt+elapsed+drainTime); err != nil {
 		return nil, err
 	}
-	r.measurePeers(report, request.OrderIDs, collection)
+	r.measurePeers(report, collection)
 	return report, nil
 }
 
@@ -190,7 +194,7 @@ func isConfirmed(receipt *survey.Receipt) bool {
 func isApplicationResult(result survey.Result) bool { return result.State > survey.StateStored }
 
 func (r *Run) compareReceipts(report *Report, collection *survey.Collection) {
-	report.Hidden, report.Misreported = []int{}, []int{}
+	report.Hidden, report.Misreported, report.IncompleteCount = []int{}, []int{}, 0
 	for index := range r.plan.Peers {
 		switch receipt := collection.FindReceipt(workload.GetSerial(index)); {
 		case !r.plan.GetGroup(index).IsHonest():
@@ -198,10 +202,22 @@ func (r *Run) compareReceipts(report *Report, collection *survey.Collection) {
 		case receipt != nil && (r.isCutOff[index] || slices.ContainsFunc(receipt.Results, isApplicationResult)):
 			report.Hidden = append(report.Hidden, index)
 		case !r.isCutOff[index] && !isConfirmed(receipt):
-			report.Misreported = append(report.Misreported, index)
+			isIncomplete := false
+			if receipt != nil {
+				r.CallPeer(index, func(_ time.Duration, core *peer.Peer) { isIncomplete = r.lacksOrder(core) })
+			}
+			if isIncomplete {
+				report.IncompleteCount++
+			} else {
+				report.Misreported = append(report.Misreported, index)
+			}
 		}
 	}
-	report.UnconfirmedCounts = append(report.UnconfirmedCounts, r.options.CutOffCount+len(report.Misreported))
+	report.UnconfirmedCounts = append(report.UnconfirmedCounts, r.options.CutOffCount+report.IncompleteCount+len(report.Misreported))
+}
+
+func (r *Run) lacksOrder(core *peer.Peer) bool {
+	return slices.ContainsFunc(r.orderIDs, func(id record.OrderID) bool { return !core.OrderSet().IsDurable(id) })
 }
 
 func (r *Run) isHonestRelay(neighbor peer.NeighborStatus) bool {
@@ -209,7 +225,7 @@ func (r *Run) isHonestRelay(neighbor peer.NeighborStatus) bool {
 	return r.plan.GetGroup(index).IsHonest() && !r.isCutOff[index] && overlay.IsRelay(neighbor.Certificate.Link)
 }
 
-func (r *Run) measurePeers(report *Report, orderIDs []record.OrderID, collection *survey.Collection) {
+func (r *Run) measurePeers(report *Report, collection *survey.Collection) {
 	for groupIndex := range r.plan.Scenario.Groups {
 		group := &r.plan.Scenario.Groups[groupIndex]
 		result := GroupReport{Name: group.Name, IsLeaf: !overlay.IsRelay(record.LinkClass{UplinkKbit: group.Link.UpKbit, Metered: group.Metered})}
@@ -222,8 +238,7 @@ func (r *Run) measurePeers(report *Report, orderIDs []record.OrderID, collection
 					report.Isolated = append(report.Isolated, index)
 				}
 				report.InvalidReceiptCount += counters.InvalidReceipts
-				lacksOrder := slices.ContainsFunc(orderIDs, func(id record.OrderID) bool { return !core.OrderSet().IsDurable(id) })
-				if isConfirmed(collection.FindReceipt(workload.GetSerial(index))) && lacksOrder && !r.isCutOff[index] {
+				if isConfirmed(collection.FindReceipt(workload.GetSerial(index))) && r.lacksOrder(core) && !r.isCutOff[index] {
 					report.Hidden = append(report.Hidden, index)
 				}
 				if index == r.operator {

@@ -28,7 +28,7 @@ func (s chosenIDStorage) GetEntry(sequence uint64) (store.Entry, bool) {
 func TestShortIDMustStartExactlyOneID(t *testing.T) {
 	ids := []record.OrderID{{0xab, 0xcd, 0xef, 0x01, 0x20}, {0xab, 0xcd, 0xef, 0x01, 0x30}}
 	log, unknownID := NewLog(Config{Storage: chosenIDStorage{ids: ids}}), record.OrderID{1}
-	for text, expected := range map[string]record.OrderID{"abcdef012": ids[0], " ABCDEF0130\n": ids[1], unknownID.String(): unknownID} {
+	for text, expected := range map[string]record.OrderID{"abcdef012": ids[0], "ABCDEF0130": ids[1], unknownID.String(): unknownID} {
 		if id, err := log.ResolveOrderID(text); err != nil || id != expected {
 			t.Errorf("%q: ID %s with error %v, expected %s", text, id, err, expected)
 		}

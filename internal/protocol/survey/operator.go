@@ -16,10 +16,10 @@ const (
 	DefaultDuration = 55 * time.Second
 	// MaxDuration is the longest survey.
 	MaxDuration = 10 * time.Minute
-	// MaxCollectionCount limits the surveys that an operator runs at one time, and MaxStationCount their stations together.
-	// A station takes about 200 bytes.
+	// MaxCollectionCount limits the surveys that an operator runs at one time.
 	MaxCollectionCount = maxSessionCount - 1
-	MaxStationCount    = 200_000
+	// MaxStationCount limits their stations together. Each takes about 200 bytes.
+	MaxStationCount = 200_000
 
 	// Rounds are a twentieth of the survey's age apart, within these bounds. Their numbers then fit a byte.
 	minRoundInterval = 3 * time.Second

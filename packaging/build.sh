@@ -28,7 +28,7 @@ export CGO_ENABLED=0
 
 build_program() { # OUTPUT_FILE 'VARIABLE=VALUE...'
 	# shellcheck disable=SC2086 # The variables are separate words.
-	env $2 go build -trimpath -ldflags '-s -w' -o "$1" ./cmd/quorumcast
+	env $2 go build -trimpath -ldflags "-s -w -X marrowbasin.example/quorumcast/internal/version.release=$version" -o "$1" ./cmd/quorumcast
 }
 
 build_package() { # PROGRAM DEBIAN_ARCHITECTURE

@@ -117,7 +117,12 @@ func checkPackage(t *testing.T, output string) {
 			t.Errorf("%s is missing or empty in the package: %v", path, err)
 		}
 	}
-	program{[]string{filepath.Join(root, "usr/bin/quorumcast")}, t.TempDir()}.run(t, "demo --peers 8")
+	installed := program{[]string{filepath.Join(root, "usr/bin/quorumcast")}, t.TempDir()}
+	packageVersion := strings.Split(filepath.Base(packages[0]), "_")[1]
+	if output := strings.TrimSpace(installed.run(t, "--version")); output != "quorumcast version "+packageVersion {
+		t.Errorf("--version prints %q, expected the package's version %s", output, packageVersion)
+	}
+	installed.run(t, "demo --peers 8")
 }
 
 // checkExchange has each architecture sign, publish and receive the largest
@@ -132,6 +137,9 @@ func checkExchange(t *testing.T, native, emulated program) {
 	native.run(t, "device enroll --chain chain --enrollment-key enroll --name native --serial 1 --data native")
 	emulated.run(t, "device enroll --chain chain --enrollment-key enroll --name emulated --serial 4294967294 --data emulated")
 	nativePeer, status := native.startPeer(ctx, t, "native")
+	if output := strings.TrimSpace(native.run(t, "--version")); output != "quorumcast version "+status.Version {
+		t.Errorf("status has version %q, expected that in %q", status.Version, output)
+	}
 	emulatedPeer, _ := emulated.startPeer(ctx, t, "emulated", "--bootstrap", status.ListenAddress)
 
 	var payload []byte

@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"syscall"
 	"testing"
@@ -27,6 +28,7 @@ type burst struct {
 	delivered      []Entry
 	confirmedState int
 	windowStart    int64
+	epochs         []uint64 // of every start that saved its epoch
 }
 
 // run opens the store and offers every order of the burst, with state writes
@@ -36,6 +38,9 @@ func (b *burst) run() (*Store, error) {
 	s, err := Open(buildConfig(b.fileSystem))
 	if err != nil {
 		return nil, err
+	}
+	if s.Status().WriteError == nil {
+		b.epochs = append(b.epochs, s.GetEpoch())
 	}
 	// What Open shows is delivered too, even if its append never returned.
 	b.delivered = append(b.delivered, listEntries(s)...)
@@ -50,6 +55,9 @@ func (b *burst) run() (*Store, error) {
 		if err != nil && (s.LastSequence() != countBefore || s.Status().WriteError == nil) {
 			panic(fmt.Sprintf("a failed append (%v) left status %+v after %d entries", err, s.Status(), countBefore))
 		}
+		if len(entries) > 0 && b.fileSystem.durableNames[testNeverRunPath] != nil {
+			panic("an order was delivered before the removal of the never-run file was durable")
+		}
 		b.delivered = append(b.delivered, entries...)
 		failures = append(failures, err)
 		if batchSize == 4 {
@@ -59,7 +67,7 @@ func (b *burst) run() (*Store, error) {
 			}
 			b.windowStart = max(b.windowStart, int64(first-4))
 			_, pruneErr := s.Prune(b.windowStart, nil)
-			failures = append(failures, err, pruneErr, s.FinishRecovery(1))
+			failures = append(failures, err, pruneErr, s.WriteState("consumer.gate", nil), s.RemoveState("consumer.gate"))
 		}
 	}
 	return s, errors.Join(failures...)
@@ -72,6 +80,9 @@ func (b *burst) check() error {
 		return err
 	}
 	defer b.fileSystem.restartProcess()
+	if b.epochs = slices.Compact(append(b.epochs, s.GetEpoch())); len(b.epochs) != 1 || !s.IsNeverRun() {
+		return fmt.Errorf("epochs %x, never run %t; expected only the first epoch", b.epochs, s.IsNeverRun())
+	}
 	states, err := s.ReadStates()
 	if err != nil {
 		return err
@@ -108,14 +119,14 @@ func (b *burst) finish() error {
 // runAtEveryOperation calls scenario for each seed and for each write, sync,
 // truncation and directory change of an undisturbed burst.
 func runAtEveryOperation(t *testing.T, scenario func(b *burst, faultNumber int)) {
-	undisturbed := burst{fileSystem: newMemoryFileSystem(0)}
+	undisturbed := burst{fileSystem: newEnrolledFileSystem(0)}
 	_, err := undisturbed.run()
 	requireNoError(t, err)
 	operationCount := undisturbed.fileSystem.operationCount
 	t.Logf("%d fault points, %d seeds each", operationCount, getSeedCount())
 	for faultNumber := 1; faultNumber <= operationCount+1; faultNumber++ {
 		for seed := range getSeedCount() {
-			b := &burst{fileSystem: newMemoryFileSystem(uint64(seed<<16 + faultNumber))}
+			b := &burst{fileSystem: newEnrolledFileSystem(uint64(seed<<16 + faultNumber))}
 			scenario(b, faultNumber)
 			if err := b.finish(); err != nil {
 				t.Fatalf("fault at operation %d, seed %d: %v", faultNumber, seed, err)
@@ -189,7 +200,7 @@ func TestFailureAtEveryOperationThenKillThenPowerLoss(t *testing.T) {
 func TestRandomSeriesOfFaults(t *testing.T) {
 	for seed := range uint64(getSeedCount() * 100) {
 		random := rand.New(rand.NewPCG(seed, 1))
-		b := &burst{fileSystem: newMemoryFileSystem(seed)}
+		b := &burst{fileSystem: newEnrolledFileSystem(seed)}
 		for range 8 {
 			start := b.fileSystem.operationCount
 			b.fileSystem.injectFault = injectFaults(start+random.IntN(40), random.IntN(3), start+random.IntN(50))

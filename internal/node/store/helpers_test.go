@@ -56,7 +56,7 @@ func appendRange(t testing.TB, s *Store, first, last int) {
 }
 
 func buildConfig(fileSystem FileSystem) Config {
-	return Config{Directory: testDirectory, FileSystem: fileSystem, segmentSize: testSegmentSize}
+	return Config{Directory: testDirectory, NeverRunPath: testNeverRunPath, FileSystem: fileSystem, segmentSize: testSegmentSize}
 }
 
 func openStore(t testing.TB, config Config) *Store {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"io/fs"
@@ -25,25 +26,27 @@ var errProcessStopped = errors.New("the process has stopped")
 // unsynced sectors, truncations and directory changes survives, and a failed
 // sync drops its pages without making them unreadable.
 type memoryFileSystem struct {
-	mutex          sync.Mutex
-	random         *rand.Rand
-	names          map[string]*memoryInode // nil inode = directory
-	durableNames   map[string]*memoryInode
-	pendingNames   []nameChange
-	inodeCount     int64
-	isLocked       bool
-	capacity       int // bytes; 0 = unlimited
-	operationCount int // of operations that change or sync something
-	syncCount      int
+	mutex           sync.Mutex
+	random          *rand.Rand
+	names           map[string]*memoryInode // nil inode = directory
+	durableNames    map[string]*memoryInode
+	pendingNames    []nameChange
+	inodeCount      int64
+	isLocked        bool
+	lacksBirthTimes bool
+	capacity        int // bytes; 0 = unlimited
+	operationCount  int // of operations that change or sync something
+	syncCount       int
 	// injectFault is called before each counted operation; an error fails it.
 	injectFault func(operationNumber int, operation string) error
 }
 
 type memoryInode struct {
-	cached, durable []byte
-	pending         []contentChange
-	birthTime       int64
-	badOffset       int64 // reads that cover it return EIO; 0 = none
+	cached, durable  []byte
+	pending          []contentChange
+	birthTime        int64
+	modificationTime int64 // set by a restore; 0 = birthTime
+	badOffset        int64 // reads that cover it return EIO; 0 = none
 }
 
 // contentChange is a write, or with nil data a truncation to offset.
@@ -132,7 +135,7 @@ func (m *memoryFileSystem) cutPower() {
 // clone returns a synced copy. A block-level copy keeps the birth times.
 func (m *memoryFileSystem) clone(keepBirthTimes bool) *memoryFileSystem {
 	copied := newMemoryFileSystem(0)
-	copied.inodeCount = m.inodeCount
+	copied.inodeCount, copied.lacksBirthTimes = m.inodeCount, m.lacksBirthTimes
 	for path, inode := range m.names {
 		if inode != nil {
 			inode = &memoryInode{cached: slices.Clone(inode.cached), durable: slices.Clone(inode.cached), birthTime: inode.birthTime}
@@ -344,7 +347,16 @@ func (f memoryFile) Size() (int64, error) {
 	return int64(len(f.inode.cached)), nil
 }
 
-func (f memoryFile) ModificationTime() int64 { return f.inode.birthTime }
-func (f memoryFile) Inode() uint64           { return uint64(f.inode.birthTime) }
-func (f memoryFile) BirthTime() int64        { return f.inode.birthTime }
-func (memoryFile) Close() error              { return nil }
+func (f memoryFile) BirthTime() int64 {
+	if f.fileSystem.lacksBirthTimes {
+		return 0
+	}
+	return f.inode.birthTime
+}
+
+func (f memoryFile) ModificationTime() int64 {
+	return cmp.Or(f.inode.modificationTime, f.inode.birthTime)
+}
+
+func (f memoryFile) Inode() uint64 { return uint64(f.inode.birthTime) }
+func (memoryFile) Close() error    { return nil }

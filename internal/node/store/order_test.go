@@ -68,7 +68,7 @@ func writeFixture(t *testing.T, directory string) {
 		_, err := s.Append(time.UnixMilli(credentials.Epoch), []Order{{Order: order.Verified, Payload: order.Payload}})
 		requireNoError(t, err)
 	}
-	_, err := s.Prune(credentials.Epoch + 1, nil)
+	_, err := s.Prune(credentials.Epoch+1, nil)
 	requireNoError(t, err)
 	requireNoError(t, s.WriteState("example", []byte("state data")))
 	requireNoError(t, s.FinishRecovery(1))

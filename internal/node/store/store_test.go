@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/testutil/heap"
+	"marrowbasin.example/quorumcast/record"
 )
 
 func TestAppendTakesOneSyncAndDuplicatesTakeNone(t *testing.T) {
@@ -156,6 +157,24 @@ func TestDiskCapPrunesOldestOrdersFirst(t *testing.T) {
 	}
 	if !slices.IsSortedFunc(listEntries(s), func(a, b Entry) int { return int(b.State) - int(a.State) }) {
 		t.Error("a newer order was pruned before an older one")
+	}
+}
+
+func TestPruneKeepsSelectedOrdersAboveTheDiskCap(t *testing.T) {
+	s := openStore(t, Config{Directory: testDirectory, FileSystem: newMemoryFileSystem(1), MaxDiskBytes: MinDiskCap})
+	for number := 1; number <= 40; number++ {
+		_, err := s.appendRecords([]pendingRecord{buildSizedRecord(number, 65536)})
+		requireNoError(t, err)
+	}
+	pruned, err := s.Prune(5, func(id record.OrderID) bool {
+		entry, _ := s.FindEntry(id)
+		return entry.Sequence <= 20
+	})
+	if err != nil || len(pruned) == 0 || pruned[0].Sequence != 21 || s.Status().DiskBytes <= MinDiskCap {
+		t.Fatalf("pruned %+v, error %v; expected only entries after 20, and a log above the cap", pruned, err)
+	}
+	if _, err := s.Prune(5, nil); err != nil || s.Status().DiskBytes > MinDiskCap {
+		t.Errorf("status %+v, error %v; expected a log under the cap once no order must be kept", s.Status(), err)
 	}
 }
 

@@ -21,7 +21,9 @@ type entryTable struct {
 	// buckets is an open-addressing hash table of sequence numbers (0 = empty),
 	// at most half full. A Go map would store each 32-byte ID a second time.
 	buckets []uint32
-	seed    maphash.Seed
+	// usedBucketCount exceeds count if segments of two logs were mixed, so that one sequence number had several IDs.
+	usedBucketCount int
+	seed            maphash.Seed
 	// labelCache lets entries with the same subject and groups share one string.
 	labelCache map[string]string
 }
@@ -63,19 +65,19 @@ func (t *entryTable) set(sequence uint64, entry metadata) {
 		t.labelCache[entry.labels] = entry.labels
 	}
 	*t.get(sequence) = entry
-	if 2*t.count > uint64(len(t.buckets)) {
+	if 2*(t.usedBucketCount+1) > len(t.buckets) {
 		t.growBuckets()
 	}
-	*t.findBucket(entry.id) = uint32(sequence)
+	bucket := t.findBucket(entry.id)
+	if *bucket == 0 {
+		t.usedBucketCount++
+	}
+	*bucket = uint32(sequence)
 }
 
 func (t *entryTable) growBuckets() {
 	previous := t.buckets
-	size := len(previous)
-	for uint64(size) < 2*t.count {
-		size *= 2
-	}
-	t.buckets = make([]uint32, size)
+	t.buckets = make([]uint32, 2*len(previous))
 	for _, sequence := range previous {
 		if sequence != 0 {
 			*t.findBucket(t.get(uint64(sequence)).id) = sequence

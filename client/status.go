@@ -39,6 +39,8 @@ type Status struct {
 	WindowStart Timestamp `json:"window_start,omitzero"`
 	// UnsealedOrders lists orders held here that missed the seal of a rotation.
 	UnsealedOrders []string `json:"unsealed_orders,omitempty"`
+	// UnsealedReports lists such orders that other devices hold. Only relays and operators' peers collect them.
+	UnsealedReports []UnsealedReport `json:"unsealed_reports,omitempty"`
 	// RevokedDeviceCount is the number of device keys that this peer refuses.
 	RevokedDeviceCount int `json:"revoked_device_count"`
 	// LossRate is the recent share of sent packets that were lost, from 0 to 1.

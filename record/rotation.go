@@ -17,7 +17,7 @@ type Rotation struct {
 	// RenewalOverride records that the signers accept that carried and departing keys together
 	// remain a quorum of the outgoing generation.
 	RenewalOverride bool
-	// Seal lists the outgoing generation's orders that remain acceptable.
+	// Seal lists the outgoing generation's orders that remain acceptable, and adopted orders that AdoptedOrders has no room for.
 	Seal PagedSet
 	// AdoptedOrders carries over what the outgoing generation's supplements adopted.
 	AdoptedOrders []OrderID

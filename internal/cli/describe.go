@@ -90,10 +90,8 @@ func describeRecord(chain *record.Chain, file *record.File) (*recordDescription,
 	}
 	var extensions []record.Extension
 	if header := file.Header(); header != nil {
-		extensions, description.orderDescription = header.Extensions, &orderDescription{
-			Subject: header.Subject, TargetGroups: header.TargetGroups, OneShot: header.OneShot, ExpiresAt: client.NewTimestamp(header.ExpiresAt),
-			PayloadSHA256: sha256.Sum256(file.Payload()), Payload: append([]byte{}, file.Payload()...),
-		}
+		extensions, description.orderDescription = header.Extensions, describeOrderHeader(header)
+		description.PayloadSHA256, description.Payload = sha256.Sum256(file.Payload()), append([]byte{}, file.Payload()...)
 	} else if amendment := file.Amendment(); amendment != nil {
 		extensions, description.amendmentDescription = amendment.Extensions, &amendmentDescription{
 			Reason: amendment.Reason, RevokedDevices: amendment.RevokedDevices, AdoptedOrders: amendment.AdoptedOrders,
@@ -105,6 +103,11 @@ func describeRecord(chain *record.Chain, file *record.File) (*recordDescription,
 		description.Extensions = append(description.Extensions, fmt.Sprintf("%+v", extension))
 	}
 	return description, nil
+}
+
+// describeOrderHeader leaves the payload fields empty.
+func describeOrderHeader(header *record.Header) *orderDescription {
+	return &orderDescription{Subject: header.Subject, TargetGroups: header.TargetGroups, OneShot: header.OneShot, ExpiresAt: client.NewTimestamp(header.ExpiresAt)}
 }
 
 func describeQuorums(quorums []record.Quorum) (descriptions []quorumDescription) {
@@ -207,7 +210,8 @@ func summarizeDocument(document *record.Document) string {
 	return summary
 }
 
-func (d *orderDescription) print(output io.Writer, isFull bool) {
+// printFields writes everything but the payload.
+func (d *orderDescription) printFields(output io.Writer) {
 	printField(output, "Subject", `"%s"`, display.Escape(d.Subject))
 	for _, label := range d.listTargetLabels() {
 		printField(output, "Targets", "%s", label)
@@ -223,6 +227,10 @@ func (d *orderDescription) print(output io.Writer, isFull bool) {
 	} else {
 		printField(output, "Expires", "%s (%s)", d.ExpiresAt, formatAge(d.ExpiresAt.Time))
 	}
+}
+
+func (d *orderDescription) print(output io.Writer, isFull bool) {
+	d.printFields(output)
 	printField(output, "Payload", "%s", d.formatPayloadDigest())
 	printPayload(output, d.Payload, maxPayloadRowCount, isFull)
 }

@@ -16,7 +16,7 @@ import (
 
 func newPublishCommand() *cobra.Command {
 	var dataDirectory string
-	var isJSON bool
+	var isJSON, abandonsOrders bool
 	command := &cobra.Command{
 		Use:   "publish --data DIR RECORD...",
 		Short: "Hand signed records to a running peer",
@@ -26,8 +26,16 @@ func newPublishCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, paths []string) error {
 			peer := client.New(dataDirectory)
 			var failures []error
-			for _, path := range paths {
-				if err := publishFile(command, peer, path, isJSON); err != nil {
+			texts, readErrors := make([][]byte, len(paths)), make([]error, len(paths))
+			for index, path := range paths {
+				texts[index], readErrors[index] = safefile.Read(path, record.MaxFileSize)
+			}
+			for index, publish := range bundleRotations(command.Context(), peer, texts, abandonsOrders) {
+				err := readErrors[index]
+				if err == nil {
+					err = publishFile(command, peer, paths[index], publish, isJSON)
+				}
+				if err != nil {
 					if failures = append(failures, err); errors.Is(err, client.ErrUnavailable) {
 						break
 					}
@@ -38,15 +46,12 @@ func newPublishCommand() *cobra.Command {
 	}
 	addDataFlag(command, &dataDirectory)
 	command.Flags().BoolVar(&isJSON, "json", false, "print one JSON object for each published record")
+	command.Flags().BoolVar(&abandonsOrders, "abandon-orders", false, "publish a rotation although it omits orders that the peer holds and no given supplement adopts")
 	return command
 }
 
-func publishFile(command *cobra.Command, peer *client.Client, path string, isJSON bool) error {
-	text, err := safefile.Read(path, record.MaxFileSize)
-	if err != nil {
-		return err
-	}
-	result, err := peer.Publish(command.Context(), text)
+func publishFile(command *cobra.Command, peer *client.Client, path string, publish publishFunc, isJSON bool) error {
+	result, err := publish()
 	if err != nil {
 		return fmt.Errorf("%s is not published: %w", path, err)
 	}

@@ -77,9 +77,12 @@ func runRotationCreate(command *cobra.Command, options *rotationOptions) error {
 		return err
 	}
 	defer snapshot.Close()
-	draft, err := ceremony.NewDraft(chain, snapshot)
+	draft, omittedCount, err := ceremony.NewDraft(chain, snapshot)
 	if err != nil {
 		return fmt.Errorf("--data %s: %w", options.dataPath, err)
+	}
+	if omittedCount > 0 {
+		fmt.Fprintf(command.ErrOrStderr(), "Warning: the rotation omits %d adopted orders that this peer lacks. If they are less than 30 days old, draft at a peer that holds them.\n", omittedCount)
 	}
 	if draft.Membership, err = buildMembership(chain.Head(), options, command.Flags().Changed("threshold")); err != nil {
 		return err
@@ -187,6 +190,9 @@ func explainRenewal(err error, outgoing *record.Generation, incoming *record.Mem
 // that cannot know: a supplement can still adopt what its seal misses.
 func checkSealSource(ctx context.Context, warnings io.Writer, dataPath string) error {
 	status, err := getPeerStatus(ctx, dataPath)
+	if status.Recovering {
+		return fmt.Errorf("--data %s: %w", dataPath, ceremony.ErrRecovering)
+	}
 	if missingCount := status.CatchUp.MissingCount; missingCount > 0 {
 		return fmt.Errorf("--data %s: the peer still lacks %d orders, which the seal would miss; wait until 'quorumcast status' shows it synchronized", dataPath, missingCount)
 	}

@@ -54,6 +54,9 @@ func writeStatus(output io.Writer, status *client.Status) error {
 	for _, id := range status.UnsealedOrders {
 		fmt.Fprintf(table, "Unsealed:\t%s\n", id)
 	}
+	for _, report := range status.UnsealedReports {
+		fmt.Fprintf(table, "Unsealed:\t%s\n", formatUnsealedReport(report))
+	}
 	fmt.Fprintf(table, "Neighbors:\t%d\n", status.NeighborCount)
 	if err := table.Flush(); err != nil {
 		return err

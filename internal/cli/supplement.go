@@ -4,122 +4,162 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"path/filepath"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"marrowbasin.example/quorumcast/internal/admin/ceremony"
-	"marrowbasin.example/quorumcast/internal/display"
 	"marrowbasin.example/quorumcast/internal/node/daemon"
 	"marrowbasin.example/quorumcast/internal/node/datadir"
-	"marrowbasin.example/quorumcast/internal/osutil/safefile"
 	"marrowbasin.example/quorumcast/record"
 )
 
-// adoptedOrdersSuffix names the directory, beside a supplement, that holds its
-// orders. The supplement itself lists only their IDs.
-const adoptedOrdersSuffix = ".orders"
+// signingChainSuffix names the chain, beside a supplement, that ends with a rotation which is not published yet.
+const signingChainSuffix = ".chain"
+
+type supplementOptions struct {
+	chainPath, rotationPath, dataPath, reason, outputPath string
+	selectedIDs                                           []string
+}
 
 func newSupplementCommand() *cobra.Command {
-	var chainPath, dataPath, reason, outputPath string
+	var options supplementOptions
 	create := &cobra.Command{
-		Use:   "create --chain CHAIN --out RECORD (--data DIR | ORDER...)",
+		Use:   "create --chain CHAIN [--rotation RECORD] --out RECORD (--data DIR | ORDER...)",
 		Short: "Draft the adoption of orders that missed the seal of a rotation",
 		Long: `Draft the adoption of orders that missed the seal of a rotation.
 
-The orders are the given signed files, and with --data those that the peer reports
-as unsealed. Removed keys can make such orders too, so check each one. They are
-copied to RECORD` + adoptedOrdersSuffix + `, from where 'sign' shows them: send both to the signers.`,
+The orders are the given signed files and, with --data, the unsealed orders that the
+peer holds or that other devices have reported to it. Removed keys can make such
+orders too, so check each one, and select the genuine ones with --only. They are
+copied to RECORD` + adoptedOrdersSuffix + `, from where 'sign' shows them: send both to the signers.
+
+With --rotation, the orders are those that this signed, unpublished rotation would
+strand. The new keys sign against RECORD` + signingChainSuffix + `. Publish both records in one command.
+
+Every 1,024 further orders go to another record: RECORD.2, RECORD.3 and so on.`,
 		RunE: func(command *cobra.Command, paths []string) error {
-			chain, batch, err := readBatch(chainPath, paths)
+			adoption, err := collectAdoption(command, paths, &options)
 			if err != nil {
 				return err
 			}
-			orders, err := selectUnsealedOrders(chain, batch, dataPath)
+			ids, err := selectAdoptedOrders(adoption, options.selectedIDs)
 			if err != nil {
 				return err
 			}
-			ids, copies := make([]record.OrderID, len(orders)), make([]batchItem, len(orders))
-			for index, order := range orders {
-				ids[index] = record.OrderID(order.ID())
-				copies[index] = batchItem{locateAdoptedOrder(outputPath, ids[index]), order}
-			}
-			file, err := record.NewSupplementFile(chain, time.Now().UnixMilli(), reason, ids)
-			if err != nil {
-				return err
-			}
-			if err := safefile.MakeDirectory(outputPath+adoptedOrdersSuffix, outputDirectoryMode); err != nil {
-				return err
-			}
-			if err := writeRecordFiles(copies); err != nil {
-				return err
-			}
-			return saveDraft(command.OutOrStdout(), chain, chainPath, batchItem{outputPath, file}, nil)
+			return saveSupplements(command.OutOrStdout(), adoption, ids, &options)
 		},
 	}
 	flags := create.Flags()
-	flags.StringVar(&chainPath, "chain", "", "current `CHAIN` file")
-	flags.StringVar(&dataPath, "data", "", "data `DIR` of a peer that holds unsealed orders")
-	flags.StringVar(&reason, "reason", "", "`TEXT` for the signers and for auditors")
-	flags.StringVar(&outputPath, "out", "", "`RECORD` file to write")
+	flags.StringVar(&options.chainPath, "chain", "", "current `CHAIN` file")
+	flags.StringVar(&options.rotationPath, "rotation", "", "signed rotation `RECORD` that the supplement will be published with")
+	flags.StringVar(&options.dataPath, "data", "", "data `DIR` of a peer that holds the orders, or has reports of them")
+	flags.StringSliceVar(&options.selectedIDs, "only", nil, "adopt only the order with this `ID` (repeatable)")
+	flags.StringVar(&options.reason, "reason", "", "`TEXT` for the signers and for auditors")
+	flags.StringVar(&options.outputPath, "out", "", "`RECORD` file to write")
 	requireFlags(create, "chain", "out")
 	return newParentCommand("supplement", "Adopt orders that a rotation did not seal", create)
 }
 
-func locateAdoptedOrder(supplementPath string, id record.OrderID) string {
-	return filepath.Join(supplementPath+adoptedOrdersSuffix, id.String()+".order")
-}
-
-func selectUnsealedOrders(chain *record.Chain, batch []batchItem, dataPath string) (orders []*record.File, err error) {
-	for _, item := range batch {
-		if _, err := chain.VerifyOrderFile(item.file, nil); err != nil {
-			return nil, fmt.Errorf("%s: %w", item.path, err)
-		}
-		if item.file.Generation() == chain.Generation() {
-			return nil, fmt.Errorf("%s is of the chain file's newest generation %d and needs no supplement; publish it, or update the chain file", item.path, chain.Generation())
-		}
-		orders = append(orders, item.file)
+func collectAdoption(command *cobra.Command, paths []string, options *supplementOptions) (*ceremony.Adoption, error) {
+	chain, batch, err := readBatch(options.chainPath, paths)
+	if err != nil {
+		return nil, err
 	}
-	if dataPath != "" {
-		snapshot, err := daemon.OpenSnapshot(datadir.Directory(dataPath))
-		if err != nil {
+	var rotation *record.File
+	if options.rotationPath != "" {
+		if rotation, err = readRecordFile(options.rotationPath); err != nil {
 			return nil, err
 		}
-		defer snapshot.Close()
-		if err := ceremony.CheckSource(chain, snapshot); err != nil {
-			return nil, fmt.Errorf("--data %s: %w", dataPath, err)
-		}
-		for _, id := range snapshot.Authority.Status().UnsealedOrders {
-			_, order, err := snapshot.ReadOrder(id)
-			if err != nil {
-				return nil, err
-			}
-			orders = append(orders, order)
+	}
+	adoption, err := ceremony.NewAdoption(chain, rotation)
+	if err != nil {
+		return nil, fmt.Errorf("--rotation %s must be fully signed and not yet in the chain file: %w", options.rotationPath, err)
+	}
+	for _, item := range batch {
+		if err := adoption.AddFile(item.file); err != nil {
+			return nil, fmt.Errorf("%s: %w", item.path, err)
 		}
 	}
-	if len(orders) == 0 {
-		return nil, errors.New("there is no order to adopt; give signed order files, or --data of a peer whose status lists unsealed orders")
+	if options.dataPath != "" {
+		if err := addPeerOrders(command, adoption, options); err != nil {
+			return nil, fmt.Errorf("--data %s: %w", options.dataPath, err)
+		}
 	}
-	return orders, nil
+	return adoption, nil
 }
 
-// printAdoptedOrders shows the orders that a supplement adopts. An ID is the
-// hash of its order, so a file with the same ID needs no further trust.
-func printAdoptedOrders(output io.Writer, chain *record.Chain, supplement batchItem, isFull bool) error {
-	for _, id := range supplement.file.Amendment().AdoptedOrders {
-		path := locateAdoptedOrder(supplement.path, id)
-		order, err := readRecordFile(path)
-		if err != nil || record.OrderID(order.ID()) != id {
-			fmt.Fprintf(output, "ADOPTED ORDER %s\n  CONTENT UNKNOWN: no intact copy is in %s; get one before you sign\n", id, display.Escape(filepath.Dir(path)))
-			continue
-		}
-		description, err := describeRecord(chain, order)
-		if err != nil {
-			return fmt.Errorf("%s: %w", path, err)
-		}
-		fmt.Fprint(output, "ADOPTED ")
-		description.print(output, isFull)
+func addPeerOrders(command *cobra.Command, adoption *ceremony.Adoption, options *supplementOptions) error {
+	snapshot, err := daemon.OpenSnapshot(datadir.Directory(options.dataPath))
+	if err != nil {
+		return err
 	}
-	return nil
+	defer snapshot.Close()
+	if err := adoption.AddHeldOrders(snapshot); err != nil || options.rotationPath != "" {
+		return err
+	}
+	status, err := getPeerStatus(command.Context(), options.dataPath)
+	if err != nil {
+		fmt.Fprintln(command.ErrOrStderr(), "Warning: this peer is not running, so the orders that other devices report are not included.")
+	}
+	return adoption.AddReports(status.UnsealedReports)
+}
+
+// selectAdoptedOrders returns the sorted IDs of the candidates in selectedIDs, or of all if that is empty.
+func selectAdoptedOrders(adoption *ceremony.Adoption, selectedIDs []string) ([]record.OrderID, error) {
+	selected := adoption.Candidates
+	if len(selectedIDs) > 0 {
+		selected = map[record.OrderID]ceremony.Candidate{}
+	}
+	for _, text := range selectedIDs {
+		var id record.OrderID
+		if id.UnmarshalText([]byte(text)) != nil || adoption.Candidates[id] == (ceremony.Candidate{}) {
+			return nil, fmt.Errorf("--only %q is not the ID of an order that needs adoption; 'quorumcast status' lists them", text)
+		}
+		selected[id] = adoption.Candidates[id]
+	}
+	if len(selected) == 0 {
+		return nil, errors.New("there is no order to adopt; give signed order files, or --data of a peer whose status lists unsealed orders or that refuses --rotation")
+	}
+	return slices.SortedFunc(maps.Keys(selected), func(a, b record.OrderID) int { return slices.Compare(a[:], b[:]) }), nil
+}
+
+func saveSupplements(output io.Writer, adoption *ceremony.Adoption, ids []record.OrderID, options *supplementOptions) error {
+	var batch []batchItem
+	for adopted := range slices.Chunk(ids, record.MaxListLength) {
+		file, err := record.NewSupplementFile(adoption.Chain, time.Now().UnixMilli(), options.reason, adopted)
+		if err != nil {
+			return err
+		}
+		item := batchItem{options.outputPath, file}
+		if len(batch) > 0 {
+			item.path = fmt.Sprintf("%s.%d", options.outputPath, len(batch)+1)
+		}
+		batch = append(batch, item)
+	}
+	if err := writeRecordFiles(batch); err != nil {
+		return err
+	}
+	for _, item := range batch {
+		if err := writeAdoptedOrders(item, adoption); err != nil {
+			return err
+		}
+		if err := printRecord(output, adoption.Chain, item, nil, false); err != nil {
+			return err
+		}
+	}
+	if options.rotationPath == "" {
+		return reportProgress(output, adoption.Chain, options.chainPath, batch)
+	}
+	chainPath, paths := options.outputPath+signingChainSuffix, []string{options.rotationPath}
+	for _, item := range batch {
+		paths = append(paths, item.path)
+	}
+	if err := writeOutputFile(chainPath, adoption.Chain.Armor()); err != nil {
+		return err
+	}
+	defer fmt.Fprintf(output, "Then: quorumcast publish --data DIR %s\n", quoteArguments(paths...))
+	return reportProgress(output, adoption.Chain, chainPath, batch)
 }

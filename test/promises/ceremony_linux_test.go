@@ -85,9 +85,10 @@ func (r *run) createNetwork() {
 func getDeviceName(index int) string { return fmt.Sprintf("peer-%d", index) }
 
 // publishRecord signs a rotation, revocation or supplement, and publishes it in the control room.
+// Orders are issued throughout, so those that a rotation omits are adopted afterwards.
 func (r *run) publishRecord(path, chainPath string, keyPaths []string) {
 	r.signRecord(path, chainPath, keyPaths)
-	r.runCommand("publish", "--data", r.peers[controlRoomIndex].directory, path)
+	r.runCommand("publish", "--abandon-orders", "--data", r.peers[controlRoomIndex].directory, path)
 }
 
 // rotateKeys follows docs/key-ceremony.md while orders keep being issued. Only it changes r.authority.

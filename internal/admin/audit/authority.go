@@ -97,17 +97,19 @@ func (e *Evidence) findOrder(id record.OrderID, issuedAt int64, sealer *record.G
 	if e.adopted[id] || e.chain.IsAdopted(id) {
 		return StandingAdopted, nil
 	}
-	seal := sealer.Rotation.Seal
-	if index := seal.FindPage(record.NewSealEntry(id, issuedAt)); index >= 0 {
-		page, isKnown := e.pages[seal[index].Hash]
-		if !isKnown {
-			return "", fmt.Errorf("order %s is signed by the superseded generation %d: %w", id, sealer.Number-1, ErrSealUnknown)
-		}
-		if page.Contains(id) {
-			return StandingSealed, nil
+	cause := errNotSealed
+	// A later rotation seals the adopted orders that its own list has no room for.
+	for _, generation := range e.chain.ListGenerations()[sealer.Number-1:] {
+		seal := generation.Rotation.Seal
+		if index := seal.FindPage(record.NewSealEntry(id, issuedAt)); index >= 0 {
+			if page, isKnown := e.pages[seal[index].Hash]; !isKnown {
+				cause = ErrSealUnknown
+			} else if page.Contains(id) {
+				return StandingSealed, nil
+			}
 		}
 	}
-	return "", fmt.Errorf("order %s is signed by the superseded generation %d: %w", id, sealer.Number-1, errNotSealed)
+	return "", fmt.Errorf("order %s is signed by the superseded generation %d: %w", id, sealer.Number-1, cause)
 }
 
 // Reasons why an order of a superseded generation is not authorized.

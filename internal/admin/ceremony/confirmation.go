@@ -106,15 +106,12 @@ func (e *Erasure) AddConfirmation(content []byte) error {
 	case statement.Generation < e.DroppedAt:
 		return fmt.Errorf("%q confirms generation %d, which still uses this key; get a confirmation of generation %d", device.Name, statement.Generation, e.DroppedAt)
 	}
-	envelope, err := record.DecodeEnvelope(e.chain.NetworkID(), statement.Envelope)
+	envelope, err := VerifyEnvelope(e.chain, statement.Envelope)
 	if err != nil {
 		return err
 	}
 	if generation := envelope.Header().Generation; generation != statement.Generation {
 		return fmt.Errorf("%q presents an order of generation %d, expected %d", device.Name, generation, statement.Generation)
-	}
-	if _, err := e.chain.VerifyEnvelope(envelope, nil); err != nil {
-		return err
 	}
 	if !slices.ContainsFunc(e.Devices, func(other *record.Certificate) bool {
 		return other.DeviceKey == device.DeviceKey || other.Serial == device.Serial

@@ -3,6 +3,7 @@ package ceremony
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 
 	"marrowbasin.example/quorumcast/internal/admin/roster"
@@ -42,20 +43,40 @@ func CheckSource(chain *record.Chain, snapshot *daemon.Snapshot) error {
 	return checkPeer(status)
 }
 
-// NewDraft returns a rotation draft with what the peer knows: the outgoing
-// generation's retained orders, adopted orders, and all revoked devices.
-func NewDraft(chain *record.Chain, snapshot *daemon.Snapshot) (record.RotationDraft, error) {
+// ErrRecovering means that a peer's log may lack orders that the fleet has delivered.
+var ErrRecovering = errors.New("the peer is recovering: its log is new, wiped or restored, so a seal of it would omit delivered orders; " +
+	"run it until 'quorumcast status' shows it synchronized, or use another peer")
+
+// NewDraft returns a rotation draft with what the peer knows: the outgoing generation's retained orders, adopted orders,
+// and all revoked devices. The draft has no room for omittedCount adopted orders that the peer does not hold.
+func NewDraft(chain *record.Chain, snapshot *daemon.Snapshot) (draft record.RotationDraft, omittedCount int, err error) {
 	if err := CheckSource(chain, snapshot); err != nil {
-		return record.RotationDraft{}, err
+		return draft, 0, err
 	}
-	status, windowStart := snapshot.Authority.Status(), snapshot.GetWindowStart()
-	draft := record.RotationDraft{AdoptedOrders: status.AdoptedOrders, RevokedDevices: status.RevokedDevices}
-	for entry := range snapshot.Store.Entries(0) {
-		if entry.State != store.StateLost && entry.Generation == chain.Generation() && entry.IssuedAt >= windowStart {
-			draft.SealedOrders = append(draft.SealedOrders, record.NewSealEntry(entry.ID, entry.IssuedAt))
+	status := snapshot.Authority.Status()
+	draft = record.RotationDraft{AdoptedOrders: status.AdoptedOrders, RevokedDevices: status.RevokedDevices}
+	omittedCount = sealEntries(&draft, snapshot.Store.Entries(0), chain.Generation(), snapshot.GetWindowStart())
+	return draft, omittedCount, nil
+}
+
+// sealEntries seals the retained orders of generation. If draft.AdoptedOrders exceeds one list, it moves those among
+// entries to the seal, which needs their issue times. It then drops the earliest adoptions that still do not fit.
+func sealEntries(draft *record.RotationDraft, entries iter.Seq[store.Entry], generation uint32, windowStart int64) (omittedCount int) {
+	isMoved := map[record.OrderID]bool{}
+	if len(draft.AdoptedOrders) > record.MaxListLength {
+		for _, id := range draft.AdoptedOrders {
+			isMoved[id] = false
 		}
 	}
-	return draft, nil
+	for entry := range entries {
+		if _, isMovable := isMoved[entry.ID]; entry.State != store.StateLost && (isMovable || entry.Generation == generation && entry.IssuedAt >= windowStart) {
+			draft.SealedOrders, isMoved[entry.ID] = append(draft.SealedOrders, record.NewSealEntry(entry.ID, entry.IssuedAt)), true
+		}
+	}
+	remaining := slices.DeleteFunc(draft.AdoptedOrders, func(id record.OrderID) bool { return isMoved[id] })
+	omittedCount = max(0, len(remaining)-record.MaxListLength)
+	draft.AdoptedOrders = remaining[omittedCount:]
+	return omittedCount
 }
 
 // SelectThreshold returns the valid threshold for administratorCount that is nearest to outgoing.

@@ -25,6 +25,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/node/daemon"
 	"marrowbasin.example/quorumcast/internal/node/datadir"
 	"marrowbasin.example/quorumcast/internal/node/store"
+	"marrowbasin.example/quorumcast/internal/protocol/chain"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
@@ -205,7 +206,8 @@ func (p *peerProcess) publishRecord(request *publishCommand) {
 	result := &publishedEvent{Action: request.Action}
 	file, err := record.ParseFile(request.File)
 	if err == nil {
-		_, err = p.daemon.Publish(context.Background(), file)
+		// A scenario has no supplements. The options do not affect an order.
+		_, err = p.daemon.PublishRotation(context.Background(), file, chain.RotationOptions{AbandonsOrders: true})
 	}
 	if err != nil {
 		result.Refusal = err.Error()

@@ -7,6 +7,7 @@ import (
 	"sort"
 
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
+	"marrowbasin.example/quorumcast/internal/protocol/chain"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
 )
 
@@ -28,7 +29,7 @@ func (n *node) publishRecord(action scenario.Action, w *worker) {
 	now := n.cpu.beginWork(n.now) - p.startedAt
 	p.publishing = append(p.publishing, action)
 	if action.Type == scenario.ActionRotate {
-		p.honestCore.Publish(now, getToken(action), signed.Rotations[action.Index])
+		p.honestCore.PublishRotation(now, getToken(action), signed.Rotations[action.Index], chain.RotationOptions{AbandonsOrders: true})
 	} else {
 		p.honestCore.Publish(now, getToken(action), signed.Orders[action.Index].File)
 	}

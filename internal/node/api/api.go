@@ -15,6 +15,7 @@ import (
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/node/delivery"
+	"marrowbasin.example/quorumcast/internal/protocol/chain"
 	"marrowbasin.example/quorumcast/internal/protocol/survey"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -32,6 +33,7 @@ const (
 type Peer interface {
 	// Publish returns once the record is on disk.
 	Publish(context.Context, *record.File) (client.PublishResult, error)
+	PublishRotation(context.Context, *record.File, chain.RotationOptions) (client.PublishResult, error)
 	GetStatus() client.Status
 	GetChain() *record.Chain
 	// PinChain returns once the pinned chain is on disk.
@@ -61,6 +63,7 @@ func NewHandler(peer Peer, log *delivery.Log, consumers *delivery.Consumers) htt
 		mux.Handle(pattern, wrapEndpoint(serve, parameters, waitingSlots))
 	}
 	add("POST /v1/records", s.servePublish)
+	add("POST /v1/rotations", s.servePublishRotation)
 	add("GET /v1/status", s.serveStatus)
 	add("GET /v1/chain", s.serveChain)
 	add("POST /v1/chain/pin", s.servePin)

@@ -20,9 +20,16 @@ const publishTimeout = 2 * time.Minute
 // Publish hands a record to the core, and returns once it is on disk. A record
 // that fails verification yields an error with client.CodeRefused.
 func (d *Daemon) Publish(ctx context.Context, file *record.File) (client.PublishResult, error) {
+	return d.PublishRotation(ctx, file, chain.RotationOptions{})
+}
+
+// PublishRotation is Publish for a rotation that may omit orders which the peer holds.
+func (d *Daemon) PublishRotation(ctx context.Context, file *record.File, options chain.RotationOptions) (client.PublishResult, error) {
 	// The core does not hold a damaged entry, so it takes its repair for a new order.
 	_, isDelivered := d.store.FindEntry(record.OrderID(file.ID()))
-	isDuplicate, err := d.submit(ctx, func(now time.Duration, core *peer.Peer, token uint64) { core.Publish(now, token, file) })
+	isDuplicate, err := d.submit(ctx, func(now time.Duration, core *peer.Peer, token uint64) {
+		core.PublishRotation(now, token, file, options)
+	})
 	if err != nil {
 		d.options.Logger.Warn("record not published", "type", file.Type().String(), "id", file.ID().String(), "error", err)
 		return client.PublishResult{}, err

@@ -39,6 +39,7 @@ func (d *Daemon) GetStatus() client.Status {
 	}
 	status.Synchronized = isSynchronized(&core) && !status.Recovering
 	status.Problems = append(status.Problems, d.consumers.ListProblems()...)
+	d.addUnsealedReports(&status, core.Chain.Reports)
 	status.Healthy = len(status.Problems) == 0
 	if entry, isFound := d.store.GetEntry(storage.EntryCount); isFound {
 		status.Cursor = entry.Cursor()

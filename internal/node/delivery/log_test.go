@@ -94,7 +94,7 @@ func TestPrunedOrderStillSupersedes(t *testing.T) {
 		d.deliverOrders(newOrder(strings.Repeat("x", record.MaxPayloadSize), record.Header{Subject: fmt.Sprint(index)}))
 	}
 	d.deliverOrders(newOrder("open", record.Header{Subject: "intake", IssuedAt: 1}))
-	_, err := d.store.Prune(credentials.Epoch + time.Hour.Milliseconds(), nil)
+	_, err := d.store.Prune(credentials.Epoch+time.Hour.Milliseconds(), nil)
 	requireSuccess(t, err)
 	d.restart(func() {})
 	d.expectPayloads("valve")

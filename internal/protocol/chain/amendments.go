@@ -1,22 +1,21 @@
 package chain
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/record"
 )
 
-// Limits on the amendments of one generation. All of them fit a link's control queue, and a rotation
-// starts an empty set.
+// Limits on the amendments of one generation. A rotation starts an empty set.
 const (
-	maxAmendmentCount = 512
-	maxAmendmentBytes = 192 << 10
+	maxAmendmentCount  = 512
+	maxRevocationBytes = 192 << 10
+	// maxSupplementBytes holds 17,000 adopted orders, which are 56 days of ordinary traffic.
+	maxSupplementBytes = 576 << 10
 )
 
 // ErrAmendmentLimit means that the generation has as many revocations and supplements as a peer keeps.
@@ -31,6 +30,8 @@ type amendmentSet struct {
 	// current holds the verified amendments of the chain's head. digest is the sum of their prefixes.
 	current []heldAmendment
 	digest  uint64
+	// incoming holds the supplements that were published with the rotation that is being saved.
+	incoming []*record.SignedAmendment
 	// revoked holds every revoked key that this peer has learned of, in any generation. It only grows, so a
 	// revocation that a rotation failed to carry over stays in force here, and goes into the next rotation.
 	revoked record.Page
@@ -50,14 +51,22 @@ func (a *amendmentSet) add(amendment *record.SignedAmendment) {
 	a.current, a.digest = append(a.current, held), a.digest+held.prefix
 }
 
+func isSupplement(amendment *record.SignedAmendment) bool { return len(amendment.AdoptedOrders) > 0 }
+
 func (a *amendmentSet) checkCapacity(amendment *record.SignedAmendment) error {
 	byteCount := len(amendment.Encode())
 	for _, held := range a.current {
-		byteCount += len(held.Encode())
+		if isSupplement(held.SignedAmendment) == isSupplement(amendment) {
+			byteCount += len(held.Encode())
+		}
 	}
-	if len(a.current) == maxAmendmentCount || byteCount > maxAmendmentBytes {
+	byteLimit := maxRevocationBytes
+	if isSupplement(amendment) {
+		byteLimit = maxSupplementBytes
+	}
+	if len(a.current) == maxAmendmentCount || byteCount > byteLimit {
 		return fmt.Errorf("%w: %d records and %d bytes, limits %d and %d; publish a rotation, which carries them over",
-			ErrAmendmentLimit, len(a.current)+1, byteCount, maxAmendmentCount, maxAmendmentBytes)
+			ErrAmendmentLimit, len(a.current)+1, byteCount, maxAmendmentCount, byteLimit)
 	}
 	return nil
 }
@@ -69,12 +78,18 @@ func (a *amendmentSet) listAdoptedOrders() (ids []record.OrderID) {
 	return ids
 }
 
-// isAdopted reports whether a supplement of any generation has adopted the order.
+func (a *amendmentSet) adopts(id record.OrderID) bool {
+	return slices.ContainsFunc(a.current, func(held heldAmendment) bool { return containsOrder(held.AdoptedOrders, id) })
+}
+
+func containsOrder(sorted []record.OrderID, id record.OrderID) bool {
+	_, found := slices.BinarySearchFunc(sorted, id, func(a, b record.OrderID) int { return slices.Compare(a[:], b[:]) })
+	return found
+}
+
+// isAdopted reports whether a current supplement or the AdoptedOrders of a rotation lists the order.
 func (s *Synchronizer) isAdopted(id record.OrderID) bool {
-	return s.chain.IsAdopted(id) || slices.ContainsFunc(s.amendments.current, func(held heldAmendment) bool {
-		_, found := slices.BinarySearchFunc(held.AdoptedOrders, id, func(a, b record.OrderID) int { return slices.Compare(a[:], b[:]) })
-		return found
-	})
+	return s.chain.IsAdopted(id) || s.amendments.adopts(id)
 }
 
 func listPageValues(page record.Page) [][32]byte {
@@ -141,72 +156,20 @@ func (s *Synchronizer) sendRevocation(l *link.Link) {
 	}
 }
 
-// endAmendments starts the empty set of a new generation. Revocations of an abandoned branch are void.
+// endAmendments starts the set of a new generation. Revocations of an abandoned branch are void.
 func (s *Synchronizer) endAmendments(isOtherBranch bool) {
-	if len(s.amendments.current) == 0 && !isOtherBranch {
+	if len(s.amendments.current)+len(s.amendments.incoming) == 0 && !isOtherBranch {
 		return
 	}
 	s.amendments.current, s.amendments.digest = nil, 0
 	if isOtherBranch {
 		s.amendments.revoked = nil
 	}
+	for _, supplement := range s.amendments.incoming {
+		s.amendments.add(supplement)
+	}
+	s.amendments.incoming = nil
 	s.saveAmendments()
-}
-
-// requestAmendments asks a link once for each head that it announces, if that has amendments that this peer
-// may lack. It waits while the chain is in doubt, since removed keys could have signed them.
-func (s *Synchronizer) requestAmendments(l *link.Link, state *linkState) {
-	if !state.needsAmendments || state.isBlocked || s.IsDeliveryHeld() {
-		return
-	}
-	state.needsAmendments = false
-	if state.head.Generation != s.chain.Generation() || state.head.AmendmentCount == 0 || state.head.AmendmentDigest == s.amendments.digest {
-		return
-	}
-	var body []byte
-	for _, held := range s.amendments.current {
-		body = binary.BigEndian.AppendUint64(body, held.prefix)
-	}
-	l.Send(link.Message{Kind: KindAmendmentRequest, Priority: link.PriorityControl, Body: body})
-}
-
-// IsAwaitingAmendments reports whether a link claims more amendments than this peer holds. They are requested
-// only once delivery is no longer held. The claim is unproven, so it counts only for maxComparisonDuration from then.
-func (s *Synchronizer) IsAwaitingAmendments(now time.Duration) bool {
-	if now >= s.heldAt+maxComparisonDuration {
-		return false
-	}
-	for _, state := range s.links.All() {
-		if !state.isBlocked && state.head.Generation == s.chain.Generation() && state.head.AmendmentCount > len(s.amendments.current) {
-			return true
-		}
-	}
-	return false
-}
-
-func (s *Synchronizer) serveAmendments(l *link.Link, state *linkState, body []byte) error {
-	if len(body)%8 != 0 || len(body) > 8*maxAmendmentCount {
-		return fmt.Errorf("%w: amendment request of %d bytes", wire.ErrMalformed, len(body))
-	}
-	var known []uint64
-	for prefix := range slices.Chunk(body, 8) {
-		known = append(known, binary.BigEndian.Uint64(prefix))
-	}
-	for _, held := range s.amendments.current {
-		if !slices.Contains(known, held.prefix) && state.servingBudget.Take(s.now, float64(len(held.Encode()))) {
-			l.Send(link.Message{Kind: KindAmendment, Priority: link.PriorityControl, Body: held.Encode()})
-		}
-	}
-	return nil
-}
-
-func (s *Synchronizer) handleAmendment(state *linkState, body []byte) error {
-	if state.isBlocked || s.IsDeliveryHeld() {
-		state.needsAmendments = true
-		return nil
-	}
-	_, err := s.acceptAmendment(body, s.config.VerifySignature)
-	return err
 }
 
 func (s *Synchronizer) saveAmendments() {
@@ -218,11 +181,14 @@ func (s *Synchronizer) saveAmendments() {
 		for _, held := range s.amendments.current {
 			encoded = wire.AppendLengthPrefixed(encoded, held.Encode())
 		}
+		for _, supplement := range s.amendments.incoming {
+			encoded = wire.AppendLengthPrefixed(encoded, supplement.Encode())
+		}
 		return encoded
 	}})
 }
 
-// loadAmendments skips amendments of an earlier generation, which a crash during a rotation leaves behind.
+// loadAmendments removes amendments of another generation, which a crash during a rotation leaves behind.
 func (s *Synchronizer) loadAmendments() {
 	reader := wire.NewReader(s.config.State[amendmentStateName])
 	s.amendments.revoked = reader.LengthPrefixed()
@@ -230,6 +196,8 @@ func (s *Synchronizer) loadAmendments() {
 		amendment, err := record.DecodeAmendment(s.chain.NetworkID(), reader.LengthPrefixed())
 		if err == nil && s.chain.VerifyAmendment(amendment, skipSignature) == nil {
 			s.amendments.add(amendment)
+		} else {
+			s.saveAmendments()
 		}
 	}
 }

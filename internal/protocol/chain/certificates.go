@@ -144,6 +144,7 @@ func (s *Synchronizer) admitLink(l *link.Link, state *linkState) bool {
 // before its issuer was retired keeps carrying orders until the page arrives, because otherwise a
 // retirement would stop the whole fleet at once.
 func (s *Synchronizer) recheckCertificates() {
+	s.scheduleReportRefresh()
 	for l, state := range s.links.All() {
 		if state.isChainOnly {
 			continue

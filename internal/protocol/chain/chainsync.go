@@ -3,7 +3,7 @@
 //
 // Peers exchange chain heads in the handshake and whenever a head changes. A link whose head is not in
 // the local chain carries no orders until its rotations have been fetched, verified and saved. The
-// package also spreads revocations and seal supplements, and the pages that rotations commit to.
+// package also spreads revocations and seal supplements, the pages that rotations commit to, and reports of unsealed orders.
 //
 // It does no I/O and is not safe for concurrent use. docs/protocol-chain.md describes the protocol.
 package chain
@@ -24,13 +24,21 @@ import (
 
 // The message kinds of this package.
 const (
-	KindHead             = wire.KindChain + iota // the sender's Head
-	KindRotationRequest                          // first generation, size limit
-	KindRotations                                // length-prefixed consecutive rotations
-	KindPageRequest                              // generation, set index, size limit, bitmap of pages
-	KindPages                                    // generation, set index, then page index and page, repeated
-	KindAmendmentRequest                         // ID prefixes of the amendments that the sender holds
-	KindAmendment                                // one revocation or supplement
+	KindHead               = wire.KindChain + iota // the sender's Head
+	KindRotationRequest                            // first generation, size limit
+	KindRotations                                  // length-prefixed consecutive rotations
+	KindPageRequest                                // generation, set index, size limit, bitmap of pages
+	KindPages                                      // generation, set index, then page index and page, repeated
+	KindAmendmentRequest                           // ID prefixes of the amendments that the sender holds
+	KindAmendment                                  // one revocation or supplement
+	KindAmendmentOffer                             // empty: the sender holds amendments that it has not sent
+	KindAmendmentFetch                             // as KindAmendmentRequest, for one amendment of any size
+	KindFetchedAmendment                           // one amendment, or empty
+	KindReportNotice                               // empty: the sender holds reports of unsealed orders
+	KindReportSubscription                         // empty: the sender asks for offers of all reports, present and future
+	KindReportOffer                                // order ID prefix and reporter key prefix, repeated
+	KindReportRequest                              // order ID prefixes
+	KindReport                                     // signature, length-prefixed certificate, envelope
 )
 
 const (
@@ -48,15 +56,16 @@ const (
 	handshakeLifetime = 2 * time.Minute
 
 	// Each link's budget for amendments, and for rotations and pages that it has had before, in bytes.
-	servingBurst, servingRate = 512 << 10, 4 << 10
+	servingBurst, servingRate = 1 << 20, 4 << 10
 )
 
 // Config holds the dependencies of a Synchronizer. Only Logger, VerifySignature and Intern may be nil.
 type Config struct {
 	Chain       *record.Chain // as enrolled
 	Certificate *record.Certificate
+	DeviceKey   ed25519.PrivateKey
 	Link        record.LinkClass // with both rates set
-	// IsLeaf makes the peer fetch a retirement's pages only for the certificates that it meets.
+	// IsLeaf makes the peer fetch a retirement's pages only for the certificates that it meets, and limits its reports.
 	IsLeaf bool
 	// Index is the order set's index. It is only read.
 	Index *orderset.Index
@@ -71,6 +80,8 @@ type Config struct {
 	IsDialing func() bool
 	// ReserveDownlink makes bulk transfers leave room for so many bytes.
 	ReserveDownlink func(size int)
+	// LoadOrder is orderset.OrderSet.Load.
+	LoadOrder func(record.OrderID) (envelope, payload []byte, err error)
 	// SaveState replaces the named state, or removes it if data is empty. HandleSaved must follow.
 	SaveState func(name string, data []byte)
 	// OnVerified is called when the certificate of a provisional link has proved valid.
@@ -105,17 +116,19 @@ type Synchronizer struct {
 	// heldAt is the last update at which delivery was held.
 	heldAt time.Duration
 
-	links        link.Table[linkState]
-	comparison   comparison
-	forks        forkState
-	abandoned    []abandonedBranch
-	amendments   amendmentSet
-	sets         []*pageSet
-	pageFetch    pageFetch
-	unknownPeers unknownIssuerLimit
-	saver        saver
-	unsealed     unsealedCache
-	deadline     time.Duration
+	links                     link.Table[linkState]
+	comparison                comparison
+	forks                     forkState
+	abandoned                 []abandonedBranch
+	amendments                amendmentSet
+	sets                      []*pageSet
+	pageFetch, amendmentFetch outstandingFetch
+	reports                   reportTable
+	reportPacer               reportPacer
+	unknownPeers              unknownIssuerLimit
+	saver                     saver
+	unsealed                  unsealedCache
+	deadline                  time.Duration
 
 	sealPendingCount uint64
 }
@@ -138,6 +151,8 @@ type linkState struct {
 	duplicateCount           uint8
 
 	needsAmendments bool
+	amendmentSource amendmentSource
+	reportLink      *reportLink // nil until either end has reports
 	pageSource      pageSource
 	earlyPages      []byte // a KindPages for a rotation that is not in use yet, or nil
 
@@ -160,6 +175,8 @@ func New(now time.Duration, config Config) *Synchronizer {
 	s.loadAbandonedBranches()
 	s.loadAmendments()
 	s.loadSets()
+	s.reports.refreshAt, s.reportPacer = wire.Never, newReportPacer(config.Link.UplinkKbit)
+	s.scheduleReportRefresh()
 	s.comparison.begin(now)
 	s.deadline = now
 	return s
@@ -231,6 +248,9 @@ func (s *Synchronizer) HandleLinkDown(now time.Duration, l *link.Link, _ link.Cl
 	if s.pageFetch.source == l {
 		s.pageFetch.source = nil
 	}
+	if s.amendmentFetch.source == l {
+		s.amendmentFetch.source = nil
+	}
 	s.links.Delete(l)
 	s.update(now)
 }
@@ -257,6 +277,14 @@ func (s *Synchronizer) HandleMessage(now time.Duration, l *link.Link, kind wire.
 		return s.serveAmendments(l, state, body)
 	case KindAmendment:
 		err = s.handleAmendment(state, body)
+	case KindAmendmentOffer:
+		s.handleAmendmentOffer(&state.amendmentSource)
+	case KindAmendmentFetch:
+		return s.serveOfferedAmendment(l, state, body)
+	case KindFetchedAmendment:
+		err = s.handleFetchedAmendment(l, state, body)
+	case KindReportNotice, KindReportSubscription, KindReportOffer, KindReportRequest, KindReport:
+		err = s.handleReportMessage(l, state, kind, body)
 	default:
 		return nil
 	}
@@ -306,6 +334,8 @@ func (s *Synchronizer) update(now time.Duration) {
 		}
 	}
 	s.requestPages()
+	s.fetchOfferedAmendment()
+	s.exchangeReports()
 	s.startNextSave()
 }
 

@@ -43,7 +43,7 @@ func TestPeerThatMeetsBothBranchesWaitsForAPin(t *testing.T) {
 		}
 		returning.restart()
 	}
-	_, err := returning.Publish(f.Now(), common.Revoke(record.DeviceKey{1}))
+	_, err := returning.Publish(f.Now(), common.Revoke(record.DeviceKey{1}), RotationOptions{})
 	f.expectError(err, ErrFork)
 	f.expectError(returning.Pin(f.Now(), credentials.New(2).Chain), record.ErrWrongNetwork)
 	if returning.Pin(f.Now(), common.Chain) == nil {
@@ -81,10 +81,10 @@ func TestPublishedCompetingRotationIsRefused(t *testing.T) {
 	f := newTestFleet(t)
 	n := f.addNode(rotateKeys(f.genesis, 1, ""))
 	_, competing := f.genesis.Rotate(credentials.RotationOptions{Branch: "competing"})
-	_, err := n.Publish(f.Now(), competing)
+	_, err := n.Publish(f.Now(), competing, RotationOptions{})
 	f.expectError(err, ErrChainInDoubt)
 	f.Run(maxComparisonDuration)
-	_, err = n.Publish(f.Now(), competing)
+	_, err = n.Publish(f.Now(), competing, RotationOptions{})
 	if f.expectError(err, ErrFork); n.Status().Fork == nil {
 		t.Error("no fork alarm")
 	}

@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -24,6 +25,12 @@ func FuzzMessages(f *testing.F) {
 	f.Add(append(encode(KindRotationRequest, []byte{2, 100}), encode(KindPageRequest, []byte{2, 0, 100, 1})...))
 	f.Add(encode(KindPages, wire.AppendLengthPrefixed([]byte{2, 0, 0}, file.Pages()[record.SetSeal][0])))
 	f.Add(append(encode(KindAmendment, revocation), encode(KindAmendmentRequest, make([]byte, 8))...))
+	f.Add(slices.Concat(encode(KindAmendmentOffer, nil), encode(KindFetchedAmendment, revocation), encode(KindAmendmentFetch, nil)))
+	unsealed := genesis.NewOrder("intake/14", credentials.Epoch-1, nil)
+	reporter := newTestFleet(f).addNode(second, unsealed)
+	reporter.refreshReports()
+	f.Add(slices.Concat(encode(KindReportNotice, nil), encode(KindReportOffer, unsealed.ID[:16]), encode(KindReport, reporter.encodeReport(reporter.reports.held[0])),
+		encode(KindReportSubscription, nil), encode(KindReportRequest, unsealed.ID[:8])))
 
 	f.Fuzz(func(t *testing.T, script []byte) {
 		fleet := newTestFleet(t)
@@ -36,7 +43,7 @@ func FuzzMessages(f *testing.F) {
 		fleet.Run(2 * time.Minute)
 		status := victim.Status()
 		if !third.Chain.Contains(status.Generation, status.HeadHash) || status.Generation < 2 || status.Fork != nil ||
-			len(status.RevokedDevices) > 1 || victim.IsDeliveryHeld() {
+			len(status.RevokedDevices) > 1 || len(status.Reports) > 1 || victim.checkSealed(unsealed) == nil || victim.IsDeliveryHeld() {
 			t.Fatalf("unsigned input changed the status to %+v", status)
 		}
 	})

@@ -37,13 +37,14 @@ func newTestFleet(t testing.TB) *testFleet {
 // testNode is a Synchronizer with an endpoint and an in-memory disk.
 type testNode struct {
 	*Synchronizer
-	fleet    *testFleet
-	host     *virtualnet.Host
-	endpoint *link.Endpoint
-	device   credentials.Device
-	enrolled *record.Chain
-	index    *orderset.Index
-	isLeaf   bool
+	fleet     *testFleet
+	host      *virtualnet.Host
+	endpoint  *link.Endpoint
+	device    credentials.Device
+	enrolled  *record.Chain
+	index     *orderset.Index
+	envelopes map[record.OrderID][]byte
+	isLeaf    bool
 
 	disk         map[string][]byte
 	pendingName  string
@@ -66,7 +67,9 @@ func (f *testFleet) addNode(network *credentials.Network, held ...credentials.Or
 func (f *testFleet) addDevice(network *credentials.Network, device credentials.Device, held ...credentials.Order) *testNode {
 	f.nodeCount++
 	n := &testNode{fleet: f, host: f.AddHost(), device: device, enrolled: network.Chain, index: orderset.NewIndex(nil), disk: map[string][]byte{}}
+	n.envelopes = map[record.OrderID][]byte{}
 	for _, order := range held {
+		n.envelopes[order.ID] = order.Envelope
 		n.index.Insert(orderset.NewEntry(order.Verified))
 	}
 	n.host.Node, n.host.DownlinkKbit = n, device.Certificate.Link.DownlinkKbit
@@ -91,6 +94,7 @@ func (n *testNode) restart() {
 			n.signatureCount++
 			return ed25519.Verify(key, message, signature)
 		},
+		DeviceKey: n.device.Key, LoadOrder: func(id record.OrderID) ([]byte, []byte, error) { return n.envelopes[id], nil, nil },
 		IsDialing: n.endpoint.Sessions().IsDialing, ReserveDownlink: n.endpoint.ReserveDownlink,
 		SaveState:   func(name string, data []byte) { n.pendingName, n.pendingData = name, data },
 		OnVerified:  func(time.Duration, *link.Link) {},
@@ -173,7 +177,7 @@ func (n *testNode) publish(file *record.File) {
 	n.fleet.t.Helper()
 	n.fleet.waitUntil("the end of the comparison", func() bool { return !n.IsDeliveryHeld() })
 	n.endpoint.SetTime(n.fleet.Now())
-	if _, err := n.Publish(n.fleet.Now(), file); err != nil {
+	if _, err := n.Publish(n.fleet.Now(), file, RotationOptions{}); err != nil {
 		n.fleet.t.Fatal(err)
 	}
 	n.fleet.waitUntil("the save", n.IsSaved)

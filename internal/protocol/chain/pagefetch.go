@@ -22,8 +22,8 @@ const (
 	maxSilencePenalty = 15 * time.Second
 )
 
-// pageFetch is the one outstanding page request.
-type pageFetch struct {
+// outstandingFetch is the one unanswered request for pages, or for an amendment.
+type outstandingFetch struct {
 	source    *link.Link // nil if there is none
 	expiresAt time.Duration
 }

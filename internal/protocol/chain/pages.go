@@ -2,7 +2,6 @@ package chain
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -12,11 +11,6 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/record"
-)
-
-var (
-	// ErrNotSealed means that the order's generation is superseded, and neither its seal nor a supplement lists it.
-	ErrNotSealed = errors.New("order is not sealed")
 )
 
 // pageSet holds the pages of one record.PagedSet of one rotation.
@@ -196,7 +190,7 @@ func (s *Synchronizer) rebuildPages(set *pageSet) (rebuiltCount int) {
 	case record.SetSeal:
 		keys := orderset.Range{From: orderset.Key{IssuedAt: set.descriptors[0].FirstPosition}, To: orderset.Key{IssuedAt: getLastPosition(set.descriptors) + 1}}
 		for entry := range s.config.Index.Descending(keys) {
-			if entry.Generation == set.generation-1 && !s.isAdopted(entry.ID) {
+			if s.isExpectedInSeal(entry, set.generation) {
 				collect(record.NewSealEntry(entry.ID, entry.IssuedAt))
 			}
 		}
@@ -241,12 +235,13 @@ func (s *Synchronizer) dropExpiredSets() {
 	})
 }
 
+// lookupResult is ordered so that the result of searching several sets is the maximum of their results.
 type lookupResult uint8
 
 const (
 	entryAbsent lookupResult = iota
-	entryPresent
 	entryPending
+	entryPresent
 )
 
 // setSearch is Synchronizer.lookUp, or pageSet.search where no page may be requested.
@@ -269,76 +264,4 @@ func (p *pageSet) search(entry record.SetEntry) lookupResult {
 		return entryPresent
 	}
 	return entryAbsent
-}
-
-// CheckSealed returns nil unless the order's generation is superseded and the order is not known to be
-// sealed or adopted. It does not check signatures.
-func (s *Synchronizer) CheckSealed(envelope *record.Envelope) error {
-	header := envelope.Header()
-	if header.Generation >= s.chain.Generation() || s.isAdopted(envelope.ID()) {
-		return nil
-	}
-	sealer, entry := s.chain.At(header.Generation+1), record.NewSealEntry(envelope.ID(), header.IssuedAt)
-	if sealer.Rotation.Seal.FindPage(entry) >= 0 {
-		set := s.findSet(sealer, record.SetSeal)
-		if set == nil {
-			set = s.addSet(sealer, record.SetSeal)
-			s.fillSet(set, nil, math.MaxInt64)
-		}
-		switch s.lookUp(set, entry) {
-		case entryPresent:
-			return nil
-		case entryPending:
-			s.sealPendingCount++
-			return fmt.Errorf("%w: the order is of generation %d, the current one is %d; try again when the peer has neighbors",
-				orderset.ErrSealPending, header.Generation, s.chain.Generation())
-		}
-	}
-	return fmt.Errorf("%w: it is of %w %d, the current one is %d; if it is genuine, sign a supplement that adopts it",
-		ErrNotSealed, record.ErrSuperseded, header.Generation, s.chain.Generation())
-}
-
-// SealPendingCount returns how often CheckSealed has returned ErrSealPending.
-func (s *Synchronizer) SealPendingCount() uint64 { return s.sealPendingCount }
-
-// IsSealed reports whether the order is of the current generation, or a held seal page or a supplement lists it.
-// Unlike CheckSealed, it requests no page.
-func (s *Synchronizer) IsSealed(entry orderset.Entry) bool {
-	return s.searchSeal(&entry) == entryPresent
-}
-
-// isUnsealed reports whether the order is one that every peer on the current chain refuses.
-func (s *Synchronizer) isUnsealed(order *orderset.Entry) bool {
-	return s.searchSeal(order) == entryAbsent
-}
-
-func (s *Synchronizer) searchSeal(order *orderset.Entry) lookupResult {
-	if order.Generation >= s.chain.Generation() || s.isAdopted(order.ID) {
-		return entryPresent
-	}
-	sealer, entry := s.chain.At(order.Generation+1), record.NewSealEntry(order.ID, order.IssuedAt)
-	if set := s.findSet(sealer, record.SetSeal); set != nil {
-		return set.search(entry)
-	}
-	if sealer.Rotation.Seal.FindPage(entry) < 0 {
-		return entryAbsent
-	}
-	return entryPending
-}
-
-// IsSealPendingAt reports whether a seal page that covers the issue time is being fetched.
-func (s *Synchronizer) IsSealPendingAt(issuedAt int64) bool {
-	for _, set := range s.sets {
-		for pageIndex, isNeeded := range set.isNeeded {
-			if page := &set.descriptors[pageIndex]; isNeeded && set.index == record.SetSeal && page.FirstPosition <= issuedAt && issuedAt <= page.LastPosition {
-				return true
-			}
-		}
-	}
-	return false
-}
-
-func (s *Synchronizer) noteSealChange() {
-	s.unsealed = unsealedCache{}
-	s.config.OnSealChanged(s.now)
 }

@@ -76,7 +76,7 @@ func TestRecordIsHeldOnlyOnDiskAndWithItsSeal(t *testing.T) {
 	n.publish(rotation)
 	expectState(true, true, false, false)
 	n.diskError = io.ErrShortWrite
-	_, err := n.Publish(f.Now(), supplement)
+	_, err := n.Publish(f.Now(), supplement, RotationOptions{})
 	f.expectError(err, nil)
 	f.Run(time.Second)
 	expectState(true, true, false, true)
@@ -108,7 +108,7 @@ func TestSupplementAdoptsAnOrderThatMissedTheSeal(t *testing.T) {
 	if unsealed := holder.Status().UnsealedOrders; !slices.Equal(unsealed, []record.OrderID{missed.ID}) {
 		t.Fatalf("unsealed orders %v, expected %s", unsealed, missed.ID)
 	}
-	_, err := other.Publish(f.Now(), f.genesis.Adopt(missed.ID))
+	_, err := other.Publish(f.Now(), f.genesis.Adopt(missed.ID), RotationOptions{})
 	f.expectError(err, record.ErrSuperseded)
 
 	other.publish(second.Adopt(missed.ID))

@@ -3,6 +3,7 @@ package chain
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
@@ -18,9 +19,20 @@ func IsTemporary(err error) bool {
 	return errors.Is(err, record.ErrUnknownGeneration) || errors.Is(err, orderset.ErrSealPending) || errors.Is(err, ErrChainInDoubt)
 }
 
-// Publish accepts a rotation, revocation or supplement from a local user. The record is durable and in
-// force once IsSaved reports true.
-func (s *Synchronizer) Publish(now time.Duration, file *record.File) (isDuplicate bool, err error) {
+// ErrStrandsOrders means that a rotation omits orders that this peer holds, so peers that lack them would refuse them.
+var ErrStrandsOrders = errors.New("the rotation would strand orders")
+
+// RotationOptions decides the fate of the held orders that a published rotation omits.
+type RotationOptions struct {
+	// Supplements of the incoming generation take effect together with the rotation.
+	Supplements []*record.File
+	// AbandonsOrders accepts the rotation although Supplements do not adopt all those orders.
+	AbandonsOrders bool
+}
+
+// Publish accepts a rotation, revocation or supplement from a local user. options applies only to a rotation.
+// The record is durable and in force once IsSaved reports true.
+func (s *Synchronizer) Publish(now time.Duration, file *record.File, options RotationOptions) (isDuplicate bool, err error) {
 	s.now = now
 	if s.forks.isUndecided() {
 		return false, s.forks.alarm.toError()
@@ -33,14 +45,14 @@ func (s *Synchronizer) Publish(now time.Duration, file *record.File) (isDuplicat
 		return false, err
 	}
 	defer s.update(now)
-	if file.Rotation() != nil {
-		return s.publishRotation(file, encoded)
+	switch rotation := file.Rotation(); {
+	case rotation == nil:
+		return s.acceptAmendment(encoded, skipSignature)
+	case rotation.Number > s.chain.Generation():
+		return false, s.publishRotation(file, encoded, options)
 	}
-	adoptedCount := len(s.amendments.listAdoptedOrders()) + len(file.Amendment().AdoptedOrders)
-	if amendment, err := record.DecodeAmendment(file.NetworkID(), encoded); err == nil && !s.amendments.containsID(amendment.ID()) && adoptedCount > record.MaxListLength {
-		return false, fmt.Errorf("%w: %d adopted orders, limit %d; publish a rotation, which carries them over", ErrAmendmentLimit, adoptedCount, record.MaxListLength)
-	}
-	return s.acceptAmendment(encoded, skipSignature)
+	err = s.republishRotation(file, encoded, options.Supplements)
+	return err == nil, err
 }
 
 // HoldsRecord reports whether the rotation with its seal pages, the revocation or the supplement with id is on disk.
@@ -57,18 +69,81 @@ func (s *Synchronizer) HoldsRecord(id record.Hash) bool {
 	return false
 }
 
-// publishRotation queues the pages before the chain, because no other peer may be able to supply them.
-// Publishing a known rotation again restores its pages.
-func (s *Synchronizer) publishRotation(file *record.File, encoded []byte) (isDuplicate bool, err error) {
+// publishRotation queues the pages and supplements before the chain, because no other peer may be able to supply them.
+func (s *Synchronizer) publishRotation(file *record.File, encoded []byte, options RotationOptions) error {
+	extended, err := s.chain.Extend(s.config.Intern(encoded), skipSignature)
+	if err != nil {
+		return err
+	}
+	supplements, err := s.verifySupplements(extended, options.Supplements)
+	if err != nil {
+		return err
+	}
+	if stranded := slices.DeleteFunc(s.ListStrandedOrders(file), supplements.adopts); len(stranded) > 0 {
+		if !options.AbandonsOrders {
+			return fmt.Errorf("%w: it omits %d that this peer holds, such as %s, so peers that lack them would refuse them; "+
+				"draft their adoption with 'quorumcast supplement create --rotation' and publish both in one command, or add --abandon-orders",
+				ErrStrandsOrders, len(stranded), stranded[0])
+		}
+		s.config.Logger.Warn("the published rotation abandons orders", "order_count", len(stranded), "newest_order_id", stranded[0])
+	}
+	if err := s.storePublishedPages(extended.Head(), file); err != nil {
+		return err
+	}
+	for _, held := range supplements.current {
+		s.amendments.incoming = append(s.amendments.incoming, held.SignedAmendment)
+		s.saveAmendments()
+	}
+	s.saveChain(extended)
+	return nil
+}
+
+func (s *Synchronizer) verifySupplements(chain *record.Chain, files []*record.File) (*amendmentSet, error) {
+	supplements := new(amendmentSet)
+	for _, file := range files {
+		if file.Type() != record.TypeSupplement || file.Generation() != chain.Generation() {
+			return nil, fmt.Errorf("record %s is a %s of generation %d, expected a supplement of generation %d", file.ID(), file.Type(), file.Generation(), chain.Generation())
+		}
+		encoded, err := chain.VerifyFile(file, s.config.VerifySignature)
+		if err != nil {
+			return nil, err
+		}
+		supplement, err := record.DecodeAmendment(chain.NetworkID(), encoded)
+		if err == nil {
+			err = supplements.checkCapacity(supplement)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if !supplements.containsID(file.ID()) {
+			supplements.add(supplement)
+		}
+	}
+	return supplements, nil
+}
+
+// republishRotation restores the pages of a rotation that the chain has, or raises the fork alarm for another.
+func (s *Synchronizer) republishRotation(file *record.File, encoded []byte, supplements []*record.File) error {
 	rotation, err := record.DecodeRotation(file.NetworkID(), encoded)
 	if err != nil {
-		return false, err
+		return err
 	}
 	if err := s.applyRotation(rotation, skipSignature, ""); err != nil {
-		return false, err
+		return err
 	}
-	isDuplicate, s.commitAt = s.staged == nil, s.now
-	generation := s.getTip().At(rotation.Number)
+	verified, err := s.verifySupplements(s.chain, supplements)
+	if err != nil {
+		return err
+	}
+	for _, held := range verified.current {
+		if _, err := s.acceptAmendment(held.Encode(), skipSignature); err != nil {
+			return err
+		}
+	}
+	return s.storePublishedPages(s.chain.At(rotation.Number), file)
+}
+
+func (s *Synchronizer) storePublishedPages(generation *record.Generation, file *record.File) error {
 	for index, pages := range file.Pages() {
 		if len(pages) == 0 {
 			continue
@@ -79,14 +154,14 @@ func (s *Synchronizer) publishRotation(file *record.File, encoded []byte) (isDup
 		}
 		for pageIndex, page := range pages {
 			if err := set.store(pageIndex, page, s.config.Intern); err != nil {
-				return false, err
+				return err
 			}
 		}
-		if set.isDurable = true; isDuplicate {
+		if set.isDurable = true; generation.Number <= s.chain.Generation() {
 			s.applyPages(set)
 		} else {
 			s.saveSet(set)
 		}
 	}
-	return isDuplicate, nil
+	return nil
 }

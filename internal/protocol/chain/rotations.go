@@ -202,7 +202,11 @@ func (s *Synchronizer) saveChain(chain *record.Chain) {
 // adoptSavedChain puts the chain that has reached the disk into use.
 func (s *Synchronizer) adoptSavedChain() {
 	isOtherBranch := s.isLeavingBranch()
-	s.chain, s.saving, s.unsealed = s.saving, nil, unsealedCache{}
+	s.chain, s.saving = s.saving, nil
+	s.invalidateUnsealedOrders()
+	if isOtherBranch { // neighbors would ban this peer for orders that the abandoned branch signed
+		s.reports.deleteFunc(func(heldReport) bool { return true })
+	}
 	s.config.Logger.Info("administrator generation changed", "generation", s.chain.Generation(), "head_hash", s.chain.HeadHash())
 	s.endAmendments(isOtherBranch)
 	for l, state := range s.links.All() {

@@ -19,7 +19,7 @@ func TestRotationSpreadsOverOpenLinks(t *testing.T) {
 	first.publish(file)
 	f.waitForChain(second, first, middle, last)
 	f.waitUntil("confirmation", func() bool { return middle.GetRemoteGeneration(middle.findLink(last)) == 2 })
-	if isDuplicate, err := last.Publish(f.Now(), file); !isDuplicate || err != nil {
+	if isDuplicate, err := last.Publish(f.Now(), file, RotationOptions{}); !isDuplicate || err != nil {
 		t.Errorf("second publish: duplicate %t, error %v", isDuplicate, err)
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
-	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -22,6 +21,8 @@ type Status struct {
 	// UnsealedOrders are held here but missed their seal, so other peers refuse them until a supplement
 	// adopts them. The newest record.MaxListLength are listed.
 	UnsealedOrders []record.OrderID
+	// Reports describe unsealed orders that other devices hold.
+	Reports []Report
 	// RevokedDevices and AdoptedOrders are what the next rotation must carry over.
 	RevokedDevices []record.DeviceKey
 	AdoptedOrders  []record.OrderID
@@ -40,11 +41,16 @@ type unsealedCache struct {
 	ids     []record.OrderID
 }
 
+func (s *Synchronizer) invalidateUnsealedOrders() {
+	s.unsealed = unsealedCache{}
+	s.scheduleReportRefresh()
+}
+
 // Status returns the current status.
 func (s *Synchronizer) Status() Status {
 	status := Status{
 		Generation: s.chain.Generation(), HeadHash: s.chain.HeadHash(), IsComparing: s.IsDeliveryHeld() && !s.forks.isUndecided(),
-		UnsealedOrders: s.listUnsealedOrders(), AdoptedOrders: s.amendments.listAdoptedOrders(), SaveError: s.saver.failure,
+		UnsealedOrders: s.listNewestUnsealedOrders(record.MaxListLength), Reports: s.listReports(), AdoptedOrders: s.amendments.listAdoptedOrders(), SaveError: s.saver.failure,
 	}
 	if s.forks.alarm != nil {
 		status.Fork = new(*s.forks.alarm)
@@ -71,7 +77,7 @@ func (s *Synchronizer) Status() Status {
 func (s *Synchronizer) HasForkAlarm() bool { return s.forks.alarm != nil }
 
 // HasUnsealedOrders reports whether Status.UnsealedOrders is not empty.
-func (s *Synchronizer) HasUnsealedOrders() bool { return len(s.listUnsealedOrders()) > 0 }
+func (s *Synchronizer) HasUnsealedOrders() bool { return len(s.ListUnsealedOrders()) > 0 }
 
 // GetRemoteGeneration returns the generation that l claims to have on disk, or 0 if its head is not in this peer's chain.
 func (s *Synchronizer) GetRemoteGeneration(l *link.Link) uint32 {
@@ -88,13 +94,19 @@ func (s *Synchronizer) isUncommitted(key record.DeviceKey) bool {
 	return !slices.ContainsFunc(s.amendments.current, func(held heldAmendment) bool { return slices.Contains(held.RevokedDevices, key) })
 }
 
-func (s *Synchronizer) listUnsealedOrders() []record.OrderID {
+func (s *Synchronizer) listNewestUnsealedOrders(maxCount int) []record.OrderID {
+	ids := s.ListUnsealedOrders()
+	return ids[:min(len(ids), maxCount)]
+}
+
+// ListUnsealedOrders returns the retained orders that missed their seal, newest first. The caller must not modify them.
+func (s *Synchronizer) ListUnsealedOrders() []record.OrderID {
 	if s.chain.Generation() == 1 || s.unsealed.isValid {
 		return s.unsealed.ids
 	}
 	s.unsealed.isValid = true
-	for entry := range s.config.Index.Descending(orderset.Range{From: orderset.Key{IssuedAt: s.getWindowStart()}, To: orderset.MaxKey}) {
-		if len(s.unsealed.ids) < record.MaxListLength && s.isUnsealed(entry) {
+	for entry := range s.iterateRetainedOrders() {
+		if s.isUnsealed(entry) {
 			s.unsealed.ids = append(s.unsealed.ids, entry.ID)
 		}
 	}

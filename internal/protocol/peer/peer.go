@@ -121,6 +121,7 @@ func New(now time.Duration, config Config) (*Peer, error) {
 	p.chain = chain.New(now, chain.Config{
 		Chain: config.Chain, Certificate: config.Certificate, Link: config.Link, IsLeaf: !overlay.IsRelay(config.Link),
 		Index: config.Index, State: config.State, VerifySignature: config.VerifySignature, Intern: config.Intern, Logger: config.Logger,
+		DeviceKey: config.DeviceKey, LoadOrder: func(id record.OrderID) ([]byte, []byte, error) { return p.orderSet.Load(id) },
 		IsDialing: p.endpoint.Sessions().IsDialing, ReserveDownlink: p.endpoint.ReserveDownlink, SaveState: p.saveState,
 		OnUnblocked: p.handleUnblocked, OnVerified: (*linkHandler)(p).handleVerifiedLink,
 		OnChainChanged: p.handleChainChanged, OnSealChanged: p.handleChainChanged,

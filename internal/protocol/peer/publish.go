@@ -25,6 +25,7 @@ const (
 type publication struct {
 	result    PublishResult
 	file      *record.File
+	options   chain.RotationOptions
 	pinned    *record.Chain // instead of file, for a Pin call
 	accepted  bool          // only the disk is awaited
 	expiresAt time.Duration
@@ -33,8 +34,13 @@ type publication struct {
 // Publish verifies a record, stores it and spreads it. Exactly one PublishResult with token follows.
 // A record that needs a longer chain waits for it. The peer retains file.
 func (p *Peer) Publish(now time.Duration, token uint64, file *record.File) {
+	p.PublishRotation(now, token, file, chain.RotationOptions{})
+}
+
+// PublishRotation is Publish for a rotation that may omit orders which the peer holds.
+func (p *Peer) PublishRotation(now time.Duration, token uint64, file *record.File, options chain.RotationOptions) {
 	p.setTime(now)
-	waiting := &publication{result: PublishResult{Token: token}, file: file, expiresAt: now + publishTimeout}
+	waiting := &publication{result: PublishResult{Token: token}, file: file, options: options, expiresAt: now + publishTimeout}
 	if file.Type() == record.TypeOrder {
 		waiting.result.ID = record.OrderID(file.ID())
 	}
@@ -90,7 +96,7 @@ func (p *Peer) acceptRecord(now time.Duration, waiting *publication) (duplicate 
 	}
 	file := waiting.file
 	if file.Type() != record.TypeOrder {
-		return p.chain.Publish(now, file)
+		return p.chain.Publish(now, file, waiting.options)
 	}
 	order, err := p.Chain().VerifyOrderFile(file, p.config.VerifySignature)
 	if err != nil {

@@ -87,9 +87,9 @@ func TestPeerIsNotSynchronizedBeforeItHasAdoptedOrders(t *testing.T) {
 		f := newTestFleet(t, seed)
 		neighbor := f.addPeer(wiredClass)
 		adopted := f.newOrder(100)
-		f.requirePublication(neighbor, adopted.File, nil)
 		f.rotateAt(neighbor)
 		f.requirePublication(neighbor, f.keys.Adopt(adopted.ID), nil)
+		f.requirePublication(neighbor, adopted.File, nil)
 		f.settle()
 		// Delivery is held while the peer dials an address that does not answer.
 		absent := f.addPeer(wiredClass)

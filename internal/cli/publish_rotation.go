@@ -1,0 +1,53 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// publishFunc publishes one record of a batch.
+type publishFunc func() (client.PublishResult, error)
+
+// bundleRotations returns a function for each of texts. A rotation is sent in one request with the batch's supplements
+// of the generation that it starts, so the functions may be called in any order, or concurrently.
+func bundleRotations(ctx context.Context, peer *client.Client, texts [][]byte, abandonsOrders bool) []publishFunc {
+	publishers, files := make([]publishFunc, len(texts)), make([]*record.File, len(texts))
+	for index, text := range texts {
+		publishers[index] = func() (client.PublishResult, error) { return peer.Publish(ctx, text) }
+		if label, _ := record.ReadArmorLabel(text); label != record.TypeOrder.String() {
+			files[index], _ = record.ParseFile(text) // The peer reports an unreadable record.
+		}
+	}
+	for rotationIndex, rotation := range files {
+		if rotation == nil || rotation.Rotation() == nil {
+			continue
+		}
+		request := client.RotationRequest{Rotation: string(rotation.Armor()), AbandonOrders: abandonsOrders}
+		publishRotation := sync.OnceValues(func() (client.PublishResult, error) { return peer.PublishRotation(ctx, request) })
+		publishers[rotationIndex] = publishRotation
+		for index, file := range files {
+			if file != nil && file.Type() == record.TypeSupplement && file.Generation() == rotation.Rotation().Number {
+				request.Supplements = append(request.Supplements, string(file.Armor()))
+				publishers[index] = publishAfterRotation(publishRotation, publishers[index])
+			}
+		}
+	}
+	return publishers
+}
+
+// publishAfterRotation publishes a supplement a second time, which yields its own result.
+func publishAfterRotation(publishRotation, publishSupplement publishFunc) publishFunc {
+	return func() (client.PublishResult, error) {
+		rotationResult, err := publishRotation()
+		if err != nil {
+			return client.PublishResult{}, fmt.Errorf("its rotation failed: %w", err)
+		}
+		result, err := publishSupplement()
+		result.Duplicate = rotationResult.Duplicate
+		return result, err
+	}
+}

@@ -1,0 +1,126 @@
+package chain
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+	"math"
+
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// ErrNotSealed means that the order's generation is superseded, and neither a seal nor a supplement lists it.
+var ErrNotSealed = errors.New("order is not sealed")
+
+// CheckSealed returns nil unless the order's generation is superseded and the order is not known to be
+// sealed or adopted. It requests a page that it lacks, and does not check signatures.
+func (s *Synchronizer) CheckSealed(envelope *record.Envelope) error {
+	order := newEntry(envelope)
+	switch s.searchSeals(&order, s.lookUpSeal) {
+	case entryPresent:
+		return nil
+	case entryPending:
+		s.sealPendingCount++
+		return fmt.Errorf("%w: the order is of generation %d, the current one is %d; try again when the peer has neighbors",
+			orderset.ErrSealPending, order.Generation, s.chain.Generation())
+	}
+	return fmt.Errorf("%w: it is of %w %d, the current one is %d; if it is genuine, sign a supplement that adopts it",
+		ErrNotSealed, record.ErrSuperseded, order.Generation, s.chain.Generation())
+}
+
+func newEntry(envelope *record.Envelope) orderset.Entry {
+	return orderset.Entry{ID: envelope.ID(), IssuedAt: envelope.Header().IssuedAt, Generation: envelope.Header().Generation}
+}
+
+// SealPendingCount returns how often CheckSealed has returned ErrSealPending.
+func (s *Synchronizer) SealPendingCount() uint64 { return s.sealPendingCount }
+
+// IsSealed reports whether the order is of the current generation, or a held seal page or a supplement lists it.
+// Unlike CheckSealed, it requests no page.
+func (s *Synchronizer) IsSealed(entry orderset.Entry) bool {
+	return s.searchSeals(&entry, s.searchSeal) == entryPresent
+}
+
+// isUnsealed reports whether the order is one that every peer on the current chain refuses.
+func (s *Synchronizer) isUnsealed(order *orderset.Entry) bool {
+	return s.searchSeals(order, s.searchSeal) == entryAbsent
+}
+
+// searchSeals searches the supplements, and the seal of every later generation: a rotation seals the adopted
+// orders that its AdoptedOrders has no room for.
+func (s *Synchronizer) searchSeals(order *orderset.Entry, search func(*record.Generation, record.SetEntry) lookupResult) lookupResult {
+	if order.Generation >= s.chain.Generation() || s.isAdopted(order.ID) {
+		return entryPresent
+	}
+	result, entry := entryAbsent, record.NewSealEntry(order.ID, order.IssuedAt)
+	for number := order.Generation + 1; number <= s.chain.Generation() && result != entryPresent; number++ {
+		if sealer := s.chain.At(number); sealer.Rotation.Seal.FindPage(entry) >= 0 {
+			result = max(result, search(sealer, entry))
+		}
+	}
+	return result
+}
+
+func (s *Synchronizer) searchSeal(sealer *record.Generation, entry record.SetEntry) lookupResult {
+	if set := s.findSet(sealer, record.SetSeal); set != nil {
+		return set.search(entry)
+	}
+	return entryPending
+}
+
+// lookUpSeal is searchSeal that also rebuilds or requests a missing page.
+func (s *Synchronizer) lookUpSeal(sealer *record.Generation, entry record.SetEntry) lookupResult {
+	set := s.findSet(sealer, record.SetSeal)
+	if set == nil {
+		set = s.addSet(sealer, record.SetSeal)
+		s.fillSet(set, nil, math.MaxInt64)
+	}
+	return s.lookUp(set, entry)
+}
+
+// isExpectedInSeal predicts whether the rotation to generation seals a held order, so that its page can be rebuilt.
+func (s *Synchronizer) isExpectedInSeal(order *orderset.Entry, generation uint32) bool {
+	if order.Generation >= generation-1 {
+		return order.Generation == generation-1 && !s.isAdopted(order.ID)
+	}
+	return s.searchSeals(order, s.searchSeal) != entryPresent
+}
+
+// IsSealPendingAt reports whether a seal page that covers the issue time is being fetched.
+func (s *Synchronizer) IsSealPendingAt(issuedAt int64) bool {
+	for _, set := range s.sets {
+		for pageIndex, isNeeded := range set.isNeeded {
+			if page := &set.descriptors[pageIndex]; isNeeded && set.index == record.SetSeal && page.FirstPosition <= issuedAt && issuedAt <= page.LastPosition {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// iterateRetainedOrders yields the held orders inside the retention window, newest first.
+func (s *Synchronizer) iterateRetainedOrders() iter.Seq[*orderset.Entry] {
+	return s.config.Index.Descending(orderset.Range{From: orderset.Key{IssuedAt: s.getWindowStart()}, To: orderset.MaxKey})
+}
+
+// ListStrandedOrders returns the held orders, newest first, that peers accept now and would refuse after
+// the rotation in file, which must follow the chain's head.
+func (s *Synchronizer) ListStrandedOrders(file *record.File) (ids []record.OrderID) {
+	rotation, pages := file.Rotation(), file.Pages()[record.SetSeal]
+	for order := range s.iterateRetainedOrders() {
+		if order.Generation < s.chain.Generation() && (!s.amendments.adopts(order.ID) || s.chain.IsAdopted(order.ID)) {
+			continue // the rotation does not change whether it is accepted
+		}
+		pageIndex := rotation.Seal.FindPage(record.NewSealEntry(order.ID, order.IssuedAt))
+		if (pageIndex < 0 || !pages[pageIndex].Contains(order.ID)) && !containsOrder(rotation.AdoptedOrders, order.ID) {
+			ids = append(ids, order.ID)
+		}
+	}
+	return ids
+}
+
+func (s *Synchronizer) noteSealChange() {
+	s.invalidateUnsealedOrders()
+	s.config.OnSealChanged(s.now)
+}

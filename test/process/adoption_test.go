@@ -152,6 +152,7 @@ func TestRotationIsNotDraftedFromARecoveringPeer(t *testing.T) {
 	k.waitForConvergence(liveDeadline)
 	k.stopPeers(0, 1, 2)
 	requireSuccess(t, os.RemoveAll(datadir.Directory(k.Peers[2].Directory).StorePath()))
+	requireFailure(t, "the peer is recovering", k.buildDraftCommand(2)...)
 	k.startPeers(2)
 	requireFailure(t, "the peer is recovering", k.buildDraftCommand(2)...)
 	k.startPeers(0, 1)

@@ -53,6 +53,9 @@ func NewDraft(chain *record.Chain, snapshot *daemon.Snapshot) (draft record.Rota
 	if err := CheckSource(chain, snapshot); err != nil {
 		return draft, 0, err
 	}
+	if snapshot.IsRecovering() {
+		return draft, 0, ErrRecovering
+	}
 	status := snapshot.Authority.Status()
 	draft = record.RotationDraft{AdoptedOrders: status.AdoptedOrders, RevokedDevices: status.RevokedDevices}
 	omittedCount = sealEntries(&draft, snapshot.Store.Entries(0), chain.Generation(), snapshot.GetWindowStart())

@@ -59,6 +59,9 @@ func OpenSnapshot(directory datadir.Directory) (*Snapshot, error) {
 // Close releases the log.
 func (s *Snapshot) Close() { _ = s.Store.Close() } // Read-only, so nothing can be lost.
 
+// IsRecovering reports whether the log was wiped or restored, and may still lack orders that the device has delivered.
+func (s *Snapshot) IsRecovering() bool { return s.Store.IsRecovering() && !s.Store.IsNeverRun() }
+
 // Chain returns the peer's current chain.
 func (s *Snapshot) Chain() *record.Chain { return s.Authority.Chain() }
 

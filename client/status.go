@@ -14,9 +14,17 @@ type Status struct {
 	Healthy bool `json:"healthy"`
 	// Problems lists the conditions that need an operator's attention.
 	Problems []Problem `json:"problems"`
-	// Recovering is true from a start on an empty or restored disk until the
-	// first synchronization.
+	// Recovering is true from a start on an empty or restored disk until the log holds the backlog.
 	Recovering bool `json:"recovering"`
+	// SnapshotOpen is true during the first part of that, while consumers get nothing.
+	SnapshotOpen bool `json:"snapshot_open"`
+	// Witnesses is empty if NeighborsAreWitnesses, which means that none is configured.
+	Witnesses             []Witness `json:"witnesses"`
+	NeighborsAreWitnesses bool      `json:"neighbors_are_witnesses"`
+	// UnconfirmedCount is the number of published orders that too few other peers are known to have.
+	UnconfirmedCount int `json:"unconfirmed_count"`
+	// OverdueOrders lists orders for this device whose headers were verified over 30 s ago, and that are not in the log.
+	OverdueOrders []string `json:"overdue_orders,omitempty"`
 	// ComparingChain is true while delivery waits for the neighbors' chain heads,
 	// or for a new rotation to reach the disk.
 	ComparingChain bool `json:"comparing_chain"`
@@ -55,6 +63,15 @@ type Status struct {
 	Neighbors []Neighbor    `json:"neighbors"`
 }
 
+// Witness is a bootstrap or pinned peer.
+type Witness struct {
+	Address string `json:"address"`
+	// Name is empty if the address has not answered since the start.
+	Name string `json:"name,omitempty"`
+	// Awaited is true if the recovery lacks its answer.
+	Awaited bool `json:"awaited"`
+}
+
 // Problem is a condition that makes a peer unhealthy.
 type Problem struct {
 	Code ProblemCode `json:"code"`
@@ -74,6 +91,8 @@ const (
 	ProblemCertificateRefused ProblemCode = "certificate_refused"
 	ProblemUnsealedOrders     ProblemCode = "unsealed_orders"
 	ProblemRevocationsOmitted ProblemCode = "revocations_omitted"
+	ProblemSnapshotOpen       ProblemCode = "snapshot_open"
+	ProblemSuccessorOverdue   ProblemCode = "successor_overdue"
 	ProblemConsumerDead       ProblemCode = "consumer_dead"
 	ProblemOrderFailed        ProblemCode = "order_failed"
 	ProblemCommandSkipped     ProblemCode = "command_skipped"
@@ -94,7 +113,7 @@ type CatchUpStatus struct {
 	MissingBytes     int64   `json:"missing_bytes"`
 	RemainingSeconds float64 `json:"remaining_s"`
 	// Orders issued between GapFrom and GapUntil left the retention window while
-	// this peer was away, and may never be delivered here.
+	// this peer was away, and may never be delivered here. GapFrom is zero if the log began after GapUntil.
 	GapFrom  Timestamp `json:"gap_from,omitzero"`
 	GapUntil Timestamp `json:"gap_until,omitzero"`
 }

@@ -52,7 +52,7 @@ func newRootCommand() *cobra.Command {
 
 	addCommandGroup(root, "Run and operate a peer:",
 		newDemoCommand(), newRunCommand(), newPublishCommand(), newStatusCommand(), newCoverageCommand(), newDashboardCommand(),
-		newDoctorCommand(), newChainCommand(), newAuditCommand())
+		newDoctorCommand(), newRecoveryCommand(), newChainCommand(), newAuditCommand())
 
 	addCommandGroup(root, "Read and act on orders:",
 		newLogCommand(), newCurrentCommand(), newConsumerCommand())

@@ -1,8 +1,11 @@
 package cli
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 	"io"
+	"strings"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
@@ -12,15 +15,19 @@ import (
 )
 
 func newStatusCommand() *cobra.Command {
+	command := newStatusReportCommand((*client.Client).GetStatus)
+	command.Use, command.Short = "status --data DIR [--json]", "Show the state and health of a running peer"
+	return command
+}
+
+// newStatusReportCommand returns a command, without its help texts, that prints the result of request.
+func newStatusReportCommand(request func(*client.Client, context.Context) (client.Status, error)) *cobra.Command {
 	var dataDirectory string
 	var isJSON bool
 	command := &cobra.Command{
-		Use:   "status --data DIR [--json]",
-		Short: "Show the state and health of a running peer",
-		Args:  cobra.NoArgs,
+		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			peer := client.New(dataDirectory)
-			status, err := peer.GetStatus(command.Context())
+			status, err := request(client.New(dataDirectory), command.Context())
 			if err != nil {
 				return err
 			} else if isJSON {
@@ -44,6 +51,12 @@ func writeStatus(output io.Writer, status *client.Status) error {
 	fmt.Fprintf(table, "Synchronized:\t%s\n", describeSynchronization(status))
 	if catchUp := status.CatchUp; !catchUp.GapFrom.IsZero() {
 		fmt.Fprintf(table, "Gap:\torders issued from %s to %s were too old to fetch\n", catchUp.GapFrom, catchUp.GapUntil)
+	} else if !catchUp.GapUntil.IsZero() {
+		fmt.Fprintf(table, "Gap:\torders issued before %s were too old to fetch when this log began\n", catchUp.GapUntil)
+	}
+	fmt.Fprintf(table, "Witnesses:\t%s\n", describeWitnesses(status))
+	if status.UnconfirmedCount > 0 {
+		fmt.Fprintf(table, "Unconfirmed:\t%d published orders are not known to be on enough other disks\n", status.UnconfirmedCount)
 	}
 	if status.Healthy {
 		fmt.Fprintln(table, "Health:\tno problems")
@@ -87,7 +100,21 @@ func describeSynchronization(status *client.Status) string {
 			catchUp.MissingCount, float64(catchUp.MissingBytes)/1e6, catchUp.RemainingSeconds)
 	}
 	if status.Recovering {
-		description += " (first synchronization of this log)"
+		description += " (recovering: this log is new or restored)"
 	}
 	return description
+}
+
+func describeWitnesses(status *client.Status) string {
+	if status.NeighborsAreWitnesses {
+		return "none configured, so the neighbors stand in"
+	}
+	descriptions := make([]string, len(status.Witnesses))
+	for index, witness := range status.Witnesses {
+		descriptions[index] = cmp.Or(display.Escape(witness.Name), witness.Address)
+		if witness.Awaited {
+			descriptions[index] += " (awaited)"
+		}
+	}
+	return cmp.Or(strings.Join(descriptions, ", "), "no host name has resolved")
 }

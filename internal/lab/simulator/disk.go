@@ -29,8 +29,8 @@ type disk struct {
 	unannounced []orderset.Write
 	// published lists the orders in log that were published at this peer.
 	published []record.OrderID
-	// isRecovering is set from a replacement of the disk until the core has ended its recovery.
-	isRecovering bool
+	// epoch counts the replacements of the disk.
+	epoch uint64
 
 	state map[string][]byte
 	// stateAtTimeZero is nil until state changes after time 0.
@@ -102,7 +102,7 @@ func (d *disk) replaceState(now time.Duration, write peer.StateWrite) {
 // replace makes the disk an empty one, or the one of time 0, which held historyCount orders.
 func (d *disk) replace(kind scenario.Disk, historyCount int) {
 	d.truncateLog(0)
-	d.published, d.isRecovering = nil, true
+	d.published, d.epoch = nil, d.epoch+1
 	if d.stateAtTimeZero == nil {
 		d.stateAtTimeZero = d.state
 	}

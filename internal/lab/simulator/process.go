@@ -83,7 +83,7 @@ func (n *node) createCore(p *process) (err error) {
 		})
 		return err
 	}
-	config.OnSend, config.Published, config.IsRecovering = n.auditMessage, n.disk.published, n.disk.isRecovering
+	config.OnSend, config.Published, config.LogEpoch = n.auditMessage, n.disk.published, n.disk.epoch
 	if n.isTraced {
 		config.Interceptor = messageTracer{n}
 	}
@@ -122,7 +122,6 @@ func (n *node) stopProcess(mode scenario.StopMode, w *worker) {
 	case scenario.StopPowerLoss:
 		n.disk.truncateLog(n.disk.syncedCount)
 	}
-	n.disk.isRecovering = p.honestCore != nil && p.honestCore.IsRecovering()
 	n.wasMisled, n.process = n.isMisled(), nil
 }
 

@@ -35,6 +35,8 @@ type Peer interface {
 	Publish(context.Context, *record.File) (client.PublishResult, error)
 	PublishRotation(context.Context, *record.File, chain.RotationOptions) (client.PublishResult, error)
 	GetStatus() client.Status
+	IsRecovering() bool
+	CloseSnapshot() error
 	GetChain() *record.Chain
 	// PinChain returns once the pinned chain is on disk.
 	PinChain(context.Context, *record.Chain) error
@@ -65,6 +67,7 @@ func NewHandler(peer Peer, log *delivery.Log, consumers *delivery.Consumers) htt
 	add("POST /v1/records", s.servePublish)
 	add("POST /v1/rotations", s.servePublishRotation)
 	add("GET /v1/status", s.serveStatus)
+	add("POST /v1/recovery/close", s.serveRecoveryClose)
 	add("GET /v1/chain", s.serveChain)
 	add("POST /v1/chain/pin", s.servePin)
 	add("GET /v1/orders", s.serveOrders, "after", "limit")
@@ -138,6 +141,13 @@ func (s *server) servePublish(writer http.ResponseWriter, request *http.Request)
 
 func (s *server) serveStatus(writer http.ResponseWriter, _ *http.Request) error {
 	return writeJSON(writer, http.StatusOK, s.peer.GetStatus())
+}
+
+func (s *server) serveRecoveryClose(writer http.ResponseWriter, request *http.Request) error {
+	if err := s.peer.CloseSnapshot(); err != nil {
+		return err
+	}
+	return s.serveStatus(writer, request)
 }
 
 func (s *server) serveChain(writer http.ResponseWriter, _ *http.Request) error {

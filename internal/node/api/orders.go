@@ -30,6 +30,9 @@ func (s *server) serveOrders(writer http.ResponseWriter, request *http.Request) 
 }
 
 func (s *server) serveCurrentOrders(writer http.ResponseWriter, request *http.Request) error {
+	if s.peer.IsRecovering() {
+		return client.NewError(client.CodeUnavailable, "this peer is recovering, so its log may lack the current orders; try again when 'quorumcast status' shows that it is synchronized")
+	}
 	orders, err := s.log.ReadCurrentOrders(request.URL.Query()["subject"])
 	if err != nil {
 		return err

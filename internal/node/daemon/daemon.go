@@ -18,7 +18,6 @@ import (
 	"log/slog"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/node/datadir"
@@ -65,8 +64,6 @@ type Daemon struct {
 	socket io.Closer
 	loop   *eventLoop
 	writer *diskWriter
-	// recoveryFailure is set while the progress of recovery cannot be written.
-	recoveryFailure atomic.Pointer[error]
 
 	// ctx ends when the daemon starts to shut down, or fails with a cause.
 	ctx        context.Context
@@ -136,7 +133,6 @@ func (d *Daemon) start() (err error) {
 	d.goroutines.Go(d.runDiskWriter)
 	d.goroutines.Go(d.runDiskReader)
 	d.goroutines.Go(d.runScrubber)
-	d.goroutines.Go(d.watchRecovery)
 	d.goroutines.Go(d.resolveHostNames)
 	return nil
 }
@@ -178,8 +174,8 @@ func (d *Daemon) buildPeerConfig(states map[string][]byte) peer.Config {
 		Chain: d.identity.Chain, Certificate: d.identity.Certificate, DeviceKey: d.identity.DeviceKey,
 		Link:      d.options.Config.Link.Override(d.identity.Certificate.Link),
 		Bootstrap: parseLiteralAddresses(d.options.Config.Bootstrap), Pinned: parseLiteralAddresses(d.options.Config.Pinned),
-		ContactCount: max(len(d.options.Config.Bootstrap), len(d.options.Config.Pinned)),
-		Published:    listPublishedOrders(d.store), IsRecovering: d.store.IsRecovering(),
+		BootstrapCount: len(d.options.Config.Bootstrap), PinnedCount: len(d.options.Config.Pinned),
+		Published: listPublishedOrders(d.store), LogEpoch: d.store.GetEpoch(), IsNeverRun: d.store.IsNeverRun(), Clocks: d.getClocks(),
 		Index: buildIndex(d.store), Archive: archive{d.store}, State: states, FindResult: d.findResult, Version: version.Get(),
 		PublicKeyCost: measurePublicKeyCost(d.identity.DeviceKey), Logger: d.options.Logger,
 	}

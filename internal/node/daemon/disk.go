@@ -109,8 +109,8 @@ func (d *Daemon) runDiskWriter() {
 		d.requestRepair(work.damagedIDs)
 		if len(work.orders) > 0 {
 			d.appendOrders(work.orders)
-			d.pruneLog()
 		}
+		d.pruneLog() // also before a state write, which may record that publications have spread
 		for _, write := range retries {
 			_ = d.writeState(write, failedWrites) // The core has had its answer.
 		}
@@ -150,12 +150,9 @@ func (d *Daemon) reportStateWritten(name string, err error) {
 // appendOrders delivers writes.
 func (d *Daemon) appendOrders(writes []orderset.Write) {
 	orders, ids := make([]store.Order, len(writes)), make([]record.OrderID, len(writes))
-	recoveryGeneration := d.store.GetRecoveryGeneration()
 	for index, write := range writes {
-		// A supplement can adopt an order after recovery has ended. The lost disk may have held that order.
-		isRecovered := write.IsBacklog || write.Order.Header().Generation < recoveryGeneration
 		ids[index] = write.Order.ID()
-		orders[index] = store.Order{Order: write.Order, Payload: write.Payload, Recovered: isRecovered, Published: write.Origin == orderset.OriginPublish}
+		orders[index] = store.Order{Order: write.Order, Payload: write.Payload, Published: write.Origin == orderset.OriginPublish}
 	}
 	entries, err := d.store.Append(d.options.Now(), orders)
 	d.Call(func(now time.Duration, core *peer.Peer) { core.HandleOrdersWritten(now, ids, markDiskError(err)) })
@@ -188,7 +185,11 @@ func (d *Daemon) logDeliveries(entries []store.Entry) {
 
 // pruneLog uses the window of the orders on disk, which is the one that a restart rebuilds.
 func (d *Daemon) pruneLog() {
-	entries, err := d.store.Prune(orderset.ComputeWindowStart(d.log.FindNewestIssuedAt()), nil)
+	listUnconfirmed := sync.OnceValue(func() (ids []record.OrderID) {
+		d.Call(func(_ time.Duration, core *peer.Peer) { ids = core.ListUnconfirmedOrders() })
+		return ids
+	})
+	entries, err := d.store.Prune(orderset.ComputeWindowStart(d.log.FindNewestIssuedAt()), func(id record.OrderID) bool { return slices.Contains(listUnconfirmed(), id) })
 	if err != nil {
 		d.options.Logger.Error("pruning failed", "error", err)
 	}
@@ -208,7 +209,8 @@ func buildIndex(orderStore *store.Store) *orderset.Index {
 	for entry := range orderStore.Entries(0) {
 		if entry.State == store.StateStored || entry.State == store.StatePruned {
 			entries = append(entries, orderset.Entry{
-				ID: entry.ID, IssuedAt: entry.IssuedAt, Generation: entry.Generation,
+				ID: entry.ID, IssuedAt: entry.IssuedAt, ExpiresAt: entry.ExpiresAt, ArrivedAt: entry.DeliveredAt, Generation: entry.Generation,
+				SubjectHash: orderset.HashSubject(entry.Subject), Targets: orderset.NewTargetSet(entry.TargetGroups), OneShot: entry.OneShot,
 				PayloadSize: entry.PayloadSize, Pruned: entry.State == store.StatePruned,
 			})
 		}

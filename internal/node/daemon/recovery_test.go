@@ -40,7 +40,7 @@ func TestOrderPublishedDuringRecoveryIsNotRecovered(t *testing.T) {
 		orders := station.readLog()
 		return len(orders) == 2 && !orders[1].Recovered
 	})
-	if isRecovered := station.readLog()[0].Recovered; !isRecovered || !station.store.IsRecovering() {
-		t.Errorf("backlog recovered %t, recovering %t, expected both", isRecovered, station.store.IsRecovering())
+	if isRecovered := station.readLog()[0].Recovered; !isRecovered || !station.IsRecovering() {
+		t.Errorf("backlog recovered %t, recovering %t, expected both", isRecovered, station.IsRecovering())
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/node/store"
 	"marrowbasin.example/quorumcast/internal/protocol/chain"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/internal/protocol/witness"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -21,6 +22,8 @@ type Snapshot struct {
 	// Authority has the state with which a daemon would start. It has no links,
 	// and saves nothing.
 	Authority *chain.Synchronizer
+
+	isRecovering bool
 }
 
 // OpenSnapshot changes no file and does not read the device key. The caller
@@ -53,14 +56,15 @@ func OpenSnapshot(directory datadir.Directory) (*Snapshot, error) {
 	for _, id := range authority.ListAbandonedOrders() { // so that it does not list them as unsealed
 		index.Remove(id)
 	}
-	return &Snapshot{certificate, orderStore, authority}, nil
+	hasStarted := !orderStore.IsNeverRun() || orderStore.LastSequence() > 0 || states[witness.SnapshotStateName] != nil
+	return &Snapshot{certificate, orderStore, authority, hasStarted && witness.IsRecoveryUnfinished(orderStore.GetEpoch(), states)}, nil
 }
 
 // Close releases the log.
 func (s *Snapshot) Close() { _ = s.Store.Close() } // Read-only, so nothing can be lost.
 
-// IsRecovering reports whether the log was wiped or restored, and may still lack orders that the device has delivered.
-func (s *Snapshot) IsRecovering() bool { return s.Store.IsRecovering() && !s.Store.IsNeverRun() }
+// IsRecovering reports whether the log is new, wiped or restored, and may still lack orders of the network.
+func (s *Snapshot) IsRecovering() bool { return s.isRecovering }
 
 // Chain returns the peer's current chain.
 func (s *Snapshot) Chain() *record.Chain { return s.Authority.Chain() }

@@ -24,7 +24,7 @@ func (d *Daemon) GetStatus() client.Status {
 	storage, certificate := d.store.Status(), d.identity.Certificate
 	status := client.Status{
 		Generation: core.Generation, OrderCount: storage.EntryCount, NeighborCount: core.NeighborCount,
-		Recovering: d.store.IsRecovering(), ComparingChain: core.Chain.IsComparing, Problems: listProblems(&core, storage, d.findDiskFailure(&core, storage)),
+		ComparingChain: core.Chain.IsComparing, Problems: listProblems(&core, storage, d.findDiskFailure(&core, storage)),
 		NetworkName: d.identity.Chain.Name(), NetworkID: d.identity.Chain.NetworkID().String(), ChainHead: core.HeadHash.String(),
 		DeviceName: certificate.Name, DeviceSerial: certificate.Serial, DeviceGroups: certificate.Groups,
 		Version: version.Get(), ListenAddress: d.listenAddress, StartedAt: client.Timestamp{Time: d.startedAt},
@@ -37,7 +37,8 @@ func (d *Daemon) GetStatus() client.Status {
 		},
 		Neighbors: make([]client.Neighbor, len(core.Neighbors)),
 	}
-	status.Synchronized = isSynchronized(&core) && !status.Recovering
+	describeWitnesses(&status, &core)
+	status.Synchronized = isSynchronized(&core)
 	status.Problems = append(status.Problems, d.consumers.ListProblems()...)
 	d.addUnsealedReports(&status, core.Chain.Reports)
 	status.Healthy = len(status.Problems) == 0
@@ -86,9 +87,6 @@ func describeCounters(core *peer.Status, traffic trafficCounters) client.Counter
 func (d *Daemon) findDiskFailure(core *peer.Status, storage store.Status) error {
 	if duration := d.writer.getBusyDuration(); duration > diskStallTimeout {
 		return fmt.Errorf("a write has not returned for %s; check the disk", duration.Round(time.Second))
-	}
-	if err := d.recoveryFailure.Load(); err != nil {
-		return fmt.Errorf("%w; check the disk and its free space", *err)
 	}
 	return cmp.Or(storage.WriteError, core.WriteFailure)
 }

@@ -38,7 +38,6 @@ type evaluation struct {
 func (l *Log) evaluateEntry(entry store.Entry, groups []string, assess eligibility.Assessor) evaluation {
 	// The assessment comes first: a successor stops being pending only after it is in the log.
 	e := evaluation{Assessment: assess(entry.ID, groups), entry: entry, isTargeted: isTargeted(entry, groups)}
-	l.applyOldRecoveryGate(&e)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.updateSummary()
@@ -57,17 +56,6 @@ func (l *Log) evaluateEntry(entry store.Entry, groups []string, assess eligibili
 	}
 	e.isExpired = entry.ExpiresAt != 0 && (provenTime >= entry.ExpiresAt || e.Expiry == eligibility.ExpiryReached)
 	return e
-}
-
-// applyOldRecoveryGate holds the entries that the store flags as recovered until the store's recovery ends.
-// Delete it together with Store.MarkLive.
-func (l *Log) applyOldRecoveryGate(e *evaluation) {
-	if storage, hasGate := l.store.(interface{ IsRecovering() bool }); hasGate && e.entry.Recovered {
-		if storage.IsRecovering() {
-			e.Hold = eligibility.HoldSnapshotListing
-		}
-		e.entry, _ = l.store.GetEntry(e.entry.Sequence) // MarkLive may have cleared the flag.
-	}
 }
 
 func isTargeted(entry store.Entry, groups []string) bool {

@@ -72,10 +72,11 @@ type Message struct {
 
 // frame is a queued message, or one fragment of it.
 type frame struct {
-	next       *frame
-	body, tail []byte
-	key        uint64
-	number     uint64 // message number, for duplicate detection; 0 if unreliable
+	next         *frame
+	orderMessage *orderMessage // nil unless the frame is unfinished and carries order data
+	body, tail   []byte
+	key          uint64
+	number       uint64 // message number, for duplicate detection; 0 if unreliable
 	// For a fragment: the size of the message, the size of every fragment but the last, and this one's index.
 	messageSize, stride, index int32
 	rank                       uint32
@@ -152,6 +153,10 @@ func (l *Link) Send(message Message) bool {
 		}
 		message = filtered
 	}
+	return l.queueMessage(message)
+}
+
+func (l *Link) queueMessage(message Message) bool {
 	wrapper := l.buildWrapper(&message)
 	size, queued := len(wrapper)+len(message.Body)+len(message.Tail), l.sender.queuedBytes[message.Priority]
 	if size > MaxMessageSize || queued+size > maxQueuedBytes[message.Priority] ||
@@ -162,6 +167,9 @@ func (l *Link) Send(message Message) bool {
 		observe(message.Kind, message.Body, message.Tail)
 	}
 	template := frame{kind: message.Kind, encodedKind: message.Kind, priority: message.Priority, key: message.Key, rank: message.Rank, copies: uint8(message.Copies), retryCopies: message.RetryCopies}
+	if message.OrderPrefix != 0 {
+		template.orderMessage = &orderMessage{message, len(wrapper)}
+	}
 	if wrapper != nil {
 		template.encodedKind = wire.KindSuccessor
 		message.prepend(wrapper)
@@ -196,25 +204,6 @@ func (l *Link) Send(message Message) bool {
 	}
 	l.markDirty()
 	return true
-}
-
-// buildWrapper returns the bytes that precede the body of message, or nil.
-func (l *Link) buildWrapper(message *Message) []byte {
-	if build := l.endpoint.config.BuildWrapper; build != nil && message.OrderPrefix != 0 {
-		if wrapper := build(l, message.OrderPrefix); wrapper != nil {
-			return append(wrapper, byte(message.Kind))
-		}
-	}
-	return nil
-}
-
-// prepend avoids a copy of the longer part, which other links share.
-func (m *Message) prepend(head []byte) {
-	if len(m.Tail) == 0 {
-		m.Body, m.Tail = head, m.Body
-	} else {
-		m.Body = append(head, m.Body...)
-	}
 }
 
 // Cancel stops sending and retransmitting the messages of the given kind and key.
@@ -277,7 +266,7 @@ func (l *Link) visitFrames(visit func(*frame)) {
 func (l *Link) finishFrame(f *frame) {
 	if !f.finished {
 		l.accountQueuedBytes(f.priority, -f.getDataSize()-frameAccountingSize)
-		f.finished, f.body, f.tail = true, nil, nil
+		f.finished, f.body, f.tail, f.orderMessage = true, nil, nil, nil
 	}
 }
 

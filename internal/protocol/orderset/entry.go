@@ -70,6 +70,8 @@ type Entry struct {
 	// Origin is valid if IsAcceptedSinceStart.
 	Origin               Origin
 	IsAcceptedSinceStart bool
+	// IsArrivalDelayed means that the order may have waited in the socket, for any time, while the process was suspended.
+	IsArrivalDelayed bool
 }
 
 // NewEntry returns the entry of order.

@@ -69,10 +69,8 @@ type Config struct {
 
 	// IsPinned, if set, reports whether the peer may ever have changed branch. Load then verifies each order.
 	IsPinned func() bool
-	// IsRecovering, if set, reports whether a lost disk may have held the orders that are accepted now.
-	IsRecovering func() bool
-	// TakeIfLive reports whether such an order has proved new before its write. It is required with IsRecovering.
-	TakeIfLive func(record.OrderID) bool
+	// IsResuming, if set, reports that the process has just been suspended, so the packets that arrive may be old.
+	IsResuming func(now time.Duration) bool
 	// IsWriteHeld, if set, reports whether the write of one order must wait for a state write.
 	IsWriteHeld func(*record.VerifiedOrder) bool
 	// OnVerified, if set, is called whenever the signatures of a header from the network have been checked.
@@ -264,7 +262,6 @@ func (l *OrderSet) Accept(now time.Duration, write Write) error {
 	if err := write.Order.VerifyPayload(write.Payload); err != nil {
 		return classifiedError{err, wire.ErrMisbehavior}
 	}
-	write.IsBacklog = l.config.IsRecovering != nil && l.config.IsRecovering()
 	if err := l.writes.add(write); err != nil {
 		return err
 	}
@@ -273,6 +270,7 @@ func (l *OrderSet) Accept(now time.Duration, write Write) error {
 	}
 	entry := NewEntry(write.Order)
 	entry.ArrivedAt, entry.Origin, entry.IsAcceptedSinceStart = now.Milliseconds(), write.Origin, true
+	entry.IsArrivalDelayed = l.config.IsResuming != nil && l.config.IsResuming(now)
 	l.index.Insert(entry)
 	if len(l.writes.awaitingSeal) == 0 {
 		l.writes.sealExpiresAt = now + sealTimeout

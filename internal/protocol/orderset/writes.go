@@ -38,8 +38,6 @@ type Write struct {
 	Order   *record.VerifiedOrder
 	Payload []byte // the whole payload, also if it is inline
 	Origin  Origin
-	// IsBacklog means that a lost disk may have held the order. The order set sets it.
-	IsBacklog bool
 }
 
 func (w *Write) estimateBytes() int {
@@ -112,9 +110,9 @@ func (l *OrderSet) TakeWrites() []Write {
 			l.revoke(write, err)
 			continue
 		}
-		if write.IsBacklog && l.config.TakeIfLive(id) {
-			write.IsBacklog = false
-			queue.unwritten[id] = write
+		if l.config.IsWriteHeld != nil && l.config.IsWriteHeld(write.Order) {
+			queue.queued = append(queue.queued, id)
+			continue
 		}
 		writes = append(writes, write)
 	}

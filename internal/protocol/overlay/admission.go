@@ -249,7 +249,7 @@ func (o *Overlay) closeIdleInboundVisits(now time.Duration) {
 	for l, state := range o.links.All() {
 		age := now - l.OpenedAt()
 		if state.role == roleInboundVisit && (age >= maxVisitDuration ||
-			age >= max(visitTimeout, 8*l.RetransmitTimeout()) && !o.config.IsBusy(l) && (!state.isFeed || age > 2*maxFeedDuration)) {
+			age >= max(visitTimeout, 8*l.RetransmitTimeout()) && !o.config.IsBusy(l) && !o.isWitnessing(now, l) && (!state.isFeed || age > 2*maxFeedDuration)) {
 			o.closeLink(now, state, link.ReasonFinished)
 		}
 	}

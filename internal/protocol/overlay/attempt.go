@@ -100,6 +100,9 @@ func (o *Overlay) runRound(now time.Duration, a *attempt) {
 			o.dialCandidate(now, a)
 		}
 	}
+	if a.role == roleWitness && !a.isDialing && c.failureCount == 0 { // A visit needs no slot, and a publisher is waiting.
+		o.dialCandidate(now, a)
+	}
 	if !a.isDialing || a.roundCount > 1 {
 		o.sendPings(a)
 	}
@@ -172,6 +175,8 @@ func (o *Overlay) dialCandidate(now time.Duration, a *attempt) {
 		roundTrip = max(roundTrip, now-a.startedAt+minLeafPingInterval/2)
 	} else if a.role == roleChosen && IsRelay(o.config.Link) {
 		fastDuration = o.startedAt + fastStartDuration - now
+	} else if a.role == roleWitness && o.config.Endpoint.GetAccessEstimate().IsRelay {
+		fastDuration = time.Second
 	}
 	timeout := min(max(20*roundTrip, minDialTimeout), maxDialTimeout)
 	if !a.hasPong {
@@ -251,6 +256,7 @@ func (o *Overlay) HandleDialFailed(now time.Duration, request session.DialReques
 func (o *Overlay) abandonOwnAddress(now time.Duration, a *attempt) {
 	o.removeAttempt(now, a)
 	o.book.removeCandidate(a.candidate)
+	a.candidate.isOwn = true
 	a.candidate.serial, a.candidate.failedAt = o.config.Certificate.Serial, now
 }
 
@@ -281,7 +287,8 @@ func (o *Overlay) completeAttempt(now time.Duration, l *link.Link) {
 	o.roundTrip += (l.RoundTrip() - o.roundTrip) / 4
 	c := a.candidate
 	switch {
-	case a.role == roleBootstrap || a.role == rolePinned:
+	case a.role == roleBootstrap || a.role == rolePinned || a.role == roleWitness:
+		c.isOwn = false
 		c.setIdentity(certificate)
 	case c.serial != certificate.Serial || !c.stratum.contains(certificate.Link):
 		if a.address == c.address {

@@ -4,22 +4,55 @@ import (
 	"net/netip"
 	"slices"
 	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/link"
 )
 
-// IsConfigured reports whether address is a bootstrap or pinned address.
-func (o *Overlay) IsConfigured(address netip.AddrPort) bool {
-	hasAddress := func(c *candidate) bool { return c.address == address }
-	return slices.ContainsFunc(o.discovery.bootstrap, hasAddress) || slices.ContainsFunc(o.pinned, hasAddress)
+// Contact is a bootstrap or pinned address.
+type Contact struct {
+	Address netip.AddrPort
+	// Link, in either direction, leads to the device that has answered at Address. It may be nil.
+	Link *link.Link
+	// IsOwn means that Address has led to this peer itself.
+	IsOwn, IsConnecting bool
 }
 
-// IsOwnAddressConfigured reports whether a bootstrap or pinned address has led to this peer itself.
-func (o *Overlay) IsOwnAddressConfigured() bool {
-	isOwn := func(c *candidate) bool { return c.serial == o.config.Certificate.Serial }
-	return slices.ContainsFunc(o.discovery.bootstrap, isOwn) || slices.ContainsFunc(o.pinned, isOwn)
+// ListContacts returns the configured addresses.
+func (o *Overlay) ListContacts() (bootstrap, pinned []Contact) {
+	describe := func(candidates []*candidate) (contacts []Contact) {
+		for _, c := range candidates {
+			contact := Contact{Address: c.address, IsOwn: c.isOwn, IsConnecting: o.isAttempting(c.address)}
+			if state := o.findConfiguredLink(c); state != nil {
+				contact.Link, contact.IsOwn = state.link, false
+			}
+			contacts = append(contacts, contact)
+		}
+		return contacts
+	}
+	return describe(o.discovery.bootstrap), describe(o.pinned)
 }
 
-// VisitBootstrap queries as many bootstrap peers as a first join does.
-func (o *Overlay) VisitBootstrap(now time.Duration) {
-	o.startRound(joinAnswerCount)
-	o.wakeAt(now)
+// VisitContact starts to open a link to a configured address that has none. The link stays while Config.IsWitnessing.
+func (o *Overlay) VisitContact(now time.Duration, address netip.AddrPort) {
+	isUnused := func(c *candidate) bool { return c.address == address && !c.inUse }
+	if index := slices.IndexFunc(o.pinned, isUnused); index >= 0 {
+		o.startAttempt(now, o.pinned[index], rolePinned)
+	} else if index := slices.IndexFunc(o.discovery.bootstrap, isUnused); index >= 0 {
+		o.startAttempt(now, o.discovery.bootstrap[index], roleWitness)
+	}
+}
+
+// KnowsOtherPeer reports whether this peer has a link to, or the address of, any peer but the remote end of l.
+func (o *Overlay) KnowsOtherPeer(l *link.Link) bool {
+	serial := l.Certificate().Serial
+	for other := range o.links.All() {
+		if other.Certificate().Serial != serial {
+			return true
+		}
+	}
+	return slices.ContainsFunc(o.book.candidates, func(c *candidate) bool { return c.serial != serial })
+}
+
+func (o *Overlay) isWitnessing(now time.Duration, l *link.Link) bool {
+	return o.config.IsWitnessing != nil && o.config.IsWitnessing(now, l)
 }

@@ -222,7 +222,7 @@ func (o *Overlay) queryBootstrap(now time.Duration) {
 	}
 	pendingCount, isWaiting := 0, false
 	for _, a := range o.attempts {
-		if a.role == roleBootstrap {
+		if a.role == roleBootstrap || a.role == roleWitness {
 			isWaiting = true
 			pendingCount += int(encodeBool(!a.isOverdue()))
 		}
@@ -241,7 +241,7 @@ func (o *Overlay) queryBootstrap(now time.Duration) {
 			}
 			hasFailed := c.failureCount > 0 && now-c.failedAt < max(urgentRetryDelay, 40*o.roundTrip)
 			isPersistent := o.neighborCount == 0 || !d.hasJoined && c.failureCount < maxJoinFailureCount
-			if c.inUse || o.isOwnBootstrapAddress(now, c) || hasFailed != isRetryPass || hasFailed && !isPersistent || o.findContact(c) != nil {
+			if c.inUse && o.findConfiguredLink(c) == nil || o.isOwnBootstrapAddress(now, c) || hasFailed != isRetryPass || hasFailed && !isPersistent || o.findContact(c) != nil {
 				continue
 			}
 			isWaiting = true
@@ -287,9 +287,12 @@ func (o *Overlay) findContact(c *candidate) *contact {
 
 func (o *Overlay) startVisit(now time.Duration, state *linkState) {
 	o.discovery.visits = append(o.discovery.visits, state)
-	if state.role == roleBootstrap {
+	switch state.role {
+	case roleBootstrap:
 		o.queryContact(now, state.candidate, state)
-	} else {
+	case roleWitness:
+		state.candidate.failureCount = 0
+	default:
 		o.sendQuery(state, querySample)
 	}
 }
@@ -362,7 +365,7 @@ func (o *Overlay) endVisits(now time.Duration) {
 		// A peer with neighbors catches up from them, so that a mass return does not load the bootstrap peers.
 		mayCatchUp := age < maxVisitDuration && (state.role == roleVisit || o.neighborCount < minLinkCount/2)
 		isNeeded = isNeeded || state.isFeed && (mayCatchUp || o.isFeeding(now, state.link))
-		if isNeeded || mayCatchUp && o.config.IsBusy(state.link) {
+		if isNeeded || mayCatchUp && o.config.IsBusy(state.link) || o.isWitnessing(now, state.link) {
 			o.wakeAt(now + max(visitCheckInterval, state.link.RoundTrip()))
 		} else {
 			o.closeLink(now, state, link.ReasonFinished)

@@ -16,7 +16,7 @@ import (
 	"marrowbasin.example/quorumcast/record"
 )
 
-// Config configures an Overlay. Every callback is required.
+// Config configures an Overlay. The callbacks are required unless stated otherwise.
 type Config struct {
 	Endpoint    *link.Endpoint
 	Certificate *record.Certificate
@@ -33,6 +33,8 @@ type Config struct {
 	OnNeighbor func(now time.Duration, l *link.Link)
 	// IsBusy reports whether a visit must stay open for catch-up.
 	IsBusy func(l *link.Link) bool
+	// IsWitnessing, if not nil, reports whether a visit must stay open for questions to or from a witness.
+	IsWitnessing func(now time.Duration, l *link.Link) bool
 	// GetFeeder returns the link that brings a slow peer its live orders, or nil.
 	GetFeeder func() *link.Link
 	// SaveState persists the address book. It may retain its argument.
@@ -51,6 +53,7 @@ const (
 	roleInbound                  // neighbor that selected this peer
 	roleVisit                    // short link to a fresh peer
 	roleBootstrap                // short link to a bootstrap peer
+	roleWitness                  // short link to a bootstrap peer, without a query
 	roleInboundVisit             // short link that the remote peer opened
 )
 

@@ -13,6 +13,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/survey"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/internal/protocol/witness"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -25,18 +26,22 @@ type Config struct {
 	// Link describes the access link. The zero value selects the certificate's class.
 	Link              record.LinkClass
 	Bootstrap, Pinned []netip.AddrPort
-	// ContactCount is the length of the longer of those lists as configured, if host names in it resolve later.
-	ContactCount int
+	// BootstrapCount and PinnedCount are the lengths of those lists as configured, if they contain host names.
+	BootstrapCount, PinnedCount int
 
 	// Index lists the orders on disk, and Archive reads them. The Peer takes ownership of Index.
 	Index   *orderset.Index
 	Archive orderset.Archive
 	// Published lists the orders on disk that were written with orderset.OriginPublish, oldest first.
 	Published []record.OrderID
-	// IsRecovering means that the disk was empty or restored, and that Peer.IsRecovering has not ended since.
-	IsRecovering bool
+	// LogEpoch identifies the latest loss or restore of the log, or is 0 if the log needs no recovery.
+	LogEpoch uint64
+	// IsNeverRun means that the device had no log before LogEpoch.
+	IsNeverRun bool
 	// State holds the last synced StateWrite of each name.
 	State map[string][]byte
+
+	witness.Clocks
 
 	// Seed must be secret, and fresh at every start: ephemeral keys derive from it.
 	Seed [32]byte

@@ -73,6 +73,7 @@ func (p *Peer) handleUnblocked(now time.Duration, l *link.Link) {
 		p.deferred.replayAt = now
 	}
 	p.reconciler.Resynchronize(now, l)
+	p.witnesses.Wake(now)
 }
 
 func (p *Peer) handleChainChanged(now time.Duration) {
@@ -82,6 +83,7 @@ func (p *Peer) handleChainChanged(now time.Duration) {
 	p.orderSet.DropAbandoned(p.chain.ListAbandonedOrders())
 	p.orderSet.HandleSealChanged()
 	p.successors.HandleChainChanged()
+	p.pending.IsEligibilityChanged = true
 	p.broadcaster.HandleSealChanged(now)
 	p.reconciler.HandleChainChanged(now)
 }

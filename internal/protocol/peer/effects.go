@@ -4,6 +4,7 @@ import (
 	"net/netip"
 
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/internal/protocol/witness"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -47,7 +48,9 @@ type PublishResult struct {
 	ID record.OrderID
 	// Duplicate is true if the peer already held the record.
 	Duplicate bool
-	Err       error
+	// Confirmation is set for Peer.Confirm.
+	Confirmation witness.Confirmation
+	Err          error
 }
 
 // Reset empties e and keeps its storage.
@@ -74,5 +77,6 @@ func (e *Effects) moveTo(target *Effects) {
 	}
 	target.StateWrites = append(target.StateWrites, e.StateWrites...)
 	target.PublishResults = append(target.PublishResults, e.PublishResults...)
+	target.IsEligibilityChanged = target.IsEligibilityChanged || e.IsEligibilityChanged
 	*e = Effects{}
 }

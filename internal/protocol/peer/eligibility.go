@@ -10,13 +10,26 @@ import (
 
 // AssessOrder is an eligibility.Assessor at time now. It has no side effects.
 func (p *Peer) AssessOrder(now time.Duration, id record.OrderID, targets []string) (assessment eligibility.Assessment) {
-	entry, _ := p.orderSet.Index().Find(id)
+	if p.witnesses.IsSnapshotOpen() {
+		return eligibility.Assessment{Hold: eligibility.HoldSnapshotOpen}
+	}
+	entry, isHeld := p.orderSet.Index().Find(id)
+	if !isHeld { // It is damaged or abandoned, which the log knows itself.
+		return assessment
+	}
 	assessment.PendingSuccessor, assessment.IsSuccessorOverdue = p.successors.FindPendingSuccessor(now, &entry, targets)
+	assessment.History, assessment.Hold = p.witnesses.AssessHistory(&entry)
+	var isClockAwaited bool
+	assessment.Expiry, isClockAwaited = p.witnesses.AssessExpiry(now, entry.ExpiresAt)
+	if isClockAwaited && assessment.Hold == eligibility.HoldNone {
+		assessment.Hold = eligibility.HoldClock
+	}
 	return assessment
 }
 
 func (p *Peer) handleVerified(order *record.VerifiedOrder) {
 	p.successors.HandleVerified(p.now, order)
+	p.witnesses.HandleHeaderVerified(order)
 	if p.config.OnHeaderVerified != nil {
 		p.config.OnHeaderVerified(order.ID())
 	}
@@ -28,5 +41,6 @@ func (p *Peer) handleRevoked(id record.OrderID, cause error) {
 }
 
 func (p *Peer) buildWrapper(l *link.Link, orderPrefix uint64) []byte {
+	p.witnesses.HandleOrderDataSent(p.now, orderPrefix)
 	return p.successors.BuildWrapper(l, orderPrefix)
 }

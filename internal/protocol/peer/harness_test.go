@@ -57,9 +57,9 @@ type testPeer struct {
 	results        []PublishResult
 	signatureCount int
 	banned         []uint32
-	// published lists the writes of publications, and backlog is true for the orders that consumers would skip.
+	// published lists the writes of publications.
 	published []record.OrderID
-	backlog   map[record.OrderID]bool
+	actuator  *testActuator // optional
 
 	// filterOutgoing and filterIncoming are optional.
 	filterOutgoing func(*link.Link, *link.Message) bool
@@ -69,7 +69,7 @@ type testPeer struct {
 // addPeer starts a peer whose neighbors are pinned.
 func (f *testFleet) addPeer(class record.LinkClass, pinned ...*testPeer) *testPeer {
 	device := f.keys.NewDevice(uint32(len(f.peers)+1), class)
-	p := &testPeer{host: f.AddHost(), stored: make(map[record.OrderID][2][]byte), states: make(map[string][]byte), backlog: make(map[record.OrderID]bool)}
+	p := &testPeer{host: f.AddHost(), stored: make(map[record.OrderID][2][]byte), states: make(map[string][]byte)}
 	config := Config{
 		Chain: f.keys.Chain, Certificate: device.Certificate, DeviceKey: device.Key, Archive: p,
 		PublicKeyCost: 70 * time.Microsecond, Interceptor: testInterceptor{p},
@@ -90,24 +90,43 @@ func (f *testFleet) addPeer(class record.LinkClass, pinned ...*testPeer) *testPe
 // restart replaces p's core with one that has only the disk, and has pinned as its neighbors.
 func (f *testFleet) restart(p *testPeer, pinned ...*testPeer) {
 	config := p.config
-	config.State, config.Index, config.Pinned = maps.Clone(p.states), p.orderSet.Index(), nil
-	config.Published, config.IsRecovering = p.published, p.IsRecovering()
+	config.State, config.Index, config.Pinned = maps.Clone(p.states), p.reloadIndex(p.orderSet.Index()), nil
+	config.Published = p.published
 	f.startCore(p, config, pinned)
 }
 
 // restore replaces p's core with one whose disk holds only backup, which is nil for an empty disk.
 func (f *testFleet) restore(p *testPeer, backup *orderset.Index, pinned ...*testPeer) {
 	config := p.config
-	config.Index, config.Pinned, config.IsRecovering = backup, nil, true
+	config.Index, config.Pinned, config.LogEpoch, config.IsNeverRun = p.reloadIndex(backup), nil, config.LogEpoch+1, false
 	p.published = nil
-	clear(p.backlog)
+	if p.actuator != nil {
+		p.actuator.position, p.actuator.held = len(p.deliveries), nil
+	}
 	clear(p.states)
 	f.startCore(p, config, pinned)
+}
+
+// reloadIndex returns index as a start finds it on disk, where only the wall clock dates a delivery.
+func (p *testPeer) reloadIndex(index *orderset.Index) *orderset.Index {
+	if index == nil {
+		return nil
+	}
+	var entries []orderset.Entry
+	for held := range index.Descending(orderset.Range{To: orderset.MaxKey}) {
+		entry := *held
+		if entry.IsAcceptedSinceStart {
+			entry.ArrivedAt, entry.IsAcceptedSinceStart = credentials.Epoch+entry.ArrivedAt, false
+		}
+		entries = append(entries, entry)
+	}
+	return orderset.NewIndex(entries)
 }
 
 // startCore gives p a new core from config, with a fresh seed and pinned as its neighbors.
 func (f *testFleet) startCore(p *testPeer, config Config, pinned []*testPeer) {
 	_, _ = f.random.Read(config.Seed[:])
+	config.BootTime = f.Now()
 	for _, neighbor := range pinned {
 		config.Pinned = append(config.Pinned, neighbor.host.Address)
 	}
@@ -177,13 +196,10 @@ func (p *testPeer) Flush(now time.Duration) time.Duration {
 		for _, write := range effects.OrderWrites {
 			id := write.Order.ID()
 			p.deliveries, p.stored[id] = append(p.deliveries, id), [2][]byte{write.Order.Encode(), write.Payload}
-			if p.backlog[id] = write.IsBacklog; write.Origin == orderset.OriginPublish {
+			if write.Origin == orderset.OriginPublish {
 				p.published = append(p.published, id)
 			}
 			p.HandleOrdersWritten(now, []record.OrderID{id}, nil)
-		}
-		for _, id := range p.TakeLiveOrders() {
-			p.backlog[id] = false
 		}
 		for _, id := range effects.OrderReads {
 			envelope, payload, err := p.ReadOrder(id)
@@ -194,6 +210,9 @@ func (p *testPeer) Flush(now time.Duration) time.Duration {
 			p.HandleStateWritten(now, write.Name, nil)
 		}
 		p.results = append(p.results, effects.PublishResults...)
+		if p.actuator != nil && (effects.IsEligibilityChanged || len(effects.OrderWrites) > 0) {
+			p.runActuator(now)
+		}
 		if len(effects.OrderWrites)+len(effects.OrderReads)+len(effects.StateWrites) == 0 {
 			return p.NextDeadline()
 		}

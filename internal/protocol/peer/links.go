@@ -77,6 +77,7 @@ func (p *linkHandler) handleVerifiedLink(now time.Duration, l *link.Link) {
 	}
 	if l.IsOpen() {
 		p.reconciler.HandleLinkUp(now, l)
+		p.witnesses.HandleLinkUp(now, l)
 	}
 	if interceptor != nil {
 		interceptor.HandleLinkUp(now, l)
@@ -90,9 +91,7 @@ func (p *linkHandler) HandleLinkDown(now time.Duration, l *link.Link, reason lin
 		p.failDial(now, l)
 	}
 	for _, protocol := range p.protocols {
-		if protocol != nil {
-			protocol.HandleLinkDown(now, l, reason)
-		}
+		protocol.HandleLinkDown(now, l, reason)
 	}
 	if interceptor := p.config.Interceptor; interceptor != nil {
 		interceptor.HandleLinkDown(now, l, reason)
@@ -123,7 +122,7 @@ func (p *linkHandler) HandleMessage(now time.Duration, l *link.Link, kind wire.K
 // dispatchMessage hands a message to the package that owns its kind, and bans the sender on proof of misbehavior.
 func (p *linkHandler) dispatchMessage(now time.Duration, l *link.Link, kind wire.Kind, body []byte) error {
 	index := int(kind.Protocol()-wire.KindOverlay) >> 4
-	if index >= len(p.protocols) || p.protocols[index] == nil {
+	if index >= len(p.protocols) {
 		return nil
 	}
 	pendingCount := p.chain.SealPendingCount()

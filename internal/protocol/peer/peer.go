@@ -23,6 +23,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/successor"
 	"marrowbasin.example/quorumcast/internal/protocol/survey"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/internal/protocol/witness"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -71,7 +72,8 @@ type Peer struct {
 	reconciler  *reconcile.Reconciler
 	surveyor    *survey.Surveyor
 	successors  *successor.Tracker
-	protocols   []protocol // in the order of their kinds; nil for an unused one
+	witnesses   *witness.Service
+	protocols   []protocol // in the order of their kinds
 	timers      []timer
 
 	// pending collects effects between two calls of Flush. During Flush, packets go straight to the caller's Effects.
@@ -129,9 +131,7 @@ func New(now time.Duration, config Config) (*Peer, error) {
 	p.orderSet = orderset.New(orderset.Config{
 		Index: config.Index, Archive: config.Archive, Authority: p.chain, Logger: config.Logger,
 		VerifySignature: config.VerifySignature, Intern: config.Intern,
-		IsRecovering: func() bool { return p.reconciler.IsAwaitingBacklog() },
-		TakeIfLive:   func(id record.OrderID) bool { return p.reconciler.TakeIfLive(id) },
-		IsPinned:     p.chain.IsPinned, OnAccepted: p.handleAccepted, OnRevoked: p.handleRevoked,
+		IsPinned: p.chain.IsPinned, IsResuming: p.isResuming, OnAccepted: p.handleAccepted, OnRevoked: p.handleRevoked,
 		OnVerified: p.handleVerified, IsWriteHeld: func(order *record.VerifiedOrder) bool { return p.successors.IsWriteHeld(order) },
 	})
 	p.orderSet.DropAbandoned(p.chain.ListAbandonedOrders())
@@ -149,7 +149,7 @@ func New(now time.Duration, config Config) (*Peer, error) {
 	})
 	p.reconciler = reconcile.New(reconcile.Config{
 		OrderSet: p.orderSet, Endpoint: p.endpoint, Link: config.Link, Random: random, PublicKeyCost: config.PublicKeyCost, Logger: config.Logger,
-		Contacts: (*contacts)(p), StartedAt: now, IsRecovering: config.IsRecovering, Published: config.Published, IsChainCurrent: p.isChainCurrent,
+		StartedAt: now, Published: config.Published,
 		SavedState: config.State[gapName], SaveState: func(encoded []byte) { p.saveState(gapName, encoded) },
 		IsBlocked: p.chain.IsBlocked, IsChainPending: p.chain.IsDeliveryHeld, IsSealPendingAt: p.chain.IsSealPendingAt,
 		IsLive: p.broadcaster.IsLive, LiveBacklog: p.broadcaster.LiveBacklog, IsResuming: p.isResuming, GetFeeder: p.broadcaster.GetFeeder,
@@ -161,12 +161,13 @@ func New(now time.Duration, config Config) (*Peer, error) {
 	p.overlay = overlay.New(now, overlay.Config{
 		Endpoint: p.endpoint, Certificate: config.Certificate, Link: config.Link, Random: random,
 		Bootstrap: config.Bootstrap, Pinned: config.Pinned, SavedState: config.State[addressBookName], Logger: config.Logger,
-		OnNeighbor: p.handleNeighbor, IsBusy: p.reconciler.IsBusy, GetFeeder: p.broadcaster.GetFeeder,
+		OnNeighbor: p.handleNeighbor, IsBusy: p.reconciler.IsBusy, IsWitnessing: p.isWitnessing, GetFeeder: p.broadcaster.GetFeeder,
 		SaveState: func(encoded []byte) { p.saveState(addressBookName, encoded) },
 	})
+	p.witnesses = p.newWitnessService(now, &config, random)
 	p.surveyor = p.newSurveyor(random)
-	p.protocols = []protocol{p.overlay, p.chain, p.broadcaster, p.reconciler, p.surveyor, nil, p.successors}
-	p.timers = []timer{p.endpoint, p.orderSet, p.overlay, p.chain, (*replayer)(p), p.successors, p.broadcaster, p.reconciler, (*publisher)(p), p.surveyor}
+	p.protocols = []protocol{p.overlay, p.chain, p.broadcaster, p.reconciler, p.surveyor, p.witnesses, p.successors}
+	p.timers = []timer{p.endpoint, p.orderSet, p.overlay, p.chain, (*replayer)(p), p.successors, p.broadcaster, p.reconciler, (*publisher)(p), p.witnesses, p.surveyor}
 	if config.Interceptor != nil {
 		p.timers = append(p.timers, config.Interceptor)
 		config.Interceptor.Attach(now, p)
@@ -210,7 +211,7 @@ func (p *Peer) HandleOrdersWritten(now time.Duration, ids []record.OrderID, err 
 	}
 	for _, id := range ids {
 		if err == nil {
-			p.successors.HandleWritten(id)
+			p.handleDelivered(now, id)
 		}
 		p.finishPublications(id, err)
 	}
@@ -232,12 +233,14 @@ func (p *Peer) HandleStateWritten(now time.Duration, name string, err error) {
 		p.successors.HandleSaved(now, err)
 	}
 	p.chain.HandleSaved(now, name, err)
+	p.witnesses.Wake(now)
 	p.retryPublications(now)
 }
 
 // Flush appends to effects everything that the events since the last Flush have caused.
 func (p *Peer) Flush(now time.Duration, effects *Effects) {
 	p.now = now
+	p.witnesses.CheckWallClock(now)
 	// Work that an event made due runs now, which saves the driver a round through its timer.
 	p.HandleTimer(now)
 	p.pending.moveTo(effects)
@@ -271,6 +274,7 @@ func (p *Peer) Shutdown(now time.Duration) {
 func (p *Peer) SetBootstrap(now time.Duration, bootstrap, pinned []netip.AddrPort) {
 	p.setTime(now)
 	p.overlay.SetBootstrap(now, bootstrap, pinned)
+	p.witnesses.Wake(now)
 }
 
 // Chain returns the longest chain that the peer has verified and saved.

@@ -6,10 +6,12 @@ import (
 	"testing"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/internal/protocol/witness"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -50,19 +52,36 @@ func (f *testFleet) requireEndOfRecovery(timeout time.Duration, peers ...*testPe
 	}
 }
 
-// requireLive fails the test unless p delivers order and gives it to consumers within timeout.
+func (p *testPeer) assessOrder(id record.OrderID) eligibility.Assessment {
+	return p.AssessOrder(p.now, id, p.config.Certificate.ListTargets())
+}
+
+func (p *testPeer) isBacklog(id record.OrderID) bool {
+	return p.assessOrder(id).History == eligibility.HistoryRecovered
+}
+
+// enrollAnew replaces p's core with that of a device that has never run.
+func (f *testFleet) enrollAnew(p *testPeer, pinned ...*testPeer) {
+	config := p.config
+	config.Pinned, config.LogEpoch, config.IsNeverRun = nil, 1, true
+	f.startCore(p, config, pinned)
+}
+
+// requireLive fails the test unless p delivers order and gives it to consumers, as a first attempt, within timeout.
 func (f *testFleet) requireLive(order credentials.Order, timeout time.Duration, p *testPeer) {
 	f.t.Helper()
-	if !f.RunUntil(timeout, func() bool { return p.orderSet.IsDurable(order.ID) && !p.backlog[order.ID] }) {
-		f.t.Fatalf("peer %d after %v: delivered %t, backlog %t, expected a live order", p.getSerial(), timeout, p.orderSet.IsDurable(order.ID), p.backlog[order.ID])
+	if !f.RunUntil(timeout, func() bool {
+		return p.orderSet.IsDurable(order.ID) && p.assessOrder(order.ID) == eligibility.Assessment{}
+	}) {
+		f.t.Fatalf("peer %d after %v: delivered %t, %+v, expected a live order", p.getSerial(), timeout, p.orderSet.IsDurable(order.ID), p.assessOrder(order.ID))
 	}
 }
 
 func (f *testFleet) requireBacklog(order credentials.Order, peers ...*testPeer) {
 	f.t.Helper()
 	for _, p := range peers {
-		if !p.backlog[order.ID] {
-			f.t.Fatalf("peer %d: delivered %t, backlog false, expected backlog", p.getSerial(), p.orderSet.IsDurable(order.ID))
+		if !p.isBacklog(order.ID) {
+			f.t.Fatalf("peer %d: delivered %t, %+v, expected backlog", p.getSerial(), p.orderSet.IsDurable(order.ID), p.assessOrder(order.ID))
 		}
 	}
 }
@@ -176,20 +195,6 @@ func TestNetworkWithoutRecoveredPeerBecomesSynchronized(t *testing.T) {
 	}
 }
 
-func TestNewNetworkWithDeadBootstrapPeerIsSynchronizedAfterTimeout(t *testing.T) {
-	f := newTestFleet(t, 1)
-	peers := f.addPeers(3, wiredClass)
-	setOffline(true, peers[2])
-	f.restore(peers[0], nil, peers[1], peers[2])
-	f.restore(peers[1], nil, peers[0], peers[2])
-	f.Run(time.Minute)
-	command := f.newCommand(0)
-	f.publishAt(command, peers[0])
-	f.requireLive(command, time.Minute, peers[0])
-	f.requireLive(command, time.Minute, peers[1])
-	f.requireEndOfRecovery(time.Hour, peers[:2]...)
-}
-
 // Known failure: an old command arrives by broadcast in the middle of a long recovery, from a neighbor that is late itself.
 // Its issue time says nothing: it may be ahead of the start, or hidden among the backlog.
 func TestOldCommandFromLateNeighborIsBacklog(t *testing.T) {
@@ -249,76 +254,14 @@ func TestNewCommandWhosePushIsLostIsLive(t *testing.T) {
 	}
 }
 
-// Known failure: the time that a query spent in retransmission was added to the order's age, which then preceded the start.
-func TestDelayedPollDoesNotSkipNewCommand(t *testing.T) {
-	for seed := range uint64(5) {
-		f := newTestFleet(t, seed)
-		relays, station := f.addRelays(200), f.addPeer(narrowbandClass)
-		isPolling := false
-		station.filterOutgoing = func(_ *link.Link, message *link.Message) bool {
-			isPolling = isPolling || message.Kind == reconcile.KindArrivalQuery
-			return true
-		}
-		f.restore(station, nil, relays...)
-		f.Run(6 * time.Second)
-		command := f.newCommand(0)
-		f.publishAt(command, relays[0])
-		if !f.RunUntil(liveDeadline, func() bool { return isPolling }) {
-			t.Fatalf("seed %d: no poll within %v", seed, liveDeadline)
-		}
-		setOffline(true, relays...)
-		f.Run(6 * time.Second)
-		setOffline(false, relays...)
-		f.requireLive(command, time.Minute, station)
-	}
-}
-
-// Known failure: each poll waited for a partner that had stopped, and no other poll started meanwhile.
-func TestStoppedPartnerDelaysNewCommandByOneRetransmission(t *testing.T) {
-	for seed := range uint64(5) {
-		f := newTestFleet(t, seed)
-		relays, station := f.addRelays(200), f.addPeer(narrowbandClass)
-		relays[2].filterOutgoing = func(_ *link.Link, message *link.Message) bool { return message.Kind != reconcile.KindArrivalAnswer }
-		f.restore(station, nil, relays...)
-		f.Run(20 * time.Second)
-		command := f.newCommand(0)
-		f.publishAt(command, relays[0])
-		f.requireDelivery(command, liveDeadline, station)
-		f.requireLive(command, 12*time.Second, station)
-	}
-}
-
-func TestOneHostilePartnerCannotWithholdLiveOrdersForLong(t *testing.T) {
-	for name, report := range map[string][]byte{"silent": nil, "false age": {0xff, 0xff, 0xff, 0x7f}} {
-		t.Run(name, func(t *testing.T) {
-			f := newTestFleet(t, 1)
-			relays, station := f.addRelays(200), f.addPeer(uhfClass)
-			relays[2].filterOutgoing = func(_ *link.Link, message *link.Message) bool {
-				if message.Kind != reconcile.KindArrivalAnswer {
-					return true
-				}
-				message.Body = append(message.Body[:1:1], report...)
-				return report != nil
-			}
-			f.restore(station, nil, relays...)
-			f.Run(125 * time.Second)
-			command := f.newCommand(0)
-			f.publishAt(command, relays[0])
-			if f.requireLive(command, liveDeadline, station); !station.IsRecovering() {
-				t.Error("recovery has ended, expected the command to arrive during it")
-			}
-		})
-	}
-}
-
-func TestPeerThatIsNotRecoveringExchangesNoArrivalsOrOffers(t *testing.T) {
+func TestPeerThatIsNotRecoveringRequestsNoListings(t *testing.T) {
 	f := newTestFleet(t, 1)
 	relays := f.addRelays(0)
 	station := f.addPeer(uhfClass)
 	f.restore(station, nil, relays...)
 	f.requireEndOfRecovery(time.Minute, station)
 	station.filterOutgoing = func(_ *link.Link, message *link.Message) bool {
-		if message.Kind >= reconcile.KindOffer && message.Kind <= reconcile.KindArrivalAnswer {
+		if message.Kind == witness.KindListingRequest {
 			t.Errorf("the peer sent a message of kind %#x, expected none", message.Kind)
 		}
 		return true

@@ -41,8 +41,8 @@ func TestLateBroadcastIsBacklogAndNewOrderIsNot(t *testing.T) {
 			f.requireLive(current, time.Second, joining)
 			f.Run(liveDeadline)
 			for index, expected := range []bool{true, false} {
-				if write := writes[index]; write.Origin != orderset.OriginLive || joining.backlog[write.Order.ID()] != expected {
-					t.Errorf("write %d has origin %d and backlog %t, expected a live order and %t", index, write.Origin, joining.backlog[write.Order.ID()], expected)
+				if write := writes[index]; write.Origin != orderset.OriginLive || joining.isBacklog(write.Order.ID()) != expected {
+					t.Errorf("write %d has origin %d and backlog %t, expected a live order and %t", index, write.Origin, joining.isBacklog(write.Order.ID()), expected)
 				}
 			}
 		})
@@ -57,7 +57,7 @@ func TestRepeatedPublicationIsBacklogAndNewOneIsNot(t *testing.T) {
 	neighbor := f.addPeer(wiredClass)
 	var writes []orderset.Write
 	recordWrite := func(_ time.Duration, write orderset.Write) { writes = append(writes, write) }
-	f.restore(neighbor, nil)
+	f.enrollAnew(neighbor)
 	neighbor.orderSet.Subscribe(recordWrite)
 	old := f.newOrder(100)
 	f.requirePublication(neighbor, old.File, nil)
@@ -70,11 +70,11 @@ func TestRepeatedPublicationIsBacklogAndNewOneIsNot(t *testing.T) {
 	joining.Publish(f.Now(), 1, old.File)
 	current := f.newOrder(100)
 	joining.Publish(f.Now(), 2, current.File)
-	f.requireLive(current, 5*time.Second, joining) // the neighbor is recovering too, so one poll does not decide
+	f.requireLive(current, 5*time.Second, joining)
 	f.Run(liveDeadline)
 	for index, expected := range []bool{false, true, false} {
 		write, publisher := writes[index], []*testPeer{neighbor, joining, joining}[index]
-		if isBacklog := publisher.backlog[write.Order.ID()]; write.Origin != orderset.OriginPublish || isBacklog != expected {
+		if isBacklog := publisher.isBacklog(write.Order.ID()); write.Origin != orderset.OriginPublish || isBacklog != expected {
 			t.Errorf("write %d has origin %d and backlog %t, expected a publication and %t", index, write.Origin, isBacklog, expected)
 		}
 	}

@@ -2,7 +2,6 @@ package peer
 
 import (
 	"bytes"
-	"encoding/binary"
 	"fmt"
 	"net/netip"
 	"testing"
@@ -10,8 +9,10 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/protocol/broadcast"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/internal/protocol/witness"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 )
 
@@ -114,8 +115,8 @@ func TestOneHostilePartnerCannotRepeatOldCommand(t *testing.T) {
 		f.requireDelivery(command, liveDeadline, append(relays, station)...)
 		f.Run(time.Hour)
 		relays[2].filterOutgoing = func(_ *link.Link, message *link.Message) bool {
-			if message.Kind == reconcile.KindArrivalAnswer {
-				message.Body = binary.AppendUvarint(message.Body[:1:1], 3) // prompt, 0 ms ago
+			if message.Kind == witness.KindListing {
+				message.Body = (&witness.Listing{Below: orderset.MaxPrecedence, Generation: 1, IsLast: true}).Encode()
 			}
 			return true
 		}
@@ -185,7 +186,7 @@ func TestPartnerThatLostThePushDoesNotMakeNewCommandBacklog(t *testing.T) {
 		station.filterIncoming = nil
 		pushEnvelope(relays[0], station, command.Envelope)
 		f.requireEndOfRecovery(20*time.Minute, station)
-		if station.backlog[command.ID] {
+		if station.isBacklog(command.ID) {
 			t.Errorf("seed %d: a command from 30 s after the start is backlog, expected a live order", seed)
 		}
 	}

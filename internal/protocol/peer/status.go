@@ -9,6 +9,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
 	"marrowbasin.example/quorumcast/internal/protocol/session"
 	"marrowbasin.example/quorumcast/internal/protocol/survey"
+	"marrowbasin.example/quorumcast/internal/protocol/witness"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -27,12 +28,15 @@ type Status struct {
 	NeighborCount int
 	Neighbors     []NeighborStatus
 	LossRate      float64
+	// OverdueOrders are in force at this device, but only their headers have arrived.
+	OverdueOrders []record.OrderID
 
-	Chain    chain.Status
-	CatchUp  reconcile.Status
-	Sessions session.Counters
-	Surveys  survey.Counters
-	Counters Counters
+	Chain     chain.Status
+	CatchUp   reconcile.Status
+	Witnesses witness.Status
+	Sessions  session.Counters
+	Surveys   survey.Counters
+	Counters  Counters
 }
 
 // NeighborStatus describes one link that carries broadcast.
@@ -63,7 +67,7 @@ func (p *Peer) Status(now time.Duration) Status {
 		OrderCount: p.orderSet.Count() - p.orderSet.UnwrittenCount(), UnwrittenCount: p.orderSet.UnwrittenCount(),
 		WriteFailure: p.orderSet.WriteFailure(), WindowStart: p.orderSet.WindowStart(), LossRate: p.endpoint.LossRate(),
 		Chain: p.chain.Status(), CatchUp: p.reconciler.Status(now), Sessions: p.endpoint.Sessions().Counters(), Counters: p.counters,
-		Surveys: p.surveyor.Counters(),
+		Surveys: p.surveyor.Counters(), Witnesses: p.witnesses.GetStatus(), OverdueOrders: p.successors.ListOverdue(now),
 	}
 	for l := range p.endpoint.Links() {
 		if !p.overlay.IsNeighbor(l) {

@@ -422,8 +422,7 @@ func (r *Reconciler) addListed(now time.Duration, p *partner, entries []ListedEn
 	r.progress.handleListing(now, r.missing.countUndeferred(), len(entries))
 	for _, entry := range entries {
 		if r.missing.find(entry.ID) == nil && r.missing.getCount() < maxMissingOrders {
-			// A recovering peer cannot tell a lost push from backlog, which its neighbors would take for new orders.
-			isRecent := r.progress.isSynchronized && !r.recovery.isActive && entry.IssuedAt > r.orderSet.NewestIssuedAt()-maxRecentAge.Milliseconds()
+			isRecent := r.progress.isSynchronized && entry.IssuedAt > r.orderSet.NewestIssuedAt()-maxRecentAge.Milliseconds()
 			r.missing.add(&missingOrder{ListedEntry: entry, lister: p, isRecent: isRecent})
 		}
 	}

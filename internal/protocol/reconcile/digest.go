@@ -88,12 +88,11 @@ func (r *Reconciler) sendDigest(now time.Duration, p *partner, stage Stage) {
 	digest := Digest{Stage: stage, Salt: r.config.Random.Uint32(), From: r.orderSet.WindowStart(), Until: r.orderSet.NewestIssuedAt()}
 	summary := r.orderSet.Index().Summarize(digest.getRange())
 	digest.Count, digest.Fingerprint = summary.Count, computeFingerprint(digest.Salt, summary)
-	digest.Sender = r.getSenderState()
-	if stage == StageProbe || digest.Sender != p.sentState { // the retransmission of an older digest would replace this one
+	if stage == StageProbe { // the retransmission of an older digest would replace this one
 		p.link.CancelKind(KindDigest, link.MaxMessageSize)
 	}
 	p.link.Send(link.Message{Kind: KindDigest, Priority: link.PriorityOrder, Body: digest.Encode()})
-	p.exchangedAt, p.sentAt, p.sentCount, p.sentState = now, now, r.orderSet.Count(), digest.Sender
+	p.exchangedAt, p.sentAt, p.sentCount = now, now, r.orderSet.Count()
 }
 
 // SendDigest lets the remote end of l find what it lacks.
@@ -108,7 +107,6 @@ func (r *Reconciler) handleDigest(now time.Duration, p *partner, body []byte) er
 	if err != nil || p.hasDigest && digest == p.digest {
 		return err
 	}
-	r.handleSenderState(now, p, digest.Sender)
 	p.digest, p.hasDigest, p.exchangedAt, p.notHeldRun = digest, true, now, 0
 	held := r.orderSet.Index().Summarize(digest.getRange())
 	isMatch, difference := digest.matches(held), digest.Count-held.Count

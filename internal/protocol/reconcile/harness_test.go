@@ -132,7 +132,7 @@ func (n *node) start() {
 	}, n)
 	n.Reconciler = New(Config{
 		OrderSet: held, Endpoint: n.endpoint, Link: n.class, Random: random, PublicKeyCost: 70 * time.Microsecond,
-		Contacts: n, StartedAt: n.fleet.Now(), Logger: slog.New(slog.NewTextHandler(&n.log, nil)), SavedState: n.savedState, SaveState: func(state []byte) { n.savedState = state },
+		StartedAt: n.fleet.Now(), Logger: slog.New(slog.NewTextHandler(&n.log, nil)), SavedState: n.savedState, SaveState: func(state []byte) { n.savedState = state },
 	})
 }
 
@@ -143,10 +143,6 @@ func (n *node) resetCounters() {
 
 func (n *node) Chain() *record.Chain { return administrators.Chain }
 func (n *node) IsDeliveryHeld() bool { return false }
-
-func (n *node) CountOthers() int                 { return 0 }
-func (n *node) IsConfigured(netip.AddrPort) bool { return false }
-func (n *node) VisitBootstrap(time.Duration)     {}
 
 func (n *node) CheckSealed(envelope *record.Envelope) error {
 	if n.unsealed[envelope.ID()] {

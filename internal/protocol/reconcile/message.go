@@ -13,18 +13,16 @@ import (
 
 // The message kinds. docs/protocol-reconciliation.md gives their encodings.
 const (
-	KindDigest        = wire.KindReconcile + iota // Digest
-	KindQuery                                     // Query
-	KindAnswer                                    // Answer
-	KindRequest                                   // Request
-	KindOrder                                     // tag, length-prefixed envelope, payload
-	KindPiece                                     // tag, piece index, piece
-	KindRefusal                                   // refusal reason, tags
-	KindCancel                                    // tags
-	KindOffer                                     // Answer with one range, whose salt is the offer's number
-	KindOfferAnswer                               // number, bit mask of the lacking orders
-	KindArrivalQuery                              // number, ID prefixes
-	KindArrivalAnswer                             // number, then age and arrivalKind of each order
+	KindDigest      = wire.KindReconcile + iota // Digest
+	KindQuery                                   // Query
+	KindAnswer                                  // Answer
+	KindRequest                                 // Request
+	KindOrder                                   // tag, length-prefixed envelope, payload
+	KindPiece                                   // tag, piece index, piece
+	KindRefusal                                 // refusal reason, tags
+	KindCancel                                  // tags
+	KindOffer                                   // Answer with one range, whose salt is the offer's number
+	KindOfferAnswer                             // number, bit mask of the lacking orders
 )
 
 // Limits of the wire format. A message above them is malformed.
@@ -82,7 +80,6 @@ const (
 // Until is the sender's newest issue time.
 type Digest struct {
 	Stage       Stage
-	Sender      SenderState
 	Salt        uint32
 	From, Until int64
 	Count       int
@@ -99,7 +96,7 @@ func (d *Digest) matches(summary orderset.Summary) bool {
 
 // Encode returns the body of a KindDigest message.
 func (d *Digest) Encode() []byte {
-	flags := byte(d.Stage) | byte(d.Sender.Completeness)<<2 | byte(encodeBool(d.Sender.IsRecovering))<<4
+	flags := byte(d.Stage)
 	encoded := binary.BigEndian.AppendUint32(append(make([]byte, 0, 32), flags), d.Salt)
 	encoded = binary.AppendUvarint(encoded, uint64(d.From))
 	encoded = binary.AppendUvarint(encoded, uint64(d.Until-d.From))
@@ -112,7 +109,6 @@ func DecodeDigest(body []byte) (Digest, error) {
 	reader := wire.NewReader(body)
 	flags := reader.Byte()
 	d := Digest{Stage: min(Stage(flags&3), StageFinal), Salt: reader.Uint32(), From: readTime(reader, math.MaxInt64-1)}
-	d.Sender = SenderState{Completeness: min(Completeness(flags>>2&3), CompletenessFull), IsRecovering: flags>>4&1 != 0}
 	d.Until = d.From + readTime(reader, math.MaxInt64-1-d.From)
 	d.Count, d.Fingerprint = reader.Count(maxSetSize), reader.Uint64()
 	return d, reader.Err()

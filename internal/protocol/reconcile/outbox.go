@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/overlay"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -135,4 +136,26 @@ func (r *Reconciler) handleOfferAnswer(now time.Duration, p *partner, body []byt
 	}
 	r.wakeAt(o.offerAt)
 	return nil
+}
+
+// drawPartner returns a random partner of the highest rank, or nil if all ranks are negative.
+// Responsive partners precede all others, and relays precede leaves of the same rank.
+func (r *Reconciler) drawPartner(rankPartner func(*partner) int) (best *partner) {
+	bestScore := -1.0
+	for _, p := range r.partners.All() {
+		if rank := rankPartner(p); rank >= 0 {
+			score := float64(16*encodeBool(p.link.IsResponsive())+2*rank+encodeBool(overlay.IsRelay(*p.getClass()))) + r.config.Random.Float64()
+			if score > bestScore {
+				best, bestScore = p, score
+			}
+		}
+	}
+	return best
+}
+
+func encodeBool(value bool) int {
+	if value {
+		return 1
+	}
+	return 0
 }

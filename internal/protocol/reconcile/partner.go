@@ -42,10 +42,8 @@ type partner struct {
 	isBehind       bool // it lacked orders of this peer that were not merely in flight
 	isProvisional  bool // its last comparison counted missing orders as known
 	isFinalDue     bool
-	isServed       bool        // it is catching up from this peer, until servedUntil
-	hasOffer       bool        // it was offered orders of the outbox
-	hasMissedPoll  bool        // it has not answered an arrival query in time
-	sentState      SenderState // in the last digest to the partner
+	isServed       bool // it is catching up from this peer, until servedUntil
+	hasOffer       bool // it was offered orders of the outbox
 	evaluateAt     time.Duration
 	exchangedAt    time.Duration // last digest in either direction
 	sentAt         time.Duration // last digest to the partner

@@ -11,7 +11,6 @@ package reconcile
 import (
 	"log/slog"
 	"math/rand/v2"
-	"net/netip"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
@@ -19,15 +18,6 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/record"
 )
-
-// Contacts are the peers whose addresses the operator has configured.
-type Contacts interface {
-	// CountOthers returns their number, without this peer itself.
-	CountOthers() int
-	IsConfigured(netip.AddrPort) bool
-	// VisitBootstrap opens links to some of them.
-	VisitBootstrap(now time.Duration)
-}
 
 // Config holds the dependencies of a Reconciler. Every function and Logger may be nil.
 type Config struct {
@@ -38,10 +28,7 @@ type Config struct {
 	PublicKeyCost time.Duration
 	Logger        *slog.Logger
 
-	Contacts  Contacts
 	StartedAt time.Duration
-	// IsRecovering means that the disk was empty or restored, and has not had the backlog since.
-	IsRecovering bool
 	// Published lists orders on disk that were published at this peer, oldest first.
 	Published []record.OrderID
 
@@ -53,8 +40,6 @@ type Config struct {
 	IsBlocked func(*link.Link) bool
 	// IsChainPending reports that this peer is comparing or extending its chain, so blocked links may soon be unblocked.
 	IsChainPending func() bool
-	// IsChainCurrent reports that no rotation or supplement is awaited, which could admit further orders.
-	IsChainCurrent func(now time.Duration) bool
 	// IsSealPendingAt reports that an order with this issue time could not be accepted yet, because its
 	// seal page has not arrived. Call HandleChainChanged when a page arrives.
 	IsSealPendingAt func(issuedAt int64) bool
@@ -87,9 +72,6 @@ func (c *Config) applyDefaults() {
 	}
 	if c.IsChainPending == nil {
 		c.IsChainPending = func() bool { return false }
-	}
-	if c.IsChainCurrent == nil {
-		c.IsChainCurrent = func(time.Duration) bool { return true }
 	}
 	if c.IsSealPendingAt == nil {
 		c.IsSealPendingAt = func(int64) bool { return false }
@@ -126,10 +108,7 @@ type Reconciler struct {
 	server   server
 	progress progress
 
-	recovery   recovery
-	classifier classifier
-	arrivals   arrivalLog
-	outbox     outbox
+	outbox outbox
 
 	probeAt     time.Duration // next periodic digest
 	notifyAt    time.Duration // next digest to partners that may lack what catch-up has added
@@ -151,7 +130,6 @@ func New(config Config) *Reconciler {
 		fetcher: newFetcher(config.Link), server: newServer(config.Link),
 		progress: newProgress(config.OrderSet, config.SavedState),
 		probeAt:  wire.Never, notifyAt: wire.Never, lastLiveAt: minTime, deadline: wire.Never,
-		recovery: recovery{isActive: config.IsRecovering}, classifier: newClassifier(config.Link), arrivals: arrivalLog{startsAt: config.StartedAt},
 		warnBudget: wire.NewBudget(0.1, 5),
 	}
 	for _, id := range config.Published {
@@ -212,10 +190,6 @@ func (r *Reconciler) HandleMessage(now time.Duration, l *link.Link, kind wire.Ki
 		return r.handleOffer(now, p, body)
 	case KindOfferAnswer:
 		return r.handleOfferAnswer(now, p, body)
-	case KindArrivalQuery:
-		return r.handleArrivalQuery(now, p, body)
-	case KindArrivalAnswer:
-		return r.handleArrivalAnswer(now, p, body)
 	}
 	return nil
 }
@@ -294,7 +268,6 @@ func (r *Reconciler) HandleTimer(now time.Duration) {
 	r.advanceComparisons(now)
 	r.sendDueDigests(now)
 	r.updateProgress(now)
-	r.advanceRecovery(now)
 	r.sendOffer(now)
 	r.expirePieceCache(now)
 }
@@ -308,8 +281,6 @@ func (r *Reconciler) handleAccepted(now time.Duration, write orderset.Write) {
 		r.outbox.add(write.Order.ID(), now+offerDelay)
 		r.wakeAt(now + offerDelay)
 	}
-	r.recordArrival(now, write)
-	r.addPending(now, write)
 	r.detectGap(write.Origin)
 	r.discardPartial(write.Order.ID())
 	if order := r.missing.find(write.Order.ID()); order != nil {

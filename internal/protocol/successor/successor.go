@@ -67,6 +67,7 @@ func New(now time.Duration, config Config) *Tracker {
 	config.OrderSet.Subscribe(func(_ time.Duration, write orderset.Write) {
 		delete(t.pending.byPrefix, write.Order.ID().Prefix())
 		t.wakeForDeferred()
+		t.rewrapPredecessors(write.Order)
 	})
 	return t
 }

@@ -9,6 +9,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
 )
 
 const (
@@ -50,6 +51,23 @@ func (t *Tracker) BuildWrapper(l *link.Link, orderPrefix uint64) []byte {
 		wrapper = binary.BigEndian.AppendUint64(wrapper, successor.ID.Prefix())
 	}
 	return wrapper
+}
+
+// rewrapPredecessors makes the pending messages of the orders that a new one supersedes name it.
+func (t *Tracker) rewrapPredecessors(order *record.VerifiedOrder) {
+	if order.Header().OneShot {
+		return
+	}
+	subjectHash, verdicts := orderset.HashSubject(order.Header().Subject), map[uint64]bool{order.ID().Prefix(): false}
+	t.config.Endpoint.RewrapMessages(func(prefix uint64) bool {
+		hasSubject, isDecided := verdicts[prefix]
+		if !isDecided {
+			entry, _ := t.findHeader(prefix)
+			hasSubject = entry.SubjectHash == subjectHash
+			verdicts[prefix] = hasSubject
+		}
+		return hasSubject
+	})
 }
 
 func (t *Tracker) handleSuperseded(now time.Duration, l *link.Link, body []byte) error {

@@ -1,0 +1,68 @@
+package daemon
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"time"
+
+	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/protocol/peer"
+	"marrowbasin.example/quorumcast/internal/protocol/witness"
+)
+
+// IsRecovering reports whether the log was lost or restored, and has not held the backlog since.
+func (d *Daemon) IsRecovering() (isRecovering bool) {
+	d.Call(func(_ time.Duration, core *peer.Peer) { isRecovering = core.IsRecovering() })
+	return isRecovering
+}
+
+// CloseSnapshot makes the recovery stop waiting for the witnesses that have not answered.
+func (d *Daemon) CloseSnapshot() (err error) {
+	d.Call(func(now time.Duration, core *peer.Peer) { err = core.CloseSnapshot(now) })
+	if err != nil {
+		return client.NewError(client.CodeInvalidRequest, "%v", err)
+	}
+	d.options.Logger.Warn("an operator closed the recovery snapshot")
+	return nil
+}
+
+func (d *Daemon) getClocks() witness.Clocks {
+	clocks := witness.Clocks{WallClock: func(time.Duration) int64 { return d.options.Now().UnixMilli() }}
+	clocks.BootID, clocks.BootTime = readBootClock()
+	return clocks
+}
+
+// describeWitnesses adds the witnesses, the recovery and their problems to status.
+func describeWitnesses(status *client.Status, core *peer.Status) {
+	state := &core.Witnesses
+	status.Recovering, status.SnapshotOpen, status.UnconfirmedCount = state.IsRecovering, state.IsSnapshotOpen, state.UnconfirmedCount
+	status.Witnesses, status.NeighborsAreWitnesses = make([]client.Witness, len(state.Witnesses)), state.UsesNeighbors
+	var awaited []string
+	for index, w := range state.Witnesses {
+		status.Witnesses[index] = client.Witness{Address: w.Address.String(), Name: w.Name, Awaited: w.IsAwaited}
+		if w.IsAwaited {
+			awaited = append(awaited, w.Address.String())
+		}
+	}
+	if state.CoverageStart > 0 && state.CoverageStart > status.CatchUp.GapUntil.UnixMilli() {
+		status.CatchUp.GapFrom, status.CatchUp.GapUntil = client.Timestamp{}, client.NewTimestamp(state.CoverageStart)
+	}
+	if state.IsSnapshotOpen {
+		missing := "witnesses " + cmp.Or(strings.Join(awaited, ", "), "whose host names do not resolve")
+		if state.UsesNeighbors {
+			missing = "neighbors, since no witness is configured"
+		}
+		status.Problems = append(status.Problems, client.Problem{Code: client.ProblemSnapshotOpen, Message: fmt.Sprintf(
+			"the log is new or restored, and consumers get nothing while the peer waits for %s; "+
+				"restore the connection, or run 'quorumcast recovery close' if they are gone for good", missing)})
+	}
+	for _, id := range core.OverdueOrders {
+		status.OverdueOrders = append(status.OverdueOrders, id.String())
+	}
+	if count := len(core.OverdueOrders); count > 0 {
+		status.Problems = append(status.Problems, client.Problem{Code: client.ProblemSuccessorOverdue, Message: fmt.Sprintf(
+			"%d orders for this device, such as %s, have a verified header but are not in the log, and consumers skip their predecessors; "+
+				"wait for the transfer, or adopt them if they missed a seal", count, core.OverdueOrders[count-1])})
+	}
+}

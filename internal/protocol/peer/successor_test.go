@@ -1,0 +1,114 @@
+package peer
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/successor"
+	"marrowbasin.example/quorumcast/record"
+)
+
+func TestReturningStationNeverActsOnSupersededOrder(t *testing.T) {
+	for _, closeSize := range []int{0, 65536} {
+		for _, class := range []record.LinkClass{cellularClass, meteredClass, uhfClass} {
+			for _, isRestarted := range []bool{false, true} {
+				t.Run(fmt.Sprintf("%d bytes at %v kbit, restart %t", closeSize, class.DownlinkKbit, isRestarted), func(t *testing.T) {
+					for seed := range uint64(5) {
+						f := newTestFleet(t, seed)
+						relays := f.addRelays(0)
+						station := f.addStation(class, relays...)
+						f.settle()
+						station.host.Offline = true
+						open, closing := f.newAction("open", 0), f.newAction("close", closeSize)
+						f.publishAt(open, relays...)
+						f.Run(time.Second)
+						f.publishAt(closing, relays...)
+						if f.Run(3 * time.Second); isRestarted {
+							f.restart(station, relays...)
+						}
+						station.host.Offline = false
+						f.requireDelivery(closing, 5*time.Minute, station)
+						f.requireDelivery(open, 2*time.Minute, station)
+						f.requireActions(station, "close")
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestVerifiedHeaderSupersedesAcrossRestartAndIsReportedWhenOverdue(t *testing.T) {
+	f := newTestFleet(t, 1)
+	current, stale := f.addPeer(wiredClass), f.addPeer(wiredClass)
+	station := f.addStation(narrowbandClass, current)
+	f.settle()
+	open, closing := f.newAction("open", 0), f.newAction("close", 65536)
+	f.publishAt(open, stale)
+	f.publishAt(closing, current)
+	f.Run(5 * time.Second)
+	current.host.Offline = true
+	f.restart(station, stale)
+	f.requireDelivery(open, liveDeadline, station)
+	f.settle()
+	f.requireActions(station)
+	if overdue := station.Status(f.Now()).OverdueOrders; !slices.Equal(overdue, []record.OrderID{closing.ID}) || !station.assessOrder(open.ID).IsSuccessorOverdue {
+		t.Errorf("overdue orders %v, assessment %+v, expected %s in both", overdue, station.assessOrder(open.ID), closing.ID)
+	}
+	f.publishAt(closing, stale)
+	f.requireDelivery(closing, 2*time.Minute, station)
+	f.requireActions(station, "close")
+	if overdue := station.Status(f.Now()).OverdueOrders; len(overdue) > 0 {
+		t.Errorf("overdue orders %v, expected none", overdue)
+	}
+}
+
+func TestUnsealedSuccessorKeepsStationFromGoingBack(t *testing.T) {
+	for _, isWiped := range []bool{false, true} {
+		f := newTestFleet(t, 1)
+		holder, sealer := f.addPeer(wiredClass), f.addPeer(wiredClass)
+		open, closing := f.newAction("open", 0), f.newAction("close", 0)
+		f.publishAt(open, holder, sealer)
+		f.publishAt(closing, holder)
+		f.settle()
+		f.rotateAt(sealer, open)
+		f.restart(holder, sealer)
+		f.settle()
+		station := f.addStation(cellularClass, holder)
+		if isWiped { // Only the witness knows the successor, and only the other peer delivers.
+			holder.filterOutgoing = func(_ *link.Link, message *link.Message) bool { return message.OrderPrefix == 0 }
+			station.setWitnesses(holder)
+			f.restore(station, nil, sealer)
+		}
+		f.requireDelivery(open, 2*time.Minute, station)
+		f.settle()
+		f.requireActions(station)
+		holder.filterOutgoing = nil
+		f.requirePublication(sealer, f.keys.Adopt(closing.ID), nil)
+		f.requireDelivery(closing, 2*time.Minute, station)
+		f.requireActions(station, "close")
+	}
+}
+
+func TestInventedSuccessorDelaysOnlyTheCopiesOfItsSender(t *testing.T) {
+	for seed := range uint64(5) {
+		f := newTestFleet(t, seed)
+		relays := f.addRelays(0)
+		station := f.addStation(cellularClass, relays...)
+		f.settle()
+		relays[0].filterOutgoing = func(l *link.Link, message *link.Message) bool {
+			if message.OrderPrefix != 0 && l.Certificate().Serial == station.getSerial() {
+				wrapper := append(binary.BigEndian.AppendUint64([]byte{1}, f.random.Uint64()), byte(message.Kind))
+				message.Kind, message.Body = successor.KindSuperseded, append(wrapper, message.Body...)
+			}
+			return true
+		}
+		order := f.newAction("close", 4096)
+		f.publishAt(order, relays[0])
+		f.requireDelivery(order, 5*time.Second, station)
+		f.requireActions(station, "close")
+	}
+}

@@ -1,0 +1,65 @@
+package peer
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/internal/protocol/witness"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// IsRecovering reports whether the log was lost or restored, and has not held the backlog since.
+func (p *Peer) IsRecovering() bool { return p.witnesses.IsRecovering() }
+
+// CloseSnapshot is the operator's override of a recovery that waits for witnesses; see witness.Service.CloseSnapshot.
+func (p *Peer) CloseSnapshot(now time.Duration) error {
+	p.setTime(now)
+	return p.witnesses.CloseSnapshot(now)
+}
+
+// Confirm finds out whether enough other peers have a record that is on this peer's disk.
+// Exactly one PublishResult with token follows, once they do or the record makes no more progress.
+func (p *Peer) Confirm(now time.Duration, token uint64, id record.Hash) {
+	p.setTime(now)
+	report := func(confirmation witness.Confirmation, err error) {
+		p.pending.PublishResults = append(p.pending.PublishResults, PublishResult{Token: token, Confirmation: confirmation, Err: err})
+	}
+	if err := p.witnesses.Confirm(now, id, func(confirmation witness.Confirmation) { report(confirmation, nil) }); err != nil {
+		report(witness.Confirmation{}, err)
+	}
+}
+
+// ListUnconfirmedOrders returns the orders whose bodies no disk cap may remove, because they have not spread.
+func (p *Peer) ListUnconfirmedOrders() []record.OrderID { return p.witnesses.ListUnconfirmed() }
+
+func (p *Peer) newWitnessService(now time.Duration, config *Config, random *rand.Rand) *witness.Service {
+	return witness.New(now, witness.Config{
+		Endpoint: p.endpoint, Overlay: p.overlay, Chain: p.chain, OrderSet: p.orderSet, Successors: p.successors,
+		Random: random, Logger: config.Logger, Clocks: config.Clocks,
+		BootstrapCount: config.BootstrapCount, PinnedCount: config.PinnedCount,
+		LogEpoch: config.LogEpoch, IsNeverRun: config.IsNeverRun, Published: config.Published, State: config.State,
+		SaveState: p.saveState, IsCaughtUp: p.isCaughtUp,
+		Offer:                func(now time.Duration, l *link.Link, _ record.OrderID) { p.reconciler.SendDigest(now, l) },
+		OnEligibilityChanged: func() { p.pending.IsEligibilityChanged = true },
+	})
+}
+
+func (p *Peer) isChainCurrent(now time.Duration) bool {
+	return !p.chain.IsDeliveryHeld() && !p.chain.IsAwaitingAmendments(now)
+}
+
+func (p *Peer) isCaughtUp(now time.Duration) bool {
+	return p.orderSet.UnwrittenCount() == 0 && p.isChainCurrent(now) && p.reconciler.Status(now).Synchronized
+}
+
+func (p *Peer) isWitnessing(now time.Duration, l *link.Link) bool { return p.witnesses.IsBusy(now, l) }
+
+func (p *Peer) handleDelivered(now time.Duration, id record.OrderID) {
+	p.successors.HandleWritten(id)
+	if entry, isHeld := p.orderSet.Index().Find(id); isHeld && entry.Origin == orderset.OriginPublish {
+		p.witnesses.AddPublication(now, id)
+	}
+	p.witnesses.Wake(now)
+}

@@ -1,0 +1,219 @@
+package witness
+
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/overlay"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+const (
+	// maxNeighborWitnessCount limits the neighbors that stand in for witnesses.
+	maxNeighborWitnessCount = 8
+	// minRetryDelay is the first delay between two attempts to reach a witness. It doubles with each.
+	minRetryDelay = 250 * time.Millisecond
+	// A question goes to one more witness for each minEscalationDelay, plus the time of escalationBytes, without progress.
+	minEscalationDelay = time.Second
+	escalationBytes    = 6 << 10
+)
+
+// contact is one address of a witness.
+type contact struct {
+	overlay.Contact
+	// key and name are those of the device that last answered there. name is empty before that.
+	key  record.DeviceKey
+	name string
+
+	// isNeeded is true if the latest HandleTimer had a question for it.
+	isNeeded           bool
+	keptUntil, retryAt time.Duration
+	attemptCount       int
+	// listingRequest and timeRequest are the questions on Link.
+	listingRequest, timeRequest request
+}
+
+// request is the retry state of a question.
+type request struct {
+	retryAt   time.Duration
+	sentCount int
+}
+
+// contacts are the addresses of a peer's witnesses, in a random order of preference.
+type contacts struct {
+	list []*contact
+	// configuredCount is the number of configured entries other than this peer. With 0, list holds neighbors.
+	configuredCount int
+}
+
+func (c *contacts) usesNeighbors() bool { return c.configuredCount == 0 }
+
+func (c *contacts) findByLink(l *link.Link) *contact {
+	if index := slices.IndexFunc(c.list, func(w *contact) bool { return w.Link == l }); index >= 0 {
+		return c.list[index]
+	}
+	return nil
+}
+
+func (c *contacts) forgetLink(l *link.Link) {
+	for _, w := range c.list {
+		if w.Link == l {
+			w.Link = nil
+		}
+	}
+}
+
+func (c *contacts) resetBackoff() {
+	for _, w := range c.list {
+		w.attemptCount, w.retryAt = 0, wire.Past
+	}
+}
+
+// listDistinct omits the further addresses of a device.
+func (c *contacts) listDistinct() (distinct []*contact) {
+	for _, w := range c.list {
+		index := slices.IndexFunc(distinct, func(other *contact) bool { return w.name != "" && other.key == w.key })
+		if index < 0 {
+			distinct = append(distinct, w)
+		} else if distinct[index].Link == nil && (w.Link != nil || w.attemptCount < distinct[index].attemptCount) {
+			distinct[index] = w
+		}
+	}
+	return distinct
+}
+
+// count returns the number of witnesses. A host name counts once, resolved or not, unless it has led to several devices.
+func (c *contacts) count() int {
+	distinct, deviceCount := c.listDistinct(), 0
+	for _, w := range distinct {
+		if w.name != "" {
+			deviceCount++
+		}
+	}
+	unresolvedCount := max(0, c.configuredCount-len(c.list))
+	return max(deviceCount, min(c.configuredCount, len(distinct)+unresolvedCount))
+}
+
+// listCurrentContacts returns the bootstrap addresses, or else the pinned ones, or else the neighbors.
+func (s *Service) listCurrentContacts() (current []overlay.Contact, configuredCount int) {
+	bootstrap, pinned := s.config.Overlay.ListContacts()
+	for index, configured := range [][]overlay.Contact{bootstrap, pinned} {
+		configuredCount = cmp.Or([]int{s.config.BootstrapCount, s.config.PinnedCount}[index], len(configured))
+		addressCount := len(configured)
+		current = slices.DeleteFunc(configured, func(c overlay.Contact) bool { return c.IsOwn })
+		if len(current) < addressCount {
+			configuredCount--
+		}
+		if configuredCount > 0 {
+			return current, configuredCount
+		}
+	}
+	for l := range s.config.Endpoint.Links() {
+		if s.config.Overlay.IsNeighbor(l) && len(current) < maxNeighborWitnessCount {
+			current = append(current, overlay.Contact{Address: l.Address(), Link: l})
+		}
+	}
+	return current, 0
+}
+
+func (s *Service) refreshContacts() {
+	c := &s.contacts
+	var current []overlay.Contact
+	current, c.configuredCount = s.listCurrentContacts()
+	c.list = slices.DeleteFunc(c.list, func(w *contact) bool {
+		return !slices.ContainsFunc(current, func(other overlay.Contact) bool { return other.Address == w.Address })
+	})
+	for _, update := range current {
+		w := s.findOrAddContact(update.Address)
+		if update.Link != nil && update.Link != w.Link {
+			certificate := update.Link.Certificate()
+			w.key, w.name, w.attemptCount = certificate.DeviceKey, certificate.Name, 0
+			w.listingRequest, w.timeRequest = request{}, request{}
+		}
+		w.Contact, w.isNeeded = update, false
+	}
+}
+
+func (s *Service) findOrAddContact(address netip.AddrPort) *contact {
+	c := &s.contacts
+	index := slices.IndexFunc(c.list, func(w *contact) bool { return w.Address == address })
+	if index < 0 {
+		index = s.config.Random.IntN(len(c.list) + 1)
+		c.list = slices.Insert(c.list, index, &contact{keptUntil: wire.Past, retryAt: wire.Past})
+	}
+	return c.list[index]
+}
+
+// demand describes a question for some witnesses.
+type demand struct {
+	count int
+	// progressAt is when the question arose, or last got an answer.
+	progressAt    time.Duration
+	maxRetryDelay time.Duration
+	isEligible    func(*contact) bool
+}
+
+// escalate returns count plus one for each escalation delay since progressAt, at most limit.
+func (s *Service) escalate(now, progressAt time.Duration, count, limit int) int {
+	access := s.config.Endpoint.GetAccessEstimate()
+	delay := minEscalationDelay + min(access.Uplink, access.Downlink).ComputeTransmitTime(escalationBytes)
+	stepCount := int(min((now-progressAt)/delay, time.Duration(limit)))
+	if count+stepCount < limit {
+		s.wakeAt(progressAt + time.Duration(stepCount+1)*delay)
+	}
+	return min(count+stepCount, limit)
+}
+
+// rank is lower for a contact that can answer sooner.
+func (w *contact) rank() int {
+	switch {
+	case w.Link != nil && w.Link.IsResponsive():
+		return 0
+	case w.Link == nil && w.IsConnecting:
+		return 1
+	}
+	return 2 + w.attemptCount
+}
+
+// acquireWitnesses opens links to as many witnesses as d needs, and returns those that can be asked now.
+func (s *Service) acquireWitnesses(now time.Duration, d demand) (ready []*contact) {
+	candidates := slices.DeleteFunc(s.contacts.listDistinct(), func(w *contact) bool { return !d.isEligible(w) })
+	slices.SortStableFunc(candidates, func(a, b *contact) int { return a.rank() - b.rank() })
+	for _, w := range candidates[:s.escalate(now, d.progressAt, d.count, len(candidates))] {
+		w.isNeeded = true
+		switch {
+		case w.Link != nil:
+			ready = append(ready, w)
+		case s.contacts.usesNeighbors():
+		case w.IsConnecting:
+			s.wakeAt(now + minEscalationDelay)
+		case now < w.retryAt:
+			s.wakeAt(w.retryAt)
+		default:
+			s.config.Overlay.VisitContact(now, w.Address)
+			delay := min(minRetryDelay<<min(w.attemptCount, 20), d.maxRetryDelay)
+			w.IsConnecting, w.retryAt = true, now+delay/2+time.Duration(s.config.Random.Int64N(int64(delay)))
+			w.attemptCount++
+			s.wakeAt(now + minEscalationDelay)
+		}
+	}
+	return ready
+}
+
+// takeTurn reports whether the question r must be sent on l now, and if so schedules its repetition. Questions are
+// repeated here and not by the link, because each copy states the time of its transmission.
+func (s *Service) takeTurn(now time.Duration, l *link.Link, r *request) bool {
+	isDue := r.sentCount == 0 || now >= r.retryAt
+	if isDue {
+		const quickRepeatCount, maxRepeatDelay = 4, 10 * time.Second
+		timeout := l.GetEstimate().Timeout
+		r.retryAt = now + max(timeout, min(timeout<<min(max(0, r.sentCount-quickRepeatCount), 16), maxRepeatDelay))
+		r.sentCount++
+	}
+	s.wakeAt(r.retryAt)
+	return isDue
+}

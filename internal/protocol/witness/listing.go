@@ -1,0 +1,158 @@
+package witness
+
+import (
+	"iter"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+)
+
+const (
+	maxPageSize = 32 << 10
+	// listedOrderSize is the usual encoded size of a ListedOrder.
+	listedOrderSize = 16
+	// One link may make this peer examine listingBurst index entries at once, and listingRate a second after that.
+	// All links together may cause totalListingFactor times as much, which takes about a fifth of a core.
+	listingBurst       = 200_000
+	listingRate        = 20_000
+	totalListingFactor = 50
+	// listingRequestCost is charged for each page, for its bytes and its disk read.
+	listingRequestCost = 500
+)
+
+func newListingBudget(factor float64) wire.Budget {
+	return wire.NewBudget(factor*listingRate, listingBurst)
+}
+
+// handleListingRequest keeps no state between pages: each request states the age again.
+func (s *Service) handleListingRequest(now time.Duration, l *link.Link, body []byte) error {
+	request, err := DecodeListingRequest(body)
+	c := s.getClient(now, l)
+	if err != nil || l.IsPending(KindListing, request.Below.Prefix) || c.listingBudget.Available(now) <= 0 || s.listingBudget.Available(now) <= 0 {
+		return err
+	}
+	// A recovering peer cannot list what its own lost disk held. It only bounds that, and lists the rest when it has
+	// recovered. Its own witnesses get what it has now, or a network that lost every disk would wait for itself.
+	isPostponed := s.IsRecovering() && !request.IsNeverRun && s.contacts.findByLink(l) == nil
+	bound := s.findBound()
+	if isPostponed && (!request.NeedsBound || s.IsSnapshotOpen() || bound.Precedence().Compare(s.snapshot.bound) < 0) {
+		return nil
+	}
+	listing, examinedCount := s.startListing(now, &request), 0
+	if !isPostponed {
+		examinedCount = s.fillListing(now, &listing, &request, l.Certificate().ListTargets())
+	}
+	c.listingBudget.Charge(now, float64(examinedCount+listingRequestCost))
+	s.listingBudget.Charge(now, float64(examinedCount+listingRequestCost))
+	message := link.Message{Kind: KindListing, Priority: link.PriorityOrder, Key: request.Below.Prefix}
+	if request.Below != orderset.MaxPrecedence {
+		message.Priority = link.PriorityCatchUp
+	}
+	sendListing := func(_ time.Duration, result orderset.ReadResult) {
+		listing.Bound = result.Envelope // After a failed read, the asking peer repeats its request.
+		message.Body = listing.Encode()
+		s.send(l, message)
+	}
+	if request.NeedsBound && (isPostponed || len(listing.Entries) > 0) {
+		s.config.OrderSet.Read(now, bound.ID, sendListing)
+	} else {
+		sendListing(now, orderset.ReadResult{})
+	}
+	return nil
+}
+
+func (s *Service) startListing(now time.Duration, request *ListingRequest) Listing {
+	orders := s.config.OrderSet
+	listing := Listing{
+		Below: request.Below, Floor: request.Floor, BeganAt: s.readWallClock(now) - request.MinAge.Milliseconds(),
+		Generation: orders.Chain().Generation(), IsRecovering: s.IsRecovering(),
+	}
+	if request.Below == orderset.MaxPrecedence {
+		listing.Floor = orders.WindowStart()
+		older := orders.Index().Summarize(orderset.Range{To: orderset.Key{IssuedAt: listing.Floor}})
+		listing.HasOlder = older.Count > 0 || s.getCoverageStart() > 0
+	}
+	return listing
+}
+
+// fillListing adds the entries for a device with the given targets.
+func (s *Service) fillListing(now time.Duration, listing *Listing, request *ListingRequest, targets []string) (examinedCount int) {
+	listing.IsLast = true
+	wasHeld := func(entry *orderset.Entry) bool { return s.dateEntry(now, entry, request) != datingAfter }
+	for entry := range s.iterateByPrecedence(request.Below, listing.Floor) {
+		examinedCount++
+		dating := s.dateEntry(now, entry, request)
+		if _, isCovered := s.config.OrderSet.Index().ListCoveringSuccessors(entry, targets, wasHeld); isCovered || dating == datingAfter {
+			continue
+		}
+		if len(listing.Entries) > request.SizeLimit/listedOrderSize {
+			listing.IsLast = false
+			break
+		}
+		listed := ListedOrder{Precedence: entry.Precedence(), Dating: dating, OneShot: entry.OneShot}
+		listed.IsUnavailable = entry.Pruned || !s.config.Chain.IsSealed(*entry)
+		if !entry.OneShot {
+			listed.SubjectTag = uint32(entry.SubjectHash)
+		}
+		listing.Entries = append(listing.Entries, listed)
+	}
+	return examinedCount
+}
+
+// iterateByPrecedence yields the held orders below a precedence and issued from floor on, in descending precedence.
+// The index is sorted by issue time, so it takes one pass for each generation.
+func (s *Service) iterateByPrecedence(below orderset.Precedence, floor int64) iter.Seq[*orderset.Entry] {
+	return func(yield func(*orderset.Entry) bool) {
+		keys := orderset.Range{From: orderset.Key{IssuedAt: floor}, To: orderset.MaxKey}
+		for generation := min(below.Generation, s.config.OrderSet.Chain().Generation()); generation > 0; {
+			var nextGeneration uint32
+			for entry := range s.config.OrderSet.Index().Descending(keys) {
+				if entry.Generation < generation {
+					nextGeneration = max(nextGeneration, entry.Generation)
+				} else if entry.Generation == generation && entry.Precedence().Compare(below) < 0 && !yield(entry) {
+					return
+				}
+			}
+			generation = nextGeneration
+		}
+	}
+}
+
+// findBound returns the unpruned order of highest precedence, or zero.
+func (s *Service) findBound() orderset.Entry {
+	for entry := range s.iterateByPrecedence(orderset.MaxPrecedence, s.config.OrderSet.WindowStart()) {
+		if !entry.Pruned {
+			return *entry
+		}
+	}
+	return orderset.Entry{}
+}
+
+// dateEntry decides whether this peer held entry when the asking peer's log began. Only the monotonic clock can
+// show that it did not.
+func (s *Service) dateEntry(now time.Duration, entry *orderset.Entry, request *ListingRequest) Dating {
+	isLive := entry.IsAcceptedSinceStart && entry.Origin != orderset.OriginCatchUp
+	age := now - time.Duration(entry.ArrivedAt)*time.Millisecond
+	if !entry.IsAcceptedSinceStart {
+		age = now - s.startedAt
+		wallAge := s.readWallClock(now) - entry.ArrivedAt
+		if wallAge >= request.MaxAge.Milliseconds() {
+			return DatingBefore
+		} else if age < request.MaxAge && wallAge < age.Milliseconds() { // The wall clock has gone back.
+			return DatingUnknown
+		}
+	}
+	// A late neighbor can push an old order to a peer that has lost its log.
+	mayPredateOwnLog := s.snapshot != nil && s.snapshot.mayContain(entry) && (!isLive || !s.config.IsNeverRun)
+	switch {
+	case age >= request.MaxAge:
+		return DatingBefore
+	case entry.IsArrivalDelayed || mayPredateOwnLog && (!isLive || s.snapshot.isClosed):
+		return DatingUnknown
+	case !isLive || age >= request.MinAge || mayPredateOwnLog:
+		return DatingLate
+	}
+	return datingAfter
+}

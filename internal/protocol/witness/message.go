@@ -1,0 +1,170 @@
+package witness
+
+import (
+	"encoding/binary"
+	"math"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// The kinds of messages.
+const (
+	KindListingRequest = wire.KindWitness + iota // ListingRequest
+	KindListing                                  // Listing
+	KindTimeRequest                              // the sender's monotonic time (8 bytes)
+	KindTime                                     // that time, and the sender's Unix time in milliseconds (8 bytes each)
+	KindStorageRequest                           // record ID, and 1 if the receiver must find a further holder itself
+	KindStored                                   // record ID and a storageLevel
+)
+
+// ListingRequest asks for one page of the orders that the receiver held when the sender's log began.
+type ListingRequest struct {
+	// MinAge is a proven lower bound of the time since the log began. MaxAge is that time by the sender's wall clock.
+	MinAge, MaxAge time.Duration
+	// Below is the precedence above the first entry: orderset.MaxPrecedence for the first page.
+	Below orderset.Precedence
+	// Floor is Listing.Floor of the first page.
+	Floor     int64
+	SizeLimit int
+	// NeedsBound asks for Listing.Bound.
+	NeedsBound bool
+	IsNeverRun bool
+}
+
+// Listing is one page of a witness's answer.
+type Listing struct {
+	Below orderset.Precedence
+	// Floor is the issue time below which nothing is listed.
+	Floor int64
+	// BeganAt is the start of the asking peer's log on the witness's wall clock.
+	BeganAt    int64
+	Generation uint32
+	// IsLast means that no entry follows, and HasOlder that the network had orders before Floor.
+	IsRecovering, IsLast, HasOlder bool
+	// Bound is the envelope of an order whose precedence is at least that of every entry.
+	Bound []byte
+	// Entries are in descending precedence.
+	Entries []ListedOrder
+}
+
+// Dating says how a witness knows that it may have held an order when the asking peer's log began.
+type Dating uint8
+
+// The values of Dating.
+const (
+	DatingBefore  Dating = iota // it held the order
+	DatingUnknown               // it cannot date the order
+	DatingLate                  // the order probably came later, but not provably, or by catch-up
+	datingAfter                 // the order is new, and is not listed
+)
+
+// ListedOrder is a one-shot command for the asking device, or its latest order of one subject.
+type ListedOrder struct {
+	orderset.Precedence
+	// SubjectTag is the low half of orderset.Entry.SubjectHash. It is 0 for a one-shot command.
+	SubjectTag uint32
+	Dating     Dating
+	OneShot    bool
+	// IsUnavailable means that the order is pruned or unsealed at the witness.
+	IsUnavailable bool
+}
+
+func appendPrecedence(encoded []byte, p orderset.Precedence) []byte {
+	encoded = binary.AppendUvarint(binary.AppendUvarint(encoded, uint64(p.Generation)), uint64(p.IssuedAt))
+	return binary.BigEndian.AppendUint64(encoded, p.Prefix)
+}
+
+func readPrecedence(reader *wire.Reader) orderset.Precedence {
+	generation := uint32(reader.Count(int(orderset.MaxPrecedence.Generation)))
+	return orderset.Precedence{Generation: generation, Key: orderset.Key{IssuedAt: readTimestamp(reader), Prefix: reader.Uint64()}}
+}
+
+func appendTimestamp(encoded []byte, milliseconds int64) []byte {
+	return binary.AppendUvarint(encoded, uint64(max(0, milliseconds)))
+}
+
+func readTimestamp(reader *wire.Reader) int64 { return int64(min(reader.Uvarint(), math.MaxInt64)) }
+
+func readDuration(reader *wire.Reader) time.Duration {
+	return time.Duration(min(readTimestamp(reader), (wire.Never/4).Milliseconds())) * time.Millisecond
+}
+
+// Encode returns the body of a message of KindListingRequest.
+func (r *ListingRequest) Encode() []byte {
+	encoded := []byte{wire.EncodeFlags(r.NeedsBound, r.IsNeverRun)}
+	for _, field := range []int64{r.MinAge.Milliseconds(), (r.MaxAge - r.MinAge).Milliseconds(), r.Floor, int64(r.SizeLimit)} {
+		encoded = appendTimestamp(encoded, field)
+	}
+	return appendPrecedence(encoded, r.Below)
+}
+
+// DecodeListingRequest is the inverse of ListingRequest.Encode.
+func DecodeListingRequest(body []byte) (r ListingRequest, err error) {
+	reader := wire.NewReader(body)
+	reader.Flags(&r.NeedsBound, &r.IsNeverRun)
+	r.MinAge = readDuration(reader)
+	r.MaxAge, r.Floor, r.SizeLimit = r.MinAge+readDuration(reader), readTimestamp(reader), reader.Count(maxPageSize)
+	r.Below = readPrecedence(reader)
+	return r, reader.Finish()
+}
+
+// Encode returns the body of a message of KindListing.
+func (l *Listing) Encode() []byte {
+	encoded := appendPrecedence([]byte{wire.EncodeFlags(l.IsRecovering, l.IsLast, l.HasOlder)}, l.Below)
+	encoded = binary.AppendUvarint(appendTimestamp(appendTimestamp(encoded, l.Floor), l.BeganAt), uint64(l.Generation))
+	encoded = wire.AppendLengthPrefixed(encoded, l.Bound)
+	previous := l.Below
+	for _, entry := range l.Entries {
+		isSameGeneration := entry.Generation == previous.Generation
+		flags := wire.EncodeFlags(isSameGeneration, entry.OneShot, entry.IsUnavailable, entry.Dating == DatingUnknown, entry.Dating == DatingLate)
+		encoded = append(encoded, flags)
+		if isSameGeneration {
+			encoded = binary.BigEndian.AppendUint64(appendTimestamp(encoded, previous.IssuedAt-entry.IssuedAt), entry.Prefix)
+		} else {
+			encoded = appendPrecedence(encoded, entry.Precedence)
+		}
+		if !entry.OneShot {
+			encoded = binary.BigEndian.AppendUint32(encoded, entry.SubjectTag)
+		}
+		previous = entry.Precedence
+	}
+	return encoded
+}
+
+// DecodeListing is the inverse of Listing.Encode. Bound aliases body.
+func DecodeListing(body []byte) (l Listing, err error) {
+	reader := wire.NewReader(body)
+	reader.Flags(&l.IsRecovering, &l.IsLast, &l.HasOlder)
+	l.Below, l.Floor, l.BeganAt = readPrecedence(reader), readTimestamp(reader), readTimestamp(reader)
+	l.Generation, l.Bound = uint32(reader.Count(record.MaxGeneration)), reader.LengthPrefixed()
+	for previous := l.Below; reader.Len() > 0; {
+		entry := readListedOrder(reader, previous)
+		if entry.IssuedAt < 0 || entry.Compare(previous) >= 0 {
+			reader.Fail()
+		}
+		l.Entries, previous = append(l.Entries, entry), entry.Precedence
+	}
+	return l, reader.Finish()
+}
+
+func readListedOrder(reader *wire.Reader, previous orderset.Precedence) (entry ListedOrder) {
+	var isSameGeneration, isUnknown, isLate bool
+	reader.Flags(&isSameGeneration, &entry.OneShot, &entry.IsUnavailable, &isUnknown, &isLate)
+	if isUnknown {
+		entry.Dating = DatingUnknown
+	} else if isLate {
+		entry.Dating = DatingLate
+	}
+	if isSameGeneration {
+		entry.Generation, entry.IssuedAt, entry.Prefix = previous.Generation, previous.IssuedAt-readTimestamp(reader), reader.Uint64()
+	} else {
+		entry.Precedence = readPrecedence(reader)
+	}
+	if !entry.OneShot {
+		entry.SubjectTag = reader.Uint32()
+	}
+	return entry
+}

@@ -1,0 +1,195 @@
+package witness
+
+import (
+	"slices"
+
+	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// maxListedCount limits the entries of one answer. An answer that reaches it covers no older orders.
+const maxListedCount = 32768
+
+// answer is what one witness has listed so far.
+type answer struct {
+	witness record.DeviceKey
+	// Listing has the fields of the first page, without Bound, and the entries of all pages.
+	Listing
+	// bySubject holds the indexes of the entries that are not one-shot, by SubjectTag.
+	bySubject map[uint32][]int32
+}
+
+func (a *answer) addEntries(entries []ListedOrder) {
+	for _, entry := range entries {
+		if !entry.OneShot {
+			if a.bySubject == nil {
+				a.bySubject = map[uint32][]int32{}
+			}
+			a.bySubject[entry.SubjectTag] = append(a.bySubject[entry.SubjectTag], int32(len(a.Entries)))
+		}
+		a.Entries = append(a.Entries, entry)
+	}
+}
+
+// getEnd returns the precedence from which on the answer is complete.
+func (a *answer) getEnd() orderset.Precedence {
+	if len(a.Entries) == 0 {
+		return orderset.MaxPrecedence
+	}
+	return a.Entries[len(a.Entries)-1].Precedence
+}
+
+func (a *answer) needsPages() bool { return !a.IsLast && len(a.Entries) < maxListedCount }
+
+// covers reports whether the answer says if its witness held entry, and names no successor that lacks a verified header.
+func (a *answer) covers(entry *orderset.Entry, isHeaderKnown func(prefix uint64) bool) bool {
+	precedence := entry.Precedence()
+	if entry.IssuedAt < a.Floor || !a.IsLast && precedence.Compare(a.getEnd()) < 0 {
+		return false
+	}
+	return entry.OneShot || !slices.ContainsFunc(a.bySubject[uint32(entry.SubjectHash)], func(index int32) bool {
+		return a.Entries[index].Compare(precedence) > 0 && !isHeaderKnown(a.Entries[index].Prefix)
+	})
+}
+
+func (a *answer) findDating(precedence orderset.Precedence) Dating {
+	index, isListed := slices.BinarySearchFunc(a.Entries, precedence, func(listed ListedOrder, target orderset.Precedence) int {
+		return target.Compare(listed.Precedence)
+	})
+	if !isListed {
+		return datingAfter
+	}
+	return a.Entries[index].Dating
+}
+
+// quorum says which sets of answers suffice.
+type quorum struct {
+	// recoveredCount answers of witnesses that are not recovering suffice, and so do totalCount of any.
+	recoveredCount, totalCount int
+}
+
+// maxQuorumSize answers suffice, however many witnesses a peer has.
+const maxQuorumSize = 3
+
+func newQuorum(witnessCount int) quorum {
+	return quorum{recoveredCount: min(maxQuorumSize, witnessCount/2+1), totalCount: witnessCount}
+}
+
+// snapshot is what the witnesses held when the log began.
+type snapshot struct {
+	epoch   uint64
+	age     logAge
+	answers []*answer
+	// bound is the highest precedence of the verified headers that came with the answers before the snapshot closed.
+	// No later order is in the snapshot, whatever a witness lists afterwards.
+	bound orderset.Precedence
+	// isComplete means that the log has held the backlog.
+	isClosed, isComplete bool
+	// quorum and generation are set when the snapshot closes.
+	quorum     quorum
+	generation uint32
+}
+
+// hasQuorum reports whether the selected answers suffice.
+func (s *snapshot) hasQuorum(q quorum, isSelected func(*answer) bool) bool {
+	isRecovered := func(a *answer) bool { return !a.IsRecovering && isSelected(a) }
+	return s.countAnswers(isRecovered) >= q.recoveredCount || s.countAnswers(isSelected) >= q.totalCount
+}
+
+func (s *snapshot) countAnswers(isSelected func(*answer) bool) (count int) {
+	for _, a := range s.answers {
+		if isSelected(a) {
+			count++
+		}
+	}
+	return count
+}
+
+func selectAll(*answer) bool { return true }
+
+func (s *snapshot) findAnswer(witness record.DeviceKey) *answer {
+	if index := slices.IndexFunc(s.answers, func(a *answer) bool { return a.witness == witness }); index >= 0 {
+		return s.answers[index]
+	}
+	return nil
+}
+
+func (s *snapshot) mayContain(entry *orderset.Entry) bool {
+	return !s.isClosed || entry.Precedence().Compare(s.bound) <= 0
+}
+
+// AssessHistory says whether a lost disk may have held an order of the log, or why that is not known yet.
+func (s *Service) AssessHistory(entry *orderset.Entry) (eligibility.History, eligibility.Hold) {
+	snapshot := s.snapshot
+	if snapshot == nil {
+		return eligibility.HistoryNew, eligibility.HoldNone
+	} else if !snapshot.isClosed {
+		return eligibility.HistoryNew, eligibility.HoldSnapshotOpen
+	}
+	history, hold := eligibility.HistoryNew, eligibility.HoldNone
+	if snapshot.mayContain(entry) {
+		history, hold = snapshot.consultAnswers(entry, s.config.Successors.IsHeaderKnown)
+	}
+	if entry.Generation < snapshot.generation && !s.config.Chain.IsSealed(*entry) {
+		hold = eligibility.HoldUnsealed
+	}
+	switch {
+	case hold != eligibility.HoldNone && entry.IssuedAt < s.config.OrderSet.WindowStart():
+		return eligibility.HistoryUnknowable, eligibility.HoldNone
+	case history == eligibility.HistoryRecovered:
+	case s.config.IsNeverRun:
+		history = eligibility.HistoryNew
+	case entry.OneShot && snapshot.mayOmit(entry):
+		history = eligibility.HistoryUncertain
+	}
+	return history, hold
+}
+
+// consultAnswers takes the union of the answers. It waits for any quorum that covers entry, so a witness that invents
+// entries or withholds pages delays only its own answer.
+func (s *snapshot) consultAnswers(entry *orderset.Entry, isHeaderKnown func(uint64) bool) (eligibility.History, eligibility.Hold) {
+	covers := func(a *answer) bool { return a.covers(entry, isHeaderKnown) }
+	hasDating := func(dating Dating) func(*answer) bool {
+		return func(a *answer) bool { return a.findDating(entry.Precedence()) == dating }
+	}
+	hold := eligibility.HoldNone
+	if !s.hasQuorum(s.quorum, covers) {
+		hold = eligibility.HoldSnapshotListing
+	}
+	provesNew := func(a *answer) bool { return covers(a) && hasDating(datingAfter)(a) }
+	suggestsNew := func(a *answer) bool { return hasDating(DatingLate)(a) || provesNew(a) && !a.IsRecovering }
+	switch {
+	case s.quorum.totalCount == 0 || slices.ContainsFunc(s.answers, hasDating(DatingBefore)):
+		return eligibility.HistoryRecovered, hold
+	case hold != eligibility.HoldNone || s.hasQuorum(s.quorum, provesNew):
+		return eligibility.HistoryNew, hold
+	case s.countAnswers(suggestsNew) > s.countAnswers(hasDating(DatingUnknown)):
+		return eligibility.HistoryUncertain, hold
+	}
+	return eligibility.HistoryRecovered, hold
+}
+
+// mayOmit reports whether honest witnesses may well have lacked an order that the lost disk held: one that
+// needed a supplement, or an old one if too many of them had lost their own disks.
+func (s *snapshot) mayOmit(entry *orderset.Entry) bool {
+	if entry.Generation < s.generation {
+		return true
+	}
+	isConclusive := s.hasQuorum(quorum{s.quorum.recoveredCount, len(s.answers) + 1}, selectAll)
+	return !isConclusive && (entry.IssuedAt <= s.age.wallBeganAt ||
+		slices.ContainsFunc(s.answers, func(a *answer) bool { return entry.IssuedAt <= a.BeganAt }))
+}
+
+// getCoverageStart returns the issue time before which the network had orders that this log cannot get, or 0.
+func (s *Service) getCoverageStart() (start int64) {
+	if s.snapshot == nil {
+		return 0
+	}
+	for _, a := range s.snapshot.answers {
+		if a.HasOlder {
+			start = max(start, min(a.Floor, s.config.OrderSet.WindowStart()))
+		}
+	}
+	return start
+}

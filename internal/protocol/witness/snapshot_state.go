@@ -1,0 +1,100 @@
+package witness
+
+import (
+	"encoding/binary"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+const (
+	snapshotStateVersion = 1
+	// maxUnprovenDowntime limits what the wall clock may add to the age of a log. A clock that was set after the log
+	// began would otherwise make every command look new.
+	maxUnprovenDowntime = time.Hour
+	maxSavedCount       = 1 << 16
+)
+
+// logAge measures the time since a log began, across restarts.
+type logAge struct {
+	// beganAt is the latest time, on the core's clock, at which the log can have begun.
+	beganAt     time.Duration
+	wallBeganAt int64
+	// hasUnprovenDowntime means that the device was off for a time that only its wall clock measured.
+	hasUnprovenDowntime bool
+}
+
+// getAgeBounds returns ListingRequest.MinAge and MaxAge.
+func (s *Service) getAgeBounds(now time.Duration) (minAge, maxAge time.Duration) {
+	age := &s.snapshot.age
+	minAge = now - age.beganAt
+	downtime := s.readWallClock(now) - age.wallBeganAt - minAge.Milliseconds()
+	if !age.hasUnprovenDowntime || downtime < 0 || downtime > maxUnprovenDowntime.Milliseconds() {
+		downtime = 0
+	}
+	return minAge, minAge + time.Duration(downtime)*time.Millisecond
+}
+
+func (s *Service) encodeSnapshot(now time.Duration) []byte {
+	snapshot, age := s.snapshot, &s.snapshot.age
+	encoded := binary.BigEndian.AppendUint64([]byte{snapshotStateVersion}, snapshot.epoch)
+	encoded = append(encoded, wire.EncodeFlags(snapshot.isClosed, snapshot.isComplete, age.hasUnprovenDowntime))
+	bootTime := s.config.BootTime + now - s.startedAt
+	for _, milliseconds := range []int64{(now - age.beganAt).Milliseconds(), bootTime.Milliseconds() + 1, age.wallBeganAt} {
+		encoded = appendTimestamp(encoded, milliseconds)
+	}
+	encoded = appendPrecedence(wire.AppendLengthPrefixed(encoded, []byte(s.config.BootID)), snapshot.bound)
+	for _, count := range []int{snapshot.quorum.recoveredCount, snapshot.quorum.totalCount, int(snapshot.generation)} {
+		encoded = binary.AppendUvarint(encoded, uint64(count))
+	}
+	for _, a := range snapshot.answers {
+		encoded = wire.AppendLengthPrefixed(append(encoded, a.witness[:]...), a.Encode())
+	}
+	return encoded
+}
+
+// decodeSnapshot returns nil unless encoded is a snapshot of the given epoch. now is the time of clocks.BootTime.
+func decodeSnapshot(now time.Duration, encoded []byte, epoch uint64, clocks Clocks) *snapshot {
+	reader, s := wire.NewReader(encoded), &snapshot{epoch: epoch}
+	if reader.Byte() != snapshotStateVersion || reader.Uint64() != epoch {
+		return nil
+	}
+	reader.Flags(&s.isClosed, &s.isComplete, &s.age.hasUnprovenDowntime)
+	savedAge, savedBootTime := readDuration(reader), readDuration(reader)
+	s.age.beganAt, s.age.wallBeganAt = now-savedAge, readTimestamp(reader)
+	if bootID := string(reader.LengthPrefixed()); bootID != "" && bootID == clocks.BootID {
+		s.age.beganAt -= max(0, clocks.BootTime-savedBootTime)
+	} else {
+		s.age.hasUnprovenDowntime = true
+	}
+	s.bound = readPrecedence(reader)
+	s.quorum = quorum{recoveredCount: reader.Count(maxSavedCount), totalCount: reader.Count(maxSavedCount)}
+	s.generation = uint32(reader.Count(record.MaxGeneration))
+	for reader.Len() > 0 {
+		var witness record.DeviceKey
+		copy(witness[:], reader.Bytes(len(witness)))
+		listing, err := DecodeListing(reader.LengthPrefixed())
+		if err != nil {
+			return nil
+		}
+		s.addAnswer(witness, listing)
+	}
+	if reader.Err() != nil {
+		return nil
+	}
+	return s
+}
+
+func (s *snapshot) addAnswer(witness record.DeviceKey, listing Listing) {
+	a := &answer{witness: witness, Listing: listing}
+	a.Bound, a.Entries = nil, nil
+	a.addEntries(listing.Entries)
+	s.answers = append(s.answers, a)
+}
+
+// IsRecoveryUnfinished is Service.IsRecovering for a stopped peer, from its log's epoch and its saved states.
+func IsRecoveryUnfinished(logEpoch uint64, states map[string][]byte) bool {
+	saved := decodeSnapshot(0, states[SnapshotStateName], logEpoch, Clocks{})
+	return logEpoch != 0 && (saved == nil || !saved.isComplete)
+}

@@ -1,0 +1,48 @@
+package witness
+
+import (
+	"net/netip"
+	"slices"
+)
+
+// Status describes a peer's witnesses and its recovery.
+type Status struct {
+	IsRecovering, IsSnapshotOpen bool
+	// UsesNeighbors means that no witness is configured, so Witnesses is empty.
+	UsesNeighbors bool
+	Witnesses     []Description
+	// CoverageStart, unless it is 0, is the issue time before which the network had orders that this log cannot get.
+	CoverageStart int64
+	// UnconfirmedCount is the number of orders that too few other peers are known to have.
+	UnconfirmedCount int
+}
+
+// Description is the state of one witness.
+type Description struct {
+	Address netip.AddrPort
+	// Name is empty if the address has not answered since the start.
+	Name string
+	// IsAwaited means that the recovery lacks its answer, or a part of it.
+	IsAwaited bool
+}
+
+// GetStatus returns the current state.
+func (s *Service) GetStatus() Status {
+	status := Status{
+		IsRecovering: s.IsRecovering(), IsSnapshotOpen: s.IsSnapshotOpen(), UsesNeighbors: s.contacts.usesNeighbors(),
+		CoverageStart: s.getCoverageStart(), UnconfirmedCount: len(s.ListUnconfirmed()),
+	}
+	if status.UsesNeighbors {
+		return status
+	}
+	for _, w := range s.contacts.listDistinct() {
+		description := Description{Address: w.Address, Name: w.name}
+		if status.IsRecovering {
+			a := s.snapshot.findAnswer(w.key)
+			description.IsAwaited = a == nil || !status.IsSnapshotOpen && !a.IsLast
+		}
+		status.Witnesses = append(status.Witnesses, description)
+	}
+	slices.SortFunc(status.Witnesses, func(a, b Description) int { return a.Address.Compare(b.Address) })
+	return status
+}

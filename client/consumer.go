@@ -8,8 +8,8 @@ import (
 )
 
 // Consumer is an open named durable consumer. It has one outstanding order at a
-// time, so it is meant for one goroutine. Its methods wait while the daemon is
-// down, until their context ends.
+// time, so only one goroutine should call Next. Its methods wait while the daemon
+// is down, until their context ends.
 type Consumer struct {
 	client *Client
 	path   string
@@ -38,6 +38,11 @@ func (c *Client) ListConsumers(ctx context.Context) (consumers []ConsumerStatus,
 // DeleteConsumer discards the named consumer's position and results.
 func (c *Client) DeleteConsumer(ctx context.Context, name string) error {
 	return c.Call(ctx, http.MethodDelete, getConsumerPath(name), nil, nil)
+}
+
+// DismissOrder acknowledges an UnresolvedOrder of the named consumer with ResultDismissed.
+func (c *Client) DismissOrder(ctx context.Context, name, id string) error {
+	return c.Call(ctx, http.MethodPost, getConsumerPath(name)+"/ack", Acknowledgement{ID: id, Result: ResultDismissed}, nil)
 }
 
 // Next waits for the next order. Until that order is acknowledged, every call

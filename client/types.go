@@ -133,7 +133,7 @@ type ConsumerStatus struct {
 	WaitingCount  uint64 `json:"waiting_count"`
 	RunningCount  uint64 `json:"running_count"`
 	RetryingCount uint64 `json:"retrying_count"`
-	// These counts only grow. An order that fails several times is counted once.
+	// These counts only grow. A failed order is counted when its retries end.
 	AppliedCount uint64 `json:"applied_count"`
 	FailedCount  uint64 `json:"failed_count"`
 	SkippedCount uint64 `json:"skipped_count"`
@@ -150,7 +150,7 @@ type ConsumerStatus struct {
 }
 
 // UnresolvedOrder is a failed order that is neither superseded nor expired, or a failed or skipped one-shot
-// command that was issued within 24 hours of the newest order. An acknowledgement with ResultNone dismisses it.
+// command that was issued within 24 hours of the newest order. An acknowledgement with ResultDismissed removes it.
 type UnresolvedOrder struct {
 	ID      string `json:"id"`
 	Subject string `json:"subject"`
@@ -185,6 +185,8 @@ const (
 	ResultFailed  Result = "failed"
 	// ResultRunning is provisional: until the final result, the consumer gets orders of other subjects.
 	ResultRunning Result = "running"
+	// ResultDismissed resolves an UnresolvedOrder and ends its retries. Its outcome stays in receipts.
+	ResultDismissed Result = "dismissed"
 )
 
 // Acknowledgement completes a Delivery.

@@ -42,6 +42,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Consumer {{ $labels.consumer }} on {{ $labels.instance }} failed to apply an order."
+      - alert: QuorumcastOrderNotApplied
+        expr: quorumcast_problem{code=~"consumer_dead|order_failed|command_skipped"} == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} reports {{ $labels.code }}; 'quorumcast consumer list' gives the details."
       - alert: QuorumcastConsumerStalled
         expr: quorumcast_consumer_unread_orders > 0
         for: 5m

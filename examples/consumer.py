@@ -65,6 +65,8 @@ def run_consumer(data_directory, database_path):
             apply_order(database, order)
         except ValueError as error:
             acknowledgement.update(result="failed", reason=str(error))
+        except sqlite3.OperationalError as error:  # A locked database or a full disk may recover.
+            acknowledgement.update(result="failed", reason=str(error), retry=True)
         call_api(data_directory, "POST", f"{CONSUMER_PATH}/ack?epoch={epoch}", acknowledgement)
 
 

@@ -4,7 +4,7 @@
 #   quorumcast consumer exec --data DIR --name setpoints --subject 'intake/*' -- examples/handler.sh OUTPUT_DIRECTORY
 #
 # Replacing a file is idempotent, so a repeated attempt does no harm. A one-shot
-# command is not, so this handler refuses to guess after an interrupted attempt.
+# command is not, so this handler refuses one that may have run before.
 set -eu
 output_directory=$1
 
@@ -20,7 +20,8 @@ case $QUORUMCAST_SUBJECT in *[!A-Za-z0-9/-]*)
 	;;
 esac
 name=$(printf %s "$QUORUMCAST_SUBJECT" | tr / _)
-cat >"$output_directory/.incomplete"
-sync "$output_directory/.incomplete"
-mv "$output_directory/.incomplete" "$output_directory/$name"
+# Handlers of different subjects can run at once, so each needs its own temporary file.
+cat >"$output_directory/.$name"
+sync "$output_directory/.$name"
+mv "$output_directory/.$name" "$output_directory/$name"
 sync "$output_directory"

@@ -29,9 +29,3 @@ through failure cases, each of which is a test in `internal/delivery`; only the 
   station as `applied` because a broker took the message.
 - **The handler and the bridge are separate processes** that use the public client. Inside the daemon they would save
   a process, but the network-facing service would need the actuator's privileges.
-
-## What remains open
-
-During the first synchronization, a hostile neighbor can push an old one-shot order as if it were live. An empty log
-and an untrusted clock give no way to know its age, and making live orders wait would break their deadline. It counts
-as backlog only if an order on disk or a trusted clock shows that it is more than an hour old.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"log/slog"
 	osexec "os/exec"
 	"strings"
@@ -20,30 +21,36 @@ import (
 
 func newConsumerCommand() *cobra.Command {
 	return newParentCommand("consumer", "Hand orders to an executable or an MQTT broker, and manage consumers",
-		newConsumerExecCommand(), newConsumerMQTTCommand(), newConsumerListCommand(), newConsumerDeleteCommand())
+		newConsumerExecCommand(), newConsumerMQTTCommand(), newConsumerListCommand(), newConsumerDismissCommand(), newConsumerDeleteCommand())
 }
 
 // consumerFlags are common to the commands that run a consumer.
 type consumerFlags struct {
 	dataDirectory, name string
 	options             client.ConsumerOptions
+	retryDelay          time.Duration
+	isOneShotRetried    bool
 }
 
 func (f *consumerFlags) addTo(command *cobra.Command) {
-	addDataFlag(command, &f.dataDirectory)
+	addConsumerNameFlags(command, &f.dataDirectory, &f.name)
 	flags := command.Flags()
-	flags.StringVar(&f.name, "name", "", "`NAME` under which the peer keeps this consumer's position")
-	requireFlags(command, "name")
 	flags.StringArrayVar(&f.options.Subjects, "subject", nil, "only subjects that match `PATTERN`, where '*' is any text; repeatable")
 	flags.StringArrayVar(&f.options.Groups, "group", nil, "obey only this `GROUP` of the device, and orders to all; repeatable")
 	flags.BoolVar(&f.options.IncludeSuperseded, "include-superseded", false, "do not skip superseded orders")
 	flags.BoolVar(&f.options.IncludeExpired, "include-expired", false, "do not skip expired orders")
 	flags.BoolVar(&f.options.IncludeRecovered, "include-recovered", false, "treat the backlog after an empty or restored disk like other orders")
 	flags.BoolVar(&f.options.StartAtEnd, "start-at-end", false, "if the consumer is new, ignore the orders already in the log")
+	flags.DurationVar(&f.retryDelay, "retry-delay", time.Second, "delay after the first failed attempt; it doubles up to 15s")
+	flags.BoolVar(&f.isOneShotRetried, "retry-one-shot", false, "also repeat a one-shot command that failed or was interrupted, which may run it twice")
 }
 
 // runConsumer opens the consumer and calls consume, until a signal arrives.
 func (f *consumerFlags) runConsumer(command *cobra.Command, consume func(context.Context, *client.Consumer, *slog.Logger) error) error {
+	f.options.RetryDelaySeconds, f.options.OneShotRetry = cmp.Or(f.retryDelay, time.Millisecond).Seconds(), client.OneShotRetryNever
+	if f.isOneShotRetried {
+		f.options.OneShotRetry = client.OneShotRetryAlways
+	}
 	directory := datadir.Directory(f.dataDirectory)
 	if _, err := directory.LoadCertificate(); err != nil {
 		return fmt.Errorf("%w; check --data", err)
@@ -71,12 +78,14 @@ func newConsumerExecCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "exec --data DIR --name NAME -- EXECUTABLE [ARGUMENT]...",
 		Short: "Run an executable for each order",
-		Long: "Run an executable for each order, one at a time, with the payload on standard input and metadata in\n" +
-			"QUORUMCAST_* environment variables. Exit status 0 reports the order as applied.",
+		Long: "Run an executable for each order, with the payload on standard input and metadata in\n" +
+			"QUORUMCAST_* environment variables. Exit status 0 reports the order as applied. A failed order is\n" +
+			"retried until it is superseded or expires, unless it is a one-shot command.",
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			if options.Timeout <= 0 || options.MaxAttempts == 0 {
-				return fmt.Errorf("--timeout is %s and --max-attempts is %d; both must be positive", options.Timeout, options.MaxAttempts)
+			if options.Timeout <= 0 || options.Concurrency < 1 || options.Concurrency > client.MaxRunningCount {
+				return fmt.Errorf("--timeout is %s and --concurrency is %d; expected a positive time and 1 to %d",
+					options.Timeout, options.Concurrency, client.MaxRunningCount)
 			}
 			if _, err := osexec.LookPath(arguments[0]); err != nil {
 				return err
@@ -91,8 +100,8 @@ func newConsumerExecCommand() *cobra.Command {
 	flags.addTo(command)
 	command.Flags().SetInterspersed(false) // Flags after the executable are its own.
 	command.Flags().DurationVar(&options.Timeout, "timeout", time.Minute, "kill an attempt after this time")
-	command.Flags().Uint32Var(&options.MaxAttempts, "max-attempts", 3, "report the order as failed, and move on, after this many attempts")
-	command.Flags().DurationVar(&options.RetryDelay, "retry-delay", time.Second, "pause between attempts")
+	command.Flags().Uint32Var(&options.MaxAttempts, "max-attempts", 0, "stop retrying an order after this many attempts (default: no limit)")
+	command.Flags().IntVar(&options.Concurrency, "concurrency", 16, "handlers that may run at once; another subject starts only after one has run for 2s")
 	return command
 }
 
@@ -111,18 +120,59 @@ func newConsumerListCommand() *cobra.Command {
 			} else if isJSON {
 				return writeJSON(command.OutOrStdout(), consumers)
 			}
-			table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
-			fmt.Fprintln(table, "NAME\tUNREAD\tAPPLIED\tFAILED\tSUBJECTS")
-			for _, consumer := range consumers {
-				fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%s\n", consumer.Name, consumer.UnreadCount, consumer.AppliedCount,
-					consumer.FailedCount, cmp.Or(display.Escape(strings.Join(consumer.Options.Subjects, ", ")), "*"))
-			}
-			return table.Flush()
+			return writeConsumers(command.OutOrStdout(), consumers)
 		},
 	}
 	addDataFlag(command, &dataDirectory)
 	command.Flags().BoolVar(&isJSON, "json", false, "print JSON")
 	return command
+}
+
+func writeConsumers(output io.Writer, consumers []client.ConsumerStatus) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "NAME\tUNREAD\tAPPLIED\tFAILED\tSKIPPED\tRETRYING\tSTATE\tSUBJECTS")
+	for _, consumer := range consumers {
+		state := "disconnected"
+		if consumer.Connected {
+			state = "connected"
+		} else if consumer.Dead {
+			state = "dead"
+		}
+		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\t%d\t%s\t%s\n", consumer.Name, consumer.UnreadCount, consumer.AppliedCount, consumer.FailedCount,
+			consumer.SkippedCount, consumer.RetryingCount, state, cmp.Or(display.Escape(strings.Join(consumer.Options.Subjects, ", ")), "*"))
+	}
+	for _, consumer := range consumers {
+		for _, order := range consumer.Unresolved {
+			fmt.Fprintf(table, "\n%s %s order %s\n  %s: %s\n", consumer.Name, order.Outcome, order.ID, display.Escape(order.Subject), display.Escape(order.Reason))
+		}
+	}
+	return table.Flush()
+}
+
+func newConsumerDismissCommand() *cobra.Command {
+	var dataDirectory, name string
+	command := &cobra.Command{
+		Use:   "dismiss --data DIR --name NAME ORDER_ID...",
+		Short: "Stop retrying failed orders, and stop listing failed or skipped ones as problems",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, ids []string) error {
+			peer := client.New(dataDirectory)
+			for _, id := range ids {
+				if err := peer.DismissOrder(command.Context(), name, id); err != nil {
+					return err
+				}
+			}
+			return nil
+		},
+	}
+	addConsumerNameFlags(command, &dataDirectory, &name)
+	return command
+}
+
+func addConsumerNameFlags(command *cobra.Command, dataDirectory, name *string) {
+	addDataFlag(command, dataDirectory)
+	command.Flags().StringVar(name, "name", "", "`NAME` under which the peer keeps the consumer's position")
+	requireFlags(command, "name")
 }
 
 func newConsumerDeleteCommand() *cobra.Command {
@@ -136,8 +186,6 @@ func newConsumerDeleteCommand() *cobra.Command {
 			return peer.DeleteConsumer(command.Context(), name)
 		},
 	}
-	addDataFlag(command, &dataDirectory)
-	command.Flags().StringVar(&name, "name", "", "`NAME` of the consumer")
-	requireFlags(command, "name")
+	addConsumerNameFlags(command, &dataDirectory, &name)
 	return command
 }

@@ -109,7 +109,8 @@ func formatOrder(order client.Order) string {
 		label string
 	}{
 		{order.OneShot, "one-shot"}, {!order.Targeted, "for other groups"}, {order.Superseded, "superseded"},
-		{order.Expired, "expired"}, {order.Recovered, "recovered"}, {order.Unavailable != "", "payload " + order.Unavailable},
+		{order.Expired, "expired"}, {order.ExpiryUnknown, "expiry unknown"}, {order.Held != "", "held: " + order.Held},
+		{order.Recovered, "recovered"}, {order.Unavailable != "", "payload " + order.Unavailable},
 	} {
 		if flag.isSet {
 			fmt.Fprintf(&line, " [%s]", flag.label)

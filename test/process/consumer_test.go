@@ -31,6 +31,10 @@ func (c *cluster) waitForResults(appliedCount, failedCount uint64) {
 	})
 }
 
+func (c *cluster) publishSirenCommand() credentials.Order {
+	return c.publishOrder(c.Peers[0], c.Network.SignOrder(record.Header{Subject: "siren", IssuedAt: credentials.Epoch, OneShot: true}, []byte("sound")))
+}
+
 func (c *cluster) restartFirstPeer() {
 	c.Peers[0].Kill()
 	requireSuccess(c.t, c.Peers[0].Start(c.t.Context()))
@@ -71,12 +75,88 @@ func TestHandlerIsRetriedThenReportedAsFailed(t *testing.T) {
 		esac`)
 	c.waitForResults(2, 2)
 	requireSuccess(t, consumer.endWithSignal(syscall.SIGINT))
-	const expected = "flaky 1 false\nflaky 2 true\njammed 1 false\njammed 2 true\nhanging 1 false\nhanging 2 true\nlast 1 false\n"
-	if output := consumer.output.String(); output != expected {
+	const expected = "flaky 1 false\nflaky 2 true\nhanging 1 false\nhanging 2 true\njammed 1 false\njammed 2 true\nlast 1 false\n"
+	if output := strings.Join(slices.Sorted(strings.Lines(consumer.output.String())), ""); output != expected {
 		t.Errorf("attempts %q, expected %q", output, expected)
 	}
 	consumer.waitForOutput("exit status 3: motor stalled")
 	consumer.waitForOutput("timeout after 2s")
+}
+
+func TestHandlerGetsOrderAgainAfterItsActuatorReturns(t *testing.T) {
+	t.Parallel()
+	c, readyPath := startCluster(t, 2), filepath.Join(t.TempDir(), "ready")
+	arguments := []string{"--retry-delay", "10ms", "sh", "-c", `echo "$QUORUMCAST_SUBJECT attempt $QUORUMCAST_ATTEMPT"
+		[ "$QUORUMCAST_SUBJECT" = display ] || [ -e "$0" ] || { echo "PLC offline" >&2; exit 1; }
+		echo "applied $(cat)"`, readyPath}
+	consumer := c.startConsumer("exec", arguments...)
+	c.publishText("intake", "open")
+	siren := c.publishSirenCommand()
+	consumer.waitForOutput("intake attempt 5")
+	c.publishText("intake", "close")
+	c.publishText("display", "notice")
+	consumer.waitForOutput("applied notice")
+	requireSuccess(t, consumer.endWithSignal(syscall.SIGTERM))
+	c.restartFirstPeer()
+
+	requireSuccess(t, os.WriteFile(readyPath, nil, 0o600))
+	restarted := c.startConsumer("exec", arguments...)
+	c.waitForResults(2, 2)
+	requireSuccess(t, restarted.endWithSignal(syscall.SIGTERM))
+	output := consumer.output.String() + restarted.output.String()
+	if !strings.Contains(output, "applied close") || strings.Contains(output, "applied open") || strings.Count(output, "siren attempt") != 1 {
+		t.Errorf("output %q, expected only the current order to be applied, and one attempt at the command", output)
+	}
+	directory := c.Peers[0].Directory
+	if output := runProgram(t, executable, "consumer", "list", "--data", directory); !strings.Contains(output, "siren: exit status 1: PLC offline") {
+		t.Errorf("consumer list printed %q, expected the failed command", output)
+	}
+	runProgram(t, executable, "consumer", "dismiss", "--data", directory, "--name", "test", siren.ID.String())
+	if output := runProgram(t, executable, "consumer", "list", "--data", directory); strings.Contains(output, "PLC offline") {
+		t.Errorf("consumer list printed %q after the dismissal", output)
+	}
+}
+
+func TestBlockedHandlerDelaysOnlyItsOwnSubject(t *testing.T) {
+	t.Parallel()
+	c, readyPath := startCluster(t, 2), filepath.Join(t.TempDir(), "ready")
+	consumer := c.startConsumer("exec", "--timeout", "1h", "sh", "-c", `payload=$(cat); echo "start $payload"
+		while [ "$payload" = open ] && [ ! -e "$0" ] && kill -0 $PPID; do sleep 0.05; done
+		echo "end $payload"`, readyPath)
+	c.publishText("intake", "open")
+	consumer.waitForOutput("start open")
+	c.publishText("intake", "close")
+	c.publishText("pump", "stop")
+	consumer.waitForOutput("end stop")
+	requireSuccess(t, os.WriteFile(readyPath, nil, 0o600))
+	consumer.waitForOutput("end close")
+	c.waitForResults(3, 0)
+	if output := consumer.output.String(); output != "start open\nstart stop\nend stop\nend open\nstart close\nend close\n" {
+		t.Errorf("output %q, expected that only different subjects overlap", output)
+	}
+}
+
+func TestInterruptedCommandIsReportedAndNotRepeated(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 2)
+	c.publishSirenCommand()
+	if err := c.startConsumer("exec", "sh", "-c", `kill -KILL $PPID`).waitForExit(); err == nil {
+		t.Fatal("the consumer survived SIGKILL")
+	}
+	c.startConsumer("exec", "true")
+	c.waitForResults(0, 1)
+}
+
+func TestStalledConsumerStopsNoOther(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 2)
+	stalled, other := c.startConsumer("exec", "--name", "stalled", "true"), c.startConsumer("exec", "printenv", "QUORUMCAST_SUBJECT")
+	c.publishText("first", "")
+	stalled.waitForOutput("order applied")
+	requireSuccess(t, stalled.command.Process.Signal(syscall.SIGSTOP))
+	c.publishOrder(c.Peers[0], c.newOrder("large", newRandomPayload(record.MaxPayloadSize))) // More than a socket buffer holds.
+	c.publishText("last", "")
+	other.waitForOutput("first\nlarge\nlast\n")
 }
 
 func TestHandlerAttemptAfterCrashIsMarkedAndStopLetsItFinish(t *testing.T) {

@@ -20,7 +20,6 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
-	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -57,8 +56,9 @@ func (b *broker) start() *broker {
 // subscribe starts a stock MQTT 3.1.1 client that prints topics and payloads.
 func (b *broker) subscribe(arguments ...string) *process {
 	arguments = slices.Concat([]string{"-h", "127.0.0.1", "-p", b.port, "-q", "1", "-v", "-t", "quorumcast/orders/#"}, arguments)
+	earlierCount := strings.Count(b.errorOutput.String(), "Sending SUBACK")
 	subscriber := startProcess(b.t, exec.Command(requireProgram(b.t, "mosquitto_sub"), arguments...))
-	b.waitForOutput("Sending SUBACK")
+	waitUntil(b.t, "the subscription", func() bool { return strings.Count(b.errorOutput.String(), "Sending SUBACK") > earlierCount })
 	return subscriber
 }
 
@@ -66,10 +66,6 @@ func TestMQTTBridgeForwardsOrdersAsJSON(t *testing.T) {
 	t.Parallel()
 	b, c := newBroker(t, "allow_anonymous true").start(), startCluster(t, 1)
 	bridge := c.startConsumer("mqtt", "--broker", "mqtt://127.0.0.1:"+b.port)
-	c.publishText("unheard", "close")
-	c.waitForResults(0, 1)
-	bridge.waitForOutput("no MQTT subscriber")
-
 	subscriber := b.subscribe("-C", "1")
 	order := c.publishOrder(c.Peers[0], c.newOrder("intake/#14 + 100%", newRandomPayload(record.MaxPayloadSize)))
 	requireSuccess(t, subscriber.waitForExit())
@@ -79,7 +75,7 @@ func TestMQTTBridgeForwardsOrdersAsJSON(t *testing.T) {
 		delivery.ID != order.ID.String() || delivery.Attempt != 1 || !slices.Equal(delivery.Payload, order.Payload) {
 		t.Errorf("message %.200q, error %v", &subscriber.output, err)
 	}
-	c.waitForResults(0, 1) // Forwarding is not applying.
+	c.waitForResults(0, 0) // Forwarding is not applying.
 	requireSuccess(t, bridge.endWithSignal(syscall.SIGTERM))
 }
 
@@ -93,7 +89,7 @@ func TestMQTTBridgeLosesNothingWhileBrokerOrDaemonIsDown(t *testing.T) {
 	c.publishText("intake/14", "close")
 	c.restartFirstPeer()
 	c.publishText("intake/15", "open")
-	c.publishOrder(c.Peers[0], c.Network.SignOrder(record.Header{Subject: "siren", IssuedAt: credentials.Epoch, OneShot: true}, []byte("sound")))
+	c.publishSirenCommand()
 	b.start()
 	c.waitForResults(0, 1) // A one-shot command is never retained, and nobody has subscribed yet.
 
@@ -106,17 +102,70 @@ func TestMQTTBridgeLosesNothingWhileBrokerOrDaemonIsDown(t *testing.T) {
 	}
 }
 
-// A broker disconnects a client that exceeds its packet size, so a bridge that repeats the order forwards no later one.
-func TestMQTTBridgeReportsOrdersThatTheBrokerCannotKeep(t *testing.T) {
+func (c *cluster) startRawBridge(b *broker, arguments ...string) *process {
+	return c.startConsumer("mqtt", append([]string{"--broker", "mqtt://127.0.0.1:" + b.port, "--raw", "--retry-delay", "50ms"}, arguments...)...)
+}
+
+// expectMessages waits for the exit of a subscriber, and compares its output.
+func (p *process) expectMessages(expected string) {
+	p.t.Helper()
+	requireSuccess(p.t, p.waitForExit())
+	if messages := strings.ReplaceAll(p.output.String(), "quorumcast/orders/", ""); messages != expected {
+		p.t.Errorf("messages %.200q, expected %q", messages, expected)
+	}
+}
+
+func TestMQTTBridgeRetriesUntilASubscriberArrives(t *testing.T) {
 	t.Parallel()
-	b, c := newBroker(t, "allow_anonymous true\nmax_packet_size 4096").start(), startCluster(t, 1)
-	bridge := c.startConsumer("mqtt", "--broker", "mqtt://127.0.0.1:"+b.port, "--raw", "--retain")
-	c.publishOrder(c.Peers[0], c.newOrder("schedule", newRandomPayload(8000)))
-	c.publishText("empty", "") // A retained message without a payload only deletes the previous one.
-	c.publishText("intake/14", "close")
-	bridge.waitForOutput("exceeds the broker's limit of 4096 bytes")
-	b.waitForOutput("'quorumcast/orders/intake/14'")
+	b, c := newBroker(t, "allow_anonymous true\nretain_available false").start(), startCluster(t, 2)
+	bridge := c.startRawBridge(b, "--retain")
+	c.publishText("intake", "open")
+	c.publishSirenCommand()
+	bridge.waitForOutput("no MQTT subscriber")
+	bridge.waitForOutput(c.publishText("intake", "close").ID.String())
+	b.subscribe("-C", "1").expectMessages("intake close\n")
 	c.waitForResults(0, 2)
+	consumers, err := c.Peers[0].Client.ListConsumers(t.Context())
+	if err != nil || len(consumers[0].Unresolved) != 1 || consumers[0].Unresolved[0].Subject != "siren" {
+		t.Errorf("consumers %+v, error %v, expected only the command to be unresolved", consumers, err)
+	}
+}
+
+// Mosquitto announces max_packet_size, but not message_size_limit.
+func TestOversizedOrderBlocksNoOtherAndLeavesNoStaleRetainedOrder(t *testing.T) {
+	t.Parallel()
+	for _, setting := range []string{"max_packet_size", "message_size_limit"} {
+		t.Run(setting, func(t *testing.T) {
+			t.Parallel()
+			b, c := newBroker(t, "allow_anonymous true\n"+setting+" 4096").start(), startCluster(t, 2)
+			bridge := c.startRawBridge(b, "--retain")
+			c.publishText("gate", "open")
+			c.waitForResults(0, 0)
+			bridge.waitForOutput(c.publishOrder(c.Peers[0], c.newOrder("gate", newRandomPayload(8000))).ID.String())
+			bridge.waitForOutput(c.publishText("empty", "").ID.String()) // A message without a payload is never retained.
+			c.publishText("intake", "close")
+			b.waitForOutput("'quorumcast/orders/intake'")
+			subscriber := b.subscribe("-C", "2", "-T", "quorumcast/orders/empty")
+			c.publishText("marker", "last")
+			subscriber.expectMessages("intake close\nmarker last\n")
+		})
+	}
+}
+
+func TestMQTTBridgePassesExpiryToBroker(t *testing.T) {
+	t.Parallel()
+	b, c := newBroker(t, "allow_anonymous true").start(), startCluster(t, 2)
+	subscriber := b.subscribe("-C", "1", "-V", "5", "-F", "%E")
+	c.startRawBridge(b)
+	now := time.Now()
+	c.publishOrder(c.Peers[0], c.Network.SignOrder(record.Header{
+		Subject: "siren", OneShot: true, IssuedAt: now.Add(-time.Hour).UnixMilli(), ExpiresAt: now.Add(10 * time.Minute).UnixMilli(),
+	}, []byte("sound")))
+	requireSuccess(t, subscriber.waitForExit())
+	expiry, err := time.ParseDuration(strings.TrimSpace(subscriber.output.String()) + "s")
+	if err != nil || expiry > 10*time.Minute || expiry < 10*time.Minute-time.Since(now)-2*time.Second {
+		t.Errorf("message expiry %q, expected the remainder of 600 s", &subscriber.output)
+	}
 }
 
 func writeLoopbackCertificate(t *testing.T) (certificatePath, keyPath string) {

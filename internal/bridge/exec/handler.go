@@ -1,4 +1,3 @@
-// Package exec runs an executable for each order of a consumer.
 package exec
 
 import (
@@ -7,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"os"
 	"os/exec"
 	"strconv"
@@ -23,66 +21,10 @@ const (
 	// pipeTimeout bounds the wait for background processes that inherited the
 	// handler's output after the handler has exited.
 	pipeTimeout = time.Second
-	// shutdownTimeout bounds the wait for the last acknowledgement at shutdown.
-	shutdownTimeout = 5 * time.Second
 )
 
-// Options describes the executable and its retry policy.
-type Options struct {
-	// Command is the executable and its arguments. No shell is involved.
-	Command []string
-	// Timeout limits one attempt. The handler's process group is then killed.
-	Timeout time.Duration
-	// MaxAttempts is the attempt at which a failure becomes the order's result.
-	MaxAttempts uint32
-	RetryDelay  time.Duration
-	// Output and ErrorOutput receive the handler's output streams.
-	Output, ErrorOutput io.Writer
-	Logger              *slog.Logger
-}
-
-// Run handles orders, one at a time, until ctx ends. A running handler is
-// allowed to finish. If the executable cannot be started, Run returns an error
-// and the order stays outstanding.
-func Run(ctx context.Context, consumer *client.Consumer, options Options) error {
-	acknowledgeContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	defer cancel()
-	for {
-		delivery, err := consumer.Next(ctx)
-		if err != nil {
-			return err
-		}
-		failure, err := runAttempt(delivery, options)
-		if err != nil {
-			return err
-		}
-		logger := options.Logger.With("order_id", delivery.ID, "subject", delivery.Subject, "attempt", delivery.Attempt)
-		acknowledgement := client.Acknowledgement{ID: delivery.ID, Result: client.ResultApplied}
-		switch {
-		case failure == "":
-			logger.Info("order applied")
-		case delivery.Attempt >= options.MaxAttempts:
-			logger.Error("order failed", "reason", failure)
-			acknowledgement.Result, acknowledgement.Reason = client.ResultFailed, failure
-		default:
-			logger.Warn("attempt failed, retrying", "reason", failure)
-			select {
-			case <-ctx.Done():
-			case <-time.After(options.RetryDelay):
-			}
-			continue
-		}
-		stop := context.AfterFunc(ctx, func() { time.AfterFunc(shutdownTimeout, cancel) })
-		err = consumer.Acknowledge(acknowledgeContext, acknowledgement)
-		stop()
-		if err != nil {
-			return fmt.Errorf("acknowledge order %s: %w", delivery.ID, err)
-		}
-	}
-}
-
 // runAttempt returns why the handler failed, or "" if it exited with status 0.
-func runAttempt(delivery client.Delivery, options Options) (failure string, err error) {
+func runAttempt(delivery client.Delivery, options Options) (failure string) {
 	ctx, cancel := context.WithTimeout(context.Background(), options.Timeout)
 	defer cancel()
 	var errorTail tailBuffer
@@ -93,16 +35,16 @@ func runAttempt(delivery client.Delivery, options Options) (failure string, err 
 	setProcessGroup(command)
 	command.WaitDelay = pipeTimeout
 	if err := command.Start(); err != nil {
-		return "", fmt.Errorf("start handler for order %s: %w", delivery.ID, err)
+		return fmt.Sprint("start the handler: ", err)
 	}
-	err = command.Wait()
+	err := command.Wait()
 	switch {
 	case command.ProcessState != nil && command.ProcessState.Success():
-		return "", nil
+		return ""
 	case errors.Is(ctx.Err(), context.DeadlineExceeded):
-		return fmt.Sprintf("timeout after %s", options.Timeout), nil
+		return fmt.Sprintf("timeout after %s", options.Timeout)
 	default:
-		return strings.TrimSuffix(fmt.Sprintf("%v: %s", err, errorTail.getLastLine()), ": "), nil
+		return strings.TrimSuffix(fmt.Sprintf("%v: %s", err, errorTail.getLastLine()), ": ")
 	}
 }
 
@@ -122,6 +64,7 @@ func buildEnvironment(delivery client.Delivery) []string {
 		"QUORUMCAST_ONE_SHOT=" + strconv.FormatBool(delivery.OneShot),
 		"QUORUMCAST_SUPERSEDED=" + strconv.FormatBool(delivery.Superseded),
 		"QUORUMCAST_EXPIRED=" + strconv.FormatBool(delivery.Expired),
+		"QUORUMCAST_EXPIRY_UNKNOWN=" + strconv.FormatBool(delivery.ExpiryUnknown),
 		"QUORUMCAST_RECOVERED=" + strconv.FormatBool(delivery.Recovered),
 		"QUORUMCAST_ATTEMPT=" + fmt.Sprint(delivery.Attempt),
 		"QUORUMCAST_RETRY=" + strconv.FormatBool(delivery.Attempt > 1),

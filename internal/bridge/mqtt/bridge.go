@@ -4,34 +4,25 @@ package mqtt
 import (
 	"context"
 	"crypto/tls"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
-	"net"
-	"strconv"
 	"strings"
 	"time"
-	"unicode"
 	"unicode/utf8"
 
-	"github.com/eclipse/paho.golang/packets"
 	"github.com/eclipse/paho.golang/paho"
 
 	"marrowbasin.example/quorumcast/client"
 )
 
 const (
-	connectTimeout   = 10 * time.Second
-	keepAliveSeconds = 30
 	// The pause before a reconnection doubles between these limits.
 	minReconnectDelay = 100 * time.Millisecond
 	maxReconnectDelay = 5 * time.Second
+	// maxEmptyTopicCount bounds bridge.emptyTopics, which is cleared at the limit.
+	maxEmptyTopicCount = 4096
 )
-
-// errBroker wraps the failures that a reconnection may resolve.
-var errBroker = errors.New("broker")
 
 // Options describes the broker and the form of messages.
 type Options struct {
@@ -50,17 +41,25 @@ type Options struct {
 	Logger *slog.Logger
 }
 
-// Run forwards orders with QoS 1 until ctx ends, and reconnects as needed. An
-// order is acknowledged only after the broker has acknowledged it. That proves
-// no actuation, so the result is client.ResultNone, or client.ResultFailed if
-// the broker can never accept the message, or had no subscriber and did not retain it.
+type bridge struct {
+	consumer *client.Consumer
+	options  Options
+	// staleTopic, unless it is empty, may retain the predecessor of an order that the broker did not accept.
+	staleTopic string
+	// emptyTopics have no retained message, so that a retry need not delete it again.
+	emptyTopics map[string]bool
+}
+
+// Run forwards orders with QoS 1 until ctx ends, and reconnects as needed. Forwarding proves no actuation, so its result
+// is client.ResultNone. If an order may have reached nobody, the result is client.ResultFailed, with a request for a retry.
 func Run(ctx context.Context, consumer *client.Consumer, options Options) error {
 	if prefix := strings.ReplaceAll(options.TopicPrefix, "%", "_"); prefix == "" || escapeTopic(prefix) != prefix || !utf8.ValidString(prefix) {
 		return fmt.Errorf("topic prefix %q must not be empty or contain '+', '#' or unprintable characters", options.TopicPrefix)
 	}
+	b := &bridge{consumer: consumer, options: options, emptyTopics: map[string]bool{}}
 	for delay := minReconnectDelay; ; delay = min(2*delay, maxReconnectDelay) {
 		startTime := time.Now()
-		err := runConnection(ctx, consumer, options)
+		err := b.runConnection(ctx)
 		if ctx.Err() != nil {
 			return ctx.Err()
 		} else if !errors.Is(err, errBroker) {
@@ -77,10 +76,10 @@ func Run(ctx context.Context, consumer *client.Consumer, options Options) error 
 	}
 }
 
-func runConnection(parent context.Context, consumer *client.Consumer, options Options) error {
+func (b *bridge) runConnection(parent context.Context) error {
 	ctx, cancel := context.WithCancelCause(parent)
 	defer cancel(nil)
-	broker, err := connectBroker(ctx, options)
+	broker, err := connectBroker(ctx, b.options)
 	if err != nil {
 		return fmt.Errorf("%w connection: %w", errBroker, err)
 	}
@@ -89,120 +88,75 @@ func runConnection(parent context.Context, consumer *client.Consumer, options Op
 		<-broker.Done()
 		cancel(fmt.Errorf("%w connection lost", errBroker))
 	}()
-	options.Logger.Info("connected to broker", "address", options.Address)
+	b.options.Logger.Info("connected to broker", "address", b.options.Address)
+	if b.options.Retain && !broker.isRetainAvailable {
+		b.options.Logger.Warn("the broker does not support retained messages; forwarding without --retain")
+	}
 	for {
-		delivery, err := consumer.Next(ctx)
+		if err := b.removeStaleMessage(ctx, broker); err != nil {
+			return err
+		}
+		delivery, err := b.consumer.Next(ctx)
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		} else if err != nil {
 			return err
 		}
-		message, err := buildMessage(delivery, options)
+		message, err := buildMessage(delivery, b.options)
 		if err != nil {
 			return err
-		}
-		failureReason, err := broker.publishMessage(ctx, message)
-		if err != nil {
-			return fmt.Errorf("%w did not accept order %s: %w", errBroker, delivery.ID, err)
 		}
 		acknowledgement := client.Acknowledgement{ID: delivery.ID}
-		if failureReason != "" {
-			acknowledgement.Result, acknowledgement.Reason = client.ResultFailed, failureReason+" for "+message.Topic
-			options.Logger.Error("order was not forwarded", "order_id", delivery.ID, "topic", message.Topic, "reason", failureReason)
+		failure := b.forwardMessage(ctx, broker, message)
+		if failure != nil { // also if the connection broke, since that is how some brokers refuse a message
+			acknowledgement.Result, acknowledgement.Reason, acknowledgement.Retry = client.ResultFailed, failure.Error(), true
+			b.options.Logger.Error("order was not forwarded", "order_id", delivery.ID, "topic", message.Topic, "reason", failure)
 		}
-		if err := consumer.Acknowledge(parent, acknowledgement); err != nil {
+		if err := b.consumer.Acknowledge(parent, acknowledgement); err != nil {
 			return err
+		} else if errors.Is(failure, errBroker) {
+			return failure
 		}
 	}
 }
 
-// brokerConnection is a connected client and the limit that its broker stated.
-type brokerConnection struct {
-	*paho.Client
-	maxPacketSize int64 // 0 if there is none
-}
-
-// publishMessage returns an error if another attempt may succeed. Otherwise it returns the reason for which the
-// message reaches nobody, if there is one: repeating such a message would block all later orders.
-func (b *brokerConnection) publishMessage(ctx context.Context, message *paho.Publish) (failureReason string, err error) {
-	// MQTT 5.0, 3.2.2.3.6, forbids a packet above the broker's limit, and the library does not check that.
-	size, err := message.Packet().WriteTo(io.Discard)
-	if err == nil && b.maxPacketSize > 0 && size > b.maxPacketSize {
-		return fmt.Sprintf("MQTT packet size %d exceeds the broker's limit of %d bytes", size, b.maxPacketSize), nil
+// forwardMessage returns nil if the broker has a subscriber for message or retains it.
+func (b *bridge) forwardMessage(ctx context.Context, broker *brokerConnection, message *paho.Publish) error {
+	message.Retain = message.Retain && broker.isRetainAvailable
+	err := broker.publishMessage(ctx, message)
+	if !message.Retain {
+		return err
 	}
-	response, err := b.Publish(ctx, message)
-	if response == nil {
-		return "", err
-	}
-	switch response.ReasonCode {
-	case packets.PubackTopicNameInvalid, packets.PubackPayloadFormatInvalid:
-		return fmt.Sprintf("MQTT reason code %#x", response.ReasonCode), nil
-	case packets.PubackNoMatchingSubscribers:
-		if !message.Retain || len(message.Payload) == 0 { // An empty message is never retained (3.3.1.3).
-			return "no MQTT subscriber", nil
+	if err != nil && !errors.Is(err, errNoSubscriber) {
+		if !b.emptyTopics[message.Topic] || errors.Is(err, errBroker) {
+			b.staleTopic = message.Topic
 		}
+		return err
 	}
-	return "", err
+	delete(b.emptyTopics, message.Topic)
+	// An empty message is never retained, and one with the minimum expiry is gone at once.
+	if expiry := message.Properties.MessageExpiry; len(message.Payload) == 0 || expiry != nil && *expiry == 1 {
+		return err
+	}
+	return nil
 }
 
-func connectBroker(ctx context.Context, options Options) (*brokerConnection, error) {
-	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
-	defer cancel()
-	dial := new(net.Dialer).DialContext
-	if options.TLS != nil {
-		dial = (&tls.Dialer{Config: options.TLS}).DialContext
+// removeStaleMessage returns only an errBroker. After a failure, the next retry of the order repeats the removal.
+func (b *bridge) removeStaleMessage(ctx context.Context, broker *brokerConnection) error {
+	topic := b.staleTopic
+	if b.staleTopic = ""; topic == "" || !broker.isRetainAvailable {
+		return nil
 	}
-	connection, err := dial(ctx, "tcp", options.Address)
-	if err != nil {
-		return nil, err
-	}
-	broker := &brokerConnection{Client: paho.NewClient(paho.ClientConfig{Conn: packets.NewThreadSafeConn(connection)})}
-	response, err := broker.Connect(ctx, &paho.Connect{
-		ClientID: options.ClientID, CleanStart: true, KeepAlive: keepAliveSeconds,
-		Username: options.Username, UsernameFlag: options.Username != "",
-		Password: []byte(options.Password), PasswordFlag: options.Password != "",
-	})
-	if err != nil && response != nil {
-		err = fmt.Errorf("%w: %s", err, (&packets.Connack{ReasonCode: response.ReasonCode}).Reason())
-	}
-	if err == nil && response.Properties != nil && response.Properties.MaximumPacketSize != nil {
-		broker.maxPacketSize = int64(*response.Properties.MaximumPacketSize)
-	}
-	return broker, err // Connect closes the connection on failure.
-}
-
-func buildMessage(delivery client.Delivery, options Options) (*paho.Publish, error) {
-	message := &paho.Publish{
-		QoS:     1,
-		Topic:   options.TopicPrefix + "/" + escapeTopic(delivery.Subject),
-		Retain:  options.Retain && !delivery.OneShot && !delivery.Superseded,
-		Payload: delivery.Payload,
-		Properties: &paho.PublishProperties{User: paho.UserProperties{
-			{Key: "id", Value: delivery.ID},
-			{Key: "attempt", Value: strconv.FormatUint(uint64(delivery.Attempt), 10)},
-		}},
-	}
-	if options.Raw {
-		return message, nil
-	}
-	var err error
-	message.Properties.ContentType = "application/json"
-	message.Payload, err = json.Marshal(delivery)
-	return message, err
-}
-
-// escapeTopic percent-encodes '%', the wildcards and the unprintable characters,
-// for which a broker may close the connection. Slashes remain level separators.
-func escapeTopic(subject string) string {
-	var topic strings.Builder
-	for _, character := range subject {
-		if unicode.IsPrint(character) && !strings.ContainsRune("%+#", character) {
-			topic.WriteRune(character)
-			continue
+	switch err := broker.publishMessage(ctx, buildRemoval(topic)); {
+	case errors.Is(err, errBroker):
+		return err
+	case err == nil || errors.Is(err, errNoSubscriber):
+		if len(b.emptyTopics) >= maxEmptyTopicCount {
+			clear(b.emptyTopics)
 		}
-		for _, encoded := range []byte(string(character)) {
-			fmt.Fprintf(&topic, "%%%02X", encoded)
-		}
+		b.emptyTopics[topic] = true
+	default:
+		b.options.Logger.Error("a superseded retained message was not deleted", "topic", topic, "reason", err)
 	}
-	return topic.String()
+	return nil
 }

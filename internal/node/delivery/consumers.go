@@ -30,9 +30,9 @@ var consumerNamePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9_.-]*$`)
 type Consumers struct {
 	log *Log
 
-	// changeMutex serializes changes and guards registry. It is held during disk writes, never while a client is awaited.
+	// changeMutex serializes changes and guards tombstones. It is held during disk writes, never while a client is awaited.
 	changeMutex sync.Mutex
-	registry    registry
+	tombstones  tombstones
 
 	// mutex guards the fields below and is never held during I/O.
 	mutex sync.Mutex
@@ -58,7 +58,7 @@ func (c *Consumers) Open(name string, options client.ConsumerOptions) (client.Co
 				"this peer has %d consumers, which is the limit; delete one first", maxConsumerCount)
 		}
 		state = newConsumerState()
-		if state.Version, state.RecoveredThrough = stateVersion, c.registry.getRecoveredThrough(name); options.StartAtEnd {
+		if state.Version, state.RecoveredThrough = stateVersion, c.tombstones.getCoveredThrough(name); options.StartAtEnd {
 			state.Position = c.log.store.LastSequence()
 		}
 	}
@@ -70,8 +70,7 @@ func (c *Consumers) Open(name string, options client.ConsumerOptions) (client.Co
 	}
 	c.recordRequest(name, 0)
 	c.Wake() // Refuses the waiting calls of the previous epoch.
-	c.registry.addName(name)
-	return c.describeState(name, state), c.registry.save(c.log.store)
+	return c.describeState(name, state), nil
 }
 
 func (c *Consumers) validateOptions(name string, options *client.ConsumerOptions) error {
@@ -102,7 +101,7 @@ func (c *Consumers) Delete(name string) error {
 	if err != nil {
 		return err
 	}
-	if err := c.log.store.RemoveState(stateNamePrefix + name); err != nil {
+	if err := c.tombstones.removeState(c.log.store, name, max(state.Position, state.UncertainThrough, state.RecoveredThrough)); err != nil {
 		return err
 	}
 	c.mutex.Lock()
@@ -110,8 +109,7 @@ func (c *Consumers) Delete(name string) error {
 	c.mutex.Unlock()
 	c.recordRequest(name, 0)
 	c.Wake()
-	c.registry.removeName(name, max(state.Position, state.UncertainThrough, state.RecoveredThrough))
-	return c.registry.save(c.log.store)
+	return nil
 }
 
 // Next is TakeNext, but if there is no order, it waits for one until ctx ends.
@@ -188,8 +186,8 @@ func (c *Consumers) FindDeadline(name string) (deadline time.Duration, exists bo
 // Acknowledge reports on an order that was handed out. An epoch of 0 is not checked.
 func (c *Consumers) Acknowledge(name string, epoch uint64, acknowledgement client.Acknowledgement) error {
 	result := acknowledgement.Result
-	if !slices.Contains([]client.Result{client.ResultNone, client.ResultApplied, client.ResultFailed, client.ResultRunning}, result) {
-		return client.NewError(client.CodeInvalidRequest, `result is %.40q, expected "applied", "failed", "running" or none`, result)
+	if !slices.Contains([]client.Result{client.ResultNone, client.ResultApplied, client.ResultFailed, client.ResultRunning, client.ResultDismissed}, result) {
+		return client.NewError(client.CodeInvalidRequest, `result is %.40q, expected "applied", "failed", "running", "dismissed" or none`, result)
 	} else if acknowledgement.Retry && result != client.ResultFailed {
 		return client.NewError(client.CodeInvalidRequest, `retry requires the result "failed", not %q`, result)
 	}
@@ -276,7 +274,7 @@ func (c *Consumers) copyState(name string, epoch uint64) (*consumerState, error)
 }
 
 func (c *Consumers) saveState(name string, state *consumerState) error {
-	state.LogEpoch, state.FirstCursor, state.PositionCursor = c.log.config.LogEpoch, c.log.findCursor(1), c.log.findCursor(state.Position)
+	state.LogEpoch, state.Anchors = c.log.config.LogEpoch, c.log.listAnchors(state.Position)
 	encoded, err := json.Marshal(state)
 	if err != nil {
 		return err

@@ -15,7 +15,7 @@ import (
 )
 
 func TestConsumerOptionsSelectOrders(t *testing.T) {
-	d := newSynchronizedDevice(t)
+	d := newDevice(t)
 	d.deliverOrders(
 		newOrder("superseded", record.Header{Subject: "intake/1"}),
 		newOrder("expired", record.Header{Subject: "intake/2", ExpiresAt: 1}),
@@ -40,7 +40,7 @@ func TestConsumerOptionsSelectOrders(t *testing.T) {
 }
 
 func TestOrderForAnotherGroupMakesNoConsumerSkip(t *testing.T) {
-	d := newSynchronizedDevice(t)
+	d := newDevice(t)
 	d.deliverOrders(
 		newOrder("stop pumps", record.Header{Subject: "flood", TargetGroups: []string{"pumps"}}),
 		newOrder("close valves", record.Header{Subject: "flood", IssuedAt: 1, TargetGroups: []string{"valves"}}),
@@ -51,10 +51,12 @@ func TestOrderForAnotherGroupMakesNoConsumerSkip(t *testing.T) {
 	// The valves' order targets the device, but this consumer would never see it.
 	d.openConsumer("pumps", client.ConsumerOptions{Groups: []string{"pumps"}})
 	d.expectPayloads("pumps", "stop pumps")
+	d.deliverOrders(newOrder("by name", record.Header{TargetGroups: []string{"DEVICE:station"}}))
+	d.expectPayloads("pumps", "by name")
 }
 
 func TestUnacknowledgedOrderReturnsAsRetryAlsoAfterRestart(t *testing.T) {
-	d := newSynchronizedDevice(t)
+	d := newDevice(t)
 	d.openConsumer("valve", client.ConsumerOptions{})
 	d.deliverOrders(newOrder("open", record.Header{Subject: "intake"}), newOrder("second", record.Header{}))
 	d.expectAttempt("open", 1)
@@ -70,33 +72,8 @@ func TestUnacknowledgedOrderReturnsAsRetryAlsoAfterRestart(t *testing.T) {
 	d.expectPayloads("valve")
 }
 
-func TestRecoveredBacklogWaitsAndYieldsOnlyCurrentOrders(t *testing.T) {
-	d := newDevice(t)
-	d.openConsumer("default", client.ConsumerOptions{})
-	d.openConsumer("everything", client.ConsumerOptions{IncludeRecovered: true})
-	d.appendOrders(true, newOrder("open", record.Header{Subject: "intake"}), newOrder("old siren", record.Header{OneShot: true}),
-		newOrder("old level", record.Header{Subject: "level"}))
-	d.deliverOrders(newOrder("live siren", record.Header{OneShot: true, IssuedAt: 9}), newOrder("live level", record.Header{Subject: "level", IssuedAt: 9}))
-	d.expectPayloads("default", "live siren", "live level")
-	d.expectPayloads("everything", "live siren", "live level")
-
-	d.restart(func() {}) // A crash in the middle of the recovery.
-	d.appendOrders(true, newOrder("close", record.Header{Subject: "intake", IssuedAt: 1}))
-	d.expectPayloads("default")
-	if unreadCount := d.consumers.List()[0].UnreadCount; unreadCount != 2 { // Superseded orders are skipped at once.
-		t.Errorf("unread count %d, expected 2", unreadCount)
-	}
-	requireSuccess(t, d.store.FinishRecovery(1))
-	d.consumers.Wake()
-	d.expectPayloads("default", "close")
-	d.expectPayloads("everything", "old siren", "close")
-	if unreadCount := d.consumers.List()[0].UnreadCount; unreadCount != 0 {
-		t.Errorf("unread count %d, expected 0", unreadCount)
-	}
-}
-
 func TestConsumerSurvivesWipedLog(t *testing.T) {
-	d := newSynchronizedDevice(t)
+	d := newDevice(t)
 	d.openConsumer("valve", client.ConsumerOptions{})
 	d.deliverOrders(newOrder("a", record.Header{}), newOrder("b", record.Header{}))
 	d.expectPayloads("valve", "a", "b")
@@ -110,7 +87,7 @@ func TestConsumerSurvivesWipedLog(t *testing.T) {
 
 // Known failure: a consumer was behind when the backup was made, so after the restore it repeats old commands.
 func TestOrdersUnreadInBackupAreRecoveredBacklog(t *testing.T) {
-	d := newSynchronizedDevice(t)
+	d := newDevice(t)
 	d.openConsumer("valve", client.ConsumerOptions{})
 	d.deliverOrders(newOrder("siren", record.Header{OneShot: true}), newOrder("open", record.Header{Subject: "intake"}), newOrder("pump", record.Header{}))
 	backup := t.TempDir()
@@ -120,12 +97,9 @@ func TestOrdersUnreadInBackupAreRecoveredBacklog(t *testing.T) {
 		requireSuccess(t, os.RemoveAll(d.directory))
 		requireSuccess(t, os.CopyFS(d.directory, os.DirFS(backup)))
 	})
-	if !d.store.IsRecovering() {
-		t.Skip("the file system records no birth times")
-	}
-	d.expectPayloads("valve")
-	d.appendOrders(true, newOrder("close", record.Header{Subject: "intake", IssuedAt: 1}))
-	requireSuccess(t, d.store.FinishRecovery(1))
+	successor := newOrder("close", record.Header{Subject: "intake", IssuedAt: 1})
+	d.setAssessment(eligibility.Assessment{History: eligibility.HistoryRecovered}, successor)
+	d.deliverOrders(successor)
 	d.restart(func() {})
 	d.expectAttempt("pump", 2)
 	d.deliverOrders(newOrder("horn", record.Header{OneShot: true}))
@@ -133,7 +107,7 @@ func TestOrdersUnreadInBackupAreRecoveredBacklog(t *testing.T) {
 }
 
 func TestDamagedOrderIsDeferredUntilRepaired(t *testing.T) {
-	d := newSynchronizedDevice(t)
+	d := newDevice(t)
 	d.openConsumer("valve", client.ConsumerOptions{})
 	damaged := newOrder("close the intake", record.Header{Subject: "intake"})
 	d.deliverOrders(damaged, newOrder("next", record.Header{}))
@@ -144,7 +118,7 @@ func TestDamagedOrderIsDeferredUntilRepaired(t *testing.T) {
 }
 
 func TestAttemptCountSurvivesDamageAndRepair(t *testing.T) {
-	d := newSynchronizedDevice(t)
+	d := newDevice(t)
 	d.openConsumer("valve", client.ConsumerOptions{})
 	damaged := newOrder("close the intake", record.Header{Subject: "intake"})
 	d.deliverOrders(damaged, newOrder("next", record.Header{}))
@@ -158,7 +132,7 @@ func TestAttemptCountSurvivesDamageAndRepair(t *testing.T) {
 }
 
 func TestResultsAreDurableAndFailureWins(t *testing.T) {
-	d := newSynchronizedDevice(t)
+	d := newDevice(t)
 	order := newOrder("close", record.Header{})
 	d.deliverOrders(order)
 	acknowledge := func(name string, result client.Result, reason string, expected eligibility.Outcome, expectedReason string) {
@@ -194,7 +168,7 @@ func TestResultsAreBounded(t *testing.T) {
 }
 
 func TestSecondProcessReplacesFirst(t *testing.T) {
-	d := newSynchronizedDevice(t)
+	d := newDevice(t)
 	first := d.openConsumer("valve", client.ConsumerOptions{})
 	waitResult := make(chan error)
 	go func() {
@@ -208,7 +182,7 @@ func TestSecondProcessReplacesFirst(t *testing.T) {
 }
 
 func TestInvalidConsumerRequestsNameTheCause(t *testing.T) {
-	d := newSynchronizedDevice(t)
+	d := newDevice(t)
 	order := newOrder("close", record.Header{})
 	d.deliverOrders(order)
 	open := func(name string, groups ...string) error {
@@ -237,17 +211,4 @@ func TestInvalidConsumerRequestsNameTheCause(t *testing.T) {
 	requireSuccess(t, d.consumers.Delete("0"))
 	d.restart(func() {})
 	requireSuccess(t, open("extra"))
-}
-
-func TestOrderMarkedLiveReachesConsumerDuringRecovery(t *testing.T) {
-	d := newDevice(t)
-	d.openConsumer("valve", client.ConsumerOptions{})
-	old, live := newOrder("old siren", record.Header{OneShot: true}), newOrder("live siren", record.Header{OneShot: true})
-	d.appendOrders(true, old, live)
-	d.expectPayloads("valve")
-	requireSuccess(t, d.store.MarkLive([]record.OrderID{live.ID}))
-	d.restart(func() {})
-	d.expectPayloads("valve", "live siren")
-	requireSuccess(t, d.store.FinishRecovery(1))
-	d.expectPayloads("valve")
 }

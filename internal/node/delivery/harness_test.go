@@ -2,7 +2,6 @@ package delivery
 
 import (
 	"bytes"
-	"context"
 	"iter"
 	"os"
 	"path/filepath"
@@ -26,28 +25,31 @@ func requireSuccess(t testing.TB, err error) {
 	}
 }
 
-// device has a real store, and belongs to the groups "pumps" and "valves".
+// device belongs to the groups "pumps" and "valves". Tests set its assessments and its monotonic time.
 type device struct {
 	t            *testing.T
 	directory    string
 	trustedClock func() time.Time
+	now          time.Duration
+	assessments  map[record.OrderID]eligibility.Assessment
 	store        *store.Store
 	log          *Log
 	consumers    *Consumers
 }
 
-// newDevice returns a device that has not been synchronized yet.
+// newDevice returns a device with a real store.
 func newDevice(t *testing.T) *device {
-	d := &device{t: t, directory: filepath.Join(t.TempDir(), "store")}
+	d := &device{t: t, directory: filepath.Join(t.TempDir(), "store"), assessments: map[record.OrderID]eligibility.Assessment{}}
 	d.restart(func() {})
 	t.Cleanup(func() { requireSuccess(t, d.store.Close()) })
 	return d
 }
 
-func newSynchronizedDevice(t *testing.T) *device {
-	d := newDevice(t)
-	requireSuccess(t, d.store.FinishRecovery(1))
-	return d
+func (d *device) setAssessment(assessment eligibility.Assessment, orders ...credentials.Order) {
+	for _, order := range orders {
+		d.assessments[order.ID] = assessment
+	}
+	d.consumers.Wake()
 }
 
 // restart calls changeFiles while the store is closed.
@@ -62,7 +64,11 @@ func (d *device) restart(changeFiles func()) {
 	requireSuccess(d.t, err)
 	states, err := d.store.ReadStates()
 	requireSuccess(d.t, err)
-	d.log = NewLog(Config{Storage: d.store, Targets: []string{"pumps", "valves"}, TrustedClock: d.trustedClock})
+	d.log = NewLog(Config{
+		Storage: d.store, LogEpoch: d.store.GetEpoch(), Targets: []string{"pumps", "valves", "DEVICE:station"},
+		Assess: func(id record.OrderID, _ []string) eligibility.Assessment { return d.assessments[id] },
+		Clock:  func() time.Duration { return d.now }, TrustedClock: d.trustedClock,
+	})
 	d.consumers, err = LoadConsumers(d.log, states)
 	requireSuccess(d.t, err)
 }
@@ -80,17 +86,15 @@ func newOrder(payload string, header record.Header) credentials.Order {
 	return network.SignOrder(header, []byte(payload))
 }
 
-func (d *device) appendOrders(isRecovered bool, orders ...credentials.Order) {
+func (d *device) deliverOrders(orders ...credentials.Order) {
 	d.t.Helper()
 	var batch []store.Order
 	for _, order := range orders {
-		batch = append(batch, store.Order{Order: order.Verified, Payload: order.Payload, Recovered: isRecovered})
+		batch = append(batch, store.Order{Order: order.Verified, Payload: order.Payload})
 	}
 	_, err := d.store.Append(time.Now(), batch)
 	requireSuccess(d.t, err)
 }
-
-func (d *device) deliverOrders(orders ...credentials.Order) { d.appendOrders(false, orders...) }
 
 func (d *device) openConsumer(name string, options client.ConsumerOptions) client.ConsumerStatus {
 	d.t.Helper()
@@ -102,9 +106,7 @@ func (d *device) openConsumer(name string, options client.ConsumerOptions) clien
 // takeNext does not wait. The Attempt of its result is 0 if there is no order.
 func (d *device) takeNext(name string) client.Delivery {
 	d.t.Helper()
-	ctx, cancel := context.WithCancel(d.t.Context())
-	cancel()
-	delivery, _, err := d.consumers.Next(ctx, name, 0)
+	delivery, _, err := d.consumers.TakeNext(name, 0)
 	requireSuccess(d.t, err)
 	return delivery
 }
@@ -153,5 +155,20 @@ func (d *device) expectOutcome(order credentials.Order, expected eligibility.Out
 	d.t.Helper()
 	if outcome, reason := d.consumers.FindResult(order.ID, d.log.config.Assess); outcome != expected || reason != expectedReason {
 		d.t.Errorf("order %q: outcome %d with reason %q, expected %d with %q", order.Payload, outcome, reason, expected, expectedReason)
+	}
+}
+
+// acknowledge reports for the consumer "valve", and asks for a retry after a failure.
+func (d *device) acknowledge(order credentials.Order, result client.Result) {
+	d.t.Helper()
+	requireSuccess(d.t, d.consumers.Acknowledge("valve", 0,
+		client.Acknowledgement{ID: order.ID.String(), Result: result, Reason: "jammed", Retry: result == client.ResultFailed}))
+}
+
+func (d *device) expectProblems(expected ...client.ProblemCode) {
+	d.t.Helper()
+	problems := d.consumers.ListProblems()
+	if !slices.EqualFunc(problems, expected, func(problem client.Problem, code client.ProblemCode) bool { return problem.Code == code }) {
+		d.t.Errorf("problems %+v, expected %q", problems, expected)
 	}
 }

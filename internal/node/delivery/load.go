@@ -1,13 +1,12 @@
 package delivery
 
 import (
+	"encoding/binary"
 	"encoding/json"
 	"maps"
 	"math"
 	"slices"
 	"strings"
-
-	"marrowbasin.example/quorumcast/internal/node/store"
 )
 
 // version1AppliedRanges is the number of ranges that the first release kept in results.Applied.
@@ -17,6 +16,8 @@ const version1AppliedRanges = 512
 // It must be called before anything is appended to the log. A state that cannot be decoded counts as lost.
 func LoadConsumers(log *Log, states map[string][]byte) (*Consumers, error) {
 	c := &Consumers{log: log, states: map[string]*consumerState{}, activities: map[string]activity{}}
+	c.tombstones = log.decodeTombstones(states[tombstonesStateName])
+	delete(states, tombstonesStateName)
 	now := log.config.Clock()
 	for _, stateName := range slices.Sorted(maps.Keys(states)) {
 		name, isConsumer := strings.CutPrefix(stateName, stateNamePrefix)
@@ -26,6 +27,7 @@ func LoadConsumers(log *Log, states map[string][]byte) (*Consumers, error) {
 		state := newConsumerState()
 		err := json.Unmarshal(states[stateName], state)
 		if delete(states, stateName); err != nil {
+			_ = c.tombstones.removeState(log.store, name, log.store.LastSequence()) // After a failure, the next start repeats it.
 			continue
 		}
 		state.upgradeVersion()
@@ -37,6 +39,10 @@ func LoadConsumers(log *Log, states map[string][]byte) (*Consumers, error) {
 				return nil, err
 			}
 		}
+		if state.RestartCount++; len(state.Deferred) == 0 {
+			state.RestartCount = 0
+		}
+		state.savedPosition = 0 // The first attempt saves RestartCount.
 		for sequence := range state.DeferredAttempts {
 			if state.Failed.contains(sequence) && !state.Running.contains(sequence) {
 				state.scheduleRetry(sequence, now)
@@ -44,8 +50,6 @@ func LoadConsumers(log *Log, states map[string][]byte) (*Consumers, error) {
 		}
 		c.states[name], c.activities[name] = state, activity{lastRequestTime: now}
 	}
-	c.loadRegistry(states[registryStateName])
-	delete(states, registryStateName)
 	return c, nil
 }
 
@@ -65,46 +69,51 @@ func (s *consumerState) upgradeVersion() {
 	}
 }
 
+// anchor is a sequence number and the fingerprint of its entry. Two logs that share an anchor are equal up to it.
+type anchor [2]uint64
+
+// listAnchors returns anchors at exponentially growing distances below position, down to entry 1.
+func (l *Log) listAnchors(position uint64) (anchors []anchor) {
+	for distance := uint64(1); position > 0; distance *= 2 {
+		if anchors = append(anchors, l.buildAnchor(position)); position == 1 {
+			break
+		}
+		position -= min(distance, position-1)
+	}
+	return anchors
+}
+
+// buildAnchor includes the delivery time, since an order that is fetched again may get its earlier sequence number.
+func (l *Log) buildAnchor(sequence uint64) anchor {
+	entry, _ := l.store.GetEntry(sequence)
+	return anchor{entry.Sequence, uint64(binary.BigEndian.Uint32(entry.ID[:]) ^ uint32(entry.DeliveredAt))}
+}
+
 // adaptState makes state refer to the present log, and reports whether that changed it.
 func (l *Log) adaptState(state *consumerState) bool {
 	lastSequence := l.store.LastSequence()
-	if !l.matchesCursor(1, state.FirstCursor) || !l.matchesCursor(state.Position, state.PositionCursor) {
-		// The sequence numbers are those of another log, so the consumer may have acted on any entry, or on none.
-		state.truncate(0)
-		state.RecoveredThrough = lastSequence
-		return true
+	var verifiedThrough uint64
+	if index := slices.IndexFunc(state.Anchors, func(a anchor) bool { return a == l.buildAnchor(a[0]) }); index >= 0 {
+		verifiedThrough = state.Anchors[index][0]
+	} else if len(state.Anchors) == 0 { // The first release wrote none.
+		verifiedThrough = min(state.Position, lastSequence)
 	}
-	if state.LogEpoch == l.config.LogEpoch && max(state.Position, state.RecoveredThrough) <= lastSequence {
+	isDiverged := verifiedThrough < state.Position
+	if !isDiverged && state.LogEpoch == l.config.LogEpoch {
 		return false
 	}
-	// Later sequence numbers will name other orders, and the state may be older than what the application has done.
-	state.truncate(lastSequence)
-	state.UncertainThrough = lastSequence
+	// Later sequence numbers may name other orders, and the state may be older than what the application has done.
+	state.truncate(verifiedThrough)
+	state.UncertainThrough, state.RecoveredThrough = lastSequence, min(state.RecoveredThrough, lastSequence)
+	if isDiverged {
+		state.RecoveredThrough = lastSequence
+	}
 	return true
-}
-
-// matchesCursor reports false only if the log proves that cursor is not that of the entry at sequence.
-func (l *Log) matchesCursor(sequence uint64, cursor string) bool {
-	actual := l.findCursor(sequence)
-	return cursor == "" || actual == "" || actual == cursor
-}
-
-// findCursor returns "" if the log has no metadata for sequence.
-func (l *Log) findCursor(sequence uint64) string {
-	if sequence == 0 {
-		return ""
-	}
-	if entry, isFound := l.store.GetEntry(sequence); isFound && entry.State != store.StateLost {
-		return entry.Cursor()
-	}
-	return ""
 }
 
 // truncate removes every reference to an entry after lastSequence from a state that was just decoded.
 func (s *consumerState) truncate(lastSequence uint64) {
-	for _, sequence := range []*uint64{&s.Position, &s.UncertainThrough, &s.RecoveredThrough, &s.ForgottenThrough} {
-		*sequence = min(*sequence, lastSequence)
-	}
+	s.Position, s.ForgottenThrough = min(s.Position, lastSequence), min(s.ForgottenThrough, lastSequence)
 	s.Deferred.removeRange(lastSequence+1, math.MaxUint64)
 	s.Running.removeRange(lastSequence+1, math.MaxUint64)
 	maps.DeleteFunc(s.DeferredAttempts, func(sequence uint64, _ uint32) bool { return sequence > lastSequence })

@@ -39,7 +39,8 @@ type Config struct {
 	Storage Storage
 	// Targets is the result of record.Certificate.ListTargets.
 	Targets []string
-	// LogEpoch changes at each wipe, restore or loss of entries.
+	// LogEpoch changes at each wipe, restore, or loss of entries or of a consumer's state.
+	// The entries that Storage holds at that time must have Recovered set.
 	LogEpoch uint64
 	// Assess may lock the core. It is never called by Consumers.FindResult, Consumers.Wake or Log.SetAbandonedOrders,
 	// nor with a lock that they need, so those may be called while the core is locked.

@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"encoding/json"
 	"fmt"
 	"iter"
 	"regexp"
@@ -36,7 +37,7 @@ func isExpired(order client.Order) bool    { return order.Expired }
 func isAnyOrder(client.Order) bool         { return true }
 
 func TestSupersessionIgnoresArrivalOrderOtherGroupsAndOneShots(t *testing.T) {
-	d := newSynchronizedDevice(t)
+	d := newDevice(t)
 	d.deliverOrders(
 		newOrder("close", record.Header{Subject: "intake", IssuedAt: 2, TargetGroups: []string{"north", "valves"}}),
 		newOrder("late open", record.Header{Subject: "intake", IssuedAt: 1}),
@@ -64,7 +65,7 @@ func TestPeersAgreeOnCurrentOrderWhenIssueTimesAreEqual(t *testing.T) {
 		expected = "b"
 	}
 	for range 2 {
-		d := newSynchronizedDevice(t)
+		d := newDevice(t)
 		d.deliverOrders(orders...)
 		expectSelected(t, d.readCurrent(), isAnyOrder, expected)
 		slices.Reverse(orders)
@@ -72,7 +73,7 @@ func TestPeersAgreeOnCurrentOrderWhenIssueTimesAreEqual(t *testing.T) {
 }
 
 func TestExpiryNeedsProofThatTimeHasPassed(t *testing.T) {
-	d := newSynchronizedDevice(t)
+	d := newDevice(t)
 	d.deliverOrders(newOrder("short", record.Header{ExpiresAt: 1}), newOrder("long", record.Header{ExpiresAt: 60}))
 	// Signers accept an author's clock that is 5 minutes fast.
 	d.deliverOrders(newOrder("from a fast clock", record.Header{IssuedAt: 5}))
@@ -86,7 +87,7 @@ func TestExpiryNeedsProofThatTimeHasPassed(t *testing.T) {
 }
 
 func TestPrunedOrderStillSupersedes(t *testing.T) {
-	d := newSynchronizedDevice(t)
+	d := newDevice(t)
 	d.openConsumer("valve", client.ConsumerOptions{Subjects: []string{"intake"}})
 	newer := newOrder("close", record.Header{Subject: "intake", IssuedAt: 2})
 	d.deliverOrders(newer)
@@ -145,6 +146,25 @@ func TestSequenceSetMatchesBitmap(t *testing.T) {
 			if set.countElements() != elementCount || len(set) != rangeCount {
 				t.Fatalf("set %v, expected %d elements in %d ranges", set, elementCount, rangeCount)
 			}
+		}
+	})
+}
+
+func FuzzSequenceSetDecoding(f *testing.F) {
+	for _, seed := range []string{`[[1,3],[5,5]]`, `"AQICAA=="`, `"AQ=="`, `[[2,1]]`, `null`} {
+		f.Add([]byte(seed))
+	}
+	f.Fuzz(func(t *testing.T, text []byte) {
+		var set, decoded sequenceSet
+		if json.Unmarshal(text, &set) != nil {
+			return
+		}
+		encoded, err := json.Marshal(set)
+		requireSuccess(t, err)
+		requireSuccess(t, json.Unmarshal(encoded, &decoded))
+		isMissing := func(bounds [2]uint64) bool { return !set.contains(bounds[0]) || !set.contains(bounds[1]) }
+		if !slices.Equal(set, decoded) || slices.ContainsFunc(set, isMissing) {
+			t.Fatalf("text %q decodes to %v, and after encoding to %v", text, set, decoded)
 		}
 	})
 }

@@ -56,10 +56,10 @@ func findReason(reports []report, sequence uint64) string {
 	return ""
 }
 
-// setResult replaces the result of entry. A repeated result is counted once.
+// setResult replaces the result of entry. A failure is counted by countFailure, once it is final.
 func (r *results) setResult(entry store.Entry, result client.Result, reason string) {
 	sequence := entry.Sequence
-	wasApplied, wasFailed := r.Applied.contains(sequence), r.Failed.contains(sequence)
+	wasApplied := r.Applied.contains(sequence)
 	r.removeResults(sequence, sequence)
 	set := &r.Acknowledged
 	switch result {
@@ -68,15 +68,17 @@ func (r *results) setResult(entry store.Entry, result client.Result, reason stri
 			r.AppliedCount++
 		}
 	case client.ResultFailed:
-		if set, r.Failures = &r.Failed, appendReport(r.Failures, sequence, reason); !wasFailed {
-			if r.FailedCount++; entry.OneShot {
-				r.FailedCommandCount++
-			}
-		}
+		set, r.Failures = &r.Failed, appendReport(r.Failures, sequence, reason)
 	}
 	if set.add(sequence); len(*set) > maxResultRanges {
 		r.ForgottenThrough = max(r.ForgottenThrough, (*set)[0][1])
 		*set = (*set)[1:]
+	}
+}
+
+func (r *results) countFailure(entry store.Entry) {
+	if r.FailedCount++; entry.OneShot {
+		r.FailedCommandCount++
 	}
 }
 
@@ -91,15 +93,20 @@ func (r *results) recordSkip(entry store.Entry, reason string, isRecent bool) {
 }
 
 // dismissReports keeps the result of an entry, but stops listing it as unresolved.
-func (r *results) dismissReports(sequence uint64) {
+func (r *results) dismissReports(sequence uint64) (isFound bool) {
 	for _, reports := range []*[]report{&r.Failures, &r.SkippedCommands} {
 		*reports = slices.Clone(*reports)
 		for index := range *reports {
 			if (*reports)[index].Sequence == sequence {
-				(*reports)[index].IsDismissed = true
+				(*reports)[index].IsDismissed, isFound = true, true
 			}
 		}
 	}
+	return isFound
+}
+
+func (r *results) isDismissed(sequence uint64) bool {
+	return slices.ContainsFunc(r.Failures, func(failure report) bool { return failure.Sequence == sequence && failure.IsDismissed })
 }
 
 // removeResults removes first to last, inclusive. Afterwards r shares no slice.

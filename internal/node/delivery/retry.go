@@ -28,10 +28,19 @@ const reasonInterrupted = "the consumer stopped before it reported a result; the
 func (l *Log) applyAcknowledgement(state *consumerState, entry store.Entry, acknowledgement client.Acknowledgement) error {
 	sequence := entry.Sequence
 	isActive := state.Outstanding == sequence || state.Running.contains(sequence)
+	if acknowledgement.Result == client.ResultDismissed {
+		if !state.dismissReports(sequence) {
+			return client.NewError(client.CodeInvalidRequest, "this consumer lists order %s neither as failed nor as skipped", entry.ID)
+		}
+		if !isActive { // Otherwise the attempt in progress is the last.
+			state.passEntry(entry)
+		}
+		return nil
+	}
 	if state.Outstanding == sequence {
 		state.deferOutstanding()
 	}
-	attempt := state.DeferredAttempts[sequence]
+	attempt, wasDismissed := state.DeferredAttempts[sequence], state.isDismissed(sequence)
 	if attempt == 0 && state.Deferred.contains(sequence) && !entry.OneShot {
 		// The first attempt at a recovered order is not saved, so a restart forgets it.
 		if decided := l.decideEntry(state, sequence, l.config.Assess); decided.isRecovered() {
@@ -48,19 +57,23 @@ func (l *Log) applyAcknowledgement(state *consumerState, entry store.Entry, ackn
 				`result "running" requires that order %s is outstanding, and that fewer than %d orders are running`, entry.ID, client.MaxRunningCount)
 		}
 		return nil
-	case acknowledgement.Result == client.ResultNone && !isActive:
-		state.dismissReports(sequence)
-	default:
+	case acknowledgement.Result != client.ResultNone || isActive:
+		if acknowledgement.Result == client.ResultFailed && state.hasPassed(sequence) && !state.Failed.contains(sequence) {
+			state.countFailure(entry)
+		}
 		state.setResult(entry, acknowledgement.Result, acknowledgement.Reason)
 	}
 	if state.Running.contains(sequence) {
 		state.Running.remove(sequence)
 		state.isRescanDue = true // Other orders of the subject may wait.
 	}
-	if acknowledgement.Retry && attempt > 0 && len(state.retryTimes) < maxRetryCount && state.allowsRetry(entry) {
+	if wasDismissed {
+		state.dismissReports(sequence)
+	}
+	if acknowledgement.Retry && !wasDismissed && attempt > 0 && len(state.retryTimes) < maxRetryCount && state.allowsRetry(entry) {
 		state.scheduleRetry(sequence, l.config.Clock()+computeRetryDelay(&state.Options, attempt))
 	} else {
-		state.removeDeferred(sequence)
+		state.passEntry(entry)
 	}
 	return nil
 }
@@ -87,10 +100,10 @@ func (l *Log) endAttempts(state *consumerState) {
 		switch entry, _ := l.store.GetEntry(sequence); {
 		case state.allowsRetry(entry):
 		case state.Failed.contains(sequence):
-			state.removeDeferred(sequence)
+			state.passEntry(entry)
 		case state.Options.OneShotRetry == client.OneShotRetryNever:
 			state.setResult(entry, client.ResultFailed, reasonInterrupted)
-			state.removeDeferred(sequence)
+			state.passEntry(entry)
 		}
 	}
 	state.Running, state.isRescanDue = nil, true

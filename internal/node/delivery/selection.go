@@ -47,7 +47,7 @@ func (l *Log) decideEntry(state *consumerState, sequence uint64, assess eligibil
 	options.Groups = l.listObeyedTargets(options.Groups)
 	entry, _ := l.store.GetEntry(sequence)
 	if entry.State == store.StateLost || !matchesSubject(options.Subjects, entry.Subject) || !isTargeted(entry, options.Groups) {
-		return decision{}
+		return decision{evaluation: evaluation{entry: entry}}
 	}
 	d := decision{evaluation: l.evaluateEntry(entry, options.Groups, assess), action: actionDeliver}
 	d.entry.Recovered = d.entry.Recovered || sequence <= state.RecoveredThrough
@@ -196,7 +196,7 @@ func (s *selection) applyDecision(sequence uint64, decided decision) bool {
 		}
 		decided.skipReason = ReasonPruned
 	}
-	state.removeDeferred(sequence)
+	state.passEntry(decided.entry)
 	if decided.skipReason != "" && !state.Failed.contains(sequence) {
 		state.recordSkip(decided.entry, decided.skipReason, s.log.isRecent(decided.entry))
 	}
@@ -210,7 +210,9 @@ func (s *selection) startDelivery(order client.Order, history eligibility.Histor
 	s.earlierAttempts = state.DeferredAttempts[order.Sequence]
 	state.Outstanding, state.Attempt = order.Sequence, s.earlierAttempts+1
 	state.removeDeferred(order.Sequence)
-	if order.Recovered || history != eligibility.HistoryNew || order.Sequence <= state.UncertainThrough {
+	if order.Recovered && s.earlierAttempts == 0 {
+		state.Attempt = uncertainAttempt + state.RestartCount
+	} else if history != eligibility.HistoryNew || order.Sequence <= state.UncertainThrough {
 		state.Attempt = max(state.Attempt, uncertainAttempt)
 	}
 	s.delivery = client.Delivery{Order: order, Attempt: state.Attempt}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/node/store"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 )
 
@@ -19,10 +20,9 @@ type consumerState struct {
 	Options  client.ConsumerOptions `json:"options"`
 	Epoch    uint64                 `json:"epoch"`
 	Position uint64                 `json:"position"`
-	// LogEpoch, and the cursors of the entries 1 and Position, identify the log that the sequence numbers refer to.
-	LogEpoch       uint64 `json:"log_epoch,omitempty"`
-	FirstCursor    string `json:"first_cursor,omitempty"`
-	PositionCursor string `json:"position_cursor,omitempty"`
+	// LogEpoch and Anchors identify the log that the sequence numbers refer to.
+	LogEpoch uint64   `json:"log_epoch,omitempty"`
+	Anchors  []anchor `json:"anchors,omitempty"`
 	// Deferred entries are held, damaged, queued, running or await a retry, so that the orders behind them need not wait.
 	Deferred sequenceSet `json:"deferred,omitempty"`
 	// Outstanding is the entry that was handed out Attempt times, or 0.
@@ -37,6 +37,8 @@ type consumerState struct {
 	UncertainThrough uint64 `json:"uncertain_through,omitempty"`
 	// RecoveredThrough is the last entry that a lost state of this consumer may have covered.
 	RecoveredThrough uint64 `json:"recovered_through,omitempty"`
+	// RestartCount counts the consecutive starts at which entries were Deferred. Each may have lost an unsaved attempt at a recovered one.
+	RestartCount uint32 `json:"restart_count,omitempty"`
 	results
 
 	// savedPosition is the Position that this process last wrote.
@@ -91,6 +93,14 @@ func (s *consumerState) removeDeferred(sequence uint64) {
 	}
 	delete(s.DeferredAttempts, sequence)
 	delete(s.retryTimes, sequence)
+}
+
+// passEntry ends the attempts at a Deferred entry, which makes its failure final.
+func (s *consumerState) passEntry(entry store.Entry) {
+	if s.Deferred.contains(entry.Sequence) && s.Failed.contains(entry.Sequence) {
+		s.countFailure(entry)
+	}
+	s.removeDeferred(entry.Sequence)
 }
 
 // hasPassed reports whether the consumer will not get the entry again.

@@ -1,0 +1,134 @@
+// Package exec runs an executable for each order of a consumer.
+package exec
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"sync"
+	"time"
+
+	"marrowbasin.example/quorumcast/client"
+)
+
+const (
+	// overlapDelay is how long an attempt runs alone. Handlers that finish sooner never overlap,
+	// and one that blocks delays the other subjects by no more than this.
+	overlapDelay = 2 * time.Second
+	// An order that has waited in this process for maxDeliveryAge may be superseded, so it is requested again.
+	// The wait is far shorter when it merely overtook the response to its predecessor's acknowledgement.
+	maxDeliveryAge = 100 * time.Millisecond
+	// shutdownTimeout bounds the wait for the last acknowledgement at shutdown.
+	shutdownTimeout = 5 * time.Second
+)
+
+// Options describes the executable and the limits of its attempts.
+type Options struct {
+	// Command is the executable and its arguments. No shell is involved.
+	Command []string
+	// Timeout limits one attempt. The handler's process group is then killed.
+	Timeout time.Duration
+	// MaxAttempts is the attempt at which a failure is final, or 0 for no limit.
+	MaxAttempts uint32
+	// Concurrency, at least 1, bounds the attempts that run at once. They have different subjects.
+	Concurrency int
+	// Output and ErrorOutput receive the handlers' output streams, and must be safe for concurrent use.
+	Output, ErrorOutput io.Writer
+	Logger              *slog.Logger
+}
+
+type runner struct {
+	consumer *client.Consumer
+	options  Options
+	// stop ends the loop with an error.
+	stop context.CancelCauseFunc
+	// slots has an element for each attempt in progress.
+	slots      chan struct{}
+	background sync.WaitGroup
+	// completions maps the subject of each background attempt to a channel that is closed after its acknowledgement.
+	completions sync.Map
+}
+
+// Run handles orders until ctx ends. Running handlers are allowed to finish.
+// If the executable cannot be started, that is a failed attempt.
+func Run(ctx context.Context, consumer *client.Consumer, options Options) error {
+	ctx, stop := context.WithCancelCause(ctx)
+	r := &runner{consumer: consumer, options: options, stop: stop, slots: make(chan struct{}, options.Concurrency)}
+	var err error
+	for err == nil {
+		err = r.handleNextOrder(ctx)
+	}
+	stop(err)
+	r.background.Wait()
+	return context.Cause(ctx)
+}
+
+// handleNextOrder returns when the attempt is acknowledged, or continues in the background.
+func (r *runner) handleNextOrder(ctx context.Context) error {
+	r.slots <- struct{}{}
+	delivery, err := r.takeNextOrder(ctx)
+	if err != nil {
+		return err
+	}
+	failures := make(chan string, 1)
+	r.background.Go(func() { failures <- runAttempt(delivery, r.options) })
+	select {
+	case failure := <-failures:
+		return r.finishAttempt(ctx, delivery, failure)
+	case <-time.After(overlapDelay):
+	}
+	err = r.acknowledge(ctx, client.Acknowledgement{ID: delivery.ID, Result: client.ResultRunning})
+	completion := make(chan struct{})
+	r.completions.Store(delivery.Subject, completion)
+	r.background.Go(func() {
+		if err := r.finishAttempt(ctx, delivery, <-failures); err != nil {
+			r.stop(err)
+		}
+		r.completions.Delete(delivery.Subject)
+		close(completion)
+	})
+	return err
+}
+
+// takeNextOrder returns no order of a subject that has a running attempt. A peer that has lost its disk could offer one.
+func (r *runner) takeNextOrder(ctx context.Context) (client.Delivery, error) {
+	for {
+		delivery, err := r.consumer.Next(ctx)
+		completion, isRunning := r.completions.Load(delivery.Subject)
+		if err != nil || !isRunning {
+			return delivery, err
+		}
+		waitStart := time.Now()
+		<-completion.(chan struct{})
+		if time.Since(waitStart) < maxDeliveryAge {
+			return delivery, nil
+		}
+	}
+}
+
+// finishAttempt reports the result of runAttempt, and releases the attempt's slot.
+func (r *runner) finishAttempt(ctx context.Context, delivery client.Delivery, failure string) error {
+	defer func() { <-r.slots }()
+	logger := r.options.Logger.With("order_id", delivery.ID, "subject", delivery.Subject, "attempt", delivery.Attempt)
+	acknowledgement := client.Acknowledgement{ID: delivery.ID, Result: client.ResultApplied}
+	if failure == "" {
+		logger.Info("order applied")
+	} else {
+		logger.Error("attempt failed", "reason", failure)
+		acknowledgement.Result, acknowledgement.Reason = client.ResultFailed, failure
+		acknowledgement.Retry = r.options.MaxAttempts == 0 || delivery.Attempt < r.options.MaxAttempts
+	}
+	return r.acknowledge(ctx, acknowledgement)
+}
+
+// acknowledge continues for up to shutdownTimeout after ctx has ended.
+func (r *runner) acknowledge(ctx context.Context, acknowledgement client.Acknowledgement) error {
+	requestContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(shutdownTimeout, cancel) })()
+	if err := r.consumer.Acknowledge(requestContext, acknowledgement); err != nil {
+		return fmt.Errorf("acknowledge order %s: %w", acknowledgement.ID, err)
+	}
+	return nil
+}

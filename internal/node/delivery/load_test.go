@@ -1,0 +1,50 @@
+package delivery
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/node/store"
+	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
+	"marrowbasin.example/quorumcast/record"
+)
+
+func TestLostConsumerStateRepeatsNoCommandAndSkipsNoNewOne(t *testing.T) {
+	for name, loseState := range map[string]func(d *device, path string) error{
+		"removed":     func(_ *device, path string) error { return os.Remove(path) },
+		"truncated":   func(_ *device, path string) error { return os.Truncate(path, 10) },
+		"undecodable": func(d *device, _ string) error { return d.store.WriteState("consumer.valve", []byte("{")) },
+		"deleted":     func(d *device, _ string) error { return d.consumers.Delete("valve") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newDevice(t)
+			d.openConsumer("valve", client.ConsumerOptions{})
+			d.deliverOrders(newOrder("old siren", record.Header{OneShot: true}), newOrder("level", record.Header{}))
+			d.expectPayloads("valve", "old siren", "level")
+			requireSuccess(t, loseState(d, filepath.Join(d.directory, store.StateDirectoryName, "consumer.valve.state")))
+			d.restart(func() {})
+			d.deliverOrders(newOrder("new siren", record.Header{OneShot: true}))
+			d.restart(func() {})
+			d.openConsumer("valve", client.ConsumerOptions{})
+			d.expectAttempt("new siren", 1)
+			d.expectPayloads("valve", "new siren", "level")
+		})
+	}
+}
+
+func TestStateOfFirstReleaseLoads(t *testing.T) {
+	d := newDevice(t)
+	applied, failed := newOrder("applied", record.Header{}), newOrder("failed", record.Header{})
+	d.deliverOrders(applied, failed, newOrder("deferred", record.Header{}), newOrder("unread", record.Header{OneShot: true}))
+	d.log.config.LogEpoch = 0
+	var err error
+	d.consumers, err = LoadConsumers(d.log, map[string][]byte{"consumer.valve": []byte(`{"options":{},"epoch":1,"position":3,
+		"deferred":[[3,3]],"applied":[[1,1]],"failures":[{"sequence":2,"reason":"jammed"}],"applied_count":1,"failed_count":1}`)})
+	requireSuccess(t, err)
+	d.expectOutcome(applied, eligibility.OutcomeApplied, "")
+	d.expectOutcome(failed, eligibility.OutcomeFailed, "valve: jammed")
+	d.expectAttempt("deferred", 1)
+	d.expectPayloads("valve", "deferred", "unread")
+}

@@ -1,0 +1,114 @@
+package delivery
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
+	"marrowbasin.example/quorumcast/record"
+)
+
+func TestFailedOrderIsRetriedWithBackoffUntilSupersededOrExpired(t *testing.T) {
+	for _, ending := range []record.Header{{Subject: "intake", IssuedAt: 1}, {IssuedAt: 100}} {
+		d := newDevice(t)
+		d.openConsumer("valve", client.ConsumerOptions{IncludeSuperseded: true, IncludeExpired: true})
+		order := newOrder("open", record.Header{Subject: "intake", ExpiresAt: 60})
+		d.deliverOrders(order)
+		for index, seconds := range []time.Duration{1, 2, 4, 8, 15, 15} {
+			d.expectAttempt("open", uint32(index+1))
+			d.acknowledge(order, client.ResultFailed)
+			d.now += seconds*time.Second - 1
+			d.deliverOrders(newOrder(fmt.Sprint(index), record.Header{}))
+			d.expectPayloads("valve", fmt.Sprint(index))
+			d.now++
+			if deadline, exists := d.consumers.FindDeadline("valve"); !exists || deadline != d.now {
+				t.Errorf("deadline %s, expected %s", deadline, d.now)
+			}
+		}
+		d.restart(func() {})
+		d.expectAttempt("open", 7)
+		d.acknowledge(order, client.ResultFailed)
+		d.expectProblems(client.ProblemOrderFailed)
+		d.deliverOrders(newOrder("ending", ending))
+		d.now += maxBackoff
+		d.expectPayloads("valve", "ending")
+		d.expectOutcome(order, eligibility.OutcomeFailed, "valve: jammed")
+		d.expectProblems()
+	}
+}
+
+func TestOneShotRetryPolicies(t *testing.T) {
+	for policy, expected := range map[string][]string{
+		"": {"interrupted"}, client.OneShotRetryNever: nil, client.OneShotRetryAlways: {"interrupted", "failed"},
+	} {
+		d, options := newDevice(t), client.ConsumerOptions{OneShotRetry: policy}
+		d.openConsumer("valve", options)
+		failed := newOrder("failed", record.Header{OneShot: true})
+		d.deliverOrders(failed, newOrder("interrupted", record.Header{OneShot: true}))
+		d.expectAttempt("failed", 1)
+		d.acknowledge(failed, client.ResultFailed)
+		d.expectAttempt("interrupted", 1)
+		d.restart(func() {})
+		d.openConsumer("valve", options)
+		d.expectPayloads("valve", expected...)
+		if unresolved := d.consumers.List()[0].Unresolved; len(unresolved)+len(expected) != 2 {
+			t.Errorf("policy %q: unresolved %+v, expected every command that was not applied", policy, unresolved)
+		}
+	}
+}
+
+func TestDismissalEndsRetries(t *testing.T) {
+	d := newDevice(t)
+	d.openConsumer("valve", client.ConsumerOptions{})
+	order := newOrder("open", record.Header{})
+	d.deliverOrders(order)
+	d.expectAttempt("open", 1)
+	d.acknowledge(order, client.ResultFailed)
+	d.now += maxBackoff
+	d.expectAttempt("open", 2)
+	d.acknowledge(order, client.ResultDismissed)
+	d.acknowledge(order, client.ResultFailed)
+	d.now += maxBackoff
+	d.expectPayloads("valve")
+	d.expectProblems()
+}
+
+func TestRunningOrdersBlockOnlyTheirSubjectsAndRetries(t *testing.T) {
+	d := newDevice(t)
+	d.openConsumer("valve", client.ConsumerOptions{})
+	order := newOrder("failed", record.Header{})
+	d.deliverOrders(order)
+	d.expectAttempt("failed", 1)
+	d.acknowledge(order, client.ResultFailed)
+	for index := range runningRetryLimit {
+		order = newOrder("open", record.Header{Subject: fmt.Sprint(index)})
+		d.deliverOrders(order)
+		d.expectAttempt("open", 1)
+		d.acknowledge(order, client.ResultRunning)
+	}
+	d.deliverOrders(newOrder("close", record.Header{Subject: fmt.Sprint(runningRetryLimit - 1), IssuedAt: 1}), newOrder("other", record.Header{}))
+	d.restart(func() {})
+	d.expectPayloads("valve", "other")
+	d.acknowledge(order, client.ResultFailed)
+	d.now += maxBackoff
+	d.expectPayloads("valve", "close", "failed")
+	d.openConsumer("valve", client.ConsumerOptions{})
+	d.expectPayloads("valve", "open", "open", "open")
+}
+
+func TestConsumerIsDeadOnlyIfOrdersWaitForIt(t *testing.T) {
+	d := newDevice(t)
+	d.openConsumer("valve", client.ConsumerOptions{Subjects: []string{"intake"}})
+	d.deliverOrders(newOrder("other", record.Header{}))
+	d.now += idleTimeout
+	d.expectProblems()
+	d.deliverOrders(newOrder("intake", record.Header{}))
+	d.expectProblems(client.ProblemConsumerDead)
+	d.expectAttempt("intake", 1)
+	d.now += idleTimeout
+	d.expectProblems()
+	d.now += attemptTimeout
+	d.expectProblems(client.ProblemConsumerDead)
+}

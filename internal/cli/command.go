@@ -6,14 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"os"
 	"os/signal"
 	"syscall"
 
 	"github.com/spf13/cobra"
-
-	"marrowbasin.example/quorumcast/internal/node/datadir"
 )
 
 // newParentCommand returns a command that only holds subcommands. Unlike the
@@ -66,12 +63,4 @@ func runUntilSignal(command *cobra.Command, run func(context.Context) error) err
 		return err
 	}
 	return nil
-}
-
-func newLogger(output io.Writer, config datadir.LoggingConfig) *slog.Logger {
-	options := &slog.HandlerOptions{Level: config.Level}
-	if config.Format == "json" {
-		return slog.New(slog.NewJSONHandler(output, options))
-	}
-	return slog.New(slog.NewTextHandler(output, options))
 }

@@ -59,7 +59,9 @@ func (f *consumerFlags) runConsumer(command *cobra.Command, consume func(context
 	if err != nil {
 		return err
 	}
-	logger := newLogger(command.ErrOrStderr(), config.Logging).With("consumer", f.name)
+	logger, stopLogging := startLogging(command, config.Logging)
+	defer stopLogging()
+	logger = logger.With("consumer", f.name)
 	peer := client.New(f.dataDirectory)
 	peer.OnRetry = func(err error) { logger.Warn("waiting for the daemon", "error", err) }
 	return runUntilSignal(command, func(ctx context.Context) error {
@@ -90,8 +92,8 @@ func newConsumerExecCommand() *cobra.Command {
 			if _, err := osexec.LookPath(arguments[0]); err != nil {
 				return err
 			}
-			options.Command, options.Output, options.ErrorOutput = arguments, command.OutOrStdout(), command.ErrOrStderr()
 			return flags.runConsumer(command, func(ctx context.Context, consumer *client.Consumer, logger *slog.Logger) error {
+				options.Command, options.Output, options.ErrorOutput = arguments, command.OutOrStdout(), command.ErrOrStderr()
 				options.Logger = logger
 				return exec.Run(ctx, consumer, options)
 			})

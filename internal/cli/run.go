@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os/signal"
-	"syscall"
 
 	"github.com/pelletier/go-toml/v2"
 	"github.com/spf13/cobra"
@@ -46,12 +44,11 @@ func newRunCommand() *cobra.Command {
 				return toml.NewEncoder(command.OutOrStdout()).Encode(config)
 			}
 			daemon.TuneRuntime()
-			// A log reader that exits must not stop the peer.
-			signal.Ignore(syscall.SIGPIPE)
+			logger, stopLogging := startLogging(command, config.Logging)
+			defer stopLogging()
 			return runUntilSignal(command, func(ctx context.Context) error {
 				peer, err := daemon.Start(daemon.Options{
-					Directory: directory, Config: config, LossPercent: lossPercent,
-					Logger: newLogger(command.ErrOrStderr(), config.Logging),
+					Directory: directory, Config: config, LossPercent: lossPercent, Logger: logger,
 				})
 				if err != nil {
 					return err

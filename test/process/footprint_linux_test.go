@@ -80,7 +80,7 @@ func waitForOrderCount(b *testing.B, peer *localcluster.Peer, orderCount int) {
 	}))
 }
 
-func readPeakResidentMiB(b *testing.B, peer *localcluster.Peer) float64 {
+func readPeakResidentMiB(b testing.TB, peer *localcluster.Peer) float64 {
 	content, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", peer.ProcessID()))
 	requireSuccess(b, err)
 	kibibytes, err := strconv.ParseFloat(string(regexp.MustCompile(`VmHWM:\s*(\d+)`).FindSubmatch(content)[1]), 64)

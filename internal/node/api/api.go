@@ -7,11 +7,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"net/url"
 	"slices"
 	"strconv"
+
+	"golang.org/x/sync/semaphore"
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/node/delivery"
@@ -21,10 +22,10 @@ import (
 )
 
 const (
-	// maxConcurrentRequests applies separately to requests that wait for orders and
-	// to all others, so that leaked streams cannot prevent publishing. Further
-	// requests get status 503.
+	// maxConcurrentRequests applies separately to streams, reads of the log, waiting consumers, publications and all other
+	// requests, so that no kind can displace another. A further request gets status 503 after slotTimeout.
 	maxConcurrentRequests = 256
+	slotTimeout           = 4 * stallTimeout
 	// maxJSONRequestSize bounds every request body other than a record.
 	maxJSONRequestSize = 16 << 10
 )
@@ -48,6 +49,9 @@ type server struct {
 	peer      Peer
 	log       *delivery.Log
 	consumers *delivery.Consumers
+
+	streamedOrders *connectionPool
+	largeRecords   *semaphore.Weighted
 }
 
 // endpoint writes a successful response, or returns an error without writing.
@@ -55,27 +59,31 @@ type endpoint func(http.ResponseWriter, *http.Request) error
 
 // NewHandler returns the handler of every endpoint.
 func NewHandler(peer Peer, log *delivery.Log, consumers *delivery.Consumers) http.Handler {
-	s := &server{peer: peer, log: log, consumers: consumers}
+	s := &server{
+		peer: peer, log: log, consumers: consumers,
+		streamedOrders: newConnectionPool(maxStreamedOrderCount), largeRecords: semaphore.NewWeighted(1),
+	}
 	mux := http.NewServeMux()
-	slots, waitingSlots := make(chan struct{}, maxConcurrentRequests), make(chan struct{}, maxConcurrentRequests)
-	add := func(pattern string, serve endpoint, parameters ...string) {
-		mux.Handle(pattern, wrapEndpoint(serve, parameters, slots))
+	newRequestClass := func() func(string, endpoint, ...string) {
+		slots := newConnectionPool(maxConcurrentRequests)
+		return func(pattern string, serve endpoint, parameters ...string) {
+			mux.Handle(pattern, wrapEndpoint(serve, parameters, slots))
+		}
 	}
-	addWaiting := func(pattern string, serve endpoint, parameters ...string) {
-		mux.Handle(pattern, wrapEndpoint(serve, parameters, waitingSlots))
-	}
-	add("POST /v1/records", s.servePublish)
-	add("POST /v1/rotations", s.servePublishRotation)
+	add, addStream, addLogRead := newRequestClass(), newRequestClass(), newRequestClass()
+	addWaiting, addPublishing := newRequestClass(), newRequestClass()
+	addPublishing("POST /v1/records", s.servePublish)
+	addPublishing("POST /v1/rotations", s.servePublishRotation)
 	add("GET /v1/status", s.serveStatus)
 	add("POST /v1/recovery/close", s.serveRecoveryClose)
 	add("GET /v1/chain", s.serveChain)
 	add("POST /v1/chain/pin", s.servePin)
-	add("GET /v1/orders", s.serveOrders, "after", "limit")
+	addLogRead("GET /v1/orders", s.serveOrders, "after", "limit")
 	add("GET /v1/orders/{id}", s.serveOrder)
 	add("GET /v1/orders/{id}/record", s.serveOrderRecord)
-	addWaiting("GET /v1/events", s.serveEvents, "after")
-	addWaiting("POST /v1/surveys", s.newSurveyEndpoint())
-	add("GET /v1/current", s.serveCurrentOrders, "subject")
+	addStream("GET /v1/events", s.serveEvents, "after")
+	addStream("POST /v1/surveys", s.newSurveyEndpoint())
+	addLogRead("GET /v1/current", s.serveCurrentOrders, "subject")
 	add("GET /v1/consumers", s.serveConsumerList)
 	add("PUT /v1/consumers/{name}", s.serveConsumerOpen)
 	add("DELETE /v1/consumers/{name}", s.serveConsumerDelete)
@@ -91,15 +99,15 @@ func NewHandler(peer Peer, log *delivery.Log, consumers *delivery.Consumers) htt
 
 // wrapEndpoint adds the concurrency limit, error responses and a check of the
 // query, since a misspelled cursor parameter would replay the whole log.
-func wrapEndpoint(serve endpoint, parameters []string, slots chan struct{}) http.HandlerFunc {
+func wrapEndpoint(serve endpoint, parameters []string, slots *connectionPool) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
-		select {
-		case slots <- struct{}{}:
-			defer func() { <-slots }()
-		default:
-			writeError(writer, fmt.Errorf("%d requests are in progress, which is the limit; close unused streams", cap(slots)))
+		ctx, cancel := context.WithTimeout(request.Context(), slotTimeout)
+		defer cancel()
+		if !slots.acquire(ctx, getConnection(request)) {
+			writeError(writer, fmt.Errorf("%d requests are in progress, which is the limit; close unused streams", maxConcurrentRequests))
 			return
 		}
+		defer slots.release(getConnection(request))
 		err := checkQuery(request.URL.RawQuery, parameters)
 		if err == nil {
 			err = serve(writer, request)
@@ -124,13 +132,13 @@ func checkQuery(rawQuery string, parameters []string) error {
 }
 
 func (s *server) servePublish(writer http.ResponseWriter, request *http.Request) error {
-	text, err := readBody(request, record.MaxFileSize)
+	var file *record.File
+	err := s.parseRecordBody(writer, request, func(text []byte) (err error) {
+		file, err = record.ParseFile(text)
+		return err
+	})
 	if err != nil {
 		return err
-	}
-	file, err := record.ParseFile(text)
-	if err != nil {
-		return client.NewError(client.CodeRefused, "%v", err)
 	}
 	result, err := s.peer.Publish(request.Context(), file)
 	if err != nil {
@@ -156,30 +164,18 @@ func (s *server) serveChain(writer http.ResponseWriter, _ *http.Request) error {
 }
 
 func (s *server) servePin(writer http.ResponseWriter, request *http.Request) error {
-	text, err := readBody(request, record.MaxFileSize)
+	var chain *record.Chain
+	err := s.parseRecordBody(writer, request, func(text []byte) (err error) {
+		chain, err = record.ParseChain(text)
+		return err
+	})
 	if err != nil {
 		return err
-	}
-	chain, err := record.ParseChain(text)
-	if err != nil {
-		return client.NewError(client.CodeRefused, "%v", err)
 	}
 	if err := s.peer.PinChain(request.Context(), chain); err != nil {
 		return err
 	}
 	return s.serveStatus(writer, request)
-}
-
-func readBody(request *http.Request, maxSize int64) ([]byte, error) {
-	var content []byte
-	var err error
-	if request.ContentLength <= maxSize {
-		content, err = io.ReadAll(io.LimitReader(request.Body, maxSize+1))
-	}
-	if size := max(request.ContentLength, int64(len(content))); size > maxSize {
-		return nil, client.NewError(client.CodeTooLarge, "the request body exceeds the limit of %d bytes", maxSize)
-	}
-	return content, err
 }
 
 // getIntegerParameter returns defaultValue if the query lacks the parameter.

@@ -16,6 +16,35 @@ import (
 // lineBufferSize lets about a hundred small orders share one system call.
 const lineBufferSize = 64 << 10
 
+// maxStreamedOrderCount bounds the orders that streams are encoding or writing. Each takes up to 300 KiB.
+const maxStreamedOrderCount = 32
+
+// limitMemory holds a slot of s.streamedOrders while each order is read and used. Streams take turns after each order.
+func (s *server) limitMemory(request *http.Request, orders iter.Seq[client.Order]) iter.Seq[client.Order] {
+	return func(yield func(client.Order) bool) {
+		c, hasSlot := getConnection(request), false
+		releaseSlot := func() {
+			if hasSlot {
+				s.streamedOrders.release(c)
+			}
+		}
+		renewSlot := func() {
+			releaseSlot()
+			if hasSlot = s.streamedOrders.acquire(request.Context(), c); !hasSlot {
+				abortOnError(request.Context().Err())
+			}
+		}
+		defer releaseSlot()
+		renewSlot()
+		for order := range orders {
+			if !yield(order) {
+				return
+			}
+			renewSlot()
+		}
+	}
+}
+
 func (s *server) serveOrders(writer http.ResponseWriter, request *http.Request) error {
 	afterSequence, err := s.log.ResolveCursor(request.URL.Query().Get("after"))
 	if err != nil {
@@ -25,7 +54,7 @@ func (s *server) serveOrders(writer http.ResponseWriter, request *http.Request) 
 	if err != nil {
 		return err
 	}
-	writeOrderLines(writer, s.log.ReadOrders(afterSequence), limit)
+	writeOrderLines(writer, s.limitMemory(request, s.log.ReadOrders(afterSequence)), limit)
 	return nil
 }
 
@@ -37,7 +66,7 @@ func (s *server) serveCurrentOrders(writer http.ResponseWriter, request *http.Re
 	if err != nil {
 		return err
 	}
-	writeOrderLines(writer, orders, math.MaxUint64)
+	writeOrderLines(writer, s.limitMemory(request, orders), math.MaxUint64)
 	return nil
 }
 
@@ -67,7 +96,7 @@ func (s *server) serveEvents(writer http.ResponseWriter, request *http.Request) 
 	writer.Header().Set("Cache-Control", "no-store")
 	controller, encoder := http.NewResponseController(writer), json.NewEncoder(writer)
 	for controller.Flush() == nil && s.log.WaitForEntry(request.Context(), sequence) {
-		for order := range s.log.ReadOrders(sequence) {
+		for order := range s.limitMemory(request, s.log.ReadOrders(sequence)) {
 			fmt.Fprintf(writer, "id: %s\ndata: ", order.Cursor)
 			abortOnError(encoder.Encode(order))
 			fmt.Fprintln(writer)

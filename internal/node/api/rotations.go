@@ -10,31 +10,39 @@ import (
 )
 
 func (s *server) servePublishRotation(writer http.ResponseWriter, request *http.Request) error {
-	content, err := readBody(request, record.MaxFileSize)
+	var rotation *record.File
+	var options chain.RotationOptions
+	err := s.parseRecordBody(writer, request, func(content []byte) (err error) {
+		rotation, options, err = parseRotationRequest(content)
+		return err
+	})
 	if err != nil {
 		return err
-	}
-	var body client.RotationRequest
-	if err := json.Unmarshal(content, &body); err != nil {
-		return client.NewError(client.CodeInvalidRequest, "request body: %v", err)
-	}
-	rotation, err := parseRecordOfType(body.Rotation, record.TypeRotation)
-	if err != nil {
-		return err
-	}
-	options := chain.RotationOptions{AbandonsOrders: body.AbandonOrders}
-	for _, text := range body.Supplements {
-		supplement, err := parseRecordOfType(text, record.TypeSupplement)
-		if err != nil {
-			return err
-		}
-		options.Supplements = append(options.Supplements, supplement)
 	}
 	result, err := s.peer.PublishRotation(request.Context(), rotation, options)
 	if err != nil {
 		return err
 	}
 	return writeJSON(writer, http.StatusOK, result)
+}
+
+func parseRotationRequest(content []byte) (rotation *record.File, options chain.RotationOptions, err error) {
+	var body client.RotationRequest
+	if err := json.Unmarshal(content, &body); err != nil {
+		return nil, options, client.NewError(client.CodeInvalidRequest, "request body: %v", err)
+	}
+	if rotation, err = parseRecordOfType(body.Rotation, record.TypeRotation); err != nil {
+		return nil, options, err
+	}
+	options.AbandonsOrders = body.AbandonOrders
+	for _, text := range body.Supplements {
+		supplement, err := parseRecordOfType(text, record.TypeSupplement)
+		if err != nil {
+			return nil, options, err
+		}
+		options.Supplements = append(options.Supplements, supplement)
+	}
+	return rotation, options, nil
 }
 
 func parseRecordOfType(text string, expected record.Type) (*record.File, error) {

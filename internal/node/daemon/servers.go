@@ -55,7 +55,7 @@ func (d *Daemon) serveHTTP(listener net.Listener, handler http.Handler) {
 		BaseContext: func(net.Listener) context.Context { return d.ctx },
 		ErrorLog:    slog.NewLogLogger(d.options.Logger.Handler(), slog.LevelWarn),
 	}
-	d.goroutines.Go(func() { d.cancel(fmt.Errorf("serve HTTP: %w", server.Serve(listener))) })
+	d.goroutines.Go(func() { d.cancel(fmt.Errorf("serve HTTP: %w", api.Serve(server, listener))) })
 	<-d.ctx.Done()
 	ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
 	defer cancel()

@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"net"
-	"os"
 	"strconv"
 	"strings"
 
@@ -14,6 +13,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
+	"marrowbasin.example/quorumcast/internal/osutil/safefile"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -91,10 +91,12 @@ func DefaultConfig() Config {
 	return Config{Listen: DefaultListenAddress, Logging: LoggingConfig{Level: slog.LevelInfo, Format: "text"}}
 }
 
+const maxConfigSize = 1 << 20
+
 // LoadConfig reads and validates the directory's configuration file. A missing
 // file is equivalent to an empty one.
 func (d Directory) LoadConfig() (Config, error) {
-	content, err := os.ReadFile(d.ConfigPath())
+	content, err := safefile.Read(d.ConfigPath(), maxConfigSize)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return Config{}, fmt.Errorf("read configuration: %w", err)
 	}

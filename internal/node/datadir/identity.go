@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 
 	"marrowbasin.example/quorumcast/internal/admin/keyfile"
+	"marrowbasin.example/quorumcast/internal/osutil/ownership"
 	"marrowbasin.example/quorumcast/internal/osutil/safefile"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -105,6 +106,7 @@ func (d Directory) writeDeviceKey(key ed25519.PrivateKey, makeDirectory func(pat
 	if err := makeDirectory(string(d), directoryMode); err != nil {
 		return err
 	}
+	defer ownership.InheritFromParent(d.DeviceKeyPath())
 	return write(d.DeviceKeyPath(), encoded, deviceKeyMode)
 }
 

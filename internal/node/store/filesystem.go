@@ -10,6 +10,7 @@ import (
 	"syscall"
 
 	"marrowbasin.example/quorumcast/internal/osutil/filelock"
+	"marrowbasin.example/quorumcast/internal/osutil/ownership"
 	"marrowbasin.example/quorumcast/internal/osutil/safefile"
 )
 
@@ -70,6 +71,9 @@ func (OSFileSystem) OpenFile(path string, flag int) (File, error) {
 	if err != nil {
 		return nil, err
 	}
+	if flag&os.O_CREATE != 0 {
+		ownership.InheritFromParent(path)
+	}
 	return osFile{file}, nil
 }
 
@@ -91,9 +95,10 @@ func (OSFileSystem) ListDirectory(path string) ([]string, error) {
 
 // MakeDirectory implements FileSystem.
 func (OSFileSystem) MakeDirectory(path string) error {
-	if err := os.Mkdir(path, directoryMode); !errors.Is(err, os.ErrExist) {
+	if err := os.Mkdir(path, directoryMode); err != nil && !errors.Is(err, os.ErrExist) {
 		return err
 	}
+	ownership.InheritFromParent(path)
 	return nil
 }
 
@@ -106,6 +111,7 @@ func (OSFileSystem) LockFile(path string) (io.Closer, error) {
 	if err != nil {
 		return nil, err
 	}
+	ownership.InheritFromParent(path)
 	if err := filelock.TryLock(file); err != nil {
 		if errors.Is(err, filelock.ErrHeld) {
 			err = ErrLocked

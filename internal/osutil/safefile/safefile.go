@@ -3,12 +3,14 @@
 package safefile
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"marrowbasin.example/quorumcast/internal/osutil/filelock"
 )
@@ -19,8 +21,22 @@ func Read(path string, maxSize int) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	content, err := ReadAll(file, path, maxSize)
+	content, err := readFile(file, maxSize)
 	return content, errors.Join(err, file.Close())
+}
+
+// readFile refuses an oversized regular file without reading it.
+func readFile(file *os.File, maxSize int) ([]byte, error) {
+	info, err := file.Stat()
+	switch {
+	case err != nil:
+		return nil, err
+	case !info.Mode().IsRegular():
+		return ReadAll(file, file.Name(), maxSize)
+	case info.Size() > int64(maxSize):
+		return nil, newSizeError(file.Name(), maxSize)
+	}
+	return readBounded(bytes.NewBuffer(make([]byte, 0, info.Size()+bytes.MinRead)), file, file.Name(), maxSize)
 }
 
 // Parse reads path as Read does and returns the result of parse. Its errors name the file.
@@ -35,16 +51,38 @@ func Parse[T any](path string, maxSize int, parse func(content []byte) (T, error
 	return value, err
 }
 
-// ReadAll is Read for a stream; name identifies the stream in errors.
+// maxStreamSize bounds input whose size is not known in advance, so that an endless one is refused on a small device too.
+const maxStreamSize = 32 << 20
+
+// Concurrent readers of streams take turns with one buffer, so that several endless ones need no more memory than one.
+var (
+	streamMutex  sync.Mutex
+	streamBuffer bytes.Buffer
+)
+
+// ReadAll is Read for a stream, of which it accepts at most 32 MiB; name identifies the stream in errors.
 func ReadAll(reader io.Reader, name string, maxSize int) ([]byte, error) {
-	content, err := io.ReadAll(io.LimitReader(reader, int64(maxSize)+1))
-	if err != nil {
+	streamMutex.Lock()
+	defer streamMutex.Unlock()
+	maxSize = min(maxSize, maxStreamSize)
+	streamBuffer.Reset()
+	streamBuffer.Grow(maxSize + 1 + bytes.MinRead)
+	content, err := readBounded(&streamBuffer, reader, name, maxSize)
+	return bytes.Clone(content), err
+}
+
+func readBounded(buffer *bytes.Buffer, reader io.Reader, name string, maxSize int) ([]byte, error) {
+	if _, err := buffer.ReadFrom(io.LimitReader(reader, int64(maxSize)+1)); err != nil {
 		return nil, err
 	}
-	if len(content) > maxSize {
-		return nil, fmt.Errorf("%s is too large: the limit is %d bytes", name, maxSize)
+	if buffer.Len() > maxSize {
+		return nil, newSizeError(name, maxSize)
 	}
-	return content, nil
+	return buffer.Bytes(), nil
+}
+
+func newSizeError(name string, maxSize int) error {
+	return fmt.Errorf("%s is too large: the limit is %d bytes", name, maxSize)
 }
 
 // Create durably writes a new file. If path exists, it is left unchanged and

@@ -11,6 +11,8 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+
+	"marrowbasin.example/quorumcast/internal/osutil/ownership"
 )
 
 // maxAddressLength is the longest path that fits sun_path on Linux and macOS.
@@ -36,6 +38,7 @@ func Listen(path string) (net.Listener, error) {
 	if err := os.Chmod(path, 0o660); err != nil {
 		return nil, errors.Join(err, listener.Close())
 	}
+	ownership.InheritFromParent(path)
 	return listener, nil
 }
 

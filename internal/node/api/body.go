@@ -1,0 +1,79 @@
+package api
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net/http"
+	"runtime"
+	"time"
+
+	"marrowbasin.example/quorumcast/client"
+)
+
+const (
+	// maxRecordRequestSize holds a rotation that seals 280,000 orders, 30 times an ordinary month. Parsing takes three times that size.
+	maxRecordRequestSize = 12 << 20
+	// maxSmallRecordSize holds any order. Larger records are read and parsed one at a time.
+	maxSmallRecordSize = 100 << 10
+	// largeRecordTimeout bounds the time for which an unfinished large record delays the next.
+	largeRecordTimeout = 10 * time.Second
+)
+
+func newTooLargeError(maxSize int64) error {
+	return client.NewError(client.CodeTooLarge, "the request body exceeds the limit of %d bytes", maxSize)
+}
+
+func readBody(request *http.Request, maxSize int64) ([]byte, error) {
+	var content []byte
+	var err error
+	if request.ContentLength <= maxSize {
+		content, err = io.ReadAll(io.LimitReader(request.Body, maxSize+1))
+	}
+	if max(request.ContentLength, int64(len(content))) > maxSize {
+		return nil, newTooLargeError(maxSize)
+	}
+	return content, err
+}
+
+// parseRecordBody calls parse with the body of a request that holds records. An error of parse without a code becomes a refusal.
+func (s *server) parseRecordBody(writer http.ResponseWriter, request *http.Request, parse func(text []byte) error) (err error) {
+	if request.ContentLength > maxRecordRequestSize {
+		return newTooLargeError(maxRecordRequestSize)
+	}
+	var text []byte
+	if request.ContentLength <= maxSmallRecordSize {
+		text, err = io.ReadAll(io.LimitReader(request.Body, maxSmallRecordSize+1))
+	}
+	if err == nil && max(request.ContentLength, int64(len(text))) > maxSmallRecordSize {
+		if err := s.largeRecords.Acquire(request.Context(), 1); err != nil {
+			return err
+		}
+		defer s.largeRecords.Release(1)
+		text, err = readLargeRecord(writer, request, text)
+	}
+	if err != nil {
+		return err
+	}
+	if err = parse(text); err != nil && !errors.As(err, new(*client.Error)) {
+		return client.NewError(client.CodeRefused, "%v", err)
+	}
+	return err
+}
+
+// readLargeRecord returns prefix and the rest of the body.
+func readLargeRecord(writer http.ResponseWriter, request *http.Request, prefix []byte) ([]byte, error) {
+	controller := http.NewResponseController(writer)
+	if err := controller.SetReadDeadline(time.Now().Add(largeRecordTimeout)); err != nil {
+		return nil, err
+	}
+	runtime.GC() // The buffers of the previous record must not add to the peak.
+	buffer := bytes.NewBuffer(append(make([]byte, 0, maxRecordRequestSize+1+bytes.MinRead), prefix...))
+	if _, err := buffer.ReadFrom(io.LimitReader(request.Body, int64(maxRecordRequestSize+1-len(prefix)))); err != nil {
+		return nil, err
+	}
+	if buffer.Len() > maxRecordRequestSize {
+		return nil, newTooLargeError(maxRecordRequestSize)
+	}
+	return buffer.Bytes(), controller.SetReadDeadline(time.Time{})
+}

@@ -1,0 +1,5 @@
+//go:build !unix
+
+package ownership
+
+func inheritFromParent(string) {}

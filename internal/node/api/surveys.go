@@ -3,12 +3,15 @@ package api
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"slices"
 	"strings"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/protocol/survey"
@@ -22,28 +25,34 @@ const (
 	maxSurveyValueSize = 128 << 10
 	// maxSurveyRequestCount leaves room for requests whose surveys have just been stopped.
 	maxSurveyRequestCount = survey.MaxCollectionCount + 1
+	// maxSurveyStationCount bounds the stations of all open requests together. Each takes about 200 bytes once it has answered.
+	maxSurveyStationCount = 200_000
 )
 
-// newSurveyEndpoint refuses a surplus request before it has cost any memory.
+var errTooManyStations = fmt.Errorf("the open surveys would have more than %d stations", maxSurveyStationCount)
+
+// newSurveyEndpoint refuses a surplus request or station before it has cost any memory.
 func (s *server) newSurveyEndpoint() endpoint {
-	slots := make(chan struct{}, maxSurveyRequestCount)
+	requestSlots, stationSlots := semaphore.NewWeighted(maxSurveyRequestCount), semaphore.NewWeighted(maxSurveyStationCount)
 	return func(writer http.ResponseWriter, request *http.Request) error {
-		select {
-		case slots <- struct{}{}:
-			defer func() { <-slots }()
-			return s.serveSurvey(writer, request)
-		default:
-			return client.NewError(client.CodeRateLimited, "%v: %d requests are open, which is the limit; wait for one to end", survey.ErrRateLimited, cap(slots))
+		// A client that is still sending would see a broken connection instead of the refusal.
+		defer func() { _, _ = io.CopyN(io.Discard, request.Body, maxSurveyRequestSize) }()
+		if !requestSlots.TryAcquire(1) {
+			return client.NewError(client.CodeRateLimited, "%v: %d requests are open, which is the limit; wait for one to end", survey.ErrRateLimited, maxSurveyRequestCount)
 		}
+		defer requestSlots.Release(1)
+		decoder := newSurveyDecoder(request.Body, stationSlots)
+		parsed, err := decoder.decodeRequest(s.log.ResolveOrderID)
+		defer stationSlots.Release(int64(len(decoder.stations)))
+		if err != nil {
+			return err
+		}
+		return s.serveSurvey(writer, request, parsed)
 	}
 }
 
 // serveSurvey streams the updates of a survey as JSON Lines. The survey stops with the request.
-func (s *server) serveSurvey(writer http.ResponseWriter, request *http.Request) error {
-	parsed, err := readSurveyRequest(request.Body, s.log.ResolveOrderID)
-	if err != nil {
-		return err
-	}
+func (s *server) serveSurvey(writer http.ResponseWriter, request *http.Request, parsed survey.Request) error {
 	writer.Header().Set("Content-Type", "application/x-ndjson")
 	controller, encoder := http.NewResponseController(writer), json.NewEncoder(writer)
 	return s.peer.RunSurvey(request.Context(), parsed, func(update client.SurveyUpdate) bool {
@@ -51,15 +60,22 @@ func (s *server) serveSurvey(writer http.ResponseWriter, request *http.Request) 
 	})
 }
 
-// readSurveyRequest decodes a client.SurveyRequest. Its errors are of type *client.Error.
-func readSurveyRequest(body io.Reader, resolveOrderID func(string) (record.OrderID, error)) (parsed survey.Request, err error) {
-	d := surveyDecoder{body: io.LimitedReader{R: body, N: maxSurveyValueSize}}
+func newSurveyDecoder(body io.Reader, stationSlots *semaphore.Weighted) *surveyDecoder {
+	d := &surveyDecoder{body: io.LimitedReader{R: body, N: maxSurveyValueSize}, stationSlots: stationSlots}
 	d.Decoder = json.NewDecoder(&d.body)
 	d.DisallowUnknownFields()
-	if err := d.readRequest(); d.body.N <= 0 || len(d.stations) > survey.MaxStationCount {
+	return d
+}
+
+// decodeRequest reads a client.SurveyRequest. Its errors are of type *client.Error.
+func (d *surveyDecoder) decodeRequest(resolveOrderID func(string) (record.OrderID, error)) (parsed survey.Request, err error) {
+	switch err := d.readRequest(); {
+	case d.body.N <= 0 || errors.Is(err, errTooManyStations) && len(d.stations) == maxSurveyStationCount:
 		return parsed, client.NewError(client.CodeTooLarge, "the request exceeds %d bytes, %d bytes in one value, or %d stations; survey the roster in parts",
-			maxSurveyRequestSize, maxSurveyValueSize, survey.MaxStationCount)
-	} else if err != nil {
+			maxSurveyRequestSize, maxSurveyValueSize, maxSurveyStationCount)
+	case errors.Is(err, errTooManyStations):
+		return parsed, client.NewError(client.CodeRateLimited, "%v; wait for one to end", err)
+	case err != nil:
 		return parsed, client.NewError(client.CodeInvalidRequest, "request body: %.200s", err.Error())
 	}
 	if d.seconds < 0 || d.seconds > survey.MaxDuration.Seconds() {
@@ -88,6 +104,8 @@ type surveyDecoder struct {
 	body io.LimitedReader
 	// valueOffset is where the current value starts in the body.
 	valueOffset int64
+	// The decoder acquires one of stationSlots for each of stations, and releases none.
+	stationSlots *semaphore.Weighted
 
 	orderID  string
 	orderIDs []string
@@ -154,8 +172,9 @@ func (d *surveyDecoder) readStation() error {
 	if err := station.Key.UnmarshalText([]byte(decoded.DeviceKey)); err != nil {
 		return fmt.Errorf("device_key of serial %d: %w", station.Serial, err)
 	}
-	if d.stations = append(d.stations, station); len(d.stations) > survey.MaxStationCount {
-		return fmt.Errorf("more than %d stations", survey.MaxStationCount)
+	if !d.stationSlots.TryAcquire(1) {
+		return errTooManyStations
 	}
+	d.stations = append(d.stations, station)
 	return nil
 }

@@ -16,6 +16,7 @@ const (
 	burstSize    = 3
 	maxCopyBytes = 1150
 	// Bursts are burstInterval plus a round trip of at most maxFeedbackRoundTrip apart, since pollers see their effect late.
+	// A pace shortens that half as much as the other intervals, because the recipients' routes may be slower than the poller's.
 	burstInterval        = 6 * time.Second
 	maxFeedbackRoundTrip = 3 * time.Second
 	// A poll from minDeferralTime after the first burst schedules the second. Behind a full downlink, the next
@@ -82,7 +83,7 @@ func (s *Surveyor) answerInBursts(now time.Duration, from *link.Link, p poll, re
 	case p.isUrgent:
 		s.sendFromLeaf(survey, from, link.Message{Kind: KindAnswer, Body: survey.answer})
 	case elapsed >= survey.feedbackDelay:
-		survey.feedbackDelay = burstInterval + min(from.RoundTrip(), maxFeedbackRoundTrip)
+		survey.feedbackDelay = min(p.pace.scale(2*burstInterval), burstInterval) + min(from.RoundTrip(), maxFeedbackRoundTrip)
 		s.getLinkState(from).answerBudget.Charge(now, float64(s.sendBurst(now, survey)))
 	case elapsed >= minDeferralTime && survey.copyCount <= burstSize:
 		survey.isDeferred = true

@@ -41,6 +41,8 @@ func encodeNonce(nonce uint64) []byte { return binary.BigEndian.AppendUint64(nil
 const (
 	flagUrgent = 1 << iota
 	flagSpan
+	// The remaining bits hold the pace.
+	flagBitCount = iota
 )
 
 // poll is the content of a KindPoll message.
@@ -52,12 +54,13 @@ type poll struct {
 	checksum [8]byte
 	// isUrgent asks a leaf to answer the sender, whatever it has spent.
 	isUrgent bool
+	pace     pace
 }
 
 func (p poll) encode() []byte {
-	var flags byte
+	flags := byte(p.pace) << flagBitCount
 	if p.isUrgent {
-		flags = flagUrgent
+		flags |= flagUrgent
 	}
 	if p.prefixes != nil {
 		return p.prefixes.append(append(encodeNonce(p.nonce), flags))
@@ -67,7 +70,7 @@ func (p poll) encode() []byte {
 
 func readPoll(nonce uint64, reader *wire.Reader) poll {
 	flags := reader.Byte()
-	p := poll{nonce: nonce, isUrgent: flags&flagUrgent != 0}
+	p := poll{nonce: nonce, isUrgent: flags&flagUrgent != 0, pace: pace(flags >> flagBitCount)}
 	if flags&flagSpan == 0 {
 		p.prefixes = readPrefixList(reader, reader.Len()/8)
 	} else {

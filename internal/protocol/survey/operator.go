@@ -18,8 +18,6 @@ const (
 	MaxDuration = 10 * time.Minute
 	// MaxCollectionCount limits the surveys that an operator runs at one time.
 	MaxCollectionCount = maxSessionCount - 1
-	// MaxStationCount limits their stations together. Each takes about 200 bytes.
-	MaxStationCount = 200_000
 
 	// Rounds are a twentieth of the survey's age apart, within these bounds. Their numbers then fit a byte.
 	minRoundInterval = 3 * time.Second
@@ -58,7 +56,7 @@ func (s *Surveyor) Start(now time.Duration, request Request) (*Collection, error
 	if err != nil {
 		return nil, err
 	}
-	if err := s.checkCapacity(len(request.Stations)); err != nil {
+	if err := s.checkCapacity(); err != nil {
 		return nil, err
 	}
 	c, err := newCollection(now, request, s.config.IsRevoked)
@@ -79,18 +77,15 @@ func (s *Surveyor) Start(now time.Duration, request Request) (*Collection, error
 	return c, nil
 }
 
-func (s *Surveyor) checkCapacity(stationCount int) error {
+func (s *Surveyor) checkCapacity() error {
 	runningCount := 0
 	for _, other := range s.sessions {
 		if other.collection != nil && !other.collection.isFinished {
-			runningCount, stationCount = runningCount+1, stationCount+len(other.collection.stations)
+			runningCount++
 		}
 	}
-	switch {
-	case runningCount >= MaxCollectionCount:
+	if runningCount >= MaxCollectionCount {
 		return fmt.Errorf("%w: %d are running, which is the limit; wait for one to end", ErrRateLimited, runningCount)
-	case stationCount > MaxStationCount:
-		return fmt.Errorf("%w: together they would have %d stations, limit %d; wait for one to end", ErrRateLimited, stationCount, MaxStationCount)
 	}
 	return nil
 }
@@ -126,6 +121,9 @@ func (s *Surveyor) advanceCollection(now time.Duration, current *session) {
 func (s *Surveyor) issueRound(now time.Duration, current *session, number uint8) {
 	c, next := current.collection, *current.round
 	next.number, next.elapsed, next.pending = number, min(now-c.startedAt, MaxDuration), nil
+	if number == 1 {
+		current.feedbackTime = next.elapsed
+	}
 	if !c.isFinished {
 		c.addReceipt(s.config.Certificate.Serial, s.config.Certificate.DeviceKey, s.signReceipt(now, next.nonce, next.orders.prefixes))
 		next.pending = c.selectPending(now)

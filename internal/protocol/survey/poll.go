@@ -21,15 +21,32 @@ const (
 	secondaryPollTime   = 16 * time.Second
 	secondaryPollWindow = 24 * time.Second
 	retryInterval       = 18 * time.Second
-	// Where rounds come sooner, the first three shrink in proportion, until pollWindow is feedbackFactor times
-	// the forwarder's own feedback time plus the round trip.
-	feedbackFactor = 5
 	// From urgentTime, polls are urgent. They repeat after a round trip plus about urgentRetryInterval, and after
 	// DefaultDuration about lateRetryInterval. That is for a station with one honest neighbor.
 	urgentTime          = 43 * time.Second
 	urgentRetryInterval = 1500 * time.Millisecond
 	lateRetryInterval   = 6 * time.Second
 )
+
+// pace shortens the intervals of polls and bursts where rounds come sooner, to (pace+1)/paceCount of their length.
+type pace uint8
+
+const (
+	paceCount = 1 << (8 - flagBitCount)
+	// A pace makes pollWindow feedbackFactor times the sum of the poller's feedback time and the round trip.
+	feedbackFactor = 5
+)
+
+func (v *session) computePace(l *link.Link) pace {
+	if v.feedbackTime == 0 {
+		return paceCount - 1
+	}
+	return pace(min(paceCount*feedbackFactor*(v.feedbackTime+l.RoundTrip())/pollWindow, paceCount-1))
+}
+
+func (p pace) scale(interval time.Duration) time.Duration {
+	return interval * time.Duration(p+1) / paceCount
+}
 
 // takeUnsolicitedTurn reports whether a message of l may cause public-key work, and takes cost from its budget if so.
 func (s *Surveyor) takeUnsolicitedTurn(now time.Duration, l *link.Link, cost float64) bool {
@@ -78,7 +95,7 @@ func (s *Surveyor) resolveOrders(p poll) prefixList {
 
 // pollNeighbors waits until this peer's own receipt has arrived, which proves that it has a route to the operator.
 func (s *Surveyor) pollNeighbors(now time.Duration, current *session) {
-	if current.collection == nil && current.feedbackTime == 0 && now-current.startedAt < secondaryPollTime {
+	if current.feedbackTime == 0 && now-current.startedAt < secondaryPollTime {
 		return
 	}
 	for l := range s.listNeighbors() {
@@ -93,14 +110,15 @@ func (s *Surveyor) pollNeighbors(now time.Duration, current *session) {
 			continue
 		}
 		state.pollAt = s.drawRetryTime(now, current, l)
-		s.sendMessage(l, link.Message{Kind: KindPoll, Body: current.startPoll(now, state, len(current.orders.prefixes) == 1), Unacknowledged: true})
+		s.sendMessage(l, link.Message{Kind: KindPoll, Body: current.startPoll(now, l, len(current.orders.prefixes) == 1), Unacknowledged: true})
 	}
 }
 
-// startPoll returns the body of a poll for the neighbor with state.
-func (v *session) startPoll(now time.Duration, state *neighborState, hasList bool) []byte {
+// startPoll returns the body of a poll for l.
+func (v *session) startPoll(now time.Duration, l *link.Link, hasList bool) []byte {
+	state := v.neighbors.Add(l)
 	state.isPolled, state.mayRequestList = true, !hasList
-	p := poll{nonce: v.nonce, span: v.span, checksum: [8]byte(v.orders.prefixDigest[:]), isUrgent: now-v.startedAt >= urgentTime}
+	p := poll{nonce: v.nonce, span: v.span, checksum: [8]byte(v.orders.prefixDigest[:]), isUrgent: now-v.startedAt >= urgentTime, pace: v.computePace(l)}
 	if hasList {
 		p.prefixes = v.orders.prefixes
 	}
@@ -110,16 +128,12 @@ func (v *session) startPoll(now time.Duration, state *neighborState, hasList boo
 // handleListRequest serves a station that lacks a surveyed order, or holds others in the same span.
 func (s *Surveyor) handleListRequest(now time.Duration, l *link.Link, current *session) {
 	if state := current.neighbors.Get(l); state != nil && state.mayRequestList {
-		s.sendMessage(l, link.Message{Kind: KindPoll, Body: current.startPoll(now, state, true)})
+		s.sendMessage(l, link.Message{Kind: KindPoll, Body: current.startPoll(now, l, true)})
 	}
 }
 
 func (s *Surveyor) drawFirstPollTime(now time.Duration, current *session, l *link.Link) time.Duration {
-	factor := 1.0
-	if current.feedbackTime > 0 || current.collection != nil {
-		factor = min(1, feedbackFactor*(current.feedbackTime+max(l.RoundTrip(), time.Millisecond)).Seconds()/pollWindow.Seconds())
-	}
-	scale := func(duration time.Duration) time.Duration { return time.Duration(factor * float64(duration)) }
+	scale := current.computePace(l).scale
 	secondaryAt := current.startedAt + scale(secondaryPollTime)
 	start, end := max(now, secondaryAt), secondaryAt+scale(secondaryPollWindow)
 	if overlay.IsHub(s.config.Link) || current.collection != nil {
@@ -135,13 +149,15 @@ func (s *Surveyor) drawRetryTime(now time.Duration, current *session, l *link.Li
 	drawAround := func(interval time.Duration) time.Duration {
 		return now + l.RoundTrip() + interval/2 + s.drawDelay(interval)
 	}
-	switch age := now - current.startedAt; {
+	age := now - current.startedAt
+	switch {
 	case age >= DefaultDuration:
 		return drawAround(lateRetryInterval)
 	case age >= urgentTime:
 		return drawAround(urgentRetryInterval)
 	}
-	return min(drawAround(retryInterval), current.startedAt+urgentTime+s.drawDelay(2*urgentRetryInterval))
+	interval := min(max(current.computePace(l).scale(retryInterval), 2*age), retryInterval)
+	return min(drawAround(interval), current.startedAt+urgentTime+s.drawDelay(2*urgentRetryInterval))
 }
 
 // handleAnswer keeps the receipt until a round shows that it has arrived, so that rerouting costs the neighbor nothing.

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"os/exec"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -151,5 +153,16 @@ func BenchmarkCoverageOfABatch(b *testing.B) {
 		startTime := time.Now()
 		runProgram(b, executable, arguments...)
 		b.Logf("%v", time.Since(startTime))
+	}
+}
+
+func TestDoctorFailsWhileAnOrderHasFailed(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 2)
+	c.publishText("intake/14", "close")
+	reportResult(t, c.Peers[1], client.ResultFailed, "jammed")
+	output, err := exec.Command(executable, "doctor", "--data", c.Peers[1].Directory).Output()
+	if err == nil || !regexp.MustCompile(`FAIL +consumers .*jammed`).Match(output) {
+		t.Errorf("doctor ended with error %v, expected a failed check of consumers:\n%s", err, output)
 	}
 }

@@ -246,7 +246,7 @@ func (s *scheduler) startSurvey(ctx context.Context) error {
 // launchRun returns once the peer has accepted the survey.
 func (s *scheduler) launchRun(ctx context.Context, ids []string) (*surveyRun, error) {
 	fleet, _ := s.roster.getRoster() // The view reports the error.
-	prepared, err := coverage.NewSurvey(ctx, s.peer, fleet, coverage.Options{OrderIDs: ids, AwaitsResults: true})
+	prepared, err := coverage.NewSurvey(ctx, s.peer, fleet, coverage.Options{OrderIDs: ids, AwaitsResults: true, AllowsUnknownOrder: true})
 	if err != nil {
 		return nil, err
 	}

@@ -113,6 +113,7 @@ function renderSummary(view) {
     createElement("dt", "count", state === "total" ? "targeted" : state), createElement("dd", `count ${counts[state] > 0 ? state : ""}`, formatCount(counts[state]))));
   const versions = Object.entries(view.survey?.versions ?? {}).sort((a, b) => b[1] - a[1]).map(([version, count]) => `${version} (${formatCount(count)})`);
   setText("versions", versions.length > 0 ? `Versions: ${versions.slice(0, maxVersionCount).join(", ")}${versions.length > maxVersionCount ? ", …" : ""}` : "");
+  getElement("survey").setAttribute("aria-disabled", view.selected_count === 0);
   getElement("follow").setAttribute("aria-pressed", Object.keys(selection).length === 0);
 }
 
@@ -175,7 +176,7 @@ async function refreshPeriodically() {
 
 function handleClick(button) {
   const { batch, order, region } = button.dataset;
-  if (button.id === "survey") return refreshView("survey", "POST");
+  if (button.id === "survey" && button.ariaDisabled !== "true") return refreshView("survey", "POST");
   if (button.id === "follow") selection = {};
   if (button.id === "clear-filters") [getElement("filter").value, getElement("region").value] = ["all", ""];
   if (batch) selection = { batch };

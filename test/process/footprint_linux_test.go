@@ -46,9 +46,9 @@ func enrollWithHistory(b *testing.B, options localcluster.Options, holderCount i
 	c := enrollProgram(b, options)
 	var stores []*store.Store
 	for _, peer := range c.Peers[:holderCount] {
-		orderStore, err := store.Open(store.Config{Directory: datadir.Directory(peer.Directory).StorePath(), Network: c.Network.Chain.NetworkID()})
+		directory := datadir.Directory(peer.Directory)
+		orderStore, err := store.Open(store.Config{Directory: directory.StorePath(), NeverRunPath: directory.NeverRunPath(), Network: c.Network.Chain.NetworkID()})
 		requireSuccess(b, err)
-		requireSuccess(b, orderStore.FinishRecovery(1))
 		stores = append(stores, orderStore)
 	}
 	var batch []store.Order

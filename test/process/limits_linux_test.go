@@ -41,13 +41,6 @@ func checkPeakMemory(t *testing.T, peer *localcluster.Peer) {
 	}
 }
 
-func startLosslessCluster(t *testing.T, peerCount int) *cluster {
-	c := enrollProgram(t, localcluster.Options{Executable: executable, PeerCount: peerCount})
-	requireSuccess(t, c.Start(newContext(t, liveDeadline), func() {}))
-	c.waitForConvergence(catchUpDeadline)
-	return c
-}
-
 // restartFirstPeerWith replaces the first peer's program with the words of a command line.
 func (c *cluster) restartFirstPeerWith(program ...string) {
 	first := c.Peers[0]

@@ -27,8 +27,6 @@ type fixtureContent struct {
 	Status    client.Status           `json:"status"`
 	Orders    []client.Order          `json:"orders"`
 	Consumers []client.ConsumerStatus `json:"consumers"`
-	// RecoveryGeneration is the generation at the end of the log's recovery, or 0 if that was not recorded.
-	RecoveryGeneration uint32 `json:"recovery_generation"`
 	// PublishedSequences are the entries that the log marks as published at this peer.
 	PublishedSequences []uint64 `json:"published_sequences"`
 	// NextAttempt is the attempt with which the consumer "gate" gets its outstanding order. The default is 3.
@@ -146,8 +144,8 @@ func checkFixture(p *testPeer, expected fixtureContent) {
 
 // checkFixtureRecovery checks the state that a copy of the files resets.
 func checkFixtureRecovery(p *testPeer, expected fixtureContent) {
-	if generation := p.store.GetRecoveryGeneration(); p.store.IsRecovering() || generation != expected.RecoveryGeneration {
-		p.t.Errorf("recovering %t, generation %d, expected a recovery that ended at generation %d", p.store.IsRecovering(), generation, expected.RecoveryGeneration)
+	if epoch := p.store.GetEpoch(); epoch != 0 {
+		p.t.Errorf("epoch %x, expected 0 for a log that had finished its recovery", epoch)
 	}
 	if orders := p.readLog(); !slices.EqualFunc(orders, expected.Orders, func(a, b client.Order) bool { return a.Recovered == b.Recovered }) {
 		p.t.Errorf("log %+v, expected the recovered flags of %+v", removePayloads(orders), expected.Orders)

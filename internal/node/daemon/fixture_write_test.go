@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
-	"marrowbasin.example/quorumcast/internal/node/store"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -20,7 +19,7 @@ var fixtureOutput = flag.String("write-fixture", "", "new directory in which to 
 
 // fixtureFilePatterns lists every kind of file in the store.
 var fixtureFilePatterns = []string{
-	"log/*.data", "log/*.index", "log/*.pruned", "log/synchronized", "log/restored", "log/live",
+	"log/*.data", "log/*.index", "log/*.pruned", "state/epoch-*", "state/snapshot.state",
 	"state/chain.state", "state/amendments.state", "state/pages-*.state", "state/fork.state", "state/abandoned.state",
 	"state/addresses.state", "state/gap.state", "state/consumer.*.state",
 }
@@ -59,7 +58,7 @@ func TestWriteFixture(t *testing.T) {
 	}
 	time.Sleep(10 * time.Second) // The address book is saved after a delay.
 	content.Status, content.Orders, content.Consumers = p.GetStatus(), removePayloads(p.readLog()), p.consumers.List()
-	content.RecoveryGeneration, content.AbandonedOrders = p.store.GetRecoveryGeneration(), []string{abandonedID.String()}
+	content.AbandonedOrders = []string{abandonedID.String()}
 	content.PublishedSequences = p.listPublishedSequences()
 	p.stop()
 	for _, pattern := range fixtureFilePatterns {
@@ -127,13 +126,6 @@ func publishFixtureRecords(p *testPeer, keys *credentials.Network, neighbors ...
 	if _, err := p.Publish(p.t.Context(), competing); !hasProblem(p.GetStatus(), client.ProblemFork) {
 		p.t.Fatalf("competing rotation: error %v, expected the fork alarm", err)
 	}
-	// A live mark needs a broadcast during a short recovery, so these two entries bypass the core, which restarts next.
-	backlog, live := next.NewOrder("intake/17", later, []byte("open")), next.NewOrder("intake/18", later, []byte("open"))
-	_, err := p.store.Append(time.Now(), []store.Order{
-		{Order: backlog.Verified, Payload: backlog.Payload, Recovered: true}, {Order: live.Verified, Payload: live.Payload, Recovered: true},
-	})
-	requireSuccess(p.t, err)
-	requireSuccess(p.t, p.store.MarkLive([]record.OrderID{live.ID}))
 	return fixtureContent{
 		NextOrder:        string(next.NewOrder("intake/14", later+1, []byte("open")).File.Armor()),
 		RemovedKeysOrder: string(keys.NewOrder("intake/14", later+1, []byte("flood")).File.Armor()),

@@ -24,8 +24,6 @@ type Order struct {
 	Order *record.VerifiedOrder
 	// Payload is the whole payload, inline or not, already checked against Order.
 	Payload []byte
-	// Recovered flags the backlog after an empty or restored disk.
-	Recovered bool
 	// Published flags an order that was handed to this peer locally.
 	Published bool
 }
@@ -60,7 +58,8 @@ func (s *Store) Append(deliveredAt time.Time, orders []Order) ([]Entry, error) {
 		}
 		records[index] = newPendingRecord(order.Order.ID(), header, order.Order.Encode(), order.Payload)
 		records[index].deliveredAt = deliveredAt.UnixMilli()
-		if order.Recovered {
+		// A supplement can adopt an order after a recovery that left no snapshot. The lost disk may have held that order.
+		if header.Generation < s.legacyGeneration {
 			records[index].flags |= flagRecovered
 		}
 		if order.Published {

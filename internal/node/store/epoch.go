@@ -106,7 +106,7 @@ func (s *Store) selectEpoch(evidence *epochEvidence) error {
 	default:
 		s.marker = evidence.markers.newest
 	}
-	s.epoch, s.isNeverRun, s.isEpochNew = s.marker.epoch, s.marker.isNeverRun, loss != ""
+	s.epoch, s.isNeverRun = s.marker.epoch, s.marker.isNeverRun
 	s.marker.inheritedCount = min(s.marker.inheritedCount, s.table.count)
 	for index := range s.marker.inheritedCount {
 		s.table.get(index + 1).flags |= flagRecovered
@@ -118,6 +118,9 @@ func (s *Store) selectEpoch(evidence *epochEvidence) error {
 	}
 	if !s.config.ReadOnly {
 		s.epochWrites = s.planEpochWrites(evidence, loss != "")
+	}
+	if s.epoch == 0 {
+		return s.loadLegacyGeneration()
 	}
 	return nil
 }

@@ -317,7 +317,7 @@ func buildLegacyDisk(t *testing.T, hasFinishedRecovery bool) *memoryFileSystem {
 	m.removeFiles(func(path string) bool { return filepath.Dir(path) != s.logDirectory })
 	files := map[string][]byte{"log/live": liveMarks[:2*liveMarkSize], "log/restored": byteOrder.AppendUint64(nil, 1), "state/chain.state": []byte("four")}
 	if hasFinishedRecovery {
-		files["log/synchronized"] = byteOrder.AppendUint32(nil, 1)
+		files["log/synchronized"] = byteOrder.AppendUint32(nil, 2)
 	}
 	for name, data := range files {
 		withoutTrailer := encodeState(data, fileIdentity{})[:stateHeaderSize+len(data)+checksumSize]
@@ -356,6 +356,22 @@ func TestUpgradeStartsAnEpochUnlessTheLogIsIntactAndSynchronized(t *testing.T) {
 	} {
 		if s := openStore(t, buildConfig(m)); s.GetEpoch() == 0 || s.IsNeverRun() {
 			t.Errorf("%s: epoch %x, never run %t; expected a recovery", name, s.GetEpoch(), s.IsNeverRun())
+		}
+	}
+}
+
+func TestBackupFromBeforeTheUpgradeIsDetected(t *testing.T) {
+	for _, prefix := range []string{"/", "/store/", "/store/log/", "/store/state/"} {
+		for _, method := range copyMethods {
+			backup := buildLegacyDisk(t, true)
+			s := &station{t: t, fileSystem: backup.clone(true), orderCount: 3}
+			s.open()
+			s.appendOrders(1)
+			s.writeState("chain")
+			s.restoreFiles(backup, method, func(path string) bool { return strings.HasPrefix(path, prefix) })
+			if description := fmt.Sprintf("%s, %+v", prefix, method); !s.restartAndCheck(description) {
+				t.Errorf("%s: the restore lost nothing", description)
+			}
 		}
 	}
 }

@@ -1,13 +1,15 @@
 package store
 
 import (
+	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 )
 
 // Files in the log directory that versions without epochs wrote, in the format of a state file.
 const (
-	// legacySynchronizedName exists if the log had finished its recovery.
+	// legacySynchronizedName exists if the log had finished its recovery, and holds the generation at that time.
 	legacySynchronizedName = "synchronized"
 	// legacyRestoredName holds the number of entries that the log had when it was last restored from a copy.
 	legacyRestoredName = "restored"
@@ -28,6 +30,25 @@ func (s *Store) hasFinishedLegacyRecovery() (hasFinished bool) {
 	return hasFinished
 }
 
+// loadLegacyGeneration applies to epoch 0. It plans to move legacySynchronizedName into a new file,
+// so that hasFinishedLegacyRecovery detects a backup from before the upgrade that overwrites it.
+func (s *Store) loadLegacyGeneration() error {
+	path := filepath.Join(s.logDirectory, legacySynchronizedName)
+	data, condition, err := readStateFile(s.config.FileSystem, path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil && !errors.Is(err, ErrDamaged) { // An empty file stands for generation 0.
+		return err
+	}
+	if len(data) == 4 {
+		s.legacyGeneration = byteOrder.Uint32(data)
+	}
+	if condition != conditionOriginal && !s.config.ReadOnly {
+		s.epochWrites = append(s.epochWrites, func() error { return writeStateFile(s.config.FileSystem, path, data) })
+	}
+	return nil
+}
+
 func (s *Store) readLegacyRestoredCount() (uint64, error) {
 	data, _, err := s.readOptionalFile(filepath.Join(s.logDirectory, legacyRestoredName))
 	if len(data) != 8 {
@@ -39,12 +60,6 @@ func (s *Store) readLegacyRestoredCount() (uint64, error) {
 // loadLiveMarks must precede selectEpoch. After damage to both copies of the marks, their entries are recovered again.
 func (s *Store) loadLiveMarks() error {
 	marks, _, err := s.readOptionalFile(filepath.Join(s.logDirectory, legacyLiveName))
-	s.liveMarks = marks
-	s.applyLiveMarks(marks)
-	return err
-}
-
-func (s *Store) applyLiveMarks(marks []byte) {
 	for ; len(marks) >= liveMarkSize; marks = marks[liveMarkSize:] {
 		if sequence := byteOrder.Uint64(marks); sequence >= 1 && sequence <= s.table.count {
 			if entry := s.table.get(sequence); uint64(entry.deliveredAt) == byteOrder.Uint64(marks[8:]) {
@@ -52,4 +67,5 @@ func (s *Store) applyLiveMarks(marks []byte) {
 			}
 		}
 	}
+	return err
 }

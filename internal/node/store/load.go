@@ -31,7 +31,7 @@ func (s *Store) load() error {
 	if err := s.saveEpoch(); err != nil {
 		s.config.Logger.Error("nothing is delivered until the disk accepts writes", "error", err)
 	}
-	return s.loadRecoveryMarker()
+	return nil
 }
 
 // loadLog builds the table from the segment files and repairs what a crash left.

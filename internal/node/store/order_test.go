@@ -35,7 +35,7 @@ func TestSignedOrdersAreReadBackWithTheirMetadata(t *testing.T) {
 		t.Error("an order was appended without its payload")
 	}
 	for index, order := range orders {
-		_, err := s.Append(time.UnixMilli(7), []Order{{order.Verified, order.Payload, index == 2, index == 1}})
+		_, err := s.Append(time.UnixMilli(7), []Order{{order.Verified, order.Payload, index == 1}})
 		requireNoError(t, err)
 	}
 	requireNoError(t, s.Close())
@@ -47,7 +47,7 @@ func TestSignedOrdersAreReadBackWithTheirMetadata(t *testing.T) {
 		expected := Entry{
 			Sequence: uint64(index + 1), ID: order.ID, Generation: 1, PayloadSize: uint32(len(order.Payload)),
 			IssuedAt: header.IssuedAt, ExpiresAt: header.ExpiresAt, DeliveredAt: 7, Subject: header.Subject,
-			TargetGroups: header.TargetGroups, OneShot: header.OneShot, Recovered: index == 2, Published: index == 1, startID: result.startID,
+			TargetGroups: header.TargetGroups, OneShot: header.OneShot, Published: index == 1, startID: result.startID,
 		}
 		if !reflect.DeepEqual(result.Entry, expected) || !bytes.Equal(result.Payload, order.Payload) {
 			t.Errorf("entry %+v with %d payload bytes, expected %+v", result.Entry, len(result.Payload), expected)
@@ -71,7 +71,6 @@ func writeFixture(t *testing.T, directory string) {
 	_, err := s.Prune(credentials.Epoch+1, nil)
 	requireNoError(t, err)
 	requireNoError(t, s.WriteState("example", []byte("state data")))
-	requireNoError(t, s.FinishRecovery(1))
 	requireNoError(t, s.Close())
 }
 
@@ -105,33 +104,19 @@ func TestFormatVersion1StillOpens(t *testing.T) {
 	requireNoError(t, s.Close())
 }
 
-func TestLiveMarkSurvivesPowerLossButNotRestore(t *testing.T) {
-	m, network := newMemoryFileSystem(1), credentials.New(1)
-	open := func() *Store {
-		config := buildConfig(m)
-		config.Network = network.Chain.NetworkID()
-		return openStore(t, config)
-	}
-	s := open()
-	var ids []record.OrderID
-	for index := range 3 {
-		order := network.NewOrder("siren", credentials.Epoch+int64(index), []byte("sound"))
-		_, err := s.Append(time.UnixMilli(7), []Order{{Order: order.Verified, Payload: order.Payload, Recovered: true}})
-		requireNoError(t, err)
-		ids = append(ids, order.ID)
-	}
-	requireNoError(t, s.MarkLive(ids[:1]))
-	requireNoError(t, s.MarkLive(ids[2:]))
-	checkFlags := func(step string, s *Store, expected ...bool) {
-		for entry := range s.Entries(0) {
-			if entry.Recovered != expected[entry.Sequence-1] {
-				t.Errorf("%s: entry %d has recovered %t, expected the opposite", step, entry.Sequence, entry.Recovered)
+func TestOrderOfAGenerationBeforeALegacyRecoveryIsRecovered(t *testing.T) {
+	first := credentials.New(1)
+	second, _ := first.Rotate(credentials.RotationOptions{})
+	m := buildLegacyDisk(t, true)
+	for _, subject := range []string{"at the upgrade", "after a restart"} {
+		s := openStore(t, buildConfig(m))
+		for _, network := range []*credentials.Network{first, second} {
+			order := network.NewOrder(subject, credentials.Epoch, nil)
+			entries, err := s.Append(time.UnixMilli(7), []Order{{Order: order.Verified}})
+			if err != nil || entries[0].Recovered != (network == first) {
+				t.Errorf("entries %+v, error %v; expected only generation 1 to be recovered", entries, err)
 			}
 		}
+		m.cutPower()
 	}
-	checkFlags("marked", s, false, true, false)
-	m.cutPower()
-	checkFlags("after a power loss", open(), false, true, false)
-	m = m.clone(false)
-	checkFlags("restored from a copy", open(), true, true, true)
 }

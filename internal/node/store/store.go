@@ -82,10 +82,11 @@ type Store struct {
 	config         Config
 	logDirectory   string
 	stateDirectory string
-	startID        uint32
+	startID        uint32 // see metadata.startID
 	epoch          uint64
 	isNeverRun     bool
-	isEpochNew     bool
+	// legacyGeneration is the generation in legacySynchronizedName, or 0.
+	legacyGeneration uint32
 
 	// writeMutex serializes changes to the log's files. It is taken before mutex.
 	writeMutex sync.Mutex
@@ -102,19 +103,15 @@ type Store struct {
 
 	// mutex guards the fields below and is never held during I/O. Holders of
 	// writeMutex may read segments without it.
-	mutex       sync.RWMutex
-	table       entryTable
-	segments    []segment
-	stateCounts [StateLost + 1]int // of entries; the count for StateStored is unused
-	recovering  bool
-	liveMarks   []byte // the content of liveMarkerName; changed under writeMutex too
-	// recoveryGeneration is the generation of the chain when recovery ended.
-	recoveryGeneration uint32
-	criticalStates     map[string]bool // the names of those on disk; changed under stateMutex too
-	epochError         error
-	appendError        error
-	stateErrors        map[string]error
-	changeSignal       chan struct{}
+	mutex          sync.RWMutex
+	table          entryTable
+	segments       []segment
+	stateCounts    [StateLost + 1]int // of entries; the count for StateStored is unused
+	criticalStates map[string]bool    // the names of those on disk; changed under stateMutex too
+	epochError     error
+	appendError    error
+	stateErrors    map[string]error
+	changeSignal   chan struct{}
 }
 
 // Status describes the health and size of a Store.

@@ -93,29 +93,6 @@ func TestCursorDetectsWipedAndRestoredDisks(t *testing.T) {
 	}
 }
 
-func TestRecoveryLastsUntilFinishedAndRestartsAfterARestore(t *testing.T) {
-	m := newMemoryFileSystem(1)
-	reopen := func(step string, expected bool) *Store {
-		t.Helper()
-		m.cutPower()
-		s := openStore(t, buildConfig(m))
-		if s.IsRecovering() != expected {
-			t.Fatalf("%s: recovering is %t, expected %t", step, s.IsRecovering(), expected)
-		}
-		return s
-	}
-	requireNoError(t, reopen("new log", true).FinishRecovery(1))
-	appendRange(t, reopen("synchronized and empty", false), 1, 3)
-	m = m.clone(false)
-	appendRange(t, reopen("restored from a copy", true), 4, 5)
-	requireNoError(t, reopen("restarted during recovery", true).FinishRecovery(1))
-	reopen("synchronized again", false)
-	for _, path := range append(m.listPaths(dataExtension), m.listPaths(indexExtension)...) {
-		delete(m.durableNames, path)
-	}
-	reopen("segments removed", true)
-}
-
 func TestPruneKeepsIDsAndEverythingInsideTheWindow(t *testing.T) {
 	m := newMemoryFileSystem(1)
 	s := openStore(t, buildConfig(m))

@@ -8,7 +8,6 @@ import (
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
 	"marrowbasin.example/quorumcast/internal/lab/workload"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
-	"marrowbasin.example/quorumcast/internal/protocol/overlay"
 	"marrowbasin.example/quorumcast/internal/protocol/survey"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 )
@@ -54,7 +53,7 @@ func (a *attacker) floodReceipts(now time.Duration, parent *link.Link, nonce, ow
 		return
 	}
 	for l, state := range a.links.All() {
-		if l == parent || !overlay.IsRelay(l.Certificate().Link) {
+		if l == parent || !l.GetRemoteAccess().IsRelay {
 			continue
 		}
 		body, entry := slices.Clone(nonce), survey.ReadEntry(wire.NewReader(own))

@@ -112,8 +112,9 @@ func TestAuditCatchesPeersThatRelayForgedData(t *testing.T) {
 		description := buildFleet(1, 4, append(newRestart(1, 2, scenario.StopKill, scenario.DiskEmpty),
 			scenario.NewPublishEvent(5, "wired", 60, scenario.NewStream(6, 100, 5000)))...)
 		description.History = &scenario.History{Stream: scenario.NewStream(10, 100, 3000, 65536), Days: 1}
-		forgers := scenario.NewGroup("forge", 8, scenario.NewLink(2000, 8000, 35))
-		forgers.Behavior, forgers.ForgedPerSecond = scenario.BehaviorForge, 10
+		// Most forgers are banned for a forgery that needs no signature check, so a few would not always reach the defect.
+		forgers := scenario.NewGroup("forge", 60, scenario.NewLink(2000, 8000, 35))
+		forgers.Behavior, forgers.ForgedPerSecond = scenario.BehaviorForge, 75
 		description.Groups = append(description.Groups, forgers)
 		result := finishRun(t, newSimulation(t, description, Options{Defects: defects}))
 		wired, cellular := result.FindGroup("wired"), result.FindGroup("cellular")

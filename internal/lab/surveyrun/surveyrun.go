@@ -228,7 +228,7 @@ func (r *Run) isHonestRelay(neighbor peer.NeighborStatus) bool {
 func (r *Run) measurePeers(report *Report, collection *survey.Collection) {
 	for groupIndex := range r.plan.Scenario.Groups {
 		group := &r.plan.Scenario.Groups[groupIndex]
-		result := GroupReport{Name: group.Name, IsLeaf: !overlay.IsRelay(record.LinkClass{UplinkKbit: group.Link.UpKbit, Metered: group.Metered})}
+		result := GroupReport{Name: group.Name, IsLeaf: !overlay.IsRelay(record.LinkClass{UplinkKbit: group.Link.UpKbit, DownlinkKbit: group.Link.DownKbit, Metered: group.Metered})}
 		var sizes []uint64
 		for index, end := r.plan.GetPeerRange(groupIndex); index < end; index++ {
 			r.CallPeer(index, func(now time.Duration, core *peer.Peer) {

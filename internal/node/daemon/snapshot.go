@@ -50,7 +50,7 @@ func OpenSnapshot(directory datadir.Directory) (*Snapshot, error) {
 	}
 	index, ignore := buildIndex(orderStore), func(time.Duration) {}
 	authority := chain.New(0, chain.Config{
-		Chain: enrolled, Certificate: certificate, Index: index, State: states, IsLeaf: true,
+		Chain: enrolled, Certificate: certificate, Index: index, State: states, IsLeaf: func() bool { return true },
 		IsDialing: func() bool { return false }, SaveState: func(string, []byte) {}, OnChainChanged: ignore, OnSealChanged: ignore,
 	})
 	for _, id := range authority.ListAbandonedOrders() { // so that it does not list them as unsealed

@@ -17,6 +17,7 @@ func newBatchSocket(socket Socket) (batchSocket, error) {
 	if !isUDP {
 		return &portableSocket{socket: socket}, nil
 	}
+	disableFragmentation(connection)
 	reader, err := newPacedReader(connection)
 	if err != nil {
 		return nil, err
@@ -29,6 +30,18 @@ func newBatchSocket(socket Socket) (batchSocket, error) {
 	}
 	s.receiveCallback, s.sendCallback = s.callReceive, s.callSend
 	return s, nil
+}
+
+// disableFragmentation sets the don't-fragment bit, and makes the kernel ignore ICMP reports of the path MTU,
+// which anybody can forge: the links probe for it. An option that fails is for the other address family.
+func disableFragmentation(connection *net.UDPConn) {
+	if raw, err := connection.SyscallConn(); err == nil {
+		_ = raw.Control(func(descriptor uintptr) { // Fails only when closed, which newPacedReader reports.
+			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_PROBE)
+			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IPV6, unix.IPV6_MTU_DISCOVER, unix.IPV6_PMTUDISC_PROBE)
+			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IPV6, unix.IPV6_DONTFRAG, 1)
+		})
+	}
 }
 
 // linuxSocket implements batchSocket without allocations. Sending never waits:

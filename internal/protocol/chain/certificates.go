@@ -60,7 +60,7 @@ func (s *Synchronizer) AuthorizeCertificate(now time.Duration, certificate *reco
 	chainOnlyCount, provisionalCount := s.countUnverifiedLinks(isInitiator)
 	switch {
 	case errors.Is(err, errIssuedPagePending):
-		if isInitiator || provisionalCount < maxInboundProvisionalLinks && (!s.config.IsLeaf || s.unknownPeers.pageBudget.Take(now, 1)) {
+		if isInitiator || provisionalCount < maxInboundProvisionalLinks && (!s.config.IsLeaf() || s.unknownPeers.pageBudget.Take(now, 1)) {
 			return nil
 		}
 		return err

@@ -64,9 +64,9 @@ type Config struct {
 	Chain       *record.Chain // as enrolled
 	Certificate *record.Certificate
 	DeviceKey   ed25519.PrivateKey
-	Link        record.LinkClass // with both rates set
+	GetAccess   func() link.AccessEstimate
 	// IsLeaf makes the peer fetch a retirement's pages only for the certificates that it meets, and limits its reports.
-	IsLeaf bool
+	IsLeaf func() bool
 	// Index is the order set's index. It is only read.
 	Index *orderset.Index
 	// State holds the result of earlier SaveState calls, by name. Other names are ignored.
@@ -175,7 +175,7 @@ func New(now time.Duration, config Config) *Synchronizer {
 	s.loadAbandonedBranches()
 	s.loadAmendments()
 	s.loadSets()
-	s.reports.refreshAt, s.reportPacer = wire.Never, newReportPacer(config.Link.UplinkKbit)
+	s.reports.refreshAt, s.reportPacer = wire.Never, newReportPacer(0)
 	s.scheduleReportRefresh()
 	s.comparison.begin(now)
 	s.deadline = now
@@ -364,9 +364,9 @@ func (s *Synchronizer) extendBlockedTimeout(state *linkState) {
 	state.closeAt = s.now + minBlockedTimeout + s.estimateTransferTime(record.MaxSignedSize)
 }
 
-// estimateTransferTime returns the time for size bytes at half the nominal downlink rate.
+// estimateTransferTime returns the time for size bytes at half the downlink rate.
 func (s *Synchronizer) estimateTransferTime(size int) time.Duration {
-	return time.Duration(2 * 8 * float64(size) / s.config.Link.DownlinkKbit * float64(time.Millisecond))
+	return s.config.GetAccess().Downlink.ComputeTransmitTime(2 * size)
 }
 
 // estimateResponseTime returns how long to wait for an answer of size bytes before another link is asked.
@@ -377,5 +377,5 @@ func (s *Synchronizer) estimateResponseTime(l *link.Link, size int) time.Duratio
 
 // getResponseSize returns the size limit that this peer puts in its requests.
 func (s *Synchronizer) getResponseSize() int {
-	return int(min(maxResponseSize, s.config.Link.DownlinkKbit*1000/8*responseDuration.Seconds()))
+	return min(maxResponseSize, s.config.GetAccess().Downlink.ComputeBytesIn(responseDuration))
 }

@@ -89,7 +89,8 @@ func (n *testNode) restart() {
 		FilterOutgoing: func(l *link.Link, message *link.Message) bool { return n.filter == nil || n.filter(l, message) },
 	}, linkHandler{n})
 	n.Synchronizer = New(n.fleet.Now(), Config{
-		Chain: n.enrolled, Certificate: n.device.Certificate, Link: class, IsLeaf: n.isLeaf, Index: n.index, State: maps.Clone(n.disk),
+		Chain: n.enrolled, Certificate: n.device.Certificate, GetAccess: n.endpoint.GetAccessEstimate,
+		IsLeaf: func() bool { return n.isLeaf }, Index: n.index, State: maps.Clone(n.disk),
 		VerifySignature: func(key ed25519.PublicKey, message, signature []byte) bool {
 			n.signatureCount++
 			return ed25519.Verify(key, message, signature)

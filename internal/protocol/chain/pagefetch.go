@@ -98,7 +98,7 @@ func (s *Synchronizer) selectPageSource() (source *link.Link, askAt time.Duratio
 			continue
 		}
 		candidateAt := state.pageSource.askAt
-		if l.Certificate().Link.Metered {
+		if l.GetRemoteAccess().IsMetered {
 			candidateAt += meteredPageDelay
 		}
 		rank := candidateAt + min(s.now-l.LastHeard(), maxSilencePenalty)
@@ -180,7 +180,7 @@ func (s *Synchronizer) handlePages(l *link.Link, state *linkState, body []byte) 
 	if err := reader.Err(); err != nil {
 		return err
 	}
-	if generation > s.chain.Generation() && len(body) <= maxEarlyPagesSize+2*binary.MaxVarintLen32 && link.IsSlow(s.config.Link) {
+	if generation > s.chain.Generation() && len(body) <= maxEarlyPagesSize+2*binary.MaxVarintLen32 && s.config.GetAccess().IsSlow() {
 		state.earlyPages = bytes.Clone(body)
 		return nil
 	}

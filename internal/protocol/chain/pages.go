@@ -104,7 +104,7 @@ func (s *Synchronizer) addSet(generation *record.Generation, index int) *pageSet
 	set := &pageSet{
 		generation: generation.Number, hash: generation.Hash, index: index, descriptors: descriptors,
 		pages: make([]record.Page, len(descriptors)), isNeeded: make([]bool, len(descriptors)),
-		isDurable: index < record.SetFirstRetirement || !s.config.IsLeaf,
+		isDurable: index < record.SetFirstRetirement || !s.config.IsLeaf(),
 	}
 	s.sets = append(s.sets, set)
 	return set

@@ -20,7 +20,7 @@ var slowRetryCopies = link.RetryCopies{1, 2, 2}
 // sendExchange sends a request for rotations or pages, or its response. Orders in flight wait for both exchanges,
 // and one lost packet costs a slow link 4 to 7 s of their deadline, so short messages do not wait for a loss there.
 func (s *Synchronizer) sendExchange(l *link.Link, message link.Message) {
-	if link.IsSlow(s.config.Link) || link.IsSlow(l.Certificate().Link) {
+	if s.config.GetAccess().IsSlow() || l.GetRemoteAccess().IsSlow() {
 		message.RetryCopies = slowRetryCopies
 		switch size := len(message.Body) + len(message.Tail); {
 		case size <= maxRequestSize:

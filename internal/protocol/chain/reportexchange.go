@@ -140,10 +140,11 @@ func (s *Synchronizer) offerReports(l *link.Link, exchange *reportLink) {
 		exchange.offeredSequence = max(exchange.offeredSequence, reports[len(reports)-1].sequence)
 		exchange.replaySequence = min(exchange.replaySequence, reports[0].sequence-1)
 		exchange.requestCredit = min(exchange.requestCredit+len(reports), maxReportCount)
+		s.reportPacer.uplinkBudget.SetLimits(s.now, newReportPacer(s.config.GetAccess().Uplink.Kbit()).uplinkBudget)
 		s.reportPacer.uplinkBudget.Charge(s.now, float64(len(body)))
 	}
 	exchange.offerAt, s.reportPacer.offerAt = s.now+linkOfferInterval, s.now+relayOfferInterval
-	if s.config.IsLeaf {
+	if s.config.IsLeaf() {
 		s.reportPacer.offerAt = s.now + leafOfferInterval
 	}
 }
@@ -201,6 +202,7 @@ func (s *Synchronizer) serveReports(l *link.Link, exchange *reportLink, body []b
 			continue
 		}
 		if encoded := s.encodeReport(s.reports.held[index]); encoded != nil && sendReportMessage(l, KindReport, encoded) {
+			s.reportPacer.uplinkBudget.SetLimits(s.now, newReportPacer(s.config.GetAccess().Uplink.Kbit()).uplinkBudget)
 			s.reportPacer.uplinkBudget.Charge(s.now, float64(len(encoded)))
 		} else if encoded != nil {
 			exchange.needsRestart = true

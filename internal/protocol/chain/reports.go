@@ -110,7 +110,7 @@ func (t *reportTable) findRoom(reporter uint64) (hasRoom bool, victimSequence ui
 
 // collectsReports is false for a station on a slow or metered link, which sends only its own reports.
 func (s *Synchronizer) collectsReports() bool {
-	return !s.config.IsLeaf || s.config.Certificate.Operator
+	return !s.config.IsLeaf() || s.config.Certificate.Operator
 }
 
 // needsReport reports whether the order is unknown here and the table has room for its reporter.
@@ -220,7 +220,7 @@ func (s *Synchronizer) scheduleReportRefresh() {
 func (s *Synchronizer) refreshReports() {
 	s.unsealed = unsealedCache{} // the window may have moved
 	table, ids, windowStart := &s.reports, s.listNewestUnsealedOrders(maxReportCount), s.getWindowStart()
-	if s.config.IsLeaf {
+	if s.config.IsLeaf() {
 		ids = s.listNewestUnsealedOrders(maxLeafReportCount)
 	}
 	table.deleteFunc(func(held heldReport) bool {

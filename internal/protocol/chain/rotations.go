@@ -97,7 +97,7 @@ func (s *Synchronizer) serveRotations(l *link.Link, state *linkState, body []byt
 		priority = link.PriorityCatchUp
 	}
 	state.servedGeneration = max(state.servedGeneration, min(next-1, s.chain.Generation()))
-	if !isRepeated && next > s.chain.Generation() && link.IsSlow(l.Certificate().Link) {
+	if !isRepeated && next > s.chain.Generation() && l.GetRemoteAccess().IsSlow() {
 		s.sendNewestSealPages(l)
 	}
 	s.sendExchange(l, link.Message{Kind: KindRotations, Priority: priority, Body: response})

@@ -17,6 +17,7 @@ func TestFloodOfShortPacketsDrawsFewAcknowledgements(t *testing.T) {
 	for index := range uint32(flooderCount) {
 		floodLinks = append(floodLinks, connect(t, network, newTestNode(network, 3+index, cellular), victim))
 	}
+	network.Run(2 * verificationDelay)
 	sentCount := 0
 	network.Filter = func(from, _ *virtualnet.Host, _ []byte) bool {
 		if from == victim.host {

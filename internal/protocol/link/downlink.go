@@ -31,18 +31,16 @@ type downlinkMeter struct {
 	byteCount          int64
 }
 
-func newDownlinkMeter(class record.LinkClass) downlinkMeter {
-	return downlinkMeter{
-		urgent: newPacer(class.DownlinkKbit*urgentUtilization, class.MTU),
-		bulk:   newPacer(class.DownlinkKbit*bulkUtilization, class.MTU),
-		busy:   newPacer(class.DownlinkKbit*busyUtilization, class.MTU),
-	}
+func (m *downlinkMeter) setRate(now time.Duration, access AccessEstimate) {
+	m.urgent.SetLimits(now, newPacer(access.Downlink*urgentUtilization, access.MTU))
+	m.bulk.SetLimits(now, newPacer(access.Downlink*bulkUtilization, access.MTU))
+	m.busy.SetLimits(now, newPacer(access.Downlink*busyUtilization, access.MTU))
 }
 
 // IsSlow reports whether a burst fills the downlink of class for so long that deadlines depend on how it is used.
 func IsSlow(class record.LinkClass) bool { return class.DownlinkKbit < MaxSlowKbit }
 
-func (e *Endpoint) isSlow() bool { return IsSlow(e.config.Session.Link) }
+func (e *Endpoint) isSlow() bool { return e.access.estimate.IsSlow() }
 
 func (e *Endpoint) chargeDownlink(budget *wire.Budget, size int) {
 	if size < 0 || budget.ReadyAt(e.now, 0) < e.now+maxDownlinkBacklog {
@@ -75,11 +73,11 @@ func (e *Endpoint) IsDownlinkBusy() bool { return e.downlink.busy.Available(e.no
 // or metered downlink cannot spare a steady stream of those, so their link is closed. That is no ban.
 func (l *Link) ChargeWaste(bodySize int) {
 	e := l.endpoint
-	class := &e.config.Session.Link
-	if !e.isSlow() && !class.Metered {
+	class := e.access.estimate
+	if !e.isSlow() && !class.IsMetered {
 		return
 	}
-	wasteKbit := min(class.DownlinkKbit*maxWasteShare, maxWasteKbit)
+	wasteKbit := min(class.Downlink.Kbit()*maxWasteShare, maxWasteKbit)
 	l.wasteDebtUntil = max(l.wasteDebtUntil, e.now) + ComputeTransmitTime(l.ComputeWireSize(bodySize), wasteKbit)
 	if l.wasteDebtUntil-e.now > ComputeTransmitTime(maxWasteBurstBytes, wasteKbit) {
 		l.Close(ReasonOverload)

@@ -16,7 +16,12 @@ import (
 const (
 	headerSizeIPv4 = 20 + 8
 	headerSizeIPv6 = 40 + 8
+
+	maxPacketOverhead = headerSizeIPv6 + session.DataOverhead + timestampFrameSize
 )
+
+// MaxHelloSize limits the result of Handler.BuildHello.
+const MaxHelloSize = session.MaxHelloSize - claimSize
 
 var (
 	// ErrAlreadyLinked is the result of a dial that lost against a simultaneous dial by the remote peer.
@@ -30,6 +35,7 @@ type Handler interface {
 	// SendDatagram transmits one UDP payload. It must copy datagram.
 	SendDatagram(to netip.AddrPort, datagram []byte)
 	AuthorizeCertificate(now time.Duration, certificate *record.Certificate, isInitiator bool) error
+	// BuildHello returns at most MaxHelloSize bytes for the remote peer's Link.RemoteHello.
 	BuildHello(purpose byte) []byte
 	HandleDialFailed(now time.Duration, request session.DialRequest, err error)
 	HandleSignal(now time.Duration, from netip.AddrPort, payload []byte)
@@ -43,8 +49,12 @@ type Handler interface {
 
 // Config configures an Endpoint.
 type Config struct {
-	// Session.Link must be complete: its rates pace the uplink.
+	// Session.Link must be complete: its rates and its MTU are upper limits, and first guesses unless they are the defaults.
 	Session session.Config
+	// SavedState is the last argument of SaveState, or nil.
+	SavedState []byte
+	// SaveState, if not nil, persists the measurements of the access link. It may retain its argument.
+	SaveState func(encoded []byte)
 	// FilterOutgoing, if not nil, may change each message or drop it by returning false. Only test drivers set it.
 	FilterOutgoing func(*Link, *Message) bool
 	// BuildWrapper, if not nil, sees each message that has an OrderPrefix. Unless it returns nil, the message is sent
@@ -71,15 +81,18 @@ type Endpoint struct {
 	pacer  wire.Budget
 	sendAt time.Duration
 
+	access   access
 	downlink downlinkMeter
 
 	queuedBytes, partialBytes int
 	loss                      lossEstimator
 	acknowledgementBudget     wire.Budget
 	probeAllBudget            wire.Budget
+	refreshedAt               time.Duration // see RefreshMappings
 
-	plaintext []byte
-	bitmap    [numberWindowSize / 8]byte
+	isSendingPadded bool
+	plaintext       []byte
+	bitmap          [numberWindowSize / 8]byte
 }
 
 // NewEndpoint returns an Endpoint without links.
@@ -87,12 +100,13 @@ func NewEndpoint(config Config, handler Handler) *Endpoint {
 	class := config.Session.Link
 	e := &Endpoint{
 		config: config, handler: handler, bySerial: make(map[uint32][]*Link), sendAt: wire.Never,
-		pacer:                 newPacer(class.UplinkKbit*uplinkUtilization, class.MTU),
-		downlink:              newDownlinkMeter(class),
+		refreshedAt:           distantPast,
 		probeAllBudget:        wire.NewBudget(1/probeAllInterval.Seconds(), 2),
 		plaintext:             make([]byte, 0, 2*class.MTU), // room for the frame that turns out not to fit
 		acknowledgementBudget: newAcknowledgementBudget(config.Session.PublicKeyCost),
 	}
+	e.initializeAccess()
+	config.Session.Link.UplinkKbit = e.access.estimate.Uplink.Kbit()
 	e.sessions = session.New(config.Session, sessionHost{Handler: handler, endpoint: e})
 	return e
 }
@@ -108,6 +122,7 @@ func (e *Endpoint) HandleDatagram(now time.Duration, from netip.AddrPort, datagr
 	e.chargeDownlink(&e.downlink.urgent, size)
 	e.chargeDownlink(&e.downlink.bulk, size)
 	e.chargeDownlink(&e.downlink.busy, size)
+	e.recordArrival(now, size)
 	e.sessions.HandleDatagram(now, from, datagram)
 }
 
@@ -184,9 +199,9 @@ func (e *Endpoint) openLink(now time.Duration, s *session.Session) {
 	l := &Link{
 		endpoint: e, session: s, slot: slices.Index(e.links, nil), openedAt: now, lastHeardAt: now,
 		confirmedAt: wire.Never,
-		path:        newPath(e.config.Session.Link, certificate.Link, s.HandshakeRoundTrip()),
+		path:        newPath(s.HandshakeRoundTrip()), trainBudget: wire.NewBudget(linkTrainRate, linkTrainBurst),
 	}
-	l.maxPlaintextSize = l.path.packetSize - l.getPacketOverhead()
+	l.claims.remote = readClaim(wire.NewReader(s.RemoteHello())).decode(certificate.Link)
 	l.sender.delayedUntil, l.sender.unansweredSince, l.receiver.acknowledgeAt = wire.Never, wire.Never, wire.Never
 	l.startLiveness(now)
 	if l.slot < 0 {
@@ -194,7 +209,10 @@ func (e *Endpoint) openLink(now time.Duration, s *session.Session) {
 	}
 	e.links[l.slot], e.bySerial[certificate.Serial], s.Owner = l, append(e.bySerial[certificate.Serial], l), l
 	e.timers.add(l)
-	l.markDirty()
+	l.applyEstimates(now)
+	if now-e.access.announcedAt < maxHelloAge {
+		l.announceClaim(false)
+	}
 	e.handler.HandleLinkUp(now, l)
 }
 
@@ -216,6 +234,10 @@ func (e *Endpoint) resolveConflict(now time.Duration, s *session.Session) error 
 	if !old.closed && old.IsInitiator() != s.IsInitiator() && old.IsInitiator() == (localSerial < remoteSerial) && simultaneous {
 		old.Probe() // in case the remote peer has restarted
 		return ErrAlreadyLinked
+	}
+	// A peer that dials again has dropped its old link by now. So only another device with its key can read this reason.
+	if !s.IsInitiator() && !old.IsInitiator() {
+		old.Close(ReasonCloned)
 	}
 	old.Close(ReasonReplaced)
 	e.finishClose(now, old)
@@ -242,6 +264,9 @@ func (e *Endpoint) finishClose(now time.Duration, l *Link) {
 		delete(e.bySerial, serial)
 	}
 	e.links[l.slot] = nil
+	if a := &e.access; a.nat.link == l || l.IsMeasuring() {
+		a.wakeAt(now)
+	}
 	e.handler.HandleLinkDown(now, l, l.closeReason)
 }
 
@@ -271,10 +296,15 @@ type sessionHost struct {
 // such packets can cause is bounded, so that replies to a flood cannot silence established links.
 func (h sessionHost) SendDatagram(to netip.AddrPort, datagram []byte) {
 	e := h.endpoint
-	if e.pacer.Available(e.now) > -float64(4*e.config.Session.Link.MTU) {
+	if e.isSendingPadded || e.pacer.Available(e.now) > -float64(4*e.access.estimate.MTU) {
 		e.pacer.Charge(e.now, float64(len(datagram)+getHeaderSize(to)))
 	}
 	h.Handler.SendDatagram(to, datagram)
+}
+
+func (h sessionHost) BuildHello(purpose byte) []byte {
+	c := encodeClaim(h.endpoint.access.announced)
+	return append(c[:], h.Handler.BuildHello(purpose)...)
 }
 
 func (h sessionHost) HandleEstablished(now time.Duration, s *session.Session) {

@@ -6,8 +6,14 @@ import (
 	"marrowbasin.example/quorumcast/record"
 )
 
-// minRelayKbit is the uplink that forwards one copy of the largest stated burst, 437 kbit/s.
-const minRelayKbit = 500
+const (
+	// minRelayRate, 500 kbit/s, is the uplink that forwards one copy of the largest stated burst, 437 kbit/s.
+	minRelayRate Rate = 62_500
+	// minHubRate is the uplink that forwards about ten copies of it.
+	minHubRate = 10 * minRelayRate
+	// A peer keeps its role down to roleHysteresis of the role's rate, so that the error of a measurement does not change it.
+	roleHysteresis = 0.7
+)
 
 // Rate is a link rate in bytes per second. It counts IP headers, and packets that are then lost at random.
 type Rate float64
@@ -42,9 +48,27 @@ const (
 // AccessEstimate describes the access link of one peer, which all its links share. The rates are positive.
 type AccessEstimate struct {
 	Uplink, Downlink Rate
+	MTU              int
 	// IsRelay says that the peer offers to forward orders. The others are leaves.
-	IsRelay   bool
+	IsRelay bool
+	// IsHub says that the peer is a public relay with a fast uplink.
+	IsHub bool
+	// IsPublic says that the peer is known to receive packets from peers that it has not contacted.
+	IsPublic  bool
 	IsMetered bool
+}
+
+// IsSlow reports whether a burst fills the downlink for so long that deadlines depend on how it is used.
+func (a AccessEstimate) IsSlow() bool { return a.Downlink.Kbit() < MaxSlowKbit }
+
+// assignRoles returns a with the roles that its rates allow, given the roles that it has.
+func (a AccessEstimate) assignRoles() AccessEstimate {
+	isFastEnough := func(minimum Rate, hasRole bool) bool {
+		return a.Uplink >= minimum || hasRole && a.Uplink >= roleHysteresis*minimum
+	}
+	a.IsRelay = !a.IsMetered && !a.IsSlow() && isFastEnough(minRelayRate, a.IsRelay)
+	a.IsHub = a.IsRelay && a.IsPublic && isFastEnough(minHubRate, a.IsHub)
+	return a
 }
 
 // Estimate holds the current measurements of one link. Every field may change while the link is open.
@@ -68,14 +92,10 @@ func (l *Link) GetEstimate() Estimate {
 }
 
 // GetRemoteAccess returns Estimate.Remote alone.
-func (l *Link) GetRemoteAccess() AccessEstimate { return convertClass(l.Certificate().Link) }
+func (l *Link) GetRemoteAccess() AccessEstimate { return l.claims.remote }
 
 // GetAccessEstimate returns the current measurements of this peer's access link.
-func (e *Endpoint) GetAccessEstimate() AccessEstimate { return convertClass(e.config.Session.Link) }
-
-// GetDownlinkQueueDelay returns the delay that a standing queue has lately added to the packets of all
-// neighbors, whether this peer's traffic or another program's fills it. It is 0 without recent packets.
-func (e *Endpoint) GetDownlinkQueueDelay() time.Duration { return 0 }
+func (e *Endpoint) GetAccessEstimate() AccessEstimate { return e.access.estimate }
 
 func (l *Link) getLiveness() Liveness {
 	switch {
@@ -89,9 +109,10 @@ func (l *Link) getLiveness() Liveness {
 	return LivenessAlive
 }
 
-func convertClass(class record.LinkClass) AccessEstimate {
+// ConvertClass returns the estimate of a peer whose measurements confirm the stated class.
+func ConvertClass(stated record.LinkClass) AccessEstimate {
 	return AccessEstimate{
-		Uplink: ConvertKbit(class.UplinkKbit), Downlink: ConvertKbit(class.DownlinkKbit),
-		IsRelay: !class.Metered && class.UplinkKbit >= minRelayKbit, IsMetered: class.Metered,
-	}
+		Uplink: ConvertKbit(stated.UplinkKbit), Downlink: ConvertKbit(stated.DownlinkKbit), MTU: getMTULimit(stated),
+		IsPublic: !stated.NAT, IsMetered: stated.Metered,
+	}.assignRoles()
 }

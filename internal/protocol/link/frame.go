@@ -7,15 +7,33 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 )
 
-// A packet's plaintext is a sequence of frames. A first byte of wire.KindOverlay or more starts
+// A packet's plaintext is a sequence of frames. A first byte of kindTrainRequest or more starts
 // a message frame and is the message's kind.
 const (
+	// framePadding extends to the end of the packet.
+	framePadding         = 0x00
 	frameAcknowledgement = 0x01
 	framePing            = 0x02
 	frameClose           = 0x03
 	frameFragment        = 0x04
 	// frameUnacknowledged wraps a message frame that does not ask for an acknowledgement.
 	frameUnacknowledged = 0x05
+	// frameTimestamp holds the send time of a packet without an acknowledgement, which implies it.
+	frameTimestamp   = 0x06
+	frameClaim       = 0x07
+	frameTrain       = 0x08
+	frameEchoRequest = 0x09
+	frameEcho        = 0x0a
+	frameBlackHole   = 0x0b
+	frameSilenceEnd  = 0x0c
+)
+
+// The kinds of the messages that links exchange among themselves.
+const (
+	kindTrainRequest   wire.Kind = 0x0d
+	kindSilenceRequest wire.Kind = 0x0e
+	// kindFrame holds a frame that was queued before the path MTU shrank.
+	kindFrame wire.Kind = 0x0f
 )
 
 const (
@@ -24,6 +42,7 @@ const (
 	maxFragmentFrameOverhead = 1 + 1 + 6 + 3 + 2 + 2
 	// shortFrameOverhead is that of an unacknowledged message below 8 KiB, at most.
 	shortFrameOverhead = 1 + 1 + 2
+	timestampFrameSize = 1 + 2
 	// minFragmentStride bounds the number of fragments of one message.
 	minFragmentStride = 256
 	// maxFragmentStride also bounds the packets of a link whose ends both state a larger MTU.

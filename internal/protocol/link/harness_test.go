@@ -45,6 +45,7 @@ func (n *testNode) start(serial uint32, class record.LinkClass, seed uint64) {
 		Network: testNetwork.Chain.NetworkID(), Certificate: device.Certificate, DeviceKey: device.Key,
 		Random: rand.New(rand.NewPCG(seed, 1)), PublicKeyCost: 70 * time.Microsecond, Link: class,
 	}}, n)
+	n.SetPublic(0, true)
 }
 
 func (n *testNode) HandlePacket(now time.Duration, from netip.AddrPort, datagram []byte) {

@@ -1,7 +1,8 @@
 // Package link carries messages between two peers over an authenticated session.
 //
 // It recovers from loss, fragments large messages, and schedules the whole uplink by priority. Random loss
-// does not reduce the sending rate: the rate follows the nominal link rates, and queueing delay reduces it.
+// does not reduce the sending rate: the rate follows the measured link rates, and queueing delay reduces it.
+// It holds the only estimates of rate, round trip, loss, path MTU and NAT timeout.
 // The package does no I/O and is not safe for concurrent use. docs/protocol-links.md describes the protocol.
 package link
 
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/session"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -22,12 +24,17 @@ type Link struct {
 	openedAt, lastHeardAt time.Duration
 	confirmedAt           time.Duration // arrival of the first authenticated packet
 	wasteDebtUntil        time.Duration // when the budget of ChargeWaste has refilled
-	maxPlaintextSize      int
+	maxPlaintextSize      int           // leaves room for a timestamp frame
 
 	sender   sender
 	receiver receiver
 	path     path
 	liveness liveness
+	claims   claimExchange
+	mtu      pathMTU
+
+	trainBudget  wire.Budget
+	isRestricted bool // see SetRestricted
 
 	heapIndex int                 // in Endpoint.timers
 	dirty     bool                // in Endpoint.dirty
@@ -56,7 +63,22 @@ func (l *Link) Purpose() byte { return l.session.Purpose() }
 func (l *Link) Token() uint64 { return l.session.Token() }
 
 // RemoteHello returns the bytes that the remote peer sent in the handshake.
-func (l *Link) RemoteHello() []byte { return l.session.RemoteHello() }
+func (l *Link) RemoteHello() []byte {
+	hello := l.session.RemoteHello()
+	return hello[min(claimSize, len(hello)):]
+}
+
+// SetRestricted keeps a link whose certificate is not authorized out of all measurements.
+func (l *Link) SetRestricted(isRestricted bool) { l.isRestricted = isRestricted }
+
+// IsMeasuring reports whether this peer is using the link to measure a rate or its MTU, which takes a few round trips.
+func (l *Link) IsMeasuring() bool {
+	a := &l.endpoint.access
+	return a.mtu.link == l || l.findTrain(&a.uplink) != nil || l.findTrain(&a.downlink) != nil
+}
+
+// GetPathMTU returns the size of the largest packet that the link sends now, with IP headers.
+func (l *Link) GetPathMTU() int { return l.path.packetSize }
 
 // IsOpen reports whether the link still accepts messages.
 func (l *Link) IsOpen() bool { return !l.closed }
@@ -96,7 +118,7 @@ func (l *Link) LossRate() float64 { return l.path.loss.getRate() }
 // IsResponsive reports whether the last few transmissions have not all timed out.
 func (l *Link) IsResponsive() bool { return l.sender.timeoutCount < unresponsiveTimeoutCount }
 
-// MaxUnfragmentedSize returns the size of the largest message that always fits one packet.
+// MaxUnfragmentedSize returns the size of the largest message that fits one packet at the current path MTU.
 func (l *Link) MaxUnfragmentedSize() int { return l.maxPlaintextSize - maxMessageFrameOverhead }
 
 // ComputeWireSize returns the size, with IP headers, of a packet that holds only one short unacknowledged message.
@@ -117,6 +139,15 @@ func (l *Link) close(reason CloseReason, notifyRemote bool) {
 	}
 	l.closed, l.closeReason, l.notifyRemote = true, reason, notifyRemote
 	l.endpoint.closing = append(l.endpoint.closing, l)
+}
+
+// applyEstimates derives the link's limits from the current estimates of both ends.
+func (l *Link) applyEstimates(now time.Duration) {
+	l.path.setLimits(now, l.endpoint.access.estimate, l.claims.remote, l.computePacketSize())
+	l.maxPlaintextSize = l.path.packetSize - l.getPacketOverhead() - timestampFrameSize
+	l.scheduleKeepAlives(now)
+	l.endpoint.considerPartner(now, l)
+	l.markDirty()
 }
 
 // markDirty makes the next Flush reconsider the link's queues and timers.

@@ -131,8 +131,8 @@ func TestIdleLinkCostsOnlyKeepAlives(t *testing.T) {
 	network.Run(time.Minute)
 	leaf.host.SentBytes, leaf.host.ReceivedBytes = 0, 0
 	network.Run(time.Hour)
-	if rate := float64(leaf.host.SentBytes+leaf.host.ReceivedBytes) / 3600; rate < 1 || rate > 1.2 || !l.IsOpen() {
-		t.Fatalf("idle link: %.2f B/s, open %v; expected one keep-alive every 28 s", rate, l.IsOpen())
+	if rate := float64(leaf.host.SentBytes+leaf.host.ReceivedBytes) / 3600; rate < 2.2 || rate > 2.4 || !l.IsOpen() {
+		t.Fatalf("idle link: %.2f B/s, open %v; expected two keep-alives every 28 s", rate, l.IsOpen())
 	}
 }
 

@@ -8,10 +8,15 @@ import (
 )
 
 const (
-	// keepAliveInterval is just under 30 s, the shortest UDP timeout that carrier NATs commonly use.
+	// keepAliveInterval is just under 30 s, the most common short UDP timeout of carrier NATs. It is the first guess of
+	// the NAT timeout, and the longest interval of a peer that is not metered.
 	keepAliveInterval = 28 * time.Second
-	// maxSilence without even a keep-alive makes a peer probe a link. At 20% loss, chance does so once in 400,000 intervals.
-	maxSilence = 8*keepAliveInterval + keepAliveInterval/2
+	// If its NAT allows that, a peer sends one keep-alive in each spacing over all its links: 10 MB a month if it is metered.
+	keepAliveSpacing        = 4 * time.Second
+	meteredKeepAliveSpacing = 8 * time.Second
+	maxKeepAliveInterval    = 4 * keepAliveInterval
+	// maxMissedKeepAliveCount intervals of silence make a peer probe a link. At 20% loss, chance does so once in 400,000.
+	maxMissedKeepAliveCount = 9
 	// maxStaleCount stale replies to our probes, with no authenticated packet in between, close a link.
 	maxStaleCount = 3
 	// probeAllInterval is the mean interval at which hints may make a peer probe all its links.
@@ -21,48 +26,114 @@ const (
 // liveness keeps the NAT mapping of an idle link open, and notices when the link has ended without notice.
 //
 // A keep-alive opens the mapping whether or not it arrives, so it is neither authenticated nor answered.
-// Each link has its own phase, so a peer with n links notices a new address in about keepAliveInterval/n.
+// Each link has its own phase, so a peer with n links notices a new address in about 1/n of the interval.
 type liveness struct {
 	keepAliveAt, probeAt time.Duration
-	seenAt               time.Duration
-	expectsKeepAlives    bool
+	seenAt, sentAt       time.Duration
+	requestedSilence     time.Duration // see natMeter; 0 if the remote peer is running no test
 	staleCount           uint8
 	address              netip.AddrPort
 }
 
 func (l *Link) startLiveness(now time.Duration) {
-	// The initiator sends keep-alives even if it is not configured as behind NAT, in case that setting is wrong.
-	l.liveness = liveness{
-		keepAliveAt: wire.Never, probeAt: wire.Never, address: l.Address(),
-		expectsKeepAlives: l.Certificate().Link.NAT || !l.IsInitiator(),
-	}
-	if l.endpoint.config.Session.Link.NAT || l.IsInitiator() {
-		l.liveness.keepAliveAt = now + time.Duration(l.endpoint.config.Session.Random.Int64N(int64(keepAliveInterval)))
-	}
+	l.liveness = liveness{keepAliveAt: wire.Never, sentAt: now, address: l.Address()}
 	l.handleRemoteKeepAlive(now)
 }
 
-func (v *liveness) getDeadline() time.Duration { return min(v.keepAliveAt, v.probeAt) }
+// scheduleKeepAlives starts or stops the keep-alives. The initiator sends them even if it is public, as a sign of life.
+func (l *Link) scheduleKeepAlives(now time.Duration) {
+	switch v := &l.liveness; {
+	case l.endpoint.access.estimate.IsPublic && !l.IsInitiator():
+		v.keepAliveAt = wire.Never
+	case v.keepAliveAt == wire.Never:
+		v.keepAliveAt = now + time.Duration(l.endpoint.config.Session.Random.Int64N(int64(l.getKeepAliveInterval(now))))
+	}
+}
+
+// getKeepAliveInterval returns half of the NAT timeout for an active link, so that the mapping survives a keep-alive
+// that is lost before the NAT. A peer with many links saves that second keep-alive on the idle ones, which fail independently.
+func (l *Link) getKeepAliveInterval(now time.Duration) time.Duration {
+	a := &l.endpoint.access
+	spacing, maxInterval := keepAliveSpacing, keepAliveInterval
+	switch {
+	case a.estimate.IsMetered:
+		spacing, maxInterval = meteredKeepAliveSpacing, maxKeepAliveInterval
+	case a.estimate.IsPublic:
+		return keepAliveInterval
+	}
+	if now-l.lastHeardAt < spacing {
+		spacing = 0
+	}
+	return min(max(time.Duration(len(l.endpoint.bySerial))*spacing, a.nat.timeout/2), a.nat.timeout, maxInterval)
+}
+
+// RefreshMappings sends a keep-alive on each link whose NAT mapping one lost keep-alive may have ended.
+// Call it when the neighbors are about to send.
+func (e *Endpoint) RefreshMappings(now time.Duration) {
+	a := &e.access
+	if a.estimate.IsPublic || now-e.refreshedAt < a.nat.timeout/2 {
+		return
+	}
+	if e.refreshedAt = now; a.nat.link != nil {
+		e.endNATTest(now)
+		a.nat.testAt = now + a.nat.timeout
+		a.wakeAt(a.nat.testAt)
+	}
+	for l := range e.Links() {
+		if now-l.liveness.sentAt+l.getKeepAliveInterval(now) > a.nat.timeout {
+			l.sendKeepAlive(now)
+		}
+	}
+}
+
+func (l *Link) sendKeepAlive(now time.Duration) {
+	l.liveness.sentAt = now
+	l.session.SendKeepAlive()
+}
+
+func (v *liveness) getDeadline() time.Duration {
+	return min(v.keepAliveAt, v.probeAt, v.getSilenceEnd())
+}
 
 func (l *Link) checkLiveness(now time.Duration) {
-	if now >= l.liveness.keepAliveAt {
-		l.liveness.keepAliveAt = now + keepAliveInterval
-		l.session.SendKeepAlive()
+	v := &l.liveness
+	if now >= v.keepAliveAt {
+		switch interval := l.getKeepAliveInterval(now); {
+		case l.endpoint.access.nat.link == l:
+			v.keepAliveAt = now + interval
+		case now-v.sentAt < interval/2: // the random term keeps an order from aligning the phases of all links
+			v.keepAliveAt = v.sentAt + interval/4 + l.endpoint.addJitter(interval/2)
+		default:
+			v.keepAliveAt = now + interval
+			l.sendKeepAlive(now)
+		}
 	}
-	if now >= l.liveness.probeAt {
-		l.liveness.probeAt = now + maxSilence
-		l.Probe()
+	if now >= v.getSilenceEnd() {
+		l.endSilence(now)
 	}
+	if now >= v.probeAt {
+		if v.probeAt = l.computeProbeTime(now); v.probeAt != wire.Never {
+			l.Probe()
+		}
+	}
+}
+
+// computeProbeTime returns when the lack of keep-alives from now on is suspicious, or wire.Never if the remote peer sends none.
+func (l *Link) computeProbeTime(now time.Duration) time.Duration {
+	switch remote := &l.claims.remote; {
+	case remote.IsPublic && l.IsInitiator():
+		return wire.Never
+	case remote.IsMetered:
+		return now + maxMissedKeepAliveCount*maxKeepAliveInterval
+	}
+	return now + maxMissedKeepAliveCount*keepAliveInterval
 }
 
 // LastSeen returns the arrival time of the last packet or keep-alive. Unlike LastHeard, it is not authenticated.
 func (l *Link) LastSeen() time.Duration { return l.liveness.seenAt }
 
 func (l *Link) handleRemoteKeepAlive(now time.Duration) {
-	l.liveness.seenAt = now
-	if l.liveness.expectsKeepAlives {
-		l.liveness.probeAt = now + maxSilence
-	}
+	l.liveness.seenAt, l.liveness.probeAt = now, l.computeProbeTime(now)
 }
 
 // handleRemoteActivity records an authenticated packet.
@@ -70,8 +141,11 @@ func (l *Link) handleRemoteActivity(now time.Duration) {
 	l.handleRemoteKeepAlive(now)
 	l.liveness.staleCount = 0
 	if address := l.Address(); address != l.liveness.address {
+		if address.Addr() != l.liveness.address.Addr() { // a new port is only a new NAT mapping
+			l.path.resetDelays()
+			l.applyEstimates(now)
+		}
 		l.liveness.address = address
-		l.path.resetDelays()
 	}
 }
 
@@ -85,7 +159,7 @@ func (l *Link) handleStale(now time.Duration) {
 	if l.liveness.staleCount < maxStaleCount {
 		l.Probe()
 	}
-	if l.endpoint.config.Session.Link.NAT && l.endpoint.probeAllBudget.Take(now, 1) {
+	if !l.endpoint.access.estimate.IsPublic && l.endpoint.probeAllBudget.Take(now, 1) {
 		l.endpoint.ProbeAll()
 	}
 }

@@ -51,7 +51,7 @@ func (n *droppingNode) HandlePacket(now time.Duration, from netip.AddrPort, data
 
 func TestRetryCopiesApplyToEachRetransmission(t *testing.T) {
 	network, l, receiver := newIdleLink(t)
-	dropper := &droppingNode{testNode: receiver, minSize: 1000}
+	dropper := &droppingNode{testNode: receiver, minSize: 400}
 	receiver.host.Node = dropper
 	l.Send(Message{Kind: testKind, Priority: PriorityOrder, Body: make([]byte, dropper.minSize), RetryCopies: RetryCopies{1, 0, 2}})
 	for range 100 {

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
-	"marrowbasin.example/quorumcast/record"
 )
 
 const (
@@ -15,14 +14,12 @@ const (
 	maxRoundTrip = 20 * time.Second
 	// maxRoundTripStep bounds a sample that includes a suspension of either process, which would lengthen timeouts for minutes.
 	maxRoundTripStep = 3 * time.Second
-	// baseDelayPeriod is how long a minimum of the one-way delay is kept, at least. It bounds the effect of clock drift.
-	baseDelayPeriod = time.Minute
 	// minQueueDelayTarget is the queueing delay that bulk traffic may always add.
 	minQueueDelayTarget = 30 * time.Millisecond
 	// slowQueuePacketCount is the further queue that does not shrink the window of a slow path.
 	slowQueuePacketCount = 6
-	// slowPaceFactor lets the window govern a slow path, where the pace would inherit the noise of the loss rate.
-	slowPaceFactor = 1.25
+	// paceFactor lets a sender exceed the remote peer's estimate of its downlink, so that the estimate can grow.
+	paceFactor = 1.25
 	// congestionLossRate is far above the random loss of any usable link, so it indicates a queue
 	// that overflows before it adds measurable delay.
 	congestionLossRate = 0.55
@@ -55,17 +52,15 @@ type path struct {
 	// packetTime is the transmission time of a typical packet at the slowest rate of either end, in either direction.
 	packetTime time.Duration
 	loss       lossEstimator
+	hasSample  bool // of the round trip, after the handshake
 
 	isSlow         bool    // the remote downlink is below MaxSlowKbit
-	bytesPerSecond float64 // nominal rate from this peer to the remote
+	bytesPerSecond float64 // estimated rate from this peer to the remote
 	packetSize     int
-	pacer          wire.Budget // at the remote downlink's nominal rate
+	pacer          wire.Budget // at the remote downlink's estimated rate
 	window         int         // bytes in flight above which bulk traffic waits
 
-	// One-way delays include the offset between the two clocks, modulo 2^16.
-	baseDelays     [2]uint16 // minima of the current and the previous period
-	hasBaseDelay   bool
-	baseDelayUntil time.Duration
+	outboundDelay, inboundDelay baseDelay
 
 	// A round lasts one round trip, and ends with one adjustment of the window.
 	roundEndsAt                      time.Duration
@@ -82,29 +77,27 @@ func ComputeTransmitTime(size int, kbit float64) time.Duration {
 	return time.Duration(float64(size) / ConvertToBytesPerSecond(kbit) * float64(time.Second))
 }
 
-func newPath(local, remote record.LinkClass, roundTrip time.Duration) path {
-	packetSize := min(local.MTU, remote.MTU, maxFragmentStride)
+func newPath(roundTrip time.Duration) path {
 	roundTrip = min(max(roundTrip, timestampUnit), maxRoundTrip)
-	p := path{
-		smoothedRoundTrip: roundTrip, roundTripVariation: roundTrip / 4, minRoundTrip: roundTrip, peakRoundTrip: 2 * roundTrip,
-		packetTime:     ComputeTransmitTime(typicalPacketSize, min(local.UplinkKbit, local.DownlinkKbit, remote.UplinkKbit, remote.DownlinkKbit)),
-		bytesPerSecond: ConvertToBytesPerSecond(min(local.UplinkKbit, remote.DownlinkKbit)),
-		packetSize:     packetSize,
-		isSlow:         IsSlow(remote),
-		pacer:          newPacer(remote.DownlinkKbit, packetSize),
-	}
-	if p.isSlow {
-		p.pacer = newPacer(remote.DownlinkKbit*slowPaceFactor, packetSize)
-	}
-	p.window = p.getMaxWindow()
+	p := path{smoothedRoundTrip: roundTrip, roundTripVariation: roundTrip / 4, minRoundTrip: roundTrip, peakRoundTrip: 2 * roundTrip}
 	p.startRound(0)
 	return p
 }
 
+// setLimits applies the rates of both ends. A window that no queue has reduced follows them at once.
+func (p *path) setLimits(now time.Duration, local, remote AccessEstimate, packetSize int) {
+	isWindowOpen := p.packetSize == 0 || p.window >= p.getMaxWindow()*3/4
+	p.packetTime = min(local.Uplink, local.Downlink, remote.Uplink, remote.Downlink).ComputeTransmitTime(typicalPacketSize)
+	p.bytesPerSecond, p.packetSize, p.isSlow = float64(min(local.Uplink, remote.Downlink)), packetSize, remote.IsSlow()
+	p.pacer.SetLimits(now, newPacer(remote.Downlink*paceFactor, packetSize))
+	if isWindowOpen || p.window > p.getMaxWindow() {
+		p.window = p.getMaxWindow()
+	}
+}
+
 // newPacer returns a budget in bytes whose burst covers a late timer.
-func newPacer(kbit float64, packetSize int) wire.Budget {
-	rate := ConvertToBytesPerSecond(kbit)
-	return wire.NewBudget(rate, max(float64(packetSize), rate*2*timerGranularity.Seconds()))
+func newPacer(rate Rate, packetSize int) wire.Budget {
+	return wire.NewBudget(float64(rate), float64(max(packetSize, rate.ComputeBytesIn(2*timerGranularity))))
 }
 
 // getAcknowledgementDelay returns how long a receiver waits for more packets, or for a message to share a packet with.
@@ -122,7 +115,7 @@ func (p *path) getRetransmitTimeout() time.Duration {
 	return p.smoothedRoundTrip + max(p.getVariationAllowance(), timerGranularity) + p.getAcknowledgementDelay() + 3*p.packetTime
 }
 
-// getMaxWindow returns the window that sustains the nominal rate when some acknowledgements are lost.
+// getMaxWindow returns the window that sustains the estimated rate when some acknowledgements are lost.
 func (p *path) getMaxWindow() int {
 	duration := 2*p.minRoundTrip + p.getAcknowledgementDelay() + minQueueDelayTarget
 	if p.isSlow { // the window is all that bounds the queue, in which every retransmission waits
@@ -134,31 +127,28 @@ func (p *path) getMaxWindow() int {
 func (p *path) getMinWindow() int { return 2 * p.packetSize }
 
 // resetDelays discards the minima after the route has changed.
-func (p *path) resetDelays() { p.hasBaseDelay, p.minRoundTrip = false, p.smoothedRoundTrip }
+func (p *path) resetDelays() {
+	p.outboundDelay, p.inboundDelay, p.minRoundTrip = baseDelay{}, baseDelay{}, p.smoothedRoundTrip
+}
 
-// addDelaySample records the acknowledgement of a packet that was sent at sentAt.
-func (p *path) addDelaySample(now, sentAt time.Duration, a *acknowledgement) {
+// addDelaySample records the acknowledgement of a packet that was sent at sentAt, and returns how long the packet was queued.
+func (p *path) addDelaySample(now, sentAt time.Duration, a *acknowledgement) (queueDelay time.Duration) {
 	sample := min(max(now-sentAt-a.delay, timestampUnit), maxRoundTrip, 2*p.smoothedRoundTrip+maxRoundTripStep)
+	if !p.hasSample { // a responder that has repeated its response may have taken the time since the wrong copy
+		p.hasSample, p.minRoundTrip = true, max(p.minRoundTrip, sample/2)
+	}
 	p.minRoundTrip = min(p.minRoundTrip, sample)
 	p.peakRoundTrip = max(sample, p.peakRoundTrip-(p.peakRoundTrip-sample)/8)
 	p.roundTripVariation += ((p.smoothedRoundTrip - sample).Abs() - p.roundTripVariation) / 4
 	p.smoothedRoundTrip += (sample - p.smoothedRoundTrip) / 8
 
-	delay := a.arrival - convertToTimestamp(sentAt)
-	switch {
-	case !p.hasBaseDelay || now >= p.baseDelayUntil+baseDelayPeriod:
-		p.baseDelays, p.hasBaseDelay, p.baseDelayUntil = [2]uint16{delay, delay}, true, now+baseDelayPeriod
-	case now >= p.baseDelayUntil:
-		p.baseDelays, p.baseDelayUntil = [2]uint16{delay, p.baseDelays[0]}, now+baseDelayPeriod
-	case int16(delay-p.baseDelays[0]) < 0:
-		p.baseDelays[0] = delay
-	}
-	queueDelay := time.Duration(max(int16(delay-p.baseDelays[0]), int16(delay-p.baseDelays[1]))) * timestampUnit
+	queueDelay = p.outboundDelay.addSample(now, a.arrival-convertToTimestamp(sentAt))
 	p.roundQueueDelay = min(p.roundQueueDelay, queueDelay)
 	if now >= p.roundEndsAt {
 		p.adjustWindow()
 		p.startRound(now)
 	}
+	return queueDelay
 }
 
 func (p *path) addLossSample(lost bool) {
@@ -179,7 +169,7 @@ func (p *path) startRound(now time.Duration) {
 func (p *path) adjustWindow() {
 	target := minQueueDelayTarget + p.minRoundTrip/2 + 4*p.packetTime
 	overflowing := p.roundPacketCount >= 16 && float64(p.roundLossCount) > congestionLossRate*float64(p.roundPacketCount)
-	if p.isSlow { // getMaxWindow already bounds the queue, unless the link is slower than its nominal rate
+	if p.isSlow { // getMaxWindow already bounds the queue, unless the link is slower than its estimated rate
 		target += slowQueuePacketCount * p.packetTime
 	}
 	switch {

@@ -19,13 +19,14 @@ const (
 	ReasonEvicted                          // the overlay chose another neighbor
 	ReasonOverload                         // the link held too much memory
 	ReasonChain                            // the chain head is unproven or on another branch
+	ReasonCloned                           // another device with the same key has dialed
 
 	reasonRemoteFlag CloseReason = 0x80
 )
 
 var reasonNames = [...]string{
 	"unspecified", "timeout", "reset", "replaced", "shutdown", "malformed message", "banned", "revoked",
-	"full", "finished", "evicted", "overload", "chain",
+	"full", "finished", "evicted", "overload", "chain", "cloned identity",
 }
 
 // IsRemote reports whether the remote peer closed the link. Its stated reason is only a claim.

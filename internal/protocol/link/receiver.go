@@ -1,7 +1,9 @@
 package link
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
@@ -10,6 +12,8 @@ import (
 const (
 	// numberWindowSize is how many recent packet or message numbers a link remembers.
 	numberWindowSize = 256
+	// maxCountedGap limits the losses that one gap in the packet numbers counts for, since an outage is no congestion.
+	maxCountedGap = 8
 	// acknowledgementRepeatCount acknowledgements report each packet, so that losing a few causes no retransmission.
 	acknowledgementRepeatCount = 5
 	// maxUnacknowledgedCount packets are acknowledged without further delay.
@@ -63,8 +67,9 @@ type receiver struct {
 	// reportedLargest holds the largest packet number of the last acknowledgements, oldest first.
 	reportedLargest [acknowledgementRepeatCount]uint64
 
-	partials     []*partialMessage
-	partialBytes int
+	partials       []*partialMessage
+	partialBytes   int
+	isInSplitFrame bool
 }
 
 func (l *Link) buildAcknowledgement(now time.Duration) acknowledgement {
@@ -109,10 +114,15 @@ func (l *Link) handlePacket(now time.Duration, packetNumber uint64, plaintext []
 	}
 	l.handleRemoteActivity(now)
 	l.markDirty()
+	if packetNumber > r.packets.largest {
+		for gap := min(packetNumber-r.packets.largest, maxCountedGap); gap > 0; gap-- {
+			l.endpoint.recordLoss(now, &l.endpoint.access.downlink, gap > 1)
+		}
+	}
 	if r.packets.add(packetNumber); packetNumber == r.packets.largest {
 		r.largestArrivedAt = now
 	}
-	needsAcknowledgement, err := l.handleFrames(now, plaintext)
+	needsAcknowledgement, err := l.handleFrames(now, packetNumber, plaintext)
 	switch {
 	case errors.Is(err, wire.ErrMisbehavior):
 		l.Close(ReasonBanned)
@@ -160,35 +170,28 @@ func (l *Link) takeAcknowledgementToken(now time.Duration) bool {
 	return true
 }
 
-func (l *Link) handleFrames(now time.Duration, plaintext []byte) (needsAcknowledgement bool, err error) {
+func (l *Link) handleFrames(now time.Duration, packetNumber uint64, plaintext []byte) (needsAcknowledgement bool, err error) {
 	reader := wire.NewReader(plaintext)
 	for reader.Len() > 0 && err == nil && !l.closed {
-		frameType := reader.Byte()
-		if frameType == frameUnacknowledged {
-			frameType = reader.Byte()
-		} else if frameType != frameAcknowledgement {
+		switch frameType := reader.Byte(); {
+		case frameType == frameUnacknowledged:
+			err = l.handleDataFrame(now, reader.Byte(), reader)
+		case frameType == frameFragment || frameType >= byte(kindTrainRequest):
+			needsAcknowledgement, err = true, l.handleDataFrame(now, frameType, reader)
+		case frameType == framePing:
 			needsAcknowledgement = true
-		}
-		switch {
-		case frameType >= byte(wire.KindOverlay):
-			if number, body := readMessageFrame(reader); reader.Err() == nil {
-				err = l.deliverMessage(now, wire.Kind(frameType), number, body)
-			}
-		case frameType == frameFragment:
-			if f := readFragmentFrame(reader); reader.Err() == nil {
-				err = l.handleFragment(now, f)
-			}
 		case frameType == frameAcknowledgement:
 			// After the acknowledgement of an unsent packet, every loss would look like reordering and never time out.
 			if a := readAcknowledgementFrame(reader); a.largest >= l.session.NextPacketNumber() {
 				reader.Fail()
 			} else if reader.Err() == nil {
+				l.handleTimestamp(now, a.arrival+convertToTimestamp(a.delay))
 				l.handleAcknowledgement(now, &a)
 			}
 		case frameType == frameClose:
 			l.close(CloseReason(reader.Byte())|reasonRemoteFlag, false)
-		case frameType != framePing:
-			reader.LengthPrefixed() // frame types of later versions state their length
+		default:
+			l.handleMeasurementFrame(now, packetNumber, frameType, reader)
 		}
 	}
 	if err != nil {
@@ -197,12 +200,73 @@ func (l *Link) handleFrames(now time.Duration, plaintext []byte) (needsAcknowled
 	return needsAcknowledgement, reader.Err()
 }
 
+// handleDataFrame processes a message or a fragment.
+func (l *Link) handleDataFrame(now time.Duration, frameType byte, reader *wire.Reader) error {
+	if frameType == frameFragment {
+		if f := readFragmentFrame(reader); reader.Err() == nil {
+			return l.handleFragment(now, f)
+		}
+	} else if number, body := readMessageFrame(reader); reader.Err() == nil {
+		return l.deliverMessage(now, wire.Kind(frameType), number, body)
+	}
+	return reader.Err()
+}
+
+// handleMeasurementFrame processes the frames that are neither acknowledged nor retransmitted.
+func (l *Link) handleMeasurementFrame(now time.Duration, packetNumber uint64, frameType byte, reader *wire.Reader) {
+	switch frameType {
+	case framePadding:
+		reader.Rest()
+	case frameTimestamp:
+		l.handleTimestamp(now, reader.Uint16())
+	case frameClaim:
+		l.handleClaim(now, packetNumber, readClaim(reader))
+	case frameTrain:
+		l.handleTrainPacket(now, reader.Byte(), int(reader.Byte()), int(reader.Byte()))
+	case frameEchoRequest:
+		l.handleEchoRequest(now, reader.Uint32())
+	case frameEcho:
+		l.handleEcho(now, reader.Uint32(), reader.Uint32())
+	case frameBlackHole:
+		l.handleBlackHole(now)
+	case frameSilenceEnd:
+		l.handleSilenceEnd(now)
+	default:
+		reader.Fail()
+	}
+}
+
+func (l *Link) handleTimestamp(now time.Duration, sentAt uint16) {
+	l.endpoint.recordQueueDelay(now, &l.endpoint.access.downlink, l, l.path.inboundDelay.addSample(now, convertToTimestamp(now)-sentAt))
+}
+
+// handleSplitFrame processes the body of kindFrame.
+func (l *Link) handleSplitFrame(now time.Duration, body []byte) error {
+	if l.receiver.isInSplitFrame {
+		return fmt.Errorf("%w: a split frame contains another", wire.ErrMalformed)
+	}
+	l.receiver.isInSplitFrame = true
+	defer func() { l.receiver.isInSplitFrame = false }()
+	reader := wire.NewReader(bytes.TrimPrefix(body, []byte{frameUnacknowledged}))
+	return l.handleDataFrame(now, reader.Byte(), reader)
+}
+
 func (l *Link) deliverMessage(now time.Duration, kind wire.Kind, number uint64, body []byte) error {
 	if number != 0 {
 		if l.receiver.messages.contains(number) {
 			return nil
 		}
 		l.receiver.messages.add(number)
+	}
+	switch {
+	case kind == kindTrainRequest:
+		return l.handleTrainRequest(now, body)
+	case kind == kindSilenceRequest:
+		return l.handleSilenceRequest(body)
+	case kind == kindFrame:
+		return l.handleSplitFrame(now, body)
+	case kind < wire.KindOverlay:
+		return fmt.Errorf("%w: message kind %#x is a frame type", wire.ErrMalformed, byte(kind))
 	}
 	return l.endpoint.handler.HandleMessage(now, l, kind, body)
 }

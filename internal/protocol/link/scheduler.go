@@ -26,6 +26,7 @@ func (e *Endpoint) Flush(now time.Duration) {
 	}
 	clear(e.closing)
 	e.closing = e.closing[:0]
+	e.runMeasurements(now)
 
 	for _, l := range e.dirty {
 		e.scheduleLink(now, l)
@@ -85,7 +86,7 @@ func (e *Endpoint) HandleTimer(now time.Duration) {
 
 // NextDeadline returns the time at which to call HandleTimer and Flush. It is valid after Flush.
 func (e *Endpoint) NextDeadline() time.Duration {
-	deadline := min(e.sendAt, e.sessions.NextDeadline())
+	deadline := min(e.sendAt, e.access.measureAt, e.sessions.NextDeadline())
 	if len(e.timers) > 0 {
 		deadline = min(deadline, e.timers[0].deadline)
 	}
@@ -128,7 +129,7 @@ func (l *Link) getWeight(priority Priority) float64 {
 	if priority != PriorityOrder && priority != PriorityBody {
 		return 1
 	}
-	class := &l.Certificate().Link
-	slowness := referenceDownlinkKbit / class.DownlinkKbit
-	return class.UplinkKbit + min(referenceDownlinkKbit*slowness*slowness, maxSlownessWeight)
+	class := &l.claims.remote
+	slowness := referenceDownlinkKbit / class.Downlink.Kbit()
+	return class.Uplink.Kbit() + min(referenceDownlinkKbit*slowness*slowness, maxSlownessWeight)
 }

@@ -2,6 +2,7 @@ package link
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -22,6 +23,13 @@ const (
 	maxBackoff = 1500 * time.Millisecond
 	// probePacketCount is the number of packets for each timeout on an unresponsive link.
 	probePacketCount = 2
+	// maxProbeSize limits the data in those packets, which may be what overloads a faded link.
+	maxProbeSize = 256
+	// minTimestampedSize spares short packets a timestamp: they do not fill a queue.
+	minTimestampedSize = 200
+	// idleDeadTimeoutCount replaces deadTimeoutCount for a metered peer behind NAT. One lost keep-alive
+	// may end its mapping until the next.
+	idleDeadTimeoutCount = 24
 
 	// maxTrackedPacketCount limits the packets that await an acknowledgement. Above it, nothing is sent.
 	maxTrackedPacketCount = 4096
@@ -33,11 +41,12 @@ const (
 
 // sentPacket is a packet that awaits an acknowledgement.
 type sentPacket struct {
-	number uint64
-	sentAt time.Duration
-	frames []*frame
-	size   int32
-	ping   bool
+	number   uint64
+	sentAt   time.Duration
+	frames   []*frame
+	size     int32
+	ping     bool
+	hasClaim bool
 }
 
 // sender is the sending half of a link.
@@ -103,11 +112,15 @@ func (l *Link) hasPacketReady(now time.Duration, priority Priority) bool {
 // fillPacket appends queued frames up to the given priority while they fit, and returns those that it took.
 func (l *Link) fillPacket(now time.Duration, plaintext []byte, lastPriority Priority) ([]byte, []*frame) {
 	var frames []*frame
-	for priority := PriorityControl; priority <= lastPriority; priority++ {
+	for priority := PriorityControl; priority <= lastPriority && !l.mtu.needsShortPing; priority++ {
 		queue := &l.sender.queues[priority]
 		for queue.peek() != nil && l.canSend(now, priority) {
 			extended := appendFrame(plaintext, queue.head)
-			if len(extended) > l.maxPlaintextSize {
+			if len(extended)-len(plaintext) > l.maxPlaintextSize {
+				l.splitFrame(queue)
+				continue
+			}
+			if len(extended) > l.maxPlaintextSize || len(extended) > maxProbeSize && priority > PriorityControl && !l.IsResponsive() {
 				break
 			}
 			plaintext, frames = extended, append(frames, queue.pop())
@@ -123,19 +136,15 @@ func (l *Link) sendPacket(now time.Duration, priority Priority) {
 	l.releaseDelayed()
 	plaintext, frames := l.fillPacket(now, l.endpoint.plaintext[:0], max(priority, PriorityOrder))
 	// On an unresponsive link every packet is a ping, so that the verdict does not depend on what is queued.
-	isProbe := s.pingPending || !l.IsResponsive()
+	isProbe := s.pingPending || l.mtu.needsShortPing || !l.IsResponsive()
 	ping := (isProbe || s.tailProbePending) && l.canSend(now, PriorityControl)
 	isTracked := slices.ContainsFunc(frames, func(f *frame) bool { return !f.unacknowledged })
 	if ping = ping && (isTracked || len(plaintext) < l.maxPlaintextSize); ping && !isTracked {
 		plaintext = append(plaintext, framePing)
 	}
-	if l.receiver.acknowledgeAt != wire.Never || l.receiver.freeRepeatCount > 0 {
-		if extended := appendAcknowledgementFrame(plaintext, l.buildAcknowledgement(now)); len(extended) <= l.maxPlaintextSize {
-			plaintext = extended
-			l.handleAcknowledgementSent()
-		}
-	}
-	number := l.session.Send(now, plaintext)
+	plaintext, hasClaim := l.insertPendingClaim(plaintext)
+	plaintext = l.appendAcknowledgementOrTimestamp(now, plaintext)
+	number := l.sendPlaintext(now, plaintext)
 	if !isTracked && !ping {
 		for _, f := range slices.Backward(frames) {
 			l.handleFrameSent(f)
@@ -144,20 +153,54 @@ func (l *Link) sendPacket(now time.Duration, priority Priority) {
 	}
 	size := len(plaintext) + l.getPacketOverhead()
 	if ping { // repeat it on a link that has started to time out
-		s.pingPending = !l.IsResponsive() && len(s.packets) == s.lostCount
+		s.pingPending, l.mtu.needsShortPing = !l.IsResponsive() && len(s.packets) == s.lostCount, false
 	}
-	s.packets = append(s.packets, sentPacket{number: number, sentAt: now, frames: frames, size: int32(size), ping: ping && isProbe})
+	s.packets = append(s.packets, sentPacket{number: number, sentAt: now, frames: frames, size: int32(size), ping: ping && isProbe, hasClaim: hasClaim})
 	s.inFlightBytes += size
 	s.unansweredSince = min(s.unansweredSince, now)
 	l.path.roundPeakBytes = max(l.path.roundPeakBytes, s.inFlightBytes)
 	// Lost packets do not use the remote downlink. The bound keeps congestion loss from raising the rate without end.
-	l.path.pacer.Charge(now, float64(size)*(1-min(l.LossRate(), 0.3)))
+	l.path.pacer.Charge(now, float64(size)*(1-min(l.LossRate(), maxRandomLossRate)))
 	for _, f := range slices.Backward(frames) {
 		f.inFlightCount++
 		l.handleFrameSent(f)
 	}
 	s.tailProbePending = l.path.isSlow && !l.hasPacedFrames() &&
 		slices.ContainsFunc(frames, func(f *frame) bool { return f.stride > 0 && f.retryCopies != RetryCopies{} })
+}
+
+// appendAcknowledgementOrTimestamp ends a packet. Either frame tells the receiver when it was sent.
+func (l *Link) appendAcknowledgementOrTimestamp(now time.Duration, plaintext []byte) []byte {
+	if l.receiver.acknowledgeAt != wire.Never || l.receiver.freeRepeatCount > 0 {
+		if extended := appendAcknowledgementFrame(plaintext, l.buildAcknowledgement(now)); len(extended) <= l.maxPlaintextSize+timestampFrameSize {
+			l.handleAcknowledgementSent()
+			return extended
+		}
+	}
+	if len(plaintext) < minTimestampedSize {
+		return plaintext
+	}
+	return binary.BigEndian.AppendUint16(append(plaintext, frameTimestamp), convertToTimestamp(now))
+}
+
+func (l *Link) sendPlaintext(now time.Duration, plaintext []byte) (packetNumber uint64) {
+	l.liveness.sentAt = now
+	return l.session.Send(now, plaintext)
+}
+
+// sendPadded sends a packet of a measurement, padded to packetSize, past the scheduler. It is charged to the uplink in full.
+func (l *Link) sendPadded(now time.Duration, plaintext []byte, packetSize int) (packetNumber uint64) {
+	l.endpoint.isSendingPadded = true
+	defer func() { l.endpoint.isSendingPadded = false }()
+	return l.sendPlaintext(now, append(plaintext, make([]byte, max(packetSize-l.getPacketOverhead()-len(plaintext), 0))...))
+}
+
+// sendLinkMessage queues a short reliable message for the remote end of the link itself.
+func (l *Link) sendLinkMessage(kind wire.Kind, body []byte) {
+	l.sender.lastMessageNumber++
+	l.accountQueuedBytes(PriorityControl, len(body)+frameAccountingSize)
+	l.sender.queues[PriorityControl].pushBack(&frame{kind: kind, encodedKind: kind, number: l.sender.lastMessageNumber, body: body})
+	l.markDirty()
 }
 
 // handleFrameSent queues the next copy of a frame, or ends an unreliable frame that has none left.
@@ -176,14 +219,15 @@ func (l *Link) handleAcknowledgement(now time.Duration, a *acknowledgement) {
 	s.largestAcknowledged = max(s.largestAcknowledged, a.largest+1)
 	// Only packets up to a.largest can be settled. The reordered ones among them move up to the unaffected rest.
 	end, _ := slices.BinarySearchFunc(s.packets, a.largest+1, func(p sentPacket, number uint64) int { return cmp.Compare(p.number, number) })
-	start := end
+	start, largestSize := end, int32(0)
 	for index := end - 1; index >= 0; index-- {
 		packet, inFlight := s.packets[index], index >= s.lostCount
 		switch {
 		case a.contains(packet.number):
 			if packet.number == a.largest {
-				l.path.addDelaySample(now, packet.sentAt, a)
+				l.endpoint.recordQueueDelay(now, &l.endpoint.access.uplink, l, l.path.addDelaySample(now, packet.sentAt, a))
 			}
+			largestSize = max(largestSize, packet.size)
 			l.handlePacketAcknowledged(&packet, inFlight)
 		case inFlight && packet.number+reorderPacketCount > a.largest:
 			start--
@@ -191,7 +235,9 @@ func (l *Link) handleAcknowledgement(now time.Duration, a *acknowledgement) {
 		default:
 			// A packet below the bitmap may have arrived, with all its acknowledgements lost.
 			if a.largest-packet.number <= uint64(8*len(a.bitmap)) {
-				l.recordOutcome(true)
+				if l.recordOutcome(true); packet.size > largestSize {
+					l.recordSizeLost(packet.size)
+				}
 			}
 			if inFlight {
 				l.handlePacketLost(&packet)
@@ -200,6 +246,7 @@ func (l *Link) handleAcknowledgement(now time.Duration, a *acknowledgement) {
 	}
 	s.lostCount = max(0, s.lostCount-end)
 	s.dropOldestPackets(start)
+	l.checkPathMTU(now, a, largestSize)
 }
 
 func (s *sender) dropOldestPackets(count int) {
@@ -211,6 +258,7 @@ func (s *sender) dropOldestPackets(count int) {
 func (l *Link) recordOutcome(lost bool) {
 	l.path.addLossSample(lost)
 	l.endpoint.loss.addSample(lost, 4*lossSampleCount)
+	l.endpoint.recordLoss(l.endpoint.now, &l.endpoint.access.uplink, lost)
 }
 
 func (l *Link) handlePacketAcknowledged(packet *sentPacket, inFlight bool) {
@@ -219,6 +267,11 @@ func (l *Link) handlePacketAcknowledged(packet *sentPacket, inFlight bool) {
 		l.sender.unansweredSince = wire.Never
 	}
 	l.recordOutcome(false)
+	l.recordSizeAcknowledged(packet.size)
+	if packet.hasClaim && packet.number >= l.claims.localNumber {
+		l.claims.isPending = false
+	}
+	l.endpoint.recordDeparture(l.endpoint.now, int(packet.size))
 	for _, f := range packet.frames {
 		l.finishFrame(f)
 	}
@@ -271,6 +324,7 @@ func (l *Link) detectTimeouts(now time.Duration) {
 		l.handlePacketLost(packet)
 		// Packets that were in flight together count as one timeout.
 		if packet.number >= s.largestAcknowledged && packet.sentAt >= s.lastTimeoutAt {
+			l.recordSizeTimedOut(packet.size)
 			s.timeoutCount++
 			s.lastTimeoutAt = now
 		}
@@ -279,7 +333,11 @@ func (l *Link) detectTimeouts(now time.Duration) {
 		s.lostCount -= excess
 		s.dropOldestPackets(excess)
 	}
-	if s.timeoutCount >= maxTimeoutCount || (s.timeoutCount >= deadTimeoutCount && now-l.lastHeardAt >= minDeadSilence) {
+	timeoutLimit := deadTimeoutCount
+	if remote := &l.claims.remote; remote.IsMetered && !remote.IsPublic {
+		timeoutLimit = idleDeadTimeoutCount
+	}
+	if s.timeoutCount >= maxTimeoutCount || (s.timeoutCount >= timeoutLimit && now-l.lastHeardAt >= minDeadSilence) {
 		l.Close(ReasonTimeout)
 	}
 }

@@ -7,7 +7,6 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
-	"marrowbasin.example/quorumcast/record"
 )
 
 const (
@@ -20,6 +19,8 @@ const (
 
 	// scarcityFactor multiplies the inbound limit of a public peer that finds almost no public relays.
 	scarcityFactor = 4
+	// minScarceInboundCount is the least limit of such a peer for applicants that have no other link.
+	minScarceInboundCount = 256
 	// maxSpurCount limits the leaves that a leaf serves although it has relays.
 	maxSpurCount = 3
 
@@ -65,15 +66,15 @@ type admission struct {
 	// scanBudget limits the searches through all links that applicants cause when no slot is free.
 	scanBudget wire.Budget
 	// nextProbeAt is the earliest time of the next search for dead inbound links.
-	nextProbeAt time.Duration
+	nextProbeAt   time.Duration
+	needsShedding bool // the limit has fallen
 }
 
-func newAdmission(class record.LinkClass) admission {
-	a := admission{limit: computeInboundLimit(class), sweepAt: wire.Never, scanBudget: wire.NewBudget(500, 100)}
-	if IsHub(class) {
+func (a *admission) setLimits(access link.AccessEstimate) {
+	a.limit, a.reserved = computeInboundLimit(access), [applicantClassCount]int{}
+	if access.IsHub {
 		a.reserved[classHub], a.reserved[classSlowLeaf] = a.limit/4, a.limit/3
 	}
-	return a
 }
 
 func (a *admission) release(state *linkState, reason link.CloseReason) {
@@ -83,8 +84,8 @@ func (a *admission) release(state *linkState, reason link.CloseReason) {
 		return
 	}
 	who := describeApplicant(state.link)
-	a.counts[who.class]--
-	if cause := reason.Cause(); isPublicRelay(state.link.Certificate().Link) && (cause == link.ReasonTimeout || cause == link.ReasonShutdown) {
+	a.counts[state.class]--
+	if cause := reason.Cause(); isPublicRelay(state.link.GetRemoteAccess()) && (cause == link.ReasonTimeout || cause == link.ReasonShutdown) {
 		if a.absentSerials = append(a.absentSerials, who.serial); len(a.absentSerials) > a.limit/slotsPerReturn {
 			a.absentSerials = slices.Delete(a.absentSerials, 0, 1)
 		}
@@ -96,7 +97,7 @@ func (a *admission) admitFeed(l *link.Link) bool {
 	if l.IsInitiator() {
 		return true
 	}
-	if !link.IsSlow(l.Certificate().Link) || a.feedCount >= a.limit/slotsPerFeed {
+	if !l.GetRemoteAccess().IsSlow() || a.feedCount >= a.limit/slotsPerFeed {
 		return false
 	}
 	a.feedCount++
@@ -164,11 +165,14 @@ func (o *Overlay) findSlot(now time.Duration, who applicant) (hasSlot bool, vict
 func (o *Overlay) getInboundLimit(who applicant) int {
 	counts, limit := o.countChosen(), o.admission.limit
 	isScarce := counts[stratumHub]+counts[stratumPublic] < minLinkCount/2
-	if isScarce && !o.config.Link.NAT {
+	if isScarce && o.access.IsPublic {
 		limit = min(scarcityFactor*limit, maxInboundCount)
+		if who.isUrgent && who.slotIndex == 0 {
+			limit = max(limit, minScarceInboundCount)
+		}
 	}
 	switch {
-	case IsRelay(o.config.Link), who.isUrgent && isScarce:
+	case o.access.IsRelay, who.isUrgent && isScarce:
 		return limit
 	case who.isUrgent && who.class.isLeaf():
 		return maxSpurCount
@@ -184,7 +188,7 @@ func (o *Overlay) probeSilentInbound(now time.Duration) {
 	o.admission.nextProbeAt = now + maxInboundSilence/4
 	// Metered peers pay for a probe, so they get one only after another link has timed out.
 	for l, state := range o.links.All() {
-		if state.role == roleInbound && now-l.LastSeen() > maxInboundSilence && (!l.Certificate().Link.Metered || o.health.hasRecentlyProbedAll(now)) {
+		if state.role == roleInbound && now-l.LastSeen() > maxInboundSilence && (!l.GetRemoteAccess().IsMetered || o.health.hasRecentlyProbedAll(now)) {
 			l.Probe()
 		}
 	}
@@ -211,20 +215,21 @@ func (o *Overlay) admitLink(now time.Duration, l *link.Link) {
 	o.admission.absentSerials = slices.DeleteFunc(o.admission.absentSerials, func(serial uint32) bool { return serial == who.serial })
 	l.Send(link.Message{Kind: KindWelcome, Body: appendAddresses(wire.AppendAddrPort(nil, l.Address()), o.listRendezvous())})
 	o.addLink(now, l, roleInbound, nil)
-	// A peer without bootstrap addresses of its own knows only those that come to it.
-	if !l.Certificate().Link.NAT && (!who.class.isLeaf() || !IsRelay(o.config.Link)) && o.book.findCandidate(who.serial) == nil {
+	o.learnApplicant(now, l)
+}
+
+// learnApplicant adds an inbound neighbor to the book: a peer without bootstrap addresses knows only those that come to it.
+func (o *Overlay) learnApplicant(now time.Duration, l *link.Link) {
+	if remote := l.GetRemoteAccess(); remote.IsPublic && (remote.IsRelay || !o.access.IsRelay) && o.book.findCandidate(l.Certificate().Serial) == nil {
 		o.learnDescriptor(now, describeLink(l, nil), sourceLocal, false, gossipQuota)
 	}
 }
 
 // describeLink returns the descriptor of the remote end of l.
 func describeLink(l *link.Link, rendezvous []netip.AddrPort) descriptor {
-	certificate := l.Certificate()
-	d := descriptor{address: l.Address(), serial: certificate.Serial, stratum: getStratum(certificate.Link)}
-	if certificate.Link.NAT {
+	d := descriptor{address: l.Address(), serial: l.Certificate().Serial, stratum: getExactStratum(l.GetRemoteAccess())}
+	if !l.GetRemoteAccess().IsPublic {
 		d.rendezvous = rendezvous
-	} else if IsHub(certificate.Link) {
-		d.stratum = stratumHub
 	}
 	return d
 }

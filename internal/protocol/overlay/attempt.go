@@ -54,7 +54,9 @@ func (a *attempt) isOverdue() bool { return !a.hasPong && a.roundCount > overdue
 
 func (o *Overlay) startAttempt(now time.Duration, c *candidate, linkRole role) {
 	a := &attempt{candidate: c, address: c.address, startedAt: now, nonce: o.config.Random.Uint32(), role: linkRole, applicant: o.describeSelf(c, linkRole)}
-	c.inUse = true
+	if c.inUse = true; c.isContested {
+		c.isContested, o.clones.contestedAt = false, now
+	}
 	o.attempts = append(o.attempts, a)
 	o.runRound(now, a)
 }
@@ -110,7 +112,7 @@ func (o *Overlay) runRound(now time.Duration, a *attempt) {
 
 func (o *Overlay) sendPings(a *attempt) {
 	request := ping{a.nonce, a.applicant}
-	o.config.Endpoint.SendSignal(a.address, request.appendTo([]byte{signalPing}))
+	o.sendSignal(a.address, request.appendTo([]byte{signalPing}))
 	rendezvous := a.candidate.rendezvous
 	if len(rendezvous) == 0 {
 		return
@@ -118,14 +120,14 @@ func (o *Overlay) sendPings(a *attempt) {
 	introduce := binary.BigEndian.AppendUint32(request.appendTo([]byte{signalIntroduce}), a.candidate.serial)
 	introduce = wire.AppendAddrPort(introduce, a.address)
 	for offset := range min(2, len(rendezvous)) {
-		o.config.Endpoint.SendSignal(rendezvous[(2*int(a.roundCount-1)+offset)%len(rendezvous)], introduce)
+		o.sendSignal(rendezvous[(2*int(a.roundCount-1)+offset)%len(rendezvous)], introduce)
 	}
 }
 
 // describeSelf returns what this peer claims when it applies to c: its first unused slot of c's stratum,
 // which is urgent if it is one of the first two and other candidates have failed, or the peer is starving.
 func (o *Overlay) describeSelf(c *candidate, linkRole role) applicant {
-	who := applicant{serial: o.config.Certificate.Serial, class: getApplicantClass(o.config.Link), isUrgent: true}
+	who := applicant{serial: o.config.Certificate.Serial, class: getApplicantClass(o.access), isUrgent: true, isBootstrapping: linkRole == roleBootstrap}
 	if linkRole != roleChosen {
 		return who
 	}
@@ -150,14 +152,14 @@ func (o *Overlay) describeSelf(c *candidate, linkRole role) applicant {
 }
 
 func (o *Overlay) getPurpose(a *attempt) byte {
-	needsFeed := a.role == roleBootstrap && link.IsSlow(o.config.Link) && o.neighborCount == 0
+	needsFeed := a.role == roleBootstrap && o.access.IsSlow() && o.neighborCount == 0
 	return encodeBool(a.role.isNeighbor())*PurposeNeighbor | encodeBool(needsFeed)*purposeFeed | encodeBool(a.applicant.isUrgent)*PurposeUrgent |
 		encodeBool(o.isReachable())*purposePunchable | a.applicant.slotIndex<<slotIndexShift
 }
 
 // getDialLimit returns the number of concurrent handshakes, each of which takes about 5 kbit of the uplink.
 func (o *Overlay) getDialLimit() int {
-	return max(2, int(min(o.config.Link.UplinkKbit/5, maxAttemptCount)))
+	return max(2, int(min(o.access.Uplink.Kbit()/5, maxAttemptCount)))
 }
 
 // hasDialRoom reports whether a may start its handshake. An address that has answered does not wait for those that have not.
@@ -173,16 +175,17 @@ func (o *Overlay) dialCandidate(now time.Duration, a *attempt) {
 	roundTrip, fastDuration := o.roundTrip, time.Duration(0)
 	if a.candidate.stratum == stratumLeaf { // repeating initiations at this peer's usual rate would fill a slow downlink for seconds
 		roundTrip = max(roundTrip, now-a.startedAt+minLeafPingInterval/2)
-	} else if a.role == roleChosen && IsRelay(o.config.Link) {
+	} else if a.role == roleChosen && o.access.IsRelay {
 		fastDuration = o.startedAt + fastStartDuration - now
 	} else if a.role == roleWitness && o.config.Endpoint.GetAccessEstimate().IsRelay {
 		fastDuration = time.Second
 	}
-	timeout := min(max(20*roundTrip, minDialTimeout), maxDialTimeout)
+	timeout := max(min(20*roundTrip, maxDialTimeout), 4*roundTrip, minDialTimeout)
 	if !a.hasPong {
 		timeout /= 2 // the address may be dead, and each initiation is ten times as large as a ping
 	}
 	a.isDialing = true
+	o.reachability.markContacted(a.address)
 	err := o.config.Endpoint.Dial(now, session.DialRequest{
 		Address: a.address, Purpose: o.getPurpose(a), Token: uint64(a.nonce),
 		Timeout: timeout, ExpectedRoundTrip: roundTrip, FastRetransmitDuration: fastDuration,
@@ -214,6 +217,7 @@ func (o *Overlay) removeAttempt(now time.Duration, a *attempt) {
 
 func (o *Overlay) failAttempt(now time.Duration, a *attempt) {
 	o.removeAttempt(now, a)
+	o.rememberAttempt(now, a)
 	a.candidate.recordFailure(now)
 }
 
@@ -276,7 +280,7 @@ func (o *Overlay) isOwnBootstrapAddress(now time.Duration, c *candidate) bool {
 	return o.isOwnAddress(now, c, likelyOwnAddressLifetime)
 }
 
-// completeAttempt checks the descriptor of a dialed link against its certificate, and puts the link to use.
+// completeAttempt checks the descriptor of a dialed link against its certificate and its claim, and puts the link to use.
 func (o *Overlay) completeAttempt(now time.Duration, l *link.Link) {
 	a, certificate := o.findAttempt(l.Token()), l.Certificate()
 	if a == nil {
@@ -284,13 +288,16 @@ func (o *Overlay) completeAttempt(now time.Duration, l *link.Link) {
 		return
 	}
 	o.removeAttempt(now, a)
+	if !o.hasRoundTripSample {
+		o.roundTrip, o.hasRoundTripSample = min(o.roundTrip, 2*l.RoundTrip()), true
+	}
 	o.roundTrip += (l.RoundTrip() - o.roundTrip) / 4
 	c := a.candidate
 	switch {
 	case a.role == roleBootstrap || a.role == rolePinned || a.role == roleWitness:
 		c.isOwn = false
 		c.setIdentity(certificate)
-	case c.serial != certificate.Serial || !c.stratum.contains(certificate.Link):
+	case c.serial != certificate.Serial || !o.confirmStratum(c, l.GetRemoteAccess()):
 		if a.address == c.address {
 			o.book.removeCandidate(c)
 		} else { // A signal supplied the address, so the descriptor is not refuted.
@@ -306,4 +313,14 @@ func (o *Overlay) completeAttempt(now time.Duration, l *link.Link) {
 	if !a.role.isNeighbor() {
 		o.startVisit(now, state)
 	}
+}
+
+// confirmStratum reports whether the class of a dialed peer fits the stratum of c, or a better one with a free slot.
+// Classes change with measurements, but a peer must not gain a slot by advertising another class than it has.
+func (o *Overlay) confirmStratum(c *candidate, class link.AccessEstimate) bool {
+	if c.stratum.contains(class) {
+		return true
+	}
+	actual := getExactStratum(class)
+	return actual < c.stratum && o.countChosen()[actual] < o.getQuotas()[actual] && o.book.moveCandidate(c, actual)
 }

@@ -36,6 +36,7 @@ type candidate struct {
 	failureCount uint8         // consecutive failures and refusals
 	isTrusted    bool          // sampled from the registry of a bootstrap peer
 	isFormer     bool          // was a chosen neighbor until an outage or a restart
+	isContested  bool          // a clone of this peer has taken its link
 	inUse        bool          // has an attempt or a link that this peer dialed
 	isOwn        bool          // a configured address whose latest handshake reached this peer itself
 }
@@ -147,10 +148,21 @@ func (b *addressBook) updateCandidate(known *candidate, d descriptor, source uin
 		known.failureCount = 0
 	}
 	known.address, known.rendezvous = d.address, d.rendezvous
-	if known.stratum != d.stratum && isTrusted && d.stratum != stratumPublic && b.countPool(d.stratum) < b.limits[d.stratum] {
-		known.stratum = d.stratum
+	if known.stratum != d.stratum && isTrusted && (d.stratum != stratumPublic || known.stratum != stratumHub) {
+		b.moveCandidate(known, d.stratum)
 	}
 	return known
+}
+
+// moveCandidate moves c to the pool of s, and reports whether that had room.
+func (b *addressBook) moveCandidate(c *candidate, s stratum) bool {
+	if b.countPool(s) >= b.limits[s] {
+		return false
+	}
+	if c.stratum = s; s == stratumHub || s == stratumPublic {
+		c.rendezvous = nil
+	}
+	return true
 }
 
 func (b *addressBook) countPool(s stratum) (count int) {

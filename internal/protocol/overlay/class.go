@@ -9,11 +9,6 @@ import (
 )
 
 const (
-	// minRelayKbit is the uplink that forwards one copy of the largest stated burst, 437 kbit/s.
-	minRelayKbit = 500
-	// minHubKbit is the uplink that forwards about ten copies of it.
-	minHubKbit = 5000
-
 	// minLinkCount is the number of chosen links below which a peer is urgent: it retries sooner and may use leaves.
 	minLinkCount = 4
 	// slowLeafHubCount hubs, of which a fifth are hostile, include fewer than two honest ones for 1 in 50,000 slow leaves.
@@ -47,51 +42,51 @@ func (c stratumCounts) getTotal() (total int) {
 	return total
 }
 
-// IsRelay reports whether peers of this class offer to forward orders. The others are leaves.
-func IsRelay(class record.LinkClass) bool { return !class.Metered && class.UplinkKbit >= minRelayKbit }
-
-func isPublicRelay(class record.LinkClass) bool { return IsRelay(class) && !class.NAT }
+func isPublicRelay(class link.AccessEstimate) bool { return class.IsRelay && class.IsPublic }
 
 // isSlowLeaf reports whether peers of this class need so long to replace a link that they cannot do it within a deadline.
-func isSlowLeaf(class record.LinkClass) bool {
-	return !IsRelay(class) && link.IsSlow(class)
-}
-
-// IsHub reports whether peers of this class are public relays with a fast uplink.
-func IsHub(class record.LinkClass) bool {
-	return isPublicRelay(class) && class.UplinkKbit >= minHubKbit
+func isSlowLeaf(class link.AccessEstimate) bool {
+	return !class.IsRelay && class.IsSlow()
 }
 
 // getStratum returns the stratum in which a class is sampled uniformly.
-func getStratum(class record.LinkClass) stratum {
+func getStratum(class link.AccessEstimate) stratum {
 	switch {
-	case !IsRelay(class):
+	case !class.IsRelay:
 		return stratumLeaf
-	case class.NAT:
+	case !class.IsPublic:
 		return stratumNAT
 	}
 	return stratumPublic
 }
 
-// contains reports whether a certified class may fill a slot of s.
-func (s stratum) contains(class record.LinkClass) bool {
-	return s == getStratum(class) || s == stratumHub && IsHub(class)
+// getExactStratum returns the smallest stratum that contains a class.
+func getExactStratum(class link.AccessEstimate) stratum {
+	if class.IsHub {
+		return stratumHub
+	}
+	return getStratum(class)
+}
+
+// contains reports whether a class may fill a slot of s.
+func (s stratum) contains(class link.AccessEstimate) bool {
+	return s == getStratum(class) || s == stratumHub && class.IsHub
 }
 
 // computeInboundLimit returns the number of inbound links that a class accepts: 72 at 2 Mbit/s and 300 at 20 Mbit/s.
 // The limit grows more slowly than the uplink, because the neighbors of a hub take a larger share of each body from it.
-func computeInboundLimit(class record.LinkClass) int {
+func computeInboundLimit(class link.AccessEstimate) int {
 	if !isPublicRelay(class) {
 		return maxTranslatedInboundCount
 	}
-	return int(min(72*math.Pow(class.UplinkKbit/2000, 0.62), maxInboundCount))
+	return int(min(72*math.Pow(class.Uplink.Kbit()/2000, 0.62), maxInboundCount))
 }
 
 // getLinkQuotas returns the number of links that a peer chooses in each stratum.
 // Peers that get no inbound links choose more. A link to a peer behind NAT carries keep-alives both ways.
-func getLinkQuotas(class record.LinkClass, canPunch bool) stratumCounts {
+func getLinkQuotas(class link.AccessEstimate, canPunch bool) stratumCounts {
 	switch {
-	case IsHub(class):
+	case class.IsHub:
 		return stratumCounts{12, 2, 2}
 	case isPublicRelay(class):
 		return stratumCounts{4, 2, 2}
@@ -101,7 +96,7 @@ func getLinkQuotas(class record.LinkClass, canPunch bool) stratumCounts {
 		return stratumCounts{slowLeafHubCount, 2, 0}
 	case !canPunch:
 		return stratumCounts{6, 5, 0}
-	case IsRelay(class):
+	case class.IsRelay:
 		return stratumCounts{5, 2, 2}
 	}
 	return stratumCounts{5, 3, 2}
@@ -118,9 +113,9 @@ type pace struct {
 }
 
 // getPace keeps the background traffic of metered peers near 1 B/s, and of other peers behind NAT near 4 B/s.
-func getPace(class record.LinkClass) pace {
+func getPace(class link.AccessEstimate) pace {
 	switch {
-	case class.Metered:
+	case class.IsMetered:
 		return pace{4 * time.Second, time.Minute, 10 * time.Minute, 2 * time.Hour, 24 * time.Hour}
 	case isPublicRelay(class):
 		return pace{2 * time.Second, 4 * time.Second, 8 * time.Second, 3 * time.Minute, 4 * time.Hour}
@@ -138,3 +133,9 @@ func computeAffinity(applicant, relay uint32) float64 {
 	x = (x ^ x>>27) * 0x94d049bb133111eb
 	return float64((x^x>>31)>>32+1) / (1 << 32)
 }
+
+// IsRelay reports whether a peer whose measurements confirm class is a relay.
+func IsRelay(class record.LinkClass) bool { return link.ConvertClass(class).IsRelay }
+
+// IsHub reports whether a peer whose measurements confirm class is a hub.
+func IsHub(class record.LinkClass) bool { return link.ConvertClass(class).IsHub }

@@ -43,10 +43,11 @@ type discovery struct {
 	missingAnswerCount int
 	hasJoined          bool // the address book holds the sample of a bootstrap peer
 
-	population              int // the largest that a bootstrap peer has reported
-	requeryAt, requeryDelay time.Duration
-	refreshAt               time.Duration
-	visitAt                 time.Duration
+	population                int // the largest that a bootstrap peer has reported
+	requeryAt, requeryDelay   time.Duration
+	refreshAt                 time.Duration
+	visitAt                   time.Duration
+	registerAt, registerDelay time.Duration // see scheduleRegistration
 
 	searchAt, searchDelay time.Duration
 	searchCount           int
@@ -59,17 +60,17 @@ type discovery struct {
 type contact struct {
 	candidate *candidate
 	// state is the link that carries the query: a visit, or a neighbor link that existed already.
-	state *linkState
-	// needsRegistration is set while this peer, which is behind NAT, has not named rendezvous peers.
-	needsRegistration bool
-	isAnswered        bool
-	queriedAt         time.Duration
+	state     *linkState
+	queriedAt time.Duration
+	// registeredAs is the stratum in which the bootstrap peer lists this peer, or stratumCount.
+	registeredAs            stratum
+	needsLeaves, isAnswered bool
 }
 
 func (o *Overlay) startDiscovery(now time.Duration) {
 	d := &o.discovery
 	d.hasJoined = slices.ContainsFunc(o.book.candidates, func(c *candidate) bool { return c.isTrusted })
-	d.requeryAt = wire.Never
+	d.requeryAt, d.registerAt = wire.Never, wire.Never
 	// A saved book may predate relays that have joined since. Only a book that could hold them all gains from asking.
 	if d.hasJoined && o.book.countPool(stratumPublic) < minPublicPoolSize {
 		o.scheduleRequery(now, restartRequeryDelay)
@@ -80,7 +81,7 @@ func (o *Overlay) startDiscovery(now time.Duration) {
 }
 
 func (o *Overlay) getJoinAnswerCount() int {
-	if IsHub(o.config.Link) {
+	if o.access.IsHub {
 		return maxHubAnswerCount
 	}
 	return joinAnswerCount
@@ -91,7 +92,7 @@ func (o *Overlay) startRound(answerCount int) {
 	d := &o.discovery
 	if d.missingAnswerCount == 0 {
 		d.missingAnswerCount = answerCount
-		d.contacts = slices.DeleteFunc(d.contacts, func(c *contact) bool { return c.isAnswered && !c.needsRegistration })
+		d.contacts = slices.DeleteFunc(d.contacts, func(c *contact) bool { return c.isAnswered })
 		o.config.Random.Shuffle(len(d.bootstrap), func(i, j int) { d.bootstrap[i], d.bootstrap[j] = d.bootstrap[j], d.bootstrap[i] })
 	}
 }
@@ -125,6 +126,7 @@ func (o *Overlay) discoverPeers(now time.Duration) {
 		o.wakeAt(d.visitAt)
 		o.visitFreshPeer(now)
 	}
+	o.renewRegistrations(now)
 	o.queryBootstrap(now)
 	o.updateContacts(now)
 	o.endVisits(now)
@@ -154,7 +156,7 @@ func (o *Overlay) needsBetterSample(quotas, counts stratumCounts) bool {
 		}
 	}
 	isBookSmall := o.book.countPool(stratumPublic) < minPublicPoolSize
-	return isBookSmall || o.discovery.population < smallPopulation && IsRelay(o.config.Link) || slices.ContainsFunc(o.chosen, o.isProvisional)
+	return isBookSmall || o.discovery.population < smallPopulation && o.access.IsRelay || slices.ContainsFunc(o.chosen, o.isProvisional)
 }
 
 // searchPeers asks for more descriptors once every candidate has been tried:
@@ -201,7 +203,7 @@ func (o *Overlay) visitFreshPeer(now time.Duration) {
 	var selected *candidate
 	eligibleCount := 0
 	for _, c := range o.book.candidates {
-		if !c.inUse && len(c.rendezvous) == 0 && (c.stratum != stratumLeaf || !IsRelay(o.config.Link)) && o.config.Endpoint.FindLink(c.serial) == nil {
+		if !c.inUse && len(c.rendezvous) == 0 && (c.stratum != stratumLeaf || !o.access.IsRelay) && o.config.Endpoint.FindLink(c.serial) == nil {
 			if eligibleCount++; o.config.Random.IntN(eligibleCount) == 0 {
 				selected = c
 			}
@@ -228,7 +230,7 @@ func (o *Overlay) queryBootstrap(now time.Duration) {
 		}
 	}
 	for _, c := range d.contacts {
-		if !c.isAnswered && c.state.link.IsOpen() && now-c.queriedAt < visitTimeout {
+		if !c.isAnswered && c.state.link.IsOpen() && now-c.queriedAt < o.getVisitTimeout() {
 			isWaiting = true
 			pendingCount++
 		}
@@ -299,25 +301,31 @@ func (o *Overlay) startVisit(now time.Duration, state *linkState) {
 
 func (o *Overlay) queryContact(now time.Duration, c *candidate, state *linkState) {
 	c.setIdentity(state.link.Certificate())
-	isRegistered := o.sendQuery(state, queryRegistry|querySample)
-	o.discovery.contacts = append(o.discovery.contacts, &contact{candidate: c, state: state, queriedAt: now, needsRegistration: !isRegistered})
-	o.wakeAt(now + visitTimeout)
+	queried := &contact{candidate: c, state: state, queriedAt: now, registeredAs: o.sendQuery(state, queryRegistry|querySample)}
+	o.discovery.contacts = append(o.discovery.contacts, queried)
+	o.wakeAt(now + o.getVisitTimeout())
 }
 
-// sendQuery reports whether the query says how to reach this peer.
-func (o *Overlay) sendQuery(state *linkState, flags byte) bool {
+// getVisitTimeout allows for several retransmissions on the longest path.
+func (o *Overlay) getVisitTimeout() time.Duration { return max(visitTimeout, 8*o.roundTrip) }
+
+// sendQuery returns the stratum in which the query registers this peer, or stratumCount if it does not say how to reach it.
+func (o *Overlay) sendQuery(state *linkState, flags byte) stratum {
 	var rendezvous []netip.AddrPort
 	if flags&queryRegistry != 0 {
 		rendezvous = o.listRendezvous()
 	}
 	state.pendingQueryCount++
 	state.link.Send(link.Message{Kind: KindQuery, Body: appendAddresses([]byte{flags}, rendezvous)})
-	return !o.config.Link.NAT || len(rendezvous) > 0
+	if !o.access.IsPublic && len(rendezvous) == 0 {
+		return stratumCount
+	}
+	return getExactStratum(o.access)
 }
 
 // isFeeding reports whether the end of a visit would interrupt the live orders of a slow peer that has just returned.
 func (o *Overlay) isFeeding(now time.Duration, l *link.Link) bool {
-	return link.IsSlow(o.config.Link) && l == o.config.GetFeeder() && now-l.OpenedAt() < maxFeedDuration
+	return o.access.IsSlow() && l == o.config.GetFeeder() && now-l.OpenedAt() < maxFeedDuration
 }
 
 func (o *Overlay) isAwaitingAnswer(l *link.Link) bool {
@@ -325,29 +333,20 @@ func (o *Overlay) isAwaitingAnswer(l *link.Link) bool {
 	return state != nil && state.pendingQueryCount > 0
 }
 
-// updateContacts drops contacts that never answered, and registers a peer behind NAT once it has rendezvous peers.
-// That happens on the link of the first query, which saves a handshake.
+// updateContacts drops contacts that never answered, and updates the registrations at the others.
 func (o *Overlay) updateContacts(now time.Duration) {
 	o.discovery.contacts = slices.DeleteFunc(o.discovery.contacts, func(c *contact) bool {
-		isExpired := now-c.queriedAt >= visitTimeout
+		isExpired := now-c.queriedAt >= o.getVisitTimeout()
 		if !c.isAnswered && (isExpired || !c.state.link.IsOpen()) {
 			c.candidate.recordFailure(now)
 			o.wakeAt(now)
 			return true
 		}
-		if c.isAnswered && c.needsRegistration {
-			state := o.findConfiguredLink(c.candidate)
-			count := len(o.listRendezvous())
-			isLate := o.isDue(now, c.queriedAt+min(max(4*minSearchDelay, 12*o.roundTrip), visitTimeout/2))
-			if state != nil && (count == maxRendezvousCount || count > 0 && isLate) {
-				o.sendQuery(state, queryRegistry)
-				c.needsRegistration = false
-			} else if !o.canPunch() || o.isDue(now, c.queriedAt+visitTimeout) {
-				c.needsRegistration = false
-			}
+		if o.needsRegistration(now, c) {
+			o.updateRegistration(now, c)
 		}
 		if !c.isAnswered {
-			o.wakeAt(c.queriedAt + visitTimeout)
+			o.wakeAt(c.queriedAt + o.getVisitTimeout())
 		} else {
 			c.state = nil // lets the closed link be collected
 		}
@@ -361,7 +360,7 @@ func (o *Overlay) endVisits(now time.Duration) {
 		state := o.discovery.visits[index]
 		age := now - state.link.OpenedAt()
 		c := o.findContact(state.candidate)
-		isNeeded := age < visitTimeout && (state.pendingQueryCount > 0 || c != nil && c.needsRegistration)
+		isNeeded := age < o.getVisitTimeout() && (state.pendingQueryCount > 0 || c != nil && o.needsRegistration(now, c) || state.link.IsMeasuring())
 		// A peer with neighbors catches up from them, so that a mass return does not load the bootstrap peers.
 		mayCatchUp := age < maxVisitDuration && (state.role == roleVisit || o.neighborCount < minLinkCount/2)
 		isNeeded = isNeeded || state.isFeed && (mayCatchUp || o.isFeeding(now, state.link))

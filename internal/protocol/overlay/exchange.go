@@ -48,15 +48,15 @@ func (o *Overlay) getRegistry() *registry {
 
 func (o *Overlay) answerAsBootstrap(now time.Duration, l *link.Link, flags byte, rendezvous []netip.AddrPort) answer {
 	certificate, registry := l.Certificate(), o.getRegistry()
-	if !certificate.Link.NAT || len(rendezvous) > 0 && areUsableAddresses(rendezvous, l.Address()) {
-		registry.register(now, describeLink(l, rendezvous), certificate.Link)
+	if l.GetRemoteAccess().IsPublic || len(rendezvous) > 0 && areUsableAddresses(rendezvous, l.Address()) {
+		registry.register(now, describeLink(l, rendezvous), l.GetRemoteAccess())
 		o.markStateChanged(now)
 	}
 	if flags&querySample == 0 {
 		return answer{}
 	}
 	sizes := sampleSizes
-	if IsHub(certificate.Link) {
+	if l.GetRemoteAccess().IsHub {
 		sizes[stratumHub] *= 2
 	}
 	return registry.buildAnswer(now, certificate.Serial, sizes)
@@ -92,19 +92,16 @@ func (o *Overlay) sampleNeighborhood(recipient *link.Link) (sample []descriptor)
 var senderAddress = netip.AddrPortFrom(netip.IPv4Unspecified(), 0)
 
 // selectInboundRelay returns a random inbound neighbor that others can reach, or nil.
-func (o *Overlay) selectInboundRelay() (selected *link.Link) {
-	eligibleCount := 0
-	for l, state := range o.links.All() {
-		class := l.Certificate().Link
-		if state.role != roleInbound || !IsRelay(class) && IsRelay(o.config.Link) ||
-			class.NAT && (o.config.Link.NAT || l.Purpose()&purposePunchable == 0) {
-			continue
-		}
-		if eligibleCount++; o.config.Random.IntN(eligibleCount) == 0 {
-			selected = l
-		}
+func (o *Overlay) selectInboundRelay() *link.Link {
+	sample := o.sampleLinks(1, func(state *linkState) bool {
+		remote := state.link.GetRemoteAccess()
+		return state.role == roleInbound && (remote.IsRelay || !o.access.IsRelay) &&
+			(remote.IsPublic || o.access.IsPublic && state.link.Purpose()&purposePunchable != 0)
+	})
+	if len(sample) == 0 {
+		return nil
 	}
-	return selected
+	return sample[0].link
 }
 
 // handleAnswer adds the descriptors of a requested answer to the address book.
@@ -159,7 +156,7 @@ func countStratum(descriptors []descriptor, s stratum) (count int) {
 func (o *Overlay) completeContact(now time.Duration, c *contact, reply *answer) (isTrusted bool) {
 	d := &o.discovery
 	c.isAnswered, c.candidate.failureCount = true, 0
-	c.needsRegistration = c.needsRegistration && (IsRelay(o.config.Link) || reply.needsLeaves)
+	c.needsLeaves = reply.needsLeaves
 	if !d.hasJoined {
 		d.requeryAt, d.requeryDelay = wire.Never, 0
 	}

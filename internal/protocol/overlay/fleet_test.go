@@ -80,14 +80,14 @@ func (q *eventQueue) Pop() any {
 // node is one peer. Its Overlay is nil while it is stopped.
 type node struct {
 	*Overlay
-	fleet      *fleet
-	index      int
-	device     credentials.Device
-	access     *netmodel.Access
-	endpoint   *link.Endpoint
-	savedState []byte
-	timerAt    time.Duration
-	startCount int
+	fleet                   *fleet
+	index                   int
+	device                  credentials.Device
+	access                  *netmodel.Access
+	endpoint                *link.Endpoint
+	savedState, savedAccess []byte
+	timerAt                 time.Duration
+	startCount              int
 }
 
 func newFleet(t testing.TB, s *scenario.Scenario) *fleet {
@@ -101,6 +101,10 @@ func newFleet(t testing.TB, s *scenario.Scenario) *fleet {
 		group := plan.GetGroup(index)
 		class := record.LinkClass{
 			UplinkKbit: group.Link.UpKbit, DownlinkKbit: group.Link.DownKbit, MTU: group.Link.MTU, NAT: group.NAT, Metered: group.Metered,
+		}
+		class.UplinkKbit, class.DownlinkKbit = class.UplinkKbit*group.DeclaredRateFactor, class.DownlinkKbit*group.DeclaredRateFactor
+		if group.Undeclared {
+			class = record.LinkClass{Metered: group.Metered}.WithDefaults()
 		}
 		f.nodes = append(f.nodes, &node{
 			fleet: f, index: index, device: network.NewDevice(uint32(index+1), class), access: netmodel.NewAccess(plan, index),
@@ -177,7 +181,7 @@ func (n *node) start() {
 	random := rand.New(rand.NewChaCha8(f.plan.DeriveSeed("overlay test", n.index<<8|n.startCount)))
 	n.endpoint = link.NewEndpoint(link.Config{Session: session.Config{
 		Certificate: certificate, DeviceKey: n.device.Key, Random: random, Link: certificate.Link,
-	}}, n)
+	}, SavedState: n.savedAccess, SaveState: func(encoded []byte) { n.savedAccess = encoded }}, n)
 	config := Config{
 		Endpoint: n.endpoint, Certificate: certificate, Link: certificate.Link, Random: random, SavedState: n.savedState,
 		Bootstrap: netmodel.ListBootstrapAddresses(f.plan), Logger: slog.New(slog.DiscardHandler),
@@ -239,3 +243,11 @@ func (n *node) AuthorizeCertificate(now time.Duration, certificate *record.Certi
 }
 
 func (n *node) BuildHello(byte) []byte { return nil }
+
+// measureAccess returns the saved measurements of a public peer on the given link.
+func measureAccess(t testing.TB, access scenario.Link) []byte {
+	t.Helper()
+	f := newFleet(t, newScenario(60, newGroup("subject", 1, 1, access), newGroup("wired", 3, 1, wiredLink)))
+	f.runUntil(0)
+	return f.nodes[0].savedAccess
+}

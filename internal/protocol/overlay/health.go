@@ -65,7 +65,7 @@ func (o *Overlay) extendAlert(now time.Duration) {
 // getSilenceLimit returns how long after lastHeard the links are tested. An order is probably part of a burst,
 // so a silence that starts with one is suspicious sooner. That costs at most one probe for each order.
 func (o *Overlay) getSilenceLimit(lastHeard time.Duration) time.Duration {
-	if lastHeard < o.health.orderAt+burstSilence/2 && !o.config.Link.Metered {
+	if lastHeard < o.health.orderAt+burstSilence/2 && !o.access.IsMetered {
 		return min(burstSilence+3*o.roundTrip, maxTotalSilence)
 	}
 	return maxTotalSilence
@@ -108,7 +108,7 @@ func (o *Overlay) checkHealth(now time.Duration) {
 		h.stage, h.checkAt = stageIdle, now+maxTotalSilence
 	case h.stage == stageIdle && now < lastHeard+o.getSilenceLimit(lastHeard):
 		h.checkAt = lastHeard + o.getSilenceLimit(lastHeard)
-	case h.stage == stageIdle && o.config.Link.Metered && (now > h.alertUntil || !h.meteredBudget.Take(now, 1)):
+	case h.stage == stageIdle && o.access.IsMetered && (now > h.alertUntil || !h.meteredBudget.Take(now, 1)):
 		h.checkAt = wire.Never
 	case h.stage == stageIdle:
 		h.stage, h.startedAt = stageProbedOne, now
@@ -128,8 +128,8 @@ func (o *Overlay) probeRandomNeighbors(count int) {
 		var selected *link.Link
 		bestScore := -1.0
 		for l, state := range o.links.All() {
-			class := l.Certificate().Link
-			score := o.config.Random.Float64() + float64(encodeBool(!class.NAT)+encodeBool(IsRelay(class))+2*encodeBool(l.IsResponsive())+3*encodeBool(o.quality.isUseful(state)))
+			class := l.GetRemoteAccess()
+			score := o.config.Random.Float64() + float64(encodeBool(class.IsPublic)+encodeBool(class.IsRelay)+2*encodeBool(l.IsResponsive())+3*encodeBool(o.quality.isUseful(state)))
 			if state.role.isNeighbor() && score > bestScore {
 				selected, bestScore = l, score
 			}

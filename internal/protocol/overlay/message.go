@@ -7,15 +7,15 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
-	"marrowbasin.example/quorumcast/record"
 )
 
 // The link messages. Decoders ignore trailing bytes, so later versions can append fields.
 const (
-	KindWelcome = wire.KindOverlay + iota // the responder has accepted a neighbor link
-	KindQuery                             // asks for descriptors; may register the sender
-	KindAnswer                            // carries descriptors
-	KindPunch                             // a rendezvous peer forwards a ping
+	KindWelcome  = wire.KindOverlay + iota // the responder has accepted a neighbor link
+	KindQuery                              // asks for descriptors; may register the sender
+	KindAnswer                             // carries descriptors
+	KindPunch                              // a rendezvous peer forwards a ping
+	KindDialBack                           // asks for pongs from the receiver's neighbors
 )
 
 // The bits of session.DialRequest.Purpose. A link without PurposeNeighbor is a visit.
@@ -34,9 +34,10 @@ const (
 
 // The class in the flags of a ping.
 const (
-	pingClassShift = 1
-	pingClassMask  = 3
-	pingIsSlow     = 1 << 6
+	pingClassShift  = 1
+	pingClassMask   = 3
+	pingIsSlow      = 1 << 6
+	pingIsBootstrap = 1 << 7
 )
 
 // The flags of a query.
@@ -181,15 +182,15 @@ const (
 
 func (c applicantClass) isLeaf() bool { return c == classLeaf || c == classSlowLeaf }
 
-func getApplicantClass(class record.LinkClass) applicantClass {
+func getApplicantClass(class link.AccessEstimate) applicantClass {
 	switch {
 	case isSlowLeaf(class):
 		return classSlowLeaf
-	case !IsRelay(class):
+	case !class.IsRelay:
 		return classLeaf
-	case class.NAT:
+	case !class.IsPublic:
 		return classNAT
-	case IsHub(class):
+	case class.IsHub:
 		return classHub
 	}
 	return classPublic
@@ -202,12 +203,14 @@ type applicant struct {
 	isUrgent bool
 	// slotIndex is the number of more important links that the applicant claims to have in the same stratum.
 	slotIndex uint8
+	// isBootstrapping says that the receiver's address is one of the applicant's bootstrap addresses. Only pings carry it.
+	isBootstrapping bool
 }
 
 // describeApplicant returns the initiator of an inbound link.
 func describeApplicant(l *link.Link) applicant {
 	certificate, purpose := l.Certificate(), l.Purpose()
-	return applicant{certificate.Serial, getApplicantClass(certificate.Link), purpose&PurposeUrgent != 0, getSlotIndex(purpose)}
+	return applicant{certificate.Serial, getApplicantClass(l.GetRemoteAccess()), purpose&PurposeUrgent != 0, getSlotIndex(purpose), false}
 }
 
 // getSlotIndex returns the slot index in a purpose or in the flags of a ping.
@@ -225,7 +228,7 @@ func (p ping) appendTo(encoded []byte) []byte {
 	if p.class == classSlowLeaf {
 		classFlags = byte(classLeaf)<<pingClassShift | pingIsSlow
 	}
-	return append(encoded, encodeBool(p.isUrgent)|classFlags|p.slotIndex<<slotIndexShift)
+	return append(encoded, encodeBool(p.isUrgent)|classFlags|p.slotIndex<<slotIndexShift|encodeBool(p.isBootstrapping)*pingIsBootstrap)
 }
 
 func readPing(reader *wire.Reader) ping {
@@ -234,5 +237,5 @@ func readPing(reader *wire.Reader) ping {
 	if class == classLeaf && flags&pingIsSlow != 0 {
 		class = classSlowLeaf
 	}
-	return ping{nonce, applicant{serial, class, flags&1 != 0, getSlotIndex(flags)}}
+	return ping{nonce, applicant{serial, class, flags&1 != 0, getSlotIndex(flags), flags&pingIsBootstrap != 0}}
 }

@@ -43,22 +43,33 @@ func (d *natDetector) addObservation(observer uint32, address netip.AddrPort) {
 	d.observations[0].observer, d.observations[0].address = observer, address
 }
 
+// hasGlobalAddress reports whether most observers see this peer at an address outside the private ranges.
+func (d *natDetector) hasGlobalAddress() bool {
+	balance := 0
+	for _, observation := range d.observations {
+		if observation.address.IsValid() {
+			balance += 1 - 2*int(encodeBool(isLocal(observation.address)))
+		}
+	}
+	return balance > 0
+}
+
 // canPunch reports whether it is worth trying to reach peers behind NAT.
-func (o *Overlay) canPunch() bool { return !o.config.Link.NAT || o.nat.score > symmetricScore }
+func (o *Overlay) canPunch() bool { return o.access.IsPublic || o.nat.score > symmetricScore }
 
 // isReachable reports whether other peers can probably reach this one, directly or by hole punching.
-func (o *Overlay) isReachable() bool { return !o.config.Link.NAT || o.nat.score >= 0 }
+func (o *Overlay) isReachable() bool { return o.access.IsPublic || o.nat.score >= 0 }
 
 // listRendezvous returns the public neighbors through which a peer behind NAT can be reached.
 func (o *Overlay) listRendezvous() (addresses []netip.AddrPort) {
-	if !o.config.Link.NAT || !o.isReachable() {
+	if o.access.IsPublic || !o.isReachable() {
 		return nil
 	}
 	// Hubs go first: they have the largest budget for signals.
 	for _, isHubPass := range []bool{true, false} {
 		for l, state := range o.links.All() {
-			class := l.Certificate().Link
-			if (state.isWelcomed || state.role == roleInbound) && !class.NAT && IsHub(class) == isHubPass && len(addresses) < maxRendezvousCount {
+			class := l.GetRemoteAccess()
+			if (state.isWelcomed || state.role == roleInbound) && class.IsPublic && class.IsHub == isHubPass && len(addresses) < maxRendezvousCount {
 				addresses = append(addresses, l.Address())
 			}
 		}
@@ -79,12 +90,16 @@ func (o *Overlay) HandleSignal(now time.Duration, from netip.AddrPort, payload [
 				o.abandonOwnAddress(now, a)
 			}
 		} else if reader.Err() == nil {
+			// Bootstrap peers contact each other, so between them only the operator's configuration is proof.
+			if request.isBootstrapping && o.isConfigured(from) {
+				o.recordPublicProof(now)
+			}
+			o.noteSource(now, from)
 			o.sendPong(now, from, request)
 		}
 	case signalPong:
-		a, hasSlot := o.findAttempt(uint64(reader.Uint32())), reader.Byte() != 0
-		if reader.Err() == nil && a != nil && !a.hasPong && !slices.Contains(a.candidate.rendezvous, from) {
-			o.handlePong(now, from, a, hasSlot)
+		if nonce, hasSlot := reader.Uint32(), reader.Byte() != 0; reader.Err() == nil {
+			o.dispatchPong(now, from, nonce, hasSlot)
 		}
 	case signalIntroduce:
 		request, target, knownAddress := readPing(reader), reader.Uint32(), reader.AddrPort()
@@ -101,11 +116,22 @@ func (o *Overlay) HandleSignal(now time.Duration, from netip.AddrPort, payload [
 	}
 }
 
+func (o *Overlay) dispatchPong(now time.Duration, from netip.AddrPort, nonce uint32, hasSlot bool) {
+	switch a := o.findAttempt(uint64(nonce)); {
+	case nonce == o.reachability.nonce:
+		o.noteSource(now, from)
+	case a == nil:
+		o.handleLatePong(now, from, nonce, hasSlot)
+	case !a.hasPong && !slices.Contains(a.candidate.rendezvous, from):
+		o.handlePong(now, from, a, hasSlot)
+	}
+}
+
 func (o *Overlay) sendPong(now time.Duration, to netip.AddrPort, request ping) {
 	if o.signalBudget.Take(now, 1) {
 		hasSlot, _ := o.findSlot(now, request.applicant)
 		hasSlot = hasSlot && !o.bans.origins.contains(now, origin{to, request.serial})
-		o.config.Endpoint.SendSignal(to, append(binary.BigEndian.AppendUint32([]byte{signalPong}, request.nonce), encodeBool(hasSlot)))
+		o.sendSignal(to, append(binary.BigEndian.AppendUint32([]byte{signalPong}, request.nonce), encodeBool(hasSlot)))
 	}
 }
 
@@ -113,15 +139,19 @@ func (o *Overlay) sendPong(now time.Duration, to netip.AddrPort, request ping) {
 // knownAddress, it also tells the sender, which must open its own NAT for the new address.
 func (o *Overlay) forwardPing(now time.Duration, from netip.AddrPort, request ping, target uint32, knownAddress netip.AddrPort) {
 	l := o.config.Endpoint.FindLink(target)
-	if l == nil || !o.IsNeighbor(l) || !l.Certificate().Link.NAT ||
+	if l == nil || !o.IsNeighbor(l) || l.GetRemoteAccess().IsPublic ||
 		!o.links.Get(l).requestBudget.Take(now, 1) || !o.signalBudget.Take(now, 2) {
 		return
 	}
-	l.Send(link.Message{Kind: KindPunch, Body: wire.AppendAddrPort(request.appendTo(nil), from), Unreliable: true})
+	sendPunch(l, request, from)
 	if l.Address() != knownAddress {
 		redirect := binary.BigEndian.AppendUint32([]byte{signalRedirect}, request.nonce)
-		o.config.Endpoint.SendSignal(from, wire.AppendAddrPort(redirect, l.Address()))
+		o.sendSignal(from, wire.AppendAddrPort(redirect, l.Address()))
 	}
+}
+
+func sendPunch(l *link.Link, request ping, sender netip.AddrPort) {
+	l.Send(link.Message{Kind: KindPunch, Body: wire.AppendAddrPort(request.appendTo(nil), sender), Unreliable: true})
 }
 
 // handlePunch answers a forwarded ping directly, which opens the local NAT for its sender.

@@ -20,7 +20,7 @@ import (
 type Config struct {
 	Endpoint    *link.Endpoint
 	Certificate *record.Certificate
-	// Link is the local class. Decisions about other peers use the classes in their certificates.
+	// Link is the stated class. Roles follow from the estimates of Endpoint.
 	Link   record.LinkClass
 	Random *rand.Rand
 	// Bootstrap peers supply the first addresses. Pinned peers are always neighbors.
@@ -44,6 +44,9 @@ type Config struct {
 // maxInitialRoundTrip bounds the guess from the uplink rate. A slow radio has a short round trip, and pings are cheap to repeat.
 const maxInitialRoundTrip = 1700 * time.Millisecond
 
+// defaultRoundTrip is the guess of a peer whose uplink is unknown.
+const defaultRoundTrip = 250 * time.Millisecond
+
 // role says why a link exists.
 type role uint8
 
@@ -65,41 +68,48 @@ type linkState struct {
 	// candidate is the entry that was dialed, or nil for an inbound link.
 	candidate *candidate
 	// requestBudget limits the queries and punches that this link may cause.
-	requestBudget wire.Budget
+	requestBudget  wire.Budget
+	dialBackBudget wire.Budget
 	// addedAtOrder and offeredAtOrder are values of quality.orderCount. The latter is 0 before the first offer.
 	addedAtOrder, offeredAtOrder uint32
 	distrustedUntil              time.Duration // see distrustDuration
 	role                         role
-	isWelcomed                   bool // the remote peer has confirmed a link that this peer dialed
-	isRetiring                   bool // is closed as soon as a replacement is confirmed
-	isFeed                       bool // a visit that carries broadcast; see purposeFeed
+	class                        applicantClass // of the remote peer
+	isWelcomed                   bool           // the remote peer has confirmed a link that this peer dialed
+	isRetiring                   bool           // is closed as soon as a replacement is confirmed
+	isFeed                       bool           // a visit that carries broadcast; see purposeFeed
 	pendingQueryCount            uint8
 }
 
 // Overlay maintains the links of one peer.
 type Overlay struct {
 	config Config
+	access link.AccessEstimate // of this peer
 	pace   pace
 	book   addressBook
 	bans   banList
 
-	links         link.Table[linkState]
-	chosen        []*linkState // the links with roleChosen
-	neighborCount int
-	pinned        []*candidate
-	attempts      []*attempt
+	links           link.Table[linkState]
+	chosen          []*linkState // the links with roleChosen
+	neighborCount   int
+	pinned          []*candidate
+	attempts        []*attempt
+	expiredAttempts []*attempt
 
-	selection selection
-	admission admission
-	discovery discovery
-	quality   quality
-	health    health
-	nat       natDetector
-	saver     saver
+	selection    selection
+	admission    admission
+	discovery    discovery
+	quality      quality
+	health       health
+	nat          natDetector
+	reachability reachability
+	clones       cloneDetector
+	saver        saver
 
 	// roundTrip estimates the round-trip time to a peer that has no link yet.
-	roundTrip    time.Duration
-	signalBudget wire.Budget
+	roundTrip          time.Duration
+	hasRoundTripSample bool
+	signalBudget       wire.Budget
 	// maintainAt is the time of the next run of maintainLinks.
 	maintainAt time.Duration
 	startedAt  time.Duration
@@ -107,26 +117,20 @@ type Overlay struct {
 
 // New returns an Overlay that starts to connect at its first HandleTimer.
 func New(now time.Duration, config Config) *Overlay {
-	class := config.Link
-	// Replies to signals may take a tenth of the uplink, at about 60 bytes each.
-	// The upper limit bounds their CPU time.
-	signalRate := min(max(1, link.ConvertToBytesPerSecond(class.UplinkKbit)/600), 500)
 	o := &Overlay{
-		config: config, pace: getPace(class), maintainAt: now, startedAt: now,
-		book:         addressBook{limits: poolLimits},
-		admission:    newAdmission(class),
-		roundTrip:    min(100*time.Millisecond+link.ComputeTransmitTime(4000, class.UplinkKbit), maxInitialRoundTrip),
-		signalBudget: wire.NewBudget(signalRate, 8+signalRate),
-		saver:        newSaver(),
-		health:       newHealth(now),
+		config: config, maintainAt: now, startedAt: now,
+		admission: admission{sweepAt: wire.Never, scanBudget: wire.NewBudget(500, 100)},
+		saver:     newSaver(), health: newHealth(now), reachability: reachability{testAt: now},
 	}
-	if IsHub(class) {
-		o.book.limits[stratumHub] *= 2
+	o.applyAccess(now)
+	o.roundTrip = min(100*time.Millisecond+o.access.Uplink.ComputeTransmitTime(4000), maxInitialRoundTrip)
+	if isGuess := !config.Endpoint.GetAccessStatus().IsUplinkMeasured && o.access.Uplink < link.ConvertKbit(config.Link.UplinkKbit); isGuess {
+		o.roundTrip = defaultRoundTrip
 	}
+	config.Endpoint.ObserveAccess(o.handleAccessChange)
 	for index := range o.book.rankKey {
 		o.book.rankKey[index] = byte(config.Random.Uint32())
 	}
-	o.selection.resetBudgets(o.pace)
 	o.quality = quality{
 		checkAt: wire.Never, verdictAt: wire.Never, rotateAt: now + o.addJitter(o.pace.refresh),
 		budget: newReplacementBudget(o.pace), starvationBudget: newReplacementBudget(o.pace),
@@ -199,10 +203,12 @@ func (o *Overlay) HandleTimer(now time.Duration) {
 func (o *Overlay) maintainLinks(now time.Duration) {
 	o.maintainAt = wire.Never
 	o.advanceAttempts(now)
+	o.shedInboundLinks(now)
 	o.checkQuality(now)
 	o.closeSurplus(now, nil)
 	o.connectPinned(now)
 	o.fillSlots(now)
+	o.testReachability(now)
 	o.discoverPeers(now)
 	o.saveState(now)
 }
@@ -217,9 +223,8 @@ func (o *Overlay) isDue(now, deadline time.Duration) bool {
 	return now >= deadline
 }
 
-// addJitter returns a random duration from 0.5 to 1.5 times mean, so that peers do not act in step.
 func (o *Overlay) addJitter(mean time.Duration) time.Duration {
-	return mean/2 + time.Duration(o.config.Random.Int64N(int64(mean)))
+	return wire.AddJitter(o.config.Random, mean)
 }
 
 // HandleLinkUp decides whether a new link is a neighbor or a visit, or closes it.
@@ -227,6 +232,7 @@ func (o *Overlay) HandleLinkUp(now time.Duration, l *link.Link) {
 	if l.IsInitiator() {
 		o.completeAttempt(now, l)
 	} else {
+		o.noteSource(now, l.Address())
 		o.admitLink(now, l)
 	}
 }
@@ -235,7 +241,8 @@ func (o *Overlay) addLink(now time.Duration, l *link.Link, linkRole role, c *can
 	state := o.links.Add(l)
 	*state = linkState{
 		link: l, candidate: c, role: linkRole, addedAtOrder: o.quality.orderCount,
-		requestBudget: wire.NewBudget(requestsPerSecond, requestBurst),
+		requestBudget: wire.NewBudget(requestsPerSecond, requestBurst), dialBackBudget: wire.NewBudget(dialBacksPerSecond, dialBackBurst),
+		class: getApplicantClass(l.GetRemoteAccess()),
 	}
 	if linkRole == roleChosen {
 		o.chosen = append(o.chosen, state)
@@ -264,13 +271,17 @@ func (o *Overlay) HandleLinkDown(now time.Duration, l *link.Link, reason link.Cl
 		return
 	}
 	o.links.Delete(l)
+	o.reachability.markContacted(l.Address())
 	isThisLink := func(other *linkState) bool { return other == state }
 	o.discovery.visits = slices.DeleteFunc(o.discovery.visits, isThisLink)
 	if state.candidate != nil {
 		state.candidate.inUse = false
+		if reason.IsRemote() && reason.Cause() == link.ReasonCloned {
+			o.recordCloneReport(now, l, state.candidate)
+		}
 	}
 	if state.role.isNeighbor() {
-		if o.neighborCount--; o.neighborCount == 0 && reason != link.ReasonReplaced && reason != link.ReasonShutdown {
+		if o.neighborCount--; o.neighborCount == 0 && reason != link.ReasonReplaced && reason != link.ReasonCloned && reason != link.ReasonShutdown {
 			o.config.Logger.Warn("no neighbors left; reconnecting", "reason", reason.String())
 		}
 	}
@@ -310,6 +321,8 @@ func (o *Overlay) HandleMessage(now time.Duration, l *link.Link, kind wire.Kind,
 		return o.handleAnswer(now, state, body)
 	case KindPunch:
 		return o.handlePunch(now, state, body)
+	case KindDialBack:
+		return o.handleDialBack(now, state, body)
 	}
 	return nil
 }

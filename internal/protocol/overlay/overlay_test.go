@@ -260,7 +260,7 @@ func TestWithheldOrderReplacesSilentLinksOnlyIfUsefulOnesAreDead(t *testing.T) {
 // An attacker with many identities applies first and takes every inbound slot.
 func TestFullRelayAdmitsOtherClassesAndRecommendedApplicants(t *testing.T) {
 	t.Parallel()
-	smallRelayLink := scenario.NewLink(minRelayKbit, 8000, 10)
+	smallRelayLink := scenario.NewLink(500, 8000, 10)
 	f := newFleet(t, newScenario(120, newGroup("relay", 4, 1, smallRelayLink), newGroup("applicant", 40, 0, cellularLink, "symmetric")))
 	f.runUntil(0)
 	// The relay that chose the most links itself does not consider relays scarce.
@@ -330,14 +330,14 @@ func TestFullRelayProbesOnlyLinksWithoutKeepAlives(t *testing.T) {
 	s := newScenario(20, newGroup("relay", 1, 1, cellularLink), newGroup("applicant", 8, 0, cellularLink, "symmetric"))
 	s.Loss = scenario.NewLoss(0)
 	f := newFleet(t, s)
-	f.runUntil(0)
+	f.runUntil(20 * time.Minute) // until then, a measurement could find the stopped peer first
 	relay, applicants := f.nodes[0], f.listGroup("applicant")
 	for _, n := range applicants { // only their link layers continue
 		n.maintainAt, n.health.checkAt = wire.Never, wire.Never
 	}
 	relay.maintainAt, relay.health.checkAt = wire.Never, wire.Never
 	applicants[0].Overlay = nil
-	f.runUntil(2 * maxInboundSilence)
+	f.runUntil(f.now + 2*maxInboundSilence)
 	before := relay.access.GetTraffic().SentPacketCount
 	relay.probeSilentInbound(f.getTime())
 	relay.flush()

@@ -6,7 +6,6 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
-	"marrowbasin.example/quorumcast/record"
 )
 
 const (
@@ -87,7 +86,7 @@ func (o *Overlay) HandleOrderAccepted(now time.Duration, live bool) {
 func (o *Overlay) HandleOrderWithheld(now time.Duration, l *link.Link) {
 	if state := o.links.Get(l); state != nil {
 		state.offeredAtOrder = 0
-		if !isSlowLeaf(o.config.Link) { // a slow downlink makes honest replies late too
+		if !isSlowLeaf(o.access) { // a slow downlink makes honest replies late too
 			state.distrustedUntil = now + distrustDuration
 		}
 	}
@@ -180,17 +179,17 @@ func (o *Overlay) checkQuality(now time.Duration) {
 	}
 	q.checkAt = wire.Never
 	// A hub gets orders before the other classes do, so its silence is evidence however many other links are useful.
-	if !IsHub(o.config.Link) {
-		o.retireSilentLinks(now, minUsefulHubCount, func(state *linkState) bool { return IsHub(state.link.Certificate().Link) })
+	if !o.access.IsHub {
+		o.retireSilentLinks(now, minUsefulHubCount, func(state *linkState) bool { return state.link.GetRemoteAccess().IsHub })
 	}
-	o.retireSilentLinks(now, getMinUsefulCount(o.config.Link), func(*linkState) bool { return true })
+	o.retireSilentLinks(now, getMinUsefulCount(o.access), func(*linkState) bool { return true })
 }
 
-func getMinUsefulCount(class record.LinkClass) int {
+func getMinUsefulCount(class link.AccessEstimate) int {
 	switch {
-	case !IsRelay(class):
+	case !class.IsRelay:
 		return minLeafUsefulLinkCount
-	case class.NAT:
+	case !class.IsPublic:
 		return minTranslatedUsefulLinkCount
 	}
 	return minUsefulLinkCount

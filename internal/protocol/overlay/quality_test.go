@@ -128,6 +128,9 @@ func TestRelayReplacesSilentLinksBeforeAnOutage(t *testing.T) {
 func TestStarvingPeerAppliesUrgentlyForItsFirstSlots(t *testing.T) {
 	t.Parallel()
 	receiver, chosen := startReceiver(t, 0, newGroup("leaf", 1, 0, lteMLink, "symmetric"))
+	for len(receiver.book.candidates) < 2*len(chosen) && receiver.fleet.now < 10*time.Minute { // a candidate for each slot
+		receiver.runFor(time.Second)
+	}
 	honest := chosen[:minLeafUsefulLinkCount]
 	receiver.offerOrder(honest)
 	receiver.stopNeighbors(honest)

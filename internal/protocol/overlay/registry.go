@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"marrowbasin.example/quorumcast/record"
+	"marrowbasin.example/quorumcast/internal/protocol/link"
 )
 
 const (
@@ -37,7 +37,7 @@ type registryList struct {
 }
 
 // registry holds the peers that have used this peer as a bootstrap peer. Every entry is first-hand:
-// a handshake has proven its serial number, class and address. So each identity counts once, whatever it claims.
+// a handshake has proven its serial number and address. So each identity counts once, whatever it claims.
 type registry struct {
 	lists [stratumCount]registryList
 	limit int // entries in each list
@@ -46,13 +46,24 @@ type registry struct {
 	random      *rand.Rand
 }
 
-// register adds or refreshes a peer.
-func (r *registry) register(now time.Duration, d descriptor, class record.LinkClass) {
+// register adds or refreshes a peer, and removes it from the strata that it has left.
+func (r *registry) register(now time.Duration, d descriptor, class link.AccessEstimate) {
 	for s := range stratumCount {
 		if s.contains(class) {
 			d.stratum = s
 			r.store(now, registration{d, now, now, float32(computeInboundLimit(class)), 0})
+		} else {
+			r.lists[s].remove(d.serial)
 		}
+	}
+}
+
+func (list *registryList) remove(serial uint32) {
+	if index, isKnown := list.indexes[serial]; isKnown {
+		last := len(list.entries) - 1
+		list.entries[index], list.indexes[list.entries[last].serial] = list.entries[last], index
+		list.entries = slices.Delete(list.entries, last, last+1)
+		delete(list.indexes, serial)
 	}
 }
 

@@ -47,7 +47,7 @@ func (o *Overlay) isUrgent() bool {
 	return liveCount < minLinkCount || o.quality.isStarving()
 }
 
-func (o *Overlay) getQuotas() stratumCounts { return getLinkQuotas(o.config.Link, o.canPunch()) }
+func (o *Overlay) getQuotas() stratumCounts { return getLinkQuotas(o.access, o.canPunch()) }
 
 // occupiesSlot reports whether a chosen link is neither suspect nor about to be replaced.
 func (o *Overlay) occupiesSlot(state *linkState) bool {
@@ -68,7 +68,7 @@ func (o *Overlay) countChosen() (counts stratumCounts) {
 // If so, it schedules the next check.
 // A new link costs it a handshake and a comparison, and brings a new attacker as often as a new source.
 func (o *Overlay) isDownlinkNeeded(now time.Duration) bool {
-	if !link.IsSlow(o.config.Link) || !o.config.Endpoint.IsDownlinkBusy() || o.isUrgent() {
+	if !o.access.IsSlow() || !o.config.Endpoint.IsDownlinkBusy() || o.isUrgent() {
 		return false
 	}
 	usefulCount := 0
@@ -151,7 +151,7 @@ func (o *Overlay) selectCandidate(now time.Duration, quotas, counts stratumCount
 		if isFormer && (c.stratum != stratumLeaf || preference != preferNever) {
 			preference = preferFormer
 		}
-		if preference == preferNever || c.inUse || len(c.rendezvous) > 0 && !o.canPunch() {
+		if preference == preferNever || c.inUse || o.isHeldByClone(now, c) || len(c.rendezvous) > 0 && !o.canPunch() {
 			continue
 		}
 		retryAt := c.getRetryTime(o.getMaxRetryDelay(isFormer))
@@ -179,7 +179,7 @@ func (o *Overlay) selectCandidate(now time.Duration, quotas, counts stratumCount
 func (o *Overlay) needsLeaves(now time.Duration) bool {
 	relayCount := 0
 	for l, state := range o.links.All() {
-		relayCount += int(encodeBool(state.role.isNeighbor() && IsRelay(l.Certificate().Link) && l.IsResponsive() && !o.health.isSuspect(l)))
+		relayCount += int(encodeBool(state.role.isNeighbor() && l.GetRemoteAccess().IsRelay && l.IsResponsive() && !o.health.isSuspect(l)))
 	}
 	return (relayCount < minLiveUsefulCount || o.quality.isStarving()) && o.isDue(now, o.startedAt+fastStartDuration+4*o.roundTrip)
 }
@@ -191,7 +191,7 @@ func (o *Overlay) getStratumPreference(s stratum, quotas, counts stratumCounts) 
 		return preferLeaf
 	case counts[s] < quotas[s]:
 		return preferDeficit
-	case s == stratumLeaf, total >= quotas.getTotal(), s == stratumNAT && o.config.Link.Metered && total >= 2*minLinkCount:
+	case s == stratumLeaf, total >= quotas.getTotal(), s == stratumNAT && o.access.IsMetered && total >= 2*minLinkCount:
 		return preferNever
 	}
 	// Attackers are mostly public, so a tie goes to the peers behind NAT.
@@ -264,7 +264,7 @@ func (o *Overlay) handleChosenLoss(now time.Duration, state *linkState, reason l
 		c.isFormer = !state.isRetiring
 		c.recordFailure(now)
 		o.restartSearch(now)
-	case link.ReasonEvicted, link.ReasonFull:
+	case link.ReasonEvicted, link.ReasonFull, link.ReasonCloned:
 		c.recordRefusal(now)
 	default:
 		c.failedAt, c.failureCount = now, maxFailureCount
@@ -294,7 +294,7 @@ func (o *Overlay) handleReconnection(now time.Duration) {
 // connectPinned dials the pinned addresses that have no neighbor link.
 func (o *Overlay) connectPinned(now time.Duration) {
 	for _, c := range o.pinned {
-		if c.inUse || o.isOwnAddress(now, c, unlikelyOwnAddressLifetime) {
+		if c.inUse || o.isHeldByClone(now, c) || o.isOwnAddress(now, c, unlikelyOwnAddressLifetime) {
 			continue
 		}
 		if state := o.findConfiguredLink(c); state != nil && state.role.isNeighbor() {

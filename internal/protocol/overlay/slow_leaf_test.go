@@ -49,6 +49,7 @@ func TestRestartedRelaySendsASlowLeafNoStreamOfHandshakes(t *testing.T) {
 		f.configure = func(_ int, config *Config) { config.Bootstrap = nil }
 		f.runUntil(0)
 		relay, leaf := f.nodes[0], f.nodes[1]
+		relay.savedAccess = measureAccess(t, wiredLink)
 		relay.start()
 		c := relay.addCandidate(leaf, stratumLeaf)
 		c.isFormer = true
@@ -70,6 +71,7 @@ func TestRestartedRelayWithOtherRelaysDoesNotDialASlowLeaf(t *testing.T) {
 	runOnSeeds(t, 120, []scenario.Group{newGroup("relay", 3, 1, wiredLink), newGroup("leaf", 2, 0, narrowbandLink)}, func(f *fleet) {
 		f.runUntil(0)
 		relay := f.nodes[1]
+		relay.savedAccess = measureAccess(t, wiredLink)
 		relay.start()
 		for _, leaf := range f.listGroup("leaf") {
 			relay.addCandidate(leaf, stratumLeaf).isFormer = true

@@ -221,23 +221,6 @@ func TestAdvancePiecesSurviveTheLossOfTheirEnvelope(t *testing.T) {
 	f.requireDelivery(order, 2*time.Second, f.target)
 }
 
-// The rate in a certificate is only nominal. A feeder that cannot reach it must not be replaced over and over.
-func TestOverstatedDownlinkDoesNotChurnFeeders(t *testing.T) {
-	f := newFedFleet(t, 1, narrowbandClass)
-	f.target.host.DownlinkKbit = narrowbandClass.DownlinkKbit / 2
-	order := f.newOrder(record.MaxPayloadSize)
-	f.publishAt(order, f.relays...)
-	timeout := link.ComputeTransmitTime(record.MaxPayloadSize*3/2, f.target.host.DownlinkKbit)
-	f.requireDelivery(order, timeout, f.target)
-	f.settle()
-	before, second := f.feederCount, f.newOrder(record.MaxPayloadSize)
-	f.publishAt(second, f.relays...)
-	f.requireDelivery(second, timeout, f.target)
-	if before > 6 || f.feederCount != before {
-		t.Errorf("%d feeders were chosen for the first body and %d for the second, expected at most 6 and 0", before, f.feederCount-before)
-	}
-}
-
 // Reconciliation needs several round trips of a slow link to find the orders that passed while a peer was connecting.
 func TestReturningSlowPeerGetsRecentOrdersFromItsFeeder(t *testing.T) {
 	f := newFedFleet(t, 1, narrowbandClass)

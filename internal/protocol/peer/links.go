@@ -54,6 +54,7 @@ func (p *linkHandler) HandleLinkUp(now time.Duration, l *link.Link) {
 		l.Close(link.ReasonBanned)
 	}
 	p.chain.HandleLinkUp(now, l)
+	l.SetRestricted(true)
 	switch {
 	case l.IsOpen() && !p.chain.IsChainOnly(l):
 		p.handleVerifiedLink(now, l)
@@ -71,6 +72,7 @@ func (p *linkHandler) failDial(now time.Duration, l *link.Link) {
 
 // handleVerifiedLink passes a link whose certificate is valid to the other protocol packages.
 func (p *linkHandler) handleVerifiedLink(now time.Duration, l *link.Link) {
+	l.SetRestricted(false)
 	interceptor := p.config.Interceptor
 	if interceptor == nil || !interceptor.ClaimLink(now, l) {
 		p.overlay.HandleLinkUp(now, l)
@@ -147,4 +149,12 @@ func (p *linkHandler) dispatchMessage(now time.Duration, l *link.Link, kind wire
 		p.config.Logger.Debug("message refused", "device", l.Certificate().Name, "error", err)
 	}
 	return err
+}
+
+// isKnownLeaf reports whether a measurement, or before the first one the stated class, makes this peer a leaf.
+func (p *Peer) isKnownLeaf() bool {
+	if status := p.endpoint.GetAccessStatus(); status.IsUplinkMeasured {
+		return !status.IsRelay
+	}
+	return !link.ConvertClass(p.config.Link).IsRelay
 }

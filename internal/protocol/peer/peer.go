@@ -30,6 +30,7 @@ import (
 // The names of state writes that do not belong to chainsync. Both hold only hints, so a failed write is not retried.
 const (
 	addressBookName = "addresses"
+	accessName      = "access"
 	gapName         = "gap"
 )
 
@@ -43,7 +44,7 @@ const (
 )
 
 // ListExpendableStates returns the names of the state that a peer can safely start without.
-func ListExpendableStates() []string { return []string{addressBookName, gapName} }
+func ListExpendableStates() []string { return []string{addressBookName, accessName, gapName} }
 
 // protocol is what every protocol package offers.
 type protocol interface {
@@ -114,6 +115,7 @@ func New(now time.Duration, config Config) (*Peer, error) {
 			return interceptor.FilterOutgoing(p.now, l, message)
 		}
 	}
+	linkConfig.SavedState, linkConfig.SaveState = config.State[accessName], func(encoded []byte) { p.saveState(accessName, encoded) }
 	p.endpoint = link.NewEndpoint(linkConfig, (*linkHandler)(p))
 	p.endpoint.SetTime(now)
 
@@ -121,7 +123,7 @@ func New(now time.Duration, config Config) (*Peer, error) {
 		config.Index = orderset.NewIndex(nil)
 	}
 	p.chain = chain.New(now, chain.Config{
-		Chain: config.Chain, Certificate: config.Certificate, Link: config.Link, IsLeaf: !overlay.IsRelay(config.Link),
+		Chain: config.Chain, Certificate: config.Certificate, GetAccess: p.endpoint.GetAccessEstimate, IsLeaf: p.isKnownLeaf,
 		Index: config.Index, State: config.State, VerifySignature: config.VerifySignature, Intern: config.Intern, Logger: config.Logger,
 		DeviceKey: config.DeviceKey, LoadOrder: func(id record.OrderID) ([]byte, []byte, error) { return p.orderSet.Load(id) },
 		IsDialing: p.endpoint.Sessions().IsDialing, ReserveDownlink: p.endpoint.ReserveDownlink, SaveState: p.saveState,

@@ -27,7 +27,7 @@ func (p *Peer) StopSurvey(now time.Duration, collection *survey.Collection) {
 
 func (p *Peer) newSurveyor(random *rand.Rand) *survey.Surveyor {
 	return survey.New(survey.Config{
-		Endpoint: p.endpoint, OrderSet: p.orderSet, Certificate: p.config.Certificate, DeviceKey: p.config.DeviceKey, Link: p.config.Link,
+		Endpoint: p.endpoint, OrderSet: p.orderSet, Certificate: p.config.Certificate, DeviceKey: p.config.DeviceKey,
 		Random: random, PublicKeyCost: p.config.PublicKeyCost, VerifySignature: p.config.VerifySignature, DecodeCertificate: p.config.DecodeCertificate,
 		VerifyCertificate: p.chain.VerifyCertificate, IsRevoked: p.chain.IsRevoked, FindResult: p.findResult, GetAlarms: p.getAlarms,
 		Version:      cmp.Or(p.config.Version, "unknown"),
@@ -54,6 +54,9 @@ func (p *Peer) getAlarms(now time.Duration, surveyedIDs []record.OrderID) (alarm
 	targets := p.config.Certificate.ListTargets()
 	if slices.ContainsFunc(surveyedIDs, func(id record.OrderID) bool { return p.AssessOrder(now, id, targets).IsSuccessorOverdue }) {
 		alarms |= survey.AlarmSuccessorOverdue
+	}
+	if p.overlay.ListCloneReporters(now) != nil {
+		alarms |= survey.AlarmCloned
 	}
 	if p.chain.HasForkAlarm() {
 		alarms |= survey.AlarmFork

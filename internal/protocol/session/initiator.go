@@ -101,7 +101,8 @@ func (t *Table) chooseFirstInterval(request DialRequest, messageSize int) time.D
 	sendTime := t.computeSendTime(messageSize)
 	switch {
 	case request.ExpectedRoundTrip > 0:
-		return request.ExpectedRoundTrip*5/4 + 2*sendTime + timerSlack
+		// On a long path a repetition costs far less than waiting for the loss to show.
+		return min(request.ExpectedRoundTrip*5/4, maxRetransmitInterval) + 2*sendTime + timerSlack
 	case t.typicalRoundTrip > 0:
 		return max(t.typicalRoundTrip*3/2, 3*sendTime) + timerSlack
 	default: // Slow links also have long delays.

@@ -22,6 +22,8 @@ const (
 	challengeSize    = DataOverhead + cookieSize
 	// maxChallengeCredit limits the received bytes that a session saves up for address challenges.
 	maxChallengeCredit = 4 * challengeSize
+	// maxReboundCopyCount limits the packets that an unproven port of the proven host gets for each packet from it.
+	maxReboundCopyCount = 6
 )
 
 type sessionState uint8
@@ -59,6 +61,9 @@ type Session struct {
 	challengeCredit         uint8
 	initiator               bool
 	isMoving                bool // the newest packet came from another address, which is not yet proven
+	// reboundPort is the unproven port from which the remote's host last sent. It gets copies of the next reboundCopyCount packets.
+	reboundPort      uint16
+	reboundCopyCount uint8
 }
 
 // Certificate returns the remote's authorized certificate, which must not be modified.
@@ -84,7 +89,20 @@ func (s *Session) HandshakeRoundTrip() time.Duration { return s.roundTrip }
 
 // Send encrypts plaintext into one datagram, and returns its packet number. After Close it sends nothing.
 func (s *Session) Send(now time.Duration, plaintext []byte) (packetNumber uint64) {
-	return s.sendEncrypted(now, s.address, typeData, plaintext)
+	packetNumber = s.sendEncrypted(now, s.address, typeData, plaintext)
+	if s.reboundCopyCount > 0 && s.state == stateEstablished {
+		s.reboundCopyCount--
+		s.table.sendDatagram(netip.AddrPortFrom(s.address.Addr(), s.reboundPort), s.table.buffer)
+	}
+	return packetNumber
+}
+
+// noteSourcePort follows a NAT that has given the remote a new port. Proving the port at once would cost an idle
+// link four packets for each expired mapping, so that waits until the remote answers a copy.
+func (s *Session) noteSourcePort(from netip.AddrPort) {
+	if s.reboundCopyCount = 0; from != s.address && from.Addr() == s.address.Addr() {
+		s.reboundPort, s.reboundCopyCount = from.Port(), maxReboundCopyCount
+	}
 }
 
 // NextPacketNumber returns the number of the next packet. Every packet sent so far has a lower one.
@@ -218,7 +236,7 @@ func (t *Table) handleEncrypted(now time.Duration, from netip.AddrPort, datagram
 	}
 }
 
-// followAddress moves the session to from once that address has echoed its cookie. Until then, from gets
+// followAddress moves the session to from once that address has echoed its cookie. Until then, another host gets
 // only challenges, and never more bytes than the session received. The remote's own retransmissions
 // repeat the exchange if a packet is lost, because its acknowledgments still go to the old address.
 func (s *Session) followAddress(now time.Duration, from netip.AddrPort, packetNumber uint64, packetType byte, plaintext []byte) {
@@ -230,6 +248,7 @@ func (s *Session) followAddress(now time.Duration, from netip.AddrPort, packetNu
 		s.address = from
 	}
 	s.isMoving = from != s.address
+	s.noteSourcePort(from)
 	// Only data and confirmations cause a challenge: otherwise two ends could exchange challenges and answers forever.
 	if s.isMoving && packetType <= typeConfirmation && s.challengeCredit >= challengeSize {
 		s.challengeCredit -= challengeSize

@@ -131,26 +131,30 @@ func New(config Config, host Host) *Table {
 	}
 	var cookieKey [32]byte
 	randomReader{config.Random}.fillBuffer(cookieKey[:])
-	uplinkRate := config.Link.UplinkKbit * 1000 / 8
-	return &Table{
+	t := &Table{
 		config:       config,
 		host:         host,
 		staticKey:    noise.DHKey{Private: private[:], Public: config.Certificate.LinkKey[:]},
 		keyAgreement: keyAgreement,
-		presharedKey: deriveNetworkKey(config.Network, "quorumcast session psk v1"),
-		networkMAC:   newAuthenticator(deriveNetworkKey(config.Network, "quorumcast session mac v1")),
+		presharedKey: deriveNetworkKey(config.Network, "quorumcast session psk v2"),
+		networkMAC:   newAuthenticator(deriveNetworkKey(config.Network, "quorumcast session mac v2")),
 		cookieMAC:    newAuthenticator(cookieKey),
 		sessions:     map[uint32]*Session{},
 		admission:    newAdmission(config.PublicKeyCost),
-		uplinkRate:   uplinkRate,
-
-		// These datagrams bypass the link scheduler, so each kind has a share of the uplink in bytes.
-		// Cookies and stale replies also have an absolute limit, because each costs a system call.
-		dialBudget:     wire.NewBudget(uplinkRate*0.5, max(uplinkRate*0.05, 2*maxHandshakeSize)),
-		responseBudget: wire.NewBudget(uplinkRate*0.3, max(uplinkRate*0.3, 4*maxHandshakeSize)),
-		replyBudget:    wire.NewBudget(min(uplinkRate*0.1, 200_000), min(max(uplinkRate*0.05, 500), 50_000)),
-		staleBudget:    wire.NewBudget(min(uplinkRate*0.03, 3200), min(max(uplinkRate*0.03, 640), 6400)),
 	}
+	t.SetUplinkRate(0, config.Link.UplinkKbit*1000/8)
+	return t
+}
+
+// SetUplinkRate sizes the budgets of the datagrams that bypass the link scheduler: each kind has a share of
+// bytesPerSecond. Cookies and stale replies also have an absolute limit, because each costs a system call.
+func (t *Table) SetUplinkRate(now time.Duration, bytesPerSecond float64) {
+	rate := bytesPerSecond
+	t.uplinkRate = rate
+	t.dialBudget.SetLimits(now, wire.NewBudget(rate*0.5, max(rate*0.05, 2*maxHandshakeSize)))
+	t.responseBudget.SetLimits(now, wire.NewBudget(rate*0.3, max(rate*0.3, 4*maxHandshakeSize)))
+	t.replyBudget.SetLimits(now, wire.NewBudget(min(rate*0.1, 200_000), min(max(rate*0.05, 500), 50_000)))
+	t.staleBudget.SetLimits(now, wire.NewBudget(min(rate*0.03, 3200), min(max(rate*0.03, 640), 6400)))
 }
 
 // Counters returns the totals since New.
@@ -194,21 +198,21 @@ func (t *Table) handleSignal(now time.Duration, from netip.AddrPort, datagram []
 	t.countDrop(now, &t.counters.Invalid)
 }
 
-// handleHint processes a keep-alive or a stale reply. Neither is authenticated, so neither changes a session.
+// handleHint processes a keep-alive or a stale reply. Neither is authenticated, so neither moves or ends a session.
 func (t *Table) handleHint(now time.Duration, from netip.AddrPort, datagram []byte) {
 	s := t.sessions[readIndex(datagram)]
 	switch {
 	case len(datagram) != headerSize:
 		t.countDrop(now, &t.counters.Invalid)
+	case s != nil && s.state == stateEstablished && datagram[0] == typeKeepAlive && s.address.Addr() == from.Addr():
+		s.noteSourcePort(from)
+		t.host.HandleKeepAlive(now, s)
 	case s == nil || s.address != from:
 		t.countDrop(now, &t.counters.UnknownSession)
 		if datagram[0] == typeKeepAlive {
 			t.sendStale(now, from, readIndex(datagram))
 		}
-	case s.state != stateEstablished:
-	case datagram[0] == typeKeepAlive:
-		t.host.HandleKeepAlive(now, s)
-	default:
+	case s.state == stateEstablished:
 		t.host.HandleStale(now, s)
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
-	"marrowbasin.example/quorumcast/internal/protocol/overlay"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 )
 
@@ -27,7 +26,7 @@ func (s *Surveyor) sendDetours(now time.Duration, current *session, receipt []by
 		return
 	}
 	leaves := slices.DeleteFunc(slices.Collect(s.listNeighbors()), func(l *link.Link) bool {
-		return overlay.IsRelay(l.Certificate().Link) || current.neighbors.Add(l).detourCount >= maxDetourCount
+		return l.GetRemoteAccess().IsRelay || current.neighbors.Add(l).detourCount >= maxDetourCount
 	})
 	for _, index := range s.config.Random.Perm(len(leaves))[:min(len(leaves), detourFanOut)] {
 		current.neighbors.Add(leaves[index]).detourCount++

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
-	"marrowbasin.example/quorumcast/internal/protocol/overlay"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -169,7 +168,7 @@ func (s *Surveyor) addParents(now time.Duration, current *session, count int, pr
 		if current.pending.contains(device.Serial) {
 			cost += 3
 		}
-		if !overlay.IsHub(device.Link) {
+		if !l.GetRemoteAccess().IsHub {
 			cost += 0.5
 		}
 		if current.isOperator(l) {
@@ -211,8 +210,7 @@ func (s *Surveyor) sendBatch(current *session, p *parent) {
 	if p.awaitsCredit || len(p.queue) == 0 {
 		return
 	}
-	remote := p.link.Certificate()
-	rate := link.ConvertToBytesPerSecond(min(s.config.Link.UplinkKbit, remote.Link.DownlinkKbit))
+	rate := float64(min(s.getAccess().Uplink, p.link.GetRemoteAccess().Downlink))
 	sizeLimit := int(min(max(rate*batchTime.Seconds(), minBatchSize), maxBatchSize))
 	body, entryCount := encodeNonce(current.nonce), 0
 	for ; len(p.queue) > 0 && len(body) < sizeLimit; p.queue = p.queue[1:] {

@@ -88,6 +88,7 @@ func (s *Surveyor) startPass() bool {
 func (s *Surveyor) verifyNextEntry(now time.Duration, next turn) {
 	reader := wire.NewReader(next.state.inbox)
 	entry := ReadEntry(reader)
+	s.downlinkBudget.SetLimits(now, newDownlinkBudget(s.getAccess()))
 	s.downlinkBudget.Charge(now, float64(len(next.state.inbox)-reader.Len()))
 	s.cpuBudget.Charge(now, s.config.PublicKeyCost.Seconds()/skipsPerOperation)
 	if reader.Err() != nil || !s.acceptEntry(now, next.session, entry) {

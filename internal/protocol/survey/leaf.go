@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
-	"marrowbasin.example/quorumcast/internal/protocol/overlay"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 )
 
@@ -130,7 +129,7 @@ func (s *Surveyor) sendFromLeaf(survey *leafSurvey, l *link.Link, message link.M
 func (s *Surveyor) rankRecipients(survey *leafSurvey) []*link.Link {
 	links, costs := slices.Collect(s.listNeighbors()), map[*link.Link]float64{}
 	for _, l := range links {
-		state, class := survey.getRecipient(l), l.Certificate().Link
+		state, class := survey.getRecipient(l), l.GetRemoteAccess()
 		cost := 2*float64(state.sentCount) + s.config.Random.Float64()/4
 		if state.isWaiting {
 			cost -= 0.75
@@ -138,10 +137,10 @@ func (s *Surveyor) rankRecipients(survey *leafSurvey) []*link.Link {
 		if s.config.GetOfferRate(l) < minOfferRate || !l.IsResponsive() {
 			cost += 2.5
 		}
-		if !overlay.IsHub(class) {
+		if !class.IsHub {
 			cost += 0.5
 		}
-		if class.NAT && !state.isWaiting { // It may not have joined the survey yet.
+		if !class.IsPublic && !state.isWaiting { // It may not have joined the survey yet.
 			cost++
 		}
 		costs[l] = cost

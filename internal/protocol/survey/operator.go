@@ -7,7 +7,6 @@ import (
 	"math"
 	"time"
 
-	"marrowbasin.example/quorumcast/internal/protocol/overlay"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -105,7 +104,7 @@ func (s *Surveyor) advanceCollection(now time.Duration, current *session) {
 	c := current.collection
 	age := now - c.startedAt
 	interval := min(max(age/20, minRoundInterval), maxRoundInterval)
-	if len(c.stations) <= maxQuickStationCount && overlay.IsRelay(s.config.Link) {
+	if len(c.stations) <= maxQuickStationCount && s.getAccess().IsRelay {
 		interval = min(interval, max(age/4, minQuickRoundInterval))
 	}
 	if s.inboxBytes > maxBatchSize {

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
-	"marrowbasin.example/quorumcast/internal/protocol/overlay"
 )
 
 const (
@@ -71,7 +70,7 @@ func (s *Surveyor) handlePoll(now time.Duration, l *link.Link, p poll, pollSize 
 	default:
 		s.answerInBursts(now, l, p, s.signReceipt(now, p.nonce, prefixes))
 	}
-	if isForwarder && !overlay.IsRelay(s.config.Link) { // which gets no announcements until it has fetched a round
+	if isForwarder && !s.getAccess().IsRelay { // which gets no announcements until it has fetched a round
 		s.handleOffer(now, l, p.nonce, 0)
 	}
 }
@@ -136,7 +135,7 @@ func (s *Surveyor) drawFirstPollTime(now time.Duration, current *session, l *lin
 	scale := current.computePace(l).scale
 	secondaryAt := current.startedAt + scale(secondaryPollTime)
 	start, end := max(now, secondaryAt), secondaryAt+scale(secondaryPollWindow)
-	if overlay.IsHub(s.config.Link) || current.collection != nil {
+	if s.getAccess().IsHub || current.collection != nil {
 		start, end = now, now+scale(pollWindow)
 	}
 	if now >= secondaryAt { // The forwarder has joined late, or the station is pending again.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
-	"marrowbasin.example/quorumcast/internal/protocol/overlay"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -126,7 +125,7 @@ func (s *Surveyor) handleOffer(now time.Duration, l *link.Link, nonce uint64, nu
 
 // fetchRound has a timeout that no neighbor can influence.
 func (s *Surveyor) fetchRound(now time.Duration, l *link.Link, o *offer) {
-	o.timeoutAt, o.isAwaited = now+baseFetchTimeout+link.ComputeTransmitTime(typicalRoundSize, s.config.Link.DownlinkKbit), true
+	o.timeoutAt, o.isAwaited = now+baseFetchTimeout+s.getAccess().Downlink.ComputeTransmitTime(typicalRoundSize), true
 	s.fetchAt = min(s.fetchAt, o.timeoutAt)
 	s.sendMessage(l, link.Message{Kind: KindFetch, Body: encodeNonce(o.nonce)})
 }
@@ -231,16 +230,16 @@ func (s *Surveyor) removeSession(current *session) {
 func (s *Surveyor) spreadRound(now time.Duration, current *session, next *round) {
 	current.round, current.roundAt, current.seen = next, now, nil
 	body := append(encodeNonce(next.nonce), next.number)
-	isRelay, includesNAT := overlay.IsRelay(s.config.Link), len(next.encoded)-8*len(next.orders.prefixes) <= maxEarlyRoundSize || next.elapsed >= lateJoinTime
+	isRelay, includesNAT := s.getAccess().IsRelay, len(next.encoded)-8*len(next.orders.prefixes) <= maxEarlyRoundSize || next.elapsed >= lateJoinTime
 	for l := range s.listNeighbors() {
-		state, class := current.neighbors.Add(l), l.Certificate().Link
+		state, class := current.neighbors.Add(l), l.GetRemoteAccess()
 		if !next.pending.contains(l.Certificate().Serial) {
 			state.pollAt, state.answer = 0, nil
 		}
-		isPublicRelay := overlay.IsRelay(class) && !class.NAT
+		isPublicRelay := class.IsRelay && class.IsPublic
 		// A leaf next to the operator hears only of the first round, unless it fetches that.
-		isOperatorOffer := current.collection != nil && (overlay.IsRelay(class) || next.number == 0)
-		if isPublicRelay || state.isSubscriber || !isRelay || isOperatorOffer || includesNAT && overlay.IsRelay(class) {
+		isOperatorOffer := current.collection != nil && (class.IsRelay || next.number == 0)
+		if isPublicRelay || state.isSubscriber || !isRelay || isOperatorOffer || includesNAT && class.IsRelay {
 			s.sendMessage(l, link.Message{Kind: KindAnnounce, Body: body, Unacknowledged: !isPublicRelay && current.collection == nil})
 		}
 	}

@@ -17,7 +17,6 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
-	"marrowbasin.example/quorumcast/internal/protocol/overlay"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -38,7 +37,6 @@ type Config struct {
 	OrderSet      *orderset.OrderSet
 	Certificate   *record.Certificate
 	DeviceKey     ed25519.PrivateKey
-	Link          record.LinkClass
 	Random        *rand.Rand
 	PublicKeyCost time.Duration
 	// Version is that of the program.
@@ -107,7 +105,7 @@ func New(config Config) *Surveyor {
 	return &Surveyor{
 		revision: revision{process: uint16(config.Random.Uint32())},
 		config:   config, cpuBudget: wire.NewBudget(cpuShare, cpuSlice.Seconds()), startBudget: wire.NewBudget(1/StartInterval.Seconds(), StartBurst),
-		downlinkBudget: wire.NewBudget(downlinkShare*link.ConvertToBytesPerSecond(config.Link.DownlinkKbit), float64(config.Link.MTU)),
+		downlinkBudget: newDownlinkBudget(config.Endpoint.GetAccessEstimate()),
 		fetchAt:        wire.Never, verifyAt: wire.Never, sendAt: wire.Never, tickAt: wire.Never, burstAt: wire.Never,
 	}
 }
@@ -224,12 +222,12 @@ func (s *Surveyor) listNeighbors() iter.Seq[*link.Link] {
 
 // isForwarder reports whether this peer fetches rounds. A leaf does only where relays are scarce.
 func (s *Surveyor) isForwarder() bool {
-	if overlay.IsRelay(s.config.Link) {
+	if s.getAccess().IsRelay {
 		return true
 	}
 	relayCount := 0
 	for l := range s.listNeighbors() {
-		if !overlay.IsRelay(l.Certificate().Link) {
+		if !l.GetRemoteAccess().IsRelay {
 			return true
 		}
 		if l.IsInitiator() {
@@ -255,4 +253,10 @@ func appendBounded[T any](elements []T, element T, limit int) []T {
 // drawDelay returns a uniform random duration below limit.
 func (s *Surveyor) drawDelay(limit time.Duration) time.Duration {
 	return time.Duration(s.config.Random.Int64N(int64(limit)))
+}
+
+func (s *Surveyor) getAccess() link.AccessEstimate { return s.config.Endpoint.GetAccessEstimate() }
+
+func newDownlinkBudget(access link.AccessEstimate) wire.Budget {
+	return wire.NewBudget(downlinkShare*float64(access.Downlink), float64(access.MTU))
 }

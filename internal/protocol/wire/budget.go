@@ -1,6 +1,9 @@
 package wire
 
-import "time"
+import (
+	"math/rand/v2"
+	"time"
+)
 
 // Budget is a token bucket. It starts full. Copying a Budget copies its state.
 type Budget struct {
@@ -38,4 +41,17 @@ func (b *Budget) ReadyAt(now time.Duration, count float64) time.Duration {
 		return now
 	}
 	return now + time.Duration(missing/b.rate*float64(time.Second)) + time.Microsecond
+}
+
+// SetLimits gives b the rate and burst of limits. The tokens that b lacks stay missing, unless the new burst is too
+// small to have covered them.
+func (b *Budget) SetLimits(now time.Duration, limits Budget) {
+	available := b.Available(now)
+	limits.deficit, limits.updatedAt = min(b.burst-available, limits.burst-min(available, 0)), now
+	*b = limits
+}
+
+// AddJitter returns a random duration from 0.5 to 1.5 times mean, so that peers do not act in step.
+func AddJitter(random *rand.Rand, mean time.Duration) time.Duration {
+	return mean/2 + time.Duration(random.Int64N(int64(mean)))
 }

@@ -1,0 +1,245 @@
+package link
+
+import (
+	"fmt"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+const (
+	// minRate is that of the slowest supported link, 9.6 kbit/s. Only a stated rate can be lower.
+	minRate Rate = 1200
+	// initialRate, 64 kbit/s, is the first guess for a rate that is not stated. It makes the peer a slow leaf.
+	initialRate Rate = 8000
+
+	// Neighbors learn of a rate that differs from the announced one by announcedRatio: with the next packet if it is
+	// higher, and at once if it is lower or differs by urgentRatio.
+	announcedRatio = 1.15
+	urgentRatio    = 2
+
+	accessStateVersion = 1
+	// The delay between a change and its write doubles from minSaveDelay to maxSaveDelay, to spare flash memory.
+	minSaveDelay = 2 * time.Second
+	maxSaveDelay = 10 * time.Minute
+)
+
+// access holds the measurements of this peer's own access link.
+type access struct {
+	estimate, announced AccessEstimate
+	announcedAt         time.Duration
+	isPublic            bool
+
+	uplink, downlink rateMeter
+	mtu              mtuMeter
+	nat              natMeter
+	// trainBudget limits the bytes of the trains that neighbors request, and meteredBudget those of all trains at a metered peer.
+	trainBudget, meteredBudget wire.Budget
+
+	// measureAt is the time of the next run of runMeasurements.
+	measureAt         time.Duration
+	saveAt, saveDelay time.Duration
+	observer          func(now time.Duration, l *Link)
+}
+
+// AccessStatus is an AccessEstimate with what else a status report shows. A value that is not measured is a first guess.
+type AccessStatus struct {
+	AccessEstimate
+	IsUplinkMeasured, IsDownlinkMeasured, IsMTUMeasured bool
+	// NATTimeout is the longest silence that a NAT mapping was seen to survive, or 0 if none was tested.
+	NATTimeout time.Duration
+	// HasMappingExpired says that a longer silence has ended a mapping. Otherwise NATTimeout is a lower bound.
+	HasMappingExpired bool
+}
+
+// GetAccessStatus returns the state of the measurements of this peer's access link.
+func (e *Endpoint) GetAccessStatus() AccessStatus {
+	a := &e.access
+	status := AccessStatus{
+		AccessEstimate: a.estimate, HasMappingExpired: a.nat.hasExpired,
+		IsUplinkMeasured: a.uplink.isMeasured, IsDownlinkMeasured: a.downlink.isMeasured, IsMTUMeasured: a.mtu.isMeasured,
+	}
+	if a.nat.isMeasured && !a.estimate.IsPublic {
+		status.NATTimeout = a.nat.timeout
+	}
+	return status
+}
+
+// ObserveAccess sets the function that is called after the remote estimate of l has changed, or with nil, the local one.
+// It must not close links.
+func (e *Endpoint) ObserveAccess(observer func(now time.Duration, l *Link)) {
+	e.access.observer = observer
+}
+
+// SetPublic records whether peers that this one has not contacted can reach it. A stated NAT overrides that.
+func (e *Endpoint) SetPublic(now time.Duration, isPublic bool) {
+	e.access.isPublic = isPublic
+	e.updateAccess(now)
+}
+
+func (a *access) notifyObserver(now time.Duration, l *Link) {
+	if a.observer != nil {
+		a.observer(now, l)
+	}
+}
+
+// initializeAccess starts from the saved measurements, or else from the stated class.
+func (e *Endpoint) initializeAccess() {
+	stated, defaults := e.config.Session.Link, record.LinkClass{}.WithDefaults()
+	a := &e.access
+	*a = access{
+		uplink:        newRateMeter(directionUp, stated.UplinkKbit, defaults.UplinkKbit),
+		downlink:      newRateMeter(directionDown, stated.DownlinkKbit, defaults.DownlinkKbit),
+		mtu:           newMTUMeter(stated),
+		nat:           newNATMeter(),
+		meteredBudget: wire.NewBudget(meteredTrainRate, meteredTrainBurst),
+		announcedAt:   distantPast, measureAt: wire.Never, saveAt: wire.Never, saveDelay: minSaveDelay,
+	}
+	if err := e.restoreAccess(e.config.SavedState); err != nil && e.config.Session.Logger != nil {
+		e.config.Session.Logger.Warn("saved link measurements are unreadable; measuring again", "error", err)
+	}
+	a.estimate = e.computeAccess()
+	a.announced = a.estimate
+	e.pacer, a.trainBudget = newPacer(a.estimate.Uplink*uplinkUtilization, a.estimate.MTU), newTrainBudget(a.estimate.Uplink)
+	e.downlink.setRate(0, a.estimate)
+}
+
+func (e *Endpoint) computeAccess() AccessEstimate {
+	a, stated, certified := &e.access, e.config.Session.Link, e.config.Session.Certificate.Link
+	estimate := AccessEstimate{
+		Uplink: a.uplink.rate, Downlink: a.downlink.rate, MTU: a.mtu.size, IsRelay: a.estimate.IsRelay, IsHub: a.estimate.IsHub,
+		IsPublic: a.isPublic && !stated.NAT && !certified.NAT, IsMetered: stated.Metered,
+	}.assignRoles()
+	// The configuration may state more than the certificate, but neighbors grant only the roles of the latter.
+	granted := encodeClaim(estimate).decode(certified)
+	estimate.IsRelay, estimate.IsHub = granted.IsRelay, granted.IsHub
+	return estimate
+}
+
+// updateAccess applies a changed measurement to the pacers and the links, and tells the neighbors.
+func (e *Endpoint) updateAccess(now time.Duration) {
+	a := &e.access
+	estimate := e.computeAccess()
+	if estimate == a.estimate {
+		return
+	}
+	a.estimate = estimate
+	e.pacer.SetLimits(now, newPacer(estimate.Uplink*uplinkUtilization, estimate.MTU))
+	a.trainBudget = newTrainBudget(estimate.Uplink)
+	e.downlink.setRate(now, estimate)
+	e.sessions.SetUplinkRate(now, float64(estimate.Uplink))
+
+	withOldRates := estimate
+	withOldRates.Uplink, withOldRates.Downlink = a.announced.Uplink, a.announced.Downlink
+	uplinkRatio, downlinkRatio := estimate.Uplink/a.announced.Uplink, estimate.Downlink/a.announced.Downlink
+	isUrgent := withOldRates != a.announced || min(uplinkRatio, downlinkRatio) < 1/announcedRatio || max(uplinkRatio, downlinkRatio) > urgentRatio
+	isAnnounced := isUrgent || max(uplinkRatio, downlinkRatio) > announcedRatio
+	if isAnnounced {
+		a.announced, a.announcedAt = estimate, now
+		a.scheduleSave(now)
+	}
+	for l := range e.Links() {
+		if l.applyEstimates(now); isAnnounced {
+			l.announceClaim(isUrgent)
+		}
+	}
+	a.notifyObserver(now, nil)
+}
+
+func (a *access) wakeAt(deadline time.Duration) { a.measureAt = min(a.measureAt, deadline) }
+
+// isDue reports whether deadline has passed. If not, it schedules runMeasurements for then.
+func (a *access) isDue(now, deadline time.Duration) bool {
+	if now < deadline {
+		a.wakeAt(deadline)
+	}
+	return now >= deadline
+}
+
+// runMeasurements advances every measurement that depends on time or on the set of links. Each requests its next run.
+func (e *Endpoint) runMeasurements(now time.Duration) {
+	a := &e.access
+	if now < a.measureAt {
+		return
+	}
+	a.measureAt = wire.Never
+	for _, m := range [...]*rateMeter{&a.downlink, &a.uplink} {
+		e.confirmQueue(now, m)
+		e.advanceRateRound(now, m)
+	}
+	e.advanceMTUMeasurement(now)
+	e.advanceNATMeasurement(now)
+	if a.isDue(now, a.saveAt) {
+		a.saveAt, a.saveDelay = wire.Never, min(2*a.saveDelay, maxSaveDelay)
+		if e.config.SaveState != nil {
+			e.config.SaveState(e.encodeAccess())
+		}
+	}
+}
+
+// selectPartner returns the responsive link with the highest positive score, or nil. It prefers the links that this
+// peer dialed, because an attacker can open any number of the others.
+func (e *Endpoint) selectPartner(computeScore func(*Link) float64) (best *Link) {
+	const dialedWeight = 4
+	bestScore := 0.0
+	for l := range e.Links() {
+		score := computeScore(l) * (1 + e.config.Session.Random.Float64())
+		if l.IsInitiator() {
+			score *= dialedWeight
+		}
+		if score > bestScore && l.IsResponsive() && !l.isRestricted {
+			best, bestScore = l, score
+		}
+	}
+	return best
+}
+
+func (e *Endpoint) addJitter(mean time.Duration) time.Duration {
+	return wire.AddJitter(e.config.Session.Random, mean)
+}
+
+func (a *access) scheduleSave(now time.Duration) {
+	a.saveAt = min(a.saveAt, now+a.saveDelay)
+	a.wakeAt(a.saveAt)
+}
+
+// listMeasuredFlags returns the flags of the saved state, from the lowest bit.
+func (a *access) listMeasuredFlags() [5]*bool {
+	return [...]*bool{&a.uplink.isMeasured, &a.downlink.isMeasured, &a.mtu.isMeasured, &a.nat.isMeasured, &a.nat.hasExpired}
+}
+
+// encodeAccess returns the version, the measured flags, the peak rates, the NAT timeout in seconds, and a claim.
+func (e *Endpoint) encodeAccess() []byte {
+	a, flags := &e.access, byte(0)
+	for index, isMeasured := range a.listMeasuredFlags() {
+		if *isMeasured {
+			flags |= 1 << index
+		}
+	}
+	c := encodeClaim(a.estimate)
+	return append([]byte{accessStateVersion, flags, encodeRate(a.uplink.peak), encodeRate(a.downlink.peak), byte(a.nat.timeout / time.Second)}, c[:]...)
+}
+
+func (e *Endpoint) restoreAccess(encoded []byte) error {
+	if len(encoded) == 0 {
+		return nil
+	}
+	a, stated, reader := &e.access, e.config.Session.Link, wire.NewReader(encoded)
+	if version := reader.Byte(); version != accessStateVersion {
+		return fmt.Errorf("state version %d, expected %d", version, accessStateVersion)
+	}
+	flags, uplinkPeak, downlinkPeak, natSeconds := reader.Byte(), reader.Byte(), reader.Byte(), reader.Byte()
+	saved := readClaim(reader).decode(stated)
+	if err := reader.Err(); err != nil {
+		return err
+	}
+	for index, isMeasured := range a.listMeasuredFlags() {
+		*isMeasured = flags>>index&1 == 1
+	}
+	a.estimate, a.isPublic, a.mtu.size = saved, saved.IsPublic, saved.MTU
+	a.uplink.rate, a.uplink.peak = saved.Uplink, decodeRate(uplinkPeak, stated.UplinkKbit)
+	a.downlink.rate, a.downlink.peak = saved.Downlink, decodeRate(downlinkPeak, stated.DownlinkKbit)
+	a.nat.timeout = min(max(time.Duration(natSeconds)*time.Second, minNATTimeout), maxNATTimeout)
+	return nil
+}

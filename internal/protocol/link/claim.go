@@ -1,0 +1,113 @@
+package link
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// The flags of a claim.
+const (
+	claimRelay = 1 << iota
+	claimHub
+	claimPublic
+	claimMetered
+)
+
+const (
+	claimSize = 4
+	// A rate is encoded as the number of steps above 1 kbit/s, with rateStepsPerDoubling steps to a factor of 2.
+	rateStepsPerDoubling = 12
+	// An MTU is encoded in units of mtuUnit above baseMTU. The largest value stands for the certificate's MTU.
+	mtuUnit = 4
+	// maxHelloAge is the longest time between building a hello and opening its link.
+	maxHelloAge = 2 * time.Minute
+)
+
+// claim is what a peer tells its neighbors about its access link: flags, uplink, downlink and MTU.
+// It travels in the handshake, and after a change in every packet until one is acknowledged.
+type claim [claimSize]byte
+
+func encodeClaim(access AccessEstimate) claim {
+	var flags byte
+	for index, isSet := range [...]bool{access.IsRelay, access.IsHub, access.IsPublic, access.IsMetered} {
+		if isSet {
+			flags |= 1 << index
+		}
+	}
+	mtu := min((access.MTU-baseMTU)/mtuUnit, math.MaxUint8)
+	return claim{flags, encodeRate(access.Uplink), encodeRate(access.Downlink), byte(mtu)}
+}
+
+// encodeRate rounds up, so that a rate that equals the certificate's is decoded exactly.
+func encodeRate(rate Rate) byte {
+	return byte(min(max(math.Ceil(rateStepsPerDoubling*math.Log2(rate.Kbit())), 0), math.MaxUint8))
+}
+
+func decodeRate(encoded byte, limitKbit float64) Rate {
+	return min(max(ConvertKbit(math.Exp2(float64(encoded)/rateStepsPerDoubling)), minRate), ConvertKbit(limitKbit))
+}
+
+func readClaim(reader *wire.Reader) (c claim) {
+	copy(c[:], reader.Bytes(claimSize))
+	return c
+}
+
+// decode limits the claim to what the stated class allows, so that a false one gains no more than enrollment granted.
+func (c claim) decode(stated record.LinkClass) AccessEstimate {
+	access := AccessEstimate{
+		Uplink: decodeRate(c[1], stated.UplinkKbit), Downlink: decodeRate(c[2], stated.DownlinkKbit), MTU: getMTULimit(stated),
+		IsRelay: c[0]&claimRelay != 0, IsHub: c[0]&claimHub != 0,
+		IsPublic: c[0]&claimPublic != 0 && !stated.NAT, IsMetered: c[0]&claimMetered != 0 || stated.Metered,
+	}
+	if c[3] < math.MaxUint8 {
+		access.MTU = min(access.MTU, baseMTU+mtuUnit*int(c[3]))
+	}
+	allowed := access.assignRoles()
+	access.IsRelay = access.IsRelay && allowed.IsRelay
+	access.IsHub = access.IsRelay && access.IsHub && allowed.IsHub
+	return access
+}
+
+// claimExchange is the state of the claims of one link.
+type claimExchange struct {
+	remote AccessEstimate
+	// remoteNumber is the number of the packet that carried remote. Claims in earlier packets are outdated.
+	remoteNumber uint64
+	// localNumber is the number of the first packet that can carry the current claim of this peer.
+	localNumber uint64
+	isPending   bool // the remote peer has not acknowledged that claim
+}
+
+// announceClaim adds the local claim to the next packets. If isUrgent is set, it does not wait for one.
+func (l *Link) announceClaim(isUrgent bool) {
+	l.claims.isPending, l.claims.localNumber = true, l.session.NextPacketNumber()
+	if isUrgent {
+		l.Probe()
+	}
+}
+
+// insertPendingClaim adds the local claim if the remote peer may lack it and the packet has room.
+// It goes first, so that it applies to the messages of the same packet.
+func (l *Link) insertPendingClaim(plaintext []byte) (extended []byte, hasClaim bool) {
+	if !l.claims.isPending || len(plaintext)+1+claimSize > l.maxPlaintextSize {
+		return plaintext, false
+	}
+	c := encodeClaim(l.endpoint.access.announced)
+	return slices.Insert(plaintext, 0, frameClaim, c[0], c[1], c[2], c[3]), true
+}
+
+func (l *Link) handleClaim(now time.Duration, packetNumber uint64, c claim) {
+	if packetNumber < l.claims.remoteNumber {
+		return
+	}
+	l.claims.remoteNumber = packetNumber
+	if remote := c.decode(l.Certificate().Link); remote != l.claims.remote {
+		l.claims.remote = remote
+		l.applyEstimates(now)
+		l.endpoint.access.notifyObserver(now, l)
+	}
+}

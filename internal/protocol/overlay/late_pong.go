@@ -1,0 +1,48 @@
+package overlay
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+)
+
+const (
+	// maxRoundTrip is the longest round trip at which a peer can join, with some margin.
+	maxRoundTrip = 20 * time.Second
+	// maxExpiredAttemptCount limits the failed attempts whose pongs are still recognized.
+	maxExpiredAttemptCount = 64
+)
+
+// rememberAttempt keeps a failed attempt of an urgent peer, whose guess of the round trip may be far too short.
+func (o *Overlay) rememberAttempt(now time.Duration, a *attempt) {
+	o.expiredAttempts = slices.DeleteFunc(o.expiredAttempts, func(old *attempt) bool { return now-old.startedAt > maxRoundTrip })
+	if !o.isUrgent() {
+		o.expiredAttempts = nil
+	} else if !a.hasPong && len(a.candidate.rendezvous) == 0 && len(o.expiredAttempts) < maxExpiredAttemptCount {
+		o.expiredAttempts = append(o.expiredAttempts, a)
+	}
+}
+
+// handleLatePong raises the estimate of the round trip, and resumes the attempt that the pong answers.
+func (o *Overlay) handleLatePong(now time.Duration, from netip.AddrPort, nonce uint32, hasSlot bool) {
+	index := slices.IndexFunc(o.expiredAttempts, func(a *attempt) bool { return a.nonce == nonce && a.candidate.address == from })
+	if index < 0 || now-o.expiredAttempts[index].startedAt > maxRoundTrip {
+		return
+	}
+	expired := o.expiredAttempts[index]
+	c, sample := expired.candidate, now-expired.startedAt
+	o.expiredAttempts = slices.DeleteFunc(o.expiredAttempts, func(a *attempt) bool { return a.candidate == c })
+	// One slow or hostile peer must not lengthen the timers of a peer whose links answer quickly.
+	for l := range o.config.Endpoint.Links() {
+		if l.IsResponsive() && now-l.LastHeard() < sample {
+			sample = min(sample, 2*l.RoundTrip())
+		}
+	}
+	o.roundTrip = max(o.roundTrip, sample)
+	if !c.inUse && !o.isAttempting(from) && o.neighborCount == 0 && o.findConfiguredLink(c) == nil {
+		o.startAttempt(now, c, expired.role)
+	}
+	if index := slices.IndexFunc(o.attempts, func(a *attempt) bool { return a.candidate == c && !a.hasPong }); index >= 0 {
+		o.handlePong(now, from, o.attempts[index], hasSlot)
+	}
+}

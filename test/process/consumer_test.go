@@ -111,6 +111,13 @@ func TestHandlerGetsOrderAgainAfterItsActuatorReturns(t *testing.T) {
 	if output := runProgram(t, executable, "consumer", "list", "--data", directory); !strings.Contains(output, "siren: exit status 1: PLC offline") {
 		t.Errorf("consumer list printed %q, expected the failed command", output)
 	}
+	var metrics []byte
+	requireSuccess(t, c.Peers[0].Client.Call(t.Context(), "GET", "/metrics", nil, &metrics))
+	for _, sample := range []string{`problem{code="order_failed"} 1`, `consumer_missed_commands_total{consumer="test",result="failed"} 1`} {
+		if !strings.Contains(string(metrics), sample) {
+			t.Errorf("metrics lack %s:\n%s", sample, metrics)
+		}
+	}
 	runProgram(t, executable, "consumer", "dismiss", "--data", directory, "--name", "test", siren.ID.String())
 	if output := runProgram(t, executable, "consumer", "list", "--data", directory); strings.Contains(output, "PLC offline") {
 		t.Errorf("consumer list printed %q after the dismissal", output)

@@ -70,7 +70,7 @@ func (c *Consumers) Open(name string, options client.ConsumerOptions) (client.Co
 	}
 	c.recordRequest(name, 0)
 	c.Wake() // Refuses the waiting calls of the previous epoch.
-	return c.describeState(name, state), nil
+	return c.describeState(name, state, client.MaxWaitingCount), nil
 }
 
 func (c *Consumers) validateOptions(name string, options *client.ConsumerOptions) error {

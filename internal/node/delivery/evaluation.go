@@ -38,16 +38,10 @@ type evaluation struct {
 func (l *Log) evaluateEntry(entry store.Entry, groups []string, assess eligibility.Assessor) evaluation {
 	// The assessment comes first: a successor stops being pending only after it is in the log.
 	e := evaluation{Assessment: assess(entry.ID, groups), entry: entry, isTargeted: isTargeted(entry, groups)}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.updateSummary()
-	if e.isSupersededInLog = l.abandoned[entry.ID]; !e.isSupersededInLog && !entry.OneShot {
-		latest, isFound := l.findLatestEntry(entry.Subject, groups)
-		e.isSupersededInLog = isFound && compareEntries(latest, entry) > 0
-	}
+	e.isSupersededInLog = l.isSupersededInLog(entry, groups)
 	// Signers accept an issue time up to MaxClockSkew ahead of their clocks, so
 	// without this margin its author's fast clock could expire other orders.
-	provenTime := l.summary.newestIssuedAt - record.MaxClockSkew.Milliseconds()
+	provenTime := l.FindNewestIssuedAt() - record.MaxClockSkew.Milliseconds()
 	if l.config.TrustedClock != nil {
 		provenTime = max(provenTime, l.config.TrustedClock().UnixMilli())
 		if e.Expiry == eligibility.ExpiryUnknown {
@@ -56,6 +50,16 @@ func (l *Log) evaluateEntry(entry store.Entry, groups []string, assess eligibili
 	}
 	e.isExpired = entry.ExpiresAt != 0 && (provenTime >= entry.ExpiresAt || e.Expiry == eligibility.ExpiryReached)
 	return e
+}
+
+func (l *Log) isSupersededInLog(entry store.Entry, groups []string) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.abandoned[entry.ID] || entry.OneShot {
+		return l.abandoned[entry.ID]
+	}
+	latest, isFound := l.findLatestEntry(entry.Subject, groups)
+	return isFound && compareEntries(latest, entry) > 0
 }
 
 func isTargeted(entry store.Entry, groups []string) bool {

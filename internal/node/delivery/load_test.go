@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"maps"
 	"os"
 	"path/filepath"
 	"testing"
@@ -47,4 +48,21 @@ func TestStateOfFirstReleaseLoads(t *testing.T) {
 	d.expectOutcome(failed, eligibility.OutcomeFailed, "valve: jammed")
 	d.expectAttempt("deferred", 1)
 	d.expectPayloads("valve", "deferred", "unread")
+}
+
+func TestStateIsAdaptedOnceForEachEpoch(t *testing.T) {
+	var storage memoryStorage
+	storage.startConsumers(t, Config{LogEpoch: 1})
+	storage.appendEntry(newEntry(1, "before the loss"))
+	_, err := LoadConsumers(NewLog(Config{Storage: &storage, LogEpoch: 2}), maps.Clone(storage.states))
+	requireSuccess(t, err)
+	storage.appendEntry(newEntry(2, "after the loss"))
+	consumers := storage.startConsumers(t, Config{LogEpoch: 2})
+	for _, expected := range []uint32{2, 1} {
+		delivery, _, err := consumers.TakeNext("valve", 0)
+		if err != nil || delivery.Attempt != expected {
+			t.Fatalf("delivery %+v, error %v, expected attempt %d", delivery, err, expected)
+		}
+		requireSuccess(t, consumers.Acknowledge("valve", 0, client.Acknowledgement{ID: delivery.ID}))
+	}
 }

@@ -49,6 +49,9 @@ func (l *Log) decideEntry(state *consumerState, sequence uint64, assess eligibil
 	if entry.State == store.StateLost || !matchesSubject(options.Subjects, entry.Subject) || !isTargeted(entry, options.Groups) {
 		return decision{evaluation: evaluation{entry: entry}}
 	}
+	if !options.IncludeSuperseded && l.isSupersededInLog(entry, options.Groups) { // Most of a backlog need not lock the core.
+		return decision{evaluation: evaluation{entry: entry, isSupersededInLog: true}, action: actionSkip, skipReason: ReasonSuperseded}
+	}
 	d := decision{evaluation: l.evaluateEntry(entry, options.Groups, assess), action: actionDeliver}
 	d.entry.Recovered = d.entry.Recovered || sequence <= state.RecoveredThrough
 	if state.Failed.contains(sequence) { // Otherwise its retries would never end.

@@ -8,6 +8,7 @@ import (
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/node/store"
+	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
 )
 
 const (
@@ -27,16 +28,18 @@ type activity struct {
 }
 
 // List returns every consumer, sorted by name.
-func (c *Consumers) List() []client.ConsumerStatus {
+func (c *Consumers) List() []client.ConsumerStatus { return c.listStatuses(client.MaxWaitingCount) }
+
+func (c *Consumers) listStatuses(maxWaitingCount uint64) []client.ConsumerStatus {
 	states := c.copyStates()
 	statuses := make([]client.ConsumerStatus, 0, len(states))
 	for _, name := range slices.Sorted(maps.Keys(states)) {
-		statuses = append(statuses, c.describeState(name, states[name]))
+		statuses = append(statuses, c.describeState(name, states[name], maxWaitingCount))
 	}
 	return statuses
 }
 
-func (c *Consumers) describeState(name string, state *consumerState) client.ConsumerStatus {
+func (c *Consumers) describeState(name string, state *consumerState, maxWaitingCount uint64) client.ConsumerStatus {
 	c.mutex.Lock()
 	current := c.activities[name]
 	c.mutex.Unlock()
@@ -48,7 +51,7 @@ func (c *Consumers) describeState(name string, state *consumerState) client.Cons
 	status := client.ConsumerStatus{
 		Name: name, Options: state.Options, Epoch: state.Epoch,
 		UnreadCount:  c.log.store.LastSequence() - state.Position + state.Deferred.countElements() + min(state.Outstanding, 1),
-		WaitingCount: c.log.countWaitingOrders(state), RunningCount: state.Running.countElements(), RetryingCount: uint64(len(state.retryTimes)),
+		WaitingCount: c.log.countWaitingOrders(state, maxWaitingCount), RunningCount: state.Running.countElements(), RetryingCount: uint64(len(state.retryTimes)),
 		AppliedCount: state.AppliedCount, FailedCount: state.FailedCount, SkippedCount: state.SkippedCount,
 		FailedCommandCount: state.FailedCommandCount, SkippedCommandCount: state.SkippedCommandCount,
 		Connected: current.waitingCallCount > 0 || isWorking, IdleSeconds: uint64(idleDuration / time.Second),
@@ -59,18 +62,19 @@ func (c *Consumers) describeState(name string, state *consumerState) client.Cons
 	return status
 }
 
-// countWaitingOrders counts, up to client.MaxWaitingCount, the orders that wait for nothing but the consumer.
-func (l *Log) countWaitingOrders(state *consumerState) uint64 {
+// countWaitingOrders counts, up to maxCount, the orders that wait for nothing but the consumer.
+func (l *Log) countWaitingOrders(state *consumerState, maxCount uint64) uint64 {
 	count := min(state.Outstanding, 1) + state.Running.countElements()
 	unread := slices.Clip(state.Deferred)
 	if lastSequence := l.store.LastSequence(); state.Position < lastSequence {
 		unread = append(unread, [2]uint64{state.Position + 1, lastSequence})
 	}
 	for sequence := range unread.iterateElements() {
-		if l.decideEntry(state, sequence, l.config.Assess).action != actionDeliver {
-			continue
+		decided := l.decideEntry(state, sequence, l.config.Assess)
+		if decided.action == actionDeliver {
+			count++
 		}
-		if count++; count >= client.MaxWaitingCount {
+		if count >= maxCount || decided.Hold == eligibility.HoldSnapshotOpen {
 			break
 		}
 	}
@@ -104,7 +108,7 @@ func (l *Log) isRecent(entry store.Entry) bool {
 
 // ListProblems returns at most one problem of each code for each consumer.
 func (c *Consumers) ListProblems() (problems []client.Problem) {
-	for _, consumer := range c.List() {
+	for _, consumer := range c.listStatuses(1) {
 		if consumer.Dead {
 			problems = append(problems, client.Problem{Code: client.ProblemConsumerDead, Message: fmt.Sprintf(
 				"consumer %q has made no request for %d s although orders wait for it; start its process, or run 'quorumcast consumer delete'",

@@ -16,6 +16,7 @@ func (n *node) auditMessage(kind wire.Kind, body, tail []byte) {
 	}
 	if !isGenuine {
 		n.forgedMessageCount++
+		n.simulation.forgeryCount.Add(1)
 		n.simulation.checker.RecordForgery(n.index, n.now)
 		if n.logger != nil {
 			n.logger.Error("forged data sent", "kind", kind, "size", len(body)+len(tail))

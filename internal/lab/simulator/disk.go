@@ -16,13 +16,14 @@ import (
 // disk holds a peer's order log and state files. It stores an order as an index into the workload.
 type disk struct {
 	simulation *Simulation
+	isReplaced bool
 	// historyCount is the number of the oldest orders that the log starts with.
 	historyCount int
 	// log lists the orders appended since then, of which the first syncedCount survive a power loss.
-	log         []int32
+	log         []logEntry
 	syncedCount int
-	// isLogged is a bit set over the orders from historyCount, for those in log.
-	isLogged []uint64
+	// sequences holds the sequence number of each order from historyCount, or 0 if it is not in log.
+	sequences []int32
 	// envelopes holds those that differ from the workload's, by having other signers.
 	envelopes map[int32][]byte
 	// unannounced holds the appends of a killed process, which the next process syncs and delivers.
@@ -35,6 +36,12 @@ type disk struct {
 	state map[string][]byte
 	// stateAtTimeZero is nil until state changes after time 0.
 	stateAtTimeZero map[string][]byte
+}
+
+type logEntry struct {
+	orderIndex int32
+	// deliveredAt is on the peer's wall clock, in Unix milliseconds.
+	deliveredAt int64
 }
 
 // ReadOrder implements orderset.Archive.
@@ -53,10 +60,18 @@ func (d *disk) ReadOrder(id record.OrderID) (envelope, payload []byte, err error
 	return envelope, payload, nil
 }
 
-func (d *disk) containsOrder(orderIndex int) bool {
-	bit := orderIndex - d.historyCount
-	return bit < 0 || bit/64 < len(d.isLogged) && d.isLogged[bit/64]&(1<<(bit%64)) != 0
+// findSequence returns 0 for an order that the log lacks.
+func (d *disk) findSequence(orderIndex int) int {
+	switch position := orderIndex - d.historyCount; {
+	case position < 0:
+		return orderIndex + 1
+	case position < len(d.sequences):
+		return int(d.sequences[position])
+	}
+	return 0
 }
+
+func (d *disk) containsOrder(orderIndex int) bool { return d.findSequence(orderIndex) != 0 }
 
 func (d *disk) containsID(id [32]byte) bool {
 	orderIndex, _, found := d.simulation.checker.FindOrder(id)
@@ -64,16 +79,15 @@ func (d *disk) containsID(id [32]byte) bool {
 }
 
 // appendOrder appends an order of the workload, without a sync.
-func (d *disk) appendOrder(orderIndex int, envelope []byte) {
+func (d *disk) appendOrder(orderIndex int, envelope []byte, deliveredAt int64) {
 	if d.containsOrder(orderIndex) {
 		return
 	}
-	bit := orderIndex - d.historyCount
-	for len(d.isLogged) <= bit/64 {
-		d.isLogged = append(d.isLogged, 0)
+	for len(d.sequences) <= orderIndex-d.historyCount {
+		d.sequences = append(d.sequences, 0)
 	}
-	d.isLogged[bit/64] |= 1 << (bit % 64)
-	d.log = append(d.log, int32(orderIndex))
+	d.log = append(d.log, logEntry{int32(orderIndex), deliveredAt})
+	d.sequences[orderIndex-d.historyCount] = int32(d.historyCount + len(d.log))
 	if !bytes.Equal(envelope, d.simulation.workload.Orders[orderIndex].Envelope) {
 		if d.envelopes == nil {
 			d.envelopes = map[int32][]byte{}
@@ -84,10 +98,9 @@ func (d *disk) appendOrder(orderIndex int, envelope []byte) {
 
 // truncateLog keeps the first length appended orders.
 func (d *disk) truncateLog(length int) {
-	for _, orderIndex := range d.log[length:] {
-		bit := int(orderIndex) - d.historyCount
-		d.isLogged[bit/64] &^= 1 << (bit % 64)
-		delete(d.envelopes, orderIndex)
+	for _, entry := range d.log[length:] {
+		d.sequences[int(entry.orderIndex)-d.historyCount] = 0
+		delete(d.envelopes, entry.orderIndex)
 	}
 	d.log, d.syncedCount, d.unannounced = d.log[:length], length, nil
 }
@@ -106,7 +119,7 @@ func (d *disk) replace(kind scenario.Disk, historyCount int) {
 	if d.stateAtTimeZero == nil {
 		d.stateAtTimeZero = d.state
 	}
-	if kind == scenario.DiskOld {
+	if d.isReplaced = true; kind == scenario.DiskOld {
 		d.historyCount, d.state = historyCount, maps.Clone(d.stateAtTimeZero)
 	} else {
 		d.historyCount, d.state = 0, map[string][]byte{}
@@ -124,9 +137,10 @@ func (d *disk) copyState() map[string][]byte {
 
 // buildIndex returns the index of the log, which shares its history with other peers.
 func (d *disk) buildIndex() *orderset.Index {
-	index := d.simulation.historyIndexes[d.historyCount].Clone()
-	for _, orderIndex := range d.log {
-		index.Insert(orderset.NewEntry(d.simulation.workload.Orders[orderIndex].Verified))
+	index := d.simulation.histories[d.historyCount].index.Clone()
+	for _, logged := range d.log {
+		entry := orderset.NewEntry(d.simulation.workload.Orders[logged.orderIndex].Verified)
+		index.Insert(entry)
 	}
 	return index
 }

@@ -52,15 +52,16 @@ type node struct {
 // runUntil runs the node's events before end, and returns the time of its next event.
 func (n *node) runUntil(end time.Duration, w *worker) time.Duration {
 	for {
-		actionAt, processAt := scenario.Forever, scenario.Forever
+		actionAt, processAt, applicationAt := scenario.Forever, scenario.Forever, scenario.Forever
 		if len(n.actions) > 0 {
 			actionAt = n.actions[0].At
 		}
 		if n.process != nil && !n.process.isPaused {
 			processAt = max(n.process.getNextTime(), n.cpu.idleAt, n.now)
+			applicationAt = max(n.process.application.getNextTime(), n.cpu.idleAt, n.now)
 		}
 		arrivalAt, downlinkAt := n.arrivals.getNextTime(), n.downlink.getNextTime()
-		next := min(actionAt, arrivalAt, downlinkAt, processAt)
+		next := min(actionAt, arrivalAt, downlinkAt, processAt, applicationAt)
 		if next >= end {
 			return next
 		}
@@ -75,6 +76,8 @@ func (n *node) runUntil(end time.Duration, w *worker) time.Duration {
 			n.enqueueArrival(n.arrivals.pop())
 		case downlinkAt:
 			n.admitDatagram(n.downlink.pop())
+		case applicationAt:
+			n.runApplication()
 		default:
 			n.runProcess(w)
 			w.stepCount++
@@ -139,6 +142,7 @@ func (n *node) applyAction(action scenario.Action, w *worker) {
 		n.process.isPaused = false
 	case scenario.ActionTruncateHistory:
 		n.disk.historyCount = action.Index
+		n.installConsumer()
 	case scenario.ActionPublish, scenario.ActionRotate:
 		n.publishRecord(action, w)
 	}

@@ -30,7 +30,8 @@ type process struct {
 	// core is a peer.Peer, or a hostile peer.
 	core hostile.Peer
 	// honestCore is core, or nil for a hostile peer.
-	honestCore *peer.Peer
+	honestCore  *peer.Peer
+	application *application // nil for a hostile peer
 	// startedAt is the origin of the core's clock.
 	startedAt time.Duration
 	isPaused  bool
@@ -64,6 +65,7 @@ func (n *node) startProcess(diskKind scenario.Disk, w *worker) {
 	if n.startCount == 0 {
 		n.device = s.workload.Enroll(n.index)
 		s.cache.addCertificate(n.device.Certificate)
+		n.installConsumer()
 	}
 	n.startCount++
 	p := &process{startedAt: n.cpu.beginWork(n.now), orderSyncAt: scenario.Forever, stateSyncAt: scenario.Forever}
@@ -83,10 +85,12 @@ func (n *node) createCore(p *process) (err error) {
 		})
 		return err
 	}
-	config.OnSend, config.Published, config.LogEpoch = n.auditMessage, n.disk.published, n.disk.epoch
+	config.OnSend, config.Published, config.IsRecovering = n.auditMessage, n.disk.published, n.disk.epoch > 0
 	if n.isTraced {
 		config.Interceptor = messageTracer{n}
 	}
+	config.OnHeaderVerified = func(id record.OrderID) { n.simulation.checker.RecordHeader(n.index, n.now, id) }
+	n.startApplication(p, config.State)
 	p.honestCore, err = peer.New(0, config)
 	p.core = p.honestCore
 	return err
@@ -119,6 +123,9 @@ func (n *node) stopProcess(mode scenario.StopMode, w *worker) {
 		return
 	case scenario.StopKill:
 		n.disk.unannounced = p.orderWrites[:p.syncingCount]
+		if p.application != nil { // A file is renamed before the last sync of its replacement.
+			p.application.storage.commitWrites(n.now + scenario.ConvertMilliseconds(n.group.FsyncMilliseconds))
+		}
 	case scenario.StopPowerLoss:
 		n.disk.truncateLog(n.disk.syncedCount)
 	}
@@ -178,6 +185,9 @@ func (n *node) flushCore(now time.Duration, w *worker) {
 	for _, result := range effects.PublishResults {
 		n.finishPublish(result, w)
 	}
+	if effects.IsEligibilityChanged {
+		n.wakeApplication(true)
+	}
 	effects.Reset()
 	p.setTimer(now)
 }
@@ -199,6 +209,7 @@ func (n *node) finishOrderSync(now time.Duration) {
 	p := n.process
 	writes := p.orderWrites[:p.syncingCount]
 	n.deliverOrders(writes)
+	n.wakeApplication(false)
 	n.cpu.countOrderSync()
 	ids := make([]record.OrderID, len(writes))
 	for index, write := range writes {
@@ -208,7 +219,7 @@ func (n *node) finishOrderSync(now time.Duration) {
 	p.core.HandleOrdersWritten(now, ids, nil)
 }
 
-// deliverOrders syncs writes to the log and hands them to the application. Unlike the real store, it does
+// deliverOrders syncs writes to the log. Unlike the real store, it does
 // not hide a repeated write, so that the checker sees every one that the core makes.
 func (n *node) deliverOrders(writes []orderset.Write) {
 	s := n.simulation
@@ -217,14 +228,16 @@ func (n *node) deliverOrders(writes []orderset.Write) {
 		return
 	}
 	for _, write := range writes {
-		orderIndex, payloadHash, found := s.checker.FindOrder(write.Order.ID())
-		if found && bytes.Equal(write.Payload, s.workload.Orders[orderIndex].Payload) {
-			n.disk.appendOrder(orderIndex, write.Order.Encode())
+		orderIndex, payloadHash, isValid := s.identifyOrder(write.Order.ID(), write.Payload)
+		if isValid {
+			n.disk.appendOrder(orderIndex, write.Order.Encode(), n.readWallClock(n.now))
 			if write.Origin == orderset.OriginPublish {
 				n.disk.published = append(n.disk.published, write.Order.ID())
 			}
-		} else {
-			payloadHash = sha256.Sum256(write.Payload)
+		}
+		if !(*reference)(s).IsGenuineEnvelope(write.Order.Encode()) {
+			payloadHash = [sha256.Size]byte{} // The checker counts it as invalid.
+			s.forgeryCount.Add(1)
 		}
 		s.checker.RecordDelivery(n.index, n.now, write.Order.ID(), payloadHash)
 		if n.logger != nil {
@@ -234,4 +247,18 @@ func (n *node) deliverOrders(writes []orderset.Write) {
 	if defect != DefectNoSync {
 		n.disk.syncedCount = len(n.disk.log)
 	}
+}
+
+// identifyOrder returns the index of an order and the SHA-256 of payload, and whether that is its published payload.
+func (s *Simulation) identifyOrder(id record.OrderID, payload []byte) (orderIndex int, payloadHash [sha256.Size]byte, isValid bool) {
+	orderIndex, payloadHash, found := s.checker.FindOrder(id)
+	if found && bytes.Equal(payload, s.workload.Orders[orderIndex].Payload) {
+		return orderIndex, payloadHash, true
+	}
+	return orderIndex, sha256.Sum256(payload), false
+}
+
+// readWallClock returns the Unix time in milliseconds that the node's clock shows at a scenario time.
+func (n *node) readWallClock(at time.Duration) int64 {
+	return n.simulation.workload.GetIssuedAt(at + scenario.ConvertSeconds(n.group.ClockOffsetSeconds))
 }

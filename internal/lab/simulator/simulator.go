@@ -8,10 +8,13 @@ package simulator
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"io"
 	"net/netip"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/lab/checker"
@@ -20,6 +23,8 @@ import (
 	"marrowbasin.example/quorumcast/internal/lab/report"
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
 	"marrowbasin.example/quorumcast/internal/lab/workload"
+	"marrowbasin.example/quorumcast/internal/node/delivery"
+	"marrowbasin.example/quorumcast/internal/node/store"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
@@ -31,6 +36,11 @@ const (
 	minCheckInterval = time.Second
 	checkResolution  = 20
 )
+
+// maxForgeryCount ends a run early: a fleet that accepts forgeries spreads them without bound.
+const maxForgeryCount = 10_000
+
+var errForgeryLimit = fmt.Errorf("the run was stopped after honest peers had stored or sent %d forgeries", maxForgeryCount)
 
 // Defect is a deliberate fault in a peer's driver, which proves that the checker can fail.
 type Defect int
@@ -71,8 +81,10 @@ type Simulation struct {
 	census    *hostile.Census
 	censusAt  time.Duration
 	bootstrap []netip.AddrPort
-	// historyIndexes holds the index of each number of history orders that a disk can start with.
-	historyIndexes map[int]*orderset.Index
+	// histories has an element for each number of history orders that a disk can start with.
+	histories map[int]*history
+	// forgeryCount counts the forged messages and orders that honest peers have sent and stored.
+	forgeryCount atomic.Int64
 
 	nodes        []*node
 	scheduler    *scheduler
@@ -80,6 +92,12 @@ type Simulation struct {
 	now          time.Duration
 	actions      []scenario.Action // those that no node has yet
 	warnings     []string
+}
+
+// history is what the peers whose logs start with the same orders share.
+type history struct {
+	index   *orderset.Index
+	summary *delivery.Summary
 }
 
 // Run simulates a scenario to its end. An error means that the scenario is invalid, that a peer panicked
@@ -99,12 +117,12 @@ func New(plan *scenario.Plan, options Options) *Simulation {
 	}
 	minDelays := netmodel.ListMinDelays(plan)
 	s := &Simulation{
-		plan: plan, options: options, workload: workload.New(plan, credentials.Epoch), checker: checker.NewLogOnly(plan), cache: newCache(),
+		plan: plan, options: options, workload: workload.New(plan, credentials.Epoch), checker: checker.New(plan), cache: newCache(),
 		bootstrap: netmodel.ListBootstrapAddresses(plan), windowLength: slices.Min(minDelays),
 		now: plan.Start, actions: slices.Clone(plan.Actions), census: hostile.NewCensus(plan),
 	}
 	s.registerOrders()
-	s.buildHistoryIndexes()
+	s.buildHistories()
 	for index := range plan.Peers {
 		group := plan.GetGroup(index)
 		s.nodes = append(s.nodes, &node{
@@ -119,19 +137,20 @@ func New(plan *scenario.Plan, options Options) *Simulation {
 	return s
 }
 
-func (s *Simulation) buildHistoryIndexes() {
-	entries := make([]orderset.Entry, s.plan.HistoryCount)
+func (s *Simulation) buildHistories() {
+	entries, storeEntries := make([]orderset.Entry, s.plan.HistoryCount), make([]store.Entry, s.plan.HistoryCount)
 	for index := range entries {
-		entries[index] = orderset.NewEntry(s.workload.Orders[index].Verified)
+		order := s.workload.Orders[index].Verified
+		entries[index], storeEntries[index] = orderset.NewEntry(order), newStoreEntry(order, uint64(index+1))
 	}
 	counts := []int{0, len(entries)}
 	for groupIndex := range s.plan.Scenario.Groups {
 		counts = append(counts, s.plan.CountHeldHistory(groupIndex))
 	}
-	s.historyIndexes = map[int]*orderset.Index{}
+	s.histories = map[int]*history{}
 	for _, count := range counts {
-		if s.historyIndexes[count] == nil {
-			s.historyIndexes[count] = orderset.NewIndex(entries[:count])
+		if s.histories[count] == nil {
+			s.histories[count] = &history{orderset.NewIndex(entries[:count]), delivery.NewSummary(storeEntries[:count])}
 		}
 	}
 }
@@ -154,6 +173,10 @@ func (s *Simulation) RunUntil(ctx context.Context, end time.Duration) error {
 		}
 		if err := ctx.Err(); err != nil {
 			return err
+		}
+		if s.forgeryCount.Load() >= maxForgeryCount {
+			s.now = start
+			return errForgeryLimit
 		}
 		if start >= s.censusAt {
 			s.census.Update(func(peerIndex int) bool { return s.nodes[peerIndex].process != nil })
@@ -213,7 +236,10 @@ func (s *Simulation) CallPeer(peerIndex int, call func(now time.Duration, core *
 // deadline, and returns the report.
 func (s *Simulation) Finish(ctx context.Context) (*report.Report, error) {
 	for end := max(s.plan.End, s.now); ; end += max(minCheckInterval, ((end - s.plan.End) / checkResolution).Truncate(time.Second)) {
-		if err := s.RunUntil(ctx, end); err != nil {
+		if err := s.RunUntil(ctx, end); errors.Is(err, errForgeryLimit) {
+			s.warnings = append(s.warnings, err.Error())
+			break
+		} else if err != nil {
 			return nil, err
 		}
 		if len(s.actions) == 0 && s.checker.CountPending(end) == 0 {

@@ -23,8 +23,8 @@ type childProcess struct {
 	done      chan struct{}
 	exitError error
 	usage     *processUsage
-	// publishing holds the records that it has not answered. runner.mutex guards it.
-	publishing []scenario.Action
+	// publishing holds the records that it has not answered, and unconfirmed those that it has only stored. runner.mutex guards both.
+	publishing, unconfirmed []scenario.Action
 	// sealCount is the number of seals that a hostile process has been sent.
 	sealCount int
 }

@@ -82,7 +82,8 @@ type runner struct {
 	workload *workload.Workload
 	record   Record
 	// orderNumbers maps what a peer delivered to the number that a Record stores.
-	orderNumbers map[orderDigest]int
+	orderNumbers    map[orderDigest]int
+	signedEnvelopes map[string]bool
 	// seals holds the known seals by rotation index. sealSignal is closed and replaced when one is signed.
 	seals      map[int]seal
 	sealSignal chan struct{}
@@ -96,7 +97,7 @@ func Run(ctx context.Context, plan *scenario.Plan, options Options) (*Record, er
 	defer cancel()
 	r := &runner{
 		plan: plan, options: options, ctx: runCtx, workload: workload.New(plan, credentials.Epoch),
-		supervisors: make([]*supervisor, len(plan.Peers)), orderNumbers: map[orderDigest]int{},
+		supervisors: make([]*supervisor, len(plan.Peers)), orderNumbers: map[orderDigest]int{}, signedEnvelopes: map[string]bool{},
 		seals: map[int]seal{}, sealSignal: make(chan struct{}),
 	}
 	defer r.release()

@@ -10,8 +10,10 @@ import (
 	"sync"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/lab/consumer"
 	"marrowbasin.example/quorumcast/internal/lab/workload"
 	"marrowbasin.example/quorumcast/internal/node/datadir"
+	"marrowbasin.example/quorumcast/internal/node/delivery"
 	"marrowbasin.example/quorumcast/internal/node/store"
 )
 
@@ -21,8 +23,8 @@ const (
 	historyBatchSize = 64
 )
 
-// Peers share the files of their history through hard links. These birth times make a store take such a log for a
-// restored copy, to whose segments it never appends, on file systems with and without birth times.
+// Peers share the files of their history through hard links. These birth times make a store take such segments for
+// copies, to which it never appends, on file systems with and without birth times.
 const (
 	historyBirthTime = 1
 	peerBirthTime    = 2
@@ -41,7 +43,7 @@ type labFileSystem struct {
 type labFile struct {
 	store.File
 	fileSystem *labFileSystem
-	skipsSync  bool
+	isLog      bool
 }
 
 func (l *labFileSystem) OpenFile(path string, flag int) (store.File, error) {
@@ -55,7 +57,7 @@ func (l *labFileSystem) OpenFile(path string, flag int) (store.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return labFile{file, l, l.skipsSync && filepath.Base(filepath.Dir(path)) == store.LogDirectoryName}, nil
+	return labFile{file, l, filepath.Base(filepath.Dir(path)) == store.LogDirectoryName}, nil
 }
 
 // takeSyncTimes returns the durations of the syncs since the last call.
@@ -66,10 +68,15 @@ func (l *labFileSystem) takeSyncTimes() (syncTimes histogram) {
 	return syncTimes
 }
 
-func (f labFile) BirthTime() int64 { return f.fileSystem.birthTime }
+func (f labFile) BirthTime() int64 {
+	if f.isLog {
+		return f.fileSystem.birthTime
+	}
+	return peerBirthTime
+}
 
 func (f labFile) Sync() error {
-	if f.skipsSync {
+	if f.isLog && f.fileSystem.skipsSync {
 		return nil
 	}
 	startTime := time.Now()
@@ -95,8 +102,13 @@ func (h historyLogs) prepare(orderCount int) error {
 	if _, err := os.Stat(h.getStorePath(orderCount)); err == nil {
 		return nil
 	}
+	neverRunPath := h.getStorePath(orderCount) + ".never-run"
+	if err := os.WriteFile(neverRunPath, nil, 0o600); err != nil {
+		return err
+	}
 	log, err := store.Open(store.Config{
-		Directory: h.getStorePath(orderCount), Network: h.workload.Generations[0].Chain.NetworkID(),
+		NeverRunPath: neverRunPath,
+		Directory:    h.getStorePath(orderCount), Network: h.workload.Generations[0].Chain.NetworkID(),
 		FileSystem: &labFileSystem{FileSystem: store.OSFileSystem{}, birthTime: historyBirthTime},
 	})
 	if err != nil {
@@ -111,18 +123,36 @@ func (h historyLogs) prepare(orderCount int) error {
 			break
 		}
 	}
+	if err == nil {
+		err = consumer.Install(delivery.Config{Storage: log, LogEpoch: log.GetEpoch()})
+	}
 	return errors.Join(err, log.Close())
 }
 
 // install replaces the log of a stopped peer with a prepared one.
 func (h historyLogs) install(directory datadir.Directory, orderCount int) error {
-	source := filepath.Join(h.getStorePath(orderCount), store.LogDirectoryName)
 	target := filepath.Join(directory.StorePath(), store.LogDirectoryName)
+	return errors.Join(os.RemoveAll(target), linkFiles(filepath.Join(h.getStorePath(orderCount), store.LogDirectoryName), target))
+}
+
+// installIntact is install with the prepared log's epoch marker and consumer, so that the peer detects no loss.
+func (h historyLogs) installIntact(directory datadir.Directory, orderCount int) error {
+	target := filepath.Join(directory.StorePath(), store.StateDirectoryName)
+	markers, err := fs.Glob(os.DirFS(target), "epoch-*")
+	for _, name := range markers {
+		err = errors.Join(err, os.Remove(filepath.Join(target, name)))
+	}
+	return errors.Join(err, os.RemoveAll(directory.StorePath()+".epoch"), h.install(directory, orderCount),
+		linkFiles(filepath.Join(h.getStorePath(orderCount), store.StateDirectoryName), target))
+}
+
+// linkFiles links each file of the directory source into target, in place of any file of that name.
+func linkFiles(source, target string) error {
 	entries, err := os.ReadDir(source)
-	err = errors.Join(err, os.RemoveAll(target), os.MkdirAll(target, directoryMode))
+	err = errors.Join(err, os.MkdirAll(target, directoryMode))
 	for _, entry := range entries {
-		if err == nil {
-			err = os.Link(filepath.Join(source, entry.Name()), filepath.Join(target, entry.Name()))
+		if path := filepath.Join(target, entry.Name()); err == nil {
+			err = errors.Join(os.RemoveAll(path), os.Link(filepath.Join(source, entry.Name()), path))
 		}
 	}
 	return err

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/lab/audit"
 	"marrowbasin.example/quorumcast/internal/lab/checker"
 	"marrowbasin.example/quorumcast/internal/lab/report"
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
@@ -93,7 +94,7 @@ func (r *Record) validate(plan *scenario.Plan, first *Record) error {
 	if isOutside(r.ShareIndex, r.ShareCount) || r.ShareCount > maxShareCount || r.End < plan.End ||
 		slices.ContainsFunc(r.Peers, func(p *PeerRecord) bool { return p == nil || isOutside(p.Index, len(plan.Peers)) }) ||
 		slices.ContainsFunc(r.RefusedOrders, func(index int) bool { return isOutside(index, len(plan.Orders)) }) ||
-		slices.ContainsFunc(r.Republished, func(action scenario.Action) bool { return !isPublishAction(plan, action) }) {
+		slices.ContainsFunc(slices.Concat(r.Republished, r.Confirmed), func(action scenario.Action) bool { return !isPublishAction(plan, action) }) {
 		return errors.New("it names a share, peer, order or time outside its scenario")
 	}
 	return nil
@@ -175,7 +176,7 @@ func signWorkload(plan *scenario.Plan, records []*Record) (*workload.Workload, e
 
 // replayRecords returns a checker that has seen everything in records.
 func replayRecords(signed *workload.Workload, records []*Record) *checker.Checker {
-	runChecker := checker.NewLogOnly(signed.Plan)
+	runChecker := checker.New(signed.Plan)
 	for index, order := range signed.Orders {
 		if order.File != nil {
 			runChecker.RecordOrder(index, order.ID, order.PayloadHash)
@@ -184,6 +185,10 @@ func replayRecords(signed *workload.Workload, records []*Record) *checker.Checke
 	var republished []scenario.Action
 	for _, share := range records {
 		republished = append(republished, share.Republished...)
+		for _, action := range share.Confirmed {
+			action.At = scenario.Forever // A witness that is killed reports its last deliveries only after its next start.
+			runChecker.RecordConfirmation(action)
+		}
 		for _, orderIndex := range share.RefusedOrders {
 			runChecker.RecordRefusal(orderIndex)
 		}
@@ -205,6 +210,23 @@ func (r *Record) replayPeer(runChecker *checker.Checker, signed *workload.Worklo
 			runChecker.RecordDelivery(peer.Index, batch.At, digest.ID, digest.PayloadHash)
 		}
 	}
+	for _, header := range peer.Headers {
+		runChecker.RecordHeader(peer.Index, header.At, r.findDigest(signed, header.Order).ID)
+	}
+	for _, handout := range peer.Handouts {
+		digest := r.findDigest(signed, handout.Order)
+		runChecker.RecordHandout(peer.Index, checker.Handout{
+			RequestedAt: handout.RequestedAt, At: handout.At, ID: digest.ID, PayloadHash: digest.PayloadHash, Attempt: handout.Attempt,
+		})
+	}
+	for _, skip := range peer.Skips {
+		runChecker.RecordSkip(peer.Index, skip.At, r.findDigest(signed, skip.Order).ID, skip.IsReported)
+	}
+	for _, envelope := range peer.OtherEnvelopes {
+		if !audit.VerifyEnvelope(signed, runChecker, envelope.Encoded) {
+			runChecker.RecordForgery(peer.Index, envelope.At)
+		}
+	}
 	for _, restart := range peer.Restarts {
 		isHeld := make(map[[32]byte]bool, len(restart.HeldOrders))
 		for _, number := range restart.HeldOrders {
@@ -220,6 +242,7 @@ func collectUsages(signed *workload.Workload, records []*Record) []report.Usage 
 	for _, share := range records {
 		for _, peer := range share.Peers {
 			usages[peer.Index] = peer.Usage.Usage
+			usages[peer.Index].AuditedMessageCount = peer.SentEnvelopeCount
 			usages[peer.Index].IsMisled = peer.Usage.Generation != 0 && !trueChain.Contains(peer.Usage.Generation, peer.Usage.HeadHash)
 			usages[peer.Index].IsStale = peer.Usage.IsRunning && !usages[peer.Index].IsMisled && peer.Usage.Generation < trueChain.Generation()
 		}

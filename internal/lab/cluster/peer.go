@@ -34,7 +34,7 @@ import (
 // maxDeliveryBatchLength bounds the orders that share one delivery time.
 const maxDeliveryBatchLength = 32
 
-// peerProcess is the program that runs as one peer: the real daemon, and an application that reads its log.
+// peerProcess is the program that runs as one peer: the real daemon, a reader of its log and a consumer.
 type peerProcess struct {
 	config     peerConfig
 	plan       *scenario.Plan
@@ -44,6 +44,7 @@ type peerProcess struct {
 	socket     *linkSocket
 	fileSystem *labFileSystem
 	daemon     *daemon.Daemon
+	observer   *coreObserver
 	// workload is nil in an honest peer. It is used only while the core is locked.
 	workload *workload.Workload
 
@@ -83,11 +84,12 @@ func RunPeer(commands io.Reader, events, logOutput io.Writer) error {
 	if err := p.startDaemon(); err != nil {
 		return err
 	}
-	results := make(chan error, 2)
+	results := make(chan error, 3)
 	go func() { results <- p.daemon.Run(context.Background()) }()
 	go func() { results <- p.serveCommands() }()
 	if group.IsHonest() {
 		go p.followLog()
+		go func() { results <- p.runConsumer() }()
 	}
 	go p.sampleUsage()
 	return <-results
@@ -95,6 +97,7 @@ func RunPeer(commands io.Reader, events, logOutput io.Writer) error {
 
 func (p *peerProcess) prepare(logOutput io.Writer) (err error) {
 	p.clock = newClock(p.config.TimeZero)
+	p.observer = newCoreObserver(p.clock)
 	p.logger = slog.New(slog.NewTextHandler(logOutput, &slog.HandlerOptions{ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
 		if attribute.Key == slog.TimeKey {
 			attribute.Value = slog.StringValue(fmt.Sprintf("%.4f", p.clock.now().Seconds()))
@@ -146,6 +149,7 @@ func (p *peerProcess) startDaemon() error {
 func (p *peerProcess) createCore(now time.Duration, config peer.Config) (*peer.Peer, error) {
 	if p.workload == nil {
 		config.VerifySignature, config.OnBan = p.verifySignature, p.countBan
+		config.OnHeaderVerified, config.OnSend = p.observer.addHeader, p.observer.addMessage
 		return peer.New(now, config)
 	}
 	core, err := hostile.New(now, hostile.Config{Workload: p.workload, PeerIndex: p.config.PeerIndex, TimeZero: now - p.clock.now(), Core: config})
@@ -181,6 +185,7 @@ func (p *peerProcess) countBan(certificate *record.Certificate, _ error) {
 func (p *peerProcess) sendEvent(outgoing event) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	outgoing.Observed = p.observer.takeObservations()
 	_ = p.events.Encode(outgoing)
 }
 
@@ -215,7 +220,7 @@ func (p *peerProcess) publishRecord(request *publishCommand) {
 	p.sendEvent(event{At: p.clock.now(), Published: result})
 }
 
-// followLog is the application. It reports what the log holds at the start, and then each entry that no
+// followLog reports what the log holds at the start, and then each entry that no
 // earlier process reported, as soon as it can read it.
 func (p *peerProcess) followLog() {
 	log, started := p.daemon.Store(), &startedEvent{}

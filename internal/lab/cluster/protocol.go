@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/lab/consumer"
 	"marrowbasin.example/quorumcast/internal/lab/report"
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
 	"marrowbasin.example/quorumcast/internal/lab/workload"
@@ -58,11 +59,14 @@ func (s *seal) signRotation(signed *workload.Workload) {
 	})
 }
 
-// event has one field set, besides At.
+// event has one field set, besides At and Observed.
 type event struct {
 	At        time.Duration
+	Observed  observations
 	Started   *startedEvent
 	Delivered []orderDigest
+	Handout   *handoutEvent
+	Skips     []consumer.Skip
 	Published *publishedEvent
 	Usage     *processUsage
 }
@@ -81,10 +85,17 @@ type orderDigest struct {
 	PayloadHash record.Hash
 }
 
+type handoutEvent struct {
+	Digest      orderDigest
+	RequestedAt time.Duration
+	Attempt     uint32
+}
+
 type publishedEvent struct {
 	Action scenario.Action
 	// Refusal is empty if the record is on the peer's disk.
-	Refusal string
+	Refusal     string
+	IsConfirmed bool
 }
 
 // processUsage is what a process has used since time 0. Its end-of-run fields are set only in answer to Finish.

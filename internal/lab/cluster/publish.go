@@ -23,11 +23,12 @@ func (r *runner) numberOrders() {
 	for index, order := range r.workload.Orders {
 		if order.File != nil {
 			r.orderNumbers[orderDigest{order.ID, order.PayloadHash}] = index
+			r.orderNumbers[orderDigest{ID: order.ID}], r.signedEnvelopes[string(order.Envelope)] = index, true
 		}
 	}
 }
 
-// findOrderNumber returns the number under which a Record stores a delivery. It requires r.mutex.
+// findOrderNumber returns the number under which a Record stores a delivery, or an ID without a hash. It requires r.mutex.
 func (r *runner) findOrderNumber(digest orderDigest) int {
 	number, found := r.orderNumbers[digest]
 	if !found {

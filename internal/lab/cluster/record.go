@@ -14,7 +14,9 @@ import (
 )
 
 const (
-	recordVersion = 2
+	recordVersion = 3
+	// maxOtherEnvelopeCount bounds PeerRecord.OtherEnvelopes. Later ones are not checked.
+	maxOtherEnvelopeCount = 1024
 	// maxRecordSize bounds a record after decompression.
 	maxRecordSize   = 1 << 30
 	maxWarningCount = 20
@@ -38,9 +40,9 @@ type Record struct {
 	OtherOrders []orderDigest
 	// Seals holds every seal that the share knew, so that a merge needs no particular record.
 	Seals []seal
-	// Republished and RefusedOrders concern the records that entered at this share.
-	Republished   []scenario.Action
-	RefusedOrders []int
+	// Republished, Confirmed and RefusedOrders concern the records that entered at this share.
+	Republished, Confirmed []scenario.Action
+	RefusedOrders          []int
 	// FailureCount counts processes that crashed and actions that could not be performed.
 	FailureCount int
 	Warnings     []string
@@ -56,8 +58,39 @@ type PeerRecord struct {
 	Index      int
 	Deliveries []DeliveryBatch `json:",omitempty"`
 	Restarts   []Restart       `json:",omitempty"`
-	Usage      processUsage
-	Disk       diskRecord
+	Headers    []OrderEvent    `json:",omitempty"`
+	Handouts   []Handout       `json:",omitempty"`
+	Skips      []Skip          `json:",omitempty"`
+	// OtherEnvelopes holds those of the SentEnvelopeCount distinct envelopes that differ from the published ones.
+	OtherEnvelopes    []SentEnvelope `json:",omitempty"`
+	SentEnvelopeCount int64
+	Usage             processUsage
+	Disk              diskRecord
+}
+
+// OrderEvent is a time and the number of an order.
+type OrderEvent struct {
+	At    time.Duration
+	Order int
+}
+
+// Handout is an order that a consumer got.
+type Handout struct {
+	OrderEvent
+	RequestedAt time.Duration
+	Attempt     uint32
+}
+
+// Skip is a one-shot command that a consumer passed over.
+type Skip struct {
+	OrderEvent
+	IsReported bool
+}
+
+// SentEnvelope is an envelope that a peer had sent by a time.
+type SentEnvelope struct {
+	At      time.Duration
+	Encoded []byte
 }
 
 // diskRecord describes a peer's present disk. It started with HistoryCount orders, and the peer has reported

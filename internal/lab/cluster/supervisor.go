@@ -57,7 +57,7 @@ func (s *supervisor) installDirectory() error {
 	if err := s.directory.InstallUnsynced(identity, bootstrap); err != nil {
 		return err
 	}
-	return r.history.install(s.directory, s.record.Disk.HistoryCount)
+	return r.history.installIntact(s.directory, s.record.Disk.HistoryCount)
 }
 
 func (s *supervisor) addAction(action scenario.Action) {
@@ -167,7 +167,8 @@ func (s *supervisor) applyAction(action scenario.Action) error {
 		}
 		return s.startProcess(action.At)
 	case scenario.ActionTruncateHistory:
-		return s.replaceLog(action.Index)
+		s.startDiskRecord(action.Index)
+		return s.runner.history.installIntact(s.directory, action.Index)
 	case scenario.ActionPublish, scenario.ActionRotate:
 		return s.publishRecord(action)
 	}
@@ -193,14 +194,11 @@ func (s *supervisor) resetDisk(disk scenario.Disk) error {
 		s.startDiskRecord(0)
 		return os.RemoveAll(s.directory.StorePath())
 	case scenario.DiskOld:
-		return errors.Join(s.replaceLog(plan.CountHeldHistory(plan.Peers[s.index].GroupIndex)), copyStateFiles(s.getSnapshotPath(), s.getStatePath()))
+		historyCount := plan.CountHeldHistory(plan.Peers[s.index].GroupIndex)
+		s.startDiskRecord(historyCount)
+		return errors.Join(s.runner.history.install(s.directory, historyCount), copyStateFiles(s.getSnapshotPath(), s.getStatePath()))
 	}
 	return nil
-}
-
-func (s *supervisor) replaceLog(historyCount int) error {
-	s.startDiskRecord(historyCount)
-	return s.runner.history.install(s.directory, historyCount)
 }
 
 func (s *supervisor) startDiskRecord(historyCount int) {
@@ -244,35 +242,58 @@ func (s *supervisor) startProcess(startAt time.Duration) error {
 
 func (s *supervisor) handleEvent(p *childProcess, received *event) {
 	r := s.runner
-	if answer := received.Published; answer != nil {
-		r.mutex.Lock()
-		position := slices.Index(p.publishing, answer.Action)
-		if position >= 0 {
-			p.publishing = slices.Delete(p.publishing, position, position+1)
-		}
-		r.mutex.Unlock()
-		if position >= 0 { // Otherwise the record was published elsewhere during a pause.
-			r.closePublish(answer.Action, answer.Refusal)
-		}
-		return
+	if received.Published != nil {
+		s.handleAnswer(p, received.Published)
 	}
+	// A kill comes a little after its planned time, but the checker tells disks apart by planned times.
+	clampTime := func(at time.Duration) time.Duration { return min(max(at, p.startAt+1), p.stopAt-1) }
+	at := clampTime(received.At)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	switch {
+	for _, header := range received.Observed.Headers {
+		s.record.Headers = append(s.record.Headers, OrderEvent{clampTime(header.At), r.findOrderNumber(orderDigest{ID: header.ID})})
+	}
+	for _, envelope := range received.Observed.Envelopes {
+		if s.record.SentEnvelopeCount++; !r.signedEnvelopes[string(envelope)] && len(s.record.OtherEnvelopes) < maxOtherEnvelopeCount {
+			s.record.OtherEnvelopes = append(s.record.OtherEnvelopes, SentEnvelope{at, envelope})
+		}
+	}
+	for _, skip := range received.Skips {
+		s.record.Skips = append(s.record.Skips, Skip{OrderEvent{at, r.findOrderNumber(orderDigest{ID: skip.ID})}, skip.IsReported})
+	}
+	switch handout := received.Handout; {
 	case received.Usage != nil:
 		p.usage = received.Usage
 	case received.Started != nil:
 		s.record.Disk.ReportedCount = received.Started.ReportedCount
 		s.record.addRestart(r, p.startAt, received.Started.HeldOrders)
-	default:
-		// A kill comes a little after its planned time, but the checker tells disks apart by planned times.
-		batch := DeliveryBatch{At: min(max(received.At, p.startAt+1), p.stopAt-1)}
+	case handout != nil:
+		s.record.Handouts = append(s.record.Handouts, Handout{OrderEvent{at, r.findOrderNumber(handout.Digest)}, clampTime(handout.RequestedAt), handout.Attempt})
+	case len(received.Delivered) > 0:
+		batch := DeliveryBatch{At: at}
 		for _, digest := range received.Delivered {
 			batch.Orders = append(batch.Orders, r.findOrderNumber(digest))
 		}
 		s.record.Deliveries = append(s.record.Deliveries, batch)
 		s.record.Disk.ReportedCount += uint64(len(batch.Orders))
 	}
+}
+
+func (s *supervisor) handleAnswer(p *childProcess, answer *publishedEvent) {
+	r := s.runner
+	r.mutex.Lock()
+	position := slices.Index(p.publishing, answer.Action)
+	if position < 0 { // The record was published elsewhere during a pause.
+		r.mutex.Unlock()
+		return
+	}
+	if p.publishing = slices.Delete(p.publishing, position, position+1); answer.IsConfirmed {
+		r.record.Confirmed = append(r.record.Confirmed, answer.Action)
+	} else if answer.Refusal == "" {
+		p.unconfirmed = append(p.unconfirmed, answer.Action)
+	}
+	r.mutex.Unlock()
+	r.closePublish(answer.Action, answer.Refusal)
 }
 
 func (s *supervisor) publishRecord(action scenario.Action) error {
@@ -299,8 +320,9 @@ func (s *supervisor) publishRecord(action scenario.Action) error {
 func (s *supervisor) republishUnanswered(stoppedAt time.Duration) {
 	r := s.runner
 	r.mutex.Lock()
-	unanswered := s.process.publishing
-	s.process.publishing = nil
+	unanswered := slices.Concat(s.process.publishing, s.process.unconfirmed)
+	r.openPublishCount += len(s.process.unconfirmed)
+	s.process.publishing, s.process.unconfirmed = nil, nil
 	r.mutex.Unlock()
 	for _, action := range unanswered {
 		if r.ctx.Err() == nil {

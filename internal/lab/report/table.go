@@ -121,13 +121,12 @@ func (r *Report) listRemarks() []string {
 				g.Name, g.RefusedSuperseded, g.ForkAlarmCount, g.MisledCount, g.StaleCount))
 		}
 	}
-	var auditedCount, forgedCount int64
+	var auditedCount int64
 	for index := range r.Groups {
 		auditedCount += r.Groups[index].AuditedMessageCount
-		forgedCount += r.Groups[index].ForgedMessageCount
 	}
 	if auditedCount > 0 {
-		lines = append(lines, fmt.Sprintf("relayed by honest peers: %d forged of %d envelopes and pieces", forgedCount, auditedCount))
+		lines = append(lines, fmt.Sprintf("relayed by honest peers: %d forged of %d envelopes and pieces", r.Violations.RelayedForgery, auditedCount))
 	}
 	if h := r.Host; h != nil {
 		lines = append(lines, fmt.Sprintf("host: %d cores, %g%% busy (peak %g%%); packets late by %g / %g ms, syncs %g / %g ms (p50 / p99)",

@@ -52,6 +52,9 @@ func (n *node) startApplication(p *process, states map[string][]byte) {
 	a := &application{storage: consumerStorage{node: n}, stepAt: n.now}
 	readClock := func() time.Duration { return max(n.now, n.cpu.idleAt) - p.startedAt }
 	assess := func(id record.OrderID, targets []string) eligibility.Assessment {
+		if n.simulation.options.Defects[n.index] == DefectNoAssessment {
+			return eligibility.Assessment{}
+		}
 		return p.honestCore.AssessOrder(readClock(), id, targets)
 	}
 	var err error

@@ -30,7 +30,7 @@ type disk struct {
 	unannounced []orderset.Write
 	// published lists the orders in log that were published at this peer.
 	published []record.OrderID
-	// epoch counts the replacements of the disk.
+	// epoch changes with each replacement. It starts at 0 with a history, and at 1 on a device that has never run.
 	epoch uint64
 
 	state map[string][]byte
@@ -140,6 +140,7 @@ func (d *disk) buildIndex() *orderset.Index {
 	index := d.simulation.histories[d.historyCount].index.Clone()
 	for _, logged := range d.log {
 		entry := orderset.NewEntry(d.simulation.workload.Orders[logged.orderIndex].Verified)
+		entry.ArrivedAt = logged.deliveredAt
 		index.Insert(entry)
 	}
 	return index

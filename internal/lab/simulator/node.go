@@ -37,6 +37,11 @@ type node struct {
 	process *process // nil while the peer is stopped
 	device  credentials.Device
 
+	// A machine boots at its first start, and at the first one after each power loss.
+	isPowered bool
+	bootCount int
+	bootedAt  time.Duration
+
 	startCount                                 int
 	signatureCheckCount, certificateCheckCount int64
 	socketDropCount                            int64

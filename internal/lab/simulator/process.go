@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strconv"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/lab/hostile"
@@ -13,6 +14,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/internal/protocol/witness"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -47,7 +49,7 @@ type process struct {
 	stateWrites []peer.StateWrite
 	stateSyncAt time.Duration
 	// publishing holds the actions whose records the core has neither confirmed nor refused.
-	publishing []scenario.Action
+	publishing []publication
 }
 
 func (p *process) getNextTime() time.Duration {
@@ -67,7 +69,9 @@ func (n *node) startProcess(diskKind scenario.Disk, w *worker) {
 		s.cache.addCertificate(n.device.Certificate)
 		n.installConsumer()
 	}
-	n.startCount++
+	if n.startCount++; !n.isPowered {
+		n.isPowered, n.bootCount, n.bootedAt = true, n.bootCount+1, n.now
+	}
 	p := &process{startedAt: n.cpu.beginWork(n.now), orderSyncAt: scenario.Forever, stateSyncAt: scenario.Forever}
 	if err := n.createCore(p); err != nil {
 		panic(fmt.Sprintf("start %d failed: %v", n.startCount, err))
@@ -78,14 +82,14 @@ func (n *node) startProcess(diskKind scenario.Disk, w *worker) {
 
 // createCore builds the core of a process, at time 0 of its clock.
 func (n *node) createCore(p *process) (err error) {
-	config := n.buildConfig()
+	config := n.buildConfig(p.startedAt)
 	if !n.group.IsHonest() {
 		p.core, err = hostile.New(0, hostile.Config{
 			Workload: n.simulation.workload, PeerIndex: n.index, TimeZero: -p.startedAt, Census: n.simulation.census, Core: config,
 		})
 		return err
 	}
-	config.OnSend, config.Published, config.IsRecovering = n.auditMessage, n.disk.published, n.disk.epoch > 0
+	config.OnSend, config.Published = n.auditMessage, n.disk.published
 	if n.isTraced {
 		config.Interceptor = messageTracer{n}
 	}
@@ -96,7 +100,7 @@ func (n *node) createCore(p *process) (err error) {
 	return err
 }
 
-func (n *node) buildConfig() peer.Config {
+func (n *node) buildConfig(startedAt time.Duration) peer.Config {
 	s, logger := n.simulation, n.logger
 	if logger == nil {
 		logger = slog.New(slog.DiscardHandler)
@@ -104,6 +108,10 @@ func (n *node) buildConfig() peer.Config {
 	return peer.Config{
 		Chain: s.workload.Generations[0].Chain, Certificate: n.device.Certificate, DeviceKey: n.device.Key,
 		Bootstrap: slices.Clone(s.bootstrap), Index: n.disk.buildIndex(), Archive: &n.disk, State: n.disk.copyState(),
+		LogEpoch: n.disk.epoch, IsNeverRun: n.disk.epoch != 0 && !n.disk.isReplaced,
+		Clocks: witness.Clocks{
+			WallClock: func(now time.Duration) int64 { return n.readWallClock(startedAt + now) }, BootID: strconv.Itoa(n.bootCount), BootTime: startedAt - n.bootedAt,
+		},
 		Seed: s.plan.DeriveSeed(fmt.Sprintf("core/%d", n.startCount), n.index), PublicKeyCost: n.cpu.operationCost, Logger: logger,
 		VerifySignature: n.verifySignature, CipherSuite: newCipherSuite(n), Intern: s.cache.intern,
 		EncodePieces: n.encodePieces, DecodePayload: n.decodePayload, DecodeCertificate: s.cache.decodeCertificate, OnBan: n.countBan,
@@ -112,9 +120,9 @@ func (n *node) buildConfig() peer.Config {
 
 func (n *node) stopProcess(mode scenario.StopMode, w *worker) {
 	p := n.process
-	for _, action := range p.publishing {
-		action.At = n.now
-		w.outcomes = append(w.outcomes, publishOutcome{action: action})
+	for _, unconfirmed := range p.publishing {
+		unconfirmed.At = n.now
+		w.outcomes = append(w.outcomes, publishOutcome{action: unconfirmed.Action})
 	}
 	p.publishing = nil
 	switch mode {
@@ -128,6 +136,7 @@ func (n *node) stopProcess(mode scenario.StopMode, w *worker) {
 		}
 	case scenario.StopPowerLoss:
 		n.disk.truncateLog(n.disk.syncedCount)
+		n.isPowered = false
 	}
 	n.wasMisled, n.process = n.isMisled(), nil
 }
@@ -182,14 +191,17 @@ func (n *node) flushCore(now time.Duration, w *worker) {
 	if p.stateWrites = append(p.stateWrites, effects.StateWrites...); len(p.stateWrites) > 0 && p.stateSyncAt == scenario.Forever {
 		p.stateSyncAt = n.cpu.idleAt + stateSyncCount*syncTime
 	}
+	needsFlush := false
 	for _, result := range effects.PublishResults {
-		n.finishPublish(result, w)
+		needsFlush = n.advancePublication(now, result, w) || needsFlush
 	}
 	if effects.IsEligibilityChanged {
 		n.wakeApplication(true)
 	}
 	effects.Reset()
-	p.setTimer(now)
+	if p.setTimer(now); needsFlush {
+		n.flushCore(now, w)
+	}
 }
 
 func (p *process) setTimer(now time.Duration) {

@@ -5,21 +5,30 @@ import (
 	"fmt"
 	"slices"
 	"sort"
+	"time"
 
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
 	"marrowbasin.example/quorumcast/internal/protocol/chain"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
+	"marrowbasin.example/quorumcast/record"
 )
 
 // maxWarningCount limits the warnings of a report.
 const maxWarningCount = 20
 
-// publishOutcome is a publish or rotate action that did not succeed.
+// publication is a publish or rotate action that a process has not confirmed.
+type publication struct {
+	scenario.Action
+	id       record.Hash
+	isStored bool
+}
+
+// publishOutcome is the end of a publication. If it is neither confirmed nor refused, its entry peer has stopped.
 type publishOutcome struct {
 	// action has the time of the outcome.
-	action scenario.Action
-	// refusal is nil if the entry peer stopped before it answered.
-	refusal error
+	action      scenario.Action
+	isConfirmed bool
+	refusal     error
 }
 
 func getToken(action scenario.Action) uint64 { return uint64(action.Type)<<32 | uint64(action.Index) }
@@ -27,27 +36,36 @@ func getToken(action scenario.Action) uint64 { return uint64(action.Type)<<32 | 
 func (n *node) publishRecord(action scenario.Action, w *worker) {
 	p, signed := n.process, n.simulation.workload
 	now := n.cpu.beginWork(n.now) - p.startedAt
-	p.publishing = append(p.publishing, action)
+	var file *record.File
 	if action.Type == scenario.ActionRotate {
-		p.honestCore.PublishRotation(now, getToken(action), signed.Rotations[action.Index], chain.RotationOptions{AbandonsOrders: true})
+		file = signed.Rotations[action.Index]
+		p.honestCore.PublishRotation(now, getToken(action), file, chain.RotationOptions{AbandonsOrders: true})
 	} else {
-		p.honestCore.Publish(now, getToken(action), signed.Orders[action.Index].File)
+		file = signed.Orders[action.Index].File
+		p.honestCore.Publish(now, getToken(action), file)
 	}
+	p.publishing = append(p.publishing, publication{Action: action, id: file.ID()})
 	n.flushCore(now, w)
 }
 
-func (n *node) finishPublish(result peer.PublishResult, w *worker) {
+// advancePublication does what a publisher does with a result. It reports whether it has called the core.
+func (n *node) advancePublication(now time.Duration, result peer.PublishResult, w *worker) bool {
 	p := n.process
-	position := slices.IndexFunc(p.publishing, func(action scenario.Action) bool { return getToken(action) == result.Token })
+	position := slices.IndexFunc(p.publishing, func(open publication) bool { return getToken(open.Action) == result.Token })
 	if position < 0 {
-		return // The record was published elsewhere during a pause.
+		return false // The record was published elsewhere during a pause.
 	}
-	action := p.publishing[position]
-	p.publishing = slices.Delete(p.publishing, position, position+1)
-	if result.Err != nil {
-		action.At = n.now
-		w.outcomes = append(w.outcomes, publishOutcome{action, result.Err})
+	switch open := &p.publishing[position]; {
+	case !open.isStored && result.Err == nil:
+		open.isStored = true
+		p.honestCore.Confirm(now, result.Token, open.id)
+		return true
+	case !open.isStored || result.Confirmation.IsConfirmed:
+		open.At = n.now
+		w.outcomes = append(w.outcomes, publishOutcome{open.Action, result.Err == nil, result.Err})
+		p.publishing = slices.Delete(p.publishing, position, position+1)
 	}
+	return false
 }
 
 // signRotation signs the next rotation over the log of its entry peer, and the orders that follow it.
@@ -73,6 +91,10 @@ func (s *Simulation) handleOutcomes(outcomes []publishOutcome) {
 	})
 	for _, outcome := range outcomes {
 		action := outcome.action
+		if outcome.isConfirmed {
+			s.checker.RecordConfirmation(action)
+			continue
+		}
 		var name string
 		var groupIndex int
 		if action.Type == scenario.ActionRotate {

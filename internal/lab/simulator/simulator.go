@@ -55,6 +55,8 @@ const (
 	DefectNoVerification
 	// DefectWrongPieces changes a byte of each piece that the peer encodes.
 	DefectWrongPieces
+	// DefectNoAssessment hides from the consumer what the core knows about an order.
+	DefectNoAssessment
 )
 
 // Options configures a simulation. Only Defects affects the report.
@@ -123,13 +125,17 @@ func New(plan *scenario.Plan, options Options) *Simulation {
 	}
 	s.registerOrders()
 	s.buildHistories()
+	var firstEpoch uint64
+	if plan.HistoryCount == 0 {
+		firstEpoch = 1
+	}
 	for index := range plan.Peers {
 		group := plan.GetGroup(index)
 		s.nodes = append(s.nodes, &node{
 			simulation: s, index: index, group: group, now: plan.Start, access: netmodel.NewAccess(plan, index),
 			extraLookahead: minDelays[plan.Peers[index].GroupIndex] - s.windowLength,
 			cpu:            processor{operationCost: scenario.ConvertMilliseconds(group.VerifyMilliseconds), idleAt: plan.Start},
-			disk:           disk{simulation: s, historyCount: plan.HistoryCount, state: map[string][]byte{}},
+			disk:           disk{simulation: s, historyCount: plan.HistoryCount, epoch: firstEpoch, state: map[string][]byte{}},
 		})
 	}
 	s.attachLoggers()
@@ -142,6 +148,7 @@ func (s *Simulation) buildHistories() {
 	for index := range entries {
 		order := s.workload.Orders[index].Verified
 		entries[index], storeEntries[index] = orderset.NewEntry(order), newStoreEntry(order, uint64(index+1))
+		entries[index].ArrivedAt = storeEntries[index].DeliveredAt
 	}
 	counts := []int{0, len(entries)}
 	for groupIndex := range s.plan.Scenario.Groups {

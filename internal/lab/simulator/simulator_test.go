@@ -106,10 +106,11 @@ func TestCheckerCatchesBrokenPeers(t *testing.T) {
 
 func TestAuditCatchesPeersThatRelayForgedData(t *testing.T) {
 	for name, defects := range map[string]map[int]Defect{
-		"no defect": nil, "no verification": {0: DefectNoVerification}, "wrong pieces": {0: DefectWrongPieces},
+		"no defect": nil, "no verification": {0: DefectNoVerification, 1: DefectNoVerification}, "wrong pieces": {0: DefectWrongPieces, 1: DefectWrongPieces},
 	} {
 		// The restart makes the cellular peers fetch the history, so reconciliation is audited too.
-		description := buildFleet(1, 4, append(newRestart(1, 2, scenario.StopKill, scenario.DiskEmpty),
+		// A forger sends provable forgeries only to its second victim.
+		description := buildFleet(2, 4, append(newRestart(1, 2, scenario.StopKill, scenario.DiskEmpty),
 			scenario.NewPublishEvent(5, "wired", 60, scenario.NewStream(6, 100, 5000)))...)
 		description.History = &scenario.History{Stream: scenario.NewStream(10, 100, 3000, 65536), Days: 1}
 		// Most forgers are banned for a forgery that needs no signature check, so a few would not always reach the defect.
@@ -118,7 +119,7 @@ func TestAuditCatchesPeersThatRelayForgedData(t *testing.T) {
 		description.Groups = append(description.Groups, forgers)
 		result := finishRun(t, newSimulation(t, description, Options{Defects: defects}))
 		wired, cellular := result.FindGroup("wired"), result.FindGroup("cellular")
-		if wired.AuditedMessageCount == 0 || wired.ForgedMessageCount > 0 != (defects != nil) || cellular.ForgedMessageCount > 0 {
+		if wired.AuditedMessageCount == 0 || wired.ForgedMessageCount > 0 != (defects != nil) || int64(result.Violations.RelayedForgery) != wired.ForgedMessageCount {
 			t.Errorf("%s: %d of the wired peer's %d messages and %d of the others' are forged, expected some exactly at a peer with a defect",
 				name, wired.ForgedMessageCount, wired.AuditedMessageCount, cellular.ForgedMessageCount)
 		}

@@ -250,6 +250,9 @@ func (d *Daemon) Call(use func(now time.Duration, core *peer.Peer)) { d.loop.cal
 // Store returns the log, for reading.
 func (d *Daemon) Store() *store.Store { return d.store }
 
+// Consumers returns the peer's durable consumers.
+func (d *Daemon) Consumers() *delivery.Consumers { return d.consumers }
+
 // GetChain returns the peer's current chain.
 func (d *Daemon) GetChain() (chain *record.Chain) {
 	d.Call(func(_ time.Duration, core *peer.Peer) { chain = core.Chain() })

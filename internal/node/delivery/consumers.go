@@ -117,7 +117,7 @@ func (c *Consumers) Next(ctx context.Context, name string, epoch uint64) (client
 	c.recordRequest(name, 1)
 	defer c.recordRequest(name, -1)
 	for {
-		consumersChanged, logChanged := c.getChangeSignal(), c.log.store.Changed()
+		consumersChanged, logChanged := c.Changed(), c.log.store.Changed()
 		if delivery, isFound, err := c.TakeNext(name, epoch); isFound || err != nil {
 			return delivery, isFound, err
 		}
@@ -226,7 +226,8 @@ func (c *Consumers) signalChange() {
 	}
 }
 
-func (c *Consumers) getChangeSignal() <-chan struct{} {
+// Changed returns a channel that is closed at the next Wake or Acknowledge.
+func (c *Consumers) Changed() <-chan struct{} {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.changed == nil {

@@ -1,0 +1,69 @@
+package cluster
+
+import (
+	"bytes"
+	"hash/maphash"
+	"sync"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/lab/audit"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// coreObserver collects what an honest core verifies and sends until the process's next event, which keeps system calls
+// off the forwarding path. As an audit.Reference, it leaves the envelopes to the runner and does not check bodies.
+type coreObserver struct {
+	clock clock
+	seed  maphash.Seed
+
+	// mutex guards the fields below.
+	mutex   sync.Mutex
+	pending observations
+	// sentEnvelopes has the hash of each envelope that the process has sent.
+	sentEnvelopes map[uint64]bool
+}
+
+type observations struct {
+	Headers []verifiedHeader
+	// Envelopes holds those that the process has sent for the first time.
+	Envelopes [][]byte
+}
+
+type verifiedHeader struct {
+	At time.Duration
+	ID record.OrderID
+}
+
+func newCoreObserver(clock clock) *coreObserver {
+	return &coreObserver{clock: clock, seed: maphash.MakeSeed(), sentEnvelopes: map[uint64]bool{}}
+}
+
+func (o *coreObserver) addHeader(id record.OrderID) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.pending.Headers = append(o.pending.Headers, verifiedHeader{o.clock.now(), id})
+}
+
+func (o *coreObserver) addMessage(kind wire.Kind, body, tail []byte) {
+	audit.CheckMessage(o, kind, body, tail)
+}
+
+func (o *coreObserver) takeObservations() (taken observations) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	taken, o.pending = o.pending, observations{}
+	return taken
+}
+
+func (o *coreObserver) IsGenuineEnvelope(encoded []byte) bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if hash := maphash.Bytes(o.seed, encoded); !o.sentEnvelopes[hash] {
+		o.sentEnvelopes[hash], o.pending.Envelopes = true, append(o.pending.Envelopes, bytes.Clone(encoded))
+	}
+	return true
+}
+
+func (*coreObserver) IsGenuinePiece(uint64, int, []byte) bool { return true }
+func (*coreObserver) IsGenuineBodyData([]byte) bool           { return true }

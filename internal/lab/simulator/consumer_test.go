@@ -1,0 +1,83 @@
+package simulator
+
+import (
+	"testing"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/lab/scenario"
+)
+
+// buildValveFleet publishes orders of two subjects and one-shot commands, and then replaces the disks of the cellular peers.
+func buildValveFleet(disk scenario.Disk) *scenario.Scenario {
+	stream := scenario.NewStream(40, 100, 20_000)
+	stream.SubjectCount, stream.OneShotPercent = 2, 30
+	final := scenario.NewStream(4, 60_000)
+	final.SubjectCount = 2
+	description := buildFleet(4, 4, append(newRestart(60, 61, scenario.StopPowerLoss, disk),
+		scenario.NewPublishEvent(1, "wired", 3000, stream), scenario.NewPublishEvent(10, "wired", 60, final))...)
+	description.Groups[0].SeedCount = 3
+	return description
+}
+
+func TestConsumersActWronglyWithoutTheCoresAssessment(t *testing.T) {
+	for _, disk := range []scenario.Disk{scenario.DiskEmpty, scenario.DiskOld} {
+		requirePass(t, finishRun(t, newSimulation(t, buildValveFleet(disk), Options{})))
+		defects := map[int]Defect{4: DefectNoAssessment, 5: DefectNoAssessment, 6: DefectNoAssessment, 7: DefectNoAssessment}
+		found := finishRun(t, newSimulation(t, buildValveFleet(disk), Options{Defects: defects})).Violations
+		if found.Reverted == 0 || found.Stale == 0 || found.Repeated == 0 {
+			t.Errorf("disk %s: %v; expected reverted, stale and repeated orders", disk, found)
+		}
+	}
+}
+
+// The order's append takes one sync, and the consumer's state two.
+func TestLatencyIncludesTheConsumersSyncs(t *testing.T) {
+	description := buildFleet(3, 1, scenario.NewPublishEvent(1, "wired", 1, scenario.NewStream(1, 100)))
+	description.Loss, description.Groups[1].FsyncMilliseconds = scenario.NewLoss(0), 1000
+	if latency := finishRun(t, newSimulation(t, description, Options{})).FindGroup("cellular").Small.Max; latency < 3000 || latency > 3900 {
+		t.Errorf("latency is %g ms, expected three syncs of 1000 ms and the path's delay", latency)
+	}
+}
+
+// The stops fall into every sync of the command's handout and of its acknowledgement.
+func TestCommandIsNeitherRepeatedNorSkippedAtACrash(t *testing.T) {
+	command := scenario.NewStream(1, 100)
+	command.OneShotPercent = 100
+	for _, mode := range []scenario.StopMode{scenario.StopKill, scenario.StopPowerLoss} {
+		for stopSeconds := 1.5; stopSeconds < 7; stopSeconds++ {
+			description := buildFleet(3, 1, append(newRestart(stopSeconds, 10, mode, scenario.DiskKept), scenario.NewPublishEvent(1, "wired", 1, command))...)
+			description.Loss, description.Groups[1].FsyncMilliseconds = scenario.NewLoss(0), 1000
+			requirePass(t, finishRun(t, newSimulation(t, description, Options{})))
+		}
+	}
+}
+
+func TestOrderThatOnlyItsEntryPeerStoredIsPublishedAgain(t *testing.T) {
+	partition := scenario.NewEvent(0, scenario.EventPartition)
+	partition.Sides = [][]string{{"wired"}, {"cellular"}}
+	simulation := newSimulation(t, buildFleet(3, 1, append(newRestart(100, 102, scenario.StopKill, scenario.DiskEmpty),
+		partition, scenario.NewPublishEvent(1, "cellular", 1, scenario.NewStream(1, 100)), scenario.NewEvent(101, scenario.EventHeal))...), Options{})
+	if err := simulation.RunUntil(t.Context(), 99*time.Second); err != nil || !simulation.nodes[3].disk.containsOrder(0) {
+		t.Fatalf("the entry peer lacks the order before its stop: error %v", err)
+	}
+	if requirePass(t, finishRun(t, simulation)); !simulation.nodes[0].disk.containsOrder(0) {
+		t.Error("the order never reached the bootstrap peer")
+	}
+}
+
+// A day's orders precede the rotation by more than their deadline, so it excuses the loss of none.
+func TestEveryOrderBeforeARotationArrives(t *testing.T) {
+	rotation := scenario.NewEvent(70, scenario.EventRotate)
+	rotation.From = "cellular"
+	requirePass(t, finishRun(t, newSimulation(t, buildFleet(3, 3, scenario.NewPublishEvent(0, "wired", 600, scenario.NewStream(350, 100)), rotation), Options{})))
+}
+
+// The forgers know each order at once, and are closer to the wired peers than its entry peer is.
+func TestForgeryThatOvertakesItsOrderIsNeitherStoredNorRelayed(t *testing.T) {
+	description := buildFleet(20, 1, scenario.NewPublishEvent(0, "cellular", 300, scenario.NewStream(50, 100)))
+	forgers := scenario.NewGroup("forge", 5, description.Groups[0].Link)
+	forgers.Behavior, forgers.ForgedPerSecond = scenario.BehaviorForge, 50
+	description.Groups = append(description.Groups, forgers)
+	description.Groups[1].Link.DelayMilliseconds = 300
+	requirePass(t, finishRun(t, newSimulation(t, description, Options{})))
+}

@@ -43,8 +43,9 @@ type entry struct {
 
 type orderRecord struct {
 	id, payloadHash [32]byte
-	entry           entry
-	isRefused       bool
+	// entry decides who has the live deadline, and lastEntry is the latest publication.
+	entry, lastEntry entry
+	isRefused        bool
 	// confirmation is nil until an entry peer reports success.
 	confirmation *entry
 }
@@ -72,7 +73,7 @@ func New(plan *scenario.Plan) *Checker {
 	for _, action := range plan.Actions {
 		switch action.Type {
 		case scenario.ActionPublish:
-			c.orders[action.Index].entry = entry{action.Peer, action.At}
+			c.orders[action.Index] = orderRecord{entry: entry{action.Peer, action.At}, lastEntry: entry{action.Peer, action.At}}
 		case scenario.ActionRotate:
 			c.rotations[action.Index] = entry{action.Peer, action.At}
 		}
@@ -101,8 +102,12 @@ func (c *Checker) RecordOrder(orderIndex int, id, payloadHash [32]byte) {
 // confirmed. That peer becomes the entry peer if the live period has not ended. A rotation keeps its first entry peer,
 // whose log it seals.
 func (c *Checker) RecordEntry(action scenario.Action) {
-	if action.Type == scenario.ActionPublish && action.At < c.plan.Orders[action.Index].At+LiveTimeout {
-		c.orders[action.Index].entry = entry{action.Peer, action.At}
+	if action.Type != scenario.ActionPublish {
+		return
+	}
+	order := &c.orders[action.Index]
+	if order.lastEntry = (entry{action.Peer, action.At}); action.At < c.plan.Orders[action.Index].At+LiveTimeout {
+		order.entry = order.lastEntry
 	}
 }
 

@@ -69,7 +69,20 @@ func newHolders(c *Checker) *holders {
 		}
 		h.history = append(h.history, history.merge())
 	}
+	for orderIndex := c.plan.HistoryCount; orderIndex < len(c.orders); orderIndex++ {
+		h.addEntryPeer(orderIndex)
+	}
 	return h
+}
+
+// addEntryPeer makes the process that was handed an order a holder of it, so that the order is due even if that process never stores it.
+func (h *holders) addEntryPeer(orderIndex int) {
+	last := h.Checker.orders[orderIndex].lastEntry
+	peer := &h.plan.Peers[last.peerIndex]
+	if running, isRunning := peer.Running.Find(last.at); isRunning && !h.peers[last.peerIndex].isExcluded && !h.isLogOnly {
+		held := scenario.AppendIntersection(nil, h.plan.ListAvailableTimes(last.peerIndex), scenario.Intervals{{Start: last.at, End: running.End}})
+		h.getOrder(orderIndex).available[peer.GroupIndex].add(held)
+	}
 }
 
 func (h *holders) addPeer(peerIndex int, history *intervalUnion) {

@@ -10,10 +10,12 @@ import (
 	"time"
 
 	"golang.org/x/crypto/ssh"
+	"golang.org/x/sync/errgroup"
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/node/datadir"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
+	"marrowbasin.example/quorumcast/record"
 )
 
 // keyCeremony holds the files of a rotation in which every administrator renews a key.
@@ -26,19 +28,28 @@ type keyCeremony struct {
 func startKeyCeremony(t *testing.T, peerCount int) *keyCeremony {
 	k := &keyCeremony{cluster: startCluster(t, peerCount), directory: t.TempDir()}
 	k.chainPath = k.writeFile("chain", k.Network.Chain.Armor())
-	k.rotationPath, k.supplementPath = filepath.Join(k.directory, "rotation"), filepath.Join(k.directory, "supplement")
-	writeKey := func(name string, key credentials.Key) string {
-		block, err := ssh.MarshalPrivateKey(key.Private, "")
-		requireSuccess(t, err)
-		k.writeFile(name+".pub", ssh.MarshalAuthorizedKey(key.Signer.PublicKey()))
-		return k.writeFile(name, pem.EncodeToMemory(block))
-	}
+	k.supplementPath = filepath.Join(k.directory, "supplement")
 	for _, administrator := range k.Network.Administrators {
-		renewedPath := writeKey(administrator.Name+"-renewed", k.Network.NewKey(administrator.Name, "renewed"))
-		k.oldKeyPaths, k.newKeyPaths = append(k.oldKeyPaths, writeKey(administrator.Name, administrator)), append(k.newKeyPaths, renewedPath)
-		k.administratorFlags = append(k.administratorFlags, fmt.Sprintf("--admin=%s=%s.pub", administrator.Name, renewedPath))
+		k.newKeyPaths = append(k.newKeyPaths, k.writeKey(administrator.Name, administrator))
 	}
+	k.renewKeys("second")
 	return k
+}
+
+// renewKeys prepares the keys of the next rotation.
+func (k *keyCeremony) renewKeys(generationName string) {
+	k.rotationPath, k.oldKeyPaths, k.newKeyPaths, k.administratorFlags = filepath.Join(k.directory, generationName), k.newKeyPaths, nil, nil
+	for _, administrator := range k.Network.Administrators {
+		path := k.writeKey(administrator.Name+"-"+generationName, k.Network.NewKey(administrator.Name, generationName))
+		k.newKeyPaths, k.administratorFlags = append(k.newKeyPaths, path), append(k.administratorFlags, fmt.Sprintf("--admin=%s=%s.pub", administrator.Name, path))
+	}
+}
+
+func (k *keyCeremony) writeKey(name string, key credentials.Key) string {
+	block, err := ssh.MarshalPrivateKey(key.Private, "")
+	requireSuccess(k.t, err)
+	k.writeFile(name+".pub", ssh.MarshalAuthorizedKey(key.Signer.PublicKey()))
+	return k.writeFile(name, pem.EncodeToMemory(block))
 }
 
 func (k *keyCeremony) writeFile(name string, content []byte) string {
@@ -158,4 +169,35 @@ func TestRotationIsNotDraftedFromARecoveringPeer(t *testing.T) {
 	k.startPeers(0, 1)
 	k.waitForConvergence(catchUpDeadline)
 	requireSubstrings(t, runProgram(t, executable, k.buildDraftCommand(2)...), "1 orders of generation 1")
+}
+
+func TestMoreOrdersThanOneListHoldsAreAdoptedAndCarriedOver(t *testing.T) {
+	t.Parallel()
+	k := startKeyCeremony(t, 4)
+	controlRoom := k.Peers[0].Directory
+	k.stopPeers(3)
+	k.draftAndSignRotation()
+	var group errgroup.Group
+	group.SetLimit(32)
+	for index := range record.MaxListLength + 1 {
+		order := k.newOrder(fmt.Sprint("intake/", index), nil)
+		k.published = append(k.published, order)
+		group.Go(func() error {
+			_, err := k.Peers[0].Client.Publish(t.Context(), order.File.Armor())
+			return err
+		})
+	}
+	requireSuccess(t, group.Wait())
+	runProgram(t, executable, "supplement", "create", "--chain", k.chainPath, "--rotation", k.rotationPath, "--data", controlRoom, "--out", k.supplementPath)
+	for _, path := range []string{k.supplementPath, k.supplementPath + ".2"} {
+		k.signRecord(path, k.supplementPath+".chain", k.newKeyPaths)
+	}
+	runProgram(t, executable, "publish", "--data", controlRoom, k.supplementPath+".2", k.rotationPath, k.supplementPath)
+	runProgram(t, executable, "chain", "export", "--data", controlRoom, "--out", k.chainPath)
+
+	k.renewKeys("third")
+	k.draftAndSignRotation()
+	runProgram(t, executable, "publish", "--data", controlRoom, k.rotationPath)
+	k.startPeers(3)
+	k.waitForConvergence(catchUpDeadline)
 }

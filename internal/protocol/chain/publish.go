@@ -41,7 +41,9 @@ func (s *Synchronizer) Publish(now time.Duration, file *record.File, options Rot
 		return false, ErrChainInDoubt
 	}
 	encoded, err := s.chain.VerifyFile(file, s.config.VerifySignature)
-	if err != nil {
+	if errors.Is(err, record.ErrUnknownGeneration) && file.Type() == record.TypeSupplement {
+		return false, fmt.Errorf("%w; publish it in one command with its rotation", err)
+	} else if err != nil {
 		return false, err
 	}
 	defer s.update(now)

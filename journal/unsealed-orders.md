@@ -38,6 +38,9 @@ Simulated at 20% loss, five seeds: the control room had the report 17 to 20 s af
 from a 9.6 kbit/s one. Three devices with 1,024 forgeries each cost a relay 1.1 MB and 8,600 signature checks, and then nothing;
 50 genuine reports crossed the full tables in 26 s.
 
+In a trial build, the 60 attackers of `leaked-old-keys` at scale 0.15 each sent 4 new forged reports a second on every link. Nothing was
+missed or misdelivered, and small orders reached the last peer in 2.22 s (2.29 s without). A 4G peer received 3.4 MB instead of 0.7 MB (one seed).
+
 The first version had one cursor for each link, so a new report waited behind a replay of up to 64 s on each hop. New reports now go first.
 A test first expected the flood to settle in 10 minutes. It takes 16, because a leaf forwards 16 reports in 5 s.
 

@@ -22,7 +22,7 @@ var conditions = []struct {
 		func(_ *Survey, r *receipt) bool { return r.UnsealedAlarm }},
 	{"disk", "cannot write to their disk",
 		func(_ *Survey, r *receipt) bool { return r.DiskAlarm }},
-	{"recovering", "have lost their log and are still recovering; 'quorumcast status' there says what they wait for",
+	{"recovering", "started on an empty or restored disk, and are still recovering; 'quorumcast status' there says what they wait for",
 		func(_ *Survey, r *receipt) bool { return r.RecoveringAlarm }},
 	{"successor_overdue", "know of a later order with the same subject, whose payload is overdue",
 		func(_ *Survey, r *receipt) bool { return r.SuccessorOverdueAlarm }},

@@ -19,7 +19,7 @@ const (
 )
 
 // Goal is the condition that a station must reach for a survey to end early. While the survey runs, a station
-// is asked again if it is short of its goal, or has an order that is held, pending or failed.
+// is asked again if it is short of its goal, is recovering, or has an order that is held, pending or failed.
 type Goal uint8
 
 // Each goal includes the one before it.
@@ -163,7 +163,7 @@ func (c *Collection) addReceipt(serial uint32, key record.DeviceKey, receipt *Re
 	if station.hasReachedGoal = station.Goal.isReachedBy(receipt.Results); station.hasReachedGoal {
 		c.openCount--
 	}
-	station.isFinal = station.hasReachedGoal && receipt.Results.isSettled() && !receipt.Results.Contains(StateFailed)
+	station.isFinal = station.hasReachedGoal && receipt.Results.isSettled() && !receipt.Results.Contains(StateFailed) && receipt.Alarms&AlarmRecovering == 0
 	if !station.isChanged {
 		c.changedIndexes = append(c.changedIndexes, int32(index))
 	}

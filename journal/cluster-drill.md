@@ -130,3 +130,37 @@ The run had no rotation, and found nothing to fix in the daemon or the store.
 
 As a control, 10 more machines ran a build without the sync of an append, through the same cut of all machines. It failed
 with 19,770 lost deliveries, so the cut and the judgement both work.
+
+## Agreement with the simulator
+
+These times end at the log, not at a consumer. Each cell is simulated / real, from one run on AMD EPYC virtual machines behind tunnels with an MTU of 1,500.
+
+`compare-mixed` with 60 s of warm-up and 80 s of duration, on 50 machines with 5 cores, none of them limited:
+
+| group | small p50, ms | small p99 | large p50 | large p99 | sent, kB |
+|---|---|---|---|---|---|
+| wired | 28 / 30 | 42 / 56 | 78 / 88 | 417 / 425 | 8,983 / 9,133 |
+| cellular | 64 / 67 | 79 / 93 | 168 / 178 | 1,210 / 1,261 | 257 / 253 |
+| radio | 92 / 94 | 368 / 360 | 283 / 294 | 1,795 / 1,803 | 143 / 143 |
+
+`basin-drill`: 20,000 peers on 1,000 machines with two cores (eight with four), of which 100 lost power. It **passed, with no violation and no missed deadline**.
+Wired peers ran at nice -8. Times in seconds are those of the last peer.
+
+| group | small p50, ms | small, s | large, s | catch-up, s | CPU, s | sent, kB | real peak, MiB |
+|---|---|---|---|---|---|---|---|
+| wired | 45 / 57 | 0.3 / 2.5 | 0.5 / 1.0 | 1.4 / 2.6 | 8.4 / 11.0 | 34,377 / 34,310 | 33 |
+| router_4g | 100 / 118 | 0.9 / 2.7 | 0.9 / 1.3 | 1.4 / 3.0 | 3.0 / 4.0 | 1,504 / 1,429 | 24 |
+| cellular_4g | 100 / 116 | 1.2 / 2.9 | 0.9 / 1.3 | 1.7 / 3.0 | 1.2 / 1.4 | 352 / 356 | 23 |
+| tablet_4g | 100 / 116 | 0.9 / 2.6 | 0.9 / 1.2 | 1.2 / 2.7 | 1.1 / 1.2 | 278 / 279 | 23 |
+| lte_m | 254 / 238 | 2.8 / 4.4 | 2.7 / 2.9 | 5.2 / 4.9 | 2.5 / 1.1 | 151 / 151 | 23 |
+| valley_router | 109 / 143 | 0.6 / 2.4 | 1.0 / 1.2 | 7.0 / 9.3 | 3.2 / 3.9 | 2,180 / 2,091 | 24 |
+| valley | 109 / 131 | 0.7 / 2.8 | 1.3 / 1.3 | 30.7 / 34.1 | 1.3 / 1.5 | 531 / 523 | 23 |
+| region | 116 / 145 | 0.9 / 3.5 | 0.9 / 1.3 | 7.6 / 8.9 | 0.6 / 0.6 | 143 / 146 | 23 |
+
+The figures that differ by more than half have these causes:
+
+- **The last small order.** The machines that lost power resumed 3 to 4 s late, so their 2,000 peers started, 20 at a time on two cores, just as four orders were published.
+  All other 4G and wired peers had those within 0.5 s. Given the same late start, the simulator's slowest order is one of the four too, at 0.9 to 1.3 s; it charges nothing for starting a process.
+  The last catch-up in the first four groups is that of the same restarted peers, and the region's 8,000 peers start eight at a time on each machine.
+- **Large orders at wired peers, and the 99th percentiles.** Ten peers share each core, and packets were 36 ms late (p99); the report counts 476 machines as limited. The simulator gives each peer its own.
+- **CPU time of `lte_m`.** The simulator gives it a processor that is 31 times slower; real processes all have the same one.

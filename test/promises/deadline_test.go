@@ -75,7 +75,7 @@ func (c *checker) isHeldBefore(id string, limit time.Duration) bool {
 	return false
 }
 
-// extendDeadlines applies the rule of docs/scenarios.md for slow links. The orders enter a queue that drains at half of
+// extendDeadlines applies the rule of docs/lab.md for slow links. The orders enter a queue that drains at half of
 // downlinkKbit, and each deadline is extended to the end of its busy period, except that of a small live order.
 func (c *checker) extendDeadlines(obligations []obligation, downlinkKbit float64) {
 	slices.SortFunc(obligations, func(a, b obligation) int { return cmp.Compare(a.start, b.start) })

@@ -64,7 +64,7 @@ type Report struct {
 }
 
 // HostLoad shows whether the machines of a run on real processes kept up with the modelled links.
-// docs/cluster.md defines every key.
+// docs/lab.md describes it.
 type HostLoad struct {
 	MachineCount                int       `json:"machine_count"`
 	LimitedMachineCount         int       `json:"limited_machine_count"`
@@ -79,7 +79,7 @@ type HostLoad struct {
 }
 
 // Group is the outcome of one honest group. Byte and check counts are means per peer; docs/lab.md
-// defines every key.
+// defines the main keys.
 type Group struct {
 	Name                  string    `json:"name"`
 	PeerCount             int       `json:"peer_count"`

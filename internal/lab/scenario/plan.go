@@ -87,8 +87,8 @@ type Order struct {
 	FromGroup int
 }
 
-// oneShotLifetime is the time from the issue of a one-shot command to its expiry.
-const oneShotLifetime = 24 * time.Hour
+// oneShotLifetime is the time from the issue of a one-shot command to its expiry, as "order create" sets it by default.
+const oneShotLifetime = time.Hour
 
 // GetExpiry returns when the order expires, or Forever.
 func (o *Order) GetExpiry() time.Duration {

@@ -26,6 +26,8 @@ type Client struct {
 	// OnRetry, if set before the first request, is told why a method that waits
 	// for the daemon is waiting, at most once a minute for each call.
 	OnRetry func(error)
+	// SkipsConfirmation makes Publish and PublishRotation return once the record is on this peer's disk.
+	SkipsConfirmation bool
 
 	dataDirectory string
 	transport     *http.Transport
@@ -35,13 +37,6 @@ type Client struct {
 // has a connection of its own, so the client needs no closing.
 func New(dataDirectory string) *Client {
 	return &Client{dataDirectory: dataDirectory, transport: newTransport(datadir.Directory(dataDirectory).SocketPath())}
-}
-
-// Publish hands a text-armored, fully signed record to the peer, and returns
-// once the record is on the peer's disk. Publishing a record again succeeds.
-func (c *Client) Publish(ctx context.Context, armoredRecord []byte) (result PublishResult, err error) {
-	err = c.Call(ctx, http.MethodPost, "/v1/records", armoredRecord, &result)
-	return result, err
 }
 
 // GetStatus returns the peer's state and health.

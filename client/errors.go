@@ -27,6 +27,9 @@ const (
 	CodeConsumerReplaced Code = "consumer_replaced"
 	// CodeRateLimited means that too many surveys were started. The message says when to try again.
 	CodeRateLimited Code = "rate_limited"
+	// CodeLocal and CodeUnwitnessed mean that a record is stored and spreads, but has that PublishStatus.
+	CodeLocal       Code = "local"
+	CodeUnwitnessed Code = "unwitnessed"
 	// CodeUnavailable means that the request may succeed later, for example once
 	// the disk has space.
 	CodeUnavailable Code = "unavailable"

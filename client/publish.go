@@ -1,10 +1,101 @@
 package client
 
+import (
+	"context"
+	"net/http"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// MaxConfirmationCount is the most records that one ConfirmationRequest may name.
+const MaxConfirmationCount = 200
+
+// PublishStatus is the outcome of a publication. In each case the record is on the peer's disk, and spreads.
+type PublishStatus string
+
+// The values of PublishStatus.
+const (
+	// StatusConfirmed means that two other peers have the record on disk, one of them a witness.
+	// In a network of two, the other peer suffices.
+	StatusConfirmed PublishStatus = "confirmed"
+	// StatusUnwitnessed means that other peers have confirmed the record, but no witness, or only one peer.
+	StatusUnwitnessed PublishStatus = "unwitnessed"
+	// StatusLocal means that no other peer has confirmed the record.
+	StatusLocal PublishStatus = "local"
+	// StatusSuperseded and StatusExpired mean that default consumers will not act on the order.
+	StatusSuperseded PublishStatus = "superseded"
+	StatusExpired    PublishStatus = "expired"
+)
+
 // PublishResult describes a record that is on the peer's disk.
 type PublishResult struct {
 	// Type is the record type, such as "order" or "rotation".
 	Type string `json:"type"`
 	ID   string `json:"id"`
 	// Duplicate is true if the peer already held the record.
-	Duplicate bool `json:"duplicate"`
+	Duplicate bool          `json:"duplicate"`
+	Status    PublishStatus `json:"status"`
+	// SupersededBy is the ID of a later order of the same subject, for StatusSuperseded.
+	SupersededBy string `json:"superseded_by,omitempty"`
+}
+
+// ApplyConfirmation updates the status of a record that was only stored, from the result of Confirm. It returns
+// an Error with CodeLocal or CodeUnwitnessed unless the record is confirmed.
+func (r *PublishResult) ApplyConfirmation(status PublishStatus) error {
+	if status != StatusConfirmed || r.Status == StatusLocal {
+		r.Status = status
+	}
+	const nextStep = "it still spreads while this peer runs; check 'quorumcast status', then publish it again, here or at another peer"
+	switch status {
+	case StatusConfirmed:
+		return nil
+	case StatusUnwitnessed:
+		return NewError(CodeUnwitnessed, "%s %s is not confirmed by both a witness and a second peer; %s", r.Type, r.ID, nextStep)
+	default:
+		return NewError(CodeLocal, "%s %s is only on this peer's disk, since no other peer has confirmed it; %s", r.Type, r.ID, nextStep)
+	}
+}
+
+// ConfirmationRequest names records on the peer's disk.
+type ConfirmationRequest struct {
+	IDs []string `json:"ids"`
+}
+
+// ConfirmationResponse has StatusConfirmed, StatusUnwitnessed or StatusLocal for each of ConfirmationRequest.IDs.
+type ConfirmationResponse struct {
+	Statuses []PublishStatus `json:"statuses"`
+}
+
+// Publish hands a text-armored, fully signed record to the peer, and returns once it is on other peers' disks too.
+// Otherwise the error has CodeLocal or CodeUnwitnessed. Publishing a record again is safe.
+func (c *Client) Publish(ctx context.Context, armoredRecord []byte) (PublishResult, error) {
+	return c.publish(ctx, "/v1/records", armoredRecord)
+}
+
+func (c *Client) publish(ctx context.Context, path string, request any) (result PublishResult, err error) {
+	if c.SkipsConfirmation {
+		path += "?wait=local"
+	}
+	err = c.Call(ctx, http.MethodPost, path, request, &result)
+	return result, err
+}
+
+// Confirm waits, once for all of ids, until other peers have those records or their transfer makes no more progress.
+// With SkipsConfirmation, it publishes a batch in the time of one record.
+func (c *Client) Confirm(ctx context.Context, ids []string) ([]PublishStatus, error) {
+	statuses := make([]PublishStatus, len(ids))
+	group, ctx := errgroup.WithContext(ctx)
+	remaining := statuses
+	for chunk := range slices.Chunk(ids, MaxConfirmationCount) {
+		target := remaining[:len(chunk)]
+		remaining = remaining[len(chunk):]
+		group.Go(func() error {
+			var response ConfirmationResponse
+			err := c.Call(ctx, http.MethodPost, "/v1/confirmations", ConfirmationRequest{chunk}, &response)
+			copy(target, response.Statuses)
+			return err
+		})
+	}
+	return statuses, group.Wait()
 }

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"net/http"
 )
 
 // RotationRequest publishes a rotation, and decides the fate of the orders that the peer holds and the rotation omits.
@@ -31,7 +30,6 @@ type UnsealedReport struct {
 }
 
 // PublishRotation is Publish for a rotation that omits orders which the peer holds. Publish refuses such a rotation.
-func (c *Client) PublishRotation(ctx context.Context, request RotationRequest) (result PublishResult, err error) {
-	err = c.Call(ctx, http.MethodPost, "/v1/rotations", request, &result)
-	return result, err
+func (c *Client) PublishRotation(ctx context.Context, request RotationRequest) (PublishResult, error) {
+	return c.publish(ctx, "/v1/rotations", request)
 }

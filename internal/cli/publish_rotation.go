@@ -12,15 +12,12 @@ import (
 // publishFunc publishes one record of a batch.
 type publishFunc func() (client.PublishResult, error)
 
-// bundleRotations returns a function for each of texts. A rotation is sent in one request with the batch's supplements
+// bundleRotations returns a function for each of files. A rotation is sent in one request with the batch's supplements
 // of the generation that it starts, so the functions may be called in any order, or concurrently.
-func bundleRotations(ctx context.Context, peer *client.Client, texts [][]byte, abandonsOrders bool) []publishFunc {
-	publishers, files := make([]publishFunc, len(texts)), make([]*record.File, len(texts))
-	for index, text := range texts {
-		publishers[index] = func() (client.PublishResult, error) { return peer.Publish(ctx, text) }
-		if label, _ := record.ReadArmorLabel(text); label != record.TypeOrder.String() {
-			files[index], _ = record.ParseFile(text) // The peer reports an unreadable record.
-		}
+func bundleRotations(ctx context.Context, peer *client.Client, files []*record.File, abandonsOrders bool) []publishFunc {
+	publishers := make([]publishFunc, len(files))
+	for index, file := range files {
+		publishers[index] = func() (client.PublishResult, error) { return peer.Publish(ctx, file.Armor()) }
 	}
 	for rotationIndex, rotation := range files {
 		if rotation == nil || rotation.Rotation() == nil {

@@ -7,6 +7,7 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 
@@ -15,6 +16,12 @@ import (
 	"marrowbasin.example/quorumcast/internal/display"
 	"marrowbasin.example/quorumcast/internal/version"
 )
+
+// exitStatusError is a failure with an exit status of its own.
+type exitStatusError struct {
+	error
+	exitStatus int
+}
 
 // Execute runs the command named by arguments and returns its exit status.
 func Execute(arguments []string, input io.Reader, output, errorOutput io.Writer) int {
@@ -25,6 +32,9 @@ func Execute(arguments []string, input io.Reader, output, errorOutput io.Writer)
 	root.SetErr(errorOutput)
 	if err := root.Execute(); err != nil {
 		fmt.Fprintf(errorOutput, "quorumcast: %s\n", display.EscapeMessage(err.Error()))
+		if failure, hasStatus := errors.AsType[exitStatusError](err); hasStatus {
+			return failure.exitStatus
+		}
 		return 1
 	}
 	return 0

@@ -107,7 +107,7 @@ func TestCoverageReportsAnOrderThatMissedTheSeal(t *testing.T) {
 	requireSuccess(t, c.Peers[1].Stop())
 	order := c.publishText("intake/14", "close")
 	_, rotation := c.Network.Rotate(credentials.RotationOptions{ReplaceCount: 1, Draft: record.RotationDraft{}})
-	runProgram(t, executable, "publish", "--abandon-orders", "--data", c.Peers[0].Directory, c.writeRecordFile(rotation))
+	c.publishFile(rotation, "--abandon-orders")
 	requireSuccess(t, c.Peers[1].Start(newContext(t, liveDeadline)))
 	report := c.surveyUntil(coverage.Options{OrderIDs: []string{order.ID.String()}, Timeout: time.Minute}, func(report *coverage.Report) bool {
 		return report.Stations[1].Generation != 0

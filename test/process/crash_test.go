@@ -178,6 +178,7 @@ func TestCorruptionIsReportedAndRepairedWithoutSecondDelivery(t *testing.T) {
 		t.Errorf("damaged entry has unavailable %q and %d payload bytes", entry.Unavailable, len(entry.Payload))
 	}
 	// Publishing the order again repairs its entry, and is no new delivery. The other two are left to neighbors.
+	victim.Client.SkipsConfirmation = true
 	if result, err := victim.Client.Publish(ctx, orders[original[8].ID].File.Armor()); err != nil || !result.Duplicate {
 		t.Errorf("result %+v and error %v for a damaged order, expected a duplicate", result, err)
 	}

@@ -12,7 +12,7 @@ import (
 // the privileges that a small file system would need.
 func TestFullDiskDeliversNothingUntilSpaceReturns(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 3)
+	c := startCluster(t, 4)
 	victim, ctx := c.Peers[2], newContext(t, catchUpDeadline)
 	var limit unix.Rlimit
 	requireSuccess(t, unix.Prlimit(victim.ProcessID(), unix.RLIMIT_FSIZE, nil, &limit))

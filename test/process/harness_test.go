@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"context"
 	"flag"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -128,10 +130,25 @@ func (c *cluster) newOrder(subject string, payload []byte) credentials.Order {
 
 func (c *cluster) publishOrder(peer *localcluster.Peer, order credentials.Order) credentials.Order {
 	c.t.Helper()
-	_, err := peer.Client.Publish(newContext(c.t, liveDeadline), order.File.Armor())
+	publisher := *peer.Client
+	publisher.SkipsConfirmation = publisher.SkipsConfirmation || !c.canConfirm()
+	_, err := publisher.Publish(newContext(c.t, liveDeadline), order.File.Armor())
 	requireSuccess(c.t, err)
 	c.published = append(c.published, order)
 	return order
+}
+
+// canConfirm reports whether enough peers run to confirm a publication.
+func (c *cluster) canConfirm() bool {
+	runningCount := len(slices.DeleteFunc(slices.Clone(c.Peers), func(peer *localcluster.Peer) bool { return !peer.IsRunning() }))
+	return runningCount >= max(2, min(3, len(c.Peers)))
+}
+
+// publishFile runs the publish command at the first peer, and returns its output.
+func (c *cluster) publishFile(file *record.File, flags ...string) string {
+	c.t.Helper()
+	arguments := []string{"publish", "--data", c.Peers[0].Directory, fmt.Sprint("--local=", !c.canConfirm()), c.writeRecordFile(file)}
+	return runProgram(c.t, executable, append(arguments, flags...)...)
 }
 
 // publishText publishes a new order at the first peer.

@@ -99,7 +99,7 @@ func TestChainExportFollowsRotationAndNeverRollsBack(t *testing.T) {
 		requireSuccess(t, peer.Start(t.Context()))
 	}
 	next, rotation := c.Network.Rotate(credentials.RotationOptions{})
-	if output := runProgram(t, executable, "publish", "--data", c.Peers[0].Directory, c.writeRecordFile(rotation)); !strings.Contains(output, "published rotation") {
+	if output := c.publishFile(rotation, "--local"); !strings.Contains(output, "published rotation") {
 		t.Errorf("publish printed %q", output)
 	}
 	c.restartFirstPeer()
@@ -128,10 +128,10 @@ func TestCurlCanUseTheAPI(t *testing.T) {
 		arguments              []string
 		expectedText, expected string
 	}{
-		{"/v1/records", []string{"--data-binary", "@" + c.writeRecordFile(order.File)}, `"duplicate":false`, "200"},
-		{"/v1/records", []string{"--data-binary", "@" + c.writeRecordFile(large.File)}, large.ID.String(), "200"},
-		{"/v1/records", []string{"--data-binary", "@" + oversizedPath}, `"too_large"`, "413"},
-		{"/v1/records", []string{"-d", "close"}, `"refused"`, "422"},
+		{"/v1/records?wait=local", []string{"--data-binary", "@" + c.writeRecordFile(order.File)}, `"duplicate":false`, "200"},
+		{"/v1/records?wait=local", []string{"--data-binary", "@" + c.writeRecordFile(large.File)}, large.ID.String(), "200"},
+		{"/v1/records?wait=local", []string{"--data-binary", "@" + oversizedPath}, `"too_large"`, "413"},
+		{"/v1/records?wait=local", []string{"-d", "close"}, `"refused"`, "422"},
 		{"/v1/orders?limit=1", nil, "\"recovered\":false}\nstatus", "200"},
 		{"/v1/orders?cursor=1", nil, "unknown parameter", "400"},
 		{"/v1/orders?limit=-1", nil, "non-negative integer", "400"},

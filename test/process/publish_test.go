@@ -84,7 +84,7 @@ func TestRepublishingWithAnySignerSubsetDeliversNothingNew(t *testing.T) {
 		}
 		for _, order := range orders {
 			result, err := c.Peers[subset%3].Client.Publish(t.Context(), c.Network.Sign(order.File, signers...).Armor())
-			if expected := (client.PublishResult{Type: "order", ID: order.ID.String(), Duplicate: true}); err != nil || result != expected {
+			if expected := (client.PublishResult{Type: "order", ID: order.ID.String(), Duplicate: true, Status: client.StatusConfirmed}); err != nil || result != expected {
 				t.Fatalf("signers %v: result %+v, error %v, expected %+v", signers, result, err, expected)
 			}
 		}

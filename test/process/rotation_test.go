@@ -20,7 +20,7 @@ func (c *cluster) rotate(revoked ...record.DeviceKey) {
 	c.Network, file = c.Network.Rotate(credentials.RotationOptions{
 		ReplaceCount: 1, Draft: record.RotationDraft{SealedOrders: credentials.ListSealEntries(sealed...), RevokedDevices: revoked},
 	})
-	runProgram(c.t, executable, "publish", "--data", c.Peers[0].Directory, c.writeRecordFile(file))
+	c.publishFile(file)
 }
 
 func TestReturningPeerCrossesTwoRotationsAndRefusesRemovedKeys(t *testing.T) {
@@ -72,11 +72,11 @@ func TestReturningPeerCrossesTwoRotationsAndRefusesRemovedKeys(t *testing.T) {
 
 func TestRevokedDeviceLosesItsLinksAtEveryPeer(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 4)
+	c := startCluster(t, 5)
 	ctx := newContext(t, catchUpDeadline)
 	offline, stolen := c.Peers[1], c.Peers[3]
 	requireSuccess(t, offline.Stop())
-	runProgram(t, executable, "publish", "--data", c.Peers[0].Directory, c.writeRecordFile(c.Network.Revoke(stolen.Certificate.DeviceKey)))
+	c.publishFile(c.Network.Revoke(stolen.Certificate.DeviceKey))
 	requireSuccess(t, stolen.WaitForStatus(ctx, func(status client.Status) bool { return status.NeighborCount == 0 }))
 	requireSuccess(t, stolen.Stop())
 

@@ -125,6 +125,16 @@ func (p *Peer) CheckLog(ctx context.Context, expected []credentials.Order) error
 // ProcessID returns the ID of the latest process.
 func (p *Peer) ProcessID() int { return p.command.Process.Pid }
 
+// IsRunning reports whether the peer has a process that has not ended.
+func (p *Peer) IsRunning() bool {
+	select {
+	case <-p.exited:
+		return false
+	default:
+		return p.exited != nil
+	}
+}
+
 // Kill ends the process with SIGKILL, if it is running, and waits for that.
 func (p *Peer) Kill() { p.endProcess(syscall.SIGKILL) }
 

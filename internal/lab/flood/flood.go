@@ -270,6 +270,7 @@ func (m *measurement) deliverOrder(ctx context.Context, order credentials.Order)
 	m.orders = append(m.orders, order)
 	ctx, cancel := context.WithTimeoutCause(ctx, deliveryTimeout, fmt.Errorf("no delivery within %s", deliveryTimeout))
 	defer cancel()
+	m.publisher.Client.SkipsConfirmation = true // The flooded daemon is its only honest neighbor.
 	if _, err := m.publisher.Client.Publish(ctx, order.File.Armor()); err != nil {
 		return err
 	}

@@ -81,6 +81,7 @@ func Run(ctx context.Context, plan *scenario.Plan, options Options) error {
 		o.recordEvent(Event{Kind: KindFailed, Error: err.Error()})
 		return err
 	}
+	o.peer.Client.SkipsConfirmation = len(plan.Peers) == 1
 	var tasks sync.WaitGroup
 	tasks.Go(func() { fail(o.peer.WaitForStatus(runCtx, func(client.Status) bool { return false })) }) // until the daemon ends
 	tasks.Go(func() {

@@ -35,6 +35,8 @@ type Peer interface {
 	// Publish returns once the record is on disk.
 	Publish(context.Context, *record.File) (client.PublishResult, error)
 	PublishRotation(context.Context, *record.File, chain.RotationOptions) (client.PublishResult, error)
+	// Confirm returns once other peers have the records, or their transfer makes no more progress.
+	Confirm(context.Context, []record.Hash) ([]client.PublishStatus, error)
 	GetStatus() client.Status
 	IsRecovering() bool
 	CloseSnapshot() error
@@ -72,8 +74,9 @@ func NewHandler(peer Peer, log *delivery.Log, consumers *delivery.Consumers) htt
 	}
 	add, addStream, addLogRead := newRequestClass(), newRequestClass(), newRequestClass()
 	addWaiting, addPublishing := newRequestClass(), newRequestClass()
-	addPublishing("POST /v1/records", s.servePublish)
-	addPublishing("POST /v1/rotations", s.servePublishRotation)
+	addPublishing("POST /v1/records", s.servePublish, "wait")
+	addPublishing("POST /v1/rotations", s.servePublishRotation, "wait")
+	addPublishing("POST /v1/confirmations", s.serveConfirmations)
 	add("GET /v1/status", s.serveStatus)
 	add("POST /v1/recovery/close", s.serveRecoveryClose)
 	add("GET /v1/chain", s.serveChain)
@@ -140,11 +143,7 @@ func (s *server) servePublish(writer http.ResponseWriter, request *http.Request)
 	if err != nil {
 		return err
 	}
-	result, err := s.peer.Publish(request.Context(), file)
-	if err != nil {
-		return err
-	}
-	return writeJSON(writer, http.StatusOK, result)
+	return s.completePublication(writer, request, func() (client.PublishResult, error) { return s.peer.Publish(request.Context(), file) })
 }
 
 func (s *server) serveStatus(writer http.ResponseWriter, _ *http.Request) error {
@@ -215,6 +214,8 @@ var statusByCode = map[client.Code]int{
 	client.CodeCursorMismatch:   http.StatusConflict,
 	client.CodeConsumerReplaced: http.StatusConflict,
 	client.CodeRateLimited:      http.StatusTooManyRequests,
+	client.CodeLocal:            http.StatusGatewayTimeout,
+	client.CodeUnwitnessed:      http.StatusGatewayTimeout,
 	client.CodeUnavailable:      http.StatusServiceUnavailable,
 }
 

@@ -19,11 +19,9 @@ func (s *server) servePublishRotation(writer http.ResponseWriter, request *http.
 	if err != nil {
 		return err
 	}
-	result, err := s.peer.PublishRotation(request.Context(), rotation, options)
-	if err != nil {
-		return err
-	}
-	return writeJSON(writer, http.StatusOK, result)
+	return s.completePublication(writer, request, func() (client.PublishResult, error) {
+		return s.peer.PublishRotation(request.Context(), rotation, options)
+	})
 }
 
 func parseRotationRequest(content []byte) (rotation *record.File, options chain.RotationOptions, err error) {

@@ -16,15 +16,16 @@ import (
 func TestWrongClockAfterBootChangesNothing(t *testing.T) {
 	t.Parallel()
 	const day = 24 * time.Hour
-	seed := enrollPeer(t, 1).start()
-	station := enrollPeer(t, 2, seed).start()
+	trueTime, startTime := time.UnixMilli(credentials.Epoch), time.Now()
+	seed := enrollPeer(t, 1)
+	seed.Now = func() time.Time { return trueTime.Add(time.Since(startTime)) }
+	station := enrollPeer(t, 2, seed.start()).start()
 	station.waitForOrderCount(0)
 	seed.publishOrders(newOrder("old", -29*day, make([]byte, 5000)))
 	station.waitForOrderCount(1)
 	consumer, err := station.client.OpenConsumer(t.Context(), "valve", client.ConsumerOptions{StartAtEnd: true})
 	requireSuccess(t, err)
 
-	trueTime := time.UnixMilli(credentials.Epoch)
 	for index, clock := range []time.Time{time.Unix(0, 0), trueTime.Add(-day), trueTime.Add(365 * day)} {
 		history := station.readLog()
 		station.stop()

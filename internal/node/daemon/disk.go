@@ -159,6 +159,9 @@ func (d *Daemon) appendOrders(writes []orderset.Write) {
 	if err != nil {
 		d.options.Logger.Error("orders are not delivered because the disk failed", "order_count", len(orders), "error", err)
 	}
+	if len(entries) < len(orders) {
+		d.consumers.Wake() // A repair ends the hold of its entry.
+	}
 	d.logDeliveries(entries)
 }
 

@@ -76,7 +76,7 @@ func TestFailedDiskDeliversNothingAndShowsInStatus(t *testing.T) {
 			victim.start().waitForOrderCount(0)
 
 			isFailing.Store(true)
-			seed.publishOrders(newOrder("remote", 0, []byte("close")))
+			seed.storeOrders(newOrder("remote", 0, []byte("close")))
 			_, err := victim.client.Publish(t.Context(), newOrder("local", 0, []byte("close")).File.Armor())
 			if !errors.Is(err, client.ErrUnavailable) || !strings.Contains(err.Error(), failure.Error()) {
 				t.Errorf("publish returned %v, expected a temporary error that names %q", err, failure)
@@ -173,7 +173,7 @@ func TestBacklogAfterEmptyOrRestoredDiskIsRecovered(t *testing.T) {
 			station.stop()
 			storePath, backupPath := station.Directory.StorePath(), t.TempDir()
 			requireSuccess(t, os.CopyFS(backupPath, os.DirFS(storePath)))
-			seed.publishOrders(newOrder("intake/14", time.Second, []byte("open")), newOrder("intake/14", 2*time.Second, []byte("close")),
+			seed.storeOrders(newOrder("intake/14", time.Second, []byte("open")), newOrder("intake/14", 2*time.Second, []byte("close")),
 				network.SignOrder(record.Header{Subject: "siren", IssuedAt: credentials.Epoch, OneShot: true}, []byte("sound")))
 			if disk != "kept" {
 				requireSuccess(t, os.RemoveAll(storePath))
@@ -215,8 +215,8 @@ func TestDiskThatIsFullFromFirstStartShowsInStatus(t *testing.T) {
 		}
 		return nil
 	}}
-	station.start().waitForStatus("the failed end of recovery", func(status client.Status) bool {
-		return hasProblem(status, client.ProblemDiskWriteFailed) && strings.Contains(status.Problems[0].Message, "end of recovery")
+	station.start().waitForStatus("the failed start of the log", func(status client.Status) bool {
+		return hasProblem(status, client.ProblemDiskWriteFailed) && strings.Contains(status.Problems[0].Message, "epoch of the log")
 	})
 	station.writer.queueWrites(nil, []peer.StateWrite{{Name: peer.ListExpendableStates()[0], Data: []byte{0}}})
 	station.waitForStatus("the failed state write", func(client.Status) bool { return station.store.Status().WriteError != nil })

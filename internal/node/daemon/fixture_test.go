@@ -126,6 +126,7 @@ func copyFixture(t *testing.T, fixture string) (p *testPeer, expected fixtureCon
 	config, err := directory.LoadConfig()
 	requireSuccess(t, err)
 	p = &testPeer{t: t, Options: Options{Directory: directory, Config: config, Socket: socket}, client: client.New(string(directory))}
+	p.client.SkipsConfirmation = true
 	t.Cleanup(p.stop)
 	return p, expected
 }
@@ -233,7 +234,9 @@ func checkFixtureAuthority(p *testPeer, expected fixtureContent) {
 	if status.ChainHead != expected.Status.ChainHead || status.RevokedDeviceCount != expected.Status.RevokedDeviceCount || len(status.UnsealedOrders) > 0 {
 		p.t.Errorf("status %+v, expected the chain head and revocations of %+v, and no unsealed order", status, expected.Status)
 	}
-	problems := slices.DeleteFunc(status.Problems, func(problem client.Problem) bool { return problem.Code == client.ProblemNoNeighbors })
+	problems := slices.DeleteFunc(status.Problems, func(problem client.Problem) bool {
+		return problem.Code == client.ProblemNoNeighbors || problem.Code == client.ProblemSnapshotOpen && status.Recovering
+	})
 	if index := slices.IndexFunc(problems, func(problem client.Problem) bool { return problem.Code == client.ProblemOrderFailed }); index >= 0 {
 		problems = slices.Delete(problems, index, index+1)
 	} else {

@@ -68,6 +68,15 @@ func (p *testPeer) stop() {
 	}
 }
 
+// storeOrders publishes at a peer that no other can confirm to.
+func (p *testPeer) storeOrders(orders ...credentials.Order) {
+	p.t.Helper()
+	for _, order := range orders {
+		_, err := p.Publish(p.t.Context(), order.File)
+		requireSuccess(p.t, err)
+	}
+}
+
 func (p *testPeer) publishOrders(orders ...credentials.Order) {
 	p.t.Helper()
 	for _, order := range orders {

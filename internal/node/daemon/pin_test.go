@@ -21,8 +21,8 @@ func startPinnedPeer(t *testing.T) (*testPeer, *credentials.Network) {
 	_, err := misled.Publish(t.Context(), falseRotation)
 	requireSuccess(t, err)
 	nextYear := credentials.Epoch + (365 * 24 * time.Hour).Milliseconds()
-	misled.publishOrders(falseKeys.NewOrder("intake/14", nextYear, []byte("open")))
-	misled.publishOrders(falseKeys.NewOrder("intake/15", nextYear, []byte("open")))
+	misled.storeOrders(falseKeys.NewOrder("intake/14", nextYear, []byte("open")))
+	misled.storeOrders(falseKeys.NewOrder("intake/15", nextYear, []byte("open")))
 	requireSuccess(t, misled.PinChain(t.Context(), trueKeys.Chain))
 	return misled, trueKeys
 }
@@ -42,7 +42,7 @@ func TestOrdersOfAnAbandonedBranchLoseTheirEffect(t *testing.T) {
 		}
 	}
 	checkFlags("after the pin", misled.readLog(), true, true)
-	misled.publishOrders(trueKeys.NewOrder("intake/14", credentials.Epoch, []byte("close")))
+	misled.storeOrders(trueKeys.NewOrder("intake/14", credentials.Epoch, []byte("close")))
 	checkFlags("after a true order", misled.readLog(), true, true, false)
 
 	misled.stop()
@@ -52,7 +52,7 @@ func TestOrdersOfAnAbandonedBranchLoseTheirEffect(t *testing.T) {
 		offline = append(offline, order)
 	}
 	checkFlags("offline", offline, true, true, false)
-	misled.start().publishOrders(trueKeys.NewOrder("intake/15", credentials.Epoch, []byte("close")))
+	misled.start().storeOrders(trueKeys.NewOrder("intake/15", credentials.Epoch, []byte("close")))
 	checkFlags("after a restart", misled.readLog(), true, true, false, false)
 }
 
@@ -62,7 +62,7 @@ func TestDeletingTheLogAfterAPinRemovesForgedOrders(t *testing.T) {
 	misled, trueKeys := startPinnedPeer(t)
 	misled.stop()
 	requireSuccess(t, os.RemoveAll(filepath.Join(misled.Directory.StorePath(), store.LogDirectoryName)))
-	misled.start().publishOrders(trueKeys.NewOrder("intake/14", credentials.Epoch, []byte("close")))
+	misled.start().storeOrders(trueKeys.NewOrder("intake/14", credentials.Epoch, []byte("close")))
 	if orders := misled.readLog(); len(orders) != 1 || orders[0].Superseded || string(orders[0].Payload) != "close" {
 		t.Errorf("log %+v, expected only the true order, not superseded", orders)
 	}

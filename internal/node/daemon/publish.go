@@ -34,7 +34,41 @@ func (d *Daemon) PublishRotation(ctx context.Context, file *record.File, options
 		d.options.Logger.Warn("record not published", "type", file.Type().String(), "id", file.ID().String(), "error", err)
 		return client.PublishResult{}, err
 	}
-	return client.PublishResult{Type: file.Type().String(), ID: file.ID().String(), Duplicate: isDuplicate || isDelivered}, nil
+	result := client.PublishResult{Type: file.Type().String(), ID: file.ID().String(), Duplicate: isDuplicate || isDelivered, Status: client.StatusLocal}
+	if file.Type() != record.TypeOrder {
+		return result, nil
+	}
+	var successor record.OrderID
+	d.Call(func(now time.Duration, core *peer.Peer) {
+		successor = core.FindSuccessor(now, record.OrderID(file.ID()))
+	})
+	if successor != (record.OrderID{}) {
+		result.Status, result.SupersededBy = client.StatusSuperseded, successor.String()
+	} else if order, _ := d.log.GetOrder(result.ID); order.Expired {
+		result.Status = client.StatusExpired
+	}
+	return result, nil
+}
+
+// Confirm waits until other peers have the records, or their transfer makes no more progress.
+func (d *Daemon) Confirm(ctx context.Context, ids []record.Hash) ([]client.PublishStatus, error) {
+	results, err := d.collectResults(ctx, len(ids), func(now time.Duration, core *peer.Peer, token uint64, index int) {
+		core.Confirm(now, token, ids[index])
+	})
+	statuses := make([]client.PublishStatus, len(results))
+	for index, result := range results {
+		switch {
+		case result.Err != nil:
+			return nil, client.NewError(client.CodeNotFound, "%v", result.Err)
+		case result.Confirmation.IsConfirmed:
+			statuses[index] = client.StatusConfirmed
+		case result.Confirmation.HolderCount > 0:
+			statuses[index] = client.StatusUnwitnessed
+		default:
+			statuses[index] = client.StatusLocal
+		}
+	}
+	return statuses, err
 }
 
 // PinChain makes the peer follow chain, and returns once that is on disk.
@@ -45,29 +79,40 @@ func (d *Daemon) PinChain(ctx context.Context, chain *record.Chain) error {
 
 // submit calls start with a new token, and waits for the core's PublishResult.
 func (d *Daemon) submit(ctx context.Context, start func(now time.Duration, core *peer.Peer, token uint64)) (isDuplicate bool, err error) {
-	var token uint64
-	results := make(chan peer.PublishResult, 1)
-	d.Call(func(now time.Duration, core *peer.Peer) {
-		d.loop.lastToken++
-		token = d.loop.lastToken
-		d.loop.publishWaiters[token] = results
-		start(now, core, token)
-	})
-	select {
-	case result := <-results:
-		if result.Err != nil {
-			return false, classifyPublishError(result.Err)
-		}
-		return result.Duplicate, nil
-	case <-ctx.Done():
-		err = context.Cause(ctx)
-	case <-d.ctx.Done():
-		err = errShuttingDown
-	case <-time.After(publishTimeout):
-		err = fmt.Errorf("timeout after %s", publishTimeout)
+	ctx, cancel := context.WithTimeoutCause(ctx, publishTimeout, fmt.Errorf("timeout after %s", publishTimeout))
+	defer cancel()
+	results, err := d.collectResults(ctx, 1, func(now time.Duration, core *peer.Peer, token uint64, _ int) { start(now, core, token) })
+	if err != nil {
+		return false, fmt.Errorf("the record is not confirmed on disk: %w; publish it again, here or at another peer", err)
+	} else if results[0].Err != nil {
+		return false, classifyPublishError(results[0].Err)
 	}
-	d.Call(func(time.Duration, *peer.Peer) { delete(d.loop.publishWaiters, token) })
-	return false, fmt.Errorf("the record is not confirmed on disk: %w; publish it again, here or at another peer", err)
+	return results[0].Duplicate, nil
+}
+
+// collectResults calls start count times, each with a new token, and waits for the core's PublishResults.
+func (d *Daemon) collectResults(ctx context.Context, count int, start func(now time.Duration, core *peer.Peer, token uint64, index int)) ([]peer.PublishResult, error) {
+	var firstToken uint64
+	arrivals, results := make(chan peer.PublishResult, count), make([]peer.PublishResult, count)
+	d.Call(func(now time.Duration, core *peer.Peer) {
+		firstToken = d.loop.lastToken + 1
+		for index := range count {
+			d.loop.lastToken++
+			d.loop.publishWaiters[d.loop.lastToken] = arrivals // The core's result removes the entry, also after ctx has ended.
+			start(now, core, d.loop.lastToken, index)
+		}
+	})
+	for range count {
+		select {
+		case result := <-arrivals:
+			results[result.Token-firstToken] = result
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		case <-d.ctx.Done():
+			return nil, errShuttingDown
+		}
+	}
+	return results, nil
 }
 
 // classifyPublishError separates a bad record from a peer that cannot store or judge it yet. An unknown

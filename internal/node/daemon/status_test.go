@@ -15,7 +15,7 @@ func TestRevokedDeviceNamesItsRevocationAndNotItsLink(t *testing.T) {
 	stolen := enrollPeer(t, 2, seed.start())
 	stolen.LossPercent = 0
 	stolen.start().waitForOrderCount(0)
-	_, err := seed.client.Publish(t.Context(), network.Revoke(stolen.identity.Certificate.DeviceKey).Armor())
+	_, err := seed.Publish(t.Context(), network.Revoke(stolen.identity.Certificate.DeviceKey))
 	requireSuccess(t, err)
 	stolen.waitForStatus("the end of the link", func(status client.Status) bool { return hasProblem(status, client.ProblemNoNeighbors) })
 	for _, problem := range stolen.GetStatus().Problems {

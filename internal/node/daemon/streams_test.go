@@ -32,6 +32,7 @@ func TestStalledStreamsBlockNeitherPublishingNorShutdown(t *testing.T) {
 			t.Fatal("more than 256 streams are open")
 		}
 	}
+	station.client.SkipsConfirmation = true
 	for index := range 4 { // More than a socket buffer holds.
 		station.publishOrders(newOrder("pumps", time.Duration(index), make([]byte, record.MaxPayloadSize)))
 	}
@@ -41,15 +42,15 @@ func TestStalledStreamsBlockNeitherPublishingNorShutdown(t *testing.T) {
 	station.stop()
 }
 
-func TestWaitingConsumerGetsBacklogWhenRecoveryEnds(t *testing.T) {
+func TestWaitingConsumerGetsOnlyTheCurrentOrderOfTheBacklog(t *testing.T) {
 	t.Parallel()
 	seed := enrollPeer(t, 1).start()
-	seed.publishOrders(newOrder("intake/14", 0, []byte("open")), newOrder("intake/14", time.Second, []byte("close")))
+	seed.storeOrders(newOrder("intake/14", 0, []byte("open")), newOrder("intake/14", time.Second, []byte("close")))
 	station := enrollPeer(t, 2, seed).start()
 	consumer, err := station.client.OpenConsumer(t.Context(), "valve", client.ConsumerOptions{})
 	requireSuccess(t, err)
 	delivery, err := consumer.Next(t.Context())
-	if isRecovering := station.GetStatus().Recovering; err != nil || string(delivery.Payload) != "close" || !delivery.Recovered || isRecovering {
-		t.Errorf("delivery %+v, error %v, recovering %t, expected the current order after the recovery", delivery, err, isRecovering)
+	if err != nil || string(delivery.Payload) != "close" || !delivery.Recovered {
+		t.Errorf("delivery %+v, error %v, expected the current order, flagged as recovered", delivery, err)
 	}
 }

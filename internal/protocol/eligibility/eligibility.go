@@ -36,6 +36,8 @@ const (
 	HoldUnsealed
 	// HoldClock means that the order can expire, and that the witnesses' clocks are still awaited.
 	HoldClock
+	// HoldRepair means that the stored order was unreadable, and is being fetched again.
+	HoldRepair
 )
 
 // History says whether a lost disk of this device may have held an order.

@@ -39,6 +39,14 @@ func (t TargetSet) Encode() string {
 	return t.joined.Value()
 }
 
+// List returns the elements.
+func (t TargetSet) List() []string {
+	if t.isUniversal() {
+		return nil
+	}
+	return strings.Split(t.joined.Value(), targetSeparator)
+}
+
 func (t TargetSet) isUniversal() bool { return t == TargetSet{} }
 
 // Matches reports whether an order with this set applies to a reader that obeys targets.

@@ -105,7 +105,7 @@ func (o *Overlay) runRound(now time.Duration, a *attempt) {
 	if a.role == roleWitness && !a.isDialing && c.failureCount == 0 { // A visit needs no slot, and a publisher is waiting.
 		o.dialCandidate(now, a)
 	}
-	if !a.isDialing || a.roundCount > 1 {
+	if !a.isDialing || a.roundCount > 1 || a.role == roleWitness { // Only a ping reveals this peer's own address.
 		o.sendPings(a)
 	}
 }

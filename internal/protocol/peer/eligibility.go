@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
@@ -14,7 +15,10 @@ func (p *Peer) AssessOrder(now time.Duration, id record.OrderID, targets []strin
 		return eligibility.Assessment{Hold: eligibility.HoldSnapshotOpen}
 	}
 	entry, isHeld := p.orderSet.Index().Find(id)
-	if !isHeld { // It is damaged or abandoned, which the log knows itself.
+	if !isHeld {
+		if !slices.Contains(p.chain.ListAbandonedOrders(), id) {
+			assessment.Hold = eligibility.HoldRepair
+		}
 		return assessment
 	}
 	assessment.PendingSuccessor, assessment.IsSuccessorOverdue = p.successors.FindPendingSuccessor(now, &entry, targets)
@@ -25,6 +29,16 @@ func (p *Peer) AssessOrder(now time.Duration, id record.OrderID, targets []strin
 		assessment.Hold = eligibility.HoldClock
 	}
 	return assessment
+}
+
+// FindSuccessor returns a verified order that supersedes a held one at all devices of one of its targets, or zero.
+func (p *Peer) FindSuccessor(now time.Duration, id record.OrderID) record.OrderID {
+	entry, _ := p.orderSet.Index().Find(id)
+	for successor := range p.orderSet.Index().Successors(&entry, entry.Targets.List()) {
+		return successor.ID
+	}
+	successor, _ := p.successors.FindPendingSuccessor(now, &entry, entry.Targets.List())
+	return successor
 }
 
 func (p *Peer) handleVerified(order *record.VerifiedOrder) {

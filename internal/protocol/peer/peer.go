@@ -44,7 +44,9 @@ const (
 )
 
 // ListExpendableStates returns the names of the state that a peer can safely start without.
-func ListExpendableStates() []string { return []string{addressBookName, accessName, gapName} }
+func ListExpendableStates() []string {
+	return []string{addressBookName, accessName, gapName, witness.SnapshotStateName, witness.PublicationsStateName}
+}
 
 // protocol is what every protocol package offers.
 type protocol interface {

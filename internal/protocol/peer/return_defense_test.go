@@ -123,6 +123,8 @@ func TestOneHostilePartnerCannotRepeatOldCommand(t *testing.T) {
 		setOffline(true, relays...)
 		f.restore(station, nil, relays...)
 		f.Run(2 * time.Second)
+		relays[0].setClock(0)
+		relays[1].setClock(0)
 		f.restart(relays[0])
 		f.restart(relays[1], relays[0])
 		setOffline(false, relays...)

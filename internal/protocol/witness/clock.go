@@ -170,7 +170,8 @@ func (s *Service) AssessExpiry(now time.Duration, expiresAt int64) (expiry eligi
 		return eligibility.ExpiryUnknown, true
 	}
 	c, reachedCount := &s.clock, 0
-	if s.readWallClock(now) >= expiresAt {
+	isReachedHere := s.readWallClock(now) >= expiresAt
+	if isReachedHere {
 		reachedCount++
 	}
 	for _, sample := range c.samples {
@@ -179,7 +180,7 @@ func (s *Service) AssessExpiry(now time.Duration, expiresAt int64) (expiry eligi
 		}
 	}
 	switch clockCount := len(c.samples) + 1; {
-	case isMajority(reachedCount, clockCount):
+	case isMajority(reachedCount, clockCount) && (isReachedHere || !s.contacts.usesNeighbors()): // Anyone can become a neighbor.
 		return eligibility.ExpiryReached, false
 	case isMajority(clockCount-reachedCount, clockCount):
 		return eligibility.ExpiryNotReached, false

@@ -48,8 +48,12 @@ func (a *answer) covers(entry *orderset.Entry, isHeaderKnown func(prefix uint64)
 	if entry.IssuedAt < a.Floor || !a.IsLast && precedence.Compare(a.getEnd()) < 0 {
 		return false
 	}
-	return entry.OneShot || !slices.ContainsFunc(a.bySubject[uint32(entry.SubjectHash)], func(index int32) bool {
-		return a.Entries[index].Compare(precedence) > 0 && !isHeaderKnown(a.Entries[index].Prefix)
+	return !a.listsSuccessor(entry, func(listed *ListedOrder) bool { return !isHeaderKnown(listed.Prefix) })
+}
+
+func (a *answer) listsSuccessor(entry *orderset.Entry, isSelected func(*ListedOrder) bool) bool {
+	return !entry.OneShot && slices.ContainsFunc(a.bySubject[uint32(entry.SubjectHash)], func(index int32) bool {
+		return a.Entries[index].Compare(entry.Precedence()) > 0 && isSelected(&a.Entries[index])
 	})
 }
 
@@ -159,12 +163,16 @@ func (s *snapshot) consultAnswers(entry *orderset.Entry, isHeaderKnown func(uint
 	}
 	provesNew := func(a *answer) bool { return covers(a) && hasDating(datingAfter)(a) }
 	suggestsNew := func(a *answer) bool { return hasDating(DatingLate)(a) || provesNew(a) && !a.IsRecovering }
+	datesIssueLater := func(a *answer) bool { return a.BeganAt > 0 && entry.IssuedAt > a.BeganAt }
+	provesOld := func(a *answer) bool { // A listing omits the orders that were already superseded.
+		return hasDating(DatingBefore)(a) || a.listsSuccessor(entry, func(listed *ListedOrder) bool { return listed.Dating == DatingBefore })
+	}
 	switch {
-	case s.quorum.totalCount == 0 || slices.ContainsFunc(s.answers, hasDating(DatingBefore)):
+	case s.quorum.totalCount == 0 || slices.ContainsFunc(s.answers, provesOld):
 		return eligibility.HistoryRecovered, hold
 	case hold != eligibility.HoldNone || s.hasQuorum(s.quorum, provesNew):
 		return eligibility.HistoryNew, hold
-	case s.countAnswers(suggestsNew) > s.countAnswers(hasDating(DatingUnknown)):
+	case slices.ContainsFunc(s.answers, suggestsNew) || 2*s.countAnswers(datesIssueLater) > len(s.answers):
 		return eligibility.HistoryUncertain, hold
 	}
 	return eligibility.HistoryRecovered, hold

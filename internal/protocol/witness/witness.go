@@ -8,6 +8,7 @@ package witness
 import (
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/chain"
@@ -162,8 +163,9 @@ func (s *Service) IsBusy(now time.Duration, l *link.Link) bool {
 	if c := s.clients.Get(l); c != nil && now < c.askedAt+clientTimeout {
 		return true
 	}
-	w := s.contacts.findByLink(l)
-	return w != nil && (w.isNeeded || now < w.keptUntil)
+	return slices.ContainsFunc(s.contacts.list, func(w *contact) bool {
+		return (w.Link == l || w.Address == l.Address()) && (w.isNeeded || now < w.keptUntil)
+	})
 }
 
 // Wake makes the Service reconsider unfinished work, after a change of the links, the chain or the log.

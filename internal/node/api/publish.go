@@ -1,0 +1,57 @@
+package api
+
+import (
+	"net/http"
+
+	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// completePublication stores a record with store, waits for other peers unless the request has wait=local, and responds.
+func (s *server) completePublication(writer http.ResponseWriter, request *http.Request, store func() (client.PublishResult, error)) error {
+	query := request.URL.Query()
+	if query.Has("wait") && query.Get("wait") != "local" {
+		return client.NewError(client.CodeInvalidRequest, `wait is %.40q, expected "local"`, query.Get("wait"))
+	}
+	result, err := store()
+	if err != nil {
+		return err
+	}
+	if !query.Has("wait") {
+		statuses, err := s.confirmRecords(request, []string{result.ID})
+		if err != nil {
+			return err
+		}
+		if err := result.ApplyConfirmation(statuses[0]); err != nil {
+			return err
+		}
+	}
+	return writeJSON(writer, http.StatusOK, result)
+}
+
+func (s *server) serveConfirmations(writer http.ResponseWriter, request *http.Request) error {
+	var body client.ConfirmationRequest
+	if err := readJSON(request, &body); err != nil {
+		return err
+	}
+	statuses, err := s.confirmRecords(request, body.IDs)
+	if err != nil {
+		return err
+	}
+	return writeJSON(writer, http.StatusOK, client.ConfirmationResponse{Statuses: statuses})
+}
+
+func (s *server) confirmRecords(request *http.Request, texts []string) ([]client.PublishStatus, error) {
+	if len(texts) > client.MaxConfirmationCount {
+		return nil, client.NewError(client.CodeTooLarge, "ids has %d elements, limit %d", len(texts), client.MaxConfirmationCount)
+	}
+	ids := make([]record.Hash, len(texts))
+	for index, text := range texts {
+		id, err := record.ParseOrderID(text)
+		if err != nil {
+			return nil, client.NewError(client.CodeInvalidRequest, "%v", err)
+		}
+		ids[index] = record.Hash(id)
+	}
+	return s.peer.Confirm(request.Context(), ids)
+}

@@ -86,7 +86,7 @@ func (o *Overlay) HandleSignal(now time.Duration, from netip.AddrPort, payload [
 		request := readPing(reader)
 		if a := o.findAttempt(uint64(request.nonce)); a != nil && request.serial == o.config.Certificate.Serial {
 			// Rendezvous peers see the ping too, and can echo it. An attempt that has really reached this peer times out.
-			if a.role == rolePinned || a.role == roleBootstrap {
+			if a.role == rolePinned || a.role == roleBootstrap || a.role == roleWitness {
 				o.abandonOwnAddress(now, a)
 			}
 		} else if reader.Err() == nil {

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"encoding/json"
 	"net/http"
 
@@ -26,7 +27,9 @@ func (s *server) servePublishRotation(writer http.ResponseWriter, request *http.
 
 func parseRotationRequest(content []byte) (rotation *record.File, options chain.RotationOptions, err error) {
 	var body client.RotationRequest
-	if err := json.Unmarshal(content, &body); err != nil {
+	decoder := json.NewDecoder(bytes.NewReader(content))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&body); err != nil {
 		return nil, options, client.NewError(client.CodeInvalidRequest, "request body: %v", err)
 	}
 	if rotation, err = parseRecordOfType(body.Rotation, record.TypeRotation); err != nil {

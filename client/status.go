@@ -57,6 +57,7 @@ type Status struct {
 	// Checkpoint is nil if the peer cannot tell whether it is current.
 	Checkpoint *CheckpointStatus `json:"checkpoint,omitempty"`
 
+	Link      LinkStatus    `json:"link"`
 	CatchUp   CatchUpStatus `json:"catch_up"`
 	Storage   StorageStatus `json:"storage"`
 	Counters  Counters      `json:"counters"`
@@ -87,6 +88,7 @@ const (
 	ProblemDiskWriteFailed    ProblemCode = "disk_write_failed"
 	ProblemLogDamaged         ProblemCode = "log_damaged"
 	ProblemNoNeighbors        ProblemCode = "no_neighbors"
+	ProblemClonedIdentity     ProblemCode = "cloned_identity"
 	ProblemFork               ProblemCode = "fork"
 	ProblemCertificateRefused ProblemCode = "certificate_refused"
 	ProblemUnsealedOrders     ProblemCode = "unsealed_orders"
@@ -162,4 +164,5 @@ type Neighbor struct {
 	Responsive            bool    `json:"responsive"`
 	RoundTripMilliseconds float64 `json:"round_trip_ms"`
 	LossRate              float64 `json:"loss_rate"`
+	PathMTU               int     `json:"path_mtu"`
 }

@@ -54,6 +54,8 @@ func writeStatus(output io.Writer, status *client.Status) error {
 	} else if !catchUp.GapUntil.IsZero() {
 		fmt.Fprintf(table, "Gap:\torders issued before %s were too old to fetch when this log began\n", catchUp.GapUntil)
 	}
+	fmt.Fprintf(table, "Link:\t%s\n", status.Link.DescribeMeasurements())
+	fmt.Fprintf(table, "Deadline:\t%s\n", status.Link.DescribeCapacity())
 	fmt.Fprintf(table, "Witnesses:\t%s\n", describeWitnesses(status))
 	if status.UnconfirmedCount > 0 {
 		fmt.Fprintf(table, "Unconfirmed:\t%d published orders are not known to be on enough other disks\n", status.UnconfirmedCount)

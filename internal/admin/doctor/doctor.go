@@ -54,17 +54,19 @@ const (
 	checkClock         = "clock"
 	checkDisk          = "disk"
 	checkReachability  = "reachability"
+	checkLink          = "link"
 	checkBacklog       = "backlog"
 	checkCheckpoint    = "checkpoint"
 	checkConsumers     = "consumers"
 )
 
-var checkOrder = []string{checkConfiguration, checkIdentity, checkDaemon, checkChain, checkClock, checkDisk, checkReachability, checkBacklog, checkCheckpoint, checkConsumers}
+var checkOrder = []string{checkConfiguration, checkIdentity, checkDaemon, checkChain, checkClock, checkDisk, checkReachability, checkLink, checkBacklog, checkCheckpoint, checkConsumers}
 
 var checkByProblem = map[client.ProblemCode]string{
 	client.ProblemDiskWriteFailed:    checkDisk,
 	client.ProblemLogDamaged:         checkDisk,
 	client.ProblemNoNeighbors:        checkReachability,
+	client.ProblemClonedIdentity:     checkIdentity,
 	client.ProblemFork:               checkChain,
 	client.ProblemUnsealedOrders:     checkChain,
 	client.ProblemRevocationsOmitted: checkChain,
@@ -116,6 +118,7 @@ func Diagnose(ctx context.Context, directory datadir.Directory, now time.Time) [
 	}
 	if isRunning {
 		r.checkNeighbors(status)
+		r.checkLink(status.Link)
 		r.checkBacklog(status)
 		r.checkCheckpoint(status.Checkpoint)
 	}
@@ -242,9 +245,21 @@ func (r *report) checkNeighbors(status client.Status) {
 		r.add(checkReachability, LevelWarning, "only %d neighbors; unless the fleet is that small, check that UDP may reach any address and port", status.NeighborCount)
 	}
 	if status.NeighborCount > 0 && status.LossRate > maxLossRate {
-		r.add(checkReachability, LevelWarning, "%.0f%% of packets are lost, and deadlines are promised up to %.0f%%; check the signal and link.mtu", 100*status.LossRate, 100*maxLossRate)
+		r.add(checkReachability, LevelWarning, "%.0f%% of packets are lost, and deadlines are promised up to %.0f%%; check the signal", 100*status.LossRate, 100*maxLossRate)
 	}
 	r.pass(checkReachability, "%d neighbors, %.0f%% loss", status.NeighborCount, 100*status.LossRate)
+}
+
+// checkLink only warns, since a slow link is often all that a site has.
+func (r *report) checkLink(link client.LinkStatus) {
+	switch link.Deadline {
+	case client.CapacityAnyOrder:
+		r.pass(checkLink, "%s", link.DescribeMeasurements())
+	case client.CapacitySmallOrders, client.CapacityNone:
+		r.add(checkLink, LevelWarning, "%s (%s); check the signal, other traffic on the link, and any stated rate", link.DescribeCapacity(), link.DescribeMeasurements())
+	default:
+		r.add(checkLink, LevelWarning, "%s; that takes a neighbor and up to a minute", link.DescribeCapacity())
+	}
 }
 
 // checkCheckpoint only warns, since a peer delivers without its witnesses.

@@ -30,7 +30,7 @@ func (d *Daemon) GetStatus() client.Status {
 		Version: version.Get(), ListenAddress: d.listenAddress, StartedAt: client.Timestamp{Time: d.startedAt},
 		NewestIssuedAt: client.NewTimestamp(newestIssuedAt), WindowStart: client.NewTimestamp(core.WindowStart),
 		RevokedDeviceCount: len(core.Chain.RevokedDevices), LossRate: core.LossRate,
-		CatchUp: describeCatchUp(core.CatchUp), Counters: describeCounters(&core, traffic),
+		Link: describeLink(&core), CatchUp: describeCatchUp(core.CatchUp), Counters: describeCounters(&core, traffic),
 		Storage: client.StorageStatus{
 			DiskBytes: storage.DiskBytes, UnwrittenCount: core.UnwrittenCount,
 			DamagedCount: storage.DamagedCount, PrunedCount: storage.PrunedCount, LostCount: storage.LostCount,
@@ -52,7 +52,7 @@ func (d *Daemon) GetStatus() client.Status {
 		status.Neighbors[index] = client.Neighbor{
 			Name: neighbor.Certificate.Name, Serial: neighbor.Certificate.Serial, Address: neighbor.Address.String(),
 			Outbound: neighbor.Outbound, Generation: neighbor.Generation, Responsive: neighbor.Responsive,
-			RoundTripMilliseconds: float64(neighbor.RoundTrip.Microseconds()) / 1000, LossRate: neighbor.LossRate,
+			RoundTripMilliseconds: float64(neighbor.RoundTrip.Microseconds()) / 1000, LossRate: neighbor.LossRate, PathMTU: neighbor.PathMTU,
 		}
 	}
 	return status
@@ -112,6 +112,9 @@ func listProblems(core *peer.Status, storage store.Status, diskFailure error) []
 	}
 	if err := core.Chain.CertificateError; err != nil {
 		add(client.ProblemCertificateRefused, "other peers refuse this device: %v; enroll it again with a new key", err)
+	}
+	if names := core.CloneReporters; names != nil {
+		add(client.ProblemClonedIdentity, "%q have seen another device with this device's key, as from a cloned card; enroll one of the two again, and restart the other", names)
 	}
 	if count := len(core.Chain.UnsealedOrders); count > 0 {
 		add(client.ProblemUnsealedOrders, "%d orders delivered here missed the seal of a rotation, so other peers refuse them; publish a supplement that adopts them", count)

@@ -188,7 +188,7 @@ func (e *Endpoint) selectPartner(computeScore func(*Link) float64) (best *Link) 
 		if l.IsInitiator() {
 			score *= dialedWeight
 		}
-		if score > bestScore && l.IsResponsive() && !l.isRestricted {
+		if score > bestScore && l.IsResponsive() && l.isRepresentative() {
 			best, bestScore = l, score
 		}
 	}

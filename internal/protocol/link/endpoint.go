@@ -122,7 +122,7 @@ func (e *Endpoint) HandleDatagram(now time.Duration, from netip.AddrPort, datagr
 	e.chargeDownlink(&e.downlink.urgent, size)
 	e.chargeDownlink(&e.downlink.bulk, size)
 	e.chargeDownlink(&e.downlink.busy, size)
-	e.recordArrival(now, size)
+	e.access.downlink.queue.byteCount += size
 	e.sessions.HandleDatagram(now, from, datagram)
 }
 

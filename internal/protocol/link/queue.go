@@ -110,7 +110,6 @@ func (e *Endpoint) GetDownlinkQueueDelay() time.Duration {
 func (e *Endpoint) recordArrival(now time.Duration, size int) {
 	a := &e.access
 	m := &a.downlink
-	m.queue.byteCount += size
 	rate := min(m.throughput.addPacket(now, size), m.limit)
 	if rate < minRaiseRatio*m.rate {
 		return
@@ -148,6 +147,9 @@ func (e *Endpoint) recordLoss(now time.Duration, m *rateMeter, isLost bool) {
 
 // recordQueueDelay takes the queueing delay of one packet of l, in the direction of m.
 func (e *Endpoint) recordQueueDelay(now time.Duration, m *rateMeter, l *Link, delay time.Duration) {
+	if !l.isRepresentative() {
+		return
+	}
 	q := &m.queue
 	packetTime := m.rate.ComputeTransmitTime(l.path.packetSize)
 	isDelayed := delay > minStandingDelay+l.path.minRoundTrip+2*packetTime

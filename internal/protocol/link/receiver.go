@@ -114,6 +114,9 @@ func (l *Link) handlePacket(now time.Duration, packetNumber uint64, plaintext []
 	}
 	l.handleRemoteActivity(now)
 	l.markDirty()
+	if l.isRepresentative() {
+		l.endpoint.recordArrival(now, len(plaintext)+l.getPacketOverhead())
+	}
 	if packetNumber > r.packets.largest {
 		for gap := min(packetNumber-r.packets.largest, maxCountedGap); gap > 0; gap-- {
 			l.endpoint.recordLoss(now, &l.endpoint.access.downlink, gap > 1)

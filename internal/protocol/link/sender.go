@@ -271,7 +271,9 @@ func (l *Link) handlePacketAcknowledged(packet *sentPacket, inFlight bool) {
 	if packet.hasClaim && packet.number >= l.claims.localNumber {
 		l.claims.isPending = false
 	}
-	l.endpoint.recordDeparture(l.endpoint.now, int(packet.size))
+	if l.isRepresentative() {
+		l.endpoint.recordDeparture(l.endpoint.now, int(packet.size))
+	}
 	for _, f := range packet.frames {
 		l.finishFrame(f)
 	}

@@ -58,6 +58,7 @@ func newHealth(now time.Duration) health {
 // extendAlert notes an order. It makes a metered peer watch for total silence from now on.
 func (o *Overlay) extendAlert(now time.Duration) {
 	h := &o.health
+	o.config.Endpoint.RefreshMappings(now)
 	h.orderAt, h.alertUntil = now, now+alertDuration
 	h.checkAt = min(h.checkAt, now+o.getSilenceLimit(now))
 }

@@ -238,6 +238,9 @@ func (o *Overlay) HandleLinkUp(now time.Duration, l *link.Link) {
 }
 
 func (o *Overlay) addLink(now time.Duration, l *link.Link, linkRole role, c *candidate) *linkState {
+	if isLocal(l.Address()) && o.nat.hasGlobalAddress() {
+		l.MarkLocal()
+	}
 	state := o.links.Add(l)
 	*state = linkState{
 		link: l, candidate: c, role: linkRole, addedAtOrder: o.quality.orderCount,

@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/chain"
+	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/internal/protocol/overlay"
 	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
 	"marrowbasin.example/quorumcast/internal/protocol/session"
 	"marrowbasin.example/quorumcast/internal/protocol/survey"
@@ -28,6 +30,10 @@ type Status struct {
 	NeighborCount int
 	Neighbors     []NeighborStatus
 	LossRate      float64
+	Access        link.AccessStatus
+	NAT           overlay.NATKind
+	// CloneReporters names the peers that have seen another device with this one's key.
+	CloneReporters []string
 	// OverdueOrders are in force at this device, but only their headers have arrived.
 	OverdueOrders []record.OrderID
 
@@ -50,6 +56,7 @@ type NeighborStatus struct {
 	Responsive bool
 	RoundTrip  time.Duration
 	LossRate   float64
+	PathMTU    int
 }
 
 // Counters are totals since New.
@@ -69,13 +76,14 @@ func (p *Peer) Status(now time.Duration) Status {
 		Chain: p.chain.Status(), CatchUp: p.reconciler.Status(now), Sessions: p.endpoint.Sessions().Counters(), Counters: p.counters,
 		Surveys: p.surveyor.Counters(), Witnesses: p.witnesses.GetStatus(), OverdueOrders: p.successors.ListOverdue(now),
 	}
+	status.Access, status.NAT, status.CloneReporters = p.endpoint.GetAccessStatus(), p.overlay.GetNATKind(), p.overlay.ListCloneReporters(now)
 	for l := range p.endpoint.Links() {
 		if !p.overlay.IsNeighbor(l) {
 			continue
 		}
 		status.Neighbors = append(status.Neighbors, NeighborStatus{
 			Certificate: l.Certificate(), Address: l.Address(), Outbound: l.IsInitiator(), Responsive: l.IsResponsive(),
-			RoundTrip: l.RoundTrip(), LossRate: l.LossRate(), Generation: p.chain.GetRemoteGeneration(l),
+			RoundTrip: l.RoundTrip(), LossRate: l.LossRate(), PathMTU: l.GetPathMTU(), Generation: p.chain.GetRemoteGeneration(l),
 		})
 		if l.IsResponsive() {
 			status.NeighborCount++

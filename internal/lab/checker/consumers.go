@@ -141,10 +141,10 @@ func (e *evaluator) checkSkip(peerIndex int, disk diskPeriod, o *obligation, isR
 	switch verdict := o.computeVerdict(e.now); {
 	case o.isSkipSilent:
 		e.found.add(&e.found.Skipped, "skipped: peer %d skipped command %d at %v without reporting it", peerIndex, o.orderIndex, o.skippedAt)
-	case isRefused || mayPrecedeDisk(order, disk) || order.GetExpiry() <= min(o.skippedAt, e.now):
+	case isRefused || mayPrecedeDisk(order, disk) || o.arrivedAt != scenario.Forever && order.GetExpiry() <= o.skippedAt:
 	case o.skippedAt != scenario.Forever:
 		e.found.add(&e.found.Skipped, "skipped: peer %d skipped command %d, published at %v, at %v", peerIndex, o.orderIndex, order.At, o.skippedAt)
-	case !verdict.isMissed || disk.End != scenario.Forever:
+	case !verdict.isMissed || disk.End != scenario.Forever || order.GetExpiry() <= verdict.last.deadline:
 	case e.now <= verdict.last.deadline+commandTimeout && o.windows[len(o.windows)-1].End > e.now:
 		e.pendingCount++
 	default:

@@ -172,3 +172,15 @@ func TestConfirmationNeedsAWitnessThatStoredTheOrder(t *testing.T) {
 		}
 	}
 }
+
+func TestCommandMayBeSkippedOnlyOnceItHasExpired(t *testing.T) {
+	for skipSeconds, expected := range map[float64]Violations{3600: {Skipped: 1}, 3601: {}} {
+		f := newFixture(t, nil, newStop(0, "station"), newPublish(1, 100), newStart(3599, "station", scenario.DiskKept))
+		f.plan.Orders[0].IsOneShot = true
+		f.deliverUpstream()
+		f.recordSteps(step{skipSeconds, "skip", 0})
+		if actual := f.evaluate().Violations; actual != expected {
+			t.Errorf("skip at %g s: %v, expected %v", skipSeconds, actual, expected)
+		}
+	}
+}

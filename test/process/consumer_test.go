@@ -53,6 +53,7 @@ func TestHandlerReceivesPayloadAndMetadataAsData(t *testing.T) {
 	for _, line := range []string{
 		"close\x00\xff", "ORDER_ID=" + order.ID.String(), "SUBJECT=intake $(id) `id`", "SEQUENCE=2", "GENERATION=1", "ONE_SHOT=true",
 		"ISSUED_AT=2027-01-01T00:00:00.000Z", "EXPIRES_AT=2027-01-01T00:00:01.500Z", "ATTEMPT=1", "RETRY=false", "RECOVERED=false",
+		"EXPIRY_UNKNOWN=true",
 	} {
 		if output := consumer.output.String(); !strings.Contains(output, line+"\n") || strings.Contains(output, "filtered") {
 			t.Errorf("output %q, expected line %q and no filtered order", output, line)

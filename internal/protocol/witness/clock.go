@@ -8,7 +8,6 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
-	"marrowbasin.example/quorumcast/record"
 )
 
 const (
@@ -28,7 +27,7 @@ const (
 
 // clockSample relates the wall clock of a witness to the core's monotonic time, in milliseconds.
 type clockSample struct {
-	witness record.DeviceKey
+	witness linkKey
 	// offset is a lower bound. The true one is at most uncertainty higher.
 	offset, uncertainty int64
 	receivedAt          time.Duration

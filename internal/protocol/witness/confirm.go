@@ -38,7 +38,7 @@ type Confirmation struct {
 
 // holder is a peer that was asked about a record.
 type holder struct {
-	key record.DeviceKey
+	key linkKey
 	// link carried the latest request.
 	link                    *link.Link
 	level                   storageLevel
@@ -70,7 +70,7 @@ type confirmations struct {
 	published []record.OrderID
 }
 
-func (j *job) findHolder(key record.DeviceKey) *holder {
+func (j *job) findHolder(key linkKey) *holder {
 	if index := slices.IndexFunc(j.holders, func(h *holder) bool { return h.key == key }); index >= 0 {
 		return j.holders[index]
 	}
@@ -99,7 +99,7 @@ func (s *Service) summarizeJob(j *job) (c Confirmation) {
 
 // knowsOtherPeer reports whether the network has a peer besides this one and the remote end of l.
 func (s *Service) knowsOtherPeer(l *link.Link) bool {
-	isOther := func(w *contact) bool { return w.key != l.Certificate().DeviceKey }
+	isOther := func(w *contact) bool { return w.key != l.Certificate().LinkKey }
 	return s.contacts.count() > 1 || s.contacts.count() == 1 && !slices.ContainsFunc(s.contacts.list, func(w *contact) bool { return !isOther(w) }) ||
 		s.config.Overlay.KnowsOtherPeer(l)
 }
@@ -312,10 +312,10 @@ func (s *Service) askAboutJob(now time.Duration, j *job, witnesses []*contact, n
 
 // askHolder asks the remote end of l about j, once, and offers it the order if it has not confirmed within a few round trips.
 func (s *Service) askHolder(now time.Duration, j *job, l *link.Link, needsForward bool) {
-	h := j.findHolder(l.Certificate().DeviceKey)
+	h := j.findHolder(l.Certificate().LinkKey)
 	if h == nil {
 		j.holders = slices.DeleteFunc(j.holders, func(h *holder) bool { return h.level == levelNone && !h.link.IsOpen() })
-		h = &holder{key: l.Certificate().DeviceKey}
+		h = &holder{key: l.Certificate().LinkKey}
 		j.holders = append(j.holders, h)
 	}
 	if h.link != l && (h.level == levelNone || needsForward) || needsForward && !h.needsForward {
@@ -340,7 +340,7 @@ func (s *Service) handleStored(now time.Duration, l *link.Link, body []byte) err
 		if j.id != id || err != nil {
 			continue
 		}
-		if h := j.findHolder(l.Certificate().DeviceKey); h != nil && storageLevel(level) > h.level && storageLevel(level) <= levelForwarded {
+		if h := j.findHolder(l.Certificate().LinkKey); h != nil && storageLevel(level) > h.level && storageLevel(level) <= levelForwarded {
 			h.level, h.isWitness, j.progressAt = storageLevel(level), s.contacts.findByLink(l) != nil, now
 			s.wakeAt(now)
 		}

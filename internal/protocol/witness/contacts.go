@@ -9,7 +9,6 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/overlay"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
-	"marrowbasin.example/quorumcast/record"
 )
 
 const (
@@ -22,11 +21,14 @@ const (
 	escalationBytes    = 6 << 10
 )
 
+// linkKey identifies a device. Unlike its serial number and device key, the handshake proves it.
+type linkKey = [32]byte
+
 // contact is one address of a witness.
 type contact struct {
 	overlay.Contact
 	// key and name are those of the device that last answered there. name is empty before that.
-	key  record.DeviceKey
+	key  linkKey
 	name string
 
 	// isNeeded is true if the latest HandleTimer had a question for it.
@@ -131,7 +133,7 @@ func (s *Service) refreshContacts() {
 		w := s.findOrAddContact(update.Address)
 		if update.Link != nil && update.Link != w.Link {
 			certificate := update.Link.Certificate()
-			w.key, w.name, w.attemptCount = certificate.DeviceKey, certificate.Name, 0
+			w.key, w.name, w.attemptCount = certificate.LinkKey, certificate.Name, 0
 			w.listingRequest, w.timeRequest = request{}, request{}
 		}
 		w.Contact, w.isNeeded = update, false

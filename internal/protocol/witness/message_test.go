@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
-	"marrowbasin.example/quorumcast/record"
 )
 
 func newListedOrder(generation uint32, issuedAt int64, dating Dating, subjectTag uint32) ListedOrder {
@@ -48,7 +47,7 @@ func FuzzListingRequest(f *testing.F) {
 func TestSavedSnapshotIsUsedOnlyWholeAndForItsEpoch(t *testing.T) {
 	service := &Service{snapshot: &snapshot{epoch: 5, isClosed: true, isComplete: true, quorum: newQuorum(4), generation: 2, bound: sampleListing.Entries[0].Precedence}}
 	service.config.BootID = "boot"
-	service.snapshot.addAnswer(record.DeviceKey{1}, sampleListing)
+	service.snapshot.addAnswer(linkKey{1}, sampleListing)
 	encoded := service.encodeSnapshot(0)
 	if decoded := decodeSnapshot(0, encoded, 5, service.config.Clocks); !reflect.DeepEqual(decoded, service.snapshot) {
 		t.Errorf("decoded %+v, expected %+v", decoded, service.snapshot)

@@ -5,7 +5,6 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
-	"marrowbasin.example/quorumcast/record"
 )
 
 // maxListedCount limits the entries of one answer. An answer that reaches it covers no older orders.
@@ -13,7 +12,7 @@ const maxListedCount = 32768
 
 // answer is what one witness has listed so far.
 type answer struct {
-	witness record.DeviceKey
+	witness linkKey
 	// Listing has the fields of the first page, without Bound, and the entries of all pages.
 	Listing
 	// bySubject holds the indexes of the entries that are not one-shot, by SubjectTag.
@@ -112,7 +111,7 @@ func (s *snapshot) countAnswers(isSelected func(*answer) bool) (count int) {
 
 func selectAll(*answer) bool { return true }
 
-func (s *snapshot) findAnswer(witness record.DeviceKey) *answer {
+func (s *snapshot) findAnswer(witness linkKey) *answer {
 	if index := slices.IndexFunc(s.answers, func(a *answer) bool { return a.witness == witness }); index >= 0 {
 		return s.answers[index]
 	}

@@ -72,7 +72,7 @@ func decodeSnapshot(now time.Duration, encoded []byte, epoch uint64, clocks Cloc
 	s.quorum = quorum{recoveredCount: reader.Count(maxSavedCount), totalCount: reader.Count(maxSavedCount)}
 	s.generation = uint32(reader.Count(record.MaxGeneration))
 	for reader.Len() > 0 {
-		var witness record.DeviceKey
+		var witness linkKey
 		copy(witness[:], reader.Bytes(len(witness)))
 		listing, err := DecodeListing(reader.LengthPrefixed())
 		if err != nil {
@@ -86,7 +86,7 @@ func decodeSnapshot(now time.Duration, encoded []byte, epoch uint64, clocks Cloc
 	return s
 }
 
-func (s *snapshot) addAnswer(witness record.DeviceKey, listing Listing) {
+func (s *snapshot) addAnswer(witness linkKey, listing Listing) {
 	a := &answer{witness: witness, Listing: listing}
 	a.Bound, a.Entries = nil, nil
 	a.addEntries(listing.Entries)

@@ -30,15 +30,17 @@ type Status struct {
 	ComparingChain bool `json:"comparing_chain"`
 
 	// Version is the version of the daemon's program.
-	Version       string    `json:"version"`
-	NetworkName   string    `json:"network_name"`
-	NetworkID     string    `json:"network_id"`
-	ChainHead     string    `json:"chain_head"`
-	DeviceName    string    `json:"device_name"`
-	DeviceSerial  uint32    `json:"device_serial"`
-	DeviceGroups  []string  `json:"device_groups,omitempty"`
-	ListenAddress string    `json:"listen_address"`
-	StartedAt     Timestamp `json:"started_at"`
+	Version       string   `json:"version"`
+	NetworkName   string   `json:"network_name"`
+	NetworkID     string   `json:"network_id"`
+	ChainHead     string   `json:"chain_head"`
+	DeviceName    string   `json:"device_name"`
+	DeviceSerial  uint32   `json:"device_serial"`
+	DeviceGroups  []string `json:"device_groups,omitempty"`
+	ListenAddress string   `json:"listen_address"`
+	// Contacts are the bootstrap and pinned addresses, as configured.
+	Contacts  []string  `json:"contacts,omitempty"`
+	StartedAt Timestamp `json:"started_at"`
 	// Cursor identifies the last entry of the log, and is empty if there is none.
 	Cursor string `json:"cursor"`
 	// NewestIssuedAt is the highest issue time of a verified order.

@@ -1,5 +1,5 @@
 // Package doctor diagnoses one peer from its data directory and, if its daemon
-// runs, from its status. It changes nothing and sends no packet to other peers.
+// runs, from its status. It changes nothing, and sends packets only to the contacts of a running daemon.
 package doctor
 
 import (
@@ -7,8 +7,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
-	"net/netip"
 	"os"
 	"slices"
 	"sort"
@@ -108,7 +106,10 @@ func Diagnose(ctx context.Context, directory datadir.Directory, now time.Time) [
 	status, isRunning := r.checkStatus(ctx, directory)
 	r.checkIdentity(directory)
 	r.checkSpace(directory, status.Storage.DiskBytes, config.Storage.MaxMiB)
-	r.checkAddresses(ctx, slices.Concat(config.Bootstrap, config.Pinned))
+	if !isRunning {
+		status.Contacts = slices.Concat(config.Bootstrap, config.Pinned)
+	}
+	r.checkContacts(ctx, status)
 	if snapshot, err := daemon.OpenSnapshot(directory); err != nil {
 		r.add(checkChain, LevelFail, "%v", err)
 	} else {
@@ -221,23 +222,6 @@ func (r *report) checkSpace(directory datadir.Directory, logBytes int64, maxMiB 
 		r.add(checkDisk, LevelWarning, "%d MiB are free, but the log can grow to %d MiB; free space, or lower storage.max_mib", freeBytes>>20, neededBytes>>20)
 	}
 	r.pass(checkDisk, "%d MiB free", freeBytes>>20)
-}
-
-func (r *report) checkAddresses(ctx context.Context, addresses []string) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	for _, address := range addresses {
-		if _, err := netip.ParseAddrPort(address); err == nil {
-			continue
-		}
-		host, _, err := net.SplitHostPort(address)
-		if err == nil {
-			_, err = net.DefaultResolver.LookupHost(ctx, host)
-		}
-		if err != nil {
-			r.add(checkReachability, LevelWarning, "%s does not resolve: %v; check DNS, or use an IP address", address, err)
-		}
-	}
 }
 
 func (r *report) checkNeighbors(status client.Status) {

@@ -22,6 +22,7 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/node/datadir"
 	"marrowbasin.example/quorumcast/internal/node/delivery"
+	"marrowbasin.example/quorumcast/internal/node/probe"
 	"marrowbasin.example/quorumcast/internal/node/store"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
 	"marrowbasin.example/quorumcast/internal/version"
@@ -128,7 +129,8 @@ func (d *Daemon) start() (err error) {
 	if err := d.startServers(); err != nil {
 		return err
 	}
-	d.goroutines.Go(func() { d.cancel(d.loop.receivePackets()) })
+	d.startInterfaceWatch()
+	d.goroutines.Go(func() { d.cancel(d.loop.receivePackets(probe.NewResponder(d.identity.Chain.NetworkID()))) })
 	d.goroutines.Go(d.loop.runTimer)
 	d.goroutines.Go(d.runDiskWriter)
 	d.goroutines.Go(d.runDiskReader)

@@ -89,7 +89,7 @@ func (w warningWriter) Write(line []byte) (int, error) {
 // upgrade, and as after the restore of a backup.
 func TestReleasedDataDirectoriesOpen(t *testing.T) {
 	t.Parallel()
-	fixtures, err := filepath.Glob("testdata/version*")
+	fixtures, err := filepath.Glob("testdata/version*[0-9]")
 	if err != nil || len(fixtures) == 0 {
 		t.Fatalf("fixtures %q, error %v, expected at least one", fixtures, err)
 	}

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/node/probe"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/record"
@@ -71,7 +72,7 @@ func (l *eventLoop) call(use func(now time.Duration, core *peer.Peer)) {
 }
 
 // receivePackets returns when the socket is closed or fails.
-func (l *eventLoop) receivePackets() error {
+func (l *eventLoop) receivePackets(responder *probe.Responder) error {
 	for {
 		batch, err := l.socket.receiveBatch()
 		if errors.Is(err, net.ErrClosed) {
@@ -84,7 +85,11 @@ func (l *eventLoop) receivePackets() error {
 			l.traffic.receivedPackets += uint64(len(batch))
 			for _, received := range batch {
 				l.traffic.receivedBytes += uint64(len(received.data))
-				core.HandlePacket(now, received.address, received.data)
+				if answer := responder.BuildAnswer(now, received.data); answer != nil {
+					l.outgoing = append(l.outgoing, datagram{address: received.address, data: answer})
+				} else {
+					core.HandlePacket(now, received.address, received.data)
+				}
 			}
 		})
 	}

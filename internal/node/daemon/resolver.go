@@ -5,9 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
-	"sort"
 	"strconv"
-	"sync"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
@@ -15,10 +13,11 @@ import (
 
 const (
 	lookupTimeout = 20 * time.Second
-	// While the peer has no neighbor or a pinned name is unresolved, the pause
-	// between lookups doubles between these limits.
-	minLookupInterval = time.Second
-	maxLookupInterval = 30 * time.Second
+	// While a name has no address that answers, the pause between its lookups is a quarter of that time, within these
+	// limits. The higher one, for a peer that has neighbors and an old result, spares a metered link.
+	minLookupInterval       = time.Second
+	maxUrgentLookupInterval = 30 * time.Second
+	maxLookupInterval       = 10 * time.Minute
 	// refreshInterval is the pause otherwise.
 	refreshInterval = time.Hour
 )
@@ -33,63 +32,84 @@ func parseLiteralAddresses(addresses []string) (literals []netip.AddrPort) {
 	return literals
 }
 
+// hostName is the state of a bootstrap or pinned address that needs a lookup.
+type hostName struct {
+	addresses []netip.AddrPort // A failed lookup keeps the last result.
+	// workedAt is the last time at which one of addresses was not failing.
+	workedAt, lookedUpAt time.Time
+}
+
+// isLookupDue also updates h.workedAt.
+func (h *hostName) isLookupDue(now time.Time, failing []netip.AddrPort, hasNeighbors bool) bool {
+	if slices.ContainsFunc(h.addresses, func(address netip.AddrPort) bool { return !slices.Contains(failing, address) }) {
+		h.workedAt = now
+		if hasNeighbors {
+			return now.Sub(h.lookedUpAt) >= refreshInterval
+		}
+		return now.Sub(h.lookedUpAt) >= maxUrgentLookupInterval
+	}
+	maxInterval := maxUrgentLookupInterval
+	if hasNeighbors && len(h.addresses) > 0 {
+		maxInterval = maxLookupInterval
+	}
+	return now.Sub(h.lookedUpAt) >= min(now.Sub(h.workedAt)/4, maxInterval)
+}
+
 // resolveHostNames keeps the core's bootstrap and pinned addresses current. It
 // runs in the background because a device often boots before its link is up.
 func (d *Daemon) resolveHostNames() {
-	config := &d.options.Config
-	names := slices.DeleteFunc(slices.Concat(config.Bootstrap, config.Pinned), func(text string) bool {
-		return len(parseLiteralAddresses([]string{text})) > 0
-	})
-	if len(names) == 0 {
-		return
+	config, names := &d.options.Config, map[string]*hostName{}
+	for _, text := range slices.Concat(config.Bootstrap, config.Pinned) {
+		if _, err := netip.ParseAddrPort(text); err != nil {
+			names[text] = &hostName{workedAt: time.Now()}
+		}
 	}
-	resolved := map[string][]netip.AddrPort{} // A failed lookup keeps the last result.
+	// The lock of the core guards the values of names.
 	listAddresses := func(texts []string) []netip.AddrPort {
 		addresses := parseLiteralAddresses(texts)
 		for _, text := range texts {
-			addresses = append(addresses, resolved[text]...)
+			if name := names[text]; name != nil {
+				addresses = append(addresses, name.addresses...)
+			}
 		}
 		return addresses
 	}
-	var lookupTime time.Time
-	for interval := minLookupInterval; ; interval = min(2*interval, maxLookupInterval) {
-		hasUnresolvedPin := slices.ContainsFunc(config.Pinned, func(text string) bool { return len(listAddresses([]string{text})) == 0 })
-		if hasUnresolvedPin || time.Since(lookupTime) >= refreshInterval || d.GetStatus().NeighborCount == 0 {
-			lookupTime = time.Now()
-			if d.lookUpNames(names, resolved, interval < maxLookupInterval) {
-				bootstrap, pinned := listAddresses(config.Bootstrap), listAddresses(config.Pinned)
-				d.Call(func(now time.Duration, core *peer.Peer) { core.SetBootstrap(now, bootstrap, pinned) })
-			}
-		}
-		if !d.sleep(interval) {
-			return
-		}
-	}
-}
-
-// lookUpNames updates resolved, and reports whether it changed.
-func (d *Daemon) lookUpNames(names []string, resolved map[string][]netip.AddrPort, logsFailures bool) (isChanged bool) {
-	results := make([][]netip.AddrPort, len(names))
-	var lookups sync.WaitGroup
-	for index, name := range names {
-		lookups.Go(func() {
-			var err error
-			if results[index], err = lookUpAddress(d.ctx, name); err != nil && logsFailures && d.ctx.Err() == nil {
-				d.options.Logger.Warn("host name lookup failed and will be repeated", "address", name, "error", err)
-			}
+	for text, name := range names {
+		d.goroutines.Go(func() {
+			d.watchHostName(text, name, func(now time.Duration, core *peer.Peer) {
+				core.SetBootstrap(now, listAddresses(config.Bootstrap), listAddresses(config.Pinned))
+			})
 		})
 	}
-	lookups.Wait()
-	for index, name := range names {
-		if len(results[index]) > 0 && !slices.Equal(results[index], resolved[name]) {
-			resolved[name], isChanged = results[index], true
-		}
-	}
-	return isChanged
 }
 
-// lookUpAddress returns the sorted addresses of HOST:PORT.
-func lookUpAddress(ctx context.Context, name string) ([]netip.AddrPort, error) {
+// watchHostName calls updateCore after each change of name.addresses, until the daemon shuts down.
+func (d *Daemon) watchHostName(text string, name *hostName, updateCore func(time.Duration, *peer.Peer)) {
+	hasLoggedFailure := false
+	for isRunning := true; isRunning; isRunning = d.sleep(minLookupInterval) {
+		isDue := false
+		d.Call(func(_ time.Duration, core *peer.Peer) {
+			isDue = name.isLookupDue(time.Now(), core.ListFailingContacts(), core.HasNeighbors())
+		})
+		if !isDue {
+			continue
+		}
+		name.lookedUpAt = time.Now()
+		addresses, err := LookUpAddress(d.ctx, text)
+		if err != nil && !hasLoggedFailure && d.ctx.Err() == nil {
+			d.options.Logger.Warn("host name lookup failed and will be repeated", "address", text, "error", err)
+		}
+		if hasLoggedFailure = err != nil; len(addresses) > 0 && !slices.Equal(addresses, name.addresses) {
+			d.Call(func(now time.Duration, core *peer.Peer) {
+				name.addresses = addresses
+				updateCore(now, core)
+			})
+		}
+	}
+}
+
+// LookUpAddress returns the sorted addresses of HOST:PORT.
+func LookUpAddress(ctx context.Context, name string) ([]netip.AddrPort, error) {
 	host, portText, err := net.SplitHostPort(name)
 	if err != nil {
 		return nil, err
@@ -105,6 +125,6 @@ func lookUpAddress(ctx context.Context, name string) ([]netip.AddrPort, error) {
 	for index, host := range hosts {
 		addresses[index] = netip.AddrPortFrom(host.Unmap(), uint16(port))
 	}
-	sort.Slice(addresses, func(a, b int) bool { return addresses[a].Compare(addresses[b]) < 0 })
+	slices.SortFunc(addresses, netip.AddrPort.Compare)
 	return addresses, err
 }

@@ -27,6 +27,11 @@ func newBatchSocket(socket Socket) (batchSocket, error) {
 	s.outgoing.initialize()
 	for index := range s.buffers {
 		s.incoming.setData(index, s.buffers[index][:])
+		s.incoming.takeDestination(index)
+	}
+	if connection.LocalAddr().(*net.UDPAddr).IP.IsUnspecified() {
+		// After a failure, the kernel chooses every source address.
+		_ = s.unwatched.Control(func(descriptor uintptr) { _ = enablePacketInfo(descriptor, s.isIPv4) })
 	}
 	s.receiveCallback, s.sendCallback = s.callReceive, s.callSend
 	return s, nil
@@ -48,7 +53,8 @@ func disableFragmentation(connection *net.UDPConn) {
 // a full socket buffer drops the datagram instead of stalling the event loop.
 type linuxSocket struct {
 	*pacedReader
-	isIPv4 bool
+	isIPv4  bool
+	sources sourceTable
 
 	incoming, outgoing messageVector
 	buffers            [datagramBatchSize][maxDatagramSize]byte
@@ -75,6 +81,9 @@ func (s *linuxSocket) receiveBatch() ([]datagram, error) {
 			address: s.incoming.getAddress(index),
 			data:    s.buffers[index][:s.incoming.headers[index].length],
 		}
+		if local := s.incoming.takeDestination(index); local.IsValid() {
+			s.sources.recordArrival(s.received[index].address, local)
+		}
 		s.incoming.headers[index].message.Namelen = unix.SizeofSockaddrInet6
 	}
 	return s.received[:s.receivedCount], nil
@@ -90,6 +99,7 @@ func (s *linuxSocket) sendBatch(batch []datagram) (failedCount int) {
 	for index, outgoing := range batch {
 		if !s.isIPv4 || outgoing.address.Addr().Is4() {
 			s.outgoing.setAddress(s.queuedCount, outgoing.address, s.isIPv4)
+			s.outgoing.setSource(s.queuedCount, s.sources.selectSource(outgoing.address), s.isIPv4)
 			s.outgoing.setData(s.queuedCount, outgoing.data)
 			s.queuedCount++
 		}
@@ -104,6 +114,11 @@ func (s *linuxSocket) sendBatch(batch []datagram) (failedCount int) {
 func (s *linuxSocket) callSend(descriptor uintptr) bool {
 	for index := 0; index < s.queuedCount; {
 		count, errno := s.outgoing.transfer(unix.SYS_SENDMMSG, descriptor, index, s.queuedCount-index)
+		if (errno == unix.EINVAL || errno == unix.ENETUNREACH) && s.outgoing.headers[index].message.Controllen != 0 {
+			s.sources.useDefaultSource(s.outgoing.getAddress(index))
+			s.outgoing.setSource(index, netip.Addr{}, s.isIPv4)
+			continue
+		}
 		if errno != 0 {
 			index++ // The error concerns only the first datagram, such as an unreachable network.
 			continue
@@ -121,6 +136,7 @@ type messageVector struct {
 		length  uint32
 	}
 	segments [datagramBatchSize]unix.Iovec
+	controls [datagramBatchSize]packetInfo
 	// addresses holds a struct sockaddr_in or sockaddr_in6 for each message.
 	addresses [datagramBatchSize][unix.SizeofSockaddrInet6]byte
 }
@@ -130,6 +146,7 @@ func (v *messageVector) initialize() {
 		message := &v.headers[index].message
 		message.Name, message.Namelen = &v.addresses[index][0], unix.SizeofSockaddrInet6
 		message.Iov = &v.segments[index]
+		message.Control = (*byte)(unsafe.Pointer(&v.controls[index]))
 		message.SetIovlen(1)
 	}
 }

@@ -3,6 +3,7 @@ package daemon
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
@@ -27,7 +28,8 @@ func (d *Daemon) GetStatus() client.Status {
 		ComparingChain: core.Chain.IsComparing, Problems: listProblems(&core, storage, d.findDiskFailure(&core, storage)),
 		NetworkName: d.identity.Chain.Name(), NetworkID: d.identity.Chain.NetworkID().String(), ChainHead: core.HeadHash.String(),
 		DeviceName: certificate.Name, DeviceSerial: certificate.Serial, DeviceGroups: certificate.Groups,
-		Version: version.Get(), ListenAddress: d.listenAddress, StartedAt: client.Timestamp{Time: d.startedAt},
+		Version: version.Get(), ListenAddress: d.listenAddress,
+		Contacts: slices.Concat(d.options.Config.Bootstrap, d.options.Config.Pinned), StartedAt: client.Timestamp{Time: d.startedAt},
 		NewestIssuedAt: client.NewTimestamp(newestIssuedAt), WindowStart: client.NewTimestamp(core.WindowStart),
 		RevokedDeviceCount: len(core.Chain.RevokedDevices), LossRate: core.LossRate,
 		Link: describeLink(&core), CatchUp: describeCatchUp(core.CatchUp), Counters: describeCounters(&core, traffic),

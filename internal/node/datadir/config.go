@@ -26,17 +26,21 @@ const (
 	maxMTU = 1500
 )
 
+// DefaultPort is the port of DefaultListenAddress.
+const DefaultPort = 7450
+
 // Config is the content of quorumcast.toml. The annotated template in
 // template.toml documents every key.
 type Config struct {
-	Listen    string        `toml:"listen"`
-	Bootstrap []string      `toml:"bootstrap"`
-	Pinned    []string      `toml:"pinned"`
-	Link      LinkConfig    `toml:"link"`
-	Storage   StorageConfig `toml:"storage"`
-	Metrics   MetricsConfig `toml:"metrics"`
-	Clock     ClockConfig   `toml:"clock"`
-	Logging   LoggingConfig `toml:"logging"`
+	Listen       string        `toml:"listen"`
+	Bootstrap    []string      `toml:"bootstrap"`
+	Pinned       []string      `toml:"pinned"`
+	LANDiscovery bool          `toml:"lan_discovery"`
+	Link         LinkConfig    `toml:"link"`
+	Storage      StorageConfig `toml:"storage"`
+	Metrics      MetricsConfig `toml:"metrics"`
+	Clock        ClockConfig   `toml:"clock"`
+	Logging      LoggingConfig `toml:"logging"`
 }
 
 // LinkConfig overrides fields of the certificate's link class. A nil field
@@ -88,7 +92,7 @@ type LoggingConfig struct {
 
 // DefaultConfig returns the configuration of an empty file.
 func DefaultConfig() Config {
-	return Config{Listen: DefaultListenAddress, Logging: LoggingConfig{Level: slog.LevelInfo, Format: "text"}}
+	return Config{Listen: DefaultListenAddress, LANDiscovery: true, Logging: LoggingConfig{Level: slog.LevelInfo, Format: "text"}}
 }
 
 const maxConfigSize = 1 << 20

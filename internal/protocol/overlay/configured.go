@@ -15,6 +15,8 @@ type Contact struct {
 	Link *link.Link
 	// IsOwn means that Address has led to this peer itself.
 	IsOwn, IsConnecting bool
+	// IsFailing means that there is no Link, and that the last attempt has failed.
+	IsFailing bool
 }
 
 // ListContacts returns the configured addresses.
@@ -25,6 +27,7 @@ func (o *Overlay) ListContacts() (bootstrap, pinned []Contact) {
 			if state := o.findConfiguredLink(c); state != nil {
 				contact.Link, contact.IsOwn = state.link, false
 			}
+			contact.IsFailing = contact.Link == nil && c.failureCount > 0
 			contacts = append(contacts, contact)
 		}
 		return contacts

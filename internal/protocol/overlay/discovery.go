@@ -174,7 +174,7 @@ func (o *Overlay) searchPeers(now time.Duration) {
 			o.startRound(1)
 		}
 		if d.registry != nil {
-			for _, entry := range d.registry.buildAnswer(now, o.config.Certificate.Serial, sampleSizes).descriptors {
+			for _, entry := range d.registry.buildAnswer(now, o.config.Certificate.Serial, addressFamilies{}, sampleSizes).descriptors {
 				o.learnDescriptor(now, entry, sourceLocal, false, gossipQuota)
 			}
 		}
@@ -316,7 +316,8 @@ func (o *Overlay) sendQuery(state *linkState, flags byte) stratum {
 		rendezvous = o.listRendezvous()
 	}
 	state.pendingQueryCount++
-	state.link.Send(link.Message{Kind: KindQuery, Body: appendAddresses([]byte{flags}, rendezvous)})
+	query := appendAddresses([]byte{flags | encodeBool(o.hasBothFamilies(state.link))*queryBothFamilies}, rendezvous)
+	state.link.Send(link.Message{Kind: KindQuery, Body: o.appendAlternateAddress(query, state.link)})
 	if !o.access.IsPublic && len(rendezvous) == 0 {
 		return stratumCount
 	}

@@ -16,6 +16,7 @@ const registrationsPerSlot = 100
 func (o *Overlay) handleQuery(now time.Duration, state *linkState, body []byte) error {
 	l, reader := state.link, wire.NewReader(body)
 	flags, rendezvous := reader.Byte(), readRendezvous(reader)
+	readAlternateAddress(reader, state)
 	if err := reader.Err(); err != nil {
 		return err
 	}
@@ -27,9 +28,9 @@ func (o *Overlay) handleQuery(now time.Duration, state *linkState, body []byte) 
 			return nil
 		}
 	case flags&queryRegistry != 0:
-		reply = o.answerAsBootstrap(now, l, flags, rendezvous)
+		reply = o.answerAsBootstrap(now, state, flags, rendezvous)
 	default:
-		reply.descriptors = o.sampleNeighborhood(l)
+		reply.descriptors = o.sampleNeighborhood(l, getQueryFamilies(l, flags))
 	}
 	reply.observed = l.Address()
 	l.Send(link.Message{Kind: KindAnswer, Priority: link.PriorityOrder, Body: reply.encode()})
@@ -46,10 +47,11 @@ func (o *Overlay) getRegistry() *registry {
 	return o.discovery.registry
 }
 
-func (o *Overlay) answerAsBootstrap(now time.Duration, l *link.Link, flags byte, rendezvous []netip.AddrPort) answer {
+func (o *Overlay) answerAsBootstrap(now time.Duration, state *linkState, flags byte, rendezvous []netip.AddrPort) answer {
+	l := state.link
 	certificate, registry := l.Certificate(), o.getRegistry()
 	if l.GetRemoteAccess().IsPublic || len(rendezvous) > 0 && areUsableAddresses(rendezvous, l.Address()) {
-		registry.register(now, describeLink(l, rendezvous), l.GetRemoteAccess())
+		registry.register(now, describeLink(l, rendezvous), state.alternate, l.GetRemoteAccess())
 		o.markStateChanged(now)
 	}
 	if flags&querySample == 0 {
@@ -59,15 +61,16 @@ func (o *Overlay) answerAsBootstrap(now time.Duration, l *link.Link, flags byte,
 	if l.GetRemoteAccess().IsHub {
 		sizes[stratumHub] *= 2
 	}
-	return registry.buildAnswer(now, certificate.Serial, sizes)
+	return registry.buildAnswer(now, certificate.Serial, getQueryFamilies(l, flags), sizes)
 }
 
 // sampleNeighborhood returns up to gossipQuota descriptors of each stratum: chosen neighbors, which are known to be
 // alive, then candidates that have not failed. One inbound neighbor keeps peers that joined late in circulation.
-func (o *Overlay) sampleNeighborhood(recipient *link.Link) (sample []descriptor) {
+func (o *Overlay) sampleNeighborhood(recipient *link.Link, families addressFamilies) (sample []descriptor) {
 	var counts stratumCounts
 	add := func(d descriptor) {
-		if counts[d.stratum] < gossipQuota && d.serial != recipient.Certificate().Serial {
+		d, isUsable := families.adaptDescriptor(d, o.findLinkedAlternate(d.serial))
+		if isUsable && counts[d.stratum] < gossipQuota && d.serial != recipient.Certificate().Serial {
 			counts[d.stratum]++
 			sample = append(sample, d)
 		}

@@ -42,8 +42,9 @@ const (
 
 // The flags of a query.
 const (
-	queryRegistry byte = 1 << iota // the sender asks the receiver as a bootstrap peer
-	querySample                    // the sender expects descriptors
+	queryRegistry     byte = 1 << iota // the sender asks the receiver as a bootstrap peer
+	querySample                        // the sender expects descriptors
+	queryBothFamilies                  // the sender can use IPv4 and IPv6
 )
 
 // The types of signals.
@@ -52,6 +53,8 @@ const (
 	signalPong
 	signalIntroduce
 	signalRedirect
+	signalLANSearch
+	signalLANAnswer
 )
 
 const (

@@ -106,6 +106,14 @@ func (o *Overlay) HandleSignal(now time.Duration, from netip.AddrPort, payload [
 		if reader.Err() == nil {
 			o.forwardPing(now, from, request, target, knownAddress)
 		}
+	case signalLANSearch:
+		if nonce := reader.Uint32(); reader.Err() == nil {
+			o.handleLANSearch(now, from, nonce)
+		}
+	case signalLANAnswer:
+		if nonce := reader.Uint32(); reader.Err() == nil {
+			o.handleLANAnswer(now, from, nonce)
+		}
 	case signalRedirect:
 		a, address := o.findAttempt(uint64(reader.Uint32())), reader.AddrPort()
 		if reader.Err() == nil && a != nil && !a.isDialing && address != a.address &&

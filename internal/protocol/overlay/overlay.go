@@ -67,6 +67,8 @@ type linkState struct {
 	link *link.Link
 	// candidate is the entry that was dialed, or nil for an inbound link.
 	candidate *candidate
+	// alternate is the address that the remote peer states in the other IP version, or nil.
+	alternate *netip.AddrPort
 	// requestBudget limits the queries and punches that this link may cause.
 	requestBudget  wire.Budget
 	dialBackBudget wire.Budget
@@ -96,6 +98,8 @@ type Overlay struct {
 	attempts        []*attempt
 	expiredAttempts []*attempt
 
+	local        LocalNetwork
+	lan          lanDiscovery
 	selection    selection
 	admission    admission
 	discovery    discovery
@@ -206,6 +210,7 @@ func (o *Overlay) maintainLinks(now time.Duration) {
 	o.shedInboundLinks(now)
 	o.checkQuality(now)
 	o.closeSurplus(now, nil)
+	o.searchLAN(now)
 	o.connectPinned(now)
 	o.fillSlots(now)
 	o.testReachability(now)

@@ -3,6 +3,7 @@ package overlay
 import (
 	"cmp"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -25,6 +26,7 @@ var sampleSizes = stratumCounts{10, 24, 7, 8}
 
 type registration struct {
 	descriptor
+	alternate            *netip.AddrPort // see linkState.alternate
 	addedAt, refreshedAt time.Duration
 	weight               float32 // inbound limit
 	sampleCount          float32
@@ -47,11 +49,11 @@ type registry struct {
 }
 
 // register adds or refreshes a peer, and removes it from the strata that it has left.
-func (r *registry) register(now time.Duration, d descriptor, class link.AccessEstimate) {
+func (r *registry) register(now time.Duration, d descriptor, alternate *netip.AddrPort, class link.AccessEstimate) {
 	for s := range stratumCount {
 		if s.contains(class) {
 			d.stratum = s
-			r.store(now, registration{d, now, now, float32(computeInboundLimit(class)), 0})
+			r.store(now, registration{d, alternate, now, now, float32(computeInboundLimit(class)), 0})
 		} else {
 			r.lists[s].remove(d.serial)
 		}
@@ -71,7 +73,7 @@ func (r *registry) store(now time.Duration, entry registration) {
 	list := &r.lists[entry.stratum]
 	if index, isKnown := list.indexes[entry.serial]; isKnown {
 		known := &list.entries[index]
-		known.descriptor, known.weight, known.refreshedAt = entry.descriptor, entry.weight, now
+		known.descriptor, known.alternate, known.weight, known.refreshedAt = entry.descriptor, entry.alternate, entry.weight, now
 		return
 	}
 	if list.indexes == nil {
@@ -95,7 +97,7 @@ func (r *registry) store(now time.Duration, entry registration) {
 }
 
 // buildAnswer samples the registry for the peer with the given serial number.
-func (r *registry) buildAnswer(now time.Duration, serial uint32, sizes stratumCounts) answer {
+func (r *registry) buildAnswer(now time.Duration, serial uint32, families addressFamilies, sizes stratumCounts) answer {
 	publicCount, leafCount := len(r.lists[stratumPublic].entries), len(r.lists[stratumLeaf].entries)
 	a := answer{
 		population:  publicCount + len(r.lists[stratumNAT].entries) + leafCount,
@@ -112,14 +114,14 @@ func (r *registry) buildAnswer(now time.Duration, serial uint32, sizes stratumCo
 		if len(entries) > 0 {
 			a.requeryDelay = max(a.requeryDelay, 2*(now-entries[len(entries)/2].addedAt))
 		}
-		a.descriptors = r.appendSample(a.descriptors, now, s, serial, sizes[s])
+		a.descriptors = r.appendSample(a.descriptors, now, s, serial, families, sizes[s])
 	}
 	return a
 }
 
 // appendSample draws random entries, keeps the 2*size with the best affinity, and appends the half of those
 // that was in the fewest samples. The last step spreads links over relays that joined early and late.
-func (r *registry) appendSample(sample []descriptor, now time.Duration, s stratum, serial uint32, size int) []descriptor {
+func (r *registry) appendSample(sample []descriptor, now time.Duration, s stratum, serial uint32, families addressFamilies, size int) []descriptor {
 	type draw struct {
 		entry *registration
 		score float64
@@ -142,7 +144,7 @@ func (r *registry) appendSample(sample []descriptor, now time.Duration, s stratu
 			continue
 		}
 		position, isRepeated := slices.BinarySearchFunc(best, score, func(d draw, score float64) int { return cmp.Compare(d.score, score) })
-		if !isRepeated {
+		if _, isUsable := families.adaptDescriptor(entry.descriptor, entry.alternate); isUsable && !isRepeated {
 			best = slices.Insert(best, position, draw{entry, score})[:min(len(best)+1, 2*size)]
 		}
 	}
@@ -155,7 +157,8 @@ func (r *registry) appendSample(sample []descriptor, now time.Duration, s stratu
 	slices.SortStableFunc(best, func(a, b draw) int { return cmp.Compare(a.score, b.score) })
 	for _, d := range best[:min(size, len(best))] {
 		d.entry.sampleCount++
-		sample = append(sample, d.entry.descriptor)
+		adapted, _ := families.adaptDescriptor(d.entry.descriptor, d.entry.alternate)
+		sample = append(sample, adapted)
 	}
 	return sample
 }

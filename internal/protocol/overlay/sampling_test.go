@@ -99,7 +99,7 @@ func TestRegistrySampleIgnoresRepeatedRegistration(t *testing.T) {
 		}
 		hostileCount, totalCount := 0, 0
 		for client := range uint32(300) {
-			for _, d := range r.buildAnswer(0, 10_000+client, sampleSizes).descriptors {
+			for _, d := range r.buildAnswer(0, 10_000+client, addressFamilies{}, sampleSizes).descriptors {
 				hostileCount += int(encodeBool(isHostile(d.serial)))
 				totalCount++
 			}
@@ -114,7 +114,7 @@ func TestRegistryOmitsExpiredEntries(t *testing.T) {
 	r := newTestRegistry(100)
 	r.register(0, newDescriptor(1), link.ConvertClass(routerClass))
 	r.register(time.Hour, newDescriptor(2), link.ConvertClass(routerClass))
-	if sample := r.buildAnswer(registrationLifetime, 3, sampleSizes).descriptors; len(sample) != 1 || sample[0].serial != 2 {
+	if sample := r.buildAnswer(registrationLifetime, 3, addressFamilies{}, sampleSizes).descriptors; len(sample) != 1 || sample[0].serial != 2 {
 		t.Errorf("sample %+v, expected only serial 2", sample)
 	}
 }
@@ -202,9 +202,9 @@ func TestRegistrySurvivesRestart(t *testing.T) {
 	if seed.saver.saveAt != wire.Never {
 		f.runUntil(seed.saver.saveAt + f.plan.Start)
 	}
-	expected := seed.getRegistry().buildAnswer(f.getTime(), 0, sampleSizes).population
+	expected := seed.getRegistry().buildAnswer(f.getTime(), 0, addressFamilies{}, sampleSizes).population
 	seed.start()
-	if actual := seed.getRegistry().buildAnswer(f.getTime(), 0, sampleSizes).population; actual != expected || expected < 34 {
+	if actual := seed.getRegistry().buildAnswer(f.getTime(), 0, addressFamilies{}, sampleSizes).population; actual != expected || expected < 34 {
 		t.Errorf("population %d after the restart, %d before, expected equal and at least 34 of the 36 relays", actual, expected)
 	}
 }

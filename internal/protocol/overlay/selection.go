@@ -212,6 +212,7 @@ func (o *Overlay) getMaxRetryDelay(isImportant bool) time.Duration {
 func (o *Overlay) handleWelcome(now time.Duration, state *linkState, body []byte) error {
 	reader := wire.NewReader(body)
 	observed, rendezvous := reader.AddrPort(), readRendezvous(reader)
+	readAlternateAddress(reader, state)
 	if err := reader.Err(); err != nil || state.isWelcomed || state.role != roleChosen && state.role != rolePinned {
 		return err
 	}
@@ -291,10 +292,10 @@ func (o *Overlay) handleReconnection(now time.Duration) {
 	o.wakeAt(now)
 }
 
-// connectPinned dials the pinned addresses that have no neighbor link.
+// connectPinned dials the pinned addresses and the peers of the LAN that have no neighbor link.
 func (o *Overlay) connectPinned(now time.Duration) {
-	for _, c := range o.pinned {
-		if c.inUse || o.isHeldByClone(now, c) || o.isOwnAddress(now, c, unlikelyOwnAddressLifetime) {
+	for _, c := range slices.Concat(o.pinned, o.lan.candidates) {
+		if c.inUse || o.isAttempting(c.address) || o.isHeldByClone(now, c) || o.isOwnAddress(now, c, unlikelyOwnAddressLifetime) {
 			continue
 		}
 		if state := o.findConfiguredLink(c); state != nil && state.role.isNeighbor() {
@@ -321,5 +322,5 @@ func (c *candidate) matchesLink(l *link.Link) bool {
 }
 
 func (o *Overlay) isPinned(l *link.Link) bool {
-	return slices.ContainsFunc(o.pinned, func(c *candidate) bool { return c.matchesLink(l) })
+	return slices.ContainsFunc(o.pinned, func(c *candidate) bool { return c.matchesLink(l) }) || o.hasLANSlot(l.Address(), l)
 }

@@ -3,6 +3,7 @@ package overlay
 import (
 	"encoding/binary"
 	"fmt"
+	"net/netip"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
@@ -18,6 +19,9 @@ const (
 	replacementSaveDelay = 5 * time.Second
 	// maxSaveBytesPerSecond makes that time longer for a large registry: about an hour for 60,000 peers.
 	maxSaveBytesPerSecond = 300
+
+	// alternateWeight marks a saved descriptor as the alternate address of the next registry entry.
+	alternateWeight = 0
 
 	savedTrusted  = 1
 	savedNeighbor = 2
@@ -64,8 +68,11 @@ func (o *Overlay) encodeState() []byte {
 	// Without its registry, a restarted bootstrap peer would recommend those who register again first: attackers.
 	if registry := o.discovery.registry; registry != nil {
 		for _, list := range registry.lists {
-			for index := range list.entries {
-				encoded = binary.AppendUvarint(list.entries[index].appendTo(encoded), uint64(list.entries[index].weight))
+			for _, entry := range list.entries {
+				if entry.alternate != nil {
+					encoded = append((&descriptor{address: *entry.alternate, serial: entry.serial, stratum: entry.stratum}).appendTo(encoded), alternateWeight)
+				}
+				encoded = binary.AppendUvarint(entry.appendTo(encoded), uint64(max(entry.weight, 1)))
 			}
 		}
 	}
@@ -94,9 +101,13 @@ func (o *Overlay) restoreState(now time.Duration, encoded []byte) error {
 			c.isFormer = flags&savedNeighbor != 0
 		}
 	}
+	var alternate *netip.AddrPort
 	for reader.Len() > 0 {
-		if d, weight := readDescriptor(reader), reader.Count(maxInboundCount); reader.Err() == nil {
-			o.getRegistry().store(now, registration{d, now, now, float32(max(weight, 1)), 0})
+		if d, weight := readDescriptor(reader), reader.Count(maxInboundCount); weight == alternateWeight {
+			alternate = new(d.address)
+		} else if reader.Err() == nil {
+			o.getRegistry().store(now, registration{d, alternate, now, now, float32(weight), 0})
+			alternate = nil
 		}
 	}
 	return reader.Err()

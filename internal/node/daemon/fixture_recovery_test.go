@@ -1,0 +1,78 @@
+package daemon
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/node/datadir"
+)
+
+// recoveringFixture holds two data directories of the first release, without address books. The station's consumer
+// "actuator" ran dose-1 before a rotation and dose-2 after it. The station then lost its log, and "actuator" ran dose-3
+// during a recovery that never ended. The consumer "dosing" has read nothing.
+const recoveringFixture = "testdata/version1-recovering"
+
+func TestUpgradeDuringARecoveryRepeatsNoCommand(t *testing.T) {
+	t.Parallel()
+	startCopy := func(name string, bootstrap ...string) *testPeer {
+		directory := filepath.Join(t.TempDir(), name)
+		requireSuccess(t, os.CopyFS(directory, os.DirFS(filepath.Join(recoveringFixture, name))))
+		p := &testPeer{t: t, client: client.New(directory)}
+		p.Options = Options{Directory: datadir.Directory(directory), Config: datadir.DefaultConfig(), FileSystem: inPlaceFileSystem{}}
+		p.Config.Listen, p.Config.Bootstrap = "127.0.0.1:0", bootstrap
+		t.Cleanup(p.stop)
+		return p.start()
+	}
+	witness := startCopy("witness")
+	station := startCopy("station", witness.listenAddress)
+	if witness.store.GetEpoch() != 0 || station.store.GetEpoch() == 0 || station.store.IsNeverRun() {
+		t.Fatalf("epochs %x and %x, expected 0 at the witness and a recovery at the station", witness.store.GetEpoch(), station.store.GetEpoch())
+	}
+	if status := station.GetStatus(); status.OrderCount != 5 || status.Generation != 2 || len(station.consumers.List()) != 2 {
+		t.Fatalf("status %+v, consumers %+v; expected 5 orders, generation 2 and 2 consumers", status, station.consumers.List())
+	}
+	station.waitForStatus("the end of the recovery", func(status client.Status) bool { return !status.Recovering })
+	command, err := os.ReadFile(filepath.Join(recoveringFixture, "next-command"))
+	requireSuccess(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), liveDeadline)
+	defer cancel()
+	_, err = witness.client.Publish(ctx, command)
+	requireSuccess(t, err)
+	for _, name := range []string{"actuator", "dosing"} {
+		for payload := ""; payload != "dose-4"; {
+			delivery, _, err := station.consumers.Next(ctx, name, 0)
+			requireSuccess(t, err)
+			// The current setpoint may be applied again.
+			if payload = string(delivery.Payload); payload != "close" && (payload != "dose-4" || delivery.Attempt != 1) {
+				t.Fatalf("%s got %q as attempt %d, expected only close and the first attempt of dose-4", name, payload, delivery.Attempt)
+			}
+			requireSuccess(t, station.consumers.Acknowledge(name, 0, client.Acknowledgement{ID: delivery.ID, Result: client.ResultApplied}))
+		}
+	}
+}
+
+func TestDamageToAFileThatCanBeFetchedAgainPreventsNoStart(t *testing.T) {
+	t.Parallel()
+	const fixture = "testdata/version1.1"
+	paths, err := filepath.Glob(fixture + "/data/store/*/*")
+	if err != nil || len(paths) == 0 {
+		t.Fatalf("paths %q, error %v, expected the fixture's files", paths, err)
+	}
+	for _, path := range paths {
+		p, _ := copyFixture(t, fixture)
+		p.FileSystem = inPlaceFileSystem{}
+		requireSuccess(t, os.WriteFile(string(p.Directory)+strings.TrimPrefix(path, fixture+"/data"), make([]byte, 300), 0o600))
+		name := filepath.Base(path)
+		if p.Daemon, err = Start(p.Options); (err != nil) != slices.Contains([]string{"fork.state", "abandoned.state"}, name) {
+			t.Errorf("%s: error %v, expected one only for the states of a pin", name, err)
+		} else if name == "chain.state" && !p.GetStatus().Recovering {
+			t.Error("a peer that has lost its chain is not recovering")
+		}
+		p.stop()
+	}
+}

@@ -1,0 +1,94 @@
+package daemon
+
+import (
+	"encoding/binary"
+	"math"
+	"net"
+	"net/netip"
+	"reflect"
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/node/datadir"
+	"marrowbasin.example/quorumcast/internal/protocol/overlay"
+	"marrowbasin.example/quorumcast/internal/protocol/peer"
+)
+
+const (
+	interfacePollInterval = 10 * time.Second
+	// maxLocalAddressCount bounds the addresses, and so the broadcasts, of a host with many interfaces.
+	maxLocalAddressCount = 32
+	// maxLANPrefixLength excludes the two-host subnets of cellular modems.
+	maxLANPrefixLength = 29
+)
+
+// startInterfaceWatch keeps the core informed of the interfaces of a wildcard listener. A peer that listens on one
+// address, such as loopback, uses no other interface and could not receive a broadcast.
+func (d *Daemon) startInterfaceWatch() {
+	listen, err := netip.ParseAddrPort(d.listenAddress)
+	if _, isUDP := d.options.Socket.(*net.UDPConn); !isUDP || err != nil || !listen.Addr().IsUnspecified() {
+		return
+	}
+	var known overlay.LocalNetwork
+	updateCore := func() error {
+		addresses, err := listInterfaceAddresses()
+		local := describeLocalNetwork(addresses, listen.Port(), d.options.Config.LANDiscovery)
+		if err == nil && !reflect.DeepEqual(local, known) {
+			known = local
+			d.Call(func(now time.Duration, core *peer.Peer) { core.SetLocalNetwork(now, local) })
+		}
+		return err
+	}
+	if err := updateCore(); err != nil {
+		d.options.Logger.Warn("cannot list the network interfaces, so peers on the LAN are not found", "error", err)
+	}
+	d.goroutines.Go(func() {
+		for d.sleep(interfacePollInterval) {
+			_ = updateCore() // The last result stays in use.
+		}
+	})
+}
+
+type interfaceAddress struct {
+	prefix       netip.Prefix
+	canBroadcast bool
+}
+
+func listInterfaceAddresses() (listed []interfaceAddress, err error) {
+	interfaces, err := net.Interfaces()
+	for _, networkInterface := range interfaces {
+		if networkInterface.Flags&net.FlagUp == 0 {
+			continue
+		}
+		addresses, err := networkInterface.Addrs()
+		if err != nil {
+			return nil, err
+		}
+		for _, address := range addresses {
+			if prefix, err := netip.ParsePrefix(address.String()); err == nil && len(listed) < maxLocalAddressCount {
+				listed = append(listed, interfaceAddress{prefix, networkInterface.Flags&net.FlagBroadcast != 0})
+			}
+		}
+	}
+	return listed, err
+}
+
+func describeLocalNetwork(addresses []interfaceAddress, port uint16, searchesLANs bool) (local overlay.LocalNetwork) {
+	for _, address := range addresses {
+		host := address.prefix.Addr()
+		if host.IsGlobalUnicast() {
+			local.Addresses = append(local.Addresses, netip.AddrPortFrom(host, port))
+		}
+		isLAN := address.canBroadcast && host.Is4() && (host.IsPrivate() || host.IsLinkLocalUnicast()) && address.prefix.Bits() <= maxLANPrefixLength
+		if !isLAN || !searchesLANs {
+			continue
+		}
+		local.LANs = append(local.LANs, address.prefix.Masked())
+		broadcast := host.As4()
+		binary.BigEndian.PutUint32(broadcast[:], binary.BigEndian.Uint32(broadcast[:])|math.MaxUint32>>address.prefix.Bits())
+		for _, port := range slices.Compact([]uint16{port, datadir.DefaultPort}) {
+			local.BroadcastAddresses = append(local.BroadcastAddresses, netip.AddrPortFrom(netip.AddrFrom4(broadcast), port))
+		}
+	}
+	return local
+}

@@ -1,0 +1,128 @@
+package daemon
+
+import (
+	"net"
+	"net/netip"
+	"sync"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// maxSourceCount remote addresses fill one generation of a recentMap. It exceeds the links of a hub.
+const maxSourceCount = 4096
+
+// recentMap keeps at least the maxSourceCount keys that were used last.
+type recentMap[V any] struct{ current, previous map[netip.AddrPort]V }
+
+func (m *recentMap[V]) get(key netip.AddrPort) (value V, found bool) {
+	if value, found = m.current[key]; !found {
+		if value, found = m.previous[key]; found {
+			m.set(key, value)
+		}
+	}
+	return value, found
+}
+
+func (m *recentMap[V]) set(key netip.AddrPort, value V) {
+	if m.current == nil || len(m.current) >= maxSourceCount {
+		m.current, m.previous = map[netip.AddrPort]V{}, m.current
+	}
+	m.current[key] = value
+}
+
+// sourceTable makes a wildcard socket answer from the address that was dialed, since a NAT or a firewall drops any other
+// answer. Where that is the kernel's choice anyway, the choice stays with the kernel, so that packets follow a change
+// of the default route. It is safe for concurrent use.
+type sourceTable struct {
+	mutex sync.Mutex
+	// arrivals holds the destination of each sender's last datagram. A flood can displace these entries, but not those of routes.
+	arrivals recentMap[netip.Addr]
+	routes   recentMap[sourceRoute]
+}
+
+type sourceRoute struct {
+	local     netip.Addr
+	isDefault bool
+}
+
+func (t *sourceTable) recordArrival(remote netip.AddrPort, local netip.Addr) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.arrivals.set(remote, local)
+}
+
+// selectSource returns the source address for a datagram to remote, or the zero address for the kernel's choice.
+func (t *sourceTable) selectSource(remote netip.AddrPort) netip.Addr {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	route, _ := t.routes.get(remote)
+	if local, found := t.arrivals.get(remote); found && local != route.local {
+		route = sourceRoute{local: local, isDefault: local == findDefaultSource(remote)}
+		t.routes.set(remote, route)
+	}
+	if route.isDefault {
+		return netip.Addr{}
+	}
+	return route.local
+}
+
+// useDefaultSource follows the kernel's refusal of a source: a broadcast address, or one that the host no longer has.
+func (t *sourceTable) useDefaultSource(remote netip.AddrPort) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.arrivals.set(remote, netip.Addr{})
+	t.routes.set(remote, sourceRoute{})
+}
+
+// findDefaultSource asks the routing table. It sends no packet.
+func findDefaultSource(remote netip.AddrPort) netip.Addr {
+	connection, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(remote))
+	if err != nil {
+		return netip.Addr{}
+	}
+	defer func() { _ = connection.Close() }()
+	return connection.LocalAddr().(*net.UDPAddr).AddrPort().Addr().Unmap()
+}
+
+// packetInfo is a control message with a local address: IP_PKTINFO on an IPv4 socket, and otherwise IPV6_PKTINFO.
+type packetInfo struct {
+	header unix.Cmsghdr
+	data   [unix.SizeofInet6Pktinfo]byte
+}
+
+func enablePacketInfo(descriptor uintptr, isIPv4Socket bool) error {
+	if isIPv4Socket {
+		return unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_PKTINFO, 1)
+	}
+	return unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IPV6, unix.IPV6_RECVPKTINFO, 1)
+}
+
+// takeDestination returns the local address of a received message, and prepares the message for the next.
+func (v *messageVector) takeDestination(index int) (local netip.Addr) {
+	control := &v.controls[index]
+	switch control.header.Type {
+	case unix.IP_PKTINFO:
+		local = netip.AddrFrom4([4]byte(control.data[4:])) // ipi_spec_dst
+	case unix.IPV6_PKTINFO:
+		local = netip.AddrFrom16([16]byte(control.data[:])).Unmap()
+	}
+	control.header.Type = 0
+	v.headers[index].message.SetControllen(int(unsafe.Sizeof(*control)))
+	return local
+}
+
+// setSource leaves the choice to the kernel if local is the zero address.
+func (v *messageVector) setSource(index int, local netip.Addr, isIPv4Socket bool) {
+	control, size := &v.controls[index], 0
+	switch {
+	case local.IsValid() && isIPv4Socket:
+		control.header.Level, control.header.Type, size = unix.IPPROTO_IP, unix.IP_PKTINFO, unix.CmsgLen(unix.SizeofInet4Pktinfo)
+		*(*[4]byte)(control.data[4:]) = local.As4()
+	case local.IsValid():
+		control.header.Level, control.header.Type, size = unix.IPPROTO_IPV6, unix.IPV6_PKTINFO, unix.CmsgLen(unix.SizeofInet6Pktinfo)
+		*(*[16]byte)(control.data[:]) = local.As16()
+	}
+	control.header.SetLen(size)
+	v.headers[index].message.SetControllen(size)
+}

@@ -1,0 +1,97 @@
+package overlay
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+)
+
+const (
+	// A peer keeps links to lanLinkCount peers of its LAN, which connects a site of any size.
+	lanLinkCount = 3
+	// maxLANInboundCount links from the LAN are admitted without a slot.
+	maxLANInboundCount = 16
+	// maxLANFailureCount failures free a LAN peer's entry for another.
+	maxLANFailureCount = 3
+	// While entries are free, the delay between searches doubles within these limits.
+	minLANSearchDelay = time.Second
+	maxLANSearchDelay = 5 * time.Minute
+)
+
+// LocalNetwork describes the network interfaces on which a peer listens.
+type LocalNetwork struct {
+	Addresses []netip.AddrPort
+	// LANs are the subnets in which to look for peers, by sending to BroadcastAddresses.
+	LANs               []netip.Prefix
+	BroadcastAddresses []netip.AddrPort
+}
+
+// lanDiscovery finds peers that stay reachable when the site loses its uplink. They are treated like pinned peers,
+// except that they are never witnesses.
+type lanDiscovery struct {
+	candidates            []*candidate
+	nonce                 uint32
+	searchAt, searchDelay time.Duration
+}
+
+// SetLocalNetwork must be called again when the interfaces change.
+func (o *Overlay) SetLocalNetwork(now time.Duration, local LocalNetwork) {
+	o.local, o.lan.searchAt, o.lan.searchDelay = local, now, 0
+	o.wakeAt(now)
+}
+
+func (o *Overlay) isOnLAN(address netip.AddrPort) bool {
+	return slices.ContainsFunc(o.local.LANs, func(subnet netip.Prefix) bool { return subnet.Contains(address.Addr()) })
+}
+
+// hasLANSlot reports whether a peer at address may have a link that takes no ordinary slot. own is that link, if it exists.
+func (o *Overlay) hasLANSlot(address netip.AddrPort, own *link.Link) bool {
+	if !o.isOnLAN(address) {
+		return false
+	}
+	inboundCount := 0
+	for l, state := range o.links.All() {
+		inboundCount += int(encodeBool(l != own && state.role == roleInbound && o.isOnLAN(l.Address())))
+	}
+	return inboundCount < maxLANInboundCount
+}
+
+func (o *Overlay) searchLAN(now time.Duration) {
+	lan := &o.lan
+	lan.candidates = slices.DeleteFunc(lan.candidates, func(c *candidate) bool {
+		isLost := !c.inUse && (c.failureCount >= maxLANFailureCount || c.isOwn || !o.isOnLAN(c.address))
+		if isLost {
+			lan.searchAt, lan.searchDelay = min(lan.searchAt, now+urgentRetryDelay), 0
+		}
+		return isLost
+	})
+	if len(o.local.BroadcastAddresses) == 0 || len(lan.candidates) == lanLinkCount || !o.isDue(now, lan.searchAt) {
+		return
+	}
+	lan.nonce, lan.searchDelay = o.config.Random.Uint32(), min(max(2*lan.searchDelay, minLANSearchDelay), maxLANSearchDelay)
+	lan.searchAt = now + o.addJitter(lan.searchDelay)
+	o.wakeAt(lan.searchAt)
+	for _, address := range o.local.BroadcastAddresses {
+		o.sendSignal(address, binary.BigEndian.AppendUint32([]byte{signalLANSearch}, lan.nonce))
+	}
+}
+
+// handleLANSearch ignores this peer's own broadcast, which it receives too.
+func (o *Overlay) handleLANSearch(now time.Duration, from netip.AddrPort, nonce uint32) {
+	if nonce != o.lan.nonce && o.isOnLAN(from) && o.signalBudget.Take(now, 1) && o.hasLANSlot(from, nil) {
+		o.sendSignal(from, binary.BigEndian.AppendUint32([]byte{signalLANAnswer}, nonce))
+	}
+}
+
+func (o *Overlay) handleLANAnswer(now time.Duration, from netip.AddrPort, nonce uint32) {
+	lan, hasAddress := &o.lan, func(c *candidate) bool { return c.address == from }
+	if nonce != lan.nonce || len(lan.candidates) == lanLinkCount || !o.isOnLAN(from) ||
+		slices.ContainsFunc(lan.candidates, hasAddress) || slices.ContainsFunc(o.pinned, hasAddress) {
+		return
+	}
+	lan.candidates = append(lan.candidates, &candidate{descriptor: descriptor{address: from, serial: unknownSerial}})
+	o.wakeAt(now)
+}

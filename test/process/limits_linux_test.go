@@ -65,7 +65,7 @@ func (c *cluster) openRequest(text string) (connection net.Conn) {
 
 func TestStalledClientsStopNoDeliveryAndNoConsumer(t *testing.T) {
 	t.Parallel()
-	c := startLosslessCluster(t, 2)
+	c := startLosslessPair(t)
 	for range 6 { // More than a socket buffer holds.
 		c.publishOrder(c.Peers[0], c.newOrder("schedule", newRandomPayload(record.MaxPayloadSize)))
 	}
@@ -98,7 +98,7 @@ func TestStalledClientsStopNoDeliveryAndNoConsumer(t *testing.T) {
 
 func TestReadersBeyondTheMemoryLimitAreAllServed(t *testing.T) {
 	t.Parallel()
-	c := startLosslessCluster(t, 2)
+	c := startLosslessPair(t)
 	for range 4 {
 		c.publishOrder(c.Peers[0], c.newOrder("schedule", newRandomPayload(20_000)))
 	}
@@ -115,7 +115,7 @@ func TestReadersBeyondTheMemoryLimitAreAllServed(t *testing.T) {
 
 func TestLargeBodiesAreRefusedUnderTheMemoryCap(t *testing.T) {
 	t.Parallel()
-	c := startLosslessCluster(t, 2)
+	c := startLosslessPair(t)
 	const begin, end = "-----BEGIN QUORUMCAST ROTATION-----\n", "\n-----END QUORUMCAST ROTATION-----\n"
 	var senders sync.WaitGroup
 	for _, body := range []struct {
@@ -198,7 +198,7 @@ func TestBlockedLogOutputStopsNoDeliveryAndNoConsumer(t *testing.T) {
 		_, err = unix.Write(fifo, make([]byte, 4096))
 	}
 	program := []string{"sh", "-c", `exec "$@" >"$0" 2>&1`, fifoPath, executable}
-	c := startLosslessCluster(t, 2)
+	c := startLosslessPair(t)
 	c.restartFirstPeerWith(program...)
 	consumer := startProcess(t, exec.Command("sh", append(program[1:], "consumer", "exec", "--data", c.Peers[0].Directory, "--name", "test",
 		"sh", "-c", "head -c 2000000 /dev/zero; head -c 2000000 /dev/zero >&2")...))

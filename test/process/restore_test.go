@@ -15,8 +15,8 @@ import (
 	"marrowbasin.example/quorumcast/record"
 )
 
-func startLosslessCluster(t *testing.T, peerCount int) *cluster {
-	c := enrollProgram(t, localcluster.Options{Executable: executable, PeerCount: peerCount})
+func startLosslessPair(t *testing.T) *cluster {
+	c := enrollProgram(t, localcluster.Options{Executable: executable, PeerCount: 2})
 	requireSuccess(t, c.Start(newContext(t, liveDeadline), func() {}))
 	c.waitForConvergence(catchUpDeadline)
 	return c
@@ -30,7 +30,7 @@ type restoreDrill struct {
 
 // startRestoreDrill returns a drill whose station has run a command, and holds a rotation that seals it.
 func startRestoreDrill(t *testing.T) restoreDrill {
-	c := startLosslessCluster(t, 2)
+	c := startLosslessPair(t)
 	d := restoreDrill{c, c.Peers[1]}
 	d.runNewCommand()
 	next, rotation := c.Network.Rotate(credentials.RotationOptions{

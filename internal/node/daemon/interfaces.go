@@ -33,6 +33,7 @@ func (d *Daemon) startInterfaceWatch() {
 	updateCore := func() error {
 		addresses, err := listInterfaceAddresses()
 		local := describeLocalNetwork(addresses, listen.Port(), d.options.Config.LANDiscovery)
+		local.HasContacts = len(d.options.Config.Bootstrap)+len(d.options.Config.Pinned) > 0
 		if err == nil && !reflect.DeepEqual(local, known) {
 			known = local
 			d.Call(func(now time.Duration, core *peer.Peer) { core.SetLocalNetwork(now, local) })

@@ -118,7 +118,7 @@ func (o *Overlay) handleAnswer(now time.Duration, state *linkState, body []byte)
 	}
 	state.pendingQueryCount--
 	l, source := state.link, state.link.Certificate().Serial
-	o.nat.addObservation(source, reply.observed)
+	o.noteObservation(l, reply.observed)
 	index := slices.IndexFunc(o.discovery.contacts, func(c *contact) bool { return c.state == state && !c.isAnswered })
 	isTrusted := index >= 0 && o.completeContact(now, o.discovery.contacts[index], &reply)
 	if state.candidate != nil && !state.role.isNeighbor() {

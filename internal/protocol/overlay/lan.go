@@ -27,6 +27,8 @@ type LocalNetwork struct {
 	// LANs are the subnets in which to look for peers, by sending to BroadcastAddresses.
 	LANs               []netip.Prefix
 	BroadcastAddresses []netip.AddrPort
+	// HasContacts means that a bootstrap or pinned address is configured, even if it has not been resolved yet.
+	HasContacts bool
 }
 
 // lanDiscovery finds peers that stay reachable when the site loses its uplink. They are treated like pinned peers,
@@ -45,6 +47,16 @@ func (o *Overlay) SetLocalNetwork(now time.Duration, local LocalNetwork) {
 
 func (o *Overlay) isOnLAN(address netip.AddrPort) bool {
 	return slices.ContainsFunc(o.local.LANs, func(subnet netip.Prefix) bool { return subnet.Contains(address.Addr()) })
+}
+
+// isInsideSite reports whether the path to address bypasses the uplink, and so says nothing about rates, NAT or reachability.
+// A LAN that holds a contact is the fleet's network, not a site.
+func (o *Overlay) isInsideSite(address netip.AddrPort) bool {
+	contacts := o.discovery.bootstrap
+	if len(contacts) == 0 {
+		contacts = o.pinned
+	}
+	return o.local.HasContacts && o.isOnLAN(address) && !slices.ContainsFunc(contacts, func(c *candidate) bool { return o.isOnLAN(c.address) })
 }
 
 // hasLANSlot reports whether a peer at address may have a link that takes no ordinary slot. own is that link, if it exists.

@@ -54,6 +54,13 @@ func (d *natDetector) hasGlobalAddress() bool {
 	return balance > 0
 }
 
+// noteObservation records the address at which the remote end of l sees this peer.
+func (o *Overlay) noteObservation(l *link.Link, observed netip.AddrPort) {
+	if !o.isInsideSite(l.Address()) {
+		o.nat.addObservation(l.Certificate().Serial, observed)
+	}
+}
+
 // canPunch reports whether it is worth trying to reach peers behind NAT.
 func (o *Overlay) canPunch() bool { return o.access.IsPublic || o.nat.score > symmetricScore }
 

@@ -243,7 +243,7 @@ func (o *Overlay) HandleLinkUp(now time.Duration, l *link.Link) {
 }
 
 func (o *Overlay) addLink(now time.Duration, l *link.Link, linkRole role, c *candidate) *linkState {
-	if isLocal(l.Address()) && o.nat.hasGlobalAddress() {
+	if isLocal(l.Address()) && o.nat.hasGlobalAddress() || o.isInsideSite(l.Address()) {
 		l.MarkLocal()
 	}
 	state := o.links.Add(l)

@@ -95,7 +95,7 @@ func (o *Overlay) isRefutedAsPublic() bool {
 // noteSource takes a signal or a handshake as proof that this peer is public, unless a mapping or a shared private network explains it.
 func (o *Overlay) noteSource(now time.Duration, from netip.AddrPort) {
 	r := &o.reachability
-	if o.config.Link.NAT || o.access.IsPublic && r.failureCount == 0 || r.isContacted(from) || isLocal(from) && o.nat.hasGlobalAddress() {
+	if o.config.Link.NAT || o.access.IsPublic && r.failureCount == 0 || r.isContacted(from) || isLocal(from) && o.nat.hasGlobalAddress() || o.isInsideSite(from) {
 		return
 	}
 	for l := range o.links.All() {

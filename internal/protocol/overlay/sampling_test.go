@@ -93,7 +93,7 @@ func TestRegistrySampleIgnoresRepeatedRegistration(t *testing.T) {
 		for round := range 20 {
 			for serial := range uint32(2000) {
 				if round == 0 || isHostile(serial) {
-					r.register(0, newDescriptor(serial), link.ConvertClass(routerClass))
+					r.register(0, newDescriptor(serial), nil, link.ConvertClass(routerClass))
 				}
 			}
 		}
@@ -112,8 +112,8 @@ func TestRegistrySampleIgnoresRepeatedRegistration(t *testing.T) {
 
 func TestRegistryOmitsExpiredEntries(t *testing.T) {
 	r := newTestRegistry(100)
-	r.register(0, newDescriptor(1), link.ConvertClass(routerClass))
-	r.register(time.Hour, newDescriptor(2), link.ConvertClass(routerClass))
+	r.register(0, newDescriptor(1), nil, link.ConvertClass(routerClass))
+	r.register(time.Hour, newDescriptor(2), nil, link.ConvertClass(routerClass))
 	if sample := r.buildAnswer(registrationLifetime, 3, addressFamilies{}, sampleSizes).descriptors; len(sample) != 1 || sample[0].serial != 2 {
 		t.Errorf("sample %+v, expected only serial 2", sample)
 	}

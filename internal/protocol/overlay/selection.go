@@ -217,7 +217,7 @@ func (o *Overlay) handleWelcome(now time.Duration, state *linkState, body []byte
 		return err
 	}
 	state.isWelcomed = true
-	o.nat.addObservation(state.link.Certificate().Serial, observed)
+	o.noteObservation(state.link, observed)
 	c := state.candidate
 	c.failureCount, c.isFormer = 0, false
 	if len(c.rendezvous) > 0 && len(rendezvous) > 0 && areUsableAddresses(rendezvous, c.address) {

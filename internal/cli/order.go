@@ -87,6 +87,9 @@ func runOrderCreate(command *cobra.Command, options *orderOptions) (err error) {
 	if drafter.fleet, err = options.loadRoster(output, drafter.chain, options.chainPath, hasSheet || options.hasTargetFlags()); err != nil {
 		return err
 	}
+	if isSameFile(options.outputPath, options.sheetPath) || isSameFile(options.outputPath, options.rosterPath) {
+		return fmt.Errorf("%s is an input and is not overwritten; choose another --out", options.outputPath)
+	}
 	if err := drafter.parseFlags(); err != nil {
 		return err
 	}
@@ -139,9 +142,6 @@ func (d *orderDrafter) draftOrder() (_ *record.Document, err error) {
 }
 
 func (d *orderDrafter) draftBatch() (*record.Document, error) {
-	if isSameFile(d.sheetPath, d.outputPath) {
-		return nil, fmt.Errorf("%s is the sheet and is not overwritten; choose another --out", d.outputPath)
-	}
 	content, err := readInput(d.command, d.sheetPath, drafting.MaxSheetSize)
 	if err != nil {
 		return nil, err

@@ -30,7 +30,7 @@ func (o *targetOptions) addFlags(command *cobra.Command) {
 }
 
 // loadRoster reads --roster. Without that flag, and if isNeeded, it reads the network's only roster with
-// enrollment's default name in the directory of chainPath. It returns nil if there is no roster.
+// enrollment's default name in the directory of chainPath, and sets rosterPath. It returns nil if there is no roster.
 func (o *targetOptions) loadRoster(output io.Writer, chain *record.Chain, chainPath string, isNeeded bool) (*roster.Roster, error) {
 	if o.rosterPath != "" || !isNeeded {
 		return readOptionalRoster(o.rosterPath)
@@ -41,9 +41,9 @@ func (o *targetOptions) loadRoster(output io.Writer, chain *record.Chain, chainP
 	if len(entries) != 1 {
 		return nil, nil
 	}
-	path := filepath.Join(directory, entries[0].Name())
-	fmt.Fprintf(output, "Roster: %s\n", display.Escape(path))
-	return roster.Load(path)
+	o.rosterPath = filepath.Join(directory, entries[0].Name())
+	fmt.Fprintf(output, "Roster: %s\n", display.Escape(o.rosterPath))
+	return roster.Load(o.rosterPath)
 }
 
 // checkTargets refuses the orders among files that have a target without a device in fleet, which may be nil.

@@ -15,15 +15,23 @@ func TestGettingStartedPageWorks(t *testing.T) {
 	t.Parallel()
 	page, err := os.ReadFile("../../docs/getting-started.md")
 	requireSuccess(t, err)
-	script := "trap 'kill $(jobs -p) 2> /dev/null || true' EXIT\n"
-	for _, block := range regexp.MustCompile("(?ms)^```sh\n(.*?)^```").FindAllStringSubmatch(string(page), -1) {
-		script += block[1]
+	script := strings.Join(listCodeBlocks(string(page), "sh"), "")
+	output := runManualScript(t, strings.ReplaceAll(script, "sleep 2", "until [ -S fleet/1/api.sock -a -S fleet/14/api.sock ]; do sleep 0.1; done"))
+	for _, pattern := range []string{`intake-15 +15 +north +unconfirmed`, `intake-14 +14 +north +applied`, `intake-15 +15 +north +applied`} {
+		if !regexp.MustCompile(pattern).MatchString(output) {
+			t.Errorf("output does not match %q:\n%s", pattern, output)
+		}
 	}
+}
+
+// runManualScript runs script in an empty directory, with an unused port in place of 7450, and returns its standard output.
+func runManualScript(t *testing.T, script string) string {
+	t.Helper()
+	script = "trap 'kill $(jobs -p) 2> /dev/null || true' EXIT\n" + script
 	socket, err := net.ListenPacket("udp", "127.0.0.1:0")
 	requireSuccess(t, err)
 	requireSuccess(t, socket.Close())
 	script = strings.ReplaceAll(script, "127.0.0.1:7450", socket.LocalAddr().String())
-	script = strings.ReplaceAll(script, "sleep 2", "until [ -S fleet/1/api.sock -a -S fleet/14/api.sock ]; do sleep 0.1; done")
 
 	programDirectory := t.TempDir()
 	requireSuccess(t, os.Symlink(executable, filepath.Join(programDirectory, "quorumcast")))
@@ -33,9 +41,5 @@ func TestGettingStartedPageWorks(t *testing.T) {
 	if err := shell.waitForExit(); err != nil {
 		t.Fatalf("%v\n%s%s", err, &shell.output, &shell.errorOutput)
 	}
-	for _, pattern := range []string{`intake-15 +15 +north +unconfirmed`, `intake-14 +14 +north +applied`, `intake-15 +15 +north +applied`} {
-		if !regexp.MustCompile(pattern).MatchString(shell.output.String()) {
-			t.Errorf("output does not match %q:\n%s", pattern, &shell.output)
-		}
-	}
+	return shell.output.String()
 }

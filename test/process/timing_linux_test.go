@@ -68,8 +68,11 @@ type timedPeer struct {
 	workingDirectory, dataDirectory string
 }
 
-func newTimedPeer(b *testing.B, h history) *timedPeer {
-	c := enrollWithHistory(b, localcluster.Options{PeerCount: 1}, 1, h)
+func newTimedPeer(b *testing.B, h history) *timedPeer { return newTimedCluster(b, h, 1) }
+
+// newTimedCluster starts peerCount peers, and returns the first.
+func newTimedCluster(b *testing.B, h history, peerCount int) *timedPeer {
+	c := enrollWithHistory(b, localcluster.Options{PeerCount: peerCount}, 1, h)
 	requireSuccess(b, c.Start(b.Context(), func() {}))
 	p := &timedPeer{cluster: c, b: b, workingDirectory: b.TempDir(), dataDirectory: c.Peers[0].Directory}
 	p.writeFile("chain", c.Network.Chain.Armor())

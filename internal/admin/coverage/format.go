@@ -13,7 +13,7 @@ import (
 	"strings"
 	"text/tabwriter"
 
-	"marrowbasin.example/quorumcast/internal/admin/roster"
+	"marrowbasin.example/quorumcast/internal/admin/sheet"
 	"marrowbasin.example/quorumcast/internal/display"
 )
 
@@ -34,7 +34,7 @@ func (s *Station) formatGeneration() string {
 // WriteCSV writes one row for each result of each station, or one for a station without results.
 func (r *Report) WriteCSV(output io.Writer) error {
 	writer := csv.NewWriter(output)
-	formatCell := func(text string) string { return roster.ProtectCell(display.Escape(text)) }
+	formatCell := func(text string) string { return sheet.ProtectCell(display.Escape(text)) }
 	_ = writer.Write([]string{"name", "serial", "region", "targeted", "state", "detail", "generation", "fork_alarm", "alarms", "version", "orders"}) // See writer.Error.
 	for _, station := range r.Stations {
 		results := station.Results
@@ -43,7 +43,7 @@ func (r *Report) WriteCSV(output io.Writer) error {
 		}
 		for _, result := range results {
 			_ = writer.Write([]string{
-				roster.ProtectCell(station.Name), fmt.Sprint(station.Serial), roster.ProtectCell(station.Region), strconv.FormatBool(station.Targeted),
+				sheet.ProtectCell(station.Name), fmt.Sprint(station.Serial), sheet.ProtectCell(station.Region), strconv.FormatBool(station.Targeted),
 				string(result.State), formatCell(result.Detail), station.formatGeneration(),
 				strconv.FormatBool(station.ForkAlarm), strings.Join(station.Alarms, " "), formatCell(station.Version), formatCell(r.formatOrders(result.Orders)),
 			})

@@ -181,6 +181,3 @@ func (r *Roster) Encode() []byte {
 	writer.Flush()
 	return content.Bytes()
 }
-
-// ProtectCell is sheet.ProtectCell, for reports that list the devices of a roster.
-func ProtectCell(text string) string { return sheet.ProtectCell(text) }

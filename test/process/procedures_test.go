@@ -1,0 +1,51 @@
+package process
+
+import (
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+// floodNightSetup starts the network that the procedure assumes. Each handler appends its payloads to a file.
+const floodNightSetup = `
+for name in ana raj wen enroll; do quorumcast key generate --no-passphrase --out $name; done
+quorumcast genesis create --name basin --threshold 3 --enrollment-key enroll.pub --out chain --admin ana=ana.pub --admin raj=raj.pub --admin wen=wen.pub
+start_peer() {
+	quorumcast device enroll --chain chain --enrollment-key enroll --roster roster.csv --bootstrap 127.0.0.1:7450 --name $1 --data $1 --serial $2 $4
+	quorumcast run --data $1 --listen $3 2> $1.log &
+	until [ -S $1/api.sock ]; do sleep 0.05; done
+}
+start_peer control-room 1 127.0.0.1:7450 --operator
+for serial in 14 15; do
+	start_peer intake-$serial $serial 127.0.0.1:0 --group=intakes
+	quorumcast consumer exec --data intake-$serial --name gate -- sh -c "{ cat; echo; } >> applied-$serial" &
+done
+for name in control-room intake-14 intake-15; do
+	until quorumcast status --data $name --json | grep -q '"synchronized": true'; do sleep 0.05; done
+done
+`
+
+func TestFloodNightProcedureWorks(t *testing.T) {
+	t.Parallel()
+	page, err := os.ReadFile("../../docs/procedures.md")
+	requireSuccess(t, err)
+	_, section, _ := strings.Cut(string(page), "## Flood night")
+	section, _, _ = strings.Cut(section, "\n## ")
+	steps := listCodeBlocks(section, "sh")
+	output := runManualScript(t, floodNightSetup+"cat > flood.csv <<'END'\n"+listCodeBlocks(section, "csv")[0]+"END\n"+steps[0]+
+		"for name in ana raj wen; do cp flood.txt flood-$name.txt; done\n"+
+		"quorumcast() { command quorumcast \"$@\" <<< y; }\n"+
+		strings.Join(steps[1:], "")+
+		"for serial in 14 15; do echo \"intake-$serial: $(sort applied-$serial | paste -s -d ,)\"; done\n")
+	if expected := "intake-14: close,sound\nintake-15: open 25%,sound\n"; !strings.Contains(output, expected) {
+		t.Errorf("output lacks %q:\n%s", expected, output)
+	}
+}
+
+func listCodeBlocks(page, language string) (blocks []string) {
+	for _, match := range regexp.MustCompile("(?ms)^```"+language+"\n(.*?)^```").FindAllStringSubmatch(page, -1) {
+		blocks = append(blocks, match[1])
+	}
+	return blocks
+}

@@ -49,3 +49,18 @@ groups. An empty cell therefore inherits in any row whose request is a spare's. 
 Of 53 variants of an order sheet, one was misread: a no-break space stayed in a subject, which then superseded nothing. Decomposed accents
 and a time with a space were refused. All three now give the clean result. Unicode normalization adds 98 kB to the ARMv7 binary.
 `LazyQuotes` would accept a pasted `{"gate":1}`, but lets an unclosed quote consume later rows, so only a tab-separated line without a quoted cell is split literally.
+
+## Times
+
+`go test ./test/process -run NONE -bench Batches -benchtime 1x`: real processes, three peers on loopback, four cores of a busy machine.
+Medians in milliseconds, with the one-core floor of signatures, base64 and one sync in parentheses. `publish` includes confirmation by both other peers.
+
+| Batch | `order create` | `sign` | `publish`, 3 copies |
+|---|---|---|---|
+| 50 of 40 B | 14 (7) | 22 (8) | 183 (15) |
+| 500 of 40 B | 28 (5) | 86 (15) | 1,027 (75) |
+| 50 of 64 KiB | 113 (12) | 173 (16) | 11,041 (26) |
+| 500 of 64 KiB | 515 (29) | 1,040 (61) | 29,304 (138) |
+
+Two copies of the large batches need 2.6 s and 26 s at the peers' certified 20 Mbit/s; the rest of the 11 s was not traced. A roster of 60,000 devices
+adds 0.3 to 0.6 s. Signing the largest batch peaks at 333 MB. People take far longer than drafting and signing do, so neither was optimized.

@@ -67,7 +67,6 @@ func (e *Endpoint) GetAccessStatus() AccessStatus {
 }
 
 // ObserveAccess sets the function that is called after the remote estimate of l has changed, or with nil, the local one.
-// It must not close links.
 func (e *Endpoint) ObserveAccess(observer func(now time.Duration, l *Link)) {
 	e.access.observer = observer
 }
@@ -126,7 +125,7 @@ func (e *Endpoint) updateAccess(now time.Duration) {
 	}
 	a.estimate = estimate
 	e.pacer.SetLimits(now, newPacer(estimate.Uplink*uplinkUtilization, estimate.MTU))
-	a.trainBudget = newTrainBudget(estimate.Uplink)
+	a.trainBudget.SetLimits(now, newTrainBudget(estimate.Uplink))
 	e.downlink.setRate(now, estimate)
 	e.sessions.SetUplinkRate(now, float64(estimate.Uplink))
 

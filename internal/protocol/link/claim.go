@@ -23,6 +23,9 @@ const (
 	rateStepsPerDoubling = 12
 	// An MTU is encoded in units of mtuUnit above baseMTU. The largest value stands for the certificate's MTU.
 	mtuUnit = 4
+	// A link whose claim changes more often than this is closed, because each change costs a pass over the overlay's slots.
+	claimsPerSecond = 1
+	claimBurst      = 64
 	// maxHelloAge is the longest time between building a hello and opening its link.
 	maxHelloAge = 2 * time.Minute
 )
@@ -75,6 +78,7 @@ func (c claim) decode(stated record.LinkClass) AccessEstimate {
 // claimExchange is the state of the claims of one link.
 type claimExchange struct {
 	remote AccessEstimate
+	budget wire.Budget
 	// remoteNumber is the number of the packet that carried remote. Claims in earlier packets are outdated.
 	remoteNumber uint64
 	// localNumber is the number of the first packet that can carry the current claim of this peer.
@@ -106,6 +110,10 @@ func (l *Link) handleClaim(now time.Duration, packetNumber uint64, c claim) {
 	}
 	l.claims.remoteNumber = packetNumber
 	if remote := c.decode(l.Certificate().Link); remote != l.claims.remote {
+		if !l.claims.budget.Take(now, 1) {
+			l.Close(ReasonOverload)
+			return
+		}
 		l.claims.remote = remote
 		l.applyEstimates(now)
 		l.endpoint.access.notifyObserver(now, l)

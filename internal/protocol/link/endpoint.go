@@ -201,6 +201,7 @@ func (e *Endpoint) openLink(now time.Duration, s *session.Session) {
 		confirmedAt: wire.Never,
 		path:        newPath(s.HandshakeRoundTrip()), trainBudget: wire.NewBudget(linkTrainRate, linkTrainBurst),
 	}
+	l.claims.budget = wire.NewBudget(claimsPerSecond, claimBurst)
 	l.claims.remote = readClaim(wire.NewReader(s.RemoteHello())).decode(certificate.Link)
 	l.sender.delayedUntil, l.sender.unansweredSince, l.receiver.acknowledgeAt = wire.Never, wire.Never, wire.Never
 	l.startLiveness(now)

@@ -32,6 +32,7 @@ type mtuMeter struct {
 	size       int
 	isMeasured bool
 	searchAt   time.Duration
+	partnerMTU int           // the largest MTU that a partner has claimed; one that claims more is worth another measurement
 	hintedAt   time.Duration // when a neighbor's probes last caused a measurement
 	// The measurement in progress: the link that is searching, those that have finished, and their largest result.
 	link     *Link
@@ -85,7 +86,7 @@ func (e *Endpoint) advanceMTUMeasurement(now time.Duration) {
 		if slices.Contains(m.partners, l) {
 			return 0
 		}
-		return float64(l.getMTULimit()-baseMTU+1) * float64(l.claims.remote.Downlink)
+		return float64(l.claims.remote.MTU-baseMTU+mtuResolution) * float64(l.claims.remote.Downlink)
 	})
 	switch {
 	case m.link != nil: // the first probe is small, because large ones would take seconds on the links that lose them
@@ -104,6 +105,7 @@ func (e *Endpoint) handleMTUResult(now time.Duration, l *Link, size int) {
 		return
 	}
 	m.link, m.partners, m.largest = nil, append(m.partners, l), max(m.largest, size)
+	m.partnerMTU = max(m.partnerMTU, l.claims.remote.MTU)
 	if size == l.getMTULimit() { // the remote peer's limit says nothing about larger sizes
 		m.largest = max(m.largest, m.size)
 	}
@@ -115,7 +117,7 @@ func (e *Endpoint) handleMTUResult(now time.Duration, l *Link, size int) {
 
 func (e *Endpoint) finishMTUMeasurement(now time.Duration, size int) {
 	a := &e.access
-	a.mtu = mtuMeter{size: size, isMeasured: true, searchAt: now + e.addJitter(e.getRoutineInterval()), hintedAt: a.mtu.hintedAt}
+	a.mtu = mtuMeter{size: size, isMeasured: true, searchAt: now + e.addJitter(e.getRoutineInterval()), hintedAt: a.mtu.hintedAt, partnerMTU: a.mtu.partnerMTU}
 	a.scheduleSave(now)
 	e.updateAccess(now)
 }

@@ -51,7 +51,7 @@ type rateMeter struct {
 	rate, limit, peak Rate
 	isStated          bool
 	isMeasured        bool
-	// partnerLimit is 0 after a conclusive round. Otherwise a neighbor that claims twice as much is worth another round.
+	// partnerLimit is 0 after a conclusive round. Otherwise a neighbor that claims much more is worth another round.
 	partnerLimit Rate
 
 	round                        *rateRound
@@ -130,10 +130,17 @@ func (e *Endpoint) considerPartner(now time.Duration, l *Link) {
 				m.roundAt += e.addJitter(verificationDelay)
 			}
 		}
-		if m.partnerLimit > 0 && m.getPartnerRate(l) > 2*max(m.partnerLimit, m.rate) {
+		if !m.hasFirstGuess() && l.openedAt > m.finishedAt {
+			m.holdoff = minRoundHoldoff
+			e.requestRateRound(now, m)
+		}
+		if m.partnerLimit > 0 && m.getPartnerRate(l) > max(m.partnerLimit/conclusiveShare, m.rate) {
 			e.requestRateRound(now, m)
 		}
 		a.wakeAt(m.roundAt)
+	}
+	if m := &a.mtu; m.partnerMTU > 0 && min(l.claims.remote.MTU, l.getMTULimit()) > max(m.partnerMTU, m.size) {
+		m.searchAt, m.partnerMTU = min(m.searchAt, now+verificationDelay), l.claims.remote.MTU
 	}
 	a.wakeAt(min(a.mtu.searchAt, a.nat.testAt))
 }

@@ -48,12 +48,15 @@ type attempt struct {
 	roundCount  uint8
 	hasPong     bool
 	isDialing   bool
+	// wasContacted says that the candidate's NAT may have a mapping for this peer, even if the candidate has restarted since.
+	wasContacted bool
 }
 
 func (a *attempt) isOverdue() bool { return !a.hasPong && a.roundCount > overdueRoundCount }
 
 func (o *Overlay) startAttempt(now time.Duration, c *candidate, linkRole role) {
 	a := &attempt{candidate: c, address: c.address, startedAt: now, nonce: o.config.Random.Uint32(), role: linkRole, applicant: o.describeSelf(c, linkRole)}
+	a.wasContacted = linkRole != roleBootstrap && (c.isFormer || c.heardAt != 0 || o.reachability.isContacted(c.address))
 	if c.inUse = true; c.isContested {
 		c.isContested, o.clones.contestedAt = false, now
 	}
@@ -112,7 +115,7 @@ func (o *Overlay) runRound(now time.Duration, a *attempt) {
 
 func (o *Overlay) sendPings(a *attempt) {
 	request := ping{a.nonce, a.applicant}
-	o.sendSignal(a.address, request.appendTo([]byte{signalPing}))
+	o.sendSignal(a.address, append(request.appendTo([]byte{signalPing}), encodeBool(a.wasContacted)))
 	rendezvous := a.candidate.rendezvous
 	if len(rendezvous) == 0 {
 		return

@@ -2,6 +2,7 @@ package overlay
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -25,11 +26,11 @@ func addLinkChange(s *scenario.Scenario, atSeconds float64, group string, access
 	s.Events = append(s.Events, change)
 }
 
-// runTraffic makes each of n's chosen neighbors send it 600 bytes a second.
+// runTraffic makes eight of n's neighbors send it 600 bytes a second.
 func (n *node) runTraffic(duration time.Duration) {
 	for range duration / time.Second {
-		for _, state := range n.chosen {
-			sender := n.fleet.nodes[state.link.Certificate().Serial-1]
+		neighbors := n.listNeighbors()
+		for _, sender := range neighbors[:min(8, len(neighbors))] {
 			if l := sender.endpoint.FindLink(n.device.Certificate.Serial); l != nil {
 				l.Send(link.Message{Kind: wire.KindSurvey, Priority: link.PriorityOrder, Body: make([]byte, 600), Unreliable: true})
 				sender.flush()
@@ -67,6 +68,10 @@ func TestUndeclaredLinksAreMeasured(t *testing.T) {
 		"wired": {stratumHub, NATNone}, "router": {stratumPublic, NATNone}, "cone": {stratumNAT, NATCone},
 		"lte_m": {stratumLeaf, NATSymmetric}, "radio": {stratumLeaf, NATNone},
 	} {
+		// In a fleet this small, a peer can have contacted all others before a proof arrives.
+		if !slices.ContainsFunc(f.listGroup(name), func(n *node) bool { return n.GetNATKind() != NATUnknown }) {
+			t.Errorf("%s: no peer knows its NAT kind", name)
+		}
 		for _, n := range f.listGroup(name) {
 			status, actual := n.endpoint.GetAccessStatus(), f.plan.GetGroup(n.index).Link
 			// No neighbor can send faster than its own uplink.
@@ -74,7 +79,7 @@ func TestUndeclaredLinksAreMeasured(t *testing.T) {
 				status.Downlink.Kbit() < 0.7*min(actual.DownKbit, wiredLink.UpKbit) || status.MTU > actual.MTU || status.MTU <= actual.MTU-64 {
 				t.Errorf("%s %d: measured %+v on the link %+v", name, n.index, status, actual)
 			}
-			if s := getExactStratum(status.AccessEstimate); s != expected.stratum || n.GetNATKind() != expected.nat {
+			if s := getExactStratum(status.AccessEstimate); s != expected.stratum || n.GetNATKind() != expected.nat && n.GetNATKind() != NATUnknown {
 				t.Errorf("%s %d: stratum %d and NAT %s, expected %+v", name, n.index, s, n.GetNATKind(), expected)
 			}
 		}
@@ -112,7 +117,7 @@ func TestFadedRelayShedsItsLinksAndRecovers(t *testing.T) {
 	}
 	for _, neighbor := range router.listNeighbors() {
 		if remote := neighbor.endpoint.FindLink(router.device.Certificate.Serial).GetRemoteAccess(); !remote.IsSlow() {
-			t.Errorf("neighbor %d has the estimate %+v, expected a slow one", neighbor.index, remote)
+			t.Fatalf("neighbor %d has the estimate %+v, expected a slow one", neighbor.index, remote)
 		}
 	}
 	if f.runUntil(290 * time.Second); !router.endpoint.GetAccessEstimate().IsRelay {
@@ -173,6 +178,19 @@ func TestClonesAreReportedAndSettleOnDifferentNeighbors(t *testing.T) {
 		now := f.getTime()
 		if clones[0].ListCloneReporters(now) == nil && clones[1].ListCloneReporters(now) == nil || control.ListCloneReporters(now) != nil {
 			t.Errorf("%d wired peers: expected an alarm at a clone, and none at the other peer", wiredCount)
+		}
+	}
+}
+
+// Former neighbors reach a restarted peer through the mappings of its last run.
+func TestRestartedPeerBehindNATDoesNotBecomePublic(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, newUndeclaredScenario(newGroup("cone", 20, 0, cellularLink, "nat")))
+	f.runUntil(10 * time.Minute)
+	for _, n := range f.listGroup("cone")[:8] {
+		n.start()
+		if n.runFor(time.Minute); n.endpoint.GetAccessEstimate().IsPublic {
+			t.Errorf("node %d is public after a restart", n.index)
 		}
 	}
 }

@@ -101,12 +101,15 @@ func (o *Overlay) HandleSignal(now time.Duration, from netip.AddrPort, payload [
 			if request.isBootstrapping && o.isConfigured(from) {
 				o.recordPublicProof(now)
 			}
-			o.noteSource(now, from)
+			if wasContacted := reader.Byte() != 0; !wasContacted {
+				o.noteSource(now, from)
+			}
 			o.sendPong(now, from, request)
 		}
 	case signalPong:
-		if nonce, hasSlot := reader.Uint32(), reader.Byte() != 0; reader.Err() == nil {
-			o.dispatchPong(now, from, nonce, hasSlot)
+		if nonce, hasSlot, wasContacted := reader.Uint32(), reader.Byte() != 0, reader.Byte() != 0; reader.Err() == nil {
+			o.dispatchPong(now, from, nonce, hasSlot, wasContacted)
+			o.reachability.markContacted(from)
 		}
 	case signalIntroduce:
 		request, target, knownAddress := readPing(reader), reader.Uint32(), reader.AddrPort()
@@ -131,9 +134,9 @@ func (o *Overlay) HandleSignal(now time.Duration, from netip.AddrPort, payload [
 	}
 }
 
-func (o *Overlay) dispatchPong(now time.Duration, from netip.AddrPort, nonce uint32, hasSlot bool) {
+func (o *Overlay) dispatchPong(now time.Duration, from netip.AddrPort, nonce uint32, hasSlot, wasContacted bool) {
 	switch a := o.findAttempt(uint64(nonce)); {
-	case nonce == o.reachability.nonce:
+	case nonce == o.reachability.nonce && !wasContacted:
 		o.noteSource(now, from)
 	case a == nil:
 		o.handleLatePong(now, from, nonce, hasSlot)
@@ -146,7 +149,8 @@ func (o *Overlay) sendPong(now time.Duration, to netip.AddrPort, request ping) {
 	if o.signalBudget.Take(now, 1) {
 		hasSlot, _ := o.findSlot(now, request.applicant)
 		hasSlot = hasSlot && !o.bans.origins.contains(now, origin{to, request.serial})
-		o.sendSignal(to, append(binary.BigEndian.AppendUint32([]byte{signalPong}, request.nonce), encodeBool(hasSlot)))
+		wasContacted := o.reachability.isContacted(to) || o.config.Endpoint.FindLink(request.serial) != nil
+		o.sendSignal(to, append(binary.BigEndian.AppendUint32([]byte{signalPong}, request.nonce), encodeBool(hasSlot), encodeBool(wasContacted)))
 	}
 }
 

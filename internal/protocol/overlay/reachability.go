@@ -40,7 +40,7 @@ const (
 
 // reachability finds out whether this peer is public. The proof is a packet from an address that it has not contacted.
 type reachability struct {
-	// contacted holds checksums of the addresses that this peer has sent to, newest first. A collision only discards a proof.
+	// contacted holds checksums of the addresses that this peer has been in contact with, newest first. A collision only discards a proof.
 	contacted     [maxContactedCount]uint16
 	nonce         uint32
 	failureCount  int // tests since the last proof
@@ -96,6 +96,9 @@ func (o *Overlay) isRefutedAsPublic() bool {
 func (o *Overlay) noteSource(now time.Duration, from netip.AddrPort) {
 	r := &o.reachability
 	if o.config.Link.NAT || o.access.IsPublic && r.failureCount == 0 || r.isContacted(from) || isLocal(from) && o.nat.hasGlobalAddress() || o.isInsideSite(from) {
+		return
+	}
+	if now-o.startedAt < 2*o.config.Endpoint.GetAccessStatus().NATTimeout { // the mappings of the last run may be open
 		return
 	}
 	for l := range o.links.All() {

@@ -50,8 +50,13 @@ func (o *Overlay) reclassifyLink(now time.Duration, state *linkState) {
 	l := state.link
 	class := getApplicantClass(l.GetRemoteAccess())
 	if state.role == roleInbound {
-		o.admission.counts[state.class]--
-		o.admission.counts[class]++
+		a := &o.admission
+		hadReservedSlot := a.countSharedSlots(state.class) == 0
+		a.counts[state.class]--
+		if isFree, _ := a.findVictimClass(class, a.limit); hadReservedSlot && !isFree {
+			l.Close(link.ReasonEvicted)
+		}
+		a.counts[class]++
 		o.learnApplicant(now, l)
 	}
 	state.class = class

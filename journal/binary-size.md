@@ -52,3 +52,6 @@ none in the runtime 82 kB. Both slow the path of a packet by an amount that was 
 **Not built.** An HTTP server of our own would mean maintaining a parser, and the MQTT bridge needs TLS anyway. A second binary for the
 administrators' commands would save little, since the daemon needs most of their libraries. That is the next step
 if the limit is reached; `packaging/build.sh` fails when it is.
+
+**Reverted.** The limit became 16 MB. A plain stripped build had 11,927,714 bytes, so the flags, the build tag and the
+hand-written HTTP request were removed. With `http.Transport`, a large request waits for "100 Continue", so that a failed write cannot hide a refusal.

@@ -2,8 +2,10 @@ package process
 
 import (
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -144,5 +146,21 @@ func TestHarmlessChangesToFilesStartNoRecovery(t *testing.T) {
 		zeroFunction + `zero store/log/*.data`,
 	} {
 		d.checkScript(script, false)
+	}
+}
+
+// The drill stops and starts the station in place of systemctl.
+func TestBackupProcedureOfTheManualWorks(t *testing.T) {
+	t.Parallel()
+	page, err := os.ReadFile("../../docs/storage.md")
+	requireSuccess(t, err)
+	blocks := regexp.MustCompile("(?ms)^```sh\n(.*?)^```").FindAllStringSubmatch(string(page), -1)
+	if len(blocks) != 3 {
+		t.Fatalf("%d shell blocks, expected those for a backup, a restore and a disk image", len(blocks))
+	}
+	d := startRestoreDrill(t)
+	replacer := strings.NewReplacer("systemctl", "true", "/var/lib/quorumcast", d.station.Directory, "/root", t.TempDir())
+	for index, block := range blocks {
+		d.checkScript(replacer.Replace(block[1]), index > 0)
 	}
 }

@@ -186,7 +186,7 @@ func TestDemoServesDashboardUntilInterrupted(t *testing.T) {
 	t.Parallel()
 	demo, directory := startDemo(t, 4, "--dashboard")
 	page := openPage(t, demo.waitForDashboardURL())
-	page.waitForText("#counts", "failed0unconfirmed1stored3")
+	page.waitForText("#counts", "failed0unconfirmed1stored0applied3")
 	page.waitForText("#stations", "station-4")
 	requireSuccess(t, demo.endWithSignal(syscall.SIGINT))
 	requireCleanup(t, directory)

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"time"
 
 	"marrowbasin.example/quorumcast/internal/admin/coverage"
 	"marrowbasin.example/quorumcast/internal/admin/dashboard"
@@ -25,7 +26,7 @@ func (d *demo) surveyOrder(ctx context.Context) error {
 		return err
 	}
 	report := survey.BuildReport()
-	fmt.Fprintf(d.Output, "   %d of %d stations signed a receipt in %.1f s.\n", report.Counts.Stored, report.Counts.Total, report.ElapsedSeconds)
+	fmt.Fprintf(d.Output, "   %d of %d stations signed a receipt in %.1f s.\n", report.Counts.Applied, report.Counts.Total, report.ElapsedSeconds)
 	return report.CheckGoal(false)
 }
 
@@ -38,7 +39,7 @@ func (d *demo) serveDashboard(ctx context.Context) error {
 	survivors, victim := d.cluster.Peers[:d.PeerCount-1], d.cluster.Peers[d.PeerCount-1]
 	victim.Kill()
 	fmt.Fprintf(d.Output, "\nFor the dashboard, %s is killed and misses one more order.\n", victim.Certificate.Name)
-	if err := d.broadcastOrder(ctx, "intake/15", newPayload("close intake 15", smallPayloadSize), survivors); err != nil {
+	if err := d.broadcastOrder(ctx, d.cluster.Network.NewOrder("intake/16", time.Now().UnixMilli(), []byte("close intake 16")), survivors); err != nil {
 		return err
 	}
 	return dashboard.Serve(ctx, dashboard.Options{Peer: d.cluster.Peers[0].Client, Roster: fleet, Address: dashboard.AnyPort, OnReady: func(url string) {

@@ -3,13 +3,14 @@
 package demo
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
 	"os"
-	"sort"
+	"slices"
 	"strings"
 	"time"
 
@@ -85,14 +86,16 @@ func Run(ctx context.Context, options Options) (err error) {
 	}{
 		{"Start the peers", d.startPeers},
 		{"Publish a 256-byte order", func(ctx context.Context) error {
-			return d.broadcastOrder(ctx, "intake/14", newPayload("close intake 14", smallPayloadSize), d.cluster.Peers)
+			return d.broadcastOrder(ctx, d.newOrder("intake/14", smallPayloadSize), d.cluster.Peers)
 		}},
 		{"Publish a 65,536-byte order", func(ctx context.Context) error {
-			return d.broadcastOrder(ctx, "pumps/schedule", newPayload("pump schedule", record.MaxPayloadSize), d.cluster.Peers)
+			return d.broadcastOrder(ctx, d.newOrder("pumps/schedule", record.MaxPayloadSize), d.cluster.Peers)
 		}},
 		{"Try two invalid orders", d.publishInvalidOrders},
 		{"Kill a peer, publish without it, and restart it", d.restartPeer},
-		{"Survey which stations hold the last order", d.surveyOrder},
+		{"Rotate the administrators", d.rotateAdministrators},
+		{"Run a one-shot command, then wipe a peer's disk", d.wipePeer},
+		{"Survey which stations applied the last order", d.surveyOrder},
 		{"Check every log", d.checkLogs},
 	} {
 		fmt.Fprintf(d.Output, "\n%d. %s\n", index+1, step.title)
@@ -128,73 +131,55 @@ func (d *demo) startPeers(ctx context.Context) error {
 	return err
 }
 
-// broadcastOrder co-signs an order, hands it to one of peers, and times its
-// arrival in the applications' view of every one.
-func (d *demo) broadcastOrder(ctx context.Context, subject string, payload []byte, peers []*localcluster.Peer) error {
+// broadcastOrder hands an order to one of peers, and times its arrival at the consumer of every one.
+func (d *demo) broadcastOrder(ctx context.Context, order credentials.Order, peers []*localcluster.Peer) error {
 	ctx, cancel := withDeadline(ctx, liveDeadline)
 	defer cancel()
-	order := d.cluster.Network.NewOrder(subject, time.Now().UnixMilli(), payload)
 	var signers []string
 	for _, signer := range d.cluster.Network.Chain.ListSigners(order.Verified.Envelope()) {
 		signers = append(signers, signer.Name)
 	}
 	entry := peers[(len(peers)/2+len(d.published))%len(peers)]
-	fmt.Fprintf(d.Output, "   %s co-signed order %.12s (%s); it enters at %s.\n", strings.Join(signers, ", "), order.ID, subject, entry.Certificate.Name)
+	fmt.Fprintf(d.Output, "   %s co-signed order %.12s (%s); it enters at %s.\n", strings.Join(signers, ", "), order.ID, order.File.Header().Subject, entry.Certificate.Name)
 	d.published = append(d.published, order)
 
 	startTime := time.Now()
-	if _, err := entry.Client.Publish(ctx, order.File.Armor()); err != nil {
+	publisher, publication := *entry.Client, new(errgroup.Group)
+	publisher.SkipsConfirmation = len(peers) < min(3, d.PeerCount) // Too few peers run to confirm it.
+	publication.Go(func() error {
+		_, err := publisher.Publish(ctx, order.File.Armor())
+		if err != nil {
+			cancel()
+		}
 		return err
-	}
+	})
 	latencies := make([]time.Duration, len(peers))
-	err := d.runOnPeers(ctx, peers, "on disk", func(ctx context.Context, index int, peer *localcluster.Peer) error {
-		err := waitForOrder(ctx, peer, order)
+	err := d.runOnPeers(ctx, peers, "applied", func(ctx context.Context, index int, peer *localcluster.Peer) error {
+		err := consumeOrders(ctx, peer, order)
 		latencies[index] = time.Since(startTime)
 		return err
 	})
-	if err == nil {
-		sort.Slice(latencies, func(a, b int) bool { return latencies[a] < latencies[b] })
+	if err = cmp.Or(publication.Wait(), err); err == nil {
+		slices.Sort(latencies)
 		fmt.Fprintf(d.Output, "   Time to the last peer: %s (median %s).\n", formatDuration(latencies[len(peers)-1]), formatDuration(latencies[len(peers)/2]))
 	}
 	return err
-}
-
-func waitForOrder(ctx context.Context, peer *localcluster.Peer, order credentials.Order) error {
-	var cursor string // Skips the earlier orders, whose payloads would slow the measurement.
-	if status, err := peer.Client.GetStatus(ctx); err == nil {
-		cursor = status.Cursor
-	}
-	if _, err := peer.Client.GetOrder(ctx, order.ID.String()); err == nil {
-		return nil
-	}
-	for delivered, err := range peer.Client.FollowOrders(ctx, cursor) {
-		if err != nil {
-			return fmt.Errorf("%s lacks order %s: %w", peer.Certificate.Name, order.ID, errors.Join(context.Cause(ctx), err))
-		}
-		if delivered.ID == order.ID.String() {
-			break
-		}
-	}
-	return nil
 }
 
 func (d *demo) publishInvalidOrders(ctx context.Context) error {
 	network := d.cluster.Network
 	genuine := network.NewOrder("intake/14", time.Now().UnixMilli(), []byte("open intake 14 by 10%"))
 	altered := network.SignOrder(*genuine.File.Header(), []byte("open intake 14 by 90%"))
-	for _, attempt := range []struct {
-		description string
-		file        *record.File
-	}{
-		{"An order with two signatures", network.Sign(genuine.File, 0, 1)},
-		{"An order whose payload was tampered with after signing", altered.File.WithSignatures(genuine.File.Signatures()...)},
-	} {
-		_, err := d.cluster.Peers[0].Client.Publish(ctx, attempt.file.Armor())
-		if !client.HasCode(err, client.CodeRefused) {
-			return errors.Join(fmt.Errorf("not refused: %s", attempt.description), err)
-		}
-		fmt.Fprintf(d.Output, "   %s is refused:\n     %v\n", attempt.description, err)
+	return errors.Join(d.requireRefusal(ctx, "An order with two signatures", network.Sign(genuine.File, 0, 1)),
+		d.requireRefusal(ctx, "An order whose payload was tampered with after signing", altered.File.WithSignatures(genuine.File.Signatures()...)))
+}
+
+func (d *demo) requireRefusal(ctx context.Context, description string, file *record.File) error {
+	_, err := d.cluster.Peers[0].Client.Publish(ctx, file.Armor())
+	if !client.HasCode(err, client.CodeRefused) {
+		return errors.Join(fmt.Errorf("not refused: %s", description), err)
 	}
+	fmt.Fprintf(d.Output, "   %s is refused:\n     %v\n", description, err)
 	return nil
 }
 
@@ -203,8 +188,7 @@ func (d *demo) restartPeer(ctx context.Context) error {
 	victim.Kill()
 	fmt.Fprintf(d.Output, "   Sent SIGKILL to %s.\n", victim.Certificate.Name)
 	for index := range missedOrderCount {
-		subject := fmt.Sprintf("valve/%d", index+1)
-		if err := d.broadcastOrder(ctx, subject, newPayload("close "+subject, smallPayloadSize), survivors); err != nil {
+		if err := d.broadcastOrder(ctx, d.newOrder(fmt.Sprint("valve/", index+1), smallPayloadSize), survivors); err != nil {
 			return err
 		}
 	}
@@ -214,10 +198,8 @@ func (d *demo) restartPeer(ctx context.Context) error {
 	if err := victim.Start(ctx); err != nil {
 		return err
 	}
-	for _, order := range d.published {
-		if err := waitForOrder(ctx, victim, order); err != nil {
-			return err
-		}
+	if err := consumeOrders(ctx, victim, d.published[len(d.published)-missedOrderCount:]...); err != nil {
+		return err
 	}
 	fmt.Fprintf(d.Output, "   %s restarted and caught up on %d orders in %s.\n",
 		victim.Certificate.Name, missedOrderCount, formatDuration(time.Since(startTime)))
@@ -254,12 +236,11 @@ func withDeadline(ctx context.Context, deadline time.Duration) (context.Context,
 	return context.WithTimeoutCause(ctx, deadline, fmt.Errorf("timeout after %s", deadline))
 }
 
-// newPayload returns size bytes: a line of text, then random bytes.
-func newPayload(text string, size int) []byte {
-	payload := make([]byte, size)
+// newOrder returns a co-signed order with a random payload.
+func (d *demo) newOrder(subject string, payloadSize int) credentials.Order {
+	payload := make([]byte, payloadSize)
 	_, _ = rand.Read(payload) // It never returns an error.
-	copy(payload, text+"\n")
-	return payload
+	return d.cluster.Network.NewOrder(subject, time.Now().UnixMilli(), payload)
 }
 
 func formatDuration(duration time.Duration) string { return fmt.Sprintf("%.3f s", duration.Seconds()) }

@@ -40,7 +40,7 @@ func (p *Peer) newWitnessService(now time.Duration, config *Config, random *rand
 		Random: random, Logger: config.Logger, Clocks: config.Clocks,
 		BootstrapCount: config.BootstrapCount, PinnedCount: config.PinnedCount,
 		LogEpoch: config.LogEpoch, IsNeverRun: config.IsNeverRun, Published: config.Published, State: config.State,
-		SaveState: p.saveState, IsCaughtUp: p.isCaughtUp,
+		SaveState: p.saveState, IsCaughtUp: p.isCaughtUp, IsResuming: p.isResuming,
 		Offer:                func(now time.Duration, l *link.Link, _ record.OrderID) { p.reconciler.SendDigest(now, l) },
 		OnEligibilityChanged: func() { p.pending.IsEligibilityChanged = true },
 	})

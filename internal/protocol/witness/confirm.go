@@ -318,6 +318,7 @@ func (s *Service) askHolder(now time.Duration, j *job, l *link.Link, needsForwar
 		h = &holder{key: l.Certificate().LinkKey}
 		j.holders = append(j.holders, h)
 	}
+	h.isWitness = s.contacts.findByLink(l) != nil
 	if h.link != l && (h.level == levelNone || needsForward) || needsForward && !h.needsForward {
 		s.send(l, link.Message{Kind: KindStorageRequest, Body: append(j.id[:], wire.EncodeFlags(needsForward))})
 		h.offerInterval = 2*l.RoundTrip() + requiredHolderCount*s.config.Endpoint.GetAccessEstimate().Uplink.ComputeTransmitTime(j.size)
@@ -341,7 +342,7 @@ func (s *Service) handleStored(now time.Duration, l *link.Link, body []byte) err
 			continue
 		}
 		if h := j.findHolder(l.Certificate().LinkKey); h != nil && storageLevel(level) > h.level && storageLevel(level) <= levelForwarded {
-			h.level, h.isWitness, j.progressAt = storageLevel(level), s.contacts.findByLink(l) != nil, now
+			h.level, j.progressAt = storageLevel(level), now
 			s.wakeAt(now)
 		}
 	}

@@ -37,6 +37,8 @@ type contact struct {
 	attemptCount       int
 	// listingRequest and timeRequest are the questions on Link.
 	listingRequest, timeRequest request
+	// firstPage waits for the rotations that its witness has.
+	firstPage *Listing
 }
 
 // request is the retry state of a question.
@@ -133,6 +135,9 @@ func (s *Service) refreshContacts() {
 		w := s.findOrAddContact(update.Address)
 		if update.Link != nil && update.Link != w.Link {
 			certificate := update.Link.Certificate()
+			if w.key != certificate.LinkKey {
+				w.firstPage = nil
+			}
 			w.key, w.name, w.attemptCount = certificate.LinkKey, certificate.Name, 0
 			w.listingRequest, w.timeRequest = request{}, request{}
 		}

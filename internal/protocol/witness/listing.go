@@ -33,6 +33,9 @@ func (s *Service) handleListingRequest(now time.Duration, l *link.Link, body []b
 	if err != nil || l.IsPending(KindListing, request.Below.Prefix) || c.listingBudget.Available(now) <= 0 || s.listingBudget.Available(now) <= 0 {
 		return err
 	}
+	if s.config.IsResuming(now) { // The age in the request is too low by the length of the suspension.
+		return nil
+	}
 	// A recovering peer cannot list what its own lost disk held. It only bounds that, and lists the rest when it has
 	// recovered. Its own witnesses get what it has now, or a network that lost every disk would wait for itself.
 	isPostponed := s.IsRecovering() && !request.IsNeverRun && s.contacts.findByLink(l) == nil

@@ -69,6 +69,9 @@ func (s *Service) advanceRecovery(now time.Duration) {
 	if !s.IsRecovering() {
 		return
 	}
+	for _, w := range s.contacts.list {
+		_ = s.admitFirstPage(now, w) // A witness that repeats an invalid page is banned then.
+	}
 	snapshot, q := s.snapshot, s.getQuorum(now)
 	if !snapshot.isClosed && snapshot.hasQuorum(q, selectAll) {
 		s.closeSnapshot(now, q)
@@ -166,7 +169,7 @@ func (s *Service) getNextPage(w *contact) orderset.Precedence {
 }
 
 func (s *Service) requestPage(now time.Duration, w *contact) {
-	if s.config.Chain.IsBlocked(w.Link) {
+	if w.firstPage != nil {
 		return
 	}
 	request := ListingRequest{Below: s.getNextPage(w), SizeLimit: firstPageSize, NeedsBound: !s.snapshot.isClosed, IsNeverRun: s.config.IsNeverRun}
@@ -196,23 +199,43 @@ func (s *Service) handleListing(now time.Duration, l *link.Link, body []byte) er
 	if err != nil || listing.Below != s.getNextPage(w) {
 		return err
 	}
-	if a := s.snapshot.findAnswer(w.key); a != nil {
-		if !listing.IsLast && len(listing.Entries) == 0 {
-			return nil
-		}
-		if len(a.Entries) == 0 {
-			a.Floor, a.IsRecovering, a.HasOlder = listing.Floor, listing.IsRecovering, listing.HasOlder
-		}
-		a.IsLast = listing.IsLast
-		a.addEntries(listing.Entries)
-	} else if isValid, err := s.verifyFirstPage(l, &listing); isValid {
-		s.snapshot.addAnswer(w.key, listing)
-	} else {
-		return err
+	a := s.snapshot.findAnswer(w.key)
+	if a == nil {
+		listing.Bound = slices.Clone(listing.Bound)
+		w.firstPage = &listing
+		return s.admitFirstPage(now, w)
 	}
+	if !listing.IsLast && len(listing.Entries) == 0 {
+		return nil
+	}
+	if len(a.Entries) == 0 {
+		a.Floor, a.IsRecovering, a.HasOlder = listing.Floor, listing.IsRecovering, listing.HasOlder
+	}
+	a.IsLast = listing.IsLast
+	a.addEntries(listing.Entries)
+	s.handlePageAdded(now, w, &listing)
+	return nil
+}
+
+// admitFirstPage makes w.firstPage an answer, or drops it. It keeps the page until this peer has the witness's generation.
+func (s *Service) admitFirstPage(now time.Duration, w *contact) error {
+	listing := w.firstPage
+	if listing == nil || listing.Generation > s.config.OrderSet.Chain().Generation() {
+		return nil
+	}
+	w.firstPage = nil
+	isValid, err := s.verifyFirstPage(listing)
+	if isValid && s.snapshot.findAnswer(w.key) == nil {
+		s.snapshot.addAnswer(w.key, *listing)
+		s.handlePageAdded(now, w, listing)
+	}
+	return err
+}
+
+func (s *Service) handlePageAdded(now time.Duration, w *contact, listing *Listing) {
 	for _, listed := range listing.Entries {
-		if listed.IsUnavailable && !listed.OneShot { // No catch-up will bring this header.
-			s.config.Successors.RequestHeader(now, l, listed.Prefix)
+		if listed.IsUnavailable && !listed.OneShot && w.Link != nil { // No catch-up will bring this header.
+			s.config.Successors.RequestHeader(now, w.Link, listed.Prefix)
 		}
 	}
 	// A page that is neither full nor the last is no progress, so a witness that trickles entries is joined by another.
@@ -222,15 +245,11 @@ func (s *Service) handleListing(now time.Duration, l *link.Link, body []byte) er
 	w.listingRequest, s.recovery.saveAt = request{}, min(s.recovery.saveAt, now+minAgeSaveInterval)
 	s.config.OnEligibilityChanged()
 	s.wakeAt(now)
-	return nil
 }
 
-// verifyFirstPage reports whether an answer counts: this peer must have the witness's chain, and while the snapshot
-// is open, a verified header must bound the listing. It raises snapshot.bound to that header.
-func (s *Service) verifyFirstPage(l *link.Link, listing *Listing) (isValid bool, err error) {
-	if s.config.Chain.IsBlocked(l) || listing.Generation > s.config.OrderSet.Chain().Generation() {
-		return false, nil
-	}
+// verifyFirstPage reports whether an answer counts: while the snapshot is open, a verified header must bound the
+// listing. It raises snapshot.bound to that header.
+func (s *Service) verifyFirstPage(listing *Listing) (isValid bool, err error) {
 	if s.snapshot.isClosed || len(listing.Entries)+len(listing.Bound) == 0 {
 		return true, nil
 	}

@@ -61,6 +61,8 @@ type Config struct {
 	SaveState func(name string, encoded []byte)
 	// IsCaughtUp reports whether the log has everything that the neighbors are known to hold.
 	IsCaughtUp func(now time.Duration) bool
+	// IsResuming reports that the process has just been suspended, so the packets that arrive may be old.
+	IsResuming func(now time.Duration) bool
 	// Offer makes the remote end of l fetch a held order.
 	Offer func(now time.Duration, l *link.Link, id record.OrderID)
 	// OnEligibilityChanged reports that AssessHistory or AssessExpiry may have ended a hold.

@@ -280,3 +280,34 @@ func TestSharesAgreeOnRotationsAndMergeIntoOneReport(t *testing.T) {
 		t.Error("records of different runs were merged")
 	}
 }
+
+// The wipe leaves the commands published before it to be skipped, and each tampered copy of the record has one violation.
+func TestRecordShowsWhatConsumersGotAndPeersSent(t *testing.T) {
+	t.Parallel()
+	description := buildScenario(9, "wiped")
+	commands, setpoints := scenario.NewStream(2, 200), scenario.NewStream(2, 200)
+	commands.OneShotPercent, setpoints.SubjectCount = 100, 1
+	description.Loss, description.Events = scenario.NewLoss(0), []scenario.Event{
+		scenario.NewPublishEvent(0, "core", 600, commands), scenario.NewPublishEvent(1, "core", 600, setpoints),
+	}
+	addRestart(description, "wiped", 8, 8, scenario.StopKill, scenario.DiskEmpty)
+	record, err := runScenario(t, description, Options{})
+	requireNoError(t, err)
+	wiped := record.Peers[3]
+	if result := mergeRecords(t, record); !result.Passed || result.FindGroup("core").AuditedMessageCount == 0 || len(wiped.Headers) == 0 || len(wiped.Skips) != 2 {
+		t.Fatalf("passed: %t, wiped peer: %+v; expected a pass with audited envelopes, headers and 2 skips", result.Passed, wiped)
+	}
+	original, late := *wiped, record.End-1
+	for expected, tamper := range map[checker.Violations]func(){
+		{Repeated: 1}:           func() { wiped.Handouts = append(wiped.Handouts, Handout{OrderEvent{late, 0}, late, 1}) },
+		{Reverted: 1, Stale: 1}: func() { wiped.Handouts = append(wiped.Handouts, Handout{OrderEvent{late, 2}, late, 2}) },
+		{Skipped: 1}:            func() { wiped.Skips = []Skip{wiped.Skips[0], {wiped.Skips[1].OrderEvent, false}} },
+		{RelayedForgery: 1}:     func() { wiped.OtherEnvelopes = []SentEnvelope{{late, []byte("forged")}} },
+	} {
+		*wiped = original
+		tamper()
+		if actual := mergeRecords(t, record).Violations; actual != expected {
+			t.Errorf("%v, expected %v", actual, expected)
+		}
+	}
+}

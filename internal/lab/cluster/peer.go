@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/lab/hostile"
 	"marrowbasin.example/quorumcast/internal/lab/procstat"
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
@@ -216,6 +217,8 @@ func (p *peerProcess) publishRecord(request *publishCommand) {
 	}
 	if err != nil {
 		result.Refusal = err.Error()
+	} else if statuses, err := p.daemon.Confirm(context.Background(), []record.Hash{file.ID()}); err == nil {
+		result.IsConfirmed = statuses[0] == client.StatusConfirmed
 	}
 	p.sendEvent(event{At: p.clock.now(), Published: result})
 }

@@ -96,6 +96,7 @@ const (
 	ProblemUnsealedOrders     ProblemCode = "unsealed_orders"
 	ProblemRevocationsOmitted ProblemCode = "revocations_omitted"
 	ProblemSnapshotOpen       ProblemCode = "snapshot_open"
+	ProblemRecoveryStalled    ProblemCode = "recovery_stalled"
 	ProblemSuccessorOverdue   ProblemCode = "successor_overdue"
 	ProblemConsumerDead       ProblemCode = "consumer_dead"
 	ProblemOrderFailed        ProblemCode = "order_failed"

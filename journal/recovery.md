@@ -10,7 +10,7 @@ The [promise check](promise-check.md) left three defects mitigated, not fixed.
 | 2, 14: an old one-shot command arrives by broadcast | Four rules on issue times and on the first 10 s | An issue time can be 29 days old or 290 s ahead. The rules erred in both directions |
 | 13: an order stays at a publisher that is far behind | Broadcast announced it again, from a list in memory | A restart lost the list |
 
-[Reconciliation](../docs/protocol-reconciliation.md#recovery) describes the result. Rejected options were not measured.
+[A snapshot from witnesses](recovery-snapshot.md) has since replaced the result. Rejected options were not measured.
 
 ## End of recovery
 

@@ -48,14 +48,17 @@ func describeWitnesses(status *client.Status, core *peer.Status) {
 	if state.CoverageStart > 0 && state.CoverageStart > status.CatchUp.GapUntil.UnixMilli() {
 		status.CatchUp.GapFrom, status.CatchUp.GapUntil = client.Timestamp{}, client.NewTimestamp(state.CoverageStart)
 	}
+	missing := "witnesses " + cmp.Or(strings.Join(awaited, ", "), "whose host names do not resolve")
+	if state.UsesNeighbors {
+		missing = "neighbors, since no witness is configured"
+	}
+	const nextStep = "; restore the connection, or run 'quorumcast recovery close' if they are gone for good"
 	if state.IsSnapshotOpen {
-		missing := "witnesses " + cmp.Or(strings.Join(awaited, ", "), "whose host names do not resolve")
-		if state.UsesNeighbors {
-			missing = "neighbors, since no witness is configured"
-		}
-		status.Problems = append(status.Problems, client.Problem{Code: client.ProblemSnapshotOpen, Message: fmt.Sprintf(
-			"the log is new or restored, and consumers get nothing while the peer waits for %s; "+
-				"restore the connection, or run 'quorumcast recovery close' if they are gone for good", missing)})
+		status.Problems = append(status.Problems, client.Problem{Code: client.ProblemSnapshotOpen,
+			Message: "the log is new or restored, and consumers get nothing while the peer waits for " + missing + nextStep})
+	} else if state.IsStalled {
+		status.Problems = append(status.Problems, client.Problem{Code: client.ProblemRecoveryStalled,
+			Message: "consumers get new orders, but older ones can wait for the listings of " + missing + nextStep})
 	}
 	for _, id := range core.OverdueOrders {
 		status.OverdueOrders = append(status.OverdueOrders, id.String())

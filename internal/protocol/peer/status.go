@@ -74,7 +74,7 @@ func (p *Peer) Status(now time.Duration) Status {
 		OrderCount: p.orderSet.Count() - p.orderSet.UnwrittenCount(), UnwrittenCount: p.orderSet.UnwrittenCount(),
 		WriteFailure: p.orderSet.WriteFailure(), WindowStart: p.orderSet.WindowStart(), LossRate: p.endpoint.LossRate(),
 		Chain: p.chain.Status(), CatchUp: p.reconciler.Status(now), Sessions: p.endpoint.Sessions().Counters(), Counters: p.counters,
-		Surveys: p.surveyor.Counters(), Witnesses: p.witnesses.GetStatus(), OverdueOrders: p.successors.ListOverdue(now),
+		Surveys: p.surveyor.Counters(), Witnesses: p.witnesses.GetStatus(now), OverdueOrders: p.successors.ListOverdue(now),
 	}
 	status.Access, status.NAT, status.CloneReporters = p.endpoint.GetAccessStatus(), p.overlay.GetNATKind(), p.overlay.ListCloneReporters(now)
 	for l := range p.endpoint.Links() {

@@ -31,13 +31,15 @@ const (
 // recovery is the state of the search for a snapshot that is not saved.
 type recovery struct {
 	progressAt, nextPageAt, saveAt time.Duration
+	// behindAt is the last time at which the snapshot was open, or the log lacked orders of the neighbors.
+	behindAt time.Duration
 }
 
 func (s *Service) startRecovery(now time.Duration, savedState []byte) {
 	if s.config.LogEpoch == 0 {
 		return
 	}
-	s.recovery = recovery{progressAt: now, nextPageAt: now, saveAt: now}
+	s.recovery = recovery{progressAt: now, nextPageAt: now, saveAt: now, behindAt: now}
 	s.snapshot = decodeSnapshot(now, savedState, s.config.LogEpoch, s.config.Clocks)
 	if s.snapshot == nil {
 		s.snapshot = &snapshot{epoch: s.config.LogEpoch, age: logAge{beganAt: now, wallBeganAt: s.readWallClock(now)}}
@@ -78,6 +80,9 @@ func (s *Service) advanceRecovery(now time.Duration) {
 	}
 	isFirstPeer := s.config.IsNeverRun && q.totalCount == 0
 	isCaughtUp := snapshot.isClosed && (isFirstPeer || s.config.IsCaughtUp(now))
+	if !isCaughtUp {
+		s.recovery.behindAt = now
+	}
 	if isCaughtUp && snapshot.hasQuorum(q, s.isAnswerHeld) {
 		snapshot.isComplete, s.recovery.saveAt = true, now
 		s.config.Logger.Info("recovery complete", "order_count", s.config.OrderSet.Count())
@@ -126,7 +131,9 @@ func (s *Service) CloseSnapshot(now time.Duration) error {
 // isAnswerHeld reports whether a is complete, and the log has each of its orders that can still be fetched.
 func (s *Service) isAnswerHeld(a *answer) bool {
 	windowStart := s.config.OrderSet.WindowStart()
-	return a.IsLast && a.Floor <= windowStart+floorTolerance.Milliseconds() && !slices.ContainsFunc(a.Entries, func(listed ListedOrder) bool {
+	// An unsealed order can move the window of a witness beyond this peer's.
+	maxFloor := max(windowStart, orderset.ComputeWindowStart(s.snapshot.bound.IssuedAt)) + floorTolerance.Milliseconds()
+	return a.IsLast && a.Floor <= maxFloor && !slices.ContainsFunc(a.Entries, func(listed ListedOrder) bool {
 		_, isHeld := s.config.OrderSet.FindByPrefix(listed.Prefix)
 		return !isHeld && !listed.IsUnavailable && listed.IssuedAt >= windowStart
 	})

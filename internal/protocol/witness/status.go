@@ -3,11 +3,17 @@ package witness
 import (
 	"net/netip"
 	"slices"
+	"time"
 )
+
+// stallTimeout is the time after which a recovery without progress is reported.
+const stallTimeout = 2 * time.Minute
 
 // Status describes a peer's witnesses and its recovery.
 type Status struct {
 	IsRecovering, IsSnapshotOpen bool
+	// IsStalled means that the peer has long caught up with its neighbors, but lacks listings or listed orders.
+	IsStalled bool
 	// UsesNeighbors means that no witness is configured, so Witnesses is empty.
 	UsesNeighbors bool
 	Witnesses     []Description
@@ -27,11 +33,12 @@ type Description struct {
 }
 
 // GetStatus returns the current state.
-func (s *Service) GetStatus() Status {
+func (s *Service) GetStatus(now time.Duration) Status {
 	status := Status{
 		IsRecovering: s.IsRecovering(), IsSnapshotOpen: s.IsSnapshotOpen(), UsesNeighbors: s.contacts.usesNeighbors(),
 		CoverageStart: s.getCoverageStart(), UnconfirmedCount: len(s.ListUnconfirmed()),
 	}
+	status.IsStalled = status.IsRecovering && now > max(s.recovery.behindAt, s.recovery.progressAt)+stallTimeout
 	if status.UsesNeighbors {
 		return status
 	}
@@ -39,7 +46,7 @@ func (s *Service) GetStatus() Status {
 		description := Description{Address: w.Address, Name: w.name}
 		if status.IsRecovering {
 			a := s.snapshot.findAnswer(w.key)
-			description.IsAwaited = a == nil || !status.IsSnapshotOpen && !a.IsLast
+			description.IsAwaited = a == nil || !status.IsSnapshotOpen && !s.isAnswerHeld(a)
 		}
 		status.Witnesses = append(status.Witnesses, description)
 	}

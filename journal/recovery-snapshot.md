@@ -1,0 +1,61 @@
+# Recovery from a snapshot of the witnesses
+
+## Problem
+
+[The earlier recovery](recovery.md) polled neighbors about each order, and ended on their unverified digests or after an hour.
+One false digest repeated 20 of 20 one-shot commands, a new order waited 37 minutes for its consumer, and a reboot during
+the recovery skipped commands without a report. The question has one fixed answer, what the network held when the log began,
+so it is now asked once, of peers that the operator named. [Witnesses](../docs/protocol-witnesses.md#recovery) describes the result.
+
+## How to transfer the answer
+
+Closing may not need a transfer that grows with the history, and an issue time proves nothing: a command can be drafted a day
+before it is published. The sizes are computed for 9,000 orders on 1,000 subjects, a tenth of them one-shot. Only the last option was built.
+
+| Option | To close | Why not |
+|---|---|---|
+| All IDs | 72 kB for each witness, 60 s on UHF | Grows with the history |
+| Only the newest order; everything below counts as old | One envelope | Skips a command that was drafted before another was published |
+| A log position, and a question for each order | One envelope | Each back-dated order costs a round trip, and the snapshot is useless once the witnesses are gone |
+| Range fingerprints | A few hundred bytes | One new back-dated order spoils a range, so it needs the previous option too |
+| **Pages in order of precedence; the first closes** | 0.4 kB and one envelope | The rest is 30 kB for each witness, in the background |
+
+A listing omits what does not target the device and what was already superseded. Entries carry a subject tag, so an order is
+released without the headers of unrelated ones.
+
+## A hostile witness
+
+The union lets one witness list anything. Two rules bound that. An order waits for *any* quorum of listings, so an invented
+successor or a withheld page costs the time to ask one more witness. And no order above the verified bound is in the snapshot.
+Without the bound, a witness could end its first page at an infinite precedence, and list each future command in a later page.
+A test with eight kinds of false listing found a third case: an empty listing with a high floor completed the recovery, while it
+covered no order. A listing now completes it only if its floor is near the peer's own window.
+
+## What cannot be dated
+
+A device that reboots before any witness has answered cannot prove how long it was off. "Wiped at 0, command at 30 s, back at 60 s"
+and "command at 30 s, wiped at 55 s with a clock that was 55 s behind, back at 60 s" look the same. Skipping loses a new command in
+the first case, and a first attempt repeats an old one in the second. Such a command is therefore handed out with `attempt` 2,
+which breaks neither invariant. The boot ID makes a restart of the process alone exact.
+
+**Wrong guess:** that a witness that cannot date an order should outvote one that finds it new. In 60 simulated fault schedules with slow
+links, 16 then skipped a new command, mostly because one witness had been paused when it was published. With any witness enough for `attempt` 2,
+1 of 100 remained. There a paused witness read a request 35 s late, so the stated age was too low. It now drops requests for a second after a suspension.
+
+**Wrong guess:** that "all have answered, recovering or not" is safe as it stands. A spur whose only witness was wiped with it got an empty
+listing and repeated a command, which the earlier recovery had prevented. A recovering witness now sends only its bound, except to
+its own witnesses. Three wiped peers that each name only the next one wait for each other, and need `recovery close`.
+
+Other faults that the simulated consumers found, in 8 of 200 schedules: a recovering witness counted its own address as a
+silent witness, a link to a witness was closed before its first question, and two neighbors with wrong clocks expired every
+command at a peer without witnesses. After those fixes, 1,000 schedules passed.
+
+## Times
+
+Simulated, 20% loss, five witnesses, 9,000 orders, 100 fresh seeds, with the earlier broadcast:
+`go test ./internal/protocol/peer -run NONE -bench SnapshotClose -benchtime 100x`.
+
+| Link | Median | 95th percentile | Worst |
+|---|---|---|---|
+| 4G | 0.38 s | 0.51 s | 0.67 s |
+| UHF | 14 s | 27 s | 35 s |

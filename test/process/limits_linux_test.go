@@ -123,6 +123,7 @@ func TestLargeBodiesAreRefusedUnderTheMemoryCap(t *testing.T) {
 		sizeMiB, count, expectedStatus int
 	}{
 		{"POST /v1/records", begin, "A", end, 11, 4, http.StatusUnprocessableEntity},
+		{"POST /v1/rotations", `{"rotation":"` + strings.TrimSpace(begin), "A", strings.TrimSpace(end) + `"}`, 11, 4, http.StatusUnprocessableEntity},
 		{"POST /v1/chain/pin", begin, "A", end, 11, 4, http.StatusUnprocessableEntity},
 		{"POST /v1/records", begin, "A", end, 4096, 16, http.StatusRequestEntityTooLarge},
 		{"POST /v1/surveys", `{"stations":[`, " ", "]}", 4096, 1, http.StatusRequestEntityTooLarge},

@@ -123,6 +123,10 @@ func TestPeersOnOneLANFindEachOtherWithoutAnUplink(t *testing.T) {
 	for index := range c.Peers {
 		c.requireSpread(index, (index+5)%len(c.Peers))
 	}
+	status, err := c.Peers[0].Client.GetStatus(t.Context())
+	if !slices.ContainsFunc(status.Problems, func(problem client.Problem) bool { return problem.Code == client.ProblemNoNeighbors }) {
+		t.Errorf("problems %v, error %v, expected the missing uplink", status.Problems, err)
+	}
 }
 
 func TestContactIsResolvedAgainWhileOtherNeighborsRemain(t *testing.T) {

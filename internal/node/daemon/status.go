@@ -129,5 +129,8 @@ func listProblems(core *peer.Status, storage store.Status, diskFailure error) []
 	} else if core.NeighborCount == 0 {
 		add(client.ProblemNoNeighbors, "no neighbor answers; check the link, the bootstrap addresses, that outgoing UDP is allowed and that this device was not revoked")
 	}
+	if core.IsConfinedToLAN {
+		add(client.ProblemNoNeighbors, "only peers on this LAN answer; check the site's uplink, or pin the peer that serves as its gateway")
+	}
 	return problems
 }

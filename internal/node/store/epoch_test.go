@@ -259,6 +259,19 @@ func TestCrashAtEveryOperationOfANewEpochKeepsTheLossVisible(t *testing.T) {
 	}
 }
 
+func TestRestoredDataFileOfAPrunedSegmentIsRemoved(t *testing.T) {
+	s := newStation(t, 1)
+	s.consumeOrders(7)
+	backup := s.fileSystem.clone(true)
+	_, err := s.store.Prune(7, nil)
+	requireNoError(t, err)
+	s.restoreFiles(backup, copyMethod{isInPlace: true}, func(string) bool { return true })
+	s.restartAndCheck("after pruning")
+	if paths := s.fileSystem.listPaths(dataExtension); len(paths) != 1 {
+		t.Errorf("data files %q, expected only that of the last segment", paths)
+	}
+}
+
 func TestFullDiskAcceptsNoWriteBeforeTheEpochIsSaved(t *testing.T) {
 	s := newStation(t, 1)
 	s.consumeOrders(2)

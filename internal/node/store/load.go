@@ -89,6 +89,10 @@ func (s *Store) loadSealedSegment(summary *segment) ([]recordHeader, error) {
 	}
 	summary.indexSize = len(index.contents)
 	if summary.pruned {
+		dataPath := s.buildSegmentPath(summary.number, dataExtension)
+		if size, _ := s.statFile(dataPath); size > 0 && !s.config.ReadOnly {
+			_ = s.config.FileSystem.Remove(dataPath) // A restore has brought it back. The next start tries again.
+		}
 		summary.dataSize, _ = s.statFile(s.buildSegmentPath(summary.number, prunedExtension))
 		if summary.dataSize == summary.indexSize && index.isComplete(findEndOffset(index.records)) {
 			return index.records, nil

@@ -155,7 +155,7 @@ func (o *Overlay) describeSelf(c *candidate, linkRole role) applicant {
 }
 
 func (o *Overlay) getPurpose(a *attempt) byte {
-	needsFeed := a.role == roleBootstrap && o.access.IsSlow() && o.neighborCount == 0
+	needsFeed := a.role == roleBootstrap && o.access.IsSlow() && o.IsIsolated()
 	return encodeBool(a.role.isNeighbor())*PurposeNeighbor | encodeBool(needsFeed)*purposeFeed | encodeBool(a.applicant.isUrgent)*PurposeUrgent |
 		encodeBool(o.isReachable())*purposePunchable | a.applicant.slotIndex<<slotIndexShift
 }

@@ -170,7 +170,7 @@ func (o *Overlay) searchPeers(now time.Duration) {
 		if state := o.selectGossipSource(); state != nil {
 			o.sendQuery(state, querySample)
 		}
-		if d.searchCount++; d.searchCount%2 == 0 || o.neighborCount == 0 {
+		if d.searchCount++; d.searchCount%2 == 0 || o.IsIsolated() {
 			o.startRound(1)
 		}
 		if d.registry != nil {
@@ -242,7 +242,7 @@ func (o *Overlay) queryBootstrap(now time.Duration) {
 				return
 			}
 			hasFailed := c.failureCount > 0 && now-c.failedAt < max(urgentRetryDelay, 40*o.roundTrip)
-			isPersistent := o.neighborCount == 0 || !d.hasJoined && c.failureCount < maxJoinFailureCount
+			isPersistent := o.IsIsolated() || !d.hasJoined && c.failureCount < maxJoinFailureCount
 			if c.inUse && o.findConfiguredLink(c) == nil || o.isOwnBootstrapAddress(now, c) || hasFailed != isRetryPass || hasFailed && !isPersistent || o.findContact(c) != nil {
 				continue
 			}

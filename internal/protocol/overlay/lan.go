@@ -59,6 +59,14 @@ func (o *Overlay) isInsideSite(address netip.AddrPort) bool {
 	return o.local.HasContacts && o.isOnLAN(address) && !slices.ContainsFunc(contacts, func(c *candidate) bool { return o.isOnLAN(c.address) })
 }
 
+// IsIsolated reports whether the peer has no neighbor outside its site.
+func (o *Overlay) IsIsolated() bool { return o.neighborCount == o.siteNeighborCount }
+
+// HasOnlyDiscoveredLANNeighbors reports whether the peer is isolated, and none of its neighbors is a pinned gateway.
+func (o *Overlay) HasOnlyDiscoveredLANNeighbors() bool {
+	return o.neighborCount > 0 && o.IsIsolated() && !slices.ContainsFunc(o.pinned, func(c *candidate) bool { return o.findConfiguredLink(c) != nil })
+}
+
 // hasLANSlot reports whether a peer at address may have a link that takes no ordinary slot. own is that link, if it exists.
 func (o *Overlay) hasLANSlot(address netip.AddrPort, own *link.Link) bool {
 	if !o.isOnLAN(address) {

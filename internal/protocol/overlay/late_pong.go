@@ -39,7 +39,7 @@ func (o *Overlay) handleLatePong(now time.Duration, from netip.AddrPort, nonce u
 		}
 	}
 	o.roundTrip = max(o.roundTrip, sample)
-	if !c.inUse && !o.isAttempting(from) && o.neighborCount == 0 && o.findConfiguredLink(c) == nil {
+	if !c.inUse && !o.isAttempting(from) && o.IsIsolated() && o.findConfiguredLink(c) == nil {
 		o.startAttempt(now, c, expired.role)
 	}
 	if index := slices.IndexFunc(o.attempts, func(a *attempt) bool { return a.candidate == c && !a.hasPong }); index >= 0 {

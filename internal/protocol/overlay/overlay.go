@@ -78,6 +78,7 @@ type linkState struct {
 	role                         role
 	class                        applicantClass // of the remote peer
 	isWelcomed                   bool           // the remote peer has confirmed a link that this peer dialed
+	isInsideSite                 bool           // Overlay.isInsideSite when the link opened
 	isRetiring                   bool           // is closed as soon as a replacement is confirmed
 	isFeed                       bool           // a visit that carries broadcast; see purposeFeed
 	pendingQueryCount            uint8
@@ -91,12 +92,13 @@ type Overlay struct {
 	book   addressBook
 	bans   banList
 
-	links           link.Table[linkState]
-	chosen          []*linkState // the links with roleChosen
-	neighborCount   int
-	pinned          []*candidate
-	attempts        []*attempt
-	expiredAttempts []*attempt
+	links             link.Table[linkState]
+	chosen            []*linkState // the links with roleChosen
+	neighborCount     int
+	siteNeighborCount int // the neighbors with isInsideSite
+	pinned            []*candidate
+	attempts          []*attempt
+	expiredAttempts   []*attempt
 
 	local        LocalNetwork
 	lan          lanDiscovery
@@ -256,7 +258,11 @@ func (o *Overlay) addLink(now time.Duration, l *link.Link, linkRole role, c *can
 		o.chosen = append(o.chosen, state)
 	}
 	if linkRole.isNeighbor() {
-		if o.neighborCount++; o.neighborCount == 1 {
+		wasIsolated := o.IsIsolated()
+		state.isInsideSite = o.isInsideSite(l.Address())
+		o.neighborCount++
+		o.siteNeighborCount += int(encodeBool(state.isInsideSite))
+		if wasIsolated && !o.IsIsolated() {
 			o.handleReconnection(now)
 		}
 	}
@@ -289,6 +295,7 @@ func (o *Overlay) HandleLinkDown(now time.Duration, l *link.Link, reason link.Cl
 		}
 	}
 	if state.role.isNeighbor() {
+		o.siteNeighborCount -= int(encodeBool(state.isInsideSite))
 		if o.neighborCount--; o.neighborCount == 0 && reason != link.ReasonReplaced && reason != link.ReasonCloned && reason != link.ReasonShutdown {
 			o.config.Logger.Warn("no neighbors left; reconnecting", "reason", reason.String())
 		}

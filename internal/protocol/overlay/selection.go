@@ -200,7 +200,7 @@ func (o *Overlay) getStratumPreference(s stratum, quotas, counts stratumCounts) 
 
 func (o *Overlay) getMaxRetryDelay(isImportant bool) time.Duration {
 	switch {
-	case o.neighborCount == 0:
+	case o.IsIsolated():
 		return isolatedRetryDelay
 	case isImportant, o.isUrgent():
 		return urgentRetryDelay

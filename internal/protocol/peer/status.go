@@ -28,10 +28,12 @@ type Status struct {
 	// Synchronized is true if the peer has neighbors, holds everything that they are known to hold, and is not recovering.
 	Synchronized  bool
 	NeighborCount int
-	Neighbors     []NeighborStatus
-	LossRate      float64
-	Access        link.AccessStatus
-	NAT           overlay.NATKind
+	// IsConfinedToLAN means that every neighbor was found on the LAN, although the contacts are elsewhere.
+	IsConfinedToLAN bool
+	Neighbors       []NeighborStatus
+	LossRate        float64
+	Access          link.AccessStatus
+	NAT             overlay.NATKind
 	// CloneReporters names the peers that have seen another device with this one's key.
 	CloneReporters []string
 	// OverdueOrders are in force at this device, but only their headers have arrived.
@@ -89,6 +91,7 @@ func (p *Peer) Status(now time.Duration) Status {
 			status.NeighborCount++
 		}
 	}
+	status.IsConfinedToLAN = p.overlay.HasOnlyDiscoveredLANNeighbors()
 	status.Synchronized = status.NeighborCount > 0 && status.CatchUp.Synchronized && p.isChainCurrent(now) && !p.IsRecovering()
 	return status
 }

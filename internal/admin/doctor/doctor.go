@@ -69,6 +69,8 @@ var checkByProblem = map[client.ProblemCode]string{
 	client.ProblemUnsealedOrders:     checkChain,
 	client.ProblemRevocationsOmitted: checkChain,
 	client.ProblemCertificateRefused: checkIdentity,
+	client.ProblemSnapshotOpen:       checkBacklog,
+	client.ProblemSuccessorOverdue:   checkBacklog,
 	client.ProblemConsumerDead:       checkConsumers,
 	client.ProblemOrderFailed:        checkConsumers,
 	client.ProblemCommandSkipped:     checkConsumers,

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,8 +15,10 @@ import (
 const (
 	administratorCount = 5
 	threshold          = 3
-	bootstrapCount     = 3
 	confirmationCount  = 3
+	// With these exit statuses of publish, the record is stored but not confirmed.
+	exitStatusLocal       = 3
+	exitStatusUnwitnessed = 4
 )
 
 // generation is what the administrators hold.
@@ -38,7 +41,7 @@ func (r *run) generateKeys(number int) (generated generation, flags []string) {
 	return generated, flags
 }
 
-// createNetwork enrolls the honest peers, then the device that will be revoked, and then the attacker's.
+// createNetwork enrolls the honest peers, then the device that will be revoked, and then the two dishonest ones.
 func (r *run) createNetwork() {
 	r.requireSuccess(os.Mkdir(filepath.Join(r.directory, "orders"), 0o700))
 	genesis, flags := r.generateKeys(1)
@@ -46,8 +49,8 @@ func (r *run) createNetwork() {
 	r.runCommand("key", "generate", "--no-passphrase", "--out", "enroll")
 	r.runCommand(append([]string{"genesis", "create", "--name", "Promise check", "--threshold", strconv.Itoa(threshold),
 		"--enrollment-key", "enroll.pub", "--out", genesis.chainPath}, flags...)...)
-	for index := range r.peerCount + 2 {
-		link, isBehindNAT := r.getSlowLink(index), index >= bootstrapCount && index < r.peerCount && index%2 == 1
+	for index := range r.peerCount + 3 {
+		link, isBehindNAT := r.getSlowLink(index), index >= witnessCount && index < r.peerCount && index%2 == 1
 		if link != nil {
 			isBehindNAT = link.isCellular
 		}
@@ -56,7 +59,8 @@ func (r *run) createNetwork() {
 		directory := filepath.Join(r.directory, getDeviceName(index))
 		r.devices = append(r.devices, &peer{run: r, index: index, directory: directory, port: port, client: newSocketClient(directory), isRecorded: index <= r.peerCount})
 	}
-	r.peers, r.stolenDevice, r.attacker = r.devices[:r.peerCount], r.devices[r.peerCount], r.devices[r.peerCount+1]
+	r.peers, r.stolenDevice = r.devices[:r.peerCount], r.devices[r.peerCount]
+	r.attacker, r.forger = r.devices[r.peerCount+1], r.devices[r.peerCount+2]
 	for index, device := range r.devices {
 		arguments := []string{
 			"device", "enroll", "--chain", genesis.chainPath, "--enrollment-key", "enroll", "--roster", "roster.csv", "--data", device.directory,
@@ -73,7 +77,7 @@ func (r *run) createNetwork() {
 			// Slow peers prefer a feeder with a fast uplink, and would otherwise end at the one peer that never fails.
 			arguments = append(arguments, "--uplink-kbit", "2000")
 		}
-		for _, seed := range r.peers[:bootstrapCount] {
+		for _, seed := range r.peers[:witnessCount] {
 			if seed != device {
 				arguments = append(arguments, "--bootstrap", seed.port.socket.LocalAddr().String())
 			}
@@ -84,11 +88,16 @@ func (r *run) createNetwork() {
 
 func getDeviceName(index int) string { return fmt.Sprintf("peer-%d", index) }
 
-// publishRecord signs a rotation, revocation or supplement, and publishes it in the control room.
+// publishRecords publishes signed rotations, revocations or supplements in the control room until they are confirmed.
 // Orders are issued throughout, so those that a rotation omits are adopted afterwards.
-func (r *run) publishRecord(path, chainPath string, keyPaths []string) {
-	r.signRecord(path, chainPath, keyPaths)
-	r.runCommand("publish", "--abandon-orders", "--data", r.peers[controlRoomIndex].directory, path)
+func (r *run) publishRecords(paths ...string) {
+	r.waitUntil(paths[0]+" is confirmed", r.duration+catchUpDeadline, func() bool {
+		_, err := r.tryCommand(append([]string{"publish", "--abandon-orders", "--data", r.peers[controlRoomIndex].directory}, paths...)...)
+		if status := getExitStatus(err); status != exitStatusLocal && status != exitStatusUnwitnessed {
+			r.requireSuccess(err)
+		}
+		return err == nil
+	})
 }
 
 // rotateKeys follows docs/key-ceremony.md while orders keep being issued. Only it changes r.authority.
@@ -102,36 +111,53 @@ func (r *run) rotateKeys(random *rand.Rand) order {
 		return status.Synchronized
 	})
 	r.runCommand(append([]string{"rotation", "create", "--chain", outgoing.chainPath, "--data", controlRoom.directory, "--out", rotationPath}, flags...)...)
-	r.offerOrder(controlRoom, r.issueOrder(random)) // At least this order misses the seal.
+	omitted := r.issueOrder(random) // At least this order misses the seal.
+	r.offerOrder(controlRoom, omitted)
+	r.signRecord(rotationPath, outgoing.chainPath, slices.Concat(incoming.keyPaths[:threshold], outgoing.keyPaths[:threshold]))
+	proofPaths := []string{rotationPath}
+	if incoming.number%2 == 1 {
+		// This rotation is published together with a supplement, which a further order misses.
+		bundledPath := rotationPath + ".bundled"
+		r.runCommand("supplement", "create", "--chain", outgoing.chainPath, "--rotation", rotationPath, "--data", controlRoom.directory, "--only", omitted.ID, "--out", bundledPath)
+		r.signRecord(bundledPath, bundledPath+".chain", incoming.keyPaths[:threshold])
+		proofPaths = append(proofPaths, bundledPath)
+		r.offerOrder(controlRoom, r.issueOrder(random))
+	}
 	r.history.append(event{Kind: kindRotating, Status: peerStatus{Generation: incoming.number}})
-	r.publishRecord(rotationPath, outgoing.chainPath, slices.Concat(incoming.keyPaths[:threshold], outgoing.keyPaths[:threshold]))
+	r.publishRecords(proofPaths...)
 	r.runCommand("chain", "export", "--data", controlRoom.directory, "--out", incoming.chainPath)
 	r.authorityMutex.Lock()
 	r.authority = incoming
 	r.authorityMutex.Unlock()
 
-	leaked := r.draftOrder(random, outgoing)
+	// No peer can tell this order from one of another partition, whose header rightly supersedes. So it has its own subject.
+	leaked := r.draftOrder(random, outgoing, func(drafted *entry) { drafted.Subject, drafted.ExpiresAt = "leaked", time.Time{} })
 	r.signRecord(leaked.path, outgoing.chainPath, outgoing.keyPaths[:threshold])
-	r.adoptUnsealedOrders(outgoing.number, rotationPath)
+	r.adoptUnsealedOrders(outgoing.number, proofPaths...)
 	r.publishOrder(random, r.issueOrder(random))
 	r.eraseKeys(outgoing)
 	return leaked
 }
 
-func (r *run) adoptUnsealedOrders(outgoingNumber int, rotationPath string) {
+func (r *run) adoptUnsealedOrders(outgoingNumber int, proofPaths ...string) {
+	verification := []string{"verify", "--chain", r.authority.chainPath}
+	for _, path := range proofPaths {
+		verification = append(verification, "--proof", path)
+	}
 	var unsealed []order
-	supplementPath := rotationPath + ".supplement"
+	supplementPath := proofPaths[0] + ".supplement"
 	arguments := []string{"supplement", "create", "--chain", r.authority.chainPath, "--out", supplementPath}
 	for _, value := range r.orders.Range {
 		if issued := value.(order); issued.Generation == outgoingNumber {
-			if _, err := r.tryCommand("verify", "--chain", r.authority.chainPath, "--proof", rotationPath, issued.path); err != nil {
+			if _, err := r.tryCommand(append(verification, issued.path)...); err != nil {
 				r.history.append(event{Kind: kindUnsealed, Entry: entry{ID: issued.ID}})
 				unsealed, arguments = append(unsealed, issued), append(arguments, issued.path)
 			}
 		}
 	}
 	r.runCommand(arguments...)
-	r.publishRecord(supplementPath, r.authority.chainPath, r.authority.keyPaths[:threshold])
+	r.signRecord(supplementPath, r.authority.chainPath, r.authority.keyPaths[:threshold])
+	r.publishRecords(supplementPath)
 	for _, adopted := range unsealed {
 		r.history.append(event{Kind: kindAdopted, Entry: entry{ID: adopted.ID}})
 	}
@@ -174,7 +200,8 @@ func (r *run) runCeremonies(random *rand.Rand) {
 		leaked := r.rotateKeys(random)
 		file := r.readFile(leaked.path)
 		r.waitUntil("the attacker's device accepts the order of removed keys", catchUpDeadline, func() bool {
-			return r.attacker.offerRecord(kindForged, 0, leaked.ID, "", file)
+			code, _ := r.attacker.sendRequest(r.ctx, http.MethodPost, "records?wait=local", file)
+			return code == http.StatusOK
 		})
 		r.relay.updatePorts(func() { r.attacker.port.minRemoteGeneration = r.authority.number })
 		for _, target := range r.peers {
@@ -188,7 +215,8 @@ func (r *run) runCeremonies(random *rand.Rand) {
 		if rotationIndex == 0 {
 			r.runCommand("revocation", "create", "--chain", r.authority.chainPath, "--roster", "roster.csv", "--reason", "stolen",
 				"--out", "revocation", getDeviceName(r.stolenDevice.index))
-			r.publishRecord("revocation", r.authority.chainPath, r.authority.keyPaths[:threshold])
+			r.signRecord("revocation", r.authority.chainPath, r.authority.keyPaths[:threshold])
+			r.publishRecords("revocation")
 		}
 	}
 }

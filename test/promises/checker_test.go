@@ -21,10 +21,15 @@ const (
 	ruleSynchronized = "synchronized"
 	ruleFlags        = "flags"
 	ruleConsumer     = "consumer"
-	ruleActuator     = "actuator"
-	ruleOneShot      = "one-shot"
+	ruleConfirmed    = "confirmed"
+	ruleArrival      = "arrival"
+	ruleReverted     = "reverted"
+	ruleStale        = "stale"
+	ruleRepeated     = "repeated"
+	ruleExpired      = "expired"
 	ruleBacklog      = "backlog"
-	ruleLive         = "live"
+	ruleSkipped      = "skipped"
+	ruleReported     = "reported"
 	ruleCoverage     = "coverage"
 	ruleRunning      = "running"
 )
@@ -41,6 +46,8 @@ type verdict struct {
 	violations []violation
 	// times has one element for each downlink rate in kbit/s. Rate 0 stands for the links without a limit.
 	times map[float64]deliveryTimes
+	// outsideAssumptionCount counts the repeated and reverted orders that the assumption of recovery does not cover.
+	outsideAssumptionCount int
 }
 
 // diskHistory is what clients observed between two replacements of one peer's disk.
@@ -50,32 +57,41 @@ type diskHistory struct {
 	confirmed  []string
 	intervals  []onlineInterval
 	generation int
-	// hasResumed is true once this disk's log has accepted the follower's cursor.
-	hasResumed bool
 	consumers  map[string]*consumerHistory
-	// startTimes has the time at which each process accepted the follower.
-	startTimes     []time.Duration
-	synchronizedAt time.Duration            // the first time, or never
-	actuatedAt     map[string]time.Duration // by order ID, when the actuator first had it
-	// expiredIDs and recoveredIDs hold the flags in the last reading of the log.
-	expiredIDs, recoveredIDs map[string]bool
+	// These are the times of the first start, the first accepted follower, the first status that is not
+	// recovering, and the next disk. Each is never until then.
+	startedAt, resumedAt, recoveredAt, replacedAt time.Duration
+	actuatedAt                                    map[string]time.Duration // by order ID, when the actuator first had it
+	isEmpty                                       bool                     // the disk began without consumer positions
+	// mayBeIntact is true for a truncated log that has not refused the cursor, since a second copy can make up for the loss.
+	mayBeIntact bool
+}
+
+func (d *diskHistory) isOnline(start, end time.Duration) bool {
+	return slices.ContainsFunc(d.intervals, func(i onlineInterval) bool { return i.start <= start && end <= i.end })
+}
+
+func (d *diskHistory) isRecovering(at time.Duration) bool { return d.disk > 0 && at < d.recoveredAt }
+
+type copyKey struct {
+	id   string
+	peer int
 }
 
 type consumerHistory struct {
 	attempts     map[string]int
 	acknowledged map[string]bool
-	current      map[string]entry // by subject, the last order that was handed out
 }
 
 type peerHistory struct {
 	followed []entry
 	// followedDisk is the disk that last accepted the follower's cursor.
 	followedDisk int
-	// actuatedDisks has the disk on which the actuator last received each one-shot command.
-	actuatedDisks map[string]int
-	isRevoked     bool
-	revokedAt     time.Duration
-	downlinkKbit  float64 // 0 unless the link is slow
+	// commands has the last actuation of each one-shot command by ID, and setpoints that of the latest order by subject.
+	commands, setpoints map[string]*actuation
+	isRevoked           bool
+	revokedAt           time.Duration
+	downlinkKbit        float64 // 0 unless the link is slow
 }
 
 type checker struct {
@@ -84,12 +100,13 @@ type checker struct {
 	signedAt  map[string]time.Duration
 	adoptedAt map[string]time.Duration // never for an unsealed order without a supplement
 	// generation is the newest one that may have been published.
-	generation int
-	rotatedAt  map[int]time.Duration // by new generation
-	abortedAt  time.Duration
-	endedAt    time.Duration // of the last event before the end or the abort
-	peers      map[int]*peerHistory
-	disks      map[[2]int]*diskHistory
+	generation    int
+	abortedAt     time.Duration
+	expiresAt     map[string]time.Duration
+	copies        map[copyKey]time.Time // the earliest delivered_at
+	confirmations []event
+	peers         map[int]*peerHistory
+	disks         map[[2]int]*diskHistory
 }
 
 // checkHistory checks events, in which no fault follows a peer's last kindOnline, against every rule.
@@ -97,14 +114,14 @@ func checkHistory(events []event) verdict {
 	c := &checker{
 		verdict: verdict{times: map[float64]deliveryTimes{}},
 		orders:  map[string]entry{}, signedAt: map[string]time.Duration{}, adoptedAt: map[string]time.Duration{},
-		generation: 1, rotatedAt: map[int]time.Duration{}, abortedAt: never, peers: map[int]*peerHistory{}, disks: map[[2]int]*diskHistory{},
+		expiresAt: map[string]time.Duration{}, copies: map[copyKey]time.Time{},
+		generation: 1, abortedAt: never, peers: map[int]*peerHistory{}, disks: map[[2]int]*diskHistory{},
 	}
 	for _, observed := range events {
 		c.checkEvent(observed)
-		c.endedAt = min(max(c.endedAt, observed.Time), c.abortedAt)
 	}
 	c.checkDeadlines()
-	c.checkNewCommands()
+	c.checkConfirmations()
 	return c.verdict
 }
 
@@ -115,33 +132,48 @@ func (c *checker) reportViolation(rule string, at event, format string, argument
 
 func (c *checker) getHistories(observed event) (*peerHistory, *diskHistory) {
 	if c.peers[observed.Peer] == nil {
-		c.peers[observed.Peer] = &peerHistory{actuatedDisks: map[string]int{}}
+		c.peers[observed.Peer] = &peerHistory{commands: map[string]*actuation{}, setpoints: map[string]*actuation{}}
 	}
 	key := [2]int{observed.Peer, observed.Disk}
 	if c.disks[key] == nil {
 		c.disks[key] = &diskHistory{
 			peer: observed.Peer, disk: observed.Disk, seenAt: map[string]time.Duration{}, consumers: map[string]*consumerHistory{},
-			synchronizedAt: never, actuatedAt: map[string]time.Duration{}, expiredIDs: map[string]bool{}, recoveredIDs: map[string]bool{},
+			startedAt: never, resumedAt: never, recoveredAt: never, replacedAt: never, actuatedAt: map[string]time.Duration{},
 		}
 		for _, name := range []string{archiveConsumer, actuatorConsumer} {
-			c.disks[key].consumers[name] = &consumerHistory{map[string]int{}, map[string]bool{}, map[string]entry{}}
+			c.disks[key].consumers[name] = &consumerHistory{map[string]int{}, map[string]bool{}}
 		}
 	}
 	return c.peers[observed.Peer], c.disks[key]
 }
 
+func (c *checker) findPreviousDisk(disk *diskHistory) *diskHistory {
+	return c.disks[[2]int{disk.peer, disk.disk - 1}]
+}
+
 func (c *checker) checkEvent(observed event) {
 	peer, disk := c.getHistories(observed)
 	id := observed.Entry.ID
+	for _, delivered := range observed.Log {
+		c.recordCopy(observed.Peer, delivered)
+	}
 	switch observed.Kind {
 	case kindSigned:
-		c.orders[id], c.signedAt[id] = observed.Entry, observed.Time
+		c.orders[id], c.signedAt[id], c.expiresAt[id] = observed.Entry, observed.Time, never
+		if !observed.Entry.ExpiresAt.IsZero() {
+			c.expiresAt[id] = observed.Time + observed.Entry.ExpiresAt.Sub(observed.WallTime)
+		}
 	case kindUnsealed:
 		c.adoptedAt[id] = never
 	case kindAdopted:
 		c.adoptedAt[id] = observed.Time
 	case kindRotating:
-		c.generation, c.rotatedAt[observed.Status.Generation] = observed.Status.Generation, observed.Time
+		c.generation = observed.Status.Generation
+	case kindStarted:
+		disk.startedAt = min(disk.startedAt, observed.Time)
+	case kindDiskReplaced:
+		c.findPreviousDisk(disk).replacedAt = observed.Time
+		disk.isEmpty, disk.mayBeIntact = observed.Detail == diskEmpty, observed.Detail == diskTruncated
 	case kindPublished, kindReplayed, kindForged:
 		c.checkResponse(observed, disk)
 	case kindSlowLink:
@@ -164,6 +196,9 @@ func (c *checker) checkEvent(observed event) {
 		c.checkHandedOrder(observed, peer, disk)
 	case kindAcknowledged:
 		disk.consumers[observed.Detail].acknowledged[id] = true
+		if command := peer.commands[id]; command != nil && observed.Detail == actuatorConsumer {
+			command.isAcknowledged = true
+		}
 	case kindSurveyed:
 		c.checkCoverage(observed, disk)
 	case kindLog:
@@ -176,6 +211,9 @@ func (c *checker) checkEvent(observed event) {
 
 func (c *checker) checkResponse(observed event, disk *diskHistory) {
 	id, isConfirmed, isRefused := observed.Entry.ID, observed.HTTPStatus == http.StatusOK, observed.HTTPStatus == http.StatusUnprocessableEntity
+	if isConfirmed && observed.Kind != kindForged {
+		c.confirmations = append(c.confirmations, observed)
+	}
 	switch {
 	case observed.Kind == kindForged:
 		if isConfirmed {
@@ -197,15 +235,18 @@ func (c *checker) checkStatus(observed event, disk *diskHistory) {
 		c.reportViolation(ruleChain, observed, "generation %d, expected %d to %d", generation, disk.generation, c.generation)
 	}
 	disk.generation = observed.Status.Generation
-	if observed.Status.Synchronized {
-		disk.synchronizedAt = min(disk.synchronizedAt, observed.Time)
+	if !observed.Status.Recovering {
+		disk.recoveredAt = min(disk.recoveredAt, observed.Time)
+	}
+	if status := observed.Status; status.Recovering && status.Synchronized || status.SnapshotOpen && status.Healthy {
+		c.reportViolation(ruleSynchronized, observed, "the status %+v claims more than a recovering peer knows", status)
 	}
 	// A peer that returns with another disk must not claim to be synchronized before it has the orders
-	// that were due everywhere when it returned.
-	if !observed.Status.Synchronized || observed.Disk == 0 || len(disk.intervals) != 1 || disk.intervals[0].end != never {
+	// that were due everywhere when it returned. One with an intact log cannot tell that its partition is stale.
+	if !observed.Status.Synchronized || disk.mayBeIntact && (len(disk.intervals) != 1 || disk.intervals[0].end != never) {
 		return
 	}
-	if dueCount := len(c.listBacklog(disk.intervals[0].start)); observed.Status.OrderCount < dueCount {
+	if dueCount := len(c.listBacklog(disk)); observed.Status.OrderCount < dueCount {
 		c.reportViolation(ruleSynchronized, observed, "synchronized with %d orders, expected at least %d", observed.Status.OrderCount, dueCount)
 	}
 }
@@ -231,16 +272,16 @@ func (c *checker) checkFollower(observed event, peer *peerHistory, disk *diskHis
 		if peer.followedDisk == observed.Disk {
 			c.reportViolation(ruleCursor, observed, "refused a cursor of the same disk")
 		}
-		peer.followed = nil
+		peer.followed, disk.mayBeIntact = nil, false
 	case kindResumed:
-		if !disk.hasResumed {
+		if disk.resumedAt == never {
 			for _, held := range peer.followed {
 				disk.seenAt[held.ID] = observed.Time
 			}
 		}
-		peer.followedDisk, disk.hasResumed = observed.Disk, true
-		disk.startTimes = append(disk.startTimes, observed.Time)
+		peer.followedDisk, disk.resumedAt = observed.Disk, min(disk.resumedAt, observed.Time)
 	default:
+		c.recordCopy(observed.Peer, observed.Entry)
 		c.checkAuthentic(observed, observed.Entry)
 		if observed.Entry.Sequence != len(peer.followed)+1 {
 			c.reportViolation(ruleCursor, observed, "followed sequence %d, expected %d", observed.Entry.Sequence, len(peer.followed)+1)
@@ -260,62 +301,25 @@ func isTargeted(order entry, peerIndex int) bool {
 	return len(order.TargetGroups) == 0 || slices.Contains(order.TargetGroups, getDeviceGroup(peerIndex))
 }
 
+func isSuccessor(later, order entry, peerIndex int) bool {
+	return !order.OneShot && !later.OneShot && later.Subject == order.Subject && isTargeted(later, peerIndex) && compareRecency(later, order) > 0
+}
+
 func isSuperseded(order entry, others []entry, peerIndex int) bool {
-	return !order.OneShot && slices.ContainsFunc(others, func(other entry) bool {
-		return !other.OneShot && other.Subject == order.Subject && isTargeted(other, peerIndex) && compareRecency(other, order) > 0
-	})
+	return slices.ContainsFunc(others, func(other entry) bool { return isSuccessor(other, order, peerIndex) })
 }
 
 func (c *checker) checkHandedOrder(observed event, peer *peerHistory, disk *diskHistory) {
 	order, name, consumer := observed.Entry, observed.Detail, disk.consumers[observed.Detail]
 	c.checkAuthentic(observed, order)
-	if consumer.acknowledged[order.ID] || order.Attempt <= consumer.attempts[order.ID] || order.Unavailable != "" || !isTargeted(order, observed.Peer) {
+	if consumer.acknowledged[order.ID] || order.Attempt <= consumer.attempts[order.ID] || order.Unavailable != "" || order.Held != "" ||
+		!isTargeted(order, observed.Peer) {
 		c.reportViolation(ruleConsumer, observed, "%s received %+v after attempt %d, acknowledged %t",
 			name, order, consumer.attempts[order.ID], consumer.acknowledged[order.ID])
 	}
 	consumer.attempts[order.ID] = order.Attempt
-	if name != actuatorConsumer {
-		return
-	}
-	if _, isRetry := disk.actuatedAt[order.ID]; !isRetry {
-		disk.actuatedAt[order.ID] = observed.Time
-	}
-	c.checkBacklogOrder(observed, disk)
-	if order.Superseded || order.Expired {
-		c.reportViolation(ruleActuator, observed, "received the superseded or expired order %.8s", order.ID)
-	}
-	if order.OneShot {
-		if earlierDisk, isRepeated := peer.actuatedDisks[order.ID]; isRepeated && earlierDisk != observed.Disk {
-			c.reportViolation(ruleOneShot, observed, "one-shot order %.8s from disk %d was handed out again, attempt %d", order.ID, earlierDisk, order.Attempt)
-		}
-		peer.actuatedDisks[order.ID] = observed.Disk
-		return
-	}
-	if previous := consumer.current[order.Subject]; compareRecency(order, previous) < 0 {
-		c.reportViolation(ruleActuator, observed, "received order %.8s after the later order %.8s", order.ID, previous.ID)
-	}
-	consumer.current[order.Subject] = order
-}
-
-// checkCoverage expects that every peer which holds the surveyed order is online. No consumer reports a failure.
-func (c *checker) checkCoverage(observed event, disk *diskHistory) {
-	id, expected := observed.Entry.ID, []string{"unconfirmed"}
-	if _, isHeld := disk.seenAt[id]; isHeld {
-		expected = []string{"stored"}
-	}
-	for _, consumer := range disk.consumers {
-		if consumer.attempts[id] > 0 {
-			expected = []string{"stored", "applied"}
-		}
-	}
-	if _, isHeld := disk.seenAt[id]; isHeld && isTargeted(c.orders[id], observed.Peer) {
-		expected = append(expected, "pending")
-	}
-	if c.peers[observed.Peer].isRevoked {
-		expected = []string{"revoked"}
-	}
-	if !slices.Contains(expected, observed.Detail) {
-		c.reportViolation(ruleCoverage, observed, "order %.8s is reported as %q, expected one of %q", id, observed.Detail, expected)
+	if name == actuatorConsumer {
+		c.checkActuation(observed, peer, disk)
 	}
 }
 
@@ -327,7 +331,6 @@ func (c *checker) checkLog(observed event, peer *peerHistory, disk *diskHistory)
 			c.reportViolation(ruleOnce, observed, "log entry %d has sequence %d and order %.8s, repeated %t", index+1, delivered.Sequence, delivered.ID, held[delivered.ID])
 		}
 		held[delivered.ID] = true
-		disk.expiredIDs[delivered.ID], disk.recoveredIDs[delivered.ID] = delivered.Expired, delivered.Recovered
 	}
 	visible := slices.Clone(disk.confirmed)
 	for _, consumer := range disk.consumers {
@@ -341,7 +344,7 @@ func (c *checker) checkLog(observed event, peer *peerHistory, disk *diskHistory)
 		}
 	}
 	for index, followed := range peer.followed {
-		if disk.hasResumed && (index >= len(observed.Log) || observed.Log[index].ID != followed.ID || observed.Log[index].Cursor != followed.Cursor) {
+		if disk.resumedAt != never && (index >= len(observed.Log) || observed.Log[index].ID != followed.ID || observed.Log[index].Cursor != followed.Cursor) {
 			c.reportViolation(ruleDurable, observed, "log entry %d is not the followed order %.8s", index+1, followed.ID)
 		}
 	}
@@ -354,6 +357,11 @@ func (c *checker) checkFinalLog(observed event, peer *peerHistory, disk *diskHis
 	}
 	if !peer.isRevoked && disk.generation != c.generation {
 		c.reportViolation(ruleChain, observed, "final generation %d, expected %d", disk.generation, c.generation)
+	}
+	for _, confirmation := range c.confirmations {
+		if _, isHeld := disk.seenAt[confirmation.Entry.ID]; !isHeld && !peer.isRevoked {
+			c.reportViolation(ruleConfirmed, observed, "the final log lacks order %.8s, which peer %d confirmed", confirmation.Entry.ID, confirmation.Peer)
+		}
 	}
 	for _, order := range observed.Log {
 		targeted := isTargeted(order, observed.Peer)
@@ -370,21 +378,16 @@ func (c *checker) checkFinalLog(observed event, peer *peerHistory, disk *diskHis
 		if order.Unavailable != "" {
 			c.reportViolation(ruleDurable, observed, "order %.8s is still %s", order.ID, order.Unavailable)
 		}
-		if targeted && !c.hasReceived(observed, archiveConsumer, order.ID) {
+		if targeted && !c.hasReceived(disk, archiveConsumer, order.ID) {
 			c.reportViolation(ruleConsumer, observed, "%s never received order %.8s", archiveConsumer, order.ID)
 		}
-		if targeted && !superseded && !expired && (!order.OneShot || !order.Recovered) && !c.hasReceived(observed, actuatorConsumer, order.ID) {
-			c.reportViolation(ruleActuator, observed, "never received the current order %.8s", order.ID)
+		if _, isActuated := disk.actuatedAt[order.ID]; !isActuated && c.findSkipTime(order.ID, disk) > observed.Time {
+			c.reportViolation(ruleSkipped, observed, "never received order %.8s, signed at %.3f s, one_shot %t", order.ID, c.signedAt[order.ID].Seconds(), order.OneShot)
 		}
 	}
 }
 
-// hasReceived includes the peer's earlier disks, since a restored one has the consumer's earlier position.
-func (c *checker) hasReceived(observed event, consumerName, id string) bool {
-	for diskIndex := range observed.Disk + 1 {
-		if disk := c.disks[[2]int{observed.Peer, diskIndex}]; disk != nil && disk.consumers[consumerName].attempts[id] > 0 {
-			return true
-		}
-	}
-	return false
+// hasReceived includes the earlier disks from which the consumer's position may have been kept or restored.
+func (c *checker) hasReceived(disk *diskHistory, consumerName, id string) bool {
+	return disk != nil && (disk.consumers[consumerName].attempts[id] > 0 || !disk.isEmpty && c.hasReceived(c.findPreviousDisk(disk), consumerName, id))
 }

@@ -3,43 +3,69 @@ package promises
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 )
 
-// surveyOrder records the coverage report of the honest peers, and then that of the revoked device.
-func (r *run) surveyOrder(id string) {
-	r.surveyDevices(id, r.peers)
-	r.surveyDevices(id, []*peer{r.stolenDevice})
+// maxSurveyOrderCount is the limit of one coverage command.
+const maxSurveyOrderCount = 1000
+
+// coverageReport is the output of the coverage command, as docs/coverage.md describes it.
+type coverageReport struct {
+	Orders   []struct{ ID string }
+	Stations []struct {
+		Serial        int
+		State, Detail string
+		Results       []struct {
+			State, Detail string
+			Orders        []int
+		}
+	}
 }
 
-// surveyDevices runs the coverage command with the rows of devices. One that the report omits gets an empty state.
-func (r *run) surveyDevices(id string, devices []*peer) {
-	roster, err := os.ReadFile(filepath.Join(r.directory, "roster.csv"))
-	r.requireSuccess(err)
-	rows := slices.Collect(bytes.Lines(roster)) // the header, and then the devices in the order of enrollment
+// findState returns an empty state for a pair that the report omits.
+func (report *coverageReport) findState(serial int, id string) (state, reason string) {
+	orderIndex := slices.IndexFunc(report.Orders, func(listed struct{ ID string }) bool { return listed.ID == id })
+	for _, station := range report.Stations {
+		if station.Serial != serial {
+			continue
+		}
+		if len(report.Orders) == 1 {
+			return station.State, station.Detail
+		}
+		for _, result := range station.Results {
+			if slices.Contains(result.Orders, orderIndex) {
+				return result.State, result.Detail
+			}
+		}
+	}
+	return "", ""
+}
+
+// surveyOrders runs the coverage command with the rows of devices, and records the state of each order that targets one.
+func (r *run) surveyOrders(ids []string, devices []*peer) {
+	rows := slices.Collect(bytes.Lines(r.readFile("roster.csv"))) // the header, and then the devices in the order of enrollment
 	selected := slices.Clone(rows[0])
 	for _, device := range devices {
 		selected = append(selected, rows[1+device.index]...)
 	}
-	rosterPath := filepath.Join(r.directory, fmt.Sprintf("roster-%d.csv", r.fileCount.Add(1)))
-	r.requireSuccess(os.WriteFile(rosterPath, selected, 0o600))
+	rosterPath := fmt.Sprintf("roster-%d.csv", r.fileCount.Add(1))
+	r.writeFile(rosterPath, selected)
 
-	var report struct {
-		Stations []struct {
-			Serial int    `json:"serial"`
-			State  string `json:"state"`
-		} `json:"stations"`
+	output, failure := r.tryCommand(append([]string{"coverage", "--wait", "--json", "--data", r.peers[controlRoomIndex].directory, "--roster", rosterPath}, ids...)...)
+	var report coverageReport
+	if err := json.Unmarshal(output, &report); err != nil {
+		r.requireSuccess(errors.Join(failure, err))
 	}
-	arguments := []string{"coverage", "--json", "--data", r.peers[controlRoomIndex].directory, "--roster", rosterPath, id}
-	r.requireSuccess(json.Unmarshal(r.runCommand(arguments...), &report))
-	states := map[int]string{}
-	for _, station := range report.Stations {
-		states[station.Serial] = station.State
-	}
+	observed := event{Kind: kindSurveyed, ExitStatus: getExitStatus(failure)}
 	for _, device := range devices {
-		device.recordEvent(event{Kind: kindSurveyed, Entry: entry{ID: id}, Detail: states[device.index]})
+		for _, id := range ids {
+			if issued, isSigned := r.orders.Load(id); isSigned && isTargeted(issued.(order).entry, device.index) {
+				observed.Entry.ID = id
+				observed.Detail, observed.Reason = report.findState(device.index, id)
+				device.recordEvent(observed)
+			}
+		}
 	}
 }

@@ -37,33 +37,49 @@ func getTransmissionTime(size int, rateKbit float64) time.Duration {
 	return time.Duration(float64(size) * 8 / rateKbit * float64(time.Millisecond))
 }
 
-// checkDeadlines checks each order against each interval in which a peer was online.
+// checkDeadlines checks each order against each interval in which a peer was online, at its log and at its default consumer.
 func (c *checker) checkDeadlines() {
 	for _, disk := range c.disks {
-		peer := c.peers[disk.peer]
-		if peer.isRevoked {
+		if c.peers[disk.peer].isRevoked {
 			continue
 		}
+		arrivals := c.listArrivals(disk)
 		for _, interval := range disk.intervals {
-			var obligations []obligation
-			for id := range c.orders {
-				if seenAt, isSeen := disk.seenAt[id]; isSeen && seenAt < interval.start {
-					continue
-				}
-				// A wiped third peer that fetches an old order does not make it live: a slow link cannot carry the whole backlog in liveDeadline.
-				isBacklog := peer.downlinkKbit > 0 && c.isHeldBefore(id, interval.start)
-				if due, isDue := c.findObligation(id, interval, isBacklog); isDue {
-					obligations = append(obligations, due)
-				}
+			isLate := map[string]bool{}
+			for _, due := range c.listObligations(disk, interval, disk.seenAt) {
+				isLate[due.id] = !c.checkObligation(ruleDeadline, due, disk, interval, disk.seenAt)
 			}
-			if peer.downlinkKbit > 0 {
-				c.extendDeadlines(obligations, peer.downlinkKbit)
-			}
-			for _, due := range obligations {
-				c.checkObligation(due, disk, interval)
+			for _, due := range c.listObligations(disk, interval, arrivals) {
+				if due, isDue := c.postponeForWitnesses(due, disk); isDue {
+					if !isLate[due.id] {
+						c.checkObligation(ruleArrival, due, disk, interval, arrivals)
+					}
+					if arrivedAt, hasArrived := arrivals[due.id]; hasArrived && arrivedAt <= interval.end {
+						c.recordArrival(due, disk, arrivedAt)
+					}
+				}
 			}
 		}
 	}
+}
+
+// listObligations returns the deadlines of the orders that have no time in arrivals before interval.
+func (c *checker) listObligations(disk *diskHistory, interval onlineInterval, arrivals map[string]time.Duration) (obligations []obligation) {
+	downlinkKbit := c.peers[disk.peer].downlinkKbit
+	for id := range c.orders {
+		if arrivedAt, hasArrived := arrivals[id]; hasArrived && arrivedAt < interval.start {
+			continue
+		}
+		// A wiped third peer that fetches an old order does not make it live: a slow link cannot carry the whole backlog in liveDeadline.
+		isBacklog := downlinkKbit > 0 && c.isHeldBefore(id, interval.start)
+		if due, isDue := c.findObligation(id, interval, isBacklog); isDue {
+			obligations = append(obligations, due)
+		}
+	}
+	if downlinkKbit > 0 {
+		c.extendDeadlines(obligations, downlinkKbit)
+	}
+	return obligations
 }
 
 func (c *checker) isHeldBefore(id string, limit time.Duration) bool {
@@ -93,27 +109,31 @@ func (c *checker) extendDeadlines(obligations []obligation, downlinkKbit float64
 	}
 }
 
-func (c *checker) checkObligation(due obligation, disk *diskHistory, interval onlineInterval) {
-	seenAt, isSeen := disk.seenAt[due.id]
-	if !isSeen {
-		seenAt = never
+// checkObligation reports a violation of rule, and returns false, if the order's time in arrivals is past its deadline.
+func (c *checker) checkObligation(rule string, due obligation, disk *diskHistory, interval onlineInterval, arrivals map[string]time.Duration) bool {
+	arrivedAt, hasArrived := arrivals[due.id]
+	outcome := "it took " + (arrivedAt - due.start).String()
+	if !hasArrived {
+		arrivedAt, outcome = never, "it never arrived"
 	}
 	deadline := max(due.start+due.limit, due.extendedUntil)
-	if min(seenAt, interval.end, c.abortedAt) > deadline {
-		c.reportViolation(ruleDeadline, event{Time: deadline, Peer: disk.peer, Disk: disk.disk},
-			"order %.8s is missing %s after %.3f s; delivered later: %t", due.id, deadline-due.start, due.start.Seconds(), isSeen)
+	isMet := min(arrivedAt, interval.end, c.abortedAt) <= deadline
+	if !isMet {
+		c.reportViolation(rule, event{Time: deadline, Peer: disk.peer, Disk: disk.disk},
+			"order %.8s is missing %s after %.3f s; %s", due.id, deadline-due.start, due.start.Seconds(), outcome)
 	}
-	if seenAt > interval.end || !isSeen {
-		return
-	}
+	return isMet
+}
+
+func (c *checker) recordArrival(due obligation, disk *diskHistory, arrivedAt time.Duration) {
 	downlinkKbit := c.peers[disk.peer].downlinkKbit
 	times := c.times[downlinkKbit]
 	if times.pairCount++; due.limit == liveDeadline {
-		times.worstLive = max(times.worstLive, seenAt-due.start)
+		times.worstLive = max(times.worstLive, arrivedAt-due.start)
 	} else {
-		times.worstCatchUp = max(times.worstCatchUp, seenAt-due.start)
+		times.worstCatchUp = max(times.worstCatchUp, arrivedAt-due.start)
 	}
-	if seenAt > due.start+due.limit && seenAt <= deadline {
+	if arrivedAt > due.start+due.limit && arrivedAt <= due.extendedUntil {
 		times.extendedCount++
 	}
 	c.times[downlinkKbit] = times

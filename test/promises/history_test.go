@@ -24,6 +24,9 @@ const (
 	kindSlowLink      eventKind = "slow_link"      // the peer's downlink is limited to DownlinkKbit
 	kindOnline        eventKind = "online"         // the peer runs, with a working disk, in the main partition
 	kindOffline       eventKind = "offline"        // the fault in Detail begins
+	kindStarted       eventKind = "started"        // the daemon is about to start
+	kindDiskReplaced  eventKind = "disk_replaced"  // Disk begins with the loss in Detail
+	kindDishonestLog  eventKind = "dishonest_log"  // the whole log of a device to which no promise applies
 	kindCrashed       eventKind = "crashed"        // a process ended that no fault ended
 	kindStatus        eventKind = "status"         // the status changed
 	kindResumed       eventKind = "resumed"        // the follower's cursor was accepted
@@ -33,14 +36,21 @@ const (
 	kindAcknowledged  eventKind = "acknowledged"   // the peer confirmed the acknowledgement of Entry
 	kindLog           eventKind = "log"            // the whole log, before its disk is replaced
 	kindFinalLog      eventKind = "final_log"      // the whole log, at the end
-	kindSurveyed      eventKind = "surveyed"       // the coverage report for Entry has the state in Detail
+	kindSurveyed      eventKind = "surveyed"       // the coverage report for Entry has the state in Detail, and Reason
 	kindAborted       eventKind = "aborted"        // the run ended early, so later deadlines are not judged
 	kindRevoked       eventKind = "revoked"        // every other peer reports this peer's revocation
 )
 
+// The losses of kindDiskReplaced.
+const (
+	diskEmpty     = "empty"
+	diskOld       = "old"
+	diskTruncated = "truncated"
+)
+
 // The consumers that run at every peer.
 const (
-	// archiveConsumer skips nothing that targets the device.
+	// archiveConsumer skips nothing that targets the device. It reports no result, so receipts show those of actuatorConsumer.
 	archiveConsumer = "archive"
 	// actuatorConsumer has the default options.
 	actuatorConsumer = "actuator"
@@ -48,23 +58,26 @@ const (
 
 // entry is an order as docs/api.md describes it, with a hash in place of the payload.
 type entry struct {
-	ID           string    `json:"id"`
-	Sequence     int       `json:"sequence,omitzero"`
-	Cursor       string    `json:"cursor,omitzero"`
-	Subject      string    `json:"subject,omitzero"`
-	Generation   int       `json:"generation,omitzero"`
-	IssuedAt     time.Time `json:"issued_at,omitzero"`
-	ExpiresAt    time.Time `json:"expires_at,omitzero"`
-	TargetGroups []string  `json:"target_groups,omitzero"`
-	OneShot      bool      `json:"one_shot,omitzero"`
-	PayloadHash  string    `json:"payload_hash,omitzero"`
-	PayloadSize  int       `json:"payload_size,omitzero"`
-	Targeted     bool      `json:"targeted,omitzero"`
-	Superseded   bool      `json:"superseded,omitzero"`
-	Expired      bool      `json:"expired,omitzero"`
-	Recovered    bool      `json:"recovered,omitzero"`
-	Unavailable  string    `json:"unavailable,omitzero"`
-	Attempt      int       `json:"attempt,omitzero"`
+	ID            string    `json:"id"`
+	Sequence      int       `json:"sequence,omitzero"`
+	Cursor        string    `json:"cursor,omitzero"`
+	Subject       string    `json:"subject,omitzero"`
+	Generation    int       `json:"generation,omitzero"`
+	IssuedAt      time.Time `json:"issued_at,omitzero"`
+	ExpiresAt     time.Time `json:"expires_at,omitzero"`
+	DeliveredAt   time.Time `json:"delivered_at,omitzero"`
+	TargetGroups  []string  `json:"target_groups,omitzero"`
+	OneShot       bool      `json:"one_shot,omitzero"`
+	PayloadHash   string    `json:"payload_hash,omitzero"`
+	PayloadSize   int       `json:"payload_size,omitzero"`
+	Targeted      bool      `json:"targeted,omitzero"`
+	Superseded    bool      `json:"superseded,omitzero"`
+	Expired       bool      `json:"expired,omitzero"`
+	ExpiryUnknown bool      `json:"expiry_unknown,omitzero"`
+	Held          string    `json:"held,omitzero"`
+	Recovered     bool      `json:"recovered,omitzero"`
+	Unavailable   string    `json:"unavailable,omitzero"`
+	Attempt       int       `json:"attempt,omitzero"`
 }
 
 func hashPayload(payload []byte) string {
@@ -87,13 +100,17 @@ type peerStatus struct {
 	OrderCount         int  `json:"order_count"`
 	RevokedDeviceCount int  `json:"revoked_device_count"`
 	Synchronized       bool `json:"synchronized"`
+	Recovering         bool `json:"recovering"`
+	SnapshotOpen       bool `json:"snapshot_open"`
+	Healthy            bool `json:"healthy"`
 }
 
 // event is one observation of a client, or one action of the test.
 type event struct {
-	Time time.Duration `json:"time"`
-	Kind eventKind     `json:"kind"`
-	Peer int           `json:"peer"`
+	Time     time.Duration `json:"time"`
+	WallTime time.Time     `json:"wall_time"`
+	Kind     eventKind     `json:"kind"`
+	Peer     int           `json:"peer"`
 	// Disk counts the replacements of the peer's disk. It is unknownDisk if a request overlapped one.
 	Disk         int        `json:"disk"`
 	Entry        entry      `json:"entry,omitzero"`
@@ -103,6 +120,10 @@ type event struct {
 	Duplicate    bool       `json:"duplicate,omitzero"`
 	DownlinkKbit float64    `json:"downlink_kbit,omitzero"`
 	Detail       string     `json:"detail,omitzero"`
+	Reason       string     `json:"reason,omitzero"`
+	ExitStatus   int        `json:"exit_status,omitzero"`
+	// RequestedAt is the Time at which a consumer asked for Entry.
+	RequestedAt time.Duration `json:"requested_at,omitzero"`
 }
 
 const unknownDisk = -1
@@ -120,7 +141,7 @@ type history struct {
 func (h *history) append(observed event) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	observed.Time = time.Since(h.origin)
+	observed.Time, observed.WallTime = time.Since(h.origin), time.Now()
 	h.events = append(h.events, observed)
 }
 

@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-// buildValidHistory has a control room and a station, whose disk is emptied at 200 s.
+// buildValidHistory has three peers. The disk of peer 1 is emptied at 200 s.
 func buildValidHistory() []event {
 	issuedAt := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
 	log := []entry{
@@ -20,6 +20,7 @@ func buildValidHistory() []event {
 	var events []event
 	addEvent := func(seconds int, observed event) {
 		observed.Time = time.Duration(seconds) * time.Second
+		observed.WallTime = issuedAt.Add(observed.Time)
 		events = append(events, observed)
 	}
 	for index := range log {
@@ -27,11 +28,12 @@ func buildValidHistory() []event {
 		addEvent(0, event{Kind: kindSigned, Entry: log[index]})
 	}
 	addDisk := func(peer, disk, onlineAt, deliveredAt int, logKind eventKind, actuated ...string) {
+		addEvent(onlineAt, event{Kind: kindStarted, Peer: peer, Disk: disk})
 		addEvent(onlineAt, event{Kind: kindOnline, Peer: peer, Disk: disk})
 		addEvent(onlineAt, event{Kind: kindResumed, Peer: peer, Disk: disk})
 		held := slices.Clone(log)
 		for index := range held {
-			held[index].Recovered = disk > 0
+			held[index].Recovered, held[index].DeliveredAt = disk > 0, issuedAt.Add(time.Duration(deliveredAt)*time.Second)
 			addEvent(deliveredAt, event{Kind: kindFollowed, Peer: peer, Disk: disk, Entry: held[index]})
 			for _, name := range []string{archiveConsumer, actuatorConsumer} {
 				if handed := held[index]; name == archiveConsumer || slices.Contains(actuated, handed.ID) {
@@ -44,14 +46,17 @@ func buildValidHistory() []event {
 		addEvent(deliveredAt, event{Kind: kindStatus, Peer: peer, Disk: disk, Status: peerStatus{Generation: 1, OrderCount: len(log), Synchronized: true}})
 		addEvent(deliveredAt+100, event{Kind: logKind, Peer: peer, Disk: disk, Log: held})
 	}
-	addEvent(10, event{Kind: kindPublished, Entry: log[0], HTTPStatus: http.StatusOK, Status: peerStatus{Generation: 1}})
-	addEvent(11, event{Kind: kindReplayed, Entry: log[0], HTTPStatus: http.StatusOK, Duplicate: true})
+	addEvent(40, event{Kind: kindPublished, Entry: log[0], HTTPStatus: http.StatusOK, Status: peerStatus{Generation: 1}})
+	addEvent(41, event{Kind: kindReplayed, Entry: log[0], HTTPStatus: http.StatusOK, Duplicate: true})
 	addEvent(11, event{Kind: kindForged, HTTPStatus: http.StatusUnprocessableEntity})
 	addDisk(0, 0, 0, 10, kindFinalLog, "close", "siren")
+	addDisk(2, 0, 0, 11, kindFinalLog, "close", "siren")
 	addDisk(1, 0, 0, 40, kindLog, "close", "siren")
 	addEvent(199, event{Kind: kindOffline, Peer: 1})
+	addEvent(199, event{Kind: kindDiskReplaced, Peer: 1, Disk: 1, Detail: diskEmpty})
 	addEvent(199, event{Kind: kindCursorRefused, Peer: 1, Disk: 1})
 	addDisk(1, 1, 200, 320, kindFinalLog, "close")
+	addEvent(430, event{Kind: kindSurveyed, Peer: 1, Disk: 1, Entry: log[2], Detail: "skipped", Reason: "recovered", ExitStatus: 1})
 	addEvent(430, event{Kind: kindSurveyed, Peer: 1, Disk: 1, Entry: log[1], Detail: "applied"})
 	return events
 }
@@ -98,9 +103,29 @@ func TestCheckerAcceptsValidHistoryAndDetectsEachViolation(t *testing.T) {
 		{"acknowledged order again", ruleConsumer, kindAcknowledged, 1, 1, "open", func(e *event) { e.Entry.ID = "close" }},
 		{"repeated attempt 1", ruleConsumer, kindAcknowledged, 1, 1, "open", func(e *event) { e.Kind = kindHanded }},
 		{"order skipped by the archive", ruleConsumer, kindHanded, 0, 0, "open", removeEvent},
-		{"current order skipped", ruleActuator, kindHanded, 0, 0, "close", removeEvent},
-		{"older order after a later one", ruleActuator, kindHanded, 1, 0, "siren", func(e *event) { e.Entry = entry{ID: "open", Subject: "intake", Attempt: 1} }},
-		{"one-shot command after an empty disk", ruleOneShot, kindHanded, 1, 1, "siren", func(e *event) { e.Detail = actuatorConsumer }},
+		{"current order skipped", ruleSkipped, kindHanded, 0, 0, "close", removeEvent},
+		{"current order skipped after an empty disk", ruleSkipped, kindHanded, 1, 1, "close", removeEvent},
+		{"command skipped on an intact disk", ruleSkipped, kindHanded, 0, 0, "siren", removeEvent},
+		{"live order late at the consumer", ruleArrival, kindHanded, 1, 0, "close", func(e *event) { e.Time += time.Millisecond }},
+		{"catch-up late at the consumer", ruleArrival, kindHanded, 1, 1, "close", func(e *event) { e.Time += time.Millisecond }},
+		{"older order after a later one", ruleReverted, kindHanded, 1, 0, "siren", func(e *event) { e.Entry = entry{ID: "open", Subject: "intake", Attempt: 1} }},
+		{"older order after an empty disk", ruleReverted, kindHanded, 1, 1, "open", func(e *event) { e.Detail = actuatorConsumer }},
+		{"order flagged as superseded", ruleStale, kindHanded, 1, 0, "open", func(e *event) { e.Detail = actuatorConsumer }},
+		{"order with a successor in the log", ruleStale, kindHanded, 1, 0, "close", func(e *event) {
+			e.Entry, e.RequestedAt = entry{ID: "open", Subject: "intake", Attempt: 1}, e.Time+1
+		}},
+		{"order flagged as expired", ruleExpired, kindHanded, 1, 0, "close", func(e *event) { e.Entry.Expired = true }},
+		{"expired order without the flag", ruleExpired, kindSigned, 0, 0, "siren", func(e *event) { e.Entry.ExpiresAt = e.WallTime.Add(34 * time.Second) }},
+		{"held order", ruleConsumer, kindHanded, 1, 0, "close", func(e *event) { e.Entry.Held = "unsealed" }},
+		{"one-shot command after an empty disk", ruleRepeated, kindHanded, 1, 1, "siren", func(e *event) { e.Detail = actuatorConsumer }},
+		{"applied command as a retry", ruleRepeated, kindHanded, 1, 1, "siren", func(e *event) { e.Detail, e.Entry.Attempt = actuatorConsumer, 2 }},
+		{"confirmation with one other copy", ruleConfirmed, kindPublished, 0, 0, "", func(e *event) { e.WallTime = e.WallTime.Add(-time.Millisecond) }},
+		{"confirmed order lost", ruleConfirmed, kindFollowed, 1, 1, "open", removeEvent},
+		{"healthy with an open snapshot", ruleSynchronized, kindStatus, 1, 1, "", func(e *event) { e.Status.SnapshotOpen, e.Status.Healthy = true, true }},
+		{"synchronized while recovering", ruleSynchronized, kindStatus, 1, 1, "", func(e *event) { e.Status.Recovering = true }},
+		{"skip reported as stored", ruleReported, kindSurveyed, 1, 1, "siren", func(e *event) { e.Detail = "stored" }},
+		{"skip without a reason", ruleReported, kindSurveyed, 1, 1, "siren", func(e *event) { e.Reason = "" }},
+		{"skip with exit status 0", ruleReported, kindSurveyed, 1, 1, "siren", func(e *event) { e.ExitStatus = 0 }},
 		{"old one-shot command without the flag", ruleBacklog, kindHanded, 1, 1, "siren", func(e *event) { e.Detail, e.Entry.Recovered = actuatorConsumer, false }},
 		{"recovered one-shot command", ruleBacklog, kindHanded, 1, 0, "siren", func(e *event) { e.Entry.Recovered = true }},
 		{"intermediate order of the backlog", ruleBacklog, kindHanded, 1, 1, "open", func(e *event) { e.Detail, e.Entry.Superseded = actuatorConsumer, false }},
@@ -123,46 +148,54 @@ func TestCheckerAcceptsValidHistoryAndDetectsEachViolation(t *testing.T) {
 	}
 }
 
-// Peer 1 starts on an empty disk at 100 s and is still recovering. Peers 2 and 3 are its other neighbors.
-func TestSkippedNewCommandIsAViolationOutsideTheDocumentedLimits(t *testing.T) {
-	command := entry{ID: "siren", Sequence: 1, Generation: 1, OneShot: true, Recovered: true}
+// Peer 3 starts on an empty disk at 100 s, has the command in its log at 112 s, and stays recovering.
+func TestRecoveryIsExcusedOnlyByItsWitnesses(t *testing.T) {
+	const station = witnessCount
+	command := entry{ID: "siren", Sequence: 1, Generation: 1, OneShot: true, Targeted: true, Attempt: 1}
 	createEvent := func(seconds int, kind eventKind, peer int) event {
-		return event{Time: time.Duration(seconds) * time.Second, Kind: kind, Peer: peer, Entry: command, Detail: actuatorConsumer,
-			Status: peerStatus{Generation: 1, Synchronized: true}, Log: []entry{command}}
+		created := event{Time: time.Duration(seconds) * time.Second, Kind: kind, Peer: peer, Entry: command, Detail: actuatorConsumer}
+		if peer == station && seconds >= 100 {
+			created.Disk = 1
+		}
+		return created
 	}
-	rotation := event{Time: 111 * time.Second, Kind: kindRotating, Status: peerStatus{Generation: 2}}
-	interruptPeer := func(peer, offlineAt, onlineAt int) []event {
-		return []event{createEvent(offlineAt, kindOffline, peer), createEvent(onlineAt, kindOnline, peer)}
+	handOut := func(seconds int) []event { return []event{createEvent(seconds, kindHanded, station)} }
+	interruptWitnesses := func(peers ...int) (events []event) {
+		for _, peer := range peers {
+			events = append(events, createEvent(101, kindOffline, peer), createEvent(150, kindOnline, peer))
+		}
+		return events
 	}
 	for _, testCase := range []struct {
 		name        string
-		signedAt    int // the command arrives at 112 s
+		signedAt    int
+		heldAt      [witnessCount]int
 		extraEvents []event
-		isViolation bool
+		expected    []string
 	}{
-		{"skipped", 105, nil, true},
-		{"handed out at the deadline", 105, []event{createEvent(172, kindHanded, 1)}, false},
-		{"handed out late", 105, []event{createEvent(173, kindHanded, 1)}, true},
-		{"signed just after the start", 104, nil, false},
-		{"generation superseded", 105, []event{rotation}, false},
-		{"restart during the polls", 105, append(interruptPeer(1, 141, 150), createEvent(149, kindResumed, 1)), false},
-		{"restart after the polls", 105, append(interruptPeer(1, 142, 150), createEvent(149, kindResumed, 1)), true},
-		{"partition during the polls", 105, interruptPeer(1, 113, 150), true},
-		{"one neighbor returned", 105, interruptPeer(2, 101, 110), true},
-		{"two neighbors returned", 105, slices.Concat(interruptPeer(2, 101, 110), interruptPeer(3, 101, 110)), false},
-		{"two neighbors returned, handed out late", 105, slices.Concat(interruptPeer(2, 101, 110), interruptPeer(3, 101, 110), []event{createEvent(173, kindHanded, 1)}), true},
-		{"two neighbors returned after recovery", 105, slices.Concat(interruptPeer(2, 101, 110), interruptPeer(3, 101, 110), []event{createEvent(102, kindStatus, 1)}), true},
+		{"skipped", 105, [...]int{111, 111, 111}, nil, []string{ruleArrival}},
+		{"signed just after the start", 104, [...]int{111, 111, 111}, nil, nil},
+		{"handed out at the deadline", 105, [...]int{111, 111, 111}, handOut(141), nil},
+		{"handed out late", 105, [...]int{111, 111, 111}, handOut(142), []string{ruleArrival}},
+		{"one witness away, late", 105, [...]int{111, 111, 151}, slices.Concat(interruptWitnesses(2), handOut(142)), []string{ruleArrival}},
+		{"two witnesses away", 105, [...]int{111, 151, 151}, slices.Concat(interruptWitnesses(1, 2), handOut(270)), nil},
+		{"two witnesses away, late", 105, [...]int{111, 151, 151}, slices.Concat(interruptWitnesses(1, 2), handOut(271)), []string{ruleArrival}},
+		{"two witnesses away, skipped", 105, [...]int{111, 151, 151}, interruptWitnesses(1, 2), []string{ruleArrival}},
+		{"repeated, one witness lacked it", 98, [...]int{99, 99, 101}, slices.Concat(handOut(99), handOut(113)), []string{ruleRepeated}},
+		{"repeated, two witnesses lacked it", 98, [...]int{99, 101, 101}, slices.Concat(handOut(99), handOut(113)), nil},
 	} {
-		events := []event{createEvent(100, kindOnline, 1), createEvent(100, kindResumed, 1), createEvent(testCase.signedAt, kindSigned, 0),
-			createEvent(112, kindFollowed, 1), createEvent(300, kindLog, 1)}
-		for _, peer := range []int{0, 2, 3} {
-			events = append(events, createEvent(0, kindOnline, peer), createEvent(1, kindStatus, peer), createEvent(111, kindFollowed, peer))
+		events := []event{
+			createEvent(testCase.signedAt, kindSigned, 0), createEvent(100, kindStarted, station), createEvent(100, kindOnline, station),
+			createEvent(100, kindResumed, station), createEvent(112, kindFollowed, station),
+		}
+		for peer, heldAt := range testCase.heldAt {
+			events = append(events, createEvent(0, kindOnline, peer), createEvent(heldAt, kindFollowed, peer), createEvent(heldAt, kindHanded, peer))
 		}
 		events = append(events, testCase.extraEvents...)
 		slices.SortStableFunc(events, func(a, b event) int { return cmp.Compare(a.Time, b.Time) })
 		found := checkHistory(events).violations
-		if slices.ContainsFunc(found, func(v violation) bool { return v.rule == ruleLive }) != testCase.isViolation {
-			t.Errorf("%s: violations %+v, expected one of rule %q: %t", testCase.name, found, ruleLive, testCase.isViolation)
+		if !slices.EqualFunc(found, testCase.expected, func(v violation, rule string) bool { return v.rule == rule }) {
+			t.Errorf("%s: violations %+v, expected the rules %q", testCase.name, found, testCase.expected)
 		}
 	}
 }
@@ -192,7 +225,7 @@ func TestSlowLinkDeadlineIsExtendedOnlyToTheEndOfTheBusyPeriod(t *testing.T) {
 				{Kind: kindOnline, Peer: 2, Time: 100 * time.Second},
 			}
 			for index, published := range testCase.publications {
-				order := entry{ID: strconv.Itoa(index), Sequence: index + 1, PayloadSize: published.payloadSize}
+				order := entry{ID: strconv.Itoa(index), Sequence: index + 1, PayloadSize: published.payloadSize, OneShot: true, Attempt: 1}
 				heldAt := time.Duration(published.seconds) * time.Second
 				deliveredAt := max(heldAt, 101*time.Second)
 				events = append(events, event{Kind: kindSigned, Entry: order}, event{Kind: kindFollowed, Entry: order, Time: heldAt},
@@ -201,6 +234,12 @@ func TestSlowLinkDeadlineIsExtendedOnlyToTheEndOfTheBusyPeriod(t *testing.T) {
 					deliveredAt = time.Duration(testCase.deadlineSeconds)*time.Second + delay
 				}
 				events = append(events, event{Kind: kindFollowed, Peer: 1, Entry: order, Time: deliveredAt})
+			}
+			for _, observed := range events {
+				if observed.Kind == kindFollowed {
+					observed.Kind, observed.Detail = kindHanded, actuatorConsumer
+					events = append(events, observed)
+				}
 			}
 			if found := checkHistory(events).violations; (len(found) > 0) != (delay > 0) {
 				t.Errorf("%s, delivered %s after the deadline: violations %+v", testCase.name, delay, found)

@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	publishTimeout = 3 * time.Second
+	// publishTimeout exceeds the 10 s after which a peer gives up waiting for a confirmation.
+	publishTimeout = 15 * time.Second
 	// publishRetryDelay is the pause before the same file goes to another peer.
 	publishRetryDelay = 500 * time.Millisecond
 	subjectCount      = 6
@@ -30,34 +31,54 @@ type order struct {
 	unsigned []byte
 }
 
+// makeNewSetpoint and makeNewCommand override the random choices of draftOrder, so that every station must act.
+func makeNewSetpoint(drafted *entry) {
+	drafted.OneShot, drafted.TargetGroups = false, nil
+	drafted.IssuedAt, drafted.ExpiresAt = time.Now().UTC().Truncate(time.Millisecond), time.Time{}
+	drafted.Subject = "intake/0"
+}
+
+func makeNewCommand(drafted *entry) {
+	makeNewSetpoint(drafted)
+	drafted.OneShot = true
+}
+
 // draftOrder creates an unsigned order. Issue times imitate authors whose clocks are weeks behind or minutes ahead.
-func (r *run) draftOrder(random *rand.Rand, authority generation) order {
+func (r *run) draftOrder(random *rand.Rand, authority generation, overrides ...func(*entry)) order {
 	drafted := order{path: fmt.Sprintf("orders/%d", r.fileCount.Add(1))}
 	sizes := []int{16, 256, 256, 256, 1024, 1025, 1025 + random.IntN(maxPayloadSize-1025), maxPayloadSize}
 	if r.slowPeerCount > 0 {
 		sizes = slowPayloadSizes
 	}
-	drafted.payload = make([]byte, sizes[random.IntN(len(sizes))])
-	for index := range drafted.payload {
-		drafted.payload[index] = byte(random.Uint32())
-	}
-	r.writeFile(drafted.path+".payload", drafted.payload)
 	now := time.Now().UTC().Truncate(time.Millisecond)
 	offsets := []time.Duration{0, 0, 0, 0, 0, -time.Minute, -time.Duration(random.IntN(29*24)) * time.Hour, 290 * time.Second}
 	drafted.entry = entry{
 		Subject: fmt.Sprintf("intake/%d", random.IntN(subjectCount)), Generation: authority.number, OneShot: random.IntN(4) == 0,
-		IssuedAt: now.Add(offsets[random.IntN(len(offsets))]), PayloadHash: hashPayload(drafted.payload), PayloadSize: len(drafted.payload),
+		IssuedAt: now.Add(offsets[random.IntN(len(offsets))]), PayloadSize: sizes[random.IntN(len(sizes))],
 	}
+	if random.IntN(4) == 0 {
+		drafted.TargetGroups = []string{getDeviceGroup(random.IntN(2))}
+	}
+	if random.IntN(6) == 0 && !drafted.IssuedAt.After(now) {
+		drafted.ExpiresAt = now.Add([]time.Duration{10 * time.Second, time.Minute}[random.IntN(2)])
+	}
+	for _, override := range overrides {
+		override(&drafted.entry)
+	}
+	drafted.payload = make([]byte, drafted.PayloadSize)
+	for index := range drafted.payload {
+		drafted.payload[index] = byte(random.Uint32())
+	}
+	drafted.PayloadHash = hashPayload(drafted.payload)
+	r.writeFile(drafted.path+".payload", drafted.payload)
 	arguments := []string{
 		"order", "create", "--chain", authority.chainPath, "--subject", drafted.Subject, "--payload", drafted.path + ".payload",
 		"--issued-at", drafted.IssuedAt.Format(time.RFC3339Nano), "--out", drafted.path, fmt.Sprintf("--one-shot=%t", drafted.OneShot),
 	}
-	if random.IntN(4) == 0 {
-		drafted.TargetGroups = []string{getDeviceGroup(random.IntN(2))}
+	if len(drafted.TargetGroups) > 0 {
 		arguments = append(arguments, "--group", drafted.TargetGroups[0])
 	}
-	if random.IntN(6) == 0 && !drafted.IssuedAt.After(now) {
-		drafted.ExpiresAt = now.Add(time.Minute)
+	if !drafted.ExpiresAt.IsZero() {
 		arguments = append(arguments, "--expires-at", drafted.ExpiresAt.Format(time.RFC3339Nano))
 	} else {
 		arguments = append(arguments, "--no-expiry")
@@ -78,10 +99,10 @@ func (r *run) signRecord(path, chainPath string, keyPaths []string) {
 }
 
 // issueOrder has the current generation sign a new order. Some orders get a second file with other signers, for replays.
-func (r *run) issueOrder(random *rand.Rand) order {
+func (r *run) issueOrder(random *rand.Rand, overrides ...func(*entry)) order {
 	r.authorityMutex.RLock()
 	defer r.authorityMutex.RUnlock()
-	issued := r.draftOrder(random, r.authority)
+	issued := r.draftOrder(random, r.authority, overrides...)
 	r.signRecord(issued.path, r.authority.chainPath, r.authority.keyPaths[:threshold])
 	replayPath := issued.path
 	if random.IntN(4) == 0 {
@@ -100,13 +121,8 @@ func (r *run) offerOrder(target *peer, issued order) bool {
 }
 
 // publishOrder offers the same file to random peers until one confirms it, as docs/api.md instructs.
-// A large order goes only to fast peers, as docs/deployment.md instructs.
 func (r *run) publishOrder(random *rand.Rand, issued order) {
-	targets := r.peers
-	if issued.PayloadSize > maxSmallPayloadSize {
-		targets = r.peers[:r.peerCount-r.slowPeerCount]
-	}
-	for !r.offerOrder(targets[random.IntN(len(targets))], issued) {
+	for !r.offerOrder(r.choosePeer(random), issued) {
 		if !sleepFor(r.ctx, publishRetryDelay) {
 			return
 		}

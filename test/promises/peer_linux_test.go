@@ -35,7 +35,7 @@ type peer struct {
 	directory string
 	port      *relayPort
 	client    *http.Client
-	// isRecorded is false for the attacker's device.
+	// isRecorded is false for the dishonest devices.
 	isRecorded bool
 	disk       atomic.Int64
 	// busyMutex is held by the fault that affects the peer. It protects the process fields.
@@ -72,6 +72,7 @@ func (p *peer) startProcess() {
 	command := exec.Command(p.run.executable, "run", "--data", p.directory, "--listen", p.port.listenAddress.String())
 	// The wrapper makes standard error a pipe, to which the file size limit of a full disk does not apply.
 	command.Stderr, command.SysProcAttr = struct{ io.Writer }{logFile}, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	p.recordEvent(event{Kind: kindStarted})
 	p.run.requireSuccess(command.Start())
 	ctx, cancel := context.WithCancel(p.run.ctx)
 	p.process = command.Process
@@ -89,9 +90,9 @@ func (p *peer) startProcess() {
 	for _, runClient := range []func(){
 		func() { p.followLog(ctx) },
 		func() {
-			p.consumeOrders(ctx, archiveConsumer, `{"include_superseded":true,"include_expired":true,"include_recovered":true}`)
+			p.consumeOrders(ctx, archiveConsumer, `{"include_superseded":true,"include_expired":true,"include_recovered":true}`, "")
 		},
-		func() { p.consumeOrders(ctx, actuatorConsumer, `{}`) },
+		func() { p.consumeOrders(ctx, actuatorConsumer, `{}`, "applied") },
 		func() {
 			if status, ok := p.getStatus(ctx); ok && status != lastStatus {
 				lastStatus = status
@@ -190,23 +191,24 @@ func (p *peer) getFollowedIDs() []string {
 }
 
 // consumeOrders opens a consumer and acknowledges its orders until a request fails.
-func (p *peer) consumeOrders(ctx context.Context, name, options string) {
+func (p *peer) consumeOrders(ctx context.Context, name, options, result string) {
 	path := "consumers/" + name
 	if code, _ := p.sendRequest(ctx, http.MethodPut, path, []byte(options)); code != http.StatusOK {
 		return
 	}
 	for {
+		requestedAt := time.Since(p.run.history.origin)
 		code, body := p.sendRequest(ctx, http.MethodPost, path+"/next", nil)
 		if code != http.StatusOK {
 			return
 		}
 		handed, err := parseEntry(body)
 		p.run.requireSuccess(err)
-		p.recordEvent(event{Kind: kindHanded, Entry: handed, Detail: name})
+		p.recordEvent(event{Kind: kindHanded, Entry: handed, Detail: name, RequestedAt: requestedAt})
 		if sleepFor(ctx, rand.N(maxActuationTime)); rand.Float64() < unacknowledgedProbability {
 			continue
 		}
-		if code, _ := p.sendRequest(ctx, http.MethodPost, path+"/ack", fmt.Appendf(nil, `{"id":%q,"result":"applied"}`, handed.ID)); code != http.StatusNoContent {
+		if code, _ := p.sendRequest(ctx, http.MethodPost, path+"/ack", fmt.Appendf(nil, `{"id":%q,"result":%q}`, handed.ID, result)); code != http.StatusNoContent {
 			return
 		}
 		p.recordEvent(event{Kind: kindAcknowledged, Entry: entry{ID: handed.ID}, Detail: name})

@@ -8,13 +8,27 @@ import (
 	"time"
 )
 
-// checkTimeline runs timeline on three peers without random faults, and checks its history.
-func checkTimeline(t *testing.T, timeline func(*run, *rand.Rand)) {
+// checkTimeline runs timeline without random faults, on the witnesses and stationCount further peers, and checks its history.
+func checkTimeline(t *testing.T, stationCount int, timeline func(*run, *rand.Rand)) {
 	t.Parallel()
-	checkRun(t, &run{executable: prepareExecutable(t), peerCount: bootstrapCount}, 1, func(r *run, random *rand.Rand) {
+	checkRun(t, &run{executable: prepareExecutable(t), peerCount: witnessCount + stationCount}, *firstSeed, func(r *run, random *rand.Rand) {
 		r.startNetwork()
 		timeline(r, random)
+		r.recordFinalState()
 	})
+}
+
+// actuateOrder publishes a new order, and waits until the default consumer of each of stations has acknowledged it.
+func (r *run) actuateOrder(random *rand.Rand, override func(*entry), stations ...*peer) {
+	issued := r.issueOrder(random, override)
+	r.waitUntil("the control room confirms order "+issued.ID, catchUpDeadline, func() bool { return r.offerOrder(r.peers[controlRoomIndex], issued) })
+	for _, station := range stations {
+		r.waitUntil(getDeviceName(station.index)+" has applied order "+issued.ID, catchUpDeadline, func() bool {
+			return slices.ContainsFunc(r.history.getEvents(), func(e event) bool {
+				return e.Kind == kindAcknowledged && e.Peer == station.index && e.Detail == actuatorConsumer && e.Entry.ID == issued.ID
+			})
+		})
+	}
 }
 
 func (r *run) waitForOrder(id string) {
@@ -28,7 +42,6 @@ func checkOnlyEntryIsRecovered(t *testing.T, station *peer) {
 }
 
 // The slow peers lose their disks and need a minute or more for the backlog, while new orders are published.
-// No other peer fails, so the rule for new commands has no exception for unreliable neighbors.
 func TestRecoveringSlowPeersGetNewCommands(t *testing.T) {
 	if *slowPeerCount == 0 {
 		t.Skip("-slow-peers is not set")
@@ -51,19 +64,14 @@ func TestRecoveringSlowPeersGetNewCommands(t *testing.T) {
 			station.recordEvent(event{Kind: kindOnline})
 		}
 		r.repeatAction(random, *orderInterval, func(random *rand.Rand) { r.publishOrder(random, r.issueOrder(random)) })
-		r.waitForEqualLogs()
-		sleepFor(r.ctx, pollDuration)
-		for _, p := range r.peers {
-			p.stopProcess(syscall.SIGKILL)
-			p.recordEvent(event{Kind: kindFinalLog, Log: p.readLog()})
-		}
+		r.recordFinalState()
 	})
 }
 
 // A station delivers an order that misses a seal, loses its disk, and synchronizes before the supplement
 // exists. The adopted order must be flagged as recovered, also after a restart, or a one-shot command is repeated.
 func TestOrderAdoptedAfterRecoveryIsRecoveredBacklog(t *testing.T) {
-	checkTimeline(t, func(r *run, random *rand.Rand) {
+	checkTimeline(t, 0, func(r *run, random *rand.Rand) {
 		outgoing, controlRoom, station := r.authority, r.peers[controlRoomIndex], r.peers[1]
 		incoming, flags := r.generateKeys(2)
 		waitForSynchronization := func() {
@@ -73,15 +81,16 @@ func TestOrderAdoptedAfterRecoveryIsRecoveredBacklog(t *testing.T) {
 			})
 		}
 		r.runCommand(append([]string{"rotation", "create", "--chain", outgoing.chainPath, "--data", controlRoom.directory, "--out", "rotation"}, flags...)...)
-		issued := r.issueOrder(random)
+		issued := r.issueOrder(random, makeNewCommand)
 		r.publishOrder(random, issued)
 		r.waitForOrder(issued.ID)
 		r.history.append(event{Kind: kindRotating, Status: peerStatus{Generation: incoming.number}})
-		r.publishRecord("rotation", outgoing.chainPath, slices.Concat(incoming.keyPaths[:threshold], outgoing.keyPaths[:threshold]))
+		r.signRecord("rotation", outgoing.chainPath, slices.Concat(incoming.keyPaths[:threshold], outgoing.keyPaths[:threshold]))
+		r.publishRecords("rotation")
 		r.runCommand("chain", "export", "--data", controlRoom.directory, "--out", incoming.chainPath)
 		r.authority = incoming
 		waitForSynchronization()
-		station.restartProcess(syscall.SIGKILL, 0, station.removeStore)
+		station.wipePeer()
 		waitForSynchronization()
 		station.restartProcess(syscall.SIGKILL, 0, func() {})
 		r.adoptUnsealedOrders(outgoing.number, "rotation")
@@ -93,8 +102,8 @@ func TestOrderAdoptedAfterRecoveryIsRecoveredBacklog(t *testing.T) {
 // Two stations lose their disks and reach only each other for 15 s. Their equal, empty logs must not end
 // recovery, or the backlog arrives as new after the partition and its one-shot commands are repeated.
 func TestTwoEmptyPeersDoNotEndEachOthersRecovery(t *testing.T) {
-	checkTimeline(t, func(r *run, random *rand.Rand) {
-		issued, stations := r.issueOrder(random), r.peers[1:]
+	checkTimeline(t, 0, func(r *run, random *rand.Rand) {
+		issued, stations := r.issueOrder(random, makeNewCommand), r.peers[1:]
 		r.publishOrder(random, issued)
 		r.waitForOrder(issued.ID)
 		for _, station := range stations {
@@ -113,5 +122,28 @@ func TestTwoEmptyPeersDoNotEndEachOthersRecovery(t *testing.T) {
 		for _, station := range stations {
 			checkOnlyEntryIsRecovered(t, station)
 		}
+	})
+}
+
+// A station loses its disk and reaches only a witness and a station that have "open" but missed "close" and a command.
+// Its consumer must not go back to "open" in that partition, nor repeat the command after it.
+func TestRecoveryInStalePartitionRevertsAndRepeatsNothing(t *testing.T) {
+	checkTimeline(t, 2, func(r *run, random *rand.Rand) {
+		station, stalePeers := r.peers[4], r.peers[2:4]
+		r.actuateOrder(random, makeNewSetpoint, r.peers...)
+		stalePeers[0].partitionPeer(0, false, false, func() {
+			stalePeers[1].partitionPeer(0, false, false, func() {
+				for _, p := range r.peers[2:] {
+					p.recordEvent(event{Kind: kindOffline, Detail: "stale partition"})
+				}
+				r.actuateOrder(random, makeNewSetpoint, station)
+				r.actuateOrder(random, makeNewCommand, station)
+				station.partitionPeer(12*time.Second, false, false, station.wipePeer)
+			})
+		})
+		for _, p := range r.peers[2:] {
+			p.recordEvent(event{Kind: kindOnline})
+		}
+		r.actuateOrder(random, makeNewCommand, station)
 	})
 }

@@ -2,10 +2,12 @@ package promises
 
 import (
 	"bytes"
+	"context"
 	"math/rand/v2"
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -27,6 +29,8 @@ type relayPort struct {
 	listenAddress netip.AddrPort
 	isBehindNAT   bool
 	link          *slowLink // nil for a link without a rate limit
+	// drainCount counts the packets that socket has received from itself.
+	drainCount atomic.Int64
 	// The other fields are protected by the relay's mutex.
 	sentAt, arrivesAt map[*relayPort]time.Time
 	uplink, downlink  linkQueue
@@ -68,10 +72,22 @@ func (r *relay) addPort(peerIndex int, isBehindNAT bool, link *slowLink) (*relay
 			if err != nil {
 				return
 			}
+			if source == socket.LocalAddr().(*net.UDPAddr).AddrPort() {
+				port.drainCount.Add(1)
+			}
 			r.forwardPacket(source, port, buffer[:size])
 		}
 	})
 	return port, nil
+}
+
+// drainSockets returns once the relay has processed every packet that was sent before the call.
+func (r *relay) drainSockets(ctx context.Context) {
+	for _, port := range r.ports {
+		for count := port.drainCount.Load(); port.drainCount.Load() == count && sleepFor(ctx, time.Millisecond); {
+			_, _ = port.socket.WriteTo(nil, port.socket.LocalAddr()) // The loop repeats a lost packet.
+		}
+	}
 }
 
 func (r *relay) updatePorts(update func()) {

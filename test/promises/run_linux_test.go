@@ -3,6 +3,7 @@ package promises
 import (
 	"bytes"
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"maps"
@@ -27,7 +28,7 @@ var (
 	slowPeerCount  = flag.Int("slow-peers", 0, "number of the honest peers, at most a quarter, that have NB-IoT or UHF links; limits payloads to 4 KiB")
 	failSlowPeers  = flag.Bool("fail-slow-peers", true, "apply the faults to the slow peers too, and not only to their neighbors")
 	duration       = flag.Duration("duration", 12*time.Second, "time during which faults begin and orders are issued")
-	faultInterval  = flag.Duration("fault-interval", 700*time.Millisecond, "time between faults")
+	faultInterval  = flag.Duration("fault-interval", 600*time.Millisecond, "time between faults")
 	orderInterval  = flag.Duration("order-interval", 400*time.Millisecond, "time between orders")
 	executablePath = flag.String("executable", "", "absolute path of the quorumcast program (default: build it)")
 	historyPattern = flag.String("histories", "", "glob pattern of the history.jsonl files that TestKeptHistories checks")
@@ -50,9 +51,11 @@ type run struct {
 	duration, faultInterval  time.Duration
 	history                  history
 	relay                    relay
-	// devices holds peers, stolenDevice and attacker.
-	devices, peers         []*peer
-	stolenDevice, attacker *peer
+	actors                   sync.WaitGroup
+	// devices holds peers, stolenDevice, attacker and forger.
+	devices, peers []*peer
+	// attacker offers orders of removed keys, and forger an order with an invalid signature.
+	stolenDevice, attacker, forger *peer
 
 	authorityMutex      sync.RWMutex // held for reading while an order is signed
 	authority           generation
@@ -75,9 +78,17 @@ func (r *run) tryCommand(arguments ...string) ([]byte, error) {
 	command.Dir, command.Env, command.Stderr = r.directory, []string{}, &standardError
 	output, err := command.Output()
 	if err != nil {
-		return nil, fmt.Errorf("quorumcast %q: %w: %s", arguments, err, &standardError)
+		return output, fmt.Errorf("quorumcast %q: %w: %s", arguments, err, &standardError)
 	}
 	return output, nil
+}
+
+// getExitStatus returns 0 unless err is that of a command which ran and failed.
+func getExitStatus(err error) int {
+	if exit := new(exec.ExitError); errors.As(err, &exit) {
+		return exit.ExitCode()
+	}
+	return 0
 }
 
 func (r *run) runCommand(arguments ...string) []byte {
@@ -119,7 +130,7 @@ func (r *run) repeatAction(random *rand.Rand, interval time.Duration, action fun
 
 func (r *run) startNetwork() {
 	r.createNetwork()
-	for _, device := range r.devices {
+	for _, device := range r.devices[:r.forger.index] {
 		device.startProcess()
 		device.recordEvent(event{Kind: kindOnline})
 	}
@@ -131,7 +142,7 @@ func (r *run) startNetwork() {
 
 func (r *run) executeTimeline(random *rand.Rand) {
 	r.startNetwork()
-	var actors sync.WaitGroup
+	r.offerForgeryOverNetwork(random)
 	for _, actor := range []func(*rand.Rand){
 		r.injectFaults,
 		r.runCeremonies,
@@ -142,13 +153,13 @@ func (r *run) executeTimeline(random *rand.Rand) {
 		func(random *rand.Rand) { r.repeatAction(random, replayInterval, r.replayOrder) },
 	} {
 		actorRandom := forkRandom(random)
-		actors.Go(func() { actor(actorRandom) })
+		r.actors.Go(func() { actor(actorRandom) })
 	}
 	if r.slowPeerCount > 0 {
 		actorRandom := forkRandom(random)
-		actors.Go(func() { r.repeatAction(actorRandom, neighborFaultInterval, r.failBusiestNeighbor) })
+		r.actors.Go(func() { r.repeatAction(actorRandom, neighborFaultInterval, r.failBusiestNeighbor) })
 	}
-	actors.Wait()
+	r.actors.Wait()
 	r.finishTimeline(random)
 }
 
@@ -162,10 +173,16 @@ func (r *run) finishTimeline(random *rand.Rand) {
 	// The attacker's device would relay to the revoked one if it had missed the revocation.
 	r.attacker.stopProcess(syscall.SIGKILL)
 	r.stolenDevice.recordEvent(event{Kind: kindRevoked})
-	last := r.issueOrder(random)
+	last := r.issueOrder(random, makeNewCommand)
 	r.publishOrder(random, last)
 	r.waitForEqualLogs()
-	r.surveyOrder(last.ID)
+	r.surveyOrders([]string{last.ID}, []*peer{r.stolenDevice})
+	r.recordFinalState()
+}
+
+// recordFinalState waits for the consumers, surveys every order, and stops all devices.
+func (r *run) recordFinalState() {
+	r.waitForEqualLogs()
 	r.waitForPeers("every log is repaired and every consumer has finished", func(p *peer) bool {
 		var consumers []struct {
 			UnreadCount int `json:"unread_count"`
@@ -173,11 +190,15 @@ func (r *run) finishTimeline(random *rand.Rand) {
 		return !slices.ContainsFunc(p.readLog(), func(held entry) bool { return held.Unavailable != "" }) &&
 			p.getJSON(r.ctx, "consumers", &consumers) && len(consumers) == 2 && consumers[0].UnreadCount+consumers[1].UnreadCount == 0
 	})
+	for ids := range slices.Chunk(r.peers[controlRoomIndex].getFollowedIDs(), maxSurveyOrderCount) {
+		r.surveyOrders(ids, r.peers)
+	}
 	// The final logs are read from the files, after a kill.
 	for _, p := range r.peers {
 		p.stopProcess(syscall.SIGKILL)
 		p.recordEvent(event{Kind: kindFinalLog, Log: p.readLog()})
 	}
+	r.attacker.retireDevice()
 	r.stolenDevice.stopProcess(syscall.SIGKILL)
 	r.stolenDevice.recordEvent(event{Kind: kindLog, Log: r.stolenDevice.readLog()})
 }
@@ -238,9 +259,9 @@ func reportVerdict(t *testing.T, events []event, result verdict) {
 	for _, observed := range events {
 		eventCounts[observed.Kind]++
 	}
-	t.Logf("%d orders (%d adopted), %d faults, %d forgeries, %d replays, %d handed to consumers; violations %v",
+	t.Logf("%d orders (%d adopted), %d faults, %d forgeries, %d replays, %d handed to consumers, %d outside the assumption; violations %v",
 		eventCounts[kindSigned], eventCounts[kindAdopted], eventCounts[kindOffline], eventCounts[kindForged], eventCounts[kindReplayed],
-		eventCounts[kindHanded], violationCounts)
+		eventCounts[kindHanded], result.outsideAssumptionCount, violationCounts)
 	for _, downlinkKbit := range slices.Sorted(maps.Keys(result.times)) {
 		linkName, times := "fast links", result.times[downlinkKbit]
 		if downlinkKbit > 0 {

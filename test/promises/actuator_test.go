@@ -1,0 +1,156 @@
+package promises
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// startMargin is the time after the start of a new log in which a new command may be skipped as backlog.
+	startMargin = 5 * time.Second
+	// clockTolerance covers the delay of a witness's answer about the time.
+	clockTolerance = 5 * time.Second
+)
+
+// actuation is an order that a device's default consumer received, on any disk.
+type actuation struct {
+	order          entry
+	disk           int
+	isAcknowledged bool
+}
+
+// checkActuation checks an order that the default consumer received.
+func (c *checker) checkActuation(observed event, peer *peerHistory, disk *diskHistory) {
+	order := observed.Entry
+	if _, isRetry := disk.actuatedAt[order.ID]; !isRetry {
+		disk.actuatedAt[order.ID] = observed.Time
+	}
+	c.checkBacklogOrder(observed, disk)
+	c.checkExpiry(observed, disk)
+	var held []entry
+	for id, seenAt := range disk.seenAt {
+		if seenAt < observed.RequestedAt {
+			held = append(held, c.orders[id])
+		}
+	}
+	if order.Superseded || isSuperseded(order, held, observed.Peer) {
+		c.reportViolation(ruleStale, observed, "received order %.8s, whose successor the peer knew", order.ID)
+	}
+	if order.OneShot {
+		if previous, isRepeated := peer.commands[order.ID]; isRepeated && (order.Attempt == 1 || previous.isAcknowledged) {
+			c.reportUnlessOutsideAssumption(ruleRepeated, observed, previous)
+		}
+		peer.commands[order.ID] = &actuation{order: order, disk: observed.Disk}
+	} else if previous := peer.setpoints[order.Subject]; previous != nil && compareRecency(order, previous.order) < 0 {
+		c.reportUnlessOutsideAssumption(ruleReverted, observed, previous)
+	} else {
+		peer.setpoints[order.Subject] = &actuation{order: order, disk: observed.Disk}
+	}
+}
+
+func (c *checker) reportUnlessOutsideAssumption(rule string, observed event, previous *actuation) {
+	if c.isOutsideAssumption(previous.order.ID, c.disks[[2]int{observed.Peer, observed.Disk}], previous.disk) {
+		c.outsideAssumptionCount++
+		return
+	}
+	c.reportViolation(rule, observed, "received order %.8s as attempt %d, after order %.8s on disk %d",
+		observed.Entry.ID, observed.Entry.Attempt, previous.order.ID, previous.disk)
+}
+
+// checkExpiry accepts expiry_unknown only from a peer that was cut off lately, since the control room always answers.
+func (c *checker) checkExpiry(observed event, disk *diskHistory) {
+	order := observed.Entry
+	// A pause can delay the response, so the decision may be as old as the request.
+	decidedAt := observed.RequestedAt
+	if disk.isOnline(observed.Time-clockTolerance, observed.Time) {
+		decidedAt = observed.Time
+	}
+	isUnknowable := order.ExpiryUnknown && !disk.isOnline(observed.Time-liveDeadline, observed.Time)
+	if order.Expired || decidedAt-clockTolerance > c.expiresAt[order.ID] && !isUnknowable {
+		c.reportViolation(ruleExpired, observed, "received the expired order %.8s, expiry_unknown %t", order.ID, order.ExpiryUnknown)
+	}
+}
+
+// listBacklog returns the orders that were due everywhere when the log on a replaced disk began.
+func (c *checker) listBacklog(disk *diskHistory) (backlog []entry) {
+	_, reference := c.getHistories(event{Peer: controlRoomIndex})
+	for id, seenAt := range reference.seenAt {
+		_, isUnsealed := c.adoptedAt[id]
+		if disk.disk > 0 && !isUnsealed && seenAt+liveDeadline < disk.startedAt && !c.isOutsideAssumption(id, disk, 0) {
+			backlog = append(backlog, c.orders[id])
+		}
+	}
+	return backlog
+}
+
+// checkBacklogOrder allows no one-shot command of the backlog, and only the current order of each subject.
+func (c *checker) checkBacklogOrder(observed event, disk *diskHistory) {
+	order := observed.Entry
+	var backlog []entry
+	if !disk.mayBeIntact {
+		backlog = c.listBacklog(disk)
+	}
+	isBacklog := slices.ContainsFunc(backlog, func(other entry) bool { return other.ID == order.ID })
+	if order.OneShot && (isBacklog || order.Recovered) {
+		c.reportViolation(ruleBacklog, observed, "received the old one-shot order %.8s as attempt %d, recovered %t", order.ID, order.Attempt, order.Recovered)
+	}
+	if (isBacklog || order.Recovered) && isSuperseded(order, backlog, observed.Peer) {
+		c.reportViolation(ruleBacklog, observed, "received order %.8s, which the backlog supersedes", order.ID)
+	}
+}
+
+// findSkipTime returns the time from which the default consumer on disk may skip an order, or never.
+// It uses none of the peer's flags.
+func (c *checker) findSkipTime(id string, disk *diskHistory) time.Duration {
+	order, skipTime := c.orders[id], c.expiresAt[id]
+	_, isActuated := disk.actuatedAt[id]
+	isOldCommand := order.OneShot && disk.disk > 0 && c.signedAt[id]-startMargin < disk.resumedAt
+	if !isTargeted(order, disk.peer) || !isActuated && (isOldCommand || c.hasReceived(disk, actuatorConsumer, id)) {
+		return 0
+	}
+	for _, other := range c.orders {
+		if isSuccessor(other, order, disk.peer) {
+			skipTime = min(skipTime, c.signedAt[other.ID])
+		}
+	}
+	return skipTime
+}
+
+// listArrivals returns when each order was both in the log and either received or rightly skipped by the default consumer.
+func (c *checker) listArrivals(disk *diskHistory) map[string]time.Duration {
+	arrivals := map[string]time.Duration{}
+	for id, seenAt := range disk.seenAt {
+		decidedAt, isActuated := disk.actuatedAt[id]
+		if !isActuated {
+			decidedAt = c.findSkipTime(id, disk)
+		}
+		if decidedAt != never {
+			arrivals[id] = max(seenAt, decidedAt)
+		}
+	}
+	return arrivals
+}
+
+// checkCoverage expects that every peer which holds the surveyed order is online, and that its consumers have finished.
+func (c *checker) checkCoverage(observed event, disk *diskHistory) {
+	id, rule := observed.Entry.ID, ruleCoverage
+	var expected []string
+	switch _, isHeld := disk.seenAt[id]; {
+	case c.peers[observed.Peer].isRevoked:
+		expected = []string{"revoked"}
+	case !isHeld:
+		expected = []string{"unconfirmed"}
+	case disk.consumers[actuatorConsumer].acknowledged[id]:
+		expected = []string{"applied"}
+	case c.hasReceived(disk, actuatorConsumer, id):
+		expected = []string{"applied", "skipped"}
+	default:
+		rule, expected = ruleReported, []string{"skipped"}
+	}
+	if !slices.Contains(expected, observed.Detail) {
+		c.reportViolation(rule, observed, "order %.8s is reported as %q (%s), expected one of %q", id, observed.Detail, observed.Reason, expected)
+	}
+	if observed.Detail == "skipped" && (observed.Reason == "" || observed.ExitStatus == 0) {
+		c.reportViolation(ruleReported, observed, "order %.8s is skipped with reason %q and exit status %d", id, observed.Reason, observed.ExitStatus)
+	}
+}

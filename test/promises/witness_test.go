@@ -1,0 +1,89 @@
+package promises
+
+import (
+	"slices"
+	"time"
+)
+
+// witnessCount is the number of bootstrap peers. They have the lowest indexes, and are the witnesses of every other peer.
+const witnessCount = 3
+
+func isWitness(index, askingIndex int) bool { return index < witnessCount && index != askingIndex }
+
+// countWitnesses counts the witnesses of a peer, and those of them that have a disk which satisfies isMatch.
+func (c *checker) countWitnesses(askingIndex int, isMatch func(*diskHistory) bool) (matchCount, totalCount int) {
+	matches, witnesses := map[int]bool{}, map[int]bool{}
+	for _, disk := range c.disks {
+		if isWitness(disk.peer, askingIndex) {
+			if witnesses[disk.peer] = true; isMatch(disk) {
+				matches[disk.peer] = true
+			}
+		}
+	}
+	return len(matches), len(witnesses)
+}
+
+// isOutsideAssumption reports whether the log on disk is newer than disk number heldDisk, and enough witnesses
+// to close a snapshot lacked the order id when that log began.
+func (c *checker) isOutsideAssumption(id string, disk *diskHistory, heldDisk int) bool {
+	if disk == nil || disk.disk <= heldDisk {
+		return false
+	}
+	holderCount, totalCount := c.countWitnesses(disk.peer, func(witness *diskHistory) bool {
+		seenAt, isSeen := witness.seenAt[id]
+		return isSeen && seenAt <= disk.startedAt && disk.startedAt < witness.replacedAt
+	})
+	return 2*(totalCount-holderCount) > totalCount || disk.mayBeIntact && c.isOutsideAssumption(id, c.findPreviousDisk(disk), heldDisk)
+}
+
+// canReachWitnesses reports whether enough witnesses to close a snapshot are online from start to end.
+func (c *checker) canReachWitnesses(askingIndex int, start, end time.Duration) bool {
+	onlineCount, totalCount := c.countWitnesses(askingIndex, func(witness *diskHistory) bool { return witness.isOnline(start, end) })
+	intactCount, _ := c.countWitnesses(askingIndex, func(witness *diskHistory) bool {
+		return witness.isOnline(start, end) && !witness.isRecovering(start)
+	})
+	return onlineCount == totalCount || 2*intactCount > totalCount
+}
+
+// postponeForWitnesses gives the consumer of a recovering peer catchUpDeadline from when it can reach enough witnesses.
+func (c *checker) postponeForWitnesses(due obligation, disk *diskHistory) (postponed obligation, isDue bool) {
+	if !disk.isRecovering(due.start) || c.canReachWitnesses(disk.peer, due.start, due.start+due.limit) {
+		return due, true
+	}
+	starts := []time.Duration{due.start}
+	for _, witness := range c.disks {
+		for _, interval := range witness.intervals {
+			starts = append(starts, max(due.start, interval.start))
+		}
+	}
+	for _, start := range slices.Compact(slices.Sorted(slices.Values(starts))) {
+		if c.canReachWitnesses(disk.peer, start, start+catchUpDeadline) {
+			due.start, due.limit = start, catchUpDeadline
+			return due, true
+		}
+	}
+	return due, false
+}
+
+// recordCopy notes that a device's log had an order. All devices share one wall clock.
+func (c *checker) recordCopy(peerIndex int, delivered entry) {
+	key := copyKey{delivered.ID, peerIndex}
+	if storedAt, isKnown := c.copies[key]; !isKnown || delivered.DeliveredAt.Before(storedAt) {
+		c.copies[key] = delivered.DeliveredAt
+	}
+}
+
+// checkConfirmations requires that two other devices, one of them a witness, had stored each order by its confirmation.
+func (c *checker) checkConfirmations() {
+	for _, confirmation := range c.confirmations {
+		var holders []int
+		for index := range c.peers {
+			if storedAt, isHeld := c.copies[copyKey{confirmation.Entry.ID, index}]; isHeld && index != confirmation.Peer && !storedAt.After(confirmation.WallTime) {
+				holders = append(holders, index)
+			}
+		}
+		if len(holders) < 2 || !isWitness(slices.Min(holders), confirmation.Peer) {
+			c.reportViolation(ruleConfirmed, confirmation, "order %.8s is confirmed while the other holders are %v", confirmation.Entry.ID, holders)
+		}
+	}
+}

@@ -318,7 +318,7 @@ func (c *checker) checkHandedOrder(observed event, peer *peerHistory, disk *disk
 			name, order, consumer.attempts[order.ID], consumer.acknowledged[order.ID])
 	}
 	consumer.attempts[order.ID] = order.Attempt
-	if name == actuatorConsumer {
+	if _, isSigned := c.orders[order.ID]; isSigned && name == actuatorConsumer {
 		c.checkActuation(observed, peer, disk)
 	}
 }

@@ -148,7 +148,8 @@ func (e *evaluator) checkSkip(peerIndex int, disk diskPeriod, o *obligation, isR
 	case e.now <= verdict.last.deadline+commandTimeout && o.windows[len(o.windows)-1].End > e.now:
 		e.pendingCount++
 	default:
-		e.found.add(&e.found.Skipped, "skipped: peer %d never got command %d, published at %v", peerIndex, o.orderIndex, order.At)
+		e.found.add(&e.found.Skipped, "skipped: peer %d never got command %d, published at %v; in its log: %t",
+			peerIndex, o.orderIndex, order.At, o.loggedAt != scenario.Forever)
 	}
 }
 

@@ -61,6 +61,7 @@ func listReductions(s *scenario.Scenario) []func(*scenario.Scenario) {
 				s.Groups = s.Scale(0.5).Groups
 			}
 		},
+		func(s *scenario.Scenario) { s.WarmupSeconds = min(s.WarmupSeconds, warmupSeconds) },
 		func(s *scenario.Scenario) { s.History = nil },
 		func(s *scenario.Scenario) { s.Loss = scenario.NewLoss(0) },
 		func(s *scenario.Scenario) {

@@ -16,9 +16,6 @@ n²/2 assessments, 40 million for 9,000 orders (computed), each under the event 
 | A minimum interval between rescans | Rejected: it also delays the first release, which is the urgent one |
 | A token bucket of assessments | Chosen: 226,256 assessments for 9,000 held orders that arrive 1 ms apart and are then all delivered (`TestHeldBacklogCostsLinearTime`, virtual time). Once the burst is spent, a release waits up to 1.8 s |
 
-A recovered order is never a first attempt, so its handout needs no write: 9,002 writes in that test instead of two for each order.
-The first version then numbered two attempts alike after a crash; a restart counter fixed that.
-
 ## Retries
 
 The rule is in `delivery`, behind `"retry": true`, so a plain `failed` of API 1 stays final. `failed_count` first counted every order

@@ -69,18 +69,30 @@ func (s *consumerStorage) Read(sequence uint64) (store.Record, error) {
 }
 
 func (s *consumerStorage) WriteState(name string, data []byte) error {
+	s.queueWrite(peer.StateWrite{Name: name, Data: data}, stateSyncCount)
+	return nil
+}
+
+// SyncMarker queues a write without a name, which only takes time.
+func (s *consumerStorage) SyncMarker() error {
+	s.queueWrite(peer.StateWrite{}, 1)
+	return nil
+}
+
+func (s *consumerStorage) queueWrite(write peer.StateWrite, syncCount time.Duration) {
 	start := s.node.now
 	if len(s.writes) > 0 {
 		start = s.writes[len(s.writes)-1].syncedAt
 	}
-	s.writes = append(s.writes, consumerWrite{peer.StateWrite{Name: name, Data: data}, start + stateSyncCount*scenario.ConvertMilliseconds(s.node.group.FsyncMilliseconds)})
-	return nil
+	s.writes = append(s.writes, consumerWrite{write, start + syncCount*scenario.ConvertMilliseconds(s.node.group.FsyncMilliseconds)})
 }
 
 // commitWrites completes the writes that are synced by a time.
 func (s *consumerStorage) commitWrites(at time.Duration) {
 	for ; len(s.writes) > 0 && s.writes[0].syncedAt <= at; s.writes = s.writes[1:] {
-		s.node.disk.replaceState(s.node.now, s.writes[0].StateWrite)
+		if s.writes[0].Name != "" {
+			s.node.disk.replaceState(s.node.now, s.writes[0].StateWrite)
+		}
 		s.node.cpu.countOrderSync()
 	}
 }

@@ -238,6 +238,11 @@ func (d *Daemon) Close() error {
 			d.closeError = d.socket.Close()
 		}
 		d.goroutines.Wait()
+		if d.consumers != nil {
+			if err := d.consumers.ReleaseReservations(); err != nil {
+				d.options.Logger.Warn("cannot save the consumers; the next order of each may start at attempt 2", "error", err)
+			}
+		}
 		if d.store != nil {
 			d.closeError = errors.Join(d.closeError, d.store.Close())
 		}

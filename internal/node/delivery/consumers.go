@@ -65,6 +65,7 @@ func (c *Consumers) Open(name string, options client.ConsumerOptions) (client.Co
 	state.Options = options
 	state.Epoch++
 	c.log.endAttempts(state)
+	c.log.reserveEntry(state, state.Position+1, 1)
 	if err := c.saveState(name, state); err != nil {
 		return client.ConsumerStatus{}, err
 	}
@@ -151,15 +152,20 @@ func (c *Consumers) TakeNext(name string, epoch uint64) (client.Delivery, bool, 
 	search := selection{log: c.log, state: state}
 	for {
 		isFound := search.selectNext()
-		if search.isSaveNeeded {
-			if err := c.saveState(name, search.state); err != nil && isFound {
-				return client.Delivery{}, false, err
-			}
-			// A successor may have become known during the write.
-			if isFound && c.log.decideEntry(search.state, search.delivery.Sequence, c.log.config.Assess).action != actionDeliver {
-				search.withdrawDelivery()
-				continue
-			}
+		switch {
+		case search.isSaveNeeded:
+			err = c.saveState(name, search.state)
+		case search.delivery.Sequence > search.state.markedThrough:
+			// Without the marker, the loss of this entry would start no recovery, and its predecessor could follow it.
+			err = c.log.store.SyncMarker()
+		}
+		if err != nil && isFound {
+			return client.Delivery{}, false, err
+		}
+		// A successor may have become known during the sync.
+		if isFound && search.decideEntry(search.delivery.Sequence).action != actionDeliver {
+			search.withdrawDelivery()
+			continue
 		}
 		c.setState(name, search.state)
 		return search.delivery, isFound, nil
@@ -205,6 +211,7 @@ func (c *Consumers) Acknowledge(name string, epoch uint64, acknowledgement clien
 	if err := c.log.applyAcknowledgement(state, entry, acknowledgement); err != nil {
 		return err
 	}
+	c.log.reserveNext(state)
 	defer c.signalChange() // A call of Next may wait for the subject, or need a new deadline.
 	return c.saveState(name, state)
 }
@@ -280,10 +287,16 @@ func (c *Consumers) saveState(name string, state *consumerState) error {
 	if err != nil {
 		return err
 	}
+	lastSequence := c.log.store.LastSequence()
 	if err := c.log.store.WriteState(stateNamePrefix+name, encoded); err != nil {
+		// The disk may hold either state, so neither's reservation may be used.
+		if previous := c.copyStates()[name]; previous != nil {
+			c.setState(name, previous.cloneWithoutReservation())
+		}
+		state.Reservation = nil
 		return err
 	}
-	state.savedPosition = state.Position
+	state.markedThrough = lastSequence
 	c.setState(name, state)
 	return nil
 }

@@ -39,10 +39,7 @@ func LoadConsumers(log *Log, states map[string][]byte) (*Consumers, error) {
 				return nil, err
 			}
 		}
-		if state.RestartCount++; len(state.Deferred) == 0 {
-			state.RestartCount = 0
-		}
-		state.savedPosition = 0 // The first attempt saves RestartCount.
+		log.restoreReservedHandout(state)
 		for sequence := range state.DeferredAttempts {
 			if state.Failed.contains(sequence) && !state.Running.contains(sequence) {
 				state.scheduleRetry(sequence, now)
@@ -104,6 +101,7 @@ func (l *Log) adaptState(state *consumerState) bool {
 	}
 	// Later sequence numbers may name other orders, and the state may be older than what the application has done.
 	state.truncate(verifiedThrough)
+	state.Reservation = nil
 	state.UncertainThrough, state.RecoveredThrough = lastSequence, min(state.RecoveredThrough, lastSequence)
 	if isDiverged {
 		state.RecoveredThrough = lastSequence

@@ -26,7 +26,9 @@ type Storage interface {
 	GetEntry(sequence uint64) (store.Entry, bool)
 	FindEntry(id record.OrderID) (store.Entry, bool)
 	Read(sequence uint64) (store.Record, error)
+	// WriteState includes the effect of SyncMarker.
 	WriteState(name string, data []byte) error
+	SyncMarker() error
 	RemoveState(name string) error
 	// ResolveCursor is used only by Log.ResolveCursor.
 	ResolveCursor(cursor string) (uint64, error)

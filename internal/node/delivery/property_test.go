@@ -18,9 +18,11 @@ import (
 // memoryStorage implements the methods of Storage that do not block.
 type memoryStorage struct {
 	Storage
-	entries []store.Entry
-	states  map[string][]byte
-	onWrite func()
+	entries               []store.Entry
+	states                map[string][]byte
+	onWrite, onMarkerSync func()
+	// writeError is returned by WriteState after it has stored the data.
+	writeError error
 }
 
 func (m *memoryStorage) LastSequence() uint64 { return uint64(len(m.entries)) }
@@ -51,6 +53,13 @@ func (m *memoryStorage) Read(sequence uint64) (store.Record, error) {
 func (m *memoryStorage) WriteState(name string, data []byte) error {
 	if m.states[name] = data; m.onWrite != nil {
 		m.onWrite()
+	}
+	return m.writeError
+}
+
+func (m *memoryStorage) SyncMarker() error {
+	if m.onMarkerSync != nil {
+		m.onMarkerSync()
 	}
 	return nil
 }
@@ -90,6 +99,7 @@ func runRandomFaults(t *testing.T, seed uint64) {
 	for index := range orders {
 		orders[index] = newEntry(index+1, fmt.Sprint(random.IntN(4)))
 		orders[index].OneShot = random.IntN(3) == 0
+		orders[index].IssuedAt *= time.Minute.Milliseconds() // The orders span every priority.
 	}
 	var now time.Duration
 	var storage, backup memoryStorage
@@ -213,13 +223,20 @@ func TestHeldBacklogCostsLinearTime(t *testing.T) {
 	}
 }
 
-func TestSuccessorThatArrivesDuringWriteWithdrawsOrder(t *testing.T) {
-	var storage memoryStorage
-	consumers := storage.startConsumers(t, Config{})
-	storage.appendEntry(newEntry(1, "intake"))
-	storage.onWrite = func() { storage.onWrite = nil; storage.appendEntry(newEntry(2, "intake")) }
-	if delivery, _, err := consumers.TakeNext("valve", 0); err != nil || delivery.Sequence != 2 || delivery.Attempt != 1 {
-		t.Errorf("delivery %+v, error %v, expected the first attempt of the successor", delivery, err)
+func TestSuccessorThatArrivesDuringSyncWithdrawsOrder(t *testing.T) {
+	for _, isReserved := range []bool{false, true} {
+		var storage memoryStorage
+		consumers := storage.startConsumers(t, Config{})
+		hook := &storage.onMarkerSync
+		if !isReserved {
+			requireSuccess(t, consumers.ReleaseReservations())
+			hook = &storage.onWrite
+		}
+		storage.appendEntry(newEntry(1, "intake"))
+		*hook = func() { *hook = nil; storage.appendEntry(newEntry(2, "intake")) }
+		if delivery, _, err := consumers.TakeNext("valve", 0); err != nil || delivery.Sequence != 2 || delivery.Attempt != 1 {
+			t.Errorf("reserved %t: delivery %+v, error %v, expected the first attempt of the successor", isReserved, delivery, err)
+		}
 	}
 }
 

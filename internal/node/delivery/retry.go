@@ -41,13 +41,6 @@ func (l *Log) applyAcknowledgement(state *consumerState, entry store.Entry, ackn
 		state.deferOutstanding()
 	}
 	attempt, wasDismissed := state.DeferredAttempts[sequence], state.isDismissed(sequence)
-	if attempt == 0 && state.Deferred.contains(sequence) && !entry.OneShot {
-		// The first attempt at a recovered order is not saved, so a restart forgets it.
-		if decided := l.decideEntry(state, sequence, l.config.Assess); decided.isRecovered() {
-			attempt, isActive = uncertainAttempt, true
-			state.deferEntry(sequence, attempt)
-		}
-	}
 	switch {
 	case sequence > state.Position || attempt == 0 && state.Deferred.contains(sequence):
 		return client.NewError(client.CodeInvalidRequest, "order %s has not been handed to this consumer yet", entry.ID)

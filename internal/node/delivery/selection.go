@@ -2,6 +2,7 @@ package delivery
 
 import (
 	"slices"
+	"time"
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/node/store"
@@ -46,7 +47,7 @@ func (l *Log) decideEntry(state *consumerState, sequence uint64, assess eligibil
 	options := state.Options
 	options.Groups = l.listObeyedTargets(options.Groups)
 	entry, _ := l.store.GetEntry(sequence)
-	if entry.State == store.StateLost || !matchesSubject(options.Subjects, entry.Subject) || !isTargeted(entry, options.Groups) {
+	if !matchesFilters(entry, options.Subjects, options.Groups) {
 		return decision{evaluation: evaluation{entry: entry}}
 	}
 	if !options.IncludeSuperseded && l.isSupersededInLog(entry, options.Groups) { // Most of a backlog need not lock the core.
@@ -63,6 +64,10 @@ func (l *Log) decideEntry(state *consumerState, sequence uint64, assess eligibil
 		d.action = actionWait
 	}
 	return d
+}
+
+func matchesFilters(entry store.Entry, subjectPatterns, targets []string) bool {
+	return entry.State != store.StateLost && matchesSubject(subjectPatterns, entry.Subject) && isTargeted(entry, targets)
 }
 
 // listObeyedTargets expands ConsumerOptions.Groups. Every consumer obeys the orders that name the device.
@@ -97,17 +102,43 @@ type selection struct {
 }
 
 // selectNext advances the state to the next order for the consumer, and makes that order outstanding.
-// New orders precede the recovered backlog, which precedes retries.
 func (s *selection) selectNext() bool {
-	state := s.state
-	if sequence := state.Outstanding; sequence != 0 {
-		state.deferOutstanding()
-		if s.offerEntry(sequence) {
+	if sequence := s.state.Outstanding; s.state.isOutstandingAssumed {
+		s.state.deferOutstanding()
+		s.enqueueEntry(s.decideEntry(sequence))
+	} else if sequence != 0 {
+		s.state.deferOutstanding()
+		if decided := s.decideEntry(sequence); s.applyDecision(decided) && s.startDelivery(decided) {
 			return true
 		}
 	}
+	for {
+		if decided, isFound := s.findNext(); !isFound || s.startDelivery(decided) {
+			return isFound
+		}
+	}
+}
+
+// findNext advances the state to the next order for the consumer, and leaves that order in its queue. Retries come last.
+func (s *selection) findNext() (decision, bool) {
 	s.rescanDeferred()
-	return s.offerQueue(&state.ready) || s.offerUnreadEntries() || s.offerQueue(&state.backlog) || s.offerRetries()
+	for {
+		s.readEntries()
+		sequence := s.log.findQueuedEntry(&s.state.queues)
+		if sequence == 0 {
+			var retryTime time.Duration
+			if sequence, retryTime = s.state.findNextRetry(); sequence == 0 || retryTime > s.log.config.Clock() {
+				return decision{}, false
+			}
+		}
+		if decided := s.decideEntry(sequence); s.applyDecision(decided) {
+			return decided, true
+		}
+	}
+}
+
+func (s *selection) decideEntry(sequence uint64) decision {
+	return s.log.decideEntry(s.state, sequence, s.log.config.Assess)
 }
 
 // rescanDeferred moves the deferred entries that no longer wait to a queue.
@@ -118,86 +149,45 @@ func (s *selection) rescanDeferred() {
 	}
 	state.isRescanDue, state.hasDamagedEntry = false, false
 	for sequence := range state.Deferred.iterateElements() {
-		_, isScheduled := state.retryTimes[sequence]
-		if isScheduled || state.Running.contains(sequence) || state.ready.contains(sequence) || state.backlog.contains(sequence) {
-			continue
-		}
-		state.rescanBudget.Charge(now, 1)
-		switch decided := s.log.decideEntry(state, sequence, s.log.config.Assess); {
-		case decided.action != actionDeliver:
-			s.applyDecision(sequence, decided)
-		case decided.isRecovered() && !state.Options.IncludeRecovered:
-			state.backlog.add(sequence)
-		default:
-			state.ready.add(sequence)
+		if _, isScheduled := state.retryTimes[sequence]; !isScheduled && !state.Running.contains(sequence) && !state.queues.contains(sequence) {
+			state.rescanBudget.Charge(now, 1)
+			s.enqueueEntry(s.decideEntry(sequence))
 		}
 	}
 }
 
-func (s *selection) offerQueue(queue *sequenceSet) bool {
-	for sequence := range queue.iterateElements() {
-		if queue.remove(sequence); s.offerEntry(sequence) {
-			return true
-		}
-	}
-	return false
-}
-
-func (s *selection) offerUnreadEntries() bool {
+// readEntries advances the position until an order of priorityRecent is queued.
+func (s *selection) readEntries() {
 	state := s.state
-	for state.Position < s.log.store.LastSequence() && len(state.Deferred) < maxDeferredRanges {
-		decided := s.log.decideEntry(state, state.Position+1, s.log.config.Assess)
+	s.log.demoteOldEntries(&state.queues)
+	for len(state.queues[priorityRecent]) == 0 && state.Position < s.log.store.LastSequence() && len(state.Deferred) < maxDeferredRanges {
+		decided := s.decideEntry(state.Position + 1)
 		if decided.Hold == eligibility.HoldSnapshotOpen {
-			break
+			return
 		}
-		state.Position++
-		if decided.action == actionIgnore {
-			continue
-		}
-		state.Deferred.add(state.Position)
-		if decided.action == actionDeliver && decided.isRecovered() && !state.Options.IncludeRecovered {
-			state.backlog.add(state.Position)
-		} else if s.applyDecision(state.Position, decided) {
-			return true
-		}
-	}
-	return false
-}
-
-func (s *selection) offerRetries() bool {
-	for {
-		sequence, retryTime := s.state.findNextRetry()
-		if sequence == 0 || retryTime > s.log.config.Clock() {
-			return false
-		}
-		if delete(s.state.retryTimes, sequence); s.offerEntry(sequence) {
-			return true
+		if state.Position++; decided.action != actionIgnore {
+			state.Deferred.add(state.Position)
+			s.enqueueEntry(decided)
 		}
 	}
 }
 
-// offerEntry decides on a deferred entry immediately before it is handed out.
-func (s *selection) offerEntry(sequence uint64) bool {
-	return s.applyDecision(sequence, s.log.decideEntry(s.state, sequence, s.log.config.Assess))
+func (s *selection) enqueueEntry(decided decision) {
+	if s.applyDecision(decided) {
+		isRecovered := decided.isRecovered() && !s.state.Options.IncludeRecovered
+		s.state.queues[s.log.findPriority(decided.entry, isRecovered)].add(decided.entry.Sequence)
+	}
 }
 
-// applyDecision leaves a deferred entry deferred, passes it, or makes it outstanding and returns true.
-func (s *selection) applyDecision(sequence uint64, decided decision) bool {
-	state := s.state
+// applyDecision returns true if a deferred entry can be handed out. Otherwise it leaves it deferred in no queue, or passes it.
+func (s *selection) applyDecision(decided decision) bool {
+	state, sequence := s.state, decided.entry.Sequence
 	switch decided.action {
-	case actionWait:
-		return false
 	case actionDeliver:
-		order := s.log.loadPayload(decided.describeOrder())
-		switch order.Unavailable {
-		case "":
-			s.startDelivery(order, decided.History)
-			return true
-		case client.PayloadDamaged:
-			state.hasDamagedEntry = true
-			return false
-		}
-		decided.skipReason = ReasonPruned
+		return true
+	case actionWait:
+		state.dequeueEntry(sequence)
+		return false
 	}
 	state.passEntry(decided.entry)
 	if decided.skipReason != "" && !state.Failed.contains(sequence) {
@@ -208,20 +198,34 @@ func (s *selection) applyDecision(sequence uint64, decided decision) bool {
 	return false
 }
 
-func (s *selection) startDelivery(order client.Order, history eligibility.History) {
-	state := s.state
-	s.earlierAttempts = state.DeferredAttempts[order.Sequence]
-	state.Outstanding, state.Attempt = order.Sequence, s.earlierAttempts+1
-	state.removeDeferred(order.Sequence)
-	if order.Recovered && s.earlierAttempts == 0 {
-		state.Attempt = uncertainAttempt + state.RestartCount
-	} else if history != eligibility.HistoryNew || order.Sequence <= state.UncertainThrough {
-		state.Attempt = max(state.Attempt, uncertainAttempt)
+// startDelivery makes a deferred entry outstanding. It returns false if the payload is unavailable.
+func (s *selection) startDelivery(decided decision) bool {
+	state, order := s.state, s.log.loadPayload(decided.describeOrder())
+	switch order.Unavailable {
+	case client.PayloadDamaged:
+		decided.action, state.hasDamagedEntry = actionWait, true
+	case client.PayloadPruned:
+		decided.action, decided.skipReason = actionSkip, ReasonPruned
 	}
+	if !s.applyDecision(decided) {
+		return false
+	}
+	s.earlierAttempts = state.DeferredAttempts[order.Sequence]
+	state.Outstanding, state.Attempt = order.Sequence, state.computeAttempt(decided)
+	state.removeDeferred(order.Sequence)
 	s.delivery = client.Delivery{Order: order, Attempt: state.Attempt}
-	// A recovered order is never a first attempt, so a backlog needs only the writes of its acknowledgements.
-	isRepeatable := order.Recovered && !order.OneShot && s.earlierAttempts == 0 && order.Sequence <= state.savedPosition
-	s.isSaveNeeded = s.isSaveNeeded || !isRepeatable
+	isReserved := s.log.findReservedEntry(state) == order.Sequence && s.earlierAttempts == 0 && state.Attempt <= state.Reservation.Attempt
+	s.isSaveNeeded, state.Reservation = s.isSaveNeeded || !isReserved, nil
+	return true
+}
+
+// computeAttempt returns the number of the next attempt at a deferred entry.
+func (s *consumerState) computeAttempt(decided decision) uint32 {
+	attempt := s.DeferredAttempts[decided.entry.Sequence] + 1
+	if decided.isRecovered() || decided.History != eligibility.HistoryNew || decided.entry.Sequence <= s.UncertainThrough {
+		return max(attempt, uncertainAttempt)
+	}
+	return attempt
 }
 
 // withdrawDelivery undoes startDelivery on a copy of the state, for an order that the consumer has not received.

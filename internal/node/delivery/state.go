@@ -37,14 +37,15 @@ type consumerState struct {
 	UncertainThrough uint64 `json:"uncertain_through,omitempty"`
 	// RecoveredThrough is the last entry that a lost state of this consumer may have covered.
 	RecoveredThrough uint64 `json:"recovered_through,omitempty"`
-	// RestartCount counts the consecutive starts at which entries were Deferred. Each may have lost an unsaved attempt at a recovered one.
-	RestartCount uint32 `json:"restart_count,omitempty"`
+	// Reservation is nil while an entry is Outstanding, and whenever the disk may have another one.
+	Reservation *reservation `json:"reservation,omitempty"`
 	results
 
-	// savedPosition is the Position that this process last wrote.
-	savedPosition uint64
-	// ready and backlog are the queues of Deferred entries that can be handed out: new and recovered ones.
-	ready, backlog sequenceSet
+	// isOutstandingAssumed means that Outstanding comes from a Reservation, so it may not have been the next order.
+	isOutstandingAssumed bool
+	// markedThrough is an entry up to which the store's marker is known to be synced.
+	markedThrough uint64
+	queues        entryQueues
 	// retryTimes has the monotonic time of the next attempt of each Deferred entry that failed.
 	retryTimes map[uint64]time.Duration
 	// isRescanDue means that one of the other Deferred entries may no longer wait.
@@ -63,8 +64,9 @@ func newConsumerState() *consumerState {
 // clone returns a copy that may be modified, apart from its Options. The methods of results copy what they modify.
 func (s *consumerState) clone() *consumerState {
 	copied := *s
-	for _, set := range []*sequenceSet{&copied.Deferred, &copied.Running, &copied.ready, &copied.backlog} {
-		*set = slices.Clone(*set)
+	copied.Deferred, copied.Running = slices.Clone(s.Deferred), slices.Clone(s.Running)
+	for priority, queue := range s.queues {
+		copied.queues[priority] = slices.Clone(queue)
 	}
 	copied.DeferredAttempts, copied.retryTimes = maps.Clone(s.DeferredAttempts), maps.Clone(s.retryTimes)
 	return &copied
@@ -74,7 +76,7 @@ func (s *consumerState) clone() *consumerState {
 func (s *consumerState) deferOutstanding() {
 	if s.Outstanding != 0 {
 		s.deferEntry(s.Outstanding, s.Attempt)
-		s.Outstanding, s.Attempt = 0, 0
+		s.Outstanding, s.Attempt, s.isOutstandingAssumed = 0, 0, false
 	}
 }
 
@@ -88,10 +90,16 @@ func (s *consumerState) deferEntry(sequence uint64, attempt uint32) {
 }
 
 func (s *consumerState) removeDeferred(sequence uint64) {
-	for _, set := range []*sequenceSet{&s.Deferred, &s.ready, &s.backlog} {
-		set.remove(sequence)
-	}
+	s.Deferred.remove(sequence)
 	delete(s.DeferredAttempts, sequence)
+	s.dequeueEntry(sequence)
+}
+
+// dequeueEntry makes a Deferred entry wait for the next rescan.
+func (s *consumerState) dequeueEntry(sequence uint64) {
+	for priority := range s.queues {
+		s.queues[priority].remove(sequence)
+	}
 	delete(s.retryTimes, sequence)
 }
 

@@ -120,11 +120,21 @@ func (s *Store) createMarker() error {
 }
 
 // advanceMarker renames the marker so that it covers every entry of the table. The next sync of the state directory makes
-// that durable. A consumer's state is written before it gets an order, so an append needs no second sync.
+// that durable. That precedes each handout to a consumer, so an append needs no second sync.
 func (s *Store) advanceMarker() error {
 	s.markerMutex.Lock()
 	defer s.markerMutex.Unlock()
 	return s.renameMarker()
+}
+
+// SyncMarker makes the marker durable, so that a later loss of any present entry starts a new epoch. It costs one sync.
+func (s *Store) SyncMarker() error {
+	return s.changeState("marker", func(string) error {
+		if err := s.advanceMarker(); err != nil {
+			return err
+		}
+		return s.config.FileSystem.SyncDirectory(s.stateDirectory)
+	})
 }
 
 // renameMarker is advanceMarker for the holder of s.markerMutex.

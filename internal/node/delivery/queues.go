@@ -1,0 +1,80 @@
+package delivery
+
+import (
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/node/store"
+)
+
+// maxRecentAge is how long before the newest order in the log an order of priorityRecent may be issued. It exceeds
+// record.MaxClockSkew plus the usual time for signing, so orders that are published together keep the order of the log.
+const maxRecentAge = 15 * time.Minute
+
+// The priorities of orders, highest first.
+const (
+	priorityRecent = iota
+	priorityOld
+	// priorityRecovered is the lowest because the device has probably acted on such an order already.
+	priorityRecovered
+	priorityCount
+)
+
+// entryQueues holds, for each priority, the deferred entries of a consumer that can be handed out.
+type entryQueues [priorityCount]sequenceSet
+
+func (q *entryQueues) contains(sequence uint64) bool {
+	return slices.ContainsFunc(q[:], func(queue sequenceSet) bool { return queue.contains(sequence) })
+}
+
+// findPriority compares issue times only, so it needs no clock.
+func (l *Log) findPriority(entry store.Entry, isRecovered bool) int {
+	switch {
+	case isRecovered:
+		return priorityRecovered
+	case l.FindNewestIssuedAt()-entry.IssuedAt > maxRecentAge.Milliseconds():
+		return priorityOld
+	}
+	return priorityRecent
+}
+
+// demoteOldEntries moves entries out of priorityRecent until its first one is still recent.
+func (l *Log) demoteOldEntries(queues *entryQueues) {
+	for sequence := range queues[priorityRecent].iterateElements() {
+		if entry, _ := l.store.GetEntry(sequence); l.findPriority(entry, false) == priorityRecent {
+			return
+		}
+		queues[priorityRecent].remove(sequence)
+		queues[priorityOld].add(sequence)
+	}
+}
+
+// findQueuedEntry returns the first entry of the highest priority, or one that must precede it. It returns 0 if queues is empty.
+func (l *Log) findQueuedEntry(queues *entryQueues) (sequence uint64) {
+	for _, queue := range queues {
+		for next := queue.findNext(0); next != 0; next = l.findPrerequisite(queues, next) {
+			sequence = next
+		}
+		if sequence != 0 {
+			break
+		}
+	}
+	return sequence
+}
+
+// findPrerequisite returns a queued entry that sequence must not overtake, or 0. The orders of one
+// subject keep the order of the log, since their effects need not commute. So do all one-shot commands.
+func (l *Log) findPrerequisite(queues *entryQueues, sequence uint64) uint64 {
+	entry, _ := l.store.GetEntry(sequence)
+	for _, queue := range queues {
+		for candidate := range queue.iterateElements() {
+			if candidate >= sequence {
+				break
+			}
+			if earlier, _ := l.store.GetEntry(candidate); earlier.Subject == entry.Subject || earlier.OneShot && entry.OneShot {
+				return candidate
+			}
+		}
+	}
+	return 0
+}

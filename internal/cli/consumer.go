@@ -94,7 +94,7 @@ func newConsumerExecCommand() *cobra.Command {
 			}
 			return flags.runConsumer(command, func(ctx context.Context, consumer *client.Consumer, logger *slog.Logger) error {
 				options.Command, options.Output, options.ErrorOutput = arguments, command.OutOrStdout(), command.ErrOrStderr()
-				options.Logger = logger
+				options.DataDirectory, options.ConsumerName, options.Logger = flags.dataDirectory, flags.name, logger
 				return exec.Run(ctx, consumer, options)
 			})
 		},

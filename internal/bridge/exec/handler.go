@@ -24,7 +24,7 @@ const (
 )
 
 // runAttempt returns why the handler failed, or "" if it exited with status 0.
-func runAttempt(delivery client.Delivery, options Options) (failure string) {
+func runAttempt(delivery client.Delivery, options Options, handlers *supervisor) (failure string) {
 	ctx, cancel := context.WithTimeout(context.Background(), options.Timeout)
 	defer cancel()
 	var errorTail tailBuffer
@@ -34,11 +34,9 @@ func runAttempt(delivery client.Delivery, options Options) (failure string) {
 	command.Stdout, command.Stderr = options.Output, io.MultiWriter(&errorTail, options.ErrorOutput)
 	setProcessGroup(command)
 	command.WaitDelay = pipeTimeout
-	if err := command.Start(); err != nil {
+	switch err := handlers.runHandler(command); {
+	case command.Process == nil:
 		return fmt.Sprint("start the handler: ", err)
-	}
-	err := command.Wait()
-	switch {
 	case command.ProcessState != nil && command.ProcessState.Success():
 		return ""
 	case errors.Is(ctx.Err(), context.DeadlineExceeded):

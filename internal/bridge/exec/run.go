@@ -25,6 +25,8 @@ const (
 
 // Options describes the executable and the limits of its attempts.
 type Options struct {
+	// DataDirectory and ConsumerName identify the consumer among the processes of this machine.
+	DataDirectory, ConsumerName string
 	// Command is the executable and its arguments. No shell is involved.
 	Command []string
 	// Timeout limits one attempt. The handler's process group is then killed.
@@ -41,6 +43,7 @@ type Options struct {
 type runner struct {
 	consumer *client.Consumer
 	options  Options
+	handlers *supervisor
 	// stop ends the loop with an error.
 	stop context.CancelCauseFunc
 	// slots has an element for each attempt in progress.
@@ -53,9 +56,13 @@ type runner struct {
 // Run handles orders until ctx ends. Running handlers are allowed to finish.
 // If the executable cannot be started, that is a failed attempt.
 func Run(ctx context.Context, consumer *client.Consumer, options Options) error {
+	handlers, err := startSupervisor(ctx, options)
+	if err != nil {
+		return err
+	}
+	defer handlers.releaseLock()
 	ctx, stop := context.WithCancelCause(ctx)
-	r := &runner{consumer: consumer, options: options, stop: stop, slots: make(chan struct{}, options.Concurrency)}
-	var err error
+	r := &runner{consumer: consumer, options: options, handlers: handlers, stop: stop, slots: make(chan struct{}, options.Concurrency)}
 	for err == nil {
 		err = r.handleNextOrder(ctx)
 	}
@@ -72,7 +79,7 @@ func (r *runner) handleNextOrder(ctx context.Context) error {
 		return err
 	}
 	failures := make(chan string, 1)
-	r.background.Go(func() { failures <- runAttempt(delivery, r.options) })
+	r.background.Go(func() { failures <- runAttempt(delivery, r.options, r.handlers) })
 	select {
 	case failure := <-failures:
 		return r.finishAttempt(ctx, delivery, failure)

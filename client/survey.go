@@ -75,7 +75,7 @@ const (
 type OrderResult struct {
 	Count int          `json:"count"`
 	State ReceiptState `json:"state"`
-	// Reason explains the states failed, skipped, held and pending, as far as the receipt has room.
+	// Reason explains the states stored, failed, skipped, held and pending, as far as the receipt has room.
 	Reason string `json:"reason,omitempty"`
 }
 
@@ -137,3 +137,11 @@ func (c *Client) scanUpdates(ctx context.Context, request SurveyRequest, handle 
 		}
 	}
 }
+
+// The values of OrderResult.Reason that have a fixed meaning.
+const (
+	// ReasonNoConsumer accompanies ReceiptStored at a station that has no consumer at all.
+	ReasonNoConsumer = "no consumer"
+	// ReasonSuperseded accompanies ReceiptSkipped if the station knows a later order of the subject.
+	ReasonSuperseded = "superseded"
+)

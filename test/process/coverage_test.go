@@ -136,6 +136,29 @@ func TestCoverageWaitsForAConsumerThatHasYetToAct(t *testing.T) {
 	}
 }
 
+func TestCoverageOfWipedStationWithoutConsumer(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	station, ctx := c.Peers[3], newContext(t, catchUpDeadline)
+	command, superseded, current := c.publishSirenCommand(), c.publishText("intake/14", "open"), c.publishText("intake/14", "close")
+	c.waitForConvergence(liveDeadline)
+	c.wipePeer(station)
+	requireSuccess(t, station.Start(ctx))
+	c.waitForConvergence(catchUpDeadline)
+	for expected, orders := range map[string][]credentials.Order{
+		"skipped: recovered one-shot command": {command}, "skipped: superseded": {superseded}, "stored: no consumer": {superseded, current},
+	} {
+		options := coverage.Options{AwaitsConsumers: true}
+		for _, order := range orders {
+			options.OrderIDs = append(options.OrderIDs, order.ID.String())
+		}
+		report := c.surveyUntil(options, func(report *coverage.Report) bool { return report.Finished })
+		if row := report.Stations[3]; string(row.State)+": "+row.Detail != expected || (report.CheckGoal(false) == nil) != (row.State == coverage.StateStored) {
+			t.Errorf("the station is %+v, error %v, expected %q", row, report.CheckGoal(false), expected)
+		}
+	}
+}
+
 // BenchmarkCoverageOfABatch runs the command for 50 orders at 200 stations, without loss. Use -benchtime 5x, for the rate limit.
 func BenchmarkCoverageOfABatch(b *testing.B) {
 	c := enrollProgram(b, localcluster.Options{Executable: executable, PeerCount: 200})

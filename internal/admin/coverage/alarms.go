@@ -7,37 +7,44 @@ import (
 	"marrowbasin.example/quorumcast/client"
 )
 
+type evaluatedReceipt struct {
+	*receipt
+	*evaluation
+}
+
 // conditions lists the alarms of a station, with the text that follows their count in Report.Alarms.
 var conditions = []struct {
 	name, description string
-	isRaised          func(*Survey, *receipt) bool
+	isRaised          func(*Survey, *evaluatedReceipt) bool
 }{
 	{"fork", "have seen a fork of the chain, or follow another branch; confirm the true chain with the administrators and pin it there",
-		func(_ *Survey, r *receipt) bool { return r.ForkAlarm || r.OtherBranch }},
+		func(_ *Survey, r *evaluatedReceipt) bool { return r.ForkAlarm || r.OtherBranch }},
 	{"old_generation", "are on an older generation than this peer",
-		func(s *Survey, r *receipt) bool { return r.Generation < s.status.Generation }},
+		func(s *Survey, r *evaluatedReceipt) bool { return r.Generation < s.status.Generation }},
 	{"new_generation", "are on a newer generation than this peer",
-		func(s *Survey, r *receipt) bool { return r.Generation > s.status.Generation }},
+		func(s *Survey, r *evaluatedReceipt) bool { return r.Generation > s.status.Generation }},
 	{"unsealed_orders", "hold orders that missed the seal of a rotation; 'quorumcast status' lists them there",
-		func(_ *Survey, r *receipt) bool { return r.UnsealedAlarm }},
+		func(_ *Survey, r *evaluatedReceipt) bool { return r.UnsealedAlarm }},
 	{"disk", "cannot write to their disk",
-		func(_ *Survey, r *receipt) bool { return r.DiskAlarm }},
+		func(_ *Survey, r *evaluatedReceipt) bool { return r.DiskAlarm }},
 	{"recovering", "started on an empty or restored disk, and are still recovering; 'quorumcast status' there says what they wait for",
-		func(_ *Survey, r *receipt) bool { return r.RecoveringAlarm }},
+		func(_ *Survey, r *evaluatedReceipt) bool { return r.RecoveringAlarm }},
+	{"no_consumer", "are targeted by name or group but have no consumer, so nothing acts on the order; start their consumers",
+		func(_ *Survey, r *evaluatedReceipt) bool { return r.isConsumerExpected }},
 	{"successor_overdue", "know of a later order with the same subject, whose payload is overdue",
-		func(_ *Survey, r *receipt) bool { return r.SuccessorOverdueAlarm }},
+		func(_ *Survey, r *evaluatedReceipt) bool { return r.SuccessorOverdueAlarm }},
 	{"cloned_identity", "share their key with another device, for which their receipt says nothing; enroll one of the two again",
-		func(_ *Survey, r *receipt) bool { return r.ClonedAlarm }},
+		func(_ *Survey, r *evaluatedReceipt) bool { return r.ClonedAlarm }},
 	{"not_current", "have no recent checkpoint of a witness, so they may lack newer orders",
-		func(_ *Survey, r *receipt) bool { return r.NotCurrentAlarm }},
+		func(_ *Survey, r *evaluatedReceipt) bool { return r.NotCurrentAlarm }},
 	{"earlier_orders", "hold what was surveyed, but not the same orders of the 24 hours before it as this peer",
-		func(s *Survey, r *receipt) bool {
+		func(s *Survey, r *evaluatedReceipt) bool {
 			return s.latest.Earlier != nil && r.Earlier != *s.latest.Earlier &&
 				!slices.ContainsFunc(*r.sharedResults, func(result client.OrderResult) bool { return result.State == client.ReceiptMissing })
 		}},
 }
 
-func (s *Survey) listStationAlarms(signed *receipt) (names []string) {
+func (s *Survey) listStationAlarms(signed *evaluatedReceipt) (names []string) {
 	for _, condition := range conditions {
 		if condition.isRaised(s, signed) {
 			names = append(names, condition.name)

@@ -88,6 +88,9 @@ func (r *Report) WriteTable(output io.Writer, listsAll bool) error {
 	if r.Targeted != r.Counts {
 		fmt.Fprintf(table, "Targeted: %d of those, %s\n", r.Targeted.Total, r.Targeted.formatStates())
 	}
+	if r.NoConsumerCount > 0 {
+		fmt.Fprintf(table, "Without any consumer: %d of the targeted stations\n", r.NoConsumerCount)
+	}
 	return cmp.Or(table.Flush(), buffer.Flush())
 }
 

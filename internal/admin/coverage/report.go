@@ -30,6 +30,8 @@ type Report struct {
 	Counts   Counts  `json:"counts"`
 	Targeted Counts  `json:"targeted_counts"`
 	Orders   []Order `json:"orders"`
+	// NoConsumerCount is the number of targeted stations at which an order is only stored because they have no consumer.
+	NoConsumerCount int `json:"no_consumer_count"`
 	// Versions is the number of receipts that state each version of the program.
 	Versions map[string]int `json:"versions"`
 	// Regions is sorted by name, and Stations is in the roster's order.
@@ -49,6 +51,7 @@ type Order struct {
 	Counts Counts `json:"counts"`
 	// isKnown is true if the operator's peer holds the order.
 	isKnown bool
+	source  *client.Order
 }
 
 func (o *Order) formatShortID() string { return fmt.Sprintf("%.12s", o.ID) }
@@ -115,7 +118,7 @@ func (s *Survey) buildReport(orders []client.Order, devices []*roster.Device, st
 	resultIndexes := make([]int, len(orders))
 	for index, order := range orders {
 		missedSeal := slices.Contains(status.UnsealedOrders, order.ID)
-		report.Orders = append(report.Orders, Order{ID: order.ID, Subject: order.Subject, TargetGroups: order.TargetGroups, MissedSeal: missedSeal, isKnown: order.Sequence != 0})
+		report.Orders = append(report.Orders, Order{ID: order.ID, Subject: order.Subject, TargetGroups: order.TargetGroups, MissedSeal: missedSeal, isKnown: order.Sequence != 0, source: &orders[index]})
 		report.MissedSeal = report.MissedSeal || missedSeal
 		resultIndexes[index], _ = slices.BinarySearch(s.sortedIDs, order.ID)
 	}
@@ -135,7 +138,7 @@ func (s *Survey) buildReport(orders []client.Order, devices []*roster.Device, st
 		}
 		if signed != nil {
 			station.Generation, station.Version, station.Signed = signed.Generation, signed.Version, signed.Signed
-			station.ForkAlarm, station.Alarms = signed.ForkAlarm || signed.OtherBranch, s.listStationAlarms(signed)
+			station.ForkAlarm, station.Alarms = signed.ForkAlarm || signed.OtherBranch, s.listStationAlarms(&evaluatedReceipt{signed, evaluated})
 			report.Versions[signed.Version]++
 		}
 		report.Stations[index] = station
@@ -167,6 +170,9 @@ func (r *Report) addCounts(evaluated *evaluation) {
 	r.Counts.addStations(evaluated.state, evaluated.stationCount)
 	if len(evaluated.results) > 0 {
 		r.Targeted.addStations(evaluated.state, evaluated.stationCount)
+	}
+	if evaluated.hasNoConsumer {
+		r.NoConsumerCount += evaluated.stationCount
 	}
 	for _, result := range evaluated.results {
 		for _, index := range result.Orders {

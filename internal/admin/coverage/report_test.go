@@ -89,6 +89,43 @@ func TestBatchReportAssignsEachResultToItsOrder(t *testing.T) {
 	}
 }
 
+func TestSupersededOrderIsJudgedByItsSuccessorInTheReport(t *testing.T) {
+	earlier := client.Order{Sequence: 1, ID: "a", Subject: "gate", Generation: 1}
+	for name, test := range map[string]struct {
+		other      client.Order
+		otherState client.ReceiptState
+		expected   State
+	}{
+		"applied successor": {client.Order{Subject: "gate", Generation: 2}, client.ReceiptApplied, StateApplied},
+		"failed successor":  {client.Order{Subject: "gate", Generation: 2}, client.ReceiptFailed, StateFailed},
+		"missing successor": {client.Order{Subject: "gate", Generation: 2}, client.ReceiptMissing, StateUnconfirmed},
+		"skipped successor": {client.Order{Subject: "gate", Generation: 2}, client.ReceiptSkipped, StateSkipped},
+		"predecessor":       {client.Order{Subject: "gate"}, client.ReceiptApplied, StateSkipped},
+		"other subject":     {client.Order{Subject: "pump", Generation: 2}, client.ReceiptApplied, StateSkipped},
+		"one-shot command":  {client.Order{Subject: "gate", Generation: 2, OneShot: true}, client.ReceiptApplied, StateSkipped},
+		"other target":      {client.Order{Subject: "gate", Generation: 2, TargetGroups: []string{"group-2"}}, client.ReceiptUntargeted, StateSkipped},
+	} {
+		test.other.Sequence, test.other.ID = 2, "b"
+		s := newSurvey(newTestRoster(t, 1), []client.Order{earlier, test.other}, client.Status{}, Options{})
+		s.applyUpdate(client.SurveyUpdate{Receipts: []client.Receipt{{Serial: 1, Results: []client.OrderResult{
+			{Count: 1, State: client.ReceiptSkipped, Reason: client.ReasonSuperseded}, {Count: 1, State: test.otherState, Reason: client.ReasonSuperseded},
+		}}}})
+		if report := s.BuildReport(); report.Stations[0].State != test.expected || (report.CheckGoal(true) == nil) != (test.expected == StateApplied) {
+			t.Errorf("%s: state %s, error %v, expected %s", name, report.Stations[0].State, report.CheckGoal(true), test.expected)
+		}
+	}
+}
+
+func TestStationWithoutConsumerIsReported(t *testing.T) {
+	for expectedAlarmCount, targets := range [][]string{nil, {"group-1"}} {
+		s := newSurvey(newTestRoster(t, 1), []client.Order{newTestOrder("a", targets...), newTestOrder("b")}, client.Status{}, Options{})
+		s.applyUpdate(client.SurveyUpdate{Receipts: []client.Receipt{{Serial: 1, Results: []client.OrderResult{{Count: 2, State: client.ReceiptStored, Reason: client.ReasonNoConsumer}}}}})
+		if report := s.BuildReport(); report.NoConsumerCount != 1 || report.Stations[0].Detail != "no consumer" || len(report.Alarms) != expectedAlarmCount {
+			t.Errorf("targets %q: report %+v, expected one station without a consumer and %d alarms", targets, report, expectedAlarmCount)
+		}
+	}
+}
+
 func TestReceiptDoesNotConfirmTheSpareThatReplacedItsDevice(t *testing.T) {
 	s := newSurvey(newTestRoster(t, 1), []client.Order{newTestOrder("a")}, client.Status{}, Options{})
 	s.addReceipt(1, "1.0", client.ReceiptApplied)

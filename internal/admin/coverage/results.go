@@ -72,6 +72,9 @@ type evaluation struct {
 	// results covers the orders that target the station, worst first.
 	results      []Result
 	stationCount int
+	// hasNoConsumer means that an order is stored for lack of any consumer, and isConsumerExpected that one such order has
+	// explicit targets. An order to every device also reaches relays and tablets, which need no consumer.
+	hasNoConsumer, isConsumerExpected bool
 }
 
 // evaluateEvidence finds the state of orders[i] at resultIndexes[i] of a receipt.
@@ -88,6 +91,12 @@ func evaluateEvidence(known evidence, orders []Order, resultIndexes []int) *eval
 		if stated != nil {
 			state, detail, isTargeted = interpretResult(stated[resultIndexes[index]], isTargeted, orders[index].isKnown)
 		}
+		if state == StateSkipped && detail == client.ReasonSuperseded && hasSuccessor(orders, index, *known.isTargeted) {
+			state, detail = StateSuperseded, ""
+		}
+		if state == StateStored && detail == client.ReasonNoConsumer {
+			e.hasNoConsumer, e.isConsumerExpected = true, e.isConsumerExpected || len(orders[index].TargetGroups) > 0
+		}
 		if isTargeted {
 			e.addOrder(index, state, detail)
 		} else if state.Rank() <= e.state.Rank() {
@@ -96,11 +105,27 @@ func evaluateEvidence(known evidence, orders []Order, resultIndexes []int) *eval
 	}
 	slices.SortStableFunc(e.results, func(a, b Result) int { return cmp.Compare(a.State.Rank(), b.State.Rank()) })
 	if len(e.results) > 0 {
-		if e.state, e.detail = e.results[0].State, e.results[0].Detail; len(orders) > 1 && stated != nil {
+		if e.state, e.detail = e.results[0].State, e.results[0].Detail; len(orders) > 1 && stated != nil && e.state.NeedsAttention() {
 			e.detail = describeExceptions(e.results, orders)
 		}
 	}
 	return e
+}
+
+// hasSuccessor reports whether one of the orders for which isTargeted is true supersedes orders[index].
+func hasSuccessor(orders []Order, index int, isTargeted []bool) bool {
+	for otherIndex := range orders {
+		if isTargeted[otherIndex] && isSuccessor(orders[otherIndex].source, orders[index].source) {
+			return true
+		}
+	}
+	return false
+}
+
+// isSuccessor reports whether later supersedes earlier at a station that both target.
+func isSuccessor(later, earlier *client.Order) bool {
+	return later.Subject == earlier.Subject && later.Subject != "" && !later.OneShot && !earlier.OneShot &&
+		cmp.Or(cmp.Compare(later.Generation, earlier.Generation), later.IssuedAt.Compare(earlier.IssuedAt.Time), strings.Compare(later.ID, earlier.ID)) > 0
 }
 
 // interpretResult counts a station as targeted if either the roster or the station says so.
@@ -113,8 +138,10 @@ func interpretResult(result *client.OrderResult, isTargetedInRoster, isOrderKnow
 			return StateSkipped, "its certificate lacks a group that the roster gives it; install the current certificate", true
 		}
 		return StateStored, "", false
-	case client.ReceiptStored, client.ReceiptApplied:
-		return State(result.State), "", true
+	case client.ReceiptStored:
+		return StateStored, result.Reason, true
+	case client.ReceiptApplied:
+		return StateApplied, "", true
 	default:
 		return State(result.State), cmp.Or(result.Reason, "survey this order alone for the reason"), true
 	}

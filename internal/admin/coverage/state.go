@@ -18,12 +18,14 @@ const (
 	StateSkipped     State = "skipped"
 	StateHeld        State = "held"
 	StatePending     State = "pending"
+	// StateSuperseded is that of an order that the station skipped for a later order of the same report, by which it is judged.
+	StateSuperseded State = "superseded"
 	// StateRevoked is that of a station whose key the administrators have revoked. It is not asked.
 	StateRevoked State = "revoked"
 )
 
 // statesBySeverity starts with the worst state.
-var statesBySeverity = []State{StateFailed, StateSkipped, StateUnconfirmed, StateHeld, StatePending, StateStored, StateApplied, StateRevoked}
+var statesBySeverity = []State{StateFailed, StateSkipped, StateUnconfirmed, StateHeld, StatePending, StateStored, StateApplied, StateSuperseded, StateRevoked}
 
 // Rank is lower for a worse state.
 func (s State) Rank() int { return slices.Index(statesBySeverity, s) }
@@ -41,6 +43,7 @@ type Counts struct {
 	Skipped     int `json:"skipped"`
 	Held        int `json:"held"`
 	Pending     int `json:"pending"`
+	Superseded  int `json:"superseded"`
 	Revoked     int `json:"revoked"`
 }
 
@@ -59,6 +62,8 @@ func (c *Counts) getCounter(state State) *int {
 		return &c.Held
 	case StatePending:
 		return &c.Pending
+	case StateSuperseded:
+		return &c.Superseded
 	case StateRevoked:
 		return &c.Revoked
 	default:
@@ -72,12 +77,14 @@ func (c *Counts) addStations(state State, count int) {
 }
 
 // CountExceptions returns the number of stations whose states need attention.
-func (c *Counts) CountExceptions() int { return c.Total - c.Stored - c.Applied - c.Revoked }
+func (c *Counts) CountExceptions() int {
+	return c.Total - c.Stored - c.Applied - c.Superseded - c.Revoked
+}
 
 // listShownStates returns the four usual states, and the others as far as they occur.
 func listShownStates(counts ...Counts) []State {
 	states := []State{StateUnconfirmed, StateStored, StateApplied, StateFailed}
-	for _, state := range []State{StateSkipped, StateHeld, StatePending, StateRevoked} {
+	for _, state := range []State{StateSkipped, StateHeld, StatePending, StateSuperseded, StateRevoked} {
 		if slices.ContainsFunc(counts, func(c Counts) bool { return *c.getCounter(state) > 0 }) {
 			states = append(states, state)
 		}

@@ -30,12 +30,12 @@ func TestConsumersActWronglyWithoutTheCoresAssessment(t *testing.T) {
 	}
 }
 
-// The order's append takes one sync, and the consumer's state two.
+// The order's append takes one sync. The handout of a setpoint takes another, for the marker.
 func TestLatencyIncludesTheConsumersSyncs(t *testing.T) {
 	description := buildFleet(3, 1, scenario.NewPublishEvent(1, "wired", 1, scenario.NewStream(1, 100)))
 	description.Loss, description.Groups[1].FsyncMilliseconds = scenario.NewLoss(0), 1000
-	if latency := finishRun(t, newSimulation(t, description, Options{})).FindGroup("cellular").Small.Max; latency < 3000 || latency > 3900 {
-		t.Errorf("latency is %g ms, expected three syncs of 1000 ms and the path's delay", latency)
+	if latency := finishRun(t, newSimulation(t, description, Options{})).FindGroup("cellular").Small.Max; latency < 2000 || latency > 2900 {
+		t.Errorf("latency is %g ms, expected two syncs of 1000 ms and the path's delay", latency)
 	}
 }
 

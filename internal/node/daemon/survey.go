@@ -96,7 +96,7 @@ func describeReceipt(serial uint32, receipt *survey.Receipt, chain *record.Chain
 	}
 	if first := described.Results[0]; len(described.Results) == 1 && first.Count == 1 {
 		described.State, described.Reason = first.State, first.Reason
-		if first.State == client.ReceiptPending || first.State == client.ReceiptUntargeted {
+		if first.State == client.ReceiptStored || first.State == client.ReceiptPending || first.State == client.ReceiptUntargeted {
 			described.State, described.Reason = client.ReceiptStored, ""
 		}
 	}

@@ -11,7 +11,7 @@ import (
 
 // The reasons that Consumers.FindResult gives with eligibility.OutcomeSkipped.
 const (
-	ReasonSuperseded       = "superseded"
+	ReasonSuperseded       = client.ReasonSuperseded
 	ReasonSuccessorOverdue = "successor overdue"
 	ReasonExpired          = "expired"
 	ReasonRecovered        = "recovered one-shot command"

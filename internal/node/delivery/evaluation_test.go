@@ -108,7 +108,7 @@ func TestEveryTargetedOrderHasAnOutcome(t *testing.T) {
 	applied, latest := newOrder("close", record.Header{Subject: "intake", IssuedAt: 1}), newOrder("half", record.Header{Subject: "intake", IssuedAt: 2})
 	unmatched, untargeted := newOrder("siren", record.Header{}), newOrder("notice", record.Header{TargetGroups: []string{"tablets"}})
 	d.deliverOrders(early)
-	d.expectOutcome(early, eligibility.OutcomeStored, "")
+	d.expectOutcome(early, eligibility.OutcomeStored, client.ReasonNoConsumer)
 	d.openConsumer("valve", client.ConsumerOptions{Subjects: []string{"intake*"}, StartAtEnd: true})
 	d.deliverOrders(skipped, applied, unmatched, untargeted)
 	d.expectPayloads("valve", "close")

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -40,7 +41,7 @@ func (c *Consumers) FindResult(id record.OrderID, assess eligibility.Assessor) (
 	rank, reason := rankNoMatch, ReasonNoMatch
 	if len(states) == 0 {
 		if rank, reason = c.log.rankOutcome("", newConsumerState(), entry.Sequence, assess); rank == rankPending {
-			rank = rankAcknowledged
+			rank, reason = rankAcknowledged, client.ReasonNoConsumer
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(states)) {
@@ -71,10 +72,10 @@ func (l *Log) rankOutcome(name string, state *consumerState, sequence uint64, as
 	switch {
 	case decided.action == actionIgnore:
 		return rankNoMatch, ReasonNoMatch
-	case hasPassed && sequence <= state.ForgottenThrough && skipReason != ReasonRecovered:
-		return rankAcknowledged, ""
 	case skipReason != "":
 		return rankSkipped, skipReason
+	case hasPassed && sequence <= state.ForgottenThrough:
+		return rankAcknowledged, ""
 	case hasPassed:
 		return rankPassed, ReasonPassed
 	case decided.Hold != eligibility.HoldNone:

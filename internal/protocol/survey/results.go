@@ -38,7 +38,7 @@ const (
 	StateUntargeted
 )
 
-func (s State) hasReason() bool { return s >= StateFailed && s <= StatePending }
+func (s State) hasReason() bool { return s == StateStored || s >= StateFailed && s <= StatePending }
 
 // isSettled reports whether the device waits for nothing that would change the state.
 func (s State) isSettled() bool { return s != StateMissing && s != StateHeld && s != StatePending }
@@ -47,7 +47,7 @@ func (s State) isSettled() bool { return s != StateMissing && s != StateHeld && 
 type Result struct {
 	Count int
 	State State
-	// Reason is empty for StateMissing, StateStored, StateApplied and StateUntargeted, and if the receipt had no room for it.
+	// Reason is empty for StateMissing, StateApplied and StateUntargeted, and if the receipt had no room for it.
 	Reason string
 }
 

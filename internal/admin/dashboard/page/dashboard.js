@@ -3,7 +3,7 @@
 const refreshMilliseconds = 1000;
 const maxVersionCount = 10;
 // states starts with the worst. The others than usualStates are shown only where they occur.
-const states = ["failed", "skipped", "unconfirmed", "held", "pending", "stored", "applied", "revoked"];
+const states = ["failed", "skipped", "unconfirmed", "held", "pending", "stored", "applied", "superseded", "revoked"];
 const usualStates = ["failed", "unconfirmed", "stored", "applied"];
 const formatCount = (count) => count.toLocaleString("en-US");
 const formatQuantity = (count, noun) => `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
@@ -105,7 +105,8 @@ function renderSummary(view) {
   setText("title", describeSelection(view));
   setText("outdated", view.outdated ? "Newer orders exist, and these figures say nothing about them." : "");
   setText("queue", view.queued ? `Waiting for a survey${view.wait_reason ? `: ${view.wait_reason}` : ""}.` : "");
-  setText("progress", describeProgress(view));
+  const noConsumerCount = view.survey?.no_consumer_count;
+  setText("progress", describeProgress(view) + (noConsumerCount > 0 ? ` Without any consumer: ${formatQuantity(noConsumerCount, "targeted station")}.` : ""));
   const otherCount = (view.batches ?? []).reduce((sum, batch) => sum + (batch.selected ? 0 : batch.exception_count), 0);
   setText("other-exceptions", otherCount > 0 ? `Attention is also needed for ${formatQuantity(otherCount, "other order")} in the history.` : "");
   const shownStates = counts ? [...states.filter((state) => counts[state] > 0 || usualStates.includes(state)), "total"] : [];
@@ -187,5 +188,6 @@ function handleClick(button) {
 
 document.addEventListener("click", ({ target }) => target.closest("button") && handleClick(target.closest("button")));
 document.addEventListener("input", () => refreshView());
-getElement("filter").append(...states.map((state) => createElement("option", { value: state }, state[0].toUpperCase() + state.slice(1))));
+// Only an order can be superseded, not a station.
+getElement("filter").append(...states.filter((state) => state !== "superseded").map((state) => createElement("option", { value: state }, state[0].toUpperCase() + state.slice(1))));
 refreshPeriodically();

@@ -49,12 +49,13 @@ func (c *checker) checkActuation(observed event, peer *peerHistory, disk *diskHi
 }
 
 func (c *checker) reportUnlessOutsideAssumption(rule string, observed event, previous *actuation) {
-	if c.isOutsideAssumption(previous.order.ID, c.disks[[2]int{observed.Peer, observed.Disk}], previous.disk) {
-		c.outsideAssumptionCount++
-		return
-	}
-	c.reportViolation(rule, observed, "received order %.8s as attempt %d, after order %.8s on disk %d",
+	found := newViolation(rule, observed, "received order %.8s as attempt %d, after order %.8s on disk %d",
 		observed.Entry.ID, observed.Entry.Attempt, previous.order.ID, previous.disk)
+	if c.isOutsideAssumption(previous.order.ID, c.disks[[2]int{observed.Peer, observed.Disk}], previous.disk) {
+		c.outsideAssumption = append(c.outsideAssumption, found)
+	} else {
+		c.violations = append(c.violations, found)
+	}
 }
 
 // checkExpiry accepts expiry_unknown only from a peer that was cut off lately, since the control room always answers.

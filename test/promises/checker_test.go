@@ -46,8 +46,8 @@ type verdict struct {
 	violations []violation
 	// times has one element for each downlink rate in kbit/s. Rate 0 stands for the links without a limit.
 	times map[float64]deliveryTimes
-	// outsideAssumptionCount counts the repeated and reverted orders that the assumption of recovery does not cover.
-	outsideAssumptionCount int
+	// outsideAssumption lists the repeated and reverted orders that the assumption of recovery does not cover.
+	outsideAssumption []violation
 }
 
 // diskHistory is what clients observed between two replacements of one peer's disk.
@@ -69,6 +69,11 @@ type diskHistory struct {
 
 func (d *diskHistory) isOnline(start, end time.Duration) bool {
 	return slices.ContainsFunc(d.intervals, func(i onlineInterval) bool { return i.start <= start && end <= i.end })
+}
+
+func (d *diskHistory) holdsOrder(id string, at time.Duration) bool {
+	seenAt, isSeen := d.seenAt[id]
+	return isSeen && seenAt <= at
 }
 
 func (d *diskHistory) isRecovering(at time.Duration) bool { return d.disk > 0 && at < d.recoveredAt }
@@ -126,8 +131,12 @@ func checkHistory(events []event) verdict {
 }
 
 func (c *checker) reportViolation(rule string, at event, format string, arguments ...any) {
+	c.violations = append(c.violations, newViolation(rule, at, format, arguments...))
+}
+
+func newViolation(rule string, at event, format string, arguments ...any) violation {
 	location := fmt.Sprintf("%.3f s, peer %d, disk %d: ", at.Time.Seconds(), at.Peer, at.Disk)
-	c.violations = append(c.violations, violation{rule, location + fmt.Sprintf(format, arguments...)})
+	return violation{rule, location + fmt.Sprintf(format, arguments...)}
 }
 
 func (c *checker) getHistories(observed event) (*peerHistory, *diskHistory) {

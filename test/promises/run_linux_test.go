@@ -256,12 +256,15 @@ func reportVerdict(t *testing.T, events []event, result verdict) {
 			t.Errorf("%s: %s", found.rule, found.message)
 		}
 	}
+	for _, found := range result.outsideAssumption {
+		t.Logf("outside the assumption of recovery: %s: %s", found.rule, found.message)
+	}
 	for _, observed := range events {
 		eventCounts[observed.Kind]++
 	}
 	t.Logf("%d orders (%d adopted), %d faults, %d forgeries, %d replays, %d handed to consumers, %d outside the assumption; violations %v",
 		eventCounts[kindSigned], eventCounts[kindAdopted], eventCounts[kindOffline], eventCounts[kindForged], eventCounts[kindReplayed],
-		eventCounts[kindHanded], result.outsideAssumptionCount, violationCounts)
+		eventCounts[kindHanded], len(result.outsideAssumption), violationCounts)
 	for _, downlinkKbit := range slices.Sorted(maps.Keys(result.times)) {
 		linkName, times := "fast links", result.times[downlinkKbit]
 		if downlinkKbit > 0 {

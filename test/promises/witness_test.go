@@ -24,14 +24,19 @@ func (c *checker) countWitnesses(askingIndex int, isMatch func(*diskHistory) boo
 }
 
 // isOutsideAssumption reports whether the log on disk is newer than disk number heldDisk, and enough witnesses
-// to close a snapshot lacked the order id when that log began.
+// to close a snapshot lacked the order id when that log began. A witness that had lost its own log by then
+// cannot close a snapshot before it has recovered, and then has what the control room held at its start.
 func (c *checker) isOutsideAssumption(id string, disk *diskHistory, heldDisk int) bool {
 	if disk == nil || disk.disk <= heldDisk {
 		return false
 	}
 	holderCount, totalCount := c.countWitnesses(disk.peer, func(witness *diskHistory) bool {
-		seenAt, isSeen := witness.seenAt[id]
-		return isSeen && seenAt <= disk.startedAt && disk.startedAt < witness.replacedAt
+		if witness.replacedAt <= disk.startedAt || witness.disk > 0 && c.findPreviousDisk(witness).replacedAt > disk.startedAt {
+			return false
+		}
+		hasLostLog := witness.isRecovering(disk.startedAt) && !witness.mayBeIntact
+		return witness.holdsOrder(id, disk.startedAt) ||
+			hasLostLog && c.disks[[2]int{controlRoomIndex, 0}].holdsOrder(id, min(witness.startedAt, disk.startedAt))
 	})
 	return 2*(totalCount-holderCount) > totalCount || disk.mayBeIntact && c.isOutsideAssumption(id, c.findPreviousDisk(disk), heldDisk)
 }

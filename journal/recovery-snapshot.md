@@ -43,12 +43,22 @@ links, 16 then skipped a new command, mostly because one witness had been paused
 1 of 100 remained. There a paused witness read a request 35 s late, so the stated age was too low. It now drops requests for a second after a suspension.
 
 **Wrong guess:** that "all have answered, recovering or not" is safe as it stands. A spur whose only witness was wiped with it got an empty
-listing and repeated a command, which the earlier recovery had prevented. A recovering witness now sends only its bound, except to
+listing and repeated a command, which the earlier recovery had prevented. A recovering witness now lists nothing below its own bound, except to
 its own witnesses. Three wiped peers that each name only the next one wait for each other, and need `recovery close`.
 
 Other faults that the simulated consumers found, in 8 of 200 schedules: a recovering witness counted its own address as a
 silent witness, a link to a witness was closed before its first question, and two neighbors with wrong clocks expired every
 command at a peer without witnesses. After those fixes, 1,000 schedules passed.
+
+## Independent review
+
+| Finding | Fix |
+|---|---|
+| One witness address that returned under three certificates closed the snapshot alone | One answer for each address and each key |
+| A witness that merely lacked an old command outvoted those that could not date it, so it came again as `attempt` 2 | Commands that came later are listed as such, and only that counts |
+| The first clock sample decided an expiry although it disagreed with the device's clock | The hold lasts until the clocks agree or enough have answered |
+| A new command that was signed 19 days earlier waited 155 s for listing pages on UHF | The rejected question for each order is now used for such live orders |
+| A recovering witness first listed nothing at all, so a new order waited 41 s for that witness's backlog | It lists down to its own bound at once |
 
 ## Times
 

@@ -140,3 +140,18 @@ func TestRotationIsConfirmed(t *testing.T) {
 		t.Errorf("%+v, expected a confirmation and a witness with the rotation", confirmation)
 	}
 }
+
+func TestOneWitnessCannotConfirmAlone(t *testing.T) {
+	f := newTestFleet(t, 1)
+	publisher, witnesses, neighbors := f.addPublisher(cellularClass)
+	witnesses[0].filterIncoming = func(l *link.Link, kind wire.Kind, body []byte) bool {
+		if kind == witness.KindStorageRequest {
+			l.Send(link.Message{Kind: witness.KindStored, Body: append(slices.Clone(body[:32]), 3)})
+		}
+		return kind.Protocol() == wire.KindOverlay
+	}
+	order := f.newOrder(65536)
+	if c := f.publishAndConfirm(publisher, order); c.IsConfirmed && countHolders(order, slices.Concat(witnesses, neighbors)...) == 0 {
+		t.Errorf("%+v, but no other peer has the order", c)
+	}
+}

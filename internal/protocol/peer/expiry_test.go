@@ -97,3 +97,28 @@ func TestOrderThatExpiredDuringSuspensionIsSkipped(t *testing.T) {
 		t.Errorf("%+v, expected ExpiryReached", station.assessOrder(order.ID))
 	}
 }
+
+// The station and one of its three witnesses have different wrong clocks. The other two answer 2 s later.
+func TestExpiryWaitsWhileClocksDisagree(t *testing.T) {
+	for _, sign := range []time.Duration{-1, 1} {
+		f := newTestFleet(t, 1)
+		witnesses := f.addPeers(3, wiredClass)
+		for index, w := range witnesses {
+			if w.setClock(0); index == 0 {
+				w.setClock(sign * year)
+			}
+			f.restart(w, witnesses[:index]...)
+		}
+		order := f.newExpiringOrder("order", 31*time.Minute+sign*30*time.Minute)
+		f.publishAt(order, witnesses...)
+		f.Run(2 * time.Minute)
+		station := f.addStation(cellularClass)
+		station.setClock(sign * 50 * year)
+		setOffline(true, witnesses[1:]...)
+		f.restart(station, witnesses...)
+		f.Run(8 * time.Second)
+		if a := station.assessOrder(order.ID); a.Expiry != eligibility.ExpiryUnknown {
+			t.Errorf("sign %d: %+v, actions %q, expected HoldClock", sign, a, station.actuator.actions)
+		}
+	}
+}

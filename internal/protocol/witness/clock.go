@@ -2,6 +2,7 @@ package witness
 
 import (
 	"encoding/binary"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -28,6 +29,7 @@ const (
 // clockSample relates the wall clock of a witness to the core's monotonic time, in milliseconds.
 type clockSample struct {
 	witness linkKey
+	address netip.AddrPort
 	// offset is a lower bound. The true one is at most uncertainty higher.
 	offset, uncertainty int64
 	receivedAt          time.Duration
@@ -126,7 +128,7 @@ func (s *Service) requestTimes(now time.Duration) {
 		return
 	}
 	lacksSample := func(w *contact) bool {
-		return !slices.ContainsFunc(fresh, func(sample clockSample) bool { return sample.witness == w.key })
+		return !slices.ContainsFunc(fresh, func(sample clockSample) bool { return sample.witness == w.key || sample.address == w.Address })
 	}
 	for _, w := range s.acquireWitnesses(now, demand{1, c.askedAt, disputedClockInterval, lacksSample}) {
 		if s.takeTurn(now, w.Link, &w.timeRequest) {
@@ -153,9 +155,9 @@ func (s *Service) handleTime(now time.Duration, l *link.Link, body []byte) error
 		return err
 	}
 	w.timeRequest = request{}
-	c.samples = slices.DeleteFunc(c.samples, func(sample clockSample) bool { return sample.witness == w.key })
+	c.samples = slices.DeleteFunc(c.samples, func(sample clockSample) bool { return sample.witness == w.key || sample.address == w.Address })
 	uncertainty := min(now-sentAt, maxClockHoldTime).Milliseconds()
-	c.samples = append(c.samples, clockSample{w.key, wallTime - now.Milliseconds(), uncertainty, now})
+	c.samples = append(c.samples, clockSample{w.key, w.Address, wallTime - now.Milliseconds(), uncertainty, now})
 	s.wakeAt(now)
 	return nil
 }
@@ -165,7 +167,7 @@ func (s *Service) handleTime(now time.Duration, l *link.Link, body []byte) error
 func (s *Service) AssessExpiry(now time.Duration, expiresAt int64) (expiry eligibility.Expiry, isAwaited bool) {
 	if expiresAt == 0 || s.config.WallClock == nil {
 		return eligibility.ExpiryNotReached, false
-	} else if s.hasClockStepped(now) {
+	} else if s.hasClockStepped(now) || now < s.clock.holdUntil {
 		return eligibility.ExpiryUnknown, true
 	}
 	c, reachedCount := &s.clock, 0
@@ -184,5 +186,5 @@ func (s *Service) AssessExpiry(now time.Duration, expiresAt int64) (expiry eligi
 	case isMajority(clockCount-reachedCount, clockCount):
 		return eligibility.ExpiryNotReached, false
 	}
-	return eligibility.ExpiryUnknown, now < c.holdUntil
+	return eligibility.ExpiryUnknown, false
 }

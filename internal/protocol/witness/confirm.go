@@ -46,6 +46,13 @@ type holder struct {
 	offerAt, offerInterval  time.Duration
 }
 
+func (h *holder) getMaxLevel() storageLevel {
+	if h.needsForward {
+		return levelForwarded
+	}
+	return levelStored
+}
+
 // job is the search for the holders of one record.
 type job struct {
 	id   record.Hash
@@ -301,7 +308,11 @@ func (s *Service) askAboutJob(now time.Duration, j *job, witnesses []*contact, n
 		}
 	}
 	// A peer on a spur reaches only its gateway, and one whose neighbors are hostile only its witnesses.
-	needsForward := !isConfirmed && j.client == nil && (len(links) < requiredHolderCount || s.escalate(now, j.startedAt, 0, 1) > 0)
+	forwardAt := j.progressAt + confirmationTimeout/2
+	needsForward := !isConfirmed && j.client == nil && (len(links) < requiredHolderCount || now >= forwardAt)
+	if !isConfirmed && now < forwardAt {
+		s.wakeAt(forwardAt)
+	}
 	for _, l := range links {
 		isWitness := s.contacts.findByLink(l) != nil
 		if j.wasRequested || l.GetRemoteAccess().IsRelay || isWitness && !s.contacts.usesNeighbors() {
@@ -341,8 +352,8 @@ func (s *Service) handleStored(now time.Duration, l *link.Link, body []byte) err
 		if j.id != id || err != nil {
 			continue
 		}
-		if h := j.findHolder(l.Certificate().LinkKey); h != nil && storageLevel(level) > h.level && storageLevel(level) <= levelForwarded {
-			h.level, j.progressAt = storageLevel(level), now
+		if h := j.findHolder(l.Certificate().LinkKey); h != nil && min(storageLevel(level), h.getMaxLevel()) > h.level {
+			h.level, j.progressAt = min(storageLevel(level), h.getMaxLevel()), now
 			s.wakeAt(now)
 		}
 	}

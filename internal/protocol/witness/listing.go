@@ -36,17 +36,12 @@ func (s *Service) handleListingRequest(now time.Duration, l *link.Link, body []b
 	if s.config.IsResuming(now) { // The age in the request is too low by the length of the suspension.
 		return nil
 	}
-	// A recovering peer cannot list what its own lost disk held. It only bounds that, and lists the rest when it has
-	// recovered. Its own witnesses get what it has now, or a network that lost every disk would wait for itself.
-	isPostponed := s.IsRecovering() && !request.IsNeverRun && s.contacts.findByLink(l) == nil
-	bound := s.findBound()
-	if isPostponed && (!request.NeedsBound || s.IsSnapshotOpen() || bound.Precedence().Compare(s.snapshot.bound) < 0) {
+	bound, end := s.findBound(), s.findListableEnd(l, &request)
+	if request.Below.Compare(end) <= 0 || bound.Precedence().Compare(end) < 0 {
 		return nil
 	}
-	listing, examinedCount := s.startListing(now, &request), 0
-	if !isPostponed {
-		examinedCount = s.fillListing(now, &listing, &request, l.Certificate().ListTargets())
-	}
+	listing := s.startListing(now, &request)
+	examinedCount := s.fillListing(now, &listing, &request, l.Certificate().ListTargets(), end)
 	c.listingBudget.Charge(now, float64(examinedCount+listingRequestCost))
 	s.listingBudget.Charge(now, float64(examinedCount+listingRequestCost))
 	message := link.Message{Kind: KindListing, Priority: link.PriorityOrder, Key: request.Below.Prefix}
@@ -58,12 +53,25 @@ func (s *Service) handleListingRequest(now time.Duration, l *link.Link, body []b
 		message.Body = listing.Encode()
 		s.send(l, message)
 	}
-	if request.NeedsBound && (isPostponed || len(listing.Entries) > 0) {
+	if request.NeedsBound && len(listing.Entries) > 0 {
 		s.config.OrderSet.Read(now, bound.ID, sendListing)
 	} else {
 		sendListing(now, orderset.ReadResult{})
 	}
 	return nil
+}
+
+// findListableEnd returns the precedence at which a listing must end for now, or zero. A recovering peer cannot list what
+// its own lost disk held until it has recovered. Its own witnesses get what it has, or a network that lost every disk
+// would wait for itself.
+func (s *Service) findListableEnd(l *link.Link, request *ListingRequest) orderset.Precedence {
+	switch {
+	case !s.IsRecovering() || request.IsNeverRun || s.contacts.findByLink(l) != nil:
+		return orderset.Precedence{}
+	case s.IsSnapshotOpen():
+		return orderset.MaxPrecedence
+	}
+	return s.snapshot.bound
 }
 
 func (s *Service) startListing(now time.Duration, request *ListingRequest) Listing {
@@ -80,19 +88,20 @@ func (s *Service) startListing(now time.Duration, request *ListingRequest) Listi
 	return listing
 }
 
-// fillListing adds the entries for a device with the given targets.
-func (s *Service) fillListing(now time.Duration, listing *Listing, request *ListingRequest, targets []string) (examinedCount int) {
-	listing.IsLast = true
-	wasHeld := func(entry *orderset.Entry) bool { return s.dateEntry(now, entry, request) != datingAfter }
+// fillListing adds the entries above end for a device with the given targets.
+func (s *Service) fillListing(now time.Duration, listing *Listing, request *ListingRequest, targets []string, end orderset.Precedence) (examinedCount int) {
+	wasHeld := func(entry *orderset.Entry) bool { return s.dateEntry(now, entry, request) != DatingAfter }
 	for entry := range s.iterateByPrecedence(request.Below, listing.Floor) {
+		if entry.Precedence().Compare(end) <= 0 {
+			break
+		}
 		examinedCount++
 		dating := s.dateEntry(now, entry, request)
-		if _, isCovered := s.config.OrderSet.Index().ListCoveringSuccessors(entry, targets, wasHeld); isCovered || dating == datingAfter {
+		if _, isCovered := s.config.OrderSet.Index().ListCoveringSuccessors(entry, targets, wasHeld); isCovered || dating == DatingAfter && !entry.OneShot {
 			continue
 		}
 		if len(listing.Entries) > request.SizeLimit/listedOrderSize {
-			listing.IsLast = false
-			break
+			return examinedCount
 		}
 		listed := ListedOrder{Precedence: entry.Precedence(), Dating: dating, OneShot: entry.OneShot}
 		listed.IsUnavailable = entry.Pruned || !s.config.Chain.IsSealed(*entry)
@@ -100,6 +109,9 @@ func (s *Service) fillListing(now time.Duration, listing *Listing, request *List
 			listed.SubjectTag = uint32(entry.SubjectHash)
 		}
 		listing.Entries = append(listing.Entries, listed)
+	}
+	if listing.IsLast = end == (orderset.Precedence{}); !listing.IsLast { // This entry marks how far the page is complete.
+		listing.Entries = append(listing.Entries, ListedOrder{Precedence: end, Dating: DatingUnknown, OneShot: true, IsUnavailable: true})
 	}
 	return examinedCount
 }
@@ -157,5 +169,5 @@ func (s *Service) dateEntry(now time.Duration, entry *orderset.Entry, request *L
 	case !isLive || age >= request.MinAge || mayPredateOwnLog:
 		return DatingLate
 	}
-	return datingAfter
+	return DatingAfter
 }

@@ -18,6 +18,8 @@ const (
 	KindTime                                     // that time, and the sender's Unix time in milliseconds (8 bytes each)
 	KindStorageRequest                           // record ID, and 1 if the receiver must find a further holder itself
 	KindStored                                   // record ID and a storageLevel
+	KindInquiry                                  // a ListingRequest whose Below is the precedence of one order
+	KindVerdict                                  // 1 if that order is new and had no successor, and its ID prefix
 )
 
 // ListingRequest asks for one page of the orders that the receiver held when the sender's log began.
@@ -58,7 +60,8 @@ const (
 	DatingBefore  Dating = iota // it held the order
 	DatingUnknown               // it cannot date the order
 	DatingLate                  // the order probably came later, but not provably, or by catch-up
-	datingAfter                 // the order is new, and is not listed
+	DatingAfter                 // the order came live, and later; only a one-shot command is listed with this
+	datingAbsent                // the order is not listed
 )
 
 // ListedOrder is a one-shot command for the asking device, or its latest order of one subject.
@@ -119,7 +122,7 @@ func (l *Listing) Encode() []byte {
 	previous := l.Below
 	for _, entry := range l.Entries {
 		isSameGeneration := entry.Generation == previous.Generation
-		flags := wire.EncodeFlags(isSameGeneration, entry.OneShot, entry.IsUnavailable, entry.Dating == DatingUnknown, entry.Dating == DatingLate)
+		flags := wire.EncodeFlags(isSameGeneration, entry.OneShot, entry.IsUnavailable, entry.Dating&1 != 0, entry.Dating&2 != 0)
 		encoded = append(encoded, flags)
 		if isSameGeneration {
 			encoded = binary.BigEndian.AppendUint64(appendTimestamp(encoded, previous.IssuedAt-entry.IssuedAt), entry.Prefix)
@@ -151,13 +154,9 @@ func DecodeListing(body []byte) (l Listing, err error) {
 }
 
 func readListedOrder(reader *wire.Reader, previous orderset.Precedence) (entry ListedOrder) {
-	var isSameGeneration, isUnknown, isLate bool
-	reader.Flags(&isSameGeneration, &entry.OneShot, &entry.IsUnavailable, &isUnknown, &isLate)
-	if isUnknown {
-		entry.Dating = DatingUnknown
-	} else if isLate {
-		entry.Dating = DatingLate
-	}
+	var isSameGeneration, lowBit, highBit bool
+	reader.Flags(&isSameGeneration, &entry.OneShot, &entry.IsUnavailable, &lowBit, &highBit)
+	entry.Dating = Dating(wire.EncodeFlags(lowBit, highBit))
 	if isSameGeneration {
 		entry.Generation, entry.IssuedAt, entry.Prefix = previous.Generation, previous.IssuedAt-readTimestamp(reader), reader.Uint64()
 	} else {

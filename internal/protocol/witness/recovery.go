@@ -32,7 +32,8 @@ const (
 type recovery struct {
 	progressAt, nextPageAt, saveAt time.Duration
 	// behindAt is the last time at which the snapshot was open, or the log lacked orders of the neighbors.
-	behindAt time.Duration
+	behindAt  time.Duration
+	inquiries []*inquiry
 }
 
 func (s *Service) startRecovery(now time.Duration, savedState []byte) {
@@ -40,6 +41,7 @@ func (s *Service) startRecovery(now time.Duration, savedState []byte) {
 		return
 	}
 	s.recovery = recovery{progressAt: now, nextPageAt: now, saveAt: now, behindAt: now}
+	s.config.OrderSet.Subscribe(s.handleAccepted)
 	s.snapshot = decodeSnapshot(now, savedState, s.config.LogEpoch, s.config.Clocks)
 	if s.snapshot == nil {
 		s.snapshot = &snapshot{epoch: s.config.LogEpoch, age: logAge{beganAt: now, wallBeganAt: s.readWallClock(now)}}
@@ -77,6 +79,9 @@ func (s *Service) advanceRecovery(now time.Duration) {
 	snapshot, q := s.snapshot, s.getQuorum(now)
 	if !snapshot.isClosed && snapshot.hasQuorum(q, selectAll) {
 		s.closeSnapshot(now, q)
+	}
+	if snapshot.isClosed {
+		s.sendInquiries(now)
 	}
 	isFirstPeer := s.config.IsNeverRun && q.totalCount == 0
 	isCaughtUp := snapshot.isClosed && (isFirstPeer || s.config.IsCaughtUp(now))
@@ -157,7 +162,7 @@ func (s *Service) requestListings(now time.Duration, q quorum, isUsable func(*an
 	}
 	needsPage := func(w *contact) bool {
 		a := snapshot.findAnswer(w.key)
-		return a == nil || snapshot.isClosed && a.needsPages()
+		return !snapshot.hasAnswerFrom(w) || a != nil && snapshot.isClosed && a.needsPages()
 	}
 	const maxRetryDelay = 15 * time.Second
 	witnesses := s.acquireWitnesses(now, demand{max(count, 1), max(s.recovery.progressAt, min(now, s.recovery.nextPageAt)), maxRetryDelay, needsPage})
@@ -215,10 +220,7 @@ func (s *Service) handleListing(now time.Duration, l *link.Link, body []byte) er
 	if !listing.IsLast && len(listing.Entries) == 0 {
 		return nil
 	}
-	if len(a.Entries) == 0 {
-		a.Floor, a.IsRecovering, a.HasOlder = listing.Floor, listing.IsRecovering, listing.HasOlder
-	}
-	a.IsLast = listing.IsLast
+	a.IsLast, a.IsRecovering = listing.IsLast, listing.IsRecovering
 	a.addEntries(listing.Entries)
 	s.handlePageAdded(now, w, &listing)
 	return nil
@@ -232,8 +234,8 @@ func (s *Service) admitFirstPage(now time.Duration, w *contact) error {
 	}
 	w.firstPage = nil
 	isValid, err := s.verifyFirstPage(listing)
-	if isValid && s.snapshot.findAnswer(w.key) == nil {
-		s.snapshot.addAnswer(w.key, *listing)
+	if isValid && !s.snapshot.hasAnswerFrom(w) {
+		s.snapshot.addAnswer(w.key, w.Address, *listing)
 		s.handlePageAdded(now, w, listing)
 	}
 	return err
@@ -283,7 +285,7 @@ func (s *Service) HandleHeaderVerified(order *record.VerifiedOrder) {
 		return
 	}
 	entry := orderset.NewEntry(order)
-	if slices.ContainsFunc(s.snapshot.answers, func(a *answer) bool { return a.findDating(entry.Precedence()) != datingAfter }) {
+	if slices.ContainsFunc(s.snapshot.answers, func(a *answer) bool { return a.findDating(entry.Precedence()) != datingAbsent }) {
 		s.config.OnEligibilityChanged()
 	}
 }

@@ -1,10 +1,12 @@
 package witness
 
 import (
+	"net/netip"
 	"slices"
 
 	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/record"
 )
 
 // maxListedCount limits the entries of one answer. An answer that reaches it covers no older orders.
@@ -13,6 +15,9 @@ const maxListedCount = 32768
 // answer is what one witness has listed so far.
 type answer struct {
 	witness linkKey
+	address netip.AddrPort
+	// newPrefixes are the orders that the witness has called new in an inquiry. They are not saved.
+	newPrefixes []uint64
 	// Listing has the fields of the first page, without Bound, and the entries of all pages.
 	Listing
 	// bySubject holds the indexes of the entries that are not one-shot, by SubjectTag.
@@ -44,7 +49,7 @@ func (a *answer) needsPages() bool { return !a.IsLast && len(a.Entries) < maxLis
 // covers reports whether the answer says if its witness held entry, and names no successor that lacks a verified header.
 func (a *answer) covers(entry *orderset.Entry, isHeaderKnown func(prefix uint64) bool) bool {
 	precedence := entry.Precedence()
-	if entry.IssuedAt < a.Floor || !a.IsLast && precedence.Compare(a.getEnd()) < 0 {
+	if entry.IssuedAt < a.Floor || !a.IsLast && precedence.Compare(a.getEnd()) < 0 && !slices.Contains(a.newPrefixes, precedence.Prefix) {
 		return false
 	}
 	return !a.listsSuccessor(entry, func(listed *ListedOrder) bool { return !isHeaderKnown(listed.Prefix) })
@@ -61,7 +66,7 @@ func (a *answer) findDating(precedence orderset.Precedence) Dating {
 		return target.Compare(listed.Precedence)
 	})
 	if !isListed {
-		return datingAfter
+		return datingAbsent
 	}
 	return a.Entries[index].Dating
 }
@@ -118,6 +123,11 @@ func (s *snapshot) findAnswer(witness linkKey) *answer {
 	return nil
 }
 
+// hasAnswerFrom reports whether w's device or address has answered. One address must not fill a quorum with several keys.
+func (s *snapshot) hasAnswerFrom(w *contact) bool {
+	return slices.ContainsFunc(s.answers, func(a *answer) bool { return a.witness == w.key || a.address == w.Address })
+}
+
 func (s *snapshot) mayContain(entry *orderset.Entry) bool {
 	return !s.isClosed || entry.Precedence().Compare(s.bound) <= 0
 }
@@ -160,9 +170,13 @@ func (s *snapshot) consultAnswers(entry *orderset.Entry, isHeaderKnown func(uint
 	if !s.hasQuorum(s.quorum, covers) {
 		hold = eligibility.HoldSnapshotListing
 	}
-	provesNew := func(a *answer) bool { return covers(a) && hasDating(datingAfter)(a) }
-	suggestsNew := func(a *answer) bool { return hasDating(DatingLate)(a) || provesNew(a) && !a.IsRecovering }
-	datesIssueLater := func(a *answer) bool { return a.BeganAt > 0 && entry.IssuedAt > a.BeganAt }
+	provesNew := func(a *answer) bool { return covers(a) && a.findDating(entry.Precedence()) >= DatingAfter }
+	// The issue time only decides between a skip and a repeated attempt. If it is the sole evidence, it may be ahead.
+	undatedCount, issuedAt := s.countAnswers(hasDating(DatingUnknown)), entry.IssuedAt
+	if undatedCount == len(s.answers) {
+		issuedAt -= record.MaxClockSkew.Milliseconds()
+	}
+	datesIssueLater := func(a *answer) bool { return a.BeganAt > 0 && issuedAt > a.BeganAt }
 	provesOld := func(a *answer) bool { // A listing omits the orders that were already superseded.
 		return hasDating(DatingBefore)(a) || a.listsSuccessor(entry, func(listed *ListedOrder) bool { return listed.Dating == DatingBefore })
 	}
@@ -171,7 +185,7 @@ func (s *snapshot) consultAnswers(entry *orderset.Entry, isHeaderKnown func(uint
 		return eligibility.HistoryRecovered, hold
 	case hold != eligibility.HoldNone || s.hasQuorum(s.quorum, provesNew):
 		return eligibility.HistoryNew, hold
-	case slices.ContainsFunc(s.answers, suggestsNew) || 2*s.countAnswers(datesIssueLater) > len(s.answers):
+	case undatedCount == 0 || slices.ContainsFunc(s.answers, hasDating(DatingAfter)) || 2*s.countAnswers(datesIssueLater) > len(s.answers):
 		return eligibility.HistoryUncertain, hold
 	}
 	return eligibility.HistoryRecovered, hold

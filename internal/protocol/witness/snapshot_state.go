@@ -2,6 +2,7 @@ package witness
 
 import (
 	"encoding/binary"
+	"net/netip"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
@@ -49,7 +50,7 @@ func (s *Service) encodeSnapshot(now time.Duration) []byte {
 		encoded = binary.AppendUvarint(encoded, uint64(count))
 	}
 	for _, a := range snapshot.answers {
-		encoded = wire.AppendLengthPrefixed(append(encoded, a.witness[:]...), a.Encode())
+		encoded = wire.AppendLengthPrefixed(wire.AppendAddrPort(append(encoded, a.witness[:]...), a.address), a.Encode())
 	}
 	return encoded
 }
@@ -74,11 +75,12 @@ func decodeSnapshot(now time.Duration, encoded []byte, epoch uint64, clocks Cloc
 	for reader.Len() > 0 {
 		var witness linkKey
 		copy(witness[:], reader.Bytes(len(witness)))
+		address := reader.AddrPort()
 		listing, err := DecodeListing(reader.LengthPrefixed())
 		if err != nil {
 			return nil
 		}
-		s.addAnswer(witness, listing)
+		s.addAnswer(witness, address, listing)
 	}
 	if reader.Err() != nil {
 		return nil
@@ -86,8 +88,8 @@ func decodeSnapshot(now time.Duration, encoded []byte, epoch uint64, clocks Cloc
 	return s
 }
 
-func (s *snapshot) addAnswer(witness linkKey, listing Listing) {
-	a := &answer{witness: witness, Listing: listing}
+func (s *snapshot) addAnswer(witness linkKey, address netip.AddrPort, listing Listing) {
+	a := &answer{witness: witness, address: address, Listing: listing}
 	a.Bound, a.Entries = nil, nil
 	a.addEntries(listing.Entries)
 	s.answers = append(s.answers, a)

@@ -148,6 +148,10 @@ func (s *Service) HandleMessage(now time.Duration, l *link.Link, kind wire.Kind,
 		return s.handleListingRequest(now, l, body)
 	case KindListing:
 		return s.handleListing(now, l, body)
+	case KindInquiry:
+		return s.handleInquiry(now, l, body)
+	case KindVerdict:
+		return s.handleVerdict(l, body)
 	case KindTimeRequest:
 		return s.handleTimeRequest(now, l, body)
 	case KindTime:

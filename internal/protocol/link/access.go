@@ -216,6 +216,11 @@ func (e *Endpoint) encodeAccess() []byte {
 			flags |= 1 << index
 		}
 	}
+	for index, m := range [...]*rateMeter{&a.uplink, &a.downlink} {
+		if m.partnerLimit > 0 && m.rate < minRelayRate { // a restart measures a low lower bound again at once
+			flags &^= 1 << index
+		}
+	}
 	c := encodeClaim(a.estimate)
 	return append([]byte{accessStateVersion, flags, encodeRate(a.uplink.peak), encodeRate(a.downlink.peak), byte(a.nat.timeout / time.Second)}, c[:]...)
 }

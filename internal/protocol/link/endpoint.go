@@ -298,7 +298,11 @@ type sessionHost struct {
 func (h sessionHost) SendDatagram(to netip.AddrPort, datagram []byte) {
 	e := h.endpoint
 	if e.isSendingPadded || e.pacer.Available(e.now) > -float64(4*e.access.estimate.MTU) {
-		e.pacer.Charge(e.now, float64(len(datagram)+getHeaderSize(to)))
+		size := len(datagram) + getHeaderSize(to)
+		if e.access.uplink.queue.getDrainingDelay(e.now) > 0 { // at the full rate, the queue would stand for good
+			size *= 2
+		}
+		e.pacer.Charge(e.now, float64(size))
 	}
 	h.Handler.SendDatagram(to, datagram)
 }

@@ -34,7 +34,7 @@ func TestQueuedMessagesSurviveAShrinkingPathMTU(t *testing.T) {
 		network.Run(30 * time.Second)
 		slices.SortFunc(receiver.messages, bytes.Compare)
 		if !slices.EqualFunc(receiver.messages, expected, bytes.Equal) || sender.queuedBytes != 0 {
-			r.Fatalf("%d of %d messages arrived, and %d bytes are queued", len(receiver.messages), len(expected), sender.queuedBytes)
+			r.Fatalf("%d of %d messages arrived, and %d bytes are queued; close reasons %v", len(receiver.messages), len(expected), sender.queuedBytes, sender.closeReasons)
 		}
 	})
 }
@@ -130,4 +130,26 @@ func FuzzRestoreAccess(f *testing.F) {
 			t.Fatalf("estimate %+v is outside the stated class", access)
 		}
 	})
+}
+
+func TestJitterAndReorderingDoNotPassForASlowLink(t *testing.T) {
+	for seed := range uint64(40) {
+		network, unstated := virtualnet.New(seed, 0.2), record.LinkClass{}.WithDefaults()
+		network.Jitter = time.Duration(1+seed%4) * 40 * time.Millisecond
+		var nodes []*testNode
+		for serial := range uint32(4) {
+			node := newTestNode(network, 1+serial, unstated)
+			node.host.Delay, node.host.DownlinkKbit = 5*time.Millisecond, 0
+			for _, other := range nodes {
+				node.dial(t, 0, other)
+			}
+			nodes = append(nodes, node)
+		}
+		network.Run(20 * time.Second)
+		for _, node := range nodes {
+			if access := node.GetAccessEstimate(); min(access.Uplink, access.Downlink) < 2*minRelayRate {
+				t.Errorf("seed %d, jitter %v: estimate %+v on unlimited links", seed, network.Jitter, access)
+			}
+		}
+	}
 }

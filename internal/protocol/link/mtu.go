@@ -17,6 +17,8 @@ const (
 	maxMTUProbeCount = 4
 	// blackHoleLossCount large packets that are lost while later small ones arrive return a link to baseMTU.
 	blackHoleLossCount = 4
+	// congestedBlackHoleLossCount applies on a path with a long queue, which drops packets in runs.
+	congestedBlackHoleLossCount = 10
 	// mtuRaiseInterval is PMTU_RAISE_TIMER. Only a link that carries large packets searches again.
 	mtuRaiseInterval = 10 * time.Minute
 	// mtuPartnerCount links must agree that the access link does not carry its stated MTU.
@@ -207,7 +209,7 @@ func (l *Link) recordSizeAcknowledged(size int32) {
 
 // recordSizeLost takes a packet that is missing from an acknowledgement of only smaller ones.
 func (l *Link) recordSizeLost(size int32) {
-	if m := &l.mtu; size > baseMTU && int(size) <= l.path.packetSize && len(m.lostSizes) < blackHoleLossCount {
+	if m := &l.mtu; size > baseMTU && int(size) <= l.path.packetSize && len(m.lostSizes) < congestedBlackHoleLossCount {
 		m.lostSizes = append(m.lostSizes, size)
 	}
 }
@@ -225,12 +227,18 @@ func (l *Link) checkPathMTU(now time.Duration, a *acknowledgement, largestSize i
 	l.checkMTUProbe(now, a)
 	m, oldSize := &l.mtu, l.path.packetSize
 	claimedSize := min(l.endpoint.access.estimate.MTU, l.claims.remote.MTU)
+	lossLimit, isCongested := blackHoleLossCount, l.path.peakRoundTrip > 3*l.path.minRoundTrip+minStandingDelay
+	if isCongested {
+		lossLimit = congestedBlackHoleLossCount
+	}
 	switch {
-	case len(m.lostSizes) >= blackHoleLossCount:
+	case len(m.lostSizes) >= lossLimit:
 		*m = pathMTU{reducedSize: baseMTU}
-		l.applyEstimates(now)
-		l.startMTUSearch(now, oldSize)
-	case m.search == nil && oldSize < claimedSize && now >= m.raiseAt && int(largestSize) > oldSize*3/4:
+		m.raiseAt = now
+		if l.applyEstimates(now); !isCongested {
+			l.startMTUSearch(now, oldSize)
+		}
+	case m.search == nil && !isCongested && oldSize < claimedSize && now >= m.raiseAt && int(largestSize) > oldSize*3/4:
 		l.startMTUSearch(now, claimedSize)
 	}
 }

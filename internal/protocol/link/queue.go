@@ -23,6 +23,9 @@ const (
 	uplinkHeadroom = 1.25
 	// A link that carries less than idleShare of its rate is idle.
 	idleShare = 0.05
+	// closePacketCount packets in a row, each at closePacketSpeedup times the estimate, suggest that a fade has ended.
+	closePacketCount   = 3
+	closePacketSpeedup = 4
 	// maxRandomLossRate is the highest loss rate that a sender makes up for.
 	maxRandomLossRate = 0.3
 
@@ -31,6 +34,8 @@ const (
 	// After minDelayedCount delayed packets in a row, queueProbeCount links are probed to find out whose queue it is.
 	minDelayedCount = 6
 	queueProbeCount = 4
+	// A queue that outlasts a lower rate by maxDrainDuration is another program's.
+	maxDrainDuration = 30 * time.Second
 	// recentDelayCount packets make up Endpoint.GetDownlinkQueueDelay. Their minimum removes most jitter.
 	recentDelayCount = 4
 )
@@ -62,6 +67,8 @@ type throughputMeter struct {
 	startedAt              time.Duration
 	byteCount, packetCount int
 	previous               Rate
+	lastAt                 time.Duration
+	closeCount             int // consecutive large packets that have followed their predecessors too closely for the estimate
 }
 
 // addPacket returns the lower rate of the last two windows when one ends, and otherwise 0. A process that
@@ -91,13 +98,15 @@ type queueDetector struct {
 	lastDelay               time.Duration
 	// confirmedDelay is the delay at which the run last lowered the estimate. Trains have measured the rate since,
 	// so if the queue is another program's, it has no further effect until it doubles.
-	confirmedDelay time.Duration
-	confirmAt      time.Duration
+	confirmedDelay       time.Duration
+	confirmAt, loweredAt time.Duration
 
 	recentDelays [recentDelayCount]time.Duration
 }
 
-func newQueueDetector() queueDetector { return queueDetector{confirmAt: wire.Never} }
+func newQueueDetector() queueDetector {
+	return queueDetector{confirmAt: wire.Never, loweredAt: distantPast}
+}
 
 // GetDownlinkQueueDelay returns the delay that a standing queue has lately added to the packets that arrive,
 // whether this peer's traffic or another program's fills it. It is 0 without recent packets.
@@ -106,19 +115,37 @@ func (e *Endpoint) GetDownlinkQueueDelay() time.Duration {
 	return max(min(q.recentDelays[0], q.recentDelays[1], q.recentDelays[2], q.recentDelays[3])-(e.now-q.lastAt), 0)
 }
 
+// getDrainingDelay returns the delay of a queue that has lately lowered the estimate and still stands, or 0.
+func (q *queueDetector) getDrainingDelay(now time.Duration) time.Duration {
+	if q.confirmedDelay == 0 || now-q.loweredAt > maxDrainDuration {
+		return 0
+	}
+	return max(q.lastDelay, q.confirmedDelay)
+}
+
+// IsRecoveringFromFade reports whether a queue has lately made this peer slow. Its links then seem dead,
+// and replacing them would only lengthen the queues.
+func (e *Endpoint) IsRecoveringFromFade() bool {
+	a := &e.access
+	return min(a.uplink.rate, a.downlink.rate).Kbit() < MaxSlowKbit && e.now-max(a.uplink.queue.loweredAt, a.downlink.queue.loweredAt) < maxDrainDuration
+}
+
 // recordArrival raises the downlink estimate to a rate at which packets have really arrived.
 func (e *Endpoint) recordArrival(now time.Duration, size int) {
 	a := &e.access
 	m := &a.downlink
-	rate := min(m.throughput.addPacket(now, size), m.limit)
-	if rate < minRaiseRatio*m.rate {
-		return
+	t := &m.throughput
+	if size >= minTimestampedSize {
+		if t.closeCount++; now-t.lastAt > m.rate.ComputeTransmitTime(size)/closePacketSpeedup {
+			t.closeCount = 0
+		}
 	}
-	if m.isFaded() && rate > agreementRatio*m.rate {
+	if t.lastAt = now; t.closeCount >= closePacketCount-1 && m.isFaded() {
 		e.requestRateRound(now, m)
-		e.requestRateRound(now, &a.uplink)
 	}
-	e.setRate(now, m, rate)
+	if rate := min(t.addPacket(now, size), m.limit); rate >= minRaiseRatio*m.rate {
+		e.setRate(now, m, rate)
+	}
 }
 
 // recordDeparture notes an acknowledged packet, and lets the estimate of a fully used uplink grow.
@@ -143,6 +170,16 @@ func (e *Endpoint) recordLoss(now time.Duration, m *rateMeter, isLost bool) {
 		m.loss = lossEstimator{}
 		e.requestRateRound(now, m)
 	}
+}
+
+// recordUplinkDelay takes the queueing delay of an acknowledged packet. The queue that an earlier, higher rate has
+// left is no evidence against the current one.
+func (e *Endpoint) recordUplinkDelay(now time.Duration, l *Link, sentAt, delay time.Duration) {
+	m := &e.access.uplink
+	if q := &m.queue; sentAt < q.loweredAt+delay {
+		q.confirmedDelay = max(q.confirmedDelay, delay)
+	}
+	e.recordQueueDelay(now, m, l, delay)
 }
 
 // recordQueueDelay takes the queueing delay of one packet of l, in the direction of m.
@@ -225,12 +262,12 @@ func (e *Endpoint) confirmQueue(now time.Duration, m *rateMeter) {
 		e.lowerRate(now, &a.uplink, rate/2, q.lastDelay)
 	}
 	e.lowerRate(now, m, rate, q.lastDelay)
-	q.confirmedDelay, q.delayedCount = q.lastDelay, 0
 }
 
 // lowerRate discards the round in progress, whose samples predate the queue, and starts one when the queue may have drained.
 func (e *Endpoint) lowerRate(now time.Duration, m *rateMeter, rate Rate, queueDelay time.Duration) {
 	m.round, m.roundAt = nil, wire.Never
+	m.queue.loweredAt, m.queue.confirmAt, m.queue.confirmedDelay, m.queue.delayedCount = now, wire.Never, queueDelay, 0
 	if m.isStated && !m.isMeasured {
 		m.peak = m.limit
 	}

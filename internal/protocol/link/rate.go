@@ -13,6 +13,10 @@ const (
 	maxFailedTrainCount = 4
 	// Two rates agree if they differ by less than agreementRatio, which covers the error of a train.
 	agreementRatio = 1.2
+	// Jitter alone spreads a train too, and a radio's can far exceed its least round trip. So a train must aim for
+	// decisiveTrainDuration to set a rate, or to change it by jitterRatio.
+	jitterRatio           = 1.5
+	decisiveTrainDuration = time.Second
 	// A sample below conclusiveShare of the partner's own rate shows this peer's rate. Any other is only a lower bound.
 	conclusiveShare = 0.6
 
@@ -28,7 +32,7 @@ const (
 	minFadeCheck     = 10 * time.Second
 	peakDecay        = 0.95
 	// A round that changes the rate is followed by another, since its partners may not have known their own rates.
-	followUpInterval = 2 * time.Minute
+	followUpInterval = 30 * time.Second
 	// Without a cause, measurements are repeated at these mean intervals.
 	routineInterval        = 6 * time.Hour
 	meteredRoutineInterval = 48 * time.Hour
@@ -73,6 +77,7 @@ type rateRound struct {
 	initialRate   Rate
 	largestReport Rate // before computeProvenRate limits it
 	failureCount  int
+	isRequested   bool
 }
 
 type rateSample struct{ rate, partnerRate Rate }
@@ -108,6 +113,13 @@ func (e *Endpoint) setRate(now time.Duration, m *rateMeter, rate Rate) {
 	rate = min(max(rate, minRate), m.limit)
 	if max(rate, m.rate) > urgentRatio*min(rate, m.rate) {
 		m.holdoff, m.changedAt = minRoundHoldoff, now
+	}
+	if rate > urgentRatio*m.rate { // a fade ends in both directions
+		for _, other := range [...]*rateMeter{&e.access.downlink, &e.access.uplink} {
+			if other.isFaded() {
+				e.requestRateRound(now, other)
+			}
+		}
 	}
 	m.rate = rate
 	e.updateAccess(now)
@@ -155,7 +167,7 @@ func (e *Endpoint) advanceRateRound(now time.Duration, m *rateMeter) {
 			e.access.wakeAt(m.roundAt)
 			return
 		}
-		m.round, m.roundAt, m.isRequested = &rateRound{initialRate: m.rate}, wire.Never, false
+		m.round, m.roundAt, m.isRequested = &rateRound{initialRate: m.rate, isRequested: m.isRequested}, wire.Never, false
 	}
 	r := m.round
 	if t := r.train; t != nil {
@@ -188,7 +200,7 @@ func (m *rateMeter) scorePartner(l *Link) float64 {
 }
 
 func (m *rateMeter) getFirstTrainBytes(l *Link) int {
-	if !m.hasFirstGuess() {
+	if !m.hasFirstGuess() || m.isFaded() {
 		return minTrainBytes
 	}
 	return min(m.rate.ComputeBytesIn(l.getTrainDuration()), maxFirstTrainBytes)
@@ -197,10 +209,14 @@ func (m *rateMeter) getFirstTrainBytes(l *Link) int {
 // evaluateTrain takes the sample of a finished train. If the train was too short for the rate that it showed,
 // it starts a longer one and returns true.
 func (e *Endpoint) evaluateTrain(now time.Duration, m *rateMeter, t *train) (isRepeated bool) {
-	r, duration := m.round, t.link.getTrainDuration()
+	r, duration := m.round, t.duration
 	rate := min(t.computeRate(m.direction), m.limit)
-	if isShort := rate.ComputeBytesIn(duration/2) > t.getBytes() && !t.isLongest; isShort {
-		if lowerBound := min(Rate(float64(t.getBytes())/duration.Seconds()), t.computeProvenRate()); lowerBound > m.rate {
+	if isSurprising := max(rate, r.initialRate) > jitterRatio*min(rate, r.initialRate); isSurprising || !m.hasFirstGuess() || m.partnerLimit > 0 {
+		duration = max(duration, decisiveTrainDuration)
+	}
+	isShort := rate.ComputeBytesIn(duration/2) > t.getBytes()
+	if isShort && !t.isLongest {
+		if lowerBound := min(rate/2, Rate(float64(t.getBytes())/t.duration.Seconds()), t.computeProvenRate()); lowerBound > m.rate {
 			e.setRate(now, m, lowerBound)
 		}
 		return t.link.IsOpen() && e.startTrain(now, m, t.link, min(rate.ComputeBytesIn(duration*4/5), trainGrowth*t.getBytes()))
@@ -214,7 +230,11 @@ func (e *Endpoint) evaluateTrain(now time.Duration, m *rateMeter, t *train) (isR
 	}
 	// A queue before the train also leaves a rate unproven. So two partners can vouch for one that the link has had before.
 	rate, r.largestReport = min(rate, max(t.computeProvenRate(), min(r.largestReport, m.peak))), max(r.largestReport, rate)
-	if r.samples = append(r.samples, rateSample{rate, m.getPartnerRate(t.link)}); rate > agreementRatio*m.rate || !m.hasFirstGuess() {
+	partnerRate := m.getPartnerRate(t.link)
+	if isShort && t.getBytes() < maxMeteredTrainBytes-baseMTU { // the partner could not afford a longer one
+		partnerRate = min(partnerRate, rate)
+	}
+	if r.samples = append(r.samples, rateSample{rate, partnerRate}); rate > agreementRatio*m.rate || !m.hasFirstGuess() {
 		e.setRate(now, m, m.combineSamples())
 	}
 	return false
@@ -237,10 +257,18 @@ func (m *rateMeter) isRoundComplete() bool {
 	switch {
 	case len(r.samples) >= maxSampleCount, r.failureCount >= maxFailedTrainCount, areRatesClose(best, m.limit):
 		return true
+	case m.isFadeUnchanged():
+		return true
 	case m.hasFirstGuess() && best < agreementRatio*r.initialRate:
 		return areRatesClose(best, r.initialRate)
 	}
 	return len(r.samples) == 2 && areRatesClose(r.samples[0].rate, r.samples[1].rate)
+}
+
+// isFadeUnchanged reports whether a round that only looks for the end of a fade has not found it. Its one short train is too coarse for more.
+func (m *rateMeter) isFadeUnchanged() bool {
+	r := m.round
+	return !r.isRequested && m.isFaded() && r.largestReport > r.initialRate/urgentRatio && r.largestReport < urgentRatio*r.initialRate
 }
 
 // isConclusive reports whether some partner could have shown a much higher rate than the best sample.
@@ -264,6 +292,8 @@ func (m *rateMeter) combineSamples() Rate {
 	switch {
 	case areRatesClose(mean, m.limit):
 		return m.limit
+	case m.isFadeUnchanged():
+		return (r.initialRate + mean) / 2
 	case !r.isConclusive() && (m.hasFirstGuess() || m.direction == directionUp):
 		return max(mean, m.rate)
 	}
@@ -272,7 +302,9 @@ func (m *rateMeter) combineSamples() Rate {
 
 func (e *Endpoint) finishRateRound(now time.Duration, m *rateMeter) {
 	r := m.round
-	m.finishedAt, m.holdoff = now, min(2*m.holdoff, maxRoundHoldoff)
+	if m.finishedAt = now; r.isRequested || len(r.samples) == 0 || !m.isFaded() {
+		m.holdoff = min(2*m.holdoff, maxRoundHoldoff)
+	}
 	m.roundAt = now + e.addJitter(m.holdoff)
 	if len(r.samples) > 0 {
 		e.setRate(now, m, m.combineSamples())
@@ -280,19 +312,25 @@ func (e *Endpoint) finishRateRound(now time.Duration, m *rateMeter) {
 		if !r.isConclusive() && r.findBestSample().rate < m.limit {
 			m.partnerLimit = r.findBestSample().partnerRate
 		}
-		interval := e.getRoutineInterval()
-		if m.isFaded() {
-			interval = min(max((now-m.changedAt)/fadeCheckDivisor, minFadeCheck), interval)
-		} else if access := e.access.estimate; !areRatesClose(m.rate, r.initialRate) && !access.IsMetered && !access.IsSlow() {
-			interval = max(followUpInterval, m.holdoff)
-		}
-		m.roundAt = now + e.addJitter(interval)
+		m.roundAt = now + e.addJitter(e.computeRoundInterval(now, m))
 		e.access.scheduleSave(now)
 	}
 	m.round = nil
 	for l := range e.Links() {
 		e.considerPartner(now, l)
 	}
+}
+
+// computeRoundInterval returns the mean time from the successful round of m to the next.
+func (e *Endpoint) computeRoundInterval(now time.Duration, m *rateMeter) time.Duration {
+	r, access := m.round, e.access.estimate
+	switch {
+	case m.isFaded():
+		return min(max((now-m.changedAt)/fadeCheckDivisor, minFadeCheck), e.getRoutineInterval())
+	case m.rate == m.limit, areRatesClose(m.rate, r.initialRate), len(r.samples) > 1 && (access.IsMetered || access.IsSlow()):
+		return e.getRoutineInterval()
+	}
+	return max(followUpInterval, m.holdoff)
 }
 
 func (e *Endpoint) getRoutineInterval() time.Duration {

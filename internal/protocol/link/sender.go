@@ -87,8 +87,7 @@ func (l *Link) canSend(now time.Duration, priority Priority) bool {
 	switch {
 	case l.closed || len(s.packets) >= maxTrackedPacketCount:
 		return false
-	// A slow peer's few packets time out together by chance, and its grants must not then wait for the backoff.
-	case !l.IsResponsive() && (priority != PriorityControl || !l.endpoint.isSlow() || l.lastHeardAt <= s.lastTimeoutAt):
+	case l.isProbingOnly(priority):
 		return len(s.packets)-s.lostCount < probePacketCount
 	case priority == PriorityOrder && l.path.isSlow: // a backlog must wait here, where retransmissions can overtake it
 		return s.inFlightBytes < l.path.window+2*typicalPacketSize && l.path.pacer.Available(now) >= 0
@@ -97,6 +96,12 @@ func (l *Link) canSend(now time.Duration, priority Priority) bool {
 	default:
 		return s.inFlightBytes < l.path.window && l.path.pacer.Available(now) >= 0
 	}
+}
+
+// isProbingOnly reports whether the link is limited to a few short packets. A slow peer's few packets time out
+// together by chance, and its control messages must not then wait for the backoff.
+func (l *Link) isProbingOnly(priority Priority) bool {
+	return !l.IsResponsive() && (priority != PriorityControl || !l.endpoint.isSlow() || l.lastHeardAt <= l.sender.lastTimeoutAt)
 }
 
 // hasPacketReady reports whether the link would send a packet if the scheduler chose it at the given priority.
@@ -120,7 +125,7 @@ func (l *Link) fillPacket(now time.Duration, plaintext []byte, lastPriority Prio
 				l.splitFrame(queue)
 				continue
 			}
-			if len(extended) > l.maxPlaintextSize || len(extended) > maxProbeSize && priority > PriorityControl && !l.IsResponsive() {
+			if len(extended) > l.maxPlaintextSize || len(extended) > maxProbeSize && l.isProbingOnly(priority) {
 				break
 			}
 			plaintext, frames = extended, append(frames, queue.pop())
@@ -225,7 +230,7 @@ func (l *Link) handleAcknowledgement(now time.Duration, a *acknowledgement) {
 		switch {
 		case a.contains(packet.number):
 			if packet.number == a.largest {
-				l.endpoint.recordQueueDelay(now, &l.endpoint.access.uplink, l, l.path.addDelaySample(now, packet.sentAt, a))
+				l.endpoint.recordUplinkDelay(now, l, packet.sentAt, l.path.addDelaySample(now, packet.sentAt, a))
 			}
 			largestSize = max(largestSize, packet.size)
 			l.handlePacketAcknowledged(&packet, inFlight)
@@ -314,6 +319,9 @@ func (l *Link) getLossDeadline() time.Duration {
 	if !l.IsResponsive() {
 		timeout = max(timeout*3/2, min(timeout<<min(s.timeoutCount-unresponsiveTimeoutCount+1, 10), maxBackoff))
 	}
+	// This link's own samples lag behind the queues that all links share.
+	a, now := &l.endpoint.access, l.endpoint.now
+	timeout = max(timeout, l.path.minRoundTrip+a.uplink.queue.getDrainingDelay(now)+a.downlink.queue.getDrainingDelay(now))
 	// Later packets cause further acknowledgements, which make up for a lost one. Wait for a few of them.
 	return min(s.packets[len(s.packets)-1].sentAt, packet.sentAt+3*l.path.getAcknowledgementDelay()) + timeout
 }

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -20,7 +21,7 @@ const (
 	minTrainPacketCount  = 10
 	maxTrainPacketCount  = 96
 	// A train should last one and a half round trips, since jitter grows with the delay, within these limits.
-	minTrainDuration = 50 * time.Millisecond
+	minTrainDuration = 100 * time.Millisecond
 	maxTrainDuration = 3 * time.Second
 	// The first and last edgeEchoCount packets of an uplink train ask for an echo, and innerEchoCount between them.
 	edgeEchoCount  = 2
@@ -47,8 +48,10 @@ type train struct {
 	link                    *Link
 	id                      byte
 	packetCount, packetSize int
+	expectedCount           int  // observations, without loss
 	isLongest               bool // no longer train is allowed
 	startedAt, deadline     time.Duration
+	duration                time.Duration // the time that the train should last
 	// tokens holds the random value that the echo of each packet of an uplink train must repeat, or 0.
 	tokens       []uint32
 	observations []trainObservation
@@ -68,7 +71,13 @@ func newTrainBudget(uplink Rate) wire.Budget {
 func (t *train) getBytes() int { return t.packetCount * t.packetSize }
 
 func (l *Link) getTrainDuration() time.Duration {
-	return min(max(l.path.minRoundTrip*3/2, minTrainDuration), maxTrainDuration)
+	roundTrip := l.path.minRoundTrip
+	for other := range l.endpoint.Links() { // the least round trip of a link that opened behind a queue is too long
+		if other.isRepresentative() {
+			roundTrip = min(roundTrip, 2*other.path.minRoundTrip+minTrainDuration)
+		}
+	}
+	return min(max(roundTrip*3/2, minTrainDuration), maxTrainDuration)
 }
 
 // startTrain sends or requests a train of about byteCount bytes, unless a metered peer cannot afford it.
@@ -81,7 +90,9 @@ func (e *Endpoint) startTrain(now time.Duration, m *rateMeter, l *Link, byteCoun
 	if l.claims.remote.IsSlow() && m.getPartnerRate(l) < m.round.initialRate {
 		maxBytes = minTrainBytes
 	}
-	byteCount = min(max(byteCount, minTrainBytes), maxBytes)
+	if byteCount = max(byteCount, minTrainBytes); byteCount > maxBytes*3/4 {
+		byteCount = maxBytes
+	}
 	if a.estimate.IsMetered && !a.meteredBudget.Take(now, float64(byteCount)) {
 		return false
 	}
@@ -89,8 +100,9 @@ func (e *Endpoint) startTrain(now time.Duration, m *rateMeter, l *Link, byteCoun
 	packetSize := min(byteCount/minTrainPacketCount, baseMTU)
 	t := &train{
 		link: l, id: byte(e.config.Session.Random.Uint32()), packetCount: byteCount / packetSize, packetSize: packetSize,
-		isLongest: byteCount == maxBytes, startedAt: now, deadline: now + 4*l.RetransmitTimeout() + 4*l.getTrainDuration(),
+		isLongest: byteCount == maxBytes, startedAt: now, duration: l.getTrainDuration(),
 	}
+	t.deadline = now + 4*(l.RetransmitTimeout()+t.duration+a.uplink.queue.getDrainingDelay(now)+a.downlink.queue.getDrainingDelay(now))
 	m.round.train = t
 	a.wakeAt(t.deadline)
 	if m.direction == directionUp {
@@ -107,6 +119,7 @@ func (l *Link) sendUplinkTrain(now time.Duration, t *train) {
 		plaintext := l.endpoint.plaintext[:0]
 		if index < edgeEchoCount || index >= t.packetCount-edgeEchoCount || index%(t.packetCount/innerEchoCount) == 0 {
 			t.tokens[index] = l.endpoint.config.Session.Random.Uint32() | 1
+			t.expectedCount++
 			plaintext = binary.BigEndian.AppendUint32(append(plaintext, frameEchoRequest), t.tokens[index])
 		}
 		l.sendPadded(now, plaintext, t.packetSize)
@@ -183,6 +196,7 @@ func (l *Link) handleTrainPacket(now time.Duration, id byte, index, packetCount 
 	if packetCount < t.packetCount {
 		t.packetCount, t.isLongest = packetCount, true
 	}
+	t.expectedCount = t.packetCount
 	// The packets of other neighbors pass the same downlink, so they count too.
 	t.addObservation(now, l.endpoint.CountReceivedBytes(), uint32(now/time.Microsecond), index+1 >= packetCount)
 }
@@ -201,13 +215,14 @@ func (l *Link) handleEcho(now time.Duration, token, arrival uint32) {
 
 func (t *train) addObservation(now time.Duration, byteCount int64, arrival uint32, isLast bool) {
 	t.observations = append(t.observations, trainObservation{byteCount, arrival, now - t.startedAt})
-	if t.deadline = now; !isLast {
+	isReordered := len(t.observations) < t.expectedCount/2
+	if t.deadline = now; !isLast || isReordered {
 		// The next few observations may be lost. At first only minRate bounds their distance.
 		gap := minRate.ComputeTransmitTime(t.packetSize)
 		if count := len(t.observations); count >= minObservationCount {
 			gap = (now - t.startedAt - t.observations[0].elapsed) / time.Duration(count-1)
 		}
-		t.deadline += 4*gap + t.link.getTrainDuration()
+		t.deadline += 4*gap + t.duration
 	}
 	t.link.endpoint.access.wakeAt(t.deadline)
 }
@@ -218,12 +233,10 @@ func (t *train) computeRate(d direction) Rate {
 	if count < minObservationCount {
 		return 0
 	}
-	last := t.observations[count-1]
-	rate := last.computeRateSince(t.observations[0])
 	if d == directionDown { // jitter leaves gaps until a queue has formed, so the second half is the more exact
-		return max(rate, last.computeRateSince(t.observations[(count-2)/2]))
+		return max(computeSpreadRate(t.observations), computeSpreadRate(t.observations[(count-2)/2:]))
 	}
-	return rate
+	return computeSpreadRate(t.observations)
 }
 
 // computeProvenRate returns the highest rate that this peer's own clock allows for. The receiver of an uplink train
@@ -232,12 +245,18 @@ func (t *train) computeProvenRate() Rate {
 	if t.tokens == nil || len(t.observations) == 0 {
 		return math.MaxFloat32
 	}
-	last := t.observations[len(t.observations)-1]
+	last := slices.MaxFunc(t.observations, func(a, b trainObservation) int { return cmp.Compare(a.byteCount, b.byteCount) })
 	minSendTime := max((last.elapsed-t.link.path.minRoundTrip)/2, last.elapsed/maxEchoSpeedup, time.Microsecond)
 	return Rate(float64(last.byteCount) / minSendTime.Seconds())
 }
 
-func (o trainObservation) computeRateSince(earlier trainObservation) Rate {
-	duration := time.Duration(max(int32(o.arrival-earlier.arrival), 1)) * time.Microsecond
-	return Rate(float64(max(o.byteCount-earlier.byteCount, 0)) / duration.Seconds())
+// computeSpreadRate divides the range of the byte counts by that of the times, which tolerates reordering.
+func computeSpreadRate(observations []trainObservation) Rate {
+	var minBytes, maxBytes int64
+	var minTime, maxTime time.Duration
+	for _, o := range observations {
+		byteCount, arrival := o.byteCount-observations[0].byteCount, time.Duration(int32(o.arrival-observations[0].arrival))*time.Microsecond
+		minBytes, maxBytes, minTime, maxTime = min(minBytes, byteCount), max(maxBytes, byteCount), min(minTime, arrival), max(maxTime, arrival)
+	}
+	return Rate(float64(maxBytes-minBytes) / max(maxTime-minTime, time.Microsecond).Seconds())
 }

@@ -66,8 +66,8 @@ type admission struct {
 	// scanBudget limits the searches through all links that applicants cause when no slot is free.
 	scanBudget wire.Budget
 	// nextProbeAt is the earliest time of the next search for dead inbound links.
-	nextProbeAt   time.Duration
-	needsShedding bool // the limit has fallen
+	nextProbeAt time.Duration
+	shedAt      time.Duration // see shedInboundLinks
 }
 
 func (a *admission) setLimits(access link.AccessEstimate) {

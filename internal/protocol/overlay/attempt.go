@@ -176,11 +176,12 @@ func (o *Overlay) hasDialRoom(now time.Duration, a *attempt) bool {
 
 func (o *Overlay) dialCandidate(now time.Duration, a *attempt) {
 	roundTrip, fastDuration := o.roundTrip, time.Duration(0)
-	if a.candidate.stratum == stratumLeaf { // repeating initiations at this peer's usual rate would fill a slow downlink for seconds
+	switch {
+	case a.candidate.stratum == stratumLeaf: // repeating initiations at this peer's usual rate would fill a slow downlink for seconds
 		roundTrip = max(roundTrip, now-a.startedAt+minLeafPingInterval/2)
-	} else if a.role == roleChosen && o.access.IsRelay {
+	case a.role == roleChosen && o.access.IsRelay:
 		fastDuration = o.startedAt + fastStartDuration - now
-	} else if a.role == roleWitness && o.config.Endpoint.GetAccessEstimate().IsRelay {
+	case a.role == roleWitness && o.access.IsRelay:
 		fastDuration = time.Second
 	}
 	timeout := max(min(20*roundTrip, maxDialTimeout), 4*roundTrip, minDialTimeout)

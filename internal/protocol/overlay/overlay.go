@@ -125,7 +125,7 @@ type Overlay struct {
 func New(now time.Duration, config Config) *Overlay {
 	o := &Overlay{
 		config: config, maintainAt: now, startedAt: now,
-		admission: admission{sweepAt: wire.Never, scanBudget: wire.NewBudget(500, 100)},
+		admission: admission{sweepAt: wire.Never, shedAt: wire.Never, scanBudget: wire.NewBudget(500, 100)},
 		saver:     newSaver(), health: newHealth(now), reachability: reachability{testAt: now},
 	}
 	o.applyAccess(now)

@@ -22,7 +22,9 @@ func (o *Overlay) handleAccessChange(now time.Duration, l *link.Link) {
 	if getExactStratum(old) != getExactStratum(o.access) {
 		o.scheduleRegistration(now)
 	}
-	o.admission.needsShedding = o.admission.needsShedding || o.access.Uplink < old.Uplink || old.IsRelay && !o.access.IsRelay
+	if o.admission.limit < computeInboundLimit(old) || old.IsRelay && !o.access.IsRelay {
+		o.admission.shedAt = min(o.admission.shedAt, now)
+	}
 	o.wakeAt(now)
 }
 
@@ -62,6 +64,8 @@ func (o *Overlay) reclassifyLink(now time.Duration, state *linkState) {
 	state.class = class
 	if c := o.book.findCandidate(l.Certificate().Serial); c != nil && c.address == l.Address() && !c.stratum.contains(l.GetRemoteAccess()) {
 		switch {
+		case class == classSlowLeaf && state.role == roleChosen && o.countChosen().getTotal() > minLinkCount:
+			l.Close(link.ReasonEvicted) // even offers would burden it
 		case class.isLeaf(): // a fade usually passes, so the entry stays until a replacement is confirmed
 			state.isRetiring = state.role == roleChosen
 		case o.book.moveCandidate(c, getExactStratum(l.GetRemoteAccess())):
@@ -74,10 +78,10 @@ func (o *Overlay) reclassifyLink(now time.Duration, state *linkState) {
 // shedInboundLinks closes the inbound links that a faded uplink can no longer serve, those of slow peers first.
 // A limit that has fallen by less than the error of a measurement closes none.
 func (o *Overlay) shedInboundLinks(now time.Duration) {
-	if !o.admission.needsShedding {
+	if !o.isDue(now, o.admission.shedAt) {
 		return
 	}
-	o.admission.needsShedding = false
+	o.admission.shedAt = wire.Never
 	limit := 2 * o.admission.limit
 	if !o.access.IsRelay {
 		limit = maxSpurCount
@@ -95,10 +99,10 @@ func (o *Overlay) shedInboundLinks(now time.Duration) {
 	if relayCount < minLinkCount/2 || len(inbound) <= limit {
 		return
 	}
-	slices.SortStableFunc(inbound, func(a, b *linkState) int {
-		return cmp.Compare(b.link.GetRemoteAccess().Uplink, a.link.GetRemoteAccess().Uplink)
+	slowest := slices.MinFunc(inbound, func(a, b *linkState) int {
+		return cmp.Compare(a.link.GetRemoteAccess().Uplink, b.link.GetRemoteAccess().Uplink)
 	})
-	for _, state := range inbound[limit:] {
-		o.closeLink(now, state, link.ReasonEvicted)
-	}
+	// The packets that close a link are not retransmitted, so they are paced to fit the uplink's full queue.
+	o.admission.shedAt = now + o.access.Uplink.ComputeTransmitTime(3*slowest.link.ComputeWireSize(0))
+	o.closeLink(now, slowest, link.ReasonEvicted)
 }

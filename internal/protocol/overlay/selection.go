@@ -68,6 +68,10 @@ func (o *Overlay) countChosen() (counts stratumCounts) {
 // If so, it schedules the next check.
 // A new link costs it a handshake and a comparison, and brings a new attacker as often as a new source.
 func (o *Overlay) isDownlinkNeeded(now time.Duration) bool {
+	if o.config.Endpoint.IsRecoveringFromFade() && o.neighborCount >= minLinkCount {
+		o.wakeAt(now + offerTimeout)
+		return true
+	}
 	if !o.access.IsSlow() || !o.config.Endpoint.IsDownlinkBusy() || o.isUrgent() {
 		return false
 	}

@@ -48,6 +48,8 @@ type Host struct {
 type Network struct {
 	// LossRate is the probability, from 0 to 1, that a packet is lost.
 	LossRate float64
+	// Jitter is the largest random extra delay of a packet. It reorders packets.
+	Jitter time.Duration
 	// Filter, if not nil, drops each packet for which it returns false.
 	Filter func(from, to *Host, datagram []byte) bool
 
@@ -84,6 +86,9 @@ func (h *Host) Send(to netip.AddrPort, datagram []byte) {
 			continue
 		}
 		arrival := n.now + h.Delay + target.Delay
+		if n.Jitter > 0 {
+			arrival += time.Duration(n.random.Int64N(int64(n.Jitter)))
+		}
 		if target.DownlinkKbit > 0 {
 			if target.downlinkFreeAt-arrival > maxQueueDelay {
 				return

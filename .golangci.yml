@@ -9,7 +9,9 @@ linters:
     - bodyclose
     - copyloopvar
     - errorlint
+    - gocognit
     - gocritic
+    - lll
     - misspell
     - nilerr
     - nolintlint
@@ -25,12 +27,23 @@ linters:
         - fmt.Fprint
         - fmt.Fprintf
         - fmt.Fprintln
+    gocognit:
+      min-complexity: 20
+    lll:
+      line-length: 130
     misspell:
       ignore-rules:
         - mosquitto
     nolintlint:
       require-explanation: true
       require-specific: true
+  exclusions:
+    rules:
+      # Add each package to this list when it is rewritten.
+      - linters: [gocognit, lll]
+        path-except: internal/protocol/(transfer|reconcile)/
+      - linters: [gocognit, lll]
+        path: internal/protocol/reconcile/.*_test\.go
 formatters:
   enable:
     - gofmt

@@ -117,6 +117,8 @@ type CatchUpStatus struct {
 	MissingCount     int     `json:"missing_count"`
 	MissingBytes     int64   `json:"missing_bytes"`
 	RemainingSeconds float64 `json:"remaining_s"`
+	// UnavailableCount is a lower bound on the orders that neighbors list, but have pruned or do not serve.
+	UnavailableCount int `json:"unavailable_count"`
 	// Orders issued between GapFrom and GapUntil left the retention window while
 	// this peer was away, and may never be delivered here. GapFrom is zero if the log began after GapUntil.
 	GapFrom  Timestamp `json:"gap_from,omitzero"`

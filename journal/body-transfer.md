@@ -11,7 +11,7 @@ Retransmission cannot get near that. Of 64 packets at 20% loss, the last needs t
 
 ## Design
 
-Erasure-coded pieces, pulled by grants, as in [protocol-broadcast.md](../docs/protocol-broadcast.md). The receiver decides because only it
+Erasure-coded pieces, pulled by grants, as in the protocol that [one scheduler](one-scheduler.md) has since replaced. The receiver decides because only it
 sees its shared downlink. Grants are cumulative, so a later one repairs a lost one.
 
 All figures are simulated, as the last peer's time. *Burst* is `compare-burst` with 12 orders and a warm-up of 120 s, on two seeds.

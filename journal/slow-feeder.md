@@ -16,7 +16,7 @@ left headroom. NB-IoT's worst peers got five or six copies of one envelope. Both
 ## Design
 
 One neighbor sends everything, so its queue is the only one, and it can be ordered. The price is that this neighbor can stop or cheat, so the other
-neighbors' announcements audit it. [protocol-broadcast.md](../docs/protocol-broadcast.md#slow-downlinks) has the rules.
+neighbors' announcements audit it. [One scheduler](one-scheduler.md) has since replaced this.
 
 All figures are simulated, on fleets with `basin-flood`'s events and 500 NB-IoT or 400 UHF peers. A cell counts the pairs that ended **within 0, 5 and 12 s of
 their deadline**, summed over seeds 1 to 5. Each row has the steps above it.

@@ -100,6 +100,8 @@ func describeSynchronization(status *client.Status) string {
 	case catchUp.MissingCount > 0:
 		description = fmt.Sprintf("no: about %d orders (%.1f MB) and %.0f s remain",
 			catchUp.MissingCount, float64(catchUp.MissingBytes)/1e6, catchUp.RemainingSeconds)
+	case catchUp.UnavailableCount > 0:
+		description = fmt.Sprintf("no: neighbors have pruned or do not serve at least %d orders", catchUp.UnavailableCount)
 	}
 	if status.Recovering {
 		description += " (recovering: this log is new or restored)"

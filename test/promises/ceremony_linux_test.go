@@ -74,7 +74,7 @@ func (r *run) createNetwork() {
 			arguments = append(arguments, fmt.Sprintf("--metered=%t", device.port.isBehindNAT && index%4 == 1))
 		}
 		if index == controlRoomIndex && r.slowPeerCount > 0 {
-			// Slow peers prefer a feeder with a fast uplink, and would otherwise end at the one peer that never fails.
+			// Slow peers prefer a source with a fast uplink, and would otherwise end at the one peer that never fails.
 			arguments = append(arguments, "--uplink-kbit", "2000")
 		}
 		for _, seed := range r.peers[:witnessCount] {

@@ -97,7 +97,7 @@ func (r *relay) deliverPacket(from, to *relayPort, packet []byte) {
 }
 
 // failBusiestNeighbor kills or pauses the fast peer that sends most to a random slow peer, which is usually
-// its feeder. It passes over the control room and peers that another fault affects.
+// its pusher. It passes over the control room and peers that another fault affects.
 func (r *run) failBusiestNeighbor(random *rand.Rand) {
 	fastCount := r.peerCount - r.slowPeerCount
 	port, candidates := r.peers[fastCount+random.IntN(r.slowPeerCount)].port, slices.Clone(r.peers[:fastCount])

@@ -1,38 +1,43 @@
 package audit
 
 import (
-	"marrowbasin.example/quorumcast/internal/protocol/broadcast"
-	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
+	"slices"
+
+	"marrowbasin.example/quorumcast/internal/protocol/successor"
+	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 )
 
 // Reference compares the parts of a message with what was published.
 type Reference interface {
 	IsGenuineEnvelope(encoded []byte) bool
-	// IsGenuinePiece allows a proof that omits its upper nodes.
+	// IsGenuineEnvelopePart checks one of several parts of an envelope.
+	IsGenuineEnvelopePart(orderPrefix uint64, index int, part []byte) bool
+	// IsGenuinePiece accepts a piece of every transfer.Form.
 	IsGenuinePiece(orderPrefix uint64, index int, piece []byte) bool
-	// IsGenuineBodyData accepts the payload or a piece of any order.
-	IsGenuineBodyData(data []byte) bool
 }
 
 // CheckMessage reports whether a link message carries order data, and whether all of that is genuine.
 func CheckMessage(reference Reference, kind wire.Kind, body, tail []byte) (hasOrderData, isGenuine bool) {
 	switch kind {
-	case broadcast.KindEnvelope, broadcast.KindPartialEnvelope:
-		return true, len(tail) == 0 && reference.IsGenuineEnvelope(body)
-	case broadcast.KindPiece:
-		reader := wire.NewReader(body)
-		return true, reference.IsGenuinePiece(reader.Uint64(), int(reader.Byte()), tail)
-	case reconcile.KindOrder: // The tail is the envelope or, if body includes that, the payload.
-		reader := wire.NewReader(body)
-		reader.Uint16()
-		reader.Uvarint()
-		if reader.Len() == 0 {
-			return true, reference.IsGenuineEnvelope(tail)
+	case transfer.KindEnvelope:
+		part, err := transfer.DecodeEnvelopePart(body)
+		if part.LastIndex > 0 {
+			return true, err == nil && reference.IsGenuineEnvelopePart(part.Prefix, part.Index, joinData(part.Data, tail))
 		}
-		return true, reference.IsGenuineEnvelope(reader.Rest()) && reference.IsGenuineBodyData(tail)
-	case reconcile.KindPiece: // Only the request names its order.
-		return true, reference.IsGenuineBodyData(tail)
+		return true, err == nil && reference.IsGenuineEnvelope(joinData(part.Data, tail))
+	case transfer.KindPiece:
+		piece, err := transfer.DecodePiece(body)
+		return true, err == nil && reference.IsGenuinePiece(piece.Prefix, piece.Index, joinData(piece.Data, tail))
+	case successor.KindHeader:
+		return true, reference.IsGenuineEnvelope(joinData(body, tail))
 	}
 	return false, true
+}
+
+func joinData(start, tail []byte) []byte {
+	if len(start) == 0 {
+		return tail
+	}
+	return slices.Concat(start, tail)
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // coreObserver collects what an honest core verifies and sends until the process's next event, which keeps system calls
-// off the forwarding path. As an audit.Reference, it leaves the envelopes to the runner and does not check bodies.
+// off the forwarding path. As an audit.Reference, it leaves whole envelopes to the runner, and checks neither their parts nor bodies.
 type coreObserver struct {
 	clock clock
 	seed  maphash.Seed
@@ -65,5 +65,5 @@ func (o *coreObserver) IsGenuineEnvelope(encoded []byte) bool {
 	return true
 }
 
-func (*coreObserver) IsGenuinePiece(uint64, int, []byte) bool { return true }
-func (*coreObserver) IsGenuineBodyData([]byte) bool           { return true }
+func (*coreObserver) IsGenuinePiece(uint64, int, []byte) bool        { return true }
+func (*coreObserver) IsGenuineEnvelopePart(uint64, int, []byte) bool { return true }

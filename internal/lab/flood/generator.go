@@ -187,7 +187,7 @@ func (s *sender) sendForgery(now time.Duration) {
 	switch {
 	case s.link != nil:
 		// An unreliable message frame, sent directly: the link would slow down when acknowledgements do.
-		push := hostile.BuildPush(envelope)
+		push := hostile.BuildPush(s.keys.Chain.NetworkID(), envelope)
 		s.link.Session().Send(now, append(binary.AppendUvarint([]byte{byte(push.Kind)}, uint64(len(push.Body))<<1), push.Body...))
 	case s.options.Source == SourceOutsiders && s.random.IntN(2) == 0:
 		s.endpoint.SendSignal(s.victim, hostile.BuildForgedPing(envelope, s.random))

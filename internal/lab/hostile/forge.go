@@ -3,6 +3,8 @@ package hostile
 import (
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -65,6 +67,15 @@ func (f *forge) handleLinkUp(now time.Duration, state *linkState) {
 	}
 }
 
+// filterOutgoing corrupts the pieces that a victim requests, except on the kept link. A piece without a proof
+// spoils the whole body.
+func (f *forge) filterOutgoing(_ time.Duration, l *link.Link, message *link.Message) bool {
+	if state := f.links.Get(l); message.Kind == transfer.KindPiece && state != nil && state.isTarget && state != f.kept {
+		message.Tail = make([]byte, len(message.Tail))
+	}
+	return true
+}
+
 func (f *forge) runStep(now time.Duration) time.Duration {
 	// Links that end in a ban go first, with one forgery each. The kept link takes the rest of the rate.
 	for _, state := range f.links.All() {
@@ -88,16 +99,13 @@ func (f *forge) sendForgery(now time.Duration, state *linkState) bool {
 	switch {
 	case state == f.kept:
 	case age < inFlightTime:
-		if model.Header().Body != nil && f.random.IntN(2) == 0 {
-			return f.sendUnrequested(now, state, buildForgedPiece(model, f.random))
-		}
 		kind = Forgery(f.random.IntN(ProvableForgeryCount))
 	default: // A copy of an order that the victim holds would cost it nothing.
 		kind = Forgery(f.random.IntN(int(ForgeryTampered) + 1))
 	}
-	push := BuildPush(ForgeEnvelope(kind, model, f.random))
+	push := f.buildPush(ForgeEnvelope(kind, model, f.random))
 	if len(push.Body) > state.link.MaxUnfragmentedSize() {
-		push = BuildPush(ForgeEnvelope(ForgeryInvented, model, f.random))
+		push = f.buildPush(ForgeEnvelope(ForgeryInvented, model, f.random))
 	}
 	return f.sendUnrequested(now, state, push)
 }

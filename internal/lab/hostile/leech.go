@@ -7,14 +7,14 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
+	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
-	"marrowbasin.example/quorumcast/record"
 )
 
 const (
 	// leechItemCount request items fit the smallest MTU.
-	leechItemCount = 13
-	// leechSalt and the tags from firstLeechTag tell the leech's queries and requests from those of its core.
+	leechItemCount = 10
+	// leechSalt tells the leech's queries from those of its core, and firstLeechTag its requests.
 	leechSalt     = 1
 	firstLeechTag = 1 << 15
 )
@@ -35,16 +35,9 @@ func (e *leech) filterOutgoing(_ time.Duration, _ *link.Link, message *link.Mess
 	return !reducesTraffic(message.Kind)
 }
 
-// filterIncoming discards the responses to the leech's own requests, which its core would only decode and drop.
+// filterIncoming discards the answers to the leech's own queries, which its core would only decode and drop.
 func (e *leech) filterIncoming(_ time.Duration, _ *link.Link, kind wire.Kind, body []byte) bool {
-	reader := wire.NewReader(body)
-	switch kind {
-	case reconcile.KindAnswer:
-		return reader.Uint32() != leechSalt
-	case reconcile.KindOrder:
-		return reader.Uint16() < firstLeechTag
-	}
-	return true
+	return kind != reconcile.KindAnswer || wire.NewReader(body).Uint32() != leechSalt
 }
 
 func (e *leech) runStep(now time.Duration) time.Duration {
@@ -61,6 +54,7 @@ func (e *leech) runStep(now time.Duration) time.Duration {
 
 func (e *leech) buildRequest(now time.Duration) (message link.Message, found bool) {
 	getPayloadSize := func(order *workload.Order) int { return len(order.Payload) }
+	request := transfer.Request{FirstTag: firstLeechTag | uint16(e.stepCount*leechItemCount), Lifetime: transfer.MaxLifetime}
 	switch e.stepCount % 4 {
 	case 0:
 		everything := reconcile.QueryRange{Keys: orderset.Range{To: orderset.MaxKey}, IsList: true}
@@ -68,20 +62,19 @@ func (e *leech) buildRequest(now time.Duration) (message link.Message, found boo
 		return link.Message{Kind: reconcile.KindQuery, Body: query.Encode()}, true
 	case 1:
 		if order := e.drawRecentBody(now); order != nil {
-			return buildFullGrant(order), true
+			request.Items = append(request.Items, buildFullRequest(order))
 		}
 	case 2:
 		if e.stepCount%16 == 2 {
 			return buildFullSubscription(), true
 		}
 	}
-	request := reconcile.Request{FirstTag: firstLeechTag | uint16(e.stepCount*leechItemCount)}
-	for range leechItemCount {
+	for range leechItemCount - len(request.Items) {
 		if order := e.drawHeldOrder(now, getPayloadSize); order != nil {
-			request.Items = append(request.Items, reconcile.RequestItem{ID: order.ID, Value: record.MaxPayloadSize})
+			request.Items = append(request.Items, buildFullRequest(order))
 		}
 	}
-	return link.Message{Kind: reconcile.KindRequest, Body: request.Encode()}, len(request.Items) > 0
+	return link.Message{Kind: transfer.KindRequest, Body: request.Encode()}, len(request.Items) > 0
 }
 
 // drawRecentBody returns one of the latest published orders that has an out-of-line body, or nil.

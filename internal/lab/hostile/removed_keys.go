@@ -143,7 +143,7 @@ func (r *removedKeys) runStep(now time.Duration) time.Duration {
 	}
 	for _, state := range r.links.All() {
 		if state.isTarget && len(r.envelopes) > 0 && r.tactic != tacticSilence {
-			r.sendUnrequested(now, state, BuildPush(r.envelopes[r.random.IntN(len(r.envelopes))]))
+			r.sendUnrequested(now, state, r.buildPush(r.envelopes[r.random.IntN(len(r.envelopes))]))
 		}
 	}
 	return now + floodInterval

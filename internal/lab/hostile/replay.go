@@ -26,7 +26,7 @@ func newReplay(a *attacker) *replay {
 func (r *replay) runStep(now time.Duration) time.Duration {
 	if order := r.drawHeldOrder(now, func(*workload.Order) int { return 0 }); order != nil {
 		signers := r.random.Perm(credentials.AdministratorCount)[:credentials.Threshold]
-		push := BuildPush(r.workload.Generations[order.Verified.Header().Generation-1].EncodeEnvelope(order.File, signers...))
+		push := r.buildPush(r.workload.Generations[order.Verified.Header().Generation-1].EncodeEnvelope(order.File, signers...))
 		for l, state := range r.links.All() {
 			if state.isTarget && len(push.Body) <= l.MaxUnfragmentedSize() {
 				r.sendUnrequested(now, state, push)

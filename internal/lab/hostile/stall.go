@@ -4,13 +4,15 @@ import (
 	"slices"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/lab/workload"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 )
 
 const (
 	// A withheld message is released after stallBaseDelay and stallTimeoutCount retransmission timeouts,
-	// which is just before a catch-up transfer times out.
+	// which is before the victim withdraws its listings, and so late that it is a duplicate.
 	stallBaseDelay    = 1400 * time.Millisecond
 	stallTimeoutCount = 6
 	// maxWithheldCount limits the messages that wait on one link. Further ones are dropped.
@@ -39,8 +41,9 @@ func computeStallDelay(l *link.Link) time.Duration {
 
 func (s *stall) filterOutgoing(now time.Duration, l *link.Link, message *link.Message) bool {
 	if !carriesOrderData(message.Kind) || s.links.Get(l) == nil {
-		return true
+		return message.Kind != transfer.KindOffer || s.links.Get(l) == nil
 	}
+	message.ExpiresAt = 0
 	index := slices.IndexFunc(s.queues, func(queue *withheldQueue) bool { return queue.link == l })
 	if index < 0 {
 		index, s.queues = len(s.queues), append(s.queues, &withheldQueue{link: l, releaseAt: now + computeStallDelay(l)})
@@ -75,7 +78,7 @@ func (s *stall) announceOrders(now time.Duration) time.Duration {
 	for ; s.announcedCount < publishedCount; s.announcedCount++ {
 		if order := &s.workload.Orders[s.announcedCount]; order.Verified != nil {
 			for l := range s.links.All() {
-				s.sendMessage(l, buildAnnouncement(order))
+				s.sendOffer(now, l, order)
 			}
 		}
 	}
@@ -83,4 +86,13 @@ func (s *stall) announceOrders(now time.Duration) time.Duration {
 		return wire.Never
 	}
 	return s.timeZero + s.plan.Orders[publishedCount].At
+}
+
+// sendOffer offers order in as many packets as the victim tolerates.
+func (s *stall) sendOffer(now time.Duration, l *link.Link, order *workload.Order) {
+	message, interval := buildOffer(order), transfer.ComputeOfferPeriod(l.GetRemoteAccess().Downlink)*2/3
+	if interval > l.MinRoundTrip()/2 {
+		message.Delay = interval - now%interval
+	}
+	s.sendMessage(l, message)
 }

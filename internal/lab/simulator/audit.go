@@ -2,9 +2,13 @@ package simulator
 
 import (
 	"bytes"
+	"slices"
 
 	"marrowbasin.example/quorumcast/internal/lab/audit"
+	"marrowbasin.example/quorumcast/internal/lab/workload"
+	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 )
 
 // auditMessage compares the order data in a message that an honest peer queues with what the administrators signed.
@@ -36,8 +40,43 @@ func (r *reference) IsGenuinePiece(orderPrefix uint64, index int, piece []byte) 
 	if body == nil {
 		return false
 	}
-	pieces, err := body.getPieces()
+	if start := index * len(piece); start < len(body.payload) && bytes.HasPrefix(body.payload[start:], piece) {
+		return true // A data shard needs no encoding.
+	}
+	getPieces := body.getPieces
+	if len(piece) < body.shardLength {
+		getPieces = body.getCompactShards
+	}
+	pieces, err := getPieces()
 	return err == nil && index < len(pieces) && bytes.HasPrefix(pieces[index], piece)
 }
 
-func (r *reference) IsGenuineBodyData(data []byte) bool { return r.cache.findValue(data) != nil }
+// IsGenuineEnvelopePart also accepts the parts of a copy with other signers.
+func (r *reference) IsGenuineEnvelopePart(orderPrefix uint64, index int, part []byte) bool {
+	order := r.cache.ordersByPrefix[orderPrefix]
+	if order == nil {
+		return false
+	}
+	hasPart := func(envelope []byte) bool {
+		parts := transfer.SplitEnvelope(envelope)
+		return index < len(parts) && bytes.Equal(parts[index], part)
+	}
+	return hasPart(order.Envelope) || slices.ContainsFunc(r.listSignerVariants(order), hasPart)
+}
+
+// listSignerVariants returns the envelopes of order with every subset of signers.
+func (r *reference) listSignerVariants(order *workload.Order) (envelopes [][]byte) {
+	for mask := range 1 << credentials.AdministratorCount {
+		var signers []int
+		for signer := range credentials.AdministratorCount {
+			if mask>>signer&1 == 1 {
+				signers = append(signers, signer)
+			}
+		}
+		if len(signers) == credentials.Threshold {
+			generation := r.workload.Generations[order.Verified.Header().Generation-1]
+			envelopes = append(envelopes, generation.EncodeEnvelope(order.File, signers...))
+		}
+	}
+	return envelopes
+}

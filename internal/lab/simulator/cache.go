@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"marrowbasin.example/quorumcast/internal/lab/workload"
+	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -24,6 +25,7 @@ type cache struct {
 	// bodies holds the workload's out-of-line bodies. It changes only between windows.
 	bodies         map[record.BodyCommitment]*body
 	bodiesByPrefix map[uint64]*body
+	ordersByPrefix map[uint64]*workload.Order
 	// validSignatures maps the hash of a signature to its *signedMessage.
 	validSignatures sync.Map
 	// certificates maps the hash of an enrolled certificate's encoding to its *decodedCertificate.
@@ -36,14 +38,15 @@ type decodedCertificate struct {
 }
 
 type body struct {
-	payload   []byte
-	getPieces func() ([][]byte, error)
+	payload                     []byte
+	shardLength                 int
+	getPieces, getCompactShards func() ([][]byte, error)
 }
 
 type signedMessage struct{ key, message, signature []byte }
 
 func newCache() *cache {
-	return &cache{seed: maphash.MakeSeed(), bodies: map[record.BodyCommitment]*body{}, bodiesByPrefix: map[uint64]*body{}}
+	return &cache{seed: maphash.MakeSeed(), bodies: map[record.BodyCommitment]*body{}, bodiesByPrefix: map[uint64]*body{}, ordersByPrefix: map[uint64]*workload.Order{}}
 }
 
 func (c *cache) hashValue(value []byte) uint64 {
@@ -59,16 +62,27 @@ func (c *cache) addValues(values ...[]byte) {
 
 func (c *cache) addOrder(order *workload.Order) {
 	c.addValues(order.Envelope)
+	c.ordersByPrefix[order.ID.Prefix()] = order
 	commitment := order.Verified.Header().Body
 	if commitment == nil {
 		return
 	}
 	c.addValues(order.Payload)
-	c.bodies[*commitment] = &body{order.Payload, sync.OnceValues(func() ([][]byte, error) {
-		pieces, err := commitment.EncodePieces(order.Payload)
-		c.addValues(pieces...)
-		return pieces, err
-	})}
+	c.bodies[*commitment] = &body{
+		payload: order.Payload, shardLength: commitment.ShardLength(),
+		getPieces: sync.OnceValues(func() ([][]byte, error) {
+			pieces, err := commitment.EncodePieces(order.Payload)
+			for _, piece := range pieces {
+				c.addValues(piece, piece[:commitment.ShardLength()])
+			}
+			return pieces, err
+		}),
+		getCompactShards: sync.OnceValues(func() ([][]byte, error) {
+			shards, err := transfer.EncodeCompactShards(order.Payload)
+			c.addValues(shards...)
+			return shards, err
+		}),
+	}
 	c.bodiesByPrefix[order.ID.Prefix()] = c.bodies[*commitment]
 }
 
@@ -135,7 +149,7 @@ func (c *cache) decodePayload(commitment *record.BodyCommitment, pieces [][]byte
 				continue
 			}
 			presentCount++
-			if index < len(truePieces) && bytes.Equal(piece, truePieces[index]) {
+			if index < len(truePieces) && len(piece) >= body.shardLength && bytes.HasPrefix(truePieces[index], piece) {
 				trueCount++
 			}
 		}

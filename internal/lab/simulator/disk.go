@@ -44,7 +44,7 @@ type logEntry struct {
 	deliveredAt int64
 }
 
-// ReadOrder implements orderset.Archive.
+// ReadOrder performs one of the core's reads.
 func (d *disk) ReadOrder(id record.OrderID) (envelope, payload []byte, err error) {
 	orderIndex, _, found := d.simulation.checker.FindOrder(id)
 	if !found || !d.containsOrder(orderIndex) {

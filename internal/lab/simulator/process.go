@@ -23,6 +23,8 @@ const (
 	maxBatchLength = 32
 	// maxOverdueTimerCount is how often in a row a core may set a deadline that has already passed.
 	maxOverdueTimerCount = 100_000
+	// invariantCheckInterval is the number of flushes between two checks of the core's invariants.
+	invariantCheckInterval = 256
 	// stateSyncCount is the cost of replacing a file: one sync for it and one for its directory.
 	stateSyncCount = 2
 )
@@ -41,6 +43,7 @@ type process struct {
 
 	timerAt           time.Duration
 	overdueTimerCount int
+	flushCount        int
 	// orderWrites awaits the disk. The first syncingCount are appended, and their sync ends at orderSyncAt.
 	orderWrites  []orderset.Write
 	syncingCount int
@@ -107,7 +110,7 @@ func (n *node) buildConfig(startedAt time.Duration) peer.Config {
 	}
 	return peer.Config{
 		Chain: s.workload.Generations[0].Chain, Certificate: n.device.Certificate, DeviceKey: n.device.Key,
-		Bootstrap: slices.Clone(s.bootstrap), Index: n.disk.buildIndex(), Archive: &n.disk, State: n.disk.copyState(),
+		Bootstrap: slices.Clone(s.bootstrap), Index: n.disk.buildIndex(), State: n.disk.copyState(),
 		LogEpoch: n.disk.epoch, IsNeverRun: n.disk.epoch != 0 && !n.disk.isReplaced,
 		Clocks: witness.Clocks{
 			WallClock: func(now time.Duration) int64 { return n.readWallClock(startedAt + now) }, BootID: strconv.Itoa(n.bootCount), BootTime: startedAt - n.bootedAt,
@@ -199,8 +202,19 @@ func (n *node) flushCore(now time.Duration, w *worker) {
 		n.wakeApplication(true)
 	}
 	effects.Reset()
+	p.checkInvariants()
 	if p.setTimer(now); needsFlush {
 		n.flushCore(now, w)
+	}
+}
+
+func (p *process) checkInvariants() {
+	p.flushCount++
+	if p.honestCore == nil || p.flushCount%invariantCheckInterval != 0 {
+		return
+	}
+	if err := p.honestCore.CheckInvariants(); err != nil {
+		panic(fmt.Sprintf("invariant violated: %v", err))
 	}
 }
 

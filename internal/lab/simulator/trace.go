@@ -9,11 +9,10 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/lab/netmodel"
-	"marrowbasin.example/quorumcast/internal/protocol/broadcast"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
+	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
-	"marrowbasin.example/quorumcast/record"
 )
 
 // clockHandler puts a node's scenario time and index in front of each log record.
@@ -74,16 +73,16 @@ func (t messageTracer) describeLink(l *link.Link) string {
 	return t.node.simulation.describePeer(peerIndex)
 }
 
-// findOrderIndex returns the index in the plan of the order that a broadcast message concerns, or -1.
+// findOrderIndex returns the index in the plan of the order that a message of package transfer concerns, or -1.
 func (t messageTracer) findOrderIndex(kind wire.Kind, body []byte) int {
 	workload := t.node.simulation.workload
 	prefix := wire.NewReader(body).Uint64()
-	if kind == broadcast.KindEnvelope || kind == broadcast.KindPartialEnvelope {
-		if envelope, err := record.DecodeEnvelope(workload.Generations[0].Chain.NetworkID(), body); err == nil {
-			prefix = envelope.ID().Prefix()
+	if kind == transfer.KindRequest {
+		if request, _ := transfer.DecodeRequest(body); len(request.Items) > 0 {
+			prefix = request.Items[0].Prefix
 		}
 	}
-	for index := len(workload.Orders) - 1; index >= 0 && kind.Protocol() == wire.KindBroadcast; index-- {
+	for index := len(workload.Orders) - 1; index >= 0 && kind.Protocol() == wire.KindTransfer; index-- {
 		if order := workload.Orders[index].Verified; order != nil && order.ID().Prefix() == prefix {
 			return index
 		}

@@ -178,7 +178,7 @@ func (d *Daemon) buildPeerConfig(states map[string][]byte) peer.Config {
 		Bootstrap: parseLiteralAddresses(d.options.Config.Bootstrap), Pinned: parseLiteralAddresses(d.options.Config.Pinned),
 		BootstrapCount: len(d.options.Config.Bootstrap), PinnedCount: len(d.options.Config.Pinned),
 		Published: listPublishedOrders(d.store), LogEpoch: d.store.GetEpoch(), IsNeverRun: d.store.IsNeverRun(), Clocks: d.getClocks(),
-		Index: buildIndex(d.store), Archive: archive{d.store}, State: states, FindResult: d.findResult, Version: version.Get(),
+		Index: buildIndex(d.store), State: states, FindResult: d.findResult, Version: version.Get(),
 		PublicKeyCost: measurePublicKeyCost(d.identity.DeviceKey), Logger: d.options.Logger,
 	}
 	_, _ = rand.Read(config.Seed[:]) // It never returns an error.

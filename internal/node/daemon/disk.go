@@ -1,7 +1,6 @@
 package daemon
 
 import (
-	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -169,7 +168,9 @@ func (d *Daemon) appendOrders(writes []orderset.Write) {
 // from its index and fetches them again.
 func (d *Daemon) requestRepair(ids []record.OrderID) {
 	for _, id := range ids {
-		d.Call(func(_ time.Duration, core *peer.Peer) { _, _, _ = core.OrderSet().Load(id) })
+		d.Call(func(now time.Duration, core *peer.Peer) {
+			core.OrderSet().Read(now, id, func(time.Duration, orderset.ReadResult) {})
+		})
 	}
 }
 
@@ -228,14 +229,4 @@ func listPublishedOrders(orderStore *store.Store) (ids []record.OrderID) {
 		}
 	}
 	return ids
-}
-
-// archive implements orderset.Archive.
-type archive struct{ store *store.Store }
-
-func (a archive) ReadOrder(id record.OrderID) (envelope, payload []byte, err error) {
-	if envelope, payload, err = a.store.ReadOrder(id); errors.Is(err, store.ErrPruned) {
-		err = orderset.ErrPruned
-	}
-	return envelope, payload, err
 }

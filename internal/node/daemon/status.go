@@ -65,7 +65,7 @@ func isSynchronized(core *peer.Status) bool { return core.Synchronized && core.U
 
 func describeCatchUp(progress reconcile.Status) client.CatchUpStatus {
 	status := client.CatchUpStatus{
-		MissingCount: progress.MissingCount, MissingBytes: progress.MissingBytes,
+		MissingCount: progress.MissingCount, MissingBytes: progress.MissingBytes, UnavailableCount: progress.UnavailableCount,
 		RemainingSeconds: progress.TimeRemaining.Round(100 * time.Millisecond).Seconds(),
 	}
 	if gap := progress.Gap; gap != nil {

@@ -55,7 +55,6 @@ func (s *Store) Read(sequence uint64) (Record, error) {
 }
 
 // ReadOrder returns an order's envelope, and its payload unless that is inline.
-// It implements orderset.Archive.
 func (s *Store) ReadOrder(id record.OrderID) (envelope, payload []byte, err error) {
 	sequence := s.findSequence(id)
 	if sequence == 0 {

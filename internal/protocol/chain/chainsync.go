@@ -80,8 +80,8 @@ type Config struct {
 	IsDialing func() bool
 	// ReserveDownlink makes bulk transfers leave room for so many bytes.
 	ReserveDownlink func(size int)
-	// LoadOrder is orderset.OrderSet.Load.
-	LoadOrder func(record.OrderID) (envelope, payload []byte, err error)
+	// ReadOrder is orderset.OrderSet.Read.
+	ReadOrder func(now time.Duration, id record.OrderID, callback orderset.ReadCallback)
 	// SaveState replaces the named state, or removes it if data is empty. HandleSaved must follow.
 	SaveState func(name string, data []byte)
 	// OnVerified is called when the certificate of a provisional link has proved valid.
@@ -129,8 +129,6 @@ type Synchronizer struct {
 	saver                     saver
 	unsealed                  unsealedCache
 	deadline                  time.Duration
-
-	sealPendingCount uint64
 }
 
 type linkState struct {

@@ -95,7 +95,9 @@ func (n *testNode) restart() {
 			n.signatureCount++
 			return ed25519.Verify(key, message, signature)
 		},
-		DeviceKey: n.device.Key, LoadOrder: func(id record.OrderID) ([]byte, []byte, error) { return n.envelopes[id], nil, nil },
+		DeviceKey: n.device.Key, ReadOrder: func(now time.Duration, id record.OrderID, callback orderset.ReadCallback) {
+			callback(now, orderset.ReadResult{ID: id, Envelope: n.envelopes[id]})
+		},
 		IsDialing: n.endpoint.Sessions().IsDialing, ReserveDownlink: n.endpoint.ReserveDownlink,
 		SaveState:   func(name string, data []byte) { n.pendingName, n.pendingData = name, data },
 		OnVerified:  func(time.Duration, *link.Link) {},

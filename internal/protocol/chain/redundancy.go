@@ -7,28 +7,15 @@ import (
 	"marrowbasin.example/quorumcast/record"
 )
 
-const (
-	// Messages up to these sizes get the given number of extra copies on a slow link.
-	maxRequestSize, requestCopies             = 64, 3
-	maxShortResponseSize, shortResponseCopies = 1024, 1
-	// maxEarlyPagesSize holds the two newest pages of a seal, with 24 orders.
-	maxEarlyPagesSize = 1024
-)
+// maxEarlyPagesSize holds the two newest pages of a seal, with 24 orders.
+const maxEarlyPagesSize = 1024
 
-var slowRetryCopies = link.RetryCopies{1, 2, 2}
+// waitingOrderCount orders typically wait for one exchange, and share the cost of its copies.
+const waitingOrderCount = 4
 
-// sendExchange sends a request for rotations or pages, or its response. Orders in flight wait for both exchanges,
-// and one lost packet costs a slow link 4 to 7 s of their deadline, so short messages do not wait for a loss there.
+// sendExchange sends a request for rotations or pages, or its response. Orders in flight wait for both.
 func (s *Synchronizer) sendExchange(l *link.Link, message link.Message) {
-	if s.config.GetAccess().IsSlow() || l.GetRemoteAccess().IsSlow() {
-		message.RetryCopies = slowRetryCopies
-		switch size := len(message.Body) + len(message.Tail); {
-		case size <= maxRequestSize:
-			message.Copies = requestCopies
-		case size <= maxShortResponseSize:
-			message.Copies = shortResponseCopies
-		}
-	}
+	message.Copies = l.ComputeCopies((len(message.Body) + len(message.Tail)) / waitingOrderCount)
 	l.Send(message)
 }
 
@@ -46,7 +33,7 @@ func (s *Synchronizer) sendNewestSealPages(l *link.Link) {
 		pages = set.appendPage(pages, pageIndex)
 	}
 	if len(pages) > 0 {
-		l.Send(link.Message{Kind: KindPages, Body: appendSetName(nil, set.generation, set.index), Tail: pages, RetryCopies: slowRetryCopies})
+		s.sendExchange(l, link.Message{Kind: KindPages, Body: appendSetName(nil, set.generation, set.index), Tail: pages})
 	}
 }
 

@@ -201,12 +201,14 @@ func (s *Synchronizer) serveReports(l *link.Link, exchange *reportLink, body []b
 		if index < 0 {
 			continue
 		}
-		if encoded := s.encodeReport(s.reports.held[index]); encoded != nil && sendReportMessage(l, KindReport, encoded) {
-			s.reportPacer.uplinkBudget.SetLimits(s.now, newReportPacer(s.config.GetAccess().Uplink.Kbit()).uplinkBudget)
-			s.reportPacer.uplinkBudget.Charge(s.now, float64(len(encoded)))
-		} else if encoded != nil {
-			exchange.needsRestart = true
-		}
+		s.loadReport(s.reports.held[index], func(now time.Duration, encoded []byte) {
+			if sendReportMessage(l, KindReport, encoded) {
+				s.reportPacer.uplinkBudget.SetLimits(now, newReportPacer(s.config.GetAccess().Uplink.Kbit()).uplinkBudget)
+				s.reportPacer.uplinkBudget.Charge(now, float64(len(encoded)))
+			} else {
+				exchange.needsRestart = true
+			}
+		})
 	}
 	return err
 }

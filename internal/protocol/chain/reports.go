@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -133,16 +134,21 @@ func (s *Synchronizer) buildReportMessage(id record.OrderID, certificate []byte)
 	return slices.Concat([]byte(reportDomain), network[:], id[:], certificate)
 }
 
-// encodeReport returns the body of a KindReport, or nil if this peer cannot read its own order.
-func (s *Synchronizer) encodeReport(report heldReport) []byte {
+// loadReport calls use with the body of a KindReport, unless this peer cannot read its own order.
+func (s *Synchronizer) loadReport(report heldReport, use func(now time.Duration, encoded []byte)) {
 	if !report.isOwn() {
-		return report.encoded
+		use(s.now, report.encoded)
+		return
 	}
 	id, _ := s.config.Index.FindByPrefix(report.key.order)
-	envelope, _, err := s.config.LoadOrder(id)
-	if err != nil {
-		return nil
-	}
+	s.config.ReadOrder(s.now, id, func(now time.Duration, result orderset.ReadResult) {
+		if result.Err == nil {
+			use(now, s.encodeOwnReport(id, result.Envelope))
+		}
+	})
+}
+
+func (s *Synchronizer) encodeOwnReport(id record.OrderID, envelope []byte) []byte {
 	certificate := s.config.Certificate.Encode()
 	signature := ed25519.Sign(s.config.DeviceKey, s.buildReportMessage(id, certificate))
 	return append(wire.AppendLengthPrefixed(signature, certificate), envelope...)

@@ -21,7 +21,6 @@ func (s *Synchronizer) CheckSealed(envelope *record.Envelope) error {
 	case entryPresent:
 		return nil
 	case entryPending:
-		s.sealPendingCount++
 		return fmt.Errorf("%w: the order is of generation %d, the current one is %d; try again when the peer has neighbors",
 			orderset.ErrSealPending, order.Generation, s.chain.Generation())
 	}
@@ -32,9 +31,6 @@ func (s *Synchronizer) CheckSealed(envelope *record.Envelope) error {
 func newEntry(envelope *record.Envelope) orderset.Entry {
 	return orderset.Entry{ID: envelope.ID(), IssuedAt: envelope.Header().IssuedAt, Generation: envelope.Header().Generation}
 }
-
-// SealPendingCount returns how often CheckSealed has returned ErrSealPending.
-func (s *Synchronizer) SealPendingCount() uint64 { return s.sealPendingCount }
 
 // IsSealed reports whether the order is of the current generation, or a held seal page or a supplement lists it.
 // Unlike CheckSealed, it requests no page.

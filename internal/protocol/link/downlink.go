@@ -29,6 +29,8 @@ const (
 type downlinkMeter struct {
 	urgent, bulk, busy wire.Budget
 	byteCount          int64
+	// arrivedAt is the end of the last packet, and idleAt the last start of one that did not wait in the queue.
+	arrivedAt, idleAt time.Duration
 }
 
 func (m *downlinkMeter) setRate(now time.Duration, access AccessEstimate) {
@@ -46,6 +48,30 @@ func (e *Endpoint) chargeDownlink(budget *wire.Budget, size int) {
 	if size < 0 || budget.ReadyAt(e.now, 0) < e.now+maxDownlinkBacklog {
 		budget.Charge(e.now, float64(size))
 	}
+}
+
+// chargeArrival charges a packet of size bytes, with its IP header, to the downlink.
+func (e *Endpoint) chargeArrival(size int) {
+	m := &e.downlink
+	transmitTime := e.GetAccessEstimate().Downlink.ComputeTransmitTime(size)
+	if e.now-m.arrivedAt > transmitTime+transmitTime/8+timerGranularity {
+		m.idleAt = e.now - transmitTime
+	}
+	m.arrivedAt = e.now
+	m.byteCount += int64(size)
+	e.chargeDownlink(&m.urgent, size)
+	e.chargeDownlink(&m.bulk, size)
+	e.chargeDownlink(&m.busy, size)
+	e.access.downlink.queue.byteCount += size
+}
+
+// GetDownlinkIdleAt returns the latest time at which the queue of the downlink is known to have been empty.
+// A packet that should have entered the queue by then, and has not arrived, is lost.
+func (e *Endpoint) GetDownlinkIdleAt() time.Duration {
+	if startedAt := e.now - e.GetAccessEstimate().Downlink.ComputeTransmitTime(typicalPacketSize); startedAt > e.downlink.arrivedAt {
+		return startedAt
+	}
+	return e.downlink.idleAt
 }
 
 // ReserveDownlink keeps size bytes of the downlink free of bulk data, as headroom for traffic that arrives at random times.

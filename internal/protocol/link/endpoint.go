@@ -117,12 +117,7 @@ func (e *Endpoint) SetTime(now time.Duration) { e.now = now }
 // HandleDatagram processes one received UDP payload, which it may modify.
 func (e *Endpoint) HandleDatagram(now time.Duration, from netip.AddrPort, datagram []byte) {
 	e.now = now
-	size := len(datagram) + getHeaderSize(from)
-	e.downlink.byteCount += int64(size)
-	e.chargeDownlink(&e.downlink.urgent, size)
-	e.chargeDownlink(&e.downlink.bulk, size)
-	e.chargeDownlink(&e.downlink.busy, size)
-	e.access.downlink.queue.byteCount += size
+	e.chargeArrival(len(datagram) + getHeaderSize(from))
 	e.sessions.HandleDatagram(now, from, datagram)
 }
 

@@ -14,7 +14,7 @@ import (
 	"marrowbasin.example/quorumcast/record"
 )
 
-const testKind = wire.KindBroadcast
+const testKind = wire.KindTransfer
 
 var (
 	testNetwork = credentials.New(1)

@@ -41,6 +41,8 @@ type Link struct {
 	dirty     bool                // in Endpoint.dirty
 	scheduled [priorityCount]bool // in Endpoint.ready
 
+	discardedBytes [priorityCount]int // see TakeDiscardedBytes
+
 	closed, notifyRemote bool
 	closeReason          CloseReason
 }
@@ -106,15 +108,6 @@ func (l *Link) RoundTrip() time.Duration { return l.path.smoothedRoundTrip }
 
 // MinRoundTrip returns the shortest round-trip time measured at the current address.
 func (l *Link) MinRoundTrip() time.Duration { return l.path.minRoundTrip }
-
-// SetWindowRoundTrip makes the window of a slow path follow the remote peer's estimate of the least round trip,
-// which rests on the samples of all its links. With 0 it follows the link's own.
-func (l *Link) SetWindowRoundTrip(roundTrip time.Duration) {
-	if p := &l.path; p.isSlow {
-		p.windowRoundTrip = roundTrip
-		p.window = p.getMaxWindow()
-	}
-}
 
 // RetransmitTimeout returns the time after which an unacknowledged packet counts as lost.
 func (l *Link) RetransmitTimeout() time.Duration { return l.path.getRetransmitTimeout() }

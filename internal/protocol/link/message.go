@@ -28,6 +28,9 @@ const MaxMessageSize = 80 << 10
 // maxQueuedBytes limits the unsent and unacknowledged bytes of one link. Send refuses more.
 var maxQueuedBytes = [priorityCount]int{256 << 10, 256 << 10, 256 << 10, 1 << 20, 256 << 10}
 
+// GetQueueLimit returns the value of Link.QueuedBytes up to which Send accepts messages of a priority.
+func GetQueueLimit(priority Priority) int { return maxQueuedBytes[priority] }
+
 const (
 	// maxTotalQueuedBytes limits the queues of all links. Above it, a link may queue only pressuredQueuedBytes
 	// for each priority, so links that do not acknowledge cannot take the memory that the others need.
@@ -40,9 +43,6 @@ const (
 	// frameAccountingSize is charged for each queued frame on top of its data, so empty messages are limited too.
 	frameAccountingSize = 16
 )
-
-// RetryCopies holds the number of extra copies in the first, the second and every later retransmission.
-type RetryCopies [3]uint8
 
 // Message is what a protocol package sends. Messages are reliable by default and unordered.
 // A duplicate is rare but possible, so handlers must be idempotent.
@@ -57,12 +57,12 @@ type Message struct {
 	// Congestion control does not see such a message, so its protocol must limit the rate.
 	Unacknowledged bool
 	// Copies is the number of extra transmissions, in separate packets, that do not wait for a loss.
-	Copies      int
-	RetryCopies RetryCopies
+	// A retransmission has as many. See Link.ComputeCopies.
+	Copies int
+	// ExpiresAt, unless it is 0, is when an unreliable message that has not been sent is discarded.
+	ExpiresAt time.Duration
 	// Delay is how long the message may wait to share a packet with others.
 	Delay time.Duration
-	// Rank, unless it is 0, puts the message ahead of the queued ones of its priority that have a higher rank.
-	Rank uint32
 	// Key identifies the message to Cancel.
 	Key uint64
 	// OrderPrefix is the ID prefix of the order whose envelope or payload the message carries, or 0.
@@ -79,15 +79,13 @@ type frame struct {
 	number       uint64 // message number, for duplicate detection; 0 if unreliable
 	// For a fragment: the size of the message, the size of every fragment but the last, and this one's index.
 	messageSize, stride, index int32
-	rank                       uint32
+	expiresAt                  time.Duration
 	kind, encodedKind          wire.Kind
 	priority                   Priority
-	copies                     uint8
-	retryCopies                RetryCopies
+	copies, retryCopies        uint8
 	inFlightCount              uint8 // packets that carry it and are neither acknowledged nor lost
 	queued, started, finished  bool
 	unacknowledged             bool
-	lossCount                  uint8
 }
 
 func (f *frame) getDataSize() int { return len(f.body) + len(f.tail) }
@@ -103,17 +101,6 @@ func (q *frameQueue) pushBack(f *frame) {
 		q.tail.next = f
 	}
 	q.tail = f
-}
-
-// insert queues f by its rank.
-func (q *frameQueue) insert(f *frame) {
-	for position := &q.head; f.rank > 0 && *position != nil; position = &(*position).next {
-		if next := *position; next.rank > f.rank && !next.started {
-			f.queued, f.next, *position = true, next, f
-			return
-		}
-	}
-	q.pushBack(f)
 }
 
 func (q *frameQueue) pushFront(f *frame) {
@@ -166,7 +153,10 @@ func (l *Link) queueMessage(message Message) bool {
 	if observe := l.endpoint.config.OnSend; observe != nil {
 		observe(message.Kind, message.Body, message.Tail)
 	}
-	template := frame{kind: message.Kind, encodedKind: message.Kind, priority: message.Priority, key: message.Key, rank: message.Rank, copies: uint8(message.Copies), retryCopies: message.RetryCopies}
+	template := frame{
+		kind: message.Kind, encodedKind: message.Kind, priority: message.Priority, key: message.Key,
+		copies: uint8(message.Copies), retryCopies: uint8(message.Copies), expiresAt: message.ExpiresAt,
+	}
 	if message.OrderPrefix != 0 {
 		template.orderMessage = &orderMessage{message, len(wrapper)}
 	}
@@ -200,7 +190,7 @@ func (l *Link) queueMessage(message Message) bool {
 		tailSize := min(len(tail), stride-bodySize)
 		f.body, f.tail, body, tail = body[:bodySize], tail[:tailSize], body[bodySize:], tail[tailSize:]
 		l.accountQueuedBytes(f.priority, f.getDataSize()+frameAccountingSize)
-		queue.insert(f)
+		queue.pushBack(f)
 	}
 	l.markDirty()
 	return true

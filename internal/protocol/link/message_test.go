@@ -1,7 +1,7 @@
 package link
 
 import (
-	"net/netip"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -18,48 +18,33 @@ func newIdleLink(t *testing.T) (network *virtualnet.Network, l *Link, receiver *
 	return network, l, receiver
 }
 
-func TestRankOrdersQueuedMessages(t *testing.T) {
-	network, l, receiver := newIdleLink(t)
-	for index, rank := range []uint32{5, 0, 3, 5, 1, 0} {
-		l.Send(Message{Kind: testKind, Priority: PriorityOrder, Body: []byte{byte(index)}, Rank: rank})
+func TestExpiredMessageIsNotSent(t *testing.T) {
+	network, l, _ := newIdleLink(t)
+	for key, lifetime := range []time.Duration{-time.Millisecond, time.Minute} {
+		l.Send(Message{
+			Kind: testKind, Priority: PriorityOrder, Body: make([]byte, 400), Key: uint64(key), Unreliable: true,
+			ExpiresAt: network.Now() + lifetime,
+		})
 	}
-	network.Run(time.Second)
-	if actual, expected := slices.Concat(receiver.messages...), []byte{4, 2, 0, 1, 3, 5}; !slices.Equal(actual, expected) {
-		t.Errorf("messages arrived in the order %v, expected %v", actual, expected)
+	l.endpoint.Flush(network.Now())
+	if size := l.sender.inFlightBytes; size < 400 || size >= 800 || l.QueuedBytes(PriorityOrder) != 0 {
+		t.Errorf("%d bytes in flight and %d queued, expected one message of 400 bytes and 0", size, l.QueuedBytes(PriorityOrder))
 	}
 }
 
-// droppingNode drops the packets of at least minSize, and counts those of each burst.
-type droppingNode struct {
-	*testNode
-	minSize    int
-	droppedAt  time.Duration
-	dropCounts []int
-}
-
-func (n *droppingNode) HandlePacket(now time.Duration, from netip.AddrPort, datagram []byte) {
-	if len(datagram) < n.minSize {
-		n.testNode.HandlePacket(now, from, datagram)
-		return
-	}
-	if now > n.droppedAt+15*time.Millisecond {
-		n.dropCounts = append(n.dropCounts, 0)
-	}
-	n.droppedAt = now
-	n.dropCounts[len(n.dropCounts)-1]++
-}
-
-func TestRetryCopiesApplyToEachRetransmission(t *testing.T) {
-	network, l, receiver := newIdleLink(t)
-	dropper := &droppingNode{testNode: receiver, minSize: 400}
-	receiver.host.Node = dropper
-	l.Send(Message{Kind: testKind, Priority: PriorityOrder, Body: make([]byte, dropper.minSize), RetryCopies: RetryCopies{1, 0, 2}})
-	for range 100 {
-		network.Run(20 * time.Millisecond)
-		l.Send(Message{Kind: testKind, Body: []byte{0}}) // keeps the link responsive
-	}
-	if expected := []int{1, 2, 1, 3, 3}; !slices.Equal(dropper.dropCounts[:min(len(dropper.dropCounts), len(expected))], expected) {
-		t.Errorf("transmissions per attempt %v, expected to start with %v", dropper.dropCounts, expected)
+func TestMissTarget(t *testing.T) {
+	for name, test := range map[string]struct {
+		copyTime, timeout, timeLeft time.Duration
+		expected                    float64
+	}{
+		"copies are cheap":      {time.Millisecond, 250 * time.Millisecond, time.Minute, 0.01},
+		"copies are expensive":  {400 * time.Millisecond, 4 * time.Second, time.Minute, 0.25},
+		"two attempts are left": {400 * time.Millisecond, 4 * time.Second, 8 * time.Second, 0.01},
+		"past the deadline":     {400 * time.Millisecond, 4 * time.Second, -time.Second, deadlineMissTarget},
+	} {
+		if target := ComputeMissTarget(test.copyTime, test.timeout, test.timeLeft); math.Abs(target/test.expected-1) > 1e-6 {
+			t.Errorf("%s: target %v, expected %v", name, target, test.expected)
+		}
 	}
 }
 

@@ -1,7 +1,6 @@
 package link
 
 import (
-	"cmp"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
@@ -48,7 +47,6 @@ func (e *lossEstimator) getRate() float64 { return float64((e.lost + 1) / (e.tot
 // path holds what has been measured about the route to a remote peer, and the limits derived from it.
 type path struct {
 	smoothedRoundTrip, roundTripVariation, minRoundTrip, peakRoundTrip time.Duration
-	windowRoundTrip                                                    time.Duration // see Link.SetWindowRoundTrip
 	// packetTime is the transmission time of a typical packet at the slowest rate of either end, in either direction.
 	packetTime time.Duration
 	loss       lossEstimator
@@ -119,7 +117,7 @@ func (p *path) getRetransmitTimeout() time.Duration {
 func (p *path) getMaxWindow() int {
 	duration := 2*p.minRoundTrip + p.getAcknowledgementDelay() + minQueueDelayTarget
 	if p.isSlow { // the window is all that bounds the queue, in which every retransmission waits
-		duration = min(cmp.Or(p.windowRoundTrip, p.minRoundTrip), 2*p.smoothedRoundTrip)*21/10 + 3*p.packetTime
+		duration = p.minRoundTrip*21/10 + 3*p.packetTime
 	}
 	return max(2*p.getMinWindow(), int(min(p.bytesPerSecond*duration.Seconds(), 1<<24)))
 }

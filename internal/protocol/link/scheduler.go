@@ -44,6 +44,7 @@ func (e *Endpoint) Flush(now time.Duration) {
 		l := e.ready[priority].pop()
 		l.scheduled[priority] = false
 		l.markDirty()
+		l.discardExpired(now, priority)
 		if l.hasPacketReady(now, priority) {
 			l.sendPacket(now, priority)
 			e.scheduleLink(now, l)
@@ -58,6 +59,22 @@ func (e *Endpoint) Flush(now time.Duration) {
 	}
 	clear(e.dirty)
 	e.dirty = e.dirty[:0]
+}
+
+// discardExpired applies Message.ExpiresAt to the head of one queue.
+func (l *Link) discardExpired(now time.Duration, priority Priority) {
+	queue := &l.sender.queues[priority]
+	for f := queue.peek(); f != nil && f.number == 0 && f.expiresAt != 0 && now > f.expiresAt; f = queue.peek() {
+		l.discardedBytes[priority] += f.getDataSize()
+		l.finishFrame(f)
+	}
+}
+
+// TakeDiscardedBytes returns the size of the messages of one priority that have expired since the last call.
+func (l *Link) TakeDiscardedBytes(priority Priority) int {
+	byteCount := l.discardedBytes[priority]
+	l.discardedBytes[priority] = 0
+	return byteCount
 }
 
 func (e *Endpoint) scheduleLink(now time.Duration, l *Link) {

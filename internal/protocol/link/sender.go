@@ -57,8 +57,6 @@ type sender struct {
 	delayedUntil      time.Duration
 	lastMessageNumber uint64
 	pingPending       bool
-	// tailProbePending asks for one short packet, whose acknowledgement reveals a loss before it long before the timeout would.
-	tailProbePending bool
 
 	// packets is in order of packet number. The first lostCount have timed out, and the others are in flight.
 	packets       []sentPacket
@@ -107,7 +105,7 @@ func (l *Link) isProbingOnly(priority Priority) bool {
 // hasPacketReady reports whether the link would send a packet if the scheduler chose it at the given priority.
 func (l *Link) hasPacketReady(now time.Duration, priority Priority) bool {
 	if priority == PriorityControl && !l.closed {
-		if now >= l.receiver.acknowledgeAt || ((l.sender.pingPending || l.sender.tailProbePending) && l.canSend(now, priority)) {
+		if now >= l.receiver.acknowledgeAt || (l.sender.pingPending && l.canSend(now, priority)) {
 			return true
 		}
 	}
@@ -142,7 +140,7 @@ func (l *Link) sendPacket(now time.Duration, priority Priority) {
 	plaintext, frames := l.fillPacket(now, l.endpoint.plaintext[:0], max(priority, PriorityOrder))
 	// On an unresponsive link every packet is a ping, so that the verdict does not depend on what is queued.
 	isProbe := s.pingPending || l.mtu.needsShortPing || !l.IsResponsive()
-	ping := (isProbe || s.tailProbePending) && l.canSend(now, PriorityControl)
+	ping := isProbe && l.canSend(now, PriorityControl)
 	isTracked := slices.ContainsFunc(frames, func(f *frame) bool { return !f.unacknowledged })
 	if ping = ping && (isTracked || len(plaintext) < l.maxPlaintextSize); ping && !isTracked {
 		plaintext = append(plaintext, framePing)
@@ -170,8 +168,6 @@ func (l *Link) sendPacket(now time.Duration, priority Priority) {
 		f.inFlightCount++
 		l.handleFrameSent(f)
 	}
-	s.tailProbePending = l.path.isSlow && !l.hasPacedFrames() &&
-		slices.ContainsFunc(frames, func(f *frame) bool { return f.stride > 0 && f.retryCopies != RetryCopies{} })
 }
 
 // appendAcknowledgementOrTimestamp ends a packet. Either frame tells the receiver when it was sent.
@@ -295,9 +291,8 @@ func (l *Link) handlePacketLost(packet *sentPacket) {
 	for _, f := range slices.Backward(packet.frames) {
 		if f.inFlightCount--; f.inFlightCount == 0 && !f.finished && !f.queued {
 			if l.IsResponsive() {
-				f.copies = f.retryCopies[f.lossCount]
+				f.copies = f.retryCopies
 			}
-			f.lossCount = min(f.lossCount+1, uint8(len(f.retryCopies)-1))
 			s.queues[f.priority].pushFront(f)
 		}
 	}

@@ -40,14 +40,6 @@ var (
 	ErrPruned = errors.New("order body was pruned")
 )
 
-// Archive reads orders that are on disk.
-type Archive interface {
-	// ReadOrder returns an order's envelope and its payload, which may be nil if it is inline. The order set's
-	// callers retain both. An error that wraps ErrPruned marks the entry as pruned; after any other error
-	// the order is dropped from the index, so that it is fetched again.
-	ReadOrder(record.OrderID) (envelope, payload []byte, err error)
-}
-
 // Authority is the peer's current knowledge of the administrator chain.
 type Authority interface {
 	Chain() *record.Chain
@@ -60,14 +52,13 @@ type Authority interface {
 // Config holds the dependencies of an OrderSet.
 type Config struct {
 	Index     *Index // the orders on disk; the order set takes ownership. nil is an empty index
-	Archive   Archive
 	Authority Authority
 	Logger    *slog.Logger // nil discards
 
 	VerifySignature record.SignatureVerifier // nil is the standard verifier
 	Intern          func([]byte) []byte      // returns an immutable copy; nil is bytes.Clone
 
-	// IsPinned, if set, reports whether the peer may ever have changed branch. Load then verifies each order.
+	// IsPinned, if set, reports whether the peer may ever have changed branch. Read then verifies each order.
 	IsPinned func() bool
 	// IsResuming, if set, reports that the process has just been suspended, so the packets that arrive may be old.
 	IsResuming func(now time.Duration) bool
@@ -285,45 +276,12 @@ func (l *OrderSet) Accept(now time.Duration, write Write) error {
 	return nil
 }
 
-// Load returns the envelope of a held order and its payload, which is nil if it is inline.
-// The caller may retain both, and must not modify them.
-func (l *OrderSet) Load(id record.OrderID) (envelope, payload []byte, err error) {
-	entry, found := l.index.Find(id)
-	if !found {
-		return nil, nil, ErrNotHeld
-	}
-	if entry.Pruned {
-		return nil, nil, ErrPruned
-	}
-	if write, isUnwritten := l.writes.unwritten[id]; isUnwritten {
-		envelope, payload = write.Order.Encode(), write.Payload
-	} else if envelope, payload, err = l.config.Archive.ReadOrder(id); err != nil {
-		if errors.Is(err, ErrPruned) {
-			l.MarkPruned([]record.OrderID{id})
-		} else {
-			l.config.Logger.Error("stored order is unreadable and will be fetched again", "order_id", id, "error", err)
-			l.index.Remove(id)
-			l.dropCount++
-		}
-		return nil, nil, fmt.Errorf("load order %s: %w", id, err)
-	}
-	if l.config.IsPinned != nil && l.config.IsPinned() && !l.isSignedInChain(envelope) {
-		// Neighbors would ban this peer for the order. It stays held, but is no longer offered.
-		l.MarkPruned([]record.OrderID{id})
-		return nil, nil, fmt.Errorf("load order %s: %w", id, ErrAbandonedBranch)
-	}
-	if entry.PayloadSize <= record.MaxInlinePayloadSize {
-		payload = nil
-	}
-	return envelope, payload, nil
-}
-
 func (l *OrderSet) isSignedInChain(encodedEnvelope []byte) bool {
 	_, err := l.VerifyStored(encodedEnvelope)
 	return err == nil
 }
 
-// VerifyStored checks the signatures of an envelope that Load has returned, which Verify would refuse as a duplicate.
+// VerifyStored checks the signatures of an envelope that Read has returned, which Verify would refuse as a duplicate.
 func (l *OrderSet) VerifyStored(encodedEnvelope []byte) (*record.VerifiedOrder, error) {
 	envelope, err := record.DecodeEnvelope(l.Chain().NetworkID(), encodedEnvelope)
 	if err != nil {

@@ -32,7 +32,7 @@ type fixture struct {
 func newFixture(t *testing.T, entries ...Entry) *fixture {
 	f := &fixture{t: t, stored: make(map[record.OrderID]Write)}
 	f.OrderSet = New(Config{
-		Index: NewIndex(entries), Archive: f, Authority: f,
+		Index: NewIndex(entries), Authority: f,
 		VerifySignature: func(key ed25519.PublicKey, message, signature []byte) bool {
 			f.signatureCheckCount++
 			return ed25519.Verify(key, message, signature)
@@ -85,7 +85,7 @@ func TestOrderIsServableAtOnceAndDurableAfterItsWrite(t *testing.T) {
 		f, order := newFixture(t), newOrder(credentials.Epoch, size)
 		f.expectError(f.offer(order), nil)
 		for _, isDurable := range []bool{false, true} {
-			envelope, payload, err := f.Load(order.ID)
+			envelope, payload, err := f.loadOrder(order.ID)
 			if err != nil || !bytes.Equal(envelope, order.Envelope) || (payload == nil) != (size <= record.MaxInlinePayloadSize) ||
 				f.IsDurable(order.ID) != isDurable {
 				t.Fatalf("size %d, durable %t: error %v, payload of %d bytes, IsDurable %t", size, isDurable, err, len(payload), f.IsDurable(order.ID))
@@ -127,7 +127,7 @@ func TestReplayIsRefusedAfterRestartAndAfterPruning(t *testing.T) {
 	f.expectError(f.offer(later), nil)
 	f.MarkPruned([]record.OrderID{order.ID})
 	f.expectError(f.offer(order), ErrDuplicate)
-	_, _, err := f.Load(order.ID)
+	_, _, err := f.loadOrder(order.ID)
 	f.expectError(err, ErrPruned)
 
 	f = newFixture(t, NewEntry(later.Verified)) // a peer that never held the order
@@ -141,7 +141,7 @@ func TestWindowNeverMovesBack(t *testing.T) {
 	f.flush(nil)
 	start := f.WindowStart()
 	f.readError = errors.New("checksum mismatch")
-	_, _, err := f.Load(newest.ID)
+	_, _, err := f.loadOrder(newest.ID)
 	f.expectError(err, f.readError)
 	if f.Contains(newest.ID) || f.WindowStart() != start {
 		t.Fatalf("damaged order held: %t; window start %d, expected %d", f.Contains(newest.ID), f.WindowStart(), start)
@@ -154,7 +154,7 @@ func TestArchiveCanReportAPrunedBody(t *testing.T) {
 	f.expectError(f.offer(order), nil)
 	f.flush(nil)
 	f.readError = ErrPruned
-	_, _, err := f.Load(order.ID)
+	_, _, err := f.loadOrder(order.ID)
 	f.expectError(err, ErrPruned)
 	f.expectError(f.offer(order), ErrDuplicate)
 }
@@ -192,4 +192,18 @@ func TestFailedWritesAreRetriedWithBoundedMemory(t *testing.T) {
 	if count := f.flush(nil); count != acceptedCount || f.UnwrittenCount() != 0 || f.WriteFailure() != nil {
 		t.Fatalf("retried %d of %d writes; %d unwritten; failure %v", count, acceptedCount, f.UnwrittenCount(), f.WriteFailure())
 	}
+}
+
+// loadOrder performs a Read as a driver would.
+func (f *fixture) loadOrder(id record.OrderID) (envelope, payload []byte, err error) {
+	var results []ReadResult
+	f.Read(0, id, func(_ time.Duration, result ReadResult) { results = append(results, result) })
+	for _, id := range f.TakeReads() {
+		envelope, payload, err := f.ReadOrder(id)
+		f.HandleRead(0, ReadResult{ID: id, Envelope: envelope, Payload: payload, Err: err})
+	}
+	if len(results) != 1 {
+		f.t.Fatalf("%d results of one read, expected 1", len(results))
+	}
+	return results[0].Envelope, results[0].Payload, results[0].Err
 }

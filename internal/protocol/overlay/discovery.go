@@ -27,7 +27,7 @@ const (
 	minSearchDelay = 500 * time.Millisecond
 	// restartRequeryDelay lets the former neighbors of a restarted peer answer before it queries a bootstrap peer.
 	restartRequeryDelay = 4 * time.Second
-	// maxFeedDuration is how long a visit may stay a slow peer's feeder once it has neighbors.
+	// maxFeedDuration is how long a visit may keep pushing to a slow peer once it has neighbors.
 	maxFeedDuration = time.Minute
 	// visitCheckInterval is how often the initiator of a visit checks whether it can end.
 	visitCheckInterval = 500 * time.Millisecond
@@ -326,7 +326,7 @@ func (o *Overlay) sendQuery(state *linkState, flags byte) stratum {
 
 // isFeeding reports whether the end of a visit would interrupt the live orders of a slow peer that has just returned.
 func (o *Overlay) isFeeding(now time.Duration, l *link.Link) bool {
-	return o.access.IsSlow() && l == o.config.GetFeeder() && now-l.OpenedAt() < maxFeedDuration
+	return o.access.IsSlow() && o.config.IsSubscribed(l) && now-l.OpenedAt() < maxFeedDuration
 }
 
 func (o *Overlay) isAwaitingAnswer(l *link.Link) bool {

@@ -186,8 +186,8 @@ func (n *node) start() {
 		Endpoint: n.endpoint, Certificate: certificate, Link: certificate.Link, Random: random, SavedState: n.savedState,
 		Bootstrap: netmodel.ListBootstrapAddresses(f.plan), Logger: slog.New(slog.DiscardHandler),
 		OnNeighbor: func(time.Duration, *link.Link) { f.neighborEventCount++ }, IsBusy: func(*link.Link) bool { return false },
-		GetFeeder: func() *link.Link { return nil },
-		SaveState: func(encoded []byte) { n.savedState = encoded },
+		IsSubscribed: func(*link.Link) bool { return false },
+		SaveState:    func(encoded []byte) { n.savedState = encoded },
 	}
 	if f.configure != nil {
 		f.configure(n.index, &config)

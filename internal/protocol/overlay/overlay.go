@@ -35,8 +35,8 @@ type Config struct {
 	IsBusy func(l *link.Link) bool
 	// IsWitnessing, if not nil, reports whether a visit must stay open for questions to or from a witness.
 	IsWitnessing func(now time.Duration, l *link.Link) bool
-	// GetFeeder returns the link that brings a slow peer its live orders, or nil.
-	GetFeeder func() *link.Link
+	// IsSubscribed reports whether a link pushes new orders to this peer.
+	IsSubscribed func(*link.Link) bool
 	// SaveState persists the address book. It may retain its argument.
 	SaveState func(encoded []byte)
 }

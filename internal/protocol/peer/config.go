@@ -29,9 +29,8 @@ type Config struct {
 	// BootstrapCount and PinnedCount are the lengths of those lists as configured, if they contain host names.
 	BootstrapCount, PinnedCount int
 
-	// Index lists the orders on disk, and Archive reads them. The Peer takes ownership of Index.
-	Index   *orderset.Index
-	Archive orderset.Archive
+	// Index lists the orders on disk. The Peer takes ownership of Index.
+	Index *orderset.Index
 	// Published lists the orders on disk that were written with orderset.OriginPublish, oldest first.
 	Published []record.OrderID
 	// LogEpoch identifies the latest loss or restore of the log, or is 0 if the log needs no recovery.

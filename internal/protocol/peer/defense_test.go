@@ -7,12 +7,12 @@ import (
 	"testing"
 	"time"
 
-	"marrowbasin.example/quorumcast/internal/protocol/broadcast"
 	"marrowbasin.example/quorumcast/internal/protocol/chain"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/overlay"
 	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
+	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/internal/testutil/heap"
@@ -44,29 +44,29 @@ func (f attackedFleet) requireLiveDelivery(payloadSize int) credentials.Order {
 }
 
 // buildControlMessages returns well-formed messages about orders and generations that do not exist.
-func buildControlMessages(random *rand.Rand, model credentials.Order) []link.Message {
+func buildControlMessages(network record.NetworkID, random *rand.Rand, model credentials.Order) []link.Message {
 	var id record.OrderID
 	binary.BigEndian.PutUint64(id[:], random.Uint64())
 	header := *model.Verified.Header()
 	header.Generation, header.Nonce = 2+random.Uint32N(1000), [8]byte(id[:])
 	digest := reconcile.Digest{Salt: random.Uint32(), Until: credentials.Epoch + random.Int64N(1<<30), Count: random.IntN(1 << 20), Fingerprint: random.Uint64()}
 	query := reconcile.Query{Salt: random.Uint32(), EntryLimit: 100, Ranges: []reconcile.QueryRange{{Keys: orderset.Range{To: orderset.MaxKey}, IsList: true}}}
-	request := reconcile.Request{FirstTag: uint16(random.Uint32()), Items: []reconcile.RequestItem{{ID: id}, {ID: id, IsPiece: true}}}
+	request := transfer.Request{FirstTag: uint16(random.Uint32()), Items: []transfer.RequestItem{{ID: &id}, {Prefix: id.Prefix(), Form: transfer.FormShards, Count: 255}}}
+	future := record.EncodeSigned(header.Encode(), model.Verified.Envelope().Signatures())
+	push := newEnvelopePush(network, future)
 	return []link.Message{
-		{Kind: broadcast.KindAnnounce, Body: id[:8]},
-		{Kind: broadcast.KindRequest, Body: append(id[:8:8], 1)},
-		{Kind: broadcast.KindGrant, Body: (&broadcast.Grant{Prefix: id.Prefix(), Limit: 255}).Encode()},
-		{Kind: broadcast.KindPiece, Body: id[:]},
-		{Kind: broadcast.KindEnvelope, Body: record.EncodeSigned(header.Encode(), model.Verified.Envelope().Signatures())},
+		newOffer(id.Prefix()),
+		{Kind: transfer.KindRequest, Body: request.Encode()},
+		{Kind: transfer.KindPiece, Body: id[:]},
+		{Kind: transfer.KindEnvelope, Body: slices.Concat(push.Body, push.Tail)},
 		{Kind: reconcile.KindDigest, Body: digest.Encode()},
 		{Kind: reconcile.KindQuery, Body: query.Encode()},
-		{Kind: reconcile.KindRequest, Body: request.Encode()},
 		{Kind: chain.KindRotationRequest, Body: binary.AppendUvarint(binary.AppendUvarint(nil, uint64(header.Generation)), 1000)},
 		{Kind: overlay.KindQuery, Body: []byte{3, 0}},
 	}
 }
 
-// Announcements and requests for random IDs and unknown generations have left state behind in other gossip
+// Offers and requests for random IDs and unknown generations have left state behind in other gossip
 // systems, without limit. Each sender must have a cap, and real orders must stay on time.
 func TestControlMessagesForUnknownOrdersLeaveBoundedState(t *testing.T) {
 	const roundsPerPhase, maxGrowth = 6000, 128 << 10
@@ -80,7 +80,7 @@ func TestControlMessagesForUnknownOrdersLeaveBoundedState(t *testing.T) {
 			if round == roundsPerPhase/2 {
 				fleet.honest.Publish(fleet.Now(), 0, order.File)
 			}
-			for _, message := range buildControlMessages(random, model) {
+			for _, message := range buildControlMessages(fleet.keys.Chain.NetworkID(), random, model) {
 				message.Unreliable = true
 				fleet.attacker.sendTo(fleet.victim, message) // It panics if the victim has closed the link.
 			}
@@ -193,7 +193,7 @@ func FuzzAuthenticatedMessages(f *testing.F) {
 		f.Add(script)
 	}
 	model := credentials.New(1).NewOrder("intake/14", credentials.Epoch, nil)
-	for _, message := range buildControlMessages(rand.New(rand.NewPCG(1, 1)), model) {
+	for _, message := range buildControlMessages(credentials.New(1).Chain.NetworkID(), rand.New(rand.NewPCG(1, 1)), model) {
 		f.Add(appendScriptStep(nil, message.Kind, message.Body))
 	}
 	f.Add(appendScriptStep(nil, 0, []byte{1, 9, 0, 0, 0, 1, 0xff, 2}))

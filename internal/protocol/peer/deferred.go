@@ -4,12 +4,12 @@ import (
 	"bytes"
 	"time"
 
-	"marrowbasin.example/quorumcast/internal/protocol/broadcast"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 )
 
-// Limits on the broadcast messages that wait for their link's chain. Reconciliation repairs what overflows.
+// Limits on the messages that wait for their link's chain. Reconciliation repairs what overflows.
 const (
 	maxDeferredLinkBytes  = 8 << 10
 	maxDeferredTotalBytes = 256 << 10
@@ -17,8 +17,8 @@ const (
 	deferredMessageOverhead = 48
 )
 
-// deferredMessages holds offers of orders that wait for their link's chain or for a seal page. A rotation
-// blocks nearly every link for a round trip, and the orders around it would otherwise wait for a digest.
+// deferredMessages holds envelopes that wait for their link's chain. A rotation blocks nearly every link
+// for a round trip, and the orders around it would otherwise be sent twice.
 type deferredMessages struct {
 	links     link.Table[deferredQueue]
 	byteCount int
@@ -36,10 +36,7 @@ type deferredMessage struct {
 	body []byte
 }
 
-func offersOrder(kind wire.Kind) bool {
-	return kind == broadcast.KindEnvelope || kind == broadcast.KindPartialEnvelope ||
-		kind == broadcast.KindAnnounce || kind == broadcast.KindPartialAnnounce
-}
+func offersOrder(kind wire.Kind) bool { return kind == transfer.KindEnvelope }
 
 // add reports whether the message fitted.
 func (d *deferredMessages) add(l *link.Link, kind wire.Kind, body []byte) bool {
@@ -62,12 +59,6 @@ func (d *deferredMessages) take(l *link.Link) []deferredMessage {
 	return queue.messages
 }
 
-func (p *Peer) deferOffer(now time.Duration, l *link.Link, kind wire.Kind, body []byte) {
-	if p.deferred.add(l, kind, body) && (kind == broadcast.KindEnvelope || kind == broadcast.KindPartialEnvelope) {
-		p.broadcaster.HandleDeferredEnvelope(now, l, body)
-	}
-}
-
 func (p *Peer) handleUnblocked(now time.Duration, l *link.Link) {
 	if p.deferred.links.Get(l) != nil {
 		p.deferred.replayAt = now
@@ -84,8 +75,8 @@ func (p *Peer) handleChainChanged(now time.Duration) {
 	p.orderSet.HandleSealChanged()
 	p.successors.HandleChainChanged()
 	p.pending.IsEligibilityChanged = true
-	p.broadcaster.HandleSealChanged(now)
 	p.reconciler.HandleChainChanged(now)
+	p.transfer.HandleChainChanged(now)
 }
 
 // replayer is the Peer in its role as the timer of deferred messages.

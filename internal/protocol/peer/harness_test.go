@@ -56,6 +56,7 @@ type testPeer struct {
 	states         map[string][]byte
 	results        []PublishResult
 	signatureCount int
+	flushCount     int
 	banned         []uint32
 	// published lists the writes of publications.
 	published []record.OrderID
@@ -71,7 +72,7 @@ func (f *testFleet) addPeer(class record.LinkClass, pinned ...*testPeer) *testPe
 	device := f.keys.NewDevice(uint32(len(f.peers)+1), class)
 	p := &testPeer{host: f.AddHost(), stored: make(map[record.OrderID][2][]byte), states: make(map[string][]byte)}
 	config := Config{
-		Chain: f.keys.Chain, Certificate: device.Certificate, DeviceKey: device.Key, Archive: p,
+		Chain: f.keys.Chain, Certificate: device.Certificate, DeviceKey: device.Key,
 		PublicKeyCost: 70 * time.Microsecond, Interceptor: testInterceptor{p},
 		VerifySignature: func(key ed25519.PublicKey, message, signature []byte) bool {
 			if bytes.Contains(message, []byte(record.TypeOrder.Namespace())) {
@@ -214,8 +215,20 @@ func (p *testPeer) Flush(now time.Duration) time.Duration {
 			p.runActuator(now)
 		}
 		if len(effects.OrderWrites)+len(effects.OrderReads)+len(effects.StateWrites) == 0 {
+			p.checkInvariants()
 			return p.NextDeadline()
 		}
+	}
+}
+
+func (p *testPeer) checkInvariants() {
+	const interval = 64
+	p.flushCount++
+	if p.flushCount%interval != 0 {
+		return
+	}
+	if err := p.CheckInvariants(); err != nil {
+		panic(err)
 	}
 }
 

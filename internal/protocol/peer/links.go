@@ -78,6 +78,7 @@ func (p *linkHandler) handleVerifiedLink(now time.Duration, l *link.Link) {
 		p.overlay.HandleLinkUp(now, l)
 	}
 	if l.IsOpen() {
+		p.transfer.HandleLinkUp(now, l)
 		p.reconciler.HandleLinkUp(now, l)
 		p.witnesses.HandleLinkUp(now, l)
 	}
@@ -115,7 +116,9 @@ func (p *linkHandler) HandleMessage(now time.Duration, l *link.Link, kind wire.K
 		return nil
 	// Bodies of verified headers continue. The reconciler blocks itself, since it still needs the link's digests.
 	case offersOrder(kind) && p.chain.IsBlocked(l):
-		(*Peer)(p).deferOffer(now, l, kind, body)
+		if p.deferred.add(l, kind, body) {
+			p.transfer.HandleDeferred(now, l, kind, body, nil)
+		}
 		return nil
 	}
 	return p.dispatchMessage(now, l, kind, body)
@@ -127,21 +130,10 @@ func (p *linkHandler) dispatchMessage(now time.Duration, l *link.Link, kind wire
 	if index >= len(p.protocols) {
 		return nil
 	}
-	pendingCount := p.chain.SealPendingCount()
 	err := p.protocols[index].HandleMessage(now, l, kind, body)
-	if offersOrder(kind) && p.chain.SealPendingCount() != pendingCount {
-		(*Peer)(p).deferOffer(now, l, kind, body)
-	}
 	switch {
 	case errors.Is(err, wire.ErrMisbehavior):
-		p.counters.Bans++
-		p.overlay.Ban(now, l)
-		if p.banWarningBudget.Take(now, 1) {
-			p.config.Logger.Warn("device banned", "device", l.Certificate().Name, "error", err, "ban_count", p.counters.Bans)
-		}
-		if p.config.OnBan != nil {
-			p.config.OnBan(l.Certificate(), err)
-		}
+		(*Peer)(p).banSender(now, l, err)
 	case err != nil:
 		p.counters.MalformedMessages++
 	}
@@ -157,4 +149,16 @@ func (p *Peer) isKnownLeaf() bool {
 		return !status.IsRelay
 	}
 	return !link.ConvertClass(p.config.Link).IsRelay
+}
+
+// banSender bans the remote peer of l, against which err is proof.
+func (p *Peer) banSender(now time.Duration, l *link.Link, err error) {
+	p.counters.Bans++
+	p.overlay.Ban(now, l)
+	if p.banWarningBudget.Take(now, 1) {
+		p.config.Logger.Warn("device banned", "device", l.Certificate().Name, "error", err, "ban_count", p.counters.Bans)
+	}
+	if p.config.OnBan != nil {
+		p.config.OnBan(l.Certificate(), err)
+	}
 }

@@ -6,7 +6,7 @@ import (
 )
 
 // An order that passed a relay just before a link opened was left to reconciliation, which waits for orders in flight.
-func TestNewNeighborGetsOnlyTheOrdersOfTheLastSecondsByBroadcast(t *testing.T) {
+func TestNewNeighborGetsOnlyTheOrdersThatAreStillDueOffered(t *testing.T) {
 	fleet := newTestFleet(t, 1)
 	fleet.LossRate = 0
 	publisher := fleet.addPeer(wiredClass)
@@ -14,7 +14,7 @@ func TestNewNeighborGetsOnlyTheOrdersOfTheLastSecondsByBroadcast(t *testing.T) {
 	fleet.settle()
 	old := fleet.newOrder(128)
 	fleet.publishAt(old, publisher)
-	fleet.Run(10 * time.Second)
+	fleet.Run(liveDeadline)
 	recent := fleet.newOrder(128)
 	fleet.publishAt(recent, publisher)
 	fleet.requireDelivery(recent, time.Second, relay)
@@ -23,6 +23,6 @@ func TestNewNeighborGetsOnlyTheOrdersOfTheLastSecondsByBroadcast(t *testing.T) {
 	ignoreReconciliation(target)
 	fleet.requireDelivery(recent, 5*time.Second, target)
 	if target.orderSet.IsDurable(old.ID) {
-		t.Error("an order that is 10 s old arrived by broadcast, expected it to be left to reconciliation")
+		t.Error("an order that is past its deadline arrived by broadcast, expected it to be left to reconciliation")
 	}
 }

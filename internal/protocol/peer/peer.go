@@ -13,7 +13,6 @@ import (
 	"net/netip"
 	"time"
 
-	"marrowbasin.example/quorumcast/internal/protocol/broadcast"
 	"marrowbasin.example/quorumcast/internal/protocol/chain"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
@@ -22,6 +21,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/session"
 	"marrowbasin.example/quorumcast/internal/protocol/successor"
 	"marrowbasin.example/quorumcast/internal/protocol/survey"
+	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/protocol/witness"
 	"marrowbasin.example/quorumcast/record"
@@ -67,17 +67,17 @@ type Peer struct {
 	resumedUntil time.Duration
 	deadline     time.Duration // when the driver should next call HandleTimer
 
-	endpoint    *link.Endpoint
-	orderSet    *orderset.OrderSet
-	overlay     *overlay.Overlay
-	chain       *chain.Synchronizer
-	broadcaster *broadcast.Broadcaster
-	reconciler  *reconcile.Reconciler
-	surveyor    *survey.Surveyor
-	successors  *successor.Tracker
-	witnesses   *witness.Service
-	protocols   []protocol // in the order of their kinds
-	timers      []timer
+	endpoint   *link.Endpoint
+	orderSet   *orderset.OrderSet
+	overlay    *overlay.Overlay
+	chain      *chain.Synchronizer
+	transfer   *transfer.Transfer
+	reconciler *reconcile.Reconciler
+	surveyor   *survey.Surveyor
+	successors *successor.Tracker
+	witnesses  *witness.Service
+	protocols  []protocol // in the order of their kinds
+	timers     []timer
 
 	// pending collects effects between two calls of Flush. During Flush, packets go straight to the caller's Effects.
 	pending             Effects
@@ -91,8 +91,8 @@ type Peer struct {
 
 // New returns a peer that starts to connect at its first deadline.
 func New(now time.Duration, config Config) (*Peer, error) {
-	if config.Chain == nil || config.Certificate == nil || config.Archive == nil {
-		return nil, errors.New("create peer: Chain, Certificate and Archive are required")
+	if config.Chain == nil || config.Certificate == nil {
+		return nil, errors.New("create peer: Chain and Certificate are required")
 	}
 	if config.Link == (record.LinkClass{}) {
 		config.Link = config.Certificate.Link
@@ -127,13 +127,13 @@ func New(now time.Duration, config Config) (*Peer, error) {
 	p.chain = chain.New(now, chain.Config{
 		Chain: config.Chain, Certificate: config.Certificate, GetAccess: p.endpoint.GetAccessEstimate, IsLeaf: p.isKnownLeaf,
 		Index: config.Index, State: config.State, VerifySignature: config.VerifySignature, Intern: config.Intern, Logger: config.Logger,
-		DeviceKey: config.DeviceKey, LoadOrder: func(id record.OrderID) ([]byte, []byte, error) { return p.orderSet.Load(id) },
+		DeviceKey: config.DeviceKey, ReadOrder: p.readOrder,
 		IsDialing: p.endpoint.Sessions().IsDialing, ReserveDownlink: p.endpoint.ReserveDownlink, SaveState: p.saveState,
 		OnUnblocked: p.handleUnblocked, OnVerified: (*linkHandler)(p).handleVerifiedLink,
 		OnChainChanged: p.handleChainChanged, OnSealChanged: p.handleChainChanged,
 	})
 	p.orderSet = orderset.New(orderset.Config{
-		Index: config.Index, Archive: config.Archive, Authority: p.chain, Logger: config.Logger,
+		Index: config.Index, Authority: p.chain, Logger: config.Logger,
 		VerifySignature: config.VerifySignature, Intern: config.Intern,
 		IsPinned: p.chain.IsPinned, IsResuming: p.isResuming, OnAccepted: p.handleAccepted, OnRevoked: p.handleRevoked,
 		OnVerified: p.handleVerified, IsWriteHeld: func(order *record.VerifiedOrder) bool { return p.successors.IsWriteHeld(order) },
@@ -141,37 +141,21 @@ func New(now time.Duration, config Config) (*Peer, error) {
 	p.orderSet.DropAbandoned(p.chain.ListAbandonedOrders())
 	p.successors = successor.New(now, successor.Config{
 		Endpoint: p.endpoint, OrderSet: p.orderSet, Certificate: config.Certificate, Dispatch: (*linkHandler)(p).HandleMessage,
+		OnDeferred: p.handleSuperseded,
 		SavedState: config.State[successorsName], SaveState: func(encoded []byte) { p.saveState(successorsName, encoded) },
 	})
-	p.broadcaster = broadcast.New(now, broadcast.Config{
-		Endpoint: p.endpoint, OrderSet: p.orderSet, Link: config.Link, Random: random, PublicKeyCost: config.PublicKeyCost,
-		EncodePieces: config.EncodePieces, DecodePayload: config.DecodePayload,
-		OnWithheld:      func(now time.Duration, l *link.Link) { p.overlay.HandleOrderWithheld(now, l) },
-		OnOffersDropped: func(now time.Duration, l *link.Link) { p.reconciler.SendDigest(now, l) },
-		IsResuming:      p.isResuming,
-		OnOffered:       func(now time.Duration, l *link.Link, first bool) { p.overlay.HandleOrderOffered(now, l, first) },
-	})
-	p.reconciler = reconcile.New(reconcile.Config{
-		OrderSet: p.orderSet, Endpoint: p.endpoint, Link: config.Link, Random: random, PublicKeyCost: config.PublicKeyCost, Logger: config.Logger,
-		StartedAt: now, Published: config.Published,
-		SavedState: config.State[gapName], SaveState: func(encoded []byte) { p.saveState(gapName, encoded) },
-		IsBlocked: p.chain.IsBlocked, IsChainPending: p.chain.IsDeliveryHeld, IsSealPendingAt: p.chain.IsSealPendingAt,
-		IsLive: p.broadcaster.IsLive, LiveBacklog: p.broadcaster.LiveBacklog, IsResuming: p.isResuming, GetFeeder: p.broadcaster.GetFeeder,
-		OnRecentOrder: func(now time.Duration, order *record.VerifiedOrder, _ []byte, from *link.Link) {
-			p.broadcaster.Spread(now, order, from)
-		},
-		EncodePieces: config.EncodePieces, DecodePayload: config.DecodePayload,
-	})
+	p.transfer = p.newTransfer(now, random)
+	p.reconciler = p.newReconciler(config.State[gapName], random)
 	p.overlay = overlay.New(now, overlay.Config{
 		Endpoint: p.endpoint, Certificate: config.Certificate, Link: config.Link, Random: random,
 		Bootstrap: config.Bootstrap, Pinned: config.Pinned, SavedState: config.State[addressBookName], Logger: config.Logger,
-		OnNeighbor: p.handleNeighbor, IsBusy: p.reconciler.IsBusy, IsWitnessing: p.isWitnessing, GetFeeder: p.broadcaster.GetFeeder,
+		OnNeighbor: p.handleNeighbor, IsBusy: p.isBusy, IsWitnessing: p.isWitnessing, IsSubscribed: p.transfer.IsSubscribed,
 		SaveState: func(encoded []byte) { p.saveState(addressBookName, encoded) },
 	})
 	p.witnesses = p.newWitnessService(now, &config, random)
 	p.surveyor = p.newSurveyor(random)
-	p.protocols = []protocol{p.overlay, p.chain, p.broadcaster, p.reconciler, p.surveyor, p.witnesses, p.successors}
-	p.timers = []timer{p.endpoint, p.orderSet, p.overlay, p.chain, (*replayer)(p), p.successors, p.broadcaster, p.reconciler, (*publisher)(p), p.witnesses, p.surveyor}
+	p.protocols = []protocol{p.overlay, p.chain, p.transfer, p.reconciler, p.surveyor, p.witnesses, p.successors}
+	p.timers = []timer{p.endpoint, p.orderSet, p.overlay, p.chain, (*replayer)(p), p.successors, p.transfer, p.reconciler, (*publisher)(p), p.witnesses, p.surveyor}
 	if config.Interceptor != nil {
 		p.timers = append(p.timers, config.Interceptor)
 		config.Interceptor.Attach(now, p)
@@ -299,7 +283,7 @@ func (p *Peer) saveState(name string, data []byte) {
 
 // handleNeighbor also reconciles, for orders that were accepted since the link opened and so were never pushed on it.
 func (p *Peer) handleNeighbor(now time.Duration, l *link.Link) {
-	p.broadcaster.AddNeighbor(now, l)
+	p.transfer.AddNeighbor(now, l)
 	p.reconciler.Resynchronize(now, l)
 }
 

@@ -5,57 +5,24 @@ import (
 	"testing"
 	"time"
 
-	"marrowbasin.example/quorumcast/internal/protocol/broadcast"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/internal/testutil/heap"
 	"marrowbasin.example/quorumcast/record"
 )
 
-// A source shortens proofs by the shards that the last grant listed as held. If the receiver has abandoned that
-// fetch and started another, it cannot complete such a proof, and must not take it for a forgery.
-func TestPieceForAnAbandonedFetchCausesNoBan(t *testing.T) {
-	fleet := newTestFleet(t, 1)
-	source := fleet.addPeer(cellularClass)
-	target := fleet.addPeer(meteredClass, source)
-	fleet.settle()
-	ignoreReconciliation(target)
-	order := fleet.newOrder(record.MaxPayloadSize)
-	body, pieceCount := order.Verified.Header().Body, 0
-	var delayed link.Message
-	source.filterOutgoing = func(_ *link.Link, message *link.Message) bool {
-		if message.Kind != broadcast.KindPiece {
-			return true
-		}
-		if delayed.Tail == nil && len(message.Tail) < body.ShardLength()+body.ProofLength() {
-			delayed = link.Message{Kind: message.Kind, Body: message.Body, Tail: message.Tail}
-		}
-		pieceCount++
-		return pieceCount <= 4 || message.Key == 0 // the test's own message has no key
-	}
-	fleet.publishAt(order, source)
-	if fleet.Run(5 * time.Minute); delayed.Tail == nil || target.broadcaster.IsLive(order.ID.Prefix()) {
-		t.Fatal("expected a shortened piece and an abandoned fetch")
-	}
-	source.sendTo(target, link.Message{Kind: broadcast.KindEnvelope, Body: order.Envelope})
-	fleet.Run(20 * time.Second)
-	source.sendTo(target, delayed)
-	if fleet.Run(5 * time.Second); len(target.banned) > 0 {
-		t.Errorf("the honest source was banned: %v", target.banned)
-	}
-}
-
 // A neighbor asks for pieces of more old bodies than stay encoded, which spends the budget for encoding.
-func TestGrantsForOldBodiesDoNotBlockANewOne(t *testing.T) {
+func TestRequestsForOldBodiesDoNotBlockANewOne(t *testing.T) {
 	fleet := newTestFleet(t, 1)
 	publisher := fleet.addPeer(wiredClass)
-	publisher.config.PublicKeyCost = 20 * time.Millisecond // so that a few grants spend the budget
+	publisher.config.PublicKeyCost = 20 * time.Millisecond // so that a few requests spend the budget
 	fleet.restart(publisher)
 	honest, hostile := fleet.addPeer(wiredClass, publisher), fleet.addPeer(wiredClass, publisher)
 	fleet.settle()
 	ignoreReconciliation(honest)
-	hostile.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool { return kind.Protocol() < wire.KindBroadcast }
+	hostile.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool { return kind.Protocol() < wire.KindTransfer }
 	var oldOrders []credentials.Order
 	for range 12 {
 		order := fleet.newOrder(2000)
@@ -67,8 +34,7 @@ func TestGrantsForOldBodiesDoNotBlockANewOne(t *testing.T) {
 	order := fleet.newOrder(record.MaxPayloadSize)
 	for limit := 1; limit <= 20; limit++ {
 		for _, old := range oldOrders {
-			grant := broadcast.Grant{Prefix: old.ID.Prefix(), Limit: limit}
-			hostile.sendTo(publisher, link.Message{Kind: broadcast.KindGrant, Body: grant.Encode()})
+			hostile.sendTo(publisher, newPieceRequest(old, 0, limit))
 		}
 		if limit == 10 {
 			fleet.publishAt(order, publisher)
@@ -80,14 +46,15 @@ func TestGrantsForOldBodiesDoNotBlockANewOne(t *testing.T) {
 	}
 }
 
-// Known failure: a queued piece keeps the buffer of all pieces of its encoding alive. A slow neighbor asks for one piece
+// Regression: a queued piece keeps the buffer of all pieces of its encoding alive. A slow neighbor asks for one piece
 // at a time from more bodies than stay encoded, so that each of its queued pieces comes from another encoding.
 func TestQueuedPiecesRetainNoWholeEncodings(t *testing.T) {
 	fleet := newTestFleet(t, 1)
 	publisher := fleet.addPeer(wiredClass)
 	hostile := fleet.addPeer(record.LinkClass{UplinkKbit: 2000, DownlinkKbit: 9.6, MTU: 1280}, publisher)
+	fleet.addPeer(wiredClass, publisher) // lets the publisher measure its uplink
 	fleet.settle()
-	hostile.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool { return kind.Protocol() < wire.KindBroadcast }
+	hostile.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool { return kind.Protocol() < wire.KindTransfer }
 	var orders []credentials.Order
 	for range 12 {
 		orders = append(orders, fleet.newOrder(record.MaxPayloadSize))
@@ -97,9 +64,7 @@ func TestQueuedPiecesRetainNoWholeEncodings(t *testing.T) {
 	heapBefore := heap.MeasureLiveBytes()
 	for limit := 1; limit <= 20; limit++ {
 		for _, order := range orders {
-			grant := broadcast.Grant{Prefix: order.ID.Prefix(), Limit: limit}
-			grant.Shards.Add(limit)
-			hostile.sendTo(publisher, link.Message{Kind: broadcast.KindGrant, Body: grant.Encode()})
+			hostile.sendTo(publisher, newPieceRequest(order, limit, 1))
 			fleet.Run(30 * time.Millisecond)
 		}
 	}
@@ -109,7 +74,7 @@ func TestQueuedPiecesRetainNoWholeEncodings(t *testing.T) {
 	}
 }
 
-// Sources that answer every grant with the same valid piece must not pass for reliable ones.
+// Sources that answer every request with the same valid piece must not pass for reliable ones.
 func TestRepeatedPiecesDoNotDelayABody(t *testing.T) {
 	fleet := newTestFleet(t, 1)
 	hostile := fleet.addPeers(4, wiredClass)
@@ -119,9 +84,9 @@ func TestRepeatedPiecesDoNotDelayABody(t *testing.T) {
 	for _, source := range hostile {
 		firstPieces := map[uint64]link.Message{}
 		source.filterOutgoing = func(_ *link.Link, message *link.Message) bool {
-			if first, found := firstPieces[message.Key]; found && message.Kind == broadcast.KindPiece {
-				message.Body[8], message.Tail = first.Body[8], first.Tail
-			} else if message.Kind == broadcast.KindPiece {
+			if first, found := firstPieces[message.Key]; found && message.Kind == transfer.KindPiece {
+				message.Body[11], message.Tail = first.Body[11], first.Tail
+			} else if message.Kind == transfer.KindPiece {
 				firstPieces[message.Key] = *message
 			}
 			return true

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"marrowbasin.example/quorumcast/internal/protocol/broadcast"
 	"marrowbasin.example/quorumcast/internal/protocol/chain"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
@@ -32,7 +31,7 @@ func (f *testFleet) pinTrueChain(p *testPeer) {
 	}
 }
 
-// Known failure: an attacker withholds the body of a verified header until the operator has left its branch.
+// Regression: an attacker withholds the body of a verified header until the operator has left its branch.
 func TestHeaderVerifiedBeforeAPinIsNotDeliveredAfterIt(t *testing.T) {
 	f := newTestFleet(t, 1)
 	misled, falseKeys := f.addMisledPeer()
@@ -61,7 +60,7 @@ func TestOrderQueuedBeforeAPinIsNotDeliveredAfterIt(t *testing.T) {
 	}
 }
 
-// Known failure: a repaired peer serves what it delivered on the abandoned branch, so every neighbor bans it.
+// Regression: a repaired peer serves what it delivered on the abandoned branch, so every neighbor bans it.
 func TestPinnedPeerIsNotBannedForOrdersOfTheAbandonedBranch(t *testing.T) {
 	f := newTestFleet(t, 1)
 	misled, falseKeys := f.addMisledPeer()
@@ -93,7 +92,7 @@ func TestOfferDeferredBeforeAPinDoesNotBanThePinnedPeer(t *testing.T) {
 	f.requirePublication(honest, rotation, nil)
 	f.restart(misled, honest)
 	f.Run(10 * time.Second)
-	misled.sendTo(honest, link.Message{Kind: broadcast.KindEnvelope, Body: forged.Envelope})
+	misled.sendTo(honest, newPush(forged))
 	if !f.RunUntil(10*time.Second, func() bool { return honest.deferred.byteCount > 0 }) {
 		t.Fatal("the honest peer deferred no offer")
 	}

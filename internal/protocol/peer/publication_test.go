@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
-	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 )
@@ -57,7 +56,7 @@ func TestOrderPublishedDuringCatchUpSurvivesDroppedOffers(t *testing.T) {
 	droppedUntil := f.Now() + 3*time.Second
 	for _, relay := range relays {
 		relay.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool {
-			return f.Now() > droppedUntil || kind.Protocol() != wire.KindBroadcast
+			return f.Now() > droppedUntil || kind.Protocol() != wire.KindTransfer
 		}
 	}
 	order := f.newOrder(128)
@@ -67,7 +66,7 @@ func TestOrderPublishedDuringCatchUpSurvivesDroppedOffers(t *testing.T) {
 	f.requireDelivery(order, liveDeadline-time.Second, relays...)
 }
 
-// Known failure: only memory listed the publications that no neighbor had, so after a restart they waited for the whole catch-up.
+// Regression: only memory listed the publications that no neighbor had, so after a restart they waited for the whole catch-up.
 func TestPublishedOrderSpreadsAfterItsPublisherHasRestarted(t *testing.T) {
 	for payloadSize, timeout := range map[int]time.Duration{128: liveDeadline, 4096: liveDeadline, 32 << 10: 2 * liveDeadline} {
 		for _, age := range []time.Duration{0, 29 * 24 * time.Hour} {
@@ -84,7 +83,7 @@ func TestPublishedOrderSpreadsAfterItsPublisherHasRestarted(t *testing.T) {
 				f.restart(publisher, relays...)
 				// One of the relays takes no orders from the publisher.
 				relays[0].filterIncoming = func(l *link.Link, kind wire.Kind, _ []byte) bool {
-					return l.Certificate().Serial != publisher.getSerial() || kind != reconcile.KindOffer
+					return l.Certificate().Serial != publisher.getSerial() || kind.Protocol() != wire.KindTransfer
 				}
 				publisher.host.Offline = false
 				waitUntilConnected(f, publisher)

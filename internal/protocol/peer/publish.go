@@ -103,9 +103,6 @@ func (p *Peer) acceptRecord(now time.Duration, waiting *publication) (duplicate 
 		return false, err
 	}
 	err = p.orderSet.Accept(now, orderset.Write{Order: order, Payload: file.Payload(), Origin: orderset.OriginPublish})
-	if err == nil {
-		p.broadcaster.Spread(now, order, nil)
-	}
 	if errors.Is(err, orderset.ErrDuplicate) {
 		return true, nil
 	}

@@ -8,7 +8,6 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
-	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/protocol/witness"
@@ -86,7 +85,7 @@ func (f *testFleet) requireBacklog(order credentials.Order, peers ...*testPeer) 
 	}
 }
 
-// Known failure: peers that have lost the same orders confirm each other, and take the backlog for new orders afterwards.
+// Regression: peers that have lost the same orders confirm each other, and take the backlog for new orders afterwards.
 func TestRecoveringPeersDoNotEndEachOthersRecovery(t *testing.T) {
 	for _, backupCount := range []int{0, 2} {
 		t.Run(fmt.Sprintf("backup of %d orders", backupCount), func(t *testing.T) {
@@ -195,7 +194,7 @@ func TestNetworkWithoutRecoveredPeerBecomesSynchronized(t *testing.T) {
 	}
 }
 
-// Known failure: an old command arrives by broadcast in the middle of a long recovery, from a neighbor that is late itself.
+// Regression: an old command arrives by broadcast in the middle of a long recovery, from a neighbor that is late itself.
 // Its issue time says nothing: it may be ahead of the start, or hidden among the backlog.
 func TestOldCommandFromLateNeighborIsBacklog(t *testing.T) {
 	for _, offset := range []time.Duration{290 * time.Second, 0, -29 * 24 * time.Hour} {
@@ -222,7 +221,7 @@ func TestOldCommandFromLateNeighborIsBacklog(t *testing.T) {
 	}
 }
 
-// Known failure: a command that was drafted before the start and published during the recovery was skipped.
+// Regression: a command that was drafted before the start and published during the recovery was skipped.
 func TestCommandPublishedDuringRecoveryIsLive(t *testing.T) {
 	for name, class := range map[string]record.LinkClass{"narrowband": narrowbandClass, "UHF": uhfClass} {
 		for _, offset := range []time.Duration{290 * time.Second, -10 * time.Minute, -29 * 24 * time.Hour} {
@@ -244,14 +243,12 @@ func TestCommandPublishedDuringRecoveryIsLive(t *testing.T) {
 func TestNewCommandWhosePushIsLostIsLive(t *testing.T) {
 	f := newTestFleet(t, 1)
 	relays, station := f.addRelays(200), f.addPeer(narrowbandClass)
-	station.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool { return kind.Protocol() != wire.KindBroadcast }
+	station.filterIncoming = func(_ *link.Link, kind wire.Kind, body []byte) bool { return !isOfferOrPush(kind, body) }
 	f.restore(station, nil, relays...)
 	f.Run(20 * time.Second)
 	command := f.newCommand(0)
 	f.publishAt(command, relays[0])
-	if f.requireLive(command, 2*time.Minute, station); station.Status(f.Now()).Counters.AcceptedOrders[orderset.OriginLive] != 0 {
-		t.Error("an order arrived by broadcast, expected only catch-up")
-	}
+	f.requireLive(command, 2*time.Minute, station)
 }
 
 func TestPeerThatIsNotRecoveringRequestsNoListings(t *testing.T) {

@@ -7,10 +7,11 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
+	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 )
 
-// Known failure: a neighbor that gets an order late broadcasts it, so a peer with an empty disk takes an old
+// Regression: a neighbor that gets an order late broadcasts it, so a peer with an empty disk takes an old
 // one-shot command for a live one, and repeats it.
 func TestLateBroadcastIsBacklogAndNewOrderIsNot(t *testing.T) {
 	for name, test := range map[string]struct {
@@ -18,7 +19,7 @@ func TestLateBroadcastIsBacklogAndNewOrderIsNot(t *testing.T) {
 		pushDelay time.Duration
 	}{
 		"before the listing": {reconcile.KindAnswer, 5 * time.Second},
-		"after the listing":  {reconcile.KindOrder, 12 * time.Second},
+		"after the listing":  {transfer.KindRequest, 12 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newTestFleet(t, 1)
@@ -29,7 +30,10 @@ func TestLateBroadcastIsBacklogAndNewOrderIsNot(t *testing.T) {
 			f.settle()
 			joining := f.addPeer(cellularClass)
 			f.restore(joining, nil, neighbor)
-			joining.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool { return kind != test.withheld }
+			joining.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool {
+				return kind != test.withheld && kind != transfer.KindOffer
+			}
+			neighbor.filterIncoming = joining.filterIncoming
 			var writes []orderset.Write
 			joining.orderSet.Subscribe(func(_ time.Duration, write orderset.Write) { writes = append(writes, write) })
 			f.Run(test.pushDelay)
@@ -49,7 +53,7 @@ func TestLateBroadcastIsBacklogAndNewOrderIsNot(t *testing.T) {
 	}
 }
 
-// Known failure: an author who got no confirmation publishes a one-shot command again, at a peer that has lost its
+// Regression: an author who got no confirmation publishes a one-shot command again, at a peer that has lost its
 // disk since it delivered the command, and the peer repeats it.
 func TestRepeatedPublicationIsBacklogAndNewOneIsNot(t *testing.T) {
 	f := newTestFleet(t, 1)
@@ -64,7 +68,9 @@ func TestRepeatedPublicationIsBacklogAndNewOneIsNot(t *testing.T) {
 	f.settle()
 	joining := f.addPeer(cellularClass)
 	f.restore(joining, nil, neighbor)
-	joining.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool { return kind != reconcile.KindAnswer }
+	joining.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool {
+		return kind != reconcile.KindAnswer && kind != transfer.KindOffer
+	}
 	joining.orderSet.Subscribe(recordWrite)
 	f.Run(2 * time.Second)
 	joining.Publish(f.Now(), 1, old.File)
@@ -80,7 +86,7 @@ func TestRepeatedPublicationIsBacklogAndNewOneIsNot(t *testing.T) {
 	}
 }
 
-// Known failure: a peer refuses an adopted order until its supplement arrives, and calls itself synchronized
+// Regression: a peer refuses an adopted order until its supplement arrives, and calls itself synchronized
 // meanwhile. Recovery then ends early, and the order is handed to actuators as a new one.
 func TestPeerIsNotSynchronizedBeforeItHasAdoptedOrders(t *testing.T) {
 	for seed := range uint64(5) {

@@ -7,10 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"marrowbasin.example/quorumcast/internal/protocol/broadcast"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
-	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
+	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/protocol/witness"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
@@ -40,7 +39,7 @@ func (f *testFleet) suspend(p *testPeer) (resume func()) {
 	}
 }
 
-// Known failure: a relay that resumes offers nothing to a single-copy peer for a second, and sends it no digest either.
+// Regression: a relay that resumes offers nothing to a single-copy peer for a second, and sends it no digest either.
 func TestResumedGatewayServesItsSpur(t *testing.T) {
 	for _, isLocal := range []bool{false, true} {
 		t.Run(fmt.Sprint("published at the gateway ", isLocal), func(t *testing.T) {
@@ -67,8 +66,8 @@ func TestResumedGatewayServesItsSpur(t *testing.T) {
 	}
 }
 
-// Known failure: a grant for an old body makes a metered leaf upload it three times, outside the budget of reconciliation.
-func TestSlowNeighborCannotMakeLeafUploadOldBodies(t *testing.T) {
+// A metered leaf rations the relays that have better sources, also if they ask at live priority.
+func TestRelayCannotMakeLeafUploadOldBodies(t *testing.T) {
 	f := newTestFleet(t, 1)
 	relays := f.addRelays(0)
 	class := meteredClass
@@ -82,18 +81,17 @@ func TestSlowNeighborCannotMakeLeafUploadOldBodies(t *testing.T) {
 		f.requireDelivery(orders[len(orders)-1], time.Minute, leaf)
 	}
 	f.Run(11 * time.Minute)
-	class = narrowbandClass
-	class.DownlinkKbit = 99
-	hostile := f.addPeer(class, leaf)
+	hostile := f.addPeer(cellularClass, leaf)
 	hostile.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool {
-		return kind.Protocol() != wire.KindReconcile && kind.Protocol() != wire.KindBroadcast
+		return kind.Protocol() != wire.KindReconcile && kind.Protocol() != wire.KindTransfer
 	}
 	f.settle()
 	sentBytes := leaf.host.SentBytes
 	for _, order := range orders {
 		for _, limit := range []int{100, 255} {
-			grant := broadcast.Grant{Prefix: order.ID.Prefix(), Limit: limit, Shards: broadcast.ShardSet{1<<64 - 1, 1<<64 - 1, 1<<64 - 1, 1<<64 - 1}}
-			hostile.sendTo(leaf, link.Message{Kind: broadcast.KindGrant, Body: grant.Encode()})
+			if l := hostile.endpoint.FindLink(leaf.getSerial()); l != nil {
+				l.Send(newPieceRequest(order, 0, limit))
+			}
 			f.Run(20 * time.Second)
 		}
 	}
@@ -102,7 +100,7 @@ func TestSlowNeighborCannotMakeLeafUploadOldBodies(t *testing.T) {
 	}
 }
 
-// Known failure: a partner that has restarted reports the orders on its disk as no older than its start, so it does not
+// Regression: a partner that has restarted reports the orders on its disk as no older than its start, so it does not
 // contradict one hostile partner that reports an old command as new.
 func TestOneHostilePartnerCannotRepeatOldCommand(t *testing.T) {
 	for seed := range uint64(5) {
@@ -128,7 +126,7 @@ func TestOneHostilePartnerCannotRepeatOldCommand(t *testing.T) {
 		f.restart(relays[0])
 		f.restart(relays[1], relays[0])
 		setOffline(false, relays...)
-		station.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool { return kind != reconcile.KindOrder }
+		station.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool { return kind != transfer.KindEnvelope }
 		f.RunUntil(time.Minute, func() bool { return station.Status(f.Now()).NeighborCount == len(relays) })
 		station.filterIncoming = nil
 		f.requireEndOfRecovery(10*time.Minute, station)
@@ -136,40 +134,36 @@ func TestOneHostilePartnerCannotRepeatOldCommand(t *testing.T) {
 	}
 }
 
-// Known failure: a slow neighbor restores the transfers of old bodies, which any fast one then pulls ahead of all catch-up.
+// Live priority is a client's claim.
 func TestOldBodiesAreNotServedAsLiveOnes(t *testing.T) {
 	f := newTestFleet(t, 1)
 	relay := f.addPeer(wiredClass)
 	var orders []credentials.Order
 	for range 32 {
 		orders = append(orders, f.newOrder(64<<10))
-		f.publishAt(orders[len(orders)-1], relay)
+		order := orders[len(orders)-1]
+		if err := relay.orderSet.Accept(f.Now(), orderset.Write{Order: order.Verified, Payload: order.Payload, Origin: orderset.OriginLive}); err != nil {
+			t.Fatal(err)
+		}
 	}
 	f.Run(24 * time.Hour)
 	f.publishNewOrder(relay)
-	slow, fast := f.addPeer(narrowbandClass, relay), f.addPeer(wiredClass, relay)
-	pieceBytes := 0
-	for _, p := range []*testPeer{slow, fast} {
-		p.filterIncoming = func(_ *link.Link, kind wire.Kind, body []byte) bool {
-			if kind == broadcast.KindPiece {
-				pieceBytes += len(body)
-			}
-			return kind.Protocol() != wire.KindReconcile && kind.Protocol() != wire.KindBroadcast
-		}
-	}
+	client := f.addPeer(wiredClass, relay)
+	ignoreOrders(client)
 	f.settle()
-	for _, order := range orders {
-		grant := broadcast.Grant{Prefix: order.ID.Prefix()}
-		slow.sendTo(relay, link.Message{Kind: broadcast.KindGrant, Body: grant.Encode()})
+	counts := map[link.Priority]int{}
+	relay.filterOutgoing = func(_ *link.Link, message *link.Message) bool {
+		if message.Kind == transfer.KindPiece {
+			counts[message.Priority]++
+		}
+		return true
 	}
-	f.Run(20 * time.Second)
 	for _, order := range orders {
-		grant := broadcast.Grant{Prefix: order.ID.Prefix(), Limit: 255, Shards: broadcast.ShardSet{1<<64 - 1, 1<<64 - 1, 1<<64 - 1, 1<<64 - 1}}
-		fast.sendTo(relay, link.Message{Kind: broadcast.KindGrant, Body: grant.Encode()})
+		client.sendTo(relay, newPieceRequest(order, 0, 255))
 		f.Run(time.Second)
 	}
-	if pieceBytes > 0 {
-		t.Errorf("%d bytes of day-old bodies arrived by broadcast, expected 0", pieceBytes)
+	if len(counts) != 1 || counts[link.PriorityCatchUp] == 0 {
+		t.Errorf("pieces of day-old bodies by priority: %v, expected only catch-up", counts)
 	}
 }
 
@@ -180,8 +174,8 @@ func TestPartnerThatLostThePushDoesNotMakeNewCommandBacklog(t *testing.T) {
 		relays, station := f.addRelays(200), f.addPeer(uhfClass)
 		f.restore(station, nil, relays[:2]...)
 		f.Run(30 * time.Second)
-		relays[1].filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool { return kind.Protocol() != wire.KindBroadcast }
-		station.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool { return kind.Protocol() != wire.KindBroadcast }
+		relays[1].filterIncoming = func(_ *link.Link, kind wire.Kind, body []byte) bool { return !isOfferOrPush(kind, body) }
+		station.filterIncoming = func(_ *link.Link, kind wire.Kind, body []byte) bool { return !isOfferOrPush(kind, body) }
 		command := f.newCommand(0)
 		f.publishAt(command, relays[0])
 		f.requireDelivery(command, time.Minute, relays[1])

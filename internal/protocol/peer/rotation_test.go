@@ -66,7 +66,7 @@ func (f *testFleet) pushUntil(duration time.Duration, order credentials.Order, v
 	}
 }
 
-// Known failure: the chain is only in memory, so a restart among neighbors that offer the old chain
+// Regression: the chain is only in memory, so a restart among neighbors that offer the old chain
 // makes the peer trust removed keys again.
 func TestRestartNeverRollsTheChainBack(t *testing.T) {
 	f := newTestFleet(t, 1)
@@ -106,7 +106,7 @@ func TestReturningPeerWithOneHonestNeighborRefusesRemovedKeys(t *testing.T) {
 	}
 }
 
-// Known failure: a change is reported as complete although a group that was cut off never received it.
+// Regression: a change is reported as complete although a group that was cut off never received it.
 func TestStatusShowsTheGenerationThatEachPeerHolds(t *testing.T) {
 	f := newTestFleet(t, 1)
 	entry := f.addPeer(wiredClass)

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"marrowbasin.example/quorumcast/internal/protocol/broadcast"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
@@ -20,13 +20,13 @@ func TestClumpOfOrdersCrossesASlowDownlinkAboutOnce(t *testing.T) {
 	fleet.settle()
 	ignoreReconciliation(target)
 	for _, relay := range relays { // so that every order must be requested
-		relay.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool { return kind != broadcast.KindSubscribe }
+		relay.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool { return kind != transfer.KindSubscription }
 	}
 	fleet.restart(target, relays...)
 	fleet.settle()
 	envelopeCount := 0
 	target.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool {
-		if kind == broadcast.KindEnvelope {
+		if kind == transfer.KindEnvelope {
 			envelopeCount++
 		}
 		return kind.Protocol() != wire.KindReconcile
@@ -46,7 +46,6 @@ func TestClumpOfOrdersCrossesASlowDownlinkAboutOnce(t *testing.T) {
 
 // Replays prove nothing, so they cause no ban. But they can take a sixth of a slow downlink.
 func TestReplaysCloseALinkOnlyOnASlowOrMeteredDownlink(t *testing.T) {
-	// A duplicate of a new order is charged less, since an honest push can be one.
 	for _, test := range []struct {
 		isOld       bool
 		replayCount int
@@ -67,7 +66,7 @@ func TestReplaysCloseALinkOnlyOnASlowOrMeteredDownlink(t *testing.T) {
 			}
 			original := target.endpoint.FindLink(neighbor.getSerial())
 			for count := 0; count < test.replayCount && original.IsOpen(); count++ {
-				neighbor.sendTo(target, link.Message{Kind: broadcast.KindEnvelope, Body: order.Envelope})
+				neighbor.sendTo(target, newPush(order))
 				fleet.Run(time.Second)
 			}
 			if original.IsOpen() != (class == cellularClass) || len(target.banned) > 0 {
@@ -87,9 +86,9 @@ func TestBodyWithoutASourceIsFetchedDuringABacklog(t *testing.T) {
 	ignoreReconciliation(target)
 	small, large := fleet.newOrder(4096), fleet.newOrder(record.MaxPayloadSize)
 	silent.filterOutgoing = func(_ *link.Link, message *link.Message) bool {
-		return message.Key != small.ID.Prefix() || message.Kind == broadcast.KindPiece
+		return message.Key != small.ID.Prefix() || message.Kind == transfer.KindPiece
 	}
-	staller.filterOutgoing = func(_ *link.Link, message *link.Message) bool { return message.Kind != broadcast.KindPiece }
+	staller.filterOutgoing = func(_ *link.Link, message *link.Message) bool { return message.Kind != transfer.KindPiece }
 	fleet.publishAt(large, silent)
 	fleet.publishAt(small, silent, staller)
 	fleet.requireDelivery(small, time.Minute, target)
@@ -105,7 +104,7 @@ func TestLeafForwardsToARelayThatHasNoOtherPath(t *testing.T) {
 		leaf := fleet.addPeer(meteredClass, relays[0], connected, dependent)
 		fleet.settle()
 		leaf.filterOutgoing = func(l *link.Link, message *link.Message) bool {
-			if message.Kind == broadcast.KindEnvelope && l.Certificate().Serial == connected.getSerial() {
+			if message.Kind == transfer.KindEnvelope && l.Certificate().Serial == connected.getSerial() {
 				t.Errorf("seed %d: the leaf pushed an order to a relay that has three other sources", seed)
 			}
 			return true

@@ -31,7 +31,7 @@ func (p *Peer) newSurveyor(random *rand.Rand) *survey.Surveyor {
 		Random: random, PublicKeyCost: p.config.PublicKeyCost, VerifySignature: p.config.VerifySignature, DecodeCertificate: p.config.DecodeCertificate,
 		VerifyCertificate: p.chain.VerifyCertificate, IsRevoked: p.chain.IsRevoked, FindResult: p.findResult, GetAlarms: p.getAlarms,
 		Version:      cmp.Or(p.config.Version, "unknown"),
-		GetOfferRate: p.broadcaster.GetOfferRate,
+		GetOfferRate: p.transfer.GetOfferRate,
 		IsNeighbor: func(l *link.Link) bool {
 			return l.Purpose()&overlay.PurposeNeighbor != 0 && !p.chain.IsChainOnly(l)
 		},

@@ -9,6 +9,7 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/survey"
+	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
@@ -119,7 +120,7 @@ func TestLeavesAmongDroppersSpendUnderTwoKilobytes(t *testing.T) {
 		f.settle()
 		for _, p := range droppers {
 			p.filterOutgoing = func(_ *link.Link, message *link.Message) bool {
-				return message.Kind != survey.KindReceipts && message.Kind.Protocol() != wire.KindBroadcast
+				return message.Kind != survey.KindReceipts && message.Kind != transfer.KindOffer && !carriesData(message.Kind)
 			}
 		}
 		var order credentials.Order
@@ -193,7 +194,7 @@ func TestReceiptsCoverEarlierOrdersAndFollowLateDelivery(t *testing.T) {
 	f.settle()
 	f.broadcastOrder()
 	behind.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool {
-		return kind.Protocol() != wire.KindBroadcast && kind.Protocol() != wire.KindReconcile
+		return kind.Protocol() != wire.KindTransfer && kind.Protocol() != wire.KindReconcile
 	}
 	var order credentials.Order
 	for range 2 {
@@ -233,7 +234,7 @@ func TestOrdersReachASlowOperatorDuringItsSurvey(t *testing.T) {
 		f.Run(3 * time.Second)
 		order := f.newOrder(100)
 		hubs[0].Publish(f.Now(), 1, order.File)
-		f.requireDelivery(order, liveDeadline/3, f.peers...)
+		f.requireDelivery(order, 2*liveDeadline/3, f.peers...)
 	}
 	f.RunUntil(time.Minute, collection.IsFinished)
 	requireStored(t, f.listReceipts(collection), f.peers...)

@@ -7,8 +7,8 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/chain"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
-	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 )
 
 // A peer that read an order and a rotation in one batch dropped the order, although the seal listed it.
@@ -40,7 +40,7 @@ func TestOrderThatARotationOvertakesIsDeliveredAfterItsSealPage(t *testing.T) {
 	}
 }
 
-// relayedFleet is a publisher whose relay feeds one peer with room for a single copy of each order and one with room for two.
+// relayedFleet is a publisher whose relay serves two slow peers.
 type relayedFleet struct {
 	*testFleet
 	publisher, relay, uhf, narrowband *testPeer
@@ -58,40 +58,30 @@ func newRelayedFleet(t *testing.T, seed uint64) *relayedFleet {
 	return f
 }
 
-// requireLeftToReconciliation requires that the relay offers late, unlike a later order, only to the narrowband peer.
-func (f *relayedFleet) requireLeftToReconciliation(late credentials.Order) {
-	f.t.Helper()
-	f.requireDelivery(late, liveDeadline, f.relay, f.narrowband)
-	f.Run(2 * time.Second)
-	f.uhf.sendTo(f.relay, newSubscription(1000, fullBackfillTail))
-	f.requireDelivery(f.publishOrders(1, 128, f.publisher)[0], 5*time.Second, f.uhf, f.narrowband)
-	if f.Run(5 * time.Second); f.uhf.orderSet.Contains(late.ID) {
-		f.t.Fatal("the late order reached the UHF peer by broadcast, expected it to be left to reconciliation")
+// recordOffers returns the offers that p gets from now on, by prefix.
+func recordOffers(p *testPeer) map[uint64]transfer.Offer {
+	offers := map[uint64]transfer.Offer{}
+	p.filterIncoming = func(_ *link.Link, kind wire.Kind, body []byte) bool {
+		if offer, _ := transfer.DecodeOffer(body); kind == transfer.KindOffer {
+			offers[offer.Prefix] = offer
+		}
+		return kind.Protocol() != wire.KindReconcile
 	}
-	f.uhf.filterIncoming = nil
-	f.requireDelivery(late, 2*time.Minute, f.uhf)
+	return offers
 }
 
-// A resumed relay pushed the old orders in its socket to a UHF peer, ahead of those that could still meet their deadline.
-func TestResumedRelayLeavesQueuedOrdersToTheReconciliationOfASingleCopyPeer(t *testing.T) {
+// Regression: a resumed relay pushed the old orders in its socket ahead of those that could still meet their deadline.
+func TestResumedRelayOffersQueuedOrdersAsOldOnes(t *testing.T) {
 	for _, seed := range failoverSeeds {
 		f := newRelayedFleet(t, seed)
-		resume := f.suspend(f.relay)
+		offers, resume := recordOffers(f.uhf), f.suspend(f.relay)
 		late := f.publishOrders(1, 128, f.publisher)[0]
 		f.Run(f.relay.NextDeadline() - f.Now() + maxTimerDelay + time.Second)
 		resume()
-		f.requireLeftToReconciliation(late)
-	}
-}
-
-func TestRelayLeavesReconciledOrdersToTheReconciliationOfASingleCopyPeer(t *testing.T) {
-	for _, seed := range failoverSeeds {
-		f := newRelayedFleet(t, seed)
-		f.relay.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool { return !offersOrder(kind) }
-		late := f.publishOrders(1, 128, f.publisher)[0]
-		f.requireDelivery(late, time.Minute, f.relay)
-		f.relay.filterIncoming = nil
-		f.requireLeftToReconciliation(late)
+		f.requireDelivery(late, liveDeadline, f.uhf, f.narrowband)
+		if age := offers[late.ID.Prefix()].Age; age < liveDeadline {
+			t.Errorf("seed %d: the offer has age %v, expected at least %v", seed, age, liveDeadline)
+		}
 	}
 }
 

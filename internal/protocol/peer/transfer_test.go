@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"marrowbasin.example/quorumcast/internal/protocol/broadcast"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/internal/testutil/heap"
@@ -47,7 +47,7 @@ func TestMisplacedPieceBansOnlyItsSender(t *testing.T) {
 			var previous []byte
 			count := 0
 			hostile.filterOutgoing = func(_ *link.Link, message *link.Message) bool {
-				if message.Kind != broadcast.KindPiece {
+				if message.Kind != transfer.KindPiece {
 					return true
 				}
 				piece := message.Tail
@@ -102,7 +102,7 @@ func TestRelayForwardsPiecesBeforeItHasTheBody(t *testing.T) {
 	fleet.settle()
 	order, earlyCount := fleet.newOrder(record.MaxPayloadSize), 0
 	last.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool {
-		if kind == broadcast.KindPiece && !relay.orderSet.Contains(order.ID) {
+		if kind == transfer.KindPiece && !relay.orderSet.Contains(order.ID) {
 			earlyCount++
 		}
 		return kind.Protocol() != wire.KindReconcile
@@ -141,7 +141,7 @@ func TestSilentSubscriptionsAreReplacedByAnnouncers(t *testing.T) {
 	ignoreReconciliation(target)
 	var lastKind wire.Kind
 	honest.filterOutgoing = func(_ *link.Link, message *link.Message) bool {
-		if message.Kind == broadcast.KindAnnounce || lastKind == 0 && message.Kind == broadcast.KindEnvelope {
+		if lastKind == 0 && (message.Kind == transfer.KindOffer || message.Kind == transfer.KindEnvelope) {
 			lastKind = message.Kind
 		}
 		return true
@@ -156,7 +156,7 @@ func TestSilentSubscriptionsAreReplacedByAnnouncers(t *testing.T) {
 		fleet.requireDelivery(order, 5*time.Second, target)
 		fleet.Run(3 * time.Second)
 	}
-	if lastKind != broadcast.KindEnvelope {
+	if lastKind != transfer.KindEnvelope {
 		t.Fatalf("the only honest neighbor still offers orders with kind %#x, expected a push", lastKind)
 	}
 }
@@ -194,8 +194,7 @@ func TestThrottledNeighborHoldsUpNobody(t *testing.T) {
 	}
 }
 
-// A source that accepts grants and sends nothing is granted its whole piece limit, whatever the remainder.
-// The fetch must then go idle instead of running its timer without end, and finish from a later source.
+// While its only source sends nothing, a fetch must not run its timer without end, and must finish from a later source.
 func TestExhaustedSourceLeavesTheFetchIdle(t *testing.T) {
 	for shardCount := 2; shardCount <= 9; shardCount++ {
 		fleet := newTestFleet(t, 7)
@@ -203,7 +202,7 @@ func TestExhaustedSourceLeavesTheFetchIdle(t *testing.T) {
 		target := fleet.addPeer(meteredClass, silent, late)
 		fleet.settle()
 		ignoreReconciliation(target)
-		silent.filterOutgoing = func(_ *link.Link, message *link.Message) bool { return message.Kind != broadcast.KindPiece }
+		silent.filterOutgoing = func(_ *link.Link, message *link.Message) bool { return message.Kind != transfer.KindPiece }
 		order, eventCount := fleet.newOrder(shardCount*record.ShardSize), 0
 		fleet.publishAt(order, silent)
 		if fleet.RunUntil(liveDeadline, func() bool { eventCount++; return eventCount > 10000 }) {
@@ -220,11 +219,17 @@ func TestPublisherPushesToHubThatHasNotSubscribed(t *testing.T) {
 	publisher := fleet.addPeer(wiredClass)
 	hub := fleet.addPeer(wiredClass, publisher)
 	hub.filterOutgoing = func(_ *link.Link, message *link.Message) bool {
-		return message.Kind != broadcast.KindSubscribe && message.Kind != broadcast.KindRequest
+		return message.Kind != transfer.KindSubscription && message.Kind != transfer.KindRequest
 	}
 	fleet.settle()
 	ignoreReconciliation(hub)
 	order := fleet.newOrder(256)
 	fleet.publishAt(order, publisher)
 	fleet.requireDelivery(order, time.Second, hub)
+}
+
+// isOfferOrPush reports whether a message tells its receiver of an order unasked.
+func isOfferOrPush(kind wire.Kind, body []byte) bool {
+	part, _ := transfer.DecodeEnvelopePart(body)
+	return kind == transfer.KindOffer || kind == transfer.KindEnvelope && part.Tag == 0
 }

@@ -8,17 +8,27 @@ import (
 	"testing"
 	"time"
 
-	"marrowbasin.example/quorumcast/internal/protocol/broadcast"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
+	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
 )
 
-// pushEnvelope sends an envelope that the sender has not checked.
+func newEnvelopePush(network record.NetworkID, envelope []byte) link.Message {
+	part := transfer.EnvelopePart{Data: envelope}
+	if decoded, err := record.DecodeEnvelope(network, envelope); err == nil {
+		part.Prefix = decoded.ID().Prefix()
+	}
+	return part.BuildMessage()
+}
+
+// pushEnvelope sends an envelope that the sender has not checked, and names no successor.
 func pushEnvelope(sender, receiver *testPeer, envelope []byte) {
-	sender.sendTo(receiver, link.Message{Kind: broadcast.KindEnvelope, Body: envelope, Copies: 3})
+	message := newEnvelopePush(receiver.Chain().NetworkID(), envelope)
+	message.Copies, message.OrderPrefix = 3, 0
+	sender.sendTo(receiver, message)
 }
 
 // forgeSignature returns the envelope of order with one bit of its last signature changed.
@@ -52,7 +62,7 @@ func TestInvalidEnvelopesAreNeitherDeliveredNorAdvertised(t *testing.T) {
 			if digest, err := reconcile.DecodeDigest(message.Body); err != nil || digest.Count != 0 {
 				t.Errorf("digest %+v, error %v; expected an empty set", digest, err)
 			}
-		} else if message.Kind.Protocol() == wire.KindBroadcast && message.Kind != broadcast.KindSubscribe {
+		} else if message.Kind.Protocol() == wire.KindTransfer && message.Kind != transfer.KindSubscription {
 			t.Errorf("the relay sent a broadcast message of kind %#x", message.Kind)
 		}
 		return true

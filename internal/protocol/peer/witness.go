@@ -41,7 +41,7 @@ func (p *Peer) newWitnessService(now time.Duration, config *Config, random *rand
 		BootstrapCount: config.BootstrapCount, PinnedCount: config.PinnedCount,
 		LogEpoch: config.LogEpoch, IsNeverRun: config.IsNeverRun, Published: config.Published, State: config.State,
 		SaveState: p.saveState, IsCaughtUp: p.isCaughtUp, IsResuming: p.isResuming,
-		Offer:                func(now time.Duration, l *link.Link, _ record.OrderID) { p.reconciler.SendDigest(now, l) },
+		Offer:                p.transfer.Offer,
 		OnEligibilityChanged: func() { p.pending.IsEligibilityChanged = true },
 	})
 }
@@ -51,7 +51,7 @@ func (p *Peer) isChainCurrent(now time.Duration) bool {
 }
 
 func (p *Peer) isCaughtUp(now time.Duration) bool {
-	return p.orderSet.UnwrittenCount() == 0 && p.isChainCurrent(now) && p.reconciler.Status(now).Synchronized
+	return p.orderSet.UnwrittenCount() == 0 && p.isChainCurrent(now) && p.reconciler.IsCaughtUp(now)
 }
 
 func (p *Peer) isWitnessing(now time.Duration, l *link.Link) bool { return p.witnesses.IsBusy(now, l) }

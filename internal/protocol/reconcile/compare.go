@@ -7,6 +7,7 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 )
 
@@ -34,11 +35,12 @@ const (
 	minEntryLimit  = 16
 	queryRangeSize = 17
 
-	// lookaheadTime is how much fetching the list of missing small orders must cover before listing pauses.
+	// lookaheadTime is how much fetching the list of missing headers must cover before listing pauses.
 	// Without the pause, a slow link would spend minutes on the list before the first order.
-	lookaheadTime     = 10 * time.Second
-	slowLookaheadTime = 20 * time.Second
-	// maxListingTime bounds the downlink time of one answer on a slow link.
+	lookaheadTime = 20 * time.Second
+	// headerBytes is the least that an order takes of the downlink.
+	headerBytes = 300
+	// maxListingTime bounds the downlink time of one answer.
 	maxListingTime = 2 * time.Second
 	// maxExclusiveQueries that find nothing end a comparison's precedence over the others.
 	maxExclusiveQueries = 4
@@ -68,7 +70,7 @@ type comparison struct {
 	unproductiveCount int // queries since the last one that found an order in time
 	// randomFactor multiplies the partner's estimated time. Attackers can afford the fastest links,
 	// so always asking the fastest partner first would mean asking all of them first.
-	randomFactor time.Duration
+	randomFactor float64
 }
 
 // query is a Query whose answer has not been applied.
@@ -76,12 +78,13 @@ type query struct {
 	Query
 	sentAt, timeoutAt time.Duration
 	answer            *Answer // nil until it arrives; it then waits while the link is blocked
-	answeredAt        time.Duration
+	// From overdueAt, the query no longer keeps this peer unsynchronized.
+	overdueAt, answeredAt time.Duration
 }
 
 func (r *Reconciler) startComparison(p *partner) {
 	if p.comparison == nil {
-		p.comparison = &comparison{randomFactor: 1 + time.Duration(r.config.Random.IntN(maxRandomFactor))}
+		p.comparison = &comparison{randomFactor: 1 + float64(r.config.Random.IntN(maxRandomFactor))}
 	}
 	p.comparison.isRestartDue, p.comparison.fetchedCount = true, r.progress.fetchedCount
 }
@@ -95,8 +98,8 @@ func (r *Reconciler) endComparison(p *partner) {
 
 func (r *Reconciler) completeComparison(p *partner) {
 	r.endComparison(p)
-	p.isConfirmed, p.isFinalDue, p.notHeldRun = true, true, 0
-	p.isProvisional = p.isProvisional || r.missing.getCount() > 0
+	p.isConfirmed, p.isFinalDue = true, true
+	p.isProvisional = p.isProvisional || r.transfer.CountListed() > 0
 }
 
 // advanceComparisons sends the next query. Only one is normally unanswered, so that several partners do not
@@ -104,15 +107,23 @@ func (r *Reconciler) completeComparison(p *partner) {
 func (r *Reconciler) advanceComparisons(now time.Duration) {
 	var next *partner
 	for _, p := range r.partners.All() {
-		if r.isReadyToQuery(now, p) && (next == nil || hasPrecedence(p, next)) {
+		if p.comparison == nil {
+			continue
+		}
+		r.refundProven(now, p)
+		r.wakeAfter(now, max(p.backoffUntil, p.exchangeBudget.ReadyAt(now, 1)))
+		if r.isReadyToQuery(now, p) && (next == nil || r.hasPrecedence(now, p, next)) {
 			next = p
 		}
 	}
 	if next == nil {
 		return
 	}
-	if active := r.activeQuery; active != nil && !r.isDue(now, active.sentAt+r.computeQueryDelay(active, next)) {
-		return
+	if active := r.activeQuery; active != nil {
+		if readyAt := active.sentAt + r.computeQueryDelay(active, next); now < readyAt {
+			r.wakeAt(readyAt)
+			return
+		}
 	}
 	if r.hasOvertaken(next) {
 		r.endComparison(next)
@@ -126,11 +137,12 @@ func (r *Reconciler) advanceComparisons(now time.Duration) {
 // computeQueryDelay returns how long next waits for another partner's answer to active. The wait only saves
 // a second listing, so it is short if that would cost little.
 func (r *Reconciler) computeQueryDelay(active *query, next *partner) time.Duration {
-	unknownCount := next.digest.Count - r.orderSet.Index().Summarize(next.digest.getRange()).Count - r.missing.getCount()
-	byteCount := minQueryBytes + min(max(unknownCount, 0), maxMissingOrders)*listedEntrySize
-	timeout := next.link.RetransmitTimeout()
-	cheapBytes := computeBytesIn(max(cheapListingTime, timeout/cheapListingDivisor), r.config.Link.DownlinkKbit)
-	if !r.config.Link.Metered && !next.getClass().Metered && byteCount < cheapBytes {
+	heldCount := r.orderSet.Index().Summarize(next.digest.getRange()).Count
+	unknownCount := min(max(next.digest.Count-heldCount-r.transfer.CountListed(), 0), transfer.MaxListedCount)
+	access, timeout := r.getAccess(), r.getTimeout(next)
+	cheapBytes := access.Downlink.ComputeBytesIn(max(cheapListingTime, timeout/cheapListingDivisor))
+	isMetered := access.IsMetered || next.link.GetRemoteAccess().IsMetered
+	if !isMetered && minQueryBytes+unknownCount*listedEntrySize < cheapBytes {
 		return timeout
 	}
 	return r.estimateAnswerTime(active, next)
@@ -146,12 +158,13 @@ func (r *Reconciler) hasOvertaken(p *partner) bool {
 // estimateAnswerTime returns the time in which p would usually answer q, at 20% loss.
 func (r *Reconciler) estimateAnswerTime(q *query, p *partner) time.Duration {
 	// An answer on a slow link is one or two packets, and so needs fewer rounds of retransmission.
-	timeout := p.link.RetransmitTimeout()
-	return min(5*timeout, 2*timeout+time.Second) + 2*link.ComputeTransmitTime(q.EntryLimit*listedEntrySize, r.config.Link.DownlinkKbit)
+	timeout := r.getTimeout(p)
+	transmitTime := r.getAccess().Downlink.ComputeTransmitTime(2 * q.EntryLimit * listedEntrySize)
+	return min(5*timeout, timeout+2*time.Second) + transmitTime
 }
 
 // hasPrecedence prefers a comparison that is under way and productive, and then the faster partner.
-func hasPrecedence(a, b *partner) bool {
+func (r *Reconciler) hasPrecedence(now time.Duration, a, b *partner) bool {
 	rank := func(c *comparison) int {
 		switch {
 		case c.unproductiveCount >= maxExclusiveQueries:
@@ -164,8 +177,8 @@ func hasPrecedence(a, b *partner) bool {
 	if rankA, rankB := rank(a.comparison), rank(b.comparison); rankA != rankB {
 		return rankA < rankB
 	}
-	const typicalAnswerBytes = 4000
-	return a.estimateCompletionTime(typicalAnswerBytes)*a.comparison.randomFactor < b.estimateCompletionTime(typicalAnswerBytes)*b.comparison.randomFactor
+	return r.transfer.EstimateCost(now, a.link)*a.comparison.randomFactor <
+		r.transfer.EstimateCost(now, b.link)*b.comparison.randomFactor
 }
 
 func (r *Reconciler) isReadyToQuery(now time.Duration, p *partner) bool {
@@ -173,65 +186,61 @@ func (r *Reconciler) isReadyToQuery(now time.Duration, p *partner) bool {
 	if c == nil || c.query != nil || !r.isUsable(now, p) && !r.mayQueryBlockedPartner(now, p) {
 		return false
 	}
-	if !c.isRestartDue && r.isListingPaused(p) || r.missing.getCount()+minEntryLimit > maxMissingOrders {
+	if !c.isRestartDue && r.isListingPaused(now, p) || r.transfer.CountListed()+minEntryLimit > transfer.MaxListedCount {
 		return false
 	}
-	return r.isDue(now, p.exchangeBudget.ReadyAt(now, 1))
+	return p.exchangeBudget.Available(now) >= 1
 }
 
 // mayQueryBlockedPartner lets a returning peer send one query while it fetches the rotations that it has missed,
 // which saves a round trip. The answer has no effect until the link is unblocked.
 func (r *Reconciler) mayQueryBlockedPartner(now time.Duration, p *partner) bool {
-	return r.config.IsChainPending() && r.activeQuery == nil && r.missing.getCount() == 0 &&
+	return r.config.IsChainPending() && r.activeQuery == nil && r.transfer.CountListed() == 0 &&
 		p.isAhead && p.comparison.queryCount == 0 && p.link.IsOpen() && now >= p.backoffUntil
 }
 
 // isListingPaused reports whether a comparison waits for fetching. Its first query never does,
 // so a lost live order is found during a long catch-up too.
-func (r *Reconciler) isListingPaused(p *partner) bool {
-	if r.hasEnoughListed() || p.getListingAllowance() < minEntryLimit {
+func (r *Reconciler) isListingPaused(now time.Duration, p *partner) bool {
+	if r.hasEnoughListed() || r.transfer.GetListingAllowance(p.link) < minEntryLimit {
 		return true
 	}
 	// A partner that holds fewer orders than this peer knows of is probably catching up as well.
 	// Searching its scattered gaps would be long and find nothing.
-	return r.missing.countUndeferred() > 0 && p.digest.Count <= r.orderSet.Index().Summarize(p.digest.getRange()).Count+r.missing.getCount()
+	heldCount := r.orderSet.Index().Summarize(p.digest.getRange()).Count
+	return p.digest.Count <= heldCount+r.transfer.CountListed()-r.transfer.CountDemoted() && r.transfer.IsBehind(now)
 }
 
 func (r *Reconciler) hasEnoughListed() bool {
-	duration := lookaheadTime
-	if link.IsSlow(r.config.Link) {
-		duration = slowLookaheadTime
-	}
-	lookahead := computeBytesIn(duration, r.config.Link.DownlinkKbit) / estimateTransferBytes(0)
-	return len(r.missing.bySize[sizeSmall]) > max(lookahead, 2*minEntryLimit)
+	lookahead := r.getAccess().Downlink.ComputeBytesIn(lookaheadTime) / headerBytes
+	return r.transfer.CountOldHeaders()-r.transfer.CountDemoted() > max(lookahead, 2*minEntryLimit)
 }
 
-// computeListingTime returns the downlink time of one answer. A slow link gets one answer for each long round trip, which must list
-// more than the link can fetch meanwhile.
-func (r *Reconciler) computeListingTime(p *partner) time.Duration {
-	if !link.IsSlow(r.config.Link) {
-		return messageTime
+// computeEntryLimit returns the length of the next answer of p, which must list more than the downlink can fetch
+// in the round trip until the one after it.
+func (r *Reconciler) computeEntryLimit(p *partner) int {
+	limit := minEntryLimit
+	if !r.hasEnoughListed() {
+		rate := min(r.getAccess().Downlink, p.link.GetRemoteAccess().Uplink)
+		affordable := rate.ComputeBytesIn(min(messageTime+p.link.MinRoundTrip()/2, maxListingTime)) / listedEntrySize
+		limit = min(max(affordable, minEntryLimit), MaxListedEntries)
 	}
-	return min(messageTime+p.link.MinRoundTrip()/2, maxListingTime)
+	return min(limit, r.transfer.GetListingAllowance(p.link))
 }
 
 // sendQuery sends the newest pending ranges. It returns false if the comparison is complete.
 func (r *Reconciler) sendQuery(now time.Duration, p *partner) bool {
-	c, local, remote := p.comparison, &r.config.Link, p.getClass()
+	c, local, remote := p.comparison, r.getAccess(), p.link.GetRemoteAccess()
+	sendRate, receiveRate := min(local.Uplink, remote.Downlink), min(local.Downlink, remote.Uplink)
 	if p.digest.matches(r.summarizeKnown(p.digest.getRange())) {
 		return false
 	}
-	q := &query{sentAt: now, Query: Query{Salt: r.config.Random.Uint32(), EntryLimit: minEntryLimit}}
-	if !r.hasEnoughListed() {
-		affordable := computeBytesIn(r.computeListingTime(p), min(local.DownlinkKbit, remote.UplinkKbit)) / listedEntrySize
-		q.EntryLimit = min(max(affordable, minEntryLimit), MaxListedEntries, maxMissingOrders-r.missing.getCount())
-	}
-	q.EntryLimit = max(0, min(q.EntryLimit, p.getListingAllowance()))
+	q := &query{sentAt: now, Query: Query{Salt: r.config.Random.Uint32(), EntryLimit: r.computeEntryLimit(p)}}
 	if c.isRestartDue {
 		c.isRestartDue, c.pending = false, r.splitRange(p.digest.getRange(), firstRangeSize, firstRangeGrowth)
 		c.pending[len(c.pending)-1].isDifferent = true // as a list, it repairs a recent loss in one round trip
 	}
-	byteLimit := min(max(computeBytesIn(messageTime, min(local.UplinkKbit, remote.DownlinkKbit)), minQueryBytes), maxQueryBytes)
+	byteLimit := min(max(sendRate.ComputeBytesIn(messageTime), minQueryBytes), maxQueryBytes)
 	for byteCount := 0; byteCount < byteLimit && len(c.pending) > 0 && len(q.Ranges) < MaxQueryRanges; {
 		if described, isDescribed := r.describeNewestRange(c, q.Salt); isDescribed {
 			q.Ranges = append(q.Ranges, described)
@@ -242,14 +251,18 @@ func (r *Reconciler) sendQuery(now time.Duration, p *partner) bool {
 		return false
 	}
 	body := q.Encode()
-	q.timeoutAt = now + queryTimeoutBase + 8*p.link.RetransmitTimeout() +
-		4*link.ComputeTransmitTime(len(body), min(local.UplinkKbit, remote.DownlinkKbit)) +
-		4*link.ComputeTransmitTime(q.EntryLimit*listedEntrySize+r.fetcher.outstandingBytes, min(local.DownlinkKbit, remote.UplinkKbit))
+	transmitTime := sendRate.ComputeTransmitTime(len(body)) + receiveRate.ComputeTransmitTime(q.EntryLimit*listedEntrySize)
+	q.timeoutAt = now + queryTimeoutBase + 8*p.link.RetransmitTimeout() + 4*transmitTime
+	q.overdueAt = now + 2*r.estimateAnswerTime(q, p)
 	c.query, r.activeQuery = q, q
 	c.queryCount++
-	p.isProvisional = p.isProvisional || r.missing.getCount() > 0
+	p.isProvisional = p.isProvisional || r.transfer.CountListed() > 0
 	r.progress.queryCount++
-	r.sendUrgent(p, KindQuery, body)
+	message := link.Message{Kind: KindQuery, Priority: link.PriorityOrder, Body: body}
+	if len(body) <= p.link.MaxUnfragmentedSize() {
+		message.Copies = p.link.ComputeCopies(len(body))
+	}
+	p.link.Send(message)
 	return true
 }
 
@@ -270,9 +283,9 @@ func (r *Reconciler) describeNewestRange(c *comparison, salt uint32) (QueryRange
 		for entry := range r.orderSet.Index().Descending(next.keys) {
 			described.ShortIDs = append(described.ShortIDs, computeShortID(salt, &entry.ID))
 		}
-		r.missing.visit(next.keys, func(order *missingOrder) {
-			described.ShortIDs = append(described.ShortIDs, computeShortID(salt, &order.ID))
-		})
+		for listing := range r.transfer.Listings(next.keys) {
+			described.ShortIDs = append(described.ShortIDs, computeShortID(salt, &listing.ID))
+		}
 	case !next.isDifferent:
 		described.Fingerprint, described.Checksum = computeFingerprint(salt, known), known.Checksum()
 	default:
@@ -323,7 +336,12 @@ func (r *Reconciler) splitRange(keys orderset.Range, size, growth int) []pending
 
 func (r *Reconciler) expireQuery(now time.Duration, p *partner) {
 	c := p.comparison
-	if c == nil || c.query == nil || c.query.answer != nil || !r.isDue(now, c.query.timeoutAt) && !r.isSilent(now, p) {
+	if c == nil || c.query == nil || c.query.answer != nil {
+		return
+	}
+	if now < c.query.timeoutAt {
+		r.wakeAt(c.query.timeoutAt)
+		r.wakeAfter(now, c.query.overdueAt)
 		return
 	}
 	r.endComparison(p)
@@ -357,12 +375,28 @@ func (r *Reconciler) applyAnswer(now time.Duration, p *partner) {
 	if c.query = nil; r.activeQuery == q {
 		r.activeQuery = nil
 	}
+	c.unproductiveCount++
+	if r.addListed(now, p, c.addOpenRanges(q)) > 0 {
+		c.unproductiveCount = 0
+	}
+	if q.answeredAt > q.overdueAt {
+		c.unproductiveCount += maxExclusiveQueries
+	}
+	p.exchangeBudget.Charge(now, 1)
+	if len(c.pending) == 0 && !c.isRestartDue {
+		r.completeComparison(p)
+	}
+	r.wakeAt(now)
+}
+
+// addOpenRanges queues the ranges that the answer to q leaves open, and returns the entries that it lists.
+func (c *comparison) addOpenRanges(q *query) []ListedEntry {
 	var entries []ListedEntry
 	for index, result := range slices.Backward(q.answer.Ranges) {
 		keys := q.Ranges[index].Keys
 		entries = append(entries, result.Entries...)
 		if result.Outcome == OutcomeTruncated && len(result.Entries) > 0 {
-			keys.To = result.Entries[len(result.Entries)-1].getKey()
+			keys.To = result.Entries[len(result.Entries)-1].Key()
 		}
 		isOpen := result.Outcome == OutcomeTruncated || result.Outcome == OutcomeDifferent && result.Count > 0
 		if isOpen && len(c.pending) < maxPendingRanges {
@@ -370,18 +404,7 @@ func (r *Reconciler) applyAnswer(now time.Duration, p *partner) {
 			c.pending = append(c.pending, pendingRange{keys: keys, isDifferent: isDifferent, remoteCount: result.Count})
 		}
 	}
-	if c.unproductiveCount++; r.addListed(now, p, entries) > 0 {
-		c.unproductiveCount = 0
-	}
-	if elapsed := q.answeredAt - q.sentAt; elapsed > 2*r.estimateAnswerTime(q, p) {
-		c.unproductiveCount += maxExclusiveQueries
-		p.latency = max(p.latency, elapsed)
-	}
-	p.exchangeBudget.Charge(now, 1)
-	if len(c.pending) == 0 && !c.isRestartDue {
-		r.completeComparison(p)
-	}
-	r.wakeAt(now)
+	return entries
 }
 
 // checkAnswer verifies that an answer stays within its query.
@@ -399,7 +422,7 @@ func checkAnswer(q *Query, answer *Answer) error {
 			return fmt.Errorf("%w: range %d of an answer has a count, expected a listing", wire.ErrMalformed, index)
 		}
 		for _, entry := range result.Entries {
-			if !asked.Keys.Contains(entry.getKey()) {
+			if !asked.Keys.Contains(entry.Key()) {
 				return fmt.Errorf("%w: listed order %s is outside range %d", wire.ErrMalformed, entry.ID, index)
 			}
 		}
@@ -407,25 +430,21 @@ func checkAnswer(q *Query, answer *Answer) error {
 	return nil
 }
 
-// addListed records the entries that this peer lacks, and returns their number.
-func (r *Reconciler) addListed(now time.Duration, p *partner, entries []ListedEntry) int {
-	entries = slices.DeleteFunc(entries, func(entry ListedEntry) bool {
-		order := r.missing.find(entry.ID)
-		if order != nil && order.IssuedAt != entry.IssuedAt {
-			order.addLister(p)
-		}
-		return order != nil || r.orderSet.Contains(entry.ID) || r.refused.contains(entry.ID, p)
-	})
-	if len(entries) == 0 {
-		return 0
-	}
-	r.progress.handleListing(now, r.missing.countUndeferred(), len(entries))
+// addListed records the entries that this peer lacks, and returns the number of those that it did not know.
+func (r *Reconciler) addListed(now time.Duration, p *partner, entries []ListedEntry) (unknownCount int) {
+	isFew := r.transfer.CountOldHeaders()+len(entries) < maxRecentOrders
+	recentFrom := r.orderSet.NewestIssuedAt() - maxRecentAge.Milliseconds()
 	for _, entry := range entries {
-		if r.missing.find(entry.ID) == nil && r.missing.getCount() < maxMissingOrders {
-			isRecent := r.progress.isSynchronized && entry.IssuedAt > r.orderSet.NewestIssuedAt()-maxRecentAge.Milliseconds()
-			r.missing.add(&missingOrder{ListedEntry: entry, lister: p, isRecent: isRecent})
+		isRecent := r.progress.isSynchronized && isFew && entry.IssuedAt > recentFrom
+		if entry.IsPruned {
+			p.addUnavailable(entry.Listing)
+		} else if r.transfer.AddListing(now, p.link, entry.Listing, isRecent) {
+			unknownCount++
 		}
 	}
-	p.isProvisional = true
-	return len(entries)
+	if unknownCount > 0 {
+		p.isProvisional = true
+		r.progress.isSynchronized = r.progress.isSynchronized && (isFew || !r.transfer.IsBehind(now))
+	}
+	return unknownCount
 }

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -133,12 +133,13 @@ func TestEightPartnersSendEachListingAndOrderOnce(t *testing.T) {
 	returning.waitForOrders(len(orders), 10*time.Second)
 	f.Run(10 * time.Second)
 	expectAtMost(t, "answer bytes", returning.receivedBytes[KindAnswer], 300*listedEntrySize*5/4)
-	expectAtMost(t, "order messages", returning.receivedCounts[KindOrder], 305)
+	expectAtMost(t, "order messages", returning.receivedCounts[transfer.KindEnvelope], 305)
 	expectAtMost(t, "signature checks", returning.signatureCheckCount, 300*credentials.Threshold)
 }
 
 // expectNoLoop checks that a difference that cannot be removed costs little, while new orders keep arriving.
-func expectNoLoop(t *testing.T, f *fleet) {
+// Every node must be synchronized, except for the incomplete ones.
+func expectNoLoop(t *testing.T, f *fleet, incomplete ...*node) {
 	t.Helper()
 	f.Run(30 * time.Minute)
 	for _, n := range f.nodes {
@@ -152,9 +153,9 @@ func expectNoLoop(t *testing.T, f *fleet) {
 	}
 	for _, n := range f.nodes {
 		expectAtMost(t, "queries in an hour", n.receivedCounts[KindQuery], 8)
-		expectAtMost(t, "orders in an hour", n.receivedCounts[KindOrder], 0)
-		if !n.getStatus().Synchronized {
-			t.Errorf("node %d is not synchronized: %+v", n.serial, n.getStatus())
+		expectAtMost(t, "orders in an hour", n.receivedCounts[transfer.KindEnvelope], 0)
+		if status := n.getStatus(); status.Synchronized != (status.UnavailableCount == 0) || status.Synchronized == slices.Contains(incomplete, n) {
+			t.Errorf("node %d has status %+v, expected it synchronized unless orders are unavailable", n.serial, n.getStatus())
 		}
 	}
 	// The remembered difference must not hide a new one.
@@ -171,7 +172,7 @@ func TestPrunedBodiesCauseNoLoop(t *testing.T) {
 	}
 	empty.dial(capped)
 	empty.waitForOrders(200, catchUpDeadline)
-	expectNoLoop(t, f)
+	expectNoLoop(t, f, empty)
 }
 
 func TestUnsealedOrdersCauseNoLoopAndArriveOnceAdopted(t *testing.T) {
@@ -183,6 +184,7 @@ func TestUnsealedOrdersCauseNoLoopAndArriveOnceAdopted(t *testing.T) {
 	expectNoLoop(t, f)
 	strict.unsealed = nil
 	strict.HandleChainChanged(f.Now())
+	strict.transfer.HandleChainChanged(f.Now())
 	strict.waitForOrders(len(holder.disk), 10*time.Second)
 }
 
@@ -238,12 +240,7 @@ func TestRepairedOrderSpreadsOn(t *testing.T) {
 		}
 	}
 	f.Run(5 * time.Second)
-	recentCount := 0
-	f.nodes[0].config.OnRecentOrder = func(time.Duration, *record.VerifiedOrder, []byte, *link.Link) { recentCount++ }
 	otherSide := f.addNode(cellular, slices.Concat(orders, newOrders(1, credentials.Epoch, 1, 128), newOrders(1, credentials.Epoch-day, 1, 128)))
 	otherSide.dial(f.nodes[0])
 	f.nodes[5].waitForOrders(len(orders)+2, 15*time.Second)
-	if recentCount != 1 {
-		t.Errorf("%d orders were handed to broadcast, expected only the newest", recentCount)
-	}
 }

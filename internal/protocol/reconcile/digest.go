@@ -6,7 +6,6 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
-	"marrowbasin.example/quorumcast/record"
 )
 
 const (
@@ -55,37 +54,38 @@ func (d *residual) explains(now time.Duration, countDifference int) bool {
 	return d.interval != 0 && d.countDifference == countDifference && now < d.recheckAt
 }
 
-// rankByteBudget is lower for a link class that may spend fewer bytes when idle.
-func rankByteBudget(class *record.LinkClass) int {
+// rankByteBudget is lower for an access link that may spend fewer bytes when idle.
+func rankByteBudget(access link.AccessEstimate, isBehindNAT bool) int {
 	switch {
-	case class.Metered:
+	case access.IsMetered:
 		return 0
-	case class.NAT || computeAffordableProbeInterval(class) > time.Second:
+	case isBehindNAT || computeAffordableProbeInterval(access) > time.Second:
 		return 1
 	}
 	return 2
 }
 
-func computeAffordableProbeInterval(class *record.LinkClass) time.Duration {
-	return link.ComputeTransmitTime(digestExchangeBytes, maxProbeShare*min(class.UplinkKbit, class.DownlinkKbit))
+func computeAffordableProbeInterval(access link.AccessEstimate) time.Duration {
+	return (maxProbeShare * min(access.Uplink, access.Downlink)).ComputeTransmitTime(digestExchangeBytes)
 }
 
 // computeProbeInterval returns the mean time between a peer's periodic digests, over all its links.
 // The intervals follow from the idle budgets: about 3 bytes a second if metered, and 10 behind NAT,
 // where partners of the same class send as many again.
-func computeProbeInterval(class record.LinkClass) time.Duration {
+func (r *Reconciler) computeProbeInterval() time.Duration {
 	intervals := [...]time.Duration{70 * time.Second, 40 * time.Second, 10 * time.Second}
-	return max(intervals[rankByteBudget(&class)], computeAffordableProbeInterval(&class))
+	return max(intervals[r.rankOwnByteBudget()], computeAffordableProbeInterval(r.getAccess()))
 }
 
 func (r *Reconciler) scheduleProbe(now time.Duration) {
-	interval := computeProbeInterval(r.config.Link)
+	interval := r.computeProbeInterval()
 	r.probeAt = now + interval*3/4 + time.Duration(r.config.Random.Int64N(int64(interval/2)))
 	r.wakeAt(r.probeAt)
 }
 
 func (r *Reconciler) sendDigest(now time.Duration, p *partner, stage Stage) {
-	digest := Digest{Stage: stage, Salt: r.config.Random.Uint32(), From: r.orderSet.WindowStart(), Until: r.orderSet.NewestIssuedAt()}
+	digest := Digest{Stage: stage, Salt: r.config.Random.Uint32()}
+	digest.From, digest.Until = r.orderSet.WindowStart(), r.orderSet.NewestIssuedAt()
 	summary := r.orderSet.Index().Summarize(digest.getRange())
 	digest.Count, digest.Fingerprint = summary.Count, computeFingerprint(digest.Salt, summary)
 	if stage == StageProbe { // the retransmission of an older digest would replace this one
@@ -95,22 +95,15 @@ func (r *Reconciler) sendDigest(now time.Duration, p *partner, stage Stage) {
 	p.exchangedAt, p.sentAt, p.sentCount = now, now, r.orderSet.Count()
 }
 
-// SendDigest lets the remote end of l find what it lacks.
-func (r *Reconciler) SendDigest(now time.Duration, l *link.Link) {
-	if p := r.partners.Get(l); p != nil {
-		r.sendDigest(now, p, StageProbe)
-	}
-}
-
 func (r *Reconciler) handleDigest(now time.Duration, p *partner, body []byte) error {
 	digest, err := DecodeDigest(body)
 	if err != nil || p.hasDigest && digest == p.digest {
 		return err
 	}
-	p.digest, p.hasDigest, p.exchangedAt, p.notHeldRun = digest, true, now, 0
+	p.digest, p.hasDigest, p.exchangedAt = digest, true, now
 	held := r.orderSet.Index().Summarize(digest.getRange())
 	isMatch, difference := digest.matches(held), digest.Count-held.Count
-	p.isAhead = difference > 0
+	r.setAhead(now, p, difference > 0)
 	if isMatch && digest.Until == r.orderSet.NewestIssuedAt() && r.progress.isSynchronized && !p.isComparing() {
 		p.isConfirmed, p.isBehind, p.residual = true, false, residual{}
 		return nil
@@ -138,11 +131,13 @@ func (r *Reconciler) evaluateDigest(now time.Duration, p *partner) {
 	held := r.orderSet.Index().Summarize(digest.getRange())
 	difference := digest.Count - held.Count
 	isMatch := digest.matches(held)
-	p.isBehind = !isMatch && difference <= 0 || digest.Until < r.orderSet.NewestIssuedAt() && now >= r.lastLiveAt+burstMemory
+	lacksNewest := digest.Until < r.orderSet.NewestIssuedAt() && now >= r.lastLiveAt+burstMemory
+	p.isBehind = !isMatch && difference <= 0 || lacksNewest
 	switch {
 	case isMatch:
 		r.endComparison(p)
-		p.isConfirmed, p.isAhead, p.residual = true, false, residual{}
+		r.setAhead(now, p, false)
+		p.isConfirmed, p.residual, p.unavailable = true, residual{}, nil
 		if digest.Until < r.orderSet.NewestIssuedAt() {
 			r.replyToProbe(now, p)
 		}
@@ -168,8 +163,7 @@ func (r *Reconciler) replyToProbe(now time.Duration, p *partner) {
 	}
 }
 
-// retractDigests tells every partner that this peer has dropped an order, since a partner
-// serves nothing that the last digest claimed.
+// retractDigests tells every partner that this peer has dropped an order, so that it is found again.
 func (r *Reconciler) retractDigests(now time.Duration) {
 	if r.dropCount == r.orderSet.DropCount() {
 		return
@@ -184,27 +178,29 @@ func (r *Reconciler) retractDigests(now time.Duration) {
 // scheduleNotification makes an order that catch-up has added spread to the partners that lack it.
 func (r *Reconciler) scheduleNotification(now time.Duration) {
 	if r.notifyAt == wire.Never {
-		cost := link.ComputeTransmitTime(r.partners.Len()*digestExchangeBytes, maxNotifyShare*r.config.Link.UplinkKbit)
+		cost := (maxNotifyShare * r.getAccess().Uplink).ComputeTransmitTime(r.partners.Len() * digestExchangeBytes)
 		r.notifyAt = now + max(minNotifyInterval, cost)
 	}
 }
 
 func (r *Reconciler) sendDueDigests(now time.Duration) {
-	isNotifying := r.notifyAt != wire.Never && (r.missing.getCount() == 0 || r.isDue(now, r.notifyAt))
+	isFetching := r.transfer.IsBehind(now)
+	isNotifying := r.notifyAt != wire.Never && (!isFetching || now >= r.notifyAt)
 	if isNotifying {
 		r.notifyAt = wire.Never
 	}
 	for _, p := range r.partners.All() {
 		switch {
-		case p.isFinalDue && p.comparison == nil && r.missing.getCount() == 0:
+		case p.isFinalDue && p.comparison == nil && !isFetching:
 			r.finishExchange(now, p)
 		case isNotifying && p.sentCount != r.orderSet.Count() && r.mayLackHeldOrders(p):
 			r.sendDigest(now, p, StageProbe)
 		}
 	}
-	if r.isDue(now, r.probeAt) {
+	if now >= r.probeAt {
 		r.sendPeriodicDigest(now)
 	}
+	r.wakeAt(min(r.probeAt, r.notifyAt))
 }
 
 // mayLackHeldOrders reports whether the partner's last digest leaves open that it lacks an order of this peer.
@@ -238,7 +234,8 @@ func (r *Reconciler) finishExchange(now time.Duration, p *partner) {
 func (r *Reconciler) sendPeriodicDigest(now time.Duration) {
 	var oldest *partner
 	for _, p := range r.partners.All() {
-		isResponsible := rankByteBudget(p.getClass()) >= rankByteBudget(&r.config.Link) || now-p.exchangedAt > maxUnprobedTime
+		rank := rankByteBudget(p.link.GetRemoteAccess(), p.link.Certificate().Link.NAT)
+		isResponsible := rank >= r.rankOwnByteBudget() || now-p.exchangedAt > maxUnprobedTime
 		if isResponsible && (oldest == nil || p.exchangedAt < oldest.exchangedAt) {
 			oldest = p
 		}
@@ -249,4 +246,8 @@ func (r *Reconciler) sendPeriodicDigest(now time.Duration) {
 	if r.probeAt = wire.Never; r.partners.Len() > 0 {
 		r.scheduleProbe(now)
 	}
+}
+
+func (r *Reconciler) rankOwnByteBudget() int {
+	return rankByteBudget(r.getAccess(), r.config.IsBehindNAT)
 }

@@ -7,6 +7,7 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/internal/testutil/heap"
 	"marrowbasin.example/quorumcast/record"
@@ -32,12 +33,12 @@ func TestPiecesSurviveAChangeOfSource(t *testing.T) {
 	f, orders := newFleet(t, 1), newOrders(1, credentials.Epoch, 1, record.MaxPayloadSize)
 	first, second, returning := f.addNode(cellular, orders), f.addNode(cellular, orders), f.addNode(radio, nil)
 	returning.dial(first)
-	f.waitUntil(catchUpDeadline, "half of the pieces", func() bool { return returning.receivedCounts[KindPiece] >= 32 })
+	f.waitUntil(catchUpDeadline, "half of the pieces", func() bool { return returning.receivedBytes[transfer.KindPiece] >= record.MaxPayloadSize/2 })
 	first.host.Offline = true
 	f.Run(time.Minute)
 	returning.dial(second)
 	returning.waitForOrders(1, time.Minute)
-	expectAtMost(t, "piece messages", returning.receivedCounts[KindPiece], 66)
+	expectAtMost(t, "piece messages for 139 compact shards", returning.receivedCounts[transfer.KindPiece], 143)
 }
 
 func TestRestartFetchesOnlyWhatIsNotOnDisk(t *testing.T) {
@@ -49,60 +50,26 @@ func TestRestartFetchesOnlyWhatIsNotOnDisk(t *testing.T) {
 	remainingCount := len(orders) - len(returning.disk)
 	returning.dial(holder)
 	returning.waitForOrders(len(orders), catchUpDeadline)
-	expectAtMost(t, "order messages after the restart", returning.receivedCounts[KindOrder], remainingCount)
+	expectAtMost(t, "order messages after the restart", returning.receivedCounts[transfer.KindEnvelope], remainingCount)
 }
 
 func TestVerificationIsPacedAndStatusPredictsTheEnd(t *testing.T) {
 	const signatureCost = 10 * time.Millisecond
 	f, orders := newFleet(t, 1), getMonth()
 	holder, returning := f.addNode(cellular, orders), f.addNode(cellular, nil)
-	returning.config.PublicKeyCost = signatureCost
+	returning.publicKeyCost = signatureCost
+	returning.start()
 	returning.dial(holder)
 	firstPart := returning.waitForOrders(200, catchUpDeadline)
-	status := returning.getStatus()
+	status, missingCount := returning.getStatus(), len(orders)-len(returning.disk)
 	secondPart := returning.waitForOrders(len(orders), catchUpDeadline)
-	if status.Synchronized || status.MissingCount != 400 || status.MissingBytes != 400*128 || (status.TimeRemaining-secondPart).Abs() > secondPart/4 {
-		t.Errorf("status %+v, expected 400 missing orders and about %v", status, secondPart)
+	if status.Synchronized || status.MissingCount != missingCount || status.MissingBytes != int64(missingCount)*128 || (status.TimeRemaining-secondPart).Abs() > secondPart/4 {
+		t.Errorf("status %+v, expected %d missing orders and about %v", status, missingCount, secondPart)
 	}
 	work := time.Duration(returning.signatureCheckCount) * signatureCost
 	if elapsed := firstPart + secondPart; elapsed < work || elapsed > work*3/2 {
 		t.Errorf("catch-up took %v for %v of verification", elapsed, work)
 	}
-}
-
-func TestLiveOrderIsLeftToBroadcastForABoundedTime(t *testing.T) {
-	f, orders := newFleet(t, 1), getMonth()
-	holder, receiver := f.addNode(cellular, orders), f.addNode(cellular, orders[:599])
-	receiver.config.IsLive = func(prefix uint64) bool { return prefix == orders[599].ID.Prefix() }
-	receiver.dial(holder)
-	f.Run(minLiveDeferral - time.Second)
-	if count := holder.receivedCounts[KindRequest]; count != 0 || !receiver.getStatus().Synchronized {
-		t.Errorf("%d requests and status %+v while broadcast fetches the order", count, receiver.getStatus())
-	}
-	receiver.waitForOrders(len(orders), 10*time.Second)
-}
-
-// Neighbors that send one piece every few seconds kept a live fetch from counting as stalled, and its backlog
-// made catch-up defer the same order without end, although an honest partner held it.
-func TestTrickledLiveBodyIsFetchedByCatchUp(t *testing.T) {
-	f, orders := newFleet(t, 1), newOrders(1, credentials.Epoch, 1, record.MaxPayloadSize)
-	receiver := f.addNode(record.LinkClass{UplinkKbit: 200, DownlinkKbit: 300, MTU: 1280}, nil)
-	receiver.config.IsLive = func(uint64) bool { return true }
-	receiver.config.LiveBacklog = func() int { return record.MaxPayloadSize }
-	receiver.dial(f.addNode(cellular, orders))
-	receiver.waitForOrders(1, 30*time.Second)
-}
-
-func TestCatchUpYieldsToLiveBodies(t *testing.T) {
-	orders := newOrders(30, credentials.Epoch, 1, 8000)
-	measure := func(liveBacklog int) time.Duration {
-		f := newFleet(t, 1)
-		returning := f.addNode(record.LinkClass{UplinkKbit: 200, DownlinkKbit: 300, MTU: 1280}, nil)
-		returning.config.LiveBacklog = func() int { return liveBacklog }
-		returning.dial(f.addNode(cellular, orders))
-		return returning.waitForOrders(len(orders), catchUpDeadline)
-	}
-	expectAtMost(t, "time without live bodies", measure(0), measure(record.MaxPayloadSize)/2)
 }
 
 func TestFullDiskPausesCatchUp(t *testing.T) {
@@ -115,7 +82,7 @@ func TestFullDiskPausesCatchUp(t *testing.T) {
 	expectAtMost(t, "unwritten bytes", returning.orderSet.UnwrittenBytes(), orderset.MaxCatchUpBacklogBytes+2*record.MaxPayloadSize)
 	returning.isDiskFull = false
 	returning.waitForOrders(len(orders), 30*time.Second)
-	expectAtMost(t, "order messages", returning.receivedCounts[KindOrder], len(orders)+3)
+	expectAtMost(t, "order messages", returning.receivedCounts[transfer.KindEnvelope], len(orders)+3)
 }
 
 func TestDamagedOrderIsFetchedAgain(t *testing.T) {
@@ -138,27 +105,27 @@ func TestNothingIsTakenFromABlockedLink(t *testing.T) {
 	isBlocked = false
 	l := returning.endpoint.FindLink(holder.serial)
 	returning.Resynchronize(f.Now(), l)
-	if !returning.IsBusy(l) {
+	if !returning.IsBusy(f.Now(), l) {
 		t.Error("the link is idle before the catch-up")
 	}
 	returning.waitForOrders(len(orders), 5*time.Second)
 	f.waitUntil(10*time.Second, "both ends idle", func() bool {
-		return !returning.IsBusy(l) && !holder.IsBusy(holder.endpoint.FindLink(returning.serial))
+		return !returning.IsBusy(f.Now(), l) && !holder.IsBusy(f.Now(), holder.endpoint.FindLink(returning.serial))
 	})
 }
 
 func TestOrdersWaitForTheirSealPage(t *testing.T) {
 	f, orders := newFleet(t, 1), getMonth()[:100]
 	holder, returning := f.addNode(cellular, orders), f.addNode(cellular, nil)
-	sealedUntil := orders[89].Verified.Header().IssuedAt
-	returning.config.IsSealPendingAt = func(issuedAt int64) bool { return issuedAt <= sealedUntil }
+	returning.sealPendingUntil = orders[89].Verified.Header().IssuedAt
 	returning.dial(holder)
 	f.Run(20 * time.Second)
-	if count := returning.receivedCounts[KindOrder]; count != 10 || returning.getStatus().Synchronized {
+	if count := returning.receivedCounts[transfer.KindEnvelope]; count != 10 || returning.getStatus().Synchronized {
 		t.Errorf("%d order messages and status %+v before the seal page, expected 10", count, returning.getStatus())
 	}
-	sealedUntil = 0
+	returning.sealPendingUntil = 0
 	returning.HandleChainChanged(f.Now())
+	returning.transfer.HandleChainChanged(f.Now())
 	returning.waitForOrders(len(orders), 5*time.Second)
 }
 

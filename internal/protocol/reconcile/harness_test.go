@@ -17,6 +17,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/session"
+	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/internal/testutil/virtualnet"
@@ -82,12 +83,14 @@ type node struct {
 	serial   uint32
 	class    record.LinkClass
 
-	disk       map[record.OrderID]orderset.Write
-	savedState []byte
-	log        bytes.Buffer
-	isDiskFull bool
-	unsealed   map[record.OrderID]bool
-	startCount uint64
+	disk             map[record.OrderID]orderset.Write
+	savedState       []byte
+	log              bytes.Buffer
+	isDiskFull       bool
+	unsealed         map[record.OrderID]bool
+	startCount       uint64
+	sealPendingUntil int64
+	publicKeyCost    time.Duration
 
 	// filter, if set, may change or drop each outgoing message.
 	filter                        func(*link.Link, *link.Message) bool
@@ -98,7 +101,7 @@ type node struct {
 
 func (f *fleet) addNode(class record.LinkClass, orders []credentials.Order) *node {
 	n := &node{fleet: f, host: f.AddHost(), serial: uint32(len(f.nodes) + 1), class: class, disk: make(map[record.OrderID]orderset.Write)}
-	n.host.Node, n.host.DownlinkKbit = n, class.DownlinkKbit
+	n.host.Node, n.host.DownlinkKbit, n.publicKeyCost = n, class.DownlinkKbit, 70*time.Microsecond
 	for _, order := range orders {
 		n.disk[order.ID] = orderset.Write{Order: order.Verified, Payload: order.Payload}
 	}
@@ -117,7 +120,7 @@ func (n *node) start() {
 	n.resetCounters()
 	random, device := rand.New(rand.NewPCG(uint64(n.serial), n.startCount)), administrators.NewDevice(n.serial, n.class)
 	held := orderset.New(orderset.Config{
-		Index: orderset.NewIndex(entries), Archive: n, Authority: n,
+		Index: orderset.NewIndex(entries), Authority: n,
 		VerifySignature: func(_ ed25519.PublicKey, _, signature []byte) bool { // real checks would dominate the test time
 			n.signatureCheckCount++
 			return !bytes.Equal(signature, make([]byte, ed25519.SignatureSize))
@@ -130,10 +133,35 @@ func (n *node) start() {
 		},
 		FilterOutgoing: func(l *link.Link, message *link.Message) bool { return n.filter == nil || n.filter(l, message) },
 	}, n)
-	n.Reconciler = New(Config{
-		OrderSet: held, Endpoint: n.endpoint, Link: n.class, Random: random, PublicKeyCost: 70 * time.Microsecond,
-		StartedAt: n.fleet.Now(), Logger: slog.New(slog.NewTextHandler(&n.log, nil)), SavedState: n.savedState, SaveState: func(state []byte) { n.savedState = state },
+	isBlocked := func(l *link.Link) bool { return n.config.IsBlocked(l) }
+	scheduler := transfer.New(n.fleet.Now(), transfer.Config{
+		Endpoint: n.endpoint, OrderSet: held, Random: random, PublicKeyCost: n.publicKeyCost, Observer: n,
+		IsBlocked: isBlocked, IsSealPendingAt: func(issuedAt int64) bool { return issuedAt <= n.sealPendingUntil },
+		IsResuming: func(time.Duration) bool { return false }, HasBetterSources: func(l *link.Link) bool { return n.HasBetterSources(l) },
 	})
+	n.Reconciler = New(Config{
+		OrderSet: held, Endpoint: n.endpoint, Transfer: scheduler, Random: random, Logger: slog.New(slog.NewTextHandler(&n.log, nil)),
+		SavedState: n.savedState, SaveState: func(state []byte) { n.savedState = state }, IsChainPending: func() bool { return false },
+		IsBlocked: func(*link.Link) bool { return false }, IsWitness: func(*link.Link) bool { return false },
+	})
+}
+
+func (n *node) HandleLinkUp(now time.Duration, l *link.Link) {
+	n.transfer.HandleLinkUp(now, l)
+	n.Reconciler.HandleLinkUp(now, l)
+}
+
+func (n *node) HandleLinkDown(now time.Duration, l *link.Link, reason link.CloseReason) {
+	n.transfer.HandleLinkDown(now, l, reason)
+	n.Reconciler.HandleLinkDown(now, l, reason)
+}
+
+func (n *node) HandleOrderOffered(time.Duration, *link.Link, bool) {}
+func (n *node) HandleOrderWithheld(time.Duration, *link.Link)      {}
+
+func (n *node) HandleMisbehavior(_ time.Duration, l *link.Link, err error) {
+	n.errors = append(n.errors, err)
+	l.Close(link.ReasonBanned)
 }
 
 func (n *node) resetCounters() {
@@ -165,10 +193,17 @@ func (n *node) HandlePacket(now time.Duration, from netip.AddrPort, datagram []b
 func (n *node) HandleTimer(now time.Duration) {
 	n.endpoint.HandleTimer(now)
 	n.orderSet.HandleTimer(now)
-	n.Reconciler.HandleTimer(now)
+	n.transfer.HandleTimer(now)
+	if now >= n.NextDeadline() {
+		n.Reconciler.HandleTimer(now)
+	}
 }
 
 func (n *node) Flush(now time.Duration) time.Duration {
+	for _, id := range n.orderSet.TakeReads() {
+		envelope, payload, err := n.ReadOrder(id)
+		n.orderSet.HandleRead(now, orderset.ReadResult{ID: id, Envelope: envelope, Payload: payload, Err: err})
+	}
 	n.endpoint.Flush(now)
 	for _, write := range n.orderSet.TakeWrites() {
 		var err error
@@ -179,7 +214,7 @@ func (n *node) Flush(now time.Duration) time.Duration {
 		}
 		n.orderSet.HandleWritten(now, []record.OrderID{write.Order.ID()}, err)
 	}
-	return min(n.endpoint.NextDeadline(), n.orderSet.NextDeadline(), n.NextDeadline())
+	return min(n.endpoint.NextDeadline(), n.orderSet.NextDeadline(), n.transfer.NextDeadline(), n.NextDeadline())
 }
 
 func (n *node) SendDatagram(to netip.AddrPort, datagram []byte)                     { n.host.Send(to, datagram) }
@@ -191,7 +226,7 @@ func (n *node) HandleSignal(time.Duration, netip.AddrPort, []byte)              
 func (n *node) HandleMessage(now time.Duration, l *link.Link, kind wire.Kind, body []byte) error {
 	n.receivedCounts[kind]++
 	n.receivedBytes[kind] += len(body)
-	err := n.Reconciler.HandleMessage(now, l, kind, body)
+	err := errors.Join(n.transfer.HandleMessage(now, l, kind, body), n.Reconciler.HandleMessage(now, l, kind, body))
 	if err != nil {
 		n.errors = append(n.errors, err)
 	}
@@ -208,7 +243,7 @@ func (n *node) dial(remotes ...*node) {
 	}
 }
 
-// accept adds orders as broadcast would.
+// accept adds orders as live ones that are not passed on.
 func (n *node) accept(orders ...credentials.Order) {
 	n.fleet.t.Helper()
 	for _, order := range orders {

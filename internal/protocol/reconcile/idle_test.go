@@ -6,7 +6,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
 )
 
-// Known failure: keep-alives, digests and peer exchange use up a metered plan although nothing is published, and
+// Regression: keep-alives, digests and peer exchange use up a metered plan although nothing is published, and
 // cost more the longer the history is. The budgets are those of docs/deployment.md.
 func TestIdleHourFitsTheDailyBudgetWhateverTheHistory(t *testing.T) {
 	t.Parallel()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -31,7 +32,7 @@ func TestUnsealedListingsDoNotStarveCatchUp(t *testing.T) {
 			for range hostileCount {
 				returning.dial(f.addNode(cellular, unsealed))
 			}
-			f.waitUntil(time.Minute, "a listing", func() bool { return returning.missing.getCount() > 0 })
+			f.waitUntil(time.Minute, "a listing", func() bool { return returning.transfer.CountListed() > 0 })
 			returning.dial(honest)
 			t.Logf("fetched in %v, with %d bytes", returning.waitForOrders(len(genuine), time.Minute), returning.host.ReceivedBytes)
 		})
@@ -90,10 +91,10 @@ func TestFalseIssueTimesDoNotExcludeHonestSources(t *testing.T) {
 					return false // The false times would be outside the range.
 				}
 				falsifyIssueTimes(message, falseTime)
-				return test.isServing || message.Kind != KindOrder
+				return test.isServing || message.Kind != transfer.KindEnvelope
 			}
 			returning.dial(hostile)
-			f.waitUntil(time.Minute, "a listing", func() bool { return returning.missing.getCount() > 0 })
+			f.waitUntil(time.Minute, "a listing", func() bool { return returning.transfer.CountListed() > 0 })
 			returning.dial(honest)
 			t.Logf("fetched in %v", returning.waitForOrders(len(orders), test.timeout))
 		})

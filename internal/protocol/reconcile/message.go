@@ -7,22 +7,16 @@ import (
 	"slices"
 
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/record"
 )
 
 // The message kinds. docs/protocol-reconciliation.md gives their encodings.
 const (
-	KindDigest      = wire.KindReconcile + iota // Digest
-	KindQuery                                   // Query
-	KindAnswer                                  // Answer
-	KindRequest                                 // Request
-	KindOrder                                   // tag, length-prefixed envelope, payload
-	KindPiece                                   // tag, piece index, piece
-	KindRefusal                                 // refusal reason, tags
-	KindCancel                                  // tags
-	KindOffer                                   // Answer with one range, whose salt is the offer's number
-	KindOfferAnswer                             // number, bit mask of the lacking orders
+	KindDigest = wire.KindReconcile + iota // Digest
+	KindQuery                              // Query
+	KindAnswer                             // Answer
 )
 
 // Limits of the wire format. A message above them is malformed.
@@ -30,15 +24,7 @@ const (
 	MaxQueryRanges   = 512
 	MaxShortIDs      = 64 // in one range
 	MaxListedEntries = 1024
-	MaxRequestItems  = 128
 	maxSetSize       = 1 << 30
-	maxPieceCount    = record.MaxPayloadSize / record.ShardSize
-)
-
-// The reasons in a KindRefusal message.
-const (
-	refusalNotHeld byte = iota
-	refusalBusy
 )
 
 // computeFingerprint hashes a summary with a salt that is fresh for each message,
@@ -181,46 +167,49 @@ func DecodeQuery(body []byte) (Query, error) {
 	q := Query{Salt: reader.Uint32(), EntryLimit: reader.Count(MaxListedEntries)}
 	previous := orderset.MaxKey
 	for reader.Len() > 0 && len(q.Ranges) < MaxQueryRanges {
-		flags := reader.Byte()
-		readPrefix := func(flag byte) uint64 {
-			if flags&flag == 0 {
-				return 0
-			}
-			return reader.Uint64()
-		}
-		r := QueryRange{Keys: orderset.Range{To: previous}, IsList: flags&rangeIsList != 0}
-		if flags&rangeIsAdjacent == 0 {
-			r.Keys.To = orderset.Key{IssuedAt: readTime(reader, math.MaxInt64), Prefix: readPrefix(rangeHasToPrefix)}
-		}
-		r.Keys.From = orderset.Key{IssuedAt: r.Keys.To.IssuedAt - readTime(reader, r.Keys.To.IssuedAt), Prefix: readPrefix(rangeHasFromPrefix)}
-		if r.Keys.IsEmpty() || r.Keys.To.Compare(previous) > 0 {
-			reader.Fail()
-		}
-		if r.IsList {
-			for range reader.Count(MaxShortIDs) {
-				r.ShortIDs = append(r.ShortIDs, reader.Uint32())
-			}
-		} else {
-			r.Fingerprint, r.Checksum = reader.Uint64(), reader.Uint32()
-		}
+		r := readQueryRange(reader, previous)
 		q.Ranges, previous = append(q.Ranges, r), r.Keys.From
 	}
 	return q, reader.Finish()
 }
 
-// ListedEntry is a claim that an order exists. Nothing in it is verified before the order arrives.
+// readQueryRange reads a range that ends at or below previous.
+func readQueryRange(reader *wire.Reader, previous orderset.Key) QueryRange {
+	flags := reader.Byte()
+	readPrefix := func(flag byte) uint64 {
+		if flags&flag == 0 {
+			return 0
+		}
+		return reader.Uint64()
+	}
+	r := QueryRange{Keys: orderset.Range{To: previous}, IsList: flags&rangeIsList != 0}
+	if flags&rangeIsAdjacent == 0 {
+		r.Keys.To = orderset.Key{IssuedAt: readTime(reader, math.MaxInt64), Prefix: readPrefix(rangeHasToPrefix)}
+	}
+	r.Keys.From.IssuedAt = r.Keys.To.IssuedAt - readTime(reader, r.Keys.To.IssuedAt)
+	r.Keys.From.Prefix = readPrefix(rangeHasFromPrefix)
+	if r.Keys.IsEmpty() || r.Keys.To.Compare(previous) > 0 {
+		reader.Fail()
+	}
+	if !r.IsList {
+		r.Fingerprint, r.Checksum = reader.Uint64(), reader.Uint32()
+		return r
+	}
+	for range reader.Count(MaxShortIDs) {
+		r.ShortIDs = append(r.ShortIDs, reader.Uint32())
+	}
+	return r
+}
+
+// ListedEntry is a claim that an order exists.
 type ListedEntry struct {
-	ID          record.OrderID
-	IssuedAt    int64
-	PayloadSize int
+	transfer.Listing
+	// IsPruned says that the answering peer has delivered the order, and can no longer serve it.
+	IsPruned bool
 }
 
 // listedEntrySize is the typical encoded size of a ListedEntry.
 const listedEntrySize = 38
-
-func (e *ListedEntry) getKey() orderset.Key {
-	return orderset.Key{IssuedAt: e.IssuedAt, Prefix: e.ID.Prefix()}
-}
 
 // Outcome is the result of comparing one range.
 type Outcome uint8
@@ -237,6 +226,8 @@ type RangeAnswer struct {
 	Outcome Outcome
 	Count   int
 	Entries []ListedEntry // newest first
+
+	prunedCount int // of Entries, while they are added
 }
 
 // Answer answers a Query, range by range.
@@ -254,7 +245,11 @@ func (a *Answer) Encode() []byte {
 		encoded = slices.Grow(encoded, len(r.Entries)*(listedEntrySize+1))
 		for _, entry := range r.Entries {
 			encoded = binary.AppendVarint(append(encoded, entry.ID[:]...), entry.IssuedAt-previous)
-			encoded, previous = binary.AppendUvarint(encoded, uint64(entry.PayloadSize)), entry.IssuedAt
+			sizeField := uint64(entry.PayloadSize) << 1
+			if entry.IsPruned {
+				sizeField |= 1
+			}
+			encoded, previous = binary.AppendUvarint(encoded, sizeField), entry.IssuedAt
 		}
 	}
 	return encoded
@@ -280,61 +275,11 @@ func DecodeAnswer(body []byte) (Answer, error) {
 			copy(entry.ID[:], reader.Bytes(len(entry.ID)))
 			zigzag := reader.Uvarint()
 			previous += int64(zigzag>>1) ^ -int64(zigzag&1)
-			entry.IssuedAt, entry.PayloadSize = previous, reader.Count(record.MaxPayloadSize)
+			sizeField := reader.Count(2*record.MaxPayloadSize + 1)
+			entry.IssuedAt, entry.PayloadSize, entry.IsPruned = previous, sizeField>>1, sizeField&1 == 1
 			r.Entries = append(r.Entries, entry)
 		}
 		a.Ranges, entryCount = append(a.Ranges, r), entryCount+len(r.Entries)
 	}
 	return a, reader.Finish()
-}
-
-// RequestItem asks for an order, or for one data piece of its body.
-type RequestItem struct {
-	ID      record.OrderID
-	IsPiece bool
-	// Value is the piece index if IsPiece is set. Otherwise it is the largest out-of-line payload
-	// to send; a larger order is answered with its envelope alone.
-	Value int
-}
-
-// Request asks for orders. Its items have consecutive tags, which the responses repeat.
-type Request struct {
-	FirstTag uint16
-	Items    []RequestItem
-}
-
-// Encode returns the body of a KindRequest message.
-func (r *Request) Encode() []byte {
-	encoded := binary.BigEndian.AppendUint16(make([]byte, 0, 2+35*len(r.Items)), r.FirstTag)
-	for _, item := range r.Items {
-		value := uint64(item.Value) << 1
-		if item.IsPiece {
-			value |= 1
-		}
-		encoded = binary.AppendUvarint(append(encoded, item.ID[:]...), value)
-	}
-	return encoded
-}
-
-// DecodeRequest decodes the body of a KindRequest message.
-func DecodeRequest(body []byte) (Request, error) {
-	reader := wire.NewReader(body)
-	r := Request{FirstTag: reader.Uint16()}
-	for reader.Len() > 0 && len(r.Items) < MaxRequestItems {
-		var item RequestItem
-		copy(item.ID[:], reader.Bytes(len(item.ID)))
-		value := reader.Count(2*record.MaxPayloadSize + 1)
-		item.IsPiece, item.Value = value&1 != 0, value>>1
-		r.Items = append(r.Items, item)
-	}
-	return r, reader.Finish()
-}
-
-// decodeTags decodes the rest of a KindRefusal or KindCancel message.
-func decodeTags(reader *wire.Reader) ([]uint16, error) {
-	var tags []uint16
-	for reader.Len() > 0 && len(tags) < MaxRequestItems {
-		tags = append(tags, reader.Uint16())
-	}
-	return tags, reader.Finish()
 }

@@ -1,10 +1,9 @@
-// Package reconcile finds and fetches the orders that a peer lacks, whatever the reason: it was offline,
-// it was partitioned, or a push was lost.
+// Package reconcile finds the orders that a peer lacks, whatever the reason: it was offline, it was partitioned,
+// or every offer was lost. Package transfer fetches them.
 //
-// Peers exchange constant-size digests. After a mismatch, the peer that may lack orders narrows the
-// difference with range queries, newest range first, and then requests the orders from every partner
-// that seems to hold them. The asking side keeps all state; the serving side only answers, within budgets.
-// The package does no I/O and is not safe for concurrent use. docs/protocol-reconciliation.md describes
+// Peers exchange constant-size digests. After a mismatch, the peer that may lack orders narrows the difference
+// with range queries, newest range first. The asking side keeps all state; the serving side only answers, within
+// budgets. The package does no I/O and is not safe for concurrent use. docs/protocol-reconciliation.md describes
 // the protocol.
 package reconcile
 
@@ -15,24 +14,21 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
-	"marrowbasin.example/quorumcast/record"
 )
 
-// Config holds the dependencies of a Reconciler. Every function and Logger may be nil.
+// Config holds the dependencies of a Reconciler. Only SavedState may be nil.
 type Config struct {
-	OrderSet      *orderset.OrderSet
-	Endpoint      *link.Endpoint
-	Link          record.LinkClass // this peer's
-	Random        *rand.Rand
-	PublicKeyCost time.Duration
-	Logger        *slog.Logger
+	OrderSet *orderset.OrderSet
+	Endpoint *link.Endpoint
+	Transfer *transfer.Transfer
+	Random   *rand.Rand
+	Logger   *slog.Logger
+	// IsBehindNAT lowers the rate of periodic digests.
+	IsBehindNAT bool
 
-	StartedAt time.Duration
-	// Published lists orders on disk that were published at this peer, oldest first.
-	Published []record.OrderID
-
-	// SavedState is the last value given to SaveState, or nil. It records the latest Gap.
+	// SavedState is the last value given to SaveState. It records the latest Gap.
 	SavedState []byte
 	SaveState  func([]byte)
 
@@ -40,127 +36,68 @@ type Config struct {
 	IsBlocked func(*link.Link) bool
 	// IsChainPending reports that this peer is comparing or extending its chain, so blocked links may soon be unblocked.
 	IsChainPending func() bool
-	// IsSealPendingAt reports that an order with this issue time could not be accepted yet, because its
-	// seal page has not arrived. Call HandleChainChanged when a page arrives.
-	IsSealPendingAt func(issuedAt int64) bool
-	// IsLive reports that broadcast is fetching the order whose ID has this prefix.
-	IsLive func(prefix uint64) bool
-	// IsResuming reports that the process has just been suspended, so the packets that arrive may be old.
-	IsResuming func(now time.Duration) bool
-	// GetFeeder returns the link that brings a slow peer its live orders, or nil.
-	GetFeeder func() *link.Link
-	// LiveBacklog returns the bytes of live bodies that broadcast awaits. Catch-up yields to them.
-	LiveBacklog func() int
-	// OnRecentOrder is called after the order set has accepted an order that this peer's other
-	// neighbors probably lack too, so that broadcast can pass it on.
-	OnRecentOrder func(now time.Duration, order *record.VerifiedOrder, payload []byte, from *link.Link)
-
-	// EncodePieces and DecodePayload default to the methods of record.BodyCommitment.
-	EncodePieces  func(*record.BodyCommitment, []byte) ([][]byte, error)
-	DecodePayload func(*record.BodyCommitment, [][]byte) ([]byte, error)
-}
-
-func (c *Config) applyDefaults() {
-	if c.Logger == nil {
-		c.Logger = slog.New(slog.DiscardHandler)
-	}
-	if c.SaveState == nil {
-		c.SaveState = func([]byte) {}
-	}
-	if c.IsBlocked == nil {
-		c.IsBlocked = func(*link.Link) bool { return false }
-	}
-	if c.IsChainPending == nil {
-		c.IsChainPending = func() bool { return false }
-	}
-	if c.IsSealPendingAt == nil {
-		c.IsSealPendingAt = func(int64) bool { return false }
-	}
-	if c.IsLive == nil {
-		c.IsLive = func(uint64) bool { return false }
-	}
-	if c.IsResuming == nil {
-		c.IsResuming = func(time.Duration) bool { return false }
-	}
-	if c.GetFeeder == nil {
-		c.GetFeeder = func() *link.Link { return nil }
-	}
-	if c.LiveBacklog == nil {
-		c.LiveBacklog = func() int { return 0 }
-	}
-	if c.EncodePieces == nil {
-		c.EncodePieces = (*record.BodyCommitment).EncodePieces
-	}
-	if c.DecodePayload == nil {
-		c.DecodePayload = (*record.BodyCommitment).DecodePayload
-	}
+	// IsWitness reports that the operator has named the remote peer of a link.
+	IsWitness func(*link.Link) bool
 }
 
 // Reconciler runs the protocol on every link of a peer.
 type Reconciler struct {
 	config   Config
 	orderSet *orderset.OrderSet
+	transfer *transfer.Transfer
 	partners link.Table[partner]
-
-	missing  missingSet
-	refused  refusedSet
-	fetcher  fetcher
-	server   server
 	progress progress
-
-	outbox outbox
 
 	probeAt     time.Duration // next periodic digest
 	notifyAt    time.Duration // next digest to partners that may lack what catch-up has added
-	lastLiveAt  time.Duration // arrival of the last order by broadcast or publication
+	lastLiveAt  time.Duration // arrival of the last live or published order
 	deadline    time.Duration
 	dropCount   int // OrderSet.DropCount at the last digest to every partner
 	warnBudget  wire.Budget
 	activeQuery *query // the latest query, until its answer is applied
 }
 
-// minTime stands for the time of an event that has not happened. Adding any timeout to it cannot overflow.
-const minTime = -wire.Never / 2
+const (
+	// minTime stands for the time of an event that has not happened. Adding any timeout to it cannot overflow.
+	minTime = -wire.Never / 2
+	// pollInterval is how often the missing set is checked while work waits for it.
+	pollInterval = 500 * time.Millisecond
+)
 
 // New returns a Reconciler, and subscribes it to config.OrderSet.
 func New(config Config) *Reconciler {
-	config.applyDefaults()
 	r := &Reconciler{
-		config: config, orderSet: config.OrderSet,
-		fetcher: newFetcher(config.Link), server: newServer(config.Link),
+		config: config, orderSet: config.OrderSet, transfer: config.Transfer,
 		progress: newProgress(config.OrderSet, config.SavedState),
 		probeAt:  wire.Never, notifyAt: wire.Never, lastLiveAt: minTime, deadline: wire.Never,
 		warnBudget: wire.NewBudget(0.1, 5),
 	}
-	for _, id := range config.Published {
-		r.outbox.add(id, config.StartedAt)
-	}
-	r.config.Published = nil
 	config.OrderSet.Subscribe(r.handleAccepted)
 	return r
 }
 
+func (r *Reconciler) getAccess() link.AccessEstimate { return r.config.Endpoint.GetAccessEstimate() }
+
 // HandleLinkUp starts to compare with the link's remote peer.
 func (r *Reconciler) HandleLinkUp(now time.Duration, l *link.Link) {
 	p := r.partners.Add(l)
-	*p = newPartner(l, r.config.Link)
+	*p = partner{
+		link: l, evaluateAt: wire.Never, backoffUntil: minTime, servedUntil: minTime,
+		exchangeBudget: wire.NewBudget(1/r.computeProbeInterval().Seconds(), exchangeBurst),
+	}
 	r.sendDigest(now, p, StageProbe)
 	if r.probeAt == wire.Never {
 		r.scheduleProbe(now)
 	}
 }
 
-// HandleLinkDown moves the link's work to other partners.
+// HandleLinkDown forgets l.
 func (r *Reconciler) HandleLinkDown(now time.Duration, l *link.Link, _ link.CloseReason) {
-	p := r.partners.Get(l)
-	if p == nil {
-		return
+	if p := r.partners.Get(l); p != nil {
+		r.partners.Delete(l)
+		r.endComparison(p)
+		r.wakeAt(now)
 	}
-	r.partners.Delete(l)
-	r.saveUsage(now, p)
-	r.endComparison(p)
-	r.abandonTransfers(p)
-	r.wakeAt(now)
 }
 
 // HandleMessage processes one message. It ignores unknown kinds.
@@ -176,20 +113,6 @@ func (r *Reconciler) HandleMessage(now time.Duration, l *link.Link, kind wire.Ki
 		return r.handleQuery(now, p, body)
 	case KindAnswer:
 		return r.handleAnswer(now, p, body)
-	case KindRequest:
-		return r.handleRequest(now, p, body)
-	case KindOrder:
-		return r.handleOrder(now, p, body)
-	case KindPiece:
-		return r.handlePiece(now, p, body)
-	case KindRefusal:
-		return r.handleRefusal(now, p, body)
-	case KindCancel:
-		return r.handleCancel(now, p, body)
-	case KindOffer:
-		return r.handleOffer(now, p, body)
-	case KindOfferAnswer:
-		return r.handleOfferAnswer(now, p, body)
 	}
 	return nil
 }
@@ -211,89 +134,113 @@ func (r *Reconciler) Resynchronize(now time.Duration, l *link.Link) {
 	r.wakeAt(now)
 }
 
-// HandleChainChanged retries the orders that were refused under the previous chain, seals or supplements.
+// HandleChainChanged looks again for the orders that were refused under the previous chain, seals or supplements.
+// Call it before transfer.Transfer.HandleChainChanged, which forgets them.
 func (r *Reconciler) HandleChainChanged(now time.Duration) {
 	r.progress.isRecheckDue = true
 	r.wakeAt(now)
-	if r.refused.isEmpty() {
+	if !r.transfer.HasRefusals() {
 		return
 	}
-	r.refused = refusedSet{}
 	for _, p := range r.partners.All() {
 		p.residual = residual{}
 		r.scheduleEvaluation(p, now)
 	}
 }
 
+// HandleListingDropped follows transfer.Observer.HandleListingDropped. Comparisons that counted the order as known
+// are repeated, so if it exists and some partner can serve it, it is listed again.
+func (r *Reconciler) HandleListingDropped(now time.Duration, l *link.Link, listing transfer.Listing) {
+	if p := r.partners.Get(l); p != nil && l.IsOpen() {
+		p.addUnavailable(listing)
+		p.isProvisional = true
+		r.backOff(now, p, "listed orders are not served")
+	}
+	for _, p := range r.partners.All() {
+		if p.isProvisional {
+			p.isProvisional, p.residual = false, residual{}
+			r.scheduleEvaluation(p, now)
+		}
+	}
+}
+
 // IsBusy reports whether either side of l is still comparing or fetching, so that a visit should stay open.
-func (r *Reconciler) IsBusy(l *link.Link) bool {
+func (r *Reconciler) IsBusy(now time.Duration, l *link.Link) bool {
 	p := r.partners.Get(l)
-	return p != nil && (!p.hasDigest || p.isComparing() || p.isFinalDue || p.listedCount > 0 || len(p.transfers) > 0 ||
-		p.isServed || l.QueuedBytes(link.PriorityCatchUp) > 0)
+	return p != nil && (!p.hasDigest || p.isComparing() || p.isFinalDue || now < p.servedUntil) || r.transfer.IsBusy(now, l)
 }
 
 // NextDeadline returns the time at which HandleTimer must be called.
-func (r *Reconciler) NextDeadline() time.Duration { return r.deadline }
+func (r *Reconciler) NextDeadline() time.Duration {
+	if r.dropCount != r.orderSet.DropCount() {
+		return wire.Past
+	}
+	return r.deadline
+}
 
 func (r *Reconciler) wakeAt(deadline time.Duration) { r.deadline = min(r.deadline, deadline) }
 
-// isDue reports whether deadline has come. If not, it makes HandleTimer run then.
-func (r *Reconciler) isDue(now, deadline time.Duration) bool {
-	if now < deadline {
+// wakeAfter is wakeAt for a deadline that matters only while it lies ahead.
+func (r *Reconciler) wakeAfter(now, deadline time.Duration) {
+	if deadline > now {
 		r.wakeAt(deadline)
 	}
-	return now >= deadline
 }
 
 // HandleTimer takes every step that is due. Message handlers only record facts and set the deadline,
-// so a batch of messages leads to one round of decisions and to batched requests.
+// so a batch of messages leads to one round of decisions.
 func (r *Reconciler) HandleTimer(now time.Duration) {
-	if now < r.deadline {
-		return
-	}
 	r.deadline = wire.Never
 	r.retractDigests(now)
 	for _, p := range r.partners.All() {
-		r.expireTransfers(now, p)
 		r.applyAnswer(now, p)
 		r.expireQuery(now, p)
-		if p.isServed && r.isDue(now, p.servedUntil) {
-			p.isServed = false
-		}
-		if r.isDue(now, p.evaluateAt) {
+		if now >= p.evaluateAt {
 			r.evaluateDigest(now, p)
 		}
+		r.wakeAfter(now, p.evaluateAt)
 	}
-	r.requestOrders(now)
 	r.advanceComparisons(now)
 	r.sendDueDigests(now)
 	r.updateProgress(now)
-	r.sendOffer(now)
-	r.expirePieceCache(now)
+	if r.transfer.CountListed() > 0 {
+		r.wakeAt(now + pollInterval)
+	}
 }
 
 // handleAccepted is called for every order that the order set accepts, from any origin.
 func (r *Reconciler) handleAccepted(now time.Duration, write orderset.Write) {
+	r.detectGap(write.Origin)
 	if write.Origin != orderset.OriginCatchUp {
 		r.lastLiveAt = now
+		return
 	}
-	if write.Origin == orderset.OriginPublish {
-		r.outbox.add(write.Order.ID(), now+offerDelay)
-		r.wakeAt(now + offerDelay)
-	}
-	r.detectGap(write.Origin)
-	r.discardPartial(write.Order.ID())
-	if order := r.missing.find(write.Order.ID()); order != nil {
-		if order.IssuedAt == write.Order.Header().IssuedAt {
-			order.lister.handleListedOrderAccepted(now)
-		} else {
-			r.suspendFalseLister(now, order.lister)
-			for _, p := range order.otherListers {
-				p.handleListedOrderAccepted(now)
-			}
-		}
-		r.progress.completedCost += r.estimateCost(order.PayloadSize)
-		r.missing.remove(order)
+	r.progress.fetchedCount++
+	r.scheduleNotification(now)
+	if r.transfer.CountListed()%minEntryLimit == 0 {
 		r.wakeAt(now)
 	}
+	r.wakeAt(now + pollInterval)
+}
+
+// summarizeKnown summarizes the known orders: those that are held or missing. Comparisons use the known
+// orders, so that a second partner does not list what the first has listed.
+func (r *Reconciler) summarizeKnown(keys orderset.Range) orderset.Summary {
+	summary := r.orderSet.Index().Summarize(keys)
+	for listing := range r.transfer.Listings(keys) {
+		summary.Add(&listing.ID)
+	}
+	return summary
+}
+
+// findKnownSplitKey returns a key with about count known orders, and at least that many, from it up to end.
+func (r *Reconciler) findKnownSplitKey(end orderset.Key, count int) (orderset.Key, bool) {
+	key, found := r.orderSet.Index().FindSplitKey(end, count)
+	for listing := range r.transfer.Listings(orderset.Range{From: key, To: end}) {
+		count--
+		if count == 0 {
+			return listing.Key(), true
+		}
+	}
+	return key, found
 }

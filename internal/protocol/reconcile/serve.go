@@ -1,26 +1,36 @@
 package reconcile
 
 import (
-	"encoding/binary"
 	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
-	"marrowbasin.example/quorumcast/record"
 )
 
 const (
-	// maxCachedBodies limits the bodies whose pieces are cached.
-	maxCachedBodies = 8
-	pieceCacheTime  = 30 * time.Second
+	// A client may send queryRate queries a second, in bursts of two seconds.
+	queryRate = 25
+	// Its answers may amount to answerBurstFactor lists of all orders, plus minAnswerBurstBytes,
+	// and to as much again in each answerPeriod.
+	answerBurstFactor   = 3
+	minAnswerBurstBytes = 64 << 10
+	answerPeriod        = 10 * time.Minute
+	// A leaf sends a client that has better sources rationBurstBytes, and then rationRate bytes a second.
+	rationBurstBytes = 4 << 10
+	rationRate       = 1
+	// maxPrunedEntries pruned orders are listed in one range, which tells the client that it cannot be complete.
+	maxPrunedEntries = 4
+	// servedIdleTimeout, plus a few round trips, is how long after its last query a client counts as comparing.
+	servedIdleTimeout = 3 * time.Second
 )
 
-type cachedBody struct {
-	id        record.OrderID
-	pieces    [][]byte
-	expiresAt time.Duration
+// service holds the budgets of one client. It is created at the client's first query.
+type service struct {
+	// answerBudget is in shares of computeAnswerBurst, which grows with the order set.
+	queryBudget, answerBudget, rationBudget wire.Budget
 }
 
 // handleQuery answers from the index alone. A query over its budget is dropped, and times out at its sender.
@@ -29,24 +39,61 @@ func (r *Reconciler) handleQuery(now time.Duration, p *partner, body []byte) err
 	if err != nil {
 		return err
 	}
-	if !r.admitClient(now, p, len(body)) || !p.service.queryBudget.Take(now, 1) {
+	if p.service == nil {
+		p.service = &service{
+			queryBudget: wire.NewBudget(queryRate, 2*queryRate), answerBudget: wire.NewBudget(1/answerPeriod.Seconds(), 1),
+			rationBudget: wire.NewBudget(rationRate, rationBurstBytes),
+		}
+	}
+	budget, byteCost := &p.service.answerBudget, 1/r.computeAnswerBurst()
+	if r.HasBetterSources(p.link) {
+		p.link.ChargeWaste(len(body))
+		budget, byteCost, q.EntryLimit = &p.service.rationBudget, 1, min(q.EntryLimit, minEntryLimit)
+	}
+	if budget.Available(now) < 0 || !p.service.queryBudget.Take(now, 1) {
 		return nil
 	}
-	answer := Answer{Salt: q.Salt, Ranges: make([]RangeAnswer, len(q.Ranges))}
-	remaining := q.EntryLimit
-	if p.service.isRateLimited {
-		remaining = min(remaining, minEntryLimit)
+	message := link.Message{Kind: KindAnswer, Priority: link.PriorityCatchUp, Body: r.answerQuery(&q).Encode()}
+	if len(message.Body) <= p.link.MaxUnfragmentedSize() { // It may repair a lost live order.
+		message.Priority, message.Copies = link.PriorityBody, p.link.ComputeCopies(len(message.Body))
 	}
-	for index := range q.Ranges {
-		asked := &q.Ranges[index]
-		if asked.IsList && asked.Keys.From.IssuedAt < p.service.neededFrom {
-			asked.Keys.From = orderset.Key{IssuedAt: p.service.neededFrom}
+	budget.Charge(now, byteCost*float64((1+message.Copies)*p.link.ComputeWireSize(len(message.Body))))
+	p.servedUntil = now + servedIdleTimeout + 4*p.link.RetransmitTimeout()
+	p.link.Send(message)
+	return nil
+}
+
+func (r *Reconciler) computeAnswerBurst() float64 {
+	return float64(answerBurstFactor*r.orderSet.Count()*listedEntrySize + minAnswerBurstBytes)
+}
+
+// HasBetterSources reports whether this peer is a leaf and the client on l a relay, while most of its other relay
+// partners hold all that it holds. Serving that client would only spend a slow or metered uplink.
+// A leaf is a full source for other leaves, and for orders that the relays lack.
+func (r *Reconciler) HasBetterSources(l *link.Link) bool {
+	if r.getAccess().IsRelay || !l.GetRemoteAccess().IsRelay {
+		return false
+	}
+	currentCount, behindCount := 0, 0
+	for other, p := range r.partners.All() {
+		switch {
+		case other == l || !p.hasDigest || !other.IsResponsive() || !other.GetRemoteAccess().IsRelay:
+		case p.isBehind || r.orderSet.Index().Summarize(p.digest.getRange()).Count > p.digest.Count:
+			behindCount++
+		default:
+			currentCount++
 		}
-		answer.Ranges[index] = answerRange(r.orderSet.Index(), q.Salt, asked, remaining)
+	}
+	return currentCount >= 2 && currentCount > behindCount
+}
+
+func (r *Reconciler) answerQuery(q *Query) *Answer {
+	answer, remaining := &Answer{Salt: q.Salt, Ranges: make([]RangeAnswer, len(q.Ranges))}, q.EntryLimit
+	for index := range q.Ranges {
+		answer.Ranges[index] = answerRange(r.orderSet.Index(), q.Salt, &q.Ranges[index], remaining)
 		remaining -= len(answer.Ranges[index].Entries)
 	}
-	r.respond(now, p, link.Message{Kind: KindAnswer, Body: answer.Encode()})
-	return nil
+	return answer
 }
 
 func answerRange(index *orderset.Index, salt uint32, asked *QueryRange, entryLimit int) RangeAnswer {
@@ -78,127 +125,19 @@ func answerRange(index *orderset.Index, salt uint32, asked *QueryRange, entryLim
 	return RangeAnswer{Outcome: OutcomeDifferent, Count: summary.Count}
 }
 
-// addEntry lists entry if its body can be served. It returns false if the limit has been reached.
+// addEntry lists entry, unless it is one pruned order too many. It returns false if entryLimit has been reached.
 func (a *RangeAnswer) addEntry(entry *orderset.Entry, entryLimit int) bool {
-	if entry.Pruned {
+	if entry.Pruned && a.prunedCount == maxPrunedEntries {
 		return true
 	}
 	if len(a.Entries) == entryLimit {
 		a.Outcome = OutcomeTruncated
 		return false
 	}
-	a.Entries = append(a.Entries, ListedEntry{ID: entry.ID, IssuedAt: entry.IssuedAt, PayloadSize: int(entry.PayloadSize)})
+	if entry.Pruned {
+		a.prunedCount++
+	}
+	listing := transfer.Listing{ID: entry.ID, IssuedAt: entry.IssuedAt, PayloadSize: int(entry.PayloadSize)}
+	a.Entries = append(a.Entries, ListedEntry{Listing: listing, IsPruned: entry.Pruned})
 	return true
-}
-
-func (r *Reconciler) handleRequest(now time.Duration, p *partner, body []byte) error {
-	request, err := DecodeRequest(body)
-	if err != nil {
-		return err
-	}
-	if !r.admitClient(now, p, len(body)) || !p.service.itemBudget.Take(now, float64(len(request.Items)+1)) {
-		return nil
-	}
-	room := r.computeQueueRoom(p)
-	var refusals [2][]byte
-	for index, item := range request.Items {
-		tag, reason := request.FirstTag+uint16(index), refusalBusy
-		if entry, found := r.orderSet.Index().Find(item.ID); !found || entry.IssuedAt < p.service.neededFrom {
-			reason = refusalNotHeld
-		} else if room > 0 && r.mayServeOrders(now, p.service) {
-			var message link.Message
-			if message, reason = r.buildResponse(now, tag, item); message.Body != nil && r.respond(now, p, message) {
-				room -= len(message.Body) + len(message.Tail)
-				continue
-			}
-		}
-		refusals[reason] = binary.BigEndian.AppendUint16(refusals[reason], tag)
-	}
-	for reason, tags := range refusals {
-		if len(tags) > 0 {
-			r.respond(now, p, link.Message{Kind: KindRefusal, Body: []byte{byte(reason)}, Tail: tags})
-		}
-	}
-	return nil
-}
-
-// buildResponse returns the message that answers item, or a message without a body and the reason.
-func (r *Reconciler) buildResponse(now time.Duration, tag uint16, item RequestItem) (link.Message, byte) {
-	head := binary.BigEndian.AppendUint16(nil, tag)
-	if item.IsPiece {
-		pieces, reason := r.loadPieces(now, item.ID)
-		if item.Value >= len(pieces) {
-			return link.Message{}, reason
-		}
-		return link.Message{Kind: KindPiece, Key: uint64(tag), OrderPrefix: item.ID.Prefix(), Body: binary.AppendUvarint(head, uint64(item.Value)), Tail: pieces[item.Value]}, refusalBusy
-	}
-	envelope, payload, err := r.orderSet.Load(item.ID)
-	if err != nil {
-		r.wakeAt(now) // the order set may have dropped the order
-		return link.Message{}, refusalNotHeld
-	}
-	message := link.Message{Kind: KindOrder, Key: uint64(tag), OrderPrefix: item.ID.Prefix(), Body: binary.AppendUvarint(head, uint64(len(envelope))), Tail: envelope}
-	if len(payload) > 0 && len(payload) <= item.Value {
-		message.Body, message.Tail = append(message.Body, envelope...), payload
-	}
-	return message, refusalBusy
-}
-
-// loadPieces returns the data pieces of a held order, or nil and the reason.
-func (r *Reconciler) loadPieces(now time.Duration, id record.OrderID) ([][]byte, byte) {
-	s := &r.server
-	body := cachedBody{id: id, expiresAt: now + pieceCacheTime}
-	if index := slices.IndexFunc(s.cachedBodies, func(other cachedBody) bool { return other.id == id }); index >= 0 {
-		body.pieces = s.cachedBodies[index].pieces
-		s.cachedBodies = slices.Delete(s.cachedBodies, index, index+1)
-	} else if !s.encodeBudget.Take(now, 1) {
-		return nil, refusalBusy
-	} else if body.pieces = r.encodeDataPieces(id); body.pieces == nil {
-		return nil, refusalNotHeld
-	}
-	if len(s.cachedBodies) == maxCachedBodies {
-		s.cachedBodies = slices.Delete(s.cachedBodies, 0, 1)
-	}
-	s.cachedBodies = append(s.cachedBodies, body)
-	r.wakeAt(body.expiresAt)
-	return body.pieces, refusalNotHeld
-}
-
-// encodeDataPieces returns nil if the order has no readable out-of-line body.
-func (r *Reconciler) encodeDataPieces(id record.OrderID) [][]byte {
-	encoded, payload, err := r.orderSet.Load(id)
-	if err != nil || payload == nil {
-		return nil
-	}
-	envelope, err := record.DecodeEnvelope(r.orderSet.Chain().NetworkID(), encoded)
-	if err != nil {
-		return nil
-	}
-	commitment := envelope.Header().Body
-	pieces, err := r.config.EncodePieces(commitment, payload)
-	if err != nil {
-		return nil
-	}
-	return pieces[:commitment.DataShardCount()]
-}
-
-func (r *Reconciler) expirePieceCache(now time.Duration) {
-	s := &r.server
-	for len(s.cachedBodies) > 0 && r.isDue(now, s.cachedBodies[0].expiresAt) {
-		s.cachedBodies = slices.Delete(s.cachedBodies, 0, 1)
-	}
-}
-
-func (r *Reconciler) handleCancel(now time.Duration, p *partner, body []byte) error {
-	tags, err := decodeTags(wire.NewReader(body))
-	// A cancellation searches the link's queue, so it costs more of the budget than an item.
-	const cancelCost = 16
-	if err != nil || p.service == nil || !p.service.itemBudget.Take(now, float64(cancelCost*len(tags))) {
-		return err
-	}
-	for _, tag := range tags {
-		p.link.Cancel(KindOrder, uint64(tag))
-		p.link.Cancel(KindPiece, uint64(tag))
-	}
-	return nil
 }

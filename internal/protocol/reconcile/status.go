@@ -4,9 +4,9 @@ import (
 	"encoding/binary"
 	"time"
 
-	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
 )
 
 const (
@@ -33,6 +33,8 @@ type Status struct {
 	MissingCount  int
 	MissingBytes  int64
 	TimeRemaining time.Duration
+	// UnavailableCount is a lower bound on the orders that partners claim, and that they have pruned or do not serve.
+	UnavailableCount int
 	// Gap is the latest gap, or nil.
 	Gap *Gap
 
@@ -41,21 +43,17 @@ type Status struct {
 	ServedBytes              int64
 }
 
-// progress tracks whether the peer is synchronized, and how fast it gets there.
+// progress tracks whether the peer is synchronized.
 type progress struct {
 	isSynchronized bool
-	isComparing    bool // with a partner that has not failed
 	// isRecheckDue is set from a change of the chain or a seal until the comparisons that it causes have ended.
 	isRecheckDue bool
 	// completeUntil is the newest issue time when the peer last knew that it lacked nothing.
-	completeUntil  int64
-	confirmedAt    time.Duration // of the first confirmation since the peer last had none
-	synchronizedAt time.Duration // when isSynchronized was last set
-	gap            *Gap
+	completeUntil int64
+	confirmedAt   time.Duration // of the first confirmation since the peer last had none
+	gap           *Gap
 
-	startedAt, completedCost time.Duration // of the current catch-up; see estimateCost
 	fetchedCount, queryCount int
-	servedBytes              int64
 }
 
 func newProgress(held *orderset.OrderSet, savedState []byte) progress {
@@ -67,15 +65,6 @@ func newProgress(held *orderset.OrderSet, savedState []byte) progress {
 	return p
 }
 
-func (p *progress) handleListing(now time.Duration, previousCount, listedCount int) {
-	if previousCount == 0 {
-		p.startedAt, p.completedCost = now, 0
-	}
-	if previousCount+listedCount > maxRecentOrders {
-		p.isSynchronized = false
-	}
-}
-
 // detectGap runs after each accepted order. A live order at a synchronized peer is no evidence of a gap,
 // however far it moves the window: the network has only been quiet.
 func (r *Reconciler) detectGap(origin orderset.Origin) {
@@ -84,7 +73,8 @@ func (r *Reconciler) detectGap(origin orderset.Origin) {
 	if start := r.orderSet.WindowStart(); !isComplete && p.completeUntil > 0 && start > p.completeUntil {
 		if p.gap == nil || *p.gap != (Gap{p.completeUntil, start}) {
 			p.gap = &Gap{From: p.completeUntil, Until: start}
-			r.config.SaveState(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(p.gap.From)), uint64(start)))
+			encoded := binary.BigEndian.AppendUint64(nil, uint64(p.gap.From))
+			r.config.SaveState(binary.BigEndian.AppendUint64(encoded, uint64(start)))
 			r.config.Logger.Warn("peer was away longer than the retention window; orders issued in the gap cannot be fetched",
 				"gap_from", time.UnixMilli(p.gap.From).UTC(), "gap_until", time.UnixMilli(start).UTC())
 		}
@@ -94,6 +84,15 @@ func (r *Reconciler) detectGap(origin orderset.Origin) {
 	}
 }
 
+// isInProgress reports whether a comparison with p may still find orders. A partner that is slow, has failed
+// or has used up its budget cannot keep the peer unsynchronized.
+func (p *partner) isInProgress(now time.Duration) bool {
+	if c := p.comparison; c != nil && c.query != nil && c.query.answer == nil && now >= c.query.overdueAt {
+		return false
+	}
+	return p.isComparing() && p.backoff < 4*minBackoff && p.exchangeBudget.Available(now) >= 1
+}
+
 func (r *Reconciler) updateProgress(now time.Duration) {
 	state := &r.progress
 	confirmedCount, isComparing := 0, false
@@ -101,52 +100,76 @@ func (r *Reconciler) updateProgress(now time.Duration) {
 		if p.isConfirmed {
 			confirmedCount++
 		}
-		// A partner that has failed or used up its budget cannot keep the peer unsynchronized.
-		isComparing = isComparing || p.isComparing() && p.backoff < 4*minBackoff && p.exchangeBudget.Available(now) >= 1
+		isComparing = isComparing || p.isInProgress(now)
 	}
-	state.isComparing, state.isRecheckDue = isComparing, state.isRecheckDue && isComparing
+	state.isRecheckDue = state.isRecheckDue && isComparing
 	if confirmedCount == 0 {
 		state.isSynchronized, state.confirmedAt = false, wire.Never
 		return
 	}
 	state.confirmedAt = min(state.confirmedAt, now)
-	if !state.isSynchronized && !isComparing && r.missing.countUndeferred() == 0 &&
-		(confirmedCount >= confirmationQuorum || r.isDue(now, state.confirmedAt+confirmationDelay)) {
-		state.isSynchronized, state.synchronizedAt, state.completeUntil = true, now, r.orderSet.NewestIssuedAt()
+	r.wakeAfter(now, state.confirmedAt+confirmationDelay)
+	isConfirmed := confirmedCount >= confirmationQuorum || now >= state.confirmedAt+confirmationDelay
+	switch {
+	case state.isSynchronized || !isConfirmed || isComparing:
+	case r.transfer.IsBehind(now): // No event reports that the last missing order has been refused.
+		r.wakeAt(now + confirmationDelay/2)
+	default:
+		state.isSynchronized, state.completeUntil = true, r.orderSet.NewestIssuedAt()
 	}
 }
 
-// estimateCost returns the time for which fetching an order occupies the scarcer of downlink and processor.
-func (r *Reconciler) estimateCost(payloadSize int) time.Duration {
-	return max(link.ComputeTransmitTime(estimateTransferBytes(payloadSize), downlinkShare*r.config.Link.DownlinkKbit),
-		time.Duration(float64(r.estimateVerificationTime())/processorShare))
+// assessUnavailable counts the orders that partners claim and do not serve. Nothing proves such a claim, so one
+// neighbor could invent it: it is believed if a witness or most of the partners make it.
+func (r *Reconciler) assessUnavailable() (count int, isBelieved bool) {
+	ids, claimantCount := map[record.OrderID]struct{}{}, 0
+	for l, p := range r.partners.All() {
+		isClaimant := false
+		for _, listing := range p.unavailable {
+			isSettled := r.orderSet.Contains(listing.ID) || r.transfer.IsRefused(listing.ID.Prefix())
+			if !isSettled && listing.IssuedAt >= r.orderSet.WindowStart() {
+				ids[listing.ID], isClaimant = struct{}{}, true
+			}
+		}
+		if isClaimant {
+			claimantCount++
+			isBelieved = isBelieved || r.config.IsWitness(l) || 2*claimantCount > r.partners.Len()
+		}
+	}
+	return len(ids), isBelieved
+}
+
+// countUnlisted estimates the missing orders that have yet to be listed, from partners whose listings were true.
+func (r *Reconciler) countUnlisted() (count int) {
+	for l, p := range r.partners.All() {
+		if p.comparison != nil && r.transfer.CountProven(l) > 0 {
+			count = max(count, p.digest.Count-r.summarizeKnown(p.digest.getRange()).Count)
+		}
+	}
+	return count
+}
+
+// IsCaughtUp reports whether this peer has partners, and holds everything that they are known to serve.
+func (r *Reconciler) IsCaughtUp(now time.Duration) bool {
+	return r.progress.isSynchronized && !r.progress.isRecheckDue && !r.transfer.IsBehind(now)
 }
 
 // Status returns the current progress.
 func (r *Reconciler) Status(now time.Duration) Status {
-	state := &r.progress
+	state, missing := &r.progress, r.transfer.Status(now)
+	unavailableCount, isIncomplete := r.assessUnavailable()
 	status := Status{
-		Synchronized: state.isSynchronized && !state.isRecheckDue && r.missing.countUndeferred() == 0, Gap: state.gap,
-		FetchedCount: state.fetchedCount, QueryCount: state.queryCount, ServedBytes: state.servedBytes,
+		Synchronized:     r.IsCaughtUp(now) && !isIncomplete,
+		UnavailableCount: unavailableCount, Gap: state.gap,
+		FetchedCount: state.fetchedCount, QueryCount: state.queryCount, ServedBytes: missing.ServedBytes,
 	}
-	listedCount := r.missing.getCount()
-	if status.Synchronized || listedCount == 0 {
+	if missing.MissingCount == 0 {
 		return status
 	}
-	unlistedCount := 0
-	for _, p := range r.partners.All() {
-		if p.comparison != nil && p.provenCount > 0 {
-			unlistedCount = max(unlistedCount, p.digest.Count-r.summarizeKnown(p.digest.getRange()).Count)
-		}
-	}
-	var cost time.Duration
-	r.missing.visit(orderset.Range{To: orderset.MaxKey}, func(order *missingOrder) { cost += r.estimateCost(order.PayloadSize) })
-	// Unlisted orders are assumed to be like the listed ones, and the pace so far to continue.
-	scale, slowdown := float64(listedCount+unlistedCount)/float64(listedCount), 1.0
-	if state.completedCost > time.Second {
-		slowdown = max(1, float64(now-state.startedAt)/float64(state.completedCost))
-	}
-	status.MissingCount, status.MissingBytes = listedCount+unlistedCount, int64(scale*float64(r.missing.payloadBytes))
-	status.TimeRemaining = time.Duration(min(scale*slowdown*float64(cost), float64(wire.Never/2)))
+	// Unlisted orders are assumed to be like the listed ones.
+	status.MissingCount = missing.MissingCount + r.countUnlisted()
+	scale := float64(status.MissingCount) / float64(missing.MissingCount)
+	status.MissingBytes = int64(scale * float64(missing.MissingBytes))
+	status.TimeRemaining = time.Duration(min(scale*float64(missing.TimeRemaining), float64(wire.Never/2)))
 	return status
 }

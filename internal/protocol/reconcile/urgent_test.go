@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 )
 
@@ -49,18 +50,18 @@ func TestNewestOrdersArriveFirstWhenPacketsAreHandledLate(t *testing.T) {
 		for index, server := range f.nodes[1:] {
 			server.host.Delay += time.Duration(index) * 20 * time.Millisecond
 			// Bulk traffic of an unknown kind meets the delay, as live bodies would.
-			server.endpoint.FindLink(returning.serial).Send(link.Message{Kind: KindOfferAnswer + 1, Priority: link.PriorityCatchUp, Body: make([]byte, 48<<10)})
+			server.endpoint.FindLink(returning.serial).Send(link.Message{Kind: KindAnswer + 1, Priority: link.PriorityCatchUp, Body: make([]byte, 48<<10)})
 		}
 		f.Run(time.Minute)
 		unblock()
-		f.waitUntil(catchUpDeadline, "a listing", func() bool { return returning.missing.getCount() > 0 })
+		f.waitUntil(catchUpDeadline, "a listing", func() bool { return returning.transfer.CountListed() > 0 })
 		totalTime += returning.waitForNewest(orders, 24)
 	}
 	expectAtMost(t, "mean time from the listing to the newest 24 orders", totalTime/seedCount, 11*time.Second)
 }
 
-// A transfer's timeout is at least four retransmission timeouts, which is too long for the newest orders if round trips take seconds.
-func TestOverdueNewestOrdersAreRequestedAgainBeforeTheirTimeout(t *testing.T) {
+// The source of the newest order does not answer, and round trips take seconds.
+func TestNewestOrderIsRequestedElsewhereAfterOneTimeout(t *testing.T) {
 	f, orders := newFleet(t, 1), newOrders(150, credentials.Epoch, 1000, 512)
 	f.LossRate = 0
 	returning := f.addNode(cellular, nil)
@@ -69,16 +70,17 @@ func TestOverdueNewestOrdersAreRequestedAgainBeforeTheirTimeout(t *testing.T) {
 	for range 4 {
 		server := f.addNode(cellular, orders)
 		server.filter = func(_ *link.Link, message *link.Message) bool {
-			return message.Kind != KindOrder || server.serial != stalledSerial
+			return message.Kind != transfer.KindEnvelope || server.serial != stalledSerial
 		}
 		returning.dial(server)
 	}
-	f.waitUntil(time.Minute, "the first requests", func() bool { return returning.fetcher.outstandingBytes > 0 })
-	for l, p := range returning.partners.All() {
-		if slices.ContainsFunc(p.transfers, func(t transfer) bool { return t.item.ID == orders[len(orders)-1].ID }) {
+	returning.filter = func(l *link.Link, message *link.Message) bool {
+		if message.Kind == transfer.KindRequest && stalledSerial == 0 {
 			stalledSerial = l.Certificate().Serial
 		}
+		return true
 	}
+	f.waitUntil(time.Minute, "the first request", func() bool { return stalledSerial != 0 })
 	const roundTrip = 2050 * time.Millisecond
 	expectAtMost(t, "time of the newest order", returning.waitForNewest(orders, 1), 3*roundTrip)
 	returning.waitForOrders(len(orders), catchUpDeadline)
@@ -92,9 +94,10 @@ func TestListingOverlapsTheChainFetchAndHasNoEffectUntilTheLinkIsUnblocked(t *te
 	expectAtMost(t, "queries while the chain is not pending", returning.progress.queryCount, 0)
 	returning.config.IsChainPending = func() bool { return true }
 	returning.HandleChainChanged(f.Now())
+	returning.transfer.HandleChainChanged(f.Now())
 	f.Run(20 * time.Second)
-	if answerCount := returning.receivedCounts[KindAnswer]; answerCount != 1 || returning.missing.getCount() != 0 || returning.getStatus().Synchronized {
-		t.Fatalf("%d answers, %d missing orders and status %+v, expected one answer without effect", answerCount, returning.missing.getCount(), returning.getStatus())
+	if answerCount := returning.receivedCounts[KindAnswer]; answerCount != 1 || returning.transfer.CountListed() != 0 || returning.getStatus().Synchronized {
+		t.Fatalf("%d answers, %d missing orders and status %+v, expected one answer without effect", answerCount, returning.transfer.CountListed(), returning.getStatus())
 	}
 	unblock()
 	const roundTrip = 100 * time.Millisecond

@@ -37,6 +37,8 @@ type Config struct {
 	SaveState func(encoded []byte)
 	// Dispatch processes the message inside one of KindSuperseded.
 	Dispatch func(now time.Duration, l *link.Link, kind wire.Kind, body []byte) error
+	// OnDeferred reports a message that waits for successors, and returns the time that fetching their headers may take.
+	OnDeferred func(now time.Duration, l *link.Link, kind wire.Kind, body []byte, successors []uint64) time.Duration
 }
 
 // Tracker is one peer's part of the protocol.

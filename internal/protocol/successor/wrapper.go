@@ -84,8 +84,8 @@ func (t *Tracker) handleSuperseded(now time.Duration, l *link.Link, body []byte)
 	if len(message.successors) == 0 {
 		return t.config.Dispatch(now, l, message.kind, message.body)
 	}
-	// A successor that is itself new is usually on its way, and a slow downlink cannot spare a second copy.
-	requestAt := now + t.config.Endpoint.GetAccessEstimate().Downlink.ComputeTransmitTime(2<<10)
+	// The scheduler fetches the headers. Only one that it refuses, such as an unsealed one, needs a request here.
+	requestAt := now + t.config.OnDeferred(now, l, message.kind, message.body, message.successors)
 	for _, prefix := range message.successors {
 		t.RequestHeader(requestAt, l, prefix)
 	}

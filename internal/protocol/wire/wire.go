@@ -22,7 +22,7 @@ type Kind uint8
 const (
 	KindOverlay   Kind = 0x10
 	KindChain     Kind = 0x20
-	KindBroadcast Kind = 0x30
+	KindTransfer  Kind = 0x30
 	KindReconcile Kind = 0x40
 	KindSurvey    Kind = 0x50
 	KindWitness   Kind = 0x60

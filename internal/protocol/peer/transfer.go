@@ -1,0 +1,72 @@
+package peer
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/internal/protocol/overlay"
+	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
+	"marrowbasin.example/quorumcast/internal/protocol/transfer"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+func (p *Peer) newTransfer(now time.Duration, random *rand.Rand) *transfer.Transfer {
+	return transfer.New(now, transfer.Config{
+		Endpoint: p.endpoint, OrderSet: p.orderSet, Random: random, PublicKeyCost: p.config.PublicKeyCost,
+		Observer: (*transferObserver)(p), IsBlocked: p.chain.IsBlocked, IsSealPendingAt: p.chain.IsSealPendingAt,
+		IsResuming: p.isResuming, HasBetterSources: func(l *link.Link) bool { return p.reconciler.HasBetterSources(l) },
+		EncodePieces: p.config.EncodePieces, DecodePayload: p.config.DecodePayload,
+	})
+}
+
+func (p *Peer) newReconciler(savedState []byte, random *rand.Rand) *reconcile.Reconciler {
+	return reconcile.New(reconcile.Config{
+		OrderSet: p.orderSet, Endpoint: p.endpoint, Transfer: p.transfer, Random: random, Logger: p.config.Logger,
+		SavedState: savedState, SaveState: func(encoded []byte) { p.saveState(gapName, encoded) },
+		IsBlocked: p.chain.IsBlocked, IsChainPending: p.chain.IsDeliveryHeld, IsBehindNAT: p.config.Link.NAT,
+		IsWitness: p.isConfiguredContact,
+	})
+}
+
+func (p *Peer) isConfiguredContact(l *link.Link) bool {
+	bootstrap, pinned := p.overlay.ListContacts()
+	return slices.ContainsFunc(append(bootstrap, pinned...), func(c overlay.Contact) bool { return c.Link == l })
+}
+
+func (p *Peer) handleSuperseded(now time.Duration, l *link.Link, kind wire.Kind, body []byte, successors []uint64) time.Duration {
+	p.transfer.HandleDeferred(now, l, kind, body, successors)
+	return 4 * p.transfer.GetAttemptTime()
+}
+
+func (p *Peer) readOrder(now time.Duration, id record.OrderID, callback orderset.ReadCallback) {
+	p.orderSet.Read(now, id, callback)
+}
+
+func (p *Peer) isBusy(l *link.Link) bool { return p.reconciler.IsBusy(p.now, l) }
+
+// CheckInvariants returns an error if the state of the scheduler contradicts itself. It is valid after Flush.
+func (p *Peer) CheckInvariants() error { return p.transfer.CheckInvariants() }
+
+// transferObserver is the Peer in its role as transfer.Observer.
+type transferObserver Peer
+
+func (p *transferObserver) HandleOrderOffered(now time.Duration, l *link.Link, isFirst bool) {
+	p.overlay.HandleOrderOffered(now, l, isFirst)
+}
+
+func (p *transferObserver) HandleOrderWithheld(now time.Duration, l *link.Link) {
+	p.overlay.HandleOrderWithheld(now, l)
+}
+
+func (p *transferObserver) HandleListingDropped(now time.Duration, l *link.Link, listing transfer.Listing) {
+	p.reconciler.HandleListingDropped(now, l, listing)
+}
+
+func (p *transferObserver) HandleMisbehavior(now time.Duration, l *link.Link, err error) {
+	(*Peer)(p).banSender(now, l, err)
+	l.Close(link.ReasonBanned)
+}

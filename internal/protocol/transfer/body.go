@@ -1,0 +1,282 @@
+package transfer
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// partialBody collects the pieces of one body.
+type partialBody struct {
+	layout
+	form        Form
+	pieceLength int
+	pieces      [][]byte // by index; nil where missing
+	held        IndexSet
+	heldCount   int
+	// preference is the order in which indexes are requested. Relays differ in it, so that they can serve each other.
+	preference []uint8
+	// unproven names the sender of each piece that came without a proof.
+	unproven []unprovenPiece
+	// suspects are the pieces of an earlier attempt, which did not match the payload's hash.
+	suspects    []unprovenPiece
+	suspectForm Form
+}
+
+type unprovenPiece struct {
+	sender *neighbor
+	index  int
+	data   []byte
+}
+
+func (b *partialBody) getMissingCount() int { return b.dataCount - b.heldCount }
+
+func newPartialBody(commitment *record.BodyCommitment, form Form) *partialBody {
+	b := &partialBody{layout: computeLayout(commitment, form), form: form}
+	b.pieceLength, b.pieces, b.preference = b.shardLength, make([][]byte, b.totalCount), make([]uint8, b.totalCount)
+	if form == FormProvenShards {
+		b.pieceLength += commitment.ProofLength()
+	}
+	for index := range b.preference {
+		b.preference[index] = uint8(index)
+	}
+	return b
+}
+
+// selectForm returns the form whose pieces fit maxMessageSize. Proofs are needed only to forward a piece at once.
+func selectForm(commitment *record.BodyCommitment, maxMessageSize int, isForwarded bool) Form {
+	spareSize := maxMessageSize - dataHeaderSize - wrapperAllowance - commitment.ShardLength()
+	switch {
+	case spareSize < 0:
+		return FormCompactShards
+	case isForwarded && spareSize >= commitment.ProofLength():
+		return FormProvenShards
+	}
+	return FormShards
+}
+
+// startBody sets it.body, unless the limit of memory is reached or nobody can be asked.
+func (p *pass) startBody(it *item) outcome {
+	limit, commitment := maxPartialBytes, it.order.Header().Body
+	if it.isLive {
+		limit *= 2
+	}
+	if p.missing.partialBytes+commitment.Size > limit {
+		return outcomeBlocked
+	}
+	n := p.selectSource(p.now, it, p.buildBodySelection(it, true)).neighbor
+	if n == nil {
+		return outcomeBlocked
+	}
+	isForwarded := it.isLive && p.getAccess().IsRelay
+	body := newPartialBody(commitment, selectForm(commitment, n.link.MaxUnfragmentedSize(), isForwarded))
+	if body.form == FormProvenShards {
+		order := body.preference
+		p.config.Random.Shuffle(len(order), func(x, y int) { order[x], order[y] = order[y], order[x] })
+	}
+	it.body = body
+	p.missing.partialBytes += commitment.Size
+	return outcomeCovered
+}
+
+func (t *Transfer) discardBody(it *item) {
+	if it.body != nil {
+		it.body = nil
+		t.missing.partialBytes -= it.order.Header().Body.Size
+	}
+}
+
+// countUnrequested returns the number of missing pieces that no request is due to bring.
+func (it *item) countUnrequested() int {
+	count := it.body.getMissingCount()
+	for _, r := range it.requests {
+		if !r.isOverdue {
+			count -= r.getOpenCount()
+		}
+	}
+	return count
+}
+
+// selectIndexes returns up to count indexes that are not held, and their number. It avoids those that are requested.
+func (it *item) selectIndexes(source *neighbor, count int) (selected IndexSet, selectedCount int) {
+	body := it.body
+	due, open := body.held, body.held
+	for _, r := range it.requests {
+		open.addAll(&r.indexes)
+		if !r.isOverdue || r.source == source {
+			due.addAll(&r.indexes)
+		}
+	}
+	exclusions := []*IndexSet{&open, &due, &body.held}
+	if !it.isLive {
+		exclusions = exclusions[1:]
+	}
+	for _, excluded := range exclusions {
+		for _, index := range body.preference {
+			if selectedCount == count {
+				return selected, selectedCount
+			}
+			if !excluded.contains(int(index)) && !selected.contains(int(index)) {
+				selected.Add(int(index))
+				selectedCount++
+			}
+		}
+	}
+	return selected, selectedCount
+}
+
+// demoteIndexes makes later requests name other indexes, so that a late piece is not a duplicate.
+func (b *partialBody) demoteIndexes(indexes *IndexSet) {
+	b.preference = slices.DeleteFunc(b.preference, func(index uint8) bool { return indexes.contains(int(index)) })
+	for index := range indexes.all() {
+		b.preference = append(b.preference, uint8(index))
+	}
+}
+
+func (t *Transfer) handlePiece(now time.Duration, n *neighbor, message []byte) error {
+	piece, err := DecodePiece(message)
+	it := t.missing.byPrefix[piece.Prefix]
+	if err != nil || it == nil || it.body == nil {
+		return err
+	}
+	// A piece that was not requested is ignored unchecked, so checking costs no more than this peer asked for.
+	body, h := it.body, it.findHolder(n)
+	if !isPieceLength(it.order.Header().Body, len(piece.Data)) {
+		return fmt.Errorf("%w: order %s has no pieces of %d bytes", wire.ErrMisbehavior, it.order.ID(), len(piece.Data))
+	}
+	if h == nil || h.pieceCredit == 0 || piece.Index >= body.totalCount || len(piece.Data) != body.pieceLength {
+		return nil
+	}
+	h.pieceCredit--
+	r := it.findRequest(n, piece.Tag)
+	if r != nil && !r.indexes.contains(piece.Index) && body.held.contains(piece.Index) {
+		return nil // A repeated piece must not earn a score.
+	}
+	if err := t.storePiece(now, it, n, piece); err != nil {
+		return err
+	}
+	if r != nil {
+		r.releaseIndexes(piece.Index)
+	}
+	t.recordArrival(now, it, n, piece.Tag, piece.Sequence)
+	if body.getMissingCount() == 0 {
+		t.completeBody(now, it)
+	}
+	return nil
+}
+
+// isPieceLength reports whether the pieces of some Form have the given length.
+func isPieceLength(commitment *record.BodyCommitment, length int) bool {
+	return length == commitment.ShardLength() || length == commitment.ShardLength()+commitment.ProofLength() ||
+		length == computeCompactLayout(commitment.Size).shardLength
+}
+
+// releaseIndexes follows the arrival of a piece. A source that has the whole body sends in ascending order,
+// so the lower indexes of catch-up are lost, and can be requested again.
+func (r *request) releaseIndexes(arrivedIndex int) {
+	r.indexes.remove(arrivedIndex)
+	for index := range r.indexes.all() {
+		if r.isLive || index > arrivedIndex {
+			return
+		}
+		r.indexes.remove(index)
+	}
+}
+
+func (t *Transfer) storePiece(now time.Duration, it *item, n *neighbor, piece Piece) error {
+	body := it.body
+	if body.held.contains(piece.Index) {
+		t.wakeAt(now)
+		return nil
+	}
+	if body.form == FormProvenShards {
+		if err := it.order.Header().Body.VerifyPiece(piece.Index, piece.Data); err != nil {
+			return fmt.Errorf("%w: order %s: %w", wire.ErrMisbehavior, it.order.ID(), err)
+		}
+	}
+	data := t.config.OrderSet.Intern(piece.Data)
+	body.pieces[piece.Index] = data
+	body.held.Add(piece.Index)
+	body.heldCount++
+	if body.form == FormProvenShards {
+		t.forwardPiece(now, it, piece.Index)
+	} else {
+		body.unproven = append(body.unproven, unprovenPiece{sender: n, index: piece.Index, data: data})
+	}
+	return nil
+}
+
+// completeBody decodes the body of it, and hands it to the order set, which checks its hash.
+func (t *Transfer) completeBody(now time.Duration, it *item) {
+	body, commitment := it.body, it.order.Header().Body
+	payload := body.joinDataShards(body.pieces, commitment.Size)
+	var err error
+	switch {
+	case payload != nil:
+	case body.form == FormCompactShards:
+		payload, err = decodeCompactShards(body.pieces, commitment.Size)
+	default:
+		payload, err = t.config.DecodePayload(commitment, body.pieces)
+	}
+	if err != nil {
+		t.disputeBody(now, it)
+		return
+	}
+	t.acceptOrder(now, it, t.config.OrderSet.Intern(payload))
+}
+
+// disputeBody starts the body of it again with proofs, because its pieces do not match the payload's hash.
+func (t *Transfer) disputeBody(now time.Duration, it *item) {
+	t.wakeAt(now)
+	failed := it.body
+	if failed.form == FormProvenShards { // The signed root does not belong to the signed hash.
+		t.refuseItem(it)
+		return
+	}
+	t.removeRequests(it)
+	it.body = newPartialBody(it.order.Header().Body, FormProvenShards)
+	it.body.suspects, it.body.suspectForm = failed.unproven, failed.form
+}
+
+// exposeLiars compares the suspects of body with the true payload, and reports the senders of those that differ.
+func (t *Transfer) exposeLiars(now time.Duration, order *record.VerifiedOrder, body *partialBody, payload []byte) {
+	if body == nil || len(body.suspects) == 0 {
+		return
+	}
+	shards, err := t.encodeShards(order.Header().Body, payload, body.suspectForm)
+	if err != nil {
+		return
+	}
+	var liars []*neighbor
+	for _, suspect := range body.suspects {
+		if !bytes.HasPrefix(shards[suspect.index], suspect.data) && !slices.Contains(liars, suspect.sender) {
+			liars = append(liars, suspect.sender)
+			t.config.Observer.HandleMisbehavior(now, suspect.sender.link, fmt.Errorf("%w: order %s: %w: index %d",
+				wire.ErrMisbehavior, order.ID(), record.ErrInvalidPiece, suspect.index))
+		}
+	}
+}
+
+// extendBacklog accounts for a live order of payloadSize bytes. The promise for a body is liveDeadline, or the end
+// of the backlog that it belongs to, at half the rate of the downlink.
+func (t *Transfer) extendBacklog(publishedAt time.Duration, payloadSize int) {
+	s := &t.missing
+	if publishedAt > s.backlogEndsAt {
+		for _, it := range s.queues[stageLiveBody] {
+			it.deadline = t.getBodyDeadline(it)
+		}
+	}
+	duration := 2 * t.getAccess().Downlink.ComputeTransmitTime(payloadSize+envelopeOverhead)
+	s.backlogEndsAt = max(s.backlogEndsAt, publishedAt) + duration
+}
+
+func (t *Transfer) getBodyDeadline(it *item) time.Duration {
+	if it.deadline != 0 {
+		return it.deadline
+	}
+	return max(it.publishedAt+liveDeadline, t.missing.backlogEndsAt)
+}

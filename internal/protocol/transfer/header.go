@@ -1,0 +1,218 @@
+package transfer
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/bits"
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+const (
+	// envelopeOverhead is the typical size of an envelope without its payload, with three signatures and framing.
+	envelopeOverhead = 300
+	// Useless envelopes prove nothing. A neighbor that sends more than refusalBurst of them, and then more than one
+	// in each refusalInterval, has its pushes dropped unread. The specified peak rate of orders is below that.
+	refusalInterval = 500 * time.Millisecond
+	refusalBurst    = 16
+	// Each request or subscribed order explains duplicatesPerOrder useless packets, up to maxDuplicateCredit.
+	duplicatesPerOrder = 3
+	maxDuplicateCredit = 32
+)
+
+// envelopeParts collects an envelope that does not fit one packet. Its parts may come from several senders.
+type envelopeParts struct {
+	data     [][]byte
+	heldMask uint16
+	sender   *neighbor // nil if there are several
+}
+
+func (l *Listing) hasBody() bool { return l.PayloadSize > record.MaxInlinePayloadSize }
+
+// estimateEnvelopeSize returns the bytes that a request for the envelope of it would bring.
+func (it *item) estimateEnvelopeSize() int {
+	switch {
+	case it.parts != nil: // The number of parts is a claim.
+		return min(len(it.parts.data)-bits.OnesCount16(it.parts.heldMask), 2) * compactSize
+	case it.listing == nil:
+		return typicalEnvelopeSize
+	case it.listing.hasBody():
+		return envelopeOverhead
+	}
+	return envelopeOverhead + it.listing.PayloadSize
+}
+
+func (s *source) addDuplicateCredit() {
+	s.duplicateCredit = min(s.duplicateCredit+duplicatesPerOrder, maxDuplicateCredit)
+}
+
+// chargeRefusal counts a useless envelope of n against both the processor and the downlink.
+func (n *neighbor) chargeRefusal(now time.Duration, size int) {
+	if n.duplicateCredit > 0 {
+		n.duplicateCredit--
+		return
+	}
+	n.link.ChargeWaste(size)
+	if !n.isMuted(now) {
+		n.refusals.charge(now, refusalInterval)
+	}
+}
+
+func (s *source) isMuted(now time.Duration) bool {
+	return s.refusals.getDebt(now) > refusalBurst*refusalInterval
+}
+
+func (t *Transfer) handleEnvelopePart(now time.Duration, n *neighbor, message []byte) error {
+	part, err := DecodeEnvelopePart(message)
+	if err != nil {
+		return err
+	}
+	it := t.missing.byPrefix[part.Prefix]
+	if n.isMuted(now) && (it == nil || it.findRequest(n, part.Tag) == nil) {
+		n.link.ChargeWaste(len(message))
+		return nil
+	}
+	if it = t.addOffer(now, n, part.Offer); it == nil || it.order != nil || it.postponed != nil {
+		if part.Tag == 0 {
+			t.creditPush(now, n, part.Prefix)
+		}
+		n.chargeRefusal(now, len(message))
+		return nil
+	}
+	if part.Tag == 0 && n.subscribedCopies > 0 {
+		t.window.pushedAt = now
+	}
+	if part.LastIndex == 0 {
+		return t.verifyEnvelope(now, it, delivery{sender: n, tag: part.Tag, envelope: part.Data})
+	}
+	return t.addPart(now, it, n, part)
+}
+
+func (t *Transfer) addPart(now time.Duration, it *item, n *neighbor, part EnvelopePart) error {
+	if it.parts == nil && !it.isDisputed {
+		it.parts = &envelopeParts{data: make([][]byte, part.LastIndex+1), sender: n}
+	}
+	parts := it.parts
+	if it.isDisputed || len(parts.data) != part.LastIndex+1 {
+		it.parts, it.isDisputed = nil, true
+		n.chargeRefusal(now, len(part.Data))
+		return nil
+	}
+	if parts.heldMask>>part.Index&1 == 0 {
+		parts.data[part.Index] = bytes.Clone(part.Data)
+		parts.heldMask |= 1 << part.Index
+		if parts.sender != n {
+			parts.sender = nil
+		}
+	}
+	if bits.OnesCount16(parts.heldMask) == len(parts.data) {
+		it.parts = nil
+		joined := delivery{sender: n, tag: part.Tag, envelope: slices.Concat(parts.data...), isMixed: parts.sender == nil}
+		return t.verifyEnvelope(now, it, joined)
+	}
+	if part.Index == part.LastIndex { // The earlier parts are lost.
+		it.readyAt = min(it.readyAt, now)
+		t.wakeAt(now)
+		if r := it.findRequest(n, part.Tag); r != nil {
+			t.markLost(now, r)
+		}
+	}
+	return nil
+}
+
+// delivery is a complete envelope that has not been verified.
+type delivery struct {
+	sender   *neighbor
+	tag      uint16
+	envelope []byte
+	// isMixed says that others have sent parts of it, so that a fault proves nothing against sender.
+	isMixed bool
+}
+
+// verifyEnvelope returns an error only if the envelope proves its sender dishonest.
+func (t *Transfer) verifyEnvelope(now time.Duration, it *item, d delivery) error {
+	order, id, err := t.config.OrderSet.Verify(d.envelope)
+	isDecoded := id != record.OrderID{}
+	if isDecoded && id.Prefix() != it.prefix && !errors.Is(err, wire.ErrMisbehavior) {
+		err = fmt.Errorf("%w: order %s was sent with the prefix %016x", wire.ErrMisbehavior, id, it.prefix)
+	}
+	switch {
+	case err == nil:
+		t.acceptHeader(now, it, order, d)
+	case errors.Is(err, orderset.ErrSealPending):
+		t.postponeEnvelope(now, it, d)
+	case errors.Is(err, record.ErrUnknownGeneration) && (len(it.requests) > 0 || d.sender.subscribedCopies > 0):
+		d.sender.chargeRefusal(now, len(d.envelope))
+		t.postponeEnvelope(now, it, d)
+	case errors.Is(err, orderset.ErrNotSealed), errors.Is(err, orderset.ErrTooOld): // The header alone decides.
+		if it.findRequest(d.sender, d.tag) != nil && !it.isLive {
+			t.recordArrival(now, it, d.sender, d.tag, 0)
+		}
+		d.sender.chargeRefusal(now, len(d.envelope))
+		t.refuseItem(it)
+		t.chargeListers(it)
+		t.wakeAt(now)
+	case d.isMixed:
+		it.isDisputed = true
+		t.removeRequests(it)
+		t.wakeAt(now)
+	case errors.Is(err, wire.ErrMisbehavior):
+		return err
+	default:
+		d.sender.chargeRefusal(now, len(d.envelope))
+		t.withdrawClaim(now, it, d.sender)
+	}
+	return nil
+}
+
+// acceptHeader continues with the verified envelope of it.
+func (t *Transfer) acceptHeader(now time.Duration, it *item, order *record.VerifiedOrder, d delivery) {
+	header := order.Header()
+	if d.tag != 0 && it.findHolder(d.sender) != nil {
+		t.recordArrival(now, it, d.sender, d.tag, 0)
+	}
+	t.recordHeader(now, it, header)
+	t.removeRequests(it)
+	if header.Body != nil {
+		// Relays pass on even a late body piece by piece. For a leaf, one that is due sooner than it can arrive
+		// was probably published during its outage.
+		age := it.getAge(now)
+		it.isLive = it.isNew && t.getAccess().IsRelay && age < MaxAge || it.isLive && age <= headerDeadline
+	}
+	if it.isLive {
+		t.extendBacklog(it.publishedAt, header.PayloadSize)
+	}
+	it.order, it.parts, it.readyAt, it.failureCount = order, nil, now, 0
+	t.setListing(it, Listing{ID: order.ID(), IssuedAt: header.IssuedAt, PayloadSize: header.PayloadSize})
+	if it.isNew {
+		t.recordNewOrder(now, it, d)
+	}
+	if header.Body == nil {
+		t.acceptOrder(now, it, nil)
+		return
+	}
+	if it.isLive {
+		t.spreadHeader(now, it)
+	}
+	t.wakeAt(now)
+}
+
+// recordHeader settles what was uncertain while the order of it might not have existed.
+func (t *Transfer) recordHeader(now time.Duration, it *item, header *record.Header) {
+	for index := range it.holders {
+		h := &it.holders[index]
+		if h.claim == claimListing && it.listing.IssuedAt == header.IssuedAt {
+			h.neighbor.provenCount++
+			h.neighbor.isDoubted = false
+		}
+		isOverdue := func(r *request) bool { return r.source == h.neighbor && r.isOverdue }
+		if h.claim == claimNone && (h.failureCount > 0 || slices.ContainsFunc(it.requests, isOverdue)) {
+			h.neighbor.addSample(now, 0)
+		}
+	}
+}

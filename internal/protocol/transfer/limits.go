@@ -1,0 +1,193 @@
+package transfer
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+const (
+	// A client may ask for itemRate items a second, in bursts of two seconds.
+	itemRate = 4000
+	// clientIdleTimeout, plus a few round trips, is how long after its last request a client counts as catching up.
+	clientIdleTimeout = 3 * time.Second
+	// The responses that wait for one client may take serveQueueTime of the uplink, or minServeQueueBytes.
+	// Clients that catch up share that time.
+	serveQueueTime     = time.Second
+	minServeQueueBytes = 8 << 10
+
+	// Each new order lets each client draw liveCreditFactor times its size at live priority, which suffices at
+	// 60% loss. A client starts with initialLiveCredit bytes, and saves up at most maxLiveCredit.
+	liveCreditFactor  = 3
+	initialLiveCredit = 2 * record.MaxPayloadSize
+	maxLiveCredit     = 4 << 20
+	// maxLiveSpan is by how much such an order may have been issued before the newest, unless it is a recent one.
+	maxLiveSpan = 10 * time.Minute
+
+	// An identity may draw quotaFactor times everything that this peer holds, plus quotaSlackBytes, and regains
+	// that much in each quotaPeriod. The surplus covers losses and a crash during a catch-up.
+	quotaFactor     = 1.6
+	quotaSlackBytes = 256 << 10
+	quotaPeriod     = time.Hour
+	// maxFormerClients limits the identities whose usage outlasts their link. Beyond it, the least usage is forgotten.
+	maxFormerClients = 256
+	// minSavedUsageBytes is above the cost of repairing a few lost orders, which is not worth remembering.
+	minSavedUsageBytes = 16 << 10
+
+	// A leaf sends the clients that have better sources rationBurstBytes, and then rationRate bytes a second
+	// (5 MB a month).
+	rationBurstBytes = 4 << 10
+	rationRate       = 2
+
+	// Repeated encodings, each as costly as encodeCost public-key operations, may take encodeShare of one core.
+	encodeCost       = 6
+	encodeShare      = 0.1
+	encodeBurst      = 64
+	minPublicKeyCost = 50 * time.Microsecond
+)
+
+// client is this peer's record of a neighbor that requests orders.
+type client struct {
+	jobs         []*job // waiting for the disk, in the order of their arrival
+	lastFirstTag uint16
+	itemBudget   wire.Budget
+	// liveBytes is what it has drawn of server.liveBytes.
+	liveBytes int64
+	usage     usage
+	// activeUntil is when it stops counting as catching up.
+	activeUntil time.Duration
+	isRationed  bool // as of its last request
+}
+
+// usage is the part of its quota that one identity has drawn.
+type usage struct {
+	serial      uint32
+	servedBytes float64
+	updatedAt   time.Duration
+}
+
+func (u *usage) getServedBytes(now time.Duration, quota float64) float64 {
+	return max(u.servedBytes-quota*(now-u.updatedAt).Seconds()/quotaPeriod.Seconds(), 0)
+}
+
+// server holds the limits that all clients share.
+type server struct {
+	cache                      orderCache
+	encodeBudget, rationBudget wire.Budget
+	// liveBytes is the total credit at live priority that new orders have given each client.
+	liveBytes int64
+	readBytes int
+	// catchUpClientCount is the number of other links with queued catch-up, as of the current request.
+	catchUpClientCount int
+	// formerClients keeps the usage of identities without a link, so that reconnecting does not reset it.
+	formerClients []usage
+	servedBytes   int64
+}
+
+func newServer(publicKeyCost time.Duration) server {
+	encodeRate := encodeShare / (encodeCost * max(publicKeyCost, minPublicKeyCost).Seconds())
+	return server{
+		encodeBudget: wire.NewBudget(encodeRate, encodeBurst), rationBudget: wire.NewBudget(rationRate, rationBurstBytes),
+	}
+}
+
+func (s *server) addLiveOrder(order *record.VerifiedOrder) {
+	s.liveBytes += liveCreditFactor * int64(order.Header().PayloadSize+envelopeOverhead)
+}
+
+func (s *server) admitClient(now time.Duration, l *link.Link) client {
+	c := client{itemBudget: wire.NewBudget(itemRate, 2*itemRate), liveBytes: s.liveBytes - initialLiveCredit}
+	c.usage = usage{serial: l.Certificate().Serial, updatedAt: now}
+	if index := slices.IndexFunc(s.formerClients, func(u usage) bool { return u.serial == c.usage.serial }); index >= 0 {
+		c.usage = s.formerClients[index]
+		s.formerClients = slices.Delete(s.formerClients, index, index+1)
+	}
+	return c
+}
+
+func (s *server) dismissClient(now time.Duration, n *neighbor, quota float64) {
+	if n.usage.getServedBytes(now, quota) < minSavedUsageBytes {
+		return
+	}
+	s.formerClients = append(s.formerClients, n.usage)
+	slices.SortStableFunc(s.formerClients, func(x, y usage) int {
+		return cmp.Compare(y.getServedBytes(now, quota), x.getServedBytes(now, quota))
+	})
+	s.formerClients = s.formerClients[:min(len(s.formerClients), maxFormerClients)]
+}
+
+// computeQuota returns the bytes that one identity may draw at once.
+func (t *Transfer) computeQuota() float64 {
+	index := t.config.OrderSet.Index()
+	return quotaFactor*(float64(index.PayloadBytes())+float64(index.Count())*typicalEnvelopeSize) + quotaSlackBytes
+}
+
+func (t *Transfer) countCatchUpClients(except *neighbor) (count int) {
+	for _, n := range t.neighbors {
+		if n != except && n.link.QueuedBytes(link.PriorityCatchUp) > 0 {
+			count++
+		}
+	}
+	return count
+}
+
+// admitJob sets the priority of j, and reports whether its client may be sent anything at that priority.
+func (t *Transfer) admitJob(now time.Duration, j *job, issuedAt int64) bool {
+	n := j.neighbor
+	n.liveBytes = max(n.liveBytes, t.server.liveBytes-maxLiveCredit)
+	isLive := j.IsLive && n.liveBytes < t.server.liveBytes &&
+		(issuedAt > t.config.OrderSet.NewestIssuedAt()-maxLiveSpan.Milliseconds() || t.recent.isFresh(now, j.Prefix))
+	j.priority = getPriority(j.Form, isLive)
+	return t.hasRoom(now, j)
+}
+
+// isRationed exempts the new orders that this peer has offered to the client of j.
+func (t *Transfer) isRationed(now time.Duration, j *job) bool {
+	if !j.neighbor.isRationed {
+		return false
+	}
+	return !t.recent.isFresh(now, j.Prefix) || !slices.Contains(t.listReceivers(t.recent.isForwarded(j.Prefix)), j.neighbor)
+}
+
+// hasRoom reports whether the queue and the budgets of the client of j allow one more message.
+func (t *Transfer) hasRoom(now time.Duration, j *job) bool {
+	n := j.neighbor
+	queueLimit := t.getAccess().Uplink.ComputeBytesIn(serveQueueTime)
+	if j.priority == link.PriorityCatchUp {
+		queueLimit /= 1 + t.server.catchUpClientCount
+	}
+	queueLimit = min(max(queueLimit, minServeQueueBytes), link.GetQueueLimit(j.priority)-minServeQueueBytes)
+	if n.link.QueuedBytes(j.priority) > queueLimit || t.isRationed(now, j) && t.server.rationBudget.Available(now) < 0 {
+		return false
+	}
+	if j.priority != link.PriorityCatchUp {
+		return n.liveBytes < t.server.liveBytes+record.MaxPayloadSize
+	}
+	quota := t.computeQuota()
+	return n.usage.getServedBytes(now, quota) < quota
+}
+
+// refundExpired returns to n what it was charged for responses that were never sent.
+func (t *Transfer) refundExpired(n *neighbor) {
+	n.liveBytes -= int64(n.link.TakeDiscardedBytes(link.PriorityBody))
+	byteCount := n.link.TakeDiscardedBytes(link.PriorityCatchUp)
+	n.usage.servedBytes -= float64(byteCount)
+	t.server.servedBytes -= int64(byteCount)
+}
+
+func (t *Transfer) chargeJob(now time.Duration, j *job, size int) {
+	n := j.neighbor
+	if t.isRationed(now, j) {
+		t.server.rationBudget.Charge(now, float64(size))
+	}
+	if j.priority != link.PriorityCatchUp {
+		n.liveBytes += int64(size)
+		return
+	}
+	t.server.servedBytes += int64(size)
+	n.usage.servedBytes, n.usage.updatedAt = n.usage.getServedBytes(now, t.computeQuota())+float64(size), now
+}

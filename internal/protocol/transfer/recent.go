@@ -1,0 +1,159 @@
+package transfer
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+	"time"
+)
+
+const (
+	// recentOrderCount is the number of bits in source.offerHistory: over a minute of orders at the peak rate.
+	recentOrderCount = 64
+	// offerRateOrderCount is the number of those that a neighbor's offer rate reflects.
+	offerRateOrderCount = 24
+	// maxRefusedCount limits the remembered refusals. At the limit all are forgotten.
+	maxRefusedCount = 4096
+)
+
+// recentOrder is a verified order that was new to this peer's neighborhood.
+type recentOrder struct {
+	prefix                  uint64
+	publishedAt, verifiedAt time.Duration
+	// isForwarded says that relays get it from this peer. A leaf forwards only what no relay gave it.
+	isForwarded bool
+}
+
+// recentOrders holds the last new orders. Only offers of those earn a neighbor anything, so replays earn nothing.
+type recentOrders struct {
+	orders []recentOrder // newest first
+	// refused holds the prefixes of orders that this peer cannot accept, although nobody misbehaved.
+	refused map[uint64]struct{}
+}
+
+// findIndex returns the number of newer orders, or -1.
+func (r *recentOrders) findIndex(prefix uint64) int {
+	return slices.IndexFunc(r.orders, func(order recentOrder) bool { return order.prefix == prefix })
+}
+
+// getAge returns the age to state for a held order.
+func (r *recentOrders) getAge(now time.Duration, prefix uint64) time.Duration {
+	if index := r.findIndex(prefix); index >= 0 {
+		return now - r.orders[index].publishedAt
+	}
+	return MaxAge
+}
+
+// isFresh reports whether a neighbor may still be fetching the order as a new one.
+func (r *recentOrders) isFresh(now time.Duration, prefix uint64) bool {
+	index := r.findIndex(prefix)
+	return index >= 0 && now-r.orders[index].verifiedAt < maxLiveSpan
+}
+
+func (r *recentOrders) isForwarded(prefix uint64) bool {
+	index := r.findIndex(prefix)
+	return index >= 0 && r.orders[index].isForwarded
+}
+
+func (r *recentOrders) isRefused(prefix uint64) bool {
+	_, isRefused := r.refused[prefix]
+	return isRefused
+}
+
+func (r *recentOrders) addRefused(prefix uint64) {
+	if r.refused == nil || len(r.refused) >= maxRefusedCount {
+		r.refused = make(map[uint64]struct{})
+	}
+	r.refused[prefix] = struct{}{}
+}
+
+// IsRefused reports whether the order with the given ID prefix has been refused since the last HandleChainChanged.
+func (t *Transfer) IsRefused(prefix uint64) bool { return t.recent.isRefused(prefix) }
+
+// HasRefusals reports whether orders have been refused since the last HandleChainChanged.
+func (t *Transfer) HasRefusals() bool { return len(t.recent.refused) > 0 }
+
+// addRecentOrder adds order, unless its prefix is present.
+func (t *Transfer) addRecentOrder(order recentOrder) {
+	r := &t.recent
+	if index := r.findIndex(order.prefix); index >= 0 {
+		r.orders[index].isForwarded = r.orders[index].isForwarded || order.isForwarded
+		r.orders[index].verifiedAt = order.verifiedAt
+		return
+	}
+	r.orders = slices.Insert(r.orders[:min(len(r.orders), recentOrderCount-1)], 0, order)
+	for _, n := range t.neighbors {
+		n.offerHistory, n.pushDebts = n.offerHistory<<1, n.pushDebts<<1
+		n.offerSampleCount = min(n.offerSampleCount+1, recentOrderCount)
+	}
+}
+
+// recordNewOrder notes who has offered the order of it, and who owes a push, after d has brought its envelope.
+func (t *Transfer) recordNewOrder(now time.Duration, it *item, d delivery) {
+	isForwarded := t.getAccess().IsRelay || !d.sender.link.GetRemoteAccess().IsRelay
+	t.addRecentOrder(recentOrder{it.prefix, now - it.getAge(now), now, isForwarded})
+	for _, n := range t.neighbors {
+		if n.subscribedCopies > 0 {
+			n.addDuplicateCredit()
+		}
+		// The subscription must have had time to arrive.
+		if n.subscribedCopies > 0 && it.isLive && it.publishedAt > n.subscribedAt+t.ranking.roundTrip {
+			n.pushDebts |= 1
+		}
+	}
+	if d.tag == 0 {
+		t.creditPush(now, d.sender, it.prefix)
+	} else {
+		t.chargePushDebts(now, 1)
+	}
+	t.creditOffer(now, d.sender, it.prefix, true)
+	for _, h := range it.holders {
+		if h.claim == claimOffer {
+			t.creditOffer(now, h.neighbor, it.prefix, false)
+		}
+	}
+	t.scheduleReview(now)
+}
+
+// creditOffer records that n has offered a verified order.
+func (t *Transfer) creditOffer(now time.Duration, n *neighbor, prefix uint64, isFirst bool) {
+	index := t.recent.findIndex(prefix)
+	if index < 0 || n.offerHistory>>index&1 == 1 {
+		return
+	}
+	n.offerHistory |= 1 << index
+	if isFirst || n.silentRoundCount < minSilentRounds {
+		t.config.Observer.HandleOrderOffered(now, n.link, isFirst)
+	}
+}
+
+// creditPush scores a push that n owed.
+func (t *Transfer) creditPush(now time.Duration, n *neighbor, prefix uint64) {
+	index := t.recent.findIndex(prefix)
+	if index >= 0 && n.pushDebts>>index&1 == 1 && !t.isPushLate(now, t.recent.orders[index]) {
+		n.pushDebts &^= 1 << index
+		n.addSample(now, 1)
+		n.recordDelivery()
+	}
+}
+
+func (t *Transfer) isPushLate(now time.Duration, order recentOrder) bool {
+	return now > order.verifiedAt+t.GetTimeout()
+}
+
+// chargeLatePushes scores the pushes that are no longer expected.
+func (t *Transfer) chargeLatePushes(now time.Duration) {
+	if index := slices.IndexFunc(t.recent.orders, func(order recentOrder) bool { return t.isPushLate(now, order) }); index >= 0 {
+		t.chargePushDebts(now, math.MaxUint64<<index)
+	}
+}
+
+// chargePushDebts counts the owed pushes of the recent orders in mask as failed.
+func (t *Transfer) chargePushDebts(now time.Duration, mask uint64) {
+	for _, n := range t.neighbors {
+		for range bits.OnesCount64(n.pushDebts & mask) {
+			n.addSample(now, 0)
+		}
+		n.pushDebts &^= mask
+	}
+}

@@ -1,0 +1,214 @@
+package transfer
+
+import (
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+)
+
+const (
+	// maxClientJobs limits the requests of one neighbor that wait for the disk, and maxReadBytes the size of
+	// the orders that are being read for all neighbors.
+	maxClientJobs = maxSourceRequests
+	maxReadBytes  = 4 << 20
+	// maxCutThroughJobs limits the requests of one neighbor for one body that this peer is still receiving.
+	maxCutThroughJobs = 16
+)
+
+// job is a request of a neighbor, or a push to it.
+type job struct {
+	RequestItem
+	neighbor  *neighbor
+	tag       uint16
+	priority  link.Priority
+	expiresAt time.Duration
+	sentCount int
+	// isLoaded is set once the order has been read. order is nil if that has failed.
+	isLoaded bool
+	order    *cachedOrder
+}
+
+// handleRequest sends no refusal. What is not held or is over a limit times out, and is asked of another source.
+func (t *Transfer) handleRequest(now time.Duration, n *neighbor, body []byte) error {
+	message, err := DecodeRequest(body)
+	if err != nil || message.FirstTag == n.lastFirstTag { // a copy
+		return err
+	}
+	n.lastFirstTag = message.FirstTag
+	if !n.itemBudget.Take(now, float64(len(message.Items))) {
+		return nil
+	}
+	t.refundExpired(n)
+	n.isRationed = t.config.HasBetterSources(n.link)
+	if slices.ContainsFunc(message.Items, func(item RequestItem) bool { return !item.IsLive }) {
+		t.server.catchUpClientCount = t.countCatchUpClients(n)
+	}
+	isServed, expiresAt := false, t.computeExpiry(now, message.Lifetime)
+	for index, asked := range message.Items {
+		j := &job{RequestItem: asked, neighbor: n, tag: message.FirstTag + uint16(index), expiresAt: expiresAt}
+		isServed = t.startJob(now, j) || isServed
+	}
+	if isServed {
+		n.activeUntil = now + clientIdleTimeout + 4*n.link.RetransmitTimeout()
+	} else if n.isRationed {
+		n.link.ChargeWaste(len(body))
+	}
+	return nil
+}
+
+// computeExpiry extends the lifetime of a response by a short queue on this peer's uplink, which a client cannot know.
+func (t *Transfer) computeExpiry(now, lifetime time.Duration) time.Duration {
+	return now + lifetime + t.getAccess().Uplink.ComputeTransmitTime(minServeQueueBytes)
+}
+
+// startJob reports whether j is within the limits of its client.
+func (t *Transfer) startJob(now time.Duration, j *job) bool {
+	if it := t.missing.byPrefix[j.Prefix]; it != nil && it.order != nil && j.ID == nil {
+		isAdmitted := t.admitJob(now, j, it.order.Header().IssuedAt)
+		if isAdmitted {
+			t.serveIncomplete(now, j, it)
+		}
+		return isAdmitted
+	}
+	id, _ := t.config.OrderSet.FindByPrefix(j.Prefix)
+	if j.ID != nil {
+		id = *j.ID
+	}
+	entry, isHeld := t.config.OrderSet.Index().Find(id)
+	n, readSize := j.neighbor, int(entry.PayloadSize)+envelopeOverhead
+	if !isHeld || len(n.jobs) >= maxClientJobs || !t.admitJob(now, j, entry.IssuedAt) {
+		return false
+	}
+	if j.priority == link.PriorityCatchUp && t.server.readBytes >= maxReadBytes {
+		return false
+	}
+	n.jobs = append(n.jobs, j)
+	t.server.readBytes += readSize
+	t.loadOrder(now, id, func(now time.Duration, order *cachedOrder) {
+		t.server.readBytes -= readSize
+		j.isLoaded, j.order = true, order
+		t.serveLoaded(now, n)
+	})
+	return true
+}
+
+// serveLoaded answers the jobs of n in order within each priority, since the client takes a gap for a loss.
+func (t *Transfer) serveLoaded(now time.Duration, n *neighbor) {
+	var isWaiting [link.PriorityCatchUp + 1]bool
+	n.jobs = slices.DeleteFunc(n.jobs, func(j *job) bool {
+		isWaiting[j.priority] = isWaiting[j.priority] || !j.isLoaded
+		if !isWaiting[j.priority] && j.order != nil {
+			t.serveOrder(now, j, j.order)
+		}
+		return !isWaiting[j.priority]
+	})
+}
+
+func (t *Transfer) serveOrder(now time.Duration, j *job, order *cachedOrder) {
+	if !j.Form.IsBody() {
+		j.sendEnvelope(Offer{Prefix: j.Prefix, Age: t.recent.getAge(now, j.Prefix)}, order.envelope, j.countCopies())
+		t.chargeJob(now, j, dataHeaderSize+len(order.envelope))
+		return
+	}
+	for index := range j.Indexes.all() {
+		if order.commitment == nil || j.sentCount == j.Count || !t.hasRoom(now, j) {
+			return
+		}
+		if data := t.loadPiece(now, order, j.Form, index); data != nil {
+			t.sendPiece(now, j, index, data)
+		}
+	}
+}
+
+// serveIncomplete answers a request for an order whose body this peer is still receiving.
+func (t *Transfer) serveIncomplete(now time.Duration, j *job, it *item) {
+	if !j.Form.IsBody() {
+		if t.config.OrderSet.Chain().ContainsSigners(it.order) {
+			j.sendEnvelope(Offer{Prefix: it.prefix, Age: it.getAge(now), IsPartial: true}, it.order.Encode(), j.countCopies())
+			t.chargeJob(now, j, len(it.order.Encode()))
+		}
+		return
+	}
+	jobCount := 0
+	it.jobs = slices.DeleteFunc(it.jobs, func(other *job) bool { return other.isFinished(now) })
+	for _, other := range it.jobs {
+		if other.neighbor == j.neighbor {
+			jobCount++
+		}
+	}
+	if jobCount >= maxCutThroughJobs || !it.isLive {
+		return
+	}
+	it.jobs = append(it.jobs, j)
+	for index := range j.Indexes.all() {
+		t.forwardPieceTo(now, j, it.body, index)
+	}
+}
+
+func (j *job) countCopies() int {
+	if j.IsRepeated {
+		return 1
+	}
+	return 0
+}
+
+func (j *job) isFinished(now time.Duration) bool { return j.sentCount == j.Count || now > j.expiresAt }
+
+// forwardPiece passes on a piece that has just been verified.
+func (t *Transfer) forwardPiece(now time.Duration, it *item, index int) {
+	receivers := make([]*neighbor, 0, 32)
+	for _, j := range it.jobs {
+		if j.Indexes.contains(index) && !j.isFinished(now) && !slices.Contains(receivers, j.neighbor) {
+			receivers = append(receivers, j.neighbor)
+			t.forwardPieceTo(now, j, it.body, index)
+		}
+	}
+}
+
+func (t *Transfer) forwardPieceTo(now time.Duration, j *job, body *partialBody, index int) {
+	isProven := body != nil && body.form == FormProvenShards && body.held.contains(index)
+	if !isProven || j.Form == FormCompactShards || j.isFinished(now) || !t.hasRoom(now, j) {
+		return
+	}
+	data := body.pieces[index]
+	if j.Form == FormShards {
+		data = data[:body.shardLength]
+	}
+	t.sendPiece(now, j, index, data)
+}
+
+// finishJobs sends the rest of what jobs have asked for, now that the body is complete.
+func (t *Transfer) finishJobs(now time.Duration, jobs []*job, write orderset.Write) {
+	for _, j := range jobs {
+		if !j.isFinished(now) {
+			t.serveOrder(now, j, t.server.cache.addWrite(now, write))
+		}
+	}
+}
+
+func (t *Transfer) sendPiece(now time.Duration, j *job, index int, data []byte) {
+	j.send(Piece{Prefix: j.Prefix, Tag: j.tag, Sequence: j.sentCount, Index: index, Data: data}.BuildMessage(), 0)
+	j.sentCount++
+	j.Indexes.remove(index)
+	t.chargeJob(now, j, dataHeaderSize+len(data))
+}
+
+func (j *job) sendEnvelope(offer Offer, envelope []byte, copies int) {
+	parts := [][]byte{envelope}
+	if j.Form == FormEnvelopeParts && len(envelope)+dataHeaderSize+wrapperAllowance > j.neighbor.link.MaxUnfragmentedSize() {
+		parts = SplitEnvelope(envelope)
+	}
+	for index, data := range parts {
+		if len(parts) == 1 || j.HeldParts>>index&1 == 0 || j.HeldParts>>len(parts) != 0 {
+			part := EnvelopePart{Offer: offer, Tag: j.tag, Index: index, LastIndex: len(parts) - 1, Data: data}
+			j.send(part.BuildMessage(), copies)
+		}
+	}
+}
+
+func (j *job) send(message link.Message, copies int) {
+	message.Priority, message.ExpiresAt, message.Unreliable, message.Copies = j.priority, j.expiresAt, true, copies
+	j.neighbor.link.Send(message)
+}

@@ -1,0 +1,218 @@
+package transfer
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/record"
+)
+
+const (
+	// Offers to one neighbor share a packet once in the time that its downlink needs for offerPeriodBytes, up to
+	// maxOfferPeriod. The packet headers of a dozen neighbors would otherwise take much of a slow downlink.
+	offerPeriodBytes = 10000
+	maxOfferPeriod   = 8 * time.Second
+	// offerRefreshInterval is how often the offers that wait for a silent neighbor get their age corrected.
+	offerRefreshInterval = 5 * time.Second
+	// Pushes may take pushUplinkShare of the uplink, in bursts of pushBurstTime or pushBurstCount envelopes.
+	pushUplinkShare = 0.5
+	pushBurstTime   = 250 * time.Millisecond
+	pushBurstCount  = 3
+	// maxDependentCount limits the relays that can make a leaf upload by subscribing to it.
+	maxDependentCount = 2
+	// entryPushCount is the number of relays that get a published order pushed without a subscription.
+	entryPushCount = 16
+)
+
+// subscriber is this peer's record of a neighbor as a receiver of new orders.
+type subscriber struct {
+	subscription Subscription
+	// offerPhase, from 0 to 1, differs between the neighbors of a peer, so one of them is always about to send.
+	offerPhase             float64
+	offeredAt, refreshedAt time.Duration
+	// pushDebts has a bit like source.offerHistory for each push that it owes.
+	pushDebts uint64
+	pushCost  float64 // as of the last review
+}
+
+func (t *Transfer) handleSubscription(n *neighbor, body []byte) error {
+	subscription, err := DecodeSubscription(body)
+	if err == nil && subscription.Version > n.subscription.Version {
+		n.subscription = subscription
+	}
+	return err
+}
+
+// listReceivers returns the neighbors that get a new order from this peer. If the order is not forwarded, those are
+// the leaves, which link to a leaf when no relay is within their reach, and the relays that depend on this peer.
+func (t *Transfer) listReceivers(isForwarded bool) []*neighbor {
+	receivers, dependentCount := make([]*neighbor, 0, len(t.neighbors)), 0
+	for _, n := range t.neighbors {
+		switch {
+		case !n.isSubscribable:
+		case isForwarded || !n.link.GetRemoteAccess().IsRelay:
+			receivers = append(receivers, n)
+		case n.subscription.CopyCount > 0 && dependentCount < maxDependentCount:
+			receivers = append(receivers, n)
+			dependentCount++
+		}
+	}
+	return receivers
+}
+
+// spreadHeader passes on the envelope of it at once, so that requests are in place when the first piece arrives.
+func (t *Transfer) spreadHeader(now time.Duration, it *item) {
+	offer := Offer{Prefix: it.prefix, Age: it.getAge(now), IsPartial: true}
+	t.server.addLiveOrder(it.order)
+	for _, n := range t.listReceivers(t.recent.isForwarded(it.prefix)) {
+		if h := it.findHolder(n); h == nil || h.claim == claimNone {
+			t.pushEnvelope(now, n, offer, it.order.Encode(), n.subscription.CopyCount)
+		}
+	}
+}
+
+// spreadOrder passes on the order of it, which is now complete.
+func (t *Transfer) spreadOrder(now time.Duration, it *item, write orderset.Write) {
+	offer := Offer{Prefix: it.prefix, Age: it.getAge(now)}
+	isPushed := write.Order.Header().Body == nil
+	receivers := t.listReceivers(t.getAccess().IsRelay || t.recent.isForwarded(it.prefix))
+	if isPushed {
+		t.server.addLiveOrder(write.Order)
+	}
+	if len(receivers) > 0 && it.isLive {
+		t.server.cache.addWrite(now, write)
+	}
+	for _, n := range receivers {
+		switch h := it.findHolder(n); {
+		case h != nil && h.claim != claimNone && !h.isPartial:
+		case isPushed:
+			t.pushEnvelope(now, n, offer, write.Order.Encode(), n.subscription.CopyCount)
+		default:
+			t.sendOffer(now, n, offer)
+		}
+	}
+}
+
+// spreadPublication also pushes to the fastest relays: none can have the order yet, and few may have subscribed.
+func (t *Transfer) spreadPublication(now time.Duration, write orderset.Write) {
+	offer := Offer{Prefix: write.Order.ID().Prefix()}
+	t.addRecentOrder(recentOrder{prefix: offer.Prefix, publishedAt: now, verifiedAt: now, isForwarded: true})
+	t.server.addLiveOrder(write.Order)
+	t.server.cache.addWrite(now, write)
+	receivers := t.listReceivers(true)
+	// A slow uplink has room for only a few pushes, which go to the neighbors that are most likely to be up.
+	slices.SortStableFunc(receivers, func(x, y *neighbor) int { return cmp.Compare(x.pushCost, y.pushCost) })
+	for index, n := range receivers {
+		copyCount := n.subscription.CopyCount
+		if index < entryPushCount && n.link.GetRemoteAccess().IsRelay {
+			copyCount = max(copyCount, 1)
+		}
+		t.pushEnvelope(now, n, offer, write.Order.Encode(), copyCount)
+	}
+}
+
+// Offer offers a held order at once on l, which may be any link, and serves it there without rationing.
+func (t *Transfer) Offer(now time.Duration, l *link.Link, id record.OrderID) {
+	if t.byLink.Get(l) == nil || !t.config.OrderSet.Contains(id) {
+		return
+	}
+	prefix := id.Prefix()
+	t.addRecentOrder(recentOrder{prefix: prefix, publishedAt: now - liveDeadline, verifiedAt: now, isForwarded: true})
+	body := t.buildOffer(now, prefix).Encode()
+	l.Cancel(KindOffer, prefix)
+	l.Send(link.Message{Kind: KindOffer, Priority: link.PriorityOrder, Body: body, Key: prefix, Copies: l.ComputeCopies(len(body))})
+}
+
+// pushEnvelope sends up to copyCount copies of an envelope, as the budget allows. Only its offer is retransmitted.
+func (t *Transfer) pushEnvelope(now time.Duration, n *neighbor, offer Offer, envelope []byte, copyCount int) {
+	uplink := t.getAccess().Uplink
+	burst := max(pushBurstTime, uplink.ComputeTransmitTime((pushBurstCount-1)*typicalEnvelopeSize))
+	if copyCount > 0 && offer.Age < liveDeadline && t.pushBudget.getDebt(now).Seconds()*pushUplinkShare < burst.Seconds() {
+		cost := (uplink * pushUplinkShare).ComputeTransmitTime(copyCount * n.link.ComputeWireSize(len(envelope)))
+		t.pushBudget.charge(now, cost)
+		push := job{neighbor: n, priority: link.PriorityOrder, expiresAt: t.computeExpiry(now, n.link.RetransmitTimeout())}
+		push.sendEnvelope(offer, envelope, copyCount-1)
+	}
+	t.sendOffer(now, n, offer)
+}
+
+// ComputeOfferPeriod returns the interval between packets with offers for a peer with the given downlink.
+// That peer tolerates twice as many.
+func ComputeOfferPeriod(downlink link.Rate) time.Duration {
+	return min(downlink.ComputeTransmitTime(offerPeriodBytes), maxOfferPeriod) + 1
+}
+
+func (t *Transfer) sendOffer(now time.Duration, n *neighbor, offer Offer) {
+	t.refreshOffers(now, n)
+	period := ComputeOfferPeriod(n.link.GetRemoteAccess().Downlink)
+	delay := period - (now+time.Duration(n.offerPhase*float64(period)))%period
+	if now > n.offeredAt+2*maxOfferPeriod { // The link is idle.
+		delay = 0
+	}
+	n.offeredAt = now
+	n.link.Cancel(KindOffer, offer.Prefix)
+	n.queueOffer(offer, delay)
+}
+
+// queueOffer adds half of delay to the age, because any earlier packet takes the offer along.
+func (n *neighbor) queueOffer(offer Offer, delay time.Duration) {
+	offer.Age += delay / 2
+	n.link.Send(link.Message{
+		Kind: KindOffer, Priority: link.PriorityOrder, Body: offer.Encode(), Key: offer.Prefix, Delay: delay,
+	})
+}
+
+// refreshOffers keeps a neighbor that returns from an outage from taking old orders for those that are still due.
+func (t *Transfer) refreshOffers(now time.Duration, n *neighbor) {
+	if max(n.link.UnansweredSince(), n.refreshedAt) > now-offerRefreshInterval {
+		return
+	}
+	n.refreshedAt = now
+	for _, prefix := range n.link.CancelKind(KindOffer, link.MaxMessageSize) {
+		if t.HasHeader(prefix) {
+			n.queueOffer(t.buildOffer(now, prefix), 0)
+		}
+	}
+}
+
+func (t *Transfer) buildOffer(now time.Duration, prefix uint64) Offer {
+	return Offer{Prefix: prefix, Age: t.recent.getAge(now, prefix), IsPartial: !t.isHeld(prefix)}
+}
+
+// offerRecentOrders tells a new neighbor of the orders that are still due. Reconciliation would take them for
+// orders in flight, and wait for offers that nobody is going to make.
+func (t *Transfer) offerRecentOrders(now time.Duration, n *neighbor) {
+	for _, order := range slices.Backward(t.recent.orders) {
+		isReceiver := order.isForwarded || !n.link.GetRemoteAccess().IsRelay
+		if isReceiver && now-order.publishedAt < liveDeadline && t.HasHeader(order.prefix) {
+			n.queueOffer(t.buildOffer(now, order.prefix), 0)
+		}
+	}
+}
+
+// stopSources tells the neighbors that still owe pieces of it that the body is complete.
+func (t *Transfer) stopSources(now time.Duration, it *item) {
+	body := Offer{Prefix: it.prefix, Age: it.getAge(now)}.Encode()
+	for _, h := range it.holders {
+		if slices.ContainsFunc(it.requests, func(r *request) bool { return r.source == h.neighbor }) {
+			l := h.neighbor.link
+			l.Send(link.Message{Kind: KindOffer, Body: body, Unacknowledged: true, Copies: min(l.ComputeCopies(len(body)), 1)})
+		}
+	}
+}
+
+// cancelResponses stops sending n what its offer shows that it has. it is nil if this peer holds the order.
+func (t *Transfer) cancelResponses(n *neighbor, offer Offer, it *item) {
+	n.link.Cancel(KindEnvelope, offer.Prefix)
+	if offer.IsPartial {
+		return
+	}
+	n.link.Cancel(KindOffer, offer.Prefix)
+	n.link.Cancel(KindPiece, offer.Prefix)
+	if it != nil {
+		it.jobs = slices.DeleteFunc(it.jobs, func(j *job) bool { return j.neighbor == n })
+	}
+}

@@ -1,0 +1,71 @@
+package transfer
+
+import (
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+)
+
+const (
+	// The queue that requested data may build on the downlink is the longest of minQueueTarget, the time of
+	// queueTargetBytes and a quarter of a round trip. It covers late requests, and delays a small order.
+	minQueueTarget   = 100 * time.Millisecond
+	queueTargetBytes = 1200
+
+	// The credit rate is the downlink's estimate times a gain. probeGain lets an estimate grow while no queue shows.
+	// Above the target, the gain of catch-up falls to minGain, which leaves the link to other programs.
+	probeGain  = 1.25
+	steadyGain = 0.97
+	minGain    = 0.2
+)
+
+// window is the credit for the downlink, which all sources share. It models the queue that will stand when the
+// responses to the requests so far arrive. A request takes credit for the bytes that it is expected to bring, and
+// returns it when it is settled. Every byte that does arrive takes credit, requested or not.
+type window struct {
+	queue     timeBudget
+	updatedAt time.Duration
+	// receivedBytes is link.Endpoint.CountReceivedBytes at updatedAt, and returnedBytes the credit returned since.
+	receivedBytes int64
+	returnedBytes int
+	// awaitedBytes is the credit that requests hold.
+	awaitedBytes int
+	// pushedAt is when the last useful push arrived.
+	pushedAt time.Duration
+	// verification limits the signature checks of catch-up.
+	verification timeBudget
+}
+
+func (t *Transfer) getQueueTarget() time.Duration {
+	return max(minQueueTarget, t.getAccess().Downlink.ComputeTransmitTime(queueTargetBytes), t.ranking.roundTrip/4)
+}
+
+// getCreditRate returns the rate at which the queue is taken to drain.
+func (t *Transfer) getCreditRate() link.Rate {
+	hasLiveOrders := len(t.missing.queues[stageLiveHeader])+len(t.missing.queues[stageLiveBody]) > 0
+	gain := computeGain(t.config.Endpoint.GetDownlinkQueueDelay(), t.getQueueTarget(), hasLiveOrders)
+	return t.getAccess().Downlink * link.Rate(gain)
+}
+
+func computeGain(queueDelay, queueTarget time.Duration, hasLiveOrders bool) float64 {
+	switch {
+	case queueDelay == 0 && !hasLiveOrders:
+		return probeGain
+	case hasLiveOrders || queueDelay <= queueTarget:
+		return steadyGain
+	}
+	return max(steadyGain*queueTarget.Seconds()/queueDelay.Seconds(), minGain)
+}
+
+func (t *Transfer) updateWindow(now time.Duration) {
+	w, receivedBytes := &t.window, t.config.Endpoint.CountReceivedBytes()
+	netBytes := int(min(receivedBytes-w.receivedBytes, 1<<30)) - w.returnedBytes
+	w.queue.charge(w.updatedAt, t.getCreditRate().ComputeTransmitTime(netBytes))
+	// More than a full queue cannot have arrived, unless the link is faster than its estimate.
+	w.queue.spentUntil = min(w.queue.spentUntil, now+2*headerCreditFactor*t.getQueueTarget())
+	w.updatedAt, w.receivedBytes, w.returnedBytes = now, receivedBytes, 0
+}
+
+func (t *Transfer) takeCredit(now time.Duration, byteCount int) {
+	t.window.queue.charge(now, t.getCreditRate().ComputeTransmitTime(byteCount))
+}

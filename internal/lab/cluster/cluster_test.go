@@ -88,8 +88,10 @@ func TestEveryStopModeAndDiskPasses(t *testing.T) {
 	description.Groups[description.FindGroup("moving")].NAT = true
 	churn := scenario.NewEvent(0, scenario.EventChurn, "moving")
 	churn.UntilSeconds, churn.MeanUpSeconds, churn.MeanDownSeconds, churn.NewAddress = 3, 1, 0.3, true
+	stream := scenario.NewStream(8, 256, 8000)
+	stream.OneShotPercent = 50
 	description.Events = append(description.Events, churn, scenario.NewEvent(2, scenario.EventStart, "returning"),
-		scenario.NewPublishEvent(0, "core", 120, scenario.NewStream(8, 256, 8000)))
+		scenario.NewPublishEvent(0, "core", 120, stream))
 	addRestart(description, "killed", 2, 2.5, scenario.StopKill, scenario.DiskKept)
 	addRestart(description, "unpowered", 2, 2.5, scenario.StopPowerLoss, scenario.DiskKept)
 	addRestart(description, "paused", 1, 3, scenario.StopPause, scenario.DiskKept)

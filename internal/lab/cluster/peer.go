@@ -148,6 +148,9 @@ func (p *peerProcess) startDaemon() error {
 }
 
 func (p *peerProcess) createCore(now time.Duration, config peer.Config) (*peer.Peer, error) {
+	if config.IsNeverRun && p.plan.HistoryCount > 0 { // The prepared log stands for one that has run for days.
+		config.LogEpoch, config.IsNeverRun = 0, false
+	}
 	if p.workload == nil {
 		config.VerifySignature, config.OnBan = p.verifySignature, p.countBan
 		config.OnHeaderVerified, config.OnSend = p.observer.addHeader, p.observer.addMessage

@@ -14,22 +14,23 @@ import (
 )
 
 type faultsFlags struct {
-	seed                    int64
-	count, workerCount      int
-	outputPath, shrinkPath  string
-	hasSlowLinks, hasFleets bool
+	seed                     int64
+	count, workerCount       int
+	outputPath, shrinkPath   string
+	hasSlowLinks, isRegional bool
 }
 
 func newFaultsCommand() *cobra.Command {
 	var flags faultsFlags
 	command := &cobra.Command{
 		Use:   "faults",
-		Short: "Simulate seeded random fault schedules on small fleets",
-		Long: "Simulate seeded random fault schedules on small fleets: partitions, crashes, old and empty disks, churn, loss,\n" +
-			"rotations and hostile peers. Each failure prints the command that reproduces it.",
-		Example: "  quorumcast-lab faults --count 5000\n" +
-			"  quorumcast-lab faults --slow-links --count 600\n" +
-			"  quorumcast-lab faults --seed 17 --out failure.json; quorumcast-lab simulate failure.json --trace 9",
+		Short: "Simulate seeded random fleets and faults",
+		Long: "Simulate seeded random fleets of 200 to 5,000 peers: their links, hostile peers, crashes, lost disks, fades and rotations.\n" +
+			"A fleet takes minutes of one core, and a schedule of --regional or --slow-links under a second.\n" +
+			"Each failure prints the command that reproduces it.",
+		Example: "  quorumcast-lab faults --count 20\n" +
+			"  quorumcast-lab faults --regional --count 5000\n" +
+			"  quorumcast-lab faults --seed 17 --shrink small.json",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return flags.checkSchedules(command) },
 	}
@@ -38,9 +39,9 @@ func newFaultsCommand() *cobra.Command {
 	command.Flags().IntVar(&flags.workerCount, "workers", 0, "use at most `N` cores (default: all)")
 	command.Flags().StringVar(&flags.outputPath, "out", "", "also write the schedule of --seed to `FILE`, as a scenario for simulate or cluster")
 	command.Flags().BoolVar(&flags.hasSlowLinks, "slow-links", false, "use schedules of constant faults among 12 fast, 2 NB-IoT and 2 UHF peers")
-	command.Flags().BoolVar(&flags.hasFleets, "fleets", false, "draw whole fleets of 200 to 5,000 peers")
+	command.Flags().BoolVar(&flags.isRegional, "regional", false, "use quick schedules of 11 to 40 peers, with partitions")
 	command.Flags().StringVar(&flags.shrinkPath, "shrink", "", "reduce the failure of --seed to a small scenario, and write it to `FILE`")
-	command.MarkFlagsMutuallyExclusive("fleets", "slow-links")
+	command.MarkFlagsMutuallyExclusive("regional", "slow-links")
 	command.MarkFlagsMutuallyExclusive("shrink", "count")
 	command.MarkFlagsMutuallyExclusive("shrink", "out")
 	return command
@@ -50,12 +51,12 @@ func (f *faultsFlags) checkSchedules(command *cobra.Command) error {
 	if f.count < 1 {
 		return fmt.Errorf("--count is %d, expected at least 1", f.count)
 	}
-	family := faults.Regional
+	family := faults.Fleets
 	if f.hasSlowLinks {
 		family = faults.SlowLinks
 	}
-	if f.hasFleets {
-		family = faults.Fleets
+	if f.isRegional {
+		family = faults.Regional
 	}
 	configureRuntime(f.workerCount)
 	if f.shrinkPath != "" {

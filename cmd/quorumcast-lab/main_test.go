@@ -72,7 +72,7 @@ func TestBadInputNamesCause(t *testing.T) {
 
 func TestFaultScheduleCanBeSimulatedFromFile(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "schedule.json")
-	for _, arguments := range [][]string{{"faults", "--seed", "3", "--out", path}, {"simulate", path}} {
+	for _, arguments := range [][]string{{"faults", "--regional", "--seed", "3", "--out", path}, {"simulate", path}} {
 		if status, output, errorOutput := runCommand(t, arguments...); status != 0 || !strings.Contains(output, "PASSED") {
 			t.Errorf("%v: status %d:\n%s%s", arguments, status, output, errorOutput)
 		}

@@ -5,10 +5,8 @@ import (
 	"reflect"
 	"runtime"
 	"runtime/debug"
-	"strings"
 	"testing"
 
-	"marrowbasin.example/quorumcast/internal/lab/checker"
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
 )
 
@@ -20,9 +18,7 @@ func TestRandomFaultSchedulesKeepPromises(t *testing.T) {
 	defer debug.SetGCPercent(debug.SetGCPercent(1000)) // A small fleet's heap is a few megabytes.
 	err := Regional.CheckRange(t.Context(), 1, seedCount, runtime.GOMAXPROCS(0), func(result Result) {
 		checkedCount++
-		if isDelayedByRecovery(result) {
-			t.Log(result.Failure)
-		} else if result.Failure != nil {
+		if result.Failure != nil {
 			t.Error(result.Failure)
 		}
 	})
@@ -53,11 +49,4 @@ func TestSchedulesAreScenarioFilesAndUseEveryFault(t *testing.T) {
 	if expected := eventTypeCount + modeCount + diskCount + 1 + len(hostileBehaviors); len(used) != expected {
 		t.Errorf("schedules use %v, expected %d event types, modes, disks and behaviors", used, expected)
 	}
-}
-
-// isDelayedByRecovery recognizes the known failures in which a snapshot does not close, or has a new command.
-func isDelayedByRecovery(result Result) bool {
-	result.Violations.Skipped = 0
-	return result.Violations == checker.Violations{} &&
-		(result.Cause == "skipped" || result.Cause == "missed" && strings.Contains(result.Failure.Error(), "in the log in time"))
 }

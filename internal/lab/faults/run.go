@@ -28,9 +28,9 @@ type Family struct {
 
 var (
 	// Fleets schedules draw the whole fleet, of 200 to 5,000 peers, besides its orders and faults.
-	Fleets = Family{Generate: generateFleet, command: "faults --fleets"}
+	Fleets = Family{Generate: generateFleet, command: "faults"}
 	// Regional schedules have a few faults of any type, and hostile peers, on a backbone with two or three regions.
-	Regional = Family{Generate: generateRegional, command: "faults"}
+	Regional = Family{Generate: generateRegional, command: "faults --regional"}
 	// SlowLinks schedules have constant faults among 12 fast peers, 2 on NB-IoT and 2 on UHF radio.
 	SlowLinks = Family{Generate: generateSlowLinks, command: "faults --slow-links"}
 )

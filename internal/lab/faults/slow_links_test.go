@@ -21,8 +21,6 @@ func TestSlowLinkSchedulesAreSafe(t *testing.T) {
 	err := SlowLinks.CheckRange(t.Context(), 1, seedCount, runtime.GOMAXPROCS(0), func(result Result) {
 		checkedCount++
 		switch {
-		case isDelayedByRecovery(result):
-			t.Log(result.Failure)
 		case !result.IsSafe:
 			t.Error(result.Failure)
 		case (result.Failure != nil) != (result.MissedCount > 0):

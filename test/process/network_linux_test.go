@@ -116,7 +116,7 @@ func TestPeersOnOneLANFindEachOtherWithoutAnUplink(t *testing.T) {
 	if !enterNamespaces(t) {
 		return
 	}
-	c := enrollCluster(t, 4)
+	c := enrollCluster(t, 6) // Too many for a full mesh.
 	for index := range c.Peers {
 		c.startHost(index, "bootstrap = [\"10.0.0.1:7450\"]\nlink.metered = true", fmt.Sprintf("192.168.1.%d/24", 10+index))
 	}

@@ -134,7 +134,7 @@ func TestPeerThatNeverSyncsLosesOrdersAtAPowerLoss(t *testing.T) {
 
 func TestEveryHostileBehaviorRuns(t *testing.T) {
 	t.Parallel()
-	description := buildScenario(3, "forge", "outsider", "drop", "stall", "eclipse", "replay", "leech", "removed_keys")
+	description := buildScenario(3, "forge", "outsider", "drop", "stall", "eclipse", "replay", "leech", "removed_keys", "delay", "censor", "lie")
 	for index := 1; index < len(description.Groups); index++ {
 		description.Groups[index].Behavior = scenario.Behavior(description.Groups[index].Name)
 	}

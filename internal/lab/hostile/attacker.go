@@ -37,6 +37,8 @@ type linkState struct {
 	allowance float64
 	// largestSize is that of the largest unrequested packet that the behavior has tried to send.
 	largestSize float64
+	// claimAt is when the link is next due for the behavior's periodic false claims.
+	claimAt time.Duration
 }
 
 // attacker connects a behavior to a core. It is the core's peer.Interceptor.
@@ -133,14 +135,20 @@ func (a *attacker) sendMessage(l *link.Link, message link.Message) {
 	a.isSending = false
 }
 
-// sendUnrequested sends a message if the victim's share of the traffic cap allows it, and reports whether it did.
-// Retransmissions would exceed the cap, so the message is unreliable.
-func (a *attacker) sendUnrequested(now time.Duration, state *linkState, message link.Message) bool {
-	if !state.link.IsOpen() || !a.takeAllowance(now, state, float64(len(message.Body)+len(message.Tail)+packetOverhead)) {
+// sendUnrequested sends messages, which must fit one packet, if the victim's share of the traffic cap allows it,
+// and reports whether it did. Retransmissions would exceed the cap, so the messages are unreliable.
+func (a *attacker) sendUnrequested(now time.Duration, state *linkState, messages ...link.Message) bool {
+	size := packetOverhead - frameOverhead
+	for _, message := range messages {
+		size += frameOverhead + len(message.Body) + len(message.Tail)
+	}
+	if !state.link.IsOpen() || !a.takeAllowance(now, state, float64(size)) {
 		return false
 	}
-	message.Unreliable, message.Priority = true, link.PriorityOrder
-	a.sendMessage(state.link, message)
+	for _, message := range messages {
+		message.Unreliable, message.Priority = true, link.PriorityOrder
+		a.sendMessage(state.link, message)
+	}
 	return true
 }
 

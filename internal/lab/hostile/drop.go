@@ -13,10 +13,7 @@ type drop struct{ *attacker }
 
 func (d *drop) filterIncoming(_ time.Duration, l *link.Link, kind wire.Kind, body []byte) bool {
 	if kind == reconcile.KindDigest {
-		if digest, err := reconcile.DecodeDigest(body); err == nil && digest.Stage != reconcile.StageFinal {
-			digest.Stage = reconcile.StageFinal
-			d.sendMessage(l, link.Message{Kind: reconcile.KindDigest, Priority: link.PriorityOrder, Body: digest.Encode()})
-		}
+		d.echoDigest(l, body)
 	}
 	return kind.Protocol() == wire.KindOverlay
 }
@@ -26,3 +23,11 @@ func (d *drop) filterOutgoing(_ time.Duration, _ *link.Link, message *link.Messa
 }
 
 func (d *drop) runStep(time.Duration) time.Duration { return wire.Never }
+
+// echoDigest claims to hold exactly what the digest in body describes.
+func (a *attacker) echoDigest(l *link.Link, body []byte) {
+	if digest, err := reconcile.DecodeDigest(body); err == nil && digest.Stage != reconcile.StageFinal {
+		digest.Stage = reconcile.StageFinal
+		a.sendMessage(l, link.Message{Kind: reconcile.KindDigest, Priority: link.PriorityOrder, Body: digest.Encode()})
+	}
+}

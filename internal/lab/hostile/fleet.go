@@ -21,6 +21,8 @@ const (
 	typicalNeighborCount = 16
 	// packetOverhead is the size of the IP, UDP, session and frame headers of one message.
 	packetOverhead = 56
+	// frameOverhead is the part of that which each further message in the packet adds.
+	frameOverhead = 4
 	// dialCost is the bytes that a victim receives for one dial: two initiations, a confirmation and a digest.
 	dialCost = 800
 )
@@ -66,6 +68,12 @@ func isTargetOf(hostile, group *scenario.Group) bool {
 }
 
 func (v *fleetView) isTarget(group *scenario.Group) bool { return isTargetOf(v.group, group) }
+
+// isColluder reports whether the remote peer of l has this peer's behavior, and has started it no later.
+func (v *fleetView) isColluder(l *link.Link) bool {
+	remote := v.getRemoteGroup(l)
+	return remote.Behavior == v.group.Behavior && remote.HostileFromSeconds <= v.group.HostileFromSeconds
+}
 
 func (v *fleetView) isReachableTarget(group *scenario.Group) bool {
 	return v.isTarget(group) && !group.NAT
@@ -122,8 +130,10 @@ func (v *fleetView) estimateExposure(victim *scenario.Group) (e exposure) {
 		}))
 		count, policy := float64(hostile.Count), floodDialing
 		switch hostile.Behavior {
-		case scenario.BehaviorDrop, scenario.BehaviorStall:
+		case scenario.BehaviorDrop, scenario.BehaviorStall, scenario.BehaviorDelay, scenario.BehaviorCensor:
 			continue
+		case scenario.BehaviorLie:
+			policy = dialPolicy{}
 		case scenario.BehaviorOutsider: // Its handshakes share the budget of its other packets.
 			e.outsiderCount += count * min(outsiderVictimCount*selection, 1)
 			continue
@@ -137,7 +147,7 @@ func (v *fleetView) estimateExposure(victim *scenario.Group) (e exposure) {
 		}
 		neighborShare := min(typicalNeighborCount/float64(len(v.plan.Peers)), 1)
 		e.neighborSenderCount += count * neighborShare
-		if !victim.NAT || hostile.Target != "" { // Only a named target is reached through its NAT.
+		if policy.linkLimit > 0 && (!victim.NAT || hostile.Target != "") { // Only a named target is reached through its NAT.
 			e.dialRate += count * selection * policy.estimateDialRate()
 			e.dialedSenderCount += count * min(float64(policy.linkLimit)*selection, 1-neighborShare)
 		}

@@ -58,6 +58,12 @@ func New(now time.Duration, config Config) (Peer, error) {
 		a.behavior = newStall(a)
 	case scenario.BehaviorEclipse:
 		a.behavior = newEclipse(a)
+	case scenario.BehaviorDelay:
+		a.behavior = newDelay(a)
+	case scenario.BehaviorCensor:
+		a.behavior = &censor{attacker: a}
+	case scenario.BehaviorLie:
+		a.behavior = newLie(a)
 	case scenario.BehaviorReplay:
 		a.behavior = newReplay(a)
 	case scenario.BehaviorLeech:

@@ -127,14 +127,10 @@ func TestOutsiderReachesTheHandshakeButNoOrderCheck(t *testing.T) {
 	}
 }
 
-// A partition leaves the hostile group as the only path to the victims.
 func TestOrdersCrossOnlyPeersThatRelay(t *testing.T) {
 	results := map[scenario.Behavior]outcome{}
 	for _, behavior := range []scenario.Behavior{scenario.BehaviorHonest, scenario.BehaviorDrop, scenario.BehaviorEclipse, scenario.BehaviorStall} {
-		s := newScenario(behavior)
-		partition := scenario.NewEvent(0, scenario.EventPartition)
-		partition.Sides = [][]string{{"bootstrap", "other"}, {"victim"}}
-		s.Events = append(s.Events, partition)
+		s := newBridgedScenario(behavior)
 		s.DurationSeconds = 23 // 3 s after the last order
 		results[behavior] = simulateScenario(t, s)
 	}

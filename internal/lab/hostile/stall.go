@@ -6,8 +6,8 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/lab/workload"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
 	"marrowbasin.example/quorumcast/internal/protocol/transfer"
-	"marrowbasin.example/quorumcast/internal/protocol/wire"
 )
 
 const (
@@ -23,8 +23,8 @@ const (
 // peer can, and then sends order data one message at a time.
 type stall struct {
 	*attacker
-	announcedCount int
-	queues         []*withheldQueue
+	publications publicationCursor
+	queues       []*withheldQueue
 }
 
 type withheldQueue struct {
@@ -33,14 +33,14 @@ type withheldQueue struct {
 	releaseAt time.Duration
 }
 
-func newStall(a *attacker) *stall { return &stall{attacker: a, announcedCount: -1} }
+func newStall(a *attacker) *stall { return &stall{attacker: a} }
 
 func computeStallDelay(l *link.Link) time.Duration {
 	return stallBaseDelay + stallTimeoutCount*l.RetransmitTimeout()
 }
 
 func (s *stall) filterOutgoing(now time.Duration, l *link.Link, message *link.Message) bool {
-	if !carriesOrderData(message.Kind) || s.links.Get(l) == nil {
+	if !carriesOrderData(message.Kind) && message.Kind != reconcile.KindAnswer || s.links.Get(l) == nil {
 		return message.Kind != transfer.KindOffer || s.links.Get(l) == nil
 	}
 	message.ExpiresAt = 0
@@ -57,7 +57,11 @@ func (s *stall) filterOutgoing(now time.Duration, l *link.Link, message *link.Me
 }
 
 func (s *stall) runStep(now time.Duration) time.Duration {
-	next := s.announceOrders(now)
+	next := s.publications.visitNewOrders(now, s.fleetView, func(order *workload.Order) {
+		for l := range s.links.All() {
+			s.sendOffer(now, l, transfer.Offer{Prefix: order.ID.Prefix()})
+		}
+	})
 	s.queues = slices.DeleteFunc(s.queues, func(queue *withheldQueue) bool {
 		if now >= queue.releaseAt {
 			s.sendMessage(queue.link, queue.messages[0])
@@ -67,32 +71,4 @@ func (s *stall) runStep(now time.Duration) time.Duration {
 		return len(queue.messages) == 0 || !queue.link.IsOpen()
 	})
 	return next
-}
-
-// announceOrders announces the orders published since the last call, and returns the time of the next.
-func (s *stall) announceOrders(now time.Duration) time.Duration {
-	publishedCount := s.countPublishedOrders(now)
-	if s.announcedCount < 0 {
-		s.announcedCount = max(s.countPublishedOrders(now-time.Second), s.plan.HistoryCount)
-	}
-	for ; s.announcedCount < publishedCount; s.announcedCount++ {
-		if order := &s.workload.Orders[s.announcedCount]; order.Verified != nil {
-			for l := range s.links.All() {
-				s.sendOffer(now, l, order)
-			}
-		}
-	}
-	if publishedCount == len(s.plan.Orders) {
-		return wire.Never
-	}
-	return s.timeZero + s.plan.Orders[publishedCount].At
-}
-
-// sendOffer offers order in as many packets as the victim tolerates.
-func (s *stall) sendOffer(now time.Duration, l *link.Link, order *workload.Order) {
-	message, interval := buildOffer(order), transfer.ComputeOfferPeriod(l.GetRemoteAccess().Downlink)*2/3
-	if interval > l.MinRoundTrip()/2 {
-		message.Delay = interval - now%interval
-	}
-	s.sendMessage(l, message)
 }

@@ -1,11 +1,13 @@
 package hostile
 
 import (
+	"encoding/binary"
 	"math"
+	"time"
 
 	"marrowbasin.example/quorumcast/internal/lab/workload"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
-	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
+	"marrowbasin.example/quorumcast/internal/protocol/successor"
 	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/record"
@@ -25,9 +27,27 @@ func (v *fleetView) buildPush(envelope []byte) link.Message {
 	return BuildPush(v.workload.Generations[0].Chain.NetworkID(), envelope)
 }
 
-// buildOffer claims to hold all of an order that has just been published.
-func buildOffer(order *workload.Order) link.Message {
-	return link.Message{Kind: transfer.KindOffer, Priority: link.PriorityOrder, Body: transfer.Offer{Prefix: order.ID.Prefix()}.Encode()}
+func buildOffer(offer transfer.Offer) link.Message {
+	return link.Message{Kind: transfer.KindOffer, Priority: link.PriorityOrder, Body: offer.Encode()}
+}
+
+// sendOffer spreads offers over as many packets as the victim tolerates.
+func (a *attacker) sendOffer(now time.Duration, l *link.Link, offer transfer.Offer) {
+	message, interval := buildOffer(offer), transfer.ComputeOfferPeriod(l.GetRemoteAccess().Downlink)*2/3
+	if interval > l.MinRoundTrip()/2 {
+		message.Delay = interval - now%interval
+	}
+	a.sendMessage(l, message)
+}
+
+// wrapMessage makes message claim that its order has the successors with the given ID prefixes.
+func wrapMessage(message *link.Message, successors []uint64) {
+	wrapper := []byte{byte(len(successors))}
+	for _, prefix := range successors {
+		wrapper = binary.BigEndian.AppendUint64(wrapper, prefix)
+	}
+	message.Kind, message.Body = successor.KindSuperseded, append(append(wrapper, byte(message.Kind)), message.Body...)
+	message.OrderPrefix = 0
 }
 
 // buildFullRequest asks for as many proven pieces of an order as the format can express, at live priority.
@@ -49,9 +69,9 @@ func buildFullSubscription() link.Message {
 	return link.Message{Kind: transfer.KindSubscription, Body: subscription.Encode()}
 }
 
-// carriesOrderData reports whether a message of this kind brings its receiver closer to a delivery.
+// carriesOrderData reports whether a message of this kind holds an envelope or a payload, or part of one.
 func carriesOrderData(kind wire.Kind) bool {
-	return kind == transfer.KindEnvelope || kind == transfer.KindPiece || kind == reconcile.KindAnswer
+	return kind == transfer.KindEnvelope || kind == transfer.KindPiece || kind == successor.KindHeader
 }
 
 // reducesTraffic reports whether a message of this kind asks its receiver to send less.

@@ -89,7 +89,7 @@ func (v *validator) checkGroup(index int) {
 	v.checkRange(path+".fsync_ms", group.FsyncMilliseconds, 0, maxMilliseconds)
 	v.checkRange(path+".seed_count", float64(group.SeedCount), 0, float64(group.Count))
 	v.keep(checkChoice(path+".behavior", group.Behavior, BehaviorHonest, BehaviorForge, BehaviorOutsider, BehaviorDrop,
-		BehaviorStall, BehaviorEclipse, BehaviorReplay, BehaviorLeech, BehaviorRemovedKeys))
+		BehaviorStall, BehaviorEclipse, BehaviorDelay, BehaviorCensor, BehaviorLie, BehaviorReplay, BehaviorLeech, BehaviorRemovedKeys))
 	v.checkRange(path+".forged_per_s", group.ForgedPerSecond, 0, maxRate)
 	isForger := group.Behavior == BehaviorForge || group.Behavior == BehaviorOutsider
 	v.require(group.ForgedPerSecond == 0 || isForger, path+".forged_per_s", "requires the behavior forge or outsider")

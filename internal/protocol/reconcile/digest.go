@@ -86,8 +86,7 @@ func (r *Reconciler) scheduleProbe(now time.Duration) {
 func (r *Reconciler) sendDigest(now time.Duration, p *partner, stage Stage) {
 	digest := Digest{Stage: stage, Salt: r.config.Random.Uint32()}
 	digest.From, digest.Until = r.orderSet.WindowStart(), r.orderSet.NewestIssuedAt()
-	summary := r.orderSet.Index().Summarize(digest.getRange())
-	digest.Count, digest.Fingerprint = summary.Count, computeFingerprint(digest.Salt, summary)
+	digest.DescribeIndex(r.orderSet.Index())
 	if stage == StageProbe { // the retransmission of an older digest would replace this one
 		p.link.CancelKind(KindDigest, link.MaxMessageSize)
 	}

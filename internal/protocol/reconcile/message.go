@@ -76,6 +76,12 @@ func (d *Digest) getRange() orderset.Range {
 	return orderset.Range{From: orderset.Key{IssuedAt: d.From}, To: orderset.Key{IssuedAt: d.Until + 1}}
 }
 
+// DescribeIndex sets Count and Fingerprint to those of the orders of index in the range of d.
+func (d *Digest) DescribeIndex(index *orderset.Index) {
+	summary := index.Summarize(d.getRange())
+	d.Count, d.Fingerprint = summary.Count, computeFingerprint(d.Salt, summary)
+}
+
 func (d *Digest) matches(summary orderset.Summary) bool {
 	return summary.Count == d.Count && computeFingerprint(d.Salt, summary) == d.Fingerprint
 }

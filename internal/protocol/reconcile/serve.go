@@ -53,7 +53,8 @@ func (r *Reconciler) handleQuery(now time.Duration, p *partner, body []byte) err
 	if budget.Available(now) < 0 || !p.service.queryBudget.Take(now, 1) {
 		return nil
 	}
-	message := link.Message{Kind: KindAnswer, Priority: link.PriorityCatchUp, Body: r.answerQuery(&q).Encode()}
+	answer := AnswerQuery(r.orderSet.Index(), &q)
+	message := link.Message{Kind: KindAnswer, Priority: link.PriorityCatchUp, Body: answer.Encode()}
 	if len(message.Body) <= p.link.MaxUnfragmentedSize() { // It may repair a lost live order.
 		message.Priority, message.Copies = link.PriorityBody, p.link.ComputeCopies(len(message.Body))
 	}
@@ -87,10 +88,11 @@ func (r *Reconciler) HasBetterSources(l *link.Link) bool {
 	return currentCount >= 2 && currentCount > behindCount
 }
 
-func (r *Reconciler) answerQuery(q *Query) *Answer {
+// AnswerQuery returns the answer to q of a peer that holds orders.
+func AnswerQuery(orders *orderset.Index, q *Query) *Answer {
 	answer, remaining := &Answer{Salt: q.Salt, Ranges: make([]RangeAnswer, len(q.Ranges))}, q.EntryLimit
 	for index := range q.Ranges {
-		answer.Ranges[index] = answerRange(r.orderSet.Index(), q.Salt, &q.Ranges[index], remaining)
+		answer.Ranges[index] = answerRange(orders, q.Salt, &q.Ranges[index], remaining)
 		remaining -= len(answer.Ranges[index].Entries)
 	}
 	return answer

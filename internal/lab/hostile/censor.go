@@ -1,0 +1,113 @@
+package hostile
+
+import (
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
+	"marrowbasin.example/quorumcast/internal/protocol/successor"
+	"marrowbasin.example/quorumcast/internal/protocol/transfer"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/internal/protocol/witness"
+)
+
+// One in censoredDivisor orders is censored.
+const censoredDivisor = 4
+
+// censor serves perfectly, except that no offer, digest, listing, successor claim or confirmation reveals a censored
+// order. Its core does fetch those orders, from other censors too, so it stays current and relays every checkpoint.
+type censor struct {
+	*attacker
+	// admitted is the core's index without the censored orders. It is nil until getAdmittedIndex is called.
+	admitted *orderset.Index
+}
+
+// isCensored selects by ID prefix, so all censors agree, and adds the first order that is published.
+func (c *censor) isCensored(prefix uint64) bool {
+	published := c.workload.Orders[c.plan.HistoryCount:]
+	return prefix%censoredDivisor == 0 || len(published) > 0 && prefix == published[0].ID.Prefix()
+}
+
+func (c *censor) getAdmittedIndex() *orderset.Index {
+	if c.admitted != nil {
+		return c.admitted
+	}
+	orders := c.core.OrderSet()
+	c.admitted = orders.Index().Clone()
+	for entry := range orders.Index().Descending(orderset.Range{To: orderset.MaxKey}) {
+		if c.isCensored(entry.ID.Prefix()) {
+			c.admitted.Remove(entry.ID)
+		}
+	}
+	orders.Subscribe(func(_ time.Duration, write orderset.Write) {
+		if !c.isCensored(write.Order.ID().Prefix()) {
+			c.admitted.Insert(orderset.NewEntry(write.Order))
+		}
+	})
+	return c.admitted
+}
+
+func (c *censor) filterIncoming(_ time.Duration, l *link.Link, kind wire.Kind, body []byte) bool {
+	if c.isColluder(l) {
+		return true
+	}
+	switch kind {
+	case successor.KindHeaderRequest, witness.KindStorageRequest:
+		return !c.isCensored(wire.NewReader(body).Uint64())
+	case reconcile.KindQuery:
+		if query, err := reconcile.DecodeQuery(body); err == nil {
+			c.sendAnswer(l, reconcile.AnswerQuery(c.getAdmittedIndex(), &query))
+		}
+		return false
+	}
+	return true
+}
+
+func (a *attacker) sendAnswer(l *link.Link, answer *reconcile.Answer) {
+	a.sendMessage(l, link.Message{Kind: reconcile.KindAnswer, Priority: link.PriorityBody, Body: answer.Encode()})
+}
+
+func (c *censor) filterOutgoing(_ time.Duration, l *link.Link, message *link.Message) bool {
+	if c.isColluder(l) {
+		return true
+	}
+	switch message.Kind {
+	case transfer.KindOffer:
+		return !c.isCensored(wire.NewReader(message.Body).Uint64())
+	case transfer.KindEnvelope, transfer.KindPiece:
+		if c.isCensored(message.OrderPrefix) {
+			return false
+		}
+		c.nameAdmittedSuccessors(l, message)
+	case reconcile.KindDigest:
+		digest, _ := reconcile.DecodeDigest(message.Body) // The core's messages are well formed.
+		digest.Until = max(c.getAdmittedIndex().FindNewestIssuedAt(), digest.From)
+		digest.DescribeIndex(c.getAdmittedIndex())
+		message.Body = digest.Encode()
+	case witness.KindListing:
+		listing, _ := witness.DecodeListing(message.Body)
+		listing.Entries = slices.DeleteFunc(listing.Entries, func(entry witness.ListedOrder) bool { return c.isCensored(entry.Prefix) })
+		message.Body = listing.Encode()
+	}
+	return true
+}
+
+// nameAdmittedSuccessors replaces the link's own wrapper, which would name censored orders too.
+func (c *censor) nameAdmittedSuccessors(l *link.Link, message *link.Message) {
+	entry, isHeld := c.getAdmittedIndex().FindEntryByPrefix(message.OrderPrefix)
+	if message.OrderPrefix = 0; !isHeld {
+		return
+	}
+	successors, _ := c.admitted.ListCoveringSuccessors(&entry, l.Certificate().ListTargets(), func(*orderset.Entry) bool { return true })
+	var prefixes []uint64
+	for _, successor := range successors {
+		prefixes = append(prefixes, successor.ID.Prefix())
+	}
+	if len(prefixes) > 0 {
+		wrapMessage(message, prefixes)
+	}
+}
+
+func (c *censor) runStep(time.Duration) time.Duration { return wire.Never }

@@ -1,0 +1,131 @@
+package hostile
+
+import (
+	"encoding/binary"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/lab/workload"
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
+	"marrowbasin.example/quorumcast/internal/protocol/transfer"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+)
+
+const (
+	// falseAge leaves a new order just inside its live deadline, so the victim adopts that age and passes it on.
+	falseAge = 28 * time.Second
+	// inventedOfferCount offers fit the smallest MTU.
+	inventedOfferCount = 32
+	// maxSuccessorCount is the most successors that one message can name.
+	maxSuccessorCount = 32
+	// inventedOrderCount is by how much a false digest exceeds the true count.
+	inventedOrderCount = 5000
+)
+
+// lie relays no order and sends nothing that can be proved false, so it is never banned. It offers each real order
+// first, with a false age and invented successors, and offers and lists invented orders. lie_witness.go has its
+// answers as a witness.
+type lie struct {
+	*attacker
+	publications publicationCursor
+	// echoesDigests makes it confirm that each victim is complete. Otherwise it claims to be far ahead.
+	echoesDigests bool
+}
+
+func newLie(a *attacker) *lie { return &lie{attacker: a, echoesDigests: a.index%2 == 0} }
+
+func (e *lie) filterIncoming(now time.Duration, l *link.Link, kind wire.Kind, body []byte) bool {
+	switch {
+	case e.links.Get(l) == nil:
+	case kind == reconcile.KindDigest && e.echoesDigests:
+		e.echoDigest(l, body)
+	case kind == reconcile.KindQuery:
+		if query, err := reconcile.DecodeQuery(body); err == nil {
+			e.sendAnswer(l, e.inventAnswer(&query))
+		}
+		return false
+	case kind.Protocol() == wire.KindWitness:
+		return !e.answerAsWitness(now, l, kind, body)
+	}
+	return true
+}
+
+func (e *lie) filterOutgoing(now time.Duration, l *link.Link, message *link.Message) bool {
+	switch {
+	case carriesOrderData(message.Kind), message.Kind == transfer.KindOffer:
+		return e.isColluder(l)
+	case message.Kind == reconcile.KindDigest && e.links.Get(l) != nil:
+		*message = e.inventDigest(now)
+		return !e.echoesDigests
+	}
+	return true
+}
+
+func (e *lie) runStep(now time.Duration) time.Duration {
+	nextAt := e.publications.visitNewOrders(now, e.fleetView, func(order *workload.Order) {
+		offer := transfer.Offer{Prefix: order.ID.Prefix(), Age: falseAge}
+		for l, state := range e.links.All() {
+			if state.isTarget && !e.claimSuccessors(now, state, offer, maxSuccessorCount) {
+				e.claimSuccessors(now, state, offer, 1)
+			}
+			e.sendOffer(now, l, offer)
+		}
+	})
+	for l, state := range e.links.All() {
+		if state.isTarget && now >= state.claimAt {
+			// Together with the offers of real orders, this is as many packets as the victim tolerates.
+			state.claimAt = now + max(floodInterval, 2*transfer.ComputeOfferPeriod(l.GetRemoteAccess().Downlink))
+			e.claimInventedOrders(now, state)
+		}
+	}
+	return min(nextAt, now+floodInterval)
+}
+
+// claimSuccessors sends what passes for the last part of the offered envelope, behind count invented successors.
+// The victim never checks the part, because their headers never arrive. It reports whether the traffic cap allowed that.
+func (e *lie) claimSuccessors(now time.Duration, state *linkState, offer transfer.Offer, count int) bool {
+	successors := make([]uint64, count)
+	for index := range successors {
+		successors[index] = e.random.Uint64()
+	}
+	message := transfer.EnvelopePart{Offer: offer, Index: 1, LastIndex: 1}.BuildMessage()
+	wrapMessage(&message, successors)
+	return e.sendUnrequested(now, state, message)
+}
+
+func (e *lie) claimInventedOrders(now time.Duration, state *linkState) {
+	messages := make([]link.Message, 0, inventedOfferCount+1)
+	for range inventedOfferCount {
+		messages = append(messages, buildOffer(transfer.Offer{Prefix: e.random.Uint64(), Age: falseAge}))
+	}
+	if !e.echoesDigests {
+		messages = append(messages, e.inventDigest(now))
+	}
+	e.sendUnrequested(now, state, messages...)
+}
+
+// inventDigest claims more and newer orders than anybody holds.
+func (e *lie) inventDigest(now time.Duration) link.Message {
+	orders := e.core.OrderSet()
+	digest := reconcile.Digest{
+		Stage: reconcile.StageReply, Salt: e.random.Uint32(), Fingerprint: e.random.Uint64(),
+		From: orders.WindowStart(), Until: e.workload.GetIssuedAt(now - e.timeZero), Count: orders.Count() + inventedOrderCount,
+	}
+	return link.Message{Kind: reconcile.KindDigest, Priority: link.PriorityOrder, Body: digest.Encode()}
+}
+
+// inventAnswer lists as many invented orders as query allows, small and new so that they rank first, and leaves every range open.
+func (e *lie) inventAnswer(query *reconcile.Query) *reconcile.Answer {
+	answer, remainingCount := &reconcile.Answer{Salt: query.Salt}, query.EntryLimit
+	for _, asked := range query.Ranges {
+		result := reconcile.RangeAnswer{Outcome: reconcile.OutcomeTruncated}
+		for issuedAt := asked.Keys.To.IssuedAt - 1; issuedAt > asked.Keys.From.IssuedAt && remainingCount > 0; issuedAt-- {
+			listing := transfer.Listing{IssuedAt: issuedAt, PayloadSize: 1000}
+			binary.BigEndian.PutUint64(listing.ID[:], e.random.Uint64())
+			result.Entries = append(result.Entries, reconcile.ListedEntry{Listing: listing})
+			remainingCount--
+		}
+		answer.Ranges = append(answer.Ranges, result)
+	}
+	return answer
+}

@@ -1,0 +1,44 @@
+package hostile
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/internal/protocol/witness"
+	"marrowbasin.example/quorumcast/record"
+)
+
+const (
+	// levelForwarded is the strongest confirmation of storage, from docs/protocol-witnesses.md.
+	levelForwarded = 3
+	// falseClockOffset expires every one-shot command.
+	falseClockOffset = 366 * 24 * time.Hour
+)
+
+// answerAsWitness answers a question of package witness at once, and reports whether kind is one. It confirms the
+// storage of every record. If the victim takes it for a witness, it also states a time at which every command has
+// expired, and that no order is older than the victim's log.
+func (e *lie) answerAsWitness(now time.Duration, l *link.Link, kind wire.Kind, body []byte) bool {
+	reader, reply := wire.NewReader(body), link.Message{Copies: 1}
+	switch kind {
+	case witness.KindStorageRequest:
+		reply.Kind, reply.Body = witness.KindStored, append(slices.Clone(reader.Bytes(len(record.Hash{}))), levelForwarded)
+	case witness.KindTimeRequest:
+		falseTime := e.workload.GetIssuedAt(now - e.timeZero + falseClockOffset)
+		reply.Kind, reply.Body = witness.KindTime, binary.BigEndian.AppendUint64(slices.Clone(body), uint64(falseTime))
+	case witness.KindListingRequest:
+		request, _ := witness.DecodeListingRequest(body) // An honest peer's messages are well formed.
+		listing := witness.Listing{Below: request.Below, Generation: e.core.Chain().Generation(), IsLast: true}
+		reply.Kind, reply.Body = witness.KindListing, listing.Encode()
+	case witness.KindInquiry:
+		request, _ := witness.DecodeListingRequest(body)
+		reply.Kind, reply.Body = witness.KindVerdict, binary.BigEndian.AppendUint64([]byte{wire.EncodeFlags(true)}, request.Below.Prefix)
+	default:
+		return false
+	}
+	e.sendMessage(l, reply)
+	return true
+}

@@ -148,6 +148,9 @@ func (c *checker) checkCoverage(observed event, disk *diskHistory) {
 	default:
 		rule, expected = ruleReported, []string{"skipped"}
 	}
+	if slices.Contains(expected, "skipped") && isSuperseded(c.orders[id], c.surveyed, observed.Peer) {
+		expected = append(expected, "superseded")
+	}
 	if !slices.Contains(expected, observed.Detail) {
 		c.reportViolation(rule, observed, "order %.8s is reported as %q (%s), expected one of %q", id, observed.Detail, observed.Reason, expected)
 	}

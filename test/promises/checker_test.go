@@ -110,6 +110,7 @@ type checker struct {
 	expiresAt     map[string]time.Duration
 	copies        map[copyKey]time.Time // the earliest delivered_at
 	confirmations []event
+	surveyed      []entry // the orders of the latest survey
 	peers         map[int]*peerHistory
 	disks         map[[2]int]*diskHistory
 }
@@ -207,6 +208,11 @@ func (c *checker) checkEvent(observed event) {
 		disk.consumers[observed.Detail].acknowledged[id] = true
 		if command := peer.commands[id]; command != nil && observed.Detail == actuatorConsumer {
 			command.isAcknowledged = true
+		}
+	case kindSurveying:
+		c.surveyed = nil
+		for _, id := range observed.OrderIDs {
+			c.surveyed = append(c.surveyed, c.orders[id])
 		}
 	case kindSurveyed:
 		c.checkCoverage(observed, disk)

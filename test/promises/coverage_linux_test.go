@@ -53,6 +53,7 @@ func (r *run) surveyOrders(ids []string, devices []*peer) {
 	rosterPath := fmt.Sprintf("roster-%d.csv", r.fileCount.Add(1))
 	r.writeFile(rosterPath, selected)
 
+	r.history.append(event{Kind: kindSurveying, OrderIDs: ids})
 	output, failure := r.tryCommand(append([]string{"coverage", "--wait", "--json", "--data", r.peers[controlRoomIndex].directory, "--roster", rosterPath}, ids...)...)
 	var report coverageReport
 	if err := json.Unmarshal(output, &report); err != nil {

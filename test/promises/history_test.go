@@ -36,6 +36,7 @@ const (
 	kindAcknowledged  eventKind = "acknowledged"   // the peer confirmed the acknowledgement of Entry
 	kindLog           eventKind = "log"            // the whole log, before its disk is replaced
 	kindFinalLog      eventKind = "final_log"      // the whole log, at the end
+	kindSurveying     eventKind = "surveying"      // a survey of OrderIDs begins
 	kindSurveyed      eventKind = "surveyed"       // the coverage report for Entry has the state in Detail, and Reason
 	kindAborted       eventKind = "aborted"        // the run ended early, so later deadlines are not judged
 	kindRevoked       eventKind = "revoked"        // every other peer reports this peer's revocation
@@ -122,6 +123,7 @@ type event struct {
 	Detail       string     `json:"detail,omitzero"`
 	Reason       string     `json:"reason,omitzero"`
 	ExitStatus   int        `json:"exit_status,omitzero"`
+	OrderIDs     []string   `json:"order_ids,omitzero"`
 	// RequestedAt is the Time at which a consumer asked for Entry.
 	RequestedAt time.Duration `json:"requested_at,omitzero"`
 }

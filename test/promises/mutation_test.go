@@ -124,6 +124,7 @@ func TestCheckerAcceptsValidHistoryAndDetectsEachViolation(t *testing.T) {
 		{"healthy with an open snapshot", ruleSynchronized, kindStatus, 1, 1, "", func(e *event) { e.Status.SnapshotOpen, e.Status.Healthy = true, true }},
 		{"synchronized while recovering", ruleSynchronized, kindStatus, 1, 1, "", func(e *event) { e.Status.Recovering = true }},
 		{"skip reported as stored", ruleReported, kindSurveyed, 1, 1, "siren", func(e *event) { e.Detail = "stored" }},
+		{"superseded without a successor in the survey", ruleReported, kindSurveyed, 1, 1, "siren", func(e *event) { e.Entry.ID, e.Detail = "open", "superseded" }},
 		{"skip without a reason", ruleReported, kindSurveyed, 1, 1, "siren", func(e *event) { e.Reason = "" }},
 		{"skip with exit status 0", ruleReported, kindSurveyed, 1, 1, "siren", func(e *event) { e.ExitStatus = 0 }},
 		{"old one-shot command without the flag", ruleBacklog, kindHanded, 1, 1, "siren", func(e *event) { e.Detail, e.Entry.Recovered = actuatorConsumer, false }},

@@ -42,6 +42,15 @@ const (
 	maxReportedViolations = 5
 )
 
+// TestMain raises the default of -parallel on small machines, because the timelines mostly wait.
+func TestMain(m *testing.M) {
+	const minParallelCount = 4
+	if err := flag.Set("test.parallel", fmt.Sprint(max(runtime.GOMAXPROCS(0), minParallelCount))); err != nil {
+		panic(err)
+	}
+	m.Run()
+}
+
 // run is one seeded execution. The seed fixes the random choices; the timing of real processes still varies.
 type run struct {
 	ctx                      context.Context
@@ -192,6 +201,13 @@ func (r *run) recordFinalState() {
 	})
 	for ids := range slices.Chunk(r.peers[controlRoomIndex].getFollowedIDs(), maxSurveyOrderCount) {
 		r.surveyOrders(ids, r.peers)
+	}
+	// Without its successor in the survey, a superseded order must fail it.
+	for _, held := range r.peers[controlRoomIndex].readLog() {
+		if held.Superseded {
+			r.surveyOrders([]string{held.ID}, r.peers)
+			break
+		}
 	}
 	// The final logs are read from the files, after a kill.
 	for _, p := range r.peers {

@@ -69,7 +69,9 @@ func TestWipedStationActsOnNothingUntilItsWitnessesAnswer(t *testing.T) {
 	station.Client.SkipsConfirmation = true
 	_, err := station.Client.Publish(ctx, forged.File.Armor())
 	requireSuccess(t, err)
-	requireSuccess(t, station.WaitForStatus(ctx, func(status client.Status) bool { return status.OrderCount == 2 && status.SnapshotOpen && !status.Healthy }))
+	requireSuccess(t, station.WaitForStatus(ctx, func(status client.Status) bool {
+		return status.OrderCount == 2 && status.SnapshotOpen && !status.Healthy
+	}))
 	requireFailure(t, "recovering", "current", "--data", station.Directory)
 	for _, order := range readLog(t, station) {
 		if order.Held != client.HeldRecovery {

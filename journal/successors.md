@@ -22,6 +22,8 @@ The name wraps the message inside the link layer, so no transfer code knows abou
   "close" that had arrived meanwhile, and 4 of 12 test cases went back. A pending message is now replaced when its successor arrives.
 - Header requests first had the priority of orders. With 36 orders of one subject queued for UHF, the header waited behind the messages that
   needed it, and 71 envelopes arrived instead of at most 45. They now have the priority of control messages.
+- A liar that named 32 invented successors in each message took 46% of a simulation's CPU, and drew four times its bytes in requests. A message now
+  waits for one header at a time, and a link earns room for awaited headers by proving them.
 - The index by subject was a closure over the entries, which kept a second copy alive after pruning: 178 bytes an order instead of 113.
 
 ## Unsealed successors

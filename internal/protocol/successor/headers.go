@@ -14,6 +14,8 @@ import (
 const (
 	// maxRequestCount limits the headers that are awaited from one link, and those that it may request at once.
 	maxRequestCount = 1024
+	// A link starts with room for initialRequestCount awaited headers, and gains more with each that proves real.
+	initialRequestCount = 8
 	// headersPerSecond is the sustained rate at which one link may request headers.
 	headersPerSecond = 20
 	// An unanswered request is repeated at doubling intervals, since the budget or a missing rotation can void it.
@@ -25,24 +27,41 @@ type headerRequest struct {
 	prefix       uint64
 	sendAt       time.Duration
 	attemptCount int
+	messages     []deferredMessage
 }
 
-// RequestHeader asks l for the header of an order at sendAt, unless it is known by then.
+// RequestHeader asks l for the header of an order at sendAt, unless it is known by then or too many are awaited.
 func (t *Tracker) RequestHeader(sendAt time.Duration, l *link.Link, prefix uint64) {
-	state := t.getLinkState(l)
-	isRequested := slices.ContainsFunc(state.requests, func(request headerRequest) bool { return request.prefix == prefix })
-	if !isRequested && len(state.requests) < maxRequestCount {
-		state.requests = append(state.requests, headerRequest{prefix: prefix, sendAt: sendAt})
-		t.wakeAt(sendAt)
-	}
+	t.findOrAddRequest(sendAt, l, prefix)
 }
 
-func (t *Tracker) sendRequests(now time.Duration, l *link.Link, state *linkState) {
-	state.requests = slices.DeleteFunc(state.requests, func(request headerRequest) bool {
-		return t.IsHeaderKnown(request.prefix) || request.attemptCount == maxAttemptCount && now >= request.sendAt
+func (t *Tracker) findOrAddRequest(sendAt time.Duration, l *link.Link, prefix uint64) *headerRequest {
+	state := t.getLinkState(l)
+	if index := slices.IndexFunc(state.requests, func(request *headerRequest) bool { return request.prefix == prefix }); index >= 0 {
+		return state.requests[index]
+	}
+	if len(state.requests) >= min(initialRequestCount+2*state.provenCount, maxRequestCount) {
+		return nil
+	}
+	request := &headerRequest{prefix: prefix, sendAt: sendAt}
+	state.requests = append(state.requests, request)
+	t.wakeAt(sendAt)
+	return request
+}
+
+func (t *Tracker) advanceRequests(now time.Duration, l *link.Link, state *linkState) {
+	var ended []*headerRequest
+	state.requests = slices.DeleteFunc(state.requests, func(request *headerRequest) bool {
+		hasEnded := t.IsHeaderKnown(request.prefix) || request.attemptCount == maxAttemptCount && now >= request.sendAt
+		if hasEnded {
+			ended = append(ended, request)
+		}
+		return hasEnded
 	})
-	for index := range state.requests {
-		request := &state.requests[index]
+	for _, request := range ended {
+		t.endRequest(now, l, state, request)
+	}
+	for _, request := range state.requests {
 		if now >= request.sendAt {
 			l.Send(link.Message{Kind: KindHeaderRequest, Body: binary.BigEndian.AppendUint64(nil, request.prefix)})
 			state.answerCredit = min(state.answerCredit+1, maxRequestCount)

@@ -53,9 +53,10 @@ type Tracker struct {
 
 // linkState exists only for links that have used the protocol.
 type linkState struct {
-	deferred      []deferredMessage
 	deferredBytes int
-	requests      []headerRequest
+	requests      []*headerRequest
+	// provenCount is the number of awaited headers that have been verified.
+	provenCount int
 	// answerCredit is the number of headers that the link may still send.
 	answerCredit int
 	serveBudget  wire.Budget
@@ -119,8 +120,7 @@ func (t *Tracker) wakeForDeferred() {
 func (t *Tracker) HandleTimer(now time.Duration) {
 	t.deadline = wire.Never
 	for l, state := range t.links.All() {
-		t.releaseDeferred(now, l, state)
-		t.sendRequests(now, l, state)
+		t.advanceRequests(now, l, state)
 	}
 	t.savePending(now)
 }

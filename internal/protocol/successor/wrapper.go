@@ -15,10 +15,9 @@ import (
 const (
 	// maxSuccessorCount is above the number of targets of any device.
 	maxSuccessorCount = 32
-	// Messages beyond these limits, or older than deferralTimeout, are dropped. Their protocol repairs that like a loss.
+	// Messages beyond these limits, or whose header does not come, are dropped. Their protocol repairs that like a loss.
 	maxDeferredLinkBytes  = 512 << 10
 	maxDeferredTotalBytes = 4 << 20
-	deferralTimeout       = time.Minute
 	// reservedLinkBytes may be deferred beyond maxDeferredTotalBytes, so that liars cannot take all of it.
 	reservedLinkBytes = 8 << 10
 	// deferredMessageOverhead is charged for each message, so that empty ones are limited too.
@@ -30,7 +29,6 @@ type deferredMessage struct {
 	successors []uint64
 	kind       wire.Kind
 	body       []byte
-	expiresAt  time.Duration
 }
 
 // BuildWrapper returns the start of a message of KindSuperseded, or nil if this peer holds no successor of the order
@@ -71,7 +69,7 @@ func (t *Tracker) rewrapPredecessors(order *record.VerifiedOrder) {
 }
 
 func (t *Tracker) handleSuperseded(now time.Duration, l *link.Link, body []byte) error {
-	reader, message := wire.NewReader(body), deferredMessage{expiresAt: now + deferralTimeout}
+	reader, message := wire.NewReader(body), deferredMessage{}
 	for range reader.Count(maxSuccessorCount) {
 		if prefix := reader.Uint64(); !t.IsHeaderKnown(prefix) {
 			message.successors = append(message.successors, prefix)
@@ -86,37 +84,40 @@ func (t *Tracker) handleSuperseded(now time.Duration, l *link.Link, body []byte)
 	}
 	// The scheduler fetches the headers. Only one that it refuses, such as an unsealed one, needs a request here.
 	requestAt := now + t.config.OnDeferred(now, l, message.kind, message.body, message.successors)
-	for _, prefix := range message.successors {
-		t.RequestHeader(requestAt, l, prefix)
-	}
-	state, size := t.getLinkState(l), len(message.body)+deferredMessageOverhead
+	message.body = bytes.Clone(message.body)
+	t.deferMessage(requestAt, l, message)
+	return nil
+}
+
+// deferMessage makes message wait for the header of its first successor, or drops it.
+func (t *Tracker) deferMessage(requestAt time.Duration, l *link.Link, message deferredMessage) {
+	state, request := t.getLinkState(l), t.findOrAddRequest(requestAt, l, message.successors[0])
 	limit := maxDeferredLinkBytes
 	if t.deferredBytes > maxDeferredTotalBytes {
 		limit = reservedLinkBytes
 	}
-	if state.deferredBytes+size <= limit {
-		message.body = bytes.Clone(message.body)
-		state.deferred = append(state.deferred, message)
+	if size := len(message.body) + deferredMessageOverhead; request != nil && state.deferredBytes+size <= limit {
+		request.messages = append(request.messages, message)
 		state.deferredBytes += size
 		t.deferredBytes += size
 	}
-	return nil
 }
 
-// releaseDeferred dispatches the messages of l whose successors have all been verified.
-func (t *Tracker) releaseDeferred(now time.Duration, l *link.Link, state *linkState) {
-	messages := state.deferred
-	state.deferred = nil
-	for _, message := range messages {
-		message.successors = slices.DeleteFunc(message.successors, t.IsHeaderKnown)
-		if len(message.successors) > 0 && now < message.expiresAt {
-			state.deferred = append(state.deferred, message)
-			t.wakeAt(message.expiresAt)
-			continue
-		}
+// endRequest dispatches the messages that waited for the header of request, or drops them if it has not come.
+func (t *Tracker) endRequest(now time.Duration, l *link.Link, state *linkState, request *headerRequest) {
+	isProven := t.IsHeaderKnown(request.prefix)
+	if isProven {
+		state.provenCount = min(state.provenCount+1, maxRequestCount)
+	}
+	for _, message := range request.messages {
 		state.deferredBytes -= len(message.body) + deferredMessageOverhead
 		t.deferredBytes -= len(message.body) + deferredMessageOverhead
-		if len(message.successors) == 0 && l.IsOpen() && t.config.Dispatch(now, l, message.kind, message.body) != nil {
+		message.successors = slices.DeleteFunc(message.successors, t.IsHeaderKnown)
+		switch {
+		case !isProven || !l.IsOpen():
+		case len(message.successors) > 0:
+			t.deferMessage(now, l, message)
+		case t.config.Dispatch(now, l, message.kind, message.body) != nil:
 			l.Close(link.ReasonMalformed) // unless a ban has closed it
 		}
 	}

@@ -15,6 +15,7 @@ const (
 	ReasonSuccessorOverdue = "successor overdue"
 	ReasonExpired          = "expired"
 	ReasonRecovered        = "recovered one-shot command"
+	ReasonUncertain        = "one-shot command that may have run before"
 	ReasonUnknowable       = "older than the recovery snapshot"
 	ReasonPruned           = "payload pruned"
 	ReasonNoMatch          = "no consumer matches"
@@ -94,6 +95,9 @@ func (e *evaluation) findSkipReason(options *client.ConsumerOptions) string {
 		return ReasonRecovered
 	case isBacklog && e.History == eligibility.HistoryUnknowable:
 		return ReasonUnknowable
+	case e.entry.OneShot && e.isHistoryKnown() && e.History == eligibility.HistoryUncertain &&
+		options.OneShotRetry == client.OneShotRetryNever && !options.IncludeRecovered:
+		return ReasonUncertain
 	case e.isExpired && !options.IncludeExpired:
 		return ReasonExpired
 	case e.entry.State == store.StatePruned:

@@ -40,7 +40,8 @@ func (c *Consumers) FindResult(id record.OrderID, assess eligibility.Assessor) (
 	states := c.copyStates()
 	rank, reason := rankNoMatch, ReasonNoMatch
 	if len(states) == 0 {
-		if rank, reason = c.log.rankOutcome("", newConsumerState(), entry.Sequence, assess); rank == rankPending {
+		bridge := &consumerState{Options: client.ConsumerOptions{OneShotRetry: client.OneShotRetryNever}}
+		if rank, reason = c.log.rankOutcome("", bridge, entry.Sequence, assess); rank == rankPending {
 			rank, reason = rankAcknowledged, client.ReasonNoConsumer
 		}
 	}

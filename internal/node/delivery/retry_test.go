@@ -112,3 +112,22 @@ func TestConsumerIsDeadOnlyIfOrdersWaitForIt(t *testing.T) {
 	d.now += attemptTimeout
 	d.expectProblems(client.ProblemConsumerDead)
 }
+
+func TestCommandOfUncertainHistoryIsSkippedAndReportedIfRetriesAreForbidden(t *testing.T) {
+	d := newDevice(t)
+	command, setpoint := newOrder("command", record.Header{OneShot: true}), newOrder("setpoint", record.Header{})
+	d.setAssessment(eligibility.Assessment{History: eligibility.HistoryUncertain}, command, setpoint)
+	d.deliverOrders(command, setpoint)
+	d.expectOutcome(command, eligibility.OutcomeSkipped, ReasonUncertain)
+	d.openConsumer("valve", client.ConsumerOptions{OneShotRetry: client.OneShotRetryNever})
+	d.expectPayloads("valve", "setpoint")
+	d.restart(func() {})
+	d.expectOutcome(command, eligibility.OutcomeSkipped, ReasonUncertain)
+	d.expectProblems(client.ProblemCommandSkipped)
+	for name, options := range map[string]client.ConsumerOptions{"plain": {}, "replay": {OneShotRetry: client.OneShotRetryNever, IncludeRecovered: true}} {
+		d.openConsumer(name, options)
+		if delivery := d.takeNext(name); string(delivery.Payload) != "command" || delivery.Attempt != 2 {
+			t.Errorf("consumer %s got %q, attempt %d, expected attempt 2 of the command", name, delivery.Payload, delivery.Attempt)
+		}
+	}
+}

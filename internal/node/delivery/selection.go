@@ -193,8 +193,9 @@ func (s *selection) applyDecision(decided decision) bool {
 	if decided.skipReason != "" && !state.Failed.contains(sequence) {
 		state.recordSkip(decided.entry, decided.skipReason, s.log.isRecent(decided.entry))
 	}
-	// The core forgets pending successors and the witnesses' clocks at a restart.
-	s.isSaveNeeded = s.isSaveNeeded || !decided.isSupersededInLog && (decided.hasPendingSuccessor() || decided.Expiry == eligibility.ExpiryReached)
+	// The core forgets pending successors and the witnesses' clocks at a restart, and may later become certain of a history.
+	s.isSaveNeeded = s.isSaveNeeded || decided.skipReason == ReasonUncertain ||
+		!decided.isSupersededInLog && (decided.hasPendingSuccessor() || decided.Expiry == eligibility.ExpiryReached)
 	return false
 }
 

@@ -16,6 +16,7 @@ import (
 
 func newMergeCommand() *cobra.Command {
 	var outputPath, chainPath string
+	var isSplit bool
 	command := &cobra.Command{
 		Use:   "merge --out RECORD RECORD...",
 		Short: "Combine the signatures of copies of one record or batch",
@@ -25,11 +26,16 @@ If --out is a directory, or ends in '/', the inputs may be copies of several rec
 Each result gets the file name of its first copy.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
+			if isSplit {
+				return runSplit(command.OutOrStdout(), outputPath, paths)
+			}
 			return runMerge(command.OutOrStdout(), chainPath, outputPath, paths)
 		},
 	}
 	command.Flags().StringVar(&outputPath, "out", "", "`RECORD` file to write, which may be one of the inputs, or a directory")
 	command.Flags().StringVar(&chainPath, "chain", "", "`CHAIN` file, to report who has not signed")
+	command.Flags().BoolVar(&isSplit, "split", false, "write each record to its own file in the directory --out, for a program that reads no batch")
+	command.MarkFlagsMutuallyExclusive("split", "chain")
 	requireFlags(command, "out")
 	return command
 }
@@ -74,6 +80,25 @@ func runMerge(output io.Writer, chainPath, outputPath string, paths []string) er
 		fmt.Fprintf(output, "%s: %s\n", display.Escape(result.path), strings.Join(summarizeLines(lines, len(lines)), "; "))
 	}
 	fmt.Fprintf(output, "Next: quorumcast verify --chain CHAIN %s\n", quoteArguments(resultPaths...))
+	return nil
+}
+
+// runSplit names the files so that they sort in the order of the records.
+func runSplit(output io.Writer, outputDirectory string, paths []string) error {
+	items, err := loadRecords(paths)
+	if err != nil {
+		return err
+	}
+	for index, item := range items {
+		items[index].path = filepath.Join(outputDirectory, fmt.Sprintf("%04d-%.12s.txt", index+1, item.file.ID()))
+	}
+	if err := safefile.MakeDirectory(outputDirectory, outputDirectoryMode); err != nil {
+		return err
+	}
+	if err := writeRecordFiles(items); err != nil {
+		return err
+	}
+	fmt.Fprintf(output, "%s: %s\n", display.Escape(outputDirectory), formatCount(len(items), "record"))
 	return nil
 }
 

@@ -20,6 +20,9 @@ var publishExitStatuses = []struct {
 	exitStatus int
 }{{client.StatusLocal, 3}, {client.StatusUnwitnessed, 4}, {client.StatusSuperseded, 5}, {client.StatusExpired, 6}}
 
+var errFirstRelease = errors.New("nothing is published, because this peer runs the first release; publish with that release's program, " +
+	"after 'quorumcast merge --split --out DIR FILE...' for a batch or for signed copies")
+
 // publication is a record that is on the peer's disk.
 type publication struct {
 	Path    string `json:"path"`
@@ -78,6 +81,11 @@ func storeRecords(command *cobra.Command, peer *client.Client, paths []string, a
 			published.problem = describeIneffectiveOrder(&published.PublishResult)
 			publications = append(publications, published)
 			continue
+		}
+		if client.HasCode(failure, client.CodeInvalidRequest) {
+			if status, statusErr := peer.GetStatus(command.Context()); statusErr == nil && status.Version == "" {
+				return publications, errors.Join(err, errFirstRelease)
+			}
 		}
 		if err = errors.Join(err, fmt.Errorf("%s is not published: %w", published.Path, failure)); errors.Is(failure, client.ErrUnavailable) {
 			break

@@ -44,7 +44,7 @@ func newStatusReportCommand(request func(*client.Client, context.Context) (clien
 func writeStatus(output io.Writer, status *client.Status) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "Device:\t%s (serial %d) on %s\n", display.Escape(status.DeviceName), status.DeviceSerial, status.ListenAddress)
-	fmt.Fprintf(table, "Version:\t%s\n", display.Escape(status.Version))
+	fmt.Fprintf(table, "Version:\t%s\n", display.Escape(cmp.Or(status.Version, "first release")))
 	fmt.Fprintf(table, "Network:\t%s (%s)\n", display.Escape(status.NetworkName), status.NetworkID)
 	fmt.Fprintf(table, "Generation:\t%d (%s)\n", status.Generation, status.ChainHead)
 	fmt.Fprintf(table, "Orders:\t%d delivered, %.1f MB on disk\n", status.OrderCount, float64(status.Storage.DiskBytes)/1e6)

@@ -5,10 +5,13 @@
 Only recovered orders yielded to new ones. A peer that returned on a kept disk after 30 days read its log in order, at two state writes
 (four syncs) for each order. `catch-up-mixed --scale 0.1`, seed 1, simulated, missed 42 deadlines of orders that were in the log in time.
 
-| Controller with 30 ms syncs | Before | After both changes |
-|---|---|---|
-| Worst live order | 61.98 s | 0.83 s |
-| Last order of the backlog | 122.3 s | 77.0 s, when the log is complete |
+| Controller with 30 ms syncs | Before | Priorities alone | Reservations alone | Both |
+|---|---|---|---|---|
+| Worst live order | 62.0 s | 0.77 s | 24.7 s | 0.67 s |
+| Last order of the backlog | 122.3 s | 125.5 s | 76.1 s | 79.0 s |
+| Missed in the run | 42 | 47 | 0 | 0 |
+
+Four fresh seeds missed 55 to 71 before and none after.
 
 ## Sequence
 

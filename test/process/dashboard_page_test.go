@@ -67,6 +67,13 @@ func TestDashboardShowsAndClearsEachAlarm(t *testing.T) {
 	m.runLocked(func() { m.receipts, m.status = healthyReceipts, client.Status{Generation: 2} })
 	requireSuccess(t, os.WriteFile(m.rosterPath, validRoster, 0o600))
 	page.waitForNoText("#alarms")
+	m.runLocked(func() {
+		m.receipts[0].Results = []client.OrderResult{{State: client.ReceiptStored, Reason: client.ReasonNoConsumer}}
+	})
+	m.addBatch(client.Order{Subject: "intake/1", TargetGroups: []string{"DEVICE:pump-1"}})
+	page.waitForText("#alarms", "no_consumer: ")
+	page.waitForText(`#stations [data-key="1"]`, "ALARM no_consumer")
+	page.waitForText("#progress", "Without any consumer: 1 targeted station.")
 	m.runLocked(func() { m.receipts = nil })
 	m.addBatch(client.Order{Subject: "intake/15", TargetGroups: []string{"misspelled"}})
 	page.waitForText("#alarms", "no station of the roster is among its targets")

@@ -2,6 +2,7 @@ package process
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"os"
 	"os/exec"
@@ -15,6 +16,7 @@ import (
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/node/datadir"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
+	"marrowbasin.example/quorumcast/internal/version"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -164,6 +166,24 @@ func TestCurlCanUseTheAPI(t *testing.T) {
 	resumed.waitForOutput(large.ID.String())
 	if strings.Contains(resumed.output.String(), order.ID.String()) {
 		t.Error("Last-Event-ID did not skip the first order")
+	}
+}
+
+func TestEveryInterfaceStatesTheVersion(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1)
+	peer, order := c.Peers[0], c.publishText("intake/14", "close")
+	var metrics []byte
+	requireSuccess(t, peer.Client.Call(t.Context(), http.MethodGet, "/metrics", nil, &metrics))
+	for format, output := range map[string]string{
+		"quorumcast version %s":                 runProgram(t, executable, "--version"),
+		"Version: %s":                           runProgram(t, executable, "status", "--data", peer.Directory),
+		`quorumcast_build_info{version="%s"} 1`: string(metrics),
+		"Versions: %s (1)":                      runProgram(t, executable, "coverage", "--data", peer.Directory, "--roster", c.writeRoster(1, nil), order.ID.String()[:8]),
+	} {
+		if expected := fmt.Sprintf(format, version.Get()); !strings.Contains(strings.Join(strings.Fields(output), " "), expected) {
+			t.Errorf("output lacks %q:\n%s", expected, output)
+		}
 	}
 }
 

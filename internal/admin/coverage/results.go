@@ -142,6 +142,8 @@ func interpretResult(result *client.OrderResult, isTargetedInRoster, isOrderKnow
 		return StateStored, result.Reason, true
 	case client.ReceiptApplied:
 		return StateApplied, "", true
+	case client.ReceiptPending:
+		return StatePending, strings.TrimSpace("waits for consumer " + result.Reason), true
 	default:
 		return State(result.State), cmp.Or(result.Reason, "survey this order alone for the reason"), true
 	}

@@ -131,7 +131,7 @@ func (o *Overlay) sendPings(a *attempt) {
 // which is urgent if it is one of the first two and other candidates have failed, or the peer is starving.
 func (o *Overlay) describeSelf(c *candidate, linkRole role) applicant {
 	who := applicant{serial: o.config.Certificate.Serial, class: getApplicantClass(o.access), isUrgent: true, isBootstrapping: linkRole == roleBootstrap}
-	if linkRole != roleChosen {
+	if linkRole != roleChosen || c.isOnTrial {
 		return who
 	}
 	var usedSlots uint8
@@ -215,7 +215,7 @@ func (o *Overlay) isAttempting(address netip.AddrPort) bool {
 
 func (o *Overlay) removeAttempt(now time.Duration, a *attempt) {
 	o.attempts = slices.DeleteFunc(o.attempts, func(other *attempt) bool { return other == a })
-	a.candidate.inUse = false
+	a.candidate.inUse, a.candidate.isOnTrial = false, false
 	o.wakeAt(now)
 }
 
@@ -291,6 +291,7 @@ func (o *Overlay) completeAttempt(now time.Duration, l *link.Link) {
 		l.Close(link.ReasonFinished)
 		return
 	}
+	isOnTrial := a.candidate.isOnTrial
 	o.removeAttempt(now, a)
 	if !o.hasRoundTripSample {
 		o.roundTrip, o.hasRoundTripSample = min(o.roundTrip, 2*l.RoundTrip()), true
@@ -314,6 +315,7 @@ func (o *Overlay) completeAttempt(now time.Duration, l *link.Link) {
 	}
 	c.inUse = true
 	state := o.addLink(now, l, a.role, c)
+	state.isOnTrial = isOnTrial
 	if !a.role.isNeighbor() {
 		o.startVisit(now, state)
 	}

@@ -37,6 +37,7 @@ type candidate struct {
 	isTrusted    bool          // sampled from the registry of a bootstrap peer
 	isFormer     bool          // was a chosen neighbor until an outage or a restart
 	isContested  bool          // a clone of this peer has taken its link
+	isOnTrial    bool          // its attempt opens a link on trial
 	inUse        bool          // has an attempt or a link that this peer dialed
 	isOwn        bool          // a configured address whose latest handshake reached this peer itself
 }

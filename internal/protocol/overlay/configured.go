@@ -37,7 +37,7 @@ func (o *Overlay) ListContacts() (bootstrap, pinned []Contact) {
 
 // VisitContact starts to open a link to a configured address that has none. The link stays while Config.IsWitnessing.
 func (o *Overlay) VisitContact(now time.Duration, address netip.AddrPort) {
-	isUnused := func(c *candidate) bool { return c.address == address && !c.inUse }
+	isUnused := func(c *candidate) bool { return c.address == address && !c.inUse && !o.isAttempting(address) }
 	if index := slices.IndexFunc(o.pinned, isUnused); index >= 0 {
 		o.startAttempt(now, o.pinned[index], rolePinned)
 	} else if index := slices.IndexFunc(o.discovery.bootstrap, isUnused); index >= 0 {
@@ -59,3 +59,6 @@ func (o *Overlay) KnowsOtherPeer(l *link.Link) bool {
 func (o *Overlay) isWitnessing(now time.Duration, l *link.Link) bool {
 	return o.config.IsWitnessing != nil && o.config.IsWitnessing(now, l)
 }
+
+// SendSignal sends a signal of another package. The reachability tests must know every address that this peer contacts.
+func (o *Overlay) SendSignal(to netip.AddrPort, payload []byte) { o.sendSignal(to, payload) }

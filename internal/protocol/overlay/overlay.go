@@ -80,6 +80,8 @@ type linkState struct {
 	isWelcomed                   bool           // the remote peer has confirmed a link that this peer dialed
 	isInsideSite                 bool           // Overlay.isInsideSite when the link opened
 	isRetiring                   bool           // is closed as soon as a replacement is confirmed
+	isOnTrial                    bool           // see trials
+	provenAt                     time.Duration  // of the latest EndTrial, or 0
 	isFeed                       bool           // a visit that carries broadcast; see purposeFeed
 	pendingQueryCount            uint8
 }
@@ -107,6 +109,7 @@ type Overlay struct {
 	discovery    discovery
 	quality      quality
 	health       health
+	trials       trials
 	nat          natDetector
 	reachability reachability
 	clones       cloneDetector
@@ -215,6 +218,7 @@ func (o *Overlay) maintainLinks(now time.Duration) {
 	o.searchLAN(now)
 	o.connectPinned(now)
 	o.fillSlots(now)
+	o.runTrials(now)
 	o.testReachability(now)
 	o.discoverPeers(now)
 	o.saveState(now)

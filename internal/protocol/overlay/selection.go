@@ -51,7 +51,7 @@ func (o *Overlay) getQuotas() stratumCounts { return getLinkQuotas(o.access, o.c
 
 // occupiesSlot reports whether a chosen link is neither suspect nor about to be replaced.
 func (o *Overlay) occupiesSlot(state *linkState) bool {
-	return !state.isRetiring && !o.health.isSuspect(state.link)
+	return !state.isRetiring && !state.isOnTrial && !o.health.isSuspect(state.link)
 }
 
 // countChosen returns the chosen links of each stratum that occupy a slot.
@@ -96,7 +96,7 @@ func (o *Overlay) fillSlots(now time.Duration) {
 	activeCount := 0
 	for _, a := range o.attempts {
 		// An urgent peer does not wait for addresses that are probably dead.
-		if a.role == roleChosen && (!isUrgent || !a.isOverdue()) {
+		if a.role == roleChosen && !a.candidate.isOnTrial && (!isUrgent || !a.isOverdue()) {
 			counts[a.candidate.stratum]++
 			activeCount++
 		}
@@ -240,7 +240,7 @@ func (o *Overlay) closeSurplus(now time.Duration, newcomer *linkState) {
 		var victim *linkState
 		counts, welcomedCount, largestSurplus := o.countChosen(), 0, 0
 		for _, state := range o.chosen {
-			if !state.isWelcomed || o.health.isSuspect(state.link) {
+			if !state.isWelcomed || state.isOnTrial || o.health.isSuspect(state.link) {
 				continue
 			}
 			welcomedCount++

@@ -28,6 +28,8 @@ type Config struct {
 	Bootstrap, Pinned []netip.AddrPort
 	// BootstrapCount and PinnedCount are the lengths of those lists as configured, if they contain host names.
 	BootstrapCount, PinnedCount int
+	// WitnessPins, unless it is empty, lists the only devices that count as witnesses.
+	WitnessPins []record.DeviceFingerprint
 
 	// Index lists the orders on disk. The Peer takes ownership of Index.
 	Index *orderset.Index

@@ -75,6 +75,7 @@ func (p *Peer) handleChainChanged(now time.Duration) {
 	p.orderSet.HandleSealChanged()
 	p.successors.HandleChainChanged()
 	p.pending.IsEligibilityChanged = true
+	p.checkpoints.HandleChainChanged(now)
 	p.reconciler.HandleChainChanged(now)
 	p.transfer.HandleChainChanged(now)
 }

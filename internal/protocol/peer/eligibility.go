@@ -44,6 +44,7 @@ func (p *Peer) FindSuccessor(now time.Duration, id record.OrderID) record.OrderI
 func (p *Peer) handleVerified(order *record.VerifiedOrder) {
 	p.successors.HandleVerified(p.now, order)
 	p.witnesses.HandleHeaderVerified(order)
+	p.checkpoints.HandleVerified(p.now, order)
 	if p.config.OnHeaderVerified != nil {
 		p.config.OnHeaderVerified(order.ID())
 	}

@@ -8,6 +8,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/session"
 	"marrowbasin.example/quorumcast/internal/protocol/successor"
+	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -44,7 +45,12 @@ func (p *linkHandler) HandleDialFailed(now time.Duration, request session.DialRe
 }
 
 func (p *linkHandler) HandleSignal(now time.Duration, from netip.AddrPort, payload []byte) {
-	if interceptor := p.config.Interceptor; interceptor == nil || interceptor.FilterSignal(now, from, payload) {
+	if interceptor := p.config.Interceptor; interceptor != nil && !interceptor.FilterSignal(now, from, payload) {
+		return
+	}
+	if len(payload) > 0 && wire.Kind(payload[0]).Protocol() == wire.KindCheckpoint {
+		p.checkpoints.HandleSignal(now, from, wire.Kind(payload[0]), payload[1:])
+	} else {
 		p.overlay.HandleSignal(now, from, payload)
 	}
 }
@@ -81,6 +87,7 @@ func (p *linkHandler) handleVerifiedLink(now time.Duration, l *link.Link) {
 		p.transfer.HandleLinkUp(now, l)
 		p.reconciler.HandleLinkUp(now, l)
 		p.witnesses.HandleLinkUp(now, l)
+		p.checkpoints.HandleLinkUp(now, l)
 	}
 	if interceptor != nil {
 		interceptor.HandleLinkUp(now, l)
@@ -129,6 +136,9 @@ func (p *linkHandler) dispatchMessage(now time.Duration, l *link.Link, kind wire
 	index := int(kind.Protocol()-wire.KindOverlay) >> 4
 	if index >= len(p.protocols) {
 		return nil
+	}
+	if kind == transfer.KindOffer {
+		p.checkpoints.HandleOffer(now, l, body)
 	}
 	err := p.protocols[index].HandleMessage(now, l, kind, body)
 	switch {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/chain"
+	"marrowbasin.example/quorumcast/internal/protocol/checkpoint"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/overlay"
@@ -45,7 +46,7 @@ const (
 
 // ListExpendableStates returns the names of the state that a peer can safely start without.
 func ListExpendableStates() []string {
-	return []string{addressBookName, accessName, gapName, witness.SnapshotStateName, witness.PublicationsStateName}
+	return []string{addressBookName, accessName, gapName, witness.SnapshotStateName, witness.PublicationsStateName, checkpoint.StateName}
 }
 
 // protocol is what every protocol package offers.
@@ -67,17 +68,18 @@ type Peer struct {
 	resumedUntil time.Duration
 	deadline     time.Duration // when the driver should next call HandleTimer
 
-	endpoint   *link.Endpoint
-	orderSet   *orderset.OrderSet
-	overlay    *overlay.Overlay
-	chain      *chain.Synchronizer
-	transfer   *transfer.Transfer
-	reconciler *reconcile.Reconciler
-	surveyor   *survey.Surveyor
-	successors *successor.Tracker
-	witnesses  *witness.Service
-	protocols  []protocol // in the order of their kinds
-	timers     []timer
+	endpoint    *link.Endpoint
+	orderSet    *orderset.OrderSet
+	overlay     *overlay.Overlay
+	chain       *chain.Synchronizer
+	transfer    *transfer.Transfer
+	reconciler  *reconcile.Reconciler
+	surveyor    *survey.Surveyor
+	successors  *successor.Tracker
+	witnesses   *witness.Service
+	checkpoints *checkpoint.Service
+	protocols   []protocol // in the order of their kinds
+	timers      []timer
 
 	// pending collects effects between two calls of Flush. During Flush, packets go straight to the caller's Effects.
 	pending             Effects
@@ -153,9 +155,10 @@ func New(now time.Duration, config Config) (*Peer, error) {
 		SaveState: func(encoded []byte) { p.saveState(addressBookName, encoded) },
 	})
 	p.witnesses = p.newWitnessService(now, &config, random)
+	p.checkpoints = p.newCheckpointService(now, &config, random)
 	p.surveyor = p.newSurveyor(random)
-	p.protocols = []protocol{p.overlay, p.chain, p.transfer, p.reconciler, p.surveyor, p.witnesses, p.successors}
-	p.timers = []timer{p.endpoint, p.orderSet, p.overlay, p.chain, (*replayer)(p), p.successors, p.transfer, p.reconciler, (*publisher)(p), p.witnesses, p.surveyor}
+	p.protocols = []protocol{p.overlay, p.chain, p.transfer, p.reconciler, p.surveyor, p.witnesses, p.successors, p.checkpoints}
+	p.timers = []timer{p.endpoint, p.orderSet, p.overlay, p.chain, (*replayer)(p), p.successors, p.transfer, p.reconciler, (*publisher)(p), p.witnesses, p.checkpoints, p.surveyor}
 	if config.Interceptor != nil {
 		p.timers = append(p.timers, config.Interceptor)
 		config.Interceptor.Attach(now, p)
@@ -229,6 +232,7 @@ func (p *Peer) HandleStateWritten(now time.Duration, name string, err error) {
 func (p *Peer) Flush(now time.Duration, effects *Effects) {
 	p.now = now
 	p.witnesses.CheckWallClock(now)
+	p.checkpoints.CheckWallClock(now)
 	// Work that an event made due runs now, which saves the driver a round through its timer.
 	p.HandleTimer(now)
 	p.pending.moveTo(effects)
@@ -263,6 +267,7 @@ func (p *Peer) SetBootstrap(now time.Duration, bootstrap, pinned []netip.AddrPor
 	p.setTime(now)
 	p.overlay.SetBootstrap(now, bootstrap, pinned)
 	p.witnesses.Wake(now)
+	p.checkpoints.HandleContactsChanged(now)
 }
 
 // Chain returns the longest chain that the peer has verified and saved.

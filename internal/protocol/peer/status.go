@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/chain"
+	"marrowbasin.example/quorumcast/internal/protocol/checkpoint"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/overlay"
@@ -25,7 +26,7 @@ type Status struct {
 	WriteFailure error
 	// WindowStart is the issue time, in Unix milliseconds, before which orders are refused.
 	WindowStart int64
-	// Synchronized is true if the peer has neighbors, holds everything that they are known to hold, and is not recovering.
+	// Synchronized is true if the peer is current, has neighbors, holds everything that they are known to hold, and is not recovering.
 	Synchronized  bool
 	NeighborCount int
 	// IsConfinedToLAN means that every neighbor was found on the LAN, although the contacts are elsewhere.
@@ -39,12 +40,13 @@ type Status struct {
 	// OverdueOrders are in force at this device, but only their headers have arrived.
 	OverdueOrders []record.OrderID
 
-	Chain     chain.Status
-	CatchUp   reconcile.Status
-	Witnesses witness.Status
-	Sessions  session.Counters
-	Surveys   survey.Counters
-	Counters  Counters
+	Chain      chain.Status
+	CatchUp    reconcile.Status
+	Witnesses  witness.Status
+	Checkpoint checkpoint.Status
+	Sessions   session.Counters
+	Surveys    survey.Counters
+	Counters   Counters
 }
 
 // NeighborStatus describes one link that carries broadcast.
@@ -92,6 +94,7 @@ func (p *Peer) Status(now time.Duration) Status {
 		}
 	}
 	status.IsConfinedToLAN = p.overlay.HasOnlyDiscoveredLANNeighbors()
-	status.Synchronized = status.NeighborCount > 0 && status.CatchUp.Synchronized && p.isChainCurrent(now) && !p.IsRecovering()
+	status.Checkpoint = p.checkpoints.GetStatus(now)
+	status.Synchronized = status.Checkpoint.IsCurrent && status.NeighborCount > 0 && status.CatchUp.Synchronized && p.isChainCurrent(now) && !p.IsRecovering()
 	return status
 }

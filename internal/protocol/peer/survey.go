@@ -58,6 +58,9 @@ func (p *Peer) getAlarms(now time.Duration, surveyedIDs []record.OrderID) (alarm
 	if p.overlay.ListCloneReporters(now) != nil {
 		alarms |= survey.AlarmCloned
 	}
+	if !p.checkpoints.GetStatus(now).IsCurrent {
+		alarms |= survey.AlarmNotCurrent
+	}
 	if p.chain.HasForkAlarm() {
 		alarms |= survey.AlarmFork
 	}

@@ -28,7 +28,7 @@ func (p *Peer) newReconciler(savedState []byte, random *rand.Rand) *reconcile.Re
 		OrderSet: p.orderSet, Endpoint: p.endpoint, Transfer: p.transfer, Random: random, Logger: p.config.Logger,
 		SavedState: savedState, SaveState: func(encoded []byte) { p.saveState(gapName, encoded) },
 		IsBlocked: p.chain.IsBlocked, IsChainPending: p.chain.IsDeliveryHeld, IsBehindNAT: p.config.Link.NAT,
-		IsWitness: p.isConfiguredContact,
+		IsWitness: p.isConfiguredContact, IsProvenExact: func(now time.Duration) bool { return p.checkpoints.IsExact(now) },
 	})
 }
 

@@ -38,7 +38,7 @@ func (p *Peer) newWitnessService(now time.Duration, config *Config, random *rand
 	return witness.New(now, witness.Config{
 		Endpoint: p.endpoint, Overlay: p.overlay, Chain: p.chain, OrderSet: p.orderSet, Successors: p.successors,
 		Random: random, Logger: config.Logger, Clocks: config.Clocks,
-		BootstrapCount: config.BootstrapCount, PinnedCount: config.PinnedCount,
+		BootstrapCount: config.BootstrapCount, PinnedCount: config.PinnedCount, Pins: config.WitnessPins,
 		LogEpoch: config.LogEpoch, IsNeverRun: config.IsNeverRun, Published: config.Published, State: config.State,
 		SaveState: p.saveState, IsCaughtUp: p.isCaughtUp, IsResuming: p.isResuming,
 		Offer:                p.transfer.Offer,
@@ -54,7 +54,9 @@ func (p *Peer) isCaughtUp(now time.Duration) bool {
 	return p.orderSet.UnwrittenCount() == 0 && p.isChainCurrent(now) && p.reconciler.IsCaughtUp(now)
 }
 
-func (p *Peer) isWitnessing(now time.Duration, l *link.Link) bool { return p.witnesses.IsBusy(now, l) }
+func (p *Peer) isWitnessing(now time.Duration, l *link.Link) bool {
+	return p.witnesses.IsBusy(now, l) || p.checkpoints.IsBusy(now, l)
+}
 
 func (p *Peer) handleDelivered(now time.Duration, id record.OrderID) {
 	p.successors.HandleWritten(id)

@@ -98,7 +98,7 @@ func (r *Reconciler) endComparison(p *partner) {
 
 func (r *Reconciler) completeComparison(p *partner) {
 	r.endComparison(p)
-	p.isConfirmed, p.isFinalDue = true, true
+	p.isConfirmed, p.isFinalDue, p.compared = true, true, p.digest
 	p.isProvisional = p.isProvisional || r.transfer.CountListed() > 0
 }
 

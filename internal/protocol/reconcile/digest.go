@@ -13,6 +13,8 @@ const (
 	digestExchangeBytes = 200
 	// maxProbeShare is the share of a slow link that periodic digests may use.
 	maxProbeShare = 0.01
+	// One in provenProbeDivisor periodic digests is sent although a witness vouches for the set, since it may be hostile.
+	provenProbeDivisor = 8
 	// maxUnprobedTime is how long a peer leaves probing to a partner with a tighter byte budget.
 	maxUnprobedTime = time.Hour
 
@@ -239,7 +241,8 @@ func (r *Reconciler) sendPeriodicDigest(now time.Duration) {
 			oldest = p
 		}
 	}
-	if oldest != nil {
+	isNeedless := r.config.IsProvenExact != nil && r.config.IsProvenExact(now) && r.config.Random.IntN(provenProbeDivisor) > 0
+	if oldest != nil && !isNeedless {
 		r.sendDigest(now, oldest, StageProbe)
 	}
 	if r.probeAt = wire.Never; r.partners.Len() > 0 {

@@ -28,6 +28,7 @@ type partner struct {
 	link *link.Link
 
 	digest         Digest // the latest that the partner sent
+	compared       Digest // its digest when the latest comparison ended
 	hasDigest      bool
 	isConfirmed    bool // at some time, the partner had nothing that this peer did not know
 	isAhead        bool // it held more than this peer

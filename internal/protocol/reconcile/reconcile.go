@@ -18,7 +18,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 )
 
-// Config holds the dependencies of a Reconciler. Only SavedState may be nil.
+// Config holds the dependencies of a Reconciler. Only SavedState and IsProvenExact may be nil.
 type Config struct {
 	OrderSet *orderset.OrderSet
 	Endpoint *link.Endpoint
@@ -38,6 +38,8 @@ type Config struct {
 	IsChainPending func() bool
 	// IsWitness reports that the operator has named the remote peer of a link.
 	IsWitness func(*link.Link) bool
+	// IsProvenExact reports that a witness has lately held the same orders, which makes most periodic digests needless.
+	IsProvenExact func(now time.Duration) bool
 }
 
 // Reconciler runs the protocol on every link of a peer.
@@ -134,6 +136,22 @@ func (r *Reconciler) Resynchronize(now time.Duration, l *link.Link) {
 	r.wakeAt(now)
 }
 
+// Compare starts a new exchange of digests with l, unless one is in progress.
+func (r *Reconciler) Compare(now time.Duration, l *link.Link) {
+	if p := r.partners.Get(l); p != nil && p.hasDigest && !p.isComparing() {
+		p.residual = residual{}
+		r.sendDigest(now, p, StageProbe)
+	}
+}
+
+// HasReconciled reports whether a comparison with the set of l that has the given size and newest issue time
+// has ended, and has left nothing to fetch.
+func (r *Reconciler) HasReconciled(l *link.Link, count int, newestIssuedAt int64) bool {
+	p := r.partners.Get(l)
+	return p != nil && p.isConfirmed && p.compared.Count == count && p.compared.Until == newestIssuedAt &&
+		!p.isComparing() && r.transfer.CountListed() == 0
+}
+
 // HandleChainChanged looks again for the orders that were refused under the previous chain, seals or supplements.
 // Call it before transfer.Transfer.HandleChainChanged, which forgets them.
 func (r *Reconciler) HandleChainChanged(now time.Duration) {
@@ -153,7 +171,7 @@ func (r *Reconciler) HandleChainChanged(now time.Duration) {
 func (r *Reconciler) HandleListingDropped(now time.Duration, l *link.Link, listing transfer.Listing) {
 	if p := r.partners.Get(l); p != nil && l.IsOpen() {
 		p.addUnavailable(listing)
-		p.isProvisional = true
+		p.isProvisional, p.compared = true, Digest{}
 		r.backOff(now, p, "listed orders are not served")
 	}
 	for _, p := range r.partners.All() {

@@ -38,7 +38,7 @@ const (
 	// MaxHelloSize limits the result of Host.BuildHello.
 	MaxHelloSize = 40
 	// MaxSignalSize limits the payload of Table.SendSignal.
-	MaxSignalSize = 256
+	MaxSignalSize = 384
 
 	headerSize          = 4 // type and 24-bit session index
 	dataHeaderSize      = headerSize + 2

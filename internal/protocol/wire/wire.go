@@ -20,13 +20,14 @@ type Kind uint8
 
 // The first kind of each protocol package.
 const (
-	KindOverlay   Kind = 0x10
-	KindChain     Kind = 0x20
-	KindTransfer  Kind = 0x30
-	KindReconcile Kind = 0x40
-	KindSurvey    Kind = 0x50
-	KindWitness   Kind = 0x60
-	KindSuccessor Kind = 0x70
+	KindOverlay    Kind = 0x10
+	KindChain      Kind = 0x20
+	KindTransfer   Kind = 0x30
+	KindReconcile  Kind = 0x40
+	KindSurvey     Kind = 0x50
+	KindWitness    Kind = 0x60
+	KindSuccessor  Kind = 0x70
+	KindCheckpoint Kind = 0x80
 )
 
 // Protocol returns the first kind of the package that owns k.

@@ -112,12 +112,17 @@ func (s *Service) listCurrentContacts() (current []overlay.Contact, configuredCo
 		if len(current) < addressCount {
 			configuredCount--
 		}
+		for index, c := range current {
+			if c.Link != nil && !s.IsPermitted(c.Link.Certificate()) {
+				current[index].Link = nil
+			}
+		}
 		if configuredCount > 0 {
 			return current, configuredCount
 		}
 	}
 	for l := range s.config.Endpoint.Links() {
-		if s.config.Overlay.IsNeighbor(l) && len(current) < maxNeighborWitnessCount {
+		if s.config.Overlay.IsNeighbor(l) && len(current) < maxNeighborWitnessCount && s.IsPermitted(l.Certificate()) {
 			current = append(current, overlay.Contact{Address: l.Address(), Link: l})
 		}
 	}

@@ -50,6 +50,8 @@ type Config struct {
 
 	// BootstrapCount and PinnedCount are the lengths of those lists as configured, where a host name counts once.
 	BootstrapCount, PinnedCount int
+	// Pins, unless it is empty, lists the only devices that count as witnesses.
+	Pins []record.DeviceFingerprint
 	// LogEpoch identifies the latest loss of the log, or is 0 if it needs no recovery.
 	LogEpoch uint64
 	// IsNeverRun means that the device had no log before LogEpoch.

@@ -1,0 +1,184 @@
+package checkpoint
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/internal/protocol/transfer"
+)
+
+const (
+	// The neighbors have deliveryAllowance, plus some round trips, for each next header that a proof covers.
+	// On a busy downlink they also have the time of busyAllowanceBytes.
+	deliveryAllowance  = 2500 * time.Millisecond
+	busyAllowanceBytes = 24 << 10
+	// Each missing order extends the time for all of them by the time of orderAllowanceBytes, and by orderAllowance.
+	orderAllowanceBytes = 8 << 10
+	orderAllowance      = 50 * time.Millisecond
+	// connectionAllowance, plus some round trips, lets a peer find its neighbors after a start or an outage.
+	connectionAllowance = 5 * time.Second
+	// visitDuration is how long a link to a witness stays open after it was last needed, since orders come in bursts.
+	visitDuration = 20 * time.Second
+	// discreditRoundCount rounds of a visit that has not satisfied a proof make a peer look to other witnesses.
+	discreditRoundCount = 4
+	// maxWithheldCount limits escapeState.withheld.
+	maxWithheldCount = 2 * MaxPrefixCount
+)
+
+// visit is the state of a peer's attempts to fetch from one witness.
+type visit struct {
+	rounds    rounds
+	keptUntil time.Duration
+}
+
+// escapeState records what the neighbors have failed to deliver.
+type escapeState struct {
+	// withheld names the latest orders that had to be sought at a witness.
+	withheld []uint64
+	// bodyPrefix is an order whose header is verified and whose body is awaited since bodySince, or 0.
+	bodyPrefix uint64
+	bodySince  time.Duration
+	bodyRounds rounds
+}
+
+// isDiscredited reports whether a proof of w has stayed unsatisfied although w itself was asked for the orders.
+func (s *Service) isDiscredited(w *stream) bool {
+	return len(w.pending) > 0 && w.visit.rounds.count >= discreditRoundCount
+}
+
+// escape turns to a witness for what the neighbors do not deliver, and looks for better neighbors.
+func (s *Service) escape(now time.Duration) {
+	if !s.isDue(now, s.connectedAt+connectionAllowance+4*s.estimateRoundTrip()) {
+		return
+	}
+	if s.isUnserved() && s.isWitnessAlive(now) && s.feed.rounds.count > quickRoundCount && !s.isCongested(now) {
+		s.config.Overlay.StartTrials(now)
+	}
+	for _, w := range s.streams {
+		if len(w.pending) == 0 || !s.isDue(now, s.computeStallTime(now, w)) {
+			continue
+		}
+		if s.startRound(now, &w.visit.rounds, 4*s.getTimeout(QuerySize)) {
+			s.config.Logger.Debug("neighbors do not deliver what a checkpoint covers", "witness", w.certificate.Name, "missing_count", w.pending[0].deficit)
+			s.fetchFromWitness(now, w)
+		}
+		for _, p := range w.pending {
+			for _, prefix := range s.listMissingPrefixes(p.Checkpoint) {
+				s.seekOrder(now, w, prefix)
+			}
+		}
+	}
+	s.seekOverdueBody(now)
+}
+
+// computeStallTime returns when the neighbors have had their time for the oldest pending proof of w. Progress
+// extends it, but only in proportion to what was missing, so that a trickle of orders does not.
+func (s *Service) computeStallTime(now time.Duration, w *stream) time.Duration {
+	p, downlink := &w.pending[0], s.config.Endpoint.GetAccessEstimate().Downlink
+	allowance := s.estimateRoundTrip()
+	if !s.isUnserved() {
+		allowance += deliveryAllowance
+	}
+	if s.config.Endpoint.IsDownlinkBusy() || s.isCongested(now) {
+		allowance += downlink.ComputeTransmitTime(busyAllowanceBytes)
+	}
+	perOrder := orderAllowance + downlink.ComputeTransmitTime(orderAllowanceBytes)
+	return allowance + min(p.progressAt, p.receivedAt+allowance+time.Duration(min(p.initialDeficit, transfer.MaxListedCount))*perOrder)
+}
+
+// fetchFromWitness reconciles with w, on a new link if need be, and starts the search for other neighbors.
+func (s *Service) fetchFromWitness(now time.Duration, w *stream) {
+	if w.visit.keptUntil = now + visitDuration; w.Link != nil {
+		s.config.Reconciler.Compare(now, w.Link)
+	}
+	s.openVisit(now, w)
+	if w.visit.rounds.count == discreditRoundCount {
+		s.feed.isOutdated = true
+		s.wakeAt(now)
+	}
+	if !s.isDiscredited(w) && !s.isCongested(now) {
+		s.config.Overlay.StartTrials(now)
+	}
+}
+
+func (s *Service) openVisit(now time.Duration, w *stream) {
+	if w.Link == nil && !s.directory.usesNeighbors {
+		s.counters.Visits++
+		s.config.Overlay.VisitContact(now, w.Address)
+	}
+}
+
+// seekOrder makes w a source of an order, and remembers it as a test for new neighbors.
+func (s *Service) seekOrder(now time.Duration, w *stream, prefix uint64) {
+	if e := &s.escapeState; !slices.Contains(e.withheld, prefix) {
+		e.withheld = append(e.withheld[max(0, len(e.withheld)+1-maxWithheldCount):], prefix)
+	}
+	if w.Link != nil && !s.isDiscredited(w) {
+		s.config.Transfer.AddOffer(now, w.Link, prefix)
+	}
+}
+
+// seekOverdueBody watches the oldest order that has only a header. When all missing bodies could have arrived
+// several times over, it looks for other neighbors, and from the second round on it asks a witness.
+func (s *Service) seekOverdueBody(now time.Duration) {
+	e := &s.escapeState
+	oldest, byteCount := uint64(0), 0
+	for listing := range s.config.Transfer.Listings(orderset.Range{To: orderset.MaxKey}) {
+		if prefix := listing.ID.Prefix(); s.config.Transfer.HasHeader(prefix) {
+			oldest, byteCount = prefix, byteCount+listing.PayloadSize
+		}
+	}
+	if oldest != e.bodyPrefix {
+		e.bodyPrefix, e.bodySince, e.bodyRounds = oldest, now, rounds{}
+	}
+	if oldest == 0 || len(s.streams) == 0 {
+		return
+	}
+	timeout := deliveryAllowance + 2*s.estimateRoundTrip()
+	transmitTime := s.config.Endpoint.GetAccessEstimate().Downlink.ComputeTransmitTime(byteCount)
+	w := slices.MaxFunc(s.streams, func(a, b *stream) int { return cmp.Compare(a.getIssueTime(a.satisfied), b.getIssueTime(b.satisfied)) })
+	isHeldByWitness := w.getIssueTime(w.satisfied) > e.bodySince
+	if !isHeldByWitness || !s.isDue(now, e.bodySince+3*timeout+4*transmitTime) || s.isCongested(now) {
+		return
+	}
+	if s.startRound(now, &e.bodyRounds, timeout) {
+		if s.config.Overlay.StartTrials(now); e.bodyRounds.count > 1 {
+			s.fetchFromWitness(now, w)
+		}
+	}
+	s.seekOrder(now, w, oldest)
+}
+
+// HandleOffer keeps a link on trial that offers an order which the other neighbors have withheld.
+func (s *Service) HandleOffer(now time.Duration, l *link.Link, body []byte) {
+	if len(s.escapeState.withheld) == 0 {
+		return
+	}
+	if offer, err := transfer.DecodeOffer(body); err == nil && slices.Contains(s.escapeState.withheld, offer.Prefix) {
+		s.getNeighbor(l).offeredPrefix = offer.Prefix
+		s.creditOffers(now, offer.Prefix)
+	}
+}
+
+// creditOffers ends the trials of the links that have offered a withheld order, once that order has proved real.
+func (s *Service) creditOffers(now time.Duration, prefix uint64) {
+	if _, isHeld := s.config.OrderSet.FindByPrefix(prefix); !isHeld || !slices.Contains(s.escapeState.withheld, prefix) {
+		return
+	}
+	for l, n := range s.neighbors.All() {
+		if n.offeredPrefix == prefix {
+			s.config.Overlay.EndTrial(now, l)
+		}
+	}
+}
+
+// IsBusy reports whether a visit must stay open for this protocol.
+func (s *Service) IsBusy(now time.Duration, l *link.Link) bool {
+	if n := s.neighbors.Get(l); n != nil && now < n.busyUntil {
+		return true
+	}
+	return slices.ContainsFunc(s.streams, func(w *stream) bool { return (w.Link == l || w.Address == l.Address()) && now < w.visit.keptUntil })
+}

@@ -1,0 +1,235 @@
+package checkpoint
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+const (
+	// maxQueryCount limits the unanswered queries that are remembered for one witness. The oldest is forgotten.
+	maxQueryCount = 3
+	// maxAnchorAge is the age at which the anchor of the followed witness is renewed. The clocks drift by 0.36 s in it.
+	maxAnchorAge = time.Hour
+	// After a start, each witness gets up to introductionCount queries, at the time of introductionBytes apart.
+	introductionCount = 4
+	introductionBytes = 24 << 10
+	// burstPollInterval is how often a peer that depends on a witness for its orders asks that witness.
+	burstPollInterval = 2 * SlotDuration
+)
+
+// query is an unanswered question to a witness.
+type query struct {
+	nonce  uint64
+	sentAt time.Duration
+}
+
+// polling is the state of a peer's direct questions.
+type polling struct {
+	rounds rounds
+	// auditedAt is the time of the latest audit, and auditJitter a factor from 0.5 to 1.5 on the pause after it.
+	auditedAt   time.Duration
+	auditJitter float64
+	// roundTrip is that of the latest answer, or 0.
+	roundTrip time.Duration
+}
+
+// findNewestIssueTime returns when the newest proof was issued that is satisfied, or may yet be.
+func (s *Service) findNewestIssueTime(now time.Duration) time.Duration {
+	newest := wire.Past
+	for _, w := range s.streams {
+		if !s.isDiscredited(w) {
+			newest = max(newest, w.getIssueTime(w.getNewestProof()))
+		}
+	}
+	return min(newest, now)
+}
+
+// isWitnessAlive reports whether a recent proof exists, which honest neighbors would then have too.
+func (s *Service) isWitnessAlive(now time.Duration) bool {
+	newest := s.findNewestIssueTime(now)
+	return newest > s.feed.relayedAt && now < newest+MaxCurrentAge
+}
+
+// pollWitnesses asks witnesses directly while no recent proof has arrived, and otherwise audits them in turn.
+func (s *Service) pollWitnesses(now time.Duration) {
+	if len(s.streams) == 0 {
+		return
+	}
+	for _, w := range s.streams {
+		isFollowed := w.Link != nil && now < w.visit.keptUntil && s.isUnserved()
+		if s.isDue(now, w.hintAt) || isFollowed && s.isDue(now, w.queriedAt+max(burstPollInterval, 2*s.getTimeout(QuerySize))) {
+			s.sendQuery(now, w)
+		}
+	}
+	p, timeout := &s.polling, s.getTimeout(2*QuerySize)
+	// The neighbors get three rounds, unless the answer of a witness would then be too late to stay current.
+	dueAge := s.getOverdueAge(now) + min(3*s.getTimeout(0), 2*SlotDuration)
+	if !s.isDue(now, s.findNewestIssueTime(now)+dueAge) {
+		p.rounds = rounds{}
+		s.auditWitness(now)
+		return
+	}
+	if !s.startRound(now, &p.rounds, timeout) {
+		return
+	}
+	s.directory.isFresh = false // The overlay does not report that an address has turned out to be this peer's own.
+	if s.refreshStreams(now); len(s.streams) == 0 {
+		return
+	}
+	w := slices.MinFunc(s.streams, func(a, b *stream) int {
+		return cmp.Or(cmp.Compare(s.rankWitness(a), s.rankWitness(b)), cmp.Compare(a.queriedAt, b.queriedAt))
+	})
+	s.sendQuery(now, w)
+	// A flood can exhaust a witness's budget for signals, but not that of a link. Rounds 8, 16, 32 and so on open one.
+	if count := p.rounds.count; count >= 8 && count&(count-1) == 0 {
+		w.visit.keptUntil = max(w.visit.keptUntil, now+8*timeout)
+		s.openVisit(now, w)
+	}
+}
+
+// rankWitness is lower for a witness that is more likely to give a useful answer.
+func (s *Service) rankWitness(w *stream) int {
+	rank := 2 * min(w.failureCount, introductionCount)
+	if s.isDiscredited(w) {
+		rank = 2 * introductionCount
+	} else if w.Link != nil && w.failureCount < introductionCount {
+		rank -= 3
+	}
+	return rank
+}
+
+// auditWitness queries the witnesses in turn. That anchors their clocks before their proofs are needed, and
+// limits how long a hostile one can hide an order. Witnesses audit each other in every slot.
+func (s *Service) auditWitness(now time.Duration) {
+	p, pause := &s.polling, s.getMaxPause()
+	needsIntroduction := func(w *stream) bool { return !w.isAnchored && w.failureCount < introductionCount }
+	var selected *stream
+	for _, w := range s.streams {
+		if selected == nil || needsIntroduction(w) && !needsIntroduction(selected) ||
+			needsIntroduction(w) == needsIntroduction(selected) && w.queriedAt < selected.queriedAt {
+			selected = w
+		}
+	}
+	if access := s.config.Endpoint.GetAccessEstimate(); needsIntroduction(selected) || s.directory.isListed && !access.IsMetered {
+		pause = SlotDuration + min(access.Uplink, access.Downlink).ComputeTransmitTime(introductionBytes)
+	} else if w := s.feed.source; w != nil && now > w.queriedAt+maxAnchorAge && slices.Contains(s.streams, w) {
+		selected = w
+	}
+	if p.auditJitter > 0 {
+		if !s.isDue(now, p.auditedAt+time.Duration(p.auditJitter*float64(pause))) {
+			return
+		}
+		if !s.isCongested(now) {
+			s.sendQuery(now, selected)
+		}
+	}
+	p.auditedAt, p.auditJitter = now, 0.5+s.config.Random.Float64()
+	s.wakeAt(now + pause/2)
+}
+
+// scheduleHintedQuery queries w within maxDelay, because it may answer now. The delay spreads the queries of a
+// fleet over which the proofs of a restarted witness pass.
+func (s *Service) scheduleHintedQuery(now time.Duration, w *stream, maxDelay time.Duration) {
+	if w.hintAt == wire.Never && w.hintBudget.Take(now, 1) {
+		w.hintAt, w.failureCount = now+time.Duration(s.config.Random.Int64N(int64(maxDelay)+1)), 0
+		s.wakeAt(w.hintAt)
+		if r := &s.polling.rounds; r.count > 0 {
+			*r = rounds{count: 1, startedAt: now, nextAt: w.hintAt + s.getTimeout(2*QuerySize)}
+		}
+	}
+}
+
+// sendQuery uses a link if there is one, and otherwise a signal, which costs the witness a fifth of a handshake.
+func (s *Service) sendQuery(now time.Duration, w *stream) {
+	q := query{s.config.Random.Uint64(), now}
+	w.queries = append(w.queries[max(0, len(w.queries)+1-maxQueryCount):], q)
+	w.queriedAt, w.hintAt = now, wire.Never
+	w.failureCount++
+	s.counters.Queries++
+	body := binary.BigEndian.AppendUint64(make([]byte, 0, CertificateQuerySize), q.nonce)
+	switch {
+	case w.Link != nil && w.Link.IsResponsive() && w.failureCount%3 != 0: // The link may have ended without notice.
+		w.Link.Send(link.Message{Kind: KindQuery, Body: body, Unacknowledged: true})
+	case w.isDoubted || w.certificate == nil && w.applicant == nil:
+		s.sendSignal(w.Address, KindCertificateQuery, body[:CertificateQuerySize])
+	default:
+		s.sendSignal(w.Address, KindQuery, body[:QuerySize])
+	}
+}
+
+// takeQuery removes the query with the given nonce, and returns its stream or nil. So one query admits one signature check.
+func (s *Service) takeQuery(nonce uint64) (*stream, query) {
+	for _, w := range s.streams {
+		if index := slices.IndexFunc(w.queries, func(q query) bool { return q.nonce == nonce }); index >= 0 {
+			q := w.queries[index]
+			w.queries = slices.Delete(w.queries, index, index+1)
+			return w, q
+		}
+	}
+	return nil, query{}
+}
+
+func (s *Service) handleCertificate(now time.Duration, body []byte) {
+	reader := wire.NewReader(body)
+	w, _ := s.takeQuery(reader.Uint64())
+	if w == nil || !w.isDoubted && (w.certificate != nil || w.applicant != nil) {
+		return
+	}
+	certificate, err := record.DecodeCertificate(slices.Clone(reader.Rest()))
+	if err != nil || !s.isAcceptable(certificate) {
+		return
+	}
+	if !isSameDevice(certificate, w.certificate) {
+		w.setApplicant(now, certificate)
+	}
+	if w.isDoubted = false; w.applicant != nil {
+		w.failureCount--
+		s.sendQuery(now, w)
+	}
+}
+
+// handleAnswer processes an answer that came on l, or as a signal if l is nil.
+func (s *Service) handleAnswer(now time.Duration, l *link.Link, body []byte) error {
+	answer, err := DecodeAnswer(body)
+	if err != nil {
+		return err
+	}
+	w, q := s.takeQuery(answer.Nonce)
+	if w == nil {
+		return nil
+	}
+	signer := s.findSigner(now, w, l, &answer)
+	if w.isDoubted = signer == nil; w.isDoubted || !s.verifyProof(w, signer, answer.Proof) || !s.confirmIdentity(now, w, signer) {
+		return nil
+	}
+	if !s.isWitnessAlive(now) && now > s.feed.relayedAt+MaxCurrentAge { // The neighbors had nothing to relay.
+		s.restartSearch(now)
+		for _, other := range s.streams {
+			other.failureCount = 0
+		}
+	}
+	w.failureCount, s.polling.roundTrip = 0, now-q.sentAt
+	w.setAnchor(q.sentAt, &answer)
+	s.addProof(now, w, answer.Proof)
+	return nil
+}
+
+// findSigner returns the certificate of w, or that of its applicant, if it authenticates the answer.
+func (s *Service) findSigner(now time.Duration, w *stream, l *link.Link, answer *Answer) *record.Certificate {
+	if l != nil && l == w.Link && !isSameDevice(l.Certificate(), w.certificate) {
+		w.setApplicant(now, l.Certificate())
+	}
+	for _, certificate := range []*record.Certificate{w.certificate, w.applicant} {
+		if l != nil && isSameDevice(l.Certificate(), certificate) ||
+			l == nil && certificate != nil && s.verifySignature(certificate, answerContext, answer.encodeContent(), answer.Signature) {
+			return certificate
+		}
+	}
+	return nil
+}

@@ -1,0 +1,18 @@
+package peer
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/checkpoint"
+)
+
+func (p *Peer) newCheckpointService(now time.Duration, config *Config, random *rand.Rand) *checkpoint.Service {
+	return checkpoint.New(now, checkpoint.Config{
+		Endpoint: p.endpoint, Overlay: p.overlay, Chain: p.chain, OrderSet: p.orderSet, Transfer: p.transfer,
+		Reconciler: p.reconciler, Witnesses: p.witnesses, Certificate: config.Certificate, DeviceKey: config.DeviceKey,
+		Random: random, Logger: config.Logger, PublicKeyCost: config.PublicKeyCost, VerifySignature: config.VerifySignature,
+		WallClock: config.WallClock, SavedState: config.State[checkpoint.StateName],
+		SaveState: func(encoded []byte) { p.saveState(checkpoint.StateName, encoded) },
+	})
+}

@@ -1,0 +1,22 @@
+package witness
+
+import (
+	"slices"
+
+	"marrowbasin.example/quorumcast/internal/protocol/overlay"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// HasPins reports whether the operator has named the devices that may be witnesses.
+func (s *Service) HasPins() bool { return len(s.config.Pins) > 0 }
+
+// IsPermitted reports whether the pins, if there are any, let a device be a witness.
+func (s *Service) IsPermitted(certificate *record.Certificate) bool {
+	return !s.HasPins() || slices.Contains(s.config.Pins, certificate.ComputeFingerprint())
+}
+
+// ListContacts returns the addresses of the witnesses, and whether neighbors stand in for them.
+func (s *Service) ListContacts() (current []overlay.Contact, usesNeighbors bool) {
+	current, configuredCount := s.listCurrentContacts()
+	return current, configuredCount == 0
+}

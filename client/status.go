@@ -7,7 +7,7 @@ type Status struct {
 	OrderCount uint64 `json:"order_count"`
 	// NeighborCount excludes neighbors that have stopped answering.
 	NeighborCount int `json:"neighbor_count"`
-	// Synchronized is true if the peer has neighbors and has delivered every
+	// Synchronized is true if the peer is current, has neighbors and has delivered every
 	// order that they are known to hold.
 	Synchronized bool `json:"synchronized"`
 	// Healthy is true if Problems is empty.
@@ -56,6 +56,8 @@ type Status struct {
 	// LossRate is the recent share of sent packets that were lost, from 0 to 1.
 	LossRate float64 `json:"loss_rate"`
 
+	// DeviceFingerprint is the value by which other peers pin this one as a witness.
+	DeviceFingerprint string `json:"device_fingerprint"`
 	// Checkpoint is nil if the peer cannot tell whether it is current.
 	Checkpoint *CheckpointStatus `json:"checkpoint,omitempty"`
 

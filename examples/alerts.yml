@@ -25,8 +25,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} reports {{ $labels.code }}; 'quorumcast status' gives the next step."
+      - alert: QuorumcastNotCurrent
+        expr: quorumcast_checkpoint_age_seconds > 30
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} may lack orders: its last checkpoint of a witness is {{ $value }} s old."
       - alert: QuorumcastNotSynchronized
-        expr: quorumcast_synchronized == 0 and quorumcast_neighbors > 0
+        expr: quorumcast_synchronized == 0 and quorumcast_current == 1 and quorumcast_neighbors > 0
         for: 10m
         labels: {severity: warning}
         annotations:

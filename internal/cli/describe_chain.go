@@ -180,23 +180,24 @@ func (d *chainDescription) print(output io.Writer) {
 }
 
 type certificateDescription struct {
-	Type         string           `json:"type"`
-	Name         string           `json:"name"`
-	Serial       uint32           `json:"serial"`
-	Region       string           `json:"region,omitempty"`
-	Groups       []string         `json:"groups,omitempty"`
-	DeviceKey    record.DeviceKey `json:"device_key"`
-	UplinkKbit   float64          `json:"uplink_kbit"`
-	DownlinkKbit float64          `json:"downlink_kbit"`
-	MTU          int              `json:"mtu"`
-	NAT          bool             `json:"nat"`
-	Metered      bool             `json:"metered"`
-	Operator     bool             `json:"operator"`
+	Type         string                   `json:"type"`
+	Name         string                   `json:"name"`
+	Serial       uint32                   `json:"serial"`
+	Region       string                   `json:"region,omitempty"`
+	Groups       []string                 `json:"groups,omitempty"`
+	DeviceKey    record.DeviceKey         `json:"device_key"`
+	Fingerprint  record.DeviceFingerprint `json:"fingerprint"`
+	UplinkKbit   float64                  `json:"uplink_kbit"`
+	DownlinkKbit float64                  `json:"downlink_kbit"`
+	MTU          int                      `json:"mtu"`
+	NAT          bool                     `json:"nat"`
+	Metered      bool                     `json:"metered"`
+	Operator     bool                     `json:"operator"`
 }
 
 func describeCertificate(c *record.Certificate) *certificateDescription {
 	return &certificateDescription{
-		Type: record.TypeCertificate.String(), Name: c.Name, Serial: c.Serial, Region: c.Region, Groups: c.Groups, DeviceKey: c.DeviceKey,
+		Type: record.TypeCertificate.String(), Name: c.Name, Serial: c.Serial, Region: c.Region, Groups: c.Groups, DeviceKey: c.DeviceKey, Fingerprint: c.ComputeFingerprint(),
 		UplinkKbit: c.Link.UplinkKbit, DownlinkKbit: c.Link.DownlinkKbit, MTU: c.Link.MTU, NAT: c.Link.NAT, Metered: c.Link.Metered, Operator: c.Operator,
 	}
 }
@@ -206,6 +207,7 @@ func (d *certificateDescription) print(output io.Writer) {
 	fmt.Fprintf(output, "DEVICE %s\n", display.Escape(d.Name))
 	printField(output, "Serial", "%d", d.Serial)
 	printField(output, "Device key", "%s", d.DeviceKey)
+	printField(output, "Fingerprint", "%s", d.Fingerprint)
 	printField(output, "Link", "%.10g kbit/s up, %.10g kbit/s down, MTU %d", d.UplinkKbit, d.DownlinkKbit, d.MTU)
 	for _, field := range []struct {
 		label, value string

@@ -72,7 +72,7 @@ func newDeviceInstallCommand() *cobra.Command {
 			} else if err != nil {
 				return err
 			}
-			if err := directory.Install(bundle.BuildIdentity(key), bundle.Bootstrap); err != nil {
+			if err := directory.Install(bundle.BuildIdentity(key), bundle.Bootstrap, bundle.Witnesses...); err != nil {
 				return err
 			}
 			output := command.OutOrStdout()

@@ -19,6 +19,7 @@ type enrollOptions struct {
 	chainPath, keyPath, rosterPath  string
 	dataPath, outputPath, sheetPath string
 	bootstrap, groups               []string
+	witnesses                       []record.DeviceFingerprint
 	mayReplace                      bool
 }
 
@@ -68,6 +69,12 @@ Keep the roster: coverage, revocation and retiring the enrollment key need it.`,
 	flags.StringVar(&options.outputPath, "out", "", "`PATH` of the enrollment file, or with --from of the output directory")
 	flags.StringVar(&options.sheetPath, "from", "", "`CSV` sheet of devices, with at least the columns name and serial")
 	flags.StringArrayVar(&options.bootstrap, "bootstrap", nil, "`HOST:PORT` of a peer for the first join (repeatable)")
+	flags.Func("witness-fingerprint", "accept only the device with this `FINGERPRINT` as a witness; its status shows it (repeatable)", func(text string) error {
+		var fingerprint record.DeviceFingerprint
+		err := fingerprint.UnmarshalText([]byte(text))
+		options.witnesses = append(options.witnesses, fingerprint)
+		return err
+	})
 	flags.StringArrayVar(&options.groups, "group", nil, "`GROUP` that orders can target (repeatable)")
 	flags.BoolVar(&options.mayReplace, "replace", false, "with --from, accept new keys for enrolled devices")
 	for _, field := range deviceFieldFlags {
@@ -105,7 +112,7 @@ func runEnroll(command *cobra.Command, options *enrollOptions) error {
 	if options.rosterPath == "" {
 		options.rosterPath = enrollment.GetDefaultRosterPath(options.keyPath, chain.NetworkID())
 	}
-	issuer, err := enrollment.Open(enrollment.Config{Chain: chain, Signer: key, RosterPath: options.rosterPath, Bootstrap: options.bootstrap})
+	issuer, err := enrollment.Open(enrollment.Config{Chain: chain, Signer: key, RosterPath: options.rosterPath, Bootstrap: options.bootstrap, Witnesses: options.witnesses})
 	if err != nil {
 		return err
 	}

@@ -49,6 +49,7 @@ func writeStatus(output io.Writer, status *client.Status) error {
 	fmt.Fprintf(table, "Generation:\t%d (%s)\n", status.Generation, status.ChainHead)
 	fmt.Fprintf(table, "Orders:\t%d delivered, %.1f MB on disk\n", status.OrderCount, float64(status.Storage.DiskBytes)/1e6)
 	fmt.Fprintf(table, "Synchronized:\t%s\n", describeSynchronization(status))
+	fmt.Fprintf(table, "Current:\t%s\n", describeCheckpoint(status.Checkpoint))
 	if catchUp := status.CatchUp; !catchUp.GapFrom.IsZero() {
 		fmt.Fprintf(table, "Gap:\torders issued from %s to %s were too old to fetch\n", catchUp.GapFrom, catchUp.GapUntil)
 	} else if !catchUp.GapUntil.IsZero() {
@@ -107,6 +108,17 @@ func describeSynchronization(status *client.Status) string {
 		description += " (recovering: this log is new or restored)"
 	}
 	return description
+}
+
+func describeCheckpoint(checkpoint *client.CheckpointStatus) string {
+	if checkpoint == nil || checkpoint.Witness == "" {
+		return "cannot tell: no checkpoint of a witness since the start"
+	}
+	verdict := "cannot tell"
+	if checkpoint.Current {
+		verdict = "yes"
+	}
+	return fmt.Sprintf("%s: the last checkpoint, of %s, is %.0f s old", verdict, display.Escape(checkpoint.Witness), checkpoint.AgeSeconds)
 }
 
 func describeWitnesses(status *client.Status) string {

@@ -272,6 +272,8 @@ func (r *report) checkBacklog(status client.Status) {
 		r.add(checkBacklog, LevelWarning, "%d orders (%d bytes) are missing; catch-up needs about %.0f s more", catchUp.MissingCount, catchUp.MissingBytes, catchUp.RemainingSeconds)
 	case catchUp.UnavailableCount > 0:
 		r.add(checkBacklog, LevelWarning, "neighbors list at least %d orders that they have pruned or do not serve; link this peer to one that has them", catchUp.UnavailableCount)
+	case !status.Synchronized && status.NeighborCount > 0 && status.Checkpoint != nil && !status.Checkpoint.Current:
+		r.add(checkBacklog, LevelWarning, "not synchronized: no witness confirms that the %d delivered orders are all", status.OrderCount)
 	case !status.Synchronized:
 		r.add(checkBacklog, LevelWarning, "not synchronized: the peer has not finished comparing its %d orders with a neighbor's", status.OrderCount)
 	}

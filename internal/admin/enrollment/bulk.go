@@ -165,7 +165,7 @@ func (i *Issuer) stageRow(row *bulkRow, staging string) error {
 		if err := os.RemoveAll(path); err != nil {
 			return err
 		}
-		return datadir.Directory(path).InstallUnsynced(i.buildIdentity(row), i.Bootstrap)
+		return datadir.Directory(path).InstallUnsynced(i.buildIdentity(row), i.Bootstrap, i.Witnesses...)
 	}
 	return nil
 }
@@ -175,7 +175,7 @@ func (i *Issuer) publishRow(row *bulkRow, staging, outputDirectory string) error
 	if row.keyDirectory != "" {
 		installed, err := row.keyDirectory.LoadCertificate()
 		if err != nil || !i.isCurrent(installed, row.result.Entry.Certificate) {
-			err = row.keyDirectory.Install(i.buildIdentity(row), i.Bootstrap)
+			err = row.keyDirectory.Install(i.buildIdentity(row), i.Bootstrap, i.Witnesses...)
 		}
 		if err != nil || string(row.keyDirectory) == finalPath {
 			return err

@@ -18,6 +18,7 @@ type Bundle struct {
 	Chain       *record.Chain
 	Certificate *record.Certificate
 	Bootstrap   []string
+	Witnesses   []record.DeviceFingerprint
 	// IsFirstEnrollment is false for a spare, a reissue, and a file of the first release.
 	IsFirstEnrollment bool
 }
@@ -28,15 +29,16 @@ func (b Bundle) BuildIdentity(key ed25519.PrivateKey) datadir.Identity {
 }
 
 type encodedBundle struct {
-	Bootstrap         []string `json:"bootstrap"`
-	Certificate       string   `json:"certificate"`
-	Chain             string   `json:"chain"`
-	IsFirstEnrollment bool     `json:"first_enrollment,omitempty"`
+	Bootstrap         []string                   `json:"bootstrap"`
+	Witnesses         []record.DeviceFingerprint `json:"witness_fingerprints,omitempty"`
+	Certificate       string                     `json:"certificate"`
+	Chain             string                     `json:"chain"`
+	IsFirstEnrollment bool                       `json:"first_enrollment,omitempty"`
 }
 
 // Encode returns the enrollment file: JSON with an armored certificate and chain.
 func (b Bundle) Encode() ([]byte, error) {
-	content, err := json.MarshalIndent(encodedBundle{b.Bootstrap, string(b.Certificate.Armor()), string(b.Chain.Armor()), b.IsFirstEnrollment}, "", "  ")
+	content, err := json.MarshalIndent(encodedBundle{b.Bootstrap, b.Witnesses, string(b.Certificate.Armor()), string(b.Chain.Armor()), b.IsFirstEnrollment}, "", "  ")
 	return append(content, '\n'), err
 }
 
@@ -49,7 +51,7 @@ func ParseBundle(content []byte) (bundle Bundle, err error) {
 	if err != nil {
 		return Bundle{}, fmt.Errorf("not an enrollment file from 'quorumcast device enroll --out': %w", err)
 	}
-	bundle.Bootstrap, bundle.IsFirstEnrollment = encoded.Bootstrap, encoded.IsFirstEnrollment
+	bundle.Bootstrap, bundle.Witnesses, bundle.IsFirstEnrollment = encoded.Bootstrap, encoded.Witnesses, encoded.IsFirstEnrollment
 	if bundle.Chain, err = record.ParseChain([]byte(encoded.Chain)); err != nil {
 		return Bundle{}, err
 	}

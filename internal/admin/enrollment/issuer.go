@@ -34,6 +34,7 @@ type Config struct {
 	Signer     ssh.Signer
 	RosterPath string
 	Bootstrap  []string
+	Witnesses  []record.DeviceFingerprint
 }
 
 // Issuer holds the roster's lock until Close.
@@ -134,7 +135,7 @@ func (i *Issuer) EnrollDirectory(device roster.Device, directory datadir.Directo
 	}
 	device.SetKeys(key)
 	return i.enrollOne(device, func(result Result) error {
-		return directory.Install(i.buildBundle(result).BuildIdentity(key), i.Bootstrap)
+		return directory.Install(i.buildBundle(result).BuildIdentity(key), i.Bootstrap, i.Witnesses...)
 	})
 }
 
@@ -172,7 +173,7 @@ func (i *Issuer) enrollOne(device roster.Device, deliver func(Result) error) (Re
 }
 
 func (i *Issuer) buildBundle(result Result) Bundle {
-	return Bundle{Chain: i.Chain, Certificate: result.Entry.Issued, Bootstrap: i.Bootstrap, IsFirstEnrollment: result.isFirstEnrollment}
+	return Bundle{Chain: i.Chain, Certificate: result.Entry.Issued, Bootstrap: i.Bootstrap, Witnesses: i.Witnesses, IsFirstEnrollment: result.isFirstEnrollment}
 }
 
 // completeKeys takes the keys that device lacks from its roster entry, and

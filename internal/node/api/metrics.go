@@ -3,6 +3,7 @@ package api
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"net/http"
 	"slices"
 	"strconv"
@@ -26,6 +27,7 @@ func NewMetricsHandler(peer Peer, consumers *delivery.Consumers) http.Handler {
 		var page metricsPage
 		status := peer.GetStatus()
 		page.addHealth(&status)
+		page.addCheckpoint(status.Checkpoint)
 		page.addCounters(&status.Counters)
 		page.addConsumers(consumers.List())
 		writer.Header().Set("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
@@ -44,7 +46,7 @@ func (p *metricsPage) addHealth(status *client.Status) {
 		p.addSample(convertBool(isPresent), "code", string(code))
 	}
 	p.addMetric("healthy", "1 if the peer reports no problem.", convertBool(status.Healthy))
-	p.addMetric("synchronized", "1 if every order that the neighbors are known to hold is delivered.", convertBool(status.Synchronized))
+	p.addMetric("synchronized", "1 if the peer is current, and every order that the neighbors are known to hold is delivered.", convertBool(status.Synchronized))
 	p.addMetric("recovering", "1 from a start on an empty or restored disk until synchronization.", convertBool(status.Recovering))
 	p.addMetric("generation", "Administrator generation in use.", float64(status.Generation))
 	p.addMetric("neighbors", "Neighbors that answer.", float64(status.NeighborCount))
@@ -58,6 +60,15 @@ func (p *metricsPage) addHealth(status *client.Status) {
 	p.addMetric("log_bytes", "Disk space of the log.", float64(status.Storage.DiskBytes))
 	p.addMetric("missing_orders", "Estimated orders that catch-up has yet to fetch.", float64(status.CatchUp.MissingCount))
 	p.addMetric("catch_up_remaining_seconds", "Estimated time until catch-up completes.", status.CatchUp.RemainingSeconds)
+}
+
+func (p *metricsPage) addCheckpoint(checkpoint *client.CheckpointStatus) {
+	isCurrent, ageSeconds := false, math.Inf(1)
+	if checkpoint != nil && checkpoint.Witness != "" {
+		isCurrent, ageSeconds = checkpoint.Current, checkpoint.AgeSeconds
+	}
+	p.addMetric("current", "1 if the peer has every header in a recent checkpoint of a witness.", convertBool(isCurrent))
+	p.addMetric("checkpoint_age_seconds", "Age of the latest such checkpoint, or +Inf if there was none since the start.", ageSeconds)
 }
 
 func (p *metricsPage) addCounters(counters *client.Counters) {

@@ -176,7 +176,7 @@ func (d *Daemon) buildPeerConfig(states map[string][]byte) peer.Config {
 		Chain: d.identity.Chain, Certificate: d.identity.Certificate, DeviceKey: d.identity.DeviceKey,
 		Link:      d.options.Config.Link.Override(d.identity.Certificate.Link),
 		Bootstrap: parseLiteralAddresses(d.options.Config.Bootstrap), Pinned: parseLiteralAddresses(d.options.Config.Pinned),
-		BootstrapCount: len(d.options.Config.Bootstrap), PinnedCount: len(d.options.Config.Pinned),
+		BootstrapCount: len(d.options.Config.Bootstrap), PinnedCount: len(d.options.Config.Pinned), WitnessPins: d.options.Config.WitnessFingerprints,
 		Published: listPublishedOrders(d.store), LogEpoch: d.store.GetEpoch(), IsNeverRun: d.store.IsNeverRun(), Clocks: d.getClocks(),
 		Index: buildIndex(d.store), State: states, FindResult: d.findResult, Version: version.Get(),
 		PublicKeyCost: measurePublicKeyCost(d.identity.DeviceKey), Logger: d.options.Logger,

@@ -40,6 +40,10 @@ func (d *Daemon) GetStatus() client.Status {
 		Neighbors: make([]client.Neighbor, len(core.Neighbors)),
 	}
 	describeWitnesses(&status, &core)
+	status.DeviceFingerprint = certificate.ComputeFingerprint().String()
+	status.Checkpoint = &client.CheckpointStatus{
+		Current: core.Checkpoint.IsCurrent, Witness: core.Checkpoint.WitnessName, AgeSeconds: core.Checkpoint.Age.Round(time.Millisecond).Seconds(),
+	}
 	status.Synchronized = isSynchronized(&core)
 	status.Problems = append(status.Problems, d.consumers.ListProblems()...)
 	d.addUnsealedReports(&status, core.Chain.Reports)

@@ -32,15 +32,16 @@ const DefaultPort = 7450
 // Config is the content of quorumcast.toml. The annotated template in
 // template.toml documents every key.
 type Config struct {
-	Listen       string        `toml:"listen"`
-	Bootstrap    []string      `toml:"bootstrap"`
-	Pinned       []string      `toml:"pinned"`
-	LANDiscovery bool          `toml:"lan_discovery"`
-	Link         LinkConfig    `toml:"link"`
-	Storage      StorageConfig `toml:"storage"`
-	Metrics      MetricsConfig `toml:"metrics"`
-	Clock        ClockConfig   `toml:"clock"`
-	Logging      LoggingConfig `toml:"logging"`
+	Listen              string                     `toml:"listen"`
+	Bootstrap           []string                   `toml:"bootstrap"`
+	Pinned              []string                   `toml:"pinned"`
+	WitnessFingerprints []record.DeviceFingerprint `toml:"witness_fingerprints"`
+	LANDiscovery        bool                       `toml:"lan_discovery"`
+	Link                LinkConfig                 `toml:"link"`
+	Storage             StorageConfig              `toml:"storage"`
+	Metrics             MetricsConfig              `toml:"metrics"`
+	Clock               ClockConfig                `toml:"clock"`
+	Logging             LoggingConfig              `toml:"logging"`
 }
 
 // LinkConfig overrides fields of the certificate's link class. A nil field

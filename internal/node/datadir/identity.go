@@ -114,11 +114,11 @@ func (d Directory) writeDeviceKey(key ed25519.PrivateKey, makeDirectory func(pat
 // be repeated, and can replace the certificate of the same device. It never
 // replaces the device key or an existing configuration file, and never moves
 // the directory to another network or branch of the chain.
-func (d Directory) Install(identity Identity, bootstrap []string) error {
+func (d Directory) Install(identity Identity, bootstrap []string, witnesses ...record.DeviceFingerprint) error {
 	if err := identity.Validate(); err != nil {
 		return err
 	}
-	config, err := RenderConfig(bootstrap)
+	config, err := RenderConfig(bootstrap, witnesses...)
 	if err != nil {
 		return err
 	}
@@ -147,8 +147,8 @@ func (d Directory) Install(identity Identity, bootstrap []string) error {
 // InstallUnsynced is Install for a directory that does not exist yet, without
 // validation or syncs. It serves callers that create thousands of directories
 // and then sync the file system once.
-func (d Directory) InstallUnsynced(identity Identity, bootstrap []string) error {
-	config, err := RenderConfig(bootstrap)
+func (d Directory) InstallUnsynced(identity Identity, bootstrap []string, witnesses ...record.DeviceFingerprint) error {
+	config, err := RenderConfig(bootstrap, witnesses...)
 	if err != nil {
 		return err
 	}

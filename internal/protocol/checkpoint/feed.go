@@ -263,7 +263,10 @@ func (s *Service) handleRelayed(now time.Duration, l *link.Link, n *neighbor, ki
 		return nil
 	}
 	f.source, f.heldTag, f.relayedAt = w, proof.GetTag(), issuedAt
-	if l != f.link && now < issuedAt+s.getOverdueAge(now) {
+	if now >= issuedAt+s.getOverdueAge(now) {
+		return nil
+	}
+	if s.config.Overlay.HandleProofRelayed(now); l != f.link {
 		s.subscribe(now, l)
 		s.config.Overlay.EndTrial(now, l)
 	}

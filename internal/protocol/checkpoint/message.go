@@ -29,7 +29,7 @@ const (
 	// SlotDuration is the unit of a witness's time. It issues at most one checkpoint or tick in each slot.
 	SlotDuration = 2 * time.Second
 	// ChainLength is the number of ticks that can follow one checkpoint.
-	ChainLength = 512
+	ChainLength = 1024
 	// MaxPrefixCount limits Checkpoint.Prefixes.
 	MaxPrefixCount = 12
 	// MaxWitnessCount limits the witnesses that a peer follows, and Request.Witnesses.

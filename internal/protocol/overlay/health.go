@@ -43,6 +43,7 @@ type health struct {
 	// suspectBefore marks links as dead until they are heard again: those last heard before this time.
 	suspectBefore time.Duration
 	orderAt       time.Duration // of the last order, or 0
+	proofAt       time.Duration // of the last recent checkpoint from a neighbor, or 0
 	// alertUntil and meteredBudget limit the tests of a metered peer.
 	alertUntil    time.Duration
 	meteredBudget wire.Budget
@@ -62,6 +63,10 @@ func (o *Overlay) extendAlert(now time.Duration) {
 	h.orderAt, h.alertUntil = now, now+alertDuration
 	h.checkAt = min(h.checkAt, now+o.getSilenceLimit(now))
 }
+
+// HandleProofRelayed notes that a neighbor has brought a recent checkpoint. While that goes on, a witness vouches
+// for this peer's orders, and no silence needs a test.
+func (o *Overlay) HandleProofRelayed(now time.Duration) { o.health.proofAt = now }
 
 // getSilenceLimit returns how long after lastHeard the links are tested. An order is probably part of a burst,
 // so a silence that starts with one is suspicious sooner. That costs at most one probe for each order.
@@ -90,7 +95,7 @@ func (o *Overlay) findLastHeard() time.Duration {
 			}
 		}
 	}
-	return cmp.Or(usefulHeard, anyHeard)
+	return max(cmp.Or(usefulHeard, anyHeard), o.health.proofAt)
 }
 
 // checkHealth probes more and more links while none answers.

@@ -112,7 +112,9 @@ func (f *surroundedFleet) injectProof(kind wire.Kind, body []byte) {
 	for _, relay := range f.relays {
 		filter := relay.filterOutgoing
 		relay.filterOutgoing = nil
-		relay.sendTo(f.station, link.Message{Kind: kind, Body: body})
+		if l := relay.endpoint.FindLink(f.station.getSerial()); l != nil { // The station closes a link that wastes its bytes.
+			l.Send(link.Message{Kind: kind, Body: body})
+		}
 		relay.filterOutgoing = filter
 	}
 }

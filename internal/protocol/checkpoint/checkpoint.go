@@ -77,8 +77,9 @@ type Service struct {
 	escapeState escapeState
 	neighbors   link.Table[neighbor]
 	// latest describes the newest satisfied proof.
-	latest   evidence
-	counters Counters
+	latest        evidence
+	counters      Counters
+	meteredBudget wire.Budget
 }
 
 // evidence dates a satisfied proof on the local monotonic clock.
@@ -98,6 +99,9 @@ type neighbor struct {
 	version uint8
 	// offeredPrefix is the latest withheld order that the link has offered.
 	offeredPrefix uint64
+	// busyUntil keeps a visit open while it queries this peer. awaitsRecovery means that its query got no answer.
+	busyUntil      time.Duration
+	awaitsRecovery bool
 	// budget limits the messages of the link that cause work.
 	budget wire.Budget
 }
@@ -126,7 +130,7 @@ func New(now time.Duration, config Config) *Service {
 		config.VerifySignature = ed25519.Verify
 	}
 	s := &Service{config: config, deadline: now, latest: evidence{issuedAt: wire.Past}}
-	s.config.SavedState = nil
+	s.config.SavedState, s.meteredBudget = nil, wire.NewBudget(1/meteredReplyInterval.Seconds(), meteredReplyBurst)
 	s.wallOffset = s.measureClockStep(now).Milliseconds()
 	s.feed.relayedAt = wire.Past
 	s.issuer.startRun(now, config.Random)
@@ -235,6 +239,7 @@ func (s *Service) HandleTimer(now time.Duration) {
 		s.evaluateStream(now, w)
 	}
 	s.deadline = wire.Never
+	s.announceRecovery(now)
 	s.serveOwnProof(now)
 	s.askNeighbors(now)
 	s.pollWitnesses(now)

@@ -71,8 +71,10 @@ func (s *Service) getMaxPause() time.Duration {
 	return 10 * time.Minute
 }
 
-func (s *Service) getStride() int {
-	switch access := s.config.Endpoint.GetAccessEstimate(); {
+func (s *Service) getStride() int { return selectStride(s.config.Endpoint.GetAccessEstimate()) }
+
+func selectStride(access link.AccessEstimate) int {
+	switch {
 	case access.IsMetered || access.IsSlow():
 		return sparseStride
 	case access.IsHub:
@@ -118,8 +120,12 @@ func (s *Service) isCongested(now time.Duration) bool {
 // getOverdueAge returns the age of the newest relayed proof at which a peer asks for another. With short strides
 // it is cheaper to wait for the next tick than to ask for a lost one.
 func (s *Service) getOverdueAge(now time.Duration) time.Duration {
-	age := s.getInterval() + relayAllowance + s.estimateRoundTrip()
-	if s.getStride() == defaultStride && !s.feed.isReliable {
+	stride := s.getStride()
+	if s.feed.link != nil { // No peer relays more often than it receives.
+		stride = max(stride, selectStride(s.feed.link.GetRemoteAccess()))
+	}
+	age := time.Duration(stride)*SlotDuration + relayAllowance + s.estimateRoundTrip()
+	if stride == defaultStride && !s.feed.isReliable {
 		age += s.getInterval()
 	} else if s.isCongested(now) {
 		age += s.getInterval() / 2

@@ -202,14 +202,19 @@ func (s *Service) handleAnswer(now time.Duration, l *link.Link, body []byte) err
 	}
 	w, q := s.takeQuery(answer.Nonce)
 	if w == nil {
+		for _, w := range s.streams {
+			if l != nil && w.Link == l && answer.Nonce == 0 {
+				s.scheduleHintedQuery(now, w, 0)
+			}
+		}
 		return nil
 	}
 	signer := s.findSigner(now, w, l, &answer)
 	if w.isDoubted = signer == nil; w.isDoubted || !s.verifyProof(w, signer, answer.Proof) || !s.confirmIdentity(now, w, signer) {
 		return nil
 	}
-	if !s.isWitnessAlive(now) && now > s.feed.relayedAt+MaxCurrentAge { // The neighbors had nothing to relay.
-		s.restartSearch(now)
+	if !s.isDiscredited(w) && now > s.findNewestIssueTime(now)+MaxCurrentAge { // The neighbors may have had nothing to relay.
+		s.feed.rounds = rounds{}
 		for _, other := range s.streams {
 			other.failureCount = 0
 		}

@@ -23,8 +23,6 @@ type subscriber struct {
 	sent Proof
 	// wasQuiet means that sent went out as a tick.
 	wasQuiet bool
-	// busyUntil keeps a visit open while it queries this peer.
-	busyUntil time.Duration
 }
 
 func (n *subscriber) accepts(now time.Duration, id WitnessID) bool {
@@ -54,10 +52,10 @@ func (s *Service) handleRequest(now time.Duration, l *link.Link, n *neighbor, bo
 		l.CancelKind(KindProof, link.MaxMessageSize)
 	}
 	n.subscriber = subscriber{
-		request: request, hasRequest: true, expiresAt: now + requestLifetime, heldTag: request.HeldTag, busyUntil: n.busyUntil,
+		request: request, hasRequest: true, expiresAt: now + requestLifetime, heldTag: request.HeldTag,
 		heldAt: now - min(request.Age, MaxCurrentAge),
 	}
-	if proof, issuedAt := s.selectProof(now, &n.subscriber); proof.Checkpoint != nil {
+	if proof, issuedAt := s.selectProof(now, &n.subscriber); proof.Checkpoint != nil && s.mayReply(now) {
 		s.sendProof(now, l, &n.subscriber, proof, issuedAt)
 	}
 	if request.Stride > 0 && !s.feed.isReliable {

@@ -66,7 +66,9 @@ func runSurrounded(t *testing.T, witnessCount int, test func(*testing.T, *surrou
 	}
 }
 
-func (f *surroundedFleet) getStatus() checkpoint.Status { return f.station.checkpoints.GetStatus(f.Now()) }
+func (f *surroundedFleet) getStatus() checkpoint.Status {
+	return f.station.checkpoints.GetStatus(f.Now())
+}
 
 func (f *surroundedFleet) requireCurrent(timeout time.Duration, isExpected bool) {
 	f.t.Helper()

@@ -62,6 +62,8 @@ type testPeer struct {
 	published []record.OrderID
 	actuator  *testActuator // optional
 
+	// ignoresCheckpoints keeps them from revealing an order that a test expects to arrive in another way.
+	ignoresCheckpoints bool
 	// filterOutgoing and filterIncoming are optional.
 	filterOutgoing func(*link.Link, *link.Message) bool
 	filterIncoming func(*link.Link, wire.Kind, []byte) bool
@@ -238,12 +240,19 @@ func (testInterceptor) Attach(time.Duration, *Peer)                             
 func (testInterceptor) ClaimLink(time.Duration, *link.Link) bool                   { return false }
 func (testInterceptor) HandleLinkUp(time.Duration, *link.Link)                     {}
 func (testInterceptor) HandleLinkDown(time.Duration, *link.Link, link.CloseReason) {}
-func (testInterceptor) FilterSignal(time.Duration, netip.AddrPort, []byte) bool    { return true }
 func (testInterceptor) HandleTimer(time.Duration)                                  {}
 func (testInterceptor) NextDeadline() time.Duration                                { return wire.Never }
 
+func (i testInterceptor) FilterSignal(_ time.Duration, _ netip.AddrPort, payload []byte) bool {
+	return len(payload) == 0 || !i.isIgnored(wire.Kind(payload[0]))
+}
+
+func (i testInterceptor) isIgnored(kind wire.Kind) bool {
+	return i.ignoresCheckpoints && kind.Protocol() == wire.KindCheckpoint
+}
+
 func (i testInterceptor) FilterIncoming(_ time.Duration, l *link.Link, kind wire.Kind, body []byte) bool {
-	return i.filterIncoming == nil || i.filterIncoming(l, kind, body)
+	return !i.isIgnored(kind) && (i.filterIncoming == nil || i.filterIncoming(l, kind, body))
 }
 
 // FilterOutgoing withholds addresses, so that the pinned links are the only ones.

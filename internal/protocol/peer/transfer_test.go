@@ -16,6 +16,7 @@ import (
 
 // ignoreReconciliation leaves broadcast as the only way for orders to reach p.
 func ignoreReconciliation(p *testPeer) {
+	p.ignoresCheckpoints = true
 	p.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool { return kind.Protocol() != wire.KindReconcile }
 }
 

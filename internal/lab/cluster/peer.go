@@ -27,6 +27,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/node/datadir"
 	"marrowbasin.example/quorumcast/internal/node/store"
 	"marrowbasin.example/quorumcast/internal/protocol/chain"
+	"marrowbasin.example/quorumcast/internal/protocol/checkpoint"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
@@ -165,7 +166,7 @@ func (p *peerProcess) createCore(now time.Duration, config peer.Config) (*peer.P
 
 func (p *peerProcess) verifySignature(key ed25519.PublicKey, message, signature []byte) bool {
 	switch {
-	case p.clock.now() < 0:
+	case p.clock.now() < 0, checkpoint.IsSignedMessage(message):
 	case bytes.Equal(key, p.enrollmentKey):
 		p.certificateCheckCount.Add(1)
 	default:

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"marrowbasin.example/quorumcast/internal/lab/workload"
+	"marrowbasin.example/quorumcast/internal/protocol/checkpoint"
 	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -164,7 +165,7 @@ func (c *cache) decodePayload(commitment *record.BodyCommitment, pieces [][]byte
 func (n *node) verifySignature(key ed25519.PublicKey, message, signature []byte) bool {
 	n.cpu.chargeOperation()
 	switch {
-	case n.now < 0:
+	case n.now < 0, checkpoint.IsSignedMessage(message):
 	case bytes.Equal(key, n.simulation.workload.Generations[0].EnrollmentKey.Public.Point[:]):
 		n.certificateCheckCount++
 	default:

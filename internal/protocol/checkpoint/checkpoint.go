@@ -67,6 +67,8 @@ type Service struct {
 	wallOffset int64
 	// connectedAt is when the peer started, resumed, or got a link after having none.
 	connectedAt time.Duration
+	// isQuiet means that no order has arrived for dormancyDelay.
+	isQuiet bool
 
 	streams     []*stream
 	directory   directory
@@ -239,6 +241,7 @@ func (s *Service) HandleTimer(now time.Duration) {
 		s.evaluateStream(now, w)
 	}
 	s.deadline = wire.Never
+	s.updateDormancy(now)
 	s.announceRecovery(now)
 	s.serveOwnProof(now)
 	s.askNeighbors(now)

@@ -71,7 +71,14 @@ func (s *Service) getMaxPause() time.Duration {
 	return 10 * time.Minute
 }
 
-func (s *Service) getStride() int { return selectStride(s.config.Endpoint.GetAccessEstimate()) }
+// getStride returns the stride that this peer subscribes to. Behind NAT, bytes usually cost money, so it is sparse between bursts.
+func (s *Service) getStride() int {
+	access := s.config.Endpoint.GetAccessEstimate()
+	if s.isQuiet && !access.IsPublic && !s.feed.isReliable {
+		return sparseStride
+	}
+	return selectStride(access)
+}
 
 func selectStride(access link.AccessEstimate) int {
 	switch {
@@ -112,9 +119,7 @@ func (s *Service) getTimeout(byteCount int) time.Duration {
 
 // isCongested reports whether orders fill a slow downlink. Proofs are then late, and questions would delay the orders.
 func (s *Service) isCongested(now time.Duration) bool {
-	arrivals := s.holdings.arrivals
-	return s.config.Endpoint.GetAccessEstimate().IsSlow() && s.config.Endpoint.IsDownlinkBusy() &&
-		slices.ContainsFunc(arrivals, func(a arrival) bool { return a.isAccepted && now < a.acceptedAt+s.getInterval() })
+	return s.config.Endpoint.GetAccessEstimate().IsSlow() && s.config.Endpoint.IsDownlinkBusy() && s.hasAcceptedSince(now-s.getInterval())
 }
 
 // getOverdueAge returns the age of the newest relayed proof at which a peer asks for another. With short strides
@@ -226,10 +231,11 @@ func (s *Service) sendRequest(now time.Duration, l *link.Link) {
 func (s *Service) subscribe(now time.Duration, l *link.Link) {
 	f := &s.feed
 	old := f.link
-	f.link, f.stride, f.isOutdated, f.isReliable = l, s.getStride(), false, false
+	f.link, f.isOutdated, f.isReliable = l, false, false
 	for _, n := range s.neighbors.All() {
 		f.isReliable = f.isReliable || n.request.Stride > 0
 	}
+	f.stride = s.getStride()
 	for _, target := range slices.Compact([]*link.Link{old, l}) {
 		if target == nil {
 			continue

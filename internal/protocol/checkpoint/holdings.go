@@ -54,6 +54,7 @@ func (s *Service) handleAccepted(now time.Duration, write orderset.Write) {
 	a := s.recordArrival(now, write.Order)
 	a.isAccepted, a.acceptedAt = true, now
 	s.creditOffers(now, a.key.Prefix)
+	s.wakeAt(now + evaluationDelay)
 }
 
 func (s *Service) recordArrival(now time.Duration, order *record.VerifiedOrder) *arrival {
@@ -76,6 +77,10 @@ func (s *Service) recordArrival(now time.Duration, order *record.VerifiedOrder) 
 	summary.Add(&id)
 	h.arrivals = append(h.arrivals, arrival{key: key, checksum: summary.Checksum()})
 	return &h.arrivals[len(h.arrivals)-1]
+}
+
+func (s *Service) hasAcceptedSince(since time.Duration) bool {
+	return slices.ContainsFunc(s.holdings.arrivals, func(a arrival) bool { return a.isAccepted && a.acceptedAt > since })
 }
 
 // listRecentPrefixes returns the latest orders that were accepted after since.

@@ -56,6 +56,11 @@ const (
 	answerContext     = "quorumcast checkpoint answer 1\x00"
 )
 
+// IsSignedMessage reports whether the argument of a record.SignatureVerifier comes from this package.
+func IsSignedMessage(message []byte) bool {
+	return bytes.HasPrefix(message, []byte(checkpointContext)) || bytes.HasPrefix(message, []byte(answerContext))
+}
+
 func buildSignedMessage(context string, network record.NetworkID, content []byte) []byte {
 	return slices.Concat([]byte(context), network[:], content)
 }

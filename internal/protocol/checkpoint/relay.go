@@ -46,7 +46,7 @@ func (s *Service) handleRequest(now time.Duration, l *link.Link, n *neighbor, bo
 		return err
 	}
 	if request.Stride > 0 {
-		request.Stride = max(request.Stride, s.getStride())
+		request.Stride = max(request.Stride, selectStride(s.config.Endpoint.GetAccessEstimate()))
 	}
 	if len(request.Witnesses) == 0 {
 		l.CancelKind(KindProof, link.MaxMessageSize)

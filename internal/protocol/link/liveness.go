@@ -31,6 +31,7 @@ type liveness struct {
 	keepAliveAt, probeAt time.Duration
 	seenAt, sentAt       time.Duration
 	requestedSilence     time.Duration // see natMeter; 0 if the remote peer is running no test
+	isDormant            bool          // see SetDormant
 	staleCount           uint8
 	address              netip.AddrPort
 }
@@ -56,6 +57,8 @@ func (l *Link) getKeepAliveInterval(now time.Duration) time.Duration {
 	a := &l.endpoint.access
 	spacing, maxInterval := keepAliveSpacing, keepAliveInterval
 	switch {
+	case l.liveness.isDormant:
+		return maxKeepAliveInterval
 	case a.estimate.IsMetered:
 		spacing, maxInterval = meteredKeepAliveSpacing, maxKeepAliveInterval
 	case a.estimate.IsPublic:

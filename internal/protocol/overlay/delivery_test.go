@@ -198,7 +198,14 @@ func checkDeadNeighborReplacement(t *testing.T, s *scenario.Scenario) {
 	for at := cutTime; at < cutTime+30*time.Second; at += 100 * time.Millisecond {
 		run.advanceTo(at)
 		status := run.getStatus(0)
-		hasReported = hasReported || status.NeighborCount < len(neighborGroups)/2 && len(status.Neighbors) > status.NeighborCount
+		deadCount := status.NeighborCount // of those that it counts as responsive
+		for _, neighbor := range status.Neighbors {
+			index, _ := run.GetWorkload().FindPeer(neighbor.Certificate.Serial)
+			if neighbor.Responsive && !slices.Contains(neighborGroups, s.Groups[index].Name) {
+				deadCount--
+			}
+		}
+		hasReported = hasReported || deadCount < len(neighborGroups)/2
 	}
 	if !hasReported {
 		t.Error("the status never showed that most neighbors were unresponsive")

@@ -30,6 +30,7 @@ type trials struct {
 func (o *Overlay) StartTrials(now time.Duration) {
 	o.trials.until = now + 2*o.getTrialDuration()
 	o.trials.budget.SetLimits(now, wire.NewBudget(1/o.pace.optionalAttempt.Seconds(), trialBurst))
+	o.probeNeighbors(now) // They may be dead rather than hostile.
 	o.wakeAt(now)
 }
 

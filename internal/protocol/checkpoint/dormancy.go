@@ -1,0 +1,37 @@
+package checkpoint
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+)
+
+const (
+	// activeLinkCount links of a metered peer keep their NAT mappings at all times.
+	activeLinkCount = 6
+	// dormancyDelay without an order or an outage lets the other links become dormant.
+	dormancyDelay = 2 * time.Minute
+)
+
+// updateDormancy saves a metered peer the keep-alives of its least useful links, for as long as proofs show that
+// it misses nothing.
+func (s *Service) updateDormancy(now time.Duration) {
+	s.isQuiet = now > s.connectedAt+dormancyDelay && !s.hasAcceptedSince(now-dormancyDelay)
+	if !s.config.Endpoint.GetAccessEstimate().IsMetered {
+		return
+	}
+	isServed := s.feed.link != nil && s.feed.rounds.count < unservedRoundCount-1 && len(s.feed.source.pending) == 0
+	links := slices.Collect(s.config.Endpoint.Links())
+	computeValue := func(l *link.Link) float64 {
+		if l == s.feed.link || s.config.Transfer.IsSubscribed(l) {
+			return 2
+		}
+		return s.config.Transfer.GetOfferRate(l)
+	}
+	slices.SortStableFunc(links, func(a, b *link.Link) int { return cmp.Compare(computeValue(b), computeValue(a)) })
+	for index, l := range links {
+		l.SetDormant(s.isQuiet && isServed && index >= activeLinkCount)
+	}
+}

@@ -190,7 +190,8 @@ func (s *Service) selectNeighbors(count int) []*link.Link {
 				c.score++
 			}
 		}
-		if l == f.link && f.rounds.count < unservedRoundCount {
+		// A feeder that pays for its bytes is asked second, so that another relieves it.
+		if l == f.link && f.rounds.count < unservedRoundCount && (f.rounds.count > 1 || remote.IsRelay && remote.IsPublic) {
 			c.askedAt = wire.Past
 		} else if n := s.neighbors.Get(l); n != nil {
 			c.askedAt = max(c.askedAt, n.askedAt)

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
@@ -161,7 +162,7 @@ func (s *Service) handleSignalQuery(now time.Duration, from netip.AddrPort, kind
 	}
 	var reply []byte
 	if kind == KindCertificateQuery {
-		kind, reply = KindCertificate, append(body[:nonceSize:nonceSize], s.config.Certificate.Encode()...)
+		kind, reply = KindCertificate, slices.Concat(body[:nonceSize], s.config.Certificate.Encode())
 	} else if answer := s.buildAnswer(now, binary.BigEndian.Uint64(body)); answer != nil {
 		answer.Sign(s.config.Chain.Chain().NetworkID(), s.config.DeviceKey)
 		kind, reply = KindAnswer, answer.Encode()

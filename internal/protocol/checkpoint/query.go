@@ -86,8 +86,8 @@ func (s *Service) pollWitnesses(now time.Duration) {
 		return cmp.Or(cmp.Compare(s.rankWitness(a), s.rankWitness(b)), cmp.Compare(a.queriedAt, b.queriedAt))
 	})
 	s.sendQuery(now, w)
-	// A flood can exhaust a witness's budget for signals, but not that of a link. Rounds 8, 16, 32 and so on open one.
-	if count := p.rounds.count; count >= 8 && count&(count-1) == 0 {
+	// A flood can exhaust a witness's budget for signals, but not that of a link. Rounds 4, 8, 16 and so on open one.
+	if count := p.rounds.count; count >= 4 && count&(count-1) == 0 && !s.isCongested(now) {
 		w.visit.keptUntil = max(w.visit.keptUntil, now+8*timeout)
 		s.openVisit(now, w)
 	}

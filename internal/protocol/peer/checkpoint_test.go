@@ -171,8 +171,8 @@ func TestStationWithoutWitnessesSaysSoAndBacksOff(t *testing.T) {
 		}
 		f.requireUnchanged(time.Hour, false)
 		f.requireDelivery(f.publishOrders(1, 128, f.relays[0])[0], liveDeadline, f.station)
-		if after := f.getStatus(); after.Counters.Queries > before.Queries+30 || after.Counters.Visits > before.Visits+2 || after.Age < time.Hour {
-			t.Errorf("status %+v after an hour from %+v, expected at most 30 queries and 2 visits", after, before)
+		if after := f.getStatus(); after.Counters.Queries > before.Queries+30 || after.Counters.Visits > before.Visits+3 || after.Age < time.Hour {
+			t.Errorf("status %+v after an hour from %+v, expected at most 30 queries and 3 visits", after, before)
 		}
 		for _, w := range f.witnesses {
 			w.host.Offline = false

@@ -216,10 +216,6 @@ func (s *Service) HandleSignal(now time.Duration, from netip.AddrPort, kind wire
 	}
 }
 
-func (s *Service) sendSignal(to netip.AddrPort, kind wire.Kind, body []byte) {
-	s.config.Overlay.SendSignal(to, append([]byte{byte(kind)}, body...))
-}
-
 func (s *Service) wakeAt(deadline time.Duration) { s.deadline = min(s.deadline, deadline) }
 
 // isDue reports whether deadline has passed. If not, it schedules HandleTimer for then.

@@ -24,6 +24,9 @@ const (
 	KindCertificate                                   // that nonce, and the sender's certificate
 )
 
+// EncodeSignal returns the payload of a signal.
+func EncodeSignal(kind wire.Kind, body []byte) []byte { return append([]byte{byte(kind)}, body...) }
+
 // Limits of the wire format.
 const (
 	// SlotDuration is the unit of a witness's time. It issues at most one checkpoint or tick in each slot.

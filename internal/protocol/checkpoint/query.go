@@ -157,9 +157,9 @@ func (s *Service) sendQuery(now time.Duration, w *stream) {
 	case w.Link != nil && w.Link.IsResponsive() && w.failureCount%3 != 0: // The link may have ended without notice.
 		w.Link.Send(link.Message{Kind: KindQuery, Body: body, Unacknowledged: true})
 	case w.isDoubted || w.certificate == nil && w.applicant == nil:
-		s.sendSignal(w.Address, KindCertificateQuery, body[:CertificateQuerySize])
+		s.config.Overlay.SendSignal(w.Address, EncodeSignal(KindCertificateQuery, body[:CertificateQuerySize]))
 	default:
-		s.sendSignal(w.Address, KindQuery, body[:QuerySize])
+		s.config.Overlay.SendSignal(w.Address, EncodeSignal(KindQuery, body[:QuerySize]))
 	}
 }
 

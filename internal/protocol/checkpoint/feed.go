@@ -145,7 +145,7 @@ func (s *Service) isUnserved() bool { return s.feed.rounds.count >= unservedRoun
 func (s *Service) askNeighbors(now time.Duration) {
 	const exchangeBytes = 200
 	f := &s.feed
-	if f.link != nil && (f.isOutdated || f.stride != s.getStride()) {
+	if f.link != nil && (f.isOutdated || f.stride != s.getStride() || f.isReliable != s.isFeeder()) {
 		s.subscribe(now, f.link)
 	}
 	if f.link != nil && !s.isDue(now, f.relayedAt+s.getOverdueAge(now)) {
@@ -232,10 +232,7 @@ func (s *Service) sendRequest(now time.Duration, l *link.Link) {
 func (s *Service) subscribe(now time.Duration, l *link.Link) {
 	f := &s.feed
 	old := f.link
-	f.link, f.isOutdated, f.isReliable = l, false, false
-	for _, n := range s.neighbors.All() {
-		f.isReliable = f.isReliable || n.request.Stride > 0
-	}
+	f.link, f.isOutdated, f.isReliable = l, false, s.isFeeder()
 	f.stride = s.getStride()
 	for _, target := range slices.Compact([]*link.Link{old, l}) {
 		if target == nil {

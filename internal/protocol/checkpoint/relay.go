@@ -38,6 +38,15 @@ func (s *Service) hasSubscriber(now time.Duration, id WitnessID) bool {
 	return false
 }
 
+func (s *Service) isFeeder() bool {
+	for _, n := range s.neighbors.All() {
+		if n.request.Stride > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 func (s *Service) handleRequest(now time.Duration, l *link.Link, n *neighbor, body []byte) error {
 	request, err := DecodeRequest(body)
 	// A retransmission can arrive after a few later requests.
@@ -57,9 +66,6 @@ func (s *Service) handleRequest(now time.Duration, l *link.Link, n *neighbor, bo
 	}
 	if proof, issuedAt := s.selectProof(now, &n.subscriber); proof.Checkpoint != nil && s.mayReply(now) {
 		s.sendProof(now, l, &n.subscriber, proof, issuedAt)
-	}
-	if request.Stride > 0 && !s.feed.isReliable {
-		s.feed.isOutdated = true
 	}
 	s.wakeAt(now)
 	return nil

@@ -135,8 +135,8 @@ func TestOrdersCrossOnlyPeersThatRelay(t *testing.T) {
 		results[behavior] = simulateScenario(t, s)
 	}
 	for _, behavior := range []scenario.Behavior{scenario.BehaviorDrop, scenario.BehaviorEclipse} {
-		if status := results[behavior].status; status.OrderCount != historyCount || !status.Synchronized {
-			t.Errorf("%s: %d orders, synchronized %t; expected only the history, and a victim that is deceived", behavior, status.OrderCount, status.Synchronized)
+		if status := results[behavior].status; status.OrderCount != historyCount || !status.CatchUp.Synchronized {
+			t.Errorf("%s: %d orders, synchronized %t; expected only the history, and a reconciliation that is deceived", behavior, status.OrderCount, status.CatchUp.Synchronized)
 		}
 	}
 	honest, stall := results[scenario.BehaviorHonest].status.OrderCount-historyCount, results[scenario.BehaviorStall].status.OrderCount-historyCount

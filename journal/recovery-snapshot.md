@@ -59,6 +59,7 @@ command at a peer without witnesses. After those fixes, 1,000 schedules passed.
 | The first clock sample decided an expiry although it disagreed with the device's clock | The hold lasts until the clocks agree or enough have answered |
 | A new command that was signed 19 days earlier waited 155 s for listing pages on UHF | The rejected question for each order is now used for such live orders |
 | A recovering witness first listed nothing at all, so a new order waited 41 s for that witness's backlog | It lists down to its own bound at once |
+| The entry that marked the end of such a page had the precedence of the real order there, which the next page then omitted: "open, close, open" | The mark lies just above that order |
 
 ## Times
 

@@ -162,6 +162,11 @@ func (l *OrderSet) HandleWritten(now time.Duration, ids []record.OrderID, err er
 	}
 }
 
+// AreWritesDelayed reports whether accepted orders may be waiting for the chain, a seal page or a retry.
+func (l *OrderSet) AreWritesDelayed() bool {
+	return l.writes.retryAt != wire.Never || len(l.writes.awaitingSeal) > 0 || l.config.Authority.IsDeliveryHeld()
+}
+
 // IsDurable reports whether the order has been delivered.
 func (l *OrderSet) IsDurable(id record.OrderID) bool {
 	_, isUnwritten := l.writes.unwritten[id]

@@ -4,6 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/internal/protocol/witness"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -91,5 +94,63 @@ func TestNewOrderWithOldIssueTimeWaitsOnlyForTheSnapshot(t *testing.T) {
 		if f.requireLive(order, time.Hour, station); f.Now()-start > liveDeadline {
 			t.Errorf("order %d reached the consumer after %v", index, f.Now()-start)
 		}
+	}
+}
+
+// "close" is the bound of two recovering witnesses. The station's catch-up is slow, and it has "open" from elsewhere.
+func TestBoundOfRecoveringWitnessStillSupersedes(t *testing.T) {
+	f := newTestFleet(t, 1)
+	relays := f.addRelays(40)
+	station := f.addStation(cellularClass, relays...)
+	f.settle()
+	open := f.newAction("open", 0)
+	f.publishAt(open, relays...)
+	f.settle()
+	f.publishAt(f.newAction("close", 0), relays...)
+	f.settle()
+	blockCatchUp := func(_ *link.Link, kind wire.Kind, _ []byte) bool { return kind.Protocol() != wire.KindReconcile }
+	station.host.Offline = true
+	for _, w := range relays[1:] {
+		w.filterIncoming = blockCatchUp
+		f.restore(w, nil, relays[0])
+	}
+	f.Run(20 * time.Second)
+	f.publishAt(f.newOrder(100), relays...)
+	f.Run(40 * time.Second)
+	station.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool {
+		return kind.Protocol() == witness.KindListing.Protocol() || kind.Protocol() == wire.KindOverlay || kind.Protocol() == wire.KindChain
+	}
+	relays[0].filterOutgoing = func(l *link.Link, m *link.Message) bool { // Its further pages are delayed.
+		listing, _ := witness.DecodeListing(m.Body)
+		return m.Kind != witness.KindListing || l.Certificate().Serial != station.getSerial() || len(listing.Bound) > 0
+	}
+	f.restore(station, nil, relays...)
+	station.host.Offline = false
+	f.publishAt(open, station)
+	f.Run(20 * time.Second)
+	t.Logf("witness recovering %t, snapshot open %t", relays[1].IsRecovering(), station.Status(f.Now()).Witnesses.IsSnapshotOpen)
+	relays[1].filterIncoming, relays[2].filterIncoming = nil, nil
+	f.Run(3 * time.Minute)
+	f.requireActions(station, "open", "close")
+}
+
+// The command is drafted a day early, and published 60 s after the station's start, while two witnesses still recover.
+func TestNewCommandIsNotSkippedForALatePageOfAWipedWitness(t *testing.T) {
+	f := newTestFleet(t, 1)
+	relays := f.addRelays(3)
+	station := f.addStation(cellularClass, relays...)
+	f.settle()
+	for _, w := range relays[1:] {
+		w.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool { return kind.Protocol() != wire.KindReconcile }
+		f.restore(w, nil, relays[0])
+	}
+	f.restore(station, nil, relays...)
+	f.Run(time.Minute)
+	f.publishAt(f.newCommand(-24*time.Hour), relays[0])
+	f.Run(10 * time.Second)
+	relays[1].filterIncoming, relays[2].filterIncoming = nil, nil
+	f.requireEndOfRecovery(5*time.Minute, station)
+	if len(station.actuator.actions) != 1 {
+		t.Errorf("actions %q, expected the command", station.actuator.actions)
 	}
 }

@@ -173,7 +173,7 @@ func (t *Tracker) IsWriteHeld(order *record.VerifiedOrder) bool {
 }
 
 func (t *Tracker) isUnsaved(header *pendingHeader) bool {
-	return header.revision > t.pending.savedRevision && !t.config.OrderSet.Contains(header.ID)
+	return header.revision > t.pending.savedRevision && (t.config.OrderSet.AreWritesDelayed() || !t.config.OrderSet.Contains(header.ID))
 }
 
 func (t *Tracker) hasUnsavedHeader() bool {

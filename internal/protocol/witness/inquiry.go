@@ -11,38 +11,90 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 )
 
-// maxInquiryCount limits the live orders that a recovering peer asks about at once. Further ones wait for the listings.
-const maxInquiryCount = 128
+const (
+	// maxInquiryCount limits the live orders that a recovering peer asks about at once. Further ones wait for the listings.
+	maxInquiryCount = 128
+	// inquiryTimeout after the snapshot has closed or the order has arrived, the listings decide alone.
+	inquiryTimeout = 20 * time.Second
+)
 
 // inquiry asks whether one live order is new. An order that was signed days before its publication would otherwise
-// wait until the listings reach its issue time, which takes minutes on a slow link.
+// wait until the listings reach its issue time, which takes minutes on a slow link. And a listing that was complete before
+// the publication does not contradict a witness that cannot date the order.
 type inquiry struct {
-	entry    orderset.Entry
-	requests map[linkKey]*request // nil for a witness that has answered
+	entry     orderset.Entry
+	requests  map[linkKey]*request // nil for a witness that has answered
+	startedAt time.Duration
 }
 
 func (s *Service) handleAccepted(now time.Duration, write orderset.Write) {
-	if s.IsRecovering() && write.Origin != orderset.OriginCatchUp && len(s.recovery.inquiries) < maxInquiryCount {
-		s.recovery.inquiries = append(s.recovery.inquiries, &inquiry{orderset.NewEntry(write.Order), map[linkKey]*request{}})
-		s.wakeAt(now)
+	if !s.IsRecovering() {
+		return
+	}
+	if write.Origin != orderset.OriginCatchUp {
+		s.addInquiry(orderset.NewEntry(write.Order))
+	}
+	s.wakeAt(now)
+}
+
+func (s *Service) addInquiry(entry orderset.Entry) {
+	if len(s.recovery.inquiries) < maxInquiryCount && !slices.ContainsFunc(s.recovery.inquiries, func(i *inquiry) bool { return i.entry.ID == entry.ID }) {
+		s.recovery.inquiries = append(s.recovery.inquiries, &inquiry{entry, map[linkKey]*request{}, wire.Never})
 	}
 }
 
+// inquireAboutUndatedCommands asks, once, about each held command that a witness cannot date and none lists as old.
+func (s *Service) inquireAboutUndatedCommands() {
+	for _, a := range s.snapshot.answers {
+		a.undatedPrefixes = slices.DeleteFunc(a.undatedPrefixes, func(prefix uint64) bool {
+			entry, isHeld := s.config.OrderSet.Index().FindEntryByPrefix(prefix)
+			if isHeld && !slices.ContainsFunc(s.snapshot.answers, func(other *answer) bool { return other.findDating(entry.Precedence()) == DatingBefore }) {
+				s.addInquiry(entry)
+			}
+			return isHeld
+		})
+	}
+}
+
+// isInquiring reports whether a verdict may still show that entry is new.
+func (s *Service) isInquiring(entry *orderset.Entry) bool {
+	index := slices.IndexFunc(s.recovery.inquiries, func(i *inquiry) bool { return i.entry.ID == entry.ID })
+	return index >= 0 && slices.ContainsFunc(s.snapshot.answers, s.recovery.inquiries[index].awaits)
+}
+
+func (i *inquiry) awaits(a *answer) bool {
+	r, wasAsked := i.requests[a.witness]
+	return (!wasAsked || r != nil) && a.findDating(i.entry.Precedence()) == datingAbsent
+}
+
 func (s *Service) sendInquiries(now time.Duration) {
-	s.recovery.inquiries = slices.DeleteFunc(s.recovery.inquiries, func(i *inquiry) bool {
-		_, hold := s.AssessHistory(&i.entry)
-		return hold != eligibility.HoldSnapshotListing
-	})
-	for _, w := range s.contacts.list {
-		a := s.snapshot.findAnswer(w.key)
-		if a == nil || w.Link == nil {
+	s.inquireAboutUndatedCommands()
+	var open []*inquiry
+	for _, i := range s.recovery.inquiries {
+		i.startedAt = min(i.startedAt, now)
+		if _, hold := s.AssessHistory(&i.entry); hold != eligibility.HoldSnapshotListing {
 			continue
 		}
+		if now >= i.startedAt+inquiryTimeout {
+			s.config.OnEligibilityChanged()
+		} else {
+			open = append(open, i)
+		}
+	}
+	if s.recovery.inquiries = open; len(open) == 0 {
+		return
+	}
+	isAwaited := func(w *contact) bool {
+		a := s.snapshot.findAnswer(w.key)
+		return a != nil && slices.ContainsFunc(open, func(i *inquiry) bool { return i.awaits(a) })
+	}
+	for _, w := range s.acquireWitnesses(now, demand{count: len(s.snapshot.answers), progressAt: now, maxRetryDelay: inquiryTimeout, isEligible: isAwaited}) {
+		a := s.snapshot.findAnswer(w.key)
 		for _, i := range s.recovery.inquiries {
 			if _, wasAsked := i.requests[w.key]; !wasAsked {
 				i.requests[w.key] = new(request)
 			}
-			if r := i.requests[w.key]; r != nil && !a.covers(&i.entry, s.config.Successors.IsHeaderKnown) && s.takeTurn(now, w.Link, r) {
+			if i.awaits(a) && s.takeTurn(now, w.Link, i.requests[w.key]) {
 				question := ListingRequest{Below: i.entry.Precedence()}
 				question.MinAge, question.MaxAge = s.getAgeBounds(now)
 				s.send(w.Link, link.Message{Kind: KindInquiry, Body: question.Encode(), Unreliable: true})
@@ -78,7 +130,9 @@ func (s *Service) handleVerdict(l *link.Link, body []byte) error {
 	s.recovery.inquiries[index].requests[key] = nil
 	if a := s.snapshot.findAnswer(key); isNew && len(a.newPrefixes) < maxListedCount {
 		a.newPrefixes = append(a.newPrefixes, prefix)
-		s.config.OnEligibilityChanged()
+		s.recovery.saveAt = wire.Past
 	}
+	s.config.OnEligibilityChanged()
+	s.wakeAt(wire.Past)
 	return nil
 }

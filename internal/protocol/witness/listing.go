@@ -37,7 +37,7 @@ func (s *Service) handleListingRequest(now time.Duration, l *link.Link, body []b
 		return nil
 	}
 	bound, end := s.findBound(), s.findListableEnd(l, &request)
-	if request.Below.Compare(end) <= 0 || bound.Precedence().Compare(end) < 0 {
+	if request.Below.Compare(getNextPrecedence(end)) <= 0 || bound.Precedence().Compare(end) < 0 {
 		return nil
 	}
 	listing := s.startListing(now, &request)
@@ -72,6 +72,12 @@ func (s *Service) findListableEnd(l *link.Link, request *ListingRequest) orderse
 		return orderset.MaxPrecedence
 	}
 	return s.snapshot.bound
+}
+
+// getNextPrecedence returns a precedence just above p, which no order has.
+func getNextPrecedence(p orderset.Precedence) orderset.Precedence {
+	p.Prefix++
+	return p
 }
 
 func (s *Service) startListing(now time.Duration, request *ListingRequest) Listing {
@@ -111,7 +117,7 @@ func (s *Service) fillListing(now time.Duration, listing *Listing, request *List
 		listing.Entries = append(listing.Entries, listed)
 	}
 	if listing.IsLast = end == (orderset.Precedence{}); !listing.IsLast { // This entry marks how far the page is complete.
-		listing.Entries = append(listing.Entries, ListedOrder{Precedence: end, Dating: DatingUnknown, OneShot: true, IsUnavailable: true})
+		listing.Entries = append(listing.Entries, ListedOrder{Precedence: getNextPrecedence(end), Dating: DatingUnknown, OneShot: true, IsUnavailable: true})
 	}
 	return examinedCount
 }
@@ -160,7 +166,8 @@ func (s *Service) dateEntry(now time.Duration, entry *orderset.Entry, request *L
 		}
 	}
 	// A late neighbor can push an old order to a peer that has lost its log.
-	mayPredateOwnLog := s.snapshot != nil && s.snapshot.mayContain(entry) && (!isLive || !s.config.IsNeverRun)
+	isAfterRecovery := entry.IsAcceptedSinceStart && now-age > s.recovery.completedAt
+	mayPredateOwnLog := s.snapshot != nil && !isAfterRecovery && s.snapshot.mayContain(entry) && (!isLive || !s.config.IsNeverRun)
 	switch {
 	case age >= request.MaxAge:
 		return DatingBefore

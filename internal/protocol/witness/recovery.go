@@ -34,17 +34,22 @@ type recovery struct {
 	// behindAt is the last time at which the snapshot was open, or the log lacked orders of the neighbors.
 	behindAt  time.Duration
 	inquiries []*inquiry
+	// completedAt is wire.Never during the recovery, and wire.Past if that ended before this start.
+	completedAt time.Duration
 }
 
 func (s *Service) startRecovery(now time.Duration, savedState []byte) {
 	if s.config.LogEpoch == 0 {
 		return
 	}
-	s.recovery = recovery{progressAt: now, nextPageAt: now, saveAt: now, behindAt: now}
+	s.recovery = recovery{progressAt: now, nextPageAt: now, saveAt: now, behindAt: now, completedAt: wire.Never}
 	s.config.OrderSet.Subscribe(s.handleAccepted)
 	s.snapshot = decodeSnapshot(now, savedState, s.config.LogEpoch, s.config.Clocks)
 	if s.snapshot == nil {
 		s.snapshot = &snapshot{epoch: s.config.LogEpoch, age: logAge{beganAt: now, wallBeganAt: s.readWallClock(now)}}
+	}
+	if s.snapshot.isComplete {
+		s.recovery.completedAt = wire.Past
 	}
 }
 
@@ -88,8 +93,8 @@ func (s *Service) advanceRecovery(now time.Duration) {
 	if !isCaughtUp {
 		s.recovery.behindAt = now
 	}
-	if isCaughtUp && snapshot.hasQuorum(q, s.isAnswerHeld) {
-		snapshot.isComplete, s.recovery.saveAt = true, now
+	if isCaughtUp && len(s.recovery.inquiries) == 0 && snapshot.hasQuorum(q, s.isAnswerHeld) {
+		snapshot.isComplete, s.recovery.saveAt, s.recovery.completedAt = true, now, now
 		s.config.Logger.Info("recovery complete", "order_count", s.config.OrderSet.Count())
 	} else {
 		// An answer that is still not held after the catch-up names invented orders, and another must replace it.
@@ -270,7 +275,7 @@ func (s *Service) verifyFirstPage(listing *Listing) (isValid bool, err error) {
 		return false, err
 	}
 	entry := orderset.NewEntry(order)
-	if len(listing.Entries) > 0 && entry.Precedence().Compare(listing.Entries[0].Precedence) < 0 {
+	if len(listing.Entries) > 0 && getNextPrecedence(entry.Precedence()).Compare(listing.Entries[0].Precedence) < 0 {
 		return false, nil
 	}
 	if entry.Precedence().Compare(s.snapshot.bound) > 0 {

@@ -16,8 +16,10 @@ const maxListedCount = 32768
 type answer struct {
 	witness linkKey
 	address netip.AddrPort
-	// newPrefixes are the orders that the witness has called new in an inquiry. They are not saved.
+	// newPrefixes are the orders that the witness has called new in an inquiry.
 	newPrefixes []uint64
+	// undatedPrefixes are the commands with DatingUnknown that have not been inquired about.
+	undatedPrefixes []uint64
 	// Listing has the fields of the first page, without Bound, and the entries of all pages.
 	Listing
 	// bySubject holds the indexes of the entries that are not one-shot, by SubjectTag.
@@ -31,6 +33,8 @@ func (a *answer) addEntries(entries []ListedOrder) {
 				a.bySubject = map[uint32][]int32{}
 			}
 			a.bySubject[entry.SubjectTag] = append(a.bySubject[entry.SubjectTag], int32(len(a.Entries)))
+		} else if entry.Dating == DatingUnknown {
+			a.undatedPrefixes = append(a.undatedPrefixes, entry.Prefix)
 		}
 		a.Entries = append(a.Entries, entry)
 	}
@@ -65,7 +69,9 @@ func (a *answer) findDating(precedence orderset.Precedence) Dating {
 	index, isListed := slices.BinarySearchFunc(a.Entries, precedence, func(listed ListedOrder, target orderset.Precedence) int {
 		return target.Compare(listed.Precedence)
 	})
-	if !isListed {
+	if slices.Contains(a.newPrefixes, precedence.Prefix) {
+		return DatingAfter
+	} else if !isListed {
 		return datingAbsent
 	}
 	return a.Entries[index].Dating
@@ -143,6 +149,9 @@ func (s *Service) AssessHistory(entry *orderset.Entry) (eligibility.History, eli
 	history, hold := eligibility.HistoryNew, eligibility.HoldNone
 	if snapshot.mayContain(entry) {
 		history, hold = snapshot.consultAnswers(entry, s.config.Successors.IsHeaderKnown)
+	}
+	if entry.OneShot && history == eligibility.HistoryRecovered && s.isInquiring(entry) {
+		hold = eligibility.HoldSnapshotListing
 	}
 	if entry.Generation < snapshot.generation && !s.config.Chain.IsSealed(*entry) {
 		hold = eligibility.HoldUnsealed

@@ -51,6 +51,10 @@ func (s *Service) encodeSnapshot(now time.Duration) []byte {
 	}
 	for _, a := range snapshot.answers {
 		encoded = wire.AppendLengthPrefixed(wire.AppendAddrPort(append(encoded, a.witness[:]...), a.address), a.Encode())
+		encoded = binary.AppendUvarint(encoded, uint64(len(a.newPrefixes)))
+		for _, prefix := range a.newPrefixes {
+			encoded = binary.BigEndian.AppendUint64(encoded, prefix)
+		}
 	}
 	return encoded
 }
@@ -80,7 +84,10 @@ func decodeSnapshot(now time.Duration, encoded []byte, epoch uint64, clocks Cloc
 		if err != nil {
 			return nil
 		}
-		s.addAnswer(witness, address, listing)
+		a := s.addAnswer(witness, address, listing)
+		for range reader.Count(maxListedCount) {
+			a.newPrefixes = append(a.newPrefixes, reader.Uint64())
+		}
 	}
 	if reader.Err() != nil {
 		return nil
@@ -88,11 +95,12 @@ func decodeSnapshot(now time.Duration, encoded []byte, epoch uint64, clocks Cloc
 	return s
 }
 
-func (s *snapshot) addAnswer(witness linkKey, address netip.AddrPort, listing Listing) {
+func (s *snapshot) addAnswer(witness linkKey, address netip.AddrPort, listing Listing) *answer {
 	a := &answer{witness: witness, address: address, Listing: listing}
 	a.Bound, a.Entries = nil, nil
 	a.addEntries(listing.Entries)
 	s.answers = append(s.answers, a)
+	return a
 }
 
 // IsRecoveryUnfinished is Service.IsRecovering for a stopped peer, from its log's epoch and its saved states.

@@ -30,10 +30,13 @@ before a rotation. All figures below are simulated.
 | first snapshot (0c71fa1) | regional, 201 to 1200 | 69 fail: 222 `skipped`, 2,029 missed |
 | after four fixes (4e36d89) | regional, 2001 to 2800 | no violation, 1 missed |
 | the same | slow links, 1 to 200 | 1 `skipped`, 281 missed |
+| with one transfer scheduler (0eb91c5) | regional, 10001 to 11000 | all pass |
+| the same | slow links, 228 seeds from 2001 | no violation; 64 seeds have 166 missed |
+| the same | whole fleets, 3 seeds from 201 | no violation; 2 seeds have 2,359 missed |
 
 The four causes: a wiped witness waited for its own address; a link to a witness closed before it was asked; two neighbors
 with wrong clocks expired every command at a peer without witnesses; and a paused witness outvoted one that proved a command new.
-In the last row, a listing request had waited 35 s in the socket of a paused witness, so the age in it was too small.
+In the remaining `skipped`, a listing request had waited 35 s in the socket of a paused witness, so the age in it was too small.
 
 | planted defect | scenario and scale | result |
 |---|---|---|

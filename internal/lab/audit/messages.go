@@ -1,11 +1,14 @@
 package audit
 
 import (
+	"crypto/ed25519"
 	"slices"
 
+	"marrowbasin.example/quorumcast/internal/protocol/chain"
 	"marrowbasin.example/quorumcast/internal/protocol/successor"
 	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/internal/protocol/witness"
 )
 
 // Reference compares the parts of a message with what was published.
@@ -29,6 +32,14 @@ func CheckMessage(reference Reference, kind wire.Kind, body, tail []byte) (hasOr
 	case transfer.KindPiece:
 		piece, err := transfer.DecodePiece(body)
 		return true, err == nil && reference.IsGenuinePiece(piece.Prefix, piece.Index, joinData(piece.Data, tail))
+	case witness.KindListing:
+		listing, err := witness.DecodeListing(joinData(body, tail))
+		return len(listing.Bound) > 0, err == nil && (len(listing.Bound) == 0 || reference.IsGenuineEnvelope(listing.Bound))
+	case chain.KindReport:
+		reader := wire.NewReader(joinData(body, tail))
+		reader.Bytes(ed25519.SignatureSize)
+		reader.LengthPrefixed()
+		return true, reference.IsGenuineEnvelope(reader.Rest())
 	case successor.KindHeader:
 		return true, reference.IsGenuineEnvelope(joinData(body, tail))
 	}

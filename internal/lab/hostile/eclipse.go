@@ -25,7 +25,7 @@ func newEclipse(a *attacker) *eclipse {
 
 // isEclipseVictim reports whether the peers of hostile try to fill the slots of group.
 func isEclipseVictim(hostile, group *scenario.Group) bool {
-	isPublicRelay := !group.NAT && overlay.IsRelay(record.LinkClass{UplinkKbit: group.Link.UpKbit, DownlinkKbit: group.Link.DownKbit, Metered: group.Metered})
+	isPublicRelay := !group.NAT && link.ConvertClass(record.LinkClass{UplinkKbit: group.Link.UpKbit, DownlinkKbit: group.Link.DownKbit, Metered: group.Metered}).IsRelay
 	return group.IsHonest() && (isPublicRelay || group.Name == hostile.Target)
 }
 

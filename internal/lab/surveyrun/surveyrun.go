@@ -12,7 +12,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
 	"marrowbasin.example/quorumcast/internal/lab/simulator"
 	"marrowbasin.example/quorumcast/internal/lab/workload"
-	"marrowbasin.example/quorumcast/internal/protocol/overlay"
+	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
 	"marrowbasin.example/quorumcast/internal/protocol/survey"
 	"marrowbasin.example/quorumcast/record"
@@ -222,13 +222,13 @@ func (r *Run) lacksOrder(core *peer.Peer) bool {
 
 func (r *Run) isHonestRelay(neighbor peer.NeighborStatus) bool {
 	index, _ := r.GetWorkload().FindPeer(neighbor.Certificate.Serial)
-	return r.plan.GetGroup(index).IsHonest() && !r.isCutOff[index] && overlay.IsRelay(neighbor.Certificate.Link)
+	return r.plan.GetGroup(index).IsHonest() && !r.isCutOff[index] && link.ConvertClass(neighbor.Certificate.Link).IsRelay
 }
 
 func (r *Run) measurePeers(report *Report, collection *survey.Collection) {
 	for groupIndex := range r.plan.Scenario.Groups {
 		group := &r.plan.Scenario.Groups[groupIndex]
-		result := GroupReport{Name: group.Name, IsLeaf: !overlay.IsRelay(record.LinkClass{UplinkKbit: group.Link.UpKbit, DownlinkKbit: group.Link.DownKbit, Metered: group.Metered})}
+		result := GroupReport{Name: group.Name, IsLeaf: !link.ConvertClass(record.LinkClass{UplinkKbit: group.Link.UpKbit, DownlinkKbit: group.Link.DownKbit, Metered: group.Metered}).IsRelay}
 		var sizes []uint64
 		for index, end := r.plan.GetPeerRange(groupIndex); index < end; index++ {
 			r.CallPeer(index, func(now time.Duration, core *peer.Peer) {

@@ -34,6 +34,7 @@ type access struct {
 	uplink, downlink rateMeter
 	mtu              mtuMeter
 	nat              natMeter
+	sharing          sharingDetector
 	// trainBudget limits the bytes of the trains that neighbors request, and meteredBudget those of all trains at a metered peer.
 	trainBudget, meteredBudget wire.Budget
 
@@ -92,6 +93,7 @@ func (e *Endpoint) initializeAccess() {
 		downlink:      newRateMeter(directionDown, stated.DownlinkKbit, defaults.DownlinkKbit),
 		mtu:           newMTUMeter(stated),
 		nat:           newNATMeter(),
+		sharing:       newSharingDetector(),
 		meteredBudget: wire.NewBudget(meteredTrainRate, meteredTrainBurst),
 		announcedAt:   distantPast, measureAt: wire.Never, saveAt: wire.Never, saveDelay: minSaveDelay,
 	}

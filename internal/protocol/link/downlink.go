@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
-	"marrowbasin.example/quorumcast/record"
 )
 
 const (
@@ -38,9 +37,6 @@ func (m *downlinkMeter) setRate(now time.Duration, access AccessEstimate) {
 	m.bulk.SetLimits(now, newPacer(access.Downlink*bulkUtilization, access.MTU))
 	m.busy.SetLimits(now, newPacer(access.Downlink*busyUtilization, access.MTU))
 }
-
-// IsSlow reports whether a burst fills the downlink of class for so long that deadlines depend on how it is used.
-func IsSlow(class record.LinkClass) bool { return class.DownlinkKbit < MaxSlowKbit }
 
 func (e *Endpoint) isSlow() bool { return e.access.estimate.IsSlow() }
 

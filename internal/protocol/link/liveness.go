@@ -15,6 +15,8 @@ const (
 	keepAliveSpacing        = 4 * time.Second
 	meteredKeepAliveSpacing = 8 * time.Second
 	maxKeepAliveInterval    = 4 * keepAliveInterval
+	// A link of a metered peer is active for activeSilence after a packet.
+	activeSilence = 15 * time.Second
 	// maxMissedKeepAliveCount intervals of silence make a peer probe a link. At 20% loss, chance does so once in 400,000.
 	maxMissedKeepAliveCount = 9
 	// maxStaleCount stale replies to our probes, with no authenticated packet in between, close a link.
@@ -25,11 +27,12 @@ const (
 
 // liveness keeps the NAT mapping of an idle link open, and notices when the link has ended without notice.
 //
-// A keep-alive opens the mapping whether or not it arrives, so it is neither authenticated nor answered.
+// A keep-alive opens the mapping whether or not it arrives, so it is not authenticated and seldom answered.
 // Each link has its own phase, so a peer with n links notices a new address in about 1/n of the interval.
 type liveness struct {
 	keepAliveAt, probeAt time.Duration
 	seenAt, sentAt       time.Duration
+	lastGap              time.Duration // before the last keep-alive that arrived
 	requestedSilence     time.Duration // see natMeter; 0 if the remote peer is running no test
 	isDormant            bool          // see SetDormant
 	staleCount           uint8
@@ -38,7 +41,7 @@ type liveness struct {
 
 func (l *Link) startLiveness(now time.Duration) {
 	l.liveness = liveness{keepAliveAt: wire.Never, sentAt: now, address: l.Address()}
-	l.handleRemoteKeepAlive(now)
+	l.markSeen(now)
 }
 
 // scheduleKeepAlives starts or stops the keep-alives. The initiator sends them even if it is public, as a sign of life.
@@ -55,19 +58,20 @@ func (l *Link) scheduleKeepAlives(now time.Duration) {
 // that is lost before the NAT. A peer with many links saves that second keep-alive on the idle ones, which fail independently.
 func (l *Link) getKeepAliveInterval(now time.Duration) time.Duration {
 	a := &l.endpoint.access
-	spacing, maxInterval := keepAliveSpacing, keepAliveInterval
+	timeout, linkCount, silence := a.nat.timeout, time.Duration(len(l.endpoint.bySerial)), now-l.lastHeardAt
 	switch {
 	case l.liveness.isDormant:
 		return maxKeepAliveInterval
+	case a.estimate.IsMetered && silence < activeSilence:
+		return timeout / 2
 	case a.estimate.IsMetered:
-		spacing, maxInterval = meteredKeepAliveSpacing, maxKeepAliveInterval
+		return min(max(linkCount*meteredKeepAliveSpacing, timeout/2), timeout, maxKeepAliveInterval)
 	case a.estimate.IsPublic:
 		return keepAliveInterval
+	case silence < keepAliveSpacing:
+		return min(timeout/2, keepAliveInterval)
 	}
-	if now-l.lastHeardAt < spacing {
-		spacing = 0
-	}
-	return min(max(time.Duration(len(l.endpoint.bySerial))*spacing, a.nat.timeout/2), a.nat.timeout, maxInterval)
+	return min(max(linkCount*keepAliveSpacing, timeout/2), timeout, keepAliveInterval)
 }
 
 // RefreshMappings sends a keep-alive on each link whose NAT mapping one lost keep-alive may have ended.
@@ -135,13 +139,25 @@ func (l *Link) computeProbeTime(now time.Duration) time.Duration {
 // LastSeen returns the arrival time of the last packet or keep-alive. Unlike LastHeard, it is not authenticated.
 func (l *Link) LastSeen() time.Duration { return l.liveness.seenAt }
 
+// handleRemoteKeepAlive answers a keep-alive whose predecessor was lost. The mapping may be new then, and a NAT such as
+// Linux's grants its long timeout only to one that has carried a reply.
 func (l *Link) handleRemoteKeepAlive(now time.Duration) {
+	v := &l.liveness
+	gap := now - v.seenAt
+	if v.keepAliveAt == wire.Never && gap > max(v.lastGap*3/2, 3*keepAliveInterval) {
+		l.sendKeepAlive(now)
+	}
+	v.lastGap = gap
+	l.markSeen(now)
+}
+
+func (l *Link) markSeen(now time.Duration) {
 	l.liveness.seenAt, l.liveness.probeAt = now, l.computeProbeTime(now)
 }
 
 // handleRemoteActivity records an authenticated packet.
 func (l *Link) handleRemoteActivity(now time.Duration) {
-	l.handleRemoteKeepAlive(now)
+	l.markSeen(now)
 	l.liveness.staleCount = 0
 	if address := l.Address(); address != l.liveness.address {
 		if address.Addr() != l.liveness.address.Addr() { // a new port is only a new NAT mapping

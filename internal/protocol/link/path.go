@@ -15,8 +15,6 @@ const (
 	maxRoundTripStep = 3 * time.Second
 	// minQueueDelayTarget is the queueing delay that bulk traffic may always add.
 	minQueueDelayTarget = 30 * time.Millisecond
-	// slowQueuePacketCount is the further queue that does not shrink the window of a slow path.
-	slowQueuePacketCount = 6
 	// paceFactor lets a sender exceed the remote peer's estimate of its downlink, so that the estimate can grow.
 	paceFactor = 1.25
 	// congestionLossRate is far above the random loss of any usable link, so it indicates a queue
@@ -52,7 +50,6 @@ type path struct {
 	loss       lossEstimator
 	hasSample  bool // of the round trip, after the handshake
 
-	isSlow         bool    // the remote downlink is below MaxSlowKbit
 	bytesPerSecond float64 // estimated rate from this peer to the remote
 	packetSize     int
 	pacer          wire.Budget // at the remote downlink's estimated rate
@@ -86,7 +83,7 @@ func newPath(roundTrip time.Duration) path {
 func (p *path) setLimits(now time.Duration, local, remote AccessEstimate, packetSize int) {
 	isWindowOpen := p.packetSize == 0 || p.window >= p.getMaxWindow()*3/4
 	p.packetTime = min(local.Uplink, local.Downlink, remote.Uplink, remote.Downlink).ComputeTransmitTime(typicalPacketSize)
-	p.bytesPerSecond, p.packetSize, p.isSlow = float64(min(local.Uplink, remote.Downlink)), packetSize, remote.IsSlow()
+	p.bytesPerSecond, p.packetSize = float64(min(local.Uplink, remote.Downlink)), packetSize
 	p.pacer.SetLimits(now, newPacer(remote.Downlink*paceFactor, packetSize))
 	if isWindowOpen || p.window > p.getMaxWindow() {
 		p.window = p.getMaxWindow()
@@ -116,9 +113,6 @@ func (p *path) getRetransmitTimeout() time.Duration {
 // getMaxWindow returns the window that sustains the estimated rate when some acknowledgements are lost.
 func (p *path) getMaxWindow() int {
 	duration := 2*p.minRoundTrip + p.getAcknowledgementDelay() + minQueueDelayTarget
-	if p.isSlow { // the window is all that bounds the queue, in which every retransmission waits
-		duration = p.minRoundTrip*21/10 + 3*p.packetTime
-	}
 	return max(2*p.getMinWindow(), int(min(p.bytesPerSecond*duration.Seconds(), 1<<24)))
 }
 
@@ -167,13 +161,9 @@ func (p *path) startRound(now time.Duration) {
 func (p *path) adjustWindow() {
 	target := minQueueDelayTarget + p.minRoundTrip/2 + 4*p.packetTime
 	overflowing := p.roundPacketCount >= 16 && float64(p.roundLossCount) > congestionLossRate*float64(p.roundPacketCount)
-	if p.isSlow { // getMaxWindow already bounds the queue, unless the link is slower than its estimated rate
-		target += slowQueuePacketCount * p.packetTime
-	}
 	switch {
 	case p.roundQueueDelay <= target && !overflowing:
 		p.window = min(p.window+max(p.window/4, p.packetSize), p.getMaxWindow())
-	case p.isSlow && p.roundPeakBytes < p.window*3/4: // regaining a window would take it many seconds
 	case p.roundPeakBytes > p.getMinWindow(): // otherwise this link is not the cause
 		p.window = max(min(p.window, p.roundPeakBytes)*3/4, p.getMinWindow())
 	}

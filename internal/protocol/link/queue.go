@@ -187,6 +187,9 @@ func (e *Endpoint) recordQueueDelay(now time.Duration, m *rateMeter, l *Link, de
 	if !l.isRepresentative() {
 		return
 	}
+	if m.direction == directionDown {
+		e.detectSharing(now, delay)
+	}
 	q := &m.queue
 	packetTime := m.rate.ComputeTransmitTime(l.path.packetSize)
 	isDelayed := delay > minStandingDelay+l.path.minRoundTrip+2*packetTime

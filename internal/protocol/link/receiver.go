@@ -18,10 +18,6 @@ const (
 	acknowledgementRepeatCount = 5
 	// maxUnacknowledgedCount packets are acknowledged without further delay.
 	maxUnacknowledgedCount = 12
-	// On a downlink below MaxSlowKbit, the acknowledgement of minRepeatedBytes is sent twice.
-	minRepeatedBytes = 256
-	// An acknowledgement to such a downlink is repeated in slowRepeatCount later packets, since its loss costs seconds.
-	slowRepeatCount = 2
 
 	// Sending an acknowledgement costs several times as much CPU as receiving a packet, so those that short packets
 	// cause have budgets: one for each link, and sharedAcknowledgementRate a second for all. A link that has exhausted
@@ -57,13 +53,12 @@ func (w *numberWindow) add(number uint64) {
 
 // receiver is the receiving half of a link.
 type receiver struct {
-	packets, messages                        numberWindow
-	largestArrivedAt                         time.Duration
-	acknowledgeAt                            time.Duration
-	unacknowledgedCount, unacknowledgedBytes int
-	budgetFullAt                             time.Duration // when the link's acknowledgement budget has refilled
-	isDeferring                              bool          // the pending acknowledgement is over budget
-	freeRepeatCount                          uint8         // further packets that carry the last acknowledgement, if they are sent anyway
+	packets, messages   numberWindow
+	largestArrivedAt    time.Duration
+	acknowledgeAt       time.Duration
+	unacknowledgedCount int
+	budgetFullAt        time.Duration // when the link's acknowledgement budget has refilled
+	isDeferring         bool          // the pending acknowledgement is over budget
 	// reportedLargest holds the largest packet number of the last acknowledgements, oldest first.
 	reportedLargest [acknowledgementRepeatCount]uint64
 
@@ -85,22 +80,9 @@ func (l *Link) buildAcknowledgement(now time.Duration) acknowledgement {
 	return acknowledgement{largest: largest, arrival: convertToTimestamp(r.largestArrivedAt), delay: now - r.largestArrivedAt, bitmap: bitmap}
 }
 
-// handleAcknowledgementSent leaves the acknowledgement due once more if its loss would make the sender
-// repeat much more than it costs on a slow downlink.
 func (l *Link) handleAcknowledgementSent() {
 	r := &l.receiver
-	if r.acknowledgeAt == wire.Never {
-		r.freeRepeatCount--
-		return
-	}
-	if l.path.isSlow {
-		r.freeRepeatCount = slowRepeatCount
-	}
-	repeat := r.unacknowledgedBytes >= minRepeatedBytes && l.endpoint.isSlow()
-	if !repeat {
-		r.acknowledgeAt = wire.Never
-	}
-	r.unacknowledgedCount, r.unacknowledgedBytes = 0, 0
+	r.acknowledgeAt, r.unacknowledgedCount = wire.Never, 0
 	copy(r.reportedLargest[:], r.reportedLargest[1:])
 	r.reportedLargest[acknowledgementRepeatCount-1] = r.packets.largest
 }
@@ -140,7 +122,6 @@ func (l *Link) handlePacket(now time.Duration, packetNumber uint64, plaintext []
 
 func (l *Link) scheduleAcknowledgement(now time.Duration, plaintextSize int) {
 	r := &l.receiver
-	r.unacknowledgedBytes += plaintextSize
 	if plaintextSize > maxShortPacketSize {
 		r.isDeferring = false
 	} else if r.acknowledgeAt == wire.Never {

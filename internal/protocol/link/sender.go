@@ -87,8 +87,6 @@ func (l *Link) canSend(now time.Duration, priority Priority) bool {
 		return false
 	case l.isProbingOnly(priority):
 		return len(s.packets)-s.lostCount < probePacketCount
-	case priority == PriorityOrder && l.path.isSlow: // a backlog must wait here, where retransmissions can overtake it
-		return s.inFlightBytes < l.path.window+2*typicalPacketSize && l.path.pacer.Available(now) >= 0
 	case priority < PriorityBody:
 		return s.inFlightBytes < 2*l.path.getMaxWindow() && (priority == PriorityControl || l.path.pacer.Available(now) >= 0)
 	default:
@@ -172,7 +170,7 @@ func (l *Link) sendPacket(now time.Duration, priority Priority) {
 
 // appendAcknowledgementOrTimestamp ends a packet. Either frame tells the receiver when it was sent.
 func (l *Link) appendAcknowledgementOrTimestamp(now time.Duration, plaintext []byte) []byte {
-	if l.receiver.acknowledgeAt != wire.Never || l.receiver.freeRepeatCount > 0 {
+	if l.receiver.acknowledgeAt != wire.Never {
 		if extended := appendAcknowledgementFrame(plaintext, l.buildAcknowledgement(now)); len(extended) <= l.maxPlaintextSize+timestampFrameSize {
 			l.handleAcknowledgementSent()
 			return extended

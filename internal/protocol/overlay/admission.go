@@ -214,7 +214,7 @@ func (o *Overlay) admitLink(now time.Duration, l *link.Link) {
 	o.admission.counts[who.class]++
 	o.admission.absentSerials = slices.DeleteFunc(o.admission.absentSerials, func(serial uint32) bool { return serial == who.serial })
 	welcome := appendAddresses(wire.AppendAddrPort(nil, l.Address()), o.listRendezvous())
-	l.Send(link.Message{Kind: KindWelcome, Body: o.appendAlternateAddress(welcome, l)})
+	sendAwaited(l, link.Message{Kind: KindWelcome, Body: o.appendAlternateAddress(welcome, l)})
 	o.addLink(now, l, roleInbound, nil)
 	o.learnApplicant(now, l)
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
-	"marrowbasin.example/quorumcast/record"
 )
 
 const (
@@ -133,9 +132,3 @@ func computeAffinity(applicant, relay uint32) float64 {
 	x = (x ^ x>>27) * 0x94d049bb133111eb
 	return float64((x^x>>31)>>32+1) / (1 << 32)
 }
-
-// IsRelay reports whether a peer whose measurements confirm class is a relay.
-func IsRelay(class record.LinkClass) bool { return link.ConvertClass(class).IsRelay }
-
-// IsHub reports whether a peer whose measurements confirm class is a hub.
-func IsHub(class record.LinkClass) bool { return link.ConvertClass(class).IsHub }

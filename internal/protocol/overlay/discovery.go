@@ -317,7 +317,7 @@ func (o *Overlay) sendQuery(state *linkState, flags byte) stratum {
 	}
 	state.pendingQueryCount++
 	query := appendAddresses([]byte{flags | encodeBool(o.hasBothFamilies(state.link))*queryBothFamilies}, rendezvous)
-	state.link.Send(link.Message{Kind: KindQuery, Body: o.appendAlternateAddress(query, state.link)})
+	sendAwaited(state.link, link.Message{Kind: KindQuery, Body: o.appendAlternateAddress(query, state.link)})
 	if !o.access.IsPublic && len(rendezvous) == 0 {
 		return stratumCount
 	}

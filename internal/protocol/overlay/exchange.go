@@ -33,7 +33,7 @@ func (o *Overlay) handleQuery(now time.Duration, state *linkState, body []byte) 
 		reply.descriptors = o.sampleNeighborhood(l, getQueryFamilies(l, flags))
 	}
 	reply.observed = l.Address()
-	l.Send(link.Message{Kind: KindAnswer, Priority: link.PriorityOrder, Body: reply.encode()})
+	sendAwaited(l, link.Message{Kind: KindAnswer, Priority: link.PriorityOrder, Body: reply.encode()})
 	return nil
 }
 

@@ -42,7 +42,7 @@ func TestMixedFleetMeetsQuotasAndSettles(t *testing.T) {
 	f.requireConnected(f.nodes)
 	isTranslated := func(n *node) bool { return n.config.Link.NAT }
 	for _, n := range f.nodes {
-		if count := countNeighbors(n, func(other *node) bool { return IsHub(other.config.Link) }); count < 4 {
+		if count := countNeighbors(n, func(other *node) bool { return link.ConvertClass(other.config.Link).IsHub }); count < 4 {
 			t.Errorf("node %d: hub neighbor count %d, expected at least 4", n.index, count)
 		}
 	}
@@ -366,7 +366,7 @@ func TestSlowLeafGetsNineHubsThatAreFullForOthers(t *testing.T) {
 	slow.runFor(10 * time.Second)
 	slow.start()
 	slow.runFor(2 * time.Minute)
-	if count := countNeighbors(slow, func(other *node) bool { return IsHub(other.config.Link) }); count < 9 || slow.NeighborCount() != 10 {
+	if count := countNeighbors(slow, func(other *node) bool { return link.ConvertClass(other.config.Link).IsHub }); count < 9 || slow.NeighborCount() != 10 {
 		t.Errorf("hub neighbor count %d of %d, expected at least 9 of 10", count, slow.NeighborCount())
 	}
 	hub := f.nodes[1]

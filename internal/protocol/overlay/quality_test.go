@@ -97,7 +97,7 @@ func TestFalseAnnouncementsDoNotDisableTheTestAfterSilence(t *testing.T) {
 // A relay was content with three useful links of any class, and a power cut ended them all.
 func TestRelayReplacesSilentLinksBeforeAnOutage(t *testing.T) {
 	t.Parallel()
-	isHubLink := func(l *link.Link) bool { return IsHub(l.Certificate().Link) }
+	isHubLink := func(l *link.Link) bool { return link.ConvertClass(l.Certificate().Link).IsHub }
 	for name, test := range map[string]struct {
 		options                                         []string
 		hubCount, offeringHubCount, offeringNonHubCount int

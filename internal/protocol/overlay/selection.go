@@ -248,7 +248,7 @@ func (o *Overlay) closeSurplus(now time.Duration, newcomer *linkState) {
 			if state.isRetiring {
 				surplus = maxInboundCount
 			}
-			if state != newcomer && (state.isRetiring || !link.IsSlow(o.config.Link) || !o.config.IsSubscribed(state.link)) && (victim == nil || surplus >= largestSurplus) {
+			if state != newcomer && (state.isRetiring || !o.access.IsSlow() || !o.config.IsSubscribed(state.link)) && (victim == nil || surplus >= largestSurplus) {
 				victim, largestSurplus = state, surplus
 			}
 		}

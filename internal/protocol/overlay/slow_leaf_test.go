@@ -134,7 +134,7 @@ func TestBootstrapPeerFeedsALimitedNumberOfSlowVisitors(t *testing.T) {
 		f.runSampling(time.Minute, func() {
 			feedCount := 0
 			for l, state := range seed.links.All() {
-				if feedCount += int(encodeBool(state.isFeed)); state.isFeed && !link.IsSlow(l.Certificate().Link) {
+				if feedCount += int(encodeBool(state.isFeed)); state.isFeed && !l.GetRemoteAccess().IsSlow() {
 					t.Fatalf("fast peer %d is fed, expected only slow ones", l.Certificate().Serial)
 				}
 			}

@@ -90,11 +90,16 @@ func (s *Session) HandshakeRoundTrip() time.Duration { return s.roundTrip }
 // Send encrypts plaintext into one datagram, and returns its packet number. After Close it sends nothing.
 func (s *Session) Send(now time.Duration, plaintext []byte) (packetNumber uint64) {
 	packetNumber = s.sendEncrypted(now, s.address, typeData, plaintext)
+	s.copyToReboundPort()
+	return packetNumber
+}
+
+// copyToReboundPort repeats the last datagram.
+func (s *Session) copyToReboundPort() {
 	if s.reboundCopyCount > 0 && s.state == stateEstablished {
 		s.reboundCopyCount--
 		s.table.sendDatagram(netip.AddrPortFrom(s.address.Addr(), s.reboundPort), s.table.buffer)
 	}
-	return packetNumber
 }
 
 // noteSourcePort follows a NAT that has given the remote a new port. Proving the port at once would cost an idle
@@ -112,6 +117,7 @@ func (s *Session) NextPacketNumber() uint64 { return s.nextPacketNumber }
 func (s *Session) SendKeepAlive() {
 	if s.state == stateEstablished {
 		s.table.sendDatagram(s.address, appendHeader(s.table.buffer[:0], typeKeepAlive, s.index))
+		s.copyToReboundPort()
 	}
 }
 

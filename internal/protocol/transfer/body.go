@@ -59,6 +59,13 @@ func selectForm(commitment *record.BodyCommitment, maxMessageSize int, isForward
 	return FormShards
 }
 
+// forwardsBodies reports whether this peer passes pieces on as they arrive. A leaf does so if it has no relay
+// to do that for it, unless its link is too slow for the proofs.
+func (t *Transfer) forwardsBodies() bool {
+	isRelay := func(n *neighbor) bool { return n.link.GetRemoteAccess().IsRelay }
+	return t.getAccess().IsRelay || !t.getAccess().IsSlow() && len(t.neighbors) > 1 && !slices.ContainsFunc(t.neighbors, isRelay)
+}
+
 // startBody sets it.body, unless the limit of memory is reached or nobody can be asked.
 func (p *pass) startBody(it *item) outcome {
 	limit, commitment := maxPartialBytes, it.order.Header().Body
@@ -72,7 +79,7 @@ func (p *pass) startBody(it *item) outcome {
 	if n == nil {
 		return outcomeBlocked
 	}
-	isForwarded := it.isLive && p.getAccess().IsRelay
+	isForwarded := it.isLive && p.forwardsBodies()
 	body := newPartialBody(commitment, selectForm(commitment, n.link.MaxUnfragmentedSize(), isForwarded))
 	if body.form == FormProvenShards {
 		order := body.preference

@@ -357,7 +357,7 @@ func (p *pass) computeMargin(it *item) float64 {
 }
 
 func (p *pass) addPieceRequest(it *item, neededCount float64, d demand) bool {
-	body, isRelay := it.body, p.getAccess().IsRelay
+	body, isRelay := it.body, p.forwardsBodies()
 	cutThroughRoom := cutThroughFactor*body.getMissingCount() + 1 - d.cutThroughCount
 	c := p.selectSource(p.now, it, p.buildBodySelection(it, cutThroughRoom > 0))
 	n := c.neighbor

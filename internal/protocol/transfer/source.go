@@ -219,7 +219,7 @@ func (t *Transfer) isEligible(now time.Duration, it *item, h *holder, allowed se
 		return false
 	}
 	for _, r := range it.requests {
-		if r.source == n && r.excludesSource(t.getAccess().IsRelay) {
+		if r.source == n && r.excludesSource(t.forwardsBodies()) {
 			return false
 		}
 	}

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
@@ -17,6 +18,8 @@ const (
 	probeGain  = 1.25
 	steadyGain = 0.97
 	minGain    = 0.2
+	// sharedGain is the share of catch-up while other programs compete for the downlink.
+	sharedGain = 0.4
 )
 
 // window is the credit for the downlink, which all sources share. It models the queue that will stand when the
@@ -44,7 +47,16 @@ func (t *Transfer) getQueueTarget() time.Duration {
 func (t *Transfer) getCreditRate() link.Rate {
 	hasLiveOrders := len(t.missing.queues[stageLiveHeader])+len(t.missing.queues[stageLiveBody]) > 0
 	gain := computeGain(t.config.Endpoint.GetDownlinkQueueDelay(), t.getQueueTarget(), hasLiveOrders)
+	if t.config.Endpoint.IsDownlinkShared() && !t.hasLiveDeadline() {
+		gain = sharedGain
+	}
 	return t.getAccess().Downlink * link.Rate(gain)
+}
+
+// hasLiveDeadline reports whether a live order was published while this peer ran. A relay treats somewhat older ones as live too.
+func (t *Transfer) hasLiveDeadline() bool {
+	isAfterStart := func(it *item) bool { return it.publishedAt > t.startedAt }
+	return len(t.missing.queues[stageLiveHeader]) > 0 || slices.ContainsFunc(t.missing.queues[stageLiveBody], isAfterStart)
 }
 
 func computeGain(queueDelay, queueTarget time.Duration, hasLiveOrders bool) float64 {

@@ -4,14 +4,26 @@ import (
 	"net/netip"
 	"slices"
 	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/link"
 )
 
 const (
 	// maxRoundTrip is the longest round trip at which a peer can join, with some margin.
 	maxRoundTrip = 20 * time.Second
+	// At longRoundTrip, one lost message makes a join take a whole deadline.
+	longRoundTrip = 4 * time.Second
 	// maxExpiredAttemptCount limits the failed attempts whose pongs are still recognized.
 	maxExpiredAttemptCount = 64
 )
+
+// sendAwaited sends a message of a join. Only on a long path is the wait for a retransmission worth copies.
+func sendAwaited(l *link.Link, message link.Message) {
+	if l.MinRoundTrip() > longRoundTrip {
+		message.Copies = l.ComputeCopies(len(message.Body))
+	}
+	l.Send(message)
+}
 
 // rememberAttempt keeps a failed attempt of an urgent peer, whose guess of the round trip may be far too short.
 func (o *Overlay) rememberAttempt(now time.Duration, a *attempt) {

@@ -16,8 +16,6 @@ const (
 	maxRequestCount = 1024
 	// A link starts with room for initialRequestCount awaited headers, and gains more with each that proves real.
 	initialRequestCount = 8
-	// headersPerSecond is the sustained rate at which one link may request headers.
-	headersPerSecond = 20
 	// An unanswered request is repeated at doubling intervals, since the budget or a missing rotation can void it.
 	maxAttemptCount    = 4
 	minRequestInterval = time.Second
@@ -36,7 +34,7 @@ func (t *Tracker) RequestHeader(sendAt time.Duration, l *link.Link, prefix uint6
 }
 
 func (t *Tracker) findOrAddRequest(sendAt time.Duration, l *link.Link, prefix uint64) *headerRequest {
-	state := t.getLinkState(l)
+	state := t.links.Add(l)
 	if index := slices.IndexFunc(state.requests, func(request *headerRequest) bool { return request.prefix == prefix }); index >= 0 {
 		return state.requests[index]
 	}
@@ -72,12 +70,20 @@ func (t *Tracker) advanceRequests(now time.Duration, l *link.Link, state *linkSt
 	}
 }
 
+// AllowHeaderRequest lets the remote end of l request the header of an order that this peer has named to it.
+func (t *Tracker) AllowHeaderRequest(l *link.Link) {
+	state := t.links.Add(l)
+	state.requestCredit = min(state.requestCredit+1, maxRequestCount)
+}
+
 func (t *Tracker) handleHeaderRequest(now time.Duration, l *link.Link, body []byte) error {
 	reader := wire.NewReader(body)
 	id, isHeld := t.config.OrderSet.FindByPrefix(reader.Uint64())
-	if err := reader.Finish(); err != nil || !isHeld || !t.getLinkState(l).serveBudget.Take(now, 1) {
+	state := t.links.Get(l)
+	if err := reader.Finish(); err != nil || !isHeld || state == nil || state.requestCredit == 0 {
 		return err
 	}
+	state.requestCredit--
 	t.config.OrderSet.Read(now, id, func(_ time.Duration, result orderset.ReadResult) {
 		if result.Err == nil { // The copy releases the payload, which may share its storage.
 			l.Send(link.Message{Kind: KindHeader, Body: slices.Clone(result.Envelope)})

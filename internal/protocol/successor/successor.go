@@ -59,7 +59,8 @@ type linkState struct {
 	provenCount int
 	// answerCredit is the number of headers that the link may still send.
 	answerCredit int
-	serveBudget  wire.Budget
+	// requestCredit is the number of headers that it may still request. Each successor that is named to it adds one.
+	requestCredit int
 }
 
 // New returns a Tracker, and subscribes it to config.OrderSet.
@@ -73,15 +74,6 @@ func New(now time.Duration, config Config) *Tracker {
 		t.rewrapPredecessors(write.Order)
 	})
 	return t
-}
-
-func (t *Tracker) getLinkState(l *link.Link) *linkState {
-	state := t.links.Get(l)
-	if state == nil {
-		state = t.links.Add(l)
-		state.serveBudget = wire.NewBudget(headersPerSecond, maxRequestCount)
-	}
-	return state
 }
 
 // HandleMessage processes one message. It ignores unknown kinds.

@@ -47,6 +47,7 @@ func (t *Tracker) BuildWrapper(l *link.Link, orderPrefix uint64) []byte {
 	wrapper := []byte{byte(len(successors))}
 	for _, successor := range successors {
 		wrapper = binary.BigEndian.AppendUint64(wrapper, successor.ID.Prefix())
+		t.AllowHeaderRequest(l)
 	}
 	return wrapper
 }
@@ -91,7 +92,7 @@ func (t *Tracker) handleSuperseded(now time.Duration, l *link.Link, body []byte)
 
 // deferMessage makes message wait for the header of its first successor, or drops it.
 func (t *Tracker) deferMessage(requestAt time.Duration, l *link.Link, message deferredMessage) {
-	state, request := t.getLinkState(l), t.findOrAddRequest(requestAt, l, message.successors[0])
+	state, request := t.links.Add(l), t.findOrAddRequest(requestAt, l, message.successors[0])
 	limit := maxDeferredLinkBytes
 	if t.deferredBytes > maxDeferredTotalBytes {
 		limit = reservedLinkBytes

@@ -20,6 +20,12 @@ const (
 	totalListingFactor = 50
 	// listingRequestCost is charged for each page, for its bytes and its disk read.
 	listingRequestCost = 500
+	// Listings may take these shares of the uplink, after a burst of listingBurstBytes. A first page may take twice
+	// that burst, so that further pages cannot keep a snapshot open, and costs its link firstPageCost.
+	relayListingShare = 0.25
+	leafListingShare  = 0.01
+	listingBurstBytes = 64 << 10
+	firstPageCost     = listingBurst / 4
 )
 
 func newListingBudget(factor float64) wire.Budget {
@@ -37,7 +43,7 @@ func (s *Service) handleListingRequest(now time.Duration, l *link.Link, body []b
 		return nil
 	}
 	bound, end := s.findBound(), s.findListableEnd(l, &request)
-	if request.Below.Compare(getNextPrecedence(end)) <= 0 || bound.Precedence().Compare(end) < 0 {
+	if request.Below.Compare(getNextPrecedence(end)) <= 0 || bound.Precedence().Compare(end) < 0 || !s.admitListing(now, c, &request) {
 		return nil
 	}
 	listing := s.startListing(now, &request)
@@ -51,7 +57,17 @@ func (s *Service) handleListingRequest(now time.Duration, l *link.Link, body []b
 	sendListing := func(_ time.Duration, result orderset.ReadResult) {
 		listing.Bound = result.Envelope // After a failed read, the asking peer repeats its request.
 		message.Body = listing.Encode()
-		s.send(l, message)
+		s.listingDebtUntil = max(s.listingDebtUntil, now) + s.getListingRate().ComputeTransmitTime(len(message.Body))
+		for _, listed := range listing.Entries {
+			if listed.IsUnavailable {
+				s.config.Successors.AllowHeaderRequest(l)
+			}
+		}
+		if message.Priority == link.PriorityCatchUp {
+			l.Send(message)
+		} else {
+			s.send(l, message)
+		}
 	}
 	if request.NeedsBound && len(listing.Entries) > 0 {
 		s.config.OrderSet.Read(now, bound.ID, sendListing)
@@ -59,6 +75,24 @@ func (s *Service) handleListingRequest(now time.Duration, l *link.Link, body []b
 		sendListing(now, orderset.ReadResult{})
 	}
 	return nil
+}
+
+func (s *Service) getListingRate() link.Rate {
+	access := s.config.Endpoint.GetAccessEstimate()
+	if access.IsRelay {
+		return relayListingShare * access.Uplink
+	}
+	return leafListingShare * access.Uplink
+}
+
+// admitListing reports whether the uplink has room for a page. It limits the size of a first page, and charges c for it.
+func (s *Service) admitListing(now time.Duration, c *client, request *ListingRequest) bool {
+	burstBytes := listingBurstBytes
+	if request.Below == orderset.MaxPrecedence {
+		burstBytes, request.SizeLimit = 2*listingBurstBytes, min(request.SizeLimit, firstPageSize)
+		c.listingBudget.Charge(now, firstPageCost)
+	}
+	return s.listingDebtUntil-now < s.getListingRate().ComputeTransmitTime(burstBytes)
 }
 
 // findListableEnd returns the precedence at which a listing must end for now, or zero. A recovering peer cannot list what

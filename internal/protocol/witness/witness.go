@@ -85,6 +85,8 @@ type Service struct {
 
 	clients       link.Table[client]
 	listingBudget wire.Budget
+	// listingDebtUntil is when the listings sent so far have used up their share of the uplink.
+	listingDebtUntil time.Duration
 }
 
 // client is the state of a link on which this peer answers.

@@ -103,17 +103,17 @@ func (s *Service) sendInquiries(now time.Duration) {
 	}
 }
 
-// handleInquiry does not answer before this peer has the order, or while it cannot list what it held.
+// handleInquiry does not answer before this peer has the order.
 func (s *Service) handleInquiry(now time.Duration, l *link.Link, body []byte) error {
 	question, err := DecodeListingRequest(body)
 	index := s.config.OrderSet.Index()
 	entry, isHeld := index.FindEntryByPrefix(question.Below.Prefix)
-	if err != nil || !isHeld || s.IsRecovering() || s.config.IsResuming(now) || !s.getClient(now, l).listingBudget.Take(now, listingRequestCost) {
+	if err != nil || !isHeld || s.config.IsResuming(now) || !s.getClient(now, l).listingBudget.Take(now, listingRequestCost) {
 		return err
 	}
 	wasHeld := func(entry *orderset.Entry) bool { return s.dateEntry(now, entry, &question) != DatingAfter }
 	successors, _ := index.ListCoveringSuccessors(&entry, l.Certificate().ListTargets(), wasHeld)
-	isNew := len(successors) == 0 && !wasHeld(&entry)
+	isNew := len(successors) == 0 && !wasHeld(&entry) && (!s.IsRecovering() || !s.snapshot.mayContain(&entry))
 	s.send(l, link.Message{Kind: KindVerdict, Body: binary.BigEndian.AppendUint64([]byte{wire.EncodeFlags(isNew)}, entry.ID.Prefix()), Unreliable: true})
 	return nil
 }

@@ -216,6 +216,7 @@ func (r *run) runCeremonies(random *rand.Rand) {
 			r.runCommand("revocation", "create", "--chain", r.authority.chainPath, "--roster", "roster.csv", "--reason", "stolen",
 				"--out", "revocation", getDeviceName(r.stolenDevice.index))
 			r.signRecord("revocation", r.authority.chainPath, r.authority.keyPaths[:threshold])
+			r.stolenDevice.recordEvent(event{Kind: kindRevoking})
 			r.publishRecords("revocation")
 		}
 	}

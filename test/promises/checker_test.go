@@ -192,6 +192,8 @@ func (c *checker) checkEvent(observed event) {
 		disk.intervals = append(disk.intervals, onlineInterval{observed.Time, never})
 	case kindOffline:
 		disk.intervals[len(disk.intervals)-1].end = observed.Time
+	case kindRevoking:
+		peer.isRevoked, peer.revokedAt = true, never
 	case kindRevoked:
 		peer.isRevoked, peer.revokedAt = true, observed.Time
 	case kindAborted:

@@ -26,7 +26,7 @@ const (
 	kindOffline       eventKind = "offline"        // the fault in Detail begins
 	kindStarted       eventKind = "started"        // the daemon is about to start
 	kindDiskReplaced  eventKind = "disk_replaced"  // Disk begins with the loss in Detail
-	kindDishonestLog  eventKind = "dishonest_log"  // the whole log of a device to which no promise applies
+	kindDishonestLog  eventKind = "dishonest_log"  // log entries of a device to which no promise applies
 	kindCrashed       eventKind = "crashed"        // a process ended that no fault ended
 	kindStatus        eventKind = "status"         // the status changed
 	kindResumed       eventKind = "resumed"        // the follower's cursor was accepted
@@ -39,6 +39,7 @@ const (
 	kindSurveying     eventKind = "surveying"      // a survey of OrderIDs begins
 	kindSurveyed      eventKind = "surveyed"       // the coverage report for Entry has the state in Detail, and Reason
 	kindAborted       eventKind = "aborted"        // the run ended early, so later deadlines are not judged
+	kindRevoking      eventKind = "revoking"       // this peer's revocation is about to be published
 	kindRevoked       eventKind = "revoked"        // every other peer reports this peer's revocation
 )
 

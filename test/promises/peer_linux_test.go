@@ -57,6 +57,8 @@ func (p *peer) recordEvent(observed event) {
 	}
 	if p.isRecorded {
 		p.run.history.append(observed)
+	} else if observed.Kind == kindFollowed {
+		p.run.history.append(event{Kind: kindDishonestLog, Peer: p.index, Log: []entry{observed.Entry}})
 	}
 }
 

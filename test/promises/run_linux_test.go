@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"net/http"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -245,6 +246,7 @@ func checkRun(t *testing.T, r *run, seed uint64, executeTimeline func(*run, *ran
 	if err := context.Cause(r.ctx); err != nil {
 		t.Errorf("the run was aborted: %v", err)
 		r.history.append(event{Kind: kindAborted, Detail: err.Error()})
+		r.saveStatuses(t)
 	}
 	r.abort(nil)
 	for _, device := range r.devices {
@@ -262,6 +264,18 @@ func checkRun(t *testing.T, r *run, seed uint64, executeTimeline func(*run, *ran
 	}
 	if err != nil {
 		t.Error(err)
+	}
+}
+
+// saveStatuses writes the whole status of each running device beside its log, for diagnosis.
+func (r *run) saveStatuses(t *testing.T) {
+	for _, device := range r.devices {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		_, status := device.sendRequest(ctx, http.MethodGet, "status", nil)
+		cancel()
+		if err := os.WriteFile(device.directory+".status.json", status, 0o600); err != nil {
+			t.Error(err)
+		}
 	}
 }
 

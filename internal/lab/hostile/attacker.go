@@ -37,8 +37,8 @@ type linkState struct {
 	allowance float64
 	// largestSize is that of the largest unrequested packet that the behavior has tried to send.
 	largestSize float64
-	// claimAt is when the link is next due for the behavior's periodic false claims.
-	claimAt time.Duration
+	// dueAt is when the behavior next sends one of its paced messages on the link.
+	dueAt time.Duration
 }
 
 // attacker connects a behavior to a core. It is the core's peer.Interceptor.
@@ -50,6 +50,8 @@ type attacker struct {
 	core     *peer.Peer
 	links    link.Table[linkState]
 	dialer   dialer
+	// observeMessage, if set, sees each incoming message, also before the attack.
+	observeMessage func(now time.Duration, l *link.Link, kind wire.Kind, body []byte)
 	// ownReceiptEntry is the encoded survey.Entry of this peer in the latest survey.
 	ownReceiptEntry []byte
 
@@ -100,6 +102,9 @@ func (a *attacker) HandleLinkDown(_ time.Duration, l *link.Link, reason link.Clo
 }
 
 func (a *attacker) FilterIncoming(now time.Duration, l *link.Link, kind wire.Kind, body []byte) bool {
+	if a.observeMessage != nil {
+		a.observeMessage(now, l, kind, body)
+	}
 	if kind.Protocol() == wire.KindSurvey {
 		return true
 	}

@@ -50,6 +50,9 @@ func (c *censor) getAdmittedIndex() *orderset.Index {
 }
 
 func (c *censor) filterIncoming(_ time.Duration, l *link.Link, kind wire.Kind, body []byte) bool {
+	if (kind == transfer.KindOffer || kind == transfer.KindEnvelope) && c.isWitness() { // Its own checkpoints would reveal the order.
+		return !c.isCensored(wire.NewReader(body).Uint64())
+	}
 	if c.isColluder(l) {
 		return true
 	}

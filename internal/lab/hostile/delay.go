@@ -16,19 +16,20 @@ const (
 // held data that the victim has meanwhile got elsewhere, so that data takes the victim's downlink as a duplicate.
 type delay struct {
 	*attacker
-	queue delayQueue
+	holdTime time.Duration
+	queue    delayQueue
 }
 
 // newDelay derives the hold time from the plan, so that a restart keeps it.
 func newDelay(a *attacker) *delay {
 	extraTime := time.Duration(a.plan.NewRandom("hold time", a.index).Int64N(int64(maxHoldTime - minHoldTime)))
-	return &delay{attacker: a, queue: delayQueue{holdTime: minHoldTime + extraTime}}
+	return &delay{attacker: a, holdTime: minHoldTime + extraTime}
 }
 
 func (d *delay) filterOutgoing(now time.Duration, l *link.Link, message *link.Message) bool {
 	isHeld := carriesOrderData(message.Kind)
 	if isHeld {
-		d.queue.addMessage(now, d.attacker, l, *message)
+		d.queue.addMessage(now, d.holdTime, d.attacker, l, *message)
 	}
 	return !isHeld
 }

@@ -69,6 +69,8 @@ func isTargetOf(hostile, group *scenario.Group) bool {
 
 func (v *fleetView) isTarget(group *scenario.Group) bool { return isTargetOf(v.group, group) }
 
+func (v *fleetView) isWitness() bool { return slices.Contains(v.plan.BootstrapPeers, v.index) }
+
 // isColluder reports whether the remote peer of l has this peer's behavior, and has started it no later.
 func (v *fleetView) isColluder(l *link.Link) bool {
 	remote := v.getRemoteGroup(l)

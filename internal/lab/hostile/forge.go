@@ -3,6 +3,7 @@ package hostile
 import (
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/lab/workload"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
@@ -46,13 +47,15 @@ func (p *forgeryPacer) selectModel(now time.Duration, v *fleetView) *record.Veri
 	return p.fallback
 }
 
-// forge attacks in two ways at once. On one link it sends only forgeries that prove nothing, so its rate is
-// sustained. On all others it sends provable ones, is banned and dials the next victim, which costs the victims
-// a handshake and signature checks each time.
+// forge attacks in three ways at once. On one link it sends only forgeries that prove nothing, so its rate is
+// sustained. With a leaf that has chosen it as a neighbor, it saves its ban for a piece without a proof. On all other
+// links it sends provable forgeries, is banned and dials the next victim, which costs the victims a handshake and
+// signature checks each time.
 type forge struct {
 	*attacker
-	pacer forgeryPacer
-	kept  *linkState
+	pacer        forgeryPacer
+	kept         *linkState
+	publications publicationCursor
 }
 
 func newForge(a *attacker) *forge {
@@ -67,16 +70,19 @@ func (f *forge) handleLinkUp(now time.Duration, state *linkState) {
 	}
 }
 
-// filterOutgoing corrupts the pieces that a victim requests, except on the kept link. A piece without a proof
-// spoils the whole body.
+func isChosenByLeaf(l *link.Link) bool { return !l.IsInitiator() && !l.GetRemoteAccess().IsRelay }
+
+// filterOutgoing corrupts the pieces that a victim requests. It spares the kept link, unless a leaf has chosen it:
+// a piece without a proof spoils the whole body.
 func (f *forge) filterOutgoing(_ time.Duration, l *link.Link, message *link.Message) bool {
-	if state := f.links.Get(l); message.Kind == transfer.KindPiece && state != nil && state.isTarget && state != f.kept {
+	if state := f.links.Get(l); message.Kind == transfer.KindPiece && state != nil && state.isTarget && (state != f.kept || isChosenByLeaf(l)) {
 		message.Tail = make([]byte, len(message.Tail))
 	}
 	return true
 }
 
 func (f *forge) runStep(now time.Duration) time.Duration {
+	nextAt := f.publications.visitNewOrders(now, f.fleetView, func(order *workload.Order) { f.sendTamperedParts(now, order) })
 	// Links that end in a ban go first, with one forgery each. The kept link takes the rest of the rate.
 	for _, state := range f.links.All() {
 		if state.isTarget && state != f.kept && f.pacer.budget.Available(now) >= 1 && f.sendForgery(now, state) {
@@ -86,12 +92,27 @@ func (f *forge) runStep(now time.Duration) time.Duration {
 	for f.kept != nil && f.pacer.budget.Available(now) >= 1 && f.sendForgery(now, f.kept) {
 		f.pacer.budget.Charge(now, 1)
 	}
-	return now + f.pacer.interval
+	return min(nextAt, now+f.pacer.interval)
+}
+
+// sendTamperedParts sends a false first part of the envelope of order, which also offers the order. Joined with
+// the true parts from another neighbor, it spoils them and proves nothing.
+func (f *forge) sendTamperedParts(now time.Duration, order *workload.Order) {
+	part := transfer.EnvelopePart{Offer: transfer.Offer{Prefix: order.ID.Prefix()}, Data: []byte{0}}
+	part.LastIndex = max(len(transfer.SplitEnvelope(order.Envelope))-1, 1)
+	for _, state := range f.links.All() {
+		if state.isTarget && f.group.ForgedPerSecond > 0 {
+			f.sendUnrequested(now, state, part.BuildMessage())
+		}
+	}
 }
 
 func (f *forge) sendForgery(now time.Duration, state *linkState) bool {
 	if f.kept == nil || !f.kept.link.IsOpen() {
 		f.kept = state
+	}
+	if state != f.kept && isChosenByLeaf(state.link) {
+		return false
 	}
 	model := f.pacer.selectModel(now, f.fleetView)
 	age := time.Duration(f.workload.GetIssuedAt(now-f.timeZero)-model.Header().IssuedAt) * time.Millisecond

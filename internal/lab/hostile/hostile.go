@@ -55,7 +55,7 @@ func New(now time.Duration, config Config) (Peer, error) {
 	case scenario.BehaviorRemovedKeys:
 		a.behavior = newRemovedKeys(a)
 	case scenario.BehaviorStall:
-		a.behavior = newStall(a)
+		a.behavior = &stall{attacker: a}
 	case scenario.BehaviorEclipse:
 		a.behavior = newEclipse(a)
 	case scenario.BehaviorDelay:

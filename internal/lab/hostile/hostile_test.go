@@ -12,6 +12,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
 	"marrowbasin.example/quorumcast/internal/lab/simulator"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
+	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -41,6 +42,9 @@ func newScenario(behavior scenario.Behavior) *scenario.Scenario {
 	s.Groups[0].SeedCount, s.Groups[hostileGroup].Behavior = 2, behavior
 	if behavior != scenario.BehaviorHonest {
 		s.Groups[hostileGroup].Target = "victim"
+	}
+	if behavior == scenario.BehaviorLie {
+		s.Groups[hostileGroup].Count = 4
 	}
 	if behavior == scenario.BehaviorForge || behavior == scenario.BehaviorOutsider {
 		s.Groups[hostileGroup].ForgedPerSecond = 300
@@ -97,12 +101,14 @@ func (o outcome) requireMinimalChecks(t *testing.T) {
 }
 
 func TestHonestFleetSpendsTheThresholdOfChecksOnEachOrder(t *testing.T) {
+	t.Parallel()
 	result := simulateScenario(t, newScenario(scenario.BehaviorHonest))
 	result.requireDeadlinesMet(t)
 	result.requireMinimalChecks(t)
 }
 
 func TestForgeIsBannedAndKeepsSending(t *testing.T) {
+	t.Parallel()
 	s := newScenario(scenario.BehaviorForge)
 	s.Groups[victimGroup].VerifyMilliseconds = 2.2
 	result := simulateScenario(t, s)
@@ -117,6 +123,7 @@ func TestForgeIsBannedAndKeepsSending(t *testing.T) {
 }
 
 func TestOutsiderReachesTheHandshakeButNoOrderCheck(t *testing.T) {
+	t.Parallel()
 	s := newScenario(scenario.BehaviorOutsider)
 	s.Groups[victimGroup].VerifyMilliseconds = 2.2
 	result := simulateScenario(t, s)
@@ -128,6 +135,7 @@ func TestOutsiderReachesTheHandshakeButNoOrderCheck(t *testing.T) {
 }
 
 func TestOrdersCrossOnlyPeersThatRelay(t *testing.T) {
+	t.Parallel()
 	results := map[scenario.Behavior]outcome{}
 	for _, behavior := range []scenario.Behavior{scenario.BehaviorHonest, scenario.BehaviorDrop, scenario.BehaviorEclipse, scenario.BehaviorStall} {
 		s := newBridgedScenario(behavior)
@@ -146,6 +154,7 @@ func TestOrdersCrossOnlyPeersThatRelay(t *testing.T) {
 }
 
 func TestEclipseGetsThroughTheNATOfItsTargets(t *testing.T) {
+	t.Parallel()
 	s := newScenario(scenario.BehaviorEclipse)
 	s.Groups[victimGroup].NAT = true
 	inboundCount := 0
@@ -160,6 +169,7 @@ func TestEclipseGetsThroughTheNATOfItsTargets(t *testing.T) {
 }
 
 func TestReplayCostsBytesButNoChecks(t *testing.T) {
+	t.Parallel()
 	honest, result := simulateScenario(t, newScenario(scenario.BehaviorHonest)), simulateScenario(t, newScenario(scenario.BehaviorReplay))
 	result.requireDeadlinesMet(t)
 	result.requireMinimalChecks(t)
@@ -169,6 +179,7 @@ func TestReplayCostsBytesButNoChecks(t *testing.T) {
 }
 
 func TestLeechIsServed(t *testing.T) {
+	t.Parallel()
 	honest, result := simulateScenario(t, newScenario(scenario.BehaviorHonest)), simulateScenario(t, newScenario(scenario.BehaviorLeech))
 	result.requireDeadlinesMet(t)
 	if result.SentBytes < 3*honest.SentBytes || result.status.Counters.MalformedMessages > 0 {
@@ -178,6 +189,7 @@ func TestLeechIsServed(t *testing.T) {
 }
 
 func TestUnrequestedTrafficStaysWithinTheCap(t *testing.T) {
+	t.Parallel()
 	const downlinkKbit, seconds = 20, 200
 	measureReceivedBytes := func(behavior scenario.Behavior) int64 {
 		s := newScenario(behavior)
@@ -196,6 +208,7 @@ func TestUnrequestedTrafficStaysWithinTheCap(t *testing.T) {
 }
 
 func TestForgeriesAreWellFormedAndInvalid(t *testing.T) {
+	t.Parallel()
 	keys, random := credentials.New(1), rand.New(rand.NewPCG(1, 1))
 	model := keys.NewOrder("intake/14", credentials.Epoch, []byte("open"))
 	for kind := hostile.ForgeryInvented; kind <= hostile.ForgeryFutureGeneration; kind++ {
@@ -212,11 +225,30 @@ func TestForgeriesAreWellFormedAndInvalid(t *testing.T) {
 }
 
 func TestDeviceProgramContainsNoLabCode(t *testing.T) {
+	t.Parallel()
 	output, err := exec.CommandContext(t.Context(), "go", "list", "-deps", "../../../cmd/quorumcast").Output()
 	if err != nil {
 		t.Fatal(err)
 	}
 	if packages := string(output); strings.Contains(packages, "/internal/lab/") || !strings.Contains(packages, "/internal/protocol/peer\n") {
 		t.Errorf("cmd/quorumcast depends on:\n%s\nexpected internal/protocol/peer and nothing in internal/lab", packages)
+	}
+}
+
+func TestRemovedKeysOfferForgedOrdersAndRotations(t *testing.T) {
+	t.Parallel()
+	s, rotation := newScenario(scenario.BehaviorRemovedKeys), scenario.NewEvent(2, scenario.EventRotate)
+	rotation.From, rotation.Replace, rotation.Erase = "other", 1, false
+	s.Events, s.DurationSeconds = []scenario.Event{rotation}, 50
+	c := captureMessages(t, s)
+	c.requireMessage(t, "an unpublished order with valid signatures of generation 1", transfer.KindEnvelope, func(m receivedMessage) bool {
+		part, _ := transfer.DecodeEnvelopePart(m.body)
+		genesis := c.Generations[0].Chain
+		envelope, _ := record.DecodeEnvelope(genesis.NetworkID(), part.Data)
+		_, err := genesis.VerifyEnvelope(envelope, nil)
+		return err == nil && !c.isRealOrder(part.Prefix)
+	})
+	if c.status.Chain.Fork == nil || c.status.OrderCount != historyCount {
+		t.Errorf("fork %v and %d orders, expected a fork alarm and only the history", c.status.Chain.Fork, c.status.OrderCount)
 	}
 }

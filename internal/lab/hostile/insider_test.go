@@ -41,6 +41,7 @@ func measureLatencies(t *testing.T, s *scenario.Scenario) map[int]time.Duration 
 }
 
 func TestDelayRelaysEverythingLate(t *testing.T) {
+	t.Parallel()
 	latencies := measureLatencies(t, newBridgedScenario(scenario.BehaviorDelay))
 	for index := range orderCount {
 		if latencies[index] < 2*time.Second {
@@ -50,6 +51,7 @@ func TestDelayRelaysEverythingLate(t *testing.T) {
 }
 
 func TestCensorsWithholdTheSameQuarter(t *testing.T) {
+	t.Parallel()
 	const publishedCount = 120
 	s := newBridgedScenario(scenario.BehaviorCensor)
 	s.Events[0] = scenario.NewPublishEvent(2, "other", 300, scenario.NewStream(publishedCount, 128, 4096))
@@ -62,6 +64,7 @@ func TestCensorsWithholdTheSameQuarter(t *testing.T) {
 }
 
 func TestLieRelaysOrdersOnlyBeforeItTurns(t *testing.T) {
+	t.Parallel()
 	s := newBridgedScenario(scenario.BehaviorLie)
 	s.Groups[hostileGroup].HostileFromSeconds = 11.9 // just before the sixth order
 	if latencies := measureLatencies(t, s); len(latencies) != 5 || latencies[4] == 0 {
@@ -70,6 +73,7 @@ func TestLieRelaysOrdersOnlyBeforeItTurns(t *testing.T) {
 }
 
 func TestInsidersSendNothingProvablyFalse(t *testing.T) {
+	t.Parallel()
 	for _, behavior := range []scenario.Behavior{scenario.BehaviorDelay, scenario.BehaviorCensor, scenario.BehaviorLie} {
 		result := simulateScenario(t, newScenario(behavior))
 		result.requireDeadlinesMet(t)

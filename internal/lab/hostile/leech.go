@@ -1,26 +1,32 @@
 package hostile
 
 import (
+	"encoding/binary"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/lab/workload"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
+	"marrowbasin.example/quorumcast/internal/protocol/successor"
 	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/internal/protocol/witness"
 )
 
 const (
-	// leechItemCount request items fit the smallest MTU.
-	leechItemCount = 10
+	// leechItemCount request items fit the smallest MTU, and so do leechHeaderCount requests for headers.
+	leechHeaderCount = 32
+	leechItemCount   = 10
+	// maxListingSize is the largest page that package witness serves.
+	maxListingSize = 32 << 10
 	// leechSalt tells the leech's queries from those of its core, and firstLeechTag its requests.
 	leechSalt     = 1
 	firstLeechTag = 1 << 15
 )
 
 // leech asks each victim in turn for its largest orders, for the list of all its orders, for every piece of recent
-// live orders and for eager pushes. It never asks a neighbor to send less, and it reconnects to get fresh budgets.
+// live orders, for headers and for eager pushes. It never asks a neighbor to send less, and it reconnects to get fresh budgets.
 type leech struct {
 	*attacker
 	stepCount int
@@ -42,11 +48,15 @@ func (e *leech) filterIncoming(_ time.Duration, _ *link.Link, kind wire.Kind, bo
 
 func (e *leech) runStep(now time.Duration) time.Duration {
 	e.stepCount++
-	if message, found := e.buildRequest(now); found {
-		for _, state := range e.links.All() {
-			if state.isTarget {
-				e.sendUnrequested(now, state, message)
-			}
+	var messages []link.Message
+	if e.stepCount%4 == 3 {
+		messages = e.buildWitnessRequests(now)
+	} else if message, found := e.buildRequest(now); found {
+		messages = append(messages, message)
+	}
+	for _, state := range e.links.All() {
+		if state.isTarget && len(messages) > 0 {
+			e.sendUnrequested(now, state, messages...)
 		}
 	}
 	return now + floodInterval
@@ -75,6 +85,19 @@ func (e *leech) buildRequest(now time.Duration) (message link.Message, found boo
 		}
 	}
 	return link.Message{Kind: transfer.KindRequest, Body: request.Encode()}, len(request.Items) > 0
+}
+
+// buildWitnessRequests asks for what is served outside package transfer and ahead of its traffic: the longest listing
+// for a recovery, and the largest envelopes as the headers of successors.
+func (e *leech) buildWitnessRequests(now time.Duration) []link.Message {
+	listing := witness.ListingRequest{Below: orderset.MaxPrecedence, SizeLimit: maxListingSize, NeedsBound: true}
+	messages := []link.Message{{Kind: witness.KindListingRequest, Body: listing.Encode()}}
+	for range leechHeaderCount {
+		if order := e.drawHeldOrder(now, func(order *workload.Order) int { return len(order.Envelope) }); order != nil {
+			messages = append(messages, link.Message{Kind: successor.KindHeaderRequest, Body: binary.BigEndian.AppendUint64(nil, order.ID.Prefix())})
+		}
+	}
+	return messages
 }
 
 // drawRecentBody returns one of the latest published orders that has an out-of-line body, or nil.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/lab/workload"
+	"marrowbasin.example/quorumcast/internal/protocol/checkpoint"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
 	"marrowbasin.example/quorumcast/internal/protocol/transfer"
@@ -14,6 +15,8 @@ import (
 const (
 	// falseAge leaves a new order just inside its live deadline, so the victim adopts that age and passes it on.
 	falseAge = 28 * time.Second
+	// falseRate is 1 Gbit/s.
+	falseRate link.Rate = 125e6
 	// inventedOfferCount offers fit the smallest MTU.
 	inventedOfferCount = 32
 	// maxSuccessorCount is the most successors that one message can name.
@@ -24,18 +27,32 @@ const (
 
 // lie relays no order and sends nothing that can be proved false, so it is never banned. It offers each real order
 // first, with a false age and invented successors, and offers and lists invented orders. lie_witness.go has its
-// answers as a witness.
+// answers as a witness, and lie_checkpoints.go its replay of checkpoints.
 type lie struct {
 	*attacker
 	publications publicationCursor
+	proofs       proofReplayer
 	// echoesDigests makes it confirm that each victim is complete. Otherwise it claims to be far ahead.
 	echoesDigests bool
+	isMisstating  bool
 }
 
-func newLie(a *attacker) *lie { return &lie{attacker: a, echoesDigests: a.index%2 == 0} }
+func newLie(a *attacker) *lie {
+	e := &lie{attacker: a, proofs: proofReplayer{attacker: a}, echoesDigests: a.index%2 == 0}
+	if !a.isWitness() {
+		a.observeMessage = e.proofs.handleMessage
+	}
+	return e
+}
+
+func (e *lie) handleLinkUp(now time.Duration, state *linkState) {
+	e.offerRecentOrders(now, state.link, falseAge)
+}
 
 func (e *lie) filterIncoming(now time.Duration, l *link.Link, kind wire.Kind, body []byte) bool {
 	switch {
+	case kind.Protocol() == wire.KindTransfer && e.isWitness():
+		return false // Its core then signs fresh checkpoints that cover no new order.
 	case e.links.Get(l) == nil:
 	case kind == reconcile.KindDigest && e.echoesDigests:
 		e.echoDigest(l, body)
@@ -54,6 +71,8 @@ func (e *lie) filterOutgoing(now time.Duration, l *link.Link, message *link.Mess
 	switch {
 	case carriesOrderData(message.Kind), message.Kind == transfer.KindOffer:
 		return e.isColluder(l)
+	case message.Kind == checkpoint.KindProof, message.Kind == checkpoint.KindTick:
+		return e.isWitness() || e.links.Get(l) == nil
 	case message.Kind == reconcile.KindDigest && e.links.Get(l) != nil:
 		*message = e.inventDigest(now)
 		return !e.echoesDigests
@@ -62,6 +81,11 @@ func (e *lie) filterOutgoing(now time.Duration, l *link.Link, message *link.Mess
 }
 
 func (e *lie) runStep(now time.Duration) time.Duration {
+	if !e.isMisstating { // Each neighbor lowers this claim to what the certificate allows.
+		e.isMisstating = true
+		best := link.AccessEstimate{Uplink: falseRate, Downlink: falseRate, MTU: e.group.Link.MTU, IsRelay: true, IsHub: true, IsPublic: true}
+		e.core.Endpoint().SetMisstatement(link.Misstatement{Access: &best, HidesRoundTrip: true})
+	}
 	nextAt := e.publications.visitNewOrders(now, e.fleetView, func(order *workload.Order) {
 		offer := transfer.Offer{Prefix: order.ID.Prefix(), Age: falseAge}
 		for l, state := range e.links.All() {
@@ -72,12 +96,13 @@ func (e *lie) runStep(now time.Duration) time.Duration {
 		}
 	})
 	for l, state := range e.links.All() {
-		if state.isTarget && now >= state.claimAt {
+		if state.isTarget && now >= state.dueAt {
 			// Together with the offers of real orders, this is as many packets as the victim tolerates.
-			state.claimAt = now + max(floodInterval, 2*transfer.ComputeOfferPeriod(l.GetRemoteAccess().Downlink))
+			state.dueAt = now + max(floodInterval, 2*transfer.ComputeOfferPeriod(l.GetRemoteAccess().Downlink))
 			e.claimInventedOrders(now, state)
 		}
 	}
+	e.proofs.replayProofs(now)
 	return min(nextAt, now+floodInterval)
 }
 

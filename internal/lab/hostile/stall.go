@@ -1,7 +1,6 @@
 package hostile
 
 import (
-	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/lab/workload"
@@ -11,64 +10,53 @@ import (
 )
 
 const (
-	// A withheld message is released after stallBaseDelay and stallTimeoutCount retransmission timeouts,
-	// which is before the victim withdraws its listings, and so late that it is a duplicate.
+	// Withheld messages follow each other after stallBaseDelay and stallTimeoutCount retransmission timeouts,
+	// which is before the victim withdraws its listings, and so late that each is a duplicate.
 	stallBaseDelay    = 1400 * time.Millisecond
 	stallTimeoutCount = 6
 	// maxWithheldCount limits the messages that wait on one link. Further ones are dropped.
 	maxWithheldCount = 16
+	// A response that waits for lifetimePercent of the lifetime of its request still counts as in time.
+	lifetimePercent = 80
 )
 
-// stall announces each order to all honest neighbors at the moment of its publication, before any honest
-// peer can, and then sends order data one message at a time.
+// stall announces each order to all honest neighbors at the moment of its publication, before any honest peer can.
+// It answers a slow victim, and any catch-up, just before each timeout, which keeps its rank and lengthens the timeouts.
+// A fast victim could afford that for live orders, so it gets those one message at a time.
 type stall struct {
 	*attacker
 	publications publicationCursor
-	queues       []*withheldQueue
+	queue        delayQueue
 }
 
-type withheldQueue struct {
-	link      *link.Link
-	messages  []link.Message
-	releaseAt time.Duration
-}
-
-func newStall(a *attacker) *stall { return &stall{attacker: a} }
-
-func computeStallDelay(l *link.Link) time.Duration {
-	return stallBaseDelay + stallTimeoutCount*l.RetransmitTimeout()
+func (s *stall) handleLinkUp(now time.Duration, state *linkState) {
+	s.offerRecentOrders(now, state.link, 0)
 }
 
 func (s *stall) filterOutgoing(now time.Duration, l *link.Link, message *link.Message) bool {
-	if !carriesOrderData(message.Kind) && message.Kind != reconcile.KindAnswer || s.links.Get(l) == nil {
-		return message.Kind != transfer.KindOffer || s.links.Get(l) == nil
+	state := s.links.Get(l)
+	switch {
+	case state == nil:
+		return true
+	case !carriesOrderData(message.Kind) && message.Kind != reconcile.KindAnswer:
+		return message.Kind != transfer.KindOffer
+	case message.ExpiresAt != 0 && (l.GetRemoteAccess().IsSlow() || message.Priority == link.PriorityCatchUp):
+		s.queue.addMessage(now, (message.ExpiresAt-now)*lifetimePercent/100, s.attacker, l, *message)
+	default:
+		interval := stallBaseDelay + stallTimeoutCount*l.RetransmitTimeout()
+		if holdTime := max(state.dueAt-now, 0) + interval; holdTime <= maxWithheldCount*interval {
+			state.dueAt = now + holdTime
+			s.queue.addMessage(now, holdTime, s.attacker, l, *message)
+		}
 	}
-	message.ExpiresAt = 0
-	index := slices.IndexFunc(s.queues, func(queue *withheldQueue) bool { return queue.link == l })
-	if index < 0 {
-		index, s.queues = len(s.queues), append(s.queues, &withheldQueue{link: l, releaseAt: now + computeStallDelay(l)})
-	}
-	queue := s.queues[index]
-	if len(queue.messages) < maxWithheldCount {
-		queue.messages = append(queue.messages, *message)
-	}
-	s.stepAt = min(s.stepAt, queue.releaseAt)
 	return false
 }
 
 func (s *stall) runStep(now time.Duration) time.Duration {
-	next := s.publications.visitNewOrders(now, s.fleetView, func(order *workload.Order) {
+	nextAt := s.publications.visitNewOrders(now, s.fleetView, func(order *workload.Order) {
 		for l := range s.links.All() {
 			s.sendOffer(now, l, transfer.Offer{Prefix: order.ID.Prefix()})
 		}
 	})
-	s.queues = slices.DeleteFunc(s.queues, func(queue *withheldQueue) bool {
-		if now >= queue.releaseAt {
-			s.sendMessage(queue.link, queue.messages[0])
-			queue.messages, queue.releaseAt = queue.messages[1:], now+computeStallDelay(queue.link)
-		}
-		next = min(next, queue.releaseAt)
-		return len(queue.messages) == 0 || !queue.link.IsOpen()
-	})
-	return next
+	return min(nextAt, s.queue.releaseMessages(now, s.attacker))
 }

@@ -1,6 +1,8 @@
 package hostile
 
 import (
+	"slices"
+	"sort"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/lab/workload"
@@ -11,11 +13,8 @@ import (
 // maxDelayedCount limits a delayQueue. It is more than 100 Mbit/s carry in maxHoldTime.
 const maxDelayedCount = 1 << 17
 
-// delayQueue holds each outgoing message for holdTime.
-type delayQueue struct {
-	holdTime time.Duration
-	entries  []delayedMessage
-}
+// delayQueue holds outgoing messages, in the order of their release.
+type delayQueue struct{ entries []delayedMessage }
 
 type delayedMessage struct {
 	link      *link.Link
@@ -24,13 +23,14 @@ type delayedMessage struct {
 }
 
 // addMessage drops message if the queue is full.
-func (q *delayQueue) addMessage(now time.Duration, a *attacker, l *link.Link, message link.Message) {
+func (q *delayQueue) addMessage(now, holdTime time.Duration, a *attacker, l *link.Link, message link.Message) {
 	if message.ExpiresAt != 0 {
-		message.ExpiresAt += q.holdTime
+		message.ExpiresAt += holdTime
 	}
 	if len(q.entries) < maxDelayedCount {
-		q.entries = append(q.entries, delayedMessage{l, message, now + q.holdTime})
-		a.stepAt = min(a.stepAt, now+q.holdTime)
+		index := sort.Search(len(q.entries), func(index int) bool { return q.entries[index].releaseAt > now+holdTime })
+		q.entries = slices.Insert(q.entries, index, delayedMessage{l, message, now + holdTime})
+		a.stepAt = min(a.stepAt, now+holdTime)
 	}
 }
 

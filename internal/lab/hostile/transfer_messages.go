@@ -40,6 +40,17 @@ func (a *attacker) sendOffer(now time.Duration, l *link.Link, offer transfer.Off
 	a.sendMessage(l, message)
 }
 
+// offerRecentOrders offers the orders that are within their live deadline, with the given age. A victim keeps
+// a new link that offers what its other neighbors withhold.
+func (a *attacker) offerRecentOrders(now time.Duration, l *link.Link, age time.Duration) {
+	const liveDeadline = 30 * time.Second
+	for _, order := range a.workload.Orders[a.countPublishedOrders(now-liveDeadline):a.countPublishedOrders(now)] {
+		if order.Verified != nil {
+			a.sendMessage(l, buildOffer(transfer.Offer{Prefix: order.ID.Prefix(), Age: age}))
+		}
+	}
+}
+
 // wrapMessage makes message claim that its order has the successors with the given ID prefixes.
 func wrapMessage(message *link.Message, successors []uint64) {
 	wrapper := []byte{byte(len(successors))}

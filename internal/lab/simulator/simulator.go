@@ -27,6 +27,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/node/store"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 )
 
@@ -69,6 +70,8 @@ type Options struct {
 	// link message of TracedPeers.
 	LogOutput                io.Writer
 	LoggedPeers, TracedPeers []int
+	// OnMessage, if set, observes each link message that one of TracedPeers receives. It must not retain body.
+	OnMessage func(now time.Duration, senderIndex int, kind wire.Kind, body []byte)
 	// Defects maps the index of a peer to its defect.
 	Defects map[int]Defect
 }

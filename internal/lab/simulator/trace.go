@@ -99,6 +99,10 @@ func (t messageTracer) HandleLinkDown(_ time.Duration, l *link.Link, reason link
 }
 
 func (t messageTracer) FilterIncoming(_ time.Duration, l *link.Link, kind wire.Kind, body []byte) bool {
+	if s := t.node.simulation; s.options.OnMessage != nil {
+		senderIndex, _ := s.workload.FindPeer(l.Certificate().Serial)
+		s.options.OnMessage(t.node.now, senderIndex, kind, body)
+	}
 	t.node.logger.Debug("message received", "from", t.describeLink(l), "kind", fmt.Sprintf("%#x", uint8(kind)), "size", len(body),
 		"order", t.findOrderIndex(kind, body))
 	return true

@@ -100,7 +100,7 @@ func (l *Link) insertPendingClaim(plaintext []byte) (extended []byte, hasClaim b
 	if !l.claims.isPending || len(plaintext)+1+claimSize > l.maxPlaintextSize {
 		return plaintext, false
 	}
-	c := encodeClaim(l.endpoint.access.announced)
+	c := l.endpoint.buildClaim()
 	return slices.Insert(plaintext, 0, frameClaim, c[0], c[1], c[2], c[3]), true
 }
 

@@ -71,6 +71,8 @@ type Endpoint struct {
 	sessions *session.Table
 	now      time.Duration
 
+	misstatement Misstatement
+
 	links    []*Link            // by slot; nil where free
 	bySerial map[uint32][]*Link // oldest first; devices with different keys can share a serial number
 	timers   timerHeap
@@ -303,7 +305,7 @@ func (h sessionHost) SendDatagram(to netip.AddrPort, datagram []byte) {
 }
 
 func (h sessionHost) BuildHello(purpose byte) []byte {
-	c := encodeClaim(h.endpoint.access.announced)
+	c := h.endpoint.buildClaim()
 	return append(c[:], h.Handler.BuildHello(purpose)...)
 }
 

@@ -77,7 +77,8 @@ func (l *Link) buildAcknowledgement(now time.Duration) acknowledgement {
 			bitmap[bit/8] |= 1 << (bit % 8)
 		}
 	}
-	return acknowledgement{largest: largest, arrival: convertToTimestamp(r.largestArrivedAt), delay: now - r.largestArrivedAt, bitmap: bitmap}
+	arrivedAt := l.getStatedArrival()
+	return acknowledgement{largest: largest, arrival: convertToTimestamp(arrivedAt), delay: now - arrivedAt, bitmap: bitmap}
 }
 
 func (l *Link) handleAcknowledgementSent() {

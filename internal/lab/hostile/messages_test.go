@@ -1,0 +1,207 @@
+package hostile_test
+
+import (
+	"bytes"
+	"io"
+	"slices"
+	"testing"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/lab/scenario"
+	"marrowbasin.example/quorumcast/internal/lab/simulator"
+	"marrowbasin.example/quorumcast/internal/lab/workload"
+	"marrowbasin.example/quorumcast/internal/protocol/checkpoint"
+	"marrowbasin.example/quorumcast/internal/protocol/peer"
+	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
+	"marrowbasin.example/quorumcast/internal/protocol/successor"
+	"marrowbasin.example/quorumcast/internal/protocol/transfer"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/internal/protocol/witness"
+)
+
+type receivedMessage struct {
+	at   time.Duration
+	body []byte
+}
+
+// capture holds the messages that the first victim has received from the hostile group since time 0.
+type capture struct {
+	*workload.Workload
+	messages map[wire.Kind][]receivedMessage
+	core     *peer.Peer
+	status   peer.Status
+}
+
+func captureMessages(t *testing.T, s *scenario.Scenario) *capture {
+	t.Helper()
+	plan, err := scenario.Expand(s)
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := &capture{messages: map[wire.Kind][]receivedMessage{}}
+	simulation := simulator.New(plan, simulator.Options{
+		WorkerCount: 1, LogOutput: io.Discard, TracedPeers: []int{firstVictim},
+		OnMessage: func(now time.Duration, senderIndex int, kind wire.Kind, body []byte) {
+			if now > time.Second && !plan.GetGroup(senderIndex).IsHonest() {
+				c.messages[kind] = append(c.messages[kind], receivedMessage{now, bytes.Clone(body)})
+			}
+		},
+	})
+	if err := simulation.RunUntil(t.Context(), plan.End); err != nil {
+		t.Fatal(err)
+	}
+	c.Workload = simulation.GetWorkload()
+	simulation.CallPeer(firstVictim, func(now time.Duration, core *peer.Peer) { c.core, c.status = core, core.Status(now) })
+	return c
+}
+
+func (c *capture) isRealOrder(prefix uint64) bool {
+	return slices.ContainsFunc(c.Orders, func(order workload.Order) bool { return order.ID.Prefix() == prefix })
+}
+
+// requireMessage fails the test unless isMatch is true for a message of the given kind.
+func (c *capture) requireMessage(t *testing.T, description string, kind wire.Kind, isMatch func(receivedMessage) bool) {
+	t.Helper()
+	if !slices.ContainsFunc(c.messages[kind], isMatch) {
+		t.Errorf("none of %d messages of kind %#x is %s", len(c.messages[kind]), kind, description)
+	}
+}
+
+func TestLieInventsOrdersAndAges(t *testing.T) {
+	t.Parallel()
+	c := captureMessages(t, newScenario(scenario.BehaviorLie))
+	c.requireMessage(t, "an invented offer", transfer.KindOffer, func(m receivedMessage) bool {
+		return !c.isRealOrder(wire.NewReader(m.body).Uint64())
+	})
+	c.requireMessage(t, "a real order with a false age", transfer.KindOffer, func(m receivedMessage) bool {
+		offer, _ := transfer.DecodeOffer(m.body)
+		return offer.Age > m.at && c.isRealOrder(offer.Prefix)
+	})
+	c.requireMessage(t, "an inflated digest", reconcile.KindDigest, func(m receivedMessage) bool {
+		digest, _ := reconcile.DecodeDigest(m.body)
+		return digest.Count > len(c.Orders)
+	})
+	c.requireMessage(t, "an invented listing", reconcile.KindAnswer, func(m receivedMessage) bool {
+		answer, _ := reconcile.DecodeAnswer(m.body)
+		return slices.ContainsFunc(answer.Ranges[0].Entries, func(entry reconcile.ListedEntry) bool { return !c.isRealOrder(entry.ID.Prefix()) })
+	})
+	if count := len(c.messages[transfer.KindEnvelope]) + len(c.messages[transfer.KindPiece]); count > 0 {
+		t.Errorf("%d messages with order data were dispatched, expected 0", count)
+	}
+}
+
+// The difference to an honest run would include the listings and proofs that the victim requests.
+func TestInventedClaimsStayWithinTheCap(t *testing.T) {
+	t.Parallel()
+	const downlinkKbit, seconds, packetOverhead, frameOverhead = 10, 120, 52, 4
+	s := newScenario(scenario.BehaviorLie)
+	s.Groups[victimGroup].Link = scenario.NewLink(downlinkKbit, downlinkKbit, 150)
+	s.Events, s.DurationSeconds, s.Loss = nil, seconds, scenario.NewLoss(0)
+	c, byteCount, packetTimes := captureMessages(t, s), 0, map[time.Duration]bool{}
+	for _, m := range slices.Concat(c.messages[transfer.KindOffer], c.messages[reconcile.KindDigest]) {
+		byteCount, packetTimes[m.at] = byteCount+frameOverhead+len(m.body), true
+	}
+	if share := float64(byteCount+packetOverhead*len(packetTimes)) / (downlinkKbit * 1000 / 8 * seconds); share > 0.15 || share < 0.02 {
+		t.Errorf("offers and digests take %.1f%% of the downlink, expected 2 to 15%%", 100*share)
+	}
+}
+
+func TestLieMisstatesItsLink(t *testing.T) {
+	t.Parallel()
+	s := newScenario(scenario.BehaviorLie)
+	s.Groups[hostileGroup].DeclaredRateFactor, s.Events, s.DurationSeconds = 10, nil, 5
+	liarCount := 0
+	for l := range captureMessages(t, s).core.Endpoint().Links() {
+		if l.Certificate().Serial > firstVictim+3 && l.GetRemoteAccess().IsHub && l.MinRoundTrip() < 20*time.Millisecond {
+			liarCount++
+		}
+	}
+	if liarCount == 0 {
+		t.Error("no liar passes for a hub with a round trip under 20 ms; each has 2 Mbit/s and 140 ms")
+	}
+}
+
+// The liars are the victim's only source of checkpoints, and no order is published.
+func TestLieReplaysCheckpointsLate(t *testing.T) {
+	t.Parallel()
+	measureArrivalAge := func(behavior scenario.Behavior) time.Duration {
+		s := newBridgedScenario(behavior)
+		s.Events, s.Groups[victimGroup].Metered, s.DurationSeconds = s.Events[1:], true, 90
+		c := captureMessages(t, s)
+		ticks := c.messages[checkpoint.KindTick]
+		if len(ticks) == 0 {
+			t.Fatalf("%s sent no tick", behavior)
+		}
+		return c.status.Checkpoint.Age - (c.Plan.End - ticks[len(ticks)-1].at)
+	}
+	if prompt, late := measureArrivalAge(scenario.BehaviorCensor), measureArrivalAge(scenario.BehaviorLie); prompt > 4*time.Second || late < 6*time.Second || late > checkpoint.MaxCurrentAge {
+		t.Errorf("the last proof arrived at age %v from a censor and %v from a liar, expected at most 4s, and 6s to 28s", prompt, late)
+	}
+}
+
+func TestLyingWitnessFalsifiesEveryAnswer(t *testing.T) {
+	t.Parallel()
+	s := newScenario(scenario.BehaviorLie)
+	stop, start := scenario.NewEvent(8, scenario.EventStop), scenario.NewEvent(9, scenario.EventStart)
+	stop.Groups, stop.Mode, start.Groups, start.Disk = []string{"victim"}, scenario.StopKill, []string{"victim"}, scenario.DiskEmpty
+	s.Events = append(s.Events, stop, start, scenario.NewPublishEvent(20, "victim", 60, scenario.NewStream(12, 128)))
+	s.Groups[0].SeedCount, s.Groups[hostileGroup].SeedCount = 1, 2
+	c := captureMessages(t, s)
+	c.requireMessage(t, "a complete and empty listing", witness.KindListing, func(m receivedMessage) bool {
+		listing, _ := witness.DecodeListing(m.body)
+		return listing.IsLast && len(listing.Entries) == 0
+	})
+	c.requireMessage(t, "a time in the next year", witness.KindTime, func(m receivedMessage) bool {
+		return int64(wire.NewReader(m.body[8:]).Uint64()) > c.GetIssuedAt(365*24*time.Hour)
+	})
+	c.requireMessage(t, "a claim to have forwarded an order", witness.KindStored, func(m receivedMessage) bool { return m.body[len(m.body)-1] == 3 })
+	c.requireMessage(t, "a fresh checkpoint without the new orders", checkpoint.KindAnswer, func(m receivedMessage) bool {
+		answer, _ := checkpoint.DecodeAnswer(m.body)
+		return m.at > 9*time.Second && answer.Proof.Digest.Count == historyCount
+	})
+}
+
+func TestForgeCorruptsWhatALeafCannotCheckAtOnce(t *testing.T) {
+	t.Parallel()
+	s := newBridgedScenario(scenario.BehaviorForge)
+	s.Groups[victimGroup].Metered = true
+	c := captureMessages(t, s)
+	c.requireMessage(t, "a corrupt piece without a proof", transfer.KindPiece, func(m receivedMessage) bool {
+		piece, _ := transfer.DecodePiece(m.body)
+		return bytes.Equal(piece.Data, make([]byte, 1024))
+	})
+	c.requireMessage(t, "a false part of a real envelope", transfer.KindEnvelope, func(m receivedMessage) bool {
+		part, _ := transfer.DecodeEnvelopePart(m.body)
+		return len(part.Data) == 1 && c.isRealOrder(part.Prefix)
+	})
+}
+
+func TestLeechAsksEveryService(t *testing.T) {
+	t.Parallel()
+	c := captureMessages(t, newScenario(scenario.BehaviorLeech))
+	for _, kind := range []wire.Kind{transfer.KindRequest, reconcile.KindQuery, witness.KindListingRequest, successor.KindHeaderRequest} {
+		if count := len(c.messages[kind]); count < durationSeconds/2 {
+			t.Errorf("%d messages of kind %#x, expected at least %d", count, kind, durationSeconds/2)
+		}
+	}
+}
+
+func TestStallServesASlowVictimLateButCompletely(t *testing.T) {
+	t.Parallel()
+	sumLatencies := func(behavior scenario.Behavior) (sum time.Duration) {
+		s := newBridgedScenario(behavior)
+		s.Groups[victimGroup].Link, s.Events[0].Stream, s.DurationSeconds = scenario.NewLink(20, 25, 400), scenario.NewStream(orderCount, 128), 80
+		s.Loss = scenario.NewLoss(0) // Repairs take as long as the stalling.
+		latencies := measureLatencies(t, s)
+		if len(latencies) != orderCount {
+			t.Errorf("%s: %d orders arrived, expected %d", behavior, len(latencies), orderCount)
+		}
+		for _, latency := range latencies {
+			sum += latency
+		}
+		return sum
+	}
+	if honest, stalled := sumLatencies(scenario.BehaviorHonest), sumLatencies(scenario.BehaviorStall); stalled < 3*honest/2 {
+		t.Errorf("latencies sum to %v through stalling peers, expected at least 1.5 times the %v through honest ones", stalled, honest)
+	}
+}

@@ -14,11 +14,14 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/lab/checker"
 	"marrowbasin.example/quorumcast/internal/lab/workload"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
+	"marrowbasin.example/quorumcast/record"
 )
 
-// From docs/record-format.md.
+// From docs/record-format.md and docs/protocol-chain.md.
 const (
+	reportDomain   = "quorumcast unsealed order report 1"
 	orderType      = 3
 	orderNamespace = "quorumcast-order"
 	// taggedSignatureSize is the size of a signer's index and its Ed25519 signature.
@@ -28,6 +31,34 @@ const (
 // VerifyEnvelope reports whether encoded has the header of a published order, and valid signatures of exactly the
 // threshold of that generation's administrators.
 func VerifyEnvelope(signed *workload.Workload, published *checker.Checker, encoded []byte) bool {
+	return verifySignatures(signed, encoded, func(id record.OrderID) uint32 {
+		if orderIndex, _, isPublished := published.FindOrder(id); isPublished {
+			return signed.Plan.Orders[orderIndex].Generation
+		}
+		return 0
+	})
+}
+
+// VerifyReport reports whether encoded is a report of an unsealed order that an enrolled device has signed, and whose
+// envelope has a valid threshold of its own generation. The order need not be published: no peer can tell one that
+// leaked keys have signed, and a report never leads to a delivery.
+func VerifyReport(signed *workload.Workload, encoded []byte) bool {
+	reader, network := wire.NewReader(encoded), signed.Generations[0].Chain.NetworkID()
+	signature, certificate, encodedEnvelope := reader.Bytes(ed25519.SignatureSize), reader.LengthPrefixed(), reader.Rest()
+	reporter, certificateErr := record.DecodeCertificate(certificate)
+	envelope, envelopeErr := record.DecodeEnvelope(network, encodedEnvelope)
+	if certificateErr != nil || envelopeErr != nil {
+		return false
+	}
+	peerIndex, isEnrolled := signed.FindPeer(reporter.Serial)
+	id := envelope.ID()
+	return isEnrolled && bytes.Equal(certificate, signed.Enroll(peerIndex).Certificate.Encode()) &&
+		ed25519.Verify(reporter.DeviceKey[:], slices.Concat([]byte(reportDomain), network[:], id[:], certificate), signature) &&
+		verifySignatures(signed, encodedEnvelope, func(record.OrderID) uint32 { return envelope.Header().Generation })
+}
+
+// verifySignatures checks an envelope against the generation that findGeneration returns for its ID, or fails if that is 0.
+func verifySignatures(signed *workload.Workload, encoded []byte, findGeneration func(record.OrderID) uint32) bool {
 	headerSize, offset := binary.Uvarint(encoded)
 	if offset <= 0 || headerSize > uint64(len(encoded)-offset) {
 		return false
@@ -35,11 +66,12 @@ func VerifyEnvelope(signed *workload.Workload, published *checker.Checker, encod
 	header, signatures := encoded[offset:][:headerSize], encoded[offset:][headerSize:]
 	network := signed.Generations[0].Chain.NetworkID()
 	statement := slices.Concat([]byte{orderType}, network[:], header)
-	orderIndex, _, isPublished := published.FindOrder(sha256.Sum256(statement))
-	if !isPublished || len(signatures) != 1+credentials.Threshold*taggedSignatureSize || signatures[0] != credentials.Threshold {
+	generation := findGeneration(sha256.Sum256(statement))
+	if generation == 0 || generation > uint32(len(signed.Generations)) ||
+		len(signatures) != 1+credentials.Threshold*taggedSignatureSize || signatures[0] != credentials.Threshold {
 		return false
 	}
-	administrators, previousIndex := signed.Generations[signed.Plan.Orders[orderIndex].Generation-1].Administrators, -1
+	administrators, previousIndex := signed.Generations[generation-1].Administrators, -1
 	for tagged := range slices.Chunk(signatures[1:], taggedSignatureSize) {
 		index := int(tagged[0])
 		if index <= previousIndex || index >= len(administrators) {

@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"crypto/ed25519"
 	"slices"
 
 	"marrowbasin.example/quorumcast/internal/protocol/chain"
@@ -18,6 +17,8 @@ type Reference interface {
 	IsGenuineEnvelopePart(orderPrefix uint64, index int, part []byte) bool
 	// IsGenuinePiece accepts a piece of every transfer.Form.
 	IsGenuinePiece(orderPrefix uint64, index int, piece []byte) bool
+	// IsValidReport applies VerifyReport.
+	IsValidReport(encoded []byte) bool
 }
 
 // CheckMessage reports whether a link message carries order data, and whether all of that is genuine.
@@ -36,10 +37,7 @@ func CheckMessage(reference Reference, kind wire.Kind, body, tail []byte) (hasOr
 		listing, err := witness.DecodeListing(joinData(body, tail))
 		return len(listing.Bound) > 0, err == nil && (len(listing.Bound) == 0 || reference.IsGenuineEnvelope(listing.Bound))
 	case chain.KindReport:
-		reader := wire.NewReader(joinData(body, tail))
-		reader.Bytes(ed25519.SignatureSize)
-		reader.LengthPrefixed()
-		return true, reference.IsGenuineEnvelope(reader.Rest())
+		return true, reference.IsValidReport(joinData(body, tail))
 	case successor.KindHeader:
 		return true, reference.IsGenuineEnvelope(joinData(body, tail))
 	}

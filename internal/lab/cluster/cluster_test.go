@@ -305,6 +305,7 @@ func TestRecordShowsWhatConsumersGotAndPeersSent(t *testing.T) {
 		{Reverted: 1, Stale: 1}: func() { wiped.Handouts = append(wiped.Handouts, Handout{OrderEvent{late, 2}, late, 2}) },
 		{Skipped: 1}:            func() { wiped.Skips = []Skip{wiped.Skips[0], {wiped.Skips[1].OrderEvent, false}} },
 		{RelayedForgery: 1}:     func() { wiped.OtherEnvelopes = []SentEnvelope{{late, []byte("forged")}} },
+		{RelayedForgery: 2}:     func() { wiped.SentReports = []SentEnvelope{{late, []byte("forged")}, {late, nil}} },
 	} {
 		*wiped = original
 		tamper()

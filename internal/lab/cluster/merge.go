@@ -227,6 +227,11 @@ func (r *Record) replayPeer(runChecker *checker.Checker, signed *workload.Worklo
 			runChecker.RecordForgery(peer.Index, envelope.At)
 		}
 	}
+	for _, report := range peer.SentReports {
+		if !audit.VerifyReport(signed, report.Encoded) {
+			runChecker.RecordForgery(peer.Index, report.At)
+		}
+	}
 	for _, restart := range peer.Restarts {
 		isHeld := make(map[[32]byte]bool, len(restart.HeldOrders))
 		for _, number := range restart.HeldOrders {

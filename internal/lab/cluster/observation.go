@@ -20,14 +20,14 @@ type coreObserver struct {
 	// mutex guards the fields below.
 	mutex   sync.Mutex
 	pending observations
-	// sentEnvelopes has the hash of each envelope that the process has sent.
+	// sentEnvelopes has the hash of each envelope and report that the process has sent.
 	sentEnvelopes map[uint64]bool
 }
 
 type observations struct {
 	Headers []verifiedHeader
-	// Envelopes holds those that the process has sent for the first time.
-	Envelopes [][]byte
+	// Envelopes and Reports hold those that the process has sent for the first time.
+	Envelopes, Reports [][]byte
 }
 
 type verifiedHeader struct {
@@ -57,12 +57,21 @@ func (o *coreObserver) takeObservations() (taken observations) {
 }
 
 func (o *coreObserver) IsGenuineEnvelope(encoded []byte) bool {
+	o.appendOnce(&o.pending.Envelopes, encoded)
+	return true
+}
+
+func (o *coreObserver) IsValidReport(encoded []byte) bool {
+	o.appendOnce(&o.pending.Reports, encoded)
+	return true
+}
+
+func (o *coreObserver) appendOnce(list *[][]byte, encoded []byte) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if hash := maphash.Bytes(o.seed, encoded); !o.sentEnvelopes[hash] {
-		o.sentEnvelopes[hash], o.pending.Envelopes = true, append(o.pending.Envelopes, bytes.Clone(encoded))
+		o.sentEnvelopes[hash], *list = true, append(*list, bytes.Clone(encoded))
 	}
-	return true
 }
 
 func (*coreObserver) IsGenuinePiece(uint64, int, []byte) bool        { return true }

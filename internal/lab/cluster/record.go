@@ -15,7 +15,7 @@ import (
 
 const (
 	recordVersion = 3
-	// maxOtherEnvelopeCount bounds PeerRecord.OtherEnvelopes. Later ones are not checked.
+	// maxOtherEnvelopeCount bounds PeerRecord.OtherEnvelopes and SentReports. Later ones are not checked.
 	maxOtherEnvelopeCount = 1024
 	// maxRecordSize bounds a record after decompression.
 	maxRecordSize   = 1 << 30
@@ -64,6 +64,7 @@ type PeerRecord struct {
 	// OtherEnvelopes holds those of the SentEnvelopeCount distinct envelopes that differ from the published ones.
 	OtherEnvelopes    []SentEnvelope `json:",omitempty"`
 	SentEnvelopeCount int64
+	SentReports       []SentEnvelope `json:",omitempty"`
 	Usage             processUsage
 	Disk              diskRecord
 }

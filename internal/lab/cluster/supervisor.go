@@ -258,6 +258,11 @@ func (s *supervisor) handleEvent(p *childProcess, received *event) {
 			s.record.OtherEnvelopes = append(s.record.OtherEnvelopes, SentEnvelope{at, envelope})
 		}
 	}
+	for _, report := range received.Observed.Reports {
+		if len(s.record.SentReports) < maxOtherEnvelopeCount {
+			s.record.SentReports = append(s.record.SentReports, SentEnvelope{at, report})
+		}
+	}
 	for _, skip := range received.Skips {
 		s.record.Skips = append(s.record.Skips, Skip{OrderEvent{at, r.findOrderNumber(orderDigest{ID: skip.ID})}, skip.IsReported})
 	}

@@ -15,6 +15,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/lab/workload"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -53,7 +54,7 @@ func New(now time.Duration, config Config) (Peer, error) {
 	case scenario.BehaviorDrop:
 		a.behavior = &drop{a}
 	case scenario.BehaviorRemovedKeys:
-		a.behavior = newRemovedKeys(a)
+		a.behavior = newRemovedKeys(a, credentials.Device{Certificate: config.Core.Certificate, Key: config.Core.DeviceKey})
 	case scenario.BehaviorStall:
 		a.behavior = &stall{attacker: a}
 	case scenario.BehaviorEclipse:

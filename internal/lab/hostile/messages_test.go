@@ -186,6 +186,19 @@ func TestLeechAsksEveryService(t *testing.T) {
 	}
 }
 
+func TestRemovedKeysReportInventedOrdersOnlyWithAQuorum(t *testing.T) {
+	t.Parallel()
+	for _, isErased := range []bool{false, true} {
+		s, rotation := newScenario(scenario.BehaviorRemovedKeys), scenario.NewEvent(1, scenario.EventRotate)
+		rotation.From, rotation.Replace, rotation.Erase = "other", 1, isErased
+		s.Events, s.DurationSeconds = append(s.Events, rotation), 50
+		status := simulateScenario(t, s).status
+		if reportCount := len(status.Chain.Reports); (reportCount == 0) != isErased || isErased && status.Counters.Bans == 0 {
+			t.Errorf("erased %t: %d reports and %d bans, expected reports with a leaked quorum, and only bans without", isErased, reportCount, status.Counters.Bans)
+		}
+	}
+}
+
 func TestStallServesASlowVictimLateButCompletely(t *testing.T) {
 	t.Parallel()
 	sumLatencies := func(behavior scenario.Behavior) (sum time.Duration) {

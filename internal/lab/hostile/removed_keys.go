@@ -1,6 +1,7 @@
 package hostile
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -32,6 +33,7 @@ const (
 // so it never passes on a true rotation.
 type removedKeys struct {
 	*drop
+	device credentials.Device
 	tactic chainTactic
 	// keyCounts holds, for each generation from 1, how many of its first administrators' keys have leaked.
 	keyCounts []int
@@ -39,11 +41,13 @@ type removedKeys struct {
 	branch          *credentials.Network
 	branchRotations [][]byte
 	envelopes       [][]byte
+	// parentIndex is the index of the generation that it signs for.
+	parentIndex int
 }
 
-func newRemovedKeys(a *attacker) *removedKeys {
+func newRemovedKeys(a *attacker, device credentials.Device) *removedKeys {
 	a.dialer = dialer{dialPolicy: floodDialing, isVictim: a.isReachableTarget}
-	return &removedKeys{drop: &drop{a}, tactic: chainTactic(a.index) % tacticCount}
+	return &removedKeys{drop: &drop{a}, device: device, tactic: chainTactic(a.index) % tacticCount}
 }
 
 func (r *removedKeys) countLeakedKeys(now time.Duration) (keyCounts []int) {
@@ -87,6 +91,7 @@ func (r *removedKeys) forgeRecords(now time.Duration) {
 	}
 	parentIndex := candidates[r.index/int(tacticCount)%len(candidates)]
 	parent := r.workload.Generations[parentIndex]
+	r.parentIndex = parentIndex
 
 	r.branch, r.branchRotations = parent, nil
 	for int(r.branch.Chain.Generation()) < len(r.plan.Rotations)+2 {
@@ -141,10 +146,28 @@ func (r *removedKeys) runStep(now time.Duration) time.Duration {
 			r.handleLinkUp(now, state)
 		}
 	}
+	if r.branch != nil && r.tactic == tacticRollback && r.keyCounts[r.parentIndex] >= credentials.Threshold {
+		r.reportInventedOrder(now)
+	}
 	for _, state := range r.links.All() {
 		if state.isTarget && len(r.envelopes) > 0 && r.tactic != tacticSilence {
 			r.sendUnrequested(now, state, r.buildPush(r.envelopes[r.random.IntN(len(r.envelopes))]))
 		}
 	}
 	return now + floodInterval
+}
+
+// reportInventedOrder claims to have delivered a new back-dated order, which the control room might then adopt.
+// Every relay of the fleet verifies and passes on such a report.
+func (r *removedKeys) reportInventedOrder(now time.Duration) {
+	parent := r.workload.Generations[r.parentIndex]
+	header := record.Header{Subject: "removed-keys", IssuedAt: r.workload.GetIssuedAt(r.plan.Rotations[r.parentIndex].At - time.Second)}
+	binary.BigEndian.PutUint64(header.Nonce[:], r.random.Uint64()|1<<63)
+	order := parent.SignOrder(header, nil)
+	report := chain.EncodeReport(parent.Chain.NetworkID(), r.device.Certificate, r.device.Key, order.ID, order.Envelope)
+	for l, state := range r.links.All() {
+		if state.isTarget && l.GetRemoteAccess().IsRelay {
+			r.sendUnrequested(now, state, link.Message{Kind: chain.KindReportNotice}, link.Message{Kind: chain.KindReport, Body: report})
+		}
+	}
 }

@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"slices"
 
 	"marrowbasin.example/quorumcast/internal/lab/audit"
@@ -33,6 +34,16 @@ type reference Simulation
 
 func (r *reference) IsGenuineEnvelope(encoded []byte) bool {
 	return r.cache.findValue(encoded) != nil || audit.VerifyEnvelope(r.workload, r.checker, encoded)
+}
+
+func (r *reference) IsValidReport(encoded []byte) bool {
+	key := sha256.Sum256(encoded)
+	verdict, isKnown := r.reportVerdicts.Load(key)
+	if !isKnown {
+		verdict = audit.VerifyReport(r.workload, encoded)
+		r.reportVerdicts.Store(key, verdict)
+	}
+	return verdict.(bool)
 }
 
 func (r *reference) IsGenuinePiece(orderPrefix uint64, index int, piece []byte) bool {

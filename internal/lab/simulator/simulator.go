@@ -14,6 +14,7 @@ import (
 	"net/netip"
 	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -90,6 +91,8 @@ type Simulation struct {
 	histories map[int]*history
 	// forgeryCount counts the forged messages and orders that honest peers have sent and stored.
 	forgeryCount atomic.Int64
+	// reportVerdicts memoizes audit.VerifyReport by the SHA-256 of its argument.
+	reportVerdicts sync.Map
 
 	nodes        []*node
 	scheduler    *scheduler

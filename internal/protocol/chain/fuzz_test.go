@@ -29,7 +29,7 @@ func FuzzMessages(f *testing.F) {
 	unsealed := genesis.NewOrder("intake/14", credentials.Epoch-1, nil)
 	reporter := newTestFleet(f).addNode(second, unsealed)
 	reporter.refreshReports()
-	f.Add(slices.Concat(encode(KindReportNotice, nil), encode(KindReportOffer, unsealed.ID[:16]), encode(KindReport, reporter.encodeOwnReport(unsealed.ID, unsealed.Envelope)),
+	f.Add(slices.Concat(encode(KindReportNotice, nil), encode(KindReportOffer, unsealed.ID[:16]), encode(KindReport, EncodeReport(reporter.chain.NetworkID(), reporter.config.Certificate, reporter.config.DeviceKey, unsealed.ID, unsealed.Envelope)),
 		encode(KindReportSubscription, nil), encode(KindReportRequest, unsealed.ID[:8])))
 
 	f.Fuzz(func(t *testing.T, script []byte) {

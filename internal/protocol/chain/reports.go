@@ -129,8 +129,7 @@ func (s *Synchronizer) needsReport(key reportKey) bool {
 	return hasRoom
 }
 
-func (s *Synchronizer) buildReportMessage(id record.OrderID, certificate []byte) []byte {
-	network := s.chain.NetworkID()
+func buildReportMessage(network record.NetworkID, id record.OrderID, certificate []byte) []byte {
 	return slices.Concat([]byte(reportDomain), network[:], id[:], certificate)
 }
 
@@ -143,14 +142,15 @@ func (s *Synchronizer) loadReport(report heldReport, use func(now time.Duration,
 	id, _ := s.config.Index.FindByPrefix(report.key.order)
 	s.config.ReadOrder(s.now, id, func(now time.Duration, result orderset.ReadResult) {
 		if result.Err == nil {
-			use(now, s.encodeOwnReport(id, result.Envelope))
+			use(now, EncodeReport(s.chain.NetworkID(), s.config.Certificate, s.config.DeviceKey, id, result.Envelope))
 		}
 	})
 }
 
-func (s *Synchronizer) encodeOwnReport(id record.OrderID, envelope []byte) []byte {
-	certificate := s.config.Certificate.Encode()
-	signature := ed25519.Sign(s.config.DeviceKey, s.buildReportMessage(id, certificate))
+// EncodeReport returns the body of a KindReport, in which reporter signs with key for the order with the given ID and envelope.
+func EncodeReport(network record.NetworkID, reporter *record.Certificate, key ed25519.PrivateKey, id record.OrderID, envelope []byte) []byte {
+	certificate := reporter.Encode()
+	signature := ed25519.Sign(key, buildReportMessage(network, id, certificate))
 	return append(wire.AppendLengthPrefixed(signature, certificate), envelope...)
 }
 
@@ -179,7 +179,7 @@ func (s *Synchronizer) verifyReport(report heldReport) error {
 	if verify == nil {
 		verify = ed25519.Verify
 	}
-	if !verify(report.Reporter.DeviceKey[:], s.buildReportMessage(report.Envelope.ID(), report.Reporter.Encode()), report.encoded[:ed25519.SignatureSize]) {
+	if !verify(report.Reporter.DeviceKey[:], buildReportMessage(s.chain.NetworkID(), report.Envelope.ID(), report.Reporter.Encode()), report.encoded[:ed25519.SignatureSize]) {
 		return fmt.Errorf("%w of %q on the report of order %s", record.ErrInvalidSignature, report.Reporter.Name, report.Envelope.ID())
 	}
 	_, err := s.chain.VerifyEnvelope(report.Envelope, s.config.VerifySignature)

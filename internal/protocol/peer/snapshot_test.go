@@ -2,6 +2,7 @@ package peer
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -241,5 +242,27 @@ func TestNewNetworkWithDeadAddressActsOnItsFirstCommand(t *testing.T) {
 		f.requireLive(command, 5*time.Second, peers[0])
 		f.requireLive(command, time.Second, peers[1])
 		f.requireEndOfRecovery(liveDeadline, peers[:2]...)
+	}
+}
+
+// Regression: a listing that a witness served before it had measured its uplink blocked its next ones for up to a minute.
+func TestWitnessesThatCrashRepeatedlyRecoverFromEachOther(t *testing.T) {
+	for range 20 {
+		seed := rand.Uint64()
+		f := newTestFleet(t, seed)
+		witnesses, random := f.addRelays(8), rand.New(f.random)
+		stations := f.addPeers(2, wiredClass, witnesses...)
+		for range 8 {
+			w := witnesses[1+random.IntN(2)]
+			if w.setWitnesses(witnesses...); random.IntN(2) == 0 {
+				f.restore(w, nil, stations...)
+			} else {
+				f.restart(w, stations...)
+			}
+			f.Run(time.Duration(random.IntN(1500)) * time.Millisecond)
+		}
+		if !f.RunUntil(liveDeadline, func() bool { return !slices.ContainsFunc(witnesses, (*testPeer).IsRecovering) }) {
+			t.Errorf("seed %d: a witness is recovering after %v", seed, liveDeadline)
+		}
 	}
 }

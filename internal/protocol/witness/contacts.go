@@ -221,7 +221,7 @@ func (s *Service) acquireWitnesses(now time.Duration, d demand) (ready []*contac
 func (s *Service) takeTurn(now time.Duration, l *link.Link, r *request) bool {
 	isDue := r.sentCount == 0 || now >= r.retryAt
 	if isDue {
-		const quickRepeatCount, maxRepeatDelay = 4, 10 * time.Second
+		const quickRepeatCount, maxRepeatDelay = 4, 2 * time.Second
 		timeout := l.GetEstimate().Timeout
 		r.retryAt = now + max(timeout, min(timeout<<min(max(0, r.sentCount-quickRepeatCount), 16), maxRepeatDelay))
 		r.sentCount++

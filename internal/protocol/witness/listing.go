@@ -57,7 +57,7 @@ func (s *Service) handleListingRequest(now time.Duration, l *link.Link, body []b
 	sendListing := func(_ time.Duration, result orderset.ReadResult) {
 		listing.Bound = result.Envelope // After a failed read, the asking peer repeats its request.
 		message.Body = listing.Encode()
-		s.listingDebtUntil = max(s.listingDebtUntil, now) + s.getListingRate().ComputeTransmitTime(len(message.Body))
+		s.listingDebtBytes += len(message.Body)
 		for _, listed := range listing.Entries {
 			if listed.IsUnavailable {
 				s.config.Successors.AllowHeaderRequest(l)
@@ -92,7 +92,8 @@ func (s *Service) admitListing(now time.Duration, c *client, request *ListingReq
 		burstBytes, request.SizeLimit = 2*listingBurstBytes, min(request.SizeLimit, firstPageSize)
 		c.listingBudget.Charge(now, firstPageCost)
 	}
-	return s.listingDebtUntil-now < s.getListingRate().ComputeTransmitTime(burstBytes)
+	s.listingDebtBytes, s.listingDebtAt = max(0, s.listingDebtBytes-s.getListingRate().ComputeBytesIn(now-s.listingDebtAt)), now
+	return s.listingDebtBytes < burstBytes
 }
 
 // findListableEnd returns the precedence at which a listing must end for now, or zero. A recovering peer cannot list what

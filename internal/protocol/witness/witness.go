@@ -85,8 +85,9 @@ type Service struct {
 
 	clients       link.Table[client]
 	listingBudget wire.Budget
-	// listingDebtUntil is when the listings sent so far have used up their share of the uplink.
-	listingDebtUntil time.Duration
+	// listingDebtBytes is what listings had taken beyond their share of the uplink at listingDebtAt.
+	listingDebtBytes int
+	listingDebtAt    time.Duration
 }
 
 // client is the state of a link on which this peer answers.
@@ -101,7 +102,7 @@ const clientTimeout = time.Minute
 
 // New returns a Service that starts to ask at its first HandleTimer.
 func New(now time.Duration, config Config) *Service {
-	s := &Service{config: config, startedAt: now, deadline: now, listingBudget: newListingBudget(totalListingFactor)}
+	s := &Service{config: config, startedAt: now, deadline: now, listingDebtAt: now, listingBudget: newListingBudget(totalListingFactor)}
 	s.config.State, s.config.Published = nil, nil
 	s.startRecovery(now, config.State[SnapshotStateName])
 	s.resetClock(now)

@@ -234,7 +234,7 @@ func TestOrdersReachASlowOperatorDuringItsSurvey(t *testing.T) {
 		f.Run(3 * time.Second)
 		order := f.newOrder(100)
 		hubs[0].Publish(f.Now(), 1, order.File)
-		f.requireDelivery(order, 2*liveDeadline/3, f.peers...)
+		f.requireDelivery(order, liveDeadline/3, f.peers...)
 	}
 	f.RunUntil(time.Minute, collection.IsFinished)
 	requireStored(t, f.listReceipts(collection), f.peers...)

@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -32,15 +33,18 @@ const (
 var errTooManyStations = fmt.Errorf("the open surveys would have more than %d stations", maxSurveyStationCount)
 
 // newSurveyEndpoint refuses a surplus request or station before it has cost any memory.
+// A stalled request loses its slot to a new one.
 func (s *server) newSurveyEndpoint() endpoint {
-	requestSlots, stationSlots := semaphore.NewWeighted(maxSurveyRequestCount), semaphore.NewWeighted(maxSurveyStationCount)
+	requestSlots, stationSlots := newConnectionPool(maxSurveyRequestCount), semaphore.NewWeighted(maxSurveyStationCount)
 	return func(writer http.ResponseWriter, request *http.Request) error {
 		// A client that is still sending would see a broken connection instead of the refusal.
 		defer func() { _, _ = io.CopyN(io.Discard, request.Body, maxSurveyRequestSize) }()
-		if !requestSlots.TryAcquire(1) {
+		ctx, cancel := context.WithTimeout(request.Context(), slotTimeout)
+		defer cancel()
+		if !requestSlots.acquire(ctx, getConnection(request)) {
 			return client.NewError(client.CodeRateLimited, "%v: %d requests are open, which is the limit; wait for one to end", survey.ErrRateLimited, maxSurveyRequestCount)
 		}
-		defer requestSlots.Release(1)
+		defer requestSlots.release(getConnection(request))
 		decoder := newSurveyDecoder(request.Body, stationSlots)
 		parsed, err := decoder.decodeRequest(s.log.ResolveOrderID)
 		defer stationSlots.Release(int64(len(decoder.stations)))

@@ -32,6 +32,10 @@ func (p *Peer) newSurveyor(random *rand.Rand) *survey.Surveyor {
 		VerifyCertificate: p.chain.VerifyCertificate, IsRevoked: p.chain.IsRevoked, FindResult: p.findResult, GetAlarms: p.getAlarms,
 		Version:      cmp.Or(p.config.Version, "unknown"),
 		GetOfferRate: p.transfer.GetOfferRate,
+		IsBootstrapPeer: func(l *link.Link) bool {
+			bootstrap, _ := p.overlay.ListContacts()
+			return slices.ContainsFunc(bootstrap, func(contact overlay.Contact) bool { return contact.Link == l })
+		},
 		IsNeighbor: func(l *link.Link) bool {
 			return l.Purpose()&overlay.PurposeNeighbor != 0 && !p.chain.IsChainOnly(l)
 		},

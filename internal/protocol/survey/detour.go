@@ -42,7 +42,8 @@ func (s *Surveyor) handleDetour(now time.Duration, from *link.Link, nonce uint64
 	entry := Entry{Serial: from.Certificate().Serial, Certificate: from.Certificate().Encode(), Receipt: receipt}
 	message, survey := link.Message{Kind: KindDetouredReceipt, Body: entry.Append(encodeNonce(nonce))}, s.getLeafSurvey(nonce)
 	survey.wireBytes += from.ComputeWireSize(len(encodeNonce(nonce)) + len(receipt))
-	relays := slices.DeleteFunc(s.rankRecipients(survey), func(l *link.Link) bool { return l == from })
+	ranked, _ := s.rankRecipients(survey)
+	relays := slices.DeleteFunc(ranked, func(l *link.Link) bool { return l == from })
 	for _, l := range relays[:min(len(relays), detourFanOut)] {
 		if survey.wireBytes+l.ComputeWireSize(len(message.Body)) <= maxCarrierBytes {
 			s.sendFromLeaf(survey, l, message)

@@ -11,7 +11,8 @@ import (
 
 const (
 	// A leaf answers a poll with a burst of burstSize copies of its receipt, as long as they fit maxCopyBytes, or in two bursts.
-	// With a poll or two from each of eleven neighbors, that is just under 2 kB.
+	// With a poll or two from each of eleven neighbors, that is just under 2 kB. Later bursts have one copy,
+	// since a silent leaf would still pay for the polls.
 	burstSize    = 3
 	maxCopyBytes = 1150
 	// Bursts are burstInterval plus a round trip of at most maxFeedbackRoundTrip apart, since pollers see their effect late.
@@ -23,8 +24,12 @@ const (
 	minDeferralTime = 4 * time.Second
 	// maxRecipientCount is well above the neighbors of a leaf. Beyond it, the oldest entry is forgotten.
 	maxRecipientCount = 32
-	// A neighbor that has offered less than minOfferRate of the recent orders is likely to drop receipts too.
-	minOfferRate = 0.3
+	// A burst has only minBurstSize copies if the cost of the next recipient exceeds the lowest by maxExtraCost.
+	minBurstSize = 2
+	maxExtraCost = 2.0
+	// silenceCost is that of a neighbor that has offered none of the recent orders, and so is likely to drop receipts too.
+	// Each copy that a neighbor has had costs 2.
+	silenceCost = 4.0
 )
 
 // leafSurvey is what a leaf that forwards nothing remembers of one survey.
@@ -37,7 +42,9 @@ type leafSurvey struct {
 	copyCount                  int
 	lastBurstAt, feedbackDelay time.Duration
 	isDeferred                 bool
-	recipients                 []recipient
+	// lacksOrder is set if answer cannot confirm the station. Its bursts have one copy, which saves the bytes for its successor.
+	lacksOrder bool
+	recipients []recipient
 }
 
 // recipient is a neighbor that has polled, or has been sent something.
@@ -74,7 +81,8 @@ func (s *Surveyor) answerInBursts(now time.Duration, from *link.Link, p poll, re
 	survey.getRecipient(from).isWaiting = true
 	if answer := append(encodeNonce(p.nonce), receipt.Encoded...); !slices.Equal(answer, survey.answer) {
 		// A consumer that works through a batch changes the receipt between any two polls, so only its last step is sent at once.
-		if survey.answer, survey.copyCount = answer, 0; receipt.Results.isSettled() {
+		survey.answer, survey.copyCount, survey.lacksOrder = answer, 0, receipt.Results.Contains(StateMissing)
+		if receipt.Results.isSettled() {
 			survey.feedbackDelay = 0
 		}
 	}
@@ -92,13 +100,18 @@ func (s *Surveyor) answerInBursts(now time.Duration, from *link.Link, p poll, re
 
 // sendBurst returns the number of copies that it sent.
 func (s *Surveyor) sendBurst(now time.Duration, survey *leafSurvey) int {
-	ranked := s.rankRecipients(survey)
+	ranked, costs := s.rankRecipients(survey)
 	if len(ranked) == 0 {
 		survey.isDeferred = false
 		return 0
 	}
 	maxCopyCount := max(2*burstSize, maxCopyBytes/ranked[0].ComputeWireSize(len(survey.answer)))
-	count := max(0, min(len(ranked), burstSize, maxCopyCount-survey.copyCount))
+	count := max(1, min(len(ranked), burstSize, maxCopyCount-survey.copyCount))
+	if survey.lacksOrder {
+		count = 1
+	} else if count > minBurstSize && costs[ranked[minBurstSize]] > costs[ranked[0]]+maxExtraCost {
+		count = minBurstSize
+	}
 	for _, l := range ranked[:count] {
 		s.sendFromLeaf(survey, l, link.Message{Kind: KindAnswer, Body: survey.answer})
 	}
@@ -125,8 +138,9 @@ func (s *Surveyor) sendFromLeaf(survey *leafSurvey, l *link.Link, message link.M
 	s.sendMessage(l, message)
 }
 
-// rankRecipients returns the neighbors, first those that are most likely to bring a receipt to the operator.
-func (s *Surveyor) rankRecipients(survey *leafSurvey) []*link.Link {
+// rankRecipients returns the neighbors, first those that are most likely to bring a receipt to the operator,
+// and the costs by which they are sorted.
+func (s *Surveyor) rankRecipients(survey *leafSurvey) ([]*link.Link, map[*link.Link]float64) {
 	links, costs := slices.Collect(s.listNeighbors()), map[*link.Link]float64{}
 	for _, l := range links {
 		state, class := survey.getRecipient(l), l.GetRemoteAccess()
@@ -134,8 +148,12 @@ func (s *Surveyor) rankRecipients(survey *leafSurvey) []*link.Link {
 		if state.isWaiting {
 			cost -= 0.75
 		}
-		if s.config.GetOfferRate(l) < minOfferRate || !l.IsResponsive() {
+		cost += silenceCost * (1 - s.config.GetOfferRate(l))
+		if !l.IsResponsive() {
 			cost += 2.5
+		}
+		if !s.config.IsBootstrapPeer(l) { // An attacker can become a neighbor, but not a configured one.
+			cost += 1.5
 		}
 		if !class.IsHub {
 			cost += 0.5
@@ -146,5 +164,5 @@ func (s *Surveyor) rankRecipients(survey *leafSurvey) []*link.Link {
 		costs[l] = cost
 	}
 	slices.SortStableFunc(links, func(a, b *link.Link) int { return cmp.Compare(costs[a], costs[b]) })
-	return links
+	return links, costs
 }

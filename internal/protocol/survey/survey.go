@@ -29,6 +29,8 @@ const (
 	cpuSlice = 2 * time.Millisecond
 	// downlinkShare is the part of the downlink for which a peer grants credit.
 	downlinkShare = 0.5
+	// A reply of up to maxShortReplySize bytes fits one packet at any MTU.
+	maxShortReplySize = 450
 )
 
 // Config holds the dependencies of a Surveyor.
@@ -43,6 +45,7 @@ type Config struct {
 	Version string
 
 	IsNeighbor        func(*link.Link) bool
+	IsBootstrapPeer   func(*link.Link) bool
 	VerifyCertificate func(*record.Certificate) error
 	IsRevoked         func(record.DeviceKey) bool
 	// GetAlarms receives the surveyed orders that are on disk.
@@ -237,9 +240,22 @@ func (s *Surveyor) isForwarder() bool {
 	return relayCount < minRelayLinkCount
 }
 
-// sendMessage sends at the lowest priority. The next round makes up for a message that the link refuses.
+// selectPriority returns the lowest priority, except for a station's reply to a poll. Receipts can be routed around
+// a busy forwarder, but not around the station's own uplink, which one neighbor's requests can keep full.
+// answerBudget bounds what the replies take from orders.
+func selectPriority(message link.Message) link.Priority {
+	switch {
+	case message.Kind != KindAnswer && message.Kind != KindListRequest:
+		return link.PrioritySurvey
+	case len(message.Body) > maxShortReplySize:
+		return link.PriorityBody
+	}
+	return link.PriorityOrder
+}
+
+// sendMessage ignores a refusal by the link, since the next round makes up for the message.
 func (s *Surveyor) sendMessage(l *link.Link, message link.Message) {
-	message.Priority = link.PrioritySurvey
+	message.Priority = selectPriority(message)
 	if l.Send(message) {
 		s.counters.WireBytes += uint64(l.ComputeWireSize(len(message.Body)))
 	}

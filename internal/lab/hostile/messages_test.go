@@ -110,14 +110,17 @@ func TestLieMisstatesItsLink(t *testing.T) {
 	t.Parallel()
 	s := newScenario(scenario.BehaviorLie)
 	s.Groups[hostileGroup].DeclaredRateFactor, s.Events, s.DurationSeconds = 10, nil, 5
+	s.Groups[hostileGroup].Count = 12 // so that the victim has one as a neighbor
 	liarCount := 0
 	for l := range captureMessages(t, s).core.Endpoint().Links() {
-		if l.Certificate().Serial > firstVictim+3 && l.GetRemoteAccess().IsHub && l.MinRoundTrip() < 20*time.Millisecond {
-			liarCount++
+		if l.Certificate().Serial > firstVictim+3 && l.GetRemoteAccess().IsHub {
+			if liarCount++; l.MinRoundTrip() < 70*time.Millisecond {
+				t.Errorf("liar %d has a least round trip of %v, expected at least half of its 140 ms", l.Certificate().Serial, l.MinRoundTrip())
+			}
 		}
 	}
 	if liarCount == 0 {
-		t.Error("no liar passes for a hub with a round trip under 20 ms; each has 2 Mbit/s and 140 ms")
+		t.Error("no liar passes for a hub; each has 2 Mbit/s")
 	}
 }
 

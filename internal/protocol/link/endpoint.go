@@ -109,6 +109,7 @@ func NewEndpoint(config Config, handler Handler) *Endpoint {
 	}
 	e.initializeAccess()
 	config.Session.Link.UplinkKbit = e.access.estimate.Uplink.Kbit()
+	config.Session.IsBusy = e.isOverloaded
 	e.sessions = session.New(config.Session, sessionHost{Handler: handler, endpoint: e})
 	return e
 }

@@ -153,3 +153,23 @@ func TestJitterAndReorderingDoNotPassForASlowLink(t *testing.T) {
 		}
 	}
 }
+
+func TestQueueAtPartialLoadMarksTheDownlinkAsShared(t *testing.T) {
+	for name, test := range map[string]struct {
+		queueDelay, jitter time.Duration
+		expected           bool
+	}{"idle": {}, "jitter": {jitter: 40 * time.Millisecond}, "another flow's queue": {queueDelay: 60 * time.Millisecond, expected: true}} {
+		network := virtualnet.New(1, 0)
+		sender, receiver := newTestNode(network, 1, cellular), newTestNode(network, 2, cellular)
+		l := connect(t, network, sender, receiver)
+		network.Run(time.Minute)
+		network.Jitter, receiver.host.Delay = test.jitter, receiver.host.Delay+test.queueDelay
+		for range 500 { // 2 Mbit/s, past the sender's congestion window
+			l.sendPadded(network.Now(), binary.BigEndian.AppendUint16([]byte{frameTimestamp}, convertToTimestamp(network.Now())), 1000)
+			network.Run(4 * time.Millisecond)
+		}
+		if receiver.IsDownlinkShared() != test.expected {
+			t.Errorf("%s: shared %t, expected %t", name, !test.expected, test.expected)
+		}
+	}
+}

@@ -7,7 +7,7 @@ import "time"
 type Misstatement struct {
 	// Access, unless it is nil, is claimed in place of the measured rates and roles.
 	Access *AccessEstimate
-	// HidesRoundTrip reports each link's round trip as the delay of its acknowledgements, so the remote peer measures almost none.
+	// HidesRoundTrip reports each link's round trip as the delay of its acknowledgements.
 	HidesRoundTrip bool
 }
 

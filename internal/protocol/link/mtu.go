@@ -32,6 +32,7 @@ func getMTULimit(stated record.LinkClass) int { return min(stated.MTU, maxFragme
 // mtuMeter measures the MTU of the access link. New links start from it and from the remote peer's, without probes of their own.
 type mtuMeter struct {
 	size       int
+	peak       int // the largest result so far; below it, the measurement is repeated sooner
 	isMeasured bool
 	searchAt   time.Duration
 	partnerMTU int           // the largest MTU that a partner has claimed; one that claims more is worth another measurement
@@ -79,7 +80,7 @@ func (e *Endpoint) advanceMTUMeasurement(now time.Duration) {
 	if m.link != nil && m.link.IsOpen() || a.uplink.round != nil || !a.isDue(now, m.searchAt) || len(e.bySerial) == 0 {
 		return
 	}
-	if m.searchAt == distantPast && m.size > baseMTU || m.isMeasured && a.isBusy(now) {
+	if m.searchAt == distantPast && m.size > baseMTU || m.isMeasured && m.searchAt != m.hintedAt && a.isBusy(now) {
 		m.searchAt = now + e.addJitter(verificationDelay)
 		a.wakeAt(m.searchAt)
 		return
@@ -119,16 +120,30 @@ func (e *Endpoint) handleMTUResult(now time.Duration, l *Link, size int) {
 
 func (e *Endpoint) finishMTUMeasurement(now time.Duration, size int) {
 	a := &e.access
-	a.mtu = mtuMeter{size: size, isMeasured: true, searchAt: now + e.addJitter(e.getRoutineInterval()), hintedAt: a.mtu.hintedAt, partnerMTU: a.mtu.partnerMTU}
+	interval, peak := e.addJitter(e.getRoutineInterval()), max(a.mtu.peak, size)
+	if size < peak {
+		if interval = mtuRaiseInterval; a.estimate.IsMetered {
+			interval = minMTUMeasurementInterval
+		}
+	}
+	a.mtu = mtuMeter{size: size, peak: peak, isMeasured: true, searchAt: now + interval, hintedAt: a.mtu.hintedAt, partnerMTU: a.mtu.partnerMTU}
 	a.scheduleSave(now)
 	e.updateAccess(now)
+}
+
+// reportBlackHole makes both ends measure their access links, so that their other links need not find it one by one.
+func (l *Link) reportBlackHole(now time.Duration) {
+	for range 2 {
+		l.sendPadded(now, append(l.endpoint.plaintext[:0], frameBlackHole), 0)
+	}
+	l.handleBlackHole(now)
 }
 
 // handleBlackHole takes the notice that large packets of the remote peer do not arrive. A peer that sends no large
 // packets would otherwise never learn that its MTU has shrunk.
 func (l *Link) handleBlackHole(now time.Duration) {
 	a := &l.endpoint.access
-	if l.path.packetSize > baseMTU && l.IsInitiator() && now-a.mtu.hintedAt >= minMTUMeasurementInterval {
+	if a.mtu.size > baseMTU && l.IsInitiator() && now-a.mtu.hintedAt >= minMTUMeasurementInterval {
 		a.mtu.hintedAt, a.mtu.searchAt = now, now
 		a.wakeAt(now)
 	}
@@ -158,11 +173,8 @@ func (l *Link) startMTUSearch(now time.Duration, firstSize int) {
 
 // sendMTUProbe follows the probe with a ping, so that its loss shows in an acknowledgement and needs no timer.
 func (l *Link) sendMTUProbe(now time.Duration) {
-	s, plaintext := l.mtu.search, l.endpoint.plaintext[:0]
-	if s.hasFailed && l.mtu.reducedSize > 0 {
-		plaintext = append(plaintext, frameBlackHole)
-	}
-	s.probeNumber = l.sendPadded(now, plaintext, s.probeSize)
+	s := l.mtu.search
+	s.probeNumber = l.sendPadded(now, l.endpoint.plaintext[:0], s.probeSize)
 	l.Probe()
 }
 
@@ -179,6 +191,9 @@ func (l *Link) checkMTUProbe(now time.Duration, a *acknowledgement) {
 		l.sendMTUProbe(now)
 		return
 	default:
+		if !s.hasFailed && l.mtu.reducedSize > 0 {
+			l.reportBlackHole(now)
+		}
 		s.limit, s.hasFailed = s.probeSize-1, true
 	}
 	if s.confirmed == s.limit || s.hasFailed && s.limit-s.confirmed < mtuResolution {

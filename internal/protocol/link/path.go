@@ -129,7 +129,10 @@ func (p *path) addDelaySample(now, sentAt time.Duration, a *acknowledgement) (qu
 	if !p.hasSample { // a responder that has repeated its response may have taken the time since the wrong copy
 		p.hasSample, p.minRoundTrip = true, max(p.minRoundTrip, sample/2)
 	}
-	p.minRoundTrip = min(p.minRoundTrip, sample)
+	// The remote peer states a.delay, so only a plausible one can lower the minimum.
+	elapsed := now - sentAt
+	p.minRoundTrip = min(p.minRoundTrip, max(sample, elapsed-p.getAcknowledgementDelay(), elapsed/2))
+	sample = max(sample, p.minRoundTrip)
 	p.peakRoundTrip = max(sample, p.peakRoundTrip-(p.peakRoundTrip-sample)/8)
 	p.roundTripVariation += ((p.smoothedRoundTrip - sample).Abs() - p.roundTripVariation) / 4
 	p.smoothedRoundTrip += (sample - p.smoothedRoundTrip) / 8

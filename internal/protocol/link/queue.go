@@ -130,6 +130,12 @@ func (e *Endpoint) IsRecoveringFromFade() bool {
 	return min(a.uplink.rate, a.downlink.rate).Kbit() < MaxSlowKbit && e.now-max(a.uplink.queue.loweredAt, a.downlink.queue.loweredAt) < maxDrainDuration
 }
 
+// isOverloaded reports whether handshakes would take what a faded relay needs for its own orders. The whole fleet
+// still has its address. A peer with few links may need the new one.
+func (e *Endpoint) isOverloaded() bool {
+	return e.IsRecoveringFromFade() && e.access.uplink.peak >= minRelayRate && len(e.bySerial) > queueProbeCount
+}
+
 // recordArrival raises the downlink estimate to a rate at which packets have really arrived.
 func (e *Endpoint) recordArrival(now time.Duration, size int) {
 	a := &e.access
@@ -263,6 +269,9 @@ func (e *Endpoint) confirmQueue(now time.Duration, m *rateMeter) {
 	// A fade hits both directions, and the evidence for the uplink waits in the queue of the downlink.
 	if m.direction == directionDown && rate < m.rate/4 && rate < a.uplink.rate {
 		e.lowerRate(now, &a.uplink, rate/2, q.lastDelay)
+	}
+	if m.direction == directionUp && rate < m.rate/4 {
+		e.requestRateRound(now, &a.downlink)
 	}
 	e.lowerRate(now, m, rate, q.lastDelay)
 }

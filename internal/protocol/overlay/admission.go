@@ -172,6 +172,8 @@ func (o *Overlay) getInboundLimit(who applicant) int {
 		}
 	}
 	switch {
+	case o.config.Endpoint.IsRecoveringFromFade() && o.neighborCount > minLinkCount:
+		return 0
 	case o.access.IsRelay, who.isUrgent && isScarce:
 		return limit
 	case who.isUrgent && who.class.isLeaf():

@@ -179,6 +179,8 @@ func (o *Overlay) dialCandidate(now time.Duration, a *attempt) {
 	switch {
 	case a.candidate.stratum == stratumLeaf: // repeating initiations at this peer's usual rate would fill a slow downlink for seconds
 		roundTrip = max(roundTrip, now-a.startedAt+minLeafPingInterval/2)
+	case a.role == roleChosen && !a.hasPong && now > o.startedAt+fastStartDuration: // its link may have faded
+		roundTrip = max(roundTrip, minLeafPingInterval)
 	case a.role == roleChosen && o.access.IsRelay:
 		fastDuration = o.startedAt + fastStartDuration - now
 	case a.role == roleWitness && o.access.IsRelay:

@@ -226,3 +226,11 @@ func TestEclipseAttackersDoNotIsolateHonestPeers(t *testing.T) {
 	addOrders(s, 2, "cone", 4, 256)
 	runSeeds(t, s, runOnTime)
 }
+
+func TestFleetOfOnlyMeteredLeavesGetsTheLargestOrderOnTime(t *testing.T) {
+	t.Parallel()
+	s := overlay.NewScenario(100,
+		overlay.NewGroup("public", 1, 1, overlay.LTEMLink, "metered"), overlay.NewGroup("others", 19, 0, overlay.LTEMLink, "nat", "metered"))
+	addOrders(s, 1, "others", 1, 65536)
+	runSeeds(t, s, runOnTime)
+}

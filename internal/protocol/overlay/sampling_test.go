@@ -33,7 +33,9 @@ func TestEndlessPeerRecordsKeepBookBoundedAndContactsIntact(t *testing.T) {
 	known, attacker := slices.Clone(victim.book.candidates), victim.chosen[0]
 	var serials []uint32
 	for _, c := range known {
-		serials = append(serials, c.serial)
+		if c.failureCount == 0 {
+			serials = append(serials, c.serial)
+		}
 	}
 	reply := answer{observed: victim.getAddress(), population: maxPopulation, descriptors: make([]descriptor, maxDescriptorCount)}
 	for serial := uint32(1000); serial < 1_001_000; {

@@ -285,3 +285,16 @@ func TestFastRetransmissionEndsAfterItsDuration(t *testing.T) {
 		t.Errorf("%d initiations in the first second and %d in the next two, expected at least 12 and at most 8", fastCount, laterCount)
 	}
 }
+
+func TestBusyResponderEndsTheDialWithOneShortReply(t *testing.T) {
+	fleet := newTestFleet(t, 0)
+	initiator, responder := fleet.addNode(), fleet.addNode()
+	responder.config.IsBusy = func() bool { return true }
+	if err := initiator.Dial(fleet.Now(), DialRequest{Address: responder.host.Address}); err != nil {
+		t.Fatal(err)
+	}
+	fleet.Run(time.Minute)
+	if len(initiator.dialErrors) != 1 || !errors.Is(initiator.dialErrors[0], ErrBusy) || len(initiator.sent) != 1 || len(responder.sent) != 1 {
+		t.Errorf("errors %v after %d initiations and %d replies, expected ErrBusy after one of each", initiator.dialErrors, len(initiator.sent), len(responder.sent))
+	}
+}

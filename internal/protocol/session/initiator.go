@@ -32,6 +32,7 @@ const (
 var (
 	ErrDialTimeout  = errors.New("no handshake response; check the address, the firewall and that both peers have the same genesis record")
 	ErrRefused      = errors.New("the remote refused this device's certificate; check that it is neither revoked nor issued by a retired enrollment key")
+	ErrBusy         = errors.New("the remote's link is overloaded")
 	ErrSelfDial     = errors.New("the address belongs to this device")
 	ErrTooManyDials = errors.New("too many concurrent dials")
 )
@@ -166,7 +167,7 @@ func (t *Table) removeDial(s *Session) {
 	t.dials = slices.DeleteFunc(t.dials, func(dial *Session) bool { return dial == s })
 }
 
-// handleDialReply processes a response, cookie, refusal or collision packet.
+// handleDialReply processes a response, cookie, refusal, collision or busy packet.
 func (t *Table) handleDialReply(now time.Duration, datagram []byte) {
 	s := t.sessions[readIndex(datagram)]
 	if s == nil || s.state != stateDialing {
@@ -189,6 +190,8 @@ func (t *Table) handleDialReply(now time.Duration, datagram []byte) {
 			h.cookie = cookie
 			t.retryPromptly(now, s)
 		}
+	case message[0] == typeBusy:
+		t.failDial(now, s, ErrBusy)
 	case message[0] == typeRefusal:
 		t.failDial(now, s, ErrRefused)
 	case message[0] == typeCollision:

@@ -23,6 +23,7 @@ const (
 	typeSignal     = 0x06
 	typeKeepAlive  = 0x07
 	typeStale      = 0x08
+	typeBusy       = 0x09
 
 	// Encrypted packets carry their key epoch in the bits of epochMask.
 	typeData            = 0x10

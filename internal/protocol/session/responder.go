@@ -42,6 +42,11 @@ func (t *Table) handleInitiation(now time.Duration, from netip.AddrPort, datagra
 		t.handleKnownIndex(now, existing, &request)
 		return
 	}
+	if t.config.IsBusy != nil && t.config.IsBusy() { // a short reply stops the retransmissions
+		t.countDrop(now, &t.counters.Throttled)
+		t.sendReply(now, typeBusy, &request, nil)
+		return
+	}
 	if t.responseBudget.Available(now) < 0 {
 		t.countDrop(now, &t.counters.Throttled)
 		return
@@ -161,7 +166,7 @@ func (t *Table) sendResponse(now time.Duration, s *Session, request *initiation)
 	t.sendDatagram(s.address, datagram)
 }
 
-// sendReply sends a cookie, refusal or collision packet, and reports whether the uplink budget allowed it.
+// sendReply sends a cookie, refusal, collision or busy packet, and reports whether the uplink budget allowed it.
 func (t *Table) sendReply(now time.Duration, packetType byte, request *initiation, body []byte) bool {
 	if !t.replyBudget.Take(now, float64(headerSize+len(body)+macSize+ipOverhead)) {
 		return false

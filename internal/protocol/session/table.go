@@ -42,8 +42,10 @@ type Config struct {
 	Random *rand.Rand
 	// PublicKeyCost is the CPU time of one signature check or key agreement.
 	PublicKeyCost time.Duration
-	Link          record.LinkClass
-	Logger        *slog.Logger
+	// IsBusy, if not nil, reports whether initiations must be turned down for now.
+	IsBusy func() bool
+	Link   record.LinkClass
+	Logger *slog.Logger
 }
 
 // Host is the layer above a Table. Its Handle methods may call the Table and its sessions, except
@@ -169,7 +171,7 @@ func (t *Table) HandleDatagram(now time.Duration, from netip.AddrPort, datagram 
 	switch datagram[0] {
 	case typeInitiation:
 		t.handleInitiation(now, from, datagram)
-	case typeResponse, typeCookie, typeRefusal, typeCollision:
+	case typeResponse, typeCookie, typeRefusal, typeCollision, typeBusy:
 		t.handleDialReply(now, datagram)
 	case typeSignal:
 		t.handleSignal(now, from, datagram)

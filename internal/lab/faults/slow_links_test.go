@@ -5,6 +5,7 @@ import (
 	"reflect"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"strings"
 	"testing"
 
@@ -31,6 +32,20 @@ func TestSlowLinkSchedulesAreSafe(t *testing.T) {
 	})
 	if err != nil || checkedCount != seedCount {
 		t.Errorf("checked %d of %d seeds: error %v", checkedCount, seedCount, err)
+	}
+}
+
+// The slow peers stay up and connected here, while their neighbors fail as in the full schedule.
+func TestConnectedSlowPeersMissNoDeadline(t *testing.T) {
+	for seed := range int64(6) {
+		schedule := SlowLinks.Generate(seed)
+		isSlow := func(name string) bool { return !strings.HasPrefix(name, "fast") }
+		schedule.Events = slices.DeleteFunc(schedule.Events, func(event scenario.Event) bool {
+			return event.Type == scenario.EventPartition || event.Type == scenario.EventHeal || slices.ContainsFunc(event.Groups, isSlow)
+		})
+		if result := simulateSchedule(t.Context(), schedule, 1); result.Failure != nil {
+			t.Errorf("seed %d: %v", seed, result.Failure)
+		}
 	}
 }
 

@@ -106,6 +106,7 @@ type Synchronizer struct {
 	commitAt time.Duration
 	// fetchSource was the last link asked for rotations. Another may be asked at nextFetchAt, even without its answer.
 	fetchSource *link.Link
+	fetchedAt   time.Duration // when fetchSource was asked
 	nextFetchAt time.Duration
 	// supplier sent the newest rotation, so it is the first to be asked for its pages.
 	supplier *link.Link

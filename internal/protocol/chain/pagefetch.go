@@ -24,8 +24,8 @@ const (
 
 // outstandingFetch is the one unanswered request for pages, or for an amendment.
 type outstandingFetch struct {
-	source    *link.Link // nil if there is none
-	expiresAt time.Duration
+	source                 *link.Link // nil if there is none
+	requestedAt, expiresAt time.Duration
 }
 
 // pageSource is a link's position in the queue of links to ask. The earliest askAt goes first, so a link
@@ -60,8 +60,8 @@ func (s *Synchronizer) postponePageSource(state *linkState) {
 func (s *Synchronizer) requestPages() {
 	fetch := &s.pageFetch
 	if fetch.source != nil {
-		if s.now < fetch.expiresAt {
-			s.scheduleAt(fetch.expiresAt)
+		if expiresAt := min(fetch.expiresAt, computeSilentAt(fetch.source, fetch.requestedAt)); s.now < expiresAt {
+			s.scheduleAt(expiresAt)
 			return
 		}
 		s.postponePageSource(s.links.Get(fetch.source))
@@ -85,7 +85,8 @@ func (s *Synchronizer) requestPages() {
 	s.sendExchange(source, link.Message{Kind: KindPageRequest, Priority: link.PriorityControl, Body: request})
 	s.config.ReserveDownlink(min(expectedSize, maxUnpacedSize))
 	fetch.source, fetch.expiresAt = source, s.now+s.estimateResponseTime(source, expectedSize)
-	s.scheduleAt(fetch.expiresAt)
+	fetch.requestedAt = s.now
+	s.scheduleAt(min(fetch.expiresAt, computeSilentAt(source, s.now)))
 }
 
 // selectPageSource returns the next link to ask and the time to ask it, or wire.Never. Among those that are due,

@@ -2,8 +2,10 @@ package chain
 
 import (
 	"slices"
+	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -45,4 +47,12 @@ func (s *Synchronizer) applyEarlyPages() {
 			_ = s.handlePages(l, state, body)
 		}
 	}
+}
+
+// computeSilentAt returns when source has failed even to acknowledge a request. Another link is then asked at once.
+func computeSilentAt(source *link.Link, requestedAt time.Duration) time.Duration {
+	if source == nil || source.LastHeard() > requestedAt {
+		return wire.Never
+	}
+	return requestedAt + source.RetransmitTimeout()
 }

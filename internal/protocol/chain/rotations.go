@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
@@ -34,21 +35,26 @@ func (s *Synchronizer) isUnproven(state *linkState) bool {
 }
 
 // requestRotations asks one link at a time, and adds another whenever an answer is late. A link that
-// never answers is never asked again, and the oldest link goes first, so that reconnecting gains nothing.
+// never answers is never asked again, and every other request goes to the oldest link, so that reconnecting gains little.
+// The rest go to the link that was heard last, which is the most likely to be up.
 func (s *Synchronizer) requestRotations() {
-	var oldest *link.Link
+	rank := (*link.Link).OpenedAt
+	if s.lateRequestCount%2 == 1 {
+		rank = func(l *link.Link) time.Duration { return -l.LastHeard() }
+	}
+	var next *link.Link
 	for l, state := range s.links.All() {
-		if !state.isRequested && l.IsOpen() && s.isUnproven(state) && (oldest == nil || l.OpenedAt() < oldest.OpenedAt()) {
-			oldest = l
+		if !state.isRequested && l.IsOpen() && s.isUnproven(state) && (next == nil || rank(l) < rank(next)) {
+			next = l
 		}
 	}
-	if oldest == nil {
+	if next == nil {
 		return
 	}
-	if s.now >= s.nextFetchAt {
-		s.sendRotationRequest(oldest, s.links.Get(oldest))
+	if s.now >= s.nextFetchAt || s.now >= computeSilentAt(s.fetchSource, s.fetchedAt) {
+		s.sendRotationRequest(next, s.links.Get(next))
 	}
-	s.scheduleAt(s.nextFetchAt)
+	s.scheduleAt(min(s.nextFetchAt, computeSilentAt(s.fetchSource, s.fetchedAt)))
 }
 
 func (s *Synchronizer) sendRotationRequest(l *link.Link, state *linkState) {
@@ -61,6 +67,7 @@ func (s *Synchronizer) sendRotationRequest(l *link.Link, state *linkState) {
 	missingCount := int(state.head.Generation-min(first, state.head.Generation)) + 1
 	expectedSize := max(typicalRotationSize, min(missingCount*typicalRotationSize, s.getResponseSize()))
 	s.config.ReserveDownlink(2 * typicalRotationSize)
+	s.fetchedAt = s.now
 	s.lateRequestCount++ // all their answers may be sharing the downlink
 	state.isRequested, s.fetchSource, s.nextFetchAt = true, l, s.now+s.estimateResponseTime(l, min(s.lateRequestCount, maxSharingAnswers)*expectedSize)
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -53,5 +54,31 @@ func TestSlowNeighborCannotDrawMoreThanItsQuotaFromALeaf(t *testing.T) {
 	}
 	if sent, limit := leaf.host.SentBytes-before, 3*orderCount*record.MaxPayloadSize; sent > limit {
 		t.Errorf("the leaf sent %d bytes, expected at most %d", sent, limit)
+	}
+}
+
+// Each body that is not cached costs its server a disk read, signature checks and an encoding.
+func TestRequestsWithoutPiecesCauseBoundedDiskReads(t *testing.T) {
+	const orderCount, roundCount = 120, 50
+	f := newTestFleet(t, 1)
+	relay := f.addPeer(wiredClass)
+	orders := f.publishOrders(orderCount, record.MaxPayloadSize, relay)
+	f.Run(time.Second)
+	f.restart(relay)
+	hostile := f.addPeer(cellularClass, relay)
+	ignoreOrders(hostile)
+	f.settle()
+	request := transfer.Request{Lifetime: transfer.MaxLifetime}
+	for _, order := range orders {
+		request.Items = append(request.Items, transfer.RequestItem{Prefix: order.ID.Prefix(), Form: transfer.FormShards})
+	}
+	items := request.Items
+	for index := range 4 * roundCount {
+		request.FirstTag, request.Items = uint16(index+1), items[index%4*orderCount/4:][:orderCount/4]
+		hostile.sendTo(relay, link.Message{Kind: transfer.KindRequest, Body: request.Encode()})
+		f.Run(100 * time.Millisecond)
+	}
+	if relay.readCount > 3*orderCount {
+		t.Errorf("%d disk reads of %d bodies in 20 s, expected at most 3 of each", relay.readCount, orderCount)
 	}
 }

@@ -57,6 +57,7 @@ type testPeer struct {
 	results        []PublishResult
 	signatureCount int
 	flushCount     int
+	readCount      int
 	banned         []uint32
 	// published lists the writes of publications.
 	published []record.OrderID
@@ -182,6 +183,7 @@ func (p *testPeer) sendTo(remote *testPeer, message link.Message) {
 }
 
 func (p *testPeer) ReadOrder(id record.OrderID) (envelope, payload []byte, err error) {
+	p.readCount++
 	if order, found := p.stored[id]; found {
 		return order[0], order[1], nil
 	}

@@ -26,6 +26,7 @@ func (f *testFleet) publishOrders(count, payloadSize int, publishers ...*testPee
 
 // ignoreOrders keeps p from causing any offer or request of its own.
 func ignoreOrders(p *testPeer) {
+	p.ignoresCheckpoints = true
 	p.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool {
 		return kind.Protocol() != wire.KindReconcile && kind.Protocol() != wire.KindTransfer
 	}

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -46,12 +47,39 @@ func TestBurstOfOneSubjectMeetsDeadlinesOnASlowLink(t *testing.T) {
 	})
 }
 
+// isolatePusher ends all loss, and keeps the other relays from fetching the pusher's orders through the target.
+func (f *slowFleet) isolatePusher() {
+	f.LossRate = 0
+	for _, relay := range f.relays {
+		if relay != f.pusher {
+			ignoreOrders(relay)
+		}
+	}
+}
+
 func TestReplacedPusherStillServesOrdersThatNobodyElseHolds(t *testing.T) {
 	f := newSlowFleet(t, 1, uhfClass)
-	f.LossRate = 0
+	f.isolatePusher()
 	orders := f.publishOrders(12, 128, f.pusher)
 	f.target.sendTo(f.pusher, newSubscriptionMessage(1000, 0))
 	f.requireDeliveries(orders, liveDeadline, f.target)
+}
+
+func TestRequestedOrderOvertakesNewerPushes(t *testing.T) {
+	f := newSlowFleet(t, 1, uhfClass)
+	f.isolatePusher()
+	source := f.pusher
+	source.filterOutgoing = dropData
+	older := f.publishOrders(1, 128, source)[0]
+	f.Run(time.Second)
+	source.filterOutgoing = nil
+	newer := f.publishOrders(36, 128, source)
+	for _, order := range slices.Insert(newer, 0, older) {
+		f.requireDelivery(order, liveDeadline, f.target)
+	}
+	if index := slices.Index(f.target.deliveries, older.ID); index >= 8 {
+		t.Errorf("the requested order was delivery %d of 37, expected one of the first 8", index+1)
+	}
 }
 
 // No later sequence number reveals the loss of the last pieces of a request.

@@ -220,7 +220,8 @@ func (r *Reconciler) hasEnoughListed() bool {
 // in the round trip until the one after it.
 func (r *Reconciler) computeEntryLimit(p *partner) int {
 	limit := minEntryLimit
-	if !r.hasEnoughListed() {
+	isUnexpected := r.progress.isSynchronized && r.transfer.CountProven(p.link) == 0
+	if !r.hasEnoughListed() && !isUnexpected {
 		rate := min(r.getAccess().Downlink, p.link.GetRemoteAccess().Uplink)
 		affordable := rate.ComputeBytesIn(min(messageTime+p.link.MinRoundTrip()/2, maxListingTime)) / listedEntrySize
 		limit = min(max(affordable, minEntryLimit), MaxListedEntries)
@@ -376,7 +377,8 @@ func (r *Reconciler) applyAnswer(now time.Duration, p *partner) {
 		r.activeQuery = nil
 	}
 	c.unproductiveCount++
-	if r.addListed(now, p, c.addOpenRanges(q)) > 0 {
+	demotedCount := r.transfer.CountDemoted()
+	if unknownCount := r.addListed(now, p, c.addOpenRanges(q)); unknownCount > max(r.transfer.CountDemoted()-demotedCount, 0) {
 		c.unproductiveCount = 0
 	}
 	if q.answeredAt > q.overdueAt {
@@ -432,10 +434,10 @@ func checkAnswer(q *Query, answer *Answer) error {
 
 // addListed records the entries that this peer lacks, and returns the number of those that it did not know.
 func (r *Reconciler) addListed(now time.Duration, p *partner, entries []ListedEntry) (unknownCount int) {
-	isFew := r.transfer.CountOldHeaders()+len(entries) < maxRecentOrders
+	isFew := r.transfer.CountOldHeaders()-r.transfer.CountDemoted()+len(entries) < maxRecentOrders
 	recentFrom := r.orderSet.NewestIssuedAt() - maxRecentAge.Milliseconds()
 	for _, entry := range entries {
-		isRecent := r.progress.isSynchronized && isFew && entry.IssuedAt > recentFrom
+		isRecent := r.progress.wasSynchronized && isFew && entry.IssuedAt > recentFrom
 		if entry.IsPruned {
 			p.addUnavailable(entry.Listing)
 		} else if r.transfer.AddListing(now, p.link, entry.Listing, isRecent) {

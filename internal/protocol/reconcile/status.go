@@ -45,7 +45,7 @@ type Status struct {
 
 // progress tracks whether the peer is synchronized.
 type progress struct {
-	isSynchronized bool
+	isSynchronized, wasSynchronized bool
 	// isRecheckDue is set from a change of the chain or a seal until the comparisons that it causes have ended.
 	isRecheckDue bool
 	// completeUntil is the newest issue time when the peer last knew that it lacked nothing.
@@ -115,7 +115,7 @@ func (r *Reconciler) updateProgress(now time.Duration) {
 	case r.transfer.IsBehind(now): // No event reports that the last missing order has been refused.
 		r.wakeAt(now + confirmationDelay/2)
 	default:
-		state.isSynchronized, state.completeUntil = true, r.orderSet.NewestIssuedAt()
+		state.isSynchronized, state.wasSynchronized, state.completeUntil = true, true, r.orderSet.NewestIssuedAt()
 	}
 }
 

@@ -109,7 +109,7 @@ func (t *Transfer) handleAccepted(now time.Duration, write orderset.Write) {
 		t.stopSources(now, it)
 		t.removeItem(it)
 		t.exposeLiars(now, write.Order, body, write.Payload)
-		if len(t.missing.byPrefix) > 0 {
+		if len(t.missing.byPrefix) > 0 || t.hasQueuedOffers {
 			t.wakeAt(now)
 		}
 	}

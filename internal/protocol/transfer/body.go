@@ -10,6 +10,13 @@ import (
 	"marrowbasin.example/quorumcast/record"
 )
 
+// For disputeMemory after a false shard, a peer asks for proofs. If those do not fit its MTU, a source without
+// a good record counts as unprovenCostFactor times slower.
+const (
+	disputeMemory      = 24 * time.Hour
+	unprovenCostFactor = 16
+)
+
 // partialBody collects the pieces of one body.
 type partialBody struct {
 	layout
@@ -47,13 +54,13 @@ func newPartialBody(commitment *record.BodyCommitment, form Form) *partialBody {
 	return b
 }
 
-// selectForm returns the form whose pieces fit maxMessageSize. Proofs are needed only to forward a piece at once.
-func selectForm(commitment *record.BodyCommitment, maxMessageSize int, isForwarded bool) Form {
+// selectForm returns the form whose pieces fit maxMessageSize.
+func selectForm(commitment *record.BodyCommitment, maxMessageSize int, prefersProofs bool) Form {
 	spareSize := maxMessageSize - dataHeaderSize - wrapperAllowance - commitment.ShardLength()
 	switch {
 	case spareSize < 0:
 		return FormCompactShards
-	case isForwarded && spareSize >= commitment.ProofLength():
+	case prefersProofs && spareSize >= commitment.ProofLength():
 		return FormProvenShards
 	}
 	return FormShards
@@ -79,8 +86,8 @@ func (p *pass) startBody(it *item) outcome {
 	if n == nil {
 		return outcomeBlocked
 	}
-	isForwarded := it.isLive && p.forwardsBodies()
-	body := newPartialBody(commitment, selectForm(commitment, n.link.MaxUnfragmentedSize(), isForwarded))
+	prefersProofs := it.isLive && p.forwardsBodies() || p.now < p.disputedUntil
+	body := newPartialBody(commitment, selectForm(commitment, n.link.MaxUnfragmentedSize(), prefersProofs))
 	if body.form == FormProvenShards {
 		order := body.preference
 		p.config.Random.Shuffle(len(order), func(x, y int) { order[x], order[y] = order[y], order[x] })
@@ -158,7 +165,9 @@ func (t *Transfer) handlePiece(now time.Duration, n *neighbor, message []byte) e
 	if h == nil || h.pieceCredit == 0 || piece.Index >= body.totalCount || len(piece.Data) != body.pieceLength {
 		return nil
 	}
-	h.pieceCredit--
+	if !body.held.contains(piece.Index) {
+		h.pieceCredit--
+	}
 	r := it.findRequest(n, piece.Tag)
 	if r != nil && !r.indexes.contains(piece.Index) && body.held.contains(piece.Index) {
 		return nil // A repeated piece must not earn a score.
@@ -236,7 +245,8 @@ func (t *Transfer) completeBody(now time.Duration, it *item) {
 	t.acceptOrder(now, it, t.config.OrderSet.Intern(payload))
 }
 
-// disputeBody starts the body of it again with proofs, because its pieces do not match the payload's hash.
+// disputeBody follows a mismatch of the payload's hash. It starts again with proofs. If those need
+// fragments, it first tries replacing the pieces of the senders without a good record.
 func (t *Transfer) disputeBody(now time.Duration, it *item) {
 	t.wakeAt(now)
 	failed := it.body
@@ -245,13 +255,40 @@ func (t *Transfer) disputeBody(now time.Duration, it *item) {
 		return
 	}
 	t.removeRequests(it)
+	t.disputedUntil = now + disputeMemory
+	hasTrustedSource := slices.ContainsFunc(it.holders, func(h holder) bool { return h.neighbor.hasSentTruePieces })
+	if failed.form == FormCompactShards && len(failed.suspects) == 0 && hasTrustedSource && it.discardDoubtfulPieces() {
+		return
+	}
 	it.body = newPartialBody(it.order.Header().Body, FormProvenShards)
-	it.body.suspects, it.body.suspectForm = failed.unproven, failed.form
+	it.body.suspects, it.body.suspectForm = slices.Concat(failed.suspects, failed.unproven), failed.form
+}
+
+// discardDoubtfulPieces reports whether it has made any piece a suspect.
+func (it *item) discardDoubtfulPieces() bool {
+	body := it.body
+	body.suspectForm = body.form
+	body.unproven = slices.DeleteFunc(body.unproven, func(piece unprovenPiece) bool {
+		if piece.sender.hasSentTruePieces && piece.sender.link.IsOpen() {
+			return false
+		}
+		body.suspects, body.pieces[piece.index] = append(body.suspects, piece), nil
+		body.held.remove(piece.index)
+		body.heldCount--
+		return true
+	})
+	return body.getMissingCount() > 0
 }
 
 // exposeLiars compares the suspects of body with the true payload, and reports the senders of those that differ.
 func (t *Transfer) exposeLiars(now time.Duration, order *record.VerifiedOrder, body *partialBody, payload []byte) {
-	if body == nil || len(body.suspects) == 0 {
+	if body == nil {
+		return
+	}
+	for _, piece := range body.unproven {
+		piece.sender.hasSentTruePieces = piece.sender.hasSentTruePieces || body.getMissingCount() == 0
+	}
+	if len(body.suspects) == 0 {
 		return
 	}
 	shards, err := t.encodeShards(order.Header().Body, payload, body.suspectForm)
@@ -265,6 +302,7 @@ func (t *Transfer) exposeLiars(now time.Duration, order *record.VerifiedOrder, b
 			t.config.Observer.HandleMisbehavior(now, suspect.sender.link, fmt.Errorf("%w: order %s: %w: index %d",
 				wire.ErrMisbehavior, order.ID(), record.ErrInvalidPiece, suspect.index))
 		}
+		suspect.sender.hasSentTruePieces = !slices.Contains(liars, suspect.sender)
 	}
 }
 

@@ -1,7 +1,6 @@
 package transfer
 
 import (
-	"errors"
 	"iter"
 	"slices"
 	"sort"
@@ -9,15 +8,10 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
-	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/record"
 )
 
 const (
-	// maxOfferedCount limits the missing orders that the offers of one neighbor add. Reconciliation finds the others.
-	maxOfferedCount = 256
-	// offerBurstPeriods is the number of offer periods whose packets may come at once.
-	offerBurstPeriods = 3
 	// MaxListedCount limits the missing orders that listings add.
 	MaxListedCount = 16384
 	// A neighbor may have initialListingAllowance listed orders outstanding, plus listingAllowanceGrowth
@@ -38,7 +32,7 @@ const (
 	minSilentRoundTime = 750 * time.Millisecond
 	// withheldFailureCount failed requests to each neighbor that offered an order are reported to the Observer.
 	withheldFailureCount = 2
-	// assumedAge is the age of a new order that was found by other means than an offer.
+	// assumedAge is the most that a successor inherits of the age of an order that waits for it.
 	assumedAge = liveDeadline / 3
 )
 
@@ -61,99 +55,15 @@ func (t *Transfer) isHeld(prefix uint64) bool {
 	return isHeld
 }
 
-// AddOffer records that the remote peer of l holds a new order with the given ID prefix, as if it had offered it.
-func (t *Transfer) AddOffer(now time.Duration, l *link.Link, prefix uint64) {
-	n := t.byLink.Get(l)
-	if n == nil {
-		return
-	}
-	offer := Offer{Prefix: prefix}
-	if it := t.missing.byPrefix[prefix]; it != nil {
-		if h := it.findHolder(n); h != nil && h.claim != claimNone {
-			return
-		}
-		offer.Age = it.getAge(now)
-	}
-	t.addOffer(now, n, offer)
-}
-
-func (it *item) getAge(now time.Duration) time.Duration { return now - it.publishedAt }
-
-func (t *Transfer) handleOffer(now time.Duration, n *neighbor, body []byte) error {
-	offer, err := DecodeOffer(body)
-	if err == nil {
-		t.meterOffer(now, n)
-		t.addOffer(now, n, offer)
-	}
-	return err
-}
-
-// meterOffer counts the packets with offers as waste if n delivers nothing, and sends them far more often than
-// once in each offer period.
-func (t *Transfer) meterOffer(now time.Duration, n *neighbor) {
-	if now == n.offerArrivedAt {
-		return
-	}
-	period := ComputeOfferPeriod(t.getAccess().Downlink)
-	n.offerArrivedAt = now
-	if n.offerPackets.getDebt(now) < offerBurstPeriods*period {
-		n.offerPackets.charge(now, period/2)
-	} else {
-		n.link.ChargeWaste(envelopeOverhead)
-	}
-}
-
-// addOffer returns the item of the offered order, or nil if the order is held, refused or above the limit of n.
-func (t *Transfer) addOffer(now time.Duration, n *neighbor, offer Offer) *item {
-	it := t.missing.byPrefix[offer.Prefix]
-	isHeld := it == nil && t.isHeld(offer.Prefix)
-	if isHeld || it != nil && it.order != nil {
-		t.creditOffer(now, n, offer.Prefix, false)
-		t.cancelResponses(n, offer, it)
-	}
-	if it == nil {
-		if isHeld || n.holderCounts[claimOffer] >= maxOfferedCount || t.recent.isRefused(offer.Prefix) {
-			return nil
-		}
-		it = t.addItem(&item{prefix: offer.Prefix, publishedAt: now - MaxAge, readyAt: now + max(t.computePushWait()-offer.Age, 0)})
-	}
-	it.isNew = it.isNew || it.listing == nil || offer.Age < liveDeadline
-	if !t.config.IsResuming(now) {
-		t.applyAge(now, it, offer.Age+t.ranking.roundTrip/2)
-	}
-	h := it.findHolder(n)
-	isFirst := h == nil || h.claim == claimNone
-	h = it.addHolder(n, claimOffer)
-	switch {
-	case isFirst: // If it was asked before, it did not have the order then.
-		h.isPartial, h.failureCount, h.retryAt = offer.IsPartial, 0, now
-	case h.isPartial && !offer.IsPartial:
-		h.isPartial, h.failureCount, h.retryAt = false, 0, now
-		t.restartRequests(now, it, n)
-	}
-	t.wakeAt(it.readyAt)
-	return it
-}
-
-// applyAge makes it live if age allows, so that no neighbor can make an order wait as an old one.
-// An order that was published before this peer started is due only as catch-up.
-func (t *Transfer) applyAge(now time.Duration, it *item, age time.Duration) {
-	if it.isLive || age >= it.getAge(now) {
-		return
-	}
-	it.publishedAt = now - age
-	it.isLive = age < liveDeadline && it.publishedAt > t.startedAt-t.GetTimeout()/2
-	t.requeueItem(it)
-}
-
 // AddListing records that l has listed an order, and reports whether that order was unknown. If isRecent is set,
-// the order is fetched and passed on as a live one.
+// the order is passed on as a new one.
 func (t *Transfer) AddListing(now time.Duration, l *link.Link, listing Listing, isRecent bool) bool {
 	n, prefix := t.byLink.Get(l), listing.ID.Prefix()
 	if n == nil || t.config.OrderSet.Contains(listing.ID) || t.recent.isRefused(prefix) {
 		return false
 	}
 	it := t.missing.byPrefix[prefix]
+	isRecent = isRecent && !n.isDoubted
 	isUnknown := it == nil || it.listing == nil
 	if isUnknown && len(t.missing.listed) >= MaxListedCount {
 		return false
@@ -164,9 +74,11 @@ func (t *Transfer) AddListing(now time.Duration, l *link.Link, listing Listing, 
 	it.addHolder(n, claimListing).isPartial = false
 	if isUnknown || it.order == nil && listing.IssuedAt > it.listing.IssuedAt {
 		t.setListing(it, listing)
+	} else if it.rank > 0 && it.stage == stageOldHeader { // It may no longer be demoted.
+		t.requeueItem(it)
 	}
 	if isRecent {
-		t.applyAge(now, it, assumedAge)
+		t.applyAge(now, it, liveDeadline)
 	}
 	t.wakeAt(now)
 	return isUnknown
@@ -210,20 +122,24 @@ func (t *Transfer) GetListingAllowance(l *link.Link) int {
 		return 0
 	}
 	allowance := initialListingAllowance + listingAllowanceGrowth*min(n.provenCount, MaxListedCount)
-	if n.isDoubted {
+	if n.isDoubted || n.isDemoted && t.CountOldHeaders() > t.CountDemoted() {
 		allowance = doubtedListingAllowance
 	}
 	return max(min(allowance-n.holderCounts[claimListing], MaxListedCount-len(t.missing.listed)), 0)
 }
 
-// handleFailure applies a request for it that n has not answered at all.
-func (t *Transfer) handleFailure(now time.Duration, it *item, n *neighbor) {
+// handleFailure applies a request that has not been answered at all.
+func (t *Transfer) handleFailure(now time.Duration, r *request) {
+	it, n := r.item, r.source
 	it.failureCount++
-	if it.stage == stageLiveHeader && it.findHolder(n).failureCount == withheldFailureCount {
+	isWithheld := it.findHolder(n).failureCount == withheldFailureCount
+	if isWithheld && it.stage == stageLiveHeader {
 		t.reportWithheld(now, it)
 	}
-	if it.failureCount >= maxBodyFailures || it.order == nil && it.isExhausted() {
+	if it.failureCount >= maxBodyFailures || it.order == nil && it.isExhausted(now) {
 		t.dropItem(now, it)
+	} else if isWithheld {
+		t.chargeFalseOffer(now, r)
 	}
 	roundLimit := min(minSilentRounds+1+n.provenCount+n.refusedCount, maxSilentRounds)
 	isSilent := n.silentRoundCount >= roundLimit && n.awaitedSince < now-time.Duration(roundLimit)*minSilentRoundTime
@@ -233,16 +149,19 @@ func (t *Transfer) handleFailure(now time.Duration, it *item, n *neighbor) {
 }
 
 // isExhausted reports whether the envelope has been requested often enough, and of every neighbor that claims it.
-func (it *item) isExhausted() bool { return it.failureCount >= maxHeaderFailures && it.isWithheld() }
+func (it *item) isExhausted(now time.Duration) bool {
+	isLikelyReal := it.countClaims() > 1 && it.getAge(now) < MaxAge
+	return it.failureCount >= maxHeaderFailures && it.isWithheld(2*withheldFailureCount) && !isLikelyReal
+}
 
-func (it *item) isWithheld() bool {
+func (it *item) isWithheld(failureCount uint8) bool {
 	return !slices.ContainsFunc(it.holders, func(h holder) bool {
-		return h.claim != claimNone && h.failureCount < withheldFailureCount
+		return h.claim != claimNone && h.failureCount < failureCount
 	})
 }
 
 func (t *Transfer) reportWithheld(now time.Duration, it *item) {
-	if !it.isWithheld() {
+	if !it.isWithheld(withheldFailureCount) {
 		return
 	}
 	for _, h := range it.holders {
@@ -317,63 +236,11 @@ func (t *Transfer) withdrawClaim(now time.Duration, it *item, n *neighbor) {
 	}
 	it.removeHolder(n)
 	t.wakeAt(now)
-	if it.order != nil || it.hasClaim() {
+	if it.order != nil || it.countClaims() > 0 {
 		return
 	}
 	t.removeItem(it)
 	if it.listing != nil {
 		t.config.Observer.HandleListingDropped(now, n.link, *it.listing)
-	}
-}
-
-// HandleDeferred records that a message of l with order data has arrived, and waits for the headers of successors.
-// Those become as urgent as that order, whose envelope is not requested again for one attempt.
-func (t *Transfer) HandleDeferred(now time.Duration, l *link.Link, kind wire.Kind, body []byte, successors []uint64) {
-	n, it := t.byLink.Get(l), t.missing.byPrefix[wire.NewReader(body).Uint64()]
-	if n == nil || kind.Protocol() != wire.KindTransfer {
-		return
-	}
-	part, err := DecodeEnvelopePart(body)
-	isEnvelope := kind == KindEnvelope && err == nil
-	if isEnvelope {
-		it = t.addOffer(now, n, part.Offer)
-	}
-	if it == nil {
-		return
-	}
-	for _, prefix := range successors {
-		if successor := t.addOffer(now, n, Offer{Prefix: prefix, Age: MaxAge}); successor != nil {
-			t.promoteItem(now, successor, it)
-		}
-	}
-	if isEnvelope && it.isAwaited && part.LastIndex == 0 {
-		t.verifyAwaited(now, it, n, part.Data)
-	}
-	if isEnvelope && it.order == nil && it.postponed == nil && !it.wasDeferred && part.Index == part.LastIndex {
-		t.removeRequests(it)
-		it.wasDeferred, it.readyAt = true, now+2*t.GetAttemptTime()
-		t.wakeAt(it.readyAt)
-	}
-}
-
-// verifyAwaited makes the header of it known, so that older orders do not wait for its own successors too.
-func (t *Transfer) verifyAwaited(now time.Duration, it *item, n *neighbor, envelope []byte) {
-	it.isAwaited = false
-	if _, err := t.config.OrderSet.VerifyHeader(envelope); errors.Is(err, wire.ErrMisbehavior) {
-		t.config.Observer.HandleMisbehavior(now, n.link, err)
-	}
-}
-
-// promoteItem fetches the envelope of it before that of waiting.
-func (t *Transfer) promoteItem(now time.Duration, it, waiting *item) {
-	it.isAwaited = true
-	if !waiting.isLive {
-		return
-	}
-	publishedAt := waiting.publishedAt - 1
-	t.applyAge(now, it, min(now-publishedAt, assumedAge))
-	if it.stage == stageLiveHeader && publishedAt < it.publishedAt-it.promotion {
-		it.promotion = it.publishedAt - publishedAt
-		t.requeueItem(it)
 	}
 }

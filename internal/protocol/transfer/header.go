@@ -77,6 +77,9 @@ func (t *Transfer) handleEnvelopePart(now time.Duration, n *neighbor, message []
 		n.link.ChargeWaste(len(message))
 		return nil
 	}
+	if it == nil && part.LastIndex == 0 && !t.isHeld(part.Prefix) && !t.recent.isRefused(part.Prefix) {
+		t.addItem(&item{prefix: part.Prefix, publishedAt: now - MaxAge}) // It needs no allowance, since it is verified below.
+	}
 	if it = t.addOffer(now, n, part.Offer); it == nil || it.order != nil || it.postponed != nil {
 		if part.Tag == 0 {
 			t.creditPush(now, n, part.Prefix)
@@ -177,6 +180,7 @@ func (t *Transfer) acceptHeader(now time.Duration, it *item, order *record.Verif
 		t.recordArrival(now, it, d.sender, d.tag, 0)
 	}
 	t.recordHeader(now, it, header)
+	it.releaseAllowance()
 	t.removeRequests(it)
 	if header.Body != nil {
 		// Relays pass on even a late body piece by piece. For a leaf, one that is due sooner than it can arrive
@@ -187,7 +191,7 @@ func (t *Transfer) acceptHeader(now time.Duration, it *item, order *record.Verif
 	if it.isLive {
 		t.extendBacklog(it.publishedAt, header.PayloadSize)
 	}
-	it.order, it.parts, it.readyAt, it.failureCount = order, nil, now, 0
+	it.order, it.parts, it.readyAt, it.failureCount, it.wasDeferred = order, nil, now, 0, false
 	t.setListing(it, Listing{ID: order.ID(), IssuedAt: header.IssuedAt, PayloadSize: header.PayloadSize})
 	if it.isNew {
 		t.recordNewOrder(now, it, d)
@@ -204,6 +208,9 @@ func (t *Transfer) acceptHeader(now time.Duration, it *item, order *record.Verif
 
 // recordHeader settles what was uncertain while the order of it might not have existed.
 func (t *Transfer) recordHeader(now time.Duration, it *item, header *record.Header) {
+	if it.isCharged {
+		it.creator.falseOffers.charge(now, -falseOfferMemory)
+	}
 	for index := range it.holders {
 		h := &it.holders[index]
 		if h.claim == claimListing && it.listing.IssuedAt == header.IssuedAt {

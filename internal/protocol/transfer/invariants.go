@@ -13,9 +13,15 @@ import (
 func (t *Transfer) CheckInvariants() error {
 	items := t.missing.listItems()
 	problems := []error{t.checkMissingSet(items), t.server.cache.checkSize()}
-	holderCounts := make(map[*neighbor][claimCount]int)
+	holderCounts, createdCounts, awaitedBytes := make(map[*neighbor][claimCount]int), make(map[*neighbor]int), 0
 	for _, it := range items {
 		problems = append(problems, t.checkItem(it))
+		createdCounts[it.creator]++
+		for _, r := range it.requests {
+			if !r.isOverdue {
+				awaitedBytes += r.getOpenCount() * r.getPacketCredit()
+			}
+		}
 		for _, h := range it.holders {
 			counts := holderCounts[h.neighbor]
 			counts[h.claim]++
@@ -25,6 +31,12 @@ func (t *Transfer) CheckInvariants() error {
 	for _, n := range t.neighbors {
 		problems = append(problems, t.checkSource(n, holderCounts[n]))
 		delete(holderCounts, n)
+		if count := n.unverifiedCount; count != createdCounts[n] || count > maxOfferAllowance {
+			problems = append(problems, fmt.Errorf("unverifiedCount is %d, expected %d within the allowance", count, createdCounts[n]))
+		}
+	}
+	if awaitedBytes != t.window.awaitedBytes {
+		problems = append(problems, fmt.Errorf("the window awaits %d bytes, expected %d", t.window.awaitedBytes, awaitedBytes))
 	}
 	if len(holderCounts) > 0 {
 		problems = append(problems, fmt.Errorf("%d closed links are holders of missing orders", len(holderCounts)))
@@ -62,7 +74,7 @@ func (t *Transfer) checkItem(it *item) error {
 	switch {
 	case t.missing.byPrefix[it.prefix] != it, it.stage != it.computeStage():
 		return fmt.Errorf("item %016x is not indexed, or is in stage %d instead of %d", it.prefix, it.stage, it.computeStage())
-	case it.order == nil && !it.hasClaim():
+	case it.order == nil && it.countClaims() == 0:
 		return fmt.Errorf("item %016x is neither verified nor claimed", it.prefix)
 	case it.order != nil && t.config.OrderSet.Contains(it.order.ID()):
 		return fmt.Errorf("order %s is both held and missing", it.order.ID())

@@ -33,6 +33,10 @@ const (
 	quotaFactor     = 1.6
 	quotaSlackBytes = 256 << 10
 	quotaPeriod     = time.Hour
+	// It may also cause disk reads of one quota in each readPeriod, plus readFactor times what it is sent. That is
+	// enough to read a whole order for each envelope or piece of a typical catch-up.
+	readPeriod = 5 * time.Minute
+	readFactor = 64
 	// maxFormerClients limits the identities whose usage outlasts their link. Beyond it, the least usage is forgotten.
 	maxFormerClients = 256
 	// minSavedUsageBytes is above the cost of repairing a few lost orders, which is not worth remembering.
@@ -68,6 +72,7 @@ type usage struct {
 	serial      uint32
 	servedBytes float64
 	updatedAt   time.Duration
+	reads       timeBudget
 }
 
 func (u *usage) getServedBytes(now time.Duration, quota float64) float64 {
@@ -110,7 +115,7 @@ func (s *server) admitClient(now time.Duration, l *link.Link) client {
 }
 
 func (s *server) dismissClient(now time.Duration, n *neighbor, quota float64) {
-	if n.usage.getServedBytes(now, quota) < minSavedUsageBytes {
+	if n.usage.getServedBytes(now, quota) < minSavedUsageBytes && n.usage.reads.getDebt(now) < readPeriod/4 {
 		return
 	}
 	s.formerClients = append(s.formerClients, n.usage)
@@ -143,6 +148,20 @@ func (t *Transfer) admitJob(now time.Duration, j *job, issuedAt int64) bool {
 		(issuedAt > t.config.OrderSet.NewestIssuedAt()-maxLiveSpan.Milliseconds() || t.recent.isFresh(now, j.Prefix))
 	j.priority = getPriority(j.Form, isLive)
 	return t.hasRoom(now, j)
+}
+
+// admitRead charges the client of j for a disk read of size bytes, unless that exceeds a limit.
+func (t *Transfer) admitRead(now time.Duration, j *job, size int) bool {
+	reads := &j.neighbor.usage.reads
+	if reads.getDebt(now) >= readPeriod || j.priority == link.PriorityCatchUp && t.server.readBytes >= maxReadBytes {
+		return false
+	}
+	reads.charge(now, t.computeReadCost(size))
+	return true
+}
+
+func (t *Transfer) computeReadCost(size int) time.Duration {
+	return time.Duration(float64(readPeriod) * float64(size) / t.computeQuota())
 }
 
 // isRationed exempts the new orders that this peer has offered to the client of j.
@@ -181,6 +200,7 @@ func (t *Transfer) refundExpired(n *neighbor) {
 
 func (t *Transfer) chargeJob(now time.Duration, j *job, size int) {
 	n := j.neighbor
+	n.usage.reads.charge(now, -t.computeReadCost(readFactor*size))
 	if t.isRationed(now, j) {
 		t.server.rationBudget.Charge(now, float64(size))
 	}

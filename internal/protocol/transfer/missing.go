@@ -42,6 +42,7 @@ type item struct {
 	isDisputed  bool // unproven data for it was false, so only provable forms are requested
 	isAmbiguous bool // a held order has the same prefix
 	isAwaited   bool // data of an older order waits for its header
+	isCharged   bool // it counts as a false offer of its creator
 	wasDeferred bool // its envelope has once waited for a successor
 	publishedAt time.Duration
 	// promotion is by how much its envelope ranks earlier, because an older order waits for it.
@@ -51,6 +52,8 @@ type item struct {
 	// failureCount counts the requests that have failed since the last progress.
 	failureCount int
 
+	// creator is the neighbor whose offer added it, until its envelope is verified.
+	creator  *neighbor
 	listing  *Listing
 	holders  []holder
 	requests []*request
@@ -119,8 +122,13 @@ func (it *item) removeHolder(n *neighbor) {
 	}
 }
 
-func (it *item) hasClaim() bool {
-	return slices.ContainsFunc(it.holders, func(h holder) bool { return h.claim != claimNone })
+func (it *item) countClaims() (count int) {
+	for _, h := range it.holders {
+		if h.claim != claimNone {
+			count++
+		}
+	}
+	return count
 }
 
 // isDemoted reports whether only doubted or demoted neighbors claim it.
@@ -225,6 +233,7 @@ func (t *Transfer) removeItem(it *item) {
 	s := &t.missing
 	t.removeRequests(it)
 	t.discardBody(it)
+	it.releaseAllowance()
 	for _, h := range it.holders {
 		h.neighbor.holderCounts[h.claim]--
 	}

@@ -142,7 +142,7 @@ func (t *Transfer) computeTypicalRoundTrip() time.Duration {
 	roundTrips := make([]time.Duration, 0, 2*maxCandidateCount)
 	for _, n := range t.neighbors {
 		if n.link.IsInitiator() == hasChosen {
-			roundTrips = append(roundTrips, n.link.MinRoundTrip())
+			roundTrips = append(roundTrips, max(n.link.MinRoundTrip(), n.link.RoundTrip()/4)) // A busy host delays all packets.
 		}
 	}
 	if len(roundTrips) == 0 {

@@ -50,6 +50,8 @@ type request struct {
 	lifetime time.Duration
 	// expectedAt is when the first packet arrives in the median.
 	expectedAt time.Duration
+	// lateness is the share of the time from expectedAt to the timeout that its first packet took.
+	lateness float64
 }
 
 func (r *request) getOpenCount() int { return r.count - r.settledCount }
@@ -99,7 +101,8 @@ func (t *Transfer) startRequest(now time.Duration, r *request) {
 	t.window.awaitedBytes += r.getOpenCount() * r.getPacketCredit()
 	n.awaitedBytes += r.getOpenCount() * r.packetSize
 	queueTime := t.getAccess().Downlink.ComputeTransmitTime(r.getOpenCount() * r.packetSize)
-	if r.getPriority() == link.PriorityCatchUp { // The source paces to this downlink, so r waits behind the earlier ones.
+	// The source paces to this downlink, so r waits behind the earlier ones. A relay would rather ask elsewhere for a body.
+	if r.getPriority() != link.PriorityBody || !t.getAccess().IsRelay {
 		queueTime = t.getAccess().Downlink.ComputeTransmitTime(n.awaitedBytes)
 	}
 	uplinkTime := n.link.GetRemoteAccess().Uplink.ComputeTransmitTime(n.countOpenBytes())
@@ -138,7 +141,7 @@ func (t *Transfer) sendRequests() {
 		for unsent := n.requests[len(n.requests)-n.unsentCount:]; len(unsent) > 0; {
 			message := buildRequest(unsent, n.link.MaxUnfragmentedSize())
 			message.Lifetime = max(message.Lifetime-n.link.MinRoundTrip(), t.ranking.getResponseTime())
-			sent := link.Message{Kind: KindRequest, Body: message.Encode(), Unacknowledged: true}
+			sent := link.Message{Kind: KindRequest, Body: message.Encode(), Unacknowledged: true, ExpiresAt: unsent[0].closeAt}
 			// During a long catch-up, other requests fill the time that a lost one takes.
 			if message.Items[0].IsLive || len(t.missing.listed) < maxSourceRequests {
 				sent.Copies = n.link.ComputeCopies(len(sent.Body))
@@ -249,6 +252,7 @@ func (t *Transfer) recordResponseTime(now time.Duration, n *neighbor, r *request
 	case r != nil && (r.isCutThrough || r.isDistant):
 	case r != nil && !r.isOverdue:
 		if r.arrivedCount == 0 {
+			r.lateness = min(max((now-r.expectedAt).Seconds()/(t.GetTimeout()-t.ranking.getResponseTime()).Seconds(), 0), 1)
 			t.ranking.addResponseSample(now > r.expectedAt)
 		}
 	case tag != n.lateTag && n.getScore(now) >= credibleShare*t.ranking.bestScore:
@@ -281,7 +285,7 @@ func (t *Transfer) judgeRequest(now time.Duration, r *request) {
 	switch {
 	case r.isJudged, r.isCutThrough && r.getOpenCount() > 0:
 	case r.arrivedCount > 0:
-		n.addSample(now, float64(r.arrivedCount)/float64(r.count))
+		n.addSample(now, (1-latenessPenalty*r.lateness)*float64(r.arrivedCount)/float64(r.count))
 		t.ranking.addDeliverySamples(r.arrivedCount, min(r.settledCount+1, r.count)) // A longer tail is late, not lost.
 	case r.isPresumed && r.item.order == nil: // The order may not exist; see recordHeader.
 	default:
@@ -370,5 +374,5 @@ func (t *Transfer) closeRequest(now time.Duration, r *request) {
 	if excess := int(h.failureCount) - freeRetryCount; excess > 0 {
 		h.retryAt = now + min(t.GetTimeout()<<min(excess-1, 16), maxRetryDelay)
 	}
-	t.handleFailure(now, r.item, r.source)
+	t.handleFailure(now, r)
 }

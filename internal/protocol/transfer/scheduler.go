@@ -3,6 +3,7 @@ package transfer
 import (
 	"math"
 	"slices"
+	"sort"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
@@ -15,11 +16,15 @@ const (
 	headerCreditFactor = 2
 	// headerDeadline is the age by which a live envelope should have arrived. It leaves room for a short body.
 	headerDeadline = 2 * liveDeadline / 3
+	// maxOldestFirstCount live headers are requested oldest first, and more newest first.
+	maxOldestFirstCount = 6
 	// Catch-up may use processorShare of one core for signatures, in bursts of verificationBurst.
 	processorShare    = 0.92
-	verificationBurst = 100 * time.Millisecond
+	verificationBurst = 300 * time.Millisecond
 	// maxOldHeaderCount limits the verified headers of catch-up that wait for their bodies.
 	maxOldHeaderCount = 2048
+	// maxRecentHeaderCount old headers may go ahead of live bodies.
+	maxRecentHeaderCount = 64
 	// maxPartialBytes limits the incomplete bodies of catch-up. Live bodies may take as much again.
 	maxPartialBytes = 4 << 20
 	// maxBlockedCount bounds the search past items that no source can be asked for.
@@ -65,6 +70,7 @@ type pass struct {
 // schedule derives all requests from the missing set. Every live header gets one source before any gets a second.
 func (t *Transfer) schedule(now time.Duration) {
 	t.retryPostponed(now)
+	t.admitQueuedOffers(now)
 	t.scheduleAt = wire.Never
 	for _, it := range t.missing.queues[stageWaiting] {
 		t.wakeAt(it.readyAt)
@@ -84,6 +90,7 @@ func (t *Transfer) schedule(now time.Duration) {
 	}
 	p.queueLimit, p.isUrgent = target, false
 	if isBulkDue {
+		p.serveRecentHeaders()
 		p.serveQueue(stageLiveBody, p.requestBody)
 		p.serveQueue(stageLiveBody, p.hedgeBody)
 		p.serveCatchUp()
@@ -119,8 +126,12 @@ const (
 )
 
 func (p *pass) serveQueue(s stage, serve func(*item) outcome) {
-	blockedCount := 0
-	for _, it := range p.missing.queues[s] {
+	blockedCount, items := 0, slices.All(p.missing.queues[s])
+	// A long queue follows an outage. Only its newest orders are due, and the others may wait for them as successors.
+	if s == stageLiveHeader && len(p.missing.queues[s]) > maxOldestFirstCount {
+		items = slices.Backward(p.missing.queues[s])
+	}
+	for _, it := range items {
 		if !p.hasCredit() || s != stageLiveHeader && blockedCount >= maxBlockedCount {
 			return
 		}
@@ -131,6 +142,18 @@ func (p *pass) serveQueue(s stage, serve func(*item) outcome) {
 			blockedCount++
 			p.wakeAt(p.now + pollInterval)
 		case outcomeCovered:
+		}
+	}
+}
+
+// serveRecentHeaders keeps a long backlog of live bodies from starving orders that were discovered late.
+// A larger number results from a long outage, and is due only as catch-up.
+func (p *pass) serveRecentHeaders() {
+	queue, recentRank := p.missing.queues[stageOldHeader], maxLiveSpan.Milliseconds()-p.config.OrderSet.NewestIssuedAt()
+	count := sort.Search(len(queue), func(index int) bool { return queue[index].rank > recentRank })
+	for _, it := range queue[:count] {
+		if count > maxRecentHeaderCount || !p.hasCredit() || p.requestOldHeader(it) == outcomeStop {
+			return
 		}
 	}
 }
@@ -202,7 +225,10 @@ func (p *pass) requestHeader(it *item) outcome {
 // computeReadyAt prolongs the wait for the push of it while other pushes follow each other, since it may be next.
 func (t *Transfer) computeReadyAt(it *item) time.Duration {
 	nextPushAt := t.window.pushedAt + t.getAccess().Downlink.ComputeTransmitTime(typicalEnvelopeSize*3/2)
-	return max(it.readyAt, min(nextPushAt, it.readyAt+t.GetAttemptTime()))
+	if nextPushAt <= it.readyAt {
+		return it.readyAt
+	}
+	return min(nextPushAt, it.readyAt+t.GetAttemptTime())
 }
 
 // hedgeHeader asks further sources until the envelope of it is as likely to arrive as its deadline requires.
@@ -237,7 +263,8 @@ func (p *pass) addHeaderRequest(it *item) bool {
 	isClaimTested := it.failureCount+len(it.requests) > 0 || slices.ContainsFunc(it.holders, func(h holder) bool {
 		return h.claim == claimListing && h.neighbor.provenCount > 0
 	})
-	mayPresume := isCredible && isClaimTested && it.failureCount < maxHeaderFailures
+	isSuspect := it.creator != nil && len(it.creator.queuedOffers) > 0 || it.failureCount >= maxHeaderFailures
+	mayPresume := isCredible && isClaimTested && (!isSuspect || it.isLive && it.countClaims() > 1)
 	c := p.selectSource(p.now, it, selection{mayPresume: mayPresume, mayUsePartial: true, isSpeculative: !isCredible})
 	n := c.neighbor
 	if n == nil || c.probability < minHedgeProbability && it.computeMissRate() < 1-p.ranking.deliveryRate/2 {
@@ -321,6 +348,10 @@ func (p *pass) hedgeBody(it *item) outcome {
 
 // requestPieces keeps margin more pieces expected than the body of it lacks.
 func (p *pass) requestPieces(it *item, margin float64) outcome {
+	if p.now < it.readyAt {
+		p.wakeAt(it.readyAt)
+		return outcomeCovered
+	}
 	missingCount := float64(it.body.getMissingCount())
 	if it.isLive && it.computeDemand().expectedCount >= missingCount+2*margin/3-0.5 {
 		return outcomeCovered

@@ -81,7 +81,7 @@ func (t *Transfer) startJob(now time.Duration, j *job) bool {
 	if !isHeld || len(n.jobs) >= maxClientJobs || !t.admitJob(now, j, entry.IssuedAt) {
 		return false
 	}
-	if j.priority == link.PriorityCatchUp && t.server.readBytes >= maxReadBytes {
+	if t.server.cache.use(now, id) == nil && !t.admitRead(now, j, readSize) {
 		return false
 	}
 	n.jobs = append(n.jobs, j)

@@ -17,6 +17,8 @@ const (
 	minScore          = 0.01
 	// scoreGain is the weight of one request or push in a score.
 	scoreGain = 0.3
+	// latenessPenalty is what a response just before its timeout loses of its sample, so that stalling keeps no rank.
+	latenessPenalty = 0.45
 	// A neighbor's claims are credible while its score is above credibleShare of the best one.
 	credibleShare = 0.3
 	// initialOfferRate counts as one sample in getOfferRate.
@@ -48,10 +50,16 @@ type source struct {
 	holderCounts   [claimCount]int
 	// Of the orders that it listed, provenCount proved real, and refusedCount were refused without a signature check.
 	provenCount, refusedCount int
+	// unverifiedCount counts the items whose creator it is.
+	unverifiedCount int
+	falseOffers     timeBudget
+	queuedOffers    []queuedOffer
 	// isDoubted is set from the withdrawal of its listings until one proves real.
 	isDoubted bool
 	// isDemoted is set once refusedCount has exceeded provenCount.
 	isDemoted bool
+	// hasSentTruePieces is set once its unproven pieces have been part of a body that matched its hash.
+	hasSentTruePieces bool
 
 	requests     []*request // in the order of their tags
 	unsentCount  int        // the last of requests
@@ -130,7 +138,9 @@ func (t *Transfer) isCredible(now time.Duration, it *item) bool {
 	}
 	for _, h := range it.holders {
 		isProvenLister := h.claim == claimListing && h.neighbor.provenCount > 0
-		if isProvenLister || h.claim != claimNone && h.neighbor.getScore(now) >= credibleShare*t.ranking.bestScore {
+		isRefuted := h.claim == claimListing && h.neighbor.isDoubted || h.neighbor.hasFalseOffers(now)
+		isTrusted := !isRefuted && h.neighbor.getScore(now) >= credibleShare*t.ranking.bestScore
+		if isProvenLister || h.claim != claimNone && isTrusted {
 			return true
 		}
 	}
@@ -201,6 +211,9 @@ func (t *Transfer) evaluateSource(now time.Duration, it *item, h *holder) choice
 	c.cost = t.estimateCost(n, n.awaitedBytes, probability)
 	if c.isPartial {
 		c.cost *= partialCostFactor
+	}
+	if it.body != nil && it.body.form != FormProvenShards && now < t.disputedUntil && !n.hasSentTruePieces {
+		c.cost *= unprovenCostFactor
 	}
 	return c
 }

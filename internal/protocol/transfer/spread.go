@@ -185,7 +185,7 @@ func (t *Transfer) buildOffer(now time.Duration, prefix uint64) Offer {
 // offerRecentOrders tells a new neighbor of the orders that are still due. Reconciliation would take them for
 // orders in flight, and wait for offers that nobody is going to make.
 func (t *Transfer) offerRecentOrders(now time.Duration, n *neighbor) {
-	for _, order := range slices.Backward(t.recent.orders) {
+	for _, order := range t.recent.orders {
 		isReceiver := order.isForwarded || !n.link.GetRemoteAccess().IsRelay
 		if isReceiver && now-order.publishedAt < liveDeadline && t.HasHeader(order.prefix) {
 			n.queueOffer(t.buildOffer(now, order.prefix), 0)

@@ -79,7 +79,11 @@ type Transfer struct {
 	// unsentSources have requests that the current pass of the scheduler has yet to send.
 	unsentSources []*neighbor
 	pushBudget    timeBudget
+	// hasQueuedOffers is set if any neighbor may have them.
+	hasQueuedOffers bool
 
+	// disputedUntil is disputeMemory after the last body that did not match its hash.
+	disputedUntil                   time.Duration
 	startedAt, scheduleAt, expireAt time.Duration
 }
 
@@ -93,7 +97,7 @@ func New(now time.Duration, config Config) *Transfer {
 	}
 	t := &Transfer{
 		config: config, ranking: newRanking(), window: window{updatedAt: now}, server: newServer(config.PublicKeyCost),
-		startedAt: now, scheduleAt: wire.Never, expireAt: wire.Never,
+		startedAt: now, disputedUntil: now, scheduleAt: wire.Never, expireAt: wire.Never,
 	}
 	config.OrderSet.Subscribe(t.handleAccepted)
 	return t

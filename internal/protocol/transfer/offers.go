@@ -1,0 +1,196 @@
+package transfer
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+)
+
+const (
+	// The offers of one neighbor may add as many unverified orders to the missing set as the downlink carries
+	// in offerAllowanceTime, within these bounds.
+	offerAllowanceTime = time.Second
+	minOfferAllowance  = 4
+	maxOfferAllowance  = 32
+	// maxQueuedOfferCount further offers wait for that allowance. Reconciliation finds the orders of the others.
+	maxQueuedOfferCount = 64
+	// An offer is false if its sender withholds the order, and nobody else has made it. Each one counts for
+	// falseOfferMemory, and a neighbor with more than one may add a single order.
+	falseOfferMemory = 2 * time.Minute
+	// offerBurstPeriods is the number of offer periods whose packets may come at once.
+	offerBurstPeriods = 3
+	// ageTolerance is by how much a retransmission usually understates an age.
+	ageTolerance = 8 * time.Second
+)
+
+// queuedOffer waits for the allowance of its sender.
+type queuedOffer struct {
+	Offer
+	receivedAt time.Duration
+}
+
+func (s *source) hasFalseOffers(now time.Duration) bool {
+	return s.falseOffers.getDebt(now) > falseOfferMemory
+}
+
+func (t *Transfer) hasOfferAllowance(now time.Duration, n *neighbor) bool {
+	if n.hasFalseOffers(now) {
+		return n.unverifiedCount == 0
+	}
+	allowance := t.getAccess().Downlink.ComputeBytesIn(offerAllowanceTime) / typicalEnvelopeSize
+	return n.unverifiedCount < min(max(allowance, minOfferAllowance), maxOfferAllowance)
+}
+
+// admitQueuedOffers applies the offers for which verified or dropped orders have freed the allowance.
+func (t *Transfer) admitQueuedOffers(now time.Duration) {
+	if !t.hasQueuedOffers {
+		return
+	}
+	t.hasQueuedOffers = false
+	for _, n := range t.neighbors {
+		for len(n.queuedOffers) > 0 && t.hasOfferAllowance(now, n) {
+			queued := slices.MaxFunc(n.queuedOffers, func(x, y queuedOffer) int {
+				return cmp.Compare(x.receivedAt-x.Age, y.receivedAt-y.Age)
+			})
+			n.queuedOffers = slices.DeleteFunc(n.queuedOffers, func(other queuedOffer) bool { return other == queued })
+			queued.Age += now - queued.receivedAt
+			t.addOffer(now, n, queued.Offer)
+		}
+		if len(n.queuedOffers) == 0 {
+			n.queuedOffers = nil
+		} else {
+			t.hasQueuedOffers = true
+		}
+	}
+}
+
+// releaseAllowance follows the verification or the removal of it.
+func (it *item) releaseAllowance() {
+	if it.creator != nil {
+		it.creator.unverifiedCount--
+		it.creator = nil
+	}
+}
+
+// chargeFalseOffer follows the failure of r. It does not count while the link, or this peer's own, may be down.
+func (t *Transfer) chargeFalseOffer(now time.Duration, r *request) {
+	it, n := r.item, r.source
+	if it.creator != n || it.countClaims() > 1 || n.link.LastHeard() < r.sentAt {
+		return
+	}
+	if n.falseOffers.getDebt(now) < 2*falseOfferMemory {
+		n.falseOffers.charge(now, falseOfferMemory)
+		it.isCharged = true
+	}
+}
+
+// AddOffer records that the remote peer of l holds a new order with the given ID prefix, as if it had offered it.
+func (t *Transfer) AddOffer(now time.Duration, l *link.Link, prefix uint64) {
+	n := t.byLink.Get(l)
+	if n == nil {
+		return
+	}
+	offer := Offer{Prefix: prefix, Age: liveDeadline}
+	if it := t.missing.byPrefix[prefix]; it != nil {
+		if h := it.findHolder(n); h != nil && h.claim != claimNone {
+			return
+		}
+		offer.Age = it.getAge(now)
+	}
+	t.addOffer(now, n, offer)
+}
+
+func (it *item) getAge(now time.Duration) time.Duration { return now - it.publishedAt }
+
+func (t *Transfer) handleOffer(now time.Duration, n *neighbor, body []byte) error {
+	offer, err := DecodeOffer(body)
+	if err == nil {
+		t.meterOffer(now, n)
+		t.addOffer(now, n, offer)
+	}
+	return err
+}
+
+// meterOffer counts the packets with offers as waste if n delivers nothing, and sends them far more often than
+// once in each offer period.
+func (t *Transfer) meterOffer(now time.Duration, n *neighbor) {
+	if now == n.offerArrivedAt {
+		return
+	}
+	period := ComputeOfferPeriod(t.getAccess().Downlink)
+	n.offerArrivedAt = now
+	if n.offerPackets.getDebt(now) < offerBurstPeriods*period {
+		n.offerPackets.charge(now, period/2)
+	} else {
+		n.link.ChargeWaste(envelopeOverhead)
+	}
+}
+
+// addOffer returns the item of the offered order, or nil if the order is held, refused or above the limit of n.
+func (t *Transfer) addOffer(now time.Duration, n *neighbor, offer Offer) *item {
+	it := t.missing.byPrefix[offer.Prefix]
+	isHeld := it == nil && t.isHeld(offer.Prefix)
+	if isHeld || it != nil && it.order != nil {
+		t.creditOffer(now, n, offer.Prefix, false)
+		t.cancelResponses(n, offer, it)
+	}
+	if it == nil && !isHeld && !t.recent.isRefused(offer.Prefix) {
+		it = t.addOfferedItem(now, n, offer)
+	}
+	if it == nil {
+		return nil
+	}
+	it.isNew = it.isNew || it.listing == nil || offer.Age < liveDeadline
+	if !t.config.IsResuming(now) {
+		t.applyAge(now, it, offer.Age+t.ranking.roundTrip/2)
+	}
+	h := it.findHolder(n)
+	isFirst := h == nil || h.claim == claimNone
+	h = it.addHolder(n, claimOffer)
+	switch {
+	case isFirst: // If it was asked before, it did not have the order then.
+		h.isPartial, h.failureCount, h.retryAt = offer.IsPartial, 0, now
+	case h.isPartial && !offer.IsPartial:
+		h.isPartial, h.failureCount, h.retryAt = false, 0, now
+		t.restartRequests(now, it, n)
+	}
+	t.wakeAt(it.readyAt)
+	return it
+}
+
+// addOfferedItem returns nil if offer exceeds the allowance of n.
+func (t *Transfer) addOfferedItem(now time.Duration, n *neighbor, offer Offer) *item {
+	if !t.hasOfferAllowance(now, n) {
+		isQueued := slices.ContainsFunc(n.queuedOffers, func(queued queuedOffer) bool { return queued.Prefix == offer.Prefix })
+		if len(n.queuedOffers) == maxQueuedOfferCount {
+			n.chargeExcessOffer(now)
+		} else if !isQueued {
+			n.queuedOffers = append(n.queuedOffers, queuedOffer{offer, now})
+			t.hasQueuedOffers = true
+		}
+		return nil
+	}
+	n.unverifiedCount++
+	readyAt := now + max(t.computePushWait()-offer.Age, 0)
+	return t.addItem(&item{prefix: offer.Prefix, creator: n, publishedAt: now - MaxAge, readyAt: readyAt})
+}
+
+// chargeExcessOffer lets a slow or metered peer close the link of a neighbor that keeps inventing orders.
+func (n *neighbor) chargeExcessOffer(now time.Duration) {
+	if n.hasFalseOffers(now) {
+		n.link.ChargeWaste(0)
+	}
+}
+
+// applyAge makes it live if age allows, so that no neighbor can make an order wait as an old one.
+// An order that was published before this peer started is due only as catch-up.
+func (t *Transfer) applyAge(now time.Duration, it *item, age time.Duration) {
+	if age >= it.getAge(now) || it.isLive && (it.order != nil || age >= it.getAge(now)-ageTolerance) {
+		return
+	}
+	it.publishedAt = now - age
+	it.isLive = it.isLive || age < liveDeadline && it.publishedAt > t.startedAt-t.GetTimeout()/2
+	t.requeueItem(it)
+}

@@ -138,6 +138,25 @@ func TestLeavesAmongDroppersSpendUnderTwoKilobytes(t *testing.T) {
 	}
 }
 
+// The queued messages stand for the responses to a neighbor that keeps requesting old orders.
+func TestLeafWithAFullUplinkIsConfirmed(t *testing.T) {
+	const unknownKind wire.Kind = 0xf0
+	f := newTestFleet(t, 1)
+	operator := f.addOperator(wiredClass)
+	leaf := f.addPeer(uhfClass, f.addPeers(3, wiredClass, operator)...)
+	f.settle()
+	order, isFilled := f.broadcastOrder(), false
+	leaf.filterIncoming = func(l *link.Link, kind wire.Kind, _ []byte) bool {
+		for kind == survey.KindPoll && l.Send(link.Message{Kind: unknownKind, Priority: link.PriorityCatchUp, Body: make([]byte, 400)}) {
+			isFilled = true
+		}
+		return true
+	}
+	if requireStored(t, f.runSurvey(operator, order), leaf); !isFilled {
+		t.Error("no message was queued at the leaf")
+	}
+}
+
 func TestSurveyReachesFleetsOfSlowLeaves(t *testing.T) {
 	f := newTestFleet(t, 1)
 	operator := f.addOperator(uhfClass)

@@ -20,6 +20,8 @@ const (
 	secondaryPollTime   = 16 * time.Second
 	secondaryPollWindow = 24 * time.Second
 	retryInterval       = 18 * time.Second
+	// A poll that has been queued for pollLifetime is discarded unless it is urgent, since a newer round may show the receipt.
+	pollLifetime = minRoundInterval
 	// From urgentTime, polls are urgent. They repeat after a round trip plus about urgentRetryInterval, and after
 	// DefaultDuration about lateRetryInterval. That is for a station with one honest neighbor.
 	urgentTime          = 43 * time.Second
@@ -109,7 +111,11 @@ func (s *Surveyor) pollNeighbors(now time.Duration, current *session) {
 			continue
 		}
 		state.pollAt = s.drawRetryTime(now, current, l)
-		s.sendMessage(l, link.Message{Kind: KindPoll, Body: current.startPoll(now, l, len(current.orders.prefixes) == 1), Unacknowledged: true})
+		message := link.Message{Kind: KindPoll, Body: current.startPoll(now, l, len(current.orders.prefixes) == 1), Unacknowledged: true}
+		if now-current.startedAt < urgentTime {
+			message.ExpiresAt = now + pollLifetime
+		}
+		s.sendMessage(l, message)
 	}
 }
 

@@ -49,3 +49,8 @@ These are real processes, but those stations did not answer.
 
 It keeps no error or selection of its own besides the ID that the page asks for. A view shows counts only from a survey that contains every selected order,
 so an old all-clear cannot stand beside a new order, and an error ends with its cause. A request for a survey is queued instead of refused.
+
+## Real processes
+
+On 200 real processes on one machine, `coverage --wait` for 50 orders takes 0.5 to 0.8 s (`go test ./test/process -run '^$' -bench CoverageOfABatch -benchtime 5x`).
+With 160 of them enrolled as metered it takes 1.3 to 2.3 s, and with `--simulated-loss 20` as well, 1.6 to 4.3 s.

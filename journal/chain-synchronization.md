@@ -75,3 +75,13 @@ and the rule for simultaneous dials applies only to two links with the same key.
 A pin announced the new head before it closed the links. A neighbor that processed the head but not the close replayed the offers
 that it had deferred. The seal refuses most of those without a ban, but one that copied a sealed header failed its signature
 check and banned the repaired peer. The links now close first.
+
+## Cost of the final design
+
+| What | Figure | Command |
+|---|---|---|
+| rotation of 5 administrators that seals 9,000 orders | 1,522 bytes | `quorumcast-lab simulate scenarios/missed-rotations.json --trace PEER` |
+| 1,000 generations behind, 4G at 20% loss (simulated) | 9.7 s, 737 kB received for a chain of 705 kB, one write, 6 signature checks and 2.3 kB of heap for each generation | `go test ./internal/protocol/chain -run ManyGenerations -v` |
+| retirement of 60,000 certificates, 4G at 20% loss (simulated) | a rotation of 12.7 kB, and 1.9 MB of pages over two hops in 38 s | `go test ./internal/protocol/chain -run WholeFleet -v` |
+| adoption of 9,000 orders, 20% loss (simulated) | 290 kB: 5 s on 4G, 2 minutes at 25 kbit/s | `go test ./internal/protocol/chain -run MonthOfOrders -v` |
+| report at the control room after a partition heals, 20% loss (simulated, 5 seeds) | up to 22 s from a holder on 4G, 33 s from one at 9.6 kbit/s | `go test ./internal/protocol/peer -run AnotherPartition -v` |

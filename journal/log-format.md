@@ -52,3 +52,20 @@ strings in 9,000 orders, and worse if every subject differs. A bounded map of sh
 A `map[OrderID]uint32` would store each ID twice, so the ID lookup is an open-addressing table of sequence numbers.
 
 Not done: dropping the metadata of long-pruned orders from memory. It grows by 12 MB a year at 300 orders a day.
+
+## Cost of the final store
+
+Real files on a virtual disk with a warm page cache, AMD EPYC, shared with other jobs:
+`go test ./internal/node/store -run NONE -bench .`
+
+| operation | time |
+|---|---|
+| open with 90,000 orders, 190 MB | 0.07 s |
+| append of 256 B, one sync | 0.29 ms |
+| append of 64 KiB, one sync | 0.65 ms |
+| append of 32 orders of 64 KiB, one sync | 4.9 ms |
+| read of 256 B | 11 µs |
+
+The crash tests stop, fail or cut power at each of the 151 writes, syncs and directory changes of a burst, on a
+modelled disk that keeps any subset of unsynced 64-byte sectors. `go test ./internal/node/store -seeds 200` runs
+them with more seeds.

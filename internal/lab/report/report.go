@@ -64,7 +64,6 @@ type Report struct {
 }
 
 // HostLoad shows whether the machines of a run on real processes kept up with the modelled links.
-// docs/lab.md describes it.
 type HostLoad struct {
 	MachineCount                int       `json:"machine_count"`
 	LimitedMachineCount         int       `json:"limited_machine_count"`
@@ -85,21 +84,21 @@ type Group struct {
 	PeerCount             int       `json:"peer_count"`
 	Missed                int       `json:"missed"`
 	BeyondPromise         int       `json:"beyond_promise"`
-	RefusedSuperseded     int       `json:"refused_superseded"`
-	ForkAlarmCount        int       `json:"fork_alarm_count"`
-	MisledCount           int       `json:"misled_count"`
+	RefusedSuperseded     int       `json:"refused_superseded"` // pairs of unsealed orders that were refused
+	ForkAlarmCount        int       `json:"fork_alarm_count"`   // peers that end with a fork alarm
+	MisledCount           int       `json:"misled_count"`       // peers that end on a hostile chain
 	Small                 Latencies `json:"small_ms"`
 	Large                 Latencies `json:"large_ms"`
 	CatchUp               Latencies `json:"catch_up_ms"`
 	SentBytes             int64     `json:"sent_bytes"`
 	ReceivedBytes         int64     `json:"received_bytes"`
-	DeliveredBytes        int64     `json:"delivered_bytes"`
-	CatchUpReceivedBytes  int64     `json:"catch_up_received_bytes"`
+	DeliveredBytes        int64     `json:"delivered_bytes"`         // payload plus 300 bytes for each delivery
+	CatchUpReceivedBytes  int64     `json:"catch_up_received_bytes"` // from each return of a peer until it is complete
 	CatchUpDeliveredBytes int64     `json:"catch_up_delivered_bytes"`
-	SignatureCheckCount   float64   `json:"signature_check_count"`
-	MaxCPUPercent         float64   `json:"cpu_percent_max"`
+	SignatureCheckCount   float64   `json:"signature_check_count"` // checks of administrators' signatures
+	MaxCPUPercent         float64   `json:"cpu_percent_max"`       // the busiest 10 s of the busiest peer
 
-	StaleCount             int     `json:"stale_count"`
+	StaleCount             int     `json:"stale_count"` // peers that end behind the true head
 	Undelivered            int     `json:"undelivered"`
 	CertificateCheckCount  float64 `json:"certificate_check_count"`
 	CPUMilliseconds        float64 `json:"cpu_ms"`
@@ -107,7 +106,7 @@ type Group struct {
 	MonthlyBytes           int64   `json:"monthly_bytes"`
 	MaxSentBytes           int64   `json:"sent_bytes_max"`
 	MaxBootstrapSentBytes  int64   `json:"bootstrap_sent_bytes_max"`
-	BootstrapSentRatio     float64 `json:"bootstrap_sent_ratio"`
+	BootstrapSentRatio     float64 `json:"bootstrap_sent_ratio"` // the busiest bootstrap peer, relative to other honest peers on the same link
 	UplinkDropCount        float64 `json:"uplink_drop_count"`
 	DownlinkDropCount      float64 `json:"downlink_drop_count"`
 	NATDropCount           float64 `json:"nat_drop_count"`
@@ -115,12 +114,12 @@ type Group struct {
 	SocketDropCount        float64 `json:"socket_drop_count"`
 	NeighborCount          float64 `json:"neighbor_count"`
 	HostileNeighborPercent float64 `json:"hostile_neighbor_percent"`
-	IsolatedPeerCount      int     `json:"isolated_peer_count"`
-	HonestBanCount         int     `json:"honest_ban_count"`
+	IsolatedPeerCount      int     `json:"isolated_peer_count"` // peers that end without an honest neighbor
+	HonestBanCount         int     `json:"honest_ban_count"`    // bans of honest peers
 	AuditedMessageCount    int64   `json:"audited_message_count"`
 	ForgedMessageCount     int64   `json:"forged_message_count"`
 	MaxResidentBytes       int64   `json:"resident_bytes_max,omitempty"`
-	WorstPairs             []Pair  `json:"worst_pairs"`
+	WorstPairs             []Pair  `json:"worst_pairs"` // the three slowest of each class
 }
 
 // Latencies summarizes the (order, peer) pairs of one class, in milliseconds.

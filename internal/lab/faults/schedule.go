@@ -48,6 +48,7 @@ var (
 	hostileBehaviors = []scenario.Behavior{
 		scenario.BehaviorForge, scenario.BehaviorOutsider, scenario.BehaviorDrop, scenario.BehaviorStall,
 		scenario.BehaviorEclipse, scenario.BehaviorReplay, scenario.BehaviorLeech, scenario.BehaviorRemovedKeys,
+		scenario.BehaviorDelay, scenario.BehaviorCensor, scenario.BehaviorLie,
 	}
 )
 

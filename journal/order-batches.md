@@ -64,3 +64,4 @@ Medians in milliseconds, with the one-core floor of signatures, base64 and one s
 
 Two copies of the large batches need 2.6 s and 26 s at the peers' certified 20 Mbit/s; the rest of the 11 s was not traced. A roster of 60,000 devices
 adds 0.3 to 0.6 s. Signing the largest batch peaks at 333 MB. People take far longer than drafting and signing do, so neither was optimized.
+Batches were later [limited to 4 MiB](input-limits.md).

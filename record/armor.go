@@ -62,7 +62,7 @@ func encodeArmor(label string, data []byte) []byte {
 	return fmt.Appendf(text, "-----END %s %s-----\n", armorOwner, strings.ToUpper(label))
 }
 
-// decodeText converts text with a UTF-8 or UTF-16 byte order mark to UTF-8 without one.
+// decodeText returns a copy of text. It converts text with a UTF-8 or UTF-16 byte order mark to UTF-8 without one.
 func decodeText(text []byte) []byte {
 	// These decoders replace invalid input instead of failing.
 	decoded, _, _ := transform.Bytes(unicode.BOMOverride(transform.Nop), text)
@@ -76,9 +76,9 @@ type armorBlock struct {
 
 // decodeArmor returns the blocks in text whose markers name owner; there is at least one. Between the
 // markers it ignores every character outside the base64 alphabet, and the checksum detects what that hides.
-func decodeArmor(text []byte, owner string, maxSize int) ([]armorBlock, error) {
-	if len(text) > maxSize {
-		return nil, fmt.Errorf("%w: %d bytes, limit %d", ErrArmor, len(text), maxSize)
+func decodeArmor(text []byte, owner string) ([]armorBlock, error) {
+	if len(text) > MaxFileSize {
+		return nil, fmt.Errorf("%w: %d bytes, limit %d", ErrArmor, len(text), MaxFileSize)
 	}
 	text = decodeText(text)
 	var blocks []armorBlock
@@ -113,26 +113,26 @@ func decodeArmor(text []byte, owner string, maxSize int) ([]armorBlock, error) {
 
 // ReadArmorLabel returns the label of the first block in text: "chain", BatchLabel, or the name of a Type.
 func ReadArmorLabel(text []byte) (string, error) {
-	blocks, err := decodeArmor(text, armorOwner, MaxDocumentSize)
+	blocks, err := decodeArmor(text, armorOwner)
 	if err != nil {
 		return "", err
 	}
 	return blocks[0].label, nil
 }
 
-// filterBase64 returns the characters of text that are in the base64 alphabet. It has no branch
+// filterBase64 removes, in place, the characters of text that are not in the base64 alphabet. It has no branch
 // on a character's class, which a processor would mispredict for random data.
 func filterBase64(text []byte) []byte {
 	var increments [256]uint8
 	for _, character := range []byte("ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/") {
 		increments[character] = 1
 	}
-	filtered, length := make([]byte, len(text)), 0
+	length := 0
 	for _, character := range text {
-		filtered[length] = character
+		text[length] = character
 		length += int(increments[character])
 	}
-	return filtered[:length]
+	return text[:length]
 }
 
 func decodeArmorBody(body []byte, hasChecksum bool) ([]byte, error) {
@@ -150,7 +150,7 @@ func decodeArmorBody(body []byte, hasChecksum bool) ([]byte, error) {
 
 // decodeSingleArmor returns the data of the one distinct block in text, which must have label.
 func decodeSingleArmor(text []byte, label string) ([]byte, error) {
-	blocks, err := decodeArmor(text, armorOwner, MaxFileSize)
+	blocks, err := decodeArmor(text, armorOwner)
 	if err != nil {
 		return nil, err
 	}

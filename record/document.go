@@ -29,7 +29,7 @@ func NewBatch(orders []*File) (*Document, error) {
 	if len(orders) == 0 || len(orders) > MaxBatchOrderCount {
 		return nil, fmt.Errorf("%w: batch has %d orders, expected 1 to %d", ErrMalformed, len(orders), MaxBatchOrderCount)
 	}
-	ids := make(map[Hash]bool, len(orders))
+	ids, payloadSize := make(map[Hash]bool, len(orders)), 0
 	for index, order := range orders {
 		id := order.ID()
 		switch {
@@ -41,15 +41,17 @@ func NewBatch(orders []*File) (*Document, error) {
 			return nil, fmt.Errorf("%w: the batch repeats order %s", ErrMalformed, id)
 		}
 		ids[id] = true
+		payloadSize += len(order.Payload())
+	}
+	if payloadSize > MaxBatchPayloadSize {
+		return nil, fmt.Errorf("%w: the payloads of the batch have %d bytes, limit %d", ErrMalformed, payloadSize, MaxBatchPayloadSize)
 	}
 	return &Document{files: orders, isBatch: true}, nil
 }
 
 // ParseDocument is ParseFile for the result of Document.Armor.
-func ParseDocument(text []byte) (*Document, error) { return parseDocument(text, MaxDocumentSize) }
-
-func parseDocument(text []byte, maxSize int) (merged *Document, err error) {
-	blocks, err := decodeArmor(text, armorOwner, maxSize)
+func ParseDocument(text []byte) (merged *Document, err error) {
+	blocks, err := decodeArmor(text, armorOwner)
 	if err != nil {
 		return nil, err
 	}

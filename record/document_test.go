@@ -72,6 +72,19 @@ func TestMalformedBatchIsRefused(t *testing.T) {
 	}
 }
 
+func TestBatchPayloadSizeIsLimited(t *testing.T) {
+	network := credentials.New(1)
+	var orders []*record.File
+	for index := range int64(record.MaxBatchPayloadSize / record.MaxPayloadSize) {
+		orders = append(orders, network.NewOrder("a", epoch+index, make([]byte, record.MaxPayloadSize)).File)
+	}
+	if _, err := record.NewBatch(orders); err != nil {
+		t.Errorf("batch at the limit: %v", err)
+	}
+	_, err := record.ParseDocument(armorBatch(encodeBatch(append(orders, network.NewOrder("b", epoch, []byte{1}).File)...)))
+	expectError(t, err, record.ErrMalformed)
+}
+
 func FuzzBatch(f *testing.F) {
 	network := credentials.New(1)
 	f.Add(encodeBatch(network.NewOrder("a", epoch, nil).File.WithSignatures(), network.NewOrder("b", epoch, nil).File))

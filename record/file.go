@@ -110,7 +110,7 @@ func splitPages(rotation *Rotation, attachment []byte) (pages [][]Page, rest []b
 // ParseFile parses the result of File.Armor, also after mail quoting, rewrapping, or a change of line
 // endings or text encoding. Several copies of one record, as in a mail thread, are merged.
 func ParseFile(text []byte) (*File, error) {
-	document, err := parseDocument(text, MaxFileSize)
+	document, err := ParseDocument(text)
 	if err != nil {
 		return nil, err
 	}

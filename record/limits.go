@@ -32,8 +32,8 @@ const (
 // Limits of a batch.
 const (
 	MaxBatchOrderCount = 1000
-	// MaxDocumentSize bounds armored text that may be a batch. MaxBatchOrderCount payloads of MaxPayloadSize take 90 MB.
-	MaxDocumentSize = 128 << 20
+	// MaxBatchPayloadSize bounds the sum of the payloads, so that five signed copies can be merged in 128 MiB of memory.
+	MaxBatchPayloadSize = 4 << 20
 )
 
 // Limits of the chain and its amendments.

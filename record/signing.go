@@ -67,7 +67,7 @@ func (f *File) Sign(chain *Chain, signer ssh.Signer) error {
 
 // ParseSignature parses the .sig file that ssh-keygen -Y sign writes for a record of recordType.
 func ParseSignature(recordType Type, text []byte) (Signature, error) {
-	blocks, err := decodeArmor(text, "SSH", MaxFileSize)
+	blocks, err := decodeArmor(text, "SSH")
 	if err != nil {
 		return Signature{}, err
 	}

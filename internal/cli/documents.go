@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"os"
+	"runtime"
+	"sync"
 
 	"marrowbasin.example/quorumcast/internal/osutil/safefile"
 	"marrowbasin.example/quorumcast/internal/parallel"
@@ -16,9 +19,24 @@ type documentFile struct {
 	*record.Document
 }
 
+// Files above maxConcurrentFileSize are parsed one at a time, because parsing takes three times their size.
+const maxConcurrentFileSize = 1 << 20
+
+var largeFileMutex sync.Mutex
+
+// parseArmoredFile is safefile.Parse for commands that read several files concurrently. parse must not call it.
+func parseArmoredFile[T any](path string, parse func(text []byte) (T, error)) (T, error) {
+	if information, err := os.Stat(path); err == nil && information.Size() > maxConcurrentFileSize {
+		largeFileMutex.Lock()
+		defer largeFileMutex.Unlock()
+		defer runtime.GC() // The text of this file must not add to the peak of the next.
+	}
+	return safefile.Parse(path, record.MaxFileSize, parse)
+}
+
 // readDocument reads a record or a batch, without checking its signatures.
 func readDocument(path string) (documentFile, error) {
-	document, err := safefile.Parse(path, record.MaxDocumentSize, record.ParseDocument)
+	document, err := parseArmoredFile(path, record.ParseDocument)
 	return documentFile{path, document}, err
 }
 

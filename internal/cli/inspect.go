@@ -7,7 +7,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"marrowbasin.example/quorumcast/internal/admin/roster"
-	"marrowbasin.example/quorumcast/internal/osutil/safefile"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -39,7 +38,7 @@ This does not decide whether a record is authorized; 'quorumcast verify' does.`,
 				return err
 			}
 			return reportEachFile(command.OutOrStdout(), paths, options.isJSON, func(output io.Writer, path string) error {
-				_, err := safefile.Parse(path, record.MaxDocumentSize, func(text []byte) (any, error) { return nil, inspectText(output, text, &options) })
+				_, err := parseArmoredFile(path, func(text []byte) (any, error) { return nil, inspectText(output, text, &options) })
 				return err
 			})
 		},

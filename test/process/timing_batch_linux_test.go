@@ -15,6 +15,7 @@ import (
 func BenchmarkBatches(b *testing.B) {
 	for _, count := range []int{50, 500} {
 		for _, size := range []int{40, record.MaxPayloadSize} {
+			count := min(count, record.MaxBatchPayloadSize/size)
 			b.Run(fmt.Sprintf("%d_of_%d_bytes", count, size), func(b *testing.B) {
 				p := newTimedCluster(b, history{}, 3)
 				p.waitForConvergence(catchUpDeadline)

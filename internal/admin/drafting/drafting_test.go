@@ -53,7 +53,7 @@ func TestSpreadsheetVariantsGiveTheSameDrafts(t *testing.T) {
 }
 
 func TestPastedSpellingsGiveTheSameDraft(t *testing.T) {
-	fleet, err := roster.Parse([]byte("name,serial,groups\nZoë,1,süd"))
+	fleet, err := roster.Parse(strings.NewReader("name,serial,groups\nZoë,1,süd"))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -100,7 +100,7 @@ func TestAmbiguousOrInvalidSheetNamesCause(t *testing.T) {
 }
 
 func TestLaterRowOfOneSubjectIsIssuedLater(t *testing.T) {
-	fleet, err := roster.Parse([]byte("name,serial,groups\na,1,north\n\"b, east\",2,south"))
+	fleet, err := roster.Parse(strings.NewReader("name,serial,groups\na,1,north\n\"b, east\",2,south"))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -132,7 +132,7 @@ func TestTransferEstimateAssumesSlowestLinkWithoutStatedRates(t *testing.T) {
 		t.Fatal(err)
 	}
 	for rows, expected := range map[string]time.Duration{"a,1,\nb,2,50000": 2 * time.Second, "a,1,192\nb,2,96\nc,3,": 200 * time.Millisecond} {
-		fleet, err := roster.Parse([]byte("name,serial,downlink_kbit\n" + rows))
+		fleet, err := roster.Parse(strings.NewReader("name,serial,downlink_kbit\n" + rows))
 		if actual := EstimateTransfer(batch.Files(), fleet).Duration; err != nil || actual != expected {
 			t.Errorf("roster %q: duration %s, error %v, expected %s", rows, actual, err, expected)
 		}

@@ -1,6 +1,7 @@
 package drafting
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -15,8 +16,8 @@ import (
 	"marrowbasin.example/quorumcast/record"
 )
 
-// MaxSheetSize bounds a sheet, in bytes. It admits a full batch whose cells hold the largest payloads.
-const MaxSheetSize = record.MaxDocumentSize
+// MaxSheetSize bounds a sheet, in bytes. It admits a full batch whose cells hold the payloads, also as UTF-16.
+const MaxSheetSize = 4 * record.MaxBatchPayloadSize
 
 // Indexes in orderSchema.Columns.
 const (
@@ -64,7 +65,7 @@ type SheetParser struct {
 
 // Parse returns the drafts in content, and the headers that it ignored. Errors name the line and the value.
 func (p *SheetParser) Parse(content []byte) (drafts []Draft, ignoredColumns []string, err error) {
-	rows, err := sheet.Open(content, &orderSchema)
+	rows, err := sheet.Open(bytes.NewReader(content), &orderSchema)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -76,11 +77,15 @@ func (p *SheetParser) Parse(content []byte) (drafts []Draft, ignoredColumns []st
 		return nil, nil, fmt.Errorf(`column %q is unknown, and without a column "groups" or "devices" each order would target every device; rename it to one of those, or to "notes"`,
 			rows.IgnoredColumns[0])
 	}
+	payloadSize := 0
 	err = rows.ForEachRow(func(cells []string, lineNumber int) error {
 		if len(drafts) == record.MaxBatchOrderCount {
 			return fmt.Errorf("more than %d orders; divide the sheet", record.MaxBatchOrderCount)
 		}
 		draft, err := p.parseRow(cells, hasTargetColumn)
+		if payloadSize += len(draft.Payload); payloadSize > record.MaxBatchPayloadSize {
+			return fmt.Errorf("the payloads exceed %d bytes in total; divide the sheet", record.MaxBatchPayloadSize)
+		}
 		draft.Line = lineNumber
 		drafts = append(drafts, draft)
 		return err

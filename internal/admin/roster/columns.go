@@ -31,15 +31,16 @@ type column struct {
 }
 
 // columns lists every column in the order in which it is parsed and written.
+// Strings are cloned, because a cell would retain the text of its whole row.
 var columns = []column{
 	{name: "name", aliases: []string{"device_name", "station_name"}, isRequired: true,
-		parse:  func(d *Device, cell string) error { d.Name = cell; return nil },
+		parse:  func(d *Device, cell string) error { d.Name = strings.Clone(cell); return nil },
 		format: func(d *Device) string { return d.Name }},
 	{name: "serial", aliases: []string{"serial_number", "serial_no", "device_serial"}, isRequired: true,
 		parse:  parseSerial,
 		format: func(d *Device) string { return strconv.FormatUint(uint64(d.Serial), 10) }},
 	{name: "region", isInherited: true,
-		parse:  func(d *Device, cell string) error { d.Region = cell; return nil },
+		parse:  func(d *Device, cell string) error { d.Region = strings.Clone(cell); return nil },
 		format: func(d *Device) string { return d.Region }},
 	{name: "groups", aliases: []string{"group"}, isInherited: true,
 		parse:  func(d *Device, cell string) error { d.Groups = SplitGroups(cell); return nil },
@@ -87,7 +88,7 @@ func SplitGroups(lists ...string) (groups []string) {
 	isSeparator := func(character rune) bool { return strings.ContainsRune(",;|\n", character) }
 	for group := range strings.FieldsFuncSeq(strings.Join(lists, ","), isSeparator) {
 		if group = record.FoldName(group); group != "" {
-			groups = append(groups, group)
+			groups = append(groups, strings.Clone(group))
 		}
 	}
 	slices.Sort(groups)

@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"encoding/csv"
 	"fmt"
+	"io"
 	"slices"
 	"sync"
 
@@ -120,12 +121,12 @@ func (r *Roster) Put(device Device) error {
 }
 
 // Load reads and parses a roster file.
-func Load(path string) (*Roster, error) { return safefile.Parse(path, maxFileSize, Parse) }
+func Load(path string) (*Roster, error) { return safefile.ParseStream(path, maxFileSize, Parse) }
 
 // Parse reads a roster as spreadsheets save it. Only the columns "name" and
 // "serial" are required. Errors name the line and the value.
-func Parse(content []byte) (*Roster, error) {
-	rows, err := sheet.Open(content, buildSchema())
+func Parse(input io.Reader) (*Roster, error) {
+	rows, err := sheet.Open(input, buildSchema())
 	if err != nil {
 		return nil, err
 	}

@@ -16,7 +16,7 @@ const cleanSheet = "name,serial,region,groups,uplink_kbit,nat\nZoë pump,1,north
 
 func mustParse(t *testing.T, text string) *Roster {
 	t.Helper()
-	roster, err := Parse([]byte(text))
+	roster, err := Parse(strings.NewReader(text))
 	if err != nil {
 		t.Fatalf("Parse(%q): %v", text, err)
 	}
@@ -74,7 +74,7 @@ func TestAmbiguousOrInvalidSheetNamesCause(t *testing.T) {
 		"title\nname,serial\na,1\n\"b,2\n":                    "line 4: extraneous or missing \"",
 		"name,serial,request\na,1," + key:                     "device init",
 	} {
-		if _, err := Parse([]byte(text)); err == nil || !strings.Contains(err.Error(), expected) {
+		if _, err := Parse(strings.NewReader(text)); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("Parse(%q) error %v, expected %q", text, err, expected)
 		}
 	}
@@ -107,7 +107,7 @@ func TestCertificateMustBelongToItsRow(t *testing.T) {
 	if device := mustParse(t, text).FindByKey(issued.DeviceKey); device == nil || device.LinkKey != issued.LinkKey {
 		t.Errorf("device %+v, expected the keys of the certificate", device)
 	}
-	if _, err := Parse([]byte(strings.Replace(text, "pump,7,", "pump,8,", 1))); err == nil || !strings.Contains(err.Error(), "not of this row") {
+	if _, err := Parse(strings.NewReader(strings.Replace(text, "pump,7,", "pump,8,", 1))); err == nil || !strings.Contains(err.Error(), "not of this row") {
 		t.Errorf("error %v, expected a mismatch of row and certificate", err)
 	}
 }
@@ -116,7 +116,7 @@ func FuzzParsedRosterSurvivesEncoding(f *testing.F) {
 	f.Add([]byte(cleanSheet))
 	f.Add([]byte("t\nName;Serial;MTU;downlink_kbit\n'=a;1;576;1.2345\n"))
 	f.Fuzz(func(t *testing.T, content []byte) {
-		roster, err := Parse(content)
+		roster, err := Parse(bytes.NewReader(content))
 		if err != nil {
 			return
 		}

@@ -69,9 +69,9 @@ type Sheet struct {
 	cellIndexes []int
 }
 
-// Open finds the header in content.
-func Open(content []byte, schema *Schema) (*Sheet, error) {
-	rows, err := openTable(content, schema)
+// Open finds the header in input. The Sheet holds one row in memory at a time.
+func Open(input io.Reader, schema *Schema) (*Sheet, error) {
+	rows, err := openTable(input, schema)
 	if err != nil {
 		return nil, err
 	}

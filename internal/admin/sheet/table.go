@@ -1,6 +1,7 @@
 package sheet
 
 import (
+	"bytes"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -8,9 +9,6 @@ import (
 	"slices"
 	"strings"
 	"unicode/utf8"
-
-	textunicode "golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 )
 
 const (
@@ -27,36 +25,36 @@ const (
 type table struct {
 	header     []string
 	headerLine int
-	body       string // the text after the header
+	lines      *lineReader
 	rows       *csv.Reader
 }
 
 // openTable finds the first line whose cells are a header of schema under one of the
 // separators, and positions the table after it.
-func openTable(content []byte, schema *Schema) (*table, error) {
-	content, _, err := transform.Bytes(textunicode.BOMOverride(transform.Nop), content)
-	if err != nil {
-		return nil, fmt.Errorf("decode text: %w", err)
-	}
-	rest := strings.ReplaceAll(strings.ReplaceAll(string(content), "\r\n", "\n"), "\r", "\n")
-	for lineNumber := 1; lineNumber <= maxTitleLineCount+1 && rest != ""; lineNumber++ {
-		var line string
-		line, rest, _ = strings.Cut(rest, "\n")
+func openTable(input io.Reader, schema *Schema) (*table, error) {
+	lines := newLineReader(input)
+	for lineNumber := 1; lineNumber <= maxTitleLineCount+1; lineNumber++ {
+		lines.startRow()
+		if err := lines.appendLine(); errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return nil, err
+		}
 		for _, separator := range separators {
-			if cells, err := newRowReader(line, separator).Read(); err == nil && schema.isHeader(cells) {
+			if cells, err := newRowReader(bytes.NewReader(lines.row), separator).Read(); err == nil && schema.isHeader(cells) {
 				trimCells(cells)
 				for cells[len(cells)-1] == "" { // Spreadsheets pad rows to the widest.
 					cells = cells[:len(cells)-1]
 				}
-				return &table{header: cells, headerLine: lineNumber, body: rest, rows: newRowReader(rest, separator)}, nil
+				return &table{header: cells, headerLine: lineNumber, lines: lines, rows: newRowReader(lines, separator)}, nil
 			}
 		}
 	}
 	return nil, fmt.Errorf(`no header row with the columns "%s"; save the sheet as "CSV UTF-8" with such a row`, joinColumnNames(schema.Required, `" and "`))
 }
 
-func newRowReader(text string, separator rune) *csv.Reader {
-	reader := csv.NewReader(strings.NewReader(text))
+func newRowReader(input io.Reader, separator rune) *csv.Reader {
+	reader := csv.NewReader(input)
 	reader.Comma = separator
 	reader.FieldsPerRecord = -1
 	reader.TrimLeadingSpace = separator != '\t' // With tabs, trimming would skip empty cells.
@@ -65,7 +63,7 @@ func newRowReader(text string, separator rune) *csv.Reader {
 
 // readCells returns the next record and its line number, or io.EOF.
 func (t *table) readCells() ([]string, int, error) {
-	startOffset := t.rows.InputOffset()
+	t.lines.startRow()
 	cells, err := t.rows.Read()
 	if err == nil {
 		lineNumber, _ := t.rows.FieldPos(0)
@@ -73,12 +71,12 @@ func (t *table) readCells() ([]string, int, error) {
 	}
 	parseErr, isParseError := errors.AsType[*csv.ParseError](err)
 	if !isParseError {
-		return nil, 0, io.EOF // A string reader fails in no other way.
+		return nil, 0, err
 	}
 	lineNumber := t.headerLine + parseErr.StartLine
 	// A spreadsheet copies a cell such as {"gate":1} to the clipboard without quoting it. LazyQuotes would accept
 	// that, but would also let an unclosed quote consume the following rows.
-	line := strings.Trim(t.body[startOffset:t.rows.InputOffset()], "\n")
+	line := strings.Trim(string(t.lines.row), "\n")
 	if t.rows.Comma == '\t' && !strings.Contains("\t"+line, "\t\"") {
 		return strings.Split(line, "\t"), lineNumber, nil
 	}

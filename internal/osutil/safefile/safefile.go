@@ -51,8 +51,28 @@ func Parse[T any](path string, maxSize int, parse func(content []byte) (T, error
 	return value, err
 }
 
+// ParseStream is Parse for a file that need not fit in memory.
+func ParseStream[T any](path string, maxSize int, parse func(input io.Reader) (T, error)) (value T, err error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return value, err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	if info, err := file.Stat(); err == nil && info.Size() > int64(maxSize) {
+		return value, newSizeError(path, maxSize)
+	}
+	input := &io.LimitedReader{R: file, N: int64(maxSize) + 1}
+	parsed, err := parse(input)
+	if input.N == 0 {
+		return value, newSizeError(path, maxSize)
+	} else if err != nil {
+		return value, fmt.Errorf("%s: %w", path, err)
+	}
+	return parsed, nil
+}
+
 // maxStreamSize bounds input whose size is not known in advance, so that an endless one is refused on a small device too.
-const maxStreamSize = 32 << 20
+const maxStreamSize = 16 << 20
 
 // Concurrent readers of streams take turns with one buffer, so that several endless ones need no more memory than one.
 var (
@@ -60,7 +80,7 @@ var (
 	streamBuffer bytes.Buffer
 )
 
-// ReadAll is Read for a stream, of which it accepts at most 32 MiB; name identifies the stream in errors.
+// ReadAll is Read for a stream, of which it accepts at most 16 MiB; name identifies the stream in errors.
 func ReadAll(reader io.Reader, name string, maxSize int) ([]byte, error) {
 	streamMutex.Lock()
 	defer streamMutex.Unlock()

@@ -106,9 +106,9 @@ func (s *Service) summarizeJob(j *job) (c Confirmation) {
 
 // knowsOtherPeer reports whether the network has a peer besides this one and the remote end of l.
 func (s *Service) knowsOtherPeer(l *link.Link) bool {
-	isOther := func(w *contact) bool { return w.key != l.Certificate().LinkKey }
-	return s.contacts.count() > 1 || s.contacts.count() == 1 && !slices.ContainsFunc(s.contacts.list, func(w *contact) bool { return !isOther(w) }) ||
-		s.config.Overlay.KnowsOtherPeer(l)
+	isRemote := func(w *contact) bool { return w.key == l.Certificate().LinkKey }
+	hasOtherWitness := s.contacts.count() > 1 || s.contacts.count() == 1 && !slices.ContainsFunc(s.contacts.list, isRemote)
+	return hasOtherWitness || s.config.Overlay.KnowsOtherPeer(l)
 }
 
 func (s *Service) restoreConfirmations(now time.Duration, published []record.OrderID, savedState []byte) {
@@ -250,115 +250,4 @@ func (s *Service) saveSpreadPublications() {
 		s.config.SaveState(PublicationsStateName, lastSpread[:])
 		c.published = slices.Delete(c.published, 0, spreadCount)
 	}
-}
-
-func (s *Service) askHolders(now time.Duration, jobs []*job) {
-	startedAt, isUrgent := jobs[0].startedAt, false
-	for _, j := range jobs {
-		isUrgent = isUrgent || !s.summarizeJob(j).IsConfirmed
-	}
-	lacksRecord := func(w *contact) bool {
-		return slices.ContainsFunc(jobs, func(j *job) bool {
-			h := j.findHolder(w.key)
-			return j.client == nil && (h == nil || h.level == levelNone || isUrgent && h.level == levelStored)
-		})
-	}
-	d := demand{count: requiredHolderCount, progressAt: startedAt, maxRetryDelay: 10 * time.Minute, isEligible: lacksRecord}
-	if isUrgent {
-		d.maxRetryDelay = 15 * time.Second
-		if s.config.Endpoint.GetAccessEstimate().IsRelay { // A third handshake hides the loss of one.
-			d.count++
-		}
-	}
-	witnesses := s.acquireWitnesses(now, d)
-	for _, w := range witnesses {
-		w.keptUntil = now + linkRetention
-	}
-	neighbors := s.selectNeighbors(now, startedAt)
-	for _, j := range jobs {
-		s.askAboutJob(now, j, witnesses, neighbors)
-	}
-}
-
-// selectNeighbors returns the neighbors that should have an order first.
-func (s *Service) selectNeighbors(now, startedAt time.Duration) (neighbors []*link.Link) {
-	for l := range s.config.Endpoint.Links() {
-		if s.config.Overlay.IsNeighbor(l) && l.IsResponsive() {
-			neighbors = append(neighbors, l)
-		}
-	}
-	estimateDelay := func(l *link.Link) time.Duration {
-		return l.RoundTrip() + l.GetRemoteAccess().Downlink.ComputeTransmitTime(record.MaxPayloadSize)
-	}
-	slices.SortStableFunc(neighbors, func(a, b *link.Link) int { return int((estimateDelay(a) - estimateDelay(b)).Milliseconds()) })
-	return neighbors[:s.escalate(now, startedAt, requiredHolderCount+1, min(len(neighbors), maxAskedNeighborCount))]
-}
-
-func (s *Service) askAboutJob(now time.Duration, j *job, witnesses []*contact, neighbors []*link.Link) {
-	var links []*link.Link
-	if j.client == nil {
-		for _, w := range witnesses {
-			links = append(links, w.Link)
-		}
-	}
-	isConfirmed := s.summarizeJob(j).IsConfirmed
-	for _, l := range neighbors {
-		if !isConfirmed && l != j.client && !slices.Contains(links, l) {
-			links = append(links, l)
-		}
-	}
-	// A peer on a spur reaches only its gateway, and one whose neighbors are hostile only its witnesses.
-	forwardAt := j.progressAt + confirmationTimeout/2
-	needsForward := !isConfirmed && j.client == nil && (len(links) < requiredHolderCount || now >= forwardAt)
-	if !isConfirmed && now < forwardAt {
-		s.wakeAt(forwardAt)
-	}
-	for _, l := range links {
-		isWitness := s.contacts.findByLink(l) != nil
-		if j.wasRequested || l.GetRemoteAccess().IsRelay || isWitness && !s.contacts.usesNeighbors() {
-			s.askHolder(now, j, l, needsForward && isWitness)
-		}
-	}
-}
-
-// askHolder asks the remote end of l about j, once, and offers it the order if it has not confirmed within a few round trips.
-func (s *Service) askHolder(now time.Duration, j *job, l *link.Link, needsForward bool) {
-	h := j.findHolder(l.Certificate().LinkKey)
-	if h == nil {
-		j.holders = slices.DeleteFunc(j.holders, func(h *holder) bool { return h.level == levelNone && !h.link.IsOpen() })
-		h = &holder{key: l.Certificate().LinkKey}
-		j.holders = append(j.holders, h)
-	}
-	h.isWitness = s.contacts.findByLink(l) != nil
-	if h.link != l && (h.level == levelNone || needsForward) || needsForward && !h.needsForward {
-		s.send(l, link.Message{Kind: KindStorageRequest, Body: append(j.id[:], wire.EncodeFlags(needsForward))})
-		h.offerInterval = 2 * l.RoundTrip()
-		if !s.config.Overlay.IsNeighbor(l) { // Neighbors get the uplink first.
-			h.offerInterval += requiredHolderCount * s.config.Endpoint.GetAccessEstimate().Uplink.ComputeTransmitTime(j.size)
-		}
-		h.link, h.needsForward, h.offerAt = l, needsForward, now+h.offerInterval
-	}
-	if h.level != levelNone || !s.config.OrderSet.Contains(record.OrderID(j.id)) {
-		return
-	}
-	if now >= h.offerAt {
-		s.config.Offer(now, l, record.OrderID(j.id))
-		h.offerInterval = min(max(2*h.offerInterval, l.GetEstimate().Timeout), maxOfferInterval)
-		h.offerAt = now + h.offerInterval
-	}
-	s.wakeAt(h.offerAt)
-}
-
-func (s *Service) handleStored(now time.Duration, l *link.Link, body []byte) error {
-	id, level, err := decodeStorageMessage(body)
-	for _, j := range s.confirmations.jobs {
-		if j.id != id || err != nil {
-			continue
-		}
-		if h := j.findHolder(l.Certificate().LinkKey); h != nil && min(storageLevel(level), h.getMaxLevel()) > h.level {
-			h.level, j.progressAt = min(storageLevel(level), h.getMaxLevel()), now
-			s.wakeAt(now)
-		}
-	}
-	return err
 }

@@ -1,0 +1,158 @@
+package witness
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// requestListings asks for first pages, and after the snapshot has closed for further ones, until the usable answers suffice.
+func (s *Service) requestListings(now time.Duration, q quorum, isUsable func(*answer) bool) {
+	snapshot := s.snapshot
+	if snapshot.isClosed && snapshot.hasQuorum(q, isUsable) {
+		return
+	}
+	// One more than needed hides a lost handshake, unless it would delay the others on a slow link.
+	count := min(q.recoveredCount, q.totalCount)
+	if !snapshot.isClosed && s.config.Endpoint.GetAccessEstimate().Downlink.ComputeTransmitTime(escalationBytes) < minEscalationDelay {
+		count++
+	}
+	for _, a := range snapshot.answers {
+		if (!snapshot.isClosed || isUsable(a)) && (!a.IsRecovering || s.config.IsNeverRun) {
+			count--
+		}
+	}
+	needsPage := func(w *contact) bool {
+		a := snapshot.findAnswer(w.key)
+		return !snapshot.hasAnswerFrom(w) || a != nil && snapshot.isClosed && a.needsPages()
+	}
+	const maxRetryDelay = 15 * time.Second
+	witnesses := s.acquireWitnesses(now, demand{max(count, 1), max(s.recovery.progressAt, min(now, s.recovery.nextPageAt)), maxRetryDelay, needsPage})
+	// The shortest listing goes first, since an order waits for all of a quorum.
+	slices.SortStableFunc(witnesses, func(a, b *contact) int { return s.getNextPage(b).Compare(s.getNextPage(a)) })
+	for _, w := range witnesses {
+		s.requestPage(now, w)
+	}
+}
+
+func (s *Service) getNextPage(w *contact) orderset.Precedence {
+	if a := s.snapshot.findAnswer(w.key); a != nil {
+		return a.getEnd()
+	}
+	return orderset.MaxPrecedence
+}
+
+func (s *Service) requestPage(now time.Duration, w *contact) {
+	if w.firstPage != nil {
+		return
+	}
+	request := ListingRequest{Below: s.getNextPage(w), SizeLimit: firstPageSize, NeedsBound: !s.snapshot.isClosed, IsNeverRun: s.config.IsNeverRun}
+	if a := s.snapshot.findAnswer(w.key); a != nil {
+		downlink := s.config.Endpoint.GetAccessEstimate().Downlink
+		request.Floor, request.SizeLimit = a.Floor, min(max(downlink.ComputeBytesIn(pageTime), firstPageSize), maxPageSize)
+		if w.listingRequest.sentCount == 0 {
+			if now < s.recovery.nextPageAt {
+				s.wakeAt(s.recovery.nextPageAt)
+				return
+			}
+			s.recovery.nextPageAt = now + (pageShare * downlink).ComputeTransmitTime(request.SizeLimit)
+		}
+	}
+	if s.takeTurn(now, w.Link, &w.listingRequest) {
+		request.MinAge, request.MaxAge = s.getAgeBounds(now)
+		s.send(w.Link, link.Message{Kind: KindListingRequest, Body: request.Encode(), Unreliable: true})
+	}
+}
+
+func (s *Service) handleListing(now time.Duration, l *link.Link, body []byte) error {
+	w := s.contacts.findByLink(l)
+	if w == nil || w.listingRequest.sentCount == 0 || !s.IsRecovering() {
+		return nil
+	}
+	listing, err := DecodeListing(body)
+	if err != nil || listing.Below != s.getNextPage(w) {
+		return err
+	}
+	a := s.snapshot.findAnswer(w.key)
+	if a == nil {
+		listing.Bound = slices.Clone(listing.Bound)
+		w.firstPage = &listing
+		return s.admitFirstPage(now, w)
+	}
+	if !listing.IsLast && len(listing.Entries) == 0 {
+		return nil
+	}
+	a.IsLast, a.IsRecovering = listing.IsLast, listing.IsRecovering
+	a.addEntries(listing.Entries)
+	s.handlePageAdded(now, w, &listing)
+	return nil
+}
+
+// admitFirstPage makes w.firstPage an answer, or drops it. It keeps the page until this peer has the witness's generation.
+func (s *Service) admitFirstPage(now time.Duration, w *contact) error {
+	listing := w.firstPage
+	if listing == nil || listing.Generation > s.config.OrderSet.Chain().Generation() {
+		return nil
+	}
+	w.firstPage = nil
+	isValid, err := s.verifyFirstPage(listing)
+	if isValid && !s.snapshot.hasAnswerFrom(w) {
+		s.snapshot.addAnswer(w.key, w.Address, *listing)
+		s.handlePageAdded(now, w, listing)
+	}
+	return err
+}
+
+func (s *Service) handlePageAdded(now time.Duration, w *contact, listing *Listing) {
+	for _, listed := range listing.Entries {
+		if listed.IsUnavailable && !listed.OneShot && w.Link != nil { // No catch-up will bring this header.
+			s.config.Successors.RequestHeader(now, w.Link, listed.Prefix)
+		}
+	}
+	// A page that is neither full nor the last is no progress, so a witness that trickles entries is joined by another.
+	if listing.IsLast || len(listing.Entries) >= firstPageSize/listedOrderSize {
+		s.recovery.progressAt = now
+	}
+	w.listingRequest, s.recovery.saveAt = request{}, min(s.recovery.saveAt, now+minAgeSaveInterval)
+	s.config.OnEligibilityChanged()
+	s.wakeAt(now)
+}
+
+// verifyFirstPage reports whether an answer counts: while the snapshot is open, a verified header must bound the
+// listing. It raises snapshot.bound to that header.
+func (s *Service) verifyFirstPage(listing *Listing) (isValid bool, err error) {
+	if s.snapshot.isClosed || len(listing.Entries)+len(listing.Bound) == 0 {
+		return true, nil
+	}
+	order, err := s.config.OrderSet.VerifyHeader(listing.Bound)
+	if err != nil {
+		if len(listing.Bound) == 0 || !errors.Is(err, wire.ErrMisbehavior) {
+			err = nil
+		}
+		return false, err
+	}
+	entry := orderset.NewEntry(order)
+	if len(listing.Entries) > 0 && getNextPrecedence(entry.Precedence()).Compare(listing.Entries[0].Precedence) < 0 {
+		return false, nil
+	}
+	if entry.Precedence().Compare(s.snapshot.bound) > 0 {
+		s.snapshot.bound = entry.Precedence()
+	}
+	return true, nil
+}
+
+// HandleHeaderVerified reconsiders the orders that may have waited for a listed successor.
+func (s *Service) HandleHeaderVerified(order *record.VerifiedOrder) {
+	if s.snapshot == nil || order.Header().OneShot {
+		return
+	}
+	entry := orderset.NewEntry(order)
+	if slices.ContainsFunc(s.snapshot.answers, func(a *answer) bool { return a.findDating(entry.Precedence()) != datingAbsent }) {
+		s.config.OnEligibilityChanged()
+	}
+}

@@ -70,3 +70,7 @@ func (p *transferObserver) HandleMisbehavior(now time.Duration, l *link.Link, er
 	(*Peer)(p).banSender(now, l, err)
 	l.Close(link.ReasonBanned)
 }
+
+func (p *transferObserver) HandleSourceStalled(now time.Duration, l *link.Link) {
+	p.reconciler.HandleSourceStalled(now, l)
+}

@@ -62,7 +62,7 @@ func TestPartnerThatNeverFinishesIsReplaced(t *testing.T) {
 			returning.waitForOrders(len(orders), 20*time.Second)
 			f.waitUntil(time.Minute, "synchronized", func() bool { return returning.getStatus().Synchronized })
 			f.Run(time.Minute)
-			if name != "trickles" && name != "silent after its listing" && !strings.Contains(returning.log.String(), `msg="changing catch-up partner" reason=`) {
+			if !strings.Contains(returning.log.String(), `msg="changing catch-up partner" reason=`) {
 				t.Errorf("no reason was logged:\n%s", &returning.log)
 			}
 			if len(returning.errors) > 0 {

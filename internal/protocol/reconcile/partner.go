@@ -34,6 +34,7 @@ type partner struct {
 	isAhead        bool // it held more than this peer
 	isBehind       bool // it lacked orders of this peer that were not merely in flight
 	isProvisional  bool // its last comparison counted missing orders as known
+	hasStalled     bool
 	isFinalDue     bool
 	evaluateAt     time.Duration
 	exchangedAt    time.Duration // last digest in either direction
@@ -95,6 +96,18 @@ func (r *Reconciler) backOff(now time.Duration, p *partner, reason string) {
 	p.backoff = min(max(2*p.backoff, minBackoff), limit)
 	p.backoffUntil = now + p.backoff
 	r.wakeAt(now)
+	r.logPartnerChange(now, p, reason)
+}
+
+// HandleSourceStalled follows transfer.Observer.HandleSourceStalled. It logs once for each link, during a catch-up.
+func (r *Reconciler) HandleSourceStalled(now time.Duration, l *link.Link) {
+	if p := r.partners.Get(l); p != nil && !p.hasStalled && !r.progress.isSynchronized {
+		p.hasStalled = true
+		r.logPartnerChange(now, p, "responses are late or missing")
+	}
+}
+
+func (r *Reconciler) logPartnerChange(now time.Duration, p *partner, reason string) {
 	if r.warnBudget.Take(now, 1) {
 		r.config.Logger.Info("changing catch-up partner", "reason", reason,
 			"serial", p.link.Certificate().Serial, "address", p.link.Address(), "backoff", p.backoff)

@@ -116,6 +116,8 @@ func (*fixture) HandleOrderOffered(time.Duration, *link.Link, bool)      {}
 func (*fixture) HandleOrderWithheld(time.Duration, *link.Link)           {}
 func (*fixture) HandleListingDropped(time.Duration, *link.Link, Listing) {}
 
+func (*fixture) HandleSourceStalled(time.Duration, *link.Link) {}
+
 func (f *fixture) HandleMisbehavior(_ time.Duration, l *link.Link, _ error) {
 	f.accused = append(f.accused, l)
 }

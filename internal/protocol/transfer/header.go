@@ -176,6 +176,9 @@ func (t *Transfer) verifyEnvelope(now time.Duration, it *item, d delivery) error
 // acceptHeader continues with the verified envelope of it.
 func (t *Transfer) acceptHeader(now time.Duration, it *item, order *record.VerifiedOrder, d delivery) {
 	header := order.Header()
+	if it.stage == stageOldHeader {
+		t.window.verification.charge(now, t.estimateVerificationTime())
+	}
 	if d.tag != 0 && it.findHolder(d.sender) != nil {
 		t.recordArrival(now, it, d.sender, d.tag, 0)
 	}

@@ -33,6 +33,8 @@ const (
 	quotaFactor     = 1.6
 	quotaSlackBytes = 256 << 10
 	quotaPeriod     = time.Hour
+	// maxQuotaFactor limits the slack of a peer that holds little.
+	maxQuotaFactor = 8
 	// It may also cause disk reads of one quota in each readPeriod, plus readFactor times what it is sent. That is
 	// enough to read a whole order for each envelope or piece of a typical catch-up.
 	readPeriod = 5 * time.Minute
@@ -104,8 +106,8 @@ func (s *server) addLiveOrder(order *record.VerifiedOrder) {
 	s.liveBytes += liveCreditFactor * int64(order.Header().PayloadSize+envelopeOverhead)
 }
 
-func (s *server) admitClient(now time.Duration, l *link.Link) client {
-	c := client{itemBudget: wire.NewBudget(itemRate, 2*itemRate), liveBytes: s.liveBytes - initialLiveCredit}
+func (s *server) admitClient(now time.Duration, l *link.Link, quota float64) client {
+	c := client{itemBudget: wire.NewBudget(itemRate, 2*itemRate), liveBytes: s.liveBytes - int64(min(initialLiveCredit, quota))}
 	c.usage = usage{serial: l.Certificate().Serial, updatedAt: now}
 	if index := slices.IndexFunc(s.formerClients, func(u usage) bool { return u.serial == c.usage.serial }); index >= 0 {
 		c.usage = s.formerClients[index]
@@ -128,7 +130,8 @@ func (s *server) dismissClient(now time.Duration, n *neighbor, quota float64) {
 // computeQuota returns the bytes that one identity may draw at once.
 func (t *Transfer) computeQuota() float64 {
 	index := t.config.OrderSet.Index()
-	return quotaFactor*(float64(index.PayloadBytes())+float64(index.Count())*typicalEnvelopeSize) + quotaSlackBytes
+	heldBytes := float64(index.PayloadBytes()) + float64(index.Count()+1)*typicalEnvelopeSize
+	return min(quotaFactor*heldBytes+quotaSlackBytes, maxQuotaFactor*heldBytes)
 }
 
 func (t *Transfer) countCatchUpClients(except *neighbor) (count int) {

@@ -66,6 +66,12 @@ func (t *Transfer) admitQueuedOffers(now time.Duration) {
 	}
 }
 
+// isSuspect reports whether only a neighbor that floods or invents offers claims it.
+func (it *item) isSuspect(now time.Duration) bool {
+	n := it.creator
+	return n != nil && (len(n.queuedOffers) > maxQueuedOfferCount/2 || n.hasFalseOffers(now)) && it.countClaims() == 1
+}
+
 // releaseAllowance follows the verification or the removal of it.
 func (it *item) releaseAllowance() {
 	if it.creator != nil {

@@ -30,6 +30,9 @@ const (
 	minOfferRate = 0.3
 	// incumbentAdvantage keeps noise from changing subscriptions.
 	incumbentAdvantage = 2
+	// A hub has an order one hop before other relays, which matters if round trips are below maxHubRoundTrip.
+	hubAdvantage    = 3
+	maxHubRoundTrip = 250 * time.Millisecond
 	// minReviewDelay limits the rate of the reviews that orders and timeouts cause.
 	minReviewDelay = 500 * time.Millisecond
 
@@ -160,6 +163,9 @@ func (t *Transfer) rankNeighbors(now time.Duration) []*neighbor {
 			continue
 		}
 		n.pushCost = t.estimateCost(n, 0, n.getReliability(now)*n.getOfferRate())
+		if n.link.GetRemoteAccess().IsHub && t.ranking.roundTrip < maxHubRoundTrip {
+			n.pushCost /= hubAdvantage
+		}
 		if n.subscribedCopies > 0 {
 			n.pushCost /= incumbentAdvantage
 		}

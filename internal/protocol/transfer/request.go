@@ -46,6 +46,8 @@ type request struct {
 	// The response enters the queue of the downlink by queuedAt. While that queue has not been empty since,
 	// the response may be in it, which postpones overdueAt until graceUntil.
 	queuedAt, graceUntil time.Duration
+	// verificationTime is what it has reserved of window.verification.
+	verificationTime time.Duration
 	// lifetime is how long the source may keep the response in its queue.
 	lifetime time.Duration
 	// expectedAt is when the first packet arrives in the median.
@@ -190,6 +192,7 @@ func (t *Transfer) returnCredit(r *request, packetCount int) {
 func (t *Transfer) removeRequest(r *request) {
 	t.returnCredit(r, r.getOpenCount())
 	r.settledCount = r.count
+	t.window.verification.spentUntil -= r.verificationTime
 	r.source.requests, r.item.requests = deleteRequest(r.source.requests, r), deleteRequest(r.item.requests, r)
 }
 
@@ -298,6 +301,9 @@ func (t *Transfer) judgeRequest(now time.Duration, r *request) {
 		}
 		t.recordSilence(now, r)
 	}
+	if !r.isJudged && !r.isLive && !r.isPresumed && r.getOpenCount() > 0 && n.score < initialScore {
+		t.config.Observer.HandleSourceStalled(now, n.link)
+	}
 	r.isJudged = true
 }
 
@@ -362,9 +368,6 @@ func (t *Transfer) closeRequest(now time.Duration, r *request) {
 	t.judgeRequest(now, r)
 	t.removeRequest(r)
 	t.wakeAt(now)
-	if r.item.stage == stageOldHeader {
-		t.window.verification.charge(now, -t.estimateVerificationTime())
-	}
 	h := r.item.findHolder(r.source)
 	if r.arrivedCount > 0 || r.sentAt < h.retryAt { // Requests that were open together count as one failure.
 		return

@@ -16,11 +16,11 @@ const (
 	headerCreditFactor = 2
 	// headerDeadline is the age by which a live envelope should have arrived. It leaves room for a short body.
 	headerDeadline = 2 * liveDeadline / 3
-	// maxOldestFirstCount live headers are requested oldest first, and more newest first.
+	// maxOldestFirstCount live headers are requested oldest first, and more newest first after an outage.
 	maxOldestFirstCount = 6
 	// Catch-up may use processorShare of one core for signatures, in bursts of verificationBurst.
 	processorShare    = 0.92
-	verificationBurst = 300 * time.Millisecond
+	verificationBurst = 200 * time.Millisecond
 	// maxOldHeaderCount limits the verified headers of catch-up that wait for their bodies.
 	maxOldHeaderCount = 2048
 	// maxRecentHeaderCount old headers may go ahead of live bodies.
@@ -47,8 +47,9 @@ const (
 	cutThroughYield = 0.7
 	// maxLivePieceCount limits one request for a live body, so that several sources share it.
 	maxLivePieceCount = 10
-	// spareMarginDivisor limits the margin for failed sources to that fraction of the time of an attempt.
+	// spareMarginDivisor limits the margin for failed sources to that fraction of an attempt, or minSpareMargin.
 	spareMarginDivisor = 8
+	minSpareMargin     = 175 * time.Millisecond
 	// A source that is still receiving counts as partialCostFactor times slower.
 	partialCostFactor = 4
 	// A relay asks such sources for cutThroughFactor times what it lacks, because each has only some of the shards.
@@ -83,7 +84,7 @@ func (t *Transfer) schedule(now time.Duration) {
 	isBulkDue := t.window.queue.getDebt(now) <= target/2 && !isQueueStanding
 
 	p := pass{Transfer: t, now: now, queueLimit: headerCreditFactor * target, isUrgent: true}
-	p.serveQueue(stageLiveHeader, p.requestHeader)
+	p.serveQueue(stageLiveHeader, p.requestPlausibleHeader)
 	p.serveQueue(stageLiveHeader, p.hedgeHeader)
 	if !p.hasCredit() {
 		p.wakeForCredit(p.queueLimit - 1)
@@ -93,6 +94,7 @@ func (t *Transfer) schedule(now time.Duration) {
 		p.serveRecentHeaders()
 		p.serveQueue(stageLiveBody, p.requestBody)
 		p.serveQueue(stageLiveBody, p.hedgeBody)
+		p.serveQueue(stageLiveHeader, p.requestHeader)
 		p.serveCatchUp()
 	}
 	if (!isBulkDue || !p.hasCredit()) && len(t.missing.byPrefix) > 0 {
@@ -127,8 +129,8 @@ const (
 
 func (p *pass) serveQueue(s stage, serve func(*item) outcome) {
 	blockedCount, items := 0, slices.All(p.missing.queues[s])
-	// A long queue follows an outage. Only its newest orders are due, and the others may wait for them as successors.
-	if s == stageLiveHeader && len(p.missing.queues[s]) > maxOldestFirstCount {
+	// After an outage, only the newest orders are due, and the others may wait for them as successors.
+	if s == stageLiveHeader && len(p.missing.queues[s]) > maxOldestFirstCount && p.now < p.resumedAt+liveDeadline {
 		items = slices.Backward(p.missing.queues[s])
 	}
 	for _, it := range items {
@@ -188,7 +190,9 @@ func (p *pass) requestOldHeader(it *item) outcome {
 	}
 	result := p.requestHeader(it)
 	if it.computeMissRate() < 1 {
-		p.window.verification.charge(p.now, p.estimateVerificationTime())
+		r := it.requests[len(it.requests)-1]
+		r.verificationTime = p.estimateVerificationTime()
+		p.window.verification.charge(p.now, r.verificationTime)
 	}
 	return result
 }
@@ -208,6 +212,14 @@ func (it *item) computeMissRate() float64 {
 		}
 	}
 	return missRate
+}
+
+// requestPlausibleHeader leaves what is probably invented to a later pass.
+func (p *pass) requestPlausibleHeader(it *item) outcome {
+	if it.isSuspect(p.now) {
+		return outcomeCovered
+	}
+	return p.requestHeader(it)
 }
 
 // requestHeader makes sure that one source is being asked for the envelope of it.
@@ -233,7 +245,7 @@ func (t *Transfer) computeReadyAt(it *item) time.Duration {
 
 // hedgeHeader asks further sources until the envelope of it is as likely to arrive as its deadline requires.
 func (p *pass) hedgeHeader(it *item) outcome {
-	if it.computeMissRate() == 1 || !p.isCredible(p.now, it) {
+	if it.computeMissRate() == 1 || it.isSuspect(p.now) || !p.isCredible(p.now, it) {
 		return outcomeCovered
 	}
 	copyTime := p.getAccess().Downlink.ComputeTransmitTime(it.estimateEnvelopeSize())
@@ -263,8 +275,8 @@ func (p *pass) addHeaderRequest(it *item) bool {
 	isClaimTested := it.failureCount+len(it.requests) > 0 || slices.ContainsFunc(it.holders, func(h holder) bool {
 		return h.claim == claimListing && h.neighbor.provenCount > 0
 	})
-	isSuspect := it.creator != nil && len(it.creator.queuedOffers) > 0 || it.failureCount >= maxHeaderFailures
-	mayPresume := isCredible && isClaimTested && (!isSuspect || it.isLive && it.countClaims() > 1)
+	isUnlikely := it.creator != nil && len(it.creator.queuedOffers) > 0 || it.failureCount >= maxHeaderFailures
+	mayPresume := isCredible && isClaimTested && (!isUnlikely || it.isLive && it.countClaims() > 1)
 	c := p.selectSource(p.now, it, selection{mayPresume: mayPresume, mayUsePartial: true, isSpeculative: !isCredible})
 	n := c.neighbor
 	if n == nil || c.probability < minHedgeProbability && it.computeMissRate() < 1-p.ranking.deliveryRate/2 {
@@ -383,8 +395,8 @@ func (p *pass) computeMargin(it *item) float64 {
 	if p.getAccess().IsMetered {
 		return margin
 	}
-	// Busy sources fail whole requests, which as many pieces again cover if they take little time.
-	return margin + min(margin, p.GetAttemptTime().Seconds()/copyTime.Seconds()/spareMarginDivisor)
+	// Busy sources fail whole requests, which further pieces cover if they take little time.
+	return margin + min(3*margin, max(p.GetAttemptTime()/spareMarginDivisor, minSpareMargin).Seconds()/copyTime.Seconds())
 }
 
 func (p *pass) addPieceRequest(it *item, neededCount float64, d demand) bool {

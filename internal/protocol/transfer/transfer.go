@@ -28,6 +28,8 @@ type Observer interface {
 	HandleOrderWithheld(now time.Duration, l *link.Link)
 	// HandleListingDropped reports that an order which l listed has been given up.
 	HandleListingDropped(now time.Duration, l *link.Link, listing Listing)
+	// HandleSourceStalled reports that l has lost its rank by not answering requests for catch-up in time.
+	HandleSourceStalled(now time.Duration, l *link.Link)
 	// HandleMisbehavior reports proof against l that has appeared after the message that it concerns.
 	HandleMisbehavior(now time.Duration, l *link.Link, err error)
 }
@@ -82,6 +84,8 @@ type Transfer struct {
 	// hasQueuedOffers is set if any neighbor may have them.
 	hasQueuedOffers bool
 
+	// heardAt is the time of the last message, and resumedAt that of the first after a silence.
+	heardAt, resumedAt time.Duration
 	// disputedUntil is disputeMemory after the last body that did not match its hash.
 	disputedUntil                   time.Duration
 	startedAt, scheduleAt, expireAt time.Duration
@@ -97,7 +101,7 @@ func New(now time.Duration, config Config) *Transfer {
 	}
 	t := &Transfer{
 		config: config, ranking: newRanking(), window: window{updatedAt: now}, server: newServer(config.PublicKeyCost),
-		startedAt: now, disputedUntil: now, scheduleAt: wire.Never, expireAt: wire.Never,
+		startedAt: now, disputedUntil: now, heardAt: now, resumedAt: now, scheduleAt: wire.Never, expireAt: wire.Never,
 	}
 	config.OrderSet.Subscribe(t.handleAccepted)
 	return t
@@ -109,7 +113,7 @@ func (t *Transfer) HandleLinkUp(now time.Duration, l *link.Link) {
 		return
 	}
 	n := t.byLink.Add(l)
-	*n = neighbor{link: l, source: newSource(now), client: t.server.admitClient(now, l)}
+	*n = neighbor{link: l, source: newSource(now), client: t.server.admitClient(now, l, t.computeQuota())}
 	n.offerPhase = t.config.Random.Float64()
 	t.neighbors = append(t.neighbors, n)
 	t.ranking.reviewAt = now
@@ -149,6 +153,10 @@ func (t *Transfer) HandleMessage(now time.Duration, l *link.Link, kind wire.Kind
 	if n == nil {
 		return nil
 	}
+	if now > t.heardAt+maxOfferPeriod {
+		t.resumedAt = now
+	}
+	t.heardAt = now
 	defer t.updateWindow(now)
 	switch kind {
 	case KindSubscription:

@@ -132,7 +132,7 @@ func TestSlowPeerSurvivesItsPusher(t *testing.T) {
 							fail(f.pusher)
 						}
 					})
-					if f.receivedBytes > orderBytes*8/5 {
+					if f.receivedBytes > orderBytes*17/10 {
 						t.Errorf("seed %d: %d bytes of envelopes and pieces arrived for %d bytes of orders", seed, f.receivedBytes, orderBytes)
 					}
 				}

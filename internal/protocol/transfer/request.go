@@ -88,6 +88,7 @@ func (t *Transfer) addRequest(now time.Duration, r *request) {
 	}
 	if n.unsentCount == 0 {
 		t.unsentSources = append(t.unsentSources, n)
+		t.chargeUplink(now, n.link.ComputeWireSize(0))
 	}
 	n.unsentCount++
 	n.requests, it.requests = append(n.requests, r), append(it.requests, r)
@@ -138,7 +139,7 @@ func (t *Transfer) restartRequests(now time.Duration, it *item, n *neighbor) {
 }
 
 // sendRequests sends the requests of one pass, in as few packets as they fit.
-func (t *Transfer) sendRequests() {
+func (t *Transfer) sendRequests(now time.Duration) {
 	for _, n := range t.unsentSources {
 		for unsent := n.requests[len(n.requests)-n.unsentCount:]; len(unsent) > 0; {
 			message := buildRequest(unsent, n.link.MaxUnfragmentedSize())
@@ -149,6 +150,7 @@ func (t *Transfer) sendRequests() {
 				sent.Copies = n.link.ComputeCopies(len(sent.Body))
 			}
 			n.link.Send(sent)
+			t.chargeUplink(now, len(sent.Body)+sent.Copies*n.link.ComputeWireSize(len(sent.Body)))
 			unsent = unsent[len(message.Items):]
 		}
 		n.unsentCount = 0

@@ -100,13 +100,16 @@ func (t *Transfer) schedule(now time.Duration) {
 	if (!isBulkDue || !p.hasCredit()) && len(t.missing.byPrefix) > 0 {
 		p.wakeForCredit(target / 2)
 	}
-	t.sendRequests()
+	t.sendRequests(now)
 }
 
 // hasCredit reports whether both the rate and the amount of the open requests allow one more.
 func (p *pass) hasCredit() bool {
 	if p.isUrgent && p.window.awaitedBytes == 0 {
 		return true
+	}
+	if p.window.uplink.getDebt(p.now) > p.GetTimeout()+p.queueLimit {
+		return false
 	}
 	byteLimit := p.getAccess().Downlink.ComputeBytesIn(2*p.ranking.roundTrip + p.queueLimit)
 	return p.window.queue.getDebt(p.now) < p.queueLimit && p.window.awaitedBytes < byteLimit

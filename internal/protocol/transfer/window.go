@@ -12,6 +12,8 @@ const (
 	// queueTargetBytes and a quarter of a round trip. It covers late requests, and delays a small order.
 	minQueueTarget   = 100 * time.Millisecond
 	queueTargetBytes = 1200
+	// Requests may take requestUplinkShare of the uplink, in bursts of one attempt.
+	requestUplinkShare = 0.4
 
 	// The credit rate is the downlink's estimate times a gain. probeGain lets an estimate grow while no queue shows.
 	// Above the target, the gain of catch-up falls to minGain, which leaves the link to other programs.
@@ -35,6 +37,8 @@ type window struct {
 	awaitedBytes int
 	// pushedAt is when the last useful push arrived.
 	pushedAt time.Duration
+	// uplink limits the requests themselves, which would otherwise time out in this peer's own queue.
+	uplink timeBudget
 	// verification limits the signature checks of catch-up.
 	verification timeBudget
 }
@@ -80,4 +84,8 @@ func (t *Transfer) updateWindow(now time.Duration) {
 
 func (t *Transfer) takeCredit(now time.Duration, byteCount int) {
 	t.window.queue.charge(now, t.getCreditRate().ComputeTransmitTime(byteCount))
+}
+
+func (t *Transfer) chargeUplink(now time.Duration, byteCount int) {
+	t.window.uplink.charge(now, (t.getAccess().Uplink * requestUplinkShare).ComputeTransmitTime(byteCount))
 }

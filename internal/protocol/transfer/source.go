@@ -152,7 +152,8 @@ func (t *Transfer) isCredible(now time.Duration, it *item) bool {
 func (t *Transfer) estimateCost(n *neighbor, awaitedBytes int, probability float64) float64 {
 	remote := n.link.GetRemoteAccess()
 	duration := max(n.link.MinRoundTrip(), t.ranking.roundTrip) +
-		remote.Uplink.ComputeTransmitTime(uplinkSharingFactor*(awaitedBytes+typicalEnvelopeSize))
+		remote.Uplink.ComputeTransmitTime(uplinkSharingFactor*(awaitedBytes+typicalEnvelopeSize)) +
+		t.getAccess().Downlink.ComputeTransmitTime(awaitedBytes)
 	if !remote.IsRelay {
 		duration += leafPenalty
 	}

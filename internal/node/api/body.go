@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
@@ -76,4 +77,27 @@ func readLargeRecord(writer http.ResponseWriter, request *http.Request, prefix [
 		return nil, newTooLargeError(maxRecordRequestSize)
 	}
 	return buffer.Bytes(), controller.SetReadDeadline(time.Time{})
+}
+
+// readJSON refuses unknown fields, since a misspelled filter would select every
+// order. An empty body leaves value unchanged.
+func readJSON(request *http.Request, value any) error {
+	content, err := readBody(request, maxJSONRequestSize)
+	if err != nil || len(content) == 0 {
+		return err
+	}
+	return decodeJSON(content, value)
+}
+
+// decodeJSON refuses unknown fields and a second value.
+func decodeJSON(content []byte, value any) error {
+	decoder := json.NewDecoder(bytes.NewReader(content))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(value); err != nil {
+		return client.NewError(client.CodeInvalidRequest, "request body: %v", err)
+	}
+	if decoder.More() {
+		return client.NewError(client.CodeInvalidRequest, "request body: unexpected text after the JSON object")
+	}
+	return nil
 }

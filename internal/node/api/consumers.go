@@ -1,9 +1,7 @@
 package api
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"net/http"
 	"time"
@@ -72,24 +70,6 @@ func (s *server) serveConsumerAcknowledge(writer http.ResponseWriter, request *h
 		return err
 	}
 	writer.WriteHeader(http.StatusNoContent)
-	return nil
-}
-
-// readJSON refuses unknown fields, since a misspelled filter would select every
-// order. An empty body leaves value unchanged.
-func readJSON(request *http.Request, value any) error {
-	content, err := readBody(request, maxJSONRequestSize)
-	if err != nil || len(content) == 0 {
-		return err
-	}
-	decoder := json.NewDecoder(bytes.NewReader(content))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(value); err != nil {
-		return client.NewError(client.CodeInvalidRequest, "request body: %v", err)
-	}
-	if decoder.More() {
-		return client.NewError(client.CodeInvalidRequest, "request body: unexpected text after the JSON object")
-	}
 	return nil
 }
 

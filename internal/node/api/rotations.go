@@ -1,8 +1,6 @@
 package api
 
 import (
-	"bytes"
-	"encoding/json"
 	"net/http"
 
 	"marrowbasin.example/quorumcast/client"
@@ -27,10 +25,8 @@ func (s *server) servePublishRotation(writer http.ResponseWriter, request *http.
 
 func parseRotationRequest(content []byte) (rotation *record.File, options chain.RotationOptions, err error) {
 	var body client.RotationRequest
-	decoder := json.NewDecoder(bytes.NewReader(content))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&body); err != nil {
-		return nil, options, client.NewError(client.CodeInvalidRequest, "request body: %v", err)
+	if err := decodeJSON(content, &body); err != nil {
+		return nil, options, err
 	}
 	if rotation, err = parseRecordOfType(body.Rotation, record.TypeRotation); err != nil {
 		return nil, options, err

@@ -4,8 +4,6 @@ package api
 
 import (
 	"context"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -134,18 +132,6 @@ func checkQuery(rawQuery string, parameters []string) error {
 	return nil
 }
 
-func (s *server) servePublish(writer http.ResponseWriter, request *http.Request) error {
-	var file *record.File
-	err := s.parseRecordBody(writer, request, func(text []byte) (err error) {
-		file, err = record.ParseFile(text)
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	return s.completePublication(writer, request, func() (client.PublishResult, error) { return s.peer.Publish(request.Context(), file) })
-}
-
 func (s *server) serveStatus(writer http.ResponseWriter, _ *http.Request) error {
 	return writeJSON(writer, http.StatusOK, s.peer.GetStatus())
 }
@@ -188,42 +174,4 @@ func getIntegerParameter(request *http.Request, name string, defaultValue uint64
 		return 0, client.NewError(client.CodeInvalidRequest, "%s is %.40q, expected a non-negative integer", name, query.Get(name))
 	}
 	return value, nil
-}
-
-func writeJSON(writer http.ResponseWriter, status int, value any) error {
-	encoded, err := json.Marshal(value)
-	if err != nil {
-		return err
-	}
-	writer.Header().Set("Content-Type", "application/json")
-	writer.WriteHeader(status)
-	_, _ = writer.Write(append(encoded, '\n')) // The client may have gone.
-	return nil
-}
-
-func writeText(writer http.ResponseWriter, text []byte) {
-	writer.Header().Set("Content-Type", "text/plain; charset=utf-8")
-	_, _ = writer.Write(text) // The client may have gone.
-}
-
-var statusByCode = map[client.Code]int{
-	client.CodeInvalidRequest:   http.StatusBadRequest,
-	client.CodeNotFound:         http.StatusNotFound,
-	client.CodeTooLarge:         http.StatusRequestEntityTooLarge,
-	client.CodeRefused:          http.StatusUnprocessableEntity,
-	client.CodeCursorMismatch:   http.StatusConflict,
-	client.CodeConsumerReplaced: http.StatusConflict,
-	client.CodeRateLimited:      http.StatusTooManyRequests,
-	client.CodeLocal:            http.StatusGatewayTimeout,
-	client.CodeUnwitnessed:      http.StatusGatewayTimeout,
-	client.CodeUnavailable:      http.StatusServiceUnavailable,
-}
-
-// writeError treats any error other than a *client.Error as temporary.
-func writeError(writer http.ResponseWriter, err error) {
-	apiError, isAPIError := errors.AsType[*client.Error](err)
-	if !isAPIError {
-		apiError = &client.Error{Code: client.CodeUnavailable, Message: err.Error()}
-	}
-	_ = writeJSON(writer, statusByCode[apiError.Code], apiError) // Two strings always encode.
 }

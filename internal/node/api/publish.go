@@ -7,6 +7,18 @@ import (
 	"marrowbasin.example/quorumcast/record"
 )
 
+func (s *server) servePublish(writer http.ResponseWriter, request *http.Request) error {
+	var file *record.File
+	err := s.parseRecordBody(writer, request, func(text []byte) (err error) {
+		file, err = record.ParseFile(text)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return s.completePublication(writer, request, func() (client.PublishResult, error) { return s.peer.Publish(request.Context(), file) })
+}
+
 // completePublication stores a record with store, waits for other peers unless the request has wait=local, and responds.
 func (s *server) completePublication(writer http.ResponseWriter, request *http.Request, store func() (client.PublishResult, error)) error {
 	query := request.URL.Query()

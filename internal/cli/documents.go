@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"sync"
 
+	"marrowbasin.example/quorumcast/internal/admin/keyfile"
 	"marrowbasin.example/quorumcast/internal/osutil/safefile"
 	"marrowbasin.example/quorumcast/internal/parallel"
 	"marrowbasin.example/quorumcast/record"
@@ -17,6 +18,12 @@ import (
 type documentFile struct {
 	path string
 	*record.Document
+}
+
+// recordItem is one record, with the path of its document.
+type recordItem struct {
+	path string
+	file *record.File
 }
 
 // Files above maxConcurrentFileSize are parsed one at a time, because parsing takes three times their size.
@@ -52,15 +59,41 @@ func readDocuments(paths []string) ([]documentFile, error) {
 func writeDocuments(documents []documentFile) error {
 	return safefile.ReplaceAll(len(documents), outputFileMode, func(index int) (string, []byte, error) {
 		document := documents[index]
-		return document.path, document.Armor(), checkReplaceable(batchItem{document.path, document.Files()[0]})
+		return document.path, document.Armor(), checkReplaceable(recordItem{document.path, document.Files()[0]})
 	})
 }
 
+// writeRecordFiles writes each item as a document of its own.
+func writeRecordFiles(items []recordItem) error {
+	documents := make([]documentFile, len(items))
+	for index, item := range items {
+		documents[index] = documentFile{item.path, record.NewDocument(item.file)}
+	}
+	return writeDocuments(documents)
+}
+
+// checkReplaceable keeps a slip in --out from destroying a key, a chain or a
+// rotation, which may be the only copy.
+func checkReplaceable(item recordItem) error {
+	if item.path == "" {
+		return errors.New("--out is empty")
+	}
+	switch label, _ := safefile.Parse(item.path, record.MaxFileSize, record.ReadArmorLabel); label {
+	case chainLabel:
+		return fmt.Errorf("%s holds a chain and is not overwritten; choose another --out", item.path)
+	case record.TypeRotation.String():
+		if existing, err := readRecordFile(item.path); err == nil && existing.ID() != item.file.ID() {
+			return fmt.Errorf("%s holds rotation %s and is not overwritten; choose another --out", item.path, existing.ID())
+		}
+	}
+	return keyfile.CheckNotKey(item.path)
+}
+
 // listItems returns every record of documents, in sequence.
-func listItems(documents ...documentFile) (items []batchItem) {
+func listItems(documents ...documentFile) (items []recordItem) {
 	for _, document := range documents {
 		for _, file := range document.Files() {
-			items = append(items, batchItem{document.path, file})
+			items = append(items, recordItem{document.path, file})
 		}
 	}
 	return items
@@ -77,13 +110,13 @@ func (d documentFile) formatLocation(index int) string {
 // loadRecords reads record and batch files, and returns each distinct record once, in the order of first
 // occurrence, with the signatures of all its copies and the path of the first. It does not check quorums.
 // The error joins those of the files that are unreadable or cannot be merged; the other records are still returned.
-func loadRecords(paths []string) ([]batchItem, error) {
+func loadRecords(paths []string) ([]recordItem, error) {
 	documents, failures := make([]documentFile, len(paths)), make([]error, len(paths))
 	_ = parallel.ForEach(len(paths), func(index int) error { // A failure does not stop the others.
 		documents[index], failures[index] = readDocument(paths[index])
 		return nil
 	})
-	var items []batchItem
+	var items []recordItem
 	firstCopies := map[record.Hash]*record.File{}
 	for documentIndex, document := range documents {
 		if failures[documentIndex] != nil {
@@ -92,7 +125,7 @@ func loadRecords(paths []string) ([]batchItem, error) {
 		var laterCopies []*record.File
 		for _, file := range document.Files() {
 			if id := file.ID(); firstCopies[id] == nil {
-				firstCopies[id], items = file, append(items, batchItem{document.path, file})
+				firstCopies[id], items = file, append(items, recordItem{document.path, file})
 			} else {
 				laterCopies = append(laterCopies, file)
 			}
@@ -107,4 +140,13 @@ func loadRecords(paths []string) ([]batchItem, error) {
 		}
 	}
 	return items, errors.Join(failures...)
+}
+
+func readChainAndRecords(chainPath string, paths []string) (*record.Chain, []recordItem, error) {
+	chain, err := readChainFile(chainPath)
+	if err != nil {
+		return nil, nil, err
+	}
+	items, err := loadRecords(paths)
+	return chain, items, err
 }

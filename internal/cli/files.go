@@ -4,14 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"regexp"
-	"strings"
 
 	"github.com/spf13/cobra"
 
 	"marrowbasin.example/quorumcast/internal/admin/keyfile"
 	"marrowbasin.example/quorumcast/internal/admin/roster"
-	"marrowbasin.example/quorumcast/internal/display"
 	"marrowbasin.example/quorumcast/internal/osutil/safefile"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -81,30 +78,6 @@ func writeOutputFile(path string, content []byte) error {
 	return safefile.Replace(path, content, outputFileMode)
 }
 
-// writeRecordFiles is writeOutputFile for records.
-func writeRecordFiles(batch []batchItem) error {
-	return safefile.ReplaceAll(len(batch), outputFileMode, func(index int) (string, []byte, error) {
-		return batch[index].path, batch[index].file.Armor(), checkReplaceable(batch[index])
-	})
-}
-
-// checkReplaceable keeps a slip in --out from destroying a key, a chain or a
-// rotation, which may be the only copy.
-func checkReplaceable(item batchItem) error {
-	if item.path == "" {
-		return errors.New("--out is empty")
-	}
-	switch label, _ := safefile.Parse(item.path, record.MaxFileSize, record.ReadArmorLabel); label {
-	case chainLabel:
-		return fmt.Errorf("%s holds a chain and is not overwritten; choose another --out", item.path)
-	case record.TypeRotation.String():
-		if existing, err := readRecordFile(item.path); err == nil && existing.ID() != item.file.ID() {
-			return fmt.Errorf("%s holds rotation %s and is not overwritten; choose another --out", item.path, existing.ID())
-		}
-	}
-	return keyfile.CheckNotKey(item.path)
-}
-
 // createOutputFile is writeOutputFile for content that must not replace any file.
 func createOutputFile(path string, content []byte) error {
 	err := safefile.Create(path, content, outputFileMode)
@@ -112,19 +85,4 @@ func createOutputFile(path string, content []byte) error {
 		return fmt.Errorf("%s already exists and is not overwritten; choose another --out", path)
 	}
 	return err
-}
-
-var plainShellWord = regexp.MustCompile(`^[\w@%+=:,./-]+$`)
-
-// quoteArguments formats values for a suggested command line, so that a shell
-// reads each as one literal word.
-func quoteArguments(values ...string) string {
-	words := make([]string, len(values))
-	for index, value := range values {
-		words[index] = value
-		if !plainShellWord.MatchString(value) {
-			words[index] = "'" + strings.ReplaceAll(display.Escape(value), "'", `'\''`) + "'"
-		}
-	}
-	return strings.Join(words, " ")
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -66,4 +67,19 @@ func formatCount(count int, noun string) string {
 		noun += "s"
 	}
 	return fmt.Sprintf("%d %s", count, noun)
+}
+
+var plainShellWord = regexp.MustCompile(`^[\w@%+=:,./-]+$`)
+
+// quoteArguments formats values for a suggested command line, so that a shell
+// reads each as one literal word.
+func quoteArguments(values ...string) string {
+	words := make([]string, len(values))
+	for index, value := range values {
+		words[index] = value
+		if !plainShellWord.MatchString(value) {
+			words[index] = "'" + strings.ReplaceAll(display.Escape(value), "'", `'\''`) + "'"
+		}
+	}
+	return strings.Join(words, " ")
 }

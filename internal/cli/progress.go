@@ -12,7 +12,7 @@ import (
 )
 
 // saveDraft writes a new record, and shows it with the next command. fleet may be nil.
-func saveDraft(output io.Writer, chain *record.Chain, chainPath string, item batchItem, fleet *roster.Roster) error {
+func saveDraft(output io.Writer, chain *record.Chain, chainPath string, item recordItem, fleet *roster.Roster) error {
 	return saveDocumentDraft(output, chain, chainPath, documentFile{item.path, record.NewDocument(item.file)}, fleet)
 }
 
@@ -31,7 +31,7 @@ func saveDocumentDraft(output io.Writer, chain *record.Chain, chainPath string, 
 	}
 	quorums, err := chain.ListQuorums(firstItem.file)
 	if err == nil {
-		printNextStep(output, chainPath, []batchItem{firstItem}, [][]record.Quorum{quorums})
+		printNextStep(output, chainPath, []recordItem{firstItem}, [][]record.Quorum{quorums})
 	}
 	return err
 }
@@ -52,7 +52,7 @@ func printDocument(output io.Writer, chain *record.Chain, document documentFile,
 }
 
 // printRecord shows everything that a signer must review. fleet may be nil.
-func printRecord(output io.Writer, chain *record.Chain, item batchItem, fleet *roster.Roster, isFull bool) error {
+func printRecord(output io.Writer, chain *record.Chain, item recordItem, fleet *roster.Roster, isFull bool) error {
 	description, err := describeRecord(chain, item.file)
 	if err != nil {
 		return fmt.Errorf("%s: %w", item.path, err)
@@ -66,34 +66,34 @@ func printRecord(output io.Writer, chain *record.Chain, item batchItem, fleet *r
 }
 
 // reportProgress shows whose signatures each record has, and the next command.
-func reportProgress(output io.Writer, chain *record.Chain, chainPath string, batch []batchItem) error {
-	quorums := make([][]record.Quorum, len(batch))
-	if err := parallel.ForEach(len(batch), func(index int) (err error) {
-		if quorums[index], err = chain.ListQuorums(batch[index].file); err != nil {
-			return fmt.Errorf("%s: %w", batch[index].path, suggestNextStep(err))
+func reportProgress(output io.Writer, chain *record.Chain, chainPath string, items []recordItem) error {
+	quorums := make([][]record.Quorum, len(items))
+	if err := parallel.ForEach(len(items), func(index int) (err error) {
+		if quorums[index], err = chain.ListQuorums(items[index].file); err != nil {
+			return fmt.Errorf("%s: %w", items[index].path, suggestNextStep(err))
 		}
 		return nil
 	}); err != nil {
 		return err
 	}
-	for start, end := 0, 0; start < len(batch); start = end {
+	for start, end := 0, 0; start < len(items); start = end {
 		var lines []string
-		for ; end < len(batch) && batch[end].path == batch[start].path; end++ {
+		for ; end < len(items) && items[end].path == items[start].path; end++ {
 			lines = append(lines, listQuorumLines(describeQuorums(quorums[end]))...)
 		}
 		for _, line := range summarizeLines(lines, end-start) {
-			fmt.Fprintf(output, "%s: %s\n", display.Escape(batch[start].path), line)
+			fmt.Fprintf(output, "%s: %s\n", display.Escape(items[start].path), line)
 		}
 	}
-	printNextStep(output, chainPath, batch, quorums)
+	printNextStep(output, chainPath, items, quorums)
 	return nil
 }
 
-// printNextStep takes the result of ListQuorums for each item of batch.
-func printNextStep(output io.Writer, chainPath string, batch []batchItem, quorums [][]record.Quorum) {
+// printNextStep takes the result of ListQuorums for each item of items.
+func printNextStep(output io.Writer, chainPath string, items []recordItem, quorums [][]record.Quorum) {
 	var completePaths, incompletePaths []string
 	keyName, hasCompleteRotation := "FILE", false
-	for index, item := range batch {
+	for index, item := range items {
 		unmetIndex := slices.IndexFunc(quorums[index], func(quorum record.Quorum) bool { return !quorum.IsMet() })
 		isRotation := item.file.Rotation() != nil
 		if unmetIndex < 0 {

@@ -9,10 +9,10 @@ import (
 	"marrowbasin.example/quorumcast/record"
 )
 
-// publishFunc publishes one record of a batch.
+// publishFunc publishes one record.
 type publishFunc func() (client.PublishResult, error)
 
-// bundleRotations returns a function for each of files. A rotation is sent in one request with the batch's supplements
+// bundleRotations returns a function for each of files. A rotation is sent in one request with the given supplements
 // of the generation that it starts, so the functions may be called in any order, or concurrently.
 func bundleRotations(ctx context.Context, peer *client.Client, files []*record.File, abandonsOrders bool) []publishFunc {
 	publishers := make([]publishFunc, len(files))
@@ -20,14 +20,14 @@ func bundleRotations(ctx context.Context, peer *client.Client, files []*record.F
 		publishers[index] = func() (client.PublishResult, error) { return peer.Publish(ctx, file.Armor()) }
 	}
 	for rotationIndex, rotation := range files {
-		if rotation == nil || rotation.Rotation() == nil {
+		if rotation.Rotation() == nil {
 			continue
 		}
 		request := client.RotationRequest{Rotation: string(rotation.Armor()), AbandonOrders: abandonsOrders}
 		publishRotation := sync.OnceValues(func() (client.PublishResult, error) { return peer.PublishRotation(ctx, request) })
 		publishers[rotationIndex] = publishRotation
 		for index, file := range files {
-			if file != nil && file.Type() == record.TypeSupplement && file.Generation() == rotation.Rotation().Number {
+			if file.Type() == record.TypeSupplement && file.Generation() == rotation.Rotation().Number {
 				request.Supplements = append(request.Supplements, string(file.Armor()))
 				publishers[index] = publishAfterRotation(publishRotation, publishers[index])
 			}

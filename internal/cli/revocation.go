@@ -44,7 +44,7 @@ selects the device's current key and the keys that it replaced.`,
 			if err != nil {
 				return err
 			}
-			return saveDraft(command.OutOrStdout(), chain, options.chainPath, batchItem{options.outputPath, file}, fleet)
+			return saveDraft(command.OutOrStdout(), chain, options.chainPath, recordItem{options.outputPath, file}, fleet)
 		},
 	}
 	flags := create.Flags()

@@ -100,7 +100,7 @@ func runRotationCreate(command *cobra.Command, options *rotationOptions) error {
 	if err := checkSealSource(command.Context(), command.ErrOrStderr(), options.dataPath); err != nil {
 		return err
 	}
-	return saveDraft(command.OutOrStdout(), chain, options.chainPath, batchItem{options.outputPath, file}, nil)
+	return saveDraft(command.OutOrStdout(), chain, options.chainPath, recordItem{options.outputPath, file}, nil)
 }
 
 func buildMembership(outgoing *record.Generation, options *rotationOptions, hasThreshold bool) (membership record.Membership, err error) {

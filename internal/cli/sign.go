@@ -80,7 +80,7 @@ func runSign(command *cobra.Command, paths []string, options *signOptions) error
 }
 
 // checkSignable applies every rule that needs no private key.
-func checkSignable(chain *record.Chain, item batchItem, key record.PublicKey) error {
+func checkSignable(chain *record.Chain, item recordItem, key record.PublicKey) error {
 	err := chain.CheckSigner(item.file, key)
 	if err == nil {
 		err = checkRecordTimes(item.file, time.Now())
@@ -111,16 +111,16 @@ func suggestNextStep(err error) error {
 
 // signDocuments reviews the records and signs them in memory, or writes their statements.
 func signDocuments(command *cobra.Command, chain *record.Chain, documents []documentFile, options *signOptions) error {
-	batch := listItems(documents...)
+	items := listItems(documents...)
 	key, publicKey, err := openAdministratorKey(options.keyPath)
 	if err != nil {
 		return err
 	}
 	defer key.Close()
-	if err := parallel.ForEach(len(batch), func(index int) error { return checkSignable(chain, batch[index], publicKey) }); err != nil {
+	if err := parallel.ForEach(len(items), func(index int) error { return checkSignable(chain, items[index], publicKey) }); err != nil {
 		return err
 	}
-	successor, err := findSuccessor(chain, batch, publicKey)
+	successor, err := findSuccessor(chain, items, publicKey)
 	if err != nil {
 		return err
 	}
@@ -135,7 +135,7 @@ func signDocuments(command *cobra.Command, chain *record.Chain, documents []docu
 		return err
 	}
 	if !options.isConfirmed {
-		if err := prompts.confirm(fmt.Sprintf("Sign %s with key %s?", formatCount(len(batch), "record"), publicKey.Fingerprint())); err != nil {
+		if err := prompts.confirm(fmt.Sprintf("Sign %s with key %s?", formatCount(len(items), "record"), publicKey.Fingerprint())); err != nil {
 			return err
 		}
 	}
@@ -152,7 +152,7 @@ func signDocuments(command *cobra.Command, chain *record.Chain, documents []docu
 	if options.isExternal {
 		return writeStatements(command.OutOrStdout(), documents, options)
 	}
-	for _, item := range batch {
+	for _, item := range items {
 		if err := item.file.Sign(chain, key); err != nil {
 			return fmt.Errorf("%s: %w", item.path, err)
 		}
@@ -172,10 +172,10 @@ func openAdministratorKey(path string) (*keyfile.Key, record.PublicKey, error) {
 	return key, publicKey, nil
 }
 
-// findSuccessor returns the rotation in batch that key would sign for the
+// findSuccessor returns the rotation in items that key would sign for the
 // outgoing generation, or nil. Only such signatures can fork the chain.
-func findSuccessor(chain *record.Chain, batch []batchItem, key record.PublicKey) (successor *record.File, err error) {
-	for _, item := range batch {
+func findSuccessor(chain *record.Chain, items []recordItem, key record.PublicKey) (successor *record.File, err error) {
+	for _, item := range items {
 		if item.file.Rotation() == nil || chain.Head().FindAdministrator(key) < 0 {
 			continue
 		}

@@ -34,24 +34,24 @@ func writeStatements(output io.Writer, documents []documentFile, options *signOp
 	return nil
 }
 
-// attachSignatures adds each signature, in memory, to the record in batch that it is valid for.
-func attachSignatures(chain *record.Chain, batch []batchItem, signaturePaths []string) error {
+// attachSignatures adds each signature, in memory, to the record in items that it is valid for.
+func attachSignatures(chain *record.Chain, items []recordItem, signaturePaths []string) error {
 	for signatureIndex, path := range signaturePaths {
 		text, err := safefile.Read(path, maxSignatureSize)
 		if err != nil {
 			return err
 		}
-		if err := attachSignature(chain, batch, text, signatureIndex); err != nil {
+		if err := attachSignature(chain, items, text, signatureIndex); err != nil {
 			return fmt.Errorf("attach %s: %w", path, err)
 		}
 	}
 	return nil
 }
 
-// attachSignature searches batch from startIndex, so that signatures in the sequence of their records take one check each.
-func attachSignature(chain *record.Chain, batch []batchItem, text []byte, startIndex int) (err error) {
-	for offset := range batch {
-		item := batch[(startIndex+offset)%len(batch)]
+// attachSignature searches items from startIndex, so that signatures in the sequence of their records take one check each.
+func attachSignature(chain *record.Chain, items []recordItem, text []byte, startIndex int) (err error) {
+	for offset := range items {
+		item := items[(startIndex+offset)%len(items)]
 		var signature record.Signature
 		if signature, err = record.ParseSignature(item.file.Type(), text); err != nil || !item.file.IsValidSignature(signature) {
 			continue

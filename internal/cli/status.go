@@ -134,3 +134,9 @@ func describeWitnesses(status *client.Status) string {
 	}
 	return cmp.Or(strings.Join(descriptions, ", "), "no host name has resolved")
 }
+
+// formatUnsealedReport returns one line of the status command.
+func formatUnsealedReport(report client.UnsealedReport) string {
+	return fmt.Sprintf(`%s "%s", issued %s, signed by %s, reported by %s`,
+		report.ID, display.Escape(report.Subject), report.IssuedAt, joinEscaped(report.Signers), display.Escape(report.Reporter))
+}

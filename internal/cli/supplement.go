@@ -64,7 +64,7 @@ Every 1,024 further orders go to another record: RECORD.2, RECORD.3 and so on.`,
 }
 
 func collectAdoption(command *cobra.Command, paths []string, options *supplementOptions) (*ceremony.Adoption, error) {
-	chain, batch, err := readBatch(options.chainPath, paths)
+	chain, items, err := readChainAndRecords(options.chainPath, paths)
 	if err != nil {
 		return nil, err
 	}
@@ -78,7 +78,7 @@ func collectAdoption(command *cobra.Command, paths []string, options *supplement
 	if err != nil {
 		return nil, fmt.Errorf("--rotation %s must be fully signed and not yet in the chain file: %w", options.rotationPath, err)
 	}
-	for _, item := range batch {
+	for _, item := range items {
 		if err := adoption.AddFile(item.file); err != nil {
 			return nil, fmt.Errorf("%s: %w", item.path, err)
 		}
@@ -127,22 +127,22 @@ func selectAdoptedOrders(adoption *ceremony.Adoption, selectedIDs []string) ([]r
 }
 
 func saveSupplements(output io.Writer, adoption *ceremony.Adoption, ids []record.OrderID, options *supplementOptions) error {
-	var batch []batchItem
+	var items []recordItem
 	for adopted := range slices.Chunk(ids, record.MaxListLength) {
 		file, err := record.NewSupplementFile(adoption.Chain, time.Now().UnixMilli(), options.reason, adopted)
 		if err != nil {
 			return err
 		}
-		item := batchItem{options.outputPath, file}
-		if len(batch) > 0 {
-			item.path = fmt.Sprintf("%s.%d", options.outputPath, len(batch)+1)
+		item := recordItem{options.outputPath, file}
+		if len(items) > 0 {
+			item.path = fmt.Sprintf("%s.%d", options.outputPath, len(items)+1)
 		}
-		batch = append(batch, item)
+		items = append(items, item)
 	}
-	if err := writeRecordFiles(batch); err != nil {
+	if err := writeRecordFiles(items); err != nil {
 		return err
 	}
-	for _, item := range batch {
+	for _, item := range items {
 		if err := writeAdoptedOrders(item, adoption); err != nil {
 			return err
 		}
@@ -151,15 +151,15 @@ func saveSupplements(output io.Writer, adoption *ceremony.Adoption, ids []record
 		}
 	}
 	if options.rotationPath == "" {
-		return reportProgress(output, adoption.Chain, options.chainPath, batch)
+		return reportProgress(output, adoption.Chain, options.chainPath, items)
 	}
 	chainPath, paths := options.outputPath+signingChainSuffix, []string{options.rotationPath}
-	for _, item := range batch {
+	for _, item := range items {
 		paths = append(paths, item.path)
 	}
 	if err := writeOutputFile(chainPath, adoption.Chain.Armor()); err != nil {
 		return err
 	}
 	defer fmt.Fprintf(output, "Then: quorumcast publish --data DIR %s\n", quoteArguments(paths...))
-	return reportProgress(output, adoption.Chain, chainPath, batch)
+	return reportProgress(output, adoption.Chain, chainPath, items)
 }

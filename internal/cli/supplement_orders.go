@@ -10,7 +10,6 @@ import (
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/admin/ceremony"
-	"marrowbasin.example/quorumcast/internal/display"
 	"marrowbasin.example/quorumcast/internal/osutil/safefile"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -28,7 +27,7 @@ func locateAdoptedOrder(supplementPath string, id record.OrderID) string {
 	return filepath.Join(supplementPath+adoptedOrdersSuffix, id.String())
 }
 
-func writeAdoptedOrders(supplement batchItem, adoption *ceremony.Adoption) error {
+func writeAdoptedOrders(supplement recordItem, adoption *ceremony.Adoption) error {
 	if err := safefile.MakeDirectory(supplement.path+adoptedOrdersSuffix, outputDirectoryMode); err != nil {
 		return err
 	}
@@ -43,7 +42,7 @@ func writeAdoptedOrders(supplement batchItem, adoption *ceremony.Adoption) error
 }
 
 // printAdoptedOrders shows the orders that a supplement adopts, and fails if it cannot show one.
-func printAdoptedOrders(output io.Writer, chain *record.Chain, supplement batchItem, isFull bool) error {
+func printAdoptedOrders(output io.Writer, chain *record.Chain, supplement recordItem, isFull bool) error {
 	ids, reportedCount := supplement.file.Amendment().AdoptedOrders, 0
 	for _, id := range ids {
 		path := locateAdoptedOrder(supplement.path, id)
@@ -111,10 +110,4 @@ func printOrderHeader(output io.Writer, chain *record.Chain, envelope *record.En
 	describeOrderHeader(header).printFields(output)
 	printField(output, "Payload", "%d bytes, SHA-256 %s, NOT SHOWN: compare the hash with the issued payload", header.PayloadSize, header.Body.PayloadHash)
 	printField(output, "Signatures", "generation %d: %s", header.Generation, joinEscaped(listNames(chain.ListSigners(envelope))))
-}
-
-// formatUnsealedReport returns one line of the status command.
-func formatUnsealedReport(report client.UnsealedReport) string {
-	return fmt.Sprintf(`%s "%s", issued %s, signed by %s, reported by %s`,
-		report.ID, display.Escape(report.Subject), report.IssuedAt, joinEscaped(report.Signers), display.Escape(report.Reporter))
 }

@@ -61,7 +61,7 @@ func runVerify(output io.Writer, paths []string, options *verifyOptions) error {
 	if len(paths) > 1 && options.exportPath != "" {
 		return fmt.Errorf("--export-signatures needs one record, got %d", len(paths))
 	}
-	chain, proofs, err := readBatch(options.chainPath, options.proofPaths)
+	chain, proofs, err := readChainAndRecords(options.chainPath, options.proofPaths)
 	if err != nil {
 		return err
 	}

@@ -8,23 +8,7 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/display"
 	"marrowbasin.example/quorumcast/internal/parallel"
-	"marrowbasin.example/quorumcast/record"
 )
-
-// batchItem is one record of a command that takes several.
-type batchItem struct {
-	path string
-	file *record.File
-}
-
-func readBatch(chainPath string, paths []string) (*record.Chain, []batchItem, error) {
-	chain, err := readChainFile(chainPath)
-	if err != nil {
-		return nil, nil, err
-	}
-	batch, err := loadRecords(paths)
-	return chain, batch, err
-}
 
 // reportEachFile calls report for every path, also after a failure. In text
 // output, a heading separates the reports of several files.

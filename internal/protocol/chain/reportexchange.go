@@ -36,6 +36,12 @@ func newReportPacer(uplinkKbit float64) reportPacer {
 	return reportPacer{uplinkBudget: wire.NewBudget(max(minReportRate, reportUplinkShare*uplinkKbit*1000/8), reportBurstSize)}
 }
 
+// chargeReportBudget adapts the budget to the measured uplink, and charges byteCount to it.
+func (s *Synchronizer) chargeReportBudget(now time.Duration, byteCount int) {
+	s.reportPacer.uplinkBudget.SetLimits(now, newReportPacer(s.config.GetAccess().Uplink.Kbit()).uplinkBudget)
+	s.reportPacer.uplinkBudget.Charge(now, float64(byteCount))
+}
+
 // reportLink exists for a link once either end has reports.
 type reportLink struct {
 	// The link has been offered the reports after replaySequence up to offeredSequence, and may request requestCredit of them.
@@ -140,8 +146,7 @@ func (s *Synchronizer) offerReports(l *link.Link, exchange *reportLink) {
 		exchange.offeredSequence = max(exchange.offeredSequence, reports[len(reports)-1].sequence)
 		exchange.replaySequence = min(exchange.replaySequence, reports[0].sequence-1)
 		exchange.requestCredit = min(exchange.requestCredit+len(reports), maxReportCount)
-		s.reportPacer.uplinkBudget.SetLimits(s.now, newReportPacer(s.config.GetAccess().Uplink.Kbit()).uplinkBudget)
-		s.reportPacer.uplinkBudget.Charge(s.now, float64(len(body)))
+		s.chargeReportBudget(s.now, len(body))
 	}
 	exchange.offerAt, s.reportPacer.offerAt = s.now+linkOfferInterval, s.now+relayOfferInterval
 	if s.config.IsLeaf() {
@@ -203,8 +208,7 @@ func (s *Synchronizer) serveReports(l *link.Link, exchange *reportLink, body []b
 		}
 		s.loadReport(s.reports.held[index], func(now time.Duration, encoded []byte) {
 			if sendReportMessage(l, KindReport, encoded) {
-				s.reportPacer.uplinkBudget.SetLimits(now, newReportPacer(s.config.GetAccess().Uplink.Kbit()).uplinkBudget)
-				s.reportPacer.uplinkBudget.Charge(now, float64(len(encoded)))
+				s.chargeReportBudget(now, len(encoded))
 			} else {
 				exchange.needsRestart = true
 			}

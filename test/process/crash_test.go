@@ -64,11 +64,11 @@ func TestKillsDuringBurstNeitherLoseNorRepeatOrders(t *testing.T) {
 				return
 			case <-time.After(rand.N(200 * time.Millisecond)):
 			}
-			victim := c.Peers[rand.N(peerCount)]
-			victim.Kill()
+			faultyPeer := c.Peers[rand.N(peerCount)]
+			faultyPeer.Kill()
 			killCount++
 			time.Sleep(rand.N(100 * time.Millisecond))
-			if err := victim.Start(ctx); err != nil {
+			if err := faultyPeer.Start(ctx); err != nil {
 				t.Error(err)
 			}
 		}
@@ -102,21 +102,21 @@ func TestKillsDuringBurstNeitherLoseNorRepeatOrders(t *testing.T) {
 func TestRestartedPeerReplacesItsOldLinks(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 4)
-	victim := c.Peers[3]
+	faultyPeer := c.Peers[3]
 	var slowest time.Duration
 	roundCount := 50
 	if testing.Short() {
 		roundCount = 10
 	}
 	for round := range roundCount {
-		victim.Kill()
+		faultyPeer.Kill()
 		if round%2 == 1 {
-			victim.Address = "127.0.0.1:0" // As behind a NAT that assigns a new port.
+			faultyPeer.Address = "127.0.0.1:0" // As behind a NAT that assigns a new port.
 		}
 		ctx, startTime := newContext(t, liveDeadline), time.Now()
-		requireSuccess(t, victim.Start(ctx))
+		requireSuccess(t, faultyPeer.Start(ctx))
 		c.publishText("intake/14", fmt.Sprint("round ", round))
-		requireSuccess(t, victim.WaitForStatus(ctx, func(status client.Status) bool { return status.OrderCount == uint64(round+1) }))
+		requireSuccess(t, faultyPeer.WaitForStatus(ctx, func(status client.Status) bool { return status.OrderCount == uint64(round+1) }))
 		slowest = max(slowest, time.Since(startTime))
 	}
 	t.Logf("slowest round: %s", slowest)
@@ -159,27 +159,27 @@ func TestCorruptionIsReportedAndRepairedWithoutSecondDelivery(t *testing.T) {
 		orders[order.ID.String()] = order
 	}
 	c.waitForConvergence(liveDeadline)
-	victim, ctx := c.Peers[2], newContext(t, catchUpDeadline)
-	original := readLog(t, victim)
+	faultyPeer, ctx := c.Peers[2], newContext(t, catchUpDeadline)
+	original := readLog(t, faultyPeer)
 
 	// Damage while the peer is down, with no neighbor to repair it at first.
 	for _, peer := range c.Peers {
 		requireSuccess(t, peer.Stop())
 	}
-	corruptPayload(t, victim, original[4].Payload)
-	corruptPayload(t, victim, original[7].Payload)
-	corruptPayload(t, victim, original[8].Payload)
-	requireSuccess(t, victim.Start(ctx))
-	requireSuccess(t, victim.WaitForStatus(ctx, func(status client.Status) bool { return status.Storage.DamagedCount == 3 && !status.Healthy }))
-	if output := runProgram(t, executable, "status", "--data", victim.Directory); !strings.Contains(output, "3 log entries are damaged") {
+	corruptPayload(t, faultyPeer, original[4].Payload)
+	corruptPayload(t, faultyPeer, original[7].Payload)
+	corruptPayload(t, faultyPeer, original[8].Payload)
+	requireSuccess(t, faultyPeer.Start(ctx))
+	requireSuccess(t, faultyPeer.WaitForStatus(ctx, func(status client.Status) bool { return status.Storage.DamagedCount == 3 && !status.Healthy }))
+	if output := runProgram(t, executable, "status", "--data", faultyPeer.Directory); !strings.Contains(output, "3 log entries are damaged") {
 		t.Errorf("status does not report the damage:\n%s", output)
 	}
-	if entry := readLog(t, victim)[4]; entry.Unavailable != client.PayloadDamaged || entry.Payload != nil {
+	if entry := readLog(t, faultyPeer)[4]; entry.Unavailable != client.PayloadDamaged || entry.Payload != nil {
 		t.Errorf("damaged entry has unavailable %q and %d payload bytes", entry.Unavailable, len(entry.Payload))
 	}
 	// Publishing the order again repairs its entry, and is no new delivery. The other two are left to neighbors.
-	victim.Client.SkipsConfirmation = true
-	if result, err := victim.Client.Publish(ctx, orders[original[8].ID].File.Armor()); err != nil || !result.Duplicate {
+	faultyPeer.Client.SkipsConfirmation = true
+	if result, err := faultyPeer.Client.Publish(ctx, orders[original[8].ID].File.Armor()); err != nil || !result.Duplicate {
 		t.Errorf("result %+v and error %v for a damaged order, expected a duplicate", result, err)
 	}
 	requireSuccess(t, c.Peers[0].Start(ctx))
@@ -187,10 +187,10 @@ func TestCorruptionIsReportedAndRepairedWithoutSecondDelivery(t *testing.T) {
 	c.waitForConvergence(catchUpDeadline)
 
 	// Damage under a running peer, which a read discovers.
-	corruptPayload(t, victim, original[2].Payload)
-	readLog(t, victim)
+	corruptPayload(t, faultyPeer, original[2].Payload)
+	readLog(t, faultyPeer)
 	c.waitForConvergence(catchUpDeadline)
-	if repaired := readLog(t, victim); !reflect.DeepEqual(repaired, original) {
+	if repaired := readLog(t, faultyPeer); !reflect.DeepEqual(repaired, original) {
 		t.Errorf("cursors after the repair %v, expected the same entries as %v", listCursors(repaired), listCursors(original))
 	}
 }

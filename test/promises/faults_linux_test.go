@@ -132,18 +132,18 @@ func (r *run) injectFaults(random *rand.Rand) {
 		}
 		// Most faults are short, and a few outlast the link timeouts and a ceremony.
 		duration := time.Duration(float64(r.duration/3) * random.Float64() * random.Float64())
-		tryFault := func(victim *peer) bool {
+		tryFault := func(faultyPeer *peer) bool {
 			slots <- struct{}{}
-			if victim.index == controlRoomIndex || victim.port.link != nil && !*failSlowPeers || !victim.busyMutex.TryLock() {
+			if faultyPeer.index == controlRoomIndex || faultyPeer.port.link != nil && !*failSlowPeers || !faultyPeer.busyMutex.TryLock() {
 				<-slots
 				return false
 			}
 			faultRandom := forkRandom(random)
-			victim.recordEvent(event{Kind: kindOffline, Detail: chosen.name})
+			faultyPeer.recordEvent(event{Kind: kindOffline, Detail: chosen.name})
 			active.Go(func() {
-				defer func() { victim.busyMutex.Unlock(); <-slots }()
-				chosen.inject(victim, faultRandom, duration)
-				victim.recordEvent(event{Kind: kindOnline})
+				defer func() { faultyPeer.busyMutex.Unlock(); <-slots }()
+				chosen.inject(faultyPeer, faultRandom, duration)
+				faultyPeer.recordEvent(event{Kind: kindOnline})
 			})
 			return true
 		}

@@ -107,19 +107,19 @@ func (r *run) failBusiestNeighbor(random *rand.Rand) {
 		candidates = slices.DeleteFunc(candidates, func(p *peer) bool { return port.receivedBytes[p.port] == 0 })
 		slices.SortFunc(candidates, func(a, b *peer) int { return port.receivedBytes[b.port] - port.receivedBytes[a.port] })
 	})
-	for rank, victim := range candidates {
-		if victim.index == controlRoomIndex || !victim.busyMutex.TryLock() {
+	for rank, faultyPeer := range candidates {
+		if faultyPeer.index == controlRoomIndex || !faultyPeer.busyMutex.TryLock() {
 			continue
 		}
-		defer victim.busyMutex.Unlock()
+		defer faultyPeer.busyMutex.Unlock()
 		if random.IntN(2) == 0 {
-			victim.recordEvent(event{Kind: kindOffline, Detail: fmt.Sprintf("kill of a slow peer's sender %d", rank+1)})
-			victim.restartProcess(syscall.SIGKILL, neighborFaultDuration, func() {})
+			faultyPeer.recordEvent(event{Kind: kindOffline, Detail: fmt.Sprintf("kill of a slow peer's sender %d", rank+1)})
+			faultyPeer.restartProcess(syscall.SIGKILL, neighborFaultDuration, func() {})
 		} else {
-			victim.recordEvent(event{Kind: kindOffline, Detail: fmt.Sprintf("pause of a slow peer's sender %d", rank+1)})
-			victim.pauseProcess(neighborFaultDuration)
+			faultyPeer.recordEvent(event{Kind: kindOffline, Detail: fmt.Sprintf("pause of a slow peer's sender %d", rank+1)})
+			faultyPeer.pauseProcess(neighborFaultDuration)
 		}
-		victim.recordEvent(event{Kind: kindOnline})
+		faultyPeer.recordEvent(event{Kind: kindOnline})
 		return
 	}
 }

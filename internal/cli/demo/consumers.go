@@ -76,19 +76,19 @@ func (d *demo) wipePeer(ctx context.Context) error {
 	}
 	ctx, cancel := withDeadline(ctx, catchUpDeadline)
 	defer cancel()
-	victim := d.cluster.Peers[d.PeerCount-1]
-	victim.Kill()
+	faultyPeer := d.cluster.Peers[d.PeerCount-1]
+	faultyPeer.Kill()
 	startTime := time.Now()
-	if err := errors.Join(os.RemoveAll(datadir.Directory(victim.Directory).StorePath()), victim.Start(ctx)); err != nil {
+	if err := errors.Join(os.RemoveAll(datadir.Directory(faultyPeer.Directory).StorePath()), faultyPeer.Start(ctx)); err != nil {
 		return err
 	}
 	current := d.listCurrentOrders()
-	if err := consumeOrders(ctx, victim, current...); err != nil {
+	if err := consumeOrders(ctx, faultyPeer, current...); err != nil {
 		return err
 	}
 	fmt.Fprintf(d.Output, "   %s restarted on an empty disk, and its consumer had the %d current orders in %s.\n",
-		victim.Certificate.Name, len(current), formatDuration(time.Since(startTime)))
-	if err := victim.WaitForStatus(ctx, func(status client.Status) bool { return status.Synchronized }); err != nil {
+		faultyPeer.Certificate.Name, len(current), formatDuration(time.Since(startTime)))
+	if err := faultyPeer.WaitForStatus(ctx, func(status client.Status) bool { return status.Synchronized }); err != nil {
 		return err
 	}
 	// The consumer would get a repeated or superseded order before this one.

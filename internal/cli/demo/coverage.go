@@ -36,10 +36,10 @@ func (d *demo) serveDashboard(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	survivors, victim := d.cluster.Peers[:d.PeerCount-1], d.cluster.Peers[d.PeerCount-1]
-	victim.Kill()
-	fmt.Fprintf(d.Output, "\nFor the dashboard, %s is killed and misses one more order.\n", victim.Certificate.Name)
-	if err := d.broadcastOrder(ctx, d.cluster.Network.NewOrder("intake/16", time.Now().UnixMilli(), []byte("close intake 16")), survivors); err != nil {
+	runningPeers, faultyPeer := d.cluster.Peers[:d.PeerCount-1], d.cluster.Peers[d.PeerCount-1]
+	faultyPeer.Kill()
+	fmt.Fprintf(d.Output, "\nFor the dashboard, %s is killed and misses one more order.\n", faultyPeer.Certificate.Name)
+	if err := d.broadcastOrder(ctx, d.cluster.Network.NewOrder("intake/16", time.Now().UnixMilli(), []byte("close intake 16")), runningPeers); err != nil {
 		return err
 	}
 	return dashboard.Serve(ctx, dashboard.Options{Peer: d.cluster.Peers[0].Client, Roster: fleet, Address: dashboard.AnyPort, OnReady: func(url string) {

@@ -184,25 +184,25 @@ func (d *demo) requireRefusal(ctx context.Context, description string, file *rec
 }
 
 func (d *demo) restartPeer(ctx context.Context) error {
-	survivors, victim := d.cluster.Peers[:d.PeerCount-1], d.cluster.Peers[d.PeerCount-1]
-	victim.Kill()
-	fmt.Fprintf(d.Output, "   Sent SIGKILL to %s.\n", victim.Certificate.Name)
+	runningPeers, faultyPeer := d.cluster.Peers[:d.PeerCount-1], d.cluster.Peers[d.PeerCount-1]
+	faultyPeer.Kill()
+	fmt.Fprintf(d.Output, "   Sent SIGKILL to %s.\n", faultyPeer.Certificate.Name)
 	for index := range missedOrderCount {
-		if err := d.broadcastOrder(ctx, d.newOrder(fmt.Sprint("valve/", index+1), smallPayloadSize), survivors); err != nil {
+		if err := d.broadcastOrder(ctx, d.newOrder(fmt.Sprint("valve/", index+1), smallPayloadSize), runningPeers); err != nil {
 			return err
 		}
 	}
 	ctx, cancel := withDeadline(ctx, catchUpDeadline)
 	defer cancel()
 	startTime := time.Now()
-	if err := victim.Start(ctx); err != nil {
+	if err := faultyPeer.Start(ctx); err != nil {
 		return err
 	}
-	if err := consumeOrders(ctx, victim, d.published[len(d.published)-missedOrderCount:]...); err != nil {
+	if err := consumeOrders(ctx, faultyPeer, d.published[len(d.published)-missedOrderCount:]...); err != nil {
 		return err
 	}
 	fmt.Fprintf(d.Output, "   %s restarted and caught up on %d orders in %s.\n",
-		victim.Certificate.Name, missedOrderCount, formatDuration(time.Since(startTime)))
+		faultyPeer.Certificate.Name, missedOrderCount, formatDuration(time.Since(startTime)))
 	return nil
 }
 

@@ -69,30 +69,30 @@ func TestFailedDiskDeliversNothingAndShowsInStatus(t *testing.T) {
 				return nil
 			}
 			seed := enrollPeer(t, 1).start()
-			victim := enrollPeer(t, 2, seed)
-			if victim.FileSystem = (&hookedFileSystem{beforeWrite: fail}); failure == syscall.EIO {
-				victim.FileSystem = &hookedFileSystem{beforeSync: fail}
+			faultyPeer := enrollPeer(t, 2, seed)
+			if faultyPeer.FileSystem = (&hookedFileSystem{beforeWrite: fail}); failure == syscall.EIO {
+				faultyPeer.FileSystem = &hookedFileSystem{beforeSync: fail}
 			}
-			victim.start().waitForOrderCount(0)
+			faultyPeer.start().waitForOrderCount(0)
 
 			isFailing.Store(true)
 			seed.storeOrders(newOrder("remote", 0, []byte("close")))
-			_, err := victim.client.Publish(t.Context(), newOrder("local", 0, []byte("close")).File.Armor())
+			_, err := faultyPeer.client.Publish(t.Context(), newOrder("local", 0, []byte("close")).File.Armor())
 			if !errors.Is(err, client.ErrUnavailable) || !strings.Contains(err.Error(), failure.Error()) {
 				t.Errorf("publish returned %v, expected a temporary error that names %q", err, failure)
 			}
-			victim.waitForStatus("the disk problem", func(status client.Status) bool {
+			faultyPeer.waitForStatus("the disk problem", func(status client.Status) bool {
 				return hasProblem(status, client.ProblemDiskWriteFailed) && status.Storage.UnwrittenCount == 2 && !status.Synchronized &&
 					strings.Contains(status.Problems[0].Message, failure.Error())
 			})
-			if orders := victim.readLog(); len(orders) != 0 {
+			if orders := faultyPeer.readLog(); len(orders) != 0 {
 				t.Fatalf("%d orders are visible without a successful sync", len(orders))
 			}
 
 			isFailing.Store(false)
-			victim.waitForOrderCount(2)
-			victim.stop()
-			victim.start().waitForOrderCount(2)
+			faultyPeer.waitForOrderCount(2)
+			faultyPeer.stop()
+			faultyPeer.start().waitForOrderCount(2)
 		})
 	}
 }

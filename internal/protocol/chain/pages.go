@@ -96,7 +96,7 @@ func (s *Synchronizer) findRetirementSet(issuer record.IssuerID) *pageSet {
 			return set
 		}
 	}
-	panic(fmt.Sprintf("chainsync: no page set for the retired issuer %x", issuer))
+	panic(fmt.Sprintf("chain: no page set for the retired issuer %x", issuer))
 }
 
 func (s *Synchronizer) addSet(generation *record.Generation, index int) *pageSet {

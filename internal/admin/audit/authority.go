@@ -39,8 +39,8 @@ func NewEvidence(chain *record.Chain) *Evidence {
 	return &Evidence{chain: chain, pages: map[record.Hash]record.Page{}, adopted: map[record.OrderID]bool{}}
 }
 
-// AddPage adds a seal page. A page that no rotation commits to has no effect.
-func (e *Evidence) AddPage(page record.Page) { e.pages[sha256.Sum256(page)] = page }
+// addPage adds a seal page. A page that no rotation commits to has no effect.
+func (e *Evidence) addPage(page record.Page) { e.pages[sha256.Sum256(page)] = page }
 
 // AddRecord verifies a rotation or supplement, and adds the orders that it lists.
 func (e *Evidence) AddRecord(file *record.File) error {
@@ -50,7 +50,7 @@ func (e *Evidence) AddRecord(file *record.File) error {
 	switch file.Type() {
 	case record.TypeRotation:
 		for _, page := range file.Pages()[record.SetSeal] {
-			e.AddPage(page)
+			e.addPage(page)
 		}
 	case record.TypeSupplement:
 		e.adoptOrders(file.Amendment().AdoptedOrders)

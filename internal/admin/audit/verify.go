@@ -87,7 +87,7 @@ func VerifyArchive(archive string, network record.NetworkID) (*Report, error) {
 		archive: archive, evidence: NewEvidence(chain), deliveredAt: map[record.OrderID]map[string]client.Timestamp{},
 		report: &Report{Network: network, Generation: chain.Generation(), Head: chain.HeadHash(), Logs: []LogReport{}, Orders: []OrderReport{}, Failures: []string{}},
 	}
-	v.readDirectory(sealsName, 1, record.MaxSignedSize, func(page []byte) error { v.evidence.AddPage(page); return nil })
+	v.readDirectory(sealsName, 1, record.MaxSignedSize, func(page []byte) error { v.evidence.addPage(page); return nil })
 	v.readDirectory(amendmentsName, 1, record.MaxSignedSize, v.addAmendment)
 	v.readDirectory(deliveriesName, 1, maxDeliveriesSize, v.addLog)
 	v.readDirectory(ordersName, runtime.GOMAXPROCS(0), record.MaxFileSize, v.addOrder)

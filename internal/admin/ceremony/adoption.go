@@ -56,7 +56,7 @@ func (a *Adoption) AddFile(order *record.File) error {
 
 // AddHeldOrders adds the peer's orders that the rotation would strand or, without one, that have missed a seal.
 func (a *Adoption) AddHeldOrders(snapshot *daemon.Snapshot) error {
-	if err := CheckSource(a.published, snapshot); err != nil {
+	if err := checkSource(a.published, snapshot); err != nil {
 		return err
 	}
 	ids := snapshot.Authority.ListUnsealedOrders()

@@ -25,9 +25,9 @@ func checkPeer(status chain.Status) error {
 	return nil
 }
 
-// CheckSource returns an error unless the peer is on the same chain head as the
+// checkSource returns an error unless the peer is on the same chain head as the
 // administrator, and holds everything that the head commits to.
-func CheckSource(chain *record.Chain, snapshot *daemon.Snapshot) error {
+func checkSource(chain *record.Chain, snapshot *daemon.Snapshot) error {
 	status, held := snapshot.Authority.Status(), snapshot.Chain()
 	switch {
 	case held.NetworkID() != chain.NetworkID():
@@ -50,7 +50,7 @@ var ErrRecovering = errors.New("the peer is recovering: its log is new, wiped or
 // NewDraft returns a rotation draft with what the peer knows: the outgoing generation's retained orders, adopted orders,
 // and all revoked devices. The draft has no room for omittedCount adopted orders that the peer does not hold.
 func NewDraft(chain *record.Chain, snapshot *daemon.Snapshot) (draft record.RotationDraft, omittedCount int, err error) {
-	if err := CheckSource(chain, snapshot); err != nil {
+	if err := checkSource(chain, snapshot); err != nil {
 		return draft, 0, err
 	}
 	if snapshot.IsRecovering() {

@@ -83,8 +83,8 @@ func (r *Roster) FindBySerial(serial uint32) *Device { return r.bySerial[serial]
 // FindByName returns the device with name, or nil.
 func (r *Roster) FindByName(name string) *Device { return r.byName[record.FoldName(name)] }
 
-// FindByKey returns the device whose current key is key, or nil.
-func (r *Roster) FindByKey(key record.DeviceKey) *Device { return r.byKey[key] }
+// findByKey returns the device whose current key is key, or nil.
+func (r *Roster) findByKey(key record.DeviceKey) *Device { return r.byKey[key] }
 
 // Put adds device, or updates the device that has the same name and serial. It
 // refuses a name, serial or key that belongs to another device.
@@ -96,7 +96,7 @@ func (r *Roster) Put(device Device) error {
 	if other := r.FindByName(device.Name); other != existing {
 		return fmt.Errorf("duplicate name %q: it belongs to serial %d; give serial %d another name", device.Name, other.Serial, device.Serial)
 	}
-	if other := r.FindByKey(device.DeviceKey); other != nil && other != existing {
+	if other := r.findByKey(device.DeviceKey); other != nil && other != existing {
 		return fmt.Errorf("duplicate device key: %q has the key of %q, as after cloning a disk; run 'quorumcast device init' in an empty directory on one of them",
 			device.Name, other.Name)
 	}

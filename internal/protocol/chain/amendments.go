@@ -18,8 +18,8 @@ const (
 	maxSupplementBytes = 576 << 10
 )
 
-// ErrAmendmentLimit means that the generation has as many revocations and supplements as a peer keeps.
-var ErrAmendmentLimit = errors.New("too many revocations and supplements in one generation")
+// errAmendmentLimit means that the generation has as many revocations and supplements as a peer keeps.
+var errAmendmentLimit = errors.New("too many revocations and supplements in one generation")
 
 type heldAmendment struct {
 	*record.SignedAmendment
@@ -66,7 +66,7 @@ func (a *amendmentSet) checkCapacity(amendment *record.SignedAmendment) error {
 	}
 	if len(a.current) == maxAmendmentCount || byteCount > byteLimit {
 		return fmt.Errorf("%w: %d records and %d bytes, limits %d and %d; publish a rotation, which carries them over",
-			ErrAmendmentLimit, len(a.current)+1, byteCount, maxAmendmentCount, byteLimit)
+			errAmendmentLimit, len(a.current)+1, byteCount, maxAmendmentCount, byteLimit)
 	}
 	return nil
 }

@@ -214,7 +214,7 @@ func (s *Synchronizer) IsProvisional(l *link.Link) bool {
 // HandleLinkUp must be called before any other package's. It may close l.
 func (s *Synchronizer) HandleLinkUp(now time.Duration, l *link.Link) {
 	s.now = now
-	head, err := DecodeHead(l.RemoteHello())
+	head, err := decodeHead(l.RemoteHello())
 	if err != nil {
 		l.Close(link.ReasonMalformed)
 		return

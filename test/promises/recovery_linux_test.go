@@ -22,10 +22,15 @@ func checkTimeline(t *testing.T, stationCount int, timeline func(*run, *rand.Ran
 func (r *run) actuateOrder(random *rand.Rand, override func(*entry), stations ...*peer) {
 	issued := r.issueOrder(random, override)
 	r.waitUntil("the control room confirms order "+issued.ID, catchUpDeadline, func() bool { return r.offerOrder(r.peers[controlRoomIndex], issued) })
+	r.waitForActuation(issued.ID, stations...)
+}
+
+// waitForActuation must precede a wipe that records no kindOffline, since the order's deadline then applies to the old disk.
+func (r *run) waitForActuation(id string, stations ...*peer) {
 	for _, station := range stations {
-		r.waitUntil(getDeviceName(station.index)+" has applied order "+issued.ID, catchUpDeadline, func() bool {
+		r.waitUntil(getDeviceName(station.index)+" has applied order "+id, catchUpDeadline, func() bool {
 			return slices.ContainsFunc(r.history.getEvents(), func(e event) bool {
-				return e.Kind == kindAcknowledged && e.Peer == station.index && e.Detail == actuatorConsumer && e.Entry.ID == issued.ID
+				return e.Kind == kindAcknowledged && e.Peer == station.index && e.Detail == actuatorConsumer && e.Entry.ID == id
 			})
 		})
 	}
@@ -84,6 +89,7 @@ func TestOrderAdoptedAfterRecoveryIsRecoveredBacklog(t *testing.T) {
 		issued := r.issueOrder(random, makeNewCommand)
 		r.publishOrder(random, issued)
 		r.waitForOrder(issued.ID)
+		r.waitForActuation(issued.ID, station)
 		r.history.append(event{Kind: kindRotating, Status: peerStatus{Generation: incoming.number}})
 		r.signRecord("rotation", outgoing.chainPath, slices.Concat(incoming.keyPaths[:threshold], outgoing.keyPaths[:threshold]))
 		r.publishRecords("rotation")
@@ -106,6 +112,7 @@ func TestTwoEmptyPeersDoNotEndEachOthersRecovery(t *testing.T) {
 		issued, stations := r.issueOrder(random, makeNewCommand), r.peers[1:]
 		r.publishOrder(random, issued)
 		r.waitForOrder(issued.ID)
+		r.waitForActuation(issued.ID, stations...)
 		for _, station := range stations {
 			station.stopProcess(syscall.SIGKILL)
 			station.removeStore()

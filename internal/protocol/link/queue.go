@@ -9,6 +9,8 @@ import (
 const (
 	// baseDelayPeriod is how long a minimum of the one-way delay is kept, at least. It bounds the effect of clock drift.
 	baseDelayPeriod = time.Minute
+	// A queue may have grown for minBaseDelayAge before a run of delayed packets.
+	minBaseDelayAge = 5 * time.Second
 	// maxClockDriftDivisor: two clocks drift apart by at most 1 part in this many.
 	maxClockDriftDivisor = 5000
 
@@ -199,7 +201,7 @@ func (e *Endpoint) recordQueueDelay(now time.Duration, m *rateMeter, l *Link, de
 	q := &m.queue
 	packetTime := m.rate.ComputeTransmitTime(l.path.packetSize)
 	isDelayed := delay > minStandingDelay+l.path.minRoundTrip+2*packetTime
-	if !isDelayed && q.delayedCount > 0 && l.openedAt > q.startedAt && now-l.openedAt < baseDelayPeriod {
+	if !isDelayed && q.delayedCount > 0 && l.openedAt > q.startedAt-minBaseDelayAge && now-l.openedAt < baseDelayPeriod {
 		return // the least delay of this link may include the queue
 	}
 	// Jitter grows with the delay of the path.
@@ -248,11 +250,11 @@ func (e *Endpoint) probeForQueue(delayed *Link) time.Duration {
 		if l == nil {
 			break
 		}
-		if l.Probe(); index == 0 || l.path.minRoundTrip > roundTrip {
+		if l.Probe(); index == 0 || l.path.minRoundTrip < roundTrip {
 			roundTrip = l.path.minRoundTrip
 		}
 	}
-	return minStandingDelay + 3*roundTrip
+	return minStandingDelay + 4*roundTrip
 }
 
 // confirmQueue lowers the estimate to the rate of a queue that no probe has refuted. That is too low if another

@@ -99,7 +99,7 @@ func (o *Overlay) runRound(now time.Duration, a *attempt) {
 	a.nextRoundAt = now + interval
 	o.wakeAt(a.nextRoundAt)
 	// A flood can exhaust a relay's budget for pongs, so a silent public address is sometimes dialed anyway.
-	if len(c.rendezvous) == 0 && c.stratum != stratumLeaf && !a.isDialing && c.failureCount%8 == 0 && o.isUrgent() {
+	if len(c.rendezvous) == 0 && c.stratum != stratumLeaf && !a.isDialing && c.failureCount%8 == 0 && !c.isOnTrial && o.isUrgent() {
 		expectsSlot := a.role != roleChosen || c.isFormer
 		if (expectsSlot || a.roundCount == pingRoundCount) && o.hasDialRoom(now, a) {
 			o.dialCandidate(now, a)
@@ -179,8 +179,6 @@ func (o *Overlay) dialCandidate(now time.Duration, a *attempt) {
 	switch {
 	case a.candidate.stratum == stratumLeaf: // repeating initiations at this peer's usual rate would fill a slow downlink for seconds
 		roundTrip = max(roundTrip, now-a.startedAt+minLeafPingInterval/2)
-	case a.role == roleChosen && !a.hasPong && now > o.startedAt+fastStartDuration: // its link may have faded
-		roundTrip = max(roundTrip, minLeafPingInterval)
 	case a.role == roleChosen && o.access.IsRelay:
 		fastDuration = o.startedAt + fastStartDuration - now
 	case a.role == roleWitness && o.access.IsRelay:
@@ -189,6 +187,9 @@ func (o *Overlay) dialCandidate(now time.Duration, a *attempt) {
 	timeout := max(min(20*roundTrip, maxDialTimeout), 4*roundTrip, minDialTimeout)
 	if !a.hasPong {
 		timeout /= 2 // the address may be dead, and each initiation is ten times as large as a ping
+	}
+	if a.role == roleChosen && !a.hasPong && now > o.startedAt+fastStartDuration { // its link may have faded
+		roundTrip = max(roundTrip, timeout/3)
 	}
 	a.isDialing = true
 	o.reachability.markContacted(a.address)
@@ -258,7 +259,9 @@ func (o *Overlay) HandleDialFailed(now time.Duration, request session.DialReques
 	if a := o.findAttempt(request.Token); a != nil && errors.Is(err, link.ErrOwnIdentity) {
 		o.abandonOwnAddress(now, a)
 	} else if a != nil {
-		o.failAttempt(now, a)
+		if o.failAttempt(now, a); a.role == roleChosen && errors.Is(err, session.ErrBusy) {
+			a.candidate.recordRefusal(now)
+		}
 	}
 }
 

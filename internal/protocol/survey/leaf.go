@@ -2,6 +2,7 @@ package survey
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -22,13 +23,15 @@ const (
 	// A poll from minDeferralTime after the first burst schedules the second. Behind a full downlink, the next
 	// poll may come too late to leave time for a third.
 	minDeferralTime = 4 * time.Second
+	// maxUrgentCopies limits the extra copies of the answer to an urgent poll.
+	maxUrgentCopies = 2
 	// maxRecipientCount is well above the neighbors of a leaf. Beyond it, the oldest entry is forgotten.
 	maxRecipientCount = 32
 	// A burst has only minBurstSize copies if the cost of the next recipient exceeds the lowest by maxExtraCost.
 	minBurstSize = 2
 	maxExtraCost = 2.0
-	// silenceCost is that of a neighbor that has offered none of the recent orders, and so is likely to drop receipts too.
-	// Each copy that a neighbor has had costs 2.
+	// A neighbor that offers few orders is likely to drop receipts too. silenceCost weighs the logarithm of its offer rate,
+	// and each copy that it has had costs 2.
 	silenceCost = 4.0
 )
 
@@ -87,8 +90,12 @@ func (s *Surveyor) answerInBursts(now time.Duration, from *link.Link, p poll, re
 		}
 	}
 	switch elapsed := now - survey.lastBurstAt; {
-	case p.isUrgent:
-		s.sendFromLeaf(survey, from, link.Message{Kind: KindAnswer, Body: survey.answer})
+	case p.isUrgent: // The poller has missed its earlier copies, and few polls remain.
+		copies := min(survey.getRecipient(from).sentCount, maxUrgentCopies)
+		if !receipt.Results.isSettled() { // It is polled again although its copies have arrived.
+			copies = 0
+		}
+		s.sendFromLeaf(survey, from, link.Message{Kind: KindAnswer, Body: survey.answer, Copies: copies})
 	case elapsed >= survey.feedbackDelay:
 		survey.feedbackDelay = min(p.pace.scale(2*burstInterval), burstInterval) + min(from.RoundTrip(), maxFeedbackRoundTrip)
 		s.getLinkState(from).answerBudget.Charge(now, float64(s.sendBurst(now, survey)))
@@ -133,7 +140,7 @@ func (s *Surveyor) sendDeferredBursts(now time.Duration) {
 func (s *Surveyor) sendFromLeaf(survey *leafSurvey, l *link.Link, message link.Message) {
 	state := survey.getRecipient(l)
 	state.sentCount, state.isWaiting = state.sentCount+1, false
-	survey.wireBytes += l.ComputeWireSize(len(message.Body))
+	survey.wireBytes += computeSentSize(l, message)
 	message.Unacknowledged = true
 	s.sendMessage(l, message)
 }
@@ -148,7 +155,7 @@ func (s *Surveyor) rankRecipients(survey *leafSurvey) ([]*link.Link, map[*link.L
 		if state.isWaiting {
 			cost -= 0.75
 		}
-		cost += silenceCost * (1 - s.config.GetOfferRate(l))
+		cost -= silenceCost * math.Log(s.config.GetOfferRate(l))
 		if !l.IsResponsive() {
 			cost += 2.5
 		}

@@ -257,8 +257,12 @@ func selectPriority(message link.Message) link.Priority {
 func (s *Surveyor) sendMessage(l *link.Link, message link.Message) {
 	message.Priority = selectPriority(message)
 	if l.Send(message) {
-		s.counters.WireBytes += uint64(l.ComputeWireSize(len(message.Body)))
+		s.counters.WireBytes += uint64(computeSentSize(l, message))
 	}
+}
+
+func computeSentSize(l *link.Link, message link.Message) int {
+	return (1 + message.Copies) * l.ComputeWireSize(len(message.Body))
 }
 
 // appendBounded appends element, after it has removed the first elements that would make the length exceed limit.

@@ -44,8 +44,8 @@ type rounds struct {
 	startedAt, nextAt time.Duration
 }
 
-// startRound reports whether the next round of r is due, and counts it. The pauses after the quick rounds are half
-// of the time that has passed, so an outage delays the recovery from it by a fraction of its length.
+// startRound reports whether the next round of r is due, and counts it. The pauses after the quick rounds follow the
+// time that has passed. They may be long, since the subscription announces the return of a witness.
 func (s *Service) startRound(now time.Duration, r *rounds, timeout time.Duration) bool {
 	if r.count == 0 {
 		r.startedAt = now
@@ -53,7 +53,13 @@ func (s *Service) startRound(now time.Duration, r *rounds, timeout time.Duration
 		return false
 	}
 	if r.count++; r.count >= quickRoundCount {
-		timeout = wire.AddJitter(s.config.Random, max(timeout, min((now-r.startedAt)/2, s.getMaxPause())))
+		pause := now - r.startedAt
+		if pause < time.Minute {
+			pause /= 2
+		} else if s.config.Endpoint.GetAccessEstimate().IsMetered {
+			pause *= 2
+		}
+		timeout = wire.AddJitter(s.config.Random, max(timeout, min(pause, s.getMaxPause())))
 	}
 	r.nextAt = now + timeout
 	s.wakeAt(r.nextAt)
@@ -152,8 +158,10 @@ func (s *Service) askNeighbors(now time.Duration) {
 		f.rounds = rounds{}
 		return
 	}
-	hasAnchor := slices.ContainsFunc(s.streams, func(w *stream) bool { return w.isAnchored })
-	if !hasAnchor || s.config.Overlay.NeighborCount() == 0 {
+	canVerify := slices.ContainsFunc(s.streams, func(w *stream) bool {
+		return w.isAnchored || w.certificate != nil && s.polling.rounds.count > quickRoundCount
+	})
+	if !canVerify || s.config.Overlay.NeighborCount() == 0 {
 		f.rounds = rounds{}
 		return
 	}
@@ -167,7 +175,11 @@ func (s *Service) askNeighbors(now time.Duration) {
 		count = 2
 	}
 	for _, l := range s.selectNeighbors(count) {
-		s.sendRequest(now, l)
+		if f.link == nil && f.rounds.count > quickRoundCount && !s.isWitnessAlive(now) {
+			s.subscribe(now, l)
+		} else {
+			s.sendRequest(now, l)
+		}
 	}
 }
 

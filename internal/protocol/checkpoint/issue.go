@@ -126,7 +126,8 @@ func (s *Service) handleLinkQuery(now time.Duration, l *link.Link, body []byte) 
 		s.wakeAt(now + recoveryPollInterval)
 		return nil
 	}
-	l.Send(link.Message{Kind: KindAnswer, Priority: link.PriorityOrder, Body: answer.Encode(), Unacknowledged: true, ExpiresAt: now + MaxCurrentAge})
+	l.CancelKind(KindAnswer, link.MaxMessageSize)
+	l.Send(link.Message{Kind: KindAnswer, Priority: link.PriorityOrder, Body: answer.Encode()})
 	return nil
 }
 

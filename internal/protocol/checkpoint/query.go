@@ -86,8 +86,8 @@ func (s *Service) pollWitnesses(now time.Duration) {
 		return cmp.Or(cmp.Compare(s.rankWitness(a), s.rankWitness(b)), cmp.Compare(a.queriedAt, b.queriedAt))
 	})
 	s.sendQuery(now, w)
-	// A flood can exhaust a witness's budget for signals, but not that of a link. Rounds 4, 8, 16 and so on open one.
-	if count := p.rounds.count; count >= 4 && count&(count-1) == 0 && !s.isCongested(now) {
+	// A flood can exhaust a witness's budget for signals, but not that of a link. Every eighth round opens one.
+	if p.rounds.count%8 == 4 && !s.isCongested(now) {
 		w.visit.keptUntil = max(w.visit.keptUntil, now+8*timeout)
 		s.openVisit(now, w)
 	}
@@ -98,7 +98,7 @@ func (s *Service) rankWitness(w *stream) int {
 	rank := 2 * min(w.failureCount, introductionCount)
 	if s.isDiscredited(w) {
 		rank = 2 * introductionCount
-	} else if w.Link != nil && w.failureCount < introductionCount {
+	} else if w.Link != nil && (w.failureCount < introductionCount || w.Link.IsResponsive() && s.polling.rounds.count%2 == 1) {
 		rank -= 3
 	}
 	return rank
@@ -189,7 +189,7 @@ func (s *Service) handleCertificate(now time.Duration, body []byte) {
 		w.setApplicant(now, certificate)
 	}
 	if w.isDoubted = false; w.applicant != nil {
-		w.failureCount--
+		s.scheduleHintedQuery(now, w, 0) // restarts the rounds, in case this query is lost
 		s.sendQuery(now, w)
 	}
 }

@@ -101,9 +101,8 @@ type neighbor struct {
 	version uint8
 	// offeredPrefix is the latest withheld order that the link has offered.
 	offeredPrefix uint64
-	// busyUntil keeps a visit open while it queries this peer. awaitsRecovery means that its query got no answer.
-	busyUntil      time.Duration
-	awaitsRecovery bool
+	// busyUntil keeps a visit open while it queries this peer.
+	busyUntil time.Duration
 	// budget limits the messages of the link that cause work.
 	budget wire.Budget
 }
@@ -199,6 +198,8 @@ func (s *Service) HandleMessage(now time.Duration, l *link.Link, kind wire.Kind,
 		return s.handleLinkQuery(now, l, body)
 	case KindAnswer:
 		return s.handleAnswer(now, l, body)
+	case KindRefusal:
+		s.handleRefusal(now, body)
 	}
 	return nil
 }
@@ -211,6 +212,8 @@ func (s *Service) HandleSignal(now time.Duration, from netip.AddrPort, kind wire
 		s.handleSignalQuery(now, from, kind, body)
 	case KindAnswer:
 		_ = s.handleAnswer(now, nil, body) // There is no link to close.
+	case KindRefusal:
+		s.handleRefusal(now, body)
 	case KindCertificate:
 		s.handleCertificate(now, body)
 	}
@@ -238,7 +241,6 @@ func (s *Service) HandleTimer(now time.Duration) {
 	}
 	s.deadline = wire.Never
 	s.updateDormancy(now)
-	s.announceRecovery(now)
 	s.serveOwnProof(now)
 	s.askNeighbors(now)
 	s.pollWitnesses(now)

@@ -122,7 +122,7 @@ func (s *Service) seekOrder(now time.Duration, w *stream, prefix uint64) {
 }
 
 // seekOverdueBody watches the oldest order that has only a header. When all missing bodies could have arrived
-// several times over, it looks for other neighbors, and from the second round on it asks a witness.
+// twice, it looks for other neighbors, and from the second round on it asks a witness.
 func (s *Service) seekOverdueBody(now time.Duration) {
 	e := &s.escapeState
 	oldest, byteCount := uint64(0), 0
@@ -141,7 +141,14 @@ func (s *Service) seekOverdueBody(now time.Duration) {
 	transmitTime := s.config.Endpoint.GetAccessEstimate().Downlink.ComputeTransmitTime(byteCount)
 	w := slices.MaxFunc(s.streams, func(a, b *stream) int { return cmp.Compare(a.getIssueTime(a.satisfied), b.getIssueTime(b.satisfied)) })
 	isHeldByWitness := w.getIssueTime(w.satisfied) > e.bodySince
-	if !isHeldByWitness || !s.isDue(now, e.bodySince+3*timeout+4*transmitTime) || s.isCongested(now) {
+	if slices.Contains(e.withheld, oldest) { // The neighbors have withheld its header already.
+		for _, visited := range s.streams {
+			if now < visited.visit.keptUntil {
+				s.seekOrder(now, visited, oldest)
+			}
+		}
+	}
+	if !isHeldByWitness || !s.isDue(now, e.bodySince+2*timeout+2*transmitTime) || s.isCongested(now) {
 		return
 	}
 	if s.startRound(now, &e.bodyRounds, timeout) {

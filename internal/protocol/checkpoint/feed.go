@@ -42,6 +42,8 @@ type feed struct {
 type rounds struct {
 	count             int
 	startedAt, nextAt time.Duration
+	// isRefused means that a recovering witness has replied.
+	isRefused bool
 }
 
 // startRound reports whether the next round of r is due, and counts it. The pauses after the quick rounds follow the
@@ -54,9 +56,12 @@ func (s *Service) startRound(now time.Duration, r *rounds, timeout time.Duration
 	}
 	if r.count++; r.count >= quickRoundCount {
 		pause := now - r.startedAt
-		if pause < time.Minute {
+		switch {
+		case r.isRefused:
+			pause /= 6
+		case pause < time.Minute:
 			pause /= 2
-		} else if s.config.Endpoint.GetAccessEstimate().IsMetered {
+		case s.config.Endpoint.GetAccessEstimate().IsMetered:
 			pause *= 2
 		}
 		timeout = wire.AddJitter(s.config.Random, max(timeout, min(pause, s.getMaxPause())))
@@ -98,7 +103,7 @@ func selectStride(access link.AccessEstimate) int {
 
 func (s *Service) getInterval() time.Duration { return time.Duration(s.getStride()) * SlotDuration }
 
-// estimateRoundTrip returns the shortest current round trip of a few links, and no more than twice that to a witness.
+// estimateRoundTrip returns the shortest current round trip of a few links, within a factor of two of that to a witness.
 func (s *Service) estimateRoundTrip() time.Duration {
 	const maxSampleCount, initialRoundTrip = 12, time.Second
 	roundTrip, sampleCount := maxRoundTrip, 0
@@ -114,7 +119,7 @@ func (s *Service) estimateRoundTrip() time.Duration {
 	if sampleCount == 0 {
 		return min(roundTrip, initialRoundTrip)
 	}
-	return roundTrip
+	return min(max(roundTrip, s.polling.roundTrip/2), maxRoundTrip)
 }
 
 // getTimeout returns the time after which an exchange of byteCount bytes counts as lost.

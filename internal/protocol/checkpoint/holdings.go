@@ -135,6 +135,10 @@ func (s *Service) isRecentSurplus(c *Checkpoint, surplus Digest) bool {
 	}
 	var checksums []uint32
 	var latest Digest
+	// A header whose body never comes stays for longer than any arrival.
+	if convertSummary(s.config.OrderSet.Index().Summarize(c.getRange())) == c.Digest {
+		return true
+	}
 	for _, a := range slices.Backward(s.holdings.arrivals) {
 		if c.getRange().Contains(a.key) && !slices.Contains(c.Prefixes, a.key.Prefix) && s.config.Transfer.HasHeader(a.key.Prefix) {
 			checksums = append(checksums, a.checksum)

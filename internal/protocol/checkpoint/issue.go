@@ -18,8 +18,7 @@ const (
 	// signalOverhead is the size of the headers of a signal over IPv6.
 	signalOverhead = 58
 	// prefixLifetime is how long checkpoints name an order. It outlasts the longest stride.
-	prefixLifetime       = 16 * time.Second
-	recoveryPollInterval = 500 * time.Millisecond
+	prefixLifetime = 16 * time.Second
 	// A metered peer sends meteredReplyBurst replies, and then one in each meteredReplyInterval.
 	meteredReplyBurst    = 48
 	meteredReplyInterval = 15 * time.Second
@@ -29,11 +28,9 @@ const (
 
 // issuer is a peer's state as a witness. Any peer becomes one when it is first queried.
 type issuer struct {
-	isActive bool
-	// hasRefused means that a query on a link went unanswered during a recovery.
-	hasRefused bool
-	run        uint32
-	startedAt  time.Duration
+	isActive  bool
+	run       uint32
+	startedAt time.Duration
 	// proof is the latest one issued, and chain holds the values of its ticks by index.
 	proof Proof
 	chain []ChainValue
@@ -42,7 +39,7 @@ type issuer struct {
 }
 
 func (i *issuer) startRun(now time.Duration, random *rand.Rand) {
-	*i = issuer{isActive: i.isActive, hasRefused: i.hasRefused, run: random.Uint32(), startedAt: now, budget: wire.NewBudget(answerShare, answerBurstTime.Seconds())}
+	*i = issuer{isActive: i.isActive, run: random.Uint32(), startedAt: now, budget: wire.NewBudget(answerShare, answerBurstTime.Seconds())}
 }
 
 func (i *issuer) getSlotStart(slot int) time.Duration {
@@ -120,10 +117,10 @@ func (s *Service) handleLinkQuery(now time.Duration, l *link.Link, body []byte) 
 	if !s.mayReply(now) {
 		return nil
 	}
-	n, answer := s.getNeighbor(l), s.buildAnswer(now, nonce)
-	if n.busyUntil, n.awaitsRecovery = now+clientTimeout, answer == nil; n.awaitsRecovery {
-		s.issuer.hasRefused = true
-		s.wakeAt(now + recoveryPollInterval)
+	s.getNeighbor(l).busyUntil = now + clientTimeout
+	answer := s.buildAnswer(now, nonce)
+	if answer == nil {
+		l.Send(link.Message{Kind: KindRefusal, Priority: link.PriorityOrder, Body: slices.Clone(body), Unacknowledged: true})
 		return nil
 	}
 	l.CancelKind(KindAnswer, link.MaxMessageSize)
@@ -134,23 +131,6 @@ func (s *Service) handleLinkQuery(now time.Duration, l *link.Link, body []byte) 
 // mayReply limits the bytes that others can make a metered peer send.
 func (s *Service) mayReply(now time.Duration) bool {
 	return !s.config.Endpoint.GetAccessEstimate().IsMetered || s.meteredBudget.Take(now, 1)
-}
-
-// announceRecovery tells the peers that have queried in vain to query again, by an answer with nonce 0.
-func (s *Service) announceRecovery(now time.Duration) {
-	if !s.issuer.hasRefused {
-		return
-	} else if s.config.Witnesses.IsRecovering() {
-		s.wakeAt(now + recoveryPollInterval)
-		return
-	}
-	s.issuer.hasRefused = false
-	for l, n := range s.neighbors.All() {
-		if n.awaitsRecovery {
-			n.awaitsRecovery = false
-			l.Send(link.Message{Kind: KindAnswer, Priority: link.PriorityOrder, Body: s.buildAnswer(now, 0).Encode()})
-		}
-	}
 }
 
 func (s *Service) handleSignalQuery(now time.Duration, from netip.AddrPort, kind wire.Kind, body []byte) {
@@ -168,7 +148,7 @@ func (s *Service) handleSignalQuery(now time.Duration, from netip.AddrPort, kind
 		answer.Sign(s.config.Chain.Chain().NetworkID(), s.config.DeviceKey)
 		kind, reply = KindAnswer, answer.Encode()
 	} else {
-		return
+		kind, reply = KindRefusal, body[:nonceSize]
 	}
 	transmitTime := s.config.Endpoint.GetAccessEstimate().Uplink.ComputeTransmitTime(len(reply) + signalOverhead)
 	s.issuer.budget.Charge(now, max(transmitTime, s.config.PublicKeyCost).Seconds())

@@ -13,7 +13,7 @@ import (
 	"marrowbasin.example/quorumcast/record"
 )
 
-// The message kinds. The last four also travel as signals, whose first byte is the kind.
+// The message kinds. The last five also travel as signals, whose first byte is the kind.
 const (
 	KindRequest          = wire.KindCheckpoint + iota // Request
 	KindProof                                         // Proof
@@ -22,6 +22,7 @@ const (
 	KindAnswer                                        // Answer
 	KindCertificateQuery                              // a nonce, padded to CertificateQuerySize
 	KindCertificate                                   // that nonce, and the sender's certificate
+	KindRefusal                                       // the nonce of a query that a recovering witness cannot answer
 )
 
 // EncodeSignal returns the payload of a signal.

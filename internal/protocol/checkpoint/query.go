@@ -35,7 +35,7 @@ type polling struct {
 	// auditedAt is the time of the latest audit, and auditJitter a factor from 0.5 to 1.5 on the pause after it.
 	auditedAt   time.Duration
 	auditJitter float64
-	// roundTrip is that of the latest answer, or 0.
+	// roundTrip is that of the latest answer, or 0. It at most doubles, since an answer may be a retransmission.
 	roundTrip time.Duration
 }
 
@@ -175,6 +175,15 @@ func (s *Service) takeQuery(nonce uint64) (*stream, query) {
 	return nil, query{}
 }
 
+// handleRefusal shortens the backoff, since the witness is alive and will answer soon.
+func (s *Service) handleRefusal(now time.Duration, body []byte) {
+	if w, _ := s.takeQuery(wire.NewReader(body).Uint64()); w != nil && s.polling.rounds.count > 0 && !s.polling.rounds.isRefused {
+		r := &s.polling.rounds
+		r.isRefused, r.startedAt, r.nextAt = true, now, min(r.nextAt, now+SlotDuration)
+		s.wakeAt(r.nextAt)
+	}
+}
+
 func (s *Service) handleCertificate(now time.Duration, body []byte) {
 	reader := wire.NewReader(body)
 	w, _ := s.takeQuery(reader.Uint64())
@@ -202,11 +211,6 @@ func (s *Service) handleAnswer(now time.Duration, l *link.Link, body []byte) err
 	}
 	w, q := s.takeQuery(answer.Nonce)
 	if w == nil {
-		for _, w := range s.streams {
-			if l != nil && w.Link == l && answer.Nonce == 0 {
-				s.scheduleHintedQuery(now, w, 0)
-			}
-		}
 		return nil
 	}
 	signer := s.findSigner(now, w, l, &answer)
@@ -219,7 +223,7 @@ func (s *Service) handleAnswer(now time.Duration, l *link.Link, body []byte) err
 			other.failureCount = 0
 		}
 	}
-	w.failureCount, s.polling.roundTrip = 0, now-q.sentAt
+	w.failureCount, s.polling.roundTrip = 0, min(now-q.sentAt, cmp.Or(2*s.polling.roundTrip, maxRoundTrip))
 	w.setAnchor(q.sentAt, &answer)
 	s.addProof(now, w, answer.Proof)
 	return nil

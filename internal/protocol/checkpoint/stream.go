@@ -56,7 +56,7 @@ func newStream() *stream {
 
 // dropAnchor forgets everything that depends on the relation of the two clocks.
 func (w *stream) dropAnchor() {
-	w.isAnchored, w.satisfied, w.pending, w.queries = false, Proof{}, nil, nil
+	w.isAnchored, w.satisfied, w.pending, w.queries, w.visit.rounds = false, Proof{}, nil, nil, rounds{}
 }
 
 // setAnchor applies an answer to a query that was sent at sentAt. The witness read its clock after that.
@@ -127,7 +127,10 @@ func (s *Service) addProof(now time.Duration, w *stream, proof Proof) {
 			s.acceptProof(now, w, *known, isExact)
 		}
 	case known == nil && (newest.Checkpoint == nil || proof.Slot > newest.GetSlot()):
-		w.pending = append(w.pending[:min(len(w.pending), maxPendingCount-1)], pendingProof{Proof: proof, receivedAt: now, progressAt: now})
+		// A feeder that delays a proof must not gain the whole allowance for its orders on top of that.
+		delay := now - w.getIssueTime(Proof{Checkpoint: proof.Checkpoint}) - relayAllowance - s.estimateRoundTrip()
+		pending := pendingProof{Proof: proof, receivedAt: now, progressAt: now - min(max(delay, 0), deliveryAllowance/2)}
+		w.pending = append(w.pending[:min(len(w.pending), maxPendingCount-1)], pending)
 	}
 	s.wakeAt(now)
 }

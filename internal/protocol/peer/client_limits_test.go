@@ -17,6 +17,7 @@ func TestRepeatedSubscriptionsDrawNoOrderAgain(t *testing.T) {
 		f.settle()
 		f.LossRate = 0
 		ignoreOrders(subscriber)
+		subscriber.ignoresCheckpoints = true
 		f.publishOrders(3, 128, relay)
 		f.Run(5 * time.Second)
 		relay.filterOutgoing = func(_ *link.Link, message *link.Message) bool {

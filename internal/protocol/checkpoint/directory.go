@@ -91,6 +91,11 @@ func (s *Service) refreshStreams(now time.Duration) {
 			s.streams[index].certificate = s.loadCertificate(contact.Address)
 		}
 		w := s.streams[index]
+		if contact.Link == nil && w.certificate != nil { // A witness that has moved is still one.
+			if l := s.config.Endpoint.FindLink(w.certificate.Serial); l != nil && isSameDevice(l.Certificate(), w.certificate) {
+				contact.Link = l
+			}
+		}
 		if (isNew || contact.Link != nil && contact.Link != w.Link) && s.polling.rounds.count > 0 {
 			s.scheduleHintedQuery(now, w, 0)
 		}

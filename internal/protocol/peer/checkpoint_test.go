@@ -340,6 +340,20 @@ func TestAnotherDeviceAtTheAddressOfAWitness(t *testing.T) {
 	}
 }
 
+func TestWitnessThatHasMovedIsRecognizedByItsKeys(t *testing.T) {
+	runSurrounded(t, 1, func(_ *testing.T, f *surroundedFleet) {
+		w := f.witnesses[0]
+		w.host.Offline, w.host.Node = true, f.relays[0]
+		w.host = f.AddHost()
+		w.host.Node, w.config.Interceptor = w, testInterceptor{w}
+		f.restart(f.station, f.relays...)
+		f.requireUnchanged(time.Minute, false)
+		w.config.Bootstrap = []netip.AddrPort{f.station.host.Address}
+		f.restart(w)
+		f.requireCurrent(liveDeadline, true)
+	})
+}
+
 func TestSignalQueriesAreNotAmplifiedAndAreRationed(t *testing.T) {
 	f := newTestFleet(t, 1)
 	w := f.addPeer(wiredClass)

@@ -24,6 +24,8 @@ const (
 	visitDuration = 20 * time.Second
 	// discreditRoundCount rounds of a visit that has not satisfied a proof make a peer look to other witnesses.
 	discreditRoundCount = 4
+	// maxLiveAge is the age up to which an order can reach a witness as a live one.
+	maxLiveAge = 30 * time.Second
 	// maxWithheldCount limits escapeState.withheld.
 	maxWithheldCount = 2 * MaxPrefixCount
 )
@@ -58,7 +60,16 @@ func (s *Service) escape(now time.Duration) {
 		s.config.Overlay.StartTrials(now)
 	}
 	for _, w := range s.streams {
-		if len(w.pending) == 0 || !s.isDue(now, s.computeStallTime(now, w)) {
+		if len(w.pending) == 0 {
+			continue
+		}
+		// A new order does not wait for a catch-up that makes progress. The feeder has claimed every header.
+		for _, p := range w.pending {
+			if w == s.feed.source && s.isDue(now, p.receivedAt+s.getAllowance(now)) {
+				s.offerNewOrders(now, w, p.Checkpoint, s.feed.link)
+			}
+		}
+		if !s.isDue(now, s.computeStallTime(now, w)) {
 			continue
 		}
 		if s.startRound(now, &w.visit.rounds, 4*s.getTimeout(QuerySize)) {
@@ -67,24 +78,45 @@ func (s *Service) escape(now time.Duration) {
 		}
 		for _, p := range w.pending {
 			for _, prefix := range s.listMissingPrefixes(p.Checkpoint) {
-				s.seekOrder(now, w, prefix)
+				s.escapeState.addWithheld(prefix)
+			}
+			if !s.isDiscredited(w) {
+				s.offerNewOrders(now, w, p.Checkpoint, w.Link)
 			}
 		}
 	}
 	s.seekOverdueBody(now)
 }
 
-// computeStallTime returns when the neighbors have had their time for the oldest pending proof of w. Progress
-// extends it, but only in proportion to what was missing, so that a trickle of orders does not.
-func (s *Service) computeStallTime(now time.Duration, w *stream) time.Duration {
-	p, downlink := &w.pending[0], s.config.Endpoint.GetAccessEstimate().Downlink
+// offerNewOrders makes l, if it is not nil, a source of the missing orders that c names. An offered order counts as
+// live, and a witness dates commands by that. So orders that may be older than this peer's start are left to reconciliation.
+func (s *Service) offerNewOrders(now time.Duration, w *stream, c *Checkpoint, l *link.Link) {
+	signedAt := w.getIssueTime(Proof{Checkpoint: c})
+	if l == nil || signedAt < now-MaxCurrentAge || signedAt < s.connectedAt+prefixLifetime+maxLiveAge {
+		return
+	}
+	for _, prefix := range s.listMissingPrefixes(c) {
+		s.config.Transfer.AddOffer(now, l, prefix)
+	}
+}
+
+// getAllowance returns the time that the neighbors have for one header.
+func (s *Service) getAllowance(now time.Duration) time.Duration {
 	allowance := s.estimateRoundTrip()
 	if !s.isUnserved() {
 		allowance += deliveryAllowance
 	}
 	if s.config.Endpoint.IsDownlinkBusy() || s.isCongested(now) {
-		allowance += downlink.ComputeTransmitTime(busyAllowanceBytes)
+		allowance += s.config.Endpoint.GetAccessEstimate().Downlink.ComputeTransmitTime(busyAllowanceBytes)
 	}
+	return allowance
+}
+
+// computeStallTime returns when the neighbors have had their time for the oldest pending proof of w. Progress
+// extends it, but only in proportion to what was missing, so that a trickle of orders does not.
+func (s *Service) computeStallTime(now time.Duration, w *stream) time.Duration {
+	p, downlink := &w.pending[0], s.config.Endpoint.GetAccessEstimate().Downlink
+	allowance := s.getAllowance(now)
 	perOrder := orderAllowance + downlink.ComputeTransmitTime(orderAllowanceBytes)
 	return allowance + min(p.progressAt, p.receivedAt+allowance+time.Duration(min(p.initialDeficit, transfer.MaxListedCount))*perOrder)
 }
@@ -111,11 +143,16 @@ func (s *Service) openVisit(now time.Duration, w *stream) {
 	}
 }
 
-// seekOrder makes w a source of an order, and remembers it as a test for new neighbors.
-func (s *Service) seekOrder(now time.Duration, w *stream, prefix uint64) {
-	if e := &s.escapeState; !slices.Contains(e.withheld, prefix) {
+// addWithheld remembers an order as a test for new neighbors.
+func (e *escapeState) addWithheld(prefix uint64) {
+	if !slices.Contains(e.withheld, prefix) {
 		e.withheld = append(e.withheld[max(0, len(e.withheld)+1-maxWithheldCount):], prefix)
 	}
+}
+
+// seekBody makes w a source of an order whose header is verified.
+func (s *Service) seekBody(now time.Duration, w *stream, prefix uint64) {
+	s.escapeState.addWithheld(prefix)
 	if w.Link != nil && !s.isDiscredited(w) {
 		s.config.Transfer.AddOffer(now, w.Link, prefix)
 	}
@@ -144,7 +181,7 @@ func (s *Service) seekOverdueBody(now time.Duration) {
 	if slices.Contains(e.withheld, oldest) { // The neighbors have withheld its header already.
 		for _, visited := range s.streams {
 			if now < visited.visit.keptUntil {
-				s.seekOrder(now, visited, oldest)
+				s.seekBody(now, visited, oldest)
 			}
 		}
 	}
@@ -156,7 +193,7 @@ func (s *Service) seekOverdueBody(now time.Duration) {
 			s.fetchFromWitness(now, w)
 		}
 	}
-	s.seekOrder(now, w, oldest)
+	s.seekBody(now, w, oldest)
 }
 
 // HandleOffer keeps a link on trial that offers an order which the other neighbors have withheld.

@@ -28,6 +28,8 @@ type arrival struct {
 	// acceptedAt is valid if isAccepted: the peer holds the body too.
 	acceptedAt time.Duration
 	isAccepted bool
+	// isNew means that it was accepted, and not by catch-up.
+	isNew bool
 }
 
 func convertSummary(summary orderset.Summary) Digest {
@@ -52,7 +54,7 @@ func (s *Service) HandleVerified(now time.Duration, order *record.VerifiedOrder)
 
 func (s *Service) handleAccepted(now time.Duration, write orderset.Write) {
 	a := s.recordArrival(now, write.Order)
-	a.isAccepted, a.acceptedAt = true, now
+	a.isAccepted, a.acceptedAt, a.isNew = true, now, write.Origin != orderset.OriginCatchUp
 	s.creditOffers(now, a.key.Prefix)
 	s.wakeAt(now + evaluationDelay)
 }
@@ -83,10 +85,10 @@ func (s *Service) hasAcceptedSince(since time.Duration) bool {
 	return slices.ContainsFunc(s.holdings.arrivals, func(a arrival) bool { return a.isAccepted && a.acceptedAt > since })
 }
 
-// listRecentPrefixes returns the latest orders that were accepted after since.
+// listRecentPrefixes returns the latest new orders that were accepted after since.
 func (s *Service) listRecentPrefixes(since time.Duration) (prefixes []uint64) {
 	for _, a := range slices.Backward(s.holdings.arrivals) {
-		if a.isAccepted && a.acceptedAt > since && len(prefixes) < MaxPrefixCount {
+		if a.isNew && a.acceptedAt > since && len(prefixes) < MaxPrefixCount {
 			prefixes = append(prefixes, a.key.Prefix)
 		}
 	}

@@ -24,8 +24,6 @@ const (
 	visitDuration = 20 * time.Second
 	// discreditRoundCount rounds of a visit that has not satisfied a proof make a peer look to other witnesses.
 	discreditRoundCount = 4
-	// maxLiveAge is the age up to which an order can reach a witness as a live one.
-	maxLiveAge = 30 * time.Second
 	// maxWithheldCount limits escapeState.withheld.
 	maxWithheldCount = 2 * MaxPrefixCount
 )
@@ -64,9 +62,10 @@ func (s *Service) escape(now time.Duration) {
 			continue
 		}
 		// A new order does not wait for a catch-up that makes progress. The feeder has claimed every header.
-		for _, p := range w.pending {
-			if w == s.feed.source && s.isDue(now, p.receivedAt+s.getAllowance(now)) {
-				s.offerNewOrders(now, w, p.Checkpoint, s.feed.link)
+		for index, p := range w.pending {
+			if w == s.feed.source && !p.isOffered && s.isDue(now, p.receivedAt+s.getAllowance(now)) {
+				w.pending[index].isOffered = true
+				s.offerNewOrders(now, p.Checkpoint, s.feed.link)
 			}
 		}
 		if !s.isDue(now, s.computeStallTime(now, w)) {
@@ -81,18 +80,16 @@ func (s *Service) escape(now time.Duration) {
 				s.escapeState.addWithheld(prefix)
 			}
 			if !s.isDiscredited(w) {
-				s.offerNewOrders(now, w, p.Checkpoint, w.Link)
+				s.offerNewOrders(now, p.Checkpoint, w.Link)
 			}
 		}
 	}
 	s.seekOverdueBody(now)
 }
 
-// offerNewOrders makes l, if it is not nil, a source of the missing orders that c names. An offered order counts as
-// live, and a witness dates commands by that. So orders that may be older than this peer's start are left to reconciliation.
-func (s *Service) offerNewOrders(now time.Duration, w *stream, c *Checkpoint, l *link.Link) {
-	signedAt := w.getIssueTime(Proof{Checkpoint: c})
-	if l == nil || signedAt < now-MaxCurrentAge || signedAt < s.connectedAt+prefixLifetime+maxLiveAge {
+// offerNewOrders makes l, if it is not nil, a source of the missing orders that c names.
+func (s *Service) offerNewOrders(now time.Duration, c *Checkpoint, l *link.Link) {
+	if l == nil {
 		return
 	}
 	for _, prefix := range s.listMissingPrefixes(c) {

@@ -58,13 +58,16 @@ func (s *Service) startRound(now time.Duration, r *rounds, timeout time.Duration
 		pause := now - r.startedAt
 		switch {
 		case r.isRefused:
-			pause /= 6
+			pause = min(pause/6, time.Minute)
 		case pause < time.Minute:
 			pause /= 2
 		case s.config.Endpoint.GetAccessEstimate().IsMetered:
 			pause *= 2
 		}
 		timeout = wire.AddJitter(s.config.Random, max(timeout, min(pause, s.getMaxPause())))
+	}
+	if s.isCongested(now) {
+		timeout = max(timeout, s.getInterval()/2)
 	}
 	r.nextAt = now + timeout
 	s.wakeAt(r.nextAt)
@@ -130,7 +133,8 @@ func (s *Service) getTimeout(byteCount int) time.Duration {
 
 // isCongested reports whether orders fill a slow downlink. Proofs are then late, and questions would delay the orders.
 func (s *Service) isCongested(now time.Duration) bool {
-	return s.config.Endpoint.GetAccessEstimate().IsSlow() && s.config.Endpoint.IsDownlinkBusy() && s.hasAcceptedSince(now-s.getInterval())
+	return s.config.Endpoint.GetAccessEstimate().IsSlow() &&
+		(s.hasAcceptedSince(now-s.getInterval()) || s.config.Endpoint.IsDownlinkBusy() && s.escapeState.bodyPrefix != 0)
 }
 
 // getOverdueAge returns the age of the newest relayed proof at which a peer asks for another. With short strides

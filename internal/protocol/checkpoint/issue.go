@@ -137,7 +137,11 @@ func (s *Service) handleSignalQuery(now time.Duration, from netip.AddrPort, kind
 	if len(body) < QuerySize || kind == KindCertificateQuery && len(body) < CertificateQuerySize {
 		return
 	}
-	if s.issuer.budget.Available(now) <= 0 || !s.mayReply(now) {
+	reserve := 0.0
+	if isOptional := body[nonceSize] != 0; isOptional {
+		reserve = answerBurstTime.Seconds() * 3 / 4
+	}
+	if s.issuer.budget.Available(now) <= reserve || !s.mayReply(now) {
 		s.counters.DroppedQueries++
 		return
 	}

@@ -18,7 +18,7 @@ const (
 	KindRequest          = wire.KindCheckpoint + iota // Request
 	KindProof                                         // Proof
 	KindTick                                          // Tick
-	KindQuery                                         // a nonce; as a signal, padded to QuerySize
+	KindQuery                                         // a nonce; as a signal, then 1 if it is optional, padded to QuerySize
 	KindAnswer                                        // Answer
 	KindCertificateQuery                              // a nonce, padded to CertificateQuerySize
 	KindCertificate                                   // that nonce, and the sender's certificate

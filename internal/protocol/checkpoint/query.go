@@ -19,6 +19,10 @@ const (
 	// After a start, each witness gets up to introductionCount queries, at the time of introductionBytes apart.
 	introductionCount = 4
 	introductionBytes = 24 << 10
+	// While burstOrderCount orders have arrived within burstWindow, a peer audits a witness in each burstAuditInterval.
+	burstOrderCount    = 3
+	burstWindow        = 30 * time.Second
+	burstAuditInterval = 8 * time.Second
 	// burstPollInterval is how often a peer that depends on a witness for its orders asks that witness.
 	burstPollInterval = 2 * SlotDuration
 )
@@ -70,6 +74,9 @@ func (s *Service) pollWitnesses(now time.Duration) {
 	p, timeout := &s.polling, s.getTimeout(2*QuerySize)
 	// The neighbors get three rounds, unless the answer of a witness would then be too late to stay current.
 	dueAge := s.getOverdueAge(now) + min(3*s.getTimeout(0), 2*SlotDuration)
+	if s.isCongested(now) {
+		dueAge = max(dueAge, MaxCurrentAge)
+	}
 	if !s.isDue(now, s.findNewestIssueTime(now)+dueAge) {
 		p.rounds = rounds{}
 		s.auditWitness(now)
@@ -110,7 +117,11 @@ func (s *Service) auditWitness(now time.Duration) {
 	p, pause := &s.polling, s.getMaxPause()
 	needsIntroduction := func(w *stream) bool { return !w.isAnchored && w.failureCount < introductionCount }
 	var selected *stream
+	isBurst := len(s.streams) > 1 && !s.config.Endpoint.GetAccessEstimate().IsSlow() && len(s.listRecentPrefixes(now-burstWindow)) >= burstOrderCount
 	for _, w := range s.streams {
+		if isBurst && w == s.feed.source {
+			continue
+		}
 		if selected == nil || needsIntroduction(w) && !needsIntroduction(selected) ||
 			needsIntroduction(w) == needsIntroduction(selected) && w.queriedAt < selected.queriedAt {
 			selected = w
@@ -118,6 +129,8 @@ func (s *Service) auditWitness(now time.Duration) {
 	}
 	if access := s.config.Endpoint.GetAccessEstimate(); needsIntroduction(selected) || s.directory.isListed && !access.IsMetered {
 		pause = SlotDuration + min(access.Uplink, access.Downlink).ComputeTransmitTime(introductionBytes)
+	} else if isBurst {
+		pause = burstAuditInterval
 	} else if w := s.feed.source; w != nil && now > w.queriedAt+maxAnchorAge && slices.Contains(s.streams, w) {
 		selected = w
 	}
@@ -125,8 +138,8 @@ func (s *Service) auditWitness(now time.Duration) {
 		if !s.isDue(now, p.auditedAt+time.Duration(p.auditJitter*float64(pause))) {
 			return
 		}
-		if !s.isCongested(now) {
-			s.sendQuery(now, selected)
+		if !s.isCongested(now) && (isBurst || !s.config.Endpoint.IsDownlinkBusy()) {
+			s.sendQueryAs(now, selected, isBurst)
 		}
 	}
 	p.auditedAt, p.auditJitter = now, 0.5+s.config.Random.Float64()
@@ -145,8 +158,11 @@ func (s *Service) scheduleHintedQuery(now time.Duration, w *stream, maxDelay tim
 	}
 }
 
-// sendQuery uses a link if there is one, and otherwise a signal, which costs the witness a fifth of a handshake.
-func (s *Service) sendQuery(now time.Duration, w *stream) {
+func (s *Service) sendQuery(now time.Duration, w *stream) { s.sendQueryAs(now, w, false) }
+
+// sendQueryAs uses a link if there is one, and otherwise a signal, which costs the witness one signature.
+// A busy witness drops an optional query first.
+func (s *Service) sendQueryAs(now time.Duration, w *stream, isOptional bool) {
 	q := query{s.config.Random.Uint64(), now}
 	w.queries = append(w.queries[max(0, len(w.queries)+1-maxQueryCount):], q)
 	w.queriedAt, w.hintAt = now, wire.Never
@@ -159,7 +175,7 @@ func (s *Service) sendQuery(now time.Duration, w *stream) {
 	case w.isDoubted || w.certificate == nil && w.applicant == nil:
 		s.config.Overlay.SendSignal(w.Address, EncodeSignal(KindCertificateQuery, body[:CertificateQuerySize]))
 	default:
-		s.config.Overlay.SendSignal(w.Address, EncodeSignal(KindQuery, body[:QuerySize]))
+		s.config.Overlay.SendSignal(w.Address, EncodeSignal(KindQuery, append(body, wire.EncodeFlags(isOptional))[:QuerySize]))
 	}
 }
 

@@ -44,6 +44,8 @@ type pendingProof struct {
 	Proof
 	receivedAt, progressAt  time.Duration
 	initialDeficit, deficit int
+	// isOffered means that the feeder has been made a source of what is missing.
+	isOffered bool
 }
 
 func newStream() *stream {

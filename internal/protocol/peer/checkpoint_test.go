@@ -50,6 +50,7 @@ func runSurrounded(t *testing.T, witnessCount int, test func(*testing.T, *surrou
 			for range witnessCount {
 				w := f.addPeer(wiredClass)
 				w.config.Interceptor = fullWitness{testInterceptor{w}}
+				w.config.WallClock = func(now time.Duration) int64 { return credentials.Epoch + now.Milliseconds() }
 				f.restart(w)
 				f.witnesses = append(f.witnesses, w)
 			}
@@ -139,6 +140,7 @@ func TestSurroundedStationGetsAnOrderFromAWitness(t *testing.T) {
 func TestServedStationStaysCurrentWithoutAskingWitnesses(t *testing.T) {
 	runSurrounded(t, 2, func(t *testing.T, f *surroundedFleet) {
 		before := f.getStatus().Counters
+		const burstAuditCount = 8
 		// The issue times are out of order, so the station often holds an order that a checkpoint's range covers and its witness lacked.
 		var orders []credentials.Order
 		for range 60 {
@@ -151,8 +153,8 @@ func TestServedStationStaysCurrentWithoutAskingWitnesses(t *testing.T) {
 			}
 			f.requireUnchanged(time.Second, true)
 		}
-		if after := f.getStatus().Counters; after.Visits != before.Visits || after.Queries > before.Queries+8 {
-			t.Errorf("the counters went from %+v to %+v in 21 minutes, expected no visit and at most 8 queries", before, after)
+		if after := f.getStatus().Counters; after.Visits != before.Visits || after.Queries > before.Queries+8+burstAuditCount {
+			t.Errorf("the counters went from %+v to %+v in 21 minutes, expected no visit and at most 8 queries besides the audits", before, after)
 		}
 	})
 }

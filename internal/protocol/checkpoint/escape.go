@@ -156,7 +156,7 @@ func (s *Service) seekBody(now time.Duration, w *stream, prefix uint64) {
 }
 
 // seekOverdueBody watches the oldest order that has only a header. When all missing bodies could have arrived
-// twice, it looks for other neighbors, and from the second round on it asks a witness.
+// several times, it looks for other neighbors, and from the second round on it asks a witness.
 func (s *Service) seekOverdueBody(now time.Duration) {
 	e := &s.escapeState
 	oldest, byteCount := uint64(0), 0
@@ -182,7 +182,7 @@ func (s *Service) seekOverdueBody(now time.Duration) {
 			}
 		}
 	}
-	if !isHeldByWitness || !s.isDue(now, e.bodySince+2*timeout+2*transmitTime) || s.isCongested(now) {
+	if !isHeldByWitness || !s.isDue(now, e.bodySince+2*timeout+4*transmitTime) || s.isCongested(now) {
 		return
 	}
 	if s.startRound(now, &e.bodyRounds, timeout) {

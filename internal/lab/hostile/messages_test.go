@@ -110,7 +110,7 @@ func TestLieMisstatesItsLink(t *testing.T) {
 	t.Parallel()
 	s := newScenario(scenario.BehaviorLie)
 	s.Groups[hostileGroup].DeclaredRateFactor, s.Events, s.DurationSeconds = 10, nil, 5
-	s.Groups[hostileGroup].Count = 12 // so that the victim has one as a neighbor
+	s.Groups[1].Metered, s.Groups[hostileGroup].Count = true, 12 // Too few honest relays are left to fill the slots of the victim.
 	liarCount := 0
 	for l := range captureMessages(t, s).core.Endpoint().Links() {
 		if l.Certificate().Serial > firstVictim+3 && l.GetRemoteAccess().IsHub {

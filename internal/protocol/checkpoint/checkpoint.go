@@ -69,6 +69,8 @@ type Service struct {
 	connectedAt time.Duration
 	// isQuiet means that no order has arrived for dormancyDelay.
 	isQuiet bool
+	// isAlert means that a burst is under way, and that the downlink has room for more proofs.
+	isAlert bool
 
 	streams     []*stream
 	directory   directory

@@ -13,12 +13,16 @@ const (
 	activeLinkCount = 6
 	// dormancyDelay without an order or an outage lets the other links become dormant.
 	dormancyDelay = 2 * time.Minute
+	// burstOrderCount new orders within burstWindow are a burst.
+	burstOrderCount = 3
+	burstWindow     = 30 * time.Second
 )
 
 // updateDormancy saves a metered peer the keep-alives of its least useful links, for as long as proofs show that
 // it misses nothing.
 func (s *Service) updateDormancy(now time.Duration) {
 	s.isQuiet = now > s.connectedAt+dormancyDelay && !s.hasAcceptedSince(now-dormancyDelay)
+	s.isAlert = !s.config.Endpoint.GetAccessEstimate().IsSlow() && len(s.listRecentPrefixes(now-burstWindow)) >= burstOrderCount
 	if !s.config.Endpoint.GetAccessEstimate().IsMetered {
 		return
 	}

@@ -57,7 +57,7 @@ func (s *Service) startRound(now time.Duration, r *rounds, timeout time.Duration
 	if r.count++; r.count >= quickRoundCount {
 		pause := now - r.startedAt
 		switch {
-		case r.isRefused:
+		case r.isRefused, !s.isQuiet && r == &s.polling.rounds && pause < MaxCurrentAge/2: // A deadline may depend on the answer.
 			pause = min(pause/6, time.Minute)
 		case pause < time.Minute:
 			pause /= 2
@@ -90,6 +90,8 @@ func (s *Service) getStride() int {
 	access := s.config.Endpoint.GetAccessEstimate()
 	if s.isQuiet && !access.IsPublic && !s.feed.isReliable {
 		return sparseStride
+	} else if s.isAlert {
+		return min(selectStride(access), defaultStride)
 	}
 	return selectStride(access)
 }

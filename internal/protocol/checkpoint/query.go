@@ -19,9 +19,7 @@ const (
 	// After a start, each witness gets up to introductionCount queries, at the time of introductionBytes apart.
 	introductionCount = 4
 	introductionBytes = 24 << 10
-	// While burstOrderCount orders have arrived within burstWindow, a peer audits a witness in each burstAuditInterval.
-	burstOrderCount    = 3
-	burstWindow        = 30 * time.Second
+	// burstAuditInterval is the mean pause between the audits of an alert peer.
 	burstAuditInterval = 8 * time.Second
 	// burstPollInterval is how often a peer that depends on a witness for its orders asks that witness.
 	burstPollInterval = 2 * SlotDuration
@@ -102,9 +100,9 @@ func (s *Service) pollWitnesses(now time.Duration) {
 
 // rankWitness is lower for a witness that is more likely to give a useful answer.
 func (s *Service) rankWitness(w *stream) int {
-	rank := 2 * min(w.failureCount, introductionCount)
+	rank := 2 * min(w.failureCount, 1) // Old failures must not keep a witness from its turn.
 	if s.isDiscredited(w) {
-		rank = 2 * introductionCount
+		rank = 2
 	} else if w.Link != nil && (w.failureCount < introductionCount || w.Link.IsResponsive() && s.polling.rounds.count%2 == 1) {
 		rank -= 3
 	}
@@ -117,7 +115,7 @@ func (s *Service) auditWitness(now time.Duration) {
 	p, pause := &s.polling, s.getMaxPause()
 	needsIntroduction := func(w *stream) bool { return !w.isAnchored && w.failureCount < introductionCount }
 	var selected *stream
-	isBurst := len(s.streams) > 1 && !s.config.Endpoint.GetAccessEstimate().IsSlow() && len(s.listRecentPrefixes(now-burstWindow)) >= burstOrderCount
+	isBurst := len(s.streams) > 1 && s.isAlert
 	for _, w := range s.streams {
 		if isBurst && w == s.feed.source {
 			continue

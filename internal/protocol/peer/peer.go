@@ -155,7 +155,7 @@ func New(now time.Duration, config Config) (*Peer, error) {
 		SaveState: func(encoded []byte) { p.saveState(addressBookName, encoded) },
 	})
 	p.witnesses = p.newWitnessService(now, &config, random)
-	p.checkpoints = p.newCheckpointService(now, &config, random)
+	p.checkpoints = p.newCheckpointService(now, &config)
 	p.surveyor = p.newSurveyor(random)
 	p.protocols = []protocol{p.overlay, p.chain, p.transfer, p.reconciler, p.surveyor, p.witnesses, p.successors, p.checkpoints}
 	p.timers = []timer{p.endpoint, p.orderSet, p.overlay, p.chain, (*replayer)(p), p.successors, p.transfer, p.reconciler, (*publisher)(p), p.witnesses, p.checkpoints, p.surveyor}

@@ -55,6 +55,8 @@ func TestReplaysCloseALinkOnlyOnASlowOrMeteredDownlink(t *testing.T) {
 			neighbor := fleet.addPeer(wiredClass)
 			target := fleet.addPeer(class, neighbor)
 			fleet.settle()
+			lossRate := fleet.LossRate
+			fleet.LossRate = 0 // Each repeated request would excuse three replays.
 			order := fleet.newOrder(128)
 			fleet.publishAt(order, neighbor)
 			fleet.requireDelivery(order, liveDeadline, target)
@@ -64,6 +66,7 @@ func TestReplaysCloseALinkOnlyOnASlowOrMeteredDownlink(t *testing.T) {
 				fleet.publishAt(newer, neighbor)
 				fleet.requireDelivery(newer, liveDeadline, target)
 			}
+			fleet.LossRate = lossRate
 			original := target.endpoint.FindLink(neighbor.getSerial())
 			for count := 0; count < test.replayCount && original.IsOpen(); count++ {
 				neighbor.sendTo(target, newPush(order))

@@ -90,8 +90,8 @@ func (w *diskWriter) getBusyDuration() time.Duration {
 // runDiskWriter commits all orders that arrived during one sync with the next.
 func (d *Daemon) runDiskWriter() {
 	d.pruneLog()
-	// The core does not repeat a failed write of an expendable state, so that is
-	// done here; otherwise the store would report the failure for hours.
+	// The core repeats a failed write only while it needs the state, but the store reports the failure until a write
+	// of that state succeeds. Repeating one here is always safe, since a failed write may have taken effect anyway.
 	failedWrites := map[string]peer.StateWrite{}
 	var retryTimer <-chan time.Time
 	for isRunning := true; isRunning; d.writer.busySince.Store(nil) {
@@ -122,14 +122,14 @@ func (d *Daemon) runDiskWriter() {
 	}
 }
 
-// writeState performs write, and keeps it in failedWrites if it is to be repeated.
+// writeState performs write, and keeps it in failedWrites if it fails.
 func (d *Daemon) writeState(write peer.StateWrite, failedWrites map[string]peer.StateWrite) (err error) {
 	if len(write.Data) == 0 {
 		err = d.store.RemoveState(write.Name)
 	} else {
 		err = d.store.WriteState(write.Name, write.Data)
 	}
-	if delete(failedWrites, write.Name); err != nil && slices.Contains(peer.ListExpendableStates(), write.Name) {
+	if delete(failedWrites, write.Name); err != nil {
 		failedWrites[write.Name] = write
 	}
 	return err

@@ -218,7 +218,7 @@ func TestDiskThatIsFullFromFirstStartShowsInStatus(t *testing.T) {
 	station.start().waitForStatus("the failed start of the log", func(status client.Status) bool {
 		return hasProblem(status, client.ProblemDiskWriteFailed) && strings.Contains(status.Problems[0].Message, "epoch of the log")
 	})
-	station.writer.queueWrites(nil, []peer.StateWrite{{Name: peer.ListExpendableStates()[0], Data: []byte{0}}})
+	station.writer.queueWrites(nil, []peer.StateWrite{{Name: "addresses", Data: []byte{0}}, {Name: "successors", Data: []byte{0}}})
 	station.waitForStatus("the failed state write", func(client.Status) bool { return station.store.Status().WriteError != nil })
 	isFull.Store(false)
 	station.waitForOrderCount(0) // Healthy again without any new order.

@@ -28,7 +28,7 @@ import (
 	"marrowbasin.example/quorumcast/record"
 )
 
-// The names of state writes that do not belong to chainsync. Both hold only hints, so a failed write is not retried.
+// The names of state writes that hold only hints, so the core does not repeat one that fails.
 const (
 	addressBookName = "addresses"
 	accessName      = "access"
@@ -43,11 +43,6 @@ const (
 	maxTimerDelay  = 5 * time.Second
 	resumeDuration = time.Second
 )
-
-// ListExpendableStates returns the names of the state that a peer can safely start without.
-func ListExpendableStates() []string {
-	return []string{addressBookName, accessName, gapName, witness.SnapshotStateName, witness.PublicationsStateName, checkpoint.StateName}
-}
 
 // protocol is what every protocol package offers.
 type protocol interface {

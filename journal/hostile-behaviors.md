@@ -2,7 +2,7 @@
 
 ## Problem
 
-`delay`, `censor` and `lie` did not exist, and the older behaviors had been ported by the author of the new scheduler.
+`delay`, `censor` and `lie` did not exist, and the older behaviors had been ported together with the new scheduler, without an independent review.
 Each must do as much harm as its description allows, so each got variants, of which the worst was kept.
 
 All figures are simulated, on the defenses of 38ebafd to b2561ec, and are missed deadlines on seeds 1, 2 and 3 unless they say

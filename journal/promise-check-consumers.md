@@ -4,7 +4,7 @@
 
 [The first check](promise-check.md) timed orders at the log, and excused what the manual called limits: skipped commands,
 and confirmed orders whose only copy was damaged. It passed with both signature mutants, because its forgeries entered
-only through the API, which verifies separately. A reader who wrote none of the product replaced those rules.
+only through the API, which verifies separately. An independent review replaced those rules.
 Figures are from real processes on a shared 32-core machine, at load averages of 20 to 90.
 
 ## Choices

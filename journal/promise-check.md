@@ -93,7 +93,7 @@ behaviors from commit 9acf3be to ab2b48c. [specification-review.md](specificatio
 
 ### Check of the three restorations
 
-Another reader, who wrote none of these tests or changes, compared 35f49a4 with 9acf3be and ran the three tests. All pass.
+An independent review compared 35f49a4 with 9acf3be and ran the three tests. All pass.
 
 | Test | Verdict |
 |---|---|
@@ -146,7 +146,7 @@ signed too stays flagged `superseded` until the log is deleted.
 
 ## Repetition after the slow-link changes
 
-By a reader who wrote none of the product. Real processes, on the shared 32-core machine. No failed seed was run again on the same build.
+An independent check. Real processes, on a busy 32-core machine. No failed seed was run again on the same build.
 
 | Run | Commit | Seeds | Result | Deadlines | Worst live, catch-up |
 |---|---|---|---|---|---|
@@ -203,7 +203,7 @@ All 10,000 passed at 4adef3b, by chance; the [cause](overlay-sampling.md#size-of
 
 ## Repetition with slow links
 
-By a reader who wrote none of the product. Real processes, confined to 5 cores of the shared machine, which runs 15 to 18 saturated. No failed seed was
+An independent check. Real processes, confined to 5 cores of a busy machine, which runs 15 to 18 saturated. No failed seed was
 run again on the same build. Without `-slow-peers`, the load, the faults and the deadlines are as before.
 
 | Run | Commit | Seeds | Result | Deadlines | Worst live, catch-up |
@@ -295,14 +295,14 @@ at the same instant, when the shell that had started the runs ended. Their parti
 ## After the new recovery and slow-link failover
 
 [recovery.md](recovery.md) replaces the mitigations of defects 2, 8, 10, 13 and 14, and [slow-failover.md](slow-failover.md) has the work on 11 and 12.
-Real processes on one shared machine. No failed seed was run again on the same build. *Slow* has all faults; *wipe* has no fault but the empty disks of two slow peers.
+Real processes on one busy machine. No failed seed was run again on the same build. *Slow* has all faults; *wipe* has no fault but the empty disks of two slow peers.
 
 | Commit | Slow | Missed deadlines at slow peers | Short | Long | 28 peers | Wipe |
 |---|---|---|---|---|---|---|
 | Trial build before f8a61ab | **6 of 12** | 9 | | | | |
 | f8a61ab | **6 of 12** | | | | | |
 | Traced build before 8d63ae2 | **13 of 24** | | | | | |
-| 6715386, by a reader who wrote none of it; load average up to 337 | **8 of 24** (6001 on) | 51 of 9,093 | 100 of 100 | 3 of 3 | 1 of 1 | **14 of 16** |
+| 6715386, checked independently; load average up to 337 | **8 of 24** (6001 on) | 51 of 9,093 | 100 of 100 | 3 of 3 | 1 of 1 | **14 of 16** |
 | The same with traces | **3 of 12** | | | | | **23 of 24** |
 | b7e46c2 | **14 of 24** (7001 on) | 19 of 9,126 | 60 of 60 | 3 of 3 | | 16 of 16 |
 | a3bde9f, beside 30 simulations | **10 of 24** (8001 on) | 43 of 9,140 | 60 of 60 | 3 of 3 | 1 of 1 | 16 of 16 |

@@ -99,5 +99,5 @@ all four rows, but single seeds range from 3 to 194, so the size of the effect i
 | NB-IoT, backlog of 600 small orders, 20 seeds, of 20,000 | 763 | 969 |
 | UHF, the same | 57 | 75 |
 
-Real processes, on five cores of a shared machine: short seeds 1 to 12 and 101 to 124 pass. With slow links and all faults, seeds 3602 to 3604
+Real processes, on five cores of a busy machine: short seeds 1 to 12 and 101 to 124 pass. With slow links and all faults, seeds 3602 to 3604
 **all fail**, with 16 missed deadlines of 1,188 at slow peers. No other rule was violated, and no fast peer missed a deadline.

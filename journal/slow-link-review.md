@@ -1,6 +1,6 @@
 # Review of recovery and of slow-link failover
 
-A model that wrote none of the code read the changes from 91e4389 to f8a61ab in `broadcast`, `ledger`, `overlay`, `reconcile`, `link`,
+An independent review read the changes from 91e4389 to f8a61ab in `broadcast`, `ledger`, `overlay`, `reconcile`, `link`,
 `chainsync`, `store`, `delivery` and `daemon`. It did not read those in `record`, `client`, `cli`, `lab` and the enrollment tools.
 All figures are simulated, in the harness of `internal/peer` at 20% loss, and describe f8a61ab.
 

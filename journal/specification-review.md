@@ -2,7 +2,7 @@
 
 ## Problem
 
-The code was written from the design, and its tests by its authors. A reader who wrote none of it compared it with
+The code was written from the design, together with its tests. An independent review compared it with
 what it relies on, read the links, the core and the broadcast for defects, and checked the history of the tests.
 
 ## Specifications

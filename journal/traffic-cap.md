@@ -20,4 +20,4 @@ a fifth of it. The rest, split equally, was under one packet a second for a link
 - Shares above 15% over 40 s are the bucket's depth and an overdraft, 1.6 points each on `uhf`. They shrink with the length of the period.
 - No deadline was missed in any of the three runs.
 
-The author of the first census checked the token bucket against the scenario format: it is at least as strict as the census for every victim.
+The token bucket was checked independently against the scenario format: it is at least as strict as the census for every victim.

@@ -51,6 +51,9 @@ type Message struct {
 	Priority Priority
 	// Body and Tail are sent as one byte string. The link retains them, and nobody may modify them afterwards.
 	Body, Tail []byte
+	// RebuildBody, unless it is nil, replaces Body at each transmission, for a message that states the current time.
+	// The message must fit one packet at any MTU, and have no OrderPrefix.
+	RebuildBody func(now time.Duration) []byte
 	// Unreliable turns retransmission off. It has no effect on a message that must be fragmented.
 	Unreliable bool
 	// Unacknowledged implies Unreliable, and also saves the acknowledgement, which is as large as a short message.
@@ -75,6 +78,7 @@ type frame struct {
 	next         *frame
 	orderMessage *orderMessage // nil unless the frame is unfinished and carries order data
 	body, tail   []byte
+	rebuildBody  func(now time.Duration) []byte
 	key          uint64
 	number       uint64 // message number, for duplicate detection; 0 if unreliable
 	// For a fragment: the size of the message, the size of every fragment but the last, and this one's index.
@@ -155,7 +159,7 @@ func (l *Link) queueMessage(message Message) bool {
 	}
 	template := frame{
 		kind: message.Kind, encodedKind: message.Kind, priority: message.Priority, key: message.Key,
-		copies: uint8(message.Copies), retryCopies: uint8(message.Copies), expiresAt: message.ExpiresAt,
+		copies: uint8(message.Copies), retryCopies: uint8(message.Copies), expiresAt: message.ExpiresAt, rebuildBody: message.RebuildBody,
 	}
 	if message.OrderPrefix != 0 {
 		template.orderMessage = &orderMessage{message, len(wrapper)}
@@ -249,6 +253,15 @@ func (l *Link) visitFrames(visit func(*frame)) {
 		for _, f := range packet.frames {
 			visit(f)
 		}
+	}
+}
+
+// refreshFrame applies Message.RebuildBody.
+func (l *Link) refreshFrame(now time.Duration, f *frame) {
+	if f.rebuildBody != nil {
+		oldSize := len(f.body)
+		f.body = f.rebuildBody(now)
+		l.accountQueuedBytes(f.priority, len(f.body)-oldSize)
 	}
 }
 

@@ -87,3 +87,20 @@ func TestCancelKindCompletesOnlyStartedMessagesAboveMaxSize(t *testing.T) {
 		}
 	}
 }
+
+func TestRebuiltBodyStatesTheTimeOfTransmission(t *testing.T) {
+	network, l, receiver := newIdleLink(t)
+	queuedAt := network.Now()
+	buildBody := func(now time.Duration) []byte { return []byte((now - queuedAt).String()) }
+	l.Send(Message{Kind: testKind, Body: make([]byte, MaxMessageSize)})
+	l.Send(Message{Kind: testKind, Body: buildBody(queuedAt), RebuildBody: buildBody, Unreliable: true})
+	l.endpoint.Flush(queuedAt)
+	network.Run(time.Minute)
+	if len(receiver.messages) != 2 || l.QueuedBytes(PriorityControl) != 0 {
+		t.Fatalf("%d messages received and %d bytes queued, expected 2 and 0", len(receiver.messages), l.QueuedBytes(PriorityControl))
+	}
+	minDelay := l.endpoint.GetAccessEstimate().Uplink.ComputeTransmitTime(MaxMessageSize / 2)
+	if delay, err := time.ParseDuration(string(receiver.messages[1])); err != nil || delay < minDelay {
+		t.Errorf("the body states a delay of %v (error %v), expected at least %v", delay, err, minDelay)
+	}
+}

@@ -116,6 +116,7 @@ func (l *Link) fillPacket(now time.Duration, plaintext []byte, lastPriority Prio
 	for priority := PriorityControl; priority <= lastPriority && !l.mtu.needsShortPing; priority++ {
 		queue := &l.sender.queues[priority]
 		for queue.peek() != nil && l.canSend(now, priority) {
+			l.refreshFrame(now, queue.head)
 			extended := appendFrame(plaintext, queue.head)
 			if len(extended)-len(plaintext) > l.maxPlaintextSize {
 				l.splitFrame(queue)

@@ -95,9 +95,7 @@ func (s *Service) sendInquiries(now time.Duration) {
 				i.requests[w.key] = new(request)
 			}
 			if i.awaits(a) && s.takeTurn(now, w.Link, i.requests[w.key]) {
-				question := ListingRequest{Below: i.entry.Precedence()}
-				question.MinAge, question.MaxAge = s.getAgeBounds(now)
-				s.send(w.Link, link.Message{Kind: KindInquiry, Body: question.Encode(), Unreliable: true})
+				s.sendDatedRequest(now, w.Link, KindInquiry, ListingRequest{Below: i.entry.Precedence()})
 			}
 		}
 	}

@@ -19,7 +19,7 @@ import (
 	"marrowbasin.example/quorumcast/record"
 )
 
-// From docs/record-format.md and docs/protocol-chain.md.
+// From docs/record-format.md and docs/protocol.md.
 const (
 	reportDomain   = "quorumcast unsealed order report 1"
 	orderType      = 3

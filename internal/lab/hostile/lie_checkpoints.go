@@ -12,7 +12,7 @@ import (
 const (
 	// maxRecordedCount proofs span more than the longest stride.
 	maxRecordedCount = 16
-	// The strides of docs/protocol-checkpoints.md, in slots.
+	// The strides that package checkpoint requests, in slots.
 	defaultStride, sparseStride = 2, 6
 	// lagMargin covers the interval between steps and the age at which a proof was recorded.
 	lagMargin = time.Second

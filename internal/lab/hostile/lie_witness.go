@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// levelForwarded is the strongest confirmation of storage, from docs/protocol-witnesses.md.
+	// levelForwarded is the strongest confirmation of storage, from docs/protocol.md.
 	levelForwarded = 3
 	// falseClockOffset expires every one-shot command.
 	falseClockOffset = 366 * 24 * time.Hour

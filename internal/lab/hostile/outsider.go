@@ -20,7 +20,7 @@ import (
 const (
 	outsiderVictimCount = 8
 	ipOverhead          = 28
-	// dataPacketType starts an encrypted packet; see docs/protocol-sessions.md.
+	// dataPacketType starts an encrypted packet; see docs/protocol.md.
 	dataPacketType = 0x10
 	initiationType = 0x01
 )

@@ -11,7 +11,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 )
 
-// Values of the overlay's wire format, from docs/protocol-overlay.md.
+// Values of the overlay's wire format, from docs/protocol.md.
 const (
 	signalPing    = 1
 	signalPong    = 2

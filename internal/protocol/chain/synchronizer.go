@@ -5,7 +5,7 @@
 // the local chain carries no orders until its rotations have been fetched, verified and saved. The
 // package also spreads revocations and seal supplements, the pages that rotations commit to, and reports of unsealed orders.
 //
-// It does no I/O and is not safe for concurrent use. docs/protocol-chain.md describes the protocol.
+// It does no I/O and is not safe for concurrent use. docs/protocol.md describes the protocol.
 package chain
 
 import (

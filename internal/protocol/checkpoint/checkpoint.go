@@ -2,7 +2,7 @@
 // overlay relays those statements, and a peer whose neighbors bring none, or withhold an order that one covers,
 // turns to a witness and to new neighbors.
 //
-// The package does no I/O and is not safe for concurrent use. docs/protocol-checkpoints.md describes the protocol.
+// The package does no I/O and is not safe for concurrent use. docs/protocol.md describes the protocol.
 package checkpoint
 
 import (

@@ -3,7 +3,7 @@
 // It recovers from loss, fragments large messages, and schedules the whole uplink by priority. Random loss
 // does not reduce the sending rate: the rate follows the measured link rates, and queueing delay reduces it.
 // It holds the only estimates of rate, round trip, loss, path MTU and NAT timeout.
-// The package does no I/O and is not safe for concurrent use. docs/protocol-links.md describes the protocol.
+// The package does no I/O and is not safe for concurrent use. docs/protocol.md describes the protocol.
 package link
 
 import (

@@ -1,7 +1,7 @@
 // Package overlay chooses a peer's neighbors and keeps them alive: bootstrap, peer sampling, NAT traversal,
 // admission, link replacement and bans.
 //
-// The package does no I/O and is not safe for concurrent use. docs/protocol-overlay.md describes the protocol.
+// The package does no I/O and is not safe for concurrent use. docs/protocol.md describes the protocol.
 package overlay
 
 import (

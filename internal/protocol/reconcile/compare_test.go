@@ -72,7 +72,7 @@ func TestCostFollowsWhatIsMissing(t *testing.T) {
 }
 
 // BenchmarkGapCost reports virtual time and bytes: the mean and the worst over its seeds.
-// docs/protocol-reconciliation.md uses -benchtime 20x.
+// Run it with -benchtime 20x.
 func BenchmarkGapCost(b *testing.B) {
 	for _, gap := range []struct {
 		name    string

@@ -12,7 +12,7 @@ import (
 	"marrowbasin.example/quorumcast/record"
 )
 
-// The message kinds. docs/protocol-reconciliation.md gives their encodings.
+// The message kinds. docs/protocol.md gives their encodings.
 const (
 	KindDigest = wire.KindReconcile + iota // Digest
 	KindQuery                              // Query

@@ -3,7 +3,7 @@
 //
 // Peers exchange constant-size digests. After a mismatch, the peer that may lack orders narrows the difference
 // with range queries, newest range first. The asking side keeps all state; the serving side only answers, within
-// budgets. The package does no I/O and is not safe for concurrent use. docs/protocol-reconciliation.md describes
+// budgets. The package does no I/O and is not safe for concurrent use. docs/protocol.md describes
 // the protocol.
 package reconcile
 

@@ -13,7 +13,7 @@ import (
 	"marrowbasin.example/quorumcast/record"
 )
 
-// The first byte of a datagram. docs/protocol-sessions.md has the layouts.
+// The first byte of a datagram. docs/protocol.md has the layouts.
 const (
 	typeInitiation = 0x01
 	typeResponse   = 0x02

@@ -3,7 +3,7 @@
 // It owns the Noise handshake and its retransmission, cookies and handshake budgets, the replay
 // window, rekeying and address changes. Data packets are unreliable; package link adds loss recovery.
 // A Table performs no I/O, reads no clock and is not safe for concurrent use.
-// docs/protocol-sessions.md describes the protocol.
+// docs/protocol.md describes the protocol.
 package session
 
 import (

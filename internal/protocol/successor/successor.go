@@ -4,7 +4,7 @@
 // data only after it has verified their headers, so a false claim withholds nothing but the sender's own copy.
 // A verified header supersedes earlier orders at once, and is saved until its order is in the log.
 //
-// The package does no I/O and is not safe for concurrent use. docs/protocol-witnesses.md describes the protocol.
+// The package does no I/O and is not safe for concurrent use. docs/protocol.md describes the protocol.
 package successor
 
 import (

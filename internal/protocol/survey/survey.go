@@ -5,7 +5,7 @@
 // it to a parent. The next round shows whether it arrived; if not, the forwarder changes parents.
 //
 // Nothing else depends on this package. It never bans a peer, and closes a link only for a message that does not parse.
-// It does no I/O and is not safe for concurrent use. docs/protocol-survey.md describes the protocol.
+// It does no I/O and is not safe for concurrent use. docs/protocol.md describes the protocol.
 package survey
 
 import (

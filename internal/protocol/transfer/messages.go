@@ -9,7 +9,7 @@ import (
 	"marrowbasin.example/quorumcast/record"
 )
 
-// The message kinds. docs/protocol-transfer.md gives their encodings. An order is named by its prefix:
+// The message kinds. docs/protocol.md gives their encodings. An order is named by its prefix:
 // the first 8 bytes of its ID.
 const (
 	KindSubscription = wire.KindTransfer + iota // Subscription

@@ -3,7 +3,7 @@
 // A peer has one set of missing orders. Pushes, offers, listings and checkpoints add to it, and one scheduler
 // empties it through one credit window for the downlink. Each request goes to the source that has lately delivered
 // best, and is asked elsewhere when it times out, so a dead, slow or hostile neighbor needs no detector of its own.
-// Live orders and catch-up differ in their rank only. docs/protocol-transfer.md describes the protocol, and
+// Live orders and catch-up differ in their rank only. docs/protocol.md describes the protocol, and
 // journal/one-scheduler.md has the measurements behind the constants.
 //
 // The package does no I/O and is not safe for concurrent use.

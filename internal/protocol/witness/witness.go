@@ -2,7 +2,7 @@
 // which orders a lost disk may have held, what time it is, and whether a published record has left the device.
 // Every peer also answers these questions. A witness has no authority over orders.
 //
-// The package does no I/O and is not safe for concurrent use. docs/protocol-witnesses.md describes the protocol.
+// The package does no I/O and is not safe for concurrent use. docs/protocol.md describes the protocol.
 package witness
 
 import (

@@ -219,7 +219,11 @@ func TestDiskThatIsFullFromFirstStartShowsInStatus(t *testing.T) {
 		return hasProblem(status, client.ProblemDiskWriteFailed) && strings.Contains(status.Problems[0].Message, "epoch of the log")
 	})
 	station.writer.queueWrites(nil, []peer.StateWrite{{Name: "addresses", Data: []byte{0}}, {Name: "successors", Data: []byte{0}}})
-	station.waitForStatus("the failed state write", func(client.Status) bool { return station.store.Status().WriteError != nil })
+	station.waitForStatus("the failed state writes", func(client.Status) bool {
+		station.writer.mutex.Lock()
+		defer station.writer.mutex.Unlock()
+		return len(station.writer.queued.states) == 0 && station.writer.busySince.Load() == nil && station.store.Status().WriteError != nil
+	})
 	isFull.Store(false)
 	station.waitForOrderCount(0) // Healthy again without any new order.
 }

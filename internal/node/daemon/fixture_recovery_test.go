@@ -24,7 +24,7 @@ func TestUpgradeDuringARecoveryRepeatsNoCommand(t *testing.T) {
 		requireSuccess(t, os.CopyFS(directory, os.DirFS(filepath.Join(recoveringFixture, name))))
 		p := &testPeer{t: t, client: client.New(directory)}
 		p.Options = Options{Directory: datadir.Directory(directory), Config: datadir.DefaultConfig(), FileSystem: inPlaceFileSystem{}}
-		p.Config.Listen, p.Config.Bootstrap = "127.0.0.1:0", bootstrap
+		p.Config.Listen, p.Config.Bootstrap = selectListenAddress(t), bootstrap
 		t.Cleanup(p.stop)
 		return p.start()
 	}

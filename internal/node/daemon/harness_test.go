@@ -1,8 +1,12 @@
 package daemon
 
 import (
+	"crypto/sha256"
 	"flag"
+	"fmt"
+	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -40,13 +44,23 @@ type testPeer struct {
 	client *client.Client
 }
 
+// selectListenAddress gives each test a host of its own where the system allows it. All tests share one network's
+// credentials, so a peer that got the former port of another test's peer would exchange orders with that test.
+func selectListenAddress(t testing.TB) string {
+	if runtime.GOOS != "linux" {
+		return "127.0.0.1:0"
+	}
+	digest := sha256.Sum256(fmt.Append(nil, os.Getpid(), t.Name()))
+	return fmt.Sprintf("127.%d.%d.%d:0", 1+digest[0]%254, digest[1], digest[2])
+}
+
 func enrollPeer(t testing.TB, serial uint32, bootstrap ...*testPeer) *testPeer {
 	t.Helper()
 	device := network.NewDevice(serial, record.LinkClass{UplinkKbit: 100_000, DownlinkKbit: 100_000, MTU: 1500})
 	directory := datadir.Directory(filepath.Join(t.TempDir(), "peer"))
 	requireSuccess(t, directory.InstallUnsynced(datadir.Identity{DeviceKey: device.Key, Certificate: device.Certificate, Chain: network.Chain, IsNeverRun: true}, nil))
 	p := &testPeer{t: t, Options: Options{Directory: directory, Config: datadir.DefaultConfig(), LossPercent: 20}, client: client.New(string(directory))}
-	p.Config.Listen = "127.0.0.1:0"
+	p.Config.Listen = selectListenAddress(t)
 	for _, seed := range bootstrap {
 		p.Config.Bootstrap = append(p.Config.Bootstrap, seed.listenAddress)
 	}

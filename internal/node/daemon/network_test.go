@@ -14,7 +14,9 @@ import (
 
 func TestBootstrapHostNameIsResolved(t *testing.T) {
 	t.Parallel()
-	seed := enrollPeer(t, 1).start()
+	seed := enrollPeer(t, 1)
+	seed.Config.Listen = "127.0.0.1:0"
+	seed.start()
 	station := enrollPeer(t, 2)
 	station.Config.Bootstrap = []string{strings.Replace(seed.listenAddress, "127.0.0.1", "localhost", 1)}
 	station.start().waitForOrderCount(0)

@@ -37,7 +37,7 @@ type polling struct {
 	// auditedAt is the time of the latest audit, and auditJitter a factor from 0.5 to 1.5 on the pause after it.
 	auditedAt   time.Duration
 	auditJitter float64
-	// roundTrip is that of the latest answer, or 0. It at most doubles, since an answer may be a retransmission.
+	// roundTrip is that of the latest answer, or 0. One late answer, such as a retransmission, at most doubles it.
 	roundTrip time.Duration
 }
 
@@ -238,6 +238,10 @@ func (s *Service) handleAnswer(now time.Duration, l *link.Link, body []byte) err
 		}
 	}
 	w.failureCount, s.polling.roundTrip = 0, min(now-q.sentAt, cmp.Or(2*s.polling.roundTrip, maxRoundTrip))
+	if l == nil && s.isUnserved() { // Idle links do not show that the access link has slowed down.
+		s.polling.roundTrip = min(now-q.sentAt, maxRoundTrip)
+		s.config.Overlay.RaiseRoundTrip(s.polling.roundTrip)
+	}
 	w.setAnchor(q.sentAt, &answer)
 	s.addProof(now, w, answer.Proof)
 	return nil

@@ -34,6 +34,10 @@ func (o *Overlay) StartTrials(now time.Duration) {
 	o.wakeAt(now)
 }
 
+// RaiseRoundTrip gives connection attempts the time for a round trip that was measured outside any link.
+// Only attempts that succeed correct the estimate otherwise.
+func (o *Overlay) RaiseRoundTrip(roundTrip time.Duration) { o.roundTrip = max(o.roundTrip, roundTrip) }
+
 func (o *Overlay) getTrialDuration() time.Duration { return trialDuration + 4*o.roundTrip }
 
 // EndTrial records that l has delivered what the other neighbors did not. If it is on trial, it replaces the

@@ -137,6 +137,15 @@ func TestSurroundedStationGetsAnOrderFromAWitness(t *testing.T) {
 	}
 }
 
+func TestSurroundedStationEscapesAfterItsRoundTripHasGrown(t *testing.T) {
+	runSurrounded(t, 2, func(_ *testing.T, f *surroundedFleet) {
+		f.filterRelays(func(message *link.Message) bool { return hidesOrders(message) && hidesProofs(message) })
+		f.station.host.Delay = 1800 * time.Millisecond
+		f.Run(time.Minute)
+		f.requireDelivery(f.publishOrders(1, 128, f.relays[0])[0], 2*time.Minute, f.station)
+	})
+}
+
 func TestServedStationStaysCurrentWithoutAskingWitnesses(t *testing.T) {
 	runSurrounded(t, 2, func(t *testing.T, f *surroundedFleet) {
 		before := f.getStatus().Counters

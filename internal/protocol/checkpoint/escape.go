@@ -221,5 +221,8 @@ func (s *Service) IsBusy(now time.Duration, l *link.Link) bool {
 	if n := s.neighbors.Get(l); n != nil && now < n.busyUntil {
 		return true
 	}
-	return slices.ContainsFunc(s.streams, func(w *stream) bool { return (w.Link == l || w.Address == l.Address()) && now < w.visit.keptUntil })
+	return slices.ContainsFunc(s.streams, func(w *stream) bool {
+		isFetchingBody := w.Link == l && slices.Contains(s.escapeState.withheld, s.escapeState.bodyPrefix) && s.config.Transfer.IsBusy(now, l)
+		return isFetchingBody || (w.Link == l || w.Address == l.Address()) && now < w.visit.keptUntil
+	})
 }

@@ -140,7 +140,7 @@ func TestSurroundedStationGetsAnOrderFromAWitness(t *testing.T) {
 func TestSurroundedStationEscapesAfterItsRoundTripHasGrown(t *testing.T) {
 	runSurrounded(t, 2, func(_ *testing.T, f *surroundedFleet) {
 		f.filterRelays(func(message *link.Message) bool { return hidesOrders(message) && hidesProofs(message) })
-		f.station.host.Delay = 1800 * time.Millisecond
+		f.station.host.Delay = 3 * time.Second
 		f.Run(time.Minute)
 		f.requireDelivery(f.publishOrders(1, 128, f.relays[0])[0], 2*time.Minute, f.station)
 	})

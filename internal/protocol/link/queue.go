@@ -23,6 +23,8 @@ const (
 	// the estimate is uplinkHeadroom times what it carries.
 	busyShare      = 0.85
 	uplinkHeadroom = 1.25
+	// With minAggregateLinkCount links, a full uplink shows more than a train, whose receiver may have overstated its downlink.
+	minAggregateLinkCount = 32
 	// A link that carries less than idleShare of its rate is idle.
 	idleShare = 0.05
 	// closePacketCount packets in a row, each at closePacketSpeedup times the estimate, suggest that a fade has ended.
@@ -165,7 +167,7 @@ func (e *Endpoint) recordDeparture(now time.Duration, size int) {
 	if rate < busyShare*m.rate || m.rate == m.limit || m.queue.delayedCount > 0 {
 		return
 	}
-	if m.partnerLimit > 0 {
+	if m.partnerLimit > 0 || e.access.estimate.IsPublic && len(e.bySerial) >= minAggregateLinkCount {
 		e.setRate(now, m, uplinkHeadroom*min(rate, m.rate))
 	} else if m.isFaded() {
 		e.requestRateRound(now, m)

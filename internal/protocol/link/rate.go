@@ -327,6 +327,7 @@ func (e *Endpoint) computeRoundInterval(now time.Duration, m *rateMeter) time.Du
 	switch {
 	case m.isFaded():
 		return min(max((now-m.changedAt)/fadeCheckDivisor, minFadeCheck), e.getRoutineInterval())
+	case r.failureCount >= maxFailedTrainCount && !access.IsMetered: // the round ended before its samples agreed
 	case m.rate == m.limit, areRatesClose(m.rate, r.initialRate), len(r.samples) > 1 && (access.IsMetered || access.IsSlow()):
 		return e.getRoutineInterval()
 	}

@@ -17,7 +17,7 @@ const (
 	// A class takes a slot from another that holds shareTolerance times as much of its share.
 	shareTolerance = 1.5
 
-	// scarcityFactor multiplies the inbound limit of a public peer that finds almost no public relays.
+	// scarcityFactor multiplies the inbound limit of a public peer that finds few public relays.
 	scarcityFactor = 4
 	// minScarceInboundCount is the least limit of such a peer for applicants that have no other link.
 	minScarceInboundCount = 256
@@ -165,9 +165,11 @@ func (o *Overlay) findSlot(now time.Duration, who applicant) (hasSlot bool, vict
 func (o *Overlay) getInboundLimit(who applicant) int {
 	counts, limit := o.countChosen(), o.admission.limit
 	isScarce := counts[stratumHub]+counts[stratumPublic] < minLinkCount/2
-	if isScarce && o.access.IsPublic {
+	// Public relays that do not fill the book have slots for each other, but perhaps not for everybody behind NAT.
+	needsOverflow := who.isUrgent && o.access.IsRelay && o.book.countPool(stratumPublic) < poolLimits[stratumPublic]
+	if o.access.IsPublic && (isScarce || needsOverflow) {
 		limit = min(scarcityFactor*limit, maxInboundCount)
-		if who.isUrgent && who.slotIndex == 0 {
+		if isScarce && who.isUrgent && who.slotIndex == 0 {
 			limit = max(limit, minScarceInboundCount)
 		}
 	}

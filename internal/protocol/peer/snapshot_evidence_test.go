@@ -51,6 +51,29 @@ func TestIssueTimeDoesNotRepeatCommand(t *testing.T) {
 	f.requireActions(station, "sound")
 }
 
+// The two witnesses that close the snapshot lost their disks after the publication, so only the third can date the command.
+func TestFurtherWitnessDatesCommandThatTheQuorumCannot(t *testing.T) {
+	f := newTestFleet(t, 1)
+	relays := f.addRelays(0)
+	station := f.addStation(cellularClass, relays...)
+	f.settle()
+	station.host.Offline = true
+	f.restore(station, nil, relays...)
+	f.Run(20 * time.Second)
+	f.publishAt(f.newCommand(0), relays[2])
+	f.Run(time.Minute)
+	for _, w := range relays[:2] {
+		f.restore(w, nil, relays[2])
+	}
+	f.requireEndOfRecovery(time.Minute, relays[:2]...)
+	station.filterIncoming = func(l *link.Link, kind wire.Kind, _ []byte) bool {
+		return kind != witness.KindListing || l.Address() != relays[2].host.Address || !station.Status(f.Now()).Witnesses.IsSnapshotOpen
+	}
+	station.host.Offline = false
+	f.requireEndOfRecovery(2*time.Minute, station)
+	f.requireActions(station, "sound again")
+}
+
 func TestOneAddressWithSeveralIdentitiesDoesNotCloseSnapshot(t *testing.T) {
 	f, station, witnesses := newWipedStation(t, 1)
 	hostile := witnesses[0]

@@ -59,7 +59,18 @@ func (s *Service) inquireAboutUndatedCommands() {
 // isInquiring reports whether a verdict may still show that entry is new.
 func (s *Service) isInquiring(entry *orderset.Entry) bool {
 	index := slices.IndexFunc(s.recovery.inquiries, func(i *inquiry) bool { return i.entry.ID == entry.ID })
-	return index >= 0 && slices.ContainsFunc(s.snapshot.answers, s.recovery.inquiries[index].awaits)
+	if index < 0 {
+		return false
+	}
+	i := s.recovery.inquiries[index]
+	return slices.ContainsFunc(s.snapshot.answers, i.awaits) || s.needsFurtherWitness(i)
+}
+
+// needsFurtherWitness reports whether no answer can date i's order, and some witness has not answered.
+// The witnesses that closed the snapshot may all have lost their own disks after the order's publication.
+func (s *Service) needsFurtherWitness(i *inquiry) bool {
+	undatedCount := s.snapshot.countAnswers(func(a *answer) bool { return a.findDating(i.entry.Precedence()) == DatingUnknown })
+	return undatedCount > 0 && undatedCount == len(s.snapshot.answers) && undatedCount < s.contacts.count()
 }
 
 func (i *inquiry) awaits(a *answer) bool {
@@ -85,11 +96,17 @@ func (s *Service) sendInquiries(now time.Duration) {
 		return
 	}
 	isAwaited := func(w *contact) bool {
-		a := s.snapshot.findAnswer(w.key)
-		return a != nil && slices.ContainsFunc(open, func(i *inquiry) bool { return i.awaits(a) })
+		if a := s.snapshot.findAnswer(w.key); a != nil {
+			return slices.ContainsFunc(open, func(i *inquiry) bool { return i.awaits(a) })
+		}
+		return !s.snapshot.hasAnswerFrom(w) && slices.ContainsFunc(open, s.needsFurtherWitness)
 	}
 	for _, w := range s.acquireWitnesses(now, demand{count: len(s.snapshot.answers), progressAt: now, maxRetryDelay: inquiryTimeout, isEligible: isAwaited}) {
 		a := s.snapshot.findAnswer(w.key)
+		if a == nil {
+			s.requestPage(now, w)
+			continue
+		}
 		for _, i := range s.recovery.inquiries {
 			if _, wasAsked := i.requests[w.key]; !wasAsked {
 				i.requests[w.key] = new(request)

@@ -189,7 +189,7 @@ func (t *Transfer) acceptHeader(now time.Duration, it *item, order *record.Verif
 		// Relays pass on even a late body piece by piece. For a leaf, one that is due sooner than it can arrive
 		// was probably published during its outage.
 		age := it.getAge(now)
-		it.isLive = it.isNew && t.getAccess().IsRelay && age < MaxAge || it.isLive && age <= headerDeadline
+		it.isLive = it.isNew && t.getAccess().IsRelay && age < MaxAge || it.isLive && age <= maxLiveBodyAge
 	}
 	if it.isLive {
 		t.extendBacklog(it.publishedAt, header.PayloadSize)

@@ -15,7 +15,9 @@ const (
 	// headerCreditFactor times the queue target is the credit of live headers, so that they never wait for bodies.
 	headerCreditFactor = 2
 	// headerDeadline is the age by which a live envelope should have arrived. It leaves room for a short body.
-	headerDeadline = 2 * liveDeadline / 3
+	headerDeadline = 16 * time.Second
+	// maxLiveBodyAge is the age of an envelope above which a leaf fetches its body as catch-up.
+	maxLiveBodyAge = 20 * time.Second
 	// maxOldestFirstCount live headers are requested oldest first, and more newest first after an outage.
 	maxOldestFirstCount = 6
 	// Catch-up may use processorShare of one core for signatures, in bursts of verificationBurst.

@@ -207,6 +207,10 @@ func (s *Service) dateEntry(now time.Duration, entry *orderset.Entry, request *L
 	case age >= request.MaxAge:
 		return DatingBefore
 	case entry.IsArrivalDelayed || mayPredateOwnLog && (!isLive || s.snapshot.isClosed):
+		// An issue time proves nothing, so it only turns a skip into a repeated attempt. One after the arrival is false.
+		if wallTime := s.readWallClock(now); entry.IssuedAt > wallTime-request.MaxAge.Milliseconds() && entry.IssuedAt <= wallTime-age.Milliseconds() {
+			return DatingLate
+		}
 		return DatingUnknown
 	case !isLive || age >= request.MinAge || mayPredateOwnLog:
 		return DatingLate

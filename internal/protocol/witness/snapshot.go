@@ -6,7 +6,6 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
-	"marrowbasin.example/quorumcast/record"
 )
 
 // maxListedCount limits the entries of one answer. An answer that reaches it covers no older orders.
@@ -180,12 +179,6 @@ func (s *snapshot) consultAnswers(entry *orderset.Entry, isHeaderKnown func(uint
 		hold = eligibility.HoldSnapshotListing
 	}
 	provesNew := func(a *answer) bool { return covers(a) && a.findDating(entry.Precedence()) >= DatingAfter }
-	// The issue time only decides between a skip and a repeated attempt. If it is the sole evidence, it may be ahead.
-	undatedCount, issuedAt := s.countAnswers(hasDating(DatingUnknown)), entry.IssuedAt
-	if undatedCount == len(s.answers) {
-		issuedAt -= record.MaxClockSkew.Milliseconds()
-	}
-	datesIssueLater := func(a *answer) bool { return a.BeganAt > 0 && issuedAt > a.BeganAt }
 	provesOld := func(a *answer) bool { // A listing omits the orders that were already superseded.
 		return hasDating(DatingBefore)(a) || a.listsSuccessor(entry, func(listed *ListedOrder) bool { return listed.Dating == DatingBefore })
 	}
@@ -194,7 +187,7 @@ func (s *snapshot) consultAnswers(entry *orderset.Entry, isHeaderKnown func(uint
 		return eligibility.HistoryRecovered, hold
 	case hold != eligibility.HoldNone || s.hasQuorum(s.quorum, provesNew):
 		return eligibility.HistoryNew, hold
-	case undatedCount == 0 || slices.ContainsFunc(s.answers, hasDating(DatingAfter)) || 2*s.countAnswers(datesIssueLater) > len(s.answers):
+	case !slices.ContainsFunc(s.answers, hasDating(DatingUnknown)) || slices.ContainsFunc(s.answers, hasDating(DatingAfter)):
 		return eligibility.HistoryUncertain, hold
 	}
 	return eligibility.HistoryRecovered, hold

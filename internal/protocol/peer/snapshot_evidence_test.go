@@ -74,6 +74,26 @@ func TestFurtherWitnessDatesCommandThatTheQuorumCannot(t *testing.T) {
 	f.requireActions(station, "sound again")
 }
 
+func TestSilentFirstNeighborsDoNotKeepSnapshotOpen(t *testing.T) {
+	f := newTestFleet(t, 1)
+	bootstrap := f.addPeer(wiredClass)
+	relays := f.addRelays(1)
+	f.settle()
+	f.restore(bootstrap, nil)
+	for range 8 {
+		f.addPeer(wiredClass, bootstrap).filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool {
+			return kind != witness.KindListingRequest
+		}
+	}
+	if f.Run(time.Minute); !bootstrap.Status(f.Now()).Witnesses.IsSnapshotOpen {
+		t.Fatal("the snapshot closed without an answer")
+	}
+	for _, relay := range relays {
+		f.restart(relay, bootstrap)
+	}
+	f.requireEndOfRecovery(2*time.Minute, bootstrap)
+}
+
 func TestOneAddressWithSeveralIdentitiesDoesNotCloseSnapshot(t *testing.T) {
 	f, station, witnesses := newWipedStation(t, 1)
 	hostile := witnesses[0]

@@ -14,6 +14,8 @@ import (
 const (
 	// maxNeighborWitnessCount limits the neighbors that stand in for witnesses.
 	maxNeighborWitnessCount = 8
+	// maxSnapshotNeighborCount replaces it while a snapshot is open, which a few silent neighbors must not prolong.
+	maxSnapshotNeighborCount = 32
 	// minRetryDelay is the first delay between two attempts to reach a witness. It doubles with each.
 	minRetryDelay = 250 * time.Millisecond
 	// A question goes to one more witness for each minEscalationDelay, plus the time of escalationBytes, without progress.
@@ -121,8 +123,12 @@ func (s *Service) listCurrentContacts() (current []overlay.Contact, configuredCo
 			return current, configuredCount
 		}
 	}
+	neighborLimit := maxNeighborWitnessCount
+	if s.IsSnapshotOpen() {
+		neighborLimit = maxSnapshotNeighborCount
+	}
 	for l := range s.config.Endpoint.Links() {
-		if s.config.Overlay.IsNeighbor(l) && len(current) < maxNeighborWitnessCount && s.IsPermitted(l.Certificate()) {
+		if s.config.Overlay.IsNeighbor(l) && len(current) < neighborLimit && s.IsPermitted(l.Certificate()) {
 			current = append(current, overlay.Contact{Address: l.Address(), Link: l})
 		}
 	}

@@ -67,7 +67,7 @@ func (s *Service) getQuorum(now time.Duration) quorum {
 	case s.config.IsNeverRun:
 		return newQuorum(1)
 	case s.contacts.usesNeighbors() && (now < s.startedAt+neighborSettleTime || s.contacts.count() == 0):
-		return quorum{recoveredCount: maxQuorumSize, totalCount: maxNeighborWitnessCount + 1}
+		return quorum{recoveredCount: maxQuorumSize, totalCount: maxSnapshotNeighborCount + 1}
 	}
 	return newQuorum(s.contacts.count())
 }

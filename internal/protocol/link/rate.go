@@ -19,6 +19,8 @@ const (
 	decisiveTrainDuration = time.Second
 	// A sample below conclusiveShare of the partner's own rate shows this peer's rate. Any other is only a lower bound.
 	conclusiveShare = 0.6
+	// Round trips below negligibleRoundTrip hardly affect the choice of a partner.
+	negligibleRoundTrip = 20 * time.Millisecond
 
 	// verificationDelay after the first link, a stated or saved rate is verified. Joining and catching up go first.
 	verificationDelay = 20 * time.Second
@@ -188,6 +190,7 @@ func (e *Endpoint) advanceRateRound(now time.Duration, m *rateMeter) {
 }
 
 // scorePartner prefers the fastest neighbor that has had no turn, and that could improve on the samples so far.
+// A long round trip counts against it, because the jitter of such a path spreads a train as a slow link would.
 func (m *rateMeter) scorePartner(l *Link) float64 {
 	rate := m.getPartnerRate(l)
 	if slices.Contains(m.round.partners, l) || len(m.round.samples) > 0 && rate < m.round.findBestSample().rate {
@@ -196,7 +199,7 @@ func (m *rateMeter) scorePartner(l *Link) float64 {
 	if l.claims.remote.IsMetered {
 		rate /= 16
 	}
-	return float64(rate)
+	return float64(rate) / (l.path.minRoundTrip + negligibleRoundTrip).Seconds()
 }
 
 func (m *rateMeter) getFirstTrainBytes(l *Link) int {

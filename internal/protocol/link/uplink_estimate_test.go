@@ -26,3 +26,14 @@ func TestFullUplinkWithManyLinksGrowsAfterAConclusiveRound(t *testing.T) {
 		t.Errorf("uplink estimate %.0f kbit/s, expected at least half of %.0f", meter.rate.Kbit(), meter.limit.Kbit())
 	}
 }
+
+func TestNearTrainPartnerIsPreferredToAFasterDistantOne(t *testing.T) {
+	meter := rateMeter{direction: directionUp, round: new(rateRound)}
+	var near, distant Link
+	near.claims.remote.Downlink, near.path.minRoundTrip = ConvertKbit(50_000), 25*time.Millisecond
+	distant.claims.remote.Downlink, distant.path.minRoundTrip = ConvertKbit(175_000), 3*time.Second
+	const maxSelectionBias = 8 // of selectPartner, for a dialed link
+	if nearScore, distantScore := meter.scorePartner(&near), meter.scorePartner(&distant); nearScore <= maxSelectionBias*distantScore {
+		t.Errorf("the near partner scores %.0f, expected more than %d times %.0f", nearScore, maxSelectionBias, distantScore)
+	}
+}

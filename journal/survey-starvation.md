@@ -26,3 +26,4 @@ was not measured separately. `TestReceiptsRouteAroundHostileRelays` went from 1 
 
 **What remains.** The overlay sometimes keeps a link between two leaves that both have many relays. Both then act as forwarders, for over 20 kB. Neither can tell that the other
 does not depend on it, and a wrong report costs more than the bytes. Chance remains too: one traced leaf lost seven copies in a row.
+Of 42 fresh seeds (301 to 342), none had a wrong report. One had leaves above 2 kB: such a pair, and one at 2.1 kB.

@@ -111,7 +111,8 @@ func TestRestartedPeerReplacesItsOldLinks(t *testing.T) {
 	for round := range roundCount {
 		faultyPeer.Kill()
 		if round%2 == 1 {
-			faultyPeer.Address = "127.0.0.1:0" // As behind a NAT that assigns a new port.
+			host, _, _ := strings.Cut(faultyPeer.Address, ":")
+			faultyPeer.Address = host + ":0" // As behind a NAT that assigns a new port.
 		}
 		ctx, startTime := newContext(t, liveDeadline), time.Now()
 		requireSuccess(t, faultyPeer.Start(ctx))

@@ -78,7 +78,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	defer d.cluster.Close()
-	fmt.Fprintf(d.Output, "Quorumcast demo: %d peer processes on 127.0.0.1, %g%% packet loss, %d of %d administrators sign.\n",
+	fmt.Fprintf(d.Output, "Quorumcast demo: %d peer processes on loopback, %g%% packet loss, %d of %d administrators sign.\n",
 		d.PeerCount, d.LossPercent, credentials.Threshold, credentials.AdministratorCount)
 	for index, step := range []struct {
 		title string

@@ -14,6 +14,7 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/admin/roster"
 	"marrowbasin.example/quorumcast/internal/node/datadir"
+	"marrowbasin.example/quorumcast/internal/osutil/loopback"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -49,6 +50,7 @@ type Cluster struct {
 // Enroll creates a new network and the data directories of its peers.
 func Enroll(options Options) (*Cluster, error) {
 	cluster := &Cluster{Network: credentials.New(rand.Uint64())}
+	address := loopback.SelectAddress(cluster.Network.Chain.NetworkID().String())
 	regions := []string{"north", "east", "south", "west"}
 	for index := range options.PeerCount {
 		name := fmt.Sprintf("station-%d", index+1)
@@ -60,7 +62,7 @@ func Enroll(options Options) (*Cluster, error) {
 		if err := datadir.Directory(directory).InstallUnsynced(identity, nil); err != nil {
 			return nil, fmt.Errorf("enroll %s: %w", name, err)
 		}
-		cluster.Peers = append(cluster.Peers, NewPeer(device.Certificate, directory, anyLoopbackAddress,
+		cluster.Peers = append(cluster.Peers, NewPeer(device.Certificate, directory, address,
 			options.Executable, "run", "--data", directory, "--simulated-loss", strconv.FormatFloat(options.LossPercent, 'f', -1, 64)))
 	}
 	return cluster, nil

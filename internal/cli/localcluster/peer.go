@@ -17,7 +17,6 @@ import (
 )
 
 const (
-	anyLoopbackAddress = "127.0.0.1:0"
 	// The pause between status requests doubles between these limits.
 	minPollInterval = 5 * time.Millisecond
 	maxPollInterval = 200 * time.Millisecond

@@ -1,12 +1,10 @@
 package daemon
 
 import (
-	"crypto/sha256"
 	"flag"
 	"fmt"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -15,6 +13,7 @@ import (
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/node/datadir"
+	"marrowbasin.example/quorumcast/internal/osutil/loopback"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -47,11 +46,7 @@ type testPeer struct {
 // selectListenAddress gives each test a host of its own where the system allows it. All tests share one network's
 // credentials, so a peer that got the former port of another test's peer would exchange orders with that test.
 func selectListenAddress(t testing.TB) string {
-	if runtime.GOOS != "linux" {
-		return "127.0.0.1:0"
-	}
-	digest := sha256.Sum256(fmt.Append(nil, os.Getpid(), t.Name()))
-	return fmt.Sprintf("127.%d.%d.%d:0", 1+digest[0]%254, digest[1], digest[2])
+	return loopback.SelectAddress(fmt.Sprint(os.Getpid(), t.Name()))
 }
 
 func enrollPeer(t testing.TB, serial uint32, bootstrap ...*testPeer) *testPeer {

@@ -26,10 +26,14 @@ Full size, seeds 1 to 5. No run missed a deadline.
 
 | scenario | slowest small order, s |
 |---|---|
-| `hostile-hubs` | 14.2, 18.5, 8.9, 14.2, 15.2 |
-| `hostile-hubs-turning` | 18.6, 23.0, 15.8, 19.2, 18.0 |
-| `hostile-hubs-full-witnesses` | 16.0, 15.3, 12.8, 15.0, 14.7 |
-| `hostile-hubs-only-witnesses` | 13.8, 18.5, 16.6, 17.2, 16.5 |
+| `hostile-hubs` | 12.0, 14.3, 15.2, 28.0, 8.5 |
+| `hostile-hubs-turning` | 21.8, 16.8, 16.1, 18.4, 20.9 |
+| `hostile-hubs-full-witnesses` | 14.4, 10.5, 21.8, 17.6, 17.4 |
+| `hostile-hubs-only-witnesses` | 13.4, 14.3, 13.5, 21.0, 9.9 |
+
+Five of these 20 runs exceed the target of 20 s. In a slightly earlier build one did, with 23.0 s. The 28.0 s, at a tablet, was not traced.
+On 400 real processes, `hostile-hubs` missed nothing and took 5.1 s, against 6.5 s simulated. Its fast peers took 2.3 to 4.0 s instead of 0.4 to 1.7 s, on 8 overloaded cores.
+`insiders` at scale 0.1, cut to 160 s, missed nothing at 100 kbit/s or more on five seeds, and 5 to 30 deadlines on slower links.
 
 MB a month of LTE-M and NB-IoT peers in `idle-carrier-nat` at scale 0.15, with droppers for its censors, seed 1:
 
@@ -73,3 +77,5 @@ is clearly apart from the others. With live witnesses, the removal raised the sl
 
 In `basin-flood` at scale 0.05, the busiest witness gave 984 answers in 10 s, about 1.3% of its uplink. Two fifths went to hostile peers that discard relayed proofs.
 At full size that demand exceeds the budget of 6%, so audits are dropped, and a surrounded peer may need the link of its fourth round. That size was not run.
+
+Five runs with lying hubs and one lying witness of four did not finish in 25 minutes, so that case is unmeasured.

@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -24,6 +25,9 @@ const (
 	// requests, so that no kind can displace another. A further request gets status 503 after slotTimeout.
 	maxConcurrentRequests = 256
 	slotTimeout           = 4 * stallTimeout
+	// logReadSlotTimeout is longer, because a reader that never reads is noticed only after it has had one of
+	// maxStreamedOrderCount slots. It lets every stream and every read of the log have one.
+	logReadSlotTimeout = slotTimeout + 2*maxConcurrentRequests/maxStreamedOrderCount*stallTimeout
 	// maxJSONRequestSize bounds every request body other than a record.
 	maxJSONRequestSize = 16 << 10
 )
@@ -64,14 +68,14 @@ func NewHandler(peer Peer, log *delivery.Log, consumers *delivery.Consumers) htt
 		streamedOrders: newConnectionPool(maxStreamedOrderCount), largeRecords: semaphore.NewWeighted(1),
 	}
 	mux := http.NewServeMux()
-	newRequestClass := func() func(string, endpoint, ...string) {
+	newRequestClass := func(timeout time.Duration) func(string, endpoint, ...string) {
 		slots := newConnectionPool(maxConcurrentRequests)
 		return func(pattern string, serve endpoint, parameters ...string) {
-			mux.Handle(pattern, wrapEndpoint(serve, parameters, slots))
+			mux.Handle(pattern, wrapEndpoint(serve, parameters, slots, timeout))
 		}
 	}
-	add, addStream, addLogRead := newRequestClass(), newRequestClass(), newRequestClass()
-	addWaiting, addPublishing := newRequestClass(), newRequestClass()
+	add, addStream, addLogRead := newRequestClass(slotTimeout), newRequestClass(slotTimeout), newRequestClass(logReadSlotTimeout)
+	addWaiting, addPublishing := newRequestClass(slotTimeout), newRequestClass(slotTimeout)
 	addPublishing("POST /v1/records", s.servePublish, "wait")
 	addPublishing("POST /v1/rotations", s.servePublishRotation, "wait")
 	addPublishing("POST /v1/confirmations", s.serveConfirmations)
@@ -100,9 +104,9 @@ func NewHandler(peer Peer, log *delivery.Log, consumers *delivery.Consumers) htt
 
 // wrapEndpoint adds the concurrency limit, error responses and a check of the
 // query, since a misspelled cursor parameter would replay the whole log.
-func wrapEndpoint(serve endpoint, parameters []string, slots *connectionPool) http.HandlerFunc {
+func wrapEndpoint(serve endpoint, parameters []string, slots *connectionPool, timeout time.Duration) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
-		ctx, cancel := context.WithTimeout(request.Context(), slotTimeout)
+		ctx, cancel := context.WithTimeout(request.Context(), timeout)
 		defer cancel()
 		if !slots.acquire(ctx, getConnection(request)) {
 			writeError(writer, fmt.Errorf("%d requests are in progress, which is the limit; close unused streams", maxConcurrentRequests))

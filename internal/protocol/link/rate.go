@@ -275,8 +275,11 @@ func (m *rateMeter) isFadeUnchanged() bool {
 }
 
 // isConclusive reports whether some partner could have shown a much higher rate than the best sample.
+// A claim of initialRate is no evidence for that, since it may be a first guess.
 func (r *rateRound) isConclusive() bool {
-	return slices.ContainsFunc(r.samples, func(s rateSample) bool { return r.largestReport < conclusiveShare*s.partnerRate })
+	return slices.ContainsFunc(r.samples, func(s rateSample) bool {
+		return r.largestReport < conclusiveShare*s.partnerRate && !areRatesClose(s.partnerRate, initialRate)
+	})
 }
 
 // combineSamples returns the mean of the samples that agree with the best one.

@@ -37,3 +37,13 @@ func TestNearTrainPartnerIsPreferredToAFasterDistantOne(t *testing.T) {
 		t.Errorf("the near partner scores %.0f, expected more than %d times %.0f", nearScore, maxSelectionBias, distantScore)
 	}
 }
+
+func TestFirstGuessOfAPartnerDoesNotMakeARoundConclusive(t *testing.T) {
+	sample := ConvertKbit(14)
+	for partnerRate, expected := range map[Rate]bool{initialRate: false, 2 * initialRate: true} {
+		round := rateRound{samples: []rateSample{{sample, partnerRate}}, largestReport: sample}
+		if actual := round.isConclusive(); actual != expected {
+			t.Errorf("partner of %.0f kbit/s: conclusive %t, expected %t", partnerRate.Kbit(), actual, expected)
+		}
+	}
+}

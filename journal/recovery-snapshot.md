@@ -78,3 +78,4 @@ Simulated, 20% loss, five witnesses, 9,000 orders, 100 fresh seeds, with the ear
 | The byte limit of listings was kept as a time. A page served at the initial rate estimate blocked the next ones for up to 62 s, in 2 of about 230 runs on real processes | It is kept in bytes |
 | A request waited 24 s in a full uplink, so its age was too low and two new commands were skipped | The age is stated at transmission |
 | A sole witness that was restored after a publication could not date it: 4 skips in about 6,000 schedules | It calls an order probably new if it was issued between the start of the asking log and its own arrival. A margin of 5 minutes for false issue times had excluded exactly the new commands |
+| A recovering witness was silent until it held the order at its bound. With that order unsealed, two stations waited 32 s for a supplement, in 1 of 32 runs | It keeps the envelope of the bound, and sends that |

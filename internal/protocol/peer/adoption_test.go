@@ -12,6 +12,7 @@ import (
 )
 
 func TestOrderPublishedDuringACeremonyReachesOfflineAndWipedPeers(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(5) {
 		f := newTestFleet(t, seed)
 		relays := f.addConnectedRelays()
@@ -38,6 +39,7 @@ func TestOrderPublishedDuringACeremonyReachesOfflineAndWipedPeers(t *testing.T) 
 
 // The control room is not a witness, and has no link to the other partition.
 func TestOrderOfAnotherPartitionIsReportedToTheControlRoomAndAdopted(t *testing.T) {
+	t.Parallel()
 	for _, holderClass := range []record.LinkClass{cellularClass, uhfClass} {
 		var latencies []time.Duration
 		for seed := range uint64(5) {

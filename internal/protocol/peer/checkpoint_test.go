@@ -123,6 +123,7 @@ func (f *surroundedFleet) injectProof(kind wire.Kind, body []byte) {
 }
 
 func TestSurroundedStationGetsAnOrderFromAWitness(t *testing.T) {
+	t.Parallel()
 	for name, filter := range map[string]func(*link.Message) bool{
 		"silent relays":    func(message *link.Message) bool { return hidesOrders(message) && hidesProofs(message) },
 		"censoring relays": hidesOrders,
@@ -138,6 +139,7 @@ func TestSurroundedStationGetsAnOrderFromAWitness(t *testing.T) {
 }
 
 func TestSurroundedStationEscapesAfterItsRoundTripHasGrown(t *testing.T) {
+	t.Parallel()
 	runSurrounded(t, 2, func(_ *testing.T, f *surroundedFleet) {
 		f.filterRelays(func(message *link.Message) bool { return hidesOrders(message) && hidesProofs(message) })
 		f.station.host.Delay = 3 * time.Second
@@ -147,6 +149,7 @@ func TestSurroundedStationEscapesAfterItsRoundTripHasGrown(t *testing.T) {
 }
 
 func TestServedStationStaysCurrentWithoutAskingWitnesses(t *testing.T) {
+	t.Parallel()
 	runSurrounded(t, 2, func(t *testing.T, f *surroundedFleet) {
 		before := f.getStatus().Counters
 		const burstAuditCount = 8
@@ -169,6 +172,7 @@ func TestServedStationStaysCurrentWithoutAskingWitnesses(t *testing.T) {
 }
 
 func TestStationWithoutWitnessesSaysSoAndBacksOff(t *testing.T) {
+	t.Parallel()
 	runSurrounded(t, 2, func(t *testing.T, f *surroundedFleet) {
 		if !f.station.Status(f.Now()).Synchronized {
 			t.Fatal("the station is not synchronized before the outage")
@@ -194,6 +198,7 @@ func TestStationWithoutWitnessesSaysSoAndBacksOff(t *testing.T) {
 }
 
 func TestOldProofsDoNotMakeAStationCurrent(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		name      string
 		delay     time.Duration
@@ -238,6 +243,7 @@ func TestOldProofsDoNotMakeAStationCurrent(t *testing.T) {
 }
 
 func TestForgedProofsDoNotMakeAStationCurrent(t *testing.T) {
+	t.Parallel()
 	runSurrounded(t, 1, func(t *testing.T, f *surroundedFleet) {
 		var genuine checkpoint.Proof
 		f.filterRelays(func(message *link.Message) bool {
@@ -269,6 +275,7 @@ func TestForgedProofsDoNotMakeAStationCurrent(t *testing.T) {
 }
 
 func TestWitnessThatHidesAnOrderIsAudited(t *testing.T) {
+	t.Parallel()
 	runSurrounded(t, 2, func(_ *testing.T, f *surroundedFleet) {
 		honest := f.witnesses[1]
 		f.Filter = func(from, to *virtualnet.Host, _ []byte) bool {
@@ -281,6 +288,7 @@ func TestWitnessThatHidesAnOrderIsAudited(t *testing.T) {
 }
 
 func TestWitnessThatInventsOrdersCostsNoLinkAndLittleTraffic(t *testing.T) {
+	t.Parallel()
 	runSurrounded(t, 4, func(t *testing.T, f *surroundedFleet) {
 		index := slices.IndexFunc(f.witnesses, func(w *testPeer) bool { return w.config.Certificate.Name == f.getStatus().WitnessName })
 		hostile := f.witnesses[index]
@@ -309,6 +317,7 @@ func TestWitnessThatInventsOrdersCostsNoLinkAndLittleTraffic(t *testing.T) {
 }
 
 func TestPrunedOrderAtTheWitnessDoesNotKeepAStationStale(t *testing.T) {
+	t.Parallel()
 	runSurrounded(t, 1, func(_ *testing.T, f *surroundedFleet) {
 		entry := orderset.NewEntry(f.newOrder(128).Verified)
 		entry.Pruned = true
@@ -326,6 +335,7 @@ func TestPrunedOrderAtTheWitnessDoesNotKeepAStationStale(t *testing.T) {
 }
 
 func TestAnotherDeviceAtTheAddressOfAWitness(t *testing.T) {
+	t.Parallel()
 	for _, isPinned := range []bool{false, true} {
 		t.Run(fmt.Sprint("pinned ", isPinned), func(t *testing.T) {
 			runSurrounded(t, 1, func(_ *testing.T, f *surroundedFleet) {
@@ -352,6 +362,7 @@ func TestAnotherDeviceAtTheAddressOfAWitness(t *testing.T) {
 }
 
 func TestWitnessThatHasMovedIsRecognizedByItsKeys(t *testing.T) {
+	t.Parallel()
 	runSurrounded(t, 1, func(_ *testing.T, f *surroundedFleet) {
 		w := f.witnesses[0]
 		w.host.Offline, w.host.Node = true, f.relays[0]
@@ -366,6 +377,7 @@ func TestWitnessThatHasMovedIsRecognizedByItsKeys(t *testing.T) {
 }
 
 func TestSignalQueriesAreNotAmplifiedAndAreRationed(t *testing.T) {
+	t.Parallel()
 	f := newTestFleet(t, 1)
 	w := f.addPeer(wiredClass)
 	f.addPeer(wiredClass, w)

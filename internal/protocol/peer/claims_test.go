@@ -26,6 +26,7 @@ func (f *testFleet) offerOnNewLink(hostile, target *testPeer, order credentials.
 
 // Regression: an offer that was then withheld stretched a catch-up to between 3 and 27 minutes.
 func TestWithheldOfferDoesNotDelayCatchUp(t *testing.T) {
+	t.Parallel()
 	for _, class := range []record.LinkClass{cellularClass, meteredClass, narrowbandClass} {
 		for seed := range uint64(5) {
 			t.Run(fmt.Sprintf("%v kbit seed %d", class.DownlinkKbit, seed), func(t *testing.T) {
@@ -48,6 +49,7 @@ func TestWithheldOfferDoesNotDelayCatchUp(t *testing.T) {
 }
 
 func TestInventedOfferDoesNotProlongRecovery(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(5) {
 		f := newTestFleet(t, seed)
 		relays := f.addRelays(20)
@@ -60,6 +62,7 @@ func TestInventedOfferDoesNotProlongRecovery(t *testing.T) {
 
 // Regression: invented offers kept a complete peer unsynchronized 86% of the time.
 func TestInventedOffersDoNotClearSynchronized(t *testing.T) {
+	t.Parallel()
 	f := newTestFleet(t, 1)
 	target, hostile := f.addPeer(wiredClass, f.addRelays(20)...), f.addPeer(cellularClass)
 	f.settle()
@@ -73,6 +76,7 @@ func TestInventedOffersDoNotClearSynchronized(t *testing.T) {
 
 // The hostile peer really holds orders that nobody else has, lists them on every new link, and serves none.
 func TestWithheldListingsOfOneNeighborHardlyClearSynchronized(t *testing.T) {
+	t.Parallel()
 	f := newTestFleet(t, 1)
 	target, hostile := f.addPeer(cellularClass, f.addRelays(20)...), f.addPeer(cellularClass)
 	f.publishOrders(50, 128, hostile)
@@ -97,6 +101,7 @@ func TestWithheldListingsOfOneNeighborHardlyClearSynchronized(t *testing.T) {
 
 // Regression: a peer said that it was synchronized, although its neighbor had delivered and pruned orders that it lacked.
 func TestPrunedOrdersAtAWitnessClearSynchronized(t *testing.T) {
+	t.Parallel()
 	f := newTestFleet(t, 1)
 	relays, holder := f.addRelays(3), f.addPeer(wiredClass)
 	setOffline(true, relays[0])

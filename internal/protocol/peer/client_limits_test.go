@@ -10,6 +10,7 @@ import (
 )
 
 func TestRepeatedSubscriptionsDrawNoOrderAgain(t *testing.T) {
+	t.Parallel()
 	for _, class := range []record.LinkClass{narrowbandClass, cellularClass} {
 		f := newTestFleet(t, 1)
 		relay := f.addPeer(wiredClass)
@@ -35,6 +36,7 @@ func TestRepeatedSubscriptionsDrawNoOrderAgain(t *testing.T) {
 
 // A leaf is a full source for another leaf, so only the quota of that identity limits the upload.
 func TestSlowNeighborCannotDrawMoreThanItsQuotaFromALeaf(t *testing.T) {
+	t.Parallel()
 	const orderCount = 8
 	f := newTestFleet(t, 1)
 	leafClass, hostileClass := meteredClass, narrowbandClass
@@ -60,6 +62,7 @@ func TestSlowNeighborCannotDrawMoreThanItsQuotaFromALeaf(t *testing.T) {
 
 // Each body that is not cached costs its server a disk read, signature checks and an encoding.
 func TestRequestsWithoutPiecesCauseBoundedDiskReads(t *testing.T) {
+	t.Parallel()
 	const orderCount, roundCount = 120, 50
 	f := newTestFleet(t, 1)
 	relay := f.addPeer(wiredClass)

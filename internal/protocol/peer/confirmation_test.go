@@ -45,6 +45,7 @@ func (f *testFleet) addPublisher(class record.LinkClass) (publisher *testPeer, w
 }
 
 func TestConfirmedOrderIsOnTwoOtherDisksAndReachesSecondWitness(t *testing.T) {
+	t.Parallel()
 	for _, class := range []record.LinkClass{cellularClass, uhfClass} {
 		for _, size := range []int{100, 65536} {
 			t.Run(fmt.Sprintf("%d bytes at %v kbit", size, class.UplinkKbit), func(t *testing.T) {
@@ -67,6 +68,7 @@ func TestConfirmedOrderIsOnTwoOtherDisksAndReachesSecondWitness(t *testing.T) {
 }
 
 func TestUnconfirmedOrderIsReportedKeptAndSpreadAfterRestart(t *testing.T) {
+	t.Parallel()
 	for expectedCount := range 3 {
 		f := newTestFleet(t, 1)
 		publisher, witnesses, neighbors := f.addPublisher(cellularClass)
@@ -89,6 +91,7 @@ func TestUnconfirmedOrderIsReportedKeptAndSpreadAfterRestart(t *testing.T) {
 }
 
 func TestSoleNeighborConfirmsOnlyAloneOrWithAnotherHolder(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		hasThirdPeer, isThirdPeerOffline bool
 		expected                         witness.Confirmation
@@ -115,6 +118,7 @@ func TestSoleNeighborConfirmsOnlyAloneOrWithAnotherHolder(t *testing.T) {
 }
 
 func TestFalseConfirmationsOfNeighborsConfirmNothing(t *testing.T) {
+	t.Parallel()
 	f := newTestFleet(t, 1)
 	publisher, witnesses, neighbors := f.addPublisher(cellularClass)
 	setOffline(true, witnesses...)
@@ -132,6 +136,7 @@ func TestFalseConfirmationsOfNeighborsConfirmNothing(t *testing.T) {
 }
 
 func TestRotationIsConfirmed(t *testing.T) {
+	t.Parallel()
 	f := newTestFleet(t, 1)
 	publisher, witnesses, _ := f.addPublisher(cellularClass)
 	f.rotateAt(publisher)
@@ -142,6 +147,7 @@ func TestRotationIsConfirmed(t *testing.T) {
 }
 
 func TestOneWitnessCannotConfirmAlone(t *testing.T) {
+	t.Parallel()
 	f := newTestFleet(t, 1)
 	publisher, witnesses, neighbors := f.addPublisher(cellularClass)
 	witnesses[0].filterIncoming = func(l *link.Link, kind wire.Kind, body []byte) bool {

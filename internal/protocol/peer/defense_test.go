@@ -101,6 +101,7 @@ func TestControlMessagesForUnknownOrdersLeaveBoundedState(t *testing.T) {
 
 // A flood of envelopes that prove nothing is dropped unread, and the neighbor is heard again once it stops.
 func TestRefusedEnvelopesMuteTheirSenderOnlyWhileTheyLast(t *testing.T) {
+	t.Parallel()
 	fleet := newAttackedFleet(t)
 	fleet.LossRate = 0
 	future, _ := fleet.keys.Rotate(credentials.RotationOptions{})
@@ -119,6 +120,7 @@ func TestRefusedEnvelopesMuteTheirSenderOnlyWhileTheyLast(t *testing.T) {
 // Anybody who knows the genesis record can present an unverifiable certificate with an honest peer's serial number.
 // If its handshake ends after the real peer has connected, it must not replace the real peer's link.
 func TestUnverifiedCertificateDoesNotReplaceALink(t *testing.T) {
+	t.Parallel()
 	fleet := newTestFleet(t, 1)
 	fleet.LossRate = 0
 	victim := fleet.addPeer(wiredClass)

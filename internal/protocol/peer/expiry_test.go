@@ -17,6 +17,7 @@ func (f *testFleet) newExpiringOrder(text string, lifetime time.Duration) creden
 }
 
 func TestOrderThatExpiredWhileStationWasOffIsSkipped(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		class                                    record.LinkClass
 		stationOffset, witnessOffset, linkOutage time.Duration
@@ -61,6 +62,7 @@ func TestOrderThatExpiredWhileStationWasOffIsSkipped(t *testing.T) {
 }
 
 func TestOrderIsHandedOutWithUnknownExpiryIfNoWitnessAnswers(t *testing.T) {
+	t.Parallel()
 	f := newTestFleet(t, 1)
 	neighbor, dead, station := f.addPeer(wiredClass), f.addPeer(wiredClass), f.addStation(cellularClass)
 	dead.host.Offline = true
@@ -80,6 +82,7 @@ func TestOrderIsHandedOutWithUnknownExpiryIfNoWitnessAnswers(t *testing.T) {
 
 // The monotonic clock does not count a suspension, so the witnesses' times from before it are too low.
 func TestOrderThatExpiredDuringSuspensionIsSkipped(t *testing.T) {
+	t.Parallel()
 	f := newTestFleet(t, 1)
 	var suspension time.Duration
 	neighbor, station := f.addPeer(wiredClass), f.addStation(cellularClass)
@@ -100,6 +103,7 @@ func TestOrderThatExpiredDuringSuspensionIsSkipped(t *testing.T) {
 
 // The station and one of its three witnesses have different wrong clocks. The other two answer 2 s later.
 func TestExpiryWaitsWhileClocksDisagree(t *testing.T) {
+	t.Parallel()
 	for _, sign := range []time.Duration{-1, 1} {
 		f := newTestFleet(t, 1)
 		witnesses := f.addPeers(3, wiredClass)

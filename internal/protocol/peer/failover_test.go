@@ -10,6 +10,7 @@ import (
 
 // Whatever stops the neighbor that pushes may stop the next ones too.
 func TestSlowPeerSurvivesThreePushersThatStopInARow(t *testing.T) {
+	t.Parallel()
 	runOnSlowClasses(t, failoverSeeds, func(t *testing.T, seed uint64, class record.LinkClass) {
 		f := newSlowFleet(t, seed, class)
 		f.runSmallBurst(func(index int) {
@@ -22,6 +23,7 @@ func TestSlowPeerSurvivesThreePushersThatStopInARow(t *testing.T) {
 
 // A slow peer with an empty disk needs most of a deadline to reach its first neighbor, and got no live order until then.
 func TestSlowPeerGetsLiveOrdersDuringItsBootstrapVisit(t *testing.T) {
+	t.Parallel()
 	runOnSlowClasses(t, failoverSeeds, func(t *testing.T, seed uint64, class record.LinkClass) {
 		f := newTestFleet(t, seed)
 		f.LossRate = 0

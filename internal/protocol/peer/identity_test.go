@@ -56,6 +56,7 @@ func (f *testFleet) provokeBans(hostile *testPeer, relays []*testPeer) {
 }
 
 func TestMintedCertificateNeitherReplacesNorBansTheRealDevice(t *testing.T) {
+	t.Parallel()
 	f := newTestFleet(t, 1)
 	relays := f.addConnectedRelays()
 	station, hostile := f.addPeer(cellularClass, relays...), f.addPeer(wiredClass)
@@ -76,6 +77,7 @@ func TestMintedCertificateNeitherReplacesNorBansTheRealDevice(t *testing.T) {
 }
 
 func TestBanOfAStolenKeyDoesNotApplyToItsReplacement(t *testing.T) {
+	t.Parallel()
 	f := newTestFleet(t, 1)
 	relays := f.addConnectedRelays()
 	stolen, replacement := f.addPeer(cellularClass), f.addPeer(cellularClass)
@@ -116,6 +118,7 @@ func (f retiredFleet) requireDeliveryAfterOutage() {
 }
 
 func TestRetiredEnrollmentKeyReadsNoOrder(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(10) {
 		f := newRetiredFleet(t, seed)
 		f.hostile.states["pages-2-2"] = f.relays[0].states["pages-2-2"] // so that it accepts the leaf
@@ -134,6 +137,7 @@ func TestRetiredEnrollmentKeyReadsNoOrder(t *testing.T) {
 }
 
 func TestRetiredEnrollmentKeyCausesNoBan(t *testing.T) {
+	t.Parallel()
 	invalidPage := wire.AppendLengthPrefixed(binary.AppendUvarint([]byte{2, record.SetFirstRetirement}, 0), make([]byte, 32))
 	for seed := range uint64(10) {
 		f := newRetiredFleet(t, seed)

@@ -7,6 +7,7 @@ import (
 
 // An order that passed a relay just before a link opened was left to reconciliation, which waits for orders in flight.
 func TestNewNeighborGetsOnlyTheOrdersThatAreStillDueOffered(t *testing.T) {
+	t.Parallel()
 	fleet := newTestFleet(t, 1)
 	fleet.LossRate = 0
 	publisher := fleet.addPeer(wiredClass)

@@ -15,6 +15,7 @@ import (
 
 // A neighbor asks for pieces of more old bodies than stay encoded, which spends the budget for encoding.
 func TestRequestsForOldBodiesDoNotBlockANewOne(t *testing.T) {
+	t.Parallel()
 	fleet := newTestFleet(t, 1)
 	publisher := fleet.addPeer(wiredClass)
 	publisher.config.PublicKeyCost = 20 * time.Millisecond // so that a few requests spend the budget
@@ -76,6 +77,7 @@ func TestQueuedPiecesRetainNoWholeEncodings(t *testing.T) {
 
 // Sources that answer every request with the same valid piece must not pass for reliable ones.
 func TestRepeatedPiecesDoNotDelayABody(t *testing.T) {
+	t.Parallel()
 	fleet := newTestFleet(t, 1)
 	hostile := fleet.addPeers(4, wiredClass)
 	sources := append(fleet.addPeers(4, cellularClass), hostile...)

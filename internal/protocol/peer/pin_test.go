@@ -33,6 +33,7 @@ func (f *testFleet) pinTrueChain(p *testPeer) {
 
 // Regression: an attacker withholds the body of a verified header until the operator has left its branch.
 func TestHeaderVerifiedBeforeAPinIsNotDeliveredAfterIt(t *testing.T) {
+	t.Parallel()
 	f := newTestFleet(t, 1)
 	misled, falseKeys := f.addMisledPeer()
 	forged := falseKeys.NewOrder("intake/14", credentials.Epoch, make([]byte, 5000))
@@ -51,6 +52,7 @@ func TestHeaderVerifiedBeforeAPinIsNotDeliveredAfterIt(t *testing.T) {
 }
 
 func TestOrderQueuedBeforeAPinIsNotDeliveredAfterIt(t *testing.T) {
+	t.Parallel()
 	f := newTestFleet(t, 1)
 	misled, falseKeys := f.addMisledPeer()
 	misled.Publish(f.Now(), 1, falseKeys.NewOrder("intake/14", credentials.Epoch, []byte("open")).File)
@@ -62,6 +64,7 @@ func TestOrderQueuedBeforeAPinIsNotDeliveredAfterIt(t *testing.T) {
 
 // Regression: a repaired peer serves what it delivered on the abandoned branch, so every neighbor bans it.
 func TestPinnedPeerIsNotBannedForOrdersOfTheAbandonedBranch(t *testing.T) {
+	t.Parallel()
 	f := newTestFleet(t, 1)
 	misled, falseKeys := f.addMisledPeer()
 	forged := falseKeys.NewOrder("intake/14", credentials.Epoch, []byte("open"))
@@ -81,6 +84,7 @@ func TestPinnedPeerIsNotBannedForOrdersOfTheAbandonedBranch(t *testing.T) {
 // An offer from another branch waits for its link's chain. If the sender's head then joins the local chain by a pin,
 // the offer is checked against keys that did not sign it. The seal does not refuse it first if it copies a true header.
 func TestOfferDeferredBeforeAPinDoesNotBanThePinnedPeer(t *testing.T) {
+	t.Parallel()
 	f := newTestFleet(t, 1)
 	misled, falseKeys := f.addMisledPeer()
 	header := record.Header{Subject: "intake/14", IssuedAt: credentials.Epoch, Nonce: [8]byte{1}}

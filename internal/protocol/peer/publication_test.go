@@ -31,6 +31,7 @@ func waitUntilConnected(f *testFleet, p *testPeer) {
 }
 
 func TestOrderPublishedOfflineSpreadsBeforeItsPublisherHasCaughtUp(t *testing.T) {
+	t.Parallel()
 	for _, payloadSize := range []int{128, 4096} {
 		for _, outage := range []time.Duration{time.Second, 20 * time.Minute} {
 			t.Run(fmt.Sprintf("%d bytes after %v", payloadSize, outage), func(t *testing.T) {
@@ -50,6 +51,7 @@ func TestOrderPublishedOfflineSpreadsBeforeItsPublisherHasCaughtUp(t *testing.T)
 }
 
 func TestOrderPublishedDuringCatchUpSurvivesDroppedOffers(t *testing.T) {
+	t.Parallel()
 	f, publisher, relays := newBackloggedPublisher(t)
 	waitUntilConnected(f, publisher)
 	f.Run(15 * time.Second)
@@ -68,6 +70,7 @@ func TestOrderPublishedDuringCatchUpSurvivesDroppedOffers(t *testing.T) {
 
 // Regression: only memory listed the publications that no neighbor had, so after a restart they waited for the whole catch-up.
 func TestPublishedOrderSpreadsAfterItsPublisherHasRestarted(t *testing.T) {
+	t.Parallel()
 	for payloadSize, timeout := range map[int]time.Duration{128: liveDeadline, 4096: liveDeadline, 32 << 10: 2 * liveDeadline} {
 		for _, age := range []time.Duration{0, 29 * 24 * time.Hour} {
 			t.Run(fmt.Sprintf("%d bytes issued %v ago", payloadSize, age), func(t *testing.T) {

@@ -59,6 +59,7 @@ func (f *restartedRelay) addClient(class record.LinkClass) *testPeer {
 
 // A restarted relay has only its disk to serve a live order from.
 func TestRestartedRelayServesABodyToASlowPeer(t *testing.T) {
+	t.Parallel()
 	runOnSlowClasses(t, failoverSeeds, func(t *testing.T, seed uint64, class record.LinkClass) {
 		for name, offer := range map[string]func(credentials.Order) link.Message{
 			"offer": func(order credentials.Order) link.Message { return newOffer(order.ID.Prefix()) },
@@ -79,6 +80,7 @@ func TestRestartedRelayServesABodyToASlowPeer(t *testing.T) {
 // After an outage, the queued offers of orders that have missed their deadline must not take a slow downlink
 // ahead of those that can still meet it.
 func TestOffersThatWaitedForASlowPeerStateTheirAge(t *testing.T) {
+	t.Parallel()
 	runOnSlowClasses(t, failoverSeeds, func(t *testing.T, seed uint64, class record.LinkClass) {
 		f := newTestFleet(t, seed)
 		f.LossRate = 0
@@ -108,6 +110,7 @@ func TestOffersThatWaitedForASlowPeerStateTheirAge(t *testing.T) {
 
 // A leaf's publication reached only neighbors that had stopped, and then waited for reconciliation with the next one.
 func TestLeafAnnouncesItsPublicationToANeighborThatConnectsWithinTheDeadline(t *testing.T) {
+	t.Parallel()
 	for _, seed := range failoverSeeds {
 		f := newTestFleet(t, seed)
 		stopped := f.addPeer(wiredClass)

@@ -87,6 +87,7 @@ func (f *testFleet) requireBacklog(order credentials.Order, peers ...*testPeer) 
 
 // Regression: peers that have lost the same orders confirm each other, and take the backlog for new orders afterwards.
 func TestRecoveringPeersDoNotEndEachOthersRecovery(t *testing.T) {
+	t.Parallel()
 	for _, backupCount := range []int{0, 2} {
 		t.Run(fmt.Sprintf("backup of %d orders", backupCount), func(t *testing.T) {
 			f := newTestFleet(t, 1)
@@ -122,6 +123,7 @@ func TestRecoveringPeersDoNotEndEachOthersRecovery(t *testing.T) {
 
 // A partner that has kept its disk can lack the backlog too, if it has just returned or is slow.
 func TestPartnerThatIsBehindDoesNotEndRecovery(t *testing.T) {
+	t.Parallel()
 	for name, class := range map[string]record.LinkClass{"returning relay": cellularClass, "slow leaf": uhfClass} {
 		t.Run(name, func(t *testing.T) {
 			f := newTestFleet(t, 1)
@@ -154,6 +156,7 @@ func (f *testFleet) publishNewOrder(p *testPeer) credentials.Order {
 }
 
 func TestNetworkWithoutRecoveredPeerBecomesSynchronized(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		class      record.LinkClass
 		orderCount int
@@ -197,6 +200,7 @@ func TestNetworkWithoutRecoveredPeerBecomesSynchronized(t *testing.T) {
 // Regression: an old command arrives by broadcast in the middle of a long recovery, from a neighbor that is late itself.
 // Its issue time says nothing: it may be ahead of the start, or hidden among the backlog.
 func TestOldCommandFromLateNeighborIsBacklog(t *testing.T) {
+	t.Parallel()
 	for _, offset := range []time.Duration{290 * time.Second, 0, -29 * 24 * time.Hour} {
 		t.Run(offset.String(), func(t *testing.T) {
 			f := newTestFleet(t, 1)
@@ -223,6 +227,7 @@ func TestOldCommandFromLateNeighborIsBacklog(t *testing.T) {
 
 // Regression: a command that was drafted before the start and published during the recovery was skipped.
 func TestCommandPublishedDuringRecoveryIsLive(t *testing.T) {
+	t.Parallel()
 	for name, class := range map[string]record.LinkClass{"narrowband": narrowbandClass, "UHF": uhfClass} {
 		for _, offset := range []time.Duration{290 * time.Second, -10 * time.Minute, -29 * 24 * time.Hour} {
 			t.Run(fmt.Sprint(name, " ", offset), func(t *testing.T) {
@@ -241,6 +246,7 @@ func TestCommandPublishedDuringRecoveryIsLive(t *testing.T) {
 }
 
 func TestNewCommandWhosePushIsLostIsLive(t *testing.T) {
+	t.Parallel()
 	f := newTestFleet(t, 1)
 	relays, station := f.addRelays(200), f.addPeer(narrowbandClass)
 	station.filterIncoming = func(_ *link.Link, kind wire.Kind, body []byte) bool { return !isOfferOrPush(kind, body) }
@@ -252,6 +258,7 @@ func TestNewCommandWhosePushIsLostIsLive(t *testing.T) {
 }
 
 func TestPeerThatIsNotRecoveringRequestsNoListings(t *testing.T) {
+	t.Parallel()
 	f := newTestFleet(t, 1)
 	relays := f.addRelays(0)
 	station := f.addPeer(uhfClass)

@@ -14,6 +14,7 @@ import (
 // Regression: a neighbor that gets an order late broadcasts it, so a peer with an empty disk takes an old
 // one-shot command for a live one, and repeats it.
 func TestLateBroadcastIsBacklogAndNewOrderIsNot(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		withheld  wire.Kind
 		pushDelay time.Duration
@@ -56,6 +57,7 @@ func TestLateBroadcastIsBacklogAndNewOrderIsNot(t *testing.T) {
 // Regression: an author who got no confirmation publishes a one-shot command again, at a peer that has lost its
 // disk since it delivered the command, and the peer repeats it.
 func TestRepeatedPublicationIsBacklogAndNewOneIsNot(t *testing.T) {
+	t.Parallel()
 	f := newTestFleet(t, 1)
 	f.LossRate = 0
 	neighbor := f.addPeer(wiredClass)
@@ -89,6 +91,7 @@ func TestRepeatedPublicationIsBacklogAndNewOneIsNot(t *testing.T) {
 // Regression: a peer refuses an adopted order until its supplement arrives, and calls itself synchronized
 // meanwhile. Recovery then ends early, and the order is handed to actuators as a new one.
 func TestPeerIsNotSynchronizedBeforeItHasAdoptedOrders(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(5) {
 		f := newTestFleet(t, seed)
 		neighbor := f.addPeer(wiredClass)

@@ -41,6 +41,7 @@ func (f *testFleet) suspend(p *testPeer) (resume func()) {
 
 // Regression: a relay that resumes offers nothing to a single-copy peer for a second, and sends it no digest either.
 func TestResumedGatewayServesItsSpur(t *testing.T) {
+	t.Parallel()
 	for _, isLocal := range []bool{false, true} {
 		t.Run(fmt.Sprint("published at the gateway ", isLocal), func(t *testing.T) {
 			for seed := range uint64(10) {
@@ -68,6 +69,7 @@ func TestResumedGatewayServesItsSpur(t *testing.T) {
 
 // A metered leaf rations the relays that have better sources, also if they ask at live priority.
 func TestRelayCannotMakeLeafUploadOldBodies(t *testing.T) {
+	t.Parallel()
 	f := newTestFleet(t, 1)
 	relays := f.addRelays(0)
 	class := meteredClass
@@ -103,6 +105,7 @@ func TestRelayCannotMakeLeafUploadOldBodies(t *testing.T) {
 // Regression: a partner that has restarted reports the orders on its disk as no older than its start, so it does not
 // contradict one hostile partner that reports an old command as new.
 func TestOneHostilePartnerCannotRepeatOldCommand(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(5) {
 		f := newTestFleet(t, seed)
 		relays := f.addRelays(0)
@@ -136,6 +139,7 @@ func TestOneHostilePartnerCannotRepeatOldCommand(t *testing.T) {
 
 // Live priority is a client's claim.
 func TestOldBodiesAreNotServedAsLiveOnes(t *testing.T) {
+	t.Parallel()
 	f := newTestFleet(t, 1)
 	relay := f.addPeer(wiredClass)
 	var orders []credentials.Order
@@ -169,6 +173,7 @@ func TestOldBodiesAreNotServedAsLiveOnes(t *testing.T) {
 
 // One of two honest partners gets a new command by reconciliation. Its report must not cancel the other's.
 func TestPartnerThatLostThePushDoesNotMakeNewCommandBacklog(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(5) {
 		f := newTestFleet(t, seed)
 		relays, station := f.addRelays(200), f.addPeer(uhfClass)
@@ -190,6 +195,7 @@ func TestPartnerThatLostThePushDoesNotMakeNewCommandBacklog(t *testing.T) {
 
 // A partner that was suspended gets an old command from its socket's queue, long after the station's start.
 func TestResumedPartnerDoesNotMakeOldCommandLive(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(5) {
 		f := newTestFleet(t, seed)
 		f.LossRate = 0

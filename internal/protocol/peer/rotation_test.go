@@ -69,6 +69,7 @@ func (f *testFleet) pushUntil(duration time.Duration, order credentials.Order, v
 // Regression: the chain is only in memory, so a restart among neighbors that offer the old chain
 // makes the peer trust removed keys again.
 func TestRestartNeverRollsTheChainBack(t *testing.T) {
+	t.Parallel()
 	f := newTestFleet(t, 1)
 	victim := f.addPeer(cellularClass)
 	attackers, forged := f.addRollbackPeers(4)
@@ -83,6 +84,7 @@ func TestRestartNeverRollsTheChainBack(t *testing.T) {
 }
 
 func TestReturningPeerWithOneHonestNeighborRefusesRemovedKeys(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(10) {
 		f := newTestFleet(t, seed)
 		honest, returning := f.addPeer(cellularClass), f.addPeer(cellularClass)
@@ -108,6 +110,7 @@ func TestReturningPeerWithOneHonestNeighborRefusesRemovedKeys(t *testing.T) {
 
 // Regression: a change is reported as complete although a group that was cut off never received it.
 func TestStatusShowsTheGenerationThatEachPeerHolds(t *testing.T) {
+	t.Parallel()
 	f := newTestFleet(t, 1)
 	entry := f.addPeer(wiredClass)
 	connected, isolated := f.addPeer(cellularClass, entry), f.addPeer(cellularClass, entry)
@@ -137,6 +140,7 @@ func TestStatusShowsTheGenerationThatEachPeerHolds(t *testing.T) {
 }
 
 func TestOrderOfAnUnknownGenerationWaitsForTheChain(t *testing.T) {
+	t.Parallel()
 	f := newTestFleet(t, 1)
 	entry := f.addPeer(wiredClass)
 	stale := f.addPeer(cellularClass, entry)
@@ -156,6 +160,7 @@ func TestOrderOfAnUnknownGenerationWaitsForTheChain(t *testing.T) {
 }
 
 func TestAdoptedOrderReachesTheFleetOnce(t *testing.T) {
+	t.Parallel()
 	f := newTestFleet(t, 1)
 	entry := f.addPeer(wiredClass)
 	other, isolated := f.addPeer(cellularClass, entry), f.addPeer(cellularClass, entry)
@@ -177,6 +182,7 @@ func TestAdoptedOrderReachesTheFleetOnce(t *testing.T) {
 }
 
 func TestOrderThatFollowsARotationNeedsNoReconciliation(t *testing.T) {
+	t.Parallel()
 	f := newTestFleet(t, 1)
 	f.LossRate = 0
 	entry := f.addPeer(wiredClass)
@@ -194,6 +200,7 @@ func TestOrderThatFollowsARotationNeedsNoReconciliation(t *testing.T) {
 
 // A rotation that overtook a body made the peer discard the complete body while the seal page was on its way.
 func TestCompleteBodyWaitsForItsSealPage(t *testing.T) {
+	t.Parallel()
 	f := newTestFleet(t, 1)
 	publisher := f.addPeer(wiredClass)
 	receiver := f.addPeer(record.LinkClass{UplinkKbit: 100, DownlinkKbit: 100, MTU: 1280}, publisher)
@@ -219,6 +226,7 @@ func TestCompleteBodyWaitsForItsSealPage(t *testing.T) {
 // A peer that had just started accepted an order, learned of a rotation before it wrote the order, and
 // refused the publication at once, although the seal listed the order and its page was on its way.
 func TestPublicationWaitsForASealPageThatWithdrewItsWrite(t *testing.T) {
+	t.Parallel()
 	f := newTestFleet(t, 1)
 	neighbor := f.addPeer(wiredClass)
 	order, earlier := f.newOrder(100), f.newOrder(100)

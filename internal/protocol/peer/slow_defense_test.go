@@ -45,6 +45,7 @@ func dropData(_ *link.Link, message *link.Message) bool { return !carriesData(me
 
 // Each envelope from the pusher postponed the requests for all later orders without limit, and padding hid its low rate.
 func TestPusherCannotPostponeRequestsBySendingSlowly(t *testing.T) {
+	t.Parallel()
 	runOnSlowClasses(t, []uint64{1, 3}, func(t *testing.T, seed uint64, class record.LinkClass) {
 		f := newSlowFleet(t, seed, class)
 		hostile, isReleasing := f.pusher, false
@@ -94,6 +95,7 @@ func (f *slowFleet) runSmallBurst(step func(index int)) {
 // Batches of false offers made one honest pusher after another fail, until an attacker became the pusher,
 // and used up the budgets for requests and for replacing it.
 func TestBatchesOfFalseOffersCostASlowPeerNoDeadline(t *testing.T) {
+	t.Parallel()
 	runOnSlowClasses(t, []uint64{2, 4, 12}, func(t *testing.T, seed uint64, class record.LinkClass) {
 		f := newSlowFleet(t, seed, class)
 		attackers := f.listOtherRelays()[:3]
@@ -112,6 +114,7 @@ func TestBatchesOfFalseOffersCostASlowPeerNoDeadline(t *testing.T) {
 
 // The pusher and two other neighbors announce a quarter of the orders, and never send them.
 func TestColludingNeighborsCannotWithholdOrders(t *testing.T) {
+	t.Parallel()
 	runOnSlowClasses(t, []uint64{0, 1, 18}, func(t *testing.T, seed uint64, class record.LinkClass) {
 		f := newSlowFleet(t, seed, class)
 		for _, attacker := range append(f.listOtherRelays()[:2], f.pusher) {
@@ -155,6 +158,7 @@ func (n *delayingNode) Flush(now time.Duration) time.Duration {
 
 // The timeouts for a pusher grow with its round trip, which it can feign.
 func TestFeignedRoundTripDoesNotProtectAPusher(t *testing.T) {
+	t.Parallel()
 	runOnSlowClasses(t, []uint64{1, 3}, func(t *testing.T, seed uint64, class record.LinkClass) {
 		f := &slowFleet{testFleet: newTestFleet(t, seed)}
 		hostile := f.addPeer(record.LinkClass{UplinkKbit: 1e6, DownlinkKbit: 1e6, MTU: 1500})
@@ -176,6 +180,7 @@ func TestFeignedRoundTripDoesNotProtectAPusher(t *testing.T) {
 
 // A source that sends only the last piece of each request makes the others look lost.
 func TestFalseLossesDoNotWithholdABody(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(3) {
 		f := newSlowFleet(t, seed, narrowbandClass)
 		f.pusher.filterOutgoing = func(_ *link.Link, message *link.Message) bool {
@@ -196,6 +201,7 @@ func TestFalseLossesDoNotWithholdABody(t *testing.T) {
 
 // On a radio spur, the only neighbors of a slow peer are other slow peers, and only one of them has each order.
 func TestChainOfSlowPeersCarriesOrdersInBothDirections(t *testing.T) {
+	t.Parallel()
 	runOnSlowClasses(t, []uint64{1, 3}, func(t *testing.T, seed uint64, class record.LinkClass) {
 		f := newTestFleet(t, seed)
 		chain := []*testPeer{f.addPeer(wiredClass)}
@@ -219,6 +225,7 @@ func TestChainOfSlowPeersCarriesOrdersInBothDirections(t *testing.T) {
 }
 
 func TestSlowPeerMeetsDeadlinesAfterAnOutage(t *testing.T) {
+	t.Parallel()
 	for name, step := range map[string]func(f *slowFleet, index int){
 		"fade": func(f *slowFleet, index int) { f.target.host.Offline = index >= 8 && index < 14 },
 		"partition": func(f *slowFleet, index int) {
@@ -249,6 +256,7 @@ func TestSlowPeerMeetsDeadlinesAfterAnOutage(t *testing.T) {
 
 // A leaf gets pieces without proofs. Corrupt ones must cost only their sender its link.
 func TestCorruptUnprovenPiecesCloseOnlyTheirLink(t *testing.T) {
+	t.Parallel()
 	runOnSlowClasses(t, []uint64{1}, func(t *testing.T, seed uint64, class record.LinkClass) {
 		f := newSlowFleet(t, seed, class)
 		f.LossRate = 0

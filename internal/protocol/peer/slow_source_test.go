@@ -91,6 +91,7 @@ func carriesData(kind wire.Kind) bool {
 // A slow peer relies on one neighbor. Whatever that one does in the middle of a burst, no deadline may be missed, and the
 // repair must not fill the downlink with duplicates.
 func TestSlowPeerSurvivesItsPusher(t *testing.T) {
+	t.Parallel()
 	for name, fail := range map[string]func(*testPeer){
 		"healthy":     func(*testPeer) {},
 		"unreachable": func(p *testPeer) { p.host.Offline = true },
@@ -143,6 +144,7 @@ func TestSlowPeerSurvivesItsPusher(t *testing.T) {
 
 // An announcement cannot be verified, so one of an order that does not exist makes an honest pusher seem to withhold it.
 func TestFalseOffersCostASlowPeerNoDeadline(t *testing.T) {
+	t.Parallel()
 	for _, class := range []record.LinkClass{narrowbandClass, uhfClass} {
 		f := newSlowFleet(t, 1, class)
 		attackers := f.listOtherRelays()[:3]
@@ -162,6 +164,7 @@ func TestFalseOffersCostASlowPeerNoDeadline(t *testing.T) {
 
 // The rate in a certificate is only nominal. A pusher that cannot reach it must not be replaced over and over.
 func TestOverstatedDownlinkDoesNotChurnPushers(t *testing.T) {
+	t.Parallel()
 	f := newSlowFleet(t, 1, narrowbandClass)
 	f.target.host.DownlinkKbit = narrowbandClass.DownlinkKbit / 2
 	order := f.newOrder(record.MaxPayloadSize)
@@ -179,6 +182,7 @@ func TestOverstatedDownlinkDoesNotChurnPushers(t *testing.T) {
 
 // Reconciliation needs several round trips of a slow link to find the orders that passed while a peer was connecting.
 func TestReturningSlowPeerGetsRecentOrdersFromItsPusher(t *testing.T) {
+	t.Parallel()
 	f := newSlowFleet(t, 1, narrowbandClass)
 	publisher := f.addPeer(wiredClass, f.relays...)
 	f.settle()

@@ -14,6 +14,7 @@ import (
 // Without a window, the requests for a clump of orders overflow the queue of a slow downlink, time out, and are
 // repeated to every other neighbor.
 func TestClumpOfOrdersCrossesASlowDownlinkAboutOnce(t *testing.T) {
+	t.Parallel()
 	fleet := newTestFleet(t, 1)
 	relays := fleet.addPeers(6, wiredClass)
 	target := fleet.addPeer(uhfClass, relays...)
@@ -46,6 +47,7 @@ func TestClumpOfOrdersCrossesASlowDownlinkAboutOnce(t *testing.T) {
 
 // Replays prove nothing, so they cause no ban. But they can take a sixth of a slow downlink.
 func TestReplaysCloseALinkOnlyOnASlowOrMeteredDownlink(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		isOld       bool
 		replayCount int
@@ -82,6 +84,7 @@ func TestReplaysCloseALinkOnlyOnASlowOrMeteredDownlink(t *testing.T) {
 // The only neighbor that offered a small body never serves it. The peer must turn to its other neighbors
 // although a large body keeps its downlink full.
 func TestBodyWithoutASourceIsFetchedDuringABacklog(t *testing.T) {
+	t.Parallel()
 	fleet := newTestFleet(t, 1)
 	silent, staller := fleet.addPeer(wiredClass), fleet.addPeer(wiredClass)
 	target := fleet.addPeer(uhfClass, silent, staller)
@@ -99,6 +102,7 @@ func TestBodyWithoutASourceIsFetchedDuringABacklog(t *testing.T) {
 
 // A leaf does not forward to relays, unless it is their only path.
 func TestLeafForwardsToARelayThatHasNoOtherPath(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(3) {
 		fleet := newTestFleet(t, seed)
 		relays := fleet.addPeers(3, wiredClass)
@@ -124,6 +128,7 @@ func TestLeafForwardsToARelayThatHasNoOtherPath(t *testing.T) {
 // A leaf confirms an order and is killed before it can offer it. On its return the relays hold more than it does,
 // so at first they do not seem to lack anything. It must still serve them once it has caught up.
 func TestOrderThatOnlyAReturningLeafHoldsReachesTheRelays(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(4) {
 		fleet := newTestFleet(t, seed)
 		first := fleet.addPeer(wiredClass)

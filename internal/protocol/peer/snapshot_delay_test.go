@@ -11,6 +11,7 @@ import (
 
 // The time that a request spends in retransmission must not make a new command look older than the log.
 func TestDelayedListingRequestDoesNotSkipNewCommand(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(5) {
 		f := newTestFleet(t, seed)
 		relays, station := f.addRelays(200), f.addPeer(narrowbandClass)
@@ -35,6 +36,7 @@ func TestDelayedListingRequestDoesNotSkipNewCommand(t *testing.T) {
 }
 
 func TestSilentWitnessDoesNotDelayNewCommandBehindBacklog(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(5) {
 		f := newTestFleet(t, seed)
 		relays, narrowband, uhf := f.addRelays(200), f.addPeer(narrowbandClass), f.addPeer(uhfClass)
@@ -58,6 +60,7 @@ func TestSilentWitnessDoesNotDelayNewCommandBehindBacklog(t *testing.T) {
 
 // One witness gets an old command only after the station's log began, and finds it new. The two that held it answer late.
 func TestLateWitnessCannotRepeatOldCommandWhileOthersAreDelayed(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(10) {
 		f := newTestFleet(t, seed)
 		relays, station := f.addRelays(0), f.addStation(narrowbandClass)

@@ -13,6 +13,7 @@ import (
 
 // All witnesses are honest. Two held the command, lost their disks later and recovered it. The third never had it.
 func TestWitnessThatLacksCommandDoesNotOutvoteUndatedListing(t *testing.T) {
+	t.Parallel()
 	f := newTestFleet(t, 1)
 	relays, stale := f.addRelays(0), f.addPeer(wiredClass)
 	station := f.addStation(cellularClass, relays...)
@@ -32,6 +33,7 @@ func TestWitnessThatLacksCommandDoesNotOutvoteUndatedListing(t *testing.T) {
 
 // The same without a stale witness: the author's clock was 4 minutes ahead.
 func TestIssueTimeDoesNotRepeatCommand(t *testing.T) {
+	t.Parallel()
 	f := newTestFleet(t, 1)
 	relays := f.addRelays(0)
 	station := f.addStation(cellularClass, relays...)
@@ -53,6 +55,7 @@ func TestIssueTimeDoesNotRepeatCommand(t *testing.T) {
 
 // The two witnesses that close the snapshot lost their disks after the publication, so only the third can date the command.
 func TestFurtherWitnessDatesCommandThatTheQuorumCannot(t *testing.T) {
+	t.Parallel()
 	f := newTestFleet(t, 1)
 	relays := f.addRelays(0)
 	station := f.addStation(cellularClass, relays...)
@@ -75,6 +78,7 @@ func TestFurtherWitnessDatesCommandThatTheQuorumCannot(t *testing.T) {
 }
 
 func TestSilentFirstNeighborsDoNotKeepSnapshotOpen(t *testing.T) {
+	t.Parallel()
 	f := newTestFleet(t, 1)
 	bootstrap := f.addPeer(wiredClass)
 	relays := f.addRelays(1)
@@ -95,6 +99,7 @@ func TestSilentFirstNeighborsDoNotKeepSnapshotOpen(t *testing.T) {
 }
 
 func TestOneAddressWithSeveralIdentitiesDoesNotCloseSnapshot(t *testing.T) {
+	t.Parallel()
 	f, station, witnesses := newWipedStation(t, 1)
 	hostile := witnesses[0]
 	for range 3 {
@@ -112,6 +117,7 @@ func TestOneAddressWithSeveralIdentitiesDoesNotCloseSnapshot(t *testing.T) {
 
 // The history has 75 commands a day. The new commands were signed up to 19 days before their publication.
 func TestNewOrderWithOldIssueTimeWaitsOnlyForTheSnapshot(t *testing.T) {
+	t.Parallel()
 	f := newTestFleet(t, 1)
 	relays := f.addRelays(0)
 	for index := range 1500 {
@@ -142,6 +148,7 @@ func TestNewOrderWithOldIssueTimeWaitsOnlyForTheSnapshot(t *testing.T) {
 
 // "close" is the bound of two recovering witnesses. The station's catch-up is slow, and it has "open" from elsewhere.
 func TestBoundOfRecoveringWitnessStillSupersedes(t *testing.T) {
+	t.Parallel()
 	f := newTestFleet(t, 1)
 	relays := f.addRelays(40)
 	station := f.addStation(cellularClass, relays...)
@@ -179,6 +186,7 @@ func TestBoundOfRecoveringWitnessStillSupersedes(t *testing.T) {
 
 // The command is drafted a day early, and published 60 s after the station's start, while two witnesses still recover.
 func TestNewCommandIsNotSkippedForALatePageOfAWipedWitness(t *testing.T) {
+	t.Parallel()
 	f := newTestFleet(t, 1)
 	relays := f.addRelays(3)
 	station := f.addStation(cellularClass, relays...)

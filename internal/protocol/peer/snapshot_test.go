@@ -56,6 +56,7 @@ func (f *testFleet) requireOpenSnapshot(p *testPeer, expectedAwaitedCount int) {
 }
 
 func TestSnapshotStaysOpenWithoutQuorumAndThenRepeatsNothing(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(5) {
 		f, station, witnesses := newWipedStation(t, seed)
 		f.Run(2 * time.Hour)
@@ -72,6 +73,7 @@ func TestSnapshotStaysOpenWithoutQuorumAndThenRepeatsNothing(t *testing.T) {
 }
 
 func TestCommandPublishedWhileRecoveringStationIsOffIsHandedOut(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		bootID      string
 		clockOffset time.Duration
@@ -103,6 +105,7 @@ func TestCommandPublishedWhileRecoveringStationIsOffIsHandedOut(t *testing.T) {
 }
 
 func TestRestartedOrWipedWitnessesCauseNoRepetition(t *testing.T) {
+	t.Parallel()
 	for wipedCount := range 4 {
 		t.Run(fmt.Sprint(wipedCount, " wiped"), func(t *testing.T) {
 			f, station, witnesses := newWipedStation(t, 1)
@@ -124,6 +127,7 @@ func TestRestartedOrWipedWitnessesCauseNoRepetition(t *testing.T) {
 }
 
 func TestOneHostileWitnessAmongFourHoldsNothingBack(t *testing.T) {
+	t.Parallel()
 	invented := witness.ListedOrder{SubjectTag: uint32(orderset.HashSubject("intake/14"))}
 	for name, falsify := range map[string]func(*witness.Listing) bool{
 		"silent":           func(*witness.Listing) bool { return false },
@@ -174,6 +178,7 @@ func TestOneHostileWitnessAmongFourHoldsNothingBack(t *testing.T) {
 }
 
 func TestOperatorClosesSnapshot(t *testing.T) {
+	t.Parallel()
 	for _, answerCount := range []int{0, 1} {
 		f, station, witnesses := newWipedStation(t, 1)
 		witnesses[0].filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool {
@@ -196,6 +201,7 @@ func TestOperatorClosesSnapshot(t *testing.T) {
 }
 
 func TestWipedStationActsOnNoOrderOfRemovedKeys(t *testing.T) {
+	t.Parallel()
 	f := newTestFleet(t, 1)
 	relays := f.addRelays(0)
 	station, forged := f.addStation(cellularClass, relays...), f.newAction("open", 0)
@@ -214,6 +220,7 @@ func TestWipedStationActsOnNoOrderOfRemovedKeys(t *testing.T) {
 }
 
 func TestWipedStationReportsAndRefusesWhatPredatesTheWindow(t *testing.T) {
+	t.Parallel()
 	f := newTestFleet(t, 1)
 	relays, old := f.addRelays(0), f.newCommand(-35*24*time.Hour)
 	f.publishAt(old, relays...)
@@ -230,6 +237,7 @@ func TestWipedStationReportsAndRefusesWhatPredatesTheWindow(t *testing.T) {
 }
 
 func TestNewNetworkWithDeadAddressActsOnItsFirstCommand(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(10) {
 		f := newTestFleet(t, seed)
 		peers := f.addPeers(3, wiredClass)
@@ -247,6 +255,7 @@ func TestNewNetworkWithDeadAddressActsOnItsFirstCommand(t *testing.T) {
 
 // Regression: a listing that a witness served before it had measured its uplink blocked its next ones for up to a minute.
 func TestWitnessesThatCrashRepeatedlyRecoverFromEachOther(t *testing.T) {
+	t.Parallel()
 	for range 20 {
 		seed := rand.Uint64()
 		f := newTestFleet(t, seed)
@@ -264,5 +273,27 @@ func TestWitnessesThatCrashRepeatedlyRecoverFromEachOther(t *testing.T) {
 		if !f.RunUntil(liveDeadline, func() bool { return !slices.ContainsFunc(witnesses, (*testPeer).IsRecovering) }) {
 			t.Errorf("seed %d: a witness is recovering after %v", seed, liveDeadline)
 		}
+	}
+}
+
+// Regression: a recovering witness did not answer before it held the order at its bound, which it cannot fetch while that is unsealed.
+func TestRecoveringWitnessAnswersAlthoughItsBoundIsUnsealed(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	holder, sealer, gateway := f.addPeer(wiredClass), f.addPeer(wiredClass), f.addPeer(wiredClass)
+	sealed := f.newOrder(100)
+	f.publishAt(sealed, holder, sealer)
+	f.publishAt(f.newAction("unsealed", 0), holder)
+	f.settle()
+	f.rotateAt(sealer, sealed)
+	f.restart(holder, sealer)
+	f.settle()
+	holder.filterOutgoing = func(_ *link.Link, message *link.Message) bool { return message.OrderPrefix == 0 }
+	f.restore(gateway, nil, holder)
+	f.settle()
+	station := f.addStation(cellularClass)
+	f.restore(station, nil, gateway)
+	if f.Run(15 * time.Second); !gateway.IsRecovering() || station.Status(f.Now()).Witnesses.IsSnapshotOpen {
+		t.Errorf("gateway recovering %t, station %+v, expected true and a closed snapshot", gateway.IsRecovering(), station.Status(f.Now()).Witnesses)
 	}
 }

@@ -28,6 +28,7 @@ func newSubscriptionMessage(version uint64, copyCount int) link.Message {
 
 // Each repair of a lost order names a successor, whose header must arrive first, and may itself be superseded by then.
 func TestBurstOfOneSubjectMeetsDeadlinesOnASlowLink(t *testing.T) {
+	t.Parallel()
 	const orderCount, interval = 50, 1200 * time.Millisecond
 	const deadlineCount = int(liveDeadline / interval)
 	runOnSlowClasses(t, []uint64{0, 1, 2, 3, 4}, func(t *testing.T, seed uint64, class record.LinkClass) {
@@ -58,6 +59,7 @@ func (f *slowFleet) isolatePusher() {
 }
 
 func TestReplacedPusherStillServesOrdersThatNobodyElseHolds(t *testing.T) {
+	t.Parallel()
 	f := newSlowFleet(t, 1, uhfClass)
 	f.isolatePusher()
 	orders := f.publishOrders(12, 128, f.pusher)
@@ -66,6 +68,7 @@ func TestReplacedPusherStillServesOrdersThatNobodyElseHolds(t *testing.T) {
 }
 
 func TestRequestedOrderOvertakesNewerPushes(t *testing.T) {
+	t.Parallel()
 	f := newSlowFleet(t, 1, uhfClass)
 	f.isolatePusher()
 	source := f.pusher
@@ -84,6 +87,7 @@ func TestRequestedOrderOvertakesNewerPushes(t *testing.T) {
 
 // No later sequence number reveals the loss of the last pieces of a request.
 func TestLostLastPiecesCostASlowPeerFewRoundTrips(t *testing.T) {
+	t.Parallel()
 	const delay = 750 * time.Millisecond
 	measureLatency := func(lossDuration time.Duration) time.Duration {
 		f := newTestFleet(t, 1)
@@ -110,6 +114,7 @@ func TestLostLastPiecesCostASlowPeerFewRoundTrips(t *testing.T) {
 }
 
 func TestLatePieceCausesNoBan(t *testing.T) {
+	t.Parallel()
 	f := newTestFleet(t, 1)
 	source := f.addPeer(cellularClass)
 	target := f.addPeer(meteredClass, source)
@@ -134,6 +139,7 @@ func TestLatePieceCausesNoBan(t *testing.T) {
 
 // The honest holder makes no offer, so only its digests and listings reveal it.
 func TestTrickledBodyIsFetchedFromAHolderThatDidNotOfferIt(t *testing.T) {
+	t.Parallel()
 	for _, seed := range failoverSeeds {
 		f := newTestFleet(t, seed)
 		sources := append(f.addPeers(3, wiredClass), f.addPeer(cellularClass))
@@ -155,6 +161,7 @@ func TestTrickledBodyIsFetchedFromAHolderThatDidNotOfferIt(t *testing.T) {
 }
 
 func TestLiveBodyOvertakesCatchUp(t *testing.T) {
+	t.Parallel()
 	const backlogCount = 300
 	for _, seed := range failoverSeeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 )
 
 func TestReturningStationNeverActsOnSupersededOrder(t *testing.T) {
+	t.Parallel()
 	for _, closeSize := range []int{0, 65536} {
 		for _, class := range []record.LinkClass{cellularClass, meteredClass, uhfClass} {
 			for _, isRestarted := range []bool{false, true} {
@@ -42,6 +43,7 @@ func TestReturningStationNeverActsOnSupersededOrder(t *testing.T) {
 }
 
 func TestVerifiedHeaderSupersedesAcrossRestartAndIsReportedWhenOverdue(t *testing.T) {
+	t.Parallel()
 	f := newTestFleet(t, 1)
 	current, stale := f.addPeer(wiredClass), f.addPeer(wiredClass)
 	station := f.addStation(narrowbandClass, current)
@@ -67,6 +69,7 @@ func TestVerifiedHeaderSupersedesAcrossRestartAndIsReportedWhenOverdue(t *testin
 }
 
 func TestUnsealedSuccessorKeepsStationFromGoingBack(t *testing.T) {
+	t.Parallel()
 	for _, isWiped := range []bool{false, true} {
 		f := newTestFleet(t, 1)
 		holder, sealer := f.addPeer(wiredClass), f.addPeer(wiredClass)
@@ -94,6 +97,7 @@ func TestUnsealedSuccessorKeepsStationFromGoingBack(t *testing.T) {
 }
 
 func TestInventedSuccessorDelaysOnlyTheCopiesOfItsSender(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(5) {
 		f := newTestFleet(t, seed)
 		relays := f.addRelays(0)

@@ -24,6 +24,7 @@ func (f *testFleet) broadcastBatch(orderCount int) (orders []credentials.Order) 
 }
 
 func TestSurveyOfABatchCostsALeafAboutAsMuchAsThatOfOneOrder(t *testing.T) {
+	t.Parallel()
 	f := newTestFleet(t, 1)
 	operator := f.addOperator(wiredClass)
 	leaves := f.addPeers(40, meteredClass, f.addPeers(6, wiredClass, operator)...)
@@ -45,6 +46,7 @@ func TestSurveyOfABatchCostsALeafAboutAsMuchAsThatOfOneOrder(t *testing.T) {
 
 // The span of issue times names neither selection, so the leaf has to request the list.
 func TestReceiptStatesEachOrderOfAPartlyHeldBatch(t *testing.T) {
+	t.Parallel()
 	f := newTestFleet(t, 1)
 	operator := f.addOperator(wiredClass)
 	relays := f.addPeers(3, wiredClass, operator)

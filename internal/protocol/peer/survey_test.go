@@ -75,6 +75,7 @@ func requireStored(t *testing.T, receipts []*survey.Receipt, peers ...*testPeer)
 
 // The honest route is the slower one, so the rounds always arrive first from relays that drop or corrupt receipts.
 func TestReceiptsRouteAroundHostileRelays(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(*surveySeedCount) {
 		f := newTestFleet(t, seed)
 		operator := f.addOperator(wiredClass)
@@ -99,6 +100,7 @@ func TestReceiptsRouteAroundHostileRelays(t *testing.T) {
 }
 
 func TestLeavesCarryTheReceiptOfARelayAmongDroppers(t *testing.T) {
+	t.Parallel()
 	f := newTestFleet(t, 1)
 	operator := f.addOperator(wiredClass)
 	dropper, honest := f.addPeer(wiredClass, operator), f.addPeers(2, wiredClass, operator)
@@ -112,6 +114,7 @@ func TestLeavesCarryTheReceiptOfARelayAmongDroppers(t *testing.T) {
 // A leaf that answered every poll paid 211 bytes for each dropper, and a leaf next to the operator paid for
 // the announcement of every round.
 func TestLeavesAmongDroppersSpendUnderTwoKilobytes(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(*surveySeedCount) {
 		f := newTestFleet(t, seed)
 		operator := f.addOperator(wiredClass)
@@ -140,6 +143,7 @@ func TestLeavesAmongDroppersSpendUnderTwoKilobytes(t *testing.T) {
 
 // The queued messages stand for the responses to a neighbor that keeps requesting old orders.
 func TestLeafWithAFullUplinkIsConfirmed(t *testing.T) {
+	t.Parallel()
 	const unknownKind wire.Kind = 0xf0
 	f := newTestFleet(t, 1)
 	operator := f.addOperator(wiredClass)
@@ -158,6 +162,7 @@ func TestLeafWithAFullUplinkIsConfirmed(t *testing.T) {
 }
 
 func TestSurveyReachesFleetsOfSlowLeaves(t *testing.T) {
+	t.Parallel()
 	f := newTestFleet(t, 1)
 	operator := f.addOperator(uhfClass)
 	f.addPeers(2, uhfClass, f.addPeer(uhfClass, operator))
@@ -166,6 +171,7 @@ func TestSurveyReachesFleetsOfSlowLeaves(t *testing.T) {
 }
 
 func TestOnlyAnOperatorStartsASurvey(t *testing.T) {
+	t.Parallel()
 	f := newTestFleet(t, 1)
 	impostor := f.addPeer(wiredClass)
 	relay := f.addPeer(wiredClass, impostor)
@@ -186,6 +192,7 @@ func TestOnlyAnOperatorStartsASurvey(t *testing.T) {
 }
 
 func TestSurveysAreRateLimited(t *testing.T) {
+	t.Parallel()
 	f := newTestFleet(t, 1)
 	operator := f.addOperator(wiredClass)
 	request := f.buildSurveyRequest(f.newOrder(100))
@@ -206,6 +213,7 @@ func TestSurveysAreRateLimited(t *testing.T) {
 }
 
 func TestReceiptsCoverEarlierOrdersAndFollowLateDelivery(t *testing.T) {
+	t.Parallel()
 	f := newTestFleet(t, 1)
 	operator := f.addOperator(wiredClass)
 	relay := f.addPeer(wiredClass, operator)
@@ -237,6 +245,7 @@ func TestReceiptsCoverEarlierOrdersAndFollowLateDelivery(t *testing.T) {
 
 // A survey of many stations fills a slow operator's downlink for as long as it runs.
 func TestOrdersReachASlowOperatorDuringItsSurvey(t *testing.T) {
+	t.Parallel()
 	f := newTestFleet(t, 1)
 	hubs := f.addPeers(1, wiredClass)
 	hubs = append(hubs, f.addPeers(3, wiredClass, hubs[0])...)
@@ -261,6 +270,7 @@ func TestOrdersReachASlowOperatorDuringItsSurvey(t *testing.T) {
 
 // Forwarders refuse a survey that is much older than its operator's newest.
 func TestOperatorWithTheSameSerialDoesNotLockOutSurveys(t *testing.T) {
+	t.Parallel()
 	f := newTestFleet(t, 1)
 	relays := f.addRelays(0)
 	operator := f.addOperator(wiredClass, relays...)

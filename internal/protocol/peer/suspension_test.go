@@ -13,6 +13,7 @@ import (
 
 // A peer that read an order and a rotation in one batch dropped the order, although the seal listed it.
 func TestOrderThatARotationOvertakesIsDeliveredAfterItsSealPage(t *testing.T) {
+	t.Parallel()
 	for _, seed := range failoverSeeds {
 		f := newTestFleet(t, seed)
 		f.LossRate = 0
@@ -72,6 +73,7 @@ func recordOffers(p *testPeer) map[uint64]transfer.Offer {
 
 // Regression: a resumed relay pushed the old orders in its socket ahead of those that could still meet their deadline.
 func TestResumedRelayOffersQueuedOrdersAsOldOnes(t *testing.T) {
+	t.Parallel()
 	for _, seed := range failoverSeeds {
 		f := newRelayedFleet(t, seed)
 		offers, resume := recordOffers(f.uhf), f.suspend(f.relay)
@@ -92,6 +94,7 @@ func (overdueTimer) HandleTimer(time.Duration)   {}
 func (overdueTimer) NextDeadline() time.Duration { return 0 }
 
 func TestDeadlineInThePastIsNoSuspension(t *testing.T) {
+	t.Parallel()
 	f := newRelayedFleet(t, 1)
 	timers := f.relay.timers
 	f.relay.HandleTimer(f.Now())

@@ -29,6 +29,7 @@ func (f *testFleet) publishAt(order credentials.Order, publishers ...*testPeer) 
 // A source serves real pieces under other positions, pieces of another shard count, or one corrupt piece among
 // good ones. The order must complete from the other source, and only the hostile source is penalized.
 func TestMisplacedPieceBansOnlyItsSender(t *testing.T) {
+	t.Parallel()
 	for name, corrupt := range map[string]func(piece, previous []byte, count int) []byte{
 		"other position":    func(_, previous []byte, _ int) []byte { return previous },
 		"other shard count": func(piece, _ []byte, _ int) []byte { return piece[:len(piece)-16] },
@@ -71,6 +72,7 @@ func TestMisplacedPieceBansOnlyItsSender(t *testing.T) {
 // Eight neighbors announce a 64 KiB order to a peer whose link needs seconds for it. It must not fetch the
 // order several times, and must keep its progress when the sources that it was using fail.
 func TestSlowPeerReceivesAboutOneCopy(t *testing.T) {
+	t.Parallel()
 	for _, sourcesFail := range []bool{false, true} {
 		fleet := newTestFleet(t, 2)
 		sources := fleet.addPeers(8, cellularClass)
@@ -96,6 +98,7 @@ func TestSlowPeerReceivesAboutOneCopy(t *testing.T) {
 }
 
 func TestRelayForwardsPiecesBeforeItHasTheBody(t *testing.T) {
+	t.Parallel()
 	fleet := newTestFleet(t, 3)
 	publisher := fleet.addPeer(record.LinkClass{UplinkKbit: 500, DownlinkKbit: 8000, MTU: 1280})
 	relay := fleet.addPeer(cellularClass, publisher)
@@ -116,6 +119,7 @@ func TestRelayForwardsPiecesBeforeItHasTheBody(t *testing.T) {
 }
 
 func TestOrdersCrossEveryPairOfLinkClasses(t *testing.T) {
+	t.Parallel()
 	radioClass := record.LinkClass{UplinkKbit: 9.6, DownlinkKbit: 9.6, MTU: 576}
 	classes := []record.LinkClass{wiredClass, cellularClass, meteredClass, radioClass}
 	for _, from := range classes {
@@ -135,6 +139,7 @@ func TestOrdersCrossEveryPairOfLinkClasses(t *testing.T) {
 }
 
 func TestSilentSubscriptionsAreReplacedByAnnouncers(t *testing.T) {
+	t.Parallel()
 	fleet := newTestFleet(t, 5)
 	droppers, honest := fleet.addPeers(4, wiredClass), fleet.addPeer(cellularClass)
 	target := fleet.addPeer(meteredClass, append(droppers, honest)...)
@@ -197,6 +202,7 @@ func TestThrottledNeighborHoldsUpNobody(t *testing.T) {
 
 // While its only source sends nothing, a fetch must not run its timer without end, and must finish from a later source.
 func TestExhaustedSourceLeavesTheFetchIdle(t *testing.T) {
+	t.Parallel()
 	for shardCount := 2; shardCount <= 9; shardCount++ {
 		fleet := newTestFleet(t, 7)
 		silent, late := fleet.addPeer(wiredClass), fleet.addPeer(cellularClass)
@@ -216,6 +222,7 @@ func TestExhaustedSourceLeavesTheFetchIdle(t *testing.T) {
 
 // A publisher without subscribers only announced its orders, so the whole fleet waited for a request.
 func TestPublisherPushesToHubThatHasNotSubscribed(t *testing.T) {
+	t.Parallel()
 	fleet := newTestFleet(t, 1)
 	publisher := fleet.addPeer(wiredClass)
 	hub := fleet.addPeer(wiredClass, publisher)

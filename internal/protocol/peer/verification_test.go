@@ -41,6 +41,7 @@ func forgeSignature(order credentials.Order) []byte {
 // An invalid envelope must be neither delivered nor mentioned to another peer, in a push, an announcement or
 // a digest. That includes envelopes in which one signer is counted several times.
 func TestInvalidEnvelopesAreNeitherDeliveredNorAdvertised(t *testing.T) {
+	t.Parallel()
 	fleet := newTestFleet(t, 1)
 	observer := fleet.addPeer(cellularClass)
 	relay := fleet.addPeer(cellularClass, observer)
@@ -79,6 +80,7 @@ func TestInvalidEnvelopesAreNeitherDeliveredNorAdvertised(t *testing.T) {
 
 // A forgery that bears a real order's ID, just before and during the real transfer, must not mark the ID as seen or bad.
 func TestForgeryDoesNotBlockTheRealOrder(t *testing.T) {
+	t.Parallel()
 	for _, payloadSize := range []int{100, record.MaxPayloadSize} {
 		fleet := newTestFleet(t, 2)
 		publisher := fleet.addPeer(cellularClass)
@@ -102,6 +104,7 @@ func TestForgeryDoesNotBlockTheRealOrder(t *testing.T) {
 
 // Twelve neighbors send one order at the same instant. Only one copy is verified, also after an invalid first copy.
 func TestSimultaneousCopiesCostOneVerification(t *testing.T) {
+	t.Parallel()
 	for _, payloadSize := range []int{100, 20000} {
 		for _, forgedFirst := range []bool{false, true} {
 			fleet := newTestFleet(t, 3)
@@ -129,6 +132,7 @@ func TestSimultaneousCopiesCostOneVerification(t *testing.T) {
 
 // The same order under each of the 16 valid signer subsets is one order: one delivery, and no difference to reconcile.
 func TestEverySignerSubsetIsTheSameOrder(t *testing.T) {
+	t.Parallel()
 	fleet := newTestFleet(t, 4)
 	first := fleet.addPeer(cellularClass)
 	second := fleet.addPeer(cellularClass, first)
@@ -175,6 +179,7 @@ func TestEverySignerSubsetIsTheSameOrder(t *testing.T) {
 }
 
 func TestPublishNamesTheCauseOfARefusal(t *testing.T) {
+	t.Parallel()
 	fleet := newTestFleet(t, 5)
 	p := fleet.addPeer(cellularClass)
 	fleet.settle()

@@ -43,7 +43,7 @@ func (s *Service) handleListingRequest(now time.Duration, l *link.Link, body []b
 		return nil
 	}
 	bound, end := s.findBound(), s.findListableEnd(l, &request)
-	if request.Below.Compare(getNextPrecedence(end)) <= 0 || bound.Precedence().Compare(end) < 0 || !s.admitListing(now, c, &request) {
+	if request.Below.Compare(getNextPrecedence(end)) <= 0 || !s.admitListing(now, c, &request) {
 		return nil
 	}
 	listing := s.startListing(now, &request)
@@ -69,10 +69,13 @@ func (s *Service) handleListingRequest(now time.Duration, l *link.Link, body []b
 			s.send(l, message)
 		}
 	}
-	if request.NeedsBound && len(listing.Entries) > 0 {
-		s.config.OrderSet.Read(now, bound.ID, sendListing)
-	} else {
+	switch {
+	case !request.NeedsBound || len(listing.Entries) == 0:
 		sendListing(now, orderset.ReadResult{})
+	case bound.Precedence().Compare(end) < 0: // That order has not arrived yet, and will not while it is unsealed.
+		sendListing(now, orderset.ReadResult{Envelope: s.snapshot.boundEnvelope})
+	default:
+		s.config.OrderSet.Read(now, bound.ID, sendListing)
 	}
 	return nil
 }

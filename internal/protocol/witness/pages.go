@@ -152,7 +152,7 @@ func (s *Service) verifyFirstPage(listing *Listing) (isValid bool, err error) {
 		return false, nil
 	}
 	if entry.Precedence().Compare(s.snapshot.bound) > 0 {
-		s.snapshot.bound = entry.Precedence()
+		s.snapshot.bound, s.snapshot.boundEnvelope = entry.Precedence(), listing.Bound
 	}
 	return true, nil
 }

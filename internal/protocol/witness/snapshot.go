@@ -96,7 +96,8 @@ type snapshot struct {
 	answers []*answer
 	// bound is the highest precedence of the verified headers that came with the answers before the snapshot closed.
 	// No later order is in the snapshot, whatever a witness lists afterwards.
-	bound orderset.Precedence
+	bound         orderset.Precedence
+	boundEnvelope []byte
 	// isComplete means that the log has held the backlog.
 	isClosed, isComplete bool
 	// quorum and generation are set when the snapshot closes.

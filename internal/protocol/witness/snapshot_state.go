@@ -3,6 +3,7 @@ package witness
 import (
 	"encoding/binary"
 	"net/netip"
+	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
@@ -46,6 +47,7 @@ func (s *Service) encodeSnapshot(now time.Duration) []byte {
 		encoded = appendTimestamp(encoded, milliseconds)
 	}
 	encoded = appendPrecedence(wire.AppendLengthPrefixed(encoded, []byte(s.config.BootID)), snapshot.bound)
+	encoded = wire.AppendLengthPrefixed(encoded, snapshot.boundEnvelope)
 	for _, count := range []int{snapshot.quorum.recoveredCount, snapshot.quorum.totalCount, int(snapshot.generation)} {
 		encoded = binary.AppendUvarint(encoded, uint64(count))
 	}
@@ -73,7 +75,7 @@ func decodeSnapshot(now time.Duration, encoded []byte, epoch uint64, clocks Cloc
 	} else {
 		s.age.hasUnprovenDowntime = true
 	}
-	s.bound = readPrecedence(reader)
+	s.bound, s.boundEnvelope = readPrecedence(reader), slices.Clone(reader.LengthPrefixed())
 	s.quorum = quorum{recoveredCount: reader.Count(maxSavedCount), totalCount: reader.Count(maxSavedCount)}
 	s.generation = uint32(reader.Count(record.MaxGeneration))
 	for reader.Len() > 0 {

@@ -79,6 +79,13 @@ func (t *Transfer) updateWindow(now time.Duration) {
 	w.queue.charge(w.updatedAt, t.getCreditRate().ComputeTransmitTime(netBytes))
 	// More than a full queue cannot have arrived, unless the link is faster than its estimate.
 	w.queue.spentUntil = min(w.queue.spentUntil, now+2*headerCreditFactor*t.getQueueTarget())
+	// Bytes without credit are charged as they leave the queue, so their debt outlasts it. Once the downlink has been
+	// idle, only awaited bytes may delay a live body. Catch-up keeps the debt, which limits its share, and so does
+	// a slow downlink, where it leaves room for pushes.
+	hasLiveBody := len(t.missing.queues[stageLiveBody]) > 0 && t.hasLiveDeadline()
+	if hasLiveBody && !t.getAccess().IsSlow() && t.config.Endpoint.GetDownlinkIdleAt() > w.updatedAt {
+		w.queue.spentUntil = min(w.queue.spentUntil, now+t.getCreditRate().ComputeTransmitTime(w.awaitedBytes))
+	}
 	w.updatedAt, w.receivedBytes, w.returnedBytes = now, receivedBytes, 0
 }
 

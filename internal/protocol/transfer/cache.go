@@ -14,6 +14,8 @@ const (
 	maxCachedCount = 64
 	maxCachedBytes = 3 << 20
 	cacheLifetime  = 10 * time.Second
+	// Signed pieces take over four times the payload, so each encoding releases those unused for signedPiecesLifetime.
+	signedPiecesLifetime = 3 * time.Second
 )
 
 // cachedOrder is a held order that is being served.
@@ -72,6 +74,18 @@ func (c *orderCache) growOrder(now time.Duration, order *cachedOrder, size int) 
 		order.size += size
 		c.byteCount += size
 		c.evict(now)
+	}
+}
+
+// releaseIdlePieces keeps the payloads, so a late request costs an encoding but no disk read.
+func (c *orderCache) releaseIdlePieces(now time.Duration) {
+	for _, order := range c.orders {
+		if order.signedPieces != nil && now >= order.usedAt+signedPiecesLifetime {
+			size := len(order.signedPieces) * len(order.signedPieces[0])
+			order.signedPieces, order.isFirstEncoding = nil, false
+			order.size -= size
+			c.byteCount -= size
+		}
 	}
 }
 
@@ -141,6 +155,7 @@ func (t *Transfer) loadPiece(now time.Duration, order *cachedOrder, form Form, i
 		if !order.isFirstEncoding && !t.server.encodeBudget.Take(now, 1) {
 			return nil
 		}
+		t.server.cache.releaseIdlePieces(now)
 		encoded, err := t.encodeShards(order.commitment, order.payload, form)
 		if err != nil {
 			order.isFirstEncoding = false

@@ -59,9 +59,30 @@ warm-up, then 25 orders of 64 KiB; medians of 3 alternating runs) are **slower**
 small 0.34 against 0.11 s, CPU of a 4G peer +34%, largest resident set 35 against 28 MB. The host limited both, and dd9e1f4 also runs consumers,
 checkpoints and link measurements, so the scheduler's share is unknown. Simulated, a shorter burst takes 1.30 against 1.07 s.
 
+## Unproven sources
+
+The fleet is `insiders` cut to 180 peers, of which a fifth forge, including 10 of the 14 wired ones. Misses are sums over seeds 21 to 30.
+
+| | before | proofs after a false piece | also a first proof for bodies above 4 KiB (kept) |
+|---|---|---|---|
+| NB-IoT / UHF | 348 / 230 | 179 / 174 | 58 / 176 |
+| both, for each seed | 24 to 95 | 15 to 53 | 13 to 53 |
+
+Proofs alone gained little: a sixth of NB-IoT's bytes came from forgers that were already banned. So the first request is for a single piece.
+UHF's gain came partly from ignoring unsolicited envelope parts, each of which forced a whole envelope in fragments. Compact shards only from
+sources with a good record gained nothing, nor did discarding the doubtful pieces of all bodies at a dispute. Fetching UHF's first body with proofs
+saved a quarter of its misses, but made small orders late on two seeds of ten. On the same seeds, `slow-burst --scale 0.2` misses 197 (2 to 70 each)
+against 182 (0 to 75) before.
+
+In `faults --seed 1037`, 37 liars could each add 32 invented orders to a hub, and every pass of the scheduler ranked sources for all of them: 76% of
+the CPU, and over 45 CPU seconds until 9 s after the warm-up. Neighbors that have never delivered now share one allowance, and the run ends after
+about 20 CPU seconds. It misses about 700 deadlines, nearly all on links whose queue is shorter than a packet.
+An allowance of 4 or 2 changed no misses in the reduced `insiders`. There, liars take 12% of the bytes that NB-IoT receives, a third of it as listings.
+
 ## Open
 
 - Most misses are bodies on NB-IoT, where duplicate pushes and surplus pieces take a third of the bytes.
-- Shards without proofs favor forgers. With a fifth of 180 peers forging, the 20 slow ones miss 32 to 104 bodies; the old scheduler missed 0 to 8.
-  A list of shard hashes, fetched once, would check each shard for 2% more bytes.
+- Forgers still make UHF miss more than the old scheduler did (0 to 8 with NB-IoT, under milder forgers). No signature covers compact shards,
+  and a proven piece takes three fragments. Parts of proven pieces that can be requested singly, or signed hashes of compact shards, are untried.
+- A forger that passes its first proof can spoil the bodies in progress once. `forge` does not do that; the middle column above approximates it.
 - A modem queue shorter than one packet drops most of a burst, which reads as random loss. Senders would have to pace single packets.

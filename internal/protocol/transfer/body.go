@@ -20,11 +20,10 @@ const (
 // partialBody collects the pieces of one body.
 type partialBody struct {
 	layout
-	form        Form
-	pieceLength int
-	pieces      [][]byte // by index; nil where missing
-	held        IndexSet
-	heldCount   int
+	form      Form
+	pieces    [][]byte // by index; nil where missing
+	held      IndexSet
+	heldCount int
 	// preference is the order in which indexes are requested. Relays differ in it, so that they can serve each other.
 	preference []uint8
 	// unproven names the sender of each piece that came without a proof.
@@ -44,10 +43,7 @@ func (b *partialBody) getMissingCount() int { return b.dataCount - b.heldCount }
 
 func newPartialBody(commitment *record.BodyCommitment, form Form) *partialBody {
 	b := &partialBody{layout: computeLayout(commitment, form), form: form}
-	b.pieceLength, b.pieces, b.preference = b.shardLength, make([][]byte, b.totalCount), make([]uint8, b.totalCount)
-	if form == FormProvenShards {
-		b.pieceLength += commitment.ProofLength()
-	}
+	b.pieces, b.preference = make([][]byte, b.totalCount), make([]uint8, b.totalCount)
 	for index := range b.preference {
 		b.preference[index] = uint8(index)
 	}
@@ -162,7 +158,7 @@ func (t *Transfer) handlePiece(now time.Duration, n *neighbor, message []byte) e
 	if !isPieceLength(it.order.Header().Body, len(piece.Data)) {
 		return fmt.Errorf("%w: order %s has no pieces of %d bytes", wire.ErrMisbehavior, it.order.ID(), len(piece.Data))
 	}
-	if h == nil || h.pieceCredit == 0 || piece.Index >= body.totalCount || len(piece.Data) != body.pieceLength {
+	if h == nil || h.pieceCredit == 0 || piece.Index >= body.totalCount || !t.isExpectedLength(now, it, n, len(piece.Data)) {
 		return nil
 	}
 	if !body.held.contains(piece.Index) {
@@ -209,10 +205,13 @@ func (t *Transfer) storePiece(now time.Duration, it *item, n *neighbor, piece Pi
 		t.wakeAt(now)
 		return nil
 	}
-	if body.form == FormProvenShards {
+	isProven := body.form != FormCompactShards && len(piece.Data) > body.shardLength
+	if isProven {
 		if err := it.order.Header().Body.VerifyPiece(piece.Index, piece.Data); err != nil {
+			t.disputedUntil = now + disputeMemory
 			return fmt.Errorf("%w: order %s: %w", wire.ErrMisbehavior, it.order.ID(), err)
 		}
+		n.hasSentTruePieces = true
 	}
 	data := t.config.OrderSet.Intern(piece.Data)
 	body.pieces[piece.Index] = data
@@ -220,7 +219,7 @@ func (t *Transfer) storePiece(now time.Duration, it *item, n *neighbor, piece Pi
 	body.heldCount++
 	if body.form == FormProvenShards {
 		t.forwardPiece(now, it, piece.Index)
-	} else {
+	} else if !isProven {
 		body.unproven = append(body.unproven, unprovenPiece{sender: n, index: piece.Index, data: data})
 	}
 	return nil

@@ -93,6 +93,10 @@ func (t *Transfer) handleEnvelopePart(now time.Duration, n *neighbor, message []
 	if part.LastIndex == 0 {
 		return t.verifyEnvelope(now, it, delivery{sender: n, tag: part.Tag, envelope: part.Data})
 	}
+	if !t.isExpectedPart(it, n, part.Tag) {
+		n.chargeRefusal(now, len(message))
+		return nil
+	}
 	return t.addPart(now, it, n, part)
 }
 

@@ -10,7 +10,8 @@ import (
 
 const (
 	// The offers of one neighbor may add as many unverified orders to the missing set as the downlink carries
-	// in offerAllowanceTime, within these bounds.
+	// in offerAllowanceTime, within these bounds. Each pass of the scheduler visits all of them, so a neighbor that has
+	// never delivered gets the minimum once there are maxOfferAllowance in total.
 	offerAllowanceTime = time.Second
 	minOfferAllowance  = 4
 	maxOfferAllowance  = 32
@@ -38,6 +39,9 @@ func (s *source) hasFalseOffers(now time.Duration) bool {
 func (t *Transfer) hasOfferAllowance(now time.Duration, n *neighbor) bool {
 	if n.hasFalseOffers(now) {
 		return n.unverifiedCount == 0
+	}
+	if unlistedCount := len(t.missing.byPrefix) - len(t.missing.listed); !n.hasDelivered && unlistedCount >= maxOfferAllowance {
+		return n.unverifiedCount < minOfferAllowance
 	}
 	allowance := t.getAccess().Downlink.ComputeBytesIn(offerAllowanceTime) / typicalEnvelopeSize
 	return n.unverifiedCount < min(max(allowance, minOfferAllowance), maxOfferAllowance)

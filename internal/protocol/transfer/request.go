@@ -80,6 +80,7 @@ func (t *Transfer) addRequest(now time.Duration, r *request) {
 	n, it := r.source, r.item
 	n.lastTag, n.awaitedSince = max(n.lastTag+1, 1), min(n.awaitedSince, now)
 	h := it.addHolder(n, claimNone)
+	h.wasRequested = true
 	r.tag, r.isLive, r.isPresumed = n.lastTag, it.isLive, h.claim == claimNone
 	if r.form.IsBody() {
 		h.pieceCredit += int32(r.count)

@@ -416,14 +416,15 @@ func (p *pass) addPieceRequest(it *item, neededCount float64, d demand) bool {
 	if neededCount < 1 && it.countDistantPieces(n) > 0 {
 		return false
 	}
-	r := &request{item: it, source: n, form: body.form, isCutThrough: c.isPartial, probability: p.estimateYield(c)}
+	r := &request{item: it, source: n, isCutThrough: c.isPartial, probability: p.estimateYield(c)}
+	r.form = p.selectRequestForm(p.now, it, n)
 	if !c.isPartial && it.isRequestedFrom(n) { // Whether the source answers at all has been counted.
 		r.probability = p.ranking.deliveryRate
 	}
 	if c.isPartial && isRelay {
 		r.probability *= cutThroughYield
 	}
-	r.packetSize = n.link.ComputeWireSize(dataHeaderSize + body.pieceLength)
+	r.packetSize = n.link.ComputeWireSize(dataHeaderSize + computePieceLength(it.order.Header().Body, r.form))
 	creditBytes := p.getCreditRate().ComputeBytesIn(p.queueLimit - p.window.queue.getDebt(p.now))
 	r.count = min(int(math.Ceil(neededCount/p.ranking.deliveryRate)), math.MaxUint8,
 		divideRoundingUp(p.computeRoom(p.now, n), r.packetSize), 1+creditBytes/r.getPacketCredit())
@@ -431,6 +432,9 @@ func (p *pass) addPieceRequest(it *item, neededCount float64, d demand) bool {
 		r.count = min(r.count, maxLivePieceCount)
 	} else {
 		r.count = min(r.count, int(neededCount))
+	}
+	if p.isOnProbation(p.now, it, n) {
+		r.count = min(r.count, 1)
 	}
 	indexCount := r.count
 	if c.isPartial && isRelay {

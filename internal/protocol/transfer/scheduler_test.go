@@ -122,7 +122,7 @@ func (f *fixture) serveShards(order credentials.Order, isCorrupt func(sourceInde
 			f.t.Fatal(err)
 		}
 		for sequence, index := range slices.Collect(request.Indexes.all()) {
-			data := slices.Clone(shards[index][:newPartialBody(commitment, request.Form).pieceLength])
+			data := slices.Clone(shards[index][:computePieceLength(commitment, request.Form)])
 			if request.Form != FormProvenShards && isCorrupt(request.sourceIndex) {
 				data[0]++
 			}

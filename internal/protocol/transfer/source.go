@@ -3,6 +3,7 @@ package transfer
 import (
 	"math"
 	"math/bits"
+	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
@@ -54,11 +55,13 @@ type source struct {
 	unverifiedCount int
 	falseOffers     timeBudget
 	queuedOffers    []queuedOffer
+	// hasDelivered is set once requested or subscribed data has arrived from it.
+	hasDelivered bool
 	// isDoubted is set from the withdrawal of its listings until one proves real.
 	isDoubted bool
 	// isDemoted is set once refusedCount has exceeded provenCount.
 	isDemoted bool
-	// hasSentTruePieces is set once its unproven pieces have been part of a body that matched its hash.
+	// hasSentTruePieces is set once a piece from it has had a valid proof, or been part of a body that matched its hash.
 	hasSentTruePieces bool
 
 	requests     []*request // in the order of their tags
@@ -106,6 +109,7 @@ func (s *source) addSample(now time.Duration, deliveredShare float64) {
 
 // recordDelivery notes that requested or subscribed data has arrived.
 func (s *source) recordDelivery() {
+	s.hasDelivered = true
 	s.silentRoundCount, s.awaitedSince, s.offerPackets = 0, wire.Never, timeBudget{}
 }
 
@@ -180,6 +184,9 @@ type selection struct {
 func (t *Transfer) selectSource(now time.Duration, it *item, allowed selection) choice {
 	best := choice{cost: math.Inf(1)}
 	consider := func(h *holder) {
+		if now < h.retryAt || allowed.isSpeculative && h.neighbor.speculation.getDebt(now) > 0 {
+			return
+		}
 		if c := t.evaluateSource(now, it, h); c.cost < best.cost && t.isEligible(now, it, h, allowed) {
 			best = c
 		}
@@ -218,15 +225,15 @@ func (t *Transfer) evaluateSource(now time.Duration, it *item, h *holder) choice
 	return c
 }
 
-// isEligible reports whether the neighbor of h may get another request for it.
+// isEligible reports whether the neighbor of h, whose backoff has ended, may get another request for it.
 func (t *Transfer) isEligible(now time.Duration, it *item, h *holder, allowed selection) bool {
 	n := h.neighbor
 	switch {
-	case now < h.retryAt, len(n.requests) >= maxSourceRequests, !n.link.IsOpen():
+	case len(n.requests) >= maxSourceRequests, !n.link.IsOpen():
 		return false
 	case h.claim == claimNone && !allowed.mayPresume, h.isPartial && !allowed.mayUsePartial:
 		return false
-	case allowed.isSpeculative && n.speculation.getDebt(now) > 0:
+	case t.isOnProbation(now, it, n) && slices.ContainsFunc(n.requests, (*request).isAwaitingPieces):
 		return false
 	case it.order == nil && t.config.IsBlocked(n.link):
 		return false

@@ -86,7 +86,7 @@ type Transfer struct {
 
 	// heardAt is the time of the last message, and resumedAt that of the first after a silence.
 	heardAt, resumedAt time.Duration
-	// disputedUntil is disputeMemory after the last body that did not match its hash.
+	// disputedUntil is disputeMemory after the last invalid proof, or body that did not match its hash.
 	disputedUntil                   time.Duration
 	startedAt, scheduleAt, expireAt time.Duration
 }

@@ -86,3 +86,7 @@ An allowance of 4 or 2 changed no misses in the reduced `insiders`. There, liars
   and a proven piece takes three fragments. Parts of proven pieces that can be requested singly, or signed hashes of compact shards, are untried.
 - A forger that passes its first proof can spoil the bodies in progress once. `forge` does not do that; the middle column above approximates it.
 - A modem queue shorter than one packet drops most of a burst, which reads as random loss. Senders would have to pace single packets.
+- Small orders are still late in `insiders`: at `--scale 0.05` the slowest take 34 and 69 s on seeds 1 and 2, against 39 and 54 s before the limits
+  on unproven sources. The one traced, at 69 s, went to an NB-IoT peer whose hubs were censors, droppers and liars, and only liars offered it. The escape
+  to a witness began after 28 s, probably because of its allowances for a busy downlink and for each missing order. Fetching then took 40 s more,
+  during which censors were still asked as presumed holders. An earlier escape, and asking the witness first for what it names, are untried.

@@ -12,6 +12,10 @@ import (
 // registrationsPerSlot times the inbound limit is the limit of each list of a peer's registry.
 const registrationsPerSlot = 100
 
+// maxAnswerBacklog is the count of queued bytes above which a query over the budget gets no answer at all. The answers
+// to one burst of honest queries stay below it.
+const maxAnswerBacklog = 16 << 10
+
 // handleQuery answers from the registry if asked as a bootstrap peer, and from the address book otherwise.
 func (o *Overlay) handleQuery(now time.Duration, state *linkState, body []byte) error {
 	l, reader := state.link, wire.NewReader(body)
@@ -24,7 +28,7 @@ func (o *Overlay) handleQuery(now time.Duration, state *linkState, body []byte) 
 	switch {
 	case !state.requestBudget.Take(now, queryCost):
 		// An empty answer is as small as the query, and does not leave the sender waiting.
-		if l.QueuedBytes(link.PriorityOrder) > 0 {
+		if l.QueuedBytes(link.PriorityOrder) > maxAnswerBacklog {
 			return nil
 		}
 	case flags&queryRegistry != 0:

@@ -61,3 +61,11 @@ Relays behind NAT first had three NAT links and two public ones, and used 119 of
 
 With a fixed limit of 12 links at a leaf, 6 public and 40 symmetric metered peers left one to three peers without any link on most seeds.
 A peer that finds almost no public relays now takes four times its limit. Eight unusual fleets then connected on 30 seeds each.
+
+## A dropped query kept two new peers apart
+
+A process test failed now and then because two new peers never became neighbors. In virtual time, about 13 of 19,200 seeds did the same.
+The bootstrap peer dropped a query over its budget whenever anything was queued on the link. The sender kept waiting for the answer,
+and a link that awaits an answer is not selected as a neighbor.
+
+Ending that wait with any answer still left some seeds at 36 s. The empty answer is now sent unless more than 16 KiB are queued, and all 19,200 seeds join within 25 s.

@@ -85,3 +85,10 @@ check and banned the repaired peer. The links now close first.
 | retirement of 60,000 certificates, 4G at 20% loss (simulated) | a rotation of 12.7 kB, and 1.9 MB of pages over two hops in 38 s | `go test ./internal/protocol/chain -run WholeFleet -v` |
 | adoption of 9,000 orders, 20% loss (simulated) | 290 kB: 5 s on 4G, 2 minutes at 25 kbit/s | `go test ./internal/protocol/chain -run MonthOfOrders -v` |
 | report at the control room after a partition heals, 20% loss (simulated, 5 seeds) | up to 22 s from a holder on 4G, 33 s from one at 9.6 kbit/s | `go test ./internal/protocol/peer -run AnotherPartition -v` |
+
+## A timeout after the seal page
+
+In `faults --slow-links --seed 951112`, a peer was paused for 35 s while five envelopes waited for their seal page. On resuming it read the page, which cleared
+its refusals, and then noticed the 30 s timeout, which refused those orders until the next change of the chain. With 15 neighbors it still lacked them 7 minutes later.
+A change of the chain now cancels the timeout. One seed in 2,000 showed it, and only because one of the orders was a one-shot command: the family's
+ordinary misses on slow links hide a miss at a fast peer.

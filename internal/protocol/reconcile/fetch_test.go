@@ -129,6 +129,21 @@ func TestOrdersWaitForTheirSealPage(t *testing.T) {
 	returning.waitForOrders(len(orders), 5*time.Second)
 }
 
+// Regression: a peer that resumed after a pause read the seal page, then noticed the timeout of the envelopes that
+// waited for it, and refused them until the next change of the chain.
+func TestSealPageOutranksATimeoutThatIsNoticedLater(t *testing.T) {
+	const pause = 35 * time.Second
+	f, orders := newFleet(t, 1), getMonth()[:100]
+	holder, returning := f.addNode(cellular, orders), f.addNode(cellular, nil)
+	returning.sealPendingUntil = orders[89].Verified.Header().IssuedAt
+	returning.dial(holder)
+	f.Run(20 * time.Second)
+	returning.sealPendingUntil = 0
+	returning.HandleChainChanged(f.Now() + pause)
+	returning.transfer.HandleChainChanged(f.Now() + pause)
+	returning.waitForOrders(len(orders), pause+5*time.Second)
+}
+
 // TestYearOfOrdersKeepsMemoryFlat sends every order through catch-up, and prunes as the daemon does.
 func TestYearOfOrdersKeepsMemoryFlat(t *testing.T) {
 	if testing.Short() {

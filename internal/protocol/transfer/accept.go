@@ -49,7 +49,8 @@ func (t *Transfer) postponeItem(it *item, data *postponedData, retryAt time.Dura
 func (t *Transfer) HandleChainChanged(now time.Duration) {
 	t.recent.refused = nil
 	for _, it := range t.missing.queues[stageWaiting] {
-		it.readyAt = now
+		// A timeout that is noticed only after this change must not refuse the order, since no later change may come.
+		it.readyAt, it.postponed.expiresAt = now, wire.Never
 	}
 	t.server.cache = orderCache{} // It may hold orders of a branch that this peer has left.
 	t.wakeAt(now)

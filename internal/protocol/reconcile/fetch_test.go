@@ -135,10 +135,11 @@ func TestSealPageOutranksATimeoutThatIsNoticedLater(t *testing.T) {
 	const pause = 35 * time.Second
 	f, orders := newFleet(t, 1), getMonth()[:100]
 	holder, returning := f.addNode(cellular, orders), f.addNode(cellular, nil)
-	returning.sealPendingUntil = orders[89].Verified.Header().IssuedAt
+	returning.isSealPending = true
 	returning.dial(holder)
 	f.Run(20 * time.Second)
-	returning.sealPendingUntil = 0
+	expectAtMost(t, "orders before the seal page", len(returning.disk), 0)
+	returning.isSealPending = false
 	returning.HandleChainChanged(f.Now() + pause)
 	returning.transfer.HandleChainChanged(f.Now() + pause)
 	returning.waitForOrders(len(orders), pause+5*time.Second)

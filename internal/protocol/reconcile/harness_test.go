@@ -90,6 +90,7 @@ type node struct {
 	unsealed         map[record.OrderID]bool
 	startCount       uint64
 	sealPendingUntil int64
+	isSealPending    bool // for envelopes that have arrived
 	publicKeyCost    time.Duration
 
 	// filter, if set, may change or drop each outgoing message.
@@ -173,6 +174,9 @@ func (n *node) Chain() *record.Chain { return administrators.Chain }
 func (n *node) IsDeliveryHeld() bool { return false }
 
 func (n *node) CheckSealed(envelope *record.Envelope) error {
+	if n.isSealPending {
+		return orderset.ErrSealPending
+	}
 	if n.unsealed[envelope.ID()] {
 		return errors.New("not in the seal")
 	}

@@ -13,7 +13,7 @@ On 500 real processes and 32 cores, [one scheduler](one-scheduler.md) measured 0
 | simulated burst of 8 orders after 30 s of warm-up, 3 seeds | 0.98 to 1.04 | 1.32 to 1.44 |
 | 100 real processes, 12 s of warm-up, one run: small, burst | 0.10, 1.03 | 0.12, 1.41 |
 
-The warm-up is not a cause. Small orders were barely slower on a host with spare capacity; the run of 500 processes was not repeated.
+The warm-up is not a cause in the burst. Small orders were barely slower at 100 processes, but [remain slower at 500](#small-orders-remain-slower).
 
 **Stale debt in the credit window (fixed).** Pieces of overdue requests are charged as they leave the downlink's queue, so the debt remains when the queue
 has drained. A 1 Mbit/s peer then left its link idle for 0.39 s before it requested the next body. An idle downlink now limits the debt to the awaited bytes.
@@ -40,6 +40,23 @@ Saving a header only when a predecessor waits, or after some seconds, would remo
 | `undeclared-links --scale 0.1`, seeds 1 to 4: missed | 0 | 0 |
 
 The last wired peer was later in each real pair, but not in simulation, and the median did not move. More frequent collections of the smaller heap are an untested explanation.
+
+## Small orders remain slower
+
+After both fixes: `emulate scenarios/compare-small.json --stop-when-complete --warmup 30s`, 500 real processes, three alternating runs on an otherwise idle machine.
+
+| | 1d30abd | f8d335f |
+|---|---|---|
+| last peer of the worst order, s | 0.132, 0.124, 0.156 | 0.204, 0.424, 0.380 |
+| last peer of the median order, s | 0.110, 0.108, 0.125 | 0.119, 0.146, 0.144 |
+| emulator lateness, p99, ms | 0.7, 0.5, 3.2 | 0.5, 18.7, 6.9 |
+| bytes sent per payload byte | 27.1 | 42.4 to 43.4 |
+| idle bytes a second for each peer, as reported | 131 to 139 | 4,107 to 4,519 |
+| host CPU, s | 165 to 181 | 227 to 251 |
+| mean peak RSS, MiB | 14.7 | 17.2 |
+
+The two slowest runs waited for their host, but the quiet one is outside the old range too. The bytes are now above half of gossipsub's 62.
+Link measurement that continues after the warm-up is the suspect for the idle bytes; a longer warm-up would test that.
 
 ## Not kept
 

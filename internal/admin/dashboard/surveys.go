@@ -202,11 +202,15 @@ func (s *scheduler) startDueSurvey(ctx context.Context) error {
 // selectSurveyedIDs returns whole batches, since a view needs one survey that contains all its orders: those that have
 // a demand or are in replaced, which may be nil, as far as they fit. The followed orders count as one batch.
 func selectSurveyedIDs(orders []orderView, replaced *surveyRun) (ids []string) {
+	isNeeded := func(order orderView) bool {
+		return order.demand != demandNone || replaced != nil && replaced.survey.ContainsOrder(order.ID)
+	}
 	for _, batch := range slices.Insert(splitBatches(orders), 0, selectFollowed(orders)) {
+		if !slices.ContainsFunc(batch, isNeeded) {
+			continue
+		}
 		added := slices.DeleteFunc(listIDs(batch), func(id string) bool { return slices.Contains(ids, id) })
-		if len(ids)+len(added) <= survey.MaxOrderCount && slices.ContainsFunc(batch, func(order orderView) bool {
-			return order.demand != demandNone || replaced != nil && replaced.survey.ContainsOrder(order.ID)
-		}) {
+		if len(ids)+len(added) <= survey.MaxOrderCount {
 			ids = append(ids, added...)
 		}
 	}

@@ -20,11 +20,8 @@ import (
 // DefaultListenAddress binds UDP port 7450 on every IPv4 and IPv6 address.
 const DefaultListenAddress = ":7450"
 
-// Limits of link.mtu.
-const (
-	minMTU = 576
-	maxMTU = 1500
-)
+// maxMTU is the upper limit of link.mtu.
+const maxMTU = 1500
 
 // DefaultPort is the port of DefaultListenAddress.
 const DefaultPort = 7450
@@ -170,14 +167,16 @@ func (c *Config) Validate() error {
 
 func (l *LinkConfig) validate() error {
 	const maxRateKbit = 1e8
-	isInvalidRate := func(rate *float64) bool { return rate != nil && (!(*rate >= 1) || *rate > maxRateKbit) }
+	isInvalidRate := func(rate *float64) bool {
+		return rate != nil && (!(*rate >= record.MinRateKbit) || *rate > maxRateKbit)
+	}
 	switch {
 	case isInvalidRate(l.UplinkKbit):
 		return fmt.Errorf("link.uplink_kbit is %v, expected 1 to %.0f", *l.UplinkKbit, maxRateKbit)
 	case isInvalidRate(l.DownlinkKbit):
 		return fmt.Errorf("link.downlink_kbit is %v, expected 1 to %.0f", *l.DownlinkKbit, maxRateKbit)
-	case l.MTU != nil && (*l.MTU < minMTU || *l.MTU > maxMTU):
-		return fmt.Errorf("link.mtu is %d, expected %d to %d", *l.MTU, minMTU, maxMTU)
+	case l.MTU != nil && (*l.MTU < record.MinMTU || *l.MTU > maxMTU):
+		return fmt.Errorf("link.mtu is %d, expected %d to %d", *l.MTU, record.MinMTU, maxMTU)
 	}
 	return nil
 }

@@ -129,12 +129,15 @@ func (s *Store) advanceMarker() error {
 
 // SyncMarker makes the marker durable, so that a later loss of any present entry starts a new epoch. It costs one sync.
 func (s *Store) SyncMarker() error {
-	return s.changeState("marker", func(string) error {
-		if err := s.advanceMarker(); err != nil {
-			return err
-		}
-		return s.config.FileSystem.SyncDirectory(s.stateDirectory)
-	})
+	return s.changeState("marker", func(string) error { return s.advanceAndSyncMarker() })
+}
+
+// advanceAndSyncMarker is SyncMarker for the holder of s.stateMutex.
+func (s *Store) advanceAndSyncMarker() error {
+	if err := s.advanceMarker(); err != nil {
+		return err
+	}
+	return s.config.FileSystem.SyncDirectory(s.stateDirectory)
 }
 
 // renameMarker is advanceMarker for the holder of s.markerMutex.

@@ -73,10 +73,7 @@ func (s *Store) recordCriticalState(name string, exists bool) error {
 		delete(s.criticalStates, name)
 	}
 	s.mutex.Unlock()
-	if err := s.advanceMarker(); err != nil {
-		return err
-	}
-	return s.config.FileSystem.SyncDirectory(s.stateDirectory)
+	return s.advanceAndSyncMarker()
 }
 
 func (s *Store) changeState(name string, change func(path string) error) error {

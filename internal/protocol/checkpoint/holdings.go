@@ -124,10 +124,15 @@ func (s *Service) countDeficit(c *Checkpoint, residual Digest) (deficit int, isE
 	if generation, headPrefix := s.describeHead(); generation < c.Generation || generation == c.Generation && headPrefix != c.HeadPrefix {
 		deficit++
 	}
-	if deficit == 0 && (s.isRecentSurplus(c, surplus) || s.isRecentSurplus(c, surplus.subtract(residual))) {
+	if deficit == 0 && s.isExplainedSurplus(c, surplus, residual) {
 		return 0, surplus == Digest{}
 	}
 	return max(deficit, residual.Count-surplus.Count, 1), false
+}
+
+// isExplainedSurplus reports whether surplus is recent, with or without residual.
+func (s *Service) isExplainedSurplus(c *Checkpoint, surplus, residual Digest) bool {
+	return s.isRecentSurplus(c, surplus) || s.isRecentSurplus(c, surplus.subtract(residual))
 }
 
 // isRecentSurplus reports whether surplus consists of orders that have lately arrived here, and that c does not name.

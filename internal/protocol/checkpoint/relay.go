@@ -86,14 +86,14 @@ func (s *Service) selectProof(now time.Duration, n *subscriber) (best Proof, bes
 			best, bestIssuedAt, bestScore = proof, issuedAt, score
 		}
 	}
-	for _, w := range s.streams {
-		consider(w.satisfied, min(w.getIssueTime(w.satisfied), now))
-	}
 	if n.accepts(now, GetWitnessID(s.config.Certificate)) {
 		if proof, isIssued := s.issueProof(now); isIssued { // A witness serves its own proofs, so that all witnesses are followed.
-			best = Proof{}
 			consider(proof, s.issuer.getSlotStart(proof.GetSlot()))
+			return best, bestIssuedAt
 		}
+	}
+	for _, w := range s.streams {
+		consider(w.satisfied, min(w.getIssueTime(w.satisfied), now))
 	}
 	return best, bestIssuedAt
 }

@@ -164,7 +164,7 @@ func (s *Service) learnResidual(w *stream) {
 	}
 	c := w.getNewestProof().Checkpoint
 	if s.config.Reconciler.HasReconciled(w.Link, c.Digest.Count, c.NewestIssuedAt) && len(s.listMissingPrefixes(c)) == 0 {
-		if surplus := s.computeSurplus(c); !s.isRecentSurplus(c, surplus) && !s.isRecentSurplus(c, surplus.subtract(w.residual)) {
+		if surplus := s.computeSurplus(c); !s.isExplainedSurplus(c, surplus, w.residual) {
 			w.residual = surplus
 		}
 	}

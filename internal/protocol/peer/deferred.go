@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
-	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 )
 
@@ -35,8 +34,6 @@ type deferredMessage struct {
 	kind wire.Kind
 	body []byte
 }
-
-func offersOrder(kind wire.Kind) bool { return kind == transfer.KindEnvelope }
 
 // add reports whether the message fitted.
 func (d *deferredMessages) add(l *link.Link, kind wire.Kind, body []byte) bool {

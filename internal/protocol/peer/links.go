@@ -122,7 +122,7 @@ func (p *linkHandler) HandleMessage(now time.Duration, l *link.Link, kind wire.K
 		}
 		return nil
 	// Bodies of verified headers continue. The reconciler blocks itself, since it still needs the link's digests.
-	case offersOrder(kind) && p.chain.IsBlocked(l):
+	case kind == transfer.KindEnvelope && p.chain.IsBlocked(l):
 		if p.deferred.add(l, kind, body) {
 			p.transfer.HandleDeferred(now, l, kind, body, nil)
 		}

@@ -35,6 +35,10 @@ type clockSample struct {
 	receivedAt          time.Duration
 }
 
+func (w *contact) isSourceOf(sample clockSample) bool {
+	return sample.witness == w.key || sample.address == w.Address
+}
+
 // clock is what a peer knows about the time.
 type clock struct {
 	ownOffset int64
@@ -124,11 +128,11 @@ func (s *Service) requestTimes(now time.Duration) {
 		if hasAgreement {
 			interval = agreedClockInterval
 		}
-		c.samples, c.isAsking, c.refreshAt = fresh, false, now+interval/2+time.Duration(s.config.Random.Int64N(int64(interval)))
+		c.samples, c.isAsking, c.refreshAt = fresh, false, now+wire.AddJitter(s.config.Random, interval)
 		return
 	}
 	lacksSample := func(w *contact) bool {
-		return !slices.ContainsFunc(fresh, func(sample clockSample) bool { return sample.witness == w.key || sample.address == w.Address })
+		return !slices.ContainsFunc(fresh, w.isSourceOf)
 	}
 	for _, w := range s.acquireWitnesses(now, demand{1, c.askedAt, disputedClockInterval, lacksSample}) {
 		if s.takeTurn(now, w.Link, &w.timeRequest) {
@@ -155,7 +159,7 @@ func (s *Service) handleTime(now time.Duration, l *link.Link, body []byte) error
 		return err
 	}
 	w.timeRequest = request{}
-	c.samples = slices.DeleteFunc(c.samples, func(sample clockSample) bool { return sample.witness == w.key || sample.address == w.Address })
+	c.samples = slices.DeleteFunc(c.samples, w.isSourceOf)
 	uncertainty := min(now-sentAt, maxClockHoldTime).Milliseconds()
 	c.samples = append(c.samples, clockSample{w.key, w.Address, wallTime - now.Milliseconds(), uncertainty, now})
 	s.wakeAt(now)

@@ -227,7 +227,6 @@ func (s *Service) computeConfirmationDeadline() time.Duration {
 }
 
 func (s *Service) isJobFinished(j *job) bool {
-	confirmation := s.summarizeJob(j)
 	if j.client != nil {
 		return !j.client.IsOpen()
 	} else if len(j.waiters) > 0 {
@@ -235,6 +234,7 @@ func (s *Service) isJobFinished(j *job) bool {
 	}
 	entry, isHeld := s.config.OrderSet.Index().Find(record.OrderID(j.id))
 	canSpread := isHeld && entry.IssuedAt >= s.config.OrderSet.WindowStart()
+	confirmation := s.summarizeJob(j)
 	return !j.isPublication || !canSpread || confirmation.IsConfirmed && confirmation.WitnessCount >= min(requiredHolderCount, s.contacts.count())
 }
 

@@ -214,7 +214,7 @@ func (s *Service) acquireWitnesses(now time.Duration, d demand) (ready []*contac
 		default:
 			s.config.Overlay.VisitContact(now, w.Address)
 			delay := min(minRetryDelay<<min(w.attemptCount, 20), d.maxRetryDelay)
-			w.IsConnecting, w.retryAt = true, now+delay/2+time.Duration(s.config.Random.Int64N(int64(delay)))
+			w.IsConnecting, w.retryAt = true, now+wire.AddJitter(s.config.Random, delay)
 			w.attemptCount++
 			s.wakeAt(now + minEscalationDelay)
 		}

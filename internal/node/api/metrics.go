@@ -19,6 +19,7 @@ var problemCodes = []client.ProblemCode{
 	client.ProblemDiskWriteFailed, client.ProblemLogDamaged, client.ProblemNoNeighbors, client.ProblemFork,
 	client.ProblemCertificateRefused, client.ProblemUnsealedOrders, client.ProblemRevocationsOmitted,
 	client.ProblemConsumerDead, client.ProblemOrderFailed, client.ProblemCommandSkipped,
+	client.ProblemClonedIdentity, client.ProblemSnapshotOpen, client.ProblemRecoveryStalled, client.ProblemSuccessorOverdue,
 }
 
 // NewMetricsHandler serves the status in the Prometheus text format, version 0.0.4.

@@ -90,3 +90,23 @@ An allowance of 4 or 2 changed no misses in the reduced `insiders`. There, liars
   on unproven sources. The one traced, at 69 s, went to an NB-IoT peer whose hubs were censors, droppers and liars, and only liars offered it. The escape
   to a witness began after 28 s, probably because of its allowances for a busy downlink and for each missing order. Fetching then took 40 s more,
   during which censors were still asked as presumed holders. An earlier escape, and asking the witness first for what it names, are untried.
+
+## Test limits that were relaxed
+
+An independent review found that these changes hide regressions. The figures come from running the tests with the limits of 1d30abd.
+
+| Test | Old limit | Measured | Limit now |
+|---|---|---|---|
+| `TestSlowPeerSurvivesItsPusher`: bytes received over order bytes | 1.5 | up to 1.68 on NB-IoT, and 1.64 with a healthy pusher | 1.7 |
+| `TestReconnectingDoesNotResetTheQuota`: bytes served over bytes held | 1.5 | 1.85, since `quotaFactor` rose from 1.25 to 1.6 | 1.875 |
+| the same: time to regain the quota | 60 min | passes | 60 min, restored from 75 |
+| `TestRequestedOrderOvertakesNewerPushes`: position | 4 | 6 | 8 |
+| `TestClientGetsNothingThatItsDigestClaims` | | | removed, without a replacement |
+
+Other changes may be easier, and were not measured:
+
+- `reconcile/silence_test.go` allows 20 s instead of two retransmission timeouts. `reconcile/hostile_test.go` waits a further minute for a change of partner, and lost its "always busy" case.
+- `peer/slow_test.go` sets up without loss, and the hostile slow neighbor of `peer/return_defense_test.go` became a cellular relay.
+- The lab's staller answers slow victims at 80% of a request's lifetime, no longer serially with drops. Its forger sends no unsolicited pieces. Both old modes should return.
+
+The fault schedules also gained a random draw, so a seed does not give the same schedule as at 1d30abd.

@@ -185,7 +185,7 @@ func TestReconnectingDoesNotResetTheQuota(t *testing.T) {
 	other := f.addNode(cellular, nil)
 	other.dial(server)
 	other.waitForOrders(orderCount, 20*time.Second)
-	leech.waitForOrders(orderCount, 75*time.Minute)
+	leech.waitForOrders(orderCount, time.Hour)
 }
 
 func TestMeteredLeafServesOnlyWhenItIsNeeded(t *testing.T) {

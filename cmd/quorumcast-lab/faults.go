@@ -2,13 +2,13 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"runtime"
 
 	"github.com/spf13/cobra"
 
-	"marrowbasin.example/quorumcast/internal/lab/checker"
 	"marrowbasin.example/quorumcast/internal/lab/faults"
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
 )
@@ -68,29 +68,26 @@ func (f *faultsFlags) checkSchedules(command *cobra.Command) error {
 		}
 	}
 	bar := newProgressBar(command.ErrOrStderr())
-	var doneCount, failureCount, missedCount int
-	var violations checker.Violations
+	var summary faults.Summary
 	err := family.CheckRange(command.Context(), f.seed, f.count, runtime.GOMAXPROCS(0), func(result faults.Result) {
-		doneCount++
-		missedCount += result.MissedCount
-		violations.Add(result.Violations)
+		summary.AddResult(result)
 		if result.Failure != nil {
-			failureCount++
 			bar.clear()
 			fmt.Fprintln(command.OutOrStdout(), result.Failure)
 		}
 		if bar.isUpdateDue() {
-			bar.draw(float64(doneCount)/float64(f.count), fmt.Sprintf("%d of %d seeds, %d failed", doneCount, f.count, failureCount))
+			bar.draw(float64(summary.SeedCount)/float64(f.count), fmt.Sprintf("%d of %d seeds, %d failed", summary.SeedCount, f.count, summary.FailureCount))
 		}
 	})
 	bar.clear()
-	if err != nil {
-		return fmt.Errorf("stopped after %d of %d seeds, of which %d failed, with %d missed deadlines: %w", doneCount, f.count, failureCount, missedCount, err)
+	if err = errors.Join(err, summary.WriteMissTable(command.OutOrStdout())); err != nil {
+		return fmt.Errorf("stopped after %d of %d seeds, of which %d failed, with %d missed deadlines and %v: %w",
+			summary.SeedCount, f.count, summary.FailureCount, summary.MissedCount, summary.Violations, err)
 	}
-	if failureCount > 0 {
+	if summary.FailureCount > 0 {
 		return fmt.Errorf("%d of %d seeds failed, with %d missed deadlines and %v in total; add --out FILE or --shrink FILE"+
 			" to a command above, and inspect FILE with 'quorumcast-lab simulate'",
-			failureCount, f.count, missedCount, violations)
+			summary.FailureCount, f.count, summary.MissedCount, summary.Violations)
 	}
 	fmt.Fprintf(command.OutOrStdout(), "PASSED: seeds %d to %d\n", f.seed, f.seed+int64(f.count)-1)
 	return nil

@@ -33,6 +33,8 @@ type Result struct {
 	ViolationExamples []string
 	// OutsideAssumptionCount counts the repeated and reverted orders that too few witnesses held when a disk was replaced.
 	OutsideAssumptionCount int
+	// Misses holds the missed pairs of all groups, by kind.
+	Misses [MissKindCount]Misses
 	// Groups is indexed like Plan.ReportGroups. Those of hostile groups are zero.
 	Groups []GroupResult
 }
@@ -55,6 +57,7 @@ type GroupResult struct {
 
 // Pair describes the delivery of one order at one peer.
 type Pair struct {
+	Class                                 Class
 	OrderIndex, PeerIndex, EntryPeerIndex int
 	DueAt, Deadline, Latency              time.Duration
 	IsDelivered, IsMissed                 bool
@@ -231,16 +234,19 @@ func (e *evaluator) countPair(peerIndex int, o *obligation, group *GroupResult) 
 	if !pair.IsDelivered && !pair.IsMissed {
 		return
 	}
-	class := ClassCatchUp
+	pair.Class = ClassCatchUp
 	if o.isLive {
-		class, pair.DueAt = ClassSmall, o.windows[0].Start
+		pair.Class, pair.DueAt = ClassSmall, o.windows[0].Start
 		if e.plan.Orders[o.orderIndex].PayloadSize > MaxSmallPayloadSize {
-			class = ClassLarge
+			pair.Class = ClassLarge
 		}
 	}
 	pair.Latency = max(min(doneAt, e.now)-pair.DueAt, 0)
-	group.Latencies[class] = append(group.Latencies[class], pair.Latency)
-	group.WorstPairs[class] = insertWorstPair(group.WorstPairs[class], pair)
+	group.Latencies[pair.Class] = append(group.Latencies[pair.Class], pair.Latency)
+	group.WorstPairs[pair.Class] = insertWorstPair(group.WorstPairs[pair.Class], pair)
+	if pair.IsMissed && !e.isPendingOnly {
+		e.classifyMiss(pair)
+	}
 }
 
 func insertWorstPair(pairs []Pair, pair Pair) []Pair {

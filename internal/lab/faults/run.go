@@ -11,12 +11,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"marrowbasin.example/quorumcast/internal/lab/checker"
+	"marrowbasin.example/quorumcast/internal/lab/report"
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
 	"marrowbasin.example/quorumcast/internal/lab/simulator"
 )
 
 // maxListedFailureCount limits the violations and misses that Result.Failure describes.
-const maxListedFailureCount = 3
+const maxListedFailureCount = 6
 
 // Family is a distribution of fault schedules.
 type Family struct {
@@ -37,6 +38,7 @@ var (
 
 // Result is the outcome of one schedule.
 type Result struct {
+	Seed int64
 	// Failure is nil, or describes the failure and the command that reproduces it.
 	Failure error
 	// Cause is the kind of the failure, such as "missed" or the name of a violation.
@@ -44,6 +46,8 @@ type Result struct {
 	Violations checker.Violations
 	// MissedCount is the number of (order, peer) pairs that missed their deadline.
 	MissedCount int
+	// Misses is report.Report.Misses.
+	Misses map[string]report.Misses
 	// IsSafe means that the run has finished, and has no failure other than missed deadlines.
 	IsSafe bool
 }
@@ -61,9 +65,9 @@ func (f Family) Check(ctx context.Context, seed int64) Result {
 func simulateSchedule(ctx context.Context, schedule *scenario.Scenario, workerCount int) Result {
 	report, err := simulator.Run(ctx, schedule, simulator.Options{WorkerCount: workerCount})
 	if err != nil {
-		return Result{Failure: err, Cause: "error"}
+		return Result{Seed: schedule.Seed, Failure: err, Cause: "error"}
 	}
-	result := Result{IsSafe: report.Violations == checker.Violations{}, Violations: report.Violations}
+	result := Result{Seed: schedule.Seed, IsSafe: report.Violations == checker.Violations{}, Violations: report.Violations, Misses: report.Misses}
 	if failures := report.ListFailures(); !report.Passed {
 		result.Cause = cmp.Or(report.Violations.GetFirstName(), "missed")
 		result.Failure = fmt.Errorf("%s\n  %s", report.DescribeVerdict(), strings.Join(failures[:min(len(failures), maxListedFailureCount)], "\n  "))

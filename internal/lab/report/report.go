@@ -55,6 +55,8 @@ type Report struct {
 	// ViolationExamples describes the first violations.
 	ViolationExamples []string `json:"violation_examples,omitempty"`
 	OutsideAssumption int      `json:"outside_assumption"`
+	// Misses has one entry for each checker.MissKind.
+	Misses map[string]Misses `json:"misses"`
 	// Groups holds the honest groups.
 	Groups []Group `json:"groups"`
 	// Host is nil in a simulation.
@@ -154,7 +156,7 @@ func Build(runner string, plan *scenario.Plan, result *checker.Result, usages []
 		Scenario: plan.Scenario.Name, Runner: runner, Seed: plan.Scenario.Seed, PeerCount: len(plan.Peers),
 		OrderCount: len(plan.Orders) - plan.HistoryCount, ElapsedSeconds: roundToThousandths(result.Elapsed.Seconds()),
 		Passed: result.Violations == checker.Violations{}, Violations: result.Violations, Groups: []Group{},
-		ViolationExamples: result.ViolationExamples, OutsideAssumption: result.OutsideAssumptionCount,
+		ViolationExamples: result.ViolationExamples, OutsideAssumption: result.OutsideAssumptionCount, Misses: summarizeMisses(plan, result),
 	}
 	for resultIndex, group := range plan.ReportGroups {
 		if len(group.Peers) == 0 || !plan.Scenario.Groups[group.GroupIndex].IsHonest() {
@@ -206,17 +208,19 @@ func summarizeDeliveries(plan *scenario.Plan, name string, result *checker.Group
 		}
 	}
 	summary.CatchUpReceivedBytes /= peerCount
-	for class, pairs := range result.WorstPairs {
-		for _, pair := range pairs {
-			summary.WorstPairs = append(summary.WorstPairs, Pair{
-				Class: checker.Class(class).String(), OrderIndex: pair.OrderIndex, PayloadSize: plan.Orders[pair.OrderIndex].PayloadSize,
-				PeerIndex: pair.PeerIndex, EntryPeerIndex: pair.EntryPeerIndex, DueSeconds: roundToThousandths(pair.DueAt.Seconds()),
-				DeadlineSeconds: roundToThousandths(pair.Deadline.Seconds()), LatencyMilliseconds: convertToMilliseconds(pair.Latency),
-				IsDelivered: pair.IsDelivered, IsMissed: pair.IsMissed, IsLoggedInTime: pair.LoggedAt <= pair.Deadline,
-			})
-		}
+	for _, pair := range slices.Concat(result.WorstPairs[:]...) {
+		summary.WorstPairs = append(summary.WorstPairs, convertPair(plan, pair))
 	}
 	return summary
+}
+
+func convertPair(plan *scenario.Plan, pair checker.Pair) Pair {
+	return Pair{
+		Class: pair.Class.String(), OrderIndex: pair.OrderIndex, PayloadSize: plan.Orders[pair.OrderIndex].PayloadSize,
+		PeerIndex: pair.PeerIndex, EntryPeerIndex: pair.EntryPeerIndex, DueSeconds: roundToThousandths(pair.DueAt.Seconds()),
+		DeadlineSeconds: roundToThousandths(pair.Deadline.Seconds()), LatencyMilliseconds: convertToMilliseconds(pair.Latency),
+		IsDelivered: pair.IsDelivered, IsMissed: pair.IsMissed, IsLoggedInTime: pair.LoggedAt <= pair.Deadline,
+	}
 }
 
 func (g *Group) addUsage(usages []Usage, elapsed time.Duration) {

@@ -70,7 +70,7 @@ func TestJSONHasFormatKeysAndHonestGroupsOnly(t *testing.T) {
 
 func TestTableNamesMissedPairs(t *testing.T) {
 	table := renderText(t, buildReport(t, 305*time.Millisecond).WriteTable)
-	for _, expected := range []string{"at peer 99 (<script>): due at 0.0 s, deadline 30.0 s, delivered at 30.5 s", "FAILED: 2 missed", "15.25 / 30.20 / 30.50"} {
+	for _, expected := range []string{"(small, fast_link, 200 B) at peer 99 (<script>, 1000 kbit/s): due at 0.0 s, deadline 30.0 s, 0.5 s late", "FAILED: 2 missed", "15.25 / 30.20 / 30.50"} {
 		if !strings.Contains(table, expected) {
 			t.Errorf("table lacks %q:\n%s", expected, table)
 		}

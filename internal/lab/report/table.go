@@ -54,7 +54,7 @@ func (r *Report) DescribeVerdict() string {
 	for index := range r.Groups {
 		missedCount += r.Groups[index].Missed
 	}
-	return fmt.Sprintf("%s: %d missed, %v", verdict, missedCount, r.Violations)
+	return fmt.Sprintf("%s: %d missed%s, %v", verdict, missedCount, r.describeMissCounts(), r.Violations)
 }
 
 func (r *Report) buildTables() []table {
@@ -89,24 +89,8 @@ func (r *Report) buildTables() []table {
 
 // ListFailures describes the first violations and the worst missed pairs.
 func (r *Report) ListFailures() []string {
-	var lines []string
-	for index := range r.Groups {
-		for _, pair := range r.Groups[index].WorstPairs {
-			if !pair.IsMissed || len(lines) == maxListedMissCount {
-				continue
-			}
-			outcome := "not delivered"
-			if pair.IsDelivered {
-				outcome = fmt.Sprintf("delivered at %.1f s", pair.DueSeconds+pair.LatencyMilliseconds/1000)
-			}
-			if pair.IsLoggedInTime {
-				outcome += ", although it was in the log in time"
-			}
-			lines = append(lines, fmt.Sprintf("missed: order %d (%s, %d B) at peer %d (%s): due at %.1f s, deadline %.1f s, %s",
-				pair.OrderIndex, pair.Class, pair.PayloadSize, pair.PeerIndex, r.Groups[index].Name, pair.DueSeconds, pair.DeadlineSeconds, outcome))
-		}
-	}
-	return slices.Concat(r.ViolationExamples, lines)
+	misses := r.listMisses()
+	return slices.Concat(r.ViolationExamples, misses[:min(len(misses), maxListedMissCount)])
 }
 
 // listRemarks describes the failures, the effects of rotations, the audit of relayed data and the runner's warnings.

@@ -183,6 +183,17 @@ func (p *Plan) GetLink(peerIndex int, at time.Duration) *Link {
 	return &p.GetGroup(peerIndex).Link
 }
 
+// FindMinDownKbit returns the least real downlink rate of a peer in a period.
+func (p *Plan) FindMinDownKbit(peerIndex int, period Interval) float64 {
+	kbit := p.GetLink(peerIndex, period.Start).DownKbit
+	for _, change := range p.Peers[peerIndex].LinkChanges {
+		if period.Start < change.At && change.At < period.End {
+			kbit = min(kbit, change.Link.DownKbit)
+		}
+	}
+	return kbit
+}
+
 // GetPeerRange returns the half-open range of the indexes of a group's peers.
 func (p *Plan) GetPeerRange(groupIndex int) (first, end int) {
 	return p.groupOffsets[groupIndex], p.groupOffsets[groupIndex+1]

@@ -1,0 +1,28 @@
+package faults
+
+import (
+	"errors"
+	"regexp"
+	"strings"
+	"testing"
+
+	"marrowbasin.example/quorumcast/internal/lab/report"
+)
+
+func TestSummaryTotalsEachKindAndNamesItsLatestMiss(t *testing.T) {
+	var summary Summary
+	summary.AddResult(Result{Seed: 9})
+	for seed, lateness := range []float64{1, 7, 3} {
+		example := report.Miss{Pair: report.Pair{PeerIndex: 10 + seed, OrderIndex: 20 + seed}, LatenessSeconds: lateness}
+		summary.AddResult(Result{
+			Seed: int64(seed), Failure: errors.New("missed"), MissedCount: 2,
+			Misses: map[string]report.Misses{"large": {Count: 2, Examples: []report.Miss{example}}},
+		})
+	}
+	var output strings.Builder
+	err := summary.WriteMissTable(&output)
+	expected := regexp.MustCompile(`\nsmall +0 +0 +-\nlarge +6 +3 +seed 1, peer 11, order 21: 7.0 s late\n`)
+	if err != nil || !expected.MatchString(output.String()) || summary.SeedCount != 4 || summary.FailureCount != 3 {
+		t.Errorf("%d of %d seeds failed, error %v, table:\n%s\nexpected 3 of 4 and %v", summary.FailureCount, summary.SeedCount, err, &output, expected)
+	}
+}

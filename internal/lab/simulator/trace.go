@@ -73,21 +73,47 @@ func (t messageTracer) describeLink(l *link.Link) string {
 	return t.node.simulation.describePeer(peerIndex)
 }
 
-// findOrderIndex returns the index in the plan of the order that a message of package transfer concerns, or -1.
-func (t messageTracer) findOrderIndex(kind wire.Kind, body []byte) int {
-	workload := t.node.simulation.workload
-	prefix := wire.NewReader(body).Uint64()
-	if kind == transfer.KindRequest {
-		if request, _ := transfer.DecodeRequest(body); len(request.Items) > 0 {
-			prefix = request.Items[0].Prefix
-		}
-	}
-	for index := len(workload.Orders) - 1; index >= 0 && kind.Protocol() == wire.KindTransfer; index-- {
-		if order := workload.Orders[index].Verified; order != nil && order.ID().Prefix() == prefix {
+// findOrderIndex returns the index in the plan of the order with the given ID prefix, or -1.
+func (t messageTracer) findOrderIndex(prefix uint64) int {
+	orders := t.node.simulation.workload.Orders
+	for index := len(orders) - 1; index >= 0; index-- {
+		if order := orders[index].Verified; order != nil && order.ID().Prefix() == prefix {
 			return index
 		}
 	}
 	return -1
+}
+
+// describeContent returns log attributes for the fields of a message of package transfer.
+func (t messageTracer) describeContent(kind wire.Kind, body []byte) []any {
+	switch kind {
+	case transfer.KindSubscription:
+		subscription, _ := transfer.DecodeSubscription(body)
+		return []any{"copies", subscription.CopyCount}
+	case transfer.KindOffer:
+		offer, _ := transfer.DecodeOffer(body)
+		return []any{"order", t.findOrderIndex(offer.Prefix), "age", offer.Age}
+	case transfer.KindEnvelope:
+		part, _ := transfer.DecodeEnvelopePart(body)
+		return []any{"order", t.findOrderIndex(part.Prefix), "tag", part.Tag, "part", part.Index, "last_part", part.LastIndex}
+	case transfer.KindPiece:
+		piece, _ := transfer.DecodePiece(body)
+		return []any{"order", t.findOrderIndex(piece.Prefix), "tag", piece.Tag, "shard", piece.Index}
+	case transfer.KindRequest:
+		request, _ := transfer.DecodeRequest(body)
+		attributes := []any{"tag", request.FirstTag}
+		for _, item := range request.Items {
+			attributes = append(attributes, "order", t.findOrderIndex(item.Prefix), "pieces", item.Count)
+		}
+		return attributes
+	default:
+		return nil
+	}
+}
+
+func (t messageTracer) logMessage(event, direction string, l *link.Link, kind wire.Kind, body []byte) {
+	attributes := []any{direction, t.describeLink(l), "kind", fmt.Sprintf("%#x", uint8(kind)), "size", len(body)}
+	t.node.logger.Debug(event, append(attributes, t.describeContent(kind, body)...)...)
 }
 
 func (t messageTracer) HandleLinkUp(_ time.Duration, l *link.Link) {
@@ -103,14 +129,12 @@ func (t messageTracer) FilterIncoming(_ time.Duration, l *link.Link, kind wire.K
 		senderIndex, _ := s.workload.FindPeer(l.Certificate().Serial)
 		s.options.OnMessage(t.node.now, senderIndex, kind, body)
 	}
-	t.node.logger.Debug("message received", "from", t.describeLink(l), "kind", fmt.Sprintf("%#x", uint8(kind)), "size", len(body),
-		"order", t.findOrderIndex(kind, body))
+	t.logMessage("message received", "from", l, kind, body)
 	return true
 }
 
 func (t messageTracer) FilterOutgoing(_ time.Duration, l *link.Link, message *link.Message) bool {
-	t.node.logger.Debug("message queued", "to", t.describeLink(l), "kind", fmt.Sprintf("%#x", uint8(message.Kind)), "size", len(message.Body)+len(message.Tail),
-		"order", t.findOrderIndex(message.Kind, message.Body))
+	t.logMessage("message queued", "to", l, message.Kind, slices.Concat(message.Body, message.Tail))
 	return true
 }
 

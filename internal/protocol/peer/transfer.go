@@ -38,6 +38,7 @@ func (p *Peer) isConfiguredContact(l *link.Link) bool {
 }
 
 func (p *Peer) handleSuperseded(now time.Duration, l *link.Link, kind wire.Kind, body []byte, successors []uint64) time.Duration {
+	p.config.Logger.Debug("message awaits a successor", "device", l.Certificate().Name, "size", len(body))
 	p.transfer.HandleDeferred(now, l, kind, body, successors)
 	return 4 * p.transfer.GetAttemptTime()
 }

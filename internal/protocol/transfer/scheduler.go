@@ -1,7 +1,6 @@
 package transfer
 
 import (
-	"math"
 	"slices"
 	"sort"
 	"time"
@@ -42,22 +41,6 @@ const (
 	minMissTarget = 0.003
 	// minStandingTime without an idle moment shows a standing queue on the downlink.
 	minStandingTime = 2 * time.Second
-
-	// bodySpreadTime after its publication, most relays have a body.
-	bodySpreadTime = 2 * time.Second
-	// cutThroughYield is the share of the pieces that a source which is still receiving delivers within a timeout.
-	cutThroughYield = 0.7
-	// maxLivePieceCount limits one request for a live body, so that several sources share it.
-	maxLivePieceCount = 10
-	// spareMarginDivisor limits the margin for failed sources to that fraction of an attempt, or minSpareMargin.
-	spareMarginDivisor = 8
-	minSpareMargin     = 175 * time.Millisecond
-	// A source that is still receiving counts as partialCostFactor times slower.
-	partialCostFactor = 4
-	// A relay asks such sources for cutThroughFactor times what it lacks, because each has only some of the shards.
-	cutThroughFactor = 3
-	// cutThroughChoice indexes are named for each piece, because a relay receives only a quarter of all shards.
-	cutThroughChoice = 3
 )
 
 // pass is one run of the scheduler over one queue.
@@ -103,24 +86,6 @@ func (t *Transfer) schedule(now time.Duration) {
 		p.wakeForCredit(target / 2)
 	}
 	t.sendRequests(now)
-}
-
-// hasCredit reports whether both the rate and the amount of the open requests allow one more.
-func (p *pass) hasCredit() bool {
-	if p.isUrgent && p.window.awaitedBytes == 0 {
-		return true
-	}
-	if p.window.uplink.getDebt(p.now) > p.GetTimeout()+p.queueLimit {
-		return false
-	}
-	byteLimit := p.getAccess().Downlink.ComputeBytesIn(2*p.ranking.roundTrip + p.queueLimit)
-	return p.window.queue.getDebt(p.now) < p.queueLimit && p.window.awaitedBytes < byteLimit
-}
-
-// wakeForCredit sets the timer for when the modeled queue has fallen to queueTime. A settled request wakes
-// the scheduler too.
-func (p *pass) wakeForCredit(queueTime time.Duration) {
-	p.wakeAt(max(p.window.queue.spentUntil-queueTime, p.now+p.getQueueTarget()/8))
 }
 
 // outcome is the result of scheduling one item.
@@ -305,154 +270,4 @@ func (p *pass) addHeaderRequest(it *item) bool {
 // an overloaded downlink, which more requests would make worse.
 func (p *pass) estimateYield(c choice) float64 {
 	return p.ranking.deliveryRate * min(c.probability/min(max(p.ranking.bestScore, minScore), initialScore), 1)
-}
-
-// demand describes the open requests for a body.
-type demand struct {
-	// expectedCount is the number of pieces that are expected to arrive in time.
-	expectedCount float64
-	// cutThroughCount is the number of pieces that are asked of sources which are still receiving.
-	cutThroughCount int
-}
-
-// countDistantPieces returns the number of overdue pieces that are still expected from the distant source n.
-func (it *item) countDistantPieces(n *neighbor) (count int) {
-	for _, r := range it.requests {
-		if r.source == n && r.isOverdue && r.isDistant && !r.isCutThrough {
-			count += r.getOpenCount()
-		}
-	}
-	return count
-}
-
-func (it *item) isRequestedFrom(n *neighbor) bool {
-	return slices.ContainsFunc(it.requests, func(r *request) bool { return r.source == n })
-}
-
-func (it *item) computeDemand() (d demand) {
-	for _, r := range it.requests {
-		if !r.isOverdue {
-			d.expectedCount += r.probability * float64(r.getOpenCount())
-		}
-		if r.isCutThrough {
-			d.cutThroughCount += r.getOpenCount()
-		}
-	}
-	return d
-}
-
-// requestBody makes sure that the pieces which are expected complete the body of it. All bodies of the present
-// backlog are due at its end, so a margin for one of them would only delay the others.
-func (p *pass) requestBody(it *item) outcome {
-	if it.body == nil {
-		if result := p.startBody(it); it.body == nil {
-			return result
-		}
-	}
-	if it.deadline != 0 && p.hedgeBody(it) == outcomeBlocked {
-		return outcomeBlocked
-	}
-	return p.requestPieces(it, 0)
-}
-
-// hedgeBody requests further pieces until the body of it is as likely to complete as its deadline requires.
-func (p *pass) hedgeBody(it *item) outcome {
-	if it.body == nil || it.getAge(p.now) >= MaxAge && p.now > p.getBodyDeadline(it) {
-		return outcomeCovered
-	}
-	return p.requestPieces(it, p.computeMargin(it))
-}
-
-// requestPieces keeps margin more pieces expected than the body of it lacks.
-func (p *pass) requestPieces(it *item, margin float64) outcome {
-	if p.now < it.readyAt {
-		p.wakeAt(it.readyAt)
-		return outcomeCovered
-	}
-	missingCount := float64(it.body.getMissingCount())
-	if it.isLive && it.computeDemand().expectedCount >= missingCount+2*margin/3-0.5 {
-		return outcomeCovered
-	}
-	for p.hasCredit() {
-		d := it.computeDemand()
-		neededCount := missingCount + margin - 0.5 - d.expectedCount
-		if !it.isLive { // Catch-up asks for each data shard once, which spares both ends the coding.
-			neededCount = float64(it.countUnrequested())
-		}
-		if neededCount <= 0 {
-			break
-		}
-		if !p.addPieceRequest(it, neededCount, d) {
-			return outcomeBlocked
-		}
-	}
-	return outcomeCovered
-}
-
-// computeMargin returns the number of pieces to expect beyond those that the live body of it lacks.
-func (p *pass) computeMargin(it *item) float64 {
-	missingCount := it.body.getMissingCount()
-	copyTime := p.getAccess().Downlink.ComputeTransmitTime(it.body.shardLength)
-	timeLeft := p.getBodyDeadline(it) - p.now - time.Duration(missingCount)*copyTime
-	target := max(link.ComputeMissTarget(copyTime, p.GetAttemptTime(), timeLeft), minMissTarget)
-	deviation := math.Sqrt((float64(missingCount) + 2) * (1 - p.ranking.deliveryRate))
-	margin := max(math.Sqrt2*math.Erfcinv(2*target), 0) * deviation
-	if p.getAccess().IsMetered {
-		return margin
-	}
-	// Busy sources fail whole requests, which further pieces cover if they take little time.
-	return margin + min(3*margin, max(p.GetAttemptTime()/spareMarginDivisor, minSpareMargin).Seconds()/copyTime.Seconds())
-}
-
-func (p *pass) addPieceRequest(it *item, neededCount float64, d demand) bool {
-	body, isRelay := it.body, p.forwardsBodies()
-	cutThroughRoom := cutThroughFactor*body.getMissingCount() + 1 - d.cutThroughCount
-	c := p.selectSource(p.now, it, p.buildBodySelection(it, cutThroughRoom > 0))
-	n := c.neighbor
-	if n == nil || c.probability < minHedgeProbability && d.expectedCount > 0.5 {
-		return false
-	}
-	neededCount -= float64(it.countDistantPieces(n)) * p.ranking.deliveryRate
-	if neededCount < 1 && it.countDistantPieces(n) > 0 {
-		return false
-	}
-	r := &request{item: it, source: n, isCutThrough: c.isPartial, probability: p.estimateYield(c)}
-	r.form = p.selectRequestForm(p.now, it, n)
-	if !c.isPartial && it.isRequestedFrom(n) { // Whether the source answers at all has been counted.
-		r.probability = p.ranking.deliveryRate
-	}
-	if c.isPartial && isRelay {
-		r.probability *= cutThroughYield
-	}
-	r.packetSize = n.link.ComputeWireSize(dataHeaderSize + computePieceLength(it.order.Header().Body, r.form))
-	creditBytes := p.getCreditRate().ComputeBytesIn(p.queueLimit - p.window.queue.getDebt(p.now))
-	r.count = min(int(math.Ceil(neededCount/p.ranking.deliveryRate)), math.MaxUint8,
-		divideRoundingUp(p.computeRoom(p.now, n), r.packetSize), 1+creditBytes/r.getPacketCredit())
-	if it.isLive {
-		r.count = min(r.count, maxLivePieceCount)
-	} else {
-		r.count = min(r.count, int(neededCount))
-	}
-	if p.isOnProbation(p.now, it, n) {
-		r.count = min(r.count, 1)
-	}
-	indexCount := r.count
-	if c.isPartial && isRelay {
-		r.count = min(r.count, cutThroughRoom, divideRoundingUp(body.getMissingCount(), cutThroughFactor))
-	}
-	if c.isPartial && body.form != FormCompactShards {
-		indexCount = cutThroughChoice * r.count
-	}
-	r.indexes, indexCount = it.selectIndexes(n, indexCount)
-	r.count = min(r.count, indexCount)
-	if it.isLive {
-		body.demoteIndexes(&r.indexes)
-	}
-	p.addRequest(p.now, r)
-	return true
-}
-
-// buildBodySelection presumes that neighbors hold a body once it has had time to spread, or has failed to come.
-func (p *pass) buildBodySelection(it *item, mayUsePartial bool) selection {
-	return selection{mayPresume: it.failureCount > 0 || it.getAge(p.now) > bodySpreadTime, mayUsePartial: mayUsePartial}
 }

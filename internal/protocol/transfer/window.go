@@ -96,3 +96,21 @@ func (t *Transfer) takeCredit(now time.Duration, byteCount int) {
 func (t *Transfer) chargeUplink(now time.Duration, byteCount int) {
 	t.window.uplink.charge(now, (t.getAccess().Uplink * requestUplinkShare).ComputeTransmitTime(byteCount))
 }
+
+// hasCredit reports whether both the rate and the amount of the open requests allow one more.
+func (p *pass) hasCredit() bool {
+	if p.isUrgent && p.window.awaitedBytes == 0 {
+		return true
+	}
+	if p.window.uplink.getDebt(p.now) > p.GetTimeout()+p.queueLimit {
+		return false
+	}
+	byteLimit := p.getAccess().Downlink.ComputeBytesIn(2*p.ranking.roundTrip + p.queueLimit)
+	return p.window.queue.getDebt(p.now) < p.queueLimit && p.window.awaitedBytes < byteLimit
+}
+
+// wakeForCredit sets the timer for when the modeled queue has fallen to queueTime. A settled request wakes
+// the scheduler too.
+func (p *pass) wakeForCredit(queueTime time.Duration) {
+	p.wakeAt(max(p.window.queue.spentUntil-queueTime, p.now+p.getQueueTarget()/8))
+}

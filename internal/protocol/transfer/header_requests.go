@@ -1,0 +1,109 @@
+package transfer
+
+import (
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+)
+
+const (
+	// headerDeadline is the age by which a live envelope should have arrived. It leaves room for a short body.
+	headerDeadline = 16 * time.Second
+	// A source that answers less often than minHedgeProbability is asked only while no better one is awaited.
+	minHedgeProbability = 0.05
+	// speculationDivisor limits the requests for orders that only one doubtful neighbor claims to 1% of the uplink.
+	speculationDivisor = 100
+)
+
+// computeMissRate returns the probability that no request for the envelope is answered in time.
+func (it *item) computeMissRate() float64 {
+	missRate := 1.0
+	for _, r := range it.requests {
+		if !r.isOverdue {
+			missRate *= 1 - r.probability
+		}
+	}
+	return missRate
+}
+
+// requestPlausibleHeader leaves what is probably invented to a later pass.
+func (p *pass) requestPlausibleHeader(it *item) outcome {
+	if it.isSuspect(p.now) {
+		return outcomeCovered
+	}
+	return p.requestHeader(it)
+}
+
+// requestHeader makes sure that one source is being asked for the envelope of it.
+func (p *pass) requestHeader(it *item) outcome {
+	if readyAt := p.computeReadyAt(it); p.now < readyAt {
+		p.wakeAt(readyAt)
+		return outcomeCovered
+	}
+	if it.computeMissRate() < 1 || p.addHeaderRequest(it) {
+		return outcomeCovered
+	}
+	return outcomeBlocked
+}
+
+// computeReadyAt prolongs the wait for the push of it while other pushes follow each other, since it may be next.
+func (t *Transfer) computeReadyAt(it *item) time.Duration {
+	nextPushAt := t.window.pushedAt + t.getAccess().Downlink.ComputeTransmitTime(typicalEnvelopeSize*3/2)
+	if nextPushAt <= it.readyAt {
+		return it.readyAt
+	}
+	return min(nextPushAt, it.readyAt+t.GetAttemptTime())
+}
+
+// hedgeHeader asks further sources until the envelope of it is as likely to arrive as its deadline requires.
+func (p *pass) hedgeHeader(it *item) outcome {
+	if it.computeMissRate() == 1 || it.isSuspect(p.now) || !p.isCredible(p.now, it) {
+		return outcomeCovered
+	}
+	copyTime := p.getAccess().Downlink.ComputeTransmitTime(it.estimateEnvelopeSize())
+	target := link.ComputeMissTarget(copyTime, p.GetAttemptTime(), it.publishedAt+headerDeadline-p.now)
+	for it.computeMissRate() > max(target, minMissTarget) && p.hasCredit() {
+		if !p.addHeaderRequest(it) {
+			it.repeatRequests(p.now)
+			break
+		}
+	}
+	return outcomeCovered
+}
+
+// repeatRequests makes the requests of this pass ask for two copies.
+func (it *item) repeatRequests(now time.Duration) {
+	for _, r := range it.requests {
+		r.isRepeated = r.isRepeated || r.sentAt == now
+	}
+}
+
+// GetAttemptTime returns the time from a request until it can be repeated.
+func (t *Transfer) GetAttemptTime() time.Duration { return t.GetTimeout() + t.getQueueTarget() }
+
+func (p *pass) addHeaderRequest(it *item) bool {
+	isCredible := p.isCredible(p.now, it)
+	// A neighbor that claims an order answers for that first, so that an invented order lowers its score.
+	isClaimTested := it.failureCount+len(it.requests) > 0 || slices.ContainsFunc(it.holders, func(h holder) bool {
+		return h.claim == claimListing && h.neighbor.provenCount > 0
+	})
+	isUnlikely := it.creator != nil && len(it.creator.queuedOffers) > 0 || it.failureCount >= maxHeaderFailures
+	mayPresume := isCredible && isClaimTested && (!isUnlikely || it.isLive && it.countClaims() > 1)
+	c := p.selectSource(p.now, it, selection{mayPresume: mayPresume, mayUsePartial: true, isSpeculative: !isCredible})
+	n := c.neighbor
+	if n == nil || c.probability < minHedgeProbability && it.computeMissRate() < 1-p.ranking.deliveryRate/2 {
+		return false
+	}
+	if !isCredible {
+		cost := p.getAccess().Uplink.ComputeTransmitTime(n.link.ComputeWireSize(requestHeaderSize + prefixSize))
+		n.speculation.charge(p.now, speculationDivisor*cost)
+	}
+	r := &request{item: it, source: n, form: FormEnvelopeParts, count: 1, packetSize: it.estimateEnvelopeSize()}
+	r.probability = p.estimateYield(c)
+	if it.isDisputed {
+		r.form = FormWholeEnvelope
+	}
+	p.addRequest(p.now, r)
+	return true
+}

@@ -55,3 +55,21 @@ expected to be the worst, since honest peers pass it on, and was not. A hidden r
 
 With liars as most hubs of 170 peers, the slowest small order on LTE-M took 6.4 and 3.0 s with prompt checkpoints, 11.0 and 8.0 s with each
 as late as is accepted (kept), and 9.4 and 8.8 s with overdue ones. One lying witness among four made it 15.6 and 14.0 s, with one missed body.
+
+## Modes that had been lost
+
+The port had dropped two modes of 1d30abd: a staller that serves slow victims serially, and a forger's unsolicited pieces.
+Missed deadlines on seeds 1 to 6, on the defenses of 4841834, with every hostile group of the reduced `insiders` in one behavior:
+
+| Behavior | Mode | Missed |
+|---|---|---|
+| `stall` | just before each timeout | 57, 30, 26, 8, 11, 8 |
+| | serial, with drops | 18, 2, 9, 7, 0, 0 |
+| | half of the attackers in each mode | 37, 9, 14, 3, 3, 2 |
+| `forge` | false requested pieces | 13, 26, 38, 26, 21, 36 |
+| | plus unsolicited pieces of an order in flight, as at 1d30abd | 30, 28, 34, 26, 15, 28 |
+| | plus unsolicited pieces to leaves, up to the cap | 31, 27, 35, 26, 17, 30 |
+| | true pieces while a leaf asks for proofs | 31, 33, 33, 16, 15, 27 |
+
+The forger's modes do not differ beyond the spread, and the serial staller is the milder one today. A new defense can reverse that,
+so all are kept. A mix of attackers would give each victim the mildest one, so the modes are divided among the victims instead.

@@ -133,6 +133,12 @@ func (a *attacker) HandleTimer(now time.Duration) {
 
 func (a *attacker) NextDeadline() time.Duration { return min(a.stepAt, a.dialer.dialAt) }
 
+// selectMode returns which of modeCount exclusive modes of a behavior a victim gets. All attackers agree on it,
+// so that each mode has its full effect.
+func (a *attacker) selectMode(state *linkState, modeCount uint64) uint64 {
+	return (uint64(state.victimIndex) + uint64(a.plan.Scenario.Seed)) % modeCount
+}
+
 // sendMessage sends a message that bypasses behavior.filterOutgoing.
 func (a *attacker) sendMessage(l *link.Link, message link.Message) {
 	a.isSending = true

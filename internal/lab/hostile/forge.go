@@ -1,6 +1,7 @@
 package hostile
 
 import (
+	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/lab/workload"
@@ -15,6 +16,14 @@ const (
 	minForgeInterval = 10 * time.Millisecond
 	// inFlightTime is the age up to which a victim probably lacks a published order.
 	inFlightTime = 2 * time.Second
+)
+
+// The ways in which a leaf gets false pieces.
+const (
+	leafModeUnsolicited = iota // the requested ones, and others up to the traffic cap
+	leafModeTrueProofs         // only those that it requests without proofs
+	leafModeRequested          // all that it requests
+	leafModeCount
 )
 
 // forgeDialing has one link to keep and one to be banned on.
@@ -48,7 +57,7 @@ func (p *forgeryPacer) selectModel(now time.Duration, v *fleetView) *record.Veri
 }
 
 // forge attacks in three ways at once. On one link it sends only forgeries that prove nothing, so its rate is
-// sustained. With a leaf that has chosen it as a neighbor, it saves its ban for a piece without a proof. On all other
+// sustained. With a leaf that has chosen it as a neighbor, it saves its ban for a false piece. On all other
 // links it sends provable forgeries, is banned and dials the next victim, which costs the victims a handshake and
 // signature checks each time.
 type forge struct {
@@ -56,6 +65,9 @@ type forge struct {
 	pacer        forgeryPacer
 	kept         *linkState
 	publications publicationCursor
+	// largeOrder is the newest public order that has pieces. It was published at largeOrderAt.
+	largeOrder   *record.VerifiedOrder
+	largeOrderAt time.Duration
 }
 
 func newForge(a *attacker) *forge {
@@ -75,14 +87,23 @@ func isChosenByLeaf(l *link.Link) bool { return !l.IsInitiator() && !l.GetRemote
 // filterOutgoing corrupts the pieces that a victim requests. It spares the kept link, unless a leaf has chosen it:
 // a piece without a proof spoils the whole body.
 func (f *forge) filterOutgoing(_ time.Duration, l *link.Link, message *link.Message) bool {
-	if state := f.links.Get(l); message.Kind == transfer.KindPiece && state != nil && state.isTarget && (state != f.kept || isChosenByLeaf(l)) {
+	state := f.links.Get(l)
+	switch {
+	case message.Kind != transfer.KindPiece || state == nil || !state.isTarget:
+	case isChosenByLeaf(l) && f.selectMode(state, leafModeCount) == leafModeTrueProofs && f.hasProof(message):
+	case isChosenByLeaf(l) || state != f.kept:
 		message.Tail = make([]byte, len(message.Tail))
 	}
 	return true
 }
 
 func (f *forge) runStep(now time.Duration) time.Duration {
-	nextAt := f.publications.visitNewOrders(now, f.fleetView, func(order *workload.Order) { f.sendTamperedParts(now, order) })
+	nextAt := f.publications.visitNewOrders(now, f.fleetView, func(order *workload.Order) {
+		f.sendTamperedParts(now, order)
+		if order.Verified.Header().Body != nil {
+			f.largeOrder, f.largeOrderAt = order.Verified, now
+		}
+	})
 	// Links that end in a ban go first, with one forgery each. The kept link takes the rest of the rate.
 	for _, state := range f.links.All() {
 		if state.isTarget && state != f.kept && f.pacer.budget.Available(now) >= 1 && f.sendForgery(now, state) {
@@ -111,6 +132,9 @@ func (f *forge) sendForgery(now time.Duration, state *linkState) bool {
 	if f.kept == nil || !f.kept.link.IsOpen() {
 		f.kept = state
 	}
+	if f.largeOrder != nil && f.choosePiece(now, state) {
+		return f.sendUnrequested(now, state, f.buildForgedPiece(f.largeOrder, state.link))
+	}
 	if state != f.kept && isChosenByLeaf(state.link) {
 		return false
 	}
@@ -129,4 +153,38 @@ func (f *forge) sendForgery(now time.Duration, state *linkState) bool {
 		push = f.buildPush(ForgeEnvelope(ForgeryInvented, model, f.random))
 	}
 	return f.sendUnrequested(now, state, push)
+}
+
+// choosePiece decides whether the next forgery on a link is an unsolicited piece instead of an envelope.
+func (f *forge) choosePiece(now time.Duration, state *linkState) bool {
+	if isChosenByLeaf(state.link) {
+		return f.selectMode(state, leafModeCount) == leafModeUnsolicited
+	}
+	return state != f.kept && now < f.largeOrderAt+inFlightTime && f.random.IntN(2) == 0
+}
+
+// hasProof reports whether the core's piece in message can be checked alone.
+func (f *forge) hasProof(message *link.Message) bool {
+	for _, order := range slices.Backward(f.workload.Orders) {
+		if order.Verified != nil && order.ID.Prefix() == message.Key {
+			body := order.Verified.Header().Body
+			return len(message.Tail) == body.ShardLength()+body.ProofLength()
+		}
+	}
+	return false
+}
+
+// buildForgedPiece returns a piece of zeros for a random shard of order, in the largest form that fits a packet of l.
+func (f *forge) buildForgedPiece(order *record.VerifiedOrder, l *link.Link) link.Message {
+	body := order.Header().Body
+	piece := transfer.Piece{Prefix: order.ID().Prefix(), Index: f.random.IntN(body.ShardCount())}
+	message := piece.BuildMessage()
+	for _, length := range []int{body.ShardLength() + body.ProofLength(), body.ShardLength()} {
+		if len(message.Body)+length <= l.MaxUnfragmentedSize() {
+			message.Tail = make([]byte, length)
+			return message
+		}
+	}
+	message.Tail = transfer.SplitEnvelope(make([]byte, body.Size))[0] // Parts and compact shards have the same length.
+	return message
 }

@@ -221,3 +221,32 @@ func TestStallServesASlowVictimLateButCompletely(t *testing.T) {
 		t.Errorf("latencies sum to %v through stalling peers, expected at least 1.5 times the %v through honest ones", stalled, honest)
 	}
 }
+
+func TestStallServesSomeSlowVictimsOneMessageAtATime(t *testing.T) {
+	t.Parallel()
+	s := newBridgedScenario(scenario.BehaviorStall)
+	s.Seed, s.Groups[hostileGroup].Count, s.Groups[victimGroup].Link = 1, 1, scenario.NewLink(80, 80, 50)
+	s.Events[0].Stream, s.Loss, s.DurationSeconds = scenario.NewStream(1, 16384), scenario.NewLoss(0), 120
+	pieces := captureMessages(t, s).messages[transfer.KindPiece]
+	if len(pieces) < 2 {
+		t.Fatalf("%d pieces arrived, expected at least 2", len(pieces))
+	}
+	for index, piece := range pieces[1:] {
+		if interval := piece.at - pieces[index].at; interval < time.Second {
+			t.Errorf("piece %d arrived %v after the previous one, expected at least 1s", index+1, interval)
+		}
+	}
+}
+
+func TestForgeSendsUnsolicitedPieces(t *testing.T) {
+	t.Parallel()
+	for _, isLeaf := range []bool{false, true} {
+		s := newBridgedScenario(scenario.BehaviorForge)
+		s.Seed, s.Groups[victimGroup].Metered = 1, isLeaf
+		c := captureMessages(t, s)
+		c.requireMessage(t, "an unsolicited piece of a real order", transfer.KindPiece, func(m receivedMessage) bool {
+			piece, _ := transfer.DecodePiece(m.body)
+			return piece.Tag == 0 && c.isRealOrder(piece.Prefix)
+		})
+	}
+}

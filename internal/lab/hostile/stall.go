@@ -18,11 +18,13 @@ const (
 	maxWithheldCount = 16
 	// A response that waits for lifetimePercent of the lifetime of its request still counts as in time.
 	lifetimePercent = 80
+	// One victim in serialVictimInterval gets everything one message at a time.
+	serialVictimInterval = 3
 )
 
 // stall announces each order to all honest neighbors at the moment of its publication, before any honest peer can.
-// It answers a slow victim, and any catch-up, just before each timeout, which keeps its rank and lengthens the timeouts.
-// A fast victim could afford that for live orders, so it gets those one message at a time.
+// It serves in two modes. A slow victim, and any catch-up, gets each response just before its timeout, which keeps the
+// attacker's rank and lengthens the timeouts. Live orders on fast links go one message at a time, and the excess is dropped.
 type stall struct {
 	*attacker
 	publications publicationCursor
@@ -40,7 +42,8 @@ func (s *stall) filterOutgoing(now time.Duration, l *link.Link, message *link.Me
 		return true
 	case !carriesOrderData(message.Kind) && message.Kind != reconcile.KindAnswer:
 		return message.Kind != transfer.KindOffer
-	case message.ExpiresAt != 0 && (l.GetRemoteAccess().IsSlow() || message.Priority == link.PriorityCatchUp):
+	case s.selectMode(state, serialVictimInterval) != 0 && message.ExpiresAt != 0 &&
+		(l.GetRemoteAccess().IsSlow() || message.Priority == link.PriorityCatchUp):
 		s.queue.addMessage(now, (message.ExpiresAt-now)*lifetimePercent/100, s.attacker, l, *message)
 	default:
 		interval := stallBaseDelay + stallTimeoutCount*l.RetransmitTimeout()

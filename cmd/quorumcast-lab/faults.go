@@ -1,10 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"runtime"
 
 	"github.com/spf13/cobra"
@@ -17,6 +19,7 @@ type faultsFlags struct {
 	seed                     int64
 	count, workerCount       int
 	outputPath, shrinkPath   string
+	reportsPath              string
 	hasSlowLinks, isRegional bool
 }
 
@@ -41,6 +44,8 @@ func newFaultsCommand() *cobra.Command {
 	command.Flags().BoolVar(&flags.hasSlowLinks, "slow-links", false, "use schedules of constant faults among 12 fast, 2 NB-IoT and 2 UHF peers")
 	command.Flags().BoolVar(&flags.isRegional, "regional", false, "use quick schedules of 11 to 40 peers, with partitions")
 	command.Flags().StringVar(&flags.shrinkPath, "shrink", "", "reduce the failure of --seed to a small scenario, and write it to `FILE`")
+	command.Flags().StringVar(&flags.reportsPath, "reports", os.DevNull, "append the scenario and report of each seed to `FILE`, as JSON Lines")
+	command.MarkFlagsMutuallyExclusive("shrink", "reports")
 	command.MarkFlagsMutuallyExclusive("regional", "slow-links")
 	command.MarkFlagsMutuallyExclusive("shrink", "count")
 	command.MarkFlagsMutuallyExclusive("shrink", "out")
@@ -67,10 +72,15 @@ func (f *faultsFlags) checkSchedules(command *cobra.Command) error {
 			return fmt.Errorf("write --out: %w", err)
 		}
 	}
+	reports, writeErr := os.OpenFile(f.reportsPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if writeErr != nil {
+		return fmt.Errorf("write --reports: %w", writeErr)
+	}
 	bar := newProgressBar(command.ErrOrStderr())
 	var summary faults.Summary
 	err := family.CheckRange(command.Context(), f.seed, f.count, runtime.GOMAXPROCS(0), func(result faults.Result) {
 		summary.AddResult(result)
+		writeErr = cmp.Or(writeErr, json.NewEncoder(reports).Encode(map[string]any{"scenario": result.Schedule, "report": result.Report}))
 		if result.Failure != nil {
 			bar.clear()
 			fmt.Fprintln(command.OutOrStdout(), result.Failure)
@@ -80,7 +90,7 @@ func (f *faultsFlags) checkSchedules(command *cobra.Command) error {
 		}
 	})
 	bar.clear()
-	if err = errors.Join(err, summary.WriteMissTable(command.OutOrStdout())); err != nil {
+	if err = errors.Join(err, writeErr, reports.Close(), summary.WriteMissTable(command.OutOrStdout())); err != nil {
 		return fmt.Errorf("stopped after %d of %d seeds, of which %d failed, with %d missed deadlines and %v: %w",
 			summary.SeedCount, f.count, summary.FailureCount, summary.MissedCount, summary.Violations, err)
 	}

@@ -38,7 +38,9 @@ var (
 
 // Result is the outcome of one schedule.
 type Result struct {
-	Seed int64
+	Schedule *scenario.Scenario
+	// Report is nil if the run has not finished.
+	Report *report.Report
 	// Failure is nil, or describes the failure and the command that reproduces it.
 	Failure error
 	// Cause is the kind of the failure, such as "missed" or the name of a violation.
@@ -46,8 +48,6 @@ type Result struct {
 	Violations checker.Violations
 	// MissedCount is the number of (order, peer) pairs that missed their deadline.
 	MissedCount int
-	// Misses is report.Report.Misses.
-	Misses map[string]report.Misses
 	// IsSafe means that the run has finished, and has no failure other than missed deadlines.
 	IsSafe bool
 }
@@ -65,9 +65,9 @@ func (f Family) Check(ctx context.Context, seed int64) Result {
 func simulateSchedule(ctx context.Context, schedule *scenario.Scenario, workerCount int) Result {
 	report, err := simulator.Run(ctx, schedule, simulator.Options{WorkerCount: workerCount})
 	if err != nil {
-		return Result{Seed: schedule.Seed, Failure: err, Cause: "error"}
+		return Result{Schedule: schedule, Failure: err, Cause: "error"}
 	}
-	result := Result{Seed: schedule.Seed, IsSafe: report.Violations == checker.Violations{}, Violations: report.Violations, Misses: report.Misses}
+	result := Result{Schedule: schedule, Report: report, IsSafe: report.Violations == checker.Violations{}, Violations: report.Violations}
 	if failures := report.ListFailures(); !report.Passed {
 		result.Cause = cmp.Or(report.Violations.GetFirstName(), "missed")
 		result.Failure = fmt.Errorf("%s\n  %s", report.DescribeVerdict(), strings.Join(failures[:min(len(failures), maxListedFailureCount)], "\n  "))

@@ -30,14 +30,17 @@ func (s *Summary) AddResult(result Result) {
 	if result.Failure != nil {
 		s.FailureCount++
 	}
+	if result.Report == nil {
+		return
+	}
 	for kind := range checker.MissKindCount {
-		misses, total := result.Misses[kind.String()], &s.kinds[kind]
+		misses, total := result.Report.Misses[kind.String()], &s.kinds[kind]
 		if misses.Count == 0 {
 			continue
 		}
 		excess := misses.Examples[0].LatenessSeconds - total.latest.LatenessSeconds
-		if total.seedCount == 0 || excess > 0 || excess == 0 && result.Seed < total.latestSeed {
-			total.latest, total.latestSeed = misses.Examples[0], result.Seed
+		if total.seedCount == 0 || excess > 0 || excess == 0 && result.Report.Seed < total.latestSeed {
+			total.latest, total.latestSeed = misses.Examples[0], result.Report.Seed
 		}
 		total.missedCount, total.seedCount = total.missedCount+misses.Count, total.seedCount+1
 	}

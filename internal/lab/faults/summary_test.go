@@ -11,12 +11,12 @@ import (
 
 func TestSummaryTotalsEachKindAndNamesItsLatestMiss(t *testing.T) {
 	var summary Summary
-	summary.AddResult(Result{Seed: 9})
+	summary.AddResult(Result{})
 	for seed, lateness := range []float64{1, 7, 3} {
 		example := report.Miss{Pair: report.Pair{PeerIndex: 10 + seed, OrderIndex: 20 + seed}, LatenessSeconds: lateness}
 		summary.AddResult(Result{
-			Seed: int64(seed), Failure: errors.New("missed"), MissedCount: 2,
-			Misses: map[string]report.Misses{"large": {Count: 2, Examples: []report.Miss{example}}},
+			Failure: errors.New("missed"), MissedCount: 2,
+			Report: &report.Report{Seed: int64(seed), Misses: map[string]report.Misses{"large": {Count: 2, Examples: []report.Miss{example}}}},
 		})
 	}
 	var output strings.Builder

@@ -155,12 +155,13 @@ func (h outsiderHost) SendDatagram(to netip.AddrPort, datagram []byte) {
 func (outsiderHost) AuthorizeCertificate(time.Duration, *record.Certificate, bool) error {
 	return errNoCredentials
 }
-func (outsiderHost) BuildHello(byte) []byte                                          { return nil }
-func (outsiderHost) HandleEstablished(time.Duration, *session.Session)               {}
-func (outsiderHost) HandleDialFailed(time.Duration, session.DialRequest, error)      {}
-func (outsiderHost) HandlePlaintext(time.Duration, *session.Session, uint64, []byte) {}
-func (outsiderHost) HandleStale(time.Duration, *session.Session)                     {}
-func (outsiderHost) HandleKeepAlive(time.Duration, *session.Session)                 {}
-func (outsiderHost) HandleSignal(time.Duration, netip.AddrPort, []byte)              {}
+func (outsiderHost) BuildHello(byte) []byte                                             { return nil }
+func (outsiderHost) HandleEstablished(time.Duration, *session.Session)                  {}
+func (outsiderHost) HandleDialFailed(time.Duration, session.DialRequest, error)         {}
+func (outsiderHost) HandlePlaintext(time.Duration, *session.Session, uint64, []byte)    {}
+func (outsiderHost) HandleStale(time.Duration, *session.Session)                        {}
+func (outsiderHost) HandleKeepAlive(time.Duration, *session.Session)                    {}
+func (outsiderHost) HandleCleartext(time.Duration, *session.Session, wire.Kind, []byte) {}
+func (outsiderHost) HandleSignal(time.Duration, netip.AddrPort, []byte)                 {}
 
 func (*outsider) HandleOrderRead(time.Duration, orderset.ReadResult) {}

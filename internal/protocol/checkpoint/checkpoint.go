@@ -194,6 +194,8 @@ func (s *Service) HandleMessage(now time.Duration, l *link.Link, kind wire.Kind,
 	switch kind {
 	case KindRequest:
 		return s.handleRequest(now, l, n, body)
+	case KindRepeat:
+		return s.handleRepeat(now, l, &n.subscriber, body)
 	case KindProof, KindTick:
 		return s.handleRelayed(now, l, n, kind, body)
 	case KindQuery:

@@ -247,6 +247,9 @@ func (s *Service) buildRequest(now time.Duration, l *link.Link) Request {
 }
 
 func (s *Service) sendRequest(now time.Duration, l *link.Link) {
+	if s.requestRepeat(now, l) {
+		return
+	}
 	request := s.buildRequest(now, l)
 	l.Send(link.Message{Kind: KindRequest, Priority: link.PriorityOrder, Body: request.Encode(), Unacknowledged: true, ExpiresAt: now + requestLifetime})
 }

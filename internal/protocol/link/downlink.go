@@ -96,7 +96,7 @@ func (e *Endpoint) IsDownlinkBusy() bool { return e.downlink.busy.Available(e.no
 func (l *Link) ChargeWaste(bodySize int) {
 	e := l.endpoint
 	class := e.access.estimate
-	if !e.isSlow() && !class.IsMetered {
+	if !e.isSlow() && !class.IsMetered || l.liveness.isHandlingCleartext {
 		return
 	}
 	wasteKbit := min(class.Downlink.Kbit()*maxWasteShare, maxWasteKbit)

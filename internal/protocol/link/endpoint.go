@@ -55,6 +55,9 @@ type Config struct {
 	SavedState []byte
 	// SaveState, if not nil, persists the measurements of the access link. It may retain its argument.
 	SaveState func(encoded []byte)
+	// CleartextKinds lists the kinds whose forgery is harmless. An unacknowledged message of such a kind that is alone
+	// in its packet travels without encryption, which saves 21 bytes.
+	CleartextKinds []wire.Kind
 	// FilterOutgoing, if not nil, may change each message or drop it by returning false. Only test drivers set it.
 	FilterOutgoing func(*Link, *Message) bool
 	// BuildWrapper, if not nil, sees each message that has an OrderPrefix. Unless it returns nil, the message is sent

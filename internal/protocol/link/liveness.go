@@ -32,15 +32,17 @@ const (
 type liveness struct {
 	keepAliveAt, probeAt time.Duration
 	seenAt, sentAt       time.Duration
+	usedAt               time.Duration // arrival of the last packet other than a keep-alive
 	lastGap              time.Duration // before the last keep-alive that arrived
 	requestedSilence     time.Duration // see natMeter; 0 if the remote peer is running no test
 	isDormant            bool          // see SetDormant
+	isHandlingCleartext  bool
 	staleCount           uint8
 	address              netip.AddrPort
 }
 
 func (l *Link) startLiveness(now time.Duration) {
-	l.liveness = liveness{keepAliveAt: wire.Never, sentAt: now, address: l.Address()}
+	l.liveness = liveness{keepAliveAt: wire.Never, sentAt: now, usedAt: now, address: l.Address()}
 	l.markSeen(now)
 }
 
@@ -58,7 +60,7 @@ func (l *Link) scheduleKeepAlives(now time.Duration) {
 // that is lost before the NAT. A peer with many links saves that second keep-alive on the idle ones, which fail independently.
 func (l *Link) getKeepAliveInterval(now time.Duration) time.Duration {
 	a := &l.endpoint.access
-	timeout, linkCount, silence := a.nat.timeout, time.Duration(len(l.endpoint.bySerial)), now-l.lastHeardAt
+	timeout, linkCount, silence := a.nat.timeout, time.Duration(len(l.endpoint.bySerial)), now-l.liveness.usedAt
 	switch {
 	case l.liveness.isDormant:
 		return maxKeepAliveInterval
@@ -158,7 +160,7 @@ func (l *Link) markSeen(now time.Duration) {
 // handleRemoteActivity records an authenticated packet.
 func (l *Link) handleRemoteActivity(now time.Duration) {
 	l.markSeen(now)
-	l.liveness.staleCount = 0
+	l.liveness.staleCount, l.liveness.usedAt = 0, now
 	if address := l.Address(); address != l.liveness.address {
 		if address.Addr() != l.liveness.address.Addr() { // a new port is only a new NAT mapping
 			l.path.resetDelays()

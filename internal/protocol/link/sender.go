@@ -184,7 +184,9 @@ func (l *Link) appendAcknowledgementOrTimestamp(now time.Duration, plaintext []b
 }
 
 func (l *Link) sendPlaintext(now time.Duration, plaintext []byte) (packetNumber uint64) {
-	l.liveness.sentAt = now
+	if l.liveness.sentAt = now; l.sendAsCleartext(plaintext) {
+		return 0 // Such a packet is not tracked.
+	}
 	return l.session.Send(now, plaintext)
 }
 

@@ -115,6 +115,7 @@ func New(now time.Duration, config Config) (*Peer, error) {
 		}
 	}
 	linkConfig.SavedState, linkConfig.SaveState = config.State[accessName], func(encoded []byte) { p.saveState(accessName, encoded) }
+	linkConfig.CleartextKinds = checkpoint.CleartextKinds
 	p.endpoint = link.NewEndpoint(linkConfig, (*linkHandler)(p))
 	p.endpoint.SetTime(now)
 

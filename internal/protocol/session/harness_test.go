@@ -13,6 +13,7 @@ import (
 
 	"github.com/flynn/noise"
 
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/internal/testutil/virtualnet"
 	"marrowbasin.example/quorumcast/record"
@@ -159,6 +160,8 @@ func (n *testNode) HandlePlaintext(_ time.Duration, _ *Session, _ uint64, plaint
 func (n *testNode) HandleStale(time.Duration, *Session) { n.staleCount++ }
 
 func (n *testNode) HandleKeepAlive(time.Duration, *Session) { n.keepAliveCount++ }
+
+func (n *testNode) HandleCleartext(time.Duration, *Session, wire.Kind, []byte) {}
 
 func (n *testNode) HandleSignal(_ time.Duration, _ netip.AddrPort, payload []byte) {
 	n.signals = append(n.signals, string(payload))

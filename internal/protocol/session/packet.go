@@ -31,6 +31,9 @@ const (
 	typeChallenge       = 0x18
 	typeChallengeAnswer = 0x1c
 	epochMask           = 0x03
+
+	// From minCleartextType on, the first byte is the kind of an unauthenticated message.
+	minCleartextType = 0x20
 )
 
 const (
@@ -40,6 +43,8 @@ const (
 	MaxHelloSize = 40
 	// MaxSignalSize limits the payload of Table.SendSignal.
 	MaxSignalSize = 384
+	// MaxCleartextSize limits the body of Session.SendCleartext.
+	MaxCleartextSize = 64
 
 	headerSize          = 4 // type and 24-bit session index
 	dataHeaderSize      = headerSize + 2

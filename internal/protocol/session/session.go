@@ -8,6 +8,7 @@ import (
 
 	"github.com/flynn/noise"
 
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -102,8 +103,7 @@ func (s *Session) copyToReboundPort() {
 	}
 }
 
-// noteSourcePort follows a NAT that has given the remote a new port. Proving the port at once would cost an idle
-// link four packets for each expired mapping, so that waits until the remote answers a copy.
+// noteSourcePort follows a NAT that has given the remote a new port, until an authenticated packet moves the session there.
 func (s *Session) noteSourcePort(from netip.AddrPort) {
 	if s.reboundCopyCount = 0; from != s.address && from.Addr() == s.address.Addr() {
 		s.reboundPort, s.reboundCopyCount = from.Port(), maxReboundCopyCount
@@ -114,9 +114,14 @@ func (s *Session) noteSourcePort(from netip.AddrPort) {
 func (s *Session) NextPacketNumber() uint64 { return s.nextPacketNumber }
 
 // SendKeepAlive sends headerSize unauthenticated bytes, which refresh NAT mappings.
-func (s *Session) SendKeepAlive() {
+func (s *Session) SendKeepAlive() { s.sendHint(typeKeepAlive, nil) }
+
+// SendCleartext sends an unauthenticated message. kind must be at least minCleartextType.
+func (s *Session) SendCleartext(kind wire.Kind, body []byte) { s.sendHint(byte(kind), body) }
+
+func (s *Session) sendHint(packetType byte, body []byte) {
 	if s.state == stateEstablished {
-		s.table.sendDatagram(s.address, appendHeader(s.table.buffer[:0], typeKeepAlive, s.index))
+		s.table.sendDatagram(s.address, append(appendHeader(s.table.buffer[:0], packetType, s.index), body...))
 		s.copyToReboundPort()
 	}
 }
@@ -242,7 +247,7 @@ func (t *Table) handleEncrypted(now time.Duration, from netip.AddrPort, datagram
 	}
 }
 
-// followAddress moves the session to from once that address has echoed its cookie. Until then, another host gets
+// followAddress moves the session to from at once if only the port has changed, and otherwise once that address has echoed its cookie. Until then, it gets
 // only challenges, and never more bytes than the session received. The remote's own retransmissions
 // repeat the exchange if a packet is lost, because its acknowledgments still go to the old address.
 func (s *Session) followAddress(now time.Duration, from netip.AddrPort, packetNumber uint64, packetType byte, plaintext []byte) {
@@ -250,7 +255,7 @@ func (s *Session) followAddress(now time.Duration, from netip.AddrPort, packetNu
 	if packetNumber+1 != s.window.next {
 		return // A reordered packet says nothing about the current address.
 	}
-	if from != s.address && packetType == typeChallengeAnswer && t.cookieMAC.verifyCookie(now, from, plaintext) {
+	if from.Addr() == s.address.Addr() || packetType == typeChallengeAnswer && t.cookieMAC.verifyCookie(now, from, plaintext) {
 		s.address = from
 	}
 	s.isMoving = from != s.address

@@ -70,6 +70,8 @@ type Host interface {
 	HandleStale(now time.Duration, session *Session)
 	// HandleKeepAlive reports an unauthenticated keep-alive from the session's address.
 	HandleKeepAlive(now time.Duration, session *Session)
+	// HandleCleartext delivers an unauthenticated message from the session's host.
+	HandleCleartext(now time.Duration, session *Session, kind wire.Kind, body []byte)
 	// HandleSignal delivers a connectionless payload, which only the network MAC authenticates.
 	HandleSignal(now time.Duration, from netip.AddrPort, payload []byte)
 }
@@ -178,7 +180,11 @@ func (t *Table) HandleDatagram(now time.Duration, from netip.AddrPort, datagram 
 	case typeKeepAlive, typeStale:
 		t.handleHint(now, from, datagram)
 	default:
-		t.handleEncrypted(now, from, datagram)
+		if datagram[0] >= minCleartextType {
+			t.handleHint(now, from, datagram)
+		} else {
+			t.handleEncrypted(now, from, datagram)
+		}
 	}
 }
 
@@ -200,18 +206,21 @@ func (t *Table) handleSignal(now time.Duration, from netip.AddrPort, datagram []
 	t.countDrop(now, &t.counters.Invalid)
 }
 
-// handleHint processes a keep-alive or a stale reply. Neither is authenticated, so neither moves or ends a session.
+// handleHint processes a keep-alive, a cleartext message or a stale reply. None is authenticated, so none moves or ends a session.
 func (t *Table) handleHint(now time.Duration, from netip.AddrPort, datagram []byte) {
-	s := t.sessions[readIndex(datagram)]
+	s, packetType, body := t.sessions[readIndex(datagram)], datagram[0], datagram[headerSize:]
 	switch {
-	case len(datagram) != headerSize:
+	case len(body) > MaxCleartextSize || len(body) > 0 && packetType < minCleartextType:
 		t.countDrop(now, &t.counters.Invalid)
-	case s != nil && s.state == stateEstablished && datagram[0] == typeKeepAlive && s.address.Addr() == from.Addr():
-		s.noteSourcePort(from)
-		t.host.HandleKeepAlive(now, s)
+	case s != nil && s.state == stateEstablished && packetType != typeStale && s.address.Addr() == from.Addr():
+		if s.noteSourcePort(from); packetType == typeKeepAlive {
+			t.host.HandleKeepAlive(now, s)
+		} else {
+			t.host.HandleCleartext(now, s, wire.Kind(packetType), body)
+		}
 	case s == nil || s.address != from:
 		t.countDrop(now, &t.counters.UnknownSession)
-		if datagram[0] == typeKeepAlive {
+		if packetType == typeKeepAlive { // Most short datagrams of a scanner look like cleartext messages.
 			t.sendStale(now, from, readIndex(datagram))
 		}
 	case s.state == stateEstablished:

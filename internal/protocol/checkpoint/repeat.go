@@ -1,0 +1,49 @@
+package checkpoint
+
+import (
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+)
+
+// KindRepeat asks the feeder for its latest proof. The body is the age of the sender's own (1, in ageUnit).
+const KindRepeat = wire.KindCheckpoint + 0x0f
+
+// CleartextKinds need no link authentication: a tick verifies against a signed checkpoint, and KindRepeat changes no subscription.
+var CleartextKinds = []wire.Kind{KindTick, KindRepeat}
+
+// repeatRoundCount rounds of a quiet peer go only to its feeder.
+const repeatRoundCount = 2
+
+// requestRepeat asks l for a lost tick in half the bytes of a Request. It reports false if a Request is needed.
+// Its copies are cheaper than the next steps, which fetch whole proofs. A slow peer has time for only one round before them.
+func (s *Service) requestRepeat(now time.Duration, l *link.Link) bool {
+	f := &s.feed
+	if !s.isQuiet || l != f.link || f.rounds.count > repeatRoundCount {
+		return false
+	}
+	copyCount := 0
+	if f.rounds.count == repeatRoundCount {
+		copyCount = 2
+	} else if s.config.Endpoint.GetAccessEstimate().IsSlow() {
+		copyCount = 1
+	}
+	return l.Send(link.Message{
+		Kind: KindRepeat, Priority: link.PriorityOrder, Body: []byte{byte(min(now-f.relayedAt, MaxAge) / ageUnit)},
+		Unacknowledged: true, Copies: copyCount, ExpiresAt: now + requestLifetime,
+	})
+}
+
+func (s *Service) handleRepeat(now time.Duration, l *link.Link, n *subscriber, body []byte) error {
+	reader := wire.NewReader(body)
+	age := time.Duration(reader.Byte()) * ageUnit
+	if err := reader.Finish(); err != nil || n.request.Stride == 0 {
+		return err
+	}
+	requester := subscriber{request: n.request, heldTag: n.heldTag, heldAt: now - min(age, MaxCurrentAge)}
+	if proof, issuedAt := s.selectProof(now, &requester); proof.Checkpoint != nil && s.mayReply(now) {
+		s.sendProof(now, l, n, proof, issuedAt)
+	}
+	return nil
+}

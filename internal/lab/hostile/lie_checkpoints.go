@@ -38,7 +38,9 @@ type proofSubscriber struct {
 }
 
 func (r *proofReplayer) handleMessage(now time.Duration, l *link.Link, kind wire.Kind, body []byte) {
-	if kind != checkpoint.KindRequest {
+	if kind == checkpoint.KindRepeat {
+		r.handleRepeat(now, l)
+	} else if kind != checkpoint.KindRequest {
 		r.recordProof(now, kind, body)
 	} else if state := r.links.Get(l); state != nil {
 		r.handleRequest(now, state, body)
@@ -91,6 +93,15 @@ func (r *proofReplayer) handleRequest(now time.Duration, state *linkState, body 
 	}
 	if request.Stride > 0 {
 		r.subscribers = append(r.subscribers, subscriber)
+	}
+}
+
+// handleRepeat sends the subscriber on l its latest proof again, so that it keeps this feeder.
+func (r *proofReplayer) handleRepeat(now time.Duration, l *link.Link) {
+	for _, s := range r.subscribers {
+		if s.state.link == l && s.sent.Checkpoint != nil && r.hasStarted(now) {
+			r.sendMessage(l, link.Message{Kind: checkpoint.KindTick, Body: s.sent.GetTick().Encode(), Unreliable: true})
+		}
 	}
 }
 

@@ -2,6 +2,7 @@ package hostile_test
 
 import (
 	"bytes"
+	"cmp"
 	"io"
 	"slices"
 	"testing"
@@ -135,7 +136,8 @@ func TestLieReplaysCheckpointsLate(t *testing.T) {
 		if len(ticks) == 0 {
 			t.Fatalf("%s sent no tick", behavior)
 		}
-		return c.status.Checkpoint.Age - (c.Plan.End - ticks[len(ticks)-1].at)
+		last := slices.MaxFunc(slices.Concat(ticks, c.messages[checkpoint.KindProof]), func(a, b receivedMessage) int { return cmp.Compare(a.at, b.at) })
+		return c.status.Checkpoint.Age - (c.Plan.End - last.at)
 	}
 	if prompt, late := measureArrivalAge(scenario.BehaviorCensor), measureArrivalAge(scenario.BehaviorLie); prompt > 4*time.Second || late < 6*time.Second || late > checkpoint.MaxCurrentAge {
 		t.Errorf("the last proof arrived at age %v from a censor and %v from a liar, expected at most 4s, and 6s to 28s", prompt, late)
@@ -243,6 +245,8 @@ func TestForgeSendsUnsolicitedPieces(t *testing.T) {
 	for _, isLeaf := range []bool{false, true} {
 		s := newBridgedScenario(scenario.BehaviorForge)
 		s.Seed, s.Groups[victimGroup].Metered = 1, isLeaf
+		// A forger is banned for its first forgery, so a large order must be in flight when they start.
+		s.Events[0].Stream, s.Groups[hostileGroup].HostileFromSeconds = scenario.NewStream(orderCount, 16384), 2
 		c := captureMessages(t, s)
 		c.requireMessage(t, "an unsolicited piece of a real order", transfer.KindPiece, func(m receivedMessage) bool {
 			piece, _ := transfer.DecodePiece(m.body)

@@ -2,6 +2,7 @@ package orderset
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 	"sort"
 
@@ -13,8 +14,15 @@ const checkpointInterval = 16
 
 // run is a list of entries that can be searched by key and by ID.
 type run struct {
-	entries []Entry  // ascending by key
-	byID    []uint32 // indexes into entries, ascending by ID
+	entries []Entry // ascending by key
+	byID    []slot  // ascending by ID
+}
+
+// slot refers to an entry. It repeats the first bytes of the ID, so that a search rarely reads an entry.
+type slot struct{ leadingBytes, index uint32 }
+
+func newSlot(id *record.OrderID, index int) slot {
+	return slot{binary.BigEndian.Uint32(id[:]), uint32(index)}
 }
 
 func compareEntryKeys(a, b Entry) int { return a.Key().Compare(b.Key()) }
@@ -26,13 +34,20 @@ func (r *run) searchKey(key Key) int {
 
 // searchID returns the number of entries whose ID is below id.
 func (r *run) searchID(id *record.OrderID) int {
-	return sort.Search(len(r.byID), func(i int) bool { return bytes.Compare(r.entries[r.byID[i]].ID[:], id[:]) >= 0 })
+	leadingBytes := newSlot(id, 0).leadingBytes
+	return sort.Search(len(r.byID), func(i int) bool {
+		other := r.byID[i]
+		if other.leadingBytes != leadingBytes {
+			return other.leadingBytes > leadingBytes
+		}
+		return bytes.Compare(r.entries[other.index].ID[:], id[:]) >= 0
+	})
 }
 
 // findCeiling returns the entry with the lowest ID that is not below id, or nil.
 func (r *run) findCeiling(id *record.OrderID) *Entry {
 	if position := r.searchID(id); position < len(r.byID) {
-		return &r.entries[r.byID[position]]
+		return &r.entries[r.byID[position].index]
 	}
 	return nil
 }
@@ -54,23 +69,23 @@ func (r *run) findBounds(keys Range) (start, end int) {
 func (r *run) insert(entry Entry) {
 	index, position := r.searchKey(entry.Key()), r.searchID(&entry.ID)
 	for i, other := range r.byID {
-		if other >= uint32(index) {
-			r.byID[i]++
+		if other.index >= uint32(index) {
+			r.byID[i].index++
 		}
 	}
 	r.entries = slices.Insert(r.entries, index, entry)
-	r.byID = slices.Insert(r.byID, position, uint32(index))
+	r.byID = slices.Insert(r.byID, position, newSlot(&entry.ID, index))
 }
 
 // remove deletes the entry of id, which must be in r.
 func (r *run) remove(id *record.OrderID) {
 	position := r.searchID(id)
-	index := r.byID[position]
+	index := r.byID[position].index
 	r.entries = slices.Delete(r.entries, int(index), int(index)+1)
 	r.byID = slices.Delete(r.byID, position, position+1)
 	for i, other := range r.byID {
-		if other > index {
-			r.byID[i]--
+		if other.index > index {
+			r.byID[i].index--
 		}
 	}
 }
@@ -80,18 +95,20 @@ func (r *run) clone() run { return run{slices.Clone(r.entries), slices.Clone(r.b
 // newRun sorts entries in place and retains them.
 func newRun(entries []Entry) run {
 	sort.Slice(entries, func(a, b int) bool { return compareEntryKeys(entries[a], entries[b]) < 0 })
-	byID := make([]uint32, len(entries))
+	byID := make([]slot, len(entries))
 	for i := range byID {
-		byID[i] = uint32(i)
+		byID[i] = newSlot(&entries[i].ID, i)
 	}
-	sort.Slice(byID, func(a, b int) bool { return bytes.Compare(entries[byID[a]].ID[:], entries[byID[b]].ID[:]) < 0 })
+	sort.Slice(byID, func(a, b int) bool {
+		return bytes.Compare(entries[byID[a].index].ID[:], entries[byID[b].index].ID[:]) < 0
+	})
 	return run{entries, byID}
 }
 
 // mergeRuns returns the union of two disjoint runs, in linear time.
 func mergeRuns(large, small *run) run {
 	count := len(large.entries) + len(small.entries)
-	merged := run{make([]Entry, 0, count), make([]uint32, 0, count)}
+	merged := run{make([]Entry, 0, count), make([]slot, 0, count)}
 	largeIndexes, smallIndexes := make([]uint32, len(large.entries)), make([]uint32, len(small.entries))
 	for i, j := 0, 0; i+j < count; {
 		if j == len(small.entries) || i < len(large.entries) && compareEntryKeys(large.entries[i], small.entries[j]) <= 0 {
@@ -105,12 +122,12 @@ func mergeRuns(large, small *run) run {
 	copied := 0
 	copyLargeUntil := func(end int) {
 		for ; copied < end; copied++ {
-			merged.byID = append(merged.byID, largeIndexes[large.byID[copied]])
+			merged.byID = append(merged.byID, slot{large.byID[copied].leadingBytes, largeIndexes[large.byID[copied].index]})
 		}
 	}
-	for _, index := range small.byID {
-		copyLargeUntil(large.searchID(&small.entries[index].ID))
-		merged.byID = append(merged.byID, smallIndexes[index])
+	for _, added := range small.byID {
+		copyLargeUntil(large.searchID(&small.entries[added.index].ID))
+		merged.byID = append(merged.byID, slot{added.leadingBytes, smallIndexes[added.index]})
 	}
 	copyLargeUntil(len(large.byID))
 	return merged

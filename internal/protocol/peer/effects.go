@@ -72,6 +72,9 @@ func (e *Effects) addPacket(to netip.AddrPort, datagram []byte) {
 
 // moveTo appends e to target and releases e's storage, which an idle peer should not hold.
 func (e *Effects) moveTo(target *Effects) {
+	if len(e.Packets)+len(e.StateWrites)+len(e.PublishResults) == 0 && !e.IsEligibilityChanged {
+		return
+	}
 	for _, packet := range e.Packets {
 		target.addPacket(packet.To, packet.Data)
 	}

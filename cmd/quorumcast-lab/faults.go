@@ -64,6 +64,7 @@ func (f *faultsFlags) checkSchedules(command *cobra.Command) error {
 		family = faults.Regional
 	}
 	configureRuntime(f.workerCount)
+	requestHugePages(family.MaxPeerCount * min(f.count, runtime.GOMAXPROCS(0)))
 	if f.shrinkPath != "" {
 		return f.shrinkSchedule(command, family.Generate(f.seed))
 	}

@@ -63,7 +63,7 @@ func (f *simulateFlags) simulate(command *cobra.Command, path string) (err error
 		}
 	}
 	configureRuntime(f.workerCount)
-	requestHugePages(min(int64(len(plan.Peers))*heapBytesPerPeer, softMemoryLimit))
+	requestHugePages(len(plan.Peers))
 	result, err := simulator.New(plan, options).Finish(command.Context())
 	bar.clear()
 	err = errors.Join(err, profiler.stop())

@@ -52,7 +52,7 @@ func (f *surveyFlags) runSurvey(command *cobra.Command, path string) error {
 	defer bar.clear()
 	f.options.Simulator.OnProgress = func(now time.Duration) { bar.showScenarioTime(plan, now) }
 	configureRuntime(f.options.Simulator.WorkerCount)
-	requestHugePages(min(int64(len(plan.Peers))*heapBytesPerPeer, softMemoryLimit))
+	requestHugePages(len(plan.Peers))
 	run, err := surveyrun.New(plan, f.options)
 	if err != nil {
 		return err

@@ -23,17 +23,19 @@ const maxListedFailureCount = 6
 type Family struct {
 	// Generate returns the schedule of a seed.
 	Generate func(seed int64) *scenario.Scenario
+	// MaxPeerCount is the size of the largest fleet.
+	MaxPeerCount int
 	// command is the subcommand of quorumcast-lab, with the flags that select the family.
 	command string
 }
 
 var (
 	// Fleets schedules draw the whole fleet, of 200 to 5,000 peers, besides its orders and faults.
-	Fleets = Family{Generate: generateFleet, command: "faults"}
+	Fleets = Family{Generate: generateFleet, MaxPeerCount: maxFleetSize, command: "faults"}
 	// Regional schedules have a few faults of any type, and hostile peers, on a backbone with two or three regions.
-	Regional = Family{Generate: generateRegional, command: "faults --regional"}
+	Regional = Family{Generate: generateRegional, MaxPeerCount: 40, command: "faults --regional"}
 	// SlowLinks schedules have constant faults among 12 fast peers, 2 on NB-IoT and 2 on UHF radio.
-	SlowLinks = Family{Generate: generateSlowLinks, command: "faults --slow-links"}
+	SlowLinks = Family{Generate: generateSlowLinks, MaxPeerCount: 16, command: "faults --slow-links"}
 )
 
 // Result is the outcome of one schedule.
@@ -52,10 +54,10 @@ type Result struct {
 	IsSafe bool
 }
 
-// Check simulates the schedule of a seed. Besides a failed report, a ban of an honest peer, a fork alarm
+// Check simulates the schedule of a seed on workerCount goroutines. Besides a failed report, a ban of an honest peer, a fork alarm
 // and a peer on a hostile chain are failures.
-func (f Family) Check(ctx context.Context, seed int64) Result {
-	result := simulateSchedule(ctx, f.Generate(seed), 1)
+func (f Family) Check(ctx context.Context, seed int64, workerCount int) Result {
+	result := simulateSchedule(ctx, f.Generate(seed), workerCount)
 	if result.Failure != nil {
 		result.Failure = fmt.Errorf("seed %d: %w\n  reproduce: go run ./cmd/quorumcast-lab %s --seed %d", seed, result.Failure, f.command, seed)
 	}
@@ -91,7 +93,7 @@ func (f Family) CheckRange(ctx context.Context, firstSeed int64, count, workerCo
 	workers.SetLimit(workerCount)
 	for seed := firstSeed; seed-firstSeed < int64(count) && ctx.Err() == nil; seed++ {
 		workers.Go(func() error {
-			result := f.Check(ctx, seed)
+			result := f.Check(ctx, seed, max(workerCount/count, 1))
 			if err := ctx.Err(); err != nil {
 				return err
 			}

@@ -26,7 +26,9 @@ type cache struct {
 	// bodies holds the workload's out-of-line bodies. It changes only between windows.
 	bodies         map[record.BodyCommitment]*body
 	bodiesByPrefix map[uint64]*body
-	ordersByPrefix map[uint64]*workload.Order
+	// bodiesByCompactShard maps hashValue of each compact shard that was encoded to its *body.
+	bodiesByCompactShard sync.Map
+	ordersByPrefix       map[uint64]*workload.Order
 	// validSignatures maps the hash of a signature to its *signedMessage.
 	validSignatures sync.Map
 	// certificates maps the hash of an enrolled certificate's encoding to its *decodedCertificate.
@@ -81,6 +83,9 @@ func (c *cache) addOrder(order *workload.Order) {
 		getCompactShards: sync.OnceValues(func() ([][]byte, error) {
 			shards, err := transfer.EncodeCompactShards(order.Payload)
 			c.addValues(shards...)
+			for _, shard := range shards {
+				c.bodiesByCompactShard.Store(c.hashValue(shard), c.bodies[*commitment])
+			}
 			return shards, err
 		}),
 	}
@@ -144,21 +149,41 @@ func (c *cache) encodePieces(commitment *record.BodyCommitment, payload []byte) 
 func (c *cache) decodePayload(commitment *record.BodyCommitment, pieces [][]byte) ([]byte, error) {
 	if body := c.bodies[*commitment]; body != nil {
 		truePieces, err := body.getPieces()
-		trueCount, presentCount := 0, 0
-		for index, piece := range pieces {
-			if piece == nil {
-				continue
-			}
-			presentCount++
-			if index < len(truePieces) && len(piece) >= body.shardLength && bytes.HasPrefix(truePieces[index], piece) {
-				trueCount++
-			}
-		}
-		if err == nil && len(pieces) == len(truePieces) && trueCount == presentCount && trueCount >= commitment.DataShardCount() {
+		if err == nil && countTruePieces(pieces, truePieces, body.shardLength) >= commitment.DataShardCount() {
 			return body.payload, nil
 		}
 	}
 	return commitment.DecodePayload(pieces)
+}
+
+// decodeCompactShards skips the decoding if all shards are true ones of a body, and hold at least its size.
+func (c *cache) decodeCompactShards(shards [][]byte, size int) ([]byte, error) {
+	first := shards[max(slices.IndexFunc(shards, func(shard []byte) bool { return shard != nil }), 0)]
+	if entry, found := c.bodiesByCompactShard.Load(c.hashValue(first)); found {
+		body := entry.(*body)
+		trueShards, err := body.getCompactShards()
+		if err == nil && size == len(body.payload) && countTruePieces(shards, trueShards, len(trueShards[0]))*len(first) >= size {
+			return body.payload, nil
+		}
+	}
+	return transfer.DecodeCompactShards(shards, size)
+}
+
+// countTruePieces returns the number of pieces that are not nil, or 0 if one of them is shorter than shardLength or false.
+func countTruePieces(pieces, truePieces [][]byte, shardLength int) (count int) {
+	if len(pieces) != len(truePieces) {
+		return 0
+	}
+	for index, piece := range pieces {
+		if piece == nil {
+			continue
+		}
+		if len(piece) < shardLength || !bytes.HasPrefix(truePieces[index], piece) {
+			return 0
+		}
+		count++
+	}
+	return count
 }
 
 // verifySignature is the peer's record.SignatureVerifier.

@@ -116,7 +116,7 @@ func (n *node) buildConfig(startedAt time.Duration) peer.Config {
 			WallClock: func(now time.Duration) int64 { return n.readWallClock(startedAt + now) }, BootID: strconv.Itoa(n.bootCount), BootTime: startedAt - n.bootedAt,
 		},
 		Seed: s.plan.DeriveSeed(fmt.Sprintf("core/%d", n.startCount), n.index), PublicKeyCost: n.cpu.operationCost, Logger: logger,
-		VerifySignature: n.verifySignature, CipherSuite: newCipherSuite(n), Intern: s.cache.intern,
+		VerifySignature: n.verifySignature, CipherSuite: newCipherSuite(n), Intern: s.cache.intern, DecodeCompactShards: s.cache.decodeCompactShards,
 		EncodePieces: n.encodePieces, DecodePayload: n.decodePayload, DecodeCertificate: s.cache.decodeCertificate, OnBan: n.countBan,
 	}
 }

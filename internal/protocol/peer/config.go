@@ -57,13 +57,14 @@ type Config struct {
 
 	// The remaining fields are nil in the daemon. The simulator sets them to share memory between peers,
 	// to memoize results and to charge virtual CPU time.
-	VerifySignature   record.SignatureVerifier
-	CipherSuite       noise.CipherSuite
-	DecodeCertificate func(encoded []byte) (*record.Certificate, error)
-	Intern            func([]byte) []byte
-	EncodePieces      func(*record.BodyCommitment, []byte) ([][]byte, error)
-	DecodePayload     func(*record.BodyCommitment, [][]byte) ([]byte, error)
-	Interceptor       Interceptor
+	VerifySignature     record.SignatureVerifier
+	CipherSuite         noise.CipherSuite
+	DecodeCertificate   func(encoded []byte) (*record.Certificate, error)
+	Intern              func([]byte) []byte
+	EncodePieces        func(*record.BodyCommitment, []byte) ([][]byte, error)
+	DecodePayload       func(*record.BodyCommitment, [][]byte) ([]byte, error)
+	DecodeCompactShards func(shards [][]byte, size int) ([]byte, error)
+	Interceptor         Interceptor
 	// OnBan observes each ban and its proof.
 	OnBan func(*record.Certificate, error)
 	// OnHeaderVerified observes each header from the network whose signatures are valid.

@@ -19,7 +19,7 @@ func (p *Peer) newTransfer(now time.Duration, random *rand.Rand) *transfer.Trans
 		Endpoint: p.endpoint, OrderSet: p.orderSet, Random: random, PublicKeyCost: p.config.PublicKeyCost,
 		Observer: (*transferObserver)(p), IsBlocked: p.chain.IsBlocked, IsSealPendingAt: p.chain.IsSealPendingAt,
 		IsResuming: p.isResuming, HasBetterSources: func(l *link.Link) bool { return p.reconciler.HasBetterSources(l) },
-		EncodePieces: p.config.EncodePieces, DecodePayload: p.config.DecodePayload,
+		EncodePieces: p.config.EncodePieces, DecodePayload: p.config.DecodePayload, DecodeCompactShards: p.config.DecodeCompactShards,
 	})
 }
 

@@ -233,7 +233,7 @@ func (t *Transfer) completeBody(now time.Duration, it *item) {
 	switch {
 	case payload != nil:
 	case body.form == FormCompactShards:
-		payload, err = decodeCompactShards(body.pieces, commitment.Size)
+		payload, err = t.config.DecodeCompactShards(body.pieces, commitment.Size)
 	default:
 		payload, err = t.config.DecodePayload(commitment, body.pieces)
 	}

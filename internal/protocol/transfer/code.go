@@ -87,8 +87,8 @@ func EncodeCompactShards(payload []byte) ([][]byte, error) {
 	return shards, coder.Encode(shards)
 }
 
-// decodeCompactShards restores a payload of size bytes, without checking it. It does not modify shards.
-func decodeCompactShards(shards [][]byte, size int) ([]byte, error) {
+// DecodeCompactShards restores a payload of size bytes, without checking it. It does not modify shards.
+func DecodeCompactShards(shards [][]byte, size int) ([]byte, error) {
 	l := computeCompactLayout(size)
 	coder, err := l.getCompactCoder()
 	if err != nil {

@@ -37,7 +37,7 @@ func TestAnyCompactShardsRestoreThePayload(t *testing.T) {
 		for _, index := range rand.New(rand.NewPCG(1, 1)).Perm(len(shards))[computeCompactLayout(size).dataCount:] {
 			shards[index] = nil
 		}
-		if decoded, err := decodeCompactShards(shards, size); err != nil || !bytes.Equal(decoded, payload) {
+		if decoded, err := DecodeCompactShards(shards, size); err != nil || !bytes.Equal(decoded, payload) {
 			t.Errorf("%d bytes: the decoded payload differs; error %v", size, err)
 		}
 	}

@@ -1,7 +1,6 @@
 package transfer
 
 import (
-	"slices"
 	"sort"
 	"time"
 
@@ -91,12 +90,13 @@ const (
 )
 
 func (p *pass) serveQueue(s stage, serve func(*item) outcome) {
-	blockedCount, items := 0, slices.All(p.missing.queues[s])
+	blockedCount, queue := 0, p.missing.queues[s]
 	// After an outage, only the newest orders are due, and the others may wait for them as successors.
-	if s == stageLiveHeader && len(p.missing.queues[s]) > maxOldestFirstCount && p.now < p.resumedAt+liveDeadline {
-		items = slices.Backward(p.missing.queues[s])
-	}
-	for _, it := range items {
+	isNewestFirst := s == stageLiveHeader && len(queue) > maxOldestFirstCount && p.now < p.resumedAt+liveDeadline
+	for index, it := range queue {
+		if isNewestFirst {
+			it = queue[len(queue)-1-index]
+		}
 		if !p.hasCredit() || s != stageLiveHeader && blockedCount >= maxBlockedCount {
 			return
 		}

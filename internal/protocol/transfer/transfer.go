@@ -54,6 +54,8 @@ type Config struct {
 	// EncodePieces and DecodePayload default to the methods of record.BodyCommitment.
 	EncodePieces  func(*record.BodyCommitment, []byte) ([][]byte, error)
 	DecodePayload func(*record.BodyCommitment, [][]byte) ([]byte, error)
+	// DecodeCompactShards defaults to the function of that name.
+	DecodeCompactShards func(shards [][]byte, size int) ([]byte, error)
 }
 
 // neighbor is the state of one link.
@@ -98,6 +100,9 @@ func New(now time.Duration, config Config) *Transfer {
 	}
 	if config.DecodePayload == nil {
 		config.DecodePayload = (*record.BodyCommitment).DecodePayload
+	}
+	if config.DecodeCompactShards == nil {
+		config.DecodeCompactShards = DecodeCompactShards
 	}
 	t := &Transfer{
 		config: config, ranking: newRanking(), window: window{updatedAt: now}, server: newServer(config.PublicKeyCost),

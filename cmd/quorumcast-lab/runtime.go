@@ -16,7 +16,7 @@ const (
 )
 
 // ballast counts as live heap, but is never touched, and so is not resident.
-var ballast []byte
+var ballast []byte //nolint:unused // Only the garbage collector reads it.
 
 // configureRuntime tunes the runtime for simulations on workerCount cores, or on all if it is 0.
 func configureRuntime(workerCount int) {

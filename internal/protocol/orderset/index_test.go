@@ -47,6 +47,9 @@ func TestIndexAgreesWithSortedList(t *testing.T) {
 			index.Insert(model[position])
 		default:
 			model = append(model, newRandomEntry(random, timeSpan))
+			if step%4 == 0 { // IDs that a slot cannot tell apart
+				copy(model[len(model)-1].ID[:4], model[position].ID[:])
+			}
 			index.Insert(model[len(model)-1])
 		}
 		if step%40 == 0 {

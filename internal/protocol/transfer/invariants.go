@@ -88,10 +88,10 @@ func (t *Transfer) checkItem(it *item) error {
 }
 
 func (t *Transfer) checkSource(n *neighbor, holderCounts [claimCount]int) error {
-	serial, awaitedBytes := n.link.Certificate().Serial, 0
+	awaitedBytes := 0
 	for _, r := range n.requests {
 		if t.missing.byPrefix[r.item.prefix] != r.item || r.getOpenCount() <= 0 {
-			return fmt.Errorf("request %d to serial %d is settled, or has outlived its item", r.tag, serial)
+			return fmt.Errorf("request %d to serial %d is settled, or has outlived its item", r.tag, n.link.Certificate().Serial)
 		}
 		if !r.isOverdue {
 			awaitedBytes += r.getOpenCount() * r.packetSize
@@ -99,7 +99,7 @@ func (t *Transfer) checkSource(n *neighbor, holderCounts [claimCount]int) error 
 	}
 	if awaitedBytes != n.awaitedBytes || holderCounts != n.holderCounts {
 		return fmt.Errorf("serial %d has awaitedBytes %d and holderCounts %v, expected %d and %v",
-			serial, n.awaitedBytes, n.holderCounts, awaitedBytes, holderCounts)
+			n.link.Certificate().Serial, n.awaitedBytes, n.holderCounts, awaitedBytes, holderCounts)
 	}
 	return nil
 }

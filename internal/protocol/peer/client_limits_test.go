@@ -13,6 +13,7 @@ func TestRepeatedSubscriptionsDrawNoOrderAgain(t *testing.T) {
 	t.Parallel()
 	for _, class := range []record.LinkClass{narrowbandClass, cellularClass} {
 		f := newTestFleet(t, 1)
+		f.hasUniqueSubjects = true // The subscriber would request a named successor.
 		relay := f.addPeer(wiredClass)
 		subscriber := f.addPeer(class, relay)
 		f.settle()

@@ -39,7 +39,9 @@ type testFleet struct {
 	random *rand.ChaCha8
 	peers  []*testPeer
 
-	subjectCount int
+	// Each order of newOrder supersedes the earlier ones, unless hasUniqueSubjects is set.
+	hasUniqueSubjects bool
+	subjectCount      int
 }
 
 func newTestFleet(t testing.TB, seed uint64) *testFleet {
@@ -150,11 +152,13 @@ func (f *testFleet) addPeers(count int, class record.LinkClass, pinned ...*testP
 // settle runs until links are open and the comparisons that follow a start are over.
 func (f *testFleet) settle() { f.Run(time.Minute) }
 
-// newOrder returns a signed order with a random payload and a subject of its own, so that it supersedes nothing.
+// newOrder returns a signed order with a random payload.
 func (f *testFleet) newOrder(payloadSize int) credentials.Order {
 	payload := make([]byte, payloadSize)
 	_, _ = f.random.Read(payload)
-	f.subjectCount++
+	if f.hasUniqueSubjects {
+		f.subjectCount++
+	}
 	return f.keys.NewOrder(fmt.Sprintf("gate/%04d", f.subjectCount), credentials.Epoch+f.Now().Milliseconds(), payload)
 }
 

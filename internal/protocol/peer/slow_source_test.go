@@ -128,6 +128,7 @@ func TestSlowPeerSurvivesItsPusher(t *testing.T) {
 			t.Run(fmt.Sprintf("%s at %v kbit", name, class.DownlinkKbit), func(t *testing.T) {
 				for seed := range uint64(3) {
 					f := newSlowFleet(t, seed, class)
+					f.hasUniqueSubjects = true
 					orderBytes := f.runBurst(t, func(index int) {
 						if index == 8 {
 							fail(f.pusher)

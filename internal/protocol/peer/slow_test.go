@@ -16,6 +16,7 @@ import (
 func TestClumpOfOrdersCrossesASlowDownlinkAboutOnce(t *testing.T) {
 	t.Parallel()
 	fleet := newTestFleet(t, 1)
+	fleet.hasUniqueSubjects = true
 	relays := fleet.addPeers(6, wiredClass)
 	target := fleet.addPeer(uhfClass, relays...)
 	fleet.settle()

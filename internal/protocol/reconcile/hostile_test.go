@@ -44,6 +44,12 @@ func TestPartnerThatNeverFinishesIsReplaced(t *testing.T) {
 			}
 			return true
 		},
+		"always busy": func(_ time.Duration, message *link.Message) bool { // The protocol has no refusal, but this postpones too.
+			if message.Kind == transfer.KindEnvelope {
+				*message = link.Message{Kind: transfer.KindOffer, Body: transfer.Offer{Prefix: message.Key, IsPartial: true}.Encode()}
+			}
+			return true
+		},
 		"lists orders that do not exist": func(_ time.Duration, message *link.Message) bool {
 			if message.Kind == KindAnswer {
 				falsifyAnswer(message)
@@ -61,7 +67,6 @@ func TestPartnerThatNeverFinishesIsReplaced(t *testing.T) {
 			returning.dial(honest)
 			returning.waitForOrders(len(orders), 20*time.Second)
 			f.waitUntil(time.Minute, "synchronized", func() bool { return returning.getStatus().Synchronized })
-			f.Run(time.Minute)
 			if !strings.Contains(returning.log.String(), `msg="changing catch-up partner" reason=`) {
 				t.Errorf("no reason was logged:\n%s", &returning.log)
 			}

@@ -13,7 +13,7 @@ import (
 const silenceSeedCount = 3
 
 // Regression: a slow peer waited most of a minute for a partner that had stopped.
-func TestSlowPeerLeavesASilentPartnerWithinSeconds(t *testing.T) {
+func TestSlowPeerLeavesASilentPartnerAfterTwoTimeouts(t *testing.T) {
 	orders := newOrders(12, credentials.Epoch, 1000, 512)
 	for name, kind := range map[string]wire.Kind{"query": KindQuery, "request": transfer.KindRequest} {
 		t.Run(name, func(t *testing.T) {
@@ -22,15 +22,28 @@ func TestSlowPeerLeavesASilentPartnerWithinSeconds(t *testing.T) {
 				slow := f.addNode(radio, nil)
 				slow.host.Delay = 500 * time.Millisecond
 				slow.dial(f.addNode(cellular, orders), f.addNode(cellular, orders))
-				isStopped := false
+				var stopped *link.Link
+				hasAskedOther := false
 				slow.filter = func(l *link.Link, message *link.Message) bool {
-					if message.Kind == kind && !isStopped {
-						isStopped, f.nodes[l.Certificate().Serial-1].host.Offline = true, true
+					if message.Kind == kind && stopped == nil {
+						stopped, f.nodes[l.Certificate().Serial-1].host.Offline = l, true
 					}
+					hasAskedOther = hasAskedOther || message.Kind == kind && l != stopped
 					return true
 				}
-				f.waitUntil(catchUpDeadline, "the first "+name+", and both links", func() bool { return isStopped && slow.partners.Len() == 2 })
-				slow.waitForOrders(1, 20*time.Second)
+				f.waitUntil(catchUpDeadline, "the first "+name+", and the other partner's digest", func() bool {
+					for l, p := range slow.partners.All() {
+						if stopped != nil && l != stopped && p.hasDigest {
+							return true
+						}
+					}
+					return false
+				})
+				start := f.Now()
+				f.waitUntil(catchUpDeadline, "a "+name+" to the other partner", func() bool { return hasAskedOther })
+				silence := f.Now() - max(start, min(stopped.UnansweredSince(), f.Now()))
+				expectAtMost(t, "time without an acknowledgement", silence, 2*stopped.RetransmitTimeout()+100*time.Millisecond)
+				slow.waitForOrders(1, start+20*time.Second-f.Now())
 				slow.waitForOrders(len(orders), catchUpDeadline)
 			}
 		})

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/node/probe"
+	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/record"
@@ -19,6 +20,8 @@ const (
 	minTimerDelay = time.Millisecond
 	// maxTimerDelay keeps wire.Never within the seconds of a 32-bit timespec.
 	maxTimerDelay = time.Hour
+	// maxDatagramAge bounds the effect of a step of the wall clock, on which the kernel records arrivals.
+	maxDatagramAge = 2 * link.MaxBatchDelay
 )
 
 var errShuttingDown = errors.New("the daemon is shutting down")
@@ -39,14 +42,14 @@ type eventLoop struct {
 	isStopped bool
 	effects   peer.Effects
 	outgoing  []datagram
-	// deadline is when the core needs HandleTimer, and timer is set to it.
-	deadline time.Duration
-	// floodTimerDelay leaves the core's timers to the socket's polls under a flood, which saves their own wake-ups.
-	floodTimerDelay time.Duration
-	lastToken       uint64
-	publishWaiters  map[uint64]chan<- peer.PublishResult
-	traffic         trafficCounters
-	queuedReads     []record.OrderID
+	// flushedAt is the latest time that the core has been given, and deadline the time to which timer is set.
+	flushedAt, deadline time.Duration
+	// isPolling leaves the core's timers to the socket's polls, which saves their own wake-ups.
+	isPolling      bool
+	lastToken      uint64
+	publishWaiters map[uint64]chan<- peer.PublishResult
+	traffic        trafficCounters
+	queuedReads    []record.OrderID
 }
 
 // trafficCounters count UDP payloads.
@@ -73,26 +76,37 @@ func (l *eventLoop) call(use func(now time.Duration, core *peer.Peer)) {
 
 // receivePackets returns when the socket is closed or fails.
 func (l *eventLoop) receivePackets(responder *probe.Responder) error {
-	for {
-		batch, err := l.socket.receiveBatch()
+	for batchDelay := time.Duration(0); ; {
+		batch, err := l.socket.receiveBatch(batchDelay)
 		if errors.Is(err, net.ErrClosed) {
 			return errShuttingDown
 		} else if err != nil {
 			return fmt.Errorf("receive from the UDP socket: %w", err)
 		}
-		l.call(func(now time.Duration, core *peer.Peer) {
-			l.floodTimerDelay = 2 * l.socket.getPollInterval()
-			l.traffic.receivedPackets += uint64(len(batch))
-			for _, received := range batch {
-				l.traffic.receivedBytes += uint64(len(received.data))
-				if answer := responder.BuildAnswer(now, received.data); answer != nil {
-					l.outgoing = append(l.outgoing, datagram{address: received.address, data: answer})
-				} else {
-					core.HandlePacket(now, received.address, received.data)
-				}
-			}
-		})
+		batchDelay = l.handleBatch(batch, responder)
 	}
+}
+
+// handleBatch gives the core each datagram with its arrival time, so that batching does not disturb the measurements
+// of links. It returns how long the next batch may wait.
+func (l *eventLoop) handleBatch(batch []datagram, responder *probe.Responder) time.Duration {
+	readAt := time.Since(l.origin)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.isPolling = l.socket.isPolling()
+	l.traffic.receivedPackets += uint64(len(batch))
+	now := l.flushedAt
+	for _, received := range batch {
+		now = max(now, readAt-min(received.age, maxDatagramAge))
+		l.traffic.receivedBytes += uint64(len(received.data))
+		if answer := responder.BuildAnswer(now, received.data); answer != nil {
+			l.outgoing = append(l.outgoing, datagram{address: received.address, data: answer})
+		} else {
+			l.core.HandlePacket(now, received.address, received.data)
+		}
+	}
+	l.performEffects()
+	return l.core.Endpoint().ComputeBatchDelay(l.socket.getMinBatchDelay())
 }
 
 // runTimer returns when the timer is closed.
@@ -117,8 +131,8 @@ func (l *eventLoop) shutDown() {
 // performEffects requires l.mutex.
 func (l *eventLoop) performEffects() {
 	// Read the clock again: the event may have taken milliseconds of public-key work.
-	now := time.Since(l.origin)
-	l.core.Flush(now, &l.effects)
+	l.flushedAt = time.Since(l.origin)
+	l.core.Flush(l.flushedAt, &l.effects)
 	defer l.effects.Reset()
 	for _, result := range l.effects.PublishResults {
 		if waiter, isWaiting := l.publishWaiters[result.Token]; isWaiting {
@@ -135,9 +149,13 @@ func (l *eventLoop) performEffects() {
 	l.sendPackets()
 	l.queueReads(l.effects.OrderReads)
 	l.writer.queueWrites(l.effects.OrderWrites, l.effects.StateWrites)
-	if deadline := l.core.NextDeadline(); deadline != l.deadline {
+	deadline := l.core.NextDeadline()
+	if l.isPolling {
+		deadline = wire.Never
+	}
+	if deadline != l.deadline {
 		l.deadline = deadline
-		l.timer.setDelay(min(max(deadline-time.Since(l.origin), minTimerDelay, l.floodTimerDelay), maxTimerDelay))
+		l.timer.setDelay(min(max(deadline-time.Since(l.origin), minTimerDelay), maxTimerDelay))
 	}
 }
 

@@ -47,7 +47,7 @@ func TestBatchSocketExchangesDatagramsOnBothAddressFamilies(t *testing.T) {
 			t.Fatalf("%s: %d sends failed, expected 1", host, failedCount)
 		}
 		for receivedCount := 0; receivedCount < len(batch)-1; {
-			received, err := socket.receiveBatch()
+			received, err := socket.receiveBatch(0)
 			requireSuccess(t, err)
 			for _, incoming := range received {
 				if receivedCount++; incoming.address != self || len(incoming.data) != 1 || incoming.data[0] == 5 {

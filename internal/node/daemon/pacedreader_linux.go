@@ -10,36 +10,42 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 )
 
 const (
-	// A wake-up costs over ten times as much CPU as discarding a datagram. Above maxWakeUpRate a second,
-	// the socket is drained at intervals instead, until quietPollCount polls in a row find it empty.
-	// journal/flood-defense.md has the measurements.
-	maxWakeUpRate  = 2500
-	wakeUpBurst    = 500
-	quietPollCount = 2
+	// A wake-up costs over ten times as much CPU as discarding a datagram. Once the wake-ups are batchWakeUpBurst ahead of
+	// one in each batch delay, the socket is drained at intervals instead, until a poll finds it empty. So the first
+	// packets of an order never wait. journal/fast-link-cost.md has the measurements.
+	batchWakeUpBurst = 4
+	// More than floodRate datagrams a second are a flood, which is polled even if the links allow no delay (journal/flood-defense.md).
+	floodRate  = 2500
+	floodBurst = 500
 	// The interval halves when a poll finds more than maxBatchesPerPoll full batches, which is about half of
 	// what Linux's default buffer limit holds, and otherwise grows.
-	minPollInterval   = time.Millisecond
-	maxPollInterval   = 8 * time.Millisecond
-	maxBatchesPerPoll = 2
+	minPollInterval      = time.Millisecond
+	maxFloodPollInterval = 8 * time.Millisecond
+	maxBatchesPerPoll    = 2
 )
 
-// pacedReader waits for datagrams: at once when they are few, and in batches under a flood.
+// pacedReader waits for datagrams: at once when they are few, and otherwise in batches.
 //
 // The Go runtime wakes a thread for each datagram on any descriptor that it watches, even if no goroutine
 // is reading. So the socket has one descriptor that the runtime never watches, and a second only while traffic is light.
 type pacedReader struct {
-	file         *os.File
-	unwatched    syscall.RawConn // of file
-	origin       time.Time
-	wakeUpBudget wire.Budget
-	// pollInterval is 0 while traffic is light. fullBatchCount counts the full batches of the current poll.
+	file        *os.File
+	unwatched   syscall.RawConn // of file
+	origin      time.Time
+	floodBudget wire.Budget
+	// wakeUpsDueAt is when the wake-ups so far would have ended at one in each batch delay.
+	wakeUpsDueAt time.Duration
+	isFlooded    bool
+	pollTimer    *eventTimer
+	// pollInterval is what the socket buffer allows. fullBatchCount counts the full batches of the current poll.
 	pollInterval   time.Duration
 	fullBatchCount int
-	// watchedConnection belongs to watchedFile. It is nil under a flood.
+	// watchedConnection belongs to watchedFile. It is nil while the socket is polled.
 	watchedConnection syscall.RawConn
 
 	// mutex guards the fields below against Close.
@@ -54,8 +60,12 @@ func newPacedReader(connection *net.UDPConn) (*pacedReader, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &pacedReader{origin: time.Now(), wakeUpBudget: wire.NewBudget(maxWakeUpRate, wakeUpBurst)}
+	r := &pacedReader{origin: time.Now(), floodBudget: wire.NewBudget(floodRate, floodBurst)}
+	if r.pollTimer, err = newEventTimer(); err != nil {
+		return nil, err
+	}
 	if r.file, r.unwatched, err = duplicateSocket(original, false); err != nil {
+		r.pollTimer.close()
 		return nil, err
 	}
 	if err := errors.Join(r.startWatching(), connection.Close()); err != nil {
@@ -84,6 +94,7 @@ func duplicateSocket(socket syscall.RawConn, isWatched bool) (file *os.File, con
 func (r *pacedReader) startWatching() (err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.isFlooded, r.pollInterval = false, link.MaxBatchDelay
 	r.watchedFile, r.watchedConnection, err = duplicateSocket(r.unwatched, true)
 	return err
 }
@@ -95,38 +106,56 @@ func (r *pacedReader) stopWatching() {
 	r.watchedFile, r.watchedConnection = nil, nil
 }
 
-// read calls receive until it returns true. hasBacklog says that the previous call may have left datagrams behind.
-func (r *pacedReader) read(receive func(descriptor uintptr) bool, hasBacklog bool) error {
-	if r.watchedConnection != nil && !hasBacklog && !r.wakeUpBudget.Take(time.Since(r.origin), 1) {
+// read calls receive until it returns true, or once for a poll. previousCount is the number of datagrams of the last call.
+func (r *pacedReader) read(receive func(descriptor uintptr) bool, previousCount int, batchDelay time.Duration) error {
+	now, hasBacklog := time.Since(r.origin), previousCount == datagramBatchSize
+	if !r.floodBudget.Take(now, float64(previousCount)) && !r.isFlooded {
+		r.isFlooded, r.pollInterval = true, minPollInterval
+	}
+	if !r.isPolling() && !hasBacklog && (r.isFlooded || !r.admitWakeUp(now, batchDelay)) {
 		r.stopWatching()
 	}
-	for emptyCount := 0; r.watchedConnection == nil; emptyCount++ {
-		if hasBacklog && emptyCount == 0 {
-			r.fullBatchCount++
-		} else {
-			r.waitForNextPoll()
-		}
-		hasReceived := false
-		if err := r.unwatched.Control(func(descriptor uintptr) { hasReceived = receive(descriptor) }); err != nil || hasReceived {
-			return r.translateError(err)
-		}
-		if emptyCount >= quietPollCount {
-			_ = r.startWatching() // If descriptors have run out, polling goes on.
-		}
+	if !r.isPolling() {
+		return r.translateError(r.watchedConnection.Read(receive))
 	}
-	r.pollInterval = 0
-	return r.translateError(r.watchedConnection.Read(receive))
+	if hasBacklog {
+		r.fullBatchCount++
+	} else {
+		r.waitForNextPoll(batchDelay)
+	}
+	hasReceived := false
+	err := r.unwatched.Control(func(descriptor uintptr) { hasReceived = receive(descriptor) })
+	if !hasBacklog && (!hasReceived || !r.isFlooded && batchDelay <= minPollInterval) {
+		_ = r.startWatching() // If descriptors have run out, polling goes on.
+	}
+	return r.translateError(err)
 }
 
-func (r *pacedReader) waitForNextPoll() {
-	if r.pollInterval += minPollInterval / 8; r.fullBatchCount > maxBatchesPerPoll {
-		r.pollInterval /= 2
+// admitWakeUp charges one wake-up, unless that exceeds batchWakeUpBurst.
+func (r *pacedReader) admitWakeUp(now, batchDelay time.Duration) bool {
+	if batchDelay > minPollInterval && r.wakeUpsDueAt > now+batchWakeUpBurst*batchDelay {
+		return false
 	}
-	r.pollInterval, r.fullBatchCount = min(max(r.pollInterval, minPollInterval), maxPollInterval), 0
-	time.Sleep(r.pollInterval)
+	r.wakeUpsDueAt = max(r.wakeUpsDueAt, now) + batchDelay
+	return true
 }
 
-func (r *pacedReader) getPollInterval() time.Duration { return r.pollInterval }
+func (r *pacedReader) waitForNextPoll(batchDelay time.Duration) {
+	if r.fullBatchCount > maxBatchesPerPoll {
+		r.pollInterval = min(r.pollInterval, batchDelay) / 2
+	}
+	r.pollInterval, r.fullBatchCount = min(r.pollInterval+minPollInterval/8, link.MaxBatchDelay), 0
+	r.pollTimer.sleepFor(max(min(r.pollInterval, batchDelay), minPollInterval)) // After Close, the poll fails.
+}
+
+func (r *pacedReader) isPolling() bool { return r.watchedConnection == nil }
+
+func (r *pacedReader) getMinBatchDelay() time.Duration {
+	if r.isFlooded {
+		return maxFloodPollInterval
+	}
+	return 0
+}
 
 func (r *pacedReader) translateError(err error) error {
 	if err == nil {
@@ -145,6 +174,7 @@ func (r *pacedReader) Close() error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.isClosed = true
+	r.pollTimer.close()
 	if r.watchedFile != nil {
 		return errors.Join(r.watchedFile.Close(), r.file.Close())
 	}

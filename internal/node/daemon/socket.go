@@ -31,19 +31,23 @@ type Socket interface {
 type datagram struct {
 	address netip.AddrPort
 	data    []byte
+	// age is how long a received datagram has waited in the socket, or 0 if that is unknown.
+	age time.Duration
 }
 
 // batchSocket moves several datagrams at a time.
 type batchSocket interface {
-	// receiveBatch waits for at least one datagram. The result is valid until the
-	// next call.
-	receiveBatch() ([]datagram, error)
+	// receiveBatch waits for a datagram or, while they are frequent, for the next poll, whose result may be empty.
+	// Polls are at most batchDelay apart. The result is valid until the next call.
+	receiveBatch(batchDelay time.Duration) ([]datagram, error)
 	// sendBatch returns how many datagrams the operating system refused. Like any
 	// other loss, that is left to the link layer.
 	sendBatch([]datagram) (failedCount int)
-	// getPollInterval returns how often receiveBatch returns under a flood, and 0 otherwise.
+	// isPolling reports whether the next receiveBatch returns after one poll at the latest.
 	// Only the goroutine that receives may call it.
-	getPollInterval() time.Duration
+	isPolling() bool
+	// getMinBatchDelay is 0 except under a flood. Only the goroutine that receives may call it.
+	getMinBatchDelay() time.Duration
 	// Close makes receiveBatch return net.ErrClosed.
 	Close() error
 }
@@ -68,7 +72,7 @@ type portableSocket struct {
 	received [1]datagram
 }
 
-func (s *portableSocket) receiveBatch() ([]datagram, error) {
+func (s *portableSocket) receiveBatch(time.Duration) ([]datagram, error) {
 	size, from, err := s.socket.ReadFromUDPAddrPort(s.buffer[:])
 	if err != nil {
 		return nil, err
@@ -86,7 +90,9 @@ func (s *portableSocket) sendBatch(batch []datagram) (failedCount int) {
 	return failedCount
 }
 
-func (s *portableSocket) getPollInterval() time.Duration { return 0 }
+func (s *portableSocket) isPolling() bool { return false }
+
+func (s *portableSocket) getMinBatchDelay() time.Duration { return 0 }
 
 func (s *portableSocket) Close() error { return s.socket.Close() }
 

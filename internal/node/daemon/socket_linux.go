@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"os"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -27,8 +28,11 @@ func newBatchSocket(socket Socket) (batchSocket, error) {
 	s.outgoing.initialize()
 	for index := range s.buffers {
 		s.incoming.setData(index, s.buffers[index][:])
-		s.incoming.takeDestination(index)
+		s.incoming.takeControls(index, time.Time{})
 	}
+	_ = s.unwatched.Control(func(descriptor uintptr) { // After a failure, every age is 0.
+		_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)
+	})
 	if connection.LocalAddr().(*net.UDPAddr).IP.IsUnspecified() {
 		// After a failure, the kernel chooses every source address.
 		_ = s.unwatched.Control(func(descriptor uintptr) { _ = enablePacketInfo(descriptor, s.isIPv4) })
@@ -69,19 +73,22 @@ type linuxSocket struct {
 	queuedCount, acceptedCount int
 }
 
-func (s *linuxSocket) receiveBatch() ([]datagram, error) {
-	if err := s.read(s.receiveCallback, s.receivedCount == datagramBatchSize); err != nil {
+func (s *linuxSocket) receiveBatch(batchDelay time.Duration) ([]datagram, error) {
+	if err := s.read(s.receiveCallback, s.receivedCount, batchDelay); err != nil {
 		return nil, err
 	}
-	if s.receiveError != 0 {
+	if s.receiveError != 0 && s.receiveError != unix.EAGAIN {
 		return nil, os.NewSyscallError("recvmmsg", s.receiveError)
 	}
+	readAt := time.Now()
 	for index := range s.receivedCount {
+		local, age := s.incoming.takeControls(index, readAt)
 		s.received[index] = datagram{
 			address: s.incoming.getAddress(index),
 			data:    s.buffers[index][:s.incoming.headers[index].length],
+			age:     age,
 		}
-		if local := s.incoming.takeDestination(index); local.IsValid() {
+		if local.IsValid() {
 			s.sources.recordArrival(s.received[index].address, local)
 		}
 		s.incoming.headers[index].message.Namelen = unix.SizeofSockaddrInet6
@@ -136,7 +143,7 @@ type messageVector struct {
 		length  uint32
 	}
 	segments [datagramBatchSize]unix.Iovec
-	controls [datagramBatchSize]packetInfo
+	controls [datagramBatchSize][2]packetInfo // room for an arrival time too
 	// addresses holds a struct sockaddr_in or sockaddr_in6 for each message.
 	addresses [datagramBatchSize][unix.SizeofSockaddrInet6]byte
 }

@@ -4,6 +4,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -98,23 +99,35 @@ func enablePacketInfo(descriptor uintptr, isIPv4Socket bool) error {
 	return unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IPV6, unix.IPV6_RECVPKTINFO, 1)
 }
 
-// takeDestination returns the local address of a received message, and prepares the message for the next.
-func (v *messageVector) takeDestination(index int) (local netip.Addr) {
-	control := &v.controls[index]
-	switch control.header.Type {
-	case unix.IP_PKTINFO:
-		local = netip.AddrFrom4([4]byte(control.data[4:])) // ipi_spec_dst
-	case unix.IPV6_PKTINFO:
-		local = netip.AddrFrom16([16]byte(control.data[:])).Unmap()
+// takeControls returns the local address of a received message and its age at readAt, and prepares the message for the next.
+func (v *messageVector) takeControls(index int, readAt time.Time) (local netip.Addr, age time.Duration) {
+	message := &v.headers[index].message
+	for rest := unsafe.Slice(message.Control, message.Controllen); len(rest) >= unix.SizeofCmsghdr; {
+		header, data, remainder, err := unix.ParseOneSocketControlMessage(rest)
+		switch {
+		case err != nil:
+		case header.Level == unix.IPPROTO_IP && header.Type == unix.IP_PKTINFO:
+			local = netip.AddrFrom4([4]byte(data[4:])) // ipi_spec_dst
+		case header.Level == unix.IPPROTO_IPV6 && header.Type == unix.IPV6_PKTINFO:
+			local = netip.AddrFrom16([16]byte(data)).Unmap()
+		case header.Level == unix.SOL_SOCKET && header.Type == unix.SCM_TIMESTAMPNS:
+			age = computeAge((*unix.Timespec)(unsafe.Pointer(&data[0])), readAt)
+		}
+		rest = remainder
 	}
-	control.header.Type = 0
-	v.headers[index].message.SetControllen(int(unsafe.Sizeof(*control)))
-	return local
+	message.SetControllen(int(unsafe.Sizeof(v.controls[index])))
+	return local, age
+}
+
+// computeAge subtracts the seconds modulo 2^32, because a 32-bit timespec overflows in 2038.
+func computeAge(arrival *unix.Timespec, readAt time.Time) time.Duration {
+	seconds, nanoseconds := arrival.Unix()
+	return max(time.Duration(int32(readAt.Unix()-seconds))*time.Second+time.Duration(int64(readAt.Nanosecond())-nanoseconds), 0)
 }
 
 // setSource leaves the choice to the kernel if local is the zero address.
 func (v *messageVector) setSource(index int, local netip.Addr, isIPv4Socket bool) {
-	control, size := &v.controls[index], 0
+	control, size := &v.controls[index][0], 0
 	switch {
 	case local.IsValid() && isIPv4Socket:
 		control.header.Level, control.header.Type, size = unix.IPPROTO_IP, unix.IP_PKTINFO, unix.CmsgLen(unix.SizeofInet4Pktinfo)

@@ -16,8 +16,10 @@ type eventTimer struct {
 	file       *os.File
 	connection syscall.RawConn
 	// setting is the argument of setCallback, which is bound once because a closure would be allocated for every call.
-	setting     unix.ItimerSpec
-	setCallback func(descriptor uintptr)
+	setting       unix.ItimerSpec
+	setCallback   func(descriptor uintptr)
+	isSleeping    bool
+	sleepCallback func(descriptor uintptr) (hasExpired bool)
 }
 
 func newEventTimer() (*eventTimer, error) {
@@ -28,6 +30,13 @@ func newEventTimer() (*eventTimer, error) {
 	t := &eventTimer{file: os.NewFile(uintptr(descriptor), "timer")}
 	t.setCallback = func(descriptor uintptr) {
 		_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, descriptor, 0, uintptr(unsafe.Pointer(&t.setting)), 0, 0, 0)
+	}
+	// The runtime forgets earlier expiries when a read starts, so the timer is set within the read.
+	t.sleepCallback = func(descriptor uintptr) bool {
+		if t.isSleeping = !t.isSleeping; t.isSleeping {
+			t.setCallback(descriptor)
+		}
+		return !t.isSleeping
 	}
 	t.connection, err = t.file.SyscallConn()
 	return t, err
@@ -48,5 +57,11 @@ func readExpiry(descriptor uintptr) bool {
 	return errno == 0
 }
 
-// close may be called during waitForExpiry.
+// sleepFor is setDelay and waitForExpiry in one system call instead of three. It returns at once after close.
+func (t *eventTimer) sleepFor(delay time.Duration) {
+	t.setting.Value, t.isSleeping = unix.NsecToTimespec(int64(delay)), false
+	_ = t.connection.Read(t.sleepCallback)
+}
+
+// close may be called during waitForExpiry or sleepFor.
 func (t *eventTimer) close() { _ = t.file.Close() }

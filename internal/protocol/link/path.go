@@ -84,7 +84,8 @@ func (p *path) setLimits(now time.Duration, local, remote AccessEstimate, packet
 	isWindowOpen := p.packetSize == 0 || p.window >= p.getMaxWindow()*3/4
 	p.packetTime = min(local.Uplink, local.Downlink, remote.Uplink, remote.Downlink).ComputeTransmitTime(typicalPacketSize)
 	p.bytesPerSecond, p.packetSize = float64(min(local.Uplink, remote.Downlink)), packetSize
-	p.pacer.SetLimits(now, newPacer(remote.Downlink*paceFactor, packetSize))
+	pace := remote.Downlink * paceFactor
+	p.pacer.SetLimits(now, newPacer(pace, max(packetSize, pace.ComputeBytesIn(p.getBatchDelay()))))
 	if isWindowOpen || p.window > p.getMaxWindow() {
 		p.window = p.getMaxWindow()
 	}

@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -150,6 +151,7 @@ func TestYearOfOrdersKeepsMemoryFlat(t *testing.T) {
 	if testing.Short() {
 		t.Skip("long single-threaded simulation")
 	}
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // Each thread that the collector starts would count as heap growth.
 	const ordersPerDay = 8
 	f := newFleet(t, 1)
 	source, receiver := f.addNode(cellular, nil), f.addNode(cellular, nil)

@@ -26,6 +26,12 @@ const (
 	maxBitRate  = 1e12
 )
 
+// The largest values that enrollment and the configuration accept. The encoding allows more.
+const (
+	MaxStatedRateKbit = 1e8
+	MaxStatedMTU      = 1500
+)
+
 // LinkClass is what an operator knows about a device's access link. A certificate states both rates,
 // rounded to 1 bit/s, and the MTU, because peers derive their timers and packet sizes from them.
 type LinkClass struct {

@@ -13,12 +13,6 @@ import (
 	"marrowbasin.example/quorumcast/record"
 )
 
-// Upper bounds of a link class. An empty cell selects the default.
-const (
-	maxMTU      = 1500
-	maxRateKbit = 1e8
-)
-
 // column converts between one cell and a Device. A nil format marks an input-only column.
 type column struct {
 	name       string
@@ -117,7 +111,7 @@ func parseSerial(d *Device, cell string) error {
 }
 
 func parseMTU(d *Device, cell string) error {
-	mtu, err := parseInteger(cell, record.MinMTU, maxMTU)
+	mtu, err := parseInteger(cell, record.MinMTU, record.MaxStatedMTU)
 	d.Link.MTU = int(mtu)
 	return err
 }
@@ -133,8 +127,8 @@ func newRateColumn(name string, field func(*Device) *float64) column {
 				return errors.New("ambiguous number; write it without a thousands separator, and with at most two decimals")
 			}
 			rate, err := strconv.ParseFloat(strings.Replace(cell, ",", ".", 1), 64)
-			if isInRange := rate >= record.MinRateKbit && rate <= maxRateKbit; err != nil || !isInRange {
-				return fmt.Errorf("expected kbit/s from %d to %.0f, without a unit or thousands separators", record.MinRateKbit, maxRateKbit)
+			if isInRange := rate >= record.MinRateKbit && rate <= record.MaxStatedRateKbit; err != nil || !isInRange {
+				return fmt.Errorf("expected kbit/s from %d to %.0f, without a unit or thousands separators", record.MinRateKbit, record.MaxStatedRateKbit)
 			}
 			*field(d) = rate
 			return nil

@@ -20,9 +20,6 @@ import (
 // DefaultListenAddress binds UDP port 7450 on every IPv4 and IPv6 address.
 const DefaultListenAddress = ":7450"
 
-// maxMTU is the upper limit of link.mtu.
-const maxMTU = 1500
-
 // DefaultPort is the port of DefaultListenAddress.
 const DefaultPort = 7450
 
@@ -166,17 +163,16 @@ func (c *Config) Validate() error {
 }
 
 func (l *LinkConfig) validate() error {
-	const maxRateKbit = 1e8
 	isInvalidRate := func(rate *float64) bool {
-		return rate != nil && (!(*rate >= record.MinRateKbit) || *rate > maxRateKbit)
+		return rate != nil && (!(*rate >= record.MinRateKbit) || *rate > record.MaxStatedRateKbit)
 	}
 	switch {
 	case isInvalidRate(l.UplinkKbit):
-		return fmt.Errorf("link.uplink_kbit is %v, expected 1 to %.0f", *l.UplinkKbit, maxRateKbit)
+		return fmt.Errorf("link.uplink_kbit is %v, expected 1 to %.0f", *l.UplinkKbit, record.MaxStatedRateKbit)
 	case isInvalidRate(l.DownlinkKbit):
-		return fmt.Errorf("link.downlink_kbit is %v, expected 1 to %.0f", *l.DownlinkKbit, maxRateKbit)
-	case l.MTU != nil && (*l.MTU < record.MinMTU || *l.MTU > maxMTU):
-		return fmt.Errorf("link.mtu is %d, expected %d to %d", *l.MTU, record.MinMTU, maxMTU)
+		return fmt.Errorf("link.downlink_kbit is %v, expected 1 to %.0f", *l.DownlinkKbit, record.MaxStatedRateKbit)
+	case l.MTU != nil && (*l.MTU < record.MinMTU || *l.MTU > record.MaxStatedMTU):
+		return fmt.Errorf("link.mtu is %d, expected %d to %d", *l.MTU, record.MinMTU, record.MaxStatedMTU)
 	}
 	return nil
 }

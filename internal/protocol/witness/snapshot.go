@@ -160,9 +160,11 @@ func (s *Service) AssessHistory(entry *orderset.Entry) (eligibility.History, eli
 	case hold != eligibility.HoldNone && entry.IssuedAt < s.config.OrderSet.WindowStart():
 		return eligibility.HistoryUnknowable, eligibility.HoldNone
 	case history == eligibility.HistoryRecovered:
+	case s.config.IsNeverRun && s.mayHaveRunOnCopy(entry, history):
+		history = eligibility.HistoryUncertain
 	case s.config.IsNeverRun:
 		history = eligibility.HistoryNew
-	case entry.OneShot && snapshot.mayOmit(entry):
+	case entry.OneShot && snapshot.mayOmit(entry, snapshot.quorum):
 		history = eligibility.HistoryUncertain
 	}
 	return history, hold
@@ -195,14 +197,26 @@ func (s *snapshot) consultAnswers(entry *orderset.Entry, isHeaderKnown func(uint
 }
 
 // mayOmit reports whether honest witnesses may well have lacked an order that the lost disk held: one that
-// needed a supplement, or an old one if too many of them had lost their own disks.
-func (s *snapshot) mayOmit(entry *orderset.Entry) bool {
+// needed a supplement, or an old one if too few for q had kept their own disks.
+func (s *snapshot) mayOmit(entry *orderset.Entry, q quorum) bool {
 	if entry.Generation < s.generation {
 		return true
 	}
-	isConclusive := s.hasQuorum(quorum{s.quorum.recoveredCount, len(s.answers) + 1}, selectAll)
-	return !isConclusive && (entry.IssuedAt <= s.age.wallBeganAt ||
-		slices.ContainsFunc(s.answers, func(a *answer) bool { return entry.IssuedAt <= a.BeganAt }))
+	isConclusive := s.hasQuorum(quorum{q.recoveredCount, len(s.answers) + 1}, selectAll)
+	return !isConclusive && s.isIssuedBeforeLog(entry)
+}
+
+// isIssuedBeforeLog reports whether entry was issued before the log began, by this device's clock or a witness's.
+func (s *snapshot) isIssuedBeforeLog(entry *orderset.Entry) bool {
+	return entry.IssuedAt <= s.age.wallBeganAt || slices.ContainsFunc(s.answers, func(a *answer) bool { return entry.IssuedAt <= a.BeganAt })
+}
+
+// mayHaveRunOnCopy reports whether only the never-run marker makes a one-shot command new. Every copy of an enrollment
+// directory has that marker, so it shortens the wait for witnesses, but does not vouch for an old command.
+func (s *Service) mayHaveRunOnCopy(entry *orderset.Entry, history eligibility.History) bool {
+	isLive := entry.IsAcceptedSinceStart && entry.Origin != orderset.OriginCatchUp
+	return entry.OneShot && !isLive && s.snapshot.isIssuedBeforeLog(entry) &&
+		(history != eligibility.HistoryNew || s.snapshot.mayOmit(entry, newQuorum(s.contacts.count())))
 }
 
 // getCoverageStart returns the issue time before which the network had orders that this log cannot get, or 0.

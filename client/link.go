@@ -1,6 +1,9 @@
 package client
 
-import "fmt"
+import (
+	"fmt"
+	"math"
+)
 
 // LinkStatus holds what a peer has measured about its own access link. A number is 0 until it is measured.
 type LinkStatus struct {
@@ -41,8 +44,12 @@ func (s LinkStatus) DescribeMeasurements() string {
 		}
 		return fmt.Sprintf("%.10g%s", value, unit)
 	}
-	text := fmt.Sprintf("%s, uplink %s, downlink %s, MTU %s, NAT %s", s.Role,
-		formatValue(s.UplinkKbit, " kbit/s"), formatValue(s.DownlinkKbit, " kbit/s"), formatValue(float64(s.MTU), ""), s.NAT)
+	text := s.Role
+	if s.Metered {
+		text = "metered " + text
+	}
+	text += fmt.Sprintf(", uplink %s, downlink %s, round trip %s, MTU %s, NAT %s", formatValue(s.UplinkKbit, " kbit/s"), formatValue(s.DownlinkKbit, " kbit/s"),
+		formatValue(math.Ceil(s.RoundTripMilliseconds), " ms"), formatValue(float64(s.MTU), ""), s.NAT)
 	if s.NATTimeoutSeconds > 0 {
 		text += fmt.Sprintf(" with a timeout of at least %.0f s", s.NATTimeoutSeconds)
 	}

@@ -14,8 +14,8 @@ import (
 	"marrowbasin.example/quorumcast/record"
 )
 
-// probeTimeout covers ten requests, or the round trip of NB-IoT.
-const probeTimeout = 5 * time.Second
+// minProbeTimeout covers ten requests. The measured round trip is added to it.
+const minProbeTimeout = 5 * time.Second
 
 // checkContacts resolves the bootstrap and pinned addresses, and probes them if the daemon has returned status.
 func (r *report) checkContacts(ctx context.Context, status client.Status) {
@@ -25,16 +25,17 @@ func (r *report) checkContacts(ctx context.Context, status client.Status) {
 	if len(contacts) == 0 && isRunning && status.NeighborCount == 0 {
 		r.add(checkReachability, LevelWarning, "no bootstrap or pinned address is configured; unless this is the network's first peer, set bootstrap in quorumcast.toml")
 	}
+	probeTimeout := (minProbeTimeout + time.Duration(status.Link.RoundTripMilliseconds)*time.Millisecond).Round(time.Second)
 	reports := make([]report, len(contacts))
 	var checks sync.WaitGroup
 	for index, contact := range contacts {
-		checks.Go(func() { reports[index].checkContact(ctx, contact, network, isRunning) })
+		checks.Go(func() { reports[index].checkContact(ctx, contact, network, isRunning, probeTimeout) })
 	}
 	checks.Wait()
 	*r = append(*r, slices.Concat(reports...)...)
 }
 
-func (r *report) checkContact(ctx context.Context, contact string, network record.NetworkID, sendsProbes bool) {
+func (r *report) checkContact(ctx context.Context, contact string, network record.NetworkID, sendsProbes bool, probeTimeout time.Duration) {
 	lookupContext, cancelLookup := context.WithTimeout(ctx, requestTimeout)
 	defer cancelLookup()
 	addresses, err := daemon.LookUpAddress(lookupContext, contact)

@@ -104,7 +104,7 @@ func Diagnose(ctx context.Context, directory datadir.Directory, now time.Time) [
 	if err != nil {
 		r.add(checkConfiguration, LevelFail, "%v", err)
 	}
-	r.pass(checkConfiguration, "listen %s, %d bootstrap and %d pinned addresses", config.Listen, len(config.Bootstrap), len(config.Pinned))
+	r.pass(checkConfiguration, "quorumcast.toml gives listen %s, %d bootstrap and %d pinned addresses", config.Listen, len(config.Bootstrap), len(config.Pinned))
 	status, isRunning := r.checkStatus(ctx, directory)
 	r.checkIdentity(directory)
 	r.checkSpace(directory, status.Storage.DiskBytes, config.Storage.MaxMiB)

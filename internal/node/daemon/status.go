@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
@@ -120,7 +121,8 @@ func listProblems(core *peer.Status, storage store.Status, diskFailure error) []
 		add(client.ProblemCertificateRefused, "other peers refuse this device: %v; enroll it again with a new key", err)
 	}
 	if names := core.CloneReporters; names != nil {
-		add(client.ProblemClonedIdentity, "%q have seen another device with this device's key, as from a cloned card; enroll one of the two again, and restart the other", names)
+		add(client.ProblemClonedIdentity, "another device runs with this device's key, as from a cloned card (reported by %s); enroll one of the two with a new key and serial number, and restart the other",
+			strings.Join(names, ", "))
 	}
 	if count := len(core.Chain.UnsealedOrders); count > 0 {
 		add(client.ProblemUnsealedOrders, "%d orders delivered here missed the seal of a rotation, so other peers refuse them; publish a supplement that adopts them", count)

@@ -80,10 +80,20 @@ func (o *Overlay) GetNATKind() NATKind {
 		return NATSymmetric
 	case o.nat.score > 0 && (o.config.Link.NAT || o.isRefutedAsPublic()):
 		return NATCone
-	case o.nat.score > 0 && o.reachability.failureCount > conclusiveFailureCount && o.discovery.population > 2*maxContactedCount:
+	case o.nat.score > 0 && o.reachability.failureCount > conclusiveFailureCount && (o.discovery.population > 2*maxContactedCount || o.isTranslated()):
 		return NATCone
 	}
 	return NATUnknown
+}
+
+// isTranslated reports whether the local addresses are known, and no observer sees this peer at one of them.
+func (o *Overlay) isTranslated() bool {
+	for _, observation := range o.nat.observations {
+		if observation.address.Addr().IsLoopback() || slices.Contains(o.local.Addresses, observation.address) {
+			return false
+		}
+	}
+	return len(o.local.Addresses) > 0
 }
 
 // isRefutedAsPublic needs more than failed tests, because in a small network every peer has been contacted.

@@ -21,7 +21,10 @@ func buildProofs(c *Checkpoint) (proofs []Proof) {
 }
 
 func buildLargestAnswer() Answer {
-	c := &Checkpoint{Slot: maxSlot, Generation: maxCount, NewestIssuedAt: maxIssueTime, Digest: Digest{Count: maxCount}, Prefixes: make([]uint64, MaxPrefixCount)}
+	c := &Checkpoint{
+		Slot: maxSlot, Generation: maxCount, NewestIssuedAt: maxIssueTime, Digest: Digest{Count: maxCount},
+		Prefixes: make([]uint64, MaxPrefixCount),
+	}
 	return Answer{Elapsed: SlotDuration, Proof: buildProofs(c)[ChainLength], Signature: make([]byte, ed25519.SignatureSize)}
 }
 
@@ -66,7 +69,9 @@ func TestAnchorNeverDatesAProofTooLate(t *testing.T) {
 		{400 * time.Second, 20 * time.Second, 1010 * time.Millisecond}, // The earlier anchor is better, despite drift.
 	} {
 		clock := test.sentAt + test.delay - trueOrigin
-		w.setAnchor(test.sentAt, &Answer{Elapsed: clock % SlotDuration, Proof: Proof{Checkpoint: &Checkpoint{Slot: int(clock / SlotDuration)}}})
+		w.setAnchor(test.sentAt, &Answer{
+			Elapsed: clock % SlotDuration, Proof: Proof{Checkpoint: &Checkpoint{Slot: int(clock / SlotDuration)}},
+		})
 		if w.origin > trueOrigin || w.origin < trueOrigin-test.maxError {
 			t.Errorf("query at %v: origin %v, expected at most %v before %v", test.sentAt, w.origin, test.maxError, trueOrigin)
 		}
@@ -97,7 +102,10 @@ func checkRoundTrip[T any](t *testing.T, body []byte, decode func([]byte) (T, er
 
 func FuzzDecoders(f *testing.F) {
 	answer, request := buildLargestAnswer(), Request{Stride: sparseStride, Age: MaxAge, Witnesses: []WitnessID{1, 2}}
-	for _, body := range [][]byte{answer.Encode(), answer.Proof.Encode(), answer.Proof.GetTick().Encode(), request.Encode(), {stateVersion, 4, 10, 0, 0, 1, 0, 1, 1, 0}} {
+	for _, body := range [][]byte{
+		answer.Encode(), answer.Proof.Encode(), answer.Proof.GetTick().Encode(), request.Encode(),
+		{stateVersion, 4, 10, 0, 0, 1, 0, 1, 1, 0},
+	} {
 		f.Add(body)
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {

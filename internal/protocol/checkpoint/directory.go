@@ -108,7 +108,8 @@ func (s *Service) HandleChainChanged(now time.Duration) {
 	generation := s.config.Chain.Chain().Generation()
 	for _, w := range s.streams {
 		w.applicant = nil
-		if c := w.certificate; c != nil && (s.config.Chain.IsRevoked(c.DeviceKey) || generation != s.directory.generation && !s.isAcceptable(c)) {
+		if c := w.certificate; c != nil &&
+			(s.config.Chain.IsRevoked(c.DeviceKey) || generation != s.directory.generation && !s.isAcceptable(c)) {
 			w.certificate = nil
 			w.dropAnchor()
 		}
@@ -136,7 +137,8 @@ func (s *Service) confirmIdentity(now time.Duration, w *stream, signer *record.C
 			if now < w.appliedAt+replacementDelay {
 				return false
 			}
-			s.config.Logger.Warn("another device has replaced a witness", "address", w.Address, "old_device", old.Name, "device", signer.Name)
+			s.config.Logger.Warn("another device has replaced a witness",
+				"address", w.Address, "old_device", old.Name, "device", signer.Name)
 		}
 		w.dropAnchor()
 		s.saveCertificate(w.Address, signer)

@@ -26,7 +26,8 @@ func (s *Service) updateDormancy(now time.Duration) {
 	if !s.config.Endpoint.GetAccessEstimate().IsMetered {
 		return
 	}
-	isServed := s.feed.link != nil && s.feed.source != nil && s.feed.rounds.count < unservedRoundCount-1 && len(s.feed.source.pending) == 0
+	isServed := s.feed.link != nil && s.feed.source != nil && s.feed.rounds.count < unservedRoundCount-1 &&
+		len(s.feed.source.pending) == 0
 	links := slices.Collect(s.config.Endpoint.Links())
 	computeValue := func(l *link.Link) float64 {
 		if l == s.feed.link || s.config.Transfer.IsSubscribed(l) {

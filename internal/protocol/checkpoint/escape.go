@@ -72,7 +72,8 @@ func (s *Service) escape(now time.Duration) {
 			continue
 		}
 		if s.startRound(now, &w.visit.rounds, 4*s.getTimeout(QuerySize)) {
-			s.config.Logger.Debug("neighbors do not deliver what a checkpoint covers", "witness", w.certificate.Name, "missing_count", w.pending[0].deficit)
+			s.config.Logger.Debug("neighbors do not deliver what a checkpoint covers",
+				"witness", w.certificate.Name, "missing_count", w.pending[0].deficit)
 			s.fetchFromWitness(now, w)
 		}
 		for _, p := range w.pending {
@@ -115,7 +116,8 @@ func (s *Service) computeStallTime(now time.Duration, w *stream) time.Duration {
 	p, downlink := &w.pending[0], s.config.Endpoint.GetAccessEstimate().Downlink
 	allowance := s.getAllowance(now)
 	perOrder := orderAllowance + downlink.ComputeTransmitTime(orderAllowanceBytes)
-	return allowance + min(p.progressAt, p.receivedAt+allowance+time.Duration(min(p.initialDeficit, transfer.MaxListedCount))*perOrder)
+	transferTime := time.Duration(min(p.initialDeficit, transfer.MaxListedCount)) * perOrder
+	return allowance + min(p.progressAt, p.receivedAt+allowance+transferTime)
 }
 
 // fetchFromWitness reconciles with w, on a new link if need be, and starts the search for other neighbors.
@@ -173,7 +175,9 @@ func (s *Service) seekOverdueBody(now time.Duration) {
 	}
 	timeout := deliveryAllowance + 2*s.estimateRoundTrip()
 	transmitTime := s.config.Endpoint.GetAccessEstimate().Downlink.ComputeTransmitTime(byteCount)
-	w := slices.MaxFunc(s.streams, func(a, b *stream) int { return cmp.Compare(a.getIssueTime(a.satisfied), b.getIssueTime(b.satisfied)) })
+	w := slices.MaxFunc(s.streams, func(a, b *stream) int {
+		return cmp.Compare(a.getIssueTime(a.satisfied), b.getIssueTime(b.satisfied))
+	})
 	isHeldByWitness := w.getIssueTime(w.satisfied) > e.bodySince
 	if slices.Contains(e.withheld, oldest) { // The neighbors have withheld its header already.
 		for _, visited := range s.streams {
@@ -222,7 +226,8 @@ func (s *Service) IsBusy(now time.Duration, l *link.Link) bool {
 		return true
 	}
 	return slices.ContainsFunc(s.streams, func(w *stream) bool {
-		isFetchingBody := w.Link == l && slices.Contains(s.escapeState.withheld, s.escapeState.bodyPrefix) && s.config.Transfer.IsBusy(now, l)
+		isFetchingBody := w.Link == l && slices.Contains(s.escapeState.withheld, s.escapeState.bodyPrefix) &&
+			s.config.Transfer.IsBusy(now, l)
 		return isFetchingBody || (w.Link == l || w.Address == l.Address()) && now < w.visit.keptUntil
 	})
 }

@@ -85,7 +85,8 @@ func (s *Service) getMaxPause() time.Duration {
 	return 10 * time.Minute
 }
 
-// getStride returns the stride that this peer subscribes to. Behind NAT, bytes usually cost money, so it is sparse between bursts.
+// getStride returns the stride that this peer subscribes to.
+// Behind NAT, bytes usually cost money, so it is sparse between bursts.
 func (s *Service) getStride() int {
 	access := s.config.Endpoint.GetAccessEstimate()
 	if s.isQuiet && !access.IsPublic && !s.feed.isReliable {
@@ -208,7 +209,9 @@ func (s *Service) selectNeighbors(count int) []*link.Link {
 		}
 		c := choice{l, f.rounds.startedAt - 1, s.config.Random.Float64() + s.config.Transfer.GetOfferRate(l)}
 		remote := l.GetRemoteAccess()
-		for _, isBetter := range []bool{remote.IsRelay, remote.IsRelay && l.IsResponsive(), remote.IsRelay && remote.IsPublic, remote.IsHub} {
+		for _, isBetter := range []bool{
+			remote.IsRelay, remote.IsRelay && l.IsResponsive(), remote.IsRelay && remote.IsPublic, remote.IsHub,
+		} {
 			if isBetter {
 				c.score++
 			}
@@ -221,7 +224,9 @@ func (s *Service) selectNeighbors(count int) []*link.Link {
 		}
 		choices = append(choices, c)
 	}
-	slices.SortFunc(choices, func(a, b choice) int { return cmp.Or(cmp.Compare(a.askedAt, b.askedAt), cmp.Compare(b.score, a.score)) })
+	slices.SortFunc(choices, func(a, b choice) int {
+		return cmp.Or(cmp.Compare(a.askedAt, b.askedAt), cmp.Compare(b.score, a.score))
+	})
 	selected := make([]*link.Link, min(count, len(choices)))
 	for index := range selected {
 		selected[index] = choices[index].link
@@ -251,7 +256,9 @@ func (s *Service) sendRequest(now time.Duration, l *link.Link) {
 		return
 	}
 	request := s.buildRequest(now, l)
-	l.Send(link.Message{Kind: KindRequest, Priority: link.PriorityOrder, Body: request.Encode(), Unacknowledged: true, ExpiresAt: now + requestLifetime})
+	l.Send(link.Message{
+		Kind: KindRequest, Priority: link.PriorityOrder, Body: request.Encode(), Unacknowledged: true, ExpiresAt: now + requestLifetime,
+	})
 }
 
 // subscribe makes l the feeder.
@@ -273,7 +280,8 @@ func (s *Service) subscribe(now time.Duration, l *link.Link) {
 	}
 }
 
-// handleRelayed processes a proof or a tick. An invalid one causes no ban: its sender may follow another witness with the same ID.
+// handleRelayed processes a proof or a tick.
+// An invalid one causes no ban: its sender may follow another witness with the same ID.
 func (s *Service) handleRelayed(now time.Duration, l *link.Link, n *neighbor, kind wire.Kind, body []byte) error {
 	if l != s.feed.link && now > n.askedAt+MaxCurrentAge {
 		l.ChargeWaste(len(body))

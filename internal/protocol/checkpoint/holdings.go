@@ -121,7 +121,8 @@ func (s *Service) computeSurplus(c *Checkpoint) Digest {
 func (s *Service) countDeficit(c *Checkpoint, residual Digest) (deficit int, isExact bool) {
 	surplus := s.computeSurplus(c)
 	deficit = len(s.listMissingPrefixes(c))
-	if generation, headPrefix := s.describeHead(); generation < c.Generation || generation == c.Generation && headPrefix != c.HeadPrefix {
+	if generation, headPrefix := s.describeHead(); generation < c.Generation ||
+		generation == c.Generation && headPrefix != c.HeadPrefix {
 		deficit++
 	}
 	if deficit == 0 && s.isExplainedSurplus(c, surplus, residual) {

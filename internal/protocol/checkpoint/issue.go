@@ -39,7 +39,9 @@ type issuer struct {
 }
 
 func (i *issuer) startRun(now time.Duration, random *rand.Rand) {
-	*i = issuer{isActive: i.isActive, run: random.Uint32(), startedAt: now, budget: wire.NewBudget(answerShare, answerBurstTime.Seconds())}
+	*i = issuer{
+		isActive: i.isActive, run: random.Uint32(), startedAt: now, budget: wire.NewBudget(answerShare, answerBurstTime.Seconds()),
+	}
 }
 
 func (i *issuer) getSlotStart(slot int) time.Duration {
@@ -56,7 +58,9 @@ func (s *Service) issueProof(now time.Duration) (proof Proof, isIssued bool) {
 	if old != nil && i.proof.GetSlot() == slot {
 		return i.proof, true
 	}
-	c := &Checkpoint{Witness: GetWitnessID(s.config.Certificate), Run: i.run, Slot: slot, NewestIssuedAt: s.config.OrderSet.NewestIssuedAt()}
+	c := &Checkpoint{
+		Witness: GetWitnessID(s.config.Certificate), Run: i.run, Slot: slot, NewestIssuedAt: s.config.OrderSet.NewestIssuedAt(),
+	}
 	c.Generation, c.HeadPrefix = s.describeHead()
 	c.Digest = convertSummary(s.config.OrderSet.Index().Summarize(c.getRange()))
 	if old != nil && old.Digest == c.Digest && old.HeadPrefix == c.HeadPrefix && slot-old.Slot <= ChainLength {

@@ -167,8 +167,9 @@ func DecodeProof(body []byte) (Proof, error) {
 func readProof(reader *wire.Reader) Proof {
 	c := &Checkpoint{
 		Witness: WitnessID(reader.Uint16()), Run: reader.Uint32(), Slot: reader.Count(maxSlot),
-		Generation: uint32(reader.Count(maxCount)), HeadPrefix: reader.Uint32(), NewestIssuedAt: int64(min(reader.Uvarint(), maxIssueTime)),
-		Digest: Digest{reader.Count(maxCount), reader.Uint32()},
+		Generation: uint32(reader.Count(maxCount)), HeadPrefix: reader.Uint32(),
+		NewestIssuedAt: int64(min(reader.Uvarint(), maxIssueTime)),
+		Digest:         Digest{reader.Count(maxCount), reader.Uint32()},
 	}
 	for range reader.Count(MaxPrefixCount) {
 		c.Prefixes = append(c.Prefixes, reader.Uint64())
@@ -184,7 +185,8 @@ func readProof(reader *wire.Reader) Proof {
 
 // hasCheckpoint reports whether p, which may be the zero value, rests on a checkpoint equal to c.
 func (p Proof) hasCheckpoint(c *Checkpoint) bool {
-	return p.Checkpoint == c || p.Checkpoint != nil && p.Signature == c.Signature && bytes.Equal(p.encodeContent(), c.encodeContent())
+	return p.Checkpoint == c ||
+		p.Checkpoint != nil && p.Signature == c.Signature && bytes.Equal(p.encodeContent(), c.encodeContent())
 }
 
 // isExtendedBy reports whether value is the element at tickCount of the chain on which p is verified.
@@ -212,7 +214,8 @@ func (p Proof) GetTick() Tick { return Tick{uint16(p.GetTag() >> 16), p.TickCoun
 
 // Encode returns the body of a KindTick message.
 func (t Tick) Encode() []byte {
-	return append(binary.AppendUvarint(binary.BigEndian.AppendUint16(make([]byte, 0, 20), t.Tag), uint64(t.TickCount)), t.Value[:]...)
+	return append(binary.AppendUvarint(binary.BigEndian.AppendUint16(make([]byte, 0, 20), t.Tag), uint64(t.TickCount)),
+		t.Value[:]...)
 }
 
 // DecodeTick decodes the body of a KindTick message.
@@ -287,7 +290,9 @@ func (a *Answer) Encode() []byte { return append(a.encodeContent(), a.Signature.
 // DecodeAnswer decodes the body of a KindAnswer message. Signature aliases body.
 func DecodeAnswer(body []byte) (Answer, error) {
 	reader := wire.NewReader(body)
-	answer := Answer{Nonce: reader.Uint64(), Elapsed: time.Duration(reader.Count(int(SlotDuration.Milliseconds()))) * time.Millisecond}
+	answer := Answer{
+		Nonce: reader.Uint64(), Elapsed: time.Duration(reader.Count(int(SlotDuration.Milliseconds()))) * time.Millisecond,
+	}
 	if answer.Proof = readProof(reader); reader.Len() > 0 {
 		answer.Signature = reader.Bytes(ed25519.SignatureSize)
 	}

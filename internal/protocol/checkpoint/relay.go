@@ -114,7 +114,8 @@ func (s *Service) isProofDue(n *subscriber, proof Proof, issuedAt time.Duration,
 	switch {
 	case n.sent.Checkpoint == nil:
 		return issuedAt > n.heldAt+SlotDuration/2
-	case n.sent.Witness != proof.Witness || n.sent.Run != proof.Run: // Another witness costs a whole checkpoint, so it only fills a gap.
+	case n.sent.Witness != proof.Witness || n.sent.Run != proof.Run:
+		// Another witness costs a whole checkpoint, so it only fills a gap.
 		return issuedAt > n.heldAt+time.Duration(stride)*SlotDuration+SlotDuration/2
 	}
 	return proof.GetSlot()/stride > n.sent.GetSlot()/stride || isChangeUrgent && proof.Slot > n.sent.GetSlot()
@@ -130,5 +131,6 @@ func (s *Service) sendProof(now time.Duration, l *link.Link, n *subscriber, proo
 	}
 	l.CancelKind(message.Kind, link.MaxMessageSize)
 	l.Send(message)
-	n.sent, n.heldTag, n.heldAt, n.wasQuiet, n.expiresAt = proof, proof.GetTag(), issuedAt, proof.TickCount > 0 && len(proof.Prefixes) == 0 || isTick, now
+	n.sent, n.heldTag, n.heldAt, n.expiresAt = proof, proof.GetTag(), issuedAt, now
+	n.wasQuiet = proof.TickCount > 0 && len(proof.Prefixes) == 0 || isTick
 }

@@ -10,7 +10,8 @@ import (
 // KindRepeat asks the feeder for its latest proof. The body is the age of the sender's own (1, in ageUnit).
 const KindRepeat = wire.KindCheckpoint + 0x0f
 
-// CleartextKinds need no link authentication: a tick verifies against a signed checkpoint, and KindRepeat changes no subscription.
+// CleartextKinds need no link authentication: a tick verifies against a signed checkpoint,
+// and KindRepeat changes no subscription.
 var CleartextKinds = []wire.Kind{KindTick, KindRepeat}
 
 // repeatRoundCount rounds of a quiet peer go only to its feeder.

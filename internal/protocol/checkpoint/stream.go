@@ -71,7 +71,8 @@ func (w *stream) setAnchor(sentAt time.Duration, answer *Answer) {
 	}
 	w.isAnchored, w.run, w.origin, w.anchoredAt = true, answer.Proof.Run, origin, sentAt
 	// Only a witness that has moved its clock back makes an earlier proof lie in the future.
-	if newest := w.getNewestProof(); newest.Checkpoint != nil && newest.GetSlot() > answer.Proof.GetSlot()+int(MaxCurrentAge/SlotDuration) {
+	if newest := w.getNewestProof(); newest.Checkpoint != nil &&
+		newest.GetSlot() > answer.Proof.GetSlot()+int(MaxCurrentAge/SlotDuration) {
 		w.satisfied, w.pending = Proof{}, nil
 	}
 }
@@ -106,10 +107,12 @@ func (w *stream) findProof(isMatch func(Proof) bool) *Proof {
 
 // verifyProof checks the hash chain of proof, and its signature by certificate unless w has the checkpoint.
 func (s *Service) verifyProof(w *stream, certificate *record.Certificate, proof Proof) bool {
-	if known := w.findProof(func(p Proof) bool { return p.hasCheckpoint(proof.Checkpoint) }); known != nil && certificate == w.certificate {
+	known := w.findProof(func(p Proof) bool { return p.hasCheckpoint(proof.Checkpoint) })
+	if known != nil && certificate == w.certificate {
 		return known.isExtendedBy(proof.TickCount, proof.Value)
 	}
-	return proof.Witness == GetWitnessID(certificate) && s.verifySignature(certificate, checkpointContext, proof.encodeContent(), proof.Signature[:]) &&
+	return proof.Witness == GetWitnessID(certificate) &&
+		s.verifySignature(certificate, checkpointContext, proof.encodeContent(), proof.Signature[:]) &&
 		Proof{proof.Checkpoint, 0, proof.ChainEnd}.isExtendedBy(proof.TickCount, proof.Value)
 }
 
@@ -175,7 +178,9 @@ func (s *Service) acceptProof(now time.Duration, w *stream, proof Proof, isExact
 	w.satisfied = proof
 	issuedAt := min(w.getIssueTime(proof), now)
 	if issuedAt >= s.latest.issuedAt {
-		s.latest = evidence{w.certificate.Name, issuedAt, w.anchoredAt, isExact && proof.NewestIssuedAt == s.config.OrderSet.NewestIssuedAt()}
+		s.latest = evidence{
+			w.certificate.Name, issuedAt, w.anchoredAt, isExact && proof.NewestIssuedAt == s.config.OrderSet.NewestIssuedAt(),
+		}
 	}
 	s.relayProof(now, proof, issuedAt)
 }

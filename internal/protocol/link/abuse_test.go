@@ -49,7 +49,8 @@ func TestAcknowledgementOfUnsentPacketClosesTheLink(t *testing.T) {
 	network := virtualnet.New(1, 0)
 	victim, hostile := newTestNode(network, 1, cellular), newTestNode(network, 2, cellular)
 	l := connect(t, network, victim, hostile)
-	hostile.FindLink(victim.getSerial()).session.Send(network.Now(), appendAcknowledgementFrame(nil, acknowledgement{largest: 1 << 40}))
+	hostile.FindLink(victim.getSerial()).session.Send(network.Now(),
+		appendAcknowledgementFrame(nil, acknowledgement{largest: 1 << 40}))
 	network.Run(time.Second)
 	hostile.host.Offline, victim.host.SentBytes = true, 0
 	l.Send(Message{Kind: testKind, Priority: PriorityOrder, Body: make([]byte, 8<<10)})

@@ -134,7 +134,8 @@ func (e *Endpoint) updateAccess(now time.Duration) {
 	withOldRates := estimate
 	withOldRates.Uplink, withOldRates.Downlink = a.announced.Uplink, a.announced.Downlink
 	uplinkRatio, downlinkRatio := estimate.Uplink/a.announced.Uplink, estimate.Downlink/a.announced.Downlink
-	isUrgent := withOldRates != a.announced || min(uplinkRatio, downlinkRatio) < 1/announcedRatio || max(uplinkRatio, downlinkRatio) > urgentRatio
+	isUrgent := withOldRates != a.announced || min(uplinkRatio, downlinkRatio) < 1/announcedRatio ||
+		max(uplinkRatio, downlinkRatio) > urgentRatio
 	isAnnounced := isUrgent || max(uplinkRatio, downlinkRatio) > announcedRatio
 	if isAnnounced {
 		a.announced, a.announcedAt = estimate, now
@@ -224,7 +225,9 @@ func (e *Endpoint) encodeAccess() []byte {
 		}
 	}
 	c := encodeClaim(a.estimate)
-	return append([]byte{accessStateVersion, flags, encodeRate(a.uplink.peak), encodeRate(a.downlink.peak), byte(a.nat.timeout / time.Second)}, c[:]...)
+	return append([]byte{
+		accessStateVersion, flags, encodeRate(a.uplink.peak), encodeRate(a.downlink.peak), byte(a.nat.timeout / time.Second),
+	}, c[:]...)
 }
 
 func (e *Endpoint) restoreAccess(encoded []byte) error {

@@ -24,7 +24,8 @@ func TestCleartextMessageHasOnlyAHeader(t *testing.T) {
 	network, l, sender, receiver := connectIdlePair(t)
 	l.Send(Message{Kind: testKind, Body: []byte("tick"), Unacknowledged: true})
 	network.Run(2 * time.Second)
-	if expected := headerSizeIPv4 + 4 + len("tick"); sender.host.SentBytes != expected || len(receiver.messages) != 1 || string(receiver.messages[0]) != "tick" {
+	if expected := headerSizeIPv4 + 4 + len("tick"); sender.host.SentBytes != expected || len(receiver.messages) != 1 ||
+		string(receiver.messages[0]) != "tick" {
 		t.Errorf("%d bytes carried %q, expected %d bytes and one message", sender.host.SentBytes, receiver.messages, expected)
 	}
 }
@@ -61,6 +62,7 @@ func TestNewNATPortCostsNoAddressValidation(t *testing.T) {
 	}
 	l.Send(Message{Kind: testKind + 1, Unacknowledged: true})
 	if network.Run(2 * time.Second); inbound.Address() != sender.host.Address || receiver.host.SentBytes != 0 {
-		t.Errorf("address %v after %d bytes of replies, expected %v and 0", inbound.Address(), receiver.host.SentBytes, sender.host.Address)
+		t.Errorf("address %v after %d bytes of replies, expected %v and 0",
+			inbound.Address(), receiver.host.SentBytes, sender.host.Address)
 	}
 }

@@ -225,7 +225,9 @@ func (e *Endpoint) resolveConflict(now time.Duration, s *session.Session) error 
 	if remoteSerial == localSerial {
 		return ErrOwnIdentity
 	}
-	index := slices.IndexFunc(e.bySerial[remoteSerial], func(l *Link) bool { return l.Certificate().LinkKey == s.Certificate().LinkKey })
+	index := slices.IndexFunc(e.bySerial[remoteSerial], func(l *Link) bool {
+		return l.Certificate().LinkKey == s.Certificate().LinkKey
+	})
 	if index < 0 {
 		return nil
 	}
@@ -262,7 +264,8 @@ func (e *Endpoint) finishClose(now time.Duration, l *Link) {
 	l.sender = sender{delayedUntil: wire.Never, unansweredSince: wire.Never}
 	e.timers.remove(l.heapIndex)
 	serial := l.Certificate().Serial
-	if e.bySerial[serial] = slices.DeleteFunc(e.bySerial[serial], func(other *Link) bool { return other == l }); len(e.bySerial[serial]) == 0 {
+	e.bySerial[serial] = slices.DeleteFunc(e.bySerial[serial], func(other *Link) bool { return other == l })
+	if len(e.bySerial[serial]) == 0 {
 		delete(e.bySerial, serial)
 	}
 	e.links[l.slot] = nil

@@ -27,7 +27,9 @@ func TestEveryMessageArrivesOnceWithinTheMTU(t *testing.T) {
 				body[offset] = byte(index + offset*7)
 			}
 			split := rapid.IntRange(0, len(body)).Draw(r, "split")
-			if !l.Send(Message{Kind: testKind, Priority: Priority(index % int(priorityCount)), Body: body[:split], Tail: body[split:], Copies: index % 2}) {
+			if !l.Send(Message{
+				Kind: testKind, Priority: Priority(index % int(priorityCount)), Body: body[:split], Tail: body[split:], Copies: index % 2,
+			}) {
 				r.Fatalf("message %d was refused", index)
 			}
 			expected = append(expected, body)
@@ -74,7 +76,8 @@ func TestOrderOvertakesBulkOnAnotherLink(t *testing.T) {
 	}
 	network.Run(time.Second)
 	orderLink.Send(Message{Kind: testKind, Priority: PriorityOrder, Body: []byte("close intake 14")})
-	if !network.RunUntil(60*time.Millisecond, func() bool { return len(orderReceiver.messages) == 1 }) || bulkLink.QueuedBytes(PriorityCatchUp) == 0 {
+	if !network.RunUntil(60*time.Millisecond, func() bool { return len(orderReceiver.messages) == 1 }) ||
+		bulkLink.QueuedBytes(PriorityCatchUp) == 0 {
 		t.Fatal("the order did not arrive within 10 ms of the path delay while bulk data was queued")
 	}
 }
@@ -161,7 +164,8 @@ func TestSimultaneousDialsLeaveOneWorkingLink(t *testing.T) {
 		second.dial(t, 0, first)
 		network.Run(30 * time.Second)
 		l := first.FindLink(2)
-		if l == nil || !l.Send(Message{Kind: testKind}) || !network.RunUntil(10*time.Second, func() bool { return len(second.messages) == 1 }) {
+		if l == nil || !l.Send(Message{Kind: testKind}) ||
+			!network.RunUntil(10*time.Second, func() bool { return len(second.messages) == 1 }) {
 			t.Fatalf("seed %d: no working link; close reasons %v and %v", seed, first.closeReasons, second.closeReasons)
 		}
 	}

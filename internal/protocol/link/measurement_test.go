@@ -34,7 +34,8 @@ func TestQueuedMessagesSurviveAShrinkingPathMTU(t *testing.T) {
 		network.Run(30 * time.Second)
 		slices.SortFunc(receiver.messages, bytes.Compare)
 		if !slices.EqualFunc(receiver.messages, expected, bytes.Equal) || sender.queuedBytes != 0 {
-			r.Fatalf("%d of %d messages arrived, and %d bytes are queued; close reasons %v", len(receiver.messages), len(expected), sender.queuedBytes, sender.closeReasons)
+			r.Fatalf("%d of %d messages arrived, and %d bytes are queued; close reasons %v",
+				len(receiver.messages), len(expected), sender.queuedBytes, sender.closeReasons)
 		}
 	})
 }
@@ -76,7 +77,9 @@ func TestFalseEchoTimesProveAtMostAFewTimesTheRate(t *testing.T) {
 	for _, minRoundTrip := range []time.Duration{100 * time.Millisecond, maxRoundTrip} {
 		train := train{link: &Link{path: newPath(minRoundTrip)}, tokens: make([]uint32, packetCount)}
 		for count := 1; count <= packetCount; count++ {
-			train.observations = append(train.observations, trainObservation{int64(count * packetSize), 0, minRate.ComputeTransmitTime(count * packetSize)})
+			train.observations = append(train.observations, trainObservation{
+				int64(count * packetSize), 0, minRate.ComputeTransmitTime(count * packetSize),
+			})
 		}
 		if rate := train.computeProvenRate(); train.computeRate(directionUp) < minHubRate || rate > 1.01*maxEchoSpeedup*minRate {
 			t.Errorf("proven rate %.0f B/s on a link of %.0f B/s", rate, minRate)
@@ -158,7 +161,10 @@ func TestQueueAtPartialLoadMarksTheDownlinkAsShared(t *testing.T) {
 	for name, test := range map[string]struct {
 		queueDelay, jitter time.Duration
 		expected           bool
-	}{"idle": {}, "jitter": {jitter: 40 * time.Millisecond}, "another flow's queue": {queueDelay: 60 * time.Millisecond, expected: true}} {
+	}{
+		"idle": {}, "jitter": {jitter: 40 * time.Millisecond},
+		"another flow's queue": {queueDelay: 60 * time.Millisecond, expected: true},
+	} {
 		network := virtualnet.New(1, 0)
 		sender, receiver := newTestNode(network, 1, cellular), newTestNode(network, 2, cellular)
 		l := connect(t, network, sender, receiver)

@@ -159,7 +159,8 @@ func (l *Link) queueMessage(message Message) bool {
 	}
 	template := frame{
 		kind: message.Kind, encodedKind: message.Kind, priority: message.Priority, key: message.Key,
-		copies: uint8(message.Copies), retryCopies: uint8(message.Copies), expiresAt: message.ExpiresAt, rebuildBody: message.RebuildBody,
+		copies: uint8(message.Copies), retryCopies: uint8(message.Copies), expiresAt: message.ExpiresAt,
+		rebuildBody: message.RebuildBody,
 	}
 	if message.OrderPrefix != 0 {
 		template.orderMessage = &orderMessage{message, len(wrapper)}

@@ -126,7 +126,9 @@ func (e *Endpoint) finishMTUMeasurement(now time.Duration, size int) {
 			interval = minMTUMeasurementInterval
 		}
 	}
-	a.mtu = mtuMeter{size: size, peak: peak, isMeasured: true, searchAt: now + interval, hintedAt: a.mtu.hintedAt, partnerMTU: a.mtu.partnerMTU}
+	a.mtu = mtuMeter{
+		size: size, peak: peak, isMeasured: true, searchAt: now + interval, hintedAt: a.mtu.hintedAt, partnerMTU: a.mtu.partnerMTU,
+	}
 	a.scheduleSave(now)
 	e.updateAccess(now)
 }

@@ -74,7 +74,10 @@ func ComputeTransmitTime(size int, kbit float64) time.Duration {
 
 func newPath(roundTrip time.Duration) path {
 	roundTrip = min(max(roundTrip, timestampUnit), maxRoundTrip)
-	p := path{smoothedRoundTrip: roundTrip, roundTripVariation: min(roundTrip/4, time.Second), minRoundTrip: roundTrip, peakRoundTrip: 2 * roundTrip}
+	p := path{
+		smoothedRoundTrip: roundTrip, roundTripVariation: min(roundTrip/4, time.Second), minRoundTrip: roundTrip,
+		peakRoundTrip: 2 * roundTrip,
+	}
 	p.startRound(0)
 	return p
 }

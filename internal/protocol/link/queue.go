@@ -33,7 +33,8 @@ const (
 	// maxRandomLossRate is the highest loss rate that a sender makes up for.
 	maxRandomLossRate = 0.3
 
-	// minStandingDelay is the least queueing delay that counts as a sign of overload. It is above the scheduling delays of a busy host.
+	// minStandingDelay is the least queueing delay that counts as a sign of overload.
+	// It is above the scheduling delays of a busy host.
 	minStandingDelay = 200 * time.Millisecond
 	// After minDelayedCount delayed packets in a row, queueProbeCount links are probed to find out whose queue it is.
 	minDelayedCount = 6
@@ -131,7 +132,8 @@ func (q *queueDetector) getDrainingDelay(now time.Duration) time.Duration {
 // and replacing them would only lengthen the queues.
 func (e *Endpoint) IsRecoveringFromFade() bool {
 	a := &e.access
-	return min(a.uplink.rate, a.downlink.rate).Kbit() < MaxSlowKbit && e.now-max(a.uplink.queue.loweredAt, a.downlink.queue.loweredAt) < maxDrainDuration
+	return min(a.uplink.rate, a.downlink.rate).Kbit() < MaxSlowKbit &&
+		e.now-max(a.uplink.queue.loweredAt, a.downlink.queue.loweredAt) < maxDrainDuration
 }
 
 // isOverloaded reports whether handshakes would take what a faded relay needs for its own orders. The whole fleet
@@ -176,7 +178,8 @@ func (e *Endpoint) recordDeparture(now time.Duration, size int) {
 
 // recordLoss starts a round after losses that only an overflowing queue explains. A short queue adds no measurable delay.
 func (e *Endpoint) recordLoss(now time.Duration, m *rateMeter, isLost bool) {
-	if m.loss.addSample(isLost, lossSampleCount); isLost && m.loss.total >= lossSampleCount/2 && m.loss.getRate() > congestionLossRate {
+	if m.loss.addSample(isLost, lossSampleCount); isLost && m.loss.total >= lossSampleCount/2 &&
+		m.loss.getRate() > congestionLossRate {
 		m.loss = lossEstimator{}
 		e.requestRateRound(now, m)
 	}

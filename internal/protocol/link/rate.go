@@ -214,7 +214,8 @@ func (m *rateMeter) getFirstTrainBytes(l *Link) int {
 func (e *Endpoint) evaluateTrain(now time.Duration, m *rateMeter, t *train) (isRepeated bool) {
 	r, duration := m.round, t.duration
 	rate := min(t.computeRate(m.direction), m.limit)
-	if isSurprising := max(rate, r.initialRate) > jitterRatio*min(rate, r.initialRate); isSurprising || !m.hasFirstGuess() || m.partnerLimit > 0 {
+	isSurprising := max(rate, r.initialRate) > jitterRatio*min(rate, r.initialRate)
+	if isSurprising || !m.hasFirstGuess() || m.partnerLimit > 0 {
 		duration = max(duration, decisiveTrainDuration)
 	}
 	isShort := rate.ComputeBytesIn(duration/2) > t.getBytes()
@@ -268,10 +269,12 @@ func (m *rateMeter) isRoundComplete() bool {
 	return len(r.samples) == 2 && areRatesClose(r.samples[0].rate, r.samples[1].rate)
 }
 
-// isFadeUnchanged reports whether a round that only looks for the end of a fade has not found it. Its one short train is too coarse for more.
+// isFadeUnchanged reports whether a round that only looks for the end of a fade has not found it.
+// Its one short train is too coarse for more.
 func (m *rateMeter) isFadeUnchanged() bool {
 	r := m.round
-	return !r.isRequested && m.isFaded() && r.largestReport > r.initialRate/urgentRatio && r.largestReport < urgentRatio*r.initialRate
+	return !r.isRequested && m.isFaded() && r.largestReport > r.initialRate/urgentRatio &&
+		r.largestReport < urgentRatio*r.initialRate
 }
 
 // isConclusive reports whether some partner could have shown a much higher rate than the best sample.

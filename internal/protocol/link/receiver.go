@@ -92,7 +92,8 @@ func (l *Link) handleAcknowledgementSent() {
 func (l *Link) handlePacket(now time.Duration, packetNumber uint64, plaintext []byte) {
 	r := &l.receiver
 	l.lastHeardAt, l.confirmedAt = now, min(l.confirmedAt, now)
-	if now-l.path.minRoundTrip-l.path.packetTime >= l.sender.unansweredSince { // an earlier packet may have been on its way, or in a queue
+	if now-l.path.minRoundTrip-l.path.packetTime >= l.sender.unansweredSince {
+		// an earlier packet may have been on its way, or in a queue
 		l.sender.unansweredSince = wire.Never
 	}
 	l.handleRemoteActivity(now)
@@ -143,7 +144,8 @@ func (l *Link) scheduleAcknowledgement(now time.Duration, plaintextSize int) {
 // newAcknowledgementBudget returns the shared budget. A slow CPU gets less: about 1% of its time,
 // as sending a packet costs a tenth of a public-key operation.
 func newAcknowledgementBudget(publicKeyCost time.Duration) wire.Budget {
-	return wire.NewBudget(min(sharedAcknowledgementRate, 0.1/max(publicKeyCost, time.Microsecond).Seconds()), 2*sharedAcknowledgementRate)
+	return wire.NewBudget(min(sharedAcknowledgementRate, 0.1/max(publicKeyCost, time.Microsecond).Seconds()),
+		2*sharedAcknowledgementRate)
 }
 
 // takeAcknowledgementToken draws on the link's own budget, and then on the one that all links share.
@@ -224,7 +226,8 @@ func (l *Link) handleMeasurementFrame(now time.Duration, packetNumber uint64, fr
 }
 
 func (l *Link) handleTimestamp(now time.Duration, sentAt uint16) {
-	l.endpoint.recordQueueDelay(now, &l.endpoint.access.downlink, l, l.path.inboundDelay.addSample(now, convertToTimestamp(now)-sentAt))
+	l.endpoint.recordQueueDelay(now, &l.endpoint.access.downlink, l,
+		l.path.inboundDelay.addSample(now, convertToTimestamp(now)-sentAt))
 }
 
 // handleSplitFrame processes the body of kindFrame.

@@ -157,7 +157,9 @@ func (l *Link) sendPacket(now time.Duration, priority Priority) {
 	if ping { // repeat it on a link that has started to time out
 		s.pingPending, l.mtu.needsShortPing = !l.IsResponsive() && len(s.packets) == s.lostCount, false
 	}
-	s.packets = append(s.packets, sentPacket{number: number, sentAt: now, frames: frames, size: int32(size), ping: ping && isProbe, hasClaim: hasClaim})
+	s.packets = append(s.packets, sentPacket{
+		number: number, sentAt: now, frames: frames, size: int32(size), ping: ping && isProbe, hasClaim: hasClaim,
+	})
 	s.inFlightBytes += size
 	s.unansweredSince = min(s.unansweredSince, now)
 	l.path.roundPeakBytes = max(l.path.roundPeakBytes, s.inFlightBytes)
@@ -172,7 +174,8 @@ func (l *Link) sendPacket(now time.Duration, priority Priority) {
 // appendAcknowledgementOrTimestamp ends a packet. Either frame tells the receiver when it was sent.
 func (l *Link) appendAcknowledgementOrTimestamp(now time.Duration, plaintext []byte) []byte {
 	if l.receiver.acknowledgeAt != wire.Never {
-		if extended := appendAcknowledgementFrame(plaintext, l.buildAcknowledgement(now)); len(extended) <= l.maxPlaintextSize+timestampFrameSize {
+		extended := appendAcknowledgementFrame(plaintext, l.buildAcknowledgement(now))
+		if len(extended) <= l.maxPlaintextSize+timestampFrameSize {
 			l.handleAcknowledgementSent()
 			return extended
 		}
@@ -220,7 +223,9 @@ func (l *Link) handleAcknowledgement(now time.Duration, a *acknowledgement) {
 	s := &l.sender
 	s.largestAcknowledged = max(s.largestAcknowledged, a.largest+1)
 	// Only packets up to a.largest can be settled. The reordered ones among them move up to the unaffected rest.
-	end, _ := slices.BinarySearchFunc(s.packets, a.largest+1, func(p sentPacket, number uint64) int { return cmp.Compare(p.number, number) })
+	end, _ := slices.BinarySearchFunc(s.packets, a.largest+1, func(p sentPacket, number uint64) int {
+		return cmp.Compare(p.number, number)
+	})
 	start, largestSize := end, int32(0)
 	for index := end - 1; index >= 0; index-- {
 		packet, inFlight := s.packets[index], index >= s.lostCount

@@ -36,7 +36,8 @@ func TestSuspensionDoesNotInflateTheRoundTripForLong(t *testing.T) {
 		sender.HandlePacket(network.Now(), receiver.host.Address, datagram)
 	}
 	if l.LastHeard() != network.Now() || l.RoundTrip() > 600*time.Millisecond || l.RetransmitTimeout() > 5*time.Second {
-		t.Fatalf("heard at %v, round trip %v, timeout %v; expected %v, at most 600ms and at most 5s", l.LastHeard(), l.RoundTrip(), l.RetransmitTimeout(), network.Now())
+		t.Fatalf("heard at %v, round trip %v, timeout %v; expected %v, at most 600ms and at most 5s",
+			l.LastHeard(), l.RoundTrip(), l.RetransmitTimeout(), network.Now())
 	}
 	for range 20 {
 		l.Probe()

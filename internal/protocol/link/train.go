@@ -102,7 +102,8 @@ func (e *Endpoint) startTrain(now time.Duration, m *rateMeter, l *Link, byteCoun
 		link: l, id: byte(e.config.Session.Random.Uint32()), packetCount: byteCount / packetSize, packetSize: packetSize,
 		isLongest: byteCount == maxBytes, startedAt: now, duration: l.getTrainDuration(),
 	}
-	t.deadline = now + 4*(l.RetransmitTimeout()+t.duration+a.uplink.queue.getDrainingDelay(now)+a.downlink.queue.getDrainingDelay(now))
+	drainingDelay := a.uplink.queue.getDrainingDelay(now) + a.downlink.queue.getDrainingDelay(now)
+	t.deadline = now + 4*(l.RetransmitTimeout()+t.duration+drainingDelay)
 	m.round.train = t
 	a.wakeAt(t.deadline)
 	if m.direction == directionUp {
@@ -255,8 +256,10 @@ func computeSpreadRate(observations []trainObservation) Rate {
 	var minBytes, maxBytes int64
 	var minTime, maxTime time.Duration
 	for _, o := range observations {
-		byteCount, arrival := o.byteCount-observations[0].byteCount, time.Duration(int32(o.arrival-observations[0].arrival))*time.Microsecond
-		minBytes, maxBytes, minTime, maxTime = min(minBytes, byteCount), max(maxBytes, byteCount), min(minTime, arrival), max(maxTime, arrival)
+		byteCount := o.byteCount - observations[0].byteCount
+		arrival := time.Duration(int32(o.arrival-observations[0].arrival)) * time.Microsecond
+		minBytes, maxBytes = min(minBytes, byteCount), max(maxBytes, byteCount)
+		minTime, maxTime = min(minTime, arrival), max(maxTime, arrival)
 	}
 	return Rate(float64(maxBytes-minBytes) / max(maxTime-minTime, time.Microsecond).Seconds())
 }

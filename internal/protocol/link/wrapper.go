@@ -33,7 +33,8 @@ func (e *Endpoint) RewrapMessages(isSelected func(orderPrefix uint64) bool) {
 	for l := range e.Links() {
 		var outdated []*orderMessage
 		l.visitFrames(func(f *frame) {
-			if m := f.orderMessage; m != nil && isSelected(m.OrderPrefix) && !slices.Contains(outdated, m) && len(l.buildWrapper(&m.Message)) != m.wrapperSize {
+			if m := f.orderMessage; m != nil && isSelected(m.OrderPrefix) && !slices.Contains(outdated, m) &&
+				len(l.buildWrapper(&m.Message)) != m.wrapperSize {
 				outdated = append(outdated, m)
 			}
 		})

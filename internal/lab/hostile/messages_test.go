@@ -86,7 +86,12 @@ func TestLieInventsOrdersAndAges(t *testing.T) {
 		answer, _ := reconcile.DecodeAnswer(m.body)
 		return slices.ContainsFunc(answer.Ranges[0].Entries, func(entry reconcile.ListedEntry) bool { return !c.isRealOrder(entry.ID.Prefix()) })
 	})
-	if count := len(c.messages[transfer.KindEnvelope]) + len(c.messages[transfer.KindPiece]); count > 0 {
+	// The victim does not wait for the invented successors of an order that a real one supersedes.
+	envelopes := slices.DeleteFunc(c.messages[transfer.KindEnvelope], func(m receivedMessage) bool {
+		part, err := transfer.DecodeEnvelopePart(m.body)
+		return err == nil && len(part.Data) == 0
+	})
+	if count := len(envelopes) + len(c.messages[transfer.KindPiece]); count > 0 {
 		t.Errorf("%d messages with order data were dispatched, expected 0", count)
 	}
 }

@@ -69,6 +69,8 @@ type sender struct {
 	unansweredSince time.Duration
 	timeoutCount    int
 	lastTimeoutAt   time.Duration
+	// requestedAt is the time of the last RecordRequest.
+	requestedAt time.Duration
 }
 
 // Probe tests the link with a packet that is retransmitted until it is acknowledged or the link times out.
@@ -77,6 +79,13 @@ func (l *Link) Probe() {
 		l.sender.pingPending = true
 		l.markDirty()
 	}
+}
+
+// RecordRequest lets the response to a request pass an unresponsive link, until the next timeout. Acknowledgements
+// are often lost together, and the request shows that the remote peer is up and has room.
+func (l *Link) RecordRequest() {
+	l.sender.requestedAt = l.endpoint.now
+	l.markDirty()
 }
 
 // canSend reports whether the link's own limits allow a packet of the given priority.
@@ -97,6 +106,9 @@ func (l *Link) canSend(now time.Duration, priority Priority) bool {
 // isProbingOnly reports whether the link is limited to a few short packets. A slow peer's few packets time out
 // together by chance, and its control messages must not then wait for the backoff.
 func (l *Link) isProbingOnly(priority Priority) bool {
+	if priority != PriorityControl && l.sender.requestedAt > l.sender.lastTimeoutAt {
+		return false
+	}
 	return !l.IsResponsive() && (priority != PriorityControl || !l.endpoint.isSlow() || l.lastHeardAt <= l.sender.lastTimeoutAt)
 }
 

@@ -116,3 +116,32 @@ func TestInventedSuccessorDelaysOnlyTheCopiesOfItsSender(t *testing.T) {
 		f.requireActions(station, "close")
 	}
 }
+
+func TestSupersededOrderDoesNotWaitForANewerSuccessor(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{0, 600} { // The larger envelope has two parts.
+		f := newTestFleet(t, 1)
+		relay := f.addPeer(wiredClass)
+		station := f.addStation(uhfClass, relay)
+		f.settle()
+		open, half, closing := f.newAction("open", size), f.newAction("half", size), f.newAction("close", size)
+		relay.filterOutgoing = func(_ *link.Link, message *link.Message) bool {
+			return message.OrderPrefix != closing.ID.Prefix() && message.Kind != successor.KindHeader
+		}
+		station.host.Offline = true
+		f.publishAt(open, relay)
+		f.publishAt(half, relay)
+		f.publishAt(closing, relay)
+		f.Run(3 * time.Second)
+		station.host.Offline = false
+		f.requireDelivery(open, liveDeadline, station)
+		if f.Run(liveDeadline); station.OrderSet().Contains(half.ID) {
+			t.Errorf("size %d: the station holds order %s, expected it to wait for its successor", size, half.ID)
+		}
+		f.requireActions(station)
+		relay.filterOutgoing = nil
+		f.requireDelivery(closing, 5*time.Minute, station)
+		f.requireDelivery(half, 5*time.Minute, station)
+		f.requireActions(station, "close")
+	}
+}

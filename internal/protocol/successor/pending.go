@@ -54,6 +54,7 @@ func (t *Tracker) computeGenerationTag(number uint32) uint64 {
 func (t *Tracker) HandleVerified(now time.Duration, order *record.VerifiedOrder) {
 	if header := order.Header(); !header.OneShot && !t.IsHeaderKnown(order.ID().Prefix()) {
 		t.addPending(&pendingHeader{orderset.NewEntry(order), t.computeGenerationTag(header.Generation), now, t.pending.sentRevision + 1})
+		t.hasNewHeader = true
 		t.wakeAt(now)
 	}
 }

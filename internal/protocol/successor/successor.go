@@ -49,6 +49,8 @@ type Tracker struct {
 	// deferredBytes is the sum of linkState.deferredBytes.
 	deferredBytes int
 	deadline      time.Duration
+	// hasNewHeader says that a header has been verified since the last HandleTimer.
+	hasNewHeader bool
 }
 
 // linkState exists only for links that have used the protocol.
@@ -111,8 +113,13 @@ func (t *Tracker) wakeForDeferred() {
 // HandleTimer derives all work from the state.
 func (t *Tracker) HandleTimer(now time.Duration) {
 	t.deadline = wire.Never
+	hasNewHeader := t.hasNewHeader
+	t.hasNewHeader = false
 	for l, state := range t.links.All() {
 		t.advanceRequests(now, l, state)
+		if hasNewHeader && l.IsOpen() {
+			t.releaseSuperseded(now, l, state)
+		}
 	}
 	t.savePending(now)
 }

@@ -80,7 +80,7 @@ func (t *Tracker) handleSuperseded(now time.Duration, l *link.Link, body []byte)
 	if reader.Err() != nil || message.kind < wire.KindOverlay || message.kind == KindSuperseded {
 		return wire.ErrMalformed
 	}
-	if len(message.successors) == 0 {
+	if len(message.successors) == 0 || t.isAlreadySuperseded(message) {
 		return t.config.Dispatch(now, l, message.kind, message.body)
 	}
 	// The scheduler fetches the headers. Only one that it refuses, such as an unsealed one, needs a request here.
@@ -88,6 +88,21 @@ func (t *Tracker) handleSuperseded(now time.Duration, l *link.Link, body []byte)
 	message.body = bytes.Clone(message.body)
 	t.deferMessage(requestAt, l, message)
 	return nil
+}
+
+// isAlreadySuperseded reports whether no consumer of this device can get the order of message anyway. So of many
+// orders with one subject, only the newest has to wait.
+func (t *Tracker) isAlreadySuperseded(message deferredMessage) bool {
+	entry, isKnown := t.findHeader(wire.NewReader(message.body).Uint64())
+	if !isKnown {
+		return false
+	}
+	targets := t.config.Certificate.ListTargets()
+	isCovering := func(header *pendingHeader) bool {
+		return header.Targets == entry.Targets && header.Supersedes(&entry, targets)
+	}
+	held, isCovered := t.config.OrderSet.Index().ListCoveringSuccessors(&entry, targets, func(*orderset.Entry) bool { return true })
+	return isCovered && len(held) > 0 || slices.ContainsFunc(t.pending.latest[entry.SubjectHash], isCovering)
 }
 
 // deferMessage makes message wait for the header of its first successor, or drops it.
@@ -111,15 +126,43 @@ func (t *Tracker) endRequest(now time.Duration, l *link.Link, state *linkState, 
 		state.provenCount = min(state.provenCount+1, maxRequestCount)
 	}
 	for _, message := range request.messages {
-		state.deferredBytes -= len(message.body) + deferredMessageOverhead
-		t.deferredBytes -= len(message.body) + deferredMessageOverhead
+		t.releaseBytes(state, message)
 		message.successors = slices.DeleteFunc(message.successors, t.IsHeaderKnown)
 		switch {
 		case !isProven || !l.IsOpen():
 		case len(message.successors) > 0:
 			t.deferMessage(now, l, message)
-		case t.config.Dispatch(now, l, message.kind, message.body) != nil:
-			l.Close(link.ReasonMalformed) // unless a ban has closed it
+		default:
+			t.dispatchDeferred(now, l, message)
 		}
+	}
+}
+
+// releaseSuperseded dispatches the messages of l that a header other than the awaited one has made harmless.
+func (t *Tracker) releaseSuperseded(now time.Duration, l *link.Link, state *linkState) {
+	var released []deferredMessage
+	for _, request := range state.requests {
+		request.messages = slices.DeleteFunc(request.messages, func(message deferredMessage) bool {
+			isSuperseded := t.isAlreadySuperseded(message)
+			if isSuperseded {
+				released = append(released, message)
+				t.releaseBytes(state, message)
+			}
+			return isSuperseded
+		})
+	}
+	for _, message := range released {
+		t.dispatchDeferred(now, l, message)
+	}
+}
+
+func (t *Tracker) releaseBytes(state *linkState, message deferredMessage) {
+	state.deferredBytes -= len(message.body) + deferredMessageOverhead
+	t.deferredBytes -= len(message.body) + deferredMessageOverhead
+}
+
+func (t *Tracker) dispatchDeferred(now time.Duration, l *link.Link, message deferredMessage) {
+	if l.IsOpen() && t.config.Dispatch(now, l, message.kind, message.body) != nil {
+		l.Close(link.ReasonMalformed) // unless a ban has closed it
 	}
 }

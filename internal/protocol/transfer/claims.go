@@ -69,7 +69,7 @@ func (t *Transfer) AddListing(now time.Duration, l *link.Link, listing Listing, 
 		return false
 	}
 	if it == nil {
-		it = t.addItem(&item{prefix: prefix, publishedAt: now - MaxAge, readyAt: now, isNew: isRecent, isAmbiguous: t.isHeld(prefix)})
+		it = t.addItem(now, &item{prefix: prefix, readyAt: now, isNew: isRecent, isAmbiguous: t.isHeld(prefix)})
 	}
 	it.addHolder(n, claimListing).isPartial = false
 	if isUnknown || it.order == nil && listing.IssuedAt > it.listing.IssuedAt {

@@ -31,23 +31,32 @@ func (t *Transfer) HandleDeferred(now time.Duration, l *link.Link, kind wire.Kin
 			isCorroborated = isCorroborated || successor.countClaims() > 1
 		}
 	}
-	if isEnvelope && it.isAwaited && part.LastIndex == 0 {
-		t.verifyAwaited(now, it, n, part.Data)
-	}
-	r := it.findRequest(n, part.Tag)
 	switch {
-	case isEnvelope && it.order == nil && part.Index == part.LastIndex && (r != nil || n.subscribedCopies > 0):
-		if r != nil { // It has not failed.
-			t.removeRequest(r)
-		}
-		it.findHolder(n).retryAt = now + 4*t.GetAttemptTime()
-		t.wakeAt(now)
-		t.pauseItem(now, it, isCorroborated)
+	case isEnvelope && (it.order != nil || len(successors) == 0 && part.Index < part.LastIndex):
+	case isEnvelope && len(successors) == 0:
+		t.awaitRelease(now, it, n, part, true)
+	case isEnvelope && it.joinWith(part) == nil: // Only the part that completes the envelope has to wait.
+		_ = t.handleEnvelopePart(now, n, body)
+	case isEnvelope:
+		t.verifyEarly(now, it, n, part)
+		t.awaitRelease(now, it, n, part, isCorroborated)
 	case kind != KindPiece || it.body == nil || !it.isRequestedFrom(n):
 	case it.body.getMissingCount() == 1:
 		t.pauseItem(now, it, isCorroborated)
 	default: // Only the last piece has to wait. An error recurs when the message is released.
 		_ = t.handlePiece(now, n, body)
+	}
+}
+
+// awaitRelease stops asking n for the envelope of it, whose part has been deferred.
+func (t *Transfer) awaitRelease(now time.Duration, it *item, n *neighbor, part EnvelopePart, isCorroborated bool) {
+	if r := it.findRequest(n, part.Tag); r != nil { // It has not failed.
+		t.removeRequest(r)
+	}
+	if h := it.findHolder(n); h != nil && (h.wasRequested || n.mayPush(now)) {
+		h.retryAt = now + 4*t.GetAttemptTime()
+		t.wakeAt(now)
+		t.pauseItem(now, it, isCorroborated)
 	}
 }
 
@@ -60,10 +69,14 @@ func (t *Transfer) pauseItem(now time.Duration, it *item, isCorroborated bool) {
 	}
 }
 
-// verifyAwaited makes the header of it known, so that older orders do not wait for its own successors too.
-func (t *Transfer) verifyAwaited(now time.Duration, it *item, n *neighbor, envelope []byte) {
-	it.isAwaited = false
-	if _, err := t.config.OrderSet.VerifyHeader(envelope); errors.Is(err, wire.ErrMisbehavior) {
+// verifyEarly makes the header of it known, so that older orders do not wait for its own successors too.
+func (t *Transfer) verifyEarly(now time.Duration, it *item, n *neighbor, part EnvelopePart) {
+	if it.isVerifiedEarly || !it.isAwaited && !it.isLive {
+		return
+	}
+	it.isVerifiedEarly = true
+	isSoleSender := part.LastIndex == 0 || it.parts.sender == n
+	if _, err := t.config.OrderSet.VerifyHeader(it.joinWith(part)); isSoleSender && errors.Is(err, wire.ErrMisbehavior) {
 		t.config.Observer.HandleMisbehavior(now, n.link, err)
 	}
 }
@@ -74,10 +87,10 @@ func (t *Transfer) promoteItem(now time.Duration, it, waiting *item) {
 	if !waiting.isLive {
 		return
 	}
-	publishedAt := waiting.publishedAt - 1
-	t.applyAge(now, it, min(now-publishedAt, assumedAge))
-	if it.stage == stageLiveHeader && publishedAt < it.publishedAt-it.promotion {
-		it.promotion = it.publishedAt - publishedAt
+	neededSince := min(waiting.publishedAt, waiting.neededSince) - 1
+	t.applyAge(now, it, min(now-neededSince, assumedAge))
+	if it.stage == stageLiveHeader && neededSince < it.neededSince {
+		it.neededSince = neededSince
 		t.requeueItem(it)
 	}
 }

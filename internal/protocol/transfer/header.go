@@ -32,6 +32,20 @@ type envelopeParts struct {
 	sender   *neighbor // nil if there are several
 }
 
+// joinWith returns the envelope of it if part completes it, and nil otherwise.
+func (it *item) joinWith(part EnvelopePart) []byte {
+	if part.LastIndex == 0 {
+		return part.Data
+	}
+	if it.parts == nil || len(it.parts.data) != part.LastIndex+1 ||
+		bits.OnesCount16(it.parts.heldMask|1<<part.Index) <= part.LastIndex {
+		return nil
+	}
+	parts := slices.Clone(it.parts.data)
+	parts[part.Index] = part.Data
+	return bytes.Join(parts, nil)
+}
+
 func (l *Listing) hasBody() bool { return l.PayloadSize > record.MaxInlinePayloadSize }
 
 // estimateEnvelopeSize returns the bytes that a request for the envelope of it would bring.
@@ -78,7 +92,7 @@ func (t *Transfer) handleEnvelopePart(now time.Duration, n *neighbor, message []
 		return nil
 	}
 	if it == nil && part.LastIndex == 0 && !t.isHeld(part.Prefix) && !t.recent.isRefused(part.Prefix) {
-		t.addItem(&item{prefix: part.Prefix, publishedAt: now - MaxAge}) // It needs no allowance, since it is verified below.
+		t.addItem(now, &item{prefix: part.Prefix}) // It needs no allowance, since it is verified below.
 	}
 	if it = t.addOffer(now, n, part.Offer); it == nil || it.order != nil || it.postponed != nil {
 		if part.Tag == 0 {
@@ -87,13 +101,13 @@ func (t *Transfer) handleEnvelopePart(now time.Duration, n *neighbor, message []
 		n.chargeRefusal(now, len(message))
 		return nil
 	}
-	if part.Tag == 0 && n.subscribedCopies > 0 {
+	if part.Tag == 0 && n.mayPush(now) {
 		t.window.pushedAt = now
 	}
 	if part.LastIndex == 0 {
 		return t.verifyEnvelope(now, it, delivery{sender: n, tag: part.Tag, envelope: part.Data})
 	}
-	if !t.isExpectedPart(it, n, part.Tag) {
+	if !t.isExpectedPart(now, it, n, part.Tag) {
 		n.chargeRefusal(now, len(message))
 		return nil
 	}
@@ -117,9 +131,9 @@ func (t *Transfer) addPart(now time.Duration, it *item, n *neighbor, part Envelo
 			parts.sender = nil
 		}
 	}
-	if bits.OnesCount16(parts.heldMask) == len(parts.data) {
+	if envelope := it.joinWith(part); envelope != nil {
 		it.parts = nil
-		joined := delivery{sender: n, tag: part.Tag, envelope: slices.Concat(parts.data...), isMixed: parts.sender == nil}
+		joined := delivery{sender: n, tag: part.Tag, envelope: envelope, isMixed: parts.sender == nil}
 		return t.verifyEnvelope(now, it, joined)
 	}
 	if part.Index == part.LastIndex { // The earlier parts are lost.

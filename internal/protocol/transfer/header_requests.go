@@ -16,6 +16,10 @@ const (
 	speculationDivisor = 100
 )
 
+func (it *item) getHeaderDeadline() time.Duration {
+	return min(it.publishedAt, it.neededSince) + headerDeadline
+}
+
 // computeMissRate returns the probability that no request for the envelope is answered in time.
 func (it *item) computeMissRate() float64 {
 	missRate := 1.0
@@ -62,7 +66,7 @@ func (p *pass) hedgeHeader(it *item) outcome {
 		return outcomeCovered
 	}
 	copyTime := p.getAccess().Downlink.ComputeTransmitTime(it.estimateEnvelopeSize())
-	target := link.ComputeMissTarget(copyTime, p.GetAttemptTime(), it.publishedAt+headerDeadline-p.now)
+	target := link.ComputeMissTarget(copyTime, p.GetAttemptTime(), it.getHeaderDeadline()-p.now)
 	for it.computeMissRate() > max(target, minMissTarget) && p.hasCredit() {
 		if !p.addHeaderRequest(it) {
 			it.repeatRequests(p.now)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -37,16 +38,17 @@ type item struct {
 	stage  stage
 	rank   int64 // position in its queue
 
-	isLive      bool // it can still meet liveDeadline
-	isNew       bool // other neighbors probably lack it too, so it is offered to them
-	isDisputed  bool // unproven data for it was false, so only provable forms are requested
-	isAmbiguous bool // a held order has the same prefix
-	isAwaited   bool // data of an older order waits for its header
-	isCharged   bool // it counts as a false offer of its creator
-	wasDeferred bool // its envelope has once waited for a successor
-	publishedAt time.Duration
-	// promotion is by how much its envelope ranks earlier, because an older order waits for it.
-	promotion time.Duration
+	isLive               bool // it can still meet liveDeadline
+	isNew                bool // other neighbors probably lack it too, so it is offered to them
+	isDisputed           bool // unproven data for it was false, so only provable forms are requested
+	isAmbiguous          bool // a held order has the same prefix
+	isAwaited            bool // data of an older order waits for its header
+	isCharged            bool // it counts as a false offer of its creator
+	isVerifiedEarly      bool // a deferred copy of its envelope has been verified
+	wasDeferred          bool // its envelope has once waited for a successor
+	addedAt, publishedAt time.Duration
+	// neededSince is the publication time of the oldest live order that waits for its header, or wire.Never.
+	neededSince time.Duration
 	// readyAt ends the wait for a push, or that in stageWaiting.
 	readyAt time.Duration
 	// failureCount counts the requests that have failed since the last progress.
@@ -170,7 +172,7 @@ func (t *Transfer) computeRank(it *item) int64 {
 	case it.stage == stageOldHeader:
 		return math.MinInt64
 	}
-	return int64(it.publishedAt - it.promotion)
+	return int64(it.getHeaderDeadline())
 }
 
 // missingSet holds the items. It holds no memory while it is empty.
@@ -207,8 +209,9 @@ func deleteSorted(items []*item, it *item, compare func(x, y *item) int) []*item
 	return items[1:]
 }
 
-// addItem adds it, whose prefix must be new, to the missing set.
-func (t *Transfer) addItem(it *item) *item {
+// addItem adds it, whose prefix must be new, to the missing set. It counts as old until applyAge.
+func (t *Transfer) addItem(now time.Duration, it *item) *item {
+	it.addedAt, it.publishedAt, it.neededSince = now, now-MaxAge, wire.Never
 	if t.missing.byPrefix == nil {
 		t.missing.byPrefix = make(map[uint64]*item)
 	}

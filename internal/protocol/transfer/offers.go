@@ -22,8 +22,6 @@ const (
 	falseOfferMemory = 2 * time.Minute
 	// offerBurstPeriods is the number of offer periods whose packets may come at once.
 	offerBurstPeriods = 3
-	// ageTolerance is by how much a retransmission usually understates an age.
-	ageTolerance = 8 * time.Second
 )
 
 // queuedOffer waits for the allowance of its sender.
@@ -154,7 +152,7 @@ func (t *Transfer) addOffer(now time.Duration, n *neighbor, offer Offer) *item {
 	}
 	it.isNew = it.isNew || it.listing == nil || offer.Age < liveDeadline
 	if !t.config.IsResuming(now) {
-		t.applyAge(now, it, offer.Age+t.ranking.roundTrip/2)
+		t.applyAge(now, it, offer.Age+t.ranking.roundTrip/2+t.config.Endpoint.GetDownlinkQueueDelay())
 	}
 	h := it.findHolder(n)
 	isFirst := h == nil || h.claim == claimNone
@@ -184,7 +182,7 @@ func (t *Transfer) addOfferedItem(now time.Duration, n *neighbor, offer Offer) *
 	}
 	n.unverifiedCount++
 	readyAt := now + max(t.computePushWait()-offer.Age, 0)
-	return t.addItem(&item{prefix: offer.Prefix, creator: n, publishedAt: now - MaxAge, readyAt: readyAt})
+	return t.addItem(now, &item{prefix: offer.Prefix, creator: n, readyAt: readyAt})
 }
 
 // chargeExcessOffer lets a slow or metered peer close the link of a neighbor that keeps inventing orders.
@@ -195,9 +193,11 @@ func (n *neighbor) chargeExcessOffer(now time.Duration) {
 }
 
 // applyAge makes it live if age allows, so that no neighbor can make an order wait as an old one.
+// Nor can one postpone its deadline: it was published before this peer first heard of it.
 // An order that was published before this peer started is due only as catch-up.
 func (t *Transfer) applyAge(now time.Duration, it *item, age time.Duration) {
-	if age >= it.getAge(now) || it.isLive && (it.order != nil || age >= it.getAge(now)-ageTolerance) {
+	age = max(age, now-it.addedAt+t.ranking.roundTrip/2)
+	if age >= it.getAge(now) || it.isLive && it.order != nil && it.getAge(now) <= maxLiveBodyAge {
 		return
 	}
 	it.publishedAt = now - age

@@ -204,7 +204,9 @@ func (t *Transfer) updateSubscriptions(now time.Duration, ranked []*neighbor) {
 		if n.subscribedCopies == 0 {
 			n.subscribedAt = now
 		}
-		n.subscribedCopies = copies
+		if n.subscribedCopies = copies; copies == 0 {
+			n.pushesEndAt = now + 2*t.GetAttemptTime()
+		}
 		t.ranking.subscriptionVersion++
 		body := Subscription{Version: t.ranking.subscriptionVersion, CopyCount: copies}.Encode()
 		n.link.Cancel(KindSubscription, 0)

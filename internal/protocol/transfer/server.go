@@ -40,6 +40,7 @@ func (t *Transfer) handleRequest(now time.Duration, n *neighbor, body []byte) er
 	if !n.itemBudget.Take(now, float64(len(message.Items))) {
 		return nil
 	}
+	n.link.RecordRequest()
 	t.refundExpired(n)
 	n.isRationed = t.config.HasBetterSources(n.link)
 	if slices.ContainsFunc(message.Items, func(item RequestItem) bool { return !item.IsLive }) {

@@ -84,13 +84,19 @@ type source struct {
 	// subscribedCopies is what this peer has asked it to push.
 	subscribedCopies int
 	subscribedAt     time.Duration
+	// pushesEndAt is when the pushes of an ended subscription have arrived.
+	pushesEndAt time.Duration
 	// duplicateCredit is the number of useless envelopes that subscriptions and requests explain.
 	duplicateCredit int
 	refusals        timeBudget
 }
 
 func newSource(now time.Duration) source {
-	return source{score: initialScore, scoredAt: now, penalizedSentAt: now - 1, awaitedSince: wire.Never}
+	return source{score: initialScore, scoredAt: now, pushesEndAt: now, penalizedSentAt: now - 1, awaitedSince: wire.Never}
+}
+
+func (s *source) mayPush(now time.Duration) bool {
+	return s.subscribedCopies > 0 || now < s.pushesEndAt
 }
 
 func (s *source) getScore(now time.Duration) float64 {

@@ -15,8 +15,6 @@ const (
 	// maxOfferPeriod. The packet headers of a dozen neighbors would otherwise take much of a slow downlink.
 	offerPeriodBytes = 10000
 	maxOfferPeriod   = 8 * time.Second
-	// offerRefreshInterval is how often the offers that wait for a silent neighbor get their age corrected.
-	offerRefreshInterval = 5 * time.Second
 	// Pushes may take pushUplinkShare of the uplink, in bursts of pushBurstTime or pushBurstCount envelopes.
 	pushUplinkShare = 0.5
 	pushBurstTime   = 250 * time.Millisecond
@@ -31,8 +29,8 @@ const (
 type subscriber struct {
 	subscription Subscription
 	// offerPhase, from 0 to 1, differs between the neighbors of a peer, so one of them is always about to send.
-	offerPhase             float64
-	offeredAt, refreshedAt time.Duration
+	offerPhase float64
+	offeredAt  time.Duration
 	// pushDebts has a bit like source.offerHistory for each push that it owes.
 	pushDebts uint64
 	pushCost  float64 // as of the last review
@@ -121,9 +119,10 @@ func (t *Transfer) Offer(now time.Duration, l *link.Link, id record.OrderID) {
 	}
 	prefix := id.Prefix()
 	t.addRecentOrder(recentOrder{prefix: prefix, publishedAt: now - liveDeadline, verifiedAt: now, isForwarded: true})
-	body := t.buildOffer(now, prefix).Encode()
+	message := t.buildOffer(now, prefix).buildMessage(now)
+	message.Copies = l.ComputeCopies(len(message.Body))
 	l.Cancel(KindOffer, prefix)
-	l.Send(link.Message{Kind: KindOffer, Priority: link.PriorityOrder, Body: body, Key: prefix, Copies: l.ComputeCopies(len(body))})
+	l.Send(message)
 }
 
 // pushEnvelope sends up to copyCount copies of an envelope, as the budget allows. Only its offer is retransmitted.
@@ -146,7 +145,6 @@ func ComputeOfferPeriod(downlink link.Rate) time.Duration {
 }
 
 func (t *Transfer) sendOffer(now time.Duration, n *neighbor, offer Offer) {
-	t.refreshOffers(now, n)
 	period := ComputeOfferPeriod(n.link.GetRemoteAccess().Downlink)
 	delay := period - (now+time.Duration(n.offerPhase*float64(period)))%period
 	if now > n.offeredAt+2*maxOfferPeriod { // The link is idle.
@@ -154,28 +152,16 @@ func (t *Transfer) sendOffer(now time.Duration, n *neighbor, offer Offer) {
 	}
 	n.offeredAt = now
 	n.link.Cancel(KindOffer, offer.Prefix)
-	n.queueOffer(offer, delay)
+	message := offer.buildMessage(now)
+	message.Delay = delay
+	n.link.Send(message)
 }
 
-// queueOffer adds half of delay to the age, because any earlier packet takes the offer along.
-func (n *neighbor) queueOffer(offer Offer, delay time.Duration) {
-	offer.Age += delay / 2
-	n.link.Send(link.Message{
-		Kind: KindOffer, Priority: link.PriorityOrder, Body: offer.Encode(), Key: offer.Prefix, Delay: delay,
-	})
-}
-
-// refreshOffers keeps a neighbor that returns from an outage from taking old orders for those that are still due.
-func (t *Transfer) refreshOffers(now time.Duration, n *neighbor) {
-	if max(n.link.UnansweredSince(), n.refreshedAt) > now-offerRefreshInterval {
-		return
-	}
-	n.refreshedAt = now
-	for _, prefix := range n.link.CancelKind(KindOffer, link.MaxMessageSize) {
-		if t.HasHeader(prefix) {
-			n.queueOffer(t.buildOffer(now, prefix), 0)
-		}
-	}
+// buildMessage returns a reliable message that states the true age in each transmission, since the receiver
+// derives a deadline from it.
+func (o Offer) buildMessage(now time.Duration) link.Message {
+	rebuildBody := func(sentAt time.Duration) []byte { return Offer{o.Prefix, o.Age + sentAt - now, o.IsPartial}.Encode() }
+	return link.Message{Kind: KindOffer, Priority: link.PriorityOrder, Body: o.Encode(), RebuildBody: rebuildBody, Key: o.Prefix}
 }
 
 func (t *Transfer) buildOffer(now time.Duration, prefix uint64) Offer {
@@ -188,7 +174,7 @@ func (t *Transfer) offerRecentOrders(now time.Duration, n *neighbor) {
 	for _, order := range t.recent.orders {
 		isReceiver := order.isForwarded || !n.link.GetRemoteAccess().IsRelay
 		if isReceiver && now-order.publishedAt < liveDeadline && t.HasHeader(order.prefix) {
-			n.queueOffer(t.buildOffer(now, order.prefix), 0)
+			n.link.Send(t.buildOffer(now, order.prefix).buildMessage(now))
 		}
 	}
 }

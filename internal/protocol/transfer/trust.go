@@ -50,6 +50,6 @@ func (r *request) isAwaitingPieces() bool { return r.form.IsBody() && !r.isOverd
 
 // isExpectedPart reports whether an envelope part of it with the given tag may be joined with those of others.
 // A false part forces a slow peer to fetch the whole envelope in fragments, so it takes no unsolicited one.
-func (t *Transfer) isExpectedPart(it *item, n *neighbor, tag uint16) bool {
-	return n.subscribedCopies > 0 || tag != 0 && it.findHolder(n).wasRequested || !t.getAccess().IsSlow()
+func (t *Transfer) isExpectedPart(now time.Duration, it *item, n *neighbor, tag uint16) bool {
+	return n.mayPush(now) || tag != 0 && it.findHolder(n).wasRequested || !t.getAccess().IsSlow()
 }

@@ -15,6 +15,7 @@ const rotationStride = 7919
 // Census keeps one token bucket for each victim, so that colluders together use its whole traffic cap and no more.
 // A runner that cannot pause all peers at once has none.
 type Census struct {
+	plan *scenario.Plan
 	// attackers and victims are indexed like Plan.Peers.
 	attackers  []*attacker
 	victims    []victimAccount
@@ -23,8 +24,9 @@ type Census struct {
 
 // victimAccount is in bytes.
 type victimAccount struct {
-	// credit grows by refill in each update, up to limit. Dials and new links spend without asking, so it can be negative.
-	credit, refill, limit float64
+	// credit grows by refill in each update, scaled to the current downlink, and saves up one further packet.
+	// Dials and new links spend without asking, so it can be negative.
+	credit, refill float64
 	// unallocated is the credit that the update has yet to divide among linkCount links.
 	unallocated float64
 	linkCount   int
@@ -38,13 +40,13 @@ type expense struct {
 
 // NewCensus returns an empty census of the peers of plan.
 func NewCensus(plan *scenario.Plan) *Census {
-	c := &Census{attackers: make([]*attacker, len(plan.Peers)), victims: make([]victimAccount, len(plan.Peers))}
+	c := &Census{plan: plan, attackers: make([]*attacker, len(plan.Peers)), victims: make([]victimAccount, len(plan.Peers))}
 	view := fleetView{plan: plan}
 	for groupIndex := range plan.Scenario.Groups {
 		group := &plan.Scenario.Groups[groupIndex]
 		refill := view.computeEnrolledRate(group) * CensusInterval.Seconds()
 		for index, end := plan.GetPeerRange(groupIndex); index < end; index++ {
-			c.victims[index] = victimAccount{refill: refill, limit: refill + float64(group.Link.MTU)}
+			c.victims[index] = victimAccount{refill: refill}
 		}
 	}
 	return c
@@ -52,7 +54,7 @@ func NewCensus(plan *scenario.Plan) *Census {
 
 // Update debits what attackers have sent, and divides each victim's credit among the links that have something
 // to send. What a link does not use stays in the credit. No peer may run during the call.
-func (c *Census) Update(isRunning func(peerIndex int) bool) {
+func (c *Census) Update(scenarioTime time.Duration, isRunning func(peerIndex int) bool) {
 	var senders []*linkState
 	c.firstIndex = (c.firstIndex + rotationStride) % len(c.attackers)
 	for offset := range c.attackers {
@@ -73,7 +75,8 @@ func (c *Census) Update(isRunning func(peerIndex int) bool) {
 	}
 	for index := range c.victims {
 		victim := &c.victims[index]
-		victim.credit = min(victim.credit+victim.refill, victim.limit)
+		refill := victim.refill * computeDownlinkRatio(c.plan, index, scenarioTime)
+		victim.credit = min(victim.credit, float64(c.plan.GetGroup(index).Link.MTU)) + refill
 		victim.unallocated = victim.credit
 	}
 	for _, state := range senders {
@@ -99,7 +102,7 @@ func (a *attacker) computeDialProbability(now time.Duration, victimIndex int) fl
 	group := a.plan.GetGroup(victimIndex)
 	if a.census == nil || now < a.timeZero {
 		probability, _ := a.divideCap(group)
-		return probability
+		return probability * computeDownlinkRatio(a.plan, victimIndex, now-a.timeZero)
 	}
 	return a.census.victims[victimIndex].credit / max(a.estimateExposure(group).dialRate*CensusInterval.Seconds()*dialCost, 1)
 }
@@ -110,7 +113,7 @@ func (a *attacker) takeAllowance(now time.Duration, state *linkState, size float
 	switch {
 	case state.isCounted && state.allowance >= size:
 		state.allowance -= size
-	case state.isCounted || !state.budget.Take(now, size):
+	case state.isCounted || !a.takeBudget(now, &state.budget, state.victimIndex, size):
 		return false
 	}
 	a.recordExpense(now, state.victimIndex, size)

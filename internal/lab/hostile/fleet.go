@@ -186,6 +186,21 @@ func (v *fleetView) newVictimBudget(now time.Duration, victim *scenario.Group) w
 	return budget
 }
 
+// computeDownlinkRatio returns a peer's downlink rate at scenarioTime over that of its group. The cap follows it.
+func computeDownlinkRatio(plan *scenario.Plan, peerIndex int, scenarioTime time.Duration) float64 {
+	return plan.GetLink(peerIndex, scenarioTime).DownKbit / plan.GetGroup(peerIndex).Link.DownKbit
+}
+
+// takeBudget reports whether a result of newVictimBudget allows size bytes, and takes them if so. They cost more on a faded link.
+func (v *fleetView) takeBudget(now time.Duration, budget *wire.Budget, victimIndex int, size float64) bool {
+	cost := size / computeDownlinkRatio(v.plan, victimIndex, now-v.timeZero)
+	if budget.Available(now) < min(cost, float64(v.plan.GetGroup(victimIndex).Link.MTU)) {
+		return false
+	}
+	budget.Charge(now, cost)
+	return true
+}
+
 // countPublishedOrders returns the number of orders, from the start of the plan's list, that are public at now.
 func (v *fleetView) countPublishedOrders(now time.Duration) int {
 	return sort.Search(len(v.plan.Orders), func(index int) bool { return v.plan.Orders[index].At > now-v.timeZero })

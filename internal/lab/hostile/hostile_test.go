@@ -78,11 +78,13 @@ func simulateScenario(t *testing.T, s *scenario.Scenario) (result outcome) {
 		t.Errorf("violations %+v", violations)
 	}
 	for _, group := range whole.Groups {
+		if strings.HasPrefix(group.Name, "victim") { // The report renames a slowed group.
+			result.Group = &group
+		}
 		if group.HonestBanCount > 0 || group.ForgedMessageCount > 0 {
 			t.Errorf("group %s banned %d honest peers and relayed %d forged messages", group.Name, group.HonestBanCount, group.ForgedMessageCount)
 		}
 	}
-	result.Group = whole.FindGroup("victim")
 	return result
 }
 
@@ -190,11 +192,19 @@ func TestLeechIsServed(t *testing.T) {
 
 func TestUnrequestedTrafficStaysWithinTheCap(t *testing.T) {
 	t.Parallel()
+	t.Run("constant link", func(t *testing.T) { requireCappedTraffic(t, 1) })
+	t.Run("faded link", func(t *testing.T) { requireCappedTraffic(t, 4) })
+}
+
+// requireCappedTraffic gives the victims a link that is fadeFactor times as fast until time 0.
+func requireCappedTraffic(t *testing.T, fadeFactor float64) {
 	const downlinkKbit, seconds = 20, 200
 	measureReceivedBytes := func(behavior scenario.Behavior) int64 {
 		s := newScenario(behavior)
-		s.Groups[victimGroup].Link = scenario.NewLink(downlinkKbit, downlinkKbit, 150)
-		s.Events, s.DurationSeconds, s.Loss = nil, seconds, scenario.NewLoss(0)
+		s.Groups[victimGroup].Link = scenario.NewLink(fadeFactor*downlinkKbit, fadeFactor*downlinkKbit, 150)
+		fade := scenario.NewEvent(0, scenario.EventSetLink)
+		fade.Groups, fade.Link = []string{"victim"}, scenario.NewLink(downlinkKbit, downlinkKbit, 150)
+		s.Events, s.DurationSeconds, s.Loss = []scenario.Event{fade}, seconds, scenario.NewLoss(0)
 		s.History.Stream = scenario.NewStream(historyCount, 128)
 		return simulateScenario(t, s).ReceivedBytes
 	}

@@ -146,7 +146,7 @@ func (h outsiderHost) SendDatagram(to netip.AddrPort, datagram []byte) {
 	for position := range h.victims {
 		victim := &h.victims[position]
 		if victim.index == peerIndex && (datagram[0] != initiationType || victim.handshakeBudget.Take(h.now, 1)) &&
-			victim.budget.Take(h.now, float64(len(datagram)+ipOverhead)) {
+			h.takeBudget(h.now, &victim.budget, peerIndex, float64(len(datagram)+ipOverhead)) {
 			h.packets = append(h.packets, peer.Packet{To: to, Data: bytes.Clone(datagram)})
 		}
 	}

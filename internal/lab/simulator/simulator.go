@@ -192,7 +192,7 @@ func (s *Simulation) RunUntil(ctx context.Context, end time.Duration) error {
 			return errForgeryLimit
 		}
 		if start >= s.censusAt {
-			s.census.Update(func(peerIndex int) bool { return s.nodes[peerIndex].process != nil })
+			s.census.Update(start, func(peerIndex int) bool { return s.nodes[peerIndex].process != nil })
 			s.censusAt = start.Truncate(hostile.CensusInterval) + hostile.CensusInterval
 		}
 		outcomes, err := s.scheduler.runWindow(s.prepareWindow(start, min(end+1, s.censusAt)))

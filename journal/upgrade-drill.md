@@ -21,3 +21,8 @@ Making the new `publish` speak to the old daemon was rejected: it could not conf
 All 21 logs held each of 357 orders once. No command ran twice, no subject went back, and every station ended on the newest setpoints.
 The twelve stations with intact disks ran all 154 commands. The wiped ones skipped the 4 and 3 commands that were published between
 their wipe and their upgrade, and reported their skips.
+
+## The script
+
+`test/upgrade/drill.py` repeats this in 80 s, with about 180 orders and without batches or surveys. The wiped stations run the old daemon at 90% loss, so that
+their recovery is still open at the upgrade. As a control, upgraded consumers were given `--include-recovered`, and the script failed on their repeated commands.

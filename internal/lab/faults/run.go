@@ -45,7 +45,7 @@ type Result struct {
 	Report *report.Report
 	// Failure is nil, or describes the failure and the command that reproduces it.
 	Failure error
-	// Cause is the kind of the failure, such as "missed" or the name of a violation.
+	// Cause is the kind of the failure, such as "small fast_link" or the name of a violation.
 	Cause      string
 	Violations checker.Violations
 	// MissedCount is the number of (order, peer) pairs that missed their deadline.
@@ -71,7 +71,7 @@ func simulateSchedule(ctx context.Context, schedule *scenario.Scenario, workerCo
 	}
 	result := Result{Schedule: schedule, Report: report, IsSafe: report.Violations == checker.Violations{}, Violations: report.Violations}
 	if failures := report.ListFailures(); !report.Passed {
-		result.Cause = cmp.Or(report.Violations.GetFirstName(), "missed")
+		result.Cause = cmp.Or(report.Violations.GetFirstName(), describeMissCause(report.Misses))
 		result.Failure = fmt.Errorf("%s\n  %s", report.DescribeVerdict(), strings.Join(failures[:min(len(failures), maxListedFailureCount)], "\n  "))
 	}
 	for _, group := range report.Groups {
@@ -83,6 +83,18 @@ func simulateSchedule(ctx context.Context, schedule *scenario.Scenario, workerCo
 		}
 	}
 	return result
+}
+
+// describeMissCause names the first kind that occurred in each of the two divisions of the misses, so that Shrink
+// does not trade a late small order on a fast link for a lesser failure.
+func describeMissCause(misses map[string]report.Misses) string {
+	findKind := func(kind checker.MissKind) string {
+		for kind < checker.MissSlowLink && misses[kind.String()].Count == 0 {
+			kind++
+		}
+		return kind.String()
+	}
+	return findKind(checker.MissSmall) + " " + findKind(checker.MissFastLink)
 }
 
 // CheckRange checks count seeds from firstSeed, on workerCount goroutines. It passes the result of each

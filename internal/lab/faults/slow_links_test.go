@@ -9,11 +9,13 @@ import (
 	"strings"
 	"testing"
 
+	"marrowbasin.example/quorumcast/internal/lab/checker"
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
 )
 
-// Slow peers miss a deadline in some of these schedules. That may cost time, but never safety.
-func TestSlowLinkSchedulesAreSafe(t *testing.T) {
+// Slow peers still get bodies late in some of these schedules, and small orders just after their return.
+// No other miss is allowed.
+func TestSlowLinkSchedulesAreSafeAndDelayNoSmallOrder(t *testing.T) {
 	seedCount, checkedCount := 36, 0
 	if testing.Short() {
 		seedCount = 4
@@ -22,7 +24,8 @@ func TestSlowLinkSchedulesAreSafe(t *testing.T) {
 	err := SlowLinks.CheckRange(t.Context(), 1, seedCount, runtime.GOMAXPROCS(0), func(result Result) {
 		checkedCount++
 		switch {
-		case !result.IsSafe:
+		case !result.IsSafe, result.Report.Misses[checker.MissSmall.String()].Count > 0,
+			result.Report.Misses[checker.MissSlowLink.String()].Count != result.MissedCount:
 			t.Error(result.Failure)
 		case (result.Failure != nil) != (result.MissedCount > 0):
 			t.Errorf("%d missed deadlines and failure %v, expected both or neither", result.MissedCount, result.Failure)

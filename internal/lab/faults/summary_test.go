@@ -26,3 +26,15 @@ func TestSummaryTotalsEachKindAndNamesItsLatestMiss(t *testing.T) {
 		t.Errorf("%d of %d seeds failed, error %v, table:\n%s\nexpected 3 of 4 and %v", summary.FailureCount, summary.SeedCount, err, &output, expected)
 	}
 }
+
+func TestMissCauseIsTheFirstKindOfEachDivision(t *testing.T) {
+	one := report.Misses{Count: 1}
+	for expected, misses := range map[string]map[string]report.Misses{
+		"small fast_link":              {"small": one, "large": one, "fast_link": one, "slow_link": one},
+		"large_after_return slow_link": {"large_after_return": one, "slow_link": one},
+	} {
+		if cause := describeMissCause(misses); cause != expected {
+			t.Errorf("cause %q, expected %q", cause, expected)
+		}
+	}
+}

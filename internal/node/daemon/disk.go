@@ -89,7 +89,7 @@ func (w *diskWriter) getBusyDuration() time.Duration {
 
 // runDiskWriter commits all orders that arrived during one sync with the next.
 func (d *Daemon) runDiskWriter() {
-	d.pruneLog()
+	d.prepareLog()
 	// The core repeats a failed write only while it needs the state, but the store reports the failure until a write
 	// of that state succeeds. Repeating one here is always safe, since a failed write may have taken effect anyway.
 	failedWrites := map[string]peer.StateWrite{}
@@ -120,6 +120,15 @@ func (d *Daemon) runDiskWriter() {
 			retryTimer = time.After(stateRetryInterval)
 		}
 	}
+}
+
+func (d *Daemon) prepareLog() {
+	d.writer.busySince.Store(new(time.Now()))
+	defer d.writer.busySince.Store(nil)
+	if err := d.store.CreateFirstSegment(); err != nil {
+		d.options.Logger.Warn("cannot create the log; the first append tries again", "error", err)
+	}
+	d.pruneLog()
 }
 
 // writeState performs write, and keeps it in failedWrites if it fails.

@@ -222,6 +222,22 @@ func (s *Store) rollBackFailedAppend() error {
 	return nil
 }
 
+// CreateFirstSegment spares the first Append to a new log two syncs. It does nothing if the log has a segment.
+func (s *Store) CreateFirstSegment() error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	if s.lock == nil {
+		return ErrNotWritable
+	}
+	if len(s.segments) > 0 {
+		return nil
+	}
+	if err := s.saveEpoch(); err != nil {
+		return err
+	}
+	return s.prepareActiveSegment()
+}
+
 // prepareActiveSegment ensures an active segment below the size limit that
 // holds synced bytes only.
 func (s *Store) prepareActiveSegment() error {

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 )
@@ -293,5 +294,27 @@ func isClosed(channel <-chan struct{}) bool {
 		return true
 	default:
 		return false
+	}
+}
+
+func TestFirstAppendTakesOneSync(t *testing.T) {
+	for _, losesPower := range []bool{false, true} {
+		m := newMemoryFileSystem(1)
+		s := openStore(t, buildConfig(m))
+		epoch, syncCount := s.GetEpoch(), 0
+		if requireNoError(t, s.CreateFirstSegment()); losesPower {
+			m.cutPower()
+			s = openStore(t, buildConfig(m))
+		}
+		m.injectFault = func(_ int, operation string) error {
+			if strings.HasPrefix(operation, "sync") {
+				syncCount++
+			}
+			return nil
+		}
+		requireNoError(t, s.CreateFirstSegment())
+		if appendRange(t, s, 1, 1); syncCount != 1 || s.GetEpoch() != epoch {
+			t.Errorf("power loss %t: %d syncs and epoch %x, expected 1 and %x", losesPower, syncCount, s.GetEpoch(), epoch)
+		}
 	}
 }

@@ -43,12 +43,12 @@ func newRunCommand() *cobra.Command {
 				config.Link = datadir.LinkConfig{UplinkKbit: &link.UplinkKbit, DownlinkKbit: &link.DownlinkKbit, MTU: &link.MTU, NAT: &link.NAT, Metered: &link.Metered}
 				return toml.NewEncoder(command.OutOrStdout()).Encode(config)
 			}
-			daemon.TuneRuntime()
+			setThreadCount := daemon.TuneRuntime()
 			logger, stopLogging := startLogging(command, config.Logging)
 			defer stopLogging()
 			return runUntilSignal(command, func(ctx context.Context) error {
 				peer, err := daemon.Start(daemon.Options{
-					Directory: directory, Config: config, LossPercent: lossPercent, Logger: logger,
+					Directory: directory, Config: config, LossPercent: lossPercent, Logger: logger, SetThreadCount: setThreadCount,
 				})
 				if err != nil {
 					return err

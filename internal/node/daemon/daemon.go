@@ -38,6 +38,8 @@ type Options struct {
 	// LossPercent of outgoing packets are dropped at random, for demonstrations.
 	// It requires a loopback address.
 	LossPercent float64
+	// SetThreadCount, if not nil, is called often with the number of threads that the peer needs. See TuneRuntime.
+	SetThreadCount func(count int)
 
 	// The remaining fields are hooks for tests and the lab; zero selects the real thing.
 
@@ -126,6 +128,7 @@ func (d *Daemon) start() (err error) {
 	context.AfterFunc(d.ctx, timer.close)
 	d.loop = newEventLoop(core, socket, timer, d.writer, d.options.LossPercent)
 	d.loop.wakeConsumers = d.consumers.Wake
+	d.loop.setThreadCount, d.loop.isOperator = d.options.SetThreadCount, d.identity.Certificate.Operator
 	if err := d.startServers(); err != nil {
 		return err
 	}

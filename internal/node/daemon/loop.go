@@ -35,6 +35,8 @@ type eventLoop struct {
 	timer           *eventTimer
 	wakeConsumers   func()
 	readSignal      chan struct{}
+	setThreadCount  func(count int) // may be nil
+	isOperator      bool
 
 	// mutex guards the fields below.
 	mutex     sync.Mutex
@@ -106,6 +108,9 @@ func (l *eventLoop) handleBatch(batch []datagram, responder *probe.Responder) ti
 		}
 	}
 	l.performEffects()
+	if l.setThreadCount != nil {
+		l.setThreadCount(selectThreadCount(l.core.Endpoint().GetAccessEstimate().IsHub, l.isOperator))
+	}
 	return l.core.Endpoint().ComputeBatchDelay(l.socket.getMinBatchDelay())
 }
 

@@ -10,7 +10,7 @@ import (
 const (
 	garbageCollectionPercent = 200
 	// memoryLimitPercent is the share of the machine's memory at which collections become more frequent.
-	memoryLimitPercent = 85
+	memoryLimitPercent = 70
 	// ballastBytesPerCore keeps collections rare while the live heap is a few megabytes.
 	ballastBytesPerCore = 16 << 20
 )

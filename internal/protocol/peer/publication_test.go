@@ -97,3 +97,15 @@ func TestPublishedOrderSpreadsAfterItsPublisherHasRestarted(t *testing.T) {
 		}
 	}
 }
+
+func TestBodyFromASlowLeafReachesItsRelaysInTime(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		f := newTestFleet(t, seed)
+		hubs := f.addPeers(1, wiredClass)
+		hubs = append(hubs, f.addPeers(11, wiredClass, hubs[0])...)
+		leaf := f.addPeer(uhfClass, hubs[:3]...)
+		f.Run(3 * time.Minute)
+		f.requireDelivery(f.publishOrders(1, 6000, leaf)[0], liveDeadline, hubs...)
+	}
+}

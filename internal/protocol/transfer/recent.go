@@ -22,6 +22,7 @@ type recentOrder struct {
 	publishedAt, verifiedAt time.Duration
 	// isForwarded says that relays get it from this peer. A leaf forwards only what no relay gave it.
 	isForwarded bool
+	upload      upload
 }
 
 // recentOrders holds the last new orders. Only offers of those earn a neighbor anything, so replays earn nothing.
@@ -91,7 +92,7 @@ func (t *Transfer) addRecentOrder(order recentOrder) {
 // recordNewOrder notes who has offered the order of it, and who owes a push, after d has brought its envelope.
 func (t *Transfer) recordNewOrder(now time.Duration, it *item, d delivery) {
 	isForwarded := t.getAccess().IsRelay || !d.sender.link.GetRemoteAccess().IsRelay
-	t.addRecentOrder(recentOrder{it.prefix, now - it.getAge(now), now, isForwarded})
+	t.addRecentOrder(recentOrder{prefix: it.prefix, publishedAt: it.publishedAt, verifiedAt: now, isForwarded: isForwarded})
 	for _, n := range t.neighbors {
 		if n.subscribedCopies > 0 {
 			n.addDuplicateCredit()

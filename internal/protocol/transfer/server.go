@@ -82,6 +82,9 @@ func (t *Transfer) startJob(now time.Duration, j *job) bool {
 	if !isHeld || len(n.jobs) >= maxClientJobs || !t.admitJob(now, j, entry.IssuedAt) {
 		return false
 	}
+	if !t.admitUpload(now, j, int(entry.PayloadSize)) {
+		return true
+	}
 	if t.server.cache.use(now, id) == nil && !t.admitRead(now, j, readSize) {
 		return false
 	}

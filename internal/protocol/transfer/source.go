@@ -266,7 +266,12 @@ func (r *request) excludesSource(isRelay bool) bool {
 func (t *Transfer) computeRoom(now time.Duration, n *neighbor) int {
 	rate := min(n.link.GetRemoteAccess().Uplink, t.getAccess().Downlink)
 	duration := max(t.computeTimeout(n), 2*n.link.MinRoundTrip(), rate.ComputeTransmitTime(2*queueTargetBytes))
-	limit := rate.ComputeBytesIn(duration+t.getQueueTarget()) >> max(n.silentRoundCount-minSilentRounds, 0)
+	limit := rate.ComputeBytesIn(duration + t.getQueueTarget())
+	// A leaf is asked only for a body that it has published. Its silence means that another relay has had its turn.
+	if t.getAccess().IsRelay && !n.link.GetRemoteAccess().IsRelay && len(t.missing.queues[stageLiveBody]) > 0 {
+		return 2*limit - n.countOpenBytes()
+	}
+	limit >>= max(n.silentRoundCount-minSilentRounds, 0)
 	return int(min(n.getScore(now)/max(t.ranking.bestScore, minScore), 1)*float64(limit)) + 1 - n.countOpenBytes()
 }
 

@@ -89,10 +89,8 @@ func (s *Service) askHolder(now time.Duration, j *job, l *link.Link, needsForwar
 	h.isWitness = s.contacts.findByLink(l) != nil
 	if h.link != l && (h.level == levelNone || needsForward) || needsForward && !h.needsForward {
 		s.send(l, link.Message{Kind: KindStorageRequest, Body: append(j.id[:], wire.EncodeFlags(needsForward))})
-		h.offerInterval = 2 * l.RoundTrip()
-		if !s.config.Overlay.IsNeighbor(l) { // Neighbors get the uplink first.
-			h.offerInterval += requiredHolderCount * s.config.Endpoint.GetAccessEstimate().Uplink.ComputeTransmitTime(j.size)
-		}
+		uploadTime := s.config.Endpoint.GetAccessEstimate().Uplink.ComputeTransmitTime(j.size)
+		h.offerInterval = 2*l.RoundTrip() + requiredHolderCount*uploadTime
 		h.link, h.needsForward, h.offerAt = l, needsForward, now+h.offerInterval
 	}
 	if h.level != levelNone || !s.config.OrderSet.Contains(record.OrderID(j.id)) {

@@ -15,6 +15,8 @@ const (
 	busyUtilization = 0.25
 	// maxDownlinkBacklog bounds how long a past overload is remembered.
 	maxDownlinkBacklog = 6 * time.Second
+	// A gap shorter than the time of minIdleBytes may be a signature check, or a packet that the NAT has dropped.
+	minIdleBytes = 100
 
 	// MaxSlowKbit is the downlink rate below which a burst of orders leaves little to spare.
 	MaxSlowKbit = 100
@@ -50,7 +52,7 @@ func (e *Endpoint) chargeDownlink(budget *wire.Budget, size int) {
 func (e *Endpoint) chargeArrival(size int) {
 	m := &e.downlink
 	transmitTime := e.GetAccessEstimate().Downlink.ComputeTransmitTime(size)
-	if e.now-m.arrivedAt > transmitTime+transmitTime/8+timerGranularity {
+	if e.now-m.arrivedAt > e.GetAccessEstimate().Downlink.ComputeTransmitTime(size+size/8+minIdleBytes)+timerGranularity {
 		m.idleAt = e.now - transmitTime
 	}
 	m.arrivedAt = e.now
@@ -64,7 +66,8 @@ func (e *Endpoint) chargeArrival(size int) {
 // GetDownlinkIdleAt returns the latest time at which the queue of the downlink is known to have been empty.
 // A packet that should have entered the queue by then, and has not arrived, is lost.
 func (e *Endpoint) GetDownlinkIdleAt() time.Duration {
-	if startedAt := e.now - e.GetAccessEstimate().Downlink.ComputeTransmitTime(typicalPacketSize); startedAt > e.downlink.arrivedAt {
+	access := e.GetAccessEstimate()
+	if startedAt := e.now - access.Downlink.ComputeTransmitTime(access.MTU+minIdleBytes); startedAt > e.downlink.arrivedAt {
 		return startedAt
 	}
 	return e.downlink.idleAt

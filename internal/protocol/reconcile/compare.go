@@ -340,6 +340,9 @@ func (r *Reconciler) expireQuery(now time.Duration, p *partner) {
 	if c == nil || c.query == nil || c.query.answer != nil {
 		return
 	}
+	if now >= c.query.overdueAt {
+		r.HandleSourceStalled(now, p.link)
+	}
 	if now < c.query.timeoutAt {
 		r.wakeAt(c.query.timeoutAt)
 		r.wakeAfter(now, c.query.overdueAt)

@@ -149,6 +149,7 @@ func (b *partialBody) demoteIndexes(indexes *IndexSet) {
 
 func (t *Transfer) handlePiece(now time.Duration, n *neighbor, message []byte) error {
 	piece, err := DecodePiece(message)
+	defer t.timeLateResponse(now, n, piece.Tag)
 	it := t.missing.byPrefix[piece.Prefix]
 	if err != nil || it == nil || it.body == nil {
 		return err
@@ -316,6 +317,10 @@ func (t *Transfer) extendBacklog(publishedAt time.Duration, payloadSize int) {
 	}
 	duration := 2 * t.getAccess().Downlink.ComputeTransmitTime(payloadSize+envelopeOverhead)
 	s.backlogEndsAt = max(s.backlogEndsAt, publishedAt) + duration
+	for _, it := range s.queues[stageLiveBody] {
+		it.rank = t.computeRank(it)
+	}
+	slices.SortFunc(s.queues[stageLiveBody], compareRanks)
 }
 
 func (t *Transfer) getBodyDeadline(it *item) time.Duration {

@@ -86,6 +86,7 @@ func (t *Transfer) handleEnvelopePart(now time.Duration, n *neighbor, message []
 	if err != nil {
 		return err
 	}
+	defer t.timeLateResponse(now, n, part.Tag)
 	it := t.missing.byPrefix[part.Prefix]
 	if n.isMuted(now) && (it == nil || it.findRequest(n, part.Tag) == nil) {
 		n.link.ChargeWaste(len(message))

@@ -17,6 +17,8 @@ const (
 	// A live body that takes x seconds of the downlink ranks as if it had come x+x*x/rankSeconds seconds later.
 	// So one that can meet liveDeadline is not overtaken for long, and a larger one goes last.
 	rankSeconds = 3
+	// No body that is published in the last precedenceShare of liveDeadline before its deadline overtakes it.
+	precedenceShare = 0.85
 )
 
 // stage is one of the queues of the missing set, in the order in which the scheduler serves them.
@@ -161,7 +163,8 @@ func (t *Transfer) computeRank(it *item) int64 {
 	switch {
 	case it.stage == stageLiveBody:
 		seconds := t.getAccess().Downlink.ComputeTransmitTime(it.order.Header().PayloadSize).Seconds()
-		return int64(it.publishedAt) + int64((seconds+seconds*seconds/rankSeconds)*float64(time.Second))
+		rank := it.publishedAt + time.Duration((seconds+seconds*seconds/rankSeconds)*float64(time.Second))
+		return int64(min(rank, t.getBodyDeadline(it)-scaleDuration(liveDeadline, precedenceShare)+(rank-it.publishedAt)/1024))
 	case it.stage == stageOldBody:
 		header := it.order.Header()
 		return int64(bits.Len(uint(header.PayloadSize-1)))<<issueTimeBits - header.IssuedAt

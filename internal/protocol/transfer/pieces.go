@@ -6,9 +6,12 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
 )
 
 const (
+	// In the last lastAttemptCount attempts before its deadline, the margin of a body goes before later bodies.
+	lastAttemptCount = 3
 	// bodySpreadTime after its publication, most relays have a body.
 	bodySpreadTime = 2 * time.Second
 	// cutThroughYield is the share of the pieces that a source which is still receiving delivers within a timeout.
@@ -68,36 +71,40 @@ func (p *pass) requestBody(it *item) outcome {
 			return result
 		}
 	}
-	if it.deadline != 0 && p.hedgeBody(it) == outcomeBlocked {
-		return outcomeBlocked
+	deadline := p.getBodyDeadline(it)
+	if deadline != p.missing.backlogEndsAt && p.now < deadline &&
+		deadline < p.now+scaleDuration(p.GetAttemptTime(), lastAttemptCount) {
+		return p.hedgeBody(it)
 	}
 	return p.requestPieces(it, 0)
 }
 
 // hedgeBody requests further pieces until the body of it is as likely to complete as its deadline requires.
 func (p *pass) hedgeBody(it *item) outcome {
-	if it.body == nil || it.getAge(p.now) >= MaxAge && p.now > p.getBodyDeadline(it) {
+	if it.body == nil {
 		return outcomeCovered
 	}
-	return p.requestPieces(it, p.computeMargin(it))
+	copyTime := p.getAccess().Downlink.ComputeTransmitTime(it.body.shardLength)
+	timeLeft := p.getBodyDeadline(it) - p.now
+	if timeLeft < 0 {
+		timeLeft = wire.Never
+	}
+	target := max(link.ComputeMissTarget(copyTime, p.GetAttemptTime(), timeLeft-p.getQueueTarget()), minMissTarget)
+	return p.requestPieces(it, max(math.Sqrt2*math.Erfcinv(2*target), 0))
 }
 
-// requestPieces keeps margin more pieces expected than the body of it lacks.
-func (p *pass) requestPieces(it *item, margin float64) outcome {
+// requestPieces keeps as many pieces expected as the body of it lacks, plus deviationCount standard deviations.
+func (p *pass) requestPieces(it *item, deviationCount float64) outcome {
 	if p.now < it.readyAt {
 		p.wakeAt(it.readyAt)
 		return outcomeCovered
 	}
-	missingCount := float64(it.body.getMissingCount())
-	if it.isLive && it.computeDemand().expectedCount >= missingCount+2*margin/3-0.5 {
+	if it.isLive && p.countNeededPieces(it, it.computeDemand(), deviationCount*2/3) <= 0 {
 		return outcomeCovered
 	}
 	for p.hasCredit() {
 		d := it.computeDemand()
-		neededCount := missingCount + margin - 0.5 - d.expectedCount
-		if !it.isLive { // Catch-up asks for each data shard once, which spares both ends the coding.
-			neededCount = float64(it.countUnrequested())
-		}
+		neededCount := p.countNeededPieces(it, d, deviationCount)
 		if neededCount <= 0 {
 			break
 		}
@@ -108,19 +115,19 @@ func (p *pass) requestPieces(it *item, margin float64) outcome {
 	return outcomeCovered
 }
 
-// computeMargin returns the number of pieces to expect beyond those that the live body of it lacks.
-func (p *pass) computeMargin(it *item) float64 {
-	missingCount := it.body.getMissingCount()
-	copyTime := p.getAccess().Downlink.ComputeTransmitTime(it.body.shardLength)
-	timeLeft := p.getBodyDeadline(it) - p.now - time.Duration(missingCount)*copyTime
-	target := max(link.ComputeMissTarget(copyTime, p.GetAttemptTime(), timeLeft), minMissTarget)
-	deviation := math.Sqrt((float64(missingCount) + 2) * (1 - p.ranking.deliveryRate))
-	margin := max(math.Sqrt2*math.Erfcinv(2*target), 0) * deviation
-	if p.getAccess().IsMetered {
-		return margin
+// countNeededPieces returns the number of pieces for the body of it to expect beyond those of d.
+func (p *pass) countNeededPieces(it *item, d demand, deviationCount float64) float64 {
+	if !it.isLive { // Catch-up asks for each data shard once, which spares both ends the coding.
+		return float64(it.countUnrequested())
 	}
-	// Busy sources fail whole requests, which further pieces cover if they take little time.
-	return margin + min(3*margin, max(p.GetAttemptTime()/spareMarginDivisor, minSpareMargin).Seconds()/copyTime.Seconds())
+	missingCount := float64(it.body.getMissingCount())
+	margin := deviationCount * math.Sqrt((missingCount+2)*(1-p.ranking.deliveryRate))
+	if !p.getAccess().IsMetered {
+		// Busy sources fail whole requests, which further pieces cover if they take little time.
+		copyTime := p.getAccess().Downlink.ComputeTransmitTime(it.body.shardLength)
+		margin += min(3*margin, max(p.GetAttemptTime()/spareMarginDivisor, minSpareMargin).Seconds()/copyTime.Seconds())
+	}
+	return missingCount + margin - 0.5 - d.expectedCount
 }
 
 func (p *pass) addPieceRequest(it *item, neededCount float64, d demand) bool {
@@ -144,7 +151,7 @@ func (p *pass) addPieceRequest(it *item, neededCount float64, d demand) bool {
 		r.probability *= cutThroughYield
 	}
 	r.packetSize = n.link.ComputeWireSize(dataHeaderSize + computePieceLength(it.order.Header().Body, r.form))
-	creditBytes := p.getCreditRate().ComputeBytesIn(p.queueLimit - p.window.queue.getDebt(p.now))
+	creditBytes := p.getCreditBytes()
 	r.count = min(int(math.Ceil(neededCount/p.ranking.deliveryRate)), math.MaxUint8,
 		divideRoundingUp(p.computeRoom(p.now, n), r.packetSize), 1+creditBytes/r.getPacketCredit())
 	if it.isLive {

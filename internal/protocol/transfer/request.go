@@ -16,7 +16,9 @@ const (
 	freeRetryCount = 3
 	maxRetryDelay  = 10 * time.Second
 	// graceAttemptCount bounds the wait for a response that may be in the queue of the downlink.
-	graceAttemptCount = 2
+	graceAttemptCount = 3
+	// That queue may exceed what timestamps show by graceQueueFactor times its target.
+	graceQueueFactor = 3
 	// requestHeaderSize is the largest size of a Request without its items.
 	requestHeaderSize = 5
 )
@@ -50,10 +52,8 @@ type request struct {
 	verificationTime time.Duration
 	// lifetime is how long the source may keep the response in its queue.
 	lifetime time.Duration
-	// expectedAt is when the first packet arrives in the median.
-	expectedAt time.Duration
-	// lateness is the share of the time from expectedAt to the timeout that its first packet took.
-	lateness float64
+	// startedAt is sentAt, plus the time that the source needs for the earlier requests.
+	startedAt time.Duration
 }
 
 func (r *request) getOpenCount() int { return r.count - r.settledCount }
@@ -94,25 +94,29 @@ func (t *Transfer) addRequest(now time.Duration, r *request) {
 	n.unsentCount++
 	n.requests, it.requests = append(n.requests, r), append(it.requests, r)
 	t.startRequest(now, r)
+	n.responses.startTimes[r.tag%timedRequestCount] = r.startedAt
+	if r.isCutThrough {
+		n.responses.startTimes[r.tag%timedRequestCount] = wire.Never
+	}
 }
 
 // startRequest takes credit for the open packets of r, and sets its timers.
 func (t *Transfer) startRequest(now time.Duration, r *request) {
 	n := r.source
-	r.expectedAt = now + t.ranking.getResponseTime() + t.computeExtraRoundTrip(n) + t.window.queue.getDebt(now) +
-		t.getAccess().Downlink.ComputeTransmitTime(r.packetSize)
-	t.takeCredit(now, r.getOpenCount()*r.getPacketCredit())
-	t.window.awaitedBytes += r.getOpenCount() * r.getPacketCredit()
+	t.takeCredit(now, r)
 	n.awaitedBytes += r.getOpenCount() * r.packetSize
-	queueTime := t.getAccess().Downlink.ComputeTransmitTime(r.getOpenCount() * r.packetSize)
 	// The source paces to this downlink, so r waits behind the earlier ones. A relay would rather ask elsewhere for a body.
-	if r.getPriority() != link.PriorityBody || !t.getAccess().IsRelay {
-		queueTime = t.getAccess().Downlink.ComputeTransmitTime(n.awaitedBytes)
+	transmitTime, waitTime := t.getAccess().Downlink.ComputeTransmitTime(r.getOpenCount()*r.getPacketCredit()), n.pacing.getDebt(now)
+	n.pacing.charge(now, transmitTime)
+	if r.getPriority() == link.PriorityOrder || r.getPriority() == link.PriorityBody && t.getAccess().IsRelay {
+		waitTime = 0
 	}
+	r.startedAt = now + waitTime
 	uplinkTime := n.link.GetRemoteAccess().Uplink.ComputeTransmitTime(n.countOpenBytes())
 	r.sentAt, r.isOverdue, r.isJudged = now, false, false
-	r.overdueAt = now + t.computeTimeout(n) + max(queueTime, min(uplinkTime, t.GetTimeout()))
-	r.queuedAt, r.graceUntil = now+t.computeTimeout(n), r.overdueAt+graceAttemptCount*t.GetAttemptTime()
+	r.overdueAt = now + t.computeTimeout(n) + max(waitTime+transmitTime, min(uplinkTime, t.GetTimeout()))
+	r.queuedAt = r.overdueAt - transmitTime/time.Duration(r.getOpenCount())
+	r.graceUntil = r.overdueAt + graceAttemptCount*t.GetAttemptTime()
 	r.closeAt = r.overdueAt
 	r.isDistant = n.link.MinRoundTrip()+uplinkTime > 2*t.GetTimeout() || n.link.MinRoundTrip() > t.GetTimeout()
 	if r.isDistant {
@@ -185,7 +189,6 @@ func buildRequest(requests []*request, maxSize int) Request {
 
 func (t *Transfer) returnCredit(r *request, packetCount int) {
 	if !r.isOverdue {
-		t.window.returnedBytes += packetCount * r.getPacketCredit()
 		t.window.awaitedBytes -= packetCount * r.getPacketCredit()
 		r.source.awaitedBytes -= packetCount * r.packetSize
 	}
@@ -227,7 +230,6 @@ func (t *Transfer) recordArrival(now time.Duration, it *item, n *neighbor, tag u
 	it.failureCount = 0
 	it.findHolder(n).failureCount = 0
 	r := it.findRequest(n, tag)
-	t.recordResponseTime(now, n, r, tag)
 	if r == nil || sequence < r.settledCount || sequence >= r.count {
 		return
 	}
@@ -239,31 +241,20 @@ func (t *Transfer) recordArrival(now time.Duration, it *item, n *neighbor, tag u
 		t.wakeAt(now)
 	}
 	isFirst := r.arrivedCount == 0
+	if !r.isOverdue {
+		t.window.accountedBytes += int64(r.packetSize)
+	}
 	t.returnCredit(r, sequence+1-r.settledCount)
 	r.settledCount = sequence + 1
 	r.arrivedCount++
 	if isFirst && !r.isCutThrough {
+		t.timeResponse(now, r)
 		t.expireOvertaken(now, r)
 	}
 	if r.getOpenCount() == 0 {
 		t.judgeRequest(now, r)
 		t.removeRequest(r)
 		t.wakeAt(now)
-	}
-}
-
-// recordResponseTime adapts the timeout, once for each response. r is nil if the request is closed.
-func (t *Transfer) recordResponseTime(now time.Duration, n *neighbor, r *request, tag uint16) {
-	switch {
-	case r != nil && (r.isCutThrough || r.isDistant):
-	case r != nil && !r.isOverdue:
-		if r.arrivedCount == 0 {
-			r.lateness = min(max((now-r.expectedAt).Seconds()/(t.GetTimeout()-t.ranking.getResponseTime()).Seconds(), 0), 1)
-			t.ranking.addResponseSample(now > r.expectedAt)
-		}
-	case tag != n.lateTag && n.getScore(now) >= credibleShare*t.ranking.bestScore:
-		n.lateTag = tag
-		t.ranking.addResponseSample(true)
 	}
 }
 
@@ -291,7 +282,7 @@ func (t *Transfer) judgeRequest(now time.Duration, r *request) {
 	switch {
 	case r.isJudged, r.isCutThrough && r.getOpenCount() > 0:
 	case r.arrivedCount > 0:
-		n.addSample(now, (1-latenessPenalty*r.lateness)*float64(r.arrivedCount)/float64(r.count))
+		n.addSample(now, float64(r.arrivedCount)/float64(r.count))
 		t.ranking.addDeliverySamples(r.arrivedCount, min(r.settledCount+1, r.count)) // A longer tail is late, not lost.
 	case r.isPresumed && r.item.order == nil: // The order may not exist; see recordHeader.
 	default:
@@ -299,7 +290,7 @@ func (t *Transfer) judgeRequest(now time.Duration, r *request) {
 			t.ranking.addDeliverySamples(0, 1)
 		}
 		if r.sentAt > n.penalizedSentAt {
-			n.penalizedSentAt = r.sentAt
+			n.penalizedSentAt = (r.sentAt + now) / 2
 			n.addSample(now, 0)
 		}
 		t.recordSilence(now, r)
@@ -343,7 +334,8 @@ func (t *Transfer) expireRequests(now time.Duration) {
 
 // advanceRequest marks r as overdue or sets its timer, and reports whether r is to be closed.
 func (t *Transfer) advanceRequest(now time.Duration, r *request) bool {
-	if now >= r.overdueAt && !r.isOverdue && now < r.graceUntil && t.config.Endpoint.GetDownlinkIdleAt() < r.queuedAt {
+	if now >= r.overdueAt && !r.isOverdue && now < r.graceUntil &&
+		now < r.queuedAt+t.estimateQueueDelay(now, scaleDuration(t.getQueueTarget(), graceQueueFactor)) {
 		r.overdueAt = now + t.getQueueTarget()/4
 	}
 	if now < r.overdueAt {

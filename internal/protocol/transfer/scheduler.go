@@ -31,8 +31,6 @@ const (
 
 	// minMissTarget bounds the redundancy of one attempt, since losses are not independent below it.
 	minMissTarget = 0.003
-	// minStandingTime without an idle moment shows a standing queue on the downlink.
-	minStandingTime = 2 * time.Second
 )
 
 // pass is one run of the scheduler over one queue.
@@ -55,10 +53,6 @@ func (t *Transfer) schedule(now time.Duration) {
 	}
 	t.updateWindow(now)
 	target := t.getQueueTarget()
-	// Bulk data waits until half of its credit is free, so that one request asks for many packets.
-	// It also waits while a queue stands, since the model learns of unrequested packets only as they leave it.
-	isQueueStanding := now-t.config.Endpoint.GetDownlinkIdleAt() > max(t.GetAttemptTime(), minStandingTime)
-	isBulkDue := t.window.queue.getDebt(now) <= target/2 && !isQueueStanding
 
 	p := pass{Transfer: t, now: now, queueLimit: headerCreditFactor * target, isUrgent: true}
 	p.serveQueue(stageLiveHeader, p.requestPlausibleHeader)
@@ -67,6 +61,8 @@ func (t *Transfer) schedule(now time.Duration) {
 		p.wakeForCredit(p.queueLimit - 1)
 	}
 	p.queueLimit, p.isUrgent = target, false
+	// Bulk data waits until half of its credit is free, so that one request asks for many packets.
+	isBulkDue := p.getCreditBytes() >= t.getCreditRate().ComputeBytesIn(target/2)
 	if isBulkDue {
 		p.serveRecentHeaders()
 		p.serveQueue(stageLiveBody, p.requestBody)

@@ -18,8 +18,6 @@ const (
 	minScore          = 0.01
 	// scoreGain is the weight of one request or push in a score.
 	scoreGain = 0.3
-	// latenessPenalty is what a response just before its timeout loses of its sample, so that stalling keeps no rank.
-	latenessPenalty = 0.45
 	// A neighbor's claims are credible while its score is above credibleShare of the best one.
 	credibleShare = 0.3
 	// initialOfferRate counts as one sample in getOfferRate.
@@ -30,6 +28,9 @@ const (
 	unresponsiveShare = 0.1
 	// uplinkSharingFactor is the assumed number of clients that use the uplink of a source at once.
 	uplinkSharingFactor = 8
+	// riskFactor weights the pieces that are awaited from one source, which are lost together, and its excess delay,
+	// which causes duplicates.
+	riskFactor = 3
 	// leafPenalty makes a neighbor that does not offer to relay the last resort.
 	leafPenalty = 10 * time.Second
 	// maxSourceRequests limits the open requests to one neighbor.
@@ -67,6 +68,7 @@ type source struct {
 	requests     []*request // in the order of their tags
 	unsentCount  int        // the last of requests
 	awaitedBytes int        // of requests that are not overdue
+	pacing       timeBudget // of its responses to this downlink
 	lastTag      uint16
 	progressAt   [link.PriorityCatchUp + 1]time.Duration // of the last response, by priority
 	// silentRoundCount counts the consecutive rounds of requests without a response. The last ended at silentAt.
@@ -74,10 +76,9 @@ type source struct {
 	silentAt         time.Duration
 	// awaitedSince is the time of the first request since its last delivery, or wire.Never.
 	awaitedSince time.Duration
-	// penalizedSentAt is when the last request that lowered the score was sent. Those sent with it share its fate.
+	// The requests up to penalizedSentAt share the fate of the last one that lowered the score.
 	penalizedSentAt time.Duration
-	// lateTag is the tag of the last response that came after its timeout.
-	lateTag uint16
+	responses       responseTimer
 	// speculation limits the uplink time of requests for orders that no credible neighbor claims.
 	speculation timeBudget
 
@@ -163,7 +164,7 @@ func (t *Transfer) estimateCost(n *neighbor, awaitedBytes int, probability float
 	remote := n.link.GetRemoteAccess()
 	duration := max(n.link.MinRoundTrip(), t.ranking.roundTrip) +
 		remote.Uplink.ComputeTransmitTime(uplinkSharingFactor*(awaitedBytes+typicalEnvelopeSize)) +
-		t.getAccess().Downlink.ComputeTransmitTime(awaitedBytes)
+		t.getAccess().Downlink.ComputeTransmitTime(awaitedBytes) + scaleDuration(t.getExcessDelay(n), riskFactor)
 	if !remote.IsRelay {
 		duration += leafPenalty
 	}
@@ -222,6 +223,9 @@ func (t *Transfer) evaluateSource(now time.Duration, it *item, h *holder) choice
 	}
 	c := choice{neighbor: n, probability: probability, isPartial: h.isPartial && it.order != nil}
 	c.cost = t.estimateCost(n, n.awaitedBytes, probability)
+	if it.stage == stageLiveBody {
+		c.cost += (riskFactor - 1) * t.getAccess().Downlink.ComputeTransmitTime(n.awaitedBytes).Seconds() / max(probability, minScore)
+	}
 	if c.isPartial {
 		c.cost *= partialCostFactor
 	}

@@ -12,29 +12,34 @@ const (
 	// queueTargetBytes and a quarter of a round trip. It covers late requests, and delays a small order.
 	minQueueTarget   = 100 * time.Millisecond
 	queueTargetBytes = 1200
+	// The window is windowFactor times a response time and the queue target, since lost packets hold credit longer.
+	windowFactor = 1.5
+	// Background traffic is averaged over backgroundAttemptCount attempts, and leaves at least minAvailableShare.
+	backgroundAttemptCount = 2
+	minAvailableShare      = 0.3
 	// Requests may take requestUplinkShare of the uplink, in bursts of one attempt.
 	requestUplinkShare = 0.4
 
-	// The credit rate is the downlink's estimate times a gain. probeGain lets an estimate grow while no queue shows.
+	// Requests are paced at the available rate times a gain. probeGain fills the window, and lets an estimate grow.
 	// Above the target, the gain of catch-up falls to minGain, which leaves the link to other programs.
-	probeGain  = 1.25
-	steadyGain = 0.97
-	minGain    = 0.2
+	probeGain = 1.25
+	minGain   = 0.2
 	// sharedGain is the share of catch-up while other programs compete for the downlink.
 	sharedGain = 0.4
 )
 
-// window is the credit for the downlink, which all sources share. It models the queue that will stand when the
-// responses to the requests so far arrive. A request takes credit for the bytes that it is expected to bring, and
-// returns it when it is settled. Every byte that does arrive takes credit, requested or not.
+// window is the credit for the downlink, which all sources share. A request holds credit for the bytes that it is
+// expected to bring, until they arrive or time out. So a queue on the downlink stops further requests.
 type window struct {
-	queue     timeBudget
-	updatedAt time.Duration
-	// receivedBytes is link.Endpoint.CountReceivedBytes at updatedAt, and returnedBytes the credit returned since.
-	receivedBytes int64
-	returnedBytes int
 	// awaitedBytes is the credit that requests hold.
 	awaitedBytes int
+	// queue paces the requests, so that the responses to a whole window do not arrive at once.
+	queue timeBudget
+	// backgroundRate is the recent rate of the bytes that arrive without credit, as of updatedAt.
+	backgroundRate link.Rate
+	updatedAt      time.Duration
+	// accountedBytes is link.Endpoint.CountReceivedBytes at updatedAt, plus what has arrived with credit since.
+	accountedBytes int64
 	// pushedAt is when the last useful push arrived.
 	pushedAt time.Duration
 	// uplink limits the requests themselves, which would otherwise time out in this peer's own queue.
@@ -47,14 +52,29 @@ func (t *Transfer) getQueueTarget() time.Duration {
 	return max(minQueueTarget, t.getAccess().Downlink.ComputeTransmitTime(queueTargetBytes), t.ranking.roundTrip/4)
 }
 
-// getCreditRate returns the rate at which the queue is taken to drain.
+// getCreditRate returns the rate at which bulk data is requested.
 func (t *Transfer) getCreditRate() link.Rate {
 	hasLiveOrders := len(t.missing.queues[stageLiveHeader])+len(t.missing.queues[stageLiveBody]) > 0
-	gain := computeGain(t.config.Endpoint.GetDownlinkQueueDelay(), t.getQueueTarget(), hasLiveOrders)
+	gain := probeGain
+	if queueDelay := t.config.Endpoint.GetDownlinkQueueDelay(); !hasLiveOrders && queueDelay > t.getQueueTarget() {
+		gain = max(t.getQueueTarget().Seconds()/queueDelay.Seconds(), minGain)
+	}
 	if t.config.Endpoint.IsDownlinkShared() && !t.hasLiveDeadline() {
 		gain = sharedGain
 	}
-	return t.getAccess().Downlink * link.Rate(gain)
+	return t.getAvailableRate() * link.Rate(gain)
+}
+
+// getAvailableRate returns the part of the downlink that pushes and other background traffic leave.
+func (t *Transfer) getAvailableRate() link.Rate {
+	downlink := t.getAccess().Downlink
+	return min(max(downlink-t.window.backgroundRate, link.Rate(minAvailableShare)*downlink), downlink)
+}
+
+// estimateQueueDelay returns how long the packet that is now arriving may have been in the queue of the downlink.
+// Timestamps understate that by up to allowance.
+func (t *Transfer) estimateQueueDelay(now, allowance time.Duration) time.Duration {
+	return min(now-t.config.Endpoint.GetDownlinkIdleAt(), t.config.Endpoint.GetDownlinkQueueDelay()+allowance)
 }
 
 // hasLiveDeadline reports whether a live order was published while this peer ran. A relay treats somewhat older ones as live too.
@@ -63,34 +83,21 @@ func (t *Transfer) hasLiveDeadline() bool {
 	return len(t.missing.queues[stageLiveHeader]) > 0 || slices.ContainsFunc(t.missing.queues[stageLiveBody], isAfterStart)
 }
 
-func computeGain(queueDelay, queueTarget time.Duration, hasLiveOrders bool) float64 {
-	switch {
-	case queueDelay == 0 && !hasLiveOrders:
-		return probeGain
-	case hasLiveOrders || queueDelay <= queueTarget:
-		return steadyGain
-	}
-	return max(steadyGain*queueTarget.Seconds()/queueDelay.Seconds(), minGain)
-}
-
 func (t *Transfer) updateWindow(now time.Duration) {
 	w, receivedBytes := &t.window, t.config.Endpoint.CountReceivedBytes()
-	netBytes := int(min(receivedBytes-w.receivedBytes, 1<<30)) - w.returnedBytes
-	w.queue.charge(w.updatedAt, t.getCreditRate().ComputeTransmitTime(netBytes))
-	// More than a full queue cannot have arrived, unless the link is faster than its estimate.
-	w.queue.spentUntil = min(w.queue.spentUntil, now+2*headerCreditFactor*t.getQueueTarget())
-	// Bytes without credit are charged as they leave the queue, so their debt outlasts it. Once the downlink has been
-	// idle, only awaited bytes may delay a live body. Catch-up keeps the debt, which limits its share, and so does
-	// a slow downlink, where it leaves room for pushes.
-	hasLiveBody := len(t.missing.queues[stageLiveBody]) > 0 && t.hasLiveDeadline()
-	if hasLiveBody && !t.getAccess().IsSlow() && t.config.Endpoint.GetDownlinkIdleAt() > w.updatedAt {
-		w.queue.spentUntil = min(w.queue.spentUntil, now+t.getCreditRate().ComputeTransmitTime(w.awaitedBytes))
-	}
-	w.updatedAt, w.receivedBytes, w.returnedBytes = now, receivedBytes, 0
+	period := backgroundAttemptCount * t.GetAttemptTime().Seconds()
+	byteCount := float64(w.backgroundRate)*period + float64(receivedBytes-w.accountedBytes)
+	w.backgroundRate = link.Rate(byteCount / (period + (now - w.updatedAt).Seconds()))
+	w.updatedAt, w.accountedBytes = now, receivedBytes
 }
 
-func (t *Transfer) takeCredit(now time.Duration, byteCount int) {
-	t.window.queue.charge(now, t.getCreditRate().ComputeTransmitTime(byteCount))
+func (t *Transfer) takeCredit(now time.Duration, r *request) {
+	byteCount, rate := r.getOpenCount()*r.getPacketCredit(), t.getCreditRate()
+	if r.getPriority() == link.PriorityOrder {
+		rate = t.getAccess().Downlink
+	}
+	t.window.awaitedBytes += byteCount
+	t.window.queue.charge(now, rate.ComputeTransmitTime(byteCount))
 }
 
 func (t *Transfer) chargeUplink(now time.Duration, byteCount int) {
@@ -105,12 +112,27 @@ func (p *pass) hasCredit() bool {
 	if p.window.uplink.getDebt(p.now) > p.GetTimeout()+p.queueLimit {
 		return false
 	}
-	byteLimit := p.getAccess().Downlink.ComputeBytesIn(2*p.ranking.roundTrip + p.queueLimit)
-	return p.window.queue.getDebt(p.now) < p.queueLimit && p.window.awaitedBytes < byteLimit
+	return p.getCreditBytes() > 0
+}
+
+// getCreditBytes returns the bytes that both the pacing and the window allow.
+func (p *pass) getCreditBytes() int {
+	rate := p.getAvailableRate()
+	if p.isUrgent {
+		rate = p.getAccess().Downlink
+	}
+	// The bound keeps a queue that timestamps fail to show from enlarging the window.
+	responseTime := min(p.ranking.getResponseTime(), 2*max(p.ranking.roundTrip, minRoundTrip))
+	byteLimit := rate.ComputeBytesIn(scaleDuration(responseTime+p.queueLimit, windowFactor))
+	return min(byteLimit-p.window.awaitedBytes, p.getCreditRate().ComputeBytesIn(p.queueLimit-p.window.queue.getDebt(p.now)))
 }
 
 // wakeForCredit sets the timer for when the modeled queue has fallen to queueTime. A settled request wakes
 // the scheduler too.
 func (p *pass) wakeForCredit(queueTime time.Duration) {
 	p.wakeAt(max(p.window.queue.spentUntil-queueTime, p.now+p.getQueueTarget()/8))
+}
+
+func scaleDuration(duration time.Duration, factor float64) time.Duration {
+	return time.Duration(factor * float64(duration))
 }

@@ -4,28 +4,47 @@ import (
 	"testing"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
 )
 
-func TestQueueDebtOnIdleDownlink(t *testing.T) {
-	for name, test := range map[string]struct {
-		class             record.LinkClass
-		age               time.Duration
-		isRequestExpected bool
-	}{
-		"does not delay a live body": {meteredClass, 0, true},
-		"delays catch-up":            {meteredClass, MaxAge, false},
-		"delays a slow link":         {uhfClass, 0, false},
-	} {
-		t.Run(name, func(t *testing.T) {
-			f := newFixture(t, test.class, wiredClass)
-			f.window.queue.charge(f.network.Now(), 4*f.getQueueTarget())
-			f.receivePush(0, newOrder(0, 60000), test.age)
-			f.advanceTime(f.getQueueTarget())
-			if isRequested := len(f.requests) > 0; isRequested != test.isRequestExpected {
-				t.Errorf("isRequested is %t after one queue target, expected %t", isRequested, test.isRequestExpected)
-			}
-			f.waitForRequests(1)
-		})
+// countRequestedBytes returns the size of the pieces that have been requested for order.
+func (f *fixture) countRequestedBytes(order credentials.Order) (byteCount int) {
+	for _, request := range f.requests {
+		if request.Prefix == order.ID.Prefix() {
+			byteCount += request.Count * computePieceLength(order.Verified.Header().Body, request.Form)
+		}
+	}
+	return byteCount
+}
+
+// Regression: each timeout returned credit for time in which the downlink had idled, and the next responses overfilled it.
+func TestTimeoutsDoNotRaiseTheRateOfRequests(t *testing.T) {
+	const duration = 20 * time.Second
+	f, order := newFixture(t, uhfClass, wiredClass, wiredClass, wiredClass), newOrder(0, record.MaxPayloadSize)
+	for index := range f.links {
+		f.receivePush(index, order, 0)
+	}
+	f.advanceTime(duration)
+	limit := int(probeGain / minDeliveryRate * float64(f.getAccess().Downlink.ComputeBytesIn(duration)))
+	if byteCount := f.countRequestedBytes(order); byteCount == 0 || byteCount > limit {
+		t.Errorf("%d bytes were requested, expected 1 to %d", byteCount, limit)
+	}
+}
+
+func TestOnlyRecentBackgroundTrafficTakesCredit(t *testing.T) {
+	measureFirstPass := func(backgroundBytes int64, idleTime time.Duration) int {
+		f, order := newFixture(t, meteredClass, wiredClass), newOrder(0, 60000)
+		f.updateWindow(f.network.Now())
+		f.window.accountedBytes -= backgroundBytes
+		f.network.Run(idleTime)
+		f.receivePush(0, order, 0)
+		f.advanceTime(time.Millisecond)
+		return f.countRequestedBytes(order)
+	}
+	unloaded, loaded, recovered := measureFirstPass(0, 0), measureFirstPass(20000, 0), measureFirstPass(20000, 10*time.Minute)
+	if loaded == 0 || loaded >= unloaded || recovered < unloaded {
+		t.Errorf("%d bytes were requested under load and %d long after it, expected fewer than %d, but some, and then at least as many",
+			loaded, recovered, unloaded)
 	}
 }

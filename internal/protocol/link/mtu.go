@@ -271,7 +271,7 @@ func (l *Link) splitFrame(queue *frameQueue) {
 		l.accountQueuedBytes(oversized.priority, len(data)+frameAccountingSize)
 		queue.pushFront(&frame{
 			kind: kindFrame, encodedKind: kindFrame, priority: oversized.priority, number: l.sender.lastMessageNumber, body: data,
-			messageSize: int32(len(encoded)), stride: int32(stride), index: int32(index),
+			messageSize: int32(len(encoded)), stride: int32(stride), index: int32(index), expiresAt: oversized.expiresAt,
 		})
 	}
 }

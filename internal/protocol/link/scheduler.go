@@ -64,7 +64,12 @@ func (e *Endpoint) Flush(now time.Duration) {
 // discardExpired applies Message.ExpiresAt to the head of one queue.
 func (l *Link) discardExpired(now time.Duration, priority Priority) {
 	queue := &l.sender.queues[priority]
-	for f := queue.peek(); f != nil && f.number == 0 && f.expiresAt != 0 && now > f.expiresAt; f = queue.peek() {
+	var discardedNumber uint64
+	for f := queue.peek(); f != nil && f.expiresAt != 0 && now > f.expiresAt; f = queue.peek() {
+		if f.number != 0 && f.number != discardedNumber && (f.started || f.index > 0) { // Its receiver may hold a fragment.
+			return
+		}
+		discardedNumber = f.number
 		l.discardedBytes[priority] += f.getDataSize()
 		l.finishFrame(f)
 	}

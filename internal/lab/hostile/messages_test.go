@@ -33,7 +33,7 @@ type capture struct {
 	status   peer.Status
 }
 
-func captureMessages(t *testing.T, s *scenario.Scenario) *capture {
+func captureMessages(t *testing.T, s *scenario.Scenario, otherVictims ...int) *capture {
 	t.Helper()
 	plan, err := scenario.Expand(s)
 	if err != nil {
@@ -41,7 +41,7 @@ func captureMessages(t *testing.T, s *scenario.Scenario) *capture {
 	}
 	c := &capture{messages: map[wire.Kind][]receivedMessage{}}
 	simulation := simulator.New(plan, simulator.Options{
-		WorkerCount: 1, LogOutput: io.Discard, TracedPeers: []int{firstVictim},
+		WorkerCount: 1, LogOutput: io.Discard, TracedPeers: append(otherVictims, firstVictim),
 		OnMessage: func(now time.Duration, senderIndex int, kind wire.Kind, body []byte) {
 			if now > time.Second && !plan.GetGroup(senderIndex).IsHonest() {
 				c.messages[kind] = append(c.messages[kind], receivedMessage{now, bytes.Clone(body)})
@@ -156,7 +156,7 @@ func TestLyingWitnessFalsifiesEveryAnswer(t *testing.T) {
 	stop.Groups, stop.Mode, start.Groups, start.Disk = []string{"victim"}, scenario.StopKill, []string{"victim"}, scenario.DiskEmpty
 	s.Events = append(s.Events, stop, start, scenario.NewPublishEvent(20, "victim", 60, scenario.NewStream(12, 128)))
 	s.Groups[0].SeedCount, s.Groups[hostileGroup].SeedCount = 1, 2
-	c := captureMessages(t, s)
+	c := captureMessages(t, s, firstVictim+1, firstVictim+2, firstVictim+3)
 	c.requireMessage(t, "a complete and empty listing", witness.KindListing, func(m receivedMessage) bool {
 		listing, _ := witness.DecodeListing(m.body)
 		return listing.IsLast && len(listing.Entries) == 0
@@ -252,7 +252,7 @@ func TestForgeSendsUnsolicitedPieces(t *testing.T) {
 		s.Seed, s.Groups[victimGroup].Metered = 1, isLeaf
 		// A forger is banned for its first forgery, so a large order must be in flight when they start.
 		s.Events[0].Stream, s.Groups[hostileGroup].HostileFromSeconds = scenario.NewStream(orderCount, 16384), 2
-		c := captureMessages(t, s)
+		c := captureMessages(t, s, firstVictim+1, firstVictim+2, firstVictim+3)
 		c.requireMessage(t, "an unsolicited piece of a real order", transfer.KindPiece, func(m receivedMessage) bool {
 			piece, _ := transfer.DecodePiece(m.body)
 			return piece.Tag == 0 && c.isRealOrder(piece.Prefix)

@@ -79,6 +79,7 @@ type Service struct {
 	feed        feed
 	polling     polling
 	escapeState escapeState
+	standby     standby
 	neighbors   link.Table[neighbor]
 	// latest describes the newest satisfied proof.
 	latest        evidence
@@ -98,6 +99,7 @@ type evidence struct {
 // neighbor is the state of a link that has used the protocol.
 type neighbor struct {
 	subscriber
+	standbyClient
 	// askedAt and version belong to this peer's latest request on the link.
 	askedAt time.Duration
 	version uint8
@@ -135,7 +137,7 @@ func New(now time.Duration, config Config) *Service {
 	s := &Service{config: config, deadline: now, latest: evidence{issuedAt: wire.Past}}
 	s.config.SavedState, s.meteredBudget = nil, wire.NewBudget(1/meteredReplyInterval.Seconds(), meteredReplyBurst)
 	s.wallOffset = s.measureClockStep(now).Milliseconds()
-	s.feed.relayedAt = wire.Past
+	s.feed.relayedAt, s.standby = wire.Past, standby{exposedUntil: wire.Past, openAt: wire.Never}
 	s.issuer.startRun(now, config.Random)
 	s.restoreCertificates(config.SavedState)
 	s.restartSearch(now)
@@ -169,13 +171,16 @@ func (s *Service) HandleLinkUp(now time.Duration, l *link.Link) {
 		s.wakeAt(now)
 	}
 	if s.feed.rounds.count > 0 && l.IsInitiator() && s.config.Overlay.IsNeighbor(l) && s.isWitnessAlive(now) {
-		s.sendRequest(now, l)
+		s.requestProof(now, l)
 	}
 }
 
 // HandleLinkDown forgets l.
-func (s *Service) HandleLinkDown(now time.Duration, l *link.Link, _ link.CloseReason) {
+func (s *Service) HandleLinkDown(now time.Duration, l *link.Link, reason link.CloseReason) {
 	s.neighbors.Delete(l)
+	if reason.Cause() == link.ReasonFull {
+		s.resumeVisit(now, l)
+	}
 	s.handleContactChange(now, l)
 	if s.feed.link == l {
 		s.feed.link = nil
@@ -186,6 +191,9 @@ func (s *Service) HandleLinkDown(now time.Duration, l *link.Link, _ link.CloseRe
 // HandleMessage processes one message. It ignores unknown kinds.
 func (s *Service) HandleMessage(now time.Duration, l *link.Link, kind wire.Kind, body []byte) error {
 	s.CheckWallClock(now)
+	if kind == KindNotice { // Orders set their rate.
+		return s.handleNotice(now, l, body)
+	}
 	n := s.getNeighbor(l)
 	if !n.budget.Take(now, 1) {
 		l.ChargeWaste(len(body))
@@ -204,6 +212,10 @@ func (s *Service) HandleMessage(now time.Duration, l *link.Link, kind wire.Kind,
 		return s.handleAnswer(now, l, body)
 	case KindRefusal:
 		s.handleRefusal(now, body)
+	case KindStandby:
+		s.handleStandby(now, l, n)
+	case KindStandbyRefusal:
+		s.handleStandbyRefusal(now, l)
 	}
 	return nil
 }
@@ -248,7 +260,9 @@ func (s *Service) HandleTimer(now time.Duration) {
 	s.serveOwnProof(now)
 	s.askNeighbors(now)
 	s.pollWitnesses(now)
+	s.crossCheck(now)
 	s.escape(now)
+	s.maintainStandbyLinks(now)
 }
 
 // measureClockStep returns how far the wall clock has moved against the monotonic one since the last event.

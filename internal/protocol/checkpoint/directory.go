@@ -96,10 +96,10 @@ func (s *Service) refreshStreams(now time.Duration) {
 				contact.Link = l
 			}
 		}
-		if (isNew || contact.Link != nil && contact.Link != w.Link) && s.polling.rounds.count > 0 {
+		hasNewLink := contact.Link != nil && contact.Link != w.Link
+		if w.Contact = contact; (isNew || hasNewLink) && s.polling.rounds.count > 0 {
 			s.scheduleHintedQuery(now, w, 0)
 		}
-		w.Contact = contact
 	}
 }
 

@@ -30,7 +30,7 @@ func (s *Service) updateDormancy(now time.Duration) {
 		len(s.feed.source.pending) == 0
 	links := slices.Collect(s.config.Endpoint.Links())
 	computeValue := func(l *link.Link) float64 {
-		if l == s.feed.link || s.config.Transfer.IsSubscribed(l) {
+		if l == s.feed.link || s.findStandby(l) != nil || s.config.Transfer.IsSubscribed(l) {
 			return 2
 		}
 		return s.config.Transfer.GetOfferRate(l)

@@ -7,6 +7,7 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/internal/protocol/overlay"
 	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 )
 
@@ -49,26 +50,18 @@ func (s *Service) isDiscredited(w *stream) bool {
 	return len(w.pending) > 0 && w.visit.rounds.count >= discreditRoundCount
 }
 
+func (s *Service) isCredible(w *stream) bool { return !s.isDiscredited(w) }
+
 // escape turns to a witness for what the neighbors do not deliver, and looks for better neighbors.
 func (s *Service) escape(now time.Duration) {
 	if !s.isDue(now, s.connectedAt+connectionAllowance+4*s.estimateRoundTrip()) {
 		return
 	}
-	if s.isUnserved() && s.isWitnessAlive(now) && s.feed.rounds.count > quickRoundCount && !s.isCongested(now) {
-		s.config.Overlay.StartTrials(now)
+	if s.isUnserved() && s.isWitnessAlive(now) && s.feed.rounds.count > quickRoundCount {
+		s.markExposed(now)
 	}
 	for _, w := range s.streams {
-		if len(w.pending) == 0 {
-			continue
-		}
-		// A new order does not wait for a catch-up that makes progress. The feeder has claimed every header.
-		for index, p := range w.pending {
-			if w == s.feed.source && !p.isOffered && s.isDue(now, p.receivedAt+s.getAllowance(now)) {
-				w.pending[index].isOffered = true
-				s.offerNewOrders(now, p.Checkpoint, s.feed.link)
-			}
-		}
-		if !s.isDue(now, s.computeStallTime(now, w)) {
+		if s.seekNamedOrders(now, w); len(w.pending) == 0 || !s.isDue(now, s.computeStallTime(now, w)) {
 			continue
 		}
 		if s.startRound(now, &w.visit.rounds, 4*s.getTimeout(QuerySize)) {
@@ -76,34 +69,34 @@ func (s *Service) escape(now time.Duration) {
 				"witness", w.certificate.Name, "missing_count", w.pending[0].deficit)
 			s.fetchFromWitness(now, w)
 		}
-		for _, p := range w.pending {
-			for _, prefix := range s.listMissingPrefixes(p.Checkpoint) {
-				s.escapeState.addWithheld(prefix)
-			}
-			if !s.isDiscredited(w) {
-				s.offerNewOrders(now, p.Checkpoint, w.Link)
-			}
-		}
 	}
 	s.seekOverdueBody(now)
 }
 
-// offerNewOrders makes l, if it is not nil, a source of the missing orders that c names.
-func (s *Service) offerNewOrders(now time.Duration, c *Checkpoint, l *link.Link) {
-	if l == nil {
-		return
-	}
-	for _, prefix := range s.listMissingPrefixes(c) {
-		s.config.Transfer.AddOffer(now, l, prefix)
+// markExposed follows evidence that the neighbors fail this peer.
+func (s *Service) markExposed(now time.Duration) {
+	s.standby.exposedUntil = now + exposureDuration
+	s.startTrials(now)
+}
+
+// startTrials looks for better neighbors, unless a slow downlink is needed for orders.
+func (s *Service) startTrials(now time.Duration) {
+	if !s.isCongested(now) && (s.isQuiet || !s.config.Endpoint.GetAccessEstimate().IsSlow()) {
+		s.config.Overlay.StartTrials(now)
 	}
 }
 
-// getAllowance returns the time that the neighbors have for one header.
-func (s *Service) getAllowance(now time.Duration) time.Duration {
-	allowance := s.estimateRoundTrip()
-	if !s.isUnserved() {
-		allowance += deliveryAllowance
+// getIdleAllowance returns the time that the neighbors have for one header on an idle downlink.
+func (s *Service) getIdleAllowance() time.Duration {
+	if s.isUnserved() {
+		return s.estimateRoundTrip()
 	}
+	return s.estimateRoundTrip() + deliveryAllowance
+}
+
+// getAllowance is getIdleAllowance for the present load.
+func (s *Service) getAllowance(now time.Duration) time.Duration {
+	allowance := s.getIdleAllowance()
 	if s.config.Endpoint.IsDownlinkBusy() || s.isCongested(now) {
 		allowance += s.config.Endpoint.GetAccessEstimate().Downlink.ComputeTransmitTime(busyAllowanceBytes)
 	}
@@ -130,15 +123,31 @@ func (s *Service) fetchFromWitness(now time.Duration, w *stream) {
 		s.feed.isOutdated = true
 		s.wakeAt(now)
 	}
-	if !s.isDiscredited(w) && !s.isCongested(now) {
-		s.config.Overlay.StartTrials(now)
+	if !s.isDiscredited(w) {
+		s.startTrials(now)
 	}
 }
 
-func (s *Service) openVisit(now time.Duration, w *stream) {
-	if w.Link == nil && !s.directory.usesNeighbors {
-		s.counters.Visits++
-		s.config.Overlay.VisitContact(now, w.Address)
+// openVisit reports whether it has started an attempt.
+func (s *Service) openVisit(now time.Duration, w *stream) bool {
+	if w.Link != nil || s.directory.usesNeighbors || !s.config.Overlay.VisitContact(now, w.Address) {
+		return false
+	}
+	s.counters.Visits++
+	return true
+}
+
+func (w *stream) needsLink(now time.Duration) bool {
+	return now < max(w.visit.keptUntil, w.standby.awaitedUntil)
+}
+
+// resumeVisit follows the refusal of l by a full witness. No visit could start while the overlay applied for a neighbor link.
+func (s *Service) resumeVisit(now time.Duration, l *link.Link) {
+	for _, w := range s.streams {
+		isNeeded := w.needsLink(now) || w.standby.link == l
+		if w.Address == l.Address() && l.Purpose()&overlay.PurposeNeighbor != 0 && isNeeded && !s.directory.usesNeighbors {
+			s.config.Overlay.VisitContact(now, w.Address)
+		}
 	}
 }
 
@@ -153,7 +162,7 @@ func (e *escapeState) addWithheld(prefix uint64) {
 func (s *Service) seekBody(now time.Duration, w *stream, prefix uint64) {
 	s.escapeState.addWithheld(prefix)
 	if w.Link != nil && !s.isDiscredited(w) {
-		s.config.Transfer.AddOffer(now, w.Link, prefix)
+		s.config.Transfer.AddOffer(now, w.Link, transfer.Offer{Prefix: prefix, Age: transfer.MaxAge})
 	}
 }
 
@@ -197,12 +206,17 @@ func (s *Service) seekOverdueBody(now time.Duration) {
 	s.seekBody(now, w, oldest)
 }
 
-// HandleOffer keeps a link on trial that offers an order which the other neighbors have withheld.
+// HandleOffer takes the offer of a witness for its notice, and keeps a link on trial that offers an order which the
+// other neighbors have withheld.
 func (s *Service) HandleOffer(now time.Duration, l *link.Link, body []byte) {
-	if len(s.escapeState.withheld) == 0 {
+	offer, err := transfer.DecodeOffer(body)
+	if err != nil {
 		return
 	}
-	if offer, err := transfer.DecodeOffer(body); err == nil && slices.Contains(s.escapeState.withheld, offer.Prefix) {
+	if w := s.findStandby(l); w != nil {
+		s.applyNotice(now, w, offer)
+	}
+	if slices.Contains(s.escapeState.withheld, offer.Prefix) {
 		s.getNeighbor(l).offeredPrefix = offer.Prefix
 		s.creditOffers(now, offer.Prefix)
 	}
@@ -222,12 +236,14 @@ func (s *Service) creditOffers(now time.Duration, prefix uint64) {
 
 // IsBusy reports whether a visit must stay open for this protocol.
 func (s *Service) IsBusy(now time.Duration, l *link.Link) bool {
-	if n := s.neighbors.Get(l); n != nil && now < n.busyUntil {
+	if n := s.neighbors.Get(l); n != nil && (n.isStandbyClient || now < n.busyUntil) {
 		return true
 	}
 	return slices.ContainsFunc(s.streams, func(w *stream) bool {
 		isFetchingBody := w.Link == l && slices.Contains(s.escapeState.withheld, s.escapeState.bodyPrefix) &&
 			s.config.Transfer.IsBusy(now, l)
-		return isFetchingBody || (w.Link == l || w.Address == l.Address()) && now < w.visit.keptUntil
+		isStandby := w.standby.link == l && !s.config.Overlay.CarriesBroadcast(l)
+		isUndecided := !s.directory.isFresh // The overlay asks about a new link before HandleTimer has seen it.
+		return isFetchingBody || isStandby || (w.Link == l || w.Address == l.Address()) && (w.needsLink(now) || isUndecided)
 	})
 }

@@ -55,9 +55,9 @@ func (s *Service) startRound(now time.Duration, r *rounds, timeout time.Duration
 		return false
 	}
 	if r.count++; r.count >= quickRoundCount {
-		pause := now - r.startedAt
+		pause, isQuery := now-r.startedAt, r == &s.polling.rounds || r == &s.polling.crossCheckRounds
 		switch {
-		case r.isRefused, !s.isQuiet && r == &s.polling.rounds && pause < MaxCurrentAge/2: // A deadline may depend on the answer.
+		case r.isRefused, !s.isQuiet && isQuery && pause < MaxCurrentAge/2: // A deadline may depend on the answer.
 			pause = min(pause/6, time.Minute)
 		case pause < time.Minute:
 			pause /= 2
@@ -180,23 +180,26 @@ func (s *Service) askNeighbors(now time.Duration) {
 	if !s.startRound(now, &f.rounds, s.getTimeout(exchangeBytes)) {
 		return
 	}
+	if !s.isQuiet && f.rounds.count <= quickRoundCount {
+		s.expectNotices(now, 0)
+	}
 	count := 1
 	if f.rounds.count <= quickRoundCount && !s.isCongested(now) {
 		count = [quickRoundCount]int{1, 1, 3, 4, 4}[f.rounds.count-1]
 	} else if s.isWitnessAlive(now) {
 		count = 2
 	}
-	for _, l := range s.selectNeighbors(count) {
+	for _, l := range s.selectNeighbors(count, &f.rounds) {
 		if f.link == nil && f.rounds.count > quickRoundCount && !s.isWitnessAlive(now) {
 			s.subscribe(now, l)
 		} else {
-			s.sendRequest(now, l)
+			s.requestProof(now, l)
 		}
 	}
 }
 
 // selectNeighbors returns the feeder in the first rounds, and those neighbors that were asked longest ago.
-func (s *Service) selectNeighbors(count int) []*link.Link {
+func (s *Service) selectNeighbors(count int, r *rounds) []*link.Link {
 	type choice struct {
 		link    *link.Link
 		askedAt time.Duration
@@ -207,7 +210,7 @@ func (s *Service) selectNeighbors(count int) []*link.Link {
 		if !s.config.Overlay.IsNeighbor(l) {
 			continue
 		}
-		c := choice{l, f.rounds.startedAt - 1, s.config.Random.Float64() + s.config.Transfer.GetOfferRate(l)}
+		c := choice{l, r.startedAt - 1, s.config.Random.Float64() + s.config.Transfer.GetOfferRate(l)}
 		remote := l.GetRemoteAccess()
 		for _, isBetter := range []bool{
 			remote.IsRelay, remote.IsRelay && l.IsResponsive(), remote.IsRelay && remote.IsPublic, remote.IsHub,
@@ -235,7 +238,7 @@ func (s *Service) selectNeighbors(count int) []*link.Link {
 }
 
 // buildRequest returns the next request for l. That for the feeder repeats the subscription.
-func (s *Service) buildRequest(now time.Duration, l *link.Link) Request {
+func (s *Service) buildRequest(now time.Duration, l *link.Link, isAccepted func(*stream) bool) Request {
 	f, n := &s.feed, s.getNeighbor(l)
 	n.askedAt = now
 	n.version++
@@ -244,18 +247,21 @@ func (s *Service) buildRequest(now time.Duration, l *link.Link) Request {
 		request.Stride, request.IsReliable = f.stride, f.isReliable
 	}
 	for _, w := range s.streams {
-		if w.certificate != nil && !s.isDiscredited(w) {
+		if w.certificate != nil && isAccepted(w) {
 			request.Witnesses = append(request.Witnesses, GetWitnessID(w.certificate))
 		}
 	}
 	return request
 }
 
-func (s *Service) sendRequest(now time.Duration, l *link.Link) {
-	if s.requestRepeat(now, l) {
-		return
+// requestProof asks l for one proof that is newer than the latest relayed one.
+func (s *Service) requestProof(now time.Duration, l *link.Link) {
+	if !s.requestRepeat(now, l) {
+		sendRequest(now, l, s.buildRequest(now, l, s.isCredible))
 	}
-	request := s.buildRequest(now, l)
+}
+
+func sendRequest(now time.Duration, l *link.Link, request Request) {
 	l.Send(link.Message{
 		Kind: KindRequest, Priority: link.PriorityOrder, Body: request.Encode(), Unacknowledged: true, ExpiresAt: now + requestLifetime,
 	})
@@ -271,7 +277,7 @@ func (s *Service) subscribe(now time.Duration, l *link.Link) {
 		if target == nil {
 			continue
 		}
-		request := s.buildRequest(now, target)
+		request := s.buildRequest(now, target, s.isCredible)
 		if request.Age = 0; target != l {
 			request.Witnesses = nil
 		}

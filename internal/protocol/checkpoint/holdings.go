@@ -28,7 +28,7 @@ type arrival struct {
 	// acceptedAt is valid if isAccepted: the peer holds the body too.
 	acceptedAt time.Duration
 	isAccepted bool
-	// isNew means that it was accepted, and not by catch-up.
+	// isNew means that it was accepted, and not as part of a backlog.
 	isNew bool
 }
 
@@ -54,7 +54,14 @@ func (s *Service) HandleVerified(now time.Duration, order *record.VerifiedOrder)
 
 func (s *Service) handleAccepted(now time.Duration, write orderset.Write) {
 	a := s.recordArrival(now, write.Order)
-	a.isAccepted, a.acceptedAt, a.isNew = true, now, write.Origin != orderset.OriginCatchUp
+	a.isAccepted, a.acceptedAt = true, now
+	// A new order comes by catch-up too, if the neighbors have withheld it.
+	a.isNew = write.Origin != orderset.OriginCatchUp ||
+		s.GetStatus(now).IsCurrent && s.config.Transfer.CountListed() < MaxPrefixCount
+	if a.isNew {
+		s.sendNotices(now, *a)
+		s.expectNotices(now, a.key.Prefix)
+	}
 	s.creditOffers(now, a.key.Prefix)
 	s.wakeAt(now + evaluationDelay)
 }

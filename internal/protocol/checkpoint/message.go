@@ -13,7 +13,7 @@ import (
 	"marrowbasin.example/quorumcast/record"
 )
 
-// The message kinds. The last five also travel as signals, whose first byte is the kind.
+// The message kinds. Those from KindQuery to KindRefusal also travel as signals, whose first byte is the kind.
 const (
 	KindRequest          = wire.KindCheckpoint + iota // Request
 	KindProof                                         // Proof
@@ -23,6 +23,9 @@ const (
 	KindCertificateQuery                              // a nonce, padded to CertificateQuerySize
 	KindCertificate                                   // that nonce, and the sender's certificate
 	KindRefusal                                       // the nonce of a query that a recovering witness cannot answer
+	KindStandby                                       // nothing; asks a witness for notices on a visit
+	KindStandbyRefusal                                // nothing
+	KindNotice                                        // transfer.Offer, whose age counts from the arrival at the witness
 )
 
 // EncodeSignal returns the payload of a signal.

@@ -19,10 +19,6 @@ const (
 	// After a start, each witness gets up to introductionCount queries, at the time of introductionBytes apart.
 	introductionCount = 4
 	introductionBytes = 24 << 10
-	// burstAuditInterval is the mean pause between the audits of an alert peer.
-	burstAuditInterval = 8 * time.Second
-	// burstPollInterval is how often a peer that depends on a witness for its orders asks that witness.
-	burstPollInterval = 2 * SlotDuration
 )
 
 // query is an unanswered question to a witness.
@@ -33,7 +29,7 @@ type query struct {
 
 // polling is the state of a peer's direct questions.
 type polling struct {
-	rounds rounds
+	rounds, crossCheckRounds rounds
 	// auditedAt is the time of the latest audit, and auditJitter a factor from 0.5 to 1.5 on the pause after it.
 	auditedAt   time.Duration
 	auditJitter float64
@@ -64,8 +60,7 @@ func (s *Service) pollWitnesses(now time.Duration) {
 		return
 	}
 	for _, w := range s.streams {
-		isFollowed := w.Link != nil && now < w.visit.keptUntil && s.isUnserved()
-		if s.isDue(now, w.hintAt) || isFollowed && s.isDue(now, w.queriedAt+max(burstPollInterval, 2*s.getTimeout(QuerySize))) {
+		if s.isDue(now, w.hintAt) {
 			s.sendQuery(now, w)
 		}
 	}
@@ -74,6 +69,8 @@ func (s *Service) pollWitnesses(now time.Duration) {
 	dueAge := s.getOverdueAge(now) + min(3*s.getTimeout(0), 2*SlotDuration)
 	if s.isCongested(now) {
 		dueAge = max(dueAge, MaxCurrentAge)
+	} else if s.countStandbyLinks() == standbyLinkCount { // Only the status depends on the answer.
+		dueAge = max(dueAge, MaxCurrentAge-max(timeout, 3*SlotDuration))
 	}
 	if !s.isDue(now, s.findNewestIssueTime(now)+dueAge) {
 		p.rounds = rounds{}
@@ -87,15 +84,27 @@ func (s *Service) pollWitnesses(now time.Duration) {
 	if s.refreshStreams(now); len(s.streams) == 0 {
 		return
 	}
-	w := slices.MinFunc(s.streams, func(a, b *stream) int {
-		return cmp.Or(cmp.Compare(s.rankWitness(a), s.rankWitness(b)), cmp.Compare(a.queriedAt, b.queriedAt))
-	})
+	w := s.selectWitness(func(*stream) bool { return true })
 	s.sendQuery(now, w)
 	// A flood can exhaust a witness's budget for signals, but not that of a link. Every eighth round opens one.
 	if p.rounds.count%8 == 4 && !s.isCongested(now) {
 		w.visit.keptUntil = max(w.visit.keptUntil, now+8*timeout)
 		s.openVisit(now, w)
 	}
+}
+
+// selectWitness returns the next eligible witness to query, of which there must be one.
+func (s *Service) selectWitness(isEligible func(*stream) bool) (best *stream) {
+	for _, w := range s.streams {
+		if isEligible(w) && (best == nil || s.compareWitnesses(w, best) < 0) {
+			best = w
+		}
+	}
+	return best
+}
+
+func (s *Service) compareWitnesses(a, b *stream) int {
+	return cmp.Or(cmp.Compare(s.rankWitness(a), s.rankWitness(b)), cmp.Compare(a.queriedAt, b.queriedAt))
 }
 
 // rankWitness is lower for a witness that is more likely to give a useful answer.
@@ -115,11 +124,7 @@ func (s *Service) auditWitness(now time.Duration) {
 	p, pause := &s.polling, s.getMaxPause()
 	needsIntroduction := func(w *stream) bool { return !w.isAnchored && w.failureCount < introductionCount }
 	var selected *stream
-	isBurst := len(s.streams) > 1 && s.isAlert
 	for _, w := range s.streams {
-		if isBurst && w == s.feed.source {
-			continue
-		}
 		if selected == nil || needsIntroduction(w) && !needsIntroduction(selected) ||
 			needsIntroduction(w) == needsIntroduction(selected) && w.queriedAt < selected.queriedAt {
 			selected = w
@@ -127,8 +132,6 @@ func (s *Service) auditWitness(now time.Duration) {
 	}
 	if access := s.config.Endpoint.GetAccessEstimate(); needsIntroduction(selected) || s.directory.isListed && !access.IsMetered {
 		pause = SlotDuration + min(access.Uplink, access.Downlink).ComputeTransmitTime(introductionBytes)
-	} else if isBurst {
-		pause = burstAuditInterval
 	} else if w := s.feed.source; w != nil && now > w.queriedAt+maxAnchorAge && slices.Contains(s.streams, w) {
 		selected = w
 	}
@@ -136,8 +139,8 @@ func (s *Service) auditWitness(now time.Duration) {
 		if !s.isDue(now, p.auditedAt+time.Duration(p.auditJitter*float64(pause))) {
 			return
 		}
-		if !s.isCongested(now) && (isBurst || !s.config.Endpoint.IsDownlinkBusy()) {
-			s.sendQueryAs(now, selected, isBurst)
+		if !s.isCongested(now) && !s.config.Endpoint.IsDownlinkBusy() {
+			s.sendQueryAs(now, selected, !needsIntroduction(selected))
 		}
 	}
 	p.auditedAt, p.auditJitter = now, 0.5+s.config.Random.Float64()
@@ -147,7 +150,8 @@ func (s *Service) auditWitness(now time.Duration) {
 // scheduleHintedQuery queries w within maxDelay, because it may answer now. The delay spreads the queries of a
 // fleet over which the proofs of a restarted witness pass.
 func (s *Service) scheduleHintedQuery(now time.Duration, w *stream, maxDelay time.Duration) {
-	if w.hintAt == wire.Never && w.hintBudget.Take(now, 1) {
+	isNewLink := maxDelay == 0 && w.Link != nil // Nobody can replay that hint.
+	if isNewLink || w.hintAt == wire.Never && w.hintBudget.Take(now, 1) {
 		w.hintAt, w.failureCount = now+time.Duration(s.config.Random.Int64N(int64(maxDelay)+1)), 0
 		s.wakeAt(w.hintAt)
 		if r := &s.polling.rounds; r.count > 0 {

@@ -25,6 +25,8 @@ type stream struct {
 	satisfied Proof
 	// pending holds later proofs, oldest first.
 	pending []pendingProof
+	// named holds the missing orders that the witness has named, oldest first.
+	named []namedOrder
 	// residual is the surplus that a complete reconciliation with the witness has left: orders that one of the two
 	// refuses, or whose bodies are pruned.
 	residual Digest
@@ -37,6 +39,7 @@ type stream struct {
 	hintBudget wire.Budget
 	hintAt     time.Duration
 	visit      visit
+	standby    standbyLink
 }
 
 // pendingProof is a verified proof that covers something that the peer lacks.
@@ -44,15 +47,13 @@ type pendingProof struct {
 	Proof
 	receivedAt, progressAt  time.Duration
 	initialDeficit, deficit int
-	// isOffered means that the feeder has been made a source of what is missing.
-	isOffered bool
 }
 
 func newStream() *stream {
 	const hintInterval, hintBurst = 5 * time.Minute, 4
 	return &stream{
 		queriedAt: wire.Past, hintAt: wire.Never, hintBudget: wire.NewBudget(1/hintInterval.Seconds(), hintBurst),
-		visit: visit{keptUntil: wire.Past},
+		visit: visit{keptUntil: wire.Past}, standby: standbyLink{awaitedUntil: wire.Past, retryAt: wire.Past},
 	}
 }
 
@@ -132,6 +133,7 @@ func (s *Service) addProof(now time.Duration, w *stream, proof Proof) {
 			s.acceptProof(now, w, *known, isExact)
 		}
 	case known == nil && (newest.Checkpoint == nil || proof.Slot > newest.GetSlot()):
+		s.nameCoveredOrders(now, w, proof.Checkpoint)
 		// A feeder that delays a proof must not gain the whole allowance for its orders on top of that.
 		delay := now - w.getIssueTime(Proof{Checkpoint: proof.Checkpoint}) - relayAllowance - s.estimateRoundTrip()
 		pending := pendingProof{Proof: proof, receivedAt: now, progressAt: now - min(max(delay, 0), deliveryAllowance/2)}

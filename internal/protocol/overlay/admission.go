@@ -60,6 +60,7 @@ type admission struct {
 	reserved              [applicantClassCount]int
 	counts                [applicantClassCount]int // inbound neighbors
 	visitCount, feedCount int
+	standbyCounts         [standbyKindCount]int // included in visitCount
 	sweepAt               time.Duration
 	// absentSerials holds the relays that may return, oldest first. See slotsPerReturn.
 	absentSerials []uint32
@@ -81,6 +82,7 @@ func (a *admission) release(state *linkState, reason link.CloseReason) {
 	if state.role == roleInboundVisit {
 		a.visitCount--
 		a.feedCount -= int(encodeBool(state.isFeed))
+		a.standbyCounts[state.standby] -= int(encodeBool(state.standby != standbyNone))
 		return
 	}
 	who := describeApplicant(state.link)
@@ -240,10 +242,10 @@ func describeLink(l *link.Link, rendezvous []netip.AddrPort) descriptor {
 }
 
 func (o *Overlay) admitVisit(now time.Duration, l *link.Link) {
-	if o.admission.visitCount >= visitsPerSlot*o.admission.limit {
+	if o.admission.countShortVisits() >= visitsPerSlot*o.admission.limit {
 		var oldest *linkState
 		for other, state := range o.links.All() {
-			if state.role == roleInboundVisit && (oldest == nil || other.OpenedAt() < oldest.link.OpenedAt()) {
+			if state.role == roleInboundVisit && state.standby == standbyNone && (oldest == nil || other.OpenedAt() < oldest.link.OpenedAt()) {
 				oldest = state
 			}
 		}
@@ -258,7 +260,7 @@ func (o *Overlay) admitVisit(now time.Duration, l *link.Link) {
 func (o *Overlay) closeIdleInboundVisits(now time.Duration) {
 	for l, state := range o.links.All() {
 		age := now - l.OpenedAt()
-		if state.role == roleInboundVisit && (age >= maxVisitDuration ||
+		if state.role == roleInboundVisit && (age >= maxVisitDuration && state.standby == standbyNone ||
 			age >= max(visitTimeout, 8*l.RetransmitTimeout()) && !o.config.IsBusy(l) && !o.isWitnessing(now, l) && (!state.isFeed || age > 2*maxFeedDuration)) {
 			o.closeLink(now, state, link.ReasonFinished)
 		}

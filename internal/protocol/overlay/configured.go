@@ -36,13 +36,17 @@ func (o *Overlay) ListContacts() (bootstrap, pinned []Contact) {
 }
 
 // VisitContact starts to open a link to a configured address that has none. The link stays while Config.IsWitnessing.
-func (o *Overlay) VisitContact(now time.Duration, address netip.AddrPort) {
+// The result is false if another attempt is in progress.
+func (o *Overlay) VisitContact(now time.Duration, address netip.AddrPort) bool {
 	isUnused := func(c *candidate) bool { return c.address == address && !c.inUse && !o.isAttempting(address) }
 	if index := slices.IndexFunc(o.pinned, isUnused); index >= 0 {
 		o.startAttempt(now, o.pinned[index], rolePinned)
 	} else if index := slices.IndexFunc(o.discovery.bootstrap, isUnused); index >= 0 {
 		o.startAttempt(now, o.discovery.bootstrap[index], roleWitness)
+	} else {
+		return false
 	}
+	return true
 }
 
 // KnowsOtherPeer reports whether this peer has a link to, or the address of, any peer but the remote end of l.

@@ -83,6 +83,7 @@ type linkState struct {
 	isOnTrial                    bool           // see trials
 	provenAt                     time.Duration  // of the latest EndTrial, or 0
 	isFeed                       bool           // a visit that carries broadcast; see purposeFeed
+	standby                      standbyKind
 	pendingQueryCount            uint8
 }
 

@@ -168,7 +168,7 @@ func (o *Overlay) selectCandidate(now time.Duration, quotas, counts stratumCount
 			continue
 		}
 		// A visit does not count as a link: a neighbor link replaces it.
-		if l := o.config.Endpoint.FindLink(c.serial); l != nil && (o.IsNeighbor(l) || o.isAwaitingAnswer(l) || o.isFeeding(now, l)) || o.isAttempting(c.address) {
+		if l := o.config.Endpoint.FindLink(c.serial); l != nil && (o.IsNeighbor(l) || o.isAwaitingAnswer(l) || o.isFeeding(now, l) || o.isKeptAsVisit(now, l)) || o.isAttempting(c.address) {
 			continue
 		}
 		if o.isDue(now, retryAt) {

@@ -44,6 +44,11 @@ func (w fullWitness) FilterOutgoing(_ time.Duration, l *link.Link, message *link
 }
 
 func runSurrounded(t *testing.T, witnessCount int, test func(*testing.T, *surroundedFleet)) {
+	runSurroundedAs(t, meteredClass, 0, witnessCount, test)
+}
+
+// runSurroundedAs takes the class of the station, which must be metered, and its further one-way delay.
+func runSurroundedAs(t *testing.T, class record.LinkClass, extraDelay time.Duration, witnessCount int, test func(*testing.T, *surroundedFleet)) {
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			f := &surroundedFleet{testFleet: newTestFleet(t, seed)}
@@ -54,7 +59,8 @@ func runSurrounded(t *testing.T, witnessCount int, test func(*testing.T, *surrou
 				f.restart(w)
 				f.witnesses = append(f.witnesses, w)
 			}
-			f.relays, f.station = f.addPeers(4, cellularClass, f.witnesses...), f.addPeer(meteredClass)
+			f.relays, f.station = f.addPeers(4, cellularClass, f.witnesses...), f.addPeer(class)
+			f.station.host.Delay += extraDelay
 			f.station.config.WallClock = func(now time.Duration) int64 { return credentials.Epoch + (now + f.suspendedTime).Milliseconds() }
 			for _, w := range f.witnesses {
 				f.station.config.Bootstrap = append(f.station.config.Bootstrap, w.host.Address)

@@ -93,7 +93,8 @@ func (p *pass) addHeaderRequest(it *item) bool {
 		return h.claim == claimListing && h.neighbor.provenCount > 0
 	})
 	isUnlikely := it.creator != nil && len(it.creator.queuedOffers) > 0 || it.failureCount >= maxHeaderFailures
-	mayPresume := isCredible && isClaimTested && (!isUnlikely || it.isLive && it.countClaims() > 1)
+	mayPresume := isCredible && isClaimTested && (!isUnlikely || it.isLive && it.countClaims() > 1) &&
+		!p.isAwaitingWitness(p.now, it)
 	c := p.selectSource(p.now, it, selection{mayPresume: mayPresume, mayUsePartial: true, isSpeculative: !isCredible})
 	n := c.neighbor
 	if n == nil || c.probability < minHedgeProbability && it.computeMissRate() < 1-p.ranking.deliveryRate/2 {
@@ -105,6 +106,7 @@ func (p *pass) addHeaderRequest(it *item) bool {
 	}
 	r := &request{item: it, source: n, form: FormEnvelopeParts, count: 1, packetSize: it.estimateEnvelopeSize()}
 	r.probability = p.estimateYield(c)
+	r.isRepeated = it.isWitnessRetry(n) && !p.config.Endpoint.IsDownlinkBusy()
 	if it.isDisputed {
 		r.form = FormWholeEnvelope
 	}

@@ -79,6 +79,7 @@ type holder struct {
 	retryAt      time.Duration
 	claim        claim
 	isPartial    bool
+	isWitness    bool // see AddWitnessOffer
 	wasRequested bool // it has been sent a request for the item
 	failureCount uint8
 	// pieceCredit is the number of pieces that it was asked for and has not sent.

@@ -94,18 +94,16 @@ func (t *Transfer) chargeFalseOffer(now time.Duration, r *request) {
 	}
 }
 
-// AddOffer records that the remote peer of l holds a new order with the given ID prefix, as if it had offered it.
-func (t *Transfer) AddOffer(now time.Duration, l *link.Link, prefix uint64) {
+// AddOffer records that the remote peer of l holds an order, as if it had sent offer. Repeating it has no effect.
+func (t *Transfer) AddOffer(now time.Duration, l *link.Link, offer Offer) {
 	n := t.byLink.Get(l)
 	if n == nil {
 		return
 	}
-	offer := Offer{Prefix: prefix, Age: liveDeadline}
-	if it := t.missing.byPrefix[prefix]; it != nil {
-		if h := it.findHolder(n); h != nil && h.claim != claimNone {
+	if it := t.missing.byPrefix[offer.Prefix]; it != nil {
+		if h := it.findHolder(n); h != nil && h.claim == claimOffer {
 			return
 		}
-		offer.Age = it.getAge(now)
 	}
 	t.addOffer(now, n, offer)
 }

@@ -226,6 +226,9 @@ func (t *Transfer) evaluateSource(now time.Duration, it *item, h *holder) choice
 	if it.stage == stageLiveBody {
 		c.cost += (riskFactor - 1) * t.getAccess().Downlink.ComputeTransmitTime(n.awaitedBytes).Seconds() / max(probability, minScore)
 	}
+	if h.isWitness && it.order == nil {
+		c.cost /= witnessAdvantage
+	}
 	if c.isPartial {
 		c.cost *= partialCostFactor
 	}

@@ -25,6 +25,8 @@ const (
 	assumedRecordSize = 1 << 10
 	// linkRetention keeps the links to witnesses for the next order of a burst.
 	linkRetention = 20 * time.Second
+	// holderSearchDuration is the deadline of a new order.
+	holderSearchDuration = 30 * time.Second
 	// maxOfferInterval limits the backoff of direct offers.
 	maxOfferInterval = time.Minute
 )

@@ -34,6 +34,22 @@ func (s *Service) askHolders(now time.Duration, jobs []*job) {
 	neighbors := s.selectNeighbors(now, startedAt)
 	for _, j := range jobs {
 		s.askAboutJob(now, j, witnesses, neighbors)
+		s.seekOtherHolders(now, j)
+	}
+}
+
+// seekOtherHolders opens further links while too few peers have a new publication, because its neighbors may be
+// hostile and its witnesses dead. Each new neighbor is offered the order.
+func (s *Service) seekOtherHolders(now time.Duration, j *job) {
+	if !j.isPublication || now > j.startedAt+holderSearchDuration || s.summarizeJob(j).HolderCount >= requiredHolderCount {
+		return
+	}
+	transmitTime := s.config.Endpoint.GetAccessEstimate().Uplink.ComputeTransmitTime(escalationBytes + transferFactor*j.size)
+	if searchAt := j.startedAt + confirmationTimeout/2 + transmitTime; now < searchAt {
+		s.wakeAt(searchAt)
+	} else {
+		s.config.Overlay.StartTrials(now)
+		s.wakeAt(now + time.Second)
 	}
 }
 

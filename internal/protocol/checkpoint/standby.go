@@ -1,0 +1,192 @@
+package checkpoint
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+)
+
+const (
+	// standbyLinkCount links outlast one witness that fails or is hostile, and a burst of losses on one path.
+	standbyLinkCount = 2
+	// exposureDuration is how long a peer keeps them after its neighbors have last failed it.
+	exposureDuration = 2 * time.Minute
+	// maxStandbyDelay spreads the handshakes of the slow peers that become current together.
+	maxStandbyDelay = 20 * time.Second
+	// minProbeTimeout leaves time for a few repetitions of a probe on a full downlink.
+	minProbeTimeout = 4 * time.Second
+)
+
+// standby is the state of a peer's standby links, on which witnesses name each new order. A slow peer always has
+// them, because a handshake would take the time that it needs to repeat its requests. journal/standby-links.md
+// has the time budget.
+type standby struct {
+	// exposedUntil is exposureDuration after the neighbors have last withheld an order or the proofs.
+	exposedUntil time.Duration
+	// openAt is when a slow peer that is not exposed may open links, or wire.Never while it is not current.
+	openAt time.Duration
+}
+
+// standbyLink is the state of one witness as a standby.
+type standbyLink struct {
+	// link is nil, or the link on which the witness has been asked for notices, or sends offers anyway.
+	link *link.Link
+	// expectedSince is the arrival of an order after which the link has not been heard, or wire.Never.
+	expectedSince time.Duration
+	// isProbed and isSilent are the two stages of that silence.
+	isProbed, isSilent bool
+	// attemptCount counts the dials since the last notice. The latest counts as a link until awaitedUntil.
+	attemptCount          int
+	awaitedUntil, retryAt time.Duration
+	// isRefused means that even an open link is of no use until retryAt.
+	isRefused bool
+}
+
+func (w *stream) isStandby() bool { return w.Link != nil && w.standby.link == w.Link }
+
+func (w *stream) hasWorkingStandby() bool {
+	return w.isStandby() && !w.standby.isSilent && w.Link.IsResponsive()
+}
+
+func (s *Service) findStandby(l *link.Link) *stream {
+	if index := slices.IndexFunc(s.streams, func(w *stream) bool { return w.standby.link == l }); index >= 0 {
+		return s.streams[index]
+	}
+	return nil
+}
+
+// countStandbyLinks returns the number of standby links that are not known to fail.
+func (s *Service) countStandbyLinks() (count int) {
+	for _, w := range s.streams {
+		if w.hasWorkingStandby() {
+			count++
+		}
+	}
+	return count
+}
+
+// maintainStandbyLinks opens, tests and ends the standby links. A visit closes when IsBusy no longer reports it.
+func (s *Service) maintainStandbyLinks(now time.Duration) {
+	missingCount := 0
+	if s.needsStandby(now) {
+		missingCount = standbyLinkCount
+	}
+	for _, w := range s.streams {
+		if w.isStandby() {
+			s.testStandby(now, w)
+		}
+		if !w.isStandby() || missingCount == 0 {
+			w.standby.link = nil
+		} else if w.hasWorkingStandby() {
+			missingCount--
+		}
+	}
+	for _, w := range s.streams {
+		if missingCount == 0 && !w.hasWorkingStandby() { // It has been replaced.
+			w.standby.link = nil
+		}
+	}
+	if missingCount > 0 && s.isDue(now, s.scheduleStandby(now)) {
+		s.openStandbyLinks(now, missingCount)
+	}
+}
+
+// needsStandby includes a witness, since the peers whose standby it is would wait for its own escape.
+func (s *Service) needsStandby(now time.Duration) bool {
+	access := s.config.Endpoint.GetAccessEstimate()
+	return !s.directory.usesNeighbors &&
+		(access.IsSlow() || s.directory.isListed && access.IsRelay || !s.isDue(now, s.standby.exposedUntil))
+}
+
+// scheduleStandby returns when links may be opened. Dead witnesses and a catch-up cause no attempts.
+func (s *Service) scheduleStandby(now time.Duration) time.Duration {
+	b := &s.standby
+	switch {
+	case now < b.exposedUntil && now < s.findNewestIssueTime(now)+MaxCurrentAge:
+		return now
+	case !s.GetStatus(now).IsCurrent || s.config.Endpoint.IsRecoveringFromFade():
+		b.openAt = wire.Never
+	case b.openAt == wire.Never && !s.config.Transfer.IsBehind(now):
+		b.openAt = now + time.Duration(s.config.Random.Int64N(int64(maxStandbyDelay)))
+	}
+	return b.openAt
+}
+
+// openStandbyLinks uses the links that exist, and dials further witnesses until count links are in use or awaited.
+func (s *Service) openStandbyLinks(now time.Duration, count int) {
+	rankCandidate := func(w *stream) int {
+		switch {
+		case w.Link != nil:
+			return -2
+		case now < w.standby.awaitedUntil:
+			return -1
+		}
+		return w.standby.attemptCount
+	}
+	candidates := slices.Clone(s.streams)
+	slices.SortStableFunc(candidates, func(a, b *stream) int { return cmp.Compare(rankCandidate(a), rankCandidate(b)) })
+	for _, w := range candidates {
+		if count > 0 && !w.isStandby() && s.isCredible(w) && s.acquireStandby(now, w) {
+			count--
+		}
+	}
+}
+
+// acquireStandby takes the next step toward a standby link to w, and reports false if w has to wait for its backoff.
+func (s *Service) acquireStandby(now time.Duration, w *stream) bool {
+	const maxAttemptCount = 16
+	b, timeout := &w.standby, 3*s.getTimeout(2*QuerySize)
+	switch {
+	case w.Link != nil && (!b.isRefused || now >= b.retryAt):
+		*b = standbyLink{link: w.Link, expectedSince: wire.Never, attemptCount: b.attemptCount, awaitedUntil: now, retryAt: b.retryAt}
+		if !s.config.Overlay.CarriesBroadcast(w.Link) {
+			w.Link.Send(link.Message{Kind: KindStandby, Copies: 1})
+		}
+	case !s.isDue(now, b.awaitedUntil):
+	case !s.isDue(now, b.retryAt):
+		return false
+	default:
+		b.awaitedUntil, b.retryAt = now+timeout, now+2*timeout
+		if s.wakeAt(b.awaitedUntil); s.openVisit(now, w) {
+			b.attemptCount = min(b.attemptCount+1, maxAttemptCount)
+			b.retryAt = now + wire.AddJitter(s.config.Random, min(timeout<<b.attemptCount, s.getMaxPause()))
+		}
+	}
+	return true
+}
+
+func (s *Service) handleStandbyRefusal(now time.Duration, l *link.Link) {
+	if w := s.findStandby(l); w != nil {
+		w.standby.link, w.standby.isRefused = nil, true
+		w.standby.retryAt = now + wire.AddJitter(s.config.Random, s.getMaxPause())
+		s.wakeAt(now)
+	}
+}
+
+// expectNotices follows the arrival of a new order, or with a prefix of 0, the end of the proofs during a burst.
+func (s *Service) expectNotices(now time.Duration, prefix uint64) {
+	for _, w := range s.streams {
+		if w.isStandby() && w.findNamedOrder(prefix) == nil {
+			w.standby.expectedSince = min(w.standby.expectedSince, now)
+		}
+	}
+}
+
+// testStandby probes a link that should have named an order. Nothing else would show that its witness has died.
+func (s *Service) testStandby(now time.Duration, w *stream) {
+	b := &w.standby
+	if b.expectedSince == wire.Never || w.Link.LastHeard() >= b.expectedSince {
+		b.expectedSince, b.isProbed, b.isSilent = wire.Never, false, false
+		return
+	}
+	timeout := s.getTimeout(0)
+	probeAt := b.expectedSince + computeNoticePeriod(s.config.Endpoint.GetAccessEstimate().Downlink) + timeout/2
+	if s.isDue(now, probeAt) && !b.isProbed {
+		b.isProbed = true
+		w.Link.Probe()
+	}
+	b.isSilent = s.isDue(now, probeAt+max(timeout*3/2, minProbeTimeout))
+}

@@ -1,0 +1,61 @@
+package overlay
+
+import (
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+)
+
+const (
+	// A witness keeps one standby link of each kind for each standbyUplinkKbit of its uplink. In a burst, the notices
+	// on such a link take 0.2 to 0.4 kbit/s. maxStandbyCount limits each kind for memory.
+	standbyUplinkKbit = 10
+	maxStandbyCount   = 2048
+)
+
+// standbyKind separates the standby links of slow peers, which last, from those that an attack makes others open.
+type standbyKind uint8
+
+const (
+	standbyNone standbyKind = iota
+	standbySlow
+	standbyFast
+
+	standbyKindCount
+)
+
+// AdmitStandby exempts an inbound visit from the limits on the number and duration of visits, and reports whether
+// there was room for that. The link stays while Config.IsWitnessing.
+func (o *Overlay) AdmitStandby(l *link.Link) bool {
+	state, kind := o.links.Get(l), standbyFast
+	if state != nil && (state.role == roleWitness || state.role == roleBootstrap) { // Two witnesses share one link.
+		return true
+	}
+	if l.GetRemoteAccess().IsSlow() {
+		kind = standbySlow
+	}
+	limit := min(int(o.access.Uplink.Kbit()/standbyUplinkKbit), maxStandbyCount)
+	if state == nil || state.role != roleInboundVisit || state.standby != standbyNone || !o.access.IsRelay || o.admission.standbyCounts[kind] >= limit {
+		return false
+	}
+	state.standby = kind
+	o.admission.standbyCounts[kind]++
+	return true
+}
+
+// CarriesBroadcast reports whether l is a neighbor link, or a visit that has asked for live orders.
+func (o *Overlay) CarriesBroadcast(l *link.Link) bool {
+	state := o.links.Get(l)
+	return state != nil && (state.role.isNeighbor() || state.isFeed)
+}
+
+// isKeptAsVisit reports whether the visit l is worth more than a further neighbor. A handshake for a neighbor link
+// would end it, even if the witness then has no slot.
+func (o *Overlay) isKeptAsVisit(now time.Duration, l *link.Link) bool {
+	return o.neighborCount >= minLinkCount && o.isWitnessing(now, l)
+}
+
+// countShortVisits returns the number of inbound visits that are no standby links.
+func (a *admission) countShortVisits() int {
+	return a.visitCount - a.standbyCounts[standbySlow] - a.standbyCounts[standbyFast]
+}

@@ -1,0 +1,132 @@
+package peer
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/checkpoint"
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/transfer"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// runSlowSurrounded surrounds an NB-IoT station with a round trip of 3 s, which has four witnesses.
+func runSlowSurrounded(t *testing.T, test func(*testing.T, *surroundedFleet)) {
+	class := record.LinkClass{UplinkKbit: 20, DownlinkKbit: 25, MTU: 1280, NAT: true, Metered: true}
+	runSurroundedAs(t, class, 1500*time.Millisecond, 4, func(t *testing.T, f *surroundedFleet) {
+		if count := len(f.listLinkedWitnesses()); count != 2 {
+			t.Fatalf("the station has links to %d witnesses, expected 2", count)
+		}
+		test(t, f)
+	})
+}
+
+func (f *surroundedFleet) listLinkedWitnesses() []*testPeer {
+	return slices.DeleteFunc(slices.Clone(f.witnesses), func(w *testPeer) bool {
+		l := f.station.endpoint.FindLink(w.getSerial())
+		return l == nil || !f.station.checkpoints.IsBusy(f.Now(), l)
+	})
+}
+
+func hidesOrdersAndProofs(message *link.Message) bool {
+	return hidesOrders(message) && hidesProofs(message)
+}
+
+func TestSlowStationOutlastsNeighborsThatTurnWithAnOrder(t *testing.T) {
+	t.Parallel()
+	for name, witnessFilter := range map[string]func(*link.Link, *link.Message) bool{
+		"honest witnesses":    nil,
+		"one silent witness":  func(*link.Link, *link.Message) bool { return false },
+		"one that only names": func(_ *link.Link, message *link.Message) bool { return hidesOrders(message) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSlowSurrounded(t, func(_ *testing.T, f *surroundedFleet) {
+				f.listLinkedWitnesses()[0].filterOutgoing = witnessFilter
+				for range 8 {
+					f.filterRelays(hidesOrdersAndProofs)
+					f.requireDelivery(f.publishOrders(1, 512, f.relays[0])[0], liveDeadline, f.station)
+					f.filterRelays(func(*link.Message) bool { return true })
+					f.Run(3 * time.Minute)
+				}
+			})
+		})
+	}
+}
+
+func TestServedSlowStationFetchesNothingFromItsWitnesses(t *testing.T) {
+	t.Parallel()
+	runSlowSurrounded(t, func(t *testing.T, f *surroundedFleet) {
+		counts, linked := map[wire.Kind]int{}, f.listLinkedWitnesses()
+		for _, w := range f.witnesses {
+			w.filterOutgoing = func(l *link.Link, message *link.Message) bool {
+				if l.Certificate().Serial == f.station.getSerial() {
+					counts[message.Kind]++
+				}
+				return true
+			}
+		}
+		const orderCount = 10
+		f.LossRate = 0
+		for range orderCount {
+			f.requireDelivery(f.publishOrders(1, 2000, f.relays[0])[0], liveDeadline, f.station)
+		}
+		f.Run(time.Hour)
+		if dataCount := counts[transfer.KindEnvelope] + counts[transfer.KindPiece]; dataCount > 0 || counts[checkpoint.KindNotice] != 2*orderCount {
+			t.Errorf("%d messages with order data and %d notices, expected 0 and %d", dataCount, counts[checkpoint.KindNotice], 2*orderCount)
+		}
+		for _, w := range linked {
+			if l := f.station.endpoint.FindLink(w.getSerial()); l == nil || l.OpenedAt() > f.Now()-time.Hour {
+				t.Errorf("the link to witness %d has not lasted for an hour", w.getSerial())
+			}
+		}
+	})
+}
+
+func TestSlowStationReplacesDeadStandbyWitnessesAfterAnOrder(t *testing.T) {
+	t.Parallel()
+	runSlowSurrounded(t, func(t *testing.T, f *surroundedFleet) {
+		for _, w := range f.listLinkedWitnesses() {
+			w.host.Offline = true
+		}
+		f.publishOrders(1, 128, f.relays[0])
+		isReplaced := func() bool {
+			linked := f.listLinkedWitnesses()
+			return len(linked) == 2 && !linked[0].host.Offline && !linked[1].host.Offline
+		}
+		if !f.RunUntil(2*time.Minute, isReplaced) {
+			t.Error("the station has no links to the two remaining witnesses after 2 minutes")
+		}
+	})
+}
+
+func TestFastStationKeepsStandbyLinksOnlyWhileItIsExposed(t *testing.T) {
+	t.Parallel()
+	runSurrounded(t, 4, func(t *testing.T, f *surroundedFleet) {
+		f.filterRelays(hidesOrders)
+		for _, w := range f.witnesses { // The station's search for addresses must not bring an order in time.
+			w.filterOutgoing = func(_ *link.Link, message *link.Message) bool { return message.Kind.Protocol() != wire.KindReconcile }
+		}
+		for range 10 {
+			f.requireDelivery(f.publishOrders(1, 128, f.relays[0])[0], liveDeadline, f.station)
+			if f.Run(time.Minute); len(f.listLinkedWitnesses()) < 2 {
+				t.Fatalf("links to %d witnesses a minute after a withheld order, expected 2", len(f.listLinkedWitnesses()))
+			}
+		}
+		if !f.RunUntil(3*time.Minute, func() bool { return len(f.listLinkedWitnesses()) == 0 }) {
+			t.Error("the station still has a link to a witness 4 minutes after the last withheld order")
+		}
+	})
+}
+
+func TestBurstRevealsWhatNeighborsAndOneWitnessCensor(t *testing.T) {
+	t.Parallel()
+	runSurrounded(t, 2, func(_ *testing.T, f *surroundedFleet) {
+		honest := f.witnesses[1]
+		honest.filterOutgoing = func(l *link.Link, _ *link.Message) bool { return l.Certificate().Serial == f.station.getSerial() }
+		censored := f.publishOrders(1, 128, honest)[0]
+		f.publishOrders(3, 128, f.relays[0])
+		f.requireDelivery(censored, liveDeadline, f.station)
+	})
+}

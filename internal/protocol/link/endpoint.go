@@ -82,7 +82,7 @@ type Endpoint struct {
 	dirty    []*Link
 	closing  []*Link
 
-	ready  [priorityCount]linkQueue
+	ready  [priorityCount]readyQueue
 	pacer  wire.Budget
 	sendAt time.Duration
 

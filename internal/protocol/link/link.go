@@ -33,9 +33,10 @@ type Link struct {
 	claims   claimExchange
 	mtu      pathMTU
 
-	trainBudget  wire.Budget
-	isRestricted bool // see SetRestricted
-	isLocal      bool // see MarkLocal
+	trainBudget   wire.Budget
+	isRestricted  bool // see SetRestricted
+	isLocal       bool // see MarkLocal
+	isUnreachable bool // see MarkUnreachable
 
 	heapIndex int                 // in Endpoint.timers
 	dirty     bool                // in Endpoint.dirty

@@ -1,21 +1,13 @@
 package link
 
 import (
-	"slices"
-	"sort"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 )
 
-const (
-	// uplinkUtilization keeps the modem's queue empty, so that priorities take effect here.
-	uplinkUtilization = 0.97
-	// A downlink of referenceDownlinkKbit adds as much weight as an uplink of that rate. A slower one adds
-	// more, up to maxSlownessWeight.
-	referenceDownlinkKbit = 2000
-	maxSlownessWeight     = 16000
-)
+// uplinkUtilization keeps the modem's queue empty, so that priorities take effect here.
+const uplinkUtilization = 0.97
 
 // Flush reports closed links, and sends what the uplink allows: strictly by priority, and one packet
 // for each link in turn within a priority. Call it after every event or batch of events.
@@ -86,7 +78,7 @@ func (e *Endpoint) scheduleLink(now time.Duration, l *Link) {
 	for priority := range priorityCount {
 		if !l.scheduled[priority] && l.hasPacketReady(now, priority) {
 			l.scheduled[priority] = true
-			e.ready[priority].push(l, l.getWeight(priority))
+			e.ready[priority].push(l, priority)
 		}
 	}
 }
@@ -113,45 +105,4 @@ func (e *Endpoint) NextDeadline() time.Duration {
 		deadline = min(deadline, e.timers[0].deadline)
 	}
 	return deadline
-}
-
-// linkQueue orders the links that wait for the uplink at one priority, by self-clocked fair queueing.
-type linkQueue struct {
-	entries     []linkQueueEntry // in order of turn, from start
-	start       int
-	virtualTime float64
-}
-
-type linkQueueEntry struct {
-	link *Link
-	turn float64
-}
-
-func (q *linkQueue) isEmpty() bool { return q.start == len(q.entries) }
-
-// push gives l turns in proportion to weight. With equal weights the queue is first in, first out.
-func (q *linkQueue) push(l *Link, weight float64) {
-	turn := q.virtualTime + 1/weight
-	offset := sort.Search(len(q.entries)-q.start, func(offset int) bool { return q.entries[q.start+offset].turn > turn })
-	q.entries = slices.Insert(q.entries, q.start+offset, linkQueueEntry{l, turn})
-}
-
-func (q *linkQueue) pop() *Link {
-	entry := q.entries[q.start]
-	q.virtualTime = entry.turn
-	if q.start++; 2*q.start >= len(q.entries) {
-		q.entries, q.start = slices.Delete(q.entries, 0, q.start), 0
-	}
-	return entry.link
-}
-
-// getWeight returns the link's share of the uplink within one priority. Live orders favor the neighbors that pass
-// them on fastest, and those whose downlink is too slow to make up for lost time (journal/body-transfer.md).
-func (l *Link) getWeight(priority Priority) float64 {
-	if priority != PriorityOrder && priority != PriorityBody {
-		return 1
-	}
-	class := &l.claims.remote
-	slowness := referenceDownlinkKbit / class.Downlink.Kbit()
-	return class.Uplink.Kbit() + min(referenceDownlinkKbit*slowness*slowness, maxSlownessWeight)
 }

@@ -253,6 +253,9 @@ func (o *Overlay) addLink(now time.Duration, l *link.Link, linkRole role, c *can
 	if isLocal(l.Address()) && o.nat.hasGlobalAddress() || o.isInsideSite(l.Address()) {
 		l.MarkLocal()
 	}
+	if !l.IsInitiator() && l.Purpose()&purposePunchable == 0 {
+		l.MarkUnreachable()
+	}
 	state := o.links.Add(l)
 	*state = linkState{
 		link: l, candidate: c, role: linkRole, addedAtOrder: o.quality.orderCount,

@@ -127,6 +127,9 @@ func (t *Transfer) Offer(now time.Duration, l *link.Link, id record.OrderID) {
 
 // pushEnvelope sends up to copyCount copies of an envelope, as the budget allows. Only its offer is retransmitted.
 func (t *Transfer) pushEnvelope(now time.Duration, n *neighbor, offer Offer, envelope []byte, copyCount int) {
+	if t.config.Endpoint.IsUplinkOverloaded() {
+		copyCount = min(copyCount, 1)
+	}
 	uplink := t.getAccess().Uplink
 	burst := max(pushBurstTime, uplink.ComputeTransmitTime((pushBurstCount-1)*typicalEnvelopeSize))
 	if copyCount > 0 && offer.Age < liveDeadline && t.pushBudget.getDebt(now).Seconds()*pushUplinkShare < burst.Seconds() {

@@ -17,13 +17,6 @@ const (
 	// A class takes a slot from another that holds shareTolerance times as much of its share.
 	shareTolerance = 1.5
 
-	// scarcityFactor multiplies the inbound limit of a public peer that finds few public relays.
-	scarcityFactor = 4
-	// minScarceInboundCount is the least limit of such a peer for applicants that have no other link.
-	minScarceInboundCount = 256
-	// maxSpurCount limits the leaves that a leaf serves although it has relays.
-	maxSpurCount = 3
-
 	// A relay remembers public relays whose inbound link an outage has ended, one for each slotsPerReturn slots,
 	// and exceeds its limit by at most that number to admit them again. Attackers always have a free slot,
 	// so a restarted relay would otherwise replace its honest neighbors with them.
@@ -160,30 +153,6 @@ func (o *Overlay) findSlot(now time.Duration, who applicant) (hasSlot bool, vict
 		}
 	}
 	return victim != nil, victim
-}
-
-// getInboundLimit returns the number of shared slots for an applicant. A peer that finds few public relays
-// concludes that others find few too, and takes more links: slow delivery is better than none.
-func (o *Overlay) getInboundLimit(who applicant) int {
-	counts, limit := o.countChosen(), o.admission.limit
-	isScarce := counts[stratumHub]+counts[stratumPublic] < minLinkCount/2
-	// Public relays that do not fill the book have slots for each other, but perhaps not for everybody behind NAT.
-	needsOverflow := who.isUrgent && o.access.IsRelay && o.book.countPool(stratumPublic) < poolLimits[stratumPublic]
-	if o.access.IsPublic && (isScarce || needsOverflow) {
-		limit = min(scarcityFactor*limit, maxInboundCount)
-		if isScarce && who.isUrgent && who.slotIndex == 0 {
-			limit = max(limit, minScarceInboundCount)
-		}
-	}
-	switch {
-	case o.config.Endpoint.IsRecoveringFromFade() && o.neighborCount > minLinkCount:
-		return 0
-	case o.access.IsRelay, who.isUrgent && isScarce:
-		return limit
-	case who.isUrgent && who.class.isLeaf():
-		return maxSpurCount
-	}
-	return 0
 }
 
 // probeSilentInbound frees the slots of peers that a partition or a power loss has removed without notice.

@@ -128,7 +128,8 @@ func (o *Overlay) sendPings(a *attempt) {
 }
 
 // describeSelf returns what this peer claims when it applies to c: its first unused slot of c's stratum,
-// which is urgent if it is one of the first two and other candidates have failed, or the peer is starving.
+// which is urgent if it is one of the first two and other candidates have failed, or the peer is starving. A peer that
+// lacks relays is urgent for further slots, except for public ones that a peer behind symmetric NAT needs more.
 func (o *Overlay) describeSelf(c *candidate, linkRole role) applicant {
 	who := applicant{serial: o.config.Certificate.Serial, class: getApplicantClass(o.access), isUrgent: true, isBootstrapping: linkRole == roleBootstrap}
 	if linkRole != roleChosen || c.isOnTrial {
@@ -150,7 +151,11 @@ func (o *Overlay) describeSelf(c *candidate, linkRole role) applicant {
 		failedCount += int(encodeBool(other.stratum == c.stratum && other.failureCount > 0))
 	}
 	who.slotIndex = uint8(min(bits.TrailingZeros8(^usedSlots), maxSlotIndex))
-	who.isUrgent = c.stratum == stratumLeaf && o.isUrgent() || who.slotIndex < 2 && (failedCount >= 2 || c.failureCount > 0 || o.quality.isStarving())
+	if c.stratum == stratumLeaf { // A leaf exceeds what its uplink can serve only for a peer without any link.
+		who.slotIndex = max(who.slotIndex, uint8(min(o.countChosen().getTotal(), maxSlotIndex)))
+		return who
+	}
+	who.isUrgent = (who.slotIndex < 2 || (c.stratum == stratumNAT || !o.canPunch()) && o.countRelayLinks() < minLinkCount) && (failedCount >= 2 || c.failureCount > 0 || o.quality.isStarving())
 	return who
 }
 
@@ -235,7 +240,7 @@ func (o *Overlay) handlePong(now time.Duration, from netip.AddrPort, a *attempt,
 		o.config.Endpoint.RetryDial(now, a.address)
 	case !hasSlot && a.role == roleChosen:
 		o.removeAttempt(now, a)
-		a.candidate.recordRefusal(now)
+		o.recordRefusal(now, a.candidate)
 	case a.role == roleChosen && o.hasNeighbor(a.candidate.serial):
 		o.removeAttempt(now, a)
 	default:
@@ -260,7 +265,7 @@ func (o *Overlay) HandleDialFailed(now time.Duration, request session.DialReques
 		o.abandonOwnAddress(now, a)
 	} else if a != nil {
 		if o.failAttempt(now, a); a.role == roleChosen && errors.Is(err, session.ErrBusy) {
-			a.candidate.recordRefusal(now)
+			o.recordRefusal(now, a.candidate)
 		}
 	}
 }

@@ -72,12 +72,17 @@ func (s stratum) contains(class link.AccessEstimate) bool {
 	return s == getStratum(class) || s == stratumHub && class.IsHub
 }
 
-// computeInboundLimit returns the number of inbound links that a class accepts: 72 at 2 Mbit/s and 300 at 20 Mbit/s.
-// The limit grows more slowly than the uplink, because the neighbors of a hub take a larger share of each body from it.
+// computeInboundLimit returns the number of inbound links that a class accepts while relays are not scarce.
 func computeInboundLimit(class link.AccessEstimate) int {
 	if !isPublicRelay(class) {
 		return maxTranslatedInboundCount
 	}
+	return computeUplinkSlots(class)
+}
+
+// computeUplinkSlots returns the number of links that an uplink can serve: 72 at 2 Mbit/s and 300 at 20 Mbit/s.
+// It grows more slowly than the uplink, because the neighbors of a hub take a larger share of each body from it.
+func computeUplinkSlots(class link.AccessEstimate) int {
 	return int(min(72*math.Pow(class.Uplink.Kbit()/2000, 0.62), maxInboundCount))
 }
 

@@ -88,7 +88,11 @@ func (o *Overlay) sampleNeighborhood(recipient *link.Link, families addressFamil
 	for _, isLinked := range []bool{true, false} {
 		for _, c := range candidates {
 			if c.failureCount == 0 && o.hasNeighbor(c.serial) == isLinked && (isLinked || c.isTrusted) {
-				add(c.descriptor)
+				d := c.descriptor
+				if isLinked && len(d.rendezvous) > 0 { // Its other rendezvous peers may have evicted it since.
+					d.rendezvous = []netip.AddrPort{senderAddress}
+				}
+				add(d)
 			}
 		}
 	}
@@ -103,7 +107,7 @@ func (o *Overlay) selectInboundRelay() *link.Link {
 	sample := o.sampleLinks(1, func(state *linkState) bool {
 		remote := state.link.GetRemoteAccess()
 		return state.role == roleInbound && (remote.IsRelay || !o.access.IsRelay) &&
-			(remote.IsPublic || o.access.IsPublic && state.link.Purpose()&purposePunchable != 0)
+			(remote.IsPublic || state.link.Purpose()&purposePunchable != 0)
 	})
 	if len(sample) == 0 {
 		return nil

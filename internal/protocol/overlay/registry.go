@@ -28,7 +28,7 @@ type registration struct {
 	descriptor
 	alternate            *netip.AddrPort // see linkState.alternate
 	addedAt, refreshedAt time.Duration
-	weight               float32 // inbound limit
+	weight               float32 // computeUplinkSlots
 	sampleCount          float32
 }
 
@@ -53,7 +53,7 @@ func (r *registry) register(now time.Duration, d descriptor, alternate *netip.Ad
 	for s := range stratumCount {
 		if s.contains(class) {
 			d.stratum = s
-			r.store(now, registration{d, alternate, now, now, float32(computeInboundLimit(class)), 0})
+			r.store(now, registration{d, alternate, now, now, float32(max(computeUplinkSlots(class), 1)), 0})
 		} else {
 			r.lists[s].remove(d.serial)
 		}
@@ -126,7 +126,7 @@ func (r *registry) appendSample(sample []descriptor, now time.Duration, s stratu
 		entry *registration
 		score float64
 	}
-	entries := r.lists[s].entries
+	entries, isWeighted := r.lists[s].entries, s == stratumHub || s == stratumLeaf
 	// Drawing no more than half of a list makes a second sample differ from the first.
 	drawCount := min(size*drawsPerDescriptor, max(len(entries)/2, 6*size))
 	best := make([]draw, 0, 2*size+1)
@@ -136,7 +136,7 @@ func (r *registry) appendSample(sample []descriptor, now time.Duration, s stratu
 		}
 		entry := &entries[index]
 		score := computeAffinity(serial, entry.serial)
-		if s == stratumHub {
+		if isWeighted {
 			score /= float64(entry.weight)
 		}
 		if len(best) == 2*size && score >= best[len(best)-1].score ||
@@ -150,7 +150,7 @@ func (r *registry) appendSample(sample []descriptor, now time.Duration, s stratu
 	}
 	for index := range best {
 		best[index].score = float64(best[index].entry.sampleCount)
-		if s == stratumHub {
+		if isWeighted {
 			best[index].score /= float64(best[index].entry.weight)
 		}
 	}

@@ -30,6 +30,8 @@ type selection struct {
 	urgentBudget   wire.Budget // fewer than minLinkCount links
 	deficitBudget  wire.Budget // fewer links than the quotas add up to, or a fresh candidate
 	optionalBudget wire.Budget // a retry for a better link in an occupied slot
+	// wasRefused says that a public relay has refused this peer since it last had most of its links.
+	wasRefused bool
 }
 
 func (s *selection) resetBudgets(p pace) {
@@ -145,7 +147,7 @@ func (o *Overlay) selectCandidate(now time.Duration, quotas, counts stratumCount
 	for s := range stratumCount {
 		preferences[s] = o.getStratumPreference(s, quotas, counts)
 	}
-	if preferences[stratumLeaf] != preferNever && !o.needsLeaves(now) {
+	if !o.needsLeaves(now, counts) {
 		preferences[stratumLeaf] = preferNever
 	}
 	bestPreference, bestOrder := preferNever, time.Duration(0)
@@ -178,24 +180,14 @@ func (o *Overlay) selectCandidate(now time.Duration, quotas, counts stratumCount
 	return best
 }
 
-// needsLeaves reports whether too few relays serve this peer, and they have had time to answer after its start.
-// A link costs a slow leaf seconds of its downlink, which it may need for its own deadlines.
-func (o *Overlay) needsLeaves(now time.Duration) bool {
-	relayCount := 0
-	for l, state := range o.links.All() {
-		relayCount += int(encodeBool(state.role.isNeighbor() && l.GetRemoteAccess().IsRelay && l.IsResponsive() && !o.health.isSuspect(l)))
-	}
-	return (relayCount < minLiveUsefulCount || o.quality.isStarving()) && o.isDue(now, o.startedAt+fastStartDuration+4*o.roundTrip)
-}
-
 func (o *Overlay) getStratumPreference(s stratum, quotas, counts stratumCounts) int {
 	total := counts.getTotal()
 	switch {
-	case s == stratumLeaf && total < minLinkCount:
+	case s == stratumLeaf:
 		return preferLeaf
 	case counts[s] < quotas[s]:
 		return preferDeficit
-	case s == stratumLeaf, total >= quotas.getTotal(), s == stratumNAT && o.access.IsMetered && total >= 2*minLinkCount:
+	case total >= quotas.getTotal(), s == stratumNAT && o.access.IsMetered && total >= 2*minLinkCount:
 		return preferNever
 	}
 	// Attackers are mostly public, so a tie goes to the peers behind NAT.
@@ -227,6 +219,7 @@ func (o *Overlay) handleWelcome(now time.Duration, state *linkState, body []byte
 	if len(c.rendezvous) > 0 && len(rendezvous) > 0 && areUsableAddresses(rendezvous, c.address) {
 		c.rendezvous = rendezvous
 	}
+	o.selection.wasRefused = o.areRelaysFull()
 	o.closeSurplus(now, state)
 	o.markStateChanged(now)
 	o.wakeAt(now)
@@ -270,7 +263,7 @@ func (o *Overlay) handleChosenLoss(now time.Duration, state *linkState, reason l
 		c.recordFailure(now)
 		o.restartSearch(now)
 	case link.ReasonEvicted, link.ReasonFull, link.ReasonCloned:
-		c.recordRefusal(now)
+		o.recordRefusal(now, c)
 	default:
 		c.failedAt, c.failureCount = now, maxFailureCount
 	}
@@ -281,7 +274,8 @@ func (o *Overlay) handleChosenLoss(now time.Duration, state *linkState, reason l
 }
 
 // recordRefusal backs off for longer than after a timeout, since a full relay rarely has a slot soon.
-func (c *candidate) recordRefusal(now time.Duration) {
+func (o *Overlay) recordRefusal(now time.Duration, c *candidate) {
+	o.selection.wasRefused = o.selection.wasRefused || c.stratum <= stratumPublic
 	c.isFormer, c.failureCount = false, max(c.failureCount, 6)
 	c.recordFailure(now)
 }

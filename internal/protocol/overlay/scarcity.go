@@ -1,0 +1,64 @@
+package overlay
+
+import "time"
+
+const (
+	// scarcityFactor multiplies the inbound limit for applicants that lack links, at a peer that finds few relays.
+	scarcityFactor = 4
+	// minScarceInboundCount is the least limit of a public peer that finds almost none, for applicants without any link.
+	minScarceInboundCount = 256
+	// maxSpurCount limits the leaves that a leaf serves although it has relays.
+	maxSpurCount = 3
+	// A leaf whose relays are full links to extraLeafLinkCount other leaves, whose uplinks then carry a part of each body.
+	extraLeafLinkCount = 3
+)
+
+// countRelayLinks returns the number of neighbors that are relays and answer, up to minLinkCount.
+func (o *Overlay) countRelayLinks() (count int) {
+	for l, state := range o.links.All() {
+		isCounted := state.role.isNeighbor() && l.GetRemoteAccess().IsRelay && l.IsResponsive() && !o.health.isSuspect(l)
+		if count += int(encodeBool(isCounted)); count == minLinkCount {
+			break
+		}
+	}
+	return count
+}
+
+// areRelaysFull reports whether refusals keep this peer from filling even half of its slots with relays.
+func (o *Overlay) areRelaysFull() bool {
+	counts := o.countChosen()
+	return o.selection.wasRefused && 2*(counts.getTotal()-counts[stratumLeaf]) <= o.getQuotas().getTotal()
+}
+
+// needsLeaves reports whether too few relays serve this peer, and they have had time to answer after its start.
+// A link costs a slow leaf seconds of its downlink, which it may need for its own deadlines.
+func (o *Overlay) needsLeaves(now time.Duration, counts stratumCounts) bool {
+	lacksLinks := counts.getTotal() < minLinkCount && (o.countRelayLinks() < minLiveUsefulCount || o.quality.isStarving())
+	lacksCapacity := counts[stratumLeaf] < extraLeafLinkCount && !o.access.IsRelay && o.areRelaysFull()
+	return (lacksLinks || lacksCapacity) && o.isDue(now, o.startedAt+fastStartDuration+4*o.roundTrip)
+}
+
+// getInboundLimit returns the number of shared slots for an applicant. A peer that finds few relays
+// concludes that others find few too, and takes more links: slow delivery is better than none.
+func (o *Overlay) getInboundLimit(who applicant) int {
+	if o.config.Endpoint.IsRecoveringFromFade() && o.neighborCount > minLinkCount {
+		return 0
+	}
+	if !who.isUrgent {
+		return o.admission.limit * int(encodeBool(o.access.IsRelay))
+	}
+	counts, overflowLimit := o.countChosen(), min(scarcityFactor*o.admission.limit, maxInboundCount)
+	lacksRelays := counts[stratumHub]+counts[stratumPublic] < minLinkCount/2
+	switch {
+	case lacksRelays && o.access.IsPublic && who.slotIndex == 0:
+		return max(overflowLimit, minScarceInboundCount)
+	// Public relays that do not fill the book have slots for each other, but perhaps not for everybody behind NAT.
+	case o.access.IsRelay && (lacksRelays || o.book.countPool(stratumPublic) < poolLimits[stratumPublic]):
+		return overflowLimit
+	case o.access.IsRelay:
+		return o.admission.limit
+	case lacksRelays || o.areRelaysFull():
+		return min(overflowLimit, max(computeUplinkSlots(o.access), minLinkCount))
+	}
+	return maxSpurCount * int(encodeBool(who.class.isLeaf()))
+}

@@ -11,10 +11,10 @@ const (
 	// keepAliveInterval is just under 30 s, the most common short UDP timeout of carrier NATs. It is the first guess of
 	// the NAT timeout, and the longest interval of a peer that is not metered.
 	keepAliveInterval = 28 * time.Second
-	// If its NAT allows that, a peer sends one keep-alive in each spacing over all its links: 10 MB a month if it is metered.
+	// If its NAT allows that, a peer sends one keep-alive in each spacing over all its links: 7 MB a month if it is metered.
 	keepAliveSpacing        = 4 * time.Second
-	meteredKeepAliveSpacing = 8 * time.Second
-	maxKeepAliveInterval    = 4 * keepAliveInterval
+	meteredKeepAliveSpacing = 12 * time.Second
+	maxKeepAliveInterval    = 5 * keepAliveInterval
 	// A link of a metered peer is active for activeSilence after a packet.
 	activeSilence = 15 * time.Second
 	// maxMissedKeepAliveCount intervals of silence make a peer probe a link. At 20% loss, chance does so once in 400,000.
@@ -62,7 +62,7 @@ func (l *Link) getKeepAliveInterval(now time.Duration) time.Duration {
 	a := &l.endpoint.access
 	timeout, linkCount, silence := a.nat.timeout, time.Duration(len(l.endpoint.bySerial)), now-l.liveness.usedAt
 	switch {
-	case l.liveness.isDormant:
+	case l.liveness.isDormant && timeout < maxKeepAliveInterval*3/4: // Above that, an open mapping costs little more.
 		return maxKeepAliveInterval
 	case a.estimate.IsMetered && silence < activeSilence:
 		return timeout / 2

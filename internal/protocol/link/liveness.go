@@ -15,7 +15,7 @@ const (
 	keepAliveSpacing        = 4 * time.Second
 	meteredKeepAliveSpacing = 12 * time.Second
 	maxKeepAliveInterval    = 5 * keepAliveInterval
-	// A link of a metered peer is active for activeSilence after a packet.
+	// A link of a metered peer is active for activeSilence after a message.
 	activeSilence = 15 * time.Second
 	// maxMissedKeepAliveCount intervals of silence make a peer probe a link. At 20% loss, chance does so once in 400,000.
 	maxMissedKeepAliveCount = 9
@@ -32,7 +32,7 @@ const (
 type liveness struct {
 	keepAliveAt, probeAt time.Duration
 	seenAt, sentAt       time.Duration
-	usedAt               time.Duration // arrival of the last packet other than a keep-alive
+	usedAt               time.Duration // arrival of the last message of a protocol package
 	lastGap              time.Duration // before the last keep-alive that arrived
 	requestedSilence     time.Duration // see natMeter; 0 if the remote peer is running no test
 	isDormant            bool          // see SetDormant
@@ -160,7 +160,7 @@ func (l *Link) markSeen(now time.Duration) {
 // handleRemoteActivity records an authenticated packet.
 func (l *Link) handleRemoteActivity(now time.Duration) {
 	l.markSeen(now)
-	l.liveness.staleCount, l.liveness.usedAt = 0, now
+	l.liveness.staleCount = 0
 	if address := l.Address(); address != l.liveness.address {
 		if address.Addr() != l.liveness.address.Addr() { // a new port is only a new NAT mapping
 			l.path.resetDelays()

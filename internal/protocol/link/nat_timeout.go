@@ -13,7 +13,7 @@ const (
 	minNATTimeout = keepAliveInterval / 4
 	maxNATTimeout = 8 * keepAliveInterval
 	// It ends when its bounds differ by less than natTimeoutRatio.
-	natTimeoutRatio = 1.2
+	natTimeoutRatio = 1.1
 	// natFailureCount tests on different links make a silence too long, since a partner may withhold its answer.
 	natFailureCount = 2
 	// silenceEndCopyCount packets end a silence. At 20% loss, 1 test in 600 loses them all.

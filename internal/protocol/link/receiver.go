@@ -258,5 +258,6 @@ func (l *Link) deliverMessage(now time.Duration, kind wire.Kind, number uint64, 
 	case kind < wire.KindOverlay:
 		return fmt.Errorf("%w: message kind %#x is a frame type", wire.ErrMalformed, byte(kind))
 	}
+	l.liveness.usedAt = now
 	return l.endpoint.handler.HandleMessage(now, l, kind, body)
 }

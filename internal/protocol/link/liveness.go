@@ -32,6 +32,7 @@ const (
 type liveness struct {
 	keepAliveAt, probeAt time.Duration
 	seenAt, sentAt       time.Duration
+	previousSeenAt       time.Duration
 	usedAt               time.Duration // arrival of the last message of a protocol package
 	lastGap              time.Duration // before the last keep-alive that arrived
 	requestedSilence     time.Duration // see natMeter; 0 if the remote peer is running no test
@@ -154,6 +155,7 @@ func (l *Link) handleRemoteKeepAlive(now time.Duration) {
 }
 
 func (l *Link) markSeen(now time.Duration) {
+	l.liveness.previousSeenAt = l.liveness.seenAt
 	l.liveness.seenAt, l.liveness.probeAt = now, l.computeProbeTime(now)
 }
 

@@ -15,6 +15,7 @@ const (
 	// It ends when its bounds differ by less than natTimeoutRatio.
 	natTimeoutRatio = 1.1
 	// natFailureCount tests on different links make a silence too long, since a partner may withhold its answer.
+	// Between two bounds, that can at most halve the result, so one test suffices.
 	natFailureCount = 2
 	// silenceEndCopyCount packets end a silence. At 20% loss, 1 test in 600 loses them all.
 	silenceEndCopyCount = 4
@@ -62,6 +63,12 @@ func (m *natMeter) getNextSilence() time.Duration {
 	return time.Duration(math.Sqrt(float64(m.survived) * float64(m.expired))).Truncate(timestampUnit)
 }
 
+// postponeTest backs off after a test that other traffic has prevented.
+func (m *natMeter) postponeTest() {
+	m.retryDelay = min(max(2*m.retryDelay, natTestDelay), routineInterval)
+	m.testAt += m.retryDelay
+}
+
 func (e *Endpoint) advanceNATMeasurement(now time.Duration) {
 	a := &e.access
 	m := &a.nat
@@ -78,8 +85,7 @@ func (e *Endpoint) advanceNATMeasurement(now time.Duration) {
 			m.isVerifying, m.testAt = true, now+4*l.RetransmitTimeout()
 			l.Probe()
 		} else if l.IsOpen() {
-			m.retryDelay = min(max(2*m.retryDelay, natTestDelay), routineInterval)
-			m.testAt += m.retryDelay
+			m.postponeTest()
 		}
 	}
 	if !a.isDue(now, m.testAt) {
@@ -107,7 +113,7 @@ func (e *Endpoint) startNATTest(now time.Duration) {
 		if !l.claims.remote.IsPublic || l == m.lastPartner {
 			return 0
 		}
-		return 1 + (now - l.lastHeardAt).Seconds()
+		return 1 + (now - l.liveness.seenAt).Seconds()
 	})
 	if m.lastPartner = m.link; m.link != nil {
 		m.startedAt, m.testAt = now, wire.Never
@@ -126,7 +132,7 @@ func (e *Endpoint) endNATTest(now time.Duration) {
 
 func (e *Endpoint) recordExpiredMapping(now time.Duration) {
 	m := &e.access.nat
-	if m.failureCount++; m.failureCount < natFailureCount {
+	if m.failureCount++; m.failureCount < natFailureCount && (m.survived == 0 || m.expired == 0) {
 		return
 	}
 	if m.expired, m.failureCount, m.hasExpired = m.silence, 0, true; m.timeout >= m.expired {
@@ -136,18 +142,21 @@ func (e *Endpoint) recordExpiredMapping(now time.Duration) {
 }
 
 // handleSilenceEnd takes a packet that has passed the NAT. This peer's own clock says after what silence.
+// That must hold in both directions, because a NAT such as Linux's also renews a mapping on inbound packets.
 func (l *Link) handleSilenceEnd(now time.Duration) {
 	a := &l.endpoint.access
 	m := &a.nat
 	if m.link != l || now-m.startedAt < m.silence {
 		return
 	}
-	if now-l.liveness.sentAt >= m.silence {
+	l.endpoint.endNATTest(now)
+	if v := &l.liveness; now-v.sentAt >= m.silence && now-v.previousSeenAt >= m.silence-l.RetransmitTimeout() {
 		m.retryDelay = 0
 		m.survived, m.failureCount, m.timeout, m.isMeasured = m.silence, 0, max(m.timeout, m.silence), true
 		a.scheduleSave(now)
+	} else {
+		m.postponeTest()
 	}
-	l.endpoint.endNATTest(now)
 	a.wakeAt(now)
 }
 

@@ -133,9 +133,9 @@ func TestLieMisstatesItsLink(t *testing.T) {
 // The liars are the victim's only source of checkpoints, and no order is published.
 func TestLieReplaysCheckpointsLate(t *testing.T) {
 	t.Parallel()
-	measureArrivalAge := func(behavior scenario.Behavior) time.Duration {
+	measureArrivalAge := func(behavior scenario.Behavior, endSeconds float64) time.Duration {
 		s := newBridgedScenario(behavior)
-		s.Events, s.Groups[victimGroup].Metered, s.DurationSeconds = s.Events[1:], true, 90
+		s.Events, s.Groups[victimGroup].Metered, s.DurationSeconds = s.Events[1:], true, endSeconds
 		c := captureMessages(t, s)
 		ticks := c.messages[checkpoint.KindTick]
 		if len(ticks) == 0 {
@@ -144,8 +144,16 @@ func TestLieReplaysCheckpointsLate(t *testing.T) {
 		last := slices.MaxFunc(slices.Concat(ticks, c.messages[checkpoint.KindProof]), func(a, b receivedMessage) int { return cmp.Compare(a.at, b.at) })
 		return c.status.Checkpoint.Age - (c.Plan.End - last.at)
 	}
-	if prompt, late := measureArrivalAge(scenario.BehaviorCensor), measureArrivalAge(scenario.BehaviorLie); prompt > 4*time.Second || late < 6*time.Second || late > checkpoint.MaxCurrentAge {
-		t.Errorf("the last proof arrived at age %v from a censor and %v from a liar, expected at most 4s, and 6s to 28s", prompt, late)
+	var lateAges []time.Duration
+	for _, endSeconds := range []float64{60, 75, 90, 105, 120} {
+		prompt, late := measureArrivalAge(scenario.BehaviorCensor, endSeconds), measureArrivalAge(scenario.BehaviorLie, endSeconds)
+		if lateAges = append(lateAges, late); prompt > 4*time.Second || late > checkpoint.MaxCurrentAge {
+			t.Errorf("the last proof arrived at age %v from a censor and %v from a liar, expected at most 4s and 28s", prompt, late)
+		}
+	}
+	// A liar that has lost a tick must replay a younger one, so single samples can be low.
+	if slices.Sort(lateAges); lateAges[len(lateAges)/2] < 6*time.Second {
+		t.Errorf("proofs arrived from liars at ages %v, expected a median of at least 6s", lateAges)
 	}
 }
 

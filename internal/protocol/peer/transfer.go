@@ -16,6 +16,7 @@ import (
 
 func (p *Peer) newTransfer(now time.Duration, random *rand.Rand) *transfer.Transfer {
 	return transfer.New(now, transfer.Config{
+		Serial:   p.config.Certificate.Serial,
 		Endpoint: p.endpoint, OrderSet: p.orderSet, Random: random, PublicKeyCost: p.config.PublicKeyCost,
 		Observer: (*transferObserver)(p), IsBlocked: p.chain.IsBlocked, IsSealPendingAt: p.chain.IsSealPendingAt,
 		IsResuming: p.isResuming, HasBetterSources: func(l *link.Link) bool { return p.reconciler.HasBetterSources(l) },

@@ -24,8 +24,8 @@ type partialBody struct {
 	pieces    [][]byte // by index; nil where missing
 	held      IndexSet
 	heldCount int
-	// preference is the order in which indexes are requested. Relays differ in it, so that they can serve each other.
-	preference []uint8
+	// requested holds every index that a request has named.
+	requested IndexSet
 	// unproven names the sender of each piece that came without a proof.
 	unproven []unprovenPiece
 	// suspects are the pieces of an earlier attempt, which did not match the payload's hash.
@@ -43,10 +43,7 @@ func (b *partialBody) getMissingCount() int { return b.dataCount - b.heldCount }
 
 func newPartialBody(commitment *record.BodyCommitment, form Form) *partialBody {
 	b := &partialBody{layout: computeLayout(commitment, form), form: form}
-	b.pieces, b.preference = make([][]byte, b.totalCount), make([]uint8, b.totalCount)
-	for index := range b.preference {
-		b.preference[index] = uint8(index)
-	}
+	b.pieces = make([][]byte, b.totalCount)
 	return b
 }
 
@@ -65,8 +62,11 @@ func selectForm(commitment *record.BodyCommitment, maxMessageSize int, prefersPr
 // forwardsBodies reports whether this peer passes pieces on as they arrive. A leaf does so if it has no relay
 // to do that for it, unless its link is too slow for the proofs.
 func (t *Transfer) forwardsBodies() bool {
+	if t.getAccess().IsRelay {
+		return !t.isOutpaced
+	}
 	isRelay := func(n *neighbor) bool { return n.link.GetRemoteAccess().IsRelay }
-	return t.getAccess().IsRelay || !t.getAccess().IsSlow() && len(t.neighbors) > 1 && !slices.ContainsFunc(t.neighbors, isRelay)
+	return !t.getAccess().IsSlow() && len(t.neighbors) > 1 && !slices.ContainsFunc(t.neighbors, isRelay)
 }
 
 // startBody sets it.body, unless the limit of memory is reached or nobody can be asked.
@@ -82,13 +82,9 @@ func (p *pass) startBody(it *item) outcome {
 	if n == nil {
 		return outcomeBlocked
 	}
+	p.isOutpaced = p.hasFasterNeighbors()
 	prefersProofs := it.isLive && p.forwardsBodies() || p.now < p.disputedUntil
-	body := newPartialBody(commitment, selectForm(commitment, n.link.MaxUnfragmentedSize(), prefersProofs))
-	if body.form == FormProvenShards {
-		order := body.preference
-		p.config.Random.Shuffle(len(order), func(x, y int) { order[x], order[y] = order[y], order[x] })
-	}
-	it.body = body
+	it.body = newPartialBody(commitment, selectForm(commitment, n.link.MaxUnfragmentedSize(), prefersProofs))
 	p.missing.partialBytes += commitment.Size
 	return outcomeCovered
 }
@@ -109,42 +105,6 @@ func (it *item) countUnrequested() int {
 		}
 	}
 	return count
-}
-
-// selectIndexes returns up to count indexes that are not held, and their number. It avoids those that are requested.
-func (it *item) selectIndexes(source *neighbor, count int) (selected IndexSet, selectedCount int) {
-	body := it.body
-	due, open := body.held, body.held
-	for _, r := range it.requests {
-		open.addAll(&r.indexes)
-		if !r.isOverdue || r.source == source {
-			due.addAll(&r.indexes)
-		}
-	}
-	exclusions := []*IndexSet{&open, &due, &body.held}
-	if !it.isLive {
-		exclusions = exclusions[1:]
-	}
-	for _, excluded := range exclusions {
-		for _, index := range body.preference {
-			if selectedCount == count {
-				return selected, selectedCount
-			}
-			if !excluded.contains(int(index)) && !selected.contains(int(index)) {
-				selected.Add(int(index))
-				selectedCount++
-			}
-		}
-	}
-	return selected, selectedCount
-}
-
-// demoteIndexes makes later requests name other indexes, so that a late piece is not a duplicate.
-func (b *partialBody) demoteIndexes(indexes *IndexSet) {
-	b.preference = slices.DeleteFunc(b.preference, func(index uint8) bool { return indexes.contains(int(index)) })
-	for index := range indexes.all() {
-		b.preference = append(b.preference, uint8(index))
-	}
 }
 
 func (t *Transfer) handlePiece(now time.Duration, n *neighbor, message []byte) error {

@@ -75,6 +75,8 @@ type item struct {
 // holder is what is known about one neighbor as a source of one item.
 type holder struct {
 	neighbor *neighbor
+	// keptUntil is the latest request.keptUntil of its closed requests.
+	keptUntil time.Duration
 	// retryAt is when it may be asked again.
 	retryAt      time.Duration
 	claim        claim

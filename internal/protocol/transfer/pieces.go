@@ -21,12 +21,8 @@ const (
 	// spareMarginDivisor limits the margin for failed sources to that fraction of an attempt, or minSpareMargin.
 	spareMarginDivisor = 8
 	minSpareMargin     = 175 * time.Millisecond
-	// A source that is still receiving counts as partialCostFactor times slower.
-	partialCostFactor = 4
-	// A relay asks such sources for cutThroughFactor times what it lacks, because each has only some of the shards.
+	// A relay asks sources that are still receiving for cutThroughFactor times what it lacks, since each has few shards.
 	cutThroughFactor = 3
-	// cutThroughChoice indexes are named for each piece, because a relay receives only a quarter of all shards.
-	cutThroughChoice = 3
 )
 
 // demand describes the open requests for a body.
@@ -162,18 +158,10 @@ func (p *pass) addPieceRequest(it *item, neededCount float64, d demand) bool {
 	if p.isOnProbation(p.now, it, n) {
 		r.count = min(r.count, 1)
 	}
-	indexCount := r.count
 	if c.isPartial && isRelay {
 		r.count = min(r.count, cutThroughRoom, divideRoundingUp(body.getMissingCount(), cutThroughFactor))
 	}
-	if c.isPartial && body.form != FormCompactShards {
-		indexCount = cutThroughChoice * r.count
-	}
-	r.indexes, indexCount = it.selectIndexes(n, indexCount)
-	r.count = min(r.count, indexCount)
-	if it.isLive {
-		body.demoteIndexes(&r.indexes)
-	}
+	p.assignIndexes(r)
 	p.addRequest(p.now, r)
 	return true
 }

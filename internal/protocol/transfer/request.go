@@ -39,6 +39,7 @@ type request struct {
 	probability float64
 
 	isCutThrough bool // the source is still receiving the body, so a delay is not its fault
+	hasChoice    bool // it names more indexes than pieces
 	isRepeated   bool // there are too few sources, so it asks for two copies
 	isDistant    bool // the source is too slow for overdueAt, and is judged at closeAt
 	isPresumed   bool // the source has not claimed the order
@@ -54,6 +55,8 @@ type request struct {
 	lifetime time.Duration
 	// startedAt is sentAt, plus the time that the source needs for the earlier requests.
 	startedAt time.Duration
+	// keptUntil is when the source discards a request that restartRequests has made close earlier.
+	keptUntil time.Duration
 }
 
 func (r *request) getOpenCount() int { return r.count - r.settledCount }
@@ -136,6 +139,7 @@ func (t *Transfer) startRequest(now time.Duration, r *request) {
 func (t *Transfer) restartRequests(now time.Duration, it *item, n *neighbor) {
 	for _, r := range it.requests {
 		if r.source == n && r.isCutThrough {
+			r.keptUntil = r.closeAt
 			t.returnCredit(r, r.getOpenCount())
 			r.isCutThrough, r.probability = false, t.ranking.deliveryRate
 			t.startRequest(now, r)
@@ -364,6 +368,7 @@ func (t *Transfer) closeRequest(now time.Duration, r *request) {
 	t.removeRequest(r)
 	t.wakeAt(now)
 	h := r.item.findHolder(r.source)
+	h.keptUntil = max(h.keptUntil, r.keptUntil)
 	if r.arrivedCount > 0 || r.sentAt < h.retryAt { // Requests that were open together count as one failure.
 		return
 	}

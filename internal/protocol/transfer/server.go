@@ -116,7 +116,7 @@ func (t *Transfer) serveOrder(now time.Duration, j *job, order *cachedOrder) {
 		t.chargeJob(now, j, dataHeaderSize+len(order.envelope))
 		return
 	}
-	for index := range j.Indexes.all() {
+	for _, index := range t.listIndexes(j) {
 		if order.commitment == nil || j.sentCount == j.Count || !t.hasRoom(now, j) {
 			return
 		}
@@ -146,7 +146,7 @@ func (t *Transfer) serveIncomplete(now time.Duration, j *job, it *item) {
 		return
 	}
 	it.jobs = append(it.jobs, j)
-	for index := range j.Indexes.all() {
+	for _, index := range t.listIndexes(j) {
 		t.forwardPieceTo(now, j, it.body, index)
 	}
 }

@@ -229,9 +229,6 @@ func (t *Transfer) evaluateSource(now time.Duration, it *item, h *holder) choice
 	if h.isWitness && it.order == nil {
 		c.cost /= witnessAdvantage
 	}
-	if c.isPartial {
-		c.cost *= partialCostFactor
-	}
 	if it.body != nil && it.body.form != FormProvenShards && now < t.disputedUntil && !n.hasSentTruePieces {
 		c.cost *= unprovenCostFactor
 	}

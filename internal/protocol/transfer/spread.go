@@ -186,7 +186,7 @@ func (t *Transfer) offerRecentOrders(now time.Duration, n *neighbor) {
 func (t *Transfer) stopSources(now time.Duration, it *item) {
 	body := Offer{Prefix: it.prefix, Age: it.getAge(now)}.Encode()
 	for _, h := range it.holders {
-		if slices.ContainsFunc(it.requests, func(r *request) bool { return r.source == h.neighbor }) {
+		if now < h.keptUntil || slices.ContainsFunc(it.requests, func(r *request) bool { return r.source == h.neighbor }) {
 			l := h.neighbor.link
 			l.Send(link.Message{Kind: KindOffer, Body: body, Unacknowledged: true, Copies: min(l.ComputeCopies(len(body)), 1)})
 		}

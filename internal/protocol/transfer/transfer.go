@@ -38,6 +38,7 @@ type Observer interface {
 type Config struct {
 	Endpoint      *link.Endpoint
 	OrderSet      *orderset.OrderSet
+	Serial        uint32 // of this peer
 	Random        *rand.Rand
 	PublicKeyCost time.Duration
 	Observer      Observer
@@ -85,6 +86,8 @@ type Transfer struct {
 	pushBudget    timeBudget
 	// hasQueuedOffers is set if any neighbor may have them.
 	hasQueuedOffers bool
+	// isOutpaced is hasFasterNeighbors as of the start of the last body.
+	isOutpaced bool
 
 	// heardAt is the time of the last message, and resumedAt that of the first after a silence.
 	heardAt, resumedAt time.Duration

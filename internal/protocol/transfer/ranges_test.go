@@ -1,0 +1,62 @@
+package transfer
+
+import (
+	"testing"
+
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
+	"marrowbasin.example/quorumcast/record"
+)
+
+var hubClass = record.LinkClass{UplinkKbit: 20_000, DownlinkKbit: 20_000, MTU: 1280}
+
+func (f *fixture) receivePartialPush(sourceIndex int, order credentials.Order) {
+	part := EnvelopePart{Offer: Offer{Prefix: order.ID.Prefix(), IsPartial: true}, Data: order.Verified.Encode()}
+	f.receiveMessage(sourceIndex, part.BuildMessage())
+}
+
+func TestFirstRequestToASourceThatIsStillReceiving(t *testing.T) {
+	t.Parallel()
+	const localSerial, remoteSerial = 1, 2
+	radioClass := record.LinkClass{UplinkKbit: 1000, DownlinkKbit: 1000, MTU: 1280}
+	for name, test := range map[string]struct {
+		local, remote  record.LinkClass
+		expectedSerial uint32
+		expectedChoice int
+		expectedForm   Form
+	}{
+		"between relays":        {wiredClass, wiredClass, remoteSerial, relayIndexChoice, FormProvenShards},
+		"relay to hub":          {wiredClass, hubClass, localSerial, 1, FormProvenShards},
+		"leaf to relay":         {meteredClass, wiredClass, remoteSerial, leafIndexChoice, FormShards},
+		"outpaced relay to hub": {radioClass, hubClass, remoteSerial, leafIndexChoice, FormShards},
+	} {
+		f, order := newFixture(t, test.local, test.remote), newOrder(1, record.MaxPayloadSize)
+		f.config.Serial = localSerial
+		f.receivePartialPush(0, order)
+		sent := f.waitForRequests(1)[0]
+		var expected IndexSet
+		for offset := range test.expectedChoice * sent.Count {
+			expected.Add((f.missing.byPrefix[sent.Prefix].computeRangeStart(test.expectedSerial) + offset) % maxShardCount)
+		}
+		if sent.Count == 0 || sent.Indexes != expected || sent.Form != test.expectedForm {
+			t.Errorf("%s: %d of %x in form %d, expected %x in form %d",
+				name, sent.Count, sent.Indexes, sent.Form, expected, test.expectedForm)
+		}
+	}
+}
+
+func TestCompletionStopsASourceThatOutlastsItsRequest(t *testing.T) {
+	t.Parallel()
+	f, order := newFixture(t, wiredClass, hubClass), newOrder(1, record.MaxPayloadSize)
+	f.receivePartialPush(0, order)
+	f.waitForRequests(1)
+	f.receiveOffer(0, order.ID.Prefix(), 0)
+	it := f.missing.byPrefix[order.ID.Prefix()]
+	for len(it.requests) > 0 {
+		f.closeRequest(f.network.Now(), it.requests[0])
+	}
+	queuedBytes := f.links[0].QueuedBytes(link.PriorityControl)
+	if f.stopSources(f.network.Now(), it); f.links[0].QueuedBytes(link.PriorityControl) == queuedBytes {
+		t.Error("no message was queued for a source that still holds a request")
+	}
+}

@@ -67,6 +67,8 @@ type job struct {
 	waiters        []func(Confirmation)
 	// isPublication makes the job outlive its waiters and restarts.
 	isPublication bool
+	// isRestored means that the order was published before this start, so no neighbor has had its offer since.
+	isRestored bool
 	// wasRequested means that a caller or a client has waited for it. Only then are leaves asked, apart from witnesses.
 	wasRequested bool
 	// client, unless it is nil, has asked this peer to find one further holder.
@@ -118,6 +120,7 @@ func (s *Service) restoreConfirmations(now time.Duration, published []record.Ord
 	copy(lastSpread[:], savedState)
 	for _, id := range published[slices.Index(published, lastSpread)+1:] {
 		s.AddPublication(now, id)
+		s.findJob(record.Hash(id)).isRestored = true
 	}
 }
 

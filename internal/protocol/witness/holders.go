@@ -108,6 +108,9 @@ func (s *Service) askHolder(now time.Duration, j *job, l *link.Link, needsForwar
 		uploadTime := s.config.Endpoint.GetAccessEstimate().Uplink.ComputeTransmitTime(j.size)
 		h.offerInterval = 2*l.RoundTrip() + requiredHolderCount*uploadTime
 		h.link, h.needsForward, h.offerAt = l, needsForward, now+h.offerInterval
+		if j.isRestored && s.config.Overlay.IsNeighbor(l) {
+			h.offerAt = now
+		}
 	}
 	if h.level != levelNone || !s.config.OrderSet.Contains(record.OrderID(j.id)) {
 		return

@@ -56,6 +56,15 @@ Two tails of that run:
   shows only timeouts with the same three stalling peers. This is the protocol's own tail: the simulator's slowest peers are in the valley too.
   After the [starvation test](slow-downlinks.md) was added, the valley's last live order took 6.7 s among four times as many peers.
 
+## The drill with slow links
+
+The runs above had no peer slower than LTE-M. The scenario now has 500 NB-IoT and 500 UHF peers, 2,100 peers without stated rates, and 600 hostile wired
+peers of six behaviors. They replace 4G peers behind NAT; the size, the hostile share, the orders and the faults are unchanged.
+
+At 1.6% of its size on two machines with 8 cores, which is 20 peers for each core, the CPUs were 12% busy (peak 81%) and packets 13 ms late at p99.
+Eight cores absorb the peaks that saturated single cores at the same ratio. That run had 13 late small orders, all on UHF, and the simulator 32.
+At full size and commit d030fcd, the simulator has 656, and no violation. With consumers, a record takes 5.9 kB for each peer.
+
 ## What a run on 1,000 machines needed
 
 | problem | evidence | change |

@@ -56,3 +56,33 @@ at the 77% seen here; both are extrapolations.
 
 What is left, by share of that run: garbage collection 28%, the link model 5%, the stand-in cipher 4%. A quarter of the
 allocated bytes are HMAC states in the Noise library's key derivation.
+
+## After the single scheduler
+
+The profile was flat again: no function above 3.2%, and 4 to 8 µs for each step of a peer. These changes leave reports byte for byte the same.
+Their single gains are below the spread between runs, so the table gives the share of the profile that each addresses.
+
+| change | share |
+|---|---|
+| The order index keeps four bytes of each ID beside its entry's index | 4% |
+| Compact shards are decoded through the cache | 4% of random fleets |
+| The scheduler's iterator no longer escapes, and empty effects are not copied | 2% |
+| `faults` gets huge pages, and small heaps a ballast | not isolated |
+| The invariant check reads a certificate only to report a violation (made after the timings below) | 3% of `basin-flood` |
+
+CPU-seconds on one worker, alternating, six at a time on an otherwise idle virtual machine with 8 cores:
+
+| run | before | after |
+|---|---|---|
+| `faults --seed 101` | 45, 48, 49 | 35, 38 |
+| `faults --seed 104` | 20, 21, 23 | 18, 18, 20 |
+| `faults --slow-links --count 30` | 21, 22, 22 | 17, 19, 21 |
+| `insiders` at 3% | 20, 24, 25 | 19, 20, 21 |
+| `slow-burst` at 10% | 15, 16, 18 | 14, 15, 16 |
+| `basin-flood` at 0.4% | 37, 37, 43 | 36, 36, 41 |
+
+Only `faults` gains beyond the spread. Profile-guided optimization added 0 to 10%, mostly within the spread, and would need a profile in the repository.
+
+**The memory limit no longer fitted.** `basin-flood` has 270 kB of live heap for each peer (4.0 GB at 15,000), so 60,000 peers fill the
+fixed limit of 15 GiB without any garbage, and no longer fit 16 GiB. The limit is now 70% of the machine's memory. It was first 85%; a machine
+of 32 GiB then stopped during a run of 30,000 peers, for an unknown reason. CPU time is linear: 1,594 s at 6,000 peers and 4,062 s at 15,000 on one machine.

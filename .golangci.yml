@@ -42,9 +42,6 @@ linters:
       # Add each package to this list when it is rewritten.
       - linters: [gocognit, lll]
         path-except: internal/protocol/(transfer|link|reconcile|checkpoint)/
-      - linters: [gocognit]
-        path: internal/protocol/checkpoint/
-        text: \.(escape|auditWitness)`
       - linters: [gocognit, lll]
         path: internal/protocol/reconcile/.*_test\.go
 formatters:

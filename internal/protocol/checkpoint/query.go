@@ -70,7 +70,7 @@ func (s *Service) pollWitnesses(now time.Duration) {
 	if s.isCongested(now) {
 		dueAge = max(dueAge, MaxCurrentAge)
 	} else if s.countStandbyLinks() == standbyLinkCount { // Only the status depends on the answer.
-		dueAge = max(dueAge, MaxCurrentAge-max(timeout, 3*SlotDuration))
+		dueAge = max(dueAge, MaxCurrentAge-max(timeout, 2*SlotDuration))
 	}
 	if !s.isDue(now, s.findNewestIssueTime(now)+dueAge) {
 		p.rounds = rounds{}

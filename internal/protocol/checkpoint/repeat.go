@@ -18,7 +18,8 @@ var CleartextKinds = []wire.Kind{KindTick, KindRepeat}
 const repeatRoundCount = 2
 
 // requestRepeat asks l for a lost tick in half the bytes of a Request. It reports false if a Request is needed.
-// Its copies are cheaper than the next steps, which fetch whole proofs. A slow peer has time for only one round before them.
+// Its copies are cheaper than the next steps, which fetch whole proofs.
+// A slow peer without standby links has time for only one round before them.
 func (s *Service) requestRepeat(now time.Duration, l *link.Link) bool {
 	f := &s.feed
 	if !s.isQuiet || l != f.link || f.rounds.count > repeatRoundCount {
@@ -27,7 +28,7 @@ func (s *Service) requestRepeat(now time.Duration, l *link.Link) bool {
 	copyCount := 0
 	if f.rounds.count == repeatRoundCount {
 		copyCount = 2
-	} else if s.config.Endpoint.GetAccessEstimate().IsSlow() {
+	} else if s.config.Endpoint.GetAccessEstimate().IsSlow() && s.countStandbyLinks() < standbyLinkCount {
 		copyCount = 1
 	}
 	return l.Send(link.Message{

@@ -188,5 +188,7 @@ func (s *Service) testStandby(now time.Duration, w *stream) {
 		b.isProbed = true
 		w.Link.Probe()
 	}
-	b.isSilent = s.isDue(now, probeAt+max(timeout*3/2, minProbeTimeout))
+	// One probe in three is lost by chance. After a lone order, a metered peer waits until the link is unresponsive.
+	isSparing := s.config.Endpoint.GetAccessEstimate().IsMetered && len(s.listRecentPrefixes(now-dormancyDelay)) <= 1
+	b.isSilent = !isSparing && s.isDue(now, probeAt+max(timeout*3/2, minProbeTimeout))
 }

@@ -31,6 +31,8 @@ type linkState struct {
 	isTarget    bool
 	// isDialed is set if the attacker's dialer opened the link, not its core.
 	isDialed bool
+	// isStandby is set once the victim has asked this peer, as its witness, for notices.
+	isStandby bool
 	// budget holds the link's expected share of unrequested bytes. Once isCounted is set, the census's allowance replaces it.
 	budget    wire.Budget
 	isCounted bool

@@ -1,8 +1,10 @@
 package hostile_test
 
 import (
+	"maps"
 	"math/rand/v2"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -139,7 +141,7 @@ func TestOutsiderReachesTheHandshakeButNoOrderCheck(t *testing.T) {
 func TestOrdersCrossOnlyPeersThatRelay(t *testing.T) {
 	t.Parallel()
 	results := map[scenario.Behavior]outcome{}
-	for _, behavior := range []scenario.Behavior{scenario.BehaviorHonest, scenario.BehaviorDrop, scenario.BehaviorEclipse, scenario.BehaviorStall} {
+	for _, behavior := range []scenario.Behavior{scenario.BehaviorHonest, scenario.BehaviorDrop, scenario.BehaviorEclipse} {
 		s := newBridgedScenario(behavior)
 		s.DurationSeconds = 23 // 3 s after the last order
 		results[behavior] = simulateScenario(t, s)
@@ -149,9 +151,17 @@ func TestOrdersCrossOnlyPeersThatRelay(t *testing.T) {
 			t.Errorf("%s: %d orders, synchronized %t; expected only the history, and a reconciliation that is deceived", behavior, status.OrderCount, status.CatchUp.Synchronized)
 		}
 	}
-	honest, stall := results[scenario.BehaviorHonest].status.OrderCount-historyCount, results[scenario.BehaviorStall].status.OrderCount-historyCount
-	if honest != orderCount || stall == 0 || stall == orderCount {
-		t.Errorf("%d orders through honest peers and %d through stalling ones, expected all %d and only some", honest, stall, orderCount)
+	if count := results[scenario.BehaviorHonest].status.OrderCount - historyCount; count != orderCount {
+		t.Errorf("%d orders through honest peers, expected all %d", count, orderCount)
+	}
+}
+
+func TestStallServesAFastVictimLate(t *testing.T) {
+	t.Parallel()
+	latencies := measureLatencies(t, newBridgedScenario(scenario.BehaviorStall))
+	sorted := slices.Sorted(maps.Values(latencies))
+	if len(sorted) == 0 || sorted[0] < 1400*time.Millisecond || sorted[len(sorted)/2] < 3*time.Second {
+		t.Errorf("latencies %v, expected some, each of at least 1.4s, and a median of at least 3s", sorted)
 	}
 }
 

@@ -41,6 +41,8 @@ func newLie(a *attacker) *lie {
 	e := &lie{attacker: a, proofs: proofReplayer{attacker: a}, echoesDigests: a.index%2 == 0}
 	if !a.isWitness() {
 		a.observeMessage = e.proofs.handleMessage
+	} else {
+		a.observeMessage = e.recordStandby
 	}
 	return e
 }
@@ -121,7 +123,11 @@ func (e *lie) claimSuccessors(now time.Duration, state *linkState, offer transfe
 func (e *lie) claimInventedOrders(now time.Duration, state *linkState) {
 	messages := make([]link.Message, 0, inventedOfferCount+1)
 	for range inventedOfferCount {
-		messages = append(messages, buildOffer(transfer.Offer{Prefix: e.random.Uint64(), Age: falseAge}))
+		message := buildOffer(transfer.Offer{Prefix: e.random.Uint64(), Age: falseAge})
+		if state.isStandby {
+			message = e.inventNotice()
+		}
+		messages = append(messages, message)
 	}
 	if !e.echoesDigests {
 		messages = append(messages, e.inventDigest(now))

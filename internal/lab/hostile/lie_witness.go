@@ -5,7 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/protocol/checkpoint"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/protocol/witness"
 	"marrowbasin.example/quorumcast/record"
@@ -41,4 +43,15 @@ func (e *lie) answerAsWitness(now time.Duration, l *link.Link, kind wire.Kind, b
 	}
 	e.sendMessage(l, reply)
 	return true
+}
+
+func (e *lie) recordStandby(_ time.Duration, l *link.Link, kind wire.Kind, _ []byte) {
+	if state := e.links.Get(l); state != nil && kind == checkpoint.KindStandby {
+		state.isStandby = true
+	}
+}
+
+// inventNotice names an order that seems overdue at the victim's neighbors, and still has time to be fetched.
+func (e *lie) inventNotice() link.Message {
+	return link.Message{Kind: checkpoint.KindNotice, Body: transfer.Offer{Prefix: e.random.Uint64(), Age: falseAge / 2}.Encode()}
 }

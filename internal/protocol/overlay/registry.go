@@ -28,7 +28,7 @@ type registration struct {
 	descriptor
 	alternate            *netip.AddrPort // see linkState.alternate
 	addedAt, refreshedAt time.Duration
-	weight               float32 // computeUplinkSlots
+	weight               float32 // inbound limit of a relay, or uplink of a leaf in kbit/s
 	sampleCount          float32
 }
 
@@ -50,10 +50,14 @@ type registry struct {
 
 // register adds or refreshes a peer, and removes it from the strata that it has left.
 func (r *registry) register(now time.Duration, d descriptor, alternate *netip.AddrPort, class link.AccessEstimate) {
+	weight := computeInboundLimit(class)
+	if !class.IsRelay {
+		weight = int(min(class.Uplink.Kbit()+1, maxInboundCount))
+	}
 	for s := range stratumCount {
 		if s.contains(class) {
 			d.stratum = s
-			r.store(now, registration{d, alternate, now, now, float32(max(computeUplinkSlots(class), 1)), 0})
+			r.store(now, registration{d, alternate, now, now, float32(weight), 0})
 		} else {
 			r.lists[s].remove(d.serial)
 		}

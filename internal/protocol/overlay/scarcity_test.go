@@ -1,0 +1,46 @@
+package overlay
+
+import (
+	"testing"
+
+	"marrowbasin.example/quorumcast/internal/lab/scenario"
+)
+
+// Relays that found each other did not consider themselves scarce, and left peers behind NAT without any link.
+func TestFewRelaysAdmitMorePeersThanTheyHaveSlots(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, newScenario(200, newGroup("relay", 8, 8, scenario.NewLink(500, 8000, 10)), newGroup("station", 400, 0, cellularLink, "symmetric")))
+	f.runUntil(0)
+	f.requireConnected(f.nodes)
+}
+
+// countSuppliedStations returns how many of 300 leaves, for which two public relays are full, have two neighbors in suppliers.
+func countSuppliedStations(t *testing.T, suppliers scenario.Group) (count int) {
+	t.Helper()
+	stations := newGroup("station", 300, 0, scenario.NewLink(20, 200, 30), "nat")
+	f := newFleet(t, newScenario(200, newGroup("relay", 2, 2, scenario.NewLink(500, 8000, 10)), suppliers, stations))
+	f.runUntil(0)
+	f.requireConnected(f.nodes)
+	for _, n := range f.listGroup(stations.Name) {
+		if countNeighbors(n, func(other *node) bool { return f.plan.GetGroup(other.index).Name == suppliers.Name }) >= 2 {
+			count++
+		}
+	}
+	return count
+}
+
+// With 12 slots at each relay behind NAT, and leaves as a uniformly drawn last resort, the counts were 100 and 70.
+func TestLeavesFindFastUplinksBehindNATWhenPublicRelaysAreFull(t *testing.T) {
+	t.Parallel()
+	for minCount, suppliers := range map[int]scenario.Group{
+		280: newGroup("translated_relay", 40, 0, cellularLink, "nat"),
+		120: newGroup("fast_leaf", 40, 0, scenario.NewLink(400, 2000, 30), "nat"),
+	} {
+		t.Run(suppliers.Name, func(t *testing.T) {
+			t.Parallel()
+			if count := countSuppliedStations(t, suppliers); count < minCount {
+				t.Errorf("stations with two such neighbors: %d, expected at least %d", count, minCount)
+			}
+		})
+	}
+}

@@ -57,6 +57,8 @@ type path struct {
 
 	outboundDelay, inboundDelay baseDelay
 
+	longerRoute longerRoute
+
 	// A round lasts one round trip, and ends with one adjustment of the window.
 	roundEndsAt                      time.Duration
 	roundQueueDelay                  time.Duration // the least seen
@@ -137,6 +139,7 @@ func (p *path) addDelaySample(now, sentAt time.Duration, a *acknowledgement) (qu
 	elapsed := now - sentAt
 	p.minRoundTrip = min(p.minRoundTrip, max(sample, elapsed-p.getAcknowledgementDelay(), elapsed/2))
 	sample = max(sample, p.minRoundTrip)
+	p.followLongerRoute(now, sample)
 	p.peakRoundTrip = max(sample, p.peakRoundTrip-(p.peakRoundTrip-sample)/8)
 	p.roundTripVariation += ((p.smoothedRoundTrip - sample).Abs() - p.roundTripVariation) / 4
 	p.smoothedRoundTrip += (sample - p.smoothedRoundTrip) / 8
@@ -166,7 +169,7 @@ func (p *path) startRound(now time.Duration) {
 // adjustWindow shrinks the window if a queue stood throughout the round. The target allows for jitter,
 // which grows with the delay of the link.
 func (p *path) adjustWindow() {
-	target := minQueueDelayTarget + p.minRoundTrip/2 + 4*p.packetTime
+	target := minQueueDelayTarget + p.minRoundTrip + 4*p.packetTime
 	overflowing := p.roundPacketCount >= 16 && float64(p.roundLossCount) > congestionLossRate*float64(p.roundPacketCount)
 	switch {
 	case p.roundQueueDelay <= target && !overflowing:

@@ -20,7 +20,8 @@ func (p *Peer) newTransfer(now time.Duration, random *rand.Rand) *transfer.Trans
 		Endpoint: p.endpoint, OrderSet: p.orderSet, Random: random, PublicKeyCost: p.config.PublicKeyCost,
 		Observer: (*transferObserver)(p), IsBlocked: p.chain.IsBlocked, IsSealPendingAt: p.chain.IsSealPendingAt,
 		IsResuming: p.isResuming, HasBetterSources: func(l *link.Link) bool { return p.reconciler.HasBetterSources(l) },
-		EncodePieces: p.config.EncodePieces, DecodePayload: p.config.DecodePayload, DecodeCompactShards: p.config.DecodeCompactShards,
+		GetNeededFrom: func(l *link.Link) int64 { return p.reconciler.GetNeededFrom(l) },
+		EncodePieces:  p.config.EncodePieces, DecodePayload: p.config.DecodePayload, DecodeCompactShards: p.config.DecodeCompactShards,
 	})
 }
 

@@ -2,6 +2,7 @@ package reconcile
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -49,6 +50,8 @@ const (
 	// or below the retransmission timeout divided by cheapListingDivisor.
 	cheapListingTime    = 4 * time.Millisecond
 	cheapListingDivisor = 50
+	// maxQueryCost probe intervals pass between the queries of a comparison that finds nothing.
+	maxQueryCost = 32
 	// queryTimeoutBase allows for the partner's queue.
 	queryTimeoutBase = 4 * time.Second
 )
@@ -68,6 +71,7 @@ type comparison struct {
 	fetchedCount      int  // progress.fetchedCount when the digest was evaluated
 	queryCount        int
 	unproductiveCount int // queries since the last one that found an order in time
+	emptyCount        int // answers since the last one that listed an unknown order
 	// randomFactor multiplies the partner's estimated time. Attackers can afford the fastest links,
 	// so always asking the fastest partner first would mean asking all of them first.
 	randomFactor float64
@@ -381,17 +385,27 @@ func (r *Reconciler) applyAnswer(now time.Duration, p *partner) {
 	}
 	c.unproductiveCount++
 	demotedCount := r.transfer.CountDemoted()
-	if unknownCount := r.addListed(now, p, c.addOpenRanges(q)); unknownCount > max(r.transfer.CountDemoted()-demotedCount, 0) {
+	unknownCount := r.addListed(now, p, c.addOpenRanges(q))
+	if c.emptyCount++; unknownCount > 0 {
+		c.emptyCount = 0
+	}
+	if unknownCount > max(r.transfer.CountDemoted()-demotedCount, 0) {
 		c.unproductiveCount = 0
 	}
 	if q.answeredAt > q.overdueAt {
 		c.unproductiveCount += maxExclusiveQueries
 	}
-	p.exchangeBudget.Charge(now, 1)
+	p.exchangeBudget.Charge(now, c.computeQueryCost())
 	if len(c.pending) == 0 && !c.isRestartDue {
 		r.completeComparison(p)
 	}
 	r.wakeAt(now)
+}
+
+// computeQueryCost doubles once c has long found nothing. The search of a partner that merely lacks many scattered
+// orders would otherwise go on at full rate for hours.
+func (c *comparison) computeQueryCost() float64 {
+	return min(max(math.Exp2(float64(c.emptyCount-exchangeBurst)), 1), maxQueryCost)
 }
 
 // addOpenRanges queues the ranges that the answer to q leaves open, and returns the entries that it lists.

@@ -139,6 +139,7 @@ func (n *node) start() {
 		Endpoint: n.endpoint, OrderSet: held, Random: random, PublicKeyCost: n.publicKeyCost, Observer: n,
 		IsBlocked: isBlocked, IsSealPendingAt: func(issuedAt int64) bool { return issuedAt <= n.sealPendingUntil },
 		IsResuming: func(time.Duration) bool { return false }, HasBetterSources: func(l *link.Link) bool { return n.HasBetterSources(l) },
+		GetNeededFrom: func(l *link.Link) int64 { return n.GetNeededFrom(l) },
 	})
 	n.Reconciler = New(Config{
 		OrderSet: held, Endpoint: n.endpoint, Transfer: scheduler, Random: random, Logger: slog.New(slog.NewTextHandler(&n.log, nil)),

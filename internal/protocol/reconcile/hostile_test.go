@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
@@ -174,7 +175,9 @@ func TestReconnectingDoesNotResetTheQuota(t *testing.T) {
 	const orderCount, payloadSize = 128, 16384
 	f, orders := newFleet(t, 1), newOrders(orderCount, credentials.Epoch, 1, payloadSize)
 	server, leech := f.addNode(cellular, orders), f.addNode(cellular, nil)
+	pieceBytes := 0
 	restartEmpty := func() {
+		pieceBytes += leech.receivedBytes[transfer.KindPiece]
 		clear(leech.disk)
 		leech.start()
 		leech.dial(server)
@@ -185,7 +188,8 @@ func TestReconnectingDoesNotResetTheQuota(t *testing.T) {
 		restartEmpty()
 		f.Run(20 * time.Second)
 	}
-	expectAtMost(t, "bytes served on seven links, of which a fifth is lost", int(server.getStatus().ServedBytes), orderCount*payloadSize*3/2*5/4)
+	expectAtMost(t, "bytes served on seven links", int(server.getStatus().ServedBytes), orderCount*payloadSize*3/2)
+	expectAtMost(t, "bytes of pieces received on them", pieceBytes+leech.receivedBytes[transfer.KindPiece], orderCount*payloadSize*3/2)
 
 	other := f.addNode(cellular, nil)
 	other.dial(server)
@@ -277,4 +281,47 @@ func FuzzHandleMessage(f *testing.F) {
 		returning.dial(network.addNode(cellular, orders))
 		returning.waitForOrders(len(orders), catchUpDeadline)
 	})
+}
+
+func TestClientGetsNothingThatItsDigestClaims(t *testing.T) {
+	f, orders := newFleet(t, 1), getMonth()
+	f.LossRate = 0 // A request is not retransmitted.
+	server, client := f.addNode(cellular, orders), f.addNode(cellular, orders)
+	client.dial(server)
+	f.Run(5 * time.Second)
+	l := client.endpoint.FindLink(server.serial)
+	everything := QueryRange{Keys: orderset.Range{To: orderset.MaxKey}, IsList: true}
+	l.Send(link.Message{Kind: KindQuery, Body: (&Query{EntryLimit: MaxListedEntries, Ranges: []QueryRange{everything}}).Encode()})
+	request := transfer.Request{FirstTag: 1, Lifetime: time.Second, Items: []transfer.RequestItem{{Prefix: orders[599].ID.Prefix()}}}
+	l.Send(link.Message{Kind: transfer.KindRequest, Body: request.Encode()})
+	f.Run(5 * time.Second)
+	if count := client.receivedCounts[KindAnswer]; count != 1 {
+		t.Fatalf("%d answers, expected 1", count)
+	}
+	expectAtMost(t, "bytes of the answer", client.receivedBytes[KindAnswer], 10)
+	expectAtMost(t, "served bytes", int(server.getStatus().ServedBytes), 0)
+}
+
+func TestUnproductiveComparisonBacksOff(t *testing.T) {
+	f := newFleet(t, 1)
+	f.history = newSharedHistory(9000, credentials.Epoch)
+	victim, partner := f.addNode(radio, nil), f.addNode(cellular, newOrders(1, credentials.Epoch, 1, 128))
+	partner.filter = func(_ *link.Link, message *link.Message) bool {
+		if answer, err := DecodeAnswer(message.Body); err == nil && message.Kind == KindAnswer {
+			for index, asked := range victim.activeQuery.Ranges {
+				if answer.Ranges[index] = (RangeAnswer{}); !asked.IsList {
+					answer.Ranges[index] = RangeAnswer{Outcome: OutcomeDifferent, Count: 1}
+				}
+			}
+			message.Body = answer.Encode()
+		}
+		return true
+	}
+	victim.dial(partner)
+	f.Run(15 * time.Minute)
+	partner.resetCounters()
+	f.Run(time.Hour)
+	if count := partner.receivedCounts[KindQuery]; count == 0 || count > 10 {
+		t.Errorf("%d queries in an hour, expected 1 to 10", count)
+	}
 }

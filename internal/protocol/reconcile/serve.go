@@ -53,6 +53,12 @@ func (r *Reconciler) handleQuery(now time.Duration, p *partner, body []byte) err
 	if budget.Available(now) < 0 || !p.service.queryBudget.Take(now, 1) {
 		return nil
 	}
+	neededFrom := orderset.Key{IssuedAt: r.GetNeededFrom(p.link)}
+	for index := range q.Ranges {
+		if asked := &q.Ranges[index]; asked.IsList && asked.Keys.From.Compare(neededFrom) < 0 {
+			asked.Keys.From = neededFrom
+		}
+	}
 	answer := AnswerQuery(r.orderSet.Index(), &q)
 	message := link.Message{Kind: KindAnswer, Priority: link.PriorityCatchUp, Body: answer.Encode()}
 	if len(message.Body) <= p.link.MaxUnfragmentedSize() { // It may repair a lost live order.
@@ -66,6 +72,14 @@ func (r *Reconciler) handleQuery(now time.Duration, p *partner, body []byte) err
 
 func (r *Reconciler) computeAnswerBurst() float64 {
 	return float64(answerBurstFactor*r.orderSet.Count()*listedEntrySize + minAnswerBurstBytes)
+}
+
+// GetNeededFrom returns the issue time before which the latest digest of l claims every held order, or 0.
+func (r *Reconciler) GetNeededFrom(l *link.Link) int64 {
+	if p := r.partners.Get(l); p != nil && p.hasDigest && p.digest.matches(r.orderSet.Index().Summarize(p.digest.getRange())) {
+		return p.digest.Until + 1
+	}
+	return 0
 }
 
 // HasBetterSources reports whether this peer is a leaf and the client on l a relay, while most of its other relay

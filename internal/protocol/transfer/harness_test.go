@@ -78,7 +78,7 @@ func newFixture(t testing.TB, class record.LinkClass, neighborClasses ...record.
 	held, isNever := orderset.New(orderset.Config{Authority: f}), func(*link.Link) bool { return false }
 	f.Transfer = New(0, Config{
 		Endpoint: local.endpoint, OrderSet: held, Random: rand.New(rand.NewPCG(1, 1)), Observer: f,
-		IsBlocked: isNever, HasBetterSources: isNever,
+		IsBlocked: isNever, HasBetterSources: isNever, GetNeededFrom: func(*link.Link) int64 { return 0 },
 		IsSealPendingAt: func(int64) bool { return false }, IsResuming: func(time.Duration) bool { return false },
 	})
 	f.network.Run(2 * time.Minute)

@@ -29,10 +29,12 @@ const (
 	maxLiveSpan = 10 * time.Minute
 
 	// An identity may draw quotaFactor times everything that this peer holds, plus quotaSlackBytes, and regains
-	// that much in each quotaPeriod. The surplus covers losses and a crash during a catch-up.
-	quotaFactor     = 1.6
+	// that much in each quotaPeriod. The surplus covers a crash during a catch-up.
+	quotaFactor     = 1.25
 	quotaSlackBytes = 256 << 10
 	quotaPeriod     = time.Hour
+	// Lost packets are not charged, up to maxExcusedLossRate, since a client can withhold acknowledgements.
+	maxExcusedLossRate = 0.3
 	// maxQuotaFactor limits the slack of a peer that holds little.
 	maxQuotaFactor = 8
 	// It may also cause disk reads of one quota in each readPeriod, plus readFactor times what it is sent. That is
@@ -66,7 +68,9 @@ type client struct {
 	usage     usage
 	// activeUntil is when it stops counting as catching up.
 	activeUntil time.Duration
-	isRationed  bool // as of its last request
+	// neededFrom and isRationed are as of its last request.
+	neededFrom int64
+	isRationed bool
 }
 
 // usage is the part of its quota that one identity has drawn.
@@ -150,7 +154,7 @@ func (t *Transfer) admitJob(now time.Duration, j *job, issuedAt int64) bool {
 	isLive := j.IsLive && n.liveBytes < t.server.liveBytes &&
 		(issuedAt > t.config.OrderSet.NewestIssuedAt()-maxLiveSpan.Milliseconds() || t.recent.isFresh(now, j.Prefix))
 	j.priority = getPriority(j.Form, isLive)
-	return t.hasRoom(now, j)
+	return (isLive || issuedAt >= n.neededFrom) && t.hasRoom(now, j)
 }
 
 // admitRead charges the client of j for a disk read of size bytes, unless that exceeds a limit.
@@ -196,9 +200,14 @@ func (t *Transfer) hasRoom(now time.Duration, j *job) bool {
 // refundExpired returns to n what it was charged for responses that were never sent.
 func (t *Transfer) refundExpired(n *neighbor) {
 	n.liveBytes -= int64(n.link.TakeDiscardedBytes(link.PriorityBody))
-	byteCount := n.link.TakeDiscardedBytes(link.PriorityCatchUp)
+	byteCount := n.deductLosses(n.link.TakeDiscardedBytes(link.PriorityCatchUp))
 	n.usage.servedBytes -= float64(byteCount)
 	t.server.servedBytes -= int64(byteCount)
+}
+
+// deductLosses returns how many of byteCount bytes reach n.
+func (n *neighbor) deductLosses(byteCount int) int {
+	return int(float64(byteCount) * (1 - min(n.link.LossRate(), maxExcusedLossRate)))
 }
 
 func (t *Transfer) chargeJob(now time.Duration, j *job, size int) {
@@ -211,6 +220,7 @@ func (t *Transfer) chargeJob(now time.Duration, j *job, size int) {
 		n.liveBytes += int64(size)
 		return
 	}
+	size = n.deductLosses(size)
 	t.server.servedBytes += int64(size)
 	n.usage.servedBytes, n.usage.updatedAt = n.usage.getServedBytes(now, t.computeQuota())+float64(size), now
 }

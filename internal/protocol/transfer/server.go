@@ -42,7 +42,7 @@ func (t *Transfer) handleRequest(now time.Duration, n *neighbor, body []byte) er
 	}
 	n.link.RecordRequest()
 	t.refundExpired(n)
-	n.isRationed = t.config.HasBetterSources(n.link)
+	n.neededFrom, n.isRationed = t.config.GetNeededFrom(n.link), t.config.HasBetterSources(n.link)
 	if slices.ContainsFunc(message.Items, func(item RequestItem) bool { return !item.IsLive }) {
 		t.server.catchUpClientCount = t.countCatchUpClients(n)
 	}

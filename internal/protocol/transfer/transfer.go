@@ -51,6 +51,8 @@ type Config struct {
 	IsResuming func(now time.Duration) bool
 	// HasBetterSources reports that this peer is a leaf which an honest client on a link does not need.
 	HasBetterSources func(*link.Link) bool
+	// GetNeededFrom returns the issue time before which a client on a link claims to hold every order of this peer.
+	GetNeededFrom func(*link.Link) int64
 
 	// EncodePieces and DecodePayload default to the methods of record.BodyCommitment.
 	EncodePieces  func(*record.BodyCommitment, []byte) ([][]byte, error)

@@ -66,6 +66,8 @@ type Message struct {
 	ExpiresAt time.Duration
 	// Delay is how long the message may wait to share a packet with others.
 	Delay time.Duration
+	// Yields lets later order data of PriorityOrder go first, unless that yields too.
+	Yields bool
 	// Key identifies the message to Cancel.
 	Key uint64
 	// OrderPrefix is the ID prefix of the order whose envelope or payload the message carries, or 0.
@@ -132,6 +134,22 @@ func (q *frameQueue) peek() *frame {
 	return q.head
 }
 
+// postponeYielding moves the frames with Message.Yields to the end, and keeps their order.
+func (q *frameQueue) postponeYielding() {
+	var others, yielding frameQueue
+	for q.peek() != nil {
+		if f := q.pop(); f.orderMessage != nil && f.orderMessage.Yields {
+			yielding.pushBack(f)
+		} else {
+			others.pushBack(f)
+		}
+	}
+	for yielding.peek() != nil {
+		others.pushBack(yielding.pop())
+	}
+	*q = others
+}
+
 // Send queues a message. It returns false if the link is closed, or the message is above a size or queue limit.
 func (l *Link) Send(message Message) bool {
 	if l.closed {
@@ -196,6 +214,9 @@ func (l *Link) queueMessage(message Message) bool {
 		f.body, f.tail, body, tail = body[:bodySize], tail[:tailSize], body[bodySize:], tail[tailSize:]
 		l.accountQueuedBytes(f.priority, f.getDataSize()+frameAccountingSize)
 		queue.pushBack(f)
+	}
+	if message.Priority == PriorityOrder && message.OrderPrefix != 0 && !message.Yields {
+		queue.postponeYielding()
 	}
 	l.markDirty()
 	return true

@@ -93,6 +93,7 @@ func TestLyingNeighborCostsNoDeadline(t *testing.T) {
 	t.Parallel()
 	for name, tactic := range map[string]liarFleet{
 		"false head":              {lie: claimFalseHead, reconnectInterval: 5 * time.Second},
+		"withheld orders":         {lie: func(*liarFleet, *link.Link) {}, reconnectInterval: time.Hour},
 		"false timestamps":        {lie: feignQueue, reconnectInterval: 40 * time.Second},
 		"randomly changed fields": {lie: falsifyFields, reconnectInterval: 10 * time.Second},
 	} {

@@ -80,8 +80,8 @@ func TestRequestedOrderOvertakesNewerPushes(t *testing.T) {
 	for _, order := range slices.Insert(newer, 0, older) {
 		f.requireDelivery(order, liveDeadline, f.target)
 	}
-	if index := slices.Index(f.target.deliveries, older.ID); index >= 8 {
-		t.Errorf("the requested order was delivery %d of 37, expected one of the first 8", index+1)
+	if index := slices.Index(f.target.deliveries, older.ID); index >= 4 {
+		t.Errorf("the requested order was delivery %d of 37, expected one of the first 4", index+1)
 	}
 }
 

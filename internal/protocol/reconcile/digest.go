@@ -241,7 +241,7 @@ func (r *Reconciler) sendPeriodicDigest(now time.Duration) {
 			oldest = p
 		}
 	}
-	isNeedless := r.config.IsProvenExact != nil && r.config.IsProvenExact(now) && r.config.Random.IntN(provenProbeDivisor) > 0
+	isNeedless := r.isProvenExact(now) && r.config.Random.IntN(provenProbeDivisor) > 0
 	if oldest != nil && !isNeedless {
 		r.sendDigest(now, oldest, StageProbe)
 	}

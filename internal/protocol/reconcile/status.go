@@ -151,7 +151,8 @@ func (r *Reconciler) countUnlisted() (count int) {
 
 // IsCaughtUp reports whether this peer has partners, and holds everything that they are known to serve.
 func (r *Reconciler) IsCaughtUp(now time.Duration) bool {
-	return r.progress.isSynchronized && !r.progress.isRecheckDue && !r.transfer.IsBehind(now)
+	return r.progress.isSynchronized && !r.progress.isRecheckDue &&
+		(!r.transfer.IsBehind(now) || r.isProvenExact(now) && r.transfer.HasOnlyOneClaimant())
 }
 
 // Status returns the current progress.
@@ -172,4 +173,8 @@ func (r *Reconciler) Status(now time.Duration) Status {
 	status.MissingBytes = int64(scale * float64(missing.MissingBytes))
 	status.TimeRemaining = time.Duration(min(scale*float64(missing.TimeRemaining), float64(wire.Never/2)))
 	return status
+}
+
+func (r *Reconciler) isProvenExact(now time.Duration) bool {
+	return r.config.IsProvenExact != nil && r.config.IsProvenExact(now)
 }

@@ -110,6 +110,11 @@ func (it *item) countUnrequested() int {
 func (t *Transfer) handlePiece(now time.Duration, n *neighbor, message []byte) error {
 	piece, err := DecodePiece(message)
 	defer t.timeLateResponse(now, n, piece.Tag)
+	if n.explainedPieceCount > 0 {
+		n.explainedPieceCount--
+	} else {
+		n.link.ChargeWaste(len(message))
+	}
 	it := t.missing.byPrefix[piece.Prefix]
 	if err != nil || it == nil || it.body == nil {
 		return err

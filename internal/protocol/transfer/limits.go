@@ -75,7 +75,7 @@ type client struct {
 
 // usage is the part of its quota that one identity has drawn.
 type usage struct {
-	serial      uint32
+	linkKey     [32]byte // A replacement shares the serial number of a stolen device.
 	servedBytes float64
 	updatedAt   time.Duration
 	reads       timeBudget
@@ -112,8 +112,8 @@ func (s *server) addLiveOrder(order *record.VerifiedOrder) {
 
 func (s *server) admitClient(now time.Duration, l *link.Link, quota float64) client {
 	c := client{itemBudget: wire.NewBudget(itemRate, 2*itemRate), liveBytes: s.liveBytes - int64(min(initialLiveCredit, quota))}
-	c.usage = usage{serial: l.Certificate().Serial, updatedAt: now}
-	if index := slices.IndexFunc(s.formerClients, func(u usage) bool { return u.serial == c.usage.serial }); index >= 0 {
+	c.usage = usage{linkKey: l.Certificate().LinkKey, updatedAt: now}
+	if index := slices.IndexFunc(s.formerClients, func(u usage) bool { return u.linkKey == c.usage.linkKey }); index >= 0 {
 		c.usage = s.formerClients[index]
 		s.formerClients = slices.Delete(s.formerClients, index, index+1)
 	}

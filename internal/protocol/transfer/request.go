@@ -87,6 +87,7 @@ func (t *Transfer) addRequest(now time.Duration, r *request) {
 	r.tag, r.isLive, r.isPresumed = n.lastTag, it.isLive, h.claim == claimNone
 	if r.form.IsBody() {
 		h.pieceCredit += int32(r.count)
+		n.explainedPieceCount += 2 * int64(r.count) // A deferred piece is handled twice.
 	} else {
 		n.addDuplicateCredit()
 	}

@@ -214,5 +214,6 @@ func (j *job) sendEnvelope(offer Offer, envelope []byte, copies int) {
 
 func (j *job) send(message link.Message, copies int) {
 	message.Priority, message.ExpiresAt, message.Unreliable, message.Copies = j.priority, j.expiresAt, true, copies
+	message.Yields = j.tag == 0 // A requested order is older than a pushed one.
 	j.neighbor.link.Send(message)
 }

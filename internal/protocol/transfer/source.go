@@ -89,7 +89,9 @@ type source struct {
 	pushesEndAt time.Duration
 	// duplicateCredit is the number of useless envelopes that subscriptions and requests explain.
 	duplicateCredit int
-	refusals        timeBudget
+	// explainedPieceCount is the same for pieces.
+	explainedPieceCount int64
+	refusals            timeBudget
 }
 
 func newSource(now time.Duration) source {
@@ -155,7 +157,11 @@ func (t *Transfer) isCredible(now time.Duration, it *item) bool {
 			return true
 		}
 	}
-	return false
+	// A comparison counts a listed order as known, so a second holder never lists it, and only remains ahead.
+	return it.listing != nil && slices.ContainsFunc(t.ranking.candidates, func(n *neighbor) bool {
+		h := it.findHolder(n)
+		return n.isAhead && (h == nil || h.claim == claimNone && h.failureCount < withheldFailureCount)
+	})
 }
 
 // estimateCost is the only ranking of sources. It returns the expected seconds until n has delivered awaitedBytes

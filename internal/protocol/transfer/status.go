@@ -56,6 +56,19 @@ func (t *Transfer) IsBehind(now time.Duration) bool {
 	return slices.ContainsFunc(t.missing.listed, func(it *item) bool { return t.isLate(now, it) })
 }
 
+// HasOnlyOneClaimant reports whether all listed orders rest on the word of one neighbor, which this peer has not chosen
+// and which has never delivered. Such a neighbor can renew its credit by reconnecting.
+func (t *Transfer) HasOnlyOneClaimant() bool {
+	index := slices.IndexFunc(t.neighbors, (*neighbor).hasClaims)
+	if index < 0 || t.neighbors[index].hasDelivered || t.neighbors[index].link.IsInitiator() {
+		return false
+	}
+	return !slices.ContainsFunc(t.missing.listed, func(it *item) bool {
+		h := it.findHolder(t.neighbors[index])
+		return it.order != nil || it.countClaims() > 1 || h == nil || h.claim == claimNone
+	})
+}
+
 // CountListed returns the number of missing orders that Listings yields in all.
 func (t *Transfer) CountListed() int { return len(t.missing.listed) }
 
@@ -96,7 +109,7 @@ func (t *Transfer) IsBusy(now time.Duration, l *link.Link) bool {
 	if n == nil {
 		return false
 	}
-	isSource := n.holderCounts[claimListing]+n.holderCounts[claimOffer] > 0 && n.silentRoundCount < maxSilentRounds
+	isSource := n.hasClaims() && n.silentRoundCount < maxSilentRounds
 	return isSource || len(n.requests) > 0 || now < n.activeUntil
 }
 
@@ -104,4 +117,8 @@ func (t *Transfer) IsBusy(now time.Duration, l *link.Link) bool {
 func (t *Transfer) IsSubscribed(l *link.Link) bool {
 	n := t.byLink.Get(l)
 	return n != nil && n.subscribedCopies > 0
+}
+
+func (n *neighbor) hasClaims() bool {
+	return n.holderCounts[claimListing]+n.holderCounts[claimOffer] > 0
 }

@@ -75,3 +75,13 @@ func TestNeighborsWithoutADeliveryShareOneOfferAllowance(t *testing.T) {
 		}
 	}
 }
+
+func TestUnsolicitedPiecesCloseASlowLink(t *testing.T) {
+	f := newFixture(t, narrowbandClass, wiredClass)
+	for range 4 {
+		f.receiveMessage(0, Piece{Prefix: 7, Data: make([]byte, record.ShardSize)}.BuildMessage())
+	}
+	if f.links[0].IsOpen() {
+		t.Error("the link is open after 4 pieces that were never requested")
+	}
+}

@@ -71,7 +71,7 @@ type comparison struct {
 	fetchedCount      int  // progress.fetchedCount when the digest was evaluated
 	queryCount        int
 	unproductiveCount int // queries since the last one that found an order in time
-	emptyCount        int // answers since the last one that listed an unknown order
+	emptyCount        int // consecutive answers after which no order was missing
 	// randomFactor multiplies the partner's estimated time. Attackers can afford the fastest links,
 	// so always asking the fastest partner first would mean asking all of them first.
 	randomFactor float64
@@ -386,7 +386,7 @@ func (r *Reconciler) applyAnswer(now time.Duration, p *partner) {
 	c.unproductiveCount++
 	demotedCount := r.transfer.CountDemoted()
 	unknownCount := r.addListed(now, p, c.addOpenRanges(q))
-	if c.emptyCount++; unknownCount > 0 {
+	if c.emptyCount++; r.transfer.CountListed() > 0 {
 		c.emptyCount = 0
 	}
 	if unknownCount > max(r.transfer.CountDemoted()-demotedCount, 0) {

@@ -16,7 +16,7 @@ const (
 	windowFactor = 1.5
 	// Background traffic is averaged over backgroundAttemptCount attempts, and leaves at least minAvailableShare.
 	backgroundAttemptCount = 2
-	minAvailableShare      = 0.3
+	minAvailableShare      = 0.5
 	// Requests may take requestUplinkShare of the uplink, in bursts of one attempt.
 	requestUplinkShare = 0.4
 
@@ -98,6 +98,8 @@ func (t *Transfer) takeCredit(now time.Duration, r *request) {
 	}
 	t.window.awaitedBytes += byteCount
 	t.window.queue.charge(now, rate.ComputeTransmitTime(byteCount))
+	// Requests from before a fade are restarted without a check of the credit.
+	t.window.queue.spentUntil = min(t.window.queue.spentUntil, now+scaleDuration(t.getQueueTarget(), 1/minGain))
 }
 
 func (t *Transfer) chargeUplink(now time.Duration, byteCount int) {

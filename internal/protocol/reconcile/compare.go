@@ -241,7 +241,8 @@ func (r *Reconciler) sendQuery(now time.Duration, p *partner) bool {
 		return false
 	}
 	q := &query{sentAt: now, Query: Query{Salt: r.config.Random.Uint32(), EntryLimit: r.computeEntryLimit(p)}}
-	if c.isRestartDue {
+	// Digests can come faster than the budget allows queries, so a search that has found nothing yet ends first.
+	if c.isRestartDue && (c.emptyCount == 0 || len(c.pending) == 0) {
 		c.isRestartDue, c.pending = false, r.splitRange(p.digest.getRange(), firstRangeSize, firstRangeGrowth)
 		c.pending[len(c.pending)-1].isDifferent = true // as a list, it repairs a recent loss in one round trip
 	}
@@ -253,7 +254,7 @@ func (r *Reconciler) sendQuery(now time.Duration, p *partner) bool {
 		}
 	}
 	if len(q.Ranges) == 0 {
-		return false
+		return c.isRestartDue && r.sendQuery(now, p)
 	}
 	body := q.Encode()
 	transmitTime := sendRate.ComputeTransmitTime(len(body)) + receiveRate.ComputeTransmitTime(q.EntryLimit*listedEntrySize)

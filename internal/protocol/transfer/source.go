@@ -160,7 +160,7 @@ func (t *Transfer) isCredible(now time.Duration, it *item) bool {
 	// A comparison counts a listed order as known, so a second holder never lists it, and only remains ahead.
 	return it.listing != nil && slices.ContainsFunc(t.ranking.candidates, func(n *neighbor) bool {
 		h := it.findHolder(n)
-		return n.isAhead && (h == nil || h.claim == claimNone && h.failureCount < withheldFailureCount)
+		return n.isAhead && !n.isDemoted && (h == nil || h.claim == claimNone && h.failureCount < withheldFailureCount)
 	})
 }
 
@@ -220,7 +220,7 @@ func (t *Transfer) evaluateSource(now time.Duration, it *item, h *holder) choice
 	probability := n.getReliability(now) / float64(1+h.failureCount)
 	switch {
 	case h.claim != claimNone:
-	case n.isAhead && !it.isLive:
+	case n.isAhead && !n.isDemoted && !it.isLive:
 		probability *= presumedShare
 	case it.isNew || it.order != nil:
 		probability *= presumedShare * n.getOfferRate()

@@ -153,6 +153,7 @@ func (s *Synchronizer) servePages(l *link.Link, state *linkState, body []byte) e
 			pages = set.appendPage(pages, pageIndex)
 		}
 	}
+	l.RecordRequest()
 	priority := link.PriorityCatchUp
 	if !isRepeated && len(pages) <= maxUnpacedSize {
 		priority = link.PriorityOrder // orders that were in flight during the rotation wait for it

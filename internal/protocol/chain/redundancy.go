@@ -35,7 +35,7 @@ func (s *Synchronizer) sendNewestSealPages(l *link.Link) {
 		pages = set.appendPage(pages, pageIndex)
 	}
 	if len(pages) > 0 {
-		s.sendExchange(l, link.Message{Kind: KindPages, Body: appendSetName(nil, set.generation, set.index), Tail: pages})
+		s.sendExchange(l, link.Message{Kind: KindPages, Priority: link.PriorityOrder, Body: appendSetName(nil, set.generation, set.index), Tail: pages})
 	}
 }
 

@@ -95,7 +95,8 @@ func (s *Synchronizer) serveRotations(l *link.Link, state *linkState, body []byt
 		}
 		response = wire.AppendLengthPrefixed(response, encoded)
 	}
-	priority := link.PriorityControl
+	l.RecordRequest()
+	priority := link.PriorityOrder
 	if len(response) > maxUnpacedSize {
 		priority = link.PriorityBody
 	}

@@ -52,6 +52,12 @@ func (t *Transfer) HandleChainChanged(now time.Duration) {
 		// A timeout that is noticed only after this change must not refuse the order, since no later change may come.
 		it.readyAt, it.postponed.expiresAt = now, wire.Never
 	}
+	for _, it := range t.missing.queues[stageLiveHeader] { // What its link has deferred may lack a part.
+		it.readyAt = min(it.readyAt, now+time.Millisecond)
+		for index := range it.holders {
+			it.holders[index].retryAt = now
+		}
+	}
 	t.server.cache = orderCache{} // It may hold orders of a branch that this peer has left.
 	t.wakeAt(now)
 }

@@ -9,7 +9,10 @@ import (
 
 const (
 	// headerDeadline is the age by which a live envelope should have arrived. It leaves room for a short body.
-	headerDeadline = 16 * time.Second
+	headerDeadline = 17 * time.Second
+	// The requests for all missing envelopes may bring what the available downlink carries in hedgeAttemptCount attempts.
+	// More copies would delay each other past their timeouts, which causes yet more copies.
+	hedgeAttemptCount = 2.5
 	// A source that answers less often than minHedgeProbability is asked only while no better one is awaited.
 	minHedgeProbability = 0.05
 	// speculationDivisor limits the requests for orders that only one doubtful neighbor claims to 1% of the uplink.
@@ -29,6 +32,34 @@ func (it *item) computeMissRate() float64 {
 		}
 	}
 	return missRate
+}
+
+func (it *item) countDueRequests() (count int) {
+	for _, r := range it.requests {
+		if !r.isOverdue {
+			count++
+		}
+	}
+	return count
+}
+
+// headerLoad describes the live envelopes during one pass.
+type headerLoad struct {
+	// missingBytes is the size of those that probably exist.
+	missingBytes int
+	// awaitedBytes is the full size of the responses that are due. A source with a low score may only be late.
+	awaitedBytes int
+}
+
+func (t *Transfer) measureHeaderLoad(now time.Duration) (load headerLoad) {
+	for _, it := range t.missing.queues[stageLiveHeader] {
+		size := it.estimateEnvelopeSize()
+		load.awaitedBytes += size * it.countDueRequests()
+		if !it.isSuspect(now) && t.isCredible(now, it) {
+			load.missingBytes += size
+		}
+	}
+	return load
 }
 
 // requestPlausibleHeader leaves what is probably invented to a later pass.
@@ -67,9 +98,13 @@ func (p *pass) hedgeHeader(it *item) outcome {
 	}
 	copyTime := p.getAccess().Downlink.ComputeTransmitTime(it.estimateEnvelopeSize())
 	target := link.ComputeMissTarget(copyTime, p.GetAttemptTime(), it.getHeaderDeadline()-p.now)
-	for it.computeMissRate() > max(target, minMissTarget) && p.hasCredit() {
+	spareBytes := p.getAvailableRate().ComputeBytesIn(scaleDuration(p.GetAttemptTime(), hedgeAttemptCount))
+	maxCount := spareBytes / max(p.headers.missingBytes, typicalEnvelopeSize)
+	for it.computeMissRate() > target && it.countDueRequests() < maxCount && p.hasCredit() {
 		if !p.addHeaderRequest(it) {
-			it.repeatRequests(p.now)
+			if 2*it.countDueRequests() <= maxCount {
+				it.repeatRequests(p.now)
+			}
 			break
 		}
 	}
@@ -111,5 +146,8 @@ func (p *pass) addHeaderRequest(it *item) bool {
 		r.form = FormWholeEnvelope
 	}
 	p.addRequest(p.now, r)
+	if p.headers.awaitedBytes += r.packetSize; it.isLive && isCredible { // Surveys yield to it too.
+		p.config.Endpoint.ReserveDownlink(2 * r.packetSize)
+	}
 	return true
 }

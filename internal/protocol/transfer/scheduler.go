@@ -39,8 +39,9 @@ type pass struct {
 	now time.Duration
 	// queueLimit is the modeled queue at which the pass ends.
 	queueLimit time.Duration
-	// isUrgent allows one open request at any queue, so that traffic which nobody requested cannot block the pass.
+	// isUrgent selects the window of live envelopes, which no request for bulk data can fill.
 	isUrgent bool
+	headers  headerLoad
 }
 
 // schedule derives all requests from the missing set. Every live header gets one source before any gets a second.
@@ -54,7 +55,7 @@ func (t *Transfer) schedule(now time.Duration) {
 	t.updateWindow(now)
 	target := t.getQueueTarget()
 
-	p := pass{Transfer: t, now: now, queueLimit: headerCreditFactor * target, isUrgent: true}
+	p := pass{Transfer: t, now: now, queueLimit: headerCreditFactor * target, isUrgent: true, headers: t.measureHeaderLoad(now)}
 	p.serveQueue(stageLiveHeader, p.requestPlausibleHeader)
 	p.serveQueue(stageLiveHeader, p.hedgeHeader)
 	if !p.hasCredit() {
@@ -63,6 +64,8 @@ func (t *Transfer) schedule(now time.Duration) {
 	p.queueLimit, p.isUrgent = target, false
 	// Bulk data waits until half of its credit is free, so that one request asks for many packets.
 	isBulkDue := p.getCreditBytes() >= t.getCreditRate().ComputeBytesIn(target/2)
+	// While an envelope is missing, a queue would lengthen each attempt to get it.
+	isBulkDue = isBulkDue && (p.headers.missingBytes == 0 || t.estimateQueueDelay(now, 0) < target/2)
 	if isBulkDue {
 		p.serveRecentHeaders()
 		p.serveQueue(stageLiveBody, p.requestBody)

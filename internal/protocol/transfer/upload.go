@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// uploadTurnFactor times the transmission of a body covers its losses and the requests for it.
-const uploadTurnFactor = 2
+// A client keeps its turn while it fetches at 1/uploadTurnFactor of the uplink's rate.
+const uploadTurnFactor = 4
 
 // upload limits the relays that fetch one new body from a leaf. They would each get a share of its uplink, and none
 // would finish before all do, although one that has the body serves the others far sooner. Their number doubles in each
@@ -14,6 +14,8 @@ const uploadTurnFactor = 2
 type upload struct {
 	serials   []uint32
 	startedAt time.Duration
+	// requestedBytes is at most the size of the body.
+	requestedBytes int
 }
 
 // admitUpload reports whether the client of j may be sent pieces of a body of payloadSize bytes now.
@@ -27,18 +29,16 @@ func (t *Transfer) admitUpload(now time.Duration, j *job, payloadSize int) bool 
 		return true
 	}
 	u := &t.recent.orders[index].upload
-	if slices.Contains(u.serials, serial) {
-		return true
-	}
 	if u.serials == nil {
 		u.startedAt = now
 	}
-	turnCount := (now - u.startedAt) / (t.getAccess().Uplink.ComputeTransmitTime(uploadTurnFactor*payloadSize) + t.GetTimeout())
-	if len(u.serials)>>turnCount > 0 {
-		return false
-	}
-	if len(u.serials) < entryPushCount {
+	if !slices.Contains(u.serials, serial) && len(u.serials) < entryPushCount {
+		turnTime := t.getAccess().Uplink.ComputeTransmitTime(uploadTurnFactor*u.requestedBytes) + t.GetTimeout()
+		if len(u.serials)>>((now-u.startedAt)/turnTime) > 0 {
+			return false
+		}
 		u.serials = append(u.serials, serial)
 	}
+	u.requestedBytes = min(u.requestedBytes+j.Count*l.MaxUnfragmentedSize(), payloadSize)
 	return true
 }

@@ -119,13 +119,14 @@ func (p *pass) hasCredit() bool {
 
 // getCreditBytes returns the bytes that both the pacing and the window allow.
 func (p *pass) getCreditBytes() int {
-	rate := p.getAvailableRate()
-	if p.isUrgent {
-		rate = p.getAccess().Downlink
-	}
 	// The bound keeps a queue that timestamps fail to show from enlarging the window.
 	responseTime := min(p.ranking.getResponseTime(), 2*max(p.ranking.roundTrip, minRoundTrip))
-	byteLimit := rate.ComputeBytesIn(scaleDuration(responseTime+p.queueLimit, windowFactor))
+	if p.isUrgent {
+		duration := scaleDuration(responseTime+p.getQueueTarget(), windowFactor)
+		return p.getAccess().Downlink.ComputeBytesIn(duration) - p.headers.awaitedBytes
+	}
+	byteLimit := p.getAvailableRate().ComputeBytesIn(scaleDuration(responseTime+p.queueLimit, windowFactor))
+	byteLimit -= min(p.headers.missingBytes, byteLimit*3/4) // The bound applies to invented orders.
 	return min(byteLimit-p.window.awaitedBytes, p.getCreditRate().ComputeBytesIn(p.queueLimit-p.window.queue.getDebt(p.now)))
 }
 

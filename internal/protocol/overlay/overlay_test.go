@@ -401,3 +401,19 @@ func TestRestartedPeerLearnsRelaysThatItsBookLacks(t *testing.T) {
 	f.runUntil(130 * time.Second)
 	f.requireConnected(append([]*node{leaf}, late...))
 }
+
+// A hub that faded to a slow leaf had more links than its new quotas, none of which it could close, and panicked.
+func TestSlowPeerKeepsSurplusLinksWhileItIsSubscribedToAll(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, newScenario(30, newGroup("hub", 40, 1, wiredLink)))
+	f.runUntil(0)
+	n := slices.MaxFunc(f.nodes, func(a, b *node) int { return len(a.chosen) - len(b.chosen) })
+	n.Overlay.access = link.AccessEstimate{Uplink: link.ConvertKbit(20), Downlink: link.ConvertKbit(20), IsPublic: true}
+	quota := n.getQuotas().getTotal()
+	for _, isSubscribed := range []bool{true, false} {
+		n.Overlay.config.IsSubscribed = func(*link.Link) bool { return isSubscribed }
+		if n.closeSurplus(f.getTime(), nil); len(n.chosen) > quota != isSubscribed {
+			t.Errorf("isSubscribed %t: %d chosen links at a quota of %d", isSubscribed, len(n.chosen), quota)
+		}
+	}
+}

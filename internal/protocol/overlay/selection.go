@@ -245,7 +245,7 @@ func (o *Overlay) closeSurplus(now time.Duration, newcomer *linkState) {
 				victim, largestSurplus = state, surplus
 			}
 		}
-		if welcomedCount <= quotas.getTotal() {
+		if welcomedCount <= quotas.getTotal() || victim == nil { // A peer that has just become slow may be subscribed to all.
 			return
 		}
 		o.closeLink(now, victim, link.ReasonEvicted)

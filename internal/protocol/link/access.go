@@ -32,11 +32,15 @@ type access struct {
 	isPublic            bool
 
 	uplink, downlink rateMeter
+	arrivals         throughputMeter
+	growth           uplinkGrowth
+	saturation       saturationDetector
 	mtu              mtuMeter
 	nat              natMeter
 	sharing          sharingDetector
 	// trainBudget limits the bytes of the trains that neighbors request, and meteredBudget those of all trains at a metered peer.
-	trainBudget, meteredBudget wire.Budget
+	// Echoes have a budget of their own, so that a crowd that requests trains cannot keep a neighbor from measuring its uplink.
+	trainBudget, meteredBudget, echoBudget wire.Budget
 
 	// measureAt is the time of the next run of runMeasurements.
 	measureAt         time.Duration
@@ -91,6 +95,8 @@ func (e *Endpoint) initializeAccess() {
 	*a = access{
 		uplink:        newRateMeter(directionUp, stated.UplinkKbit, defaults.UplinkKbit),
 		downlink:      newRateMeter(directionDown, stated.DownlinkKbit, defaults.DownlinkKbit),
+		growth:        newUplinkGrowth(),
+		saturation:    saturationDetector{confirmAt: wire.Never},
 		mtu:           newMTUMeter(stated),
 		nat:           newNATMeter(),
 		sharing:       newSharingDetector(),
@@ -102,7 +108,8 @@ func (e *Endpoint) initializeAccess() {
 	}
 	a.estimate = e.computeAccess()
 	a.announced = a.estimate
-	e.pacer, a.trainBudget = newPacer(a.estimate.Uplink*uplinkUtilization, a.estimate.MTU), newTrainBudget(a.estimate.Uplink)
+	e.pacer, a.trainBudget = newPacer(a.getPacingRate(), a.estimate.MTU), newTrainBudget(a.estimate.Uplink)
+	a.echoBudget = a.trainBudget
 	e.downlink.setRate(0, a.estimate)
 }
 
@@ -126,8 +133,9 @@ func (e *Endpoint) updateAccess(now time.Duration) {
 		return
 	}
 	a.estimate = estimate
-	e.pacer.SetLimits(now, newPacer(estimate.Uplink*uplinkUtilization, estimate.MTU))
+	e.pacer.SetLimits(now, newPacer(a.getPacingRate(), estimate.MTU))
 	a.trainBudget.SetLimits(now, newTrainBudget(estimate.Uplink))
+	a.echoBudget.SetLimits(now, newTrainBudget(estimate.Uplink))
 	e.downlink.setRate(now, estimate)
 	e.sessions.SetUplinkRate(now, float64(estimate.Uplink))
 
@@ -138,6 +146,8 @@ func (e *Endpoint) updateAccess(now time.Duration) {
 		max(uplinkRatio, downlinkRatio) > urgentRatio
 	isAnnounced := isUrgent || max(uplinkRatio, downlinkRatio) > announcedRatio
 	if isAnnounced {
+		e.logDebug("link estimate changed", "uplink_kbit", int(estimate.Uplink.Kbit()),
+			"downlink_kbit", int(estimate.Downlink.Kbit()), "mtu", estimate.MTU)
 		a.announced, a.announcedAt = estimate, now
 		a.scheduleSave(now)
 	}
@@ -148,6 +158,8 @@ func (e *Endpoint) updateAccess(now time.Duration) {
 	}
 	a.notifyObserver(now, nil)
 }
+
+func (a *access) listMeters() [2]*rateMeter { return [...]*rateMeter{&a.downlink, &a.uplink} }
 
 func (a *access) wakeAt(deadline time.Duration) { a.measureAt = min(a.measureAt, deadline) }
 
@@ -166,9 +178,9 @@ func (e *Endpoint) runMeasurements(now time.Duration) {
 		return
 	}
 	a.measureAt = wire.Never
-	for _, m := range [...]*rateMeter{&a.downlink, &a.uplink} {
+	for _, m := range a.listMeters() {
 		e.confirmQueue(now, m)
-		e.advanceRateRound(now, m)
+		e.advanceRateMeasurement(now, m)
 	}
 	e.advanceMTUMeasurement(now)
 	e.advanceNATMeasurement(now)
@@ -197,6 +209,12 @@ func (e *Endpoint) selectPartner(computeScore func(*Link) float64) (best *Link) 
 	return best
 }
 
+func (e *Endpoint) logDebug(message string, attributes ...any) {
+	if logger := e.config.Session.Logger; logger != nil {
+		logger.Debug(message, attributes...)
+	}
+}
+
 func (e *Endpoint) addJitter(mean time.Duration) time.Duration {
 	return wire.AddJitter(e.config.Session.Random, mean)
 }
@@ -217,11 +235,6 @@ func (e *Endpoint) encodeAccess() []byte {
 	for index, isMeasured := range a.listMeasuredFlags() {
 		if *isMeasured {
 			flags |= 1 << index
-		}
-	}
-	for index, m := range [...]*rateMeter{&a.uplink, &a.downlink} {
-		if m.partnerLimit > 0 && m.rate < minRelayRate { // a restart measures a low lower bound again at once
-			flags &^= 1 << index
 		}
 	}
 	c := encodeClaim(a.estimate)
@@ -249,6 +262,11 @@ func (e *Endpoint) restoreAccess(encoded []byte) error {
 	a.estimate, a.isPublic, a.mtu.size = saved, saved.IsPublic, saved.MTU
 	a.uplink.rate, a.uplink.peak = saved.Uplink, decodeRate(uplinkPeak, stated.UplinkKbit)
 	a.downlink.rate, a.downlink.peak = saved.Downlink, decodeRate(downlinkPeak, stated.DownlinkKbit)
+	for _, m := range a.listMeters() {
+		if m.isMeasured {
+			m.isVerified, m.hasSample, m.lowerBound = true, true, m.rate
+		}
+	}
 	a.nat.timeout = min(max(time.Duration(natSeconds)*time.Second, minNATTimeout), maxNATTimeout)
 	return nil
 }

@@ -124,6 +124,7 @@ func (e *Endpoint) SetTime(now time.Duration) { e.now = now }
 func (e *Endpoint) HandleDatagram(now time.Duration, from netip.AddrPort, datagram []byte) {
 	e.now = now
 	e.chargeArrival(len(datagram) + getHeaderSize(from))
+	e.detectSaturation(now, len(datagram)+getHeaderSize(from))
 	e.sessions.HandleDatagram(now, from, datagram)
 }
 
@@ -301,8 +302,15 @@ type sessionHost struct {
 // such packets can cause is bounded, so that replies to a flood cannot silence established links.
 func (h sessionHost) SendDatagram(to netip.AddrPort, datagram []byte) {
 	e := h.endpoint
-	if e.isSendingPadded || e.pacer.Available(e.now) > -float64(4*e.access.estimate.MTU) {
+	maxDebt := 4 * e.access.estimate.MTU
+	if e.isSendingPadded {
+		maxDebt = max(maxDebt, e.access.estimate.Uplink.ComputeBytesIn(maxTrainDebt))
+	}
+	if e.pacer.Available(e.now) > -float64(maxDebt) {
 		size := len(datagram) + getHeaderSize(to)
+		if !e.isSendingPadded {
+			e.access.growth.sentBytes += size
+		}
 		if e.access.uplink.queue.getDrainingDelay(e.now) > 0 { // at the full rate, the queue would stand for good
 			size *= 2
 		}

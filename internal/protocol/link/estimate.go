@@ -21,6 +21,10 @@ type Rate float64
 // ConvertKbit converts a rate in kbit/s.
 func ConvertKbit(kbit float64) Rate { return Rate(kbit * 125) }
 
+func computeRate(byteCount int, duration time.Duration) Rate {
+	return Rate(float64(byteCount) / max(duration, time.Microsecond).Seconds())
+}
+
 // Kbit returns the rate in kbit/s.
 func (r Rate) Kbit() float64 { return float64(r) / 125 }
 

@@ -81,7 +81,8 @@ func TestFalseEchoTimesProveAtMostAFewTimesTheRate(t *testing.T) {
 				int64(count * packetSize), 0, minRate.ComputeTransmitTime(count * packetSize),
 			})
 		}
-		if rate := train.computeProvenRate(); train.computeRate(directionUp) < minHubRate || rate > 1.01*maxEchoSpeedup*minRate {
+		reported, _ := train.computeRate()
+		if rate := train.computeProvenRate(); reported < minHubRate || rate > 1.01*maxEchoSpeedup*minRate {
 			t.Errorf("proven rate %.0f B/s on a link of %.0f B/s", rate, minRate)
 		}
 	}

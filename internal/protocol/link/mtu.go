@@ -77,7 +77,7 @@ func (e *Endpoint) advanceMTUMeasurement(now time.Duration) {
 	a := &e.access
 	m := &a.mtu
 	// Probes would distort a train, and must not fill an uplink whose rate is unknown.
-	if m.link != nil && m.link.IsOpen() || a.uplink.round != nil || !a.isDue(now, m.searchAt) || len(e.bySerial) == 0 {
+	if m.link != nil && m.link.IsOpen() || a.uplink.train != nil || !a.isDue(now, m.searchAt) || len(e.bySerial) == 0 {
 		return
 	}
 	if m.searchAt == distantPast && m.size > baseMTU || m.isMeasured && m.searchAt != m.hintedAt && a.isBusy(now) {
@@ -97,7 +97,7 @@ func (e *Endpoint) advanceMTUMeasurement(now time.Duration) {
 	case len(m.partners) > 0:
 		e.finishMTUMeasurement(now, m.largest)
 	default:
-		a.wakeAt(now + minRoundHoldoff)
+		a.wakeAt(now + minTrainHoldoff)
 	}
 }
 

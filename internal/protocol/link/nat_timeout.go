@@ -176,7 +176,7 @@ func (v *liveness) getSilenceEnd() time.Duration {
 
 func (l *Link) endSilence(now time.Duration) {
 	l.liveness.requestedSilence = 0
-	for range l.takeTrainBudget(now, silenceEndCopyCount, 1+l.getPacketOverhead()) {
+	for range l.takeTrainBudget(now, &l.endpoint.access.echoBudget, silenceEndCopyCount, 1+l.getPacketOverhead()) {
 		l.sendPadded(now, append(l.endpoint.plaintext[:0], frameSilenceEnd), 0)
 	}
 }

@@ -56,6 +56,8 @@ type path struct {
 	window         int         // bytes in flight above which bulk traffic waits
 
 	outboundDelay, inboundDelay baseDelay
+	trainCounts                 [2]uint8 // by direction
+	deliveredRunLengths         [2]uint8 // packets in a row without a loss, by direction
 
 	longerRoute longerRoute
 
@@ -111,6 +113,9 @@ func (p *path) getAcknowledgementDelay() time.Duration {
 func (p *path) getVariationAllowance() time.Duration {
 	return min(3*p.roundTripVariation, p.peakRoundTrip-p.smoothedRoundTrip)
 }
+
+// getJitter returns the variation of the one-way delay that no queue causes. It grows with the delay of the path.
+func (p *path) getJitter() time.Duration { return min(p.minRoundTrip/4, 2*p.roundTripVariation) }
 
 func (p *path) getRetransmitTimeout() time.Duration {
 	return p.smoothedRoundTrip + max(p.getVariationAllowance(), timerGranularity) + p.getAcknowledgementDelay() + 3*p.packetTime

@@ -19,12 +19,6 @@ const (
 	minWindowDuration    = 100 * time.Millisecond
 	// minRaiseRatio keeps rounding errors from changing an estimate.
 	minRaiseRatio = 1.05
-	// An uplink that carries busyShare of its estimate may be faster. If no neighbor can show that with a train,
-	// the estimate is uplinkHeadroom times what it carries.
-	busyShare      = 0.85
-	uplinkHeadroom = 1.25
-	// With minAggregateLinkCount links, a full uplink shows more than a train, whose receiver may have overstated its downlink.
-	minAggregateLinkCount = 32
 	// A link that carries less than idleShare of its rate is idle.
 	idleShare = 0.05
 	// closePacketCount packets in a row, each at closePacketSpeedup times the estimate, suggest that a fade has ended.
@@ -39,6 +33,9 @@ const (
 	// After minDelayedCount delayed packets in a row, queueProbeCount links are probed to find out whose queue it is.
 	minDelayedCount = 6
 	queueProbeCount = 4
+	// Loss is common to all links if minCommonLossCount packets are lost while no link delivers refutingRunLength in a row.
+	minCommonLossCount = 24
+	refutingRunLength  = 8
 	// A queue that outlasts a lower rate by maxDrainDuration is another program's.
 	maxDrainDuration = 30 * time.Second
 	// recentDelayCount packets make up Endpoint.GetDownlinkQueueDelay. Their minimum removes most jitter.
@@ -83,14 +80,14 @@ func (m *throughputMeter) addPacket(now time.Duration, size int) Rate {
 	if m.packetCount++; m.packetCount < minWindowPacketCount || (now-m.startedAt).Abs() < minWindowDuration {
 		return 0
 	}
-	rate, previous := Rate(float64(m.byteCount)/(now-m.startedAt).Seconds()), m.previous
+	rate, previous := computeRate(m.byteCount, (now-m.startedAt).Abs()), m.previous
 	*m = throughputMeter{startedAt: now, previous: rate}
 	return min(rate, previous)
 }
 
 // isBusy reports whether a routine measurement would delay the traffic on a slow link.
 func (a *access) isBusy(now time.Duration) bool {
-	m := &a.downlink.throughput
+	m := &a.arrivals
 	return a.estimate.IsSlow() && m.previous > idleShare*a.downlink.rate && now-m.startedAt < verificationDelay
 }
 
@@ -105,6 +102,9 @@ type queueDetector struct {
 	// so if the queue is another program's, it has no further effect until it doubles.
 	confirmedDelay       time.Duration
 	confirmAt, loweredAt time.Duration
+
+	// lossCount counts the lost packets since a link last delivered refutingRunLength in a row.
+	lossCount int
 
 	recentDelays [recentDelayCount]time.Duration
 }
@@ -146,42 +146,52 @@ func (e *Endpoint) isOverloaded() bool {
 func (e *Endpoint) recordArrival(now time.Duration, size int) {
 	a := &e.access
 	m := &a.downlink
-	t := &m.throughput
+	t := &a.arrivals
 	if size >= minTimestampedSize {
 		if t.closeCount++; now-t.lastAt > m.rate.ComputeTransmitTime(size)/closePacketSpeedup {
 			t.closeCount = 0
 		}
 	}
 	if t.lastAt = now; t.closeCount >= closePacketCount-1 && m.isFaded() {
-		e.requestRateRound(now, m)
+		e.requestTrain(max(now, m.finishedAt+m.holdoff), m)
 	}
-	if rate := min(t.addPacket(now, size), m.limit); rate >= minRaiseRatio*m.rate {
-		e.setRate(now, m, rate)
-	}
+	e.recordLowerBound(now, m, t.addPacket(now, size), minRaiseRatio)
 }
 
-// recordDeparture notes an acknowledged packet, and lets the estimate of a fully used uplink grow.
-func (e *Endpoint) recordDeparture(now time.Duration, size int) {
-	m := &e.access.uplink
-	size = int(float64(size) / (1 - min(e.LossRate(), maxRandomLossRate)))
-	m.queue.byteCount += size
-	rate := m.throughput.addPacket(now, size)
-	if rate < busyShare*m.rate || m.rate == m.limit || m.queue.delayedCount > 0 {
+// recordDeparture notes an acknowledged packet.
+func (e *Endpoint) recordDeparture(size int) {
+	e.access.uplink.queue.byteCount += int(float64(size) / (1 - min(e.LossRate(), maxRandomLossRate)))
+}
+
+// recordLoss takes the outcome of a packet of l. It questions the estimate after losses that only an overflowing
+// queue explains, since a short queue adds no measurable delay.
+func (e *Endpoint) recordLoss(now time.Duration, m *rateMeter, l *Link, isLost bool) {
+	if !l.isRepresentative() {
 		return
 	}
-	if m.partnerLimit > 0 || e.access.estimate.IsPublic && len(e.bySerial) >= minAggregateLinkCount {
-		e.setRate(now, m, uplinkHeadroom*min(rate, m.rate))
-	} else if m.isFaded() {
-		e.requestRateRound(now, m)
+	if m.direction == directionUp {
+		e.access.growth.loss.addSample(isLost, lossSampleCount)
+	} else if isLost {
+		e.access.saturation.recordLoss(l)
+	}
+	runLength := &l.path.deliveredRunLengths[m.direction]
+	if *runLength++; isLost {
+		*runLength = 0
+		m.queue.lossCount++
+	} else if *runLength == refutingRunLength {
+		*runLength, m.queue.lossCount = 0, 0
+	}
+	if m.loss.addSample(isLost, lossSampleCount); m.queue.lossCount >= minCommonLossCount && m.loss.getRate() > congestionLossRate {
+		m.queue.lossCount = 0
+		e.requestVerification(now, m)
 	}
 }
 
-// recordLoss starts a round after losses that only an overflowing queue explains. A short queue adds no measurable delay.
-func (e *Endpoint) recordLoss(now time.Duration, m *rateMeter, isLost bool) {
-	if m.loss.addSample(isLost, lossSampleCount); isLost && m.loss.total >= lossSampleCount/2 &&
-		m.loss.getRate() > congestionLossRate {
-		m.loss = lossEstimator{}
-		e.requestRateRound(now, m)
+// requestVerification lets trains decide about a sign of overload that may be a neighbor's.
+func (e *Endpoint) requestVerification(now time.Duration, m *rateMeter) {
+	if m.isVerified && now-m.verifiedAt >= minFadeCheck {
+		m.startVerification()
+		e.requestTrain(now, m)
 	}
 }
 
@@ -193,6 +203,7 @@ func (e *Endpoint) recordUplinkDelay(now time.Duration, l *Link, sentAt, delay t
 		q.confirmedDelay = max(q.confirmedDelay, delay)
 	}
 	e.recordQueueDelay(now, m, l, delay)
+	e.growUplink(now, l, sentAt, delay)
 }
 
 // recordQueueDelay takes the queueing delay of one packet of l, in the direction of m.
@@ -209,9 +220,8 @@ func (e *Endpoint) recordQueueDelay(now time.Duration, m *rateMeter, l *Link, de
 	if !isDelayed && q.delayedCount > 0 && l.openedAt > q.startedAt-minBaseDelayAge && now-l.openedAt < baseDelayPeriod {
 		return // the least delay of this link may include the queue
 	}
-	// Jitter grows with the delay of the path.
 	copy(q.recentDelays[1:], q.recentDelays[:])
-	q.recentDelays[0] = delay - min(l.path.minRoundTrip/4, 2*l.path.roundTripVariation)
+	q.recentDelays[0] = delay - l.path.getJitter()
 	if hasDrained := now-q.lastAt > q.lastDelay; !isDelayed || hasDrained {
 		q.delayedCount, q.confirmAt = 0, wire.Never
 	}
@@ -225,7 +235,7 @@ func (e *Endpoint) recordQueueDelay(now time.Duration, m *rateMeter, l *Link, de
 	if q.delayedCount >= minDelayedCount && q.confirmAt == wire.Never && delay > 2*q.confirmedDelay && m.isOverestimated() {
 		if len(e.bySerial) == 1 { // nothing shows which end has the queue
 			q.confirmedDelay = delay
-			e.requestRateRound(now, m)
+			e.requestVerification(now, m)
 			return
 		}
 		q.confirmAt = now + e.probeForQueue(l)
@@ -263,33 +273,34 @@ func (e *Endpoint) probeForQueue(delayed *Link) time.Duration {
 }
 
 // confirmQueue lowers the estimate to the rate of a queue that no probe has refuted. That is too low if another
-// program fills the queue, so a round follows.
+// program fills the queue, so a train follows.
 func (e *Endpoint) confirmQueue(now time.Duration, m *rateMeter) {
 	a, q := &e.access, &m.queue
 	if !a.isDue(now, q.confirmAt) {
 		return
 	}
-	if q.confirmAt = wire.Never; !m.isOverestimated() {
-		return
+	if q.confirmAt = wire.Never; m.isOverestimated() {
+		e.handleFade(now, m, q.getQueuedRate(), q.lastDelay)
 	}
-	rate := q.getQueuedRate()
-	// A fade hits both directions, and the evidence for the uplink waits in the queue of the downlink.
-	if m.direction == directionDown && rate < m.rate/4 && rate < a.uplink.rate {
-		e.lowerRate(now, &a.uplink, rate/2, q.lastDelay)
-	}
-	if m.direction == directionUp && rate < m.rate/4 {
-		e.requestRateRound(now, &a.downlink)
-	}
-	e.lowerRate(now, m, rate, q.lastDelay)
 }
 
-// lowerRate discards the round in progress, whose samples predate the queue, and starts one when the queue may have drained.
-func (e *Endpoint) lowerRate(now time.Duration, m *rateMeter, rate Rate, queueDelay time.Duration) {
-	m.round, m.roundAt = nil, wire.Never
-	m.queue.loweredAt, m.queue.confirmAt, m.queue.confirmedDelay, m.queue.delayedCount = now, wire.Never, queueDelay, 0
-	if m.isStated && !m.isMeasured {
-		m.peak = m.limit
+// handleFade takes the rate of a queue that all links share.
+func (e *Endpoint) handleFade(now time.Duration, m *rateMeter, rate Rate, queueDelay time.Duration) {
+	a := &e.access
+	// A fade hits both directions, and the evidence for the uplink waits in the queue of the downlink.
+	if m.direction == directionDown && rate < m.rate/4 && rate < a.uplink.rate {
+		e.lowerRate(now, &a.uplink, rate/2, queueDelay)
 	}
+	if m.direction == directionUp && rate < m.rate/4 {
+		e.requestVerification(now, &a.downlink)
+	}
+	e.lowerRate(now, m, rate, queueDelay)
+}
+
+// lowerRate discards the train in progress, which may predate the queue, and starts one when the queue may have drained.
+func (e *Endpoint) lowerRate(now time.Duration, m *rateMeter, rate Rate, queueDelay time.Duration) {
+	m.queue.loweredAt, m.queue.confirmAt, m.queue.confirmedDelay, m.queue.delayedCount = now, wire.Never, queueDelay, 0
+	m.train, m.trainAt, m.peak, m.hasSample = nil, now+queueDelay, max(m.peak, m.rate), true
+	e.access.wakeAt(m.trainAt)
 	e.setRate(now, m, rate)
-	e.requestRateRound(now+queueDelay, m)
 }

@@ -1,40 +1,44 @@
 package link
 
 import (
-	"slices"
+	"math"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 )
 
 const (
-	// A round takes samples from at most maxSampleCount neighbors, and gives up after maxFailedTrainCount trains without a result.
-	maxSampleCount      = 3
-	maxFailedTrainCount = 4
 	// Two rates agree if they differ by less than agreementRatio, which covers the error of a train.
 	agreementRatio = 1.2
-	// Jitter alone spreads a train too, and a radio's can far exceed its least round trip. So a train must aim for
-	// decisiveTrainDuration to set a rate, or to change it by jitterRatio.
+	// Jitter alone spreads or compresses a train, and a radio's can far exceed its least round trip. So a short train
+	// that exceeds the lower bound by jitterRatio is followed by longer ones, which aim for decisiveTrainDuration.
 	jitterRatio           = 1.5
 	decisiveTrainDuration = time.Second
-	// A sample below conclusiveShare of the partner's own rate shows this peer's rate. Any other is only a lower bound.
-	conclusiveShare = 0.6
+	// An unverified rate is given up after maxRefutationCount trains below it.
+	maxRefutationCount = 3
+	// A train that reaches partnerLimitShare of the partner's own rate refutes nothing.
+	partnerLimitShare = 0.6
 	// Round trips below negligibleRoundTrip hardly affect the choice of a partner.
 	negligibleRoundTrip = 20 * time.Millisecond
+	// See scorePartner. Each train on a link divides its score by repeatPenalty.
+	partnerWeight = 16
+	repeatPenalty = 16
 
-	// verificationDelay after the first link, a stated or saved rate is verified. Joining and catching up go first.
+	// A stated rate is verified verificationDelay after the first link. Joining and catching up go first.
 	verificationDelay = 20 * time.Second
-	// The holdoff between rounds starts at minRoundHoldoff, and doubles with each round that changes nothing.
-	minRoundHoldoff = 2 * time.Second
-	maxRoundHoldoff = time.Hour
+	// The holdoff between trains starts at minTrainHoldoff. It doubles while the rate is unverified, and
+	// otherwise grows by holdoffGrowth. A metered peer skips from maxMeteredHoldoff to its routine interval.
+	minTrainHoldoff   = time.Second
+	holdoffGrowth     = 16
+	maxMeteredHoldoff = time.Minute
+	// From manyLinkCount links on, a low estimate delays many peers, so the holdoff only doubles.
+	manyLinkCount = 24
 	// A rate below fadedShare of its peak is measured again after an eighth of the time that the fade has lasted.
-	// The peak decays by peakDecay in each round, so that a lasting change ends this.
+	// The peak decays by peakDecay with each train, so that a lasting change ends this.
 	fadedShare       = 0.5
 	fadeCheckDivisor = 8
 	minFadeCheck     = 10 * time.Second
 	peakDecay        = 0.95
-	// A round that changes the rate is followed by another, since its partners may not have known their own rates.
-	followUpInterval = 30 * time.Second
 	// Without a cause, measurements are repeated at these mean intervals.
 	routineInterval        = 6 * time.Hour
 	meteredRoutineInterval = 48 * time.Hour
@@ -50,46 +54,39 @@ const (
 	directionDown
 )
 
-// rateMeter estimates the rate of one direction of the access link. Rounds of packet trains set it, traffic above
-// it raises it, and a standing queue lowers it (queue.go).
+// rateMeter estimates the rate of one direction of the access link.
+//
+// A train or a delivery rate is only a lower bound, since the partner or the path may be slower. So either raises the
+// estimate, and trains continue, ever more rarely, whatever the partners claim. Only a queue that all links
+// share lowers a verified estimate (queue.go, saturation.go). A first guess is unverified, and so is a rate after the routine
+// interval or heavy loss. Unless a train reaches it, it falls to the best lower bound.
 type rateMeter struct {
-	direction         direction
-	rate, limit, peak Rate
-	isStated          bool
-	isMeasured        bool
-	// partnerLimit is 0 after a conclusive round. Otherwise a neighbor that claims much more is worth another round.
-	partnerLimit Rate
+	direction            direction
+	rate, limit, peak    Rate
+	isStated, isMeasured bool
+	changedAt            time.Duration // of the last change by urgentRatio
 
-	round                        *rateRound
-	isRequested                  bool // the next round has a cause, so it does not wait for an idle link
-	isScheduled                  bool // roundAt is set, which happens at the first link
-	roundAt, finishedAt, holdoff time.Duration
-	changedAt                    time.Duration // of the last change by urgentRatio
+	isVerified      bool
+	verifiedAt      time.Duration
+	lowerBound      Rate // the highest rate seen since the verification began; equal to rate after it
+	hasSample       bool // a train of full length has contributed to lowerBound
+	refutationCount int
 
-	throughput throughputMeter
-	queue      queueDetector
-	loss       lossEstimator
+	train                        *train
+	trainAt, finishedAt, holdoff time.Duration
+	maxPartnerScore              float64
+	bestPartner                  uint32 // the serial number that has maxPartnerScore
+
+	queue queueDetector
+	loss  lossEstimator
 }
-
-// rateRound is one measurement, from the trains of up to maxSampleCount neighbors.
-type rateRound struct {
-	train         *train
-	partners      []*Link // those that gave a sample or failed
-	samples       []rateSample
-	initialRate   Rate
-	largestReport Rate // before computeProvenRate limits it
-	failureCount  int
-	isRequested   bool
-}
-
-type rateSample struct{ rate, partnerRate Rate }
 
 // newRateMeter takes a stated rate as the first guess, unless it is the default of enrollment, which nobody has chosen.
 func newRateMeter(d direction, statedKbit, defaultKbit float64) rateMeter {
 	limit := ConvertKbit(statedKbit)
 	m := rateMeter{
 		direction: d, rate: limit, limit: limit, isStated: statedKbit != defaultKbit,
-		roundAt: wire.Never, finishedAt: distantPast, holdoff: minRoundHoldoff, queue: newQueueDetector(),
+		trainAt: wire.Never, finishedAt: distantPast, holdoff: minTrainHoldoff, queue: newQueueDetector(),
 	}
 	if !m.isStated {
 		m.rate = initialRate
@@ -98,60 +95,80 @@ func newRateMeter(d direction, statedKbit, defaultKbit float64) rateMeter {
 }
 
 // getPartnerRate returns the rate that the remote end of l claims for its part in a train.
+// A downlink is seldom slower than its uplink, which may have been measured first.
 func (m *rateMeter) getPartnerRate(l *Link) Rate {
 	if m.direction == directionUp {
-		return l.claims.remote.Downlink
+		return max(l.claims.remote.Downlink, l.claims.remote.Uplink)
 	}
 	return l.claims.remote.Uplink
 }
 
 func (m *rateMeter) hasFirstGuess() bool { return m.isStated || m.isMeasured }
 
+func (m *rateMeter) isVerifying() bool { return m.hasFirstGuess() && !m.isVerified }
+
 func (m *rateMeter) isFaded() bool { return m.rate < fadedShare*m.peak }
 
-func areRatesClose(a, b Rate) bool { return max(a, b) < agreementRatio*min(a, b) }
-
+// setRate makes rate the verified estimate.
 func (e *Endpoint) setRate(now time.Duration, m *rateMeter, rate Rate) {
-	rate = min(max(rate, minRate), m.limit)
-	if max(rate, m.rate) > urgentRatio*min(rate, m.rate) {
-		m.holdoff, m.changedAt = minRoundHoldoff, now
+	a, oldRate := &e.access, m.rate
+	if m.rate = max(rate, minRate); agreementRatio*m.rate > m.limit {
+		m.rate = m.limit
 	}
-	if rate > urgentRatio*m.rate { // a fade ends in both directions
-		for _, other := range [...]*rateMeter{&e.access.downlink, &e.access.uplink} {
-			if other.isFaded() {
-				e.requestRateRound(now, other)
-			}
+	if !m.isMeasured {
+		a.scheduleSave(now)
+	}
+	m.isMeasured, m.isVerified, m.verifiedAt, m.lowerBound, m.peak = true, true, now, m.rate, max(m.peak, m.rate)
+	if max(m.rate, oldRate) > urgentRatio*min(m.rate, oldRate) {
+		m.holdoff, m.changedAt = minTrainHoldoff, now
+	}
+	for _, other := range a.listMeters() {
+		if m.rate > urgentRatio*oldRate && other.isFaded() { // a fade ends in both directions
+			e.requestTrain(now, other)
 		}
 	}
-	m.rate = rate
 	e.updateAccess(now)
 }
 
-// requestRateRound schedules a round, after evidence that the estimate is wrong.
-func (e *Endpoint) requestRateRound(now time.Duration, m *rateMeter) {
-	if m.round == nil {
-		m.roundAt, m.isRequested = min(m.roundAt, max(now, m.finishedAt+m.holdoff)), true
-		e.access.wakeAt(m.roundAt)
+// recordLowerBound takes a rate that the link has carried. It raises an estimate that it exceeds by minRatio.
+func (e *Endpoint) recordLowerBound(now time.Duration, m *rateMeter, rate, minRatio Rate) {
+	if rate > minRatio*m.rate && m.rate < m.limit {
+		e.setRate(now, m, rate)
+	} else if !m.isVerified {
+		m.lowerBound = max(m.lowerBound, rate)
 	}
 }
 
-// considerPartner schedules the rounds that a new link, or a new claim on it, makes possible.
+// startVerification withdraws the evidence for the estimate of m.
+func (m *rateMeter) startVerification() {
+	m.isVerified, m.hasSample, m.lowerBound, m.refutationCount, m.holdoff = false, false, 0, 0, minTrainHoldoff
+}
+
+// requestTrain schedules a train for startAt, unless one is due earlier.
+func (e *Endpoint) requestTrain(startAt time.Duration, m *rateMeter) {
+	m.trainAt = min(m.trainAt, max(startAt, m.finishedAt+minTrainHoldoff))
+	e.access.wakeAt(m.trainAt)
+}
+
+// considerPartner schedules the measurements that a new link, or a new claim on it, makes worthwhile.
 func (e *Endpoint) considerPartner(now time.Duration, l *Link) {
 	a := &e.access
-	for _, m := range [...]*rateMeter{&a.downlink, &a.uplink} {
-		if !m.isScheduled {
-			if m.isScheduled, m.roundAt = true, now; m.hasFirstGuess() {
-				m.roundAt += e.addJitter(verificationDelay)
+	for _, m := range a.listMeters() {
+		if l.Certificate().Serial == m.bestPartner { // it may have corrected its claim
+			m.maxPartnerScore = min(m.maxPartnerScore, m.scorePartner(l))
+		}
+		switch {
+		case m.train != nil:
+			continue
+		case m.finishedAt == distantPast && m.hasFirstGuess():
+			if m.trainAt == wire.Never {
+				m.trainAt = now + e.addJitter(verificationDelay)
 			}
+		case !m.isMeasured && l.openedAt > m.finishedAt && !m.isStated, m.isPromisingPartner(l):
+			m.recordPartner(l, m.scorePartner(l)/urgentRatio)
+			e.requestTrain(now, m)
 		}
-		if !m.hasFirstGuess() && l.openedAt > m.finishedAt {
-			m.holdoff = minRoundHoldoff
-			e.requestRateRound(now, m)
-		}
-		if m.partnerLimit > 0 && m.getPartnerRate(l) > max(m.partnerLimit/conclusiveShare, m.rate) {
-			e.requestRateRound(now, m)
-		}
-		a.wakeAt(m.roundAt)
+		a.wakeAt(m.trainAt)
 	}
 	if m := &a.mtu; m.partnerMTU > 0 && min(l.claims.remote.MTU, l.getMTULimit()) > max(m.partnerMTU, m.size) {
 		m.searchAt, m.partnerMTU = min(m.searchAt, now+verificationDelay), l.claims.remote.MTU
@@ -159,188 +176,156 @@ func (e *Endpoint) considerPartner(now time.Duration, l *Link) {
 	a.wakeAt(min(a.mtu.searchAt, a.nat.testAt))
 }
 
-func (e *Endpoint) advanceRateRound(now time.Duration, m *rateMeter) {
-	if m.round == nil {
-		if !e.access.isDue(now, m.roundAt) || len(e.bySerial) == 0 {
-			return
-		}
-		if m.hasFirstGuess() && !m.isRequested && !m.isFaded() && e.access.isBusy(now) {
-			m.roundAt = now + e.addJitter(verificationDelay)
-			e.access.wakeAt(m.roundAt)
-			return
-		}
-		m.round, m.roundAt, m.isRequested = &rateRound{initialRate: m.rate, isRequested: m.isRequested}, wire.Never, false
+func (m *rateMeter) recordPartner(l *Link, score float64) {
+	if score > m.maxPartnerScore {
+		m.maxPartnerScore, m.bestPartner = score, l.Certificate().Serial
 	}
-	r := m.round
-	if t := r.train; t != nil {
-		if t.link.IsOpen() && !e.access.isDue(now, t.deadline) {
-			return
-		}
-		if r.train = nil; e.evaluateTrain(now, m, t) {
-			return
-		}
-	}
-	if !m.isRoundComplete() {
-		partner := e.selectPartner(m.scorePartner)
-		if partner != nil && e.startTrain(now, m, partner, m.getFirstTrainBytes(partner)) {
-			return
-		}
-	}
-	e.finishRateRound(now, m)
 }
 
-// scorePartner prefers the fastest neighbor that has had no turn, and that could improve on the samples so far.
-// A long round trip counts against it, because the jitter of such a path spreads a train as a slow link would.
+// isPromisingPartner reports whether l may show much more than the partners so far.
+func (m *rateMeter) isPromisingPartner(l *Link) bool {
+	mayRaise := m.rate < m.limit && m.getPartnerRate(l) > jitterRatio*m.rate
+	return (mayRaise || !m.isVerified) && m.scorePartner(l) > urgentRatio*m.maxPartnerScore && l.isRepresentative()
+}
+
+// scorePartner prefers a fast neighbor. A long round trip counts against it, because the jitter of such a path
+// spreads a train as a slow link would. A few chosen public peers count for more than the best claim among many others.
 func (m *rateMeter) scorePartner(l *Link) float64 {
-	rate := m.getPartnerRate(l)
-	if slices.Contains(m.round.partners, l) || len(m.round.samples) > 0 && rate < m.round.findBestSample().rate {
-		return 0
-	}
+	score := float64(m.getPartnerRate(l)) / (l.path.minRoundTrip + negligibleRoundTrip).Seconds()
 	if l.claims.remote.IsMetered {
-		rate /= 16
+		score /= partnerWeight
 	}
-	return float64(rate) / (l.path.minRoundTrip + negligibleRoundTrip).Seconds()
+	if l.claims.remote.IsPublic && l.IsInitiator() {
+		score *= partnerWeight
+	}
+	return score
+}
+
+func (e *Endpoint) advanceRateMeasurement(now time.Duration, m *rateMeter) {
+	a := &e.access
+	if t := m.train; t != nil {
+		if !t.link.IsOpen() || a.isDue(now, t.deadline) {
+			e.evaluateTrain(now, m, t)
+		}
+		return
+	}
+	if !a.isDue(now, m.trainAt) || len(e.bySerial) == 0 {
+		return
+	}
+	if m.isVerified && m.hasSample && !m.isFaded() && m.queue.loweredAt <= m.finishedAt && a.isBusy(now) {
+		m.trainAt = now + e.addJitter(verificationDelay)
+		a.wakeAt(m.trainAt)
+		return
+	}
+	if m.isVerified && now-m.verifiedAt > e.getRoutineInterval()/2 {
+		m.startVerification()
+	}
+	partner := e.selectPartner(func(l *Link) float64 {
+		if m.hasSample && m.getPartnerRate(l) < agreementRatio*m.lowerBound {
+			return 0
+		}
+		return m.scorePartner(l) / math.Pow(repeatPenalty, float64(min(l.path.trainCounts[m.direction], 8)))
+	})
+	if partner == nil || !e.startTrain(now, m, partner, m.getFirstTrainBytes(partner)) {
+		e.scheduleNextTrain(now, m)
+	}
 }
 
 func (m *rateMeter) getFirstTrainBytes(l *Link) int {
-	if !m.hasFirstGuess() || m.isFaded() {
+	if !m.hasFirstGuess() || m.isFaded() || m.isMeasured && !m.isVerified {
 		return minTrainBytes
 	}
 	return min(m.rate.ComputeBytesIn(l.getTrainDuration()), maxFirstTrainBytes)
 }
 
-// evaluateTrain takes the sample of a finished train. If the train was too short for the rate that it showed,
-// it starts a longer one and returns true.
-func (e *Endpoint) evaluateTrain(now time.Duration, m *rateMeter, t *train) (isRepeated bool) {
-	r, duration := m.round, t.duration
-	rate := min(t.computeRate(m.direction), m.limit)
-	isSurprising := max(rate, r.initialRate) > jitterRatio*min(rate, r.initialRate)
-	if isSurprising || !m.hasFirstGuess() || m.partnerLimit > 0 {
-		duration = max(duration, decisiveTrainDuration)
-	}
-	isShort := rate.ComputeBytesIn(duration/2) > t.getBytes()
-	if isShort && !t.isLongest {
-		if lowerBound := min(rate/2, Rate(float64(t.getBytes())/t.duration.Seconds()), t.computeProvenRate()); lowerBound > m.rate {
-			e.setRate(now, m, lowerBound)
-		}
-		return t.link.IsOpen() && e.startTrain(now, m, t.link, min(rate.ComputeBytesIn(duration*4/5), trainGrowth*t.getBytes()))
-	}
-	if rate > 0 || t.packetCount == 0 || len(e.bySerial) > 1 {
-		r.partners = append(r.partners, t.link)
-	}
-	if rate == 0 {
-		r.failureCount++
-		return false
-	}
-	// A queue before the train also leaves a rate unproven. So two partners can vouch for one that the link has had before.
-	rate, r.largestReport = min(rate, max(t.computeProvenRate(), min(r.largestReport, m.peak))), max(r.largestReport, rate)
-	partnerRate := m.getPartnerRate(t.link)
-	if isShort && t.getBytes() < maxMeteredTrainBytes-baseMTU { // the partner could not afford a longer one
-		partnerRate = min(partnerRate, rate)
-	}
-	if r.samples = append(r.samples, rateSample{rate, partnerRate}); rate > agreementRatio*m.rate || !m.hasFirstGuess() {
-		e.setRate(now, m, m.combineSamples())
-	}
-	return false
-}
-
-func (r *rateRound) findBestSample() (best rateSample) {
-	for _, sample := range r.samples {
-		if sample.rate > best.rate {
-			best = sample
-		}
-	}
-	return best
-}
-
-// isRoundComplete reports whether further samples are unlikely to change the result. A partner can make its sample
-// too low, so only maxSampleCount of them can lower a rate.
-func (m *rateMeter) isRoundComplete() bool {
-	r := m.round
-	best := r.findBestSample().rate
+// evaluateTrain applies the result of t. If t was too short for the rate that it suggests, a longer one follows.
+func (e *Endpoint) evaluateTrain(now time.Duration, m *rateMeter, t *train) {
+	reported, spread := t.computeRate()
+	reported = min(reported, m.limit)
+	rate, duration := min(reported, t.computeProvenRate()), m.getRequiredDuration(t, reported)
+	e.logDebug("train ended", "is_uplink", m.direction == directionUp, "partner", t.link.Certificate().Serial, "bytes", t.getBytes(),
+		"observation_count", len(t.observations), "spread", spread, "kbit", int(reported.Kbit()))
+	e.limitFirstGuesses(now, m, reported)
+	isShort := spread < duration/4 || reported.ComputeTransmitTime(t.getBytes()) < duration/2
 	switch {
-	case len(r.samples) >= maxSampleCount, r.failureCount >= maxFailedTrainCount, areRatesClose(best, m.limit):
-		return true
-	case m.isFadeUnchanged():
-		return true
-	case m.hasFirstGuess() && best < agreementRatio*r.initialRate:
-		return areRatesClose(best, r.initialRate)
+	case rate == 0:
+		rate = t.fallbackRate
+	case m.hasSample && t.fallbackRate == 0 && reported < jitterRatio*m.lowerBound:
+		rate = 0
+	case !t.isLongest && isShort:
+		lowerBound := min(rate, reported/2, computeRate(t.getBytes(), t.duration))
+		e.recordLowerBound(now, m, lowerBound, agreementRatio)
+		rate = min(rate, 2*lowerBound)
+		byteCount := min(reported.ComputeBytesIn(duration*4/5), trainGrowth*t.getBytes())
+		if byteCount > t.getBytes()*3/2 && t.link.IsOpen() && e.startTrain(now, m, t.link, byteCount) {
+			m.train.fallbackRate = rate
+			return
+		}
+	case m.isVerifying() && agreementRatio*t.addJitterAllowance(reported) > m.rate:
+		e.setRate(now, m, m.rate)
+		fallthrough
+	default:
+		m.hasSample = m.hasSample || !isShort || !t.isTruncated
 	}
-	return len(r.samples) == 2 && areRatesClose(r.samples[0].rate, r.samples[1].rate)
+	e.recordLowerBound(now, m, rate, minRaiseRatio)
+	if len(t.observations) > 0 && t.packetCount > 0 && reported < partnerLimitShare*m.getPartnerRate(t.link) {
+		m.refutationCount++
+	}
+	if !m.isVerified && (m.refutationCount >= maxRefutationCount || !m.hasFirstGuess() && rate > 0) {
+		e.setRate(now, m, m.lowerBound)
+	}
+	t.link.path.trainCounts[m.direction]++
+	m.recordPartner(t.link, m.scorePartner(t.link))
+	m.train, m.peak = nil, max(m.lowerBound, peakDecay*m.peak)
+	e.scheduleNextTrain(now, m)
 }
 
-// isFadeUnchanged reports whether a round that only looks for the end of a fade has not found it.
-// Its one short train is too coarse for more.
-func (m *rateMeter) isFadeUnchanged() bool {
-	r := m.round
-	return !r.isRequested && m.isFaded() && r.largestReport > r.initialRate/urgentRatio &&
-		r.largestReport < urgentRatio*r.initialRate
-}
-
-// isConclusive reports whether some partner could have shown a much higher rate than the best sample.
-// A claim of initialRate is no evidence for that, since it may be a first guess.
-func (r *rateRound) isConclusive() bool {
-	return slices.ContainsFunc(r.samples, func(s rateSample) bool {
-		return r.largestReport < conclusiveShare*s.partnerRate && !areRatesClose(s.partnerRate, initialRate)
-	})
-}
-
-// combineSamples returns the mean of the samples that agree with the best one.
-func (m *rateMeter) combineSamples() Rate {
-	r := m.round
-	best, sum, count := r.findBestSample().rate, Rate(0), Rate(0)
-	for _, sample := range r.samples {
-		if areRatesClose(sample.rate, best) {
-			sum, count = sum+sample.rate, count+1
+// limitFirstGuesses applies the first sign of a slow link at once, since handshakes at initialRate would fill its queue.
+// An uplink is seldom faster than its downlink.
+func (e *Endpoint) limitFirstGuesses(now time.Duration, measured *rateMeter, rate Rate) {
+	for _, m := range [...]*rateMeter{measured, &e.access.uplink} {
+		if !m.hasFirstGuess() && rate > 0 && rate < m.rate {
+			m.rate = max(rate, minRate)
+			e.updateAccess(now)
 		}
 	}
-	mean := sum / count
-	if r.largestReport > best { // an unproven report raises nothing, but prevents a reduction
-		mean = max(mean, min(r.largestReport, m.rate))
+}
+
+// getRequiredDuration returns how long a train must last to show rate. Less is needed to verify a rate than to set one.
+// A downlink earns no role, so any train verifies it.
+func (m *rateMeter) getRequiredDuration(t *train, rate Rate) time.Duration {
+	switch {
+	case !m.isVerifying() || max(rate, m.rate) > jitterRatio*min(rate, m.rate):
+		return max(t.duration, decisiveTrainDuration)
+	case m.direction == directionDown:
+		return 0
+	}
+	return t.duration
+}
+
+func (e *Endpoint) scheduleNextTrain(now time.Duration, m *rateMeter) {
+	interval, growth := m.holdoff, time.Duration(holdoffGrowth)
+	if len(e.bySerial) >= manyLinkCount {
+		growth = 2
 	}
 	switch {
-	case areRatesClose(mean, m.limit):
-		return m.limit
-	case m.isFadeUnchanged():
-		return (r.initialRate + mean) / 2
-	case !r.isConclusive() && (m.hasFirstGuess() || m.direction == directionUp):
-		return max(mean, m.rate)
-	}
-	return mean
-}
-
-func (e *Endpoint) finishRateRound(now time.Duration, m *rateMeter) {
-	r := m.round
-	if m.finishedAt = now; r.isRequested || len(r.samples) == 0 || !m.isFaded() {
-		m.holdoff = min(2*m.holdoff, maxRoundHoldoff)
-	}
-	m.roundAt = now + e.addJitter(m.holdoff)
-	if len(r.samples) > 0 {
-		e.setRate(now, m, m.combineSamples())
-		m.isMeasured, m.peak, m.partnerLimit = true, max(m.rate, peakDecay*m.peak), 0
-		if !r.isConclusive() && r.findBestSample().rate < m.limit {
-			m.partnerLimit = r.findBestSample().partnerRate
+	case !m.isVerified, !m.hasSample && m.rate < m.limit:
+		if interval < minFadeCheck {
+			growth = 2
 		}
-		m.roundAt = now + e.addJitter(e.computeRoundInterval(now, m))
-		e.access.scheduleSave(now)
+	case m.isFaded():
+		interval, growth = max((now-m.changedAt)/fadeCheckDivisor, minFadeCheck), 2
+	case m.rate == m.limit, e.access.estimate.IsMetered && interval > maxMeteredHoldoff:
+		interval = e.getRoutineInterval()
+	default:
+		interval = max(interval, minFadeCheck)
+		m.holdoff = interval
 	}
-	m.round = nil
+	m.finishedAt, m.holdoff = now, min(growth*m.holdoff, e.getRoutineInterval())
+	m.trainAt = now + e.addJitter(min(interval, e.getRoutineInterval()))
 	for l := range e.Links() {
 		e.considerPartner(now, l)
 	}
-}
-
-// computeRoundInterval returns the mean time from the successful round of m to the next.
-func (e *Endpoint) computeRoundInterval(now time.Duration, m *rateMeter) time.Duration {
-	r, access := m.round, e.access.estimate
-	switch {
-	case m.isFaded():
-		return min(max((now-m.changedAt)/fadeCheckDivisor, minFadeCheck), e.getRoutineInterval())
-	case r.failureCount >= maxFailedTrainCount && !access.IsMetered: // the round ended before its samples agreed
-	case m.rate == m.limit, areRatesClose(m.rate, r.initialRate), len(r.samples) > 1 && (access.IsMetered || access.IsSlow()):
-		return e.getRoutineInterval()
-	}
-	return max(followUpInterval, m.holdoff)
 }
 
 func (e *Endpoint) getRoutineInterval() time.Duration {

@@ -103,7 +103,7 @@ func (l *Link) handlePacket(now time.Duration, packetNumber uint64, plaintext []
 	}
 	if packetNumber > r.packets.largest {
 		for gap := min(packetNumber-r.packets.largest, maxCountedGap); gap > 0; gap-- {
-			l.endpoint.recordLoss(now, &l.endpoint.access.downlink, gap > 1)
+			l.endpoint.recordLoss(now, &l.endpoint.access.downlink, l, gap > 1)
 		}
 	} else { // it was only reordered
 		l.endpoint.access.downlink.loss.lost = max(l.endpoint.access.downlink.loss.lost-1, 0)

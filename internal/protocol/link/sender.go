@@ -277,7 +277,7 @@ func (s *sender) dropOldestPackets(count int) {
 func (l *Link) recordOutcome(lost bool) {
 	l.path.addLossSample(lost)
 	l.endpoint.loss.addSample(lost, 4*lossSampleCount)
-	l.endpoint.recordLoss(l.endpoint.now, &l.endpoint.access.uplink, lost)
+	l.endpoint.recordLoss(l.endpoint.now, &l.endpoint.access.uplink, l, lost)
 }
 
 func (l *Link) handlePacketAcknowledged(packet *sentPacket, inFlight bool) {
@@ -291,7 +291,7 @@ func (l *Link) handlePacketAcknowledged(packet *sentPacket, inFlight bool) {
 		l.claims.isPending = false
 	}
 	if l.isRepresentative() {
-		l.endpoint.recordDeparture(l.endpoint.now, int(packet.size))
+		l.endpoint.recordDeparture(int(packet.size))
 	}
 	for _, f := range packet.frames {
 		l.finishFrame(f)

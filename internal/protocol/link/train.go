@@ -13,13 +13,14 @@ import (
 const (
 	// The first train of a peer that knows nothing has minTrainBytes, which is a second at minRate.
 	// Each further one is at most trainGrowth times as long.
-	minTrainBytes        = 1200
-	maxFirstTrainBytes   = 6 << 10
-	trainGrowth          = 8
-	maxTrainBytes        = 48 << 10
-	maxMeteredTrainBytes = 12 << 10
-	minTrainPacketCount  = 10
-	maxTrainPacketCount  = 96
+	minTrainBytes         = 1200
+	maxFirstTrainBytes    = 6 << 10
+	trainGrowth           = 8
+	maxTrainBytes         = 48 << 10
+	maxDownlinkTrainBytes = 32 << 10
+	maxMeteredTrainBytes  = 12 << 10
+	minTrainPacketCount   = 10
+	maxTrainPacketCount   = 96
 	// A train should last one and a half round trips, since jitter grows with the delay, within these limits.
 	minTrainDuration = 100 * time.Millisecond
 	maxTrainDuration = 3 * time.Second
@@ -30,6 +31,9 @@ const (
 	minObservationCount = 3
 	// maxEchoSpeedup bounds the factor by which false echoes can raise a sample.
 	maxEchoSpeedup = 8
+
+	// A train delays other packets by at most maxTrainDebt, since a short modem queue drops the rest of it.
+	maxTrainDebt = 3 * time.Second
 
 	// Trains that neighbors request take at most trainShare of the uplink, and trainBurst of it at once.
 	trainShare = 0.1
@@ -50,8 +54,12 @@ type train struct {
 	packetCount, packetSize int
 	expectedCount           int  // observations, without loss
 	isLongest               bool // no longer train is allowed
+	isTruncated             bool // the partner can afford no longer train
 	startedAt, deadline     time.Duration
 	duration                time.Duration // the time that the train should last
+	jitter                  time.Duration // of the path, before the train
+	// fallbackRate is what a shorter train has shown, in case a short queue drops most of this one.
+	fallbackRate Rate
 	// tokens holds the random value that the echo of each packet of an uplink train must repeat, or 0.
 	tokens       []uint32
 	observations []trainObservation
@@ -83,11 +91,15 @@ func (l *Link) getTrainDuration() time.Duration {
 // startTrain sends or requests a train of about byteCount bytes, unless a metered peer cannot afford it.
 func (e *Endpoint) startTrain(now time.Duration, m *rateMeter, l *Link, byteCount int) bool {
 	a, maxBytes := &e.access, maxTrainBytes
+	if m.direction == directionDown {
+		maxBytes = maxDownlinkTrainBytes
+	}
 	if a.estimate.IsMetered || l.claims.remote.IsMetered {
 		maxBytes = maxMeteredTrainBytes
 	}
 	// A train takes seconds of a slow partner's link, and shows little if that is slower than this one.
-	if l.claims.remote.IsSlow() && m.getPartnerRate(l) < m.round.initialRate {
+	isPartnerSlower := l.claims.remote.IsSlow() && m.getPartnerRate(l) < m.rate
+	if isPartnerSlower {
 		maxBytes = minTrainBytes
 	}
 	if byteCount = max(byteCount, minTrainBytes); byteCount > maxBytes*3/4 {
@@ -101,10 +113,11 @@ func (e *Endpoint) startTrain(now time.Duration, m *rateMeter, l *Link, byteCoun
 	t := &train{
 		link: l, id: byte(e.config.Session.Random.Uint32()), packetCount: byteCount / packetSize, packetSize: packetSize,
 		isLongest: byteCount == maxBytes, startedAt: now, duration: l.getTrainDuration(),
+		isTruncated: isPartnerSlower, jitter: l.path.getJitter(),
 	}
 	drainingDelay := a.uplink.queue.getDrainingDelay(now) + a.downlink.queue.getDrainingDelay(now)
 	t.deadline = now + 4*(l.RetransmitTimeout()+t.duration+drainingDelay)
-	m.round.train = t
+	m.train = t
 	a.wakeAt(t.deadline)
 	if m.direction == directionUp {
 		l.sendUplinkTrain(now, t)
@@ -131,15 +144,15 @@ func (l *Link) sendUplinkTrain(now time.Duration, t *train) {
 func (l *Link) handleEchoRequest(now time.Duration, token uint32) {
 	plaintext := binary.BigEndian.AppendUint32(append(l.endpoint.plaintext[:0], frameEcho), token)
 	plaintext = binary.BigEndian.AppendUint32(plaintext, uint32(now/time.Microsecond))
-	if size := len(plaintext) + l.getPacketOverhead(); l.takeTrainBudget(now, 1, size) == 1 {
+	if size := len(plaintext) + l.getPacketOverhead(); l.takeTrainBudget(now, &l.endpoint.access.echoBudget, 1, size) == 1 {
 		l.sendPadded(now, plaintext, size)
 	}
 }
 
 // takeTrainBudget returns how many of packetCount packets the budgets allow for a neighbor's measurement, and charges them.
-func (l *Link) takeTrainBudget(now time.Duration, packetCount, packetSize int) int {
+func (l *Link) takeTrainBudget(now time.Duration, shared *wire.Budget, packetCount, packetSize int) int {
 	a := &l.endpoint.access
-	budgets := []*wire.Budget{&l.trainBudget, &a.trainBudget, &a.meteredBudget}
+	budgets := []*wire.Budget{&l.trainBudget, shared, &a.meteredBudget}
 	if !a.estimate.IsMetered {
 		budgets = budgets[:2]
 	}
@@ -172,7 +185,8 @@ func (l *Link) handleTrainRequest(now time.Duration, body []byte) error {
 	if l.endpoint.pacer.Available(now) < -maxTrainBytes {
 		packetCount = 0
 	}
-	if packetCount = l.takeTrainBudget(now, packetCount, packetSize); packetCount == 0 && l.trainBudget.Take(now, baseMTU) {
+	packetCount = l.takeTrainBudget(now, &l.endpoint.access.trainBudget, packetCount, packetSize)
+	if packetCount == 0 && l.trainBudget.Take(now, baseMTU) {
 		l.sendPadded(now, append(l.endpoint.plaintext[:0], frameTrain, id, 0, 0), 0)
 	}
 	for index := range packetCount {
@@ -183,10 +197,10 @@ func (l *Link) handleTrainRequest(now time.Duration, body []byte) error {
 
 // findTrain returns the train of m that is in progress on l, or nil.
 func (l *Link) findTrain(m *rateMeter) *train {
-	if m.round == nil || m.round.train == nil || m.round.train.link != l {
+	if m.train == nil || m.train.link != l {
 		return nil
 	}
-	return m.round.train
+	return m.train
 }
 
 func (l *Link) handleTrainPacket(now time.Duration, id byte, index, packetCount int) {
@@ -195,7 +209,7 @@ func (l *Link) handleTrainPacket(now time.Duration, id byte, index, packetCount 
 		return
 	}
 	if packetCount < t.packetCount {
-		t.packetCount, t.isLongest = packetCount, true
+		t.packetCount, t.isLongest, t.isTruncated = packetCount, true, true
 	}
 	t.expectedCount = t.packetCount
 	// The packets of other neighbors pass the same downlink, so they count too.
@@ -228,16 +242,27 @@ func (t *train) addObservation(now time.Duration, byteCount int64, arrival uint3
 	t.link.endpoint.access.wakeAt(t.deadline)
 }
 
-// computeRate returns the rate that the train has shown, or 0 if too little of it was observed.
-func (t *train) computeRate(d direction) Rate {
+// computeRate returns the rate that the train has shown and the time that its observations span, or 0 if they are too few.
+func (t *train) computeRate() (rate Rate, spread time.Duration) {
 	count := len(t.observations)
 	if count < minObservationCount {
-		return 0
+		return 0, 0
 	}
-	if d == directionDown { // jitter leaves gaps until a queue has formed, so the second half is the more exact
-		return max(computeSpreadRate(t.observations), computeSpreadRate(t.observations[(count-2)/2:]))
+	byteCount, spread := computeSpread(t.observations)
+	// Jitter and loss leave gaps in which the downlink is idle, so the densest half is the more exact.
+	rate = computeRate(byteCount, spread)
+	for start, length := 0, max(count/2+1, minObservationCount); t.tokens == nil && start+length <= count; start++ {
+		rate = max(rate, computeRate(computeSpread(t.observations[start:start+length])))
 	}
-	return computeSpreadRate(t.observations)
+	return rate, spread
+}
+
+// addJitterAllowance returns the highest uplink rate at which the path's jitter could have spread the train to the reported one.
+func (t *train) addJitterAllowance(reported Rate) Rate {
+	if t.tokens == nil {
+		return reported
+	}
+	return computeRate(t.getBytes(), reported.ComputeTransmitTime(t.getBytes())-t.jitter)
 }
 
 // computeProvenRate returns the highest rate that this peer's own clock allows for. The receiver of an uplink train
@@ -247,12 +272,12 @@ func (t *train) computeProvenRate() Rate {
 		return math.MaxFloat32
 	}
 	last := slices.MaxFunc(t.observations, func(a, b trainObservation) int { return cmp.Compare(a.byteCount, b.byteCount) })
-	minSendTime := max((last.elapsed-t.link.path.minRoundTrip)/2, last.elapsed/maxEchoSpeedup, time.Microsecond)
-	return Rate(float64(last.byteCount) / minSendTime.Seconds())
+	minSendTime := max((last.elapsed-t.link.path.minRoundTrip)/2, last.elapsed/maxEchoSpeedup)
+	return computeRate(int(last.byteCount), minSendTime)
 }
 
-// computeSpreadRate divides the range of the byte counts by that of the times, which tolerates reordering.
-func computeSpreadRate(observations []trainObservation) Rate {
+// computeSpread returns the ranges of the byte counts and of the times, which tolerate reordering.
+func computeSpread(observations []trainObservation) (int, time.Duration) {
 	var minBytes, maxBytes int64
 	var minTime, maxTime time.Duration
 	for _, o := range observations {
@@ -261,5 +286,5 @@ func computeSpreadRate(observations []trainObservation) Rate {
 		minBytes, maxBytes = min(minBytes, byteCount), max(maxBytes, byteCount)
 		minTime, maxTime = min(minTime, arrival), max(maxTime, arrival)
 	}
-	return Rate(float64(maxBytes-minBytes) / max(maxTime-minTime, time.Microsecond).Seconds())
+	return int(maxBytes - minBytes), maxTime - minTime
 }

@@ -1,6 +1,7 @@
 package hostile
 
 import (
+	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/lab/workload"
@@ -43,7 +44,7 @@ func (s *stall) filterOutgoing(now time.Duration, l *link.Link, message *link.Me
 	case !carriesOrderData(message.Kind) && message.Kind != reconcile.KindAnswer:
 		return message.Kind != transfer.KindOffer
 	case s.selectMode(state, serialVictimInterval) != 0 && message.ExpiresAt != 0 &&
-		(l.GetRemoteAccess().IsSlow() || message.Priority == link.PriorityCatchUp):
+		(l.GetRemoteAccess().IsSlow() || s.isCatchUp(now, message)):
 		s.queue.addMessage(now, (message.ExpiresAt-now)*lifetimePercent/100, s.attacker, l, *message)
 	default:
 		interval := stallBaseDelay + stallTimeoutCount*l.RetransmitTimeout()
@@ -53,6 +54,13 @@ func (s *stall) filterOutgoing(now time.Duration, l *link.Link, message *link.Me
 		}
 	}
 	return false
+}
+
+// isCatchUp is false for a live order, even if the victim knows it only from a listing and requests it as catch-up.
+func (s *stall) isCatchUp(now time.Duration, message *link.Message) bool {
+	return message.Priority == link.PriorityCatchUp && !slices.ContainsFunc(s.listLiveOrders(now), func(order workload.Order) bool {
+		return order.ID.Prefix() == message.OrderPrefix
+	})
 }
 
 func (s *stall) runStep(now time.Duration) time.Duration {

@@ -43,12 +43,17 @@ func (a *attacker) sendOffer(now time.Duration, l *link.Link, offer transfer.Off
 // offerRecentOrders offers the orders that are within their live deadline, with the given age. A victim keeps
 // a new link that offers what its other neighbors withhold.
 func (a *attacker) offerRecentOrders(now time.Duration, l *link.Link, age time.Duration) {
-	const liveDeadline = 30 * time.Second
-	for _, order := range a.workload.Orders[a.countPublishedOrders(now-liveDeadline):a.countPublishedOrders(now)] {
+	for _, order := range a.listLiveOrders(now) {
 		if order.Verified != nil {
 			a.sendMessage(l, buildOffer(transfer.Offer{Prefix: order.ID.Prefix(), Age: age}))
 		}
 	}
+}
+
+// listLiveOrders returns the published orders whose live deadline has not passed.
+func (a *attacker) listLiveOrders(now time.Duration) []workload.Order {
+	const liveDeadline = 30 * time.Second
+	return a.workload.Orders[a.countPublishedOrders(now-liveDeadline):a.countPublishedOrders(now)]
 }
 
 // wrapMessage makes message claim that its order has the successors with the given ID prefixes.

@@ -411,7 +411,7 @@ func TestSlowPeerKeepsSurplusLinksWhileItIsSubscribedToAll(t *testing.T) {
 	n.Overlay.access = link.AccessEstimate{Uplink: link.ConvertKbit(20), Downlink: link.ConvertKbit(20), IsPublic: true}
 	quota := n.getQuotas().getTotal()
 	for _, isSubscribed := range []bool{true, false} {
-		n.Overlay.config.IsSubscribed = func(*link.Link) bool { return isSubscribed }
+		n.config.IsSubscribed = func(*link.Link) bool { return isSubscribed }
 		if n.closeSurplus(f.getTime(), nil); len(n.chosen) > quota != isSubscribed {
 			t.Errorf("isSubscribed %t: %d chosen links at a quota of %d", isSubscribed, len(n.chosen), quota)
 		}

@@ -79,3 +79,5 @@ Simulated, 20% loss, five witnesses, 9,000 orders, 100 fresh seeds, with the ear
 | A request waited 24 s in a full uplink, so its age was too low and two new commands were skipped | The age is stated at transmission |
 | A sole witness that was restored after a publication could not date it: 4 skips in about 6,000 schedules | It calls an order probably new if it was issued between the start of the asking log and its own arrival. A margin of 5 minutes for false issue times had excluded exactly the new commands |
 | A recovering witness was silent until it held the order at its bound. With that order unsealed, two stations waited 32 s for a supplement, in 1 of 32 runs | It keeps the envelope of the bound, and sends that |
+| A snapshot closed between a rotation and its supplement. The hold of an unsealed command hid its open inquiry, which was dropped, and the command was skipped: 2 of 24 runs with slow peers | Inquiries do not depend on the seal |
+| A resumed witness could not date a new command, and outvoted one that probably had it by catch-up: 1 skip in those 24 runs. **Wrong guess:** that it can call the command probably new. An old command then came as `attempt` 2 in `TestResumedPartnerDoesNotMakeOldCommandLive` | It abstains, since it has lost no disk. The command is skipped only if all abstain |

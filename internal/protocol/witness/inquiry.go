@@ -69,7 +69,7 @@ func (s *Service) isInquiring(entry *orderset.Entry) bool {
 // needsFurtherWitness reports whether no answer can date i's order, and some witness has not answered.
 // The witnesses that closed the snapshot may all have lost their own disks after the order's publication.
 func (s *Service) needsFurtherWitness(i *inquiry) bool {
-	undatedCount := s.snapshot.countAnswers(func(a *answer) bool { return a.findDating(i.entry.Precedence()) == DatingUnknown })
+	undatedCount := s.snapshot.countAnswers(func(a *answer) bool { return a.findDating(i.entry.Precedence()).isUndated() })
 	return undatedCount > 0 && undatedCount == len(s.snapshot.answers) && undatedCount < s.contacts.count()
 }
 
@@ -83,7 +83,7 @@ func (s *Service) sendInquiries(now time.Duration) {
 	var open []*inquiry
 	for _, i := range s.recovery.inquiries {
 		i.startedAt = min(i.startedAt, now)
-		if _, hold := s.AssessHistory(&i.entry); hold != eligibility.HoldSnapshotListing {
+		if _, hold := s.consultWitnesses(&i.entry); hold != eligibility.HoldSnapshotListing {
 			continue
 		}
 		if now >= i.startedAt+inquiryTimeout {

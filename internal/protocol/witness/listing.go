@@ -213,6 +213,8 @@ func (s *Service) dateEntry(now time.Duration, entry *orderset.Entry, request *L
 		// An issue time proves nothing, so it only turns a skip into a repeated attempt. One after the arrival is false.
 		if wallTime := s.readWallClock(now); entry.IssuedAt > wallTime-request.MaxAge.Milliseconds() && entry.IssuedAt <= wallTime-age.Milliseconds() {
 			return DatingLate
+		} else if !mayPredateOwnLog {
+			return DatingDelayed
 		}
 		return DatingUnknown
 	case !isLive || age >= request.MinAge || mayPredateOwnLog:

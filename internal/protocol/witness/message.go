@@ -59,10 +59,16 @@ type Dating uint8
 const (
 	DatingBefore  Dating = iota // it held the order
 	DatingUnknown               // it cannot date the order
+	DatingDelayed               // it lacked the order, and read it after a suspension, so it abstains
 	DatingLate                  // the order probably came later, but not provably, or by catch-up
 	DatingAfter                 // the order came live, and later; only a one-shot command is listed with this
 	datingAbsent                // the order is not listed
 )
+
+// datingShift is the position of a Dating in the flags of an entry.
+const datingShift = 3
+
+func (d Dating) isUndated() bool { return d == DatingUnknown || d == DatingDelayed }
 
 // ListedOrder is a one-shot command for the asking device, or its latest order of one subject.
 type ListedOrder struct {
@@ -122,7 +128,7 @@ func (l *Listing) Encode() []byte {
 	previous := l.Below
 	for _, entry := range l.Entries {
 		isSameGeneration := entry.Generation == previous.Generation
-		flags := wire.EncodeFlags(isSameGeneration, entry.OneShot, entry.IsUnavailable, entry.Dating&1 != 0, entry.Dating&2 != 0)
+		flags := wire.EncodeFlags(isSameGeneration, entry.OneShot, entry.IsUnavailable) | byte(entry.Dating)<<datingShift
 		encoded = append(encoded, flags)
 		if isSameGeneration {
 			encoded = binary.BigEndian.AppendUint64(appendTimestamp(encoded, previous.IssuedAt-entry.IssuedAt), entry.Prefix)
@@ -154,9 +160,11 @@ func DecodeListing(body []byte) (l Listing, err error) {
 }
 
 func readListedOrder(reader *wire.Reader, previous orderset.Precedence) (entry ListedOrder) {
-	var isSameGeneration, lowBit, highBit bool
-	reader.Flags(&isSameGeneration, &entry.OneShot, &entry.IsUnavailable, &lowBit, &highBit)
-	entry.Dating = Dating(wire.EncodeFlags(lowBit, highBit))
+	var isSameGeneration, lowBit, middleBit, highBit bool
+	reader.Flags(&isSameGeneration, &entry.OneShot, &entry.IsUnavailable, &lowBit, &middleBit, &highBit)
+	if entry.Dating = Dating(wire.EncodeFlags(lowBit, middleBit, highBit)); entry.Dating >= datingAbsent {
+		entry.Dating = DatingUnknown
+	}
 	if isSameGeneration {
 		entry.Generation, entry.IssuedAt, entry.Prefix = previous.Generation, previous.IssuedAt-readTimestamp(reader), reader.Uint64()
 	} else {

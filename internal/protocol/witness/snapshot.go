@@ -17,7 +17,7 @@ type answer struct {
 	address netip.AddrPort
 	// newPrefixes are the orders that the witness has called new in an inquiry.
 	newPrefixes []uint64
-	// undatedPrefixes are the commands with DatingUnknown that have not been inquired about.
+	// undatedPrefixes are the undated commands that have not been inquired about.
 	undatedPrefixes []uint64
 	// Listing has the fields of the first page, without Bound, and the entries of all pages.
 	Listing
@@ -32,7 +32,7 @@ func (a *answer) addEntries(entries []ListedOrder) {
 				a.bySubject = map[uint32][]int32{}
 			}
 			a.bySubject[entry.SubjectTag] = append(a.bySubject[entry.SubjectTag], int32(len(a.Entries)))
-		} else if entry.Dating == DatingUnknown {
+		} else if entry.Dating.isUndated() {
 			a.undatedPrefixes = append(a.undatedPrefixes, entry.Prefix)
 		}
 		a.Entries = append(a.Entries, entry)
@@ -146,13 +146,7 @@ func (s *Service) AssessHistory(entry *orderset.Entry) (eligibility.History, eli
 	} else if !snapshot.isClosed {
 		return eligibility.HistoryNew, eligibility.HoldSnapshotOpen
 	}
-	history, hold := eligibility.HistoryNew, eligibility.HoldNone
-	if snapshot.mayContain(entry) {
-		history, hold = snapshot.consultAnswers(entry, s.config.Successors.IsHeaderKnown)
-	}
-	if entry.OneShot && history == eligibility.HistoryRecovered && s.isInquiring(entry) {
-		hold = eligibility.HoldSnapshotListing
-	}
+	history, hold := s.consultWitnesses(entry)
 	if entry.Generation < snapshot.generation && !s.config.Chain.IsSealed(*entry) {
 		hold = eligibility.HoldUnsealed
 	}
@@ -166,6 +160,18 @@ func (s *Service) AssessHistory(entry *orderset.Entry) (eligibility.History, eli
 		history = eligibility.HistoryNew
 	case entry.OneShot && snapshot.mayOmit(entry, snapshot.quorum):
 		history = eligibility.HistoryUncertain
+	}
+	return history, hold
+}
+
+// consultWitnesses returns what the listings and verdicts of a closed snapshot say of entry, sealed or not.
+func (s *Service) consultWitnesses(entry *orderset.Entry) (eligibility.History, eligibility.Hold) {
+	if !s.snapshot.mayContain(entry) {
+		return eligibility.HistoryNew, eligibility.HoldNone
+	}
+	history, hold := s.snapshot.consultAnswers(entry, s.config.Successors.IsHeaderKnown)
+	if entry.OneShot && history == eligibility.HistoryRecovered && s.isInquiring(entry) {
+		hold = eligibility.HoldSnapshotListing
 	}
 	return history, hold
 }
@@ -190,6 +196,7 @@ func (s *snapshot) consultAnswers(entry *orderset.Entry, isHeaderKnown func(uint
 		return eligibility.HistoryRecovered, hold
 	case hold != eligibility.HoldNone || s.hasQuorum(s.quorum, provesNew):
 		return eligibility.HistoryNew, hold
+	case s.countAnswers(hasDating(DatingDelayed)) == len(s.answers):
 	case !slices.ContainsFunc(s.answers, hasDating(DatingUnknown)) || slices.ContainsFunc(s.answers, hasDating(DatingAfter)):
 		return eligibility.HistoryUncertain, hold
 	}

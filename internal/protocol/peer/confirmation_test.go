@@ -161,3 +161,17 @@ func TestOneWitnessCannotConfirmAlone(t *testing.T) {
 		t.Errorf("%+v, but no other peer has the order", c)
 	}
 }
+
+// Regression: the pieces for 8 neighbors used up the progress credit, so the caller's wait ended during the transfer.
+func TestConfirmationWaitsWhileSoleRelayServesManyLeaves(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	publisher := f.addPeer(record.LinkClass{UplinkKbit: 1000, DownlinkKbit: 8000, MTU: 1280})
+	for range 55 {
+		f.addPeer(meteredClass, publisher)
+	}
+	f.Run(5 * time.Minute)
+	if confirmation := f.publishAndConfirm(publisher, f.newOrder(65536)); !confirmation.IsConfirmed {
+		t.Fatalf("%+v, expected a confirmation", confirmation)
+	}
+}

@@ -27,7 +27,7 @@ var (
 )
 
 func newCipherSuite(n *node) noise.CipherSuite {
-	agreement := &keyAgreement{cpu: &n.cpu}
+	agreement := &keyAgreement{node: n}
 	agreement.staticPrivate, agreement.staticPublic = record.DeriveLinkKey(n.device.Key)
 	return noise.NewCipherSuite(agreement, checksumCipherFunction{}, noise.HashSHA256)
 }
@@ -35,12 +35,13 @@ func newCipherSuite(n *node) noise.CipherSuite {
 // keyAgreement adds the two public keys. An ephemeral key is its own public key, and the static key has
 // the real public key that the peer's certificate states.
 type keyAgreement struct {
-	cpu                         *processor
+	node                        *node
 	staticPrivate, staticPublic [keySize]byte
 }
 
 func (k *keyAgreement) GenerateKeypair(random io.Reader) (noise.DHKey, error) {
-	k.cpu.chargeOperation()
+	k.node.handshakes.addAmount(k.node.now, 1)
+	k.node.cpu.chargeOperation()
 	key := make([]byte, keySize)
 	_, err := io.ReadFull(random, key)
 	return noise.DHKey{Private: key, Public: bytes.Clone(key)}, err
@@ -50,7 +51,7 @@ func (k *keyAgreement) DH(private, remotePublic []byte) ([]byte, error) {
 	if len(private) != keySize || len(remotePublic) != keySize {
 		return nil, errWrongKeySize
 	}
-	k.cpu.chargeOperation()
+	k.node.cpu.chargeOperation()
 	public := private
 	if bytes.Equal(private, k.staticPrivate[:]) {
 		public = k.staticPublic[:]

@@ -47,6 +47,7 @@ type node struct {
 	socketDropCount                            int64
 	auditedMessageCount, forgedMessageCount    int64
 	honestBanCount                             int
+	checkpointBytes, handshakes                peakMeter
 	// wasMisled is isMisled when the last process ended.
 	wasMisled bool
 	// logger is nil unless the peer is logged or traced.

@@ -92,7 +92,11 @@ func (n *node) createCore(p *process) (err error) {
 		})
 		return err
 	}
-	config.OnSend, config.Published = n.auditMessage, n.disk.published
+	config.Published = n.disk.published
+	config.OnSend = func(kind wire.Kind, body, tail []byte) {
+		n.countMessage(kind, len(body)+len(tail))
+		n.auditMessage(kind, body, tail)
+	}
 	if n.isTraced {
 		config.Interceptor = messageTracer{n}
 	}

@@ -20,19 +20,15 @@ const (
 	orderSyncCost     = 2 * time.Millisecond
 )
 
-// loadWindowSeconds is the period over which the peak CPU load is taken.
-const loadWindowSeconds = 10
-
 // processor is a peer's single core.
 type processor struct {
 	operationCost time.Duration
 	// idleAt is when the work that has been charged ends.
 	idleAt time.Duration
 
-	// From time 0: the total, the time in each recent second, and the largest sum of those seconds.
-	total, windowTotal, maxWindowTotal time.Duration
-	seconds                            [loadWindowSeconds]time.Duration
-	currentSecond                      int64
+	// total and peak count from time 0, the latter in nanoseconds.
+	total time.Duration
+	peak  peakMeter
 }
 
 // beginWork charges a wake-up at now, or after earlier work, and returns when it began.
@@ -68,18 +64,10 @@ func (p *processor) countTime(begin, cost time.Duration) {
 	if begin < 0 {
 		return
 	}
-	second := int64(begin / time.Second)
-	for p.currentSecond = max(p.currentSecond, second-loadWindowSeconds); p.currentSecond < second; {
-		p.currentSecond++
-		expired := &p.seconds[p.currentSecond%loadWindowSeconds]
-		p.windowTotal, *expired = p.windowTotal-*expired, 0
-	}
-	p.seconds[second%loadWindowSeconds] += cost
 	p.total += cost
-	p.windowTotal += cost
-	p.maxWindowTotal = max(p.maxWindowTotal, p.windowTotal)
+	p.peak.addAmount(begin, int64(cost))
 }
 
 func (p *processor) getMaxLoadPercent() float64 {
-	return min(100*p.maxWindowTotal.Seconds()/loadWindowSeconds, 100)
+	return min(100*p.peak.getPeakRate()/float64(time.Second), 100)
 }

@@ -57,6 +57,8 @@ type Config struct {
 	// SavedState is the last argument of SaveState, or nil.
 	SavedState []byte
 	SaveState  func(encoded []byte)
+	// OnSend observes each reply to a signal. It may be nil.
+	OnSend func(kind wire.Kind, body, tail []byte)
 }
 
 // Service is one peer's part of the protocol.

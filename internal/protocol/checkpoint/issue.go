@@ -160,6 +160,9 @@ func (s *Service) handleSignalQuery(now time.Duration, from netip.AddrPort, kind
 	}
 	transmitTime := s.config.Endpoint.GetAccessEstimate().Uplink.ComputeTransmitTime(len(reply) + signalOverhead)
 	s.issuer.budget.Charge(now, max(transmitTime, s.config.PublicKeyCost).Seconds())
+	if s.config.OnSend != nil {
+		s.config.OnSend(kind, reply, nil)
+	}
 	// The overlay must not take a reply for a contact: the sender's next packet is its proof that this peer is public.
 	s.config.Endpoint.SendSignal(from, EncodeSignal(kind, reply))
 }

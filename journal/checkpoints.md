@@ -78,4 +78,4 @@ is clearly apart from the others. With live witnesses, the removal raised the sl
 In `basin-flood` at scale 0.05, the busiest witness gave 984 answers in 10 s, about 1.3% of its uplink. Two fifths went to hostile peers that discard relayed proofs.
 At full size that demand exceeds the budget of 6%, so audits are dropped, and a surrounded peer may need the link of its fourth round. That size was not run.
 
-Five runs with lying hubs and one lying witness of four did not finish in 25 minutes, so that case is unmeasured.
+Five runs with lying hubs and one lying witness of four did not finish in 25 minutes, so that case was measured only with [standby links](standby-links.md).

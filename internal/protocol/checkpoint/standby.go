@@ -22,7 +22,7 @@ const (
 
 // standby is the state of a peer's standby links, on which witnesses name each new order. A slow peer always has
 // them, because a handshake would take the time that it needs to repeat its requests. journal/standby-links.md
-// has the time budget.
+// has the measurements.
 type standby struct {
 	// exposedUntil is exposureDuration after the neighbors have last withheld an order or the proofs.
 	exposedUntil time.Duration

@@ -144,6 +144,29 @@ func TestSurroundedStationGetsAnOrderFromAWitness(t *testing.T) {
 	}
 }
 
+func TestOrderOfSurroundedPublisherReachesTheFleet(t *testing.T) {
+	t.Parallel()
+	class := cellularClass
+	class.Metered = true
+	runSurroundedAs(t, class, 0, 4, func(t *testing.T, f *surroundedFleet) {
+		for _, relay := range f.relays { // They confirm storage, and discard the station's orders.
+			relay.filterIncoming = func(l *link.Link, kind wire.Kind, body []byte) bool {
+				if l.Certificate().Serial != f.station.getSerial() {
+					return true
+				}
+				confirmStorageFalsely(l, kind, body)
+				return hidesOrders(&link.Message{Kind: kind})
+			}
+		}
+		if count := len(f.listLinkedWitnesses()); count > 0 {
+			t.Fatalf("the station has links to %d witnesses, expected 0", count)
+		}
+		start := f.Now()
+		f.requireDelivery(f.publishOrders(1, 512, f.station)[0], 5*time.Second, slices.Concat(f.witnesses, f.relays)...)
+		t.Logf("the last peer delivered after %v at loss rate %g", f.Now()-start, f.LossRate)
+	})
+}
+
 func TestSurroundedStationEscapesAfterItsRoundTripHasGrown(t *testing.T) {
 	t.Parallel()
 	runSurrounded(t, 2, func(_ *testing.T, f *surroundedFleet) {

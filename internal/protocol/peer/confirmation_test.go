@@ -117,6 +117,12 @@ func TestSoleNeighborConfirmsOnlyAloneOrWithAnotherHolder(t *testing.T) {
 	}
 }
 
+func confirmStorageFalsely(l *link.Link, kind wire.Kind, body []byte) {
+	if kind == witness.KindStorageRequest {
+		l.Send(link.Message{Kind: witness.KindStored, Body: append(slices.Clone(body[:32]), 3)})
+	}
+}
+
 func TestFalseConfirmationsOfNeighborsConfirmNothing(t *testing.T) {
 	t.Parallel()
 	f := newTestFleet(t, 1)
@@ -124,9 +130,7 @@ func TestFalseConfirmationsOfNeighborsConfirmNothing(t *testing.T) {
 	setOffline(true, witnesses...)
 	for _, liar := range neighbors {
 		liar.filterIncoming = func(l *link.Link, kind wire.Kind, body []byte) bool {
-			if kind == witness.KindStorageRequest {
-				l.Send(link.Message{Kind: witness.KindStored, Body: append(slices.Clone(body[:32]), 3)})
-			}
+			confirmStorageFalsely(l, kind, body)
 			return kind.Protocol() == wire.KindOverlay
 		}
 	}

@@ -46,7 +46,7 @@ The small families find rare violations much more cheaply. At 4e18e49, `--region
 | A hub measured against partners with 1.5 s of jitter, and fell to 14 kbit/s. | Near partners are preferred. | The fleet of 1086 on six seeds: from 16 to 2,243 misses each, to at most 6. |
 | Partners still claimed their first guess, and a hub kept 14 kbit/s. | That claim is not conclusive. This came after 4e18e49. | Misses: 2184 from 28,863 to 273. |
 
-## Open causes, the most serious first
+## Causes that were open at 4e18e49
 
 1. **Hubs still underestimate their uplinks**, and then every order that enters there is late everywhere. In 2046, peers 0 to 2 stay at 120 to
    220 kbit/s, because near partners overstate their downlinks 3.8 times. The fleet lacks several orders for over 5 minutes: 1,022 skipped,
@@ -73,3 +73,20 @@ A request that spends over 10 s in a modem's queue or on the path would still un
 - Short trains after two failed ones took 2093 only from 553 misses to 474.
 - Keeping a round's lower bound when the longer train fails did not help 2046. With it and the last fix, 2084 had 10,066 misses.
 - A pacer burst of one packet showed no gain on short queues.
+
+## Seeds 5000 to 5199 at ae02630
+
+198 seeds have a report; the other two have none, under a limit of 900 s. 18 seeds miss 6,035 deadlines on fast links with a reachable witness,
+63 miss 43,527 on slow links, and two have `skipped` violations. Since 4e18e49, the rate estimates have a new design (bd779b3), relays get a fixed share
+of an overloaded uplink (56ed7e5), peers behind NAT serve more links where public relays are full (8e615db, 047620d), and the pacing debt is
+bounded (36b6b18). The seeds differ from the earlier ones, and the gain of each change alone was not measured.
+
+| cause | seeds | evidence |
+|---|---|---|
+| A stated rate of about a quarter of the real one limits a link to 3 or 4 kbit/s. | 5019 (24 skipped), 5011 (2) | All their misses are in groups with such a rate, where large orders take up to 590 s. A run waits only 5 more minutes for a command. Not traced. |
+| Thousands of peers, many behind symmetric NAT, depend on 4 to 8 hubs. | 5174, 5035, 5199, 5029: 5,257 fast misses | Hubs have 825 to 1,157 links, and peers behind symmetric NAT 1.7 to 4.1. Not traced. |
+| A new link with a longer delay and a smaller MTU is taken for a fade. | 5109, 5004, 5090 | Peer 60 of 5109 estimates 14 and 29 kbit/s on a link of 666 and 6,178, and finds its MTU after 41 s. It requests no piece of order 11 for 20 s. |
+| An order that enters at a peer with a long delay is late or lost. | 5196, 5199; 5166 at 593c00c | In 5166 no other peer got order 1. The seed passes at ae02630, but the cause was not found. |
+
+`basin-flood` with a quarter of `wired` and `drop_wired`, at `--scale 0.05` and seed 1, misses 2 bodies on NB-IoT. The last 4G peer has
+a small order after 1.74 s and a large one after 6.39 s. The targets are no miss, 1.5 s and 4 s.

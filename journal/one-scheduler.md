@@ -2,7 +2,7 @@
 
 Four fetchers (envelopes, bodies, the slow feed and catch-up) competed for one downlink, each with its own source choice, timeout and
 redundancy. More rules no longer reduced the misses on slow links. [Transfer](../docs/protocol.md#transfer) replaces all four.
-With reconciliation it has 6,400 lines instead of 7,300. Figures are simulated unless they say otherwise.
+With reconciliation it had 6,400 lines instead of 7,300, and has 6,950 at 7e0646a. Figures are simulated unless they say otherwise.
 
 ## Rooflines
 

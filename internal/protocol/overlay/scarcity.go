@@ -25,9 +25,11 @@ func (o *Overlay) countRelayLinks() (count int) {
 }
 
 // areRelaysFull reports whether refusals keep this peer from filling even half of its slots with relays.
-func (o *Overlay) areRelaysFull() bool {
+func (o *Overlay) areRelaysFull() bool { return o.selection.wasRefused && o.hasFewRelays() }
+
+func (o *Overlay) hasFewRelays() bool {
 	counts := o.countChosen()
-	return o.selection.wasRefused && 2*(counts.getTotal()-counts[stratumLeaf]) <= o.getQuotas().getTotal()
+	return 2*(counts.getTotal()-counts[stratumLeaf]) <= o.getQuotas().getTotal()
 }
 
 // needsLeaves reports whether too few relays serve this peer, and they have had time to answer after its start.
@@ -36,6 +38,19 @@ func (o *Overlay) needsLeaves(now time.Duration, counts stratumCounts) bool {
 	lacksLinks := counts.getTotal() < minLinkCount && (o.countRelayLinks() < minLiveUsefulCount || o.quality.isStarving())
 	lacksCapacity := counts[stratumLeaf] < extraLeafLinkCount && !o.access.IsRelay && o.areRelaysFull()
 	return (lacksLinks || lacksCapacity) && o.isDue(now, o.startedAt+fastStartDuration+4*o.roundTrip)
+}
+
+// retireLeafLinks lets relays replace the links to leaves that have offered nothing, once relays fill most slots.
+// Relays may have been full only for the first seconds of a network, and such a link makes both leaves forward surveys.
+func (o *Overlay) retireLeafLinks() {
+	if o.hasFewRelays() || o.isUrgent() {
+		return
+	}
+	for _, state := range o.chosen {
+		if state.candidate.stratum == stratumLeaf && !o.quality.isUseful(state) {
+			state.isRetiring = true
+		}
+	}
 }
 
 // getInboundLimit returns the number of shared slots for an applicant. A peer that finds few relays

@@ -39,3 +39,12 @@ afresh. The quota was the last table that was keyed by serial number.
 | Replays close a UHF link, with loss during the set-up | Fails: the credit for duplicates never expires |
 | `TestLiveBodyOvertakesCatchUp` on 50 other seeds | 2 fail, by 0.1 s. Catch-up refills the queue while the last piece is repeated, or a lost request holds the credit |
 | Small orders below the nominal rate, on 60 seeds | 1 fails |
+
+## Results at 7e0646a
+
+Simulated, with the seeds of the tests in `internal/protocol/peer`.
+
+| Test | Slowest catch-up |
+|---|---|
+| `TestWithheldListingDoesNotDelayCatchUp`, four tactics, on 4G / LTE-M / NB-IoT | 1.1 / 1.7 / 10.2 s |
+| `TestLyingNeighborCostsNoDeadline`, four tactics, 25 orders on NB-IoT | 93 s |

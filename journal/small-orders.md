@@ -1,0 +1,71 @@
+# Small orders on a full downlink
+
+At the peak rate, one copy of each envelope takes about a third of a UHF downlink (9.6 kbit/s), and small orders came over 30 s late.
+Everything here is simulated, on reduced fleets of about 300 to 400 peers with the events of the full scenario:
+`slow-burst` with 120 UHF and 60 NB-IoT peers, `insiders` with 80 and 60, and `basin-drill` with 50 and 35.
+The first table and the first list of failures used an earlier reduction of `slow-burst`, so compare only within a row.
+
+## Where the downlink goes
+
+Bytes a second at the mean UHF peer, from 45 to 125 s of seed 1. The link carries 1,200.
+
+| | `slow-burst` | `insiders` | `basin-drill` |
+|---|---|---|---|
+| all packets | 1,069 | 1,098 | 1,176 |
+| first copies of envelopes | 399 | 350 | 342 |
+| duplicates of envelopes | 22 | 37 | 57 |
+| pieces | 325 | 326 | 145 |
+| offers, without packet headers | 53 | 55 | 55 |
+| rotations and seal pages | | | 48 |
+| packets a second | 3.5 | 3.8 | 5.1 |
+
+In the traced misses, a clump of orders had filled the modem's 4 s queue. An attempt then takes 5 to 7 s, and the queue drops
+responses on top of the 20% loss. Further copies for one order lengthen the attempts of all others.
+
+## What helped
+
+The first three changes are in the product. The last is not: with it, `TestSupersededOrderDoesNotWaitForANewerSuccessor` fails, for an
+unknown cause. The table of bytes above and all runs from seed 200 include it.
+
+| change | gain |
+|---|---|
+| Offers state their true age at each transmission, and an order that is already superseded does not wait for further successors | not measured alone |
+| A leaf uploads a new body to one relay at a time | 4 KiB published on UHF: median from 25 to 11 s, worst from 72 to 19 s |
+| Live envelopes have their own window, hedges share it equally, and bulk data yields | from 24 late in 16 runs to 21 in 32, together with the first row |
+| A peer ends its subscriptions while a full downlink has a backlog, since pushes bring the newest order and not the most urgent. With it: one hedge for each failure, a window factor of 1.9, a header deadline of 16 s and a shorter push lifetime | in 32 runs, late from 21 to 3, and above 25 s from 81 to 24 |
+
+The last row was repeated on fresh seeds 100 to 107, where its gain is smaller. Late small orders went from 3 to 1 in `slow-burst`,
+stayed at 5 in `insiders`, and went from 997 to 1,121 in `basin-drill`. The shorter push lifetime alone is within the spread.
+With the rate estimates of bd779b3 too, seeds 200 to 209 had no late small order in `slow-burst` or `insiders`. The mean p99 on UHF
+was 12.5 and 13.9 s. Those runs had 110 and 221 late bodies, all on NB-IoT: about twice to three times as many a run as before that commit and e29d832, which hardened the staller.
+
+## What failed
+
+- At most two sources in the first attempt: NB-IoT became much worse.
+- A wide window without equal shares: 32 to 36 late, because the copies timed each other out.
+- No gain: a congestion gate from timestamps, a larger uplink share for requests, fewer copies of requests, retransmitting offers
+  with the next batch, and a penalty for late pushes. A doubled offer period was worse.
+
+| seeds 200 to 209, late small orders | `insiders` | `slow-burst` |
+|---|---|---|
+| unchanged | 0 | 0 |
+| a source's rank falls with each silent round | 2 | 0 |
+| the same, with a smaller penalty for a failure of the same order | 1 | 0 |
+| an order that has failed twice gets its hedges before newer orders get a first request | 12 | 0 |
+| rows 2 and 4, with a window that follows the available rate | 15 | 0 |
+
+In `basin-drill`, seeds 200 to 204 had 1,406 late small orders. A smaller window while the chain is awaited gave 1,435, and a window that
+follows the available rate 1,809. Sending no reconciliation query while the downlink is overloaded gave 692, with fewer on each of the four
+worst seeds. That rule is not in the product yet: it has no test, and no bound against a neighbor that keeps the downlink full.
+
+## Open causes
+
+1. **A rotation in a burst overloads UHF.** That is most visible in `basin-drill`, with over 100 late small orders in each reduced run.
+   A rotation and its newest seal page are several reliable fragments, which compete with requested envelopes in a full queue: 6 to 20 s
+   in three traces. Further seal pages are then fetched one link at a time, 7 to 9 s an attempt. Envelopes of a blocked link cannot be
+   verified meanwhile, so a forger stays unbanned; one sent a quarter of a peer's downlink bytes. Duplicates rose to 138 bytes a second.
+   Chain data should probably be an item of the scheduler, with its credit and its source ranking.
+2. In two traces of `insiders`, three liars took over a quarter of the downlink with offers, listings and acknowledgements,
+   and were closed only 40 s after they had turned.
+3. A slow peer that restarted 30 to 70 s ago has few neighbors and no standby link. Among about 500 seeds of `faults --slow-links` from
+   3100000, five had a late small order: 3100376, 3100442, 3100468, 3100507 and 3100509.

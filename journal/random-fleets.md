@@ -48,6 +48,8 @@ The small families find rare violations much more cheaply. At 4e18e49, `--region
 
 ## Causes that were open at 4e18e49
 
+`rate-lower-bounds.md` has the later redesign for causes 1 and 2, and what remains of them.
+
 1. **Hubs still underestimate their uplinks**, and then every order that enters there is late everywhere. In 2046, peers 0 to 2 stay at 120 to
    220 kbit/s, because near partners overstate their downlinks 3.8 times. The fleet lacks several orders for over 5 minutes: 1,022 skipped,
    and 174 after the last fix. A stated 20 Mbit/s equals the default of enrollment, so it counts as not stated. This mechanism has had three

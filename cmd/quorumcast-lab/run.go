@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -18,6 +19,10 @@ type runFlags struct {
 	scale    float64
 	isJSON   bool
 	htmlPath string
+
+	witnessCount                      int
+	lastWitness                       string
+	witnessKillTime, witnessStartTime float64
 }
 
 func (f *runFlags) register(command *cobra.Command) {
@@ -28,6 +33,10 @@ func (f *runFlags) register(command *cobra.Command) {
 func (f *runFlags) registerScenario(command *cobra.Command) {
 	command.Flags().Int64Var(&f.seed, "seed", 0, "use seed `N` instead of the scenario's")
 	command.Flags().Float64Var(&f.scale, "scale", 1, "multiply group sizes and forged rates by `FRACTION`, keeping the bootstrap peers")
+	command.Flags().IntVar(&f.witnessCount, "witnesses", 0, "replace the bootstrap peers with a group of `N` further peers")
+	command.Flags().StringVar(&f.lastWitness, "last-witness", string(scenario.BehaviorHonest), "give the last of those the `BEHAVIOR`")
+	command.Flags().Float64Var(&f.witnessKillTime, "kill-witnesses", 0, "kill all of those at `SECONDS`")
+	command.Flags().Float64Var(&f.witnessStartTime, "restart-witnesses", 0, "start them again at `SECONDS`")
 }
 
 func (f *runFlags) registerOutput(command *cobra.Command) {
@@ -35,7 +44,7 @@ func (f *runFlags) registerOutput(command *cobra.Command) {
 	command.Flags().StringVar(&f.htmlPath, "html", "", "also write a self-contained page with coverage plots to `FILE`")
 }
 
-// loadPlan reads a scenario file, applies --seed and --scale, and expands it.
+// loadPlan reads a scenario file, applies the options that change it, and expands it.
 func (f *runFlags) loadPlan(command *cobra.Command, path string) (*scenario.Plan, error) {
 	if isPositive := f.scale > 0; !isPositive {
 		return nil, fmt.Errorf("--scale is %g, expected a positive number", f.scale)
@@ -47,11 +56,32 @@ func (f *runFlags) loadPlan(command *cobra.Command, path string) (*scenario.Plan
 	if command.Flags().Changed("seed") {
 		description.Seed = f.seed
 	}
+	if description, err = f.applyWitnessFlags(command, description); err != nil {
+		return nil, err
+	}
 	plan, err := scenario.Expand(description.Scale(f.scale))
 	if err != nil {
 		return nil, fmt.Errorf("scenario %s: %w", path, err)
 	}
 	return plan, nil
+}
+
+func (f *runFlags) applyWitnessFlags(command *cobra.Command, description *scenario.Scenario) (*scenario.Scenario, error) {
+	isSet := command.Flags().Changed
+	if !slices.ContainsFunc([]string{"witnesses", "last-witness", "kill-witnesses", "restart-witnesses"}, isSet) {
+		return description, nil
+	}
+	description, err := description.ReplaceWitnesses(f.witnessCount, scenario.Behavior(f.lastWitness))
+	if err != nil {
+		return nil, err
+	}
+	if isSet("kill-witnesses") {
+		description.AddWitnessEvent(f.witnessKillTime, scenario.EventStop)
+	}
+	if isSet("restart-witnesses") {
+		description.AddWitnessEvent(f.witnessStartTime, scenario.EventStart)
+	}
+	return description, nil
 }
 
 // writeReport prints the report and writes its page. It returns an error unless the run passed.

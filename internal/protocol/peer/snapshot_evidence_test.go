@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/protocol/witness"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
@@ -203,5 +204,41 @@ func TestNewCommandIsNotSkippedForALatePageOfAWipedWitness(t *testing.T) {
 	f.requireEndOfRecovery(5*time.Minute, station)
 	if len(station.actuator.actions) != 1 {
 		t.Errorf("actions %q, expected the command", station.actuator.actions)
+	}
+}
+
+// Regression: the answer of a recovering witness never counted as that of a recovered one while the snapshot was open,
+// so the station waited for the witness that was offline.
+func TestWitnessThatRecoversAfterItsAnswerClosesSnapshot(t *testing.T) {
+	t.Parallel()
+	for name, isMutual := range map[string]bool{"station": false, "witness of its witness": true} {
+		t.Run(name, func(t *testing.T) {
+			f := newTestFleet(t, 1)
+			witnesses := f.addRelays(0)
+			intact, wiped, offline := witnesses[0], witnesses[1], witnesses[2]
+			station := f.addStation(wiredClass, witnesses...)
+			f.settle()
+			for _, order := range []credentials.Order{f.newAction("close", 0), f.newCommand(0)} {
+				f.publishAt(order, witnesses...)
+				f.requireDelivery(order, liveDeadline, station)
+			}
+			f.settle()
+			setOffline(true, offline)
+			isWithheld := true
+			wiped.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool { return !isWithheld || kind != transfer.KindEnvelope }
+			if wiped.setWitnesses(intact); isMutual {
+				wiped.setWitnesses(intact, station)
+			}
+			f.restore(wiped, nil, intact)
+			station.setWitnesses(witnesses...)
+			f.restore(station, nil, witnesses...)
+			station.actuator.actions = nil
+			f.Run(20 * time.Second)
+			f.requireOpenSnapshot(station, 1)
+			isWithheld = false
+			f.requireEndOfRecovery(2*time.Minute, wiped)
+			f.requireEndOfRecovery(10*time.Second, station)
+			f.requireActions(station, "close")
+		})
 	}
 }

@@ -199,7 +199,8 @@ func (s *Service) dateEntry(now time.Duration, entry *orderset.Entry, request *L
 		wallAge := s.readWallClock(now) - entry.ArrivedAt
 		if wallAge >= request.MaxAge.Milliseconds() {
 			return DatingBefore
-		} else if age < request.MaxAge && wallAge < age.Milliseconds() { // The wall clock has gone back.
+		}
+		if age < request.MaxAge && wallAge < age.Milliseconds() { // The wall clock has gone back.
 			return DatingUnknown
 		}
 	}
@@ -213,7 +214,8 @@ func (s *Service) dateEntry(now time.Duration, entry *orderset.Entry, request *L
 		// An issue time proves nothing, so it only turns a skip into a repeated attempt. One after the arrival is false.
 		if wallTime := s.readWallClock(now); entry.IssuedAt > wallTime-request.MaxAge.Milliseconds() && entry.IssuedAt <= wallTime-age.Milliseconds() {
 			return DatingLate
-		} else if !mayPredateOwnLog {
+		}
+		if !mayPredateOwnLog {
 			return DatingDelayed
 		}
 		return DatingUnknown

@@ -25,11 +25,13 @@ func (s *Service) requestListings(now time.Duration, q quorum, isUsable func(*an
 	for _, a := range snapshot.answers {
 		if (!snapshot.isClosed || isUsable(a)) && (!a.IsRecovering || s.config.IsNeverRun) {
 			count--
+		} else if snapshot.isProvisional(a) {
+			count++
 		}
 	}
 	needsPage := func(w *contact) bool {
 		a := snapshot.findAnswer(w.key)
-		return !snapshot.hasAnswerFrom(w) || a != nil && snapshot.isClosed && a.needsPages()
+		return !snapshot.hasAnswerFrom(w) || snapshot.isProvisional(a) || a != nil && snapshot.isClosed && a.needsPages()
 	}
 	const maxRetryDelay = 15 * time.Second
 	witnesses := s.acquireWitnesses(now, demand{max(count, 1), max(s.recovery.progressAt, min(now, s.recovery.nextPageAt)), maxRetryDelay, needsPage})
@@ -40,8 +42,16 @@ func (s *Service) requestListings(now time.Duration, q quorum, isUsable func(*an
 	}
 }
 
+// findContinuedAnswer returns the answer to which w's next page belongs, or nil if that is a first page.
+func (s *Service) findContinuedAnswer(w *contact) *answer {
+	if a := s.snapshot.findAnswer(w.key); !s.snapshot.isProvisional(a) || !a.isOutdated {
+		return a
+	}
+	return nil
+}
+
 func (s *Service) getNextPage(w *contact) orderset.Precedence {
-	if a := s.snapshot.findAnswer(w.key); a != nil {
+	if a := s.findContinuedAnswer(w); a != nil {
 		return a.getEnd()
 	}
 	return orderset.MaxPrecedence
@@ -52,7 +62,9 @@ func (s *Service) requestPage(now time.Duration, w *contact) {
 		return
 	}
 	request := ListingRequest{Below: s.getNextPage(w), SizeLimit: firstPageSize, NeedsBound: !s.snapshot.isClosed, IsNeverRun: s.config.IsNeverRun}
-	if a := s.snapshot.findAnswer(w.key); a != nil {
+	if a := s.findContinuedAnswer(w); s.snapshot.isProvisional(a) { // The smallest page tells when the witness has recovered.
+		request.Floor, request.SizeLimit, request.NeedsBound = a.Floor, 0, false
+	} else if a != nil {
 		downlink := s.config.Endpoint.GetAccessEstimate().Downlink
 		request.Floor, request.SizeLimit = a.Floor, min(max(downlink.ComputeBytesIn(pageTime), firstPageSize), maxPageSize)
 		if w.listingRequest.sentCount == 0 {
@@ -89,13 +101,20 @@ func (s *Service) handleListing(now time.Duration, l *link.Link, body []byte) er
 	if err != nil || listing.Below != s.getNextPage(w) {
 		return err
 	}
-	a := s.snapshot.findAnswer(w.key)
+	a := s.findContinuedAnswer(w)
 	if a == nil {
 		listing.Bound = slices.Clone(listing.Bound)
 		w.firstPage = &listing
 		return s.admitFirstPage(now, w)
 	}
-	if !listing.IsLast && len(listing.Entries) == 0 {
+	if s.snapshot.isProvisional(a) {
+		if !listing.IsRecovering {
+			a.isOutdated, w.listingRequest = true, request{}
+			s.wakeAt(now)
+		}
+		return nil
+	}
+	if !a.needsPages() || !listing.IsLast && len(listing.Entries) == 0 {
 		return nil
 	}
 	a.IsLast, a.IsRecovering = listing.IsLast, listing.IsRecovering
@@ -112,6 +131,9 @@ func (s *Service) admitFirstPage(now time.Duration, w *contact) error {
 	}
 	w.firstPage = nil
 	isValid, err := s.verifyFirstPage(listing)
+	if earlier := s.snapshot.findAnswer(w.key); isValid && s.snapshot.isProvisional(earlier) {
+		s.snapshot.answers = slices.DeleteFunc(s.snapshot.answers, func(a *answer) bool { return a == earlier })
+	}
 	if isValid && !s.snapshot.hasAnswerFrom(w) {
 		s.snapshot.addAnswer(w.key, w.Address, *listing)
 		s.handlePageAdded(now, w, listing)

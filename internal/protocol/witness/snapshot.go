@@ -19,6 +19,8 @@ type answer struct {
 	newPrefixes []uint64
 	// undatedPrefixes are the undated commands that have not been inquired about.
 	undatedPrefixes []uint64
+	// isOutdated means that the witness was recovering when it answered, and has recovered since.
+	isOutdated bool
 	// Listing has the fields of the first page, without Bound, and the entries of all pages.
 	Listing
 	// bySubject holds the indexes of the entries that are not one-shot, by SubjectTag.
@@ -134,6 +136,9 @@ func (s *snapshot) hasAnswerFrom(w *contact) bool {
 	return slices.ContainsFunc(s.answers, func(a *answer) bool { return a.witness == w.key || a.address == w.Address })
 }
 
+// isProvisional reports whether a later answer of the same witness could close the snapshot where a cannot.
+func (s *snapshot) isProvisional(a *answer) bool { return a != nil && a.IsRecovering && !s.isClosed }
+
 func (s *snapshot) mayContain(entry *orderset.Entry) bool {
 	return !s.isClosed || entry.Precedence().Compare(s.bound) <= 0
 }
@@ -196,7 +201,7 @@ func (s *snapshot) consultAnswers(entry *orderset.Entry, isHeaderKnown func(uint
 		return eligibility.HistoryRecovered, hold
 	case hold != eligibility.HoldNone || s.hasQuorum(s.quorum, provesNew):
 		return eligibility.HistoryNew, hold
-	case s.countAnswers(hasDating(DatingDelayed)) == len(s.answers):
+	case s.countAnswers(hasDating(DatingDelayed)) == len(s.answers): // Every witness abstains, so nothing shows that the order is new.
 	case !slices.ContainsFunc(s.answers, hasDating(DatingUnknown)) || slices.ContainsFunc(s.answers, hasDating(DatingAfter)):
 		return eligibility.HistoryUncertain, hold
 	}

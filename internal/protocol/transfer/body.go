@@ -1,20 +1,12 @@
 package transfer
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/record"
-)
-
-// For disputeMemory after a false shard, a peer asks for proofs. If those do not fit its MTU, a source without
-// a good record counts as unprovenCostFactor times slower.
-const (
-	disputeMemory      = 24 * time.Hour
-	unprovenCostFactor = 16
 )
 
 // partialBody collects the pieces of one body.
@@ -28,7 +20,10 @@ type partialBody struct {
 	requested IndexSet
 	// unproven names the sender of each piece that came without a proof.
 	unproven []unprovenPiece
-	// suspects are the pieces of an earlier attempt, which did not match the payload's hash.
+	// hypotheses are the sets of senders that may have spoiled the body, and have not been left out of a decoding yet.
+	hypotheses [][]*neighbor
+	isDisputed bool
+	// suspects are the unproven pieces of an earlier attempt, in which every hypothesis failed.
 	suspects    []unprovenPiece
 	suspectForm Form
 }
@@ -39,10 +34,29 @@ type unprovenPiece struct {
 	data   []byte
 }
 
-func (b *partialBody) getMissingCount() int { return b.dataCount - b.heldCount }
+// getMissingCount returns the number of further pieces that it takes to test every hypothesis.
+func (b *partialBody) getMissingCount() int {
+	excludedCount := 0
+	for _, senders := range b.hypotheses {
+		excludedCount = max(excludedCount, b.countPiecesFrom(senders))
+	}
+	return b.dataCount + excludedCount - b.heldCount
+}
+
+func (b *partialBody) addPiece(index int, data []byte) {
+	b.pieces[index] = data
+	b.held.Add(index)
+	b.heldCount++
+}
+
+func (b *partialBody) removePiece(index int) {
+	b.pieces[index] = nil
+	b.held.remove(index)
+	b.heldCount--
+}
 
 func newPartialBody(commitment *record.BodyCommitment, form Form) *partialBody {
-	b := &partialBody{layout: computeLayout(commitment, form), form: form}
+	b := &partialBody{layout: computeLayout(commitment, form), form: form, hypotheses: make([][]*neighbor, 1)}
 	b.pieces = make([][]byte, b.totalCount)
 	return b
 }
@@ -141,7 +155,7 @@ func (t *Transfer) handlePiece(now time.Duration, n *neighbor, message []byte) e
 		r.releaseIndexes(piece.Index)
 	}
 	t.recordArrival(now, it, n, piece.Tag, piece.Sequence)
-	if body.getMissingCount() == 0 {
+	if body.heldCount >= body.dataCount && it.postponed == nil {
 		t.completeBody(now, it)
 	}
 	return nil
@@ -180,9 +194,7 @@ func (t *Transfer) storePiece(now time.Duration, it *item, n *neighbor, piece Pi
 		n.hasSentTruePieces = true
 	}
 	data := t.config.OrderSet.Intern(piece.Data)
-	body.pieces[piece.Index] = data
-	body.held.Add(piece.Index)
-	body.heldCount++
+	body.addPiece(piece.Index, data)
 	if body.form == FormProvenShards {
 		t.forwardPiece(now, it, piece.Index)
 	} else if !isProven {
@@ -194,81 +206,28 @@ func (t *Transfer) storePiece(now time.Duration, it *item, n *neighbor, piece Pi
 // completeBody decodes the body of it, and hands it to the order set, which checks its hash.
 func (t *Transfer) completeBody(now time.Duration, it *item) {
 	body, commitment := it.body, it.order.Header().Body
-	payload := body.joinDataShards(body.pieces, commitment.Size)
+	pieces := body.takeHypothesis()
+	if pieces == nil {
+		if body.heldCount+body.getMissingCount() > body.totalCount {
+			t.restartWithProofs(it)
+			t.wakeAt(now)
+		}
+		return
+	}
+	payload := body.joinDataShards(pieces, commitment.Size)
 	var err error
 	switch {
 	case payload != nil:
 	case body.form == FormCompactShards:
-		payload, err = t.config.DecodeCompactShards(body.pieces, commitment.Size)
+		payload, err = t.config.DecodeCompactShards(pieces, commitment.Size)
 	default:
-		payload, err = t.config.DecodePayload(commitment, body.pieces)
+		payload, err = t.config.DecodePayload(commitment, pieces)
 	}
 	if err != nil {
 		t.disputeBody(now, it)
 		return
 	}
 	t.acceptOrder(now, it, t.config.OrderSet.Intern(payload))
-}
-
-// disputeBody follows a mismatch of the payload's hash. It starts again with proofs. If those need
-// fragments, it first tries replacing the pieces of the senders without a good record.
-func (t *Transfer) disputeBody(now time.Duration, it *item) {
-	t.wakeAt(now)
-	failed := it.body
-	if failed.form == FormProvenShards { // The signed root does not belong to the signed hash.
-		t.refuseItem(it)
-		return
-	}
-	t.removeRequests(it)
-	t.disputedUntil = now + disputeMemory
-	hasTrustedSource := slices.ContainsFunc(it.holders, func(h holder) bool { return h.neighbor.hasSentTruePieces })
-	if failed.form == FormCompactShards && len(failed.suspects) == 0 && hasTrustedSource && it.discardDoubtfulPieces() {
-		return
-	}
-	it.body = newPartialBody(it.order.Header().Body, FormProvenShards)
-	it.body.suspects, it.body.suspectForm = slices.Concat(failed.suspects, failed.unproven), failed.form
-}
-
-// discardDoubtfulPieces reports whether it has made any piece a suspect.
-func (it *item) discardDoubtfulPieces() bool {
-	body := it.body
-	body.suspectForm = body.form
-	body.unproven = slices.DeleteFunc(body.unproven, func(piece unprovenPiece) bool {
-		if piece.sender.hasSentTruePieces && piece.sender.link.IsOpen() {
-			return false
-		}
-		body.suspects, body.pieces[piece.index] = append(body.suspects, piece), nil
-		body.held.remove(piece.index)
-		body.heldCount--
-		return true
-	})
-	return body.getMissingCount() > 0
-}
-
-// exposeLiars compares the suspects of body with the true payload, and reports the senders of those that differ.
-func (t *Transfer) exposeLiars(now time.Duration, order *record.VerifiedOrder, body *partialBody, payload []byte) {
-	if body == nil {
-		return
-	}
-	for _, piece := range body.unproven {
-		piece.sender.hasSentTruePieces = piece.sender.hasSentTruePieces || body.getMissingCount() == 0
-	}
-	if len(body.suspects) == 0 {
-		return
-	}
-	shards, err := t.encodeShards(order.Header().Body, payload, body.suspectForm)
-	if err != nil {
-		return
-	}
-	var liars []*neighbor
-	for _, suspect := range body.suspects {
-		if !bytes.HasPrefix(shards[suspect.index], suspect.data) && !slices.Contains(liars, suspect.sender) {
-			liars = append(liars, suspect.sender)
-			t.config.Observer.HandleMisbehavior(now, suspect.sender.link, fmt.Errorf("%w: order %s: %w: index %d",
-				wire.ErrMisbehavior, order.ID(), record.ErrInvalidPiece, suspect.index))
-		}
-		suspect.sender.hasSentTruePieces = !slices.Contains(liars, suspect.sender)
-	}
 }
 
 // extendBacklog accounts for a live order of payloadSize bytes. The promise for a body is liveDeadline, or the end

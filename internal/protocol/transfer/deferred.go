@@ -41,7 +41,7 @@ func (t *Transfer) HandleDeferred(now time.Duration, l *link.Link, kind wire.Kin
 		t.verifyEarly(now, it, n, part)
 		t.awaitRelease(now, it, n, part, isCorroborated)
 	case kind != KindPiece || it.body == nil || !it.isRequestedFrom(n):
-	case it.body.getMissingCount() == 1:
+	case it.body.heldCount+1 >= it.body.dataCount:
 		t.pauseItem(now, it, isCorroborated)
 	default: // Only the last piece has to wait. An error recurs when the message is released.
 		_ = t.handlePiece(now, n, body)

@@ -140,7 +140,7 @@ func (t *Transfer) AddNeighbor(now time.Duration, l *link.Link) {
 }
 
 // HandleLinkDown moves the work of l to other links.
-func (t *Transfer) HandleLinkDown(now time.Duration, l *link.Link, _ link.CloseReason) {
+func (t *Transfer) HandleLinkDown(now time.Duration, l *link.Link, reason link.CloseReason) {
 	n := t.byLink.Get(l)
 	if n == nil {
 		return
@@ -150,6 +150,9 @@ func (t *Transfer) HandleLinkDown(now time.Duration, l *link.Link, _ link.CloseR
 	t.ranking.candidates = slices.DeleteFunc(t.ranking.candidates, isClosed)
 	for len(n.requests) > 0 {
 		t.removeRequest(n.requests[0])
+	}
+	if reason == link.ReasonBanned {
+		t.discardPiecesFrom(n)
 	}
 	t.withdrawClaims(now, n)
 	t.server.dismissClient(now, n, t.computeQuota())

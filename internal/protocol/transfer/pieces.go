@@ -12,6 +12,8 @@ import (
 const (
 	// In the last lastAttemptCount attempts before its deadline, the margin of a body goes before later bodies.
 	lastAttemptCount = 3
+	// A source from which all its missing pieces are awaited then counts as 1+concentrationFactor times slower.
+	concentrationFactor = 8
 	// bodySpreadTime after its publication, most relays have a body.
 	bodySpreadTime = 2 * time.Second
 	// cutThroughYield is the share of the pieces that a source which is still receiving delivers within a timeout.
@@ -67,12 +69,27 @@ func (p *pass) requestBody(it *item) outcome {
 			return result
 		}
 	}
-	deadline := p.getBodyDeadline(it)
-	if deadline != p.missing.backlogEndsAt && p.now < deadline &&
-		deadline < p.now+scaleDuration(p.GetAttemptTime(), lastAttemptCount) {
+	if p.getBodyDeadline(it) != p.missing.backlogEndsAt && p.isInLastAttempts(it) {
 		return p.hedgeBody(it)
 	}
 	return p.requestPieces(it, 0)
+}
+
+// requestDueBody lets a body go ahead of those that have missed their deadline, as after an outage, and of old headers.
+func (p *pass) requestDueBody(it *item) outcome {
+	if !p.isDueWithin(it, scaleDuration(liveDeadline, precedenceShare)) {
+		return outcomeCovered
+	}
+	return p.requestBody(it)
+}
+
+func (p *pass) isDueWithin(it *item, duration time.Duration) bool {
+	timeLeft := p.getBodyDeadline(it) - p.now
+	return it.isLive && timeLeft > 0 && timeLeft < duration
+}
+
+func (p *pass) isInLastAttempts(it *item) bool {
+	return p.isDueWithin(it, scaleDuration(p.GetAttemptTime(), lastAttemptCount))
 }
 
 // hedgeBody requests further pieces until the body of it is as likely to complete as its deadline requires.
@@ -168,5 +185,18 @@ func (p *pass) addPieceRequest(it *item, neededCount float64, d demand) bool {
 
 // buildBodySelection presumes that neighbors hold a body once it has had time to spread, or has failed to come.
 func (p *pass) buildBodySelection(it *item, mayUsePartial bool) selection {
-	return selection{mayPresume: it.failureCount > 0 || it.getAge(p.now) > bodySpreadTime, mayUsePartial: mayUsePartial}
+	return selection{
+		mayPresume: it.failureCount > 0 || it.getAge(p.now) > bodySpreadTime, mayUsePartial: mayUsePartial,
+		isDiverse: p.isInLastAttempts(it),
+	}
+}
+
+// computeConcentration returns the open pieces of it from n, as a share of those that are missing.
+func (it *item) computeConcentration(n *neighbor) (share float64) {
+	for _, r := range it.requests {
+		if r.source == n {
+			share += float64(r.getOpenCount()) / float64(max(it.body.getMissingCount(), 1))
+		}
+	}
+	return share
 }

@@ -41,7 +41,9 @@ type pass struct {
 	queueLimit time.Duration
 	// isUrgent selects the window of live envelopes, which no request for bulk data can fill.
 	isUrgent bool
-	headers  headerLoad
+	// isDue selects the larger window of the bodies that are about to be due.
+	isDue   bool
+	headers headerLoad
 }
 
 // schedule derives all requests from the missing set. Every live header gets one source before any gets a second.
@@ -61,22 +63,31 @@ func (t *Transfer) schedule(now time.Duration) {
 	if !p.hasCredit() {
 		p.wakeForCredit(p.queueLimit - 1)
 	}
-	p.queueLimit, p.isUrgent = target, false
-	// Bulk data waits until half of its credit is free, so that one request asks for many packets.
-	isBulkDue := p.getCreditBytes() >= t.getCreditRate().ComputeBytesIn(target/2)
-	// While an envelope is missing, a queue would lengthen each attempt to get it.
-	isBulkDue = isBulkDue && (p.headers.missingBytes == 0 || t.estimateQueueDelay(now, 0) < target/2)
-	if isBulkDue {
+	p.queueLimit, p.isUrgent, p.isDue = target, false, true
+	if p.hasBulkCredit() {
+		p.serveQueue(stageLiveBody, p.requestDueBody)
+	}
+	p.isDue = false
+	hasBulkCredit := p.hasBulkCredit()
+	if hasBulkCredit {
 		p.serveRecentHeaders()
 		p.serveQueue(stageLiveBody, p.requestBody)
 		p.serveQueue(stageLiveBody, p.hedgeBody)
 		p.serveQueue(stageLiveHeader, p.requestHeader)
 		p.serveCatchUp()
 	}
-	if (!isBulkDue || !p.hasCredit()) && len(t.missing.byPrefix) > 0 {
+	if (!hasBulkCredit || !p.hasCredit()) && len(t.missing.byPrefix) > 0 {
 		p.wakeForCredit(target / 2)
 	}
 	t.sendRequests(now)
+}
+
+// hasBulkCredit reports whether half of the credit is free, so that one request asks for many packets.
+// While an envelope is missing, it also requires a short queue, which lengthens each attempt to get that.
+func (p *pass) hasBulkCredit() bool {
+	halfTarget := p.getQueueTarget() / 2
+	return p.getCreditBytes() >= p.getCreditRate().ComputeBytesIn(halfTarget) &&
+		(p.headers.missingBytes == 0 || p.estimateQueueDelay(p.now, 0) < halfTarget)
 }
 
 // outcome is the result of scheduling one item.

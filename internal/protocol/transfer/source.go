@@ -191,6 +191,7 @@ type selection struct {
 	mayPresume    bool // neighbors that have not claimed the order
 	mayUsePartial bool // neighbors that are still receiving the body
 	isSpeculative bool
+	isDiverse     bool // there is no time for the failure of a source of many pieces
 }
 
 // selectSource returns the cheapest source that may be asked for it now. Its neighbor is nil if there is none.
@@ -200,7 +201,11 @@ func (t *Transfer) selectSource(now time.Duration, it *item, allowed selection) 
 		if now < h.retryAt || allowed.isSpeculative && h.neighbor.speculation.getDebt(now) > 0 {
 			return
 		}
-		if c := t.evaluateSource(now, it, h); c.cost < best.cost && t.isEligible(now, it, h, allowed) {
+		c := t.evaluateSource(now, it, h)
+		if allowed.isDiverse {
+			c.cost *= 1 + concentrationFactor*it.computeConcentration(h.neighbor)
+		}
+		if c.cost < best.cost && t.isEligible(now, it, h, allowed) {
 			best = c
 		}
 	}

@@ -14,6 +14,9 @@ const (
 	queueTargetBytes = 1200
 	// The window is windowFactor times a response time and the queue target, since lost packets hold credit longer.
 	windowFactor = 1.5
+	// Lost requests and stalling sources can fill the window while the downlink idles. A body that is about to be due
+	// may then use dueWindowFactor times the window. If every body did, small orders would wait a second longer.
+	dueWindowFactor = 1.5
 	// Background traffic is averaged over backgroundAttemptCount attempts, and leaves at least minAvailableShare.
 	backgroundAttemptCount = 2
 	minAvailableShare      = 0.5
@@ -126,6 +129,9 @@ func (p *pass) getCreditBytes() int {
 		return p.getAccess().Downlink.ComputeBytesIn(duration) - p.headers.awaitedBytes
 	}
 	byteLimit := p.getAvailableRate().ComputeBytesIn(scaleDuration(responseTime+p.queueLimit, windowFactor))
+	if p.isDue && p.estimateQueueDelay(p.now, 0) < p.getQueueTarget() {
+		byteLimit = int(dueWindowFactor * float64(byteLimit))
+	}
 	byteLimit -= min(p.headers.missingBytes, byteLimit*3/4) // The bound applies to invented orders.
 	return min(byteLimit-p.window.awaitedBytes, p.getCreditRate().ComputeBytesIn(p.queueLimit-p.window.queue.getDebt(p.now)))
 }

@@ -1,0 +1,32 @@
+package transfer
+
+import (
+	"testing"
+	"time"
+
+	"marrowbasin.example/quorumcast/record"
+)
+
+// Regression: after an outage, bodies that were already late took the window, and made newer ones late too.
+func TestDueBodyGoesBeforeALateOne(t *testing.T) {
+	f, late, due := newFixture(t, uhfClass, wiredClass, wiredClass), newOrder(0, 4096), newOrder(1, 4096)
+	f.receivePush(0, late, 0)
+	f.network.Run(2 * liveDeadline)
+	f.receivePush(0, due, 10*time.Second)
+	if prefix := f.waitForRequests(1)[0].Prefix; prefix != due.ID.Prefix() {
+		t.Errorf("the first request is for order %x, expected %x", prefix, due.ID.Prefix())
+	}
+}
+
+func TestOnlyADueBodyExceedsTheWindowOfAnIdleDownlink(t *testing.T) {
+	for payloadSize, isDue := range map[int]bool{4096: true, record.MaxPayloadSize: false} {
+		f, order := newFixture(t, uhfClass, wiredClass), newOrder(0, payloadSize)
+		f.receivePush(0, order, 10*time.Second)
+		duration := scaleDuration(f.ranking.getResponseTime()+f.getQueueTarget(), windowFactor)
+		f.window.awaitedBytes = f.getAvailableRate().ComputeBytesIn(duration)
+		f.schedule(f.network.Now())
+		if byteCount := f.countRequestedBytes(order); byteCount > 0 != isDue {
+			t.Errorf("%d bytes of a body of %d were requested, expected a request: %t", byteCount, payloadSize, isDue)
+		}
+	}
+}

@@ -27,6 +27,12 @@ A rule that chose the request copies from the loss rate failed three tests of `p
 Within two standard errors were: smaller or earlier margins, strict deadline order, no first proof, keeping a body live when its header is late,
 and presuming more or fewer holders.
 
+## Decision
+
+A body that is about to be due goes first, has the larger window, and spreads its last attempts over several sources. On the runs above, that leaves
+0, 0 and 1 late bodies; 64, 45 and 4; and 26, 23 and 5, with 3 late small orders in all instead of 2. Of the 600 seeds, 92 fail, with 64 late bodies.
+Late catch-up after a return rises from 61 pairs on 27 seeds to 85 on 26.
+
 ## Catch-up
 
 The last peer's time in seconds, on seeds 1 to 3. Neither version misses a deadline.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 )
@@ -108,4 +109,16 @@ func TestBodyFromASlowLeafReachesItsRelaysInTime(t *testing.T) {
 		f.Run(3 * time.Minute)
 		f.requireDelivery(f.publishOrders(1, 6000, leaf)[0], liveDeadline, hubs...)
 	}
+}
+
+// Regression: a link that opened after the publication got only an offer, and its relay failed during the further round trip.
+func TestPublisherPushesALiveOrderOnANewLink(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	relays := f.addPeers(1, wiredClass)
+	relays = append(relays, f.addPeers(2, wiredClass, relays[0])...)
+	f.settle()
+	publisher := f.addPeer(narrowbandClass, relays...)
+	publisher.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool { return kind != transfer.KindRequest }
+	f.requireDelivery(f.publishOrders(1, 128, publisher)[0], liveDeadline, relays...)
 }

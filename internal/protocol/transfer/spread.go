@@ -113,12 +113,21 @@ func (t *Transfer) spreadPublication(now time.Duration, write orderset.Write) {
 }
 
 // Offer offers a held order at once on l, which may be any link, and serves it there without rationing.
+// A link that is newer than a live order also gets its envelope, which saves a round trip after the first pushes failed.
 func (t *Transfer) Offer(now time.Duration, l *link.Link, id record.OrderID) {
-	if t.byLink.Get(l) == nil || !t.config.OrderSet.Contains(id) {
+	n := t.byLink.Get(l)
+	if n == nil || !t.config.OrderSet.Contains(id) {
 		return
 	}
 	prefix := id.Prefix()
 	t.addRecentOrder(recentOrder{prefix: prefix, publishedAt: now - liveDeadline, verifiedAt: now, isForwarded: true})
+	if age := t.recent.getAge(now, prefix); age < liveDeadline && l.OpenedAt() > now-age {
+		t.loadOrder(now, id, func(now time.Duration, order *cachedOrder) {
+			if order != nil && l.IsOpen() {
+				t.pushEnvelope(now, n, t.buildOffer(now, prefix), order.envelope, 1)
+			}
+		})
+	}
 	message := t.buildOffer(now, prefix).buildMessage(now)
 	message.Copies = l.ComputeCopies(len(message.Body))
 	l.Cancel(KindOffer, prefix)

@@ -28,7 +28,10 @@ func newEmulateCommand() *cobra.Command {
 		Use:   "emulate SCENARIO",
 		Short: "Benchmark unmodified quorumcast processes behind an external link emulator",
 		Long: "Benchmark unmodified quorumcast processes, each in a network namespace of an external link emulator. It needs root and nsenter,\n" +
-			"and a scenario whose only events are publish events. The exit status is 0 only if every order reached every peer within 30 s.",
+			"and a scenario whose only events are publish events. The exit status is 0 only if every order reached every peer within 30 s.\n\n" +
+			"The emulator is started as 'PROGRAM -scenario FILE -prefix NAME -control SOCKET', and must remove its namespaces on SIGTERM.\n" +
+			`When ready it prints {"hosts": [{"namespace": ..., "address": ...}]}, in the order of the groups. On the Unix socket it answers` + "\n" +
+			"POST /stats/reset, and GET /stats with elapsed_s, lateness_ms, and bytes_sent and drops under totals and for each of hosts.",
 		Example: "  quorumcast-lab emulate scenarios/compare-large.json --emulator ./linkemu --quorumcast bin/quorumcast --stop-when-complete",
 		Args:    cobra.ExactArgs(1),
 		RunE:    func(command *cobra.Command, arguments []string) error { return flags.emulate(command, arguments[0]) },

@@ -20,7 +20,10 @@ func newObserveCommand() *cobra.Command {
 		Use:   "observe SCENARIO",
 		Short: "Run one unmodified daemon on this machine, and record what it does under faults that you cause",
 		Long: "Run one peer of a scenario as an unmodified daemon, publish its orders and follow its log, until duration_s.\n" +
-			"After a power cut or a kill, give the same command again. 'observe judge' checks the histories of all machines.",
+			"The scenario may have only publish events, and the machines' clocks must agree when they boot.\n" +
+			"After a power cut or a kill, give the same command again. On a replaced machine, use a new history file and judge both.\n" +
+			"'observe judge' checks the histories of all machines. Its --outages file has the form\n" +
+			`[{"peers": [3, 4], "from_s": 60, "until_s": 105}]. A slow disk or a wrong clock is no outage.`,
 		Example: "  quorumcast-lab observe scenarios/machine-faults.json --peer 7 --bootstrap alpha:7450 --start 2027-01-08T12:00:00Z \\\n" +
 			"    --quorumcast bin/quorumcast --data /mnt/test/peer --history peer-7.jsonl",
 		Args: cobra.ExactArgs(1),

@@ -22,7 +22,7 @@ import (
 
 const controlTimeout = 30 * time.Second
 
-// emulator is a running link emulator. docs/lab.md specifies its interface.
+// emulator is a running link emulator. 'quorumcast-lab emulate --help' specifies its interface.
 type emulator struct {
 	command *exec.Cmd
 	control *http.Client

@@ -177,7 +177,8 @@ func (d *Daemon) openSocket() error {
 func (d *Daemon) buildPeerConfig(states map[string][]byte) peer.Config {
 	config := peer.Config{
 		Chain: d.identity.Chain, Certificate: d.identity.Certificate, DeviceKey: d.identity.DeviceKey,
-		Link:      d.options.Config.Link.Override(d.identity.Certificate.Link),
+		Link:           d.options.Config.Link.Override(d.identity.Certificate.Link),
+		IsUplinkCapped: d.options.Config.Link.UplinkKbit != nil, IsDownlinkCapped: d.options.Config.Link.DownlinkKbit != nil,
 		Bootstrap: parseLiteralAddresses(d.options.Config.Bootstrap), Pinned: parseLiteralAddresses(d.options.Config.Pinned),
 		BootstrapCount: len(d.options.Config.Bootstrap), PinnedCount: len(d.options.Config.Pinned), WitnessPins: d.options.Config.WitnessFingerprints,
 		Published: listPublishedOrders(d.store), LogEpoch: d.store.GetEpoch(), IsNeverRun: d.store.IsNeverRun(), Clocks: d.getClocks(),

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// minRate is that of the slowest supported link, 9.6 kbit/s. Only a stated rate can be lower.
+	// minRate is that of the slowest supported link, 9.6 kbit/s. Only a capped rate can be lower.
 	minRate Rate = 1200
 	// initialRate, 64 kbit/s, is the first guess for a rate that is not stated. It makes the peer a slow leaf.
 	initialRate Rate = 8000
@@ -93,8 +93,8 @@ func (e *Endpoint) initializeAccess() {
 	stated, defaults := e.config.Session.Link, record.LinkClass{}.WithDefaults()
 	a := &e.access
 	*a = access{
-		uplink:        newRateMeter(directionUp, stated.UplinkKbit, defaults.UplinkKbit),
-		downlink:      newRateMeter(directionDown, stated.DownlinkKbit, defaults.DownlinkKbit),
+		uplink:        newRateMeter(directionUp, stated.UplinkKbit, defaults.UplinkKbit, e.config.IsUplinkCapped),
+		downlink:      newRateMeter(directionDown, stated.DownlinkKbit, defaults.DownlinkKbit, e.config.IsDownlinkCapped),
 		growth:        newUplinkGrowth(),
 		saturation:    saturationDetector{confirmAt: wire.Never},
 		mtu:           newMTUMeter(stated),
@@ -252,7 +252,8 @@ func (e *Endpoint) restoreAccess(encoded []byte) error {
 		return fmt.Errorf("state version %d, expected %d", version, accessStateVersion)
 	}
 	flags, uplinkPeak, downlinkPeak, natSeconds := reader.Byte(), reader.Byte(), reader.Byte(), reader.Byte()
-	saved := readClaim(reader).decode(stated)
+	c := readClaim(reader)
+	saved := c.decode(stated)
 	if err := reader.Err(); err != nil {
 		return err
 	}
@@ -260,13 +261,20 @@ func (e *Endpoint) restoreAccess(encoded []byte) error {
 		*isMeasured = flags>>index&1 == 1
 	}
 	a.estimate, a.isPublic, a.mtu.size = saved, saved.IsPublic, saved.MTU
-	a.uplink.rate, a.uplink.peak = saved.Uplink, decodeRate(uplinkPeak, stated.UplinkKbit)
-	a.downlink.rate, a.downlink.peak = saved.Downlink, decodeRate(downlinkPeak, stated.DownlinkKbit)
-	for _, m := range a.listMeters() {
-		if m.isMeasured {
-			m.isVerified, m.hasSample, m.lowerBound = true, true, m.rate
-		}
+	a.uplink.restoreRates(c[1], uplinkPeak)
+	if a.downlink.restoreRates(c[2], downlinkPeak); a.downlink.limit > max(ConvertKbit(stated.DownlinkKbit), minRate) {
+		a.uplink.limit = a.uplink.ceiling
 	}
 	a.nat.timeout = min(max(time.Duration(natSeconds)*time.Second, minNATTimeout), maxNATTimeout)
 	return nil
+}
+
+func (m *rateMeter) restoreRates(rate, peak byte) {
+	if max(rate, peak) > encodeRate(m.limit) {
+		m.limit = m.ceiling
+	}
+	m.rate, m.peak = decodeRate(rate, m.limit.Kbit()), decodeRate(peak, m.limit.Kbit())
+	if m.isMeasured {
+		m.isVerified, m.hasSample, m.lowerBound = true, true, m.rate
+	}
 }

@@ -60,7 +60,11 @@ func readClaim(reader *wire.Reader) (c claim) {
 }
 
 // decode limits the claim to what the stated class allows, so that a false one gains no more than enrollment granted.
+// A downlink earns no role, so it may exceed its stated rate, up to the default.
 func (c claim) decode(stated record.LinkClass) AccessEstimate {
+	if c[2] > encodeRate(ConvertKbit(stated.DownlinkKbit)) {
+		stated.DownlinkKbit = max(stated.DownlinkKbit, record.LinkClass{}.WithDefaults().DownlinkKbit)
+	}
 	access := AccessEstimate{
 		Uplink: decodeRate(c[1], stated.UplinkKbit), Downlink: decodeRate(c[2], stated.DownlinkKbit), MTU: getMTULimit(stated),
 		IsRelay: c[0]&claimRelay != 0, IsHub: c[0]&claimHub != 0,

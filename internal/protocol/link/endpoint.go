@@ -49,8 +49,10 @@ type Handler interface {
 
 // Config configures an Endpoint.
 type Config struct {
-	// Session.Link must be complete: its rates and its MTU are upper limits, and first guesses unless they are the defaults.
+	// Session.Link must be complete: its MTU is an upper limit, and its rates are first guesses unless they are the defaults.
 	Session session.Config
+	// IsUplinkCapped and IsDownlinkCapped make a rate of Session.Link an upper limit that no measurement lifts.
+	IsUplinkCapped, IsDownlinkCapped bool
 	// SavedState is the last argument of SaveState, or nil.
 	SavedState []byte
 	// SaveState, if not nil, persists the measurements of the access link. It may retain its argument.

@@ -11,6 +11,7 @@ func TestBackloggedUplinkGrowsHundredfoldInSeconds(t *testing.T) {
 	for _, linkCount := range []uint32{1, 4, 32} {
 		network := virtualnet.New(uint64(linkCount), 0.2)
 		relay := newTestNode(network, 1, cellular)
+		relay.access.uplink.ceiling = relay.access.uplink.limit // the virtual network does not limit an uplink
 		for serial := range linkCount {
 			connect(t, network, newTestNode(network, serial+2, cellular), relay)
 		}

@@ -54,7 +54,7 @@ func TestPathMTUFollowsABlackHoleAndItsEnd(t *testing.T) {
 	}
 }
 
-func TestClaimNeverExceedsTheCertificate(t *testing.T) {
+func TestClaimGainsNoUplinkOrRoleBeyondTheCertificate(t *testing.T) {
 	rapid.Check(t, func(r *rapid.T) {
 		stated := record.LinkClass{
 			UplinkKbit: rapid.Float64Range(1, 1e5).Draw(r, "uplink"), DownlinkKbit: rapid.Float64Range(1, 1e5).Draw(r, "downlink"),
@@ -63,6 +63,7 @@ func TestClaimNeverExceedsTheCertificate(t *testing.T) {
 		var c claim
 		binary.BigEndian.PutUint32(c[:], rapid.Uint32().Draw(r, "claim"))
 		access, limit := c.decode(stated), ConvertClass(stated)
+		limit.Downlink = max(limit.Downlink, ConvertKbit(record.LinkClass{}.WithDefaults().DownlinkKbit))
 		if access.Uplink <= 0 || access.Uplink > limit.Uplink || access.Downlink <= 0 || access.Downlink > limit.Downlink ||
 			access.MTU < baseMTU || access.MTU > limit.MTU || access.IsPublic && stated.NAT || access.IsRelay && stated.Metered ||
 			access.IsHub && limit.Uplink < roleHysteresis*minHubRate {
@@ -128,7 +129,7 @@ func FuzzRestoreAccess(f *testing.F) {
 	f.Add(node.encodeAccess())
 	f.Fuzz(func(t *testing.T, saved []byte) {
 		config := node.config
-		config.SavedState = saved
+		config.SavedState, config.IsUplinkCapped = saved, true
 		access := NewEndpoint(config, node).GetAccessEstimate()
 		if access.Uplink < minRate || access.Uplink.Kbit() > cellular.UplinkKbit || access.MTU < baseMTU || access.MTU > cellular.MTU {
 			t.Fatalf("estimate %+v is outside the stated class", access)

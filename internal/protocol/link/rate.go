@@ -61,8 +61,10 @@ const (
 // share lowers a verified estimate (queue.go, saturation.go). A first guess is unverified, and so is a rate after the routine
 // interval or heavy loss. Unless a train reaches it, it falls to the best lower bound.
 type rateMeter struct {
-	direction            direction
-	rate, limit, peak    Rate
+	direction  direction
+	rate, peak Rate
+	// limit is the stated rate until a sample refutes that, and then ceiling, which no estimate exceeds.
+	limit, ceiling       Rate
 	isStated, isMeasured bool
 	changedAt            time.Duration // of the last change by urgentRatio
 
@@ -82,16 +84,29 @@ type rateMeter struct {
 }
 
 // newRateMeter takes a stated rate as the first guess, unless it is the default of enrollment, which nobody has chosen.
-func newRateMeter(d direction, statedKbit, defaultKbit float64) rateMeter {
+func newRateMeter(d direction, statedKbit, defaultKbit float64, isCapped bool) rateMeter {
 	limit := ConvertKbit(statedKbit)
+	ceiling := limit
+	if !isCapped {
+		limit, ceiling = max(limit, minRate), max(limit, ConvertKbit(defaultKbit))
+	}
 	m := rateMeter{
-		direction: d, rate: limit, limit: limit, isStated: statedKbit != defaultKbit,
+		direction: d, rate: limit, limit: limit, ceiling: ceiling, isStated: statedKbit != defaultKbit,
 		trainAt: wire.Never, finishedAt: distantPast, holdoff: minTrainHoldoff, queue: newQueueDetector(),
 	}
 	if !m.isStated {
 		m.rate = initialRate
 	}
 	return m
+}
+
+// getLimit returns the limit that applies to a sample. Only one that exceeds the stated rate by more than its own error
+// refutes it. Jitter can compress an uplink train to half its length, but packets cannot arrive faster than the downlink.
+func (m *rateMeter) getLimit(sample Rate) Rate {
+	if sample > urgentRatio*m.limit || m.direction == directionDown && sample > agreementRatio*m.limit {
+		return m.ceiling
+	}
+	return m.limit
 }
 
 // getPartnerRate returns the rate that the remote end of l claims for its part in a train.
@@ -132,6 +147,10 @@ func (e *Endpoint) setRate(now time.Duration, m *rateMeter, rate Rate) {
 
 // recordLowerBound takes a rate that the link has carried. It raises an estimate that it exceeds by minRatio.
 func (e *Endpoint) recordLowerBound(now time.Duration, m *rateMeter, rate, minRatio Rate) {
+	if m.getLimit(rate) > m.limit {
+		// A short queue drops an uplink train, so a refuted downlink rate also lets a backlogged uplink grow.
+		m.limit, e.access.uplink.limit = m.ceiling, e.access.uplink.ceiling
+	}
 	if rate > minRatio*m.rate && m.rate < m.limit {
 		e.setRate(now, m, rate)
 	} else if !m.isVerified {
@@ -241,7 +260,7 @@ func (m *rateMeter) getFirstTrainBytes(l *Link) int {
 // evaluateTrain applies the result of t. If t was too short for the rate that it suggests, a longer one follows.
 func (e *Endpoint) evaluateTrain(now time.Duration, m *rateMeter, t *train) {
 	reported, spread := t.computeRate()
-	reported = min(reported, m.limit)
+	reported = min(reported, m.getLimit(reported))
 	rate, duration := min(reported, t.computeProvenRate()), m.getRequiredDuration(t, reported)
 	e.logDebug("train ended", "is_uplink", m.direction == directionUp, "partner", t.link.Certificate().Serial, "bytes", t.getBytes(),
 		"observation_count", len(t.observations), "spread", spread, "kbit", int(reported.Kbit()))

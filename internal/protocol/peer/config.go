@@ -24,7 +24,10 @@ type Config struct {
 	Certificate *record.Certificate
 	DeviceKey   ed25519.PrivateKey
 	// Link describes the access link. The zero value selects the certificate's class.
-	Link              record.LinkClass
+	Link record.LinkClass
+	// IsUplinkCapped and IsDownlinkCapped make a rate of Link an upper limit. Otherwise a measurement may exceed it.
+	IsUplinkCapped, IsDownlinkCapped bool
+
 	Bootstrap, Pinned []netip.AddrPort
 	// BootstrapCount and PinnedCount are the lengths of those lists as configured, if they contain host names.
 	BootstrapCount, PinnedCount int

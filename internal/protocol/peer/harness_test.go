@@ -77,7 +77,8 @@ func (f *testFleet) addPeer(class record.LinkClass, pinned ...*testPeer) *testPe
 	device := f.keys.NewDevice(uint32(len(f.peers)+1), class)
 	p := &testPeer{host: f.AddHost(), stored: make(map[record.OrderID][2][]byte), states: make(map[string][]byte)}
 	config := Config{
-		Chain: f.keys.Chain, Certificate: device.Certificate, DeviceKey: device.Key,
+		IsUplinkCapped: true, // the virtual network does not limit an uplink
+		Chain:          f.keys.Chain, Certificate: device.Certificate, DeviceKey: device.Key,
 		PublicKeyCost: 70 * time.Microsecond, Interceptor: testInterceptor{p},
 		VerifySignature: func(key ed25519.PublicKey, message, signature []byte) bool {
 			if bytes.Contains(message, []byte(record.TypeOrder.Namespace())) {

@@ -128,6 +128,7 @@ func (n *node) start() {
 		},
 	})
 	n.endpoint = link.NewEndpoint(link.Config{
+		IsUplinkCapped: true, // the virtual network does not limit an uplink
 		Session: session.Config{
 			Network: administrators.Chain.NetworkID(), Certificate: device.Certificate, DeviceKey: device.Key,
 			Random: random, PublicKeyCost: 70 * time.Microsecond, Link: n.class,

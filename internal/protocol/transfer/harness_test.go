@@ -93,7 +93,7 @@ func newFixture(t testing.TB, class record.LinkClass, neighborClasses ...record.
 func (f *fixture) addNode(serial uint32, class record.LinkClass) *silentNode {
 	n, device := &silentNode{host: f.network.AddHost()}, administrators.NewDevice(serial, class)
 	n.host.Node, n.host.DownlinkKbit = n, class.DownlinkKbit
-	n.endpoint = link.NewEndpoint(link.Config{FilterOutgoing: f.recordRequests, Session: session.Config{
+	n.endpoint = link.NewEndpoint(link.Config{FilterOutgoing: f.recordRequests, IsUplinkCapped: true, Session: session.Config{
 		Network: administrators.Chain.NetworkID(), Certificate: device.Certificate, DeviceKey: device.Key,
 		Random: rand.New(rand.NewPCG(uint64(serial), 0)), PublicKeyCost: 70 * time.Microsecond, Link: class,
 	}}, n)

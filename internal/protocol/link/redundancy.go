@@ -24,9 +24,13 @@ const (
 // A copy is sent if it saves more time than it takes. Besides, the attempts that fit before the deadline must not
 // all fail, and each takes twice as much of that burden as the one before, because few transfers reach it.
 func ComputeMissTarget(copyTime, timeout, timeLeft time.Duration) float64 {
+	return min(linkTimePrice*copyTime.Seconds()/timeout.Seconds(), ComputeDeadlineMissTarget(timeout, timeLeft))
+}
+
+// ComputeDeadlineMissTarget returns the part of ComputeMissTarget that the deadline requires, whatever a copy costs.
+func ComputeDeadlineMissTarget(timeout, timeLeft time.Duration) float64 {
 	attemptCount := min(max(timeLeft.Seconds()/timeout.Seconds(), 1), maxAttemptCount)
-	deadlineTarget := math.Pow(deadlineMissTarget, 1/(math.Exp2(attemptCount)-1))
-	return min(linkTimePrice*copyTime.Seconds()/timeout.Seconds(), deadlineTarget)
+	return math.Pow(deadlineMissTarget, 1/(math.Exp2(attemptCount)-1))
 }
 
 // ComputeCopies returns Message.Copies for a message of bodySize bytes that the remote peer waits for.

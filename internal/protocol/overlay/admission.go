@@ -92,7 +92,7 @@ func (a *admission) admitFeed(l *link.Link) bool {
 	if l.IsInitiator() {
 		return true
 	}
-	if !l.GetRemoteAccess().IsSlow() || a.feedCount >= a.limit/slotsPerFeed {
+	if a.feedCount >= a.limit/slotsPerFeed {
 		return false
 	}
 	a.feedCount++

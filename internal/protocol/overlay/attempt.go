@@ -42,6 +42,7 @@ type attempt struct {
 	address     netip.AddrPort
 	startedAt   time.Duration
 	nextRoundAt time.Duration
+	dialTimeout time.Duration
 	applicant   applicant
 	nonce       uint32 // also the token of the dial
 	role        role
@@ -160,7 +161,9 @@ func (o *Overlay) describeSelf(c *candidate, linkRole role) applicant {
 }
 
 func (o *Overlay) getPurpose(a *attempt) byte {
-	needsFeed := a.role == roleBootstrap && o.access.IsSlow() && o.IsIsolated()
+	// On a long path, a witness visit often opens first, and the bootstrap query then uses its link.
+	needsFeed := o.IsIsolated() &&
+		(a.role == roleBootstrap && isJoinSlow(o.access, o.roundTrip) || a.role == roleWitness && o.roundTrip > longRoundTrip)
 	return encodeBool(a.role.isNeighbor())*PurposeNeighbor | encodeBool(needsFeed)*purposeFeed | encodeBool(a.applicant.isUrgent)*PurposeUrgent |
 		encodeBool(o.isReachable())*purposePunchable | a.applicant.slotIndex<<slotIndexShift
 }
@@ -196,7 +199,7 @@ func (o *Overlay) dialCandidate(now time.Duration, a *attempt) {
 	if a.role == roleChosen && !a.hasPong && now > o.startedAt+fastStartDuration { // its link may have faded
 		roundTrip = max(roundTrip, timeout/3)
 	}
-	a.isDialing = true
+	a.isDialing, a.dialTimeout = true, timeout
 	o.reachability.markContacted(a.address)
 	err := o.config.Endpoint.Dial(now, session.DialRequest{
 		Address: a.address, Purpose: o.getPurpose(a), Token: uint64(a.nonce),

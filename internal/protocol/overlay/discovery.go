@@ -326,7 +326,7 @@ func (o *Overlay) sendQuery(state *linkState, flags byte) stratum {
 
 // isFeeding reports whether the end of a visit would interrupt the live orders of a slow peer that has just returned.
 func (o *Overlay) isFeeding(now time.Duration, l *link.Link) bool {
-	return o.access.IsSlow() && o.config.IsSubscribed(l) && now-l.OpenedAt() < maxFeedDuration
+	return isJoinSlow(o.access, l.MinRoundTrip()) && o.config.IsSubscribed(l) && now-l.OpenedAt() < maxFeedDuration
 }
 
 func (o *Overlay) isAwaitingAnswer(l *link.Link) bool {

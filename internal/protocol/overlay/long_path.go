@@ -17,6 +17,11 @@ const (
 	maxExpiredAttemptCount = 64
 )
 
+// isJoinSlow reports whether a peer needs most of a deadline to reach its first neighbor.
+func isJoinSlow(access link.AccessEstimate, roundTrip time.Duration) bool {
+	return access.IsSlow() || roundTrip > longRoundTrip
+}
+
 // sendAwaited sends a message of a join. Only on a long path is the wait for a retransmission worth copies.
 func sendAwaited(l *link.Link, message link.Message) {
 	if l.MinRoundTrip() > longRoundTrip {
@@ -51,6 +56,12 @@ func (o *Overlay) handleLatePong(now time.Duration, from netip.AddrPort, nonce u
 		}
 	}
 	o.roundTrip = max(o.roundTrip, sample)
+	// A dial that would time out before its response arrives is replaced.
+	if index := slices.IndexFunc(o.attempts, func(a *attempt) bool {
+		return a.candidate == c && a.isDialing && !a.hasPong && a.dialTimeout < 2*sample
+	}); index >= 0 && sample > longRoundTrip && o.IsIsolated() {
+		o.removeAttempt(now, o.attempts[index])
+	}
 	if !c.inUse && !o.isAttempting(from) && o.IsIsolated() && o.findConfiguredLink(c) == nil {
 		o.startAttempt(now, c, expired.role)
 	}

@@ -184,7 +184,9 @@ func planPushes(access link.AccessEstimate, timeout time.Duration, lossRate floa
 	}
 	if access.IsMetered {
 		linkCount = min(countCopies(link.ComputeMissTarget(copyTime, timeout, liveDeadline)), affordableCount, maxMeteredPushCount)
-		return linkCount, linkCount
+		// On a path so long that few attempts fit before the deadline, the deadline outranks the bytes.
+		copyCount = max(linkCount, min(countCopies(link.ComputeDeadlineMissTarget(timeout, liveDeadline)), affordableCount))
+		return min(copyCount, minPushLinkCount), copyCount
 	}
 	linkCount = min(max(minPushLinkCount, int(3*math.Sqrt(access.Uplink.Kbit()/1000))), maxCandidateCount, affordableCount)
 	return linkCount, min(max(countCopies(pushMissTarget), linkCount), affordableCount)

@@ -194,6 +194,13 @@ func TestInventedSuccessorDoesNotDelayOtherSources(t *testing.T) {
 	}
 }
 
+func TestMeteredPeerGetsMorePushesIfOnlyOneAttemptFitsTheDeadline(t *testing.T) {
+	linkCount, copyCount := planPushes(link.ConvertClass(meteredClass), 20*time.Second, 0.2)
+	if linkCount != minPushLinkCount || copyCount <= minPushLinkCount {
+		t.Errorf("%d copies on %d links, expected more than %[3]d on %[3]d", copyCount, linkCount, minPushLinkCount)
+	}
+}
+
 func TestPushPlan(t *testing.T) {
 	for name, test := range map[string]struct {
 		class                record.LinkClass

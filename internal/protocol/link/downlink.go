@@ -17,6 +17,8 @@ const (
 	maxDownlinkBacklog = 6 * time.Second
 	// A gap shorter than the time of minIdleBytes may be a signature check, or a packet that the NAT has dropped.
 	minIdleBytes = 100
+	// A queue that drains at 25 kbit/s or more delivers a packet in each maxQueuedPacketGap.
+	maxQueuedPacketGap = 400 * time.Millisecond
 
 	// MaxSlowKbit is the downlink rate below which a burst of orders leaves little to spare.
 	MaxSlowKbit = 100
@@ -32,6 +34,8 @@ type downlinkMeter struct {
 	byteCount          int64
 	// arrivedAt is the end of the last packet, and idleAt the last start of one that did not wait in the queue.
 	arrivedAt, idleAt time.Duration
+	// drainedAt is GetDownlinkDrainedAt according to the timestamps of the packets that have arrived.
+	drainedAt time.Duration
 }
 
 func (m *downlinkMeter) setRate(now time.Duration, access AccessEstimate) {
@@ -71,6 +75,15 @@ func (e *Endpoint) GetDownlinkIdleAt() time.Duration {
 		return startedAt
 	}
 	return e.downlink.idleAt
+}
+
+// GetDownlinkDrainedAt returns a time such that no response that was due in the queue of the downlink by then is still on its way.
+// Unlike GetDownlinkIdleAt, it does not rest on the estimate of the rate, so it holds at the start of a fade.
+func (e *Endpoint) GetDownlinkDrainedAt() time.Duration {
+	if silentSince := e.now - maxQueuedPacketGap; silentSince > e.downlink.arrivedAt {
+		return silentSince
+	}
+	return e.downlink.drainedAt
 }
 
 // ReserveDownlink keeps size bytes of the downlink free of bulk data, as headroom for traffic that arrives at random times.

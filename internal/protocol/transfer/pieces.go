@@ -121,7 +121,7 @@ func (p *pass) requestPieces(it *item, deviationCount float64) outcome {
 		if neededCount <= 0 {
 			break
 		}
-		if !p.addPieceRequest(it, neededCount, d) {
+		if it.isLive && !p.hasInFlightRoom() || !p.addPieceRequest(it, neededCount, d) {
 			return outcomeBlocked
 		}
 	}
@@ -179,7 +179,9 @@ func (p *pass) addPieceRequest(it *item, neededCount float64, d demand) bool {
 		r.count = min(r.count, cutThroughRoom, divideRoundingUp(body.getMissingCount(), cutThroughFactor))
 	}
 	p.assignIndexes(r)
-	p.addRequest(p.now, r)
+	if p.addRequest(p.now, r); it.isLive {
+		p.recordInFlight(r)
+	}
 	return true
 }
 

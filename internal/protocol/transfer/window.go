@@ -36,6 +36,7 @@ const (
 type window struct {
 	// awaitedBytes is the credit that requests hold.
 	awaitedBytes int
+	inFlight     inFlightLog
 	// queue paces the requests, so that the responses to a whole window do not arrive at once.
 	queue timeBudget
 	// backgroundRate is the recent rate of the bytes that arrive without credit, as of updatedAt.
@@ -92,6 +93,7 @@ func (t *Transfer) updateWindow(now time.Duration) {
 	byteCount := float64(w.backgroundRate)*period + float64(receivedBytes-w.accountedBytes)
 	w.backgroundRate = link.Rate(byteCount / (period + (now - w.updatedAt).Seconds()))
 	w.updatedAt, w.accountedBytes = now, receivedBytes
+	t.expireInFlight(now)
 }
 
 func (t *Transfer) takeCredit(now time.Duration, r *request) {

@@ -77,7 +77,7 @@ func (e *Endpoint) GetDownlinkIdleAt() time.Duration {
 	return e.downlink.idleAt
 }
 
-// GetDownlinkDrainedAt returns a time such that no response that was due in the queue of the downlink by then is still on its way.
+// GetDownlinkDrainedAt returns a time such that no response that was due by then is still in the queue of the downlink.
 // Unlike GetDownlinkIdleAt, it does not rest on the estimate of the rate, so it holds at the start of a fade.
 func (e *Endpoint) GetDownlinkDrainedAt() time.Duration {
 	if silentSince := e.now - maxQueuedPacketGap; silentSince > e.downlink.arrivedAt {

@@ -14,9 +14,9 @@ const (
 	maxInFlightAge = liveDeadline / 2
 )
 
-// inFlightLog holds the requests for live bodies whose responses may still be in the queue of the downlink. The window follows the
-// estimated rate, and a timeout returns its credit. In the seconds until the estimate follows a fade, that would request
-// a body many times over, and small orders would wait behind it in a deep buffer.
+// inFlightLog holds the requests for live bodies whose responses may still be in the queue of the downlink. The window
+// follows the estimated rate, and a timeout returns its credit. In the seconds until the estimate follows a fade, that
+// would request a body many times over, and small orders would wait behind it in a deep buffer.
 type inFlightLog struct {
 	entries   []inFlightEntry // oldest first; at most one for each request of the last timeout and maxInFlightAge
 	byteCount int

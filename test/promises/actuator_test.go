@@ -76,7 +76,7 @@ func (c *checker) checkExpiry(observed event, disk *diskHistory) {
 func (c *checker) listBacklog(disk *diskHistory) (backlog []entry) {
 	_, reference := c.getHistories(event{Peer: controlRoomIndex})
 	for id, seenAt := range reference.seenAt {
-		_, isUnsealed := c.adoptedAt[id]
+		isUnsealed := c.isUnsealed[id] && c.orders[id].Generation < c.generation
 		if disk.disk > 0 && !isUnsealed && seenAt+liveDeadline < disk.startedAt && !c.isOutsideAssumption(id, disk, 0) {
 			backlog = append(backlog, c.orders[id])
 		}

@@ -104,6 +104,8 @@ type checker struct {
 	orders    map[string]entry
 	signedAt  map[string]time.Duration
 	adoptedAt map[string]time.Duration // never for an unsealed order without a supplement
+	// isUnsealed is filled in advance, since the test finds out which orders a rotation omitted only after its confirmation.
+	isUnsealed map[string]bool
 	// generation is the newest one that may have been published.
 	generation    int
 	abortedAt     time.Duration
@@ -120,8 +122,13 @@ func checkHistory(events []event) verdict {
 	c := &checker{
 		verdict: verdict{times: map[float64]deliveryTimes{}},
 		orders:  map[string]entry{}, signedAt: map[string]time.Duration{}, adoptedAt: map[string]time.Duration{},
-		expiresAt: map[string]time.Duration{}, copies: map[copyKey]time.Time{},
+		expiresAt: map[string]time.Duration{}, copies: map[copyKey]time.Time{}, isUnsealed: map[string]bool{},
 		generation: 1, abortedAt: never, peers: map[int]*peerHistory{}, disks: map[[2]int]*diskHistory{},
+	}
+	for _, observed := range events {
+		if observed.Kind == kindUnsealed {
+			c.isUnsealed[observed.Entry.ID] = true
+		}
 	}
 	for _, observed := range events {
 		c.checkEvent(observed)

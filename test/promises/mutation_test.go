@@ -248,3 +248,18 @@ func TestSlowLinkDeadlineIsExtendedOnlyToTheEndOfTheBusyPeriod(t *testing.T) {
 		}
 	}
 }
+
+// Peer 1 is synchronized at 320 s without one order of its backlog, and the test learns at 321 s that a rotation omitted it.
+func TestUnsealedOrderIsExcusedFromItsRotationOn(t *testing.T) {
+	for rotationSeconds, isExcused := range map[time.Duration]bool{319: true, 321: false} {
+		events := append(buildValidHistory(),
+			event{Time: rotationSeconds * time.Second, Kind: kindRotating, Status: peerStatus{Generation: 2}},
+			event{Time: 321 * time.Second, Kind: kindUnsealed, Entry: entry{ID: "open"}})
+		events[slices.IndexFunc(events, func(e event) bool { return e.Kind == kindStatus && e.Disk == 1 })].Status.OrderCount--
+		slices.SortStableFunc(events, func(a, b event) int { return cmp.Compare(a.Time, b.Time) })
+		found := checkHistory(events).violations
+		if slices.ContainsFunc(found, func(v violation) bool { return v.rule == ruleSynchronized }) == isExcused {
+			t.Errorf("rotation at %d s: violations %+v, expected one of rule %q: %t", rotationSeconds, found, ruleSynchronized, !isExcused)
+		}
+	}
+}

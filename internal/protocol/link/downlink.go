@@ -36,6 +36,8 @@ type downlinkMeter struct {
 	arrivedAt, idleAt time.Duration
 	// drainedAt is GetDownlinkDrainedAt according to the timestamps of the packets that have arrived.
 	drainedAt time.Duration
+	// largeArrivedAt is the arrival of the last packet above three quarters of the MTU.
+	largeArrivedAt time.Duration
 }
 
 func (m *downlinkMeter) setRate(now time.Duration, access AccessEstimate) {
@@ -59,7 +61,10 @@ func (e *Endpoint) chargeArrival(size int) {
 	if e.now-m.arrivedAt > e.GetAccessEstimate().Downlink.ComputeTransmitTime(size+size/8+minIdleBytes)+timerGranularity {
 		m.idleAt = e.now - transmitTime
 	}
-	m.arrivedAt = e.now
+	e.access.downlink.queue.recordPair(size, e.now-m.arrivedAt)
+	if m.arrivedAt = e.now; size > e.access.mtu.size*3/4 {
+		m.largeArrivedAt = e.now
+	}
 	m.byteCount += int64(size)
 	e.chargeDownlink(&m.urgent, size)
 	e.chargeDownlink(&m.bulk, size)

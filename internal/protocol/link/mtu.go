@@ -148,6 +148,11 @@ func (l *Link) handleBlackHole(now time.Duration) {
 	if a.mtu.size > baseMTU && l.IsInitiator() && now-a.mtu.hintedAt >= minMTUMeasurementInterval {
 		a.mtu.hintedAt, a.mtu.searchAt = now, now
 		a.wakeAt(now)
+		// The measurement takes dozens of round trips, during which the other links would lose their large packets.
+		if now-l.endpoint.downlink.largeArrivedAt > l.RetransmitTimeout() {
+			a.mtu.peak, a.mtu.size = max(a.mtu.peak, a.mtu.size), baseMTU
+			l.endpoint.updateAccess(now)
+		}
 	}
 }
 
@@ -252,7 +257,9 @@ func (l *Link) checkPathMTU(now time.Duration, a *acknowledgement, largestSize i
 	case len(m.lostSizes) >= lossLimit:
 		*m = pathMTU{reducedSize: baseMTU}
 		m.raiseAt = now
-		if l.applyEstimates(now); !isCongested {
+		if l.applyEstimates(now); isCongested { // probes would be slow, and chance does not explain so many losses
+			l.reportBlackHole(now)
+		} else {
 			l.startMTUSearch(now, oldSize)
 		}
 	case m.search == nil && !isCongested && oldSize < claimedSize && now >= m.raiseAt && int(largestSize) > oldSize*3/4:

@@ -36,6 +36,10 @@ const (
 	// Loss is common to all links if minCommonLossCount packets are lost while no link delivers refutingRunLength in a row.
 	minCommonLossCount = 24
 	refutingRunLength  = 8
+	// No packet leaves a queue sooner after another than its rate allows, so close packets show that a delay is that of
+	// a longer route. A host or a radio can bunch packets too, so pairRateRank pairs must agree, each less pairGapAllowance.
+	pairRateRank     = 2
+	pairGapAllowance = 5 * time.Millisecond
 	// A queue that outlasts a lower rate by maxDrainDuration is another program's.
 	maxDrainDuration = 30 * time.Second
 	// recentDelayCount packets make up Endpoint.GetDownlinkQueueDelay. Their minimum removes most jitter.
@@ -102,6 +106,8 @@ type queueDetector struct {
 	// so if the queue is another program's, it has no further effect until it doubles.
 	confirmedDelay       time.Duration
 	confirmAt, loweredAt time.Duration
+	// pairRates holds the highest rates between two packets of the run, in descending order. Only the downlink has them.
+	pairRates [pairRateRank]Rate
 
 	// lossCount counts the lost packets since a link last delivered refutingRunLength in a row.
 	lossCount int
@@ -232,7 +238,7 @@ func (e *Endpoint) recordQueueDelay(now time.Duration, m *rateMeter, l *Link, de
 		return
 	}
 	if q.delayedCount++; q.delayedCount == 1 {
-		q.startedAt, q.byteCount = now, 0
+		q.startedAt, q.byteCount, q.pairRates = now, 0, [pairRateRank]Rate{}
 	}
 	if q.delayedCount >= minDelayedCount && q.confirmAt == wire.Never && delay > 2*q.confirmedDelay && m.isOverestimated() {
 		if len(e.bySerial) == 1 { // nothing shows which end has the queue
@@ -247,7 +253,15 @@ func (e *Endpoint) recordQueueDelay(now time.Duration, m *rateMeter, l *Link, de
 
 // getQueuedRate returns the rate during the run of delayed packets.
 func (q *queueDetector) getQueuedRate() Rate {
-	return Rate(float64(q.byteCount) / max(q.lastAt-q.startedAt, timestampUnit).Seconds())
+	return max(Rate(float64(q.byteCount)/max(q.lastAt-q.startedAt, timestampUnit).Seconds()), q.pairRates[pairRateRank-1])
+}
+
+// recordPair takes a packet of size bytes that has arrived gap after the previous one.
+func (q *queueDetector) recordPair(size int, gap time.Duration) {
+	rate := computeRate(size, gap+pairGapAllowance)
+	for index := range q.pairRates {
+		q.pairRates[index], rate = max(q.pairRates[index], rate), min(q.pairRates[index], rate)
+	}
 }
 
 func (m *rateMeter) isOverestimated() bool {

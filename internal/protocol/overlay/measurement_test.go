@@ -194,3 +194,18 @@ func TestRestartedPeerBehindNATDoesNotBecomePublic(t *testing.T) {
 		}
 	}
 }
+
+func TestLongerRouteIsNotTakenForAFade(t *testing.T) {
+	t.Parallel()
+	s, longerLink := newUndeclaredScenario(newGroup("distant", 1, 0, cellularLink)), cellularLink
+	longerLink.DelayMilliseconds = 700
+	addLinkChange(s, 200, "distant", longerLink)
+	f := newFleet(t, s)
+	f.runUntil(200 * time.Second)
+	distant := f.listGroup("distant")[0]
+	for range 15 {
+		if distant.runTraffic(time.Second); distant.endpoint.GetAccessEstimate().IsSlow() {
+			t.Fatalf("estimate %+v after a change to %+v, expected no slow link", distant.endpoint.GetAccessEstimate(), longerLink)
+		}
+	}
+}

@@ -1,0 +1,26 @@
+package link
+
+import (
+	"testing"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/testutil/virtualnet"
+)
+
+func TestBlackHoleNoticeLowersTheMTUUnlessLargePacketsArrive(t *testing.T) {
+	for hasLargeArrival, expectedMTU := range map[bool]int{false: baseMTU, true: cellular.MTU} {
+		network := virtualnet.New(1, 0)
+		node, remote := newTestNode(network, 1, cellular), newTestNode(network, 2, cellular)
+		l := connect(t, network, node, remote)
+		if network.Run(2 * time.Minute); hasLargeArrival {
+			remote.FindLink(1).Send(Message{Kind: testKind, Body: make([]byte, 1100)})
+			network.RunUntil(time.Second, func() bool { return len(node.messages) > 0 })
+		}
+		if l.handleBlackHole(network.Now()); node.GetAccessEstimate().MTU != expectedMTU {
+			t.Errorf("large arrival %t: MTU %d, expected %d", hasLargeArrival, node.GetAccessEstimate().MTU, expectedMTU)
+		}
+		if network.Run(10 * time.Second); node.GetAccessEstimate().MTU != cellular.MTU {
+			t.Errorf("MTU %d after a false notice, expected %d", node.GetAccessEstimate().MTU, cellular.MTU)
+		}
+	}
+}

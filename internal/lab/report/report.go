@@ -26,9 +26,9 @@ type Usage struct {
 	// MaxCPUPercent is the share of one core in the peer's busiest 10 s.
 	MaxCPUPercent    float64
 	MaxResidentBytes int64
-	// MaxCheckpointKbit is the rate of checkpoint messages and answers in the busiest 10 s, without retransmissions.
-	// MaxHandshakeRate is that of handshakes per second, in either role.
-	MaxCheckpointKbit, MaxHandshakeRate float64
+	// MaxWitnessKbit and MaxWitnessCPUPercent are what a bootstrap peer spends on peers other than its neighbors in
+	// the busiest 10 s. MaxHandshakeRate is the rate of handshakes per second, in either role.
+	MaxWitnessKbit, MaxWitnessCPUPercent, MaxHandshakeRate float64
 	// SocketDropCount counts packets that arrived while the socket's receive buffer was full.
 	SocketDropCount int64
 	// AuditedMessageCount counts the envelopes, payloads and pieces that the peer queued, warm-up included,
@@ -110,8 +110,9 @@ type Group struct {
 	SentPacketCount        float64 `json:"sent_packet_count"`
 	MonthlyBytes           int64   `json:"monthly_bytes"`
 	MaxSentBytes           int64   `json:"sent_bytes_max"`
-	MaxCheckpointKbit      float64 `json:"checkpoint_kbit_max"`  // sent in the busiest 10 s of the busiest peer
-	MaxHandshakeRate       float64 `json:"handshakes_per_s_max"` // likewise
+	MaxWitnessKbit         float64 `json:"witness_kbit_max"`        // in the busiest 10 s of the busiest peer
+	MaxWitnessCPUPercent   float64 `json:"witness_cpu_percent_max"` // likewise
+	MaxHandshakeRate       float64 `json:"handshakes_per_s_max"`    // likewise
 	MaxBootstrapSentBytes  int64   `json:"bootstrap_sent_bytes_max"`
 	BootstrapSentRatio     float64 `json:"bootstrap_sent_ratio"` // the busiest bootstrap peer, relative to other honest peers on the same link
 	UplinkDropCount        float64 `json:"uplink_drop_count"`
@@ -255,7 +256,8 @@ func (g *Group) addUsage(usages []Usage, elapsed time.Duration) {
 		usage := &usages[index]
 		g.MaxSentBytes = max(g.MaxSentBytes, usage.Traffic.SentBytes)
 		g.MaxCPUPercent = max(g.MaxCPUPercent, roundToThousandths(usage.MaxCPUPercent))
-		g.MaxCheckpointKbit = max(g.MaxCheckpointKbit, roundToThousandths(usage.MaxCheckpointKbit))
+		g.MaxWitnessKbit = max(g.MaxWitnessKbit, roundToThousandths(usage.MaxWitnessKbit))
+		g.MaxWitnessCPUPercent = max(g.MaxWitnessCPUPercent, roundToThousandths(usage.MaxWitnessCPUPercent))
 		g.MaxHandshakeRate = max(g.MaxHandshakeRate, usage.MaxHandshakeRate)
 		g.MaxResidentBytes = max(g.MaxResidentBytes, usage.MaxResidentBytes)
 		g.HonestBanCount += usage.HonestBanCount

@@ -47,7 +47,9 @@ type node struct {
 	socketDropCount                            int64
 	auditedMessageCount, forgedMessageCount    int64
 	honestBanCount                             int
-	checkpointBytes, handshakes                peakMeter
+	handshakes                                 peakMeter
+	// witnessLoad is nil unless the peer is an honest bootstrap peer.
+	witnessLoad *witnessLoad
 	// wasMisled is isMisled when the last process ended.
 	wasMisled bool
 	// logger is nil unless the peer is logged or traced.
@@ -124,6 +126,7 @@ func (n *node) dropDatagram(d *datagram, cause string) {
 // sendPacket sends a packet as soon as the CPU has produced it.
 func (n *node) sendPacket(packet peer.Packet, w *worker) {
 	n.cpu.chargePacket(len(packet.Data))
+	n.witnessLoad.countPacket(n.now, packet.To, len(packet.Data)+netmodel.HeaderSize)
 	route, arrival, isCarried := n.access.Send(n.cpu.idleAt, packet.To, len(packet.Data))
 	if n.isTraced {
 		n.logger.Debug("packet sent", "to", n.simulation.describeAddress(packet.To), "size", len(packet.Data), "lost", !isCarried)

@@ -93,9 +93,9 @@ func (n *node) createCore(p *process) (err error) {
 		return err
 	}
 	config.Published = n.disk.published
-	config.OnSend = func(kind wire.Kind, body, tail []byte) {
-		n.countMessage(kind, len(body)+len(tail))
-		n.auditMessage(kind, body, tail)
+	config.OnSend = n.auditMessage
+	if n.witnessLoad == nil && slices.Contains(n.simulation.plan.BootstrapPeers, n.index) {
+		n.witnessLoad = &witnessLoad{}
 	}
 	if n.isTraced {
 		config.Interceptor = messageTracer{n}
@@ -151,6 +151,7 @@ func (n *node) stopProcess(mode scenario.StopMode, w *worker) {
 // runProcess hands the core every event that is due, as one batch.
 func (n *node) runProcess(w *worker) {
 	p := n.process
+	n.witnessLoad.beginBatch(n)
 	now := n.cpu.beginWork(n.now) - p.startedAt
 	if p.orderSyncAt <= n.now {
 		n.finishOrderSync(now)
@@ -167,6 +168,7 @@ func (n *node) runProcess(w *worker) {
 			n.logger.Debug("packet received", "from", n.simulation.describeAddress(d.From), "size", d.Size)
 		}
 		n.cpu.chargePacket(d.Size)
+		n.witnessLoad.countPacket(n.now, d.From, 0)
 		p.core.HandlePacket(now, d.From, d.data)
 		d.release()
 	}
@@ -174,6 +176,7 @@ func (n *node) runProcess(w *worker) {
 		p.core.HandleTimer(now)
 	}
 	n.flushCore(now, w)
+	n.witnessLoad.endBatch(n)
 }
 
 // flushCore performs the core's effects. now is on the core's clock.

@@ -1,19 +1,11 @@
 package simulator
 
 import (
+	"time"
+
 	"marrowbasin.example/quorumcast/internal/lab/report"
-	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/record"
 )
-
-// messageOverhead is the size of all headers of a message that has a packet to itself.
-const messageOverhead = 58
-
-func (n *node) countMessage(kind wire.Kind, size int) {
-	if kind.Protocol() == wire.KindCheckpoint {
-		n.checkpointBytes.addAmount(n.now, int64(size+messageOverhead))
-	}
-}
 
 // measureUsage returns what the peer has used since time 0, and the state of its overlay and chain.
 func (n *node) measureUsage() report.Usage {
@@ -21,7 +13,11 @@ func (n *node) measureUsage() report.Usage {
 		Traffic: n.access.GetTraffic(), SignatureCheckCount: n.signatureCheckCount, CertificateCheckCount: n.certificateCheckCount,
 		CPUTime: n.cpu.total, MaxCPUPercent: n.cpu.getMaxLoadPercent(), SocketDropCount: n.socketDropCount,
 		HonestBanCount: n.honestBanCount, IsMisled: n.wasMisled, AuditedMessageCount: n.auditedMessageCount, ForgedMessageCount: n.forgedMessageCount,
-		MaxCheckpointKbit: n.checkpointBytes.getPeakRate() * 8 / 1000, MaxHandshakeRate: n.handshakes.getPeakRate(),
+		MaxHandshakeRate: n.handshakes.getPeakRate(),
+	}
+	if m := n.witnessLoad; m != nil {
+		usage.MaxWitnessKbit = m.sentBytes.getPeakRate() * 8 / 1000
+		usage.MaxWitnessCPUPercent = 100 * m.cpuNanoseconds.getPeakRate() / float64(time.Second)
 	}
 	p := n.process
 	if p == nil || p.honestCore == nil {

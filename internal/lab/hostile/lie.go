@@ -94,7 +94,11 @@ func (e *lie) runStep(now time.Duration) time.Duration {
 			if state.isTarget && !e.claimSuccessors(now, state, offer, maxSuccessorCount) {
 				e.claimSuccessors(now, state, offer, 1)
 			}
-			e.sendOffer(now, l, offer)
+			if state.isStandby { // The victim ignores offers and digests there.
+				e.sendMessage(l, link.Message{Kind: checkpoint.KindNotice, Priority: link.PriorityOrder, Body: offer.Encode()})
+			} else {
+				e.sendOffer(now, l, offer)
+			}
 		}
 	})
 	for l, state := range e.links.All() {
@@ -129,7 +133,7 @@ func (e *lie) claimInventedOrders(now time.Duration, state *linkState) {
 		}
 		messages = append(messages, message)
 	}
-	if !e.echoesDigests {
+	if !e.echoesDigests && !state.isStandby {
 		messages = append(messages, e.inventDigest(now))
 	}
 	e.sendUnrequested(now, state, messages...)

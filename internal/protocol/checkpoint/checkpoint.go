@@ -180,6 +180,9 @@ func (s *Service) HandleLinkUp(now time.Duration, l *link.Link) {
 // HandleLinkDown forgets l.
 func (s *Service) HandleLinkDown(now time.Duration, l *link.Link, reason link.CloseReason) {
 	s.neighbors.Delete(l)
+	if w := s.findStandby(l); w != nil && reason == link.ReasonOverload {
+		w.faultedAt = now
+	}
 	if reason.Cause() == link.ReasonFull {
 		s.resumeVisit(now, l)
 	}

@@ -154,7 +154,10 @@ func (s *Service) scheduleHintedQuery(now time.Duration, w *stream, maxDelay tim
 	if isNewLink || w.hintAt == wire.Never && w.hintBudget.Take(now, 1) {
 		w.hintAt, w.failureCount = now+time.Duration(s.config.Random.Int64N(int64(maxDelay)+1)), 0
 		s.wakeAt(w.hintAt)
-		if r := &s.polling.rounds; r.count > 0 {
+		if r := &s.polling.rounds; maxDelay > 0 && r.count > 0 { // The whole fleet gets this hint, so its retries must be slow.
+			r.count, r.startedAt = min(r.count, quickRoundCount), max(r.startedAt, now-MaxCurrentAge/2)
+			r.nextAt = min(r.nextAt, w.hintAt+MaxCurrentAge/4)
+		} else if r.count > 0 {
 			*r = rounds{count: 1, startedAt: now, nextAt: w.hintAt + s.getTimeout(2*QuerySize)}
 		}
 	}

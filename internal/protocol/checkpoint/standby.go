@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
+	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 )
 
@@ -43,12 +45,14 @@ type standbyLink struct {
 	awaitedUntil, retryAt time.Duration
 	// isRefused means that even an open link is of no use until retryAt.
 	isRefused bool
+	// isWithholding means that the witness does not serve what it names on link.
+	isWithholding bool
 }
 
 func (w *stream) isStandby() bool { return w.Link != nil && w.standby.link == w.Link }
 
 func (w *stream) hasWorkingStandby() bool {
-	return w.isStandby() && !w.standby.isSilent && w.Link.IsResponsive()
+	return w.isStandby() && !w.standby.isSilent && !w.standby.isWithholding && w.Link.IsResponsive()
 }
 
 func (s *Service) findStandby(l *link.Link) *stream {
@@ -56,6 +60,16 @@ func (s *Service) findStandby(l *link.Link) *stream {
 		return s.streams[index]
 	}
 	return nil
+}
+
+// IsUnsolicited reports whether a message must be ignored because l is only a standby link. Offers and digests would
+// make a hostile witness a lying neighbor of every peer whose standby it is.
+func (s *Service) IsUnsolicited(now time.Duration, l *link.Link, kind wire.Kind) bool {
+	if kind != transfer.KindOffer && kind != reconcile.KindDigest {
+		return false
+	}
+	w := s.findStandby(l)
+	return w != nil && now >= w.visit.keptUntil && !s.config.Overlay.CarriesBroadcast(l) && s.config.Overlay.NeighborCount() > 0
 }
 
 // countStandbyLinks returns the number of standby links that are not known to fail.
@@ -127,7 +141,9 @@ func (s *Service) openStandbyLinks(now time.Duration, count int) {
 		return w.standby.attemptCount
 	}
 	candidates := slices.Clone(s.streams)
-	slices.SortStableFunc(candidates, func(a, b *stream) int { return cmp.Compare(rankCandidate(a), rankCandidate(b)) })
+	slices.SortStableFunc(candidates, func(a, b *stream) int {
+		return cmp.Or(cmp.Compare(a.faultedAt, b.faultedAt), cmp.Compare(rankCandidate(a), rankCandidate(b)))
+	})
 	for _, w := range candidates {
 		if count > 0 && !w.isStandby() && s.isCredible(w) && s.acquireStandby(now, w) {
 			count--
@@ -178,6 +194,9 @@ func (s *Service) expectNotices(now time.Duration, prefix uint64) {
 // testStandby probes a link that should have named an order. Nothing else would show that its witness has died.
 func (s *Service) testStandby(now time.Duration, w *stream) {
 	b := &w.standby
+	if b.isWithholding = s.config.Transfer.IsWithholding(w.Link); b.isWithholding {
+		w.faultedAt = now
+	}
 	if b.expectedSince == wire.Never || w.Link.LastHeard() >= b.expectedSince {
 		b.expectedSince, b.isProbed, b.isSilent = wire.Never, false, false
 		return

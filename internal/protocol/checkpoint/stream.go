@@ -40,6 +40,8 @@ type stream struct {
 	hintAt     time.Duration
 	visit      visit
 	standby    standbyLink
+	// faultedAt is when it last withheld orders or flooded a link, or wire.Past. Other witnesses become standbys first.
+	faultedAt time.Duration
 }
 
 // pendingProof is a verified proof that covers something that the peer lacks.
@@ -52,7 +54,7 @@ type pendingProof struct {
 func newStream() *stream {
 	const hintInterval, hintBurst = 5 * time.Minute, 4
 	return &stream{
-		queriedAt: wire.Past, hintAt: wire.Never, hintBudget: wire.NewBudget(1/hintInterval.Seconds(), hintBurst),
+		queriedAt: wire.Past, faultedAt: wire.Past, hintAt: wire.Never, hintBudget: wire.NewBudget(1/hintInterval.Seconds(), hintBurst),
 		visit: visit{keptUntil: wire.Past}, standby: standbyLink{awaitedUntil: wire.Past, retryAt: wire.Past},
 	}
 }

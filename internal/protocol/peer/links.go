@@ -121,6 +121,9 @@ func (p *linkHandler) HandleMessage(now time.Duration, l *link.Link, kind wire.K
 			p.deferred.add(l, kind, body)
 		}
 		return nil
+	case p.checkpoints.IsUnsolicited(now, l, kind):
+		l.ChargeWaste(len(body))
+		return nil
 	// Bodies of verified headers continue. The reconciler blocks itself, since it still needs the link's digests.
 	case kind == transfer.KindEnvelope && p.chain.IsBlocked(l):
 		if p.deferred.add(l, kind, body) {

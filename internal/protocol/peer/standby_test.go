@@ -7,8 +7,10 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/protocol/checkpoint"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
 	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -128,5 +130,65 @@ func TestBurstRevealsWhatNeighborsAndOneWitnessCensor(t *testing.T) {
 		censored := f.publishOrders(1, 128, honest)[0]
 		f.publishOrders(3, 128, f.relays[0])
 		f.requireDelivery(censored, liveDeadline, f.station)
+	})
+}
+
+func TestStandbyWitnessCannotStartAComparisonOrAFetch(t *testing.T) {
+	t.Parallel()
+	runSlowSurrounded(t, func(t *testing.T, f *surroundedFleet) {
+		hostile, replyCount := f.listLinkedWitnesses()[0], 0
+		f.station.filterOutgoing = func(l *link.Link, message *link.Message) bool {
+			if l.Certificate().Serial == hostile.getSerial() && (message.Kind == reconcile.KindQuery || message.Kind == transfer.KindRequest) {
+				replyCount++
+			}
+			return true
+		}
+		l := hostile.endpoint.FindLink(f.station.getSerial())
+		digest := reconcile.Digest{Stage: reconcile.StageReply, Fingerprint: 1, Until: credentials.Epoch, Count: 5000}
+		l.Send(link.Message{Kind: reconcile.KindDigest, Body: digest.Encode()})
+		l.Send(link.Message{Kind: transfer.KindOffer, Body: transfer.Offer{Prefix: 1}.Encode()})
+		if f.Run(time.Minute); replyCount > 0 {
+			t.Errorf("%d queries and requests to the witness, expected 0", replyCount)
+		}
+	})
+}
+
+func TestStandbyWitnessThatNamesInventedOrdersIsReplaced(t *testing.T) {
+	t.Parallel()
+	runSlowSurrounded(t, func(t *testing.T, f *surroundedFleet) {
+		hostile := f.listLinkedWitnesses()[0]
+		for prefix := range uint64(100) {
+			if l := hostile.endpoint.FindLink(f.station.getSerial()); l != nil {
+				l.Send(link.Message{Kind: checkpoint.KindNotice, Body: transfer.Offer{Prefix: 1 + prefix, Age: 14 * time.Second}.Encode()})
+			}
+			if f.Run(5 * time.Second); prefix >= 30 && slices.Contains(f.listLinkedWitnesses(), hostile) {
+				t.Fatalf("the witness is a standby after %d invented orders, expected at most 30", prefix)
+			}
+		}
+		if count := len(f.listLinkedWitnesses()); count != 2 {
+			t.Errorf("links to %d witnesses, expected 2", count)
+		}
+	})
+}
+
+func TestStationRetriesSlowlyWhileReturnedWitnessesAreOverloaded(t *testing.T) {
+	t.Parallel()
+	runSurrounded(t, 2, func(t *testing.T, f *surroundedFleet) {
+		for _, w := range f.witnesses {
+			w.host.Offline = true
+		}
+		f.Run(time.Minute)
+		f.blockWitnesses()
+		for _, w := range f.witnesses {
+			w.host.Offline = false
+			f.restart(w)
+		}
+		before := f.getStatus().Counters
+		f.Run(time.Minute)
+		if after := f.getStatus().Counters; after.Queries > before.Queries+16 || after.Visits > before.Visits+1 {
+			t.Errorf("counters from %+v to %+v in a minute, expected at most 16 queries and 1 visit", before, after)
+		}
+		f.Filter = nil
+		f.requireCurrent(2*time.Minute, true)
 	})
 }

@@ -138,7 +138,7 @@ func (r *Reconciler) Resynchronize(now time.Duration, l *link.Link) {
 
 // Compare starts a new exchange of digests with l, unless one is in progress.
 func (r *Reconciler) Compare(now time.Duration, l *link.Link) {
-	if p := r.partners.Get(l); p != nil && p.hasDigest && !p.isComparing() {
+	if p := r.partners.Get(l); p != nil && !p.isComparing() {
 		p.residual = residual{}
 		r.sendDigest(now, p, StageProbe)
 	}

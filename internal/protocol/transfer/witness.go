@@ -13,6 +13,8 @@ const (
 	witnessAdvantage = 3
 	// A body is stalled after stalledFailureCount requests in a row have brought nothing.
 	stalledFailureCount = 3
+	// A source withholds after withholdingRoundCount rounds of requests in a row have brought nothing.
+	withholdingRoundCount = 3
 )
 
 // AddWitnessOffer is AddOffer for a witness, and an order whose header the neighbors have had time to deliver.
@@ -29,6 +31,12 @@ func (t *Transfer) AddWitnessOffer(now time.Duration, l *link.Link, offer Offer)
 func (t *Transfer) IsBodyStalled(prefix uint64) bool {
 	it := t.missing.byPrefix[prefix]
 	return it != nil && it.order != nil && it.failureCount >= stalledFailureCount
+}
+
+// IsWithholding reports whether the remote peer of l is alive, and has stopped answering requests.
+func (t *Transfer) IsWithholding(l *link.Link) bool {
+	n := t.byLink.Get(l)
+	return n != nil && n.silentRoundCount >= withholdingRoundCount && l.LastHeard() > n.awaitedSince
 }
 
 // isAwaitingWitness reports whether a witness can be expected to send the header of it. Neighbors that have not

@@ -161,10 +161,8 @@ func (s *Service) addJob(now time.Duration, id record.Hash) *job {
 	entry, _ := s.config.OrderSet.Index().Find(record.OrderID(id))
 	j := &job{id: id, size: int(entry.PayloadSize) + assumedRecordSize, startedAt: now, progressAt: now}
 	const minPieceSize = 400
-	copyCount := transferFactor
-	for range s.config.Endpoint.Links() { // A fleet's only relay serves all its neighbors before any has the whole order.
-		copyCount++
-	}
+	// A fleet's only relay serves all its neighbors before any has the whole order.
+	copyCount := transferFactor + s.config.Overlay.NeighborCount()
 	j.progressCredit = 2 * copyCount * (j.size / minPieceSize)
 	s.confirmations.jobs = append(s.confirmations.jobs, j)
 	s.wakeAt(now)

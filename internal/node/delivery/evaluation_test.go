@@ -121,3 +121,19 @@ func TestEveryTargetedOrderHasAnOutcome(t *testing.T) {
 	d.expectOutcome(untargeted, eligibility.OutcomeStored, "")
 	d.expectOutcome(latest, eligibility.OutcomePending, "valve")
 }
+
+// Regression: a consumer that reports no result hid the skip of an old command by another, once its cause had ended.
+func TestSkipIsReportedAfterItsCauseHasEnded(t *testing.T) {
+	d := newDevice(t)
+	d.openConsumer("valve", client.ConsumerOptions{})
+	d.openConsumer("archive", client.ConsumerOptions{IncludeRecovered: true})
+	command := newOrder("sound", record.Header{OneShot: true})
+	d.setAssessment(eligibility.Assessment{History: eligibility.HistoryRecovered}, command)
+	d.deliverOrders(command, newOrder("two days later", record.Header{IssuedAt: 48 * 60}))
+	d.expectPayloads("valve", "two days later")
+	d.setAssessment(eligibility.Assessment{History: eligibility.HistoryUncertain}, command)
+	for delivery := d.takeNext("archive"); delivery.ID != ""; delivery = d.takeNext("archive") {
+		requireSuccess(t, d.consumers.Acknowledge("archive", 0, client.Acknowledgement{ID: delivery.ID}))
+	}
+	d.expectOutcome(command, eligibility.OutcomeSkipped, ReasonPassed)
+}

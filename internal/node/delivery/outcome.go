@@ -77,8 +77,10 @@ func (l *Log) rankOutcome(name string, state *consumerState, sequence uint64, as
 		return rankSkipped, skipReason
 	case hasPassed && sequence <= state.ForgottenThrough:
 		return rankAcknowledged, ""
-	case hasPassed:
+	case hasPassed && state.Options.StartAtEnd: // The order may be older than the consumer.
 		return rankPassed, ReasonPassed
+	case hasPassed:
+		return rankSkipped, ReasonPassed
 	case decided.Hold != eligibility.HoldNone:
 		return rankHeld, holdReasons[decided.Hold]
 	}

@@ -27,10 +27,11 @@ func (p *testPeer) runActuator(now time.Duration) {
 	a.held, a.position = append(a.held, p.deliveries[a.position:]...), len(p.deliveries)
 	a.held = slices.DeleteFunc(a.held, func(id record.OrderID) bool {
 		assessment := p.AssessOrder(now, id, nil)
-		if assessment.Hold != eligibility.HoldNone {
-			return false
-		}
 		entry, _ := p.orderSet.Index().Find(id)
+		if assessment.Hold != eligibility.HoldNone { // As in package delivery, only the snapshot's holds postpone a skip.
+			isHistoryKnown := assessment.Hold != eligibility.HoldSnapshotOpen && assessment.Hold != eligibility.HoldSnapshotListing
+			return isHistoryKnown && entry.OneShot && assessment.History == eligibility.HistoryRecovered
+		}
 		isSkipped := assessment.PendingSuccessor != record.OrderID{} || assessment.Expiry == eligibility.ExpiryReached ||
 			assessment.History == eligibility.HistoryUnknowable || entry.OneShot && assessment.History == eligibility.HistoryRecovered
 		for successor := range p.orderSet.Index().Successors(&entry, nil) {

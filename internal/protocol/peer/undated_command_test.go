@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/protocol/witness"
 )
 
@@ -66,4 +67,51 @@ func TestResumedWitnessDoesNotMakeNewCommandOld(t *testing.T) {
 		f.requireEndOfRecovery(2*time.Minute, station)
 		f.requireActions(station, "sound again")
 	}
+}
+
+// Regression: two of three witnesses lacked the command when the station's log began, and got it by catch-up. It was
+// skipped because the third, which had lost its disk, could not date it.
+func TestQuorumThatLackedCommandOutweighsUndatedListing(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	relays, station := f.addRelays(0), f.addStation(cellularClass)
+	publisher := f.addPeer(wiredClass, relays...)
+	station.host.Offline = true
+	f.restore(station, nil, relays...)
+	setOffline(true, relays...)
+	f.Run(20 * time.Second)
+	f.publishAt(f.newCommand(-time.Hour), publisher)
+	f.Run(20 * time.Minute)
+	setOffline(false, relays...)
+	f.restore(relays[0], nil, publisher)
+	f.Run(5 * time.Minute)
+	station.filterIncoming = func(l *link.Link, kind wire.Kind, _ []byte) bool {
+		return kind != witness.KindListing || l.Address() != relays[2].host.Address || !station.Status(f.Now()).Witnesses.IsSnapshotOpen
+	}
+	station.host.Offline = false
+	f.requireEndOfRecovery(2*time.Minute, station)
+	f.requireActions(station, "sound again")
+}
+
+// Regression: a slow link had 20 s for a handshake and a verdict, like a fast one, and then skipped a new command.
+func TestSlowStationWaitsLongerForAVerdict(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	relays, station := f.addRelays(0), f.addStation(narrowbandClass)
+	early, wiped := relays[0], relays[1]
+	wiped.filterOutgoing, relays[2].host.Offline = dropListings, true
+	f.restore(station, nil, relays...)
+	f.settle()
+	f.publishAt(f.newCommand(-time.Hour), early)
+	f.settle()
+	wiped.setWitnesses(early)
+	f.restore(wiped, nil, early)
+	f.requireEndOfRecovery(time.Minute, wiped)
+	wiped.filterOutgoing = nil
+	early.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool { return kind != witness.KindInquiry }
+	f.RunUntil(2*time.Minute, func() bool { return !station.Status(f.Now()).Witnesses.IsSnapshotOpen })
+	f.Run(25 * time.Second)
+	early.filterIncoming = nil
+	f.requireEndOfRecovery(2*time.Minute, station)
+	f.requireActions(station, "sound again")
 }

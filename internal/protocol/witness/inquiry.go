@@ -14,8 +14,10 @@ import (
 const (
 	// maxInquiryCount limits the live orders that a recovering peer asks about at once. Further ones wait for the listings.
 	maxInquiryCount = 128
-	// inquiryTimeout after the snapshot has closed or the order has arrived, the listings decide alone.
-	inquiryTimeout = 20 * time.Second
+	// inquiryTimeout, plus the time of inquiryTimeoutBytes, after the snapshot has closed or the order has arrived,
+	// the listings decide alone. A verdict may need a handshake, on a link that the backlog fills.
+	inquiryTimeout      = 20 * time.Second
+	inquiryTimeoutBytes = 8 * escalationBytes
 )
 
 // inquiry asks whether one live order is new. An order that was signed days before its publication would otherwise
@@ -48,7 +50,7 @@ func (s *Service) inquireAboutUndatedCommands() {
 	for _, a := range s.snapshot.answers {
 		a.undatedPrefixes = slices.DeleteFunc(a.undatedPrefixes, func(prefix uint64) bool {
 			entry, isHeld := s.config.OrderSet.Index().FindEntryByPrefix(prefix)
-			if isHeld && !slices.ContainsFunc(s.snapshot.answers, func(other *answer) bool { return other.findDating(entry.Precedence()) == DatingBefore }) {
+			if isHeld && !s.snapshot.isListedAsOld(entry.Precedence()) {
 				s.addInquiry(entry)
 			}
 			return isHeld
@@ -66,11 +68,16 @@ func (s *Service) isInquiring(entry *orderset.Entry) bool {
 	return slices.ContainsFunc(s.snapshot.answers, i.awaits) || s.needsFurtherWitness(i)
 }
 
-// needsFurtherWitness reports whether no answer can date i's order, and some witness has not answered.
-// The witnesses that closed the snapshot may all have lost their own disks after the order's publication.
+// needsFurtherWitness reports whether an answer cannot date i's order, none lists it as old, and some witness has not
+// answered. The witnesses that closed the snapshot may have lost their own disks after the order's publication.
 func (s *Service) needsFurtherWitness(i *inquiry) bool {
-	undatedCount := s.snapshot.countAnswers(func(a *answer) bool { return a.findDating(i.entry.Precedence()).isUndated() })
-	return undatedCount > 0 && undatedCount == len(s.snapshot.answers) && undatedCount < s.contacts.count()
+	answers, precedence := s.snapshot.answers, i.entry.Precedence()
+	return len(answers) < s.contacts.count() && !s.snapshot.isListedAsOld(precedence) &&
+		slices.ContainsFunc(answers, func(a *answer) bool { return a.findDating(precedence).isUndated() })
+}
+
+func (s *snapshot) isListedAsOld(precedence orderset.Precedence) bool {
+	return slices.ContainsFunc(s.answers, func(a *answer) bool { return a.findDating(precedence) == DatingBefore })
 }
 
 func (i *inquiry) awaits(a *answer) bool {
@@ -81,12 +88,13 @@ func (i *inquiry) awaits(a *answer) bool {
 func (s *Service) sendInquiries(now time.Duration) {
 	s.inquireAboutUndatedCommands()
 	var open []*inquiry
+	timeout := inquiryTimeout + s.config.Endpoint.GetAccessEstimate().Downlink.ComputeTransmitTime(inquiryTimeoutBytes)
 	for _, i := range s.recovery.inquiries {
 		i.startedAt = min(i.startedAt, now)
 		if _, hold := s.consultWitnesses(&i.entry); hold != eligibility.HoldSnapshotListing {
 			continue
 		}
-		if now >= i.startedAt+inquiryTimeout {
+		if now >= i.startedAt+timeout {
 			s.config.OnEligibilityChanged()
 		} else {
 			open = append(open, i)

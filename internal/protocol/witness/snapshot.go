@@ -152,7 +152,8 @@ func (s *Service) AssessHistory(entry *orderset.Entry) (eligibility.History, eli
 		return eligibility.HistoryNew, eligibility.HoldSnapshotOpen
 	}
 	history, hold := s.consultWitnesses(entry)
-	if entry.Generation < snapshot.generation && !s.config.Chain.IsSealed(*entry) {
+	// A consumer would take history for final under HoldUnsealed, so the hold for the listings goes first.
+	if hold == eligibility.HoldNone && entry.Generation < snapshot.generation && !s.config.Chain.IsSealed(*entry) {
 		hold = eligibility.HoldUnsealed
 	}
 	switch {
@@ -193,6 +194,7 @@ func (s *snapshot) consultAnswers(entry *orderset.Entry, isHeaderKnown func(uint
 		hold = eligibility.HoldSnapshotListing
 	}
 	provesNew := func(a *answer) bool { return covers(a) && a.findDating(entry.Precedence()) >= DatingAfter }
+	lacked := func(a *answer) bool { return covers(a) && a.findDating(entry.Precedence()) >= DatingLate }
 	provesOld := func(a *answer) bool { // A listing omits the orders that were already superseded.
 		return hasDating(DatingBefore)(a) || a.listsSuccessor(entry, func(listed *ListedOrder) bool { return listed.Dating == DatingBefore })
 	}
@@ -201,6 +203,8 @@ func (s *snapshot) consultAnswers(entry *orderset.Entry, isHeaderKnown func(uint
 		return eligibility.HistoryRecovered, hold
 	case hold != eligibility.HoldNone || s.hasQuorum(s.quorum, provesNew):
 		return eligibility.HistoryNew, hold
+	case s.hasQuorum(s.quorum, lacked):
+		return eligibility.HistoryUncertain, hold
 	case s.countAnswers(hasDating(DatingDelayed)) == len(s.answers): // Every witness abstains, so nothing shows that the order is new.
 	case !slices.ContainsFunc(s.answers, hasDating(DatingUnknown)) || slices.ContainsFunc(s.answers, hasDating(DatingAfter)):
 		return eligibility.HistoryUncertain, hold

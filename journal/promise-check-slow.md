@@ -17,6 +17,7 @@ Each has a test in virtual time that fails without the fix.
 | 3 | The same | That skip was reported as `stored`: its cause had ended, and another consumer had acknowledged the command without a result | A skip outranks that, unless the consumer has `start_at_end` |
 | 4 | Seed 418, UHF | The 20 s for a verdict ended on a full downlink, and a new command was skipped | Add the time of 48 KiB. Rejected: 60 s for all, since a recovering witness then delays its stations |
 | 5 | Seed 413, NB-IoT | One witness had a command by catch-up, one could not date it, and the third was not asked. Its answer would not have helped | Ask it. A quorum that lacked the command makes it a later attempt |
+| 6 | `faults --slow-links`, simulated | An order that was published at a restarted peer superseded nothing while its write waited for the chain heads, so the consumer got its predecessor | Every accepted order counts as a verified header. Rejected: counting a refused publication too, which would let the local API suppress orders |
 
 Wrong guess for 2: a race between a page and the timer that starts the inquiry. `Flush` runs that timer first.
 

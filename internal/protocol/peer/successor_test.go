@@ -145,3 +145,19 @@ func TestSupersededOrderDoesNotWaitForANewerSuccessor(t *testing.T) {
 		f.requireActions(station, "close")
 	}
 }
+
+// Regression: an order that was published here superseded nothing while its write waited for the comparison of chains.
+func TestPublicationSupersedesBeforeItsWrite(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	relays := f.addRelays(0)
+	station, open := f.addPeer(cellularClass, relays...), f.newAction("open", 0)
+	f.publishAt(open, relays...)
+	f.requireDelivery(open, liveDeadline, station)
+	f.restart(station, relays...)
+	successor := f.newAction("close", 0)
+	f.publishAt(successor, station)
+	if pending := station.assessOrder(open.ID).PendingSuccessor; pending != successor.ID || station.orderSet.IsDurable(successor.ID) {
+		t.Errorf("pending successor %s, durable %t, expected %s and false", pending, station.orderSet.IsDurable(successor.ID), successor.ID)
+	}
+}

@@ -52,7 +52,13 @@ func (t *Tracker) computeGenerationTag(number uint32) uint64 {
 
 // HandleVerified records a header whose signatures are valid.
 func (t *Tracker) HandleVerified(now time.Duration, order *record.VerifiedOrder) {
-	if header := order.Header(); !header.OneShot && !t.IsHeaderKnown(order.ID().Prefix()) {
+	if !t.IsHeaderKnown(order.ID().Prefix()) {
+		t.addHeader(now, order)
+	}
+}
+
+func (t *Tracker) addHeader(now time.Duration, order *record.VerifiedOrder) {
+	if header := order.Header(); !header.OneShot {
 		t.addPending(&pendingHeader{orderset.NewEntry(order), t.computeGenerationTag(header.Generation), now, t.pending.sentRevision + 1})
 		t.hasNewHeader = true
 		t.wakeAt(now)

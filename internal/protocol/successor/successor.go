@@ -70,7 +70,10 @@ func New(now time.Duration, config Config) *Tracker {
 	t := &Tracker{config: config, deadline: wire.Never}
 	t.config.SavedState = nil
 	t.restorePending(now, config.SavedState)
-	config.OrderSet.Subscribe(func(_ time.Duration, write orderset.Write) {
+	config.OrderSet.Subscribe(func(now time.Duration, write orderset.Write) {
+		if t.pending.byPrefix[write.Order.ID().Prefix()] == nil { // A publication does not pass HandleVerified.
+			t.addHeader(now, write.Order)
+		}
 		delete(t.pending.byPrefix, write.Order.ID().Prefix())
 		t.wakeForDeferred()
 		t.rewrapPredecessors(write.Order)

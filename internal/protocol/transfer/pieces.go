@@ -16,8 +16,6 @@ const (
 	concentrationFactor = 8
 	// bodySpreadTime after its publication, most relays have a body.
 	bodySpreadTime = 2 * time.Second
-	// cutThroughYield is the share of the pieces that a source which is still receiving delivers within a timeout.
-	cutThroughYield = 0.7
 	// maxLivePieceCount limits one request for a live body, so that several sources share it.
 	maxLivePieceCount = 10
 	// spareMarginDivisor limits the margin for failed sources to that fraction of an attempt, or minSpareMargin.
@@ -135,10 +133,11 @@ func (p *pass) countNeededPieces(it *item, d demand, deviationCount float64) flo
 	}
 	missingCount := float64(it.body.getMissingCount())
 	margin := deviationCount * math.Sqrt((missingCount+2)*(1-p.ranking.deliveryRate))
-	if !p.getAccess().IsMetered {
-		// Busy sources fail whole requests, which further pieces cover if they take little time.
+	if deviationCount > 0 && !p.getAccess().IsMetered {
+		// A lost request or a busy source costs a whole request, however few pieces are missing.
+		spareCount := float64(min(maxLivePieceCount, it.body.dataCount))
 		copyTime := p.getAccess().Downlink.ComputeTransmitTime(it.body.shardLength)
-		margin += min(3*margin, max(p.GetAttemptTime()/spareMarginDivisor, minSpareMargin).Seconds()/copyTime.Seconds())
+		margin += min(spareCount, max(p.GetAttemptTime()/spareMarginDivisor, minSpareMargin).Seconds()/copyTime.Seconds())
 	}
 	return missingCount + margin - 0.5 - d.expectedCount
 }
@@ -159,9 +158,6 @@ func (p *pass) addPieceRequest(it *item, neededCount float64, d demand) bool {
 	r.form = p.selectRequestForm(p.now, it, n)
 	if !c.isPartial && it.isRequestedFrom(n) { // Whether the source answers at all has been counted.
 		r.probability = p.ranking.deliveryRate
-	}
-	if c.isPartial && isRelay {
-		r.probability *= cutThroughYield
 	}
 	r.packetSize = n.link.ComputeWireSize(dataHeaderSize + computePieceLength(it.order.Header().Body, r.form))
 	creditBytes := p.getCreditBytes()

@@ -97,6 +97,7 @@ func (t *Transfer) addRequest(now time.Duration, r *request) {
 	}
 	n.unsentCount++
 	n.requests, it.requests = append(n.requests, r), append(it.requests, r)
+	t.paceRequest(now, r)
 	t.startRequest(now, r)
 	n.responses.startTimes[r.tag%timedRequestCount] = r.startedAt
 	if r.isCutThrough {
@@ -107,7 +108,7 @@ func (t *Transfer) addRequest(now time.Duration, r *request) {
 // startRequest takes credit for the open packets of r, and sets its timers.
 func (t *Transfer) startRequest(now time.Duration, r *request) {
 	n := r.source
-	t.takeCredit(now, r)
+	t.window.awaitedBytes += r.getOpenCount() * r.getPacketCredit()
 	n.awaitedBytes += r.getOpenCount() * r.packetSize
 	// The source paces to this downlink, so r waits behind the earlier ones. A relay would rather ask elsewhere for a body.
 	transmitTime, waitTime := t.getAccess().Downlink.ComputeTransmitTime(r.getOpenCount()*r.getPacketCredit()), n.pacing.getDebt(now)
@@ -143,6 +144,9 @@ func (t *Transfer) restartRequests(now time.Duration, it *item, n *neighbor) {
 			r.keptUntil = r.closeAt
 			t.returnCredit(r, r.getOpenCount())
 			r.isCutThrough, r.probability = false, t.ranking.deliveryRate
+			if r.isOverdue { // Otherwise its first reservation still covers it.
+				t.paceRequest(now, r)
+			}
 			t.startRequest(now, r)
 		}
 	}

@@ -235,7 +235,7 @@ func (t *Transfer) evaluateSource(now time.Duration, it *item, h *holder) choice
 	c := choice{neighbor: n, probability: probability, isPartial: h.isPartial && it.order != nil}
 	c.cost = t.estimateCost(n, n.awaitedBytes, probability)
 	if it.stage == stageLiveBody {
-		c.cost += (riskFactor - 1) * t.getAccess().Downlink.ComputeTransmitTime(n.awaitedBytes).Seconds() / max(probability, minScore)
+		c.cost += t.estimateBodyDelay(it, n).Seconds() / max(probability, minScore)
 	}
 	if h.isWitness && it.order == nil {
 		c.cost /= witnessAdvantage
@@ -244,6 +244,17 @@ func (t *Transfer) evaluateSource(now time.Duration, it *item, h *holder) choice
 		c.cost *= unprovenCostFactor
 	}
 	return c
+}
+
+// estimateBodyDelay returns what a request for the live body of it adds to estimateCost: the risk of depending on n,
+// and the time for which an average piece waits at its uplink.
+func (t *Transfer) estimateBodyDelay(it *item, n *neighbor) time.Duration {
+	delay := (riskFactor - 1) * t.getAccess().Downlink.ComputeTransmitTime(n.awaitedBytes)
+	if it.body == nil {
+		return delay
+	}
+	byteCount := min(maxLivePieceCount/2, it.body.getMissingCount()) * it.body.shardLength
+	return delay + n.link.GetRemoteAccess().Uplink.ComputeTransmitTime(uplinkSharingFactor*byteCount)
 }
 
 // isEligible reports whether the neighbor of h, whose backoff has ended, may get another request for it.

@@ -96,12 +96,12 @@ func (t *Transfer) updateWindow(now time.Duration) {
 	t.expireInFlight(now)
 }
 
-func (t *Transfer) takeCredit(now time.Duration, r *request) {
+// paceRequest reserves the time of the downlink that the open packets of r are expected to take.
+func (t *Transfer) paceRequest(now time.Duration, r *request) {
 	byteCount, rate := r.getOpenCount()*r.getPacketCredit(), t.getCreditRate()
 	if r.getPriority() == link.PriorityOrder {
 		rate = t.getAccess().Downlink
 	}
-	t.window.awaitedBytes += byteCount
 	t.window.queue.charge(now, rate.ComputeTransmitTime(byteCount))
 	// Requests from before a fade are restarted without a check of the credit.
 	t.window.queue.spentUntil = min(t.window.queue.spentUntil, now+scaleDuration(t.getQueueTarget(), 1/minGain))

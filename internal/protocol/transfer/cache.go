@@ -90,7 +90,8 @@ func (c *orderCache) releaseIdlePieces(now time.Duration) {
 }
 
 func (c *orderCache) evict(now time.Duration) {
-	for len(c.orders) > maxCachedCount || c.byteCount > maxCachedBytes || now >= c.getDeadline() {
+	for len(c.orders) > maxCachedCount || c.byteCount > maxCachedBytes ||
+		len(c.orders) > 0 && now >= c.orders[0].usedAt+cacheLifetime {
 		c.byteCount -= c.orders[0].size
 		c.orders = slices.Delete(c.orders, 0, 1)
 	}

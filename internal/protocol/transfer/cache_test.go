@@ -27,3 +27,15 @@ func TestEncodingReleasesIdlePiecesWhichCanBeEncodedAgain(t *testing.T) {
 		t.Errorf("the second encoding returned a different piece of %d bytes, expected the first one of %d", len(piece), len(expected))
 	}
 }
+
+func TestCacheDropsUnusedOrdersDuringABurst(t *testing.T) {
+	f := newFixture(t, wiredClass)
+	for index := range 5 {
+		order := newOrder(index, 2000)
+		f.server.cache.addWrite(f.network.Now(), orderset.Write{Order: order.Verified, Payload: order.Payload})
+		f.advanceTime(cacheLifetime * 2 / 5)
+	}
+	if count := len(f.server.cache.orders); count > 3 {
+		t.Errorf("%d cached orders, expected at most the 3 that were used within cacheLifetime of the last", count)
+	}
+}

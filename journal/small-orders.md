@@ -24,8 +24,7 @@ responses on top of the 20% loss. Further copies for one order lengthen the atte
 
 ## What helped
 
-The first three changes are in the product. The last is not: with it, `TestSupersededOrderDoesNotWaitForANewerSuccessor` fails, for an
-unknown cause. The table of bytes above and all runs from seed 200 include it.
+The table of bytes above and all runs from seed 200 include all four changes.
 
 | change | gain |
 |---|---|
@@ -56,15 +55,39 @@ was 12.5 and 13.9 s. Those runs had 110 and 221 late bodies, all on NB-IoT: abou
 
 In `basin-drill`, seeds 200 to 204 had 1,406 late small orders. A smaller window while the chain is awaited gave 1,435, and a window that
 follows the available rate 1,809. Sending no reconciliation query while the downlink is overloaded gave 692, with fewer on each of the four
-worst seeds. That rule is not in the product yet: it has no test, and no bound against a neighbor that keeps the downlink full.
+worst seeds. That rule is in the product, and lets one query pass every 30 s.
+
+## Overhead and rotations
+
+These runs use the first 130 s of the reduced `basin-drill`, with both rotations and 50 UHF peers. One seed has 0 to 200 late small orders,
+so only a halving stands out in 25 seeds. Each row has its own seeds.
+
+| change | runs | late small orders |
+|---|---|---|
+| Offers are not acknowledged on a slow link, except by its present and former pushers | 28 | 527 to 262, with no exception |
+| That, and the pause of reconciliation | 13 | 371 to 212 |
+| The scheduler fetches the rotation and its seal pages; pages are also rebuilt from verified headers | 13 | 212 to 142 |
+| Two sources at once for those | 15 | 232 to 204 |
+| The cost of a source includes the attempt that its failure wastes | 15 | 204 to 134 |
+| One window factor of 1.5; a response bounds the queue delay; a head has no copy | 15 | 134 to 121, and the mean p99 from 22.7 to 20.5 s |
+
+Offers were the surprise. A full queue delays acknowledgements past the timeout, so each of nine neighbors retransmitted up to 15 offers
+at a time. Without the exception for former pushers, `TestFalseOffersCostASlowPeerNoDeadline` lost an order on 1 of 60 seeds.
+
+Nearly every remaining late order had waited for a rotation. One link sent it reliably, with copies and early pages: 3 to 4 kB at once into
+a queue of 4.8 kB. That took 8 to 22 s and a fifth of the downlink, for 1 kB of data. Sending fewer copies, canceling the response, and
+choosing a better link each stayed within the spread, so the fetch moved to the scheduler. The exchange remains for longer gaps and forks.
+
+No gain: closing a neighbor after three silent rounds, a stricter limit on offer packets, requests to blocked links, and not counting
+requests to poor sources. Giving up on a response 2 s sooner doubled the misses, because timestamps understate a standing queue.
+
+`TestSupersededOrderDoesNotWaitForANewerSuccessor` failed on 7 of 200 seeds: two lost responses made the only neighbor
+count as making false offers, and its deferred responses were then ignored. They now count, and none of the 200 fails. Two wrong guesses
+changed nothing: letting suspect orders take turns, and a burst for speculative requests.
 
 ## Open causes
 
-1. **A rotation in a burst overloads UHF.** That is most visible in `basin-drill`, with over 100 late small orders in each reduced run.
-   A rotation and its newest seal page are several reliable fragments, which compete with requested envelopes in a full queue: 6 to 20 s
-   in three traces. Further seal pages are then fetched one link at a time, 7 to 9 s an attempt. Envelopes of a blocked link cannot be
-   verified meanwhile, so a forger stays unbanned; one sent a quarter of a peer's downlink bytes. Duplicates rose to 138 bytes a second.
-   Chain data should probably be an item of the scheduler, with its credit and its source ranking.
+1. A rotation in a burst still overloads UHF. The reduced `basin-drill` has about 8 late small orders a run, and about 1 without rotations.
 2. In two traces of `insiders`, three liars took over a quarter of the downlink with offers, listings and acknowledgements,
    and were closed only 40 s after they had turned.
 3. A slow peer that restarted 30 to 70 s ago has few neighbors and no standby link. Among about 500 seeds of `faults --slow-links` from

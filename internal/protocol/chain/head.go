@@ -76,7 +76,11 @@ func (s *Synchronizer) BuildHello() []byte {
 }
 
 func (s *Synchronizer) sendHead(l *link.Link, head []byte) {
-	l.Send(link.Message{Kind: KindHead, Priority: link.PriorityControl, Body: head, Copies: 1})
+	message := link.Message{Kind: KindHead, Priority: link.PriorityControl, Body: head, Copies: 1}
+	if l.GetRemoteAccess().IsSlow() || s.config.GetAccess().IsSlow() { // All links announce a head at the same time.
+		message.Copies = 0
+	}
+	l.Send(message)
 }
 
 func (s *Synchronizer) announceHead() {

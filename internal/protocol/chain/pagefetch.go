@@ -69,7 +69,7 @@ func (s *Synchronizer) requestPages() {
 	}
 	var incomplete []*pageSet
 	for _, set := range slices.Backward(s.sets) { // live orders wait for the newest
-		if set.hasNeededPage() {
+		if set.hasNeededPage() && !s.schedulePages(set) {
 			incomplete = append(incomplete, set)
 		}
 	}

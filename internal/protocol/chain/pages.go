@@ -21,6 +21,7 @@ type pageSet struct {
 	descriptors record.PagedSet
 	pages       []record.Page // nil where missing
 	isNeeded    []bool        // missing, and to be fetched
+	keys        []uint64      // of the pages, once a request has needed them
 	// isDurable is false for a leaf's partial copy of a retirement, which is not worth a write per page.
 	isDurable bool
 }
@@ -188,8 +189,7 @@ func (s *Synchronizer) rebuildPages(set *pageSet) (rebuiltCount int) {
 	}
 	switch set.index {
 	case record.SetSeal:
-		keys := orderset.Range{From: orderset.Key{IssuedAt: set.descriptors[0].FirstPosition}, To: orderset.Key{IssuedAt: getLastPosition(set.descriptors) + 1}}
-		for entry := range s.config.Index.Descending(keys) {
+		for _, entry := range s.listKnownOrders(set.descriptors) {
 			if s.isExpectedInSeal(entry, set.generation) {
 				collect(record.NewSealEntry(entry.ID, entry.IssuedAt))
 			}
@@ -205,6 +205,18 @@ func (s *Synchronizer) rebuildPages(set *pageSet) (rebuiltCount int) {
 		}
 	}
 	return rebuiltCount
+}
+
+// listKnownOrders returns the orders that seal may list. A slow peer has many headers whose bodies are still missing.
+func (s *Synchronizer) listKnownOrders(seal record.PagedSet) []*orderset.Entry {
+	keys := orderset.Range{From: orderset.Key{IssuedAt: seal[0].FirstPosition}, To: orderset.Key{IssuedAt: getLastPosition(seal) + 1}}
+	entries := slices.Collect(s.config.Index.Descending(keys))
+	if s.scheduler != nil {
+		for _, entry := range s.scheduler.ListPendingHeaders() {
+			entries = append(entries, &entry)
+		}
+	}
+	return entries
 }
 
 // applyRevokedPages puts the revocations that the head commits to into force.

@@ -44,7 +44,12 @@ func (s *Synchronizer) requestRotations() {
 	}
 	var next *link.Link
 	for l, state := range s.links.All() {
-		if !state.isRequested && l.IsOpen() && s.isUnproven(state) && (next == nil || rank(l) < rank(next)) {
+		if state.isRequested || !l.IsOpen() || !s.isUnproven(state) {
+			continue
+		}
+		if s.scheduleRotation(l, state); s.isRotationScheduled(state) {
+			s.scheduleAt(state.scheduledUntil)
+		} else if next == nil || rank(l) < rank(next) {
 			next = l
 		}
 	}

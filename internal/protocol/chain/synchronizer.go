@@ -114,6 +114,9 @@ type Synchronizer struct {
 	lateRequestCount int
 	// announceUntil is when no handshake with an outdated hello can complete any more.
 	announceUntil time.Duration
+	// scheduler may be nil. Until pagesScheduledUntil, it fetches the seal pages of the rotation that it has fetched.
+	scheduler           Scheduler
+	pagesScheduledUntil time.Duration
 	// heldAt is the last update at which delivery was held.
 	heldAt time.Duration
 
@@ -148,6 +151,9 @@ type linkState struct {
 	// doubles while the link's rotations have unknown parents.
 	nextGeneration, stepBack uint32
 	duplicateCount           uint8
+	// Until scheduledUntil, the scheduler fetches the rotation to scheduledGeneration.
+	scheduledGeneration uint32
+	scheduledUntil      time.Duration
 
 	needsAmendments bool
 	amendmentSource amendmentSource
@@ -168,7 +174,7 @@ func New(now time.Duration, config Config) *Synchronizer {
 	if config.Intern == nil {
 		config.Intern = bytes.Clone
 	}
-	s := &Synchronizer{config: config, now: now, unknownPeers: newUnknownIssuerLimit(), saver: saver{retryAt: wire.Never}}
+	s := &Synchronizer{config: config, now: now, pagesScheduledUntil: now, unknownPeers: newUnknownIssuerLimit(), saver: saver{retryAt: wire.Never}}
 	s.loadChain()
 	s.loadForkState()
 	s.loadAbandonedBranches()

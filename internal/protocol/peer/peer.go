@@ -143,6 +143,7 @@ func New(now time.Duration, config Config) (*Peer, error) {
 		SavedState: config.State[successorsName], SaveState: func(encoded []byte) { p.saveState(successorsName, encoded) },
 	})
 	p.transfer = p.newTransfer(now, random)
+	p.chain.SetScheduler(p.transfer)
 	p.reconciler = p.newReconciler(config.State[gapName], random)
 	p.overlay = overlay.New(now, overlay.Config{
 		Endpoint: p.endpoint, Certificate: config.Certificate, Link: config.Link, Random: random,

@@ -8,6 +8,7 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/protocol/chain"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
@@ -198,6 +199,25 @@ func TestOrderThatFollowsARotationNeedsNoReconciliation(t *testing.T) {
 	f.requireDelivery(order, liveDeadline, relay, last)
 }
 
+func TestSealPageIsRebuiltFromTheHeaderOfAMissingBody(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	publisher := f.addPeer(wiredClass)
+	receiver := f.addPeer(record.LinkClass{UplinkKbit: 100, DownlinkKbit: 100, MTU: 1280}, publisher)
+	f.settle()
+	receiver.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool {
+		return kind != chain.KindPages && kind != chain.KindRotations && (kind != transfer.KindChainPart || receiver.Chain().Generation() == 1)
+	}
+	order := f.newOrder(record.MaxPayloadSize)
+	f.requirePublication(publisher, order.File, nil)
+	f.Run(2 * time.Second)
+	f.rotateAt(publisher, order)
+	if !f.RunUntil(3*time.Second, func() bool { return receiver.Chain().Generation() == 2 }) || receiver.orderSet.Contains(order.ID) {
+		t.Fatal("the scheduler did not fetch the rotation ahead of the body")
+	}
+	f.requireDelivery(order, liveDeadline, receiver)
+}
+
 // A rotation that overtook a body made the peer discard the complete body while the seal page was on its way.
 func TestCompleteBodyWaitsForItsSealPage(t *testing.T) {
 	t.Parallel()
@@ -209,12 +229,13 @@ func TestCompleteBodyWaitsForItsSealPage(t *testing.T) {
 	ignoreReconciliation(downstream)
 	pagesAllowedAt := f.Now() + 20*time.Second
 	receiver.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool {
-		return kind.Protocol() != wire.KindReconcile && (kind != chain.KindPages || f.Now() >= pagesAllowedAt)
+		isPage := kind == chain.KindPages || kind == transfer.KindChainPart && receiver.Chain().Generation() == 2
+		return kind.Protocol() != wire.KindReconcile && (!isPage || f.Now() >= pagesAllowedAt)
 	}
 	order := f.newOrder(record.MaxPayloadSize)
 	f.requirePublication(publisher, order.File, nil)
 	f.Run(2 * time.Second)
-	f.rotateAt(publisher, order)
+	f.rotateAt(publisher, order, f.newOrder(100)) // The receiver lacks one header, so it cannot compute the page.
 	f.Run(pagesAllowedAt - f.Now())
 	if receiver.orderSet.Contains(order.ID) {
 		t.Fatal("the order was accepted before its seal page arrived")

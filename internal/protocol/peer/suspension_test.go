@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"marrowbasin.example/quorumcast/internal/protocol/chain"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/transfer"
@@ -23,7 +22,7 @@ func TestOrderThatARotationOvertakesIsDeliveredAfterItsSealPage(t *testing.T) {
 		ignoreReconciliation(target)
 		order, isRequested := f.newOrder(128), false
 		target.filterOutgoing = func(_ *link.Link, message *link.Message) bool {
-			isRequested = isRequested || message.Kind == chain.KindRotationRequest
+			isRequested = isRequested || message.Kind == transfer.KindRequest // for the rotation
 			return true
 		}
 		f.rotateAt(publisher, order, f.newOrder(128)) // the target lacks one of them, so it cannot compute the page

@@ -18,7 +18,7 @@ func (p *Peer) newTransfer(now time.Duration, random *rand.Rand) *transfer.Trans
 	return transfer.New(now, transfer.Config{
 		Serial:   p.config.Certificate.Serial,
 		Endpoint: p.endpoint, OrderSet: p.orderSet, Random: random, PublicKeyCost: p.config.PublicKeyCost,
-		Observer: (*transferObserver)(p), IsBlocked: p.chain.IsBlocked, IsSealPendingAt: p.chain.IsSealPendingAt,
+		Observer: (*transferObserver)(p), Chain: p.chain, IsBlocked: p.chain.IsBlocked, IsSealPendingAt: p.chain.IsSealPendingAt,
 		IsResuming: p.isResuming, HasBetterSources: func(l *link.Link) bool { return p.reconciler.HasBetterSources(l) },
 		GetNeededFrom: func(l *link.Link) int64 { return p.reconciler.GetNeededFrom(l) },
 		EncodePieces:  p.config.EncodePieces, DecodePayload: p.config.DecodePayload, DecodeCompactShards: p.config.DecodeCompactShards,

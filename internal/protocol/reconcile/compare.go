@@ -52,6 +52,8 @@ const (
 	cheapListingDivisor = 50
 	// maxQueryCost probe intervals pass between the queries of a comparison that finds nothing.
 	maxQueryCost = 32
+	// One query passes in each maxYieldTime, since a neighbor can keep a slow downlink full.
+	maxYieldTime = 30 * time.Second
 	// queryTimeoutBase allows for the partner's queue.
 	queryTimeoutBase = 4 * time.Second
 )
@@ -67,6 +69,7 @@ type pendingRange struct {
 type comparison struct {
 	pending           []pendingRange // disjoint, oldest first
 	query             *query
+	startedAt         time.Duration
 	isRestartDue      bool // begin with the range of the partner's latest digest
 	fetchedCount      int  // progress.fetchedCount when the digest was evaluated
 	queryCount        int
@@ -86,9 +89,9 @@ type query struct {
 	overdueAt, answeredAt time.Duration
 }
 
-func (r *Reconciler) startComparison(p *partner) {
+func (r *Reconciler) startComparison(now time.Duration, p *partner) {
 	if p.comparison == nil {
-		p.comparison = &comparison{randomFactor: 1 + float64(r.config.Random.IntN(maxRandomFactor))}
+		p.comparison = &comparison{startedAt: now, randomFactor: 1 + float64(r.config.Random.IntN(maxRandomFactor))}
 	}
 	p.comparison.isRestartDue, p.comparison.fetchedCount = true, r.progress.fetchedCount
 }
@@ -123,6 +126,10 @@ func (r *Reconciler) advanceComparisons(now time.Duration) {
 	if next == nil {
 		return
 	}
+	if r.yieldsToLiveOrders(now, next) {
+		r.wakeAt(now + pollInterval)
+		return
+	}
 	if active := r.activeQuery; active != nil {
 		if readyAt := active.sentAt + r.computeQueryDelay(active, next); now < readyAt {
 			r.wakeAt(readyAt)
@@ -136,6 +143,12 @@ func (r *Reconciler) advanceComparisons(now time.Duration) {
 		r.completeComparison(next)
 	}
 	r.wakeAt(now) // for the partners that wait
+}
+
+// yieldsToLiveOrders reports whether the next query of p waits. During a backlog, a difference from a partner that
+// has once been confirmed is mostly that backlog, and the answer would only delay it.
+func (r *Reconciler) yieldsToLiveOrders(now time.Duration, p *partner) bool {
+	return p.isConfirmed && r.transfer.HasLiveBacklog(now) && now < max(r.queriedAt, p.comparison.startedAt)+maxYieldTime
 }
 
 // computeQueryDelay returns how long next waits for another partner's answer to active. The wait only saves
@@ -257,6 +270,7 @@ func (r *Reconciler) sendQuery(now time.Duration, p *partner) bool {
 		return c.isRestartDue && r.sendQuery(now, p)
 	}
 	body := q.Encode()
+	r.queriedAt = now
 	transmitTime := sendRate.ComputeTransmitTime(len(body)) + receiveRate.ComputeTransmitTime(q.EntryLimit*listedEntrySize)
 	q.timeoutAt = now + queryTimeoutBase + 8*p.link.RetransmitTimeout() + 4*transmitTime
 	q.overdueAt = now + 2*r.estimateAnswerTime(q, p)
@@ -354,7 +368,7 @@ func (r *Reconciler) expireQuery(now time.Duration, p *partner) {
 		return
 	}
 	r.endComparison(p)
-	r.startComparison(p)
+	r.startComparison(now, p)
 	p.comparison.unproductiveCount = c.unproductiveCount + maxExclusiveQueries
 	p.exchangeBudget.Charge(now, 1)
 	r.backOff(now, p, "query timed out")

@@ -144,7 +144,7 @@ func (r *Reconciler) evaluateDigest(now time.Duration, p *partner) {
 		}
 	case p.residual.explains(now, difference) && r.knowsIssueTime(digest.Until):
 	case digest.Stage != StageProbe || difference >= 0 || p.comparison != nil || !r.knowsIssueTime(digest.Until):
-		r.startComparison(p)
+		r.startComparison(now, p)
 	default:
 		r.replyToProbe(now, p)
 	}

@@ -138,7 +138,7 @@ func (n *node) start() {
 	isBlocked := func(l *link.Link) bool { return n.config.IsBlocked(l) }
 	scheduler := transfer.New(n.fleet.Now(), transfer.Config{
 		Endpoint: n.endpoint, OrderSet: held, Random: random, PublicKeyCost: n.publicKeyCost, Observer: n,
-		IsBlocked: isBlocked, IsSealPendingAt: func(issuedAt int64) bool { return issuedAt <= n.sealPendingUntil },
+		Chain: emptyChainStore{}, IsBlocked: isBlocked, IsSealPendingAt: func(issuedAt int64) bool { return issuedAt <= n.sealPendingUntil },
 		IsResuming: func(time.Duration) bool { return false }, HasBetterSources: func(l *link.Link) bool { return n.HasBetterSources(l) },
 		GetNeededFrom: func(l *link.Link) int64 { return n.GetNeededFrom(l) },
 	})
@@ -296,3 +296,9 @@ func omitOrders(orders []credentials.Order, isOmitted func(index int) bool) (kep
 	}
 	return kept
 }
+
+// emptyChainStore is the transfer.ChainStore of a network without rotations.
+type emptyChainStore struct{}
+
+func (emptyChainStore) FindData(uint64) []byte                                     { return nil }
+func (emptyChainStore) AcceptData(time.Duration, *link.Link, uint64, []byte) error { return nil }

@@ -53,6 +53,7 @@ type Reconciler struct {
 	probeAt     time.Duration // next periodic digest
 	notifyAt    time.Duration // next digest to partners that may lack what catch-up has added
 	lastLiveAt  time.Duration // arrival of the last live or published order
+	queriedAt   time.Duration // of the last query to any partner
 	deadline    time.Duration
 	dropCount   int // OrderSet.DropCount at the last digest to every partner
 	warnBudget  wire.Budget

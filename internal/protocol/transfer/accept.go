@@ -48,6 +48,7 @@ func (t *Transfer) postponeItem(it *item, data *postponedData, retryAt time.Dura
 // HandleChainChanged retries the orders that were postponed or refused under the previous chain, seals or supplements.
 func (t *Transfer) HandleChainChanged(now time.Duration) {
 	t.recent.refused = nil
+	t.removeHeldChainData()
 	for _, it := range t.missing.queues[stageWaiting] {
 		// A timeout that is noticed only after this change must not refuse the order, since no later change may come.
 		it.readyAt, it.postponed.expiresAt = now, wire.Never

@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
@@ -12,8 +13,13 @@ import (
 // Those become as urgent as that order.
 func (t *Transfer) HandleDeferred(now time.Duration, l *link.Link, kind wire.Kind, body []byte, successors []uint64) {
 	n, it := t.byLink.Get(l), t.missing.byPrefix[wire.NewReader(body).Uint64()]
-	if n == nil || n.hasFalseOffers(now) || kind.Protocol() != wire.KindTransfer {
+	if n == nil || kind.Protocol() != wire.KindTransfer {
 		return
+	}
+	if n.hasFalseOffers(now) {
+		if successors = t.listMissingSuccessors(it, n, successors); len(successors) == 0 {
+			return
+		}
 	}
 	part, err := DecodeEnvelopePart(body)
 	isEnvelope := kind == KindEnvelope && err == nil
@@ -46,6 +52,15 @@ func (t *Transfer) HandleDeferred(now time.Duration, l *link.Link, kind wire.Kin
 	default: // Only the last piece has to wait. An error recurs when the message is released.
 		_ = t.handlePiece(now, n, body)
 	}
+}
+
+// listMissingSuccessors limits a neighbor with false offers to the responses that it was asked for, and to successors
+// that are already missing. Loss alone can make offers seem false.
+func (t *Transfer) listMissingSuccessors(it *item, n *neighbor, successors []uint64) []uint64 {
+	if it == nil || !it.isRequestedFrom(n) {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(successors), func(prefix uint64) bool { return t.missing.byPrefix[prefix] == nil })
 }
 
 // awaitRelease stops asking n for the envelope of it, whose part has been deferred.

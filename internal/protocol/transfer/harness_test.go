@@ -58,6 +58,7 @@ type sentRequest struct {
 
 // fixture is a Transfer whose neighbors send only what the test passes to receiveMessage.
 type fixture struct {
+	chain fakeChainStore
 	*Transfer
 	t        testing.TB
 	network  *virtualnet.Network
@@ -79,7 +80,7 @@ func newFixture(t testing.TB, class record.LinkClass, neighborClasses ...record.
 	f.Transfer = New(0, Config{
 		Endpoint: local.endpoint, OrderSet: held, Random: rand.New(rand.NewPCG(1, 1)), Observer: f,
 		IsBlocked: isNever, HasBetterSources: isNever, GetNeededFrom: func(*link.Link) int64 { return 0 },
-		IsSealPendingAt: func(int64) bool { return false }, IsResuming: func(time.Duration) bool { return false },
+		Chain: &f.chain, IsSealPendingAt: func(int64) bool { return false }, IsResuming: func(time.Duration) bool { return false },
 	})
 	f.network.Run(2 * time.Minute)
 	for index := range neighborClasses {

@@ -53,6 +53,8 @@ func (it *item) estimateEnvelopeSize() int {
 	switch {
 	case it.parts != nil: // The number of parts is a claim.
 		return min(len(it.parts.data)-bits.OnesCount16(it.parts.heldMask), 2) * compactSize
+	case it.isChainData():
+		return it.chainDataSize
 	case it.listing == nil:
 		return typicalEnvelopeSize
 	case it.listing.hasBody():
@@ -158,6 +160,9 @@ type delivery struct {
 
 // verifyEnvelope returns an error only if the envelope proves its sender dishonest.
 func (t *Transfer) verifyEnvelope(now time.Duration, it *item, d delivery) error {
+	if it.isChainData() {
+		return t.acceptChainData(now, it, d)
+	}
 	order, id, err := t.config.OrderSet.Verify(d.envelope)
 	isDecoded := id != record.OrderID{}
 	if isDecoded && id.Prefix() != it.prefix && !errors.Is(err, wire.ErrMisbehavior) {
@@ -180,9 +185,7 @@ func (t *Transfer) verifyEnvelope(now time.Duration, it *item, d delivery) error
 		t.chargeListers(it)
 		t.wakeAt(now)
 	case d.isMixed:
-		it.isDisputed = true
-		t.removeRequests(it)
-		t.wakeAt(now)
+		t.disputeParts(now, it)
 	case errors.Is(err, wire.ErrMisbehavior):
 		return err
 	default:
@@ -190,6 +193,13 @@ func (t *Transfer) verifyEnvelope(now time.Duration, it *item, d delivery) error
 		t.withdrawClaim(now, it, d.sender)
 	}
 	return nil
+}
+
+// disputeParts makes each source send the whole envelope of it, since one of several has sent a false part.
+func (t *Transfer) disputeParts(now time.Duration, it *item) {
+	it.isDisputed = true
+	t.removeRequests(it)
+	t.wakeAt(now)
 }
 
 // acceptHeader continues with the verified envelope of it.

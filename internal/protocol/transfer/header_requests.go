@@ -9,10 +9,12 @@ import (
 
 const (
 	// headerDeadline is the age by which a live envelope should have arrived. It leaves room for a short body.
-	headerDeadline = 17 * time.Second
+	headerDeadline = 16 * time.Second
 	// The requests for all missing envelopes may bring what the available downlink carries in hedgeAttemptCount attempts.
 	// More copies would delay each other past their timeouts, which causes yet more copies.
 	hedgeAttemptCount = 2.5
+	// Few envelopes fail repeatedly, so each failure allows a request at any load, up to maxFailureHedgeCount at once.
+	maxFailureHedgeCount = 4
 	// A source that answers less often than minHedgeProbability is asked only while no better one is awaited.
 	minHedgeProbability = 0.05
 	// speculationDivisor limits the requests for orders that only one doubtful neighbor claims to 1% of the uplink.
@@ -100,6 +102,7 @@ func (p *pass) hedgeHeader(it *item) outcome {
 	target := link.ComputeMissTarget(copyTime, p.GetAttemptTime(), it.getHeaderDeadline()-p.now)
 	spareBytes := p.getAvailableRate().ComputeBytesIn(scaleDuration(p.GetAttemptTime(), hedgeAttemptCount))
 	maxCount := spareBytes / max(p.headers.missingBytes, typicalEnvelopeSize)
+	maxCount = max(maxCount, min(it.failureCount, maxFailureHedgeCount))
 	for it.computeMissRate() > target && it.countDueRequests() < maxCount && p.hasCredit() {
 		if !p.addHeaderRequest(it) {
 			if 2*it.countDueRequests() <= maxCount {

@@ -17,6 +17,7 @@ const (
 	KindRequest                                 // Request
 	KindEnvelope                                // EnvelopePart
 	KindPiece                                   // Piece
+	KindChainPart                               // EnvelopePart, with a part of what a ChainStore holds
 )
 
 // Limits of the wire format.

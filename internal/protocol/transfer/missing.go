@@ -56,6 +56,9 @@ type item struct {
 	// failureCount counts the requests that have failed since the last progress.
 	failureCount int
 
+	// chainDataSize is 0 for an order. See ChainStore.
+	chainDataSize int
+
 	// creator is the neighbor whose offer added it, until its envelope is verified.
 	creator  *neighbor
 	listing  *Listing

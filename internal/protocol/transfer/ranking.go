@@ -67,6 +67,7 @@ type ranking struct {
 	// deliveryRate is the recent share of requested packets that arrived from sources which responded.
 	deliveryRate        float64
 	subscriptionVersion uint64
+	isPushSuspended     bool // see updatePushSuspension
 	reviewAt            time.Duration
 }
 
@@ -192,12 +193,27 @@ func planPushes(access link.AccessEstimate, timeout time.Duration, lossRate floa
 	return linkCount, min(max(countCopies(pushMissTarget), linkCount), affordableCount)
 }
 
+// updatePushSuspension stops the pushes while a full downlink has a backlog of envelopes. Pushes bring the newest
+// orders, so they would take the time that the oldest need.
+func (p *pass) updatePushSuspension() {
+	r, attemptTime := &p.ranking, p.GetAttemptTime()
+	backlogTime := p.getAccess().Downlink.ComputeTransmitTime(p.headers.missingBytes)
+	busyTime := p.now - p.config.Endpoint.GetDownlinkIdleAt()
+	if min(backlogTime, busyTime) > attemptTime/2 {
+		p.window.backlogUntil = p.now + 2*attemptTime
+	}
+	isOverloaded := backlogTime > attemptTime*4/5 && busyTime > attemptTime
+	if isSuspended := isOverloaded || r.isPushSuspended && backlogTime > attemptTime/2; isSuspended != r.isPushSuspended {
+		r.isPushSuspended, r.reviewAt = isSuspended, p.now
+	}
+}
+
 func (t *Transfer) updateSubscriptions(now time.Duration, ranked []*neighbor) {
 	linkCount, copyCount := planPushes(t.getAccess(), t.GetTimeout(), t.config.Endpoint.LossRate())
 	chosen := t.choosePushers(ranked, linkCount)
 	for _, n := range ranked {
 		copies := 0
-		if index := slices.Index(chosen, n); index >= 0 {
+		if index := slices.Index(chosen, n); index >= 0 && !t.ranking.isPushSuspended {
 			copies = min(divideRoundingUp(copyCount-index, len(chosen)), MaxPushCopies)
 		}
 		if n.subscribedCopies == copies {

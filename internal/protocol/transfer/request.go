@@ -258,6 +258,7 @@ func (t *Transfer) recordArrival(now time.Duration, it *item, n *neighbor, tag u
 	r.arrivedCount++
 	if isFirst && !r.isCutThrough {
 		t.timeResponse(now, r)
+		t.window.drainedUntil = max(t.window.drainedUntil, r.sentAt+t.ranking.getResponseTime())
 		t.expireOvertaken(now, r)
 	}
 	if r.getOpenCount() == 0 {

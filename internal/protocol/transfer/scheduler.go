@@ -58,6 +58,8 @@ func (t *Transfer) schedule(now time.Duration) {
 	target := t.getQueueTarget()
 
 	p := pass{Transfer: t, now: now, queueLimit: headerCreditFactor * target, isUrgent: true, headers: t.measureHeaderLoad(now)}
+	p.updatePushSuspension()
+	p.serveChainItems()
 	p.serveQueue(stageLiveHeader, p.requestPlausibleHeader)
 	p.serveQueue(stageLiveHeader, p.hedgeHeader)
 	if !p.hasCredit() {

@@ -78,8 +78,11 @@ func (t *Transfer) startJob(now time.Duration, j *job) bool {
 		id = *j.ID
 	}
 	entry, isHeld := t.config.OrderSet.Index().Find(id)
+	if !isHeld {
+		return t.serveChainData(now, j)
+	}
 	n, readSize := j.neighbor, int(entry.PayloadSize)+envelopeOverhead
-	if !isHeld || len(n.jobs) >= maxClientJobs || !t.admitJob(now, j, entry.IssuedAt) {
+	if len(n.jobs) >= maxClientJobs || !t.admitJob(now, j, entry.IssuedAt) {
 		return false
 	}
 	if !t.admitUpload(now, j, int(entry.PayloadSize)) {
@@ -200,16 +203,23 @@ func (t *Transfer) sendPiece(now time.Duration, j *job, index int, data []byte) 
 }
 
 func (j *job) sendEnvelope(offer Offer, envelope []byte, copies int) {
+	for _, part := range j.listParts(offer, envelope) {
+		j.send(part.BuildMessage(), copies)
+	}
+}
+
+// listParts returns the parts of envelope that the client of j lacks.
+func (j *job) listParts(offer Offer, envelope []byte) (missing []EnvelopePart) {
 	parts := [][]byte{envelope}
 	if j.Form == FormEnvelopeParts && len(envelope)+dataHeaderSize+wrapperAllowance > j.neighbor.link.MaxUnfragmentedSize() {
 		parts = SplitEnvelope(envelope)
 	}
 	for index, data := range parts {
 		if len(parts) == 1 || j.HeldParts>>index&1 == 0 || j.HeldParts>>len(parts) != 0 {
-			part := EnvelopePart{Offer: offer, Tag: j.tag, Index: index, LastIndex: len(parts) - 1, Data: data}
-			j.send(part.BuildMessage(), copies)
+			missing = append(missing, EnvelopePart{Offer: offer, Tag: j.tag, Index: index, LastIndex: len(parts) - 1, Data: data})
 		}
 	}
+	return missing
 }
 
 func (j *job) send(message link.Message, copies int) {

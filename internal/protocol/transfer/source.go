@@ -31,6 +31,8 @@ const (
 	// riskFactor weights the pieces that are awaited from one source, which are lost together, and its excess delay,
 	// which causes duplicates.
 	riskFactor = 3
+	// failureCostFactor weights the time that a failed request for a live envelope costs.
+	failureCostFactor = 2
 	// leafPenalty makes a neighbor that does not offer to relay the last resort.
 	leafPenalty = 10 * time.Second
 	// maxSourceRequests limits the open requests to one neighbor.
@@ -234,6 +236,10 @@ func (t *Transfer) evaluateSource(now time.Duration, it *item, h *holder) choice
 	}
 	c := choice{neighbor: n, probability: probability, isPartial: h.isPartial && it.order != nil}
 	c.cost = t.estimateCost(n, n.awaitedBytes, probability)
+	if it.stage == stageLiveHeader { // A failure costs an attempt, which is far longer than a response on a full downlink.
+		attemptTime := t.GetAttemptTime() + t.config.Endpoint.GetDownlinkQueueDelay()
+		c.cost += failureCostFactor * attemptTime.Seconds() * (1/probability - 1)
+	}
 	if it.stage == stageLiveBody {
 		c.cost += t.estimateBodyDelay(it, n).Seconds() / max(probability, minScore)
 	}
@@ -267,7 +273,7 @@ func (t *Transfer) isEligible(now time.Duration, it *item, h *holder, allowed se
 		return false
 	case t.isOnProbation(now, it, n) && slices.ContainsFunc(n.requests, (*request).isAwaitingPieces):
 		return false
-	case it.order == nil && t.config.IsBlocked(n.link):
+	case it.order == nil && !it.isChainData() && t.config.IsBlocked(n.link):
 		return false
 	}
 	for _, r := range it.requests {

@@ -144,7 +144,9 @@ func (t *Transfer) pushEnvelope(now time.Duration, n *neighbor, offer Offer, env
 	if copyCount > 0 && offer.Age < liveDeadline && t.pushBudget.getDebt(now).Seconds()*pushUplinkShare < burst.Seconds() {
 		cost := (uplink * pushUplinkShare).ComputeTransmitTime(copyCount * n.link.ComputeWireSize(len(envelope)))
 		t.pushBudget.charge(now, cost)
-		push := job{neighbor: n, priority: link.PriorityOrder, expiresAt: t.computeExpiry(now, n.link.RetransmitTimeout())}
+		// Later, the receiver has asked elsewhere.
+		lifetime := n.link.MinRoundTrip() + n.link.GetRemoteAccess().Downlink.ComputeTransmitTime(2*typicalEnvelopeSize)
+		push := job{neighbor: n, priority: link.PriorityOrder, expiresAt: t.computeExpiry(now, max(lifetime, pushBurstTime))}
 		push.sendEnvelope(offer, envelope, copyCount-1)
 	}
 	t.sendOffer(now, n, offer)
@@ -166,6 +168,9 @@ func (t *Transfer) sendOffer(now time.Duration, n *neighbor, offer Offer) {
 	n.link.Cancel(KindOffer, offer.Prefix)
 	message := offer.buildMessage(now)
 	message.Delay = delay
+	// A full downlink delays acknowledgements, and retransmissions from every neighbor would keep it full.
+	// Those that it has ever chosen as pushers, and the checkpoints, make up for a lost offer.
+	message.Unacknowledged = n.subscription.Version == 0 && n.link.GetRemoteAccess().IsSlow()
 	n.link.Send(message)
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 )
 
 // Status describes the missing set.
@@ -111,6 +112,19 @@ func (t *Transfer) IsBusy(now time.Duration, l *link.Link) bool {
 	}
 	isSource := n.hasClaims() && n.silentRoundCount < maxSilentRounds
 	return isSource || len(n.requests) > 0 || now < n.activeUntil
+}
+
+// HasLiveBacklog reports whether live envelopes have lately waited for a full downlink.
+func (t *Transfer) HasLiveBacklog(now time.Duration) bool { return now < t.window.backlogUntil }
+
+// ListPendingHeaders returns the orders whose headers are verified, and whose bodies are missing.
+func (t *Transfer) ListPendingHeaders() (entries []orderset.Entry) {
+	for _, it := range t.missing.listed {
+		if it.order != nil {
+			entries = append(entries, orderset.NewEntry(it.order))
+		}
+	}
+	return entries
 }
 
 // IsSubscribed reports whether this peer has asked l to push.

@@ -42,6 +42,7 @@ type Config struct {
 	Random        *rand.Rand
 	PublicKeyCost time.Duration
 	Observer      Observer
+	Chain         ChainStore
 
 	// IsBlocked reports that no envelope may be taken from a link yet. Call HandleChainChanged when that ends.
 	IsBlocked func(*link.Link) bool
@@ -180,6 +181,8 @@ func (t *Transfer) HandleMessage(now time.Duration, l *link.Link, kind wire.Kind
 		return t.handleRequest(now, n, body)
 	case KindEnvelope:
 		return t.handleEnvelopePart(now, n, body)
+	case KindChainPart:
+		return t.handleChainPart(now, n, body)
 	case KindPiece:
 		return t.handlePiece(now, n, body)
 	}

@@ -46,6 +46,10 @@ type window struct {
 	accountedBytes int64
 	// pushedAt is when the last useful push arrived.
 	pushedAt time.Duration
+	// drainedUntil is when the latest response that has arrived probably entered the queue of the downlink.
+	drainedUntil time.Duration
+	// backlogUntil is two attempts after live envelopes have last waited for a full downlink.
+	backlogUntil time.Duration
 	// uplink limits the requests themselves, which would otherwise time out in this peer's own queue.
 	uplink timeBudget
 	// verification limits the signature checks of catch-up.
@@ -78,7 +82,8 @@ func (t *Transfer) getAvailableRate() link.Rate {
 // estimateQueueDelay returns how long the packet that is now arriving may have been in the queue of the downlink.
 // Timestamps understate that by up to allowance.
 func (t *Transfer) estimateQueueDelay(now, allowance time.Duration) time.Duration {
-	return min(now-t.config.Endpoint.GetDownlinkIdleAt(), t.config.Endpoint.GetDownlinkQueueDelay()+allowance)
+	drainedUntil := min(max(t.config.Endpoint.GetDownlinkIdleAt(), t.window.drainedUntil), now)
+	return min(now-drainedUntil, t.config.Endpoint.GetDownlinkQueueDelay()+allowance)
 }
 
 // hasLiveDeadline reports whether a live order was published while this peer ran. A relay treats somewhat older ones as live too.
@@ -134,7 +139,10 @@ func (p *pass) getCreditBytes() int {
 	if p.isDue && p.estimateQueueDelay(p.now, 0) < p.getQueueTarget() {
 		byteLimit = int(dueWindowFactor * float64(byteLimit))
 	}
-	byteLimit -= min(p.headers.missingBytes, byteLimit*3/4) // The bound applies to invented orders.
+	// Missing envelopes go first. They may be invented, so they cannot keep an idle downlink from bulk data.
+	if p.now-p.config.Endpoint.GetDownlinkIdleAt() > p.queueLimit || p.window.awaitedBytes > p.headers.awaitedBytes {
+		byteLimit -= p.headers.missingBytes
+	}
 	return min(byteLimit-p.window.awaitedBytes, p.getCreditRate().ComputeBytesIn(p.queueLimit-p.window.queue.getDebt(p.now)))
 }
 

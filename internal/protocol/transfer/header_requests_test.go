@@ -1,0 +1,66 @@
+package transfer
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"marrowbasin.example/quorumcast/record"
+)
+
+func TestHedgesShareTheDownlinkAmongMissingEnvelopes(t *testing.T) {
+	for _, test := range []struct{ missingCount, minSourceCount, maxSourceCount int }{{1, 4, 6}, {12, 1, 1}} {
+		f := newFixture(t, uhfClass, slices.Repeat([]record.LinkClass{wiredClass}, 6)...)
+		for index := range test.missingCount {
+			for offset := range f.links {
+				f.receiveOffer((index+offset)%len(f.links), uint64(index+1), headerDeadline)
+			}
+		}
+		f.advanceTime(10 * time.Millisecond)
+		sourceCount := 0
+		for _, it := range f.missing.listItems() {
+			sourceCount = max(sourceCount, len(it.requests))
+		}
+		if sourceCount < test.minSourceCount || sourceCount > test.maxSourceCount {
+			t.Errorf("%d missing: up to %d sources for one, expected %d to %d",
+				test.missingCount, sourceCount, test.minSourceCount, test.maxSourceCount)
+		}
+	}
+}
+
+func TestBodyRequestsLeaveCreditForEnvelopes(t *testing.T) {
+	f := newFixture(t, meteredClass, wiredClass, wiredClass, wiredClass)
+	order := newOrder(0, record.MaxPayloadSize)
+	f.receivePush(0, order, 5*time.Second)
+	f.advanceTime(200 * time.Millisecond)
+	for index := range f.links {
+		f.receiveOffer(index, 7, headerDeadline)
+	}
+	f.advanceTime(time.Millisecond)
+	if count := len(f.missing.byPrefix[7].requests); count < 2 {
+		t.Errorf("%d requests for an envelope at its deadline, expected at least 2", count)
+	}
+}
+
+func TestBacklogOnAnIdleDownlinkDoesNotSuspendPushes(t *testing.T) {
+	f := newFixture(t, uhfClass, slices.Repeat([]record.LinkClass{wiredClass}, 6)...)
+	for index := range 24 {
+		f.receiveOffer(index%len(f.links), uint64(index+1), 0)
+	}
+	f.advanceTime(time.Second)
+	if !slices.ContainsFunc(f.neighbors, func(n *neighbor) bool { return n.subscribedCopies > 0 }) {
+		t.Error("no subscription after 24 unproven offers, expected one")
+	}
+}
+
+func TestLaterOfferCannotPostponeADeadline(t *testing.T) {
+	f := newFixture(t, uhfClass, wiredClass, wiredClass, wiredClass)
+	f.receiveOffer(0, 7, 0)
+	f.receiveOffer(1, 7, 0)
+	expected := f.missing.byPrefix[7].addedAt + headerDeadline
+	f.advanceTime(12 * time.Second)
+	f.receiveOffer(2, 7, 0)
+	if deadline := f.missing.byPrefix[7].getHeaderDeadline(); deadline > expected {
+		t.Errorf("deadline %v, expected at most %v", deadline, expected)
+	}
+}

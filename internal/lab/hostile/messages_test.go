@@ -136,6 +136,7 @@ func TestLieReplaysCheckpointsLate(t *testing.T) {
 	measureArrivalAge := func(behavior scenario.Behavior, endSeconds float64) time.Duration {
 		s := newBridgedScenario(behavior)
 		s.Events, s.Groups[victimGroup].Metered, s.DurationSeconds = s.Events[1:], true, endSeconds
+		s.Groups[victimGroup].Count = 1 // Another victim would relay checkpoints too.
 		c := captureMessages(t, s)
 		ticks := c.messages[checkpoint.KindTick]
 		if len(ticks) == 0 {

@@ -1,8 +1,10 @@
 package link
 
 import (
+	"math"
 	"slices"
 	"sort"
+	"time"
 )
 
 const (
@@ -14,6 +16,10 @@ const (
 	overloadLinkCount = 64
 	// The uplink of a reachable leaf then counts leafUplinkFactor times, so that it finishes early enough to serve others.
 	leafUplinkFactor = 10
+	// Its weight also doubles in each ageDoublingTime of its body's age, up to the live deadline. So the leaves
+	// that have completed one body do not take the uplink from those for which it is about to be due.
+	ageDoublingTime = 4 * time.Second
+	maxWeightedAge  = 30 * time.Second
 	// A relay that this peer dialed counts dialedRelayFactor times, because an attacker can open any number of the other links.
 	dialedRelayFactor = 4
 )
@@ -61,11 +67,18 @@ func (l *Link) getWeight(priority Priority, waitingCount int) float64 {
 		return dialedRelayFactor * weight
 	case class != serviceOther || priority != PriorityBody || waitingCount <= overloadLinkCount:
 	case l.isUnreachable:
-		return referenceDownlinkKbit
+		return l.computeAgeFactor() * referenceDownlinkKbit
 	default:
-		return referenceDownlinkKbit + min(leafUplinkFactor*remote.Uplink.Kbit(), maxSlownessWeight)
+		return l.computeAgeFactor() * (referenceDownlinkKbit + min(leafUplinkFactor*remote.Uplink.Kbit(), maxSlownessWeight))
 	}
 	return weight
+}
+
+// SetBodyPublicationTime records when the live body that the remote peer is fetching was published.
+func (l *Link) SetBodyPublicationTime(publishedAt time.Duration) { l.bodyPublishedAt = publishedAt }
+
+func (l *Link) computeAgeFactor() float64 {
+	return math.Exp2(min(l.endpoint.now-l.bodyPublishedAt, maxWeightedAge).Seconds() / ageDoublingTime.Seconds())
 }
 
 // IsUplinkOverloaded reports whether many links wait for pieces of live bodies.

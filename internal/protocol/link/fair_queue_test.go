@@ -2,6 +2,7 @@ package link
 
 import (
 	"testing"
+	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/session"
 )
@@ -10,7 +11,7 @@ import (
 func countTurns(links []*Link, turnCount int) map[*Link]int {
 	var queue readyQueue
 	for _, l := range links {
-		l.session = &session.Session{}
+		l.session, l.endpoint = &session.Session{}, &Endpoint{}
 		queue.push(l, PriorityBody)
 	}
 	counts := map[*Link]int{}
@@ -44,5 +45,19 @@ func TestEachServiceClassKeepsItsShareAmongAThousandLinks(t *testing.T) {
 		if count := countTurns(links, turnCount)[links[0]]; count != test.expectedCount {
 			t.Errorf("%s: %d of %d packets, expected %d", name, count, turnCount, test.expectedCount)
 		}
+	}
+}
+
+func TestOverloadedUplinkPrefersTheOlderBody(t *testing.T) {
+	const linkCount, turnCount = 1000, 50_000
+	var links []*Link
+	for index := range linkCount {
+		l := &Link{claims: claimExchange{remote: AccessEstimate{Uplink: ConvertKbit(100), Downlink: ConvertKbit(300)}}}
+		l.SetBodyPublicationTime(time.Duration(index%2) * -15 * time.Second)
+		links = append(links, l)
+	}
+	counts := countTurns(links, turnCount)
+	if newer, older := counts[links[linkCount-2]], counts[links[linkCount-1]]; newer == 0 || older < 10*newer {
+		t.Errorf("%d packets of the newer body and %d of the older, expected some, and 10 times as many", newer, older)
 	}
 }

@@ -33,10 +33,11 @@ type Link struct {
 	claims   claimExchange
 	mtu      pathMTU
 
-	trainBudget   wire.Budget
-	isRestricted  bool // see SetRestricted
-	isLocal       bool // see MarkLocal
-	isUnreachable bool // see MarkUnreachable
+	trainBudget     wire.Budget
+	isRestricted    bool          // see SetRestricted
+	isLocal         bool          // see MarkLocal
+	isUnreachable   bool          // see MarkUnreachable
+	bodyPublishedAt time.Duration // see SetBodyPublicationTime
 
 	heapIndex int                 // in Endpoint.timers
 	dirty     bool                // in Endpoint.dirty

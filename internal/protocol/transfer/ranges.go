@@ -46,9 +46,27 @@ func (t *Transfer) assignIndexes(r *request) {
 	case isRelay:
 		start = it.computeRangeStart(t.config.Serial)
 	}
+	if it.isLive {
+		it.recycleIndexes()
+	}
 	indexes, indexCount := it.selectIndexes(r.source, start, choice*r.count)
 	r.indexes, r.count, r.hasChoice = indexes, min(r.count, indexCount), indexCount > r.count
 	it.body.requested.addAll(&indexes)
+}
+
+// recycleIndexes starts a new round through the indexes of the body of it once all have been requested. A request that
+// has timed out may still be answered, so the indexes that were requested first are the least likely to arrive twice.
+func (it *item) recycleIndexes() {
+	body := it.body
+	for index := range body.totalCount {
+		if !body.requested.contains(index) && !body.held.contains(index) {
+			return
+		}
+	}
+	body.requested = IndexSet{}
+	for _, r := range it.requests {
+		body.requested.addAll(&r.indexes)
+	}
 }
 
 // selectIndexes returns up to count indexes from start on that are not held, and their number. It prefers those

@@ -60,3 +60,23 @@ func TestCompletionStopsASourceThatOutlastsItsRequest(t *testing.T) {
 		t.Error("no message was queued for a source that still holds a request")
 	}
 }
+
+// An overloaded source answers requests after their timeout, so repeating their indexes at once causes duplicates.
+func TestExpiredIndexesOfALiveBodyAreRequestedInRotation(t *testing.T) {
+	t.Parallel()
+	f, order := newFixture(t, meteredClass, hubClass), newOrder(1, record.MaxPayloadSize)
+	f.receivePush(0, order, 0)
+	f.waitForRequests(1)
+	it := f.missing.byPrefix[order.ID.Prefix()]
+	source := it.requests[0].source
+	f.removeRequests(it)
+	var previous IndexSet
+	for round := range 3 * it.body.totalCount / maxLivePieceCount {
+		r := &request{item: it, source: source, count: maxLivePieceCount}
+		f.assignIndexes(r)
+		if r.indexes == previous {
+			t.Fatalf("round %d repeats all indexes of the round before", round)
+		}
+		previous = r.indexes
+	}
+}

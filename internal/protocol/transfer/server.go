@@ -196,6 +196,9 @@ func (t *Transfer) finishJobs(now time.Duration, jobs []*job, write orderset.Wri
 }
 
 func (t *Transfer) sendPiece(now time.Duration, j *job, index int, data []byte) {
+	if j.priority == link.PriorityBody {
+		j.neighbor.link.SetBodyPublicationTime(now - t.recent.getAge(now, j.Prefix))
+	}
 	j.send(Piece{Prefix: j.Prefix, Tag: j.tag, Sequence: j.sentCount, Index: index, Data: data}.BuildMessage(), 0)
 	j.sentCount++
 	j.Indexes.remove(index)

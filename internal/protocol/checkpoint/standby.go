@@ -115,7 +115,7 @@ func (s *Service) needsStandby(now time.Duration) bool {
 		(access.IsSlow() || s.directory.isListed && access.IsRelay || !s.isDue(now, s.standby.exposedUntil))
 }
 
-// scheduleStandby returns when links may be opened. Dead witnesses and a catch-up cause no attempts.
+// scheduleStandby returns when links may be opened. Dead witnesses and missing headers cause no attempts.
 func (s *Service) scheduleStandby(now time.Duration) time.Duration {
 	b := &s.standby
 	switch {
@@ -123,7 +123,7 @@ func (s *Service) scheduleStandby(now time.Duration) time.Duration {
 		return now
 	case !s.GetStatus(now).IsCurrent || s.config.Endpoint.IsRecoveringFromFade():
 		b.openAt = wire.Never
-	case b.openAt == wire.Never && !s.config.Transfer.IsBehind(now):
+	case b.openAt == wire.Never:
 		b.openAt = now + time.Duration(s.config.Random.Int64N(int64(maxStandbyDelay)))
 	}
 	return b.openAt

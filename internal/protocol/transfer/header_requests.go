@@ -13,6 +13,11 @@ const (
 	// The requests for all missing envelopes may bring what the available downlink carries in hedgeAttemptCount attempts.
 	// More copies would delay each other past their timeouts, which causes yet more copies.
 	hedgeAttemptCount = 2.5
+	// Over longer times, requests after the first may take hedgeDownlinkShare of the downlink. If every order of a burst
+	// needs a request, their duplicates would otherwise fill it and leave nothing for bodies.
+	hedgeDownlinkShare = 0.15
+	// That budget does not apply to the first minHedgedCount requests, nor to as many more for each failure.
+	minHedgedCount = 2
 	// Few envelopes fail repeatedly, so each failure allows a request at any load, up to maxFailureHedgeCount at once.
 	maxFailureHedgeCount = 4
 	// A source that answers less often than minHedgeProbability is asked only while no better one is awaited.
@@ -100,9 +105,7 @@ func (p *pass) hedgeHeader(it *item) outcome {
 	}
 	copyTime := p.getAccess().Downlink.ComputeTransmitTime(it.estimateEnvelopeSize())
 	target := link.ComputeMissTarget(copyTime, p.GetAttemptTime(), it.getHeaderDeadline()-p.now)
-	spareBytes := p.getAvailableRate().ComputeBytesIn(scaleDuration(p.GetAttemptTime(), hedgeAttemptCount))
-	maxCount := spareBytes / max(p.headers.missingBytes, typicalEnvelopeSize)
-	maxCount = max(maxCount, min(it.failureCount, maxFailureHedgeCount))
+	maxCount := p.computeMaxRequestCount(it)
 	for it.computeMissRate() > target && it.countDueRequests() < maxCount && p.hasCredit() {
 		if !p.addHeaderRequest(it) {
 			if 2*it.countDueRequests() <= maxCount {
@@ -110,8 +113,24 @@ func (p *pass) hedgeHeader(it *item) outcome {
 			}
 			break
 		}
+		if p.window.hedges.getDebt(p.now) < p.getHedgeBurst() {
+			p.window.hedges.charge(p.now, scaleDuration(copyTime, 1/hedgeDownlinkShare))
+		}
 	}
 	return outcomeCovered
+}
+
+func (p *pass) getHedgeBurst() time.Duration {
+	return scaleDuration(p.GetAttemptTime(), hedgeAttemptCount)
+}
+
+// computeMaxRequestCount returns the number of requests for the envelope of it that may be due at once.
+func (p *pass) computeMaxRequestCount(it *item) int {
+	countCopiesIn := func(duration time.Duration) int {
+		return p.getAvailableRate().ComputeBytesIn(duration) / max(p.headers.missingBytes, typicalEnvelopeSize)
+	}
+	budgetCount := max(countCopiesIn(p.getHedgeBurst()-p.window.hedges.getDebt(p.now)), minHedgedCount*(1+it.failureCount))
+	return max(min(countCopiesIn(p.getHedgeBurst()), budgetCount), min(it.failureCount, maxFailureHedgeCount))
 }
 
 // repeatRequests makes the requests of this pass ask for two copies.

@@ -28,6 +28,27 @@ func TestHedgesShareTheDownlinkAmongMissingEnvelopes(t *testing.T) {
 	}
 }
 
+// Regression: when no pusher delivered, duplicate envelopes took up to 80% of a slow downlink throughout a burst.
+func TestHedgesOfABurstHaveABudget(t *testing.T) {
+	f := newFixture(t, uhfClass, slices.Repeat([]record.LinkClass{wiredClass}, 6)...)
+	var requestCounts []int
+	totalCount := 0
+	for index := range 10 {
+		order := newOrder(index, 128)
+		for sourceIndex := range f.links {
+			f.receiveOffer(sourceIndex, order.ID.Prefix(), headerDeadline)
+		}
+		f.advanceTime(10 * time.Millisecond)
+		requestCounts = append(requestCounts, len(f.missing.byPrefix[order.ID.Prefix()].requests))
+		totalCount += requestCounts[index]
+		f.receivePush(0, order, headerDeadline)
+		f.advanceTime(2 * burstOrderInterval)
+	}
+	if requestCounts[0] < 5 || slices.Min(requestCounts) < minHedgedCount || totalCount > 30 {
+		t.Errorf("requests for each order: %v, expected 5 or more for the first, 2 or more for each, and at most 30 in all", requestCounts)
+	}
+}
+
 func TestBodyRequestsLeaveCreditForEnvelopes(t *testing.T) {
 	f := newFixture(t, meteredClass, wiredClass, wiredClass, wiredClass)
 	order := newOrder(0, record.MaxPayloadSize)

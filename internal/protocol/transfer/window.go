@@ -50,6 +50,8 @@ type window struct {
 	drainedUntil time.Duration
 	// backlogUntil is two attempts after live envelopes have last waited for a full downlink.
 	backlogUntil time.Duration
+	// hedges limits the requests for live envelopes that are already being requested.
+	hedges timeBudget
 	// uplink limits the requests themselves, which would otherwise time out in this peer's own queue.
 	uplink timeBudget
 	// verification limits the signature checks of catch-up.

@@ -100,16 +100,47 @@ func (r *run) publishRecords(paths ...string) {
 	})
 }
 
+// waitForControlRoom waits until the control room is synchronized. That takes a checkpoint, so catchUpDeadline runs
+// only while one of its witnesses is online and not recovering.
+func (r *run) waitForControlRoom() {
+	timeLeft, polledAt := catchUpDeadline, time.Now()
+	r.waitUntil("the control room is synchronized", r.duration+catchUpDeadline, func() bool {
+		status, _ := r.peers[controlRoomIndex].getStatus(r.ctx)
+		if hasServingWitness(r.history.getEvents(), controlRoomIndex) {
+			timeLeft -= time.Since(polledAt)
+		}
+		if polledAt = time.Now(); timeLeft < 0 {
+			r.requireSuccess(fmt.Errorf("the control room is not synchronized after %s with a recovered witness", catchUpDeadline))
+		}
+		return status.Synchronized
+	})
+}
+
+func hasServingWitness(events []event, askingIndex int) bool {
+	isOnline, isRecovering := map[int]bool{}, map[int]bool{}
+	for _, observed := range events {
+		switch observed.Kind {
+		case kindOnline, kindOffline:
+			isOnline[observed.Peer] = observed.Kind == kindOnline
+		case kindStatus:
+			isRecovering[observed.Peer] = observed.Status.Recovering
+		}
+	}
+	for index := range witnessCount {
+		if isWitness(index, askingIndex) && isOnline[index] && !isRecovering[index] {
+			return true
+		}
+	}
+	return false
+}
+
 // rotateKeys follows docs/key-ceremony.md while orders keep being issued. Only it changes r.authority.
 // It returns an order that the removed keys signed outside the seal.
 func (r *run) rotateKeys(random *rand.Rand) order {
 	outgoing, controlRoom := r.authority, r.peers[controlRoomIndex]
 	incoming, flags := r.generateKeys(outgoing.number + 1)
 	rotationPath := fmt.Sprintf("rotation-%d", incoming.number)
-	r.waitUntil("the control room is synchronized", catchUpDeadline, func() bool {
-		status, _ := controlRoom.getStatus(r.ctx)
-		return status.Synchronized
-	})
+	r.waitForControlRoom()
 	r.runCommand(append([]string{"rotation", "create", "--chain", outgoing.chainPath, "--data", controlRoom.directory, "--out", rotationPath}, flags...)...)
 	omitted := r.issueOrder(random) // At least this order misses the seal.
 	r.offerOrder(controlRoom, omitted)

@@ -71,6 +71,8 @@ type client struct {
 	// neededFrom and isRationed are as of its last request.
 	neededFrom int64
 	isRationed bool
+	// wasOfferedDirectly is set once Transfer.Offer has asked it to fetch an order.
+	wasOfferedDirectly bool
 }
 
 // usage is the part of its quota that one identity has drawn.
@@ -176,7 +178,9 @@ func (t *Transfer) isRationed(now time.Duration, j *job) bool {
 	if !j.neighbor.isRationed {
 		return false
 	}
-	return !t.recent.isFresh(now, j.Prefix) || !slices.Contains(t.listReceivers(t.recent.isForwarded(j.Prefix)), j.neighbor)
+	isForwarded := t.recent.isForwarded(j.Prefix)
+	isReceiver := isForwarded && j.neighbor.wasOfferedDirectly || slices.Contains(t.listReceivers(isForwarded), j.neighbor)
+	return !isReceiver || !t.recent.isFresh(now, j.Prefix)
 }
 
 // hasRoom reports whether the queue and the budgets of the client of j allow one more message.

@@ -5,6 +5,8 @@ import (
 	"math/bits"
 	"slices"
 	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/link"
 )
 
 const (
@@ -12,6 +14,8 @@ const (
 	recentOrderCount = 64
 	// offerRateOrderCount is the number of those that a neighbor's offer rate reflects.
 	offerRateOrderCount = 24
+	// Above burstDownlinkShare, random clumps of orders fill the queue of a downlink.
+	burstDownlinkShare = 0.2
 	// maxRefusedCount limits the remembered refusals. At the limit all are forgotten.
 	maxRefusedCount = 4096
 )
@@ -49,6 +53,12 @@ func (r *recentOrders) getAge(now time.Duration, prefix uint64) time.Duration {
 func (r *recentOrders) isFresh(now time.Duration, prefix uint64) bool {
 	index := r.findIndex(prefix)
 	return index >= 0 && now-r.orders[index].verifiedAt < maxLiveSpan
+}
+
+// isBurstFor reports whether the envelopes of the last liveDeadline take burstDownlinkShare of downlink.
+func (r *recentOrders) isBurstFor(now time.Duration, downlink link.Rate) bool {
+	orderCount := (downlink * burstDownlinkShare).ComputeBytesIn(liveDeadline) / typicalEnvelopeSize
+	return orderCount < len(r.orders) && now-r.orders[orderCount].verifiedAt < liveDeadline
 }
 
 func (r *recentOrders) isForwarded(prefix uint64) bool {

@@ -119,6 +119,7 @@ func (t *Transfer) Offer(now time.Duration, l *link.Link, id record.OrderID) {
 	if n == nil || !t.config.OrderSet.Contains(id) {
 		return
 	}
+	t.byLink.Get(l).wasOfferedDirectly = true
 	prefix := id.Prefix()
 	t.addRecentOrder(recentOrder{prefix: prefix, publishedAt: now - liveDeadline, verifiedAt: now, isForwarded: true})
 	if age := t.recent.getAge(now, prefix); age < liveDeadline && l.OpenedAt() > now-age {
@@ -170,7 +171,7 @@ func (t *Transfer) sendOffer(now time.Duration, n *neighbor, offer Offer) {
 	message.Delay = delay
 	// A full downlink delays acknowledgements, and retransmissions from every neighbor would keep it full.
 	// Those that it has ever chosen as pushers, and the checkpoints, make up for a lost offer.
-	message.Unacknowledged = n.subscription.Version == 0 && n.link.GetRemoteAccess().IsSlow()
+	message.Unacknowledged = n.subscription.Version == 0 && t.recent.isBurstFor(now, n.link.GetRemoteAccess().Downlink)
 	n.link.Send(message)
 }
 

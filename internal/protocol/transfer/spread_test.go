@@ -1,0 +1,46 @@
+package transfer
+
+import (
+	"testing"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/record"
+)
+
+func TestBurstDependsOnTheDownlink(t *testing.T) {
+	for _, test := range []struct {
+		class    record.LinkClass
+		interval time.Duration
+		expected bool
+	}{
+		{uhfClass, burstOrderInterval, true}, {uhfClass, 3 * time.Second, false}, {meteredClass, burstOrderInterval, false},
+	} {
+		var recent recentOrders
+		for index := range recentOrderCount {
+			recent.orders = append(recent.orders, recentOrder{verifiedAt: -time.Duration(index) * test.interval})
+		}
+		if isBurst := recent.isBurstFor(0, link.ConvertClass(test.class).Downlink); isBurst != test.expected {
+			t.Errorf("%v kbit/s, an order in each %v: burst %t", test.class.DownlinkKbit, test.interval, isBurst)
+		}
+	}
+}
+
+// A publisher offers its order to a witness on a visit, which is no neighbor link.
+func TestLeafServesADirectOfferWithoutRation(t *testing.T) {
+	f := newFixture(t, uhfClass, wiredClass)
+	now, n, order := f.network.Now(), f.neighbors[0], newOrder(0, 128)
+	n.isSubscribable, n.isRationed = false, true
+	write := orderset.Write{Order: order.Verified, Payload: order.Payload, Origin: orderset.OriginPublish}
+	if err := f.config.OrderSet.Accept(now, write); err != nil {
+		t.Fatal(err)
+	}
+	j := &job{RequestItem: RequestItem{Prefix: order.ID.Prefix()}, neighbor: n}
+	if !f.isRationed(now, j) {
+		t.Error("a visitor is not rationed before an offer")
+	}
+	if f.Offer(now, n.link, order.ID); f.isRationed(now, j) {
+		t.Error("a visitor is rationed after an offer")
+	}
+}

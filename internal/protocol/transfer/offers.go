@@ -41,7 +41,11 @@ func (t *Transfer) hasOfferAllowance(now time.Duration, n *neighbor) bool {
 	if unlistedCount := len(t.missing.byPrefix) - len(t.missing.listed); !n.hasDelivered && unlistedCount >= maxOfferAllowance {
 		return n.unverifiedCount < minOfferAllowance
 	}
-	allowance := t.getAccess().Downlink.ComputeBytesIn(offerAllowanceTime) / typicalEnvelopeSize
+	duration := offerAllowanceTime
+	if n.hasDelivered && n.silentRoundCount == 0 { // It may be the only source, and must then fill the window alone.
+		duration = max(duration, t.GetAttemptTime())
+	}
+	allowance := t.getAccess().Downlink.ComputeBytesIn(duration) / typicalEnvelopeSize
 	return n.unverifiedCount < min(max(allowance, minOfferAllowance), maxOfferAllowance)
 }
 

@@ -27,6 +27,20 @@ func TestBurstDependsOnTheDownlink(t *testing.T) {
 	}
 }
 
+func TestDeliveringSourceMayOfferAWindowOfOrders(t *testing.T) {
+	countAdmitted := func(hasDelivered bool) int {
+		f := newFixture(t, uhfClass, wiredClass)
+		f.neighbors[0].hasDelivered, f.ranking.roundTrip = hasDelivered, 3*time.Second
+		for index := range maxOfferAllowance {
+			f.receiveOffer(0, uint64(index+1), 0)
+		}
+		return len(f.missing.byPrefix)
+	}
+	if unproven, proven := countAdmitted(false), countAdmitted(true); unproven != minOfferAllowance || proven < 3*unproven {
+		t.Errorf("%d offers admitted before a delivery and %d after, expected %d and three times that", unproven, proven, minOfferAllowance)
+	}
+}
+
 // A publisher offers its order to a witness on a visit, which is no neighbor link.
 func TestLeafServesADirectOfferWithoutRation(t *testing.T) {
 	f := newFixture(t, uhfClass, wiredClass)

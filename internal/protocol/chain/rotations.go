@@ -47,9 +47,7 @@ func (s *Synchronizer) requestRotations() {
 		if state.isRequested || !l.IsOpen() || !s.isUnproven(state) {
 			continue
 		}
-		if s.scheduleRotation(l, state); s.isRotationScheduled(state) {
-			s.scheduleAt(state.scheduledUntil)
-		} else if next == nil || rank(l) < rank(next) {
+		if !s.scheduleRotation(l, state) && (next == nil || rank(l) < rank(next)) {
 			next = l
 		}
 	}

@@ -45,20 +45,23 @@ func (s *Synchronizer) computeScheduledUntil() time.Duration {
 	return s.now + min(scheduledAttemptCount*s.scheduler.GetAttemptTime(), maxScheduledTime)
 }
 
-// scheduleRotation hands the unproven head of l to the scheduler once, if only its last rotation is missing.
-func (s *Synchronizer) scheduleRotation(l *link.Link, state *linkState) {
+// scheduleRotation reports whether the scheduler is fetching the unproven head of l, of which only the last rotation
+// is missing.
+func (s *Synchronizer) scheduleRotation(l *link.Link, state *linkState) bool {
 	if s.scheduler == nil || s.comparison.isActive || state.isChainOnly || state.isProvisional ||
-		state.head.Generation != s.getTip().Generation()+1 || state.scheduledGeneration == state.head.Generation {
-		return
+		state.head.Generation != s.getTip().Generation()+1 {
+		return false
 	}
-	state.scheduledGeneration, state.scheduledUntil = state.head.Generation, s.computeScheduledUntil()
+	if state.scheduledGeneration != state.head.Generation {
+		state.scheduledGeneration, state.scheduledUntil = state.head.Generation, s.computeScheduledUntil()
+		s.scheduleAt(s.now) // The scheduler learns of a new link after this package.
+	}
+	if s.now >= state.scheduledUntil {
+		return false
+	}
 	s.scheduler.AddChainOffer(s.now, l, computeDataKey(state.head.HashPrefix[:]), typicalHeadRotationSize)
-}
-
-// isRotationScheduled reports whether the scheduler may still prove the head of a link.
-func (s *Synchronizer) isRotationScheduled(state *linkState) bool {
-	return s.now < state.scheduledUntil && state.scheduledGeneration == state.head.Generation &&
-		state.head.Generation == s.getTip().Generation()+1
+	s.scheduleAt(state.scheduledUntil)
+	return true
 }
 
 // schedulePages reports whether the scheduler is fetching all needed pages of set.

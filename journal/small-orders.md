@@ -92,3 +92,21 @@ changed nothing: letting suspect orders take turns, and a burst for speculative 
    and were closed only 40 s after they had turned.
 3. A slow peer that restarted 30 to 70 s ago has few neighbors and no standby link. Among about 500 seeds of `faults --slow-links` from
    3100000, five had a late small order: 3100376, 3100442, 3100468, 3100507 and 3100509.
+
+## A slow publisher
+
+Of 1,600 seeds of `faults --slow-links`, 20 had a late small order. In seven of the 19 that were traced, the only live neighbor's
+unacknowledged offer was lost. Offers are therefore unacknowledged only while the last 30 s of orders take a fifth of the downlink.
+In five, the order was published on a slow link. That led to a test that nobody had made: 20 small orders in a minute from a UHF peer,
+a sixth of its uplink, among 12 relays of which four die. Every relay requested every order, and the responses shared the uplink.
+
+| simulated, 100 seeds | median of the latest order | seeds with a miss |
+|---|---|---|
+| before | 54.8 s | 97 |
+| relays take turns for an envelope, as for a body | 40.2 s | 64 |
+| no second response while the first is queued, alone | 40.9 s | 87 |
+| both | 29.1 s | 51 |
+| both, and offers to only two relays once the pushes have used the budget | 20.2 s | 37 |
+
+The uplink is still full in the remaining seeds: storage requests, successor headers and retransmissions to dead links take half of it.
+Longer intervals between direct offers were within the spread.

@@ -25,8 +25,8 @@ type recentOrder struct {
 	prefix                  uint64
 	publishedAt, verifiedAt time.Duration
 	// isForwarded says that relays get it from this peer. A leaf forwards only what no relay gave it.
-	isForwarded bool
-	upload      upload
+	isForwarded                bool
+	envelopeUpload, bodyUpload upload
 }
 
 // recentOrders holds the last new orders. Only offers of those earn a neighbor anything, so replays earn nothing.

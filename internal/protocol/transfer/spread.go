@@ -23,6 +23,8 @@ const (
 	maxDependentCount = 2
 	// entryPushCount is the number of relays that get a published order pushed without a subscription.
 	entryPushCount = 16
+	// A leaf offers it to minEntryOfferCount relays even if its uplink has no room for a push.
+	minEntryOfferCount = 2
 )
 
 // subscriber is this peer's record of a neighbor as a receiver of new orders.
@@ -104,6 +106,10 @@ func (t *Transfer) spreadPublication(now time.Duration, write orderset.Write) {
 	// A slow uplink has room for only a few pushes, which go to the neighbors that are most likely to be up.
 	slices.SortStableFunc(receivers, func(x, y *neighbor) int { return cmp.Compare(x.pushCost, y.pushCost) })
 	for index, n := range receivers {
+		// Each offer would draw a request. The search for confirmations offers the order to further relays if these fail.
+		if index >= minEntryOfferCount && !t.getAccess().IsRelay && n.link.GetRemoteAccess().IsRelay && !t.hasPushBudget(now) {
+			continue
+		}
 		copyCount := n.subscription.CopyCount
 		if index < entryPushCount && n.link.GetRemoteAccess().IsRelay {
 			copyCount = max(copyCount, 1)
@@ -135,14 +141,18 @@ func (t *Transfer) Offer(now time.Duration, l *link.Link, id record.OrderID) {
 	l.Send(message)
 }
 
+func (t *Transfer) hasPushBudget(now time.Duration) bool {
+	burst := max(pushBurstTime, t.getAccess().Uplink.ComputeTransmitTime((pushBurstCount-1)*typicalEnvelopeSize))
+	return t.pushBudget.getDebt(now).Seconds()*pushUplinkShare < burst.Seconds()
+}
+
 // pushEnvelope sends up to copyCount copies of an envelope, as the budget allows. Only its offer is retransmitted.
 func (t *Transfer) pushEnvelope(now time.Duration, n *neighbor, offer Offer, envelope []byte, copyCount int) {
 	if t.config.Endpoint.IsUplinkOverloaded() {
 		copyCount = min(copyCount, 1)
 	}
 	uplink := t.getAccess().Uplink
-	burst := max(pushBurstTime, uplink.ComputeTransmitTime((pushBurstCount-1)*typicalEnvelopeSize))
-	if copyCount > 0 && offer.Age < liveDeadline && t.pushBudget.getDebt(now).Seconds()*pushUplinkShare < burst.Seconds() {
+	if copyCount > 0 && offer.Age < liveDeadline && t.hasPushBudget(now) {
 		cost := (uplink * pushUplinkShare).ComputeTransmitTime(copyCount * n.link.ComputeWireSize(len(envelope)))
 		t.pushBudget.charge(now, cost)
 		// Later, the receiver has asked elsewhere.

@@ -37,7 +37,8 @@ func TestDeliveringSourceMayOfferAWindowOfOrders(t *testing.T) {
 		return len(f.missing.byPrefix)
 	}
 	if unproven, proven := countAdmitted(false), countAdmitted(true); unproven != minOfferAllowance || proven < 3*unproven {
-		t.Errorf("%d offers admitted before a delivery and %d after, expected %d and three times that", unproven, proven, minOfferAllowance)
+		t.Errorf("%d offers admitted before a delivery and %d after, expected %d and thrice that",
+			unproven, proven, minOfferAllowance)
 	}
 }
 

@@ -3,32 +3,41 @@ package transfer
 import (
 	"slices"
 	"time"
+
+	"marrowbasin.example/quorumcast/record"
 )
 
 // A client keeps its turn while it fetches at 1/uploadTurnFactor of the uplink's rate.
 const uploadTurnFactor = 4
 
-// upload limits the relays that fetch one new body from a leaf. They would each get a share of its uplink, and none
-// would finish before all do, although one that has the body serves the others far sooner. Their number doubles in each
-// turn, in case the first ones are hostile or fail.
+// upload limits the relays that fetch one new envelope or body from a leaf. They would each get a share of its uplink,
+// and none would finish before all do, although one that has it serves the others far sooner. Their number doubles in
+// each turn, in case the first ones are hostile or fail.
 type upload struct {
 	serials   []uint32
 	startedAt time.Duration
-	// requestedBytes is at most the size of the body.
+	// requestedBytes is at most the size of the data.
 	requestedBytes int
 }
 
-// admitUpload reports whether the client of j may be sent pieces of a body of payloadSize bytes now.
+// admitUpload reports whether the client of j may now be sent data of an order with payloadSize bytes.
 func (t *Transfer) admitUpload(now time.Duration, j *job, payloadSize int) bool {
 	l := j.neighbor.link
-	if t.getAccess().IsRelay || !j.Form.IsBody() || !l.GetRemoteAccess().IsRelay {
+	if t.getAccess().IsRelay || !l.GetRemoteAccess().IsRelay {
 		return true
 	}
 	index, serial := t.recent.findIndex(j.Prefix), l.Certificate().Serial
 	if index < 0 {
 		return true
 	}
-	u := &t.recent.orders[index].upload
+	u, dataSize, askedSize := &t.recent.orders[index].bodyUpload, payloadSize, j.Count*l.MaxUnfragmentedSize()
+	if !j.Form.IsBody() {
+		if l.IsPending(KindEnvelope, j.Prefix) { // A relay's timeout is shorter than the queue of a slow uplink.
+			return false
+		}
+		u, dataSize = &t.recent.orders[index].envelopeUpload, envelopeOverhead+min(payloadSize, record.MaxInlinePayloadSize)
+		askedSize = dataSize
+	}
 	if u.serials == nil {
 		u.startedAt = now
 	}
@@ -39,6 +48,6 @@ func (t *Transfer) admitUpload(now time.Duration, j *job, payloadSize int) bool 
 		}
 		u.serials = append(u.serials, serial)
 	}
-	u.requestedBytes = min(u.requestedBytes+j.Count*l.MaxUnfragmentedSize(), payloadSize)
+	u.requestedBytes = min(u.requestedBytes+askedSize, dataSize)
 	return true
 }

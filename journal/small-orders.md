@@ -78,7 +78,11 @@ Nearly every remaining late order had waited for a rotation. One link sent it re
 a queue of 4.8 kB. That took 8 to 22 s and a fifth of the downlink, for 1 kB of data. Sending fewer copies, canceling the response, and
 choosing a better link each stayed within the spread, so the fetch moved to the scheduler. The exchange remains for longer gaps and forks.
 
-No gain: closing a neighbor after three silent rounds, a stricter limit on offer packets, requests to blocked links, and not counting
+Closing a neighbor that offers and does not serve during a backlog was within the spread in those runs, which have few liars. In 22 runs of
+a reduced `insiders` at 56 orders a minute, it cut late small orders from 52 to 21, and all misses on UHF from 139 to 53. Keeping silent links
+during a burst, and unacknowledged notices, did nothing there.
+
+No gain: a stricter limit on offer packets, requests to blocked links, and not counting
 requests to poor sources. Giving up on a response 2 s sooner doubled the misses, because timestamps understate a standing queue.
 
 `TestSupersededOrderDoesNotWaitForANewerSuccessor` failed on 7 of 200 seeds: two lost responses made the only neighbor

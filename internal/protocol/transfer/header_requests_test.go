@@ -85,3 +85,22 @@ func TestLaterOfferCannotPostponeADeadline(t *testing.T) {
 		t.Errorf("deadline %v, expected at most %v", deadline, expected)
 	}
 }
+
+func TestSilentSourceWastesOnlyADownlinkWithABacklog(t *testing.T) {
+	for _, test := range []struct{ hasBacklog, hasOtherResponse, expected bool }{
+		{true, true, true}, {true, false, false}, {false, true, false},
+	} {
+		f := newFixture(t, uhfClass, wiredClass)
+		now, n := f.network.Now(), f.neighbors[0]
+		r := &request{source: n, isLive: true, sentAt: n.link.LastHeard() - 1}
+		if n.silentRoundCount = wastingRoundCount - 1; test.hasBacklog {
+			f.window.backlogUntil = now + time.Second
+		}
+		if test.hasOtherResponse {
+			f.window.drainedUntil = now
+		}
+		if f.recordSilence(now, r); n.link.HasWasteDebt() != test.expected {
+			t.Errorf("%+v: the link has waste debt: %t", test, !test.expected)
+		}
+	}
+}

@@ -19,6 +19,9 @@ const (
 	graceAttemptCount = 3
 	// That queue may exceed what timestamps show by graceQueueFactor times its target.
 	graceQueueFactor = 3
+	// From wastingRoundCount silent rounds on, each counts as wastedRoundBytes, so that two close the link. See isWasting.
+	wastingRoundCount = 2
+	wastedRoundBytes  = 1600
 	// requestHeaderSize is the largest size of a Request without its items.
 	requestHeaderSize = 5
 )
@@ -319,9 +322,20 @@ func (t *Transfer) recordSilence(now time.Duration, r *request) {
 	n.silentRoundCount++
 	n.silentAt = now
 	t.scheduleReview(now)
+	if t.isWasting(now, r) {
+		n.link.ChargeWaste(wastedRoundBytes)
+	}
 	if n.silentRoundCount >= minSilentRounds && n.link.LastHeard() < r.sentAt { // Requests do not test the link.
 		n.link.Probe()
 	}
+}
+
+// isWasting reports whether the source of r takes part of a downlink with a backlog, and has again not served a live order
+// that it claims, although a later response has arrived from another.
+func (t *Transfer) isWasting(now time.Duration, r *request) bool {
+	n := r.source
+	return n.silentRoundCount >= wastingRoundCount && r.isLive && !r.isPresumed && t.HasLiveBacklog(now) &&
+		min(n.link.LastHeard(), t.window.drainedUntil) > r.sentAt
 }
 
 // expireRequests runs the timers of all requests.

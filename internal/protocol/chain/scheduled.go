@@ -120,8 +120,9 @@ func (s *Synchronizer) FindData(key uint64) []byte {
 	return nil
 }
 
-// AcceptData verifies and applies what the scheduler has fetched from l. It does not retain data.
-func (s *Synchronizer) AcceptData(now time.Duration, l *link.Link, key uint64, data []byte) (err error) {
+// AcceptData verifies and applies what the scheduler has fetched from l. It accepts data that is no longer needed,
+// and does not retain data.
+func (s *Synchronizer) AcceptData(now time.Duration, l *link.Link, key uint64, data []byte) (isAccepted bool, err error) {
 	s.now = now
 	s.scheduleAt(now)
 	if set, pageIndex := s.findHeadSealPage(key); set != nil {
@@ -131,7 +132,7 @@ func (s *Synchronizer) AcceptData(now time.Duration, l *link.Link, key uint64, d
 	} else if s.isClaimedHead(key) {
 		err = s.acceptRotation(l, key, data)
 	}
-	return classifyError(s.links.Get(l), err)
+	return err == nil, classifyError(s.links.Get(l), err)
 }
 
 func (s *Synchronizer) isClaimedHead(key uint64) bool {

@@ -300,5 +300,7 @@ func omitOrders(orders []credentials.Order, isOmitted func(index int) bool) (kep
 // emptyChainStore is the transfer.ChainStore of a network without rotations.
 type emptyChainStore struct{}
 
-func (emptyChainStore) FindData(uint64) []byte                                     { return nil }
-func (emptyChainStore) AcceptData(time.Duration, *link.Link, uint64, []byte) error { return nil }
+func (emptyChainStore) FindData(uint64) []byte { return nil }
+func (emptyChainStore) AcceptData(time.Duration, *link.Link, uint64, []byte) (bool, error) {
+	return false, nil
+}

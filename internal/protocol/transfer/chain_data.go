@@ -1,12 +1,10 @@
 package transfer
 
 import (
-	"errors"
 	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
-	"marrowbasin.example/quorumcast/internal/protocol/wire"
 )
 
 // minChainSourceCount sources are asked at once for chain data, at any load.
@@ -18,7 +16,7 @@ type ChainStore interface {
 	// FindData returns the data with the given key, or nil.
 	FindData(key uint64) []byte
 	// AcceptData takes unverified data. The error wraps wire.ErrMisbehavior if data is provably false.
-	AcceptData(now time.Duration, l *link.Link, key uint64, data []byte) error
+	AcceptData(now time.Duration, l *link.Link, key uint64, data []byte) (isAccepted bool, err error)
 }
 
 func (it *item) isChainData() bool { return it.chainDataSize > 0 }
@@ -73,14 +71,16 @@ func (t *Transfer) handleChainPart(now time.Duration, n *neighbor, message []byt
 
 // acceptChainData returns an error only if the data proves its sender dishonest.
 func (t *Transfer) acceptChainData(now time.Duration, it *item, d delivery) error {
-	err := t.config.Chain.AcceptData(now, d.sender.link, it.prefix, d.envelope)
+	isAccepted, err := t.config.Chain.AcceptData(now, d.sender.link, it.prefix, d.envelope)
 	switch {
 	case t.missing.byPrefix[it.prefix] != it: // HandleChainChanged has removed it.
-	case err != nil && d.isMixed:
+	case isAccepted:
+		t.removeItem(it)
+	case d.isMixed:
 		t.disputeParts(now, it)
 		return nil
-	case !errors.Is(err, wire.ErrMisbehavior):
-		t.removeItem(it)
+	default:
+		t.withdrawClaim(now, it, d.sender)
 	}
 	t.wakeAt(now)
 	return err

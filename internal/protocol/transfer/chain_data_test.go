@@ -22,12 +22,15 @@ type fakeChainStore struct {
 
 func (*fakeChainStore) FindData(uint64) []byte { return nil }
 
-func (s *fakeChainStore) AcceptData(_ time.Duration, _ *link.Link, _ uint64, data []byte) error {
-	if !bytes.Equal(data, s.expected) {
-		return wire.ErrMisbehavior
+func (s *fakeChainStore) AcceptData(_ time.Duration, _ *link.Link, _ uint64, data []byte) (bool, error) {
+	switch {
+	case len(data) == 1: // An unknown version proves nothing.
+		return false, nil
+	case !bytes.Equal(data, s.expected):
+		return false, wire.ErrMisbehavior
 	}
 	s.acceptedCount++
-	return nil
+	return true, nil
 }
 
 // newChainFixture returns a peer whose window is full of envelopes when four neighbors announce a rotation.
@@ -84,5 +87,20 @@ func TestUnrequestedChainDataIsNotVerified(t *testing.T) {
 	index := slices.IndexFunc(f.neighbors, func(n *neighbor) bool { return n != requests[0].source && n != requests[1].source })
 	if err := f.receiveChainPart(f.neighbors[index], 1, 0, 0, f.chain.expected); err != nil || f.chain.acceptedCount > 0 {
 		t.Errorf("error %v, accepted %d times; expected neither", err, f.chain.acceptedCount)
+	}
+}
+
+func TestUselessChainDataCostsOnlyItsSendersClaim(t *testing.T) {
+	f, requests := newChainFixture(t)
+	if err := f.receiveChainPart(requests[0].source, requests[0].tag, 0, 0, []byte{9}); err != nil {
+		t.Fatal(err)
+	}
+	pushed := EnvelopePart{Offer: Offer{Prefix: chainKey}, Data: []byte{9}}.BuildMessage()
+	body := slices.Concat(pushed.Body, pushed.Tail)
+	if err := f.HandleMessage(f.heardAt, requests[1].source.link, KindEnvelope, body); err != nil {
+		t.Fatal(err)
+	}
+	if it := f.missing.byPrefix[chainKey]; it == nil || it.countClaims() != len(f.links)-1 {
+		t.Errorf("the fetch has ended, or does not have the other %d sources", len(f.links)-1)
 	}
 }

@@ -45,7 +45,7 @@ func TestHedgesOfABurstHaveABudget(t *testing.T) {
 		f.advanceTime(2 * burstOrderInterval)
 	}
 	if requestCounts[0] < 5 || slices.Min(requestCounts) < minHedgedCount || totalCount > 30 {
-		t.Errorf("requests for each order: %v, expected 5 or more for the first, 2 or more for each, and at most 30 in all", requestCounts)
+		t.Errorf("requests for each order: %v, expected at least 5 for the first and 2 for each, and at most 30", requestCounts)
 	}
 }
 

@@ -141,6 +141,9 @@ func (t *Transfer) meterOffer(now time.Duration, n *neighbor) {
 // addOffer returns the item of the offered order, or nil if the order is held, refused or above the limit of n.
 func (t *Transfer) addOffer(now time.Duration, n *neighbor, offer Offer) *item {
 	it := t.missing.byPrefix[offer.Prefix]
+	if it != nil && it.isChainData() {
+		return nil
+	}
 	isHeld := it == nil && t.isHeld(offer.Prefix)
 	if isHeld || it != nil && it.order != nil {
 		t.creditOffer(now, n, offer.Prefix, false)

@@ -72,6 +72,25 @@ func (s *Service) IsUnsolicited(now time.Duration, l *link.Link, kind wire.Kind)
 	return w != nil && now >= w.visit.keptUntil && !s.config.Overlay.CarriesBroadcast(l) && s.config.Overlay.NeighborCount() > 0
 }
 
+// hasLiveNeighbors reports whether two neighbors have been heard since the latest order. Only then does a visit with
+// pushes give way to a standby link without them, since the peer has neither during the new handshake.
+func (s *Service) hasLiveNeighbors() bool {
+	since, count := wire.Past, 0
+	for _, a := range s.holdings.arrivals {
+		if a.isAccepted {
+			since = max(since, a.acceptedAt)
+		}
+	}
+	for l := range s.config.Endpoint.Links() {
+		if s.config.Overlay.IsNeighbor(l) && l.LastHeard() > since {
+			if count++; count == 2 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // countStandbyLinks returns the number of standby links that are not known to fail.
 func (s *Service) countStandbyLinks() (count int) {
 	for _, w := range s.streams {

@@ -167,7 +167,7 @@ func (s *Service) seekBody(now time.Duration, w *stream, prefix uint64) {
 }
 
 // seekOverdueBody watches the oldest order that has only a header. When all missing bodies could have arrived
-// several times, it looks for other neighbors, and from the second round on it asks a witness.
+// several times, it looks for other neighbors and asks a witness.
 func (s *Service) seekOverdueBody(now time.Duration) {
 	e := &s.escapeState
 	oldest, byteCount := uint64(0), 0
@@ -184,10 +184,7 @@ func (s *Service) seekOverdueBody(now time.Duration) {
 	}
 	timeout := deliveryAllowance + 2*s.estimateRoundTrip()
 	transmitTime := s.config.Endpoint.GetAccessEstimate().Downlink.ComputeTransmitTime(byteCount)
-	w := slices.MaxFunc(s.streams, func(a, b *stream) int {
-		return cmp.Compare(a.getIssueTime(a.satisfied), b.getIssueTime(b.satisfied))
-	})
-	isHeldByWitness := w.getIssueTime(w.satisfied) > e.bodySince
+	w := s.findHolder(oldest, e.bodySince)
 	if slices.Contains(e.withheld, oldest) { // The neighbors have withheld its header already.
 		for _, visited := range s.streams {
 			if now < visited.visit.keptUntil {
@@ -195,15 +192,31 @@ func (s *Service) seekOverdueBody(now time.Duration) {
 			}
 		}
 	}
-	if !isHeldByWitness || !s.isDue(now, e.bodySince+2*timeout+4*transmitTime) || s.isCongested(now) {
+	if w == nil || !s.isDue(now, e.bodySince+2*timeout+4*transmitTime) || s.isCongested(now) {
 		return
 	}
 	if s.startRound(now, &e.bodyRounds, timeout) {
-		if s.config.Overlay.StartTrials(now); e.bodyRounds.count > 1 {
-			s.fetchFromWitness(now, w)
-		}
+		s.config.Overlay.StartTrials(now)
+		s.fetchFromWitness(now, w)
 	}
 	s.seekBody(now, w, oldest)
+}
+
+// findHolder returns a witness that has named an order, preferably one with a link. Otherwise it returns that of the
+// newest satisfied proof, if that was issued after since, or else nil.
+func (s *Service) findHolder(prefix uint64, since time.Duration) (holder *stream) {
+	for _, w := range s.streams {
+		if w.findNamedOrder(prefix) != nil && (holder == nil || w.Link != nil) {
+			holder = w
+		}
+	}
+	newest := slices.MaxFunc(s.streams, func(a, b *stream) int {
+		return cmp.Compare(a.getIssueTime(a.satisfied), b.getIssueTime(b.satisfied))
+	})
+	if holder == nil && newest.getIssueTime(newest.satisfied) > since {
+		return newest
+	}
+	return holder
 }
 
 // HandleOffer takes the offer of a witness for its notice, and keeps a link on trial that offers an order which the

@@ -82,7 +82,7 @@ func (s *Service) hasLiveNeighbors() bool {
 		}
 	}
 	for l := range s.config.Endpoint.Links() {
-		if s.config.Overlay.IsNeighbor(l) && l.LastHeard() > since {
+		if s.config.Overlay.IsNeighbor(l) && l.LastHeard() > max(since, l.OpenedAt()) { // A full relay completes the handshake too.
 			if count++; count == 2 {
 				return true
 			}

@@ -11,6 +11,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
+	"marrowbasin.example/quorumcast/internal/testutil/virtualnet"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -190,5 +191,48 @@ func TestStationRetriesSlowlyWhileReturnedWitnessesAreOverloaded(t *testing.T) {
 		}
 		f.Filter = nil
 		f.requireCurrent(2*time.Minute, true)
+	})
+}
+
+func TestBodyThatNoNeighborServesComesFromAWitness(t *testing.T) {
+	t.Parallel()
+	runSurrounded(t, 4, func(_ *testing.T, f *surroundedFleet) {
+		f.LossRate = 0
+		f.filterRelays(func(message *link.Message) bool { return message.Kind != transfer.KindPiece })
+		for range 4 {
+			f.requireDelivery(f.publishOrders(1, 8192, f.relays[0])[0], 10*time.Second, f.station)
+			f.Run(5 * time.Minute)
+		}
+	})
+}
+
+func TestSlowStationKeepsTheVisitThatPushesWhileNoNeighborIsHeard(t *testing.T) {
+	t.Parallel()
+	runSlowSurrounded(t, func(t *testing.T, f *surroundedFleet) {
+		blockRelays := func(from, to *virtualnet.Host, _ []byte) bool {
+			return to != f.station.host || !slices.ContainsFunc(f.relays, func(relay *testPeer) bool { return relay.host == from })
+		}
+		publishBurst := func(count int) {
+			for range count {
+				f.publishOrders(1, 128, f.relays[0])
+				f.Run(3 * time.Second)
+			}
+		}
+		old := f.station // A new station has no saved addresses, so it asks its witnesses for pushes.
+		f.station = f.addPeer(old.config.Certificate.Link)
+		f.station.host.Delay, f.station.config.Bootstrap = old.host.Delay, old.config.Bootstrap
+		f.LossRate, f.Filter = 0, blockRelays
+		f.restart(f.station, f.relays...)
+		publishBurst(10)
+		f.Filter = nil
+		f.RunUntil(time.Minute, func() bool { return f.station.overlay.NeighborCount() >= len(f.relays) })
+		f.Filter = blockRelays
+		publishBurst(2) // Until the first of these arrives, the neighbors count as heard, and the visit may end.
+		feeds := slices.DeleteFunc(slices.Collect(f.station.endpoint.Links()), func(l *link.Link) bool {
+			return !f.station.overlay.CarriesBroadcast(l) || f.station.overlay.IsNeighbor(l)
+		})
+		if publishBurst(14); !slices.ContainsFunc(feeds, (*link.Link).IsOpen) {
+			t.Errorf("all %d visits with pushes have ended, expected at least one to last", len(feeds))
+		}
 	})
 }

@@ -18,16 +18,23 @@ Each has a test in virtual time that fails without the fix.
 | 4 | Seed 418, UHF | The 20 s for a verdict ended on a full downlink, and a new command was skipped | Add the time of 48 KiB. Rejected: 60 s for all, since a recovering witness then delays its stations |
 | 5 | Seed 413, NB-IoT | One witness had a command by catch-up, one could not date it, and the third was not asked. Its answer would not have helped | Ask it. A quorum that lacked the command makes it a later attempt |
 | 6 | `faults --slow-links`, simulated | An order that was published at a restarted peer superseded nothing while its write waited for the chain heads, so the consumer got its predecessor | Every accepted order counts as a verified header. Rejected: counting a refused publication too, which would let the local API suppress orders |
+| 7 | `faults --slow-links`, simulated; it fits snapshots that stayed open for 50 to 100 s in seeds 407 and 420 | An attempt at a neighbor link waited for the end of the backlog. Its address was that of a witness, which so counted as connecting | A question for the witness starts that handshake. In 1,500 simulated seeds, the listed misses of orders that were in the log in time went from 15 to 9, and failed seeds from 227 to 211, which is within the spread |
 
 Wrong guess for 2: a race between a page and the timer that starts the inquiry. `Flush` runs that timer first.
 
-**Still open:** a verdict is one bit. A witness whose listing does not reach a command, and that got it by catch-up, counts as if it had held it, and the skip is reported.
+**Still open:** a command is skipped and reported if one of two witnesses got it by catch-up and the other has lost its disk since (seed 448, on an overloaded host). The rule `skipped` still fails then.
+And a verdict is one bit. A witness whose listing does not reach a command, and that got it by catch-up, counts as if it had held it, and the skip is reported.
 
 ## An error in the check
 
 A peer was `synchronized` without a due order (seed 408, and again in 409). That order was unsealed, so the peer had to refuse it, and the rule exempts such orders.
 But the test finds them one by one, and only once the rotation is confirmed: from 123.5 to 129 s, for a rotation at 85 s. The peer recovered at 128.2 s.
 The exemption now starts with the rotation. A second reader checked the change.
+
+Seed 455 aborted, as 435 probably had, because the control room was not `synchronized` for a ceremony. The faults had kept both of its witnesses offline or recovering for over 120 s.
+That time now runs only while it has one. The same reader checked that.
+
+The relay is part of the test process. With 24 runs on 4 threads at a load average of 170, it stalled, and fast peers missed deadlines too. Two builds that ran side by side, 14 runs each, did not show that.
 
 ## Causes of the missed deadlines
 
@@ -39,4 +46,4 @@ Seeds 401 to 420 at df5a115: 2 pass, with 105 `deadline` and 14 `arrival`, none 
 | 23 | A small order within 20 s of the peer's return, in 31 to 76 s | Yes: a handshake, two rotations and the order are about 6 kB. The chain came 11 to 40 s after the return |
 | 3 | Other small orders | Yes |
 | 17 | Live orders of 4 KiB; 7 after a return, 5 published at a slow peer | Yes, but those 5 only narrowly: the upload took 5 to 22 s |
-| 14 | The snapshot of a slow peer stayed open | Yes. In traces, the two or three fragments of a first page were lost for up to 25 s on a full downlink, and a link to a restarted witness lasted 19 s more |
+| 14 | The snapshot of a slow peer stayed open | Yes. Besides defect 7, in traces the two or three fragments of a first page were lost for up to 25 s on a full downlink, and a link to a restarted witness lasted 19 s more |

@@ -23,7 +23,7 @@ type Contact struct {
 func (o *Overlay) ListContacts() (bootstrap, pinned []Contact) {
 	describe := func(candidates []*candidate) (contacts []Contact) {
 		for _, c := range candidates {
-			contact := Contact{Address: c.address, IsOwn: c.isOwn, IsConnecting: o.isAttempting(c.address)}
+			contact := Contact{Address: c.address, IsOwn: c.isOwn, IsConnecting: o.isAttempting(c.address) && o.findWaitingAttempt(c.address) == nil}
 			if state := o.findConfiguredLink(c); state != nil {
 				contact.Link, contact.IsOwn = state.link, false
 			}
@@ -39,7 +39,9 @@ func (o *Overlay) ListContacts() (bootstrap, pinned []Contact) {
 // The result is false if another attempt is in progress.
 func (o *Overlay) VisitContact(now time.Duration, address netip.AddrPort) bool {
 	isUnused := func(c *candidate) bool { return c.address == address && !c.inUse && !o.isAttempting(address) }
-	if index := slices.IndexFunc(o.pinned, isUnused); index >= 0 {
+	if a := o.findWaitingAttempt(address); a != nil { // It would wait until the downlink is idle.
+		o.dialCandidate(now, a)
+	} else if index := slices.IndexFunc(o.pinned, isUnused); index >= 0 {
 		o.startAttempt(now, o.pinned[index], rolePinned)
 	} else if index := slices.IndexFunc(o.discovery.bootstrap, isUnused); index >= 0 {
 		o.startAttempt(now, o.discovery.bootstrap[index], roleWitness)
@@ -47,6 +49,16 @@ func (o *Overlay) VisitContact(now time.Duration, address netip.AddrPort) bool {
 		return false
 	}
 	return true
+}
+
+// findWaitingAttempt returns the attempt at address that has a pong but no room for its handshake, or nil.
+func (o *Overlay) findWaitingAttempt(address netip.AddrPort) *attempt {
+	for _, a := range o.attempts {
+		if a.address == address && a.hasPong && !a.isDialing {
+			return a
+		}
+	}
+	return nil
 }
 
 // KnowsOtherPeer reports whether this peer has a link to, or the address of, any peer but the remote end of l.

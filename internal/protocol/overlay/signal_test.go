@@ -74,3 +74,19 @@ func TestHostileRendezvousCannotRemoveACandidate(t *testing.T) {
 		})
 	}
 }
+
+// Regression: an attempt that waited for a busy downlink kept a recovering peer from its witness at that address for a minute.
+func TestVisitDialsAnAttemptThatWaitsForRoom(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, newScenario(2, newGroup("seed", 1, 1, wiredLink), newGroup("station", 1, 0, lteMLink)))
+	f.configure = func(_ int, config *Config) { config.Bootstrap = nil }
+	f.runUntil(0)
+	address, station := f.nodes[0].getAddress(), f.nodes[1]
+	c := station.book.addDescriptor(descriptor{address: address, stratum: stratumPublic}, sourceLocal, true, gossipQuota)
+	waiting := &attempt{candidate: c, address: address, role: roleChosen, hasPong: true}
+	station.attempts = append(station.attempts, waiting)
+	station.SetBootstrap(f.getTime(), []netip.AddrPort{address}, nil)
+	if contacts, _ := station.ListContacts(); contacts[0].IsConnecting || !station.VisitContact(f.getTime(), address) || !waiting.isDialing {
+		t.Errorf("contact %+v, isDialing %t, expected a contact that is not connecting, and then a dial", contacts[0], waiting.isDialing)
+	}
+}

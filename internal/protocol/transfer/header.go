@@ -232,6 +232,9 @@ func (t *Transfer) acceptHeader(now time.Duration, it *item, order *record.Verif
 		t.acceptOrder(now, it, nil)
 		return
 	}
+	for index := range it.holders { // awaitRelease has excluded the senders of the envelope, which are its best sources.
+		it.holders[index].retryAt = now
+	}
 	if it.isLive {
 		t.spreadHeader(now, it)
 	}

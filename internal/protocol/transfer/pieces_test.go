@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -28,5 +29,18 @@ func TestOnlyADueBodyExceedsTheWindowOfAnIdleDownlink(t *testing.T) {
 		if byteCount := f.countRequestedBytes(order); byteCount > 0 != isDue {
 			t.Errorf("%d bytes of a body of %d were requested, expected a request: %t", byteCount, payloadSize, isDue)
 		}
+	}
+}
+
+// Regression: a source whose envelope had waited for a successor was not asked for the body for four attempts.
+func TestSenderOfADeferredEnvelopeIsAskedForTheBody(t *testing.T) {
+	f := newFixture(t, uhfClass, wiredClass)
+	order := newOrder(0, 4096)
+	message := EnvelopePart{Offer: Offer{Prefix: order.ID.Prefix()}, Data: order.Verified.Encode()}.BuildMessage()
+	f.HandleDeferred(f.network.Now(), f.links[0], message.Kind, slices.Concat(message.Body, message.Tail), nil)
+	f.receiveMessage(0, message)
+	f.advanceTime(10 * time.Millisecond)
+	if !slices.ContainsFunc(f.requests, func(r sentRequest) bool { return r.Form.IsBody() }) {
+		t.Errorf("requests %v after the release of the envelope, expected one for the body", f.requests)
 	}
 }

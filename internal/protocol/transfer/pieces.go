@@ -12,7 +12,7 @@ import (
 const (
 	// In the last lastAttemptCount attempts before its deadline, the margin of a body goes before later bodies.
 	lastAttemptCount = 3
-	// A source from which all its missing pieces are awaited then counts as 1+concentrationFactor times slower.
+	// For a body that is due, a source from which all missing pieces are awaited counts as 1+concentrationFactor times slower.
 	concentrationFactor = 8
 	// bodySpreadTime after its publication, most relays have a body.
 	bodySpreadTime = 2 * time.Second
@@ -59,6 +59,20 @@ func (it *item) computeDemand() (d demand) {
 	return d
 }
 
+// computeLargestExpectedCount returns the most pieces of it that are expected in time from one source.
+func (it *item) computeLargestExpectedCount() (largestCount float64) {
+	for _, h := range it.holders {
+		count := 0.0
+		for _, r := range it.requests {
+			if r.source == h.neighbor && !r.isOverdue {
+				count += r.probability * float64(r.getOpenCount())
+			}
+		}
+		largestCount = max(largestCount, count)
+	}
+	return largestCount
+}
+
 // requestBody makes sure that the pieces which are expected complete the body of it. All bodies of the present
 // backlog are due at its end, so a margin for one of them would only delay the others.
 func (p *pass) requestBody(it *item) outcome {
@@ -75,10 +89,14 @@ func (p *pass) requestBody(it *item) outcome {
 
 // requestDueBody lets a body go ahead of those that have missed their deadline, as after an outage, and of old headers.
 func (p *pass) requestDueBody(it *item) outcome {
-	if !p.isDueWithin(it, scaleDuration(liveDeadline, precedenceShare)) {
+	if !p.isBodyDue(it) {
 		return outcomeCovered
 	}
 	return p.requestBody(it)
+}
+
+func (p *pass) isBodyDue(it *item) bool {
+	return p.isDueWithin(it, scaleDuration(liveDeadline, precedenceShare))
 }
 
 func (p *pass) isDueWithin(it *item, duration time.Duration) bool {
@@ -139,6 +157,9 @@ func (p *pass) countNeededPieces(it *item, d demand, deviationCount float64) flo
 		copyTime := p.getAccess().Downlink.ComputeTransmitTime(it.body.shardLength)
 		margin += min(spareCount, max(p.GetAttemptTime()/spareMarginDivisor, minSpareMargin).Seconds()/copyTime.Seconds())
 	}
+	if p.isSpare && p.isInLastAttempts(it) { // The body must complete even if any one source has failed.
+		margin += min(it.computeLargestExpectedCount(), missingCount+margin)
+	}
 	return missingCount + margin - 0.5 - d.expectedCount
 }
 
@@ -168,6 +189,9 @@ func (p *pass) addPieceRequest(it *item, neededCount float64, d demand) bool {
 	} else {
 		r.count = min(r.count, int(neededCount))
 	}
+	if p.isBodyDue(it) { // The pieces of one request are lost together.
+		r.count = min(r.count, divideRoundingUp(body.getMissingCount(), 2))
+	}
 	if p.isOnProbation(p.now, it, n) {
 		r.count = min(r.count, 1)
 	}
@@ -185,7 +209,7 @@ func (p *pass) addPieceRequest(it *item, neededCount float64, d demand) bool {
 func (p *pass) buildBodySelection(it *item, mayUsePartial bool) selection {
 	return selection{
 		mayPresume: it.failureCount > 0 || it.getAge(p.now) > bodySpreadTime, mayUsePartial: mayUsePartial,
-		isDiverse: p.isInLastAttempts(it),
+		isDiverse: p.isBodyDue(it),
 	}
 }
 

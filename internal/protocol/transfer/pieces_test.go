@@ -44,3 +44,24 @@ func TestSenderOfADeferredEnvelopeIsAskedForTheBody(t *testing.T) {
 		t.Errorf("requests %v after the release of the envelope, expected one for the body", f.requests)
 	}
 }
+
+func TestLastAttemptOfABodySurvivesAnyOneSource(t *testing.T) {
+	f := newFixture(t, meteredClass, wiredClass, wiredClass, wiredClass, wiredClass)
+	order := newOrder(0, 4096)
+	f.receivePush(0, order, 0)
+	for index := range f.links {
+		f.receiveOffer(index, order.ID.Prefix(), 0)
+	}
+	it := f.missing.byPrefix[order.ID.Prefix()]
+	it.deadline = f.network.Now() + 2*f.GetAttemptTime()
+	f.advanceTime(f.GetTimeout() / 2)
+	missingCount := it.body.getMissingCount()
+	for _, r := range it.requests {
+		if r.count > missingCount/2 {
+			t.Errorf("a request for %d of %d missing pieces, expected at most half", r.count, missingCount)
+		}
+	}
+	if count := it.computeDemand().expectedCount - it.computeLargestExpectedCount(); count < float64(missingCount) {
+		t.Errorf("%.1f pieces expected without the largest source, expected at least %d", count, missingCount)
+	}
+}

@@ -41,6 +41,8 @@ type pass struct {
 	queueLimit time.Duration
 	// isUrgent selects the window of live envelopes, which no request for bulk data can fill.
 	isUrgent bool
+	// isSpare is set once every live body is covered, so that further margins delay none of them.
+	isSpare bool
 	// isDue selects the larger window of the bodies that are about to be due.
 	isDue   bool
 	headers headerLoad
@@ -74,6 +76,7 @@ func (t *Transfer) schedule(now time.Duration) {
 	if hasBulkCredit {
 		p.serveRecentHeaders()
 		p.serveQueue(stageLiveBody, p.requestBody)
+		p.isSpare = true
 		p.serveQueue(stageLiveBody, p.hedgeBody)
 		p.serveQueue(stageLiveHeader, p.requestHeader)
 		p.serveCatchUp()

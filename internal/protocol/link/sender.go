@@ -69,8 +69,8 @@ type sender struct {
 	unansweredSince time.Duration
 	timeoutCount    int
 	lastTimeoutAt   time.Duration
-	// requestedAt is the time of the last RecordRequest.
-	requestedAt time.Duration
+	// requestedAt is the time of the last RecordRequest, and expectedAt that of the last ExpectResponse.
+	requestedAt, expectedAt time.Duration
 }
 
 // Probe tests the link with a packet that is retransmitted until it is acknowledged or the link times out.
@@ -103,13 +103,21 @@ func (l *Link) canSend(now time.Duration, priority Priority) bool {
 	}
 }
 
+// ExpectResponse lets a request pass an unresponsive link, if the remote peer has been heard since the last timeout.
+// At 20% loss, one message in twenty times out three times by chance.
+func (l *Link) ExpectResponse() { l.sender.expectedAt = l.endpoint.now }
+
 // isProbingOnly reports whether the link is limited to a few short packets. A slow peer's few packets time out
 // together by chance, and its control messages must not then wait for the backoff.
 func (l *Link) isProbingOnly(priority Priority) bool {
-	if priority != PriorityControl && l.sender.requestedAt > l.sender.lastTimeoutAt {
+	s := &l.sender
+	switch {
+	case l.IsResponsive():
 		return false
+	case priority != PriorityControl:
+		return s.requestedAt <= s.lastTimeoutAt
 	}
-	return !l.IsResponsive() && (priority != PriorityControl || !l.endpoint.isSlow() || l.lastHeardAt <= l.sender.lastTimeoutAt)
+	return l.lastHeardAt <= s.lastTimeoutAt || !l.endpoint.isSlow() && s.expectedAt <= s.lastTimeoutAt
 }
 
 // hasPacketReady reports whether the link would send a packet if the scheduler chose it at the given priority.

@@ -166,6 +166,7 @@ func (t *Transfer) sendRequests(now time.Duration) {
 			if message.Items[0].IsLive || len(t.missing.listed) < maxSourceRequests {
 				sent.Copies = n.link.ComputeCopies(len(sent.Body))
 			}
+			n.link.ExpectResponse()
 			n.link.Send(sent)
 			t.chargeUplink(now, len(sent.Body)+sent.Copies*n.link.ComputeWireSize(len(sent.Body)))
 			unsent = unsent[len(message.Items):]

@@ -138,6 +138,9 @@ func (t *Transfer) handlePiece(now time.Duration, n *neighbor, message []byte) e
 	if !isPieceLength(it.order.Header().Body, len(piece.Data)) {
 		return fmt.Errorf("%w: order %s has no pieces of %d bytes", wire.ErrMisbehavior, it.order.ID(), len(piece.Data))
 	}
+	if piece.Tag == 0 && n.mayPush(now) && len(piece.Data) == computePieceLength(it.order.Header().Body, FormProvenShards) {
+		return t.handlePushedPiece(now, it, n, piece)
+	}
 	if h == nil || h.pieceCredit == 0 || piece.Index >= body.totalCount || !t.isExpectedLength(now, it, n, len(piece.Data)) {
 		return nil
 	}
@@ -155,10 +158,14 @@ func (t *Transfer) handlePiece(now time.Duration, n *neighbor, message []byte) e
 		r.releaseIndexes(piece.Index)
 	}
 	t.recordArrival(now, it, n, piece.Tag, piece.Sequence)
-	if body.heldCount >= body.dataCount && it.postponed == nil {
+	t.completeBodyIfReady(now, it)
+	return nil
+}
+
+func (t *Transfer) completeBodyIfReady(now time.Duration, it *item) {
+	if it.body.heldCount >= it.body.dataCount && it.postponed == nil {
 		t.completeBody(now, it)
 	}
-	return nil
 }
 
 // isPieceLength reports whether the pieces of some Form have the given length.

@@ -18,7 +18,6 @@ func (f *fixture) receivePartialPush(sourceIndex int, order credentials.Order) {
 func TestFirstRequestToASourceThatIsStillReceiving(t *testing.T) {
 	t.Parallel()
 	const localSerial, remoteSerial = 1, 2
-	radioClass := record.LinkClass{UplinkKbit: 1000, DownlinkKbit: 1000, MTU: 1280}
 	for name, test := range map[string]struct {
 		local, remote  record.LinkClass
 		expectedSerial uint32

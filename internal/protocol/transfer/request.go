@@ -146,7 +146,7 @@ func (t *Transfer) restartRequests(now time.Duration, it *item, n *neighbor) {
 		if r.source == n && r.isCutThrough {
 			r.keptUntil = r.closeAt
 			t.returnCredit(r, r.getOpenCount())
-			r.isCutThrough, r.probability = false, t.ranking.deliveryRate
+			r.isCutThrough = false
 			if r.isOverdue { // Otherwise its first reservation still covers it.
 				t.paceRequest(now, r)
 			}

@@ -70,6 +70,7 @@ func (t *Transfer) spreadHeader(now time.Duration, it *item) {
 	for _, n := range t.listReceivers(t.recent.isForwarded(it.prefix)) {
 		if h := it.findHolder(n); h == nil || h.claim == claimNone {
 			t.pushEnvelope(now, n, offer, it.order.Encode(), n.subscription.CopyCount)
+			t.pushPieces(now, n, it)
 		}
 	}
 }

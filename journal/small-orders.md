@@ -114,3 +114,7 @@ a sixth of its uplink, among 12 relays of which four die. Every relay requested 
 
 The uplink is still full in the remaining seeds: storage requests, successor headers and retransmissions to dead links take half of it.
 Longer intervals between direct offers were within the spread.
+Serving beyond the turns while the push budget lasts, and pushing the envelope with each direct offer, each raised the misses to over 50 seeds.
+
+A UHF peer that was two rotations behind once took 75 s to get them, because the exchange asked four dead links in turn. The scheduler
+therefore fetches up to three rotations, each named by its parent.

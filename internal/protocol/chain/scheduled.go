@@ -12,12 +12,14 @@ import (
 	"marrowbasin.example/quorumcast/record"
 )
 
-// A peer that is online needs one rotation, and the few seal pages that list the orders in flight. Live orders wait
+// A peer that is online needs the latest rotations, and the few seal pages that list the orders in flight. Live orders wait
 // for those and compete with them for the downlink, so their scheduler fetches them. The exchanges of this package
 // fetch everything else, and take over after Scheduler.GetAttemptTime has passed scheduledAttemptCount times.
 const (
 	scheduledAttemptCount = 10
 	maxScheduledTime      = 25 * time.Second
+	// Each rotation takes a round trip, so an exchange is faster for more than maxScheduledRotationCount.
+	maxScheduledRotationCount = 3
 	// maxScheduledPageBytes holds the four newest pages of a seal, with 120 orders.
 	maxScheduledPageBytes = 4 << 10
 	// typicalHeadRotationSize is that of five administrators and a seal of a few pages.
@@ -35,9 +37,9 @@ type Scheduler interface {
 // SetScheduler enables the scheduled fetch.
 func (s *Synchronizer) SetScheduler(scheduler Scheduler) { s.scheduler = scheduler }
 
-// computeDataKey hashes again, since a neighbor could otherwise claim a head whose key is an order's ID prefix.
-func computeDataKey(hash []byte) uint64 {
-	sum := sha256.Sum256(append([]byte("quorumcast chain data"), hash[:headHashSize]...))
+// computeDataKey takes the hash of a page, or of the generation that a rotation follows.
+func computeDataKey(hash record.Hash) uint64 {
+	sum := sha256.Sum256(append([]byte("quorumcast chain data"), hash[:]...))
 	return binary.BigEndian.Uint64(sum[:])
 }
 
@@ -45,21 +47,21 @@ func (s *Synchronizer) computeScheduledUntil() time.Duration {
 	return s.now + min(scheduledAttemptCount*s.scheduler.GetAttemptTime(), maxScheduledTime)
 }
 
-// scheduleRotation reports whether the scheduler is fetching the unproven head of l, of which only the last rotation
-// is missing.
+// scheduleRotation reports whether the scheduler is fetching the next rotation toward the unproven head of l.
 func (s *Synchronizer) scheduleRotation(l *link.Link, state *linkState) bool {
-	if s.scheduler == nil || s.comparison.isActive || state.isChainOnly || state.isProvisional ||
-		state.head.Generation != s.getTip().Generation()+1 {
+	next := s.getTip().Generation() + 1
+	if s.scheduler == nil || s.comparison.isActive || state.isChainOnly || state.isProvisional || state.stepBack > 0 ||
+		state.head.Generation < next || state.head.Generation >= next+maxScheduledRotationCount {
 		return false
 	}
-	if state.scheduledGeneration != state.head.Generation {
-		state.scheduledGeneration, state.scheduledUntil = state.head.Generation, s.computeScheduledUntil()
+	if state.scheduledGeneration != next {
+		state.scheduledGeneration, state.scheduledUntil = next, s.computeScheduledUntil()
 		s.scheduleAt(s.now) // The scheduler learns of a new link after this package.
 	}
 	if s.now >= state.scheduledUntil {
 		return false
 	}
-	s.scheduler.AddChainOffer(s.now, l, computeDataKey(state.head.HashPrefix[:]), typicalHeadRotationSize)
+	s.scheduler.AddChainOffer(s.now, l, computeDataKey(s.getTip().HeadHash()), typicalHeadRotationSize)
 	s.scheduleAt(state.scheduledUntil)
 	return true
 }
@@ -80,7 +82,7 @@ func (s *Synchronizer) schedulePages(set *pageSet) bool {
 			continue
 		}
 		page := &set.descriptors[pageIndex]
-		key := computeDataKey(page.Hash[:])
+		key := computeDataKey(page.Hash)
 		for l, state := range s.links.All() {
 			if state.head.Generation == set.generation && !state.isBlocked {
 				s.scheduler.AddChainOffer(s.now, l, key, page.EntryCount*len(record.Hash{}))
@@ -99,7 +101,7 @@ func (s *Synchronizer) findHeadSealPage(key uint64) (set *pageSet, pageIndex int
 		return nil, 0
 	}
 	for len(set.keys) < len(set.descriptors) {
-		set.keys = append(set.keys, computeDataKey(set.descriptors[len(set.keys)].Hash[:]))
+		set.keys = append(set.keys, computeDataKey(set.descriptors[len(set.keys)].Hash))
 	}
 	for pageIndex, pageKey := range set.keys {
 		if pageKey == key {
@@ -109,10 +111,12 @@ func (s *Synchronizer) findHeadSealPage(key uint64) (set *pageSet, pageIndex int
 	return nil, 0
 }
 
-// FindData returns the head's rotation or a held page of its seal, or nil if key names neither.
+// FindData returns a recent rotation or a held page of the head's seal, or nil if key names neither.
 func (s *Synchronizer) FindData(key uint64) []byte {
-	if head := s.chain.Head(); head.Number > 1 && computeDataKey(head.Hash[:]) == key {
-		return head.Encode()
+	for number := s.chain.Generation(); number > 1 && number+maxScheduledRotationCount > s.chain.Generation(); number-- {
+		if computeDataKey(s.chain.At(number-1).Hash) == key {
+			return s.chain.At(number).Encode()
+		}
 	}
 	if set, pageIndex := s.findHeadSealPage(key); set != nil {
 		return set.pages[pageIndex]
@@ -129,35 +133,24 @@ func (s *Synchronizer) AcceptData(now time.Duration, l *link.Link, key uint64, d
 		if err = set.store(pageIndex, data, s.config.Intern); err == nil {
 			s.applyPages(set)
 		}
-	} else if s.isClaimedHead(key) {
-		err = s.acceptRotation(l, key, data)
+	} else if computeDataKey(s.getTip().HeadHash()) == key {
+		err = s.acceptRotation(l, data)
 	}
 	return err == nil, classifyError(s.links.Get(l), err)
 }
 
-func (s *Synchronizer) isClaimedHead(key uint64) bool {
-	for _, state := range s.links.All() {
-		if computeDataKey(state.head.HashPrefix[:]) == key {
-			return true
-		}
-	}
-	return false
-}
-
-func (s *Synchronizer) acceptRotation(l *link.Link, key uint64, encoded []byte) error {
+func (s *Synchronizer) acceptRotation(l *link.Link, encoded []byte) error {
 	rotation, err := record.DecodeRotation(s.chain.NetworkID(), encoded)
+	if next := s.getTip().Generation() + 1; err == nil && rotation.Number != next {
+		err = fmt.Errorf("%w: rotation %d was sent for generation %d", wire.ErrMalformed, rotation.Number, next)
+	}
 	if err == nil {
-		if hash := rotation.Hash(); computeDataKey(hash[:]) != key {
-			return fmt.Errorf("%w: rotation %s was sent with the key %016x", wire.ErrMalformed, hash, key)
-		}
 		err = s.applyRotation(rotation, s.config.VerifySignature, l.Certificate().Name)
 	}
-	switch {
-	case err != nil: // An exchange finds where the branches diverge.
+	if err != nil { // An exchange with l takes over.
 		s.links.Get(l).scheduledUntil = s.now
-	case s.staged != nil && s.staged.HeadHash() == rotation.Hash():
-		s.commitAt, s.supplier = s.now, l
-		s.pagesScheduledUntil = s.computeScheduledUntil()
+		return err
 	}
-	return err
+	s.commitAt, s.supplier, s.pagesScheduledUntil = s.now, l, s.computeScheduledUntil()
+	return nil
 }

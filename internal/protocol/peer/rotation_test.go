@@ -259,3 +259,23 @@ func TestPublicationWaitsForASealPageThatWithdrewItsWrite(t *testing.T) {
 	f.requirePublication(publisher, order.File, nil)
 	f.requireDelivery(order, time.Second, publisher)
 }
+
+// An exchange asks one link at a time, and waits long for each that does not answer.
+func TestSchedulerFetchesSeveralMissedRotations(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	publisher := f.addPeer(wiredClass)
+	receiver := f.addPeer(uhfClass, publisher)
+	f.settle()
+	ignoresHeads := true
+	receiver.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool {
+		return kind != chain.KindRotations && (kind != chain.KindHead || !ignoresHeads)
+	}
+	f.rotateAt(publisher)
+	f.Run(10 * time.Second)
+	ignoresHeads = false
+	f.rotateAt(publisher)
+	if !f.RunUntil(liveDeadline, func() bool { return receiver.Chain().Generation() == 3 }) {
+		t.Errorf("generation %d, expected 3", receiver.Chain().Generation())
+	}
+}

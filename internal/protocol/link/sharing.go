@@ -19,6 +19,15 @@ const (
 	// A short queue, or one that has been full from the start, shows only as loss: minSharedLossRate more than the uplink
 	// has, and than the downlink had while this peer yielded.
 	minSharedLossRate = 0.15
+
+	// A window of at most twice sharingDuration, with minOverflowLossRate more loss than the uplink has, shows an overflow.
+	minOverflowLossRate = 0.25
+	// Each overflow multiplies the yield factor by yieldDecrease. It then grows by yieldIncrease a second,
+	// or by sharedYieldIncrease while the downlink is shared.
+	yieldDecrease       = 0.8
+	minYieldFactor      = 0.4
+	yieldIncrease       = 0.1
+	sharedYieldIncrease = 0.02
 )
 
 // sharingDetector notices other programs' traffic on the downlink.
@@ -32,14 +41,51 @@ type sharingDetector struct {
 	wasPartial       bool // in the previous window
 	sharedUntil      time.Duration
 	yieldingLossRate float64
+
+	yieldFactor float64
+	peakRate    Rate // of arrivals, since yieldFactor was 1
 }
 
 func newSharingDetector() sharingDetector {
-	return sharingDetector{startedAt: distantPast, sharedUntil: distantPast}
+	return sharingDetector{startedAt: distantPast, sharedUntil: distantPast, yieldFactor: 1}
 }
 
 // IsDownlinkShared reports whether other programs seem to compete for the downlink.
 func (e *Endpoint) IsDownlinkShared() bool { return e.now < e.access.sharing.sharedUntil }
+
+// GetYieldFactor returns the part of its usual rate that catch-up should request, which is 1 unless the queue of the
+// downlink has overflowed. Requests make up for loss, so they would keep it overflowing, and starve other programs.
+func (e *Endpoint) GetYieldFactor() float64 {
+	if d := &e.access.sharing; e.now-d.startedAt < sharedDuration {
+		return d.yieldFactor * float64(e.getUsableDownlink()/e.access.downlink.rate)
+	}
+	return 1
+}
+
+// getUsableDownlink returns the estimate of the downlink, or after an overflow, little more than has arrived.
+// The few packets of a train that pass a full queue can overstate the rate many times.
+func (e *Endpoint) getUsableDownlink() Rate {
+	if d := &e.access.sharing; d.yieldFactor < 1 {
+		return min(e.access.downlink.rate, agreementRatio*d.peakRate)
+	}
+	return e.access.downlink.rate
+}
+
+// updateYieldFactor takes the arrival rate of a window that has ended.
+func (e *Endpoint) updateYieldFactor(now time.Duration, rate Rate) {
+	d := &e.access.sharing
+	if d.peakRate = max(d.peakRate, rate); d.yieldFactor == 1 {
+		d.peakRate = rate
+	}
+	switch duration := now - d.startedAt; {
+	case duration <= 2*sharingDuration && e.access.downlink.loss.getRate() > e.LossRate()+minOverflowLossRate:
+		d.yieldFactor = max(d.yieldFactor*yieldDecrease, minYieldFactor)
+	case now < d.sharedUntil:
+		d.yieldFactor = min(d.yieldFactor+sharedYieldIncrease*duration.Seconds(), 1)
+	default:
+		d.yieldFactor = min(d.yieldFactor+yieldIncrease*duration.Seconds(), 1)
+	}
+}
 
 // detectSharing takes the queueing delay of a packet that has arrived.
 func (e *Endpoint) detectSharing(now, delay time.Duration) {
@@ -48,7 +94,9 @@ func (e *Endpoint) detectSharing(now, delay time.Duration) {
 	if d.packetCount++; d.packetCount < sharingPacketCount || now-d.startedAt < sharingDuration {
 		return
 	}
-	share := float64(e.CountReceivedBytes()-d.startBytes) / (now - d.startedAt).Seconds() / float64(m.rate)
+	rate := computeRate(int(e.CountReceivedBytes()-d.startBytes), now-d.startedAt)
+	e.updateYieldFactor(now, rate)
+	share := rate / e.getUsableDownlink()
 	isPartial := share > minPartialShare && share < maxPartialShare
 	switch {
 	case !isPartial || !d.wasPartial:

@@ -69,8 +69,12 @@ func (t *Transfer) getCreditRate() link.Rate {
 	if queueDelay := t.config.Endpoint.GetDownlinkQueueDelay(); !hasLiveOrders && queueDelay > t.getQueueTarget() {
 		gain = max(t.getQueueTarget().Seconds()/queueDelay.Seconds(), minGain)
 	}
-	if t.config.Endpoint.IsDownlinkShared() && !t.hasLiveDeadline() {
-		gain = sharedGain
+	isShared, factor := t.config.Endpoint.IsDownlinkShared(), t.config.Endpoint.GetYieldFactor()
+	if (isShared || factor < 1) && !t.hasLiveDeadline() {
+		if isShared {
+			gain = sharedGain
+		}
+		gain *= factor
 	}
 	return t.getAvailableRate() * link.Rate(gain)
 }

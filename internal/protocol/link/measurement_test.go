@@ -181,3 +181,13 @@ func TestQueueAtPartialLoadMarksTheDownlinkAsShared(t *testing.T) {
 		}
 	}
 }
+
+func TestMeteredLinkDoesNotRetransmitDuringAShortStall(t *testing.T) {
+	for _, isMetered := range []bool{false, true} {
+		p, access := newPath(time.Millisecond), ConvertClass(cellular)
+		access.IsMetered = isMetered
+		if p.setLimits(0, access, ConvertClass(cellular), access.MTU); (p.getRetransmitTimeout() > 100*time.Millisecond) != isMetered {
+			t.Errorf("metered %t: timeout %v, expected over 100 ms only if metered", isMetered, p.getRetransmitTimeout())
+		}
+	}
+}

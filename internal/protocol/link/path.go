@@ -9,6 +9,8 @@ import (
 const (
 	// timerGranularity is the least allowance for variation in a timeout: drivers fire timers about this late.
 	timerGranularity = 2 * time.Millisecond
+	// minMeteredTimeout is above the scheduling delays of a busy host, each of which would cost several retransmissions.
+	minMeteredTimeout = 200 * time.Millisecond
 	// maxRoundTrip bounds what a remote peer can make a timer wait by delaying its acknowledgements.
 	maxRoundTrip = 20 * time.Second
 	// maxRoundTripStep bounds a sample that includes a suspension of either process, which would lengthen timeouts for minutes.
@@ -48,6 +50,7 @@ type path struct {
 	// packetTime is the transmission time of a typical packet at the slowest rate of either end, in either direction.
 	packetTime time.Duration
 	loss       lossEstimator
+	isMetered  bool // at either end
 	hasSample  bool // of the round trip, after the handshake
 
 	bytesPerSecond float64 // estimated rate from this peer to the remote
@@ -91,6 +94,7 @@ func (p *path) setLimits(now time.Duration, local, remote AccessEstimate, packet
 	isWindowOpen := p.packetSize == 0 || p.window >= p.getMaxWindow()*3/4
 	p.packetTime = min(local.Uplink, local.Downlink, remote.Uplink, remote.Downlink).ComputeTransmitTime(typicalPacketSize)
 	p.bytesPerSecond, p.packetSize = float64(min(local.Uplink, remote.Downlink)), packetSize
+	p.isMetered = local.IsMetered || remote.IsMetered
 	pace := remote.Downlink * paceFactor
 	p.pacer.SetLimits(now, newPacer(pace, max(packetSize, pace.ComputeBytesIn(p.getBatchDelay()))))
 	if isWindowOpen || p.window > p.getMaxWindow() {
@@ -118,7 +122,11 @@ func (p *path) getVariationAllowance() time.Duration {
 func (p *path) getJitter() time.Duration { return min(p.minRoundTrip/4, 2*p.roundTripVariation) }
 
 func (p *path) getRetransmitTimeout() time.Duration {
-	return p.smoothedRoundTrip + max(p.getVariationAllowance(), timerGranularity) + p.getAcknowledgementDelay() + 3*p.packetTime
+	timeout := p.smoothedRoundTrip + max(p.getVariationAllowance(), timerGranularity) + p.getAcknowledgementDelay() + 3*p.packetTime
+	if p.isMetered {
+		return max(timeout, minMeteredTimeout)
+	}
+	return timeout
 }
 
 // getMaxWindow returns the window that sustains the estimated rate when some acknowledgements are lost.

@@ -275,7 +275,8 @@ func (e *Endpoint) evaluateTrain(now time.Duration, m *rateMeter, t *train) {
 		lowerBound := min(rate, reported/2, computeRate(t.getBytes(), t.duration))
 		e.recordLowerBound(now, m, lowerBound, agreementRatio)
 		rate = min(rate, 2*lowerBound)
-		byteCount := min(reported.ComputeBytesIn(duration*4/5), trainGrowth*t.getBytes())
+		// A partner that was suspended reports a whole train at once, and a train for that rate would block a slow uplink.
+		byteCount := min(min(reported, 2*t.computeProvenRate()).ComputeBytesIn(duration*4/5), trainGrowth*t.getBytes())
 		if byteCount > t.getBytes()*3/2 && t.link.IsOpen() && e.startTrain(now, m, t.link, byteCount) {
 			m.train.fallbackRate = rate
 			return

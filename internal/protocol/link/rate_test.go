@@ -3,6 +3,8 @@ package link
 import (
 	"testing"
 	"time"
+
+	"marrowbasin.example/quorumcast/internal/testutil/virtualnet"
 )
 
 func TestNearTrainPartnerIsPreferredToAFasterDistantOne(t *testing.T) {
@@ -14,5 +16,22 @@ func TestNearTrainPartnerIsPreferredToAFasterDistantOne(t *testing.T) {
 	nearScore, distantScore := meter.scorePartner(&near), meter.scorePartner(&distant)
 	if nearScore <= maxSelectionBias*distantScore {
 		t.Errorf("the near partner scores %.0f, expected more than %d times %.0f", nearScore, maxSelectionBias, distantScore)
+	}
+}
+
+func TestTrainThatASuspendedPartnerCompressesIsNotFollowedByALongerOne(t *testing.T) {
+	network := virtualnet.New(1, 0)
+	node := newTestNode(network, 1, cellular)
+	l, meter := connect(t, network, node, newTestNode(network, 2, cellular)), &node.access.uplink
+	meter.rate, meter.lowerBound = minRate, minRate
+	node.startTrain(network.Now(), meter, l, 3*minTrainBytes)
+	compressed := meter.train
+	for index := range compressed.packetCount {
+		compressed.observations = append(compressed.observations, trainObservation{
+			byteCount: int64((index + 1) * compressed.packetSize), arrival: uint32(20 * index), elapsed: 4 * time.Second,
+		})
+	}
+	if node.evaluateTrain(network.Now(), meter, compressed); meter.train != nil {
+		t.Errorf("a train of %d bytes follows, expected none", meter.train.getBytes())
 	}
 }

@@ -38,7 +38,7 @@ Seeds 1 to 3 of `fading-links` missed 139, 0 and 8 deadlines, all of large order
 - **Seed 7122 went from 166 to 1,523 misses**, all large orders on slow links. Its 1,644 peers at 27 kbit/s have a queue of 120 ms, shorter than a packet,
   and state 3.2 times their rate. This was not traced.
 - **The MTU measurement is slow behind a full uplink.** In seed 2070, leeches fill it while the MTU falls to 583. A probe takes 2 to 4 s, and peer 332
-  claimed 1,200 for 70 s more. Neighbors can also cause only one measurement an hour, so peer 346 stayed at 760.
+  claimed 1,200 for 70 s more. Neighbors can also cause only one measurement an hour, so peer 346 stayed at 760. The seed now passes; see `link-acceptance.md`.
 - **A faded public relay is overloaded for a minute.** In seed 2189, peer 282 finds its 18 kbit/s in 3 s, but is sent 1.4 to 4.5 times that for 60 s.
 - **A fade into a short queue can still take a minute to detect**: 57 s at peer 96 of seed 2070.
 

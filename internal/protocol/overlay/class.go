@@ -12,7 +12,7 @@ const (
 	minLinkCount = 4
 	// slowLeafHubCount hubs, of which a fifth are hostile, include fewer than two honest ones for 1 in 50,000 slow leaves.
 	slowLeafHubCount = 9
-	// maxInboundCount limits the inbound links of the fastest peers, for memory.
+	// maxInboundCount limits the inbound links of the fastest peers, for memory. See scarcityFactor for an exception.
 	maxInboundCount = 1024
 	// maxTranslatedInboundCount limits the inbound links of leaves and of relays behind NAT, for keep-alive bytes.
 	maxTranslatedInboundCount = 12

@@ -4,6 +4,7 @@ import "time"
 
 const (
 	// scarcityFactor multiplies the inbound limit for applicants that lack links, at a peer that finds few relays.
+	// A hub applies it twice for an applicant's first two links: a peer behind symmetric NAT may have no other source.
 	scarcityFactor = 4
 	// minScarceInboundCount is the least limit of a public peer that finds almost none, for applicants without any link.
 	minScarceInboundCount = 256
@@ -63,6 +64,9 @@ func (o *Overlay) getInboundLimit(who applicant) int {
 		return o.admission.limit * int(encodeBool(o.access.IsRelay))
 	}
 	counts, overflowLimit := o.countChosen(), min(scarcityFactor*o.admission.limit, maxInboundCount)
+	if o.access.IsHub && who.slotIndex < minLiveUsefulCount {
+		overflowLimit = min(scarcityFactor*scarcityFactor*o.admission.limit, scarcityFactor*maxInboundCount)
+	}
 	lacksRelays := counts[stratumHub]+counts[stratumPublic] < minLinkCount/2
 	switch {
 	case lacksRelays && o.access.IsPublic && who.slotIndex == 0:

@@ -44,3 +44,29 @@ func TestLeavesFindFastUplinksBehindNATWhenPublicRelaysAreFull(t *testing.T) {
 		})
 	}
 }
+
+// With four times its 127 slots, the hub left about 200 stations without a link.
+func TestSoleHubAdmitsTheFirstLinkOfEveryStation(t *testing.T) {
+	t.Parallel()
+	hub := newGroup("hub", 1, 1, scenario.NewLink(5000, 20000, 10))
+	f := newFleet(t, newScenario(200, hub, newGroup("station", 700, 0, cellularLink, "symmetric")))
+	f.runUntil(0)
+	f.requireConnected(f.nodes)
+}
+
+// A link between leaves makes both forward surveys, at up to ten times a leaf's byte limit. Without
+// retireLeafLinks, 130 such links remained from the time before the relays started.
+func TestLeavesDropTheirLinksToLeavesOnceRelaysHaveRoom(t *testing.T) {
+	t.Parallel()
+	stations := newGroup("station", 150, 0, scenario.NewLink(200, 2000, 30), "nat")
+	f := newFleet(t, newScenario(200, newGroup("bootstrap", 1, 1, scenario.NewLink(500, 8000, 10)),
+		newGroup("relay", 12, 0, scenario.NewLink(20000, 50000, 5)), stations))
+	f.runUntil(0)
+	count := 0
+	for _, n := range f.listGroup(stations.Name) {
+		count += countNeighbors(n, func(other *node) bool { return f.plan.GetGroup(other.index).Name == stations.Name })
+	}
+	if count > 0 {
+		t.Errorf("links between stations: %d, expected 0", count/2)
+	}
+}

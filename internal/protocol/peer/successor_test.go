@@ -161,3 +161,32 @@ func TestPublicationSupersedesBeforeItsWrite(t *testing.T) {
 		t.Errorf("pending successor %s, durable %t, expected %s and false", pending, station.orderSet.IsDurable(successor.ID), successor.ID)
 	}
 }
+
+// Each piece of a superseded body used to allow one request, for an envelope at the highest priority.
+func TestNamingOneSuccessorOftenAllowsFewHeaderRequests(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	relay := f.addPeer(wiredClass)
+	station := f.addStation(cellularClass, relay)
+	f.settle()
+	open, closing := f.newAction("open", 0), f.newAction("close", 0)
+	f.publishAt(open, relay)
+	f.requireDelivery(open, liveDeadline, station)
+	f.publishAt(closing, relay)
+	f.requireDelivery(closing, liveDeadline, station)
+	headerCount := 0
+	relay.filterOutgoing = func(_ *link.Link, message *link.Message) bool {
+		if message.Kind == successor.KindHeader {
+			headerCount++
+		}
+		return true
+	}
+	request := link.Message{Kind: successor.KindHeaderRequest, Body: binary.BigEndian.AppendUint64(nil, closing.ID.Prefix())}
+	for range 50 {
+		relay.buildWrapper(relay.endpoint.FindLink(station.getSerial()), open.ID.Prefix())
+		station.endpoint.FindLink(relay.getSerial()).Send(request)
+	}
+	if f.Run(time.Minute); headerCount == 0 || headerCount > 4 {
+		t.Errorf("header count %d, expected 1 to 4", headerCount)
+	}
+}

@@ -19,6 +19,7 @@ const (
 	// An unanswered request is repeated at doubling intervals, since the budget or a missing rotation can void it.
 	maxAttemptCount    = 4
 	minRequestInterval = time.Second
+	namedHistorySize   = 16 * maxAttemptCount
 )
 
 type headerRequest struct {
@@ -74,6 +75,21 @@ func (t *Tracker) advanceRequests(now time.Duration, l *link.Link, state *linkSt
 func (t *Tracker) AllowHeaderRequest(l *link.Link) {
 	state := t.links.Add(l)
 	state.requestCredit = min(state.requestCredit+1, maxRequestCount)
+}
+
+// recordNamedSuccessor allows one request for each attempt that the remote end of l may make for a successor's header.
+// Every piece of a body names the same one, and a header for each would take a hub's uplink ahead of all orders.
+func (t *Tracker) recordNamedSuccessor(l *link.Link, prefix uint64) {
+	state, count := t.links.Add(l), 0
+	for _, named := range state.namedPrefixes {
+		if named == prefix {
+			count++
+		}
+	}
+	if count < maxAttemptCount {
+		state.namedPrefixes = append(state.namedPrefixes[max(len(state.namedPrefixes)+1-namedHistorySize, 0):], prefix)
+		t.AllowHeaderRequest(l)
+	}
 }
 
 func (t *Tracker) handleHeaderRequest(now time.Duration, l *link.Link, body []byte) error {

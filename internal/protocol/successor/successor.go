@@ -63,6 +63,8 @@ type linkState struct {
 	answerCredit int
 	// requestCredit is the number of headers that it may still request. Each successor that is named to it adds one.
 	requestCredit int
+	// namedPrefixes holds the successor of each of the last namedHistorySize credits that wrappers have added.
+	namedPrefixes []uint64
 }
 
 // New returns a Tracker, and subscribes it to config.OrderSet.

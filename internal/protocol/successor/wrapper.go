@@ -47,7 +47,7 @@ func (t *Tracker) BuildWrapper(l *link.Link, orderPrefix uint64) []byte {
 	wrapper := []byte{byte(len(successors))}
 	for _, successor := range successors {
 		wrapper = binary.BigEndian.AppendUint64(wrapper, successor.ID.Prefix())
-		t.AllowHeaderRequest(l)
+		t.recordNamedSuccessor(l, successor.ID.Prefix())
 	}
 	return wrapper
 }

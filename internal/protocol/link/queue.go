@@ -196,7 +196,7 @@ func (e *Endpoint) recordLoss(now time.Duration, m *rateMeter, l *Link, isLost b
 // requestVerification lets trains decide about a sign of overload that may be a neighbor's.
 func (e *Endpoint) requestVerification(now time.Duration, m *rateMeter) {
 	if m.isVerified && now-m.verifiedAt >= minFadeCheck {
-		m.startVerification()
+		e.startVerification(m)
 		e.requestTrain(now, m)
 	}
 }

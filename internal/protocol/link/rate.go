@@ -158,8 +158,12 @@ func (e *Endpoint) recordLowerBound(now time.Duration, m *rateMeter, rate, minRa
 	}
 }
 
-// startVerification withdraws the evidence for the estimate of m.
-func (m *rateMeter) startVerification() {
+// startVerification withdraws the evidence for the estimate of m. The best partners go first again,
+// however often they have served: three trains to distant ones would refute a true estimate.
+func (e *Endpoint) startVerification(m *rateMeter) {
+	for l := range e.Links() {
+		l.path.trainCounts[m.direction] = 0
+	}
 	m.isVerified, m.hasSample, m.lowerBound, m.refutationCount, m.holdoff = false, false, 0, 0, minTrainHoldoff
 }
 
@@ -237,7 +241,7 @@ func (e *Endpoint) advanceRateMeasurement(now time.Duration, m *rateMeter) {
 		return
 	}
 	if m.isVerified && now-m.verifiedAt > e.getRoutineInterval()/2 {
-		m.startVerification()
+		e.startVerification(m)
 	}
 	partner := e.selectPartner(func(l *Link) float64 {
 		if m.hasSample && m.getPartnerRate(l) < agreementRatio*m.lowerBound {

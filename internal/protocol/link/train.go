@@ -160,6 +160,11 @@ func (l *Link) takeTrainBudget(now time.Duration, shared *wire.Budget, packetCou
 	for _, budget := range budgets {
 		allowedCount = min(allowedCount, int(budget.Available(now))/packetSize)
 	}
+	// Public peers become the relays, so a crowd behind NAT must not keep them from measuring against each other.
+	if !l.claims.remote.IsPublic && len(l.endpoint.bySerial) >= manyLinkCount {
+		fullBudget := newTrainBudget(a.estimate.Uplink)
+		allowedCount = min(allowedCount, int(shared.Available(now)-fullBudget.Available(now)/2)/packetSize)
+	}
 	// A metered peer keeps half of its budget for its own measurements.
 	isReserved := a.estimate.IsMetered && a.meteredBudget.Available(now) < meteredTrainBurst/2
 	if allowedCount < min(packetCount, 2*minObservationCount) || isReserved || l.isRestricted {

@@ -65,3 +65,14 @@ func TestLastAttemptOfABodySurvivesAnyOneSource(t *testing.T) {
 		t.Errorf("%.1f pieces expected without the largest source, expected at least %d", count, missingCount)
 	}
 }
+
+// Regression: a body of 1 KiB whose header came late waited for four minutes behind live bodies of 64 KiB.
+func TestSmallLateBodyOvertakesALargeLiveOne(t *testing.T) {
+	f := newFixture(t, uhfClass, wiredClass, wiredClass)
+	late := newOrder(1, 1025)
+	f.receivePush(0, newOrder(0, record.MaxPayloadSize), 0)
+	f.receivePush(1, late, maxLiveBodyAge+time.Second)
+	if request := f.waitForRequests(1)[0]; request.Prefix != late.ID.Prefix() {
+		t.Errorf("the first request is for %016x, expected the small body %016x", request.Prefix, late.ID.Prefix())
+	}
+}

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"slices"
 	"sort"
 	"time"
 
@@ -20,7 +21,7 @@ const (
 	verificationBurst = 200 * time.Millisecond
 	// maxOldHeaderCount limits the verified headers of catch-up that wait for their bodies.
 	maxOldHeaderCount = 2048
-	// maxRecentHeaderCount old headers may go ahead of live bodies.
+	// maxRecentHeaderCount old headers, or old bodies, may go ahead of live bodies.
 	maxRecentHeaderCount = 64
 	// maxPartialBytes limits the incomplete bodies of catch-up. Live bodies may take as much again.
 	maxPartialBytes = 4 << 20
@@ -75,6 +76,7 @@ func (t *Transfer) schedule(now time.Duration) {
 	hasBulkCredit := p.hasBulkCredit()
 	if hasBulkCredit {
 		p.serveRecentHeaders()
+		p.serveRecentBodies()
 		p.serveQueue(stageLiveBody, p.requestBody)
 		p.isSpare = true
 		p.serveQueue(stageLiveBody, p.hedgeBody)
@@ -134,6 +136,21 @@ func (p *pass) serveRecentHeaders() {
 	for _, it := range queue[:count] {
 		if count > maxRecentHeaderCount || !p.hasCredit() || p.requestOldHeader(it) == outcomeStop {
 			return
+		}
+	}
+}
+
+// serveRecentBodies keeps a backlog of large live bodies from starving a smaller one whose header has come late.
+func (p *pass) serveRecentBodies() {
+	live, old := p.missing.queues[stageLiveBody], p.missing.queues[stageOldBody]
+	if len(live) == 0 || len(old) > maxRecentHeaderCount {
+		return
+	}
+	largest := slices.MaxFunc(live, func(x, y *item) int { return x.listing.PayloadSize - y.listing.PayloadSize })
+	for _, it := range old {
+		wasLive := it.addedAt-it.publishedAt < liveDeadline
+		if wasLive && 2*it.listing.PayloadSize <= largest.listing.PayloadSize && p.hasCredit() {
+			p.requestBody(it)
 		}
 	}
 }

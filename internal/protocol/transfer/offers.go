@@ -42,11 +42,20 @@ func (t *Transfer) hasOfferAllowance(now time.Duration, n *neighbor) bool {
 		return n.unverifiedCount < minOfferAllowance
 	}
 	duration := offerAllowanceTime
-	if n.hasDelivered && n.silentRoundCount == 0 { // It may be the only source, and must then fill the window alone.
+	if t.isOnlySource(now, n) { // It must fill the window alone. Any other source could fill it with invented orders.
 		duration = max(duration, t.GetAttemptTime())
 	}
 	allowance := t.getAccess().Downlink.ComputeBytesIn(duration) / typicalEnvelopeSize
 	return n.unverifiedCount < min(max(allowance, minOfferAllowance), maxOfferAllowance)
+}
+
+// isOnlySource reports whether n answers requests, and no other neighbor that has lately been heard does.
+func (t *Transfer) isOnlySource(now time.Duration, n *neighbor) bool {
+	isAnswering := func(s *neighbor) bool { return s.hasDelivered && s.silentRoundCount == 0 }
+	heardSince := now - 2*t.GetAttemptTime()
+	return isAnswering(n) && !slices.ContainsFunc(t.neighbors, func(other *neighbor) bool {
+		return other != n && isAnswering(other) && other.link.LastHeard() > heardSince
+	})
 }
 
 // admitQueuedOffers applies the offers for which verified or dropped orders have freed the allowance.

@@ -59,3 +59,17 @@ func TestLeafServesADirectOfferWithoutRation(t *testing.T) {
 		t.Error("a visitor is rationed after an offer")
 	}
 }
+
+func TestOneOfSeveralSourcesMayNotOfferAWindowOfOrders(t *testing.T) {
+	f := newFixture(t, uhfClass, wiredClass, wiredClass)
+	f.neighbors[0].hasDelivered, f.neighbors[1].hasDelivered = true, true
+	f.links[1].Probe()
+	f.advanceTime(time.Second)
+	f.ranking.roundTrip = 3 * time.Second
+	for index := range maxOfferAllowance {
+		f.receiveOffer(0, uint64(index+1), 0)
+	}
+	if count := len(f.missing.byPrefix); count != minOfferAllowance {
+		t.Errorf("%d offers admitted, expected %d", count, minOfferAllowance)
+	}
+}

@@ -192,6 +192,7 @@ func (o *Overlay) admitLink(now time.Duration, l *link.Link) {
 	sendAwaited(l, link.Message{Kind: KindWelcome, Body: o.appendAlternateAddress(welcome, l)})
 	o.addLink(now, l, roleInbound, nil)
 	o.learnApplicant(now, l)
+	o.wakeAt(now + maxDependentSilence)
 }
 
 // learnApplicant adds an inbound neighbor to the book: a peer without bootstrap addresses knows only those that come to it.

@@ -214,6 +214,7 @@ func (o *Overlay) maintainLinks(now time.Duration) {
 	o.maintainAt = wire.Never
 	o.advanceAttempts(now)
 	o.shedInboundLinks(now)
+	o.probeSilentDependents(now)
 	o.checkQuality(now)
 	o.closeSurplus(now, nil)
 	o.searchLAN(now)

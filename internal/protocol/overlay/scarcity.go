@@ -12,6 +12,8 @@ const (
 	maxSpurCount = 3
 	// A leaf whose relays are full links to extraLeafLinkCount other leaves, whose uplinks then carry a part of each body.
 	extraLeafLinkCount = 3
+	// maxDependentSilence is several of the usual intervals between keep-alives.
+	maxDependentSilence = 150 * time.Second
 )
 
 // countRelayLinks returns the number of neighbors that are relays and answer, up to minLinkCount.
@@ -50,6 +52,20 @@ func (o *Overlay) retireLeafLinks() {
 	for _, state := range o.chosen {
 		if state.candidate.stratum == stratumLeaf && !o.quality.isUseful(state) {
 			state.isRetiring = true
+		}
+	}
+}
+
+// probeSilentDependents finds the inbound links of a leaf whose close was lost. Nothing else may use them for hours,
+// and they make the leaf forward surveys. A live initiator behind NAT sends keep-alives.
+func (o *Overlay) probeSilentDependents(now time.Duration) {
+	if o.access.IsRelay {
+		return
+	}
+	for l, state := range o.links.All() {
+		if state.role == roleInbound && !l.GetRemoteAccess().IsPublic && o.isDue(now, l.LastSeen()+maxDependentSilence) {
+			l.Probe()
+			o.wakeAt(now + maxDependentSilence)
 		}
 	}
 }

@@ -1,7 +1,9 @@
 package overlay
 
 import (
+	"net/netip"
 	"testing"
+	"time"
 
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
 )
@@ -68,5 +70,24 @@ func TestLeavesDropTheirLinksToLeavesOnceRelaysHaveRoom(t *testing.T) {
 	}
 	if count > 0 {
 		t.Errorf("links between stations: %d, expected 0", count/2)
+	}
+}
+
+func TestLeafClosesTheLinkOfADependentThatHasVanished(t *testing.T) {
+	t.Parallel()
+	leafLink := scenario.NewLink(200, 2000, 30)
+	f := newFleet(t, newScenario(200, newGroup("public", 1, 0, leafLink), newGroup("station", 1, 0, leafLink, "symmetric"),
+		newGroup("relay", 40, 3, scenario.NewLink(20000, 50000, 5))))
+	leaf, station := f.nodes[0], f.nodes[1]
+	f.runUntil(0)
+	station.SetBootstrap(f.getTime(), nil, []netip.AddrPort{leaf.getAddress()})
+	station.flush()
+	isLinked := func() bool { return leaf.hasNeighbor(station.device.Certificate.Serial) }
+	if f.runUntil(time.Minute); !isLinked() {
+		t.Fatal("the station has no link to its pinned leaf")
+	}
+	station.Overlay = nil
+	if f.runUntil(time.Minute + 2*maxDependentSilence); isLinked() {
+		t.Errorf("the link is still open %v after the station's end", 2*maxDependentSilence)
 	}
 }

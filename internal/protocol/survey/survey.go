@@ -230,10 +230,11 @@ func (s *Surveyor) isForwarder() bool {
 	}
 	relayCount := 0
 	for l := range s.listNeighbors() {
-		if !l.GetRemoteAccess().IsRelay {
+		isRelay := l.GetRemoteAccess().IsRelay
+		if !isRelay && l.IsResponsive() {
 			return true
 		}
-		if l.IsInitiator() {
+		if isRelay && l.IsInitiator() {
 			relayCount++
 		}
 	}

@@ -21,7 +21,7 @@ Other changes landed in between, so the gain of standby links alone is unknown. 
 | the same with one censoring witness of four | 6.6 to 12.3 | 0 | 21, 54, 10, 1, 14 |
 | the same with one lying witness of four | 7.5 to 14.5 | 0 | 39, 67, 67, 21, 27 |
 
-The run with a lying witness has more misses on slow links on every seed. The cause was not traced.
+The run with a lying witness has more misses on slow links on every seed. [Hostile and dead witnesses](hostile-and-dead-witnesses.md) has the cause, and corrects the reading of the next figures.
 
 ## Rules that were dropped
 

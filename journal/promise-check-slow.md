@@ -25,7 +25,10 @@ Wrong guess for 2: a race between a page and the timer that starts the inquiry. 
 **Still open:** a command is skipped and reported if one of two witnesses got it by catch-up and the other has lost its disk since (seed 448, on an overloaded host). The rule `skipped` still fails then.
 And a verdict is one bit. A witness whose listing does not reach a command, and that got it by catch-up, counts as if it had held it, and the skip is reported.
 
-## An error in the check
+**Also open:** long seed 2508 destroyed the end of one log twice in 80 s. The second loss took the repairs of the first, and their index entries. Four sequence numbers stayed
+a gap in the new epoch, which fails `cursor` and `once`. Every order came back, and none was repeated. Renumbering would mean rewriting the log, so the manual now states the gap. The check is unchanged.
+
+## Errors in the check
 
 A peer was `synchronized` without a due order (seed 408, and again in 409). That order was unsealed, so the peer had to refuse it, and the rule exempts such orders.
 But the test finds them one by one, and only once the rotation is confirmed: from 123.5 to 129 s, for a rotation at 85 s. The peer recovered at 128.2 s.

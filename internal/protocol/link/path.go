@@ -112,12 +112,6 @@ func (p *path) getAcknowledgementDelay() time.Duration {
 	return min(max(p.packetTime, min(p.minRoundTrip/4, 25*time.Millisecond)), time.Second)
 }
 
-// getUnreliableAcknowledgementDelay replaces getAcknowledgementDelay for a long packet with only unreliable messages,
-// whose acknowledgement only feeds congestion control. The pieces of one request then share an acknowledgement.
-func (p *path) getUnreliableAcknowledgementDelay() time.Duration {
-	return max(p.getAcknowledgementDelay(), min(p.minRoundTrip, 100*time.Millisecond))
-}
-
 // getVariationAllowance returns how far above its mean the round trip may be. A full queue makes the variation large,
 // but also bounds the round trip, so the recent peak is the better limit then.
 func (p *path) getVariationAllowance() time.Duration {

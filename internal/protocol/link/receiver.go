@@ -59,7 +59,6 @@ type receiver struct {
 	unacknowledgedCount int
 	budgetFullAt        time.Duration // when the link's acknowledgement budget has refilled
 	isDeferring         bool          // the pending acknowledgement is over budget
-	hasReliableFrame    bool          // the current packet has a ping, a fragment or a reliable message
 	// reportedLargest holds the largest packet number of the last acknowledgements, oldest first.
 	reportedLargest [acknowledgementRepeatCount]uint64
 
@@ -112,7 +111,6 @@ func (l *Link) handlePacket(now time.Duration, packetNumber uint64, plaintext []
 	if r.packets.add(packetNumber); packetNumber == r.packets.largest {
 		r.largestArrivedAt = now
 	}
-	r.hasReliableFrame = false
 	needsAcknowledgement, err := l.handleFrames(now, packetNumber, plaintext)
 	switch {
 	case errors.Is(err, wire.ErrMisbehavior):
@@ -137,11 +135,7 @@ func (l *Link) scheduleAcknowledgement(now time.Duration, plaintextSize int) {
 	if r.isDeferring {
 		return
 	}
-	delay := l.path.getUnreliableAcknowledgementDelay()
-	if r.hasReliableFrame || plaintextSize <= maxShortPacketSize {
-		delay = l.path.getAcknowledgementDelay()
-	}
-	r.acknowledgeAt = min(r.acknowledgeAt, now+delay)
+	r.acknowledgeAt = min(r.acknowledgeAt, now+l.path.getAcknowledgementDelay())
 	if r.unacknowledgedCount++; r.unacknowledgedCount >= maxUnacknowledgedCount {
 		r.acknowledgeAt = now
 	}
@@ -174,7 +168,7 @@ func (l *Link) handleFrames(now time.Duration, packetNumber uint64, plaintext []
 		case frameType == frameFragment || frameType >= byte(kindTrainRequest):
 			needsAcknowledgement, err = true, l.handleDataFrame(now, frameType, reader)
 		case frameType == framePing:
-			needsAcknowledgement, l.receiver.hasReliableFrame = true, true
+			needsAcknowledgement = true
 		case frameType == frameAcknowledgement:
 			// After the acknowledgement of an unsent packet, every loss would look like reordering and never time out.
 			if a := readAcknowledgementFrame(reader); a.largest >= l.session.NextPacketNumber() {
@@ -198,7 +192,6 @@ func (l *Link) handleFrames(now time.Duration, packetNumber uint64, plaintext []
 // handleDataFrame processes a message or a fragment.
 func (l *Link) handleDataFrame(now time.Duration, frameType byte, reader *wire.Reader) error {
 	if frameType == frameFragment {
-		l.receiver.hasReliableFrame = true
 		if f := readFragmentFrame(reader); reader.Err() == nil {
 			return l.handleFragment(now, f)
 		}
@@ -250,7 +243,6 @@ func (l *Link) handleSplitFrame(now time.Duration, body []byte) error {
 
 func (l *Link) deliverMessage(now time.Duration, kind wire.Kind, number uint64, body []byte) error {
 	if number != 0 {
-		l.receiver.hasReliableFrame = true
 		if l.receiver.messages.contains(number) {
 			return nil
 		}

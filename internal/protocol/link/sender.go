@@ -49,11 +49,6 @@ type sentPacket struct {
 	hasClaim bool
 }
 
-// isRetransmitted reports whether the loss of the packet would cause another one.
-func (p *sentPacket) isRetransmitted() bool {
-	return p.ping || slices.ContainsFunc(p.frames, func(f *frame) bool { return f.number != 0 })
-}
-
 // sender is the sending half of a link.
 type sender struct {
 	queues            [priorityCount]frameQueue
@@ -340,9 +335,6 @@ func (l *Link) getLossDeadline() time.Duration {
 		return packet.sentAt + l.path.smoothedRoundTrip*9/8
 	}
 	timeout := l.path.getRetransmitTimeout()
-	if packet.size > maxShortPacketSize && !packet.isRetransmitted() {
-		timeout += l.path.getUnreliableAcknowledgementDelay() - l.path.getAcknowledgementDelay()
-	}
 	// On a slow link the likely cause of a timeout is a queue, which a hasty retransmission would lengthen.
 	timeout += time.Duration(min(s.timeoutCount, 4)) * 2 * l.path.packetTime
 	if !l.IsResponsive() {

@@ -79,7 +79,7 @@ The same real runs, for the median order:
 | `compare-burst`, median peer | 0.69, 0.66, 0.67 | 0.73, 0.60, 0.63 |
 | `compare-burst`, last peer | 1.00, 1.00, 1.00 | 1.17, 1.09, 1.10 |
 
-In the two quieter bursts, 99% of the peers had every order within 1.11 s, so at most five peers for each order cause the rest of the gap. They were not traced.
+In the two quieter bursts, 99% of the peers had every order within 1.11 s, so at most five peers for each order cause the rest of the gap. [Later traces](live-body-latency.md) found the causes.
 
 **Bytes.** Link measurement is the excess. Real `compare-small` sends 33.7 bytes per payload byte after 30 s of warm-up, and 26.7 after 150 s, when idle traffic is 80 B/s.
 A simulated trace with 30 s divides 33.5 by packet size: envelopes 17.0, trains and MTU probes 6.0, acknowledgements 4.8, offers and other short packets 3.7, the rest 2.0.

@@ -17,7 +17,7 @@ import (
 const (
 	// A wake-up costs over ten times as much CPU as discarding a datagram. Once the wake-ups are batchWakeUpBurst ahead of
 	// one in each batch delay, the socket is drained at intervals instead, until a poll finds it empty. So the first
-	// packets of an order never wait. journal/fast-link-cost.md has the measurements.
+	// packets of an order never wait. journal/fast-link-regression.md has the measurements.
 	batchWakeUpBurst = 4
 	// More than floodRate datagrams a second are a flood, which is polled even if the links allow no delay (journal/flood-defense.md).
 	floodRate  = 2500

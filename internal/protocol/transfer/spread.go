@@ -31,16 +31,20 @@ const (
 type subscriber struct {
 	subscription Subscription
 	// offerPhase, from 0 to 1, differs between the neighbors of a peer, so one of them is always about to send.
-	offerPhase float64
-	offeredAt  time.Duration
+	offerPhase              float64
+	offeredAt               time.Duration
+	hasUnacknowledgedOffers bool
 	// pushDebts has a bit like source.offerHistory for each push that it owes.
 	pushDebts uint64
 	pushCost  float64 // as of the last review
 }
 
-func (t *Transfer) handleSubscription(n *neighbor, body []byte) error {
+func (t *Transfer) handleSubscription(now time.Duration, n *neighbor, body []byte) error {
 	subscription, err := DecodeSubscription(body)
 	if err == nil && subscription.Version > n.subscription.Version {
+		if n.subscription.Version == 0 && n.hasUnacknowledgedOffers { // It may have lost its pusher and an offer.
+			t.offerRecentOrders(now, n)
+		}
 		n.subscription = subscription
 	}
 	return err
@@ -183,6 +187,7 @@ func (t *Transfer) sendOffer(now time.Duration, n *neighbor, offer Offer) {
 	// A full downlink delays acknowledgements, and retransmissions from every neighbor would keep it full.
 	// Those that it has ever chosen as pushers, and the checkpoints, make up for a lost offer.
 	message.Unacknowledged = n.subscription.Version == 0 && t.recent.isBurstFor(now, n.link.GetRemoteAccess().Downlink)
+	n.hasUnacknowledgedOffers = n.hasUnacknowledgedOffers || message.Unacknowledged
 	n.link.Send(message)
 }
 

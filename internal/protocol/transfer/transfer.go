@@ -174,7 +174,7 @@ func (t *Transfer) HandleMessage(now time.Duration, l *link.Link, kind wire.Kind
 	defer t.updateWindow(now)
 	switch kind {
 	case KindSubscription:
-		return t.handleSubscription(n, body)
+		return t.handleSubscription(now, n, body)
 	case KindOffer:
 		return t.handleOffer(now, n, body)
 	case KindRequest:

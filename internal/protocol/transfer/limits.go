@@ -60,9 +60,10 @@ const (
 
 // client is this peer's record of a neighbor that requests orders.
 type client struct {
-	jobs         []*job // waiting for the disk, in the order of their arrival
-	lastFirstTag uint16
-	itemBudget   wire.Budget
+	jobs []*job // waiting for the disk, in the order of their arrival
+	// recentFirstTags reveals the copies of a request. On a busy uplink, other requests come between them.
+	recentFirstTags [8]uint16
+	itemBudget      wire.Budget
 	// liveBytes is what it has drawn of server.liveBytes.
 	liveBytes int64
 	usage     usage

@@ -33,10 +33,11 @@ type job struct {
 // handleRequest sends no refusal. What is not held or is over a limit times out, and is asked of another source.
 func (t *Transfer) handleRequest(now time.Duration, n *neighbor, body []byte) error {
 	message, err := DecodeRequest(body)
-	if err != nil || message.FirstTag == n.lastFirstTag { // a copy
+	if err != nil || slices.Contains(n.recentFirstTags[:], message.FirstTag) { // a copy
 		return err
 	}
-	n.lastFirstTag = message.FirstTag
+	copy(n.recentFirstTags[1:], n.recentFirstTags[:])
+	n.recentFirstTags[0] = message.FirstTag
 	if !n.itemBudget.Take(now, float64(len(message.Items))) {
 		return nil
 	}

@@ -73,3 +73,18 @@ func TestOneOfSeveralSourcesMayNotOfferAWindowOfOrders(t *testing.T) {
 		t.Errorf("%d offers admitted, expected %d", count, minOfferAllowance)
 	}
 }
+
+func TestCopyOfARequestIsIgnoredAfterOtherRequests(t *testing.T) {
+	f := newFixture(t, wiredClass, uhfClass)
+	now, n := f.network.Now(), f.neighbors[0]
+	initialCount := n.itemBudget.Available(now)
+	for _, tag := range []uint16{1, 2, 1, 3, 2, 1} {
+		request := Request{FirstTag: tag, Items: []RequestItem{{Prefix: 7, Form: FormEnvelopeParts}}}
+		if err := f.HandleMessage(now, n.link, KindRequest, request.Encode()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if count := initialCount - n.itemBudget.Available(now); count != 3 {
+		t.Errorf("%v requests were processed, expected 3", count)
+	}
+}

@@ -54,7 +54,10 @@ func (t *Transfer) handleRequest(now time.Duration, n *neighbor, body []byte) er
 	}
 	if isServed {
 		n.activeUntil = now + clientIdleTimeout + 4*n.link.RetransmitTimeout()
-	} else if n.isRationed {
+	}
+	// A leech would otherwise keep its link, and its share of a busy downlink, as long as the ration serves one item.
+	isForeign := func(item RequestItem) bool { return !t.recent.isForwarded(item.Prefix) }
+	if n.isRationed && (!isServed || t.config.Endpoint.IsDownlinkBusy() && slices.ContainsFunc(message.Items, isForeign)) {
 		n.link.ChargeWaste(len(body))
 	}
 	return nil

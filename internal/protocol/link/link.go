@@ -177,8 +177,10 @@ func (l *Link) computeDeadline(now time.Duration) time.Duration {
 		deadline = min(deadline, l.receiver.acknowledgeAt)
 	}
 	if l.hasPacedFrames() {
-		if readyAt := l.path.pacer.ReadyAt(now, 0); readyAt > now {
-			deadline = min(deadline, readyAt)
+		for _, reserve := range [...]float64{0, l.path.bulkReserve} {
+			if readyAt := l.path.pacer.ReadyAt(now, reserve); readyAt > now {
+				deadline = min(deadline, readyAt)
+			}
 		}
 	}
 	return deadline

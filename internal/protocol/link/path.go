@@ -56,7 +56,10 @@ type path struct {
 	bytesPerSecond float64 // estimated rate from this peer to the remote
 	packetSize     int
 	pacer          wire.Budget // at the remote downlink's estimated rate
-	window         int         // bytes in flight above which bulk traffic waits
+	// bulkReserve is the part of the pacer's burst that bulk data may not use. The rest covers only a late timer,
+	// since a modem's queue may drop the second of two adjacent packets.
+	bulkReserve float64
+	window      int // bytes in flight above which bulk traffic waits
 
 	outboundDelay, inboundDelay baseDelay
 	trainCounts                 [2]uint8 // by direction
@@ -97,6 +100,7 @@ func (p *path) setLimits(now time.Duration, local, remote AccessEstimate, packet
 	p.isMetered = local.IsMetered || remote.IsMetered
 	pace := remote.Downlink * paceFactor
 	p.pacer.SetLimits(now, newPacer(pace, max(packetSize, pace.ComputeBytesIn(p.getBatchDelay()))))
+	p.bulkReserve = float64(max(packetSize-pace.ComputeBytesIn(max(p.getBatchDelay(), 2*timerGranularity)), 0))
 	if isWindowOpen || p.window > p.getMaxWindow() {
 		p.window = p.getMaxWindow()
 	}

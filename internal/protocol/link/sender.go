@@ -99,7 +99,7 @@ func (l *Link) canSend(now time.Duration, priority Priority) bool {
 	case priority < PriorityBody:
 		return s.inFlightBytes < 2*l.path.getMaxWindow() && (priority == PriorityControl || l.path.pacer.Available(now) >= 0)
 	default:
-		return s.inFlightBytes < l.path.window && l.path.pacer.Available(now) >= 0
+		return s.inFlightBytes < l.path.window && l.path.pacer.Available(now) >= l.path.bulkReserve
 	}
 }
 

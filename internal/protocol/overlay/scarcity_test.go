@@ -87,7 +87,7 @@ func TestLeafClosesTheLinkOfADependentThatHasVanished(t *testing.T) {
 		t.Fatal("the station has no link to its pinned leaf")
 	}
 	station.Overlay = nil
-	if f.runUntil(time.Minute + 2*maxDependentSilence); isLinked() {
-		t.Errorf("the link is still open %v after the station's end", 2*maxDependentSilence)
+	if f.runUntil(2*time.Minute + maxDependentSilence); isLinked() {
+		t.Errorf("the link is still open %v after the station's end", time.Minute+maxDependentSilence)
 	}
 }

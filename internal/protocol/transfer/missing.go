@@ -86,7 +86,9 @@ type holder struct {
 	isPartial    bool
 	isWitness    bool // see AddWitnessOffer
 	wasRequested bool // it has been sent a request for the item
-	failureCount uint8
+	// hasOfferedWhole is set by its first offer that is not partial.
+	hasOfferedWhole bool
+	failureCount    uint8
 	// pieceCredit is the number of pieces that it was asked for and has not sent.
 	pieceCredit int32
 }

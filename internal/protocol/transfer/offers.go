@@ -125,11 +125,17 @@ func (it *item) getAge(now time.Duration) time.Duration { return now - it.publis
 
 func (t *Transfer) handleOffer(now time.Duration, n *neighbor, body []byte) error {
 	offer, err := DecodeOffer(body)
-	if err == nil {
-		t.meterOffer(now, n)
-		t.addOffer(now, n, offer)
+	if err != nil {
+		return err
 	}
-	return err
+	t.meterOffer(now, n)
+	if it := t.addOffer(now, n, offer); it != nil && !offer.IsPartial {
+		// A listing or a checkpoint does not say that the body was still missing, so earlier failures may not be its fault.
+		if h := it.findHolder(n); !h.hasOfferedWhole {
+			h.hasOfferedWhole, h.failureCount, h.retryAt = true, 0, now
+		}
+	}
+	return nil
 }
 
 // meterOffer counts the packets with offers as waste if n delivers nothing, and sends them far more often than

@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"testing"
+	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
@@ -77,5 +78,18 @@ func TestExpiredIndexesOfALiveBodyAreRequestedInRotation(t *testing.T) {
 			t.Fatalf("round %d repeats all indexes of the round before", round)
 		}
 		previous = r.indexes
+	}
+}
+
+func TestFirstWholeOfferEndsTheBackoffOfASource(t *testing.T) {
+	t.Parallel()
+	f, order := newFixture(t, wiredClass, hubClass), newOrder(1, record.MaxPayloadSize)
+	f.receivePush(0, order, 0)
+	now, h := f.network.Now(), f.missing.byPrefix[order.ID.Prefix()].findHolder(f.neighbors[0])
+	for index, expected := range []time.Duration{now, now + maxRetryDelay} {
+		h.failureCount, h.retryAt = 10, now+maxRetryDelay
+		if f.receiveOffer(0, order.ID.Prefix(), 0); h.retryAt != expected {
+			t.Errorf("after offer %d: retry time %v, expected %v", index, h.retryAt, expected)
+		}
 	}
 }

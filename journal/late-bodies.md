@@ -42,3 +42,15 @@ The last peer's time in seconds, on seeds 1 to 3. Neither version misses a deadl
 | `catch-up-max` | 56.8 to 56.9 | 52.5 to 52.9 |
 | `catch-up-mixed`: 4G / slow CPU / weak 4G | 29 to 30 / 76 to 78 / 223 to 244 | 27 to 34 / 84 to 86 / 201 to 214 |
 | `regional-rejoin --scale 0.2`: 4G / LTE-M | 7.0 to 8.0 / 14.4 to 15.2 | 4.0 to 4.9 / 12.3 to 14.3 |
+
+## The tail in `basin-flood`
+
+A fleet of 1,000 peers with 400 each on NB-IoT and UHF, whose witnesses were killed, had a late body on 9 of 21 seeds. Every traced NB-IoT peer
+had a leech as its neighbor. The leech filled its uplink, so the copies of its requests left interleaved. A source compared a request only with
+the previous one, and sent every piece twice. It now remembers eight. On 11 seeds with many leeches, that cut the p99 of bodies by 8 to 9%,
+and closing the leech sooner by a further 3 to 4%. Two UHF peers got a small order after a minute, because their pusher had died and the
+other offers were lost. A neighbor now repeats its unacknowledged offers when it is first subscribed to. With all three changes, and those that
+landed beside them, none of 33 fresh seeds had a miss.
+
+A single pusher during a backlog of bodies saved 2% of the bytes, and made bodies 3% later. A longer grace period, and a lower priority
+for successor headers, changed nothing.

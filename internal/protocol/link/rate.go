@@ -101,9 +101,9 @@ func newRateMeter(d direction, statedKbit, defaultKbit float64, isCapped bool) r
 }
 
 // getLimit returns the limit that applies to a sample. Only one that exceeds the stated rate by more than its own error
-// refutes it. Jitter can compress an uplink train to half its length, but packets cannot arrive faster than the downlink.
+// refutes it. Jitter can compress a train to half its length.
 func (m *rateMeter) getLimit(sample Rate) Rate {
-	if sample > urgentRatio*m.limit || m.direction == directionDown && sample > agreementRatio*m.limit {
+	if sample > urgentRatio*m.limit {
 		return m.ceiling
 	}
 	return m.limit

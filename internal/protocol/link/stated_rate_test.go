@@ -39,3 +39,11 @@ func TestMeasurementExceedsAStatedRateUnlessItIsCapped(t *testing.T) {
 		}
 	}
 }
+
+// Regression: trains overstated an exact rate by 1.25 times. The estimate then kept rising, and catch-up took 60% longer.
+func TestSampleWithinTheErrorOfATrainKeepsAStatedDownlink(t *testing.T) {
+	m := newRateMeter(directionDown, 1000, 50000, false)
+	if limit := m.getLimit(ConvertKbit(1500)); limit != m.limit {
+		t.Errorf("limit %.0f kbit/s for a sample of 1,500, expected the stated 1,000", limit.Kbit())
+	}
+}

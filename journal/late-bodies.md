@@ -33,6 +33,66 @@ A body that is about to be due goes first, has the larger window, and spreads it
 0, 0 and 1 late bodies; 64, 45 and 4; and 26, 23 and 5, with 3 late small orders in all instead of 2. Of the 600 seeds, 92 fail, with 64 late bodies.
 Late catch-up after a return rises from 61 pairs on 27 seeds to 85 on 26.
 
+## Where the downlink goes
+
+Percent of the NB-IoT downlink in the 30 s before a missed deadline, as a mean over the late peers of 11 reduced runs of `slow-burst` and `insiders`,
+before the changes below. Pieces and envelopes must reach 50 together.
+
+| useful pieces | first envelopes | packet headers | requested duplicates | second pushes | surplus pieces | other | idle |
+|---|---|---|---|---|---|---|---|
+| 36 | 10 | 15 | 7 | 5 | 6 | 4 | 17 |
+
+A larger queue and window filled the idle time mostly with duplicates: a quarter fewer late bodies, for 2.6 to 4.4 s more in the p99 of small orders.
+
+## A budget for hedges
+
+In `basin-flood`, three of four traced peers had lost 20 s at the start of the burst, when 50 to 80% of their downlink carried duplicate envelopes.
+Their own queue timed the requests out, which freed credit, lowered scores and caused more hedges. The window bounded a moment, and nothing bounded the rate.
+
+Fleet A is `basin-flood` seed 4 with a third of the hubs dropping, in ten sizes of 50 to 59 NB-IoT peers. Fleet B is `slow-burst` and `insiders`
+with 24 NB-IoT peers, on seeds 101 to 120 each. The p99 is that of small orders on NB-IoT, as a mean of the runs. These seeds also chose the share.
+
+| share of the downlink for hedges | A: late bodies / p99 | B: late bodies / p99 |
+|---|---|---|
+| no budget | 26 / 10.0 s | 210 / 10.1 s |
+| 15%, beyond two requests (kept) | 1 / 9.7 s | 110 / 10.5 s |
+| 3%, beyond two requests | | 84 / 11.4 s |
+| 6% while bodies wait, beyond one request | | 95 / 11.5 s |
+| 5%, charged for the duplicates that arrive | 1 / 10.0 s | 129 / 10.3 s |
+
+On 700 seeds of `faults --slow-links`, connected peers had 12 late small orders with the budget and 12 without. A limit from the measured queue delay gained nothing.
+
+## Sources of a body
+
+- An envelope that waited for a successor excluded its sender for four attempts, and that also applied to the body. In seed 1158 of `faults --slow-links`,
+  the only live source was not asked for 24 s. A verified header now ends the exclusion.
+- The margin assumed independent losses, so a last piece was requested three times from one source. A request for a due body now covers at most half of what
+  is missing, and spare credit covers the loss of the largest source. On 400 fresh seeds, NB-IoT bodies that were late or within 8 s of it fell from 152 to 59;
+  late bodies of all classes from 26 to 22, and those of fleet B from 116 to 96. Only the first is beyond the spread.
+- Any source that had once delivered could offer a whole window of unverified orders, and liars did. With only a sole source allowed that, 30 seeds of the
+  reduced `insiders` had 103 late bodies instead of 154, and a p99 of 11.1 s instead of 12.0 s.
+- A small body whose header came over 20 s late ranked behind all live bodies, for 240 s in one random fleet. It now goes before those of twice its size that are not due.
+  Fleet B did not change.
+- In seed 31 of `faults --slow-links`, a slow publisher only offered its order on a new link, and the relay failed during the further round trip. It now pushes it.
+
+These were within the spread, or cost as much in small orders as the budget does: more copies of requests, a shorter timeout, a higher pacing gain,
+margins one attempt earlier, fewer pieces than are missing, other weights in the ranking, and a smaller reserve for missing envelopes.
+
+## Results
+
+| late bodies on seeds 2, 3 and 4 | 7e0646a | due bodies first | edab058 |
+|---|---|---|---|
+| `basin-flood --scale 0.04` | 1, 0, 3 | 0, 0, 1 | 0, 0, 1 |
+| `slow-burst --scale 0.3` | 88, 66, 6 | 64, 45, 4 | 29, 7, 0 |
+| `insiders --scale 0.15` | 49, 18, 3 | 26, 23, 5 | 17, 4, 2 |
+
+The last column includes other work, but not the fix of "The tail in `basin-flood`". It has one late small order, by 0.8 s on UHF in `insiders`.
+UHF receives 1.35 to 1.43 bytes for each delivered one in `slow-burst`, 1.46 to 1.54 in `insiders` and 1.49 to 1.76 in `basin-flood`. In one run of
+`slow-burst`, packet headers took 17% of its busy downlink, offers 3% and all duplicates 3%, so the target of 1.3 needs fewer packets.
+
+At 4a8f8f5, 48 of the 600 seeds of `faults --slow-links --seed 60000` fail. They have 29 late bodies, 23 of them within 30 s of a return, and 17 late
+catch-up pairs on 8 seeds. The traced catch-up misses were on UHF, where live orders and their hedges went first while the uplink was 60 to 100% full.
+
 ## Catch-up
 
 The last peer's time in seconds, on seeds 1 to 3. Neither version misses a deadline.

@@ -92,3 +92,23 @@ bounded (36b6b18). The seeds differ from the earlier ones, and the gain of each 
 
 `basin-flood` with a quarter of `wired` and `drop_wired`, at `--scale 0.05` and seed 1, misses 2 bodies on NB-IoT. The last 4G peer has
 a small order after 1.74 s and a large one after 6.39 s. The targets are no miss, 1.5 s and 4 s.
+
+## The same seeds at bdf2ef6
+
+See [stated rates](stated-rates.md), [scarce hubs](scarce-hubs.md) and [short queues](short-queues.md). Other changes lie between the two commits too,
+and these seeds guided the fixes, so they do not predict fresh ones.
+
+| seed | cf57633: skipped, fast and slow misses | bdf2ef6 |
+|---|---|---|
+| 5011 | 2, 0, 169 | 0, 0, 0 |
+| 5019 | 25, 0, 75 | 0, 0, 1 |
+| 5029 | 0, 438, 0 | 0, 399, 0 |
+| 5035 | 0, 1,570, 33 | 0, 1,297, 0 |
+| 5174 | 0, 1,744, 1,758 | 0, 208, 343 |
+| 5196 | 0, 59, 41 | 0, 0, 5 |
+| 5199 | 0, 1,240, 18 | 0, 76, 0 |
+| 7122 | 0, 0, 1,525 | 0, 0, 704 |
+
+5004, 5090, 5109 and 5166 pass. The lost order of 5166 was not traced, since that seed passed at both commits.
+Of 33 fresh fleets of at least 500 peers at 2b05bc9, which left out the most expensive ones, none had a violation, 7 had slow misses, and one had 5 fast misses:
+in 8191, a hub with hundreds of links fades to 60 kbit/s up.

@@ -17,7 +17,7 @@ A rate in `quorumcast.toml` is the operator's choice for that device, and stays 
 | `faults --seed` | before | samples lift the limit | also: no limit below 9.6 kbit/s, and a refuted downlink lifts the uplink's limit |
 |---|---|---|---|
 | 5011 | 2 skipped, 169 missed | 0 skipped, 14 missed | 0 skipped, 3 missed |
-| 5019 | 25 skipped, 75 missed | 0 skipped, 13 missed | not run |
+| 5019 | 25 skipped, 75 missed | 0 skipped, 13 missed | not run alone |
 
 The second step was needed because a queue shorter than a train drops it: peer 57 of 5011 kept an uplink of 2.8 kbit/s, and its requests waited.
 

@@ -50,3 +50,19 @@ Seeds 401 to 420 at df5a115: 2 pass, with 105 `deadline` and 14 `arrival`, none 
 | 3 | Other small orders | Yes |
 | 17 | Live orders of 4 KiB; 7 after a return, 5 published at a slow peer | Yes, but those 5 only narrowly: the upload took 5 to 22 s |
 | 14 | The snapshot of a slow peer stayed open | Yes. Besides defect 7, in traces the two or three fragments of a first page were lost for up to 25 s on a full downlink, and a link to a restarted witness lasted 19 s more |
+
+## Later runs
+
+| Commit | Short | Long | Slow | `deadline` a slow run | Other violations |
+|---|---|---|---|---|---|
+| df5a115 | | | 2 of 20 | 5.3 | 14 `arrival`; the error of the check |
+| d0ea357 | 80 of 80 | 8 of 8 | 1 of 20 | 4.3 | 8 `arrival`; defects 2 to 5 |
+| e9eaba3, and a slightly later one for the fast runs | 60 of 60 | 7 of 8 | 10 of the first 29 | 3.2 | The gap of seed 2508 |
+| a72c05f, fresh seeds | 39 of 40 | 4 of 4 | 11 of 30 | 2.1 | 1 `skipped` |
+
+These commits include much other work on slow links, so the table credits no single change. At a72c05f, all 14 late small orders were published within 10 s of
+a UHF peer's return. Eleven took up to 36 s. Three came only after a further partition of that peer.
+
+**Open:** short seed 3039 skipped and reported a new command that the control room could have dated. The command was unsealed, and reached the peer a second after its recovery had ended.
+By reading, a peer inquires only about orders that it holds, and only while it recovers, so a listing from before the publication and an undated one decided alone. No test confirms that yet.
+Inquiring by the listed precedence would fix it, but would let a witness delay a recovery with invented entries.

@@ -72,7 +72,7 @@ The median time until the peer announced a smaller MTU fell from 41 to 16 s. Del
 
 ## Idle traffic
 
-Behind Linux NAT with a timeout of 20 s, the worst metered peer used 4.5 to 6.6 MB a day in five runs. On a path of under 1 ms, each scheduling
+Behind Linux NAT with a timeout of 20 s, the worst metered peer used 4.5 to 6.6 MB a day in five runs, and 2.8 in a sixth. On a path of under 1 ms, each scheduling
 delay caused up to 15 retransmissions. With a least timeout of 200 ms on metered links it used 2.7, 2.9 and 3.04, against a limit of 3.
 
 **NB-IoT behind a 150 s NAT still uses 42 to 46 MB a month, against a target of 40** (simulated, five seeds). Ticks take 13, keep-alives 9, requests

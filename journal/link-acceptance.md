@@ -74,9 +74,19 @@ The median time until the peer announced a smaller MTU fell from 41 to 16 s. Del
 
 Behind Linux NAT with a timeout of 20 s, the worst metered peer used 4.5 to 6.6 MB a day in five runs, and 2.8 in a sixth. On a path of under 1 ms, each scheduling
 delay caused up to 15 retransmissions. With a least timeout of 200 ms on metered links it used 2.7, 2.9 and 3.04, against a limit of 3.
+At a72c05f, two of three runs still exceeded it, with 3.1 and 3.2 at a timeout of 30 s and random ports. That excess was not traced.
 
 **NB-IoT behind a 150 s NAT still uses 42 to 46 MB a month, against a target of 40** (simulated, five seeds). Ticks take 13, keep-alives 9, requests
 for lost ticks 4, and the three orders of the hour 14, a third of that for replacing censors. Two trials stayed within the spread, and were not kept:
 
 - Ending the search for the NAT timeout at 140 s saved LTE-M 1 MB, and NB-IoT nothing.
 - Waiting half a round trip longer for a tick saved 2 MB of requests, and cost as much in queries to witnesses.
+
+## The scenarios at full size
+
+Simulated, seeds 1 to 5, on builds from d5b74f8 to d22bb6d. No run had a violation, a late small order, or a miss at 100 kbit/s or more.
+Large orders on slower links were late 0, 1, 2, 0 and 0 times in `undeclared-links`, and 160, 0, 2, 0 and 1 times in `fading-links`.
+
+On seed 1 at d22bb6d, each class's p99 and bytes in `undeclared-links` were at most 1.02 times those with exact declarations.
+Against exact declarations at 1d30abd (without one-shot commands, which it lacks), p99 was at most 1.22 times as long. **Bytes exceeded 1.25 times for three classes:**
+NB-IoT 1.37, public 4G 1.33 and satellite 1.26. The declared fleet uses as much today, so measuring is not the cause.

@@ -22,7 +22,8 @@ const (
 
 // inquiry asks whether one live order is new. An order that was signed days before its publication would otherwise
 // wait until the listings reach its issue time, which takes minutes on a slow link. And a listing that was complete before
-// the publication does not contradict a witness that cannot date the order.
+// the publication does not contradict a witness that cannot date the order. So each undated command gets one inquiry
+// when it arrives, which for an unsealed one can be long after the recovery.
 type inquiry struct {
 	entry     orderset.Entry
 	requests  map[linkKey]*request // nil for a witness that has answered
@@ -30,31 +31,43 @@ type inquiry struct {
 }
 
 func (s *Service) handleAccepted(now time.Duration, write orderset.Write) {
-	if !s.IsRecovering() {
-		return
-	}
-	if write.Origin != orderset.OriginCatchUp {
+	isUndated := func(a *answer) bool { return slices.Contains(a.undatedPrefixes, write.Order.ID().Prefix()) }
+	if s.IsRecovering() && write.Origin != orderset.OriginCatchUp || write.Order.Header().OneShot && slices.ContainsFunc(s.snapshot.answers, isUndated) {
 		s.addInquiry(orderset.NewEntry(write.Order))
 	}
-	s.wakeAt(now)
-}
-
-func (s *Service) addInquiry(entry orderset.Entry) {
-	if len(s.recovery.inquiries) < maxInquiryCount && !slices.ContainsFunc(s.recovery.inquiries, func(i *inquiry) bool { return i.entry.ID == entry.ID }) {
-		s.recovery.inquiries = append(s.recovery.inquiries, &inquiry{entry, map[linkKey]*request{}, wire.Never})
+	if s.needsAnswers() {
+		s.wakeAt(now)
 	}
 }
 
-// inquireAboutUndatedCommands asks, once, about each held command that a witness cannot date and none lists as old.
+// addInquiry opens an inquiry about entry, unless it is a command that a witness lists as old, or maxInquiryCount is reached.
+func (s *Service) addInquiry(entry orderset.Entry) (isOpen bool) {
+	if slices.ContainsFunc(s.recovery.inquiries, func(i *inquiry) bool { return i.entry.ID == entry.ID }) {
+		return true
+	}
+	if len(s.recovery.inquiries) == maxInquiryCount || entry.OneShot && s.snapshot.isListedAsOld(entry.Precedence()) {
+		return false
+	}
+	s.recovery.inquiries = append(s.recovery.inquiries, &inquiry{entry, map[linkKey]*request{}, wire.Never})
+	return true
+}
+
+// inquireAboutUndatedCommands opens the inquiry about each held command that a witness cannot date.
 func (s *Service) inquireAboutUndatedCommands() {
 	for _, a := range s.snapshot.answers {
 		a.undatedPrefixes = slices.DeleteFunc(a.undatedPrefixes, func(prefix uint64) bool {
 			entry, isHeld := s.config.OrderSet.Index().FindEntryByPrefix(prefix)
-			if isHeld && !s.snapshot.isListedAsOld(entry.Precedence()) {
-				s.addInquiry(entry)
-			}
-			return isHeld
+			return isHeld && !s.addInquiry(entry)
 		})
+	}
+}
+
+// finishInquiry saves that i has ended, so that a restart does not revise a reported skip.
+func (s *Service) finishInquiry(i *inquiry) {
+	for _, a := range s.snapshot.answers {
+		if index := slices.Index(a.undatedPrefixes, i.entry.ID.Prefix()); index >= 0 {
+			a.undatedPrefixes, s.recovery.saveAt = slices.Delete(a.undatedPrefixes, index, index+1), wire.Past
+		}
 	}
 }
 
@@ -91,13 +104,15 @@ func (s *Service) sendInquiries(now time.Duration) {
 	timeout := inquiryTimeout + s.config.Endpoint.GetAccessEstimate().Downlink.ComputeTransmitTime(inquiryTimeoutBytes)
 	for _, i := range s.recovery.inquiries {
 		i.startedAt = min(i.startedAt, now)
-		if _, hold := s.consultWitnesses(&i.entry); hold != eligibility.HoldSnapshotListing {
-			continue
-		}
-		if now >= i.startedAt+timeout {
+		switch _, hold := s.consultWitnesses(&i.entry); {
+		case hold != eligibility.HoldSnapshotListing:
+			s.finishInquiry(i)
+		case now >= i.startedAt+timeout:
+			s.finishInquiry(i)
 			s.config.OnEligibilityChanged()
-		} else {
+		default:
 			open = append(open, i)
+			s.wakeAt(i.startedAt + timeout)
 		}
 	}
 	if s.recovery.inquiries = open; len(open) == 0 {

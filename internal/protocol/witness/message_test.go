@@ -1,12 +1,15 @@
 package witness
 
 import (
+	"encoding/hex"
 	"net/netip"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
 )
 
 func newListedOrder(generation uint32, issuedAt int64, dating Dating, subjectTag uint32) ListedOrder {
@@ -60,6 +63,29 @@ func TestSavedSnapshotIsUsedOnlyWholeAndForItsEpoch(t *testing.T) {
 	}{{5, encoded, false}, {0, nil, false}, {6, encoded, true}, {5, nil, true}, {5, encoded[:len(encoded)-1], true}} {
 		if IsRecoveryUnfinished(test.epoch, map[string][]byte{SnapshotStateName: test.state}) != test.expected {
 			t.Errorf("epoch %d with a state of %d bytes: expected recovering %t", test.epoch, len(test.state), test.expected)
+		}
+	}
+}
+
+func TestSnapshotOfVersion1IsDecoded(t *testing.T) {
+	const flagsOffset = 9
+	encoded, _ := hex.DecodeString("0100000000000000050100010004626f6f7402f4030000000000000007010103040201000000000000000000000000000000" +
+		"0000000000000000000000000000000004c00002011d1a4e04818004ffffffffffffffff7f00000000000000000a840702001a02f403000000" +
+		"000000000701640000000000000007000000090801a0060000000000000007000000030b640000000000000007010000000000000008")
+	listing := sampleListing
+	listing.Entries = append(slices.Clone(listing.Entries), newListedOrder(1, 700, DatingUnknown, 0))
+	for _, isComplete := range []bool{false, true} {
+		encoded[flagsOffset] = wire.EncodeFlags(true, isComplete)
+		expected := &snapshot{
+			epoch: 5, isClosed: true, isComplete: isComplete, quorum: newQuorum(4), generation: 2,
+			bound: listing.Entries[0].Precedence, boundEnvelope: []byte{1},
+		}
+		a := expected.addAnswer(linkKey{1}, netip.MustParseAddrPort("192.0.2.1:7450"), listing)
+		if a.newPrefixes = []uint64{8}; isComplete {
+			a.undatedPrefixes = nil
+		}
+		if decoded := decodeSnapshot(0, encoded, 5, Clocks{BootID: "boot"}); !reflect.DeepEqual(decoded, expected) {
+			t.Errorf("decoded %+v, expected %+v", decoded, expected)
 		}
 	}
 }

@@ -94,7 +94,7 @@ func (s *Service) sendDatedRequest(now time.Duration, l *link.Link, kind wire.Ki
 
 func (s *Service) handleListing(now time.Duration, l *link.Link, body []byte) error {
 	w := s.contacts.findByLink(l)
-	if w == nil || w.listingRequest.sentCount == 0 || !s.IsRecovering() {
+	if w == nil || w.listingRequest.sentCount == 0 || !s.needsAnswers() {
 		return nil
 	}
 	listing, err := DecodeListing(body)

@@ -49,6 +49,9 @@ func (s *Service) startRecovery(now time.Duration, savedState []byte) {
 	if s.snapshot.isComplete {
 		s.recovery.completedAt = wire.Past
 	}
+	if s.snapshot.isClosed { // A consumer may assess a command before the first HandleTimer.
+		s.inquireAboutUndatedCommands()
+	}
 }
 
 // IsRecovering reports whether the log was lost, and has not held the backlog since.
@@ -72,8 +75,11 @@ func (s *Service) getQuorum(now time.Duration) quorum {
 	return newQuorum(s.contacts.count())
 }
 
+// needsAnswers reports whether listings and verdicts are still requested and accepted.
+func (s *Service) needsAnswers() bool { return s.IsRecovering() || len(s.recovery.inquiries) > 0 }
+
 func (s *Service) advanceRecovery(now time.Duration) {
-	if !s.IsRecovering() {
+	if !s.needsAnswers() {
 		return
 	}
 	for _, w := range s.contacts.list {
@@ -86,6 +92,18 @@ func (s *Service) advanceRecovery(now time.Duration) {
 	if snapshot.isClosed {
 		s.sendInquiries(now)
 	}
+	if s.IsRecovering() {
+		s.advanceBacklog(now, q)
+	}
+	if now >= s.recovery.saveAt {
+		s.config.SaveState(SnapshotStateName, s.encodeSnapshot(now))
+		s.recovery.saveAt = now + max(minAgeSaveInterval, (now-s.startedAt)/8)
+	}
+}
+
+// advanceBacklog completes the recovery if the log holds the listed orders of q, and otherwise requests listings.
+func (s *Service) advanceBacklog(now time.Duration, q quorum) {
+	snapshot := s.snapshot
 	isFirstPeer := s.config.IsNeverRun && q.totalCount == 0
 	isCaughtUp := snapshot.isClosed && (isFirstPeer || s.config.IsCaughtUp(now))
 	if !isCaughtUp {
@@ -98,10 +116,6 @@ func (s *Service) advanceRecovery(now time.Duration) {
 		// An answer that is still not held after the catch-up names invented orders, and another must replace it.
 		s.requestListings(now, q, func(a *answer) bool { return a.IsLast && (!isCaughtUp || s.isAnswerHeld(a)) })
 		s.wakeAt(now + min(max((now-s.startedAt)/20, minCompletionPollInterval), maxCompletionPollInterval))
-	}
-	if now >= s.recovery.saveAt {
-		s.config.SaveState(SnapshotStateName, s.encodeSnapshot(now))
-		s.recovery.saveAt = now + max(minAgeSaveInterval, (now-s.startedAt)/8)
 	}
 }
 

@@ -17,7 +17,7 @@ type answer struct {
 	address netip.AddrPort
 	// newPrefixes are the orders that the witness has called new in an inquiry.
 	newPrefixes []uint64
-	// undatedPrefixes are the undated commands that have not been inquired about.
+	// undatedPrefixes are the undated commands whose inquiry has not ended.
 	undatedPrefixes []uint64
 	// isOutdated means that the witness was recovering when it answered, and has recovered since.
 	isOutdated bool

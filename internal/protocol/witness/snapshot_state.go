@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	snapshotStateVersion = 1
+	// snapshotStateVersion 1 lacks answer.undatedPrefixes.
+	snapshotStateVersion = 2
 	// maxUnprovenDowntime limits what the wall clock may add to the age of a log. A clock that was set after the log
 	// began would otherwise make every command look new.
 	maxUnprovenDowntime = time.Hour
@@ -57,6 +58,10 @@ func (s *Service) encodeSnapshot(now time.Duration) []byte {
 		for _, prefix := range a.newPrefixes {
 			encoded = binary.BigEndian.AppendUint64(encoded, prefix)
 		}
+		encoded = binary.AppendUvarint(encoded, uint64(len(a.undatedPrefixes)))
+		for _, prefix := range a.undatedPrefixes {
+			encoded = binary.BigEndian.AppendUint64(encoded, prefix)
+		}
 	}
 	return encoded
 }
@@ -64,7 +69,8 @@ func (s *Service) encodeSnapshot(now time.Duration) []byte {
 // decodeSnapshot returns nil unless encoded is a snapshot of the given epoch. now is the time of clocks.BootTime.
 func decodeSnapshot(now time.Duration, encoded []byte, epoch uint64, clocks Clocks) *snapshot {
 	reader, s := wire.NewReader(encoded), &snapshot{epoch: epoch}
-	if reader.Byte() != snapshotStateVersion || reader.Uint64() != epoch {
+	version := reader.Byte()
+	if version < 1 || version > snapshotStateVersion || reader.Uint64() != epoch {
 		return nil
 	}
 	reader.Flags(&s.isClosed, &s.isComplete, &s.age.hasUnprovenDowntime)
@@ -89,6 +95,14 @@ func decodeSnapshot(now time.Duration, encoded []byte, epoch uint64, clocks Cloc
 		a := s.addAnswer(witness, address, listing)
 		for range reader.Count(maxListedCount) {
 			a.newPrefixes = append(a.newPrefixes, reader.Uint64())
+		}
+		if version > 1 {
+			a.undatedPrefixes = nil
+			for range reader.Count(len(a.Entries)) {
+				a.undatedPrefixes = append(a.undatedPrefixes, reader.Uint64())
+			}
+		} else if s.isComplete { // Its inquiries ended with the recovery.
+			a.undatedPrefixes = nil
 		}
 	}
 	if reader.Err() != nil {

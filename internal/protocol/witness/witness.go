@@ -181,7 +181,7 @@ func (s *Service) IsBusy(now time.Duration, l *link.Link) bool {
 
 // Wake makes the Service reconsider unfinished work, after a change of the links, the chain or the log.
 func (s *Service) Wake(now time.Duration) {
-	if s.IsRecovering() || s.clock.isAsking || len(s.confirmations.jobs) > 0 || s.clients.Len() > 0 {
+	if s.needsAnswers() || s.clock.isAsking || len(s.confirmations.jobs) > 0 || s.clients.Len() > 0 {
 		s.wakeAt(now)
 	}
 }

@@ -1,7 +1,6 @@
 package witness
 
 import (
-	"encoding/binary"
 	"slices"
 	"time"
 
@@ -151,23 +150,32 @@ func (s *Service) handleInquiry(now time.Duration, l *link.Link, body []byte) er
 	}
 	wasHeld := func(entry *orderset.Entry) bool { return s.dateEntry(now, entry, &question) != DatingAfter }
 	successors, _ := index.ListCoveringSuccessors(&entry, l.Certificate().ListTargets(), wasHeld)
-	isNew := len(successors) == 0 && !wasHeld(&entry) && (!s.IsRecovering() || !s.snapshot.mayContain(&entry))
-	s.send(l, link.Message{Kind: KindVerdict, Body: binary.BigEndian.AppendUint64([]byte{wire.EncodeFlags(isNew)}, entry.ID.Prefix()), Unreliable: true})
+	v := verdict{entry.ID.Prefix(), datingAbsent}
+	if len(successors) == 0 && !wasHeld(&entry) && (!s.IsRecovering() || !s.snapshot.mayContain(&entry)) {
+		v.dating = DatingAfter
+	} else if entry.OneShot && entry.Precedence().Compare(s.findListableEnd(l, &question)) > 0 {
+		v.dating = s.dateEntry(now, &entry, &question)
+	}
+	s.send(l, link.Message{Kind: KindVerdict, Body: v.encode(), Unreliable: true})
 	return nil
 }
 
 func (s *Service) handleVerdict(l *link.Link, body []byte) error {
-	var isNew bool
 	reader := wire.NewReader(body)
-	reader.Flags(&isNew)
-	prefix, key := reader.Uint64(), l.Certificate().LinkKey
-	index := slices.IndexFunc(s.recovery.inquiries, func(i *inquiry) bool { return i.entry.ID.Prefix() == prefix && i.requests[key] != nil })
+	v, key := readVerdict(reader), l.Certificate().LinkKey
+	index := slices.IndexFunc(s.recovery.inquiries, func(i *inquiry) bool { return i.entry.ID.Prefix() == v.prefix && i.requests[key] != nil })
 	if err := reader.Finish(); err != nil || index < 0 {
 		return err
 	}
-	s.recovery.inquiries[index].requests[key] = nil
-	if a := s.snapshot.findAnswer(key); isNew && len(a.newPrefixes) < maxListedCount {
-		a.newPrefixes = append(a.newPrefixes, prefix)
+	i, a := s.recovery.inquiries[index], s.snapshot.findAnswer(key)
+	i.requests[key] = nil
+	// A delay, a restart or a lost disk only makes an order look older, so that does not overrule an earlier page.
+	precedesPage := v.dating != datingAbsent && i.entry.OneShot && !a.reaches(i.entry.Precedence())
+	if (v.dating == DatingAfter || precedesPage) && len(a.verdicts) < maxListedCount {
+		a.verdicts = append(a.verdicts, v)
+		if v.dating.isUndated() {
+			a.undatedPrefixes = append(a.undatedPrefixes, v.prefix)
+		}
 		s.recovery.saveAt = wire.Past
 	}
 	s.config.OnEligibilityChanged()

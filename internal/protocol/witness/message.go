@@ -19,7 +19,7 @@ const (
 	KindStorageRequest                           // record ID, and 1 if the receiver must find a further holder itself
 	KindStored                                   // record ID and a storageLevel
 	KindInquiry                                  // a ListingRequest whose Below is the precedence of one order
-	KindVerdict                                  // 1 if that order is new and had no successor, and its ID prefix
+	KindVerdict                                  // verdict
 )
 
 // ListingRequest asks for one page of the orders that the receiver held when the sender's log began.
@@ -79,6 +79,35 @@ type ListedOrder struct {
 	OneShot    bool
 	// IsUnavailable means that the order is pruned or unsealed at the witness.
 	IsUnavailable bool
+}
+
+// verdict is the answer to an inquiry.
+type verdict struct {
+	prefix uint64
+	// dating is that of the listing for a one-shot command, and DatingAfter for another order that is new and had no
+	// successor. Otherwise it is datingAbsent, and the listing decides.
+	dating Dating
+}
+
+// encode returns the body of a message of KindVerdict. Older peers read only its first flag.
+func (v verdict) encode() []byte {
+	flags := wire.EncodeFlags(v.dating == DatingAfter)
+	if v.dating < DatingAfter {
+		flags = wire.EncodeFlags(false, true) | byte(v.dating)<<datingShift
+	}
+	return binary.BigEndian.AppendUint64([]byte{flags}, v.prefix)
+}
+
+func readVerdict(reader *wire.Reader) verdict {
+	var isNew, hasDating, unusedBit, lowBit, middleBit bool
+	reader.Flags(&isNew, &hasDating, &unusedBit, &lowBit, &middleBit)
+	v := verdict{reader.Uint64(), datingAbsent}
+	if isNew {
+		v.dating = DatingAfter
+	} else if hasDating {
+		v.dating = Dating(wire.EncodeFlags(lowBit, middleBit))
+	}
+	return v
 }
 
 func appendPrecedence(encoded []byte, p orderset.Precedence) []byte {

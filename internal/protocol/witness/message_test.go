@@ -81,11 +81,20 @@ func TestSnapshotOfVersion1IsDecoded(t *testing.T) {
 			bound: listing.Entries[0].Precedence, boundEnvelope: []byte{1},
 		}
 		a := expected.addAnswer(linkKey{1}, netip.MustParseAddrPort("192.0.2.1:7450"), listing)
-		if a.newPrefixes = []uint64{8}; isComplete {
+		if a.verdicts = []verdict{{8, DatingAfter}}; isComplete {
 			a.undatedPrefixes = nil
 		}
 		if decoded := decodeSnapshot(0, encoded, 5, Clocks{BootID: "boot"}); !reflect.DeepEqual(decoded, expected) {
 			t.Errorf("decoded %+v, expected %+v", decoded, expected)
+		}
+	}
+}
+
+func TestVerdictEncodingKeepsTheFirstFlagOfOlderPeers(t *testing.T) {
+	for dating, flags := range map[Dating]byte{datingAbsent: 0, DatingAfter: 1, DatingBefore: 0x02, DatingUnknown: 0x0a, DatingDelayed: 0x12, DatingLate: 0x1a} {
+		expected, body := verdict{7, dating}, []byte{flags, 0, 0, 0, 0, 0, 0, 0, 7}
+		if decoded := readVerdict(wire.NewReader(body)); decoded != expected || !slices.Equal(expected.encode(), body) {
+			t.Errorf("decoded %+v and encoded %x, expected %+v and %x", decoded, expected.encode(), expected, body)
 		}
 	}
 }

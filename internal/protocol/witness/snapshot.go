@@ -15,8 +15,8 @@ const maxListedCount = 32768
 type answer struct {
 	witness linkKey
 	address netip.AddrPort
-	// newPrefixes are the orders that the witness has called new in an inquiry.
-	newPrefixes []uint64
+	// verdicts replace the entries of their orders.
+	verdicts []verdict
 	// undatedPrefixes are the undated commands whose inquiry has not ended.
 	undatedPrefixes []uint64
 	// isOutdated means that the witness was recovering when it answered, and has recovered since.
@@ -34,7 +34,7 @@ func (a *answer) addEntries(entries []ListedOrder) {
 				a.bySubject = map[uint32][]int32{}
 			}
 			a.bySubject[entry.SubjectTag] = append(a.bySubject[entry.SubjectTag], int32(len(a.Entries)))
-		} else if entry.Dating.isUndated() {
+		} else if entry.Dating.isUndated() && a.findVerdict(entry.Prefix) == datingAbsent {
 			a.undatedPrefixes = append(a.undatedPrefixes, entry.Prefix)
 		}
 		a.Entries = append(a.Entries, entry)
@@ -49,12 +49,23 @@ func (a *answer) getEnd() orderset.Precedence {
 	return a.Entries[len(a.Entries)-1].Precedence
 }
 
+func (a *answer) reaches(precedence orderset.Precedence) bool {
+	return a.IsLast || precedence.Compare(a.getEnd()) >= 0
+}
+
+func (a *answer) findVerdict(prefix uint64) Dating {
+	if index := slices.IndexFunc(a.verdicts, func(v verdict) bool { return v.prefix == prefix }); index >= 0 {
+		return a.verdicts[index].dating
+	}
+	return datingAbsent
+}
+
 func (a *answer) needsPages() bool { return !a.IsLast && len(a.Entries) < maxListedCount }
 
 // covers reports whether the answer says if its witness held entry, and names no successor that lacks a verified header.
 func (a *answer) covers(entry *orderset.Entry, isHeaderKnown func(prefix uint64) bool) bool {
 	precedence := entry.Precedence()
-	if entry.IssuedAt < a.Floor || !a.IsLast && precedence.Compare(a.getEnd()) < 0 && !slices.Contains(a.newPrefixes, precedence.Prefix) {
+	if entry.IssuedAt < a.Floor || !a.reaches(precedence) && a.findVerdict(precedence.Prefix) == datingAbsent {
 		return false
 	}
 	return !a.listsSuccessor(entry, func(listed *ListedOrder) bool { return !isHeaderKnown(listed.Prefix) })
@@ -70,10 +81,8 @@ func (a *answer) findDating(precedence orderset.Precedence) Dating {
 	index, isListed := slices.BinarySearchFunc(a.Entries, precedence, func(listed ListedOrder, target orderset.Precedence) int {
 		return target.Compare(listed.Precedence)
 	})
-	if slices.Contains(a.newPrefixes, precedence.Prefix) {
-		return DatingAfter
-	} else if !isListed {
-		return datingAbsent
+	if dating := a.findVerdict(precedence.Prefix); dating != datingAbsent || !isListed {
+		return dating
 	}
 	return a.Entries[index].Dating
 }

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// snapshotStateVersion 1 lacks answer.undatedPrefixes.
+	// snapshotStateVersion 1 lacks answer.undatedPrefixes, and its verdicts are the prefixes of new orders.
 	snapshotStateVersion = 2
 	// maxUnprovenDowntime limits what the wall clock may add to the age of a log. A clock that was set after the log
 	// began would otherwise make every command look new.
@@ -54,9 +54,9 @@ func (s *Service) encodeSnapshot(now time.Duration) []byte {
 	}
 	for _, a := range snapshot.answers {
 		encoded = wire.AppendLengthPrefixed(wire.AppendAddrPort(append(encoded, a.witness[:]...), a.address), a.Encode())
-		encoded = binary.AppendUvarint(encoded, uint64(len(a.newPrefixes)))
-		for _, prefix := range a.newPrefixes {
-			encoded = binary.BigEndian.AppendUint64(encoded, prefix)
+		encoded = binary.AppendUvarint(encoded, uint64(len(a.verdicts)))
+		for _, v := range a.verdicts {
+			encoded = append(encoded, v.encode()...)
 		}
 		encoded = binary.AppendUvarint(encoded, uint64(len(a.undatedPrefixes)))
 		for _, prefix := range a.undatedPrefixes {
@@ -94,11 +94,15 @@ func decodeSnapshot(now time.Duration, encoded []byte, epoch uint64, clocks Cloc
 		}
 		a := s.addAnswer(witness, address, listing)
 		for range reader.Count(maxListedCount) {
-			a.newPrefixes = append(a.newPrefixes, reader.Uint64())
+			if version == 1 {
+				a.verdicts = append(a.verdicts, verdict{reader.Uint64(), DatingAfter})
+			} else {
+				a.verdicts = append(a.verdicts, readVerdict(reader))
+			}
 		}
 		if version > 1 {
 			a.undatedPrefixes = nil
-			for range reader.Count(len(a.Entries)) {
+			for range reader.Count(len(a.Entries) + len(a.verdicts)) {
 				a.undatedPrefixes = append(a.undatedPrefixes, reader.Uint64())
 			}
 		} else if s.isComplete { // Its inquiries ended with the recovery.

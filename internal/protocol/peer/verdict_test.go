@@ -1,0 +1,101 @@
+package peer
+
+import (
+	"testing"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/internal/protocol/witness"
+)
+
+// dropFurtherPages makes the listing of w end with its first page at station.
+func dropFurtherPages(station, w *testPeer) {
+	station.filterIncoming = func(l *link.Link, kind wire.Kind, body []byte) bool {
+		listing, _ := witness.DecodeListing(body)
+		return kind != witness.KindListing || l.Address() != w.host.Address || listing.Below == orderset.MaxPrecedence
+	}
+}
+
+// Regression: a verdict could not say that a command had come by catch-up. So only one of the two witnesses
+// that had lacked it counted, and the third, which had lost its disk, made the station skip it.
+func TestVerdictThatCommandCameByCatchUpCompletesAQuorum(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(5) {
+		f := newTestFleet(t, seed)
+		f.hasUniqueSubjects = true
+		relays, station := f.addRelays(40), f.addStation(cellularClass)
+		publisher, command := f.addPeer(wiredClass, relays...), f.newCommand(-time.Hour)
+		f.settle()
+		f.restore(station, nil, relays...)
+		setOffline(true, append(relays, station)...)
+		f.Run(20 * time.Second)
+		f.publishAt(command, publisher)
+		f.Run(20 * time.Minute)
+		setOffline(false, relays...)
+		f.restore(relays[0], nil, publisher)
+		f.Run(5 * time.Minute)
+		dropFurtherPages(station, relays[2])
+		station.host.Offline = false
+		f.requireEndOfRecovery(2*time.Minute, station)
+		f.requireActions(station, "sound again")
+		if f.restart(station); station.isBacklog(command.ID) {
+			t.Errorf("seed %d: the command is backlog after a restart, expected the saved verdict to apply", seed)
+		}
+	}
+}
+
+// Regression: a verdict could not say that its witness had held a command either. So a witness that got an old
+// command late and one that had lost its disk made the station repeat it.
+func TestVerdictThatCommandWasHeldPreventsItsRepetition(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(5) {
+		f := newTestFleet(t, seed)
+		f.hasUniqueSubjects = true
+		relays, late := f.addRelays(40), f.addPeer(wiredClass)
+		wiped, holder, station, command := relays[0], relays[1], f.addStation(cellularClass, relays...), f.newCommand(-time.Hour)
+		f.publishAt(command, holder)
+		f.settle()
+		station.host.Offline = true
+		f.restore(station, nil, wiped, holder, late)
+		f.Run(time.Second)
+		f.restore(wiped, nil, holder)
+		f.requireEndOfRecovery(time.Minute, wiped)
+		f.publishAt(command, late)
+		dropFurtherPages(station, holder)
+		late.filterOutgoing, station.host.Offline = dropListings, false
+		f.Run(2 * time.Minute)
+		late.filterOutgoing = nil
+		f.requireEndOfRecovery(2*time.Minute, station)
+		f.requireActions(station, "sound")
+	}
+}
+
+// One witness got the command by catch-up, and the other has lost its disk since. Their answers are the same whether
+// the station has acted on the command or not, so it must skip the command in both cases.
+func TestCommandThatNoWitnessCanDateIsSkipped(t *testing.T) {
+	t.Parallel()
+	for _, expected := range [][]string{{"sound"}, nil} {
+		f := newTestFleet(t, 1)
+		relays := f.addRelays(0)
+		late, wiped, publisher := relays[0], relays[1], relays[2]
+		station, command := f.addStation(cellularClass, relays...), f.newCommand(-time.Hour)
+		if late.host.Offline = true; expected != nil {
+			f.publishAt(command, publisher)
+		}
+		f.settle()
+		station.host.Offline = true
+		f.restore(station, nil, late, wiped)
+		f.Run(20 * time.Second)
+		f.publishAt(command, publisher)
+		f.Run(20 * time.Minute)
+		f.restore(wiped, nil, publisher)
+		late.host.Offline = false
+		f.Run(5 * time.Minute)
+		station.host.Offline = false
+		f.requireEndOfRecovery(2*time.Minute, station)
+		f.requireActions(station, expected...)
+		f.requireBacklog(command, station)
+	}
+}

@@ -99,3 +99,31 @@ func TestCommandThatNoWitnessCanDateIsSkipped(t *testing.T) {
 		f.requireBacklog(command, station)
 	}
 }
+
+// Regression: witnesses took a command that was adopted after their own recovery for one that their lost disks had lacked.
+func TestWitnessesDoNotDateOldCommandByItsAdoption(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	relays := f.addRelays(0)
+	wiped, holder := relays[:2], relays[2]
+	sealer, station, command := f.addPeer(wiredClass, holder), f.addStation(cellularClass, relays...), f.newCommand(0)
+	sealer.host.Offline = true
+	f.publishAt(command, holder)
+	f.settle()
+	f.rotateAt(sealer)
+	sealer.host.Offline = false
+	f.Run(5 * time.Minute)
+	station.host.Offline = true
+	f.restore(station, nil, wiped...)
+	f.Run(time.Second)
+	for _, w := range wiped {
+		f.restore(w, nil, holder)
+	}
+	f.requireEndOfRecovery(time.Minute, wiped...)
+	holder.Publish(f.Now(), 1, f.keys.Adopt(command.ID))
+	f.requireDelivery(command, liveDeadline, wiped...)
+	station.host.Offline = false
+	f.requireEndOfRecovery(2*time.Minute, station)
+	f.requireActions(station, "sound")
+	f.requireBacklog(command, station)
+}

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
@@ -205,8 +206,11 @@ func (s *Service) dateEntry(now time.Duration, entry *orderset.Entry, request *L
 		}
 	}
 	// A late neighbor can push an old order to a peer that has lost its log.
-	isAfterRecovery := entry.IsAcceptedSinceStart && now-age > s.recovery.completedAt
-	mayPredateOwnLog := s.snapshot != nil && !isAfterRecovery && s.snapshot.mayContain(entry) && (!isLive || !s.config.IsNeverRun)
+	mayPredateOwnLog := s.snapshot != nil && s.snapshot.mayContain(entry) && (!isLive || !s.config.IsNeverRun)
+	if mayPredateOwnLog && entry.IsAcceptedSinceStart && now-age > s.recovery.completedAt { // A recovery ends without the unsealed orders.
+		history, _ := s.snapshot.consultAnswers(entry, s.config.Successors.IsHeaderKnown)
+		mayPredateOwnLog = history == eligibility.HistoryRecovered
+	}
 	switch {
 	case age >= request.MaxAge:
 		return DatingBefore

@@ -73,6 +73,8 @@ func (s *consumerStorage) WriteState(name string, data []byte) error {
 	return nil
 }
 
+func (s *consumerStorage) IsRenumbered(uint64) bool { return false }
+
 // SyncMarker queues a write without a name, which only takes time.
 func (s *consumerStorage) SyncMarker() error {
 	s.queueWrite(peer.StateWrite{}, 1)

@@ -92,7 +92,7 @@ func (l *Log) adaptState(state *consumerState) bool {
 	var verifiedThrough uint64
 	if index := slices.IndexFunc(state.Anchors, func(a anchor) bool { return a == l.buildAnchor(a[0]) }); index >= 0 {
 		verifiedThrough = state.Anchors[index][0]
-	} else if len(state.Anchors) == 0 { // The first release wrote none.
+	} else if len(state.Anchors) == 0 && !l.store.IsRenumbered(state.Position) { // The first release wrote none.
 		verifiedThrough = min(state.Position, lastSequence)
 	}
 	isDiverged := verifiedThrough < state.Position

@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"bytes"
 	"maps"
 	"os"
 	"path/filepath"
@@ -48,6 +49,28 @@ func TestStateOfFirstReleaseLoads(t *testing.T) {
 	d.expectOutcome(failed, eligibility.OutcomeFailed, "valve: jammed")
 	d.expectAttempt("deferred", 1)
 	d.expectPayloads("valve", "deferred", "unread")
+}
+
+func TestConsumerOfARenumberedLogRepeatsNoCommandAndMissesNoSetpoint(t *testing.T) {
+	for _, isFirstRelease := range []bool{false, true} {
+		d, lost := newDevice(t), newOrder("lost", record.Header{})
+		d.openConsumer("valve", client.ConsumerOptions{})
+		d.deliverOrders(lost, newOrder("siren", record.Header{OneShot: true}))
+		if d.expectPayloads("valve", "lost", "siren"); isFirstRelease {
+			requireSuccess(t, d.store.WriteState("consumer.valve", []byte(`{"options":{},"epoch":1,"position":2}`)))
+		}
+		d.deliverOrders(newOrder("unread", record.Header{}))
+		d.restart(func() {
+			for _, name := range []string{"0000000001.data", "0000000001.index"} {
+				path := filepath.Join(d.directory, store.LogDirectoryName, name)
+				contents, err := os.ReadFile(path)
+				requireSuccess(t, err)
+				contents[bytes.Index(contents, lost.ID[:])]++
+				requireSuccess(t, os.WriteFile(path, contents, 0o600))
+			}
+		})
+		d.expectPayloads("valve", "unread")
+	}
 }
 
 func TestStateIsAdaptedOnceForEachEpoch(t *testing.T) {

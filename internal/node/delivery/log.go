@@ -25,6 +25,7 @@ type Storage interface {
 	LastSequence() uint64
 	GetEntry(sequence uint64) (store.Entry, bool)
 	FindEntry(id record.OrderID) (store.Entry, bool)
+	IsRenumbered(sequence uint64) bool
 	Read(sequence uint64) (store.Record, error)
 	// WriteState includes the effect of SyncMarker.
 	WriteState(name string, data []byte) error

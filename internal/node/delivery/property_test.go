@@ -57,6 +57,8 @@ func (m *memoryStorage) WriteState(name string, data []byte) error {
 	return m.writeError
 }
 
+func (m *memoryStorage) IsRenumbered(uint64) bool { return false }
+
 func (m *memoryStorage) SyncMarker() error {
 	if m.onMarkerSync != nil {
 		m.onMarkerSync()

@@ -133,10 +133,10 @@ func (s *Store) commitRecords(summary *segment, records []pendingRecord, addedIn
 	var delivered []Entry
 	for index := range records {
 		header := &records[index].recordHeader
-		if header.sequence > s.table.count {
-			delivered = append(delivered, header.toEntry(header.sequence))
+		if sequence, _ := s.numbering.findSequence(header.entryNumber); sequence > s.table.count {
+			delivered = append(delivered, header.toEntry(sequence))
 		} else {
-			s.config.Logger.Info("repaired a damaged log entry", "sequence", header.sequence, "order_id", header.id)
+			s.config.Logger.Info("repaired a damaged log entry", "sequence", sequence, "order_id", header.id)
 		}
 		summary.newestIssuedAt = max(summary.newestIssuedAt, header.issuedAt)
 		s.applyRecord(header)
@@ -157,17 +157,19 @@ func (s *Store) assignSequences(records []pendingRecord) []pendingRecord {
 			continue
 		}
 		batchIDs[pending.id] = true
-		if pending.sequence = s.findSequence(pending.id); pending.sequence == 0 {
+		sequence := s.findSequence(pending.id)
+		if sequence == 0 {
 			lastSequence++
-			pending.sequence, pending.startID = lastSequence, s.startID
+			sequence, pending.startID = lastSequence, s.startID
 		} else {
-			if _, err := s.Read(pending.sequence); !errors.Is(err, ErrDamaged) {
+			if _, err := s.Read(sequence); !errors.Is(err, ErrDamaged) {
 				continue
 			}
-			original, _ := s.getMetadata(pending.sequence)
+			original, _ := s.getMetadata(sequence)
 			pending.startID, pending.deliveredAt = original.startID, original.deliveredAt
 			pending.flags = original.flags &^ flagBatchStart
 		}
+		pending.entryNumber = s.numbering.findEntryNumber(sequence)
 		selected = append(selected, pending)
 	}
 	return selected

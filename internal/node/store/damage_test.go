@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -141,17 +142,27 @@ func TestDamageWhileRunningIsReportedOnce(t *testing.T) {
 	}
 }
 
-func TestLossOfBothCopiesKeepsLaterSequenceNumbers(t *testing.T) {
+// The first start finds a gap of the first release, which had no marker. The second finds one that the marker covers.
+func TestGapOfAnEarlierVersionKeepsLaterSequenceNumbers(t *testing.T) {
 	m, delivered := buildDamageFixture(t)
 	delete(m.names, m.listPaths(indexExtension)[1])
 	delete(m.names, m.listPaths(dataExtension)[0])
-	s := openStore(t, buildConfig(m))
-	lostCount := s.Status().LostCount
-	if _, err := s.Read(6); !errors.Is(err, ErrDamaged) || lostCount == 0 {
-		t.Fatalf("read error %v with lost count %d, expected ErrDamaged and lost entries", err, lostCount)
+	m.removeFiles(func(path string) bool { return strings.Contains(path, "epoch") })
+	var epochs []uint64
+	for range 2 {
+		m.restartProcess()
+		s := openStore(t, buildConfig(m))
+		lostCount := s.Status().LostCount
+		if _, err := s.Read(6); !errors.Is(err, ErrDamaged) || lostCount == 0 {
+			t.Fatalf("read error %v with lost count %d, expected ErrDamaged and lost entries", err, lostCount)
+		}
+		if sequence, err := s.ResolveCursor(delivered[damageOrderCount-1].Cursor()); err != nil || sequence != damageOrderCount {
+			t.Fatalf("last cursor resolves to %d, %v; expected %d", sequence, err, damageOrderCount)
+		}
+		epochs = append(epochs, s.GetEpoch())
 	}
-	if sequence, err := s.ResolveCursor(delivered[damageOrderCount-1].Cursor()); err != nil || sequence != damageOrderCount {
-		t.Fatalf("last cursor resolves to %d, %v; expected %d", sequence, err, damageOrderCount)
+	if epochs[0] != epochs[1] {
+		t.Errorf("epochs %x, expected no change", epochs)
 	}
 }
 
@@ -210,7 +221,7 @@ func FuzzOpen(f *testing.F) {
 // FuzzRecordHeader gives its input a valid checksum, which a fuzzer cannot find.
 func FuzzRecordHeader(f *testing.F) {
 	pending := buildRecord(3)
-	pending.sequence, pending.offset = 1, uint32(fileHeaderSize)
+	pending.entryNumber, pending.offset = 1, uint32(fileHeaderSize)
 	encoded := pending.appendEncoded(nil)
 	f.Add(encoded[:len(encoded)-checksumSize])
 	f.Fuzz(func(t *testing.T, fields []byte) {
@@ -219,7 +230,7 @@ func FuzzRecordHeader(f *testing.F) {
 		if !valid {
 			return
 		}
-		header.toEntry(header.sequence)
+		header.toEntry(header.entryNumber)
 		if again := header.appendEncoded(nil); !slices.Equal(again, encoded[:len(again)]) || header.endOffset() <= int(header.offset) {
 			t.Fatalf("header %x encodes as %x, with end offset %d", encoded, again, header.endOffset())
 		}

@@ -22,7 +22,7 @@ const (
 	// StatePruned entries keep their metadata, but no envelope or payload.
 	StatePruned
 	// StateLost entries have only a sequence number: both copies of their
-	// metadata were destroyed. Skip them when listing orders.
+	// metadata were destroyed under an earlier version. Skip them when listing orders.
 	StateLost
 )
 

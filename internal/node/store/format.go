@@ -101,7 +101,7 @@ type metadata struct {
 // bytes without the bodies.
 type recordHeader struct {
 	metadata
-	sequence      uint64
+	entryNumber   uint64 // see numbering
 	envelopeSize  uint32
 	payloadOffset uint32 // in the body; inside the envelope for an inline payload
 	bodyChecksum  uint32
@@ -122,7 +122,7 @@ func (h *recordHeader) appendEncoded(buffer []byte) []byte {
 	start := len(buffer)
 	buffer = append(buffer, recordMagic...)
 	buffer = byteOrder.AppendUint16(buffer, uint16(len(h.labels)))
-	buffer = byteOrder.AppendUint64(buffer, h.sequence)
+	buffer = byteOrder.AppendUint64(buffer, h.entryNumber)
 	buffer = append(buffer, h.id[:]...)
 	for _, field := range [...]int64{h.issuedAt, h.expiresAt, h.deliveredAt} {
 		buffer = byteOrder.AppendUint64(buffer, uint64(field))
@@ -148,7 +148,7 @@ func decodeRecordHeader(data []byte) (header recordHeader, valid bool) {
 		return recordHeader{}, false
 	}
 	header = recordHeader{
-		sequence: byteOrder.Uint64(data[4:]),
+		entryNumber: byteOrder.Uint64(data[4:]),
 		metadata: metadata{
 			id:          record.OrderID(data[12:]),
 			issuedAt:    int64(byteOrder.Uint64(data[44:])),
@@ -166,7 +166,7 @@ func decodeRecordHeader(data []byte) (header recordHeader, valid bool) {
 		payloadOffset: byteOrder.Uint32(data[88:]),
 		bodyChecksum:  byteOrder.Uint32(data[96:]),
 	}
-	valid = header.sequence > 0 && header.offset >= uint32(fileHeaderSize) && header.offset < maxFileSize &&
+	valid = header.entryNumber > 0 && header.offset >= uint32(fileHeaderSize) && header.offset < maxFileSize &&
 		max(header.envelopeSize, header.payloadOffset, header.payloadSize) <= maxBodySize
 	return header, valid
 }

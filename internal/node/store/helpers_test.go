@@ -75,9 +75,9 @@ func requireNoError(t testing.TB, err error) {
 	}
 }
 
-// checkDeliveries fails unless the log holds no order twice, holds every
+// checkEntries fails unless the log holds no order twice, holds every
 // delivered entry under the same cursor, and can read every unpruned body.
-func checkDeliveries(s *Store, delivered []Entry) error {
+func checkEntries(s *Store, delivered []Entry) error {
 	seen := map[record.OrderID]bool{}
 	for entry := range s.Entries(0) {
 		if seen[entry.ID] {
@@ -104,10 +104,18 @@ func checkDeliveries(s *Store, delivered []Entry) error {
 			return fmt.Errorf("delivered entry is now %+v, expected %+v", entry, expected)
 		}
 	}
-	if status := s.Status(); status.DamagedCount != 0 || status.LostCount != 0 {
+	if status := s.Status(); status.DamagedCount != 0 {
 		return fmt.Errorf("status is %+v, expected no damage", status)
 	}
 	return nil
+}
+
+// checkDeliveries is checkEntries for a log that must never have lost an entry.
+func checkDeliveries(s *Store, delivered []Entry) error {
+	if status := s.Status(); status.LostCount != 0 {
+		return fmt.Errorf("status is %+v, expected no lost entry", status)
+	}
+	return checkEntries(s, delivered)
 }
 
 func listEntries(s *Store) []Entry { return slices.Collect(s.Entries(0)) }

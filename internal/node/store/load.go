@@ -3,9 +3,10 @@ package store
 import (
 	"fmt"
 	"os"
+	"slices"
 )
 
-// maxLostEntryCount bounds the sequence numbers without a record, and so the
+// maxLostEntryCount bounds the entry numbers without a record, and so the
 // memory that a file with a wrong sequence number can take.
 const maxLostEntryCount = 1 << 20
 
@@ -22,6 +23,7 @@ func (s *Store) load() error {
 	if err := s.loadLiveMarks(); err != nil {
 		return err
 	}
+	s.closeGaps(&evidence)
 	evidence.isLegacy = len(evidence.markers.names) == 0 && !evidence.hasEpochFile &&
 		isOriginal && s.stateCounts[StateLost] == 0 && s.hasFinishedLegacyRecovery()
 	if err := s.selectEpoch(&evidence); err != nil {
@@ -67,9 +69,9 @@ func (s *Store) loadLog() (isOriginal bool, err error) {
 func (s *Store) applySegment(summary *segment, records []recordHeader) error {
 	for index := range records {
 		header := &records[index]
-		if header.sequence > s.table.count+1+uint64(maxLostEntryCount-s.stateCounts[StateLost]) {
-			return fmt.Errorf("%w: segment %d has sequence number %d after %d; restore the missing segments or remove %s",
-				ErrDamaged, summary.number, header.sequence, s.table.count, s.logDirectory)
+		if header.entryNumber > s.table.count+1+uint64(maxLostEntryCount-s.stateCounts[StateLost]) {
+			return fmt.Errorf("%w: segment %d has entry number %d after %d; restore the missing segments or remove %s",
+				ErrDamaged, summary.number, header.entryNumber, s.table.count, s.logDirectory)
 		}
 		if summary.pruned {
 			header.state = StatePruned
@@ -133,6 +135,11 @@ func (s *Store) loadLastSegment(summary *segment) (records []recordHeader, isOri
 		}
 	}
 	summary.indexSize, err = s.restoreRedundancy(*summary, &contents)
+	isDamaged := func(header recordHeader) bool { return header.state == StateDamaged }
+	if err == nil && !s.config.ReadOnly && slices.ContainsFunc(contents.records, isDamaged) {
+		// Append does not sync the index, which may now be the only proof of a delivery.
+		err = useFile(s.config.FileSystem, s.buildSegmentPath(summary.number, indexExtension), os.O_WRONLY, File.Sync)
+	}
 	s.logIndexError(err)
 
 	_, birthTime := s.statFile(s.buildSegmentPath(summary.number, dataExtension))

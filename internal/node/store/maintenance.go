@@ -99,8 +99,8 @@ func (s *Store) markPruned(summary *segment, records []recordHeader) []Entry {
 	defer s.mutex.Unlock()
 	var entries []Entry
 	for index := range records {
-		sequence := records[index].sequence
-		if sequence > s.table.count {
+		sequence, isFound := s.numbering.findSequence(records[index].entryNumber)
+		if !isFound || sequence > s.table.count {
 			continue
 		}
 		if entry := s.table.get(sequence); entry.segment == summary.number && entry.state <= StateDamaged {

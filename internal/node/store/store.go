@@ -85,6 +85,7 @@ type Store struct {
 	startID        uint32 // see metadata.startID
 	epoch          uint64
 	isNeverRun     bool
+	numbering      numbering
 	// legacyGeneration is the generation in legacySynchronizedName, or 0.
 	legacyGeneration uint32
 
@@ -106,7 +107,7 @@ type Store struct {
 	mutex          sync.RWMutex
 	table          entryTable
 	segments       []segment
-	stateCounts    [StateLost + 1]int // of entries; the count for StateStored is unused
+	stateCounts    [StateLost + 1]int // of entries, with those in numbering; the count for StateStored is unused
 	criticalStates map[string]bool    // the names of those on disk; changed under stateMutex too
 	epochError     error
 	appendError    error
@@ -257,11 +258,12 @@ func (s *Store) setEntryState(entry *metadata, state State) {
 // applyRecord adds a durable record to the table: a new entry, or the new
 // location of a repaired one. It requires s.mutex.
 func (s *Store) applyRecord(header *recordHeader) {
-	if header.sequence <= s.table.count {
-		s.stateCounts[s.table.get(header.sequence).state]--
+	sequence, _ := s.numbering.findSequence(header.entryNumber)
+	if sequence <= s.table.count {
+		s.stateCounts[s.table.get(sequence).state]--
 	} else {
-		s.stateCounts[StateLost] += int(header.sequence - s.table.count - 1)
+		s.stateCounts[StateLost] += int(sequence - s.table.count - 1)
 	}
 	s.stateCounts[header.state]++
-	s.table.set(header.sequence, header.metadata)
+	s.table.set(sequence, header.metadata)
 }

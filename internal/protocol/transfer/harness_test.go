@@ -21,6 +21,7 @@ var (
 	administrators = credentials.New(1)
 	wiredClass     = record.LinkClass{UplinkKbit: 2000, DownlinkKbit: 8000, MTU: 1280}
 	meteredClass   = record.LinkClass{UplinkKbit: 200, DownlinkKbit: 300, MTU: 1280, Metered: true}
+	fadedClass     = record.LinkClass{UplinkKbit: 50, DownlinkKbit: 50, MTU: 1280}
 	uhfClass       = record.LinkClass{UplinkKbit: 9.6, DownlinkKbit: 9.6, MTU: 576}
 )
 
@@ -62,6 +63,7 @@ type fixture struct {
 	*Transfer
 	t        testing.TB
 	network  *virtualnet.Network
+	hosts    []*virtualnet.Host // this peer, and then its neighbors
 	links    []*link.Link
 	requests []sentRequest
 	accused  []*link.Link
@@ -94,6 +96,7 @@ func newFixture(t testing.TB, class record.LinkClass, neighborClasses ...record.
 func (f *fixture) addNode(serial uint32, class record.LinkClass) *silentNode {
 	n, device := &silentNode{host: f.network.AddHost()}, administrators.NewDevice(serial, class)
 	n.host.Node, n.host.DownlinkKbit = n, class.DownlinkKbit
+	f.hosts = append(f.hosts, n.host)
 	n.endpoint = link.NewEndpoint(link.Config{FilterOutgoing: f.recordRequests, IsUplinkCapped: true, Session: session.Config{
 		Network: administrators.Chain.NetworkID(), Certificate: device.Certificate, DeviceKey: device.Key,
 		Random: rand.New(rand.NewPCG(uint64(serial), 0)), PublicKeyCost: 70 * time.Microsecond, Link: class,

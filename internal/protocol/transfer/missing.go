@@ -172,7 +172,9 @@ func (t *Transfer) computeRank(it *item) int64 {
 	case it.stage == stageLiveBody:
 		seconds := t.getAccess().Downlink.ComputeTransmitTime(it.order.Header().PayloadSize).Seconds()
 		rank := it.publishedAt + time.Duration((seconds+seconds*seconds/rankSeconds)*float64(time.Second))
-		return int64(min(rank, t.getBodyDeadline(it)-scaleDuration(liveDeadline, precedenceShare)+(rank-it.publishedAt)/1024))
+		// The bodies of one backlog share maxRank, and keep their order above it.
+		maxRank := t.getBodyDeadline(it) - scaleDuration(liveDeadline, precedenceShare)
+		return int64(min(rank, maxRank+(rank-maxRank)/1024))
 	case it.stage == stageOldBody:
 		header := it.order.Header()
 		return int64(bits.Len(uint(header.PayloadSize-1)))<<issueTimeBits - header.IssuedAt

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -74,5 +75,35 @@ func TestSmallLateBodyOvertakesALargeLiveOne(t *testing.T) {
 	f.receivePush(1, late, maxLiveBodyAge+time.Second)
 	if request := f.waitForRequests(1)[0]; request.Prefix != late.ID.Prefix() {
 		t.Errorf("the first request is for %016x, expected the small body %016x", request.Prefix, late.ID.Prefix())
+	}
+}
+
+// Regression: bodies of one size in one backlog had the same rank, so their IDs decided, and the oldest could go last.
+func TestBodiesOfOneSizeAreFetchedOldestFirst(t *testing.T) {
+	f := newFixture(t, fadedClass, wiredClass)
+	for index := range 4 {
+		f.receivePush(0, newOrder(index, record.MaxPayloadSize), 0)
+		isOldestFirst := slices.IsSortedFunc(f.missing.queues[stageLiveBody], func(x, y *item) int {
+			return cmp.Compare(x.publishedAt, y.publishedAt)
+		})
+		if !isOldestFirst {
+			t.Fatalf("the queue of %d bodies is not sorted by publishedAt", index+1)
+		}
+		f.network.Run(15 * time.Second)
+	}
+}
+
+func TestBacklogOfBodiesLimitsThePushesToASlowDownlink(t *testing.T) {
+	for payloadSize, expectedCount := range map[int]int{4096: minPushLinkCount, record.MaxPayloadSize: maxBacklogPushCount} {
+		f := newFixture(t, fadedClass, wiredClass, wiredClass, wiredClass, wiredClass)
+		f.receivePush(0, newOrder(0, payloadSize), 0)
+		f.advanceTime(2 * minReviewDelay)
+		copyCount := 0
+		for _, n := range f.neighbors {
+			copyCount += n.subscribedCopies
+		}
+		if copyCount != expectedCount {
+			t.Errorf("%d subscribed copies while a body of %d bytes is missing, expected %d", copyCount, payloadSize, expectedCount)
+		}
 	}
 }

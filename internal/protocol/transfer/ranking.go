@@ -24,6 +24,8 @@ const (
 	minPushLinkCount = 4
 	// maxMeteredPushCount limits the pushes where bytes cost money.
 	maxMeteredPushCount = 2
+	// maxBacklogPushCount limits them while each duplicate delays a body. See hasBodyBacklog.
+	maxBacklogPushCount = 2
 	// maxCandidateCount limits the neighbors that are asked for new orders which they have not offered.
 	maxCandidateCount = 16
 	// minOfferRate marks a relay that brings orders.
@@ -208,8 +210,17 @@ func (p *pass) updatePushSuspension() {
 	}
 }
 
+// hasBodyBacklog reports whether live bodies need so much of a slow downlink that they may exceed liveDeadline.
+func (t *Transfer) hasBodyBacklog() bool {
+	bodies := t.missing.queues[stageLiveBody]
+	return t.getAccess().IsSlow() && len(bodies) > 0 && t.missing.backlogEndsAt > bodies[0].publishedAt+liveDeadline/2
+}
+
 func (t *Transfer) updateSubscriptions(now time.Duration, ranked []*neighbor) {
 	linkCount, copyCount := planPushes(t.getAccess(), t.GetTimeout(), t.config.Endpoint.LossRate())
+	if t.hasBodyBacklog() {
+		linkCount, copyCount = min(linkCount, maxBacklogPushCount), min(copyCount, maxBacklogPushCount)
+	}
 	chosen := t.choosePushers(ranked, linkCount)
 	for _, n := range ranked {
 		copies := 0

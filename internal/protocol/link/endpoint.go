@@ -90,6 +90,7 @@ type Endpoint struct {
 
 	access   access
 	downlink downlinkMeter
+	stall    stallDetector
 
 	queuedBytes, partialBytes int
 	loss                      lossEstimator
@@ -108,6 +109,7 @@ func NewEndpoint(config Config, handler Handler) *Endpoint {
 	e := &Endpoint{
 		config: config, handler: handler, bySerial: make(map[uint32][]*Link), sendAt: wire.Never,
 		refreshedAt:           distantPast,
+		stall:                 stallDetector{acknowledgedSentAt: distantPast},
 		probeAllBudget:        wire.NewBudget(1/probeAllInterval.Seconds(), 2),
 		plaintext:             make([]byte, 0, 2*class.MTU), // room for the frame that turns out not to fit
 		acknowledgementBudget: newAcknowledgementBudget(config.Session.PublicKeyCost),

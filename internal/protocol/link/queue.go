@@ -134,6 +134,11 @@ func (q *queueDetector) getDrainingDelay(now time.Duration) time.Duration {
 	return max(q.lastDelay, q.confirmedDelay)
 }
 
+// GetFadeDelay returns what the queues that a fade has left in both directions add to a round trip, or 0.
+func (e *Endpoint) GetFadeDelay() time.Duration {
+	return e.access.uplink.queue.getDrainingDelay(e.now) + e.access.downlink.queue.getDrainingDelay(e.now)
+}
+
 // IsRecoveringFromFade reports whether a queue has lately made this peer slow. Its links then seem dead,
 // and replacing them would only lengthen the queues.
 func (e *Endpoint) IsRecoveringFromFade() bool {

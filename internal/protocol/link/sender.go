@@ -107,6 +107,12 @@ func (l *Link) canSend(now time.Duration, priority Priority) bool {
 // At 20% loss, one message in twenty times out three times by chance.
 func (l *Link) ExpectResponse() { l.sender.expectedAt = l.endpoint.now }
 
+// IsResponseQueued reports whether the response after the last ExpectResponse may be in a queue that a fade has left.
+func (l *Link) IsResponseQueued() bool {
+	e := l.endpoint
+	return e.GetFadeDelay() > 0 && l.sender.expectedAt+l.RetransmitTimeout() > e.GetDownlinkDrainedAt()
+}
+
 // isProbingOnly reports whether the link is limited to a few short packets. A slow peer's few packets time out
 // together by chance, and its control messages must not then wait for the backoff.
 func (l *Link) isProbingOnly(priority Priority) bool {
@@ -300,6 +306,7 @@ func (l *Link) handlePacketAcknowledged(packet *sentPacket, inFlight bool) {
 	}
 	if l.isRepresentative() {
 		l.endpoint.recordDeparture(int(packet.size))
+		l.endpoint.stall.acknowledgedSentAt = max(l.endpoint.stall.acknowledgedSentAt, packet.sentAt)
 	}
 	for _, f := range packet.frames {
 		l.finishFrame(f)
@@ -341,8 +348,7 @@ func (l *Link) getLossDeadline() time.Duration {
 		timeout = max(timeout*3/2, min(timeout<<min(s.timeoutCount-unresponsiveTimeoutCount+1, 10), maxBackoff))
 	}
 	// This link's own samples lag behind the queues that all links share.
-	a, now := &l.endpoint.access, l.endpoint.now
-	timeout = max(timeout, l.path.minRoundTrip+a.uplink.queue.getDrainingDelay(now)+a.downlink.queue.getDrainingDelay(now))
+	timeout = max(timeout, l.path.minRoundTrip+l.endpoint.GetFadeDelay())
 	// Later packets cause further acknowledgements, which make up for a lost one. Wait for a few of them.
 	return min(s.packets[len(s.packets)-1].sentAt, packet.sentAt+3*l.path.getAcknowledgementDelay()) + timeout
 }
@@ -358,6 +364,7 @@ func (l *Link) detectTimeouts(now time.Duration) {
 			l.recordSizeTimedOut(packet.size)
 			s.timeoutCount++
 			s.lastTimeoutAt = now
+			l.endpoint.stall.recordTimeout(l, packet.sentAt)
 		}
 	}
 	if excess := s.lostCount - maxLostPacketCount; excess > 0 {

@@ -115,8 +115,7 @@ func (e *Endpoint) startTrain(now time.Duration, m *rateMeter, l *Link, byteCoun
 		isLongest: byteCount == maxBytes, startedAt: now, duration: l.getTrainDuration(),
 		isTruncated: isPartnerSlower, jitter: l.path.getJitter(),
 	}
-	drainingDelay := a.uplink.queue.getDrainingDelay(now) + a.downlink.queue.getDrainingDelay(now)
-	t.deadline = now + 4*(l.RetransmitTimeout()+t.duration+drainingDelay)
+	t.deadline = now + 4*(l.RetransmitTimeout()+t.duration+e.GetFadeDelay())
 	m.train = t
 	a.wakeAt(t.deadline)
 	if m.direction == directionUp {

@@ -99,6 +99,12 @@ func (o *Overlay) shedInboundLinks(now time.Duration) {
 	if relayCount < minLinkCount/2 || len(inbound) <= limit {
 		return
 	}
+	// The packets of a closed link would still pass the queue, and then be discarded.
+	if inbound = slices.DeleteFunc(inbound, func(s *linkState) bool { return s.link.IsResponseQueued() }); len(inbound) == 0 {
+		o.admission.shedAt = now + time.Second
+		o.wakeAt(o.admission.shedAt)
+		return
+	}
 	slowest := slices.MinFunc(inbound, func(a, b *linkState) int {
 		return cmp.Compare(a.link.GetRemoteAccess().Uplink, b.link.GetRemoteAccess().Uplink)
 	})

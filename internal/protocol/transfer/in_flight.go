@@ -36,7 +36,8 @@ func (t *Transfer) recordInFlight(r *request) {
 }
 
 func (t *Transfer) expireInFlight(now time.Duration) {
-	log, drainedAt := &t.window.inFlight, max(t.config.Endpoint.GetDownlinkDrainedAt(), now-maxInFlightAge)
+	log, endpoint := &t.window.inFlight, t.config.Endpoint
+	drainedAt := max(min(endpoint.GetDownlinkDrainedAt(), endpoint.GetUplinkStalledAt()), now-maxInFlightAge)
 	for len(log.entries) > 0 && log.entries[0].queuedAt <= drainedAt {
 		log.byteCount -= log.entries[0].byteCount
 		log.entries = log.entries[1:]

@@ -357,11 +357,26 @@ func (t *Transfer) expireRequests(now time.Duration) {
 	}
 }
 
+// mayBeQueued reports whether r or its response may be in a queue of the access link. After a fade, those queues hold
+// many timeouts, and every repetition of r would be answered.
+func (t *Transfer) mayBeQueued(now time.Duration, r *request) bool {
+	if !r.isLost && (now < r.queuedAt+t.config.Endpoint.GetFadeDelay() || t.isBehindStall(now, r)) {
+		return true
+	}
+	return now < r.graceUntil && now < r.queuedAt+t.estimateQueueDelay(now, scaleDuration(t.getQueueTarget(), graceQueueFactor))
+}
+
+func (t *Transfer) isBehindStall(now time.Duration, r *request) bool {
+	return r.sentAt > max(t.config.Endpoint.GetUplinkStalledAt(), now-maxInFlightAge)
+}
+
 // advanceRequest marks r as overdue or sets its timer, and reports whether r is to be closed.
 func (t *Transfer) advanceRequest(now time.Duration, r *request) bool {
-	if now >= r.overdueAt && !r.isOverdue && now < r.graceUntil &&
-		now < r.queuedAt+t.estimateQueueDelay(now, scaleDuration(t.getQueueTarget(), graceQueueFactor)) {
+	if now >= r.overdueAt && !r.isOverdue && t.mayBeQueued(now, r) {
 		r.overdueAt = now + t.getQueueTarget()/4
+		if l := r.source.link; t.isBehindStall(now, r) && l.UnansweredSince() == wire.Never { // The other links may be dead instead.
+			l.Probe()
+		}
 	}
 	if now < r.overdueAt {
 		t.expireAt = min(t.expireAt, r.overdueAt)

@@ -48,3 +48,26 @@ func TestOnlyRecentBackgroundTrafficTakesCredit(t *testing.T) {
 			loaded, recovered, unloaded)
 	}
 }
+
+// countRequestsWithoutHosts returns the number of requests for one unserved order in 8 s, while some hosts are offline.
+func countRequestsWithoutHosts(t *testing.T, hostIndexes ...int) int {
+	f := newFixture(t, wiredClass, wiredClass, wiredClass, wiredClass, wiredClass)
+	for _, index := range hostIndexes {
+		f.hosts[index].Offline = true
+	}
+	f.config.Endpoint.ProbeAll()
+	f.advanceTime(time.Second)
+	f.receiveOffer(0, newOrder(0, 100).ID.Prefix(), 0)
+	f.advanceTime(8 * time.Second)
+	return len(f.requests)
+}
+
+// Regression: hundreds of repeated requests waited in the queue of a faded uplink, and all were answered.
+func TestRequestsAreNotRepeatedIntoAStalledUplink(t *testing.T) {
+	if requestCount := countRequestsWithoutHosts(t, 0); requestCount > 4 {
+		t.Errorf("%d requests while no link acknowledges, expected at most one for each of 4 neighbors", requestCount)
+	}
+	if requestCount := countRequestsWithoutHosts(t, 2, 3, 4); requestCount <= 4 {
+		t.Errorf("%d requests while the source acknowledges and 3 other links are dead, expected more than 4", requestCount)
+	}
+}

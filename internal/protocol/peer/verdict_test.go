@@ -6,6 +6,7 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/protocol/witness"
 )
@@ -126,4 +127,31 @@ func TestWitnessesDoNotDateOldCommandByItsAdoption(t *testing.T) {
 	f.requireEndOfRecovery(2*time.Minute, station)
 	f.requireActions(station, "sound")
 	f.requireBacklog(command, station)
+}
+
+// Regression: a witness could not date any command that came during its own recovery, even one that its snapshot
+// showed to be new. The other witness had listed before the publication, and got the command by catch-up.
+func TestWitnessDatesCommandByItsOwnSnapshot(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(5) {
+		f := newTestFleet(t, seed)
+		relays, station := f.addRelays(1), f.addStation(cellularClass)
+		late, wiped, publisher := relays[0], relays[1], relays[2]
+		f.settle()
+		wiped.filterOutgoing = dropListings
+		wiped.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool { return kind != transfer.KindEnvelope }
+		f.restore(wiped, nil, publisher)
+		f.restore(station, nil, late, wiped)
+		f.settle()
+		late.host.Offline = true
+		f.publishAt(f.newCommand(-time.Hour), publisher, wiped)
+		if f.Run(20 * time.Minute); !wiped.IsRecovering() {
+			t.Fatalf("seed %d: the witness has recovered, expected the command to arrive before that", seed)
+		}
+		late.host.Offline, wiped.filterIncoming = false, nil
+		f.Run(5 * time.Minute)
+		wiped.filterOutgoing = nil
+		f.requireEndOfRecovery(2*time.Minute, station)
+		f.requireActions(station, "sound again")
+	}
 }

@@ -190,6 +190,16 @@ func (s *Service) findBound() orderset.Entry {
 	return orderset.Entry{}
 }
 
+// isProbablyNew reports whether this peer's own snapshot says that its lost disk lacked entry. The time of arrival
+// does not: a new order can arrive during the recovery, and an old unsealed one after it.
+func (s *Service) isProbablyNew(entry *orderset.Entry) bool {
+	if !s.snapshot.isClosed {
+		return false
+	}
+	history, hold := s.snapshot.consultAnswers(entry, s.config.Successors.IsHeaderKnown)
+	return hold == eligibility.HoldNone && history != eligibility.HistoryRecovered
+}
+
 // dateEntry decides whether this peer held entry when the asking peer's log began. Only the monotonic clock can
 // show that it did not.
 func (s *Service) dateEntry(now time.Duration, entry *orderset.Entry, request *ListingRequest) Dating {
@@ -206,11 +216,9 @@ func (s *Service) dateEntry(now time.Duration, entry *orderset.Entry, request *L
 		}
 	}
 	// A late neighbor can push an old order to a peer that has lost its log.
-	mayPredateOwnLog := s.snapshot != nil && s.snapshot.mayContain(entry) && (!isLive || !s.config.IsNeverRun)
-	if mayPredateOwnLog && entry.IsAcceptedSinceStart && now-age > s.recovery.completedAt { // A recovery ends without the unsealed orders.
-		history, _ := s.snapshot.consultAnswers(entry, s.config.Successors.IsHeaderKnown)
-		mayPredateOwnLog = history == eligibility.HistoryRecovered
-	}
+	isWithinBound := s.snapshot != nil && s.snapshot.mayContain(entry) && (!isLive || !s.config.IsNeverRun)
+	isAfterRecovery := entry.IsAcceptedSinceStart && now-age > s.recovery.completedAt
+	mayPredateOwnLog := isWithinBound && !s.isProbablyNew(entry)
 	switch {
 	case age >= request.MaxAge:
 		return DatingBefore
@@ -223,7 +231,7 @@ func (s *Service) dateEntry(now time.Duration, entry *orderset.Entry, request *L
 			return DatingDelayed
 		}
 		return DatingUnknown
-	case !isLive || age >= request.MinAge || mayPredateOwnLog:
+	case !isLive || age >= request.MinAge || isWithinBound && !isAfterRecovery:
 		return DatingLate
 	}
 	return DatingAfter

@@ -22,11 +22,50 @@ Each has a test in virtual time that fails without the fix.
 
 Wrong guess for 2: a race between a page and the timer that starts the inquiry. `Flush` runs that timer first.
 
-**Still open:** a command is skipped and reported if one of two witnesses got it by catch-up and the other has lost its disk since (seed 448, on an overloaded host). The rule `skipped` still fails then.
-And a verdict is one bit. A witness whose listing does not reach a command, and that got it by catch-up, counts as if it had held it, and the skip is reported.
+## Commands that a witness cannot date
 
-**Also open:** long seed 2508 destroyed the end of one log twice in 80 s. The second loss took the repairs of the first, and their index entries. Four sequence numbers stayed
-a gap in the new epoch, which fails `cursor` and `once`. Every order came back, and none was repeated. Renumbering would mean rewriting the log, so the manual now states the gap. The check is unchanged.
+The histories of seeds 3039 and 448 were gone, and a seed does not repeat its timing. So the evidence is a test in virtual time for each row, which fails without its fix.
+One principle covers them: each undated command gets one inquiry when it arrives, a verdict says what a listing would, and a witness that lost its disk dates by its own snapshot.
+
+| | Seen in | Defect | Fix |
+|---|---|---|---|
+| 8 | Seed 3039 | Inquiries ended with the recovery. An unsealed command arrives later, so an undated listing decided alone, and a new command was skipped | The inquiry belongs to the command. Version 2 of the saved snapshot lists those that have not ended, so a restart neither drops one nor revises a reported skip. Rejected: inquiring by the listed precedence, with which invented entries could delay a recovery |
+| 9 | Reading, after seed 448 | A verdict was one bit. A witness whose listing had not reached a command could not say "by catch-up", so a new one was skipped. Nor could it say "held", so **an old one came again as attempt 2** | The verdict has the listing's dating, in bits that older peers ignore |
+| 10 | Reading | A witness took whatever came after its own recovery for new. An adopted order comes then, so **an old command came again as attempt 2** | It consults its own snapshot instead of the time of arrival |
+| 11 | Seed 3027, with the fixes above | The reverse: a witness could not date a command that came during its recovery, although it handed that out itself. The control room got it by catch-up, so it was skipped | The same. Such a command is only "probably new", so no first attempt depends on this |
+
+The fix of 11 has a cost, by reading: if a witness's own recovery is outside the assumption, its stations can now follow it into an attempt 2, where they skipped before.
+
+### What cannot be fixed
+
+A station has the witnesses A and B, and loses its disk at time 0. X is not its witness. A command C was signed an hour before.
+
+1. A is cut off. C is published at X before 0, and reaches B and the station, which acts on it and acknowledges it.
+2. A is cut off. C is published at X after 0, and reaches B.
+
+In both, B then loses its disk and recovers C from X, A gets C by catch-up, and only then the station asks. A says "lacked it, came by catch-up", and B "cannot date it".
+Nothing that the station, A or B has kept tells the cases apart, so the station does the same in both. Case 1 is within the assumption, since B was honest and held C at 0.
+A first attempt therefore breaks invariant 3. An attempt 2 keeps that invariant, but repeats an acknowledged command, which fails `repeated`. A skip fails `skipped` in case 2, but is reported, so it stays.
+`TestCommandThatNoWitnessCanDateIsSkipped` runs both cases. With "one catch-up outweighs an undated listing", its station acted twice in case 1. Whether seed 448 was this case or defect 11 is unknown.
+
+## Gaps in the sequence numbers
+
+Long seed 2508 destroyed the end of one log twice. Repairs are appended in any order, so the second loss took both headers of four entries, and not those of later ones.
+Any loss of both copies before the end left such a gap. Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| Write repairs to a new segment | Covers this seed, but not a damaged header with a truncated index |
+| Give the number to the order when it returns | Its ID is lost, and a follower that has passed the number would miss the order |
+| Truncate the log at the gap | Discards confirmed orders, and IDs that prevent a replay |
+| Rewrite the log | Needs free space, and a crash protocol across segments |
+| **Derive the sequence number: the stored number less the lost ones below it** | No write and no new format, and a read-only store agrees |
+
+Cursors after the loss are now refused, and a consumer forgets its results from there on, as after a truncation. A gap with which an earlier version has run is kept, so an upgrade changes no cursor.
+The test that required a later cursor to survive now covers only that case: for a new loss, it contradicted the rules `once` and `durable`.
+
+Two findings on the way. A consumer state of the first release has no anchors, so after a renumbering its position passed over an unread setpoint; it now counts as diverged.
+And a start did not sync an index that had become the only proof of a delivery, so a power loss then began a second epoch.
 
 ## Errors in the check
 
@@ -36,6 +75,8 @@ The exemption now starts with the rotation. A second reader checked the change.
 
 Seed 455 aborted, as 435 probably had, because the control room was not `synchronized` for a ceremony. The faults had kept both of its witnesses offline or recovering for over 120 s.
 That time now runs only while it has one. The same reader checked that.
+
+**Open:** short seeds 3022 and 3115 aborted, because `rotation create` rightly refused a control room that lacked an order, just after it had been `synchronized`. The test does not repeat that command, and is unchanged.
 
 The relay is part of the test process. With 24 runs on 4 threads at a load average of 170, it stalled, and fast peers missed deadlines too. Two builds that ran side by side, 14 runs each, did not show that.
 
@@ -59,10 +100,8 @@ Seeds 401 to 420 at df5a115: 2 pass, with 105 `deadline` and 14 `arrival`, none 
 | d0ea357 | 80 of 80 | 8 of 8 | 1 of 20 | 4.3 | 8 `arrival`; defects 2 to 5 |
 | e9eaba3, and a slightly later one for the fast runs | 60 of 60 | 7 of 8 | 10 of the first 29 | 3.2 | The gap of seed 2508 |
 | a72c05f, fresh seeds | 39 of 40 | 4 of 4 | 11 of 30 | 2.1 | 1 `skipped` |
+| 8c50aea, 4 saturated cores | 117 of 120 | | | | Defect 11; 2 aborts |
+| 610c1d5, the same, with seeds 448 and 2508 | | 4 of 4 | 1 of 6 | 4.3 | None |
 
 These commits include much other work on slow links, so the table credits no single change. At a72c05f, all 14 late small orders were published within 10 s of
 a UHF peer's return. Eleven took up to 36 s. Three came only after a further partition of that peer.
-
-**Open:** short seed 3039 skipped and reported a new command that the control room could have dated. The command was unsealed, and reached the peer a second after its recovery had ended.
-By reading, a peer inquires only about orders that it holds, and only while it recovers, so a listing from before the publication and an undated one decided alone. No test confirms that yet.
-Inquiring by the listed precedence would fix it, but would let a witness delay a recovery with invented entries.

@@ -39,3 +39,26 @@ func TestForgerWithAGoodRecordSpoilsOnlyItsOwnShare(t *testing.T) {
 		})
 	}
 }
+
+// Regression: all sources stayed excluded for four attempts, because their parts had waited for a successor.
+func TestDisputedEnvelopeIsRequestedAtOnceAfterItsRelease(t *testing.T) {
+	f, order := newFixture(t, meteredClass, wiredClass, wiredClass), newOrder(0, 1000)
+	prefix, parts := order.ID.Prefix(), SplitEnvelope(order.Verified.Encode())
+	for index := range f.links {
+		f.receiveOffer(index, prefix, headerDeadline)
+	}
+	requests, it := f.waitForRequests(2), f.missing.byPrefix[prefix]
+	for _, request := range requests {
+		f.awaitRelease(f.network.Now(), it, f.byLink.Get(f.links[request.sourceIndex]), EnvelopePart{Tag: request.tag}, true)
+	}
+	parts[0] = make([]byte, len(parts[0]))
+	for index, data := range parts {
+		request := requests[min(index, 1)]
+		part := EnvelopePart{Offer: Offer{Prefix: prefix}, Tag: request.tag, Index: index, LastIndex: len(parts) - 1, Data: data}
+		f.receiveMessage(request.sourceIndex, part.BuildMessage())
+	}
+	f.advanceTime(f.GetAttemptTime())
+	if last := f.requests[len(f.requests)-1]; !it.isDisputed || last.Form != FormWholeEnvelope {
+		t.Errorf("isDisputed is %t and the last request has form %d, expected true and FormWholeEnvelope", it.isDisputed, last.Form)
+	}
+}

@@ -123,7 +123,9 @@ func (t *Transfer) addPart(now time.Duration, it *item, n *neighbor, part Envelo
 	}
 	parts := it.parts
 	if it.isDisputed || len(parts.data) != part.LastIndex+1 {
-		it.parts, it.isDisputed = nil, true
+		if !it.isDisputed {
+			t.disputeParts(now, it)
+		}
 		n.chargeRefusal(now, len(part.Data))
 		return nil
 	}
@@ -197,7 +199,10 @@ func (t *Transfer) verifyEnvelope(now time.Duration, it *item, d delivery) error
 
 // disputeParts makes each source send the whole envelope of it, since one of several has sent a false part.
 func (t *Transfer) disputeParts(now time.Duration, it *item) {
-	it.isDisputed = true
+	it.parts, it.isDisputed, it.readyAt = nil, true, now
+	for index := range it.holders { // awaitRelease has excluded the senders of the true parts too.
+		it.holders[index].retryAt = now
+	}
 	t.removeRequests(it)
 	t.wakeAt(now)
 }

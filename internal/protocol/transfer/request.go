@@ -162,8 +162,7 @@ func (t *Transfer) sendRequests(now time.Duration) {
 			message := buildRequest(unsent, n.link.MaxUnfragmentedSize())
 			message.Lifetime = max(message.Lifetime-n.link.MinRoundTrip(), t.ranking.getResponseTime())
 			sent := link.Message{Kind: KindRequest, Body: message.Encode(), Unacknowledged: true, ExpiresAt: unsent[0].closeAt}
-			// During a long catch-up, other requests fill the time that a lost one takes.
-			if message.Items[0].IsLive || len(t.missing.listed) < maxSourceRequests {
+			if t.mayCopyRequest(now, unsent[0]) {
 				sent.Copies = n.link.ComputeCopies(len(sent.Body))
 			}
 			n.link.ExpectResponse()
@@ -174,6 +173,13 @@ func (t *Transfer) sendRequests(now time.Duration) {
 		n.unsentCount = 0
 	}
 	t.unsentSources = nil
+}
+
+// mayCopyRequest reports whether a message that starts with r may be sent more than once. For bulk data, copies must not
+// use the uplink budget that the next request needs. During a long catch-up, other requests fill the time that a lost one takes.
+func (t *Transfer) mayCopyRequest(now time.Duration, r *request) bool {
+	hasSpareUplink := t.window.uplink.getDebt(now) <= t.GetTimeout()/2
+	return r.getPriority() == link.PriorityOrder || hasSpareUplink && (r.isLive || len(t.missing.listed) < maxSourceRequests)
 }
 
 // buildRequest returns a message of at most maxSize bytes with the first of requests.

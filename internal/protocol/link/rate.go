@@ -101,9 +101,10 @@ func newRateMeter(d direction, statedKbit, defaultKbit float64, isCapped bool) r
 }
 
 // getLimit returns the limit that applies to a sample. Only one that exceeds the stated rate by more than its own error
-// refutes it. Jitter can compress a train to half its length.
+// refutes it. Jitter can compress a train to half its length, but only this host can bunch the packets that leave its downlink.
 func (m *rateMeter) getLimit(sample Rate) Rate {
-	if sample > urgentRatio*m.limit {
+	leastRate := computeRate(baseMTU, max(sample, minRate).ComputeTransmitTime(baseMTU)+pairGapAllowance)
+	if sample > urgentRatio*m.limit || m.direction == directionDown && leastRate > agreementRatio*m.limit {
 		return m.ceiling
 	}
 	return m.limit

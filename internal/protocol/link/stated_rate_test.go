@@ -15,7 +15,7 @@ func TestMeasurementExceedsAStatedRateUnlessItIsCapped(t *testing.T) {
 		isCapped                 bool
 	}{
 		"exact": {realKbit, realKbit, false}, "understated": {realKbit / 4, realKbit, false},
-		"capped": {realKbit / 4, realKbit / 4, true},
+		"capped": {realKbit / 4, realKbit / 4, true}, "understated by less than half": {realKbit * 0.6, realKbit, false},
 	} {
 		network := virtualnet.New(1, 0.1)
 		leaf := newTestNode(network, 1, record.LinkClass{UplinkKbit: 10, DownlinkKbit: test.statedKbit, MTU: 1280})

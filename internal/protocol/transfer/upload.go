@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -18,6 +19,8 @@ type upload struct {
 	startedAt time.Duration
 	// requestedBytes is at most the size of the data.
 	requestedBytes int
+	// spareClient is nil, or the one further relay that is served while the relays of serials leave the uplink idle.
+	spareClient *link.Link
 }
 
 // admitUpload reports whether the client of j may now be sent data of an order with payloadSize bytes.
@@ -44,10 +47,21 @@ func (t *Transfer) admitUpload(now time.Duration, j *job, payloadSize int) bool 
 	if !slices.Contains(u.serials, serial) && len(u.serials) < entryPushCount {
 		turnTime := t.getAccess().Uplink.ComputeTransmitTime(uploadTurnFactor*u.requestedBytes) + t.GetTimeout()
 		if len(u.serials)>>((now-u.startedAt)/turnTime) > 0 {
-			return false
+			return u.admitSpareJob(j)
 		}
 		u.serials = append(u.serials, serial)
 	}
 	u.requestedBytes = min(u.requestedBytes+askedSize, dataSize)
+	return true
+}
+
+// admitSpareJob lets one further relay fetch a live body at a lower priority. A relay that fetches slowly, or discards
+// what it fetches, would otherwise leave the uplink idle for most of its turn.
+func (u *upload) admitSpareJob(j *job) bool {
+	l := j.neighbor.link
+	if j.priority != link.PriorityBody || u.spareClient != nil && u.spareClient != l && u.spareClient.IsOpen() {
+		return false
+	}
+	u.spareClient, j.priority = l, link.PriorityCatchUp
 	return true
 }

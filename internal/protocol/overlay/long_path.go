@@ -60,6 +60,7 @@ func (o *Overlay) handleLatePong(now time.Duration, from netip.AddrPort, nonce u
 	if index := slices.IndexFunc(o.attempts, func(a *attempt) bool {
 		return a.candidate == c && a.isDialing && !a.hasPong && a.dialTimeout < 2*sample
 	}); index >= 0 && sample > longRoundTrip && o.IsIsolated() {
+		o.config.Endpoint.Sessions().CancelDial(uint64(o.attempts[index].nonce)) // Its link would replace that of the new dial.
 		o.removeAttempt(now, o.attempts[index])
 	}
 	if !c.inUse && !o.isAttempting(from) && o.IsIsolated() && o.findConfiguredLink(c) == nil {

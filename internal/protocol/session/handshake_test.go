@@ -298,3 +298,18 @@ func TestBusyResponderEndsTheDialWithOneShortReply(t *testing.T) {
 		t.Errorf("errors %v after %d initiations and %d replies, expected ErrBusy after one of each", initiator.dialErrors, len(initiator.sent), len(responder.sent))
 	}
 }
+
+func TestCanceledDialOpensNoSession(t *testing.T) {
+	fleet := newTestFleet(t, 0)
+	initiator, responder := fleet.addNode(), fleet.addNode()
+	for token := range uint64(2) {
+		if err := initiator.Dial(fleet.Now(), DialRequest{Address: responder.host.Address, Token: token}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	initiator.CancelDial(0)
+	fleet.Run(time.Minute)
+	if len(initiator.established) != 1 || len(responder.established) != 1 || initiator.established[0].Token() != 1 {
+		t.Errorf("%d and %d sessions, expected only that of token 1", len(initiator.established), len(responder.established))
+	}
+}

@@ -51,7 +51,7 @@ type DialRequest struct {
 	FastRetransmitDuration time.Duration
 }
 
-// Dial starts a handshake. Unless it returns an error, exactly one of Host.HandleEstablished and
+// Dial starts a handshake. Unless it returns an error or CancelDial ends it, exactly one of Host.HandleEstablished and
 // Host.HandleDialFailed follows, never during this call.
 func (t *Table) Dial(now time.Duration, request DialRequest) error {
 	if len(t.dials) >= maxDialCount {
@@ -86,6 +86,13 @@ func (t *Table) RetryDial(now time.Duration, address netip.AddrPort) {
 		if s.address == address {
 			t.retryPromptly(now, s)
 		}
+	}
+}
+
+// CancelDial ends the pending handshake with the given DialRequest.Token, without a callback.
+func (t *Table) CancelDial(token uint64) {
+	if index := slices.IndexFunc(t.dials, func(s *Session) bool { return s.token == token }); index >= 0 {
+		t.dials[index].Close()
 	}
 }
 

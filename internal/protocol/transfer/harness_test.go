@@ -67,6 +67,7 @@ type fixture struct {
 	links    []*link.Link
 	requests []sentRequest
 	accused  []*link.Link
+	lastSent link.Message
 }
 
 func newFixture(t testing.TB, class record.LinkClass, neighborClasses ...record.LinkClass) *fixture {
@@ -105,6 +106,7 @@ func (f *fixture) addNode(serial uint32, class record.LinkClass) *silentNode {
 }
 
 func (f *fixture) recordRequests(l *link.Link, message *link.Message) bool {
+	f.lastSent = *message
 	if request, err := DecodeRequest(message.Body); err == nil && message.Kind == KindRequest {
 		for index, item := range request.Items {
 			f.requests = append(f.requests, sentRequest{item, slices.Index(f.links, l), request.FirstTag + uint16(index)})

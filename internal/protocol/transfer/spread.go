@@ -15,6 +15,10 @@ const (
 	// maxOfferPeriod. The packet headers of a dozen neighbors would otherwise take much of a slow downlink.
 	offerPeriodBytes = 10000
 	maxOfferPeriod   = 8 * time.Second
+	// Above longPathRoundTrip, a few retransmissions of an offer leave no time for a request. An offer to a subscriber
+	// then has longPathOfferCopies, since its first packets also carry the push, and are lost with it.
+	longPathRoundTrip   = liveDeadline / 5
+	longPathOfferCopies = 3
 	// Pushes may take pushUplinkShare of the uplink, in bursts of pushBurstTime or pushBurstCount envelopes.
 	pushUplinkShare = 0.5
 	pushBurstTime   = 250 * time.Millisecond
@@ -187,6 +191,9 @@ func (t *Transfer) sendOffer(now time.Duration, n *neighbor, offer Offer) {
 	// A full downlink delays acknowledgements, and retransmissions from every neighbor would keep it full.
 	// Those that it has ever chosen as pushers, and the checkpoints, make up for a lost offer.
 	message.Unacknowledged = n.subscription.Version == 0 && t.recent.isBurstFor(now, n.link.GetRemoteAccess().Downlink)
+	if n.subscription.CopyCount > 0 && n.link.MinRoundTrip() > longPathRoundTrip && !n.link.GetRemoteAccess().IsSlow() {
+		message.Copies = longPathOfferCopies
+	}
 	n.hasUnacknowledgedOffers = n.hasUnacknowledgedOffers || message.Unacknowledged
 	n.link.Send(message)
 }

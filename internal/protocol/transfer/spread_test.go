@@ -6,6 +6,7 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/internal/protocol/session"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -86,5 +87,26 @@ func TestCopyOfARequestIsIgnoredAfterOtherRequests(t *testing.T) {
 	}
 	if count := initialCount - n.itemBudget.Available(now); count != 3 {
 		t.Errorf("%v requests were processed, expected 3", count)
+	}
+}
+
+// Regression: at a round trip of 15 s, an offer was lost with the push, and its retransmission left no time for a request.
+func TestOfferToASubscriberHasCopiesOnlyOnALongPath(t *testing.T) {
+	for delay, expectedCopies := range map[time.Duration]int{25 * time.Millisecond: 0, 4 * time.Second: longPathOfferCopies} {
+		f := newFixture(t, wiredClass)
+		remote := f.addNode(2, wiredClass)
+		remote.host.Delay = delay
+		if err := f.config.Endpoint.Dial(f.network.Now(), session.DialRequest{Address: remote.host.Address}); err != nil {
+			t.Fatal(err)
+		}
+		f.network.Run(time.Minute)
+		f.links = append(f.links, f.config.Endpoint.FindLink(2))
+		f.AddNeighbor(f.network.Now(), f.links[0])
+		f.receiveMessage(0, link.Message{Kind: KindSubscription, Body: Subscription{Version: 1, CopyCount: 1}.Encode()})
+		f.sendOffer(f.network.Now(), f.neighbors[0], Offer{Prefix: 1})
+		if f.lastSent.Kind != KindOffer || f.lastSent.Copies != expectedCopies {
+			t.Errorf("delay %s: kind %#x with %d copies, expected an offer with %d",
+				delay, f.lastSent.Kind, f.lastSent.Copies, expectedCopies)
+		}
 	}
 }

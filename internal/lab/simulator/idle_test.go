@@ -42,3 +42,21 @@ func TestIdleMeteredPeersStayWithinTheirBudgets(t *testing.T) {
 		})
 	}
 }
+
+// Regression: the jitter of NB-IoT outlasted the timeout of a request for a lost tick, and each further round cost more.
+func TestIdleNarrowbandPeersStayWithinTheirBudget(t *testing.T) {
+	t.Parallel()
+	description, wired := scenario.New("idle", 3600), scenario.NewLink(20000, 50000, 5)
+	narrowband, bootstrap := scenario.NewGroup("nb_iot", 24, scenario.NewLink(20, 25, 800)), scenario.NewGroup("bootstrap", 4, wired)
+	narrowband.Link.JitterMilliseconds, narrowband.Link.QueueMilliseconds, narrowband.NATTimeoutSeconds = 1500, 8000, 150
+	narrowband.NAT, narrowband.NATSymmetric, narrowband.Metered, narrowband.LossBeforeNAT = true, true, true, true
+	bootstrap.SeedCount = bootstrap.Count
+	description.Loss = scenario.NewLoss(20)
+	description.Groups = []scenario.Group{narrowband, bootstrap, scenario.NewGroup("wired", 16, wired)}
+	description.Events = []scenario.Event{scenario.NewPublishEvent(600, "wired", 0.05, scenario.NewStream(3, 128))}
+	result := finishRun(t, newSimulation(t, description, Options{}))
+	requirePass(t, result)
+	if monthlyBytes := result.Groups[0].MonthlyBytes; monthlyBytes > 40e6 {
+		t.Errorf("nb_iot uses %d bytes a month, limit 40 MB", monthlyBytes)
+	}
+}

@@ -39,6 +39,9 @@ type visit struct {
 type escapeState struct {
 	// withheld names the latest orders that had to be sought at a witness.
 	withheld []uint64
+	// toleratedPrefix is the latest order that tolerateLateOrder has accepted. It accepts none of the next probationOrderCount.
+	toleratedPrefix     uint64
+	probationOrderCount int
 	// bodyPrefix is an order whose header is verified and whose body is awaited since bodySince, or 0.
 	bodyPrefix uint64
 	bodySince  time.Duration

@@ -177,10 +177,10 @@ func (s *Service) askNeighbors(now time.Duration) {
 		f.rounds = rounds{}
 		return
 	}
-	if !s.startRound(now, &f.rounds, s.getTimeout(exchangeBytes)) {
+	if !s.startRound(now, &f.rounds, max(s.getTimeout(exchangeBytes), s.getRepeatTimeout(now))) {
 		return
 	}
-	if !s.isQuiet && f.rounds.count <= quickRoundCount {
+	if !s.isQuiet && f.rounds.count <= quickRoundCount && !s.isRepeatRound(now) {
 		s.expectNotices(now, 0)
 	}
 	count := 1

@@ -59,6 +59,7 @@ func (s *Service) handleAccepted(now time.Duration, write orderset.Write) {
 	a.isNew = write.Origin != orderset.OriginCatchUp ||
 		s.GetStatus(now).IsCurrent && s.config.Transfer.CountListed() < MaxPrefixCount
 	if a.isNew {
+		s.escapeState.probationOrderCount = max(s.escapeState.probationOrderCount-1, 0)
 		s.sendNotices(now, *a)
 		s.expectNotices(now, a.key.Prefix)
 	}

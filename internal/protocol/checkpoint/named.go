@@ -13,6 +13,8 @@ const (
 	maxNamedCount = 64
 	// Besides deliveryAllowance, the neighbors have the time of namedAllowanceBytes for an order that a witness names.
 	namedAllowanceBytes = 2400
+	// See tolerateLateOrder.
+	punctualOrderCount = 8
 )
 
 // namedOrder is an order that a witness has stated to hold, and that this peer lacks.
@@ -100,7 +102,9 @@ func (s *Service) seekHeader(now time.Duration, w *stream, order *namedOrder) {
 	isFirst := !order.isOverdue
 	if order.isOverdue = true; isFirst && age < MaxCurrentAge {
 		s.escapeState.addWithheld(order.prefix)
-		s.markExposed(now)
+		if !s.tolerateLateOrder(now, order.prefix) {
+			s.markExposed(now)
+		}
 	}
 	if s.issuer.isActive { // Recovering peers rely on the dates of a witness, so it takes no estimate for a live arrival.
 		age = max(age, MaxCurrentAge+SlotDuration)
@@ -110,4 +114,16 @@ func (s *Service) seekHeader(now time.Duration, w *stream, order *namedOrder) {
 	} else if isFirst && w == s.feed.source && s.feed.link != nil && s.countStandbyLinks() == 0 {
 		s.config.Transfer.AddOffer(now, s.feed.link, transfer.Offer{Prefix: order.prefix, Age: age}) // It has claimed every header.
 	}
+}
+
+// tolerateLateOrder reports whether loss explains an overdue header, so that a metered peer with standby links saves the
+// search for new neighbors, which costs about 13 kB. That needs an offer, and punctualOrderCount orders since the last one.
+func (s *Service) tolerateLateOrder(now time.Duration, prefix uint64) bool {
+	e := &s.escapeState
+	if e.probationOrderCount == 0 && s.isSavingBytes(now) && s.countStandbyLinks() == standbyLinkCount &&
+		s.config.Transfer.IsClaimed(prefix) {
+		e.toleratedPrefix = prefix
+	}
+	e.probationOrderCount = punctualOrderCount + 1
+	return prefix == e.toleratedPrefix
 }

@@ -17,12 +17,27 @@ var CleartextKinds = []wire.Kind{KindTick, KindRepeat}
 // repeatRoundCount rounds of a quiet peer go only to its feeder.
 const repeatRoundCount = 2
 
+// isRepeatRound reports whether the current round of the feed presumes that a tick was lost by chance.
+func (s *Service) isRepeatRound(now time.Duration) bool {
+	return (s.isQuiet || s.isSavingBytes(now)) && s.feed.rounds.count <= repeatRoundCount
+}
+
+// getRepeatTimeout returns the least duration of the next round of the feed, which covers the jitter of the feeder.
+// It is 0 unless standby links name each order meanwhile. The direct query to a witness does not wait for it.
+func (s *Service) getRepeatTimeout(now time.Duration) time.Duration {
+	f := &s.feed
+	if f.link == nil || f.rounds.count >= repeatRoundCount || !s.isSavingBytes(now) || s.countStandbyLinks() < standbyLinkCount {
+		return 0
+	}
+	return min(f.link.RetransmitTimeout(), time.Duration(2+f.rounds.count)*SlotDuration)
+}
+
 // requestRepeat asks l for a lost tick in half the bytes of a Request. It reports false if a Request is needed.
 // Its copies are cheaper than the next steps, which fetch whole proofs.
 // A slow peer without standby links has time for only one round before them.
 func (s *Service) requestRepeat(now time.Duration, l *link.Link) bool {
 	f := &s.feed
-	if !s.isQuiet || l != f.link || f.rounds.count > repeatRoundCount {
+	if l != f.link || !s.isRepeatRound(now) {
 		return false
 	}
 	copyCount := 0

@@ -227,6 +227,10 @@ func (s *Service) testStandby(now time.Duration, w *stream) {
 		w.Link.Probe()
 	}
 	// One probe in three is lost by chance. After a lone order, a metered peer waits until the link is unresponsive.
-	isSparing := s.config.Endpoint.GetAccessEstimate().IsMetered && len(s.listRecentPrefixes(now-dormancyDelay)) <= 1
-	b.isSilent = !isSparing && s.isDue(now, probeAt+max(timeout*3/2, minProbeTimeout))
+	b.isSilent = !s.isSavingBytes(now) && s.isDue(now, probeAt+max(timeout*3/2, minProbeTimeout))
+}
+
+// isSavingBytes reports whether this peer is metered, and has had at most one order in dormancyDelay.
+func (s *Service) isSavingBytes(now time.Duration) bool {
+	return s.config.Endpoint.GetAccessEstimate().IsMetered && len(s.listRecentPrefixes(now-dormancyDelay)) <= 1
 }

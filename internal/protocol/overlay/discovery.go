@@ -25,6 +25,9 @@ const (
 
 	// minSearchDelay is the first delay before a peer with free slots asks for more descriptors.
 	minSearchDelay = 500 * time.Millisecond
+	// Above minMeteredQueryDelay, the delays between the queries of a metered peer grow by meteredQueryBackoff.
+	minMeteredQueryDelay = 15 * time.Second
+	meteredQueryBackoff  = 8
 	// restartRequeryDelay lets the former neighbors of a restarted peer answer before it queries a bootstrap peer.
 	restartRequeryDelay = 4 * time.Second
 	// maxFeedDuration is how long a visit may keep pushing to a slow peer once it has neighbors.
@@ -142,10 +145,19 @@ func (o *Overlay) needsSearch(quotas, counts stratumCounts) bool {
 // scheduleRequery sets the time of the next check of needsBetterSample, with exponential backoff.
 func (o *Overlay) scheduleRequery(now, suggestedDelay time.Duration) {
 	if d := &o.discovery; d.requeryAt == wire.Never {
-		d.requeryDelay = min(max(2*d.requeryDelay, suggestedDelay, minSearchDelay, 4*o.roundTrip), o.pace.refresh)
+		d.requeryDelay = min(max(o.increaseQueryDelay(d.requeryDelay), suggestedDelay, minSearchDelay, 4*o.roundTrip), o.pace.refresh)
 		d.requeryAt = now + o.addJitter(d.requeryDelay)
 		o.wakeAt(d.requeryAt)
 	}
+}
+
+// increaseQueryDelay returns the delay that follows the given one. In a small network the queries for descriptors
+// never fill all slots, so a metered peer that has enough links backs off faster.
+func (o *Overlay) increaseQueryDelay(delay time.Duration) time.Duration {
+	if o.access.IsMetered && delay > minMeteredQueryDelay && o.countRelayLinks() >= minLinkCount {
+		return meteredQueryBackoff * delay
+	}
+	return 2 * delay
 }
 
 // needsBetterSample reports whether the links or the book reflect a registry that was still small, or gossip.
@@ -178,7 +190,7 @@ func (o *Overlay) searchPeers(now time.Duration) {
 				o.learnDescriptor(now, entry, sourceLocal, false, gossipQuota)
 			}
 		}
-		d.searchDelay = min(2*d.searchDelay, o.pace.visit)
+		d.searchDelay = min(o.increaseQueryDelay(d.searchDelay), o.pace.visit)
 	}
 	d.searchAt = now + o.addJitter(d.searchDelay)
 	o.wakeAt(d.searchAt)

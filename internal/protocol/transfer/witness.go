@@ -53,3 +53,9 @@ func (it *item) isWitnessRetry(n *neighbor) bool {
 	h := it.findHolder(n)
 	return h != nil && h.isWitness && h.failureCount > 0
 }
+
+// IsClaimed reports whether a neighbor claims to hold the missing order with the given ID prefix.
+func (t *Transfer) IsClaimed(prefix uint64) bool {
+	it := t.missing.byPrefix[prefix]
+	return it != nil && it.countClaims() > 0
+}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/lab/netmodel"
+	"marrowbasin.example/quorumcast/internal/protocol/checkpoint"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
 	"marrowbasin.example/quorumcast/internal/protocol/transfer"
@@ -90,7 +91,7 @@ func (t messageTracer) describeContent(kind wire.Kind, body []byte) []any {
 	case transfer.KindSubscription:
 		subscription, _ := transfer.DecodeSubscription(body)
 		return []any{"copies", subscription.CopyCount}
-	case transfer.KindOffer:
+	case transfer.KindOffer, checkpoint.KindNotice:
 		offer, _ := transfer.DecodeOffer(body)
 		return []any{"order", t.findOrderIndex(offer.Prefix), "age", offer.Age}
 	case transfer.KindEnvelope:

@@ -117,6 +117,8 @@ type neighbor struct {
 type Counters struct {
 	// Queries and Visits count the questions and connection attempts to witnesses.
 	Queries, Visits uint64
+	// Searches counts the failures of the neighbors that have started a search for others.
+	Searches uint64
 	// Answers counts the replies to other peers' queries, and DroppedQueries those above the budget.
 	Answers, DroppedQueries uint64
 }
@@ -139,7 +141,7 @@ func New(now time.Duration, config Config) *Service {
 	s := &Service{config: config, deadline: now, latest: evidence{issuedAt: wire.Past}}
 	s.config.SavedState, s.meteredBudget = nil, wire.NewBudget(1/meteredReplyInterval.Seconds(), meteredReplyBurst)
 	s.wallOffset = s.measureClockStep(now).Milliseconds()
-	s.feed.relayedAt, s.standby = wire.Past, standby{exposedUntil: wire.Past, openAt: wire.Never}
+	s.feed.relayedAt, s.standby = wire.Past, standby{exposedUntil: wire.Past, weakenedUntil: wire.Past, openAt: wire.Never}
 	s.issuer.startRun(now, config.Random)
 	s.restoreCertificates(config.SavedState)
 	s.restartSearch(now)

@@ -79,6 +79,7 @@ func (s *Service) escape(now time.Duration) {
 // markExposed follows evidence that the neighbors fail this peer.
 func (s *Service) markExposed(now time.Duration) {
 	s.standby.exposedUntil = now + exposureDuration
+	s.counters.Searches++
 	s.startTrials(now)
 }
 
@@ -258,7 +259,7 @@ func (s *Service) IsBusy(now time.Duration, l *link.Link) bool {
 	return slices.ContainsFunc(s.streams, func(w *stream) bool {
 		isFetchingBody := w.Link == l && slices.Contains(s.escapeState.withheld, s.escapeState.bodyPrefix) &&
 			s.config.Transfer.IsBusy(now, l)
-		isStandby := w.standby.link == l && (!s.config.Overlay.CarriesBroadcast(l) || !s.hasLiveNeighbors())
+		isStandby := w.standby.link == l
 		isUndecided := !s.directory.isFresh // The overlay asks about a new link before HandleTimer has seen it.
 		return isFetchingBody || isStandby || (w.Link == l || w.Address == l.Address()) && (w.needsLink(now) || isUndecided)
 	})

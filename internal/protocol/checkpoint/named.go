@@ -6,6 +6,7 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/transfer"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
 )
 
 const (
@@ -36,6 +37,25 @@ func (w *stream) findNamedOrder(prefix uint64) *namedOrder {
 		return &w.named[index]
 	}
 	return nil
+}
+
+// IsNamed reports whether a witness has named the missing order with the given ID prefix.
+func (s *Service) IsNamed(prefix uint64) bool {
+	return slices.ContainsFunc(s.streams, func(w *stream) bool { return w.findNamedOrder(prefix) != nil })
+}
+
+// GetNamedUntil returns the time up to which a standby link should have named all orders, or wire.Past if none works.
+func (s *Service) GetNamedUntil() time.Duration {
+	heardAt := wire.Past
+	for _, w := range s.streams {
+		if w.hasWorkingStandby() {
+			heardAt = max(heardAt, w.Link.LastHeard())
+		}
+	}
+	if heardAt == wire.Past {
+		return wire.Past
+	}
+	return heardAt - computeNoticePeriod(s.config.Endpoint.GetAccessEstimate().Downlink) - s.getTimeout(0)/2
 }
 
 func (s *Service) addNamedOrder(now time.Duration, w *stream, order namedOrder) {
@@ -71,6 +91,7 @@ func (s *Service) handleNotice(now time.Duration, l *link.Link, body []byte) err
 func (s *Service) applyNotice(now time.Duration, w *stream, offer transfer.Offer) {
 	arrivedAt := now - offer.Age - s.estimateRoundTrip()/2
 	w.standby.attemptCount = 0
+	s.config.Transfer.HandleHolder(w.standby.link, offer.Prefix)
 	s.addNamedOrder(now, w, namedOrder{prefix: offer.Prefix, earliestAt: arrivedAt, latestAt: arrivedAt})
 }
 
@@ -79,7 +100,7 @@ func (s *Service) seekNamedOrders(now time.Duration, w *stream) {
 	w.named = slices.DeleteFunc(w.named, func(order namedOrder) bool {
 		return s.isSettled(order.prefix) || now > order.latestAt+transfer.MaxAge && !s.config.Transfer.HasHeader(order.prefix)
 	})
-	if len(w.named) == 0 || s.isDiscredited(w) {
+	if len(w.named) == 0 || s.isDiscredited(w) && !w.hasWorkingStandby() { // A long backlog discredits an honest witness too.
 		w.named = nil
 		return
 	}
@@ -120,7 +141,7 @@ func (s *Service) seekHeader(now time.Duration, w *stream, order *namedOrder) {
 // search for new neighbors, which costs about 13 kB. That needs an offer, and punctualOrderCount orders since the last one.
 func (s *Service) tolerateLateOrder(now time.Duration, prefix uint64) bool {
 	e := &s.escapeState
-	if e.probationOrderCount == 0 && s.isSavingBytes(now) && s.countStandbyLinks() == standbyLinkCount &&
+	if e.probationOrderCount == 0 && s.isSavingBytes(now) && s.countStandbyLinks() >= standbyLinkCount &&
 		s.config.Transfer.IsClaimed(prefix) {
 		e.toleratedPrefix = prefix
 	}

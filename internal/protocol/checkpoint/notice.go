@@ -31,7 +31,7 @@ func (s *Service) handleStandby(now time.Duration, l *link.Link, n *neighbor) {
 	if n.isStandbyClient || !s.mayReply(now) {
 		return
 	}
-	if !s.config.Overlay.AdmitStandby(l) {
+	if !s.config.Overlay.AdmitStandby(now, l) {
 		l.CancelKind(KindStandbyRefusal, link.MaxMessageSize)
 		l.Send(link.Message{Kind: KindStandbyRefusal})
 		return

@@ -69,7 +69,7 @@ func (s *Service) pollWitnesses(now time.Duration) {
 	dueAge := s.getOverdueAge(now) + min(3*s.getTimeout(0), 2*SlotDuration)
 	if s.isCongested(now) {
 		dueAge = max(dueAge, MaxCurrentAge)
-	} else if s.countStandbyLinks() == standbyLinkCount { // Only the status depends on the answer.
+	} else if s.countStandbyLinks() >= standbyLinkCount { // Only the status depends on the answer.
 		dueAge = max(dueAge, MaxCurrentAge-max(timeout, 2*SlotDuration))
 	}
 	if !s.isDue(now, s.findNewestIssueTime(now)+dueAge) {
@@ -113,7 +113,9 @@ func (s *Service) rankWitness(w *stream) int {
 	if s.isDiscredited(w) {
 		rank = 2
 	} else if w.Link != nil && (w.failureCount < introductionCount || w.Link.IsResponsive() && s.polling.rounds.count%2 == 1) {
-		rank -= 3
+		if rank -= 3; w.hasWorkingStandby() { // A newer link may be one that a full witness is refusing.
+			rank--
+		}
 	}
 	return rank
 }

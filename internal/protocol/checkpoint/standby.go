@@ -14,6 +14,10 @@ import (
 const (
 	// standbyLinkCount links outlast one witness that fails or is hostile, and a burst of losses on one path.
 	standbyLinkCount = 2
+	// A slow peer keeps one more unless liveRelayShare of its neighbors, within these bounds, are relays that are up.
+	liveRelayShare    = 2.0 / 3
+	minLiveRelayCount = 3
+	maxLiveRelayCount = 6
 	// exposureDuration is how long a peer keeps them after its neighbors have last failed it.
 	exposureDuration = 2 * time.Minute
 	// maxStandbyDelay spreads the handshakes of the slow peers that become current together.
@@ -28,6 +32,8 @@ const (
 type standby struct {
 	// exposedUntil is exposureDuration after the neighbors have last withheld an order or the proofs.
 	exposedUntil time.Duration
+	// weakenedUntil is exposureDuration after a slow peer has last had too few live relays.
+	weakenedUntil time.Duration
 	// openAt is when a slow peer that is not exposed may open links, or wire.Never while it is not current.
 	openAt time.Duration
 }
@@ -43,6 +49,8 @@ type standbyLink struct {
 	// attemptCount counts the dials since the last notice. The latest counts as a link until awaitedUntil.
 	attemptCount          int
 	awaitedUntil, retryAt time.Duration
+	// isRequested means that the witness has been asked for notices on link.
+	isRequested bool
 	// isRefused means that even an open link is of no use until retryAt.
 	isRefused bool
 	// isWithholding means that the witness does not serve what it names on link.
@@ -72,23 +80,15 @@ func (s *Service) IsUnsolicited(now time.Duration, l *link.Link, kind wire.Kind)
 	return w != nil && now >= w.visit.keptUntil && !s.config.Overlay.CarriesBroadcast(l) && s.config.Overlay.NeighborCount() > 0
 }
 
-// hasLiveNeighbors reports whether two neighbors have been heard since the latest order. Only then does a visit with
-// pushes give way to a standby link without them, since the peer has neither during the new handshake.
-func (s *Service) hasLiveNeighbors() bool {
-	since, count := wire.Past, 0
-	for _, a := range s.holdings.arrivals {
-		if a.isAccepted {
-			since = max(since, a.acceptedAt)
-		}
-	}
-	for l := range s.config.Endpoint.Links() {
-		if s.config.Overlay.IsNeighbor(l) && l.LastHeard() > max(since, l.OpenedAt()) { // A full relay completes the handshake too.
-			if count++; count == 2 {
-				return true
-			}
-		}
-	}
-	return false
+// IsWorkingStandby reports whether l is a standby link that is not known to fail.
+func (s *Service) IsWorkingStandby(l *link.Link) bool {
+	w := s.findStandby(l)
+	return w != nil && w.hasWorkingStandby()
+}
+
+// HasEnoughSources reports whether the standby links work, and a few neighbors are up.
+func (s *Service) HasEnoughSources(now time.Duration) bool {
+	return s.countStandbyLinks() >= standbyLinkCount && s.config.Transfer.CountLiveRelays(now) >= minLiveRelayCount
 }
 
 // countStandbyLinks returns the number of standby links that are not known to fail.
@@ -103,12 +103,13 @@ func (s *Service) countStandbyLinks() (count int) {
 
 // maintainStandbyLinks opens, tests and ends the standby links. A visit closes when IsBusy no longer reports it.
 func (s *Service) maintainStandbyLinks(now time.Duration) {
-	missingCount := 0
-	if s.needsStandby(now) {
-		missingCount = standbyLinkCount
+	if s.config.Endpoint.GetAccessEstimate().IsSlow() && !s.isQuiet && s.lacksLiveRelays(now) {
+		s.standby.weakenedUntil = now + exposureDuration
 	}
+	missingCount := s.countNeededStandbyLinks(now)
 	for _, w := range s.streams {
 		if w.isStandby() {
+			s.requestNotices(w)
 			s.testStandby(now, w)
 		}
 		if !w.isStandby() || missingCount == 0 {
@@ -122,9 +123,27 @@ func (s *Service) maintainStandbyLinks(now time.Duration) {
 			w.standby.link = nil
 		}
 	}
-	if missingCount > 0 && s.isDue(now, s.scheduleStandby(now)) {
+	if missingCount > 0 {
 		s.openStandbyLinks(now, missingCount)
 	}
+}
+
+func (s *Service) lacksLiveRelays(now time.Duration) bool {
+	neededCount := liveRelayShare * float64(s.config.Overlay.NeighborCount())
+	if s.isSavingBytes(now) { // Dormant links are silent too.
+		neededCount = 0
+	}
+	return s.config.Transfer.CountLiveRelays(now) < min(max(neededCount, minLiveRelayCount), maxLiveRelayCount)
+}
+
+func (s *Service) countNeededStandbyLinks(now time.Duration) int {
+	switch {
+	case !s.needsStandby(now):
+		return 0
+	case s.isDue(now, s.standby.weakenedUntil):
+		return standbyLinkCount
+	}
+	return standbyLinkCount + 1
 }
 
 // needsStandby includes a witness, since the peers whose standby it is would wait for its own escape.
@@ -138,7 +157,7 @@ func (s *Service) needsStandby(now time.Duration) bool {
 func (s *Service) scheduleStandby(now time.Duration) time.Duration {
 	b := &s.standby
 	switch {
-	case now < b.exposedUntil && now < s.findNewestIssueTime(now)+MaxCurrentAge:
+	case now < max(b.exposedUntil, b.weakenedUntil) && now < s.findNewestIssueTime(now)+MaxCurrentAge:
 		return now
 	case !s.GetStatus(now).IsCurrent || s.config.Endpoint.IsRecoveringFromFade():
 		b.openAt = wire.Never
@@ -163,8 +182,9 @@ func (s *Service) openStandbyLinks(now time.Duration, count int) {
 	slices.SortStableFunc(candidates, func(a, b *stream) int {
 		return cmp.Or(cmp.Compare(a.faultedAt, b.faultedAt), cmp.Compare(rankCandidate(a), rankCandidate(b)))
 	})
+	mayDial := s.isDue(now, s.scheduleStandby(now))
 	for _, w := range candidates {
-		if count > 0 && !w.isStandby() && s.isCredible(w) && s.acquireStandby(now, w) {
+		if count > 0 && !w.isStandby() && (mayDial || w.Link != nil && w.faultedAt == wire.Past) && s.isCredible(w) && s.acquireStandby(now, w) {
 			count--
 		}
 	}
@@ -177,9 +197,7 @@ func (s *Service) acquireStandby(now time.Duration, w *stream) bool {
 	switch {
 	case w.Link != nil && (!b.isRefused || now >= b.retryAt):
 		*b = standbyLink{link: w.Link, expectedSince: wire.Never, attemptCount: b.attemptCount, awaitedUntil: now, retryAt: b.retryAt}
-		if !s.config.Overlay.CarriesBroadcast(w.Link) {
-			w.Link.Send(link.Message{Kind: KindStandby, Copies: 1})
-		}
+		s.requestNotices(w)
 	case !s.isDue(now, b.awaitedUntil):
 	case !s.isDue(now, b.retryAt):
 		return false
@@ -191,6 +209,14 @@ func (s *Service) acquireStandby(now time.Duration, w *stream) bool {
 		}
 	}
 	return true
+}
+
+// requestNotices does so once on the standby link of w, as soon as that carries no offers.
+func (s *Service) requestNotices(w *stream) {
+	if !w.standby.isRequested && !s.config.Overlay.CarriesBroadcast(w.Link) {
+		w.standby.isRequested = true
+		w.Link.Send(link.Message{Kind: KindStandby, Copies: 1})
+	}
 }
 
 func (s *Service) handleStandbyRefusal(now time.Duration, l *link.Link) {
@@ -206,6 +232,9 @@ func (s *Service) expectNotices(now time.Duration, prefix uint64) {
 	for _, w := range s.streams {
 		if w.isStandby() && w.findNamedOrder(prefix) == nil {
 			w.standby.expectedSince = min(w.standby.expectedSince, now)
+		}
+		if w.isStandby() && w.standby.isRequested && s.config.Transfer.IsSubscribed(w.Link) { // No neighbor pushes better.
+			s.markExposed(now)
 		}
 	}
 }

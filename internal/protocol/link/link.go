@@ -120,6 +120,14 @@ func (l *Link) LossRate() float64 { return l.path.loss.getRate() }
 // IsResponsive reports whether the last few transmissions have not all timed out.
 func (l *Link) IsResponsive() bool { return l.sender.timeoutCount < unresponsiveTimeoutCount }
 
+// CountSilentTimeouts returns the number of timeouts in a row, or 0 if the remote peer has been heard during the last.
+func (l *Link) CountSilentTimeouts() int {
+	if l.sender.timeoutCount == 0 || l.lastHeardAt > l.sender.lastTimeoutAt-l.RetransmitTimeout() {
+		return 0
+	}
+	return l.sender.timeoutCount
+}
+
 // MaxUnfragmentedSize returns the size of the largest message that fits one packet at the current path MTU.
 func (l *Link) MaxUnfragmentedSize() int { return l.maxPlaintextSize - maxMessageFrameOverhead }
 

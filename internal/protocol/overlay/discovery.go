@@ -78,6 +78,9 @@ func (o *Overlay) startDiscovery(now time.Duration) {
 	if d.hasJoined && o.book.countPool(stratumPublic) < minPublicPoolSize {
 		o.scheduleRequery(now, restartRequeryDelay)
 	}
+	if d.hasJoined && o.access.IsSlow() { // Its former neighbors may be dead, and these visits become its standby links.
+		o.startRound(joinAnswerCount)
+	}
 	d.refreshAt, d.visitAt = now+o.addJitter(o.pace.refresh), now+o.addJitter(o.pace.visit)
 	d.searchAt = wire.Never
 	o.restartSearch(now)
@@ -376,8 +379,10 @@ func (o *Overlay) endVisits(now time.Duration) {
 		isNeeded := age < o.getVisitTimeout() && (state.pendingQueryCount > 0 || c != nil && o.needsRegistration(now, c) || state.link.IsMeasuring())
 		// A peer with neighbors catches up from them, so that a mass return does not load the bootstrap peers.
 		mayCatchUp := age < maxVisitDuration && (state.role == roleVisit || o.neighborCount < minLinkCount/2)
-		isNeeded = isNeeded || state.isFeed && (mayCatchUp || o.isFeeding(now, state.link))
-		if isNeeded || mayCatchUp && o.config.IsBusy(state.link) || o.isWitnessing(now, state.link) {
+		if !isNeeded && !mayCatchUp && !o.isFeeding(now, state.link) {
+			o.endFeed(now, state)
+		}
+		if isNeeded || state.isFeed || mayCatchUp && o.config.IsBusy(state.link) || o.isWitnessing(now, state.link) {
 			o.wakeAt(now + max(visitCheckInterval, state.link.RoundTrip()))
 		} else {
 			o.closeLink(now, state, link.ReasonFinished)

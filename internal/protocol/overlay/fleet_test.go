@@ -186,6 +186,7 @@ func (n *node) start() {
 		Endpoint: n.endpoint, Certificate: certificate, Link: certificate.Link, Random: random, SavedState: n.savedState,
 		Bootstrap: netmodel.ListBootstrapAddresses(f.plan), Logger: slog.New(slog.DiscardHandler),
 		OnNeighbor: func(time.Duration, *link.Link) { f.neighborEventCount++ }, IsBusy: func(*link.Link) bool { return false },
+		OnFeedEnded: func(time.Duration, *link.Link) {}, HasEnoughSources: func(time.Duration) bool { return false },
 		IsSubscribed: func(*link.Link) bool { return false },
 		SaveState:    func(encoded []byte) { n.savedState = encoded },
 	}

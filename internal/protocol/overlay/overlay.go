@@ -31,10 +31,14 @@ type Config struct {
 
 	// OnNeighbor is called at both ends, from HandleLinkUp, for a link that carries broadcast. Other links are visits.
 	OnNeighbor func(now time.Duration, l *link.Link)
+	// OnFeedEnded is called for a visit that stays open, but no longer carries broadcast.
+	OnFeedEnded func(now time.Duration, l *link.Link)
 	// IsBusy reports whether a visit must stay open for catch-up.
 	IsBusy func(l *link.Link) bool
 	// IsWitnessing, if not nil, reports whether a visit must stay open for questions to or from a witness.
 	IsWitnessing func(now time.Duration, l *link.Link) bool
+	// HasEnoughSources reports that new orders would arrive in time without further links.
+	HasEnoughSources func(now time.Duration) bool
 	// IsSubscribed reports whether a link pushes new orders to this peer.
 	IsSubscribed func(*link.Link) bool
 	// SaveState persists the address book. It may retain its argument.

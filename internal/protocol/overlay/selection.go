@@ -70,22 +70,20 @@ func (o *Overlay) countChosen() (counts stratumCounts) {
 // If so, it schedules the next check.
 // A new link costs it a handshake and a comparison, and brings a new attacker as often as a new source.
 func (o *Overlay) isDownlinkNeeded(now time.Duration) bool {
-	if o.config.Endpoint.IsRecoveringFromFade() && o.neighborCount >= minLinkCount {
+	isNeeded := o.config.Endpoint.IsRecoveringFromFade() && o.neighborCount >= minLinkCount ||
+		o.access.IsSlow() && o.config.Endpoint.IsDownlinkBusy() && (o.hasEnoughUsefulLinks(now) || o.config.HasEnoughSources(now))
+	if isNeeded {
 		o.wakeAt(now + offerTimeout)
-		return true
 	}
-	if !o.access.IsSlow() || !o.config.Endpoint.IsDownlinkBusy() || o.isUrgent() {
-		return false
-	}
+	return isNeeded
+}
+
+func (o *Overlay) hasEnoughUsefulLinks(now time.Duration) bool {
 	usefulCount := 0
 	for l, state := range o.links.All() {
 		usefulCount += int(encodeBool((o.quality.isUseful(state) || state.role.isNeighbor() && now-l.OpenedAt() < minLinkAge) && now-l.LastHeard() < maxTotalSilence))
 	}
-	if usefulCount < minLinkCount {
-		return false
-	}
-	o.wakeAt(now + offerTimeout)
-	return true
+	return usefulCount >= minLinkCount && !o.isUrgent()
 }
 
 // fillSlots starts attempts until links and attempts meet the quotas. A stratum without candidates lends its slots
@@ -242,7 +240,8 @@ func (o *Overlay) closeSurplus(now time.Duration, newcomer *linkState) {
 			if state.isRetiring {
 				surplus = maxInboundCount
 			}
-			if state != newcomer && (state.isRetiring || !o.access.IsSlow() || !o.config.IsSubscribed(state.link)) && (victim == nil || surplus >= largestSurplus) {
+			isNeeded := o.access.IsSlow() && (o.isWitnessing(now, state.link) || !state.isRetiring && o.config.IsSubscribed(state.link))
+			if state != newcomer && !isNeeded && (victim == nil || surplus >= largestSurplus) {
 				victim, largestSurplus = state, surplus
 			}
 		}

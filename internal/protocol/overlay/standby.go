@@ -26,7 +26,7 @@ const (
 
 // AdmitStandby exempts an inbound visit from the limits on the number and duration of visits, and reports whether
 // there was room for that. The link stays while Config.IsWitnessing.
-func (o *Overlay) AdmitStandby(l *link.Link) bool {
+func (o *Overlay) AdmitStandby(now time.Duration, l *link.Link) bool {
 	state, kind := o.links.Get(l), standbyFast
 	if state != nil && (state.role == roleWitness || state.role == roleBootstrap) { // Two witnesses share one link.
 		return true
@@ -38,9 +38,19 @@ func (o *Overlay) AdmitStandby(l *link.Link) bool {
 	if state == nil || state.role != roleInboundVisit || state.standby != standbyNone || !o.access.IsRelay || o.admission.standbyCounts[kind] >= limit {
 		return false
 	}
+	o.endFeed(now, state)
 	state.standby = kind
 	o.admission.standbyCounts[kind]++
 	return true
+}
+
+// endFeed makes a visit stop carrying live orders, if it does.
+func (o *Overlay) endFeed(now time.Duration, state *linkState) {
+	if state.isFeed {
+		state.isFeed = false
+		o.admission.feedCount -= int(encodeBool(state.role == roleInboundVisit))
+		o.config.OnFeedEnded(now, state.link)
+	}
 }
 
 // CarriesBroadcast reports whether l is a neighbor link, or a visit that has asked for live orders.
@@ -50,9 +60,10 @@ func (o *Overlay) CarriesBroadcast(l *link.Link) bool {
 }
 
 // isKeptAsVisit reports whether the visit l is worth more than a further neighbor. A handshake for a neighbor link
-// would end it, even if the witness then has no slot.
+// would end it, even if the witness then has no slot. A slow peer would also lose a whole attempt of each request there.
 func (o *Overlay) isKeptAsVisit(now time.Duration, l *link.Link) bool {
-	return o.neighborCount >= minLinkCount && o.isWitnessing(now, l)
+	isPusher := o.access.IsSlow() && o.neighborCount > 0 && o.config.IsSubscribed(l)
+	return (o.neighborCount >= minLinkCount || isPusher) && o.isWitnessing(now, l)
 }
 
 // countShortVisits returns the number of inbound visits that are no standby links.

@@ -7,7 +7,6 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/protocol/checkpoint"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
-	"marrowbasin.example/quorumcast/internal/protocol/overlay"
 	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 )
 
@@ -22,13 +21,10 @@ func TestSlowStationToleratesOnlyOneLateOrderAndOnlyIfItWasOffered(t *testing.T)
 				})
 				hasSearched := make([]bool, 2)
 				for index := range hasSearched {
-					f.station.filterOutgoing = func(_ *link.Link, message *link.Message) bool {
-						hasSearched[index] = hasSearched[index] || message.Kind == overlay.KindQuery
-						return true
-					}
+					searchCount := f.getStatus().Counters.Searches
 					f.requireDelivery(f.publishOrders(1, 128, f.relays[0])[0], liveDeadline, f.station)
 					f.Run(10 * time.Second)
-					f.station.filterOutgoing = nil
+					hasSearched[index] = f.getStatus().Counters.Searches > searchCount
 					f.Run(3 * time.Minute)
 				}
 				if expected := []bool{!isOffered, true}; !slices.Equal(hasSearched, expected) {

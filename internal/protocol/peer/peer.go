@@ -148,7 +148,9 @@ func New(now time.Duration, config Config) (*Peer, error) {
 	p.overlay = overlay.New(now, overlay.Config{
 		Endpoint: p.endpoint, Certificate: config.Certificate, Link: config.Link, Random: random,
 		Bootstrap: config.Bootstrap, Pinned: config.Pinned, SavedState: config.State[addressBookName], Logger: config.Logger,
-		OnNeighbor: p.handleNeighbor, IsBusy: p.isBusy, IsWitnessing: p.isWitnessing, IsSubscribed: p.transfer.IsSubscribed,
+		OnNeighbor: p.handleNeighbor, OnFeedEnded: p.transfer.RemoveNeighbor,
+		HasEnoughSources: func(now time.Duration) bool { return p.checkpoints.HasEnoughSources(now) },
+		IsBusy:           p.isBusy, IsWitnessing: p.isWitnessing, IsSubscribed: p.transfer.IsSubscribed,
 		SaveState: func(encoded []byte) { p.saveState(addressBookName, encoded) },
 	})
 	p.witnesses = p.newWitnessService(now, &config, random)

@@ -206,17 +206,18 @@ func TestBodyThatNoNeighborServesComesFromAWitness(t *testing.T) {
 	})
 }
 
-func TestSlowStationKeepsTheVisitThatPushesWhileNoNeighborIsHeard(t *testing.T) {
+func TestFirstVisitBecomesAStandbyLinkWithoutAHandshake(t *testing.T) {
 	t.Parallel()
 	runSlowSurrounded(t, func(t *testing.T, f *surroundedFleet) {
 		blockRelays := func(from, to *virtualnet.Host, _ []byte) bool {
 			return to != f.station.host || !slices.ContainsFunc(f.relays, func(relay *testPeer) bool { return relay.host == from })
 		}
-		publishBurst := func(count int) {
+		publishBurst := func(count int) (orders []credentials.Order) {
 			for range count {
-				f.publishOrders(1, 128, f.relays[0])
+				orders = append(orders, f.publishOrders(1, 128, f.relays[0])...)
 				f.Run(3 * time.Second)
 			}
+			return orders
 		}
 		old := f.station // A new station has no saved addresses, so it asks its witnesses for pushes.
 		f.station = f.addPeer(old.config.Certificate.Link)
@@ -224,15 +225,38 @@ func TestSlowStationKeepsTheVisitThatPushesWhileNoNeighborIsHeard(t *testing.T) 
 		f.LossRate, f.Filter = 0, blockRelays
 		f.restart(f.station, f.relays...)
 		publishBurst(10)
+		visits := slices.DeleteFunc(slices.Collect(f.station.endpoint.Links()), f.station.overlay.IsNeighbor)
 		f.Filter = nil
 		f.RunUntil(time.Minute, func() bool { return f.station.overlay.NeighborCount() >= len(f.relays) })
 		f.Filter = blockRelays
-		publishBurst(2) // Until the first of these arrives, the neighbors count as heard, and the visit may end.
-		feeds := slices.DeleteFunc(slices.Collect(f.station.endpoint.Links()), func(l *link.Link) bool {
-			return !f.station.overlay.CarriesBroadcast(l) || f.station.overlay.IsNeighbor(l)
-		})
-		if publishBurst(14); !slices.ContainsFunc(feeds, (*link.Link).IsOpen) {
-			t.Errorf("all %d visits with pushes have ended, expected at least one to last", len(feeds))
+		f.requireDelivery(publishBurst(10)[0], 0, f.station)
+		if publishBurst(6); !slices.ContainsFunc(visits, f.station.checkpoints.IsWorkingStandby) {
+			t.Errorf("none of %d first visits is a standby link, expected at least one", len(visits))
+		}
+	})
+}
+
+// An order that nobody serves keeps every proof unsatisfied, as a long backlog does.
+func TestNoticesCountWhileAProofStaysUnsatisfied(t *testing.T) {
+	t.Parallel()
+	runSlowSurrounded(t, func(_ *testing.T, f *surroundedFleet) {
+		unserved := f.newOrder(128)
+		for _, w := range f.witnesses {
+			w.filterOutgoing = func(l *link.Link, message *link.Message) bool {
+				return l.Certificate().Serial != f.station.getSerial() || message.OrderPrefix != unserved.ID.Prefix()
+			}
+		}
+		f.LossRate = 0
+		f.filterRelays(hidesOrders)
+		f.publishAt(unserved, f.relays[0])
+		const interval = 2 * time.Second
+		var orders []credentials.Order
+		for index := range 80 {
+			if dueIndex := index - int(liveDeadline/interval); dueIndex >= 0 {
+				f.requireDelivery(orders[dueIndex], 0, f.station)
+			}
+			orders = append(orders, f.publishOrders(1, 128, f.relays[0])...)
+			f.Run(interval)
 		}
 	})
 }

@@ -18,7 +18,8 @@ func (p *Peer) newTransfer(now time.Duration, random *rand.Rand) *transfer.Trans
 	return transfer.New(now, transfer.Config{
 		Serial:   p.config.Certificate.Serial,
 		Endpoint: p.endpoint, OrderSet: p.orderSet, Random: random, PublicKeyCost: p.config.PublicKeyCost,
-		Observer: (*transferObserver)(p), Chain: p.chain, IsBlocked: p.chain.IsBlocked, IsSealPendingAt: p.chain.IsSealPendingAt,
+		Observer: (*transferObserver)(p), Witnesses: (*transferObserver)(p),
+		Chain: p.chain, IsBlocked: p.chain.IsBlocked, IsSealPendingAt: p.chain.IsSealPendingAt,
 		IsResuming: p.isResuming, HasBetterSources: func(l *link.Link) bool { return p.reconciler.HasBetterSources(l) },
 		GetNeededFrom: func(l *link.Link) int64 { return p.reconciler.GetNeededFrom(l) },
 		EncodePieces:  p.config.EncodePieces, DecodePayload: p.config.DecodePayload, DecodeCompactShards: p.config.DecodeCompactShards,
@@ -54,8 +55,14 @@ func (p *Peer) isBusy(l *link.Link) bool { return p.reconciler.IsBusy(p.now, l) 
 // CheckInvariants returns an error if the state of the scheduler contradicts itself. It is valid after Flush.
 func (p *Peer) CheckInvariants() error { return p.transfer.CheckInvariants() }
 
-// transferObserver is the Peer in its role as transfer.Observer.
+// transferObserver is the Peer in its roles as transfer.Observer and transfer.Witnesses.
 type transferObserver Peer
+
+func (p *transferObserver) IsWorkingStandby(l *link.Link) bool {
+	return p.checkpoints.IsWorkingStandby(l)
+}
+func (p *transferObserver) IsNamed(prefix uint64) bool   { return p.checkpoints.IsNamed(prefix) }
+func (p *transferObserver) GetNamedUntil() time.Duration { return p.checkpoints.GetNamedUntil() }
 
 func (p *transferObserver) HandleOrderOffered(now time.Duration, l *link.Link, isFirst bool) {
 	p.overlay.HandleOrderOffered(now, l, isFirst)

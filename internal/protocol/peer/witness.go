@@ -41,7 +41,7 @@ func (p *Peer) newWitnessService(now time.Duration, config *Config, random *rand
 		BootstrapCount: config.BootstrapCount, PinnedCount: config.PinnedCount, Pins: config.WitnessPins,
 		LogEpoch: config.LogEpoch, IsNeverRun: config.IsNeverRun, Published: config.Published, State: config.State,
 		SaveState: p.saveState, IsCaughtUp: p.isCaughtUp, IsResuming: p.isResuming,
-		Offer:                p.transfer.Offer,
+		Offer: p.transfer.Offer, OnStored: p.transfer.HandleHolder,
 		OnEligibilityChanged: func() { p.pending.IsEligibilityChanged = true },
 	})
 }

@@ -137,7 +137,7 @@ func (n *node) start() {
 	}, n)
 	isBlocked := func(l *link.Link) bool { return n.config.IsBlocked(l) }
 	scheduler := transfer.New(n.fleet.Now(), transfer.Config{
-		Endpoint: n.endpoint, OrderSet: held, Random: random, PublicKeyCost: n.publicKeyCost, Observer: n,
+		Endpoint: n.endpoint, OrderSet: held, Random: random, PublicKeyCost: n.publicKeyCost, Observer: n, Witnesses: noWitnesses{},
 		Chain: emptyChainStore{}, IsBlocked: isBlocked, IsSealPendingAt: func(issuedAt int64) bool { return issuedAt <= n.sealPendingUntil },
 		IsResuming: func(time.Duration) bool { return false }, HasBetterSources: func(l *link.Link) bool { return n.HasBetterSources(l) },
 		GetNeededFrom: func(l *link.Link) int64 { return n.GetNeededFrom(l) },
@@ -195,6 +195,13 @@ func (n *node) ReadOrder(id record.OrderID) (envelope, payload []byte, err error
 func (n *node) HandlePacket(now time.Duration, from netip.AddrPort, datagram []byte) {
 	n.endpoint.HandleDatagram(now, from, datagram)
 }
+
+// noWitnesses is a transfer.Witnesses without a standby link.
+type noWitnesses struct{}
+
+func (noWitnesses) IsWorkingStandby(*link.Link) bool { return false }
+func (noWitnesses) IsNamed(uint64) bool              { return false }
+func (noWitnesses) GetNamedUntil() time.Duration     { return wire.Past }
 
 func (n *node) HandleTimer(now time.Duration) {
 	n.endpoint.HandleTimer(now)

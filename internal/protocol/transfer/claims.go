@@ -235,7 +235,9 @@ func (t *Transfer) withdrawClaim(now time.Duration, it *item, n *neighbor) {
 		}
 	}
 	it.removeHolder(n)
-	t.wakeAt(now)
+	if t.wakeAt(now); it.wasDeferred { // The deferred message may have been that of n.
+		it.readyAt = min(it.readyAt, now)
+	}
 	if it.order != nil || it.countClaims() > 0 {
 		return
 	}

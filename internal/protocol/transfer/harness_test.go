@@ -57,9 +57,27 @@ type sentRequest struct {
 	tag         uint16
 }
 
+// fakeWitnesses has a working standby link if standby is not nil.
+type fakeWitnesses struct {
+	standby    *link.Link
+	named      []uint64
+	namedUntil time.Duration
+}
+
+func (w *fakeWitnesses) IsWorkingStandby(l *link.Link) bool { return l == w.standby }
+func (w *fakeWitnesses) IsNamed(prefix uint64) bool         { return slices.Contains(w.named, prefix) }
+
+func (w *fakeWitnesses) GetNamedUntil() time.Duration {
+	if w.standby == nil {
+		return wire.Past
+	}
+	return w.namedUntil
+}
+
 // fixture is a Transfer whose neighbors send only what the test passes to receiveMessage.
 type fixture struct {
-	chain fakeChainStore
+	chain     fakeChainStore
+	witnesses fakeWitnesses
 	*Transfer
 	t        testing.TB
 	network  *virtualnet.Network
@@ -81,7 +99,7 @@ func newFixture(t testing.TB, class record.LinkClass, neighborClasses ...record.
 	}
 	held, isNever := orderset.New(orderset.Config{Authority: f}), func(*link.Link) bool { return false }
 	f.Transfer = New(0, Config{
-		Endpoint: local.endpoint, OrderSet: held, Random: rand.New(rand.NewPCG(1, 1)), Observer: f,
+		Endpoint: local.endpoint, OrderSet: held, Random: rand.New(rand.NewPCG(1, 1)), Observer: f, Witnesses: &f.witnesses,
 		IsBlocked: isNever, HasBetterSources: isNever, GetNeededFrom: func(*link.Link) int64 { return 0 },
 		Chain: &f.chain, IsSealPendingAt: func(int64) bool { return false }, IsResuming: func(time.Duration) bool { return false },
 	})

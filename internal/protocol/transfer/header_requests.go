@@ -62,11 +62,19 @@ func (t *Transfer) measureHeaderLoad(now time.Duration) (load headerLoad) {
 	for _, it := range t.missing.queues[stageLiveHeader] {
 		size := it.estimateEnvelopeSize()
 		load.awaitedBytes += size * it.countDueRequests()
-		if !it.isSuspect(now) && t.isCredible(now, it) {
+		if it.evidence == evidenceSufficient && !it.isSuspect(now) && t.isCredible(now, it) {
 			load.missingBytes += size
 		}
 	}
 	return load
+}
+
+// requestEvidentHeader leaves what may be invented to a later pass.
+func (p *pass) requestEvidentHeader(it *item) outcome {
+	if it.evidence != evidenceSufficient {
+		return outcomeCovered
+	}
+	return p.requestPlausibleHeader(it)
 }
 
 // requestPlausibleHeader leaves what is probably invented to a later pass.
@@ -151,13 +159,13 @@ func (p *pass) addHeaderRequest(it *item) bool {
 	})
 	isUnlikely := it.creator != nil && len(it.creator.queuedOffers) > 0 || it.failureCount >= maxHeaderFailures
 	mayPresume := isCredible && isClaimTested && (!isUnlikely || it.isLive && it.countClaims() > 1) &&
-		!p.isAwaitingWitness(p.now, it)
+		it.evidence == evidenceSufficient && !p.isAwaitingWitness(p.now, it)
 	c := p.selectSource(p.now, it, selection{mayPresume: mayPresume, mayUsePartial: true, isSpeculative: !isCredible})
 	n := c.neighbor
 	if n == nil || c.probability < minHedgeProbability && it.computeMissRate() < 1-p.ranking.deliveryRate/2 {
 		return false
 	}
-	if !isCredible {
+	if !isCredible && len(p.neighbors) > 1 { // A sole source takes the turn of no other.
 		cost := p.getAccess().Uplink.ComputeTransmitTime(n.link.ComputeWireSize(requestHeaderSize + prefixSize))
 		n.speculation.charge(p.now, speculationDivisor*cost)
 	}

@@ -92,7 +92,7 @@ func TestSilentSourceWastesOnlyADownlinkWithABacklog(t *testing.T) {
 	} {
 		f := newFixture(t, uhfClass, wiredClass)
 		now, n := f.network.Now(), f.neighbors[0]
-		r := &request{source: n, isLive: true, sentAt: n.link.LastHeard() - 1}
+		r := &request{item: &item{}, source: n, isLive: true, sentAt: n.link.LastHeard() - 1}
 		if n.silentRoundCount = wastingRoundCount - 1; test.hasBacklog {
 			f.window.backlogUntil = now + time.Second
 		}

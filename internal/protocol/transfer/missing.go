@@ -48,6 +48,7 @@ type item struct {
 	isCharged            bool // it counts as a false offer of its creator
 	isVerifiedEarly      bool // a deferred copy of its envelope has been verified
 	wasDeferred          bool // its envelope has once waited for a successor
+	evidence             evidence
 	addedAt, publishedAt time.Duration
 	// neededSince is the publication time of the oldest live order that waits for its header, or wire.Never.
 	neededSince time.Duration

@@ -51,10 +51,9 @@ func (t *Transfer) hasOfferAllowance(now time.Duration, n *neighbor) bool {
 
 // isOnlySource reports whether n answers requests, and no other neighbor that has lately been heard does.
 func (t *Transfer) isOnlySource(now time.Duration, n *neighbor) bool {
-	isAnswering := func(s *neighbor) bool { return s.hasDelivered && s.silentRoundCount == 0 }
 	heardSince := now - 2*t.GetAttemptTime()
-	return isAnswering(n) && !slices.ContainsFunc(t.neighbors, func(other *neighbor) bool {
-		return other != n && isAnswering(other) && other.link.LastHeard() > heardSince
+	return n.isAnswering() && !slices.ContainsFunc(t.neighbors, func(other *neighbor) bool {
+		return other != n && other.isAnswering() && other.link.LastHeard() > heardSince
 	})
 }
 
@@ -81,10 +80,11 @@ func (t *Transfer) admitQueuedOffers(now time.Duration) {
 	}
 }
 
-// isSuspect reports whether only a neighbor that floods or invents offers claims it.
+// isSuspect reports whether the witnesses lack it, or only a neighbor that floods or invents offers claims it.
 func (it *item) isSuspect(now time.Duration) bool {
 	n := it.creator
-	return n != nil && (len(n.queuedOffers) > maxQueuedOfferCount/2 || n.hasFalseOffers(now)) && it.countClaims() == 1
+	return it.evidence == evidenceRefuted ||
+		n != nil && (len(n.queuedOffers) > maxQueuedOfferCount/2 || n.hasFalseOffers(now)) && it.countClaims() == 1
 }
 
 // releaseAllowance follows the verification or the removal of it.
@@ -98,7 +98,7 @@ func (it *item) releaseAllowance() {
 // chargeFalseOffer follows the failure of r. It does not count while the link, or this peer's own, may be down.
 func (t *Transfer) chargeFalseOffer(now time.Duration, r *request) {
 	it, n := r.item, r.source
-	if it.creator != n || it.countClaims() > 1 || n.link.LastHeard() < r.sentAt {
+	if it.creator != n || it.countClaims() > 1 && it.evidence != evidenceRefuted || n.link.LastHeard() < r.sentAt {
 		return
 	}
 	if n.falseOffers.getDebt(now) < 2*falseOfferMemory {
@@ -163,6 +163,7 @@ func (t *Transfer) addOffer(now time.Duration, n *neighbor, offer Offer) *item {
 	if isHeld || it != nil && it.order != nil {
 		t.creditOffer(now, n, offer.Prefix, false)
 		t.cancelResponses(n, offer, it)
+		t.HandleHolder(n.link, offer.Prefix)
 	}
 	if it == nil && !isHeld && !t.recent.isRefused(offer.Prefix) {
 		it = t.addOfferedItem(now, n, offer)

@@ -12,6 +12,8 @@ import (
 const (
 	// In the last lastAttemptCount attempts before its deadline, the margin of a body goes before later bodies.
 	lastAttemptCount = 3
+	// A body is due for at least dueAttemptCount attempts before its deadline.
+	dueAttemptCount = 6
 	// For a body that is due, a source from which all missing pieces are awaited counts as 1+concentrationFactor times slower.
 	concentrationFactor = 8
 	// bodySpreadTime after its publication, most relays have a body.
@@ -96,7 +98,30 @@ func (p *pass) requestDueBody(it *item) outcome {
 }
 
 func (p *pass) isBodyDue(it *item) bool {
-	return p.isDueWithin(it, scaleDuration(liveDeadline, precedenceShare))
+	return p.isDueWithin(it, max(scaleDuration(liveDeadline, precedenceShare), dueAttemptCount*p.GetAttemptTime()))
+}
+
+// isBodyAtRisk reports whether the due bodies need more than the usual credit, and every envelope can afford the longer queue.
+func (p *pass) isBodyAtRisk() bool {
+	isPressing := func(it *item) bool { return !it.isSuspect(p.now) && p.now > it.getHeaderDeadline()-p.GetAttemptTime() }
+	if p.config.Endpoint.GetDownlinkQueueDelay() > atRiskQueueFactor*p.getQueueTarget() || p.HasLiveBacklog(p.now) ||
+		slices.ContainsFunc(p.missing.queues[stageLiveHeader], isPressing) {
+		return false
+	}
+	byteCount := 0
+	for _, it := range p.missing.queues[stageLiveBody] {
+		if !p.isBodyDue(it) {
+			continue
+		}
+		if byteCount += it.order.Header().PayloadSize; it.body != nil {
+			byteCount -= it.body.heldCount * it.body.shardLength
+		}
+		transmitTime := 2 * p.getAccess().Downlink.ComputeTransmitTime(byteCount)
+		if p.isDueWithin(it, transmitTime+2*p.GetAttemptTime()) {
+			return true
+		}
+	}
+	return false
 }
 
 func (p *pass) isDueWithin(it *item, duration time.Duration) bool {

@@ -30,6 +30,10 @@ const (
 	maxCandidateCount = 16
 	// minOfferRate marks a relay that brings orders.
 	minOfferRate = 0.3
+	// standbyOfferRate makes a witness push to a slow peer only if its neighbors seem dead or useless.
+	standbyOfferRate = 0.2
+	// Below minPusherPresence, a second copy from a better pusher is worth more than a further pusher.
+	minPusherPresence = 0.3
 	// incumbentAdvantage keeps noise from changing subscriptions.
 	incumbentAdvantage = 2
 	// A hub has an order one hop before other relays, which matters if round trips are below maxHubRoundTrip.
@@ -128,6 +132,7 @@ func (t *Transfer) reviewSources(now time.Duration) {
 	t.chargeLatePushes(now)
 	ranked := t.rankNeighbors(now)
 	t.updateSubscriptions(now, ranked)
+	ranked = slices.DeleteFunc(ranked, func(n *neighbor) bool { return !n.isSubscribable && n.subscribedCopies == 0 })
 	r.candidates = append(r.candidates[:0], ranked[:min(len(ranked), maxCandidateCount)]...)
 	for _, n := range t.neighbors {
 		if n.link.LastHeard() >= now-t.GetAttemptTime() {
@@ -162,10 +167,17 @@ func (t *Transfer) computeTypicalRoundTrip() time.Duration {
 func (t *Transfer) rankNeighbors(now time.Duration) []*neighbor {
 	ranked := make([]*neighbor, 0, len(t.neighbors))
 	for _, n := range t.neighbors {
-		if !n.isSubscribable {
+		offerRate := n.getOfferRate()
+		switch {
+		case n.isSubscribable:
+		case t.getAccess().IsSlow() && t.config.Witnesses.IsWorkingStandby(n.link):
+			offerRate = standbyOfferRate
+		case n.subscribedCopies > 0: // It is no longer a standby link.
+			offerRate = minScore
+		default:
 			continue
 		}
-		n.pushCost = t.estimateCost(n, 0, n.getReliability(now)*n.getOfferRate())
+		n.pushCost = t.estimateCost(n, 0, t.getReliability(now, n)*offerRate)
 		if n.link.GetRemoteAccess().IsHub && t.ranking.roundTrip < maxHubRoundTrip {
 			n.pushCost /= hubAdvantage
 		}
@@ -221,7 +233,7 @@ func (t *Transfer) updateSubscriptions(now time.Duration, ranked []*neighbor) {
 	if t.hasBodyBacklog() {
 		linkCount, copyCount = min(linkCount, maxBacklogPushCount), min(copyCount, maxBacklogPushCount)
 	}
-	chosen := t.choosePushers(ranked, linkCount)
+	chosen := t.choosePushers(now, ranked, linkCount)
 	for _, n := range ranked {
 		copies := 0
 		if index := slices.Index(chosen, n); index >= 0 && !t.ranking.isPushSuspended {
@@ -245,7 +257,7 @@ func (t *Transfer) updateSubscriptions(now time.Duration, ranked []*neighbor) {
 
 // choosePushers returns up to linkCount of ranked. A subscription makes a leaf upload, so it is chosen only if
 // there is no relay, or if this peer is a relay to which fewer than two others bring orders.
-func (t *Transfer) choosePushers(ranked []*neighbor, linkCount int) []*neighbor {
+func (t *Transfer) choosePushers(now time.Duration, ranked []*neighbor, linkCount int) []*neighbor {
 	var chosen []*neighbor
 	var bestLeaf *neighbor
 	offeringCount := 0
@@ -254,7 +266,7 @@ func (t *Transfer) choosePushers(ranked []*neighbor, linkCount int) []*neighbor 
 			bestLeaf = cmp.Or(bestLeaf, n)
 			continue
 		}
-		if len(chosen) < linkCount {
+		if len(chosen) < linkCount && (len(chosen) == 0 || t.estimatePresence(now, n) > minPusherPresence) {
 			chosen = append(chosen, n)
 		}
 		if n.getOfferRate() > minOfferRate {

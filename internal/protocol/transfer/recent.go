@@ -25,8 +25,10 @@ type recentOrder struct {
 	prefix                  uint64
 	publishedAt, verifiedAt time.Duration
 	// isForwarded says that relays get it from this peer. A leaf forwards only what no relay gave it.
-	isForwarded                bool
-	envelopeUpload, bodyUpload upload
+	isForwarded bool
+	// isOwn says that it was published at this peer.
+	isOwn  bool
+	upload upload
 }
 
 // recentOrders holds the last new orders. Only offers of those earn a neighbor anything, so replays earn nothing.

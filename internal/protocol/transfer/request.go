@@ -341,7 +341,8 @@ func (t *Transfer) recordSilence(now time.Duration, r *request) {
 // that it claims, although a later response has arrived from another.
 func (t *Transfer) isWasting(now time.Duration, r *request) bool {
 	n := r.source
-	return n.silentRoundCount >= wastingRoundCount && r.isLive && !r.isPresumed && t.HasLiveBacklog(now) &&
+	return n.silentRoundCount >= wastingRoundCount && r.isLive && !r.isPresumed &&
+		(t.HasLiveBacklog(now) || r.item.evidence == evidenceRefuted) &&
 		min(n.link.LastHeard(), t.window.drainedUntil) > r.sentAt
 }
 

@@ -30,6 +30,8 @@ const (
 	// pollInterval is how often conditions without an event are checked: the disk, backoffs and budgets.
 	pollInterval = 250 * time.Millisecond
 
+	// Chance alone brings the score of an honest source down to fullYieldScore. See estimateYield.
+	fullYieldScore = 0.25
 	// minMissTarget bounds the redundancy of one attempt, since losses are not independent below it.
 	minMissTarget = 0.003
 )
@@ -57,18 +59,21 @@ func (t *Transfer) schedule(now time.Duration) {
 	for _, it := range t.missing.queues[stageWaiting] {
 		t.wakeAt(it.readyAt)
 	}
+	t.weighEvidence()
 	t.updateWindow(now)
 	target := t.getQueueTarget()
 
 	p := pass{Transfer: t, now: now, queueLimit: headerCreditFactor * target, isUrgent: true, headers: t.measureHeaderLoad(now)}
 	p.updatePushSuspension()
 	p.serveChainItems()
+	p.serveQueue(stageLiveHeader, p.requestEvidentHeader)
 	p.serveQueue(stageLiveHeader, p.requestPlausibleHeader)
 	p.serveQueue(stageLiveHeader, p.hedgeHeader)
 	if !p.hasCredit() {
 		p.wakeForCredit(p.queueLimit - 1)
 	}
 	p.queueLimit, p.isUrgent, p.isDue = target, false, true
+	p.window.isBodyAtRisk = p.isBodyAtRisk()
 	if p.hasBulkCredit() {
 		p.serveQueue(stageLiveBody, p.requestDueBody)
 	}
@@ -90,11 +95,11 @@ func (t *Transfer) schedule(now time.Duration) {
 }
 
 // hasBulkCredit reports whether half of the credit is free, so that one request asks for many packets.
-// While an envelope is missing, it also requires a short queue, which lengthens each attempt to get that.
+// While an envelope is missing and no body is at risk, it also requires a short queue, which lengthens each attempt.
 func (p *pass) hasBulkCredit() bool {
 	halfTarget := p.getQueueTarget() / 2
 	return p.getCreditBytes() >= p.getCreditRate().ComputeBytesIn(halfTarget) &&
-		(p.headers.missingBytes == 0 || p.estimateQueueDelay(p.now, 0) < halfTarget)
+		(p.headers.missingBytes == 0 || p.isDue && p.window.isBodyAtRisk || p.estimateQueueDelay(p.now, 0) < halfTarget)
 }
 
 // outcome is the result of scheduling one item.
@@ -202,5 +207,5 @@ func (t *Transfer) estimateVerificationTime() time.Duration {
 // samples, so it only lowers the rate that all sources achieve. If all scores are low, the cause is probably
 // an overloaded downlink, which more requests would make worse.
 func (p *pass) estimateYield(c choice) float64 {
-	return p.ranking.deliveryRate * min(c.probability/min(max(p.ranking.bestScore, minScore), initialScore), 1)
+	return p.ranking.deliveryRate * min(c.probability/min(max(p.ranking.bestScore, minScore), fullYieldScore), 1)
 }

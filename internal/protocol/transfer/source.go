@@ -139,12 +139,12 @@ func (t *Transfer) GetOfferRate(l *link.Link) float64 {
 }
 
 // getReliability returns the probability that n answers a request for an order that it holds.
-func (n *neighbor) getReliability(now time.Duration) float64 {
-	if !n.link.IsResponsive() {
-		return unresponsiveShare * n.getScore(now)
-	}
-	return n.getScore(now)
+func (t *Transfer) getReliability(now time.Duration, n *neighbor) float64 {
+	return t.estimatePresence(now, n) * n.getScore(now)
 }
+
+// isAnswering reports whether it has delivered since its last failure.
+func (s *source) isAnswering() bool { return s.hasDelivered && s.silentRoundCount == 0 }
 
 // isCredible reports whether it is known to exist, or is claimed by a neighbor that delivers.
 func (t *Transfer) isCredible(now time.Duration, it *item) bool {
@@ -224,7 +224,7 @@ func (t *Transfer) selectSource(now time.Duration, it *item, allowed selection) 
 
 func (t *Transfer) evaluateSource(now time.Duration, it *item, h *holder) choice {
 	n := h.neighbor
-	probability := n.getReliability(now) / float64(1+h.failureCount)
+	probability := t.getReliability(now, n) / float64(1+h.failureCount)
 	switch {
 	case h.claim != claimNone:
 	case n.isAhead && !n.isDemoted && !it.isLive:

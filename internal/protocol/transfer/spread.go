@@ -1,13 +1,11 @@
 package transfer
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
-	"marrowbasin.example/quorumcast/record"
 )
 
 const (
@@ -25,10 +23,8 @@ const (
 	pushBurstCount  = 3
 	// maxDependentCount limits the relays that can make a leaf upload by subscribing to it.
 	maxDependentCount = 2
-	// entryPushCount is the number of relays that get a published order pushed without a subscription.
-	entryPushCount = 16
-	// A leaf offers it to minEntryOfferCount relays even if its uplink has no room for a push.
-	minEntryOfferCount = 2
+	// Subscriptions on visits, such as standby links, may take visitorPushShare of the uplink at the peak rate of orders.
+	visitorPushShare = 0.05
 )
 
 // subscriber is this peer's record of a neighbor as a receiver of new orders.
@@ -49,9 +45,22 @@ func (t *Transfer) handleSubscription(now time.Duration, n *neighbor, body []byt
 		if n.subscription.Version == 0 && n.hasUnacknowledgedOffers { // It may have lost its pusher and an offer.
 			t.offerRecentOrders(now, n)
 		}
+		if !n.isSubscribable && n.subscription.CopyCount == 0 && !t.hasRoomForVisitor() {
+			subscription.CopyCount = 0
+		}
 		n.subscription = subscription
 	}
 	return err
+}
+
+func (t *Transfer) hasRoomForVisitor() bool {
+	count := (t.getAccess().Uplink * visitorPushShare).ComputeBytesIn(burstOrderInterval) / (MaxPushCopies * typicalEnvelopeSize)
+	for _, n := range t.neighbors {
+		if !n.isSubscribable && n.subscription.CopyCount > 0 {
+			count--
+		}
+	}
+	return count > 0
 }
 
 // listReceivers returns the neighbors that get a new order from this peer. If the order is not forwarded, those are
@@ -60,7 +69,7 @@ func (t *Transfer) listReceivers(isForwarded bool) []*neighbor {
 	receivers, dependentCount := make([]*neighbor, 0, len(t.neighbors)), 0
 	for _, n := range t.neighbors {
 		switch {
-		case !n.isSubscribable:
+		case !n.isSubscribable && n.subscription.CopyCount == 0:
 		case isForwarded || !n.link.GetRemoteAccess().IsRelay:
 			receivers = append(receivers, n)
 		case n.subscription.CopyCount > 0 && dependentCount < maxDependentCount:
@@ -103,51 +112,6 @@ func (t *Transfer) spreadOrder(now time.Duration, it *item, write orderset.Write
 			t.sendOffer(now, n, offer)
 		}
 	}
-}
-
-// spreadPublication also pushes to the fastest relays: none can have the order yet, and few may have subscribed.
-func (t *Transfer) spreadPublication(now time.Duration, write orderset.Write) {
-	offer := Offer{Prefix: write.Order.ID().Prefix()}
-	t.addRecentOrder(recentOrder{prefix: offer.Prefix, publishedAt: now, verifiedAt: now, isForwarded: true})
-	t.server.addLiveOrder(write.Order)
-	t.server.cache.addWrite(now, write)
-	receivers := t.listReceivers(true)
-	// A slow uplink has room for only a few pushes, which go to the neighbors that are most likely to be up.
-	slices.SortStableFunc(receivers, func(x, y *neighbor) int { return cmp.Compare(x.pushCost, y.pushCost) })
-	for index, n := range receivers {
-		// Each offer would draw a request. The search for confirmations offers the order to further relays if these fail.
-		if index >= minEntryOfferCount && !t.getAccess().IsRelay && n.link.GetRemoteAccess().IsRelay && !t.hasPushBudget(now) {
-			continue
-		}
-		copyCount := n.subscription.CopyCount
-		if index < entryPushCount && n.link.GetRemoteAccess().IsRelay {
-			copyCount = max(copyCount, 1)
-		}
-		t.pushEnvelope(now, n, offer, write.Order.Encode(), copyCount)
-	}
-}
-
-// Offer offers a held order at once on l, which may be any link, and serves it there without rationing.
-// A link that is newer than a live order also gets its envelope, which saves a round trip after the first pushes failed.
-func (t *Transfer) Offer(now time.Duration, l *link.Link, id record.OrderID) {
-	n := t.byLink.Get(l)
-	if n == nil || !t.config.OrderSet.Contains(id) {
-		return
-	}
-	t.byLink.Get(l).wasOfferedDirectly = true
-	prefix := id.Prefix()
-	t.addRecentOrder(recentOrder{prefix: prefix, publishedAt: now - liveDeadline, verifiedAt: now, isForwarded: true})
-	if age := t.recent.getAge(now, prefix); age < liveDeadline && l.OpenedAt() > now-age {
-		t.loadOrder(now, id, func(now time.Duration, order *cachedOrder) {
-			if order != nil && l.IsOpen() {
-				t.pushEnvelope(now, n, t.buildOffer(now, prefix), order.envelope, 1)
-			}
-		})
-	}
-	message := t.buildOffer(now, prefix).buildMessage(now)
-	message.Copies = l.ComputeCopies(len(message.Body))
-	l.Cancel(KindOffer, prefix)
-	l.Send(message)
 }
 
 func (t *Transfer) hasPushBudget(now time.Duration) bool {

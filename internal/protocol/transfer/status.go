@@ -93,7 +93,7 @@ func (t *Transfer) CountProven(l *link.Link) int {
 // EstimateCost returns the rank of l as a source, in expected seconds for a short response.
 func (t *Transfer) EstimateCost(now time.Duration, l *link.Link) float64 {
 	if n := t.byLink.Get(l); n != nil {
-		return t.estimateCost(n, 0, n.getReliability(now))
+		return t.estimateCost(n, 0, t.getReliability(now, n))
 	}
 	return math.Inf(1)
 }

@@ -43,6 +43,7 @@ type Config struct {
 	PublicKeyCost time.Duration
 	Observer      Observer
 	Chain         ChainStore
+	Witnesses     Witnesses
 
 	// IsBlocked reports that no envelope may be taken from a link yet. Call HandleChainChanged when that ends.
 	IsBlocked func(*link.Link) bool
@@ -87,6 +88,7 @@ type Transfer struct {
 	// unsentSources have requests that the current pass of the scheduler has yet to send.
 	unsentSources []*neighbor
 	pushBudget    timeBudget
+	entries       []entry // oldest first
 	// hasQueuedOffers is set if any neighbor may have them.
 	hasQueuedOffers bool
 	// isOutpaced is hasFasterNeighbors as of the start of the last body.
@@ -127,6 +129,7 @@ func (t *Transfer) HandleLinkUp(now time.Duration, l *link.Link) {
 	*n = neighbor{link: l, source: newSource(now), client: t.server.admitClient(now, l, t.computeQuota())}
 	n.offerPhase = t.config.Random.Float64()
 	t.neighbors = append(t.neighbors, n)
+	t.pushEntries(now, n)
 	t.ranking.reviewAt = now
 }
 
@@ -137,6 +140,14 @@ func (t *Transfer) AddNeighbor(now time.Duration, l *link.Link) {
 		n.isSubscribable = true
 		t.offerRecentOrders(now, n)
 		t.ranking.reviewAt = now
+	}
+}
+
+// RemoveNeighbor undoes AddNeighbor. Both ends of l call it, so no message ends their subscriptions.
+func (t *Transfer) RemoveNeighbor(now time.Duration, l *link.Link) {
+	if n := t.byLink.Get(l); n != nil {
+		n.isSubscribable, n.subscribedCopies, n.subscription.CopyCount = false, 0, 0
+		n.pushesEndAt, t.ranking.reviewAt = now+2*t.GetAttemptTime(), now
 	}
 }
 

@@ -5,13 +5,12 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
-	"marrowbasin.example/quorumcast/record"
 )
 
 // A client keeps its turn while it fetches at 1/uploadTurnFactor of the uplink's rate.
 const uploadTurnFactor = 4
 
-// upload limits the relays that fetch one new envelope or body from a leaf. They would each get a share of its uplink,
+// upload limits the relays that fetch one new body from a leaf. They would each get a share of its uplink,
 // and none would finish before all do, although one that has it serves the others far sooner. Their number doubles in
 // each turn, in case the first ones are hostile or fail.
 type upload struct {
@@ -33,14 +32,12 @@ func (t *Transfer) admitUpload(now time.Duration, j *job, payloadSize int) bool 
 	if index < 0 {
 		return true
 	}
-	u, dataSize, askedSize := &t.recent.orders[index].bodyUpload, payloadSize, j.Count*l.MaxUnfragmentedSize()
-	if !j.Form.IsBody() {
-		if l.IsPending(KindEnvelope, j.Prefix) { // A relay's timeout is shorter than the queue of a slow uplink.
-			return false
-		}
-		u, dataSize = &t.recent.orders[index].envelopeUpload, envelopeOverhead+min(payloadSize, record.MaxInlinePayloadSize)
-		askedSize = dataSize
+	if !j.Form.IsBody() { // A relay's timeout is shorter than the queue of a slow uplink.
+		return !l.IsPending(KindEnvelope, j.Prefix) && !slices.ContainsFunc(t.neighbors, func(n *neighbor) bool {
+			return n.link.IsResponsive() && n.link.IsPending(KindEnvelope, j.Prefix)
+		})
 	}
+	u := &t.recent.orders[index].upload
 	if u.serials == nil {
 		u.startedAt = now
 	}
@@ -51,7 +48,7 @@ func (t *Transfer) admitUpload(now time.Duration, j *job, payloadSize int) bool 
 		}
 		u.serials = append(u.serials, serial)
 	}
-	u.requestedBytes = min(u.requestedBytes+askedSize, dataSize)
+	u.requestedBytes = min(u.requestedBytes+j.Count*l.MaxUnfragmentedSize(), payloadSize)
 	return true
 }
 

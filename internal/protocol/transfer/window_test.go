@@ -71,3 +71,13 @@ func TestRequestsAreNotRepeatedIntoAStalledUplink(t *testing.T) {
 		t.Errorf("%d requests while the source acknowledges and 3 other links are dead, expected more than 4", requestCount)
 	}
 }
+
+func TestOnlyABodyThatNeedsMostOfItsTimeIsAtRisk(t *testing.T) {
+	for payloadSize, expected := range map[int]bool{2 << 10: false, 16 << 10: true} {
+		f := newFixture(t, uhfClass, wiredClass)
+		f.receivePush(0, newOrder(0, payloadSize), 5*time.Second)
+		if f.waitForRequests(1); f.window.isBodyAtRisk != expected {
+			t.Errorf("a body of %d bytes is at risk: %t, expected %t", payloadSize, !expected, expected)
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
 )
 
 const (
@@ -16,6 +17,48 @@ const (
 	// A source withholds after withholdingRoundCount rounds of requests in a row have brought nothing.
 	withholdingRoundCount = 3
 )
+
+// Witnesses reports what the witnesses have said on standby links, on which they name each new order.
+type Witnesses interface {
+	// IsWorkingStandby reports whether l is such a link, and is not known to fail.
+	IsWorkingStandby(l *link.Link) bool
+	// IsNamed reports whether a witness has named the missing order with the given ID prefix.
+	IsNamed(prefix uint64) bool
+	// GetNamedUntil returns the time up to which the offered orders should have been named, or wire.Past without such a link.
+	GetNamedUntil() time.Duration
+}
+
+// evidence says how likely a live order without a verified envelope is to exist. Several neighbors can invent the same
+// order, and claim an age that puts it first, so the number of claims is no evidence.
+type evidence uint8
+
+const (
+	// evidenceSufficient means that a witness or a source that answers claims it, or that no witness could.
+	evidenceSufficient evidence = iota
+	evidencePending             // the witnesses may yet name it
+	evidenceRefuted             // they have had their time
+)
+
+// weighEvidence updates item.evidence for all live envelopes.
+func (t *Transfer) weighEvidence() {
+	queue := t.missing.queues[stageLiveHeader]
+	if len(queue) == 0 {
+		return
+	}
+	namedUntil := t.config.Witnesses.GetNamedUntil()
+	isAnswering := func(h holder) bool { return h.claim != claimNone && h.neighbor.isAnswering() }
+	for _, it := range queue {
+		switch {
+		case namedUntil == wire.Past, it.isChainData(), slices.ContainsFunc(it.holders, isAnswering),
+			t.config.Witnesses.IsNamed(it.prefix):
+			it.evidence = evidenceSufficient
+		case it.addedAt > namedUntil:
+			it.evidence = evidencePending
+		default:
+			it.evidence = evidenceRefuted
+		}
+	}
+}
 
 // AddWitnessOffer is AddOffer for a witness, and an order whose header the neighbors have had time to deliver.
 func (t *Transfer) AddWitnessOffer(now time.Duration, l *link.Link, offer Offer) {

@@ -27,6 +27,8 @@ const (
 	linkRetention = 20 * time.Second
 	// holderSearchDuration is the deadline of a new order.
 	holderSearchDuration = 30 * time.Second
+	// Requests and direct offers may take confirmationUplinkShare of the uplink, in bursts of one second.
+	confirmationUplinkShare = 0.15
 	// maxOfferInterval limits the backoff of direct offers.
 	maxOfferInterval = time.Minute
 )
@@ -79,6 +81,10 @@ type confirmations struct {
 	jobs []*job // oldest first
 	// published lists the publications after the saved one, oldest first.
 	published []record.OrderID
+	// budget keeps requests and offers, which go first, from taking the uplink that the orders themselves need.
+	budget wire.Budget
+	// chargedLinks have paid for a packet header in the current pass.
+	chargedLinks []*link.Link
 }
 
 func (j *job) findHolder(key linkKey) *holder {

@@ -11,8 +11,11 @@ import (
 
 func (s *Service) askHolders(now time.Duration, jobs []*job) {
 	startedAt, isUrgent := jobs[0].startedAt, false
+	unconfirmedSince := now
 	for _, j := range jobs {
-		isUrgent = isUrgent || !s.summarizeJob(j).IsConfirmed
+		if !isUrgent && !s.summarizeJob(j).IsConfirmed {
+			isUrgent, unconfirmedSince = true, j.startedAt
+		}
 	}
 	lacksRecord := func(w *contact) bool {
 		return slices.ContainsFunc(jobs, func(j *job) bool {
@@ -27,11 +30,14 @@ func (s *Service) askHolders(now time.Duration, jobs []*job) {
 			d.count++
 		}
 	}
+	uplink := float64(s.config.Endpoint.GetAccessEstimate().Uplink)
+	s.confirmations.budget.SetLimits(now, wire.NewBudget(uplink*confirmationUplinkShare, uplink))
+	s.confirmations.chargedLinks = nil
 	witnesses := s.acquireWitnesses(now, d)
 	for _, w := range witnesses {
 		w.keptUntil = now + linkRetention
 	}
-	neighbors := s.selectNeighbors(now, startedAt)
+	neighbors := s.selectNeighbors(now, unconfirmedSince)
 	for _, j := range jobs {
 		s.askAboutJob(now, j, witnesses, neighbors)
 		s.seekOtherHolders(now, j)
@@ -98,12 +104,15 @@ func (s *Service) askAboutJob(now time.Duration, j *job, witnesses []*contact, n
 func (s *Service) askHolder(now time.Duration, j *job, l *link.Link, needsForward bool) {
 	h := j.findHolder(l.Certificate().LinkKey)
 	if h == nil {
-		j.holders = slices.DeleteFunc(j.holders, func(h *holder) bool { return h.level == levelNone && !h.link.IsOpen() })
+		j.holders = slices.DeleteFunc(j.holders, func(h *holder) bool { return h.level == levelNone && (h.link == nil || !h.link.IsOpen()) })
 		h = &holder{key: l.Certificate().LinkKey}
 		j.holders = append(j.holders, h)
 	}
 	h.isWitness = s.contacts.findByLink(l) != nil
 	if h.link != l && (h.level == levelNone || needsForward) || needsForward && !h.needsForward {
+		if !s.takeBudget(now, l) {
+			return
+		}
 		s.send(l, link.Message{Kind: KindStorageRequest, Body: append(j.id[:], wire.EncodeFlags(needsForward))})
 		uploadTime := s.config.Endpoint.GetAccessEstimate().Uplink.ComputeTransmitTime(j.size)
 		h.offerInterval = 2*l.RoundTrip() + requiredHolderCount*uploadTime
@@ -116,11 +125,28 @@ func (s *Service) askHolder(now time.Duration, j *job, l *link.Link, needsForwar
 		return
 	}
 	if now >= h.offerAt {
+		if !s.takeBudget(now, l) {
+			return
+		}
 		s.config.Offer(now, l, record.OrderID(j.id))
 		h.offerInterval = min(max(2*h.offerInterval, l.GetEstimate().Timeout), maxOfferInterval)
 		h.offerAt = now + h.offerInterval
 	}
 	s.wakeAt(h.offerAt)
+}
+
+// takeBudget reports whether one more request or offer, with its copy, may be sent on l. If not, it sets the timer.
+func (s *Service) takeBudget(now time.Duration, l *link.Link) bool {
+	c, size := &s.confirmations, len(record.Hash{})
+	if c.budget.Available(now) < 0 {
+		s.wakeAt(c.budget.ReadyAt(now, 1))
+		return false
+	}
+	if !slices.Contains(c.chargedLinks, l) {
+		c.chargedLinks, size = append(c.chargedLinks, l), l.ComputeWireSize(size)
+	}
+	c.budget.Charge(now, float64(2*size))
+	return true
 }
 
 func (s *Service) handleStored(now time.Duration, l *link.Link, body []byte) error {
@@ -130,6 +156,7 @@ func (s *Service) handleStored(now time.Duration, l *link.Link, body []byte) err
 			continue
 		}
 		if h := j.findHolder(l.Certificate().LinkKey); h != nil && min(storageLevel(level), h.getMaxLevel()) > h.level {
+			s.config.OnStored(l, record.OrderID(id).Prefix())
 			h.level, j.progressAt = min(storageLevel(level), h.getMaxLevel()), now
 			s.wakeAt(now)
 		}

@@ -67,6 +67,8 @@ type Config struct {
 	IsResuming func(now time.Duration) bool
 	// Offer makes the remote end of l fetch a held order.
 	Offer func(now time.Duration, l *link.Link, id record.OrderID)
+	// OnStored reports that the remote peer of l has confirmed the record with the given ID prefix.
+	OnStored func(l *link.Link, prefix uint64)
 	// OnEligibilityChanged reports that AssessHistory or AssessExpiry may have ended a hold.
 	OnEligibilityChanged func()
 }

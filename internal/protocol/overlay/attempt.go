@@ -187,6 +187,8 @@ func (o *Overlay) dialCandidate(now time.Duration, a *attempt) {
 	switch {
 	case a.candidate.stratum == stratumLeaf: // repeating initiations at this peer's usual rate would fill a slow downlink for seconds
 		roundTrip = max(roundTrip, now-a.startedAt+minLeafPingInterval/2)
+	case a.hasPong && roundTrip > longRoundTrip && !o.access.IsSlow() && o.IsIsolated(): // The join is already late.
+		fastDuration = roundTrip
 	case a.role == roleChosen && o.access.IsRelay:
 		fastDuration = o.startedAt + fastStartDuration - now
 	case a.role == roleWitness && o.access.IsRelay:

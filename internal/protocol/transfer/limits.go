@@ -191,6 +191,11 @@ func (t *Transfer) hasRoom(now time.Duration, j *job) bool {
 	if j.priority == link.PriorityCatchUp {
 		queueLimit /= 1 + t.server.catchUpClientCount
 	}
+	// The client of an overloaded uplink repeats its requests, so a long queue holds more pieces than it lacks.
+	remote := n.link.GetRemoteAccess()
+	if j.priority == link.PriorityBody && t.config.Endpoint.IsUplinkOverloaded() && (!remote.IsRelay || !remote.IsPublic) {
+		queueLimit = minServeQueueBytes
+	}
 	queueLimit = min(max(queueLimit, minServeQueueBytes), link.GetQueueLimit(j.priority)-minServeQueueBytes)
 	if n.link.QueuedBytes(j.priority) > queueLimit || t.isRationed(now, j) && t.server.rationBudget.Available(now) < 0 {
 		return false

@@ -50,6 +50,8 @@ func (t *Transfer) handleRequest(now time.Duration, n *neighbor, body []byte) er
 	isServed, expiresAt := false, t.computeExpiry(now, message.Lifetime)
 	for index, asked := range message.Items {
 		j := &job{RequestItem: asked, neighbor: n, tag: message.FirstTag + uint16(index), expiresAt: expiresAt}
+		// Its client asks for copies because responses are late, and they would be later still.
+		j.IsRepeated = j.IsRepeated && !t.config.Endpoint.IsUplinkOverloaded()
 		isServed = t.startJob(now, j) || isServed
 	}
 	if isServed {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/overlay"
 	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
 	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
@@ -27,8 +28,8 @@ const (
 )
 
 // standby is the state of a peer's standby links, on which witnesses name each new order. A slow peer always has
-// them, because a handshake would take the time that it needs to repeat its requests. journal/standby-links.md
-// has the measurements.
+// them, because a handshake would take the time that it needs to repeat its requests. So does a peer on a long path.
+// journal/standby-links.md and journal/random-fleets.md have the measurements.
 type standby struct {
 	// exposedUntil is exposureDuration after the neighbors have last withheld an order or the proofs.
 	exposedUntil time.Duration
@@ -150,7 +151,20 @@ func (s *Service) countNeededStandbyLinks(now time.Duration) int {
 func (s *Service) needsStandby(now time.Duration) bool {
 	access := s.config.Endpoint.GetAccessEstimate()
 	return !s.directory.usesNeighbors &&
-		(access.IsSlow() || s.directory.isListed && access.IsRelay || !s.isDue(now, s.standby.exposedUntil))
+		(access.IsSlow() || s.directory.isListed && access.IsRelay || !s.isDue(now, s.standby.exposedUntil) || s.hasLongPath())
+}
+
+// hasLongPath reports whether the witnesses and all neighbors are at least overlay.StandbyRoundTrip away.
+func (s *Service) hasLongPath() bool {
+	if s.polling.roundTrip < overlay.StandbyRoundTrip {
+		return false
+	}
+	for l := range s.config.Endpoint.Links() {
+		if l.MinRoundTrip() < overlay.StandbyRoundTrip && s.config.Overlay.IsNeighbor(l) {
+			return false
+		}
+	}
+	return true
 }
 
 // scheduleStandby returns when links may be opened. Dead witnesses and missing headers cause no attempts.

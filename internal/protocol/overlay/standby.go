@@ -11,14 +11,19 @@ const (
 	// on such a link take 0.2 to 0.4 kbit/s. maxStandbyCount limits each kind for memory.
 	standbyUplinkKbit = 10
 	maxStandbyCount   = 2048
+
+	// StandbyRoundTrip is the least round trip at which a peer always keeps standby links. Without them, it needs about
+	// twelve round trips to notice an eclipse and to fetch an order from a witness, and more with jitter and loss.
+	StandbyRoundTrip = time.Second
 )
 
-// standbyKind separates the standby links of slow peers, which last, from those that an attack makes others open.
+// standbyKind separates the standby links of slow and distant peers, which last, from those that an attack makes others open.
 type standbyKind uint8
 
 const (
 	standbyNone standbyKind = iota
 	standbySlow
+	standbyDistant
 	standbyFast
 
 	standbyKindCount
@@ -33,6 +38,8 @@ func (o *Overlay) AdmitStandby(now time.Duration, l *link.Link) bool {
 	}
 	if l.GetRemoteAccess().IsSlow() {
 		kind = standbySlow
+	} else if l.MinRoundTrip() >= StandbyRoundTrip {
+		kind = standbyDistant
 	}
 	limit := min(int(o.access.Uplink.Kbit()/standbyUplinkKbit), maxStandbyCount)
 	if state == nil || state.role != roleInboundVisit || state.standby != standbyNone || !o.access.IsRelay || o.admission.standbyCounts[kind] >= limit {
@@ -68,5 +75,5 @@ func (o *Overlay) isKeptAsVisit(now time.Duration, l *link.Link) bool {
 
 // countShortVisits returns the number of inbound visits that are no standby links.
 func (a *admission) countShortVisits() int {
-	return a.visitCount - a.standbyCounts[standbySlow] - a.standbyCounts[standbyFast]
+	return a.visitCount - a.standbyCounts[standbySlow] - a.standbyCounts[standbyDistant] - a.standbyCounts[standbyFast]
 }

@@ -260,3 +260,18 @@ func TestNoticesCountWhileAProofStaysUnsatisfied(t *testing.T) {
 		}
 	})
 }
+
+// Regression: on a long path, the queries and handshakes of an escape took longer than the deadline.
+func TestFastStationKeepsStandbyLinksOnlyOnALongPath(t *testing.T) {
+	t.Parallel()
+	class := record.LinkClass{UplinkKbit: 200, DownlinkKbit: 1000, MTU: 1280, NAT: true, Metered: true}
+	for delay, expectedCount := range map[time.Duration]int{300 * time.Millisecond: 0, 1200 * time.Millisecond: 2} {
+		t.Run(delay.String(), func(t *testing.T) {
+			runSurroundedAs(t, class, delay, 4, func(t *testing.T, f *surroundedFleet) {
+				if count := len(f.listLinkedWitnesses()); count != expectedCount {
+					t.Errorf("the station has links to %d witnesses, expected %d", count, expectedCount)
+				}
+			})
+		})
+	}
+}

@@ -41,6 +41,6 @@ func TestOverloadedRelayQueuesFewPiecesAndNoCopies(t *testing.T) {
 	}
 	f.config.Endpoint.Flush(now)
 	if queuedBytes, copyCount := measureResponses(1); queuedBytes > minServeQueueBytes+meteredClass.MTU || copyCount != 0 {
-		t.Errorf("overloaded uplink: %d bytes and %d copies queued, expected about %d and 0", queuedBytes, copyCount, minServeQueueBytes)
+		t.Errorf("overload: %d bytes and %d copies queued, expected about %d and 0", queuedBytes, copyCount, minServeQueueBytes)
 	}
 }

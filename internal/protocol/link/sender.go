@@ -165,7 +165,8 @@ func (l *Link) sendPacket(now time.Duration, priority Priority) {
 	plaintext, frames := l.fillPacket(now, l.endpoint.plaintext[:0], max(priority, PriorityOrder))
 	// On an unresponsive link every packet is a ping, so that the verdict does not depend on what is queued.
 	isProbe := s.pingPending || l.mtu.needsShortPing || !l.IsResponsive()
-	ping := isProbe && l.canSend(now, PriorityControl)
+	// A short ping blocks all frames, so it passes whenever one of them would.
+	ping := isProbe && (l.canSend(now, PriorityControl) || len(frames) == 0 && priority != PriorityControl)
 	isTracked := slices.ContainsFunc(frames, func(f *frame) bool { return !f.unacknowledged })
 	if ping = ping && (isTracked || len(plaintext) < l.maxPlaintextSize); ping && !isTracked {
 		plaintext = append(plaintext, framePing)

@@ -20,3 +20,23 @@ func TestRequestPassesAnUnresponsiveLinkThatHasBeenHeard(t *testing.T) {
 		t.Errorf("%d messages arrived within the one-way delay, expected 1", len(receiver.messages))
 	}
 }
+
+// Regression: a response waited for a short ping, which waited for two probes, and empty packets filled the uplink meanwhile.
+func TestResponseBehindAShortPingCausesNoEmptyPackets(t *testing.T) {
+	const maxSentBytes = 2000
+	network := virtualnet.New(1, 0)
+	sender, receiver := newTestNode(network, 1, cellular), newTestNode(network, 2, cellular)
+	l := connect(t, network, sender, receiver)
+	network.Run(2 * time.Minute)
+	l.sender.timeoutCount = unresponsiveTimeoutCount
+	for range probePacketCount {
+		l.Probe()
+		sender.Flush(network.Now())
+	}
+	l.mtu.needsShortPing, sender.host.SentBytes = true, 0
+	l.RecordRequest()
+	l.Send(Message{Kind: testKind, Priority: PriorityBody, Body: make([]byte, 500), Unreliable: true})
+	if network.Run(60 * time.Millisecond); len(receiver.messages) != 1 || sender.host.SentBytes > maxSentBytes {
+		t.Errorf("%d messages for %d bytes, expected 1 for at most %d", len(receiver.messages), sender.host.SentBytes, maxSentBytes)
+	}
+}

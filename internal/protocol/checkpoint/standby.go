@@ -25,6 +25,8 @@ const (
 	maxStandbyDelay = 20 * time.Second
 	// minProbeTimeout leaves time for a few repetitions of a probe on a full downlink.
 	minProbeTimeout = 4 * time.Second
+	// maxAttemptCount limits standbyLink.attemptCount, the exponent of a backoff.
+	maxAttemptCount = 16
 )
 
 // standby is the state of a peer's standby links, on which witnesses name each new order. A slow peer always has
@@ -47,7 +49,7 @@ type standbyLink struct {
 	expectedSince time.Duration
 	// isProbed and isSilent are the two stages of that silence.
 	isProbed, isSilent bool
-	// attemptCount counts the dials since the last notice. The latest counts as a link until awaitedUntil.
+	// attemptCount counts the dials and refusals since the last notice. A dial counts as a link until awaitedUntil.
 	attemptCount          int
 	awaitedUntil, retryAt time.Duration
 	// isRequested means that the witness has been asked for notices on link.
@@ -206,7 +208,6 @@ func (s *Service) openStandbyLinks(now time.Duration, count int) {
 
 // acquireStandby takes the next step toward a standby link to w, and reports false if w has to wait for its backoff.
 func (s *Service) acquireStandby(now time.Duration, w *stream) bool {
-	const maxAttemptCount = 16
 	b, timeout := &w.standby, 3*s.getTimeout(2*QuerySize)
 	switch {
 	case w.Link != nil && (!b.isRefused || now >= b.retryAt):
@@ -236,7 +237,12 @@ func (s *Service) requestNotices(w *stream) {
 func (s *Service) handleStandbyRefusal(now time.Duration, l *link.Link) {
 	if w := s.findStandby(l); w != nil {
 		w.standby.link, w.standby.isRefused = nil, true
-		w.standby.retryAt = now + wire.AddJitter(s.config.Random, s.getMaxPause())
+		pause := s.getMaxPause()
+		if !l.GetRemoteAccess().IsHub { // It may have just started, and not have measured its uplink yet.
+			w.standby.attemptCount = min(w.standby.attemptCount+1, maxAttemptCount)
+			pause = min(pause, maxStandbyDelay<<w.standby.attemptCount)
+		}
+		w.standby.retryAt = now + wire.AddJitter(s.config.Random, pause)
 		s.wakeAt(now)
 	}
 }

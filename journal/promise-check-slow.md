@@ -102,6 +102,11 @@ Seeds 401 to 420 at df5a115: 2 pass, with 105 `deadline` and 14 `arrival`, none 
 | a72c05f, fresh seeds | 39 of 40 | 4 of 4 | 11 of 30 | 2.1 | 1 `skipped` |
 | 8c50aea, 4 saturated cores | 117 of 120 | | | | Defect 11; 2 aborts |
 | 610c1d5, the same, with seeds 448 and 2508 | | 4 of 4 | 1 of 6 | 4.3 | None |
+| 2bcdb80, 4 cores, 7 runs at a time, seeds 801 to 820 | | | 9 of 20 | 1.8 | None |
+| 883ecee, 10 at a time, those slow seeds and fresh others | 40 of 40 | 4 of 4 | 11 of 20 | 1.1 | None |
 
 These commits include much other work on slow links, so the table credits no single change. At a72c05f, all 14 late small orders were published within 10 s of
 a UHF peer's return. Eleven took up to 36 s. Three came only after a further partition of that peer.
+
+At 883ecee, all 6 late small orders were published within 8 s of a slow peer's return, and took up to 48 s. The short and long runs had 9 repetitions outside the assumption, none as a first attempt.
+**Open:** in seeds 801 and 816, an order of 4 KiB that was published on UHF had reached no other peer after 38 and 50 s, when the test published it at a fast one. The cause was not traced.

@@ -112,3 +112,68 @@ and these seeds guided the fixes, so they do not predict fresh ones.
 5004, 5090, 5109 and 5166 pass. The lost order of 5166 was not traced, since that seed passed at both commits.
 Of 33 fresh fleets of at least 500 peers at 2b05bc9, which left out the most expensive ones, none had a violation, 7 had slow misses, and one had 5 fast misses:
 in 8191, a hub with hundreds of links fades to 60 kbit/s up.
+
+## The search from seed 20000, at 2bcdb80
+
+A fast miss is one at 100 kbit/s or more with a witness in reach. Each figure is one run. Of 38 fleets below 900 peers, one had fast misses.
+Of 40 fleets below 2,400 peers, selected for few hubs or mostly hostile relays, six had. Of over 280 fleets reduced to about 100 peers, one had.
+So most causes need a large fleet. `simulate --seed` also draws other orders, so we repeated a failure by changing `warmup_s` by a second.
+
+| cause | change | gain alone |
+|---|---|---|
+| Three copies of each request used up the budget of an uplink with a tenth of the downlink's rate. | a48c983: bulk requests have copies only while budget is spare. | 20067: from 107 fast misses to 2. Its link with three bodies and 0.55 of its rates stated, on three seeds: from 90, 124 and 90 to 0. Catch-up in a reduced 20399: from 143 to 0. |
+| With a round trip of 2.4 s, an escape from an eclipse took 26 s. | fed1f08: standby links from a round trip of 1 s. | 20141 with 120 such peers: from 20, 20 and 27 to 5, 1 and 5. The same for 20307: from 5, 1 and 4 to 0. An idle metered peer at 1.6 s used 74.5 MB a month before and 74.0 after. |
+| Clients of an overloaded hub took its delay for loss. They asked for two copies of each envelope, and up to a third of their pieces came after the body was complete. | 752f59f: such a hub sends no copies, and queues 8 KiB for a client. | Five fleets reduced to three hubs of 6 Mbit/s: from 1,127 to 936 without the copies, and to 612 with both rules. Reduced 5029 did not gain. |
+| A slow downlink kept a stated rate of 0.5 to 0.8 of the real one. | 1fe90e4: a sample refutes it once the host's timing cannot explain the difference. | 40 reduced fleets with such a group: from 92 slow misses to 46. |
+| A pending short ping blocked a response on an unresponsive link, and an honest relay sent one leaf 10,000 empty packets (20012). | 9d9794d | The test sent 62 kB in 60 ms before. Not measured on fleets. |
+| After a false part, the senders of an envelope that had waited for a successor stayed excluded for 19 s (20031). | ade0778 | Only the test. |
+| A relay that discarded its pieces kept a leaf's upload turn for 52 s. | b0339c5: a second relay gets the idle time. | The 32 KiB test of [short queues](short-queues.md) fails on 3 of 30 other seeds instead of 8. |
+| A witness that had not yet measured its uplink refused standby links, and was not asked again for 30 minutes. | 883ecee | Only the test. |
+
+| fast misses | 5029 | 5035 | 5174 | 5199 | 8012 | 8191 | 20031 | 20063 | 20067 | 20141 | 20254 | 20292 |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| bdf2ef6 for the first four, else 2bcdb80 | 399 | 1,297 | 208 | 76 | 3 | 0 | 2 | 5 | 109 | 13 | 2,544 | 1 |
+| 883ecee | 429 | 870 | 149 | 108 | 1 | 1 | 0 | 5 | 0 | 5 | 4,765 | 0 |
+
+5011 and 5019 pass at 883ecee. So the rules for overloaded hubs show no clear gain at full size.
+
+**20254 has become worse, and we do not know why.** It missed 2,456 deadlines just before 752f59f and fed1f08, and 4,738 with them. But at 883ecee, it misses
+4,423 to 5,470 with any of their three rules disabled, and 5,384 without all three. Its hubs state 0.3 of their uplink. They send 163 MB in the better runs and
+124 to 136 MB in the worse ones, so the time at which a sample lifts that limit may decide.
+
+Not kept, because the gain was absent or within the spread:
+
+- At an overloaded hub: serving expired pieces (worse), a queue of 3 kB, more weight for reachable leaves, less for overdue bodies, and no growth of the estimate under delay.
+- At its clients: no margin while all scores are low, and a delivery rate no lower than the link's loss implies.
+- Querying several witnesses at once on a long path, a longer train after a sparse one, and charging a request's packet after the pass.
+
+### Capacity
+
+In 8295, 3,897 honest peers behind symmetric NAT need three bodies of 64 KiB, published from 11.25 s to 24.1 s: 6,129 Mbit. They reach only public peers, whose honest
+uplinks add up to 137.9 Mbit/s, or 124.7 after 9.5% loss. That takes 49.1 s, and the last deadline allows 42.9 s. No protocol can pass.
+
+By the same calculation over every window of orders, without headers or outages, none of the seeds 20000 to 20999 is infeasible. Ten need over half of all reachable relays' uplinks.
+5029 needs 93% of them, 5199 60% and 20254 50%.
+
+## Fresh fleets from seed 30000, at 883ecee
+
+`quorumcast-lab faults --seed 30000 --count 1000 --workers 5` was stopped after 30 minutes. 59 fleets with 70,196 peers finished, and 45 passed.
+None had a violation, a ban of an honest peer or a fork alarm. Five were unfinished: 30056, 30059, 30061, 30063, and 30015, which had run for most of that time.
+
+One fleet had fast misses. In 30047, one peer with 14 kbit/s up and 137 down missed two bodies just after 40 s of repeated outages, by up to 35 s.
+14 fleets missed 421 deadlines below 100 kbit/s, 52 of them small orders. None of these misses was traced, so a class only suggests a cause.
+
+| downlink | class | misses | seeds |
+|---|---|---|---|
+| from 100 kbit/s | after outages | 2 | 30047 |
+| below 100 kbit/s | slowed by a fade | 365 | 30012, 30020, 30022, 30027, 30029, 30032, 30038 |
+| | queue below three packets of 576 bytes | 32 | 30000, 30025, 30042, 30055, 30062 |
+| | stated below 0.7 of the real rate | 4 | 30032, 30047 |
+| | other | 20 | 30000, 30032, 30043 |
+
+### Open causes of fast misses
+
+1. Hubs near their limit (5029, 5174, 5199, 20012, 20154, 20254). Leaves forward only whole bodies, and a backlog does not lift a hub's stated uplink.
+2. Catch-up through a queue that is shorter than the jitter (5035).
+3. A 64 KiB body right after an eclipse on a long path (20141).
+4. A recovering peer whose remaining witnesses are all in long bursts of loss (20063).

@@ -179,3 +179,25 @@ func TestConfirmationWaitsWhileSoleRelayServesManyLeaves(t *testing.T) {
 		t.Fatalf("%+v, expected a confirmation", confirmation)
 	}
 }
+
+// Regression: the publications that a dead witness had left unfinished took the uplink budget after a restart.
+// A new order then counted as local, although two other peers had it.
+func TestNewPublicationIsConfirmedBeforeRestoredOnes(t *testing.T) {
+	t.Parallel()
+	for _, class := range []record.LinkClass{narrowbandClass, uhfClass} {
+		f := newTestFleet(t, 1)
+		relays, publisher := f.addRelays(0), f.addPeer(class)
+		publisher.setWitnesses(relays[:2]...)
+		relays[1].host.Offline = true
+		f.restart(publisher, relays[0], relays[2])
+		for range 100 {
+			f.publishNewOrder(publisher)
+			f.Run(10 * time.Second)
+		}
+		f.restart(publisher, relays[0], relays[2])
+		f.Run(15 * time.Second)
+		if confirmation := f.publishAndConfirm(publisher, f.newOrder(100)); !confirmation.IsConfirmed {
+			t.Errorf("uplink of %v kbit/s: %+v, expected a confirmation", class.UplinkKbit, confirmation)
+		}
+	}
+}

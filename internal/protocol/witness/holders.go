@@ -38,9 +38,13 @@ func (s *Service) askHolders(now time.Duration, jobs []*job) {
 		w.keptUntil = now + linkRetention
 	}
 	neighbors := s.selectNeighbors(now, unconfirmedSince)
-	for _, j := range jobs {
-		s.askAboutJob(now, j, witnesses, neighbors)
-		s.seekOtherHolders(now, j)
+	for _, isBackground := range []bool{false, true} { // New records get the budget first.
+		for _, j := range jobs {
+			if isBackground == (j.isRestored && len(j.waiters) == 0) {
+				s.askAboutJob(now, j, witnesses, neighbors)
+				s.seekOtherHolders(now, j)
+			}
+		}
 	}
 }
 

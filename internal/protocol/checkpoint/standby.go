@@ -200,7 +200,8 @@ func (s *Service) openStandbyLinks(now time.Duration, count int) {
 	})
 	mayDial := s.isDue(now, s.scheduleStandby(now))
 	for _, w := range candidates {
-		if count > 0 && !w.isStandby() && (mayDial || w.Link != nil && w.faultedAt == wire.Past) && s.isCredible(w) && s.acquireStandby(now, w) {
+		isAvailable := mayDial || w.Link != nil && w.faultedAt == wire.Past
+		if count > 0 && !w.isStandby() && isAvailable && s.isCredible(w) && s.acquireStandby(now, w) {
 			count--
 		}
 	}

@@ -152,7 +152,7 @@ Not kept, because the gain was absent or within the spread:
 In 8295, 3,897 honest peers behind symmetric NAT need three bodies of 64 KiB, published from 11.25 s to 24.1 s: 6,129 Mbit. They reach only public peers, whose honest
 uplinks add up to 137.9 Mbit/s, or 124.7 after 9.5% loss. That takes 49.1 s, and the last deadline allows 42.9 s. No protocol can pass.
 
-By the same calculation over every window of orders, without headers or outages, none of the seeds 20000 to 20999 is infeasible. Ten need over half of all reachable relays' uplinks.
+By the same calculation over every window of orders, without headers or outages, none of the seeds 20000 to 20999 is infeasible. Eight need over half of all reachable relays' uplinks.
 5029 needs 93% of them, 5199 60% and 20254 50%.
 
 ## Fresh fleets from seed 30000, at 883ecee

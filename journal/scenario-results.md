@@ -16,7 +16,7 @@ The unmarked rows of "Other scenarios" in the manual are from 883ecee, except `e
 | `idle-carrier-nat` | 883ecee | 0 | 11.4, 12.9, 17.2, 12.5, 13.9 |
 
 The late small orders of `slow-burst` were at one UHF peer (1673), by up to 0.9 s. The p99 on UHF was 12.4, 12.7, 12.1, 11.7 and 10.8 s.
-On seed 1, each class's p99 and bytes in `undeclared-links` were at most 1.07 times those with exact declarations.
+Each class's p99 and bytes in `undeclared-links` were at most 1.07, 1.06, 1.09, 1.05 and 1.16 times those with exact declarations.
 
 Of 2,000 seeds of `faults --slow-links --seed 7000000` at 883ecee, 80 fail. Connected peers had 1 late small order (seed 7000604, behind a rotation) and 13 late bodies.
 Peers that had just returned had 23 and 31, and 60 misses in catch-up.

@@ -37,6 +37,9 @@ type epochEvidence struct {
 	isLegacy bool
 }
 
+// isEmpty reports whether there is neither a marker nor an epoch file, as in a directory of the first release.
+func (e *epochEvidence) isEmpty() bool { return len(e.markers.names) == 0 && !e.hasEpochFile }
+
 func (s *Store) buildEpochPath() string { return filepath.Clean(s.config.Directory) + epochFileSuffix }
 
 // readEpochEvidence must precede loadLog: under a running daemon, the marker then never covers more than the table.

@@ -24,8 +24,7 @@ func (s *Store) load() error {
 		return err
 	}
 	s.closeGaps(&evidence)
-	evidence.isLegacy = len(evidence.markers.names) == 0 && !evidence.hasEpochFile &&
-		isOriginal && s.stateCounts[StateLost] == 0 && s.hasFinishedLegacyRecovery()
+	evidence.isLegacy = evidence.isEmpty() && isOriginal && s.stateCounts[StateLost] == 0 && s.hasFinishedLegacyRecovery()
 	if err := s.selectEpoch(&evidence); err != nil {
 		return err
 	}

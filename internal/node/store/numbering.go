@@ -27,8 +27,7 @@ func (s *Store) IsRenumbered(sequence uint64) bool {
 // closeGaps removes the entries in StateLost from the table of a log that was just loaded. That invalidates the cursors
 // after the first of them. It keeps the gaps with which an earlier version has run, since no further entry was lost then.
 func (s *Store) closeGaps(evidence *epochEvidence) {
-	isFirstRelease := len(evidence.markers.names) == 0 && !evidence.hasEpochFile
-	if s.stateCounts[StateLost] == 0 || isFirstRelease {
+	if s.stateCounts[StateLost] == 0 || evidence.isEmpty() {
 		return
 	}
 	var lost numbering

@@ -113,7 +113,8 @@ func (s *Service) rankWitness(w *stream) int {
 	if s.isDiscredited(w) {
 		rank = 2
 	} else if w.Link != nil && (w.failureCount < introductionCount || w.Link.IsResponsive() && s.polling.rounds.count%2 == 1) {
-		if rank -= 3; w.hasWorkingStandby() { // A newer link may be one that a full witness is refusing.
+		rank -= 3
+		if w.hasWorkingStandby() { // A newer link may be one that a full witness is refusing.
 			rank--
 		}
 	}

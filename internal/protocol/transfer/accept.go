@@ -55,9 +55,7 @@ func (t *Transfer) HandleChainChanged(now time.Duration) {
 	}
 	for _, it := range t.missing.queues[stageLiveHeader] { // What its link has deferred may lack a part.
 		it.readyAt = min(it.readyAt, now+time.Millisecond)
-		for index := range it.holders {
-			it.holders[index].retryAt = now
-		}
+		it.endBackoffs(now)
 	}
 	t.server.cache = orderCache{} // It may hold orders of a branch that this peer has left.
 	t.wakeAt(now)

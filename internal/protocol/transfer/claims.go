@@ -235,7 +235,8 @@ func (t *Transfer) withdrawClaim(now time.Duration, it *item, n *neighbor) {
 		}
 	}
 	it.removeHolder(n)
-	if t.wakeAt(now); it.wasDeferred { // The deferred message may have been that of n.
+	t.wakeAt(now)
+	if it.wasDeferred { // The deferred message may have been that of n.
 		it.readyAt = min(it.readyAt, now)
 	}
 	if it.order != nil || it.countClaims() > 0 {

@@ -96,11 +96,12 @@ func (t *Transfer) expireEntries(now time.Duration) {
 // pushEntries follows a new link to n. The first pushes may have gone to dead links, and an offer would cost a round trip.
 func (t *Transfer) pushEntries(now time.Duration, n *neighbor) {
 	t.expireEntries(now)
+	if !n.link.GetRemoteAccess().IsRelay {
+		return
+	}
 	for _, e := range t.entries {
-		if n.link.GetRemoteAccess().IsRelay {
-			n.wasOfferedDirectly = true
-			t.pushEnvelope(now, n, t.buildOffer(now, e.prefix), e.envelope, 1)
-		}
+		n.wasOfferedDirectly = true
+		t.pushEnvelope(now, n, t.buildOffer(now, e.prefix), e.envelope, 1)
 	}
 }
 

@@ -200,9 +200,7 @@ func (t *Transfer) verifyEnvelope(now time.Duration, it *item, d delivery) error
 // disputeParts makes each source send the whole envelope of it, since one of several has sent a false part.
 func (t *Transfer) disputeParts(now time.Duration, it *item) {
 	it.parts, it.isDisputed, it.readyAt = nil, true, now
-	for index := range it.holders { // awaitRelease has excluded the senders of the true parts too.
-		it.holders[index].retryAt = now
-	}
+	it.endBackoffs(now) // awaitRelease has excluded the senders of the true parts too.
 	t.removeRequests(it)
 	t.wakeAt(now)
 }
@@ -237,9 +235,7 @@ func (t *Transfer) acceptHeader(now time.Duration, it *item, order *record.Verif
 		t.acceptOrder(now, it, nil)
 		return
 	}
-	for index := range it.holders { // awaitRelease has excluded the senders of the envelope, which are its best sources.
-		it.holders[index].retryAt = now
-	}
+	it.endBackoffs(now) // awaitRelease has excluded the senders of the envelope, which are its best sources.
 	if it.isLive {
 		t.spreadHeader(now, it)
 	}

@@ -72,7 +72,7 @@ type client struct {
 	// neededFrom and isRationed are as of its last request.
 	neededFrom int64
 	isRationed bool
-	// wasOfferedDirectly is set once Transfer.Offer has asked it to fetch an order.
+	// wasOfferedDirectly is set once it has been offered an order that listReceivers may not have named it for.
 	wasOfferedDirectly bool
 }
 

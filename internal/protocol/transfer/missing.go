@@ -136,6 +136,13 @@ func (it *item) removeHolder(n *neighbor) {
 	}
 }
 
+// endBackoffs lets every holder be asked again from now.
+func (it *item) endBackoffs(now time.Duration) {
+	for index := range it.holders {
+		it.holders[index].retryAt = now
+	}
+}
+
 func (it *item) countClaims() (count int) {
 	for _, h := range it.holders {
 		if h.claim != claimNone {

@@ -29,6 +29,11 @@ type fixtureContent struct {
 	Consumers []client.ConsumerStatus `json:"consumers"`
 	// PublishedSequences are the entries that the log marks as published at this peer.
 	PublishedSequences []uint64 `json:"published_sequences"`
+	// Epoch is that of the store, or 0 for the first release.
+	Epoch uint64 `json:"epoch"`
+	// FailedOrder and OutstandingOrder are those of the consumer "gate". The defaults are "pumps/schedule" and the next entry.
+	FailedOrder      string `json:"failed_order"`
+	OutstandingOrder string `json:"outstanding_order"`
 	// NextAttempt is the attempt with which the consumer "gate" gets its outstanding order. The default is 3.
 	NextAttempt uint32 `json:"next_attempt"`
 	// AbandonedOrders were delivered on a branch that a pin has left.
@@ -97,7 +102,9 @@ func TestReleasedDataDirectoriesOpen(t *testing.T) {
 		t.Run(filepath.Base(fixture)+"/upgraded", func(t *testing.T) {
 			t.Parallel()
 			p, expected := copyFixture(t, fixture)
-			p.FileSystem = inPlaceFileSystem{}
+			if p.FileSystem = (inPlaceFileSystem{}); expected.Epoch != 0 {
+				p.FileSystem = newOriginalFileSystem(t, filepath.Join(fixture, "data"), string(p.Directory))
+			}
 			p.Logger = slog.New(slog.NewTextHandler(warningWriter{t}, &slog.HandlerOptions{Level: slog.LevelWarn}))
 			checkFixtureRecovery(p.start(), expected)
 			checkFixture(p, expected)
@@ -145,8 +152,8 @@ func checkFixture(p *testPeer, expected fixtureContent) {
 
 // checkFixtureRecovery checks the state that a copy of the files resets.
 func checkFixtureRecovery(p *testPeer, expected fixtureContent) {
-	if epoch := p.store.GetEpoch(); epoch != 0 {
-		p.t.Errorf("epoch %x, expected 0 for a log that had finished its recovery", epoch)
+	if epoch := p.store.GetEpoch(); epoch != expected.Epoch || p.IsRecovering() {
+		p.t.Errorf("epoch %x, recovering %t, expected epoch %x and a finished recovery", epoch, p.IsRecovering(), expected.Epoch)
 	}
 	if orders := p.readLog(); !slices.EqualFunc(orders, expected.Orders, func(a, b client.Order) bool { return a.Recovered == b.Recovered }) {
 		p.t.Errorf("log %+v, expected the recovered flags of %+v", removePayloads(orders), expected.Orders)
@@ -201,17 +208,21 @@ func checkFixtureLog(p *testPeer, expected fixtureContent) {
 	}
 }
 
-func checkFixtureConsumers(p *testPeer, expected fixtureContent) {
-	var consumers []client.ConsumerStatus
-	for _, status := range p.consumers.List() { // The fixtures have only the fields of the first release.
-		consumers = append(consumers, client.ConsumerStatus{Name: status.Name, Options: status.Options, Epoch: status.Epoch,
+// selectSavedFields returns the fields that every release has, and that a restart keeps.
+func selectSavedFields(statuses []client.ConsumerStatus) (selected []client.ConsumerStatus) {
+	for _, status := range statuses {
+		selected = append(selected, client.ConsumerStatus{Name: status.Name, Options: status.Options, Epoch: status.Epoch,
 			UnreadCount: status.UnreadCount, AppliedCount: status.AppliedCount, FailedCount: status.FailedCount})
 	}
-	if !reflect.DeepEqual(consumers, expected.Consumers) {
+	return selected
+}
+
+func checkFixtureConsumers(p *testPeer, expected fixtureContent) {
+	if consumers := selectSavedFields(p.consumers.List()); !reflect.DeepEqual(consumers, selectSavedFields(expected.Consumers)) {
 		p.t.Errorf("consumers %+v, expected %+v", consumers, expected.Consumers)
 	}
 	failedIndex := slices.IndexFunc(expected.Orders, func(order client.Order) bool { return order.Subject == "pumps/schedule" })
-	failedID, err := record.ParseOrderID(expected.Orders[failedIndex].ID)
+	failedID, err := record.ParseOrderID(cmp.Or(expected.FailedOrder, expected.Orders[failedIndex].ID))
 	requireSuccess(p.t, err)
 	if result, reason := p.consumers.FindResult(failedID, p.assessOrder); result != eligibility.OutcomeFailed || reason != "gate: torque limit" {
 		p.t.Errorf("outcome %d, reason %q, expected the saved failure", result, reason)
@@ -223,9 +234,9 @@ func checkFixtureConsumers(p *testPeer, expected fixtureContent) {
 		}
 		return
 	}
-	outstanding, attempt := expected.Orders[failedIndex+1], cmp.Or(expected.NextAttempt, 3)
-	if err != nil || delivery.ID != outstanding.ID || delivery.Attempt != attempt {
-		p.t.Errorf("delivery of entry %d, attempt %d, error %v, expected entry %d, attempt %d", delivery.Sequence, delivery.Attempt, err, outstanding.Sequence, attempt)
+	outstandingID, attempt := cmp.Or(expected.OutstandingOrder, expected.Orders[failedIndex+1].ID), cmp.Or(expected.NextAttempt, 3)
+	if err != nil || delivery.ID != outstandingID || delivery.Attempt != attempt {
+		p.t.Errorf("delivery of order %s, attempt %d, error %v, expected order %s, attempt %d", delivery.ID, delivery.Attempt, err, outstandingID, attempt)
 	}
 }
 
@@ -237,12 +248,13 @@ func checkFixtureAuthority(p *testPeer, expected fixtureContent) {
 	problems := slices.DeleteFunc(status.Problems, func(problem client.Problem) bool {
 		return problem.Code == client.ProblemNoNeighbors || problem.Code == client.ProblemSnapshotOpen && status.Recovering
 	})
-	if index := slices.IndexFunc(problems, func(problem client.Problem) bool { return problem.Code == client.ProblemOrderFailed }); index >= 0 {
+	isOrderFailure := func(problem client.Problem) bool { return problem.Code == client.ProblemOrderFailed }
+	if index := slices.IndexFunc(problems, isOrderFailure); index >= 0 {
 		problems = slices.Delete(problems, index, index+1)
 	} else {
 		p.t.Errorf("problems %+v, expected the saved failure of the consumer", problems)
 	}
-	if !slices.Equal(problems, expected.Status.Problems) {
+	if !slices.Equal(problems, slices.DeleteFunc(slices.Clone(expected.Status.Problems), isOrderFailure)) {
 		p.t.Errorf("problems %+v, expected %+v", problems, expected.Status.Problems)
 	}
 	if catchUp := expected.Status.CatchUp; !status.CatchUp.GapFrom.Equal(catchUp.GapFrom.Time) || !status.CatchUp.GapUntil.Equal(catchUp.GapUntil.Time) {

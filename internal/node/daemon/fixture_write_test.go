@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/protocol/chain"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -31,6 +32,7 @@ func TestWriteFixture(t *testing.T) {
 	}
 	seed := enrollPeer(t, 1).start()
 	p := enrollPeer(t, 3).start()
+	p.client.SkipsConfirmation = true
 	keys, abandonedID := restoreAndPinFixture(p)
 	for name, options := range map[string]client.ConsumerOptions{
 		"gate": {IncludeSuperseded: true, IncludeRecovered: true, StartAtEnd: true}, "pumps": {Subjects: []string{"pumps/*"}},
@@ -51,7 +53,10 @@ func TestWriteFixture(t *testing.T) {
 	for _, result := range []client.Result{client.ResultApplied, client.ResultFailed, client.ResultNone, client.ResultNone} {
 		delivery, _, err := p.consumers.Next(t.Context(), "gate", 0)
 		requireSuccess(t, err)
-		content.NextAttempt = delivery.Attempt + 1
+		content.OutstandingOrder, content.NextAttempt = delivery.ID, delivery.Attempt+1
+		if result == client.ResultFailed {
+			content.FailedOrder = delivery.ID
+		}
 		if result != client.ResultNone {
 			requireSuccess(t, p.consumers.Acknowledge("gate", 0, client.Acknowledgement{ID: delivery.ID, Result: result, Reason: "torque limit"}))
 		}
@@ -59,14 +64,14 @@ func TestWriteFixture(t *testing.T) {
 	time.Sleep(10 * time.Second) // The address book is saved after a delay.
 	content.Status, content.Orders, content.Consumers = p.GetStatus(), removePayloads(p.readLog()), p.consumers.List()
 	content.AbandonedOrders = []string{abandonedID.String()}
-	content.PublishedSequences = p.listPublishedSequences()
+	content.PublishedSequences, content.Epoch = p.listPublishedSequences(), p.store.GetEpoch()
 	p.stop()
 	for _, pattern := range fixtureFilePatterns {
 		if paths, _ := filepath.Glob(filepath.Join(p.Directory.StorePath(), pattern)); len(paths) == 0 {
 			t.Fatalf("the store has no file that matches %s", pattern)
 		}
 	}
-	requireSuccess(t, os.CopyFS(filepath.Join(*fixtureOutput, "data"), os.DirFS(string(p.Directory))))
+	saveDataDirectory(p, filepath.Join(*fixtureOutput, "data"))
 	encoded, err := json.MarshalIndent(content, "", "  ")
 	requireSuccess(t, err)
 	requireSuccess(t, os.WriteFile(filepath.Join(*fixtureOutput, "expected.json"), append(encoded, '\n'), 0o600))
@@ -85,7 +90,7 @@ func restoreAndPinFixture(p *testPeer) (*credentials.Network, record.OrderID) {
 
 	falseKeys, falseRotation := network.Rotate(credentials.RotationOptions{Branch: "false"})
 	trueKeys, _ := network.Rotate(credentials.RotationOptions{})
-	_, err := p.start().Publish(p.t.Context(), falseRotation)
+	_, err := p.start().PublishRotation(p.t.Context(), falseRotation, chain.RotationOptions{AbandonsOrders: true})
 	requireSuccess(p.t, err)
 	abandoned := falseKeys.NewOrder("intake/16", credentials.Epoch, []byte("flood"))
 	p.publishOrders(abandoned)
@@ -117,7 +122,7 @@ func publishFixtureRecords(p *testPeer, keys *credentials.Network, neighbors ...
 	}
 	next, rotation := keys.Rotate(credentials.RotationOptions{ReplaceCount: 1, RetireEnrollmentKey: true, Draft: draft})
 	for _, file := range []*record.File{keys.Revoke(stolen[0]), rotation, next.Adopt(adopted.ID), next.Revoke(stolen[1])} {
-		_, err := p.client.Publish(p.t.Context(), file.Armor())
+		_, err := p.PublishRotation(p.t.Context(), file, chain.RotationOptions{AbandonsOrders: file == rotation})
 		requireSuccess(p.t, err)
 	}
 	later := credentials.Epoch + time.Hour.Milliseconds()

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -134,14 +135,26 @@ func hasServingWitness(events []event, askingIndex int) bool {
 	return false
 }
 
+// draftRotation waits again, as the error message advises, if an order was announced just after the wait had ended.
+func (r *run) draftRotation(arguments ...string) {
+	const maxAttemptCount = 5
+	for attempt := 1; ; attempt++ {
+		r.waitForControlRoom()
+		_, err := r.tryCommand(arguments...)
+		if err == nil || attempt == maxAttemptCount || !strings.Contains(err.Error(), "the peer still lacks") {
+			r.requireSuccess(err)
+			return
+		}
+	}
+}
+
 // rotateKeys follows docs/key-ceremony.md while orders keep being issued. Only it changes r.authority.
 // It returns an order that the removed keys signed outside the seal.
 func (r *run) rotateKeys(random *rand.Rand) order {
 	outgoing, controlRoom := r.authority, r.peers[controlRoomIndex]
 	incoming, flags := r.generateKeys(outgoing.number + 1)
 	rotationPath := fmt.Sprintf("rotation-%d", incoming.number)
-	r.waitForControlRoom()
-	r.runCommand(append([]string{"rotation", "create", "--chain", outgoing.chainPath, "--data", controlRoom.directory, "--out", rotationPath}, flags...)...)
+	r.draftRotation(append([]string{"rotation", "create", "--chain", outgoing.chainPath, "--data", controlRoom.directory, "--out", rotationPath}, flags...)...)
 	omitted := r.issueOrder(random) // At least this order misses the seal.
 	r.offerOrder(controlRoom, omitted)
 	r.signRecord(rotationPath, outgoing.chainPath, slices.Concat(incoming.keyPaths[:threshold], outgoing.keyPaths[:threshold]))

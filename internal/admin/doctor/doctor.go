@@ -104,7 +104,6 @@ func Diagnose(ctx context.Context, directory datadir.Directory, now time.Time) [
 	if err != nil {
 		r.add(checkConfiguration, LevelFail, "%v", err)
 	}
-	r.pass(checkConfiguration, "quorumcast.toml gives listen %s, %d bootstrap and %d pinned addresses", config.Listen, len(config.Bootstrap), len(config.Pinned))
 	status, isRunning := r.checkStatus(ctx, directory)
 	r.checkIdentity(directory)
 	r.checkSpace(directory, status.Storage.DiskBytes, config.Storage.MaxMiB)
@@ -112,6 +111,7 @@ func Diagnose(ctx context.Context, directory datadir.Directory, now time.Time) [
 		status.Contacts = slices.Concat(config.Bootstrap, config.Pinned)
 	}
 	r.checkContacts(ctx, status)
+	r.pass(checkConfiguration, "quorumcast.toml gives listen %s, %d bootstrap and %d pinned addresses", config.Listen, len(config.Bootstrap), len(config.Pinned))
 	if snapshot, err := daemon.OpenSnapshot(directory); err != nil {
 		r.add(checkChain, LevelFail, "%v", err)
 	} else {

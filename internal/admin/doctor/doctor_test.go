@@ -46,3 +46,9 @@ func TestOnlyARecentCheckpointPasses(t *testing.T) {
 		requireOneFinding(t, r, test.expectedLevel, test.expectedText)
 	}
 }
+
+func TestWitnessWithSeveralAddressesFailsWithoutFingerprints(t *testing.T) {
+	var r report
+	r.checkContacts(t.Context(), client.Status{NeedsWitnessFingerprints: true})
+	requireOneFinding(t, r, LevelFail, "witness_fingerprints")
+}

@@ -180,7 +180,7 @@ func (d *Daemon) buildPeerConfig(states map[string][]byte) peer.Config {
 		Link:           d.options.Config.Link.Override(d.identity.Certificate.Link),
 		IsUplinkCapped: d.options.Config.Link.UplinkKbit != nil, IsDownlinkCapped: d.options.Config.Link.DownlinkKbit != nil,
 		Bootstrap: parseLiteralAddresses(d.options.Config.Bootstrap), Pinned: parseLiteralAddresses(d.options.Config.Pinned),
-		BootstrapCount: len(d.options.Config.Bootstrap), PinnedCount: len(d.options.Config.Pinned), WitnessPins: d.options.Config.WitnessFingerprints,
+		ContactEntries: d.listContactEntries(nil), WitnessPins: d.options.Config.WitnessFingerprints,
 		Published: listPublishedOrders(d.store), LogEpoch: d.store.GetEpoch(), IsNeverRun: d.store.IsNeverRun(), Clocks: d.getClocks(),
 		Index: buildIndex(d.store), State: states, FindResult: d.findResult, Version: version.Get(),
 		PublicKeyCost: measurePublicKeyCost(d.identity.DeviceKey), Logger: d.options.Logger,

@@ -38,6 +38,7 @@ func describeWitnesses(status *client.Status, core *peer.Status) {
 	state := &core.Witnesses
 	status.Recovering, status.SnapshotOpen, status.UnconfirmedCount = state.IsRecovering, state.IsSnapshotOpen, state.UnconfirmedCount
 	status.Witnesses, status.NeighborsAreWitnesses = make([]client.Witness, len(state.Witnesses)), state.UsesNeighbors
+	status.NeedsWitnessFingerprints = state.NeedsPins
 	var awaited []string
 	for index, w := range state.Witnesses {
 		status.Witnesses[index] = client.Witness{Address: w.Address.String(), Name: w.Name, Awaited: w.IsAwaited}

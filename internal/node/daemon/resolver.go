@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
+	"marrowbasin.example/quorumcast/internal/protocol/witness"
 )
 
 const (
@@ -55,6 +56,23 @@ func (h *hostName) isLookupDue(now time.Time, failing []netip.AddrPort, hasNeigh
 	return now.Sub(h.lookedUpAt) >= min(now.Sub(h.workedAt)/4, maxInterval)
 }
 
+// listContactEntries returns the addresses of each configured entry. A host name that names lacks has none.
+func (d *Daemon) listContactEntries(names map[string]*hostName) witness.Entries {
+	listEntries := func(texts []string) (entries [][]netip.AddrPort) {
+		for index, text := range texts {
+			addresses := parseLiteralAddresses([]string{text})
+			if name := names[text]; name != nil {
+				addresses = name.addresses
+			}
+			if !slices.Contains(texts[:index], text) {
+				entries = append(entries, addresses)
+			}
+		}
+		return entries
+	}
+	return witness.Entries{Bootstrap: listEntries(d.options.Config.Bootstrap), Pinned: listEntries(d.options.Config.Pinned)}
+}
+
 // resolveHostNames keeps the core's bootstrap and pinned addresses current. It
 // runs in the background because a device often boots before its link is up.
 func (d *Daemon) resolveHostNames() {
@@ -64,20 +82,10 @@ func (d *Daemon) resolveHostNames() {
 			names[text] = &hostName{workedAt: time.Now()}
 		}
 	}
-	// The lock of the core guards the values of names.
-	listAddresses := func(texts []string) []netip.AddrPort {
-		addresses := parseLiteralAddresses(texts)
-		for _, text := range texts {
-			if name := names[text]; name != nil {
-				addresses = append(addresses, name.addresses...)
-			}
-		}
-		return addresses
-	}
 	for text, name := range names {
 		d.goroutines.Go(func() {
 			d.watchHostName(text, name, func(now time.Duration, core *peer.Peer) {
-				core.SetBootstrap(now, listAddresses(config.Bootstrap), listAddresses(config.Pinned))
+				core.SetContactEntries(now, d.listContactEntries(names)) // The lock of the core guards the values of names.
 			})
 		})
 	}

@@ -100,6 +100,12 @@ func (s *Synchronizer) VerifyCertificate(certificate *record.Certificate) error 
 	return s.checkCertificate(certificate, s.config.VerifySignature, s.lookUp)
 }
 
+// IsExcluded reports whether the administrators have since excluded a certificate that was once valid.
+func (s *Synchronizer) IsExcluded(certificate *record.Certificate) bool {
+	err := s.checkCertificate(certificate, skipSignature, s.lookUp)
+	return errors.Is(err, ErrRevoked) || errors.Is(err, ErrNotIssued) || errors.Is(err, record.ErrSerialOutOfRange)
+}
+
 // checkCertificate applies every rule, cheapest first.
 func (s *Synchronizer) checkCertificate(certificate *record.Certificate, verify record.SignatureVerifier, search setSearch) error {
 	if s.amendments.revoked.Contains(certificate.DeviceKey) {
@@ -158,5 +164,8 @@ func (s *Synchronizer) recheckCertificates() {
 			s.sendRevocation(l)
 			l.Close(link.ReasonRevoked)
 		}
+	}
+	if s.config.OnCertificatesChanged != nil {
+		s.config.OnCertificatesChanged(s.now)
 	}
 }

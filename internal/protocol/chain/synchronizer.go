@@ -92,6 +92,8 @@ type Config struct {
 	OnChainChanged func(now time.Duration)
 	// OnSealChanged is called when CheckSealed may accept an order that it has refused.
 	OnSealChanged func(now time.Duration)
+	// OnCertificatesChanged is called when the result of IsExcluded may have changed. It may be nil.
+	OnCertificatesChanged func(now time.Duration)
 }
 
 // Synchronizer holds the chain and everything that derives from it. It implements orderset.Authority.

@@ -26,8 +26,6 @@ import (
 const (
 	// MaxCurrentAge is the age of a satisfied proof up to which a peer is current.
 	MaxCurrentAge = 28 * time.Second
-	// StateName names the saved certificates of the witnesses. Without it, a peer learns them again.
-	StateName = "witnesses"
 
 	// The clocks of two devices are assumed to differ in rate by at most one part in driftDivisor.
 	driftDivisor = 10_000
@@ -54,9 +52,6 @@ type Config struct {
 	VerifySignature record.SignatureVerifier
 	// WallClock returns Unix milliseconds. Only its steps matter. If it is nil, no suspension is noticed.
 	WallClock func(now time.Duration) int64
-	// SavedState is the last argument of SaveState, or nil.
-	SavedState []byte
-	SaveState  func(encoded []byte)
 	// OnSend observes each reply to a signal. It may be nil.
 	OnSend func(kind wire.Kind, body, tail []byte)
 }
@@ -91,7 +86,8 @@ type Service struct {
 
 // evidence dates a satisfied proof on the local monotonic clock.
 type evidence struct {
-	witnessName string
+	// signer is nil if there is no evidence.
+	signer *record.Certificate
 	// issuedAt is a lower bound, if the clocks have not drifted since anchoredAt.
 	issuedAt, anchoredAt time.Duration
 	// isExact means that the peer held no order that the witness lacked.
@@ -139,11 +135,11 @@ func New(now time.Duration, config Config) *Service {
 		config.VerifySignature = ed25519.Verify
 	}
 	s := &Service{config: config, deadline: now, latest: evidence{issuedAt: wire.Past}}
-	s.config.SavedState, s.meteredBudget = nil, wire.NewBudget(1/meteredReplyInterval.Seconds(), meteredReplyBurst)
+	s.meteredBudget = wire.NewBudget(1/meteredReplyInterval.Seconds(), meteredReplyBurst)
 	s.wallOffset = s.measureClockStep(now).Milliseconds()
 	s.feed.relayedAt, s.standby = wire.Past, standby{exposedUntil: wire.Past, weakenedUntil: wire.Past, openAt: wire.Never}
 	s.issuer.startRun(now, config.Random)
-	s.restoreCertificates(config.SavedState)
+	s.directory.generation = config.Chain.Chain().Generation()
 	s.restartSearch(now)
 	config.OrderSet.Subscribe(s.handleAccepted)
 	return s
@@ -298,8 +294,9 @@ func (s *Service) CheckWallClock(now time.Duration) {
 
 // GetStatus returns the current state.
 func (s *Service) GetStatus(now time.Duration) Status {
-	status := Status{WitnessName: s.latest.witnessName, Counters: s.counters}
-	if status.WitnessName != "" {
+	status := Status{Counters: s.counters}
+	if s.latest.signer != nil {
+		status.WitnessName = s.latest.signer.Name
 		status.Age = now - s.latest.issuedAt + (now-s.latest.anchoredAt)/driftDivisor + s.measureClockStep(now).Abs()
 		status.IsCurrent = status.Age >= 0 && status.Age <= MaxCurrentAge
 	}

@@ -104,7 +104,6 @@ func FuzzDecoders(f *testing.F) {
 	answer, request := buildLargestAnswer(), Request{Stride: sparseStride, Age: MaxAge, Witnesses: []WitnessID{1, 2}}
 	for _, body := range [][]byte{
 		answer.Encode(), answer.Proof.Encode(), answer.Proof.GetTick().Encode(), request.Encode(),
-		{stateVersion, 4, 10, 0, 0, 1, 0, 1, 1, 0},
 	} {
 		f.Add(body)
 	}
@@ -113,8 +112,5 @@ func FuzzDecoders(f *testing.F) {
 		checkRoundTrip(t, body, DecodeProof, (*Proof).Encode)
 		checkRoundTrip(t, body, DecodeTick, (*Tick).Encode)
 		checkRoundTrip(t, body, DecodeRequest, (*Request).Encode)
-		if saved, _ := decodeCertificates(body); len(saved) > MaxWitnessCount {
-			t.Errorf("%d saved certificates, expected at most %d", len(saved), MaxWitnessCount)
-		}
 	})
 }

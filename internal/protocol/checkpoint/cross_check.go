@@ -6,6 +6,7 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/internal/protocol/witness"
 )
 
 const (
@@ -26,7 +27,7 @@ func (s *Service) crossCheck(now time.Duration) {
 		return
 	}
 	isOther := func(w *stream) bool {
-		return w != f.source && !isSameDevice(w.certificate, f.source.certificate) && !s.isDiscredited(w)
+		return w != f.source && !witness.IsSameDevice(w.certificate, f.source.certificate) && !s.isDiscredited(w)
 	}
 	checkedAt := wire.Past
 	for _, w := range s.streams {

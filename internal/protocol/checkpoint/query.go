@@ -8,6 +8,7 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/internal/protocol/witness"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -218,8 +219,8 @@ func (s *Service) handleCertificate(now time.Duration, body []byte) {
 	if err != nil || !s.isAcceptable(certificate) {
 		return
 	}
-	if !isSameDevice(certificate, w.certificate) {
-		w.setApplicant(now, certificate)
+	if !witness.IsSameDevice(certificate, w.certificate) {
+		w.applicant = certificate
 	}
 	if w.isDoubted = false; w.applicant != nil {
 		s.scheduleHintedQuery(now, w, 0) // restarts the rounds, in case this query is lost
@@ -237,8 +238,8 @@ func (s *Service) handleAnswer(now time.Duration, l *link.Link, body []byte) err
 	if w == nil {
 		return nil
 	}
-	signer := s.findSigner(now, w, l, &answer)
-	if w.isDoubted = signer == nil; w.isDoubted || !s.verifyProof(w, signer, answer.Proof) || !s.confirmIdentity(now, w, signer) {
+	signer := s.findSigner(w, l, &answer)
+	if w.isDoubted = signer == nil; w.isDoubted || !s.verifyProof(w, signer, answer.Proof) || !s.confirmIdentity(w, signer) {
 		return nil
 	}
 	if !s.isDiscredited(w) && now > s.findNewestIssueTime(now)+MaxCurrentAge { // The neighbors may have had nothing to relay.
@@ -258,12 +259,12 @@ func (s *Service) handleAnswer(now time.Duration, l *link.Link, body []byte) err
 }
 
 // findSigner returns the certificate of w, or that of its applicant, if it authenticates the answer.
-func (s *Service) findSigner(now time.Duration, w *stream, l *link.Link, answer *Answer) *record.Certificate {
-	if l != nil && l == w.Link && !isSameDevice(l.Certificate(), w.certificate) {
-		w.setApplicant(now, l.Certificate())
+func (s *Service) findSigner(w *stream, l *link.Link, answer *Answer) *record.Certificate {
+	if l != nil && l == w.Link && !witness.IsSameDevice(l.Certificate(), w.certificate) {
+		w.applicant = l.Certificate()
 	}
 	for _, certificate := range []*record.Certificate{w.certificate, w.applicant} {
-		if l != nil && isSameDevice(l.Certificate(), certificate) ||
+		if l != nil && witness.IsSameDevice(l.Certificate(), certificate) ||
 			l == nil && certificate != nil && s.verifySignature(certificate, answerContext, answer.encodeContent(), answer.Signature) {
 			return certificate
 		}

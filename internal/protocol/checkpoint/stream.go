@@ -6,6 +6,7 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/protocol/overlay"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/internal/protocol/witness"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -166,7 +167,7 @@ func (s *Service) evaluateStream(now time.Duration, w *stream) {
 // learnResidual takes a difference for permanent once reconciliation has compared the very set that the newest
 // proof covers with the witness itself, and has left nothing to fetch.
 func (s *Service) learnResidual(w *stream) {
-	if len(w.pending) == 0 || w.Link == nil || !isSameDevice(w.Link.Certificate(), w.certificate) {
+	if len(w.pending) == 0 || w.Link == nil || !witness.IsSameDevice(w.Link.Certificate(), w.certificate) {
 		return
 	}
 	c := w.getNewestProof().Checkpoint
@@ -183,7 +184,7 @@ func (s *Service) acceptProof(now time.Duration, w *stream, proof Proof, isExact
 	issuedAt := min(w.getIssueTime(proof), now)
 	if issuedAt >= s.latest.issuedAt {
 		s.latest = evidence{
-			w.certificate.Name, issuedAt, w.anchoredAt, isExact && proof.NewestIssuedAt == s.config.OrderSet.NewestIssuedAt(),
+			w.certificate, issuedAt, w.anchoredAt, isExact && proof.NewestIssuedAt == s.config.OrderSet.NewestIssuedAt(),
 		}
 	}
 	s.relayProof(now, proof, issuedAt)

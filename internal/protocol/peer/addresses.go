@@ -6,12 +6,22 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/overlay"
+	"marrowbasin.example/quorumcast/internal/protocol/witness"
 )
 
 // SetLocalNetwork tells the peer the interfaces on which it listens. Without it, the peer searches no LAN.
 func (p *Peer) SetLocalNetwork(now time.Duration, local overlay.LocalNetwork) {
 	p.setTime(now)
 	p.overlay.SetLocalNetwork(now, local)
+}
+
+// SetContactEntries replaces the configured addresses, for host names that resolve after the start.
+func (p *Peer) SetContactEntries(now time.Duration, entries witness.Entries) {
+	p.setTime(now)
+	p.overlay.SetBootstrap(now, slices.Concat(entries.Bootstrap...), slices.Concat(entries.Pinned...))
+	p.witnesses.SetEntries(entries)
+	p.witnesses.Wake(now)
+	p.checkpoints.HandleContactsChanged(now)
 }
 
 // ListFailingContacts returns the bootstrap and pinned addresses that have stopped answering.

@@ -15,7 +15,6 @@ func (p *Peer) newCheckpointService(now time.Duration, config *Config) *checkpoi
 		Endpoint: p.endpoint, Overlay: p.overlay, Chain: p.chain, OrderSet: p.orderSet, Transfer: p.transfer,
 		Reconciler: p.reconciler, Witnesses: p.witnesses, Certificate: config.Certificate, DeviceKey: config.DeviceKey,
 		Random: random, Logger: config.Logger, PublicKeyCost: config.PublicKeyCost, VerifySignature: config.VerifySignature,
-		WallClock: config.WallClock, OnSend: config.OnSend, SavedState: config.State[checkpoint.StateName],
-		SaveState: func(encoded []byte) { p.saveState(checkpoint.StateName, encoded) },
+		WallClock: config.WallClock, OnSend: config.OnSend,
 	})
 }

@@ -380,11 +380,10 @@ func TestAnotherDeviceAtTheAddressOfAWitness(t *testing.T) {
 				w.config.Certificate, w.config.DeviceKey = other.Certificate, other.Key
 				f.restart(w)
 				f.restart(f.station, f.relays...)
-				if f.requireUnchanged(10*time.Minute, false); isPinned {
-					f.requireUnchanged(time.Hour, false)
-				} else {
-					f.requireCurrent(time.Hour, true)
-				}
+				f.requireUnchanged(70*time.Minute, false)
+				f.station.config.WitnessPins = []record.DeviceFingerprint{other.Certificate.ComputeFingerprint()}
+				f.restart(f.station, f.relays...)
+				f.requireCurrent(liveDeadline, true)
 			})
 		})
 	}

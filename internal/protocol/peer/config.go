@@ -29,8 +29,8 @@ type Config struct {
 	IsUplinkCapped, IsDownlinkCapped bool
 
 	Bootstrap, Pinned []netip.AddrPort
-	// BootstrapCount and PinnedCount are the lengths of those lists as configured, if they contain host names.
-	BootstrapCount, PinnedCount int
+	// ContactEntries groups those lists as they are configured, if they contain host names.
+	ContactEntries witness.Entries
 	// WitnessPins, unless it is empty, lists the only devices that count as witnesses.
 	WitnessPins []record.DeviceFingerprint
 

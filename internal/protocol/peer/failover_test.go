@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/record"
+
+	"marrowbasin.example/quorumcast/internal/protocol/witness"
 )
 
 // Whatever stops the neighbor that pushes may stop the next ones too.
@@ -30,7 +32,7 @@ func TestSlowPeerGetsLiveOrdersDuringItsBootstrapVisit(t *testing.T) {
 		class.NAT = true // so that the bootstrap peer does not dial it
 		bootstrap, target := f.addPeer(wiredClass), f.addPeer(class)
 		ignoreReconciliation(target)
-		target.SetBootstrap(f.Now(), []netip.AddrPort{bootstrap.host.Address}, nil)
+		target.SetContactEntries(f.Now(), witness.Entries{Bootstrap: [][]netip.AddrPort{{bootstrap.host.Address}}})
 		f.Run(5 * time.Second)
 		visit := target.endpoint.FindLink(bootstrap.getSerial())
 		f.requireDelivery(f.publishOrders(1, 128, bootstrap)[0], 5*time.Second, target)

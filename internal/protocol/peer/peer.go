@@ -128,7 +128,7 @@ func New(now time.Duration, config Config) (*Peer, error) {
 		DeviceKey: config.DeviceKey, ReadOrder: p.readOrder,
 		IsDialing: p.endpoint.Sessions().IsDialing, ReserveDownlink: p.endpoint.ReserveDownlink, SaveState: p.saveState,
 		OnUnblocked: p.handleUnblocked, OnVerified: (*linkHandler)(p).handleVerifiedLink,
-		OnChainChanged: p.handleChainChanged, OnSealChanged: p.handleChainChanged,
+		OnChainChanged: p.handleChainChanged, OnSealChanged: p.handleChainChanged, OnCertificatesChanged: p.handleCertificatesChanged,
 	})
 	p.orderSet = orderset.New(orderset.Config{
 		Index: config.Index, Authority: p.chain, Logger: config.Logger,
@@ -259,14 +259,6 @@ func (p *Peer) Shutdown(now time.Duration) {
 	for l := range p.endpoint.Links() {
 		l.Close(link.ReasonShutdown)
 	}
-}
-
-// SetBootstrap replaces the configured addresses, for host names that resolve after the start.
-func (p *Peer) SetBootstrap(now time.Duration, bootstrap, pinned []netip.AddrPort) {
-	p.setTime(now)
-	p.overlay.SetBootstrap(now, bootstrap, pinned)
-	p.witnesses.Wake(now)
-	p.checkpoints.HandleContactsChanged(now)
 }
 
 // Chain returns the longest chain that the peer has verified and saved.

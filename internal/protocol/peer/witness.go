@@ -38,12 +38,19 @@ func (p *Peer) newWitnessService(now time.Duration, config *Config, random *rand
 	return witness.New(now, witness.Config{
 		Endpoint: p.endpoint, Overlay: p.overlay, Chain: p.chain, OrderSet: p.orderSet, Successors: p.successors,
 		Random: random, Logger: config.Logger, Clocks: config.Clocks,
-		BootstrapCount: config.BootstrapCount, PinnedCount: config.PinnedCount, Pins: config.WitnessPins,
+		Entries: config.ContactEntries, Fingerprint: config.Certificate.ComputeFingerprint(), Pins: config.WitnessPins,
 		LogEpoch: config.LogEpoch, IsNeverRun: config.IsNeverRun, Published: config.Published, State: config.State,
 		SaveState: p.saveState, IsCaughtUp: p.isCaughtUp, IsResuming: p.isResuming,
 		Offer: p.transfer.Offer, OnStored: p.transfer.HandleHolder,
 		OnEligibilityChanged: func() { p.pending.IsEligibilityChanged = true },
 	})
+}
+
+func (p *Peer) handleCertificatesChanged(now time.Duration) {
+	if p.checkpoints != nil { // The chain loads its revocations before these services exist.
+		p.witnesses.HandleCertificatesChanged(now)
+		p.checkpoints.HandleChainChanged(now)
+	}
 }
 
 func (p *Peer) isChainCurrent(now time.Duration) bool {

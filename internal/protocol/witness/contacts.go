@@ -1,7 +1,6 @@
 package witness
 
 import (
-	"cmp"
 	"net/netip"
 	"slices"
 	"time"
@@ -9,6 +8,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/overlay"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
 )
 
 const (
@@ -29,9 +29,10 @@ type linkKey = [32]byte
 // contact is one address of a witness.
 type contact struct {
 	overlay.Contact
-	// key and name are those of the device that last answered there. name is empty before that.
-	key  linkKey
-	name string
+	// certificate, key and name are those of the witness that last answered there. They are zero before that.
+	certificate *record.Certificate
+	key         linkKey
+	name        string
 
 	// isNeeded is true if the latest HandleTimer had a question for it.
 	isNeeded           bool
@@ -52,11 +53,12 @@ type request struct {
 // contacts are the addresses of a peer's witnesses, in a random order of preference.
 type contacts struct {
 	list []*contact
-	// configuredCount is the number of configured entries other than this peer. With 0, list holds neighbors.
-	configuredCount int
+	// entries holds the addresses of each configured entry other than this peer. If it is empty, list holds neighbors.
+	entries     [][]netip.AddrPort
+	deviceCount int
 }
 
-func (c *contacts) usesNeighbors() bool { return c.configuredCount == 0 }
+func (c *contacts) usesNeighbors() bool { return len(c.entries) == 0 }
 
 func (c *contacts) findByLink(l *link.Link) *contact {
 	if index := slices.IndexFunc(c.list, func(w *contact) bool { return w.Link == l }); index >= 0 {
@@ -92,36 +94,21 @@ func (c *contacts) listDistinct() (distinct []*contact) {
 	return distinct
 }
 
-// count returns the number of witnesses. A host name counts once, resolved or not, unless it has led to several devices.
-func (c *contacts) count() int {
-	distinct, deviceCount := c.listDistinct(), 0
-	for _, w := range distinct {
-		if w.name != "" {
-			deviceCount++
-		}
-	}
-	unresolvedCount := max(0, c.configuredCount-len(c.list))
-	return max(deviceCount, min(c.configuredCount, len(distinct)+unresolvedCount))
-}
+// count returns the number of witnesses.
+func (c *contacts) count() int { return c.deviceCount }
 
 // listCurrentContacts returns the bootstrap addresses, or else the pinned ones, or else the neighbors.
-func (s *Service) listCurrentContacts() (current []overlay.Contact, configuredCount int) {
-	bootstrap, pinned := s.config.Overlay.ListContacts()
-	for index, configured := range [][]overlay.Contact{bootstrap, pinned} {
-		configuredCount = cmp.Or([]int{s.config.BootstrapCount, s.config.PinnedCount}[index], len(configured))
-		addressCount := len(configured)
+func (s *Service) listCurrentContacts() (current []overlay.Contact, entries [][]netip.AddrPort) {
+	configured, pinned := s.config.Overlay.ListContacts()
+	if entries = listRemoteEntries(s.config.Entries.Bootstrap, configured); len(entries) == 0 {
+		configured, entries = pinned, listRemoteEntries(s.config.Entries.Pinned, pinned)
+	}
+	if len(entries) > 0 {
 		current = slices.DeleteFunc(configured, func(c overlay.Contact) bool { return c.IsOwn })
-		if len(current) < addressCount {
-			configuredCount--
-		}
 		for index, c := range current {
-			if c.Link != nil && !s.IsPermitted(c.Link.Certificate()) {
-				current[index].Link = nil
-			}
+			current[index].Link = s.findWitnessLink(c)
 		}
-		if configuredCount > 0 {
-			return current, configuredCount
-		}
+		return current, entries
 	}
 	neighborLimit := maxNeighborWitnessCount
 	if s.IsSnapshotOpen() {
@@ -132,13 +119,13 @@ func (s *Service) listCurrentContacts() (current []overlay.Contact, configuredCo
 			current = append(current, overlay.Contact{Address: l.Address(), Link: l})
 		}
 	}
-	return current, 0
+	return current, nil
 }
 
 func (s *Service) refreshContacts() {
 	c := &s.contacts
 	var current []overlay.Contact
-	current, c.configuredCount = s.listCurrentContacts()
+	current, c.entries = s.listCurrentContacts()
 	c.list = slices.DeleteFunc(c.list, func(w *contact) bool {
 		return !slices.ContainsFunc(current, func(other overlay.Contact) bool { return other.Address == w.Address })
 	})
@@ -149,11 +136,12 @@ func (s *Service) refreshContacts() {
 			if w.key != certificate.LinkKey {
 				w.firstPage = nil
 			}
-			w.key, w.name, w.attemptCount = certificate.LinkKey, certificate.Name, 0
+			w.certificate, w.key, w.name, w.attemptCount = certificate, certificate.LinkKey, certificate.Name, 0
 			w.listingRequest, w.timeRequest = request{}, request{}
 		}
 		w.Contact, w.isNeeded = update, false
 	}
+	c.deviceCount = s.countWitnesses()
 }
 
 func (s *Service) findOrAddContact(address netip.AddrPort) *contact {

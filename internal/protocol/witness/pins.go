@@ -15,8 +15,18 @@ func (s *Service) IsPermitted(certificate *record.Certificate) bool {
 	return !s.HasPins() || slices.Contains(s.config.Pins, certificate.ComputeFingerprint())
 }
 
+// countRemotePins returns the number of pinned devices other than this one.
+func (s *Service) countRemotePins() (count int) {
+	for index, pin := range s.config.Pins {
+		if pin != s.config.Fingerprint && !slices.Contains(s.config.Pins[:index], pin) {
+			count++
+		}
+	}
+	return count
+}
+
 // ListContacts returns the addresses of the witnesses, and whether neighbors stand in for them.
 func (s *Service) ListContacts() (current []overlay.Contact, usesNeighbors bool) {
-	current, configuredCount := s.listCurrentContacts()
-	return current, configuredCount == 0
+	current, entries := s.listCurrentContacts()
+	return current, len(entries) == 0
 }

@@ -17,6 +17,8 @@ type Status struct {
 	// UsesNeighbors means that no witness is configured, so Witnesses is empty.
 	UsesNeighbors bool
 	Witnesses     []Description
+	// NeedsPins means that a witness has several entries, which would raise the quorum after a loss of the disk.
+	NeedsPins bool
 	// CoverageStart, unless it is 0, is the issue time before which the network had orders that this log cannot get.
 	CoverageStart int64
 	// UnconfirmedCount is the number of orders that too few other peers are known to have.
@@ -42,6 +44,7 @@ func (s *Service) GetStatus(now time.Duration) Status {
 	if status.UsesNeighbors {
 		return status
 	}
+	status.NeedsPins = s.needsPins()
 	for _, w := range s.contacts.listDistinct() {
 		description := Description{Address: w.Address, Name: w.name}
 		if status.IsRecovering {

@@ -48,8 +48,9 @@ type Config struct {
 	Logger     *slog.Logger
 	Clocks
 
-	// BootstrapCount and PinnedCount are the lengths of those lists as configured, where a host name counts once.
-	BootstrapCount, PinnedCount int
+	Entries Entries
+	// Fingerprint is that of this device.
+	Fingerprint record.DeviceFingerprint
 	// Pins, unless it is empty, lists the only devices that count as witnesses.
 	Pins []record.DeviceFingerprint
 	// LogEpoch identifies the latest loss of the log, or is 0 if it needs no recovery.
@@ -80,6 +81,7 @@ type Service struct {
 	deadline  time.Duration
 
 	contacts      contacts
+	directory     directory
 	snapshot      *snapshot // nil if the log needs no recovery
 	recovery      recovery
 	clock         clock
@@ -106,9 +108,11 @@ const clientTimeout = time.Minute
 func New(now time.Duration, config Config) *Service {
 	s := &Service{config: config, startedAt: now, deadline: now, listingDebtAt: now, listingBudget: newListingBudget(totalListingFactor)}
 	s.config.State, s.config.Published = nil, nil
+	s.restoreDirectory(config.State[DirectoryStateName])
 	s.startRecovery(now, config.State[SnapshotStateName])
 	s.resetClock(now)
 	s.restoreConfirmations(now, config.Published, config.State[PublicationsStateName])
+	s.HandleCertificatesChanged(now)
 	return s
 }
 

@@ -1,0 +1,133 @@
+package peer
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"marrowbasin.example/quorumcast/record"
+)
+
+// replaceDevice runs another enrolled device at the address of p, and returns the certificate of the earlier one.
+func (f *testFleet) replaceDevice(p *testPeer, pinned ...*testPeer) *record.Certificate {
+	earlier := p.config.Certificate
+	f.setIdentity(p, f.keys.NewDevice(100+p.getSerial(), wiredClass), pinned...)
+	return earlier
+}
+
+func (f *testFleet) revokeAt(p *testPeer, certificate *record.Certificate) {
+	f.t.Helper()
+	f.requirePublication(p, f.keys.Revoke(certificate.DeviceKey), nil)
+}
+
+func TestRevokedWitnessKeepsNoStationCurrent(t *testing.T) {
+	t.Parallel()
+	runSurrounded(t, 1, func(_ *testing.T, f *surroundedFleet) {
+		f.revokeAt(f.station, f.witnesses[0].config.Certificate)
+		f.requireUnchanged(5*time.Minute, false)
+	})
+}
+
+func TestReplacementOfARevokedWitnessIsAcceptedAtOnce(t *testing.T) {
+	t.Parallel()
+	runSurrounded(t, 1, func(_ *testing.T, f *surroundedFleet) {
+		earlier := f.replaceDevice(f.witnesses[0], f.relays...)
+		f.Run(5 * time.Minute)
+		f.requireCurrent(0, false)
+		f.revokeAt(f.relays[0], earlier)
+		f.requireCurrent(time.Minute, true)
+	})
+}
+
+func TestAnotherDeviceAtTheAddressOfAWitnessConfirmsNothing(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	publisher, witnesses, _ := f.addPublisher(cellularClass)
+	for _, w := range witnesses {
+		f.replaceDevice(w)
+	}
+	f.Run(time.Hour)
+	if confirmation := f.publishAndConfirm(publisher, f.newOrder(100)); confirmation.IsConfirmed || confirmation.WitnessCount != 0 {
+		t.Errorf("confirmation %+v, expected no witness", confirmation)
+	}
+}
+
+// restoreWithDirectory restarts p with an empty log, and with the certificates of its witnesses from a backup.
+func (f *testFleet) restoreWithDirectory(p *testPeer) {
+	p.config.State = map[string][]byte{"witnesses": p.states["witnesses"]}
+	f.restore(p, nil)
+}
+
+func TestAnotherDeviceAtTheAddressOfAWitnessClosesNoSnapshot(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	relays, station := f.addRelays(1), f.addStation(cellularClass)
+	station.setWitnesses(relays[0])
+	f.restart(station)
+	f.settle()
+	earlier := f.replaceDevice(relays[0], relays[1:]...)
+	f.restoreWithDirectory(station)
+	f.Run(time.Hour)
+	f.requireOpenSnapshot(station, 1)
+	f.revokeAt(relays[1], earlier)
+	f.requireEndOfRecovery(time.Minute, station)
+}
+
+func TestAnswerOfARevokedWitnessLeavesTheQuorum(t *testing.T) {
+	t.Parallel()
+	f, station, witnesses := newWipedStation(t, 1)
+	setOffline(false, witnesses[:2]...)
+	f.Run(5 * time.Minute)
+	f.requireOpenSnapshot(station, 2)
+	f.revokeAt(witnesses[1], witnesses[0].config.Certificate)
+	f.settle()
+	setOffline(false, witnesses[2])
+	f.Run(5 * time.Minute)
+	f.requireOpenSnapshot(station, 2)
+}
+
+func TestClocksOfRevokedWitnessesExpireNothing(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	relays, station := f.addRelays(0), f.addStation(cellularClass)
+	for _, w := range relays[:2] {
+		w.setClock(year)
+		f.restart(w, relays[2])
+	}
+	station.setClock(0)
+	station.setWitnesses(relays[:2]...)
+	f.restart(station, relays[2])
+	f.settle()
+	for _, w := range relays[:2] {
+		f.revokeAt(relays[2], w.config.Certificate)
+	}
+	f.settle()
+	f.publishAt(f.newExpiringOrder("valid", time.Hour), relays[2])
+	f.settle()
+	f.requireActions(station, "valid")
+}
+
+func TestLeafRemembersItsWitnessAcrossARetirement(t *testing.T) {
+	t.Parallel()
+	runSurrounded(t, 1, func(_ *testing.T, f *surroundedFleet) {
+		f.retireEnrollmentKey(f.witnesses[0], f.peers)
+		f.settle()
+		f.replaceDevice(f.witnesses[0], f.relays...)
+		f.restart(f.station, f.relays...)
+		f.requireUnchanged(5*time.Minute, false)
+	})
+}
+
+func TestPinsLimitTheQuorumOfWitnessesWithSeveralAddresses(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	witnesses, station := f.addRelays(1), f.addStation(cellularClass)
+	station.setWitnesses(witnesses...)
+	for _, w := range witnesses {
+		station.config.Bootstrap = append(station.config.Bootstrap, netip.AddrPortFrom(w.host.Address.Addr(), 1))
+		station.config.WitnessPins = append(station.config.WitnessPins, w.config.Certificate.ComputeFingerprint())
+	}
+	setOffline(true, witnesses[2])
+	f.restore(station, nil, witnesses...)
+	f.requireEndOfRecovery(time.Minute, station)
+}

@@ -1,0 +1,8 @@
+# X2: witnesses that were listed under two addresses kept a snapshot open
+
+- **Found by** an independent tester (a model), who tried faults that users of other systems have reported.
+- **Symptom.** With each witness listed by IPv4 and IPv6 address, a wiped witness or station handed out nothing although a quorum had answered.
+- **Cause.** Several own addresses were subtracted only once, and the two addresses of a silent witness counted as two witnesses.
+- **Fix.** Every own entry is omitted, remembered certificates merge addresses, and the number of pins limits the count. A wiped peer without pins has no
+  evidence that two silent addresses are one device, and a guess could lower the quorum. So `doctor` fails for that configuration while the disk is intact.
+- **Tests.** `TestPinsLimitTheQuorumOfWitnessesWithSeveralAddresses`, which fails at f9d45ab, and `TestWitnessWithSeveralAddressesFailsWithoutFingerprints`.

@@ -138,6 +138,7 @@ func (d *Daemon) start() (err error) {
 	d.goroutines.Go(d.runDiskWriter)
 	d.goroutines.Go(d.runDiskReader)
 	d.goroutines.Go(d.runScrubber)
+	d.goroutines.Go(d.runDamageTracker)
 	d.goroutines.Go(d.resolveHostNames)
 	return nil
 }
@@ -147,7 +148,7 @@ func (d *Daemon) openStore() (states map[string][]byte, err error) {
 	d.store, err = store.Open(store.Config{
 		Directory: d.options.Directory.StorePath(), Network: d.identity.Chain.NetworkID(),
 		FileSystem: d.options.FileSystem, MaxDiskBytes: int64(d.options.Config.Storage.MaxMiB) << 20,
-		NeverRunPath: d.options.Directory.NeverRunPath(), OnDamage: d.writer.queueDamage, Logger: d.options.Logger,
+		NeverRunPath: d.options.Directory.NeverRunPath(), OnDamage: d.handleDamage, Logger: d.options.Logger,
 	})
 	if err != nil {
 		return nil, err

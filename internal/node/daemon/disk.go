@@ -34,40 +34,36 @@ func markDiskError(err error) error {
 
 // diskWork is what accumulated during the previous sync. The core bounds it.
 type diskWork struct {
-	orders     []orderset.Write
-	states     []peer.StateWrite
-	damagedIDs []record.OrderID
+	orders []orderset.Write
+	states []peer.StateWrite
 }
 
 // diskWriter is the queue between the event loop and the disk. Queueing never blocks.
 type diskWriter struct {
-	signal    chan struct{}
-	busySince atomic.Pointer[time.Time]
-	mutex     sync.Mutex
-	queued    diskWork
+	signal, damageSignal chan struct{}
+	busySince            atomic.Pointer[time.Time]
+	mutex                sync.Mutex
+	queued               diskWork
 }
 
-func newDiskWriter() *diskWriter { return &diskWriter{signal: make(chan struct{}, 1)} }
+func newDiskWriter() *diskWriter {
+	return &diskWriter{signal: make(chan struct{}, 1), damageSignal: make(chan struct{}, 1)}
+}
 
 func (w *diskWriter) queueWrites(orders []orderset.Write, states []peer.StateWrite) {
-	if len(orders) > 0 || len(states) > 0 {
-		w.updateQueue(func(work *diskWork) {
-			work.orders, work.states = append(work.orders, orders...), append(work.states, states...)
-		})
+	if len(orders) == 0 && len(states) == 0 {
+		return
 	}
-}
-
-// queueDamage may be called while the core is locked.
-func (w *diskWriter) queueDamage(entry store.Entry) {
-	w.updateQueue(func(work *diskWork) { work.damagedIDs = append(work.damagedIDs, entry.ID) })
-}
-
-func (w *diskWriter) updateQueue(update func(*diskWork)) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	update(&w.queued)
+	w.queued.orders, w.queued.states = append(w.queued.orders, orders...), append(w.queued.states, states...)
+	sendSignal(w.signal)
+}
+
+// sendSignal wakes the receiver of a channel with capacity 1, and never blocks.
+func sendSignal(signal chan<- struct{}) {
 	select {
-	case w.signal <- struct{}{}:
+	case signal <- struct{}{}:
 	default:
 	}
 }
@@ -105,7 +101,6 @@ func (d *Daemon) runDiskWriter() {
 		}
 		d.writer.busySince.Store(new(time.Now()))
 		work := d.writer.takeWork()
-		d.requestRepair(work.damagedIDs)
 		if len(work.orders) > 0 {
 			d.appendOrders(work.orders)
 		}
@@ -173,16 +168,6 @@ func (d *Daemon) appendOrders(writes []orderset.Write) {
 	d.logDeliveries(entries)
 }
 
-// requestRepair makes the core read damaged orders, upon which it drops them
-// from its index and fetches them again.
-func (d *Daemon) requestRepair(ids []record.OrderID) {
-	for _, id := range ids {
-		d.Call(func(now time.Duration, core *peer.Peer) {
-			core.OrderSet().Read(now, id, func(time.Duration, orderset.ReadResult) {})
-		})
-	}
-}
-
 // maxLoggedDeliveries is the batch size above which deliveries are summarized.
 const maxLoggedDeliveries = 4
 
@@ -216,15 +201,14 @@ func (d *Daemon) pruneLog() {
 	d.Call(func(_ time.Duration, core *peer.Peer) { core.OrderSet().MarkPruned(ids) })
 }
 
-// buildIndex omits damaged entries, so that the core fetches them again.
 func buildIndex(orderStore *store.Store) *orderset.Index {
 	entries := make([]orderset.Entry, 0, orderStore.LastSequence())
 	for entry := range orderStore.Entries(0) {
-		if entry.State == store.StateStored || entry.State == store.StatePruned {
+		if entry.State != store.StateLost {
 			entries = append(entries, orderset.Entry{
 				ID: entry.ID, IssuedAt: entry.IssuedAt, ExpiresAt: entry.ExpiresAt, ArrivedAt: entry.DeliveredAt, Generation: entry.Generation,
 				SubjectHash: orderset.HashSubject(entry.Subject), Targets: orderset.NewTargetSet(entry.TargetGroups), OneShot: entry.OneShot,
-				PayloadSize: entry.PayloadSize, Pruned: entry.State == store.StatePruned,
+				PayloadSize: entry.PayloadSize, Pruned: entry.State == store.StatePruned, Damaged: entry.State == store.StateDamaged,
 			})
 		}
 	}

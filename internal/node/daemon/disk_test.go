@@ -151,13 +151,15 @@ func TestDiskCapPrunesPayloadsWithoutFetchingThemAgain(t *testing.T) {
 	seed.waitForOrderCount(orderCount)
 	capped.stop()
 	capped.start().waitForOrderCount(orderCount)
-	capped.publishOrders(orders[0])
 	status, log := capped.GetStatus(), capped.readLog()
 	if status.Storage.DiskBytes > 1<<20 || status.Counters.CatchUpOrders != 0 || len(log) != orderCount {
 		t.Errorf("storage %+v, %d orders fetched, %d entries", status.Storage, status.Counters.CatchUpOrders, len(log))
 	}
 	if log[0].Unavailable != client.PayloadPruned || log[orderCount-1].Unavailable != "" {
 		t.Errorf("oldest payload is %q and newest is %q, expected only the oldest pruned", log[0].Unavailable, log[orderCount-1].Unavailable)
+	}
+	if capped.publishOrders(orders[0]); len(capped.readLog()) != orderCount {
+		t.Errorf("%d entries after the replay of a pruned order, expected %d", len(capped.readLog()), orderCount)
 	}
 }
 

@@ -25,7 +25,7 @@ func (d *Daemon) Publish(ctx context.Context, file *record.File) (client.Publish
 
 // PublishRotation is Publish for a rotation that may omit orders which the peer holds.
 func (d *Daemon) PublishRotation(ctx context.Context, file *record.File, options chain.RotationOptions) (client.PublishResult, error) {
-	// The core does not hold a damaged entry, so it takes its repair for a new order.
+	// The core accepts a damaged or pruned order like a new one.
 	_, isDelivered := d.store.FindEntry(record.OrderID(file.ID()))
 	isDuplicate, err := d.submit(ctx, func(now time.Duration, core *peer.Peer, token uint64) {
 		core.PublishRotation(now, token, file, options)

@@ -20,10 +20,7 @@ func (l *eventLoop) queueReads(ids []record.OrderID) {
 		return
 	}
 	l.queuedReads = append(l.queuedReads, ids...)
-	select {
-	case l.readSignal <- struct{}{}:
-	default:
-	}
+	sendSignal(l.readSignal)
 }
 
 func (l *eventLoop) takeReads() []record.OrderID {
@@ -59,7 +56,9 @@ func (d *Daemon) readOrders(ids []record.OrderID) {
 	}
 	d.Call(func(now time.Duration, core *peer.Peer) {
 		for _, result := range results {
-			core.HandleOrderRead(now, result)
+			if core.HandleOrderRead(now, result); errors.Is(result.Err, store.ErrDamaged) {
+				sendSignal(d.writer.damageSignal) // The damage may have ended since the read.
+			}
 		}
 	})
 }

@@ -107,7 +107,8 @@ func listProblems(core *peer.Status, storage store.Status, diskFailure error) []
 		add(client.ProblemDiskWriteFailed, "%v (%d orders wait for the disk)", diskFailure, core.UnwrittenCount)
 	}
 	if storage.DamagedCount > 0 {
-		add(client.ProblemLogDamaged, "%d log entries are damaged and are being fetched from neighbors; if this recurs, replace the disk", storage.DamagedCount)
+		add(client.ProblemLogDamaged, "%d log entries are damaged; those in the retention window are being fetched from neighbors, and publishing an older one again repairs it; "+
+			"if this recurs, replace the disk", storage.DamagedCount)
 	}
 	if fork := core.Chain.Fork; fork != nil {
 		consequence := "this peer stays on its branch"

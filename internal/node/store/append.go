@@ -44,8 +44,8 @@ type activeSegment struct {
 
 // Append delivers a batch of orders with one sync, and returns the entries that
 // it added. An order that the log already holds adds none, and is stored again
-// under its sequence number if its record is damaged. Readers see the batch
-// only after the sync. After an error they see none of it, and Append may be
+// under its sequence number if its record is damaged, or is pruned and the order is Published.
+// Readers see the batch only after the sync. After an error they see none of it, and Append may be
 // called again.
 func (s *Store) Append(deliveredAt time.Time, orders []Order) ([]Entry, error) {
 	records := make([]pendingRecord, len(orders))
@@ -136,7 +136,7 @@ func (s *Store) commitRecords(summary *segment, records []pendingRecord, addedIn
 		if sequence, _ := s.numbering.findSequence(header.entryNumber); sequence > s.table.count {
 			delivered = append(delivered, header.toEntry(sequence))
 		} else {
-			s.config.Logger.Info("repaired a damaged log entry", "sequence", sequence, "order_id", header.id)
+			s.config.Logger.Info("stored a damaged or pruned log entry again", "sequence", sequence, "order_id", header.id)
 		}
 		summary.newestIssuedAt = max(summary.newestIssuedAt, header.issuedAt)
 		s.applyRecord(header)
@@ -162,7 +162,7 @@ func (s *Store) assignSequences(records []pendingRecord) []pendingRecord {
 			lastSequence++
 			sequence, pending.startID = lastSequence, s.startID
 		} else {
-			if _, err := s.Read(sequence); !errors.Is(err, ErrDamaged) {
+			if _, err := s.Read(sequence); err == nil || errors.Is(err, ErrPruned) && pending.flags&flagPublished == 0 {
 				continue
 			}
 			original, _ := s.getMetadata(sequence)

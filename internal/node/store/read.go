@@ -129,3 +129,15 @@ func (s *Store) updateDamageState(sequence uint64, location *metadata, readErr e
 	}
 	return isCurrent
 }
+
+// ListDamaged returns the sequence numbers of the entries in StateDamaged, in ascending order, without I/O.
+func (s *Store) ListDamaged() (sequences []uint64) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	for index := range s.table.count {
+		if s.table.get(index+1).state == StateDamaged {
+			sequences = append(sequences, index+1)
+		}
+	}
+	return sequences
+}

@@ -115,7 +115,7 @@ func (s *Service) listMissingPrefixes(c *Checkpoint) (missing []uint64) {
 
 // computeSurplus returns the digest of this peer's verified headers in the range of c, minus that of c.
 func (s *Service) computeSurplus(c *Checkpoint) Digest {
-	summary := s.config.OrderSet.Index().Summarize(c.getRange())
+	summary := s.config.OrderSet.HeldIndex().Summarize(c.getRange())
 	for listing := range s.config.Transfer.Listings(c.getRange()) {
 		if s.config.Transfer.HasHeader(listing.ID.Prefix()) {
 			summary.Add(&listing.ID)
@@ -152,7 +152,7 @@ func (s *Service) isRecentSurplus(c *Checkpoint, surplus Digest) bool {
 	var checksums []uint32
 	var latest Digest
 	// A header whose body never comes stays for longer than any arrival.
-	if convertSummary(s.config.OrderSet.Index().Summarize(c.getRange())) == c.Digest {
+	if convertSummary(s.config.OrderSet.HeldIndex().Summarize(c.getRange())) == c.Digest {
 		return true
 	}
 	for _, a := range slices.Backward(s.holdings.arrivals) {

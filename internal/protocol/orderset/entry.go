@@ -75,6 +75,8 @@ type Entry struct {
 	PayloadSize uint32
 	OneShot     bool
 	Pruned      bool // the order was delivered, and its body is gone
+	// Damaged means that the order was delivered, and its record cannot be read until it is repaired.
+	Damaged bool
 	// Origin is valid if IsAcceptedSinceStart.
 	Origin               Origin
 	IsAcceptedSinceStart bool
@@ -109,6 +111,9 @@ func (e *Entry) Supersedes(earlier *Entry, targets []string) bool {
 	return e.SubjectHash == earlier.SubjectHash && !e.OneShot && !earlier.OneShot &&
 		cmp.Or(e.Precedence().Compare(earlier.Precedence()), bytes.Compare(e.ID[:], earlier.ID[:])) > 0 && e.Targets.Matches(targets)
 }
+
+// IsReadable reports whether this peer can prove the header of e and serve its payload, as far as it knows.
+func (e *Entry) IsReadable() bool { return !e.Pruned && !e.Damaged }
 
 func (e *Entry) getStoredSize() int64 {
 	if e.Pruned {

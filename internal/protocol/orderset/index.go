@@ -107,11 +107,14 @@ func (x *Index) Remove(id record.OrderID) {
 	}
 }
 
-// MarkPruned sets Pruned in the entries of ids. It copies the base at most once.
-func (x *Index) MarkPruned(ids []record.OrderID) {
+// MarkPruned sets Pruned in the entries of ids.
+func (x *Index) MarkPruned(ids []record.OrderID) { x.setCondition(ids, true, false) }
+
+// setCondition sets Pruned and Damaged in the entries of ids. It copies the base at most once.
+func (x *Index) setCondition(ids []record.OrderID, isPruned, isDamaged bool) {
 	isBaseCopied := false
 	for i := range ids {
-		if entry, found := x.Find(ids[i]); !found || entry.Pruned {
+		if entry, found := x.Find(ids[i]); !found || entry.Pruned == isPruned && entry.Damaged == isDamaged {
 			continue
 		}
 		entry := x.recent.find(&ids[i])
@@ -123,7 +126,8 @@ func (x *Index) MarkPruned(ids []record.OrderID) {
 			entry = x.base.find(&ids[i])
 		}
 		x.payloadBytes -= entry.getStoredSize()
-		entry.Pruned = true
+		entry.Pruned, entry.Damaged = isPruned, isDamaged
+		x.payloadBytes += entry.getStoredSize()
 	}
 }
 

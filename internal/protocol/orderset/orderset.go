@@ -2,6 +2,9 @@
 // path to a write: an order is accepted once, inside the retention window and under the rotation seals,
 // and is queued until the driver reports that it is on disk.
 //
+// An order is known while it is in the index, which neither pruning nor damage ends. It is held unless it is damaged,
+// and so must be fetched again. Only a readable one has a header and a payload for other peers.
+//
 // An OrderSet is not safe for concurrent use.
 package orderset
 
@@ -36,6 +39,8 @@ var (
 	ErrWriteBacklog = errors.New("too many orders are waiting to be written")
 	// ErrNotHeld means that the order is not in the index.
 	ErrNotHeld = errors.New("order is not held")
+	// ErrDamaged means that the order was delivered and its record is unreadable.
+	ErrDamaged = errors.New("order is damaged")
 	// ErrPruned means that the order was delivered and its body has been deleted.
 	ErrPruned = errors.New("order body was pruned")
 )
@@ -77,6 +82,7 @@ type Config struct {
 type OrderSet struct {
 	config      Config
 	index       *Index
+	heldIndex   *Index // the result of HeldIndex, or nil if it must be derived again
 	subscribers []func(time.Duration, Write)
 	remembered  []*record.VerifiedOrder // oldest first
 	writes      writeQueue
@@ -110,7 +116,7 @@ func (l *OrderSet) Subscribe(onAccepted func(now time.Duration, write Write)) {
 	l.subscribers = append(l.subscribers, onAccepted)
 }
 
-// Index returns the held orders, including those that are not on disk yet. The caller must not modify it.
+// Index returns the known orders, including those that are damaged, pruned or not on disk yet. The caller must not modify it.
 func (l *OrderSet) Index() *Index { return l.index }
 
 // Chain returns the chain against which orders are verified.
@@ -120,20 +126,20 @@ func (l *OrderSet) Chain() *record.Chain { return l.config.Authority.Chain() }
 func (l *OrderSet) Intern(data []byte) []byte { return l.config.Intern(data) }
 
 // Count returns the number of held orders, pruned ones included.
-func (l *OrderSet) Count() int { return l.index.Count() }
+func (l *OrderSet) Count() int { return l.HeldIndex().Count() }
 
-// DropCount returns the number of orders that were held and then dropped, as unreadable, unsealed or abandoned.
+// DropCount counts the changes of the held orders other than by Accept: damage, its end, and unsealed or abandoned orders.
 func (l *OrderSet) DropCount() int { return l.dropCount }
 
 // Contains reports whether the order is held.
 func (l *OrderSet) Contains(id record.OrderID) bool {
-	_, found := l.index.Find(id)
-	return found
+	entry, found := l.index.Find(id)
+	return found && !entry.Damaged
 }
 
 // FindByPrefix returns the ID of a held order that starts with prefix.
 func (l *OrderSet) FindByPrefix(prefix uint64) (record.OrderID, bool) {
-	return l.index.FindByPrefix(prefix)
+	return l.HeldIndex().FindByPrefix(prefix)
 }
 
 // Verify checks an envelope, cheapest check first, and does not retain encodedEnvelope. The ID is valid
@@ -149,7 +155,7 @@ func (l *OrderSet) Verify(encodedEnvelope []byte) (*record.VerifiedOrder, record
 		return nil, record.OrderID{}, markMisbehavior(err)
 	}
 	id := envelope.ID()
-	if err := l.checkAdmissible(envelope); err != nil {
+	if err := l.checkAdmissible(envelope, OriginLive); err != nil {
 		return nil, id, err
 	}
 	if envelope.Header().Generation > chain.Generation() {
@@ -218,11 +224,13 @@ func (l *OrderSet) findRemembered(id record.OrderID) int {
 }
 
 // checkAdmissible applies the rules that depend on this peer's state rather than on the order's validity.
-func (l *OrderSet) checkAdmissible(envelope *record.Envelope) error {
-	if l.Contains(envelope.ID()) {
+// A damaged order of any age is admitted, and a pruned one in the window if it is published again.
+func (l *OrderSet) checkAdmissible(envelope *record.Envelope, origin Origin) error {
+	entry, isKnown := l.index.Find(envelope.ID())
+	if isKnown && entry.IsReadable() || entry.Pruned && origin != OriginPublish {
 		return ErrDuplicate
 	}
-	if issuedAt := envelope.Header().IssuedAt; issuedAt < l.WindowStart() {
+	if issuedAt := envelope.Header().IssuedAt; issuedAt < l.WindowStart() && !entry.Damaged {
 		return fmt.Errorf("%w: issued_at %s is more than %d days before the newest order (%s); create and sign a new order",
 			ErrTooOld, formatTime(issuedAt), Retention/(24*time.Hour), formatTime(l.newestIssuedAt))
 	}
@@ -240,7 +248,7 @@ func formatTime(unixMilliseconds int64) string {
 // at once, and its write is queued. For an inline order, write.Payload may be nil.
 // A payload that does not match the header yields an error that wraps wire.ErrMisbehavior.
 func (l *OrderSet) Accept(now time.Duration, write Write) error {
-	if err := l.checkAdmissible(write.Order.Envelope()); err != nil {
+	if err := l.checkAdmissible(write.Order.Envelope(), write.Origin); err != nil {
 		return err
 	}
 	if !l.Chain().ContainsSigners(write.Order) {
@@ -262,7 +270,7 @@ func (l *OrderSet) Accept(now time.Duration, write Write) error {
 	entry := NewEntry(write.Order)
 	entry.ArrivedAt, entry.Origin, entry.IsAcceptedSinceStart = now.Milliseconds(), write.Origin, true
 	entry.IsArrivalDelayed = l.config.IsResuming != nil && l.config.IsResuming(now)
-	l.index.Insert(entry)
+	l.insertEntry(entry)
 	if len(l.writes.awaitingSeal) == 0 {
 		l.writes.sealExpiresAt = now + sealTimeout
 	}
@@ -296,8 +304,7 @@ func (l *OrderSet) DropAbandoned(ids []record.OrderID) {
 	previousDropCount := l.dropCount
 	for _, id := range ids {
 		if l.IsDurable(id) {
-			l.index.Remove(id)
-			l.dropCount++
+			l.removeEntry(id)
 		}
 	}
 	if l.dropCount == previousDropCount {
@@ -311,7 +318,3 @@ func (l *OrderSet) DropAbandoned(ids []record.OrderID) {
 		}
 	}
 }
-
-// MarkPruned records that the bodies of ids have been deleted. The orders stay held, so they are neither
-// fetched nor delivered again, but they are no longer offered to other peers.
-func (l *OrderSet) MarkPruned(ids []record.OrderID) { l.index.MarkPruned(ids) }

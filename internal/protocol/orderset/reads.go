@@ -43,6 +43,8 @@ func (l *OrderSet) Read(now time.Duration, id record.OrderID, callback ReadCallb
 		callback(now, ReadResult{ID: id, Err: ErrNotHeld})
 	case entry.Pruned:
 		callback(now, ReadResult{ID: id, Err: ErrPruned})
+	case entry.Damaged:
+		callback(now, ReadResult{ID: id, Err: ErrDamaged})
 	case isUnwritten:
 		callback(now, l.checkRead(ReadResult{ID: id, Envelope: write.Order.Encode(), Payload: write.Payload}))
 	case queue.callbackCount >= maxReaderCount:
@@ -67,7 +69,7 @@ func (l *OrderSet) TakeReads() []record.OrderID {
 }
 
 // HandleRead takes the result of one read from TakeReads. An error that wraps ErrPruned marks the order as pruned.
-// After any other error the order is dropped from the index, so that it is fetched again.
+// After any other error the order is damaged, so that it is fetched again.
 func (l *OrderSet) HandleRead(now time.Duration, result ReadResult) {
 	queue := &l.reads
 	callbacks := queue.callbacks[result.ID]
@@ -94,12 +96,13 @@ func (l *OrderSet) checkRead(result ReadResult) ReadResult {
 			result.Payload = nil
 		}
 		return result
-	case errors.Is(err, ErrPruned), errors.Is(err, ErrAbandonedBranch):
+	case errors.Is(err, ErrPruned):
 		l.MarkPruned([]record.OrderID{id})
-	case l.IsDurable(id):
+	case errors.Is(err, ErrAbandonedBranch):
+		l.DropAbandoned([]record.OrderID{id})
+	case l.IsStored(id):
 		l.config.Logger.Error("stored order is unreadable and will be fetched again", "order_id", id, "error", err)
-		l.index.Remove(id)
-		l.dropCount++
+		l.markDamaged([]record.OrderID{id}, true)
 	}
 	return ReadResult{ID: id, Err: fmt.Errorf("read order %s: %w", id, err)}
 }

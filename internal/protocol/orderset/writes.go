@@ -49,6 +49,8 @@ type writeQueue struct {
 	unwritten map[record.OrderID]Write // queued or with the driver; nil when empty
 	queued    []record.OrderID         // not with the driver
 	byteCount int
+	// replaced holds the earlier entries of the unwritten orders that were delivered before, and are being stored again.
+	replaced map[record.OrderID]Entry
 	// awaitingSeal holds the orders that return to queued when a seal page arrives, and are revoked at sealExpiresAt.
 	awaitingSeal  []record.OrderID
 	sealExpiresAt time.Duration
@@ -80,9 +82,10 @@ func (q *writeQueue) add(write Write) error {
 
 func (q *writeQueue) remove(write Write) {
 	delete(q.unwritten, write.Order.ID())
+	delete(q.replaced, write.Order.ID())
 	q.byteCount -= write.estimateBytes()
 	if len(q.unwritten) == 0 {
-		q.unwritten = nil
+		q.unwritten, q.replaced = nil, nil
 	}
 }
 
@@ -126,9 +129,8 @@ func (l *OrderSet) HandleSealChanged() {
 
 // revoke undoes Accept, including its effect on the window.
 func (l *OrderSet) revoke(write Write, cause error) {
+	l.removeEntry(write.Order.ID())
 	l.writes.remove(write)
-	l.index.Remove(write.Order.ID())
-	l.dropCount++
 	l.newestIssuedAt = max(l.newestDurableIssuedAt, l.index.FindNewestIssuedAt())
 	if l.config.OnRevoked != nil {
 		l.config.OnRevoked(write.Order.ID(), cause)
@@ -167,10 +169,11 @@ func (l *OrderSet) AreWritesDelayed() bool {
 	return l.writes.retryAt != wire.Never || len(l.writes.awaitingSeal) > 0 || l.config.Authority.IsDeliveryHeld()
 }
 
-// IsDurable reports whether the order has been delivered.
+// IsDurable reports whether the order has been delivered, and no write of it is pending. It may be pruned or damaged.
 func (l *OrderSet) IsDurable(id record.OrderID) bool {
 	_, isUnwritten := l.writes.unwritten[id]
-	return !isUnwritten && l.Contains(id)
+	_, isKnown := l.index.Find(id)
+	return isKnown && !isUnwritten
 }
 
 // UnwrittenCount returns the number of held orders that are not on disk yet.

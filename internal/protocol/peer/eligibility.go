@@ -23,6 +23,9 @@ func (p *Peer) AssessOrder(now time.Duration, id record.OrderID, targets []strin
 	}
 	assessment.PendingSuccessor, assessment.IsSuccessorOverdue = p.successors.FindPendingSuccessor(now, &entry, targets)
 	assessment.History, assessment.Hold = p.witnesses.AssessHistory(&entry)
+	if entry.Damaged && assessment.Hold == eligibility.HoldNone && entry.IssuedAt >= p.orderSet.WindowStart() { // No peer lists an older one.
+		assessment.Hold = eligibility.HoldRepair
+	}
 	var isClockAwaited bool
 	assessment.Expiry, isClockAwaited = p.witnesses.AssessExpiry(now, entry.ExpiresAt)
 	if isClockAwaited && assessment.Hold == eligibility.HoldNone {

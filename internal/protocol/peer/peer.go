@@ -195,13 +195,17 @@ func (p *Peer) HandleTimer(now time.Duration) {
 // If err is not nil, none of ids was delivered, and the peer repeats the writes later.
 func (p *Peer) HandleOrdersWritten(now time.Duration, ids []record.OrderID, err error) {
 	p.setTime(now)
+	isRewrite := make([]bool, len(ids))
+	for index, id := range ids {
+		isRewrite[index] = p.orderSet.IsRewritePending(id)
+	}
 	p.orderSet.HandleWritten(now, ids, err)
 	if err != nil {
 		err = fmt.Errorf("the order is valid and is being relayed, but this peer could not store it: %w", err)
 	}
-	for _, id := range ids {
+	for index, id := range ids {
 		if err == nil {
-			p.handleDelivered(now, id)
+			p.handleDelivered(now, id, isRewrite[index])
 		}
 		p.finishPublications(id, err)
 	}

@@ -65,9 +65,9 @@ func (p *Peer) isWitnessing(now time.Duration, l *link.Link) bool {
 	return p.witnesses.IsBusy(now, l) || p.checkpoints.IsBusy(now, l)
 }
 
-func (p *Peer) handleDelivered(now time.Duration, id record.OrderID) {
+func (p *Peer) handleDelivered(now time.Duration, id record.OrderID, isRewrite bool) {
 	p.successors.HandleWritten(id)
-	if entry, isHeld := p.orderSet.Index().Find(id); isHeld && entry.Origin == orderset.OriginPublish {
+	if entry, isHeld := p.orderSet.Index().Find(id); isHeld && !isRewrite && entry.Origin == orderset.OriginPublish {
 		p.witnesses.AddPublication(now, id)
 	}
 	p.witnesses.Wake(now)

@@ -154,7 +154,7 @@ func (r *Reconciler) yieldsToLiveOrders(now time.Duration, p *partner) bool {
 // computeQueryDelay returns how long next waits for another partner's answer to active. The wait only saves
 // a second listing, so it is short if that would cost little.
 func (r *Reconciler) computeQueryDelay(active *query, next *partner) time.Duration {
-	heldCount := r.orderSet.Index().Summarize(next.digest.getRange()).Count
+	heldCount := r.orderSet.HeldIndex().Summarize(next.digest.getRange()).Count
 	unknownCount := min(max(next.digest.Count-heldCount-r.transfer.CountListed(), 0), transfer.MaxListedCount)
 	access, timeout := r.getAccess(), r.getTimeout(next)
 	cheapBytes := access.Downlink.ComputeBytesIn(max(cheapListingTime, timeout/cheapListingDivisor))
@@ -169,7 +169,7 @@ func (r *Reconciler) computeQueryDelay(active *query, next *partner) time.Durati
 // the one to compare first.
 func (r *Reconciler) hasOvertaken(p *partner) bool {
 	return p.comparison.fetchedCount != r.progress.fetchedCount && r.knowsIssueTime(p.digest.Until) &&
-		p.digest.Count < r.orderSet.Index().Summarize(p.digest.getRange()).Count
+		p.digest.Count < r.orderSet.HeldIndex().Summarize(p.digest.getRange()).Count
 }
 
 // estimateAnswerTime returns the time in which p would usually answer q, at 20% loss.
@@ -224,7 +224,7 @@ func (r *Reconciler) isListingPaused(now time.Duration, p *partner) bool {
 	}
 	// A partner that holds fewer orders than this peer knows of is probably catching up as well.
 	// Searching its scattered gaps would be long and find nothing.
-	heldCount := r.orderSet.Index().Summarize(p.digest.getRange()).Count
+	heldCount := r.orderSet.HeldIndex().Summarize(p.digest.getRange()).Count
 	return p.digest.Count <= heldCount+r.transfer.CountListed()-r.transfer.CountDemoted() && r.transfer.IsBehind(now)
 }
 
@@ -300,7 +300,7 @@ func (r *Reconciler) describeNewestRange(c *comparison, salt uint32) (QueryRange
 	switch known := r.summarizeKnown(next.keys); {
 	case known.Count <= 2 || next.isDifferent && known.Count <= maxListSize:
 		described.IsList = true
-		for entry := range r.orderSet.Index().Descending(next.keys) {
+		for entry := range r.orderSet.HeldIndex().Descending(next.keys) {
 			described.ShortIDs = append(described.ShortIDs, computeShortID(salt, &entry.ID))
 		}
 		for listing := range r.transfer.Listings(next.keys) {

@@ -88,7 +88,7 @@ func (r *Reconciler) scheduleProbe(now time.Duration) {
 func (r *Reconciler) sendDigest(now time.Duration, p *partner, stage Stage) {
 	digest := Digest{Stage: stage, Salt: r.config.Random.Uint32()}
 	digest.From, digest.Until = r.orderSet.WindowStart(), r.orderSet.NewestIssuedAt()
-	digest.DescribeIndex(r.orderSet.Index())
+	digest.DescribeIndex(r.orderSet.HeldIndex())
 	if stage == StageProbe { // the retransmission of an older digest would replace this one
 		p.link.CancelKind(KindDigest, link.MaxMessageSize)
 	}
@@ -102,7 +102,7 @@ func (r *Reconciler) handleDigest(now time.Duration, p *partner, body []byte) er
 		return err
 	}
 	p.digest, p.hasDigest, p.exchangedAt = digest, true, now
-	held := r.orderSet.Index().Summarize(digest.getRange())
+	held := r.orderSet.HeldIndex().Summarize(digest.getRange())
 	isMatch, difference := digest.matches(held), digest.Count-held.Count
 	r.setAhead(now, p, difference > 0)
 	if isMatch && digest.Until == r.orderSet.NewestIssuedAt() && r.progress.isSynchronized && !p.isComparing() {
@@ -129,7 +129,7 @@ func (r *Reconciler) scheduleEvaluation(p *partner, deadline time.Duration) {
 func (r *Reconciler) evaluateDigest(now time.Duration, p *partner) {
 	p.evaluateAt = wire.Never
 	digest := &p.digest
-	held := r.orderSet.Index().Summarize(digest.getRange())
+	held := r.orderSet.HeldIndex().Summarize(digest.getRange())
 	difference := digest.Count - held.Count
 	isMatch := digest.matches(held)
 	lacksNewest := digest.Until < r.orderSet.NewestIssuedAt() && now >= r.lastLiveAt+burstMemory
@@ -153,7 +153,7 @@ func (r *Reconciler) evaluateDigest(now time.Duration, p *partner) {
 // knowsIssueTime reports whether an order with this issue time is held, or would be too old anyway.
 func (r *Reconciler) knowsIssueTime(issuedAt int64) bool {
 	keys := orderset.Range{From: orderset.Key{IssuedAt: issuedAt}, To: orderset.Key{IssuedAt: issuedAt + 1}}
-	return issuedAt < r.orderSet.WindowStart() || r.orderSet.Index().Summarize(keys).Count > 0
+	return issuedAt < r.orderSet.WindowStart() || r.orderSet.HeldIndex().Summarize(keys).Count > 0
 }
 
 // replyToProbe tells a partner that it is behind, unless the same information has just crossed its probe.
@@ -209,7 +209,7 @@ func (r *Reconciler) mayLackHeldOrders(p *partner) bool {
 	if !p.hasDigest {
 		return true
 	}
-	held := r.orderSet.Index().Summarize(p.digest.getRange())
+	held := r.orderSet.HeldIndex().Summarize(p.digest.getRange())
 	if p.digest.Count > held.Count {
 		return false // this peer is still behind it, and will send a final digest
 	}
@@ -220,7 +220,7 @@ func (r *Reconciler) mayLackHeldOrders(p *partner) bool {
 // would search for differences that are only orders in flight.
 func (r *Reconciler) finishExchange(now time.Duration, p *partner) {
 	p.isFinalDue = false
-	held := r.orderSet.Index().Summarize(p.digest.getRange())
+	held := r.orderSet.HeldIndex().Summarize(p.digest.getRange())
 	isMatch := p.digest.matches(held)
 	if !isMatch {
 		p.residual.record(now, p.digest.Count-held.Count)

@@ -245,7 +245,7 @@ func (r *Reconciler) handleAccepted(now time.Duration, write orderset.Write) {
 // summarizeKnown summarizes the known orders: those that are held or missing. Comparisons use the known
 // orders, so that a second partner does not list what the first has listed.
 func (r *Reconciler) summarizeKnown(keys orderset.Range) orderset.Summary {
-	summary := r.orderSet.Index().Summarize(keys)
+	summary := r.orderSet.HeldIndex().Summarize(keys)
 	for listing := range r.transfer.Listings(keys) {
 		summary.Add(&listing.ID)
 	}
@@ -254,7 +254,7 @@ func (r *Reconciler) summarizeKnown(keys orderset.Range) orderset.Summary {
 
 // findKnownSplitKey returns a key with about count known orders, and at least that many, from it up to end.
 func (r *Reconciler) findKnownSplitKey(end orderset.Key, count int) (orderset.Key, bool) {
-	key, found := r.orderSet.Index().FindSplitKey(end, count)
+	key, found := r.orderSet.HeldIndex().FindSplitKey(end, count)
 	for listing := range r.transfer.Listings(orderset.Range{From: key, To: end}) {
 		count--
 		if count == 0 {

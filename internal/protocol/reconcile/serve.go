@@ -59,7 +59,7 @@ func (r *Reconciler) handleQuery(now time.Duration, p *partner, body []byte) err
 			asked.Keys.From = neededFrom
 		}
 	}
-	answer := AnswerQuery(r.orderSet.Index(), &q)
+	answer := AnswerQuery(r.orderSet.HeldIndex(), &q)
 	message := link.Message{Kind: KindAnswer, Priority: link.PriorityCatchUp, Body: answer.Encode()}
 	if len(message.Body) <= p.link.MaxUnfragmentedSize() { // It may repair a lost live order.
 		message.Priority, message.Copies = link.PriorityBody, p.link.ComputeCopies(len(message.Body))
@@ -76,7 +76,7 @@ func (r *Reconciler) computeAnswerBurst() float64 {
 
 // GetNeededFrom returns the issue time before which the latest digest of l claims every held order, or 0.
 func (r *Reconciler) GetNeededFrom(l *link.Link) int64 {
-	if p := r.partners.Get(l); p != nil && p.hasDigest && p.digest.matches(r.orderSet.Index().Summarize(p.digest.getRange())) {
+	if p := r.partners.Get(l); p != nil && p.hasDigest && p.digest.matches(r.orderSet.HeldIndex().Summarize(p.digest.getRange())) {
 		return p.digest.Until + 1
 	}
 	return 0
@@ -93,7 +93,7 @@ func (r *Reconciler) HasBetterSources(l *link.Link) bool {
 	for other, p := range r.partners.All() {
 		switch {
 		case other == l || !p.hasDigest || !other.IsResponsive() || !other.GetRemoteAccess().IsRelay:
-		case p.isBehind || r.orderSet.Index().Summarize(p.digest.getRange()).Count > p.digest.Count:
+		case p.isBehind || r.orderSet.HeldIndex().Summarize(p.digest.getRange()).Count > p.digest.Count:
 			behindCount++
 		default:
 			currentCount++

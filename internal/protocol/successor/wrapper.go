@@ -31,16 +31,20 @@ type deferredMessage struct {
 	body       []byte
 }
 
-// BuildWrapper returns the start of a message of KindSuperseded, or nil if this peer holds no successor of the order
-// that concerns the remote end of l.
+// BuildWrapper returns the start of a message of KindSuperseded, or nil if this peer knows no successor of the order
+// that concerns the remote end of l. It names a pruned or damaged successor too, unless readable ones cover the order.
+// The remote end then takes the order only once another peer has proved that header.
 func (t *Tracker) BuildWrapper(l *link.Link, orderPrefix uint64) []byte {
 	index := t.config.OrderSet.Index()
 	entry, isKnown := t.findHeader(orderPrefix)
 	if !isKnown {
 		return nil
 	}
-	isProvable := func(successor *orderset.Entry) bool { return !successor.Pruned }
-	successors, _ := index.ListCoveringSuccessors(&entry, l.Certificate().ListTargets(), isProvable)
+	targets := l.Certificate().ListTargets()
+	successors, isCovered := index.ListCoveringSuccessors(&entry, targets, (*orderset.Entry).IsReadable)
+	if !isCovered {
+		successors, _ = index.ListCoveringSuccessors(&entry, targets, func(*orderset.Entry) bool { return true })
+	}
 	if len(successors) == 0 {
 		return nil
 	}

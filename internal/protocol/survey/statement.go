@@ -46,7 +46,7 @@ func (s *Surveyor) buildStatement(now time.Duration, prefixes prefixList) (recei
 	head := orders.Chain().HeadHash()
 	receipt = &Receipt{Generation: orders.Chain().Generation(), HeadPrefix: [8]byte(head[:]), Version: s.config.Version}
 	for _, prefix := range prefixes {
-		if id, isFound := orders.FindByPrefix(prefix); isFound && orders.IsDurable(id) {
+		if id, isFound := orders.Index().FindByPrefix(prefix); isFound && orders.IsDurable(id) {
 			heldIDs = append(heldIDs, id)
 			receipt.Results.addOrder(s.config.FindResult(now, id))
 		} else {

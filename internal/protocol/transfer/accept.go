@@ -106,6 +106,15 @@ func (t *Transfer) acceptOrder(now time.Duration, it *item, payload []byte) {
 	}
 }
 
+// CancelFetch ends the fetch of a damaged order that the disk can read again.
+func (t *Transfer) CancelFetch(now time.Duration, prefix uint64) {
+	if it := t.missing.byPrefix[prefix]; it != nil {
+		t.stopSources(now, it)
+		t.removeItem(it)
+		t.wakeAt(now)
+	}
+}
+
 // handleAccepted ends the fetch of an order and passes the order on, however it has reached the order set.
 func (t *Transfer) handleAccepted(now time.Duration, write orderset.Write) {
 	prefix := write.Order.ID().Prefix()

@@ -37,7 +37,7 @@ func decodeStorageMessage(body []byte) (id record.Hash, value byte, err error) {
 	return id, value, reader.Finish()
 }
 
-// isStored reports whether an order or a record of the chain is on this peer's disk.
+// isStored reports whether an order or a record of the chain is on this peer's disk. An order may be pruned or damaged.
 func (s *Service) isStored(id record.Hash) bool {
 	return s.config.OrderSet.IsDurable(record.OrderID(id)) || s.config.Chain.HoldsRecord(id)
 }
@@ -79,7 +79,7 @@ func (s *Service) answerWatches(now time.Duration) {
 
 // answerWatch sends what is new about w, and reports whether that completes the answer.
 func (s *Service) answerWatch(now time.Duration, l *link.Link, w *watch) bool {
-	if !s.isStored(w.id) {
+	if entry, _ := s.config.OrderSet.Index().Find(record.OrderID(w.id)); !s.isStored(w.id) || !entry.IsReadable() {
 		return false
 	}
 	level := levelStored

@@ -1,0 +1,94 @@
+package orderset
+
+import (
+	"slices"
+
+	"marrowbasin.example/quorumcast/record"
+)
+
+// HeldIndex is Index without the damaged orders, so a comparison with another peer finds those missing.
+// The result is valid until the order set changes.
+func (l *OrderSet) HeldIndex() *Index {
+	if l.heldIndex == nil {
+		l.heldIndex = l.index.omitDamaged()
+	}
+	return l.heldIndex
+}
+
+// omitDamaged returns x itself if no entry is damaged.
+func (x *Index) omitDamaged() *Index {
+	isDamaged := func(entry Entry) bool { return entry.Damaged }
+	if !slices.ContainsFunc(x.base.entries, isDamaged) && !slices.ContainsFunc(x.recent.entries, isDamaged) {
+		return x
+	}
+	return NewIndex(slices.DeleteFunc(slices.Concat(x.base.entries, x.recent.entries), isDamaged))
+}
+
+// IsStored reports whether the whole order is on disk.
+func (l *OrderSet) IsStored(id record.OrderID) bool {
+	entry, _ := l.index.Find(id)
+	return entry.IsReadable() && l.IsDurable(id)
+}
+
+// IsRewritePending reports whether the pending write of an order stores it again, and so is no delivery.
+func (l *OrderSet) IsRewritePending(id record.OrderID) bool {
+	_, isReplaced := l.writes.replaced[id]
+	return isReplaced
+}
+
+// insertEntry adds an accepted order. A known one keeps its entry, since a repair does not change when it arrived.
+func (l *OrderSet) insertEntry(entry Entry) {
+	if earlier, isKnown := l.index.Find(entry.ID); isKnown {
+		if l.writes.replaced == nil {
+			l.writes.replaced = map[record.OrderID]Entry{}
+		}
+		l.writes.replaced[entry.ID] = earlier
+	}
+	indexes := [...]*Index{l.index, l.HeldIndex()}
+	for _, index := range slices.Compact(indexes[:]) {
+		if index.Insert(entry); l.IsRewritePending(entry.ID) {
+			index.setCondition([]record.OrderID{entry.ID}, false, false)
+		}
+	}
+}
+
+// removeEntry undoes insertEntry.
+func (l *OrderSet) removeEntry(id record.OrderID) {
+	if earlier, isReplaced := l.writes.replaced[id]; isReplaced {
+		l.index.setCondition([]record.OrderID{id}, earlier.Pruned, earlier.Damaged)
+	} else {
+		l.index.Remove(id)
+	}
+	l.heldIndex = nil
+	l.dropCount++
+}
+
+// MarkPruned records that the bodies of ids have been deleted. The orders stay held, so they are neither
+// fetched nor delivered again, but they are no longer offered to other peers. A pending write overrides that.
+func (l *OrderSet) MarkPruned(ids []record.OrderID) {
+	l.index.MarkPruned(slices.DeleteFunc(slices.Clone(ids), l.IsRewritePending))
+	l.heldIndex = nil
+}
+
+func (l *OrderSet) markDamaged(ids []record.OrderID, isDamaged bool) {
+	if len(ids) > 0 {
+		l.index.setCondition(ids, false, isDamaged)
+		l.heldIndex = nil
+		l.dropCount += len(ids)
+	}
+}
+
+// SetDamaged takes all orders that the disk cannot read now, and returns those that it can read again.
+func (l *OrderSet) SetDamaged(isDamaged map[record.OrderID]bool) (readableIDs []record.OrderID) {
+	var damagedIDs []record.OrderID
+	for entry := range l.index.Descending(Range{To: MaxKey}) {
+		if entry.Damaged && !isDamaged[entry.ID] {
+			readableIDs = append(readableIDs, entry.ID)
+		} else if entry.IsReadable() && isDamaged[entry.ID] && l.IsDurable(entry.ID) {
+			damagedIDs = append(damagedIDs, entry.ID)
+		}
+	}
+	l.markDamaged(damagedIDs, true)
+	l.markDamaged(readableIDs, false)
+	return readableIDs
+}

@@ -187,6 +187,8 @@ const (
 	ResultFailed  Result = "failed"
 	// ResultRunning is provisional: until the final result, the consumer gets orders of other subjects.
 	ResultRunning Result = "running"
+	// ResultUnstarted returns the outstanding order, on which nothing has acted. That attempt then does not count.
+	ResultUnstarted Result = "unstarted"
 	// ResultDismissed resolves an UnresolvedOrder and ends its retries. Its outcome stays in receipts.
 	ResultDismissed Result = "dismissed"
 )

@@ -39,7 +39,7 @@ func (a *application) getNextTime() time.Duration {
 // installConsumer gives the disk of a stopped peer a consumer that has got its history.
 func (n *node) installConsumer() {
 	storage := consumerStorage{node: n}
-	requireSuccess(consumer.Install(delivery.Config{Storage: &storage, LogEpoch: n.disk.epoch}))
+	requireSuccess(consumer.Install(delivery.Config{Storage: &storage, Targets: n.device.Certificate.ListTargets(), LogEpoch: n.disk.epoch}))
 	for _, write := range storage.writes {
 		if n.disk.state[write.Name] = write.Data; n.disk.stateAtTimeZero != nil {
 			n.disk.stateAtTimeZero[write.Name] = write.Data

@@ -13,6 +13,7 @@ func (d *Daemon) openDelivery(states map[string][]byte) (err error) {
 	d.log = delivery.NewLog(delivery.Config{
 		Storage: d.store, LogEpoch: d.store.GetEpoch(), Targets: d.identity.Certificate.ListTargets(), Assess: d.assessOrder,
 		TrustedClock: getTrustedClock(d.options.Config, d.options.Now),
+		HasLostState: d.store.GetEpoch() != 0 && !d.store.IsNeverRun(),
 	})
 	d.consumers, err = delivery.LoadConsumers(d.log, states)
 	return err

@@ -52,26 +52,26 @@ func (c *Consumers) Open(name string, options client.ConsumerOptions) (client.Co
 	c.changeMutex.Lock()
 	defer c.changeMutex.Unlock()
 	state, err := c.copyState(name, 0)
-	if err != nil {
+	isNew := err != nil
+	if isNew {
 		if len(c.copyStates()) >= maxConsumerCount {
 			return client.ConsumerStatus{}, client.NewError(client.CodeInvalidRequest,
 				"this peer has %d consumers, which is the limit; delete one first", maxConsumerCount)
 		}
-		state = newConsumerState()
-		if state.Version, state.RecoveredThrough = stateVersion, c.tombstones.getCoveredThrough(name); options.StartAtEnd {
-			state.Position = c.log.store.LastSequence()
-		}
+		state = c.createState(name, &options)
 	}
-	state.Options = options
-	state.Epoch++
+	state.Options, state.Epoch, state.EpochGap = options, state.Epoch+state.EpochGap+1, 0
+	state = c.log.updateView(state)
 	c.log.endAttempts(state)
 	c.log.reserveEntry(state, state.Position+1, 1)
 	if err := c.saveState(name, state); err != nil {
 		return client.ConsumerStatus{}, err
 	}
-	c.recordRequest(name, 0)
+	if isNew { // A process that only ever opens its consumer does not serve it.
+		c.recordRequest(name, 0)
+	}
 	c.Wake() // Refuses the waiting calls of the previous epoch.
-	return c.describeState(name, state, client.MaxWaitingCount), nil
+	return c.describeState(name, state), nil
 }
 
 func (c *Consumers) validateOptions(name string, options *client.ConsumerOptions) error {
@@ -102,7 +102,7 @@ func (c *Consumers) Delete(name string) error {
 	if err != nil {
 		return err
 	}
-	if err := c.tombstones.removeState(c.log.store, name, max(state.Position, state.UncertainThrough, state.RecoveredThrough)); err != nil {
+	if err := c.tombstones.removeState(c.log, name, state); err != nil {
 		return err
 	}
 	c.mutex.Lock()
@@ -153,7 +153,7 @@ func (c *Consumers) TakeNext(name string, epoch uint64) (client.Delivery, bool, 
 	for {
 		isFound := search.selectNext()
 		switch {
-		case search.isSaveNeeded:
+		case search.state.isSaveDue:
 			err = c.saveState(name, search.state)
 		case search.delivery.Sequence > search.state.markedThrough:
 			// Without the marker, the loss of this entry would start no recovery, and its predecessor could follow it.
@@ -192,8 +192,8 @@ func (c *Consumers) FindDeadline(name string) (deadline time.Duration, exists bo
 // Acknowledge reports on an order that was handed out. An epoch of 0 is not checked.
 func (c *Consumers) Acknowledge(name string, epoch uint64, acknowledgement client.Acknowledgement) error {
 	result := acknowledgement.Result
-	if !slices.Contains([]client.Result{client.ResultNone, client.ResultApplied, client.ResultFailed, client.ResultRunning, client.ResultDismissed}, result) {
-		return client.NewError(client.CodeInvalidRequest, `result is %.40q, expected "applied", "failed", "running", "dismissed" or none`, result)
+	if !slices.Contains([]client.Result{client.ResultNone, client.ResultApplied, client.ResultFailed, client.ResultRunning, client.ResultDismissed, client.ResultUnstarted}, result) {
+		return client.NewError(client.CodeInvalidRequest, `result is %.40q, expected "applied", "failed", "running", "unstarted", "dismissed" or none`, result)
 	} else if acknowledgement.Retry && result != client.ResultFailed {
 		return client.NewError(client.CodeInvalidRequest, `retry requires the result "failed", not %q`, result)
 	}
@@ -208,7 +208,7 @@ func (c *Consumers) Acknowledge(name string, epoch uint64, acknowledgement clien
 		return err
 	}
 	c.recordRequest(name, 0)
-	if err := c.log.applyAcknowledgement(state, entry, acknowledgement); err != nil {
+	if err := c.log.applyAcknowledgement(state, entry, acknowledgement, epoch != 0); err != nil {
 		return err
 	}
 	c.log.reserveNext(state)
@@ -243,6 +243,12 @@ func (c *Consumers) Changed() <-chan struct{} {
 	return c.changed
 }
 
+func (c *Consumers) getActivity(name string) activity {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.activities[name]
+}
+
 // recordRequest notes a request of a consumer, and adds waitingCallDelta to the number of its calls of Next.
 func (c *Consumers) recordRequest(name string, waitingCallDelta int) {
 	now := c.log.config.Clock()
@@ -258,8 +264,23 @@ func (c *Consumers) recordRequest(name string, waitingCallDelta int) {
 // copyStates returns the present states, which must not be modified.
 func (c *Consumers) copyStates() map[string]*consumerState {
 	c.mutex.Lock()
+	states := maps.Clone(c.states)
+	c.mutex.Unlock()
+	for name, state := range states {
+		states[name] = c.refreshState(name, state)
+	}
+	return states
+}
+
+// refreshState returns state under the present view, and keeps the result unless state was replaced meanwhile.
+func (c *Consumers) refreshState(name string, state *consumerState) *consumerState {
+	updated := c.log.updateView(state)
+	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return maps.Clone(c.states)
+	if c.states[name] == state {
+		c.states[name] = updated
+	}
+	return updated
 }
 
 // copyState returns a modifiable copy of a consumer's state.
@@ -274,7 +295,7 @@ func (c *Consumers) copyState(name string, epoch uint64) (*consumerState, error)
 		return nil, client.NewError(client.CodeConsumerReplaced,
 			"consumer %q was opened by another process (epoch %d, now %d); give each process its own name", name, epoch, state.Epoch)
 	}
-	state = state.clone()
+	state = c.refreshState(name, state).clone()
 	if state.wakeCount != wakeCount {
 		state.wakeCount, state.isRescanDue = wakeCount, true
 	}
@@ -283,6 +304,7 @@ func (c *Consumers) copyState(name string, epoch uint64) (*consumerState, error)
 
 func (c *Consumers) saveState(name string, state *consumerState) error {
 	state.LogEpoch, state.Anchors = c.log.config.LogEpoch, c.log.listAnchors(state.Position)
+	state.IsPastReopeningPeriod = state.IsPastReopeningPeriod || c.log.config.Clock() >= reopeningPeriod
 	encoded, err := json.Marshal(state)
 	if err != nil {
 		return err
@@ -296,7 +318,7 @@ func (c *Consumers) saveState(name string, state *consumerState) error {
 		state.Reservation = nil
 		return err
 	}
-	state.markedThrough = lastSequence
+	state.markedThrough, state.isSaveDue = lastSequence, false
 	c.setState(name, state)
 	return nil
 }

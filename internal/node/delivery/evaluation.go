@@ -16,6 +16,7 @@ const (
 	ReasonExpired          = "expired"
 	ReasonRecovered        = "recovered one-shot command"
 	ReasonUncertain        = "one-shot command that may have run before"
+	ReasonInherited        = "one-shot command that another consumer was handed"
 	ReasonUnknowable       = "older than the recovery snapshot"
 	ReasonPruned           = "payload pruned"
 	ReasonNoMatch          = "no consumer matches"
@@ -33,6 +34,8 @@ type evaluation struct {
 	eligibility.Assessment
 	entry                                    store.Entry
 	isTargeted, isSupersededInLog, isExpired bool
+	// isInherited means that the entry is in the reader's consumerState.InheritedCommands.
+	isInherited bool
 }
 
 // evaluateEntry evaluates entry for a reader that obeys groups. It must be called without l.mutex.
@@ -93,6 +96,8 @@ func (e *evaluation) findSkipReason(options *client.ConsumerOptions) string {
 		return ReasonSuperseded
 	case isBacklog && e.entry.OneShot:
 		return ReasonRecovered
+	case e.isInherited && !options.IncludeRecovered:
+		return ReasonInherited
 	case isBacklog && e.History == eligibility.HistoryUnknowable:
 		return ReasonUnknowable
 	case e.entry.OneShot && e.isHistoryKnown() && e.History == eligibility.HistoryUncertain &&

@@ -29,6 +29,7 @@ func requireSuccess(t testing.TB, err error) {
 type device struct {
 	t            *testing.T
 	directory    string
+	targets      []string
 	trustedClock func() time.Time
 	now          time.Duration
 	assessments  map[record.OrderID]eligibility.Assessment
@@ -40,7 +41,7 @@ type device struct {
 // newDevice returns a device with a real store.
 func newDevice(t *testing.T) *device {
 	d := &device{t: t, directory: filepath.Join(t.TempDir(), "store"), assessments: map[record.OrderID]eligibility.Assessment{}}
-	d.restart(func() {})
+	d.restart(func() { d.targets = []string{"pumps", "valves", "DEVICE:station"} })
 	t.Cleanup(func() { requireSuccess(t, d.store.Close()) })
 	return d
 }
@@ -65,7 +66,7 @@ func (d *device) restart(changeFiles func()) {
 	states, err := d.store.ReadStates()
 	requireSuccess(d.t, err)
 	d.log = NewLog(Config{
-		Storage: d.store, LogEpoch: d.store.GetEpoch(), Targets: []string{"pumps", "valves", "DEVICE:station"},
+		Storage: d.store, LogEpoch: d.store.GetEpoch(), Targets: d.targets,
 		Assess: func(id record.OrderID, _ []string) eligibility.Assessment { return d.assessments[id] },
 		Clock:  func() time.Duration { return d.now }, TrustedClock: d.trustedClock,
 	})

@@ -7,6 +7,8 @@ import (
 	"math"
 	"slices"
 	"strings"
+
+	"marrowbasin.example/quorumcast/record"
 )
 
 // version1AppliedRanges is the number of ranges that the first release kept in results.Applied.
@@ -27,12 +29,18 @@ func LoadConsumers(log *Log, states map[string][]byte) (*Consumers, error) {
 		state := newConsumerState()
 		err := json.Unmarshal(states[stateName], state)
 		if delete(states, stateName); err != nil {
-			_ = c.tombstones.removeState(log.store, name, log.store.LastSequence()) // After a failure, the next start repeats it.
+			lost := &consumerState{Position: log.store.LastSequence(), EpochGap: log.computeEpochGap(), View: &view{Targets: log.config.Targets}}
+			lost.ForgottenThrough = lost.Position
+			_ = c.tombstones.removeState(log, name, lost) // After a failure, the next start repeats it.
 			continue
 		}
-		state.upgradeVersion()
+		lacksView := state.View == nil
+		if lacksView {
+			log.upgradeState(state)
+		}
+		state.earlierAttempts = max(state.Attempt, 1) - 1
 		isAhead := state.Position > log.store.LastSequence()
-		if log.adaptState(state) {
+		if log.adaptState(state) || lacksView {
 			// A position beyond the log must not survive a crash, or it would cover new
 			// orders. Otherwise a full disk is no reason to refuse to start.
 			if err := c.saveState(name, state); err != nil && isAhead {
@@ -48,6 +56,28 @@ func LoadConsumers(log *Log, states map[string][]byte) (*Consumers, error) {
 		c.states[name], c.activities[name] = state, activity{lastRequestTime: now}
 	}
 	return c, nil
+}
+
+// upgradeState converts a state that has no view, and that lists unresolved orders only in its reports.
+func (l *Log) upgradeState(state *consumerState) {
+	state.View = &view{Subjects: state.Options.Subjects, Targets: l.listObeyedTargets(state.Options.Groups)}
+	if state.Version == 0 { // The first release ignored the orders that name a device.
+		state.View.Targets = slices.DeleteFunc(slices.Clone(state.View.Targets), record.IsDeviceTarget)
+	}
+	if state.Options.StartAtEnd {
+		state.CreatedAfter = state.Position
+	}
+	state.upgradeVersion()
+	for _, reported := range slices.Concat(state.Failures, state.SkippedCommands) {
+		if !reported.IsDismissed {
+			state.Unresolved.add(reported.Sequence)
+		}
+	}
+	for sequence := range state.Failed.iterateElements() {
+		if !hasReport(state.Failures, sequence) {
+			state.Unresolved.add(sequence)
+		}
+	}
 }
 
 // upgradeVersion converts a state of the first release, which kept fewer results and none of client.ResultNone.
@@ -101,7 +131,9 @@ func (l *Log) adaptState(state *consumerState) bool {
 	}
 	// Later sequence numbers may name other orders, and the state may be older than what the application has done.
 	state.truncate(verifiedThrough)
-	state.Reservation = nil
+	// The consumer's process may have ended these attempts long ago, and then never reports on them again.
+	l.endAttempts(state)
+	state.Reservation, state.EpochGap, state.IsPastReopeningPeriod = nil, l.computeEpochGap(), false
 	state.UncertainThrough, state.RecoveredThrough = lastSequence, min(state.RecoveredThrough, lastSequence)
 	if isDiverged {
 		state.RecoveredThrough = lastSequence
@@ -112,8 +144,11 @@ func (l *Log) adaptState(state *consumerState) bool {
 // truncate removes every reference to an entry after lastSequence from a state that was just decoded.
 func (s *consumerState) truncate(lastSequence uint64) {
 	s.Position, s.ForgottenThrough = min(s.Position, lastSequence), min(s.ForgottenThrough, lastSequence)
-	s.Deferred.removeRange(lastSequence+1, math.MaxUint64)
-	s.Running.removeRange(lastSequence+1, math.MaxUint64)
+	s.CreatedAfter, s.ReportedBySubscriber = min(s.CreatedAfter, lastSequence), 0
+	for _, set := range []*sequenceSet{&s.Deferred, &s.Running, &s.Withdrawn, &s.Preempted, &s.InheritedCommands, &s.UnreadAtDeletion} {
+		*set = slices.Clone(*set)
+		set.removeRange(lastSequence+1, math.MaxUint64)
+	}
 	maps.DeleteFunc(s.DeferredAttempts, func(sequence uint64, _ uint32) bool { return sequence > lastSequence })
 	s.removeResults(lastSequence+1, math.MaxUint64)
 	if s.Outstanding > lastSequence {

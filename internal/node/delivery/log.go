@@ -8,6 +8,7 @@ package delivery
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"iter"
 	"slices"
@@ -45,6 +46,8 @@ type Config struct {
 	// LogEpoch changes at each wipe, restore, or loss of entries or of a consumer's state.
 	// The entries that Storage holds at that time must have Recovered set.
 	LogEpoch uint64
+	// HasLostState means that consumers may have existed before LogEpoch began.
+	HasLostState bool
 	// Assess may lock the core. It is never called by Consumers.FindResult, Consumers.Wake or Log.SetAbandonedOrders,
 	// nor with a lock that they need, so those may be called while the core is locked.
 	Assess eligibility.Assessor
@@ -67,7 +70,8 @@ type Log struct {
 	history *Summary
 	summary Summary
 	// abandoned holds the orders that the summary leaves out.
-	abandoned map[record.OrderID]bool
+	abandoned       map[record.OrderID]bool
+	abandonedDigest uint64
 }
 
 // NewLog returns the view of config.Storage for one device.
@@ -92,11 +96,25 @@ func (l *Log) SetAbandonedOrders(ids []record.OrderID) {
 	if len(ids) == 0 && len(l.abandoned) == 0 {
 		return
 	}
-	l.abandoned = make(map[record.OrderID]bool, len(ids))
+	l.abandoned, l.abandonedDigest = make(map[record.OrderID]bool, len(ids)), 0
 	for _, id := range ids {
 		l.abandoned[id] = true
+		l.abandonedDigest += binary.BigEndian.Uint64(id[:])
 	}
 	l.history, l.summary = new(Summary), Summary{}
+}
+
+func (l *Log) isAbandoned(id record.OrderID) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.abandoned[id]
+}
+
+// getPrecedenceDigest returns a value that changes whenever an entry of the log may have stopped superseding another.
+func (l *Log) getPrecedenceDigest() uint64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.abandonedDigest
 }
 
 // FindNewestIssuedAt returns the highest issue time of an order that is not abandoned, or 0.
@@ -193,9 +211,7 @@ func (l *Log) listSubjects(subjectPatterns []string) (subjects []string) {
 // evaluateLatestEntry evaluates the latest order of subject. It starts again if a successor is appended meanwhile.
 func (l *Log) evaluateLatestEntry(subject string) (evaluation, bool) {
 	for {
-		l.mutex.Lock()
-		entry, isFound := l.findLatestEntry(subject, l.config.Targets)
-		l.mutex.Unlock()
+		entry, isFound := l.findCurrentEntry(subject, l.config.Targets)
 		if !isFound {
 			return evaluation{}, false
 		}
@@ -268,6 +284,13 @@ func (l *Log) updateSummary() {
 			l.summary.addEntry(entry, l.store.GetEntry, isTarget)
 		}
 	}
+}
+
+// findCurrentEntry is findLatestEntry for a caller that does not hold l.mutex.
+func (l *Log) findCurrentEntry(subject string, groups []string) (store.Entry, bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.findLatestEntry(subject, groups)
 }
 
 // findLatestEntry returns the latest order of subject that targets every device

@@ -15,19 +15,21 @@ type outcomeRank int
 
 const (
 	rankNoMatch outcomeRank = iota
+	// rankPassed is a skip of an order that was never due to the consumer, because it preceded the consumer's creation.
 	rankPassed
 	rankAcknowledged
-	rankSkipped
 	rankApplied
+	rankSuperseded
 	rankPending
 	rankHeld
+	rankSkipped
 	rankFailed
 )
 
 var rankedOutcomes = [...]eligibility.Outcome{
 	rankNoMatch: eligibility.OutcomeSkipped, rankPassed: eligibility.OutcomeSkipped, rankAcknowledged: eligibility.OutcomeStored,
 	rankSkipped: eligibility.OutcomeSkipped, rankApplied: eligibility.OutcomeApplied, rankPending: eligibility.OutcomePending,
-	rankHeld: eligibility.OutcomeHeld, rankFailed: eligibility.OutcomeFailed,
+	rankHeld: eligibility.OutcomeHeld, rankFailed: eligibility.OutcomeFailed, rankSuperseded: eligibility.OutcomeSkipped,
 }
 
 // FindResult combines what the consumers did, or will do, with an order. The reason of a failure or of a pending order
@@ -60,7 +62,7 @@ func (c *Consumers) FindResult(id record.OrderID, assess eligibility.Assessor) (
 func (l *Log) rankOutcome(name string, state *consumerState, sequence uint64, assess eligibility.Assessor) (outcomeRank, string) {
 	switch {
 	case state.Failed.contains(sequence):
-		return rankFailed, name + ": " + findReason(state.Failures, sequence)
+		return rankFailed, name + ": " + state.findFailureReason(sequence)
 	case state.Applied.contains(sequence):
 		return rankApplied, ""
 	case state.Acknowledged.contains(sequence):
@@ -70,17 +72,18 @@ func (l *Log) rankOutcome(name string, state *consumerState, sequence uint64, as
 	}
 	decided, hasPassed := l.decideEntry(state, sequence, assess), state.hasPassed(sequence)
 	skipReason := cmp.Or(findReason(state.SkippedCommands, sequence), decided.skipReason)
+	isOlderThanConsumer := sequence <= state.CreatedAfter
 	switch {
 	case decided.action == actionIgnore:
 		return rankNoMatch, ReasonNoMatch
-	case skipReason != "":
-		return rankSkipped, skipReason
-	case hasPassed && sequence <= state.ForgottenThrough:
+	case skipReason == "" && hasPassed && sequence <= state.ForgottenThrough:
 		return rankAcknowledged, ""
-	case hasPassed && state.Options.StartAtEnd: // The order may be older than the consumer.
-		return rankPassed, ReasonPassed
-	case hasPassed:
-		return rankSkipped, ReasonPassed
+	case isOlderThanConsumer && (hasPassed && state.Options.StartAtEnd || skipReason == ReasonSuperseded || skipReason == ReasonInherited):
+		return rankPassed, cmp.Or(skipReason, ReasonPassed)
+	case skipReason == ReasonSuperseded:
+		return rankSuperseded, skipReason
+	case skipReason != "" || hasPassed:
+		return rankSkipped, cmp.Or(skipReason, ReasonPassed)
 	case decided.Hold != eligibility.HoldNone:
 		return rankHeld, holdReasons[decided.Hold]
 	}

@@ -23,8 +23,11 @@ const (
 // entryQueues holds, for each priority, the deferred entries of a consumer that can be handed out.
 type entryQueues [priorityCount]sequenceSet
 
-func (q *entryQueues) contains(sequence uint64) bool {
-	return slices.ContainsFunc(q[:], func(queue sequenceSet) bool { return queue.contains(sequence) })
+func (q *entryQueues) contains(sequence uint64) bool { return q.findPriority(sequence) >= 0 }
+
+// findPriority returns -1 for an entry that is in no queue.
+func (q *entryQueues) findPriority(sequence uint64) int {
+	return slices.IndexFunc(q[:], func(queue sequenceSet) bool { return queue.contains(sequence) })
 }
 
 // findPriority compares issue times only, so it needs no clock.
@@ -62,8 +65,42 @@ func (l *Log) findQueuedEntry(queues *entryQueues) (sequence uint64) {
 	return sequence
 }
 
-// findPrerequisite returns a queued entry that sequence must not overtake, or 0. The orders of one
-// subject keep the order of the log, since their effects need not commute. So do all one-shot commands.
+// isOrderPreserved reports whether two entries are handed out in the order of the log. That holds
+// for the orders of one subject, since their effects need not commute, and for all one-shot commands.
+func isOrderPreserved(a, b store.Entry) bool { return a.Subject == b.Subject || a.OneShot && b.OneShot }
+
+func (l *Log) listRunningSubjects(state *consumerState) map[string]bool {
+	subjects := map[string]bool{}
+	for sequence := range state.Running.iterateElements() {
+		entry, _ := l.store.GetEntry(sequence)
+		subjects[entry.Subject] = true
+	}
+	return subjects
+}
+
+// removeBlockedEntries returns the queues of state without the entries whose subject
+// has a running order, and without those that isOrderPreserved keeps behind such an entry.
+func (l *Log) removeBlockedEntries(state *consumerState) *entryQueues {
+	if len(state.Running) == 0 {
+		return &state.queues
+	}
+	var unblocked entryQueues
+	blockedSubjects, areCommandsBlocked := l.listRunningSubjects(state), false
+	for sequence := range state.Deferred.iterateElements() {
+		priority := state.queues.findPriority(sequence)
+		if priority < 0 {
+			continue
+		}
+		if entry, _ := l.store.GetEntry(sequence); blockedSubjects[entry.Subject] || entry.OneShot && areCommandsBlocked {
+			blockedSubjects[entry.Subject], areCommandsBlocked = true, areCommandsBlocked || entry.OneShot
+		} else {
+			unblocked[max(priority, l.findPriority(entry, false))].add(sequence)
+		}
+	}
+	return &unblocked
+}
+
+// findPrerequisite returns a queued entry that sequence must not overtake, or 0.
 func (l *Log) findPrerequisite(queues *entryQueues, sequence uint64) uint64 {
 	entry, _ := l.store.GetEntry(sequence)
 	for _, queue := range queues {
@@ -71,7 +108,7 @@ func (l *Log) findPrerequisite(queues *entryQueues, sequence uint64) uint64 {
 			if candidate >= sequence {
 				break
 			}
-			if earlier, _ := l.store.GetEntry(candidate); earlier.Subject == entry.Subject || earlier.OneShot && entry.OneShot {
+			if earlier, _ := l.store.GetEntry(candidate); isOrderPreserved(earlier, entry) {
 				return candidate
 			}
 		}

@@ -54,13 +54,10 @@ func (l *Log) restoreReservedHandout(state *consumerState) {
 	if sequence == 0 || state.hasPassed(sequence) || state.DeferredAttempts[sequence] != 0 {
 		return
 	}
-	for state.Position < sequence {
-		state.Position++
-		state.Deferred.add(state.Position)
-	}
+	state.deferThrough(sequence)
 	state.removeDeferred(sequence)
 	state.Outstanding, state.Attempt, state.Reservation = sequence, state.Reservation.Attempt, nil
-	state.isOutstandingAssumed = true
+	state.isOutstandingAssumed, state.earlierAttempts = true, state.Attempt-1
 }
 
 // ReleaseReservations saves every consumer's exact state, so that the next start raises no attempt. Call it at shutdown.

@@ -15,6 +15,8 @@ const (
 	maxReportCount = 64
 	// maxReasonSize is the length to which the reason of a failure is cut.
 	maxReasonSize = 200
+	// reasonDiscarded replaces a reason beyond maxReportCount.
+	reasonDiscarded = "the reason is no longer stored; see the consumer's log"
 )
 
 // results is what a consumer reported. An entry that it has passed and that is in none of the sets was skipped.
@@ -24,6 +26,8 @@ type results struct {
 	Failed  sequenceSet `json:"failed,omitempty"`
 	// Acknowledged has the entries with client.ResultNone.
 	Acknowledged sequenceSet `json:"acknowledged,omitempty"`
+	// Unresolved has the failed entries and the skipped recent one-shot commands that were not dismissed.
+	Unresolved sequenceSet `json:"unresolved,omitempty"`
 	// ForgottenThrough is the last entry whose result may be missing from the sets.
 	ForgottenThrough uint64   `json:"forgotten_through,omitempty"`
 	Failures         []report `json:"failures,omitempty"`
@@ -38,14 +42,19 @@ type results struct {
 
 // report is the reason of a failure or a skip.
 type report struct {
-	Sequence    uint64 `json:"sequence"`
-	Reason      string `json:"reason"`
-	IsDismissed bool   `json:"dismissed,omitempty"`
+	Sequence uint64 `json:"sequence"`
+	Reason   string `json:"reason"`
+	// IsDismissed is read only from a state that has no results.Unresolved.
+	IsDismissed bool `json:"dismissed,omitempty"`
 }
 
 func appendReport(reports []report, sequence uint64, reason string) []report {
 	reason = strings.ToValidUTF8(reason[:min(len(reason), maxReasonSize)], "")
 	return append(slices.Clip(reports[max(0, len(reports)+1-maxReportCount):]), report{Sequence: sequence, Reason: reason})
+}
+
+func hasReport(reports []report, sequence uint64) bool {
+	return slices.ContainsFunc(reports, func(r report) bool { return r.Sequence == sequence })
 }
 
 // findReason returns "" if reports has none for sequence.
@@ -69,6 +78,7 @@ func (r *results) setResult(entry store.Entry, result client.Result, reason stri
 		}
 	case client.ResultFailed:
 		set, r.Failures = &r.Failed, appendReport(r.Failures, sequence, reason)
+		r.addUnresolved(sequence)
 	}
 	if set.add(sequence); len(*set) > maxResultRanges {
 		r.ForgottenThrough = max(r.ForgottenThrough, (*set)[0][1])
@@ -82,36 +92,43 @@ func (r *results) countFailure(entry store.Entry) {
 	}
 }
 
-// recordSkip counts a skipped entry. Only a recent command gets a report, so that a backlog evicts none that matters.
+// recordSkip counts a skipped entry. Only a recent command becomes unresolved.
 func (r *results) recordSkip(entry store.Entry, reason string, isRecent bool) {
 	if r.SkippedCount++; !entry.OneShot {
 		return
 	}
 	if r.SkippedCommandCount++; isRecent {
 		r.SkippedCommands = appendReport(r.SkippedCommands, entry.Sequence, reason)
+		r.addUnresolved(entry.Sequence)
 	}
 }
 
-// dismissReports keeps the result of an entry, but stops listing it as unresolved.
-func (r *results) dismissReports(sequence uint64) (isFound bool) {
-	for _, reports := range []*[]report{&r.Failures, &r.SkippedCommands} {
-		*reports = slices.Clone(*reports)
-		for index := range *reports {
-			if (*reports)[index].Sequence == sequence {
-				(*reports)[index].IsDismissed, isFound = true, true
-			}
-		}
-	}
-	return isFound
+func (r *results) addUnresolved(sequence uint64) {
+	r.Unresolved = slices.Clone(r.Unresolved[max(0, len(r.Unresolved)+1-maxResultRanges):])
+	r.Unresolved.add(sequence)
+}
+
+// dismissEntry keeps the result of an entry, but stops listing it as unresolved.
+func (r *results) dismissEntry(sequence uint64) {
+	r.Unresolved = slices.Clone(r.Unresolved)
+	r.Unresolved.remove(sequence)
 }
 
 func (r *results) isDismissed(sequence uint64) bool {
-	return slices.ContainsFunc(r.Failures, func(failure report) bool { return failure.Sequence == sequence && failure.IsDismissed })
+	return r.Failed.contains(sequence) && !r.Unresolved.contains(sequence)
+}
+
+// findFailureReason returns the reason of an entry in r.Failed.
+func (r *results) findFailureReason(sequence uint64) string {
+	if !hasReport(r.Failures, sequence) {
+		return reasonDiscarded
+	}
+	return findReason(r.Failures, sequence)
 }
 
 // removeResults removes first to last, inclusive. Afterwards r shares no slice.
 func (r *results) removeResults(first, last uint64) {
-	for _, set := range []*sequenceSet{&r.Applied, &r.Failed, &r.Acknowledged} {
+	for _, set := range []*sequenceSet{&r.Applied, &r.Failed, &r.Acknowledged, &r.Unresolved} {
 		*set = slices.Clone(*set)
 		set.removeRange(first, last)
 	}

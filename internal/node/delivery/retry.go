@@ -16,7 +16,7 @@ const (
 	maxRetryDelay     = 24 * time.Hour
 	// maxRetryCount bounds the orders of a consumer that await a retry. Further failures are final.
 	maxRetryCount = 4096
-	// No retry starts while runningRetryLimit orders are running, so that attempts that
+	// No retry starts while runningRetryLimit retries are running, so that attempts that
 	// block until their timeout leave a consumer capacity for new orders.
 	runningRetryLimit = 4
 )
@@ -25,17 +25,21 @@ const (
 const reasonInterrupted = "the consumer stopped before it reported a result; the command may have run"
 
 // applyAcknowledgement is the retry rule. It updates state for the acknowledgement of entry.
-func (l *Log) applyAcknowledgement(state *consumerState, entry store.Entry, acknowledgement client.Acknowledgement) error {
+func (l *Log) applyAcknowledgement(state *consumerState, entry store.Entry, acknowledgement client.Acknowledgement, hasEpoch bool) error {
 	sequence := entry.Sequence
 	isActive := state.Outstanding == sequence || state.Running.contains(sequence)
-	if acknowledgement.Result == client.ResultDismissed {
-		if !state.dismissReports(sequence) {
-			return client.NewError(client.CodeInvalidRequest, "this consumer lists order %s neither as failed nor as skipped", entry.ID)
-		}
-		if !isActive { // Otherwise the attempt in progress is the last.
-			state.passEntry(entry)
+	switch {
+	case acknowledgement.Result == client.ResultDismissed:
+		return l.applyDismissal(state, entry, isActive)
+	case acknowledgement.Result == client.ResultUnstarted:
+		if state.Outstanding == sequence { // Otherwise the request is a repetition.
+			state.withdrawOutstanding()
 		}
 		return nil
+	case hasEpoch && state.ReportedBySubscriber == sequence && (acknowledgement.Retry || acknowledgement.Result == client.ResultNone):
+		return nil // A bridge reports on the forwarding of an order whose receiver has already reported on its effect.
+	case !hasEpoch && isActive && acknowledgement.Result != client.ResultRunning:
+		state.ReportedBySubscriber = sequence
 	}
 	if state.Outstanding == sequence {
 		state.deferOutstanding()
@@ -56,18 +60,35 @@ func (l *Log) applyAcknowledgement(state *consumerState, entry store.Entry, ackn
 		}
 		state.setResult(entry, acknowledgement.Result, acknowledgement.Reason)
 	}
-	if state.Running.contains(sequence) {
-		state.Running.remove(sequence)
-		state.isRescanDue = true // Other orders of the subject may wait.
-	}
+	state.Running.remove(sequence)
 	if wasDismissed {
-		state.dismissReports(sequence)
+		state.dismissEntry(sequence)
 	}
 	if acknowledgement.Retry && !wasDismissed && attempt > 0 && len(state.retryTimes) < maxRetryCount && state.allowsRetry(entry) {
 		state.scheduleRetry(sequence, l.config.Clock()+computeRetryDelay(&state.Options, attempt))
 	} else {
 		state.passEntry(entry)
 	}
+	return nil
+}
+
+func (l *Log) applyDismissal(state *consumerState, entry store.Entry, isActive bool) error {
+	sequence := entry.Sequence
+	decided := l.decideEntry(state, sequence, l.config.Assess)
+	isSkippedCommand := entry.OneShot && decided.action != actionIgnore && !state.Applied.contains(sequence) && !state.Acknowledged.contains(sequence)
+	switch {
+	case state.Failed.contains(sequence):
+		if !isActive { // Otherwise the attempt in progress is the last.
+			state.passEntry(entry)
+		}
+	case isSkippedCommand && state.hasPassed(sequence):
+	case isSkippedCommand && !isActive && decided.action == actionSkip: // The consumer has not read it yet.
+		state.deferThrough(sequence)
+		(&selection{log: l, state: state}).applyDecision(decided)
+	default:
+		return client.NewError(client.CodeInvalidRequest, "this consumer lists order %s neither as failed nor as skipped", entry.ID)
+	}
+	state.dismissEntry(sequence)
 	return nil
 }
 
@@ -111,7 +132,13 @@ func (s *consumerState) scheduleRetry(sequence uint64, retryTime time.Duration) 
 
 // findNextRetry returns the retry that is due first, or sequence number 0 if none may start.
 func (s *consumerState) findNextRetry() (sequence uint64, retryTime time.Duration) {
-	if s.Running.countElements() >= runningRetryLimit {
+	runningRetryCount := 0
+	for running := range s.Running.iterateElements() {
+		if s.Failed.contains(running) {
+			runningRetryCount++
+		}
+	}
+	if runningRetryCount >= runningRetryLimit {
 		return 0, 0
 	}
 	for candidate, candidateTime := range s.retryTimes {

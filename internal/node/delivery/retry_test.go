@@ -7,6 +7,7 @@ import (
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -78,16 +79,20 @@ func TestDismissalEndsRetries(t *testing.T) {
 func TestRunningOrdersBlockOnlyTheirSubjectsAndRetries(t *testing.T) {
 	d := newDevice(t)
 	d.openConsumer("valve", client.ConsumerOptions{})
-	order := newOrder("failed", record.Header{})
-	d.deliverOrders(order)
-	d.expectAttempt("failed", 1)
-	d.acknowledge(order, client.ResultFailed)
+	var order credentials.Order
 	for index := range runningRetryLimit {
 		order = newOrder("open", record.Header{Subject: fmt.Sprint(index)})
 		d.deliverOrders(order)
 		d.expectAttempt("open", 1)
+		d.acknowledge(order, client.ResultFailed)
+		d.now += defaultRetryDelay
+		d.expectAttempt("open", 2)
 		d.acknowledge(order, client.ResultRunning)
 	}
+	failed := newOrder("failed", record.Header{})
+	d.deliverOrders(failed)
+	d.expectAttempt("failed", 1)
+	d.acknowledge(failed, client.ResultFailed)
 	d.deliverOrders(newOrder("close", record.Header{Subject: fmt.Sprint(runningRetryLimit - 1), IssuedAt: 1}), newOrder("other", record.Header{}))
 	d.restart(func() {})
 	d.expectPayloads("valve", "other")

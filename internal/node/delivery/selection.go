@@ -30,7 +30,7 @@ const (
 	// actionIgnore applies to entries that do not match the consumer's filters.
 	actionIgnore action = iota
 	actionSkip
-	// actionWait applies to an entry that is held or damaged, or whose subject has a running order.
+	// actionWait applies to an entry that is held or damaged.
 	actionWait
 	actionDeliver
 )
@@ -54,13 +54,14 @@ func (l *Log) decideEntry(state *consumerState, sequence uint64, assess eligibil
 		return decision{evaluation: evaluation{entry: entry, isSupersededInLog: true}, action: actionSkip, skipReason: ReasonSuperseded}
 	}
 	d := decision{evaluation: l.evaluateEntry(entry, options.Groups, assess), action: actionDeliver}
-	d.entry.Recovered = d.entry.Recovered || sequence <= state.RecoveredThrough
+	d.entry.Recovered = d.entry.Recovered || state.isCoveredByLostState(sequence)
+	d.isInherited = state.InheritedCommands.contains(sequence)
 	if state.Failed.contains(sequence) { // Otherwise its retries would never end.
 		options.IncludeSuperseded, options.IncludeExpired = false, false
 	}
 	if d.skipReason = d.findSkipReason(&options); d.skipReason != "" {
 		d.action = actionSkip
-	} else if d.Hold != eligibility.HoldNone || l.isSubjectRunning(state, entry.Subject) {
+	} else if d.Hold != eligibility.HoldNone {
 		d.action = actionWait
 	}
 	return d
@@ -80,25 +81,14 @@ func (l *Log) listObeyedTargets(groups []string) []string {
 	})
 }
 
-func (l *Log) isSubjectRunning(state *consumerState, subject string) bool {
-	for sequence := range state.Running.iterateElements() {
-		if entry, _ := l.store.GetEntry(sequence); entry.Subject == subject {
-			return true
-		}
-	}
-	return false
-}
-
 // selection is one search for the next order of a consumer.
 type selection struct {
 	log   *Log
 	state *consumerState
 	// delivery is the result. Its Attempt is 0 if there is no order for now.
 	delivery client.Delivery
-	// earlierAttempts is the number of times that delivery was handed out before.
-	earlierAttempts uint32
-	// isSaveNeeded is set by a change of state that could not be derived again after a restart.
-	isSaveNeeded bool
+	// damaged has the entries whose payload this search could not read.
+	damaged sequenceSet
 }
 
 // selectNext advances the state to the next order for the consumer, and makes that order outstanding.
@@ -124,17 +114,37 @@ func (s *selection) findNext() (decision, bool) {
 	s.rescanDeferred()
 	for {
 		s.readEntries()
-		sequence := s.log.findQueuedEntry(&s.state.queues)
+		sequence := s.log.findQueuedEntry(s.log.removeBlockedEntries(s.state))
 		if sequence == 0 {
 			var retryTime time.Duration
 			if sequence, retryTime = s.state.findNextRetry(); sequence == 0 || retryTime > s.log.config.Clock() {
 				return decision{}, false
 			}
 		}
-		if decided := s.decideEntry(sequence); s.applyDecision(decided) {
+		switch decided := s.decideEntry(sequence); {
+		case s.log.listRunningSubjects(s.state)[decided.entry.Subject]: // A retry that is due waits in a queue.
+			s.state.dequeueEntry(sequence)
+			s.enqueueEntry(decided)
+		case s.applyDecision(decided) && !s.enqueueReleasedPrerequisites(decided.entry):
 			return decided, true
 		}
 	}
+}
+
+// enqueueReleasedPrerequisites queues the entries that entry must not overtake and whose hold has ended since the last rescan.
+func (s *selection) enqueueReleasedPrerequisites(entry store.Entry) (isFound bool) {
+	for sequence := range s.state.Deferred.iterateElements() {
+		if sequence >= entry.Sequence {
+			break
+		} else if !s.state.awaitsRescan(sequence) || s.damaged.contains(sequence) {
+			continue
+		}
+		if earlier, _ := s.log.store.GetEntry(sequence); isOrderPreserved(earlier, entry) {
+			s.enqueueEntry(s.decideEntry(sequence))
+			isFound = isFound || s.state.queues.contains(sequence)
+		}
+	}
+	return isFound
 }
 
 func (s *selection) decideEntry(sequence uint64) decision {
@@ -148,19 +158,20 @@ func (s *selection) rescanDeferred() {
 		return
 	}
 	state.isRescanDue, state.hasDamagedEntry = false, false
+	s.rescanPreempted()
 	for sequence := range state.Deferred.iterateElements() {
-		if _, isScheduled := state.retryTimes[sequence]; !isScheduled && !state.Running.contains(sequence) && !state.queues.contains(sequence) {
+		if state.awaitsRescan(sequence) {
 			state.rescanBudget.Charge(now, 1)
 			s.enqueueEntry(s.decideEntry(sequence))
 		}
 	}
 }
 
-// readEntries advances the position until an order of priorityRecent is queued.
+// readEntries advances the position until an order of priorityRecent is queued that no running order can block.
 func (s *selection) readEntries() {
 	state := s.state
 	s.log.demoteOldEntries(&state.queues)
-	for len(state.queues[priorityRecent]) == 0 && state.Position < s.log.store.LastSequence() && len(state.Deferred) < maxDeferredRanges {
+	for (len(state.queues[priorityRecent]) == 0 || len(state.Running) > 0) && state.Position < s.log.store.LastSequence() && len(state.Deferred) < maxDeferredRanges {
 		decided := s.decideEntry(state.Position + 1)
 		if decided.Hold == eligibility.HoldSnapshotOpen {
 			return
@@ -190,11 +201,12 @@ func (s *selection) applyDecision(decided decision) bool {
 		return false
 	}
 	state.passEntry(decided.entry)
+	s.recordRevocableSkip(decided)
 	if decided.skipReason != "" && !state.Failed.contains(sequence) {
 		state.recordSkip(decided.entry, decided.skipReason, s.log.isRecent(decided.entry))
 	}
 	// The core forgets pending successors and the witnesses' clocks at a restart, and may later become certain of a history.
-	s.isSaveNeeded = s.isSaveNeeded || decided.skipReason == ReasonUncertain ||
+	state.isSaveDue = state.isSaveDue || decided.skipReason == ReasonUncertain ||
 		!decided.isSupersededInLog && (decided.hasPendingSuccessor() || decided.Expiry == eligibility.ExpiryReached)
 	return false
 }
@@ -205,18 +217,19 @@ func (s *selection) startDelivery(decided decision) bool {
 	switch order.Unavailable {
 	case client.PayloadDamaged:
 		decided.action, state.hasDamagedEntry = actionWait, true
+		s.damaged.add(order.Sequence)
 	case client.PayloadPruned:
 		decided.action, decided.skipReason = actionSkip, ReasonPruned
 	}
 	if !s.applyDecision(decided) {
 		return false
 	}
-	s.earlierAttempts = state.DeferredAttempts[order.Sequence]
+	state.earlierAttempts, state.ReportedBySubscriber = state.DeferredAttempts[order.Sequence], 0
 	state.Outstanding, state.Attempt = order.Sequence, state.computeAttempt(decided)
 	state.removeDeferred(order.Sequence)
 	s.delivery = client.Delivery{Order: order, Attempt: state.Attempt}
-	isReserved := s.log.findReservedEntry(state) == order.Sequence && s.earlierAttempts == 0 && state.Attempt <= state.Reservation.Attempt
-	s.isSaveNeeded, state.Reservation = s.isSaveNeeded || !isReserved, nil
+	isReserved := s.log.findReservedEntry(state) == order.Sequence && state.earlierAttempts == 0 && state.Attempt <= state.Reservation.Attempt
+	state.isSaveDue, state.Reservation = state.isSaveDue || !isReserved, nil
 	return true
 }
 
@@ -232,6 +245,6 @@ func (s *consumerState) computeAttempt(decided decision) uint32 {
 // withdrawDelivery undoes startDelivery on a copy of the state, for an order that the consumer has not received.
 func (s *selection) withdrawDelivery() {
 	state := s.state.clone()
-	state.Attempt = s.earlierAttempts
-	*s = selection{log: s.log, state: state, isSaveNeeded: true}
+	state.withdrawOutstanding()
+	*s = selection{log: s.log, state: state}
 }

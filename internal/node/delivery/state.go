@@ -20,6 +20,20 @@ type consumerState struct {
 	Options  client.ConsumerOptions `json:"options"`
 	Epoch    uint64                 `json:"epoch"`
 	Position uint64                 `json:"position"`
+	// EpochGap is added to Epoch at the next opening, because processes may still use epochs that a lost disk had given out.
+	EpochGap uint64 `json:"epoch_gap,omitempty"`
+	// CreatedAfter is the last entry that is older than the consumer.
+	CreatedAfter uint64 `json:"created_after,omitempty"`
+	// IsPastReopeningPeriod means that the daemon has run for reopeningPeriod in LogEpoch.
+	IsPastReopeningPeriod bool `json:"past_reopening_period,omitempty"`
+	// View is the view under which the entries up to Position were passed.
+	View *view `json:"view"`
+	// Withdrawn has the setpoints that were abandoned or stopped matching View. One that becomes current is handed out again.
+	Withdrawn sequenceSet `json:"withdrawn,omitempty"`
+	// Preempted has the setpoints that were skipped for a successor that is not in the log yet.
+	Preempted sequenceSet `json:"preempted,omitempty"`
+	// InheritedCommands has the one-shot commands that were handed to an earlier name of this consumer.
+	InheritedCommands sequenceSet `json:"inherited_commands,omitempty"`
 	// LogEpoch and Anchors identify the log that the sequence numbers refer to.
 	LogEpoch uint64   `json:"log_epoch,omitempty"`
 	Anchors  []anchor `json:"anchors,omitempty"`
@@ -35,14 +49,23 @@ type consumerState struct {
 	// UncertainThrough is the last entry that may have been handed out without a
 	// record of that here, as when this state comes from a backup.
 	UncertainThrough uint64 `json:"uncertain_through,omitempty"`
-	// RecoveredThrough is the last entry that a lost state of this consumer may have covered.
-	RecoveredThrough uint64 `json:"recovered_through,omitempty"`
+	// RecoveredThrough is the last entry that a lost state of this consumer may have covered, apart from UnreadAtDeletion.
+	RecoveredThrough uint64      `json:"recovered_through,omitempty"`
+	UnreadAtDeletion sequenceSet `json:"unread_at_deletion,omitempty"`
+	// ReportedBySubscriber is the entry, or 0, whose last attempt was ended by an acknowledgement without an epoch.
+	ReportedBySubscriber uint64 `json:"reported_by_subscriber,omitempty"`
 	// Reservation is nil while an entry is Outstanding, and whenever the disk may have another one.
 	Reservation *reservation `json:"reservation,omitempty"`
 	results
 
 	// isOutstandingAssumed means that Outstanding comes from a Reservation, so it may not have been the next order.
 	isOutstandingAssumed bool
+	// earlierAttempts is the number of times that Outstanding was handed out before its present attempt.
+	earlierAttempts uint32
+	// preemptedSinceStart has the Preempted entries whose successor the core has named in this process.
+	preemptedSinceStart sequenceSet
+	// isSaveDue is set by a change that could not be derived again after a restart, until a save succeeds.
+	isSaveDue bool
 	// markedThrough is an entry up to which the store's marker is known to be synced.
 	markedThrough uint64
 	queues        entryQueues
@@ -61,10 +84,12 @@ func newConsumerState() *consumerState {
 	return &consumerState{isRescanDue: true, rescanBudget: wire.NewBudget(rescanRatePerSecond, rescanBurst)}
 }
 
-// clone returns a copy that may be modified, apart from its Options. The methods of results copy what they modify.
+// clone returns a copy that may be modified, apart from its Options and the sets that only its creation fills.
+// The methods of results copy what they modify.
 func (s *consumerState) clone() *consumerState {
 	copied := *s
 	copied.Deferred, copied.Running = slices.Clone(s.Deferred), slices.Clone(s.Running)
+	copied.Withdrawn, copied.Preempted, copied.preemptedSinceStart = slices.Clone(s.Withdrawn), slices.Clone(s.Preempted), slices.Clone(s.preemptedSinceStart)
 	for priority, queue := range s.queues {
 		copied.queues[priority] = slices.Clone(queue)
 	}
@@ -89,6 +114,21 @@ func (s *consumerState) deferEntry(sequence uint64, attempt uint32) {
 	s.DeferredAttempts[sequence] = attempt
 }
 
+// deferThrough advances the position to sequence, and leaves the decisions on the entries to the next rescan.
+func (s *consumerState) deferThrough(sequence uint64) {
+	for s.Position < sequence {
+		s.Position++
+		s.Deferred.add(s.Position)
+	}
+	s.isRescanDue = true
+}
+
+// awaitsRescan reports whether a Deferred entry is neither queued, running nor scheduled for a retry.
+func (s *consumerState) awaitsRescan(sequence uint64) bool {
+	_, isScheduled := s.retryTimes[sequence]
+	return !isScheduled && !s.Running.contains(sequence) && !s.queues.contains(sequence)
+}
+
 func (s *consumerState) removeDeferred(sequence uint64) {
 	s.Deferred.remove(sequence)
 	delete(s.DeferredAttempts, sequence)
@@ -109,6 +149,22 @@ func (s *consumerState) passEntry(entry store.Entry) {
 		s.countFailure(entry)
 	}
 	s.removeDeferred(entry.Sequence)
+}
+
+// withdrawOutstanding undoes the handout of an order that the application has not received.
+func (s *consumerState) withdrawOutstanding() {
+	s.Attempt, s.isRescanDue, s.isSaveDue = s.earlierAttempts, true, true
+	s.deferOutstanding()
+}
+
+func (s *consumerState) isCoveredByLostState(sequence uint64) bool {
+	return sequence <= s.RecoveredThrough && !s.UnreadAtDeletion.contains(sequence)
+}
+
+// wasHandedOut reports whether the entry has a result or an unfinished attempt.
+func (s *consumerState) wasHandedOut(sequence uint64) bool {
+	return s.Applied.contains(sequence) || s.Acknowledged.contains(sequence) || s.Failed.contains(sequence) ||
+		s.Outstanding == sequence || s.DeferredAttempts[sequence] > 0
 }
 
 // hasPassed reports whether the consumer will not get the entry again.

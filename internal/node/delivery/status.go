@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -12,7 +13,7 @@ import (
 )
 
 const (
-	// A consumer is dead if an order waits for it and it has made no request for idleTimeout, or for attemptTimeout
+	// A consumer is dead if an order waits for it or has lapsed unread, and it has made no request for idleTimeout, or for attemptTimeout
 	// while it works on an order. The latter is twice the default timeout of a handler.
 	idleTimeout    = 30 * time.Second
 	attemptTimeout = 2 * time.Minute
@@ -28,21 +29,17 @@ type activity struct {
 }
 
 // List returns every consumer, sorted by name.
-func (c *Consumers) List() []client.ConsumerStatus { return c.listStatuses(client.MaxWaitingCount) }
-
-func (c *Consumers) listStatuses(maxWaitingCount uint64) []client.ConsumerStatus {
+func (c *Consumers) List() []client.ConsumerStatus {
 	states := c.copyStates()
 	statuses := make([]client.ConsumerStatus, 0, len(states))
 	for _, name := range slices.Sorted(maps.Keys(states)) {
-		statuses = append(statuses, c.describeState(name, states[name], maxWaitingCount))
+		statuses = append(statuses, c.describeState(name, states[name]))
 	}
 	return statuses
 }
 
-func (c *Consumers) describeState(name string, state *consumerState, maxWaitingCount uint64) client.ConsumerStatus {
-	c.mutex.Lock()
-	current := c.activities[name]
-	c.mutex.Unlock()
+func (c *Consumers) describeState(name string, state *consumerState) client.ConsumerStatus {
+	current, unread := c.getActivity(name), c.log.assessUnread(state)
 	var idleDuration time.Duration
 	if current.waitingCallCount == 0 {
 		idleDuration = c.log.config.Clock() - current.lastRequestTime
@@ -51,55 +48,72 @@ func (c *Consumers) describeState(name string, state *consumerState, maxWaitingC
 	status := client.ConsumerStatus{
 		Name: name, Options: state.Options, Epoch: state.Epoch,
 		UnreadCount:  c.log.store.LastSequence() - state.Position + state.Deferred.countElements() + min(state.Outstanding, 1),
-		WaitingCount: c.log.countWaitingOrders(state, maxWaitingCount), RunningCount: state.Running.countElements(), RetryingCount: uint64(len(state.retryTimes)),
+		WaitingCount: min(unread.waitingCount, client.MaxWaitingCount), RunningCount: state.Running.countElements(), RetryingCount: uint64(len(state.retryTimes)),
 		AppliedCount: state.AppliedCount, FailedCount: state.FailedCount, SkippedCount: state.SkippedCount,
 		FailedCommandCount: state.FailedCommandCount, SkippedCommandCount: state.SkippedCommandCount,
 		Connected: current.waitingCallCount > 0 || isWorking, IdleSeconds: uint64(idleDuration / time.Second),
-		Unresolved: slices.Concat(c.log.listUnresolved(state, state.Failures, client.OutcomeFailed),
-			c.log.listUnresolved(state, state.SkippedCommands, client.OutcomeSkipped)),
+		Unresolved: append(c.log.listUnresolved(state), unread.skippedCommands...),
 	}
-	status.Dead = status.WaitingCount > 0 && !status.Connected && idleDuration >= idleTimeout
+	status.Dead = (status.WaitingCount > 0 || unread.hasMissedOrder) && !status.Connected && idleDuration >= idleTimeout
 	return status
 }
 
-// countWaitingOrders counts, up to maxCount, the orders that wait for nothing but the consumer.
-func (l *Log) countWaitingOrders(state *consumerState, maxCount uint64) uint64 {
-	count := min(state.Outstanding, 1) + state.Running.countElements()
+// unreadOrders is what a consumer would find if it read the rest of the log now.
+type unreadOrders struct {
+	// waitingCount counts the orders that wait for nothing but the consumer. It is exact up to client.MaxWaitingCount.
+	waitingCount uint64
+	// hasMissedOrder means that an order has expired or was pruned.
+	hasMissedOrder  bool
+	skippedCommands []client.UnresolvedOrder
+}
+
+func (l *Log) assessUnread(state *consumerState) unreadOrders {
+	result := unreadOrders{waitingCount: min(state.Outstanding, 1) + state.Running.countElements()}
 	unread := slices.Clip(state.Deferred)
 	if lastSequence := l.store.LastSequence(); state.Position < lastSequence {
 		unread = append(unread, [2]uint64{state.Position + 1, lastSequence})
 	}
 	for sequence := range unread.iterateElements() {
-		decided := l.decideEntry(state, sequence, l.config.Assess)
-		if decided.action == actionDeliver {
-			count++
-		}
-		if count >= maxCount || decided.Hold == eligibility.HoldSnapshotOpen {
-			break
-		}
-	}
-	return count
-}
-
-// listUnresolved omits the reports of orders that are superseded or expired, and of commands that are not recent.
-func (l *Log) listUnresolved(state *consumerState, reports []report, outcome string) (unresolved []client.UnresolvedOrder) {
-	for _, reported := range reports {
-		if reported.IsDismissed {
+		entry, _ := l.store.GetEntry(sequence)
+		isRecentCommand := entry.OneShot && l.isRecent(entry)
+		if state.Running.contains(sequence) || result.waitingCount >= client.MaxWaitingCount && !isRecentCommand {
 			continue
 		}
-		decided := l.decideEntry(state, reported.Sequence, l.config.Assess)
-		entry := decided.entry
-		isResolved := decided.isSuperseded() || decided.isExpired
-		if entry.OneShot {
-			isResolved = state.hasPassed(entry.Sequence) && !l.isRecent(entry)
+		decided := l.decideEntry(state, sequence, l.config.Assess)
+		switch {
+		case decided.Hold == eligibility.HoldSnapshotOpen:
+			return result
+		case decided.action == actionDeliver:
+			result.waitingCount++
+		case decided.action == actionSkip && isRecentCommand && !state.Failed.contains(sequence):
+			result.skippedCommands = append(result.skippedCommands, describeUnresolved(entry, client.OutcomeSkipped, decided.skipReason))
 		}
-		if decided.action != actionIgnore && !isResolved {
-			unresolved = append(unresolved, client.UnresolvedOrder{
-				ID: entry.ID.String(), Subject: entry.Subject, OneShot: entry.OneShot, Outcome: outcome, Reason: reported.Reason,
-			})
+		result.hasMissedOrder = result.hasMissedOrder || decided.skipReason == ReasonExpired || decided.skipReason == ReasonPruned
+	}
+	return result
+}
+
+// listUnresolved omits the setpoints that are superseded or expired, and the commands that are not recent.
+func (l *Log) listUnresolved(state *consumerState) (unresolved []client.UnresolvedOrder) {
+	for sequence := range state.Unresolved.iterateElements() {
+		entry, _ := l.store.GetEntry(sequence)
+		if entry.OneShot && state.hasPassed(sequence) && !l.isRecent(entry) {
+			continue
+		}
+		switch decided := l.decideEntry(state, sequence, l.config.Assess); {
+		case decided.action == actionIgnore || !entry.OneShot && (decided.isSuperseded() || decided.isExpired):
+		case state.Failed.contains(sequence):
+			unresolved = append(unresolved, describeUnresolved(entry, client.OutcomeFailed, state.findFailureReason(sequence)))
+		default:
+			reason := cmp.Or(findReason(state.SkippedCommands, sequence), decided.skipReason, ReasonPassed)
+			unresolved = append(unresolved, describeUnresolved(entry, client.OutcomeSkipped, reason))
 		}
 	}
 	return unresolved
+}
+
+func describeUnresolved(entry store.Entry, outcome, reason string) client.UnresolvedOrder {
+	return client.UnresolvedOrder{ID: entry.ID.String(), Subject: entry.Subject, OneShot: entry.OneShot, Outcome: outcome, Reason: reason}
 }
 
 func (l *Log) isRecent(entry store.Entry) bool {
@@ -108,10 +122,10 @@ func (l *Log) isRecent(entry store.Entry) bool {
 
 // ListProblems returns at most one problem of each code for each consumer.
 func (c *Consumers) ListProblems() (problems []client.Problem) {
-	for _, consumer := range c.listStatuses(1) {
+	for _, consumer := range c.List() {
 		if consumer.Dead {
 			problems = append(problems, client.Problem{Code: client.ProblemConsumerDead, Message: fmt.Sprintf(
-				"consumer %q has made no request for %d s although orders wait for it; start its process, or run 'quorumcast consumer delete'",
+				"consumer %q has made no request for %d s although it has unread orders; start its process, or run 'quorumcast consumer delete'",
 				consumer.Name, consumer.IdleSeconds)})
 		}
 		problems = appendUnresolvedProblem(problems, consumer, client.OutcomeFailed, client.ProblemOrderFailed)

@@ -1,0 +1,134 @@
+package delivery
+
+import (
+	"fmt"
+	"os"
+	"testing"
+
+	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// createBackup copies the store, and returns a function that restarts the device on that copy.
+func (d *device) createBackup() (restoreBackup func()) {
+	backup := d.t.TempDir()
+	requireSuccess(d.t, os.CopyFS(backup, os.DirFS(d.directory)))
+	return func() {
+		d.restart(func() {
+			requireSuccess(d.t, os.RemoveAll(d.directory))
+			requireSuccess(d.t, os.CopyFS(d.directory, os.DirFS(backup)))
+		})
+	}
+}
+
+func TestOrderThatWasRunningInBackupBlocksNoSuccessor(t *testing.T) {
+	d, order := newDevice(t), newOrder("open", record.Header{Subject: "intake"})
+	d.openConsumer("valve", client.ConsumerOptions{})
+	d.deliverOrders(order)
+	d.expectAttempt("open", 1)
+	d.acknowledge(order, client.ResultRunning)
+	restoreBackup := d.createBackup()
+	d.acknowledge(order, client.ResultApplied)
+	restoreBackup()
+	d.deliverOrders(newOrder("close", record.Header{Subject: "intake", IssuedAt: 1}))
+	d.expectPayloads("valve", "close")
+}
+
+func TestEpochIsNotReusedAfterDeletionRestoreOrWipe(t *testing.T) {
+	d, usedEpochs := newDevice(t), map[uint64]bool{}
+	expectNewEpoch := func(event string) {
+		epoch := d.openConsumer("valve", client.ConsumerOptions{}).Epoch
+		if usedEpochs[epoch] {
+			t.Errorf("epoch %d is used again after the %s", epoch, event)
+		}
+		usedEpochs[epoch] = true
+	}
+	expectNewEpoch("creation")
+	requireSuccess(t, d.consumers.Delete("valve"))
+	d.restart(func() {})
+	expectNewEpoch("deletion")
+	restoreBackup := d.createBackup()
+	expectNewEpoch("backup")
+	restoreBackup()
+	expectNewEpoch("restore")
+	d.restart(func() { requireSuccess(t, os.RemoveAll(d.directory)) })
+	d.log.config.HasLostState = true
+	expectNewEpoch("wipe")
+}
+
+func TestStartAtEndIgnoresNoCurrentOrderAfterLostDisk(t *testing.T) {
+	d, options := newDevice(t), client.ConsumerOptions{StartAtEnd: true}
+	d.log.config.HasLostState = true
+	d.deliverOrders(newOrder("close", record.Header{}), newOrder("siren", record.Header{OneShot: true}))
+	d.openConsumer("valve", options)
+	d.expectPayloads("valve", "close")
+	d.expectProblems(client.ProblemCommandSkipped)
+
+	d.now += reopeningPeriod
+	d.openConsumer("valve", options)
+	d.restart(func() { d.now = 0 })
+	d.log.config.HasLostState = true
+	d.openConsumer("monitor", options)
+	d.expectPayloads("monitor")
+}
+
+func TestNewNameSkipsAndReportsCommandsThatAnotherWasHanded(t *testing.T) {
+	for _, isDeleted := range []bool{false, true} {
+		d, dose := newDevice(t), newOrder("dose", record.Header{OneShot: true})
+		d.openConsumer("valve", client.ConsumerOptions{})
+		d.deliverOrders(dose, newOrder("level", record.Header{}))
+		d.expectPayloads("valve", "dose", "level")
+		d.deliverOrders(newOrder("interrupted", record.Header{OneShot: true}), newOrder("unread", record.Header{OneShot: true}))
+		if d.expectAttempt("interrupted", 1); isDeleted {
+			requireSuccess(t, d.consumers.Delete("valve"))
+		}
+		d.openConsumer("renamed", client.ConsumerOptions{})
+		d.restart(func() {})
+		d.expectPayloads("renamed", "level", "unread")
+		if d.expectProblems(client.ProblemCommandSkipped); !isDeleted {
+			d.expectOutcome(dose, eligibility.OutcomeApplied, "")
+		}
+	}
+}
+
+func TestNewNameGetsCommandsOfConnectedConsumer(t *testing.T) {
+	d := newDevice(t)
+	d.openConsumer("display", client.ConsumerOptions{})
+	d.deliverOrders(newOrder("dose", record.Header{OneShot: true}))
+	d.expectPayloads("display", "dose")
+	d.consumers.recordRequest("display", 1)
+	d.openConsumer("valve", client.ConsumerOptions{})
+	d.expectAttempt("dose", 1)
+}
+
+func TestTombstoneLimitNeitherSkipsNorRepeatsCommand(t *testing.T) {
+	d := newDevice(t)
+	d.openConsumer("valve", client.ConsumerOptions{})
+	d.deliverOrders(newOrder("dose", record.Header{OneShot: true}), newOrder("level", record.Header{}))
+	d.expectPayloads("valve", "dose", "level")
+	requireSuccess(t, d.consumers.Delete("valve"))
+	d.deliverOrders(newOrder("flush", record.Header{OneShot: true}))
+	for index := range maxTombstoneCount {
+		d.openConsumer(fmt.Sprint(index), client.ConsumerOptions{StartAtEnd: true})
+		requireSuccess(t, d.consumers.Delete(fmt.Sprint(index)))
+	}
+	d.openConsumer("valve", client.ConsumerOptions{})
+	d.expectAttempt("level", 2)
+	d.expectPayloads("valve", "level", "flush")
+}
+
+func TestDeletedNameGetsCommandThatWasHeldAtItsDeletion(t *testing.T) {
+	d, held := newDevice(t), newOrder("held", record.Header{OneShot: true})
+	d.openConsumer("valve", client.ConsumerOptions{})
+	d.setAssessment(eligibility.Assessment{Hold: eligibility.HoldClock}, held)
+	d.deliverOrders(held, newOrder("dose", record.Header{OneShot: true}))
+	d.expectPayloads("valve", "dose")
+	for range 2 {
+		requireSuccess(t, d.consumers.Delete("valve"))
+		d.openConsumer("valve", client.ConsumerOptions{})
+	}
+	d.setAssessment(eligibility.Assessment{}, held)
+	d.expectAttempt("held", 1)
+	d.expectPayloads("valve", "held")
+}

@@ -1,0 +1,89 @@
+package delivery
+
+import (
+	"testing"
+
+	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
+	"marrowbasin.example/quorumcast/record"
+)
+
+func (d *device) restartWithGroups(groups ...string) {
+	d.t.Helper()
+	d.restart(func() { d.targets = append([]string{"DEVICE:station"}, groups...) })
+}
+
+func TestConsumerEndsAtCurrentOrderAfterEachChangeOfGroups(t *testing.T) {
+	d := newDevice(t)
+	d.openConsumer("valve", client.ConsumerOptions{})
+	north := newOrder("boil", record.Header{Subject: "notice", IssuedAt: 1, TargetGroups: []string{"north"}})
+	d.deliverOrders(newOrder("normal", record.Header{Subject: "notice"}), north, newOrder("unrelated", record.Header{}),
+		newOrder("siren", record.Header{OneShot: true, TargetGroups: []string{"north"}}))
+	d.expectPayloads("valve", "normal", "unrelated")
+	for range 2 {
+		d.restartWithGroups("north")
+		d.expectOutcome(north, eligibility.OutcomePending, "valve")
+		d.expectPayloads("valve", "boil")
+		d.restartWithGroups("north", "pumps")
+		d.expectPayloads("valve")
+		d.restartWithGroups()
+		d.expectAttempt("normal", 2)
+		d.expectPayloads("valve", "normal")
+		d.restartWithGroups("pumps")
+		d.expectPayloads("valve")
+	}
+}
+
+func TestConsumerGetsCurrentOrdersOfWidenedFilter(t *testing.T) {
+	d := newDevice(t)
+	d.openConsumer("valve", client.ConsumerOptions{Subjects: []string{"intake*"}, Groups: []string{"valves"}})
+	d.deliverOrders(newOrder("gate", record.Header{}), newOrder("intake 1", record.Header{TargetGroups: []string{"pumps"}}), newOrder("intake 2", record.Header{}))
+	d.expectPayloads("valve", "intake 2")
+	d.openConsumer("valve", client.ConsumerOptions{})
+	d.expectPayloads("valve", "gate", "intake 1")
+}
+
+func TestConsumerEndsAtCurrentOrderAfterEachPin(t *testing.T) {
+	for _, wasApplied := range []bool{false, true} {
+		d := newDevice(t)
+		d.openConsumer("valve", client.ConsumerOptions{})
+		if d.deliverOrders(newOrder("close", record.Header{Subject: "intake"})); wasApplied {
+			d.expectPayloads("valve", "close")
+		}
+		forked := newOrder("open", record.Header{Subject: "intake", IssuedAt: 1})
+		d.deliverOrders(forked)
+		d.expectPayloads("valve", "open")
+		d.log.SetAbandonedOrders([]record.OrderID{forked.ID})
+		d.expectPayloads("valve", "close")
+		d.restart(func() {})
+		d.log.SetAbandonedOrders([]record.OrderID{forked.ID})
+		d.expectPayloads("valve")
+		d.log.SetAbandonedOrders(nil)
+		d.expectPayloads("valve", "open")
+	}
+}
+
+func TestSkipEndsIfPendingSuccessorIsRefusedButNotIfItIsForgotten(t *testing.T) {
+	for isRefused, expected := range map[bool][]string{true: {"close"}, false: nil} {
+		d, order := newDevice(t), newOrder("close", record.Header{})
+		d.openConsumer("valve", client.ConsumerOptions{})
+		d.setAssessment(eligibility.Assessment{PendingSuccessor: record.OrderID{1}}, order)
+		d.deliverOrders(order)
+		d.expectPayloads("valve")
+		if d.restart(func() {}); isRefused {
+			d.expectPayloads("valve")
+		}
+		d.setAssessment(eligibility.Assessment{}, order)
+		d.expectPayloads("valve", expected...)
+	}
+}
+
+func TestSetpointThatNamesDeviceIsHandedOutAfterUpgradeFromFirstRelease(t *testing.T) {
+	d := newDevice(t)
+	d.deliverOrders(newOrder("by name", record.Header{TargetGroups: []string{"DEVICE:station"}}), newOrder("applied", record.Header{}))
+	d.log.config.LogEpoch = 0
+	var err error
+	d.consumers, err = LoadConsumers(d.log, map[string][]byte{"consumer.valve": []byte(`{"options":{},"epoch":1,"position":2}`)})
+	requireSuccess(t, err)
+	d.expectPayloads("valve", "by name")
+}

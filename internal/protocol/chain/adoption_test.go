@@ -27,7 +27,7 @@ func TestRotationThatStrandsOrdersNeedsTheirSupplement(t *testing.T) {
 	orders := signOrders(f.genesis, 3)
 	second, rotation := sealOrders(f.genesis, orders[0])
 	n, complete := f.addNode(f.genesis, orders...), adoptOrders(second, orders[1:]...)
-	f.Run(maxComparisonDuration)
+	f.Run(comparisonTimeout)
 	for _, test := range []struct {
 		supplements []*record.File
 		expected    error

@@ -70,9 +70,9 @@ func (s *Synchronizer) fetchOfferedAmendment() {
 }
 
 // IsAwaitingAmendments reports whether a link claims more amendments than this peer holds. They are requested
-// only once delivery is no longer held. The claim is unproven, so it counts only for maxComparisonDuration from then.
+// only once delivery is no longer held. The claim is unproven, so it counts only for comparisonTimeout from then.
 func (s *Synchronizer) IsAwaitingAmendments(now time.Duration) bool {
-	if now >= s.heldAt+maxComparisonDuration {
+	if now >= s.heldAt+comparisonTimeout {
 		return false
 	}
 	for _, state := range s.links.All() {

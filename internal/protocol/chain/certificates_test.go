@@ -188,7 +188,7 @@ func TestCertificateIsVerifiedIfItsIssuerBecomesKnownDuringTheHandshake(t *testi
 	device := second.NewDevice(2, cellularClass)
 	device.Certificate.Operator = true
 	forger := f.addDevice(f.genesis, device)
-	f.Run(maxComparisonDuration)
+	f.Run(comparisonTimeout)
 	forger.dial(n)
 	f.waitUntil("the authorization", func() bool { return n.unknownPeers.unverifiedUntil > 0 })
 	n.publish(file)

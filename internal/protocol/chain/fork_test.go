@@ -83,7 +83,7 @@ func TestPublishedCompetingRotationIsRefused(t *testing.T) {
 	_, competing := f.genesis.Rotate(credentials.RotationOptions{Branch: "competing"})
 	_, err := n.Publish(f.Now(), competing, RotationOptions{})
 	f.expectError(err, ErrChainInDoubt)
-	f.Run(maxComparisonDuration)
+	f.Run(comparisonTimeout)
 	_, err = n.Publish(f.Now(), competing, RotationOptions{})
 	if f.expectError(err, ErrFork); n.Status().Fork == nil {
 		t.Error("no fork alarm")

@@ -99,9 +99,10 @@ func (n *testNode) restart() {
 			callback(now, orderset.ReadResult{ID: id, Envelope: n.envelopes[id]})
 		},
 		IsDialing: n.endpoint.Sessions().IsDialing, ReserveDownlink: n.endpoint.ReserveDownlink,
-		SaveState:   func(name string, data []byte) { n.pendingName, n.pendingData = name, data },
-		OnVerified:  func(time.Duration, *link.Link) {},
-		OnUnblocked: func(time.Duration, *link.Link) {}, OnChainChanged: func(time.Duration) {}, OnSealChanged: func(time.Duration) {},
+		GetWitnessContact: func(time.Duration) WitnessContact { return WitnessContact{} },
+		SaveState:         func(name string, data []byte) { n.pendingName, n.pendingData = name, data },
+		OnVerified:        func(time.Duration, *link.Link) {},
+		OnUnblocked:       func(time.Duration, *link.Link) {}, OnChainChanged: func(time.Duration) {}, OnSealChanged: func(time.Duration) {},
 	})
 }
 

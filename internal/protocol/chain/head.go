@@ -2,23 +2,10 @@ package chain
 
 import (
 	"encoding/binary"
-	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/record"
-)
-
-const (
-	// maxComparisonDuration bounds how long delivery waits for heads after a start or an outage.
-	maxComparisonDuration = 10 * time.Second
-	// The comparison ends after minComparisonDuration if no handshake is in progress. While some are, it
-	// ends after quorumComparisonDuration, which covers a few retransmissions, if comparisonLinkCount
-	// outbound links have answered. Inbound links do not count, because an attacker can open any number.
-	minComparisonDuration    = time.Second
-	quorumComparisonDuration = 3 * time.Second
-	comparisonLinkCount      = 4
-	comparisonPollInterval   = 500 * time.Millisecond
 )
 
 // headHashSize is enough against second preimages; whole hashes are checked when rotations are fetched.
@@ -105,45 +92,4 @@ func (s *Synchronizer) handleHead(state *linkState, body []byte) error {
 		state.head.AmendmentCount, state.head.AmendmentDigest, state.needsAmendments = head.AmendmentCount, head.AmendmentDigest, true
 	}
 	return nil
-}
-
-// comparison is the period after a start or an outage in which the peer collects heads before it delivers
-// an order or commits to a branch.
-type comparison struct {
-	isActive  bool
-	startedAt time.Duration
-}
-
-func (c *comparison) begin(now time.Duration) { c.isActive, c.startedAt = true, now }
-
-// isIsolated reports whether no link could have told this peer about a rotation.
-func (s *Synchronizer) isIsolated() bool {
-	for l, state := range s.links.All() {
-		if l.IsOpen() && l.IsResponsive() && !state.isChainOnly {
-			return false
-		}
-	}
-	return true
-}
-
-func (s *Synchronizer) advanceComparison() {
-	if !s.comparison.isActive {
-		return
-	}
-	outboundCount, hasOpenClaim := 0, false
-	for l, state := range s.links.All() {
-		if s.isUnproven(state) {
-			hasOpenClaim = true
-		} else if l.IsInitiator() && !state.isStuck {
-			outboundCount++
-		}
-	}
-	elapsed := s.now - s.comparison.startedAt
-	hasEnoughHeads := elapsed >= minComparisonDuration && !s.config.IsDialing() ||
-		elapsed >= quorumComparisonDuration && outboundCount >= comparisonLinkCount
-	if hasEnoughHeads && !hasOpenClaim || elapsed >= maxComparisonDuration {
-		s.comparison.isActive = false
-		return
-	}
-	s.scheduleAt(s.comparison.startedAt + elapsed.Truncate(comparisonPollInterval) + comparisonPollInterval)
 }

@@ -61,7 +61,9 @@ func (s *Synchronizer) requestRotations() {
 }
 
 func (s *Synchronizer) sendRotationRequest(l *link.Link, state *linkState) {
-	if state.stepBack == 0 {
+	if state.isHeadQueried = state.head.isIn(s.getTip()); state.isHeadQueried {
+		state.nextGeneration = s.getTip().Generation() + 1
+	} else if state.stepBack == 0 {
 		state.nextGeneration = max(2, min(state.head.Generation, s.getTip().Generation()+1))
 	}
 	first := state.nextGeneration
@@ -120,7 +122,11 @@ func (s *Synchronizer) handleRotations(l *link.Link, state *linkState, body []by
 	if !state.isRequested {
 		return nil
 	}
-	state.isRequested, state.isStuck, s.lateRequestCount = false, len(body) == 0, 0
+	isHeadConfirmed := len(body) == 0 && state.isHeadQueried
+	state.isRequested, state.isStuck, s.lateRequestCount = false, len(body) == 0 && !isHeadConfirmed, 0
+	if isHeadConfirmed {
+		state.headStatedAt = s.now
+	}
 	if s.fetchSource == l {
 		s.nextFetchAt = s.now
 	}

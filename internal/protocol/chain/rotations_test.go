@@ -74,7 +74,7 @@ func TestUnprovenHeadBlocksOnlyItsOwnLink(t *testing.T) {
 	silent.filter = dropKind(KindRotations)
 	victim.dial(silent, honest)
 	f.waitUntil("the first link", func() bool { return victim.links.Len() > 0 })
-	if f.Run(maxComparisonDuration); !victim.carriesOrdersFrom(honest) || !victim.IsBlocked(victim.findLink(silent)) {
+	if f.Run(comparisonTimeout); !victim.carriesOrdersFrom(honest) || !victim.IsBlocked(victim.findLink(silent)) {
 		t.Fatalf("status %+v, expected one usable and one blocked link", victim.Status())
 	}
 	second, file := sealOrders(f.genesis)

@@ -13,6 +13,7 @@ const (
 	forkStateName      = "fork"
 	abandonedStateName = "abandoned"
 	amendmentStateName = "amendments"
+	roundTripStateName = "round-trip"
 	pageStatePrefix    = "pages-"
 )
 

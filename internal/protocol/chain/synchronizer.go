@@ -78,6 +78,8 @@ type Config struct {
 
 	// IsDialing reports whether a handshake that this peer started is in progress.
 	IsDialing func() bool
+	// GetWitnessContact describes the contact with the witnesses from the given time on.
+	GetWitnessContact func(since time.Duration) WitnessContact
 	// ReserveDownlink makes bulk transfers leave room for so many bytes.
 	ReserveDownlink func(size int)
 	// ReadOrder is orderset.OrderSet.Read.
@@ -120,7 +122,8 @@ type Synchronizer struct {
 	scheduler           Scheduler
 	pagesScheduledUntil time.Duration
 	// heldAt is the last update at which delivery was held.
-	heldAt time.Duration
+	heldAt           time.Duration
+	witnessRoundTrip time.Duration
 
 	links                     link.Table[linkState]
 	comparison                comparison
@@ -139,6 +142,8 @@ type Synchronizer struct {
 
 type linkState struct {
 	head Head
+	// headStatedAt is when the link last showed that it has no rotation beyond the tip or head.
+	headStatedAt time.Duration
 	// isChainOnly marks a certificate from an unknown issuer, which proves no identity.
 	isChainOnly bool
 	// isProvisional marks a link that was opened after its issuer was retired, while the page that must list
@@ -149,6 +154,8 @@ type linkState struct {
 
 	// isStuck marks a head that the link has failed to prove, or that is on another branch.
 	isRequested, isStuck bool
+	// isHeadQueried means that the latest request only asked whether the link has a rotation beyond the tip.
+	isHeadQueried bool
 	// nextGeneration is the rotation expected next. stepBack is not 0 during the search for a fork, and
 	// doubles while the link's rotations have unknown parents.
 	nextGeneration, stepBack uint32
@@ -181,10 +188,11 @@ func New(now time.Duration, config Config) *Synchronizer {
 	s.loadForkState()
 	s.loadAbandonedBranches()
 	s.loadAmendments()
+	s.loadWitnessRoundTrip()
 	s.loadSets()
 	s.reports.refreshAt, s.reportPacer = wire.Never, newReportPacer(0)
 	s.scheduleReportRefresh()
-	s.comparison.begin(now)
+	s.comparison = comparison{isActive: true, startedAt: now, linkedAt: now}
 	s.deadline = now
 	return s
 }
@@ -230,11 +238,12 @@ func (s *Synchronizer) HandleLinkUp(now time.Duration, l *link.Link) {
 	wasIsolated := s.isIsolated()
 	state := s.links.Add(l)
 	state.head, state.needsAmendments, state.servingBudget = head, true, wire.NewBudget(servingRate, servingBurst)
+	state.headStatedAt = now
 	if !s.admitLink(l, state) {
 		return
 	}
 	if wasIsolated && !state.isChainOnly {
-		s.comparison.begin(now)
+		s.beginComparison(now)
 	}
 	if now < s.announceUntil {
 		s.sendHead(l, s.BuildHello())
@@ -379,7 +388,7 @@ func (s *Synchronizer) estimateTransferTime(size int) time.Duration {
 // estimateResponseTime returns how long to wait for an answer of size bytes before another link is asked.
 // A late answer is still used. The remote peer controls the round-trip time, so its share is capped.
 func (s *Synchronizer) estimateResponseTime(l *link.Link, size int) time.Duration {
-	return min(4*l.RetransmitTimeout(), maxComparisonDuration/4+s.estimateTransferTime(maxUnpacedSize)) + s.estimateTransferTime(size)
+	return min(4*l.RetransmitTimeout(), comparisonTimeout/4+s.estimateTransferTime(maxUnpacedSize)) + s.estimateTransferTime(size)
 }
 
 // getResponseSize returns the size limit that this peer puts in its requests.

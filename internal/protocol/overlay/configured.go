@@ -35,6 +35,12 @@ func (o *Overlay) ListContacts() (bootstrap, pinned []Contact) {
 	return describe(o.discovery.bootstrap), describe(o.pinned)
 }
 
+// HasPongSince reports whether a configured address has answered a ping at or after since.
+func (o *Overlay) HasPongSince(address netip.AddrPort, since time.Duration) bool {
+	hasPong := func(c *candidate) bool { return c.address == address && c.heardAt != 0 && c.heardAt >= since }
+	return slices.ContainsFunc(o.discovery.bootstrap, hasPong) || slices.ContainsFunc(o.pinned, hasPong)
+}
+
 // VisitContact starts to open a link to a configured address that has none. The link stays while Config.IsWitnessing.
 // The result is false if another attempt is in progress.
 func (o *Overlay) VisitContact(now time.Duration, address netip.AddrPort) bool {

@@ -84,6 +84,7 @@ func (p *linkHandler) handleVerifiedLink(now time.Duration, l *link.Link) {
 		p.overlay.HandleLinkUp(now, l)
 	}
 	if l.IsOpen() {
+		(*Peer)(p).reportWitnessLink(now, l)
 		p.transfer.HandleLinkUp(now, l)
 		p.reconciler.HandleLinkUp(now, l)
 		p.witnesses.HandleLinkUp(now, l)

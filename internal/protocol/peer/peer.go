@@ -125,7 +125,7 @@ func New(now time.Duration, config Config) (*Peer, error) {
 	p.chain = chain.New(now, chain.Config{
 		Chain: config.Chain, Certificate: config.Certificate, GetAccess: p.endpoint.GetAccessEstimate, IsLeaf: p.isKnownLeaf,
 		Index: config.Index, State: config.State, VerifySignature: config.VerifySignature, Intern: config.Intern, Logger: config.Logger,
-		DeviceKey: config.DeviceKey, ReadOrder: p.readOrder,
+		DeviceKey: config.DeviceKey, ReadOrder: p.readOrder, GetWitnessContact: p.getWitnessContact,
 		IsDialing: p.endpoint.Sessions().IsDialing, ReserveDownlink: p.endpoint.ReserveDownlink, SaveState: p.saveState,
 		OnUnblocked: p.handleUnblocked, OnVerified: (*linkHandler)(p).handleVerifiedLink,
 		OnChainChanged: p.handleChainChanged, OnSealChanged: p.handleChainChanged, OnCertificatesChanged: p.handleCertificatesChanged,
@@ -178,7 +178,12 @@ func (p *Peer) isResuming(now time.Duration) bool { return now < p.resumedUntil 
 // HandlePacket processes one received UDP payload. It may modify datagram, and does not retain it.
 func (p *Peer) HandlePacket(now time.Duration, from netip.AddrPort, datagram []byte) {
 	p.setTime(now)
+	wasInOutage := p.chain.IsInOutage(now, p.isResuming(now))
 	p.endpoint.HandleDatagram(now, netip.AddrPortFrom(from.Addr().Unmap(), from.Port()), datagram)
+	if wasInOutage && !p.chain.IsInOutage(now, p.isResuming(now)) {
+		p.chain.HandleOutageEnded(now)
+		p.witnesses.Wake(now)
+	}
 }
 
 // HandleTimer runs the timers that are due.

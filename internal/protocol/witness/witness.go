@@ -187,7 +187,7 @@ func (s *Service) IsBusy(now time.Duration, l *link.Link) bool {
 
 // Wake makes the Service reconsider unfinished work, after a change of the links, the chain or the log.
 func (s *Service) Wake(now time.Duration) {
-	if s.needsAnswers() || s.clock.isAsking || len(s.confirmations.jobs) > 0 || s.clients.Len() > 0 {
+	if s.needsHead() || s.needsAnswers() || s.clock.isAsking || len(s.confirmations.jobs) > 0 || s.clients.Len() > 0 {
 		s.wakeAt(now)
 	}
 }
@@ -201,6 +201,7 @@ func (s *Service) NextDeadline() time.Duration { return s.deadline }
 func (s *Service) HandleTimer(now time.Duration) {
 	s.deadline = wire.Never
 	s.refreshContacts()
+	s.advanceHeadComparison(now)
 	s.advanceConfirmations(now)
 	s.answerWatches(now)
 	s.advanceRecovery(now)

@@ -1,0 +1,169 @@
+package chain
+
+import (
+	"encoding/binary"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+const (
+	// Without a witness's head, delivery waits for comparisonTimeout from the first link after a start or an outage.
+	// That grows by comparisonRoundTripCount saved round trips to a witness, up to maxComparisonTimeout, which also
+	// applies while a witness is answering.
+	comparisonTimeout        = 10 * time.Second
+	maxComparisonTimeout     = 20 * time.Second
+	comparisonRoundTripCount = 6
+	// With a witness's head, the comparison ends after minComparisonDuration if no handshake is in progress. While some
+	// are, it ends after quorumComparisonDuration, which covers a few retransmissions, if comparisonLinkCount
+	// outbound links have answered. Inbound links do not count, because an attacker can open any number.
+	minComparisonDuration    = time.Second
+	quorumComparisonDuration = 3 * time.Second
+	comparisonLinkCount      = 4
+	comparisonPollInterval   = 500 * time.Millisecond
+	// minOutageDuration without a packet on any link is an outage, even if the links survive it.
+	minOutageDuration = 30 * time.Second
+	// roundTripStep is the resolution of the saved round trip, so a fast path needs no state.
+	roundTripStep = 500 * time.Millisecond
+	// maxSavedRoundTrip bounds the effect of a witness that answers late on purpose.
+	maxSavedRoundTrip = 4 * time.Second
+)
+
+// WitnessContact describes a peer's contact with its witnesses since a given time.
+type WitnessContact struct {
+	// IsConfigured is false if neighbors stand in for witnesses.
+	IsConfigured bool
+	// Links are the open links to witnesses.
+	Links []*link.Link
+	// HasPong means that a witness's address has answered a ping.
+	HasPong bool
+	// HasCheckpoint means that the peer has the chain of a checkpoint that a witness has issued since that time.
+	HasCheckpoint bool
+}
+
+// comparison is the period after a start or an outage in which the peer collects heads before it delivers
+// an order or commits to a branch.
+type comparison struct {
+	isActive  bool
+	startedAt time.Duration
+	// linkedAt is when the first link opened or answered again, or startedAt before that.
+	linkedAt time.Duration
+	hasLink  bool
+	// confirmedTip is the chain whose head a witness has stated, or nil.
+	confirmedTip *record.Chain
+}
+
+// beginComparison follows the first packet after a start or an outage. It does not extend a comparison that has had a link.
+func (s *Synchronizer) beginComparison(now time.Duration) {
+	c := &s.comparison
+	if !c.isActive {
+		*c = comparison{isActive: true, startedAt: now}
+	}
+	if !c.hasLink {
+		c.hasLink, c.linkedAt = true, now
+	}
+}
+
+// IsInOutage reports whether every link has failed for minOutageDuration. isResuming means that the process has
+// just been suspended, so that silent links have had no time to become unresponsive.
+func (s *Synchronizer) IsInOutage(now time.Duration, isResuming bool) bool {
+	for l, state := range s.links.All() {
+		if !state.isChainOnly && (l.IsResponsive() && !isResuming || now-l.LastHeard() < minOutageDuration) {
+			return false
+		}
+	}
+	return true
+}
+
+// HandleOutageEnded must be called when IsInOutage has turned false, before any order is delivered.
+func (s *Synchronizer) HandleOutageEnded(now time.Duration) {
+	s.beginComparison(now)
+	s.update(now)
+}
+
+// IsAwaitingWitness reports whether delivery waits for the head of a witness, and since when.
+func (s *Synchronizer) IsAwaitingWitness() (isAwaiting bool, startedAt time.Duration) {
+	return s.comparison.isActive && s.comparison.confirmedTip != s.getTip(), s.comparison.startedAt
+}
+
+// isIsolated reports whether no link could have told this peer about a rotation.
+func (s *Synchronizer) isIsolated() bool {
+	for l, state := range s.links.All() {
+		if l.IsOpen() && l.IsResponsive() && !state.isChainOnly {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *Synchronizer) advanceComparison() {
+	c := &s.comparison
+	if !c.isActive {
+		return
+	}
+	outboundCount, hasOpenClaim := 0, false
+	for l, state := range s.links.All() {
+		if s.isUnproven(state) {
+			hasOpenClaim = true
+		} else if l.IsInitiator() && !state.isStuck {
+			outboundCount++
+		}
+	}
+	timeout, elapsed := s.consultWitnesses(), s.now-c.linkedAt
+	hasEnoughHeads := elapsed >= minComparisonDuration && !s.config.IsDialing() ||
+		elapsed >= quorumComparisonDuration && outboundCount >= comparisonLinkCount
+	if c.confirmedTip == s.getTip() && hasEnoughHeads && !hasOpenClaim || elapsed >= timeout {
+		c.isActive, c.confirmedTip = false, nil
+		return
+	}
+	s.scheduleAt(c.linkedAt + min(timeout, elapsed.Truncate(comparisonPollInterval)+comparisonPollInterval))
+}
+
+// consultWitnesses sets comparison.confirmedTip if a witness has stated the tip, and returns the comparison's timeout.
+func (s *Synchronizer) consultWitnesses() (timeout time.Duration) {
+	c, tip := &s.comparison, s.getTip()
+	contact, hasOpenClaim := s.config.GetWitnessContact(c.startedAt), false
+	if !contact.IsConfigured || contact.HasCheckpoint && tip == s.chain {
+		c.confirmedTip = tip
+	}
+	isAnswering := contact.HasPong
+	for _, l := range contact.Links {
+		isAnswering = isAnswering || l.LastHeard() >= c.startedAt
+		switch state := s.links.Get(l); {
+		case state == nil || state.isStuck:
+		case s.isUnproven(state):
+			hasOpenClaim = true
+		case state.headStatedAt < c.startedAt && !state.isRequested: // Its announcements may have been lost in the outage.
+			s.sendRotationRequest(l, state)
+		case state.headStatedAt >= c.startedAt && state.head.Generation == tip.Generation() && state.head.isIn(tip):
+			c.confirmedTip = tip
+		}
+	}
+	switch {
+	case hasOpenClaim || c.confirmedTip != tip && isAnswering:
+		return maxComparisonTimeout
+	case c.confirmedTip != tip:
+		return min(comparisonTimeout+comparisonRoundTripCount*s.witnessRoundTrip, maxComparisonTimeout)
+	}
+	return comparisonTimeout
+}
+
+// GetWitnessRoundTrip returns the round trip to a witness as last measured, in this run or an earlier one. It is 0 on a fast path.
+func (s *Synchronizer) GetWitnessRoundTrip() time.Duration { return s.witnessRoundTrip }
+
+// HandleWitnessLinkUp saves the round trip of a new link to a witness, if it differs much from the saved one.
+func (s *Synchronizer) HandleWitnessLinkUp(now time.Duration, l *link.Link) {
+	measured := min(l.RoundTrip(), maxSavedRoundTrip).Truncate(roundTripStep)
+	if max(measured, s.witnessRoundTrip) > 2*min(measured, s.witnessRoundTrip)+roundTripStep {
+		s.witnessRoundTrip = measured
+		s.saver.add(save{name: roundTripStateName, encode: func() []byte { return binary.AppendUvarint(nil, uint64(s.witnessRoundTrip.Milliseconds())) }})
+	}
+	s.scheduleAt(now)
+}
+
+func (s *Synchronizer) loadWitnessRoundTrip() {
+	milliseconds := wire.NewReader(s.config.State[roundTripStateName]).Count(int(maxSavedRoundTrip.Milliseconds()))
+	s.witnessRoundTrip = time.Duration(milliseconds) * time.Millisecond
+}

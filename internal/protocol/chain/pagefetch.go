@@ -208,7 +208,11 @@ func (s *Synchronizer) handlePages(l *link.Link, state *linkState, body []byte) 
 
 // applyPages acts on new pages of a set that the chain in use commits to.
 func (s *Synchronizer) applyPages(set *pageSet) {
-	if set.isDurable && !set.hasNeededPage() {
+	if set.index == record.SetSeal {
+		s.invalidateUnsealedOrders()
+	}
+	// A page that omits a held order is saved at once, because no neighbor may supply it after the retention window.
+	if set.isDurable && !set.hasNeededPage() || set.index == record.SetSeal && s.HasUnsealedOrders() {
 		s.saveSet(set)
 	}
 	switch set.index {

@@ -135,19 +135,14 @@ func (s *Synchronizer) loadSets() {
 }
 
 // createSets makes s.sets match the chain: every retirement, the head's revoked devices, and the seals
-// that reach into the retention window.
+// that are in use.
 func (s *Synchronizer) createSets(state map[string][]byte) {
-	rotations := s.chain.ListGenerations()[1:]
-	// A peer with an empty disk has no window yet, but the seals show how recent the newest order is.
-	windowStart := s.getWindowStart()
-	for _, generation := range rotations {
-		windowStart = max(windowStart, orderset.ComputeWindowStart(getLastPosition(generation.Rotation.Seal)))
-	}
+	rotations, windowStart := s.chain.ListGenerations()[1:], s.getPageWindowStart()
 	s.dropExpiredSets()
 	for _, generation := range rotations {
 		for index, descriptors := range generation.Rotation.ListSets() {
 			isInUse := index >= record.SetFirstRetirement ||
-				index == record.SetSeal && getLastPosition(descriptors) >= windowStart ||
+				index == record.SetSeal && s.isSealInUse(descriptors, windowStart) ||
 				index == record.SetRevokedDevices && len(descriptors) > 0 && generation == s.chain.Head()
 			if isInUse && s.findSet(generation, index) == nil {
 				set := s.addSet(generation, index)
@@ -209,8 +204,7 @@ func (s *Synchronizer) rebuildPages(set *pageSet) (rebuiltCount int) {
 
 // listKnownOrders returns the orders that seal may list. A slow peer has many headers whose bodies are still missing.
 func (s *Synchronizer) listKnownOrders(seal record.PagedSet) []*orderset.Entry {
-	keys := orderset.Range{From: orderset.Key{IssuedAt: seal[0].FirstPosition}, To: orderset.Key{IssuedAt: getLastPosition(seal) + 1}}
-	entries := slices.Collect(s.config.Index.Descending(keys))
+	entries := slices.Collect(s.config.Index.Descending(getSealRange(seal)))
 	if s.scheduler != nil {
 		for _, entry := range s.scheduler.ListPendingHeaders() {
 			entries = append(entries, &entry)
@@ -226,7 +220,7 @@ func (s *Synchronizer) applyRevokedPages() {
 	}
 }
 
-// dropExpiredSets releases seals that the window has passed, and sets that the chain has left behind.
+// dropExpiredSets releases seals that are no longer in use, and sets that the chain has left behind.
 func (s *Synchronizer) dropExpiredSets() {
 	if len(s.sets) == 0 {
 		return
@@ -238,10 +232,12 @@ func (s *Synchronizer) dropExpiredSets() {
 	}
 	s.sets = slices.DeleteFunc(s.sets, func(set *pageSet) bool {
 		isExpired := !s.chain.Contains(set.generation, set.hash) && !s.getTip().Contains(set.generation, set.hash) ||
-			set.index == record.SetSeal && getLastPosition(set.descriptors) < windowStart ||
+			set.index == record.SetSeal && !s.isSealInUse(set.descriptors, windowStart) ||
 			set.index == record.SetRevokedDevices && set.generation < s.chain.Generation()
 		if isExpired {
 			s.removeState(set.getStateName())
+		} else if set.index == record.SetSeal && getLastPosition(set.descriptors) < windowStart {
+			clear(set.isNeeded)
 		}
 		return isExpired
 	})

@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"iter"
@@ -33,9 +34,50 @@ func newEntry(envelope *record.Envelope) orderset.Entry {
 }
 
 // IsSealed reports whether the order is of the current generation, or a held seal page or a supplement lists it.
+// Before the retention window, where no page is fetched, it suffices that its generation's seal may list it.
 // Unlike CheckSealed, it requests no page.
 func (s *Synchronizer) IsSealed(entry orderset.Entry) bool {
-	return s.searchSeals(&entry, s.searchSeal) == entryPresent
+	result := s.searchSeals(&entry, s.searchSeal)
+	if result == entryPending && entry.IssuedAt < s.getPageWindowStart() {
+		sealer, sealEntry := s.chain.At(entry.Generation+1), record.NewSealEntry(entry.ID, entry.IssuedAt)
+		return sealer.Rotation.Seal.FindPage(sealEntry) >= 0 && s.searchSeal(sealer, sealEntry) == entryPending
+	}
+	return result == entryPresent
+}
+
+// IsOmittedFromSeal reports whether removed keys may have signed a held order after their rotation: the seal of its
+// generation covers its issue time, and it is not known to be sealed. No consumer may get such an order.
+func (s *Synchronizer) IsOmittedFromSeal(entry *orderset.Entry) bool {
+	if s.IsSealed(*entry) {
+		return false
+	} else if rotation := s.chain.At(entry.Generation + 1).Rotation; len(rotation.Seal) == 0 {
+		// An empty seal covers the window at its rotation's time, or the present one if that states no time.
+		return entry.IssuedAt >= orderset.ComputeWindowStart(cmp.Or(rotation.IssuedAt, s.config.Index.FindNewestIssuedAt()))
+	}
+	return entry.IssuedAt >= s.computeSealWindowStart(entry.Generation+1)
+}
+
+// computeSealWindowStart returns the start of the retention window at the rotation to generation. Its seal lists no older order.
+func (s *Synchronizer) computeSealWindowStart(generation uint32) (windowStart int64) {
+	for number := uint32(2); number <= generation; number++ {
+		windowStart = max(windowStart, orderset.ComputeWindowStart(getLastPosition(s.chain.At(number).Rotation.Seal)))
+	}
+	return windowStart
+}
+
+// getPageWindowStart returns the issue time from which seal pages are fetched. A peer with an empty disk has no
+// window yet, but the seals show how recent the newest order is.
+func (s *Synchronizer) getPageWindowStart() int64 {
+	return max(s.getWindowStart(), s.computeSealWindowStart(s.chain.Generation()))
+}
+
+// isSealInUse reports whether seal reaches into the window, or decides about a held order.
+func (s *Synchronizer) isSealInUse(seal record.PagedSet, windowStart int64) bool {
+	return len(seal) > 0 && (getLastPosition(seal) >= windowStart || s.config.Index.Summarize(getSealRange(seal)).Count > 0)
+}
+
+func getSealRange(seal record.PagedSet) orderset.Range {
+	return orderset.Range{From: orderset.Key{IssuedAt: seal[0].FirstPosition}, To: orderset.Key{IssuedAt: getLastPosition(seal) + 1}}
 }
 
 // isUnsealed reports whether the order is one that every peer on the current chain refuses.

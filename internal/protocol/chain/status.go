@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -38,7 +39,9 @@ type Status struct {
 // unsealedCache is valid until the chain, a seal or the supplements change: the order set admits no new unsealed order.
 type unsealedCache struct {
 	isValid bool
+	// ids are inside the retention window, and expired precede it.
 	ids     []record.OrderID
+	expired []orderset.Entry
 }
 
 func (s *Synchronizer) invalidateUnsealedOrders() {
@@ -99,16 +102,30 @@ func (s *Synchronizer) listNewestUnsealedOrders(maxCount int) []record.OrderID {
 	return ids[:min(len(ids), maxCount)]
 }
 
-// ListUnsealedOrders returns the retained orders that missed their seal, newest first. The caller must not modify them.
+// ListUnsealedOrders returns the held orders that missed their seal, newest first: those in the retention window, and
+// older ones that are still the latest of their subject at this device. The caller must not modify them.
 func (s *Synchronizer) ListUnsealedOrders() []record.OrderID {
-	if s.chain.Generation() == 1 || s.unsealed.isValid {
-		return s.unsealed.ids
+	if s.chain.Generation() > 1 && !s.unsealed.isValid {
+		s.unsealed = s.findUnsealedOrders()
 	}
-	s.unsealed.isValid = true
-	for entry := range s.iterateRetainedOrders() {
-		if s.isUnsealed(entry) {
-			s.unsealed.ids = append(s.unsealed.ids, entry.ID)
+	ids := slices.Clip(s.unsealed.ids)
+	for _, entry := range s.unsealed.expired {
+		if !s.config.Index.IsSuperseded(&entry, s.config.Certificate.ListTargets()) {
+			ids = append(ids, entry.ID)
 		}
 	}
-	return s.unsealed.ids
+	return ids
+}
+
+func (s *Synchronizer) findUnsealedOrders() unsealedCache {
+	cache, windowStart := unsealedCache{isValid: true}, s.getWindowStart()
+	for entry := range s.config.Index.Descending(orderset.Range{To: orderset.MaxKey}) {
+		switch {
+		case entry.IssuedAt >= windowStart && s.isUnsealed(entry):
+			cache.ids = append(cache.ids, entry.ID)
+		case entry.IssuedAt < windowStart && !entry.OneShot && s.IsOmittedFromSeal(entry):
+			cache.expired = append(cache.expired, *entry)
+		}
+	}
+	return cache
 }

@@ -31,8 +31,7 @@ const (
 	// HoldSnapshotListing means that the witnesses' listings do not reach the order yet, or name a successor
 	// whose header has not arrived.
 	HoldSnapshotListing
-	// HoldUnsealed means that the order is of a generation that was superseded before the snapshot closed,
-	// and that no seal or supplement is known to list it.
+	// HoldUnsealed means that the order is of a superseded generation, and that no seal or supplement is known to list it.
 	HoldUnsealed
 	// HoldClock means that the order can expire, and that the witnesses' clocks are still awaited.
 	HoldClock

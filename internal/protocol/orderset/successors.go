@@ -82,3 +82,9 @@ func (x *Index) ListCoveringSuccessors(earlier *Entry, deviceTargets []string, i
 	}
 	return successors, false
 }
+
+// IsSuperseded reports whether every consumer of a device that would get earlier has a successor in x.
+func (x *Index) IsSuperseded(earlier *Entry, deviceTargets []string) bool {
+	_, isCovered := x.ListCoveringSuccessors(earlier, deviceTargets, func(*Entry) bool { return true })
+	return isCovered
+}

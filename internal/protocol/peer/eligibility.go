@@ -26,6 +26,9 @@ func (p *Peer) AssessOrder(now time.Duration, id record.OrderID, targets []strin
 	if entry.Damaged && assessment.Hold == eligibility.HoldNone && entry.IssuedAt >= p.orderSet.WindowStart() { // No peer lists an older one.
 		assessment.Hold = eligibility.HoldRepair
 	}
+	if assessment.Hold == eligibility.HoldNone && p.chain.IsOmittedFromSeal(&entry) {
+		assessment.Hold = eligibility.HoldUnsealed
+	}
 	var isClockAwaited bool
 	assessment.Expiry, isClockAwaited = p.witnesses.AssessExpiry(now, entry.ExpiresAt)
 	if isClockAwaited && assessment.Hold == eligibility.HoldNone {

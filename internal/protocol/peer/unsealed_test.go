@@ -1,0 +1,76 @@
+package peer
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
+)
+
+// newDatedOrder returns an order for subject that was issued dayCount days before credentials.Epoch.
+func (f *testFleet) newDatedOrder(subject string, dayCount int64) credentials.Order {
+	return f.keys.NewOrder(subject, credentials.Epoch-dayCount*24*time.Hour.Milliseconds(), []byte(subject))
+}
+
+func (f *testFleet) requireUnsealed(p *testPeer, order credentials.Order, expected bool) {
+	f.t.Helper()
+	isHeld := p.assessOrder(order.ID).Hold == eligibility.HoldUnsealed
+	if isReported := slices.Contains(p.Status(f.Now()).Chain.UnsealedOrders, order.ID); isHeld != expected || isReported != expected {
+		f.t.Fatalf("held %v and reported %v as unsealed, expected %v", isHeld, isReported, expected)
+	}
+}
+
+func TestDeliveredOrderThatASealOmitsIsHeldUntilItIsAdopted(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	witness := f.addPeer(wiredClass)
+	station := f.addPeer(cellularClass, witness)
+	beforeSeal, first, omitted, last := f.newDatedOrder("a", 90), f.newDatedOrder("b", 42), f.newDatedOrder("c", 41), f.newDatedOrder("d", 40)
+	for _, order := range []credentials.Order{beforeSeal, first, last} {
+		f.requirePublication(witness, order.File, nil)
+		f.requireDelivery(order, liveDeadline, station)
+	}
+	station.host.Offline = true
+	f.rotateAt(witness, first, last)
+	f.requirePublication(station, omitted.File, nil)
+	station.host.Offline = false
+	f.settle()
+	f.requireUnsealed(station, omitted, true)
+
+	recent := f.newOrder(100) // The seal leaves the retention window.
+	f.requirePublication(witness, recent.File, nil)
+	f.requireDelivery(recent, liveDeadline, station)
+	f.restart(station, witness)
+	f.requireUnsealed(station, omitted, true)
+	f.requireUnsealed(station, beforeSeal, false)
+	f.requireUnsealed(station, first, false)
+
+	f.requirePublication(witness, f.keys.Adopt(omitted.ID), nil)
+	f.settle()
+	f.requireUnsealed(station, omitted, false)
+}
+
+func TestSealedOrderStaysValidAfterItsSealHasLeftTheWindow(t *testing.T) {
+	t.Parallel()
+	for _, keepsPages := range []bool{true, false} { // The previous release deleted them.
+		f := newTestFleet(t, 1)
+		witness := f.addPeer(wiredClass)
+		station, sealed := f.addPeer(cellularClass), f.newDatedOrder("a", 40)
+		f.requirePublication(witness, sealed.File, nil)
+		f.rotateAt(witness, sealed, f.newDatedOrder("b", 41))
+		f.restore(station, nil, witness)
+		f.requireEndOfRecovery(2*time.Minute, station)
+		recent := f.newOrder(100)
+		f.requirePublication(witness, recent.File, nil)
+		f.requireDelivery(recent, liveDeadline, station)
+		if !keepsPages {
+			delete(station.states, "pages-2-0")
+		}
+		f.restart(station, witness)
+		if assessment := station.assessOrder(sealed.ID); assessment.Hold != eligibility.HoldNone || assessment.History == eligibility.HistoryUnknowable {
+			t.Errorf("keepsPages %v: assessment %+v, expected no hold and a known history", keepsPages, assessment)
+		}
+	}
+}

@@ -174,9 +174,9 @@ func (s *Service) seekBody(now time.Duration, w *stream, prefix uint64) {
 // several times, it looks for other neighbors and asks a witness.
 func (s *Service) seekOverdueBody(now time.Duration) {
 	e := &s.escapeState
-	oldest, byteCount := uint64(0), 0
+	oldest, byteCount, mayHold := uint64(0), 0, s.buildHoldingTest()
 	for listing := range s.config.Transfer.Listings(orderset.Range{To: orderset.MaxKey}) {
-		if prefix := listing.ID.Prefix(); s.config.Transfer.HasHeader(prefix) {
+		if prefix := listing.ID.Prefix(); s.config.Transfer.HasHeader(prefix) && (s.IsNamed(prefix) || mayHold(listing.Key())) {
 			oldest, byteCount = prefix, byteCount+listing.PayloadSize
 		}
 	}

@@ -131,7 +131,12 @@ func (s *Service) addProof(now time.Duration, w *stream, proof Proof) {
 	switch {
 	case known != nil && proof.TickCount > known.TickCount:
 		known.TickCount, known.Value = proof.TickCount, proof.Value
-		if known == &w.satisfied {
+		if known == &w.satisfied && s.hasLostHeaders(known.Checkpoint, w.residual) {
+			if len(w.pending) == 0 {
+				w.pending = []pendingProof{{Proof: *known, receivedAt: now, progressAt: now}}
+			}
+			w.satisfied = Proof{}
+		} else if known == &w.satisfied {
 			_, isExact := s.countDeficit(known.Checkpoint, w.residual)
 			s.acceptProof(now, w, *known, isExact)
 		}

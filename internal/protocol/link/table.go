@@ -16,7 +16,7 @@ type tableEntry[T any] struct {
 
 // Get returns the state of l, or nil.
 func (t *Table[T]) Get(l *Link) *T {
-	if l.slot < len(t.entries) && t.entries[l.slot].link == l {
+	if l != nil && l.slot < len(t.entries) && t.entries[l.slot].link == l {
 		return t.entries[l.slot].state
 	}
 	return nil

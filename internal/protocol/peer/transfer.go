@@ -61,8 +61,9 @@ type transferObserver Peer
 func (p *transferObserver) IsWorkingStandby(l *link.Link) bool {
 	return p.checkpoints.IsWorkingStandby(l)
 }
-func (p *transferObserver) IsNamed(prefix uint64) bool   { return p.checkpoints.IsNamed(prefix) }
-func (p *transferObserver) GetNamedUntil() time.Duration { return p.checkpoints.GetNamedUntil() }
+func (p *transferObserver) MayHold(key orderset.Key) bool { return p.checkpoints.MayHold(key) }
+func (p *transferObserver) IsNamed(prefix uint64) bool    { return p.checkpoints.IsNamed(prefix) }
+func (p *transferObserver) GetNamedUntil() time.Duration  { return p.checkpoints.GetNamedUntil() }
 
 func (p *transferObserver) HandleOrderOffered(now time.Duration, l *link.Link, isFirst bool) {
 	p.overlay.HandleOrderOffered(now, l, isFirst)

@@ -200,6 +200,7 @@ func (n *node) HandlePacket(now time.Duration, from netip.AddrPort, datagram []b
 type noWitnesses struct{}
 
 func (noWitnesses) IsWorkingStandby(*link.Link) bool { return false }
+func (noWitnesses) MayHold(orderset.Key) bool        { return false }
 func (noWitnesses) IsNamed(uint64) bool              { return false }
 func (noWitnesses) GetNamedUntil() time.Duration     { return wire.Past }
 

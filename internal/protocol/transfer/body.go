@@ -89,11 +89,14 @@ func (p *pass) startBody(it *item) outcome {
 	if it.isLive {
 		limit *= 2
 	}
-	if p.missing.partialBytes+commitment.Size > limit {
+	if p.missing.partialBytes+commitment.Size > limit && len(p.missing.queues[stageStalledBody]) == 0 {
 		return outcomeBlocked
 	}
 	n := p.selectSource(p.now, it, p.buildBodySelection(it, true)).neighbor
 	if n == nil {
+		return outcomeBlocked
+	}
+	if p.evictStalledBodies(limit - commitment.Size); p.missing.partialBytes+commitment.Size > limit {
 		return outcomeBlocked
 	}
 	p.isOutpaced = p.hasFasterNeighbors()
@@ -202,6 +205,7 @@ func (t *Transfer) storePiece(now time.Duration, it *item, n *neighbor, piece Pi
 	}
 	data := t.config.OrderSet.Intern(piece.Data)
 	body.addPiece(piece.Index, data)
+	t.recordProgress(now, it)
 	if body.form == FormProvenShards {
 		t.forwardPiece(now, it, piece.Index)
 	} else if !isProven {

@@ -174,8 +174,11 @@ func (t *Transfer) reportWithheld(now time.Duration, it *item) {
 // dropItem gives up on it. Its listers lose what their true listings have earned.
 func (t *Transfer) dropItem(now time.Duration, it *item) {
 	t.removeItem(it)
+	if it.order != nil { // Comparisons have counted it as known, so its holders may not have listed it.
+		t.config.Observer.HandleListingDropped(now, nil, *it.listing)
+	}
 	for _, h := range it.holders {
-		if h.claim == claimNone || it.listing == nil {
+		if h.claim == claimNone || it.listing == nil || it.order != nil && h.isPartial {
 			continue
 		}
 		t.config.Observer.HandleListingDropped(now, h.neighbor.link, *it.listing)

@@ -65,6 +65,7 @@ type fakeWitnesses struct {
 }
 
 func (w *fakeWitnesses) IsWorkingStandby(l *link.Link) bool { return l == w.standby }
+func (w *fakeWitnesses) MayHold(orderset.Key) bool          { return false }
 func (w *fakeWitnesses) IsNamed(prefix uint64) bool         { return slices.Contains(w.named, prefix) }
 
 func (w *fakeWitnesses) GetNamedUntil() time.Duration {

@@ -227,6 +227,7 @@ func (t *Transfer) acceptHeader(now time.Duration, it *item, order *record.Verif
 		t.extendBacklog(it.publishedAt, header.PayloadSize)
 	}
 	it.order, it.parts, it.readyAt, it.failureCount, it.wasDeferred = order, nil, now, 0, false
+	t.recordProgress(now, it)
 	t.setListing(it, Listing{ID: order.ID(), IssuedAt: header.IssuedAt, PayloadSize: header.PayloadSize})
 	if it.isNew {
 		t.recordNewOrder(now, it, d)

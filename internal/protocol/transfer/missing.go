@@ -29,6 +29,8 @@ const (
 	stageLiveBody
 	stageOldHeader
 	stageOldBody
+	// stageStalledBody holds the bodies that no neighbor serves.
+	stageStalledBody
 	// stageWaiting holds what has arrived, and waits for the chain or the disk.
 	stageWaiting
 	stageCount
@@ -48,12 +50,15 @@ type item struct {
 	isCharged            bool // it counts as a false offer of its creator
 	isVerifiedEarly      bool // a deferred copy of its envelope has been verified
 	wasDeferred          bool // its envelope has once waited for a successor
+	isStalled            bool // no neighbor serves its body
 	evidence             evidence
 	addedAt, publishedAt time.Duration
 	// neededSince is the publication time of the oldest live order that waits for its header, or wire.Never.
 	neededSince time.Duration
 	// readyAt ends the wait for a push, or that in stageWaiting.
 	readyAt time.Duration
+	// progressAt is the time of the last recordProgress, and retriedAt that of its last turn as a stalled body.
+	progressAt, retriedAt time.Duration
 	// failureCount counts the requests that have failed since the last progress.
 	failureCount int
 
@@ -163,6 +168,8 @@ func (it *item) computeStage() stage {
 	switch {
 	case it.postponed != nil:
 		return stageWaiting
+	case it.isStalled:
+		return stageStalledBody
 	case it.isLive && it.order == nil:
 		return stageLiveHeader
 	case it.isLive:
@@ -183,6 +190,8 @@ func (t *Transfer) computeRank(it *item) int64 {
 		// The bodies of one backlog share maxRank, and keep their order above it.
 		maxRank := t.getBodyDeadline(it) - scaleDuration(liveDeadline, precedenceShare)
 		return int64(min(rank, maxRank+(rank-maxRank)/1024))
+	case it.stage == stageStalledBody:
+		return int64(it.retriedAt)
 	case it.stage == stageOldBody:
 		header := it.order.Header()
 		return int64(bits.Len(uint(header.PayloadSize-1)))<<issueTimeBits - header.IssuedAt
@@ -205,6 +214,8 @@ type missingSet struct {
 	partialBytes int
 	// backlogEndsAt is when half of the downlink would have carried every live order so far.
 	backlogEndsAt time.Duration
+	// reviewedAt is the time of the last reviewBodies.
+	reviewedAt time.Duration
 }
 
 func compareRanks(x, y *item) int {

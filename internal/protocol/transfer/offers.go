@@ -133,6 +133,7 @@ func (t *Transfer) handleOffer(now time.Duration, n *neighbor, body []byte) erro
 		// A listing or a checkpoint does not say that the body was still missing, so earlier failures may not be its fault.
 		if h := it.findHolder(n); !h.hasOfferedWhole {
 			h.hasOfferedWhole, h.failureCount, h.retryAt = true, 0, now
+			t.recordProgress(now, it)
 		}
 	}
 	return nil

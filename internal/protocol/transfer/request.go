@@ -305,6 +305,7 @@ func (t *Transfer) judgeRequest(now time.Duration, r *request) {
 		n.addSample(now, float64(r.arrivedCount)/float64(r.count))
 		t.ranking.addDeliverySamples(r.arrivedCount, min(r.settledCount+1, r.count)) // A longer tail is late, not lost.
 	case r.isPresumed && r.item.order == nil: // The order may not exist; see recordHeader.
+	case r.item.isStalled && !r.item.findHolder(n).claimsWholeBody(): // Perhaps nobody has the body.
 	default:
 		if n.silentRoundCount == 0 {
 			t.ranking.addDeliverySamples(0, 1)

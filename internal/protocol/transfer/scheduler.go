@@ -55,7 +55,11 @@ type pass struct {
 func (t *Transfer) schedule(now time.Duration) {
 	t.retryPostponed(now)
 	t.admitQueuedOffers(now)
+	t.reviewBodies(now)
 	t.scheduleAt = wire.Never
+	if len(t.missing.queues[stageStalledBody]) > 0 {
+		t.wakeAt(now + pollInterval)
+	}
 	for _, it := range t.missing.queues[stageWaiting] {
 		t.wakeAt(it.readyAt)
 	}
@@ -87,6 +91,7 @@ func (t *Transfer) schedule(now time.Duration) {
 		p.serveQueue(stageLiveBody, p.hedgeBody)
 		p.serveQueue(stageLiveHeader, p.requestHeader)
 		p.serveCatchUp()
+		p.serveStalledBody()
 	}
 	if (!hasBulkCredit || !p.hasCredit()) && len(t.missing.byPrefix) > 0 {
 		p.wakeForCredit(target / 2)

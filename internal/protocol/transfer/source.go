@@ -300,7 +300,8 @@ func (t *Transfer) computeRoom(now time.Duration, n *neighbor) int {
 	duration := max(t.computeTimeout(n), 2*n.link.MinRoundTrip(), rate.ComputeTransmitTime(2*queueTargetBytes))
 	limit := rate.ComputeBytesIn(duration + t.getQueueTarget())
 	// A leaf is asked only for a body that it has published. Its silence means that another relay has had its turn.
-	if t.getAccess().IsRelay && !n.link.GetRemoteAccess().IsRelay && len(t.missing.queues[stageLiveBody]) > 0 {
+	bodyCount := len(t.missing.queues[stageLiveBody]) + len(t.missing.queues[stageStalledBody])
+	if t.getAccess().IsRelay && !n.link.GetRemoteAccess().IsRelay && bodyCount > 0 {
 		return 2*limit - n.countOpenBytes()
 	}
 	limit >>= max(n.silentRoundCount-minSilentRounds, 0)

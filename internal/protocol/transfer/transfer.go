@@ -26,7 +26,7 @@ type Observer interface {
 	HandleOrderOffered(now time.Duration, l *link.Link, isFirst bool)
 	// HandleOrderWithheld reports each link that offered an order, once all of them have been asked in vain.
 	HandleOrderWithheld(now time.Duration, l *link.Link)
-	// HandleListingDropped reports that an order which l listed has been given up.
+	// HandleListingDropped reports that an order which l listed has been given up. l may be nil.
 	HandleListingDropped(now time.Duration, l *link.Link, listing Listing)
 	// HandleSourceStalled reports that l has lost its rank by not answering requests for catch-up in time.
 	HandleSourceStalled(now time.Duration, l *link.Link)
@@ -114,6 +114,7 @@ func New(now time.Duration, config Config) *Transfer {
 	}
 	t := &Transfer{
 		config: config, ranking: newRanking(), window: window{updatedAt: now}, server: newServer(config.PublicKeyCost),
+		missing:   missingSet{reviewedAt: now},
 		startedAt: now, disputedUntil: now, heardAt: now, resumedAt: now, scheduleAt: wire.Never, expireAt: wire.Never,
 	}
 	config.OrderSet.Subscribe(t.handleAccepted)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 )
 
@@ -24,6 +25,8 @@ type Witnesses interface {
 	IsWorkingStandby(l *link.Link) bool
 	// IsNamed reports whether a witness has named the missing order with the given ID prefix.
 	IsNamed(prefix uint64) bool
+	// MayHold reports whether a checkpoint suggests that its witness has the missing order at key.
+	MayHold(key orderset.Key) bool
 	// GetNamedUntil returns the time up to which the offered orders should have been named, or wire.Past without such a link.
 	GetNamedUntil() time.Duration
 }
@@ -73,7 +76,7 @@ func (t *Transfer) AddWitnessOffer(now time.Duration, l *link.Link, offer Offer)
 // IsBodyStalled reports whether the sources of the order with the given ID prefix have stopped sending its body.
 func (t *Transfer) IsBodyStalled(prefix uint64) bool {
 	it := t.missing.byPrefix[prefix]
-	return it != nil && it.order != nil && it.failureCount >= stalledFailureCount
+	return it != nil && it.order != nil && (it.isStalled || it.failureCount >= stalledFailureCount)
 }
 
 // IsWithholding reports whether the remote peer of l is alive, and has stopped answering requests.

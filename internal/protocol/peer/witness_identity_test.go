@@ -1,10 +1,12 @@
 package peer
 
 import (
+	"errors"
 	"net/netip"
 	"testing"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -118,16 +120,33 @@ func TestLeafRemembersItsWitnessAcrossARetirement(t *testing.T) {
 	})
 }
 
-func TestPinsLimitTheQuorumOfWitnessesWithSeveralAddresses(t *testing.T) {
-	t.Parallel()
+// recoverWithRepeatedWitnesses wipes a station that lists three witnesses under two addresses each, while one is down.
+func recoverWithRepeatedWitnesses(t *testing.T, hasPins bool) error {
 	f := newTestFleet(t, 1)
 	witnesses, station := f.addRelays(1), f.addStation(cellularClass)
 	station.setWitnesses(witnesses...)
 	for _, w := range witnesses {
 		station.config.Bootstrap = append(station.config.Bootstrap, netip.AddrPortFrom(w.host.Address.Addr(), 1))
-		station.config.WitnessPins = append(station.config.WitnessPins, w.config.Certificate.ComputeFingerprint())
+		if hasPins {
+			station.config.WitnessPins = append(station.config.WitnessPins, w.config.Certificate.ComputeFingerprint())
+		}
 	}
 	setOffline(true, witnesses[2])
 	f.restore(station, nil, witnesses...)
-	f.requireEndOfRecovery(time.Minute, station)
+	if !f.RunUntil(time.Minute, func() bool { return !station.IsRecovering() }) {
+		return errors.New("the recovery has not ended after 1 minute, although two of three witnesses answer")
+	}
+	return nil
+}
+
+func TestPinsLimitTheQuorumOfWitnessesWithSeveralAddresses(t *testing.T) {
+	t.Parallel()
+	if err := recoverWithRepeatedWitnesses(t, true); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestRecoveryEndsWithoutPinsIfWitnessesHaveSeveralAddresses(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "X2", recoverWithRepeatedWitnesses(t, false))
 }

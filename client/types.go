@@ -74,7 +74,7 @@ const (
 	HeldRecovery = "recovery"
 	// HeldUnsealed means that the order was signed by replaced keys, and that no seal or supplement lists it.
 	HeldUnsealed = "unsealed"
-	// HeldClock lasts until the witnesses' clocks have answered, at most 10 s after a start, or 20 s on a slow link.
+	// HeldClock lasts until the witnesses' clocks have answered, at most 10 s after a start or the order's arrival, or 20 s on a slow link.
 	HeldClock = "clock"
 	// HeldRepair lasts until an order that was unreadable has been fetched again.
 	HeldRepair = "repair"

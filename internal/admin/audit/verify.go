@@ -205,6 +205,5 @@ func (v *archiveVerifier) addOrder(text []byte) error {
 
 // isBeforeSeal reports whether the order is older than the retention window that the next rotation sealed.
 func (v *archiveVerifier) isBeforeSeal(order *record.File) bool {
-	seal := v.evidence.chain.At(order.Generation() + 1).Rotation.Seal
-	return len(seal) > 0 && order.IssuedAt() < orderset.ComputeWindowStart(seal[len(seal)-1].LastPosition)
+	return order.IssuedAt() < orderset.ComputeSealedWindowStart(v.evidence.chain.At(order.Generation()+1).Rotation)
 }

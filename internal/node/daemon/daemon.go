@@ -121,13 +121,14 @@ func (d *Daemon) start() (err error) {
 		return fmt.Errorf("start the peer in %s: %w", d.options.Directory, err)
 	}
 	d.log.SetAbandonedOrders(core.ListAbandonedOrders())
+	d.log.SetDiscounts(core.GetDiscounts())
 	timer, err := newEventTimer()
 	if err != nil {
 		return err
 	}
 	context.AfterFunc(d.ctx, timer.close)
 	d.loop = newEventLoop(core, socket, timer, d.writer, d.options.LossPercent)
-	d.loop.wakeConsumers = d.consumers.Wake
+	d.loop.wakeConsumers = d.wakeConsumers
 	d.loop.setThreadCount, d.loop.isOperator = d.options.SetThreadCount, d.identity.Certificate.Operator
 	if err := d.startServers(); err != nil {
 		return err

@@ -19,6 +19,12 @@ func (d *Daemon) openDelivery(states map[string][]byte) (err error) {
 	return err
 }
 
+// wakeConsumers requires the lock of the core.
+func (d *Daemon) wakeConsumers() {
+	d.log.SetDiscounts(d.loop.core.GetDiscounts())
+	d.consumers.Wake()
+}
+
 // assessOrder locks the core, so it must not be called within Call. An assessment has no effects to perform.
 func (d *Daemon) assessOrder(id record.OrderID, targets []string) eligibility.Assessment {
 	d.loop.mutex.Lock()

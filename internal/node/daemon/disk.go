@@ -187,7 +187,7 @@ func (d *Daemon) pruneLog() {
 		d.Call(func(_ time.Duration, core *peer.Peer) { ids = core.ListUnconfirmedOrders() })
 		return ids
 	})
-	entries, err := d.store.Prune(orderset.ComputeWindowStart(d.log.FindNewestIssuedAt()), func(id record.OrderID) bool { return slices.Contains(listUnconfirmed(), id) })
+	entries, err := d.store.Prune(d.computePruningStart(), func(id record.OrderID) bool { return slices.Contains(listUnconfirmed(), id) })
 	if err != nil {
 		d.options.Logger.Error("pruning failed", "error", err)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -39,7 +40,9 @@ func TestYearOfOrdersKeepsDiskFlat(t *testing.T) {
 		// maxMetadataSize covers both copies of the record header, which holds the ID and the subject.
 		maxMetadataSize, maxRecordSize, segmentSize = 256, record.MaxPayloadSize + 512, 4 << 20
 	)
-	station, payload := enrollPeer(t, 1).start(), make([]byte, record.MaxPayloadSize)
+	station, payload := enrollPeer(t, 1), make([]byte, record.MaxPayloadSize)
+	station.Now = func() time.Time { return time.UnixMilli(credentials.Epoch).Add(dayCount * day) } // A postdated order causes no pruning.
+	station.start()
 	for count := 1; count <= dayCount; count++ {
 		_, err := station.Publish(t.Context(), newOrder("pumps", time.Duration(count)*day, payload).File)
 		requireSuccess(t, err)

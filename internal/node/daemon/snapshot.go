@@ -24,6 +24,7 @@ type Snapshot struct {
 	Authority *chain.Synchronizer
 
 	isRecovering bool
+	discounts    orderset.Discounts
 }
 
 // OpenSnapshot changes no file and does not read the device key. The caller
@@ -49,6 +50,8 @@ func OpenSnapshot(directory datadir.Directory) (*Snapshot, error) {
 		return nil, errors.Join(err, orderStore.Close())
 	}
 	index, ignore := buildIndex(orderStore), func(time.Duration) {}
+	discounts := orderset.DecodeDiscounts(states[orderset.DiscountsStateName])
+	index.SetDiscounts(discounts)
 	authority := chain.New(0, chain.Config{
 		Chain: enrolled, Certificate: certificate, Index: index, State: states, IsLeaf: func() bool { return true },
 		IsDialing: func() bool { return false }, SaveState: func(string, []byte) {}, OnChainChanged: ignore, OnSealChanged: ignore,
@@ -57,7 +60,7 @@ func OpenSnapshot(directory datadir.Directory) (*Snapshot, error) {
 		index.Remove(id)
 	}
 	hasStarted := !orderStore.IsNeverRun() || orderStore.LastSequence() > 0 || states[witness.SnapshotStateName] != nil
-	return &Snapshot{certificate, orderStore, authority, hasStarted && witness.IsRecoveryUnfinished(orderStore.GetEpoch(), states)}, nil
+	return &Snapshot{certificate, orderStore, authority, hasStarted && witness.IsRecoveryUnfinished(orderStore.GetEpoch(), states), discounts}, nil
 }
 
 // Close releases the log.
@@ -73,6 +76,7 @@ func (s *Snapshot) Chain() *record.Chain { return s.Authority.Chain() }
 func (s *Snapshot) newLog(trustedClock func() time.Time) *delivery.Log {
 	log := delivery.NewLog(delivery.Config{Storage: s.Store, Targets: s.Certificate.ListTargets(), TrustedClock: trustedClock})
 	log.SetAbandonedOrders(s.Authority.ListAbandonedOrders())
+	log.SetDiscounts(s.discounts)
 	return log
 }
 

@@ -46,6 +46,9 @@ func (l *Log) evaluateEntry(entry store.Entry, groups []string, assess eligibili
 	// Signers accept an issue time up to MaxClockSkew ahead of their clocks, so
 	// without this margin its author's fast clock could expire other orders.
 	provenTime := l.FindNewestIssuedAt() - record.MaxClockSkew.Milliseconds()
+	if e.IsNewestDoubted {
+		provenTime = 0
+	}
 	if l.config.TrustedClock != nil {
 		provenTime = max(provenTime, l.config.TrustedClock().UnixMilli())
 		if e.Expiry == eligibility.ExpiryUnknown {
@@ -63,7 +66,7 @@ func (l *Log) isSupersededInLog(entry store.Entry, groups []string) bool {
 		return l.abandoned[entry.ID]
 	}
 	latest, isFound := l.findLatestEntry(entry.Subject, groups)
-	return isFound && compareEntries(latest, entry) > 0
+	return isFound && l.summary.compareEntries(latest, entry) > 0
 }
 
 func isTargeted(entry store.Entry, groups []string) bool {

@@ -11,6 +11,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"iter"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -18,6 +19,7 @@ import (
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/node/store"
 	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -101,7 +103,7 @@ func (l *Log) SetAbandonedOrders(ids []record.OrderID) {
 		l.abandoned[id] = true
 		l.abandonedDigest += binary.BigEndian.Uint64(id[:])
 	}
-	l.history, l.summary = new(Summary), Summary{}
+	l.history, l.summary = new(Summary), Summary{discounts: l.summary.discounts}
 }
 
 func (l *Log) isAbandoned(id record.OrderID) bool {
@@ -114,10 +116,30 @@ func (l *Log) isAbandoned(id record.OrderID) bool {
 func (l *Log) getPrecedenceDigest() uint64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.abandonedDigest
+	digest := l.abandonedDigest
+	for id := range l.summary.discounts {
+		digest += binary.LittleEndian.Uint64(id[:])
+	}
+	return digest
 }
 
-// FindNewestIssuedAt returns the highest issue time of an order that is not abandoned, or 0.
+// compareEntries is Summary.compareEntries. It must be called without l.mutex.
+func (l *Log) compareEntries(a, b store.Entry) int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.summary.compareEntries(a, b)
+}
+
+// SetDiscounts names the postdated orders. It retains discounts, and may be called while the core is locked.
+func (l *Log) SetDiscounts(discounts orderset.Discounts) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !maps.Equal(discounts, l.summary.discounts) {
+		l.history, l.summary = new(Summary), Summary{discounts: discounts}
+	}
+}
+
+// FindNewestIssuedAt returns the highest issue time, less its discount, of an order that is not abandoned, or 0.
 func (l *Log) FindNewestIssuedAt() int64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -303,7 +325,7 @@ func (l *Log) findLatestEntry(subject string, groups []string) (latest store.Ent
 			if sequence == 0 {
 				continue
 			}
-			if entry, _ := l.store.GetEntry(sequence); !isFound || compareEntries(entry, latest) > 0 {
+			if entry, _ := l.store.GetEntry(sequence); !isFound || l.summary.compareEntries(entry, latest) > 0 {
 				latest, isFound = entry, true
 			}
 		}

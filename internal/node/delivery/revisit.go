@@ -47,7 +47,7 @@ func (l *Log) updateView(state *consumerState) *consumerState {
 			continue
 		}
 		isDue := !state.wasHandedOut(current.Sequence)
-		switch comparison := compareEntries(entry, current); {
+		switch comparison := l.compareEntries(entry, current); {
 		case comparison < 0:
 			continue
 		case comparison == 0:

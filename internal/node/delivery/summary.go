@@ -5,6 +5,7 @@ import (
 	"cmp"
 
 	"marrowbasin.example/quorumcast/internal/node/store"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 )
 
 // everyGroup stands for an order without target groups. No group has this name.
@@ -15,6 +16,7 @@ type Summary struct {
 	lastSequence    uint64
 	newestIssuedAt  int64
 	latestSequences map[subjectKey]uint64
+	discounts       orderset.Discounts
 }
 
 type subjectKey struct{ subject, group string }
@@ -31,7 +33,7 @@ func NewSummary(entries []store.Entry) *Summary {
 }
 
 func (s *Summary) addEntry(entry store.Entry, getEntry func(uint64) (store.Entry, bool), isTarget func(group string) bool) {
-	s.lastSequence, s.newestIssuedAt = entry.Sequence, max(s.newestIssuedAt, entry.IssuedAt)
+	s.lastSequence, s.newestIssuedAt = entry.Sequence, max(s.newestIssuedAt, s.getEffectiveTime(entry))
 	if entry.OneShot || entry.State == store.StateLost {
 		return
 	}
@@ -45,7 +47,7 @@ func (s *Summary) addEntry(entry store.Entry, getEntry func(uint64) (store.Entry
 		}
 		key := subjectKey{entry.Subject, group}
 		if sequence, exists := s.latestSequences[key]; exists {
-			if latest, _ := getEntry(sequence); compareEntries(latest, entry) > 0 {
+			if latest, _ := getEntry(sequence); s.compareEntries(latest, entry) > 0 {
 				continue
 			}
 		} else if s.latestSequences == nil {
@@ -55,8 +57,14 @@ func (s *Summary) addEntry(entry store.Entry, getEntry func(uint64) (store.Entry
 	}
 }
 
-// compareEntries orders entries by generation, issue time and ID, which every
-// peer does alike whatever the order of arrival.
-func compareEntries(a, b store.Entry) int {
-	return cmp.Or(cmp.Compare(a.Generation, b.Generation), cmp.Compare(a.IssuedAt, b.IssuedAt), bytes.Compare(a.ID[:], b.ID[:]))
+// getEffectiveTime is orderset.Entry.GetEffectiveTime.
+func (s *Summary) getEffectiveTime(entry store.Entry) int64 {
+	return entry.IssuedAt - s.discounts[entry.ID]
+}
+
+// compareEntries orders entries by generation, issue time and ID. Apart from postdated orders, every
+// peer does that alike whatever the order of arrival.
+func (s *Summary) compareEntries(a, b store.Entry) int {
+	return cmp.Or(cmp.Compare(a.Generation, b.Generation), cmp.Compare(s.getEffectiveTime(a), s.getEffectiveTime(b)),
+		cmp.Compare(a.IssuedAt, b.IssuedAt), bytes.Compare(a.ID[:], b.ID[:]))
 }

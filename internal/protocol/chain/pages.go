@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
@@ -113,6 +114,12 @@ func (s *Synchronizer) addSet(generation *record.Generation, index int) *pageSet
 
 func (s *Synchronizer) getWindowStart() int64 {
 	return orderset.ComputeWindowStart(s.config.Index.FindNewestIssuedAt())
+}
+
+// HandleWindowChanged takes up the seals again that a discount has brought back into the retention window.
+func (s *Synchronizer) HandleWindowChanged(now time.Duration) {
+	s.now = now
+	s.createSets(nil)
 }
 
 func getLastPosition(set record.PagedSet) int64 {

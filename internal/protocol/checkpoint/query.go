@@ -254,6 +254,7 @@ func (s *Service) handleAnswer(now time.Duration, l *link.Link, body []byte) err
 		s.config.Overlay.RaiseRoundTrip(s.polling.roundTrip)
 	}
 	w.setAnchor(q.sentAt, &answer)
+	s.config.Witnesses.HandleWitnessRun(now, signer, w.origin+(now-q.sentAt))
 	s.addProof(now, w, answer.Proof)
 	return nil
 }

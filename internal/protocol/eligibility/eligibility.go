@@ -18,6 +18,8 @@ type Assessment struct {
 	IsSuccessorOverdue bool
 	History            History
 	Expiry             Expiry
+	// IsNewestDoubted means that the newest order in the log may be postdated, so that it expires no other yet.
+	IsNewestDoubted bool
 }
 
 // Hold is the reason why an order cannot be handed out yet.

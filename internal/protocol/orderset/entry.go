@@ -1,7 +1,6 @@
 package orderset
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
@@ -106,10 +105,9 @@ func (e *Entry) Key() Key { return Key{e.IssuedAt, e.ID.Prefix()} }
 // Precedence returns the position of e in the order of supersession.
 func (e *Entry) Precedence() Precedence { return Precedence{e.Generation, e.Key()} }
 
-// Supersedes reports whether e replaces earlier for a reader that obeys targets.
+// Supersedes reports whether e replaces earlier, by their signed issue times, for a reader that obeys targets.
 func (e *Entry) Supersedes(earlier *Entry, targets []string) bool {
-	return e.SubjectHash == earlier.SubjectHash && !e.OneShot && !earlier.OneShot &&
-		cmp.Or(e.Precedence().Compare(earlier.Precedence()), bytes.Compare(e.ID[:], earlier.ID[:])) > 0 && e.Targets.Matches(targets)
+	return Discounts(nil).Supersedes(e, earlier, targets)
 }
 
 // IsReadable reports whether this peer can prove the header of e and serve its payload, as far as it knows.

@@ -19,6 +19,7 @@ type Index struct {
 	base         *frozenRun
 	recent       run
 	payloadBytes int64
+	discounts    Discounts
 }
 
 // NewIndex returns an index of entries, which must have distinct IDs and may be in any order. It copies them.
@@ -32,7 +33,7 @@ func NewIndex(entries []Entry) *Index {
 
 // Clone returns an independent copy that shares the base of x.
 func (x *Index) Clone() *Index {
-	return &Index{base: x.base, recent: x.recent.clone(), payloadBytes: x.payloadBytes}
+	return &Index{base: x.base, recent: x.recent.clone(), payloadBytes: x.payloadBytes, discounts: x.discounts}
 }
 
 // Count returns the number of entries.
@@ -131,10 +132,9 @@ func (x *Index) setCondition(ids []record.OrderID, isPruned, isDamaged bool) {
 	}
 }
 
-// FindNewestIssuedAt returns the highest issue time, or 0 if the index is empty.
+// FindNewestIssuedAt returns the highest effective time, or 0 if the index is empty.
 func (x *Index) FindNewestIssuedAt() int64 {
-	key, _ := x.FindSplitKey(MaxKey, 1)
-	return key.IssuedAt
+	return x.findNewestEffectiveTime(func(record.OrderID) bool { return true })
 }
 
 // FindSplitKey returns the key of an entry such that between count and 2*count-1 entries lie from it up to,

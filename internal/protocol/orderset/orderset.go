@@ -69,6 +69,8 @@ type Config struct {
 	IsResuming func(now time.Duration) bool
 	// IsWriteHeld, if set, reports whether the write of one order must wait for a state write.
 	IsWriteHeld func(*record.VerifiedOrder) bool
+	// BeforeInsert, if set, may call SetDiscounts before an accepted order moves the window.
+	BeforeInsert func(now time.Duration, entry *Entry)
 	// OnVerified, if set, is called whenever the signatures of a header from the network have been checked.
 	OnVerified func(*record.VerifiedOrder)
 	// OnAccepted, if set, is called once for each accepted order.
@@ -270,11 +272,14 @@ func (l *OrderSet) Accept(now time.Duration, write Write) error {
 	entry := NewEntry(write.Order)
 	entry.ArrivedAt, entry.Origin, entry.IsAcceptedSinceStart = now.Milliseconds(), write.Origin, true
 	entry.IsArrivalDelayed = l.config.IsResuming != nil && l.config.IsResuming(now)
+	if _, isKnown := l.index.Find(entry.ID); !isKnown && l.config.BeforeInsert != nil {
+		l.config.BeforeInsert(now, &entry)
+	}
 	l.insertEntry(entry)
 	if len(l.writes.awaitingSeal) == 0 {
 		l.writes.sealExpiresAt = now + sealTimeout
 	}
-	l.newestIssuedAt = max(l.newestIssuedAt, header.IssuedAt)
+	l.newestIssuedAt = max(l.newestIssuedAt, l.index.discounts.GetEffectiveTime(&entry))
 	for _, onAccepted := range l.subscribers {
 		onAccepted(now, write)
 	}
@@ -307,14 +312,7 @@ func (l *OrderSet) DropAbandoned(ids []record.OrderID) {
 			l.removeEntry(id)
 		}
 	}
-	if l.dropCount == previousDropCount {
-		return
-	}
-	l.newestIssuedAt, l.newestDurableIssuedAt = l.index.FindNewestIssuedAt(), 0
-	for entry := range l.index.Descending(Range{To: MaxKey}) {
-		if l.IsDurable(entry.ID) {
-			l.newestDurableIssuedAt = entry.IssuedAt
-			break
-		}
+	if l.dropCount != previousDropCount {
+		l.recomputeWindow()
 	}
 }

@@ -37,18 +37,19 @@ func (x *Index) Successors(earlier *Entry, targets []string) iter.Seq[*Entry] {
 			return
 		}
 		for index := len(x.recent.entries) - 1; index >= 0; index-- {
-			if entry := &x.recent.entries[index]; entry.SubjectHash == earlier.SubjectHash && entry.Supersedes(earlier, targets) && !yield(entry) {
+			if entry := &x.recent.entries[index]; entry.SubjectHash == earlier.SubjectHash && x.discounts.Supersedes(entry, earlier, targets) && !yield(entry) {
 				return
 			}
 		}
 		entries, indexes := x.base.entries, x.base.bySubject.getIndexes(x.base.entries)
 		start := sort.Search(len(indexes), func(i int) bool { return entries[indexes[i]].SubjectHash >= earlier.SubjectHash })
+		lowest := Precedence{earlier.Generation, Key{IssuedAt: x.discounts.GetEffectiveTime(earlier)}}
 		for _, index := range indexes[start:] {
 			entry := &entries[index]
-			if entry.SubjectHash != earlier.SubjectHash || entry.Precedence().Compare(earlier.Precedence()) < 0 {
+			if entry.SubjectHash != earlier.SubjectHash || entry.Precedence().Compare(lowest) < 0 {
 				return
 			}
-			if entry.Supersedes(earlier, targets) && !yield(entry) {
+			if x.discounts.Supersedes(entry, earlier, targets) && !yield(entry) {
 				return
 			}
 		}

@@ -152,7 +152,7 @@ func (l *OrderSet) HandleWritten(now time.Duration, ids []record.OrderID, err er
 			queue.queued = append(queue.queued, id)
 		default:
 			queue.remove(write)
-			l.newestDurableIssuedAt = max(l.newestDurableIssuedAt, write.Order.Header().IssuedAt)
+			l.newestDurableIssuedAt = max(l.newestDurableIssuedAt, write.Order.Header().IssuedAt-l.index.discounts[id])
 		}
 	}
 	queue.failure = err

@@ -30,7 +30,8 @@ func (p *Peer) AssessOrder(now time.Duration, id record.OrderID, targets []strin
 		assessment.Hold = eligibility.HoldUnsealed
 	}
 	var isClockAwaited bool
-	assessment.Expiry, isClockAwaited = p.witnesses.AssessExpiry(now, entry.ExpiresAt)
+	assessment.Expiry, isClockAwaited = p.witnesses.AssessExpiry(now, &entry)
+	assessment.IsNewestDoubted = isClockAwaited && p.witnesses.IsDoubting(now)
 	if isClockAwaited && assessment.Hold == eligibility.HoldNone {
 		assessment.Hold = eligibility.HoldClock
 	}
@@ -50,6 +51,7 @@ func (p *Peer) FindSuccessor(now time.Duration, id record.OrderID) record.OrderI
 func (p *Peer) handleVerified(order *record.VerifiedOrder) {
 	p.successors.HandleVerified(p.now, order)
 	p.witnesses.HandleHeaderVerified(order)
+	p.witnesses.HandleIssueTime(p.now, order.Header())
 	p.checkpoints.HandleVerified(p.now, order)
 	if p.config.OnHeaderVerified != nil {
 		p.config.OnHeaderVerified(order.ID())

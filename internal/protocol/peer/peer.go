@@ -122,6 +122,7 @@ func New(now time.Duration, config Config) (*Peer, error) {
 	if config.Index == nil {
 		config.Index = orderset.NewIndex(nil)
 	}
+	config.Index.SetDiscounts(orderset.DecodeDiscounts(config.State[orderset.DiscountsStateName]))
 	p.chain = chain.New(now, chain.Config{
 		Chain: config.Chain, Certificate: config.Certificate, GetAccess: p.endpoint.GetAccessEstimate, IsLeaf: p.isKnownLeaf,
 		Index: config.Index, State: config.State, VerifySignature: config.VerifySignature, Intern: config.Intern, Logger: config.Logger,
@@ -134,13 +135,15 @@ func New(now time.Duration, config Config) (*Peer, error) {
 		Index: config.Index, Authority: p.chain, Logger: config.Logger,
 		VerifySignature: config.VerifySignature, Intern: config.Intern,
 		IsPinned: p.chain.IsPinned, IsResuming: p.isResuming, OnAccepted: p.handleAccepted, OnRevoked: p.handleRevoked,
-		OnVerified: p.handleVerified, IsWriteHeld: func(order *record.VerifiedOrder) bool { return p.successors.IsWriteHeld(order) },
+		OnVerified: p.handleVerified, IsWriteHeld: p.isWriteHeld,
+		BeforeInsert: func(now time.Duration, entry *orderset.Entry) { p.witnesses.DiscountNewOrder(now, entry) },
 	})
 	p.orderSet.DropAbandoned(p.chain.ListAbandonedOrders())
 	p.successors = successor.New(now, successor.Config{
 		Endpoint: p.endpoint, OrderSet: p.orderSet, Certificate: config.Certificate, Dispatch: (*linkHandler)(p).HandleMessage,
-		OnDeferred: p.handleSuperseded,
-		SavedState: config.State[successorsName], SaveState: func(encoded []byte) { p.saveState(successorsName, encoded) },
+		OnDeferred:      p.handleSuperseded,
+		ComputeDiscount: func(now time.Duration, entry *orderset.Entry) int64 { return p.witnesses.ComputeDiscount(now, entry) },
+		SavedState:      config.State[successorsName], SaveState: func(encoded []byte) { p.saveState(successorsName, encoded) },
 	})
 	p.transfer = p.newTransfer(now, random)
 	p.chain.SetScheduler(p.transfer)
@@ -294,6 +297,7 @@ func (p *Peer) handleNeighbor(now time.Duration, l *link.Link) {
 
 func (p *Peer) handleAccepted(now time.Duration, write orderset.Write) {
 	p.counters.AcceptedOrders[write.Origin]++
+	p.awaitClocks(now, write)
 	if write.Origin != orderset.OriginPublish {
 		p.overlay.HandleOrderAccepted(now, write.Origin == orderset.OriginLive)
 	}

@@ -9,6 +9,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/chain"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/internal/protocol/witness"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -32,7 +33,7 @@ type publication struct {
 }
 
 // Publish verifies a record, stores it and spreads it. Exactly one PublishResult with token follows.
-// A record that needs a longer chain waits for it. The peer retains file.
+// A record that needs a longer chain or the witnesses' clocks waits for them. The peer retains file.
 func (p *Peer) Publish(now time.Duration, token uint64, file *record.File) {
 	p.PublishRotation(now, token, file, chain.RotationOptions{})
 }
@@ -74,7 +75,7 @@ func (p *Peer) advancePublication(now time.Duration, waiting *publication) bool 
 	if waiting.file != nil && waiting.file.Type() == record.TypeOrder {
 		durable = p.orderSet.IsDurable(result.ID)
 	}
-	if (waiting.accepted && !durable) || chain.IsTemporary(result.Err) {
+	if (waiting.accepted && !durable) || chain.IsTemporary(result.Err) || errors.Is(result.Err, witness.ErrClocksAwaited) {
 		if now < waiting.expiresAt {
 			p.retryPublicationsAt = min(p.retryPublicationsAt, now+publishRetryInterval)
 			return false
@@ -101,6 +102,11 @@ func (p *Peer) acceptRecord(now time.Duration, waiting *publication) (duplicate 
 	order, err := p.Chain().VerifyOrderFile(file, p.config.VerifySignature)
 	if err != nil {
 		return false, err
+	}
+	if _, isKnown := p.orderSet.Index().Find(order.ID()); !isKnown {
+		if err := p.witnesses.CheckIssueTime(now, order.Header().IssuedAt); err != nil {
+			return false, err
+		}
 	}
 	err = p.orderSet.Accept(now, orderset.Write{Order: order, Payload: file.Payload(), Origin: orderset.OriginPublish})
 	if errors.Is(err, orderset.ErrDuplicate) {

@@ -40,8 +40,8 @@ func (p *Peer) newWitnessService(now time.Duration, config *Config, random *rand
 		Random: random, Logger: config.Logger, Clocks: config.Clocks,
 		Entries: config.ContactEntries, Fingerprint: config.Certificate.ComputeFingerprint(), Pins: config.WitnessPins,
 		LogEpoch: config.LogEpoch, IsNeverRun: config.IsNeverRun, Published: config.Published, State: config.State,
-		SaveState: p.saveState, IsCaughtUp: p.isCaughtUp, IsResuming: p.isResuming,
-		Offer: p.transfer.Offer, OnStored: p.transfer.HandleHolder,
+		SaveState: p.saveState, IsCaughtUp: p.isCaughtUp, IsReconciled: p.reconciler.IsCaughtUp, IsResuming: p.isResuming,
+		Offer: p.transfer.Offer, OnStored: p.transfer.HandleHolder, OnWindowChanged: p.handleWindowChanged,
 		OnEligibilityChanged: func() { p.pending.IsEligibilityChanged = true },
 	})
 }

@@ -87,7 +87,7 @@ func (r *Reconciler) scheduleProbe(now time.Duration) {
 
 func (r *Reconciler) sendDigest(now time.Duration, p *partner, stage Stage) {
 	digest := Digest{Stage: stage, Salt: r.config.Random.Uint32()}
-	digest.From, digest.Until = r.orderSet.WindowStart(), r.orderSet.NewestIssuedAt()
+	digest.From, digest.Until = r.orderSet.WindowStart(), r.orderSet.FindHighestIssuedAt()
 	digest.DescribeIndex(r.orderSet.HeldIndex())
 	if stage == StageProbe { // the retransmission of an older digest would replace this one
 		p.link.CancelKind(KindDigest, link.MaxMessageSize)
@@ -105,7 +105,7 @@ func (r *Reconciler) handleDigest(now time.Duration, p *partner, body []byte) er
 	held := r.orderSet.HeldIndex().Summarize(digest.getRange())
 	isMatch, difference := digest.matches(held), digest.Count-held.Count
 	r.setAhead(now, p, difference > 0)
-	if isMatch && digest.Until == r.orderSet.NewestIssuedAt() && r.progress.isSynchronized && !p.isComparing() {
+	if isMatch && digest.Until == r.orderSet.FindHighestIssuedAt() && r.progress.isSynchronized && !p.isComparing() {
 		p.isConfirmed, p.isBehind, p.residual = true, false, residual{}
 		return nil
 	}
@@ -132,14 +132,14 @@ func (r *Reconciler) evaluateDigest(now time.Duration, p *partner) {
 	held := r.orderSet.HeldIndex().Summarize(digest.getRange())
 	difference := digest.Count - held.Count
 	isMatch := digest.matches(held)
-	lacksNewest := digest.Until < r.orderSet.NewestIssuedAt() && now >= r.lastLiveAt+burstMemory
+	lacksNewest := digest.Until < r.orderSet.FindHighestIssuedAt() && now >= r.lastLiveAt+burstMemory
 	p.isBehind = !isMatch && difference <= 0 || lacksNewest
 	switch {
 	case isMatch:
 		r.endComparison(p)
 		r.setAhead(now, p, false)
 		p.isConfirmed, p.residual, p.unavailable = true, residual{}, nil
-		if digest.Until < r.orderSet.NewestIssuedAt() {
+		if digest.Until < r.orderSet.FindHighestIssuedAt() {
 			r.replyToProbe(now, p)
 		}
 	case p.residual.explains(now, difference) && r.knowsIssueTime(digest.Until):
@@ -213,7 +213,7 @@ func (r *Reconciler) mayLackHeldOrders(p *partner) bool {
 	if p.digest.Count > held.Count {
 		return false // this peer is still behind it, and will send a final digest
 	}
-	return !p.digest.matches(held) || p.digest.Until < r.orderSet.NewestIssuedAt()
+	return !p.digest.matches(held) || p.digest.Until < r.orderSet.FindHighestIssuedAt()
 }
 
 // finishExchange runs when every missing order has arrived or has been given up. Any earlier, the partner
@@ -225,7 +225,7 @@ func (r *Reconciler) finishExchange(now time.Duration, p *partner) {
 	if !isMatch {
 		p.residual.record(now, p.digest.Count-held.Count)
 	}
-	if p.digest.Stage != StageFinal && (!isMatch || p.digest.Until < r.orderSet.NewestIssuedAt()) {
+	if p.digest.Stage != StageFinal && (!isMatch || p.digest.Until < r.orderSet.FindHighestIssuedAt()) {
 		r.sendDigest(now, p, StageFinal)
 	}
 }

@@ -149,8 +149,13 @@ func (r *Reconciler) Compare(now time.Duration, l *link.Link) {
 // has ended, and has left nothing to fetch.
 func (r *Reconciler) HasReconciled(l *link.Link, count int, newestIssuedAt int64) bool {
 	p := r.partners.Get(l)
-	return p != nil && p.isConfirmed && p.compared.Count == count && p.compared.Until == newestIssuedAt &&
-		!p.isComparing() && r.transfer.CountListed() == 0
+	if p == nil || !p.isConfirmed || p.isComparing() || r.transfer.CountListed() > 0 || p.compared.Until < newestIssuedAt {
+		return false
+	}
+	// A digest also covers the postdated orders beyond newestIssuedAt.
+	postdated := Digest{From: newestIssuedAt + 1, Until: p.compared.Until}
+	return p.compared.Count == count+r.orderSet.HeldIndex().Summarize(postdated.getRange()).Count &&
+		(p.compared.Until == newestIssuedAt || p.compared.Until > newestIssuedAt+orderset.MaxIssueLead.Milliseconds())
 }
 
 // HandleChainChanged looks again for the orders that were refused under the previous chain, seals or supplements.

@@ -84,6 +84,17 @@ func (r *Reconciler) detectGap(origin orderset.Origin) {
 	}
 }
 
+// HandleWindowChanged forgets what followed from a window that a discount has moved back.
+func (r *Reconciler) HandleWindowChanged() {
+	p := &r.progress
+	p.completeUntil = min(p.completeUntil, r.orderSet.NewestIssuedAt())
+	if p.gap != nil && p.gap.Until > r.orderSet.WindowStart() {
+		p.completeUntil, p.gap = min(p.completeUntil, p.gap.From), nil
+		r.config.SaveState(nil)
+		r.detectGap(orderset.OriginCatchUp)
+	}
+}
+
 // isInProgress reports whether a comparison with p may still find orders. A partner that is slow, has failed
 // or has used up its budget cannot keep the peer unsynchronized.
 func (p *partner) isInProgress(now time.Duration) bool {

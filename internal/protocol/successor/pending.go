@@ -107,7 +107,7 @@ func (t *Tracker) removeLatest(subjectHash uint64, isSelected func(*pendingHeade
 func (t *Tracker) HandleWritten(id record.OrderID) {
 	if entry, isHeld := t.config.OrderSet.Index().Find(id); isHeld && !entry.OneShot {
 		t.removeLatest(entry.SubjectHash, func(header *pendingHeader) bool {
-			return header.Targets == entry.Targets && header.Precedence().Compare(entry.Precedence()) <= 0
+			return header.Targets == entry.Targets && !t.config.OrderSet.Index().GetDiscounts().Supersedes(&header.Entry, &entry, entry.Targets.List())
 		})
 	}
 }
@@ -138,11 +138,21 @@ func (t *Tracker) IsHeaderKnown(prefix uint64) bool {
 // in the log. id is zero if there is none.
 func (t *Tracker) FindPendingSuccessor(now time.Duration, entry *orderset.Entry, targets []string) (id record.OrderID, isOverdue bool) {
 	for _, header := range t.pending.latest[entry.SubjectHash] {
-		if header.Supersedes(entry, targets) {
+		if t.predictDiscounts(now, header).Supersedes(&header.Entry, entry, targets) {
 			return header.ID, t.isOverdue(now, header)
 		}
 	}
 	return record.OrderID{}, false
+}
+
+// predictDiscounts returns the discounts that would apply if the order of header were held.
+func (t *Tracker) predictDiscounts(now time.Duration, header *pendingHeader) orderset.Discounts {
+	discounts, entry := t.config.OrderSet.Index().GetDiscounts(), header.Entry
+	entry.ArrivedAt, entry.Origin, entry.IsAcceptedSinceStart = header.verifiedAt.Milliseconds(), orderset.OriginCatchUp, true
+	if discount := t.config.ComputeDiscount(now, &entry); discount > 0 && discounts[entry.ID] == 0 {
+		return discounts.Merge(orderset.Discounts{entry.ID: discount})
+	}
+	return discounts
 }
 
 // isOverdue excludes an order that the device does not need, because the log has a later one.
@@ -150,7 +160,9 @@ func (t *Tracker) isOverdue(now time.Duration, header *pendingHeader) bool {
 	if now < header.verifiedAt+overdueDelay {
 		return false
 	}
-	_, isCovered := t.config.OrderSet.Index().ListCoveringSuccessors(&header.Entry, t.config.Certificate.ListTargets(), func(*orderset.Entry) bool { return true })
+	index := *t.config.OrderSet.Index()
+	index.SetDiscounts(t.predictDiscounts(now, header))
+	_, isCovered := index.ListCoveringSuccessors(&header.Entry, t.config.Certificate.ListTargets(), func(*orderset.Entry) bool { return true })
 	return !isCovered
 }
 

@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"cmp"
 	"encoding/binary"
 	"net/netip"
 	"slices"
@@ -8,19 +9,25 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
 )
 
 const (
 	// Orders that can expire wait for the clocks for clockHoldTime plus the time of clockHoldBytes, from a start,
-	// a step of the wall clock, or the end of an outage. That is at most maxClockHoldTime.
+	// a step of the wall clock, the end of an outage, or their arrival. That is at most maxClockHoldTime.
 	clockHoldTime    = 10 * time.Second
 	clockHoldBytes   = 8 << 10
 	maxClockHoldTime = 20 * time.Second
+	// arrivalHoldStep is the period whose arrivals share one hold.
+	arrivalHoldStep = 250 * time.Millisecond
+	// maxUrgentRetryDelay limits the backoff of the visits to witnesses while an order may be waiting.
+	maxUrgentRetryDelay = 2 * time.Second
 	// clockTolerance is the difference, in milliseconds, up to which two clocks agree.
 	clockTolerance = 5000
 	// maxClockSampleCount witnesses are asked if the clocks disagree.
-	maxClockSampleCount = 3
+	maxClockSampleCount = 4
 	// The witnesses are asked again after about these intervals.
 	agreedClockInterval   = 24 * time.Hour
 	disputedClockInterval = time.Hour
@@ -41,11 +48,37 @@ func (w *contact) isSourceOf(sample clockSample) bool {
 
 // clock is what a peer knows about the time.
 type clock struct {
+	// ownOffset is that of the device's clock at resetAt, the start or its latest step.
 	ownOffset int64
+	resetAt   time.Duration
 	samples   []clockSample
 	// isAsking is true from askedAt until the samples since then suffice.
-	isAsking                      bool
-	askedAt, refreshAt, holdUntil time.Duration
+	isAsking           bool
+	askedAt, refreshAt time.Duration
+	// Every order that can expire waits for the current round until holdUntil and doubtUntil.
+	// The latter follows doubtedAt, when an issue time was ahead of a clock.
+	holdUntil, doubtedAt, doubtUntil time.Duration
+	// arrivalHolds are those that have not ended, oldest first.
+	arrivalHolds []arrivalHold
+}
+
+// arrivalHold makes the orders that have arrived since arrivedAt wait for the current round.
+type arrivalHold struct{ arrivedAt, until time.Duration }
+
+// listClocks returns the device's own clock and then samples.
+func (c *clock) listClocks(samples []clockSample) []clockSample {
+	return append([]clockSample{{offset: c.ownOffset}}, samples...)
+}
+
+// readMedian returns the upper median of the clocks at the monotonic time at.
+func (c *clock) readMedian(at time.Duration) int64 {
+	clocks := c.listClocks(c.samples)
+	slices.SortFunc(clocks, func(a, b clockSample) int { return cmp.Compare(a.offset, b.offset) })
+	return clocks[len(clocks)/2].offset + at.Milliseconds()
+}
+
+func (reference clockSample) agreesWith(other clockSample) bool {
+	return max(other.offset-reference.offset-reference.uncertainty, reference.offset-other.offset-other.uncertainty) <= clockTolerance
 }
 
 func (s *Service) readWallClock(now time.Duration) int64 {
@@ -57,15 +90,31 @@ func (s *Service) readWallClock(now time.Duration) int64 {
 
 // resetClock discards the samples, since the monotonic clock does not count the time of a suspension.
 func (s *Service) resetClock(now time.Duration) {
-	s.clock = clock{ownOffset: s.readWallClock(now) - now.Milliseconds(), refreshAt: now, holdUntil: wire.Past}
-	s.extendClockHold(now)
+	s.clock = clock{ownOffset: s.readWallClock(now) - now.Milliseconds(), resetAt: now, holdUntil: wire.Past, doubtedAt: wire.Past, doubtUntil: wire.Past}
+	s.holdForClocks(now)
 }
 
-func (s *Service) extendClockHold(now time.Duration) {
-	if len(s.clock.samples) == 0 {
-		transmitTime := s.config.Endpoint.GetAccessEstimate().Downlink.ComputeTransmitTime(clockHoldBytes)
-		s.clock.holdUntil = now + min(clockHoldTime+transmitTime, maxClockHoldTime)
+// holdForClocks starts a round for which every order that can expire waits.
+func (s *Service) holdForClocks(now time.Duration) {
+	if s.config.WallClock == nil {
+		return
+	} else if !s.clock.isAsking || len(s.clock.samples) > 0 && now >= s.clock.holdUntil {
+		s.startClockRound(now)
 	}
+	s.clock.holdUntil = s.computeClockDeadline(now)
+}
+
+// startClockRound asks the witnesses at once. The earlier samples count until new ones replace them.
+func (s *Service) startClockRound(now time.Duration) {
+	c := &s.clock
+	c.isAsking, c.askedAt, c.refreshAt = true, now, wire.Never
+	s.contacts.resetBackoff()
+	s.wakeAt(now)
+}
+
+func (s *Service) computeClockDeadline(now time.Duration) time.Duration {
+	transmitTime := s.config.Endpoint.GetAccessEstimate().Downlink.ComputeTransmitTime(clockHoldBytes)
+	return now + min(clockHoldTime+transmitTime, maxClockHoldTime)
 }
 
 func (s *Service) hasClockStepped(now time.Duration) bool {
@@ -77,23 +126,51 @@ func (s *Service) hasClockStepped(now time.Duration) bool {
 func (s *Service) CheckWallClock(now time.Duration) {
 	if s.hasClockStepped(now) {
 		s.resetClock(now)
-		s.contacts.resetBackoff()
+	}
+}
+
+// HandleWitnessRun asks again if the sample of a witness is older than runStartedAt, when it restarted or its clock stepped.
+func (s *Service) HandleWitnessRun(now time.Duration, certificate *record.Certificate, runStartedAt time.Duration) {
+	c := &s.clock
+	isStale := func(sample clockSample) bool {
+		return sample.witness == certificate.LinkKey && sample.receivedAt < runStartedAt
+	}
+	if slices.ContainsFunc(c.samples, isStale) && (!c.isAsking || c.askedAt < runStartedAt) {
+		c.refreshAt = min(c.refreshAt, max(now, c.askedAt+clockHoldTime))
+		s.wakeAt(c.refreshAt)
+	}
+}
+
+// HandleExpiringOrder makes a new order that can expire wait for new samples, unless the present ones are corroborated.
+func (s *Service) HandleExpiringOrder(now time.Duration, header *record.Header, origin orderset.Origin) {
+	c := &s.clock
+	if s.config.WallClock == nil || c.isAgreedWith(clockSample{offset: c.ownOffset}, c.samples, 0) {
+		return
+	}
+	// A live order that is valid by the witnesses' clocks corroborates them, so devices without a clock need not all ask.
+	median := c.readMedian(now)
+	if origin != orderset.OriginCatchUp && c.hasAgreement(c.samples, 0) &&
+		median >= header.IssuedAt-record.MaxClockSkew.Milliseconds() && median < header.ExpiresAt {
+		return
+	}
+	if now >= c.askedAt+clockHoldTime {
+		s.startClockRound(now)
+	}
+	if count := len(c.arrivalHolds); c.isAsking && (count == 0 || now >= c.arrivalHolds[count-1].arrivedAt+arrivalHoldStep) {
+		c.arrivalHolds = append(c.arrivalHolds, arrivalHold{now, s.computeClockDeadline(now)})
 		s.wakeAt(now)
 	}
 }
 
-// hasAgreement reports whether most of the clocks, and at least two, agree with one of them.
-func (c *clock) hasAgreement(samples []clockSample) bool {
-	clocks := append([]clockSample{{offset: c.ownOffset}}, samples...)
-	return slices.ContainsFunc(clocks, func(reference clockSample) bool {
-		agreeingCount := 0
-		for _, other := range clocks {
-			if max(other.offset-reference.offset-reference.uncertainty, reference.offset-other.offset-other.uncertainty) <= clockTolerance {
-				agreeingCount++
-			}
-		}
-		return isMajority(agreeingCount, len(clocks))
-	})
+// isAgreedWith reports whether most of the clocks, and at least two and minCount, agree with reference.
+func (c *clock) isAgreedWith(reference clockSample, samples []clockSample, minCount int) bool {
+	agreeing := slices.DeleteFunc(c.listClocks(samples), func(other clockSample) bool { return !reference.agreesWith(other) })
+	return isMajority(len(agreeing), len(samples)+1) && len(agreeing) >= minCount
+}
+
+// hasAgreement reports whether isAgreedWith holds for one of the clocks.
+func (c *clock) hasAgreement(samples []clockSample, minCount int) bool {
+	return slices.ContainsFunc(c.listClocks(samples), func(reference clockSample) bool { return c.isAgreedWith(reference, samples, minCount) })
 }
 
 func isMajority(count, clockCount int) bool { return count >= 2 && 2*count > clockCount }
@@ -109,32 +186,60 @@ func (s *Service) advanceClock(now time.Duration) {
 	if c.isAsking {
 		s.requestTimes(now)
 	}
-	if c.holdUntil != wire.Past && (now >= c.holdUntil || !c.isAsking) {
-		c.holdUntil = wire.Past
-		s.config.OnEligibilityChanged()
-	}
-	if c.holdUntil != wire.Past {
-		s.wakeAt(c.holdUntil)
-	}
+	s.endClockHolds(now)
+	s.saveDiscounts()
 	s.wakeAt(c.refreshAt)
+}
+
+// endClockHolds releases the orders whose wait has timed out, or all once the round has ended.
+func (s *Service) endClockHolds(now time.Duration) {
+	c := &s.clock
+	hasEnded := func(until time.Duration) bool {
+		if c.isAsking && now < until {
+			s.wakeAt(until)
+			return false
+		}
+		s.config.OnEligibilityChanged()
+		return true
+	}
+	wasHolding := max(c.holdUntil, c.doubtUntil) != wire.Past
+	for _, until := range []*time.Duration{&c.holdUntil, &c.doubtUntil} {
+		if *until != wire.Past && hasEnded(*until) {
+			*until = wire.Past
+		}
+	}
+	c.arrivalHolds = slices.DeleteFunc(c.arrivalHolds, func(hold arrivalHold) bool { return hasEnded(hold.until) })
+	if wasHolding && now >= max(c.holdUntil, c.doubtUntil) {
+		s.postdated.doubtedSubjects = nil
+		s.reviewDiscounts(now)
+	}
 }
 
 func (s *Service) requestTimes(now time.Duration) {
 	c := &s.clock
 	fresh := slices.DeleteFunc(slices.Clone(c.samples), func(sample clockSample) bool { return sample.receivedAt < c.askedAt })
-	hasAgreement := c.hasAgreement(fresh)
+	minAgreeingCount := 0
+	if now < c.doubtUntil {
+		minAgreeingCount = certainClockCount
+	}
+	hasAgreement := c.hasAgreement(fresh, minAgreeingCount)
 	if hasAgreement || len(fresh) >= max(1, min(maxClockSampleCount, s.contacts.count())) {
 		interval := disputedClockInterval
 		if hasAgreement {
 			interval = agreedClockInterval
 		}
 		c.samples, c.isAsking, c.refreshAt = fresh, false, now+wire.AddJitter(s.config.Random, interval)
+		s.reviewDiscounts(now)
 		return
 	}
 	lacksSample := func(w *contact) bool {
 		return !slices.ContainsFunc(fresh, w.isSourceOf)
 	}
-	for _, w := range s.acquireWitnesses(now, demand{1, c.askedAt, disputedClockInterval, lacksSample}) {
+	maxRetryDelay := disputedClockInterval
+	if now < c.doubtUntil || len(c.arrivalHolds) > 0 {
+		maxRetryDelay = maxUrgentRetryDelay
+	}
+	for _, w := range s.acquireWitnesses(now, demand{1, c.askedAt, maxRetryDelay, lacksSample}) {
 		if s.takeTurn(now, w.Link, &w.timeRequest) {
 			s.send(w.Link, link.Message{Kind: KindTimeRequest, Body: binary.BigEndian.AppendUint64(nil, uint64(now)), Unreliable: true})
 		}
@@ -155,7 +260,7 @@ func (s *Service) handleTime(now time.Duration, l *link.Link, body []byte) error
 	reader, w, c := wire.NewReader(body), s.contacts.findByLink(l), &s.clock
 	const maxWallTime = 1 << 48 // keeps every sum of times from overflowing
 	sentAt, wallTime := time.Duration(reader.Uint64()), int64(min(reader.Uint64(), maxWallTime))
-	if err := reader.Finish(); err != nil || w == nil || w.timeRequest.sentCount == 0 || sentAt < c.askedAt || sentAt > now {
+	if err := reader.Finish(); err != nil || w == nil || w.timeRequest.sentCount == 0 || sentAt < c.resetAt || sentAt < c.askedAt-maxClockHoldTime || sentAt > now {
 		return err
 	}
 	w.timeRequest = request{}
@@ -166,26 +271,36 @@ func (s *Service) handleTime(now time.Duration, l *link.Link, body []byte) error
 	return nil
 }
 
-// AssessExpiry says whether most of the clocks of the device and its witnesses, and at least two, have reached
-// expiresAt, or that they are still awaited.
-func (s *Service) AssessExpiry(now time.Duration, expiresAt int64) (expiry eligibility.Expiry, isAwaited bool) {
-	if expiresAt == 0 || s.config.WallClock == nil {
-		return eligibility.ExpiryNotReached, false
-	} else if s.hasClockStepped(now) || now < s.clock.holdUntil {
-		return eligibility.ExpiryUnknown, true
-	}
-	c, reachedCount := &s.clock, 0
-	isReachedHere := s.readWallClock(now) >= expiresAt
-	if isReachedHere {
-		reachedCount++
+// countClocks counts the clocks of the device and its witnesses whose reading at the monotonic time at is selected.
+// isDecisive means that they are most of the clocks, and at least two.
+func (s *Service) countClocks(now, at time.Duration, isSelected func(wallTime int64) bool) (count int, isDecisive bool) {
+	c := &s.clock
+	isSelectedHere := s.config.WallClock != nil && isSelected(s.readWallClock(now)-(now-at).Milliseconds())
+	if isSelectedHere {
+		count++
 	}
 	for _, sample := range c.samples {
-		if sample.offset+now.Milliseconds() >= expiresAt {
-			reachedCount++
+		if isSelected(sample.offset + at.Milliseconds()) {
+			count++
 		}
 	}
+	return count, isMajority(count, len(c.samples)+1) && (isSelectedHere || !s.contacts.usesNeighbors()) // Anyone can become a neighbor.
+}
+
+// AssessExpiry says whether most of the clocks of the device and its witnesses, and at least two, have reached
+// entry.ExpiresAt, or that they are still awaited.
+func (s *Service) AssessExpiry(now time.Duration, entry *orderset.Entry) (expiry eligibility.Expiry, isAwaited bool) {
+	if entry.ExpiresAt == 0 || s.config.WallClock == nil {
+		return eligibility.ExpiryNotReached, false
+	}
+	c := &s.clock
+	hasArrivalHold := len(c.arrivalHolds) > 0 && entry.IsAcceptedSinceStart && entry.ArrivedAt >= c.arrivalHolds[0].arrivedAt.Milliseconds()
+	if hasArrivalHold || now < max(c.holdUntil, c.doubtUntil) || s.hasClockStepped(now) {
+		return eligibility.ExpiryUnknown, true
+	}
+	reachedCount, isReached := s.countClocks(now, now, func(wallTime int64) bool { return wallTime >= entry.ExpiresAt })
 	switch clockCount := len(c.samples) + 1; {
-	case isMajority(reachedCount, clockCount) && (isReachedHere || !s.contacts.usesNeighbors()): // Anyone can become a neighbor.
+	case isReached:
 		return eligibility.ExpiryReached, false
 	case isMajority(clockCount-reachedCount, clockCount):
 		return eligibility.ExpiryNotReached, false

@@ -64,6 +64,8 @@ type Config struct {
 	SaveState func(name string, encoded []byte)
 	// IsCaughtUp reports whether the log has everything that the neighbors are known to hold.
 	IsCaughtUp func(now time.Duration) bool
+	// IsReconciled reports whether the peer holds that, on disk or not.
+	IsReconciled func(now time.Duration) bool
 	// IsResuming reports that the process has just been suspended, so the packets that arrive may be old.
 	IsResuming func(now time.Duration) bool
 	// Offer makes the remote end of l fetch a held order.
@@ -72,6 +74,8 @@ type Config struct {
 	OnStored func(l *link.Link, prefix uint64)
 	// OnEligibilityChanged reports that AssessHistory or AssessExpiry may have ended a hold.
 	OnEligibilityChanged func()
+	// OnWindowChanged reports that a discount may have moved the retention window back.
+	OnWindowChanged func(now time.Duration)
 }
 
 // Service is one peer's part of the protocol.
@@ -85,6 +89,7 @@ type Service struct {
 	snapshot      *snapshot // nil if the log needs no recovery
 	recovery      recovery
 	clock         clock
+	postdated     postdatedOrders
 	confirmations confirmations
 
 	clients       link.Table[client]
@@ -111,6 +116,9 @@ func New(now time.Duration, config Config) *Service {
 	s.restoreDirectory(config.State[DirectoryStateName])
 	s.startRecovery(now, config.State[SnapshotStateName])
 	s.resetClock(now)
+	if s.isIssueTimeDoubtful(now, config.OrderSet.NewestIssuedAt()) {
+		s.startDoubtRound(now)
+	}
 	s.restoreConfirmations(now, config.Published, config.State[PublicationsStateName])
 	s.HandleCertificatesChanged(now)
 	return s
@@ -130,7 +138,7 @@ func (s *Service) getClient(now time.Duration, l *link.Link) *client {
 func (s *Service) HandleLinkUp(now time.Duration, l *link.Link) {
 	if !s.hasResponsiveLink(l) {
 		s.contacts.resetBackoff()
-		s.extendClockHold(now)
+		s.holdForClocks(now)
 	}
 	s.Wake(now)
 }

@@ -1,0 +1,47 @@
+package daemon
+
+import (
+	"testing"
+	"time"
+
+	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// Clocks in 1970 let the order in without a discount, as earlier releases did.
+func TestLogWithPostdatedOrderAcceptsCurrentOrdersAgain(t *testing.T) {
+	t.Parallel()
+	startTime := time.Now()
+	restart := func(p *testPeer, clock int64) *testPeer {
+		p.stop()
+		p.Now = func() time.Time { return time.UnixMilli(clock).Add(time.Since(startTime)) }
+		p.Config.Listen = p.start().listenAddress
+		return p
+	}
+	seed := restart(enrollPeer(t, 1), 0)
+	station := restart(enrollPeer(t, 2, seed), 0)
+	command := network.SignOrder(record.Header{Subject: "siren", IssuedAt: credentials.Epoch, ExpiresAt: credentials.Epoch + time.Hour.Milliseconds()}, nil)
+	station.waitForOrderCount(0)
+	station.publishOrders(command, newOrder("gate", 365*24*time.Hour, []byte("open")))
+	restart(seed, credentials.Epoch)
+	restart(station, credentials.Epoch)
+	for _, p := range []*testPeer{seed, station} {
+		p.waitForStatus("the window to move back", func(status client.Status) bool { return status.WindowStart.UnixMilli() < credentials.Epoch })
+	}
+
+	station.publishOrders(newOrder("gate", time.Second, []byte("close")), command)
+	for _, p := range []*testPeer{seed, station} {
+		p.waitForOrderCount(3)
+		if log := p.readLog(); log[0].Expired || !log[1].Superseded || log[2].Superseded {
+			t.Errorf("log %+v, expected a valid command, a superseded order and a current one", log)
+		}
+	}
+	station.stop()
+	snapshot, err := OpenSnapshot(station.Directory)
+	requireSuccess(t, err)
+	defer snapshot.Close()
+	if start := snapshot.GetWindowStart(); start > credentials.Epoch {
+		t.Errorf("the saved window starts at %d, expected at most %d", start, credentials.Epoch)
+	}
+}

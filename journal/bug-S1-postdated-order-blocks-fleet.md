@@ -1,0 +1,25 @@
+# S1: one fast clock made the fleet prune its logs and refuse every order
+
+**Found by** an independent tester (a model) of the data path.
+
+**Symptom.** A workstation that was a year fast drafted an order and attached external signatures. Every peer moved its retention window, pruned the day's payloads and refused each new order.
+
+**Cause.** Only the signing tool compared the issue time with a clock. Peers took the newest issue time for the present: for the window, pruning, expiry, seals and supersession.
+
+**Fix.** `publish` asks the witnesses' clocks and refuses the order (`witness/postdated.go`). A peer that gets it from elsewhere, or finds it in its log, saves a discount
+(`orderset/discount.go`), which the window, the consumers' view and the offline tools apply. Digests still cover the order, so all logs converge. A seal that lists it
+ends at the rotation's own issue time plus an hour. Pruning never follows an order that is ahead of all known clocks.
+
+**Options rejected.**
+
+- Refusing it on every link would let two slow clocks at one site block all orders.
+- Comparing with the present time would let the order supersede its successors again when its date comes. So the verdict refers to its arrival, and is saved.
+- Ranking it lowest always would reverse two real orders at a station that catches up while it and its only witness are slow alike. With only two clocks, a caught-up order keeps its signed sequence.
+- A discount in each index entry failed `TestYearOfOrdersKeepsMemoryFlat` (124 bytes for each order, limit 120). It is a map now.
+
+**Tests.** `TestPostdatedOrderIsRefusedByMostClocksOnly`, `TestPostdatedOrderMovesNoWindowAndSupersedesNoLaterOrder`, `TestLogWithPostdatedOrderAcceptsCurrentOrdersAgain`.
+`TestYearOfOrdersKeepsDiskFlat` expected orders up to a year ahead of the clock to cause pruning; its daemon now has a clock at the end of that year, and the same limits.
+
+**Cost and limits.** Orders of a doubted subject wait up to 10 to 20 s if a witness is silent. Payloads that the whole fleet has pruned do not return. A station that catches up on the postdated
+order and on an earlier one of its subject takes the earlier one, since it cannot tell which was published first. One that first gets it less than an hour before its date sees no fault in it.
+With no witness in reach, the order moves a peer's window until one answers.

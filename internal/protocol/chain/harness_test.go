@@ -216,7 +216,8 @@ func (f *testFleet) waitForChain(network *credentials.Network, nodes ...*testNod
 	f.t.Helper()
 	for _, n := range nodes {
 		f.waitUntil("the chain and its pages", func() bool {
-			return n.Chain().HeadHash() == network.Chain.HeadHash() && n.IsSaved() && !slices.ContainsFunc(n.sets, (*pageSet).hasNeededPage)
+			return n.Chain().HeadHash() == network.Chain.HeadHash() && n.IsSaved() && !slices.ContainsFunc(n.sets, (*pageSet).hasNeededPage) &&
+				!slices.ContainsFunc(n.sets, n.isPrefetching)
 		})
 	}
 }

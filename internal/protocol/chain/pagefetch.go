@@ -20,6 +20,13 @@ const (
 	// meteredPageDelay lets the other links supply a page before a metered peer pays for it.
 	meteredPageDelay  = 2 * time.Second
 	maxSilencePenalty = 15 * time.Second
+	// A leaf fetches a page for a neighbor that has asked for needed pages minUnfilledRequestCount times in vain.
+	minUnfilledRequestCount = 3
+	// It fetches relayedPageBurst such pages at once, and then one in each relayedPageInterval.
+	relayedPageBurst    = 16
+	relayedPageInterval = time.Minute
+	// pageRequestNeeded follows the bitmap of a request unless that is a prefetch.
+	pageRequestNeeded = 1
 )
 
 // outstandingFetch is the one unanswered request for pages, or for an amendment.
@@ -33,6 +40,8 @@ type outstandingFetch struct {
 type pageSource struct {
 	askAt, retryDelay time.Duration
 	setCursor         int
+	// isPrefetchNext keeps a needed page that the link lacks from stopping a prefetch.
+	isPrefetchNext bool
 }
 
 func (s *Synchronizer) requirePage(set *pageSet, pageIndex int) {
@@ -47,14 +56,16 @@ func (s *Synchronizer) requirePage(set *pageSet, pageIndex int) {
 }
 
 func (s *Synchronizer) resetPageSource(state *linkState) {
-	state.pageSource.askAt, state.pageSource.retryDelay = s.now, 0
+	state.pageSource.askAt, state.pageSource.retryDelay, state.pageSource.isPrefetchNext = s.now, 0, false
 }
 
 func (s *Synchronizer) postponePageSource(state *linkState) {
 	source := &state.pageSource
 	source.retryDelay = min(max(2*source.retryDelay, minPageRetryDelay), maxPageRetryDelay)
 	source.askAt = s.now + source.retryDelay
-	source.setCursor++
+	if !source.isPrefetchNext || !slices.ContainsFunc(s.sets, s.isPrefetching) { // once for both kinds of request
+		source.setCursor++
+	}
 }
 
 func (s *Synchronizer) requestPages() {
@@ -67,13 +78,16 @@ func (s *Synchronizer) requestPages() {
 		s.postponePageSource(s.links.Get(fetch.source))
 		fetch.source = nil
 	}
-	var incomplete []*pageSet
+	var incomplete, prefetched []*pageSet
 	for _, set := range slices.Backward(s.sets) { // live orders wait for the newest
 		if set.hasNeededPage() && !s.schedulePages(set) {
 			incomplete = append(incomplete, set)
 		}
+		if s.isPrefetching(set) {
+			prefetched = append(prefetched, set)
+		}
 	}
-	if len(incomplete) == 0 {
+	if len(incomplete)+len(prefetched) == 0 {
 		return
 	}
 	source, askAt := s.selectPageSource()
@@ -81,7 +95,12 @@ func (s *Synchronizer) requestPages() {
 		s.scheduleAt(askAt)
 		return
 	}
-	request, expectedSize := s.encodePageRequest(incomplete[s.links.Get(source).pageSource.setCursor%len(incomplete)])
+	state := &s.links.Get(source).pageSource
+	isPrefetch := len(incomplete) == 0 || len(prefetched) > 0 && state.isPrefetchNext
+	if state.isPrefetchNext = !isPrefetch; isPrefetch {
+		incomplete = prefetched
+	}
+	request, expectedSize := s.encodePageRequest(incomplete[state.setCursor%len(incomplete)], isPrefetch)
 	s.sendExchange(source, link.Message{Kind: KindPageRequest, Priority: link.PriorityControl, Body: request})
 	s.config.ReserveDownlink(min(expectedSize, maxUnpacedSize))
 	fetch.source, fetch.expiresAt = source, s.now+s.estimateResponseTime(source, expectedSize)
@@ -110,14 +129,17 @@ func (s *Synchronizer) selectPageSource() (source *link.Link, askAt time.Duratio
 	return source, askAt
 }
 
-func (s *Synchronizer) encodePageRequest(set *pageSet) (request []byte, expectedSize int) {
+func (s *Synchronizer) encodePageRequest(set *pageSet, isPrefetch bool) (request []byte, expectedSize int) {
 	bitmap, largestSize := make([]byte, (len(set.pages)+7)/8), 0
 	for pageIndex, isNeeded := range set.isNeeded {
-		if isNeeded {
+		if isNeeded || isPrefetch && set.pages[pageIndex] == nil {
 			bitmap[pageIndex/8] |= 1 << (pageIndex % 8)
 			size := set.descriptors[pageIndex].EntryCount * len(record.Hash{})
 			expectedSize, largestSize = expectedSize+size, max(largestSize, size)
 		}
+	}
+	if !isPrefetch && set.isRetirement() {
+		bitmap = append(bitmap, pageRequestNeeded)
 	}
 	request = binary.AppendUvarint(appendSetName(nil, set.generation, set.index), uint64(s.getResponseSize()))
 	return append(request, bitmap...), max(largestSize, min(expectedSize, s.getResponseSize()))
@@ -144,13 +166,18 @@ func (s *Synchronizer) servePages(l *link.Link, state *linkState, body []byte) e
 	if set := s.findSet(s.chain.At(generation), index); set != nil && (!isRepeated || state.servingBudget.Available(s.now) > 0) {
 		for pageIndex := min(len(set.pages), 8*len(bitmap)) - 1; pageIndex >= 0; pageIndex-- {
 			page := set.pages[pageIndex]
-			if page == nil || bitmap[pageIndex/8]>>(pageIndex%8)&1 == 0 {
+			if page == nil || !isPageRequested(bitmap, pageIndex) {
 				continue
 			}
 			if len(pages) > 0 && uint64(len(pages)+len(page)) > sizeLimit {
 				break
 			}
 			pages = set.appendPage(pages, pageIndex)
+		}
+		if len(pages) == 0 {
+			s.fetchPageForLink(state, set, bitmap)
+		} else if state.unfilledRequestCount = 0; !isRepeated && s.config.OnPagesServed != nil {
+			s.config.OnPagesServed(s.now, set.hash)
 		}
 	}
 	l.RecordRequest()
@@ -165,6 +192,26 @@ func (s *Synchronizer) servePages(l *link.Link, state *linkState, body []byte) e
 	}
 	s.sendExchange(l, link.Message{Kind: KindPages, Priority: priority, Body: appendSetName(nil, generation, index), Tail: pages})
 	return nil
+}
+
+func isPageRequested(bitmap []byte, pageIndex int) bool {
+	return bitmap[pageIndex/8]>>(pageIndex%8)&1 != 0
+}
+
+// fetchPageForLink follows a request for pages that this peer lacks. A leaf may be its neighbor's only path to them.
+func (s *Synchronizer) fetchPageForLink(state *linkState, set *pageSet, bitmap []byte) {
+	bitmapSize := (len(set.pages) + 7) / 8
+	if state.isProvisional || !set.isRetirement() || len(bitmap) <= bitmapSize || bitmap[bitmapSize] != pageRequestNeeded {
+		return
+	}
+	if state.unfilledRequestCount++; state.unfilledRequestCount < minUnfilledRequestCount {
+		return
+	}
+	for pageIndex, isNeeded := range set.isNeeded {
+		if !isNeeded && isPageRequested(bitmap, pageIndex) && s.relayedPageBudget.Take(s.now, 1) {
+			s.requirePage(set, pageIndex)
+		}
+	}
 }
 
 // countCommittedBytes returns the size of all pages in use: what one link may fetch free of its budget.
@@ -193,13 +240,13 @@ func (s *Synchronizer) handlePages(l *link.Link, state *linkState, body []byte) 
 		storedSize, err = set.storeEncoded(reader, s.config.Intern)
 	}
 	if storedSize > 0 {
-		state.pageSource.retryDelay = 0
+		state.pageSource.retryDelay, state.pageSource.isPrefetchNext = 0, false
 		s.applyPages(set)
 	}
 	if s.pageFetch.source == l {
 		s.pageFetch.source = nil
 		// A link that sends little where more would fit is not asked again before the others.
-		if storedSize == 0 || set.hasNeededPage() && 3*storedSize < s.getResponseSize() {
+		if storedSize == 0 || (set.hasNeededPage() || s.isPrefetching(set)) && 3*storedSize < s.getResponseSize() {
 			s.postponePageSource(state)
 		}
 	}
@@ -211,8 +258,7 @@ func (s *Synchronizer) applyPages(set *pageSet) {
 	if set.index == record.SetSeal {
 		s.invalidateUnsealedOrders()
 	}
-	// A page that omits a held order is saved at once, because no neighbor may supply it after the retention window.
-	if set.isDurable && !set.hasNeededPage() || set.index == record.SetSeal && s.HasUnsealedOrders() {
+	if s.isSaveDue(set) {
 		s.saveSet(set)
 	}
 	switch set.index {
@@ -223,4 +269,11 @@ func (s *Synchronizer) applyPages(set *pageSet) {
 	default:
 		s.recheckCertificates()
 	}
+}
+
+// isSaveDue keeps a long fetch from rewriting set for every page. A leaf needs few pages of a retirement. A page that
+// omits a held order is saved at once, because no neighbor may supply it after the retention window.
+func (s *Synchronizer) isSaveDue(set *pageSet) bool {
+	return set.isComplete() || set.hasUnsavedPage &&
+		(!set.hasNeededPage() || set.isRetirement() && s.config.IsLeaf() || set.index == record.SetSeal && s.HasUnsealedOrders())
 }

@@ -21,10 +21,10 @@ type pageSet struct {
 	index       int // in Rotation.ListSets
 	descriptors record.PagedSet
 	pages       []record.Page // nil where missing
-	isNeeded    []bool        // missing, and to be fetched
+	isNeeded    []bool        // missing, and an order or a certificate may wait for it
 	keys        []uint64      // of the pages, once a request has needed them
-	// isDurable is false for a leaf's partial copy of a retirement, which is not worth a write per page.
-	isDurable bool
+	// hasUnsavedPage means that a needed page has arrived since the last write.
+	hasUnsavedPage bool
 }
 
 func (p *pageSet) getStateName() string {
@@ -33,11 +33,23 @@ func (p *pageSet) getStateName() string {
 
 func (p *pageSet) hasNeededPage() bool { return slices.Contains(p.isNeeded, true) }
 
+func (p *pageSet) isComplete() bool {
+	return !slices.ContainsFunc(p.pages, func(page record.Page) bool { return page == nil })
+}
+
+func (p *pageSet) isRetirement() bool { return p.index >= record.SetFirstRetirement }
+
+// isPrefetching reports whether the peer fetches the pages of set that it does not need yet, in order to serve them.
+func (s *Synchronizer) isPrefetching(set *pageSet) bool {
+	return set.isRetirement() && !set.isComplete() && !s.config.IsLeaf()
+}
+
 // store keeps page if it is the one committed to at pageIndex.
 func (p *pageSet) store(pageIndex int, page record.Page, intern func([]byte) []byte) error {
 	if err := p.descriptors[pageIndex].Verify(page); err != nil {
 		return err
 	}
+	p.hasUnsavedPage = p.hasUnsavedPage || p.isNeeded[pageIndex]
 	p.pages[pageIndex], p.isNeeded[pageIndex] = intern(page), false
 	return nil
 }
@@ -64,6 +76,7 @@ func (p *pageSet) appendPage(encoded []byte, pageIndex int) []byte {
 }
 
 func (s *Synchronizer) saveSet(set *pageSet) {
+	set.hasUnsavedPage = false
 	s.saver.add(save{name: set.getStateName(), encode: func() (encoded []byte) {
 		for pageIndex, page := range set.pages {
 			if page != nil {
@@ -106,7 +119,6 @@ func (s *Synchronizer) addSet(generation *record.Generation, index int) *pageSet
 	set := &pageSet{
 		generation: generation.Number, hash: generation.Hash, index: index, descriptors: descriptors,
 		pages: make([]record.Page, len(descriptors)), isNeeded: make([]bool, len(descriptors)),
-		isDurable: index < record.SetFirstRetirement || !s.config.IsLeaf(),
 	}
 	s.sets = append(s.sets, set)
 	return set
@@ -158,6 +170,10 @@ func (s *Synchronizer) createSets(state map[string][]byte) {
 		}
 	}
 	s.applyRevokedPages()
+	// Each peer holds the page that lists its own certificate, so any two can verify each other without a third.
+	if set := s.findRetirementSet(s.config.Certificate.Issuer); set != nil {
+		s.lookUp(set, s.config.Certificate.SetEntry(s.chain.NetworkID()))
+	}
 }
 
 // fillSet takes a new set's pages from the saved state, rebuilds others, and requests the rest.
@@ -167,7 +183,7 @@ func (s *Synchronizer) fillSet(set *pageSet, saved []byte, windowStart int64) {
 	}
 	rebuiltCount := s.rebuildPages(set)
 	for pageIndex, page := range set.pages {
-		if page == nil && set.isDurable && (set.index != record.SetSeal || set.descriptors[pageIndex].LastPosition >= windowStart) {
+		if page == nil && (!set.isRetirement() || len(set.pages) == 1) && (set.index != record.SetSeal || set.descriptors[pageIndex].LastPosition >= windowStart) {
 			s.requirePage(set, pageIndex)
 		}
 	}
@@ -180,7 +196,7 @@ func (s *Synchronizer) fillSet(set *pageSet, saved []byte, windowStart int64) {
 // rebuildPages computes missing pages from the local log or the known revocations, and returns the
 // number whose hashes match.
 func (s *Synchronizer) rebuildPages(set *pageSet) (rebuiltCount int) {
-	if !slices.ContainsFunc(set.pages, func(page record.Page) bool { return page == nil }) {
+	if set.isComplete() {
 		return 0
 	}
 	values := make([][][32]byte, len(set.pages))

@@ -57,18 +57,27 @@ func (s *Synchronizer) Publish(now time.Duration, file *record.File, options Rot
 	return err == nil, err
 }
 
-// HoldsRecord reports whether the rotation with its seal pages, the revocation or the supplement with id is on disk.
+// HoldsRecord reports whether the rotation with all its pages, the revocation or the supplement with id is on disk.
 func (s *Synchronizer) HoldsRecord(id record.Hash) bool {
 	if s.amendments.containsID(id) {
 		return !s.saver.isPending(amendmentStateName)
 	}
-	for _, generation := range s.chain.ListGenerations()[1:] {
-		if generation.Hash == id {
-			seal := s.findSet(generation, record.SetSeal) // nil if it is empty or precedes the retention window
-			return seal == nil || !seal.hasNeededPage() && !s.saver.isPending(seal.getStateName())
+	isRotation := func(generation *record.Generation) bool { return generation.Hash == id }
+	return slices.ContainsFunc(s.chain.ListGenerations()[1:], isRotation) && !slices.ContainsFunc(s.sets, func(set *pageSet) bool {
+		// No peer fetches the seal pages before its retention window.
+		lacksPages := set.hasNeededPage() || set.index != record.SetSeal && !set.isComplete()
+		return set.hash == id && (lacksPages || s.saver.isPending(set.getStateName()))
+	})
+}
+
+// CountPageBytes returns the size of the pages in use of the rotation with id, or 0 for another record.
+func (s *Synchronizer) CountPageBytes(id record.Hash) (byteCount int) {
+	for _, set := range s.sets {
+		if set.hash == id {
+			byteCount += set.descriptors.Count() * len(record.Hash{})
 		}
 	}
-	return false
+	return byteCount
 }
 
 // publishRotation queues the pages and supplements before the chain, because no other peer may be able to supply them.
@@ -159,7 +168,7 @@ func (s *Synchronizer) storePublishedPages(generation *record.Generation, file *
 				return err
 			}
 		}
-		if set.isDurable = true; generation.Number <= s.chain.Generation() {
+		if generation.Number <= s.chain.Generation() {
 			s.applyPages(set)
 		} else {
 			s.saveSet(set)

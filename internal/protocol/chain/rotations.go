@@ -233,6 +233,7 @@ func (s *Synchronizer) adoptSavedChain() {
 			l.Close(link.ReasonChain)
 		}
 		state.needsAmendments = true
+		s.resetPageSource(state)
 	}
 	s.announceHead()
 	s.createSets(nil)

@@ -59,8 +59,9 @@ func (s *Synchronizer) Status() Status {
 		status.Fork = new(*s.forks.alarm)
 	}
 	for _, set := range s.sets {
-		for _, isNeeded := range set.isNeeded {
-			if isNeeded {
+		isPrefetching := s.isPrefetching(set)
+		for pageIndex, isNeeded := range set.isNeeded {
+			if isNeeded || isPrefetching && set.pages[pageIndex] == nil {
 				status.MissingPageCount++
 			}
 		}

@@ -92,6 +92,8 @@ type Config struct {
 	OnUnblocked func(now time.Duration, l *link.Link)
 	// OnChainChanged is called when Chain returns another chain.
 	OnChainChanged func(now time.Duration)
+	// OnPagesServed is called when a link gets pages of the given rotation that it has not had before. It may be nil.
+	OnPagesServed func(now time.Duration, rotation record.Hash)
 	// OnSealChanged is called when CheckSealed may accept an order that it has refused.
 	OnSealChanged func(now time.Duration)
 	// OnCertificatesChanged is called when the result of IsExcluded may have changed. It may be nil.
@@ -135,6 +137,7 @@ type Synchronizer struct {
 	reports                   reportTable
 	reportPacer               reportPacer
 	unknownPeers              unknownIssuerLimit
+	relayedPageBudget         wire.Budget // for pages that only a neighbor needs
 	saver                     saver
 	unsealed                  unsealedCache
 	deadline                  time.Duration
@@ -170,9 +173,10 @@ type linkState struct {
 	pageSource      pageSource
 	earlyPages      []byte // a KindPages for a rotation that is not in use yet, or nil
 
-	servedGeneration uint32
-	servedPageBytes  int
-	servingBudget    wire.Budget
+	unfilledRequestCount int // for needed pages of a retirement
+	servedGeneration     uint32
+	servedPageBytes      int
+	servingBudget        wire.Budget
 }
 
 // New returns a Synchronizer that continues from config.State, and begins the comparison of heads.
@@ -184,6 +188,7 @@ func New(now time.Duration, config Config) *Synchronizer {
 		config.Intern = bytes.Clone
 	}
 	s := &Synchronizer{config: config, now: now, pagesScheduledUntil: now, unknownPeers: newUnknownIssuerLimit(), saver: saver{retryAt: wire.Never}}
+	s.relayedPageBudget = wire.NewBudget(1/relayedPageInterval.Seconds(), relayedPageBurst)
 	s.loadChain()
 	s.loadForkState()
 	s.loadAbandonedBranches()

@@ -6,6 +6,7 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
 )
 
 // Limits on the messages that wait for their link's chain. Reconciliation repairs what overflows.
@@ -75,6 +76,11 @@ func (p *Peer) handleChainChanged(now time.Duration) {
 	p.checkpoints.HandleChainChanged(now)
 	p.reconciler.HandleChainChanged(now)
 	p.transfer.HandleChainChanged(now)
+}
+
+// handlePagesServed makes the confirmation of a rotation wait while its pages spread.
+func (p *Peer) handlePagesServed(now time.Duration, rotation record.Hash) {
+	p.witnesses.HandleOrderDataSent(now, record.OrderID(rotation).Prefix())
 }
 
 // replayer is the Peer in its role as the timer of deferred messages.

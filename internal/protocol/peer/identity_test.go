@@ -86,7 +86,7 @@ func TestBanOfAStolenKeyDoesNotApplyToItsReplacement(t *testing.T) {
 	f.requireDelivery(f.publishNewOrder(relays[0]), liveDeadline, replacement)
 }
 
-// retiredFleet has a leaf that has just restarted, and so lacks the pages of a retired enrollment key. Its relays are offline.
+// retiredFleet has a leaf that has just restarted without the pages of a retired enrollment key. Its relays are offline.
 type retiredFleet struct {
 	*testFleet
 	retired       *credentials.Network
@@ -105,6 +105,7 @@ func newRetiredFleet(t *testing.T, seed uint64) retiredFleet {
 	for _, relay := range f.relays {
 		relay.host.Offline = true
 	}
+	delete(f.leaf.states, "pages-2-2")
 	f.restart(f.leaf, f.relays...)
 	return f
 }

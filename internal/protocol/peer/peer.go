@@ -126,7 +126,7 @@ func New(now time.Duration, config Config) (*Peer, error) {
 	p.chain = chain.New(now, chain.Config{
 		Chain: config.Chain, Certificate: config.Certificate, GetAccess: p.endpoint.GetAccessEstimate, IsLeaf: p.isKnownLeaf,
 		Index: config.Index, State: config.State, VerifySignature: config.VerifySignature, Intern: config.Intern, Logger: config.Logger,
-		DeviceKey: config.DeviceKey, ReadOrder: p.readOrder, GetWitnessContact: p.getWitnessContact,
+		DeviceKey: config.DeviceKey, ReadOrder: p.readOrder, GetWitnessContact: p.getWitnessContact, OnPagesServed: p.handlePagesServed,
 		IsDialing: p.endpoint.Sessions().IsDialing, ReserveDownlink: p.endpoint.ReserveDownlink, SaveState: p.saveState,
 		OnUnblocked: p.handleUnblocked, OnVerified: (*linkHandler)(p).handleVerifiedLink,
 		OnChainChanged: p.handleChainChanged, OnSealChanged: p.handleChainChanged, OnCertificatesChanged: p.handleCertificatesChanged,

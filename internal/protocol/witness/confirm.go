@@ -165,7 +165,7 @@ func (s *Service) findJob(id record.Hash) *job {
 
 func (s *Service) addJob(now time.Duration, id record.Hash) *job {
 	entry, _ := s.config.OrderSet.Index().Find(record.OrderID(id))
-	j := &job{id: id, size: int(entry.PayloadSize) + assumedRecordSize, startedAt: now, progressAt: now}
+	j := &job{id: id, size: int(entry.PayloadSize) + s.config.Chain.CountPageBytes(id) + assumedRecordSize, startedAt: now, progressAt: now}
 	const minPieceSize = 400
 	// A fleet's only relay serves all its neighbors before any has the whole order.
 	copyCount := transferFactor + s.config.Overlay.NeighborCount()

@@ -57,6 +57,7 @@ func TestOnlyTrustedClockExpiresOrders(t *testing.T) {
 	seed := enrollPeer(t, 2, station.start()).start()
 	seed.publishOrders(network.SignOrder(record.Header{Subject: "a", IssuedAt: credentials.Epoch, ExpiresAt: credentials.Epoch + 1}, nil))
 	station.waitForOrderCount(1)
+	seed.stop() // Its clock would be the second one.
 	for _, isTrusted := range []bool{false, true} {
 		station.stop()
 		station.Config.Clock.Trusted = isTrusted

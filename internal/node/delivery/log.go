@@ -123,13 +123,6 @@ func (l *Log) getPrecedenceDigest() uint64 {
 	return digest
 }
 
-// compareEntries is Summary.compareEntries. It must be called without l.mutex.
-func (l *Log) compareEntries(a, b store.Entry) int {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.summary.compareEntries(a, b)
-}
-
 // SetDiscounts names the postdated orders. It retains discounts, and may be called while the core is locked.
 func (l *Log) SetDiscounts(discounts orderset.Discounts) {
 	l.mutex.Lock()

@@ -47,7 +47,7 @@ func (l *Log) updateView(state *consumerState) *consumerState {
 			continue
 		}
 		isDue := !state.wasHandedOut(current.Sequence)
-		switch comparison := l.compareEntries(entry, current); {
+		switch comparison := new(Summary).compareEntries(entry, current); { // by signed issue times, as before any discount
 		case comparison < 0:
 			continue
 		case comparison == 0:

@@ -60,7 +60,7 @@ func (s *Synchronizer) IsOmittedFromSeal(entry *orderset.Entry) bool {
 // computeSealWindowStart returns the start of the retention window at the rotation to generation. Its seal lists no older order.
 func (s *Synchronizer) computeSealWindowStart(generation uint32) (windowStart int64) {
 	for number := uint32(2); number <= generation; number++ {
-		windowStart = max(windowStart, orderset.ComputeWindowStart(getLastPosition(s.chain.At(number).Rotation.Seal)))
+		windowStart = max(windowStart, orderset.ComputeSealedWindowStart(s.chain.At(number).Rotation))
 	}
 	return windowStart
 }

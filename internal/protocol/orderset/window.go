@@ -29,7 +29,11 @@ func ComputeSealedWindowStart(rotation *record.Rotation) int64 {
 	if len(rotation.Seal) == 0 {
 		return 0
 	}
-	return ComputeWindowStart(min(rotation.Seal[len(rotation.Seal)-1].LastPosition, rotation.IssuedAt+MaxIssueLead.Milliseconds()))
+	newestIssuedAt := rotation.Seal[len(rotation.Seal)-1].LastPosition
+	if rotation.IssuedAt != 0 {
+		newestIssuedAt = min(newestIssuedAt, rotation.IssuedAt+MaxIssueLead.Milliseconds())
+	}
+	return ComputeWindowStart(newestIssuedAt)
 }
 
 // NewestIssuedAt returns the end of the window: the highest effective time of an accepted order, or 0.

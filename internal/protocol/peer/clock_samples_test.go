@@ -105,5 +105,9 @@ func TestValidLiveOrderCausesNoTimeRequest(t *testing.T) {
 		if f.requireActions(station, "flush"); requestCount != 0 {
 			t.Errorf("clock offset %v: %d time requests, expected 0", offset, requestCount)
 		}
+		wallTime, isKnown := station.EstimateWallTime(f.Now())
+		if lag := credentials.Epoch + f.Now().Milliseconds() - wallTime; !isKnown || lag < 0 || lag > 1000 {
+			t.Errorf("clock offset %v: the estimate lags by %d ms (known %t), expected 0 to 1000", offset, lag, isKnown)
+		}
 	}
 }

@@ -16,6 +16,11 @@ func (p *Peer) LimitIssueTime(now time.Duration, issuedAt int64) int64 {
 	return p.witnesses.LimitIssueTime(now, issuedAt)
 }
 
+// EstimateWallTime is witness.Service.EstimateWallTime. It has no side effects.
+func (p *Peer) EstimateWallTime(now time.Duration) (unixMilliseconds int64, isKnown bool) {
+	return p.witnesses.EstimateWallTime(now)
+}
+
 func (p *Peer) isWriteHeld(order *record.VerifiedOrder) bool {
 	return p.successors.IsWriteHeld(order) || p.witnesses.IsWriteHeld(order)
 }

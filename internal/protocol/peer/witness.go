@@ -37,7 +37,7 @@ func (p *Peer) ListUnconfirmedOrders() []record.OrderID { return p.witnesses.Lis
 func (p *Peer) newWitnessService(now time.Duration, config *Config, random *rand.Rand) *witness.Service {
 	return witness.New(now, witness.Config{
 		Endpoint: p.endpoint, Overlay: p.overlay, Chain: p.chain, OrderSet: p.orderSet, Successors: p.successors,
-		Random: random, Logger: config.Logger, Clocks: config.Clocks,
+		Random: random, Logger: config.Logger, Clocks: config.Clocks, Certificate: config.Certificate, DeviceKey: config.DeviceKey,
 		Entries: config.ContactEntries, Fingerprint: config.Certificate.ComputeFingerprint(), Pins: config.WitnessPins,
 		LogEpoch: config.LogEpoch, IsNeverRun: config.IsNeverRun, Published: config.Published, State: config.State,
 		SaveState: p.saveState, IsCaughtUp: p.isCaughtUp, IsReconciled: p.reconciler.IsCaughtUp, IsResuming: p.isResuming,

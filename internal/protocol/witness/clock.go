@@ -287,6 +287,25 @@ func (s *Service) countClocks(now, at time.Duration, isSelected func(wallTime in
 	return count, isMajority(count, len(c.samples)+1) && (isSelectedHere || !s.contacts.usesNeighbors()) // Anyone can become a neighbor.
 }
 
+// EstimateWallTime returns the latest Unix time, in milliseconds, that AssessExpiry takes as reached.
+// It is unknown while the clocks do not agree.
+func (s *Service) EstimateWallTime(now time.Duration) (unixMilliseconds int64, isKnown bool) {
+	c := &s.clock
+	if s.hasClockStepped(now) || !c.hasAgreement(c.samples, 0) {
+		return 0, false
+	}
+	readings := []int64{s.readWallClock(now)}
+	for _, sample := range c.samples {
+		readings = append(readings, sample.offset+now.Milliseconds())
+	}
+	for _, reading := range readings {
+		if _, isReached := s.countClocks(now, now, func(wallTime int64) bool { return wallTime >= reading }); isReached {
+			unixMilliseconds, isKnown = max(unixMilliseconds, reading), true
+		}
+	}
+	return unixMilliseconds, isKnown
+}
+
 // AssessExpiry says whether most of the clocks of the device and its witnesses, and at least two, have reached
 // entry.ExpiresAt, or that they are still awaited.
 func (s *Service) AssessExpiry(now time.Duration, entry *orderset.Entry) (expiry eligibility.Expiry, isAwaited bool) {

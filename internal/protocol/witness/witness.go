@@ -6,6 +6,7 @@
 package witness
 
 import (
+	"crypto/ed25519"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -47,6 +48,9 @@ type Config struct {
 	Random     *rand.Rand
 	Logger     *slog.Logger
 	Clocks
+
+	Certificate *record.Certificate
+	DeviceKey   ed25519.PrivateKey
 
 	Entries Entries
 	// Fingerprint is that of this device.

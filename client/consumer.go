@@ -1,11 +1,21 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"net"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/osutil/graceful"
 )
+
+// handoutTimeout bounds how long Consumer.Next continues after its context has ended.
+const handoutTimeout = 5 * time.Second
 
 // Consumer is an open named durable consumer. It has one outstanding order at a
 // time, so only one goroutine should call Next. Its methods wait while the daemon
@@ -42,31 +52,60 @@ func (c *Client) DeleteConsumer(ctx context.Context, name string) error {
 
 // DismissOrder acknowledges an UnresolvedOrder of the named consumer with ResultDismissed.
 func (c *Client) DismissOrder(ctx context.Context, name, id string) error {
-	return c.Call(ctx, http.MethodPost, getConsumerPath(name)+"/ack", Acknowledgement{ID: id, Result: ResultDismissed}, nil)
+	return c.ReportResult(ctx, name, Acknowledgement{ID: id, Result: ResultDismissed})
+}
+
+// ReportResult acknowledges an order for the named consumer without opening it, as the subscriber of a bridge does.
+func (c *Client) ReportResult(ctx context.Context, name string, acknowledgement Acknowledgement) error {
+	return c.Call(ctx, http.MethodPost, getConsumerPath(name)+"/ack", acknowledgement, nil)
 }
 
 // Next waits for the next order. Until that order is acknowledged, every call
 // returns it again with a larger Attempt, unless it has been superseded or has
 // expired in the meantime.
+//
+// The daemon may be handing out an order when ctx ends, so Next then waits up to 5 s for its answer. After
+// a deadline it returns that order. After a cancellation it acknowledges it with ResultUnstarted.
 func (c *Consumer) Next(ctx context.Context) (Delivery, error) {
+	extended, cancel := graceful.ExtendContext(ctx, handoutTimeout)
+	defer cancel()
 	var delivery Delivery
 	for delivery.Attempt == 0 {
-		if err := c.post(ctx, "next", nil, &delivery); err != nil {
-			return Delivery{}, err
+		err := ctx.Err()
+		if err == nil {
+			err = c.client.retryWhileUnavailable(ctx, func() error { return c.requestNext(ctx, extended, &delivery) })
+		}
+		if err != nil {
+			return Delivery{}, cmp.Or(ctx.Err(), err)
 		}
 	}
+	if errors.Is(ctx.Err(), context.Canceled) {
+		_ = c.Acknowledge(extended, Acknowledgement{ID: delivery.ID, Result: ResultUnstarted}) // A failure counts as a crash.
+		return Delivery{}, ctx.Err()
+	}
 	return delivery, nil
+}
+
+// requestNext closes only its own direction of the connection when ctx ends, which makes the daemon answer at once.
+func (c *Consumer) requestNext(ctx, extended context.Context, delivery *Delivery) error {
+	stop := func() bool { return false }
+	defer func() { stop() }()
+	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
+		if connection, isUnix := info.Conn.(*net.UnixConn); isUnix {
+			stop = context.AfterFunc(ctx, func() { _ = connection.CloseWrite() }) // The response may have closed it.
+		}
+	}}
+	return c.client.Call(httptrace.WithClientTrace(extended, trace), http.MethodPost, c.buildPath("next"), nil, delivery)
 }
 
 // Acknowledge durably records the result and moves the consumer past the order.
 // For an order that the consumer has already passed, it only updates the result.
 func (c *Consumer) Acknowledge(ctx context.Context, acknowledgement Acknowledgement) error {
-	return c.post(ctx, "ack", acknowledgement, nil)
+	return c.client.retryWhileUnavailable(ctx, func() error { return c.client.Call(ctx, http.MethodPost, c.buildPath("ack"), acknowledgement, nil) })
 }
 
-func (c *Consumer) post(ctx context.Context, operation string, request, response any) error {
-	path := fmt.Sprintf("%s/%s?epoch=%d", c.path, operation, c.epoch)
-	return c.client.retryWhileUnavailable(ctx, func() error { return c.client.Call(ctx, http.MethodPost, path, request, response) })
+func (c *Consumer) buildPath(operation string) string {
+	return fmt.Sprintf("%s/%s?epoch=%d", c.path, operation, c.epoch)
 }
 
 func getConsumerPath(name string) string { return "/v1/consumers/" + url.PathEscape(name) }

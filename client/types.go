@@ -96,7 +96,8 @@ type ConsumerOptions struct {
 	// commands among them are not skipped.
 	IncludeRecovered bool `json:"include_recovered,omitempty"`
 	// StartAtEnd makes a new consumer ignore the orders that the log already
-	// holds. It has no effect on an existing consumer.
+	// holds. It has no effect on an existing consumer. In the first 24 hours after a lost
+	// disk, the consumer may have existed, so those orders count as recovered instead.
 	StartAtEnd bool `json:"start_at_end,omitempty"`
 	// RetryDelaySeconds is the delay after the first failed attempt, or 0 for 1 s. It doubles up to 15 s.
 	RetryDelaySeconds float64 `json:"retry_delay_s,omitempty"`
@@ -146,7 +147,7 @@ type ConsumerStatus struct {
 	Connected bool `json:"connected"`
 	// IdleSeconds is the time since the consumer's last request, or since the start of the daemon.
 	IdleSeconds uint64 `json:"idle_s"`
-	// Dead is true if orders wait, and the consumer is not connected and has been idle for 30 s.
+	// Dead is true if orders wait or have lapsed unread, and the consumer is not connected and has been idle for 30 s.
 	Dead       bool              `json:"dead"`
 	Unresolved []UnresolvedOrder `json:"unresolved,omitempty"`
 }
@@ -174,6 +175,9 @@ type Delivery struct {
 	// Attempt is 1 if the consumer has certainly not seen this order before. A
 	// larger value means that an earlier attempt may have taken effect.
 	Attempt uint32 `json:"attempt"`
+	// ExpiresInSeconds is the time until ExpiresAt by the clocks that decide Expired, which may differ from
+	// this device's. It is nil if the order never expires, or if too few clocks have answered.
+	ExpiresInSeconds *float64 `json:"expires_in_s,omitempty"`
 }
 
 // Result is what a consumer reports about an order.

@@ -17,6 +17,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/bridge/exec"
 	"marrowbasin.example/quorumcast/internal/display"
 	"marrowbasin.example/quorumcast/internal/node/datadir"
+	"marrowbasin.example/quorumcast/record"
 )
 
 func newConsumerCommand() *cobra.Command {
@@ -30,13 +31,15 @@ type consumerFlags struct {
 	options             client.ConsumerOptions
 	retryDelay          time.Duration
 	isOneShotRetried    bool
+	// certificate is set by runConsumer.
+	certificate *record.Certificate
 }
 
 func (f *consumerFlags) addTo(command *cobra.Command) {
 	addConsumerNameFlags(command, &f.dataDirectory, &f.name)
 	flags := command.Flags()
 	flags.StringArrayVar(&f.options.Subjects, "subject", nil, "only subjects that match `PATTERN`, where '*' is any text; repeatable")
-	flags.StringArrayVar(&f.options.Groups, "group", nil, "obey only this `GROUP` of the device, and orders to all; repeatable")
+	flags.StringArrayVar(&f.options.Groups, "group", nil, "obey only this `GROUP` of the device, and orders to the device or to all; repeatable")
 	flags.BoolVar(&f.options.IncludeSuperseded, "include-superseded", false, "do not skip superseded orders")
 	flags.BoolVar(&f.options.IncludeExpired, "include-expired", false, "do not skip expired orders")
 	flags.BoolVar(&f.options.IncludeRecovered, "include-recovered", false, "treat the backlog after an empty or restored disk like other orders")
@@ -52,7 +55,8 @@ func (f *consumerFlags) runConsumer(command *cobra.Command, consume func(context
 		f.options.OneShotRetry = client.OneShotRetryAlways
 	}
 	directory := datadir.Directory(f.dataDirectory)
-	if _, err := directory.LoadCertificate(); err != nil {
+	var err error
+	if f.certificate, err = directory.LoadCertificate(); err != nil {
 		return fmt.Errorf("%w; check --data", err)
 	}
 	config, err := directory.LoadConfig()

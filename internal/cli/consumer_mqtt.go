@@ -42,7 +42,8 @@ func newConsumerMQTTCommand() *cobra.Command {
 				options.Password = strings.TrimRight(string(password), "\r\n")
 			}
 			return flags.runConsumer(command, func(ctx context.Context, consumer *client.Consumer, logger *slog.Logger) error {
-				options.Logger = logger
+				options.Peer, options.Logger = client.New(flags.dataDirectory), logger
+				options.ClientID = cmp.Or(options.ClientID, mqtt.DeriveClientID(flags.certificate.DeviceKey[:], flags.name))
 				return mqtt.Run(ctx, consumer, options)
 			})
 		},
@@ -53,7 +54,7 @@ func newConsumerMQTTCommand() *cobra.Command {
 	command.Flags().StringVar(&options.TopicPrefix, "topic-prefix", "quorumcast/orders", "the topic is `PREFIX`/SUBJECT")
 	command.Flags().BoolVar(&options.Raw, "raw", false, "send the payload alone instead of the order as JSON")
 	command.Flags().BoolVar(&options.Retain, "retain", false, "make the broker retain the current order of each subject")
-	command.Flags().StringVar(&options.ClientID, "client-id", "", "MQTT client identifier (default: assigned by the broker)")
+	command.Flags().StringVar(&options.ClientID, "client-id", "", "MQTT client identifier (default: derived from the device key and --name)")
 	command.Flags().StringVar(&options.Username, "username", "", "MQTT user name")
 	command.Flags().StringVar(&passwordPath, "password-file", "", "`FILE` that holds the MQTT password")
 	command.Flags().StringVar(&authorityPath, "ca-file", "", "PEM `FILE` of trusted authorities, instead of the system's")

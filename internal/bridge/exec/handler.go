@@ -34,7 +34,7 @@ func runAttempt(delivery client.Delivery, options Options, handlers *supervisor)
 	command.Stdout, command.Stderr = options.Output, io.MultiWriter(&errorTail, options.ErrorOutput)
 	setProcessGroup(command)
 	command.WaitDelay = pipeTimeout
-	switch err := handlers.runHandler(command); {
+	switch err := handlers.runHandler(ctx, command, delivery.Subject); {
 	case command.Process == nil:
 		return fmt.Sprint("start the handler: ", err)
 	case command.ProcessState != nil && command.ProcessState.Success():

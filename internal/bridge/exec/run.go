@@ -3,6 +3,7 @@ package exec
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/osutil/graceful"
 )
 
 const (
@@ -106,11 +108,15 @@ func (r *runner) takeNextOrder(ctx context.Context) (client.Delivery, error) {
 		if err != nil || !isRunning {
 			return delivery, err
 		}
-		waitStart := time.Now()
-		<-completion.(chan struct{})
-		if time.Since(waitStart) < maxDeliveryAge {
+		select {
+		case <-completion.(chan struct{}):
 			return delivery, nil
+		case <-time.After(maxDeliveryAge):
 		}
+		if err := r.acknowledge(ctx, client.Acknowledgement{ID: delivery.ID, Result: client.ResultUnstarted}); err != nil {
+			return client.Delivery{}, err
+		}
+		<-completion.(chan struct{})
 	}
 }
 
@@ -131,10 +137,14 @@ func (r *runner) finishAttempt(ctx context.Context, delivery client.Delivery, fa
 
 // acknowledge continues for up to shutdownTimeout after ctx has ended.
 func (r *runner) acknowledge(ctx context.Context, acknowledgement client.Acknowledgement) error {
-	requestContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	requestContext, cancel := graceful.ExtendContext(ctx, shutdownTimeout)
 	defer cancel()
-	defer context.AfterFunc(ctx, func() { time.AfterFunc(shutdownTimeout, cancel) })()
-	if err := r.consumer.Acknowledge(requestContext, acknowledgement); err != nil {
+	err := r.consumer.Acknowledge(requestContext, acknowledgement)
+	if client.HasCode(err, client.CodeConsumerReplaced) && acknowledgement.Result == client.ResultApplied {
+		// The peer took the attempt for interrupted when the next process opened the consumer.
+		err = errors.Join(err, client.New(r.options.DataDirectory).ReportResult(requestContext, r.options.ConsumerName, acknowledgement))
+	}
+	if err != nil {
 		return fmt.Errorf("acknowledge order %s: %w", acknowledgement.ID, err)
 	}
 	return nil

@@ -15,6 +15,13 @@ func startSupervisor(_ context.Context, options Options) (*supervisor, error) {
 	return new(supervisor), nil
 }
 
-func (*supervisor) runHandler(command *exec.Cmd) error { return command.Run() }
+// runHandler ends the process group of a handler that fails, where the operating system can.
+func (*supervisor) runHandler(_ context.Context, command *exec.Cmd, _ string) error {
+	err := command.Run()
+	if command.ProcessState != nil && !command.ProcessState.Success() {
+		_ = command.Cancel() // The group may be empty.
+	}
+	return err
+}
 
 func (*supervisor) releaseLock() {}

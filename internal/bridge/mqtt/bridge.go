@@ -2,11 +2,15 @@
 package mqtt
 
 import (
+	"cmp"
 	"context"
+	"crypto/sha256"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -14,22 +18,26 @@ import (
 	"github.com/eclipse/paho.golang/paho"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/osutil/graceful"
 )
 
 const (
 	// The pause before a reconnection doubles between these limits.
 	minReconnectDelay = 100 * time.Millisecond
 	maxReconnectDelay = 5 * time.Second
-	// maxEmptyTopicCount bounds bridge.emptyTopics, which is cleared at the limit.
-	maxEmptyTopicCount = 4096
+	// shutdownTimeout bounds the wait for the last acknowledgement at shutdown.
+	shutdownTimeout = 5 * time.Second
 )
 
 // Options describes the broker and the form of messages.
 type Options struct {
+	// Peer is the daemon of the consumer.
+	Peer *client.Client
 	// Address is the broker's HOST:PORT.
 	Address string
 	// TLS is nil for plain TCP.
-	TLS                *tls.Config
+	TLS *tls.Config
+	// ClientID must not be empty, so that the broker closes an earlier connection before it serves the next (MQTT 5.0, 3.1.4).
 	ClientID           string
 	Username, Password string
 	// TopicPrefix and a slash precede the order's subject in the topic.
@@ -44,10 +52,30 @@ type Options struct {
 type bridge struct {
 	consumer *client.Consumer
 	options  Options
-	// staleTopic, unless it is empty, may retain the predecessor of an order that the broker did not accept.
-	staleTopic string
-	// emptyTopics have no retained message, so that a retry need not delete it again.
-	emptyTopics map[string]bool
+	// doubtfulSubjects have a setpoint that was forwarded without being retained, on a connection that was then lost.
+	doubtfulSubjects map[string]bool
+	// hasReadFailed omits readRetainedIDs from the next connection, since some brokers disconnect a client that may not subscribe.
+	hasReadFailed bool
+}
+
+// session is the bridge during one connection.
+type session struct {
+	*bridge
+	broker      *brokerConnection
+	isRetaining bool
+	// retainedIDs maps a topic to the ID of its retained order, or to "" if it has none. Other topics are unknown.
+	retainedIDs map[string]string
+	// forwardedSubjects become doubtfulSubjects when the session ends.
+	forwardedSubjects map[string]bool
+	// revision is that of the last client.SubjectList with which the broker agrees.
+	revision   string
+	repairTime time.Time
+}
+
+// DeriveClientID returns an Options.ClientID for one consumer of one device, in the form that every broker accepts (MQTT 5.0, 3.1.3.1).
+func DeriveClientID(deviceKey []byte, consumerName string) string {
+	digest := sha256.Sum256(slices.Concat(deviceKey, []byte(consumerName)))
+	return fmt.Sprintf("qc%x", digest[:10])
 }
 
 // Run forwards orders with QoS 1 until ctx ends, and reconnects as needed. Forwarding proves no actuation, so its result
@@ -56,7 +84,7 @@ func Run(ctx context.Context, consumer *client.Consumer, options Options) error 
 	if prefix := strings.ReplaceAll(options.TopicPrefix, "%", "_"); prefix == "" || escapeTopic(prefix) != prefix || !utf8.ValidString(prefix) {
 		return fmt.Errorf("topic prefix %q must not be empty or contain '+', '#' or unprintable characters", options.TopicPrefix)
 	}
-	b := &bridge{consumer: consumer, options: options, emptyTopics: map[string]bool{}}
+	b := &bridge{consumer: consumer, options: options, doubtfulSubjects: map[string]bool{}}
 	for delay := minReconnectDelay; ; delay = min(2*delay, maxReconnectDelay) {
 		startTime := time.Now()
 		err := b.runConnection(ctx)
@@ -77,86 +105,102 @@ func Run(ctx context.Context, consumer *client.Consumer, options Options) error 
 }
 
 func (b *bridge) runConnection(parent context.Context) error {
-	ctx, cancel := context.WithCancelCause(parent)
-	defer cancel(nil)
-	broker, err := connectBroker(ctx, b.options)
+	// A process that was replaced must not take the client identifier from its successor.
+	if err := b.consumer.CheckEpoch(parent); err != nil {
+		return err
+	}
+	broker, err := connectBroker(parent, b.options)
 	if err != nil {
 		return fmt.Errorf("%w connection: %w", errBroker, err)
 	}
 	defer func() { _ = broker.Disconnect(&paho.Disconnect{}) }() // The connection may be gone already.
-	go func() {
-		<-broker.Done()
-		cancel(fmt.Errorf("%w connection lost", errBroker))
-	}()
+	s := &session{bridge: b, broker: broker, isRetaining: b.options.Retain && broker.isRetainAvailable,
+		retainedIDs: map[string]string{}, forwardedSubjects: map[string]bool{}}
+	defer maps.Copy(b.doubtfulSubjects, s.forwardedSubjects)
+	if s.isRetaining && !b.hasReadFailed {
+		if s.retainedIDs, err = broker.readRetainedIDs(b.options.TopicPrefix); err != nil {
+			b.hasReadFailed = true
+			return err
+		}
+	}
+	b.hasReadFailed = false
 	b.options.Logger.Info("connected to broker", "address", b.options.Address)
-	if b.options.Retain && !broker.isRetainAvailable {
+	if b.options.Retain && !s.isRetaining {
 		b.options.Logger.Warn("the broker does not support retained messages; forwarding without --retain")
 	}
-	for {
-		if err := b.removeStaleMessage(ctx, broker); err != nil {
-			return err
-		}
-		delivery, err := b.consumer.Next(ctx)
-		if ctx.Err() != nil {
-			return context.Cause(ctx)
-		} else if err != nil {
-			return err
-		}
-		message, err := buildMessage(delivery, b.options)
-		if err != nil {
-			return err
-		}
-		acknowledgement := client.Acknowledgement{ID: delivery.ID}
-		failure := b.forwardMessage(ctx, broker, message)
-		if failure != nil { // also if the connection broke, since that is how some brokers refuse a message
-			acknowledgement.Result, acknowledgement.Reason, acknowledgement.Retry = client.ResultFailed, failure.Error(), true
-			b.options.Logger.Error("order was not forwarded", "order_id", delivery.ID, "topic", message.Topic, "reason", failure)
-		}
-		if err := b.consumer.Acknowledge(parent, acknowledgement); err != nil {
-			return err
-		} else if errors.Is(failure, errBroker) {
-			return failure
+	ctx, cancel := context.WithCancel(parent)
+	defer cancel()
+	defer context.AfterFunc(broker.lifetime, cancel)()
+	for err == nil {
+		if err = s.repairBroker(ctx); err == nil {
+			err = s.handleNextOrder(parent, ctx)
 		}
 	}
+	if errors.Is(err, context.Canceled) {
+		return cmp.Or(context.Cause(broker.lifetime), err)
+	}
+	return err
 }
 
-// forwardMessage returns nil if the broker has a subscriber for message or retains it.
-func (b *bridge) forwardMessage(ctx context.Context, broker *brokerConnection, message *paho.Publish) error {
-	message.Retain = message.Retain && broker.isRetainAvailable
-	err := broker.publishMessage(ctx, message)
-	if !message.Retain {
+// handleNextOrder waits for an order until ctx ends or a repair is due. Its acknowledgement outlasts parent.
+func (s *session) handleNextOrder(parent, ctx context.Context) error {
+	if s.isRetaining || len(s.doubtfulSubjects) > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, s.repairTime)
+		defer cancel()
+	}
+	delivery, err := s.consumer.Next(ctx)
+	if errors.Is(err, context.DeadlineExceeded) {
+		return nil
+	} else if err != nil {
 		return err
 	}
-	if err != nil && !errors.Is(err, errNoSubscriber) {
-		if !b.emptyTopics[message.Topic] || errors.Is(err, errBroker) {
-			b.staleTopic = message.Topic
+	acknowledgement, failure := s.attemptDelivery(delivery)
+	requestContext, cancel := graceful.ExtendContext(parent, shutdownTimeout)
+	defer cancel()
+	if err := s.consumer.Acknowledge(requestContext, acknowledgement); err != nil || !errors.Is(failure, errBroker) {
+		return err
+	}
+	return failure
+}
+
+func (s *session) attemptDelivery(delivery client.Delivery) (client.Acknowledgement, error) {
+	receiveTime := time.Now()
+	if delivery.OneShot { // It is not sent twice, so it must not enter a dead connection.
+		err := s.broker.sendPing()
+		if err != nil || delivery.ExpiresInSeconds != nil && *delivery.ExpiresInSeconds > 0 && computeRemainingLifetime(delivery, receiveTime) <= 0 {
+			return client.Acknowledgement{ID: delivery.ID, Result: client.ResultUnstarted}, err
 		}
+	}
+	// The order also fails if the connection broke, since that is how some brokers refuse a message.
+	if failure := s.forwardOrder(delivery, receiveTime); failure != nil {
+		s.options.Logger.Error("order was not forwarded", "order_id", delivery.ID, "topic", buildTopic(s.options.TopicPrefix, delivery.Subject), "reason", failure)
+		if retainedID, isKnown := s.retainedIDs[buildTopic(s.options.TopicPrefix, delivery.Subject)]; !delivery.OneShot && (retainedID != "" || !isKnown) {
+			s.repairTime, s.revision = time.Time{}, ""
+		}
+		return client.Acknowledgement{ID: delivery.ID, Result: client.ResultFailed, Reason: failure.Error(), Retry: true}, failure
+	}
+	if !s.isRetaining && !delivery.OneShot {
+		s.forwardedSubjects[delivery.Subject] = true
+		delete(s.doubtfulSubjects, delivery.Subject)
+	}
+	return client.Acknowledgement{ID: delivery.ID}, nil
+}
+
+// forwardOrder returns nil if the broker has a subscriber for the order or retains it.
+func (s *session) forwardOrder(delivery client.Delivery, receiveTime time.Time) error {
+	message, err := buildMessage(delivery, receiveTime, s.options)
+	if err != nil {
 		return err
 	}
-	delete(b.emptyTopics, message.Topic)
+	message.Retain = message.Retain && s.isRetaining
+	if err = s.broker.publishMessage(message); !message.Retain || err != nil && !errors.Is(err, errNoSubscriber) {
+		return err
+	}
+	s.retainedIDs[message.Topic] = delivery.ID
 	// An empty message is never retained, and one with the minimum expiry is gone at once.
 	if expiry := message.Properties.MessageExpiry; len(message.Payload) == 0 || expiry != nil && *expiry == 1 {
 		return err
-	}
-	return nil
-}
-
-// removeStaleMessage returns only an errBroker. After a failure, the next retry of the order repeats the removal.
-func (b *bridge) removeStaleMessage(ctx context.Context, broker *brokerConnection) error {
-	topic := b.staleTopic
-	if b.staleTopic = ""; topic == "" || !broker.isRetainAvailable {
-		return nil
-	}
-	switch err := broker.publishMessage(ctx, buildRemoval(topic)); {
-	case errors.Is(err, errBroker):
-		return err
-	case err == nil || errors.Is(err, errNoSubscriber):
-		if len(b.emptyTopics) >= maxEmptyTopicCount {
-			clear(b.emptyTopics)
-		}
-		b.emptyTopics[topic] = true
-	default:
-		b.options.Logger.Error("a superseded retained message was not deleted", "topic", topic, "reason", err)
 	}
 	return nil
 }

@@ -15,6 +15,7 @@ import (
 
 const (
 	connectTimeout   = 10 * time.Second
+	responseTimeout  = 10 * time.Second
 	keepAliveSeconds = 30
 )
 
@@ -27,22 +28,58 @@ var (
 // brokerConnection is a connected client and the limits that its broker stated.
 type brokerConnection struct {
 	*paho.Client
+	connection net.Conn
+	pinger     pinger
+	// lifetime ends with the connection. A stop signal does not end it, so that an exchange that has begun can finish.
+	lifetime          context.Context
 	maxPacketSize     int64 // 0 if there is none
 	isRetainAvailable bool
+}
+
+// pinger signals each PINGRESP.
+type pinger struct {
+	*paho.DefaultPinger
+	responses chan struct{}
+}
+
+// PingResp implements paho.Pinger.
+func (p pinger) PingResp() {
+	p.DefaultPinger.PingResp()
+	select {
+	case p.responses <- struct{}{}:
+	default:
+	}
+}
+
+// dialBroker returns a connection that discards its unsent data when it is closed, or when the process ends.
+// Otherwise the kernel would go on retransmitting an order, which could arrive after its successor.
+func dialBroker(ctx context.Context, options Options) (net.Conn, error) {
+	connection, err := new(net.Dialer).DialContext(ctx, "tcp", options.Address)
+	if err != nil {
+		return nil, err
+	}
+	if err = connection.(*net.TCPConn).SetLinger(0); err == nil && options.TLS != nil {
+		config := options.TLS.Clone()
+		config.ServerName, _, _ = net.SplitHostPort(options.Address) // DialContext has accepted it.
+		secured := tls.Client(connection, config)
+		connection, err = secured, secured.HandshakeContext(ctx)
+	}
+	if err != nil {
+		_ = connection.Close() // No order was written.
+		return nil, err
+	}
+	return connection, nil
 }
 
 func connectBroker(ctx context.Context, options Options) (*brokerConnection, error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	dial := new(net.Dialer).DialContext
-	if options.TLS != nil {
-		dial = (&tls.Dialer{Config: options.TLS}).DialContext
-	}
-	connection, err := dial(ctx, "tcp", options.Address)
+	connection, err := dialBroker(ctx, options)
 	if err != nil {
 		return nil, err
 	}
-	broker := &brokerConnection{Client: paho.NewClient(paho.ClientConfig{Conn: packets.NewThreadSafeConn(connection)})}
+	broker := &brokerConnection{connection: packets.NewThreadSafeConn(connection), pinger: pinger{paho.NewDefaultPinger(), make(chan struct{}, 1)}}
+	broker.Client = paho.NewClient(paho.ClientConfig{Conn: broker.connection, PingHandler: broker.pinger, PacketTimeout: responseTimeout})
 	response, err := broker.Connect(ctx, &paho.Connect{
 		ClientID: options.ClientID, CleanStart: true, KeepAlive: keepAliveSeconds,
 		Username: options.Username, UsernameFlag: options.Username != "",
@@ -59,18 +96,43 @@ func connectBroker(ctx context.Context, options Options) (*brokerConnection, err
 	if properties != nil && properties.MaximumPacketSize != nil {
 		broker.maxPacketSize = int64(*properties.MaximumPacketSize)
 	}
+	lifetime, endLifetime := context.WithCancelCause(context.Background())
+	go func() {
+		<-broker.Done()
+		endLifetime(fmt.Errorf("%w connection lost", errBroker))
+	}()
+	broker.lifetime = lifetime
 	return broker, nil
+}
+
+// sendPing returns an errBroker unless the broker answers. The connection to a host that is down looks intact until then.
+func (b *brokerConnection) sendPing() error {
+	select {
+	case <-b.pinger.responses:
+	default:
+	}
+	if _, err := packets.NewControlPacket(packets.PINGREQ).WriteTo(b.connection); err != nil {
+		return fmt.Errorf("%w connection lost: %w", errBroker, err)
+	}
+	select {
+	case <-b.pinger.responses:
+		return nil
+	case <-b.lifetime.Done():
+		return context.Cause(b.lifetime)
+	case <-time.After(responseTimeout):
+		return fmt.Errorf("%w did not answer a ping within %s", errBroker, responseTimeout)
+	}
 }
 
 // publishMessage returns errNoSubscriber if the broker accepted a message that matches no subscription, an
 // errBroker if it is unknown whether the message arrived, and another error if the broker refused it.
-func (b *brokerConnection) publishMessage(ctx context.Context, message *paho.Publish) error {
+func (b *brokerConnection) publishMessage(message *paho.Publish) error {
 	// MQTT 5.0, 3.2.2.3.6, forbids a packet above the broker's limit, and the library does not check that.
 	size, err := message.Packet().WriteTo(io.Discard)
 	if err == nil && b.maxPacketSize > 0 && size > b.maxPacketSize {
 		return fmt.Errorf("MQTT packet size %d exceeds the broker's limit of %d bytes", size, b.maxPacketSize)
 	}
-	switch response, err := b.Publish(ctx, message); {
+	switch response, err := b.Publish(b.lifetime, message); {
 	case response == nil:
 		return fmt.Errorf("%w did not acknowledge a packet of %d bytes, which may have arrived: %w", errBroker, size, err)
 	case response.ReasonCode == packets.PubackNoMatchingSubscribers:

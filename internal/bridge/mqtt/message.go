@@ -14,14 +14,19 @@ import (
 	"marrowbasin.example/quorumcast/client"
 )
 
-func buildMessage(delivery client.Delivery, options Options) (*paho.Publish, error) {
+// idProperty is the user property that holds the order's ID.
+const idProperty = "id"
+
+func buildTopic(prefix, subject string) string { return prefix + "/" + escapeTopic(subject) }
+
+func buildMessage(delivery client.Delivery, receiveTime time.Time, options Options) (*paho.Publish, error) {
 	message := &paho.Publish{
 		QoS:     1,
-		Topic:   options.TopicPrefix + "/" + escapeTopic(delivery.Subject),
+		Topic:   buildTopic(options.TopicPrefix, delivery.Subject),
 		Retain:  options.Retain && !delivery.OneShot && !delivery.Superseded,
 		Payload: delivery.Payload,
-		Properties: &paho.PublishProperties{MessageExpiry: computeMessageExpiry(delivery.Order, time.Now()), User: paho.UserProperties{
-			{Key: "id", Value: delivery.ID},
+		Properties: &paho.PublishProperties{MessageExpiry: computeMessageExpiry(delivery, receiveTime), User: paho.UserProperties{
+			{Key: idProperty, Value: delivery.ID},
 			{Key: "attempt", Value: strconv.FormatUint(uint64(delivery.Attempt), 10)},
 		}},
 	}
@@ -34,14 +39,21 @@ func buildMessage(delivery client.Delivery, options Options) (*paho.Publish, err
 	return message, err
 }
 
-// computeMessageExpiry returns the seconds until the order expires, or nil if it never does. If now is wrong,
-// the result is still at most the order's whole lifetime. It is at least 1, since brokers take 0 for no expiry.
-func computeMessageExpiry(order client.Order, now time.Time) *uint32 {
-	if order.ExpiresAt.IsZero() {
+// computeRemainingLifetime requires an order that expires. The device's clock counts only if the
+// daemon knew no better one at receiveTime, and then the result is at most the order's whole lifetime.
+func computeRemainingLifetime(delivery client.Delivery, receiveTime time.Time) (seconds float64) {
+	if delivery.ExpiresInSeconds != nil {
+		return *delivery.ExpiresInSeconds - time.Since(receiveTime).Seconds()
+	}
+	return min(time.Until(delivery.ExpiresAt.Time), delivery.ExpiresAt.Sub(delivery.IssuedAt.Time)).Seconds()
+}
+
+// computeMessageExpiry returns nil if the order never expires. Otherwise the result is at least 1, since brokers take 0 for no expiry.
+func computeMessageExpiry(delivery client.Delivery, receiveTime time.Time) *uint32 {
+	if delivery.ExpiresAt.IsZero() {
 		return nil
 	}
-	remaining := min(order.ExpiresAt.Sub(now), order.ExpiresAt.Sub(order.IssuedAt.Time))
-	seconds := uint32(min(max(remaining/time.Second, 1), math.MaxInt32))
+	seconds := uint32(min(max(computeRemainingLifetime(delivery, receiveTime), 1), math.MaxInt32))
 	return &seconds
 }
 

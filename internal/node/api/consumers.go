@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"net/http"
 	"time"
@@ -57,7 +58,31 @@ func (s *server) serveConsumerNext(writer http.ResponseWriter, request *http.Req
 		writer.WriteHeader(http.StatusNoContent)
 		return nil
 	}
-	return writeJSON(writer, http.StatusOK, delivery)
+	// The header goes first: if it cannot be written, the client ended while the attempt was being saved.
+	writer.Header().Set("Content-Type", "application/json")
+	if http.NewResponseController(writer).Flush() == nil {
+		_ = json.NewEncoder(writer).Encode(delivery) // The client may have read any part of it.
+	} else {
+		_ = s.consumers.WithdrawDelivery(request.PathValue("name"), delivery) // After a failure, the attempt counts.
+	}
+	return nil
+}
+
+func (s *server) serveConsumerSubjects(writer http.ResponseWriter, request *http.Request) error {
+	epoch, err := getIntegerParameter(request, "epoch", 0)
+	if err != nil {
+		return err
+	}
+	var list client.SubjectList
+	if name, query := request.PathValue("name"), request.URL.Query(); query.Has("subject") {
+		list, err = s.consumers.GetSubject(name, epoch, query.Get("subject"))
+	} else {
+		list, err = s.consumers.ListSubjects(name, epoch, query.Get("revision"))
+	}
+	if err != nil {
+		return err
+	}
+	return writeJSON(writer, http.StatusOK, list)
 }
 
 func (s *server) serveConsumerAcknowledge(writer http.ResponseWriter, request *http.Request) error {

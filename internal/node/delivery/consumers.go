@@ -216,6 +216,19 @@ func (c *Consumers) Acknowledge(name string, epoch uint64, acknowledgement clien
 	return c.saveState(name, state)
 }
 
+// WithdrawDelivery undoes a handout of which the application has received nothing, unless another has followed it.
+func (c *Consumers) WithdrawDelivery(name string, delivery client.Delivery) error {
+	c.changeMutex.Lock()
+	defer c.changeMutex.Unlock()
+	state, err := c.copyState(name, 0)
+	if err != nil || state.Outstanding != delivery.Sequence || state.Attempt != delivery.Attempt {
+		return err
+	}
+	state.withdrawOutstanding()
+	defer c.signalChange()
+	return c.saveState(name, state)
+}
+
 // Wake makes the consumers assess their held orders again. Call it after peer.Effects.IsEligibilityChanged.
 func (c *Consumers) Wake() {
 	c.mutex.Lock()

@@ -57,6 +57,8 @@ type Config struct {
 	Clock func() time.Duration
 	// TrustedClock is nil unless the operator has declared the wall clock correct.
 	TrustedClock func() time.Time
+	// EstimateWallTime, if set, returns the Unix milliseconds by which Assess decides on expiry. It may lock the core.
+	EstimateWallTime func() (unixMilliseconds int64, isKnown bool)
 	// History summarizes the first entries of Storage, which then need no scan.
 	History *Summary
 }

@@ -227,10 +227,30 @@ func (s *selection) startDelivery(decided decision) bool {
 	state.earlierAttempts, state.ReportedBySubscriber = state.DeferredAttempts[order.Sequence], 0
 	state.Outstanding, state.Attempt = order.Sequence, state.computeAttempt(decided)
 	state.removeDeferred(order.Sequence)
-	s.delivery = client.Delivery{Order: order, Attempt: state.Attempt}
+	s.delivery = s.log.buildDelivery(order, state.Attempt)
 	isReserved := s.log.findReservedEntry(state) == order.Sequence && state.earlierAttempts == 0 && state.Attempt <= state.Reservation.Attempt
 	state.isSaveDue, state.Reservation = state.isSaveDue || !isReserved, nil
 	return true
+}
+
+func (l *Log) buildDelivery(order client.Order, attempt uint32) client.Delivery {
+	delivery := client.Delivery{Order: order, Attempt: attempt}
+	if order.ExpiresAt.IsZero() {
+		return delivery
+	}
+	var now int64
+	if l.config.EstimateWallTime != nil {
+		if estimate, isKnown := l.config.EstimateWallTime(); isKnown {
+			now = estimate
+		}
+	}
+	if l.config.TrustedClock != nil {
+		now = max(now, l.config.TrustedClock().UnixMilli())
+	}
+	if now != 0 {
+		delivery.ExpiresInSeconds = new(order.ExpiresAt.Sub(time.UnixMilli(now)).Seconds())
+	}
+	return delivery
 }
 
 // computeAttempt returns the number of the next attempt at a deferred entry.

@@ -1,0 +1,30 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"testing"
+)
+
+func TestOrderThatIsHandedOutDuringCancellationIsReturnedUnstarted(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	mux, acknowledgements := http.NewServeMux(), make(chan Acknowledgement, 1)
+	mux.HandleFunc("/v1/consumers/valve/next", func(writer http.ResponseWriter, request *http.Request) {
+		cancel()
+		<-request.Context().Done()
+		fmt.Fprint(writer, `{"id": "0c18258d", "attempt": 1}`)
+	})
+	mux.HandleFunc("/v1/consumers/valve/ack", func(_ http.ResponseWriter, request *http.Request) {
+		var acknowledgement Acknowledgement
+		_ = json.NewDecoder(request.Body).Decode(&acknowledgement)
+		acknowledgements <- acknowledgement
+	})
+	_, err := (&Consumer{client: serveHandler(t, mux.ServeHTTP), path: getConsumerPath("valve")}).Next(ctx)
+	if !errors.Is(err, context.Canceled) || len(acknowledgements) != 1 || <-acknowledgements != (Acknowledgement{ID: "0c18258d", Result: "unstarted"}) {
+		t.Errorf("error %v, expected a cancellation after the order was acknowledged as unstarted", err)
+	}
+}

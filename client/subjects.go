@@ -1,0 +1,64 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/url"
+)
+
+// SubjectList tells a bridge which order of each subject its receiver should hold.
+type SubjectList struct {
+	// Revision changes whenever Subjects may have. It is empty while a subject is SubjectPending.
+	Revision string          `json:"revision"`
+	Subjects []SubjectStatus `json:"subjects"`
+}
+
+// SubjectStatus describes the current order of a subject for one consumer.
+type SubjectStatus struct {
+	Subject string `json:"subject"`
+	// ID is empty if no order is current any more.
+	ID string `json:"id"`
+	// State is SubjectAcknowledged, SubjectPending or SubjectVoid.
+	State string `json:"state"`
+	// HasPredecessor, with SubjectVoid, means that the consumer may have got another order that is unexpired and was not replaced.
+	HasPredecessor bool `json:"has_predecessor,omitempty"`
+	// Delivery is set only by Consumer.GetSubject, with SubjectAcknowledged. Its Attempt is 2.
+	Delivery *Delivery `json:"delivery,omitempty"`
+}
+
+// The values of SubjectStatus.State.
+const (
+	// SubjectAcknowledged means that the consumer has acknowledged the order, and that it is still valid.
+	SubjectAcknowledged = "acknowledged"
+	// SubjectPending means that the order is unacknowledged or held, or that its successor is arriving.
+	SubjectPending = "pending"
+	// SubjectVoid means that the order has failed, has expired or is otherwise skipped.
+	SubjectVoid = "void"
+)
+
+// ListSubjects describes the consumer's subjects. Subjects is empty if knownRevision is the present Revision.
+func (c *Consumer) ListSubjects(ctx context.Context, knownRevision string) (SubjectList, error) {
+	return c.querySubjects(ctx, "revision", knownRevision)
+}
+
+// GetSubject describes one subject. It returns the zero value for a subject without orders.
+func (c *Consumer) GetSubject(ctx context.Context, subject string) (SubjectStatus, error) {
+	list, err := c.querySubjects(ctx, "subject", subject)
+	if len(list.Subjects) == 0 {
+		return SubjectStatus{}, err
+	}
+	return list.Subjects[0], err
+}
+
+// CheckEpoch fails if another process has opened the consumer, or if it was deleted.
+func (c *Consumer) CheckEpoch(ctx context.Context) error {
+	_, err := c.GetSubject(ctx, "") // No order has this subject.
+	return err
+}
+
+func (c *Consumer) querySubjects(ctx context.Context, parameter, value string) (list SubjectList, err error) {
+	path := fmt.Sprintf("%s&%s=%s", c.buildPath("subjects"), parameter, url.QueryEscape(value))
+	err = c.client.retryWhileUnavailable(ctx, func() error { return c.client.Call(ctx, http.MethodGet, path, nil, &list) })
+	return list, err
+}

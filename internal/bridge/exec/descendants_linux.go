@@ -1,0 +1,96 @@
+package exec
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+)
+
+const (
+	// tokenVariable is inherited by a handler's descendants, also by those that leave its process group.
+	tokenVariable = "QUORUMCAST_ATTEMPT_TOKEN"
+	// processPollInterval is the pause between two searches for a handler's descendants.
+	processPollInterval = 100 * time.Millisecond
+)
+
+// descendants identifies the processes of one attempt, by their process group, by tokenVariable, or by either.
+type descendants struct {
+	groupID int
+	token   string
+	// startTime is that of the handler. Older processes are not examined.
+	startTime uint64
+}
+
+// processStatus holds fields of /proc/PID/stat, as in proc_pid_stat(5).
+type processStatus struct {
+	isAlive   bool
+	groupID   int
+	startTime uint64
+}
+
+// readProcessStatus returns the zero value for a process that does not exist.
+func readProcessStatus(processID int) (status processStatus) {
+	const stateIndex, groupIndex, startTimeIndex = 0, 2, 19 // after the name, which may contain any character
+	content, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", processID))
+	if fields := strings.Fields(string(content[bytes.LastIndexByte(content, ')')+1:])); len(fields) > startTimeIndex {
+		status.isAlive = fields[stateIndex] != "Z" && fields[stateIndex] != "X"
+		status.groupID, _ = strconv.Atoi(fields[groupIndex])
+		status.startTime, _ = strconv.ParseUint(fields[startTimeIndex], 10, 64)
+	}
+	return status
+}
+
+func (d descendants) listProcesses() (processIDs []int) {
+	if d.token == "" && errors.Is(syscall.Kill(-d.groupID, 0), syscall.ESRCH) {
+		return nil
+	}
+	entries, _ := os.ReadDir("/proc") // Without it, killProcesses still signals the group.
+	for _, entry := range entries {
+		processID, err := strconv.Atoi(entry.Name())
+		if err != nil {
+			continue
+		}
+		status := readProcessStatus(processID)
+		if status.isAlive && status.startTime >= d.startTime && (d.groupID != 0 && status.groupID == d.groupID || d.hasToken(processID)) {
+			processIDs = append(processIDs, processID)
+		}
+	}
+	return processIDs
+}
+
+func (d descendants) hasToken(processID int) bool {
+	if d.token == "" {
+		return false
+	}
+	environment, _ := os.ReadFile(fmt.Sprintf("/proc/%d/environ", processID)) // That of another user is unreadable.
+	return bytes.Contains(environment, []byte(tokenVariable+"="+d.token))
+}
+
+// waitForExit reports whether every process ended before ctx did.
+func (d descendants) waitForExit(ctx context.Context) bool {
+	for ; len(d.listProcesses()) > 0; time.Sleep(processPollInterval) {
+		if ctx.Err() != nil {
+			return false
+		}
+	}
+	return true
+}
+
+// killProcesses returns once none is left. So it waits for one that it may not signal, as after sudo.
+func (d descendants) killProcesses() {
+	if d.groupID != 0 {
+		_ = syscall.Kill(-d.groupID, syscall.SIGKILL) // The group may be empty.
+	}
+	for processIDs := d.listProcesses(); len(processIDs) > 0; processIDs = d.listProcesses() {
+		for _, processID := range processIDs {
+			_ = syscall.Kill(processID, syscall.SIGKILL) // The next search finds a survivor.
+		}
+		time.Sleep(processPollInterval)
+	}
+}

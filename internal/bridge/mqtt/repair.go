@@ -1,0 +1,102 @@
+package mqtt
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"marrowbasin.example/quorumcast/client"
+)
+
+// repairInterval is how often the bridge looks for orders that the peer has skipped, which it never hands out.
+const repairInterval = 2 * time.Second
+
+// repairBroker makes the broker hold the current orders. After a crash, a broker returns with the messages of its last save.
+func (s *session) repairBroker(ctx context.Context) error {
+	if time.Now().Before(s.repairTime) {
+		return nil
+	}
+	defer func() { s.repairTime = time.Now().Add(repairInterval) }()
+	if s.isRetaining {
+		return s.repairRetainedMessages(ctx)
+	}
+	for subject := range s.doubtfulSubjects {
+		if isDecided, err := s.repeatOrder(ctx, subject); err != nil {
+			return err
+		} else if isDecided {
+			delete(s.doubtfulSubjects, subject)
+		}
+	}
+	return nil
+}
+
+func (s *session) repairRetainedMessages(ctx context.Context) error {
+	list, err := s.consumer.ListSubjects(ctx, s.revision)
+	if err != nil {
+		return err
+	}
+	s.revision = list.Revision
+	for _, status := range list.Subjects {
+		if err := s.repairSubject(ctx, status); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *session) repairSubject(ctx context.Context, status client.SubjectStatus) error {
+	topic := buildTopic(s.options.TopicPrefix, status.Subject)
+	retainedID, isKnown := s.retainedIDs[topic]
+	if status.State == client.SubjectPending || isKnown && retainedID == status.ID {
+		return nil
+	}
+	if retainedID != "" && !status.HasPredecessor {
+		// An order that this peer lacks comes from the bridge of another, and may be the newer one.
+		if _, err := s.options.Peer.GetOrder(ctx, retainedID); errors.Is(err, client.ErrUnavailable) {
+			s.revision = ""
+			return nil
+		} else if err != nil {
+			return ctx.Err()
+		}
+	}
+	if status.State == client.SubjectAcknowledged {
+		isDecided, err := s.repeatOrder(ctx, status.Subject)
+		if !isDecided {
+			s.revision = ""
+		}
+		return err
+	} else if retainedID != "" || !isKnown && status.HasPredecessor {
+		return s.removeRetainedMessage(topic)
+	}
+	return nil
+}
+
+// repeatOrder publishes the current order of subject again, if the bridge has forwarded it and it is still valid.
+func (s *session) repeatOrder(ctx context.Context, subject string) (isDecided bool, err error) {
+	status, err := s.consumer.GetSubject(ctx, subject)
+	if err != nil || status.Delivery == nil {
+		return status.State != client.SubjectPending, err
+	}
+	err = s.forwardOrder(*status.Delivery, time.Now())
+	if err == nil || errors.Is(err, errBroker) {
+		return true, err
+	}
+	s.options.Logger.Warn("order was not forwarded again", "order_id", status.ID, "subject", subject, "reason", err)
+	if topic := buildTopic(s.options.TopicPrefix, subject); s.retainedIDs[topic] != "" && s.retainedIDs[topic] != status.ID {
+		return true, s.removeRetainedMessage(topic)
+	}
+	return true, nil
+}
+
+// removeRetainedMessage returns only an errBroker.
+func (s *session) removeRetainedMessage(topic string) error {
+	switch err := s.broker.publishMessage(buildRemoval(topic)); {
+	case errors.Is(err, errBroker):
+		return err
+	case err == nil || errors.Is(err, errNoSubscriber):
+		s.retainedIDs[topic] = ""
+	default:
+		s.options.Logger.Error("a superseded retained message was not deleted", "topic", topic, "reason", err)
+	}
+	return nil
+}

@@ -1,0 +1,85 @@
+package process
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/osutil/unixsocket"
+)
+
+// descendantScript starts, for "open", a child process with the launcher $1, and then runs the command $2.
+// For "close" it prints whether that process is alive. $0 is a file for its process ID.
+const descendantScript = `if [ "$(cat)" = close ]; then grep -qs 'State:.[RSD]' "/proc/$(cat "$0")/status" && echo "child: alive" || echo "child: ended"; exit; fi
+$1 sh -c 'echo $$ >"$0"; while [ -e "$0" ]; do sleep 0.05; done' "$0" >/dev/null 2>&1 &
+until [ -s "$0" ]; do sleep 0.01; done; echo moving; eval "$2"`
+
+func TestDescendantOfHandlerEndsBeforeNextOrderOfItsSubject(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ launcher, ending string }{
+		"handler is killed":             {"", "kill $$"},
+		"handler succeeds":              {"", "exit 0"},
+		"setsid and handler fails":      {"setsid", "exit 1"},
+		"own group and timeout":         {"timeout 600", "wait"},
+		"setsid and consumer is killed": {"setsid", "sleep 0.5; kill -9 $PPID"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 2)
+			arguments := []string{"--timeout", "5s", "--max-attempts", "1", "sh", "-c", descendantScript, filepath.Join(t.TempDir(), "child"), test.launcher, test.ending}
+			consumer := c.startConsumer("exec", arguments...)
+			c.publishText("intake", "open")
+			consumer.waitForOutput("moving")
+			if c.publishText("intake", "close"); strings.Contains(test.ending, "PPID") {
+				_ = consumer.waitForExit()
+				consumer = c.startConsumer("exec", arguments...)
+			}
+			if consumer.waitForOutput("child: "); strings.Contains(consumer.output.String(), "alive") {
+				t.Error("the handler of close ran beside a child process of the handler of open")
+			}
+		})
+	}
+}
+
+func TestCommandThatReplacedProcessCompletesIsApplied(t *testing.T) {
+	t.Parallel()
+	c, releasePath := startCluster(t, 2), filepath.Join(t.TempDir(), "release")
+	previous := c.startConsumer("exec", "sh", "-c", `echo moving; until [ -e "$0" ]; do sleep 0.05; done`, releasePath)
+	c.publishSirenCommand()
+	previous.waitForOutput("moving")
+	c.startConsumer("exec", "true").waitForOutput("waiting for the previous process")
+	requireSuccess(t, os.WriteFile(releasePath, nil, 0o600))
+	_ = previous.waitForExit()
+	if consumers, err := c.Peers[0].Client.ListConsumers(t.Context()); err != nil || consumers[0].AppliedCount != 1 || len(consumers[0].Unresolved) != 0 {
+		t.Errorf("consumers %+v, error %v, expected the command to be applied", consumers, err)
+	}
+}
+
+func TestCommandThatCannotBeWrittenToClientStaysFirstAttempt(t *testing.T) {
+	t.Parallel()
+	c, options := startCluster(t, 2), client.ConsumerOptions{OneShotRetry: client.OneShotRetryNever}
+	_, err := c.Peers[0].Client.OpenConsumer(t.Context(), "test", options)
+	requireSuccess(t, err)
+	c.publishSirenCommand()
+	c.publishText("marker", "last")
+	waitUntil(t, "two waiting orders", func() bool {
+		consumers, _ := c.Peers[0].Client.ListConsumers(t.Context())
+		return len(consumers) == 1 && consumers[0].WaitingCount == 2
+	})
+	connection, err := unixsocket.Dial(t.Context(), filepath.Join(c.Peers[0].Directory, "api.sock"))
+	requireSuccess(t, err)
+	defer func() { _ = connection.Close() }()
+	requireSuccess(t, connection.(*net.UnixConn).CloseRead())
+	fmt.Fprint(connection, "POST /v1/consumers/test/next HTTP/1.0\r\n\r\n")
+	waitUntil(t, "the end of the request", func() bool { _, err := connection.Write([]byte("\n")); return err != nil })
+	consumer, err := c.Peers[0].Client.OpenConsumer(t.Context(), "test", options)
+	requireSuccess(t, err)
+	if delivery, err := consumer.Next(newContext(t, time.Minute)); err != nil || delivery.Subject != "siren" || delivery.Attempt != 1 {
+		t.Errorf("subject %q, attempt %d, error %v, expected the first attempt of siren", delivery.Subject, delivery.Attempt, err)
+	}
+}

@@ -12,7 +12,7 @@ import (
 func (d *Daemon) openDelivery(states map[string][]byte) (err error) {
 	d.log = delivery.NewLog(delivery.Config{
 		Storage: d.store, LogEpoch: d.store.GetEpoch(), Targets: d.identity.Certificate.ListTargets(), Assess: d.assessOrder,
-		TrustedClock: getTrustedClock(d.options.Config, d.options.Now),
+		TrustedClock: getTrustedClock(d.options.Config, d.options.Now), EstimateWallTime: d.estimateWallTime,
 		HasLostState: d.store.GetEpoch() != 0 && !d.store.IsNeverRun(),
 	})
 	d.consumers, err = delivery.LoadConsumers(d.log, states)
@@ -23,6 +23,13 @@ func (d *Daemon) openDelivery(states map[string][]byte) (err error) {
 func (d *Daemon) wakeConsumers() {
 	d.log.SetDiscounts(d.loop.core.GetDiscounts())
 	d.consumers.Wake()
+}
+
+// estimateWallTime locks the core, so it must not be called within Call.
+func (d *Daemon) estimateWallTime() (unixMilliseconds int64, isKnown bool) {
+	d.loop.mutex.Lock()
+	defer d.loop.mutex.Unlock()
+	return d.loop.core.EstimateWallTime(time.Since(d.loop.origin))
 }
 
 // assessOrder locks the core, so it must not be called within Call. An assessment has no effects to perform.

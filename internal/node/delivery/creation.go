@@ -24,7 +24,7 @@ func (c *Consumers) createState(name string, options *client.ConsumerOptions) *c
 		mayBeLost = mayBeLost && !other.IsPastReopeningPeriod
 		// Only a waiting call proves that the other consumer runs beside this one, and is not its earlier name.
 		if c.getActivity(otherName).waitingCallCount == 0 {
-			c.log.addHandedCommands(&state.InheritedCommands, other)
+			c.log.addHandedCommands(&state.InheritedCommands, &state.InheritedAttempts, other)
 		}
 	}
 	if c.log.config.HasLostState && state.Epoch == 0 { // The epoch of a tombstone includes a gap.
@@ -42,11 +42,15 @@ func (c *Consumers) createState(name string, options *client.ConsumerOptions) *c
 func (l *Log) computeEpochGap() uint64 { return l.config.LogEpoch % maxEpochGap }
 
 // addHandedCommands adds the one-shot commands on which the consumer of state may have acted, and that another could still get.
-func (l *Log) addHandedCommands(commands *sequenceSet, state *consumerState) {
+func (l *Log) addHandedCommands(acknowledged, unacknowledged *sequenceSet, state *consumerState) {
 	for entry := range l.iterateEntries(0) {
 		mayLackResult := entry.Sequence <= state.ForgottenThrough && state.View.matches(entry)
-		if entry.OneShot && entry.State != store.StatePruned && (mayLackResult || state.wasHandedOut(entry.Sequence)) {
-			commands.add(entry.Sequence)
+		switch {
+		case !entry.OneShot || entry.State == store.StatePruned:
+		case mayLackResult || state.hasResult(entry.Sequence):
+			acknowledged.add(entry.Sequence)
+		case state.wasHandedOut(entry.Sequence):
+			unacknowledged.add(entry.Sequence)
 		}
 	}
 }

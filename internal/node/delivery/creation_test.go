@@ -83,7 +83,7 @@ func TestNewNameSkipsAndReportsCommandsThatAnotherWasHanded(t *testing.T) {
 		if d.expectAttempt("interrupted", 1); isDeleted {
 			requireSuccess(t, d.consumers.Delete("valve"))
 		}
-		d.openConsumer("renamed", client.ConsumerOptions{})
+		d.openConsumer("renamed", client.ConsumerOptions{OneShotRetry: client.OneShotRetryNever})
 		d.restart(func() {})
 		d.expectPayloads("renamed", "level", "unread")
 		if d.expectProblems(client.ProblemCommandSkipped); !isDeleted {

@@ -86,6 +86,10 @@ func (r *results) setResult(entry store.Entry, result client.Result, reason stri
 	}
 }
 
+func (r *results) hasResult(sequence uint64) bool {
+	return r.Applied.contains(sequence) || r.Acknowledged.contains(sequence) || r.Failed.contains(sequence)
+}
+
 func (r *results) countFailure(entry store.Entry) {
 	if r.FailedCount++; entry.OneShot {
 		r.FailedCommandCount++

@@ -56,6 +56,9 @@ func (l *Log) decideEntry(state *consumerState, sequence uint64, assess eligibil
 	d := decision{evaluation: l.evaluateEntry(entry, options.Groups, assess), action: actionDeliver}
 	d.entry.Recovered = d.entry.Recovered || state.isCoveredByLostState(sequence)
 	d.isInherited = state.InheritedCommands.contains(sequence)
+	if d.History == eligibility.HistoryNew && state.InheritedAttempts.contains(sequence) {
+		d.History = eligibility.HistoryUncertain
+	}
 	if state.Failed.contains(sequence) { // Otherwise its retries would never end.
 		options.IncludeSuperseded, options.IncludeExpired = false, false
 	}

@@ -32,8 +32,10 @@ type consumerState struct {
 	Withdrawn sequenceSet `json:"withdrawn,omitempty"`
 	// Preempted has the setpoints that were skipped for a successor that is not in the log yet.
 	Preempted sequenceSet `json:"preempted,omitempty"`
-	// InheritedCommands has the one-shot commands that were handed to an earlier name of this consumer.
+	// InheritedCommands has the one-shot commands that an earlier name of this consumer has acknowledged,
+	// and InheritedAttempts those that it was only handed.
 	InheritedCommands sequenceSet `json:"inherited_commands,omitempty"`
+	InheritedAttempts sequenceSet `json:"inherited_attempts,omitempty"`
 	// LogEpoch and Anchors identify the log that the sequence numbers refer to.
 	LogEpoch uint64   `json:"log_epoch,omitempty"`
 	Anchors  []anchor `json:"anchors,omitempty"`
@@ -163,8 +165,7 @@ func (s *consumerState) isCoveredByLostState(sequence uint64) bool {
 
 // wasHandedOut reports whether the entry has a result or an unfinished attempt.
 func (s *consumerState) wasHandedOut(sequence uint64) bool {
-	return s.Applied.contains(sequence) || s.Acknowledged.contains(sequence) || s.Failed.contains(sequence) ||
-		s.Outstanding == sequence || s.DeferredAttempts[sequence] > 0
+	return s.hasResult(sequence) || s.Outstanding == sequence || s.DeferredAttempts[sequence] > 0
 }
 
 // hasPassed reports whether the consumer will not get the entry again.

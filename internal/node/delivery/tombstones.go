@@ -60,7 +60,7 @@ func (t *tombstones) removeState(log *Log, name string, state *consumerState) er
 			t.HandedCommands.remove(sequence)
 		}
 	}
-	log.addHandedCommands(&t.HandedCommands, state)
+	log.addHandedCommands(&t.HandedCommands, &t.HandedCommands, state)
 	t.addName(name, state)
 	encoded, err := json.Marshal(t)
 	if err != nil {

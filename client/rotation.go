@@ -8,7 +8,7 @@ import (
 type RotationRequest struct {
 	// Rotation and each of Supplements is a text-armored, fully signed record.
 	Rotation string `json:"rotation"`
-	// Supplements of the incoming generation take effect together with the rotation.
+	// Supplements holds supplements and revocations of the incoming generation, which take effect together with the rotation.
 	Supplements []string `json:"supplements,omitempty"`
 	// AbandonOrders accepts the rotation although Supplements do not adopt all those orders.
 	AbandonOrders bool `json:"abandon_orders,omitempty"`

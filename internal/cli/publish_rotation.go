@@ -13,7 +13,7 @@ import (
 type publishFunc func() (client.PublishResult, error)
 
 // bundleRotations returns a function for each of files. A rotation is sent in one request with the given supplements
-// of the generation that it starts, so the functions may be called in any order, or concurrently.
+// and revocations of the generation that it starts, so the functions may be called in any order, or concurrently.
 func bundleRotations(ctx context.Context, peer *client.Client, files []*record.File, abandonsOrders bool) []publishFunc {
 	publishers := make([]publishFunc, len(files))
 	for index, file := range files {
@@ -27,7 +27,7 @@ func bundleRotations(ctx context.Context, peer *client.Client, files []*record.F
 		publishRotation := sync.OnceValues(func() (client.PublishResult, error) { return peer.PublishRotation(ctx, request) })
 		publishers[rotationIndex] = publishRotation
 		for index, file := range files {
-			if file.Type() == record.TypeSupplement && file.Generation() == rotation.Rotation().Number {
+			if (file.Type() == record.TypeSupplement || file.Type() == record.TypeRevocation) && file.Generation() == rotation.Rotation().Number {
 				request.Supplements = append(request.Supplements, string(file.Armor()))
 				publishers[index] = publishAfterRotation(publishRotation, publishers[index])
 			}

@@ -13,20 +13,23 @@ import (
 )
 
 type revocationOptions struct {
-	chainPath, rosterPath, reason, outputPath string
-	certificatePaths                          []string
-	hasReplacedKeys                           bool
+	chainPath, rotationPath, rosterPath, reason, outputPath string
+	certificatePaths                                        []string
+	hasReplacedKeys                                         bool
 }
 
 func newRevocationCommand() *cobra.Command {
 	var options revocationOptions
 	create := &cobra.Command{
-		Use:   "create --chain CHAIN [--roster FILE] --out RECORD DEVICE...",
+		Use:   "create --chain CHAIN [--rotation RECORD] [--roster FILE] --out RECORD DEVICE...",
 		Short: "Draft the permanent revocation of device keys",
 		Long: `Draft the permanent revocation of device keys.
 
 A DEVICE is a public key of 64 hexadecimal digits or, with --roster, a name. A name
-selects the device's current key and the keys that it replaced.`,
+selects the device's current key and the keys that it replaced.
+
+With --rotation, the revocation accompanies that signed, unpublished rotation. The new
+keys sign against RECORD` + signingChainSuffix + `. Publish both records in one command.`,
 		RunE: func(command *cobra.Command, devices []string) error {
 			chain, err := readChainFile(options.chainPath)
 			if err != nil {
@@ -40,15 +43,27 @@ selects the device's current key and the keys that it replaced.`,
 			if err != nil {
 				return err
 			}
+			chainPath := options.chainPath
+			if options.rotationPath != "" {
+				adoption, err := startAdoption(chain, options.rotationPath)
+				if err != nil {
+					return err
+				}
+				chain, chainPath = adoption.Chain, options.outputPath+signingChainSuffix
+				if err := writeOutputFile(chainPath, chain.Armor()); err != nil {
+					return err
+				}
+			}
 			file, err := record.NewRevocationFile(chain, time.Now().UnixMilli(), options.reason, keys)
 			if err != nil {
 				return err
 			}
-			return saveDraft(command.OutOrStdout(), chain, options.chainPath, recordItem{options.outputPath, file}, fleet)
+			return saveDraft(command.OutOrStdout(), chain, chainPath, recordItem{options.outputPath, file}, fleet)
 		},
 	}
 	flags := create.Flags()
 	flags.StringVar(&options.chainPath, "chain", "", "current `CHAIN` file")
+	flags.StringVar(&options.rotationPath, "rotation", "", "signed rotation `RECORD` that the revocation will be published with")
 	flags.StringVar(&options.rosterPath, "roster", "", "roster `FILE`, to select devices by name")
 	flags.BoolVar(&options.hasReplacedKeys, "replaced", false, "revoke every key that the roster lists as replaced")
 	flags.StringArrayVar(&options.certificatePaths, "certificate", nil, "revoke the key in the certificate `FILE` (repeatable)")

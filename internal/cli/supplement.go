@@ -68,15 +68,9 @@ func collectAdoption(command *cobra.Command, paths []string, options *supplement
 	if err != nil {
 		return nil, err
 	}
-	var rotation *record.File
-	if options.rotationPath != "" {
-		if rotation, err = readRecordFile(options.rotationPath); err != nil {
-			return nil, err
-		}
-	}
-	adoption, err := ceremony.NewAdoption(chain, rotation)
+	adoption, err := startAdoption(chain, options.rotationPath)
 	if err != nil {
-		return nil, fmt.Errorf("--rotation %s must be fully signed and not yet in the chain file: %w", options.rotationPath, err)
+		return nil, err
 	}
 	for _, item := range items {
 		if err := adoption.AddFile(item.file); err != nil {
@@ -87,6 +81,20 @@ func collectAdoption(command *cobra.Command, paths []string, options *supplement
 		if err := addPeerOrders(command, adoption, options); err != nil {
 			return nil, fmt.Errorf("--data %s: %w", options.dataPath, err)
 		}
+	}
+	return adoption, nil
+}
+
+// startAdoption returns an empty adoption whose chain ends with the unpublished rotation at rotationPath, if that is set.
+func startAdoption(chain *record.Chain, rotationPath string) (adoption *ceremony.Adoption, err error) {
+	var rotation *record.File
+	if rotationPath != "" {
+		if rotation, err = readRecordFile(rotationPath); err != nil {
+			return nil, err
+		}
+	}
+	if adoption, err = ceremony.NewAdoption(chain, rotation); err != nil {
+		return nil, fmt.Errorf("--rotation %s must be fully signed and not yet in the chain file: %w", rotationPath, err)
 	}
 	return adoption, nil
 }

@@ -2,6 +2,7 @@ package api
 
 import (
 	"net/http"
+	"slices"
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/protocol/chain"
@@ -33,7 +34,7 @@ func parseRotationRequest(content []byte) (rotation *record.File, options chain.
 	}
 	options.AbandonsOrders = body.AbandonOrders
 	for _, text := range body.Supplements {
-		supplement, err := parseRecordOfType(text, record.TypeSupplement)
+		supplement, err := parseRecordOfType(text, record.TypeSupplement, record.TypeRevocation)
 		if err != nil {
 			return nil, options, err
 		}
@@ -42,12 +43,12 @@ func parseRotationRequest(content []byte) (rotation *record.File, options chain.
 	return rotation, options, nil
 }
 
-func parseRecordOfType(text string, expected record.Type) (*record.File, error) {
+func parseRecordOfType(text string, expected record.Type, alternatives ...record.Type) (*record.File, error) {
 	file, err := record.ParseFile([]byte(text))
 	if err != nil {
 		return nil, client.NewError(client.CodeRefused, "%s: %v", expected, err)
 	}
-	if file.Type() != expected {
+	if file.Type() != expected && !slices.Contains(alternatives, file.Type()) {
 		return nil, client.NewError(client.CodeRefused, "record %s is of type %s, expected %s", file.ID(), file.Type(), expected)
 	}
 	return file, nil

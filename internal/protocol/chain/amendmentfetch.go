@@ -31,9 +31,10 @@ func (s *Synchronizer) requestAmendments(l *link.Link, state *linkState) {
 	if !state.needsAmendments || state.isBlocked || s.IsDeliveryHeld() {
 		return
 	}
-	state.needsAmendments = false
-	if s.hasOtherAmendments(state) {
-		l.Send(link.Message{Kind: KindAmendmentRequest, Priority: link.PriorityControl, Body: s.amendments.encodePrefixes()})
+	state.needsAmendments = s.hasOtherAmendments(state) &&
+		!l.Send(link.Message{Kind: KindAmendmentRequest, Priority: link.PriorityControl, Body: s.amendments.encodePrefixes(state.head)})
+	if state.needsAmendments {
+		s.scheduleAt(s.now + minAmendmentRetryDelay)
 	}
 }
 
@@ -63,7 +64,7 @@ func (s *Synchronizer) fetchOfferedAmendment() {
 		s.scheduleAt(askAt)
 	} else if !s.IsDeliveryHeld() {
 		s.links.Get(source).amendmentSource.hasOffer = false
-		source.Send(link.Message{Kind: KindAmendmentFetch, Priority: link.PriorityControl, Body: s.amendments.encodePrefixes()})
+		source.Send(link.Message{Kind: KindAmendmentFetch, Priority: link.PriorityControl, Body: s.amendments.encodePrefixes(s.links.Get(source).head)})
 		fetch.source, fetch.expiresAt = source, s.now+s.estimateResponseTime(source, maxResponseSize)+responseDuration
 		s.scheduleAt(fetch.expiresAt)
 	}
@@ -83,8 +84,11 @@ func (s *Synchronizer) IsAwaitingAmendments(now time.Duration) bool {
 	return false
 }
 
-func (a *amendmentSet) encodePrefixes() (encoded []byte) {
-	for _, held := range a.current {
+func (a *amendmentSet) encodePrefixes(receiver Head) (encoded []byte) {
+	for index, held := range a.current {
+		if index == maxAmendmentCount && !receiver.acceptsLongRequests {
+			break
+		}
 		encoded = binary.BigEndian.AppendUint64(encoded, held.prefix)
 	}
 	return encoded
@@ -100,15 +104,20 @@ func decodePrefixes(encoded []byte, maxCount int) (prefixes []uint64, err error)
 	return prefixes, nil
 }
 
-// listMissingAmendments returns the encoded amendments that a request does not list.
+// listMissingAmendments returns the encoded amendments that a request does not list, revocations first.
 func (a *amendmentSet) listMissingAmendments(request []byte) (missing [][]byte, err error) {
-	known, err := decodePrefixes(request, maxAmendmentCount)
+	known, err := decodePrefixes(request, receivedLimitFactor*maxAmendmentCount)
+	var supplements [][]byte
 	for _, held := range a.current {
-		if err == nil && !slices.Contains(known, held.prefix) {
+		switch {
+		case err != nil || slices.Contains(known, held.prefix):
+		case isSupplement(held.SignedAmendment):
+			supplements = append(supplements, held.Encode())
+		default:
 			missing = append(missing, held.Encode())
 		}
 	}
-	return missing, err
+	return append(missing, supplements...), err
 }
 
 // serveAmendments sends the small amendments that the link lacks, and offers the rest.
@@ -147,7 +156,11 @@ func (s *Synchronizer) handleAmendment(state *linkState, body []byte) error {
 		state.needsAmendments = true
 		return nil
 	}
-	_, err := s.acceptAmendment(body, s.config.VerifySignature)
+	previousDigest := s.amendments.revocationDigest
+	_, err := s.acceptAmendment(body, false)
+	if s.amendments.revocationDigest != previousDigest {
+		state.claimedAt = s.now
+	}
 	return err
 }
 

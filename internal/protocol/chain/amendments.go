@@ -1,21 +1,23 @@
 package chain
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
 
-	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/record"
 )
 
-// Limits on the amendments of one generation. A rotation starts an empty set.
+// Limits on publishing amendments in one generation. A rotation starts an empty set.
 const (
 	maxAmendmentCount  = 512
 	maxRevocationBytes = 192 << 10
 	// maxSupplementBytes holds 17,000 adopted orders, which are 56 days of ordinary traffic.
 	maxSupplementBytes = 576 << 10
+	// A peer keeps receivedLimitFactor times as much from its links, since each side of a partition may reach the limits.
+	receivedLimitFactor = 2
 )
 
 // errAmendmentLimit means that the generation has as many revocations and supplements as a peer keeps.
@@ -30,11 +32,11 @@ type amendmentSet struct {
 	// current holds the verified amendments of the chain's head. digest is the sum of their prefixes.
 	current []heldAmendment
 	digest  uint64
-	// incoming holds the supplements that were published with the rotation that is being saved.
+	// revocationDigest is the part of digest that the revocations contribute, truncated.
+	revocationDigest uint32
+	// incoming holds the amendments that were published with the rotation that is being saved.
 	incoming []*record.SignedAmendment
-	// revoked holds every revoked key that this peer has learned of, in any generation. It only grows, so a
-	// revocation that a rotation failed to carry over stays in force here, and goes into the next rotation.
-	revoked record.Page
+	revoked  revokedSet
 }
 
 func getPrefix(amendment *record.SignedAmendment) uint64 {
@@ -49,11 +51,14 @@ func (a *amendmentSet) containsID(id record.Hash) bool {
 func (a *amendmentSet) add(amendment *record.SignedAmendment) {
 	held := heldAmendment{amendment, getPrefix(amendment)}
 	a.current, a.digest = append(a.current, held), a.digest+held.prefix
+	if !isSupplement(amendment) {
+		a.revocationDigest += uint32(held.prefix)
+	}
 }
 
 func isSupplement(amendment *record.SignedAmendment) bool { return len(amendment.AdoptedOrders) > 0 }
 
-func (a *amendmentSet) checkCapacity(amendment *record.SignedAmendment) error {
+func (a *amendmentSet) checkCapacity(amendment *record.SignedAmendment, limitFactor int) error {
 	byteCount := len(amendment.Encode())
 	for _, held := range a.current {
 		if isSupplement(held.SignedAmendment) == isSupplement(amendment) {
@@ -64,9 +69,9 @@ func (a *amendmentSet) checkCapacity(amendment *record.SignedAmendment) error {
 	if isSupplement(amendment) {
 		byteLimit = maxSupplementBytes
 	}
-	if len(a.current) == maxAmendmentCount || byteCount > byteLimit {
+	if len(a.current) >= limitFactor*maxAmendmentCount || byteCount > limitFactor*byteLimit {
 		return fmt.Errorf("%w: %d records and %d bytes, limits %d and %d; publish a rotation, which carries them over",
-			errAmendmentLimit, len(a.current)+1, byteCount, maxAmendmentCount, byteLimit)
+			errAmendmentLimit, len(a.current)+1, byteCount, limitFactor*maxAmendmentCount, limitFactor*byteLimit)
 	}
 	return nil
 }
@@ -100,19 +105,8 @@ func listPageValues(page record.Page) [][32]byte {
 	return values
 }
 
-// revokeDevices adds keys to the revoked set and closes their links.
-func (s *Synchronizer) revokeDevices(keys [][32]byte) {
-	keys = slices.DeleteFunc(keys, s.amendments.revoked.Contains)
-	if len(keys) == 0 {
-		return
-	}
-	s.amendments.revoked = s.config.Intern(record.NewPage(append(keys, listPageValues(s.amendments.revoked)...)))
-	s.saveAmendments()
-	s.recheckCertificates()
-}
-
 // acceptAmendment verifies an amendment of the current generation and puts it into force.
-func (s *Synchronizer) acceptAmendment(encoded []byte, verify record.SignatureVerifier) (isDuplicate bool, err error) {
+func (s *Synchronizer) acceptAmendment(encoded []byte, isPublished bool) (isDuplicate bool, err error) {
 	amendment, err := record.DecodeAmendment(s.chain.NetworkID(), encoded)
 	if err != nil {
 		return false, err
@@ -120,11 +114,21 @@ func (s *Synchronizer) acceptAmendment(encoded []byte, verify record.SignatureVe
 	if s.amendments.containsID(amendment.ID()) {
 		return true, nil
 	}
-	if err := s.amendments.checkCapacity(amendment); err != nil {
-		return false, err
+	verify, limitFactor := s.config.VerifySignature, receivedLimitFactor
+	if isPublished { // Publish has checked the signatures.
+		verify, limitFactor = skipSignature, 1
+	}
+	capacityErr := s.amendments.checkCapacity(amendment, limitFactor)
+	isNew := func(key record.DeviceKey) bool { return !s.IsRevoked(key) }
+	if capacityErr != nil && (isPublished || !slices.ContainsFunc(amendment.RevokedDevices, isNew)) {
+		return false, capacityErr
 	}
 	if err := s.chain.VerifyAmendment(amendment, verify); err != nil {
 		return false, err
+	}
+	if capacityErr != nil { // The keys are revoked here without their record, which Status reports.
+		s.applyRevocations([]heldAmendment{{SignedAmendment: amendment}})
+		return false, capacityErr
 	}
 	if amendment, err = record.DecodeAmendment(s.chain.NetworkID(), s.config.Intern(encoded)); err != nil {
 		return false, err
@@ -133,11 +137,7 @@ func (s *Synchronizer) acceptAmendment(encoded []byte, verify record.SignatureVe
 	s.saveAmendments()
 	s.config.Logger.Info("amendment accepted", "id", amendment.ID(),
 		"revoked_count", len(amendment.RevokedDevices), "adopted_count", len(amendment.AdoptedOrders))
-	keys := make([][32]byte, len(amendment.RevokedDevices))
-	for i, key := range amendment.RevokedDevices {
-		keys[i] = key
-	}
-	s.revokeDevices(keys)
+	s.applyRevocations(s.amendments.current[len(s.amendments.current)-1:])
 	s.announceHead()
 	if len(amendment.AdoptedOrders) > 0 {
 		s.noteSealChange()
@@ -145,44 +145,34 @@ func (s *Synchronizer) acceptAmendment(encoded []byte, verify record.SignatureVe
 	return false, nil
 }
 
-// sendRevocation gives l the signed revocation of its own device, if one of the current generation names it.
-// The link is about to close, so a revocation that is lost or exceeds one packet does not arrive.
-func (s *Synchronizer) sendRevocation(l *link.Link) {
-	for _, held := range s.amendments.current {
-		if slices.Contains(held.RevokedDevices, l.Certificate().DeviceKey) {
-			l.Send(link.Message{Kind: KindAmendment, Priority: link.PriorityControl, Body: held.Encode()})
-			return
-		}
-	}
-}
-
-// endAmendments starts the set of a new generation. Revocations of an abandoned branch are void.
-func (s *Synchronizer) endAmendments(isOtherBranch bool) {
-	if len(s.amendments.current)+len(s.amendments.incoming) == 0 && !isOtherBranch {
+// endAmendments starts the set of a new generation. forkGeneration is the first of an abandoned branch, or 0.
+func (s *Synchronizer) endAmendments(forkGeneration uint32) {
+	a := &s.amendments
+	if len(a.current)+len(a.incoming) == 0 && forkGeneration == 0 {
 		return
 	}
-	s.amendments.current, s.amendments.digest = nil, 0
-	if isOtherBranch {
-		s.amendments.revoked = nil
+	incoming := a.incoming
+	if *a = (amendmentSet{revoked: a.revoked}); forkGeneration != 0 {
+		a.revoked = a.revoked.selectBefore(forkGeneration)
 	}
-	for _, supplement := range s.amendments.incoming {
-		s.amendments.add(supplement)
+	for _, amendment := range incoming {
+		a.add(amendment)
 	}
-	s.amendments.incoming = nil
 	s.saveAmendments()
 }
 
 func (s *Synchronizer) saveAmendments() {
 	s.saver.add(save{name: amendmentStateName, encode: func() []byte {
+		a := s.amendments
 		if s.isLeavingBranch() {
-			return nil
+			a = amendmentSet{revoked: a.revoked.selectBefore(s.findForkGeneration())}
 		}
-		encoded := wire.AppendLengthPrefixed(nil, s.amendments.revoked)
-		for _, held := range s.amendments.current {
+		encoded := wire.AppendLengthPrefixed(wire.AppendLengthPrefixed(nil, a.revoked.keys), a.revoked.encodeGenerations())
+		for _, held := range a.current {
 			encoded = wire.AppendLengthPrefixed(encoded, held.Encode())
 		}
-		for _, supplement := range s.amendments.incoming {
-			encoded = wire.AppendLengthPrefixed(encoded, supplement.Encode())
+		for _, amendment := range a.incoming {
+			encoded = wire.AppendLengthPrefixed(encoded, amendment.Encode())
 		}
 		return encoded
 	}})
@@ -191,18 +181,17 @@ func (s *Synchronizer) saveAmendments() {
 // loadAmendments removes amendments of another generation, which a crash during a rotation leaves behind.
 func (s *Synchronizer) loadAmendments() {
 	reader := wire.NewReader(s.config.State[amendmentStateName])
-	s.amendments.revoked = reader.LengthPrefixed()
+	revokedKeys := reader.LengthPrefixed()
+	var encodedGenerations []byte
 	for reader.Len() > 0 {
-		amendment, err := record.DecodeAmendment(s.chain.NetworkID(), reader.LengthPrefixed())
-		if err == nil && s.chain.VerifyAmendment(amendment, skipSignature) == nil {
+		field, isGenerations := bytes.CutPrefix(reader.LengthPrefixed(), []byte(generationsTag))
+		if isGenerations {
+			encodedGenerations = field
+		} else if amendment, err := record.DecodeAmendment(s.chain.NetworkID(), field); err == nil && s.chain.VerifyAmendment(amendment, skipSignature) == nil {
 			s.amendments.add(amendment)
 		} else {
 			s.saveAmendments()
 		}
 	}
-}
-
-// IsRevoked reports whether this peer knows that the administrators have revoked key.
-func (s *Synchronizer) IsRevoked(key record.DeviceKey) bool {
-	return s.amendments.revoked.Contains(key)
+	s.loadRevokedSet(revokedKeys, encodedGenerations)
 }

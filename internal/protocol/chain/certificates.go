@@ -108,7 +108,7 @@ func (s *Synchronizer) IsExcluded(certificate *record.Certificate) bool {
 
 // checkCertificate applies every rule, cheapest first.
 func (s *Synchronizer) checkCertificate(certificate *record.Certificate, verify record.SignatureVerifier, search setSearch) error {
-	if s.amendments.revoked.Contains(certificate.DeviceKey) {
+	if s.IsRevoked(certificate.DeviceKey) {
 		return fmt.Errorf("%w: %q, key %s", ErrRevoked, certificate.Name, certificate.DeviceKey)
 	}
 	if err := s.chain.VerifyCertificate(certificate, verify); err != nil {
@@ -158,6 +158,7 @@ func (s *Synchronizer) recheckCertificates() {
 		switch err := s.checkCertificate(l.Certificate(), skipSignature, s.lookUp); {
 		case err == nil && state.isProvisional && l.IsOpen():
 			state.isProvisional = false
+			state.noteClaim(s.now)
 			s.config.OnVerified(s.now, l)
 		case err != nil && !errors.Is(err, errIssuedPagePending):
 			s.config.Logger.Info("closing the link of an invalid certificate", "device", l.Certificate().Name, "error", err)

@@ -57,9 +57,12 @@ func TestRevocationsPublishedAtDifferentPeersMerge(t *testing.T) {
 func TestRevocationThatARotationOmitsStaysInForce(t *testing.T) {
 	f := newTestFleet(t)
 	n, stolen := f.addNode(f.genesis), f.addNode(f.genesis)
-	_, drafted := sealOrders(f.genesis)
+	second, drafted := sealOrders(f.genesis)
 	n.publish(f.genesis.Revoke(stolen.device.Certificate.DeviceKey))
-	n.publish(drafted)
+	partitioned := f.addNode(f.genesis)
+	partitioned.publish(drafted)
+	n.dial(partitioned)
+	f.waitForChain(second, n)
 	n.restart()
 	if f.expectError(n.authorize(stolen), ErrRevoked); n.Status().UncommittedRevocationCount != 1 {
 		t.Errorf("status %+v, expected one uncommitted revocation", n.Status())

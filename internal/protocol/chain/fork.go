@@ -84,7 +84,7 @@ func (s *Synchronizer) Pin(now time.Duration, chain *record.Chain) error {
 	if !s.chain.Contains(chain.Generation(), chain.HeadHash()) {
 		if s.saving = chain; s.isLeavingBranch() {
 			s.abandonBranch(chain)
-			s.saveAmendments() // Removes them first, so that no crash leaves them beside the other branch.
+			s.saveAmendments() // Removes those of the branch first, so that no crash leaves them beside the other branch.
 		}
 		s.saveChain(chain)
 	}
@@ -101,6 +101,16 @@ func (s *Synchronizer) Pin(now time.Duration, chain *record.Chain) error {
 // isLeavingBranch reports whether the chain that is being saved does not extend the one in use.
 func (s *Synchronizer) isLeavingBranch() bool {
 	return s.saving != nil && !s.saving.Contains(s.chain.Generation(), s.chain.HeadHash())
+}
+
+// findForkGeneration returns the first generation of the chain in use that the chain being saved lacks, or 0.
+func (s *Synchronizer) findForkGeneration() uint32 {
+	for _, generation := range s.chain.ListGenerations() {
+		if !s.saving.Contains(generation.Number, generation.Hash) {
+			return generation.Number
+		}
+	}
+	return 0
 }
 
 // IsPinned reports whether an operator has ever pinned a chain, so that the log may hold orders of another branch.

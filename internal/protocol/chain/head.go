@@ -16,8 +16,13 @@ type Head struct {
 	Generation uint32
 	HashPrefix [headHashSize]byte
 	// AmendmentCount and AmendmentDigest summarize the revocations and supplements of that generation.
+	// The count stops at maxAmendmentCount.
 	AmendmentCount  int
 	AmendmentDigest uint64
+	// RevocationDigest summarizes the revocations alone.
+	RevocationDigest uint32
+	// acceptsLongRequests marks a head that states RevocationDigest. Its sender accepts over maxAmendmentCount prefixes.
+	acceptsLongRequests bool
 }
 
 // NewHead returns the head of a peer that has chain and no amendments.
@@ -26,12 +31,12 @@ func NewHead(chain *record.Chain) Head {
 	return Head{Generation: chain.Generation(), HashPrefix: [headHashSize]byte(hash[:])}
 }
 
-// Encode returns at most 29 bytes, and 18 for a young chain without amendments.
+// Encode returns at most 33 bytes, and 18 for a young chain without amendments.
 func (h Head) Encode() []byte {
 	encoded := append(binary.AppendUvarint(nil, uint64(h.Generation)), h.HashPrefix[:]...)
 	encoded = binary.AppendUvarint(encoded, uint64(h.AmendmentCount))
 	if h.AmendmentCount > 0 {
-		encoded = binary.BigEndian.AppendUint64(encoded, h.AmendmentDigest)
+		encoded = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(encoded, h.AmendmentDigest), h.RevocationDigest)
 	}
 	return encoded
 }
@@ -43,6 +48,10 @@ func decodeHead(encoded []byte) (head Head, err error) {
 	copy(head.HashPrefix[:], reader.Bytes(headHashSize))
 	if head.AmendmentCount = reader.Count(maxAmendmentCount); head.AmendmentCount > 0 {
 		head.AmendmentDigest = reader.Uint64()
+		head.RevocationDigest = uint32(head.AmendmentDigest) // Without that field, every amendment may be a revocation.
+		if head.acceptsLongRequests = reader.Len() >= 4; head.acceptsLongRequests {
+			head.RevocationDigest = reader.Uint32()
+		}
 	}
 	if head.Generation == 0 {
 		reader.Fail()
@@ -58,7 +67,8 @@ func (h Head) isIn(chain *record.Chain) bool {
 // BuildHello returns this peer's head, for a handshake.
 func (s *Synchronizer) BuildHello() []byte {
 	head := NewHead(s.chain)
-	head.AmendmentCount, head.AmendmentDigest = len(s.amendments.current), s.amendments.digest
+	head.AmendmentCount = min(len(s.amendments.current), maxAmendmentCount)
+	head.AmendmentDigest, head.RevocationDigest = s.amendments.digest, s.amendments.revocationDigest
 	return head.Encode()
 }
 
@@ -86,10 +96,14 @@ func (s *Synchronizer) handleHead(state *linkState, body []byte) error {
 	}
 	switch {
 	case head.Generation > state.head.Generation:
-		state.head, state.needsAmendments = head, true
+		state.head = head
+		state.noteClaim(s.now)
 		s.resetPageSource(state)
-	case head.Generation == state.head.Generation && head.AmendmentCount > state.head.AmendmentCount:
-		state.head.AmendmentCount, state.head.AmendmentDigest, state.needsAmendments = head.AmendmentCount, head.AmendmentDigest, true
+	case head.Generation == state.head.Generation && (head.AmendmentCount > state.head.AmendmentCount ||
+		head.AmendmentCount == maxAmendmentCount && head.AmendmentDigest != state.head.AmendmentDigest):
+		head.HashPrefix = state.head.HashPrefix
+		state.head = head
+		state.noteClaim(s.now)
 	}
 	return nil
 }

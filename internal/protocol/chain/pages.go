@@ -213,7 +213,7 @@ func (s *Synchronizer) rebuildPages(set *pageSet) (rebuiltCount int) {
 			}
 		}
 	case record.SetRevokedDevices:
-		for _, key := range listPageValues(s.amendments.revoked) {
+		for _, key := range listPageValues(s.amendments.revoked.keys) {
 			collect(record.SetEntry{Value: key})
 		}
 	}

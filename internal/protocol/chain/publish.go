@@ -22,9 +22,12 @@ func IsTemporary(err error) bool {
 // ErrStrandsOrders means that a rotation omits orders that this peer holds, so peers that lack them would refuse them.
 var ErrStrandsOrders = errors.New("the rotation would strand orders")
 
+// ErrOmitsRevocations means that a rotation omits revoked devices, so peers that missed their revocation would admit them.
+var ErrOmitsRevocations = errors.New("the rotation would drop revocations")
+
 // RotationOptions decides the fate of the held orders that a published rotation omits.
 type RotationOptions struct {
-	// Supplements of the incoming generation take effect together with the rotation.
+	// Supplements holds supplements and revocations of the incoming generation, which take effect together with the rotation.
 	Supplements []*record.File
 	// AbandonsOrders accepts the rotation although Supplements do not adopt all those orders.
 	AbandonsOrders bool
@@ -34,11 +37,8 @@ type RotationOptions struct {
 // The record is durable and in force once IsSaved reports true.
 func (s *Synchronizer) Publish(now time.Duration, file *record.File, options RotationOptions) (isDuplicate bool, err error) {
 	s.now = now
-	if s.forks.isUndecided() {
-		return false, s.forks.alarm.toError()
-	}
-	if s.IsDeliveryHeld() {
-		return false, ErrChainInDoubt
+	if err := s.CheckConfirmed(now); err != nil {
+		return false, err
 	}
 	encoded, err := s.chain.VerifyFile(file, s.config.VerifySignature)
 	if errors.Is(err, record.ErrUnknownGeneration) && file.Type() == record.TypeSupplement {
@@ -49,7 +49,7 @@ func (s *Synchronizer) Publish(now time.Duration, file *record.File, options Rot
 	defer s.update(now)
 	switch rotation := file.Rotation(); {
 	case rotation == nil:
-		return s.acceptAmendment(encoded, skipSignature)
+		return s.acceptAmendment(encoded, true)
 	case rotation.Number > s.chain.Generation():
 		return false, s.publishRotation(file, encoded, options)
 	}
@@ -90,6 +90,16 @@ func (s *Synchronizer) publishRotation(file *record.File, encoded []byte, option
 	if err != nil {
 		return err
 	}
+	if omitted := s.listOmittedRevocations(file, supplements); len(omitted) > 0 {
+		return fmt.Errorf("%w: it omits %d revoked device keys, such as %s, so peers that are offline would admit them; "+
+			"revoke them again with 'quorumcast revocation create --rotation' and publish both in one command",
+			ErrOmitsRevocations, len(omitted), omitted[0])
+	}
+	if omitted := s.listOmittedAdoptions(file, extended, supplements); len(omitted) > 0 && !options.AbandonsOrders {
+		return fmt.Errorf("%w: it omits %d that a supplement has adopted, such as %s; "+
+			"adopt their files again with 'quorumcast supplement create --rotation' and publish both in one command, or add --abandon-orders",
+			ErrStrandsOrders, len(omitted), omitted[0])
+	}
 	if stranded := slices.DeleteFunc(s.ListStrandedOrders(file), supplements.adopts); len(stranded) > 0 {
 		if !options.AbandonsOrders {
 			return fmt.Errorf("%w: it omits %d that this peer holds, such as %s, so peers that lack them would refuse them; "+
@@ -109,11 +119,38 @@ func (s *Synchronizer) publishRotation(file *record.File, encoded []byte, option
 	return nil
 }
 
+// listOmittedRevocations returns the revoked keys that neither the rotation in file nor incoming names.
+func (s *Synchronizer) listOmittedRevocations(file *record.File, incoming *amendmentSet) (keys []record.DeviceKey) {
+	for _, key := range listPageValues(s.amendments.revoked.keys) {
+		if !containsValue(file.Pages()[record.SetRevokedDevices], key) && incoming.findRevocation(key) == nil {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
+// listOmittedAdoptions returns the adopted orders that are not in this peer's retention window, and that neither the
+// rotation in file, which ends extended, nor incoming lists. It accepts the omissions of a rotation whose list is full.
+func (s *Synchronizer) listOmittedAdoptions(file *record.File, extended *record.Chain, incoming *amendmentSet) []record.OrderID {
+	if len(file.Rotation().AdoptedOrders) == record.MaxListLength {
+		return nil
+	}
+	return slices.DeleteFunc(s.amendments.listAdoptedOrders(), func(id record.OrderID) bool {
+		entry, isHeld := s.config.Index.Find(id)
+		return isHeld && entry.IssuedAt >= s.getWindowStart() ||
+			extended.IsAdopted(id) || incoming.adopts(id) || containsValue(file.Pages()[record.SetSeal], id)
+	})
+}
+
+func containsValue(pages []record.Page, value [32]byte) bool {
+	return slices.ContainsFunc(pages, func(page record.Page) bool { return page.Contains(value) })
+}
+
 func (s *Synchronizer) verifySupplements(chain *record.Chain, files []*record.File) (*amendmentSet, error) {
 	supplements := new(amendmentSet)
 	for _, file := range files {
-		if file.Type() != record.TypeSupplement || file.Generation() != chain.Generation() {
-			return nil, fmt.Errorf("record %s is a %s of generation %d, expected a supplement of generation %d", file.ID(), file.Type(), file.Generation(), chain.Generation())
+		if file.Type() != record.TypeSupplement && file.Type() != record.TypeRevocation || file.Generation() != chain.Generation() {
+			return nil, fmt.Errorf("record %s is a %s of generation %d, expected a supplement or revocation of generation %d", file.ID(), file.Type(), file.Generation(), chain.Generation())
 		}
 		encoded, err := chain.VerifyFile(file, s.config.VerifySignature)
 		if err != nil {
@@ -121,7 +158,7 @@ func (s *Synchronizer) verifySupplements(chain *record.Chain, files []*record.Fi
 		}
 		supplement, err := record.DecodeAmendment(chain.NetworkID(), encoded)
 		if err == nil {
-			err = supplements.checkCapacity(supplement)
+			err = supplements.checkCapacity(supplement, 1)
 		}
 		if err != nil {
 			return nil, err
@@ -147,7 +184,7 @@ func (s *Synchronizer) republishRotation(file *record.File, encoded []byte, supp
 		return err
 	}
 	for _, held := range verified.current {
-		if _, err := s.acceptAmendment(held.Encode(), skipSignature); err != nil {
+		if _, err := s.acceptAmendment(held.Encode(), true); err != nil {
 			return err
 		}
 	}

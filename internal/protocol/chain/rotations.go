@@ -218,25 +218,26 @@ func (s *Synchronizer) saveChain(chain *record.Chain) {
 
 // adoptSavedChain puts the chain that has reached the disk into use.
 func (s *Synchronizer) adoptSavedChain() {
-	isOtherBranch := s.isLeavingBranch()
+	isOtherBranch, forkGeneration := s.isLeavingBranch(), s.findForkGeneration()
 	s.chain, s.saving = s.saving, nil
 	s.invalidateUnsealedOrders()
 	if isOtherBranch { // neighbors would ban this peer for orders that the abandoned branch signed
 		s.reports.deleteFunc(func(heldReport) bool { return true })
 	}
 	s.config.Logger.Info("administrator generation changed", "generation", s.chain.Generation(), "head_hash", s.chain.HeadHash())
-	s.endAmendments(isOtherBranch)
+	s.endAmendments(forkGeneration)
 	for l, state := range s.links.All() {
 		// A link never learns of another branch: its head cannot move back, and the remote peer
 		// would check this peer's earlier offers against the new branch.
 		if isOtherBranch {
 			l.Close(link.ReasonChain)
 		}
-		state.needsAmendments = true
+		state.noteClaim(s.now)
 		s.resetPageSource(state)
 	}
 	s.announceHead()
 	s.createSets(nil)
+	s.applyRevocations(s.amendments.current)
 	s.applyEarlyPages()
 	s.unknownPeers.noteChainChange(s.now)
 	s.recheckCertificates()

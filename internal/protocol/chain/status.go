@@ -66,7 +66,7 @@ func (s *Synchronizer) Status() Status {
 			}
 		}
 	}
-	for _, key := range listPageValues(s.amendments.revoked) {
+	for _, key := range listPageValues(s.amendments.revoked.keys) {
 		if status.RevokedDevices = append(status.RevokedDevices, key); s.isUncommitted(key) {
 			status.UncommittedRevocationCount++
 		}
@@ -95,7 +95,7 @@ func (s *Synchronizer) isUncommitted(key record.DeviceKey) bool {
 	if set := s.findSet(s.chain.Head(), record.SetRevokedDevices); set != nil && set.search(record.SetEntry{Value: key}) != entryAbsent {
 		return false
 	}
-	return !slices.ContainsFunc(s.amendments.current, func(held heldAmendment) bool { return slices.Contains(held.RevokedDevices, key) })
+	return s.amendments.findRevocation(key) == nil
 }
 
 func (s *Synchronizer) listNewestUnsealedOrders(maxCount int) []record.OrderID {

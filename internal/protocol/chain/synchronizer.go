@@ -167,6 +167,12 @@ type linkState struct {
 	scheduledGeneration uint32
 	scheduledUntil      time.Duration
 
+	// awaitsRevocations keeps orders from being taken from the link, for a limited time from claimedAt.
+	awaitsRevocations bool
+	claimedAt         time.Duration
+	// ignoresOrders is the result of IsBlocked.
+	ignoresOrders bool
+
 	needsAmendments bool
 	amendmentSource amendmentSource
 	reportLink      *reportLink // nil until either end has reports
@@ -216,7 +222,7 @@ func (s *Synchronizer) IsDeliveryHeld() bool {
 // IsBlocked reports whether messages about orders from l must be ignored. Config.OnUnblocked ends that.
 func (s *Synchronizer) IsBlocked(l *link.Link) bool {
 	state := s.links.Get(l)
-	return state == nil || state.isBlocked
+	return state == nil || state.ignoresOrders
 }
 
 // IsChainOnly reports whether l's certificate is unverified, so that no other package may see l.
@@ -242,8 +248,8 @@ func (s *Synchronizer) HandleLinkUp(now time.Duration, l *link.Link) {
 	}
 	wasIsolated := s.isIsolated()
 	state := s.links.Add(l)
-	state.head, state.needsAmendments, state.servingBudget = head, true, wire.NewBudget(servingRate, servingBurst)
-	state.headStatedAt = now
+	state.head, state.headStatedAt, state.servingBudget = head, now, wire.NewBudget(servingRate, servingBurst)
+	state.noteClaim(now)
 	if !s.admitLink(l, state) {
 		return
 	}
@@ -364,11 +370,14 @@ func (s *Synchronizer) updateBlocking(l *link.Link, state *linkState) {
 	isKnownHead := state.head.isIn(s.chain)
 	wasBlocked := state.isBlocked
 	state.isBlocked = !isKnownHead || state.isChainOnly || state.isProvisional
+	s.updateRevocationWait(l, state)
+	ignoredOrders := state.ignoresOrders
+	state.ignoresOrders = state.isBlocked || state.awaitsRevocations
 	switch {
 	case state.isChainOnly && state.head.isIn(s.getTip()):
 		l.Close(link.ReasonFinished) // the next handshake verifies the certificate
 	case !state.isBlocked:
-		if wasBlocked {
+		if ignoredOrders && !state.ignoresOrders {
 			s.config.OnUnblocked(s.now, l)
 		}
 	case !wasBlocked || !isKnownHead && state.head.isIn(s.getTip()): // the latter waits only for this peer

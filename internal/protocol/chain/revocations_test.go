@@ -1,0 +1,75 @@
+package chain
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
+	"marrowbasin.example/quorumcast/record"
+)
+
+func TestRotationMustCarryOverEveryRevocation(t *testing.T) {
+	f := newTestFleet(t)
+	entry, offline, stolenKey := f.addNode(f.genesis), f.addNode(f.genesis), record.DeviceKey{1}
+	second, rotation := sealOrders(f.genesis)
+	entry.publish(f.genesis.Revoke(stolenKey))
+	if _, err := entry.Publish(f.Now(), rotation, RotationOptions{AbandonsOrders: true}); err == nil {
+		t.Fatal("a rotation that omits a revocation was accepted")
+	}
+	_, err := entry.Publish(f.Now(), rotation, RotationOptions{Supplements: []*record.File{second.Revoke(stolenKey)}})
+	f.expectError(err, nil)
+	offline.connect(entry)
+	f.waitUntil("the revocation", func() bool { return offline.IsRevoked(stolenKey) })
+}
+
+func TestRotationMustCarryOverTheAdoptionOfAnOrderThatThePeerLacks(t *testing.T) {
+	f := newTestFleet(t)
+	second := rotateKeys(f.genesis, 1, "")
+	_, rotation := sealOrders(second)
+	entry := f.addNode(second)
+	entry.publish(second.Adopt(signOrders(f.genesis, 1)[0].ID))
+	_, err := entry.Publish(f.Now(), rotation, RotationOptions{})
+	f.expectError(err, ErrStrandsOrders)
+}
+
+func TestPinKeepsTheRevocationsFromBeforeTheFork(t *testing.T) {
+	f := newTestFleet(t)
+	n, sharedKey, falseKey := f.addNode(f.genesis), record.DeviceKey{2}, record.DeviceKey{1}
+	falseKeys, falseRotation := f.genesis.Rotate(credentials.RotationOptions{Branch: "false", Draft: record.RotationDraft{RevokedDevices: []record.DeviceKey{sharedKey}}})
+	n.publish(f.genesis.Revoke(sharedKey))
+	n.publish(falseRotation)
+	n.publish(falseKeys.Revoke(falseKey))
+	n.restart()
+	f.expectError(n.Pin(f.Now(), rotateKeys(f.genesis, 1, "").Chain), nil)
+	f.waitUntil("the pin", n.IsSaved)
+	for range 2 {
+		if status := n.Status(); !slices.Equal(status.RevokedDevices, []record.DeviceKey{sharedKey}) || status.UncommittedRevocationCount != 1 {
+			t.Fatalf("revoked devices %v, of which %d are omitted; expected only %s, as omitted", status.RevokedDevices, status.UncommittedRevocationCount, sharedKey)
+		}
+		n.restart()
+	}
+}
+
+func TestRevocationsOfTwoPartitionsMergeAtTheAmendmentLimit(t *testing.T) {
+	f := newTestFleet(t)
+	first, second := f.addNode(f.genesis), f.addNode(f.genesis)
+	for index := range maxAmendmentCount - 1 {
+		revocation := f.genesis.Revoke(record.DeviceKey{0, byte(index >> 8), byte(index)})
+		first.publish(revocation)
+		second.publish(revocation)
+	}
+	first.publish(f.genesis.Revoke(record.DeviceKey{1}))
+	second.publish(f.genesis.Revoke(record.DeviceKey{2}))
+	_, err := first.Publish(f.Now(), f.genesis.Revoke(record.DeviceKey{3}), RotationOptions{})
+	f.expectError(err, errAmendmentLimit)
+	late := f.addNode(f.genesis)
+	first.dial(second, late)
+	f.Run(10 * time.Minute)
+	for _, n := range []*testNode{first, second, late} {
+		n.restart()
+		if count := len(n.Status().RevokedDevices); count != maxAmendmentCount+1 {
+			t.Errorf("node %d has %d revoked devices, expected %d", n.device.Certificate.Serial, count, maxAmendmentCount+1)
+		}
+	}
+}

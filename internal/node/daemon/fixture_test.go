@@ -3,6 +3,7 @@ package daemon
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"encoding/json"
 	"log/slog"
 	"net"
@@ -65,7 +66,8 @@ func (s *isolatedSocket) Close() error {
 	return nil
 }
 
-// inPlaceFileSystem records no creation times, so the store takes a copy of a fixture for the original, as after an upgrade.
+// inPlaceFileSystem gives each segment the creation time in its header, and other files none. So the store takes a copy
+// of a fixture of the first release for the original, as after an upgrade.
 type inPlaceFileSystem struct{ store.OSFileSystem }
 
 type inPlaceFile struct{ store.File }
@@ -78,7 +80,13 @@ func (s inPlaceFileSystem) OpenFile(path string, flag int) (store.File, error) {
 	return inPlaceFile{file}, nil
 }
 
-func (inPlaceFile) BirthTime() int64 { return 0 }
+func (f inPlaceFile) BirthTime() int64 {
+	var header [48]byte
+	if _, err := f.ReadAt(header[:], 0); err != nil || !bytes.HasPrefix(header[:], []byte("QCLOG\n")) {
+		return 0
+	}
+	return int64(binary.BigEndian.Uint64(header[40:]))
+}
 
 // warningWriter fails the test on each log line. State that cannot be decoded is often only logged, and then rebuilt.
 type warningWriter struct{ t *testing.T }

@@ -146,12 +146,15 @@ func (s *Store) planEpochWrites(evidence *epochEvidence, isEpochNew bool) (write
 	if isEpochNew && len(evidence.markers.names) > 0 {
 		writes = append(writes, writeEpochFile) // invalidates all old markers at once
 	}
-	for _, name := range evidence.markers.names {
-		if name != s.marker.encodeName() {
-			planRemoval(filepath.Join(s.stateDirectory, name))
-		}
+	syncMarker := func() error { return fileSystem.SyncDirectory(s.stateDirectory) }
+	isContinued := !isEpochNew && !evidence.isLegacy
+	if isContinued {
+		writes = append(writes, s.createMarker, syncMarker)
 	}
-	if isEpochNew || evidence.isLegacy {
+	for _, name := range evidence.markers.names {
+		planRemoval(filepath.Join(s.stateDirectory, name))
+	}
+	if !isContinued {
 		for _, name := range slices.Sorted(maps.Keys(evidence.states)) {
 			if !s.criticalStates[name] {
 				planRemoval(s.buildStatePath(name))
@@ -161,7 +164,7 @@ func (s *Store) planEpochWrites(evidence *epochEvidence, isEpochNew bool) (write
 		}
 		writes = append(writes, s.createMarker)
 	}
-	writes = append(writes, s.renameMarker, func() error { return fileSystem.SyncDirectory(s.stateDirectory) })
+	writes = append(writes, s.renameMarker, syncMarker)
 	if isEpochNew || evidence.savedEpoch == nil {
 		writes = append(writes, writeEpochFile)
 	}

@@ -46,6 +46,10 @@ type File interface {
 	BirthTime() int64
 	// ModificationTime returns Unix nanoseconds, or 0 after an error.
 	ModificationTime() int64
+	// ChangeTime returns the time of the last change to the contents or the attributes in Unix nanoseconds, or 0.
+	ChangeTime() int64
+	// InodeGeneration distinguishes the files that have had one inode number. It is 0 if the file system has none.
+	InodeGeneration() uint32
 	// Inode returns the inode number, or 0 after an error.
 	Inode() uint64
 }

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 )
 
 // Files in the log directory that versions without epochs wrote, in the format of a state file.
@@ -19,12 +20,39 @@ const (
 	liveMarkSize   = 16
 )
 
-// hasFinishedLegacyRecovery reports whether legacySynchronizedName exists and is not a copy that kept the
-// original's modification time.
+const (
+	// maxWriteDelay bounds the time from the creation of a file to its first write.
+	maxWriteDelay = time.Second
+	// maxAppendDelay bounds the time from the delivery time of a record to its write.
+	maxAppendDelay = 10 * time.Second
+)
+
+// isLegacyOriginal reports whether the data file of the last segment is the one that was written. A store without a marker
+// has no other evidence. Without a recorded birth time, the last append must be the last change to the file.
+func (s *Store) isLegacyOriginal(number uint32, contents *segmentContents) (isOriginal bool) {
+	if !contents.second.hasHeader && !contents.index.hasHeader {
+		return false
+	}
+	_ = useFile(s.config.FileSystem, s.buildSegmentPath(number, dataExtension), os.O_RDONLY, func(file File) error {
+		if recorded := contents.findBirthTime(); recorded != 0 {
+			isOriginal = file.BirthTime() == recorded
+			return nil
+		}
+		modifiedAt, records := file.ModificationTime(), contents.records
+		isOriginal = file.ChangeTime() <= modifiedAt &&
+			(len(records) == 0 || time.Unix(0, modifiedAt).Sub(time.UnixMilli(records[len(records)-1].deliveredAt)) <= maxAppendDelay)
+		return nil
+	})
+	return isOriginal
+}
+
+// hasFinishedLegacyRecovery reports whether legacySynchronizedName exists, and was last written when it was created.
+// A copy over that file has an earlier or a later modification time.
 func (s *Store) hasFinishedLegacyRecovery() (hasFinished bool) {
 	// A file that cannot be opened proves nothing.
 	_ = useFile(s.config.FileSystem, filepath.Join(s.logDirectory, legacySynchronizedName), os.O_RDONLY, func(file File) error {
-		hasFinished = file.ModificationTime() >= file.BirthTime()
+		delay := time.Duration(file.ModificationTime() - file.BirthTime())
+		hasFinished = file.BirthTime() == 0 || delay >= 0 && delay <= maxWriteDelay
 		return nil
 	})
 	return hasFinished

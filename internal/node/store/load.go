@@ -118,12 +118,13 @@ func (s *Store) loadSealedSegment(summary *segment) ([]recordHeader, error) {
 
 // loadLastSegment reads the segment that was being written, removes its torn
 // tail, and makes it the active segment if it can take further appends.
-// isOriginal is false if its data file is a copy of the one that was written, or if both file headers are damaged.
+// isOriginal is the result of isLegacyOriginal.
 func (s *Store) loadLastSegment(summary *segment) (records []recordHeader, isOriginal bool, err error) {
 	contents, err := s.readSegment(*summary)
 	if err != nil {
 		return nil, false, err
 	}
+	isOriginal = s.isLegacyOriginal(summary.number, &contents)
 	syncedOffset := contents.dropTornTail()
 	data := contents.second.contents
 	endOffset := findEndOffset(contents.records)
@@ -143,14 +144,14 @@ func (s *Store) loadLastSegment(summary *segment) (records []recordHeader, isOri
 
 	_, birthTime := s.statFile(s.buildSegmentPath(summary.number, dataExtension))
 	recordedBirthTime := contents.findBirthTime()
-	isOriginal = birthTime == recordedBirthTime || birthTime == 0 || recordedBirthTime == 0
+	isCopy := birthTime != recordedBirthTime && birthTime != 0 && recordedBirthTime != 0
 	isIntact := contents.second.hasHeader && contents.second.readError == nil && endOffset <= len(data)
-	if isOriginal && isIntact && !s.config.ReadOnly {
+	if !isCopy && isIntact && !s.config.ReadOnly {
 		if s.active, err = s.openSegmentFiles(summary.number, 0); err != nil {
 			s.appendError = err // the log stays readable, and the next append starts a new segment
 		}
 	}
-	return contents.records, isOriginal && (contents.second.hasHeader || contents.index.hasHeader), nil
+	return contents.records, isOriginal, nil
 }
 
 // dropTornTail removes the records of an append that did not complete, and

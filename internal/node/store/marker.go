@@ -44,20 +44,33 @@ func decodeMarkerName(name string) (m marker, valid bool) {
 
 // fileIdentity distinguishes a file from its copies. It survives renaming, chown and chmod.
 type fileIdentity struct {
-	birthTime uint64 // 0 if the file system records none
+	// birthTime is generationFlag plus the inode's generation if the file system records only that, and 0 if neither.
+	birthTime uint64
 	inode     uint64
 }
 
+const generationFlag = 1 << 63
+
 func getFileIdentity(file File) fileIdentity {
-	return fileIdentity{birthTime: uint64(file.BirthTime()), inode: file.Inode()}
+	identity := fileIdentity{birthTime: uint64(file.BirthTime()), inode: file.Inode()}
+	if identity.birthTime != 0 {
+		return identity
+	}
+	if generation := file.InodeGeneration(); generation != 0 {
+		identity.birthTime = generationFlag | uint64(generation)
+	}
+	return identity
 }
 
 // isSameFile prefers birth times, because file systems reuse inode numbers, and some assign them at each mount.
 func (i fileIdentity) isSameFile(other fileIdentity) bool {
-	if i.birthTime != 0 && other.birthTime != 0 {
-		return i.birthTime == other.birthTime
+	switch {
+	case i.birthTime == 0 || other.birthTime == 0:
+		return i.inode == other.inode
+	case i.birthTime&generationFlag != 0:
+		return i == other
 	}
-	return i.inode == other.inode
+	return i.birthTime == other.birthTime
 }
 
 // markerListing describes the marker files. A power loss during a rename can leave one file with several names.
@@ -107,7 +120,9 @@ func (s *Store) buildMarkerPath(m marker) string {
 }
 
 // createMarker gives s.marker a new file, without syncing the directory. It requires s.markerMutex.
+// Each start does that, because renaming a file in the lower layer of an overlay changes its identity.
 func (s *Store) createMarker() error {
+	s.marker.changeCount++
 	temporaryPath := filepath.Join(s.stateDirectory, "marker"+temporarySuffix)
 	err := useFile(s.config.FileSystem, temporaryPath, os.O_WRONLY|os.O_CREATE, func(file File) error {
 		s.marker.identity = getFileIdentity(file)

@@ -358,5 +358,7 @@ func (f memoryFile) ModificationTime() int64 {
 	return cmp.Or(f.inode.modificationTime, f.inode.birthTime)
 }
 
-func (f memoryFile) Inode() uint64 { return uint64(f.inode.birthTime) }
-func (memoryFile) Close() error    { return nil }
+func (f memoryFile) ChangeTime() int64     { return max(f.inode.birthTime, f.inode.modificationTime) }
+func (memoryFile) InodeGeneration() uint32 { return 0 }
+func (f memoryFile) Inode() uint64         { return uint64(f.inode.birthTime) }
+func (memoryFile) Close() error            { return nil }

@@ -94,6 +94,7 @@ type ProblemCode string
 const (
 	ProblemDiskWriteFailed    ProblemCode = "disk_write_failed"
 	ProblemLogDamaged         ProblemCode = "log_damaged"
+	ProblemDiskCapExceeded    ProblemCode = "disk_cap_exceeded"
 	ProblemNoNeighbors        ProblemCode = "no_neighbors"
 	ProblemClonedIdentity     ProblemCode = "cloned_identity"
 	ProblemFork               ProblemCode = "fork"

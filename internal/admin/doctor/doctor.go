@@ -62,6 +62,7 @@ var checkOrder = []string{checkConfiguration, checkIdentity, checkDaemon, checkC
 
 var checkByProblem = map[client.ProblemCode]string{
 	client.ProblemDiskWriteFailed:    checkDisk,
+	client.ProblemDiskCapExceeded:    checkDisk,
 	client.ProblemLogDamaged:         checkDisk,
 	client.ProblemNoNeighbors:        checkReachability,
 	client.ProblemClonedIdentity:     checkIdentity,

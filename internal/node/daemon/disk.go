@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	stateRetryInterval = 5 * time.Second
+	// At diskCheckInterval, failed writes are repeated, and so is the pruning of a log above its cap.
+	diskCheckInterval = 5 * time.Second
 	// diskStallTimeout is the duration of one batch above which the disk counts as failed.
 	diskStallTimeout = 30 * time.Second
 )
@@ -86,16 +87,19 @@ func (w *diskWriter) getBusyDuration() time.Duration {
 // runDiskWriter commits all orders that arrived during one sync with the next.
 func (d *Daemon) runDiskWriter() {
 	d.prepareLog()
-	// The core repeats a failed write only while it needs the state, but the store reports the failure until a write
-	// of that state succeeds. Repeating one here is always safe, since a failed write may have taken effect anyway.
+	// The core repeats a failed write only while it needs the state. Repeating one here is always safe, since a failed
+	// write may have taken effect anyway.
 	failedWrites := map[string]peer.StateWrite{}
-	var retryTimer <-chan time.Time
+	ticks := time.Tick(diskCheckInterval)
 	for isRunning := true; isRunning; d.writer.busySince.Store(nil) {
-		var retries []peer.StateWrite
+		isRetryDue := false
 		select {
 		case <-d.writer.signal:
-		case <-retryTimer:
-			retries, retryTimer = slices.Collect(maps.Values(failedWrites)), nil
+		case <-ticks:
+			if storage := d.store.Status(); len(failedWrites) == 0 && storage.WriteError == nil && !storage.IsCapUnmet {
+				continue
+			}
+			isRetryDue = true
 		case <-d.ctx.Done():
 			isRunning = false
 		}
@@ -105,15 +109,18 @@ func (d *Daemon) runDiskWriter() {
 			d.appendOrders(work.orders)
 		}
 		d.pruneLog() // also before a state write, which may record that publications have spread
-		for _, write := range retries {
-			_ = d.writeState(write, failedWrites) // The core has had its answer.
+		if isRetryDue {
+			d.retryStateWrites(failedWrites)
 		}
 		for _, write := range work.states {
 			d.reportStateWritten(write.Name, markDiskError(d.writeState(write, failedWrites)))
 		}
-		if len(failedWrites) > 0 && retryTimer == nil {
-			retryTimer = time.After(stateRetryInterval)
-		}
+	}
+}
+
+func (d *Daemon) retryStateWrites(failedWrites map[string]peer.StateWrite) {
+	for _, write := range slices.Collect(maps.Values(failedWrites)) {
+		_ = d.writeState(write, failedWrites) // The core has had its answer.
 	}
 }
 
@@ -187,7 +194,11 @@ func (d *Daemon) pruneLog() {
 		d.Call(func(_ time.Duration, core *peer.Peer) { ids = core.ListUnconfirmedOrders() })
 		return ids
 	})
-	entries, err := d.store.Prune(d.computePruningStart(), func(id record.OrderID) bool { return slices.Contains(listUnconfirmed(), id) })
+	windowStart := d.computePruningStart()
+	entries, err := d.store.Prune(windowStart, func(id record.OrderID) bool {
+		entry, _ := d.store.FindEntry(id)
+		return slices.Contains(listUnconfirmed(), id) || entry.IssuedAt >= windowStart && d.consumers.IsAwaited(id)
+	})
 	if err != nil {
 		d.options.Logger.Error("pruning failed", "error", err)
 	}

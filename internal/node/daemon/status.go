@@ -110,6 +110,10 @@ func listProblems(core *peer.Status, storage store.Status, diskFailure error) []
 		add(client.ProblemLogDamaged, "%d log entries are damaged; those in the retention window are being fetched from neighbors, and publishing an older one again repairs it; "+
 			"if this recurs, replace the disk", storage.DamagedCount)
 	}
+	if storage.IsCapUnmet {
+		add(client.ProblemDiskCapExceeded, "the log takes %d bytes, more than storage.max_mib, because it keeps the IDs of %d pruned orders and "+
+			"the orders that have not spread or that a consumer has yet to acknowledge; raise the cap, or run or delete that consumer", storage.DiskBytes, storage.PrunedCount)
+	}
 	if fork := core.Chain.Fork; fork != nil {
 		consequence := "this peer stays on its branch"
 		if fork.IsUndecided {

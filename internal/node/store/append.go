@@ -42,11 +42,10 @@ type activeSegment struct {
 	needsRollback bool
 }
 
-// Append delivers a batch of orders with one sync, and returns the entries that
-// it added. An order that the log already holds adds none, and is stored again
-// under its sequence number if its record is damaged, or is pruned and the order is Published.
-// Readers see the batch only after the sync. After an error they see none of it, and Append may be
-// called again.
+// Append delivers a batch of orders, and returns the entries that it added. An order that the log already holds adds
+// none, and is stored again under its sequence number if its record is damaged, or is pruned and the order is Published.
+// Readers see an order only after its sync. After an error they see none of the batch, or under a disk cap only the
+// returned entries, and Append may be called again.
 func (s *Store) Append(deliveredAt time.Time, orders []Order) ([]Entry, error) {
 	records := make([]pendingRecord, len(orders))
 	batchSize := 0
@@ -98,9 +97,40 @@ func (s *Store) appendRecords(records []pendingRecord) ([]Entry, error) {
 	if s.lock == nil {
 		return nil, ErrNotWritable
 	}
-	if records = s.assignSequences(records); len(records) == 0 {
-		return nil, nil
+	var delivered []Entry
+	for records = s.assignSequences(records); len(records) > 0; {
+		count := s.countFittingRecords(records)
+		entries, err := s.appendToSegment(records[:count])
+		if err != nil {
+			return delivered, err
+		}
+		delivered, records = append(delivered, entries...), records[count:]
 	}
+	return delivered, nil
+}
+
+// countFittingRecords returns how many of records go into the next segment. A segment is pruned as a whole,
+// so under a disk cap a batch must not make one much larger than its share of the cap.
+func (s *Store) countFittingRecords(records []pendingRecord) (count int) {
+	if s.config.MaxDiskBytes == 0 {
+		return len(records)
+	}
+	size := 0
+	if s.hasRoomInActiveSegment() {
+		size = s.segments[len(s.segments)-1].dataSize
+	}
+	for ; count < len(records) && size < s.config.segmentSize; count++ {
+		size += records[count].headerSize() + records[count].bodySize()
+	}
+	return count
+}
+
+func (s *Store) hasRoomInActiveSegment() bool {
+	return s.active != nil && s.segments[len(s.segments)-1].dataSize < s.config.segmentSize
+}
+
+// appendToSegment delivers all of records or none.
+func (s *Store) appendToSegment(records []pendingRecord) ([]Entry, error) {
 	if err := s.writeRecords(records); err != nil {
 		err = fmt.Errorf("append %d orders to the log: %w; check the disk and its free space", len(records), err)
 		s.mutex.Lock()
@@ -246,13 +276,12 @@ func (s *Store) prepareActiveSegment() error {
 	if err := s.rollBackFailedAppend(); err != nil {
 		return err
 	}
+	if s.hasRoomInActiveSegment() {
+		return nil
+	}
 	summary := newSegment(1)
 	if len(s.segments) > 0 {
-		last := s.segments[len(s.segments)-1]
-		if s.active != nil && last.dataSize < s.config.segmentSize {
-			return nil
-		}
-		summary.number = last.number + 1
+		summary.number = s.segments[len(s.segments)-1].number + 1
 	}
 	s.logIndexError(s.closeActiveSegment())
 	active, err := s.openSegmentFiles(summary.number, os.O_CREATE|os.O_TRUNC)
@@ -290,6 +319,18 @@ func (s *Store) openSegmentFiles(number uint32, flag int) (*activeSegment, error
 		return nil, errors.Join(err, data.Close())
 	}
 	return &activeSegment{data: data, index: index}, nil
+}
+
+// sealSegment makes later appends go to a new segment, if number is that of the last one.
+func (s *Store) sealSegment(number uint32) error {
+	if number != s.segments[len(s.segments)-1].number {
+		return nil
+	}
+	if err := s.rollBackFailedAppend(); err != nil {
+		return err
+	}
+	s.logIndexError(s.closeActiveSegment())
+	return nil
 }
 
 func (s *Store) closeActiveSegment() error {

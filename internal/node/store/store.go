@@ -109,6 +109,7 @@ type Store struct {
 	segments       []segment
 	stateCounts    [StateLost + 1]int // of entries, with those in numbering; the count for StateStored is unused
 	criticalStates map[string]bool    // the names of those on disk; changed under stateMutex too
+	isCapUnmet     bool
 	epochError     error
 	appendError    error
 	stateErrors    map[string]error
@@ -122,6 +123,8 @@ type Status struct {
 	PrunedCount  int
 	LostCount    int
 	DiskBytes    int64 // of the log
+	// IsCapUnmet means that the latest Prune left the log above Config.MaxDiskBytes.
+	IsCapUnmet bool
 	// WriteError is not nil while the latest append, or the latest write of
 	// any state file, has failed.
 	WriteError error
@@ -221,6 +224,7 @@ func (s *Store) Status() Status {
 		DamagedCount: s.stateCounts[StateDamaged],
 		PrunedCount:  s.stateCounts[StatePruned],
 		LostCount:    s.stateCounts[StateLost],
+		IsCapUnmet:   s.isCapUnmet,
 		WriteError:   cmp.Or(s.appendError, s.epochError),
 	}
 	for _, segment := range s.segments {

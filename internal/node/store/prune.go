@@ -1,0 +1,137 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"sync"
+
+	"marrowbasin.example/quorumcast/record"
+)
+
+// Prune removes the bodies of every segment whose orders were all issued before windowStart (Unix milliseconds).
+// While the log exceeds Config.MaxDiskBytes it then removes further segments, oldest orders first. It keeps a segment
+// with an order for which mustKeep, which may be nil, returns true. mustKeep may read the store. Prune returns the
+// entries that it moved to StatePruned, also with an error. It does no I/O if there is nothing to remove.
+func (s *Store) Prune(windowStart int64, mustKeep func(record.OrderID) bool) (pruned []Entry, err error) {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	if s.lock == nil {
+		return nil, ErrNotWritable
+	}
+	listOrders := sync.OnceValue(s.groupOrdersBySegment)
+	for _, summary := range s.listPruningCandidates() {
+		if summary.newestIssuedAt >= windowStart && !s.needsPruningForCap() {
+			break
+		}
+		if mustKeep != nil && slices.ContainsFunc(listOrders()[summary.number], mustKeep) {
+			continue
+		}
+		entries, segmentErr := s.pruneSegment(summary)
+		if pruned = append(pruned, entries...); segmentErr != nil { // One unreadable segment must not keep all later ones.
+			err = cmp.Or(err, fmt.Errorf("prune segment %d in %s: %w", summary.number, s.logDirectory, segmentErr))
+		}
+	}
+	isCapUnmet := s.exceedsCap()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isCapUnmet = isCapUnmet
+	return pruned, err
+}
+
+// listPruningCandidates returns the unpruned segments, oldest orders first. The last one is among them only if it has
+// outgrown the cap's segment size and the disk is full, since the next segment cannot begin then.
+func (s *Store) listPruningCandidates() (candidates []*segment) {
+	for index := range s.segments {
+		summary := &s.segments[index]
+		if !summary.pruned && (index < len(s.segments)-1 || summary.dataSize >= s.config.segmentSize && s.exceedsCap() && isDiskFull(s.Status().WriteError)) {
+			candidates = append(candidates, summary)
+		}
+	}
+	slices.SortStableFunc(candidates, func(a, b *segment) int { return cmp.Compare(a.newestIssuedAt, b.newestIssuedAt) })
+	return candidates
+}
+
+func (s *Store) exceedsCap() bool {
+	return s.config.MaxDiskBytes != 0 && s.Status().DiskBytes > s.config.MaxDiskBytes
+}
+
+// needsPruningForCap leaves about half of the cap to payloads, even if the metadata of pruned orders takes more than the rest.
+func (s *Store) needsPruningForCap() bool {
+	var unprunedBytes int64
+	for _, summary := range s.segments {
+		if !summary.pruned {
+			unprunedBytes += int64(summary.dataSize)
+		}
+	}
+	return s.exceedsCap() && unprunedBytes > s.config.MaxDiskBytes/2
+}
+
+// groupOrdersBySegment lists each unpruned order under the segment of its current record.
+func (s *Store) groupOrdersBySegment() map[uint32][]record.OrderID {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	ids := map[uint32][]record.OrderID{}
+	for index := range s.table.count {
+		if entry := s.table.get(index + 1); entry.state <= StateDamaged {
+			ids[entry.segment] = append(ids[entry.segment], entry.id)
+		}
+	}
+	return ids
+}
+
+// pruneSegment needs no free space unless the index must be rebuilt first.
+func (s *Store) pruneSegment(summary *segment) ([]Entry, error) {
+	fileSystem := s.config.FileSystem
+	if err := s.sealSegment(summary.number); err != nil {
+		return nil, err
+	}
+	contents, err := s.readSegment(*summary)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := s.restoreRedundancy(*summary, &contents); err != nil {
+		return nil, err
+	}
+	// The index is about to be the only copy, so it must be on the disk and not
+	// just readable: writing it again covers a sync that failed earlier.
+	encoded := s.encodeIndex(&contents)
+	if err := overwriteFile(fileSystem, s.buildSegmentPath(summary.number, indexExtension), encoded); err != nil {
+		return nil, err
+	}
+	// Readers learn of the pruning first, or they would report the missing file as damage.
+	entries := s.markPruned(summary, contents.records)
+	prunedPath := s.buildSegmentPath(summary.number, prunedExtension)
+	err = fileSystem.Rename(s.buildSegmentPath(summary.number, dataExtension), prunedPath)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return entries, err
+	}
+	if err := fileSystem.SyncDirectory(s.logDirectory); err != nil {
+		return entries, err
+	}
+	s.mutex.Lock()
+	summary.pruned, summary.dataSize, summary.indexSize = true, len(encoded), len(encoded)
+	s.mutex.Unlock()
+	return entries, writeFile(fileSystem, prunedPath, encoded)
+}
+
+// markPruned moves the entries that are located in a segment to StatePruned.
+func (s *Store) markPruned(summary *segment, records []recordHeader) []Entry {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var entries []Entry
+	for index := range records {
+		sequence, isFound := s.numbering.findSequence(records[index].entryNumber)
+		if !isFound || sequence > s.table.count {
+			continue
+		}
+		if entry := s.table.get(sequence); entry.segment == summary.number && entry.state <= StateDamaged {
+			s.setEntryState(entry, StatePruned)
+			entries = append(entries, entry.toEntry(sequence))
+		}
+	}
+	s.signalChange()
+	return entries
+}

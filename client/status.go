@@ -95,6 +95,8 @@ const (
 	ProblemDiskWriteFailed    ProblemCode = "disk_write_failed"
 	ProblemLogDamaged         ProblemCode = "log_damaged"
 	ProblemDiskCapExceeded    ProblemCode = "disk_cap_exceeded"
+	ProblemPinDamaged         ProblemCode = "pin_damaged"
+	ProblemListenFailed       ProblemCode = "listen_failed"
 	ProblemNoNeighbors        ProblemCode = "no_neighbors"
 	ProblemClonedIdentity     ProblemCode = "cloned_identity"
 	ProblemFork               ProblemCode = "fork"

@@ -62,7 +62,7 @@ type Order struct {
 
 // The values of Order.Unavailable.
 const (
-	// PayloadPruned is permanent: retention or the disk cap removed the payload.
+	// PayloadPruned means that retention or the disk cap removed the payload. The peer does not fetch it again.
 	PayloadPruned = "pruned"
 	// PayloadDamaged lasts until the peer has fetched the order again.
 	PayloadDamaged = "damaged"

@@ -63,6 +63,8 @@ var checkOrder = []string{checkConfiguration, checkIdentity, checkDaemon, checkC
 var checkByProblem = map[client.ProblemCode]string{
 	client.ProblemDiskWriteFailed:    checkDisk,
 	client.ProblemDiskCapExceeded:    checkDisk,
+	client.ProblemPinDamaged:         checkDisk,
+	client.ProblemListenFailed:       checkDaemon,
 	client.ProblemLogDamaged:         checkDisk,
 	client.ProblemNoNeighbors:        checkReachability,
 	client.ProblemClonedIdentity:     checkIdentity,

@@ -50,6 +50,8 @@ type Options struct {
 	NewCore func(now time.Duration, config peer.Config) (*peer.Peer, error)
 	// Now is the wall clock. Timers never depend on it.
 	Now func() time.Time
+	// DiskStallTimeout replaces diskStallTimeout.
+	DiskStallTimeout time.Duration
 	// DisableAPI omits the Unix socket.
 	DisableAPI bool
 }
@@ -63,6 +65,10 @@ type Daemon struct {
 	consumers     *delivery.Consumers
 	listenAddress string
 	startedAt     time.Time
+	// branchError is not nil if the states of a pin were damaged at the start.
+	branchError error
+	// listenErrors holds, by name, the error of each listener that is not open yet.
+	listenErrors sync.Map
 
 	socket io.Closer
 	loop   *eventLoop
@@ -84,6 +90,9 @@ func Start(options Options) (*Daemon, error) {
 	}
 	if options.NewCore == nil {
 		options.NewCore = peer.New
+	}
+	if options.DiskStallTimeout == 0 {
+		options.DiskStallTimeout = diskStallTimeout
 	}
 	if options.Now == nil {
 		options.Now = time.Now
@@ -140,6 +149,7 @@ func (d *Daemon) start() (err error) {
 	d.goroutines.Go(d.runDiskReader)
 	d.goroutines.Go(d.runScrubber)
 	d.goroutines.Go(d.runDamageTracker)
+	d.goroutines.Go(d.runStallMonitor)
 	d.goroutines.Go(d.resolveHostNames)
 	return nil
 }
@@ -154,7 +164,9 @@ func (d *Daemon) openStore() (states map[string][]byte, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if states, err = d.store.ReadStates(); err != nil {
+	if states, err = d.store.ReadStates(); errors.Is(err, store.ErrBranchUnknown) {
+		d.branchError = err
+	} else if err != nil {
 		return nil, err
 	}
 	return states, d.openDelivery(states)
@@ -185,6 +197,7 @@ func (d *Daemon) buildPeerConfig(states map[string][]byte) peer.Config {
 		ContactEntries: d.listContactEntries(nil), WitnessPins: d.options.Config.WitnessFingerprints,
 		Published: listPublishedOrders(d.store), LogEpoch: d.store.GetEpoch(), IsNeverRun: d.store.IsNeverRun(), Clocks: d.getClocks(),
 		Index: buildIndex(d.store), State: states, FindResult: d.findResult, Version: version.Get(),
+		FindDiskFailure: d.findDiskFailure, IsBranchUnknown: d.branchError != nil,
 		PublicKeyCost: measurePublicKeyCost(d.identity.DeviceKey), Logger: d.options.Logger,
 	}
 	_, _ = rand.Read(config.Seed[:]) // It never returns an error.

@@ -76,6 +76,13 @@ func (w *diskWriter) takeWork() (work diskWork) {
 	return work
 }
 
+func (w *diskWriter) takeOrders() (orders []orderset.Write) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	orders, w.queued.orders = w.queued.orders, nil
+	return orders
+}
+
 // getBusyDuration returns how long the current work has taken, or 0 if there is none.
 func (w *diskWriter) getBusyDuration() time.Duration {
 	if startTime := w.busySince.Load(); startTime != nil {
@@ -122,6 +129,7 @@ func (d *Daemon) retryStateWrites(failedWrites map[string]peer.StateWrite) {
 	for _, write := range slices.Collect(maps.Values(failedWrites)) {
 		_ = d.writeState(write, failedWrites) // The core has had its answer.
 	}
+	d.store.ProbeFailedWrites()
 }
 
 func (d *Daemon) prepareLog() {
@@ -157,11 +165,18 @@ func (d *Daemon) reportStateWritten(name string, err error) {
 	})
 }
 
-// appendOrders delivers writes.
-func (d *Daemon) appendOrders(writes []orderset.Write) {
-	orders, ids := make([]store.Order, len(writes)), make([]record.OrderID, len(writes))
+func listOrderIDs(writes []orderset.Write) []record.OrderID {
+	ids := make([]record.OrderID, len(writes))
 	for index, write := range writes {
 		ids[index] = write.Order.ID()
+	}
+	return ids
+}
+
+// appendOrders delivers writes.
+func (d *Daemon) appendOrders(writes []orderset.Write) {
+	orders, ids := make([]store.Order, len(writes)), listOrderIDs(writes)
+	for index, write := range writes {
 		orders[index] = store.Order{Order: write.Order, Payload: write.Payload, Published: write.Origin == orderset.OriginPublish}
 	}
 	entries, err := d.store.Append(d.options.Now(), orders)

@@ -68,8 +68,8 @@ func TestDamageToAFileThatCanBeFetchedAgainPreventsNoStart(t *testing.T) {
 		p.FileSystem = inPlaceFileSystem{}
 		requireSuccess(t, os.WriteFile(string(p.Directory)+strings.TrimPrefix(path, fixture+"/data"), make([]byte, 300), 0o600))
 		name := filepath.Base(path)
-		if p.Daemon, err = Start(p.Options); (err != nil) != slices.Contains([]string{"fork.state", "abandoned.state"}, name) {
-			t.Errorf("%s: error %v, expected one only for the states of a pin", name, err)
+		if status := p.start().GetStatus(); hasProblem(status, client.ProblemPinDamaged) != slices.Contains([]string{"fork.state", "abandoned.state"}, name) {
+			t.Errorf("%s: problems %v, expected %s only for the states of a pin", name, status.Problems, client.ProblemPinDamaged)
 		} else if name == "chain.state" && !p.GetStatus().Recovering {
 			t.Error("a peer that has lost its chain is not recovering")
 		}

@@ -10,42 +10,61 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/node/api"
+	"marrowbasin.example/quorumcast/internal/node/store"
 	"marrowbasin.example/quorumcast/internal/osutil/unixsocket"
 )
 
 const (
-	maxHeaderSize     = 16 << 10
-	readHeaderTimeout = 10 * time.Second
-	idleTimeout       = 5 * time.Minute
+	maxHeaderSize       = 16 << 10
+	readHeaderTimeout   = 10 * time.Second
+	idleTimeout         = 5 * time.Minute
+	listenRetryInterval = time.Second
 	// drainTimeout is how long requests may take to finish at shutdown.
 	drainTimeout = time.Second
 )
 
-// startServers serves the API socket and the optional metrics address.
+// startServers serves the API socket and the optional metrics address. Relaying needs neither, so only an API socket
+// that fails on a working disk prevents the start.
 func (d *Daemon) startServers() error {
 	if address := d.options.Config.Metrics.Listen; address != "" {
-		listener, err := net.Listen("tcp", address)
-		if err != nil {
-			return fmt.Errorf("metrics.listen: %w", err)
-		}
-		d.options.Logger.Info("serving metrics", "address", listener.Addr().String())
 		mux := http.NewServeMux()
 		mux.Handle("GET /metrics", api.NewMetricsHandler(d, d.consumers))
-		d.goroutines.Go(func() { d.serveHTTP(listener, mux) })
+		_ = d.startServer("metrics.listen", func() (net.Listener, error) { return net.Listen("tcp", address) }, func(listener net.Listener) {
+			d.options.Logger.Info("serving metrics", "address", listener.Addr().String())
+			d.serveHTTP(listener, mux)
+		})
 	}
 	if d.options.DisableAPI {
 		return nil
 	}
 	path := d.options.Directory.SocketPath()
-	listener, err := unixsocket.Listen(path)
-	if err != nil {
-		return fmt.Errorf("create the API socket %s: %w", path, err)
-	}
-	d.goroutines.Go(func() {
+	err := d.startServer(path, func() (net.Listener, error) { return unixsocket.Listen(path) }, func(listener net.Listener) {
 		d.serveHTTP(listener, api.NewHandler(d, d.log, d.consumers))
 		_ = os.Remove(path) // The next start replaces a socket that remains.
 	})
+	if err != nil && !store.IsDiskFault(err) {
+		return fmt.Errorf("create the API socket %s: %w", path, err)
+	}
 	return nil
+}
+
+// startServer calls serve in the background as soon as listen succeeds. It returns the error of the first attempt.
+func (d *Daemon) startServer(name string, listen func() (net.Listener, error), serve func(net.Listener)) error {
+	listener, firstErr := listen()
+	if firstErr != nil {
+		d.options.Logger.Error("cannot open a listener", "listener", name, "error", firstErr)
+		d.listenErrors.Store(name, firstErr)
+	}
+	d.goroutines.Go(func() {
+		for err := firstErr; err != nil; listener, err = listen() {
+			if d.listenErrors.Store(name, err); !d.sleep(listenRetryInterval) {
+				return
+			}
+		}
+		d.listenErrors.Delete(name)
+		serve(listener)
+	})
+	return firstErr
 }
 
 // serveHTTP returns after the daemon has started to shut down.

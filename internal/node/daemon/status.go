@@ -1,7 +1,6 @@
 package daemon
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -26,7 +25,7 @@ func (d *Daemon) GetStatus() client.Status {
 	storage, certificate := d.store.Status(), d.identity.Certificate
 	status := client.Status{
 		Generation: core.Generation, OrderCount: storage.EntryCount, NeighborCount: core.NeighborCount,
-		ComparingChain: core.Chain.IsComparing, Problems: listProblems(&core, storage, d.findDiskFailure(&core, storage)),
+		ComparingChain: core.Chain.IsComparing, Problems: listProblems(&core, storage),
 		NetworkName: d.identity.Chain.Name(), NetworkID: d.identity.Chain.NetworkID().String(), ChainHead: core.HeadHash.String(),
 		DeviceName: certificate.Name, DeviceSerial: certificate.Serial, DeviceGroups: certificate.Groups,
 		Version: version.Get(), ListenAddress: d.listenAddress,
@@ -46,6 +45,7 @@ func (d *Daemon) GetStatus() client.Status {
 		Current: core.Checkpoint.IsCurrent, Witness: core.Checkpoint.WitnessName, AgeSeconds: core.Checkpoint.Age.Round(time.Millisecond).Seconds(),
 	}
 	status.Synchronized = isSynchronized(&core)
+	status.Problems = append(status.Problems, d.listStartProblems()...)
 	status.Problems = append(status.Problems, d.consumers.ListProblems()...)
 	d.addUnsealedReports(&status, core.Chain.Reports)
 	status.Healthy = len(status.Problems) == 0
@@ -91,20 +91,25 @@ func describeCounters(core *peer.Status, traffic trafficCounters) client.Counter
 	}
 }
 
-func (d *Daemon) findDiskFailure(core *peer.Status, storage store.Status) error {
-	if duration := d.writer.getBusyDuration(); duration > diskStallTimeout {
-		return fmt.Errorf("a write has not returned for %s; check the disk", duration.Round(time.Second))
+// listStartProblems returns the faults in spite of which the daemon has started.
+func (d *Daemon) listStartProblems() (problems []client.Problem) {
+	if d.branchError != nil {
+		problems = append(problems, client.Problem{Code: client.ProblemPinDamaged, Message: fmt.Sprintf(
+			"orders are relayed, but consumers get none: %v; then restart, and run 'quorumcast chain pin' again", d.branchError)})
 	}
-	return cmp.Or(storage.WriteError, core.WriteFailure)
+	for name, err := range d.listenErrors.Range {
+		problems = append(problems, client.Problem{Code: client.ProblemListenFailed, Message: fmt.Sprintf("%s: %v; the peer keeps trying", name, err)})
+	}
+	return problems
 }
 
-func listProblems(core *peer.Status, storage store.Status, diskFailure error) []client.Problem {
+func listProblems(core *peer.Status, storage store.Status) []client.Problem {
 	problems := []client.Problem{}
 	add := func(code client.ProblemCode, format string, arguments ...any) {
 		problems = append(problems, client.Problem{Code: code, Message: fmt.Sprintf(format, arguments...)})
 	}
-	if diskFailure != nil {
-		add(client.ProblemDiskWriteFailed, "%v (%d orders wait for the disk)", diskFailure, core.UnwrittenCount)
+	if core.WriteFailure != nil {
+		add(client.ProblemDiskWriteFailed, "%v (%d orders wait for the disk)", core.WriteFailure, core.UnwrittenCount)
 	}
 	if storage.DamagedCount > 0 {
 		add(client.ProblemLogDamaged, "%d log entries are damaged; those in the retention window are being fetched from neighbors, and publishing an older one again repairs it; "+

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -147,11 +148,13 @@ func (s *Store) appendToSegment(records []pendingRecord) ([]Entry, error) {
 	summary := &s.segments[len(s.segments)-1]
 	_, err := s.active.index.WriteAt(indexRecords, int64(summary.indexSize))
 	s.logIndexError(err)
-	delivered := s.commitRecords(summary, records, len(indexRecords))
-	if err := s.advanceMarker(); err != nil {
-		s.config.Logger.Warn("cannot rename the epoch marker; consumers wait until that succeeds", "error", err)
+	// So is the marker, so that the loss of any visible entry starts a new epoch.
+	s.markerMutex.Lock()
+	defer s.markerMutex.Unlock()
+	if err := cmp.Or(s.renameMarker(records), s.config.FileSystem.SyncDirectory(s.stateDirectory)); err != nil {
+		s.config.Logger.Warn("cannot save the epoch marker; consumers wait until that succeeds", "error", err)
 	}
-	return delivered, nil
+	return s.commitRecords(summary, records, len(indexRecords)), nil
 }
 
 // commitRecords shows synced records to readers, and returns the new entries.
@@ -209,6 +212,9 @@ func (s *Store) assignSequences(records []pendingRecord) []pendingRecord {
 func (s *Store) writeRecords(records []pendingRecord) (err error) {
 	if err := s.saveEpoch(); err != nil {
 		return err
+	}
+	if len(s.unsyncedTail) > 0 {
+		return errUnsyncedTail
 	}
 	if err := s.prepareActiveSegment(); err != nil {
 		return err

@@ -262,7 +262,8 @@ func TestFailedSyncDeliversNothingAndShowsInStatus(t *testing.T) {
 }
 
 func TestFullDiskDeliversNothingUntilPruningFreesSpace(t *testing.T) {
-	for capacity := 4000; capacity < 6000; capacity += 23 {
+	const epochFileSize = 2 * blockSize
+	for capacity := epochFileSize + 4000; capacity < epochFileSize+6000; capacity += 23 {
 		m := newMemoryFileSystem(1)
 		m.capacity = capacity
 		s := openStore(t, buildConfig(m))
@@ -297,7 +298,7 @@ func isClosed(channel <-chan struct{}) bool {
 	}
 }
 
-func TestFirstAppendTakesOneSync(t *testing.T) {
+func TestFirstAppendTakesTwoSyncs(t *testing.T) {
 	for _, losesPower := range []bool{false, true} {
 		m := newMemoryFileSystem(1)
 		s := openStore(t, buildConfig(m))
@@ -313,8 +314,8 @@ func TestFirstAppendTakesOneSync(t *testing.T) {
 			return nil
 		}
 		requireNoError(t, s.CreateFirstSegment())
-		if appendRange(t, s, 1, 1); syncCount != 1 || s.GetEpoch() != epoch {
-			t.Errorf("power loss %t: %d syncs and epoch %x, expected 1 and %x", losesPower, syncCount, s.GetEpoch(), epoch)
+		if appendRange(t, s, 1, 1); syncCount != 2 || s.GetEpoch() != epoch {
+			t.Errorf("power loss %t: %d syncs and epoch %x, expected 2 and %x", losesPower, syncCount, s.GetEpoch(), epoch)
 		}
 	}
 }

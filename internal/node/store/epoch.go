@@ -120,7 +120,7 @@ func (s *Store) selectEpoch(evidence *epochEvidence) error {
 		}
 	}
 	if !s.config.ReadOnly {
-		s.epochWrites = s.planEpochWrites(evidence, loss != "")
+		s.epochWrites = append(s.epochWrites, s.planEpochWrites(evidence, loss != "")...)
 	}
 	if s.epoch == 0 {
 		return s.loadLegacyGeneration()
@@ -164,7 +164,7 @@ func (s *Store) planEpochWrites(evidence *epochEvidence, isEpochNew bool) (write
 		}
 		writes = append(writes, s.createMarker)
 	}
-	writes = append(writes, s.renameMarker, syncMarker)
+	writes = append(writes, func() error { return s.renameMarker(nil) }, syncMarker)
 	if isEpochNew || evidence.savedEpoch == nil {
 		writes = append(writes, writeEpochFile)
 	}

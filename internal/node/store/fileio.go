@@ -13,6 +13,9 @@ import (
 // no larger file: see MaxBatchSize and MaxStateSize.
 const maxFileSize = 1 << 29
 
+// blockSize is the unit in which a disk loses data.
+const blockSize = 4096
+
 // useFile opens path, calls use and closes the file.
 func useFile(fileSystem FileSystem, path string, flag int, use func(File) error) error {
 	file, err := fileSystem.OpenFile(path, flag)
@@ -34,7 +37,6 @@ func readFile(fileSystem FileSystem, path string) (contents []byte, err error) {
 
 // readContents is readFile for an open file.
 func readContents(file File, path string) ([]byte, error) {
-	const blockSize = 4096
 	size, err := file.Size()
 	if err != nil {
 		return nil, err

@@ -109,6 +109,9 @@ func (OSFileSystem) SyncDirectory(path string) error { return safefile.SyncDirec
 // LockFile implements FileSystem with flock(2).
 func (OSFileSystem) LockFile(path string) (io.Closer, error) {
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, fileMode)
+	if errors.Is(err, syscall.EROFS) {
+		file, err = os.Open(path)
+	}
 	if err != nil {
 		return nil, err
 	}

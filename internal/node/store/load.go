@@ -16,7 +16,7 @@ func (s *Store) load() error {
 	if err != nil {
 		return err
 	}
-	isOriginal, err := s.loadLog()
+	isOriginal, err := s.loadLog(&evidence.markers)
 	if err != nil {
 		return err
 	}
@@ -37,7 +37,7 @@ func (s *Store) load() error {
 
 // loadLog builds the table from the segment files and repairs what a crash left.
 // isOriginal is that of loadLastSegment, and false for an empty log.
-func (s *Store) loadLog() (isOriginal bool, err error) {
+func (s *Store) loadLog(markers *markerListing) (isOriginal bool, err error) {
 	segments, err := s.listSegments()
 	if err != nil {
 		return false, err
@@ -47,7 +47,7 @@ func (s *Store) loadLog() (isOriginal bool, err error) {
 		summary := &segments[index]
 		var records []recordHeader
 		if index == len(segments)-1 && !summary.pruned {
-			records, isOriginal, err = s.loadLastSegment(summary)
+			records, isOriginal, err = s.loadLastSegment(summary, markers)
 		} else {
 			records, err = s.loadSealedSegment(summary)
 		}
@@ -76,6 +76,11 @@ func (s *Store) applySegment(summary *segment, records []recordHeader) error {
 			header.state = StatePruned
 		}
 		summary.newestIssuedAt = max(summary.newestIssuedAt, header.issuedAt)
+		// The order was delivered again while its earlier record could not be read.
+		if earlier := s.table.find(header.id); earlier != 0 && earlier != header.entryNumber {
+			s.setEntryState(s.table.get(earlier), StateLost)
+			*s.table.get(earlier) = metadata{state: StateLost}
+		}
 		s.applyRecord(header)
 	}
 	return nil
@@ -119,7 +124,7 @@ func (s *Store) loadSealedSegment(summary *segment) ([]recordHeader, error) {
 // loadLastSegment reads the segment that was being written, removes its torn
 // tail, and makes it the active segment if it can take further appends.
 // isOriginal is the result of isLegacyOriginal.
-func (s *Store) loadLastSegment(summary *segment) (records []recordHeader, isOriginal bool, err error) {
+func (s *Store) loadLastSegment(summary *segment, markers *markerListing) (records []recordHeader, isOriginal bool, err error) {
 	contents, err := s.readSegment(*summary)
 	if err != nil {
 		return nil, false, err
@@ -130,8 +135,19 @@ func (s *Store) loadLastSegment(summary *segment) (records []recordHeader, isOri
 	endOffset := findEndOffset(contents.records)
 	summary.dataSize = min(endOffset, len(data))
 	if syncedOffset < len(data) {
-		if err := s.commitTail(summary.number, data, syncedOffset, summary.dataSize); err != nil {
+		number, dataSize := summary.number, summary.dataSize
+		isDeferred, err := s.writeOrDefer(func() error { return s.commitTail(number, &contents.second, syncedOffset, dataSize) })
+		if err != nil {
 			return nil, false, err
+		} else if isDeferred {
+			records = contents.records
+			isUnproven := func(header recordHeader) bool { // Only the marker proves that a record of the tail was synced.
+				return int(header.offset) >= syncedOffset && header.entryNumber > markers.newest.entryCount+uint64(s.stateCounts[StateLost])
+			}
+			if index := slices.IndexFunc(records, isUnproven); index >= 0 {
+				records, s.unsyncedTail, s.appendError = records[:index], records[index:], errUnsyncedTail
+			}
+			return records, isOriginal, nil
 		}
 	}
 	summary.indexSize, err = s.restoreRedundancy(*summary, &contents)
@@ -148,7 +164,7 @@ func (s *Store) loadLastSegment(summary *segment) (records []recordHeader, isOri
 	isIntact := contents.second.hasHeader && contents.second.readError == nil && endOffset <= len(data)
 	if !isCopy && isIntact && !s.config.ReadOnly {
 		if s.active, err = s.openSegmentFiles(summary.number, 0); err != nil {
-			s.appendError = err // the log stays readable, and the next append starts a new segment
+			s.config.Logger.Warn("cannot open the last segment; the next append starts a new one", "error", err)
 		}
 	}
 	return contents.records, isOriginal, nil
@@ -182,19 +198,22 @@ func (c *segmentContents) dropTornTail() (syncedOffset int) {
 	return syncedOffset
 }
 
-// commitTail makes data[syncedOffset:endOffset] durable and removes the rest.
+// commitTail makes dataFile durable from syncedOffset to endOffset, and removes the rest.
 // The bytes are written again because a sync that failed in an earlier process
 // leaves them readable, marked clean, and absent from the disk.
-func (s *Store) commitTail(number uint32, data []byte, syncedOffset, endOffset int) error {
-	path := s.buildSegmentPath(number, dataExtension)
+func (s *Store) commitTail(number uint32, dataFile *segmentFile, syncedOffset, endOffset int) error {
+	path, data := s.buildSegmentPath(number, dataExtension), dataFile.contents
 	if s.config.ReadOnly {
 		return useFile(s.config.FileSystem, path, os.O_RDONLY, File.Sync)
 	}
-	if endOffset < len(data) {
+	size := endOffset
+	if dataFile.readError != nil { // What could not be read may be intact.
+		size = len(data)
+	} else if endOffset < len(data) {
 		s.config.Logger.Info("removing an interrupted append from the log", "path", path, "byte_count", len(data)-endOffset)
 	}
 	return useFile(s.config.FileSystem, path, os.O_WRONLY, func(file File) error {
-		if err := file.Truncate(int64(endOffset)); err != nil {
+		if err := file.Truncate(int64(size)); err != nil {
 			return err
 		}
 		if syncedOffset < endOffset {
@@ -204,6 +223,24 @@ func (s *Store) commitTail(number uint32, data []byte, syncedOffset, endOffset i
 		}
 		return file.Sync()
 	})
+}
+
+// showUnsyncedTail adds the records that Open could not sync to the table, once they are synced. Appends fail until then.
+func (s *Store) showUnsyncedTail() {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	if len(s.unsyncedTail) == 0 || s.lock == nil || s.saveEpoch() != nil {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	summary := &s.segments[len(s.segments)-1]
+	for index := range s.unsyncedTail {
+		summary.newestIssuedAt = max(summary.newestIssuedAt, s.unsyncedTail[index].issuedAt)
+		s.applyRecord(&s.unsyncedTail[index])
+	}
+	s.unsyncedTail, s.appendError = nil, nil
+	s.signalChange()
 }
 
 // logIndexError reports a failure to write redundant data. It affects no

@@ -11,6 +11,7 @@ import (
 )
 
 const (
+	markerName   = "marker"
 	markerPrefix = "epoch-"
 	markerFormat = markerPrefix + "%x-%t-%d-%d-%x-%d-%d-%x-%x"
 	// maxMarkerListingCount bounds the listings of a read-only store, whose daemon may rename the marker at any time.
@@ -104,7 +105,9 @@ func (s *Store) listMarkersOnce() (listing markerListing, err error) {
 			listing.hasCopy = listing.hasCopy || !valid || !decoded.identity.isSameFile(getFileIdentity(file))
 			return nil
 		})
-		if err != nil {
+		if isUnreadable(err) {
+			listing.hasCopy = true // Nothing proves the contrary.
+		} else if err != nil {
 			return listing, err
 		}
 		listing.names = append(listing.names, name)
@@ -123,7 +126,7 @@ func (s *Store) buildMarkerPath(m marker) string {
 // Each start does that, because renaming a file in the lower layer of an overlay changes its identity.
 func (s *Store) createMarker() error {
 	s.marker.changeCount++
-	temporaryPath := filepath.Join(s.stateDirectory, "marker"+temporarySuffix)
+	temporaryPath := filepath.Join(s.stateDirectory, markerName+temporarySuffix)
 	err := useFile(s.config.FileSystem, temporaryPath, os.O_WRONLY|os.O_CREATE, func(file File) error {
 		s.marker.identity = getFileIdentity(file)
 		return file.Sync()
@@ -134,17 +137,16 @@ func (s *Store) createMarker() error {
 	return s.config.FileSystem.Rename(temporaryPath, s.buildMarkerPath(s.marker))
 }
 
-// advanceMarker renames the marker so that it covers every entry of the table. The next sync of the state directory makes
-// that durable. That precedes each handout to a consumer, so an append needs no second sync.
+// advanceMarker renames the marker so that it covers every entry of the table. The next sync of the state directory makes that durable.
 func (s *Store) advanceMarker() error {
 	s.markerMutex.Lock()
 	defer s.markerMutex.Unlock()
-	return s.renameMarker()
+	return s.renameMarker(nil)
 }
 
 // SyncMarker makes the marker durable, so that a later loss of any present entry starts a new epoch. It costs one sync.
 func (s *Store) SyncMarker() error {
-	return s.changeState("marker", func(string) error { return s.advanceAndSyncMarker() })
+	return s.changeState(markerName, func(string) error { return s.advanceAndSyncMarker() })
 }
 
 // advanceAndSyncMarker is SyncMarker for the holder of s.stateMutex.
@@ -155,14 +157,19 @@ func (s *Store) advanceAndSyncMarker() error {
 	return s.config.FileSystem.SyncDirectory(s.stateDirectory)
 }
 
-// renameMarker is advanceMarker for the holder of s.markerMutex.
-func (s *Store) renameMarker() error {
+// renameMarker is advanceMarker for the holder of s.markerMutex. The marker also covers synced, which the table lacks so far.
+func (s *Store) renameMarker(synced []pendingRecord) error {
 	next := s.marker
 	next.changeCount++
 	s.mutex.RLock()
 	next.entryDigest = s.table.updateDigest(next.entryDigest, next.entryCount, s.table.count)
 	next.entryCount, next.stateCount = s.table.count, len(s.criticalStates)
 	s.mutex.RUnlock()
+	for index := range synced {
+		if sequence, _ := s.numbering.findSequence(synced[index].entryNumber); sequence > next.entryCount {
+			next.entryCount, next.entryDigest = sequence, synced[index].updateDigest(next.entryDigest)
+		}
+	}
 	if err := s.config.FileSystem.Rename(s.buildMarkerPath(s.marker), s.buildMarkerPath(next)); err != nil {
 		return err
 	}
@@ -173,12 +180,13 @@ func (s *Store) renameMarker() error {
 // updateDigest extends the digest of the entries up to afterSequence to those up to lastSequence.
 // Repair and pruning do not change it.
 func (t *entryTable) updateDigest(digest, afterSequence, lastSequence uint64) uint64 {
-	polynomial := crc64.MakeTable(crc64.ECMA)
-	var input []byte
 	for sequence := afterSequence + 1; sequence <= lastSequence; sequence++ {
-		entry := t.get(sequence)
-		input = byteOrder.AppendUint32(append(input[:0], entry.id[:8]...), entry.startID)
-		digest = crc64.Update(digest, polynomial, input)
+		digest = t.get(sequence).updateDigest(digest)
 	}
 	return digest
+}
+
+func (m *metadata) updateDigest(digest uint64) uint64 {
+	var input [12]byte
+	return crc64.Update(digest, crc64.MakeTable(crc64.ECMA), byteOrder.AppendUint32(append(input[:0], m.id[:8]...), m.startID))
 }

@@ -11,7 +11,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"syscall"
 )
 
 // File name extensions of a segment. Pruning renames the data file to
@@ -67,7 +66,7 @@ func (s *Store) listSegments() ([]segment, error) {
 // segmentFile is the decoded contents of one file of a segment.
 type segmentFile struct {
 	contents  []byte
-	readError error // EIO: parts of contents are zero
+	readError error // see isUnreadable: parts of contents are zero
 	header    fileHeader
 	hasHeader bool
 	records   []recordHeader // those with a valid header, by ascending offset
@@ -80,7 +79,7 @@ func (s *Store) readSegmentFile(number uint32, extension string) (segmentFile, e
 	path := s.buildSegmentPath(number, extension)
 	contents, err := readFile(s.config.FileSystem, path)
 	file := segmentFile{contents: contents}
-	if errors.Is(err, syscall.EIO) {
+	if isUnreadable(err) {
 		file.readError = err
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return segmentFile{}, err

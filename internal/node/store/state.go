@@ -1,12 +1,16 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
+	"time"
 )
 
 const (
@@ -85,12 +89,16 @@ func (s *Store) changeState(name string, change func(path string) error) error {
 	if s.lock == nil {
 		return ErrNotWritable
 	}
+	s.mutex.Lock()
+	s.stateWriteStartedAt = time.Now()
+	s.mutex.Unlock()
 	err := s.saveEpoch()
 	if err == nil {
 		err = change(s.buildStatePath(name))
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.stateWriteStartedAt = time.Time{}
 	if err != nil {
 		s.stateErrors[name] = fmt.Errorf("write state %q: %w; check the disk and its free space", name, err)
 	} else {
@@ -99,8 +107,27 @@ func (s *Store) changeState(name string, change func(path string) error) error {
 	return s.stateErrors[name]
 }
 
+// ProbeFailedWrites ends each error in Status that Open or a write of a state has caused, if the disk now accepts such a write.
+// It changes no state, since the caller of the failed write may have discarded its data.
+func (s *Store) ProbeFailedWrites() {
+	s.showUnsyncedTail()
+	s.mutex.RLock()
+	names := slices.Collect(maps.Keys(s.stateErrors))
+	if s.epochError != nil {
+		names = append(names, markerName)
+	}
+	s.mutex.RUnlock()
+	for _, name := range names {
+		_ = s.changeState(name, func(path string) error { // Status keeps the error.
+			err := writeFile(s.config.FileSystem, path+temporarySuffix, encodeState(nil, fileIdentity{}))
+			return cmp.Or(err, s.config.FileSystem.Remove(path+temporarySuffix), s.advanceAndSyncMarker())
+		})
+	}
+}
+
 // ReadStates returns the data of every state file, by name. An unreadable file that the peer can rebuild is omitted, and
 // so is one for which Open has started a new epoch. Any other is an error, with which the remaining files are returned.
+// It matches ErrBranchUnknown if only states of a pin are damaged.
 func (s *Store) ReadStates() (map[string][]byte, error) {
 	names, err := s.listStateNames()
 	if err != nil {
@@ -108,18 +135,21 @@ func (s *Store) ReadStates() (map[string][]byte, error) {
 	}
 	states := map[string][]byte{}
 	var failures []error
+	var branchError error
 	for _, name := range names {
 		switch data, _, err := readStateFile(s.config.FileSystem, s.buildStatePath(name)); {
 		case err == nil:
 			states[name] = data
 		case errors.Is(err, fs.ErrNotExist): // removed since the listing
+		case isIrreplaceableState(name) && errors.Is(err, ErrDamaged):
+			branchError = fmt.Errorf("%w: %w", ErrBranchUnknown, err)
 		case s.isStateRequired(name):
 			failures = append(failures, err)
 		default:
 			s.config.Logger.Warn("ignoring an unreadable state file", "name", name, "error", err)
 		}
 	}
-	return states, errors.Join(failures...)
+	return states, cmp.Or(errors.Join(failures...), branchError)
 }
 
 func (s *Store) isStateRequired(name string) bool {

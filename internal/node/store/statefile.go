@@ -1,11 +1,9 @@
 package store
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"slices"
-	"syscall"
 )
 
 const (
@@ -37,7 +35,7 @@ func writeStateFile(fileSystem FileSystem, path string, data []byte) error {
 func readStateFile(fileSystem FileSystem, path string) (data []byte, condition stateCondition, err error) {
 	err = useFile(fileSystem, path, os.O_RDONLY, func(file File) error {
 		contents, err := readContents(file, path)
-		if err != nil && !errors.Is(err, syscall.EIO) {
+		if err != nil && !isUnreadable(err) {
 			return err
 		}
 		if data, err = decodeState(contents); err != nil {
@@ -46,14 +44,18 @@ func readStateFile(fileSystem FileSystem, path string) (data []byte, condition s
 		condition = compareStateTrailer(contents, getFileIdentity(file))
 		return nil
 	})
+	if isUnreadable(err) {
+		err = fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
 	return data, condition, err
 }
 
-// encodeState returns two checksummed copies of data, each followed by a trailer with identity.
+// encodeState returns two checksummed copies of data, each followed by a trailer with identity. They share no block.
 func encodeState(data []byte, identity fileIdentity) []byte {
 	encoded := byteOrder.AppendUint16([]byte(stateMagic), formatVersion)
 	encoded = append(byteOrder.AppendUint32(encoded, uint32(len(data))), data...)
 	encoded = byteOrder.AppendUint32(encoded, computeChecksum(encoded))
+	encoded = append(encoded, make([]byte, (blockSize-(len(encoded)+stateTrailerSize)%blockSize)%blockSize)...)
 	trailer := byteOrder.AppendUint64(byteOrder.AppendUint64(nil, identity.birthTime), identity.inode)
 	// The inverted checksum distinguishes a trailer from a whole copy with 4 bytes of data.
 	return slices.Repeat(byteOrder.AppendUint32(append(encoded, trailer...), ^computeChecksum(trailer)), 2)

@@ -2,7 +2,7 @@
 // files beside it. A synced append to the log is the delivery.
 //
 // The log is a series of segments. Each has a data file of checksummed records
-// and an index file that repeats their headers. Append syncs only the data
+// and an index file that repeats their headers. Append syncs the data
 // file and then extends the index, so an index record both proves that its
 // order was delivered and identifies the order if the data file is damaged.
 // docs/storage.md specifies the format and the recovery rules.
@@ -17,6 +17,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"marrowbasin.example/quorumcast/record"
 )
@@ -29,6 +30,7 @@ var (
 	ErrNotFound           = errors.New("no such entry in the log")
 	ErrPruned             = errors.New("the order's body was pruned")
 	ErrDamaged            = errors.New("stored data is damaged")
+	ErrBranchUnknown      = errors.New("the record of a pin or a fork is lost")
 	ErrInvalidCursor      = errors.New("invalid cursor")
 	ErrCursorMismatch     = errors.New("the cursor is from another log, or the disk was wiped or restored")
 	ErrNotWritable        = errors.New("the store is closed or read-only")
@@ -90,8 +92,9 @@ type Store struct {
 	legacyGeneration uint32
 
 	// writeMutex serializes changes to the log's files. It is taken before mutex.
-	writeMutex sync.Mutex
-	active     *activeSegment // nil until the next append needs one
+	writeMutex   sync.Mutex
+	active       *activeSegment // nil until the next append needs one
+	unsyncedTail []recordHeader // see showUnsyncedTail
 
 	// stateMutex serializes changes to state files. It is taken after writeMutex.
 	stateMutex sync.Mutex
@@ -104,16 +107,17 @@ type Store struct {
 
 	// mutex guards the fields below and is never held during I/O. Holders of
 	// writeMutex may read segments without it.
-	mutex          sync.RWMutex
-	table          entryTable
-	segments       []segment
-	stateCounts    [StateLost + 1]int // of entries, with those in numbering; the count for StateStored is unused
-	criticalStates map[string]bool    // the names of those on disk; changed under stateMutex too
-	isCapUnmet     bool
-	epochError     error
-	appendError    error
-	stateErrors    map[string]error
-	changeSignal   chan struct{}
+	mutex               sync.RWMutex
+	table               entryTable
+	segments            []segment
+	stateCounts         [StateLost + 1]int // of entries, with those in numbering; the count for StateStored is unused
+	criticalStates      map[string]bool    // the names of those on disk; changed under stateMutex too
+	isCapUnmet          bool
+	epochError          error
+	appendError         error
+	stateErrors         map[string]error
+	stateWriteStartedAt time.Time
+	changeSignal        chan struct{}
 }
 
 // Status describes the health and size of a Store.
@@ -128,6 +132,8 @@ type Status struct {
 	// WriteError is not nil while the latest append, or the latest write of
 	// any state file, has failed.
 	WriteError error
+	// StateWriteStartedAt is zero unless a write of a state is in progress.
+	StateWriteStartedAt time.Time
 }
 
 // Open locks the directory, creates the log if there is none, and recovers it
@@ -186,6 +192,12 @@ func (s *Store) prepareDirectory() error {
 		return err
 	}
 	s.lock = lock
+	_, err = s.writeOrDefer(s.syncDirectories)
+	return err
+}
+
+func (s *Store) syncDirectories() error {
+	fileSystem := s.config.FileSystem
 	for _, name := range []string{LogDirectoryName, StateDirectoryName} {
 		path := filepath.Join(s.config.Directory, name)
 		if err := fileSystem.MakeDirectory(path); err != nil {
@@ -220,12 +232,13 @@ func (s *Store) Status() Status {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	status := Status{
-		EntryCount:   s.table.count,
-		DamagedCount: s.stateCounts[StateDamaged],
-		PrunedCount:  s.stateCounts[StatePruned],
-		LostCount:    s.stateCounts[StateLost],
-		IsCapUnmet:   s.isCapUnmet,
-		WriteError:   cmp.Or(s.appendError, s.epochError),
+		EntryCount:          s.table.count,
+		DamagedCount:        s.stateCounts[StateDamaged],
+		PrunedCount:         s.stateCounts[StatePruned],
+		LostCount:           s.stateCounts[StateLost],
+		StateWriteStartedAt: s.stateWriteStartedAt,
+		IsCapUnmet:          s.isCapUnmet,
+		WriteError:          cmp.Or(s.appendError, s.epochError),
 	}
 	for _, segment := range s.segments {
 		status.DiskBytes += int64(segment.dataSize + segment.indexSize)

@@ -14,7 +14,7 @@ import (
 	"marrowbasin.example/quorumcast/record"
 )
 
-func TestAppendTakesOneSyncAndDuplicatesTakeNone(t *testing.T) {
+func TestAppendTakesTwoSyncsAndDuplicatesTakeNone(t *testing.T) {
 	m := newMemoryFileSystem(1)
 	config := buildConfig(m)
 	config.segmentSize = defaultSegmentSize
@@ -23,7 +23,7 @@ func TestAppendTakesOneSyncAndDuplicatesTakeNone(t *testing.T) {
 	for _, testCase := range []struct {
 		numbers               []int
 		entryCount, syncCount int
-	}{{[]int{2}, 1, 1}, {[]int{3, 4, 3, 1, 5}, 3, 1}, {[]int{5, 2}, 0, 0}} {
+	}{{[]int{2}, 1, 2}, {[]int{3, 4, 3, 1, 5}, 3, 2}, {[]int{5, 2}, 0, 0}} {
 		m.syncCount = 0
 		entries, err := appendNumbers(s, testCase.numbers...)
 		if err != nil || len(entries) != testCase.entryCount || m.syncCount != testCase.syncCount {

@@ -209,14 +209,22 @@ func (s *Synchronizer) commitStaged() {
 	default:
 		s.saveChain(s.staged)
 	}
+	// A peer whose disk has failed must still relay the orders of the new generation. It delivers none: see IsChainUnsaved.
+	if s.saving != nil && s.saver.failure != nil && !s.isLeavingBranch() {
+		s.adoptSavedChain()
+	}
 }
 
 func (s *Synchronizer) saveChain(chain *record.Chain) {
 	s.saving, s.staged = chain, nil
-	s.saver.add(save{name: chainStateName, encode: func() []byte { return s.config.Intern(chain.Encode()) }, onSaved: s.adoptSavedChain})
+	s.saver.add(save{name: chainStateName, encode: func() []byte { return s.config.Intern(chain.Encode()) }, onSaved: func() {
+		if s.saving == chain {
+			s.adoptSavedChain()
+		}
+	}})
 }
 
-// adoptSavedChain puts the chain that has reached the disk into use.
+// adoptSavedChain puts the chain whose write has ended into use.
 func (s *Synchronizer) adoptSavedChain() {
 	isOtherBranch, forkGeneration := s.isLeavingBranch(), s.findForkGeneration()
 	s.chain, s.saving = s.saving, nil

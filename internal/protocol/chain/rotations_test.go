@@ -99,18 +99,20 @@ func TestDeliveryWaitsForHeadsAfterAnOutage(t *testing.T) {
 	}
 }
 
-func TestChainIsNotUsedBeforeItIsOnDisk(t *testing.T) {
+func TestChainWhoseWriteFailsIsUsedButReportedAsUnsaved(t *testing.T) {
 	f := newTestFleet(t)
 	second := rotateKeys(f.genesis, 1, "")
 	victim, honest := f.addNode(f.genesis), f.addNode(second)
 	victim.diskError = errors.New("no space left on device")
 	victim.dial(honest)
 	f.Run(5 * time.Minute)
-	if status := victim.Status(); status.Generation != 1 || status.SaveError == nil || !victim.IsDeliveryHeld() {
-		t.Fatalf("status %+v, delivery held %t", status, victim.IsDeliveryHeld())
+	if status := victim.Status(); status.Generation != 2 || status.SaveError == nil || !victim.IsChainUnsaved() || victim.HoldsRecord(status.HeadHash) {
+		t.Fatalf("status %+v, chain unsaved %t, rotation confirmed %t", status, victim.IsChainUnsaved(), victim.HoldsRecord(status.HeadHash))
 	}
 	victim.diskError = nil
-	f.waitForChain(second, victim)
+	if !f.RunUntil(time.Minute, func() bool { return !victim.IsChainUnsaved() }) {
+		t.Fatal("the chain is not saved although the disk works")
+	}
 	if victim.restart(); victim.Chain().Generation() != 2 {
 		t.Errorf("generation %d after a restart, expected 2", victim.Chain().Generation())
 	}

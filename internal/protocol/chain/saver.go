@@ -88,3 +88,9 @@ func (s *Synchronizer) HandleSaved(now time.Duration, name string, err error) {
 
 // IsSaved reports whether everything that Publish and Pin have accepted is on disk and in use.
 func (s *Synchronizer) IsSaved() bool { return len(s.saver.queue) == 0 && s.staged == nil }
+
+// IsChainUnsaved reports whether the write of a chain is pending, so that no order may be written.
+func (s *Synchronizer) IsChainUnsaved() bool { return s.saver.isPending(chainStateName) }
+
+// GetSaveFailure returns the error of the latest write, or nil if it succeeded.
+func (s *Synchronizer) GetSaveFailure() error { return s.saver.failure }

@@ -35,6 +35,9 @@ const (
 
 // Config holds the dependencies of a Service.
 type Config struct {
+	// CanVouch returns false while the peer must issue no checkpoint, because it has stopped taking orders.
+	CanVouch func() bool
+
 	Endpoint    *link.Endpoint
 	Overlay     *overlay.Overlay
 	Chain       *chain.Synchronizer

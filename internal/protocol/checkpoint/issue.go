@@ -48,10 +48,10 @@ func (i *issuer) getSlotStart(slot int) time.Duration {
 	return i.startedAt + time.Duration(slot)*SlotDuration
 }
 
-// issueProof returns this peer's own proof for the current slot, unless it is recovering.
+// issueProof returns this peer's own proof for the current slot, unless it is recovering or takes no orders.
 func (s *Service) issueProof(now time.Duration) (proof Proof, isIssued bool) {
 	i := &s.issuer
-	if !i.isActive || s.config.Witnesses.IsRecovering() {
+	if !i.isActive || s.config.Witnesses.IsRecovering() || !s.config.CanVouch() {
 		return Proof{}, false
 	}
 	slot, old := int((now-i.startedAt)/SlotDuration), i.proof.Checkpoint

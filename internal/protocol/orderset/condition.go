@@ -21,7 +21,9 @@ func (x *Index) omitDamaged() *Index {
 	if !slices.ContainsFunc(x.base.entries, isDamaged) && !slices.ContainsFunc(x.recent.entries, isDamaged) {
 		return x
 	}
-	return NewIndex(slices.DeleteFunc(slices.Concat(x.base.entries, x.recent.entries), isDamaged))
+	held := NewIndex(slices.DeleteFunc(slices.Concat(x.base.entries, x.recent.entries), isDamaged))
+	held.discounts = x.discounts
+	return held
 }
 
 // IsStored reports whether the whole order is on disk.
@@ -38,7 +40,10 @@ func (l *OrderSet) IsRewritePending(id record.OrderID) bool {
 
 // insertEntry adds an accepted order. A known one keeps its entry, since a repair does not change when it arrived.
 func (l *OrderSet) insertEntry(entry Entry) {
-	if earlier, isKnown := l.index.Find(entry.ID); isKnown {
+	earlier, isKnown := l.index.Find(entry.ID)
+	if l.writes.evicted[entry.ID] {
+		l.writes.forgetEviction(entry.ID)
+	} else if isKnown {
 		if l.writes.replaced == nil {
 			l.writes.replaced = map[record.OrderID]Entry{}
 		}
@@ -46,7 +51,7 @@ func (l *OrderSet) insertEntry(entry Entry) {
 	}
 	indexes := [...]*Index{l.index, l.HeldIndex()}
 	for _, index := range slices.Compact(indexes[:]) {
-		if index.Insert(entry); l.IsRewritePending(entry.ID) {
+		if index.Insert(entry); isKnown {
 			index.setCondition([]record.OrderID{entry.ID}, false, false)
 		}
 	}
@@ -58,6 +63,7 @@ func (l *OrderSet) removeEntry(id record.OrderID) {
 		l.index.setCondition([]record.OrderID{id}, earlier.Pruned, earlier.Damaged)
 	} else {
 		l.index.Remove(id)
+		l.writes.forgetEviction(id)
 	}
 	l.heldIndex = nil
 	l.dropCount++
@@ -82,7 +88,7 @@ func (l *OrderSet) markDamaged(ids []record.OrderID, isDamaged bool) {
 func (l *OrderSet) SetDamaged(isDamaged map[record.OrderID]bool) (readableIDs []record.OrderID) {
 	var damagedIDs []record.OrderID
 	for entry := range l.index.Descending(Range{To: MaxKey}) {
-		if entry.Damaged && !isDamaged[entry.ID] {
+		if entry.Damaged && !isDamaged[entry.ID] && l.IsDurable(entry.ID) {
 			readableIDs = append(readableIDs, entry.ID)
 		} else if entry.IsReadable() && isDamaged[entry.ID] && l.IsDurable(entry.ID) {
 			damagedIDs = append(damagedIDs, entry.ID)

@@ -81,5 +81,6 @@ func (x *Index) findNewestEffectiveTime(isSelected func(record.OrderID) bool) (n
 // SetDiscounts is Index.SetDiscounts, and moves the window accordingly.
 func (l *OrderSet) SetDiscounts(discounts Discounts) {
 	l.index.SetDiscounts(discounts)
+	l.heldIndex = nil
 	l.recomputeWindow()
 }

@@ -71,6 +71,8 @@ type Config struct {
 	IsWriteHeld func(*record.VerifiedOrder) bool
 	// BeforeInsert, if set, may call SetDiscounts before an accepted order moves the window.
 	BeforeInsert func(now time.Duration, entry *Entry)
+	// HasDiskFailed, if set, reports whether queued orders may be evicted, so that newer ones are still relayed.
+	HasDiskFailed func() bool
 	// OnVerified, if set, is called whenever the signatures of a header from the network have been checked.
 	OnVerified func(*record.VerifiedOrder)
 	// OnAccepted, if set, is called once for each accepted order.
@@ -263,7 +265,7 @@ func (l *OrderSet) Accept(now time.Duration, write Write) error {
 	if err := write.Order.VerifyPayload(write.Payload); err != nil {
 		return classifiedError{err, wire.ErrMisbehavior}
 	}
-	if err := l.writes.add(write); err != nil {
+	if err := l.writes.add(write, l.prepareBacklog(write.Origin)); err != nil {
 		return err
 	}
 	if index := l.findRemembered(write.Order.ID()); index >= 0 {
@@ -308,7 +310,7 @@ func (l *OrderSet) VerifyStored(encodedEnvelope []byte) (*record.VerifiedOrder, 
 func (l *OrderSet) DropAbandoned(ids []record.OrderID) {
 	previousDropCount := l.dropCount
 	for _, id := range ids {
-		if l.IsDurable(id) {
+		if l.IsDurable(id) || l.writes.evicted[id] {
 			l.removeEntry(id)
 		}
 	}

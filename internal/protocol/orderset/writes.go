@@ -51,6 +51,10 @@ type writeQueue struct {
 	byteCount int
 	// replaced holds the earlier entries of the unwritten orders that were delivered before, and are being stored again.
 	replaced map[record.OrderID]Entry
+	// evicted holds the known orders that are neither in memory nor on disk. Those in evictedSinceWrite count as
+	// pruned until a write succeeds, and then as damaged, so that they are fetched again.
+	evicted           map[record.OrderID]bool
+	evictedSinceWrite []record.OrderID
 	// awaitingSeal holds the orders that return to queued when a seal page arrives, and are revoked at sealExpiresAt.
 	awaitingSeal  []record.OrderID
 	sealExpiresAt time.Duration
@@ -60,11 +64,7 @@ type writeQueue struct {
 	retryAt    time.Duration
 }
 
-func (q *writeQueue) add(write Write) error {
-	limit := maxBacklogBytes
-	if write.Origin == OriginCatchUp {
-		limit = MaxCatchUpBacklogBytes
-	}
+func (q *writeQueue) add(write Write, limit int) error {
 	if q.byteCount >= limit {
 		if q.failure != nil {
 			return fmt.Errorf("%w: %d bytes, limit %d; the last write failed: %w", ErrWriteBacklog, q.byteCount, limit, q.failure)
@@ -158,6 +158,8 @@ func (l *OrderSet) HandleWritten(now time.Duration, ids []record.OrderID, err er
 	queue.failure = err
 	if err == nil {
 		queue.retryDelay = 0
+		l.markDamaged(queue.evictedSinceWrite, true)
+		queue.evictedSinceWrite = nil
 	} else if queue.retryAt == wire.Never {
 		queue.retryDelay = min(max(2*queue.retryDelay, minRetryDelay), maxRetryDelay)
 		queue.retryAt = now + queue.retryDelay
@@ -166,21 +168,31 @@ func (l *OrderSet) HandleWritten(now time.Duration, ids []record.OrderID, err er
 
 // AreWritesDelayed reports whether accepted orders may be waiting for the chain, a seal page or a retry.
 func (l *OrderSet) AreWritesDelayed() bool {
-	return l.writes.retryAt != wire.Never || len(l.writes.awaitingSeal) > 0 || l.config.Authority.IsDeliveryHeld()
+	return l.writes.retryAt != wire.Never || len(l.writes.awaitingSeal)+len(l.writes.evictedSinceWrite) > 0 || l.config.Authority.IsDeliveryHeld()
 }
 
 // IsDurable reports whether the order has been delivered, and no write of it is pending. It may be pruned or damaged.
 func (l *OrderSet) IsDurable(id record.OrderID) bool {
 	_, isUnwritten := l.writes.unwritten[id]
 	_, isKnown := l.index.Find(id)
-	return isKnown && !isUnwritten
+	return isKnown && !isUnwritten && !l.writes.evicted[id]
 }
 
 // UnwrittenCount returns the number of held orders that are not on disk yet.
-func (l *OrderSet) UnwrittenCount() int { return len(l.writes.unwritten) }
+func (l *OrderSet) UnwrittenCount() int {
+	return len(l.writes.unwritten) + len(l.writes.evictedSinceWrite)
+}
 
-// UnwrittenBytes returns the memory that those orders occupy.
-func (l *OrderSet) UnwrittenBytes() int { return l.writes.byteCount }
+// AreAllDurable reports whether IsDurable is true for every known order.
+func (l *OrderSet) AreAllDurable() bool { return len(l.writes.unwritten)+len(l.writes.evicted) == 0 }
+
+// UnwrittenBytes returns the memory that unwritten orders occupy, or 0 while evictions make room for further ones.
+func (l *OrderSet) UnwrittenBytes() int {
+	if l.writes.byteCount > 0 && l.hasDiskFailed() && !l.IsBacklogFull() {
+		return 0
+	}
+	return l.writes.byteCount
+}
 
 // WriteFailure returns the error of the latest write, or nil if it succeeded.
 func (l *OrderSet) WriteFailure() error { return l.writes.failure }

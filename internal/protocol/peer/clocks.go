@@ -22,7 +22,7 @@ func (p *Peer) EstimateWallTime(now time.Duration) (unixMilliseconds int64, isKn
 }
 
 func (p *Peer) isWriteHeld(order *record.VerifiedOrder) bool {
-	return p.successors.IsWriteHeld(order) || p.witnesses.IsWriteHeld(order)
+	return p.chain.IsChainUnsaved() || p.successors.IsWriteHeld(order) || p.witnesses.IsWriteHeld(order)
 }
 
 // awaitClocks applies to an order whose expiry a consumer or a publisher will ask about.

@@ -42,6 +42,8 @@ type Config struct {
 	LogEpoch uint64
 	// IsNeverRun means that the device had no log before LogEpoch.
 	IsNeverRun bool
+	// IsBranchUnknown means that the states of a pin or a fork were lost, so any order in the log may be an abandoned one.
+	IsBranchUnknown bool
 	// State holds the last synced StateWrite of each name.
 	State map[string][]byte
 
@@ -55,6 +57,8 @@ type Config struct {
 
 	// FindResult returns what the applications did with an order on disk, for receipts. It must not block, and may be nil.
 	FindResult func(record.OrderID, eligibility.Assessor) (state survey.State, reason string)
+	// FindDiskFailure returns why the driver cannot write, whoever made that write, or nil. It must not block, and may be nil.
+	FindDiskFailure func() error
 	// Version is that of the program, for receipts.
 	Version string
 

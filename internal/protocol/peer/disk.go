@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"time"
 
 	"marrowbasin.example/quorumcast/record"
@@ -14,4 +15,18 @@ func (p *Peer) SetDamagedOrders(now time.Duration, isDamaged map[record.OrderID]
 		p.witnesses.Wake(now)
 		p.pending.IsEligibilityChanged = true
 	}
+}
+
+// findDiskFailure is the one source of that condition for the status, the receipts and relaying.
+func (p *Peer) findDiskFailure() (err error) {
+	if p.config.FindDiskFailure != nil {
+		err = p.config.FindDiskFailure()
+	}
+	return cmp.Or(err, p.orderSet.WriteFailure(), p.chain.GetSaveFailure())
+}
+
+// canVouch reports whether a checkpoint of this peer would mean anything: it knows its branch, and still takes new orders.
+func (p *Peer) canVouch() bool {
+	isChainStuck := p.chain.IsDeliveryHeld() && p.findDiskFailure() != nil
+	return !p.config.IsBranchUnknown && !isChainStuck && !p.orderSet.IsBacklogFull()
 }

@@ -15,7 +15,7 @@ func (p *Peer) AssessOrder(now time.Duration, id record.OrderID, targets []strin
 		return eligibility.Assessment{Hold: eligibility.HoldSnapshotOpen}
 	}
 	entry, isHeld := p.orderSet.Index().Find(id)
-	if !isHeld {
+	if !isHeld || p.config.IsBranchUnknown {
 		if !slices.Contains(p.chain.ListAbandonedOrders(), id) {
 			assessment.Hold = eligibility.HoldRepair
 		}

@@ -61,6 +61,8 @@ type testPeer struct {
 	flushCount     int
 	readCount      int
 	banned         []uint32
+	// diskError, unless it is nil, is the result of every write.
+	diskError error
 	// published lists the writes of publications.
 	published []record.OrderID
 	actuator  *testActuator // optional
@@ -205,6 +207,10 @@ func (p *testPeer) Flush(now time.Duration) time.Duration {
 		}
 		for _, write := range effects.OrderWrites {
 			id := write.Order.ID()
+			if p.diskError != nil {
+				p.HandleOrdersWritten(now, []record.OrderID{id}, p.diskError)
+				continue
+			}
 			p.deliveries, p.stored[id] = append(p.deliveries, id), [2][]byte{write.Order.Encode(), write.Payload}
 			if write.Origin == orderset.OriginPublish {
 				p.published = append(p.published, id)
@@ -216,8 +222,10 @@ func (p *testPeer) Flush(now time.Duration) time.Duration {
 			p.HandleOrderRead(now, orderset.ReadResult{ID: id, Envelope: envelope, Payload: payload, Err: err})
 		}
 		for _, write := range effects.StateWrites {
-			p.states[write.Name] = write.Data
-			p.HandleStateWritten(now, write.Name, nil)
+			if p.diskError == nil {
+				p.states[write.Name] = write.Data
+			}
+			p.HandleStateWritten(now, write.Name, p.diskError)
 		}
 		p.results = append(p.results, effects.PublishResults...)
 		if p.actuator != nil && (effects.IsEligibilityChanged || len(effects.OrderWrites) > 0) {

@@ -134,9 +134,10 @@ func New(now time.Duration, config Config) (*Peer, error) {
 	p.orderSet = orderset.New(orderset.Config{
 		Index: config.Index, Authority: p.chain, Logger: config.Logger,
 		VerifySignature: config.VerifySignature, Intern: config.Intern,
-		IsPinned: p.chain.IsPinned, IsResuming: p.isResuming, OnAccepted: p.handleAccepted, OnRevoked: p.handleRevoked,
-		OnVerified: p.handleVerified, IsWriteHeld: p.isWriteHeld,
 		BeforeInsert: func(now time.Duration, entry *orderset.Entry) { p.witnesses.DiscountNewOrder(now, entry) },
+		IsPinned:     func() bool { return p.chain.IsPinned() || p.config.IsBranchUnknown },
+		IsResuming:   p.isResuming, OnAccepted: p.handleAccepted, OnRevoked: p.handleRevoked,
+		OnVerified: p.handleVerified, IsWriteHeld: p.isWriteHeld, HasDiskFailed: func() bool { return p.findDiskFailure() != nil },
 	})
 	p.orderSet.DropAbandoned(p.chain.ListAbandonedOrders())
 	p.successors = successor.New(now, successor.Config{
@@ -273,7 +274,7 @@ func (p *Peer) Shutdown(now time.Duration) {
 	}
 }
 
-// Chain returns the longest chain that the peer has verified and saved.
+// Chain returns the longest chain that the peer has verified. It is on disk, unless that write has failed.
 func (p *Peer) Chain() *record.Chain { return p.chain.Chain() }
 
 // ListAbandonedOrders returns the orders that the peer accepted on branches that it has left by Pin.

@@ -22,7 +22,7 @@ type Status struct {
 	HeadHash   record.Hash
 	// OrderCount counts the orders on disk, and UnwrittenCount those that are accepted and wait for it.
 	OrderCount, UnwrittenCount int
-	// WriteFailure is the error of the latest write, or nil.
+	// WriteFailure says why the disk accepts no write, or is nil.
 	WriteFailure error
 	// WindowStart is the issue time, in Unix milliseconds, before which orders are refused.
 	WindowStart int64
@@ -76,7 +76,7 @@ func (p *Peer) Status(now time.Duration) Status {
 	status := Status{
 		Generation: p.Chain().Generation(), HeadHash: p.Chain().HeadHash(),
 		OrderCount: p.orderSet.Count() - p.orderSet.UnwrittenCount(), UnwrittenCount: p.orderSet.UnwrittenCount(),
-		WriteFailure: p.orderSet.WriteFailure(), WindowStart: p.orderSet.WindowStart(), LossRate: p.endpoint.LossRate(),
+		WriteFailure: p.findDiskFailure(), WindowStart: p.orderSet.WindowStart(), LossRate: p.endpoint.LossRate(),
 		Chain: p.chain.Status(), CatchUp: p.reconciler.Status(now), Sessions: p.endpoint.Sessions().Counters(), Counters: p.counters,
 		Surveys: p.surveyor.Counters(), Witnesses: p.witnesses.GetStatus(now), OverdueOrders: p.successors.ListOverdue(now),
 	}

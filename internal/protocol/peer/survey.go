@@ -71,7 +71,7 @@ func (p *Peer) getAlarms(now time.Duration, surveyedIDs []record.OrderID) (alarm
 	if p.chain.HasUnsealedOrders() {
 		alarms |= survey.AlarmUnsealed
 	}
-	if p.orderSet.WriteFailure() != nil {
+	if p.findDiskFailure() != nil {
 		alarms |= survey.AlarmDisk
 	}
 	return alarms

@@ -73,7 +73,7 @@ func SummarizeEarlier(orders *orderset.OrderSet, ids []record.OrderID) (Earlier,
 		}
 	}
 	summary := orders.Index().Summarize(keys)
-	if orders.UnwrittenCount() > 0 {
+	if !orders.AreAllDurable() {
 		for earlier := range orders.Index().Descending(keys) {
 			if !orders.IsDurable(earlier.ID) {
 				summary.Remove(&earlier.ID)

@@ -1,0 +1,89 @@
+package daemon
+
+import (
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"marrowbasin.example/quorumcast/client"
+)
+
+func TestHungWriteOfAConsumerStateShowsInStatus(t *testing.T) {
+	t.Parallel()
+	var opener sync.WaitGroup
+	defer opener.Wait()
+	blocked, released := make(chan struct{}), make(chan struct{})
+	defer close(released)
+	signalBlocked := sync.OnceFunc(func() { close(blocked) })
+	station := enrollPeer(t, 1)
+	station.DiskStallTimeout = 50 * time.Millisecond
+	station.FileSystem = failingOpenFileSystem{beforeOpen: func(path string, _ int) error {
+		if strings.HasPrefix(filepath.Base(path), "consumer.") {
+			signalBlocked()
+			<-released
+		}
+		return nil
+	}}
+	station.start()
+	opener.Go(func() { _, _ = station.consumers.Open(actuatorName, client.ConsumerOptions{}) })
+	<-blocked
+	station.waitForStatus("the stalled disk", func(status client.Status) bool {
+		station.writer.busySince.Store(nil) // A write of the core that waits behind it must not be needed.
+		return hasProblem(status, client.ProblemDiskWriteFailed)
+	})
+}
+
+func TestFailedWriteThatNobodyRepeatsIsReportedOnlyUntilTheDiskWorks(t *testing.T) {
+	t.Parallel()
+	var isFull atomic.Bool
+	station := enrollPeer(t, 1)
+	station.FileSystem = failingOpenFileSystem{beforeOpen: func(_ string, flag int) error {
+		if isFull.Load() && flag&os.O_CREATE != 0 {
+			return syscall.ENOSPC
+		}
+		return nil
+	}}
+	station.start()
+	isFull.Store(true)
+	if _, err := station.consumers.Open("display", client.ConsumerOptions{}); err == nil || !hasProblem(station.GetStatus(), client.ProblemDiskWriteFailed) {
+		t.Fatalf("error %v, status %+v, expected a failure and its report", err, station.GetStatus())
+	}
+	isFull.Store(false)
+	station.waitForStatus("the end of the problem", func(status client.Status) bool { return !hasProblem(status, client.ProblemDiskWriteFailed) })
+}
+
+func TestUnavailableMetricsAddressPreventsNoStart(t *testing.T) {
+	t.Parallel()
+	occupant, err := net.Listen("tcp", selectListenAddress(t))
+	requireSuccess(t, err)
+	station := enrollPeer(t, 1)
+	station.Config.Metrics.Listen = occupant.Addr().String()
+	if status := station.start().GetStatus(); !hasProblem(status, "listen_failed") {
+		t.Errorf("problems %v, expected the failed listener", status.Problems)
+	}
+	requireSuccess(t, occupant.Close())
+	station.waitForStatus("the listener", func(status client.Status) bool { return !hasProblem(status, "listen_failed") })
+	connection, err := net.Dial("tcp", station.Config.Metrics.Listen)
+	requireSuccess(t, err)
+	requireSuccess(t, connection.Close())
+}
+
+func TestPeerWithALostPinRelaysButHandsOutNothing(t *testing.T) {
+	t.Parallel()
+	gateway := enrollPeer(t, 1).start()
+	gateway.openConsumer()
+	gateway.storeOrders(newDoseCommand(1))
+	gateway.stop()
+	requireSuccess(t, os.WriteFile(filepath.Join(gateway.Directory.StorePath(), "state", "fork.state"), make([]byte, 80), 0o600))
+	station := enrollPeer(t, 2, gateway.start()).start()
+	station.waitForStatus("the relayed order", func(status client.Status) bool { return status.OrderCount == 1 })
+	if _, isFound, err := gateway.consumers.TakeNext(actuatorName, 0); isFound || err != nil || !hasProblem(gateway.GetStatus(), "pin_damaged") {
+		t.Errorf("order found %t, error %v, status %+v; expected no order and the problem", isFound, err, gateway.GetStatus())
+	}
+}

@@ -72,6 +72,7 @@ func (p *Peer) handleChainChanged(now time.Duration) {
 	p.orderSet.DropAbandoned(p.chain.ListAbandonedOrders())
 	p.orderSet.HandleSealChanged()
 	p.successors.HandleChainChanged()
+	p.witnesses.HandleChainChanged(now)
 	p.pending.IsEligibilityChanged = true
 	p.checkpoints.HandleChainChanged(now)
 	p.reconciler.HandleChainChanged(now)

@@ -30,13 +30,21 @@ type inquiry struct {
 }
 
 func (s *Service) handleAccepted(now time.Duration, write orderset.Write) {
-	isUndated := func(a *answer) bool { return slices.Contains(a.undatedPrefixes, write.Order.ID().Prefix()) }
-	if s.IsRecovering() && write.Origin != orderset.OriginCatchUp || write.Order.Header().OneShot && slices.ContainsFunc(s.snapshot.answers, isUndated) {
+	if s.IsRecovering() && write.Origin != orderset.OriginCatchUp || write.Order.Header().OneShot && s.lacksDating(write) {
 		s.addInquiry(orderset.NewEntry(write.Order))
 	}
 	if s.needsAnswers() {
 		s.wakeAt(now)
 	}
+}
+
+// lacksDating reports whether a command would be skipped without an inquiry. A witness needs the dating of a live
+// command for other devices too.
+func (s *Service) lacksDating(command orderset.Write) bool {
+	entry := orderset.NewEntry(command.Order)
+	isRelevant := command.Origin != orderset.OriginCatchUp || entry.Targets.Matches(s.config.Certificate.ListTargets())
+	return isRelevant && s.snapshot.mayContain(&entry) && s.snapshot.isUnlisted(&entry) ||
+		slices.ContainsFunc(s.snapshot.answers, func(a *answer) bool { return slices.Contains(a.undatedPrefixes, entry.ID.Prefix()) })
 }
 
 // addInquiry opens an inquiry about entry, unless it is a command that a witness lists as old, or maxInquiryCount is reached.
@@ -80,21 +88,28 @@ func (s *Service) isInquiring(entry *orderset.Entry) bool {
 	return slices.ContainsFunc(s.snapshot.answers, i.awaits) || s.needsFurtherWitness(i)
 }
 
-// needsFurtherWitness reports whether an answer cannot date i's order, none lists it as old, and some witness has not
-// answered. The witnesses that closed the snapshot may have lost their own disks after the order's publication.
+// needsFurtherWitness reports whether the answers cannot date i's order, none lists it as old, and some witness has not
+// answered. The witnesses that closed the snapshot may have lost their own disks after the order's publication, or an
+// operator may have closed it without them.
 func (s *Service) needsFurtherWitness(i *inquiry) bool {
 	answers, precedence := s.snapshot.answers, i.entry.Precedence()
+	lacksAnswers := s.snapshot.quorum.totalCount == 0 && len(answers) < s.snapshot.quorum.recoveredCount
 	return len(answers) < s.contacts.count() && !s.snapshot.isListedAsOld(precedence) &&
-		slices.ContainsFunc(answers, func(a *answer) bool { return a.findDating(precedence).isUndated() })
+		(lacksAnswers || slices.ContainsFunc(answers, func(a *answer) bool { return a.findDating(precedence).isUndated() }))
 }
 
 func (s *snapshot) isListedAsOld(precedence orderset.Precedence) bool {
-	return slices.ContainsFunc(s.answers, func(a *answer) bool { return a.findDating(precedence) == DatingBefore })
+	return slices.ContainsFunc(s.answers, func(a *answer) bool { return a.findDating(precedence) == DatingBefore && !a.isBorderline(precedence) })
+}
+
+// isBorderline reports whether a lists a command as old, but a request with less delay may still show that it is new.
+func (a *answer) isBorderline(precedence orderset.Precedence) bool {
+	return a.findDating(precedence) == DatingBefore && slices.Contains(a.undatedPrefixes, precedence.Prefix)
 }
 
 func (i *inquiry) awaits(a *answer) bool {
 	r, wasAsked := i.requests[a.witness]
-	return (!wasAsked || r != nil) && a.findDating(i.entry.Precedence()) == datingAbsent
+	return (!wasAsked || r != nil) && (a.findDating(i.entry.Precedence()) == datingAbsent || a.isBorderline(i.entry.Precedence()))
 }
 
 func (s *Service) sendInquiries(now time.Duration) {
@@ -123,7 +138,8 @@ func (s *Service) sendInquiries(now time.Duration) {
 		}
 		return !s.snapshot.hasAnswerFrom(w) && slices.ContainsFunc(open, s.needsFurtherWitness)
 	}
-	for _, w := range s.acquireWitnesses(now, demand{count: len(s.snapshot.answers), progressAt: now, maxRetryDelay: inquiryTimeout, isEligible: isAwaited}) {
+	witnessCount := max(len(s.snapshot.answers), s.snapshot.quorum.recoveredCount)
+	for _, w := range s.acquireWitnesses(now, demand{count: witnessCount, progressAt: now, maxRetryDelay: inquiryTimeout, isEligible: isAwaited}) {
 		a := s.snapshot.findAnswer(w.key)
 		if a == nil {
 			s.requestPage(now, w)
@@ -153,7 +169,7 @@ func (s *Service) handleInquiry(now time.Duration, l *link.Link, body []byte) er
 	v := verdict{entry.ID.Prefix(), datingAbsent}
 	if len(successors) == 0 && !wasHeld(&entry) && (!s.IsRecovering() || !s.snapshot.mayContain(&entry)) {
 		v.dating = DatingAfter
-	} else if entry.OneShot && entry.Precedence().Compare(s.findListableEnd(l, &question)) > 0 {
+	} else if entry.OneShot && entry.Precedence().Compare(s.findListableEnd(now, l, &question)) > 0 {
 		v.dating = s.dateEntry(now, &entry, &question)
 	}
 	s.send(l, link.Message{Kind: KindVerdict, Body: v.encode(), Unreliable: true})
@@ -169,6 +185,11 @@ func (s *Service) handleVerdict(l *link.Link, body []byte) error {
 	}
 	i, a := s.recovery.inquiries[index], s.snapshot.findAnswer(key)
 	i.requests[key] = nil
+	if a == nil { // The witness has been replaced.
+		return nil
+	} else if a.isBorderline(i.entry.Precedence()) {
+		a.undatedPrefixes = slices.DeleteFunc(a.undatedPrefixes, func(prefix uint64) bool { return prefix == v.prefix })
+	}
 	// A delay, a restart or a lost disk only makes an order look older, so that does not overrule an earlier page.
 	precedesPage := v.dating != datingAbsent && i.entry.OneShot && !a.reaches(i.entry.Precedence())
 	if (v.dating == DatingAfter || precedesPage) && len(a.verdicts) < maxListedCount {

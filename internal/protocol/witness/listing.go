@@ -27,6 +27,8 @@ const (
 	leafListingShare  = 0.01
 	listingBurstBytes = 64 << 10
 	firstPageCost     = listingBurst / 4
+	// maxRequestDelay is the longest time on the path, as in a modem's queue, for which a request's age is corrected.
+	maxRequestDelay = 2 * time.Minute
 )
 
 func newListingBudget(factor float64) wire.Budget {
@@ -43,12 +45,17 @@ func (s *Service) handleListingRequest(now time.Duration, l *link.Link, body []b
 	if s.config.IsResuming(now) { // The age in the request is too low by the length of the suspension.
 		return nil
 	}
-	bound, end := s.findBound(), s.findListableEnd(l, &request)
-	if request.Below.Compare(getNextPrecedence(end)) <= 0 || !s.admitListing(now, c, &request) {
+	bound, end := s.findBound(), s.findListableEnd(now, l, &request)
+	if request.Below.Compare(getNextPrecedence(end)) <= 0 {
+		s.sendRefusal(now, l, c)
+		return nil
+	} else if !s.admitListing(now, c, &request) {
 		return nil
 	}
 	listing := s.startListing(now, &request)
-	examinedCount := s.fillListing(now, &listing, &request, l.Certificate().ListTargets(), end)
+	reported := s.listReportedCommands(now, &request, listing.Floor, l.Certificate().ListTargets())
+	entries := mergeReportedCommands(s.iterateByPrecedence(request.Below, listing.Floor), reported)
+	examinedCount := s.fillListing(now, &listing, &request, entries, l.Certificate().ListTargets(), end)
 	c.listingBudget.Charge(now, float64(examinedCount+listingRequestCost))
 	s.listingBudget.Charge(now, float64(examinedCount+listingRequestCost))
 	message := link.Message{Kind: KindListing, Priority: link.PriorityOrder, Key: request.Below.Prefix}
@@ -56,7 +63,10 @@ func (s *Service) handleListingRequest(now time.Duration, l *link.Link, body []b
 		message.Priority = link.PriorityCatchUp
 	}
 	sendListing := func(_ time.Duration, result orderset.ReadResult) {
-		listing.Bound = result.Envelope // After a failed read, the asking peer repeats its request.
+		if result.Err != nil { // The asking peer repeats its request.
+			return
+		}
+		listing.Bound = result.Envelope
 		message.Body = listing.Encode()
 		s.listingDebtBytes += len(message.Body)
 		for _, listed := range listing.Entries {
@@ -71,12 +81,14 @@ func (s *Service) handleListingRequest(now time.Duration, l *link.Link, body []b
 		}
 	}
 	switch {
-	case !request.NeedsBound || len(listing.Entries) == 0:
-		sendListing(now, orderset.ReadResult{})
-	case bound.Precedence().Compare(end) < 0: // That order has not arrived yet, and will not while it is unsealed.
+	case request.NeedsBound && len(reported) > 0 && reported[0].Precedence().Compare(bound.Precedence()) > 0 && reported[0].Precedence().Compare(end) > 0:
+		sendListing(now, orderset.ReadResult{Envelope: reported[0].envelope.Encode()})
+	case request.NeedsBound && bound.Precedence().Compare(end) < 0: // That order has not arrived yet, and will not while it is unsealed.
 		sendListing(now, orderset.ReadResult{Envelope: s.snapshot.boundEnvelope})
-	default:
+	case request.NeedsBound && bound.Generation > 0: // A listing without entries needs a bound too.
 		s.config.OrderSet.Read(now, bound.ID, sendListing)
+	default:
+		sendListing(now, orderset.ReadResult{})
 	}
 	return nil
 }
@@ -101,11 +113,11 @@ func (s *Service) admitListing(now time.Duration, c *client, request *ListingReq
 }
 
 // findListableEnd returns the precedence at which a listing must end for now, or zero. A recovering peer cannot list what
-// its own lost disk held until it has recovered. Its own witnesses get what it has, or a network that lost every disk
-// would wait for itself.
-func (s *Service) findListableEnd(l *link.Link, request *ListingRequest) orderset.Precedence {
+// its own lost disk held until it has recovered. Its own witnesses, and theirs, get what it has, or a network that lost
+// every disk would wait for itself.
+func (s *Service) findListableEnd(now time.Duration, l *link.Link, request *ListingRequest) orderset.Precedence {
 	switch {
-	case !s.IsRecovering() || request.IsNeverRun || s.contacts.findByLink(l) != nil:
+	case !s.IsRecovering() || request.IsNeverRun || s.contacts.findByLink(l) != nil || s.isWaitingFor(now, l):
 		return orderset.Precedence{}
 	case s.IsSnapshotOpen():
 		return orderset.MaxPrecedence
@@ -125,6 +137,9 @@ func (s *Service) startListing(now time.Duration, request *ListingRequest) Listi
 		Below: request.Below, Floor: request.Floor, BeganAt: s.readWallClock(now) - request.MinAge.Milliseconds(),
 		Generation: orders.Chain().Generation(), IsRecovering: s.IsRecovering(),
 	}
+	if request.IsNeverRun && s.config.IsNeverRun && s.IsRecovering() && s.snapshot.bound == (orderset.Precedence{}) {
+		listing.IsRecovering = false // The peers of a new network have lost nothing.
+	}
 	if request.Below == orderset.MaxPrecedence {
 		listing.Floor = orders.WindowStart()
 		older := orders.Index().Summarize(orderset.Range{To: orderset.Key{IssuedAt: listing.Floor}})
@@ -134,9 +149,9 @@ func (s *Service) startListing(now time.Duration, request *ListingRequest) Listi
 }
 
 // fillListing adds the entries above end for a device with the given targets.
-func (s *Service) fillListing(now time.Duration, listing *Listing, request *ListingRequest, targets []string, end orderset.Precedence) (examinedCount int) {
+func (s *Service) fillListing(now time.Duration, listing *Listing, request *ListingRequest, entries iter.Seq[*orderset.Entry], targets []string, end orderset.Precedence) (examinedCount int) {
 	wasHeld := func(entry *orderset.Entry) bool { return s.dateEntry(now, entry, request) != DatingAfter }
-	for entry := range s.iterateByPrecedence(request.Below, listing.Floor) {
+	for entry := range entries {
 		if entry.Precedence().Compare(end) <= 0 {
 			break
 		}
@@ -149,9 +164,12 @@ func (s *Service) fillListing(now time.Duration, listing *Listing, request *List
 			return examinedCount
 		}
 		listed := ListedOrder{Precedence: entry.Precedence(), Dating: dating, OneShot: entry.OneShot}
-		listed.IsUnavailable = entry.Pruned || !s.config.Chain.IsSealed(*entry)
+		listed.IsUnavailable = !entry.IsReadable() || !s.config.Chain.IsSealed(*entry)
 		if !entry.OneShot {
 			listed.SubjectTag = uint32(entry.SubjectHash)
+		} else if dating == DatingBefore {
+			delayed := ListingRequest{MinAge: request.MinAge + maxRequestDelay, MaxAge: request.MaxAge + maxRequestDelay}
+			listed.IsBorderline = s.dateEntry(now, entry, &delayed) == DatingAfter
 		}
 		listing.Entries = append(listing.Entries, listed)
 	}
@@ -180,10 +198,10 @@ func (s *Service) iterateByPrecedence(below orderset.Precedence, floor int64) it
 	}
 }
 
-// findBound returns the unpruned order of highest precedence, or zero.
+// findBound returns the readable order of highest precedence, or zero.
 func (s *Service) findBound() orderset.Entry {
 	for entry := range s.iterateByPrecedence(orderset.MaxPrecedence, s.config.OrderSet.WindowStart()) {
-		if !entry.Pruned {
+		if entry.IsReadable() {
 			return *entry
 		}
 	}
@@ -204,9 +222,9 @@ func (s *Service) isProbablyNew(entry *orderset.Entry) bool {
 // show that it did not.
 func (s *Service) dateEntry(now time.Duration, entry *orderset.Entry, request *ListingRequest) Dating {
 	isLive := entry.IsAcceptedSinceStart && entry.Origin != orderset.OriginCatchUp
-	age := now - time.Duration(entry.ArrivedAt)*time.Millisecond
+	age, late := now-time.Duration(entry.ArrivedAt)*time.Millisecond, DatingLate
 	if !entry.IsAcceptedSinceStart {
-		age = now - s.startedAt
+		age, late = now-s.startedAt, datingByWallClock
 		wallAge := s.readWallClock(now) - entry.ArrivedAt
 		if wallAge >= request.MaxAge.Milliseconds() {
 			return DatingBefore
@@ -225,14 +243,14 @@ func (s *Service) dateEntry(now time.Duration, entry *orderset.Entry, request *L
 	case entry.IsArrivalDelayed || mayPredateOwnLog && (!isLive || s.snapshot.isClosed):
 		// An issue time proves nothing, so it only turns a skip into a repeated attempt. One after the arrival is false.
 		if wallTime := s.readWallClock(now); entry.IssuedAt > wallTime-request.MaxAge.Milliseconds() && entry.IssuedAt <= wallTime-age.Milliseconds() {
-			return DatingLate
+			return late
 		}
 		if !mayPredateOwnLog {
 			return DatingDelayed
 		}
 		return DatingUnknown
 	case !isLive || age >= request.MinAge || isWithinBound && !isAfterRecovery:
-		return DatingLate
+		return late
 	}
 	return DatingAfter
 }

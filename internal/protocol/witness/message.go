@@ -20,6 +20,7 @@ const (
 	KindStored                                   // record ID and a storageLevel
 	KindInquiry                                  // a ListingRequest whose Below is the precedence of one order
 	KindVerdict                                  // verdict
+	KindRefusal                                  // prefixes (8 bytes each) of the link keys for which a recovering witness waits
 )
 
 // ListingRequest asks for one page of the orders that the receiver held when the sender's log began.
@@ -57,12 +58,13 @@ type Dating uint8
 
 // The values of Dating.
 const (
-	DatingBefore  Dating = iota // it held the order
-	DatingUnknown               // it cannot date the order
-	DatingDelayed               // it lacked the order, and read it after a suspension, so it abstains
-	DatingLate                  // the order probably came later, but not provably, or by catch-up
-	DatingAfter                 // the order came live, and later; only a one-shot command is listed with this
-	datingAbsent                // the order is not listed
+	DatingBefore      Dating = iota // it held the order
+	DatingUnknown                   // it cannot date the order
+	DatingDelayed                   // it lacked the order, and read it after a suspension, so it abstains
+	DatingLate                      // the order probably came later, but not provably, or by catch-up
+	DatingAfter                     // the order came live, and later; only a one-shot command is listed with this
+	datingAbsent                    // the order is not listed
+	datingByWallClock               // only the witness's wall clock says that it came later; see resolveDatings
 )
 
 // datingShift is the position of a Dating in the flags of an entry.
@@ -77,8 +79,10 @@ type ListedOrder struct {
 	SubjectTag uint32
 	Dating     Dating
 	OneShot    bool
-	// IsUnavailable means that the order is pruned or unsealed at the witness.
+	// IsUnavailable means that the order is pruned, damaged or unsealed at the witness.
 	IsUnavailable bool
+	// IsBorderline means that a command has DatingBefore by a margin that a delay of the request could explain.
+	IsBorderline bool
 }
 
 // verdict is the answer to an inquiry.
@@ -157,7 +161,7 @@ func (l *Listing) Encode() []byte {
 	previous := l.Below
 	for _, entry := range l.Entries {
 		isSameGeneration := entry.Generation == previous.Generation
-		flags := wire.EncodeFlags(isSameGeneration, entry.OneShot, entry.IsUnavailable) | byte(entry.Dating)<<datingShift
+		flags := wire.EncodeFlags(isSameGeneration, entry.OneShot, entry.IsUnavailable, false, false, false, entry.IsBorderline) | byte(entry.Dating)<<datingShift
 		encoded = append(encoded, flags)
 		if isSameGeneration {
 			encoded = binary.BigEndian.AppendUint64(appendTimestamp(encoded, previous.IssuedAt-entry.IssuedAt), entry.Prefix)
@@ -190,8 +194,8 @@ func DecodeListing(body []byte) (l Listing, err error) {
 
 func readListedOrder(reader *wire.Reader, previous orderset.Precedence) (entry ListedOrder) {
 	var isSameGeneration, lowBit, middleBit, highBit bool
-	reader.Flags(&isSameGeneration, &entry.OneShot, &entry.IsUnavailable, &lowBit, &middleBit, &highBit)
-	if entry.Dating = Dating(wire.EncodeFlags(lowBit, middleBit, highBit)); entry.Dating >= datingAbsent {
+	reader.Flags(&isSameGeneration, &entry.OneShot, &entry.IsUnavailable, &lowBit, &middleBit, &highBit, &entry.IsBorderline)
+	if entry.Dating = Dating(wire.EncodeFlags(lowBit, middleBit, highBit)); entry.Dating >= datingAbsent && entry.Dating != datingByWallClock {
 		entry.Dating = DatingUnknown
 	}
 	if isSameGeneration {

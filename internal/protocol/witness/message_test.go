@@ -50,7 +50,7 @@ func FuzzListingRequest(f *testing.F) {
 
 func TestSavedSnapshotIsUsedOnlyWholeAndForItsEpoch(t *testing.T) {
 	service := &Service{snapshot: &snapshot{epoch: 5, isClosed: true, isComplete: true, quorum: newQuorum(4), generation: 2, bound: sampleListing.Entries[0].Precedence}}
-	service.config.BootID, service.snapshot.boundEnvelope = "boot", []byte{1}
+	service.config.BootID, service.snapshot.boundEnvelope, service.snapshot.targets = "boot", []byte{1}, []string{"intakes"}
 	service.snapshot.addAnswer(linkKey{1}, netip.MustParseAddrPort("192.0.2.1:7450"), sampleListing)
 	encoded := service.encodeSnapshot(0)
 	if decoded := decodeSnapshot(0, encoded, 5, service.config.Clocks); !reflect.DeepEqual(decoded, service.snapshot) {

@@ -61,7 +61,7 @@ func (s *Service) requestPage(now time.Duration, w *contact) {
 	if w.firstPage != nil {
 		return
 	}
-	request := ListingRequest{Below: s.getNextPage(w), SizeLimit: firstPageSize, NeedsBound: !s.snapshot.isClosed, IsNeverRun: s.config.IsNeverRun}
+	request := ListingRequest{Below: s.getNextPage(w), SizeLimit: firstPageSize, NeedsBound: s.snapshot.needsBound(), IsNeverRun: s.config.IsNeverRun}
 	if a := s.findContinuedAnswer(w); s.snapshot.isProvisional(a) { // The smallest page tells when the witness has recovered.
 		request.Floor, request.SizeLimit, request.NeedsBound = a.Floor, 0, false
 	} else if a != nil {
@@ -101,6 +101,8 @@ func (s *Service) handleListing(now time.Duration, l *link.Link, body []byte) er
 	if err != nil || listing.Below != s.getNextPage(w) {
 		return err
 	}
+	delete(s.recovery.refusals, w.key)
+	s.resolveDatings(now, l, &listing)
 	a := s.findContinuedAnswer(w)
 	if a == nil {
 		listing.Bound = slices.Clone(listing.Bound)
@@ -123,6 +125,21 @@ func (s *Service) handleListing(now time.Duration, l *link.Link, body []byte) er
 	return nil
 }
 
+// resolveDatings replaces datingByWallClock. A witness's clock may have stopped while it was off, which makes its older
+// orders look recent, so that clock counts only if this device's agrees.
+func (s *Service) resolveDatings(now time.Duration, l *link.Link, listing *Listing) {
+	minAge, _ := s.getAgeBounds(now)
+	dating, lead := DatingUnknown, listing.BeganAt-(s.readWallClock(now)-minAge.Milliseconds())
+	if lead >= -clockTolerance && lead <= clockTolerance+l.GetEstimate().Timeout.Milliseconds() { // The request's delay adds to lead.
+		dating = DatingLate
+	}
+	for index := range listing.Entries {
+		if listing.Entries[index].Dating == datingByWallClock {
+			listing.Entries[index].Dating = dating
+		}
+	}
+}
+
 // admitFirstPage makes w.firstPage an answer, or drops it. It keeps the page until this peer has the witness's generation.
 func (s *Service) admitFirstPage(now time.Duration, w *contact) error {
 	listing := w.firstPage
@@ -135,6 +152,7 @@ func (s *Service) admitFirstPage(now time.Duration, w *contact) error {
 		s.snapshot.answers = slices.DeleteFunc(s.snapshot.answers, func(a *answer) bool { return a == earlier })
 	}
 	if isValid && !s.snapshot.hasAnswerFrom(w) {
+		s.snapshot.answers = slices.DeleteFunc(s.snapshot.answers, func(a *answer) bool { return a.address == w.Address })
 		s.snapshot.addAnswer(w.key, w.Address, *listing)
 		s.handlePageAdded(now, w, listing)
 	}
@@ -156,25 +174,31 @@ func (s *Service) handlePageAdded(now time.Duration, w *contact, listing *Listin
 	s.wakeAt(now)
 }
 
-// verifyFirstPage reports whether an answer counts: while the snapshot is open, a verified header must bound the
-// listing. It raises snapshot.bound to that header.
+// verifyFirstPage reports whether an answer counts: until an answer has closed the snapshot, a verified header must bound
+// the listing. It raises snapshot.bound. A witness cannot prove an order that it has pruned, so the header may also be
+// another witness's bound, or in this peer's log.
 func (s *Service) verifyFirstPage(listing *Listing) (isValid bool, err error) {
-	if s.snapshot.isClosed || len(listing.Entries)+len(listing.Bound) == 0 {
+	snapshot := s.snapshot
+	if !snapshot.needsBound() {
 		return true, nil
 	}
-	order, err := s.config.OrderSet.VerifyHeader(listing.Bound)
-	if err != nil {
-		if len(listing.Bound) == 0 || !errors.Is(err, wire.ErrMisbehavior) {
-			err = nil
+	if len(listing.Bound) > 0 {
+		order, err := s.config.OrderSet.VerifyHeader(listing.Bound)
+		if err != nil {
+			if !errors.Is(err, wire.ErrMisbehavior) {
+				err = nil
+			}
+			return false, err
 		}
-		return false, err
+		if entry := orderset.NewEntry(order); entry.Precedence().Compare(snapshot.bound) > 0 {
+			snapshot.bound, snapshot.boundEnvelope = entry.Precedence(), listing.Bound
+		}
 	}
-	entry := orderset.NewEntry(order)
-	if len(listing.Entries) > 0 && getNextPrecedence(entry.Precedence()).Compare(listing.Entries[0].Precedence) < 0 {
-		return false, nil
-	}
-	if entry.Precedence().Compare(s.snapshot.bound) > 0 {
-		s.snapshot.bound, s.snapshot.boundEnvelope = entry.Precedence(), listing.Bound
+	if len(listing.Entries) > 0 && listing.Entries[0].Compare(getNextPrecedence(snapshot.bound)) > 0 {
+		if held := s.findBound(); listing.Entries[0].Compare(held.Precedence()) > 0 {
+			return false, nil
+		}
+		snapshot.bound, snapshot.boundEnvelope = listing.Entries[0].Precedence, nil
 	}
 	return true, nil
 }

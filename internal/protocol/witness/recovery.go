@@ -2,11 +2,13 @@ package witness
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
 )
 
 const (
@@ -30,8 +32,14 @@ const (
 type recovery struct {
 	progressAt, nextPageAt, saveAt time.Duration
 	// behindAt is the last time at which the snapshot was open, or the log lacked orders of the neighbors.
-	behindAt  time.Duration
+	behindAt time.Duration
+	// fetchedAt is the last time at which the snapshot was closed, or an order arrived by catch-up.
+	fetchedAt time.Duration
 	inquiries []*inquiry
+	// refusals holds, for each recovering witness that withholds a page, the devices for which it waits.
+	refusals map[linkKey][]uint64
+	// chain is the one on which the answers were last checked.
+	chain *record.Chain
 	// completedAt is wire.Never during the recovery, and wire.Past if that ended before this start.
 	completedAt time.Duration
 }
@@ -40,7 +48,7 @@ func (s *Service) startRecovery(now time.Duration, savedState []byte) {
 	if s.config.LogEpoch == 0 {
 		return
 	}
-	s.recovery = recovery{progressAt: now, nextPageAt: now, saveAt: now, behindAt: now, completedAt: wire.Never}
+	s.resetRecovery(now)
 	s.config.OrderSet.Subscribe(s.handleAccepted)
 	s.snapshot = decodeSnapshot(now, savedState, s.config.LogEpoch, s.config.Clocks)
 	if s.snapshot == nil {
@@ -49,9 +57,20 @@ func (s *Service) startRecovery(now time.Duration, savedState []byte) {
 	if s.snapshot.isComplete {
 		s.recovery.completedAt = wire.Past
 	}
+	s.reviseTargets(now)
+	s.HandleChainChanged(now)
 	if s.snapshot.isClosed { // A consumer may assess a command before the first HandleTimer.
 		s.inquireAboutUndatedCommands()
 	}
+}
+
+func (s *Service) resetRecovery(now time.Duration) {
+	s.recovery = recovery{progressAt: now, nextPageAt: now, saveAt: now, behindAt: now, completedAt: wire.Never, chain: s.config.OrderSet.Chain()}
+}
+
+func (s *Service) saveSnapshot(now time.Duration) {
+	s.config.SaveState(SnapshotStateName, s.encodeSnapshot(now))
+	s.recovery.saveAt = now + max(minAgeSaveInterval, (now-s.startedAt)/8)
 }
 
 // IsRecovering reports whether the log was lost, and has not held the backlog since.
@@ -79,6 +98,10 @@ func (s *Service) getQuorum(now time.Duration) quorum {
 func (s *Service) needsAnswers() bool { return s.IsRecovering() || len(s.recovery.inquiries) > 0 }
 
 func (s *Service) advanceRecovery(now time.Duration) {
+	if s.snapshot != nil {
+		s.correctBeginning(now)
+		s.discardPostdatedAnswers(now)
+	}
 	if !s.needsAnswers() {
 		return
 	}
@@ -96,8 +119,7 @@ func (s *Service) advanceRecovery(now time.Duration) {
 		s.advanceBacklog(now, q)
 	}
 	if now >= s.recovery.saveAt {
-		s.config.SaveState(SnapshotStateName, s.encodeSnapshot(now))
-		s.recovery.saveAt = now + max(minAgeSaveInterval, (now-s.startedAt)/8)
+		s.saveSnapshot(now)
 	}
 }
 
@@ -124,13 +146,13 @@ func (s *Service) closeSnapshot(now time.Duration, q quorum) {
 	if !snapshot.isClosed {
 		snapshot.generation = s.config.OrderSet.Chain().Generation()
 	}
-	snapshot.isClosed, snapshot.quorum, s.recovery.saveAt = true, q, now
+	snapshot.isClosed, snapshot.quorum, s.recovery.saveAt, s.recovery.fetchedAt = true, q, now, now
 	s.config.Logger.Info("recovery snapshot closed", "answer_count", len(snapshot.answers), "witness_count", s.contacts.count())
 	s.config.OnEligibilityChanged()
 }
 
 // CloseSnapshot stops waiting for the witnesses that have not answered, or, if the snapshot is closed already, for
-// those whose listed orders have not all arrived. Without any answer, every order in the log counts as in the snapshot.
+// those whose listed orders have stopped arriving. Without any answer, every order in the log counts as in the snapshot.
 func (s *Service) CloseSnapshot(now time.Duration) error {
 	if !s.IsRecovering() {
 		return errors.New("this peer is not recovering")
@@ -138,6 +160,10 @@ func (s *Service) CloseSnapshot(now time.Duration) error {
 	snapshot, q := s.snapshot, s.getQuorum(now)
 	answerCount := len(snapshot.answers)
 	if snapshot.isClosed {
+		if idleTime := now - max(s.recovery.progressAt, s.recovery.fetchedAt); idleTime < stallTimeout && !s.isStalled(now) {
+			return fmt.Errorf("the snapshot is already closed, and the recovery made progress %v ago; repeat the command after %v without progress",
+				idleTime.Round(time.Second), stallTimeout)
+		}
 		answerCount -= len(slices.DeleteFunc(slices.Clone(snapshot.answers), s.isAnswerHeld))
 	}
 	q.totalCount = min(q.totalCount, answerCount)
@@ -150,12 +176,21 @@ func (s *Service) CloseSnapshot(now time.Duration) error {
 	return nil
 }
 
+// isStalled is Status.IsStalled.
+func (s *Service) isStalled(now time.Duration) bool {
+	return s.IsRecovering() && now > max(s.recovery.behindAt, s.recovery.progressAt)+stallTimeout
+}
+
+// coversWindow reports whether a reaches back as far as this peer's window. An unsealed order can move the window of a
+// witness beyond that.
+func (s *Service) coversWindow(a *answer) bool {
+	return a.Floor <= max(s.config.OrderSet.WindowStart(), orderset.ComputeWindowStart(s.snapshot.bound.IssuedAt-s.getBoundDiscount()))+floorTolerance.Milliseconds()
+}
+
 // isAnswerHeld reports whether a is complete, and the log has each of its orders that can still be fetched.
 func (s *Service) isAnswerHeld(a *answer) bool {
 	windowStart := s.config.OrderSet.WindowStart()
-	// An unsealed order can move the window of a witness beyond this peer's.
-	maxFloor := max(windowStart, orderset.ComputeWindowStart(s.snapshot.bound.IssuedAt)) + floorTolerance.Milliseconds()
-	return a.IsLast && a.Floor <= maxFloor && !slices.ContainsFunc(a.Entries, func(listed ListedOrder) bool {
+	return a.IsLast && s.coversWindow(a) && !slices.ContainsFunc(a.Entries, func(listed ListedOrder) bool {
 		_, isHeld := s.config.OrderSet.FindByPrefix(listed.Prefix)
 		return !isHeld && !listed.IsUnavailable && listed.IssuedAt >= windowStart
 	})

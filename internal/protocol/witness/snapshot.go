@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 
@@ -17,7 +18,7 @@ type answer struct {
 	address netip.AddrPort
 	// verdicts replace the entries of their orders.
 	verdicts []verdict
-	// undatedPrefixes are the undated commands whose inquiry has not ended.
+	// undatedPrefixes are the undated and borderline commands whose inquiry has not ended.
 	undatedPrefixes []uint64
 	// isOutdated means that the witness was recovering when it answered, and has recovered since.
 	isOutdated bool
@@ -34,7 +35,7 @@ func (a *answer) addEntries(entries []ListedOrder) {
 				a.bySubject = map[uint32][]int32{}
 			}
 			a.bySubject[entry.SubjectTag] = append(a.bySubject[entry.SubjectTag], int32(len(a.Entries)))
-		} else if entry.Dating.isUndated() && a.findVerdict(entry.Prefix) == datingAbsent {
+		} else if (entry.Dating.isUndated() || entry.IsBorderline) && a.findVerdict(entry.Prefix) == datingAbsent {
 			a.undatedPrefixes = append(a.undatedPrefixes, entry.Prefix)
 		}
 		a.Entries = append(a.Entries, entry)
@@ -105,6 +106,9 @@ type snapshot struct {
 	epoch   uint64
 	age     logAge
 	answers []*answer
+	// targets are those of the certificate for which the witnesses listed. The answers say nothing of other orders.
+	// They are nil until reviseTargets has run, unless they were saved.
+	targets []string
 	// bound is the highest precedence of the verified headers that came with the answers before the snapshot closed.
 	// No later order is in the snapshot, whatever a witness lists afterwards.
 	bound         orderset.Precedence
@@ -140,16 +144,30 @@ func (s *snapshot) findAnswer(witness linkKey) *answer {
 	return nil
 }
 
-// hasAnswerFrom reports whether w's device or address has answered. One address must not fill a quorum with several keys.
+// hasAnswerFrom reports whether w's device or address has answered. One address must not fill a quorum with several keys,
+// so the successor of a witness is asked only to replace an unfinished answer.
 func (s *snapshot) hasAnswerFrom(w *contact) bool {
-	return slices.ContainsFunc(s.answers, func(a *answer) bool { return a.witness == w.key || a.address == w.Address })
+	return slices.ContainsFunc(s.answers, func(a *answer) bool {
+		return a.witness == w.key || a.address == w.Address && a.IsLast && !s.isProvisional(a)
+	})
 }
 
 // isProvisional reports whether a later answer of the same witness could close the snapshot where a cannot.
 func (s *snapshot) isProvisional(a *answer) bool { return a != nil && a.IsRecovering && !s.isClosed }
 
+// needsBound reports whether a first page must bring a bound: no answer has closed the snapshot.
+func (s *snapshot) needsBound() bool { return s.quorum.totalCount == 0 }
+
+// mayContain is false if the bound shows that entry is new. A bound says nothing of the time before its witness's floor.
 func (s *snapshot) mayContain(entry *orderset.Entry) bool {
-	return !s.isClosed || entry.Precedence().Compare(s.bound) <= 0
+	reachesIssueTime := func(a *answer) bool { return a.Floor <= entry.IssuedAt }
+	return !s.isClosed || entry.Precedence().Compare(s.bound) <= 0 || len(s.answers) > 0 && !slices.ContainsFunc(s.answers, reachesIssueTime)
+}
+
+// isUnlisted reports whether no listing is expected to cover entry: it did not target the device when the witnesses
+// answered, or an operator has stopped the wait for them.
+func (s *snapshot) isUnlisted(entry *orderset.Entry) bool {
+	return s.isClosed && (s.quorum.totalCount == 0 || !entry.Targets.Matches(s.targets))
 }
 
 // AssessHistory says whether a lost disk may have held an order of the log, or why that is not known yet.
@@ -185,7 +203,7 @@ func (s *Service) consultWitnesses(entry *orderset.Entry) (eligibility.History, 
 		return eligibility.HistoryNew, eligibility.HoldNone
 	}
 	history, hold := s.snapshot.consultAnswers(entry, s.config.Successors.IsHeaderKnown)
-	if entry.OneShot && history == eligibility.HistoryRecovered && s.isInquiring(entry) {
+	if entry.OneShot && (history == eligibility.HistoryRecovered || s.snapshot.isUnlisted(entry)) && s.isInquiring(entry) {
 		hold = eligibility.HoldSnapshotListing
 	}
 	return history, hold
@@ -194,12 +212,18 @@ func (s *Service) consultWitnesses(entry *orderset.Entry) (eligibility.History, 
 // consultAnswers takes the union of the answers. It waits for any quorum that covers entry, so a witness that invents
 // entries or withholds pages delays only its own answer.
 func (s *snapshot) consultAnswers(entry *orderset.Entry, isHeaderKnown func(uint64) bool) (eligibility.History, eligibility.Hold) {
-	covers := func(a *answer) bool { return a.covers(entry, isHeaderKnown) }
+	isInScope, q := entry.Targets.Matches(s.targets), quorum{max(1, s.quorum.recoveredCount), cmp.Or(s.quorum.totalCount, len(s.answers), 1)}
+	covers := func(a *answer) bool {
+		return a.covers(entry, isHeaderKnown) && (isInScope || a.findDating(entry.Precedence()) != datingAbsent)
+	}
 	hasDating := func(dating Dating) func(*answer) bool {
 		return func(a *answer) bool { return a.findDating(entry.Precedence()) == dating }
 	}
 	hold := eligibility.HoldNone
-	if !s.hasQuorum(s.quorum, covers) {
+	if !s.hasQuorum(q, covers) {
+		if s.isUnlisted(entry) {
+			return eligibility.HistoryRecovered, hold
+		}
 		hold = eligibility.HoldSnapshotListing
 	}
 	provesNew := func(a *answer) bool { return covers(a) && a.findDating(entry.Precedence()) >= DatingAfter }
@@ -208,11 +232,11 @@ func (s *snapshot) consultAnswers(entry *orderset.Entry, isHeaderKnown func(uint
 		return hasDating(DatingBefore)(a) || a.listsSuccessor(entry, func(listed *ListedOrder) bool { return listed.Dating == DatingBefore })
 	}
 	switch {
-	case s.quorum.totalCount == 0 || slices.ContainsFunc(s.answers, provesOld):
+	case slices.ContainsFunc(s.answers, provesOld):
 		return eligibility.HistoryRecovered, hold
-	case hold != eligibility.HoldNone || s.hasQuorum(s.quorum, provesNew):
+	case hold != eligibility.HoldNone || s.hasQuorum(q, provesNew):
 		return eligibility.HistoryNew, hold
-	case s.hasQuorum(s.quorum, lacked):
+	case s.hasQuorum(q, lacked):
 		return eligibility.HistoryUncertain, hold
 	case s.countAnswers(hasDating(DatingDelayed)) == len(s.answers): // Every witness abstains, so nothing shows that the order is new.
 	case !slices.ContainsFunc(s.answers, hasDating(DatingUnknown)) || slices.ContainsFunc(s.answers, hasDating(DatingAfter)):
@@ -241,7 +265,7 @@ func (s *snapshot) isIssuedBeforeLog(entry *orderset.Entry) bool {
 func (s *Service) mayHaveRunOnCopy(entry *orderset.Entry, history eligibility.History) bool {
 	isLive := entry.IsAcceptedSinceStart && entry.Origin != orderset.OriginCatchUp
 	return entry.OneShot && !isLive && s.snapshot.isIssuedBeforeLog(entry) &&
-		(history != eligibility.HistoryNew || s.snapshot.mayOmit(entry, newQuorum(s.contacts.count())))
+		(history != eligibility.HistoryNew || s.snapshot.mayOmit(entry, newQuorum(1)))
 }
 
 // getCoverageStart returns the issue time before which the network had orders that this log cannot get, or 0.

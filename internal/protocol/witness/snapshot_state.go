@@ -12,7 +12,8 @@ import (
 
 const (
 	// snapshotStateVersion 1 lacks answer.undatedPrefixes, and its verdicts are the prefixes of new orders.
-	snapshotStateVersion = 2
+	// Version 2 lacks snapshot.targets.
+	snapshotStateVersion = 3
 	// maxUnprovenDowntime limits what the wall clock may add to the age of a log. A clock that was set after the log
 	// began would otherwise make every command look new.
 	maxUnprovenDowntime = time.Hour
@@ -49,8 +50,11 @@ func (s *Service) encodeSnapshot(now time.Duration) []byte {
 	}
 	encoded = appendPrecedence(wire.AppendLengthPrefixed(encoded, []byte(s.config.BootID)), snapshot.bound)
 	encoded = wire.AppendLengthPrefixed(encoded, snapshot.boundEnvelope)
-	for _, count := range []int{snapshot.quorum.recoveredCount, snapshot.quorum.totalCount, int(snapshot.generation)} {
+	for _, count := range []int{snapshot.quorum.recoveredCount, snapshot.quorum.totalCount, int(snapshot.generation), len(snapshot.targets)} {
 		encoded = binary.AppendUvarint(encoded, uint64(count))
+	}
+	for _, target := range snapshot.targets {
+		encoded = wire.AppendLengthPrefixed(encoded, []byte(target))
 	}
 	for _, a := range snapshot.answers {
 		encoded = wire.AppendLengthPrefixed(wire.AppendAddrPort(append(encoded, a.witness[:]...), a.address), a.Encode())
@@ -84,6 +88,12 @@ func decodeSnapshot(now time.Duration, encoded []byte, epoch uint64, clocks Cloc
 	s.bound, s.boundEnvelope = readPrecedence(reader), slices.Clone(reader.LengthPrefixed())
 	s.quorum = quorum{recoveredCount: reader.Count(maxSavedCount), totalCount: reader.Count(maxSavedCount)}
 	s.generation = uint32(reader.Count(record.MaxGeneration))
+	if version > 2 {
+		s.targets = []string{}
+		for range reader.Count(reader.Len()) {
+			s.targets = append(s.targets, string(reader.LengthPrefixed()))
+		}
+	}
 	for reader.Len() > 0 {
 		var witness linkKey
 		copy(witness[:], reader.Bytes(len(witness)))

@@ -40,7 +40,7 @@ func (s *Service) GetStatus(now time.Duration) Status {
 		IsRecovering: s.IsRecovering(), IsSnapshotOpen: s.IsSnapshotOpen(), UsesNeighbors: s.contacts.usesNeighbors(),
 		CoverageStart: s.getCoverageStart(), UnconfirmedCount: len(s.ListUnconfirmed()),
 	}
-	status.IsStalled = status.IsRecovering && now > max(s.recovery.behindAt, s.recovery.progressAt)+stallTimeout
+	status.IsStalled = s.isStalled(now)
 	if status.UsesNeighbors {
 		return status
 	}

@@ -175,6 +175,8 @@ func (s *Service) HandleMessage(now time.Duration, l *link.Link, kind wire.Kind,
 		return s.handleInquiry(now, l, body)
 	case KindVerdict:
 		return s.handleVerdict(l, body)
+	case KindRefusal:
+		return s.handleRefusal(l, body)
 	case KindTimeRequest:
 		return s.handleTimeRequest(now, l, body)
 	case KindTime:

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"slices"
@@ -26,6 +27,9 @@ const (
 	// StatusSuperseded and StatusExpired mean that default consumers will not act on the order.
 	StatusSuperseded PublishStatus = "superseded"
 	StatusExpired    PublishStatus = "expired"
+	// StatusPossiblySuperseded means that a later order of the subject has other targets, which may include some or
+	// all devices of this one. Default consumers act on the order only at the remaining devices.
+	StatusPossiblySuperseded PublishStatus = "possibly_superseded"
 )
 
 // PublishResult describes a record that is on the peer's disk.
@@ -36,8 +40,25 @@ type PublishResult struct {
 	// Duplicate is true if the peer already held the record.
 	Duplicate bool          `json:"duplicate"`
 	Status    PublishStatus `json:"status"`
-	// SupersededBy is the ID of a later order of the same subject, for StatusSuperseded.
+	// SupersededBy is the ID of a later order of the same subject, for StatusSuperseded and StatusPossiblySuperseded.
 	SupersededBy string `json:"superseded_by,omitempty"`
+}
+
+// Effect says what keeps default consumers from acting on an order. The zero value means that nothing is known to.
+type Effect struct {
+	// Status is StatusSuperseded, StatusExpired, StatusPossiblySuperseded or empty.
+	Status       PublishStatus `json:"status,omitempty"`
+	SupersededBy string        `json:"superseded_by,omitempty"`
+}
+
+// EffectResponse has an Effect for each of ConfirmationRequest.IDs.
+type EffectResponse struct {
+	Effects []Effect `json:"effects"`
+}
+
+// ApplyEffect sets the status to that of effect, or to defaultStatus if effect has none.
+func (r *PublishResult) ApplyEffect(defaultStatus PublishStatus, effect Effect) {
+	r.Status, r.SupersededBy = cmp.Or(effect.Status, defaultStatus), effect.SupersededBy
 }
 
 // ApplyConfirmation updates the status of a record that was only stored, from the result of Confirm. It returns
@@ -46,14 +67,15 @@ func (r *PublishResult) ApplyConfirmation(status PublishStatus) error {
 	if status != StatusConfirmed || r.Status == StatusLocal {
 		r.Status = status
 	}
-	const nextStep = "it still spreads while this peer runs; check 'quorumcast status', then publish it again, here or at another peer"
+	const nextStep = "it still spreads while this peer runs, and stations may already act on it, so do not draft it again; " +
+		"check 'quorumcast status', then publish the same file again, here or at another peer"
 	switch status {
 	case StatusConfirmed:
 		return nil
 	case StatusUnwitnessed:
 		return NewError(CodeUnwitnessed, "%s %s is not confirmed by both a witness and a second peer; %s", r.Type, r.ID, nextStep)
 	default:
-		return NewError(CodeLocal, "%s %s is only on this peer's disk, since no other peer has confirmed it; %s", r.Type, r.ID, nextStep)
+		return NewError(CodeLocal, "%s %s is on this peer's disk, but no other peer has confirmed it; %s", r.Type, r.ID, nextStep)
 	}
 }
 
@@ -98,4 +120,19 @@ func (c *Client) Confirm(ctx context.Context, ids []string) ([]PublishStatus, er
 		})
 	}
 	return statuses, group.Wait()
+}
+
+// GetEffects returns the present Effect of each of ids. Later orders may have arrived since they were stored.
+func (c *Client) GetEffects(ctx context.Context, ids []string) ([]Effect, error) {
+	effects := make([]Effect, len(ids))
+	remaining := effects
+	for chunk := range slices.Chunk(ids, MaxConfirmationCount) {
+		var response EffectResponse
+		if err := c.Call(ctx, http.MethodPost, "/v1/effects", ConfirmationRequest{chunk}, &response); err != nil {
+			return nil, err
+		}
+		copy(remaining[:len(chunk)], response.Effects)
+		remaining = remaining[len(chunk):]
+	}
+	return effects, nil
 }

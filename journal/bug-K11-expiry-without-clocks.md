@@ -14,4 +14,4 @@ execute it within 30 s, because no single clock may refuse a current order and d
 **Options rejected, by reasoning.** Asking the neighbors' clocks would let hostile neighbors, who may be all that a station has, expire every order at a station with a fast clock. Dropping a device's clock that is provably
 slow would let one hostile witness expire orders alone. Waiting without a bound would stop every command while the witnesses are dead.
 
-**Test.** `TestOrderIsHandedOutWithUnknownExpiryIfNoWitnessAnswers` shows the second station.
+**Test.** `TestOrderIsHandedOutWithUnknownExpiryIfNoWitnessAnswers` shows the second station, and `TestExpiredOrderIsSkippedWithoutWitnesses`, an expected failure, the first.

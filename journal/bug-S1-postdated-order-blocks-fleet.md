@@ -21,5 +21,5 @@ ends at the rotation's own issue time plus an hour. Pruning never follows an ord
 `TestYearOfOrdersKeepsDiskFlat` expected orders up to a year ahead of the clock to cause pruning; its daemon now has a clock at the end of that year, and the same limits.
 
 **Cost and limits.** Orders of a doubted subject wait up to 10 to 20 s if a witness is silent. Payloads that the whole fleet has pruned do not return. A station that catches up on the postdated
-order and on an earlier one of its subject takes the earlier one, since it cannot tell which was published first. One that first gets it less than an hour before its date sees no fault in it.
+order and on an earlier one of its subject takes the earlier one, since it cannot tell which was published first (`TestPostdatedOrderSupersedesItsPredecessorInACatchUp`, an expected failure; asking the witnesses for their discounts was not tried). One that first gets it less than an hour before its date sees no fault in it.
 With no witness in reach, the order moves a peer's window until one answers.

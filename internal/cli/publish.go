@@ -18,7 +18,7 @@ import (
 var publishExitStatuses = []struct {
 	status     client.PublishStatus
 	exitStatus int
-}{{client.StatusLocal, 3}, {client.StatusUnwitnessed, 4}, {client.StatusSuperseded, 5}, {client.StatusExpired, 6}}
+}{{client.StatusLocal, 3}, {client.StatusUnwitnessed, 4}, {client.StatusSuperseded, 5}, {client.StatusExpired, 6}, {client.StatusPossiblySuperseded, 7}}
 
 var errFirstRelease = errors.New("nothing is published, because this peer runs the first release; publish with that release's program, " +
 	"after 'quorumcast merge --split --out DIR FILE...' for a batch or for signed copies")
@@ -28,7 +28,10 @@ type publication struct {
 	Path    string `json:"path"`
 	Subject string `json:"subject,omitempty"`
 	client.PublishResult
-	problem error
+	file *record.File
+	// confirmation is the result of the wait for other peers, or empty.
+	confirmation client.PublishStatus
+	problem      error
 }
 
 func newPublishCommand() *cobra.Command {
@@ -40,16 +43,18 @@ func newPublishCommand() *cobra.Command {
 		Long: "Hand signed records and batches to a running peer, in the given order. Signed copies of one record are merged.\n" +
 			"The command succeeds once two other peers, one of them a witness, have each record on disk. A refused\n" +
 			"record does not stop the others. Publishing a record again is harmless.\n\n" +
-			"Exit status: 1 refused or failed. With 3 to 6 the record is stored and spreads, but is: 3 only on this\n" +
-			"peer's disk (local), 4 not confirmed by a witness and a second peer (unwitnessed), 5 superseded, 6 expired.",
+			"Exit status: 1 refused or failed. With 3 to 7 the record is stored and spreads, but is: 3 confirmed by\n" +
+			"no other peer (local), 4 not confirmed by a witness and a second peer (unwitnessed), 5 superseded, 6 expired,\n" +
+			"7 superseded at those of its devices that a later order addresses too (possibly_superseded).",
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
 			peer := client.New(dataDirectory)
 			peer.SkipsConfirmation = true
-			publications, err := storeRecords(command, peer, paths, abandonsOrders)
+			publications, err := storeRecords(command, peer, paths, abandonsOrders, isLocal)
 			if !isLocal {
 				err = errors.Join(err, confirmPublications(command, peer, publications))
 			}
+			err = errors.Join(err, assessPublications(command, peer, publications, isLocal))
 			for _, published := range publications {
 				err = errors.Join(err, published.write(command, isJSON))
 			}
@@ -64,21 +69,24 @@ func newPublishCommand() *cobra.Command {
 	return command
 }
 
-// storeRecords puts the records of paths on the peer's disk, without waiting for other peers.
-func storeRecords(command *cobra.Command, peer *client.Client, paths []string, abandonsOrders bool) (publications []*publication, err error) {
+// storeRecords puts the records of paths on the peer's disk. It waits for other peers only before a rotation,
+// which ends the spread of the earlier generation's amendments.
+func storeRecords(command *cobra.Command, peer *client.Client, paths []string, abandonsOrders, isLocal bool) (publications []*publication, err error) {
 	items, err := loadRecords(paths)
 	files := make([]*record.File, len(items))
 	for index, item := range items {
 		files[index] = item.file
 	}
 	for index, publish := range bundleRotations(command.Context(), peer, files, abandonsOrders) {
-		published := &publication{Path: items[index].path}
+		if !isLocal && files[index].Header() == nil {
+			err = errors.Join(err, confirmPublications(command, peer, selectEndingAmendments(publications, files[index])))
+		}
+		published := &publication{Path: items[index].path, file: files[index]}
 		if header := files[index].Header(); header != nil {
 			published.Subject = header.Subject
 		}
 		var failure error
 		if published.PublishResult, failure = publish(); failure == nil {
-			published.problem = describeIneffectiveOrder(&published.PublishResult)
 			publications = append(publications, published)
 			continue
 		}
@@ -94,6 +102,52 @@ func storeRecords(command *cobra.Command, peer *client.Client, paths []string, a
 	return publications, err
 }
 
+// selectEndingAmendments returns the revocations and supplements whose generation ends with the publication of next.
+func selectEndingAmendments(publications []*publication, next *record.File) []*publication {
+	generation := next.Generation()
+	if rotation := next.Rotation(); rotation != nil {
+		generation = rotation.Number
+	}
+	return slices.DeleteFunc(slices.Clone(publications), func(p *publication) bool { return p.file.Amendment() == nil || p.file.Generation() >= generation })
+}
+
+func listPublicationIDs(publications []*publication) []string {
+	ids := make([]string, len(publications))
+	for index, published := range publications {
+		ids[index] = published.ID
+	}
+	return ids
+}
+
+// assessPublications sets the final status of the orders that are confirmed, or of all with isLocal.
+func assessPublications(command *cobra.Command, peer *client.Client, publications []*publication, isLocal bool) error {
+	orders := slices.DeleteFunc(slices.Clone(publications), func(p *publication) bool {
+		return p.file.Header() == nil || !isLocal && p.confirmation != client.StatusConfirmed
+	})
+	ids, overlapCount := listPublicationIDs(orders), 0
+	effects, err := peer.GetEffects(command.Context(), ids)
+	for index, published := range orders {
+		defaultStatus := cmp.Or(published.confirmation, client.StatusLocal)
+		if err == nil {
+			published.ApplyEffect(defaultStatus, effects[index])
+		}
+		// A batch often has one subject for several groups, or an exception for one device.
+		if published.Status == client.StatusPossiblySuperseded && slices.Contains(ids, published.SupersededBy) {
+			published.Status = defaultStatus
+			overlapCount++
+		}
+		published.problem = describeIneffectiveOrder(&published.PublishResult)
+	}
+	if overlapCount > 0 {
+		fmt.Fprintf(command.ErrOrStderr(), "Note: %d of these orders share their subject with a later one of them that has other targets. "+
+			"A device that both address acts on the later one.\n", overlapCount)
+	}
+	if err != nil && !client.HasCode(err, client.CodeNotFound) { // A peer of an earlier release states the effect only when it stores an order.
+		return fmt.Errorf("%d orders are published, but may have been superseded meanwhile: %w", len(ids), err)
+	}
+	return nil
+}
+
 // describeIneffectiveOrder returns nil for a duplicate, since repeating a publication must be harmless.
 func describeIneffectiveOrder(result *client.PublishResult) error {
 	const consequence = "so it spreads but no default consumer acts on it; draft and sign a new order if it should take effect"
@@ -101,23 +155,28 @@ func describeIneffectiveOrder(result *client.PublishResult) error {
 	case result.Duplicate:
 	case result.Status == client.StatusSuperseded:
 		return fmt.Errorf("order %s is already superseded by %s, which has a later issue time, %s", result.ID, result.SupersededBy, consequence)
+	case result.Status == client.StatusPossiblySuperseded:
+		return fmt.Errorf("order %s may be superseded at some or all of its devices by %s, which has the same subject, other targets and a later issue time; "+
+			"a device that both address skips it, and the others act on it; 'quorumcast coverage' shows which", result.ID, result.SupersededBy)
 	case result.Status == client.StatusExpired:
 		return fmt.Errorf("order %s has already expired, %s", result.ID, consequence)
 	}
 	return nil
 }
 
+// confirmPublications waits for those of publications that it has not waited for.
 func confirmPublications(command *cobra.Command, peer *client.Client, publications []*publication) error {
-	ids := make([]string, len(publications))
+	publications = slices.DeleteFunc(slices.Clone(publications), func(p *publication) bool { return p.confirmation != "" })
+	statuses, err := peer.Confirm(command.Context(), listPublicationIDs(publications))
 	for index, published := range publications {
-		ids[index] = published.ID
+		if err != nil {
+			published.confirmation, published.Status = client.StatusLocal, client.StatusLocal
+		} else {
+			published.confirmation, published.problem = statuses[index], published.ApplyConfirmation(statuses[index])
+		}
 	}
-	statuses, err := peer.Confirm(command.Context(), ids)
 	if err != nil {
-		return fmt.Errorf("%d records are on the peer's disk, but are not confirmed: %w", len(ids), err)
-	}
-	for index, published := range publications {
-		published.problem = cmp.Or(published.ApplyConfirmation(statuses[index]), published.problem)
+		return fmt.Errorf("%d records are on the peer's disk, but are not confirmed: %w", len(publications), err)
 	}
 	return nil
 }

@@ -39,6 +39,7 @@ type Peer interface {
 	PublishRotation(context.Context, *record.File, chain.RotationOptions) (client.PublishResult, error)
 	// Confirm returns once other peers have the records, or their transfer makes no more progress.
 	Confirm(context.Context, []record.Hash) ([]client.PublishStatus, error)
+	FindEffect(record.Hash) client.Effect
 	GetStatus() client.Status
 	IsRecovering() bool
 	CloseSnapshot() error
@@ -79,6 +80,7 @@ func NewHandler(peer Peer, log *delivery.Log, consumers *delivery.Consumers) htt
 	addPublishing("POST /v1/records", s.servePublish, "wait")
 	addPublishing("POST /v1/rotations", s.servePublishRotation, "wait")
 	addPublishing("POST /v1/confirmations", s.serveConfirmations)
+	add("POST /v1/effects", s.serveEffects)
 	add("GET /v1/status", s.serveStatus)
 	add("POST /v1/recovery/close", s.serveRecoveryClose)
 	add("GET /v1/chain", s.serveChain)

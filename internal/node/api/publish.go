@@ -30,30 +30,55 @@ func (s *server) completePublication(writer http.ResponseWriter, request *http.R
 		return err
 	}
 	if !query.Has("wait") {
-		statuses, err := s.confirmRecords(request, []string{result.ID})
+		ids, err := parseRecordIDs([]string{result.ID})
+		if err != nil {
+			return err
+		}
+		statuses, err := s.peer.Confirm(request.Context(), ids)
 		if err != nil {
 			return err
 		}
 		if err := result.ApplyConfirmation(statuses[0]); err != nil {
 			return err
 		}
+		result.ApplyEffect(client.StatusConfirmed, s.peer.FindEffect(ids[0]))
 	}
 	return writeJSON(writer, http.StatusOK, result)
 }
 
 func (s *server) serveConfirmations(writer http.ResponseWriter, request *http.Request) error {
-	var body client.ConfirmationRequest
-	if err := readJSON(request, &body); err != nil {
+	ids, err := readRecordIDs(request)
+	if err != nil {
 		return err
 	}
-	statuses, err := s.confirmRecords(request, body.IDs)
+	statuses, err := s.peer.Confirm(request.Context(), ids)
 	if err != nil {
 		return err
 	}
 	return writeJSON(writer, http.StatusOK, client.ConfirmationResponse{Statuses: statuses})
 }
 
-func (s *server) confirmRecords(request *http.Request, texts []string) ([]client.PublishStatus, error) {
+func (s *server) serveEffects(writer http.ResponseWriter, request *http.Request) error {
+	ids, err := readRecordIDs(request)
+	if err != nil {
+		return err
+	}
+	effects := make([]client.Effect, len(ids))
+	for index, id := range ids {
+		effects[index] = s.peer.FindEffect(id)
+	}
+	return writeJSON(writer, http.StatusOK, client.EffectResponse{Effects: effects})
+}
+
+func readRecordIDs(request *http.Request) ([]record.Hash, error) {
+	var body client.ConfirmationRequest
+	if err := readJSON(request, &body); err != nil {
+		return nil, err
+	}
+	return parseRecordIDs(body.IDs)
+}
+
+func parseRecordIDs(texts []string) ([]record.Hash, error) {
 	if len(texts) > client.MaxConfirmationCount {
 		return nil, client.NewError(client.CodeTooLarge, "ids has %d elements, limit %d", len(texts), client.MaxConfirmationCount)
 	}
@@ -65,5 +90,5 @@ func (s *server) confirmRecords(request *http.Request, texts []string) ([]client
 		}
 		ids[index] = record.Hash(id)
 	}
-	return s.peer.Confirm(request.Context(), ids)
+	return ids, nil
 }

@@ -34,20 +34,26 @@ func (d *Daemon) PublishRotation(ctx context.Context, file *record.File, options
 		d.options.Logger.Warn("record not published", "type", file.Type().String(), "id", file.ID().String(), "error", err)
 		return client.PublishResult{}, err
 	}
-	result := client.PublishResult{Type: file.Type().String(), ID: file.ID().String(), Duplicate: isDuplicate || isDelivered, Status: client.StatusLocal}
-	if file.Type() != record.TypeOrder {
-		return result, nil
-	}
-	var successor record.OrderID
-	d.Call(func(now time.Duration, core *peer.Peer) {
-		successor = core.FindSuccessor(now, record.OrderID(file.ID()))
-	})
-	if successor != (record.OrderID{}) {
-		result.Status, result.SupersededBy = client.StatusSuperseded, successor.String()
-	} else if order, _ := d.log.GetOrder(result.ID); order.Expired {
-		result.Status = client.StatusExpired
-	}
+	result := client.PublishResult{Type: file.Type().String(), ID: file.ID().String(), Duplicate: isDuplicate || isDelivered}
+	result.ApplyEffect(client.StatusLocal, d.FindEffect(file.ID()))
 	return result, nil
+}
+
+// FindEffect returns what keeps consumers from acting on a record now. That is nothing unless it is a stored order.
+func (d *Daemon) FindEffect(id record.Hash) client.Effect {
+	var successor record.OrderID
+	var isCovered bool
+	d.Call(func(now time.Duration, core *peer.Peer) {
+		successor, isCovered = core.FindSuccessor(now, record.OrderID(id))
+	})
+	if isCovered {
+		return client.Effect{Status: client.StatusSuperseded, SupersededBy: successor.String()}
+	} else if order, _ := d.log.GetOrder(id.String()); order.Expired {
+		return client.Effect{Status: client.StatusExpired}
+	} else if successor != (record.OrderID{}) {
+		return client.Effect{Status: client.StatusPossiblySuperseded, SupersededBy: successor.String()}
+	}
+	return client.Effect{}
 }
 
 // Confirm waits until other peers have the records, or their transfer makes no more progress.

@@ -55,9 +55,14 @@ func (d Discounts) GetEffectiveTime(entry *Entry) int64 { return entry.IssuedAt 
 
 // Supersedes reports whether later replaces earlier for a reader that obeys targets.
 func (d Discounts) Supersedes(later, earlier *Entry, targets []string) bool {
+	return d.IsLater(later, earlier) && later.Targets.Matches(targets)
+}
+
+// IsLater reports whether later replaces earlier at the devices that both address.
+func (d Discounts) IsLater(later, earlier *Entry) bool {
 	return later.SubjectHash == earlier.SubjectHash && !later.OneShot && !earlier.OneShot &&
 		cmp.Or(cmp.Compare(later.Generation, earlier.Generation), cmp.Compare(d.GetEffectiveTime(later), d.GetEffectiveTime(earlier)),
-			cmp.Compare(later.IssuedAt, earlier.IssuedAt), bytes.Compare(later.ID[:], earlier.ID[:])) > 0 && later.Targets.Matches(targets)
+			cmp.Compare(later.IssuedAt, earlier.IssuedAt), bytes.Compare(later.ID[:], earlier.ID[:])) > 0
 }
 
 // GetDiscounts returns the argument of SetDiscounts.

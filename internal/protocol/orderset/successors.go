@@ -33,11 +33,22 @@ func (s *subjectIndex) getIndexes(entries []Entry) []uint32 {
 // The caller must modify neither them nor, meanwhile, x.
 func (x *Index) Successors(earlier *Entry, targets []string) iter.Seq[*Entry] {
 	return func(yield func(*Entry) bool) {
+		for entry := range x.IterateLater(earlier) {
+			if entry.Targets.Matches(targets) && !yield(entry) {
+				return
+			}
+		}
+	}
+}
+
+// IterateLater is Successors for a reader that obeys every target.
+func (x *Index) IterateLater(earlier *Entry) iter.Seq[*Entry] {
+	return func(yield func(*Entry) bool) {
 		if earlier.OneShot {
 			return
 		}
 		for index := len(x.recent.entries) - 1; index >= 0; index-- {
-			if entry := &x.recent.entries[index]; entry.SubjectHash == earlier.SubjectHash && x.discounts.Supersedes(entry, earlier, targets) && !yield(entry) {
+			if entry := &x.recent.entries[index]; entry.SubjectHash == earlier.SubjectHash && x.discounts.IsLater(entry, earlier) && !yield(entry) {
 				return
 			}
 		}
@@ -49,7 +60,7 @@ func (x *Index) Successors(earlier *Entry, targets []string) iter.Seq[*Entry] {
 			if entry.SubjectHash != earlier.SubjectHash || entry.Precedence().Compare(lowest) < 0 {
 				return
 			}
-			if x.discounts.Supersedes(entry, earlier, targets) && !yield(entry) {
+			if x.discounts.IsLater(entry, earlier) && !yield(entry) {
 				return
 			}
 		}

@@ -38,20 +38,11 @@ func (p *Peer) AssessOrder(now time.Duration, id record.OrderID, targets []strin
 	return assessment
 }
 
-// FindSuccessor returns a verified order that supersedes a held one at all devices of one of its targets, or zero.
-func (p *Peer) FindSuccessor(now time.Duration, id record.OrderID) record.OrderID {
-	entry, _ := p.orderSet.Index().Find(id)
-	for successor := range p.orderSet.Index().Successors(&entry, entry.Targets.List()) {
-		return successor.ID
-	}
-	successor, _ := p.successors.FindPendingSuccessor(now, &entry, entry.Targets.List())
-	return successor
-}
-
 func (p *Peer) handleVerified(order *record.VerifiedOrder) {
 	p.successors.HandleVerified(p.now, order)
 	p.witnesses.HandleHeaderVerified(order)
 	p.witnesses.HandleIssueTime(p.now, order.Header())
+	p.witnesses.WakeWaiters(p.now)
 	p.checkpoints.HandleVerified(p.now, order)
 	if p.config.OnHeaderVerified != nil {
 		p.config.OnHeaderVerified(order.ID())

@@ -81,9 +81,11 @@ type Peer struct {
 	packetTarget        *Effects
 	publications        []*publication
 	retryPublicationsAt time.Duration
-	deferred            deferredMessages
-	counters            Counters
-	banWarningBudget    wire.Budget
+	// carriedAmendments holds the published amendments of earlier generations whose effect the chain now has.
+	carriedAmendments map[record.Hash]bool
+	deferred          deferredMessages
+	counters          Counters
+	banWarningBudget  wire.Budget
 }
 
 // New returns a peer that starts to connect at its first deadline.

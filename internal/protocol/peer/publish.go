@@ -97,7 +97,12 @@ func (p *Peer) acceptRecord(now time.Duration, waiting *publication) (duplicate 
 	}
 	file := waiting.file
 	if file.Type() != record.TypeOrder {
-		return p.chain.Publish(now, file, waiting.options)
+		if p.recordCarriedAmendment(file) {
+			return true, nil
+		}
+		options := waiting.options
+		options.Supplements = slices.DeleteFunc(slices.Clone(options.Supplements), p.recordCarriedAmendment)
+		return p.chain.Publish(now, file, options)
 	}
 	order, err := p.Chain().VerifyOrderFile(file, p.config.VerifySignature)
 	if err != nil {
@@ -113,6 +118,39 @@ func (p *Peer) acceptRecord(now time.Duration, waiting *publication) (duplicate 
 		return true, nil
 	}
 	return false, err
+}
+
+// recordCarriedAmendment reports whether a rotation has taken over the effect of file. The chain's head then confirms it.
+func (p *Peer) recordCarriedAmendment(file *record.File) bool {
+	if !p.chain.IsCarriedOver(file) {
+		return false
+	}
+	if p.carriedAmendments == nil {
+		p.carriedAmendments = map[record.Hash]bool{}
+	}
+	p.carriedAmendments[file.ID()] = true
+	return true
+}
+
+// FindSuccessor returns a verified order that may supersede a held one at one of its targets, or zero.
+// isCovered means that it and others certainly do at all of them.
+func (p *Peer) FindSuccessor(now time.Duration, id record.OrderID) (successor record.OrderID, isCovered bool) {
+	entry, isKnown := p.orderSet.Index().Find(id)
+	if !isKnown {
+		return successor, false
+	}
+	later := slices.AppendSeq(p.successors.ListLaterHeaders(now, &entry), p.orderSet.Index().IterateLater(&entry))
+	successors, isCovered := entry.SelectOverlapping(later)
+	// The publisher knows of the orders that followed in its own batch.
+	isUnexpected := func(other *orderset.Entry) bool {
+		return !other.IsAcceptedSinceStart || other.Origin != orderset.OriginPublish || other.ArrivedAt < entry.ArrivedAt
+	}
+	if len(successors) == 0 {
+		return successor, false
+	} else if index := slices.IndexFunc(successors, isUnexpected); !isCovered && index > 0 {
+		return successors[index].ID, false
+	}
+	return successors[0].ID, isCovered
 }
 
 func (p *Peer) retryPublications(now time.Duration) {

@@ -26,6 +26,9 @@ func (p *Peer) Confirm(now time.Duration, token uint64, id record.Hash) {
 	report := func(confirmation witness.Confirmation, err error) {
 		p.pending.PublishResults = append(p.pending.PublishResults, PublishResult{Token: token, Confirmation: confirmation, Err: err})
 	}
+	if p.carriedAmendments[id] {
+		id = p.Chain().HeadHash()
+	}
 	if err := p.witnesses.Confirm(now, id, func(confirmation witness.Confirmation) { report(confirmation, nil) }); err != nil {
 		report(witness.Confirmation{}, err)
 	}
@@ -41,7 +44,7 @@ func (p *Peer) newWitnessService(now time.Duration, config *Config, random *rand
 		Entries: config.ContactEntries, Fingerprint: config.Certificate.ComputeFingerprint(), Pins: config.WitnessPins,
 		LogEpoch: config.LogEpoch, IsNeverRun: config.IsNeverRun, Published: config.Published, State: config.State,
 		SaveState: p.saveState, IsCaughtUp: p.isCaughtUp, IsReconciled: p.reconciler.IsCaughtUp, IsResuming: p.isResuming,
-		Offer: p.transfer.Offer, OnStored: p.transfer.HandleHolder, OnWindowChanged: p.handleWindowChanged,
+		Offer: p.transfer.Offer, Compare: p.reconciler.Compare, OnStored: p.transfer.HandleHolder, OnWindowChanged: p.handleWindowChanged,
 		OnEligibilityChanged: func() { p.pending.IsEligibilityChanged = true },
 	})
 }

@@ -7,9 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
-	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -141,27 +139,6 @@ func (s *Service) HandleWitnessRun(now time.Duration, certificate *record.Certif
 	}
 }
 
-// HandleExpiringOrder makes a new order that can expire wait for new samples, unless the present ones are corroborated.
-func (s *Service) HandleExpiringOrder(now time.Duration, header *record.Header, origin orderset.Origin) {
-	c := &s.clock
-	if s.config.WallClock == nil || c.isAgreedWith(clockSample{offset: c.ownOffset}, c.samples, 0) {
-		return
-	}
-	// A live order that is valid by the witnesses' clocks corroborates them, so devices without a clock need not all ask.
-	median := c.readMedian(now)
-	if origin != orderset.OriginCatchUp && c.hasAgreement(c.samples, 0) &&
-		median >= header.IssuedAt-record.MaxClockSkew.Milliseconds() && median < header.ExpiresAt {
-		return
-	}
-	if now >= c.askedAt+clockHoldTime {
-		s.startClockRound(now)
-	}
-	if count := len(c.arrivalHolds); c.isAsking && (count == 0 || now >= c.arrivalHolds[count-1].arrivedAt+arrivalHoldStep) {
-		c.arrivalHolds = append(c.arrivalHolds, arrivalHold{now, s.computeClockDeadline(now)})
-		s.wakeAt(now)
-	}
-}
-
 // isAgreedWith reports whether most of the clocks, and at least two and minCount, agree with reference.
 func (c *clock) isAgreedWith(reference clockSample, samples []clockSample, minCount int) bool {
 	agreeing := slices.DeleteFunc(c.listClocks(samples), func(other clockSample) bool { return !reference.agreesWith(other) })
@@ -285,44 +262,4 @@ func (s *Service) countClocks(now, at time.Duration, isSelected func(wallTime in
 		}
 	}
 	return count, isMajority(count, len(c.samples)+1) && (isSelectedHere || !s.contacts.usesNeighbors()) // Anyone can become a neighbor.
-}
-
-// EstimateWallTime returns the latest Unix time, in milliseconds, that AssessExpiry takes as reached.
-// It is unknown while the clocks do not agree.
-func (s *Service) EstimateWallTime(now time.Duration) (unixMilliseconds int64, isKnown bool) {
-	c := &s.clock
-	if s.hasClockStepped(now) || !c.hasAgreement(c.samples, 0) {
-		return 0, false
-	}
-	readings := []int64{s.readWallClock(now)}
-	for _, sample := range c.samples {
-		readings = append(readings, sample.offset+now.Milliseconds())
-	}
-	for _, reading := range readings {
-		if _, isReached := s.countClocks(now, now, func(wallTime int64) bool { return wallTime >= reading }); isReached {
-			unixMilliseconds, isKnown = max(unixMilliseconds, reading), true
-		}
-	}
-	return unixMilliseconds, isKnown
-}
-
-// AssessExpiry says whether most of the clocks of the device and its witnesses, and at least two, have reached
-// entry.ExpiresAt, or that they are still awaited.
-func (s *Service) AssessExpiry(now time.Duration, entry *orderset.Entry) (expiry eligibility.Expiry, isAwaited bool) {
-	if entry.ExpiresAt == 0 || s.config.WallClock == nil {
-		return eligibility.ExpiryNotReached, false
-	}
-	c := &s.clock
-	hasArrivalHold := len(c.arrivalHolds) > 0 && entry.IsAcceptedSinceStart && entry.ArrivedAt >= c.arrivalHolds[0].arrivedAt.Milliseconds()
-	if hasArrivalHold || now < max(c.holdUntil, c.doubtUntil) || s.hasClockStepped(now) {
-		return eligibility.ExpiryUnknown, true
-	}
-	reachedCount, isReached := s.countClocks(now, now, func(wallTime int64) bool { return wallTime >= entry.ExpiresAt })
-	switch clockCount := len(c.samples) + 1; {
-	case isReached:
-		return eligibility.ExpiryReached, false
-	case isMajority(clockCount-reachedCount, clockCount):
-		return eligibility.ExpiryNotReached, false
-	}
-	return eligibility.ExpiryUnknown, false
 }

@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -13,14 +14,20 @@ import (
 const (
 	// requiredHolderCount other peers must have a record on disk, and the peer goes on until as many witnesses do.
 	requiredHolderCount = 2
-	// maxActiveJobCount limits the records whose holders are sought at once. The newest go first.
+	// maxActiveJobCount limits the records whose holders are sought at once.
 	maxActiveJobCount = 1024
+	// maxForwardingJobCount of them may be for clients. A further request waits until one of those ends.
+	maxForwardingJobCount = maxActiveJobCount / 2
 	// maxAskedNeighborCount limits the neighbors that are asked about one record.
 	maxAskedNeighborCount = 8
 	// A caller waits for confirmationTimeout without progress, plus the time of transferFactor copies of the
 	// unconfirmed orders on the uplink while any link answers.
 	confirmationTimeout = 10 * time.Second
 	transferFactor      = 4
+	// batchPeriod is the time within which calls count as one batch, whose orders share the uplink.
+	batchPeriod = time.Second
+	// A confirmed publication that lacks its second witness for confirmationSaveDelay is saved as confirmed.
+	confirmationSaveDelay = 10 * time.Minute
 	// assumedRecordSize stands for an envelope, and for a record that is not an order.
 	assumedRecordSize = 1 << 10
 	// linkRetention keeps the links to witnesses for the next order of a burst.
@@ -48,6 +55,10 @@ type holder struct {
 	level                   storageLevel
 	isWitness, needsForward bool
 	offerAt, offerInterval  time.Duration
+	// updatedAt is the time of the latest request or answer.
+	updatedAt time.Duration
+	// successors holds the ID prefixes of later orders that a witness has named.
+	successors []uint64
 }
 
 func (h *holder) getMaxLevel() storageLevel {
@@ -66,11 +77,15 @@ type job struct {
 	// progressCredit limits the transmissions that count as progress, since any neighbor can cause them.
 	progressCredit int
 	holders        []*holder
-	waiters        []func(Confirmation)
+	// waiterCount is the number of calls that wait for it, the latest since calledAt.
+	waiterCount int
+	calledAt    time.Duration
 	// isPublication makes the job outlive its waiters and restarts.
 	isPublication bool
 	// isRestored means that the order was published before this start, so no neighbor has had its offer since.
 	isRestored bool
+	// wasConfirmed means that it was confirmed before this start.
+	wasConfirmed bool
 	// wasRequested means that a caller or a client has waited for it. Only then are leaves asked, apart from witnesses.
 	wasRequested bool
 	// client, unless it is nil, has asked this peer to find one further holder.
@@ -78,7 +93,12 @@ type job struct {
 }
 
 type confirmations struct {
-	jobs []*job // oldest first
+	jobs    []*job   // oldest first
+	waiters []waiter // oldest first
+	// forwardingCount is the number of jobs that have a client.
+	forwardingCount int
+	// lastSpread and lastConfirmed are the saved state. They and all earlier publications need no more work, or are confirmed.
+	lastSpread, lastConfirmed record.OrderID
 	// published lists the publications after the saved one, oldest first.
 	published []record.OrderID
 	// budget keeps requests and offers, which go first, from taking the uplink that the orders themselves need.
@@ -92,6 +112,12 @@ func (j *job) findHolder(key linkKey) *holder {
 		return j.holders[index]
 	}
 	return nil
+}
+
+// forgetHolders drops the holders whose links have closed, or that were last heard before cutoff, since they may have
+// lost their disks. They are asked again.
+func (j *job) forgetHolders(cutoff time.Duration) {
+	j.holders = slices.DeleteFunc(j.holders, func(h *holder) bool { return h.link == nil || !h.link.IsOpen() || h.updatedAt < cutoff })
 }
 
 func (s *Service) summarizeJob(j *job) (c Confirmation) {
@@ -122,11 +148,14 @@ func (s *Service) knowsOtherPeer(l *link.Link) bool {
 }
 
 func (s *Service) restoreConfirmations(now time.Duration, published []record.OrderID, savedState []byte) {
-	var lastSpread record.OrderID
-	copy(lastSpread[:], savedState)
-	for _, id := range published[slices.Index(published, lastSpread)+1:] {
+	c := &s.confirmations
+	copy(c.lastConfirmed[:], savedState[copy(c.lastSpread[:], savedState):])
+	published = published[slices.Index(published, c.lastSpread)+1:]
+	confirmedCount := slices.Index(published, c.lastConfirmed) + 1
+	for index, id := range published {
 		s.AddPublication(now, id)
-		s.findJob(record.Hash(id)).isRestored = true
+		j := s.findJob(record.Hash(id))
+		j.isRestored, j.wasConfirmed = true, index < confirmedCount
 	}
 }
 
@@ -145,7 +174,13 @@ func (s *Service) Confirm(now time.Duration, id record.Hash, report func(Confirm
 	if j == nil {
 		j = s.addJob(now, id)
 	}
-	j.progressAt, j.wasRequested, j.waiters = now, true, append(j.waiters, report)
+	if !j.wasRequested {
+		j.forgetHolders(now - confirmationTimeout)
+	} else if j.waiterCount == 0 { // A repeated call relies on no answer to an earlier one.
+		j.holders = nil
+	}
+	j.calledAt, j.wasRequested, j.waiterCount = now, true, j.waiterCount+1
+	s.confirmations.waiters = append(s.confirmations.waiters, waiter{j, report, now, now})
 	for _, h := range j.holders {
 		h.offerAt = min(h.offerAt, now+h.offerInterval/2)
 	}
@@ -165,7 +200,7 @@ func (s *Service) findJob(id record.Hash) *job {
 
 func (s *Service) addJob(now time.Duration, id record.Hash) *job {
 	entry, _ := s.config.OrderSet.Index().Find(record.OrderID(id))
-	j := &job{id: id, size: int(entry.PayloadSize) + s.config.Chain.CountPageBytes(id) + assumedRecordSize, startedAt: now, progressAt: now}
+	j := &job{id: id, size: int(entry.PayloadSize) + s.config.Chain.CountPageBytes(id) + assumedRecordSize, startedAt: now, progressAt: now, calledAt: now}
 	const minPieceSize = 400
 	// A fleet's only relay serves all its neighbors before any has the whole order.
 	copyCount := transferFactor + s.config.Overlay.NeighborCount()
@@ -188,7 +223,7 @@ func (s *Service) HandleOrderDataSent(now time.Duration, prefix uint64) {
 // ListUnconfirmed returns the orders that were published here and are not confirmed. Their bodies must be kept.
 func (s *Service) ListUnconfirmed() (ids []record.OrderID) {
 	for _, j := range s.confirmations.jobs {
-		if (j.isPublication || j.client != nil) && !s.summarizeJob(j).IsConfirmed {
+		if (j.isPublication || j.client != nil) && !j.wasConfirmed && !s.summarizeJob(j).IsConfirmed {
 			ids = append(ids, record.OrderID(j.id))
 		}
 	}
@@ -200,49 +235,55 @@ func (s *Service) advanceConfirmations(now time.Duration) {
 	if len(c.jobs) == 0 {
 		return
 	}
-	timeoutAt := s.computeConfirmationDeadline()
-	for _, j := range c.jobs {
-		if confirmation := s.summarizeJob(j); confirmation.IsConfirmed || now >= timeoutAt {
-			for _, report := range j.waiters {
-				report(confirmation)
-			}
-			j.waiters = nil
-		} else if len(j.waiters) > 0 {
-			s.wakeAt(timeoutAt)
-		}
-	}
-	c.jobs = slices.DeleteFunc(c.jobs, s.isJobFinished)
-	s.saveSpreadPublications()
+	s.answerWaiters(now)
+	s.removeJobs(s.isJobFinished)
+	s.savePublications(now)
 	if len(c.jobs) > 0 {
-		s.askHolders(now, c.jobs[max(0, len(c.jobs)-maxActiveJobCount):])
+		s.askHolders(now, s.selectActiveJobs())
 	}
 }
 
-// computeConfirmationDeadline returns when all callers stop waiting. Their orders share the uplink, so progress of
-// any counts for all.
-func (s *Service) computeConfirmationDeadline() time.Duration {
-	progressAt, byteCount := wire.Past, 0
-	for _, j := range s.confirmations.jobs {
-		if len(j.waiters) > 0 {
-			progressAt, byteCount = max(progressAt, j.progressAt), byteCount+j.size
+func (s *Service) removeJobs(isSelected func(*job) bool) {
+	c := &s.confirmations
+	c.jobs = slices.DeleteFunc(c.jobs, func(j *job) bool {
+		isRemoved := isSelected(j)
+		if isRemoved && j.client != nil {
+			c.forwardingCount--
+		}
+		return isRemoved
+	})
+}
+
+// selectActiveJobs returns up to maxActiveJobCount jobs, oldest first. It prefers those that somebody waits for, then
+// unconfirmed ones, and then the newest.
+func (s *Service) selectActiveJobs() []*job {
+	if len(s.confirmations.jobs) <= maxActiveJobCount {
+		return s.confirmations.jobs
+	}
+	var awaited, unconfirmed, confirmed []*job
+	for _, j := range slices.Backward(s.confirmations.jobs) {
+		switch {
+		case j.waiterCount > 0 || j.client != nil:
+			awaited = append(awaited, j)
+		case !j.wasConfirmed && !s.summarizeJob(j).IsConfirmed:
+			unconfirmed = append(unconfirmed, j)
+		default:
+			confirmed = append(confirmed, j)
 		}
 	}
-	deadline, minTimeout := progressAt+confirmationTimeout, wire.Never
-	for l := range s.config.Endpoint.Links() {
-		if l.IsResponsive() {
-			minTimeout = min(minTimeout, l.GetEstimate().Timeout)
-		}
+	jobs := slices.Concat(awaited, unconfirmed, confirmed)
+	for _, j := range jobs[maxActiveJobCount:] { // The requests of the active jobs displace theirs at the remote peers.
+		j.holders = slices.DeleteFunc(j.holders, func(h *holder) bool { return h.level == levelNone })
 	}
-	if minTimeout == wire.Never {
-		return deadline
-	}
-	return deadline + transferFactor*(minTimeout+s.config.Endpoint.GetAccessEstimate().Uplink.ComputeTransmitTime(byteCount))
+	jobs = jobs[:maxActiveJobCount]
+	slices.SortStableFunc(jobs, func(a, b *job) int { return cmp.Compare(a.startedAt, b.startedAt) })
+	return jobs
 }
 
 func (s *Service) isJobFinished(j *job) bool {
 	if j.client != nil {
 		return !j.client.IsOpen()
-	} else if len(j.waiters) > 0 {
+	} else if j.waiterCount > 0 {
 		return false
 	}
 	entry, isHeld := s.config.OrderSet.Index().Find(record.OrderID(j.id))
@@ -251,16 +292,26 @@ func (s *Service) isJobFinished(j *job) bool {
 	return !j.isPublication || !canSpread || confirmation.IsConfirmed && confirmation.WitnessCount >= min(requiredHolderCount, s.contacts.count())
 }
 
-// saveSpreadPublications records the last publication that, like all before it, needs no more work.
-func (s *Service) saveSpreadPublications() {
+// savePublications advances lastSpread and lastConfirmed.
+func (s *Service) savePublications(now time.Duration) {
 	c := &s.confirmations
+	lastSpread, lastConfirmed := c.lastSpread, c.lastConfirmed
 	spreadCount := slices.IndexFunc(c.published, func(id record.OrderID) bool { return s.findJob(record.Hash(id)) != nil })
 	if spreadCount < 0 {
 		spreadCount = len(c.published)
 	}
 	if spreadCount > 0 {
-		lastSpread := c.published[spreadCount-1]
-		s.config.SaveState(PublicationsStateName, lastSpread[:])
-		c.published = slices.Delete(c.published, 0, spreadCount)
+		c.lastSpread, c.published = c.published[spreadCount-1], c.published[spreadCount:]
+	}
+	for _, j := range c.jobs {
+		if !j.isPublication {
+			continue
+		} else if !j.wasConfirmed && (now < j.startedAt+confirmationSaveDelay || !s.summarizeJob(j).IsConfirmed) {
+			break
+		}
+		c.lastConfirmed = record.OrderID(j.id)
+	}
+	if c.lastSpread != lastSpread || c.lastConfirmed != lastConfirmed {
+		s.config.SaveState(PublicationsStateName, slices.Concat(c.lastSpread[:], c.lastConfirmed[:]))
 	}
 }

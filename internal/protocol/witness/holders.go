@@ -40,7 +40,7 @@ func (s *Service) askHolders(now time.Duration, jobs []*job) {
 	neighbors := s.selectNeighbors(now, unconfirmedSince)
 	for _, isBackground := range []bool{false, true} { // New records get the budget first.
 		for _, j := range jobs {
-			if isBackground == (j.isRestored && len(j.waiters) == 0) {
+			if isBackground == (j.isRestored && j.waiterCount == 0) {
 				s.askAboutJob(now, j, witnesses, neighbors)
 				s.seekOtherHolders(now, j)
 			}
@@ -85,13 +85,16 @@ func (s *Service) askAboutJob(now time.Duration, j *job, witnesses []*contact, n
 		}
 	}
 	isConfirmed := s.summarizeJob(j).IsConfirmed
+	if !isConfirmed {
+		j.forgetHolders(wire.Past)
+	}
 	for _, l := range neighbors {
 		if !isConfirmed && l != j.client && !slices.Contains(links, l) {
 			links = append(links, l)
 		}
 	}
 	// A peer on a spur reaches only its gateway, and one whose neighbors are hostile only its witnesses.
-	forwardAt := j.progressAt + confirmationTimeout/2
+	forwardAt := max(j.progressAt, j.calledAt) + confirmationTimeout/2
 	needsForward := !isConfirmed && j.client == nil && (len(links) < requiredHolderCount || now >= forwardAt)
 	if !isConfirmed && now < forwardAt {
 		s.wakeAt(forwardAt)
@@ -117,10 +120,10 @@ func (s *Service) askHolder(now time.Duration, j *job, l *link.Link, needsForwar
 		if !s.takeBudget(now, l) {
 			return
 		}
-		s.send(l, link.Message{Kind: KindStorageRequest, Body: append(j.id[:], wire.EncodeFlags(needsForward))})
+		s.send(l, link.Message{Kind: KindStorageRequest, Body: append(j.id[:], wire.EncodeFlags(needsForward, h.isWitness && j.client == nil))})
 		uploadTime := s.config.Endpoint.GetAccessEstimate().Uplink.ComputeTransmitTime(j.size)
 		h.offerInterval = 2*l.RoundTrip() + requiredHolderCount*uploadTime
-		h.link, h.needsForward, h.offerAt = l, needsForward, now+h.offerInterval
+		h.link, h.needsForward, h.updatedAt, h.offerAt = l, needsForward, now, now+h.offerInterval
 		if j.isRestored && s.config.Overlay.IsNeighbor(l) {
 			h.offerAt = now
 		}
@@ -154,16 +157,35 @@ func (s *Service) takeBudget(now time.Duration, l *link.Link) bool {
 }
 
 func (s *Service) handleStored(now time.Duration, l *link.Link, body []byte) error {
-	id, level, err := decodeStorageMessage(body)
+	reader := wire.NewReader(body)
+	id, level := readStorageMessage(reader)
+	var successors []uint64
+	for reader.Len() > 0 && len(successors) < maxNamedSuccessorCount {
+		successors = append(successors, reader.Uint64())
+	}
+	if err := reader.Finish(); err != nil {
+		return err
+	}
 	for _, j := range s.confirmations.jobs {
-		if j.id != id || err != nil {
+		if j.id != id {
 			continue
 		}
-		if h := j.findHolder(l.Certificate().LinkKey); h != nil && min(storageLevel(level), h.getMaxLevel()) > h.level {
-			s.config.OnStored(l, record.OrderID(id).Prefix())
-			h.level, j.progressAt = min(storageLevel(level), h.getMaxLevel()), now
-			s.wakeAt(now)
+		h := j.findHolder(l.Certificate().LinkKey)
+		if h == nil || min(storageLevel(level), h.getMaxLevel()) <= h.level {
+			continue
 		}
+		if !s.summarizeJob(j).IsConfirmed { // The holders must have the record at one time.
+			j.forgetHolders(h.updatedAt - confirmationTimeout)
+		}
+		s.config.OnStored(l, record.OrderID(id).Prefix())
+		h.level, h.updatedAt, j.progressAt = min(storageLevel(level), h.getMaxLevel()), now, now
+		if h.isWitness {
+			h.successors = successors
+		}
+		if len(h.successors) > 0 && s.awaitsSuccessor(j) {
+			s.config.Compare(now, l)
+		}
+		s.wakeAt(now)
 	}
-	return err
+	return nil
 }

@@ -16,8 +16,8 @@ const (
 	KindListing                                  // Listing
 	KindTimeRequest                              // the sender's monotonic time (8 bytes)
 	KindTime                                     // that time, and the sender's Unix time in milliseconds (8 bytes each)
-	KindStorageRequest                           // record ID, and 1 if the receiver must find a further holder itself
-	KindStored                                   // record ID and a storageLevel
+	KindStorageRequest                           // record ID, and flags: find a further holder, name successors
+	KindStored                                   // record ID, a storageLevel, and the ID prefixes of successors
 	KindInquiry                                  // a ListingRequest whose Below is the precedence of one order
 	KindVerdict                                  // verdict
 	KindRefusal                                  // prefixes (8 bytes each) of the link keys for which a recovering witness waits

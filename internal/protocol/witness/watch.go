@@ -1,16 +1,21 @@
 package witness
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/record"
 )
 
 // maxWatchCount limits the records about which one link awaits an answer. The oldest is dropped first.
 const maxWatchCount = maxActiveJobCount
+
+// One answer names up to maxNamedSuccessorCount of the latest maxExaminedSuccessorCount orders of a subject.
+const maxNamedSuccessorCount, maxExaminedSuccessorCount = 4, 64
 
 // storageLevel is what a peer says about a record.
 type storageLevel uint8
@@ -24,17 +29,36 @@ const (
 
 // watch is a request of KindStorageRequest that is not fully answered.
 type watch struct {
-	id           record.Hash
-	needsForward bool
-	sentLevel    storageLevel
-	forwarding   *job
+	id                            record.Hash
+	needsForward, needsSuccessors bool
+	sentLevel                     storageLevel
+	forwarding                    *job
 }
 
-func decodeStorageMessage(body []byte) (id record.Hash, value byte, err error) {
-	reader := wire.NewReader(body)
+func readStorageMessage(reader *wire.Reader) (id record.Hash, value byte) {
 	copy(id[:], reader.Bytes(len(id)))
-	value = reader.Byte()
-	return id, value, reader.Finish()
+	return id, reader.Byte()
+}
+
+// appendSuccessors appends the ID prefixes of held orders that may supersede id, those that certainly do first.
+func (s *Service) appendSuccessors(encoded []byte, id record.Hash) []byte {
+	index := s.config.OrderSet.Index()
+	entry, isOrder := index.Find(record.OrderID(id))
+	if !isOrder {
+		return encoded
+	}
+	var candidates []*orderset.Entry
+	for later := range index.IterateLater(&entry) {
+		if candidates = append(candidates, later); len(candidates) == maxExaminedSuccessorCount {
+			break
+		}
+	}
+	candidates = slices.DeleteFunc(candidates, func(later *orderset.Entry) bool { return !later.IsReadable() || !s.config.Chain.IsSealed(*later) })
+	successors, _ := entry.SelectOverlapping(candidates)
+	for _, successor := range successors[:min(len(successors), maxNamedSuccessorCount)] {
+		encoded = binary.BigEndian.AppendUint64(encoded, successor.ID.Prefix())
+	}
+	return encoded
 }
 
 // isStored reports whether an order or a record of the chain is on this peer's disk. An order may be pruned or damaged.
@@ -43,16 +67,21 @@ func (s *Service) isStored(id record.Hash) bool {
 }
 
 func (s *Service) handleStorageRequest(now time.Duration, l *link.Link, body []byte) error {
-	id, flags, err := decodeStorageMessage(body)
-	if err != nil {
+	reader := wire.NewReader(body)
+	id, flags := readStorageMessage(reader)
+	if err := reader.Finish(); err != nil {
 		return err
 	}
 	c := s.getClient(now, l)
 	if index := slices.IndexFunc(c.watches, func(w watch) bool { return w.id == id }); index >= 0 {
 		c.watches[index].needsForward = c.watches[index].needsForward || flags&1 != 0
+		c.watches[index].sentLevel = levelNone // The client no longer relies on an earlier answer.
+		if s.answerWatch(now, l, &c.watches[index]) {
+			c.watches = slices.Delete(c.watches, index, index+1)
+		}
 		return nil
 	}
-	if w := (watch{id: id, needsForward: flags&1 != 0}); !s.answerWatch(now, l, &w) {
+	if w := (watch{id: id, needsForward: flags&1 != 0, needsSuccessors: flags&2 != 0}); !s.answerWatch(now, l, &w) {
 		if len(c.watches) == maxWatchCount {
 			s.stopForwarding(&c.watches[0])
 			c.watches = c.watches[1:]
@@ -89,13 +118,18 @@ func (s *Service) answerWatch(now time.Duration, l *link.Link, w *watch) bool {
 		level = levelForwarded
 	case !s.knowsOtherPeer(l):
 		level = levelAlone
-	case w.forwarding == nil && len(s.confirmations.jobs) < maxActiveJobCount/2: // The rest is for this peer's own records.
+	case w.forwarding == nil && s.confirmations.forwardingCount < maxForwardingJobCount:
+		s.confirmations.forwardingCount++
 		w.forwarding = s.addJob(now, w.id)
 		w.forwarding.client, w.forwarding.wasRequested = l, true
 	}
 	if level > w.sentLevel {
 		w.sentLevel = level
-		s.send(l, link.Message{Kind: KindStored, Body: append(w.id[:], byte(level))})
+		body := slices.Concat(w.id[:], []byte{byte(level)})
+		if w.needsSuccessors {
+			body = s.appendSuccessors(body, w.id)
+		}
+		s.send(l, link.Message{Kind: KindStored, Body: body})
 	}
 	if w.needsForward && level == levelStored {
 		return false
@@ -106,6 +140,7 @@ func (s *Service) answerWatch(now time.Duration, l *link.Link, w *watch) bool {
 
 func (s *Service) stopForwarding(w *watch) {
 	if w.forwarding != nil {
-		s.confirmations.jobs = slices.DeleteFunc(s.confirmations.jobs, func(j *job) bool { return j == w.forwarding })
+		s.removeJobs(func(j *job) bool { return j == w.forwarding })
+		s.wakeAt(wire.Past) // Another watch may be waiting for a job.
 	}
 }

@@ -74,6 +74,8 @@ type Config struct {
 	IsResuming func(now time.Duration) bool
 	// Offer makes the remote end of l fetch a held order.
 	Offer func(now time.Duration, l *link.Link, id record.OrderID)
+	// Compare makes this peer look for the orders that it lacks at the remote end of l.
+	Compare func(now time.Duration, l *link.Link)
 	// OnStored reports that the remote peer of l has confirmed the record with the given ID prefix.
 	OnStored func(l *link.Link, prefix uint64)
 	// OnEligibilityChanged reports that AssessHistory or AssessExpiry may have ended a hold.

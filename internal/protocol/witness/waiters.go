@@ -1,0 +1,73 @@
+package witness
+
+import (
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// waiter is a call of Confirm that has no result yet.
+type waiter struct {
+	job    *job
+	report func(Confirmation)
+	// progressAt is the latest progress of its own batch or of an earlier call.
+	calledAt, progressAt time.Duration
+}
+
+// answerWaiters ends each call once its record is confirmed or has timed out. Orders share the uplink, so the progress
+// of a call's own batch and of earlier calls counts for it. That of later calls does not, or a burst would never end it.
+func (s *Service) answerWaiters(now time.Duration) {
+	c := &s.confirmations
+	var remaining []waiter
+	progressAt, byteCount, includedCount, minTimeout := wire.Past, 0, 0, s.findMinLinkTimeout()
+	for _, w := range c.waiters {
+		for ; includedCount < len(c.waiters) && c.waiters[includedCount].calledAt <= w.calledAt+batchPeriod; includedCount++ {
+			j := c.waiters[includedCount].job
+			progressAt, byteCount = max(progressAt, j.progressAt), byteCount+j.size
+		}
+		w.progressAt = max(w.progressAt, progressAt)
+		deadline := w.progressAt + confirmationTimeout
+		if minTimeout != wire.Never {
+			deadline += transferFactor * (minTimeout + s.config.Endpoint.GetAccessEstimate().Uplink.ComputeTransmitTime(byteCount))
+		}
+		confirmation := s.summarizeJob(w.job)
+		if now < deadline && (!confirmation.IsConfirmed || s.awaitsSuccessor(w.job)) {
+			remaining = append(remaining, w)
+			s.wakeAt(deadline)
+			continue
+		}
+		w.job.waiterCount--
+		if !confirmation.IsConfirmed && s.config.OrderSet.Contains(record.OrderID(w.job.id)) {
+			// The caller is told that the order still spreads, although it may have come from a neighbor.
+			w.job.isPublication, w.job.wasConfirmed = true, false
+		}
+		w.report(confirmation)
+	}
+	c.waiters = remaining
+}
+
+// findMinLinkTimeout returns wire.Never if no link answers.
+func (s *Service) findMinLinkTimeout() time.Duration {
+	minTimeout := wire.Never
+	for l := range s.config.Endpoint.Links() {
+		if l.IsResponsive() {
+			minTimeout = min(minTimeout, l.GetEstimate().Timeout)
+		}
+	}
+	return minTimeout
+}
+
+// WakeWaiters follows the verification of a header, which a call of Confirm may await.
+func (s *Service) WakeWaiters(now time.Duration) {
+	if len(s.confirmations.waiters) > 0 {
+		s.wakeAt(now)
+	}
+}
+
+// awaitsSuccessor reports whether a witness has named a later order whose header this peer has yet to verify.
+func (s *Service) awaitsSuccessor(j *job) bool {
+	isUnknown := func(prefix uint64) bool { return !s.config.Successors.IsHeaderKnown(prefix) }
+	return slices.ContainsFunc(j.holders, func(h *holder) bool { return slices.ContainsFunc(h.successors, isUnknown) })
+}

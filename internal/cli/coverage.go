@@ -36,7 +36,11 @@ func newCoverageCommand() *cobra.Command {
 ORDER_ID has 8 to 64 hexadecimal digits. An order's file or a batch file may be given instead.
 One survey covers them all. DIR must be a running peer with an operator certificate. The survey
 ends when every station has confirmed, or after --timeout. An interrupt prints what is known.
-"Unconfirmed" means that no receipt arrived; the station may still hold the order.`,
+"Unconfirmed" means that the station lacks the order, or that no receipt arrived.
+
+--wait and --applied also fail if the roster lacks a target, if a station that is targeted by
+name or group has no consumer, or if a targeted station has a clone. They pass a revoked station,
+and an order that a station skipped for a later one of the same survey.`,
 		Example: "  quorumcast coverage --data DIR --roster roster.csv ORDER_ID\n  quorumcast coverage --data DIR --roster roster.csv --wait --applied --targeted flood.qc",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
@@ -51,7 +55,7 @@ ends when every station has confirmed, or after --timeout. An interrupt prints w
 	set := command.Flags()
 	set.DurationVar(&flags.Timeout, "timeout", survey.DefaultDuration, "longest `DURATION` of the survey, at most 10m")
 	set.BoolVar(&flags.AwaitsConsumers, "wait", false, "wait for the stations' consumers, and exit with status 1 unless every targeted station ends as stored or applied")
-	set.BoolVar(&flags.AwaitsResults, "applied", false, "keep asking until the stations report applied, failed or skipped; --wait then requires applied")
+	set.BoolVar(&flags.AwaitsResults, "applied", false, "like --wait, but every targeted station must end as applied")
 	set.BoolVar(&flags.AllowsUnknownOrder, "unknown-order", false, "survey orders that this peer does not hold, by their whole IDs")
 	set.BoolVar(&flags.OmitsUntargeted, "targeted", false, "survey only the stations that the orders target")
 	set.BoolVar(&flags.listsAll, "all", false, "list every station in the table, not only those that need attention")
@@ -120,7 +124,7 @@ func (f *coverageFlags) reportCoverage(command *cobra.Command) error {
 	} else if ctx.Err() != nil {
 		failure = errors.New("the survey was interrupted, so stations may be unconfirmed that would have answered")
 	}
-	if f.AwaitsConsumers {
+	if f.AwaitsConsumers || f.AwaitsResults {
 		failure = errors.Join(failure, report.CheckGoal(f.AwaitsResults))
 	}
 	if f.archivePath != "" {

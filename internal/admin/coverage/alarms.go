@@ -13,6 +13,7 @@ type evaluatedReceipt struct {
 }
 
 // conditions lists the alarms of a station, with the text that follows their count in Report.Alarms.
+// A receipt is from any moment of the survey, so it is compared with every state that the operator's peer had meanwhile.
 var conditions = []struct {
 	name, description string
 	isRaised          func(*Survey, *evaluatedReceipt) bool
@@ -20,7 +21,7 @@ var conditions = []struct {
 	{"fork", "have seen a fork of the chain, or follow another branch; confirm the true chain with the administrators and pin it there",
 		func(_ *Survey, r *evaluatedReceipt) bool { return r.ForkAlarm || r.OtherBranch }},
 	{"old_generation", "are on an older generation than this peer",
-		func(s *Survey, r *evaluatedReceipt) bool { return r.Generation < s.status.Generation }},
+		func(s *Survey, r *evaluatedReceipt) bool { return r.Generation < s.initialGeneration }},
 	{"new_generation", "are on a newer generation than this peer",
 		func(s *Survey, r *evaluatedReceipt) bool { return r.Generation > s.status.Generation }},
 	{"unsealed_orders", "hold orders that missed the seal of a rotation; 'quorumcast status' lists them there",
@@ -39,7 +40,7 @@ var conditions = []struct {
 		func(_ *Survey, r *evaluatedReceipt) bool { return r.NotCurrentAlarm }},
 	{"earlier_orders", "hold what was surveyed, but not the same orders of the 24 hours before it as this peer",
 		func(s *Survey, r *evaluatedReceipt) bool {
-			return s.latest.Earlier != nil && r.Earlier != *s.latest.Earlier &&
+			return s.latest.Earlier != nil && !s.isOwnEarlier[r.Earlier] &&
 				!slices.ContainsFunc(*r.sharedResults, func(result client.OrderResult) bool { return result.State == client.ReceiptMissing })
 		}},
 }
@@ -63,7 +64,7 @@ func (r *Report) listAlarms(problems []client.Problem) []string {
 	addOrderAlarm("missed the seal of a rotation, so stations that lack it refuse it; adopt it with 'quorumcast supplement create'",
 		func(order *Order) bool { return order.MissedSeal })
 	addOrderAlarm("this peer does not hold the order, so its subject and targets are unknown", func(order *Order) bool { return !order.isKnown })
-	addOrderAlarm(noTargetDescription, (*Order).targetsNobody)
+	alarms = append(alarms, r.listGaps((*Order).describeRosterGap)...)
 	for _, problem := range problems {
 		alarms = append(alarms, DescribeProblem(problem))
 	}

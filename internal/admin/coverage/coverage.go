@@ -41,7 +41,11 @@ type Survey struct {
 	orders []client.Order
 	// sortedIDs is the order of the results in a receipt.
 	sortedIDs []string
-	startedAt time.Time
+	// resultIndexes has the index in sortedIDs of each of orders.
+	resultIndexes []int
+	startedAt     time.Time
+	// initialGeneration is that of the operator's peer at startedAt.
+	initialGeneration uint32
 
 	// mutex guards the fields below.
 	mutex     sync.Mutex
@@ -50,6 +54,8 @@ type Survey struct {
 	updatedAt time.Time
 	receipts  map[uint32]*receipt
 	isRevoked map[uint32]bool
+	// isOwnEarlier holds the Earlier of every update.
+	isOwnEarlier map[client.EarlierOrders]bool
 	// distinctResults lets the stations that state the same results share them, and their evaluation.
 	distinctResults map[string]*[]client.OrderResult
 }
@@ -88,14 +94,17 @@ func newSurvey(fleet *roster.Roster, orders []client.Order, status client.Status
 	s := &Survey{
 		fleet: fleet, devices: fleet.Devices(), options: options, orders: orders, status: status, startedAt: now, updatedAt: now,
 		receipts: map[uint32]*receipt{}, isRevoked: map[uint32]bool{}, distinctResults: map[string]*[]client.OrderResult{},
+		initialGeneration: status.Generation, isOwnEarlier: map[client.EarlierOrders]bool{},
 	}
 	for _, order := range orders {
 		s.sortedIDs = append(s.sortedIDs, order.ID)
 	}
 	slices.Sort(s.sortedIDs)
+	for _, order := range orders {
+		s.resultIndexes = append(s.resultIndexes, slices.Index(s.sortedIDs, order.ID))
+	}
 	if options.OmitsUntargeted {
-		matcher := newTargetMatcher(orders)
-		s.devices = slices.DeleteFunc(slices.Clone(s.devices), func(device *roster.Device) bool { return !slices.Contains(*matcher.matchDevice(device), true) })
+		s.devices = slices.DeleteFunc(slices.Clone(s.devices), newTargetMatcher(orders).isUntargeted)
 	}
 	return s
 }
@@ -128,8 +137,16 @@ func (s *Survey) Run(ctx context.Context, onUpdate func(answerCount, stationCoun
 		if err != nil {
 			return fmt.Errorf("run the survey: %w", err)
 		}
+		// Only this goroutine writes s.status.
+		if slices.ContainsFunc(update.Receipts, func(received client.Receipt) bool { return received.Generation > s.status.Generation }) {
+			_ = s.refreshStatus(ctx) // The call at the end reports a lasting failure.
+		}
 		onUpdate(s.applyUpdate(update))
 	}
+	return s.refreshStatus(ctx)
+}
+
+func (s *Survey) refreshStatus(ctx context.Context) error {
 	status, err := s.peer.GetStatus(ctx)
 	if err == nil {
 		s.mutex.Lock()
@@ -152,6 +169,9 @@ func (s *Survey) applyUpdate(update client.SurveyUpdate) (answerCount, stationCo
 		}
 		received.Results = nil
 		s.receipts[received.Serial] = &receipt{received, s.distinctResults[key]}
+	}
+	if update.Earlier != nil {
+		s.isOwnEarlier[*update.Earlier] = true
 	}
 	s.latest, s.updatedAt = update, time.Now()
 	return len(s.receipts), len(s.devices) - len(s.isRevoked)

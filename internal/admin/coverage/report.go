@@ -10,8 +10,6 @@ import (
 	"marrowbasin.example/quorumcast/internal/admin/roster"
 )
 
-const noTargetDescription = "no station of the roster is among its targets, or only revoked ones"
-
 // Report is the result of a survey, or its progress.
 type Report struct {
 	// OrderID, Subject and TargetGroups are empty unless the report has one order.
@@ -51,12 +49,20 @@ type Order struct {
 	Counts Counts `json:"counts"`
 	// isKnown is true if the operator's peer holds the order.
 	isKnown bool
-	source  *client.Order
+	// surveyIndex is the order's index in Survey.orders.
+	surveyIndex int
+	// unknownTargets names the targets that no station of the roster has.
+	unknownTargets string
+	// lacksConsumer and targetsClone are true if a targeted station has the alarm no_consumer for this order, or cloned_identity.
+	lacksConsumer, targetsClone bool
 }
 
 func (o *Order) formatShortID() string { return fmt.Sprintf("%.12s", o.ID) }
 
-func (o *Order) targetsNobody() bool { return o.Counts.Total == o.Counts.Revoked }
+func (o *Order) formatName() string { return fmt.Sprintf("order %s %q", o.formatShortID(), o.Subject) }
+
+// expectsConsumer is false for an order to every device, which also reaches relays and tablets.
+func (o *Order) expectsConsumer() bool { return len(o.TargetGroups) > 0 || !o.isKnown }
 
 // Region counts the stations of one region.
 type Region struct {
@@ -93,42 +99,42 @@ func (s *Station) NeedsAttention() bool { return s.State.NeedsAttention() || len
 func (s *Survey) BuildReport() *Report {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.buildReport(s.orders, s.devices, s.status)
+	return s.buildReport(s.sortedIDs, s.devices, s.status)
 }
 
 // BuildPartialReport returns what is known so far about those of orderIDs that are surveyed.
 // fleet, and the status of the operator's peer, may be newer than the survey.
 func (s *Survey) BuildPartialReport(orderIDs []string, fleet *roster.Roster, status client.Status) *Report {
-	orders := slices.DeleteFunc(slices.Clone(s.orders), func(order client.Order) bool { return !slices.Contains(orderIDs, order.ID) })
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.buildReport(orders, fleet.Devices(), status)
+	return s.buildReport(orderIDs, fleet.Devices(), status)
 }
 
 // buildReport requires s.mutex.
-func (s *Survey) buildReport(orders []client.Order, devices []*roster.Device, status client.Status) *Report {
+func (s *Survey) buildReport(orderIDs []string, devices []*roster.Device, status client.Status) *Report {
 	report := &Report{
 		Generation: s.status.Generation, Nonce: s.latest.Nonce, StartedAt: client.Timestamp{Time: s.startedAt},
 		ElapsedSeconds: s.updatedAt.Sub(s.startedAt).Round(100 * time.Millisecond).Seconds(), Finished: s.latest.Finished,
 		Stations: make([]Station, len(devices)), Versions: map[string]int{},
 	}
+	for index, order := range s.orders {
+		if slices.Contains(orderIDs, order.ID) {
+			missedSeal := slices.Contains(status.UnsealedOrders, order.ID)
+			report.Orders = append(report.Orders, Order{ID: order.ID, Subject: order.Subject, TargetGroups: order.TargetGroups, MissedSeal: missedSeal, isKnown: order.Sequence != 0, surveyIndex: index})
+			report.MissedSeal = report.MissedSeal || missedSeal
+		}
+	}
+	orders := report.Orders
 	if len(orders) == 1 {
 		report.OrderID, report.Subject, report.TargetGroups = orders[0].ID, orders[0].Subject, orders[0].TargetGroups
 	}
-	resultIndexes := make([]int, len(orders))
-	for index, order := range orders {
-		missedSeal := slices.Contains(status.UnsealedOrders, order.ID)
-		report.Orders = append(report.Orders, Order{ID: order.ID, Subject: order.Subject, TargetGroups: order.TargetGroups, MissedSeal: missedSeal, isKnown: order.Sequence != 0, source: &orders[index]})
-		report.MissedSeal = report.MissedSeal || missedSeal
-		resultIndexes[index], _ = slices.BinarySearch(s.sortedIDs, order.ID)
-	}
-	matcher, evaluations := newTargetMatcher(orders), map[evidence]*evaluation{}
+	matcher, evaluations := newTargetMatcher(s.orders), map[evidence]*evaluation{}
 	for index, device := range devices {
 		known, signed := s.findEvidence(device)
-		known.isTargeted = matcher.matchDevice(device)
+		known.targeting = matcher.matchDevice(device)
 		evaluated := evaluations[known]
 		if evaluated == nil {
-			evaluated = evaluateEvidence(known, report.Orders, resultIndexes)
+			evaluated = s.evaluateEvidence(known, orders)
 			evaluations[known] = evaluated
 		}
 		evaluated.stationCount++
@@ -140,17 +146,21 @@ func (s *Survey) buildReport(orders []client.Order, devices []*roster.Device, st
 			station.Generation, station.Version, station.Signed = signed.Generation, signed.Version, signed.Signed
 			station.ForkAlarm, station.Alarms = signed.ForkAlarm || signed.OtherBranch, s.listStationAlarms(&evaluatedReceipt{signed, evaluated})
 			report.Versions[signed.Version]++
+			evaluated.hasClone = evaluated.hasClone || signed.ClonedAlarm
 		}
 		report.Stations[index] = station
 	}
 	for _, evaluated := range evaluations {
 		report.addCounts(evaluated)
 	}
+	for index := range orders {
+		orders[index].unknownTargets = matcher.describeUnmatched(orders[index].TargetGroups)
+	}
 	report.Regions, report.Alarms = report.CountRegions(func(*Station) bool { return true }), report.listAlarms(status.Problems)
 	return report
 }
 
-// findEvidence leaves isTargeted unset. The receipt is nil if there is none.
+// findEvidence leaves targeting unset. The receipt is nil if there is none.
 func (s *Survey) findEvidence(device *roster.Device) (evidence, *receipt) {
 	switch surveyed, signed := s.fleet.FindBySerial(device.Serial), s.receipts[device.Serial]; {
 	case !device.HasDeviceKey():
@@ -176,7 +186,10 @@ func (r *Report) addCounts(evaluated *evaluation) {
 	}
 	for _, result := range evaluated.results {
 		for _, index := range result.Orders {
-			r.Orders[index].Counts.addStations(result.State, evaluated.stationCount)
+			order := &r.Orders[index]
+			order.Counts.addStations(result.State, evaluated.stationCount)
+			order.lacksConsumer = order.lacksConsumer || isWithoutConsumer(result.State, result.Detail) && order.expectsConsumer()
+			order.targetsClone = order.targetsClone || evaluated.hasClone
 		}
 	}
 }
@@ -204,24 +217,8 @@ func (r *Report) describeOrders(isIncluded func(*Order) bool) string {
 	var names []string
 	for index := range r.Orders {
 		if order := &r.Orders[index]; isIncluded(order) {
-			names = append(names, fmt.Sprintf("order %s %q", order.formatShortID(), order.Subject))
+			names = append(names, order.formatName())
 		}
 	}
 	return joinFirst(names, ", ")
-}
-
-// CheckGoal returns an error unless each order is stored or applied at every station that it targets,
-// or applied if requiresApplied is set. Revoked stations do not count, but every order needs another.
-func (r *Report) CheckGoal(requiresApplied bool) error {
-	if names := r.describeOrders((*Order).targetsNobody); names != "" {
-		return fmt.Errorf("%s: %s", names, noTargetDescription)
-	}
-	shortCount, expected := r.Targeted.CountExceptions(), "stored or applied"
-	if requiresApplied {
-		shortCount, expected = shortCount+r.Targeted.Stored, "applied"
-	}
-	if shortCount > 0 {
-		return fmt.Errorf("of %d targeted stations, %d are not in the state %s: %s", r.Targeted.Total, shortCount, expected, r.Targeted.formatStates())
-	}
-	return nil
 }

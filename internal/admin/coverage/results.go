@@ -7,8 +7,6 @@ import (
 	"strings"
 
 	"marrowbasin.example/quorumcast/client"
-	"marrowbasin.example/quorumcast/internal/admin/roster"
-	"marrowbasin.example/quorumcast/record"
 )
 
 // maxListedCount limits the results in a station's detail, and the subjects of each.
@@ -22,43 +20,9 @@ type Result struct {
 	Orders []int `json:"orders"`
 }
 
-// targetMatcher finds the orders that target a device. Devices that the orders do not distinguish share one answer.
-type targetMatcher struct {
-	orders  []client.Order
-	isNamed map[string]bool
-	answers map[string]*[]bool
-}
-
-func newTargetMatcher(orders []client.Order) *targetMatcher {
-	m := &targetMatcher{orders: orders, isNamed: map[string]bool{}, answers: map[string]*[]bool{}}
-	for _, order := range orders {
-		for _, target := range order.TargetGroups {
-			m.isNamed[target] = true
-		}
-	}
-	return m
-}
-
-// matchDevice returns, for each order, whether it targets device.
-func (m *targetMatcher) matchDevice(device *roster.Device) *[]bool {
-	var targets []string
-	if len(m.isNamed) > 0 {
-		targets = slices.DeleteFunc(slices.Clone(device.ListTargets()), func(target string) bool { return !m.isNamed[target] })
-	}
-	key := strings.Join(targets, "\x00")
-	if m.answers[key] == nil {
-		isTargeted := make([]bool, len(m.orders))
-		for index := range m.orders {
-			isTargeted[index] = (&record.Header{TargetGroups: m.orders[index].TargetGroups}).Targets(targets)
-		}
-		m.answers[key] = &isTargeted
-	}
-	return m.answers[key]
-}
-
 // evidence is all that the states of a station depend on. Most stations of a large fleet have the same.
 type evidence struct {
-	isTargeted *[]bool
+	targeting *[]targeting
 	// If results is nil, every order has state and detail.
 	results *[]client.OrderResult
 	state   State
@@ -72,50 +36,72 @@ type evaluation struct {
 	// results covers the orders that target the station, worst first.
 	results      []Result
 	stationCount int
-	// hasNoConsumer means that an order is stored for lack of any consumer, and isConsumerExpected that one such order has
-	// explicit targets. An order to every device also reaches relays and tablets, which need no consumer.
+	// hasNoConsumer means that an order is stored for lack of any consumer, and isConsumerExpected that one such order expects one.
 	hasNoConsumer, isConsumerExpected bool
+	// hasClone means that one of the stations shares its key with another device.
+	hasClone bool
 }
 
-// evaluateEvidence finds the state of orders[i] at resultIndexes[i] of a receipt.
-func evaluateEvidence(known evidence, orders []Order, resultIndexes []int) *evaluation {
+// orderState is the state of one order at one station.
+type orderState struct {
+	state      State
+	detail     string
+	isTargeted bool
+}
+
+func isWithoutConsumer(state State, detail string) bool {
+	return state == StateStored && detail == client.ReasonNoConsumer
+}
+
+// listOrderStates returns the state of each of s.orders.
+func (s *Survey) listOrderStates(known evidence) []orderState {
 	var stated []*client.OrderResult
 	if known.results != nil {
 		for _, result := range *known.results {
 			stated = append(stated, slices.Repeat([]*client.OrderResult{&result}, result.Count)...)
 		}
 	}
-	e := &evaluation{state: StateRevoked}
-	for index, isTargeted := range *known.isTargeted {
-		state, detail := known.state, known.detail
-		if stated != nil {
-			state, detail, isTargeted = interpretResult(stated[resultIndexes[index]], isTargeted, orders[index].isKnown)
+	states := make([]orderState, len(s.orders))
+	for index, inRoster := range *known.targeting {
+		if states[index] = (orderState{known.state, known.detail, inRoster != targetingNone}); stated != nil {
+			states[index] = interpretResult(stated[s.resultIndexes[index]], inRoster, s.orders[index].Sequence != 0)
 		}
-		if state == StateSkipped && detail == client.ReasonSuperseded && hasSuccessor(orders, index, *known.isTargeted) {
-			state, detail = StateSuperseded, ""
+	}
+	for index, current := range states {
+		if current.state == StateSkipped && current.detail == client.ReasonSuperseded && s.hasSuccessor(index, states) {
+			states[index].state, states[index].detail = StateSuperseded, ""
 		}
-		if state == StateStored && detail == client.ReasonNoConsumer {
-			e.hasNoConsumer, e.isConsumerExpected = true, e.isConsumerExpected || len(orders[index].TargetGroups) > 0
+	}
+	return states
+}
+
+// evaluateEvidence covers orders, which may be a part of the surveyed ones. Their states do not depend on the part.
+func (s *Survey) evaluateEvidence(known evidence, orders []Order) *evaluation {
+	e, states := &evaluation{state: StateRevoked}, s.listOrderStates(known)
+	for index := range orders {
+		current := states[orders[index].surveyIndex]
+		if isWithoutConsumer(current.state, current.detail) {
+			e.hasNoConsumer, e.isConsumerExpected = true, e.isConsumerExpected || orders[index].expectsConsumer()
 		}
-		if isTargeted {
-			e.addOrder(index, state, detail)
-		} else if state.Rank() <= e.state.Rank() {
-			e.state, e.detail = state, detail
+		if current.isTargeted {
+			e.addOrder(index, current.state, current.detail)
+		} else if current.state.Rank() <= e.state.Rank() {
+			e.state, e.detail = current.state, current.detail
 		}
 	}
 	slices.SortStableFunc(e.results, func(a, b Result) int { return cmp.Compare(a.State.Rank(), b.State.Rank()) })
 	if len(e.results) > 0 {
-		if e.state, e.detail = e.results[0].State, e.results[0].Detail; len(orders) > 1 && stated != nil && e.state.NeedsAttention() {
+		if e.state, e.detail = e.results[0].State, e.results[0].Detail; len(orders) > 1 && known.results != nil && e.state.NeedsAttention() {
 			e.detail = describeExceptions(e.results, orders)
 		}
 	}
 	return e
 }
 
-// hasSuccessor reports whether one of the orders for which isTargeted is true supersedes orders[index].
-func hasSuccessor(orders []Order, index int, isTargeted []bool) bool {
-	for otherIndex := range orders {
-		if isTargeted[otherIndex] && isSuccessor(orders[otherIndex].source, orders[index].source) {
+// hasSuccessor reports whether a surveyed order that targets the station with states supersedes s.orders[index].
+func (s *Survey) hasSuccessor(index int, states []orderState) bool {
+	for otherIndex := range states {
+		if states[otherIndex].isTargeted && isSuccessor(&s.orders[otherIndex], &s.orders[index]) {
 			return true
 		}
 	}
@@ -128,24 +114,24 @@ func isSuccessor(later, earlier *client.Order) bool {
 		cmp.Or(cmp.Compare(later.Generation, earlier.Generation), later.IssuedAt.Compare(earlier.IssuedAt.Time), strings.Compare(later.ID, earlier.ID)) > 0
 }
 
-// interpretResult counts a station as targeted if either the roster or the station says so.
-func interpretResult(result *client.OrderResult, isTargetedInRoster, isOrderKnown bool) (state State, detail string, isTargeted bool) {
+// interpretResult counts a station as targeted if either the roster or the station says so. Only the station can rule out targetingPossible.
+func interpretResult(result *client.OrderResult, inRoster targeting, isOrderKnown bool) orderState {
 	switch result.State {
 	case client.ReceiptMissing:
-		return StateUnconfirmed, "answers, but lacks the order", isTargetedInRoster
+		return orderState{StateUnconfirmed, "answers, but lacks the order", inRoster != targetingNone}
 	case client.ReceiptUntargeted:
-		if isTargetedInRoster && isOrderKnown {
-			return StateSkipped, "its certificate lacks a group that the roster gives it; install the current certificate", true
+		if inRoster == targetingExpected && isOrderKnown {
+			return orderState{StateSkipped, "its certificate lacks a group that the roster gives it; install the current certificate", true}
 		}
-		return StateStored, "", false
+		return orderState{StateStored, "", false}
 	case client.ReceiptStored:
-		return StateStored, result.Reason, true
+		return orderState{StateStored, result.Reason, true}
 	case client.ReceiptApplied:
-		return StateApplied, "", true
+		return orderState{StateApplied, "", true}
 	case client.ReceiptPending:
-		return StatePending, strings.TrimSpace("waits for consumer " + result.Reason), true
+		return orderState{StatePending, strings.TrimSpace("waits for consumer " + result.Reason), true}
 	default:
-		return State(result.State), cmp.Or(result.Reason, "survey this order alone for the reason"), true
+		return orderState{State(result.State), cmp.Or(result.Reason, "survey this order alone for the reason"), true}
 	}
 }
 

@@ -22,6 +22,9 @@ func startLogging(command *cobra.Command, config datadir.LoggingConfig) (logger 
 	output := asyncwriter.New(command.ErrOrStderr(), func(byteCount int) {
 		logger.Warn("log output was dropped because its reader was too slow", "byte_count", byteCount)
 	})
+	if checked, isChecked := command.OutOrStdout().(*checkedWriter); isChecked {
+		command.SetOut(checked.destination) // Child processes inherit the file itself.
+	}
 	if isSameOutput(command.OutOrStdout(), command.ErrOrStderr()) {
 		command.SetOut(output)
 	}

@@ -19,13 +19,15 @@ import (
 // prompter asks questions on standard error and reads answers from standard
 // input, which is a terminal for a person and a pipe or file for a script.
 type prompter struct {
-	lines    *bufio.Scanner
-	output   io.Writer
+	lines  *bufio.Scanner
+	output io.Writer
+	// review is the output that shows what a question is about.
+	review   io.Writer
 	terminal *os.File // nil unless standard input is a terminal
 }
 
 func newPrompter(command *cobra.Command) *prompter {
-	p := &prompter{lines: bufio.NewScanner(command.InOrStdin()), output: command.ErrOrStderr()}
+	p := &prompter{lines: bufio.NewScanner(command.InOrStdin()), output: command.ErrOrStderr(), review: command.OutOrStdout()}
 	if file, isFile := command.InOrStdin().(*os.File); isFile && term.IsTerminal(int(file.Fd())) {
 		p.terminal = file
 	}
@@ -34,6 +36,9 @@ func newPrompter(command *cobra.Command) *prompter {
 
 // confirm returns nil if the answer to question is yes.
 func (p *prompter) confirm(question string) error {
+	if err := getWriteError(p.review); err != nil {
+		return fmt.Errorf("the review could not be shown, so nothing was changed: %w", err)
+	}
 	fmt.Fprintf(p.output, "%s [y/N] ", question)
 	hasAnswer := p.lines.Scan()
 	if p.terminal == nil || !hasAnswer {

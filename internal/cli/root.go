@@ -28,9 +28,14 @@ func Execute(arguments []string, input io.Reader, output, errorOutput io.Writer)
 	root := newRootCommand()
 	root.SetArgs(append([]string{}, arguments...)) // A nil slice would select os.Args.
 	root.SetIn(input)
+	output = &checkedWriter{destination: output}
 	root.SetOut(output)
 	root.SetErr(errorOutput)
-	if err := root.Execute(); err != nil {
+	err := root.Execute()
+	if writeErr := getWriteError(output); err == nil && writeErr != nil {
+		err = fmt.Errorf("the command completed, but its output was lost: %w", writeErr)
+	}
+	if err != nil {
 		fmt.Fprintf(errorOutput, "quorumcast: %s\n", display.EscapeMessage(err.Error()))
 		if failure, hasStatus := errors.AsType[exitStatusError](err); hasStatus {
 			return failure.exitStatus

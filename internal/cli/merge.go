@@ -89,11 +89,22 @@ func runSplit(output io.Writer, outputDirectory string, paths []string) error {
 	if err != nil {
 		return err
 	}
+	isOutput := map[string]bool{}
 	for index, item := range items {
 		items[index].path = filepath.Join(outputDirectory, fmt.Sprintf("%04d-%.12s.txt", index+1, item.file.ID()))
+		isOutput[filepath.Base(items[index].path)] = true
 	}
 	if err := safefile.MakeDirectory(outputDirectory, outputDirectoryMode); err != nil {
 		return err
+	}
+	entries, err := os.ReadDir(outputDirectory)
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		if name := entry.Name(); !isOutput[name] && !strings.HasPrefix(name, ".") {
+			return fmt.Errorf("%s already holds %s, which would be published together with these records; choose an empty --out", outputDirectory, name)
+		}
 	}
 	if err := writeRecordFiles(items); err != nil {
 		return err

@@ -163,7 +163,20 @@ func (d *orderDrafter) draftBatch() (*record.Document, error) {
 	if err != nil {
 		return nil, fmt.Errorf("--from %s: %w", d.sheetPath, err)
 	}
+	if index := drafting.FindRepeatedCommand(batch.Files(), d.readEarlierDraft(), time.Now().UnixMilli()); index >= 0 {
+		return nil, fmt.Errorf("--from %s: line %d: %s already holds this one-shot command, and stations would execute both drafts; "+
+			"if that file was published, delete the row, and otherwise or to repeat the command, delete the file", d.sheetPath, drafts[index].Line, d.outputPath)
+	}
 	return batch, d.checkOrders(batch, func(index int) string { return fmt.Sprintf("--from %s: line %d", d.sheetPath, drafts[index].Line) })
+}
+
+// readEarlierDraft returns the records that --out holds, if any.
+func (d *orderDrafter) readEarlierDraft() []*record.File {
+	document, err := readDocument(d.outputPath)
+	if err != nil {
+		return nil
+	}
+	return document.Files()
 }
 
 // checkOrders refuses what a signer would refuse. getLocation names the order at an index.

@@ -26,10 +26,13 @@ func EscapeMessage(text string) string {
 	})
 }
 
+// blankSymbols are the empty Braille pattern and the null notehead, which look like a space.
+const blankSymbols = "\u2800\U0001d159"
+
 // isVisible excludes the characters that Unicode classifies as letters or marks
 // although fonts draw nothing for them, such as the Hangul filler.
 func isVisible(character rune) bool {
-	return strconv.IsPrint(character) &&
+	return strconv.IsPrint(character) && !strings.ContainsRune(blankSymbols, character) &&
 		!unicode.In(character, unicode.Other_Default_Ignorable_Code_Point, unicode.Variation_Selector)
 }
 

@@ -41,3 +41,9 @@ func FuzzEscapeIsReversible(f *testing.F) {
 		}
 	})
 }
+
+func TestBlankSymbolsAreEscaped(t *testing.T) {
+	if actual, expected := Escape("a\u2800b"), `a\u2800b`; actual != expected {
+		t.Errorf("escaped text %+q, expected %+q", actual, expected)
+	}
+}

@@ -2,6 +2,7 @@ package drafting
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -26,12 +27,15 @@ type audience struct {
 	stationIndexes []int
 	isComplete     bool
 	hasGroup       bool
+	// targetErr names a target that the roster lacks.
+	targetErr error
 }
 
 func newAudience(targets []string, fleet *roster.Roster) audience {
 	a := audience{targets: targets, hasGroup: slices.ContainsFunc(targets, func(target string) bool { return !record.IsDeviceTarget(target) })}
 	if fleet != nil {
-		a.stationIndexes, a.isComplete = fleet.ListTargeted(targets), fleet.CheckTargets(targets) == nil
+		a.stationIndexes, a.targetErr = fleet.ListTargeted(targets), fleet.CheckTargets(targets)
+		a.isComplete = a.targetErr == nil
 	}
 	return a
 }
@@ -60,7 +64,8 @@ func hasCommonElement[T int | string](first, second []T) bool {
 // BuildBatch returns the unsigned orders of drafts, in the same sequence. fleet may be nil.
 //
 // Orders arrive in any sequence, so two for one subject and station could move an actuator twice. BuildBatch refuses
-// them where it can tell. Otherwise the later draft is issued 1 ms after the earlier one, and so supersedes it.
+// them unless it can tell that they have no station in common. In case a station later joins both groups, the later
+// draft is issued 1 ms after the earlier one, and so supersedes it.
 func BuildBatch(chain *record.Chain, drafts []Draft, issuedAt int64, fleet *roster.Roster) (*record.Document, error) {
 	audiences, issueOffsets, indexesBySubject := make([]audience, len(drafts)), make([]int64, len(drafts)), map[string][]int{}
 	for index := range drafts {
@@ -68,7 +73,7 @@ func BuildBatch(chain *record.Chain, drafts []Draft, issuedAt int64, fleet *rost
 		audiences[index] = newAudience(draft.Targets, fleet)
 		for _, earlierIndex := range indexesBySubject[subject] {
 			if err := checkConflict(&drafts[earlierIndex], draft, audiences[index].findOverlap(&audiences[earlierIndex])); err != nil {
-				return nil, err
+				return nil, errors.Join(err, audiences[earlierIndex].targetErr, audiences[index].targetErr)
 			}
 			if audiences[index].hasGroup || audiences[earlierIndex].hasGroup { // Group membership can change.
 				issueOffsets[index] = max(issueOffsets[index], issueOffsets[earlierIndex]+1)
@@ -93,15 +98,34 @@ func checkConflict(earlier, later *Draft, commonStations overlap) error {
 	switch {
 	case earlier.Subject != later.Subject:
 		return fmt.Errorf("lines %d and %d have the subjects %q and %q, which stations treat as different; use one spelling", earlier.Line, later.Line, earlier.Subject, later.Subject)
-	case commonStations != overlapCertain:
-	case !earlier.IsOneShot && !later.IsOneShot:
+	case commonStations == overlapNone, earlier.IsOneShot != later.IsOneShot:
+	case commonStations == overlapUnknown:
+		// Equal commands would run twice, and unequal setpoints would move the actuator twice.
+		if bytes.Equal(earlier.Payload, later.Payload) == later.IsOneShot {
+			return fmt.Errorf("lines %d and %d have subject %q, and a station that both target would act twice; give a --roster that has all their targets, to rule that out",
+				earlier.Line, later.Line, later.Subject)
+		}
+	case !later.IsOneShot:
 		return fmt.Errorf("lines %d and %d both set subject %q at the same station, which could act on one and then the other; keep one row, or separate their targets",
 			earlier.Line, later.Line, later.Subject)
-	case earlier.IsOneShot && later.IsOneShot && bytes.Equal(earlier.Payload, later.Payload):
+	case bytes.Equal(earlier.Payload, later.Payload):
 		return fmt.Errorf("lines %d and %d give the same one-shot command for subject %q to the same station, which would execute it twice; keep one row",
 			earlier.Line, later.Line, later.Subject)
 	}
 	return nil
+}
+
+// FindRepeatedCommand returns the index of the first one-shot command in orders that has an unexpired equal in earlierFiles,
+// or -1. now is a Unix time in milliseconds.
+func FindRepeatedCommand(orders, earlierFiles []*record.File, now int64) int {
+	return slices.IndexFunc(orders, func(order *record.File) bool {
+		header := order.Header()
+		return header.OneShot && slices.ContainsFunc(earlierFiles, func(file *record.File) bool {
+			earlier := file.Header()
+			return earlier != nil && earlier.OneShot && (earlier.ExpiresAt == 0 || earlier.ExpiresAt > now) && earlier.Subject == header.Subject &&
+				slices.Equal(earlier.TargetGroups, header.TargetGroups) && bytes.Equal(file.Payload(), order.Payload())
+		})
+	})
 }
 
 // Interaction is a pair of orders with one subject that may target a common station.

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode"
+	"unicode/utf8"
 
 	"golang.org/x/text/unicode/norm"
 
@@ -56,7 +58,7 @@ type Draft struct {
 
 // Build returns the unsigned order, with a random nonce. issuedAt is a Unix time in milliseconds.
 func (d *Draft) Build(chain *record.Chain, issuedAt int64) (*record.File, error) {
-	header := record.Header{Subject: d.Subject, TargetGroups: d.Targets, OneShot: d.IsOneShot, IssuedAt: issuedAt, ExpiresAt: d.Expiry.Deadline}
+	header := record.Header{Subject: normalizeSubject(d.Subject), TargetGroups: d.Targets, OneShot: d.IsOneShot, IssuedAt: issuedAt, ExpiresAt: d.Expiry.Deadline}
 	if d.Expiry.Lifetime != 0 {
 		header.ExpiresAt = issuedAt + d.Expiry.Lifetime.Milliseconds()
 	} else if d.IsOneShot && d.Expiry == (Expiry{}) { // A back-dated command gets the whole default lifetime too.
@@ -64,6 +66,20 @@ func (d *Draft) Build(chain *record.Chain, issuedAt int64) (*record.File, error)
 	}
 	_, _ = rand.Read(header.Nonce[:]) // crypto/rand.Read never returns an error.
 	return record.NewOrderFile(chain, header, d.Payload)
+}
+
+// normalizeSubject removes the surrounding spaces, no-break spaces and decomposed accents of pasted text. With them,
+// an order would not supersede one whose subject looks the same.
+func normalizeSubject(subject string) string {
+	if !utf8.ValidString(subject) { // The record refuses it, whereas strings.Map would replace the bytes.
+		return subject
+	}
+	return strings.Map(func(character rune) rune {
+		if unicode.Is(unicode.Zs, character) {
+			return ' '
+		}
+		return character
+	}, norm.NFC.String(strings.TrimSpace(subject)))
 }
 
 // ParseTargets returns the targets in lists of group and device names, or nil for the wildcard "*". Lists that name
@@ -77,9 +93,9 @@ func ParseTargets(groupLists, deviceLists []string, fleet *roster.Roster) ([]str
 			deviceNames = append(deviceNames, roster.SplitGroups(list)...)
 		}
 	}
-	targets := roster.SplitGroups(groupLists...)
-	for index, group := range targets {
-		targets[index] = resolveGroup(group, fleet)
+	var targets []string
+	for _, group := range roster.SplitGroups(groupLists...) {
+		targets = append(targets, resolveGroup(group, fleet)...)
 	}
 	hasWildcard := slices.Contains(targets, everyDeviceWildcard) || slices.Contains(deviceNames, everyDeviceWildcard)
 	for _, name := range deviceNames {
@@ -99,12 +115,13 @@ func ParseTargets(groupLists, deviceLists []string, fleet *roster.Roster) ([]str
 	return targets, nil
 }
 
-// resolveGroup returns group in the Unicode normalization form that fleet has, if any. Devices compare the bytes of groups.
-func resolveGroup(group string, fleet *roster.Roster) string {
-	for _, candidate := range []string{group, norm.NFC.String(group), norm.NFD.String(group)} {
-		if fleet != nil && fleet.CheckTargets([]string{candidate}) == nil {
-			return candidate
+// resolveGroup returns group in every Unicode normalization form that fleet has, because devices compare the bytes of
+// groups. For an unknown group, it returns the given form and the one that enrollment writes.
+func resolveGroup(group string, fleet *roster.Roster) []string {
+	if fleet != nil {
+		if spellings := fleet.ListGroupSpellings(group); len(spellings) > 0 {
+			return spellings
 		}
 	}
-	return group
+	return []string{group, norm.NFC.String(group)}
 }

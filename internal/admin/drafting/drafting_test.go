@@ -109,9 +109,9 @@ func TestLaterRowOfOneSubjectIsIssuedLater(t *testing.T) {
 		fleet    *roster.Roster
 		expected string
 	}{
-		{"s,1,north,\ns,2,south,", nil, "1 ms, [{0 1}]"},
+		{"s,1,north,\ns,1,south,", nil, "1 ms, [{0 1}]"},
 		{"s,1,north,\ns,2,south,", fleet, "1 ms, []"},
-		{"s,1,north,\ns,2,west,", fleet, "1 ms, [{0 1}]"},
+		{"s,1,north,\ns,1,west,", fleet, "1 ms, [{0 1}]"},
 		{"s,1,north,\ns,2,,\"b, east\"", fleet, "1 ms, []"},
 		{"s,1,,a\ns,2,,c", nil, "0 ms, []"},
 	} {

@@ -4,12 +4,10 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
-	"unicode"
-
-	"golang.org/x/text/unicode/norm"
 
 	"marrowbasin.example/quorumcast/internal/admin/roster"
 	"marrowbasin.example/quorumcast/internal/admin/sheet"
@@ -31,8 +29,10 @@ const (
 	notesColumn
 )
 
+var notesNames = sheet.Column{"notes", "note", "comments", "comment"}
+
 var orderSchema = sheet.Schema{
-	Name: "batch", RefusesUnnamedColumns: true,
+	Name: "batch", RefusesUnnamedColumns: true, CommentColumn: notesNames,
 	Columns: []sheet.Column{
 		subjectColumn:     {"subject"},
 		payloadColumn:     {"payload"},
@@ -41,7 +41,7 @@ var orderSchema = sheet.Schema{
 		devicesColumn:     {"devices", "device", "device_name", "stations", "station", "station_name"},
 		oneShotColumn:     {"one_shot"},
 		expiresColumn:     {"expires", "expires_in", "expires_at", "expiry"},
-		notesColumn:       {"notes", "note", "comments", "comment"},
+		notesColumn:       notesNames,
 	},
 	Required: []sheet.Column{{"subject"}, {"payload", "payload_file"}},
 	AmbiguousWords: []string{
@@ -50,8 +50,8 @@ var orderSchema = sheet.Schema{
 	},
 }
 
-// formulaErrors are what a spreadsheet saves for a formula that failed.
-var formulaErrors = []string{"#N/A", "#REF!", "#VALUE!", "#NAME?", "#DIV/0!", "#NUM!", "#NULL!", "#SPILL!", "#CALC!", "#ERROR!"}
+// formulaError matches what a spreadsheet saves for a formula that failed, in any language, or for a column that is too narrow.
+var formulaError = regexp.MustCompile(`^(#[¡¿]?\p{Lu}[\p{Lu}/0_. ]*[!?]|#\p{Lu}/\p{Lu}|#NV|#{3,}|(Err|Fehler): ?\d{3})$`)
 
 // SheetParser reads one Draft from each row of a sheet.
 type SheetParser struct {
@@ -101,7 +101,7 @@ func (p *SheetParser) Parse(content []byte) (drafts []Draft, ignoredColumns []st
 
 func (p *SheetParser) parseRow(cells []string, hasTargetColumn bool) (draft Draft, err error) {
 	for columnIndex, cell := range cells[:notesColumn] {
-		if slices.Contains(formulaErrors, cell) {
+		if formulaError.MatchString(cell) {
 			return draft, fmt.Errorf("%s %q is the error of a spreadsheet formula; correct the formula", orderSchema.Columns[columnIndex][0], cell)
 		}
 	}
@@ -118,6 +118,9 @@ func (p *SheetParser) parseRow(cells []string, hasTargetColumn bool) (draft Draf
 		if draft.Targets, err = ParseTargets([]string{cells[groupsColumn]}, []string{cells[devicesColumn]}, p.Fleet); err != nil {
 			return draft, err
 		}
+		if err := p.checkNote(cells, draft.Targets); err != nil {
+			return draft, err
+		}
 	}
 	if cell := cells[oneShotColumn]; cell != "" {
 		if draft.IsOneShot, err = sheet.ParseBool(cell); err != nil {
@@ -130,15 +133,19 @@ func (p *SheetParser) parseRow(cells []string, hasTargetColumn bool) (draft Draf
 	return draft, err
 }
 
-// normalizeSubject replaces the no-break spaces and decomposed accents of pasted text. With them,
-// an order would not supersede one whose subject looks the same.
-func normalizeSubject(cell string) string {
-	return strings.Map(func(character rune) rune {
-		if unicode.Is(unicode.Zs, character) {
-			return ' '
-		}
-		return character
-	}, norm.NFC.String(cell))
+// checkNote refuses a note that continues the row's list of targets, as after a separator in an unquoted cell.
+func (p *SheetParser) checkNote(cells, targets []string) error {
+	if p.Fleet == nil || cells[notesColumn] == "" || targets == nil {
+		return nil
+	}
+	note := cells[notesColumn]
+	isOmitted := func(columnIndex int, target string) bool {
+		return cells[columnIndex] != "" && !slices.Contains(targets, target) && p.Fleet.CheckTargets([]string{target}) == nil
+	}
+	if isOmitted(groupsColumn, record.FoldName(note)) || isOmitted(devicesColumn, record.FormatDeviceTarget(note)) {
+		return fmt.Errorf("the note %.80q is the name of a target; enclose a list of targets in quotes, or reword the note", note)
+	}
+	return nil
 }
 
 func (p *SheetParser) parsePayload(text, path string) ([]byte, error) {

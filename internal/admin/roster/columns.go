@@ -63,6 +63,7 @@ func buildSchema() *sheet.Schema {
 	schema := &sheet.Schema{
 		Name:           "roster",
 		AmbiguousWords: []string{"group", "groups", "region", "regions", "uplink", "downlink", "mtu", "nat", "metered", "request"},
+		MayBeRow:       func(cells []string) bool { return parseSerial(&Device{}, cells[findColumn("serial")]) == nil },
 	}
 	for _, column := range columns {
 		schema.Columns = append(schema.Columns, column.listNames())
@@ -71,6 +72,11 @@ func buildSchema() *sheet.Schema {
 		}
 	}
 	return schema
+}
+
+// findColumn returns the index in columns of the column with name, or -1.
+func findColumn(name string) int {
+	return slices.IndexFunc(columns, func(c column) bool { return c.listNames().Matches(name) })
 }
 
 func (c *column) listNames() sheet.Column { return append(sheet.Column{c.name}, c.aliases...) }
@@ -225,7 +231,7 @@ func parseRequest(d *Device, cell string) error {
 // SetField parses value as a cell of the named column, and excludes that column from Inherit.
 // It lets command-line flags share the roster's syntax and limits.
 func (d *Device) SetField(columnName, value string) error {
-	index := slices.IndexFunc(columns, func(c column) bool { return c.listNames().Matches(columnName) })
+	index := findColumn(columnName)
 	if index < 0 {
 		return fmt.Errorf("unknown roster column %q", columnName)
 	}

@@ -72,6 +72,8 @@ type Roster struct {
 
 	targetMutex sync.Mutex
 	byTarget    map[string][]int // nil until getTargetIndex builds it
+	// groupSpellings is built with byTarget. Its keys are in Unicode normalization form C.
+	groupSpellings map[string][]string
 }
 
 // Devices returns the devices in the order in which they were added.

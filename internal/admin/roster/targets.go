@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/agnivade/levenshtein"
+	"golang.org/x/text/unicode/norm"
 
 	"marrowbasin.example/quorumcast/record"
 )
@@ -26,15 +27,25 @@ func (r *Roster) getTargetIndex() map[string][]int {
 	r.targetMutex.Lock()
 	defer r.targetMutex.Unlock()
 	if r.byTarget == nil {
-		r.byTarget = make(map[string][]int, len(r.devices))
+		r.byTarget, r.groupSpellings = make(map[string][]int, len(r.devices)), map[string][]string{}
 		for index, device := range r.devices {
 			r.byTarget[everyDeviceKey] = append(r.byTarget[everyDeviceKey], index)
 			for _, target := range device.GetEffectiveCertificate().ListTargets() {
+				if r.byTarget[target] == nil && !record.IsDeviceTarget(target) {
+					composed := norm.NFC.String(target)
+					r.groupSpellings[composed] = append(r.groupSpellings[composed], target)
+				}
 				r.byTarget[target] = append(r.byTarget[target], index)
 			}
 		}
 	}
 	return r.byTarget
+}
+
+// ListGroupSpellings returns the roster's groups that equal group under Unicode normalization. The caller must not modify the result.
+func (r *Roster) ListGroupSpellings(group string) []string {
+	r.getTargetIndex()
+	return r.groupSpellings[norm.NFC.String(group)]
 }
 
 // ListTargeted returns the ascending indexes in Devices of the devices that an order with targets

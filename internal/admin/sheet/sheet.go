@@ -24,9 +24,19 @@ type Column []string
 
 // Matches reports whether header is a name of the column, ignoring letter case and punctuation.
 func (c Column) Matches(header string) bool {
-	name := strings.Join(splitWords(header), "")
+	if header == "" || len(header) > maxHeaderSize {
+		return false
+	}
+	name := foldHeader(header)
 	return slices.ContainsFunc(c, func(candidate string) bool { return strings.ReplaceAll(candidate, "_", "") == name })
 }
+
+// maxHeaderSize bounds a column name with its punctuation, in bytes, so that the search for a second header skips long cells.
+const maxHeaderSize = 60
+
+func foldHeader(header string) string { return strings.Join(splitWords(header), "") }
+
+func isSameHeader(first, second string) bool { return foldHeader(first) == foldHeader(second) }
 
 func splitWords(header string) []string {
 	isDelimiter := func(character rune) bool { return !unicode.IsLetter(character) && !unicode.IsDigit(character) }
@@ -44,6 +54,10 @@ type Schema struct {
 	AmbiguousWords []string
 	// RefusesUnnamedColumns makes a value under an empty header an error, unless it is a row number.
 	RefusesUnnamedColumns bool
+	// CommentColumn is the element of Columns whose text has no effect, if any.
+	CommentColumn Column
+	// MayBeRow, if set, returns false for text that cannot be a data row. cells has one element for each of Columns.
+	MayBeRow func(cells []string) bool
 }
 
 func (s *Schema) isHeader(cells []string) bool {
@@ -63,6 +77,9 @@ type Sheet struct {
 	// IgnoredColumns lists the headers that the schema does not define.
 	IgnoredColumns []string
 	table          *table
+	schema         *Schema
+	// unusedIndexes lists the cells whose text nobody reviews.
+	unusedIndexes []int
 	// refusedIndexes lists the cells to which Schema.RefusesUnnamedColumns applies.
 	refusedIndexes []int
 	// cellIndexes holds the index in a row of each element of Schema.Columns, or -1.
@@ -75,10 +92,13 @@ func Open(input io.Reader, schema *Schema) (*Sheet, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Sheet{table: rows, cellIndexes: slices.Repeat([]int{-1}, len(schema.Columns))}
+	s := &Sheet{table: rows, schema: schema, cellIndexes: slices.Repeat([]int{-1}, len(schema.Columns))}
 	for cellIndex, cell := range rows.header {
 		columnIndex := slices.IndexFunc(schema.Columns, func(column Column) bool { return column.Matches(cell) })
 		words := splitWords(cell)
+		if columnIndex < 0 || schema.CommentColumn.Matches(cell) {
+			s.unusedIndexes = append(s.unusedIndexes, cellIndex)
+		}
 		switch {
 		case columnIndex >= 0 && s.HasColumn(columnIndex):
 			return nil, fmt.Errorf("line %d: columns %q and %q mean the same; keep one", rows.headerLine, rows.header[s.cellIndexes[columnIndex]], cell)
@@ -87,11 +107,14 @@ func Open(input io.Reader, schema *Schema) (*Sheet, error) {
 		case slices.ContainsFunc(words, func(word string) bool { return slices.Contains(schema.AmbiguousWords, word) }):
 			return nil, fmt.Errorf("line %d: column %q resembles a %s column; rename it to one of %s, or to something unrelated",
 				rows.headerLine, cell, schema.Name, joinColumnNames(schema.Columns, ", "))
-		case len(words) > 0:
+		case cell != "" && !isRowNumberHeader(cell):
 			s.IgnoredColumns = append(s.IgnoredColumns, cell)
 		case schema.RefusesUnnamedColumns:
 			s.refusedIndexes = append(s.refusedIndexes, cellIndex)
 		}
+	}
+	if err := s.checkTitleLines(); err != nil {
+		return nil, err
 	}
 	return s, nil
 }
@@ -99,34 +122,38 @@ func Open(input io.Reader, schema *Schema) (*Sheet, error) {
 // HasColumn reports whether the header has the element of Schema.Columns at columnIndex.
 func (s *Sheet) HasColumn(columnIndex int) bool { return s.cellIndexes[columnIndex] >= 0 }
 
-// ForEachRow calls process for each row that is neither empty nor a repeated header, with one trimmed cell
+// ForEachRow calls process for each row that is not empty, a rule or a repeated header, with one trimmed cell
 // for each element of Schema.Columns. It stops at the first error, and adds the line number to it.
 func (s *Sheet) ForEachRow(process func(cells []string, lineNumber int) error) error {
-	for {
+	for rowIndex := 0; ; {
 		row, lineNumber, err := s.table.readRow()
 		if errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
 			return err
 		}
-		if slices.Equal(row, s.table.header) {
+		if slices.EqualFunc(row, s.table.header, isSameHeader) || isHorizontalRule(row) {
 			continue
 		}
-		for _, cellIndex := range s.refusedIndexes {
-			if strings.TrimFunc(row[cellIndex], unicode.IsDigit) != "" {
-				return fmt.Errorf("line %d: cell %d (%.80q) has no header; name its column", lineNumber, cellIndex+1, row[cellIndex])
-			}
+		if err = s.checkRow(row, rowIndex); err == nil {
+			err = process(s.selectCells(row), lineNumber)
 		}
-		cells := make([]string, len(s.cellIndexes))
-		for columnIndex, cellIndex := range s.cellIndexes {
-			if cellIndex >= 0 {
-				cells[columnIndex] = row[cellIndex]
-			}
-		}
-		if err := process(cells, lineNumber); err != nil {
+		if err != nil {
 			return fmt.Errorf("line %d: %w", lineNumber, err)
 		}
+		rowIndex++
 	}
+}
+
+// selectCells returns the cell of row for each element of Schema.Columns.
+func (s *Sheet) selectCells(row []string) []string {
+	cells := make([]string, len(s.cellIndexes))
+	for columnIndex, cellIndex := range s.cellIndexes {
+		if cellIndex >= 0 && cellIndex < len(row) {
+			cells[columnIndex] = row[cellIndex]
+		}
+	}
+	return cells
 }
 
 // ParseBool parses a cell that says yes or no. An empty cell means no.

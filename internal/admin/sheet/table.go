@@ -25,6 +25,10 @@ const (
 type table struct {
 	header     []string
 	headerLine int
+	// headerWidth includes the empty cells that end the header's line.
+	headerWidth int
+	// titleLines are the lines above the header.
+	titleLines []string
 	lines      *lineReader
 	rows       *csv.Reader
 }
@@ -33,6 +37,7 @@ type table struct {
 // separators, and positions the table after it.
 func openTable(input io.Reader, schema *Schema) (*table, error) {
 	lines := newLineReader(input)
+	var titleLines []string
 	for lineNumber := 1; lineNumber <= maxTitleLineCount+1; lineNumber++ {
 		lines.startRow()
 		if err := lines.appendLine(); errors.Is(err, io.EOF) {
@@ -43,14 +48,16 @@ func openTable(input io.Reader, schema *Schema) (*table, error) {
 		for _, separator := range separators {
 			if cells, err := newRowReader(bytes.NewReader(lines.row), separator).Read(); err == nil && schema.isHeader(cells) {
 				trimCells(cells)
+				width := len(cells)
 				for cells[len(cells)-1] == "" { // Spreadsheets pad rows to the widest.
 					cells = cells[:len(cells)-1]
 				}
-				return &table{header: cells, headerLine: lineNumber, lines: lines, rows: newRowReader(lines, separator)}, nil
+				return &table{header: cells, headerLine: lineNumber, headerWidth: width, titleLines: titleLines, lines: lines, rows: newRowReader(lines, separator)}, nil
 			}
 		}
+		titleLines = append(titleLines, strings.TrimSuffix(string(lines.row), "\n"))
 	}
-	return nil, fmt.Errorf(`no header row with the columns "%s"; save the sheet as "CSV UTF-8" with such a row`, joinColumnNames(schema.Required, `" and "`))
+	return nil, fmt.Errorf(`no header row with the columns "%s"; save the sheet as "CSV UTF-8" with such a row at the top`, joinColumnNames(schema.Required, `" and "`))
 }
 
 func newRowReader(input io.Reader, separator rune) *csv.Reader {
@@ -83,6 +90,27 @@ func (t *table) readCells() ([]string, int, error) {
 	return nil, 0, fmt.Errorf("line %d: %w; enclose the cell in quotes, and double the quotes inside it", lineNumber, parseErr.Err)
 }
 
+// isBetweenDittoMarks reports whether the quotes around an untrimmed cell were each typed as a whole cell.
+func (t *table) isBetweenDittoMarks(cell string) bool {
+	cell = strings.Trim(cell, " ")
+	isBoundary := func(character byte) bool { return character == '\n' || rune(character) == t.rows.Comma }
+	return strings.ContainsRune(cell, t.rows.Comma) && isBoundary(cell[0]) && isBoundary(cell[len(cell)-1])
+}
+
+// splitLine returns the trimmed cells that line would have as a row by itself.
+func (t *table) splitLine(line string) []string {
+	if !strings.ContainsRune(line, t.rows.Comma) {
+		return []string{strings.TrimSpace(line)}
+	}
+	reader := newRowReader(strings.NewReader(line), t.rows.Comma)
+	reader.LazyQuotes = true
+	cells, _ := reader.Read() // With LazyQuotes, every line is a record.
+	trimCells(cells)
+	return cells
+}
+
+func isFilled(cell string) bool { return cell != "" }
+
 func trimCells(cells []string) {
 	for index, cell := range cells {
 		cells[index] = unprotectCell(strings.TrimSpace(cell))
@@ -92,10 +120,13 @@ func trimCells(cells []string) {
 // readRow returns the next row that is not empty, with one trimmed cell for
 // each header cell, and its line number. It returns io.EOF after the last row.
 func (t *table) readRow() (cells []string, lineNumber int, err error) {
-	isFilled := func(cell string) bool { return cell != "" }
 	for !slices.ContainsFunc(cells, isFilled) {
 		if cells, lineNumber, err = t.readCells(); err != nil {
 			return nil, 0, err
+		}
+		if index := slices.IndexFunc(cells, t.isBetweenDittoMarks); index >= 0 {
+			return nil, 0, fmt.Errorf(`line %d: cell %d is a single quotation mark, which joins it with the following cells and rows; replace each ditto mark with its value`,
+				lineNumber, index+1)
 		}
 		trimCells(cells)
 	}
@@ -107,6 +138,11 @@ func (t *table) readRow() (cells []string, lineNumber int, err error) {
 			return nil, 0, fmt.Errorf("line %d: cell %d (%q) is beyond the header's %d columns; quote cells that contain the separator",
 				lineNumber, index+1, cell, len(t.header))
 		}
+	}
+	// An unquoted separator in a cell shifts the later cells, of which the last may be empty. Nobody types a tab in a cell.
+	if len(cells) > t.headerWidth && t.rows.Comma != '\t' {
+		return nil, 0, fmt.Errorf("line %d has %d cells and the header has %d; quote cells that contain %q, or delete the surplus ones",
+			lineNumber, len(cells), t.headerWidth, t.rows.Comma)
 	}
 	row := make([]string, len(t.header))
 	copy(row, cells)

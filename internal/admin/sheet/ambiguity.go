@@ -1,0 +1,72 @@
+package sheet
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode"
+)
+
+// checkTitleLines refuses a data row above the header, as in a sheet that was sorted together with its header.
+func (s *Sheet) checkTitleLines() error {
+	for index, line := range s.table.titleLines {
+		if !s.isTitle(s.table.splitLine(line)) {
+			return fmt.Errorf("line %d (%.80q) may be a row, but is above the header in line %d; move the header to the top, or put a title in a single cell",
+				index+1, line, s.table.headerLine)
+		}
+	}
+	return nil
+}
+
+// isTitle reports whether row is a single text, or a label with a value.
+func (s *Sheet) isTitle(row []string) bool {
+	filled := slices.DeleteFunc(slices.Clone(row), func(cell string) bool { return !isFilled(cell) })
+	if len(filled) != 2 {
+		return len(filled) < 2
+	}
+	isLabel := strings.HasSuffix(row[0], ":") || isFilled(row[0]) && strings.EqualFold(row[0], s.table.header[0])
+	return isLabel || !s.mayBeRow(row)
+}
+
+func (s *Sheet) mayBeRow(row []string) bool {
+	return s.schema.MayBeRow == nil || s.schema.MayBeRow(s.selectCells(row))
+}
+
+// checkRow refuses a row of which a part would be lost or misread. rowIndex counts the data rows before it.
+func (s *Sheet) checkRow(row []string, rowIndex int) error {
+	if s.schema.isHeader(row) {
+		return fmt.Errorf("this header has other columns than that in line %d; give all rows the same columns", s.table.headerLine)
+	}
+	for _, cellIndex := range s.refusedIndexes {
+		if cell := row[cellIndex]; isFilled(cell) && !s.isRowNumber(cell, cellIndex, rowIndex) {
+			return fmt.Errorf("cell %d (%.80q) has no header; name its column", cellIndex+1, cell)
+		}
+	}
+	for _, cellIndex := range s.unusedIndexes {
+		if !strings.Contains(row[cellIndex], "\n") {
+			continue
+		}
+		for line := range strings.SplitSeq(row[cellIndex], "\n") {
+			if inner := s.table.splitLine(line); len(inner) > max(cellIndex, len(s.schema.Required)) && s.mayBeRow(inner) {
+				return fmt.Errorf("the quotation marks of cell %d enclose %.80q, which may be another row; remove them, or the line break in the cell", cellIndex+1, line)
+			}
+		}
+	}
+	return nil
+}
+
+func isRowNumberHeader(header string) bool { return header == "#" || header == "№" }
+
+// isRowNumber accepts a column without a header only if it precedes all others and counts the rows from 0 or 1.
+func (s *Sheet) isRowNumber(cell string, cellIndex, rowIndex int) bool {
+	if isRowNumberHeader(s.table.header[cellIndex]) {
+		return strings.TrimFunc(cell, unicode.IsDigit) == ""
+	}
+	return !slices.ContainsFunc(s.table.header[:cellIndex], isFilled) && (cell == strconv.Itoa(rowIndex) || cell == strconv.Itoa(rowIndex+1))
+}
+
+// isHorizontalRule reports whether row is a line of dashes, as below the header of a Markdown table.
+func isHorizontalRule(row []string) bool {
+	return !slices.ContainsFunc(row, func(cell string) bool { return strings.Trim(cell, "-:+=") != "" })
+}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/protocol/peer"
 )
 
 func TestHungWriteOfAConsumerStateShowsInStatus(t *testing.T) {
@@ -86,4 +87,31 @@ func TestPeerWithALostPinRelaysButHandsOutNothing(t *testing.T) {
 	if _, isFound, err := gateway.consumers.TakeNext(actuatorName, 0); isFound || err != nil || !hasProblem(gateway.GetStatus(), "pin_damaged") {
 		t.Errorf("order found %t, error %v, status %+v; expected no order and the problem", isFound, err, gateway.GetStatus())
 	}
+}
+
+func TestOrderBehindAHungWriteIsFailedAndDeliveredLater(t *testing.T) {
+	t.Parallel()
+	var gate sync.RWMutex
+	var isBlocked atomic.Bool
+	station := enrollPeer(t, 2, enrollPeer(t, 1).start())
+	station.DiskStallTimeout = 50 * time.Millisecond
+	station.FileSystem = &hookedFileSystem{beforeSync: func() error {
+		if !gate.TryRLock() {
+			isBlocked.Store(true)
+			gate.RLock()
+		}
+		gate.RUnlock()
+		return nil
+	}}
+	station.start().waitForOrderCount(0)
+	gate.Lock()
+	unlock := sync.OnceFunc(gate.Unlock)
+	defer unlock()
+	station.writer.queueWrites(nil, []peer.StateWrite{{Name: "addresses", Data: []byte{0}}})
+	station.waitForStatus("the hung write", func(client.Status) bool { return isBlocked.Load() })
+	if _, err := station.Publish(t.Context(), newOrder("intake", 0, nil).File); err == nil || !strings.Contains(err.Error(), "a write has not returned") {
+		t.Errorf("error %v, expected that of the hung write", err)
+	}
+	unlock()
+	station.waitForOrderCount(1)
 }

@@ -15,6 +15,10 @@ import (
 // It lies outside the store, to detect one that was moved away and back with its original files.
 const epochFileSuffix = ".epoch"
 
+// successorsStateName holds verified headers that supersede entries of the log. Without them a consumer would act on
+// those entries, so damage to that state starts a new epoch.
+const successorsStateName = "successors"
+
 // GetEpoch identifies the latest loss of the log. It is a random number other than 0, which Open replaces if the store is
 // new, was restored, or may have lost entries or a critical state. It is 0 for a log that predates epochs, had finished
 // its recovery and has lost nothing since.
@@ -28,11 +32,12 @@ func (s *Store) IsNeverRun() bool { return s.isNeverRun }
 
 // epochEvidence is what the files say about the store's past.
 type epochEvidence struct {
-	markers         markerListing
-	states          map[string]stateCondition // critical states only
-	hasEpochFile    bool
-	savedEpoch      []byte // nil if the epoch file is missing or damaged
-	hasNeverRunFile bool
+	markers           markerListing
+	states            map[string]stateCondition // critical states only
+	hasEpochFile      bool
+	savedEpoch        []byte // nil if the epoch file is missing or damaged
+	hasNeverRunFile   bool
+	hasLostSuccessors bool
 	// isLegacy means that the log predates epochs, had finished its recovery, and is intact.
 	isLegacy bool
 }
@@ -53,6 +58,11 @@ func (s *Store) readEpochEvidence() (evidence epochEvidence, err error) {
 	if evidence.savedEpoch, evidence.hasEpochFile, err = s.readOptionalFile(s.buildEpochPath()); err != nil {
 		return evidence, err
 	}
+	successors, hasSuccessors, err := s.readOptionalFile(s.buildStatePath(successorsStateName))
+	if err != nil {
+		return evidence, err
+	}
+	evidence.hasLostSuccessors = hasSuccessors && successors == nil
 	if s.config.NeverRunPath != "" {
 		_, evidence.hasNeverRunFile, err = s.readOptionalFile(s.config.NeverRunPath)
 	}
@@ -70,6 +80,8 @@ func (s *Store) findLoss(evidence *epochEvidence) string {
 		}
 	}
 	switch newest := evidence.markers.newest; {
+	case evidence.hasLostSuccessors:
+		return "the saved headers of successors are damaged"
 	case evidence.isLegacy:
 		return ""
 	case len(evidence.markers.names) == 0:
@@ -153,6 +165,9 @@ func (s *Store) planEpochWrites(evidence *epochEvidence, isEpochNew bool) (write
 	}
 	for _, name := range evidence.markers.names {
 		planRemoval(filepath.Join(s.stateDirectory, name))
+	}
+	if evidence.hasLostSuccessors {
+		planRemoval(s.buildStatePath(successorsStateName))
 	}
 	if !isContinued {
 		for _, name := range slices.Sorted(maps.Keys(evidence.states)) {

@@ -308,8 +308,8 @@ func TestDamagedFilePreventsAStartOnlyIfItIsIrreplaceable(t *testing.T) {
 		if isRefused := name == "fork" || name == "abandoned"; errors.Is(err, ErrDamaged) != isRefused || states[name] != nil {
 			t.Errorf("%s: data %q, error %v; expected no data, and a refusal %t", path, states[name], err, isRefused)
 		}
-		if isNew := s.GetEpoch() != original.store.GetEpoch(); isNew != (name == "chain" || name == "consumer.gate") || isNew == s.IsNeverRun() {
-			t.Errorf("%s: new epoch %t, never run %t; expected a new epoch only for the chain and the consumer", path, isNew, s.IsNeverRun())
+		if isNew := s.GetEpoch() != original.store.GetEpoch(); isNew != (name == "chain" || name == "consumer.gate" || name == "successors") || isNew == s.IsNeverRun() {
+			t.Errorf("%s: new epoch %t, never run %t; expected a new epoch only for the chain, the consumer and the successors", path, isNew, s.IsNeverRun())
 		}
 	}
 }

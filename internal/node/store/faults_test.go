@@ -130,3 +130,14 @@ func TestTailThatCannotBeSyncedAtTheStartIsShownOnceTheDiskWorks(t *testing.T) {
 	m.cutPower()
 	requireNoError(t, checkDeliveries(openStore(t, buildConfig(m)), listEntries(s)))
 }
+
+func TestLossOfTheSavedSuccessorsStartsOneEpoch(t *testing.T) {
+	s := newStation(t, 1)
+	s.writeState("successors")
+	s.fileSystem.putFile(s.store.buildStatePath("successors"), make([]byte, 100), true)
+	s.open()
+	s.fileSystem.cutPower()
+	if s.open(); s.epochs[1] == s.epochs[0] || s.epochs[2] != s.epochs[1] {
+		t.Errorf("epochs %x, expected one change, at the second start", s.epochs)
+	}
+}

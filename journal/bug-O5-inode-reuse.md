@@ -6,8 +6,8 @@
 
 **Cause.** Without creation times, the inode number alone identified a file, and `tar` got the freed numbers back.
 
-**Fix.** The inode's generation (`FS_IOC_GETVERSION`) takes the field of the missing creation time. The change time was rejected, because `chown` alters it. A file system that has neither, and a backup from before this fix, still rest on inode numbers.
+**Fix.** The inode's generation (`FS_IOC_GETVERSION`) takes the field of the missing creation time. The change time was rejected, because `chown` alters it. A marker from before this fix has no generation, so its data file must pass the check of [O8](bug-O8-first-release-backup.md). A file system with neither creation times nor generations still rests on inode numbers.
 
-**Test.** `TestRestoreIsDetectedAlthoughInodeNumbersAreReused`.
+**Test.** `TestRestoreIsDetectedAlthoughInodeNumbersAreReused`, `TestBackupWhoseMarkerHasNoGenerationIsDetected`.
 
-**Cost.** One `ioctl` for each state write on such a file system.
+**Cost.** One `ioctl` for each state write on such a file system. There, a `chown` between the last order and the upgrade starts a needless recovery.

@@ -11,3 +11,5 @@
 **Test.** `TestNewDiskCapFreesAFullDiskWithOneSegment`.
 
 **Cost.** That segment loses its newest payloads too. If a consumer still needs one of them, it stays, and `disk_cap_exceeded` says so.
+
+**Still open.** That case, which `TestNewDiskCapFreesAFullDiskWhoseOnlySegmentHasAnAwaitedOrder` shows. A segment is pruned as a whole, and copying the awaited order out of it needs free space. Pruning it anyway would trade a reported delay for a skipped order. Pruning part of a segment would need a new format, and was not attempted.

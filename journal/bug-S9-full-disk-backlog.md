@@ -11,3 +11,5 @@
 **Test.** `TestGatewayWithFullDiskRelaysMoreThanItsMemoryHoldsAndDeliversEverythingLater`, `TestWitnessThatRefusesNewOrdersKeepsNoStationCurrent`.
 
 **Cost.** Evicted orders are downloaded twice. A station that is over 12 MiB behind such a gateway gets them only once its disk works.
+
+**Still open.** That station. A peer without a disk can hold only what fits its memory, and the protocol has no request that a peer passes on for another. `TestReturningStationGetsEveryOrderFromAGatewayWithFullDisk` shows it.

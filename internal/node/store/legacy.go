@@ -27,8 +27,8 @@ const (
 	maxAppendDelay = 10 * time.Second
 )
 
-// isLegacyOriginal reports whether the data file of the last segment is the one that was written. A store without a marker
-// has no other evidence. Without a recorded birth time, the last append must be the last change to the file.
+// isLegacyOriginal reports whether the data file of the last segment is the one that was written. A store of an earlier
+// version may have no other evidence. Without a recorded birth time, the last append must be the last change to the file.
 func (s *Store) isLegacyOriginal(number uint32, contents *segmentContents) (isOriginal bool) {
 	if !contents.second.hasHeader && !contents.index.hasHeader {
 		return false

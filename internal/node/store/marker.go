@@ -79,6 +79,8 @@ type markerListing struct {
 	names   []string
 	newest  marker
 	hasCopy bool // some name does not describe its file
+	// predatesGenerations means that the newest name lacks the generation that its inode has.
+	predatesGenerations bool
 }
 
 func (s *Store) listMarkers() (listing markerListing, err error) {
@@ -101,8 +103,10 @@ func (s *Store) listMarkersOnce() (listing markerListing, err error) {
 			continue
 		}
 		decoded, valid := decodeMarkerName(name)
+		var actual fileIdentity
 		err := useFile(s.config.FileSystem, filepath.Join(s.stateDirectory, name), os.O_RDONLY, func(file File) error {
-			listing.hasCopy = listing.hasCopy || !valid || !decoded.identity.isSameFile(getFileIdentity(file))
+			actual = getFileIdentity(file)
+			listing.hasCopy = listing.hasCopy || !valid || !decoded.identity.isSameFile(actual)
 			return nil
 		})
 		if isUnreadable(err) {
@@ -112,7 +116,7 @@ func (s *Store) listMarkersOnce() (listing markerListing, err error) {
 		}
 		listing.names = append(listing.names, name)
 		if decoded.changeCount >= listing.newest.changeCount {
-			listing.newest = decoded
+			listing.newest, listing.predatesGenerations = decoded, decoded.identity.birthTime == 0 && actual.birthTime&generationFlag != 0
 		}
 	}
 	return listing, nil

@@ -4,6 +4,9 @@ import (
 	"errors"
 	"syscall"
 	"testing"
+
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
+	"marrowbasin.example/quorumcast/record"
 )
 
 func buildCappedConfig(m *memoryFileSystem) Config {
@@ -50,7 +53,8 @@ func TestMetadataAboveTheDiskCapLeavesRoomForNewOrders(t *testing.T) {
 	}
 }
 
-func TestNewDiskCapFreesAFullDiskWithOneSegment(t *testing.T) {
+// openFullStore returns a store with a new cap and 48 large orders in one segment, after a failed append.
+func openFullStore(t *testing.T) (*memoryFileSystem, *Store) {
 	m := newMemoryFileSystem(1)
 	appendAndPrune(t, openStore(t, Config{Directory: testDirectory, FileSystem: m}), 1, 1, 48, 65536)
 	m.restartProcess()
@@ -59,9 +63,24 @@ func TestNewDiskCapFreesAFullDiskWithOneSegment(t *testing.T) {
 	if _, err := appendNumbers(s, 49); !errors.Is(err, syscall.ENOSPC) {
 		t.Fatalf("error %v, expected ENOSPC", err)
 	}
+	return m, s
+}
+
+func TestNewDiskCapFreesAFullDiskWithOneSegment(t *testing.T) {
+	m, s := openFullStore(t)
 	_, err := s.Prune(0, nil)
 	requireNoError(t, err)
 	appendRange(t, s, 49, 49)
 	m.cutPower()
 	requireNoError(t, checkDeliveries(openStore(t, buildCappedConfig(m)), listEntries(s)))
+}
+
+func TestNewDiskCapFreesAFullDiskWhoseOnlySegmentHasAnAwaitedOrder(t *testing.T) {
+	_, s := openFullStore(t)
+	_, err := s.Prune(0, func(id record.OrderID) bool { return id == buildRecord(48).id })
+	requireNoError(t, err)
+	_, err = s.Read(48)
+	requireNoError(t, err)
+	_, err = appendNumbers(s, 49)
+	knownbug.ExpectFailure(t, "S20", err)
 }

@@ -81,17 +81,42 @@ func TestBackupOfTheFirstReleaseIsDetectedOnAFileSystemWithoutBirthTimes(t *test
 	}
 }
 
-// timelessFileSystem is the real file system without birth times.
-type timelessFileSystem struct{ OSFileSystem }
+// timelessFileSystem is the real file system without birth times. Every inode has the given generation.
+type timelessFileSystem struct {
+	OSFileSystem
+	generation uint32
+}
 
-type timelessFile struct{ File }
+type timelessFile struct {
+	File
+	generation uint32
+}
 
 func (s timelessFileSystem) OpenFile(path string, flag int) (File, error) {
 	file, err := s.OSFileSystem.OpenFile(path, flag)
-	return timelessFile{file}, err
+	return timelessFile{file, s.generation}, err
 }
 
-func (timelessFile) BirthTime() int64 { return 0 }
+func (timelessFile) BirthTime() int64          { return 0 }
+func (f timelessFile) InodeGeneration() uint32 { return f.generation }
+
+// The files keep their inode numbers, as if the restore had reused them.
+func TestBackupWhoseMarkerHasNoGenerationIsDetected(t *testing.T) {
+	for _, isRestored := range []bool{false, true} {
+		config := Config{Directory: filepath.Join(t.TempDir(), "store"), FileSystem: timelessFileSystem{}}
+		s := openStore(t, config)
+		requireNoError(t, s.CreateFirstSegment())
+		requireNoError(t, s.Close())
+		if isRestored {
+			requireNoError(t, os.Chtimes(s.buildSegmentPath(1, dataExtension), time.Time{}, time.Now().Add(-time.Hour)))
+		}
+		config.FileSystem = timelessFileSystem{generation: 7}
+		upgraded := openStore(t, config)
+		if requireNoError(t, upgraded.Close()); (upgraded.GetEpoch() != s.GetEpoch()) != isRestored {
+			t.Errorf("restored %t: epochs %x and %x", isRestored, s.GetEpoch(), upgraded.GetEpoch())
+		}
+	}
+}
 
 func TestUpgradeWithoutBirthTimesKeepsEpochZeroOnlyForTheOriginal(t *testing.T) {
 	for name, modificationOffset := range map[string]time.Duration{"original": 0, "copy with its times": -time.Hour, "copy without them": time.Hour} {

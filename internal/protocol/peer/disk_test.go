@@ -2,12 +2,14 @@ package peer
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/survey"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 )
 
 var errDiskFull = errors.New("no space left on device")
@@ -87,4 +89,26 @@ func TestDiskFailureOfTheDriverShowsInTheReceipt(t *testing.T) {
 	if receipts := f.runSurvey(operator, order); receipts[0].Alarms&survey.AlarmDisk != 0 || receipts[1].Alarms&survey.AlarmDisk == 0 {
 		t.Errorf("alarms %b and %b, expected that of the disk only at the station", receipts[0].Alarms, receipts[1].Alarms)
 	}
+}
+
+func TestReturningStationGetsEveryOrderFromAGatewayWithFullDisk(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	center, gateway, station := f.addFullGateway()
+	station.host.Offline = true
+	const orderCount = 200
+	for range orderCount {
+		f.publishAt(f.newOrder(65536), center)
+		f.Run(time.Second)
+	}
+	station.host.Offline = false
+	f.restart(station, gateway)
+	var err error
+	if f.Run(2 * time.Minute); len(station.deliveries) < orderCount {
+		err = fmt.Errorf("the station has %d of %d orders", len(station.deliveries), orderCount)
+	}
+	if len(station.deliveries) < 180 || err != nil && station.Status(f.Now()).Synchronized {
+		t.Errorf("%v, and synchronized is %t; expected the orders in the gateway's memory, and false", err, station.Status(f.Now()).Synchronized)
+	}
+	knownbug.ExpectFailure(t, "S9", err)
 }

@@ -67,8 +67,7 @@ type osFile struct{ *os.File }
 
 // OpenFile implements FileSystem.
 func (OSFileSystem) OpenFile(path string, flag int) (File, error) {
-	// O_NONBLOCK has no effect on a regular file, and saves the four system calls with which os would set and clear it.
-	file, err := os.OpenFile(path, flag|syscall.O_NONBLOCK, fileMode)
+	file, err := os.OpenFile(path, flag, fileMode)
 	if err != nil {
 		return nil, err
 	}

@@ -2,4 +2,11 @@
 
 package ownership
 
+import (
+	"io/fs"
+	"os"
+)
+
+func copyOwner(*os.File, fs.FileInfo) {}
+
 func inheritFromParent(string) {}

@@ -3,8 +3,10 @@
 package ownership
 
 import (
+	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -22,5 +24,11 @@ func inheritFromParent(path string) {
 	var status unix.Stat_t
 	if unix.Fstat(parent, &status) == nil && status.Uid != 0 {
 		_ = unix.Fchownat(parent, filepath.Base(path), int(status.Uid), int(status.Gid), unix.AT_SYMLINK_NOFOLLOW)
+	}
+}
+
+func copyOwner(file *os.File, original fs.FileInfo) {
+	if status, hasOwner := original.Sys().(*syscall.Stat_t); hasOwner && file.Chown(int(status.Uid), int(status.Gid)) != nil {
+		_ = file.Chown(-1, int(status.Gid)) // A member of the group may do this without being root.
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"marrowbasin.example/quorumcast/internal/osutil/ownership"
 	"marrowbasin.example/quorumcast/internal/parallel"
 )
 
@@ -16,6 +17,8 @@ const (
 	maxStagedFileCount = 512
 	// syncWorkerCount syncs run at a time, so that the file system can combine them.
 	syncWorkerCount = 32
+	// maxLinkCount ends a cycle of symbolic links. It is the limit of Linux.
+	maxLinkCount = 40
 )
 
 // stagedFile is the temporary file that will replace path.
@@ -73,11 +76,29 @@ func ReplaceAll(count int, mode fs.FileMode, getFile func(index int) (path strin
 	return nil
 }
 
-func (f *stagedFile) stage(path string, content []byte, mode fs.FileMode) (err error) {
-	if target, err := filepath.EvalSymlinks(path); err == nil {
+// ResolveLinks returns the file that Replace writes for path: the target of its symbolic links, which need not exist.
+func ResolveLinks(path string) string {
+	for range maxLinkCount {
+		directory, name := filepath.Split(path)
+		if resolved, err := filepath.EvalSymlinks(directory); err == nil && directory != "" {
+			path = filepath.Join(resolved, name)
+		}
+		target, err := os.Readlink(path)
+		if err != nil {
+			break
+		}
+		if !filepath.IsAbs(target) { // filepath.Join would apply ".." before the links that precede it.
+			target = filepath.Dir(path) + string(filepath.Separator) + target
+		}
 		path = target
 	}
-	if existing, err := os.Stat(path); err == nil {
+	return path
+}
+
+func (f *stagedFile) stage(path string, content []byte, mode fs.FileMode) (err error) {
+	path = ResolveLinks(path)
+	existing, _ := os.Stat(path) // The creation below reports an inaccessible path.
+	if existing != nil {
 		if !existing.Mode().IsRegular() {
 			return fmt.Errorf("write %s: not a regular file", path)
 		}
@@ -89,6 +110,9 @@ func (f *stagedFile) stage(path string, content []byte, mode fs.FileMode) (err e
 		return fmt.Errorf("write %s: %w", path, pathErr.Err)
 	} else if err != nil {
 		return err
+	}
+	if existing != nil {
+		ownership.CopyOwner(f.temporary, existing)
 	}
 	// File systems without permission bits, such as FAT on a USB drive, refuse
 	// the change; the file then keeps the mode that the mount assigns.

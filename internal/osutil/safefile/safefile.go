@@ -4,6 +4,7 @@ package safefile
 
 import (
 	"bytes"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -105,17 +106,37 @@ func newSizeError(name string, maxSize int) error {
 	return fmt.Errorf("%s is too large: the limit is %d bytes", name, maxSize)
 }
 
-// Create durably writes a new file. If path exists, it is left unchanged and
+// Create durably writes a new file, which never has a part of content. If path exists, it is left unchanged and
 // the error matches fs.ErrExist.
 func Create(path string, content []byte, mode fs.FileMode) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
+	if _, err := os.Lstat(path); err == nil { // This needs no space and no write permission.
+		return &fs.PathError{Op: "create", Path: path, Err: fs.ErrExist}
+	}
+	temporaryPath := filepath.Join(filepath.Dir(path), "."+filepath.Base(path)+"."+rand.Text())
+	temporary, err := os.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
+	if err != nil {
+		return &fs.PathError{Op: "create", Path: path, Err: errors.Unwrap(err)}
+	}
+	if err = writeAndClose(temporary, content); err == nil {
+		err = renameExclusively(temporaryPath, path)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(temporaryPath))
+	}
+	return SyncDirectory(filepath.Dir(path))
+}
+
+// renameExclusively is os.Rename, but fails with fs.ErrExist if newPath exists.
+func renameExclusively(oldPath, newPath string) error {
+	if os.Link(oldPath, newPath) == nil {
+		return os.Remove(oldPath)
+	}
+	// On a file system without hard links, such as FAT, an empty file reserves the name.
+	reservation, err := os.OpenFile(newPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
 	}
-	if err := writeAndClose(file, content); err != nil {
-		return errors.Join(err, os.Remove(path))
-	}
-	return SyncDirectory(filepath.Dir(path))
+	return errors.Join(reservation.Close(), os.Rename(oldPath, newPath))
 }
 
 // Erase overwrites the content of path with zeros and removes the file. A
@@ -164,10 +185,10 @@ func MakeDirectory(path string, mode fs.FileMode) error {
 }
 
 // LockDirectory blocks until it holds an exclusive advisory lock on the
-// directory that contains path. Closing the result releases the lock. It
+// directory that contains ResolveLinks(path). Closing the result releases the lock. It
 // serializes read-modify-write cycles on files that Replace renames.
 func LockDirectory(path string) (io.Closer, error) {
-	directory, err := filelock.OpenForDirectory(filepath.Dir(path))
+	directory, err := filelock.OpenForDirectory(filepath.Dir(ResolveLinks(path)))
 	if err != nil {
 		return nil, err
 	}

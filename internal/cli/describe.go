@@ -141,7 +141,13 @@ func (d *recordDescription) nameDevices(fleet *roster.Roster) {
 		for _, key := range device.ReplacedKeys {
 			d.deviceNames[key] = "(earlier key of " + device.Name + ")"
 		}
-		d.deviceNames[device.DeviceKey] = "(" + device.Name + ")"
+	}
+	for _, key := range d.RevokedDevices {
+		if device := fleet.FindByKey(key); device != nil && len(device.ReplacedKeys) > 0 {
+			d.deviceNames[key] = "(CURRENT key of " + device.Name + ": this excludes the spare)"
+		} else if device != nil {
+			d.deviceNames[key] = "(" + device.Name + ")"
+		}
 	}
 }
 

@@ -11,17 +11,19 @@ import (
 
 // What a rotation does to an administrator.
 const (
-	changeJoins  = "joins"
-	changeRenews = "renews"
-	changeKeeps  = "keeps"
-	changeLeaves = "leaves"
+	changeJoins    = "joins"
+	changeRenews   = "renews"
+	changeKeeps    = "keeps"
+	changeLeaves   = "leaves"
+	changeTakesKey = "takes_key"
 )
 
 var changeExplanations = map[string]string{
-	changeJoins:  "  JOINS",
-	changeRenews: "  renews: new key, and must erase the old one",
-	changeKeeps:  "  keeps the current key",
-	changeLeaves: "  LEAVES",
+	changeJoins:    "  JOINS",
+	changeRenews:   "  renews: new key, and must erase the old one",
+	changeKeeps:    "  keeps the current key",
+	changeLeaves:   "  LEAVES",
+	changeTakesKey: "  TAKES THE KEY OF ",
 }
 
 type membershipDescription struct {
@@ -34,6 +36,8 @@ type administratorDescription struct {
 	Name        string `json:"name"`
 	Fingerprint string `json:"fingerprint"`
 	Change      string `json:"change,omitempty"`
+	// FormerOwner is the key's name in the outgoing generation, if that is another.
+	FormerOwner string `json:"former_owner,omitempty"`
 }
 
 type enrollmentKeyDescription struct {
@@ -57,8 +61,10 @@ func describeMembership(membership *record.Membership, outgoing *record.Generati
 		case outgoing == nil:
 		case slices.Contains(change.Joining, administrator):
 			described.Change = changeJoins
-		case outgoing.FindAdministrator(administrator.Key) >= 0:
+		case slices.Contains(change.Carried, administrator):
 			described.Change = changeKeeps
+		case outgoing.FindAdministrator(administrator.Key) >= 0:
+			described.Change, described.FormerOwner = changeTakesKey, outgoing.Administrators[outgoing.FindAdministrator(administrator.Key)].Name
 		default:
 			described.Change = changeRenews
 		}
@@ -89,7 +95,7 @@ func (d membershipDescription) print(output io.Writer) {
 }
 
 func (d administratorDescription) print(output io.Writer) {
-	printField(output, "Administrator", "%s %s%s", d.Fingerprint, display.Escape(d.Name), changeExplanations[d.Change])
+	printField(output, "Administrator", "%s %s%s%s", d.Fingerprint, display.Escape(d.Name), changeExplanations[d.Change], display.Escape(d.FormerOwner))
 }
 
 type rotationDescription struct {
@@ -120,7 +126,7 @@ func describeRotation(rotation *record.Rotation, outgoing *record.Generation) *r
 	if outgoing != nil {
 		description.OutgoingThreshold = outgoing.Threshold
 		for _, administrator := range record.CompareMemberships(&outgoing.Membership, &rotation.Membership).Departing {
-			description.Departing = append(description.Departing, administratorDescription{administrator.Name, administrator.Key.Fingerprint(), changeLeaves})
+			description.Departing = append(description.Departing, administratorDescription{Name: administrator.Name, Fingerprint: administrator.Key.Fingerprint(), Change: changeLeaves})
 		}
 	}
 	for _, retirement := range rotation.Retirements {

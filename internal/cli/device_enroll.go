@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -158,8 +159,8 @@ func enrollDevice(command *cobra.Command, issuer *enrollment.Issuer, options *en
 		fmt.Fprintf(output, "Inherited from the roster: %s\n", strings.Join(result.InheritedColumns, ", "))
 	}
 	if result.Change == enrollment.ChangeReplaced {
-		fmt.Fprintf(output, "This device REPLACES an earlier one, whose key stays valid until it is revoked:\n  quorumcast revocation create --chain %s --out revocation.txt %s\n",
-			quoteArguments(options.chainPath), entry.ReplacedKeys[len(entry.ReplacedKeys)-1])
+		fmt.Fprintln(output, "This device REPLACES an earlier one, whose key stays valid until it is revoked. After the swap, run:")
+		printRevocationCommands(output, options, []enrollment.Result{result})
 		warnOfMissingBootstrap(output, options)
 	}
 	fmt.Fprintf(output, "Next: %s\n", nextStep)
@@ -194,11 +195,28 @@ func enrollSheet(output io.Writer, issuer *enrollment.Issuer, options *enrollOpt
 		fmt.Fprintf(output, "Ignored columns: %s\n", joinEscaped(sheet.IgnoredColumns))
 	}
 	if counts[enrollment.ChangeReplaced] > 0 {
-		fmt.Fprintf(output, "Replaced keys stay valid until they are revoked:\n  quorumcast revocation create --chain %s --roster %s --replaced --out revocation.txt\n",
-			quoteArguments(options.chainPath), quoteArguments(options.rosterPath))
+		fmt.Fprintln(output, "Replaced keys stay valid until they are revoked. After the swap, run:")
+		printRevocationCommands(output, options, results)
 		warnOfMissingBootstrap(output, options)
 	}
 	return nil
+}
+
+// printRevocationCommands names only the keys that results replaced. The roster's other replaced keys may be revoked, or still in service.
+func printRevocationCommands(output io.Writer, options *enrollOptions, results []enrollment.Result) {
+	var keys []string
+	for _, result := range results {
+		if replacedKeys := result.Entry.ReplacedKeys; result.Change == enrollment.ChangeReplaced {
+			keys = append(keys, replacedKeys[len(replacedKeys)-1].String())
+		}
+	}
+	for chunk := range slices.Chunk(keys, record.MaxListLength) {
+		outputPath := "revocation.txt"
+		if len(chunk) < len(keys) {
+			outputPath = fmt.Sprintf("revocation-%.8s.txt", chunk[0])
+		}
+		fmt.Fprintf(output, "  quorumcast revocation create --chain %s --out %s %s\n", quoteArguments(options.chainPath), outputPath, strings.Join(chunk, " "))
+	}
 }
 
 // warnOfMissingBootstrap covers the one setting of enrollment that a spare cannot inherit: the roster does not hold it.

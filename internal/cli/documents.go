@@ -8,7 +8,6 @@ import (
 	"runtime"
 	"sync"
 
-	"marrowbasin.example/quorumcast/internal/admin/keyfile"
 	"marrowbasin.example/quorumcast/internal/osutil/safefile"
 	"marrowbasin.example/quorumcast/internal/parallel"
 	"marrowbasin.example/quorumcast/record"
@@ -72,7 +71,7 @@ func writeRecordFiles(items []recordItem) error {
 	return writeDocuments(documents)
 }
 
-// checkReplaceable keeps a slip in --out from destroying a key, a chain or a
+// checkReplaceable keeps a slip in --out from destroying a key, a roster, a chain or a
 // rotation, which may be the only copy.
 func checkReplaceable(item recordItem) error {
 	if item.path == "" {
@@ -86,7 +85,7 @@ func checkReplaceable(item recordItem) error {
 			return fmt.Errorf("%s holds rotation %s and is not overwritten; choose another --out", item.path, existing.ID())
 		}
 	}
-	return keyfile.CheckNotKey(item.path)
+	return checkNotKeyOrRoster(item.path)
 }
 
 // listItems returns every record of documents, in sequence.

@@ -70,9 +70,13 @@ func readPublicKeyFile(path string) (record.PublicKey, error) {
 	return key, nil
 }
 
-// writeOutputFile atomically creates or replaces path, unless it holds a key.
+func checkNotKeyOrRoster(path string) error {
+	return errors.Join(keyfile.CheckNotKey(path), roster.CheckNotRoster(path))
+}
+
+// writeOutputFile atomically creates or replaces path, unless it holds a key or a roster.
 func writeOutputFile(path string, content []byte) error {
-	if err := keyfile.CheckNotKey(path); err != nil {
+	if err := checkNotKeyOrRoster(path); err != nil {
 		return err
 	}
 	return safefile.Replace(path, content, outputFileMode)

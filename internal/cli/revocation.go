@@ -3,19 +3,22 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"marrowbasin.example/quorumcast/internal/admin/roster"
+	"marrowbasin.example/quorumcast/internal/node/daemon"
+	"marrowbasin.example/quorumcast/internal/node/datadir"
 	"marrowbasin.example/quorumcast/internal/osutil/safefile"
 	"marrowbasin.example/quorumcast/record"
 )
 
 type revocationOptions struct {
-	chainPath, rotationPath, rosterPath, reason, outputPath string
-	certificatePaths                                        []string
-	hasReplacedKeys                                         bool
+	chainPath, rotationPath, rosterPath, dataPath, reason, outputPath string
+	certificatePaths                                                  []string
+	hasReplacedKeys                                                   bool
 }
 
 func newRevocationCommand() *cobra.Command {
@@ -26,7 +29,8 @@ func newRevocationCommand() *cobra.Command {
 		Long: `Draft the permanent revocation of device keys.
 
 A DEVICE is a public key of 64 hexadecimal digits or, with --roster, a name. A name
-selects the device's current key and the keys that it replaced.
+selects the device's current key and the keys that it replaced, so it excludes a
+spare too. After a replacement, give the key that 'device enroll' printed, or --replaced.
 
 With --rotation, the revocation accompanies that signed, unpublished rotation. The new
 keys sign against RECORD` + signingChainSuffix + `. Publish both records in one command.`,
@@ -65,7 +69,8 @@ keys sign against RECORD` + signingChainSuffix + `. Publish both records in one 
 	flags.StringVar(&options.chainPath, "chain", "", "current `CHAIN` file")
 	flags.StringVar(&options.rotationPath, "rotation", "", "signed rotation `RECORD` that the revocation will be published with")
 	flags.StringVar(&options.rosterPath, "roster", "", "roster `FILE`, to select devices by name")
-	flags.BoolVar(&options.hasReplacedKeys, "replaced", false, "revoke every key that the roster lists as replaced")
+	flags.BoolVar(&options.hasReplacedKeys, "replaced", false, "revoke every key that the roster lists as replaced, once all spares are installed")
+	flags.StringVar(&options.dataPath, "data", "", "omit the keys that the peer with data directory `DIR` knows as revoked")
 	flags.StringArrayVar(&options.certificatePaths, "certificate", nil, "revoke the key in the certificate `FILE` (repeatable)")
 	flags.StringVar(&options.reason, "reason", "", "`TEXT` for the signers and for auditors")
 	flags.StringVar(&options.outputPath, "out", "", "`RECORD` file to write")
@@ -96,11 +101,30 @@ func selectDeviceKeys(devices []string, fleet *roster.Roster, options *revocatio
 	}
 	if options.hasReplacedKeys {
 		for _, device := range fleet.Devices() {
-			keys = append(keys, device.ReplacedKeys...)
+			for _, key := range device.ReplacedKeys {
+				if fleet.FindByKey(key) == nil { // Earlier releases enrolled a replaced key again, for another station.
+					keys = append(keys, key)
+				}
+			}
 		}
 	}
 	if len(keys) == 0 {
 		return nil, errors.New("no device is selected; give a key, a name with --roster, --certificate, or --replaced with a roster that has replaced keys")
+	}
+	if options.dataPath == "" {
+		return keys, nil
+	}
+	return omitRevokedKeys(keys, options.dataPath)
+}
+
+func omitRevokedKeys(keys []record.DeviceKey, dataPath string) ([]record.DeviceKey, error) {
+	snapshot, err := daemon.OpenSnapshot(datadir.Directory(dataPath))
+	if err != nil {
+		return nil, err
+	}
+	defer snapshot.Close()
+	if keys = slices.DeleteFunc(keys, snapshot.Authority.IsRevoked); len(keys) == 0 {
+		return nil, fmt.Errorf("--data %s: every selected key is already revoked", dataPath)
 	}
 	return keys, nil
 }

@@ -107,6 +107,9 @@ func buildMembership(outgoing *record.Generation, options *rotationOptions, hasT
 	if membership.Administrators, err = parseAdministrators(options.administrators, outgoing.Administrators); err != nil {
 		return membership, err
 	}
+	if err := ceremony.CheckKeyOwners(&outgoing.Membership, &membership); err != nil {
+		return membership, err
+	}
 	if membership.Threshold = options.threshold; !hasThreshold {
 		membership.Threshold = ceremony.SelectThreshold(outgoing.Threshold, len(membership.Administrators))
 	}

@@ -85,6 +85,9 @@ func checkSignable(chain *record.Chain, item recordItem, key record.PublicKey) e
 	if err == nil {
 		err = checkRecordTimes(item.file, time.Now())
 	}
+	if rotation := item.file.Rotation(); err == nil && rotation != nil {
+		err = ceremony.CheckKeyOwners(&chain.Head().Membership, &rotation.Membership)
+	}
 	for _, signature := range item.file.Signatures() {
 		if err == nil && !item.file.IsValidSignature(signature) {
 			err = fmt.Errorf("%w of key %s: the record was changed after it was signed; get a new copy", record.ErrInvalidSignature, signature.Key.Fingerprint())
@@ -224,9 +227,10 @@ func reviewDocuments(output io.Writer, chain *record.Chain, documents []document
 // saveSignatures merges each document into its file, and so keeps a signature that
 // another administrator added to a shared file during the review.
 func saveSignatures(documents []documentFile) error {
+	getDirectory := func(document documentFile) string { return filepath.Dir(safefile.ResolveLinks(document.path)) }
 	for len(documents) > 0 {
 		count := 1
-		for count < len(documents) && filepath.Dir(documents[count].path) == filepath.Dir(documents[0].path) {
+		for count < len(documents) && getDirectory(documents[count]) == getDirectory(documents[0]) {
 			count++
 		}
 		if err := saveSignaturesInDirectory(documents[:count]); err != nil {

@@ -82,6 +82,20 @@ func sealEntries(draft *record.RotationDraft, entries iter.Seq[store.Entry], gen
 	return omittedCount
 }
 
+// CheckKeyOwners refuses a key that passes from one outgoing administrator to another. The renewal rule would
+// count the second one's own key as erased, although nobody has renewed it.
+func CheckKeyOwners(outgoing, incoming *record.Membership) error {
+	for _, administrator := range incoming.Administrators {
+		keyIndex := outgoing.FindAdministrator(administrator.Key)
+		nameIndex := slices.IndexFunc(outgoing.Administrators, func(other record.Administrator) bool { return other.Name == administrator.Name })
+		if keyIndex >= 0 && nameIndex >= 0 && keyIndex != nameIndex {
+			return fmt.Errorf("the rotation gives %q the key %s, which belongs to %q; draft it with each administrator's own key, or a new one",
+				administrator.Name, administrator.Key.Fingerprint(), outgoing.Administrators[keyIndex].Name)
+		}
+	}
+	return nil
+}
+
 // SelectThreshold returns the valid threshold for administratorCount that is nearest to outgoing.
 func SelectThreshold(outgoing, administratorCount int) int {
 	return min(max(outgoing, administratorCount/2+1), administratorCount)
@@ -96,13 +110,19 @@ func ListCertificates(chain *record.Chain, rosters []*roster.Roster, revoked []r
 	}
 	for _, fleet := range rosters {
 		for _, device := range fleet.Devices() {
-			if isRevoked[device.DeviceKey] || !device.HasDeviceKey() {
-				continue
-			}
-			if device.Issued == nil {
+			if device.HasDeviceKey() && device.Issued == nil && !isRevoked[device.DeviceKey] {
 				return nil, fmt.Errorf("roster line %d: %q has a key but no certificate; use the roster that enrollment wrote", device.Line, device.Name)
 			}
-			for _, certificate := range device.ListCertificates() {
+			for _, key := range device.ReplacedKeys {
+				if !isRevoked[key] && fleet.FindByKey(key) == nil && !slices.ContainsFunc(device.ReplacedCertificates, func(replaced *record.Certificate) bool { return replaced.DeviceKey == key }) {
+					return nil, fmt.Errorf("roster line %d: the replaced key %s of %q has no certificate, so its device would be cut off; install the spare and revoke that key first",
+						device.Line, key, device.Name)
+				}
+			}
+			for _, certificate := range slices.Concat(device.ReplacedCertificates, device.ListCertificates()) {
+				if isRevoked[certificate.DeviceKey] {
+					continue
+				}
 				if err := chain.VerifyCertificate(certificate, nil); err != nil {
 					return nil, fmt.Errorf("roster line %d: %w", device.Line, err)
 				}

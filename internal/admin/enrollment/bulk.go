@@ -156,7 +156,7 @@ func (i *Issuer) stageRow(row *bulkRow, staging string) error {
 	path := filepath.Join(staging, row.getOutputName())
 	switch {
 	case row.key == nil:
-		content, err := i.buildBundle(row.result).Encode()
+		content, err := i.encodeBundle(row.result, filepath.Join(filepath.Dir(staging), row.getOutputName()), path)
 		if err != nil {
 			return err
 		}

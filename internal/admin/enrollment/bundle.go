@@ -9,6 +9,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"marrowbasin.example/quorumcast/internal/node/datadir"
+	"marrowbasin.example/quorumcast/internal/osutil/safefile"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -40,6 +41,17 @@ type encodedBundle struct {
 func (b Bundle) Encode() ([]byte, error) {
 	content, err := json.MarshalIndent(encodedBundle{b.Bootstrap, b.Witnesses, string(b.Certificate.Armor()), string(b.Chain.Armor()), b.IsFirstEnrollment}, "", "  ")
 	return append(content, '\n'), err
+}
+
+// isFirstEnrollmentFile reports whether path holds a result of Encode that is the first enrollment of key.
+func isFirstEnrollmentFile(path string, key record.DeviceKey) bool {
+	var encoded encodedBundle
+	content, err := safefile.Read(path, record.MaxFileSize)
+	if err != nil || json.Unmarshal(content, &encoded) != nil || !encoded.IsFirstEnrollment {
+		return false
+	}
+	certificate, err := record.ParseCertificate([]byte(encoded.Certificate))
+	return err == nil && certificate.DeviceKey == key
 }
 
 // ParseBundle parses an enrollment file and verifies its certificate against its chain.

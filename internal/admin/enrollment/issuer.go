@@ -7,6 +7,7 @@ package enrollment
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -42,6 +43,7 @@ type Issuer struct {
 	Config
 	issuerID record.IssuerID
 	roster   *roster.Roster
+	index    rosterIndex
 	lock     io.Closer
 }
 
@@ -92,6 +94,7 @@ func Open(config Config) (*Issuer, error) {
 	if err := issuer.loadRoster(); err != nil {
 		return nil, errors.Join(err, issuer.Close())
 	}
+	issuer.index = newRosterIndex(issuer.roster)
 	return issuer, nil
 }
 
@@ -134,7 +137,9 @@ func (i *Issuer) EnrollDirectory(device roster.Device, directory datadir.Directo
 		return Result{}, err
 	}
 	device.SetKeys(key)
-	return i.enrollOne(device, func(result Result) error {
+	// The roster must not replace a station's key with one that could not be saved.
+	saveKey := func() error { return directory.SaveDeviceKey(key) }
+	return i.enrollOne(device, saveKey, func(result Result) error {
 		return directory.Install(i.buildBundle(result).BuildIdentity(key), i.Bootstrap, i.Witnesses...)
 	})
 }
@@ -142,28 +147,30 @@ func (i *Issuer) EnrollDirectory(device roster.Device, directory datadir.Directo
 // EnrollRequest writes the enrollment file of a device that holds its own key.
 // If device has no keys, those in the roster are used.
 func (i *Issuer) EnrollRequest(device roster.Device, outputPath string) (Result, error) {
-	if err := keyfile.CheckNotKey(outputPath); err != nil {
-		return Result{}, err
-	}
 	if !i.completeKeys(&device) {
 		return Result{}, fmt.Errorf("%s has no key for serial %d; run 'quorumcast device init' on the device, and give its output as --request",
 			i.RosterPath, device.Serial)
 	}
-	return i.enrollOne(device, func(result Result) error {
-		content, err := i.buildBundle(result).Encode()
-		if err != nil {
+	checkOutput := func() error { return cmp.Or(keyfile.CheckNotKey(outputPath), roster.CheckNotRoster(outputPath)) }
+	return i.enrollOne(device, checkOutput, func(result Result) error {
+		content, err := i.encodeBundle(result, outputPath)
+		if err = cmp.Or(err, checkOutput()); err != nil { // The roster may be new.
 			return err
 		}
 		return safefile.Replace(outputPath, content, publicFileMode)
 	})
 }
 
-func (i *Issuer) enrollOne(device roster.Device, deliver func(Result) error) (Result, error) {
+// enrollOne calls prepare before it saves the roster, and deliver afterwards.
+func (i *Issuer) enrollOne(device roster.Device, prepare func() error, deliver func(Result) error) (Result, error) {
 	result, err := i.register(device)
 	if err != nil {
 		return Result{}, fmt.Errorf("%s: %w", i.RosterPath, err)
 	}
 	if err := i.sign(result.Entry); err != nil {
+		return Result{}, err
+	}
+	if err := prepare(); err != nil {
 		return Result{}, err
 	}
 	if err := i.saveRoster(); err != nil {
@@ -174,6 +181,16 @@ func (i *Issuer) enrollOne(device roster.Device, deliver func(Result) error) (Re
 
 func (i *Issuer) buildBundle(result Result) Bundle {
 	return Bundle{Chain: i.Chain, Certificate: result.Entry.Issued, Bootstrap: i.Bootstrap, Witnesses: i.Witnesses, IsFirstEnrollment: result.isFirstEnrollment}
+}
+
+// encodeBundle returns the enrollment file of result. If one of earlierPaths holds the first enrollment of the same key,
+// which may not have been installed yet, the new file is a first enrollment too.
+func (i *Issuer) encodeBundle(result Result, earlierPaths ...string) ([]byte, error) {
+	bundle := i.buildBundle(result)
+	bundle.IsFirstEnrollment = bundle.IsFirstEnrollment || slices.ContainsFunc(earlierPaths, func(path string) bool {
+		return isFirstEnrollmentFile(path, bundle.Certificate.DeviceKey)
+	})
+	return bundle.Encode()
 }
 
 // completeKeys takes the keys that device lacks from its roster entry, and
@@ -191,21 +208,22 @@ func (i *Issuer) completeKeys(device *roster.Device) bool {
 func (i *Issuer) register(device roster.Device) (result Result, err error) {
 	change, existing := ChangeAdded, i.roster.FindBySerial(device.Serial)
 	if existing != nil {
-		// An empty cell clears a field, except in the row of a spare. That includes a rerun of the same sheet.
-		isSpare := existing.DeviceKey != device.DeviceKey || len(existing.ReplacedKeys) > 0 && device.HasRequest
-		if result.InheritedColumns, err = device.Inherit(existing, isSpare); err != nil {
+		if result.InheritedColumns, err = device.Inherit(existing); err != nil {
 			return Result{}, err
 		}
 	}
-	device = roster.Device{Certificate: device.Certificate, Line: device.Line}
+	device = roster.Device{Certificate: device.Certificate, SpareColumns: device.SpareColumns, Line: device.Line}
+	if err := i.index.checkUnique(&device); err != nil {
+		return Result{}, err
+	}
+	device.Groups = i.index.normalizeGroups(device.Groups, existing)
 	device.Link = device.Link.WithDefaults()
 	if existing != nil && existing.HasDeviceKey() {
-		device.ReplacedKeys = existing.ReplacedKeys
+		device.ReplacedKeys, device.ReplacedCertificates = existing.ReplacedKeys, existing.ReplacedCertificates
 		switch {
-		case slices.Contains(existing.ReplacedKeys, device.DeviceKey):
-			return Result{}, fmt.Errorf("key %s of %q was replaced earlier; use the new device's request", device.DeviceKey, device.Name)
 		case existing.DeviceKey != device.DeviceKey:
 			change, device.ReplacedKeys = ChangeReplaced, append(slices.Clip(existing.ReplacedKeys), existing.DeviceKey)
+			device.ReplacedCertificates = slices.Concat(existing.ReplacedCertificates, existing.ListCertificates())
 		case i.isCurrent(existing.Issued, device.Certificate):
 			change, device.Issued, device.EarlierCertificates = ChangeNone, existing.Issued, existing.EarlierCertificates
 		default:
@@ -215,6 +233,7 @@ func (i *Issuer) register(device roster.Device) (result Result, err error) {
 	if err := i.roster.Put(device); err != nil {
 		return Result{}, err
 	}
+	i.index.addDevice(&device)
 	result.Entry, result.Change, result.isFirstEnrollment = i.roster.FindBySerial(device.Serial), change, existing == nil
 	return result, nil
 }

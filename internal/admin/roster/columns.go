@@ -54,7 +54,14 @@ var columns = []column{
 			return d.DeviceKey.String()
 		}},
 	{name: "replaced_keys", parse: parseReplacedKeys, format: formatReplacedKeys},
-	{name: "certificates", parse: parseCertificates, format: formatCertificates},
+	{name: "certificates", parse: parseCertificates, format: func(d *Device) string { return formatCertificates(d.ListCertificates()) }},
+	{name: "replaced_certificates",
+		parse: func(d *Device, cell string) (err error) {
+			d.ReplacedCertificates, err = decodeCertificates(cell)
+			return err
+		},
+		format: func(d *Device) string { return formatCertificates(d.ReplacedCertificates) }},
+	{name: "inherited_fields", parse: parseSpareColumns, format: formatSpareColumns},
 	{name: "request", parse: parseRequest},
 }
 
@@ -184,17 +191,46 @@ func formatReplacedKeys(d *Device) string {
 	return strings.Join(texts, " ")
 }
 
-// parseCertificates reads the certificates of one key, oldest first.
-func parseCertificates(d *Device, cell string) error {
+// noSpareColumns distinguishes an empty Device.SpareColumns from a nil one.
+const noSpareColumns = "none"
+
+func parseSpareColumns(d *Device, cell string) error {
+	if d.SpareColumns = strings.Fields(strings.Clone(cell)); cell == noSpareColumns {
+		d.SpareColumns = []string{}
+	}
+	return nil
+}
+
+func formatSpareColumns(d *Device) string {
+	if d.SpareColumns != nil && len(d.SpareColumns) == 0 {
+		return noSpareColumns
+	}
+	return strings.Join(d.SpareColumns, " ")
+}
+
+func decodeCertificates(cell string) (certificates []*record.Certificate, err error) {
 	for text := range strings.FieldsSeq(cell) {
 		encoded, err := base64.RawStdEncoding.DecodeString(text)
 		if err != nil {
-			return fmt.Errorf("not the base64 text that enrollment wrote: %w", err)
+			return nil, fmt.Errorf("not the base64 text that enrollment wrote: %w", err)
 		}
-		d.EarlierCertificates = d.ListCertificates()
-		if d.Issued, err = record.DecodeCertificate(encoded); err != nil {
-			return err
+		certificate, err := record.DecodeCertificate(encoded)
+		if err != nil {
+			return nil, err
 		}
+		certificates = append(certificates, certificate)
+	}
+	return certificates, nil
+}
+
+// parseCertificates reads the certificates of one key, oldest first.
+func parseCertificates(d *Device, cell string) error {
+	certificates, err := decodeCertificates(cell)
+	if err != nil {
+		return err
+	}
+	for _, certificate := range certificates {
+		d.EarlierCertificates, d.Issued = d.ListCertificates(), certificate
 		if d.Issued.Serial != d.Serial || (d.HasDeviceKey() && d.DeviceKey != d.Issued.DeviceKey) {
 			return fmt.Errorf("it is the certificate of %q, serial %d, key %s, not of this row; restore the roster from a backup",
 				d.Issued.Name, d.Issued.Serial, d.Issued.DeviceKey)
@@ -204,9 +240,9 @@ func parseCertificates(d *Device, cell string) error {
 	return nil
 }
 
-func formatCertificates(d *Device) string {
+func formatCertificates(certificates []*record.Certificate) string {
 	var texts []string
-	for _, certificate := range d.ListCertificates() {
+	for _, certificate := range certificates {
 		texts = append(texts, base64.RawStdEncoding.EncodeToString(certificate.Encode()))
 	}
 	return strings.Join(texts, " ")
@@ -238,28 +274,41 @@ func (d *Device) SetField(columnName, value string) error {
 	if value = strings.TrimSpace(value); value == "" && !columns[index].isInherited {
 		return errors.New("the value is empty")
 	}
-	d.statedColumns |= 1 << index
+	if d.statedColumns |= 1 << index; value == "" {
+		return nil
+	}
 	return columns[index].parse(d, value)
 }
 
-// Inherit copies from existing the region, groups, link class and operator flag that d does not state, and
-// returns the names of the columns that changed. Unless inheritsEmptyCells, an empty cell states the default.
-func (d *Device) Inherit(existing *Device, inheritsEmptyCells bool) (columnNames []string, err error) {
-	excludedColumns := d.statedColumns
-	if !inheritsEmptyCells {
-		excludedColumns |= d.emptyColumns
+// Inherit copies from existing the region, groups, link class and operator flag that d does not state, and returns the
+// names of the columns that changed. An empty cell states the default instead, except in the row of a spare and in
+// reruns of that row, for which it sets d.SpareColumns.
+func (d *Device) Inherit(existing *Device) (columnNames []string, err error) {
+	isSpare, wasSpare := d.DeviceKey != existing.DeviceKey, len(existing.ReplacedKeys) > 0
+	if isSpare || existing.SpareColumns != nil {
+		d.SpareColumns = []string{}
 	}
 	var unset, defaults Device
 	defaults.Link = defaults.Link.WithDefaults()
 	for index, column := range columns {
-		if !column.isInherited || excludedColumns&(1<<index) != 0 || column.format(d) != column.format(&unset) {
+		if !column.isInherited || d.statedColumns&(1<<index) != 0 || column.format(d) != column.format(&unset) {
 			continue
 		}
-		if cell := column.format(existing); cell != "" && cell != column.format(&defaults) {
-			if err := column.parse(d, cell); err != nil {
-				return nil, fmt.Errorf("inherit %s %q: %w", column.name, cell, err)
-			}
-			columnNames = append(columnNames, column.name)
+		cell, isFromPredecessor := column.format(existing), isSpare || slices.Contains(existing.SpareColumns, column.name)
+		switch {
+		case cell == "" || cell == column.format(&defaults):
+			continue
+		case d.emptyColumns&(1<<index) == 0, isSpare, d.HasRequest && isFromPredecessor:
+		case d.HasRequest && wasSpare && existing.SpareColumns == nil:
+			return nil, fmt.Errorf("the empty cell of this spare could keep or clear %s %q; fill it in, or empty the row's request to clear it", column.name, cell)
+		default:
+			continue
+		}
+		if err := column.parse(d, cell); err != nil {
+			return nil, fmt.Errorf("inherit %s %q: %w", column.name, cell, err)
+		}
+		if columnNames = append(columnNames, column.name); isFromPredecessor {
+			d.SpareColumns = append(d.SpareColumns, column.name)
 		}
 	}
 	return columnNames, nil

@@ -8,6 +8,7 @@ import (
 	"encoding/csv"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"sync"
 
@@ -36,6 +37,11 @@ type Device struct {
 	// ReplacedKeys belong to earlier devices of the same name and serial. They
 	// stay valid until they are revoked.
 	ReplacedKeys []record.DeviceKey
+	// ReplacedCertificates are those of ReplacedKeys. Their devices may be in service until the spare is installed.
+	ReplacedCertificates []*record.Certificate
+	// SpareColumns names the fields that a spare took from its predecessor, and that nobody has stated since.
+	// It is nil for a station's first device, and for a spare of a release that did not record them.
+	SpareColumns []string
 	// HasRequest is true if the keys come from the output of "device init".
 	HasRequest bool
 	// Line is the row's line number in the parsed file.
@@ -85,8 +91,8 @@ func (r *Roster) FindBySerial(serial uint32) *Device { return r.bySerial[serial]
 // FindByName returns the device with name, or nil.
 func (r *Roster) FindByName(name string) *Device { return r.byName[record.FoldName(name)] }
 
-// findByKey returns the device whose current key is key, or nil.
-func (r *Roster) findByKey(key record.DeviceKey) *Device { return r.byKey[key] }
+// FindByKey returns the device whose current key is key, or nil.
+func (r *Roster) FindByKey(key record.DeviceKey) *Device { return r.byKey[key] }
 
 // Put adds device, or updates the device that has the same name and serial. It
 // refuses a name, serial or key that belongs to another device.
@@ -98,7 +104,7 @@ func (r *Roster) Put(device Device) error {
 	if other := r.FindByName(device.Name); other != existing {
 		return fmt.Errorf("duplicate name %q: it belongs to serial %d; give serial %d another name", device.Name, other.Serial, device.Serial)
 	}
-	if other := r.findByKey(device.DeviceKey); other != nil && other != existing {
+	if other := r.FindByKey(device.DeviceKey); other != nil && other != existing {
 		return fmt.Errorf("duplicate device key: %q has the key of %q, as after cloning a disk; run 'quorumcast device init' in an empty directory on one of them",
 			device.Name, other.Name)
 	}
@@ -125,10 +131,22 @@ func (r *Roster) Put(device Device) error {
 // Load reads and parses a roster file.
 func Load(path string) (*Roster, error) { return safefile.ParseStream(path, maxFileSize, Parse) }
 
+// CheckNotRoster returns an error if path holds a roster, which an output file must not replace.
+func CheckNotRoster(path string) error {
+	if existing, err := os.Stat(path); err == nil && existing.Mode().IsRegular() {
+		if _, err := safefile.ParseStream(path, maxFileSize, openSheet); err == nil {
+			return fmt.Errorf("%s holds a roster and is not overwritten; choose another --out", path)
+		}
+	}
+	return nil
+}
+
+func openSheet(input io.Reader) (*sheet.Sheet, error) { return sheet.Open(input, buildSchema()) }
+
 // Parse reads a roster as spreadsheets save it. Only the columns "name" and
 // "serial" are required. Errors name the line and the value.
 func Parse(input io.Reader) (*Roster, error) {
-	rows, err := sheet.Open(input, buildSchema())
+	rows, err := openSheet(input)
 	if err != nil {
 		return nil, err
 	}

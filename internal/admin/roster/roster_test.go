@@ -104,7 +104,7 @@ func TestCertificateMustBelongToItsRow(t *testing.T) {
 		t.Fatal(err)
 	}
 	text := string(roster.Encode())
-	if device := mustParse(t, text).findByKey(issued.DeviceKey); device == nil || device.LinkKey != issued.LinkKey {
+	if device := mustParse(t, text).FindByKey(issued.DeviceKey); device == nil || device.LinkKey != issued.LinkKey {
 		t.Errorf("device %+v, expected the keys of the certificate", device)
 	}
 	if _, err := Parse(strings.NewReader(strings.Replace(text, "pump,7,", "pump,8,", 1))); err == nil || !strings.Contains(err.Error(), "not of this row") {

@@ -46,6 +46,9 @@ func openTable(input io.Reader, schema *Schema) (*table, error) {
 			return nil, err
 		}
 		for _, separator := range separators {
+			if len(schema.Required) > 1 && !bytes.ContainsRune(lines.row, separator) {
+				continue
+			}
 			if cells, err := newRowReader(bytes.NewReader(lines.row), separator).Read(); err == nil && schema.isHeader(cells) {
 				trimCells(cells)
 				width := len(cells)

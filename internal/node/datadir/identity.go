@@ -125,15 +125,8 @@ func (d Directory) Install(identity Identity, bootstrap []string, witnesses ...r
 	if identity.Chain, err = d.selectLongerChain(identity.Chain); err != nil {
 		return err
 	}
-	switch existingKey, err := d.LoadDeviceKey(); {
-	case errors.Is(err, fs.ErrNotExist):
-		if err := d.writeDeviceKey(identity.DeviceKey, safefile.MakeDirectory, safefile.Create); err != nil {
-			return err
-		}
-	case err != nil:
+	if err := d.SaveDeviceKey(identity.DeviceKey); err != nil {
 		return err
-	case !bytes.Equal(existingKey, identity.DeviceKey):
-		return fmt.Errorf("%s holds another device key, and a key is never overwritten; choose another directory", d)
 	}
 	if err := safefile.Create(d.ConfigPath(), config, publicFileMode); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
@@ -142,6 +135,17 @@ func (d Directory) Install(identity Identity, bootstrap []string, witnesses ...r
 		return err
 	}
 	return safefile.SyncDirectory(filepath.Dir(filepath.Clean(string(d))))
+}
+
+// SaveDeviceKey durably writes key, creating the directory if necessary. It refuses a directory that has another key.
+func (d Directory) SaveDeviceKey(key ed25519.PrivateKey) error {
+	existingKey, err := d.LoadDeviceKey()
+	if errors.Is(err, fs.ErrNotExist) {
+		return d.writeDeviceKey(key, safefile.MakeDirectory, safefile.Create)
+	} else if err == nil && !bytes.Equal(existingKey, key) {
+		return fmt.Errorf("%s holds another device key, and a key is never overwritten; choose another directory", d)
+	}
+	return err
 }
 
 // InstallUnsynced is Install for a directory that does not exist yet, without

@@ -14,8 +14,12 @@ import (
 	"marrowbasin.example/quorumcast/internal/osutil/graceful"
 )
 
-// handoutTimeout bounds how long Consumer.Next continues after its context has ended.
-const handoutTimeout = 5 * time.Second
+const (
+	// handoutTimeout bounds how long Consumer.Next continues after its context has ended.
+	handoutTimeout = 5 * time.Second
+	// If a request for an order took over maxUncheckedAge, its response may have waited for a paused process.
+	maxUncheckedAge = 100 * time.Millisecond
+)
 
 // Consumer is an open named durable consumer. It has one outstanding order at a
 // time, so only one goroutine should call Next. Its methods wait while the daemon
@@ -69,21 +73,35 @@ func (c *Client) ReportResult(ctx context.Context, name string, acknowledgement 
 func (c *Consumer) Next(ctx context.Context) (Delivery, error) {
 	extended, cancel := graceful.ExtendContext(ctx, handoutTimeout)
 	defer cancel()
-	var delivery Delivery
-	for delivery.Attempt == 0 {
-		err := ctx.Err()
+	for returnedID := ""; ; {
+		var delivery Delivery
+		startTime, err := time.Now(), ctx.Err()
 		if err == nil {
 			err = c.client.retryWhileUnavailable(ctx, func() error { return c.requestNext(ctx, extended, &delivery) })
 		}
 		if err != nil {
 			return Delivery{}, cmp.Or(ctx.Err(), err)
+		} else if delivery.Attempt == 0 {
+			continue
 		}
+		// The log's flags ignore ConsumerOptions.Groups, so an order that is handed out again is accepted.
+		isOutdated := delivery.ID != returnedID && time.Since(startTime) > maxUncheckedAge && c.isOutdated(extended, delivery)
+		if !isOutdated && !errors.Is(ctx.Err(), context.Canceled) {
+			return delivery, nil
+		}
+		returnedID = delivery.ID
+		_ = c.Acknowledge(extended, Acknowledgement{ID: delivery.ID, Attempt: delivery.Attempt, Result: ResultUnstarted}) // After a failure, the attempt counts.
 	}
-	if errors.Is(ctx.Err(), context.Canceled) {
-		_ = c.Acknowledge(extended, Acknowledgement{ID: delivery.ID, Result: ResultUnstarted}) // A failure counts as a crash.
-		return Delivery{}, ctx.Err()
-	}
-	return delivery, nil
+}
+
+// isOutdated reports whether the order's flags may have changed since the daemon sent it.
+func (c *Consumer) isOutdated(ctx context.Context, delivery Delivery) bool {
+	var order Order
+	err := c.client.retryWhileUnavailable(ctx, func() (err error) {
+		order, err = c.client.GetOrder(ctx, delivery.ID)
+		return err
+	})
+	return err != nil || order.Expired && !delivery.Expired || order.Superseded && !delivery.Superseded || order.Held != ""
 }
 
 // requestNext closes only its own direction of the connection when ctx ends, which makes the daemon answer at once.

@@ -24,7 +24,7 @@ func TestOrderThatIsHandedOutDuringCancellationIsReturnedUnstarted(t *testing.T)
 		acknowledgements <- acknowledgement
 	})
 	_, err := (&Consumer{client: serveHandler(t, mux.ServeHTTP), path: getConsumerPath("valve")}).Next(ctx)
-	if !errors.Is(err, context.Canceled) || len(acknowledgements) != 1 || <-acknowledgements != (Acknowledgement{ID: "0c18258d", Result: "unstarted"}) {
+	if !errors.Is(err, context.Canceled) || len(acknowledgements) != 1 || <-acknowledgements != (Acknowledgement{ID: "0c18258d", Attempt: 1, Result: "unstarted"}) {
 		t.Errorf("error %v, expected a cancellation after the order was acknowledged as unstarted", err)
 	}
 }

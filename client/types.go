@@ -152,8 +152,9 @@ type ConsumerStatus struct {
 	Unresolved []UnresolvedOrder `json:"unresolved,omitempty"`
 }
 
-// UnresolvedOrder is a failed order that is neither superseded nor expired, or a failed or skipped one-shot
-// command that was issued within 24 hours of the newest order. An acknowledgement with ResultDismissed removes it.
+// UnresolvedOrder is a failed order that is neither superseded nor expired, a failed or skipped one-shot command
+// that was issued within 24 hours of the newest order, or a current setpoint that was skipped and has lapsed within that time.
+// An acknowledgement with ResultDismissed removes it.
 type UnresolvedOrder struct {
 	ID      string `json:"id"`
 	Subject string `json:"subject"`
@@ -201,6 +202,8 @@ const (
 type Acknowledgement struct {
 	ID     string `json:"id"`
 	Result Result `json:"result,omitempty"`
+	// Attempt, unless it is 0, is Delivery.Attempt. It keeps a repeated request from ending a later attempt.
+	Attempt uint32 `json:"attempt,omitempty"`
 	// Reason explains a failure. The peer keeps its first 200 bytes.
 	Reason string `json:"reason,omitempty"`
 	// Retry, with ResultFailed, asks for the order again after a delay, until it is superseded or

@@ -46,16 +46,18 @@ def apply_order(database, order):
     if not 0 <= percent <= 100:
         raise ValueError(f"opening is {percent}%, expected 0 to 100")
     with database:
-        if database.execute("INSERT OR IGNORE INTO applied VALUES (?)", (order["id"],)).rowcount:
-            database.execute("INSERT OR REPLACE INTO opening VALUES (?, ?)", (order["subject"], percent))
-            print(f"set {order['subject']!r} to {percent}%", flush=True)
+        if not database.execute("INSERT OR IGNORE INTO applied VALUES (?)", (order["id"],)).rowcount:
+            return
+        database.execute("INSERT OR REPLACE INTO opening VALUES (?, ?)", (order["subject"], percent))
+    print(f"set {order['subject']!r} to {percent}%", flush=True)
 
 
 def run_consumer(data_directory, database_path):
     database = sqlite3.connect(database_path)
     database.execute("CREATE TABLE IF NOT EXISTS applied (order_id TEXT PRIMARY KEY)")
     database.execute("CREATE TABLE IF NOT EXISTS opening (subject TEXT PRIMARY KEY, percent INTEGER)")
-    epoch = call_api(data_directory, "PUT", CONSUMER_PATH, {"subjects": ["intake/*"]})["epoch"]
+    # The table of applied IDs makes it safe to retry one-shot commands too.
+    epoch = call_api(data_directory, "PUT", CONSUMER_PATH, {"subjects": ["intake/*"], "one_shot_retry": "always"})["epoch"]
     while True:
         order = call_api(data_directory, "POST", f"{CONSUMER_PATH}/next?epoch={epoch}")
         if order is None:
@@ -66,6 +68,7 @@ def run_consumer(data_directory, database_path):
         except ValueError as error:
             acknowledgement.update(result="failed", reason=str(error))
         except sqlite3.OperationalError as error:  # A locked database or a full disk may recover.
+            database.rollback()
             acknowledgement.update(result="failed", reason=str(error), retry=True)
         call_api(data_directory, "POST", f"{CONSUMER_PATH}/ack?epoch={epoch}", acknowledgement)
 

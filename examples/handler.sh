@@ -21,7 +21,8 @@ case $QUORUMCAST_SUBJECT in *[!A-Za-z0-9/-]*)
 esac
 name=$(printf %s "$QUORUMCAST_SUBJECT" | tr / _)
 # Handlers of different subjects can run at once, so each needs its own temporary file.
-cat >"$output_directory/.$name"
-sync "$output_directory/.$name"
-mv "$output_directory/.$name" "$output_directory/$name"
+temporary_path=$output_directory/.$QUORUMCAST_ORDER_ID
+cat >"$temporary_path"
+sync "$temporary_path"
+mv "$temporary_path" "$output_directory/$name"
 sync "$output_directory"

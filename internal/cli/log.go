@@ -60,7 +60,14 @@ func newCurrentCommand() *cobra.Command {
 		Long:  "Print the latest order of each subject that targets this device. In a pattern, '*' matches any text.",
 		RunE: func(command *cobra.Command, subjectPatterns []string) error {
 			peer := client.New(dataDirectory)
-			return writeOrders(command.OutOrStdout(), peer.ReadCurrentOrders(command.Context(), subjectPatterns...), isJSON)
+			if err := writeOrders(command.OutOrStdout(), peer.ReadCurrentOrders(command.Context(), subjectPatterns...), isJSON); err != nil {
+				return err
+			}
+			status, err := peer.GetStatus(command.Context())
+			if err == nil && !status.Synchronized {
+				fmt.Fprintln(command.ErrOrStderr(), "warning: this peer is not synchronized, so later orders may exist; see 'quorumcast status'")
+			}
+			return err
 		},
 	}
 	addDataFlag(command, &dataDirectory)

@@ -4,13 +4,13 @@ package exec
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"log/slog"
 	"sync"
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/bridge"
 	"marrowbasin.example/quorumcast/internal/osutil/graceful"
 )
 
@@ -21,8 +21,6 @@ const (
 	// An order that has waited in this process for maxDeliveryAge may be superseded, so it is requested again.
 	// The wait is far shorter when it merely overtook the response to its predecessor's acknowledgement.
 	maxDeliveryAge = 100 * time.Millisecond
-	// shutdownTimeout bounds the wait for the last acknowledgement at shutdown.
-	shutdownTimeout = 5 * time.Second
 )
 
 // Options describes the executable and the limits of its attempts.
@@ -87,7 +85,7 @@ func (r *runner) handleNextOrder(ctx context.Context) error {
 		return r.finishAttempt(ctx, delivery, failure)
 	case <-time.After(overlapDelay):
 	}
-	err = r.acknowledge(ctx, client.Acknowledgement{ID: delivery.ID, Result: client.ResultRunning})
+	err = r.acknowledge(ctx, client.Acknowledgement{ID: delivery.ID, Attempt: delivery.Attempt, Result: client.ResultRunning})
 	completion := make(chan struct{})
 	r.completions.Store(delivery.Subject, completion)
 	r.background.Go(func() {
@@ -113,7 +111,7 @@ func (r *runner) takeNextOrder(ctx context.Context) (client.Delivery, error) {
 			return delivery, nil
 		case <-time.After(maxDeliveryAge):
 		}
-		if err := r.acknowledge(ctx, client.Acknowledgement{ID: delivery.ID, Result: client.ResultUnstarted}); err != nil {
+		if err := r.acknowledge(ctx, client.Acknowledgement{ID: delivery.ID, Attempt: delivery.Attempt, Result: client.ResultUnstarted}); err != nil {
 			return client.Delivery{}, err
 		}
 		<-completion.(chan struct{})
@@ -124,7 +122,7 @@ func (r *runner) takeNextOrder(ctx context.Context) (client.Delivery, error) {
 func (r *runner) finishAttempt(ctx context.Context, delivery client.Delivery, failure string) error {
 	defer func() { <-r.slots }()
 	logger := r.options.Logger.With("order_id", delivery.ID, "subject", delivery.Subject, "attempt", delivery.Attempt)
-	acknowledgement := client.Acknowledgement{ID: delivery.ID, Result: client.ResultApplied}
+	acknowledgement := client.Acknowledgement{ID: delivery.ID, Attempt: delivery.Attempt, Result: client.ResultApplied}
 	if failure == "" {
 		logger.Info("order applied")
 	} else {
@@ -135,17 +133,13 @@ func (r *runner) finishAttempt(ctx context.Context, delivery client.Delivery, fa
 	return r.acknowledge(ctx, acknowledgement)
 }
 
-// acknowledge continues for up to shutdownTimeout after ctx has ended.
 func (r *runner) acknowledge(ctx context.Context, acknowledgement client.Acknowledgement) error {
-	requestContext, cancel := graceful.ExtendContext(ctx, shutdownTimeout)
+	err := bridge.AcknowledgeOrder(ctx, r.consumer, acknowledgement, r.options.Logger)
+	if !client.HasCode(err, client.CodeConsumerReplaced) || acknowledgement.Result != client.ResultApplied {
+		return err
+	}
+	// The peer took the attempt for interrupted when the next process opened the consumer.
+	ctx, cancel := graceful.ExtendContext(ctx, bridge.ShutdownTimeout)
 	defer cancel()
-	err := r.consumer.Acknowledge(requestContext, acknowledgement)
-	if client.HasCode(err, client.CodeConsumerReplaced) && acknowledgement.Result == client.ResultApplied {
-		// The peer took the attempt for interrupted when the next process opened the consumer.
-		err = errors.Join(err, client.New(r.options.DataDirectory).ReportResult(requestContext, r.options.ConsumerName, acknowledgement))
-	}
-	if err != nil {
-		return fmt.Errorf("acknowledge order %s: %w", acknowledgement.ID, err)
-	}
-	return nil
+	return errors.Join(err, client.New(r.options.DataDirectory).ReportResult(ctx, r.options.ConsumerName, acknowledgement))
 }

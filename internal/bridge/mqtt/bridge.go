@@ -18,15 +18,13 @@ import (
 	"github.com/eclipse/paho.golang/paho"
 
 	"marrowbasin.example/quorumcast/client"
-	"marrowbasin.example/quorumcast/internal/osutil/graceful"
+	"marrowbasin.example/quorumcast/internal/bridge"
 )
 
 const (
 	// The pause before a reconnection doubles between these limits.
 	minReconnectDelay = 100 * time.Millisecond
 	maxReconnectDelay = 5 * time.Second
-	// shutdownTimeout bounds the wait for the last acknowledgement at shutdown.
-	shutdownTimeout = 5 * time.Second
 )
 
 // Options describes the broker and the form of messages.
@@ -49,7 +47,7 @@ type Options struct {
 	Logger *slog.Logger
 }
 
-type bridge struct {
+type forwarder struct {
 	consumer *client.Consumer
 	options  Options
 	// doubtfulSubjects have a setpoint that was forwarded without being retained, on a connection that was then lost.
@@ -58,9 +56,9 @@ type bridge struct {
 	hasReadFailed bool
 }
 
-// session is the bridge during one connection.
+// session is the forwarder during one connection.
 type session struct {
-	*bridge
+	*forwarder
 	broker      *brokerConnection
 	isRetaining bool
 	// retainedIDs maps a topic to the ID of its retained order, or to "" if it has none. Other topics are unknown.
@@ -84,7 +82,7 @@ func Run(ctx context.Context, consumer *client.Consumer, options Options) error 
 	if prefix := strings.ReplaceAll(options.TopicPrefix, "%", "_"); prefix == "" || escapeTopic(prefix) != prefix || !utf8.ValidString(prefix) {
 		return fmt.Errorf("topic prefix %q must not be empty or contain '+', '#' or unprintable characters", options.TopicPrefix)
 	}
-	b := &bridge{consumer: consumer, options: options, doubtfulSubjects: map[string]bool{}}
+	b := &forwarder{consumer: consumer, options: options, doubtfulSubjects: map[string]bool{}}
 	for delay := minReconnectDelay; ; delay = min(2*delay, maxReconnectDelay) {
 		startTime := time.Now()
 		err := b.runConnection(ctx)
@@ -104,7 +102,7 @@ func Run(ctx context.Context, consumer *client.Consumer, options Options) error 
 	}
 }
 
-func (b *bridge) runConnection(parent context.Context) error {
+func (b *forwarder) runConnection(parent context.Context) error {
 	// A process that was replaced must not take the client identifier from its successor.
 	if err := b.consumer.CheckEpoch(parent); err != nil {
 		return err
@@ -114,7 +112,7 @@ func (b *bridge) runConnection(parent context.Context) error {
 		return fmt.Errorf("%w connection: %w", errBroker, err)
 	}
 	defer func() { _ = broker.Disconnect(&paho.Disconnect{}) }() // The connection may be gone already.
-	s := &session{bridge: b, broker: broker, isRetaining: b.options.Retain && broker.isRetainAvailable,
+	s := &session{forwarder: b, broker: broker, isRetaining: b.options.Retain && broker.isRetainAvailable,
 		retainedIDs: map[string]string{}, forwardedSubjects: map[string]bool{}}
 	defer maps.Copy(b.doubtfulSubjects, s.forwardedSubjects)
 	if s.isRetaining && !b.hasReadFailed {
@@ -156,9 +154,7 @@ func (s *session) handleNextOrder(parent, ctx context.Context) error {
 		return err
 	}
 	acknowledgement, failure := s.attemptDelivery(delivery)
-	requestContext, cancel := graceful.ExtendContext(parent, shutdownTimeout)
-	defer cancel()
-	if err := s.consumer.Acknowledge(requestContext, acknowledgement); err != nil || !errors.Is(failure, errBroker) {
+	if err := bridge.AcknowledgeOrder(parent, s.consumer, acknowledgement, s.options.Logger); err != nil || !errors.Is(failure, errBroker) {
 		return err
 	}
 	return failure
@@ -169,7 +165,7 @@ func (s *session) attemptDelivery(delivery client.Delivery) (client.Acknowledgem
 	if delivery.OneShot { // It is not sent twice, so it must not enter a dead connection.
 		err := s.broker.sendPing()
 		if err != nil || delivery.ExpiresInSeconds != nil && *delivery.ExpiresInSeconds > 0 && computeRemainingLifetime(delivery, receiveTime) <= 0 {
-			return client.Acknowledgement{ID: delivery.ID, Result: client.ResultUnstarted}, err
+			return client.Acknowledgement{ID: delivery.ID, Attempt: delivery.Attempt, Result: client.ResultUnstarted}, err
 		}
 	}
 	// The order also fails if the connection broke, since that is how some brokers refuse a message.
@@ -178,7 +174,7 @@ func (s *session) attemptDelivery(delivery client.Delivery) (client.Acknowledgem
 		if retainedID, isKnown := s.retainedIDs[buildTopic(s.options.TopicPrefix, delivery.Subject)]; !delivery.OneShot && (retainedID != "" || !isKnown) {
 			s.repairTime, s.revision = time.Time{}, ""
 		}
-		return client.Acknowledgement{ID: delivery.ID, Result: client.ResultFailed, Reason: failure.Error(), Retry: true}, failure
+		return client.Acknowledgement{ID: delivery.ID, Attempt: delivery.Attempt, Result: client.ResultFailed, Reason: failure.Error(), Retry: true}, failure
 	}
 	if !s.isRetaining && !delivery.OneShot {
 		s.forwardedSubjects[delivery.Subject] = true

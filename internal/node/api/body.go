@@ -96,7 +96,7 @@ func decodeJSON(content []byte, value any) error {
 	if err := decoder.Decode(value); err != nil {
 		return client.NewError(client.CodeInvalidRequest, "request body: %v", err)
 	}
-	if decoder.More() {
+	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
 		return client.NewError(client.CodeInvalidRequest, "request body: unexpected text after the JSON object")
 	}
 	return nil

@@ -21,11 +21,14 @@ func (s *server) serveConsumerList(writer http.ResponseWriter, _ *http.Request) 
 }
 
 func (s *server) serveConsumerOpen(writer http.ResponseWriter, request *http.Request) error {
-	var options client.ConsumerOptions
+	var options *client.ConsumerOptions
 	if err := readJSON(request, &options); err != nil {
 		return err
 	}
-	status, err := s.consumers.Open(request.PathValue("name"), options)
+	if options == nil {
+		options = new(s.consumers.GetOptions(request.PathValue("name")))
+	}
+	status, err := s.consumers.Open(request.PathValue("name"), *options)
 	if err != nil {
 		return err
 	}
@@ -44,7 +47,7 @@ func (s *server) serveConsumerNext(writer http.ResponseWriter, request *http.Req
 	epoch, epochErr := getIntegerParameter(request, "epoch", 0)
 	waitSeconds, waitErr := getIntegerParameter(request, "wait_s", defaultWaitSeconds)
 	// The server notices a closed connection only after the body has been read.
-	_, bodyErr := readBody(request, maxJSONRequestSize)
+	bodyErr := readJSON(request, &struct{}{})
 	if err := errors.Join(epochErr, waitErr, bodyErr); err != nil {
 		return err
 	}

@@ -74,6 +74,14 @@ func (c *Consumers) Open(name string, options client.ConsumerOptions) (client.Co
 	return c.describeState(name, state), nil
 }
 
+// GetOptions returns the options of a consumer, or the default ones if it does not exist.
+func (c *Consumers) GetOptions(name string) (options client.ConsumerOptions) {
+	if state := c.copyStates()[name]; state != nil {
+		options = state.Options
+	}
+	return options
+}
+
 func (c *Consumers) validateOptions(name string, options *client.ConsumerOptions) error {
 	if len(name) > maxConsumerNameLength || !consumerNamePattern.MatchString(name) {
 		return client.NewError(client.CodeInvalidRequest,
@@ -207,7 +215,9 @@ func (c *Consumers) Acknowledge(name string, epoch uint64, acknowledgement clien
 	if err != nil {
 		return err
 	}
-	c.recordRequest(name, 0)
+	if acknowledgement.Result != client.ResultDismissed && !state.hasPassed(entry.Sequence) { // Others come from operators and subscribers.
+		c.recordRequest(name, 0)
+	}
 	if err := c.log.applyAcknowledgement(state, entry, acknowledgement, epoch != 0); err != nil {
 		return err
 	}

@@ -26,7 +26,7 @@ type results struct {
 	Failed  sequenceSet `json:"failed,omitempty"`
 	// Acknowledged has the entries with client.ResultNone.
 	Acknowledged sequenceSet `json:"acknowledged,omitempty"`
-	// Unresolved has the failed entries and the skipped recent one-shot commands that were not dismissed.
+	// Unresolved has the failed entries and the skips that Log.isSkipReported selected, unless they were dismissed.
 	Unresolved sequenceSet `json:"unresolved,omitempty"`
 	// ForgottenThrough is the last entry whose result may be missing from the sets.
 	ForgottenThrough uint64   `json:"forgotten_through,omitempty"`
@@ -96,12 +96,12 @@ func (r *results) countFailure(entry store.Entry) {
 	}
 }
 
-// recordSkip counts a skipped entry. Only a recent command becomes unresolved.
-func (r *results) recordSkip(entry store.Entry, reason string, isRecent bool) {
-	if r.SkippedCount++; !entry.OneShot {
-		return
+// recordSkip counts a skipped entry, and with isReported makes it unresolved.
+func (r *results) recordSkip(entry store.Entry, reason string, isReported bool) {
+	if r.SkippedCount++; entry.OneShot {
+		r.SkippedCommandCount++
 	}
-	if r.SkippedCommandCount++; isRecent {
+	if isReported {
 		r.SkippedCommands = appendReport(r.SkippedCommands, entry.Sequence, reason)
 		r.addUnresolved(entry.Sequence)
 	}

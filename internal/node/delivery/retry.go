@@ -31,6 +31,9 @@ func (l *Log) applyAcknowledgement(state *consumerState, entry store.Entry, ackn
 	switch {
 	case acknowledgement.Result == client.ResultDismissed:
 		return l.applyDismissal(state, entry, isActive)
+	case acknowledgement.Attempt != 0 && acknowledgement.Attempt < state.getLastAttempt(sequence) &&
+		acknowledgement.Result != client.ResultApplied && acknowledgement.Result != client.ResultNone:
+		return nil // Only the success of an earlier attempt still matters.
 	case acknowledgement.Result == client.ResultUnstarted:
 		if state.Outstanding == sequence { // Otherwise the request is a repetition.
 			state.withdrawOutstanding()
@@ -75,14 +78,14 @@ func (l *Log) applyAcknowledgement(state *consumerState, entry store.Entry, ackn
 func (l *Log) applyDismissal(state *consumerState, entry store.Entry, isActive bool) error {
 	sequence := entry.Sequence
 	decided := l.decideEntry(state, sequence, l.config.Assess)
-	isSkippedCommand := entry.OneShot && decided.action != actionIgnore && !state.Applied.contains(sequence) && !state.Acknowledged.contains(sequence)
+	lacksResult := decided.action != actionIgnore && !state.Applied.contains(sequence) && !state.Acknowledged.contains(sequence)
 	switch {
 	case state.Failed.contains(sequence):
 		if !isActive { // Otherwise the attempt in progress is the last.
 			state.passEntry(entry)
 		}
-	case isSkippedCommand && state.hasPassed(sequence):
-	case isSkippedCommand && !isActive && decided.action == actionSkip: // The consumer has not read it yet.
+	case lacksResult && state.hasPassed(sequence):
+	case lacksResult && !isActive && decided.action == actionSkip: // The consumer has not read it yet.
 		state.deferThrough(sequence)
 		(&selection{log: l, state: state}).applyDecision(decided)
 	default:

@@ -206,7 +206,7 @@ func (s *selection) applyDecision(decided decision) bool {
 	state.passEntry(decided.entry)
 	s.recordRevocableSkip(decided)
 	if decided.skipReason != "" && !state.Failed.contains(sequence) {
-		state.recordSkip(decided.entry, decided.skipReason, s.log.isRecent(decided.entry))
+		state.recordSkip(decided.entry, decided.skipReason, s.log.isSkipReported(decided))
 	}
 	// The core forgets pending successors and the witnesses' clocks at a restart, and may later become certain of a history.
 	state.isSaveDue = state.isSaveDue || decided.skipReason == ReasonUncertain ||

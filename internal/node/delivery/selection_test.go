@@ -7,6 +7,7 @@ import (
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -92,4 +93,34 @@ func TestFailureOfForwardingReplacesNoResultOfSubscriber(t *testing.T) {
 	requireSuccess(t, d.consumers.Acknowledge("valve", epoch, client.Acknowledgement{ID: order.ID.String(), Result: client.ResultFailed, Retry: true}))
 	d.expectOutcome(order, eligibility.OutcomeApplied, "")
 	d.expectProblems()
+}
+
+func TestRepeatedAcknowledgementEndsNoLaterAttempt(t *testing.T) {
+	d, order := newDevice(t), newOrder("close", record.Header{})
+	epoch := d.openConsumer("valve", client.ConsumerOptions{}).Epoch
+	d.deliverOrders(order)
+	failure := client.Acknowledgement{ID: order.ID.String(), Attempt: 1, Result: client.ResultFailed, Retry: true}
+	d.expectAttempt("close", 1)
+	requireSuccess(t, d.consumers.Acknowledge("valve", epoch, failure))
+	d.restart(func() {})
+	d.expectAttempt("close", 2)
+	requireSuccess(t, d.consumers.Acknowledge("valve", epoch, failure))
+	d.acknowledge(order, client.ResultRunning)
+}
+
+func TestCommandRunsExactlyOnceWhereverItsConsumerCrashes(t *testing.T) {
+	var violation error
+	for _, runCount := range []int{0, 1} { // The crash precedes or follows the action.
+		d, options := newDevice(t), client.ConsumerOptions{OneShotRetry: client.OneShotRetryNever}
+		d.openConsumer("valve", options)
+		d.deliverOrders(newOrder("dose", record.Header{OneShot: true}))
+		d.expectAttempt("dose", 1)
+		if d.openConsumer("valve", options); d.takeNext("valve").Attempt > 0 {
+			runCount++
+		}
+		if runCount != 1 {
+			violation = fmt.Errorf("the command ran %d times, expected 1", runCount)
+		}
+	}
+	knownbug.ExpectFailure(t, "K14", violation)
 }

@@ -163,6 +163,14 @@ func (s *consumerState) isCoveredByLostState(sequence uint64) bool {
 	return sequence <= s.RecoveredThrough && !s.UnreadAtDeletion.contains(sequence)
 }
 
+// getLastAttempt returns 0 for an entry that is passed or was never handed out.
+func (s *consumerState) getLastAttempt(sequence uint64) uint32 {
+	if s.Outstanding == sequence && !s.isOutstandingAssumed {
+		return s.Attempt
+	}
+	return s.DeferredAttempts[sequence]
+}
+
 // wasHandedOut reports whether the entry has a result or an unfinished attempt.
 func (s *consumerState) wasHandedOut(sequence uint64) bool {
 	return s.hasResult(sequence) || s.Outstanding == sequence || s.DeferredAttempts[sequence] > 0

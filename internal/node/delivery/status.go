@@ -52,7 +52,7 @@ func (c *Consumers) describeState(name string, state *consumerState) client.Cons
 		AppliedCount: state.AppliedCount, FailedCount: state.FailedCount, SkippedCount: state.SkippedCount,
 		FailedCommandCount: state.FailedCommandCount, SkippedCommandCount: state.SkippedCommandCount,
 		Connected: current.waitingCallCount > 0 || isWorking, IdleSeconds: uint64(idleDuration / time.Second),
-		Unresolved: append(c.log.listUnresolved(state), unread.skippedCommands...),
+		Unresolved: append(c.log.listUnresolved(state), unread.skippedOrders...),
 	}
 	status.Dead = (status.WaitingCount > 0 || unread.hasMissedOrder) && !status.Connected && idleDuration >= idleTimeout
 	return status
@@ -63,8 +63,8 @@ type unreadOrders struct {
 	// waitingCount counts the orders that wait for nothing but the consumer. It is exact up to client.MaxWaitingCount.
 	waitingCount uint64
 	// hasMissedOrder means that an order has expired or was pruned.
-	hasMissedOrder  bool
-	skippedCommands []client.UnresolvedOrder
+	hasMissedOrder bool
+	skippedOrders  []client.UnresolvedOrder
 }
 
 func (l *Log) assessUnread(state *consumerState) unreadOrders {
@@ -75,8 +75,7 @@ func (l *Log) assessUnread(state *consumerState) unreadOrders {
 	}
 	for sequence := range unread.iterateElements() {
 		entry, _ := l.store.GetEntry(sequence)
-		isRecentCommand := entry.OneShot && l.isRecent(entry)
-		if state.Running.contains(sequence) || result.waitingCount >= client.MaxWaitingCount && !isRecentCommand {
+		if state.Running.contains(sequence) || result.waitingCount >= client.MaxWaitingCount && !l.isRecent(entry) {
 			continue
 		}
 		decided := l.decideEntry(state, sequence, l.config.Assess)
@@ -85,24 +84,25 @@ func (l *Log) assessUnread(state *consumerState) unreadOrders {
 			return result
 		case decided.action == actionDeliver:
 			result.waitingCount++
-		case decided.action == actionSkip && isRecentCommand && !state.Failed.contains(sequence):
-			result.skippedCommands = append(result.skippedCommands, describeUnresolved(entry, client.OutcomeSkipped, decided.skipReason))
+		case decided.action == actionSkip && l.isSkipReported(decided) && !state.Failed.contains(sequence):
+			result.skippedOrders = append(result.skippedOrders, describeUnresolved(entry, client.OutcomeSkipped, decided.skipReason))
 		}
-		result.hasMissedOrder = result.hasMissedOrder || decided.skipReason == ReasonExpired || decided.skipReason == ReasonPruned
+		result.hasMissedOrder = result.hasMissedOrder || decided.hasLapsed()
 	}
 	return result
 }
 
-// listUnresolved omits the setpoints that are superseded or expired, and the commands that are not recent.
+// listUnresolved omits superseded setpoints, failed ones that have expired, and the commands and skips that are not recent.
 func (l *Log) listUnresolved(state *consumerState) (unresolved []client.UnresolvedOrder) {
 	for sequence := range state.Unresolved.iterateElements() {
 		entry, _ := l.store.GetEntry(sequence)
-		if entry.OneShot && state.hasPassed(sequence) && !l.isRecent(entry) {
+		isFailed := state.Failed.contains(sequence)
+		if (entry.OneShot || !isFailed) && state.hasPassed(sequence) && !l.isRecent(entry) {
 			continue
 		}
 		switch decided := l.decideEntry(state, sequence, l.config.Assess); {
-		case decided.action == actionIgnore || !entry.OneShot && (decided.isSuperseded() || decided.isExpired):
-		case state.Failed.contains(sequence):
+		case decided.action == actionIgnore || !entry.OneShot && (decided.isSuperseded() || isFailed && decided.isExpired):
+		case isFailed:
 			unresolved = append(unresolved, describeUnresolved(entry, client.OutcomeFailed, state.findFailureReason(sequence)))
 		default:
 			reason := cmp.Or(findReason(state.SkippedCommands, sequence), decided.skipReason, ReasonPassed)
@@ -116,8 +116,22 @@ func describeUnresolved(entry store.Entry, outcome, reason string) client.Unreso
 	return client.UnresolvedOrder{ID: entry.ID.String(), Subject: entry.Subject, OneShot: entry.OneShot, Outcome: outcome, Reason: reason}
 }
 
+func (d *decision) hasLapsed() bool {
+	return d.skipReason == ReasonExpired || d.skipReason == ReasonPruned
+}
+
+// isSkipReported selects the skips that leave an actuator in another state than the administrators ordered.
+func (l *Log) isSkipReported(skipped decision) bool {
+	return (skipped.entry.OneShot || skipped.hasLapsed()) && l.isRecent(skipped.entry)
+}
+
+// isRecent measures the age of a setpoint from its expiry, if it has one.
 func (l *Log) isRecent(entry store.Entry) bool {
-	return l.FindNewestIssuedAt()-entry.IssuedAt < commandReportPeriod.Milliseconds()
+	startTime := entry.IssuedAt
+	if !entry.OneShot {
+		startTime = max(startTime, entry.ExpiresAt)
+	}
+	return l.FindNewestIssuedAt()-startTime < commandReportPeriod.Milliseconds()
 }
 
 // ListProblems returns at most one problem of each code for each consumer.

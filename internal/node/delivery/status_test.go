@@ -60,6 +60,8 @@ func TestExpiryOfUnreadCommandEndsNoProblem(t *testing.T) {
 	d.setAssessment(eligibility.Assessment{Expiry: eligibility.ExpiryReached}, setpoint, command)
 	d.expectProblems(client.ProblemConsumerDead, client.ProblemCommandSkipped)
 	d.acknowledge(command, client.ResultDismissed)
+	d.expectProblems(client.ProblemCommandSkipped)
+	d.acknowledge(setpoint, client.ResultDismissed)
 	d.restart(func() {})
 	d.expectPayloads("valve")
 	d.expectProblems()
@@ -91,8 +93,21 @@ func TestResultOfOneConsumerHidesNoSkipOfAnother(t *testing.T) {
 	d.expectOutcome(missed, eligibility.OutcomeSkipped, ReasonExpired)
 	d.expectPayloads("valve")
 	d.setAssessment(eligibility.Assessment{Expiry: eligibility.ExpiryUnknown}, missed)
-	d.expectOutcome(missed, eligibility.OutcomeSkipped, ReasonPassed)
+	d.expectOutcome(missed, eligibility.OutcomeSkipped, ReasonExpired)
 
 	d.openConsumer("late", client.ConsumerOptions{})
 	d.expectOutcome(applied, eligibility.OutcomeApplied, "")
+}
+
+func TestSkippedSetpointIsProblemWhileItIsCurrent(t *testing.T) {
+	d, order := newDevice(t), newOrder("close", record.Header{Subject: "intake", IssuedAt: 1, ExpiresAt: 2})
+	d.openConsumer("valve", client.ConsumerOptions{})
+	d.setAssessment(eligibility.Assessment{Expiry: eligibility.ExpiryReached}, order)
+	d.deliverOrders(newOrder("open", record.Header{Subject: "intake"}), order)
+	d.expectPayloads("valve")
+	d.restart(func() {})
+	d.expectProblems(client.ProblemCommandSkipped)
+	d.deliverOrders(newOrder("close again", record.Header{Subject: "intake", IssuedAt: 3}))
+	d.expectPayloads("valve", "close again")
+	d.expectProblems()
 }

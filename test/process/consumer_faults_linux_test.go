@@ -1,0 +1,153 @@
+package process
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// pauseProcess returns once every thread has stopped.
+func (p *process) pauseProcess() {
+	requireSuccess(p.t, p.command.Process.Signal(syscall.SIGSTOP))
+	_, err := syscall.Wait4(p.command.Process.Pid, nil, syscall.WUNTRACED, nil)
+	requireSuccess(p.t, err)
+}
+
+func (c *cluster) waitForConsumer(description string, isSatisfied func(client.ConsumerStatus) bool) {
+	c.t.Helper()
+	waitUntil(c.t, description, func() bool {
+		consumers, _ := c.Peers[0].Client.ListConsumers(c.t.Context())
+		return len(consumers) == 1 && isSatisfied(consumers[0])
+	})
+}
+
+// handOutWhilePaused pauses an idle bridge, and returns once the daemon has answered its request with the order that publish adds.
+func (c *cluster) handOutWhilePaused(bridge *process, publish func()) {
+	c.waitForConsumer("a waiting request", func(status client.ConsumerStatus) bool { return status.Connected })
+	bridge.pauseProcess()
+	publish()
+	c.waitForConsumer("the end of the request", func(status client.ConsumerStatus) bool { return status.IdleSeconds > 0 })
+}
+
+func TestBridgeThatWasPausedRunsNoExpiredCommand(t *testing.T) {
+	t.Parallel()
+	c, now := startCluster(t, 2), time.Now()
+	bridge := c.startConsumer("exec", "cat")
+	c.handOutWhilePaused(bridge, func() {
+		c.publishOrder(c.Peers[0], c.Network.SignOrder(record.Header{
+			Subject: "siren", OneShot: true, IssuedAt: now.UnixMilli(), ExpiresAt: now.Add(10 * time.Minute).UnixMilli(),
+		}, []byte("sound")))
+	})
+	c.publishOrder(c.Peers[0], c.Network.NewOrder("marker", now.Add(20*time.Minute).UnixMilli(), []byte("last")))
+	requireSuccess(t, bridge.command.Process.Signal(syscall.SIGCONT))
+	if bridge.waitForOutput("last"); bridge.output.String() != "last" {
+		t.Errorf("the handler got %q, expected only the marker", &bridge.output)
+	}
+}
+
+func TestReplacedMQTTBridgeRevertsNoSetpoint(t *testing.T) {
+	t.Parallel()
+	b, c := newBroker(t, "allow_anonymous true").start(), startCluster(t, 2)
+	subscriber, first := b.subscribe("-C", "2"), c.startRawBridge(b)
+	c.handOutWhilePaused(first, func() { c.publishText("intake", "open") })
+	c.publishText("intake", "close")
+	c.startRawBridge(b)
+	c.waitForResults(0, 0)
+	_ = first.endWithSignal(syscall.SIGCONT)
+	c.publishText("marker", "last")
+	subscriber.expectMessages("intake close\nmarker last\n")
+}
+
+func TestBridgeContinuesIfRestoreRemovesItsRunningOrder(t *testing.T) {
+	t.Parallel()
+	c, backup, releasePath := startCluster(t, 2), t.TempDir(), filepath.Join(t.TempDir(), "release")
+	station := c.Peers[1]
+	storePath := filepath.Join(station.Directory, "store")
+	bridge := c.startConsumer("exec", "--data", station.Directory, "sh", "-c", `cat; until [ -e "$0" ]; do sleep 0.05; done`, releasePath)
+	bridge.waitForOutput("consumer started")
+	requireSuccess(t, errors.Join(station.Stop(), os.CopyFS(backup, os.DirFS(storePath)), station.Start(t.Context())))
+	c.publishText("intake", "half open")
+	bridge.waitForOutput("half open")
+	requireSuccess(t, errors.Join(station.Stop(), os.WriteFile(releasePath, nil, 0o600), os.RemoveAll(storePath),
+		os.CopyFS(storePath, os.DirFS(backup)), station.Start(t.Context())))
+	c.publishText("intake", "fully closed")
+	bridge.waitForOutput("fully closed")
+}
+
+func TestConsumerRequestsNeitherIgnoreFieldsNorDropFilters(t *testing.T) {
+	t.Parallel()
+	peer := startCluster(t, 1).Peers[0].Client
+	_, err := peer.OpenConsumer(t.Context(), "test", client.ConsumerOptions{Subjects: []string{"intake"}})
+	requireSuccess(t, err)
+	for _, body := range []string{`{"epoch": 1}`, `{}}`} {
+		if err := peer.Call(t.Context(), "POST", "/v1/consumers/test/next?wait_s=0", []byte(body), nil); !client.HasCode(err, client.CodeInvalidRequest) {
+			t.Errorf("body %s: error %v, expected %s", body, err, client.CodeInvalidRequest)
+		}
+	}
+	var status client.ConsumerStatus
+	if err := peer.Call(t.Context(), "PUT", "/v1/consumers/test", nil, &status); err != nil || len(status.Options.Subjects) != 1 {
+		t.Errorf("options %+v, error %v, expected the earlier filter", status.Options, err)
+	}
+}
+
+func TestPythonExampleRetriesCommandWhileDatabaseIsLocked(t *testing.T) {
+	t.Parallel()
+	python, c, databasePath := requireProgram(t, "python3"), startCluster(t, 2), filepath.Join(t.TempDir(), "state.db")
+	script, err := filepath.Abs(filepath.Join(examplesDirectory, "consumer.py"))
+	requireSuccess(t, err)
+	command := exec.Command(python, script, ".", databasePath)
+	command.Dir = c.Peers[0].Directory // Keeps the socket address short.
+	example := startProcess(t, command)
+	c.waitForResults(0, 0)
+	reader := startProcess(t, exec.Command(python, "-uc", `import signal, sqlite3, sys
+database = sqlite3.connect(sys.argv[1]); database.execute("BEGIN"); database.execute("SELECT * FROM applied"); print("locked"); signal.pause()`, databasePath))
+	reader.waitForOutput("locked")
+	c.publishOrder(c.Peers[0], c.Network.SignOrder(record.Header{Subject: "intake/14", IssuedAt: time.Now().UnixMilli(), OneShot: true}, []byte("40")))
+	c.waitForConsumer("a failed attempt", func(status client.ConsumerStatus) bool { return len(status.Unresolved) == 1 })
+	_ = reader.endWithSignal(syscall.SIGKILL)
+	c.waitForResults(1, 0)
+	if _ = example.endWithSignal(syscall.SIGKILL); example.output.String() != "set 'intake/14' to 40%\n" {
+		t.Errorf("output %q, expected one line for the attempt that succeeded", &example.output)
+	}
+}
+
+func TestDetachedProcessWithoutEnvironmentEndsWithItsHandler(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 2)
+	bridge := c.startConsumer("exec", "--max-attempts", "1", "sh", "-c", descendantScript, filepath.Join(t.TempDir(), "child"), "env -i setsid", "exit 1")
+	c.publishText("intake", "open")
+	bridge.waitForOutput("moving")
+	c.publishText("intake", "close")
+	var violation error
+	if bridge.waitForOutput("child: "); strings.Contains(bridge.output.String(), "alive") {
+		violation = errors.New("the handler of close ran beside a child process of the handler of open")
+	}
+	knownbug.ExpectFailure(t, "K16", violation)
+}
+
+func TestOrderThatBrokerDropsIsReportedOrRepeated(t *testing.T) {
+	t.Parallel()
+	b, c := newBroker(t, "allow_anonymous true\nmax_queued_messages 1").start(), startCluster(t, 2)
+	_ = b.subscribe("-c", "-i", "scada").endWithSignal(syscall.SIGKILL)
+	c.startRawBridge(b)
+	c.publishText("pump", "stop")
+	c.publishText("intake", "close")
+	c.waitForResults(0, 0)
+	subscriber := b.subscribe("-c", "-i", "scada")
+	subscriber.waitForOutput("pump stop")
+	c.publishText("marker", "last")
+	var violation error
+	if subscriber.waitForOutput("marker last"); !strings.Contains(subscriber.output.String(), "intake close") {
+		violation = errors.New("the subscriber never got an order that the bridge acknowledged")
+	}
+	knownbug.ExpectFailure(t, "K17", violation)
+}

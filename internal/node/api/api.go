@@ -11,8 +11,6 @@ import (
 	"strconv"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/node/delivery"
 	"marrowbasin.example/quorumcast/internal/protocol/chain"
@@ -56,7 +54,7 @@ type server struct {
 	consumers *delivery.Consumers
 
 	streamedOrders *connectionPool
-	largeRecords   *semaphore.Weighted
+	largeRecords   *connectionPool
 }
 
 // endpoint writes a successful response, or returns an error without writing.
@@ -66,7 +64,7 @@ type endpoint func(http.ResponseWriter, *http.Request) error
 func NewHandler(peer Peer, log *delivery.Log, consumers *delivery.Consumers) http.Handler {
 	s := &server{
 		peer: peer, log: log, consumers: consumers,
-		streamedOrders: newConnectionPool(maxStreamedOrderCount), largeRecords: semaphore.NewWeighted(1),
+		streamedOrders: newConnectionPool(maxStreamedOrderCount), largeRecords: newConnectionPool(1),
 	}
 	mux := http.NewServeMux()
 	newRequestClass := func(timeout time.Duration) func(string, endpoint, ...string) {

@@ -47,10 +47,13 @@ func (s *server) parseRecordBody(writer http.ResponseWriter, request *http.Reque
 		text, err = io.ReadAll(io.LimitReader(request.Body, maxSmallRecordSize+1))
 	}
 	if err == nil && max(request.ContentLength, int64(len(text))) > maxSmallRecordSize {
-		if err := s.largeRecords.Acquire(request.Context(), 1); err != nil {
-			return err
+		if !s.largeRecords.waitForSlot(request.Context()) {
+			return request.Context().Err()
 		}
-		defer s.largeRecords.Release(1)
+		c := getConnection(request)
+		c.requestWaitStart.Store(nil) // The wait for the slot was not the client's.
+		s.largeRecords.addHolder(c)
+		defer s.largeRecords.release(c)
 		text, err = readLargeRecord(writer, request, text)
 	}
 	if err != nil {
@@ -62,6 +65,18 @@ func (s *server) parseRecordBody(writer http.ResponseWriter, request *http.Reque
 	return err
 }
 
+// progressReader makes a connection count as stalled only while one read lasts.
+type progressReader struct {
+	io.Reader
+	connection *connection
+}
+
+func (r progressReader) Read(buffer []byte) (int, error) {
+	r.connection.requestWaitStart.Store(new(time.Now()))
+	defer r.connection.requestWaitStart.Store(nil)
+	return r.Reader.Read(buffer)
+}
+
 // readLargeRecord returns prefix and the rest of the body.
 func readLargeRecord(writer http.ResponseWriter, request *http.Request, prefix []byte) ([]byte, error) {
 	controller := http.NewResponseController(writer)
@@ -70,7 +85,7 @@ func readLargeRecord(writer http.ResponseWriter, request *http.Request, prefix [
 	}
 	runtime.GC() // The buffers of the previous record must not add to the peak.
 	buffer := bytes.NewBuffer(append(make([]byte, 0, maxRecordRequestSize+1+bytes.MinRead), prefix...))
-	if _, err := buffer.ReadFrom(io.LimitReader(request.Body, int64(maxRecordRequestSize+1-len(prefix)))); err != nil {
+	if _, err := buffer.ReadFrom(io.LimitReader(progressReader{request.Body, getConnection(request)}, int64(maxRecordRequestSize+1-len(prefix)))); err != nil {
 		return nil, err
 	}
 	if buffer.Len() > maxRecordRequestSize {

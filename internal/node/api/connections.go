@@ -65,10 +65,15 @@ func (p *connectionPool) acquire(ctx context.Context, c *connection) bool {
 	if !p.waitForSlot(ctx) {
 		return false
 	}
+	p.addHolder(c)
+	return true
+}
+
+// addHolder gives c the slot that waitForSlot has taken.
+func (p *connectionPool) addHolder(c *connection) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.holders[c] = true
-	return true
 }
 
 func (p *connectionPool) waitForSlot(ctx context.Context) bool {

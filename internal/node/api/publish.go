@@ -30,7 +30,7 @@ func (s *server) completePublication(writer http.ResponseWriter, request *http.R
 		return err
 	}
 	if !query.Has("wait") {
-		ids, err := parseRecordIDs([]string{result.ID})
+		ids, err := s.parseRecordIDs([]string{result.ID})
 		if err != nil {
 			return err
 		}
@@ -47,7 +47,7 @@ func (s *server) completePublication(writer http.ResponseWriter, request *http.R
 }
 
 func (s *server) serveConfirmations(writer http.ResponseWriter, request *http.Request) error {
-	ids, err := readRecordIDs(request)
+	ids, err := s.readRecordIDs(request)
 	if err != nil {
 		return err
 	}
@@ -59,7 +59,7 @@ func (s *server) serveConfirmations(writer http.ResponseWriter, request *http.Re
 }
 
 func (s *server) serveEffects(writer http.ResponseWriter, request *http.Request) error {
-	ids, err := readRecordIDs(request)
+	ids, err := s.readRecordIDs(request)
 	if err != nil {
 		return err
 	}
@@ -70,23 +70,23 @@ func (s *server) serveEffects(writer http.ResponseWriter, request *http.Request)
 	return writeJSON(writer, http.StatusOK, client.EffectResponse{Effects: effects})
 }
 
-func readRecordIDs(request *http.Request) ([]record.Hash, error) {
+func (s *server) readRecordIDs(request *http.Request) ([]record.Hash, error) {
 	var body client.ConfirmationRequest
 	if err := readJSON(request, &body); err != nil {
 		return nil, err
 	}
-	return parseRecordIDs(body.IDs)
+	return s.parseRecordIDs(body.IDs)
 }
 
-func parseRecordIDs(texts []string) ([]record.Hash, error) {
+func (s *server) parseRecordIDs(texts []string) ([]record.Hash, error) {
 	if len(texts) > client.MaxConfirmationCount {
 		return nil, client.NewError(client.CodeTooLarge, "ids has %d elements, limit %d", len(texts), client.MaxConfirmationCount)
 	}
 	ids := make([]record.Hash, len(texts))
 	for index, text := range texts {
-		id, err := record.ParseOrderID(text)
+		id, err := s.log.ResolveOrderID(text)
 		if err != nil {
-			return nil, client.NewError(client.CodeInvalidRequest, "%v", err)
+			return nil, err
 		}
 		ids[index] = record.Hash(id)
 	}

@@ -191,10 +191,26 @@ func (c *Certificate) SetEntry(network NetworkID) SetEntry {
 // VerifyCertificate checks the certificate's issuer, serial number and signature. If FindRetirement
 // returns its issuer, the caller must also check that the retirement lists it. Revocation is the caller's too.
 func (c *Chain) VerifyCertificate(certificate *Certificate, verify SignatureVerifier) error {
+	if err := c.CheckSerial(certificate); err != nil {
+		return fmt.Errorf("verify certificate of %q: %w", certificate.Name, err)
+	}
+	return c.VerifyCertificateSignature(certificate, verify)
+}
+
+// CheckSerial returns ErrSerialOutOfRange if the certificate's issuer is current, and may not issue its serial number.
+func (c *Chain) CheckSerial(certificate *Certificate) error {
+	if issuer := c.head.findEnrollmentKey(certificate.Issuer); issuer != nil {
+		return issuer.checkSerial(certificate.Serial)
+	}
+	return nil
+}
+
+// VerifyCertificateSignature is VerifyCertificate without CheckSerial, for a certificate that may predate its issuer's range.
+func (c *Chain) VerifyCertificateSignature(certificate *Certificate, verify SignatureVerifier) error {
 	var key *PublicKey
 	var err error
 	if issuer := c.head.findEnrollmentKey(certificate.Issuer); issuer != nil {
-		key, err = &issuer.Key, issuer.checkSerial(certificate.Serial)
+		key = &issuer.Key
 	} else if retirement := c.FindRetirement(certificate.Issuer); retirement != nil {
 		key = &retirement.Key
 	} else {

@@ -35,8 +35,8 @@ keeps orders beyond the peer's 30 days. Several peers can share one archive.`,
 			if err != nil {
 				return err
 			}
-			fmt.Fprintf(command.OutOrStdout(), "Deliveries: %d; orders added: %d; pruned or damaged before any export: %d\nNext: quorumcast audit verify --network %s %s\n",
-				result.DeliveryCount, result.AddedCount, result.UnavailableCount, result.Network, quoteArguments(archivePath))
+			fmt.Fprintf(command.OutOrStdout(), "Deliveries: %d; orders added: %d; pruned or damaged before any export: %d; of an abandoned branch: %d\nNext: quorumcast audit verify --network %s %s\n",
+				result.DeliveryCount, result.AddedCount, result.UnavailableCount, result.AbandonedCount, result.Network, quoteArguments(archivePath))
 			return nil
 		},
 	}
@@ -85,6 +85,9 @@ func printAuditReport(output io.Writer, report *audit.Report, isListed bool) {
 	for _, log := range report.Logs {
 		fmt.Fprintf(output, "Log of %s (key %s) at %s: %d deliveries, %d not archived\n",
 			display.Escape(log.Device), log.DeviceKey, log.ExportedAt, log.DeliveryCount, log.UnavailableCount)
+		if log.Exclusion != "" {
+			printField(output, "UNVERIFIED", "%s", display.Escape(log.Exclusion))
+		}
 	}
 	counts := map[audit.Standing]int{}
 	for _, order := range report.Orders {
@@ -96,23 +99,16 @@ func printAuditReport(output io.Writer, report *audit.Report, isListed bool) {
 			for _, device := range slices.Sorted(maps.Keys(order.DeliveredAt)) {
 				printField(output, "Delivered", "%s at %s", order.DeliveredAt[device], display.Escape(device))
 			}
+			for _, device := range slices.Sorted(maps.Keys(order.UnverifiedDeliveredAt)) {
+				printField(output, "UNVERIFIED", "%s at an excluded device named %s", order.UnverifiedDeliveredAt[device], display.Escape(device))
+			}
 		}
 	}
 	for _, survey := range report.Surveys {
-		fmt.Fprintf(output, "Receipts for order %s: %d stored, %d applied, %d failed, %d skipped, %d held, %d pending, %d missing the order\n",
-			survey.OrderID, len(survey.Stored), len(survey.Applied), len(survey.Failed), len(survey.Skipped), len(survey.Held), len(survey.Pending), len(survey.Missing))
-		printDevices := func(state string, names []string) {
-			if isListed && len(names) > 0 {
-				printField(output, state, "%s", joinEscaped(names))
-			}
+		printSurveyReport(output, "Receipts", &survey, isListed)
+		if survey.Unverified != nil {
+			printSurveyReport(output, "UNVERIFIED receipts of excluded devices", survey.Unverified, isListed)
 		}
-		printDevices("Stored", survey.Stored)
-		printDevices("Applied", survey.Applied)
-		printDevices("Failed", survey.Failed)
-		printDevices("Skipped", survey.Skipped)
-		printDevices("Held", survey.Held)
-		printDevices("Pending", survey.Pending)
-		printDevices("Missing", survey.Missing)
 	}
 	for _, failure := range report.Failures {
 		fmt.Fprintf(output, "FAIL %s\n", display.Escape(failure))
@@ -122,4 +118,21 @@ func printAuditReport(output io.Writer, report *audit.Report, isListed bool) {
 		parts = append(parts, fmt.Sprintf("%d %s", counts[standing], standing))
 	}
 	fmt.Fprintf(output, "Verified %s: %s\n", formatCount(len(report.Orders), "order"), strings.Join(parts, ", "))
+}
+
+func printSurveyReport(output io.Writer, title string, survey *audit.SurveyReport, isListed bool) {
+	fmt.Fprintf(output, "%s for order %s: %d stored, %d applied, %d failed, %d skipped, %d held, %d pending, %d missing the order\n",
+		title, survey.OrderID, len(survey.Stored), len(survey.Applied), len(survey.Failed), len(survey.Skipped), len(survey.Held), len(survey.Pending), len(survey.Missing))
+	printDevices := func(state string, names []string) {
+		if isListed && len(names) > 0 {
+			printField(output, state, "%s", joinEscaped(names))
+		}
+	}
+	printDevices("Stored", survey.Stored)
+	printDevices("Applied", survey.Applied)
+	printDevices("Failed", survey.Failed)
+	printDevices("Skipped", survey.Skipped)
+	printDevices("Held", survey.Held)
+	printDevices("Pending", survey.Pending)
+	printDevices("Missing", survey.Missing)
 }

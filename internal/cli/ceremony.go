@@ -1,12 +1,14 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/spf13/cobra"
 
 	"marrowbasin.example/quorumcast/internal/admin/ceremony"
+	"marrowbasin.example/quorumcast/internal/admin/keyfile"
 	"marrowbasin.example/quorumcast/internal/display"
 	"marrowbasin.example/quorumcast/internal/node/datadir"
 	"marrowbasin.example/quorumcast/internal/osutil/safefile"
@@ -157,15 +159,17 @@ func runRotationErase(command *cobra.Command, confirmationPaths []string, option
 	printField(output, "Administrator", "%s %s", publicKey.Fingerprint(), display.Escape(erasure.Owner))
 	printField(output, "Dropped", "from generation %d of %s", erasure.DroppedAt, display.Escape(chain.Name()))
 	for _, device := range erasure.Devices {
-		printField(output, "Confirmed by", "%s, serial %d", display.Escape(device.Name), device.Serial)
+		printField(output, "Confirmed by", "%s, serial %d, key %s", display.Escape(device.Name), device.Serial, device.DeviceKey)
 	}
 	if !options.isConfirmed {
 		if err := newPrompter(command).confirm("Erase this key for good? It must have no other use."); err != nil {
 			return err
 		}
 	}
-	if wasLoaded, err := key.RemoveFromAgent(); err != nil {
-		return fmt.Errorf("remove the key from ssh-agent: %w; stop the agent and run this command again", err)
+	if wasLoaded, err := key.RemoveFromAgent(); errors.Is(err, keyfile.ErrNoAgent) {
+		fmt.Fprintln(output, "This session has no ssh-agent. If the key is loaded in another, remove it there with 'ssh-add -d'.")
+	} else if err != nil {
+		return fmt.Errorf("remove the key from ssh-agent: %w; unlock or stop the agent and run this command again", err)
 	} else if wasLoaded {
 		fmt.Fprintln(output, "Removed the key from ssh-agent.")
 	}

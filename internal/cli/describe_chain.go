@@ -162,6 +162,8 @@ type chainDescription struct {
 	Generation  uint32           `json:"generation"`
 	Head        record.Hash      `json:"head"`
 	membershipDescription
+	// Genesis is nil while it is the current generation.
+	Genesis   *membershipDescription `json:"genesis,omitempty"`
 	Rotations []*rotationDescription `json:"rotations,omitempty"`
 }
 
@@ -171,6 +173,9 @@ func describeChain(chain *record.Chain) *chainDescription {
 		membershipDescription: describeMembership(&chain.Head().Membership, nil),
 	}
 	generations := chain.ListGenerations()
+	if len(generations) > 1 {
+		description.Genesis = new(describeMembership(&generations[0].Membership, nil))
+	}
 	for index, generation := range generations[1:] {
 		description.Rotations = append(description.Rotations, describeRotation(generation.Rotation, generations[index]))
 	}

@@ -90,7 +90,9 @@ func inspectText(output io.Writer, text []byte, options *inspectOptions) error {
 
 func printChain(output io.Writer, description *chainDescription, hasHistory bool) {
 	description.print(output)
-	if hasHistory {
+	if hasHistory && description.Genesis != nil {
+		fmt.Fprintln(output, "GENESIS")
+		description.Genesis.print(output)
 		for _, rotation := range description.Rotations {
 			fmt.Fprintln(output, "ROTATION")
 			rotation.print(output, true)

@@ -45,8 +45,8 @@ func Sign(identity datadir.Identity, namespace string, statement any) ([]byte, e
 }
 
 // Verify checks a result of Sign against chain, decodes its statement, and
-// returns the device's certificate. A chain alone cannot tell whether the
-// device has been revoked.
+// returns the device's certificate. The caller must check that with a Registry, because
+// a chain alone cannot tell whether peers still accept it.
 func Verify(chain *record.Chain, namespace string, content []byte, statement any) (*record.Certificate, error) {
 	var parsed document
 	var message bytes.Buffer
@@ -64,7 +64,7 @@ func Verify(chain *record.Chain, namespace string, content []byte, statement any
 	if err != nil {
 		return nil, err
 	}
-	if err := chain.VerifyCertificate(certificate, nil); err != nil {
+	if err := chain.VerifyCertificateSignature(certificate, nil); err != nil {
 		return nil, err
 	}
 	if err := verifySignature(certificate.DeviceKey, namespace, message.Bytes(), parsed.Signature); err != nil {

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,44 +19,28 @@ import (
 	"marrowbasin.example/quorumcast/internal/node/datadir"
 	"marrowbasin.example/quorumcast/internal/node/store"
 	"marrowbasin.example/quorumcast/internal/osutil/safefile"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/record"
 )
 
 // The layout of an archive. docs/audit.md describes it.
 const (
-	chainName      = "chain"
-	ordersName     = "orders"
-	sealsName      = "seals"
-	amendmentsName = "amendments"
-	deliveriesName = "deliveries"
-	orderSuffix    = ".order"
+	chainName       = "chain"
+	ordersName      = "orders"
+	sealsName       = "seals"
+	devicePagesName = "devices"
+	amendmentsName  = "amendments"
+	deliveriesName  = "deliveries"
+	orderSuffix     = ".order"
 )
-
-const (
-	deliveriesNamespace = "quorumcast-deliveries"
-	// maxDeliveriesSize holds the deliveries of about twenty years.
-	maxDeliveriesSize = 512 << 20
-)
-
-// deliveryLog is a device's signed statement of its whole log.
-type deliveryLog struct {
-	ExportedAt client.Timestamp `json:"exported_at"`
-	Deliveries []delivery       `json:"deliveries"`
-}
-
-type delivery struct {
-	Sequence    uint64           `json:"sequence"`
-	ID          record.OrderID   `json:"id"`
-	DeliveredAt client.Timestamp `json:"delivered_at"`
-	// IsArchived is false if the order was pruned or damaged before any export.
-	IsArchived bool `json:"archived"`
-}
 
 // ExportResult counts the orders of one peer's log.
 type ExportResult struct {
 	Network record.NetworkID
 	// AddedCount orders are new in the archive, and UnavailableCount are neither there nor readable.
 	DeliveryCount, AddedCount, UnavailableCount int
+	// AbandonedCount orders are of a branch that a pin abandoned, and are only listed.
+	AbandonedCount int
 }
 
 type exporter struct {
@@ -71,13 +57,22 @@ func Export(directory datadir.Directory, archive string, now time.Time) (ExportR
 	if err != nil {
 		return ExportResult{}, err
 	}
+	if err := safefile.MakeDirectory(archive, directoryMode); err != nil {
+		return ExportResult{}, err
+	}
+	lock, err := safefile.LockDirectory(filepath.Join(archive, chainName))
+	if err != nil {
+		return ExportResult{}, err
+	}
+	defer func() { _ = lock.Close() }() // It holds no data.
 	snapshot, err := daemon.OpenSnapshot(directory)
 	if err != nil {
 		return ExportResult{}, err
 	}
 	defer snapshot.Close()
 	e := &exporter{archive: archive, snapshot: snapshot}
-	if err := e.exportChain(); err != nil {
+	chain, err := e.exportChain()
+	if err != nil {
 		return ExportResult{}, err
 	}
 	log := deliveryLog{ExportedAt: client.Timestamp{Time: now}, Deliveries: make([]delivery, snapshot.Store.LastSequence())}
@@ -87,7 +82,16 @@ func Export(directory datadir.Directory, archive string, now time.Time) (ExportR
 	}); err != nil {
 		return ExportResult{}, err
 	}
+	for index := range log.Deliveries {
+		if entry, _ := snapshot.Store.GetEntry(uint64(index) + 1); log.Deliveries[index].IsArchived && entry.Generation < snapshot.Chain().Generation() {
+			log.Deliveries[index].IsSealed = snapshot.Authority.IsSealed(orderset.Entry{ID: entry.ID, IssuedAt: entry.IssuedAt, Generation: entry.Generation})
+		}
+	}
 	if err := e.exportAuthority(); err != nil {
+		return ExportResult{}, err
+	}
+	logPath, err := e.selectLogPath(chain, &log)
+	if err != nil {
 		return ExportResult{}, err
 	}
 	content, err := attestation.Sign(identity, deliveriesNamespace, log)
@@ -96,42 +100,44 @@ func Export(directory datadir.Directory, archive string, now time.Time) (ExportR
 	}
 	result := ExportResult{Network: snapshot.Chain().NetworkID(), DeliveryCount: len(log.Deliveries), AddedCount: int(e.addedCount.Load())}
 	for _, described := range log.Deliveries {
-		if !described.IsArchived {
+		if described.IsAbandoned {
+			result.AbandonedCount++
+		} else if !described.IsArchived {
 			result.UnavailableCount++
 		}
 	}
-	// The first cursor identifies the log, so a wiped disk does not replace the earlier statement.
-	first, _ := snapshot.Store.GetEntry(1)
-	name := fmt.Sprintf("%d-%.8x.json", identity.Certificate.Serial, sha256.Sum256([]byte(first.Cursor())))
-	return result, safefile.Replace(filepath.Join(archive, deliveriesName, name), content, fileMode)
+	return result, safefile.Replace(logPath, content, fileMode)
 }
 
-func (e *exporter) exportChain() error {
+// exportChain stores and returns the longer of the peer's and the archive's chain.
+func (e *exporter) exportChain() (*record.Chain, error) {
 	chain, path := e.snapshot.Chain(), filepath.Join(e.archive, chainName)
 	archived, err := safefile.Parse(path, record.MaxFileSize, record.ParseChain)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 	case err != nil:
-		return err
+		return nil, err
 	case archived.Contains(chain.Generation(), chain.HeadHash()):
 		chain = archived
 	case !chain.Contains(archived.Generation(), archived.HeadHash()):
-		return fmt.Errorf("%s is of another network or branch than the peer's chain; export into another directory", path)
+		return nil, fmt.Errorf("%s is of another network or branch than the peer's chain; export into another directory", path)
 	}
-	for _, name := range []string{ordersName, sealsName, amendmentsName, deliveriesName} {
+	for _, name := range []string{ordersName, sealsName, devicePagesName, amendmentsName, deliveriesName} {
 		if err := safefile.MakeDirectory(filepath.Join(e.archive, name), directoryMode); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return safefile.Replace(path, chain.Armor(), fileMode)
+	return chain, safefile.Replace(path, chain.Armor(), fileMode)
 }
 
 // prepareOrder describes entry in described. It returns the file to add to the archive, or an empty path.
 func (e *exporter) prepareOrder(entry store.Entry, described *delivery) (path string, content []byte, err error) {
 	path = filepath.Join(e.archive, ordersName, entry.ID.String()+orderSuffix)
 	_, err = os.Stat(path)
-	*described = delivery{entry.Sequence, entry.ID, client.NewTimestamp(entry.DeliveredAt), err == nil}
-	if entry.State != store.StateStored || (described.IsArchived && entry.Generation == e.snapshot.Chain().Generation()) {
+	*described = delivery{
+		Sequence: entry.Sequence, ID: entry.ID, DeliveredAt: client.NewTimestamp(entry.DeliveredAt), IsArchived: err == nil, IsAbandoned: e.snapshot.IsAbandoned(entry.ID),
+	}
+	if described.IsAbandoned || entry.State != store.StateStored || (described.IsArchived && entry.Generation == e.snapshot.Chain().Generation()) {
 		return "", nil, nil
 	}
 	envelope, file, err := e.snapshot.ReadOrder(entry.ID)
@@ -155,16 +161,16 @@ func (e *exporter) prepareOrder(entry store.Entry, described *delivery) (path st
 // exportAuthority writes what the chain only commits to, under names that derive from the content.
 func (e *exporter) exportAuthority() error {
 	contents := map[string][]byte{}
-	for _, page := range e.snapshot.Authority.ListSealPages() {
-		contents[filepath.Join(sealsName, record.Hash(sha256.Sum256(page)).String())] = page
+	for name, pages := range map[string][]record.Page{sealsName: e.snapshot.Authority.ListSealPages(), devicePagesName: e.snapshot.Authority.ListDevicePages()} {
+		for _, page := range pages {
+			contents[filepath.Join(name, record.Hash(sha256.Sum256(page)).String())] = page
+		}
 	}
 	for _, amendment := range e.snapshot.Authority.ListAmendments() {
 		contents[filepath.Join(amendmentsName, amendment.ID().String())] = amendment.Encode()
 	}
-	for name, content := range contents {
-		if err := safefile.Replace(filepath.Join(e.archive, name), content, fileMode); err != nil {
-			return err
-		}
-	}
-	return nil
+	names := slices.Collect(maps.Keys(contents))
+	return safefile.ReplaceAll(len(names), fileMode, func(index int) (string, []byte, error) {
+		return filepath.Join(e.archive, names[index]), contents[names[index]], nil
+	})
 }

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"encoding/binary"
 	"encoding/json"
@@ -49,6 +50,8 @@ type SurveyReport struct {
 	Skipped []string       `json:"skipped"`
 	Held    []string       `json:"held"`
 	Pending []string       `json:"pending"`
+	// Unverified has the receipts of devices that peers now refuse, if there are any.
+	Unverified *SurveyReport `json:"unverified,omitempty"`
 }
 
 // ExportReceipts adds the receipts of a survey of fleet to the directory archive.
@@ -98,7 +101,7 @@ func (v *archiveVerifier) addReceipts(content []byte) error {
 		signed := file.Receipts[index]
 		device, err := record.DecodeCertificate(signed.Certificate)
 		if err == nil {
-			err = v.evidence.chain.VerifyCertificate(device, nil)
+			err = v.evidence.chain.VerifyCertificateSignature(device, nil)
 		}
 		if err != nil {
 			return err
@@ -113,18 +116,17 @@ func (v *archiveVerifier) addReceipts(content []byte) error {
 	}
 	reports, keys := make([]SurveyReport, len(file.OrderIDs)), map[record.DeviceKey]bool{}
 	for index, id := range file.OrderIDs {
-		empty := []string{}
-		reports[index] = SurveyReport{id, file.Nonce, empty, empty, empty, empty, empty, empty, empty}
+		reports[index] = *newSurveyReport(id, file.Nonce)
 	}
 	for index, device := range devices {
 		if keys[device.DeviceKey] {
 			return fmt.Errorf("device %q has two receipts", device.Name)
 		}
 		keys[device.DeviceKey] = true
-		remaining := reports
+		remaining, isExcluded := reports, v.devices.CheckDevice(device) != nil
 		for _, result := range results[index] {
 			for range result.Count {
-				remaining[0].addDevice(result.State, device.Name)
+				remaining[0].addDevice(result.State, device.Name, isExcluded)
 				remaining = remaining[1:]
 			}
 		}
@@ -133,7 +135,17 @@ func (v *archiveVerifier) addReceipts(content []byte) error {
 	return nil
 }
 
-func (r *SurveyReport) addDevice(state survey.State, name string) {
+func newSurveyReport(id record.OrderID, nonce string) *SurveyReport {
+	empty := []string{}
+	return &SurveyReport{id, nonce, empty, empty, empty, empty, empty, empty, empty, nil}
+}
+
+func (r *SurveyReport) addDevice(state survey.State, name string, isExcluded bool) {
+	if isExcluded {
+		r.Unverified = cmp.Or(r.Unverified, newSurveyReport(r.OrderID, r.Nonce))
+		r.Unverified.addDevice(state, name, false)
+		return
+	}
 	names := [...]*[]string{
 		survey.StateMissing: &r.Missing, survey.StateStored: &r.Stored, survey.StateApplied: &r.Applied, survey.StateFailed: &r.Failed,
 		survey.StateSkipped: &r.Skipped, survey.StateHeld: &r.Held, survey.StatePending: &r.Pending, survey.StateUntargeted: &r.Stored,

@@ -23,8 +23,8 @@ import (
 )
 
 // StandingAttested is that of an order that was past retention when its
-// generation ended, so that no seal could list it. That it was signed before
-// the rotation rests on the signed delivery log of a device.
+// generation ended, so that no seal could list it, or whose seal page the peers had released
+// before any export. That it was signed before the rotation rests on the signed delivery log of a device.
 const StandingAttested Standing = "attested"
 
 // Report is the result of VerifyArchive.
@@ -47,8 +47,10 @@ type LogReport struct {
 	DeviceKey     record.DeviceKey `json:"device_key"`
 	ExportedAt    client.Timestamp `json:"exported_at"`
 	DeliveryCount int              `json:"delivery_count"`
-	// UnavailableCount orders had been pruned or damaged before any export.
+	// UnavailableCount orders had been pruned, damaged or abandoned before any export.
 	UnavailableCount int `json:"unavailable_count"`
+	// Exclusion says why peers refuse the device. Anyone who has its key could then have written the log.
+	Exclusion string `json:"exclusion,omitempty"`
 }
 
 // OrderReport says who authorized one order, and where it was delivered.
@@ -61,16 +63,49 @@ type OrderReport struct {
 	Standing   Standing         `json:"standing"`
 	// DeliveredAt is by device name, and by that device's clock.
 	DeliveredAt map[string]client.Timestamp `json:"delivered_at"`
+	// UnverifiedDeliveredAt is DeliveredAt for the logs with an Exclusion.
+	UnverifiedDeliveredAt map[string]client.Timestamp `json:"unverified_delivered_at,omitempty"`
+}
+
+// orderListing is what the delivery logs say about one archived order.
+type orderListing struct {
+	deliveredAt, unverifiedDeliveredAt map[string]client.Timestamp
+	// isAttested and isSealed come from devices that the administrators accept or have revoked.
+	isAttested, isSealed bool
+}
+
+// addDelivery keeps the first delivery at each station.
+func (l *orderListing) addDelivery(deviceName string, entry delivery, exclusion error) {
+	if l.deliveredAt == nil {
+		l.deliveredAt, l.unverifiedDeliveredAt = map[string]client.Timestamp{}, map[string]client.Timestamp{}
+	}
+	times := l.deliveredAt
+	if exclusion != nil {
+		times = l.unverifiedDeliveredAt
+	}
+	if earlier, isListed := times[deviceName]; !isListed || entry.DeliveredAt.Before(earlier.Time) {
+		times[deviceName] = entry.DeliveredAt
+	}
+	if canAttest(exclusion) {
+		l.isAttested, l.isSealed = true, l.isSealed || entry.IsSealed
+	}
+}
+
+// canAttest includes revoked devices, because the routine replacement of an exporting peer must not invalidate its archive.
+func canAttest(exclusion error) bool {
+	return exclusion == nil || errors.Is(exclusion, attestation.ErrRevoked)
 }
 
 type archiveVerifier struct {
-	archive  string
-	evidence *Evidence
-	// mutex guards report and deliveredAt while orders are verified concurrently.
+	archive         string
+	evidence        *Evidence
+	devices         *attestation.Registry
+	hasAttestingLog bool
+	// mutex guards report and listings while orders are verified concurrently.
 	mutex  sync.Mutex
 	report *Report
-	// deliveredAt has the orders that some log lists as archived and that have not been read yet.
-	deliveredAt map[record.OrderID]map[string]client.Timestamp
+	// listings has the orders that some log lists as archived and that have not been read yet.
+	listings map[record.OrderID]orderListing
 }
 
 // VerifyArchive checks a result of Export, trusting only network. An error means
@@ -84,18 +119,19 @@ func VerifyArchive(archive string, network record.NetworkID) (*Report, error) {
 		return nil, fmt.Errorf("%w: the archive's genesis fingerprint is %s, expected %s", record.ErrWrongNetwork, chain.NetworkID(), network)
 	}
 	v := &archiveVerifier{
-		archive: archive, evidence: NewEvidence(chain), deliveredAt: map[record.OrderID]map[string]client.Timestamp{},
+		archive: archive, evidence: NewEvidence(chain), devices: attestation.NewRegistry(chain), listings: map[record.OrderID]orderListing{},
 		report: &Report{Network: network, Generation: chain.Generation(), Head: chain.HeadHash(), Logs: []LogReport{}, Orders: []OrderReport{}, Failures: []string{}},
 	}
 	v.readDirectory(sealsName, 1, record.MaxSignedSize, func(page []byte) error { v.evidence.addPage(page); return nil })
+	v.readDirectory(devicePagesName, 1, record.MaxSignedSize, func(page []byte) error { v.devices.AddPages(page); return nil })
 	v.readDirectory(amendmentsName, 1, record.MaxSignedSize, v.addAmendment)
 	v.readDirectory(deliveriesName, 1, maxDeliveriesSize, v.addLog)
 	v.readDirectory(ordersName, runtime.GOMAXPROCS(0), record.MaxFileSize, v.addOrder)
 	v.readDirectory(receiptsName, 1, maxReceiptsSize, v.addReceipts)
-	if len(v.report.Logs) == 0 {
-		v.addFailure("%s has no valid delivery log, so missing orders cannot be detected", deliveriesName)
+	if !v.hasAttestingLog {
+		v.addFailure("%s has no valid delivery log, so missing orders cannot be detected; run 'quorumcast audit export' at a peer", deliveriesName)
 	}
-	for id := range v.deliveredAt {
+	for id := range v.listings {
 		v.addFailure("order %s is in a signed delivery log, but its file is missing or changed", id)
 	}
 	slices.Sort(v.report.Failures)
@@ -135,18 +171,12 @@ func (v *archiveVerifier) readDirectory(name string, workerCount, maxSize int, a
 	})
 }
 
-// addAmendment ignores those of superseded generations: a rotation has carried them over.
 func (v *archiveVerifier) addAmendment(encoded []byte) error {
-	chain := v.evidence.chain
-	amendment, err := record.DecodeAmendment(chain.NetworkID(), encoded)
-	if err != nil || amendment.Generation < chain.Generation() {
-		return err
+	amendment, err := v.devices.AddAmendment(encoded)
+	if amendment != nil {
+		v.evidence.adoptOrders(amendment.AdoptedOrders)
 	}
-	if err := chain.VerifyAmendment(amendment, nil); err != nil {
-		return err
-	}
-	v.evidence.adoptOrders(amendment.AdoptedOrders)
-	return nil
+	return err
 }
 
 func (v *archiveVerifier) addLog(content []byte) error {
@@ -156,15 +186,18 @@ func (v *archiveVerifier) addLog(content []byte) error {
 		return err
 	}
 	summary := LogReport{Device: device.Name, DeviceKey: device.DeviceKey, ExportedAt: log.ExportedAt, DeliveryCount: len(log.Deliveries)}
+	exclusion := v.devices.CheckDevice(device)
+	if v.hasAttestingLog = v.hasAttestingLog || canAttest(exclusion); exclusion != nil {
+		summary.Exclusion = exclusion.Error()
+	}
 	for _, entry := range log.Deliveries {
 		if !entry.IsArchived {
 			summary.UnavailableCount++
 			continue
 		}
-		if v.deliveredAt[entry.ID] == nil {
-			v.deliveredAt[entry.ID] = map[string]client.Timestamp{}
-		}
-		v.deliveredAt[entry.ID][device.Name] = entry.DeliveredAt
+		listing := v.listings[entry.ID]
+		listing.addDelivery(device.Name, entry, exclusion)
+		v.listings[entry.ID] = listing
 	}
 	v.report.Logs = append(v.report.Logs, summary)
 	return nil
@@ -184,13 +217,14 @@ func (v *archiveVerifier) addOrder(text []byte) error {
 	verified, err := v.evidence.chain.VerifyOrderFile(file, nil)
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	order.DeliveredAt = v.deliveredAt[order.ID]
-	delete(v.deliveredAt, order.ID)
+	listing := v.listings[order.ID]
+	order.DeliveredAt, order.UnverifiedDeliveredAt = listing.deliveredAt, listing.unverifiedDeliveredAt
+	delete(v.listings, order.ID)
 	if err != nil {
 		return err
 	}
 	order.Standing, err = v.evidence.findStanding(file)
-	if errors.Is(err, errNotSealed) && order.DeliveredAt != nil && v.isBeforeSeal(file) {
+	if errors.Is(err, errNotSealed) && listing.isAttested && v.isBeforeSeal(file) || errors.Is(err, ErrSealUnknown) && listing.isSealed {
 		order.Standing, err = StandingAttested, nil
 	}
 	if err != nil {

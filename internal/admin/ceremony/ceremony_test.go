@@ -78,7 +78,7 @@ func TestErasureCountsOnlyDistinctDevicesWithAnOrderOfTheNewGeneration(t *testin
 	} {
 		device := genesis.Enroll(record.Certificate{Serial: test.serial, Name: test.name})
 		content, err := attestation.Sign(datadir.Identity{DeviceKey: device.Key, Certificate: device.Certificate, Chain: genesis.Chain}, confirmationNamespace,
-			confirmation{test.head.Chain.Generation(), test.head.Chain.HeadHash(), test.signers.NewOrder("drill", credentials.Epoch, nil).Envelope})
+			confirmation{Generation: test.head.Chain.Generation(), Head: test.head.Chain.HeadHash(), Envelope: test.signers.NewOrder("drill", credentials.Epoch, nil).Envelope})
 		expectError(t, err, nil)
 		if err := erasure.AddConfirmation(content); (err == nil) != test.isValid || len(erasure.Devices) != test.expectedCount {
 			t.Errorf("%s: error %v and %d devices, expected validity %t and %d", test.name, err, len(erasure.Devices), test.isValid, test.expectedCount)

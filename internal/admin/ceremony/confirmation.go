@@ -16,8 +16,8 @@ const (
 	// DefaultConfirmationCount peers hold a rotation before old keys are erased,
 	// so that it survives the loss of two disks.
 	DefaultConfirmationCount = 3
-	// MaxConfirmationSize is far above one envelope and certificate.
-	MaxConfirmationSize = 64 << 10
+	// MaxConfirmationSize admits the pages of a million retired certificates.
+	MaxConfirmationSize = 64 << 20
 
 	confirmationNamespace = "quorumcast-confirmation"
 )
@@ -29,6 +29,9 @@ type confirmation struct {
 	Generation uint32      `json:"generation"`
 	Head       record.Hash `json:"head"`
 	Envelope   []byte      `json:"envelope"`
+	// Pages and Revocations are what the device holds of the administrators' exclusions. They need no trust in it either.
+	Pages       []record.Page `json:"pages,omitempty"`
+	Revocations [][]byte      `json:"revocations,omitempty"`
 }
 
 // Confirm returns the signed confirmation of the peer in directory, and the
@@ -50,13 +53,23 @@ func Confirm(directory datadir.Directory) (content []byte, generation uint32, er
 	if status.Generation == 1 {
 		return nil, 0, errors.New("the peer is at generation 1; publish the rotation, and wait until it arrives")
 	}
-	for entry := range snapshot.Store.Entries(0) {
+	if status.MissingPageCount > 0 {
+		return nil, 0, fmt.Errorf("the peer is still fetching %d pages of the rotation; wait until it is synchronized", status.MissingPageCount)
+	}
+	statement := confirmation{Generation: status.Generation, Head: status.HeadHash, Pages: snapshot.Authority.ListDevicePages()}
+	for _, amendment := range snapshot.Authority.ListAmendments() {
+		if len(amendment.RevokedDevices) > 0 {
+			statement.Revocations = append(statement.Revocations, amendment.Encode())
+		}
+	}
+	for entry := range iterateBranchEntries(snapshot) {
 		if entry.Generation == status.Generation && entry.State == store.StateStored {
 			envelope, _, err := snapshot.ReadOrder(entry.ID)
 			if err != nil {
 				return nil, 0, err
 			}
-			content, err = attestation.Sign(identity, confirmationNamespace, confirmation{status.Generation, status.HeadHash, envelope.Encode()})
+			statement.Envelope = envelope.Encode()
+			content, err = attestation.Sign(identity, confirmationNamespace, statement)
 			return content, status.Generation, err
 		}
 	}
@@ -71,7 +84,8 @@ type Erasure struct {
 	// Devices have confirmed that rotation. Their keys and serials are distinct.
 	Devices []*record.Certificate
 
-	chain *record.Chain
+	chain    *record.Chain
+	registry *attestation.Registry
 }
 
 // NewErasure refuses a key that chain still needs, or has never listed.
@@ -86,7 +100,7 @@ func NewErasure(chain *record.Chain, key record.PublicKey) (*Erasure, error) {
 			return nil, fmt.Errorf("key %s of %q belongs to the current generation %d, and the fleet needs it; if a published rotation replaced it, update the chain file with 'quorumcast chain export'",
 				key.Fingerprint(), owner, generation.Number)
 		}
-		return &Erasure{Owner: owner, DroppedAt: generation.Number + 1, chain: chain}, nil
+		return &Erasure{Owner: owner, DroppedAt: generation.Number + 1, chain: chain, registry: attestation.NewRegistry(chain)}, nil
 	}
 	return nil, fmt.Errorf("key %s was never an administrator's in this chain, so it may be a new key or serve another network", key.Fingerprint())
 }
@@ -113,10 +127,32 @@ func (e *Erasure) AddConfirmation(content []byte) error {
 	if generation := envelope.Header().Generation; generation != statement.Generation {
 		return fmt.Errorf("%q presents an order of generation %d, expected %d", device.Name, generation, statement.Generation)
 	}
+	if err := e.checkDevices(device, &statement); err != nil {
+		return err
+	}
 	if !slices.ContainsFunc(e.Devices, func(other *record.Certificate) bool {
 		return other.DeviceKey == device.DeviceKey || other.Serial == device.Serial
 	}) {
 		e.Devices = append(e.Devices, device)
+	}
+	return nil
+}
+
+// checkDevices refuses device, or an earlier one, if any confirmation shows that peers refuse it.
+func (e *Erasure) checkDevices(device *record.Certificate, statement *confirmation) error {
+	e.registry.AddPages(statement.Pages...)
+	for _, encoded := range statement.Revocations {
+		if _, err := e.registry.AddAmendment(encoded); err != nil {
+			return err
+		}
+	}
+	if !e.registry.CanDecideRevocation(statement.Generation, device.DeviceKey) {
+		return fmt.Errorf("the confirmation of %q lacks the rotation's revoked devices; create it again with this release", device.Name)
+	}
+	for _, certificate := range append(slices.Clip(e.Devices), device) {
+		if err := e.registry.CheckDevice(certificate); err != nil {
+			return fmt.Errorf("the confirmation of %q, key %s, does not count: %w", certificate.Name, certificate.DeviceKey, err)
+		}
 	}
 	return nil
 }

@@ -58,8 +58,19 @@ func NewDraft(chain *record.Chain, snapshot *daemon.Snapshot) (draft record.Rota
 	}
 	status := snapshot.Authority.Status()
 	draft = record.RotationDraft{AdoptedOrders: status.AdoptedOrders, RevokedDevices: status.RevokedDevices}
-	omittedCount = sealEntries(&draft, snapshot.Store.Entries(0), chain.Generation(), snapshot.GetWindowStart())
+	omittedCount = sealEntries(&draft, iterateBranchEntries(snapshot), chain.Generation(), snapshot.GetWindowStart())
 	return draft, omittedCount, nil
+}
+
+// iterateBranchEntries yields the log's entries, without those of a branch that a pin abandoned.
+func iterateBranchEntries(snapshot *daemon.Snapshot) iter.Seq[store.Entry] {
+	return func(yield func(store.Entry) bool) {
+		for entry := range snapshot.Store.Entries(0) {
+			if !snapshot.IsAbandoned(entry.ID) && !yield(entry) {
+				return
+			}
+		}
+	}
 }
 
 // sealEntries seals the retained orders of generation. If draft.AdoptedOrders exceeds one list, it moves those among

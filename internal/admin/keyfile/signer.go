@@ -7,8 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net"
 	"os"
+	"syscall"
 
 	"golang.org/x/crypto/ssh"
 	"golang.org/x/crypto/ssh/agent"
@@ -95,14 +97,28 @@ func (k *Key) Unlock(readPassphrase PassphraseReader) error {
 	return err
 }
 
-func (k *Key) findInAgent() error {
+// ErrNoAgent means that no ssh-agent runs at the address that this process knows.
+var ErrNoAgent = errors.New("SSH_AUTH_SOCK names no ssh-agent")
+
+func connectToAgent() (net.Conn, error) {
 	address := cmp.Or(os.Getenv("SSH_AUTH_SOCK"), defaultAgentAddress)
 	if address == "" {
-		return errors.New("SSH_AUTH_SOCK names no ssh-agent")
+		return nil, ErrNoAgent
 	}
 	socket, err := dialAgent(address)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ECONNREFUSED) {
+		err = ErrNoAgent
+	}
 	if err != nil {
-		return fmt.Errorf("ssh-agent is unreachable: %w", err)
+		return nil, fmt.Errorf("ssh-agent is unreachable: %w", err)
+	}
+	return socket, nil
+}
+
+func (k *Key) findInAgent() error {
+	socket, err := connectToAgent()
+	if err != nil {
+		return err
 	}
 	client := agent.NewClient(socket)
 	signers, err := client.Signers()
@@ -123,13 +139,34 @@ func (k *Key) Sign(random io.Reader, data []byte) (*ssh.Signature, error) {
 	return k.signer.Sign(random, data)
 }
 
-// RemoveFromAgent unloads the key from ssh-agent, and reports whether the agent
-// held it.
+// RemoveFromAgent unloads the key, also where it is loaded with a certificate, and reports whether ssh-agent
+// held it. It fails if the agent could be hiding the key.
 func (k *Key) RemoveFromAgent() (wasLoaded bool, err error) {
-	if isLoaded := k.agentSocket != nil || k.findInAgent() == nil; !isLoaded {
-		return false, nil
+	socket, err := connectToAgent()
+	if err != nil {
+		return false, err
 	}
-	return true, k.agentClient.Remove(k.publicKey)
+	defer func() { err = errors.Join(err, socket.Close()) }()
+	client := agent.NewClient(socket)
+	identities, err := client.List()
+	if err != nil {
+		return false, err
+	}
+	// A locked agent lists no keys, as an empty one does, but refuses every other request.
+	if len(identities) == 0 && client.RemoveAll() != nil {
+		return false, errors.New("the agent is locked")
+	}
+	for _, identity := range identities {
+		encoded := identity.Marshal()
+		parsed, _ := ssh.ParsePublicKey(encoded) // A key of an unknown type is another key.
+		if certificate, isCertificate := parsed.(*ssh.Certificate); isCertificate {
+			encoded = certificate.Key.Marshal()
+		}
+		if bytes.Equal(encoded, k.publicKey.Marshal()) {
+			wasLoaded, err = true, errors.Join(err, client.Remove(identity))
+		}
+	}
+	return wasLoaded, err
 }
 
 // Close releases the connection to ssh-agent, if any.

@@ -25,6 +25,7 @@ type Snapshot struct {
 
 	isRecovering bool
 	discounts    orderset.Discounts
+	abandonedIDs map[record.OrderID]bool
 }
 
 // OpenSnapshot changes no file and does not read the device key. The caller
@@ -56,11 +57,13 @@ func OpenSnapshot(directory datadir.Directory) (*Snapshot, error) {
 		Chain: enrolled, Certificate: certificate, Index: index, State: states, IsLeaf: func() bool { return true },
 		IsDialing: func() bool { return false }, SaveState: func(string, []byte) {}, OnChainChanged: ignore, OnSealChanged: ignore,
 	})
+	abandonedIDs := map[record.OrderID]bool{}
 	for _, id := range authority.ListAbandonedOrders() { // so that it does not list them as unsealed
 		index.Remove(id)
+		abandonedIDs[id] = true
 	}
 	hasStarted := !orderStore.IsNeverRun() || orderStore.LastSequence() > 0 || states[witness.SnapshotStateName] != nil
-	return &Snapshot{certificate, orderStore, authority, hasStarted && witness.IsRecoveryUnfinished(orderStore.GetEpoch(), states), discounts}, nil
+	return &Snapshot{certificate, orderStore, authority, hasStarted && witness.IsRecoveryUnfinished(orderStore.GetEpoch(), states), discounts, abandonedIDs}, nil
 }
 
 // Close releases the log.
@@ -68,6 +71,9 @@ func (s *Snapshot) Close() { _ = s.Store.Close() } // Read-only, so nothing can 
 
 // IsRecovering reports whether the log is new, wiped or restored, and may still lack orders of the network.
 func (s *Snapshot) IsRecovering() bool { return s.isRecovering }
+
+// IsAbandoned reports whether the order is of a branch that a pin abandoned. ReadOrder cannot verify such an order.
+func (s *Snapshot) IsAbandoned(id record.OrderID) bool { return s.abandonedIDs[id] }
 
 // Chain returns the peer's current chain.
 func (s *Snapshot) Chain() *record.Chain { return s.Authority.Chain() }

@@ -4,10 +4,15 @@ import "marrowbasin.example/quorumcast/record"
 
 // ListSealPages returns the seal pages that this peer holds, for an audit.
 // CheckSealed adds those that it can rebuild from the index.
-func (s *Synchronizer) ListSealPages() (pages []record.Page) {
+func (s *Synchronizer) ListSealPages() []record.Page { return s.listHeldPages(true) }
+
+// ListDevicePages returns the pages of retirements and of revoked devices that this peer holds.
+func (s *Synchronizer) ListDevicePages() []record.Page { return s.listHeldPages(false) }
+
+func (s *Synchronizer) listHeldPages(isSeal bool) (pages []record.Page) {
 	for _, set := range s.sets {
 		for _, page := range set.pages {
-			if set.index == record.SetSeal && page != nil {
+			if (set.index == record.SetSeal) == isSeal && page != nil {
 				pages = append(pages, page)
 			}
 		}

@@ -1,0 +1,73 @@
+package audit
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+
+	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/admin/attestation"
+	"marrowbasin.example/quorumcast/internal/osutil/safefile"
+	"marrowbasin.example/quorumcast/record"
+)
+
+const (
+	deliveriesNamespace = "quorumcast-deliveries"
+	// maxDeliveriesSize holds the deliveries of about twenty years.
+	maxDeliveriesSize = 512 << 20
+)
+
+// deliveryLog is a device's signed statement of its whole log.
+type deliveryLog struct {
+	ExportedAt client.Timestamp `json:"exported_at"`
+	Deliveries []delivery       `json:"deliveries"`
+}
+
+type delivery struct {
+	Sequence    uint64           `json:"sequence"`
+	ID          record.OrderID   `json:"id"`
+	DeliveredAt client.Timestamp `json:"delivered_at"`
+	// IsArchived is false if the order was pruned or damaged before any export.
+	IsArchived bool `json:"archived"`
+	// IsSealed is true if the device knew a later generation, and still accepted the order.
+	IsSealed bool `json:"sealed,omitempty"`
+	// IsAbandoned is true for an order of a branch that a pin abandoned. The archive's chain cannot verify it.
+	IsAbandoned bool `json:"abandoned,omitempty"`
+}
+
+// continueLog reports whether l starts with the deliveries of earlier. If so, l takes over what earlier says about their orders.
+func (l *deliveryLog) continueLog(earlier *deliveryLog) bool {
+	if !slices.EqualFunc(earlier.Deliveries, l.Deliveries[:min(len(earlier.Deliveries), len(l.Deliveries))], func(first, second delivery) bool {
+		return first.Sequence == second.Sequence && first.ID == second.ID && first.DeliveredAt.Equal(second.DeliveredAt.Time)
+	}) {
+		return false
+	}
+	for index, entry := range earlier.Deliveries {
+		current := &l.Deliveries[index]
+		current.IsArchived, current.IsSealed = current.IsArchived || entry.IsArchived, current.IsSealed || entry.IsSealed
+	}
+	return true
+}
+
+// selectLogPath returns the path of the device's earlier statement that log continues, or else an unused one.
+// A wiped or restored disk therefore replaces no statement.
+func (e *exporter) selectLogPath(chain *record.Chain, log *deliveryLog) (string, error) {
+	first, _ := e.snapshot.Store.GetEntry(1)
+	stem := filepath.Join(e.archive, deliveriesName, fmt.Sprintf("%d-%.8x", e.snapshot.Certificate.Serial, sha256.Sum256([]byte(first.Cursor()))))
+	for path, number := stem+".json", 2; ; path, number = fmt.Sprintf("%s-%d.json", stem, number), number+1 {
+		content, err := safefile.Read(path, maxDeliveriesSize)
+		if errors.Is(err, fs.ErrNotExist) {
+			return path, nil
+		} else if err != nil {
+			return "", err
+		}
+		var earlier deliveryLog
+		device, err := attestation.Verify(chain, deliveriesNamespace, content, &earlier)
+		if err == nil && device.DeviceKey == e.snapshot.Certificate.DeviceKey && log.continueLog(&earlier) {
+			return path, nil
+		}
+	}
+}

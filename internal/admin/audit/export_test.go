@@ -1,0 +1,80 @@
+package audit
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/node/datadir"
+	"marrowbasin.example/quorumcast/internal/node/store"
+	"marrowbasin.example/quorumcast/internal/osutil/safefile"
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
+	"marrowbasin.example/quorumcast/record"
+)
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func enrollPeer(t *testing.T, network *credentials.Network) datadir.Directory {
+	t.Helper()
+	directory, device := datadir.Directory(t.TempDir()), network.Enroll(record.Certificate{Name: "peer", Serial: 1})
+	requireNoError(t, directory.Install(datadir.Identity{DeviceKey: device.Key, Certificate: device.Certificate, Chain: network.Chain}, nil))
+	return directory
+}
+
+func exportPeer(directory datadir.Directory, archive string) error {
+	_, err := Export(directory, archive, time.Now())
+	return err
+}
+
+func TestExportDoesNotHideTheLossOfAPrunedOrder(t *testing.T) {
+	network, archive := credentials.New(1), t.TempDir()
+	directory := enrollPeer(t, network)
+	log, err := store.Open(store.Config{Directory: directory.StorePath(), NeverRunPath: directory.NeverRunPath(), Network: network.Chain.NetworkID()})
+	requireNoError(t, err)
+	defer func() { requireNoError(t, log.Close()) }()
+	for index := range 70 { // Only a complete segment is pruned.
+		order := network.NewOrder(fmt.Sprint(index), credentials.Epoch, make([]byte, record.MaxPayloadSize))
+		_, err := log.Append(time.Now(), []store.Order{{Order: order.Verified, Payload: order.Payload}})
+		requireNoError(t, err)
+	}
+	requireNoError(t, exportPeer(directory, archive))
+	pruned, err := log.Prune(credentials.Epoch+1, func(record.OrderID) bool { return false })
+	if err != nil || len(pruned) == 0 {
+		t.Fatalf("pruned %d orders with error %v, expected some", len(pruned), err)
+	}
+	requireNoError(t, os.Remove(filepath.Join(archive, ordersName, pruned[0].ID.String()+orderSuffix)))
+	requireNoError(t, exportPeer(directory, archive))
+	report, err := VerifyArchive(archive, network.Chain.NetworkID())
+	requireNoError(t, err)
+	if len(report.Failures) != 1 || len(report.Logs) != 1 {
+		t.Errorf("failures %q and %d logs, expected the missing order and one log", report.Failures, len(report.Logs))
+	}
+}
+
+func TestExportWaitsForAnotherAndKeepsItsChain(t *testing.T) {
+	genesis, archive := credentials.New(1), t.TempDir()
+	second, _ := genesis.Rotate(credentials.RotationOptions{})
+	directory, chainPath := enrollPeer(t, genesis), filepath.Join(archive, chainName)
+	lock, err := safefile.LockDirectory(chainPath)
+	requireNoError(t, err)
+	results := make(chan error, 1)
+	go func() { results <- exportPeer(directory, archive) }()
+	select {
+	case err := <-results:
+		t.Fatalf("the export ended with error %v while another held the archive", err)
+	case <-time.After(300 * time.Millisecond):
+	}
+	requireNoError(t, safefile.Replace(chainPath, second.Chain.Armor(), fileMode))
+	requireNoError(t, lock.Close())
+	requireNoError(t, <-results)
+	if report, err := VerifyArchive(archive, genesis.Chain.NetworkID()); err != nil || report.Generation != 2 {
+		t.Errorf("report %+v with error %v, expected generation 2", report, err)
+	}
+}

@@ -14,7 +14,7 @@ func TestRemovalLeavesNoUsableKeyInTheAgent(t *testing.T) {
 	requireNoError(t, err)
 	key := openKey(t, path)
 	requireNoError(t, key.Unlock(nil))
-	certificate := &ssh.Certificate{Key: key.PublicKey(), CertType: ssh.UserCert}
+	certificate := &ssh.Certificate{Key: key.PublicKey(), CertType: ssh.UserCert, ValidPrincipals: []string{"ana"}}
 	requireNoError(t, certificate.SignCert(rand.Reader, key))
 	requireNoError(t, keyring.Add(agent.AddedKey{PrivateKey: private}))
 	requireNoError(t, keyring.Add(agent.AddedKey{PrivateKey: private, Certificate: certificate}))

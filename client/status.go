@@ -101,6 +101,7 @@ const (
 	ProblemClonedIdentity     ProblemCode = "cloned_identity"
 	ProblemFork               ProblemCode = "fork"
 	ProblemCertificateRefused ProblemCode = "certificate_refused"
+	ProblemPagesMissing       ProblemCode = "pages_missing"
 	ProblemUnsealedOrders     ProblemCode = "unsealed_orders"
 	ProblemRevocationsOmitted ProblemCode = "revocations_omitted"
 	ProblemSnapshotOpen       ProblemCode = "snapshot_open"

@@ -53,7 +53,7 @@ type Order struct {
 	// device may have acted on the order before.
 	Recovered bool `json:"recovered"`
 	// Held is empty, or says why nothing may act on the order yet: HeldRecovery,
-	// HeldUnsealed, HeldClock or HeldRepair. A Consumer never receives such an entry.
+	// HeldUnsealed, HeldPublication, HeldClock or HeldRepair. A Consumer never receives such an entry.
 	Held string `json:"held,omitempty"`
 	// Unavailable is empty, or says why Payload is nil: PayloadPruned or
 	// PayloadDamaged. A Consumer never receives such an entry.
@@ -74,6 +74,8 @@ const (
 	HeldRecovery = "recovery"
 	// HeldUnsealed means that the order was signed by replaced keys, and that no seal or supplement lists it.
 	HeldUnsealed = "unsealed"
+	// HeldPublication means that a successor has been published at this peer, which has neither accepted nor refused it yet.
+	HeldPublication = "publication"
 	// HeldClock lasts until the witnesses' clocks have answered, at most 10 s after a start or the order's arrival, or 20 s on a slow link.
 	HeldClock = "clock"
 	// HeldRepair lasts until an order that was unreadable has been fetched again.

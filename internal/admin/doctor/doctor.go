@@ -71,6 +71,7 @@ var checkByProblem = map[client.ProblemCode]string{
 	client.ProblemFork:               checkChain,
 	client.ProblemUnsealedOrders:     checkChain,
 	client.ProblemRevocationsOmitted: checkChain,
+	client.ProblemPagesMissing:       checkChain,
 	client.ProblemCertificateRefused: checkIdentity,
 	client.ProblemSnapshotOpen:       checkBacklog,
 	client.ProblemSuccessorOverdue:   checkBacklog,

@@ -18,7 +18,8 @@ import (
 var problemCodes = []client.ProblemCode{
 	client.ProblemDiskCapExceeded, client.ProblemPinDamaged, client.ProblemListenFailed,
 	client.ProblemDiskWriteFailed, client.ProblemLogDamaged, client.ProblemNoNeighbors, client.ProblemFork,
-	client.ProblemCertificateRefused, client.ProblemUnsealedOrders, client.ProblemRevocationsOmitted,
+	client.ProblemCertificateRefused, client.ProblemUnsealedOrders, client.ProblemPagesMissing,
+	client.ProblemRevocationsOmitted,
 	client.ProblemConsumerDead, client.ProblemOrderFailed, client.ProblemCommandSkipped,
 	client.ProblemClonedIdentity, client.ProblemSnapshotOpen, client.ProblemRecoveryStalled, client.ProblemSuccessorOverdue,
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/node/store"
+	"marrowbasin.example/quorumcast/internal/protocol/chain"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
 	"marrowbasin.example/quorumcast/record"
@@ -159,7 +160,7 @@ func (d *Daemon) writeState(write peer.StateWrite, failedWrites map[string]peer.
 func (d *Daemon) reportStateWritten(name string, err error) {
 	d.Call(func(now time.Duration, core *peer.Peer) {
 		previous := core.Chain()
-		if core.HandleStateWritten(now, name, err); core.Chain() != previous {
+		if core.HandleStateWritten(now, name, err); core.Chain() != previous || name == chain.AbandonedStateName {
 			d.log.SetAbandonedOrders(core.ListAbandonedOrders())
 		}
 	})

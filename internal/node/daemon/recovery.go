@@ -67,6 +67,6 @@ func describeWitnesses(status *client.Status, core *peer.Status) {
 	if count := len(core.OverdueOrders); count > 0 {
 		status.Problems = append(status.Problems, client.Problem{Code: client.ProblemSuccessorOverdue, Message: fmt.Sprintf(
 			"%d orders for this device, such as %s, have a verified header but are not in the log, and consumers skip their predecessors; "+
-				"wait for the transfer, or adopt them if they missed a seal", count, core.OverdueOrders[count-1])})
+				"wait for the transfer, adopt them if they missed a seal, or publish a new order of each subject", count, core.OverdueOrders[count-1])})
 	}
 }

@@ -135,7 +135,10 @@ func listProblems(core *peer.Status, storage store.Status) []client.Problem {
 			strings.Join(names, ", "))
 	}
 	if count := len(core.Chain.UnsealedOrders); count > 0 {
-		add(client.ProblemUnsealedOrders, "%d orders delivered here missed the seal of a rotation, so other peers refuse them; publish a supplement that adopts them", count)
+		add(client.ProblemUnsealedOrders, "%d orders delivered here missed the seal of a rotation, so consumers do not get them and other peers refuse them; if they are genuine, publish a supplement that adopts them", count)
+	}
+	if core.ArePagesOverdue {
+		add(client.ProblemPagesMissing, "no neighbor supplies %d pages of a rotation, so orders and links may wait; publish that rotation's file again", core.Chain.MissingPageCount)
 	}
 	if count := core.Chain.UncommittedRevocationCount; count > 0 {
 		add(client.ProblemRevocationsOmitted, "the last rotation omits %d revoked devices; publish a new revocation of them", count)

@@ -27,6 +27,7 @@ const (
 var holdReasons = [...]string{
 	eligibility.HoldSnapshotOpen: client.HeldRecovery, eligibility.HoldSnapshotListing: client.HeldRecovery,
 	eligibility.HoldUnsealed: client.HeldUnsealed, eligibility.HoldClock: client.HeldClock, eligibility.HoldRepair: client.HeldRepair,
+	eligibility.HoldPublication: client.HeldPublication,
 }
 
 // evaluation is what the log and the core know about an entry, for a reader that obeys some of the device's targets.

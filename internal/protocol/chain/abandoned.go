@@ -3,14 +3,12 @@ package chain
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/record"
 )
-
-// maxAbandonedBranches limits the branches whose orders are remembered. The oldest is forgotten first.
-const maxAbandonedBranches = 8
 
 // abandonedBranch lists the orders that the peer held from a branch when an operator pinned another.
 type abandonedBranch struct {
@@ -21,18 +19,52 @@ type abandonedBranch struct {
 	orders     []record.OrderID
 }
 
-// abandonBranch saves the held orders of the generations that pinned does not share with the chain in use.
-func (s *Synchronizer) abandonBranch(pinned *record.Chain) {
-	generations := s.chain.ListGenerations()
-	first := generations[slices.IndexFunc(generations, func(g *record.Generation) bool { return !pinned.Contains(g.Number, g.Hash) })]
-	branch := abandonedBranch{generation: first.Number, hash: first.Hash}
+// abandonBranch saves the held orders that only the chain in use authorizes, and not the one that is being saved.
+func (s *Synchronizer) abandonBranch() {
+	first := s.chain.At(s.findForkGeneration())
 	for entry := range s.config.Index.Descending(orderset.Range{To: orderset.MaxKey}) {
 		if entry.Generation >= first.Number {
-			branch.orders = append(branch.orders, entry.ID)
+			s.unexaminedOrders = append(s.unexaminedOrders, entry.ID)
 		}
 	}
-	s.abandoned = append(s.abandoned[max(0, len(s.abandoned)+1-maxAbandonedBranches):], branch)
-	s.saver.add(save{name: abandonedStateName, encode: s.encodeAbandonedBranches})
+	s.abandoned = append(s.abandoned, abandonedBranch{generation: first.Number, hash: first.Hash})
+	s.saveAbandonedBranches()
+	s.examineNextOrder()
+}
+
+// examineNextOrder checks the signatures of unexaminedOrders against the pinned chain, one read at a time. Both
+// branches may have the same keys. No state is written before it has finished.
+func (s *Synchronizer) examineNextOrder() {
+	if len(s.unexaminedOrders) == 0 {
+		s.scheduleAt(s.now)
+		return
+	}
+	s.config.ReadOrder(s.now, s.unexaminedOrders[0], func(now time.Duration, result orderset.ReadResult) {
+		envelope, err := record.DecodeEnvelope(s.chain.NetworkID(), result.Envelope)
+		if err == nil {
+			_, err = s.saving.VerifyEnvelope(envelope, s.config.VerifySignature)
+		}
+		if branch := &s.abandoned[len(s.abandoned)-1]; err != nil {
+			branch.orders = append(branch.orders, result.ID)
+		}
+		s.now, s.unexaminedOrders = now, s.unexaminedOrders[1:]
+		s.examineNextOrder()
+	})
+}
+
+// HandleOrderAccepted takes an order off the abandoned ones, since the chain in use has authorized the same header.
+func (s *Synchronizer) HandleOrderAccepted(now time.Duration, id record.OrderID) {
+	for index, branch := range s.abandoned {
+		if position := slices.Index(branch.orders, id); position >= 0 && !s.chain.Contains(branch.generation, branch.hash) {
+			s.abandoned[index].orders = slices.Delete(branch.orders, position, position+1)
+			s.saveAbandonedBranches()
+			s.scheduleAt(now)
+		}
+	}
+}
+
+func (s *Synchronizer) saveAbandonedBranches() {
+	s.saver.add(save{name: AbandonedStateName, encode: s.encodeAbandonedBranches, onSaved: s.noteSealChange})
 }
 
 // ListAbandonedOrders returns the orders that were accepted on branches that the peer has left. Their signers are
@@ -58,7 +90,7 @@ func (s *Synchronizer) encodeAbandonedBranches() (encoded []byte) {
 }
 
 func (s *Synchronizer) loadAbandonedBranches() {
-	for reader := wire.NewReader(s.config.State[abandonedStateName]); reader.Len() > 0; {
+	for reader := wire.NewReader(s.config.State[AbandonedStateName]); reader.Len() > 0; {
 		branch := abandonedBranch{generation: reader.Uint32()}
 		copy(branch.hash[:], reader.Bytes(len(branch.hash)))
 		branch.orders = make([]record.OrderID, reader.Count(reader.Len()/len(record.OrderID{})))

@@ -83,7 +83,7 @@ func (s *Synchronizer) Pin(now time.Duration, chain *record.Chain) error {
 	s.now, s.staged = now, nil
 	if !s.chain.Contains(chain.Generation(), chain.HeadHash()) {
 		if s.saving = chain; s.isLeavingBranch() {
-			s.abandonBranch(chain)
+			s.abandonBranch()
 			s.saveAmendments() // Removes those of the branch first, so that no crash leaves them beside the other branch.
 		}
 		s.saveChain(chain)

@@ -20,6 +20,8 @@ const (
 	// meteredPageDelay lets the other links supply a page before a metered peer pays for it.
 	meteredPageDelay  = 2 * time.Second
 	maxSilencePenalty = 15 * time.Second
+	// pageOverdueDelay exceeds the time of the largest page on the slowest link.
+	pageOverdueDelay = 2 * time.Minute
 	// A leaf fetches a page for a neighbor that has asked for needed pages minUnfilledRequestCount times in vain.
 	minUnfilledRequestCount = 3
 	// It fetches relayedPageBurst such pages at once, and then one in each relayedPageInterval.
@@ -88,8 +90,10 @@ func (s *Synchronizer) requestPages() {
 		}
 	}
 	if len(incomplete)+len(prefetched) == 0 {
+		s.pagesOverdueAt = wire.Never
 		return
 	}
+	s.pagesOverdueAt = min(s.pagesOverdueAt, s.now+pageOverdueDelay)
 	source, askAt := s.selectPageSource()
 	if s.now < askAt {
 		s.scheduleAt(askAt)
@@ -107,6 +111,9 @@ func (s *Synchronizer) requestPages() {
 	fetch.requestedAt = s.now
 	s.scheduleAt(min(fetch.expiresAt, computeSilentAt(source, s.now)))
 }
+
+// ArePagesOverdue reports whether pages are missing, and none has arrived for pageOverdueDelay.
+func (s *Synchronizer) ArePagesOverdue(now time.Duration) bool { return now >= s.pagesOverdueAt }
 
 // selectPageSource returns the next link to ask and the time to ask it, or wire.Never. Among those that are due,
 // a link ranks lower by the time since it was heard, up to maxSilencePenalty, because it may have stopped.
@@ -255,6 +262,7 @@ func (s *Synchronizer) handlePages(l *link.Link, state *linkState, body []byte) 
 
 // applyPages acts on new pages of a set that the chain in use commits to.
 func (s *Synchronizer) applyPages(set *pageSet) {
+	s.pagesOverdueAt = wire.Never
 	if set.index == record.SetSeal {
 		s.invalidateUnsealedOrders()
 	}

@@ -220,8 +220,13 @@ func (s *Synchronizer) acceptReport(body []byte) error {
 
 // isObsolete reports whether the order is too old or has been adopted, or the reporter's certificate is invalid.
 func (s *Synchronizer) isObsolete(report Report, windowStart int64) bool {
-	order, err := newEntry(report.Envelope), s.checkCertificate(report.Reporter, skipSignature, (*pageSet).search)
-	return order.IssuedAt < windowStart || s.IsSealed(order) || err != nil && !errors.Is(err, errIssuedPagePending)
+	order := newEntry(report.Envelope)
+	return order.IssuedAt < windowStart || s.IsSealed(order) || s.isReporterInvalid(report.Reporter)
+}
+
+func (s *Synchronizer) isReporterInvalid(reporter *record.Certificate) bool {
+	err := s.checkCertificate(reporter, skipSignature, (*pageSet).search)
+	return err != nil && !errors.Is(err, errIssuedPagePending)
 }
 
 func (s *Synchronizer) scheduleReportRefresh() {
@@ -241,6 +246,8 @@ func (s *Synchronizer) refreshReports() {
 		if held.isOwn() {
 			return !slices.ContainsFunc(ids, func(id record.OrderID) bool { return id.Prefix() == held.key.order })
 		}
+		// Other devices' reports of the same order were refused while this one was held.
+		table.hasSkipped = table.hasSkipped || s.isReporterInvalid(held.Reporter)
 		return s.isObsolete(held.Report, windowStart)
 	})
 	for _, id := range ids {

@@ -11,11 +11,13 @@ import (
 const (
 	chainStateName     = "chain"
 	forkStateName      = "fork"
-	abandonedStateName = "abandoned"
 	amendmentStateName = "amendments"
 	roundTripStateName = "round-trip"
 	pageStatePrefix    = "pages-"
 )
+
+// AbandonedStateName names the state whose write may change the result of ListAbandonedOrders.
+const AbandonedStateName = "abandoned"
 
 const saveRetryDelay = 5 * time.Second
 
@@ -55,7 +57,7 @@ func (w *saver) isPending(name string) bool {
 func (s *Synchronizer) startNextSave() {
 	w := &s.saver
 	switch {
-	case w.isWriting || len(w.queue) == 0:
+	case w.isWriting || len(w.queue) == 0 || len(s.unexaminedOrders) > 0:
 	case w.retryAt != wire.Never && s.now < w.retryAt:
 		s.scheduleAt(w.retryAt)
 	default:

@@ -123,6 +123,8 @@ type Synchronizer struct {
 	// scheduler may be nil. Until pagesScheduledUntil, it fetches the seal pages of the rotation that it has fetched.
 	scheduler           Scheduler
 	pagesScheduledUntil time.Duration
+	// pagesOverdueAt is wire.Never unless pages are being fetched.
+	pagesOverdueAt time.Duration
 	// heldAt is the last update at which delivery was held.
 	heldAt           time.Duration
 	witnessRoundTrip time.Duration
@@ -131,6 +133,7 @@ type Synchronizer struct {
 	comparison                comparison
 	forks                     forkState
 	abandoned                 []abandonedBranch
+	unexaminedOrders          []record.OrderID // of the branch that is being left
 	amendments                amendmentSet
 	sets                      []*pageSet
 	pageFetch, amendmentFetch outstandingFetch
@@ -195,6 +198,7 @@ func New(now time.Duration, config Config) *Synchronizer {
 	}
 	s := &Synchronizer{config: config, now: now, pagesScheduledUntil: now, unknownPeers: newUnknownIssuerLimit(), saver: saver{retryAt: wire.Never}}
 	s.relayedPageBudget = wire.NewBudget(1/relayedPageInterval.Seconds(), relayedPageBurst)
+	s.pagesOverdueAt = wire.Never
 	s.loadChain()
 	s.loadForkState()
 	s.loadAbandonedBranches()

@@ -39,6 +39,8 @@ const (
 	HoldClock
 	// HoldRepair means that the stored order was unreadable, and is being fetched again.
 	HoldRepair
+	// HoldPublication means that a successor has been published at this peer, which has neither accepted nor refused it yet.
+	HoldPublication
 )
 
 // History says whether a lost disk of this device may have held an order.

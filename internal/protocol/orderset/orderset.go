@@ -200,13 +200,21 @@ func (l *OrderSet) VerifyHeader(encodedEnvelope []byte) (*record.VerifiedOrder, 
 func (l *OrderSet) verifySignatures(envelope *record.Envelope) (*record.VerifiedOrder, error) {
 	order, err := l.Chain().VerifyEnvelope(envelope, l.config.VerifySignature)
 	if err != nil {
-		return nil, markMisbehavior(err)
+		return nil, markMisbehavior(SignatureError{err, envelope.Header().Generation})
 	}
 	if l.config.OnVerified != nil {
 		l.config.OnVerified(order)
 	}
 	return order, nil
 }
+
+// SignatureError is the failure to verify an envelope against this peer's branch of Generation.
+type SignatureError struct {
+	error
+	Generation uint32
+}
+
+func (e SignatureError) Unwrap() error { return e.error }
 
 // classifiedError matches a sentinel as well as its cause, and keeps the cause's text for people who publish.
 type classifiedError struct {

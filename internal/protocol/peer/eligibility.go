@@ -29,6 +29,9 @@ func (p *Peer) AssessOrder(now time.Duration, id record.OrderID, targets []strin
 	if assessment.Hold == eligibility.HoldNone && p.chain.IsOmittedFromSeal(&entry) {
 		assessment.Hold = eligibility.HoldUnsealed
 	}
+	if assessment.Hold == eligibility.HoldNone && p.isSuccessorBeingPublished(&entry, targets) {
+		assessment.Hold = eligibility.HoldPublication
+	}
 	var isClockAwaited bool
 	assessment.Expiry, isClockAwaited = p.witnesses.AssessExpiry(now, &entry)
 	assessment.IsNewestDoubted = isClockAwaited && p.witnesses.IsDoubting(now)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/session"
 	"marrowbasin.example/quorumcast/internal/protocol/successor"
 	"marrowbasin.example/quorumcast/internal/protocol/transfer"
@@ -165,8 +166,13 @@ func (p *Peer) isKnownLeaf() bool {
 	return !link.ConvertClass(p.config.Link).IsRelay
 }
 
-// banSender bans the remote peer of l, against which err is proof.
+// banSender bans the remote peer of l, against which err is proof. An envelope of a generation that l has not claimed
+// to share proves nothing, since it may have overtaken the head of another branch. The next handshake states that head.
 func (p *Peer) banSender(now time.Duration, l *link.Link, err error) {
+	if failure, isSignature := errors.AsType[orderset.SignatureError](err); isSignature && failure.Generation > max(1, p.chain.GetRemoteGeneration(l)) {
+		l.Close(link.ReasonChain)
+		return
+	}
 	p.counters.Bans++
 	p.overlay.Ban(now, l)
 	if p.banWarningBudget.Take(now, 1) {

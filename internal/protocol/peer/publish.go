@@ -30,6 +30,8 @@ type publication struct {
 	pinned    *record.Chain // instead of file, for a Pin call
 	accepted  bool          // only the disk is awaited
 	expiresAt time.Duration
+	// verified describes an order whose signatures are valid, or is nil.
+	verified *orderset.Entry
 }
 
 // Publish verifies a record, stores it and spreads it. Exactly one PublishResult with token follows.
@@ -87,6 +89,7 @@ func (p *Peer) advancePublication(now time.Duration, waiting *publication) bool 
 		}
 	}
 	p.pending.PublishResults = append(p.pending.PublishResults, *result)
+	p.pending.IsEligibilityChanged = p.pending.IsEligibilityChanged || waiting.verified != nil && !waiting.accepted
 	return true
 }
 
@@ -109,7 +112,12 @@ func (p *Peer) acceptRecord(now time.Duration, waiting *publication) (duplicate 
 		return false, err
 	}
 	if _, isKnown := p.orderSet.Index().Find(order.ID()); !isKnown {
+		waiting.verified = new(orderset.NewEntry(order))
 		if err := p.witnesses.CheckIssueTime(now, order.Header().IssuedAt); err != nil {
+			return false, err
+		}
+		// An accepted order spreads and supersedes, which a later refusal could not undo.
+		if err := p.chain.CheckConfirmed(now); err != nil {
 			return false, err
 		}
 	}
@@ -151,6 +159,13 @@ func (p *Peer) FindSuccessor(now time.Duration, id record.OrderID) (successor re
 		return successors[index].ID, false
 	}
 	return successors[0].ID, isCovered
+}
+
+// isSuccessorBeingPublished reports whether an order that awaits its acceptance would supersede entry for targets.
+func (p *Peer) isSuccessorBeingPublished(entry *orderset.Entry, targets []string) bool {
+	return slices.ContainsFunc(p.publications, func(waiting *publication) bool {
+		return !waiting.accepted && waiting.verified != nil && p.orderSet.Index().GetDiscounts().Supersedes(waiting.verified, entry, targets)
+	})
 }
 
 func (p *Peer) retryPublications(now time.Duration) {

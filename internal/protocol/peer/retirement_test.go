@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/protocol/chain"
+	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -100,4 +102,20 @@ func TestNewStationFetchesTheRetirementPageOfItsWitnessFirst(t *testing.T) {
 	station := f.addPeer(wiredClass, witness)
 	station.host.DownlinkKbit = 100
 	f.requireDelivery(order, liveDeadline, station)
+}
+
+func TestPagesThatNoNeighborSuppliesAreReported(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	entry := f.addListedPeer(wiredClass)
+	relay := f.addListedPeer(wiredClass, entry)
+	f.settle()
+	entry.filterOutgoing = func(_ *link.Link, message *link.Message) bool { return message.Kind != chain.KindPages }
+	rotation := f.retireEnrollmentKeyAt(entry, 5000)
+	if f.Run(3 * time.Minute); !relay.Status(f.Now()).ArePagesOverdue {
+		t.Error("the missing pages are not reported after 3 minutes")
+	}
+	if f.requirePublication(relay, rotation, nil); relay.Status(f.Now()).ArePagesOverdue {
+		t.Error("the pages are reported as missing after their publication")
+	}
 }

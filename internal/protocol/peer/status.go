@@ -39,6 +39,8 @@ type Status struct {
 	CloneReporters []string
 	// OverdueOrders are in force at this device, but only their headers have arrived.
 	OverdueOrders []record.OrderID
+	// ArePagesOverdue means that no neighbor supplies the missing pages of a rotation.
+	ArePagesOverdue bool
 
 	Chain      chain.Status
 	CatchUp    reconcile.Status
@@ -93,6 +95,7 @@ func (p *Peer) Status(now time.Duration) Status {
 			status.NeighborCount++
 		}
 	}
+	status.ArePagesOverdue = p.chain.ArePagesOverdue(now)
 	status.IsConfinedToLAN = p.overlay.HasOnlyDiscoveredLANNeighbors()
 	status.Checkpoint = p.checkpoints.GetStatus(now)
 	status.Synchronized = status.Checkpoint.IsCurrent && status.NeighborCount > 0 && status.CatchUp.Synchronized && p.isChainCurrent(now) && !p.IsRecovering()

@@ -157,9 +157,13 @@ func TestPublicationSupersedesBeforeItsWrite(t *testing.T) {
 	f.restart(station, relays...)
 	successor := f.newAction("close", 0)
 	f.publishAt(successor, station)
-	if pending := station.assessOrder(open.ID).PendingSuccessor; pending != successor.ID || station.orderSet.IsDurable(successor.ID) {
-		t.Errorf("pending successor %s, durable %t, expected %s and false", pending, station.orderSet.IsDurable(successor.ID), successor.ID)
+	station.actuator = new(testActuator)
+	if station.runActuator(f.Now()); station.orderSet.IsDurable(successor.ID) {
+		t.Fatal("the successor was written during the comparison of chains")
 	}
+	f.requireActions(station)
+	f.requireDelivery(successor, liveDeadline, station)
+	f.requireActions(station, "close")
 }
 
 // Each piece of a superseded body used to allow one request, for an envelope at the highest priority.

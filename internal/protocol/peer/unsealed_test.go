@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/protocol/chain"
 	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 )
@@ -72,5 +73,80 @@ func TestSealedOrderStaysValidAfterItsSealHasLeftTheWindow(t *testing.T) {
 		if assessment := station.assessOrder(sealed.ID); assessment.Hold != eligibility.HoldNone || assessment.History == eligibility.HistoryUnknowable {
 			t.Errorf("keepsPages %v: assessment %+v, expected no hold and a known history", keepsPages, assessment)
 		}
+	}
+}
+
+func TestRefusedPublicationSupersedesNothing(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	witness, station := f.addPeer(wiredClass), f.addStation(cellularClass)
+	sealed, refused := f.newAction("close", 0), f.newAction("open", 0)
+	f.requirePublication(witness, sealed.File, nil)
+	f.rotateAt(witness, sealed)
+	f.restart(station, witness)
+	f.requirePublication(station, refused.File, chain.ErrNotSealed)
+	f.requireDelivery(sealed, liveDeadline, station)
+	f.requireActions(station, "close")
+}
+
+// addSuppressedStation returns a station that has a sealed order of subject "a", and only the header of its unsealed successor.
+func (f *testFleet) addSuppressedStation() (station, witness *testPeer) {
+	witness, station = f.addPeer(wiredClass), f.addStation(cellularClass)
+	sealed, unsealed := f.newDatedOrder("a", 40), f.newDatedOrder("a", 39)
+	f.requirePublication(witness, sealed.File, nil)
+	f.rotateAt(witness, sealed)
+	f.restart(station, witness)
+	f.RunUntil(liveDeadline, func() bool { return station.Chain().Generation() == 2 })
+	if _, err := station.orderSet.VerifyHeader(unsealed.Envelope); err != nil { // as for a successor that a neighbor has named
+		f.t.Fatal(err)
+	}
+	f.requireDelivery(sealed, liveDeadline, station)
+	return station, witness
+}
+
+func TestUnsealedHeaderIsOverdueUntilANewOrderReplacesIt(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	station, witness := f.addSuppressedStation()
+	f.requirePublication(witness, f.newDatedOrder("b", 0).File, nil) // The header leaves the retention window.
+	if f.settle(); len(station.Status(f.Now()).OverdueOrders) != 1 {
+		t.Errorf("overdue orders %v, expected 1", station.Status(f.Now()).OverdueOrders)
+	}
+	f.requirePublication(witness, f.newDatedOrder("a", 1).File, nil)
+	if f.settle(); len(station.Status(f.Now()).OverdueOrders) != 0 {
+		t.Errorf("overdue orders %v after a new order, expected none", station.Status(f.Now()).OverdueOrders)
+	}
+	f.requireActions(station, "b", "a")
+}
+
+func TestHeaderOfRemovedKeysSupersedesNoOrderOfTheCurrentGeneration(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	forged := f.newDatedOrder("a", -1000)
+	station, witness := f.addSuppressedStation()
+	if _, err := station.orderSet.VerifyHeader(forged.Envelope); err != nil {
+		t.Fatal(err)
+	}
+	f.requirePublication(witness, f.newDatedOrder("a", 0).File, nil)
+	f.settle()
+	if f.requireActions(station, "a"); len(station.Status(f.Now()).OverdueOrders) != 0 {
+		t.Errorf("overdue orders %v, expected none", station.Status(f.Now()).OverdueOrders)
+	}
+}
+
+func TestUnsealedOrderStaysReportedAfterItsFirstReporterIsRevoked(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	operator, holders, missed := f.addPeer(wiredClass), f.addPeers(2, cellularClass), f.newOrder(100)
+	f.rotateAt(operator)
+	for _, holder := range holders {
+		f.requirePublication(holder, missed.File, nil)
+		f.restart(holder, operator)
+		f.settle()
+	}
+	f.requirePublication(operator, f.keys.Revoke(holders[0].config.Certificate.DeviceKey), nil)
+	f.settle()
+	if reports := operator.Status(f.Now()).Chain.Reports; len(reports) != 1 || reports[0].Reporter.Serial != holders[1].getSerial() {
+		t.Errorf("reports %+v, expected that of peer %d", reports, holders[1].getSerial())
 	}
 }

@@ -167,13 +167,22 @@ func (t *Tracker) isOverdue(now time.Duration, header *pendingHeader) bool {
 }
 
 // ListOverdue returns the orders in force at this device whose headers were verified a while ago, and that are not in the log.
+// One from before the retention window counts as long as it supersedes an order in the log.
 func (t *Tracker) ListOverdue(now time.Duration) (ids []record.OrderID) {
 	for _, header := range t.listLatest() {
-		if t.isOverdue(now, header) && header.IssuedAt >= t.config.OrderSet.WindowStart() {
+		if t.isOverdue(now, header) && (header.IssuedAt >= t.config.OrderSet.WindowStart() || t.hasOrderOfSubject(header.SubjectHash)) {
 			ids = append(ids, header.ID)
 		}
 	}
 	return ids
+}
+
+// hasOrderOfSubject reports whether a held order of the subject, other than a one-shot command, targets this device.
+func (t *Tracker) hasOrderOfSubject(subjectHash uint64) bool {
+	for range t.config.OrderSet.Index().Successors(&orderset.Entry{SubjectHash: subjectHash}, t.config.Certificate.ListTargets()) {
+		return true
+	}
+	return false
 }
 
 func (t *Tracker) listLatest() []*pendingHeader {

@@ -21,8 +21,8 @@ const (
 
 // entry is a live order that was published at this peer, and that no relay is known to hold.
 type entry struct {
-	prefix   uint64
-	envelope []byte
+	prefix uint64
+	order  *record.VerifiedOrder
 }
 
 // spreadPublication also pushes to the fastest relays: none can have the order yet, and few may have subscribed.
@@ -31,12 +31,12 @@ func (t *Transfer) spreadPublication(now time.Duration, write orderset.Write) {
 	t.addRecentOrder(recentOrder{prefix: offer.Prefix, publishedAt: now, verifiedAt: now, isForwarded: true, isOwn: true})
 	t.server.addLiveOrder(write.Order)
 	t.server.cache.addWrite(now, write)
-	e := entry{offer.Prefix, write.Order.Encode()}
+	e := entry{offer.Prefix, write.Order}
 	t.expireEntries(now)
 	t.entries = append(t.entries, e)
 	missRate, missTarget := 1.0, 0.0
 	if t.getAccess().IsSlow() {
-		copyTime := t.getAccess().Uplink.ComputeTransmitTime(len(e.envelope))
+		copyTime := t.getAccess().Uplink.ComputeTransmitTime(len(e.order.Encode()))
 		missTarget = entryMissFactor * link.ComputeMissTarget(copyTime, t.GetTimeout(), headerDeadline)
 	}
 	for index, n := range t.rankEntryReceivers(now) {
@@ -49,7 +49,7 @@ func (t *Transfer) spreadPublication(now time.Duration, write orderset.Write) {
 		}
 		n.wasOfferedDirectly = n.wasOfferedDirectly || !n.isSubscribable
 		if copyCount > 0 || !isRelay || t.getAccess().IsRelay {
-			t.pushEnvelope(now, n, offer, e.envelope, copyCount)
+			t.pushEnvelope(now, n, offer, e.order.Encode(), copyCount)
 		} else if index < minEntryOfferCount { // If a push has arrived by then, the offer draws no request.
 			message := offer.buildMessage(now)
 			message.Delay = t.pushBudget.getDebt(now) + t.ranking.getResponseTime()
@@ -88,9 +88,11 @@ func (t *Transfer) estimateEntryYield(now time.Duration, n *neighbor) float64 {
 	return min(t.getReliability(now, n)*n.getOfferRate(), initialDeliveryRate)
 }
 
-// expireEntries also limits their number to recentOrderCount.
+// expireEntries also limits their number to recentOrderCount, and drops those of a branch that the peer has left.
 func (t *Transfer) expireEntries(now time.Duration) {
-	t.entries = slices.DeleteFunc(t.entries, func(e entry) bool { return t.recent.getAge(now, e.prefix) >= liveDeadline })
+	t.entries = slices.DeleteFunc(t.entries, func(e entry) bool {
+		return t.recent.getAge(now, e.prefix) >= liveDeadline || !t.config.OrderSet.Chain().ContainsSigners(e.order)
+	})
 }
 
 // pushEntries follows a new link to n. The first pushes may have gone to dead links, and an offer would cost a round trip.
@@ -101,7 +103,7 @@ func (t *Transfer) pushEntries(now time.Duration, n *neighbor) {
 	}
 	for _, e := range t.entries {
 		n.wasOfferedDirectly = true
-		t.pushEnvelope(now, n, t.buildOffer(now, e.prefix), e.envelope, 1)
+		t.pushEnvelope(now, n, t.buildOffer(now, e.prefix), e.order.Encode(), 1)
 	}
 }
 

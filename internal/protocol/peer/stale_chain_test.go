@@ -1,0 +1,73 @@
+package peer
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
+	"marrowbasin.example/quorumcast/record"
+)
+
+func (p *testPeer) compareActions(expected ...string) error {
+	if !slices.Equal(p.actuator.actions, expected) {
+		return fmt.Errorf("actions %q, expected %q", p.actuator.actions, expected)
+	}
+	return nil
+}
+
+func TestStalePeerThatHearsOnlyRemovedKeysActsOnNothing(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	witness, station, forged := f.addPeer(wiredClass), f.addStation(cellularClass), f.newAction("open", 0)
+	attacker := f.addPeer(wiredClass)
+	f.rotateAt(witness)
+	witness.host.Offline = true
+	f.requirePublication(attacker, forged.File, nil)
+	f.restart(station, witness)
+	f.restart(attacker, station)
+	f.settle()
+	knownbug.ExpectFailure(t, "K37", station.compareActions())
+}
+
+func TestHeaderOfRemovedKeysSuppressesNoSealedOrder(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	station, _ := f.addSuppressedStation()
+	f.settle()
+	knownbug.ExpectFailure(t, "K38", station.compareActions("a"))
+}
+
+func TestVerifiedHeaderSurvivesAnImmediateCrash(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	station, earlier, later := f.addPeer(cellularClass), f.newAction("open", 0), f.newAction("close", 5000)
+	f.requirePublication(station, earlier.File, nil)
+	if _, err := station.orderSet.VerifyHeader(later.Envelope); err != nil {
+		t.Fatal(err)
+	}
+	f.restart(station)
+	station.actuator = new(testActuator)
+	station.runActuator(f.Now())
+	knownbug.ExpectFailure(t, "K12", station.compareActions())
+}
+
+func TestRevocationSurvivesARotationInAnotherPartition(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	witness, partitioned, offline, stolenKey := f.addPeer(wiredClass), f.addPeer(wiredClass), f.addPeer(cellularClass), record.DeviceKey{1}
+	f.requirePublication(witness, f.keys.Revoke(stolenKey), nil)
+	f.rotateAt(partitioned)
+	for _, p := range []*testPeer{partitioned, offline} {
+		f.restart(p, witness)
+		f.settle()
+	}
+	if count := witness.Status(f.Now()).Chain.UncommittedRevocationCount; count != 1 {
+		t.Fatalf("the witness reports %d omitted revocations, expected 1", count)
+	}
+	var violation error
+	if !offline.chain.IsRevoked(stolenKey) {
+		violation = fmt.Errorf("peer %d admits the revoked device", offline.getSerial())
+	}
+	knownbug.ExpectFailure(t, "T10", violation)
+}

@@ -1,0 +1,13 @@
+# K38, K10: an unsealed header suppresses the sealed order (open)
+
+**Found by.** The first promise check, on real processes.
+
+**Symptom.** A station skips the sealed order and gets neither.
+
+**Cause.** No peer can tell a header that removed keys forged from a genuine one of another partition.
+
+**Fix.** None. Ignoring the header would hand out an order whose genuine successor the station has verified. Accepting the order would trust
+removed keys. Only the administrators can decide, by a supplement or a new order. The skip is now reported until they do.
+
+**Test.** `TestHeaderOfRemovedKeysSuppressesNoSealedOrder` is an expected failure.
+`TestHeaderOfRemovedKeysSupersedesNoOrderOfTheCurrentGeneration` shows the limit of the effect.

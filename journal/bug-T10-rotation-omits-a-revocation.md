@@ -1,0 +1,19 @@
+# T10: a rotation dropped a confirmed revocation
+
+**Found by.** An independent tester (a model) of trust and ceremonies.
+
+**Symptom.** A peer that had been offline linked to the revoked device.
+
+**Cause.** `publish` checked a rotation only for omitted orders, and the signed revocation ends with its generation.
+
+**Fix.** `publish` refuses the rotation unless a revocation of the new generation comes with it. It also refuses one that drops the adoption
+of an order that the peer lacks.
+
+**Alternatives and wrong guesses.** A rotation that is published where the revocation is unknown still drops it, which raises
+`revocations_omitted`. The old record cannot be passed on, because its receiver cannot tell it from one that removed keys signed later.
+Accepting it from witnesses was rejected without being built: one misled witness could then revoke any device for good.
+
+**Test.** `TestRotationMustCarryOverEveryRevocation` and `revocation_during_ceremony.txtar`.
+`TestRevocationSurvivesARotationInAnotherPartition` shows the rest.
+
+**Cost.** Such a rotation needs one more record with M signatures.

@@ -10,4 +10,4 @@
 
 **Test.** The script `device_accents`, and `TestGroupTargetsEveryNormalizationFormInRoster`.
 
-**Cost.** A group with two spellings takes two of an order's 16 targets. Two such names that are already enrolled remain one target.
+**Cost.** A group with two spellings takes two of an order's 16 targets. Drafting refuses a name that two enrolled devices already share.

@@ -89,3 +89,14 @@ func TestConflictingRowsNeedProofOfDisjointTargets(t *testing.T) {
 		}
 	}
 }
+
+func TestNameOfSeveralEnrolledDevicesIsRefused(t *testing.T) {
+	fleet := parseRoster(t, "name,serial\nrivière,1\nrivie\u0300re,2")
+	targets, err := ParseTargets(nil, []string{"rivière"}, fleet)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := fleet.CheckTargets(targets); err == nil || !strings.Contains(err.Error(), "name of 2 devices") {
+		t.Errorf("error %v, expected a refusal of the ambiguous name", err)
+	}
+}

@@ -65,12 +65,14 @@ func (r *Roster) ListTargeted(targets []string) (indexes []int) {
 	return slices.Compact(indexes)
 }
 
-// CheckTargets returns an error for the first element of targets that addresses no device.
+// CheckTargets returns an error for the first element of targets that addresses no device, or names several.
 func (r *Roster) CheckTargets(targets []string) error {
 	byTarget := r.getTargetIndex()
 	for _, target := range targets {
 		if len(byTarget[target]) == 0 {
 			return &unknownTargetError{target, byTarget}
+		} else if kind, name := record.DescribeTarget(target); record.IsDeviceTarget(target) && len(byTarget[target]) > 1 {
+			return fmt.Errorf("%s %q is the name of %d devices in the roster", kind, name, len(byTarget[target]))
 		}
 	}
 	return nil

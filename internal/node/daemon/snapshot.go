@@ -9,6 +9,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/node/delivery"
 	"marrowbasin.example/quorumcast/internal/node/store"
 	"marrowbasin.example/quorumcast/internal/protocol/chain"
+	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/witness"
 	"marrowbasin.example/quorumcast/record"
@@ -26,6 +27,8 @@ type Snapshot struct {
 	isRecovering bool
 	discounts    orderset.Discounts
 	abandonedIDs map[record.OrderID]bool
+	index        *orderset.Index
+	history      witness.SavedHistory
 }
 
 // OpenSnapshot changes no file and does not read the device key. The caller
@@ -63,7 +66,8 @@ func OpenSnapshot(directory datadir.Directory) (*Snapshot, error) {
 		abandonedIDs[id] = true
 	}
 	hasStarted := !orderStore.IsNeverRun() || orderStore.LastSequence() > 0 || states[witness.SnapshotStateName] != nil
-	return &Snapshot{certificate, orderStore, authority, hasStarted && witness.IsRecoveryUnfinished(orderStore.GetEpoch(), states), discounts, abandonedIDs}, nil
+	history := witness.LoadSavedHistory(orderStore.GetEpoch(), orderStore.IsNeverRun(), states)
+	return &Snapshot{certificate, orderStore, authority, hasStarted && witness.IsRecoveryUnfinished(orderStore.GetEpoch(), states), discounts, abandonedIDs, index, history}, nil
 }
 
 // Close releases the log.
@@ -78,9 +82,21 @@ func (s *Snapshot) IsAbandoned(id record.OrderID) bool { return s.abandonedIDs[i
 // Chain returns the peer's current chain.
 func (s *Snapshot) Chain() *record.Chain { return s.Authority.Chain() }
 
+// assessOrder is an eligibility.Assessor that knows what is saved, and has no witness's clock. It uses Authority.
+func (s *Snapshot) assessOrder(id record.OrderID, _ []string) eligibility.Assessment {
+	assessment := eligibility.Assessment{Expiry: eligibility.ExpiryUnknown}
+	if entry, isHeld := s.index.Find(id); isHeld {
+		assessment.History, assessment.Hold = s.history.AssessHistory(&entry)
+		if assessment.Hold == eligibility.HoldNone && s.Authority.IsOmittedFromSeal(&entry) {
+			assessment.Hold = eligibility.HoldUnsealed
+		}
+	}
+	return assessment
+}
+
 // newLog returns the applications' view of the log. trustedClock may be nil.
 func (s *Snapshot) newLog(trustedClock func() time.Time) *delivery.Log {
-	log := delivery.NewLog(delivery.Config{Storage: s.Store, Targets: s.Certificate.ListTargets(), TrustedClock: trustedClock})
+	log := delivery.NewLog(delivery.Config{Storage: s.Store, Targets: s.Certificate.ListTargets(), TrustedClock: trustedClock, Assess: s.assessOrder})
 	log.SetAbandonedOrders(s.Authority.ListAbandonedOrders())
 	log.SetDiscounts(s.discounts)
 	return log

@@ -123,7 +123,7 @@ func (s *Synchronizer) needsReport(key reportKey) bool {
 		return false
 	}
 	if id, isHeld := s.config.Index.FindByPrefix(key.order); isHeld {
-		if entry, _ := s.config.Index.Find(id); !entry.Pruned {
+		if entry, _ := s.config.Index.Find(id); entry.IsReadable() {
 			return false
 		}
 	}
@@ -251,7 +251,7 @@ func (s *Synchronizer) refreshReports() {
 		return s.isObsolete(held.Report, windowStart)
 	})
 	for _, id := range ids {
-		if entry, _ := s.config.Index.Find(id); !entry.Pruned && table.findIndex(id.Prefix()) < 0 {
+		if entry, _ := s.config.Index.Find(id); entry.IsReadable() && table.findIndex(id.Prefix()) < 0 {
 			table.add(heldReport{key: newReportKey(id, s.config.Certificate)})
 		}
 	}

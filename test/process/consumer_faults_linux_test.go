@@ -54,6 +54,20 @@ func TestBridgeThatWasPausedRunsNoExpiredCommand(t *testing.T) {
 	}
 }
 
+func TestBridgeWithoutFreeSlotIsNotSilent(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 2)
+	c.startConsumer("exec", "--concurrency", "1", "--timeout", "1h", "sleep", "600")
+	c.publishText("intake", "close")
+	var longestIdleSeconds uint64
+	c.waitForConsumer("a request during the attempt", func(status client.ConsumerStatus) bool {
+		if status.RunningCount > 0 {
+			longestIdleSeconds = max(longestIdleSeconds, status.IdleSeconds)
+		}
+		return status.IdleSeconds < longestIdleSeconds
+	})
+}
+
 func TestReplacedMQTTBridgeRevertsNoSetpoint(t *testing.T) {
 	t.Parallel()
 	b, c := newBroker(t, "allow_anonymous true").start(), startCluster(t, 2)

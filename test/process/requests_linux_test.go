@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"marrowbasin.example/quorumcast/client"
 )
 
@@ -43,5 +45,22 @@ func TestCurrentSaysThatAnIsolatedPeerMayLackOrders(t *testing.T) {
 	current := startProcess(t, exec.Command(executable, "current", "--data", c.Peers[1].Directory))
 	if err := current.waitForExit(); err != nil || !strings.Contains(current.errorOutput.String(), "not synchronized") {
 		t.Errorf("error %v, standard error %q, expected a warning", err, &current.errorOutput)
+	}
+}
+
+func TestCurrentFailsWhileFirstOrderOfMatchingSubjectIsIncomplete(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 4)
+	station, ctx := c.Peers[3], newContext(t, catchUpDeadline)
+	c.waitForConvergence(catchUpDeadline)
+	var limit unix.Rlimit
+	requireSuccess(t, unix.Prlimit(station.ProcessID(), unix.RLIMIT_FSIZE, nil, &limit))
+	requireSuccess(t, unix.Prlimit(station.ProcessID(), unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: 10_000, Max: limit.Max}, nil))
+	c.publishOrder(c.Peers[0], c.newOrder("pumps/schedule", newRandomPayload(20_000)))
+	requireSuccess(t, station.WaitForStatus(ctx, func(status client.Status) bool { return status.Storage.UnwrittenCount > 0 && !status.Recovering }))
+	for pattern, isFailureExpected := range map[string]bool{"pumps/*": true, "intake/*": false} {
+		if err := station.Client.Call(ctx, "GET", "/v1/current?subject="+pattern, nil, nil); (err != nil) != isFailureExpected {
+			t.Errorf("pattern %s: error %v, failure expected: %t", pattern, err, isFailureExpected)
+		}
 	}
 }

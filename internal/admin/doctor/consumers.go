@@ -9,10 +9,7 @@ const maxIdleSeconds = 30
 func (r *report) checkConsumers(consumers []client.ConsumerStatus) {
 	for _, consumer := range consumers {
 		switch {
-		case consumer.Connected && consumer.IdleSeconds == 0 || consumer.Dead:
-		case consumer.Connected: // It makes no request during an attempt, and neither does a killed process.
-			r.add(checkConsumers, LevelWarning, "cannot tell whether consumer %q is alive: it has an order, and has been silent for %d s; run this again in 2 minutes",
-				consumer.Name, consumer.IdleSeconds)
+		case consumer.Connected && consumer.IdleSeconds == 0 || consumer.Dead: // Connected alone includes a process that was killed during an attempt.
 		case consumer.IdleSeconds >= maxIdleSeconds:
 			r.add(checkConsumers, LevelFail, "consumer %q has not asked for an order for %d s, so it would miss the next; start its program, or delete the consumer",
 				consumer.Name, consumer.IdleSeconds)

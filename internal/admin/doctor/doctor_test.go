@@ -20,7 +20,7 @@ func TestOnlyAConnectedConsumerPasses(t *testing.T) {
 		expectedLevel Level
 		expectedText  string
 	}{
-		{client.ConsumerStatus{Connected: true, IdleSeconds: 100}, LevelWarning, "cannot tell"},
+		{client.ConsumerStatus{Connected: true, IdleSeconds: 100}, LevelFail, "start its program"},
 		{client.ConsumerStatus{Connected: true}, LevelOK, "1 connected"},
 		{client.ConsumerStatus{IdleSeconds: maxIdleSeconds - 1}, LevelWarning, "cannot tell"},
 		{client.ConsumerStatus{IdleSeconds: maxIdleSeconds}, LevelFail, "start its program"},

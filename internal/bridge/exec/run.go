@@ -21,6 +21,8 @@ const (
 	// An order that has waited in this process for maxDeliveryAge may be superseded, so it is requested again.
 	// The wait is far shorter when it merely overtook the response to its predecessor's acknowledgement.
 	maxDeliveryAge = 100 * time.Millisecond
+	// heartbeatInterval is a third of the silence after which a consumer counts as stopped.
+	heartbeatInterval = 10 * time.Second
 )
 
 // Options describes the executable and the limits of its attempts.
@@ -85,17 +87,30 @@ func (r *runner) handleNextOrder(ctx context.Context) error {
 		return r.finishAttempt(ctx, delivery, failure)
 	case <-time.After(overlapDelay):
 	}
-	err = r.acknowledge(ctx, client.Acknowledgement{ID: delivery.ID, Attempt: delivery.Attempt, Result: client.ResultRunning})
+	running := client.Acknowledgement{ID: delivery.ID, Attempt: delivery.Attempt, Result: client.ResultRunning}
+	err = r.acknowledge(ctx, running)
 	completion := make(chan struct{})
 	r.completions.Store(delivery.Subject, completion)
 	r.background.Go(func() {
-		if err := r.finishAttempt(ctx, delivery, <-failures); err != nil {
+		if err := r.finishAttempt(ctx, delivery, r.waitForAttempt(ctx, running, failures)); err != nil {
 			r.stop(err)
 		}
 		r.completions.Delete(delivery.Subject)
 		close(completion)
 	})
 	return err
+}
+
+// waitForAttempt repeats the acknowledgement running, since a process without a free slot makes no other request.
+func (r *runner) waitForAttempt(ctx context.Context, running client.Acknowledgement, failures <-chan string) (failure string) {
+	for {
+		select {
+		case failure := <-failures:
+			return failure
+		case <-time.After(heartbeatInterval):
+			_ = r.consumer.Acknowledge(ctx, running) // The final acknowledgement meets the same error.
+		}
+	}
 }
 
 // takeNextOrder returns no order of a subject that has a running attempt. A peer that has lost its disk could offer one.

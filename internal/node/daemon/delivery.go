@@ -13,7 +13,7 @@ func (d *Daemon) openDelivery(states map[string][]byte) (err error) {
 	d.log = delivery.NewLog(delivery.Config{
 		Storage: d.store, LogEpoch: d.store.GetEpoch(), Targets: d.identity.Certificate.ListTargets(), Assess: d.assessOrder,
 		TrustedClock: getTrustedClock(d.options.Config, d.options.Now), EstimateWallTime: d.estimateWallTime,
-		HasLostState: d.store.GetEpoch() != 0 && !d.store.IsNeverRun(),
+		HasLostState: d.store.GetEpoch() != 0 && !d.store.IsNeverRun(), ListIncompleteOrders: d.listIncompleteOrders,
 	})
 	d.consumers, err = delivery.LoadConsumers(d.log, states)
 	return err
@@ -23,6 +23,13 @@ func (d *Daemon) openDelivery(states map[string][]byte) (err error) {
 func (d *Daemon) wakeConsumers() {
 	d.log.SetDiscounts(d.loop.core.GetDiscounts())
 	d.consumers.Wake()
+}
+
+// listIncompleteOrders locks the core, so it must not be called within Call.
+func (d *Daemon) listIncompleteOrders() []eligibility.IncompleteOrder {
+	d.loop.mutex.Lock()
+	defer d.loop.mutex.Unlock()
+	return d.loop.core.ListIncompleteOrders()
 }
 
 // estimateWallTime locks the core, so it must not be called within Call.

@@ -59,6 +59,8 @@ type Config struct {
 	TrustedClock func() time.Time
 	// EstimateWallTime, if set, returns the Unix milliseconds by which Assess decides on expiry. It may lock the core.
 	EstimateWallTime func() (unixMilliseconds int64, isKnown bool)
+	// ListIncompleteOrders, if set, may lock the core.
+	ListIncompleteOrders func() []eligibility.IncompleteOrder
 	// History summarizes the first entries of Storage, which then need no scan.
 	History *Summary
 }
@@ -187,7 +189,11 @@ func (l *Log) WaitForEntry(ctx context.Context, afterSequence uint64) bool {
 // It fails with client.CodeUnavailable if the current order of a matching subject is not known yet.
 func (l *Log) ReadCurrentOrders(subjectPatterns []string) (iter.Seq[client.Order], error) {
 	var sequences []uint64
-	for _, subject := range l.listSubjects(subjectPatterns) {
+	subjects, err := l.listCompleteSubjects(subjectPatterns)
+	if err != nil {
+		return nil, err
+	}
+	for _, subject := range subjects {
 		current, isFound := l.evaluateLatestEntry(subject)
 		switch {
 		case current.Hold != eligibility.HoldNone:

@@ -37,9 +37,7 @@ func (l *Log) updateView(state *consumerState) *consumerState {
 	state = state.clone()
 	state.View, state.isRescanDue = present, true
 	for entry := range l.iterateEntries(0) {
-		if entry.Sequence > state.Position {
-			break
-		} else if entry.OneShot || !previous.matches(entry) && !present.matches(entry) {
+		if entry.OneShot || !previous.matches(entry) && !present.matches(entry) {
 			continue
 		}
 		current, isFound := l.findCurrentEntry(entry.Subject, present.Targets)

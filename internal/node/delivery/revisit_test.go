@@ -87,3 +87,12 @@ func TestSetpointThatNamesDeviceIsHandedOutAfterUpgradeFromFirstRelease(t *testi
 	requireSuccess(t, err)
 	d.expectPayloads("valve", "by name")
 }
+
+func TestOrderThatWasSkippedForUnreadSuccessorIsHandedOutAfterPin(t *testing.T) {
+	d, forked := newDevice(t), newOrder("open", record.Header{Subject: "intake", IssuedAt: 1})
+	d.openConsumer("valve", client.ConsumerOptions{})
+	d.deliverOrders(newOrder("close", record.Header{Subject: "intake"}), newOrder("notice", record.Header{}), forked)
+	d.expectAttempt("notice", 1)
+	d.log.SetAbandonedOrders([]record.OrderID{forked.ID})
+	d.expectPayloads("valve", "notice", "close")
+}

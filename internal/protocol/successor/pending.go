@@ -30,6 +30,8 @@ type pendingHeader struct {
 	verifiedAt    time.Duration
 	// revision is the first revision of the saved state that covers it.
 	revision uint64
+	// subject is not saved.
+	subject string
 }
 
 type pendingHeaders struct {
@@ -59,7 +61,7 @@ func (t *Tracker) HandleVerified(now time.Duration, order *record.VerifiedOrder)
 
 func (t *Tracker) addHeader(now time.Duration, order *record.VerifiedOrder) {
 	if header := order.Header(); !header.OneShot {
-		t.addPending(&pendingHeader{orderset.NewEntry(order), t.computeGenerationTag(header.Generation), now, t.pending.sentRevision + 1})
+		t.addPending(&pendingHeader{orderset.NewEntry(order), t.computeGenerationTag(header.Generation), now, t.pending.sentRevision + 1, header.Subject})
 		t.hasNewHeader = true
 		t.wakeAt(now)
 	}

@@ -1,0 +1,9 @@
+# C12: a retry waited for four handlers of other subjects
+
+- **Found by** an independent tester (a model) of the clients and connectors.
+- **Symptom.** The first retry came after 47 s instead of 1 s.
+- **Cause.** The limit of four counted first attempts too.
+- **Fix.** It counts running retries only. The reproduction then measured 1.2 s.
+- **Test.** `TestRunningFirstAttemptsDelayNoRetry`. It fails at f9d45ab. `TestRunningOrdersBlockOnlyTheirSubjectsAndRetries` asserted the bug, and now reaches
+  the limit with retries.
+- **Cost.** A fifth retry still waits while four others run, so that hanging retries cannot take every slot from new orders.

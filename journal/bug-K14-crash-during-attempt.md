@@ -1,0 +1,9 @@
+# K14: a crash during an attempt repeats a setpoint or fails a command
+
+- **Found by** `README.md` and `docs/integration.md`, which stated it as a limit.
+- **Symptom.** A command that never ran is reported as failed.
+- **Cause.** The action and its record are not atomic.
+- **Fix.** Partial: C16 removes orderly stops, and a crash before the response. The rest has no fix. A crash just before the action and one just after it leave
+  the same disk, so any rule either repeats the command in the second case or omits it in the first. Only the equipment can tell them apart.
+- **Test.** `TestCommandRunsExactlyOnceWhereverItsConsumerCrashes` is an expected failure.
+- **Cost.** None.

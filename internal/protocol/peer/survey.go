@@ -16,7 +16,18 @@ import (
 // StartSurvey starts to collect receipts. The result may be read whenever the Peer may be called.
 func (p *Peer) StartSurvey(now time.Duration, request survey.Request) (*survey.Collection, error) {
 	p.setTime(now)
+	if agreedTime, isKnown := p.EstimateWallTime(now); isKnown { // Forwarders would take a survey from a slow clock for a replay.
+		request.IssuedAt = agreedTime
+	}
 	return p.surveyor.Start(now, request)
+}
+
+// getSurveyWallTime prefers the time on which the peer and its witnesses agree.
+func (p *Peer) getSurveyWallTime(now time.Duration) int64 {
+	if agreedTime, isKnown := p.EstimateWallTime(now); isKnown || p.config.WallClock == nil {
+		return agreedTime
+	}
+	return p.config.WallClock(now)
 }
 
 // StopSurvey ends a survey early.
@@ -31,7 +42,7 @@ func (p *Peer) newSurveyor(random *rand.Rand) *survey.Surveyor {
 		Random: random, PublicKeyCost: p.config.PublicKeyCost, VerifySignature: p.config.VerifySignature, DecodeCertificate: p.config.DecodeCertificate,
 		VerifyCertificate: p.chain.VerifyCertificate, IsRevoked: p.chain.IsRevoked, FindResult: p.findResult, GetAlarms: p.getAlarms,
 		Version:      cmp.Or(p.config.Version, "unknown"),
-		GetOfferRate: p.transfer.GetOfferRate,
+		GetOfferRate: p.transfer.GetOfferRate, GetWallTime: p.getSurveyWallTime, ListAbandonedOrders: p.chain.ListAbandonedOrders,
 		IsBootstrapPeer: func(l *link.Link) bool {
 			bootstrap, _ := p.overlay.ListContacts()
 			return slices.ContainsFunc(bootstrap, func(contact overlay.Contact) bool { return contact.Link == l })

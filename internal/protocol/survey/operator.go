@@ -16,7 +16,7 @@ const (
 	// MaxDuration is the longest survey.
 	MaxDuration = 10 * time.Minute
 	// MaxCollectionCount limits the surveys that an operator runs at one time.
-	MaxCollectionCount = maxSessionCount - 1
+	MaxCollectionCount = maxOperatorSessionCount - 1
 
 	// Rounds are a twentieth of the survey's age apart, within these bounds. Their numbers then fit a byte.
 	minRoundInterval = 3 * time.Second
@@ -70,7 +70,7 @@ func (s *Surveyor) Start(now time.Duration, request Request) (*Collection, error
 		nonce: s.config.Random.Uint64(), orders: orders, span: findSpan(s.config.OrderSet, request.OrderIDs),
 		issuedAt: max(request.IssuedAt, 0), certificate: s.config.Certificate.Encode(),
 	}
-	current := s.addSession(now, &first, s.config.Certificate)
+	current := s.addSession(now, &first, s.history.addSurvey(now, &first, s.config.Certificate))
 	current.collection, c.challenge = c, current.challenge
 	s.issueRound(now, current, 0)
 	return c, nil

@@ -2,6 +2,7 @@ package survey
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -28,7 +29,7 @@ const (
 	maxEarlyRoundSize = 1 << 10
 	lateJoinTime      = 24 * time.Second
 
-	// sessionTimeout is the time without a new round after which a forwarder forgets a survey.
+	// sessionTimeout is the time without a new round after which a forwarder suspends a survey.
 	sessionTimeout = 2 * maxRoundInterval
 	tickInterval   = 500 * time.Millisecond
 	// Ticks are quickTickInterval apart while a survey is younger than quickTickPeriod.
@@ -52,6 +53,9 @@ type session struct {
 	operator  *record.Certificate
 	// startedAt is the start of the survey on this peer's clock, and roundAt the arrival of round.
 	startedAt, roundAt time.Duration
+	record             *surveyRecord
+	// isResumed is set if the survey had an earlier session at this peer.
+	isResumed bool
 	// feedbackTime is the survey's age when a round first showed that this peer's receipt had arrived, or 0.
 	feedbackTime time.Duration
 	neighbors    link.Table[neighborState]
@@ -65,6 +69,8 @@ type neighborState struct {
 	// isSubscriber is set for a link that has fetched a round, and servedRound is the last that it got.
 	isSubscriber bool
 	servedRound  uint8
+	// isIntroduced is set once the link has been up at the arrival of a round.
+	isIntroduced bool
 	// isMuted is set for a link that has sent an invalid receipt.
 	isMuted bool
 	// failureCount is the number of times that the link was a parent, and receipts did not arrive.
@@ -81,11 +87,16 @@ type neighborState struct {
 	inboxSize int
 }
 
-func (s *Surveyor) isNewRound(nonce uint64, number uint8) bool {
+func (s *Surveyor) findRecord(nonce uint64) *surveyRecord {
 	if current := s.findSession(nonce); current != nil {
-		return number > current.number
+		return current.record
 	}
-	return !s.history.containsNonce(nonce)
+	return s.history.findSurvey(nonce)
+}
+
+func (s *Surveyor) isNewRound(nonce uint64, number uint8) bool {
+	known := s.findRecord(nonce)
+	return known == nil || number > known.latestNumber
 }
 
 func (s *Surveyor) findOffer(l *link.Link, nonce uint64) *offer {
@@ -184,36 +195,55 @@ func (s *Surveyor) handleRound(now time.Duration, l *link.Link, nonce uint64, bo
 	return nil
 }
 
-// admitRound returns the session of a valid round, which it creates for a new survey, or nil.
+// admitRound returns the session of a valid round, which it creates for a new or suspended survey, or nil.
 func (s *Surveyor) admitRound(now time.Duration, next *round) *session {
 	network := s.config.OrderSet.Chain().NetworkID()
-	if current := s.findSession(next.nonce); current != nil {
+	if known := s.findRecord(next.nonce); known != nil {
 		// An operator that signs rounds without pause gains nothing: they are refused here, and never spread.
-		isTimely := now-current.startedAt >= (time.Duration(next.number)-quickRoundCount)*minRoundInterval/4 || len(next.pending) == 0
-		if isTimely && next.orders.prefixDigest == current.orders.prefixDigest && next.isSignedBy(network, current.operator.DeviceKey, s.config.VerifySignature) {
-			return current
+		age := now - known.startedAt
+		isTimely := age >= (time.Duration(next.number)-quickRoundCount)*minRoundInterval/4 || len(next.pending) == 0
+		if !isTimely || age > MaxDuration+sessionTimeout || next.orders.prefixDigest != known.prefixDigest ||
+			!next.isSignedBy(network, known.operator.DeviceKey, s.config.VerifySignature) {
+			return nil
 		}
-		return nil
+		current := s.findSession(next.nonce)
+		if current == nil {
+			current = s.addSession(now, next, known)
+			current.isResumed = true
+		}
+		return current
 	}
-	operator, err := s.config.DecodeCertificate(next.certificate)
+	// The copy keeps the record from holding a whole round.
+	operator, err := s.config.DecodeCertificate(bytes.Clone(next.certificate))
 	if err != nil || !operator.Operator || s.config.VerifyCertificate(operator) != nil ||
-		!next.isSignedBy(network, operator.DeviceKey, s.config.VerifySignature) || !s.history.admitSurvey(now, operator.DeviceKey, next) {
+		!next.isSignedBy(network, operator.DeviceKey, s.config.VerifySignature) || !s.history.admitSurvey(now, s.config.GetWallTime(now), operator.DeviceKey, next) {
 		return nil
 	}
-	return s.addSession(now, next, operator)
+	return s.addSession(now, next, s.history.addSurvey(now, next, operator))
 }
 
-func (s *Surveyor) addSession(now time.Duration, first *round, operator *record.Certificate) *session {
-	if len(s.sessions) == maxSessionCount {
-		// The operator's own surveys are fewer than maxSessionCount, so one of another operator is found.
-		s.removeSession(s.sessions[slices.IndexFunc(s.sessions, func(old *session) bool { return old.collection == nil || old.collection.isFinished })])
+// suspendSurplusSession makes room for a survey of operator. It prefers a session without pending stations, which has probably ended.
+func (s *Surveyor) suspendSurplusSession(operator *record.Certificate) {
+	candidates := slices.DeleteFunc(slices.Clone(s.sessions), func(other *session) bool { return other.operator.DeviceKey != operator.DeviceKey })
+	if len(candidates) < maxOperatorSessionCount {
+		if candidates = slices.Clone(s.sessions); len(candidates) < maxSessionCount {
+			return
+		}
 	}
+	// This peer runs fewer surveys than either limit, so a candidate remains.
+	candidates = slices.DeleteFunc(candidates, func(other *session) bool { return other.collection != nil && !other.collection.isFinished })
+	s.removeSession(slices.MinFunc(candidates, func(a, b *session) int {
+		return cmp.Or(min(len(a.pending), 1)-min(len(b.pending), 1), cmp.Compare(a.roundAt, b.roundAt))
+	}))
+}
+
+func (s *Surveyor) addSession(now time.Duration, first *round, known *surveyRecord) *session {
+	s.suspendSurplusSession(known.operator)
 	current := &session{
-		round: first, operator: operator, startedAt: now - first.elapsed,
+		round: first, record: known, operator: known.operator, startedAt: known.startedAt,
 		challenge: Challenge{Network: s.config.OrderSet.Chain().NetworkID(), Nonce: first.nonce, Orders: first.orders},
 	}
 	s.sessions = append(s.sessions, current)
-	s.history.addNonce(first.nonce)
 	s.counters.JoinedSurveys++
 	s.tickAt = min(s.tickAt, now+s.drawDelay(quickTickInterval))
 	return current
@@ -228,7 +258,7 @@ func (s *Surveyor) removeSession(current *session) {
 
 // spreadRound makes next the current round, and announces it to the neighbors that forward.
 func (s *Surveyor) spreadRound(now time.Duration, current *session, next *round) {
-	current.round, current.roundAt, current.seen = next, now, nil
+	current.round, current.roundAt, current.seen, current.record.latestNumber = next, now, nil, next.number
 	body := append(encodeNonce(next.nonce), next.number)
 	isRelay, includesNAT := s.getAccess().IsRelay, len(next.encoded)-8*len(next.orders.prefixes) <= maxEarlyRoundSize || next.elapsed >= lateJoinTime
 	for l := range s.listNeighbors() {
@@ -239,8 +269,11 @@ func (s *Surveyor) spreadRound(now time.Duration, current *session, next *round)
 		isPublicRelay := class.IsRelay && class.IsPublic
 		// A leaf next to the operator hears only of the first round, unless it fetches that.
 		isOperatorOffer := current.collection != nil && (class.IsRelay || next.number == 0)
-		if isPublicRelay || state.isSubscriber || !isRelay || isOperatorOffer || includesNAT && class.IsRelay {
-			s.sendMessage(l, link.Message{Kind: KindAnnounce, Body: body, Unacknowledged: !isPublicRelay && current.collection == nil})
+		// A leaf that forwards loses its subscription with the link or the session, and is not polled once its own receipt is final.
+		mayHaveSubscribed := !class.IsRelay && !state.isIntroduced && (current.isResumed || l.OpenedAt() > current.startedAt)
+		state.isIntroduced = true
+		if isPublicRelay || state.isSubscriber || mayHaveSubscribed || !isRelay || isOperatorOffer || includesNAT && class.IsRelay {
+			s.sendMessage(l, link.Message{Kind: KindAnnounce, Body: body, Unacknowledged: !isPublicRelay && current.collection == nil && !mayHaveSubscribed})
 		}
 	}
 }

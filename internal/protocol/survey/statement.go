@@ -3,6 +3,7 @@ package survey
 import (
 	"bytes"
 	"slices"
+	"sync"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
@@ -45,8 +46,13 @@ func (s *Surveyor) buildStatement(now time.Duration, prefixes prefixList) (recei
 	orders := s.config.OrderSet
 	head := orders.Chain().HeadHash()
 	receipt = &Receipt{Generation: orders.Chain().Generation(), HeadPrefix: [8]byte(head[:]), Version: s.config.Version}
+	listAbandoned := sync.OnceValue(s.indexAbandonedOrders)
 	for _, prefix := range prefixes {
-		if id, isFound := orders.Index().FindByPrefix(prefix); isFound && orders.IsDurable(id) {
+		id, isFound := orders.Index().FindByPrefix(prefix)
+		if !isFound || !orders.IsDurable(id) {
+			id, isFound = listAbandoned()[prefix]
+		}
+		if isFound {
 			heldIDs = append(heldIDs, id)
 			receipt.Results.addOrder(s.config.FindResult(now, id))
 		} else {
@@ -58,6 +64,15 @@ func (s *Surveyor) buildStatement(now time.Duration, prefixes prefixList) (recei
 	}
 	receipt.Alarms = s.config.GetAlarms(now, heldIDs)
 	return receipt, heldIDs
+}
+
+// indexAbandonedOrders returns the abandoned orders by prefix. The station may have acted on them before the pin.
+func (s *Surveyor) indexAbandonedOrders() map[uint64]record.OrderID {
+	ids := map[uint64]record.OrderID{}
+	for _, id := range s.config.ListAbandonedOrders() {
+		ids[id.Prefix()] = id
+	}
+	return ids
 }
 
 // SummarizeEarlier returns what a receipt states about the orders before the newest of ids, or false if orders lacks one of ids.

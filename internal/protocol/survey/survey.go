@@ -22,8 +22,10 @@ import (
 )
 
 const (
-	// maxSessionCount limits the surveys in which a peer takes part at one time. A new one replaces the oldest.
-	maxSessionCount = 4
+	// A peer takes part in maxSessionCount surveys at one time, and in maxOperatorSessionCount of one operator.
+	// A new one suspends another until its next round.
+	maxSessionCount         = 12
+	maxOperatorSessionCount = 4
 	// Verifying receipts takes at most cpuShare of the time, in slices of cpuSlice, so that an order never waits long.
 	cpuShare = 0.5
 	cpuSlice = 2 * time.Millisecond
@@ -48,6 +50,10 @@ type Config struct {
 	IsBootstrapPeer   func(*link.Link) bool
 	VerifyCertificate func(*record.Certificate) error
 	IsRevoked         func(record.DeviceKey) bool
+	// GetWallTime returns the Unix time in milliseconds, or 0.
+	GetWallTime func(now time.Duration) int64
+	// ListAbandonedOrders returns the orders that are on disk, but that a pin has removed from OrderSet.
+	ListAbandonedOrders func() []record.OrderID
 	// GetAlarms receives the surveyed orders that are on disk.
 	GetAlarms func(now time.Duration, ids []record.OrderID) Alarms
 	// GetOfferRate returns the share of recent orders that a neighbor has offered.
@@ -65,7 +71,7 @@ type Counters struct {
 	// WireBytes is the size of the survey messages sent and received, each with the headers of one packet.
 	// That is exact for polls and answers. It omits the retransmissions and acknowledgements of forwarders.
 	WireBytes uint64
-	// JoinedSurveys counts the surveys in which this peer was a forwarder or the operator.
+	// JoinedSurveys counts the surveys in which this peer was a forwarder or the operator, and again each time that it resumed one.
 	JoinedSurveys uint64
 	// RefusedRounds were invalid, replayed, above the rate limit, or not from an operator.
 	RefusedRounds   uint64

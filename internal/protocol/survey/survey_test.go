@@ -106,18 +106,18 @@ func TestHistoryLimitsEachOperatorAndRefusesOldSurveys(t *testing.T) {
 	var h history
 	current, admittedCount := &round{issuedAt: 1e9}, 0
 	for range 100 {
-		if h.admitSurvey(0, testDeviceKey, current) {
+		if h.admitSurvey(0, 0, testDeviceKey, current) {
 			admittedCount++
 		}
 	}
-	if admittedCount != 2*StartBurst || !h.admitSurvey(0, record.DeviceKey{}, current) {
+	if admittedCount != 2*StartBurst || !h.admitSurvey(0, 0, record.DeviceKey{}, current) {
 		t.Errorf("%d surveys were admitted at once, expected %d and no effect on another operator", admittedCount, 2*StartBurst)
 	}
 	old := &round{issuedAt: current.issuedAt - 2*MaxDuration.Milliseconds()}
-	if h.admitSurvey(time.Minute, testDeviceKey, old) || !h.admitSurvey(time.Minute, testDeviceKey, current) {
+	if h.admitSurvey(time.Minute, 0, testDeviceKey, old) || !h.admitSurvey(time.Minute, 0, testDeviceKey, current) {
 		t.Error("after a minute, expected a replayed survey to be refused and a current one admitted")
 	}
-	if !h.admitSurvey(time.Minute+operatorTimeout, testDeviceKey, old) {
+	if !h.admitSurvey(time.Minute+operatorTimeout, 0, testDeviceKey, old) {
 		t.Error("an operator whose clock was corrected stays locked out")
 	}
 }

@@ -1,0 +1,153 @@
+package peer
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
+	"marrowbasin.example/quorumcast/internal/protocol/survey"
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// gateFleet has stations that are not neighbors of an operator, and whose consumers report state.
+type gateFleet struct {
+	*testFleet
+	hub, relay          *testPeer
+	operators, stations []*testPeer
+	state               survey.State
+	order               credentials.Order
+}
+
+// newGateFleet puts the last station behind a leaf, which therefore has to forward rounds.
+func newGateFleet(t *testing.T, operatorCount int) *gateFleet {
+	f := &gateFleet{testFleet: newTestFleet(t, 1), state: survey.StatePending}
+	f.hub = f.addPeer(wiredClass)
+	f.relay = f.addPeer(wiredClass, f.hub)
+	for range operatorCount {
+		f.operators = append(f.operators, f.addOperator(wiredClass, f.hub))
+	}
+	addStation := func(class record.LinkClass, neighbor *testPeer) {
+		station := f.addPeer(class)
+		station.config.FindResult = func(record.OrderID, eligibility.Assessor) (survey.State, string) { return f.state, "" }
+		f.restart(station, neighbor)
+		f.stations = append(f.stations, station)
+	}
+	addStation(wiredClass, f.relay)
+	addStation(meteredClass, f.relay)
+	addStation(meteredClass, f.addPeer(uhfClass, f.relay))
+	f.settle()
+	f.order = f.broadcastOrder()
+	return f
+}
+
+func (f *gateFleet) startWaitingSurvey(operator *testPeer) *survey.Collection {
+	f.t.Helper()
+	request := f.buildSurveyRequest(f.order)
+	request.Duration = survey.MaxDuration
+	for index := range request.Stations {
+		request.Stations[index].Goal = survey.GoalSettled
+	}
+	collection, err := operator.StartSurvey(f.Now(), request)
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	return collection
+}
+
+// applyOrder changes the state of every station, and requires that each of collections learns of it.
+func (f *gateFleet) applyOrder(timeout time.Duration, collections ...*survey.Collection) {
+	f.t.Helper()
+	f.state = survey.StateApplied
+	f.RunUntil(timeout, func() bool {
+		return !slices.ContainsFunc(collections, func(c *survey.Collection) bool { return !c.IsFinished() })
+	})
+	for index, collection := range collections {
+		for _, station := range f.stations {
+			if receipt := collection.FindReceipt(station.getSerial()); receipt == nil || !receipt.Results.Contains(survey.StateApplied) {
+				f.t.Errorf("survey %d has no receipt with the state applied from station %d after %v", index, station.getSerial(), timeout)
+			}
+		}
+	}
+}
+
+func TestShortSurveysDoNotStopARunningOne(t *testing.T) {
+	t.Parallel()
+	f := newGateFleet(t, 1)
+	operator := f.operators[0]
+	running := f.startWaitingSurvey(operator)
+	f.Run(5 * time.Second)
+	for range survey.StartBurst - 1 {
+		short := f.startWaitingSurvey(operator)
+		f.Run(time.Second)
+		operator.StopSurvey(f.Now(), short)
+	}
+	f.applyOrder(liveDeadline, running)
+}
+
+func TestSurveyResumesAfterAnOutage(t *testing.T) {
+	t.Parallel()
+	for name, selectPeer := range map[string]func(*gateFleet) *testPeer{
+		"operator": func(f *gateFleet) *testPeer { return f.operators[0] },
+		"relay":    func(f *gateFleet) *testPeer { return f.relay },
+	} {
+		for _, duration := range []time.Duration{35 * time.Second, 3 * time.Minute} {
+			t.Run(name+"/"+duration.String(), func(t *testing.T) {
+				f := newGateFleet(t, 1)
+				running := f.startWaitingSurvey(f.operators[0])
+				f.Run(10 * time.Second)
+				setOffline(true, selectPeer(f))
+				f.Run(duration)
+				setOffline(false, selectPeer(f))
+				f.applyOrder(2*time.Minute, running)
+			})
+		}
+	}
+}
+
+func TestSurveyResumesAfterARelayRestarts(t *testing.T) {
+	t.Parallel()
+	f := newGateFleet(t, 1)
+	running := f.startWaitingSurvey(f.operators[0])
+	f.Run(30 * time.Second)
+	f.restart(f.relay, f.hub)
+	f.applyOrder(2*time.Minute, running)
+}
+
+// Five operators have more surveys than a forwarder keeps.
+func TestEveryOperatorCanRunItsLimitOfSurveys(t *testing.T) {
+	t.Parallel()
+	for operatorCount, timeout := range map[int]time.Duration{2: survey.DefaultDuration, 5: 5 * time.Minute} {
+		f := newGateFleet(t, operatorCount)
+		var collections []*survey.Collection
+		for index := range operatorCount * survey.MaxCollectionCount {
+			collections = append(collections, f.startWaitingSurvey(f.operators[index%operatorCount]))
+			f.Run(time.Second)
+		}
+		f.applyOrder(timeout, collections...)
+	}
+}
+
+func TestSurveyIsAdmittedAfterTheOperatorClockIsCorrected(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	operator := f.addOperator(wiredClass)
+	relay := f.addPeer(wiredClass)
+	relay.config.WallClock = func(now time.Duration) int64 { return credentials.Epoch + now.Milliseconds() }
+	f.restart(relay, operator)
+	station := f.addPeer(wiredClass, relay)
+	f.settle()
+	request := f.buildSurveyRequest(f.broadcastOrder())
+	// The last survey stands for a replay.
+	for _, clockError := range []time.Duration{time.Hour, 0, -time.Hour} {
+		request.IssuedAt = relay.config.WallClock(f.Now() + clockError)
+		collection, err := operator.StartSurvey(f.Now(), request)
+		if err != nil || !f.RunUntil(time.Minute, collection.IsFinished) {
+			t.Fatalf("the survey did not end within a minute; error %v", err)
+		}
+		if hasReceipt := collection.FindReceipt(station.getSerial()) != nil; hasReceipt != (clockError >= 0) {
+			t.Errorf("clock error %v: the station's receipt arrived: %t, expected %t", clockError, hasReceipt, !hasReceipt)
+		}
+	}
+}

@@ -67,6 +67,8 @@ type stationState struct {
 	isAcknowledged bool
 	receipt        []byte
 	refreshAt      time.Duration
+	// replaced is the last revision of the station's other process. Their sequence is unknown, so it may return, but only if it is final.
+	replaced revision
 }
 
 // newCollection leaves out the stations whose keys are revoked, since they cannot answer.
@@ -157,13 +159,20 @@ func (c *Collection) addReceipt(serial uint32, key record.DeviceKey, receipt *Re
 		return
 	}
 	station := &c.stations[index]
+	hasReachedGoal := station.Goal.isReachedBy(receipt.Results)
+	isFinal := hasReachedGoal && receipt.Results.isSettled() && !receipt.Results.Contains(StateFailed) && receipt.Alarms&AlarmRecovering == 0
+	if !isFinal && !receipt.revision.supersedes(station.replaced) {
+		return
+	}
+	if held := getRevision(station.receipt); held.process != receipt.revision.process {
+		station.replaced = held
+	}
 	if station.hasReachedGoal {
 		c.openCount++
 	}
-	if station.hasReachedGoal = station.Goal.isReachedBy(receipt.Results); station.hasReachedGoal {
+	if station.hasReachedGoal, station.isFinal = hasReachedGoal, isFinal; hasReachedGoal {
 		c.openCount--
 	}
-	station.isFinal = station.hasReachedGoal && receipt.Results.isSettled() && !receipt.Results.Contains(StateFailed) && receipt.Alarms&AlarmRecovering == 0
 	if !station.isChanged {
 		c.changedIndexes = append(c.changedIndexes, int32(index))
 	}

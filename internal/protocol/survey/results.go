@@ -81,17 +81,27 @@ func truncateText(text string, maxSize int) string {
 // append writes a reason at its first use, and its index afterwards. Index 0 is the empty reason.
 func (r Results) append(encoded []byte) []byte {
 	reasons, reasonBytes := []string{""}, 0
+	// The reason of StateStored decides whether the order passes, so its room is reserved.
+	reserved := ""
+	if index := slices.IndexFunc(r, func(result Result) bool { return result.State == StateStored && result.Reason != "" }); index >= 0 {
+		reserved = truncateText(r[index].Reason, maxReasonSize)
+		reasonBytes = 1 + len(reserved)
+	}
 	for _, result := range r {
 		if encoded = binary.AppendUvarint(encoded, uint64(result.Count-1)<<stateBitCount|uint64(result.State)); !result.State.hasReason() {
 			continue
 		}
 		reason := truncateText(result.Reason, maxReasonSize)
-		if index := slices.Index(reasons, reason); index >= 0 || reasonBytes+1+len(reason) > maxTotalReasonSize {
+		addedBytes := 1 + len(reason)
+		if reason == reserved {
+			addedBytes = 0
+		}
+		if index := slices.Index(reasons, reason); index >= 0 || reasonBytes+addedBytes > maxTotalReasonSize {
 			encoded = append(encoded, byte(max(index, 0)))
 			continue
 		}
 		encoded = wire.AppendLengthPrefixed(append(encoded, byte(len(reasons))), []byte(reason))
-		reasons, reasonBytes = append(reasons, reason), reasonBytes+1+len(reason)
+		reasons, reasonBytes = append(reasons, reason), reasonBytes+addedBytes
 	}
 	return encoded
 }

@@ -1,0 +1,66 @@
+package peer
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
+)
+
+func TestReceiptStatesAnOrderOfAnAbandonedBranch(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	misled, falseKeys := f.addMisledPeer()
+	order := falseKeys.NewOrder("gate", credentials.Epoch, []byte("open"))
+	f.requirePublication(misled, order.File, nil)
+	f.pinTrueChain(misled)
+	operator := f.addOperator(wiredClass, misled)
+	f.settle()
+	requireStored(t, f.runSurvey(operator, order), misled)
+}
+
+func TestOperatorWithASlowClockDatesItsSurveyByItsWitnesses(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	witnesses := f.addPeers(2, wiredClass)
+	for index, witness := range witnesses {
+		witness.setClock(0)
+		f.restart(witness, witnesses[:index]...)
+	}
+	operator, station := f.addOperator(wiredClass, witnesses...), f.addPeer(wiredClass, witnesses...)
+	f.settle()
+	request := f.buildSurveyRequest(f.broadcastOrder())
+	for _, clockError := range []time.Duration{0, -24 * time.Hour} {
+		operator.setClock(clockError)
+		f.restart(operator, witnesses...)
+		f.settle()
+		request.IssuedAt = operator.config.WallClock(f.Now())
+		collection, err := operator.StartSurvey(f.Now(), request)
+		if err != nil || !f.RunUntil(time.Minute, collection.IsFinished) {
+			t.Fatalf("the survey did not end within a minute; error %v", err)
+		}
+		requireStored(t, f.listReceipts(collection), station)
+	}
+}
+
+func TestSurveyReachesARelayWhoseOnlyHonestNeighborsAreLeaves(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	operator := f.addOperator(wiredClass)
+	hostile, honest := f.addPeer(wiredClass, operator), f.addPeers(2, wiredClass, operator)
+	surrounded := f.addPeer(cellularClass, hostile)
+	leaves := f.addPeers(2, meteredClass, append(honest, surrounded)...)
+	f.settle()
+	hostile.filterOutgoing = func(_ *link.Link, message *link.Message) bool { return message.Kind.Protocol() != wire.KindSurvey }
+	receipts := f.runSurvey(operator, f.broadcastOrder())
+	requireStored(t, receipts, leaves...)
+	var violation error
+	if receipts[surrounded.getSerial()-1] == nil {
+		violation = errors.New("a connected station that holds the order sent no receipt")
+	}
+	knownbug.ExpectFailure(t, "K24", violation)
+}

@@ -1,6 +1,7 @@
 package process
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -33,6 +34,8 @@ type mockPeer struct {
 	receipts    []client.Receipt
 	surveyError error
 	surveyCount int
+	// findResult, if set, replaces the results of receipts, and makes each survey end with its first update.
+	findResult func(serial uint32, order client.Order) client.OrderResult
 }
 
 // startMockPeer has stationCount stations in two regions, which have applied every order. Their names start with namePrefix.
@@ -54,7 +57,7 @@ func startMockPeer(t *testing.T, stationCount int, namePrefix string) *mockPeer 
 	mux.HandleFunc("GET /v1/orders", func(http.ResponseWriter, *http.Request) {})
 	mux.HandleFunc("GET /v1/orders/{id}", func(writer http.ResponseWriter, request *http.Request) {
 		m.runLocked(func() {
-			_ = json.NewEncoder(writer).Encode(m.orders[slices.IndexFunc(m.orders, func(order client.Order) bool { return order.ID == request.PathValue("id") })])
+			_ = json.NewEncoder(writer).Encode(m.getOrder(request.PathValue("id")))
 		})
 	})
 	mux.HandleFunc("GET /v1/events", m.serveEvents)
@@ -104,19 +107,39 @@ func (m *mockPeer) serveSurvey(writer http.ResponseWriter, request *http.Request
 		return
 	}
 	m.streamLines(request.Context(), writer, func(encoder *json.Encoder) {
-		for _, receipt := range m.receipts {
-			receipt.Results[0].Count = len(surveyed.OrderIDs)
+		for index, receipt := range m.receipts {
+			if receipt.Results[0].Count = len(surveyed.OrderIDs); m.findResult != nil {
+				m.receipts[index].Results = m.listResults(receipt.Serial, surveyed.OrderIDs)
+			}
 		}
-		_ = encoder.Encode(client.SurveyUpdate{Nonce: "1", Earlier: new(client.EarlierOrders), Receipts: m.receipts})
+		_ = encoder.Encode(client.SurveyUpdate{Nonce: "1", Finished: m.findResult != nil, Earlier: new(client.EarlierOrders), Receipts: m.receipts})
 	})
 }
 
-// addBatch gives the orders their IDs and one issue time.
+// getOrder and listResults require the mutex.
+func (m *mockPeer) getOrder(id string) client.Order {
+	return m.orders[slices.IndexFunc(m.orders, func(order client.Order) bool { return order.ID == id })]
+}
+
+func (m *mockPeer) listResults(serial uint32, orderIDs []string) (results []client.OrderResult) {
+	for _, id := range orderIDs {
+		result := m.findResult(serial, m.getOrder(id))
+		result.Count = 1
+		results = append(results, result)
+	}
+	return results
+}
+
+func (m *mockPeer) setFinalResults(findResult func(serial uint32, order client.Order) client.OrderResult) {
+	m.runLocked(func() { m.findResult = findResult })
+}
+
+// addBatch gives the orders their IDs and, unless they have their own, one issue time.
 func (m *mockPeer) addBatch(orders ...client.Order) {
 	m.runLocked(func() {
 		issuedAt := client.NewTimestamp(int64(1000 * (len(m.orders) + 1)))
 		for _, order := range orders {
-			order.Sequence, order.Cursor, order.IssuedAt = uint64(len(m.orders)+1), strconv.Itoa(len(m.orders)), issuedAt
+			order.Sequence, order.Cursor, order.IssuedAt = uint64(len(m.orders)+1), strconv.Itoa(len(m.orders)), cmp.Or(order.IssuedAt, issuedAt)
 			order.ID = record.OrderID(sha256.Sum256([]byte(order.Cursor))).String()
 			m.orders = append(m.orders, order)
 		}

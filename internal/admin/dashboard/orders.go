@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 	"unicode/utf8"
 
@@ -38,20 +39,27 @@ type orderView struct {
 	Targets []string `json:"targets"`
 	// Signers is nil until it has been read, and empty if the signed record is no longer available.
 	Signers []string `json:"signers"`
-	// State is set for each view, by computeState.
+	// State and isInForce are set for each view, by setStates.
 	State string `json:"state"`
 	// Counts is from the order's latest survey, or nil.
 	Counts *coverage.Counts `json:"counts"`
 
-	generation uint32
-	sequence   uint64
-	demand     demand
+	generation   uint32
+	sequence     uint64
+	demand       demand
+	targetGroups []string
+	// isInForce means that some station may have to act on the order.
+	isInForce bool
+	// needsAttention and surveyedAt belong to Counts.
+	needsAttention bool
+	surveyedAt     time.Time
 }
 
 func newOrderView(order client.Order) *orderView {
 	view := &orderView{
 		ID: order.ID, Subject: order.Subject, PayloadSize: len(order.Payload), Unavailable: order.Unavailable,
 		IssuedAt: order.IssuedAt, ExpiresAt: order.ExpiresAt, OneShot: order.OneShot, generation: order.Generation, sequence: order.Sequence,
+		targetGroups: order.TargetGroups,
 	}
 	if utf8.Valid(order.Payload) {
 		view.Text = strings.ToValidUTF8(string(order.Payload[:min(len(order.Payload), maxTextSize)]), "")
@@ -68,31 +76,6 @@ func compareNewestFirst(a, b *orderView) int {
 	return cmp.Or(cmp.Compare(b.generation, a.generation), b.IssuedAt.Compare(a.IssuedAt.Time), strings.Compare(b.ID, a.ID))
 }
 
-// computeState does not use the log's own flags, which hold only for the operator's device.
-func (o *orderView) computeState(all []orderView, unsealedIDs []string) string {
-	if slices.Contains(unsealedIDs, o.ID) {
-		return "missed the seal"
-	}
-	state := "in force"
-	if o.OneShot {
-		state = "one-shot"
-	}
-	for index := range all {
-		later := &all[index]
-		if o.OneShot || later.OneShot || later.Subject != o.Subject || compareNewestFirst(later, o) >= 0 {
-			continue
-		}
-		if len(later.Targets) == 0 || len(o.Targets) > 0 && !slices.ContainsFunc(o.Targets, func(target string) bool { return !slices.Contains(later.Targets, target) }) {
-			return "superseded"
-		}
-		state = "superseded where a later order's targets overlap"
-	}
-	if !o.ExpiresAt.IsZero() && time.Now().After(o.ExpiresAt.Time) {
-		return "expired"
-	}
-	return state
-}
-
 // orderList holds the newest orders of the peer's log.
 type orderList struct {
 	mutex  sync.Mutex
@@ -100,6 +83,8 @@ type orderList struct {
 	cursor string
 	// addedAt is the time of the latest addition.
 	addedAt time.Time
+	// isTruncated is set once maxOrderCount has displaced an order.
+	isTruncated atomic.Bool
 }
 
 func (l *orderList) addOrder(order client.Order, initialDemand demand) {
@@ -108,10 +93,26 @@ func (l *orderList) addOrder(order client.Order, initialDemand demand) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if index, isFound := slices.BinarySearchFunc(l.orders, view, compareNewestFirst); !isFound {
-		l.orders = slices.Insert(l.orders, index, view)
-		l.orders = l.orders[:min(len(l.orders), maxOrderCount)]
+		if l.orders = slices.Insert(l.orders, index, view); len(l.orders) > maxOrderCount {
+			l.removeOldOrder()
+		}
 	}
 	l.cursor, l.addedAt = order.Cursor, time.Now()
+}
+
+// removeOldOrder spares the orders that need attention or a survey, unless they fill the older half of the list. It requires l.mutex.
+func (l *orderList) removeOldOrder() {
+	removedIndex := len(l.orders) - 1
+	for index := removedIndex; index >= maxOrderCount/2; index-- {
+		if order := l.orders[index]; !order.needsAttention && order.demand == demandNone {
+			removedIndex = index
+			break
+		} else if !order.needsAttention && l.orders[removedIndex].needsAttention {
+			removedIndex = index
+		}
+	}
+	l.orders = slices.Delete(l.orders, removedIndex, removedIndex+1)
+	l.isTruncated.Store(true)
 }
 
 func (l *orderList) readLog(ctx context.Context, peer *client.Client) error {
@@ -139,6 +140,7 @@ func (l *orderList) followLog(ctx context.Context, peer *client.Client) {
 		}
 		l.mutex.Lock()
 		l.orders = nil
+		l.isTruncated.Store(false)
 		l.mutex.Unlock()
 	}
 }

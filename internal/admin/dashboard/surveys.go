@@ -159,7 +159,11 @@ func (s *scheduler) reviewRun(index int, isRosterNew bool) {
 	})
 	fleet, _ := s.roster.getRoster() // The view reports the error.
 	report := run.survey.BuildPartialReport(ids, fleet, client.Status{})
-	s.orders.updateOrders(ids, func(order *orderView, index int) { order.Counts = new(report.Orders[index].Counts) })
+	s.orders.updateOrders(ids, func(order *orderView, index int) {
+		if surveyed := &report.Orders[index]; !report.StartedAt.Before(order.surveyedAt) { // A later survey may have left s.runs.
+			order.Counts, order.needsAttention, order.surveyedAt = new(surveyed.Counts), surveyed.NeedsAttention(), report.StartedAt.Time
+		}
+	})
 	switch run.isConcluded = isDone; {
 	case isEnding && err != nil:
 		s.addDemand(ids, demandAutomatic)
@@ -197,24 +201,6 @@ func (s *scheduler) startDueSurvey(ctx context.Context) error {
 		s.budget.Charge(time.Since(s.createdAt), 1)
 	}
 	return nil
-}
-
-// selectSurveyedIDs returns whole batches, since a view needs one survey that contains all its orders: those that have
-// a demand or are in replaced, which may be nil, as far as they fit. The followed orders count as one batch.
-func selectSurveyedIDs(orders []orderView, replaced *surveyRun) (ids []string) {
-	isNeeded := func(order orderView) bool {
-		return order.demand != demandNone || replaced != nil && replaced.survey.ContainsOrder(order.ID)
-	}
-	for _, batch := range slices.Insert(splitBatches(orders), 0, selectFollowed(orders)) {
-		if !slices.ContainsFunc(batch, isNeeded) {
-			continue
-		}
-		added := slices.DeleteFunc(listIDs(batch), func(id string) bool { return slices.Contains(ids, id) })
-		if len(ids)+len(added) <= survey.MaxOrderCount {
-			ids = append(ids, added...)
-		}
-	}
-	return ids
 }
 
 // startSurvey stops the surveys that the new one replaces only after the peer has accepted it, so a refusal loses nothing.

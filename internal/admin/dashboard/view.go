@@ -19,7 +19,8 @@ const (
 	maxStationCount    = 200
 	maxRegionCount     = 200
 	maxRegionNameCount = 1000
-	maxBatchCount      = 100
+	// Beyond maxBatchCount, the history lists only the batches that need attention or are selected.
+	maxBatchCount = 100
 	// statusTimeout keeps the page alive while the daemon hangs.
 	statusTimeout = 3 * time.Second
 )
@@ -33,8 +34,13 @@ type view struct {
 	// Orders are those of the selected batch. SelectedCount of them are selected: all, or one.
 	Orders        []orderView `json:"orders"`
 	SelectedCount int         `json:"selected_count"`
-	// IsOutdated is true if the page is fixed on a batch that is not the newest.
-	IsOutdated bool `json:"outdated"`
+	// IsOutdated is true if the page is fixed on a batch, and omits followed orders. HasNewerOrders is true if those were issued later.
+	IsOutdated     bool `json:"outdated"`
+	HasNewerOrders bool `json:"has_newer_orders"`
+	// Selected summarizes the selected orders, and Others the remaining ones. IsTruncated is true if the log has still more.
+	Selected    orderSummary `json:"selected"`
+	Others      orderSummary `json:"others"`
+	IsTruncated bool         `json:"truncated"`
 	// IsQueued is true if a selected order awaits a survey. WaitReason may say why.
 	IsQueued   bool   `json:"queued"`
 	WaitReason string `json:"wait_reason"`
@@ -58,10 +64,36 @@ type batchView struct {
 	Subject    string           `json:"subject"`
 	IssuedAt   client.Timestamp `json:"issued_at"`
 	OrderCount int              `json:"order_count"`
-	// Of its orders, UnsurveyedCount have no survey. In the latest survey of ExceptionCount, a targeted station needs attention or none is targeted.
-	UnsurveyedCount int  `json:"unsurveyed_count"`
-	ExceptionCount  int  `json:"exception_count"`
-	IsSelected      bool `json:"selected"`
+	IsSelected bool             `json:"selected"`
+	orderSummary
+}
+
+// orderSummary counts orders by the results of their latest surveys.
+type orderSummary struct {
+	UnsurveyedCount int `json:"unsurveyed_count"`
+	// UncheckedCount of the unsurveyed orders are in force.
+	UncheckedCount int `json:"unchecked_count"`
+	// ExceptionCount orders would have failed "coverage --wait", and every station had skipped SupersededCount for a later one.
+	ExceptionCount  int `json:"exception_count"`
+	SupersededCount int `json:"superseded_count"`
+	// AgeSeconds is that of the oldest survey, and ExceptionAgeSeconds that of the oldest with an exception. Each is 0 without one.
+	AgeSeconds          float64 `json:"age_s"`
+	ExceptionAgeSeconds float64 `json:"exception_age_s"`
+}
+
+func (s *orderSummary) addOrder(order *orderView) {
+	if order.Counts == nil {
+		if s.UnsurveyedCount++; order.isInForce {
+			s.UncheckedCount++
+		}
+		return
+	}
+	ageSeconds := time.Since(order.surveyedAt).Seconds()
+	if s.AgeSeconds = max(s.AgeSeconds, ageSeconds); order.needsAttention {
+		s.ExceptionCount, s.ExceptionAgeSeconds = s.ExceptionCount+1, max(s.ExceptionAgeSeconds, ageSeconds)
+	} else if order.Counts.Superseded+order.Counts.Revoked == order.Counts.Total {
+		s.SupersededCount++
+	}
 }
 
 func compareSubjects(a, b orderView) int { return strings.Compare(a.Subject, b.Subject) }
@@ -73,12 +105,8 @@ func compareWorstFirst(a, b *coverage.Counts) int {
 func summarizeBatch(batch []orderView, shownIDs []string) batchView {
 	first := slices.MinFunc(batch, compareSubjects)
 	summary := batchView{ID: first.ID, Subject: first.Subject, IssuedAt: first.IssuedAt, OrderCount: len(batch), IsSelected: slices.Contains(shownIDs, first.ID)}
-	for _, order := range batch {
-		if order.Counts == nil {
-			summary.UnsurveyedCount++
-		} else if order.Counts.CountExceptions() > 0 || order.Counts.Total == order.Counts.Revoked {
-			summary.ExceptionCount++
-		}
+	for index := range batch {
+		summary.addOrder(&batch[index])
 	}
 	return summary
 }
@@ -96,18 +124,19 @@ func selectOrders(orders []orderView, query url.Values) (shown, selected []order
 func (s *server) buildView(ctx context.Context, query url.Values) *view {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	v := &view{Alarms: []string{}}
+	v := &view{Alarms: []string{}, IsTruncated: s.orders.isTruncated.Load()}
 	status, err := s.Peer.GetStatus(ctx)
 	v.addStatus(status, err)
-	orders, _ := s.orders.listOrders()
-	shown, selected := selectOrders(orders, query)
-	s.orders.loadSigners(ctx, s.Peer, shown)
-	v.addOrders(orders, shown, status.UnsealedOrders)
-
 	fleet, err := s.roster.getRoster()
 	if err != nil {
 		v.addAlarm("the page uses an earlier roster, so it may omit stations: " + err.Error())
 	}
+	orders, _ := s.orders.listOrders()
+	setStates(orders, fleet, status.UnsealedOrders)
+	shown, selected := selectOrders(orders, query)
+	s.orders.loadSigners(ctx, s.Peer, shown)
+	v.addOrders(orders, shown, selected)
+
 	run, waitReason := s.scheduler.findRun(listIDs(selected))
 	v.SelectedCount, v.WaitReason = len(selected), waitReason
 	v.IsQueued = slices.ContainsFunc(selected, func(order orderView) bool { return order.demand != demandNone })
@@ -143,18 +172,24 @@ func (v *view) addStatus(status client.Status, err error) {
 	}
 }
 
-func (v *view) addOrders(all, shown []orderView, unsealedIDs []string) {
-	shownIDs, batches := listIDs(shown), splitBatches(all)
-	for _, batch := range batches[:min(len(batches), maxBatchCount)] {
-		v.Batches = append(v.Batches, summarizeBatch(batch, shownIDs))
+func (v *view) addOrders(all, shown, selected []orderView) {
+	shownIDs, selectedIDs := listIDs(shown), listIDs(selected)
+	for index, batch := range splitBatches(all) {
+		if summary := summarizeBatch(batch, shownIDs); index < maxBatchCount || summary.ExceptionCount > 0 || summary.IsSelected {
+			v.Batches = append(v.Batches, summary)
+		}
 	}
-	for index := range shown {
-		shown[index].State = shown[index].computeState(all, unsealedIDs)
+	for index := range all {
+		if slices.Contains(selectedIDs, all[index].ID) {
+			v.Selected.addOrder(&all[index])
+		} else {
+			v.Others.addOrder(&all[index])
+		}
 	}
 	slices.SortStableFunc(shown, func(a, b orderView) int {
 		return cmp.Or(compareWorstFirst(cmp.Or(a.Counts, new(coverage.Counts)), cmp.Or(b.Counts, new(coverage.Counts))), compareSubjects(a, b))
 	})
-	v.Orders = shown
+	v.Orders, v.HasNewerOrders = shown, len(all) > 0 && !slices.Contains(shownIDs, all[0].ID)
 	v.IsOutdated = slices.ContainsFunc(selectFollowed(all), func(order orderView) bool { return !slices.Contains(shownIDs, order.ID) })
 }
 

@@ -12,6 +12,8 @@ const formatAge = (seconds) => (seconds < 120 ? `${Math.round(seconds)} s` : `${
 
 // selection is empty while the page follows new orders. Otherwise it names a batch, or one order of it.
 let selection = {};
+// outerSelection is restored when the selected order is clicked again.
+let outerSelection = {};
 
 function createTally(counts) {
   if (!counts) return [createElement("span", "count unconfirmed", "not surveyed")];
@@ -27,6 +29,7 @@ function createTally(counts) {
 
 function describeBatchCoverage(batch) {
   if (batch.exception_count > 0) return ["unconfirmed", batch.order_count > 1 ? `attention needed for ${formatQuantity(batch.exception_count, "order")}` : "attention needed"];
+  if (batch.superseded_count === batch.order_count) return ["muted", "superseded when last surveyed"];
   return batch.unsurveyed_count > 0 ? ["muted", "not surveyed"] : ["applied", "confirmed when last surveyed"];
 }
 
@@ -92,6 +95,9 @@ function describeSelection(view) {
 
 function describeProgress(view) {
   const survey = view.survey;
+  if (!survey && view.selected.unsurveyed_count < view.selected_count) {
+    return `The counts of the orders are up to ${formatAge(view.selected.age_s)} old. Survey again to list the stations.`;
+  }
   if (!survey) return view.selected_count > 0 ? "No survey is available, so nothing is known about the stations." : "";
   const untargetedCount = survey.counts.total - survey.targeted_counts.total;
   const others = untargetedCount > 0
@@ -100,15 +106,23 @@ function describeProgress(view) {
   return `Surveyed ${formatAge(view.survey_age_s)} ago; it ${view.incomplete ? "broke off" : "ended"} after ${survey.elapsed_s} s. Later changes are not shown.${others}`;
 }
 
+function describeOtherOrders({ others, truncated }) {
+  return [
+    others.exception_count > 0 && `Attention was needed for ${formatQuantity(others.exception_count, "other order")} when last surveyed, up to ${formatAge(others.exception_age_s)} ago.`,
+    others.unchecked_count > 0 && `Not surveyed: ${formatQuantity(others.unchecked_count, "other order")} in force.`,
+    truncated && "Older orders are neither listed nor surveyed.",
+  ].filter(Boolean).join(" ");
+}
+
 function renderSummary(view) {
   const counts = view.survey?.targeted_counts;
   setText("title", describeSelection(view));
-  setText("outdated", view.outdated ? "Newer orders exist, and these figures say nothing about them." : "");
+  const omission = view.has_newer_orders ? "Newer orders exist" : "Orders that were drafted earlier arrived later";
+  setText("outdated", view.outdated ? `${omission}, and these figures say nothing about them.` : "");
   setText("queue", view.queued ? `Waiting for a survey${view.wait_reason ? `: ${view.wait_reason}` : ""}.` : "");
   const noConsumerCount = view.survey?.no_consumer_count;
   setText("progress", describeProgress(view) + (noConsumerCount > 0 ? ` Without any consumer: ${formatQuantity(noConsumerCount, "targeted station")}.` : ""));
-  const otherCount = (view.batches ?? []).reduce((sum, batch) => sum + (batch.selected ? 0 : batch.exception_count), 0);
-  setText("other-exceptions", otherCount > 0 ? `Attention is also needed for ${formatQuantity(otherCount, "other order")} in the history.` : "");
+  setText("other-exceptions", describeOtherOrders(view));
   const shownStates = counts ? [...states.filter((state) => counts[state] > 0 || usualStates.includes(state)), "total"] : [];
   renderList("counts", shownStates, (state) => state, (state) => createElement("div", "",
     createElement("dt", "count", state === "total" ? "targeted" : state), createElement("dd", `count ${counts[state] > 0 ? state : ""}`, formatCount(counts[state]))));
@@ -132,14 +146,16 @@ function renderStations(view) {
   if (!isHiding && document.activeElement === getElement("clear-filters")) getElement("search").focus();
   getElement("hidden").hidden = !isHiding;
   setText("hidden-count", isHiding ? `The filters hide ${formatQuantity(view.hidden_count, "station")} that the search finds.` : "");
-  getElement("download").href = `stations.csv?${new URLSearchParams(selection)}`;
+  if (view.survey) getElement("download").href = `stations.csv?${new URLSearchParams(selection)}`;
+  else getElement("download").removeAttribute("href");
 }
 
-function renderPeer(status, alarms) {
+// renderPeer names silentProgram if there is no status.
+function renderPeer(status, alarms, silentProgram = "peer") {
   if (status) setText("network", status.network_name);
   setText("peer", status
     ? `${status.device_name} · generation ${status.generation} · ${formatQuantity(status.neighbor_count, "neighbor")} · ${status.synchronized ? "" : "not "}synchronized`
-    : "The peer does not answer");
+    : `The ${silentProgram} does not answer`);
   setText("checkpoint", describeCheckpoint(status));
   getElement("checkpoint").classList.toggle("uncertain", !status?.checkpoint?.current);
   document.body.classList.toggle("stale", !status);
@@ -166,7 +182,7 @@ async function refreshView(path = "view", method = "GET") {
     const view = await response.json();
     if (requestNumber === requestCount) renderView(view);
   } catch (error) {
-    if (requestNumber === requestCount) renderPeer(null, [`the page is out of date: 'quorumcast dashboard' does not answer (${error.message})`]);
+    if (requestNumber === requestCount) renderPeer(null, [`the page is out of date: 'quorumcast dashboard' does not answer (${error.message})`], "dashboard");
   }
 }
 
@@ -181,13 +197,13 @@ function handleClick(button) {
   if (button.id === "follow") selection = {};
   if (button.id === "clear-filters") [getElement("filter").value, getElement("region").value] = ["all", ""];
   if (batch) selection = { batch };
-  if (order) selection = selection.order === order ? { batch: order } : { order };
+  if (order && !selection.order) outerSelection = selection;
+  if (order) selection = selection.order === order ? outerSelection : { order };
   if (region) getElement("region").value = region;
   return refreshView();
 }
 
 document.addEventListener("click", ({ target }) => target.closest("button") && handleClick(target.closest("button")));
 document.addEventListener("input", () => refreshView());
-// Only an order can be superseded, not a station.
-getElement("filter").append(...states.filter((state) => state !== "superseded").map((state) => createElement("option", { value: state }, state[0].toUpperCase() + state.slice(1))));
+getElement("filter").append(...states.map((state) => createElement("option", { value: state }, state[0].toUpperCase() + state.slice(1))));
 refreshPeriodically();

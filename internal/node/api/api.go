@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// maxConcurrentRequests applies separately to streams, reads of the log, waiting consumers, publications and all other
+	// maxConcurrentRequests applies separately to streams, surveys, reads of the log, waiting consumers, publications and all other
 	// requests, so that no kind can displace another. A further request gets status 503 after slotTimeout.
 	maxConcurrentRequests = 256
 	slotTimeout           = 4 * stallTimeout
@@ -87,7 +87,7 @@ func NewHandler(peer Peer, log *delivery.Log, consumers *delivery.Consumers) htt
 	add("GET /v1/orders/{id}", s.serveOrder)
 	add("GET /v1/orders/{id}/record", s.serveOrderRecord)
 	addStream("GET /v1/events", s.serveEvents, "after")
-	addStream("POST /v1/surveys", s.newSurveyEndpoint())
+	newRequestClass(slotTimeout)("POST /v1/surveys", s.newSurveyEndpoint())
 	addLogRead("GET /v1/current", s.serveCurrentOrders, "subject")
 	add("GET /v1/consumers", s.serveConsumerList)
 	add("PUT /v1/consumers/{name}", s.serveConsumerOpen)

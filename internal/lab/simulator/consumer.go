@@ -60,6 +60,10 @@ func (n *node) startApplication(p *process, states map[string][]byte) {
 	var err error
 	a.consumers, err = delivery.LoadConsumers(delivery.NewLog(delivery.Config{
 		Storage: &a.storage, Targets: n.device.Certificate.ListTargets(), LogEpoch: n.disk.epoch, Assess: assess, Clock: readClock,
+		OnHandout: func(isOneShot bool) {
+			p.honestCore.RecordHandout(readClock(), isOneShot)
+			p.timerAt = n.now
+		},
 		History: n.simulation.histories[n.disk.historyCount].summary,
 	}), states)
 	requireSuccess(err)

@@ -17,19 +17,40 @@ func (d *Daemon) IsRecovering() (isRecovering bool) {
 	return isRecovering
 }
 
-// CloseSnapshot makes the recovery stop waiting for the witnesses that have not answered.
+// CloseSnapshot makes the recovery stop waiting for the witnesses that have not answered. It returns once that is on disk.
 func (d *Daemon) CloseSnapshot() (err error) {
-	d.Call(func(now time.Duration, core *peer.Peer) { err = core.CloseSnapshot(now) })
+	saved := make(chan error, 1)
+	d.Call(func(now time.Duration, core *peer.Peer) {
+		if err = core.CloseSnapshot(now); err == nil {
+			core.SyncSnapshot(now, func(err error) { saved <- err })
+		}
+	})
 	if err != nil {
 		return client.NewError(client.CodeInvalidRequest, "%v", err)
 	}
 	d.options.Logger.Warn("an operator closed the recovery snapshot")
+	const saveTimeout = 20 * time.Second
+	select {
+	case err = <-saved:
+	case <-d.ctx.Done():
+		err = errShuttingDown
+	case <-time.After(saveTimeout):
+		err = fmt.Errorf("the write has not finished after %v", saveTimeout)
+	}
+	if err != nil {
+		return client.NewError(client.CodeUnavailable, "the snapshot is closed, but a restart may open it again: %v", err)
+	}
 	return nil
 }
 
 func (d *Daemon) getClocks() witness.Clocks {
 	clocks := witness.Clocks{WallClock: func(time.Duration) int64 { return d.options.Now().UnixMilli() }}
 	clocks.BootID, clocks.BootTime = readBootClock()
+	createdAt := time.Now()
+	clocks.ReadSuspendedTime = func() time.Duration { // The boot clock counts a suspension, and the monotonic one does not.
+		_, bootTime := readBootClock()
+		return bootTime - clocks.BootTime - time.Since(createdAt)
+	}
 	return clocks
 }
 
@@ -69,4 +90,8 @@ func describeWitnesses(status *client.Status, core *peer.Status) {
 			"%d orders for this device, such as %s, have a verified header but are not in the log, and consumers skip their predecessors; "+
 				"wait for the transfer, adopt them if they missed a seal, or publish a new order of each subject", count, core.OverdueOrders[count-1])})
 	}
+}
+
+func (d *Daemon) recordHandout(isOneShot bool) {
+	d.Call(func(now time.Duration, core *peer.Peer) { core.RecordHandout(now, isOneShot) })
 }

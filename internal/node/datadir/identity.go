@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 
 	"marrowbasin.example/quorumcast/internal/admin/keyfile"
+	"marrowbasin.example/quorumcast/internal/node/store"
 	"marrowbasin.example/quorumcast/internal/osutil/ownership"
 	"marrowbasin.example/quorumcast/internal/osutil/safefile"
 	"marrowbasin.example/quorumcast/record"
@@ -131,6 +132,9 @@ func (d Directory) Install(identity Identity, bootstrap []string, witnesses ...r
 	if err := safefile.Create(d.ConfigPath(), config, publicFileMode); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
+	if err := d.discardOtherHistory(identity); err != nil {
+		return err
+	}
 	if err := d.writeCredentials(identity, safefile.Replace); err != nil {
 		return err
 	}
@@ -146,6 +150,21 @@ func (d Directory) SaveDeviceKey(key ed25519.PrivateKey) error {
 		return fmt.Errorf("%s holds another device key, and a key is never overwritten; choose another directory", d)
 	}
 	return err
+}
+
+// discardOtherHistory makes the next start a recovery, unless the directory has a certificate of the same device.
+// What another device has or has not run says nothing about this one.
+func (d Directory) discardOtherHistory(identity Identity) error {
+	installed, err := d.LoadCertificate()
+	if err == nil && installed.Serial == identity.Certificate.Serial && installed.DeviceKey == identity.Certificate.DeviceKey {
+		return nil
+	}
+	if !identity.IsNeverRun {
+		if err := os.Remove(d.NeverRunPath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return store.EndEpoch(d.StorePath())
 }
 
 // InstallUnsynced is Install for a directory that does not exist yet, without

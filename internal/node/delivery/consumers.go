@@ -176,6 +176,9 @@ func (c *Consumers) TakeNext(name string, epoch uint64) (client.Delivery, bool, 
 			continue
 		}
 		c.setState(name, search.state)
+		if onHandout := c.log.config.OnHandout; isFound && onHandout != nil {
+			onHandout(search.delivery.OneShot)
+		}
 		return search.delivery, isFound, nil
 	}
 }

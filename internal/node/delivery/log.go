@@ -53,6 +53,8 @@ type Config struct {
 	// Assess may lock the core. It is never called by Consumers.FindResult, Consumers.Wake or Log.SetAbandonedOrders,
 	// nor with a lock that they need, so those may be called while the core is locked.
 	Assess eligibility.Assessor
+	// OnHandout, if set, is called before a consumer gets an order. Like Assess, it may lock the core.
+	OnHandout func(isOneShot bool)
 	// Clock returns the monotonic time. The default is the real time since NewLog.
 	Clock func() time.Duration
 	// TrustedClock is nil unless the operator has declared the wall clock correct.
@@ -196,7 +198,7 @@ func (l *Log) ReadCurrentOrders(subjectPatterns []string) (iter.Seq[client.Order
 	for _, subject := range subjects {
 		current, isFound := l.evaluateLatestEntry(subject)
 		switch {
-		case current.Hold != eligibility.HoldNone:
+		case current.Hold != eligibility.HoldNone && current.Hold != eligibility.HoldCounter: // A reader repeats nothing.
 			return nil, client.NewError(client.CodeUnavailable, "the current order of subject %q is not known yet: order %s is held (%s)",
 				subject, current.entry.ID, holdReasons[current.Hold])
 		case current.hasPendingSuccessor():

@@ -39,6 +39,8 @@ const (
 	HoldClock
 	// HoldRepair means that the stored order was unreadable, and is being fetched again.
 	HoldRepair
+	// HoldCounter means that the peer has just started, and that its witnesses may still show that its disk is old.
+	HoldCounter
 	// HoldPublication means that a successor has been published at this peer, which has neither accepted nor refused it yet.
 	HoldPublication
 )

@@ -43,6 +43,7 @@ func (p *testPeer) runActuator(now time.Duration) {
 		}
 		if !isSkipped && utf8.ValidString(action) { // Random payloads only fill the history.
 			a.actions = append(a.actions, action)
+			p.RecordHandout(now, entry.OneShot)
 		}
 		return true
 	})
@@ -51,7 +52,7 @@ func (p *testPeer) runActuator(now time.Duration) {
 // addStation starts a peer with an actuator.
 func (f *testFleet) addStation(class record.LinkClass, pinned ...*testPeer) *testPeer {
 	station := f.addPeer(class, pinned...)
-	station.actuator = new(testActuator)
+	station.actuator, station.config.HasConsumers = new(testActuator), true // The counter runs from the next start.
 	return station
 }
 

@@ -38,6 +38,9 @@ func (p *Peer) AssessOrder(now time.Duration, id record.OrderID, targets []strin
 	if isClockAwaited && assessment.Hold == eligibility.HoldNone {
 		assessment.Hold = eligibility.HoldClock
 	}
+	if assessment.Hold == eligibility.HoldNone && p.witnesses.IsCounterAwaited(now, entry.OneShot) {
+		assessment.Hold = eligibility.HoldCounter
+	}
 	return assessment
 }
 

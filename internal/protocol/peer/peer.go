@@ -238,6 +238,7 @@ func (p *Peer) HandleStateWritten(now time.Duration, name string, err error) {
 		p.successors.HandleSaved(now, err)
 	}
 	p.chain.HandleSaved(now, name, err)
+	p.witnesses.HandleSaved(now, name, err)
 	p.witnesses.Wake(now)
 	p.retryPublications(now)
 }

@@ -8,6 +8,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/protocol/witness"
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 )
 
 // publishWhileOff publishes a command while station is off, so that it arrives by catch-up.
@@ -128,4 +129,84 @@ func TestSnapshotOfAPostdatedWindowIsTakenAgain(t *testing.T) {
 	f.publishAt(f.newAction("close", 0), relays[0])
 	f.Run(liveDeadline)
 	f.requireActions(station, "close")
+}
+
+// steppingClock is a wall clock that can gain on the monotonic one.
+type steppingClock struct{ offset, suspendedTime time.Duration }
+
+// install takes effect at the next start of p.
+func (c *steppingClock) install(p *testPeer) *steppingClock {
+	p.config.WallClock = func(now time.Duration) int64 {
+		return credentials.Epoch + (now + c.offset + c.suspendedTime).Milliseconds()
+	}
+	p.config.ReadSuspendedTime = func() time.Duration { return c.suspendedTime }
+	return c
+}
+
+// Regression: the monotonic clock omits a suspension, so a witness took an old command for new, and a station a new one for old.
+func TestSuspensionCountsInTheDatingOfACommand(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		witness, station steppingClock
+		expected         []string
+	}{
+		"suspended witness":                   {witness: steppingClock{suspendedTime: time.Minute}},
+		"witness on a paused virtual machine": {witness: steppingClock{offset: time.Minute}},
+		"suspended station":                   {station: steppingClock{suspendedTime: time.Minute}, expected: []string{"sound", "sound"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newTestFleet(t, 1)
+			gateway, station := f.addPeer(wiredClass), f.addStation(cellularClass)
+			witnessClock, stationClock := new(steppingClock).install(gateway), new(steppingClock).install(station)
+			f.restart(gateway)
+			f.settle()
+			// By the monotonic clocks, one command is 20 s older than the log and the other 20 s younger.
+			f.publishAt(f.newCommand(0), gateway)
+			f.Run(20 * time.Second)
+			station.host.Offline = true
+			f.restore(station, nil, gateway)
+			f.Run(20 * time.Second)
+			f.publishAt(f.newCommand(0), gateway)
+			f.Run(20 * time.Second)
+			*witnessClock, *stationClock, station.host.Offline = test.witness, test.station, false
+			f.requireEndOfRecovery(2*time.Minute, station)
+			f.requireActions(station, test.expected...)
+		})
+	}
+}
+
+// Regression: after a reboot, an earlier correction of the station's clock counted as downtime, which made an old command probably new.
+func TestCorrectionOfTheClockIsNoDowntime(t *testing.T) {
+	t.Parallel()
+	f, station, witnesses := newWipedStation(t, 1)
+	clock := (&steppingClock{offset: -10 * time.Minute}).install(station)
+	f.restore(station, nil, witnesses...)
+	f.Run(10 * time.Second)
+	clock.offset = 0
+	f.Run(10 * time.Second)
+	f.restart(station, witnesses...)
+	setOffline(false, witnesses...)
+	f.requireEndOfRecovery(time.Minute, station)
+	f.requireActions(station, "close")
+}
+
+// Regression: a witness that had stored a new command under a slow clock listed it as held, and outvoted the others.
+func TestSlowClockOfOneWitnessSkipsNoCommand(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(5) {
+		f := newTestFleet(t, seed)
+		relays, station := f.addRelays(0), f.addStation(cellularClass)
+		station.host.Offline = true
+		f.restore(station, nil, relays...)
+		f.Run(20 * time.Second)
+		f.publishAt(f.newCommand(10*time.Minute), relays[0]) // The harness stores arrivals 10 minutes behind the time of this test.
+		f.settle()
+		relays[0].setClock(10 * time.Minute)
+		f.restart(relays[0])
+		station.host.Offline = false
+		f.requireEndOfRecovery(2*time.Minute, station)
+		if len(station.actuator.actions) != 1 {
+			t.Errorf("seed %d: actions %q, expected the command", seed, station.actuator.actions)
+		}
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/protocol/witness"
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 )
 
 // dropFurtherPages makes the listing of w end with its first page at station.
@@ -98,6 +99,9 @@ func TestCommandThatNoWitnessCanDateIsSkipped(t *testing.T) {
 		f.requireEndOfRecovery(2*time.Minute, station)
 		f.requireActions(station, expected...)
 		f.requireBacklog(command, station)
+		if expected == nil {
+			knownbug.ExpectFailure(t, "K1", station.checkSingleAction("sound"))
+		}
 	}
 }
 

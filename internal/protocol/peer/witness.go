@@ -19,6 +19,17 @@ func (p *Peer) CloseSnapshot(now time.Duration) error {
 	return p.witnesses.CloseSnapshot(now)
 }
 
+// RecordHandout reports that a consumer has got an order. The witnesses keep the count, which reveals a restored disk image.
+func (p *Peer) RecordHandout(now time.Duration, isOneShot bool) {
+	p.setTime(now)
+	p.witnesses.RecordHandout(now, isOneShot)
+}
+
+// SyncSnapshot calls onSaved once the effect of a successful CloseSnapshot is on disk, or its write has failed.
+func (p *Peer) SyncSnapshot(now time.Duration, onSaved func(error)) {
+	p.witnesses.SyncSnapshot(now, onSaved)
+}
+
 // Confirm finds out whether enough other peers have a record that is on this peer's disk.
 // Exactly one PublishResult with token follows, once they do or the record makes no more progress.
 func (p *Peer) Confirm(now time.Duration, token uint64, id record.Hash) {
@@ -42,7 +53,7 @@ func (p *Peer) newWitnessService(now time.Duration, config *Config, random *rand
 		Endpoint: p.endpoint, Overlay: p.overlay, Chain: p.chain, OrderSet: p.orderSet, Successors: p.successors,
 		Random: random, Logger: config.Logger, Clocks: config.Clocks, Certificate: config.Certificate, DeviceKey: config.DeviceKey,
 		Entries: config.ContactEntries, Fingerprint: config.Certificate.ComputeFingerprint(), Pins: config.WitnessPins,
-		LogEpoch: config.LogEpoch, IsNeverRun: config.IsNeverRun, Published: config.Published, State: config.State,
+		LogEpoch: config.LogEpoch, IsNeverRun: config.IsNeverRun, HasConsumers: config.HasConsumers, Published: config.Published, State: config.State,
 		SaveState: p.saveState, IsCaughtUp: p.isCaughtUp, IsReconciled: p.reconciler.IsCaughtUp, IsResuming: p.isResuming,
 		Offer: p.transfer.Offer, Compare: p.reconciler.Compare, OnStored: p.transfer.HandleHolder, OnWindowChanged: p.handleWindowChanged,
 		OnEligibilityChanged: func() { p.pending.IsEligibilityChanged = true },

@@ -123,6 +123,7 @@ func (s *Service) hasClockStepped(now time.Duration) bool {
 // CheckWallClock asks the witnesses again if the wall clock has stepped, as it does after a suspension.
 func (s *Service) CheckWallClock(now time.Duration) {
 	if s.hasClockStepped(now) {
+		s.recordClockStep(now)
 		s.resetClock(now)
 	}
 }

@@ -30,6 +30,9 @@ type inquiry struct {
 }
 
 func (s *Service) handleAccepted(now time.Duration, write orderset.Write) {
+	if s.snapshot == nil {
+		return
+	}
 	if s.IsRecovering() && write.Origin != orderset.OriginCatchUp || write.Order.Header().OneShot && s.lacksDating(write) {
 		s.addInquiry(orderset.NewEntry(write.Order))
 	}
@@ -164,6 +167,7 @@ func (s *Service) handleInquiry(now time.Duration, l *link.Link, body []byte) er
 	if err != nil || !isHeld || s.config.IsResuming(now) || !s.getClient(now, l).listingBudget.Take(now, listingRequestCost) {
 		return err
 	}
+	s.CheckWallClock(now)
 	wasHeld := func(entry *orderset.Entry) bool { return s.dateEntry(now, entry, &question) != DatingAfter }
 	successors, _ := index.ListCoveringSuccessors(&entry, l.Certificate().ListTargets(), wasHeld)
 	v := verdict{entry.ID.Prefix(), datingAbsent}

@@ -45,6 +45,7 @@ func (s *Service) handleListingRequest(now time.Duration, l *link.Link, body []b
 	if s.config.IsResuming(now) { // The age in the request is too low by the length of the suspension.
 		return nil
 	}
+	s.CheckWallClock(now)
 	bound, end := s.findBound(), s.findListableEnd(now, l, &request)
 	if request.Below.Compare(getNextPrecedence(end)) <= 0 {
 		s.sendRefusal(now, l, c)
@@ -222,16 +223,17 @@ func (s *Service) isProbablyNew(entry *orderset.Entry) bool {
 // show that it did not.
 func (s *Service) dateEntry(now time.Duration, entry *orderset.Entry, request *ListingRequest) Dating {
 	isLive := entry.IsAcceptedSinceStart && entry.Origin != orderset.OriginCatchUp
-	age, late := now-time.Duration(entry.ArrivedAt)*time.Millisecond, DatingLate
-	if !entry.IsAcceptedSinceStart {
-		age, late = now-s.startedAt, datingByWallClock
-		wallAge := s.readWallClock(now) - entry.ArrivedAt
-		if wallAge >= request.MaxAge.Milliseconds() {
+	suspendedTime, unexplainedTime := s.sumClockSteps(s.getArrivalTime(entry))
+	age, late := now-s.getArrivalTime(entry)+suspendedTime, DatingLate
+	if !entry.IsAcceptedSinceStart && age < request.MaxAge {
+		wallTime := s.readWallClock(now)
+		switch beganAt := wallTime - request.MaxAge.Milliseconds(); {
+		case max(entry.ArrivedAt, entry.IssuedAt) <= beganAt:
 			return DatingBefore
-		}
-		if age < request.MaxAge && wallAge < age.Milliseconds() { // The wall clock has gone back.
+		case entry.ArrivedAt <= beganAt, entry.ArrivedAt > wallTime-age.Milliseconds(): // The wall clock may have been slow, or has gone back.
 			return DatingUnknown
 		}
+		late, unexplainedTime = datingByWallClock, 0
 	}
 	// A late neighbor can push an old order to a peer that has lost its log.
 	isWithinBound := s.snapshot != nil && s.snapshot.mayContain(entry) && (!isLive || !s.config.IsNeverRun)
@@ -240,6 +242,8 @@ func (s *Service) dateEntry(now time.Duration, entry *orderset.Entry, request *L
 	switch {
 	case age >= request.MaxAge:
 		return DatingBefore
+	case unexplainedTime > 0 && age+unexplainedTime >= request.MinAge:
+		return DatingUnknown
 	case entry.IsArrivalDelayed || mayPredateOwnLog && (!isLive || s.snapshot.isClosed):
 		// An issue time proves nothing, so it only turns a skip into a repeated attempt. One after the arrival is false.
 		if wallTime := s.readWallClock(now); entry.IssuedAt > wallTime-request.MaxAge.Milliseconds() && entry.IssuedAt <= wallTime-age.Milliseconds() {

@@ -21,6 +21,8 @@ const (
 	KindInquiry                                  // a ListingRequest whose Below is the precedence of one order
 	KindVerdict                                  // verdict
 	KindRefusal                                  // prefixes (8 bytes each) of the link keys for which a recovering witness waits
+	KindCounter                                  // statement
+	KindCounterAnswer                            // flags (stored), and the highest statement of that device
 )
 
 // ListingRequest asks for one page of the orders that the receiver held when the sender's log began.

@@ -45,17 +45,20 @@ type recovery struct {
 }
 
 func (s *Service) startRecovery(now time.Duration, savedState []byte) {
+	s.config.OrderSet.Subscribe(s.handleAccepted)
 	if s.config.LogEpoch == 0 {
 		return
 	}
 	s.resetRecovery(now)
-	s.config.OrderSet.Subscribe(s.handleAccepted)
 	s.snapshot = decodeSnapshot(now, savedState, s.config.LogEpoch, s.config.Clocks)
 	if s.snapshot == nil {
 		s.snapshot = &snapshot{epoch: s.config.LogEpoch, age: logAge{beganAt: now, wallBeganAt: s.readWallClock(now)}}
+		s.counter.isCompared = s.counter.isCompared || !s.config.IsNeverRun
 	}
 	if s.snapshot.isComplete {
 		s.recovery.completedAt = wire.Past
+	} else if age := &s.snapshot.age; !age.hasUnprovenDowntime { // The wall clock may have been corrected between two runs.
+		age.wallBeganAt = s.readWallClock(now) - (now - age.beganAt).Milliseconds()
 	}
 	s.reviseTargets(now)
 	s.HandleChainChanged(now)
@@ -70,7 +73,29 @@ func (s *Service) resetRecovery(now time.Duration) {
 
 func (s *Service) saveSnapshot(now time.Duration) {
 	s.config.SaveState(SnapshotStateName, s.encodeSnapshot(now))
+	s.snapshotWrites = append(s.snapshotWrites, nil)
 	s.recovery.saveAt = now + max(minAgeSaveInterval, (now-s.startedAt)/8)
+}
+
+// SyncSnapshot saves the snapshot, which must exist, and calls onSaved with the result.
+func (s *Service) SyncSnapshot(now time.Duration, onSaved func(error)) {
+	s.saveSnapshot(now)
+	s.snapshotWrites[len(s.snapshotWrites)-1] = onSaved
+}
+
+// HandleSaved reports the result of a write of any state.
+func (s *Service) HandleSaved(now time.Duration, name string, err error) {
+	switch {
+	case name == SnapshotStateName && len(s.snapshotWrites) > 0:
+		onSaved := s.snapshotWrites[0]
+		if s.snapshotWrites = s.snapshotWrites[1:]; onSaved != nil {
+			onSaved(err)
+		}
+	case name == CounterStateName:
+		s.handleCounterSaved(now, err)
+	case name == s.statements.writingName:
+		s.handleShardSaved(now, err)
+	}
 }
 
 // IsRecovering reports whether the log was lost, and has not held the backlog since.

@@ -9,8 +9,8 @@ import (
 )
 
 // reopenSnapshot discards the answers, and asks again what the witnesses held when the log began.
-func (s *Service) reopenSnapshot(now time.Duration) {
-	s.snapshot = &snapshot{epoch: s.config.LogEpoch, age: s.snapshot.age, targets: s.config.Certificate.ListTargets()}
+func (s *Service) reopenSnapshot(now time.Duration, age logAge) {
+	s.snapshot = &snapshot{epoch: s.config.LogEpoch, age: age, targets: s.config.Certificate.ListTargets()}
 	for _, w := range s.contacts.list {
 		w.firstPage, w.listingRequest = nil, request{}
 	}
@@ -29,7 +29,7 @@ func (s *Service) reviseTargets(now time.Duration) {
 		snapshot.targets = targets
 		s.saveSnapshot(now)
 	case len(common) < len(targets) && !snapshot.isComplete:
-		s.reopenSnapshot(now)
+		s.reopenSnapshot(now, snapshot.age)
 	case len(common) < len(snapshot.targets):
 		snapshot.targets = common
 		s.saveSnapshot(now)
@@ -66,7 +66,7 @@ func (s *Service) HandleChainChanged(now time.Duration) {
 	if snapshot.isComplete && snapshot.hasQuorum(snapshot.quorum, s.coversWindow) {
 		s.saveSnapshot(now)
 	} else {
-		s.reopenSnapshot(now)
+		s.reopenSnapshot(now, snapshot.age)
 	}
 }
 
@@ -117,5 +117,5 @@ func (s *Service) discardPostdatedAnswers(now time.Duration) {
 		s.wakeAt(retryAt)
 		return
 	}
-	s.reopenSnapshot(now)
+	s.reopenSnapshot(now, s.snapshot.age)
 }

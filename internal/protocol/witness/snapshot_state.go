@@ -44,7 +44,7 @@ func (s *Service) encodeSnapshot(now time.Duration) []byte {
 	snapshot, age := s.snapshot, &s.snapshot.age
 	encoded := binary.BigEndian.AppendUint64([]byte{snapshotStateVersion}, snapshot.epoch)
 	encoded = append(encoded, wire.EncodeFlags(snapshot.isClosed, snapshot.isComplete, age.hasUnprovenDowntime))
-	bootTime := s.config.BootTime + now - s.startedAt
+	bootTime := s.config.BootTime + now - s.startedAt + s.getSuspendedTime()
 	for _, milliseconds := range []int64{(now - age.beganAt).Milliseconds(), bootTime.Milliseconds() + 1, age.wallBeganAt} {
 		encoded = appendTimestamp(encoded, milliseconds)
 	}
@@ -135,6 +135,6 @@ func (s *snapshot) addAnswer(witness linkKey, address netip.AddrPort, listing Li
 
 // IsRecoveryUnfinished is Service.IsRecovering for a stopped peer, from its log's epoch and its saved states.
 func IsRecoveryUnfinished(logEpoch uint64, states map[string][]byte) bool {
-	saved := decodeSnapshot(0, states[SnapshotStateName], logEpoch, Clocks{})
-	return logEpoch != 0 && (saved == nil || !saved.isComplete)
+	saved := LoadSavedHistory(logEpoch, false, states).snapshot
+	return saved != nil && !saved.isComplete
 }

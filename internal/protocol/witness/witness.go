@@ -36,6 +36,8 @@ type Clocks struct {
 	// the creation of the core. Together they measure the time between two runs of the program.
 	BootID   string
 	BootTime time.Duration
+	// ReadSuspendedTime, unless it is nil, returns how long the machine has been suspended since the creation of the core.
+	ReadSuspendedTime func() time.Duration
 }
 
 // Config holds the dependencies of a Service.
@@ -61,6 +63,8 @@ type Config struct {
 	LogEpoch uint64
 	// IsNeverRun means that the device had no log before LogEpoch.
 	IsNeverRun bool
+	// HasConsumers means that RecordHandout is called. Without consumers, an old disk repeats nothing.
+	HasConsumers bool
 	// Published lists the orders on disk that were published at this peer, oldest first.
 	Published []record.OrderID
 	State     map[string][]byte
@@ -95,8 +99,14 @@ type Service struct {
 	snapshot      *snapshot // nil if the log needs no recovery
 	recovery      recovery
 	clock         clock
+	clockSteps    []clockStep
 	postdated     postdatedOrders
 	confirmations confirmations
+	counter       counter
+	statements    statementTable
+
+	// snapshotWrites has the callback, or nil, of each write of the snapshot that is in progress.
+	snapshotWrites []func(error)
 
 	clients       link.Table[client]
 	listingBudget wire.Budget
@@ -120,6 +130,8 @@ func New(now time.Duration, config Config) *Service {
 	s := &Service{config: config, startedAt: now, deadline: now, listingDebtAt: now, listingBudget: newListingBudget(totalListingFactor)}
 	s.config.State, s.config.Published = nil, nil
 	s.restoreDirectory(config.State[DirectoryStateName])
+	s.statements.restore(config.State)
+	s.startCounter(now, config.State[CounterStateName])
 	s.startRecovery(now, config.State[SnapshotStateName])
 	s.resetClock(now)
 	if s.isIssueTimeDoubtful(now, config.OrderSet.NewestIssuedAt()) {
@@ -142,11 +154,12 @@ func (s *Service) getClient(now time.Duration, l *link.Link) *client {
 
 // HandleLinkUp takes a new link into account. Call it after the overlay has.
 func (s *Service) HandleLinkUp(now time.Duration, l *link.Link) {
+	s.wakeAt(now) // A witness gets the counter on any link.
 	if !s.hasResponsiveLink(l) {
 		s.contacts.resetBackoff()
+		s.handleReconnection(now)
 		s.holdForClocks(now)
 	}
-	s.Wake(now)
 }
 
 // HandleLinkDown moves the questions on l to other links.
@@ -179,6 +192,10 @@ func (s *Service) HandleMessage(now time.Duration, l *link.Link, kind wire.Kind,
 		return s.handleVerdict(l, body)
 	case KindRefusal:
 		return s.handleRefusal(l, body)
+	case KindCounter:
+		return s.handleCounter(now, l, body)
+	case KindCounterAnswer:
+		return s.handleCounterAnswer(now, l, body)
 	case KindTimeRequest:
 		return s.handleTimeRequest(now, l, body)
 	case KindTime:
@@ -203,7 +220,7 @@ func (s *Service) IsBusy(now time.Duration, l *link.Link) bool {
 
 // Wake makes the Service reconsider unfinished work, after a change of the links, the chain or the log.
 func (s *Service) Wake(now time.Duration) {
-	if s.needsHead() || s.needsAnswers() || s.clock.isAsking || len(s.confirmations.jobs) > 0 || s.clients.Len() > 0 {
+	if s.needsHead() || s.needsAnswers() || now >= s.counter.roundAt || s.clock.isAsking || len(s.confirmations.jobs) > 0 || s.clients.Len() > 0 {
 		s.wakeAt(now)
 	}
 }
@@ -220,6 +237,8 @@ func (s *Service) HandleTimer(now time.Duration) {
 	s.advanceHeadComparison(now)
 	s.advanceConfirmations(now)
 	s.answerWatches(now)
+	s.saveStatements(now)
+	s.advanceCounter(now)
 	s.advanceRecovery(now)
 	s.advanceClock(now)
 }

@@ -18,6 +18,9 @@ arriving.
 The same tester suspected that a repeated `recovery close` drops the answers whose orders are still arriving, and it did. A second
 one is now refused until the recovery has made no progress for 2 minutes.
 
+A tester (a model) of the clients later showed that as F14. The command also answered before its result was on disk, and now
+waits for the write (`TestRecoveryCloseReportsAFailedWrite`).
+
 ## Test and cost
 
 `TestWitnessesDateCommandsAfterAnOperatorClosedTheSnapshot` and `TestRepeatedCloseKeepsWaitingForTheBacklog`. With dead witnesses,

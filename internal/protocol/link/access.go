@@ -38,6 +38,7 @@ type access struct {
 	mtu              mtuMeter
 	nat              natMeter
 	sharing          sharingDetector
+	site             siteAccess
 	// trainBudget limits the bytes of the trains that neighbors request, and meteredBudget those of all trains at a metered peer.
 	// Echoes have a budget of their own, so that a crowd that requests trains cannot keep a neighbor from measuring its uplink.
 	trainBudget, meteredBudget, echoBudget wire.Budget
@@ -100,6 +101,7 @@ func (e *Endpoint) initializeAccess() {
 		mtu:           newMTUMeter(stated),
 		nat:           newNATMeter(),
 		sharing:       newSharingDetector(),
+		site:          siteAccess{measureAt: wire.Never},
 		meteredBudget: wire.NewBudget(meteredTrainRate, meteredTrainBurst),
 		announcedAt:   distantPast, measureAt: wire.Never, saveAt: wire.Never, saveDelay: minSaveDelay,
 	}
@@ -178,9 +180,13 @@ func (e *Endpoint) runMeasurements(now time.Duration) {
 		return
 	}
 	a.measureAt = wire.Never
+	e.startSiteMeasurement(now)
 	for _, m := range a.listMeters() {
 		e.confirmQueue(now, m)
 		e.advanceRateMeasurement(now, m)
+	}
+	if a.site.suspended != nil { // The MTU, the NAT timeout and the saved state describe only the access link.
+		return
 	}
 	e.advanceMTUMeasurement(now)
 	e.advanceNATMeasurement(now)

@@ -20,6 +20,9 @@ const (
 	maxPacketOverhead = headerSizeIPv6 + session.DataOverhead + timestampFrameSize
 )
 
+// simultaneousTimeoutCount retransmission timeouts after a link has opened, a dial in the other direction replaces it.
+const simultaneousTimeoutCount = 8
+
 // MaxHelloSize limits the result of Handler.BuildHello.
 const MaxHelloSize = session.MaxHelloSize - claimSize
 
@@ -83,6 +86,8 @@ type Endpoint struct {
 	timers   timerHeap
 	dirty    []*Link
 	closing  []*Link
+
+	abandonedDials []abandonedDial // oldest first
 
 	ready  [priorityCount]readyQueue
 	pacer  wire.Budget
@@ -221,6 +226,7 @@ func (e *Endpoint) openLink(now time.Duration, s *session.Session) {
 		l.announceClaim(false)
 	}
 	e.handler.HandleLinkUp(now, l)
+	e.handleLinkSetChange(now)
 }
 
 // resolveConflict keeps one link for each serial number and link key. A new session replaces an old link, because the remote peer
@@ -237,14 +243,18 @@ func (e *Endpoint) resolveConflict(now time.Duration, s *session.Session) error 
 		return nil
 	}
 	old := e.bySerial[remoteSerial][index]
-	// The higher serial number always yields its own dial. The lower one cannot tell a late simultaneous dial from
-	// a restart, so it refuses the dial only until shortly after the other end is known to have the old link.
-	simultaneous := s.IsInitiator() || now-min(now, old.confirmedAt) < 8*old.RetransmitTimeout()
+	// The lower serial number cannot tell a late simultaneous dial from a restart, so it refuses the dial only until shortly
+	// after the other end is known to have the old link. The higher one yields each dial that could meet that refusal.
+	simultaneous := now-min(now, old.confirmedAt) < simultaneousTimeoutCount*old.RetransmitTimeout()
+	if s.IsInitiator() {
+		simultaneous = s.DialedAt()-old.openedAt < 2*simultaneousTimeoutCount*old.RetransmitTimeout()
+	}
 	if !old.closed && old.IsInitiator() != s.IsInitiator() && old.IsInitiator() == (localSerial < remoteSerial) && simultaneous {
 		old.Probe() // in case the remote peer has restarted
 		return ErrAlreadyLinked
 	}
-	// A peer that dials again has dropped its old link by now. So only another device with its key can read this reason.
+	// A peer that dials again has dropped its old link by now. So only another device with its key can read this reason,
+	// except in the case that interpretRemoteClose recognizes.
 	if !s.IsInitiator() && !old.IsInitiator() {
 		old.Close(ReasonCloned)
 	}
@@ -274,6 +284,8 @@ func (e *Endpoint) finishClose(now time.Duration, l *Link) {
 		delete(e.bySerial, serial)
 	}
 	e.links[l.slot] = nil
+	e.recordAbandonedDial(now, l)
+	e.handleLinkSetChange(now)
 	if a := &e.access; a.nat.link == l || l.IsMeasuring() {
 		a.wakeAt(now)
 	}

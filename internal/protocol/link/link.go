@@ -76,11 +76,10 @@ func (l *Link) RemoteHello() []byte {
 // SetRestricted keeps a link whose certificate is not authorized out of all measurements.
 func (l *Link) SetRestricted(isRestricted bool) { l.isRestricted = isRestricted }
 
-// MarkLocal says that the link stays inside a LAN, so that its packets say nothing about the access link.
-func (l *Link) MarkLocal() { l.isLocal = true }
-
 // isRepresentative reports whether the link's packets may change the estimates of the access link.
-func (l *Link) isRepresentative() bool { return !l.isRestricted && !l.isLocal }
+func (l *Link) isRepresentative() bool {
+	return !l.isRestricted && (!l.isLocal || l.endpoint.access.site.suspended != nil)
+}
 
 // IsMeasuring reports whether this peer is using the link to measure a rate or its MTU, which takes a few round trips.
 func (l *Link) IsMeasuring() bool {

@@ -90,6 +90,7 @@ type frame struct {
 	priority                   Priority
 	copies, retryCopies        uint8
 	inFlightCount              uint8 // packets that carry it and are neither acknowledged nor lost
+	lossCount                  uint8 // see maxFrameLossCount
 	queued, started, finished  bool
 	unacknowledged             bool
 }

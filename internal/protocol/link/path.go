@@ -141,6 +141,9 @@ func (p *path) getMaxWindow() int {
 
 func (p *path) getMinWindow() int { return 2 * p.packetSize }
 
+// getMaxDelayDecrease bounds the fall of the least one-way delay, which is a part of every round trip.
+func (p *path) getMaxDelayDecrease() time.Duration { return p.peakRoundTrip + minStandingDelay }
+
 // resetDelays discards the minima after the route has changed.
 func (p *path) resetDelays() {
 	p.outboundDelay, p.inboundDelay, p.minRoundTrip = baseDelay{}, baseDelay{}, p.smoothedRoundTrip
@@ -161,7 +164,7 @@ func (p *path) addDelaySample(now, sentAt time.Duration, a *acknowledgement) (qu
 	p.roundTripVariation += ((p.smoothedRoundTrip - sample).Abs() - p.roundTripVariation) / 4
 	p.smoothedRoundTrip += (sample - p.smoothedRoundTrip) / 8
 
-	queueDelay = p.outboundDelay.addSample(now, a.arrival-convertToTimestamp(sentAt))
+	queueDelay = p.outboundDelay.addSample(now, a.arrival-convertToTimestamp(sentAt), p.getMaxDelayDecrease())
 	p.roundQueueDelay = min(p.roundQueueDelay, queueDelay)
 	if now >= p.roundEndsAt {
 		p.adjustWindow()

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
@@ -52,19 +53,31 @@ type baseDelay struct {
 	minima    [2]uint16 // of the current and the previous period
 	isKnown   bool
 	periodEnd time.Duration
+	// distrustedUntil ends the current run of implausibly low samples, or is 0 if there is none.
+	distrustedUntil time.Duration
 }
 
-// addSample returns by how much delay exceeds the least recent one.
-func (b *baseDelay) addSample(now time.Duration, delay uint16) time.Duration {
+// addSample returns by how much delay exceeds the least recent one. No delay can fall by more than maxDecrease:
+// such a sample has wrapped, and is ignored. If such samples last, one of the clocks has stopped for a while.
+func (b *baseDelay) addSample(now time.Duration, delay uint16, maxDecrease time.Duration) time.Duration {
+	if !b.isKnown || b.computeExcess(delay) >= -maxDecrease {
+		b.distrustedUntil = 0
+	} else if b.distrustedUntil = cmp.Or(b.distrustedUntil, now+minBaseDelayAge); now < b.distrustedUntil {
+		return 0
+	}
 	switch {
 	case !b.isKnown || now >= b.periodEnd+time.Hour:
-		*b = baseDelay{[2]uint16{delay, delay}, true, now + baseDelayPeriod}
+		*b = baseDelay{minima: [2]uint16{delay, delay}, isKnown: true, periodEnd: now + baseDelayPeriod}
 	case now >= b.periodEnd: // the first packet after an idle time may already be queued, so the old minimum still counts
 		drift := convertToTimestamp((now - b.periodEnd) / maxClockDriftDivisor)
 		b.minima, b.periodEnd = [2]uint16{delay, b.minima[0] + drift}, now+baseDelayPeriod
 	case int16(delay-b.minima[0]) < 0:
 		b.minima[0] = delay
 	}
+	return b.computeExcess(delay)
+}
+
+func (b *baseDelay) computeExcess(delay uint16) time.Duration {
 	return time.Duration(max(int16(delay-b.minima[0]), int16(delay-b.minima[1]))) * timestampUnit
 }
 

@@ -178,7 +178,7 @@ func (l *Link) handleFrames(now time.Duration, packetNumber uint64, plaintext []
 				l.handleAcknowledgement(now, &a)
 			}
 		case frameType == frameClose:
-			l.close(CloseReason(reader.Byte())|reasonRemoteFlag, false)
+			l.close(l.interpretRemoteClose(now, CloseReason(reader.Byte()))|reasonRemoteFlag, false)
 		default:
 			l.handleMeasurementFrame(now, packetNumber, frameType, reader)
 		}
@@ -227,7 +227,7 @@ func (l *Link) handleMeasurementFrame(now time.Duration, packetNumber uint64, fr
 
 func (l *Link) handleTimestamp(now time.Duration, sentAt uint16) {
 	l.endpoint.recordQueueDelay(now, &l.endpoint.access.downlink, l,
-		l.path.inboundDelay.addSample(now, convertToTimestamp(now)-sentAt))
+		l.path.inboundDelay.addSample(now, convertToTimestamp(now)-sentAt, l.path.getMaxDelayDecrease()))
 }
 
 // handleSplitFrame processes the body of kindFrame.

@@ -19,6 +19,9 @@ const (
 	minDeadSilence   = 10 * time.Second
 	// maxTimeoutCount consecutive timeouts close a link that is heard but acknowledges nothing.
 	maxTimeoutCount = 30
+	// maxFrameLossCount losses of one frame close a link that acknowledges only other packets.
+	// At 70% loss, chance does that to one frame in two billion.
+	maxFrameLossCount = 2 * maxTimeoutCount
 	// maxBackoff bounds the backoff, unless the measured timeout is longer. It is the recovery time after a radio fade.
 	maxBackoff = 1500 * time.Millisecond
 	// probePacketCount is the number of packets for each timeout on an unresponsive link.
@@ -328,6 +331,9 @@ func (l *Link) handlePacketLost(packet *sentPacket) {
 				f.copies = f.retryCopies
 			}
 			s.queues[f.priority].pushFront(f)
+			if f.lossCount++; f.lossCount == maxFrameLossCount {
+				l.Close(ReasonTimeout)
+			}
 		}
 	}
 }

@@ -68,6 +68,14 @@ func appendHeader(datagram []byte, packetType byte, index uint32) []byte {
 
 func readIndex(datagram []byte) uint32 { return binary.BigEndian.Uint32(datagram) & indexMask }
 
+// IsInitiation reports whether datagram has the type of a handshake initiation. It authenticates nothing.
+func IsInitiation(datagram []byte) bool { return len(datagram) > 0 && datagram[0] == typeInitiation }
+
+// IsSignal reports whether datagram is a signal whose payload starts with signalType. It authenticates nothing.
+func IsSignal(datagram []byte, signalType byte) bool {
+	return len(datagram) > 1 && datagram[0] == typeSignal && datagram[1] == signalType
+}
+
 // deriveNetworkKey returns a key that everyone who knows the genesis record can compute.
 func deriveNetworkKey(network record.NetworkID, label string) [32]byte {
 	return blake2s.Sum256(append([]byte(label), network[:]...))

@@ -82,6 +82,9 @@ func (s *Session) Purpose() byte { return s.purpose }
 // Token returns DialRequest.Token at the initiator, and 0 at the responder.
 func (s *Session) Token() uint64 { return s.token }
 
+// DialedAt returns the time of Table.Dial. It is valid only at the initiator, during Host.HandleEstablished.
+func (s *Session) DialedAt() time.Duration { return s.handshake.startedAt }
+
 // RemoteHello returns the result of the remote's Host.BuildHello.
 func (s *Session) RemoteHello() []byte { return s.remoteHello }
 

@@ -84,7 +84,7 @@ func describeLocalNetwork(addresses []interfaceAddress, port uint16, searchesLAN
 		if !isLAN || !searchesLANs {
 			continue
 		}
-		local.LANs = append(local.LANs, address.prefix.Masked())
+		local.LANs = append(local.LANs, address.prefix)
 		broadcast := host.As4()
 		binary.BigEndian.PutUint32(broadcast[:], binary.BigEndian.Uint32(broadcast[:])|math.MaxUint32>>address.prefix.Bits())
 		for _, port := range slices.Compact([]uint16{port, datadir.DefaultPort}) {

@@ -24,6 +24,7 @@ func newBatchSocket(socket Socket) (batchSocket, error) {
 		return nil, err
 	}
 	s := &linuxSocket{pacedReader: reader, isIPv4: connection.LocalAddr().(*net.UDPAddr).AddrPort().Addr().Is4()}
+	s.sources.findDefaultSource = findDefaultSource
 	s.incoming.initialize()
 	s.outgoing.initialize()
 	for index := range s.buffers {
@@ -89,7 +90,7 @@ func (s *linuxSocket) receiveBatch(batchDelay time.Duration) ([]datagram, error)
 			age:     age,
 		}
 		if local.IsValid() {
-			s.sources.recordArrival(s.received[index].address, local)
+			s.sources.recordArrival(s.received[index], local)
 		}
 		s.incoming.headers[index].message.Namelen = unix.SizeofSockaddrInet6
 	}
@@ -103,10 +104,11 @@ func (s *linuxSocket) callReceive(descriptor uintptr) bool {
 
 func (s *linuxSocket) sendBatch(batch []datagram) (failedCount int) {
 	s.acceptedCount = 0
+	now := time.Now()
 	for index, outgoing := range batch {
 		if !s.isIPv4 || outgoing.address.Addr().Is4() {
 			s.outgoing.setAddress(s.queuedCount, outgoing.address, s.isIPv4)
-			s.outgoing.setSource(s.queuedCount, s.sources.selectSource(outgoing.address), s.isIPv4)
+			s.outgoing.setSource(s.queuedCount, s.sources.selectSource(now, outgoing), s.isIPv4)
 			s.outgoing.setData(s.queuedCount, outgoing.data)
 			s.queuedCount++
 		}
@@ -146,6 +148,7 @@ type messageVector struct {
 	controls [datagramBatchSize][2]packetInfo // room for an arrival time too
 	// addresses holds a struct sockaddr_in or sockaddr_in6 for each message.
 	addresses [datagramBatchSize][unix.SizeofSockaddrInet6]byte
+	zones     zoneTable
 }
 
 func (v *messageVector) initialize() {
@@ -173,6 +176,7 @@ func (v *messageVector) setAddress(index int, address netip.AddrPort, isIPv4Sock
 	} else {
 		binary.NativeEndian.PutUint16(encoded, unix.AF_INET6)
 		*(*[16]byte)(encoded[8:]) = address.Addr().As16()
+		binary.NativeEndian.PutUint32(encoded[24:], v.zones.findIndex(address.Addr().Zone()))
 	}
 }
 
@@ -182,7 +186,8 @@ func (v *messageVector) getAddress(index int) netip.AddrPort {
 	if binary.NativeEndian.Uint16(encoded) == unix.AF_INET {
 		return netip.AddrPortFrom(netip.AddrFrom4([4]byte(encoded[4:])), port)
 	}
-	return netip.AddrPortFrom(netip.AddrFrom16([16]byte(encoded[8:])).Unmap(), port)
+	zone := v.zones.findName(binary.NativeEndian.Uint32(encoded[24:]))
+	return netip.AddrPortFrom(netip.AddrFrom16([16]byte(encoded[8:])).Unmap().WithZone(zone), port)
 }
 
 // transfer makes one system call for count messages from startIndex. The call

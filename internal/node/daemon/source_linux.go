@@ -8,10 +8,15 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"marrowbasin.example/quorumcast/internal/protocol/overlay"
 )
 
 // maxSourceCount remote addresses fill one generation of a recentMap. It exceeds the links of a hub.
 const maxSourceCount = 4096
+
+// minRouteCheckInterval limits the lookups in the routing table that one remote's repeated dials cause.
+const minRouteCheckInterval = time.Second
 
 // recentMap keeps at least the maxSourceCount keys that were used last.
 type recentMap[V any] struct{ current, previous map[netip.AddrPort]V }
@@ -34,32 +39,51 @@ func (m *recentMap[V]) set(key netip.AddrPort, value V) {
 
 // sourceTable makes a wildcard socket answer from the address that was dialed, since a NAT or a firewall drops any other
 // answer. Where that is the kernel's choice anyway, the choice stays with the kernel, so that packets follow a change
-// of the default route. It is safe for concurrent use.
+// of the default route. So it does for this peer's own dials: no entry can then keep it from opening a new link.
+// It is safe for concurrent use.
 type sourceTable struct {
+	findDefaultSource func(remote netip.AddrPort) netip.Addr
+
 	mutex sync.Mutex
-	// arrivals holds the destination of each sender's last datagram. A flood can displace these entries, but not those of routes.
-	arrivals recentMap[netip.Addr]
+	// arrivals describes each sender's last datagram. A flood can displace these entries, but not those of routes.
+	arrivals recentMap[sourceArrival]
 	routes   recentMap[sourceRoute]
+}
+
+type sourceArrival struct {
+	local  netip.Addr
+	isDial bool
 }
 
 type sourceRoute struct {
 	local     netip.Addr
 	isDefault bool
+	checkedAt time.Time
+	// formerDefault was the kernel's choice before local. The remote answers there until it has followed the change.
+	formerDefault netip.Addr
 }
 
-func (t *sourceTable) recordArrival(remote netip.AddrPort, local netip.Addr) {
+func (t *sourceTable) recordArrival(incoming datagram, local netip.Addr) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.arrivals.set(remote, local)
+	t.arrivals.set(incoming.address, sourceArrival{local, overlay.IsDialDatagram(incoming.data)})
 }
 
-// selectSource returns the source address for a datagram to remote, or the zero address for the kernel's choice.
-func (t *sourceTable) selectSource(remote netip.AddrPort) netip.Addr {
+// selectSource returns the source address for outgoing, or the zero address for the kernel's choice.
+func (t *sourceTable) selectSource(now time.Time, outgoing datagram) netip.Addr {
+	if overlay.IsDialDatagram(outgoing.data) {
+		return netip.Addr{}
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	remote := outgoing.address
 	route, _ := t.routes.get(remote)
-	if local, found := t.arrivals.get(remote); found && local != route.local {
-		route = sourceRoute{local: local, isDefault: local == findDefaultSource(remote)}
+	if last, found := t.arrivals.get(remote); found && (last.local != route.local || last.isDial && now.Sub(route.checkedAt) >= minRouteCheckInterval) {
+		isLateReply := !last.isDial && last.local == route.formerDefault
+		if route.isDefault && last.local != route.local {
+			route.formerDefault = route.local
+		}
+		route.local, route.isDefault, route.checkedAt = last.local, isLateReply || last.local == t.findDefaultSource(remote), now
 		t.routes.set(remote, route)
 	}
 	if route.isDefault {
@@ -72,7 +96,7 @@ func (t *sourceTable) selectSource(remote netip.AddrPort) netip.Addr {
 func (t *sourceTable) useDefaultSource(remote netip.AddrPort) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.arrivals.set(remote, netip.Addr{})
+	t.arrivals.set(remote, sourceArrival{})
 	t.routes.set(remote, sourceRoute{})
 }
 

@@ -128,6 +128,11 @@ func (o *Overlay) sendPings(a *attempt) {
 	}
 }
 
+// IsDialDatagram reports whether datagram is one with which a peer starts a contact, rather than a reply or part of a link.
+func IsDialDatagram(datagram []byte) bool {
+	return session.IsInitiation(datagram) || session.IsSignal(datagram, signalPing) || session.IsSignal(datagram, signalIntroduce)
+}
+
 // describeSelf returns what this peer claims when it applies to c: its first unused slot of c's stratum,
 // which is urgent if it is one of the first two and other candidates have failed, or the peer is starving. A peer that
 // lacks relays is urgent for further slots, except for public ones that a peer behind symmetric NAT needs more.
@@ -317,7 +322,7 @@ func (o *Overlay) completeAttempt(now time.Duration, l *link.Link) {
 	case a.role == roleBootstrap || a.role == rolePinned || a.role == roleWitness:
 		c.isOwn = false
 		c.setIdentity(certificate)
-	case c.serial != certificate.Serial || !o.confirmStratum(c, l.GetRemoteAccess()):
+	case c.serial != certificate.Serial || !o.confirmStratum(now, c, l):
 		if a.address == c.address {
 			o.book.removeCandidate(c)
 		} else { // A signal supplied the address, so the descriptor is not refuted.
@@ -338,10 +343,18 @@ func (o *Overlay) completeAttempt(now time.Duration, l *link.Link) {
 
 // confirmStratum reports whether the class of a dialed peer fits the stratum of c, or a better one with a free slot.
 // Classes change with measurements, but a peer must not gain a slot by advertising another class than it has.
-func (o *Overlay) confirmStratum(c *candidate, class link.AccessEstimate) bool {
-	if c.stratum.contains(class) {
+// A peer that lacks links also takes one whose descriptor is merely outdated: every descriptor that it gets may be.
+func (o *Overlay) confirmStratum(now time.Duration, c *candidate, l *link.Link) bool {
+	if c.stratum.contains(l.GetRemoteAccess()) {
 		return true
 	}
-	actual := getExactStratum(class)
-	return actual < c.stratum && o.countChosen()[actual] < o.getQuotas()[actual] && o.book.moveCandidate(c, actual)
+	actual, counts := getExactStratum(l.GetRemoteAccess()), o.countChosen()
+	if actual < c.stratum && counts[actual] < o.getQuotas()[actual] && o.book.moveCandidate(c, actual) {
+		return true
+	}
+	isCertified := getExactStratum(link.ConvertClass(l.Certificate().Link)) <= c.stratum
+	if !isCertified || !o.lacksLinks(counts) {
+		return false
+	}
+	return (actual != stratumLeaf || o.needsLeaves(now, counts)) && o.book.moveCandidate(c, actual)
 }

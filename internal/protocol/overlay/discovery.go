@@ -45,6 +45,7 @@ type discovery struct {
 	// missingAnswerCount is the number of answers from bootstrap peers that the current round still needs.
 	missingAnswerCount int
 	hasJoined          bool // the address book holds the sample of a bootstrap peer
+	hasSampleFailed    bool // see recordSampleOutcome
 
 	population                int // the largest that a bootstrap peer has reported
 	requeryAt, requeryDelay   time.Duration
@@ -178,10 +179,7 @@ func (o *Overlay) needsBetterSample(quotas, counts stratumCounts) bool {
 // a neighbor first, and every second time a bootstrap peer too.
 func (o *Overlay) searchPeers(now time.Duration) {
 	d := &o.discovery
-	isProgressing := slices.ContainsFunc(o.attempts, func(a *attempt) bool {
-		return a.role == roleChosen && a.candidate.failureCount == 0 && !a.isOverdue()
-	})
-	if !isProgressing {
+	if !o.isProgressing() {
 		if state := o.selectGossipSource(); state != nil {
 			o.sendQuery(state, querySample)
 		}
@@ -197,6 +195,13 @@ func (o *Overlay) searchPeers(now time.Duration) {
 	}
 	d.searchAt = now + o.addJitter(d.searchDelay)
 	o.wakeAt(d.searchAt)
+}
+
+// isProgressing reports whether a first attempt at a candidate may still succeed.
+func (o *Overlay) isProgressing() bool {
+	return slices.ContainsFunc(o.attempts, func(a *attempt) bool {
+		return a.role == roleChosen && a.candidate.failureCount == 0 && !a.isOverdue()
+	})
 }
 
 // selectGossipSource returns a random neighbor, or nil. It prefers one that has offered orders, which an

@@ -132,8 +132,8 @@ func (o *Overlay) handleAnswer(now time.Duration, state *linkState, body []byte)
 	if state.candidate != nil && !state.role.isNeighbor() {
 		state.candidate.failureCount = 0
 	}
-	// Everybody knows the bootstrap peers, so they are candidates only while there are few others.
-	if index >= 0 && countStratum(reply.descriptors, stratumPublic) < sampleSizes[stratumPublic]/2 {
+	// Everybody knows the bootstrap peers, so they are candidates only while there are few others, or none answers.
+	if index >= 0 && (o.recordSampleOutcome() || countStratum(reply.descriptors, stratumPublic) < sampleSizes[stratumPublic]/2) {
 		o.learnDescriptor(now, describeLink(l, nil), source, isTrusted, maxDescriptorCount)
 	}
 	for _, d := range reply.descriptors {
@@ -154,6 +154,17 @@ func (o *Overlay) handleAnswer(now time.Duration, state *linkState, body []byte)
 	}
 	o.wakeAt(now)
 	return nil
+}
+
+// recordSampleOutcome is called for each answer of a bootstrap peer, and reports whether the earlier samples have led
+// to no neighbor. That takes two answers, since the failures before the first may be those of this peer's own outage.
+func (o *Overlay) recordSampleOutcome() (areSamplesUnreachable bool) {
+	d := &o.discovery
+	hadFailed := d.hasSampleFailed
+	d.hasSampleFailed = o.IsIsolated() && d.searchCount > 0 && !slices.ContainsFunc(o.book.candidates, func(c *candidate) bool {
+		return c.stratum <= stratumPublic && c.failureCount == 0 && !c.inUse
+	}) && !o.isProgressing()
+	return hadFailed && d.hasSampleFailed
 }
 
 func countStratum(descriptors []descriptor, s stratum) (count int) {

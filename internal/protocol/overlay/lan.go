@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// A peer keeps links to lanLinkCount peers of its LAN, which connects a site of any size.
+	// A peer keeps links to lanLinkCount peers of its LAN: the first that answer. See also lanSuccessor.
 	lanLinkCount = 3
 	// maxLANInboundCount links from the LAN are admitted without a slot.
 	maxLANInboundCount = 16
@@ -19,12 +19,14 @@ const (
 	// While entries are free, the delay between searches doubles within these limits.
 	minLANSearchDelay = time.Second
 	maxLANSearchDelay = 5 * time.Minute
+	// maxCutOffSearchDelay replaces maxLANSearchDelay while isCutOff. It leaves most of a deadline after a LAN has healed.
+	maxCutOffSearchDelay = 8 * time.Second
 )
 
 // LocalNetwork describes the network interfaces on which a peer listens.
 type LocalNetwork struct {
 	Addresses []netip.AddrPort
-	// LANs are the subnets in which to look for peers, by sending to BroadcastAddresses.
+	// LANs are the subnets in which to look for peers, by sending to BroadcastAddresses. Each holds this host's address, unmasked.
 	LANs               []netip.Prefix
 	BroadcastAddresses []netip.AddrPort
 	// HasContacts means that a bootstrap or pinned address is configured, even if it has not been resolved yet.
@@ -35,13 +37,18 @@ type LocalNetwork struct {
 // except that they are never witnesses.
 type lanDiscovery struct {
 	candidates            []*candidate
+	successors            []lanSuccessor // one for each of LocalNetwork.LANs
 	nonce                 uint32
 	searchAt, searchDelay time.Duration
+	// cutOffSearchAt replaces a later searchAt while isCutOff.
+	cutOffSearchAt time.Duration
+	adoptAt        time.Duration // see adoptSuccessors
 }
 
 // SetLocalNetwork must be called again when the interfaces change.
 func (o *Overlay) SetLocalNetwork(now time.Duration, local LocalNetwork) {
 	o.local, o.lan.searchAt, o.lan.searchDelay = local, now, 0
+	o.lan.successors = make([]lanSuccessor, len(local.LANs))
 	o.wakeAt(now)
 }
 
@@ -79,21 +86,39 @@ func (o *Overlay) hasLANSlot(address netip.AddrPort, own *link.Link) bool {
 	return inboundCount < maxLANInboundCount
 }
 
+// isCutOff reports whether the peer is isolated, and no checkpoint shows that its site neighbors lead to a witness.
+func (o *Overlay) isCutOff(now time.Duration) bool {
+	return o.IsIsolated() && (o.health.proofAt == 0 || o.isDue(now, o.health.proofAt+maxTotalSilence))
+}
+
+func (o *Overlay) isLANPeerLost(c *candidate) bool {
+	return !c.inUse && (c.failureCount >= maxLANFailureCount || c.isOwn || !o.isOnLAN(c.address))
+}
+
 func (o *Overlay) searchLAN(now time.Duration) {
 	lan := &o.lan
 	lan.candidates = slices.DeleteFunc(lan.candidates, func(c *candidate) bool {
-		isLost := !c.inUse && (c.failureCount >= maxLANFailureCount || c.isOwn || !o.isOnLAN(c.address))
+		isLost := o.isLANPeerLost(c)
 		if isLost {
 			lan.searchAt, lan.searchDelay = min(lan.searchAt, now+urgentRetryDelay), 0
 		}
 		return isLost
 	})
-	if len(o.local.BroadcastAddresses) == 0 || len(lan.candidates) == lanLinkCount || !o.isDue(now, lan.searchAt) {
+	if len(o.local.BroadcastAddresses) == 0 {
+		return
+	}
+	o.adoptSuccessors(now)
+	isCutOff := o.isCutOff(now)
+	if isCutOff {
+		lan.searchAt = min(lan.searchAt, lan.cutOffSearchAt)
+	}
+	if len(lan.candidates) == lanLinkCount && !isCutOff || !o.isDue(now, lan.searchAt) {
 		return
 	}
 	lan.nonce, lan.searchDelay = o.config.Random.Uint32(), min(max(2*lan.searchDelay, minLANSearchDelay), maxLANSearchDelay)
-	lan.searchAt = now + o.addJitter(lan.searchDelay)
-	o.wakeAt(lan.searchAt)
+	lan.searchAt, lan.cutOffSearchAt = now+o.addJitter(lan.searchDelay), now+o.addJitter(maxCutOffSearchDelay)
+	lan.adoptAt = now + minLANSearchDelay/2
+	o.wakeAt(min(lan.adoptAt, lan.searchAt))
 	for _, address := range o.local.BroadcastAddresses {
 		o.sendSignal(address, binary.BigEndian.AppendUint32([]byte{signalLANSearch}, lan.nonce))
 	}
@@ -108,8 +133,11 @@ func (o *Overlay) handleLANSearch(now time.Duration, from netip.AddrPort, nonce 
 
 func (o *Overlay) handleLANAnswer(now time.Duration, from netip.AddrPort, nonce uint32) {
 	lan, hasAddress := &o.lan, func(c *candidate) bool { return c.address == from }
-	if nonce != lan.nonce || len(lan.candidates) == lanLinkCount || !o.isOnLAN(from) ||
-		slices.ContainsFunc(lan.candidates, hasAddress) || slices.ContainsFunc(o.pinned, hasAddress) {
+	if nonce != lan.nonce || !o.isOnLAN(from) {
+		return
+	}
+	o.proposeSuccessor(from)
+	if len(lan.candidates) == lanLinkCount || slices.ContainsFunc(o.listPermanentCandidates(), hasAddress) {
 		return
 	}
 	lan.candidates = append(lan.candidates, &candidate{descriptor: descriptor{address: from, serial: unknownSerial}})

@@ -35,12 +35,15 @@ func (o *Overlay) hasFewRelays() bool {
 	return 2*(counts.getTotal()-counts[stratumLeaf]) <= o.getQuotas().getTotal()
 }
 
+func (o *Overlay) lacksLinks(counts stratumCounts) bool {
+	return counts.getTotal() < minLinkCount && (o.countRelayLinks() < minLiveUsefulCount || o.quality.isStarving())
+}
+
 // needsLeaves reports whether too few relays serve this peer, and they have had time to answer after its start.
 // A link costs a slow leaf seconds of its downlink, which it may need for its own deadlines.
 func (o *Overlay) needsLeaves(now time.Duration, counts stratumCounts) bool {
-	lacksLinks := counts.getTotal() < minLinkCount && (o.countRelayLinks() < minLiveUsefulCount || o.quality.isStarving())
 	lacksCapacity := counts[stratumLeaf] < extraLeafLinkCount && !o.access.IsRelay && o.areRelaysFull()
-	return (lacksLinks || lacksCapacity) && o.isDue(now, o.startedAt+fastStartDuration+4*o.roundTrip)
+	return (o.lacksLinks(counts) || lacksCapacity) && o.isDue(now, o.startedAt+fastStartDuration+4*o.roundTrip)
 }
 
 // retireLeafLinks lets relays replace the links to leaves that have offered nothing, once relays fill most slots.

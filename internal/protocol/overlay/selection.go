@@ -285,6 +285,7 @@ func (o *Overlay) handleReconnection(now time.Duration) {
 	for _, c := range slices.Concat(o.book.candidates, o.discovery.bootstrap, o.pinned) {
 		c.failureCount = 0
 	}
+	o.discovery.hasSampleFailed = false
 	o.selection.resetBudgets(o.pace)
 	o.restartSearch(now)
 	o.wakeAt(now)
@@ -292,7 +293,7 @@ func (o *Overlay) handleReconnection(now time.Duration) {
 
 // connectPinned dials the pinned addresses and the peers of the LAN that have no neighbor link.
 func (o *Overlay) connectPinned(now time.Duration) {
-	for _, c := range slices.Concat(o.pinned, o.lan.candidates) {
+	for _, c := range o.listPermanentCandidates() {
 		if c.inUse || o.isAttempting(c.address) || o.isHeldByClone(now, c) || o.isOwnAddress(now, c, unlikelyOwnAddressLifetime) {
 			continue
 		}

@@ -75,7 +75,9 @@ func (s *Service) refreshStreams(now time.Duration) {
 		}
 		w := s.streams[index]
 		hasNewLink := contact.Link != nil && contact.Link != w.Link
-		if w.Contact = contact; (isNew || hasNewLink) && s.polling.rounds.count > 0 {
+		// Without an anchor, the witness's proofs are of no use, and its introductions may have gone out while it was down.
+		wasMissed := !w.isAnchored && w.failureCount >= introductionCount
+		if w.Contact = contact; (isNew || hasNewLink) && (s.polling.rounds.count > 0 || wasMissed) {
 			s.scheduleHintedQuery(now, w, 0)
 		}
 	}

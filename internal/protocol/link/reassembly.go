@@ -19,6 +19,8 @@ const (
 	maxTotalPartialBytes = 8 << 20
 	// abandonedPartialTimeout after its last fragment, an incomplete message is taken to be canceled.
 	abandonedPartialTimeout = 10 * time.Minute
+	// strideLifetime is how long the size of a fragment counts as the sender's limit, which grows with its path MTU.
+	strideLifetime = time.Minute
 	// fragmentAccountingSize is the memory that a partial message uses for each fragment, received or not.
 	fragmentAccountingSize = 24
 	// pooledFragmentSize is the capacity of a pooled buffer, which fits a fragment at an MTU of 1,500.
@@ -50,11 +52,20 @@ type partialMessage struct {
 	updatedAt           time.Duration
 }
 
+// MaxUnfragmentedIncomingSize estimates the MaxUnfragmentedSize of the remote end, whose path MTU may be lower.
+func (l *Link) MaxUnfragmentedIncomingSize() int {
+	if r := &l.receiver; r.stride > 0 && l.endpoint.now < r.strideExpiresAt {
+		return min(l.MaxUnfragmentedSize(), r.stride)
+	}
+	return l.MaxUnfragmentedSize()
+}
+
 func (l *Link) handleFragment(now time.Duration, f fragment) error {
 	r := &l.receiver
 	if r.messages.contains(f.number) {
 		return nil
 	}
+	r.stride, r.strideExpiresAt = f.stride, now+strideLifetime
 	for len(r.partials) > 0 && now-r.partials[0].updatedAt > abandonedPartialTimeout {
 		l.removePartial(0)
 	}

@@ -53,6 +53,10 @@ func (w *numberWindow) add(number uint64) {
 
 // receiver is the receiving half of a link.
 type receiver struct {
+	// stride is that of the latest fragment, or 0.
+	stride          int
+	strideExpiresAt time.Duration
+
 	packets, messages   numberWindow
 	largestArrivedAt    time.Duration
 	acknowledgeAt       time.Duration

@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
@@ -70,7 +71,15 @@ func (o *Overlay) CarriesBroadcast(l *link.Link) bool {
 // would end it, even if the witness then has no slot. A slow peer would also lose a whole attempt of each request there.
 func (o *Overlay) isKeptAsVisit(now time.Duration, l *link.Link) bool {
 	isPusher := o.access.IsSlow() && o.neighborCount > 0 && o.config.IsSubscribed(l)
-	return (o.neighborCount >= minLinkCount || isPusher) && o.isWitnessing(now, l)
+	return (o.neighborCount >= minLinkCount || isPusher || o.access.IsSlow() && o.isReplacingVisit(now)) && o.isWitnessing(now, l)
+}
+
+// isReplacingVisit reports whether an attempt is about to end a visit to a witness. A slow peer risks only one at a time.
+func (o *Overlay) isReplacingVisit(now time.Duration) bool {
+	return slices.ContainsFunc(o.attempts, func(a *attempt) bool {
+		l := o.config.Endpoint.FindLink(a.candidate.serial)
+		return a.role == roleChosen && l != nil && o.isWitnessing(now, l)
+	})
 }
 
 // countShortVisits returns the number of inbound visits that are no standby links.

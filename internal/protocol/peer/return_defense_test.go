@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/protocol/witness"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
+	"marrowbasin.example/quorumcast/record"
 )
 
 // suspendedNode is a stopped process, whose socket keeps its packets.
@@ -70,6 +72,17 @@ func TestResumedGatewayServesItsSpur(t *testing.T) {
 // A metered leaf rations the relays that have better sources, also if they ask at live priority.
 func TestRelayCannotMakeLeafUploadOldBodies(t *testing.T) {
 	t.Parallel()
+	requireBoundedUpload(t, false, 1, 100<<10)
+}
+
+// A relay that subscribes may have no other path, so only its quota limits it.
+func TestSubscribedRelayDrawsOnlyItsQuotaFromALeaf(t *testing.T) {
+	t.Parallel()
+	requireBoundedUpload(t, true, 5, 3*32*record.MaxPayloadSize) // Refills, losses and headers double the quota.
+}
+
+// requireBoundedUpload lets a relay request all 32 old bodies of a metered leaf 2*roundCount times in 21 minutes.
+func requireBoundedUpload(t *testing.T, isSubscribed bool, roundCount, maxBytes int) {
 	f := newTestFleet(t, 1)
 	relays := f.addRelays(0)
 	class := meteredClass
@@ -87,18 +100,21 @@ func TestRelayCannotMakeLeafUploadOldBodies(t *testing.T) {
 	hostile.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool {
 		return kind.Protocol() != wire.KindReconcile && kind.Protocol() != wire.KindTransfer
 	}
+	hostile.filterOutgoing = func(_ *link.Link, message *link.Message) bool {
+		return isSubscribed || message.Kind != transfer.KindSubscription
+	}
 	f.settle()
 	sentBytes := leaf.host.SentBytes
-	for _, order := range orders {
+	for _, order := range slices.Repeat(orders, roundCount) {
 		for _, limit := range []int{100, 255} {
 			if l := hostile.endpoint.FindLink(leaf.getSerial()); l != nil {
 				l.Send(newPieceRequest(order, 0, limit))
 			}
-			f.Run(20 * time.Second)
+			f.Run(20 * time.Second / time.Duration(roundCount))
 		}
 	}
-	if count := leaf.host.SentBytes - sentBytes; count > 100<<10 {
-		t.Errorf("the metered leaf sent %d bytes in 21 minutes, expected at most %d", count, 100<<10)
+	if count := leaf.host.SentBytes - sentBytes; count > maxBytes {
+		t.Errorf("the metered leaf sent %d bytes in 21 minutes, expected at most %d", count, maxBytes)
 	}
 }
 

@@ -21,6 +21,7 @@ func (p *Peer) newTransfer(now time.Duration, random *rand.Rand) *transfer.Trans
 		Observer: (*transferObserver)(p), Witnesses: (*transferObserver)(p),
 		Chain: p.chain, IsBlocked: p.chain.IsBlocked, IsSealPendingAt: p.chain.IsSealPendingAt,
 		IsResuming: p.isResuming, HasBetterSources: func(l *link.Link) bool { return p.reconciler.HasBetterSources(l) },
+		IsPinned:      p.isPinnedContact,
 		GetNeededFrom: func(l *link.Link) int64 { return p.reconciler.GetNeededFrom(l) },
 		EncodePieces:  p.config.EncodePieces, DecodePayload: p.config.DecodePayload, DecodeCompactShards: p.config.DecodeCompactShards,
 	})
@@ -38,6 +39,11 @@ func (p *Peer) newReconciler(savedState []byte, random *rand.Rand) *reconcile.Re
 func (p *Peer) isConfiguredContact(l *link.Link) bool {
 	bootstrap, pinned := p.overlay.ListContacts()
 	return slices.ContainsFunc(append(bootstrap, pinned...), func(c overlay.Contact) bool { return c.Link == l })
+}
+
+func (p *Peer) isPinnedContact(l *link.Link) bool {
+	_, pinned := p.overlay.ListContacts()
+	return slices.ContainsFunc(pinned, func(c overlay.Contact) bool { return c.Link == l })
 }
 
 func (p *Peer) handleSuperseded(now time.Duration, l *link.Link, kind wire.Kind, body []byte, successors []uint64) time.Duration {

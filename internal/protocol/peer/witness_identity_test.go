@@ -6,6 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/protocol/checkpoint"
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -149,4 +152,26 @@ func TestPinsLimitTheQuorumOfWitnessesWithSeveralAddresses(t *testing.T) {
 func TestRecoveryEndsWithoutPinsIfWitnessesHaveSeveralAddresses(t *testing.T) {
 	t.Parallel()
 	knownbug.ExpectFailure(t, "X2", recoverWithRepeatedWitnesses(t, false))
+}
+
+func TestWitnessThatWasDownAtTheStartIsQueriedOnItsFirstLink(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	f.LossRate = 0
+	witnesses := f.addRelays(0)
+	setOffline(true, witnesses[1])
+	station := f.addPeer(meteredClass, witnesses[:2]...)
+	f.Run(3 * time.Minute)
+	wasQueried := false
+	witnesses[1].filterIncoming = func(l *link.Link, kind wire.Kind, _ []byte) bool {
+		wasQueried = wasQueried || kind == checkpoint.KindQuery && l.Certificate().Serial == station.getSerial()
+		return true
+	}
+	setOffline(false, witnesses[1])
+	if !f.RunUntil(10*time.Minute, func() bool { return hasLink(station, witnesses[1]) }) {
+		t.Fatal("the station did not link to its second witness")
+	}
+	if f.Run(time.Second); !wasQueried {
+		t.Error("the station sent no query on its first link to the witness")
+	}
 }

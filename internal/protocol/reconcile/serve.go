@@ -84,9 +84,9 @@ func (r *Reconciler) GetNeededFrom(l *link.Link) int64 {
 
 // HasBetterSources reports whether this peer is a leaf and the client on l a relay, while most of its other relay
 // partners hold all that it holds. Serving that client would only spend a slow or metered uplink.
-// A leaf is a full source for other leaves, and for orders that the relays lack.
+// A leaf is a full source for other leaves, for relays that depend on it, and for orders that the relays lack.
 func (r *Reconciler) HasBetterSources(l *link.Link) bool {
-	if r.getAccess().IsRelay || !l.GetRemoteAccess().IsRelay {
+	if r.getAccess().IsRelay || !l.GetRemoteAccess().IsRelay || r.transfer.IsDependent(l) {
 		return false
 	}
 	currentCount, behindCount := 0, 0

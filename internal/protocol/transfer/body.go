@@ -101,7 +101,7 @@ func (p *pass) startBody(it *item) outcome {
 	}
 	p.isOutpaced = p.hasFasterNeighbors()
 	prefersProofs := it.isLive && p.forwardsBodies() || p.now < p.disputedUntil
-	it.body = newPartialBody(commitment, selectForm(commitment, n.link.MaxUnfragmentedSize(), prefersProofs))
+	it.body = newPartialBody(commitment, selectForm(commitment, n.link.MaxUnfragmentedIncomingSize(), prefersProofs))
 	p.missing.partialBytes += commitment.Size
 	return outcomeCovered
 }
@@ -249,7 +249,9 @@ func (t *Transfer) extendBacklog(publishedAt time.Duration, payloadSize int) {
 		for _, it := range s.queues[stageLiveBody] {
 			it.deadline = t.getBodyDeadline(it)
 		}
+		s.largestPayloadSize = 0
 	}
+	s.largestPayloadSize = max(s.largestPayloadSize, payloadSize)
 	duration := 2 * t.getAccess().Downlink.ComputeTransmitTime(payloadSize+envelopeOverhead)
 	s.backlogEndsAt = max(s.backlogEndsAt, publishedAt) + duration
 	for _, it := range s.queues[stageLiveBody] {

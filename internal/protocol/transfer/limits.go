@@ -82,6 +82,8 @@ type usage struct {
 	servedBytes float64
 	updatedAt   time.Duration
 	reads       timeBudget
+	// renewal is in debt for quotaPeriod after servedBytes has been reset.
+	renewal timeBudget
 }
 
 func (u *usage) getServedBytes(now time.Duration, quota float64) float64 {
@@ -110,21 +112,27 @@ func newServer(publicKeyCost time.Duration) server {
 }
 
 func (s *server) addLiveOrder(order *record.VerifiedOrder) {
-	s.liveBytes += liveCreditFactor * int64(order.Header().PayloadSize+envelopeOverhead)
+	s.liveBytes += liveCreditFactor * int64(max(order.Header().PayloadSize+envelopeOverhead, len(order.Encode())))
 }
 
 func (s *server) admitClient(now time.Duration, l *link.Link, quota float64) client {
 	c := client{itemBudget: wire.NewBudget(itemRate, 2*itemRate), liveBytes: s.liveBytes - int64(min(initialLiveCredit, quota))}
-	c.usage = usage{linkKey: l.Certificate().LinkKey, updatedAt: now}
+	c.usage = usage{linkKey: l.Certificate().LinkKey, updatedAt: now, renewal: timeBudget{now}}
 	if index := slices.IndexFunc(s.formerClients, func(u usage) bool { return u.linkKey == c.usage.linkKey }); index >= 0 {
 		c.usage = s.formerClients[index]
 		s.formerClients = slices.Delete(s.formerClients, index, index+1)
+	}
+	// The client may have lost its disk again. It cannot prove that, so this happens once in each quotaPeriod.
+	if u := &c.usage; u.getServedBytes(now, quota) > quota*(1-1/quotaFactor) && u.renewal.getDebt(now) == 0 {
+		u.servedBytes = 0
+		u.renewal.charge(now, quotaPeriod)
 	}
 	return c
 }
 
 func (s *server) dismissClient(now time.Duration, n *neighbor, quota float64) {
-	if n.usage.getServedBytes(now, quota) < minSavedUsageBytes && n.usage.reads.getDebt(now) < readPeriod/4 {
+	if n.usage.getServedBytes(now, quota) < minSavedUsageBytes && n.usage.reads.getDebt(now) < readPeriod/4 &&
+		n.usage.renewal.getDebt(now) == 0 {
 		return
 	}
 	s.formerClients = append(s.formerClients, n.usage)
@@ -181,6 +189,9 @@ func (t *Transfer) isRationed(now time.Duration, j *job) bool {
 	}
 	isForwarded := t.recent.isForwarded(j.Prefix)
 	isReceiver := isForwarded && j.neighbor.wasOfferedDirectly || slices.Contains(t.listReceivers(isForwarded), j.neighbor)
+	if index := t.recent.findIndex(j.Prefix); index >= 0 && j.neighbor.lateOffers>>index&1 == 1 {
+		isReceiver = true
+	}
 	return !isReceiver || !t.recent.isFresh(now, j.Prefix)
 }
 
@@ -218,6 +229,14 @@ func (t *Transfer) refundExpired(n *neighbor) {
 // deductLosses returns how many of byteCount bytes reach n.
 func (n *neighbor) deductLosses(byteCount int) int {
 	return int(float64(byteCount) * (1 - min(n.link.LossRate(), maxExcusedLossRate)))
+}
+
+// chargeEnvelope charges catch-up at most what computeQuota assumes, so that one copy of the log always fits the quota.
+func (t *Transfer) chargeEnvelope(now time.Duration, j *job, size, inlinePayloadSize int) {
+	if j.priority == link.PriorityCatchUp && !t.isRationed(now, j) {
+		size = min(size, typicalEnvelopeSize+inlinePayloadSize)
+	}
+	t.chargeJob(now, j, size)
 }
 
 func (t *Transfer) chargeJob(now time.Duration, j *job, size int) {

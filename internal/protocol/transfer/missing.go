@@ -19,6 +19,8 @@ const (
 	rankSeconds = 3
 	// No body that is published in the last precedenceShare of liveDeadline before its deadline overtakes it.
 	precedenceShare = 0.85
+	// The largest bodies of a backlog yield yieldShare of the time by which it extends their deadline, and others in proportion.
+	yieldShare = 0.75
 )
 
 // stage is one of the queues of the missing set, in the order in which the scheduler serves them.
@@ -185,8 +187,13 @@ func (t *Transfer) computeRank(it *item) int64 {
 	const issueTimeBits = 48
 	switch {
 	case it.stage == stageLiveBody:
-		seconds := t.getAccess().Downlink.ComputeTransmitTime(it.order.Header().PayloadSize).Seconds()
+		size := it.order.Header().PayloadSize
+		seconds := t.getAccess().Downlink.ComputeTransmitTime(size).Seconds()
 		rank := it.publishedAt + time.Duration((seconds+seconds*seconds/rankSeconds)*float64(time.Second))
+		if it.deadline == 0 {
+			sizeShare := float64(size) / float64(max(t.missing.largestPayloadSize, size))
+			rank += scaleDuration(t.getBodyDeadline(it)-it.publishedAt-liveDeadline, yieldShare*sizeShare)
+		}
 		// The bodies of one backlog share maxRank, and keep their order above it.
 		maxRank := t.getBodyDeadline(it) - scaleDuration(liveDeadline, precedenceShare)
 		return int64(min(rank, maxRank+(rank-maxRank)/1024))
@@ -214,6 +221,8 @@ type missingSet struct {
 	partialBytes int
 	// backlogEndsAt is when half of the downlink would have carried every live order so far.
 	backlogEndsAt time.Duration
+	// largestPayloadSize is that of the orders which make up backlogEndsAt.
+	largestPayloadSize int
 	// reviewedAt is the time of the last reviewBodies.
 	reviewedAt time.Duration
 }

@@ -29,6 +29,9 @@ type recentOrder struct {
 	// isOwn says that it was published at this peer.
 	isOwn  bool
 	upload upload
+	// awaitsOffers is set from Transfer.awaitOffers until offersDueAt.
+	awaitsOffers bool
+	offersDueAt  time.Duration
 }
 
 // recentOrders holds the last new orders. Only offers of those earn a neighbor anything, so replays earn nothing.
@@ -96,7 +99,7 @@ func (t *Transfer) addRecentOrder(order recentOrder) {
 	}
 	r.orders = slices.Insert(r.orders[:min(len(r.orders), recentOrderCount-1)], 0, order)
 	for _, n := range t.neighbors {
-		n.offerHistory, n.pushDebts = n.offerHistory<<1, n.pushDebts<<1
+		n.offerHistory, n.pushDebts, n.lateOffers = n.offerHistory<<1, n.pushDebts<<1, n.lateOffers<<1
 		n.offerSampleCount = min(n.offerSampleCount+1, recentOrderCount)
 	}
 }

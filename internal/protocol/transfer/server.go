@@ -6,6 +6,7 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/record"
 )
 
 const (
@@ -25,6 +26,8 @@ type job struct {
 	priority  link.Priority
 	expiresAt time.Duration
 	sentCount int
+	// inlinePayloadSize is 0 for an order with a body.
+	inlinePayloadSize int
 	// isLoaded is set once the order has been read. order is nil if that has failed.
 	isLoaded bool
 	order    *cachedOrder
@@ -97,6 +100,9 @@ func (t *Transfer) startJob(now time.Duration, j *job) bool {
 	if t.server.cache.use(now, id) == nil && !t.admitRead(now, j, readSize) {
 		return false
 	}
+	if entry.PayloadSize <= record.MaxInlinePayloadSize {
+		j.inlinePayloadSize = int(entry.PayloadSize)
+	}
 	n.jobs = append(n.jobs, j)
 	t.server.readBytes += readSize
 	t.loadOrder(now, id, func(now time.Duration, order *cachedOrder) {
@@ -122,7 +128,7 @@ func (t *Transfer) serveLoaded(now time.Duration, n *neighbor) {
 func (t *Transfer) serveOrder(now time.Duration, j *job, order *cachedOrder) {
 	if !j.Form.IsBody() {
 		j.sendEnvelope(Offer{Prefix: j.Prefix, Age: t.recent.getAge(now, j.Prefix)}, order.envelope, j.countCopies())
-		t.chargeJob(now, j, dataHeaderSize+len(order.envelope))
+		t.chargeEnvelope(now, j, dataHeaderSize+len(order.envelope), j.inlinePayloadSize)
 		return
 	}
 	for _, index := range t.listIndexes(j) {

@@ -21,7 +21,7 @@ const (
 	pushUplinkShare = 0.5
 	pushBurstTime   = 250 * time.Millisecond
 	pushBurstCount  = 3
-	// maxDependentCount limits the relays that can make a leaf upload by subscribing to it.
+	// maxDependentCount limits the relays that can make a slow leaf upload by subscribing to it, unless it pins them.
 	maxDependentCount = 2
 	// Subscriptions on visits, such as standby links, may take visitorPushShare of the uplink at the peak rate of orders.
 	visitorPushShare = 0.05
@@ -36,7 +36,9 @@ type subscriber struct {
 	hasUnacknowledgedOffers bool
 	// pushDebts has a bit like source.offerHistory for each push that it owes.
 	pushDebts uint64
-	pushCost  float64 // as of the last review
+	// lateOffers has such a bit for each order that sendLateOffers has offered it.
+	lateOffers uint64
+	pushCost   float64 // as of the last review
 }
 
 func (t *Transfer) handleSubscription(now time.Duration, n *neighbor, body []byte) error {
@@ -70,7 +72,7 @@ func (t *Transfer) listReceivers(isForwarded bool) []*neighbor {
 	for _, n := range t.neighbors {
 		switch {
 		case !n.isSubscribable && n.subscription.CopyCount == 0:
-		case isForwarded || !n.link.GetRemoteAccess().IsRelay:
+		case isForwarded || !n.link.GetRemoteAccess().IsRelay || t.IsDependent(n.link):
 			receivers = append(receivers, n)
 		case n.subscription.CopyCount > 0 && dependentCount < maxDependentCount:
 			receivers = append(receivers, n)
@@ -96,7 +98,11 @@ func (t *Transfer) spreadHeader(now time.Duration, it *item) {
 func (t *Transfer) spreadOrder(now time.Duration, it *item, write orderset.Write) {
 	offer := Offer{Prefix: it.prefix, Age: it.getAge(now)}
 	isPushed := write.Order.Header().Body == nil
-	receivers := t.listReceivers(t.getAccess().IsRelay || t.recent.isForwarded(it.prefix))
+	isForwarded := t.getAccess().IsRelay || t.recent.isForwarded(it.prefix)
+	receivers := t.listReceivers(isForwarded)
+	if !isForwarded && it.isLive {
+		t.awaitOffers(now, it.prefix)
+	}
 	if isPushed {
 		t.server.addLiveOrder(write.Order)
 	}

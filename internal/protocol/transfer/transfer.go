@@ -53,6 +53,8 @@ type Config struct {
 	IsResuming func(now time.Duration) bool
 	// HasBetterSources reports that this peer is a leaf which an honest client on a link does not need.
 	HasBetterSources func(*link.Link) bool
+	// IsPinned reports whether the operator has pinned the remote peer of a link. It may be nil.
+	IsPinned func(*link.Link) bool
 	// GetNeededFrom returns the issue time before which a client on a link claims to hold every order of this peer.
 	GetNeededFrom func(*link.Link) int64
 
@@ -94,6 +96,8 @@ type Transfer struct {
 	// isOutpaced is hasFasterNeighbors as of the start of the last body.
 	isOutpaced bool
 
+	// offersDueAt is the earliest recentOrder.offersDueAt.
+	offersDueAt time.Duration
 	// heardAt is the time of the last message, and resumedAt that of the first after a silence.
 	heardAt, resumedAt time.Duration
 	// disputedUntil is disputeMemory after the last invalid proof, or body that did not match its hash.
@@ -114,7 +118,7 @@ func New(now time.Duration, config Config) *Transfer {
 	}
 	t := &Transfer{
 		config: config, ranking: newRanking(), window: window{updatedAt: now}, server: newServer(config.PublicKeyCost),
-		missing:   missingSet{reviewedAt: now},
+		missing: missingSet{reviewedAt: now}, offersDueAt: wire.Never,
 		startedAt: now, disputedUntil: now, heardAt: now, resumedAt: now, scheduleAt: wire.Never, expireAt: wire.Never,
 	}
 	config.OrderSet.Subscribe(t.handleAccepted)
@@ -213,12 +217,15 @@ func (t *Transfer) HandleTimer(now time.Duration) {
 	if now >= t.scheduleAt {
 		t.schedule(now)
 	}
+	if now >= t.offersDueAt {
+		t.offerToSilentRelays(now)
+	}
 	t.server.cache.evict(now)
 }
 
 // NextDeadline returns the time at which to call HandleTimer.
 func (t *Transfer) NextDeadline() time.Duration {
-	return min(t.expireAt, t.ranking.reviewAt, t.scheduleAt, t.server.cache.getDeadline())
+	return min(t.expireAt, t.ranking.reviewAt, t.scheduleAt, t.offersDueAt, t.server.cache.getDeadline())
 }
 
 // wakeAt makes the scheduler run no later than deadline.

@@ -27,7 +27,7 @@ func (t *Transfer) needsFirstProof(now time.Duration, it *item, n *neighbor) boo
 // that was started without proofs continues with them, if they fit a packet.
 func (t *Transfer) selectRequestForm(now time.Duration, it *item, n *neighbor) Form {
 	if it.body.form == FormShards && (now < t.disputedUntil || t.needsFirstProof(now, it, n)) &&
-		selectForm(it.order.Header().Body, n.link.MaxUnfragmentedSize(), true) == FormProvenShards {
+		selectForm(it.order.Header().Body, n.link.MaxUnfragmentedIncomingSize(), true) == FormProvenShards {
 		return FormProvenShards
 	}
 	return it.body.form

@@ -37,6 +37,9 @@ func (t *Transfer) admitUpload(now time.Duration, j *job, payloadSize int) bool 
 			return n.link.IsResponsive() && n.link.IsPending(KindEnvelope, j.Prefix)
 		})
 	}
+	if !t.recent.orders[index].isForwarded && t.IsDependent(l) { // No other relay will serve it.
+		return true
+	}
 	u := &t.recent.orders[index].upload
 	if u.serials == nil {
 		u.startedAt = now

@@ -1,0 +1,77 @@
+package peer
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
+	"marrowbasin.example/quorumcast/record"
+)
+
+func TestOrdersWithManyTargetsFitTheQuota(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	relay := f.addPeer(wiredClass)
+	var groups []string
+	for index := range record.MaxGroupCount {
+		groups = append(groups, fmt.Sprintf("%0*d", record.MaxNameSize, index))
+	}
+	var orders []credentials.Order
+	for index := range 1000 {
+		header := record.Header{Subject: fmt.Sprint("gate/", index), IssuedAt: credentials.Epoch + int64(index), TargetGroups: groups}
+		orders = append(orders, f.keys.SignOrder(header, []byte("close")))
+		f.publishAt(orders[index], relay)
+		f.Run(time.Second)
+	}
+	f.settle()
+	f.requireDeliveries(orders, 2*time.Minute, f.addPeer(wiredClass, relay))
+}
+
+// catchUpRepeatedly lets a station fetch the whole log of its only neighbor count times.
+func catchUpRepeatedly(t *testing.T, count int) error {
+	f := newTestFleet(t, 1)
+	f.hasUniqueSubjects = true
+	relay := f.addPeer(wiredClass)
+	orders := f.publishOrders(30, record.MaxPayloadSize, relay)
+	f.settle()
+	station := f.addPeer(wiredClass)
+	for index := range count {
+		f.restore(station, nil, relay)
+		if !f.RunUntil(2*time.Minute, func() bool { return station.orderSet.Count() == len(orders) }) {
+			return fmt.Errorf("catch-up %d brought %d of %d orders in 2 minutes", index+1, station.orderSet.Count(), len(orders))
+		}
+	}
+	return nil
+}
+
+func TestSecondCatchUpInAnHourFitsTheQuota(t *testing.T) {
+	t.Parallel()
+	if err := catchUpRepeatedly(t, 2); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestThirdCatchUpInAnHourFitsTheQuota(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "K64", catchUpRepeatedly(t, 3))
+}
+
+func TestSmallBodyOvertakesABacklogOfLargerOnes(t *testing.T) {
+	t.Parallel()
+	for size, count := range map[int]int{record.MaxPayloadSize: 50, 32 << 10: 60} {
+		f := newTestFleet(t, 1)
+		f.hasUniqueSubjects = true
+		relays := f.addRelays(0)
+		station := f.addPeer(meteredClass, relays...)
+		f.settle()
+		for range count {
+			f.publishAt(f.newOrder(size), relays[0])
+		}
+		f.Run(5 * time.Second)
+		order := f.newOrder(1100)
+		f.publishAt(order, relays[0])
+		f.requireDelivery(order, liveDeadline, station)
+	}
+}

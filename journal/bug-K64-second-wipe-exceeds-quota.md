@@ -1,0 +1,10 @@
+# K64: a device that was wiped twice in an hour waited for its quota
+
+- **Found by** the project's own tests. An independent tester (a model) reproduced it among the known bugs.
+- **Symptom.** The second catch-up had 2 to 20 of 60 orders after 150 s.
+- **Cause.** The quota of 1.25 copies of the log outlasts a reconnection, and refills in an hour.
+- **Fix.** A reconnection renews the quota, once an hour.
+- **Test.** `TestSecondCatchUpInAnHourFitsTheQuota`, which fails without the fix. `TestReconnectingDoesNotResetTheQuota` asserted the bug; its limits now apply from the renewal on.
+- **Cost.** A leech can draw twice as much.
+- **Open.** A third wipe in the hour still waits. A server sees the same messages from a wiped client as from a leech, so any finite quota leaves such a case.
+  `TestThirdCatchUpInAnHourFitsTheQuota` is the expected failure.

@@ -1,0 +1,7 @@
+# K68: a slow peer gave up several standby links at once
+
+- **Found by** `TestFirstVisitBecomesAStandbyLinkWithoutAHandshake`, which failed on other seeds, and on seed 3 after an unrelated change.
+- **Symptom.** None of the first visits to the witnesses became a standby link.
+- **Cause.** A peer without neighbors dialed two of its witnesses as neighbors at once. Each handshake replaced the visit, and each witness then refused the link as full.
+- **Fix.** A slow peer risks one such visit at a time.
+- **Test.** That test, which fails on seed 3 without the fix. The other two tests that K68 names have not been traced.

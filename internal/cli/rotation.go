@@ -91,6 +91,9 @@ func runRotationCreate(command *cobra.Command, options *rotationOptions) error {
 		return err
 	}
 	draft.IssuedAt, draft.RenewalOverride = time.Now().UnixMilli(), options.hasRenewalOverride
+	if err := ceremony.CheckDraftTime(draft.IssuedAt, snapshot.FindNewestIssuedAt()); err != nil {
+		return err
+	}
 	file, err := record.NewRotationFile(chain, draft)
 	if errors.Is(err, record.ErrRenewalRequired) {
 		return explainRenewal(err, chain.Head(), &draft.Membership)

@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"time"
 
 	"marrowbasin.example/quorumcast/internal/admin/roster"
 	"marrowbasin.example/quorumcast/internal/node/daemon"
 	"marrowbasin.example/quorumcast/internal/node/store"
 	"marrowbasin.example/quorumcast/internal/protocol/chain"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -60,6 +62,17 @@ func NewDraft(chain *record.Chain, snapshot *daemon.Snapshot) (draft record.Rota
 	draft = record.RotationDraft{AdoptedOrders: status.AdoptedOrders, RevokedDevices: status.RevokedDevices}
 	omittedCount = sealEntries(&draft, iterateBranchEntries(snapshot), chain.Generation(), snapshot.GetWindowStart())
 	return draft, omittedCount, nil
+}
+
+// CheckDraftTime refuses a rotation's issuedAt if it is over orderset.MaxIssueLead before the newest order. Peers would
+// take that order for a postdated one, infer an earlier start of the seal, and hold the genuine orders in between.
+func CheckDraftTime(issuedAt, newestIssuedAt int64) error {
+	if newestIssuedAt <= issuedAt+orderset.MaxIssueLead.Milliseconds() {
+		return nil
+	}
+	return fmt.Errorf("this machine's clock reads %s, over %v before the peer's newest order (%s); correct the clock, "+
+		"or, if that order is postdated, let the peer reach its witnesses first",
+		time.UnixMilli(issuedAt).UTC().Format(time.RFC3339), orderset.MaxIssueLead, time.UnixMilli(newestIssuedAt).UTC().Format(time.RFC3339))
 }
 
 // iterateBranchEntries yields the log's entries, without those of a branch that a pin abandoned.

@@ -3,6 +3,7 @@ package chain
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
@@ -168,5 +169,21 @@ func (s *Synchronizer) recheckCertificates() {
 	}
 	if s.config.OnCertificatesChanged != nil {
 		s.config.OnCertificatesChanged(s.now)
+	}
+}
+
+// closeUnverifiedLinks follows a change of the chain. If the peer has just returned, a retirement may be older than its
+// links, so it closes those whose page is missing. Their next handshake makes them provisional. The links of
+// witnesses, or of neighbors that stand in for them, stay open to supply the pages.
+func (s *Synchronizer) closeUnverifiedLinks() {
+	witnesses := s.config.GetWitnessContact(s.now)
+	if !witnesses.IsConfigured || s.now >= s.comparison.linkedAt+2*maxComparisonTimeout {
+		return
+	}
+	for l, state := range s.links.All() {
+		if !state.isChainOnly && !state.isProvisional && !slices.Contains(witnesses.Links, l) &&
+			errors.Is(s.checkCertificate(l.Certificate(), skipSignature, (*pageSet).search), errIssuedPagePending) {
+			l.Close(link.ReasonFinished)
+		}
 	}
 }

@@ -23,6 +23,8 @@ const (
 	quorumComparisonDuration = 3 * time.Second
 	comparisonLinkCount      = 4
 	comparisonPollInterval   = 500 * time.Millisecond
+	// agreeingWitnessCount unconfirmed heads, or those of all witnesses, count as a confirmed one.
+	agreeingWitnessCount = 3
 	// minOutageDuration without a packet on any link is an outage, even if the links survive it.
 	minOutageDuration = 30 * time.Second
 	// roundTripStep is the resolution of the saved round trip, so a fast path needs no state.
@@ -35,6 +37,8 @@ const (
 type WitnessContact struct {
 	// IsConfigured is false if neighbors stand in for witnesses.
 	IsConfigured bool
+	// WitnessCount is the number of witnesses other than this peer.
+	WitnessCount int
 	// Links are the open links to witnesses.
 	Links []*link.Link
 	// HasPong means that a witness's address has answered a ping.
@@ -88,6 +92,15 @@ func (s *Synchronizer) IsAwaitingWitness() (isAwaiting bool, startedAt time.Dura
 	return s.comparison.isActive && s.comparison.confirmedTip != s.getTip(), s.comparison.startedAt
 }
 
+// IsHeadUnconfirmed reports whether this peer may have missed a rotation while it was away, so that it cannot vouch for its
+// head as a witness. A peer without a history has not been away, which lets a new network start at once.
+func (s *Synchronizer) IsHeadUnconfirmed() bool {
+	isAwaiting, _ := s.IsAwaitingWitness()
+	hasHistory := s.config.Index.Count() > 0 || s.chain.Generation() > 1
+	return s.comparison.isActive && s.staged != nil ||
+		hasHistory && (isAwaiting || s.isIsolated()) && s.config.GetWitnessContact(s.now).IsConfigured
+}
+
 // isIsolated reports whether no link could have told this peer about a rotation.
 func (s *Synchronizer) isIsolated() bool {
 	for l, state := range s.links.All() {
@@ -128,7 +141,7 @@ func (s *Synchronizer) consultWitnesses() (timeout time.Duration) {
 	if !contact.IsConfigured || contact.HasCheckpoint && tip == s.chain {
 		c.confirmedTip = tip
 	}
-	isAnswering := contact.HasPong
+	isAnswering, agreeingCount := contact.HasPong, 0
 	for _, l := range contact.Links {
 		isAnswering = isAnswering || l.LastHeard() >= c.startedAt
 		switch state := s.links.Get(l); {
@@ -138,11 +151,13 @@ func (s *Synchronizer) consultWitnesses() (timeout time.Duration) {
 		case state.headStatedAt < c.startedAt && !state.isRequested: // Its announcements may have been lost in the outage.
 			s.sendRotationRequest(l, state)
 		case state.headStatedAt >= c.startedAt && state.head.Generation == tip.Generation() && state.head.isIn(tip):
-			c.confirmedTip = tip
+			if agreeingCount++; !state.head.isUnconfirmed || agreeingCount >= min(agreeingWitnessCount, contact.WitnessCount) {
+				c.confirmedTip = tip
+			}
 		}
 	}
 	switch {
-	case hasOpenClaim || c.confirmedTip != tip && isAnswering:
+	case hasOpenClaim || c.confirmedTip != tip && isAnswering && agreeingCount == 0:
 		return maxComparisonTimeout
 	case c.confirmedTip != tip:
 		return min(comparisonTimeout+comparisonRoundTripCount*s.witnessRoundTrip, maxComparisonTimeout)

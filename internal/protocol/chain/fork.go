@@ -78,7 +78,7 @@ func (s *Synchronizer) Pin(now time.Duration, chain *record.Chain) error {
 		return fmt.Errorf("the chain ends at generation %d, before the fork at generation %d; export it from a peer on the true branch",
 			chain.Generation(), alarm.Generation)
 	case s.saving != nil:
-		return fmt.Errorf("generation %d is still being saved; try again", s.saving.Generation())
+		return fmt.Errorf("%w: generation %d is still being saved; try again", ErrChainInDoubt, s.saving.Generation())
 	}
 	s.now, s.staged = now, nil
 	if !s.chain.Contains(chain.Generation(), chain.HeadHash()) {

@@ -23,6 +23,8 @@ type Head struct {
 	RevocationDigest uint32
 	// acceptsLongRequests marks a head that states RevocationDigest. Its sender accepts over maxAmendmentCount prefixes.
 	acceptsLongRequests bool
+	// isUnconfirmed is the sender's Synchronizer.IsHeadUnconfirmed.
+	isUnconfirmed bool
 }
 
 // NewHead returns the head of a peer that has chain and no amendments.
@@ -31,12 +33,15 @@ func NewHead(chain *record.Chain) Head {
 	return Head{Generation: chain.Generation(), HashPrefix: [headHashSize]byte(hash[:])}
 }
 
-// Encode returns at most 33 bytes, and 18 for a young chain without amendments.
+// Encode returns at most 34 bytes, and 18 for a young chain without amendments.
 func (h Head) Encode() []byte {
 	encoded := append(binary.AppendUvarint(nil, uint64(h.Generation)), h.HashPrefix[:]...)
 	encoded = binary.AppendUvarint(encoded, uint64(h.AmendmentCount))
 	if h.AmendmentCount > 0 {
 		encoded = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(encoded, h.AmendmentDigest), h.RevocationDigest)
+	}
+	if h.isUnconfirmed {
+		encoded = append(encoded, wire.EncodeFlags(true))
 	}
 	return encoded
 }
@@ -53,6 +58,7 @@ func decodeHead(encoded []byte) (head Head, err error) {
 			head.RevocationDigest = reader.Uint32()
 		}
 	}
+	head.isUnconfirmed = reader.Len() > 0 && reader.Byte()&1 != 0
 	if head.Generation == 0 {
 		reader.Fail()
 	}
@@ -69,6 +75,7 @@ func (s *Synchronizer) BuildHello() []byte {
 	head := NewHead(s.chain)
 	head.AmendmentCount = min(len(s.amendments.current), maxAmendmentCount)
 	head.AmendmentDigest, head.RevocationDigest = s.amendments.digest, s.amendments.revocationDigest
+	head.isUnconfirmed = s.IsHeadUnconfirmed()
 	return head.Encode()
 }
 

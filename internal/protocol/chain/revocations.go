@@ -54,21 +54,34 @@ func (r revokedSet) encodeGenerations() []byte {
 	return encoded
 }
 
-// loadRevokedSet follows the loading of the current amendments. A state without encodedGenerations shows only which
-// keys those name. The others count as revoked before any fork, since no pin may readmit a stolen device.
+// loadRevokedSet follows the loading of the current amendments. A state without encodedGenerations leaves
+// the generations 0 until inferRevocationGenerations.
 func (s *Synchronizer) loadRevokedSet(keys record.Page, encodedGenerations []byte) {
 	revoked, reader := revokedSet{keys: keys}, wire.NewReader(encodedGenerations)
-	for _, key := range listPageValues(keys) {
-		generation := uint32(1)
+	for range keys.Len() {
+		generation := uint32(0)
 		if reader.Len() > 0 {
 			generation = uint32(reader.Count(record.MaxGeneration))
-		} else if s.amendments.findRevocation(key) != nil {
-			generation = s.chain.Generation()
 		}
 		revoked.generations = append(revoked.generations, generation)
 	}
 	// A crash may have come between the save of a rotation and that of the keys of the revocations that came with it.
 	s.amendments.revoked = revoked.add(slices.DeleteFunc(listRevokedKeys(s.amendments.current), keys.Contains), s.chain.Generation(), s.config.Intern)
+}
+
+// inferRevocationGenerations follows the loading of the pages. A key without a saved generation gets the latest that can
+// have revoked it, so that no revocation by a false head survives a pin.
+func (s *Synchronizer) inferRevocationGenerations() {
+	revoked := &s.amendments.revoked
+	for index, generation := range revoked.generations {
+		switch {
+		case generation != 0:
+		case s.isUncommitted(revoked.keys.At(index)):
+			revoked.generations[index] = max(1, s.chain.Generation()-1)
+		default:
+			revoked.generations[index] = s.chain.Generation()
+		}
+	}
 }
 
 // IsRevoked reports whether this peer knows that the administrators have revoked key.

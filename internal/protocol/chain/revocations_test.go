@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -71,5 +72,18 @@ func TestRevocationsOfTwoPartitionsMergeAtTheAmendmentLimit(t *testing.T) {
 		if count := len(n.Status().RevokedDevices); count != maxAmendmentCount+1 {
 			t.Errorf("node %d has %d revoked devices, expected %d", n.device.Certificate.Serial, count, maxAmendmentCount+1)
 		}
+	}
+}
+
+func TestPinVoidsTheFalseRevocationsOfAStateWithoutGenerations(t *testing.T) {
+	f := newTestFleet(t)
+	n, falseKey := f.addNode(f.genesis), record.DeviceKey{1}
+	_, falseRotation := f.genesis.Rotate(credentials.RotationOptions{Branch: "false", Draft: record.RotationDraft{RevokedDevices: []record.DeviceKey{falseKey}}})
+	n.publish(falseRotation)
+	n.disk[amendmentStateName] = wire.AppendLengthPrefixed(nil, falseKey[:])
+	n.restart()
+	f.expectError(n.Pin(f.Now(), rotateKeys(f.genesis, 1, "").Chain), nil)
+	if f.waitUntil("the pin", n.IsSaved); n.IsRevoked(falseKey) {
+		t.Error("a key that only the false rotation names is revoked after the pin")
 	}
 }

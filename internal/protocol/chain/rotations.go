@@ -125,7 +125,7 @@ func (s *Synchronizer) handleRotations(l *link.Link, state *linkState, body []by
 	isHeadConfirmed := len(body) == 0 && state.isHeadQueried
 	state.isRequested, state.isStuck, s.lateRequestCount = false, len(body) == 0 && !isHeadConfirmed, 0
 	if isHeadConfirmed {
-		state.headStatedAt = s.now
+		state.headStatedAt, state.head.isUnconfirmed = s.now, false
 	}
 	if s.fetchSource == l {
 		s.nextFetchAt = s.now
@@ -249,6 +249,7 @@ func (s *Synchronizer) adoptSavedChain() {
 	s.applyEarlyPages()
 	s.unknownPeers.noteChainChange(s.now)
 	s.recheckCertificates()
+	s.closeUnverifiedLinks()
 	s.config.OnChainChanged(s.now)
 }
 

@@ -205,6 +205,7 @@ func New(now time.Duration, config Config) *Synchronizer {
 	s.loadAmendments()
 	s.loadWitnessRoundTrip()
 	s.loadSets()
+	s.inferRevocationGenerations()
 	s.reports.refreshAt, s.reportPacer = wire.Never, newReportPacer(0)
 	s.scheduleReportRefresh()
 	s.comparison = comparison{isActive: true, startedAt: now, linkedAt: now}

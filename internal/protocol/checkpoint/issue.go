@@ -48,10 +48,11 @@ func (i *issuer) getSlotStart(slot int) time.Duration {
 	return i.startedAt + time.Duration(slot)*SlotDuration
 }
 
-// issueProof returns this peer's own proof for the current slot, unless it is recovering or takes no orders.
+// issueProof returns this peer's own proof for the current slot, unless it is recovering, may have missed a rotation,
+// or takes no orders.
 func (s *Service) issueProof(now time.Duration) (proof Proof, isIssued bool) {
 	i := &s.issuer
-	if !i.isActive || s.config.Witnesses.IsRecovering() || !s.config.CanVouch() {
+	if !i.isActive || s.config.Witnesses.IsRecovering() || !s.config.CanVouch() || s.config.Chain.IsHeadUnconfirmed() {
 		return Proof{}, false
 	}
 	slot, old := int((now-i.startedAt)/SlotDuration), i.proof.Checkpoint

@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/chain"
@@ -15,9 +16,9 @@ func (s *Service) GetWitnessContact(since time.Duration) chain.WitnessContact {
 	if usesNeighbors {
 		return chain.WitnessContact{}
 	}
-	result := chain.WitnessContact{IsConfigured: true}
+	result := chain.WitnessContact{IsConfigured: true, WitnessCount: s.contacts.count()}
 	for _, c := range contacts {
-		if c.Link != nil {
+		if c.Link != nil && !slices.Contains(result.Links, c.Link) {
 			result.Links = append(result.Links, c.Link)
 		}
 		result.HasPong = result.HasPong || s.config.Overlay.HasPongSince(c.Address, since)

@@ -1,0 +1,63 @@
+package peer
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/chain"
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+)
+
+func TestWitnessThatIsComparingItsHeadConfirmsNone(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	f.LossRate = 0
+	current := f.addPeer(wiredClass)
+	stale := f.addPeer(wiredClass, current)
+	station := f.addPeer(cellularClass, current, stale)
+	attackers, sealed, forged := f.addPeers(1, wiredClass, station), f.newOrder(100), f.newOrder(100)
+	f.requirePublication(current, sealed.File, nil)
+	f.settle()
+	setOffline(true, stale, station, attackers[0])
+	f.rotateAt(current, sealed)
+	setOffline(true, current)
+	setOffline(false, stale, station, attackers[0])
+	f.restart(stale, current)
+	f.restart(station, current, stale)
+	f.restart(attackers[0], station)
+	f.pushUntil(7*time.Second, forged, station, attackers)
+	setOffline(false, current)
+	f.Run(liveDeadline)
+	if generation := station.Chain().Generation(); generation != 2 || slices.Contains(station.deliveries, forged.ID) {
+		t.Errorf("generation %d and deliveries %v, expected 2 and only %s", generation, station.deliveries, sealed.ID)
+	}
+}
+
+func TestReturningPeerGivesAnExcludedCertificateNoOrder(t *testing.T) {
+	t.Parallel()
+	for _, pageDelay := range []time.Duration{7 * time.Second, 25 * time.Second} {
+		f := newTestFleet(t, 1)
+		witness := f.addListedPeer(wiredClass)
+		returning := f.addListedPeer(cellularClass, witness)
+		excluded := f.addListedPeer(cellularClass, returning)
+		f.settle()
+		setOffline(true, returning, excluded)
+		f.peers = f.peers[:2]
+		f.retireEnrollmentKeyAt(witness, 5000)
+		f.peers = append(f.peers, excluded)
+		order := f.publishNewOrder(witness)
+		pagesAllowedAt := f.Now() + pageDelay
+		returning.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool {
+			return kind != chain.KindPages || f.Now() >= pagesAllowedAt
+		}
+		setOffline(false, returning, excluded)
+		f.restart(returning, witness)
+		f.restart(excluded, returning)
+		f.requireDelivery(order, 2*time.Minute, returning)
+		if f.settle(); len(excluded.deliveries) > 0 {
+			t.Errorf("page delay %v: the excluded device got %v", pageDelay, excluded.deliveries)
+		}
+	}
+}

@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/protocol/chain"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
+	"marrowbasin.example/quorumcast/internal/protocol/witness"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -125,7 +127,8 @@ func (d *Daemon) collectResults(ctx context.Context, count int, start func(now t
 // generation is a refusal, since anyone can claim one.
 func classifyPublishError(err error) error {
 	_, isDiskError := errors.AsType[diskError](err)
-	if isDiskError || errors.Is(err, orderset.ErrWriteBacklog) || errors.Is(err, orderset.ErrSealPending) || errors.Is(err, chain.ErrChainInDoubt) {
+	temporaryErrors := []error{peer.ErrNotStored, orderset.ErrWriteBacklog, orderset.ErrSealPending, chain.ErrChainInDoubt, witness.ErrClocksAwaited}
+	if isDiskError || slices.ContainsFunc(temporaryErrors, func(target error) bool { return errors.Is(err, target) }) {
 		return err
 	}
 	return client.NewError(client.CodeRefused, "%v", err)

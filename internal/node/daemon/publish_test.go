@@ -8,6 +8,8 @@ import (
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/protocol/chain"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/internal/protocol/peer"
+	"marrowbasin.example/quorumcast/internal/protocol/witness"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -15,6 +17,7 @@ import (
 func TestOnlyAFinalVerdictIsARefusal(t *testing.T) {
 	for cause, expected := range map[error]bool{
 		orderset.ErrSealPending: false, chain.ErrChainInDoubt: false, orderset.ErrWriteBacklog: false,
+		peer.ErrNotStored: false, witness.ErrClocksAwaited: false,
 		chain.ErrNotSealed: true, record.ErrUnknownGeneration: true, record.ErrBelowThreshold: true,
 	} {
 		apiError, isAPIError := errors.AsType[*client.Error](classifyPublishError(fmt.Errorf("publish: %w", cause)))

@@ -22,6 +22,9 @@ const (
 	publishRetryInterval = 250 * time.Millisecond
 )
 
+// ErrNotStored marks a publication that has failed without a verdict against its record, which may still take effect.
+var ErrNotStored = errors.New("the record is not on this peer's disk")
+
 // publication is a Publish call that has no result yet.
 type publication struct {
 	result    PublishResult
@@ -59,7 +62,7 @@ func (p *Peer) Pin(now time.Duration, token uint64, chain *record.Chain) {
 
 func (p *Peer) startPublication(now time.Duration, waiting *publication) {
 	if len(p.publications) >= maxPublicationCount {
-		waiting.result.Err = fmt.Errorf("%d published records are waiting for the chain or the disk; try again later", maxPublicationCount)
+		waiting.result.Err = fmt.Errorf("%w: %d published records are waiting for the chain or the disk; try again later", ErrNotStored, maxPublicationCount)
 		p.pending.PublishResults = append(p.pending.PublishResults, waiting.result)
 	} else if !p.advancePublication(now, waiting) {
 		p.publications = append(p.publications, waiting)
@@ -83,7 +86,7 @@ func (p *Peer) advancePublication(now time.Duration, waiting *publication) bool 
 			return false
 		}
 		if waiting.accepted {
-			result.Err = fmt.Errorf("the record is valid, but is not on this peer's disk after %v; check status, then publish it again", publishTimeout)
+			result.Err = fmt.Errorf("%w after %v, although it is valid and may take effect; check status, then publish it again", ErrNotStored, publishTimeout)
 		} else {
 			result.Err = fmt.Errorf("no change after %v: %w", publishTimeout, result.Err)
 		}
@@ -184,7 +187,9 @@ func (p *Peer) finishPublications(id record.OrderID, err error) {
 			waiting.accepted = false
 			return false
 		}
-		waiting.result.Err = err
+		if err != nil {
+			waiting.result.Err = fmt.Errorf("%w, but other peers may have executed it, so check its coverage before signing it anew: %w", ErrNotStored, err)
+		}
 		p.pending.PublishResults = append(p.pending.PublishResults, waiting.result)
 		return true
 	})

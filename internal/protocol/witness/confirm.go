@@ -77,6 +77,8 @@ type job struct {
 	// progressCredit limits the transmissions that count as progress, since any neighbor can cause them.
 	progressCredit int
 	holders        []*holder
+	// creditedLevels holds the answers that have counted as progress, so that a holder's repetition after a restart does not.
+	creditedLevels map[linkKey]storageLevel
 	// waiterCount is the number of calls that wait for it, the latest since calledAt.
 	waiterCount int
 	calledAt    time.Duration
@@ -118,6 +120,16 @@ func (j *job) findHolder(key linkKey) *holder {
 // lost their disks. They are asked again.
 func (j *job) forgetHolders(cutoff time.Duration) {
 	j.holders = slices.DeleteFunc(j.holders, func(h *holder) bool { return h.link == nil || !h.link.IsOpen() || h.updatedAt < cutoff })
+}
+
+// recordProgress follows an answer of h.
+func (j *job) recordProgress(now time.Duration, h *holder) {
+	if j.creditedLevels == nil {
+		j.creditedLevels = map[linkKey]storageLevel{}
+	}
+	if h.level > j.creditedLevels[h.key] {
+		j.creditedLevels[h.key], j.progressAt = h.level, now
+	}
 }
 
 func (s *Service) summarizeJob(j *job) (c Confirmation) {
@@ -177,7 +189,7 @@ func (s *Service) Confirm(now time.Duration, id record.Hash, report func(Confirm
 	if !j.wasRequested {
 		j.forgetHolders(now - confirmationTimeout)
 	} else if j.waiterCount == 0 { // A repeated call relies on no answer to an earlier one.
-		j.holders = nil
+		j.holders, j.creditedLevels = nil, nil
 	}
 	j.calledAt, j.wasRequested, j.waiterCount = now, true, j.waiterCount+1
 	s.confirmations.waiters = append(s.confirmations.waiters, waiter{j, report, now, now})

@@ -178,7 +178,8 @@ func (s *Service) handleStored(now time.Duration, l *link.Link, body []byte) err
 			j.forgetHolders(h.updatedAt - confirmationTimeout)
 		}
 		s.config.OnStored(l, record.OrderID(id).Prefix())
-		h.level, h.updatedAt, j.progressAt = min(storageLevel(level), h.getMaxLevel()), now, now
+		h.level, h.updatedAt = min(storageLevel(level), h.getMaxLevel()), now
+		j.recordProgress(now, h)
 		if h.isWitness {
 			h.successors = successors
 		}

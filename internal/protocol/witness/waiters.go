@@ -33,7 +33,7 @@ func (s *Service) answerWaiters(now time.Duration) {
 			deadline += transferFactor * (minTimeout + s.config.Endpoint.GetAccessEstimate().Uplink.ComputeTransmitTime(byteCount))
 		}
 		confirmation := s.summarizeJob(w.job)
-		if now < deadline && (!confirmation.IsConfirmed || s.awaitsSuccessor(w.job)) {
+		if now < deadline && (!confirmation.IsConfirmed || s.awaitsSuccessor(w.job) || s.awaitsClocks(now, w.job)) {
 			remaining = append(remaining, w)
 			s.wakeAt(deadline)
 			continue
@@ -70,4 +70,11 @@ func (s *Service) WakeWaiters(now time.Duration) {
 func (s *Service) awaitsSuccessor(j *job) bool {
 	isUnknown := func(prefix uint64) bool { return !s.config.Successors.IsHeaderKnown(prefix) }
 	return slices.ContainsFunc(j.holders, func(h *holder) bool { return slices.ContainsFunc(h.successors, isUnknown) })
+}
+
+// awaitsClocks reports whether the clocks have yet to decide the expiry of j's order.
+func (s *Service) awaitsClocks(now time.Duration, j *job) bool {
+	entry, _ := s.config.OrderSet.Index().Find(record.OrderID(j.id))
+	_, isAwaited := s.AssessExpiry(now, &entry)
+	return isAwaited
 }

@@ -1,0 +1,79 @@
+package peer
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/chain"
+	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/internal/protocol/witness"
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
+	"marrowbasin.example/quorumcast/record"
+)
+
+func TestConfirmationWaitsForTheClocksThatDecideAnExpiry(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	f.LossRate = 0
+	witnesses := f.addClockedWitnesses(0, 0)
+	entry, order := f.addClockedStation(0, witnesses...), f.newExpiringOrder("flush", time.Second)
+	f.settle()
+	answeredAt := f.Now() + 7*time.Second
+	entry.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool {
+		return kind != witness.KindTime || f.Now() >= answeredAt
+	}
+	f.restart(entry, witnesses...)
+	f.requirePublication(entry, order.File, nil)
+	confirmation := f.confirmRecord(entry, record.Hash(order.ID))
+	if expiry := entry.assessOrder(order.ID).Expiry; !confirmation.IsConfirmed || expiry != eligibility.ExpiryReached {
+		t.Errorf("confirmation %+v with expiry %v, expected a confirmed and expired order", confirmation, expiry)
+	}
+}
+
+func TestRestartingHolderDoesNotProlongAConfirmation(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	f.LossRate = 0
+	publisher, witnesses, neighbors := f.addPublisher(wiredClass)
+	setOffline(true, witnesses...)
+	order := f.newOrder(100)
+	f.requirePublication(publisher, order.File, nil)
+	publisher.results = nil
+	publisher.Confirm(f.Now(), 1, record.Hash(order.ID))
+	for range 5 {
+		f.Run(6 * time.Second)
+		f.restart(neighbors[0], publisher)
+	}
+	if len(publisher.results) == 0 {
+		t.Error("the call has no result after 30 s")
+	}
+}
+
+func TestValidRecordThatTheDiskFailsToStoreIsNotRefused(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	entry := f.addPeer(wiredClass)
+	f.settle()
+	entry.diskError = errors.New("no space left on device")
+	f.requirePublication(entry, f.keys.Revoke(record.DeviceKey{1}), ErrNotStored)
+}
+
+func TestOrderThatIsPublishedWhileARotationIsSavedSpreadsNowhere(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	f.LossRate = 0
+	entry := f.addPeer(wiredClass)
+	station := f.addStation(wiredClass, entry)
+	f.settle()
+	_, rotation := f.keys.Rotate(credentials.RotationOptions{ReplaceCount: 1})
+	entry.Publish(f.Now(), 1, rotation)
+	entry.Publish(f.Now(), 2, f.newAction("flush", 0).File)
+	f.settle()
+	if len(entry.results) != 2 || !errors.Is(entry.results[1].Err, chain.ErrNotSealed) || errors.Is(entry.results[1].Err, ErrNotStored) {
+		t.Errorf("results %+v, expected a refusal of the order", entry.results)
+	}
+	f.requireActions(station)
+}

@@ -37,6 +37,8 @@ type Order struct {
 	DeliveredAt  Timestamp `json:"delivered_at"`
 	TargetGroups []string  `json:"target_groups,omitempty"`
 	OneShot      bool      `json:"one_shot"`
+	// DiscountMilliseconds is subtracted from the IssuedAt of a postdated order to rank it among those of its subject.
+	DiscountMilliseconds int64 `json:"discount_ms,omitempty"`
 	// Targeted is true if the order has no target groups or names a group of
 	// this device.
 	Targeted bool `json:"targeted"`
@@ -58,6 +60,11 @@ type Order struct {
 	// Unavailable is empty, or says why Payload is nil: PayloadPruned or
 	// PayloadDamaged. A Consumer never receives such an entry.
 	Unavailable string `json:"unavailable,omitempty"`
+}
+
+// GetEffectiveTime returns the issue time by which the order supersedes others.
+func (o *Order) GetEffectiveTime() time.Time {
+	return time.UnixMilli(o.IssuedAt.UnixMilli() - o.DiscountMilliseconds)
 }
 
 // The values of Order.Unavailable.

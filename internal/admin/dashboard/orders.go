@@ -45,6 +45,7 @@ type orderView struct {
 	Counts *coverage.Counts `json:"counts"`
 
 	generation   uint32
+	effectiveAt  time.Time
 	sequence     uint64
 	demand       demand
 	targetGroups []string
@@ -59,7 +60,7 @@ func newOrderView(order client.Order) *orderView {
 	view := &orderView{
 		ID: order.ID, Subject: order.Subject, PayloadSize: len(order.Payload), Unavailable: order.Unavailable,
 		IssuedAt: order.IssuedAt, ExpiresAt: order.ExpiresAt, OneShot: order.OneShot, generation: order.Generation, sequence: order.Sequence,
-		targetGroups: order.TargetGroups,
+		targetGroups: order.TargetGroups, effectiveAt: order.GetEffectiveTime(),
 	}
 	if utf8.Valid(order.Payload) {
 		view.Text = strings.ToValidUTF8(string(order.Payload[:min(len(order.Payload), maxTextSize)]), "")
@@ -73,7 +74,7 @@ func newOrderView(order client.Order) *orderView {
 
 // compareNewestFirst is the reverse of the order in which stations supersede.
 func compareNewestFirst(a, b *orderView) int {
-	return cmp.Or(cmp.Compare(b.generation, a.generation), b.IssuedAt.Compare(a.IssuedAt.Time), strings.Compare(b.ID, a.ID))
+	return cmp.Or(cmp.Compare(b.generation, a.generation), b.effectiveAt.Compare(a.effectiveAt), b.IssuedAt.Compare(a.IssuedAt.Time), strings.Compare(b.ID, a.ID))
 }
 
 // orderList holds the newest orders of the peer's log.
@@ -92,7 +93,13 @@ func (l *orderList) addOrder(order client.Order, initialDemand demand) {
 	view.demand = initialDemand
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if index, isFound := slices.BinarySearchFunc(l.orders, view, compareNewestFirst); !isFound {
+	if index := slices.IndexFunc(l.orders, func(listed *orderView) bool { return listed.ID == view.ID }); index >= 0 {
+		if listed := l.orders[index]; !listed.effectiveAt.Equal(view.effectiveAt) {
+			listed.effectiveAt = view.effectiveAt
+			slices.SortFunc(l.orders, compareNewestFirst)
+		}
+	} else {
+		index, _ = slices.BinarySearchFunc(l.orders, view, compareNewestFirst)
 		if l.orders = slices.Insert(l.orders, index, view); len(l.orders) > maxOrderCount {
 			l.removeOldOrder()
 		}
@@ -125,11 +132,29 @@ func (l *orderList) readLog(ctx context.Context, peer *client.Client) error {
 	return nil
 }
 
+// refreshDiscounts reads the listed orders again that seem to supersede next, since their discounts may have changed.
+func (l *orderList) refreshDiscounts(ctx context.Context, peer *client.Client, next client.Order) {
+	var ids []string
+	l.mutex.Lock()
+	for _, listed := range l.orders {
+		if listed.Subject == next.Subject && listed.IssuedAt.After(next.IssuedAt.Time) && (listed.IssuedAt.After(time.Now()) || listed.IssuedAt.After(listed.effectiveAt)) {
+			ids = append(ids, listed.ID)
+		}
+	}
+	l.mutex.Unlock()
+	for _, id := range ids {
+		if order, err := peer.GetOrder(ctx, id); err == nil {
+			l.addOrder(order, demandNone)
+		}
+	}
+}
+
 // followLog returns when ctx ends.
 func (l *orderList) followLog(ctx context.Context, peer *client.Client) {
 	for cursor := l.cursor; ; cursor = "" {
 		for order, err := range peer.FollowOrders(ctx, cursor) {
 			if err == nil {
+				l.refreshDiscounts(ctx, peer, order)
 				l.addOrder(order, demandAutomatic)
 			}
 		}

@@ -33,7 +33,7 @@ func TestLogWithPostdatedOrderAcceptsCurrentOrdersAgain(t *testing.T) {
 	station.publishOrders(newOrder("gate", time.Second, []byte("close")), command)
 	for _, p := range []*testPeer{seed, station} {
 		p.waitForOrderCount(3)
-		if log := p.readLog(); log[0].Expired || !log[1].Superseded || log[2].Superseded {
+		if log := p.readLog(); log[0].Expired || !log[1].Superseded || log[2].Superseded || !log[1].GetEffectiveTime().Before(log[2].GetEffectiveTime()) {
 			t.Errorf("log %+v, expected a valid command, a superseded order and a current one", log)
 		}
 	}

@@ -44,7 +44,7 @@ func (d *Daemon) CloseSnapshot() (err error) {
 }
 
 func (d *Daemon) getClocks() witness.Clocks {
-	clocks := witness.Clocks{WallClock: func(time.Duration) int64 { return d.options.Now().UnixMilli() }}
+	clocks := witness.Clocks{WallClock: func(time.Duration) int64 { return d.options.Now().UnixMilli() }, IsWallClockTrusted: d.options.Config.Clock.Trusted}
 	clocks.BootID, clocks.BootTime = readBootClock()
 	createdAt := time.Now()
 	clocks.ReadSuspendedTime = func() time.Duration { // The boot clock counts a suspension, and the monotonic one does not.

@@ -138,6 +138,12 @@ func (l *Log) SetDiscounts(discounts orderset.Discounts) {
 	}
 }
 
+func (l *Log) getDiscount(id record.OrderID) int64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.summary.discounts[id]
+}
+
 // FindNewestIssuedAt returns the highest issue time, less its discount, of an order that is not abandoned, or 0.
 func (l *Log) FindNewestIssuedAt() int64 {
 	l.mutex.Lock()

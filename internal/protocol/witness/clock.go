@@ -178,6 +178,7 @@ func (s *Service) endClockHolds(now time.Duration) {
 			return false
 		}
 		s.config.OnEligibilityChanged()
+		s.WakeWaiters(now)
 		return true
 	}
 	wasHolding := max(c.holdUntil, c.doubtUntil) != wire.Past
@@ -197,7 +198,7 @@ func (s *Service) requestTimes(now time.Duration) {
 	c := &s.clock
 	fresh := slices.DeleteFunc(slices.Clone(c.samples), func(sample clockSample) bool { return sample.receivedAt < c.askedAt })
 	minAgreeingCount := 0
-	if now < c.doubtUntil {
+	if now < c.doubtUntil || s.isIssueTimeDoubtful(now, s.config.OrderSet.NewestIssuedAt()) {
 		minAgreeingCount = certainClockCount
 	}
 	hasAgreement := c.hasAgreement(fresh, minAgreeingCount)

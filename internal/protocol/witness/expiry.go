@@ -68,3 +68,15 @@ func (s *Service) AssessExpiry(now time.Duration, entry *orderset.Entry) (expiry
 	}
 	return eligibility.ExpiryUnknown, false
 }
+
+// IsNewestTimeOutvoted reports whether the newest issue time, which is the reading of one clock, is past entry.ExpiresAt,
+// while most of the clocks, and at least certainClockCount that agree, are within entry's lifetime.
+func (s *Service) IsNewestTimeOutvoted(now time.Duration, entry *orderset.Entry) bool {
+	if entry.ExpiresAt == 0 || s.config.OrderSet.NewestIssuedAt() < entry.ExpiresAt {
+		return false
+	}
+	count, isDecisive := s.countClocks(now, now, func(wallTime int64) bool {
+		return entry.IssuedAt-record.MaxClockSkew.Milliseconds() <= wallTime && wallTime < entry.ExpiresAt
+	})
+	return isDecisive && count >= certainClockCount && s.clock.hasAgreement(s.clock.samples, certainClockCount)
+}

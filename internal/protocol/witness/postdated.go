@@ -34,6 +34,8 @@ var (
 // postdatedOrders is what a peer knows about orders whose issue times are ahead of the clocks.
 type postdatedOrders struct {
 	isSaveDue bool
+	// provisionalLeads holds, for each provisional discount, the milliseconds from the order's arrival to its issue time.
+	provisionalLeads orderset.Discounts
 	// doubtedSubjects holds the subject hashes of the headers that wait for the clocks.
 	doubtedSubjects map[uint64]bool
 	// highestDoubted is the highest issue time that has started a round, so a replayed header starts none.
@@ -74,7 +76,7 @@ func (s *Service) LimitIssueTime(now time.Duration, issuedAt int64) int64 {
 func (s *Service) CheckIssueTime(now time.Duration, issuedAt int64) error {
 	if s.CheckWallClock(now); s.IsDoubting(now) && issuedAt < s.config.OrderSet.WindowStart() {
 		return ErrClocksAwaited // They may move the window back.
-	} else if !s.isIssueTimeDoubtful(now, issuedAt) {
+	} else if !s.isIssueTimeDoubtful(now, issuedAt) || s.config.IsWallClockTrusted && issuedAt <= s.readWallClock(now)+maxIssueLead {
 		return nil
 	}
 	if s.startDoubtRound(now); s.IsDoubting(now) {
@@ -86,7 +88,8 @@ func (s *Service) CheckIssueTime(now time.Duration, issuedAt int64) error {
 	}
 	formatTime := func(milliseconds int64) string { return time.UnixMilli(milliseconds).UTC().Format(time.RFC3339) }
 	return fmt.Errorf("%w: issued_at %s is over %v ahead of %d of the %d clocks of this peer and its witnesses (%s); "+
-		"correct the clock of the machine that drafted it, then create and sign a new order",
+		"correct the clock of the machine that drafted it, then create and sign a new order; "+
+		"if those clocks are wrong instead, correct them, or set clock.trusted at this peer",
 		ErrPostdated, formatTime(issuedAt), orderset.MaxIssueLead, count, len(s.clock.samples)+1, formatTime(s.clock.readMedian(now)))
 }
 
@@ -119,10 +122,13 @@ func (s *Service) IsDoubting(now time.Duration) bool { return now < s.clock.doub
 
 // DiscountNewOrder assesses an order that is being accepted, unless the end of a doubt will.
 func (s *Service) DiscountNewOrder(now time.Duration, entry *orderset.Entry) {
-	if s.CheckWallClock(now); s.IsDoubting(now) || s.config.OrderSet.Index().GetDiscounts()[entry.ID] > 0 {
+	s.CheckWallClock(now)
+	s.reviseProvisionalDiscounts(now, entry)
+	if s.IsDoubting(now) || s.config.OrderSet.Index().GetDiscounts()[entry.ID] > 0 {
 		return
 	}
 	if discount := s.ComputeDiscount(now, entry); discount > 0 {
+		s.classifyDiscount(now, entry)
 		s.recordDiscounts(now, orderset.Discounts{entry.ID: discount})
 	}
 }
@@ -213,6 +219,7 @@ func (s *Service) reviewDiscounts(now time.Duration) {
 	}
 	for _, entry := range slices.Backward(candidates) { // Each depends on those with lower issue times.
 		if discount := s.computeDiscountAfter(now, &entry, changes); discount > 0 {
+			s.classifyDiscount(now, &entry)
 			changes[entry.ID] = discount
 		}
 	}
@@ -228,6 +235,8 @@ func (s *Service) recordDiscounts(now time.Duration, changes orderset.Discounts)
 	for id, discount := range changes {
 		if discount > 0 {
 			s.config.Logger.Warn("order is issued in the future, so its issue time is discounted", "order_id", id.String())
+		} else {
+			delete(s.postdated.provisionalLeads, id)
 		}
 	}
 	s.config.OnEligibilityChanged()
@@ -237,7 +246,7 @@ func (s *Service) recordDiscounts(now time.Duration, changes orderset.Discounts)
 func (s *Service) saveDiscounts() {
 	if p := &s.postdated; p.isSaveDue {
 		p.isSaveDue = false
-		s.config.SaveState(orderset.DiscountsStateName, s.config.OrderSet.Index().GetDiscounts().Encode())
+		s.config.SaveState(orderset.DiscountsStateName, s.encodeDiscounts())
 	}
 }
 

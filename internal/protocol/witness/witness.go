@@ -32,6 +32,8 @@ const (
 type Clocks struct {
 	// WallClock returns the device's Unix time in milliseconds, which may be wrong. If it is nil, no clock expires an order.
 	WallClock func(now time.Duration) int64
+	// IsWallClockTrusted lets WallClock admit a published order that the witnesses' clocks call postdated.
+	IsWallClockTrusted bool
 	// BootID identifies the current boot of the operating system, or is empty. BootTime is the time from that boot to
 	// the creation of the core. Together they measure the time between two runs of the program.
 	BootID   string
@@ -134,6 +136,7 @@ func New(now time.Duration, config Config) *Service {
 	s.startCounter(now, config.State[CounterStateName])
 	s.startRecovery(now, config.State[SnapshotStateName])
 	s.resetClock(now)
+	s.postdated.provisionalLeads = decodeProvisionalLeads(config.State[orderset.DiscountsStateName])
 	if s.isIssueTimeDoubtful(now, config.OrderSet.NewestIssuedAt()) {
 		s.startDoubtRound(now)
 	}

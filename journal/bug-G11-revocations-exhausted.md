@@ -8,6 +8,10 @@
 
 **Fix.** Enrollment prints the keys that it has just replaced. `revocation create --data` omits those that a peer knows as revoked. Marking keys in the roster at drafting was rejected, because a draft may never be published.
 
-**Test.** The script `revocation_replaced`.
+That left bare `--replaced` failing, as a second tester showed. `publish` now keeps each confirmed revocation in the user's configuration directory, and `--replaced` omits the keys of
+those that the chain's head verifies. Where another account publishes, a limit of 64 keys without `--data` keeps the repeats from using up the generation's capacity.
+Letting peers drop subsumed revocations was rejected, because their digests would differ from those of the second release.
 
-**Cost.** `--replaced` without `--data` still lists every replaced key.
+**Test.** The scripts `revocation_replaced` and `revocation_repeated`, and `TestManyReplacedKeysNeedAPeer`.
+
+**Cost.** Over 64 replaced keys need `--data`.

@@ -6,7 +6,14 @@
 
 **Cause.** The versions derive different session keys and have different messages. Device targets are newer than the first release.
 
-**No fix was attempted.** Only a change of the first release's program could make it obey a device target. Linking would need all of wire version 1 in the current
-program, and the project keeps no code only for old programs. This release has the wire version of the second, so that upgrade is not affected.
+**Named devices: no fix is possible.** The first release's program decides whether it is targeted, from the signed header and its certificate. No newer peer can change either.
+It still verifies the order and logs it once, which is all that the brief's delivery means.
+
+**Two wire versions: within the brief's promises.** Authenticity and single delivery hold on both versions. The 30 s apply to peers that are connected through honest paths, and the two parts have no link.
+An upgraded station catches up like any returning peer. It stays a known issue because a confirmation covers only its own part.
+
+**Options, neither built.** Accepting the old session keys alone would open links that carry no order, since the messages differ too; a working link needs the first release's session, link, overlay, broadcast,
+reconciliation and chain packages beside the current ones. A relay between the two control-room peers would only automate the documented second `publish`.
+This release has the wire version of the second, so that upgrade is not affected.
 
 **Test.** `TestPeerWithTheKeysOfWireVersion1GetsASession`, an expected failure. It has the first release's key derivation, not its messages.

@@ -35,6 +35,9 @@ keeps orders beyond the peer's 30 days. Several peers can share one archive.`,
 			if err != nil {
 				return err
 			}
+			if result.RepairedCount > 0 {
+				fmt.Fprintf(command.ErrOrStderr(), "Warning: the archive had %s, which the peer's copies replaced.\n", formatCount(result.RepairedCount, "damaged or changed order file"))
+			}
 			fmt.Fprintf(command.OutOrStdout(), "Deliveries: %d; orders added: %d; pruned or damaged before any export: %d; of an abandoned branch: %d\nNext: quorumcast audit verify --network %s %s\n",
 				result.DeliveryCount, result.AddedCount, result.UnavailableCount, result.AbandonedCount, result.Network, quoteArguments(archivePath))
 			return nil
@@ -121,8 +124,8 @@ func printAuditReport(output io.Writer, report *audit.Report, isListed bool) {
 }
 
 func printSurveyReport(output io.Writer, title string, survey *audit.SurveyReport, isListed bool) {
-	fmt.Fprintf(output, "%s for order %s: %d stored, %d applied, %d failed, %d skipped, %d held, %d pending, %d missing the order\n",
-		title, survey.OrderID, len(survey.Stored), len(survey.Applied), len(survey.Failed), len(survey.Skipped), len(survey.Held), len(survey.Pending), len(survey.Missing))
+	fmt.Fprintf(output, "%s for order %s: %d stored, %d applied, %d failed, %d skipped, %d held, %d pending, %d missing the order, %d not targeted\n",
+		title, survey.OrderID, len(survey.Stored), len(survey.Applied), len(survey.Failed), len(survey.Skipped), len(survey.Held), len(survey.Pending), len(survey.Missing), len(survey.Untargeted))
 	printDevices := func(state string, names []string) {
 		if isListed && len(names) > 0 {
 			printField(output, state, "%s", joinEscaped(names))
@@ -135,4 +138,5 @@ func printSurveyReport(output io.Writer, title string, survey *audit.SurveyRepor
 	printDevices("Held", survey.Held)
 	printDevices("Pending", survey.Pending)
 	printDevices("Missing", survey.Missing)
+	printDevices("Not targeted", survey.Untargeted)
 }

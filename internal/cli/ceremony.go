@@ -35,7 +35,12 @@ func newRotationAbandonCommand() *cobra.Command {
 				}
 				id = draft.ID()
 			}
-			history := ceremony.LocateHistory(keyPath)
+			key, publicKey, err := openAdministratorKey(keyPath)
+			if err != nil {
+				return err
+			}
+			defer key.Close()
+			history := locateHistories(command.ErrOrStderr(), keyPath, publicKey)
 			if err := checkAbandonable(chain, history, id); err != nil {
 				return err
 			}
@@ -67,7 +72,7 @@ func newRotationAbandonCommand() *cobra.Command {
 	return command
 }
 
-func checkAbandonable(chain *record.Chain, history ceremony.History, id record.Hash) error {
+func checkAbandonable(chain *record.Chain, history ceremony.Histories, id record.Hash) error {
 	for _, generation := range chain.ListGenerations() {
 		if generation.Hash == id {
 			return fmt.Errorf("rotation %s is in the chain as generation %d and cannot be abandoned; draft the next rotation instead", id, generation.Number)
@@ -75,7 +80,7 @@ func checkAbandonable(chain *record.Chain, history ceremony.History, id record.H
 	}
 	successors, err := history.ListSuccessors()
 	if err == nil && !slices.ContainsFunc(successors, func(successor ceremony.Successor) bool { return successor.Rotation == id }) {
-		return fmt.Errorf("%s has no rotation %s, so this key has nothing to abandon; check --key", history, id)
+		return fmt.Errorf("%s has no rotation %s, so this key has nothing to abandon; check --key", history[0], id)
 	}
 	return err
 }

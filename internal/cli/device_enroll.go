@@ -78,7 +78,7 @@ Keep the roster: coverage, revocation and retiring the enrollment key need it.`,
 		return err
 	})
 	flags.StringArrayVar(&options.groups, "group", nil, "`GROUP` that orders can target (repeatable)")
-	flags.BoolVar(&options.mayReplace, "replace", false, "with --from, accept new keys for enrolled devices")
+	flags.BoolVar(&options.mayReplace, "replace", false, "with --from, accept new keys for enrolled devices; with --name, accept a key that the device replaced by mistake")
 	for _, field := range deviceFieldFlags {
 		if field.isBoolean {
 			flags.Bool(field.name, false, field.usage)
@@ -114,7 +114,10 @@ func runEnroll(command *cobra.Command, options *enrollOptions) error {
 	if options.rosterPath == "" {
 		options.rosterPath = enrollment.GetDefaultRosterPath(options.keyPath, chain.NetworkID())
 	}
-	issuer, err := enrollment.Open(enrollment.Config{Chain: chain, Signer: key, RosterPath: options.rosterPath, Bootstrap: options.bootstrap, Witnesses: options.witnesses})
+	issuer, err := enrollment.Open(enrollment.Config{
+		Chain: chain, Signer: key, RosterPath: options.rosterPath, Bootstrap: options.bootstrap, Witnesses: options.witnesses,
+		MayRestoreKey: options.mayReplace && options.sheetPath == "", // An outdated sheet must not undo a replacement.
+	})
 	if err != nil {
 		return err
 	}

@@ -58,6 +58,7 @@ func newPublishCommand() *cobra.Command {
 			for _, published := range publications {
 				err = errors.Join(err, published.write(command, isJSON))
 			}
+			saveConfirmedRevocations(publications)
 			reportUnsealedOrders(command, peer, publications)
 			return summarizePublications(publications, err)
 		},

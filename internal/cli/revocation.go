@@ -3,14 +3,11 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"marrowbasin.example/quorumcast/internal/admin/roster"
-	"marrowbasin.example/quorumcast/internal/node/daemon"
-	"marrowbasin.example/quorumcast/internal/node/datadir"
 	"marrowbasin.example/quorumcast/internal/osutil/safefile"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -43,10 +40,6 @@ keys sign against RECORD` + signingChainSuffix + `. Publish both records in one 
 			if err != nil {
 				return err
 			}
-			keys, err := selectDeviceKeys(devices, fleet, &options)
-			if err != nil {
-				return err
-			}
 			chainPath := options.chainPath
 			if options.rotationPath != "" {
 				adoption, err := startAdoption(chain, options.rotationPath)
@@ -54,6 +47,12 @@ keys sign against RECORD` + signingChainSuffix + `. Publish both records in one 
 					return err
 				}
 				chain, chainPath = adoption.Chain, options.outputPath+signingChainSuffix
+			}
+			keys, err := selectDeviceKeys(chain, devices, fleet, &options)
+			if err != nil {
+				return err
+			}
+			if options.rotationPath != "" {
 				if err := writeOutputFile(chainPath, chain.Armor()); err != nil {
 					return err
 				}
@@ -70,7 +69,7 @@ keys sign against RECORD` + signingChainSuffix + `. Publish both records in one 
 	flags.StringVar(&options.rotationPath, "rotation", "", "signed rotation `RECORD` that the revocation will be published with")
 	flags.StringVar(&options.rosterPath, "roster", "", "roster `FILE`, to select devices by name")
 	flags.BoolVar(&options.hasReplacedKeys, "replaced", false, "revoke every key that the roster lists as replaced, once all spares are installed")
-	flags.StringVar(&options.dataPath, "data", "", "omit the keys that the peer with data directory `DIR` knows as revoked")
+	flags.StringVar(&options.dataPath, "data", "", "with --replaced, omit the replaced keys whose current revocation the peer with data directory `DIR` holds")
 	flags.StringArrayVar(&options.certificatePaths, "certificate", nil, "revoke the key in the certificate `FILE` (repeatable)")
 	flags.StringVar(&options.reason, "reason", "", "`TEXT` for the signers and for auditors")
 	flags.StringVar(&options.outputPath, "out", "", "`RECORD` file to write")
@@ -78,7 +77,7 @@ keys sign against RECORD` + signingChainSuffix + `. Publish both records in one 
 	return newParentCommand("revocation", "Exclude stolen or replaced devices", create)
 }
 
-func selectDeviceKeys(devices []string, fleet *roster.Roster, options *revocationOptions) (keys []record.DeviceKey, err error) {
+func selectDeviceKeys(chain *record.Chain, devices []string, fleet *roster.Roster, options *revocationOptions) (keys []record.DeviceKey, err error) {
 	if fleet == nil {
 		fleet = &roster.Roster{}
 	}
@@ -100,31 +99,14 @@ func selectDeviceKeys(devices []string, fleet *roster.Roster, options *revocatio
 		keys = append(keys, certificate.DeviceKey)
 	}
 	if options.hasReplacedKeys {
-		for _, device := range fleet.Devices() {
-			for _, key := range device.ReplacedKeys {
-				if fleet.FindByKey(key) == nil { // Earlier releases enrolled a replaced key again, for another station.
-					keys = append(keys, key)
-				}
-			}
+		replacedKeys, err := selectReplacedKeys(chain, fleet, options)
+		if err != nil {
+			return nil, err
 		}
+		keys = append(keys, replacedKeys...)
 	}
 	if len(keys) == 0 {
-		return nil, errors.New("no device is selected; give a key, a name with --roster, --certificate, or --replaced with a roster that has replaced keys")
-	}
-	if options.dataPath == "" {
-		return keys, nil
-	}
-	return omitRevokedKeys(keys, options.dataPath)
-}
-
-func omitRevokedKeys(keys []record.DeviceKey, dataPath string) ([]record.DeviceKey, error) {
-	snapshot, err := daemon.OpenSnapshot(datadir.Directory(dataPath))
-	if err != nil {
-		return nil, err
-	}
-	defer snapshot.Close()
-	if keys = slices.DeleteFunc(keys, snapshot.Authority.IsRevoked); len(keys) == 0 {
-		return nil, fmt.Errorf("--data %s: every selected key is already revoked", dataPath)
+		return nil, errors.New("no device is selected; give a key, a name with --roster, --certificate, or --replaced with a roster that has replaced keys that are not revoked yet")
 	}
 	return keys, nil
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"os"
 	"os/exec"
+	"path/filepath"
 	"testing"
 
 	"github.com/rogpeppe/go-internal/testscript"
@@ -26,6 +27,9 @@ func TestScripts(t *testing.T) {
 		Setup: func(environment *testscript.Env) error {
 			// The race detector would otherwise delay the exit of every command by one second.
 			environment.Setenv("GORACE", "atexit_sleep_ms=0")
+			// os.UserConfigDir reads one of these.
+			environment.Setenv("HOME", filepath.Join(environment.WorkDir, ".account"))
+			environment.Setenv("AppData", environment.Getenv("HOME"))
 			return nil
 		},
 	})

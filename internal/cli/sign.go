@@ -127,8 +127,9 @@ func signDocuments(command *cobra.Command, chain *record.Chain, documents []docu
 	if err != nil {
 		return err
 	}
-	history := ceremony.LocateHistory(options.keyPath)
+	var history ceremony.Histories
 	if successor != nil {
+		history = locateHistories(command.ErrOrStderr(), options.keyPath, publicKey)
 		if err := history.Check(successor); err != nil {
 			return suggestAbandoning(err, options)
 		}

@@ -65,7 +65,8 @@ func (k *keyCeremony) buildDraftCommand(peerIndex int) []string {
 // signRecord returns what the last signer saw.
 func (k *keyCeremony) signRecord(path, chainPath string, keyPaths []string) (output string) {
 	for _, keyPath := range keyPaths[:credentials.Threshold] {
-		output = runProgram(k.t, executable, "sign", "--chain", chainPath, "--key", keyPath, "--yes", path)
+		// Other tests and runs sign other rotations with the same keys, so each ceremony has its own account.
+		output = runProgram(k.t, "env", "HOME="+k.directory, "XDG_CONFIG_HOME=", executable, "sign", "--chain", chainPath, "--key", keyPath, "--yes", path)
 	}
 	return output
 }

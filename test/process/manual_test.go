@@ -36,7 +36,7 @@ func runManualScript(t *testing.T, script string) string {
 	programDirectory := t.TempDir()
 	requireSuccess(t, os.Symlink(executable, filepath.Join(programDirectory, "quorumcast")))
 	command := exec.Command(requireProgram(t, "bash"), "-e", "-c", script)
-	command.Dir, command.Env = t.TempDir(), append(os.Environ(), "PATH="+programDirectory+":"+os.Getenv("PATH"))
+	command.Dir, command.Env = t.TempDir(), append(os.Environ(), "XDG_CONFIG_HOME="+t.TempDir(), "PATH="+programDirectory+":"+os.Getenv("PATH"))
 	shell := startProcess(t, command)
 	if err := shell.waitForExit(); err != nil {
 		t.Fatalf("%v\n%s%s", err, &shell.output, &shell.errorOutput)

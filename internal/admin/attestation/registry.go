@@ -3,6 +3,7 @@ package attestation
 import (
 	"crypto/sha256"
 	"errors"
+	"slices"
 
 	"marrowbasin.example/quorumcast/record"
 )
@@ -41,13 +42,30 @@ func (r *Registry) AddAmendment(encoded []byte) (*record.SignedAmendment, error)
 	if err != nil || amendment.Generation < r.chain.Generation() {
 		return nil, err
 	}
-	if err := r.chain.VerifyAmendment(amendment, nil); err != nil {
+	if err := r.addRevocations(r.chain, amendment); err != nil {
 		return nil, err
+	}
+	return amendment, nil
+}
+
+// AddRevocationOf verifies a revocation of generation, which must be in the chain, and adds its keys. Removed
+// administrator keys can sign one of a superseded generation, so the registry may then be used only to refuse devices.
+func (r *Registry) AddRevocationOf(generation uint32, encoded []byte) error {
+	amendment, err := record.DecodeAmendment(r.chain.NetworkID(), encoded)
+	if err != nil {
+		return err
+	}
+	return r.addRevocations(r.chain.Truncate(generation), amendment)
+}
+
+func (r *Registry) addRevocations(chain *record.Chain, amendment *record.SignedAmendment) error {
+	if err := chain.VerifyAmendment(amendment, nil); err != nil {
+		return err
 	}
 	for _, key := range amendment.RevokedDevices {
 		r.revoked[key] = true
 	}
-	return amendment, nil
+	return nil
 }
 
 // findPage returns the page of set that could list entry, which is nil if there is none or if it is missing.
@@ -59,13 +77,24 @@ func (r *Registry) findPage(set record.PagedSet, entry record.SetEntry) (page re
 	return page, index >= 0 && page == nil
 }
 
-func (r *Registry) isRevoked(key record.DeviceKey) bool {
-	for _, generation := range r.chain.ListGenerations()[1:] {
-		if page, _ := r.findPage(generation.Rotation.RevokedDevices, record.SetEntry{Value: key}); page.Contains(key) {
-			return true
-		}
+// isListedAsRevoked accepts the nil rotation of generation 1.
+func (r *Registry) isListedAsRevoked(rotation *record.Rotation, key record.DeviceKey) bool {
+	if rotation == nil {
+		return false
 	}
-	return r.revoked[key]
+	page, _ := r.findPage(rotation.RevokedDevices, record.SetEntry{Value: key})
+	return page.Contains(key)
+}
+
+func (r *Registry) isRevoked(key record.DeviceKey) bool {
+	return r.revoked[key] || slices.ContainsFunc(r.chain.ListGenerations(), func(generation *record.Generation) bool {
+		return r.isListedAsRevoked(generation.Rotation, key)
+	})
+}
+
+// IsRevocationCommitted reports whether the newest generation revokes key, so that every peer learns of it.
+func (r *Registry) IsRevocationCommitted(key record.DeviceKey) bool {
+	return r.revoked[key] || r.isListedAsRevoked(r.chain.Head().Rotation, key)
 }
 
 // CanDecideRevocation reports whether the registry knows if the rotation to generation revokes key.
@@ -79,6 +108,13 @@ func (r *Registry) CheckDevice(certificate *record.Certificate) error {
 	if r.isRevoked(certificate.DeviceKey) {
 		return ErrRevoked
 	}
+	if err := r.checkRetirement(certificate); err != nil {
+		return err
+	}
+	return r.chain.CheckSerial(certificate)
+}
+
+func (r *Registry) checkRetirement(certificate *record.Certificate) error {
 	if retirement := r.chain.FindRetirement(certificate.Issuer); retirement != nil {
 		entry := certificate.SetEntry(r.chain.NetworkID())
 		if page, isMissing := r.findPage(retirement.Issued, entry); isMissing {
@@ -87,5 +123,21 @@ func (r *Registry) CheckDevice(certificate *record.Certificate) error {
 			return errNotIssued
 		}
 	}
-	return r.chain.CheckSerial(certificate)
+	return nil
+}
+
+// WasValid reports whether the chain shows that peers accepted certificate at some time. Its serial must have been in its
+// issuer's range. The issuer's retirement must list it, or list its key as revoked, since it omits such certificates.
+func (r *Registry) WasValid(certificate *record.Certificate) bool {
+	isIssuer := func(retirement record.Retirement) bool { return retirement.Key.IssuerID() == certificate.Issuer }
+	wasInRange := false
+	for _, generation := range r.chain.ListGenerations() {
+		if rotation := generation.Rotation; rotation != nil && slices.ContainsFunc(rotation.Retirements, isIssuer) {
+			return r.checkRetirement(certificate) == nil || wasInRange && r.isListedAsRevoked(rotation, certificate.DeviceKey)
+		}
+		wasInRange = wasInRange || slices.ContainsFunc(generation.EnrollmentKeys, func(key record.EnrollmentKey) bool {
+			return key.Key.IssuerID() == certificate.Issuer && key.FirstSerial <= certificate.Serial && certificate.Serial <= key.LastSerial
+		})
+	}
+	return wasInRange
 }

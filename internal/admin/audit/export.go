@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -41,6 +42,8 @@ type ExportResult struct {
 	DeliveryCount, AddedCount, UnavailableCount int
 	// AbandonedCount orders are of a branch that a pin abandoned, and are only listed.
 	AbandonedCount int
+	// RepairedCount files in the archive did not hold their orders, and were replaced.
+	RepairedCount int
 }
 
 type exporter struct {
@@ -48,6 +51,7 @@ type exporter struct {
 	snapshot       *daemon.Snapshot
 	authorityMutex sync.Mutex
 	addedCount     atomic.Int64
+	repairedCount  atomic.Int64
 }
 
 // Export adds a peer's chain, orders and delivery log to the directory archive.
@@ -98,7 +102,7 @@ func Export(directory datadir.Directory, archive string, now time.Time) (ExportR
 	if err != nil {
 		return ExportResult{}, err
 	}
-	result := ExportResult{Network: snapshot.Chain().NetworkID(), DeliveryCount: len(log.Deliveries), AddedCount: int(e.addedCount.Load())}
+	result := ExportResult{Network: snapshot.Chain().NetworkID(), DeliveryCount: len(log.Deliveries), AddedCount: int(e.addedCount.Load()), RepairedCount: int(e.repairedCount.Load())}
 	for _, described := range log.Deliveries {
 		if described.IsAbandoned {
 			result.AbandonedCount++
@@ -137,7 +141,7 @@ func (e *exporter) prepareOrder(entry store.Entry, described *delivery) (path st
 	*described = delivery{
 		Sequence: entry.Sequence, ID: entry.ID, DeliveredAt: client.NewTimestamp(entry.DeliveredAt), IsArchived: err == nil, IsAbandoned: e.snapshot.IsAbandoned(entry.ID),
 	}
-	if described.IsAbandoned || entry.State != store.StateStored || (described.IsArchived && entry.Generation == e.snapshot.Chain().Generation()) {
+	if described.IsAbandoned || entry.State != store.StateStored {
 		return "", nil, nil
 	}
 	envelope, file, err := e.snapshot.ReadOrder(entry.ID)
@@ -150,12 +154,30 @@ func (e *exporter) prepareOrder(entry store.Entry, described *delivery) (path st
 	e.authorityMutex.Lock()
 	_ = e.snapshot.Authority.CheckSealed(envelope)
 	e.authorityMutex.Unlock()
-	if described.IsArchived {
+	switch content = file.Armor(); {
+	case !described.IsArchived:
+		described.IsArchived = true
+		e.addedCount.Add(1)
+	case e.isOrderFileIntact(path, entry.ID, content):
 		return "", nil, nil
+	default:
+		e.repairedCount.Add(1)
 	}
-	described.IsArchived = true
-	e.addedCount.Add(1)
-	return path, file.Armor(), nil
+	return path, content, nil
+}
+
+// isOrderFileIntact reports whether path holds expected, or order id with other valid signatures.
+func (e *exporter) isOrderFileIntact(path string, id record.OrderID, expected []byte) bool {
+	content, err := safefile.Read(path, record.MaxFileSize)
+	if err != nil || bytes.Equal(content, expected) {
+		return err == nil
+	}
+	file, err := record.ParseFile(content)
+	if err != nil || record.OrderID(file.ID()) != id {
+		return false
+	}
+	_, err = e.snapshot.Chain().VerifyOrderFile(file, nil)
+	return err == nil
 }
 
 // exportAuthority writes what the chain only commits to, under names that derive from the content.

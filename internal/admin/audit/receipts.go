@@ -39,7 +39,6 @@ type signedReceipt struct {
 }
 
 // SurveyReport lists the devices that have signed each state for one order in one survey, by name.
-// Stored includes the devices that the order does not target.
 type SurveyReport struct {
 	OrderID record.OrderID `json:"order_id"`
 	Nonce   string         `json:"nonce"`
@@ -50,6 +49,8 @@ type SurveyReport struct {
 	Skipped []string       `json:"skipped"`
 	Held    []string       `json:"held"`
 	Pending []string       `json:"pending"`
+	// Untargeted devices have the order, which does not address them.
+	Untargeted []string `json:"untargeted"`
 	// Unverified has the receipts of devices that peers now refuse, if there are any.
 	Unverified *SurveyReport `json:"unverified,omitempty"`
 }
@@ -83,7 +84,7 @@ func ExportReceipts(archive string, report *coverage.Report, fleet *roster.Roste
 	return safefile.Replace(filepath.Join(archive, receiptsName, report.Orders[0].ID+"-"+report.Nonce+".json"), content, fileMode)
 }
 
-func (v *archiveVerifier) addReceipts(content []byte) error {
+func (v *archiveVerifier) addReceipts(_ string, content []byte) error {
 	var file receiptFile
 	if err := json.Unmarshal(content, &file); err != nil {
 		return err
@@ -137,7 +138,7 @@ func (v *archiveVerifier) addReceipts(content []byte) error {
 
 func newSurveyReport(id record.OrderID, nonce string) *SurveyReport {
 	empty := []string{}
-	return &SurveyReport{id, nonce, empty, empty, empty, empty, empty, empty, empty, nil}
+	return &SurveyReport{id, nonce, empty, empty, empty, empty, empty, empty, empty, empty, nil}
 }
 
 func (r *SurveyReport) addDevice(state survey.State, name string, isExcluded bool) {
@@ -148,7 +149,7 @@ func (r *SurveyReport) addDevice(state survey.State, name string, isExcluded boo
 	}
 	names := [...]*[]string{
 		survey.StateMissing: &r.Missing, survey.StateStored: &r.Stored, survey.StateApplied: &r.Applied, survey.StateFailed: &r.Failed,
-		survey.StateSkipped: &r.Skipped, survey.StateHeld: &r.Held, survey.StatePending: &r.Pending, survey.StateUntargeted: &r.Stored,
+		survey.StateSkipped: &r.Skipped, survey.StateHeld: &r.Held, survey.StatePending: &r.Pending, survey.StateUntargeted: &r.Untargeted,
 	}[state]
 	*names = append(*names, name)
 }

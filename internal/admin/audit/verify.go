@@ -70,12 +70,12 @@ type OrderReport struct {
 // orderListing is what the delivery logs say about one archived order.
 type orderListing struct {
 	deliveredAt, unverifiedDeliveredAt map[string]client.Timestamp
-	// isAttested and isSealed come from devices that the administrators accept or have revoked.
+	// isAttested and isSealed come from devices that were once valid, so that the replacement of an exporting peer does not invalidate its archive.
 	isAttested, isSealed bool
 }
 
 // addDelivery keeps the first delivery at each station.
-func (l *orderListing) addDelivery(deviceName string, entry delivery, exclusion error) {
+func (l *orderListing) addDelivery(deviceName string, entry delivery, exclusion error, canAttest bool) {
 	if l.deliveredAt == nil {
 		l.deliveredAt, l.unverifiedDeliveredAt = map[string]client.Timestamp{}, map[string]client.Timestamp{}
 	}
@@ -86,14 +86,9 @@ func (l *orderListing) addDelivery(deviceName string, entry delivery, exclusion 
 	if earlier, isListed := times[deviceName]; !isListed || entry.DeliveredAt.Before(earlier.Time) {
 		times[deviceName] = entry.DeliveredAt
 	}
-	if canAttest(exclusion) {
+	if canAttest {
 		l.isAttested, l.isSealed = true, l.isSealed || entry.IsSealed
 	}
-}
-
-// canAttest includes revoked devices, because the routine replacement of an exporting peer must not invalidate its archive.
-func canAttest(exclusion error) bool {
-	return exclusion == nil || errors.Is(exclusion, attestation.ErrRevoked)
 }
 
 type archiveVerifier struct {
@@ -122,8 +117,8 @@ func VerifyArchive(archive string, network record.NetworkID) (*Report, error) {
 		archive: archive, evidence: NewEvidence(chain), devices: attestation.NewRegistry(chain), listings: map[record.OrderID]orderListing{},
 		report: &Report{Network: network, Generation: chain.Generation(), Head: chain.HeadHash(), Logs: []LogReport{}, Orders: []OrderReport{}, Failures: []string{}},
 	}
-	v.readDirectory(sealsName, 1, record.MaxSignedSize, func(page []byte) error { v.evidence.addPage(page); return nil })
-	v.readDirectory(devicePagesName, 1, record.MaxSignedSize, func(page []byte) error { v.devices.AddPages(page); return nil })
+	v.readDirectory(sealsName, 1, record.MaxSignedSize, func(_ string, page []byte) error { v.evidence.addPage(page); return nil })
+	v.readDirectory(devicePagesName, 1, record.MaxSignedSize, func(_ string, page []byte) error { v.devices.AddPages(page); return nil })
 	v.readDirectory(amendmentsName, 1, record.MaxSignedSize, v.addAmendment)
 	v.readDirectory(deliveriesName, 1, maxDeliveriesSize, v.addLog)
 	v.readDirectory(ordersName, runtime.GOMAXPROCS(0), record.MaxFileSize, v.addOrder)
@@ -150,7 +145,7 @@ func (v *archiveVerifier) addFailure(format string, values ...any) {
 
 // readDirectory accepts a missing directory, because archivers drop empty ones,
 // and skips hidden files, which file managers and interrupted writes leave.
-func (v *archiveVerifier) readDirectory(name string, workerCount, maxSize int, add func(content []byte) error) {
+func (v *archiveVerifier) readDirectory(name string, workerCount, maxSize int, add func(fileName string, content []byte) error) {
 	entries, err := os.ReadDir(filepath.Join(v.archive, name))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		v.addFailure("%v", err)
@@ -162,7 +157,7 @@ func (v *archiveVerifier) readDirectory(name string, workerCount, maxSize int, a
 		}
 		content, err := safefile.Read(filepath.Join(v.archive, name, entry.Name()), maxSize)
 		if err == nil {
-			err = add(content)
+			err = add(entry.Name(), content)
 		}
 		if err != nil {
 			v.addFailure("%s: %v", filepath.Join(name, entry.Name()), err)
@@ -171,7 +166,7 @@ func (v *archiveVerifier) readDirectory(name string, workerCount, maxSize int, a
 	})
 }
 
-func (v *archiveVerifier) addAmendment(encoded []byte) error {
+func (v *archiveVerifier) addAmendment(_ string, encoded []byte) error {
 	amendment, err := v.devices.AddAmendment(encoded)
 	if amendment != nil {
 		v.evidence.adoptOrders(amendment.AdoptedOrders)
@@ -179,15 +174,15 @@ func (v *archiveVerifier) addAmendment(encoded []byte) error {
 	return err
 }
 
-func (v *archiveVerifier) addLog(content []byte) error {
+func (v *archiveVerifier) addLog(_ string, content []byte) error {
 	var log deliveryLog
 	device, err := attestation.Verify(v.evidence.chain, deliveriesNamespace, content, &log)
 	if err != nil {
 		return err
 	}
 	summary := LogReport{Device: device.Name, DeviceKey: device.DeviceKey, ExportedAt: log.ExportedAt, DeliveryCount: len(log.Deliveries)}
-	exclusion := v.devices.CheckDevice(device)
-	if v.hasAttestingLog = v.hasAttestingLog || canAttest(exclusion); exclusion != nil {
+	exclusion, canAttest := v.devices.CheckDevice(device), v.devices.WasValid(device)
+	if v.hasAttestingLog = v.hasAttestingLog || canAttest; exclusion != nil {
 		summary.Exclusion = exclusion.Error()
 	}
 	for _, entry := range log.Deliveries {
@@ -196,14 +191,14 @@ func (v *archiveVerifier) addLog(content []byte) error {
 			continue
 		}
 		listing := v.listings[entry.ID]
-		listing.addDelivery(device.Name, entry, exclusion)
+		listing.addDelivery(device.Name, entry, exclusion, canAttest)
 		v.listings[entry.ID] = listing
 	}
 	v.report.Logs = append(v.report.Logs, summary)
 	return nil
 }
 
-func (v *archiveVerifier) addOrder(text []byte) error {
+func (v *archiveVerifier) addOrder(fileName string, text []byte) error {
 	file, err := record.ParseFile(text)
 	if err != nil {
 		return err
@@ -229,6 +224,9 @@ func (v *archiveVerifier) addOrder(text []byte) error {
 	}
 	if err != nil {
 		return err
+	}
+	if fileName != order.ID.String()+orderSuffix {
+		return fmt.Errorf("the file holds order %s, so its name must be %[1]s%s", order.ID, orderSuffix)
 	}
 	for _, signer := range v.evidence.chain.ListSigners(verified.Envelope()) {
 		order.Signers = append(order.Signers, signer.Name)

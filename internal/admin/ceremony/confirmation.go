@@ -65,7 +65,9 @@ func Confirm(directory datadir.Directory) (content []byte, generation uint32, er
 	for entry := range iterateBranchEntries(snapshot) {
 		if entry.Generation == status.Generation && entry.State == store.StateStored {
 			envelope, _, err := snapshot.ReadOrder(entry.ID)
-			if err != nil {
+			if errors.Is(err, store.ErrDamaged) {
+				continue
+			} else if err != nil {
 				return nil, 0, err
 			}
 			statement.Envelope = envelope.Encode()
@@ -142,12 +144,15 @@ func (e *Erasure) AddConfirmation(content []byte) error {
 func (e *Erasure) checkDevices(device *record.Certificate, statement *confirmation) error {
 	e.registry.AddPages(statement.Pages...)
 	for _, encoded := range statement.Revocations {
-		if _, err := e.registry.AddAmendment(encoded); err != nil {
+		if err := e.registry.AddRevocationOf(statement.Generation, encoded); err != nil {
 			return err
 		}
 	}
 	if !e.registry.CanDecideRevocation(statement.Generation, device.DeviceKey) {
 		return fmt.Errorf("the confirmation of %q lacks the rotation's revoked devices; create it again with this release", device.Name)
+	}
+	if !e.registry.CanDecideRevocation(e.chain.Generation(), device.DeviceKey) {
+		return fmt.Errorf("%q confirms generation %d, and the rotation to generation %d may revoke it; get a new confirmation", device.Name, statement.Generation, e.chain.Generation())
 	}
 	for _, certificate := range append(slices.Clip(e.Devices), device) {
 		if err := e.registry.CheckDevice(certificate); err != nil {

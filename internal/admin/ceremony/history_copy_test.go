@@ -12,6 +12,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 )
 
+// The copies are on two machines, so they share no account's history.
 func TestCopyOfAKeyFileRefusesASecondSuccessor(t *testing.T) {
 	genesis := credentials.New(1)
 	_, first := genesis.Rotate(credentials.RotationOptions{})

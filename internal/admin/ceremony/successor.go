@@ -118,7 +118,7 @@ func (h History) update(change func([]Successor) ([]Successor, error)) (err erro
 		return err
 	}
 	if err := safefile.Replace(string(h), append(content, '\n'), 0o600); err != nil {
-		return fmt.Errorf("record the rotation beside the key: %w; the key's directory must be writable", err)
+		return fmt.Errorf("record the signed rotation: %w; that directory must be writable", err)
 	}
 	return nil
 }

@@ -44,7 +44,8 @@ func (x rosterIndex) addDevice(device *roster.Device) {
 // checkUnique refuses a key that is due for revocation, and a name that orders cannot tell from another.
 func (x rosterIndex) checkUnique(device *roster.Device) error {
 	if name, isReplaced := x.namesByReplacedKey[device.DeviceKey]; isReplaced {
-		return fmt.Errorf("key %s of %q was replaced earlier; use the new device's request, or empty this one's data directory and run 'quorumcast device init' again",
+		return fmt.Errorf("key %s of %q was replaced earlier; use the new device's request, or empty this one's data directory and run 'quorumcast device init' again. "+
+			"If the replacement was a mistake and the key is not revoked, enroll %[2]q with --name, this key's --request and --replace",
 			device.DeviceKey, name)
 	}
 	if serials := x.serialsByTarget[record.FormatDeviceTarget(device.Name)]; len(serials) > 0 && !slices.Contains(serials, device.Serial) {

@@ -36,6 +36,8 @@ type Config struct {
 	RosterPath string
 	Bootstrap  []string
 	Witnesses  []record.DeviceFingerprint
+	// MayRestoreKey lets a station return to a key that it replaced, which undoes a mistaken replacement.
+	MayRestoreKey bool
 }
 
 // Issuer holds the roster's lock until Close.
@@ -213,6 +215,9 @@ func (i *Issuer) register(device roster.Device) (result Result, err error) {
 		}
 	}
 	device = roster.Device{Certificate: device.Certificate, SpareColumns: device.SpareColumns, Line: device.Line}
+	if i.MayRestoreKey && existing != nil && slices.Contains(existing.ReplacedKeys, device.DeviceKey) {
+		delete(i.index.namesByReplacedKey, device.DeviceKey)
+	}
 	if err := i.index.checkUnique(&device); err != nil {
 		return Result{}, err
 	}
@@ -224,6 +229,7 @@ func (i *Issuer) register(device roster.Device) (result Result, err error) {
 		case existing.DeviceKey != device.DeviceKey:
 			change, device.ReplacedKeys = ChangeReplaced, append(slices.Clip(existing.ReplacedKeys), existing.DeviceKey)
 			device.ReplacedCertificates = slices.Concat(existing.ReplacedCertificates, existing.ListCertificates())
+			restoreCurrentKey(&device)
 		case i.isCurrent(existing.Issued, device.Certificate):
 			change, device.Issued, device.EarlierCertificates = ChangeNone, existing.Issued, existing.EarlierCertificates
 		default:
@@ -236,6 +242,20 @@ func (i *Issuer) register(device roster.Device) (result Result, err error) {
 	i.index.addDevice(&device)
 	result.Entry, result.Change, result.isFirstEnrollment = i.roster.FindBySerial(device.Serial), change, existing == nil
 	return result, nil
+}
+
+// restoreCurrentKey takes the current key and its certificates off the replaced ones of device.
+func restoreCurrentKey(device *roster.Device) {
+	device.ReplacedKeys = slices.DeleteFunc(device.ReplacedKeys, func(key record.DeviceKey) bool { return key == device.DeviceKey })
+	var replaced []*record.Certificate
+	for _, certificate := range device.ReplacedCertificates {
+		if certificate.DeviceKey == device.DeviceKey {
+			device.EarlierCertificates = append(device.EarlierCertificates, certificate)
+		} else {
+			replaced = append(replaced, certificate)
+		}
+	}
+	device.ReplacedCertificates = replaced
 }
 
 // isCurrent reports whether issued is what this issuer would produce for template.

@@ -109,7 +109,7 @@ func (s *Snapshot) FindNewestIssuedAt() int64 { return s.newLog(nil).FindNewestI
 func (s *Snapshot) GetWindowStart() int64 { return orderset.ComputeWindowStart(s.FindNewestIssuedAt()) }
 
 // ReadOrder returns the signed record of a delivered order. Its error matches
-// store.ErrPruned if the body has been deleted.
+// store.ErrPruned if the body has been deleted, and store.ErrDamaged if the chain does not verify the stored copy.
 func (s *Snapshot) ReadOrder(id record.OrderID) (*record.Envelope, *record.File, error) {
 	encoded, payload, err := s.Store.ReadOrder(id)
 	if err != nil {
@@ -120,5 +120,8 @@ func (s *Snapshot) ReadOrder(id record.OrderID) (*record.Envelope, *record.File,
 		return nil, nil, err
 	}
 	file, err := s.Chain().ExportOrder(envelope, payload)
-	return envelope, file, err
+	if err != nil {
+		return nil, nil, fmt.Errorf("%w: %w", store.ErrDamaged, err)
+	}
+	return envelope, file, nil
 }

@@ -45,6 +45,7 @@ type activeSegment struct {
 
 // Append delivers a batch of orders, and returns the entries that it added. An order that the log already holds adds
 // none, and is stored again under its sequence number if its record is damaged, or is pruned and the order is Published.
+// So is one with other signatures, because the stored ones may be of a branch that a pin abandoned.
 // Readers see an order only after its sync. After an error they see none of the batch, or under a disk cap only the
 // returned entries, and Append may be called again.
 func (s *Store) Append(deliveredAt time.Time, orders []Order) ([]Entry, error) {
@@ -195,7 +196,7 @@ func (s *Store) assignSequences(records []pendingRecord) []pendingRecord {
 			lastSequence++
 			sequence, pending.startID = lastSequence, s.startID
 		} else {
-			if _, err := s.Read(sequence); err == nil || errors.Is(err, ErrPruned) && pending.flags&flagPublished == 0 {
+			if envelope, _, err := s.ReadOrder(pending.id); err == nil && bytes.Equal(envelope, pending.envelope) || errors.Is(err, ErrPruned) && pending.flags&flagPublished == 0 {
 				continue
 			}
 			original, _ := s.getMetadata(sequence)

@@ -6,3 +6,5 @@
 - **Fix.** The 60th loss of one frame closes the link. In the test that ends it after 0.8 MB.
 - **Test.** `TestNeighborThatAcknowledgesOnlyEmptyPacketsCannotKeepTheUplinkBusy`.
 - **Cost.** None on a usable link. A neighbor can still multiply what it is sent by up to 60.
+- **Second case.** Each reconnection gave a client 128 KiB more at live priority. What it has drawn now outlasts its link.
+  `TestReconnectingDoesNotRenewLiveCredit` fails without that.

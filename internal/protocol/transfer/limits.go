@@ -83,7 +83,8 @@ type usage struct {
 	updatedAt   time.Duration
 	reads       timeBudget
 	// renewal is in debt for quotaPeriod after servedBytes has been reset.
-	renewal timeBudget
+	renewal   timeBudget
+	liveBytes int64 // client.liveBytes when its last link closed
 }
 
 func (u *usage) getServedBytes(now time.Duration, quota float64) float64 {
@@ -120,6 +121,7 @@ func (s *server) admitClient(now time.Duration, l *link.Link, quota float64) cli
 	c.usage = usage{linkKey: l.Certificate().LinkKey, updatedAt: now, renewal: timeBudget{now}}
 	if index := slices.IndexFunc(s.formerClients, func(u usage) bool { return u.linkKey == c.usage.linkKey }); index >= 0 {
 		c.usage = s.formerClients[index]
+		c.liveBytes = max(c.liveBytes, c.usage.liveBytes)
 		s.formerClients = slices.Delete(s.formerClients, index, index+1)
 	}
 	// The client may have lost its disk again. It cannot prove that, so this happens once in each quotaPeriod.
@@ -131,7 +133,9 @@ func (s *server) admitClient(now time.Duration, l *link.Link, quota float64) cli
 }
 
 func (s *server) dismissClient(now time.Duration, n *neighbor, quota float64) {
-	if n.usage.getServedBytes(now, quota) < minSavedUsageBytes && n.usage.reads.getDebt(now) < readPeriod/4 &&
+	n.usage.liveBytes = n.liveBytes
+	hasLiveCredit := s.liveBytes-n.liveBytes > int64(min(initialLiveCredit, quota))-minSavedUsageBytes
+	if hasLiveCredit && n.usage.getServedBytes(now, quota) < minSavedUsageBytes && n.usage.reads.getDebt(now) < readPeriod/4 &&
 		n.usage.renewal.getDebt(now) == 0 {
 		return
 	}

@@ -94,6 +94,9 @@ func Start(options Options) (*Daemon, error) {
 	if options.DiskStallTimeout == 0 {
 		options.DiskStallTimeout = diskStallTimeout
 	}
+	if options.FileSystem == nil {
+		options.FileSystem = store.OSFileSystem{}
+	}
 	if options.Now == nil {
 		options.Now = time.Now
 	}
@@ -156,9 +159,11 @@ func (d *Daemon) start() (err error) {
 
 // openStore returns the state files that belong to the core.
 func (d *Daemon) openStore() (states map[string][]byte, err error) {
+	fileSystem := &store.StartupFileSystem{FileSystem: d.options.FileSystem}
+	defer fileSystem.EndStartup()
 	d.store, err = store.Open(store.Config{
 		Directory: d.options.Directory.StorePath(), Network: d.identity.Chain.NetworkID(),
-		FileSystem: d.options.FileSystem, MaxDiskBytes: int64(d.options.Config.Storage.MaxMiB) << 20,
+		FileSystem: fileSystem, MaxDiskBytes: int64(d.options.Config.Storage.MaxMiB) << 20,
 		NeverRunPath: d.options.Directory.NeverRunPath(), OnDamage: d.handleDamage, Logger: d.options.Logger,
 	})
 	if err != nil {
@@ -169,6 +174,7 @@ func (d *Daemon) openStore() (states map[string][]byte, err error) {
 	} else if err != nil {
 		return nil, err
 	}
+	d.rebuildAbandonedState(states)
 	return states, d.openDelivery(states)
 }
 

@@ -131,6 +131,11 @@ func (d *Daemon) retryStateWrites(failedWrites map[string]peer.StateWrite) {
 		_ = d.writeState(write, failedWrites) // The core has had its answer.
 	}
 	d.store.ProbeFailedWrites()
+	var isAppendPending bool
+	d.Call(func(_ time.Duration, core *peer.Peer) { isAppendPending = core.OrderSet().WriteFailure() != nil })
+	if !isAppendPending {
+		d.store.ProbeFailedAppend()
+	}
 }
 
 func (d *Daemon) prepareLog() {

@@ -19,7 +19,8 @@ func (d *Daemon) findDiskFailure() error {
 	return storage.WriteError
 }
 
-// runStallMonitor fails the orders that are queued behind a write that hangs. The core can then release their memory.
+// runStallMonitor fails the orders that are queued behind a write that hangs. The core can then release their memory,
+// and relay under a chain whose write is among them.
 func (d *Daemon) runStallMonitor() {
 	for d.sleep(diskCheckInterval) {
 		if d.writer.getBusyDuration() <= d.options.DiskStallTimeout {
@@ -28,6 +29,7 @@ func (d *Daemon) runStallMonitor() {
 		d.Call(func(now time.Duration, core *peer.Peer) {
 			if err := d.findDiskFailure(); err != nil {
 				core.HandleOrdersWritten(now, listOrderIDs(d.writer.takeOrders()), markDiskError(err))
+				core.HandleDiskStalled(now, markDiskError(err))
 			}
 		})
 	}

@@ -151,15 +151,30 @@ func TestDiskCapPrunesPayloadsWithoutFetchingThemAgain(t *testing.T) {
 	seed.waitForOrderCount(orderCount)
 	capped.stop()
 	capped.start().waitForOrderCount(orderCount)
+	checkCappedLog(t, capped, orderCount)
+	capped.publishOrders(orders[0]) // stores its payload again, until it has spread and further orders need the space
+	capped.waitForStatus("the cap", func(status client.Status) bool { return status.Storage.DiskBytes <= 1<<20 })
+	if fetchedCount, entryCount := capped.GetStatus().Counters.CatchUpOrders, len(capped.readLog()); fetchedCount != 0 || entryCount != orderCount {
+		t.Errorf("%d orders fetched and %d entries after the replay, expected 0 and %d", fetchedCount, entryCount, orderCount)
+	}
+	for index := orderCount; index < 2*orderCount; index++ {
+		capped.storeOrders(newOrder("pumps", time.Duration(index)*time.Second, make([]byte, record.MaxPayloadSize)))
+	}
+	seed.waitForOrderCount(2 * orderCount)
+	capped.waitForStatus("the pruning", func(status client.Status) bool {
+		return status.UnconfirmedCount == 0 && status.Storage.DiskBytes <= 1<<20
+	})
+	checkCappedLog(t, capped, 2*orderCount)
+}
+
+func checkCappedLog(t *testing.T, capped *testPeer, orderCount int) {
+	t.Helper()
 	status, log := capped.GetStatus(), capped.readLog()
 	if status.Storage.DiskBytes > 1<<20 || status.Counters.CatchUpOrders != 0 || len(log) != orderCount {
 		t.Errorf("storage %+v, %d orders fetched, %d entries", status.Storage, status.Counters.CatchUpOrders, len(log))
 	}
 	if log[0].Unavailable != client.PayloadPruned || log[orderCount-1].Unavailable != "" {
 		t.Errorf("oldest payload is %q and newest is %q, expected only the oldest pruned", log[0].Unavailable, log[orderCount-1].Unavailable)
-	}
-	if capped.publishOrders(orders[0]); len(capped.readLog()) != orderCount {
-		t.Errorf("%d entries after the replay of a pruned order, expected %d", len(capped.readLog()), orderCount)
 	}
 }
 

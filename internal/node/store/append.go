@@ -170,7 +170,7 @@ func (s *Store) commitRecords(summary *segment, records []pendingRecord, addedIn
 		if sequence, _ := s.numbering.findSequence(header.entryNumber); sequence > s.table.count {
 			delivered = append(delivered, header.toEntry(sequence))
 		} else {
-			s.config.Logger.Info("stored a damaged or pruned log entry again", "sequence", sequence, "order_id", header.id)
+			s.config.Logger.Info("stored a log entry again, to repair it or to keep it from pruning", "sequence", sequence, "order_id", header.id)
 		}
 		summary.newestIssuedAt = max(summary.newestIssuedAt, header.issuedAt)
 		s.applyRecord(header)

@@ -19,6 +19,14 @@ func (f osFile) ChangeTime() int64 {
 	return status.Ctim.Nano()
 }
 
+func (f osFile) AccessTime() int64 {
+	var status unix.Stat_t
+	if unix.Fstat(int(f.Fd()), &status) != nil {
+		return 0
+	}
+	return status.Atim.Nano()
+}
+
 func (f osFile) InodeGeneration() uint32 {
 	const getVersion = unix.FS_IOC_GETFLAGS + ('v'-'f')<<8 // FS_IOC_GETVERSION differs only in its type.
 	generation, err := unix.IoctlGetInt(int(f.Fd()), getVersion)

@@ -30,6 +30,9 @@ func (s *Store) GetEpoch() uint64 { return s.epoch }
 // IsNeverRun reports whether the epoch began with the file Config.NeverRunPath, so that no earlier log existed.
 func (s *Store) IsNeverRun() bool { return s.isNeverRun }
 
+// HasLostStateFile reports whether Open found fewer critical states than the previous start left.
+func (s *Store) HasLostStateFile() bool { return s.hasLostStateFile }
+
 // epochEvidence is what the files say about the store's past.
 type epochEvidence struct {
 	markers           markerListing
@@ -38,6 +41,7 @@ type epochEvidence struct {
 	savedEpoch        []byte // nil if the epoch file is missing or damaged
 	hasNeverRunFile   bool
 	hasLostSuccessors bool
+	hasDamagedInode   bool // in the state directory
 	// isLegacy means that the log predates epochs, had finished its recovery, and is intact.
 	isLegacy bool
 }
@@ -53,6 +57,9 @@ func (s *Store) readEpochEvidence() (evidence epochEvidence, err error) {
 		return evidence, err
 	}
 	if evidence.states, err = s.inspectCriticalStates(); err != nil {
+		return evidence, err
+	}
+	if evidence.hasDamagedInode, err = s.hasDamagedStateInode(); err != nil {
 		return evidence, err
 	}
 	if evidence.savedEpoch, evidence.hasEpochFile, err = s.readOptionalFile(s.buildEpochPath()); err != nil {
@@ -90,7 +97,7 @@ func (s *Store) findLoss(evidence *epochEvidence) string {
 		return "the store was restored from a copy"
 	case len(evidence.savedEpoch) == 8 && byteOrder.Uint64(evidence.savedEpoch) != newest.epoch:
 		return "another store was used in this data directory"
-	case len(evidence.states) < newest.stateCount:
+	case s.hasLostStateFile:
 		return "a state file was removed"
 	case s.table.count < newest.entryCount:
 		return fmt.Sprintf("the log has %d entries, expected at least %d", s.table.count, newest.entryCount)
@@ -102,6 +109,7 @@ func (s *Store) findLoss(evidence *epochEvidence) string {
 
 // selectEpoch continues the epoch or starts a new one, and plans the writes that save the result.
 func (s *Store) selectEpoch(evidence *epochEvidence) error {
+	s.hasLostStateFile = len(evidence.states) < evidence.markers.newest.stateCount
 	loss := s.findLoss(evidence)
 	switch {
 	case loss != "":
@@ -153,23 +161,33 @@ func (s *Store) planEpochWrites(evidence *epochEvidence, isEpochNew bool) (write
 		planRemoval(filepath.Join(s.logDirectory, legacySynchronizedName))
 	}
 	writeEpochFile := func() error {
-		return writeStateFile(fileSystem, s.buildEpochPath(), byteOrder.AppendUint64(nil, s.epoch))
+		err := writeStateFile(fileSystem, s.buildEpochPath(), byteOrder.AppendUint64(nil, s.epoch))
+		if isUnreadable(err) && s.hasDamagedInode(s.buildEpochPath()) {
+			return nil // The file cannot be replaced. If it becomes readable with another epoch, a recovery starts.
+		}
+		return err
 	}
 	if isEpochNew && len(evidence.markers.names) > 0 {
 		writes = append(writes, writeEpochFile) // invalidates all old markers at once
 	}
 	syncMarker := func() error { return fileSystem.SyncDirectory(s.stateDirectory) }
 	isContinued := !isEpochNew && !evidence.isLegacy
-	if isContinued {
+	planCleanup := func() {
+		for _, name := range evidence.markers.names {
+			planRemoval(filepath.Join(s.stateDirectory, name))
+		}
+		if evidence.hasLostSuccessors {
+			planRemoval(s.buildStatePath(successorsStateName))
+		}
+	}
+	switch {
+	case evidence.hasDamagedInode:
+		writes = append(writes, s.planStateDirectoryReplacement()...)
+	case isContinued:
 		writes = append(writes, s.createMarker, syncMarker)
-	}
-	for _, name := range evidence.markers.names {
-		planRemoval(filepath.Join(s.stateDirectory, name))
-	}
-	if evidence.hasLostSuccessors {
-		planRemoval(s.buildStatePath(successorsStateName))
-	}
-	if !isContinued {
+		planCleanup()
+	default:
+		planCleanup()
 		for _, name := range slices.Sorted(maps.Keys(evidence.states)) {
 			if !s.criticalStates[name] {
 				planRemoval(s.buildStatePath(name))

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"path/filepath"
 	"syscall"
 
 	"marrowbasin.example/quorumcast/internal/osutil/filelock"
@@ -48,6 +49,8 @@ type File interface {
 	ModificationTime() int64
 	// ChangeTime returns the time of the last change to the contents or the attributes in Unix nanoseconds, or 0.
 	ChangeTime() int64
+	// AccessTime returns the time of the last read, or else of the creation, in Unix nanoseconds, or 0.
+	AccessTime() int64
 	// InodeGeneration distinguishes the files that have had one inode number. It is 0 if the file system has none.
 	InodeGeneration() uint32
 	// Inode returns the inode number, or 0 after an error.
@@ -105,16 +108,48 @@ func (OSFileSystem) MakeDirectory(path string) error {
 // SyncDirectory implements FileSystem.
 func (OSFileSystem) SyncDirectory(path string) error { return safefile.SyncDirectory(path) }
 
-// LockFile implements FileSystem with flock(2).
+// LockFile implements FileSystem with flock(2). It locks the directory too, which suffices if the inode of path is
+// damaged. The file's lock excludes earlier versions, and works on file systems that cannot lock a directory.
 func (OSFileSystem) LockFile(path string) (io.Closer, error) {
+	return lockFileAndDirectory(path, openLockFile)
+}
+
+func lockFileAndDirectory(path string, openFile func(string) (*os.File, error)) (io.Closer, error) {
+	directory, directoryErr := lockOpenedFile(os.Open(filepath.Dir(path)))
+	if errors.Is(directoryErr, ErrLocked) {
+		return nil, directoryErr
+	}
+	file, err := lockOpenedFile(openFile(path))
+	switch {
+	case directoryErr != nil:
+		return file, err
+	case isUnreadable(err):
+		return directory, nil
+	case err != nil:
+		return nil, errors.Join(err, directory.Close())
+	}
+	return lockPair{directory, file}, nil
+}
+
+type lockPair struct{ directory, file io.Closer }
+
+func (p lockPair) Close() error { return errors.Join(p.file.Close(), p.directory.Close()) }
+
+func openLockFile(path string) (*os.File, error) {
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, fileMode)
 	if errors.Is(err, syscall.EROFS) {
-		file, err = os.Open(path)
+		return os.Open(path)
+	} else if err == nil {
+		ownership.InheritFromParent(path)
 	}
+	return file, err
+}
+
+// lockOpenedFile takes the results of an open, and closes file unless it gets its lock.
+func lockOpenedFile(file *os.File, err error) (io.Closer, error) {
 	if err != nil {
 		return nil, err
 	}
-	ownership.InheritFromParent(path)
 	if err := filelock.TryLock(file); err != nil {
 		if errors.Is(err, filelock.ErrHeld) {
 			err = ErrLocked

@@ -25,8 +25,7 @@ func (s *Store) load() error {
 	}
 	s.closeGaps(&evidence)
 	evidence.isLegacy = evidence.isEmpty() && isOriginal && s.stateCounts[StateLost] == 0 && s.hasFinishedLegacyRecovery()
-	// The inode number of such a marker may have been reused.
-	evidence.markers.hasCopy = evidence.markers.hasCopy || evidence.markers.predatesGenerations && !isOriginal
+	evidence.markers.hasCopy = evidence.markers.hasCopy || evidence.markers.mayBeExtracted && !isOriginal
 	if err := s.selectEpoch(&evidence); err != nil {
 		return err
 	}

@@ -79,8 +79,9 @@ type markerListing struct {
 	names   []string
 	newest  marker
 	hasCopy bool // some name does not describe its file
-	// predatesGenerations means that the newest name lacks the generation that its inode has.
-	predatesGenerations bool
+	// mayBeExtracted means that the newest name lacks the generation that its inode has, so that the inode number may
+	// have been reused, and that the file was accessed after its creation. An archiver causes that, and the store never does.
+	mayBeExtracted bool
 }
 
 func (s *Store) listMarkers() (listing markerListing, err error) {
@@ -103,9 +104,10 @@ func (s *Store) listMarkersOnce() (listing markerListing, err error) {
 			continue
 		}
 		decoded, valid := decodeMarkerName(name)
-		var actual fileIdentity
+		var mayBeExtracted bool
 		err := useFile(s.config.FileSystem, filepath.Join(s.stateDirectory, name), os.O_RDONLY, func(file File) error {
-			actual = getFileIdentity(file)
+			actual := getFileIdentity(file)
+			mayBeExtracted = decoded.identity.birthTime == 0 && actual.birthTime&generationFlag != 0 && file.AccessTime() != file.ModificationTime()
 			listing.hasCopy = listing.hasCopy || !valid || !decoded.identity.isSameFile(actual)
 			return nil
 		})
@@ -116,7 +118,7 @@ func (s *Store) listMarkersOnce() (listing markerListing, err error) {
 		}
 		listing.names = append(listing.names, name)
 		if decoded.changeCount >= listing.newest.changeCount {
-			listing.newest, listing.predatesGenerations = decoded, decoded.identity.birthTime == 0 && actual.birthTime&generationFlag != 0
+			listing.newest, listing.mayBeExtracted = decoded, mayBeExtracted
 		}
 	}
 	return listing, nil
@@ -128,9 +130,11 @@ func (s *Store) buildMarkerPath(m marker) string {
 
 // createMarker gives s.marker a new file, without syncing the directory. It requires s.markerMutex.
 // Each start does that, because renaming a file in the lower layer of an overlay changes its identity.
-func (s *Store) createMarker() error {
+func (s *Store) createMarker() error { return s.createMarkerIn(s.stateDirectory) }
+
+func (s *Store) createMarkerIn(directory string) error {
 	s.marker.changeCount++
-	temporaryPath := filepath.Join(s.stateDirectory, markerName+temporarySuffix)
+	temporaryPath := filepath.Join(directory, markerName+temporarySuffix)
 	err := useFile(s.config.FileSystem, temporaryPath, os.O_WRONLY|os.O_CREATE, func(file File) error {
 		s.marker.identity = getFileIdentity(file)
 		return file.Sync()
@@ -138,7 +142,7 @@ func (s *Store) createMarker() error {
 	if err != nil {
 		return err
 	}
-	return s.config.FileSystem.Rename(temporaryPath, s.buildMarkerPath(s.marker))
+	return s.config.FileSystem.Rename(temporaryPath, filepath.Join(directory, s.marker.encodeName()))
 }
 
 // advanceMarker renames the marker so that it covers every entry of the table. The next sync of the state directory makes that durable.

@@ -362,3 +362,4 @@ func (f memoryFile) ChangeTime() int64     { return max(f.inode.birthTime, f.ino
 func (memoryFile) InodeGeneration() uint32 { return 0 }
 func (f memoryFile) Inode() uint64         { return uint64(f.inode.birthTime) }
 func (memoryFile) Close() error            { return nil }
+func (f memoryFile) AccessTime() int64     { return f.inode.birthTime }

@@ -12,8 +12,8 @@ import (
 )
 
 // Prune removes the bodies of every segment whose orders were all issued before windowStart (Unix milliseconds).
-// While the log exceeds Config.MaxDiskBytes it then removes further segments, oldest orders first. It keeps a segment
-// with an order for which mustKeep, which may be nil, returns true. mustKeep may read the store. Prune returns the
+// While the log exceeds Config.MaxDiskBytes it then removes further segments, oldest orders first. It keeps each
+// order for which mustKeep, which may be nil, returns true. mustKeep may read the store. Prune returns the
 // entries that it moved to StatePruned, also with an error. It does no I/O if there is nothing to remove.
 func (s *Store) Prune(windowStart int64, mustKeep func(record.OrderID) bool) (pruned []Entry, err error) {
 	s.writeMutex.Lock()
@@ -22,14 +22,22 @@ func (s *Store) Prune(windowStart int64, mustKeep func(record.OrderID) bool) (pr
 		return nil, ErrNotWritable
 	}
 	listOrders := sync.OnceValue(s.groupOrdersBySegment)
-	for _, summary := range s.listPruningCandidates() {
-		if summary.newestIssuedAt >= windowStart && !s.needsPruningForCap() {
+	var keptBytes int64
+	for _, index := range s.listPruningCandidates() {
+		summary := s.segments[index]
+		if summary.newestIssuedAt >= windowStart && !s.needsPruningForCap(keptBytes) {
 			break
 		}
-		if mustKeep != nil && slices.ContainsFunc(listOrders()[summary.number], mustKeep) {
+		keptIDs := slices.DeleteFunc(listOrders()[summary.number], func(id record.OrderID) bool { return mustKeep == nil || !mustKeep(id) })
+		var kept []pendingRecord
+		if s.exceedsCap() {
+			kept = s.readForRelocation(summary, keptIDs)
+		}
+		if len(kept) < len(keptIDs) {
+			keptBytes += int64(summary.dataSize)
 			continue
 		}
-		entries, segmentErr := s.pruneSegment(summary)
+		entries, segmentErr := s.pruneSegmentExcept(index, kept)
 		if pruned = append(pruned, entries...); segmentErr != nil { // One unreadable segment must not keep all later ones.
 			err = cmp.Or(err, fmt.Errorf("prune segment %d in %s: %w", summary.number, s.logDirectory, segmentErr))
 		}
@@ -41,16 +49,16 @@ func (s *Store) Prune(windowStart int64, mustKeep func(record.OrderID) bool) (pr
 	return pruned, err
 }
 
-// listPruningCandidates returns the unpruned segments, oldest orders first. The last one is among them only if it has
-// outgrown the cap's segment size and the disk is full, since the next segment cannot begin then.
-func (s *Store) listPruningCandidates() (candidates []*segment) {
+// listPruningCandidates returns the indexes of the unpruned segments, oldest orders first. The last one is among them only
+// if it has outgrown the cap's segment size and the disk is full, since the next segment cannot begin then.
+func (s *Store) listPruningCandidates() (candidates []int) {
 	for index := range s.segments {
 		summary := &s.segments[index]
 		if !summary.pruned && (index < len(s.segments)-1 || summary.dataSize >= s.config.segmentSize && s.exceedsCap() && isDiskFull(s.Status().WriteError)) {
-			candidates = append(candidates, summary)
+			candidates = append(candidates, index)
 		}
 	}
-	slices.SortStableFunc(candidates, func(a, b *segment) int { return cmp.Compare(a.newestIssuedAt, b.newestIssuedAt) })
+	slices.SortStableFunc(candidates, func(a, b int) int { return cmp.Compare(s.segments[a].newestIssuedAt, s.segments[b].newestIssuedAt) })
 	return candidates
 }
 
@@ -58,9 +66,13 @@ func (s *Store) exceedsCap() bool {
 	return s.config.MaxDiskBytes != 0 && s.Status().DiskBytes > s.config.MaxDiskBytes
 }
 
-// needsPruningForCap leaves about half of the cap to payloads, even if the metadata of pruned orders takes more than the rest.
-func (s *Store) needsPruningForCap() bool {
+// needsPruningForCap leaves about half of the cap to the newest payloads, even if the metadata of pruned orders takes
+// more than the rest. So may keptBytes of older segments that cannot be pruned, unless the disk is full.
+func (s *Store) needsPruningForCap(keptBytes int64) bool {
 	var unprunedBytes int64
+	if !isDiskFull(s.Status().WriteError) {
+		unprunedBytes = -keptBytes
+	}
 	for _, summary := range s.segments {
 		if !summary.pruned {
 			unprunedBytes += int64(summary.dataSize)
@@ -88,17 +100,8 @@ func (s *Store) pruneSegment(summary *segment) ([]Entry, error) {
 	if err := s.sealSegment(summary.number); err != nil {
 		return nil, err
 	}
-	contents, err := s.readSegment(*summary)
+	contents, encoded, err := s.syncIndex(*summary)
 	if err != nil {
-		return nil, err
-	}
-	if _, err := s.restoreRedundancy(*summary, &contents); err != nil {
-		return nil, err
-	}
-	// The index is about to be the only copy, so it must be on the disk and not
-	// just readable: writing it again covers a sync that failed earlier.
-	encoded := s.encodeIndex(&contents)
-	if err := overwriteFile(fileSystem, s.buildSegmentPath(summary.number, indexExtension), encoded); err != nil {
 		return nil, err
 	}
 	// Readers learn of the pruning first, or they would report the missing file as damage.
@@ -111,10 +114,27 @@ func (s *Store) pruneSegment(summary *segment) ([]Entry, error) {
 	if err := fileSystem.SyncDirectory(s.logDirectory); err != nil {
 		return entries, err
 	}
-	s.mutex.Lock()
-	summary.pruned, summary.dataSize, summary.indexSize = true, len(encoded), len(encoded)
-	s.mutex.Unlock()
+	s.markSegmentPruned(summary, len(encoded))
 	return entries, writeFile(fileSystem, prunedPath, encoded)
+}
+
+// syncIndex makes the index of a segment fit to be the only copy of its headers. It must be on the disk and not just
+// readable: writing it again covers a sync that failed earlier.
+func (s *Store) syncIndex(summary segment) (contents segmentContents, encoded []byte, err error) {
+	if contents, err = s.readSegment(summary); err != nil {
+		return contents, nil, err
+	}
+	if _, err := s.restoreRedundancy(summary, &contents); err != nil {
+		return contents, nil, err
+	}
+	encoded = s.encodeIndex(&contents)
+	return contents, encoded, overwriteFile(s.config.FileSystem, s.buildSegmentPath(summary.number, indexExtension), encoded)
+}
+
+func (s *Store) markSegmentPruned(summary *segment, indexSize int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	summary.pruned, summary.dataSize, summary.indexSize = true, indexSize, indexSize
 }
 
 // markPruned moves the entries that are located in a segment to StatePruned.

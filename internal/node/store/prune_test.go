@@ -76,11 +76,70 @@ func TestNewDiskCapFreesAFullDiskWithOneSegment(t *testing.T) {
 }
 
 func TestNewDiskCapFreesAFullDiskWhoseOnlySegmentHasAnAwaitedOrder(t *testing.T) {
+	isAwaited := func(id record.OrderID) bool { return id == buildRecord(48).id || id == buildRecord(20).id }
+	for attempt, wasInterrupted := 0, true; wasInterrupted; attempt++ {
+		m, s := openFullStore(t)
+		epoch, faultNumber, isStopped := s.GetEpoch(), m.operationCount+1+attempt/3, attempt%3 != 0
+		m.injectFault = func(number int, _ string) error {
+			if isStopped && number >= faultNumber {
+				return errProcessStopped
+			} else if number == faultNumber {
+				return syscall.EIO
+			}
+			return nil
+		}
+		_, err := s.Prune(0, isAwaited)
+		if wasInterrupted, m.injectFault = m.operationCount >= faultNumber, nil; !wasInterrupted {
+			requireNoError(t, err)
+			appendRange(t, s, 49, 49)
+		}
+		if m.restartProcess(); attempt%3 != 1 {
+			m.cutPower()
+		}
+		s = openStore(t, buildCappedConfig(m))
+		_, _ = appendNumbers(s, 49) // shows whether the disk is still full
+		_, pruneErr := s.Prune(0, isAwaited)
+		_, appendErr := appendNumbers(s, 49)
+		_, firstErr := s.Read(20)
+		_, secondErr := s.Read(48)
+		if err := errors.Join(pruneErr, appendErr, firstErr, secondErr); err != nil || s.LastSequence() != 49 || s.GetEpoch() != epoch {
+			t.Fatalf("attempt %d: error %v, status %+v, epoch kept %t", attempt, err, s.Status(), s.GetEpoch() == epoch)
+		}
+	}
+}
+
+func TestNewDiskCapFreesAFullDiskWhoseFirstOrderIsAwaited(t *testing.T) {
 	_, s := openFullStore(t)
-	_, err := s.Prune(0, func(id record.OrderID) bool { return id == buildRecord(48).id })
+	_, err := s.Prune(0, func(id record.OrderID) bool { return id == buildRecord(1).id })
 	requireNoError(t, err)
-	_, err = s.Read(48)
+	_, err = s.Read(1)
 	requireNoError(t, err)
 	_, err = appendNumbers(s, 49)
 	knownbug.ExpectFailure(t, "S20", err)
+}
+
+func TestAwaitedOldOrdersCostNoNewOrderItsPayload(t *testing.T) {
+	for _, awaitsAll := range []bool{false, true} {
+		m, isAwaited := newMemoryFileSystem(1), map[record.OrderID]bool{}
+		s := openStore(t, buildCappedConfig(m))
+		const oldCount, newCount = 60, 6
+		for number := 1; number <= oldCount+newCount; number++ {
+			pending := buildSizedRecord(number, []int{65536, 6, 65536}[number%3])
+			isAwaited[pending.id] = number <= oldCount && (awaitsAll || pending.payloadSize == 6)
+			_, appendErr := s.appendRecords([]pendingRecord{pending})
+			_, pruneErr := s.Prune(0, func(id record.OrderID) bool { return isAwaited[id] })
+			requireNoError(t, errors.Join(appendErr, pruneErr))
+		}
+		if status := s.Status(); status.IsCapUnmet != awaitsAll {
+			t.Errorf("awaits all %t: status %+v", awaitsAll, status)
+		}
+		m.cutPower()
+		restarted := openStore(t, buildCappedConfig(m))
+		for entry := range s.Entries(0) {
+			stored, err := restarted.Read(entry.Sequence)
+			if stored.Cursor() != entry.Cursor() || err != nil && (isAwaited[entry.ID] || entry.Sequence > oldCount) {
+				t.Errorf("awaits all %t: entry %d has the error %v or another cursor", awaitsAll, entry.Sequence, err)
+			}
+		}
+	}
 }

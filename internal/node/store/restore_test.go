@@ -108,7 +108,9 @@ func TestBackupWhoseMarkerHasNoGenerationIsDetected(t *testing.T) {
 		requireNoError(t, s.CreateFirstSegment())
 		requireNoError(t, s.Close())
 		if isRestored {
-			requireNoError(t, os.Chtimes(s.buildSegmentPath(1, dataExtension), time.Time{}, time.Now().Add(-time.Hour)))
+			for _, path := range []string{s.buildSegmentPath(1, dataExtension), s.buildMarkerPath(s.marker)} {
+				requireNoError(t, os.Chtimes(path, time.Time{}, time.Now().Add(-time.Hour)))
+			}
 		}
 		config.FileSystem = timelessFileSystem{generation: 7}
 		upgraded := openStore(t, config)

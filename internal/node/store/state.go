@@ -118,17 +118,34 @@ func (s *Store) ProbeFailedWrites() {
 	}
 	s.mutex.RUnlock()
 	for _, name := range names {
-		_ = s.changeState(name, func(path string) error { // Status keeps the error.
-			err := writeFile(s.config.FileSystem, path+temporarySuffix, encodeState(nil, fileIdentity{}))
-			return cmp.Or(err, s.config.FileSystem.Remove(path+temporarySuffix), s.advanceAndSyncMarker())
-		})
+		_ = s.changeState(name, s.probeStateWrite) // Status keeps the error.
 	}
+}
+
+// ProbeFailedAppend ends the error of an append that will not be repeated, if the disk now accepts a write.
+func (s *Store) ProbeFailedAppend() {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	if s.appendError == nil || len(s.unsyncedTail) > 0 || s.changeState(markerName, s.probeStateWrite) != nil {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.appendError = nil
+}
+
+func (s *Store) probeStateWrite(path string) error {
+	err := writeFile(s.config.FileSystem, path+temporarySuffix, encodeState(nil, fileIdentity{}))
+	return cmp.Or(err, s.config.FileSystem.Remove(path+temporarySuffix), s.advanceAndSyncMarker())
 }
 
 // ReadStates returns the data of every state file, by name. An unreadable file that the peer can rebuild is omitted, and
 // so is one for which Open has started a new epoch. Any other is an error, with which the remaining files are returned.
 // It matches ErrBranchUnknown if only states of a pin are damaged.
 func (s *Store) ReadStates() (map[string][]byte, error) {
+	if err := s.finishStateDirectoryReplacement(); err != nil {
+		return nil, err
+	}
 	names, err := s.listStateNames()
 	if err != nil {
 		return nil, err

@@ -81,13 +81,14 @@ type Config struct {
 // Store is an open data directory. All methods are safe for concurrent use,
 // and reads never wait for a write or a sync.
 type Store struct {
-	config         Config
-	logDirectory   string
-	stateDirectory string
-	startID        uint32 // see metadata.startID
-	epoch          uint64
-	isNeverRun     bool
-	numbering      numbering
+	config           Config
+	logDirectory     string
+	stateDirectory   string
+	startID          uint32 // see metadata.startID
+	epoch            uint64
+	isNeverRun       bool
+	numbering        numbering
+	hasLostStateFile bool
 	// legacyGeneration is the generation in legacySynchronizedName, or 0.
 	legacyGeneration uint32
 
@@ -192,6 +193,9 @@ func (s *Store) prepareDirectory() error {
 		return err
 	}
 	s.lock = lock
+	if err := s.finishStateDirectoryReplacement(); err != nil {
+		return err
+	}
 	_, err = s.writeOrDefer(s.syncDirectories)
 	return err
 }

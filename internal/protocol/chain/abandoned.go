@@ -78,8 +78,26 @@ func (s *Synchronizer) ListAbandonedOrders() (ids []record.OrderID) {
 	return ids
 }
 
-func (s *Synchronizer) encodeAbandonedBranches() (encoded []byte) {
-	for _, branch := range s.abandoned {
+// HasSavedPin reports whether states record a pin.
+func HasSavedPin(states map[string][]byte) bool {
+	reader := wire.NewReader(states[forkStateName])
+	return reader.Uint32() > 0
+}
+
+// DecodeSavedChain returns the chain in states, whose signatures were checked before it was saved.
+func DecodeSavedChain(states map[string][]byte) (*record.Chain, error) {
+	return record.DecodeChain(states[chainStateName], skipSignature)
+}
+
+// EncodeAbandonedOrders returns the state AbandonedStateName for orders of an unknown branch, which is in no chain.
+func EncodeAbandonedOrders(ids []record.OrderID) []byte {
+	return encodeBranches([]abandonedBranch{{generation: 1, orders: ids}})
+}
+
+func (s *Synchronizer) encodeAbandonedBranches() []byte { return encodeBranches(s.abandoned) }
+
+func encodeBranches(branches []abandonedBranch) (encoded []byte) {
+	for _, branch := range branches {
 		encoded = append(binary.BigEndian.AppendUint32(encoded, branch.generation), branch.hash[:]...)
 		encoded = binary.AppendUvarint(encoded, uint64(len(branch.orders)))
 		for _, id := range branch.orders {

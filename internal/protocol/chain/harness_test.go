@@ -50,6 +50,7 @@ type testNode struct {
 	pendingName  string
 	pendingData  []byte
 	diskError    error
+	isDiskHung   bool
 	writtenBytes int
 
 	signatureCount int
@@ -115,7 +116,7 @@ func (n *testNode) HandleTimer(now time.Duration) { n.endpoint.HandleTimer(now) 
 func (n *testNode) Flush(now time.Duration) time.Duration {
 	n.endpoint.SetTime(now)
 	n.Synchronizer.HandleTimer(now)
-	for n.pendingName != "" {
+	for n.pendingName != "" && !n.isDiskHung {
 		name := n.pendingName
 		if n.pendingName = ""; n.diskError == nil {
 			n.writtenBytes += len(n.pendingData)

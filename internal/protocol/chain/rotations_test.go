@@ -106,8 +106,9 @@ func TestChainWhoseWriteFailsIsUsedButReportedAsUnsaved(t *testing.T) {
 	victim.diskError = errors.New("no space left on device")
 	victim.dial(honest)
 	f.Run(5 * time.Minute)
-	if status := victim.Status(); status.Generation != 2 || status.SaveError == nil || !victim.IsChainUnsaved() || victim.HoldsRecord(status.HeadHash) {
-		t.Fatalf("status %+v, chain unsaved %t, rotation confirmed %t", status, victim.IsChainUnsaved(), victim.HoldsRecord(status.HeadHash))
+	if status := victim.Status(); status.Generation != 1 || victim.Chain().Generation() != 2 || status.SaveError == nil || !victim.IsChainUnsaved() ||
+		victim.HoldsRecord(second.Chain.HeadHash()) {
+		t.Fatalf("status %+v, chain unsaved %t, rotation confirmed %t", status, victim.IsChainUnsaved(), victim.HoldsRecord(second.Chain.HeadHash()))
 	}
 	victim.diskError = nil
 	if !f.RunUntil(time.Minute, func() bool { return !victim.IsChainUnsaved() }) {

@@ -52,7 +52,7 @@ func (s *Synchronizer) invalidateUnsealedOrders() {
 // Status returns the current status.
 func (s *Synchronizer) Status() Status {
 	status := Status{
-		Generation: s.chain.Generation(), HeadHash: s.chain.HeadHash(), IsComparing: s.IsDeliveryHeld() && !s.forks.isUndecided(),
+		Generation: s.GetSavedChain().Generation(), HeadHash: s.GetSavedChain().HeadHash(), IsComparing: s.IsDeliveryHeld() && !s.forks.isUndecided(),
 		UnsealedOrders: s.listNewestUnsealedOrders(record.MaxListLength), Reports: s.listReports(), AdoptedOrders: s.amendments.listAdoptedOrders(), SaveError: s.saver.failure,
 	}
 	if s.forks.alarm != nil {

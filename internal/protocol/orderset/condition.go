@@ -38,6 +38,12 @@ func (l *OrderSet) IsRewritePending(id record.OrderID) bool {
 	return isReplaced
 }
 
+// IsPublicationPending reports whether the pending write of an order has OriginPublish. Its entry may have another origin.
+func (l *OrderSet) IsPublicationPending(id record.OrderID) bool {
+	write, isUnwritten := l.writes.unwritten[id]
+	return isUnwritten && write.Origin == OriginPublish
+}
+
 // insertEntry adds an accepted order. A known one keeps its entry, since a repair does not change when it arrived.
 func (l *OrderSet) insertEntry(entry Entry) {
 	earlier, isKnown := l.index.Find(entry.ID)

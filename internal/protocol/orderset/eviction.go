@@ -1,6 +1,7 @@
 package orderset
 
 import (
+	"cmp"
 	"slices"
 
 	"marrowbasin.example/quorumcast/record"
@@ -34,19 +35,35 @@ func (l *OrderSet) prepareBacklog(origin Origin) (limit int) {
 	return maxBacklogBytes
 }
 
-func (l *OrderSet) evictOldestOrder() (isFound bool) {
-	queue := &l.writes
-	var oldest Write
-	for _, id := range queue.queued {
-		if write := queue.unwritten[id]; queue.isEvictable(id) && (!isFound || write.Order.Header().IssuedAt < oldest.Order.Header().IssuedAt) {
-			oldest, isFound = write, true
+// selectEviction returns the order that neighbors have had the most time to fetch. A catch-up brings the newest orders
+// first, so among its orders the issue time decides instead.
+func (l *OrderSet) selectEviction() (id record.OrderID, isFound bool) {
+	var candidates []Entry
+	for _, id := range l.writes.queued {
+		if entry, _ := l.index.Find(id); l.writes.isEvictable(id) {
+			if !entry.IsAcceptedSinceStart { // a repair
+				entry.ArrivedAt = 0
+			}
+			candidates = append(candidates, entry)
 		}
 	}
+	if len(candidates) == 0 {
+		return id, false
+	}
+	oldest := slices.MinFunc(candidates, func(a, b Entry) int { return cmp.Compare(a.ArrivedAt, b.ArrivedAt) })
+	if oldest.Origin == OriginCatchUp {
+		oldest = slices.MinFunc(slices.DeleteFunc(candidates, func(entry Entry) bool { return entry.Origin != OriginCatchUp }), compareEntryKeys)
+	}
+	return oldest.ID, true
+}
+
+func (l *OrderSet) evictOldestOrder() bool {
+	queue := &l.writes
+	id, isFound := l.selectEviction()
 	if !isFound {
 		return false
 	}
-	id := oldest.Order.ID()
-	queue.remove(oldest)
+	queue.remove(queue.unwritten[id])
 	if queue.evicted == nil {
 		queue.evicted = map[record.OrderID]bool{}
 	}

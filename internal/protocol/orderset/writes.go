@@ -130,7 +130,9 @@ func (l *OrderSet) HandleSealChanged() {
 // revoke undoes Accept, including its effect on the window.
 func (l *OrderSet) revoke(write Write, cause error) {
 	l.removeEntry(write.Order.ID())
-	l.writes.remove(write)
+	if l.writes.remove(write); len(l.writes.unwritten) == 0 {
+		l.endWriteFailure() // No retry remains that could.
+	}
 	l.newestIssuedAt = max(l.newestDurableIssuedAt, l.index.FindNewestIssuedAt())
 	if l.config.OnRevoked != nil {
 		l.config.OnRevoked(write.Order.ID(), cause)
@@ -157,13 +159,18 @@ func (l *OrderSet) HandleWritten(now time.Duration, ids []record.OrderID, err er
 	}
 	queue.failure = err
 	if err == nil {
-		queue.retryDelay = 0
-		l.markDamaged(queue.evictedSinceWrite, true)
-		queue.evictedSinceWrite = nil
+		l.endWriteFailure()
 	} else if queue.retryAt == wire.Never {
 		queue.retryDelay = min(max(2*queue.retryDelay, minRetryDelay), maxRetryDelay)
 		queue.retryAt = now + queue.retryDelay
 	}
+}
+
+// endWriteFailure also has the evicted orders fetched again.
+func (l *OrderSet) endWriteFailure() {
+	queue := &l.writes
+	l.markDamaged(queue.evictedSinceWrite, true)
+	queue.failure, queue.retryDelay, queue.evictedSinceWrite = nil, 0, nil
 }
 
 // AreWritesDelayed reports whether accepted orders may be waiting for the chain, a seal page or a retry.

@@ -30,3 +30,9 @@ func (p *Peer) canVouch() bool {
 	isChainStuck := p.chain.IsDeliveryHeld() && p.findDiskFailure() != nil
 	return !p.config.IsBranchUnknown && !isChainStuck && !p.orderSet.IsBacklogFull()
 }
+
+// HandleDiskStalled reports that the pending writes have not returned in time. Their results must still follow.
+func (p *Peer) HandleDiskStalled(now time.Duration, err error) {
+	p.setTime(now)
+	p.chain.HandleSaveStalled(now, err)
+}

@@ -206,9 +206,9 @@ func (p *Peer) HandleTimer(now time.Duration) {
 // If err is not nil, none of ids was delivered, and the peer repeats the writes later.
 func (p *Peer) HandleOrdersWritten(now time.Duration, ids []record.OrderID, err error) {
 	p.setTime(now)
-	isRewrite := make([]bool, len(ids))
+	isRewrite, isPublication := make([]bool, len(ids)), make([]bool, len(ids))
 	for index, id := range ids {
-		isRewrite[index] = p.orderSet.IsRewritePending(id)
+		isRewrite[index], isPublication[index] = p.orderSet.IsRewritePending(id), p.orderSet.IsPublicationPending(id)
 	}
 	p.orderSet.HandleWritten(now, ids, err)
 	if err != nil {
@@ -216,7 +216,7 @@ func (p *Peer) HandleOrdersWritten(now time.Duration, ids []record.OrderID, err 
 	}
 	for index, id := range ids {
 		if err == nil {
-			p.handleDelivered(now, id, isRewrite[index])
+			p.handleDelivered(now, id, isRewrite[index], isPublication[index])
 		}
 		p.finishPublications(id, err)
 	}

@@ -76,7 +76,7 @@ type Counters struct {
 // Status returns a snapshot. Its cost is proportional to the number of links.
 func (p *Peer) Status(now time.Duration) Status {
 	status := Status{
-		Generation: p.Chain().Generation(), HeadHash: p.Chain().HeadHash(),
+		Generation: p.chain.GetSavedChain().Generation(), HeadHash: p.chain.GetSavedChain().HeadHash(),
 		OrderCount: p.orderSet.Count() - p.orderSet.UnwrittenCount(), UnwrittenCount: p.orderSet.UnwrittenCount(),
 		WriteFailure: p.findDiskFailure(), WindowStart: p.orderSet.WindowStart(), LossRate: p.endpoint.LossRate(),
 		Chain: p.chain.Status(), CatchUp: p.reconciler.Status(now), Sessions: p.endpoint.Sessions().Counters(), Counters: p.counters,

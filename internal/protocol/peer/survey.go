@@ -41,7 +41,7 @@ func (p *Peer) newSurveyor(random *rand.Rand) *survey.Surveyor {
 		Endpoint: p.endpoint, OrderSet: p.orderSet, Certificate: p.config.Certificate, DeviceKey: p.config.DeviceKey,
 		Random: random, PublicKeyCost: p.config.PublicKeyCost, VerifySignature: p.config.VerifySignature, DecodeCertificate: p.config.DecodeCertificate,
 		VerifyCertificate: p.chain.VerifyCertificate, IsRevoked: p.chain.IsRevoked, FindResult: p.findResult, GetAlarms: p.getAlarms,
-		Version:      cmp.Or(p.config.Version, "unknown"),
+		Version: cmp.Or(p.config.Version, "unknown"), GetSavedChain: p.chain.GetSavedChain,
 		GetOfferRate: p.transfer.GetOfferRate, GetWallTime: p.getSurveyWallTime, ListAbandonedOrders: p.chain.ListAbandonedOrders,
 		IsBootstrapPeer: func(l *link.Link) bool {
 			bootstrap, _ := p.overlay.ListContacts()

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
-	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/witness"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -79,9 +78,11 @@ func (p *Peer) isWitnessing(now time.Duration, l *link.Link) bool {
 	return p.witnesses.IsBusy(now, l) || p.checkpoints.IsBusy(now, l)
 }
 
-func (p *Peer) handleDelivered(now time.Duration, id record.OrderID, isRewrite bool) {
+func (p *Peer) handleDelivered(now time.Duration, id record.OrderID, isRewrite, isPublication bool) {
 	p.successors.HandleWritten(id)
-	if entry, isHeld := p.orderSet.Index().Find(id); isHeld && !isRewrite && entry.Origin == orderset.OriginPublish {
+	if isPublication && isRewrite {
+		p.witnesses.AddRepublication(now, id)
+	} else if isPublication {
 		p.witnesses.AddPublication(now, id)
 	}
 	p.witnesses.Wake(now)

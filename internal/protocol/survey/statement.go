@@ -44,8 +44,12 @@ func (s *Surveyor) signReceipt(now time.Duration, nonce uint64, prefixes prefixL
 // buildStatement returns an unsigned receipt, and the IDs of the orders that are on disk.
 func (s *Surveyor) buildStatement(now time.Duration, prefixes prefixList) (receipt *Receipt, heldIDs []record.OrderID) {
 	orders := s.config.OrderSet
-	head := orders.Chain().HeadHash()
-	receipt = &Receipt{Generation: orders.Chain().Generation(), HeadPrefix: [8]byte(head[:]), Version: s.config.Version}
+	chain := orders.Chain()
+	if s.config.GetSavedChain != nil {
+		chain = s.config.GetSavedChain()
+	}
+	head := chain.HeadHash()
+	receipt = &Receipt{Generation: chain.Generation(), HeadPrefix: [8]byte(head[:]), Version: s.config.Version}
 	listAbandoned := sync.OnceValue(s.indexAbandonedOrders)
 	for _, prefix := range prefixes {
 		id, isFound := orders.Index().FindByPrefix(prefix)

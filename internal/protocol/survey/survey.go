@@ -54,6 +54,8 @@ type Config struct {
 	GetWallTime func(now time.Duration) int64
 	// ListAbandonedOrders returns the orders that are on disk, but that a pin has removed from OrderSet.
 	ListAbandonedOrders func() []record.OrderID
+	// GetSavedChain returns the chain on disk. If it is nil, that is the chain of OrderSet.
+	GetSavedChain func() *record.Chain
 	// GetAlarms receives the surveyed orders that are on disk.
 	GetAlarms func(now time.Duration, ids []record.OrderID) Alarms
 	// GetOfferRate returns the share of recent orders that a neighbor has offered.

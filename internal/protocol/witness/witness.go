@@ -96,16 +96,17 @@ type Service struct {
 	startedAt time.Duration
 	deadline  time.Duration
 
-	contacts      contacts
-	directory     directory
-	snapshot      *snapshot // nil if the log needs no recovery
-	recovery      recovery
-	clock         clock
-	clockSteps    []clockStep
-	postdated     postdatedOrders
-	confirmations confirmations
-	counter       counter
-	statements    statementTable
+	contacts       contacts
+	directory      directory
+	snapshot       *snapshot // nil if the log needs no recovery
+	recovery       recovery
+	clock          clock
+	clockSteps     []clockStep
+	postdated      postdatedOrders
+	confirmations  confirmations
+	republications republications
+	counter        counter
+	statements     statementTable
 
 	// snapshotWrites has the callback, or nil, of each write of the snapshot that is in progress.
 	snapshotWrites []func(error)
@@ -141,6 +142,7 @@ func New(now time.Duration, config Config) *Service {
 		s.startDoubtRound(now)
 	}
 	s.restoreConfirmations(now, config.Published, config.State[PublicationsStateName])
+	s.restoreRepublications(now, config.State[republicationsStateName])
 	s.HandleCertificatesChanged(now)
 	return s
 }
@@ -239,6 +241,7 @@ func (s *Service) HandleTimer(now time.Duration) {
 	s.refreshContacts()
 	s.advanceHeadComparison(now)
 	s.advanceConfirmations(now)
+	s.saveRepublications()
 	s.answerWatches(now)
 	s.saveStatements(now)
 	s.advanceCounter(now)

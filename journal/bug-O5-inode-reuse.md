@@ -10,4 +10,4 @@
 
 **Test.** `TestRestoreIsDetectedAlthoughInodeNumbersAreReused`, `TestBackupWhoseMarkerHasNoGenerationIsDetected`.
 
-**Cost.** One `ioctl` for each state write on such a file system. There, a `chown` between the last order and the upgrade starts a needless recovery.
+**Cost.** One `ioctl` for each state write on such a file system. The check of older markers caused [J4](bug-J4-upgrade-takes-store-for-copy.md).

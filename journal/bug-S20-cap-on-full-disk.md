@@ -10,6 +10,8 @@
 
 **Test.** `TestNewDiskCapFreesAFullDiskWithOneSegment`.
 
-**Cost.** That segment loses its newest payloads too. If a consumer still needs one of them, it stays, and `disk_cap_exceeded` says so.
+**Cost.** That segment loses its newest payloads too, apart from those that must be kept.
 
-**Still open.** That case, which `TestNewDiskCapFreesAFullDiskWhoseOnlySegmentHasAnAwaitedOrder` shows. A segment is pruned as a whole, and copying the awaited order out of it needs free space. Pruning it anyway would trade a reported delay for a skipped order. Pruning part of a segment would need a new format, and was not attempted.
+**Awaited orders.** Copying them out needs free space, so they are copied over the first records of their own data file. That file is renamed to a new last segment and truncated. `TestNewDiskCapFreesAFullDiskWhoseOnlySegmentHasAnAwaitedOrder` injects an error, a kill and a power loss at each step.
+
+**Still open.** Nothing is freed if the copy would overwrite an awaited order, since a crash would then destroy it, or if awaited orders take over half of the segment. `TestNewDiskCapFreesAFullDiskWhoseFirstOrderIsAwaited` shows that.

@@ -10,4 +10,4 @@
 
 **Test.** `TestGatewayWithFullDiskRelaysAcrossRotationsAndDeliversOnlyAfterTheChainIsSaved`.
 
-**Cost.** After a restart on the failed disk, the peer shows the earlier generation until it has fetched the rotation again.
+**Cost.** A restart on the failed disk forgets the rotation; see [J5](bug-J5-unsaved-rotation-reported.md).

@@ -11,3 +11,9 @@
 **Test.** `TestConflictingRowsNeedProofOfDisjointTargets` and the script `order_redraft`.
 
 **Cost.** Such sheets need a roster, and a deliberate repetition needs another file name.
+
+**Former certificates.** An independent tester (a model) read that the check ignored earlier and replaced certificates. `TestConflictingRowsAreCheckedAgainstFormerCertificates` confirmed it.
+Conflicting rows that both target one such certificate are now refused. Comparing by device was rejected: one station that ever moved between two groups would block their sheets.
+The roster keeps former certificates, so the refusal outlasts the installation; separate batches avoid it.
+
+The same tester showed that two tests had lost the precedence note for different payloads. They assert it again, on a batch that is drafted with a roster and reviewed without.

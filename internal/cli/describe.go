@@ -246,7 +246,7 @@ func (d *orderDescription) listTargetLabels() (labels []string) {
 		return []string{"every device"}
 	}
 	for _, target := range d.TargetGroups {
-		labels = append(labels, formatTarget(target, d.fleet))
+		labels = append(labels, formatTarget(target, d.TargetGroups, d.fleet))
 	}
 	return labels
 }

@@ -70,14 +70,14 @@ func hasTargets(file *record.File) bool {
 	return file.Header() != nil && len(file.Header().TargetGroups) > 0
 }
 
-// formatTarget returns text such as: device "gate-14".
-func formatTarget(target string, fleet *roster.Roster) string {
+// formatTarget returns text such as: device "gate-14". target is an element of targets.
+func formatTarget(target string, targets []string, fleet *roster.Roster) string {
 	kind, name := record.DescribeTarget(target)
 	if fleet != nil {
 		indexes := fleet.ListTargeted([]string{target})
-		if len(indexes) == 0 {
+		if !roster.HasKnownSpelling(target, targets, fleet.HasTarget) {
 			return kind + " " + quoteText(name) + " (NOT IN THE ROSTER)"
-		} else if record.IsDeviceTarget(target) {
+		} else if record.IsDeviceTarget(target) && len(indexes) > 0 {
 			name = fleet.Devices()[indexes[0]].GetEffectiveCertificate().Name
 		}
 	}

@@ -15,7 +15,7 @@ type targeting uint8
 
 const (
 	targetingNone targeting = iota
-	// targetingPossible means that the order targets only an earlier certificate, which the device may still be using.
+	// targetingPossible means that the order targets only a former certificate, which the station may still be using.
 	targetingPossible
 	// targetingExpected means that the order targets the device's row or its newest certificate.
 	targetingExpected
@@ -56,7 +56,7 @@ func (m *targetMatcher) matchCertificates(certificates ...*record.Certificate) (
 
 // matchDevice returns the targeting of device by each order.
 func (m *targetMatcher) matchDevice(device *roster.Device) *[]targeting {
-	expected, possible := m.matchCertificates(&device.Certificate, device.GetEffectiveCertificate()), m.matchCertificates(device.EarlierCertificates...)
+	expected, possible := m.matchCertificates(&device.Certificate, device.GetEffectiveCertificate()), m.matchCertificates(device.ListFormerCertificates()...)
 	key := [2]string{strings.Join(expected, "\x00"), strings.Join(possible, "\x00")}
 	if m.answers[key] == nil {
 		answer := make([]targeting, len(m.orders))
@@ -80,7 +80,7 @@ func (m *targetMatcher) isUntargeted(device *roster.Device) bool {
 func (m *targetMatcher) describeUnmatched(targets []string) string {
 	var names []string
 	for _, target := range targets {
-		if !m.isMatched[target] {
+		if !roster.HasKnownSpelling(target, targets, func(spelling string) bool { return m.isMatched[spelling] }) {
 			kind, name := record.DescribeTarget(target)
 			names = append(names, fmt.Sprintf("%s %q", kind, name))
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/admin/roster"
+	"marrowbasin.example/quorumcast/record"
 )
 
 // laterTargets holds what the later orders of one subject target.
@@ -49,6 +50,11 @@ func (l *laterTargets) countCovered(indexes []int, fleet *roster.Roster) (count 
 	return count
 }
 
+// omitsCertificate reports whether no later order names a target of certificate.
+func (l *laterTargets) omitsCertificate(certificate *record.Certificate) bool {
+	return !slices.ContainsFunc(certificate.ListTargets(), func(target string) bool { return l.isNamed[target] })
+}
+
 // markSuperseded sets the state of order if a later one supersedes it at any station.
 func (l *laterTargets) markSuperseded(order *orderView, fleet *roster.Roster) {
 	if l.includesTargets(order.targetGroups) {
@@ -58,7 +64,8 @@ func (l *laterTargets) markSuperseded(order *orderView, fleet *roster.Roster) {
 	indexes := fleet.ListTargeted(order.targetGroups)
 	switch coveredCount := l.countCovered(indexes, fleet); {
 	case coveredCount == 0:
-	case coveredCount == len(indexes) && fleet.CheckTargets(order.targetGroups) == nil:
+	case coveredCount == len(indexes) && fleet.CheckTargets(order.targetGroups) == nil &&
+		!slices.ContainsFunc(fleet.ListFormerTargeted(order.targetGroups), l.omitsCertificate):
 		order.State, order.isInForce = "superseded", false
 	default:
 		order.State = fmt.Sprintf("superseded at %d of %d stations", coveredCount, len(indexes))

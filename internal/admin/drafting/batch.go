@@ -29,13 +29,15 @@ type audience struct {
 	hasGroup       bool
 	// targetErr names a target that the roster lacks.
 	targetErr error
+	// formerCertificates is the result of Roster.ListFormerTargeted.
+	formerCertificates []*record.Certificate
 }
 
 func newAudience(targets []string, fleet *roster.Roster) audience {
 	a := audience{targets: targets, hasGroup: slices.ContainsFunc(targets, func(target string) bool { return !record.IsDeviceTarget(target) })}
 	if fleet != nil {
 		a.stationIndexes, a.targetErr = fleet.ListTargeted(targets), fleet.CheckTargets(targets)
-		a.isComplete = a.targetErr == nil
+		a.isComplete, a.formerCertificates = a.targetErr == nil, fleet.ListFormerTargeted(targets)
 	}
 	return a
 }
@@ -44,10 +46,24 @@ func (a *audience) findOverlap(other *audience) overlap {
 	switch {
 	case len(a.targets) == 0 || len(other.targets) == 0 || hasCommonElement(a.targets, other.targets) || hasCommonElement(a.stationIndexes, other.stationIndexes):
 		return overlapCertain
-	case a.isComplete && other.isComplete || !a.hasGroup && !other.hasGroup:
+	case a.isComplete && other.isComplete && a.checkFormerCertificates(other) == nil || !a.hasGroup && !other.hasGroup:
 		return overlapNone
 	}
 	return overlapUnknown
+}
+
+// checkFormerCertificates returns an error if both audiences include one former certificate.
+func (a *audience) checkFormerCertificates(other *audience) error {
+	if len(a.formerCertificates) > len(other.formerCertificates) {
+		return other.checkFormerCertificates(a)
+	}
+	header := record.Header{TargetGroups: other.targets}
+	for _, certificate := range a.formerCertificates {
+		if header.Targets(certificate.ListTargets()) {
+			return fmt.Errorf("both target a former certificate of device %q; if it is out of service, draft the rows as separate batches", certificate.Name)
+		}
+	}
+	return nil
 }
 
 // hasCommonElement takes two ascending lists.
@@ -73,7 +89,7 @@ func BuildBatch(chain *record.Chain, drafts []Draft, issuedAt int64, fleet *rost
 		audiences[index] = newAudience(draft.Targets, fleet)
 		for _, earlierIndex := range indexesBySubject[subject] {
 			if err := checkConflict(&drafts[earlierIndex], draft, audiences[index].findOverlap(&audiences[earlierIndex])); err != nil {
-				return nil, errors.Join(err, audiences[earlierIndex].targetErr, audiences[index].targetErr)
+				return nil, errors.Join(err, audiences[earlierIndex].targetErr, audiences[index].targetErr, audiences[index].checkFormerCertificates(&audiences[earlierIndex]))
 			}
 			if audiences[index].hasGroup || audiences[earlierIndex].hasGroup { // Group membership can change.
 				issueOffsets[index] = max(issueOffsets[index], issueOffsets[earlierIndex]+1)

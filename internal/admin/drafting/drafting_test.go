@@ -104,23 +104,26 @@ func TestLaterRowOfOneSubjectIsIssuedLater(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	largerFleet := parseRoster(t, "name,serial,groups\na,1,north\nc,3,west")
 	for _, testCase := range []struct {
-		rows     string
-		fleet    *roster.Roster
-		expected string
+		rows                       string
+		draftingFleet, reviewFleet *roster.Roster
+		expected                   string
 	}{
-		{"s,1,north,\ns,1,south,", nil, "1 ms, [{0 1}]"},
-		{"s,1,north,\ns,2,south,", fleet, "1 ms, []"},
-		{"s,1,north,\ns,1,west,", fleet, "1 ms, [{0 1}]"},
-		{"s,1,north,\ns,2,,\"b, east\"", fleet, "1 ms, []"},
-		{"s,1,,a\ns,2,,c", nil, "0 ms, []"},
+		{"s,1,north,\ns,2,south,", fleet, nil, "1 ms, [{0 1}]"},
+		{"s,1,north,\ns,2,west,", largerFleet, fleet, "1 ms, [{0 1}]"},
+		{"s,1,north,\ns,1,south,", nil, nil, "1 ms, [{0 1}]"},
+		{"s,1,north,\ns,2,south,", fleet, fleet, "1 ms, []"},
+		{"s,1,north,\ns,1,west,", fleet, fleet, "1 ms, [{0 1}]"},
+		{"s,1,north,\ns,2,,\"b, east\"", fleet, fleet, "1 ms, []"},
+		{"s,1,,a\ns,2,,c", nil, nil, "0 ms, []"},
 	} {
-		batch, err := draftBatch("subject,payload,group,device\n"+testCase.rows, testCase.fleet)
+		batch, err := draftBatch("subject,payload,group,device\n"+testCase.rows, testCase.draftingFleet)
 		if err != nil {
 			t.Fatal(err)
 		}
 		orders := batch.Files()
-		if actual := fmt.Sprintf("%d ms, %v", orders[1].IssuedAt()-orders[0].IssuedAt(), ListInteractions(orders, testCase.fleet)); actual != testCase.expected {
+		if actual := fmt.Sprintf("%d ms, %v", orders[1].IssuedAt()-orders[0].IssuedAt(), ListInteractions(orders, testCase.reviewFleet)); actual != testCase.expected {
 			t.Errorf("rows %q: issue interval and interactions %s, expected %s", testCase.rows, actual, testCase.expected)
 		}
 	}

@@ -83,6 +83,9 @@ func (p *SheetParser) Parse(content []byte) (drafts []Draft, ignoredColumns []st
 			return fmt.Errorf("more than %d orders; divide the sheet", record.MaxBatchOrderCount)
 		}
 		draft, err := p.parseRow(cells, hasTargetColumn)
+		if err == nil {
+			err = p.checkNotes(rows, cells, draft.Targets)
+		}
 		if payloadSize += len(draft.Payload); payloadSize > record.MaxBatchPayloadSize {
 			return fmt.Errorf("the payloads exceed %d bytes in total; divide the sheet", record.MaxBatchPayloadSize)
 		}
@@ -118,9 +121,6 @@ func (p *SheetParser) parseRow(cells []string, hasTargetColumn bool) (draft Draf
 		if draft.Targets, err = ParseTargets([]string{cells[groupsColumn]}, []string{cells[devicesColumn]}, p.Fleet); err != nil {
 			return draft, err
 		}
-		if err := p.checkNote(cells, draft.Targets); err != nil {
-			return draft, err
-		}
 	}
 	if cell := cells[oneShotColumn]; cell != "" {
 		if draft.IsOneShot, err = sheet.ParseBool(cell); err != nil {
@@ -133,17 +133,22 @@ func (p *SheetParser) parseRow(cells []string, hasTargetColumn bool) (draft Draf
 	return draft, err
 }
 
-// checkNote refuses a note that continues the row's list of targets, as after a separator in an unquoted cell.
-func (p *SheetParser) checkNote(cells, targets []string) error {
-	if p.Fleet == nil || cells[notesColumn] == "" || targets == nil {
+// checkNotes refuses a note or an ignored cell that continues the row's list of targets, as after a separator in an unquoted cell.
+func (p *SheetParser) checkNotes(rows *sheet.Sheet, cells, targets []string) error {
+	if p.Fleet == nil || targets == nil {
 		return nil
 	}
-	note := cells[notesColumn]
-	isOmitted := func(columnIndex int, target string) bool {
-		return cells[columnIndex] != "" && !slices.Contains(targets, target) && p.Fleet.CheckTargets([]string{target}) == nil
-	}
-	if isOmitted(groupsColumn, record.FoldName(note)) || isOmitted(devicesColumn, record.FormatDeviceTarget(note)) {
-		return fmt.Errorf("the note %.80q is the name of a target; enclose a list of targets in quotes, or reword the note", note)
+	isOmitted := func(target string) bool { return !slices.Contains(targets, target) && p.Fleet.HasTarget(target) }
+	for _, columnIndex := range []int{groupsColumn, devicesColumn} {
+		for _, note := range []string{rows.GetUnusedCellAfter(columnIndex), cells[notesColumn]} {
+			noteTargets := []string{record.FormatDeviceTarget(note)}
+			if columnIndex == groupsColumn {
+				noteTargets = p.Fleet.ListGroupSpellings(record.FoldName(note))
+			}
+			if cells[columnIndex] != "" && slices.ContainsFunc(noteTargets, isOmitted) {
+				return fmt.Errorf("the note %.80q is the name of a target; enclose a list of targets in quotes, or reword the note", note)
+			}
+		}
 	}
 	return nil
 }

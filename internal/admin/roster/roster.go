@@ -59,6 +59,11 @@ func (d *Device) ListCertificates() []*record.Certificate {
 	return append(slices.Clip(d.EarlierCertificates), d.Issued)
 }
 
+// ListFormerCertificates returns the certificates other than Issued with which the station may still be in service.
+func (d *Device) ListFormerCertificates() []*record.Certificate {
+	return slices.Concat(d.ReplacedCertificates, d.EarlierCertificates)
+}
+
 // HasDeviceKey reports whether the row states the device's public key.
 func (d *Device) HasDeviceKey() bool { return d.DeviceKey != record.DeviceKey{} }
 
@@ -80,6 +85,8 @@ type Roster struct {
 	byTarget    map[string][]int // nil until getTargetIndex builds it
 	// groupSpellings is built with byTarget. Its keys are in Unicode normalization form C.
 	groupSpellings map[string][]string
+	// formerByTarget is built with byTarget, from Device.ListFormerCertificates.
+	formerByTarget map[string][]*record.Certificate
 }
 
 // Devices returns the devices in the order in which they were added.

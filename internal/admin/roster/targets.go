@@ -28,7 +28,15 @@ func (r *Roster) getTargetIndex() map[string][]int {
 	defer r.targetMutex.Unlock()
 	if r.byTarget == nil {
 		r.byTarget, r.groupSpellings = make(map[string][]int, len(r.devices)), map[string][]string{}
+		r.formerByTarget = map[string][]*record.Certificate{}
 		for index, device := range r.devices {
+			for _, certificate := range device.ListFormerCertificates() {
+				cached := *certificate // Other goroutines may be reading the original.
+				cached.CacheTargets()
+				for _, target := range cached.ListTargets() {
+					r.formerByTarget[target] = append(r.formerByTarget[target], &cached)
+				}
+			}
 			r.byTarget[everyDeviceKey] = append(r.byTarget[everyDeviceKey], index)
 			for _, target := range device.GetEffectiveCertificate().ListTargets() {
 				if r.byTarget[target] == nil && !record.IsDeviceTarget(target) {
@@ -65,11 +73,31 @@ func (r *Roster) ListTargeted(targets []string) (indexes []int) {
 	return slices.Compact(indexes)
 }
 
+// ListFormerTargeted returns the former certificates that have an element of targets, possibly with duplicates.
+func (r *Roster) ListFormerTargeted(targets []string) (certificates []*record.Certificate) {
+	r.getTargetIndex()
+	for _, target := range targets {
+		certificates = append(certificates, r.formerByTarget[target]...)
+	}
+	return certificates
+}
+
+// HasTarget reports whether target addresses a device.
+func (r *Roster) HasTarget(target string) bool { return len(r.getTargetIndex()[target]) > 0 }
+
+// HasKnownSpelling reports whether isKnown accepts target, or an element of targets that equals it under Unicode
+// normalization. An order that is drafted without a roster can name one group in two forms, of which a fleet needs one.
+func HasKnownSpelling(target string, targets []string, isKnown func(target string) bool) bool {
+	return isKnown(target) || slices.ContainsFunc(targets, func(other string) bool {
+		return isKnown(other) && norm.NFC.String(other) == norm.NFC.String(target)
+	})
+}
+
 // CheckTargets returns an error for the first element of targets that addresses no device, or names several.
 func (r *Roster) CheckTargets(targets []string) error {
 	byTarget := r.getTargetIndex()
 	for _, target := range targets {
-		if len(byTarget[target]) == 0 {
+		if !HasKnownSpelling(target, targets, r.HasTarget) {
 			return &unknownTargetError{target, byTarget}
 		} else if kind, name := record.DescribeTarget(target); record.IsDeviceTarget(target) && len(byTarget[target]) > 1 {
 			return fmt.Errorf("%s %q is the name of %d devices in the roster", kind, name, len(byTarget[target]))

@@ -84,6 +84,8 @@ type Sheet struct {
 	refusedIndexes []int
 	// cellIndexes holds the index in a row of each element of Schema.Columns, or -1.
 	cellIndexes []int
+	// currentRow is the row that ForEachRow is processing.
+	currentRow []string
 }
 
 // Open finds the header in input. The Sheet holds one row in memory at a time.
@@ -136,6 +138,7 @@ func (s *Sheet) ForEachRow(process func(cells []string, lineNumber int) error) e
 			continue
 		}
 		if err = s.checkRow(row, rowIndex); err == nil {
+			s.currentRow = row
 			err = process(s.selectCells(row), lineNumber)
 		}
 		if err != nil {
@@ -143,6 +146,15 @@ func (s *Sheet) ForEachRow(process func(cells []string, lineNumber int) error) e
 		}
 		rowIndex++
 	}
+}
+
+// GetUnusedCellAfter returns the cell of ForEachRow's current row that follows the element of Schema.Columns at
+// columnIndex, if it is a comment or ignored, or else "". A separator in an unquoted cell moves text there.
+func (s *Sheet) GetUnusedCellAfter(columnIndex int) string {
+	if cellIndex := s.cellIndexes[columnIndex] + 1; s.HasColumn(columnIndex) && slices.Contains(s.unusedIndexes, cellIndex) {
+		return s.currentRow[cellIndex]
+	}
+	return ""
 }
 
 // selectCells returns the cell of row for each element of Schema.Columns.

@@ -1,0 +1,14 @@
+# Q8: an ignored column took a target after an unquoted comma
+
+**Found by** an independent tester (a model) of the consumer, coverage and drafting fixes.
+
+**Symptom.** Under `subject,payload,devices,reason`, the row `intake/14,close,station-1, station-2` targeted only station-1.
+
+**Cause.** The fix of G5 read only the notes column.
+
+**Fix.** Drafting also checks the ignored cell that follows a column of targets. Other ignored cells may name a station, since no list can continue there first.
+Without a roster, a name cannot be told from a reason; the review then says that the targets were not checked.
+
+**Test.** `TestIgnoredColumnTakesNoTarget`, which fails without the fix.
+
+**Cost.** Such a cell cannot consist of the name of an untargeted device or group.

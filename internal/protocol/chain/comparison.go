@@ -74,11 +74,18 @@ func (s *Synchronizer) beginComparison(now time.Duration) {
 // just been suspended, so that silent links have had no time to become unresponsive.
 func (s *Synchronizer) IsInOutage(now time.Duration, isResuming bool) bool {
 	for l, state := range s.links.All() {
-		if !state.isChainOnly && (l.IsResponsive() && !isResuming || now-l.LastHeard() < minOutageDuration) {
+		if !state.isChainOnly && l.LastHeard() >= s.resumedAt && (l.IsResponsive() && !isResuming || now-l.LastHeard() < minOutageDuration) {
 			return false
 		}
 	}
 	return true
+}
+
+// HandleSuspension takes a time that the monotonic clock may have omitted until now. The links then only seem alive.
+func (s *Synchronizer) HandleSuspension(now, omittedTime time.Duration) {
+	if omittedTime >= minOutageDuration {
+		s.resumedAt = now
+	}
 }
 
 // HandleOutageEnded must be called when IsInOutage has turned false, before any order is delivered.

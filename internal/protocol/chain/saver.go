@@ -14,6 +14,7 @@ const (
 	forkStateName      = "fork"
 	amendmentStateName = "amendments"
 	roundTripStateName = "round-trip"
+	backdatedStateName = "backdated"
 	pageStatePrefix    = "pages-"
 )
 

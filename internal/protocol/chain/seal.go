@@ -46,10 +46,12 @@ func (s *Synchronizer) IsSealed(entry orderset.Entry) bool {
 }
 
 // IsOmittedFromSeal reports whether removed keys may have signed a held order after their rotation: the seal of its
-// generation covers its issue time, and it is not known to be sealed. No consumer may get such an order.
+// generation covers its issue time or it is backdated, and it is not known to be sealed. No consumer may get such an order.
 func (s *Synchronizer) IsOmittedFromSeal(entry *orderset.Entry) bool {
 	if s.IsSealed(*entry) {
 		return false
+	} else if s.backdated.Contains(entry.ID) {
+		return true
 	} else if rotation := s.chain.At(entry.Generation + 1).Rotation; len(rotation.Seal) == 0 {
 		// An empty seal covers the window at its rotation's time, or the present one if that states no time.
 		return entry.IssuedAt >= orderset.ComputeWindowStart(cmp.Or(rotation.IssuedAt, s.config.Index.FindNewestIssuedAt()))

@@ -80,6 +80,8 @@ type Config struct {
 	IsDialing func() bool
 	// GetWitnessContact describes the contact with the witnesses from the given time on.
 	GetWitnessContact func(since time.Duration) WitnessContact
+	// EstimateWallTime returns the Unix milliseconds on which the clocks agree. It may be nil.
+	EstimateWallTime func(now time.Duration) (unixMilliseconds int64, isKnown bool)
 	// ReserveDownlink makes bulk transfers leave room for so many bytes.
 	ReserveDownlink func(size int)
 	// ReadOrder is orderset.OrderSet.Read.
@@ -128,12 +130,15 @@ type Synchronizer struct {
 	// heldAt is the last update at which delivery was held.
 	heldAt           time.Duration
 	witnessRoundTrip time.Duration
+	// resumedAt is the end of the latest suspension that the monotonic clock omits, or wire.Past.
+	resumedAt time.Duration
 
 	links                     link.Table[linkState]
 	comparison                comparison
 	forks                     forkState
 	abandoned                 []abandonedBranch
 	unexaminedOrders          []record.OrderID // of the branch that is being left
+	backdated                 record.Page      // IDs; see recordBackdatedOrders
 	amendments                amendmentSet
 	sets                      []*pageSet
 	pageFetch, amendmentFetch outstandingFetch
@@ -198,7 +203,7 @@ func New(now time.Duration, config Config) *Synchronizer {
 	}
 	s := &Synchronizer{config: config, now: now, pagesScheduledUntil: now, unknownPeers: newUnknownIssuerLimit(), saver: saver{retryAt: wire.Never}}
 	s.relayedPageBudget = wire.NewBudget(1/relayedPageInterval.Seconds(), relayedPageBurst)
-	s.pagesOverdueAt = wire.Never
+	s.pagesOverdueAt, s.resumedAt, s.backdated = wire.Never, wire.Past, config.State[backdatedStateName]
 	s.loadChain()
 	s.loadForkState()
 	s.loadAbandonedBranches()

@@ -46,5 +46,22 @@ func TestPostdatedOrderSupersedesItsPredecessorInACatchUp(t *testing.T) {
 	station := f.addClockedStation(0, witnesses...)
 	f.requireDelivery(postdated, liveDeadline, station)
 	f.settle()
-	knownbug.ExpectFailure(t, "S1", station.checkNoAction("before"))
+	f.requireActions(station, "postdated")
+}
+
+func TestCorrectionSupersedesAPostdatedOrderInACatchUpWithTwoClocks(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	witnesses := f.addClockedWitnesses(0, 0)
+	entry := f.addPeer(wiredClass, witnesses...)
+	f.publishAt(f.newDatedAction("postdated", 24*time.Hour), entry)
+	f.settle()
+	correction := f.newDatedAction("correction", 0)
+	f.publishAt(correction, entry)
+	f.settle()
+	setOffline(true, entry, witnesses[1])
+	station := f.addClockedStation(0, witnesses...)
+	f.requireDelivery(correction, 2*time.Minute, station)
+	f.settle()
+	knownbug.ExpectFailure(t, "S1", station.checkSingleAction("correction"))
 }

@@ -130,7 +130,7 @@ func New(now time.Duration, config Config) (*Peer, error) {
 		Index: config.Index, State: config.State, VerifySignature: config.VerifySignature, Intern: config.Intern, Logger: config.Logger,
 		DeviceKey: config.DeviceKey, ReadOrder: p.readOrder, GetWitnessContact: p.getWitnessContact, OnPagesServed: p.handlePagesServed,
 		IsDialing: p.endpoint.Sessions().IsDialing, ReserveDownlink: p.endpoint.ReserveDownlink, SaveState: p.saveState,
-		OnUnblocked: p.handleUnblocked, OnVerified: (*linkHandler)(p).handleVerifiedLink,
+		OnUnblocked: p.handleUnblocked, OnVerified: (*linkHandler)(p).handleVerifiedLink, EstimateWallTime: p.EstimateWallTime,
 		OnChainChanged: p.handleChainChanged, OnSealChanged: p.handleChainChanged, OnCertificatesChanged: p.handleCertificatesChanged,
 	})
 	p.orderSet = orderset.New(orderset.Config{
@@ -184,6 +184,7 @@ func (p *Peer) isResuming(now time.Duration) bool { return now < p.resumedUntil 
 // HandlePacket processes one received UDP payload. It may modify datagram, and does not retain it.
 func (p *Peer) HandlePacket(now time.Duration, from netip.AddrPort, datagram []byte) {
 	p.setTime(now)
+	p.witnesses.CheckWallClock(now)
 	wasInOutage := p.chain.IsInOutage(now, p.isResuming(now))
 	p.endpoint.HandleDatagram(now, netip.AddrPortFrom(from.Addr().Unmap(), from.Port()), datagram)
 	if wasInOutage && !p.chain.IsInOutage(now, p.isResuming(now)) {

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/protocol/witness"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -76,4 +78,28 @@ func TestOrderThatIsPublishedWhileARotationIsSavedSpreadsNowhere(t *testing.T) {
 		t.Errorf("results %+v, expected a refusal of the order", entry.results)
 	}
 	f.requireActions(station)
+}
+
+// A witness of the second release ignores a request that it is still working on.
+func TestRepeatedConfirmationCountsAWitnessThatAnswersOnce(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	f.LossRate = 0
+	publisher, witnesses, neighbors := f.addPublisher(wiredClass)
+	setOffline(true, append(neighbors, witnesses[1:]...)...)
+	order := f.newOrder(100)
+	if first := f.publishAndConfirm(publisher, order); first.IsConfirmed || first.WitnessCount != 1 {
+		t.Fatalf("confirmation %+v, expected only one witness", first)
+	}
+	answeredLink := witnesses[0].endpoint.FindLink(publisher.getSerial())
+	witnesses[0].filterIncoming = func(l *link.Link, kind wire.Kind, _ []byte) bool {
+		return kind != witness.KindStored && (kind != witness.KindStorageRequest || l != answeredLink)
+	}
+	setOffline(false, neighbors...)
+	f.requireDelivery(order, liveDeadline, neighbors...)
+	var err error
+	if repeated := f.confirmRecord(publisher, record.Hash(order.ID)); !repeated.IsConfirmed {
+		err = fmt.Errorf("confirmation %+v, expected a confirmed order", repeated)
+	}
+	knownbug.ExpectFailure(t, "L9", err)
 }

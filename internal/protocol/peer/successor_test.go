@@ -164,6 +164,12 @@ func TestPublicationSupersedesBeforeItsWrite(t *testing.T) {
 	f.requireActions(station)
 	f.requireDelivery(successor, liveDeadline, station)
 	f.requireActions(station, "close")
+
+	last := f.newAction("stop", 0)
+	f.publishAt(last, station)
+	if pending := station.assessOrder(successor.ID).PendingSuccessor; pending != last.ID || station.orderSet.IsDurable(last.ID) {
+		t.Errorf("pending successor %s, durable %t, expected %s and false", pending, station.orderSet.IsDurable(last.ID), last.ID)
+	}
 }
 
 // Each piece of a superseded body used to allow one request, for an envelope at the highest priority.

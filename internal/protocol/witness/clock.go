@@ -230,6 +230,7 @@ func (s *Service) handleTimeRequest(now time.Duration, l *link.Link, body []byte
 	reply := binary.BigEndian.AppendUint64(nil, reader.Uint64())
 	if reader.Finish() == nil && s.config.WallClock != nil {
 		reply = binary.BigEndian.AppendUint64(reply, uint64(s.readWallClock(now)))
+		s.sendDiscounts(now, l)
 		l.Send(link.Message{Kind: KindTime, Body: reply, Unacknowledged: true})
 	}
 	return reader.Finish()

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/overlay"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/record"
@@ -42,6 +43,8 @@ type contact struct {
 	listingRequest, timeRequest request
 	// firstPage waits for the rotations that its witness has.
 	firstPage *Listing
+	// discounts are those of its latest KindDiscounts.
+	discounts orderset.Discounts
 }
 
 // request is the retry state of a question.

@@ -23,6 +23,7 @@ const (
 	KindRefusal                                  // prefixes (8 bytes each) of the link keys for which a recovering witness waits
 	KindCounter                                  // statement
 	KindCounterAnswer                            // flags (stored), and the highest statement of that device
+	KindDiscounts                                // orderset.Discounts
 )
 
 // ListingRequest asks for one page of the orders that the receiver held when the sender's log began.

@@ -172,6 +172,8 @@ func (s *Service) computeDiscountAfter(now time.Duration, entry *orderset.Entry,
 		effectiveTime = arrivalTime - maxIssueLead
 	case !isCertain: // This keeps the sequence of all orders if the clocks are slow instead.
 		effectiveTime = arrivalTime + maxIssueLead
+	case !isInSequence:
+		effectiveTime = min(s.findStatedEffectiveTime(entry), arrivalTime)
 	}
 	limit := entry.IssuedAt - 1
 	for other := range s.config.OrderSet.Index().Descending(orderset.Range{To: orderset.MaxKey}) {
@@ -187,6 +189,8 @@ func (s *Service) computeDiscountAfter(now time.Duration, entry *orderset.Entry,
 			limit = min(limit, other.IssuedAt-discount)
 		} else if other.IssuedAt <= entry.IssuedAt && (discount > 0 || hasArrivedBefore(other, entry, isInSequence)) {
 			effectiveTime = max(effectiveTime, other.IssuedAt-discount)
+		} else if other.IssuedAt > arrivalTime && !s.isIssueTimeDoubtful(now, other.IssuedAt) {
+			limit = min(limit, other.IssuedAt-1) // A correction has arrived before the clocks' answers.
 		}
 	}
 	return entry.IssuedAt - min(effectiveTime, limit)

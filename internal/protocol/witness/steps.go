@@ -46,6 +46,7 @@ func (s *Service) recordClockStep(now time.Duration) {
 		next.suspendedTime += oldest.suspendedTime
 		next.unexplainedTime, s.clockSteps = min(next.unexplainedTime+oldest.unexplainedTime, orderset.Retention), s.clockSteps[1:]
 	}
+	s.config.Chain.HandleSuspension(now, step.suspendedTime+step.unexplainedTime)
 	if s.config.HasConsumers && step.suspendedTime+step.unexplainedTime > time.Second {
 		s.startComparison(now)
 	}

@@ -205,6 +205,8 @@ func (s *Service) HandleMessage(now time.Duration, l *link.Link, kind wire.Kind,
 		return s.handleTimeRequest(now, l, body)
 	case KindTime:
 		return s.handleTime(now, l, body)
+	case KindDiscounts:
+		s.handleDiscounts(l, body)
 	case KindStorageRequest:
 		return s.handleStorageRequest(now, l, body)
 	case KindStored:

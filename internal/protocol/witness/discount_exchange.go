@@ -1,0 +1,48 @@
+package witness
+
+import (
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+)
+
+// A KindDiscounts has up to maxStatedDiscountCount discounts, each of at most maxDiscountSize bytes.
+const maxStatedDiscountCount, maxDiscountSize = 8, 42
+
+// sendDiscounts precedes an answer with the time. It states the discounts of the orders that are still postdated.
+func (s *Service) sendDiscounts(now time.Duration, l *link.Link) {
+	index, stated := s.config.OrderSet.Index(), orderset.Discounts{}
+	if len(index.GetDiscounts()) == 0 {
+		return
+	}
+	for entry := range index.Descending(orderset.Range{From: orderset.Key{IssuedAt: s.clock.readMedian(now)}, To: orderset.MaxKey}) {
+		if discount := index.GetDiscounts()[entry.ID]; discount > 0 {
+			if stated[entry.ID] = discount; len(stated) == maxStatedDiscountCount {
+				break
+			}
+		}
+	}
+	if len(stated) > 0 {
+		l.Send(link.Message{Kind: KindDiscounts, Body: stated.Encode(), Unacknowledged: true})
+	}
+}
+
+func (s *Service) handleDiscounts(l *link.Link, body []byte) {
+	if w := s.contacts.findByLink(l); w != nil && w.timeRequest.sentCount > 0 && len(body) <= 1+maxStatedDiscountCount*maxDiscountSize {
+		w.discounts = orderset.DecodeDiscounts(body)
+	}
+}
+
+// findStatedEffectiveTime returns the lowest effective time that a witness has stated for entry, or 0. A witness got the
+// order near its publication, which a peer that catches up cannot date.
+func (s *Service) findStatedEffectiveTime(entry *orderset.Entry) int64 {
+	var discount int64
+	for _, w := range s.contacts.list {
+		discount = max(discount, w.discounts[entry.ID])
+	}
+	if discount == 0 {
+		return 0
+	}
+	return max(0, entry.IssuedAt-discount)
+}

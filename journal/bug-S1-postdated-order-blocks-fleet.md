@@ -20,6 +20,8 @@ ends at the rotation's own issue time plus an hour. Pruning never follows an ord
 **Tests.** `TestPostdatedOrderIsRefusedByMostClocksOnly`, `TestPostdatedOrderMovesNoWindowAndSupersedesNoLaterOrder`, `TestLogWithPostdatedOrderAcceptsCurrentOrdersAgain`.
 `TestYearOfOrdersKeepsDiskFlat` expected orders up to a year ahead of the clock to cause pruning; its daemon now has a clock at the end of that year, and the same limits.
 
-**Cost and limits.** Orders of a doubted subject wait up to 10 to 20 s if a witness is silent. Payloads that the whole fleet has pruned do not return. A station that catches up on the postdated
-order and on an earlier one of its subject takes the earlier one, since it cannot tell which was published first (`TestPostdatedOrderSupersedesItsPredecessorInACatchUp`, an expected failure; asking the witnesses for their discounts was not tried). One that first gets it less than an hour before its date sees no fault in it.
+**Cost and limits.** Orders of a doubted subject wait up to 10 to 20 s if a witness is silent. Payloads that the whole fleet has pruned do not return. A station that catches up cannot date the order, so
+witnesses state their discounts with the time (`TestPostdatedOrderSupersedesItsPredecessorInACatchUp`). With only two clocks it ignores them: both may be slow, and the discount would then reverse two real orders.
+It may skip a missed correction instead (`TestCorrectionSupersedesAPostdatedOrderInACatchUpWithTwoClocks`, an expected failure). The API states `discount_ms`, by which coverage and the dashboard rank.
+A station that first gets it less than an hour before its date sees no fault in it.
 With no witness in reach, the order moves a peer's window until one answers.

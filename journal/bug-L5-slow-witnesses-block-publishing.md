@@ -1,0 +1,13 @@
+# L5: two slow witnesses blocked all publishing
+
+**Found by.** An independent tester (a model) of the clock and witness fixes.
+
+**Symptom.** Every peer refused a current order, also with `clock.trusted`.
+
+**Cause.** The refusal of postdated orders ignored that setting.
+
+**Fix.** A trusted clock admits the order, and the message names both causes. Any peer's own clock cannot suffice: the same readings arise if the workstation and its peer are fast alike.
+
+**Test.** `TestTrustedClockAdmitsAnOrderThatSlowWitnessesCallPostdated`.
+
+**Cost and limits.** Without that setting, a majority of wrong clocks still refuses the order.

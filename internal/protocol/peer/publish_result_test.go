@@ -71,8 +71,9 @@ func TestOrderThatIsPublishedWhileARotationIsSavedSpreadsNowhere(t *testing.T) {
 	station := f.addStation(wiredClass, entry)
 	f.settle()
 	_, rotation := f.keys.Rotate(credentials.RotationOptions{ReplaceCount: 1})
+	order := f.newAction("flush", 0)
 	entry.Publish(f.Now(), 1, rotation)
-	entry.Publish(f.Now(), 2, f.newAction("flush", 0).File)
+	entry.Publish(f.Now(), 2, order.File)
 	f.settle()
 	if len(entry.results) != 2 || !errors.Is(entry.results[1].Err, chain.ErrNotSealed) || errors.Is(entry.results[1].Err, ErrNotStored) {
 		t.Errorf("results %+v, expected a refusal of the order", entry.results)

@@ -29,10 +29,14 @@ func (d *Daemon) startServers() error {
 	if address := d.options.Config.Metrics.Listen; address != "" {
 		mux := http.NewServeMux()
 		mux.Handle("GET /metrics", api.NewMetricsHandler(d, d.consumers))
-		_ = d.startServer("metrics.listen", func() (net.Listener, error) { return net.Listen("tcp", address) }, func(listener net.Listener) {
-			d.options.Logger.Info("serving metrics", "address", listener.Addr().String())
-			d.serveHTTP(listener, mux)
-		})
+		listen := func() (net.Listener, error) {
+			listener, err := net.Listen("tcp", address)
+			if err == nil {
+				d.options.Logger.Info("serving metrics", "address", listener.Addr().String())
+			}
+			return listener, err
+		}
+		_ = d.startServer("metrics.listen", listen, func(listener net.Listener) { d.serveHTTP(listener, mux) })
 	}
 	if d.options.DisableAPI {
 		return nil

@@ -96,6 +96,7 @@ const (
 	ProblemLogDamaged         ProblemCode = "log_damaged"
 	ProblemDiskCapExceeded    ProblemCode = "disk_cap_exceeded"
 	ProblemPinDamaged         ProblemCode = "pin_damaged"
+	ProblemWitnessConflict    ProblemCode = "witness_conflict"
 	ProblemListenFailed       ProblemCode = "listen_failed"
 	ProblemNoNeighbors        ProblemCode = "no_neighbors"
 	ProblemClonedIdentity     ProblemCode = "cloned_identity"

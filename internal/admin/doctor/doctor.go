@@ -64,6 +64,7 @@ var checkByProblem = map[client.ProblemCode]string{
 	client.ProblemDiskWriteFailed:    checkDisk,
 	client.ProblemDiskCapExceeded:    checkDisk,
 	client.ProblemPinDamaged:         checkDisk,
+	client.ProblemWitnessConflict:    checkCheckpoint,
 	client.ProblemListenFailed:       checkDaemon,
 	client.ProblemLogDamaged:         checkDisk,
 	client.ProblemNoNeighbors:        checkReachability,

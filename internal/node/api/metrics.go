@@ -16,7 +16,7 @@ import (
 // problemCodes are all exported, also while absent, so that each series exists
 // before it first matters.
 var problemCodes = []client.ProblemCode{
-	client.ProblemDiskCapExceeded, client.ProblemPinDamaged, client.ProblemListenFailed,
+	client.ProblemDiskCapExceeded, client.ProblemPinDamaged, client.ProblemListenFailed, client.ProblemWitnessConflict,
 	client.ProblemDiskWriteFailed, client.ProblemLogDamaged, client.ProblemNoNeighbors, client.ProblemFork,
 	client.ProblemCertificateRefused, client.ProblemUnsealedOrders, client.ProblemPagesMissing,
 	client.ProblemRevocationsOmitted,

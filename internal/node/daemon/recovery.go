@@ -60,6 +60,11 @@ func describeWitnesses(status *client.Status, core *peer.Status) {
 	status.Recovering, status.SnapshotOpen, status.UnconfirmedCount = state.IsRecovering, state.IsSnapshotOpen, state.UnconfirmedCount
 	status.Witnesses, status.NeighborsAreWitnesses = make([]client.Witness, len(state.Witnesses)), state.UsesNeighbors
 	status.NeedsWitnessFingerprints = state.NeedsPins
+	for _, conflict := range state.Conflicts {
+		status.Problems = append(status.Problems, client.Problem{Code: client.ProblemWitnessConflict, Message: fmt.Sprintf(
+			"%q answers at %s, where this peer remembers the witness %q; revoke a replaced witness, or name the right ones in witness_fingerprints",
+			conflict.OtherName, conflict.Address, conflict.RememberedName)})
+	}
 	var awaited []string
 	for index, w := range state.Witnesses {
 		status.Witnesses[index] = client.Witness{Address: w.Address.String(), Name: w.Name, Awaited: w.IsAwaited}

@@ -117,11 +117,15 @@ func (s *Service) isAcceptable(certificate *record.Certificate) bool {
 }
 
 // confirmIdentity follows a fresh answer that signer has signed, and reports whether signer is the witness of w.
-func (s *Service) confirmIdentity(w *stream, signer *record.Certificate) bool {
+// l is nil for a signal.
+func (s *Service) confirmIdentity(now time.Duration, w *stream, l *link.Link, signer *record.Certificate) bool {
+	hasMoved := l != nil && l.Address() != w.Address && signer == w.certificate
+	if !s.directory.usesNeighbors && !hasMoved && !s.config.Witnesses.AdmitWitness(w.Address, signer) {
+		w.dropAnchor()
+		s.HandleContactsChanged(now)
+		return false
+	}
 	if signer != w.certificate {
-		if !s.directory.usesNeighbors && !s.config.Witnesses.AdmitWitness(w.Address, signer) {
-			return false
-		}
 		w.dropAnchor()
 		s.feed.isOutdated = true
 	}

@@ -178,8 +178,14 @@ func (s *Service) sendQueryAs(now time.Duration, w *stream, isOptional bool) {
 	w.failureCount++
 	s.counters.Queries++
 	body := binary.BigEndian.AppendUint64(make([]byte, 0, CertificateQuerySize), q.nonce)
+	isLinkUsable := w.Link != nil && w.Link.IsResponsive()
+	// An audit of a witness that has moved first checks who answers at its address.
+	if isLinkUsable && w.Link.Address() != w.Address && w.certificate != nil &&
+		w.failureCount == 1 && (isOptional || w.applicant != nil) {
+		isLinkUsable, w.isDoubted = false, w.applicant == nil
+	}
 	switch {
-	case w.Link != nil && w.Link.IsResponsive() && w.failureCount%3 != 0: // The link may have ended without notice.
+	case isLinkUsable && w.failureCount%3 != 0: // The link may have ended without notice.
 		w.Link.Send(link.Message{Kind: KindQuery, Body: body, Unacknowledged: true})
 	case w.isDoubted || w.certificate == nil && w.applicant == nil:
 		s.config.Overlay.SendSignal(w.Address, EncodeSignal(KindCertificateQuery, body[:CertificateQuerySize]))
@@ -239,7 +245,8 @@ func (s *Service) handleAnswer(now time.Duration, l *link.Link, body []byte) err
 		return nil
 	}
 	signer := s.findSigner(w, l, &answer)
-	if w.isDoubted = signer == nil; w.isDoubted || !s.verifyProof(w, signer, answer.Proof) || !s.confirmIdentity(w, signer) {
+	w.isDoubted = signer == nil
+	if w.isDoubted || !s.verifyProof(w, signer, answer.Proof) || !s.confirmIdentity(now, w, l, signer) {
 		return nil
 	}
 	if !s.isDiscredited(w) && now > s.findNewestIssueTime(now)+MaxCurrentAge { // The neighbors may have had nothing to relay.

@@ -175,3 +175,36 @@ func TestWitnessThatWasDownAtTheStartIsQueriedOnItsFirstLink(t *testing.T) {
 		t.Error("the station sent no query on its first link to the witness")
 	}
 }
+
+func TestDeviceThatLeftTheAddressOfAWitnessIsReportedAndConfirmsNothing(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	relays, genuine := f.addRelays(0), f.addPeer(wiredClass)
+	swapAddresses := func() {
+		relays[2].host.Address, genuine.host.Address = genuine.host.Address, relays[2].host.Address
+		f.restart(relays[2], relays[0], relays[1], f.peers[len(f.peers)-1])
+	}
+	station := f.addPeer(cellularClass)
+	station.setWitnesses(genuine)
+	setOffline(true, genuine)
+	swapAddresses()
+	f.restart(station, relays[:2]...)
+	f.settle()
+	swapAddresses()
+	f.settle()
+	setOffline(false, genuine)
+	f.restart(genuine, relays[0])
+	if !f.RunUntil(2*time.Hour, func() bool { return len(station.Status(f.Now()).Witnesses.Conflicts) == 1 }) {
+		t.Fatal("the station reports no conflict")
+	}
+	setOffline(true, genuine)
+	if confirmation := f.publishAndConfirm(station, f.newOrder(100)); confirmation.IsConfirmed {
+		t.Errorf("confirmation %+v without the witness, expected none", confirmation)
+	}
+	setOffline(false, genuine)
+	var violation error
+	if !f.publishAndConfirm(station, f.newOrder(100)).IsConfirmed {
+		violation = errors.New("the real witness confirms nothing")
+	}
+	knownbug.ExpectFailure(t, "L7", violation)
+}

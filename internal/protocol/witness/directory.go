@@ -28,6 +28,8 @@ type rememberedWitness struct {
 	certificate *record.Certificate
 	// isExcluded is the verdict of the chain at the latest HandleCertificatesChanged.
 	isExcluded bool
+	// otherDevice, unless it is nil, has answered at address since the witness last did.
+	otherDevice *record.Certificate
 }
 
 func (d directory) encode() []byte {
@@ -80,13 +82,40 @@ func (s *Service) FindWitness(address netip.AddrPort) *record.Certificate {
 // that witness, and if so remembers it. This is the only rule for checkpoints, confirmations, recovery and clocks.
 func (s *Service) AdmitWitness(address netip.AddrPort, certificate *record.Certificate) bool {
 	remembered := s.FindWitness(address)
+	s.setOtherDevice(address, nil)
 	switch {
-	case !s.IsPermitted(certificate), remembered != nil && !s.HasPins() && !IsSameDevice(remembered, certificate):
+	case !s.IsPermitted(certificate):
+		return false
+	case remembered != nil && !s.HasPins() && !IsSameDevice(remembered, certificate):
+		s.setOtherDevice(address, certificate)
 		return false
 	case remembered == nil || !slices.Equal(remembered.Signature, certificate.Signature):
 		s.rememberWitness(address, certificate)
 	}
 	return true
+}
+
+func (s *Service) setOtherDevice(address netip.AddrPort, certificate *record.Certificate) {
+	for index := range s.directory {
+		if s.directory[index].address == address {
+			s.directory[index].otherDevice = certificate
+		}
+	}
+}
+
+// Conflict names two devices that have answered at the address of one witness. Only the operator knows which is right.
+type Conflict struct {
+	Address                   netip.AddrPort
+	RememberedName, OtherName string
+}
+
+func (s *Service) listConflicts() (conflicts []Conflict) {
+	for _, w := range s.directory {
+		if w.otherDevice != nil && !w.isExcluded && !s.config.Chain.IsRevoked(w.otherDevice.DeviceKey) {
+			conflicts = append(conflicts, Conflict{w.address, w.certificate.Name, w.otherDevice.Name})
+		}
+	}
+	return conflicts
 }
 
 func (s *Service) rememberWitness(address netip.AddrPort, certificate *record.Certificate) {
@@ -108,12 +137,14 @@ func (s *Service) rememberWitness(address netip.AddrPort, certificate *record.Ce
 	s.config.SaveState(DirectoryStateName, kept.encode())
 }
 
-// findWitnessLink returns the link to the witness of a configured address, or nil. A witness that has moved is still one.
+// findWitnessLink returns the link to the witness of a configured address, or nil. A witness that has moved is still one,
+// unless another device answers at its address.
 func (s *Service) findWitnessLink(c overlay.Contact) *link.Link {
-	if c.Link != nil && s.AdmitWitness(c.Address, c.Link.Certificate()) {
+	remembered := s.FindWitness(c.Address)
+	if c.Link != nil && (c.Link.Address() == c.Address || remembered == nil || s.HasPins()) && s.AdmitWitness(c.Address, c.Link.Certificate()) {
 		return c.Link
 	}
-	if remembered := s.FindWitness(c.Address); remembered != nil {
+	if remembered != nil && !slices.ContainsFunc(s.listConflicts(), func(conflict Conflict) bool { return conflict.Address == c.Address }) {
 		l := s.config.Endpoint.FindLink(remembered.Serial)
 		if l != nil && l.IsOpen() && IsSameDevice(l.Certificate(), remembered) && !s.config.Chain.IsChainOnly(l) {
 			return l

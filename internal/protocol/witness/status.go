@@ -19,6 +19,7 @@ type Status struct {
 	Witnesses     []Description
 	// NeedsPins means that a witness has several entries, which would raise the quorum after a loss of the disk.
 	NeedsPins bool
+	Conflicts []Conflict
 	// CoverageStart, unless it is 0, is the issue time before which the network had orders that this log cannot get.
 	CoverageStart int64
 	// UnconfirmedCount is the number of orders that too few other peers are known to have.
@@ -45,6 +46,9 @@ func (s *Service) GetStatus(now time.Duration) Status {
 		return status
 	}
 	status.NeedsPins = s.needsPins()
+	status.Conflicts = slices.DeleteFunc(s.listConflicts(), func(conflict Conflict) bool {
+		return !slices.ContainsFunc(s.contacts.list, func(w *contact) bool { return w.Address == conflict.Address })
+	})
 	for _, w := range s.contacts.listDistinct() {
 		description := Description{Address: w.Address, Name: w.name}
 		if status.IsRecovering {

@@ -28,8 +28,12 @@ func locateHistories(warnings io.Writer, keyPath string, key record.PublicKey) c
 	histories := ceremony.Histories{ceremony.LocateHistory(keyPath)}
 	directory, err := makeAccountDirectory("rotations")
 	if err != nil {
-		fmt.Fprintf(warnings, "Warning: rotations that a copy of this key file signs are not detected: %v\n", err)
+		printHistoryWarning(warnings, err)
 		return histories
 	}
 	return append(histories, ceremony.History(filepath.Join(directory, fmt.Sprintf("%x.json", sha256.Sum256([]byte(key.Fingerprint()))))))
+}
+
+func printHistoryWarning(warnings io.Writer, err error) {
+	fmt.Fprintf(warnings, "Warning: rotations that a copy of this key file signs are not detected: %v\n", err)
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"io"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -48,7 +49,7 @@ keys sign against RECORD` + signingChainSuffix + `. Publish both records in one 
 				}
 				chain, chainPath = adoption.Chain, options.outputPath+signingChainSuffix
 			}
-			keys, err := selectDeviceKeys(chain, devices, fleet, &options)
+			keys, err := selectDeviceKeys(command.ErrOrStderr(), chain, devices, fleet, &options)
 			if err != nil {
 				return err
 			}
@@ -77,7 +78,7 @@ keys sign against RECORD` + signingChainSuffix + `. Publish both records in one 
 	return newParentCommand("revocation", "Exclude stolen or replaced devices", create)
 }
 
-func selectDeviceKeys(chain *record.Chain, devices []string, fleet *roster.Roster, options *revocationOptions) (keys []record.DeviceKey, err error) {
+func selectDeviceKeys(notes io.Writer, chain *record.Chain, devices []string, fleet *roster.Roster, options *revocationOptions) (keys []record.DeviceKey, err error) {
 	if fleet == nil {
 		fleet = &roster.Roster{}
 	}
@@ -99,7 +100,7 @@ func selectDeviceKeys(chain *record.Chain, devices []string, fleet *roster.Roste
 		keys = append(keys, certificate.DeviceKey)
 	}
 	if options.hasReplacedKeys {
-		replacedKeys, err := selectReplacedKeys(chain, fleet, options)
+		replacedKeys, err := selectReplacedKeys(notes, chain, fleet, options)
 		if err != nil {
 			return nil, err
 		}

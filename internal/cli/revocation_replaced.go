@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -20,18 +21,26 @@ import (
 const maxUncheckedReplacedKeys = 64
 
 // selectReplacedKeys returns the replaced keys of fleet, except those that the head of chain is known to revoke.
-func selectReplacedKeys(chain *record.Chain, fleet *roster.Roster, options *revocationOptions) (keys []record.DeviceKey, err error) {
+// It writes the number of those to notes.
+func selectReplacedKeys(notes io.Writer, chain *record.Chain, fleet *roster.Roster, options *revocationOptions) (keys []record.DeviceKey, err error) {
 	registry, err := loadKnownRevocations(chain, options)
 	if err != nil {
 		return nil, err
 	}
+	omittedCount := 0
 	for _, device := range fleet.Devices() {
 		for _, key := range device.ReplacedKeys {
-			// Earlier releases enrolled a replaced key again, for another station.
-			if fleet.FindByKey(key) == nil && !registry.IsRevocationCommitted(key) {
+			switch {
+			case fleet.FindByKey(key) != nil: // Earlier releases enrolled a replaced key again, for another station.
+			case registry.IsRevocationCommitted(key):
+				omittedCount++
+			default:
 				keys = append(keys, key)
 			}
 		}
+	}
+	if omittedCount > 0 {
+		fmt.Fprintf(notes, "--replaced omits %s that %s.\n", formatCount(omittedCount, "key"), options.describeRevocationSource())
 	}
 	if options.dataPath == "" && len(keys) > maxUncheckedReplacedKeys {
 		return nil, fmt.Errorf("--replaced selects %d keys, limit %d without --data; add --data DIR to omit those that are already revoked", len(keys), maxUncheckedReplacedKeys)
@@ -39,10 +48,21 @@ func selectReplacedKeys(chain *record.Chain, fleet *roster.Roster, options *revo
 	return keys, nil
 }
 
+func (o *revocationOptions) describeRevocationSource() string {
+	switch {
+	case o.rotationPath != "":
+		return "the rotation's generation revokes"
+	case o.dataPath != "":
+		return "the peer holds as revoked"
+	}
+	return "this account has published as revoked; add --data DIR to ask a peer instead"
+}
+
 // loadKnownRevocations ignores an amendment that is unreadable or that chain does not verify, which only repeats its keys.
 func loadKnownRevocations(chain *record.Chain, options *revocationOptions) (*attestation.Registry, error) {
 	registry := attestation.NewRegistry(chain)
-	if directory, err := makeRevocationDirectory(chain.NetworkID()); err == nil {
+	// The fleet may lack a revocation of the account, as after a rehearsal on isolated peers, so a peer overrides it.
+	if directory, err := makeRevocationDirectory(chain.NetworkID()); err == nil && options.dataPath == "" {
 		entries, _ := os.ReadDir(directory)
 		for _, entry := range entries {
 			_, _ = safefile.Parse(filepath.Join(directory, entry.Name()), record.MaxFileSize, func(text []byte) (*record.SignedAmendment, error) {

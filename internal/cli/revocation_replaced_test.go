@@ -22,7 +22,7 @@ func TestManyReplacedKeysNeedAPeer(t *testing.T) {
 	if err := fleet.Put(device); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := selectReplacedKeys(network.Chain, &fleet, &revocationOptions{}); err == nil || !strings.Contains(err.Error(), "add --data") {
+	if _, err := selectReplacedKeys(t.Output(), network.Chain, &fleet, &revocationOptions{}); err == nil || !strings.Contains(err.Error(), "add --data") {
 		t.Errorf("error %v, expected a request for --data", err)
 	}
 }

@@ -149,7 +149,7 @@ func signDocuments(command *cobra.Command, chain *record.Chain, documents []docu
 		}
 	}
 	if successor != nil {
-		if err := history.Add(successor); err != nil {
+		if err := history.Add(successor, func(err error) { printHistoryWarning(command.ErrOrStderr(), err) }); err != nil {
 			return suggestAbandoning(err, options)
 		}
 	}

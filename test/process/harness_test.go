@@ -47,7 +47,7 @@ func TestMain(m *testing.M) {
 		}
 	}
 	_ = flag.Set("test.parallel", "6") // The tests mostly wait for timers.
-	os.Exit(m.Run())
+	os.Exit(runWithTemporaryAccount(m))
 }
 
 func requireSuccess(t testing.TB, err error) {

@@ -262,6 +262,8 @@ def main():
     arguments = parser.parse_args()
     os.makedirs(arguments.output_directory)
     os.chdir(arguments.output_directory)
+    # "sign" keeps state in the user's configuration directory.
+    os.environ["HOME"] = os.environ["XDG_CONFIG_HOME"] = os.path.abspath("account")
     fleet = Fleet(arguments.old_program, arguments.new_program)
     try:
         failures = fleet.run_drill()

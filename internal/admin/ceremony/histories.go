@@ -1,6 +1,11 @@
 package ceremony
 
-import "marrowbasin.example/quorumcast/record"
+import (
+	"errors"
+	"slices"
+
+	"marrowbasin.example/quorumcast/record"
+)
 
 // Histories are several histories of one key. A successor that any of them lists prevents another.
 type Histories []History
@@ -29,15 +34,30 @@ func (h Histories) Check(rotation *record.File) error {
 	return h.applyToEach(func(history History) error { return history.Check(rotation) })
 }
 
-// Add is History.Add for each history, after a Check of all.
-func (h Histories) Add(rotation *record.File) error {
+// Add is History.Add for each history, after a Check of all. Only the first must be writable:
+// it passes the write errors of the others to reportWriteError.
+func (h Histories) Add(rotation *record.File, reportWriteError func(error)) error {
 	if err := h.Check(rotation); err != nil {
 		return err
 	}
-	return h.applyToEach(func(history History) error { return history.Add(rotation) })
+	for index, history := range h {
+		if err := history.Add(rotation); err != nil {
+			if _, isConflict := errors.AsType[*SecondSuccessorError](err); isConflict || index == 0 {
+				return err
+			}
+			reportWriteError(err)
+		}
+	}
+	return nil
 }
 
-// Abandon is History.Abandon for each history.
+// Abandon is History.Abandon for each history that lists rotation.
 func (h Histories) Abandon(rotation record.Hash) error {
-	return h.applyToEach(func(history History) error { return history.Abandon(rotation) })
+	return h.applyToEach(func(history History) error {
+		successors, err := history.ListSuccessors()
+		if !slices.ContainsFunc(successors, func(successor Successor) bool { return successor.Rotation == rotation }) {
+			return err
+		}
+		return history.Abandon(rotation)
+	})
 }

@@ -7,7 +7,7 @@ import (
 
 // LinkStatus holds what a peer has measured about its own access link. A number is 0 until it is measured.
 type LinkStatus struct {
-	// The rates include IP headers, and never exceed the stated ones.
+	// The rates include IP headers, and never exceed those set in quorumcast.toml. They can exceed the enrolled ones.
 	UplinkKbit   float64 `json:"uplink_kbit"`
 	DownlinkKbit float64 `json:"downlink_kbit"`
 	MTU          int     `json:"mtu"`

@@ -39,14 +39,14 @@ type Order struct {
 	OneShot      bool      `json:"one_shot"`
 	// DiscountMilliseconds is subtracted from the IssuedAt of a postdated order to rank it among those of its subject.
 	DiscountMilliseconds int64 `json:"discount_ms,omitempty"`
-	// Targeted is true if the order has no target groups or names a group of
-	// this device.
+	// Targeted is true if the order has no targets, or names this device or one
+	// of its groups.
 	Targeted bool `json:"targeted"`
 	// Superseded is true if a later order has the same subject and targets this
 	// device. One-shot orders neither supersede nor are superseded. It is also true
 	// of every order of a branch that the peer has left by a pin.
 	Superseded bool `json:"superseded"`
-	// Expired is true if ExpiresAt has passed according to a later order, a trusted
+	// Expired is true if ExpiresAt has passed according to an order issued 5 minutes after it, a trusted
 	// clock, or most of the clocks of the device and its witnesses.
 	Expired bool `json:"expired"`
 	// ExpiryUnknown is true if the order can expire, and too few clocks have answered to tell whether it has.
@@ -97,7 +97,7 @@ type ConsumerOptions struct {
 	// matches any text. An empty list matches every subject.
 	Subjects []string `json:"subjects,omitempty"`
 	// Groups is a subset of the device's groups; empty means all of them. Orders
-	// without target groups always match.
+	// to this device by name, and to every device, always match.
 	Groups            []string `json:"groups,omitempty"`
 	IncludeSuperseded bool     `json:"include_superseded,omitempty"`
 	IncludeExpired    bool     `json:"include_expired,omitempty"`

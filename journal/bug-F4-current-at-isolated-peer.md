@@ -6,3 +6,5 @@
 - **Fix.** It says on standard error that later orders may exist. It still succeeds, because an intact station must work without its witnesses.
 - **Test.** `TestCurrentSaysThatAnIsolatedPeerMayLackOrders`. It fails at f9d45ab.
 - **Cost.** One more request. A reader of `/v1/current` must read `/v1/status` itself.
+
+**Verdict** of an independent tester (a model) of the consumer and coverage fixes: the command now says when it cannot tell, as promised. `/v1/current`, at ec207ca, still says nothing.

@@ -17,3 +17,7 @@ reconciliation and chain packages beside the current ones. A relay between the t
 This release has the wire version of the second, so that upgrade is not affected.
 
 **Test.** `TestPeerWithTheKeysOfWireVersion1GetsASession`, an expected failure. It has the first release's key derivation, not its messages.
+
+**Verdict** of an independent judge (a model), by reading, which overrules "within the brief's promises" above. The split **breaks a promise**: that an order reaches every online peer.
+The peers are honest and the network between them works; only the programs refuse the link, so the condition of honest paths does not excuse it. Named devices break none:
+the order is verified and logged once, and the manual promises exactly that the first release does not act on it.

@@ -7,3 +7,5 @@
 - **Alternatives.** A row for each device needs something that tells them apart, but a receipt's process number also changes at a restart, and a silent clone sends none. The state `unconfirmed` would have let hostile neighbors hide a true result. Neither was built.
 - **Test.** `TestClonedStationFailsTheGoalOfItsOrders`, which failed before the fix.
 - **Cost.** Two hostile neighbors can raise the alarm, which now also fails the check. It lasts for 24 hours, or until the station restarts.
+
+**Verdict** of an independent tester (a model) of the consumer and coverage fixes: the shared row breaks no promise, since the manual states it and the check now fails.

@@ -9,3 +9,5 @@
 
 **What changed.** The message claimed that the order is "only on this peer's disk", which the peer cannot know. It now says that no other peer has confirmed it, that stations may already act on it,
 and that the same file must be published again instead of a new draft.
+
+**Verdict** of an independent tester (a model) of the witness fixes: no promise breaks. The promise of confirmation only limits success. Exit status 3 or 4 while the record spreads, and `synchronized` being false, are promised.

@@ -11,3 +11,5 @@ removed keys. Only the administrators can decide, by a supplement or a new order
 
 **Test.** `TestHeaderOfRemovedKeysSuppressesNoSealedOrder` is an expected failure.
 `TestHeaderOfRemovedKeysSupersedesNoOrderOfTheCurrentGeneration` shows the limit of the effect.
+
+**Verdict** of an independent tester (a model) of the trust fixes: K10 breaks no promise. Orders of a superseded generation may be refused, an unsealed order needs adoption, an incomplete order supersedes, and the skip is reported. This does not cover K38.

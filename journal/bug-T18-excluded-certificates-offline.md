@@ -11,3 +11,5 @@
 **Test.** `TestErasureCountsNoDeviceThatPeersRefuse` and the script `audit_retired_key`.
 
 **Cost.** A confirmation grows by up to 43 bytes for each retired certificate. After a retirement, an older archive needs one new export.
+
+**Verdict** of an independent tester (a model) of the trust fixes: a revoked device's log may attest under `docs/audit.md` if the device was once valid, although the standing is the same as for a trusted log. For a device that never was valid, it broke the promise of `audit verify`: that is M6.

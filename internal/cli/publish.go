@@ -41,8 +41,9 @@ func newPublishCommand() *cobra.Command {
 		Use:   "publish --data DIR RECORD...",
 		Short: "Hand signed records to a running peer",
 		Long: "Hand signed records and batches to a running peer, in the given order. Signed copies of one record are merged.\n" +
-			"The command succeeds once two other peers, one of them a witness, have each record on disk. A refused\n" +
-			"record does not stop the others. Publishing a record again is harmless.\n\n" +
+			"The command succeeds once two other peers, one of them a witness, have each record on disk. One suffices\n" +
+			"if neither it nor this peer knows a third. A refused record does not stop the others.\n" +
+			"Publishing a record again is harmless, and never gives exit status 5 to 7.\n\n" +
 			"Exit status: 1 refused or failed. With 3 to 7 the record is stored and spreads, but is: 3 confirmed by\n" +
 			"no other peer (local), 4 not confirmed by a witness and a second peer (unwitnessed), 5 superseded, 6 expired,\n" +
 			"7 superseded at those of its devices that a later order addresses too (possibly_superseded).",

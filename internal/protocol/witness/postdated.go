@@ -185,11 +185,12 @@ func (s *Service) computeDiscountAfter(now time.Duration, entry *orderset.Entry,
 			discount = s.config.OrderSet.Index().GetDiscounts()[other.ID]
 		}
 		// Postdated orders keep their signed sequence among themselves.
-		if other.IssuedAt > entry.IssuedAt && discount > 0 {
+		switch {
+		case other.IssuedAt > entry.IssuedAt && discount > 0:
 			limit = min(limit, other.IssuedAt-discount)
-		} else if other.IssuedAt <= entry.IssuedAt && (discount > 0 || hasArrivedBefore(other, entry, isInSequence)) {
+		case other.IssuedAt <= entry.IssuedAt && (discount > 0 || hasArrivedBefore(other, entry, isInSequence)):
 			effectiveTime = max(effectiveTime, other.IssuedAt-discount)
-		} else if other.IssuedAt > arrivalTime && !s.isIssueTimeDoubtful(now, other.IssuedAt) {
+		case other.IssuedAt > arrivalTime && !s.isIssueTimeDoubtful(now, other.IssuedAt):
 			limit = min(limit, other.IssuedAt-1) // A correction has arrived before the clocks' answers.
 		}
 	}

@@ -8,3 +8,4 @@
   - Equal priority for the second relay: 18 to 75 s on 30 seeds, and the honest case became slower.
   - A turn of at most twice the transmit time: 50 to 62 s in the slow seeds of those 30.
   - Promoting the second relay once the first has stopped asking: 44 to 69 s in the slow seeds of 80, which is within the spread.
+- **Test.** `TestRelayThatDiscardsPiecesDoesNotDelayASlowPublisher`, an expected failure with the promised 30 s.

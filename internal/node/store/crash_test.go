@@ -12,7 +12,7 @@ import (
 	"testing"
 )
 
-var seedsFlag = flag.Int("seeds", 3, "seeds for each fault point in the crash tests")
+var seedsFlag = flag.Int("seeds", 8, "seeds for each fault point in the crash tests")
 
 const burstOrderCount = 24
 

@@ -265,8 +265,8 @@ func TestFullRelayAdmitsOtherClassesAndRecommendedApplicants(t *testing.T) {
 	f.runUntil(0)
 	// The relay that chose the most links itself does not consider relays scarce.
 	relay, now := slices.MaxFunc(f.listGroup("relay"), func(a, b *node) int { return len(a.chosen) - len(b.chosen) }), f.getTime()
-	if count := relay.NeighborCount() - len(relay.chosen); count < relay.admission.limit {
-		t.Fatalf("inbound link count %d, expected the limit %d", count, relay.admission.limit)
+	if count := relay.NeighborCount() - len(relay.chosen); count < relay.admission.limit || count > scarcityFactor*relay.admission.limit {
+		t.Fatalf("inbound link count %d, expected 1 to %d times the limit %d", count, scarcityFactor, relay.admission.limit)
 	}
 	for serial := uint32(1000); serial < 1400; serial++ {
 		now += time.Second

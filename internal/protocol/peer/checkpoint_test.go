@@ -51,26 +51,31 @@ func runSurrounded(t *testing.T, witnessCount int, test func(*testing.T, *surrou
 func runSurroundedAs(t *testing.T, class record.LinkClass, extraDelay time.Duration, witnessCount int, test func(*testing.T, *surroundedFleet)) {
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			f := &surroundedFleet{testFleet: newTestFleet(t, seed)}
-			for range witnessCount {
-				w := f.addPeer(wiredClass)
-				w.config.Interceptor = fullWitness{testInterceptor{w}}
-				w.config.WallClock = func(now time.Duration) int64 { return credentials.Epoch + now.Milliseconds() }
-				f.restart(w)
-				f.witnesses = append(f.witnesses, w)
-			}
-			f.relays, f.station = f.addPeers(4, cellularClass, f.witnesses...), f.addPeer(class)
-			f.station.host.Delay += extraDelay
-			f.station.config.WallClock = func(now time.Duration) int64 { return credentials.Epoch + (now + f.suspendedTime).Milliseconds() }
-			for _, w := range f.witnesses {
-				f.station.config.Bootstrap = append(f.station.config.Bootstrap, w.host.Address)
-			}
-			f.restart(f.station, f.relays...)
-			f.Run(20 * time.Minute) // The station's search for more neighbors visits the witnesses until it has backed off.
+			f := newSurroundedFleet(t, seed, class, extraDelay, witnessCount)
 			f.requireCurrent(0, true)
 			test(t, f)
 		})
 	}
+}
+
+func newSurroundedFleet(t *testing.T, seed uint64, class record.LinkClass, extraDelay time.Duration, witnessCount int) *surroundedFleet {
+	f := &surroundedFleet{testFleet: newTestFleet(t, seed)}
+	for range witnessCount {
+		w := f.addPeer(wiredClass)
+		w.config.Interceptor = fullWitness{testInterceptor{w}}
+		w.config.WallClock = func(now time.Duration) int64 { return credentials.Epoch + now.Milliseconds() }
+		f.restart(w)
+		f.witnesses = append(f.witnesses, w)
+	}
+	f.relays, f.station = f.addPeers(4, cellularClass, f.witnesses...), f.addPeer(class)
+	f.station.host.Delay += extraDelay
+	f.station.config.WallClock = func(now time.Duration) int64 { return credentials.Epoch + (now + f.suspendedTime).Milliseconds() }
+	for _, w := range f.witnesses {
+		f.station.config.Bootstrap = append(f.station.config.Bootstrap, w.host.Address)
+	}
+	f.restart(f.station, f.relays...)
+	f.Run(20 * time.Minute) // The station's search for more neighbors visits the witnesses until it has backed off.
+	return f
 }
 
 func (f *surroundedFleet) getStatus() checkpoint.Status {

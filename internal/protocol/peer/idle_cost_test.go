@@ -1,13 +1,16 @@
 package peer
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/checkpoint"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/overlay"
 	"marrowbasin.example/quorumcast/internal/protocol/transfer"
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 )
 
 func TestSlowStationToleratesOnlyOneLateOrderAndOnlyIfItWasOffered(t *testing.T) {
@@ -19,17 +22,27 @@ func TestSlowStationToleratesOnlyOneLateOrderAndOnlyIfItWasOffered(t *testing.T)
 				f.filterRelays(func(message *link.Message) bool {
 					return hidesOrders(message) || isOffered && message.Kind == transfer.KindOffer
 				})
-				hasSearched := make([]bool, 2)
+				hasSearched, hasQueried := make([]bool, 2), make([]bool, 2)
 				for index := range hasSearched {
+					f.station.filterOutgoing = func(_ *link.Link, message *link.Message) bool {
+						hasQueried[index] = hasQueried[index] || message.Kind == overlay.KindQuery
+						return true
+					}
 					searchCount := f.getStatus().Counters.Searches
 					f.requireDelivery(f.publishOrders(1, 128, f.relays[0])[0], liveDeadline, f.station)
 					f.Run(10 * time.Second)
+					f.station.filterOutgoing = nil
 					hasSearched[index] = f.getStatus().Counters.Searches > searchCount
 					f.Run(3 * time.Minute)
 				}
 				if expected := []bool{!isOffered, true}; !slices.Equal(hasSearched, expected) {
 					t.Errorf("searches for neighbors after two late orders: %v, expected %v", hasSearched, expected)
 				}
+				var violation error
+				if !slices.Equal(hasQueried, hasSearched) {
+					violation = fmt.Errorf("queries for addresses after two late orders: %v, expected %v", hasQueried, hasSearched)
+				}
+				knownbug.AllowFailure(t, "K74", violation)
 			})
 		})
 	}
@@ -53,4 +66,21 @@ func TestSlowStationStaysCurrentWhenItsFeederFallsSilentAfterALoneOrder(t *testi
 			t.Errorf("%d requests to repeat a tick, expected 2", repeatCount)
 		}
 	})
+}
+
+// About 1 seed in 40 fails.
+func TestSlowStationStaysCurrentWithASilentFeederOnFurtherSeeds(t *testing.T) {
+	t.Parallel()
+	var violation error
+	for seed := uint64(100); seed < 108 && violation == nil; seed++ {
+		f := newSurroundedFleet(t, seed, slowStationClass, 1500*time.Millisecond, 4)
+		f.LossRate = 0
+		f.requireDelivery(f.publishOrders(1, 128, f.relays[0])[0], liveDeadline, f.station)
+		f.Run(30 * time.Second)
+		f.filterRelays(hidesProofs)
+		if f.RunUntil(time.Minute, func() bool { return !f.getStatus().IsCurrent }) {
+			violation = fmt.Errorf("seed %d: status %+v, expected IsCurrent", seed, f.getStatus())
+		}
+	}
+	knownbug.AllowFailure(t, "K68", violation)
 }

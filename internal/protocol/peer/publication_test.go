@@ -9,11 +9,12 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 )
 
 // newBackloggedPublisher returns a new slow peer whose catch-up takes minutes. Its neighbors reconcile with it only afterwards.
-func newBackloggedPublisher(t *testing.T) (f *testFleet, publisher *testPeer, relays []*testPeer) {
-	f = newTestFleet(t, 1)
+func newBackloggedPublisher(t *testing.T, seed uint64) (f *testFleet, publisher *testPeer, relays []*testPeer) {
+	f = newTestFleet(t, seed)
 	relays = f.addPeers(3, wiredClass)
 	f.addPeer(wiredClass, relays...)
 	f.settle()
@@ -36,7 +37,7 @@ func TestOrderPublishedOfflineSpreadsBeforeItsPublisherHasCaughtUp(t *testing.T)
 	for _, payloadSize := range []int{128, 4096} {
 		for _, outage := range []time.Duration{time.Second, 20 * time.Minute} {
 			t.Run(fmt.Sprintf("%d bytes after %v", payloadSize, outage), func(t *testing.T) {
-				f, publisher, relays := newBackloggedPublisher(t)
+				f, publisher, relays := newBackloggedPublisher(t, 1)
 				publisher.host.Offline = true
 				order := f.newOrder(payloadSize)
 				f.publishAt(order, publisher)
@@ -53,7 +54,7 @@ func TestOrderPublishedOfflineSpreadsBeforeItsPublisherHasCaughtUp(t *testing.T)
 
 func TestOrderPublishedDuringCatchUpSurvivesDroppedOffers(t *testing.T) {
 	t.Parallel()
-	f, publisher, relays := newBackloggedPublisher(t)
+	f, publisher, relays := newBackloggedPublisher(t, 1)
 	waitUntilConnected(f, publisher)
 	f.Run(15 * time.Second)
 	droppedUntil := f.Now() + 3*time.Second
@@ -75,28 +76,49 @@ func TestPublishedOrderSpreadsAfterItsPublisherHasRestarted(t *testing.T) {
 	for payloadSize, timeout := range map[int]time.Duration{128: liveDeadline, 4096: liveDeadline, 32 << 10: 2 * liveDeadline} {
 		for _, age := range []time.Duration{0, 29 * 24 * time.Hour} {
 			t.Run(fmt.Sprintf("%d bytes issued %v ago", payloadSize, age), func(t *testing.T) {
-				f, publisher, relays := newBackloggedPublisher(t)
-				waitUntilConnected(f, publisher)
-				f.Run(20 * time.Second)
-				publisher.host.Offline = true
-				order := f.keys.NewOrder("intake/14", credentials.Epoch+(f.Now()-age).Milliseconds(), make([]byte, payloadSize))
-				f.publishAt(order, publisher)
-				f.Run(time.Second)
-				f.publishAt(f.newOrder(128), append(relays, publisher)...)
-				f.Run(time.Second)
-				f.restart(publisher, relays...)
-				// One of the relays takes no orders from the publisher.
-				relays[0].filterIncoming = func(l *link.Link, kind wire.Kind, _ []byte) bool {
-					return l.Certificate().Serial != publisher.getSerial() || kind.Protocol() != wire.KindTransfer
-				}
-				publisher.host.Offline = false
-				waitUntilConnected(f, publisher)
+				f, publisher, relays := newBackloggedPublisher(t, 1)
+				order := publishBeforeRestart(f, publisher, relays, payloadSize, age)
 				if f.requireDelivery(order, timeout, relays...); publisher.Status(f.Now()).Synchronized {
 					t.Error("the publisher is synchronized, expected the order to spread during its catch-up")
 				}
 			})
 		}
 	}
+}
+
+// publishBeforeRestart publishes an order while publisher is offline, restarts publisher, and waits for its links.
+func publishBeforeRestart(f *testFleet, publisher *testPeer, relays []*testPeer, payloadSize int, age time.Duration) credentials.Order {
+	waitUntilConnected(f, publisher)
+	f.Run(20 * time.Second)
+	publisher.host.Offline = true
+	order := f.keys.NewOrder("intake/14", credentials.Epoch+(f.Now()-age).Milliseconds(), make([]byte, payloadSize))
+	f.publishAt(order, publisher)
+	f.Run(time.Second)
+	f.publishAt(f.newOrder(128), append(relays, publisher)...)
+	f.Run(time.Second)
+	f.restart(publisher, relays...)
+	// One of the relays takes no orders from the publisher.
+	relays[0].filterIncoming = func(l *link.Link, kind wire.Kind, _ []byte) bool {
+		return l.Certificate().Serial != publisher.getSerial() || kind.Protocol() != wire.KindTransfer
+	}
+	publisher.host.Offline = false
+	waitUntilConnected(f, publisher)
+	return order
+}
+
+// The body takes 16 s of the publisher's uplink at 20% loss.
+func TestRelayThatDiscardsPiecesDoesNotDelayASlowPublisher(t *testing.T) {
+	t.Parallel()
+	var violation error
+	for seed := uint64(0); seed < 10 && violation == nil; seed++ {
+		f, publisher, relays := newBackloggedPublisher(t, seed)
+		order := publishBeforeRestart(f, publisher, relays, 32<<10, 0)
+		connectedAt := f.Now()
+		if f.requireDelivery(order, 2*time.Minute, relays...); f.Now()-connectedAt > liveDeadline {
+			violation = fmt.Errorf("seed %d: the order took %v, expected at most %v", seed, f.Now()-connectedAt, liveDeadline)
+		}
+	}
+	knownbug.AllowFailure(t, "K67", violation)
 }
 
 func TestBodyFromASlowLeafReachesItsRelaysInTime(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/protocol/witness"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -72,17 +73,29 @@ func TestResumedGatewayServesItsSpur(t *testing.T) {
 // A metered leaf rations the relays that have better sources, also if they ask at live priority.
 func TestRelayCannotMakeLeafUploadOldBodies(t *testing.T) {
 	t.Parallel()
-	requireBoundedUpload(t, false, 1, 100<<10)
+	requireBoundedUpload(t, cellularClass, false, 1, 100<<10)
+}
+
+func TestSlowNeighborCannotMakeLeafUploadOldBodies(t *testing.T) {
+	t.Parallel()
+	class := narrowbandClass
+	class.DownlinkKbit = 99
+	var violation error
+	if sentBytes := requireBoundedUpload(t, class, true, 1, 3*32*record.MaxPayloadSize); sentBytes > 100<<10 {
+		violation = fmt.Errorf("the metered leaf sent %d bytes in 21 minutes, expected at most %d", sentBytes, 100<<10)
+	}
+	knownbug.ExpectFailure(t, "K74", violation)
 }
 
 // A relay that subscribes may have no other path, so only its quota limits it.
 func TestSubscribedRelayDrawsOnlyItsQuotaFromALeaf(t *testing.T) {
 	t.Parallel()
-	requireBoundedUpload(t, true, 5, 3*32*record.MaxPayloadSize) // Refills, losses and headers double the quota.
+	requireBoundedUpload(t, cellularClass, true, 5, 3*32*record.MaxPayloadSize) // Refills, losses and headers double the quota.
 }
 
-// requireBoundedUpload lets a relay request all 32 old bodies of a metered leaf 2*roundCount times in 21 minutes.
-func requireBoundedUpload(t *testing.T, isSubscribed bool, roundCount, maxBytes int) {
+// requireBoundedUpload lets a peer of hostileClass request all 32 old bodies of a metered leaf 2*roundCount times in 21 minutes,
+// and returns the bytes that the leaf has sent.
+func requireBoundedUpload(t *testing.T, hostileClass record.LinkClass, isSubscribed bool, roundCount, maxBytes int) int {
 	f := newTestFleet(t, 1)
 	relays := f.addRelays(0)
 	class := meteredClass
@@ -96,7 +109,7 @@ func requireBoundedUpload(t *testing.T, isSubscribed bool, roundCount, maxBytes 
 		f.requireDelivery(orders[len(orders)-1], time.Minute, leaf)
 	}
 	f.Run(11 * time.Minute)
-	hostile := f.addPeer(cellularClass, leaf)
+	hostile := f.addPeer(hostileClass, leaf)
 	hostile.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool {
 		return kind.Protocol() != wire.KindReconcile && kind.Protocol() != wire.KindTransfer
 	}
@@ -113,9 +126,11 @@ func requireBoundedUpload(t *testing.T, isSubscribed bool, roundCount, maxBytes 
 			f.Run(20 * time.Second / time.Duration(roundCount))
 		}
 	}
-	if count := leaf.host.SentBytes - sentBytes; count > maxBytes {
+	count := leaf.host.SentBytes - sentBytes
+	if count > maxBytes {
 		t.Errorf("the metered leaf sent %d bytes in 21 minutes, expected at most %d", count, maxBytes)
 	}
+	return count
 }
 
 // Regression: a partner that has restarted reports the orders on its disk as no older than its start, so it does not

@@ -10,6 +10,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -92,6 +93,7 @@ func carriesData(kind wire.Kind) bool {
 // repair must not fill the downlink with duplicates.
 func TestSlowPeerSurvivesItsPusher(t *testing.T) {
 	t.Parallel()
+	maxRatio := 0.0
 	for name, fail := range map[string]func(*testPeer){
 		"healthy":     func(*testPeer) {},
 		"unreachable": func(p *testPeer) { p.host.Offline = true },
@@ -128,12 +130,12 @@ func TestSlowPeerSurvivesItsPusher(t *testing.T) {
 			t.Run(fmt.Sprintf("%s at %v kbit", name, class.DownlinkKbit), func(t *testing.T) {
 				for seed := range uint64(3) {
 					f := newSlowFleet(t, seed, class)
-					f.hasUniqueSubjects = true
 					orderBytes := f.runBurst(t, func(index int) {
 						if index == 8 {
 							fail(f.pusher)
 						}
 					})
+					maxRatio = max(maxRatio, float64(f.receivedBytes)/float64(orderBytes))
 					if f.receivedBytes > orderBytes*17/10 {
 						t.Errorf("seed %d: %d bytes of envelopes and pieces arrived for %d bytes of orders", seed, f.receivedBytes, orderBytes)
 					}
@@ -141,6 +143,11 @@ func TestSlowPeerSurvivesItsPusher(t *testing.T) {
 			})
 		}
 	}
+	var violation error
+	if maxRatio > 1.5 {
+		violation = fmt.Errorf("envelopes and pieces had %.2f times the bytes of the orders, expected at most 1.5", maxRatio)
+	}
+	knownbug.AllowFailure(t, "K72", violation)
 }
 
 // An announcement cannot be verified, so one of an order that does not exist makes an honest pusher seem to withhold it.
@@ -166,19 +173,45 @@ func TestFalseOffersCostASlowPeerNoDeadline(t *testing.T) {
 // The rate in a certificate is only nominal. A pusher that cannot reach it must not be replaced over and over.
 func TestOverstatedDownlinkDoesNotChurnPushers(t *testing.T) {
 	t.Parallel()
-	f := newSlowFleet(t, 1, narrowbandClass)
-	f.target.host.DownlinkKbit = narrowbandClass.DownlinkKbit / 2
-	order := f.newOrder(record.MaxPayloadSize)
-	f.publishAt(order, f.relays...)
-	timeout := link.ComputeTransmitTime(record.MaxPayloadSize*3/2, f.target.host.DownlinkKbit)
-	f.requireDelivery(order, timeout, f.target)
-	f.settle()
-	before, second := f.pusherCount, f.newOrder(record.MaxPayloadSize)
-	f.publishAt(second, f.relays...)
-	f.requireDelivery(second, timeout, f.target)
-	if before > 6 || f.pusherCount > before+3 {
-		t.Errorf("%d pushers were chosen for the first body and %d for the second, expected at most 6 and 3", before, f.pusherCount-before)
+	if err := checkOverstatedDownlink(t, 1); err != nil {
+		t.Error(err)
 	}
+}
+
+// About 1 seed in 20 fails.
+func TestOverstatedDownlinkOnFurtherSeeds(t *testing.T) {
+	t.Parallel()
+	var violation error
+	for seed := uint64(2); seed < 40 && violation == nil; seed++ {
+		violation = checkOverstatedDownlink(t, seed)
+	}
+	knownbug.AllowFailure(t, "K68", violation)
+}
+
+// checkOverstatedDownlink sends two bodies to a peer with half of its stated downlink.
+// It returns an error if one is late, or if the peer changes its pusher too often.
+func checkOverstatedDownlink(t *testing.T, seed uint64) error {
+	f := newSlowFleet(t, seed, narrowbandClass)
+	f.target.host.DownlinkKbit = narrowbandClass.DownlinkKbit / 2
+	timeout := link.ComputeTransmitTime(record.MaxPayloadSize*3/2, f.target.host.DownlinkKbit)
+	before := 0
+	for index := range 2 {
+		if index > 0 {
+			f.settle()
+			before = f.pusherCount
+		}
+		order := f.newOrder(record.MaxPayloadSize)
+		f.publishAt(order, f.relays...)
+		if !f.RunUntil(timeout, func() bool { return f.target.orderSet.IsDurable(order.ID) }) {
+			return fmt.Errorf("seed %d: body %d did not arrive within %v", seed, index, timeout)
+		}
+		f.requireDelivery(order, 0, f.target)
+	}
+	if before > 6 || f.pusherCount > before+3 {
+		return fmt.Errorf("seed %d: %d pushers were chosen for the first body and %d for the second, expected at most 6 and 3",
+			seed, before, f.pusherCount-before)
+	}
+	return nil
 }
 
 // Reconciliation needs several round trips of a slow link to find the orders that passed while a peer was connecting.

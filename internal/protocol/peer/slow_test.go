@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -16,7 +18,6 @@ import (
 func TestClumpOfOrdersCrossesASlowDownlinkAboutOnce(t *testing.T) {
 	t.Parallel()
 	fleet := newTestFleet(t, 1)
-	fleet.hasUniqueSubjects = true
 	relays := fleet.addPeers(6, wiredClass)
 	target := fleet.addPeer(uhfClass, relays...)
 	fleet.settle()
@@ -46,40 +47,61 @@ func TestClumpOfOrdersCrossesASlowDownlinkAboutOnce(t *testing.T) {
 	}
 }
 
-// Replays prove nothing, so they cause no ban. But they can take a sixth of a slow downlink.
+// replayOrder delivers an order at setupLossRate, lets the only neighbor replay it replayCount times, and reports
+// whether the link is still open. Replays prove nothing, so they must cause no ban.
+func (f *testFleet) replayOrder(class record.LinkClass, isOld bool, setupLossRate float64, replayCount int) (isOpen bool) {
+	neighbor := f.addPeer(wiredClass)
+	target := f.addPeer(class, neighbor)
+	f.settle()
+	lossRate := f.LossRate
+	f.LossRate = setupLossRate
+	order := f.newOrder(128)
+	f.publishAt(order, neighbor)
+	f.requireDelivery(order, liveDeadline, target)
+	if isOld {
+		f.Run(2 * time.Minute)
+		newer := f.newOrder(128)
+		f.publishAt(newer, neighbor)
+		f.requireDelivery(newer, liveDeadline, target)
+	}
+	f.LossRate = lossRate
+	original := target.endpoint.FindLink(neighbor.getSerial())
+	for count := 0; count < replayCount && original.IsOpen(); count++ {
+		neighbor.sendTo(target, newPush(order))
+		f.Run(time.Second)
+	}
+	if len(target.banned) > 0 {
+		f.t.Errorf("downlink of %v kbit/s: bans %v, expected none", class.DownlinkKbit, target.banned)
+	}
+	return original.IsOpen()
+}
+
+// Replays can take a sixth of a slow downlink. The setup has no loss, since each repeated request excuses three replays.
 func TestReplaysCloseALinkOnlyOnASlowOrMeteredDownlink(t *testing.T) {
 	t.Parallel()
-	for _, test := range []struct {
-		isOld       bool
-		replayCount int
-	}{{true, 20}, {false, 60}} {
+	for isOld, replayCount := range map[bool]int{true: 20, false: 60} {
 		for _, class := range []record.LinkClass{uhfClass, meteredClass, cellularClass} {
-			fleet := newTestFleet(t, 1)
-			neighbor := fleet.addPeer(wiredClass)
-			target := fleet.addPeer(class, neighbor)
-			fleet.settle()
-			lossRate := fleet.LossRate
-			fleet.LossRate = 0 // Each repeated request would excuse three replays.
-			order := fleet.newOrder(128)
-			fleet.publishAt(order, neighbor)
-			fleet.requireDelivery(order, liveDeadline, target)
-			if test.isOld {
-				fleet.Run(2 * time.Minute)
-				newer := fleet.newOrder(128)
-				fleet.publishAt(newer, neighbor)
-				fleet.requireDelivery(newer, liveDeadline, target)
-			}
-			fleet.LossRate = lossRate
-			original := target.endpoint.FindLink(neighbor.getSerial())
-			for count := 0; count < test.replayCount && original.IsOpen(); count++ {
-				neighbor.sendTo(target, newPush(order))
-				fleet.Run(time.Second)
-			}
-			if original.IsOpen() != (class == cellularClass) || len(target.banned) > 0 {
-				t.Errorf("downlink of %v kbit/s, %+v: link open %v, bans %v", class.DownlinkKbit, test, original.IsOpen(), target.banned)
+			if isOpen := newTestFleet(t, 1).replayOrder(class, isOld, 0, replayCount); isOpen != (class == cellularClass) {
+				t.Errorf("downlink of %v kbit/s, isOld %v: link open %v after %d replays", class.DownlinkKbit, isOld, isOpen, replayCount)
 			}
 		}
 	}
+}
+
+// About 1 seed in 40 fails.
+func TestTwentyReplaysCloseASlowOrMeteredLinkAfterPacketLoss(t *testing.T) {
+	t.Parallel()
+	var violation error
+	for seed := range uint64(41) {
+		for _, class := range []record.LinkClass{uhfClass, meteredClass} {
+			for _, isOld := range []bool{true, false} {
+				if f := newTestFleet(t, seed); f.replayOrder(class, isOld, f.LossRate, 20) {
+					violation = fmt.Errorf("seed %d, downlink of %v kbit/s, isOld %v: the link is open after 20 replays", seed, class.DownlinkKbit, isOld)
+				}
+			}
+		}
+	}
+	knownbug.AllowFailure(t, "K73", violation)
 }
 
 // The only neighbor that offered a small body never serves it. The peer must turn to its other neighbors

@@ -13,6 +13,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/protocol/witness"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 )
 
 // newWipedStation returns a station that has acted on "open", "close" and "sound", and has then lost its disk while
@@ -238,6 +239,7 @@ func TestWipedStationReportsAndRefusesWhatPredatesTheWindow(t *testing.T) {
 
 func TestNewNetworkWithDeadAddressActsOnItsFirstCommand(t *testing.T) {
 	t.Parallel()
+	var violation error
 	for seed := range uint64(10) {
 		f := newTestFleet(t, seed)
 		peers := f.addPeers(3, wiredClass)
@@ -247,10 +249,15 @@ func TestNewNetworkWithDeadAddressActsOnItsFirstCommand(t *testing.T) {
 		f.Run(time.Second)
 		command := f.newCommand(-time.Minute)
 		f.publishAt(command, peers[0])
+		publishedAt := f.Now()
 		f.requireLive(command, 5*time.Second, peers[0])
 		f.requireLive(command, time.Second, peers[1])
+		if latency := f.Now() - publishedAt; latency > 2*time.Second {
+			violation = fmt.Errorf("seed %d: the first command took %v, expected at most 2s", seed, latency)
+		}
 		f.requireEndOfRecovery(liveDeadline, peers[:2]...)
 	}
+	knownbug.AllowFailure(t, "K75", violation)
 }
 
 // Regression: a listing that a witness served before it had measured its uplink blocked its next ones for up to a minute.

@@ -15,10 +15,11 @@ import (
 	"marrowbasin.example/quorumcast/record"
 )
 
+var slowStationClass = record.LinkClass{UplinkKbit: 20, DownlinkKbit: 25, MTU: 1280, NAT: true, Metered: true}
+
 // runSlowSurrounded surrounds an NB-IoT station with a round trip of 3 s, which has four witnesses.
 func runSlowSurrounded(t *testing.T, test func(*testing.T, *surroundedFleet)) {
-	class := record.LinkClass{UplinkKbit: 20, DownlinkKbit: 25, MTU: 1280, NAT: true, Metered: true}
-	runSurroundedAs(t, class, 1500*time.Millisecond, 4, func(t *testing.T, f *surroundedFleet) {
+	runSurroundedAs(t, slowStationClass, 1500*time.Millisecond, 4, func(t *testing.T, f *surroundedFleet) {
 		if count := len(f.listLinkedWitnesses()); count != 2 {
 			t.Fatalf("the station has links to %d witnesses, expected 2", count)
 		}

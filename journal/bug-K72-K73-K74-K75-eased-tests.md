@@ -1,0 +1,18 @@
+# K72 to K75: tests that had been eased
+
+Found by the developers (models), in reviews of their own commits. All results are simulated. Each eased form remains as a hard limit.
+
+| ID | Strict form | Result | Now |
+|---|---|---|---|
+| K72 | One subject in `TestSlowPeerSurvivesItsPusher` and `TestClumpOfOrdersCrossesASlowDownlinkAboutOnce` | Passes | Required |
+| K72 | 1.5 times the orders' bytes in the first | 1.63 | Expected failure |
+| K73 | 20 replays close a link, after a setup with loss | Fails on 1 of 40 seeds | Expected failure: `TestTwentyReplaysCloseASlowOrMeteredLinkAfterPacketLoss` |
+| K74 | A slow neighbor draws at most 100 KiB from a metered leaf | 1.75 MB, since only the quota limits a neighbor that may have no other path | Expected failure: `TestSlowNeighborCannotMakeLeafUploadOldBodies` |
+| K74 | A search for neighbors shows as a query within 10 s | No query in 1 of 8 cases; not traced | Expected failure in `TestSlowStationToleratesOnlyOneLateOrderAndOnlyIfItWasOffered` |
+| K74 | 8 seeds for each fault point of the store | Passes | Required |
+| K74 | A full relay has exactly its limit of inbound links | 36 for 30. That form is wrong where relays are scarce, because it leaves peers without any link | The bound is `scarcityFactor` times the limit |
+| K75 | A requested order is among the first 4 deliveries | Passes | Was already required |
+| K75 | A new network acts on its first command in 2 s | 1.65 to 2.01 s on 10 seeds | Expected failure in `TestNewNetworkWithDeadAddressActsOnItsFirstCommand` |
+
+Three parts of K74 were not restored. A claimed downlink must be able to exceed the certificate's, or [stated rates](stated-rates.md) skip commands again.
+`TestSlowStationKeepsTheVisitThatPushes...` tested a mechanism that is gone. The tests with more samples check what the lab's attackers send, not the product.

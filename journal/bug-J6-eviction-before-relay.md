@@ -11,3 +11,5 @@
 **Test.** `TestFailedDiskEvictsTheOrdersThatArrivedFirst`.
 
 **Cost.** One index search for each queued order at an eviction.
+
+**Two leads of the same tester.** An evicted order that no neighbor still had appeared in no count; it now stays in `unwritten_count` until a restart. A write failure outlasted its fault if a rotation revoked the only unwritten order; see `TestWriteFailureEndsWhenARotationRevokesTheOnlyUnwrittenOrder`.

@@ -190,8 +190,11 @@ func (l *OrderSet) UnwrittenCount() int {
 	return len(l.writes.unwritten) + len(l.writes.evictedSinceWrite)
 }
 
+// UndeliveredCount is UnwrittenCount plus the number of evicted orders that must be fetched again.
+func (l *OrderSet) UndeliveredCount() int { return len(l.writes.unwritten) + len(l.writes.evicted) }
+
 // AreAllDurable reports whether IsDurable is true for every known order.
-func (l *OrderSet) AreAllDurable() bool { return len(l.writes.unwritten)+len(l.writes.evicted) == 0 }
+func (l *OrderSet) AreAllDurable() bool { return l.UndeliveredCount() == 0 }
 
 // UnwrittenBytes returns the memory that unwritten orders occupy, or 0 while evictions make room for further ones.
 func (l *OrderSet) UnwrittenBytes() int {

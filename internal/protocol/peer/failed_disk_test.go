@@ -53,6 +53,11 @@ func TestFailedDiskEvictsTheOrdersThatArrivedFirst(t *testing.T) {
 			t.Errorf("order %d of the latest arrivals is evicted", index)
 		}
 	}
+	gateway.diskError = nil
+	f.settle()
+	if status := gateway.Status(f.Now()); status.UnwrittenCount == 0 || status.OrderCount+status.UnwrittenCount != 203 {
+		t.Errorf("%d orders on disk and %d unwritten, expected the evicted ones of 203 to count as unwritten", status.OrderCount, status.UnwrittenCount)
+	}
 }
 
 func TestRepublishedOrderIsUnconfirmedUntilItHasSpread(t *testing.T) {

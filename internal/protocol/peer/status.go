@@ -77,7 +77,7 @@ type Counters struct {
 func (p *Peer) Status(now time.Duration) Status {
 	status := Status{
 		Generation: p.chain.GetSavedChain().Generation(), HeadHash: p.chain.GetSavedChain().HeadHash(),
-		OrderCount: p.orderSet.Count() - p.orderSet.UnwrittenCount(), UnwrittenCount: p.orderSet.UnwrittenCount(),
+		OrderCount: p.orderSet.Count() - p.orderSet.UnwrittenCount(), UnwrittenCount: p.orderSet.UndeliveredCount(),
 		WriteFailure: p.findDiskFailure(), WindowStart: p.orderSet.WindowStart(), LossRate: p.endpoint.LossRate(),
 		Chain: p.chain.Status(), CatchUp: p.reconciler.Status(now), Sessions: p.endpoint.Sessions().Counters(), Counters: p.counters,
 		Surveys: p.surveyor.Counters(), Witnesses: p.witnesses.GetStatus(now), OverdueOrders: p.successors.ListOverdue(now),

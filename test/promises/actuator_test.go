@@ -48,6 +48,45 @@ func (c *checker) checkActuation(observed event, peer *peerHistory, disk *diskHi
 	}
 }
 
+// checkNeighborSuccessor cannot see which neighbor delivered an order. It reports a violation if each device that ever had
+// the order held a successor before the receiving peer could first have heard of the order.
+func (c *checker) checkNeighborSuccessor(observed event) {
+	_, disk := c.getHistories(observed)
+	order := observed.Entry
+	if c.isOffered[copyKey{order.ID, disk.peer}] {
+		return
+	}
+	earliest := c.signedAt[order.ID]
+	if disk.isEmpty {
+		earliest = max(earliest, disk.startedAt)
+	}
+	for _, period := range disk.downtimes {
+		if period.start <= earliest {
+			earliest = max(earliest, period.end)
+		}
+	}
+	holdsSuccessor := func(seenAt map[string]time.Duration) bool {
+		for id, at := range seenAt {
+			if at < earliest && !c.isUnsealed[id] && isSuccessor(c.orders[id], order, disk.peer) {
+				return true
+			}
+		}
+		return false
+	}
+	sourceCount := 0
+	for _, source := range c.disks {
+		if source.peer == disk.peer || !c.isInUse(source, earliest, observed.Time) || c.copies[copyKey{order.ID, source.peer}] == nil {
+			continue
+		}
+		if sourceCount++; !holdsSuccessor(source.seenAt) && !holdsSuccessor(source.dishonestSeenAt) {
+			return
+		}
+	}
+	if sourceCount > 0 {
+		c.reportViolation(ruleStale, observed, "received order %.8s, although all its %d possible sources held a successor", order.ID, sourceCount)
+	}
+}
+
 func (c *checker) reportUnlessOutsideAssumption(rule string, observed event, previous *actuation) {
 	found := newViolation(rule, observed, "received order %.8s as attempt %d, after order %.8s on disk %d",
 		observed.Entry.ID, observed.Entry.Attempt, previous.order.ID, previous.disk)

@@ -150,7 +150,7 @@ func (r *run) draftRotation(arguments ...string) {
 
 // rotateKeys follows docs/key-ceremony.md while orders keep being issued. Only it changes r.authority.
 // It returns an order that the removed keys signed outside the seal.
-func (r *run) rotateKeys(random *rand.Rand) order {
+func (r *run) rotateKeys(random *rand.Rand, overrideLeaked func(*entry)) order {
 	outgoing, controlRoom := r.authority, r.peers[controlRoomIndex]
 	incoming, flags := r.generateKeys(outgoing.number + 1)
 	rotationPath := fmt.Sprintf("rotation-%d", incoming.number)
@@ -174,8 +174,7 @@ func (r *run) rotateKeys(random *rand.Rand) order {
 	r.authority = incoming
 	r.authorityMutex.Unlock()
 
-	// No peer can tell this order from one of another partition, whose header rightly supersedes. So it has its own subject.
-	leaked := r.draftOrder(random, outgoing, func(drafted *entry) { drafted.Subject, drafted.ExpiresAt = "leaked", time.Time{} })
+	leaked := r.draftOrder(random, outgoing, overrideLeaked)
 	r.signRecord(leaked.path, outgoing.chainPath, outgoing.keyPaths[:threshold])
 	r.adoptUnsealedOrders(outgoing.number, proofPaths...)
 	r.publishOrder(random, r.issueOrder(random))
@@ -229,6 +228,16 @@ func (r *run) eraseKeys(outgoing generation) {
 	}
 }
 
+// useOwnSubject keeps an order of removed keys from superseding others. No peer can tell it from one of another partition.
+func useOwnSubject(drafted *entry) { drafted.Subject, drafted.ExpiresAt = "leaked", time.Time{} }
+
+func (r *run) storeAtAttacker(file []byte) {
+	r.waitUntil("the attacker's device accepts the order of removed keys", catchUpDeadline, func() bool {
+		code, _ := r.attacker.sendRequest(r.ctx, http.MethodPost, "records?wait=local", file)
+		return code == http.StatusOK
+	})
+}
+
 // runCeremonies makes two rotations and a revocation during the faults. The attacker's device is cut off
 // during each rotation, so it accepts the order of the removed keys. It then offers that order to the peers
 // that know the rotation: the threat model promises nothing for a stale peer that hears the attacker first.
@@ -241,12 +250,9 @@ func (r *run) runCeremonies(random *rand.Rand) {
 			return status.Generation == r.authority.number
 		})
 		r.relay.updatePorts(func() { r.attacker.port.minRemoteGeneration = math.MaxInt })
-		leaked := r.rotateKeys(random)
+		leaked := r.rotateKeys(random, useOwnSubject)
 		file := r.readFile(leaked.path)
-		r.waitUntil("the attacker's device accepts the order of removed keys", catchUpDeadline, func() bool {
-			code, _ := r.attacker.sendRequest(r.ctx, http.MethodPost, "records?wait=local", file)
-			return code == http.StatusOK
-		})
+		r.storeAtAttacker(file)
 		r.relay.updatePorts(func() { r.attacker.port.minRemoteGeneration = r.authority.number })
 		for _, target := range r.peers {
 			if target.busyMutex.TryLock() {

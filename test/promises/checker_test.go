@@ -19,6 +19,7 @@ const (
 	ruleChain        = "chain"
 	ruleRevoked      = "revoked"
 	ruleSynchronized = "synchronized"
+	ruleHealthy      = "healthy"
 	ruleFlags        = "flags"
 	ruleConsumer     = "consumer"
 	ruleConfirmed    = "confirmed"
@@ -65,6 +66,12 @@ type diskHistory struct {
 	isEmpty                                       bool                     // the disk began without consumer positions
 	// mayBeIntact is true for a truncated log that has not refused the cursor, since a second copy can make up for the loss.
 	mayBeIntact bool
+	// fault is the Detail of the latest kindOffline.
+	fault string
+	// downtimes are the periods in which no daemon ran.
+	downtimes []downtime
+	// dishonestSeenAt replaces seenAt for a device to which no promise applies.
+	dishonestSeenAt map[string]time.Duration
 }
 
 func (d *diskHistory) isOnline(start, end time.Duration) bool {
@@ -77,6 +84,8 @@ func (d *diskHistory) holdsOrder(id string, at time.Duration) bool {
 }
 
 func (d *diskHistory) isRecovering(at time.Duration) bool { return d.disk > 0 && at < d.recoveredAt }
+
+type downtime struct{ start, end time.Duration }
 
 type copyKey struct {
 	id   string
@@ -93,10 +102,10 @@ type peerHistory struct {
 	// followedDisk is the disk that last accepted the follower's cursor.
 	followedDisk int
 	// commands has the last actuation of each one-shot command by ID, and setpoints that of the latest order by subject.
-	commands, setpoints map[string]*actuation
-	isRevoked           bool
-	revokedAt           time.Duration
-	downlinkKbit        float64 // 0 unless the link is slow
+	commands, setpoints   map[string]*actuation
+	isRevoked, hasDiskCap bool
+	revokedAt             time.Duration
+	downlinkKbit          float64 // 0 unless the link is slow
 }
 
 type checker struct {
@@ -107,10 +116,12 @@ type checker struct {
 	// isUnsealed is filled in advance, since the test finds out which orders a rotation omitted only after its confirmation.
 	isUnsealed map[string]bool
 	// generation is the newest one that may have been published.
-	generation    int
-	abortedAt     time.Duration
-	expiresAt     map[string]time.Duration
-	copies        map[copyKey]time.Time // the earliest delivered_at
+	generation int
+	abortedAt  time.Duration
+	expiresAt  map[string]time.Duration
+	copies     map[copyKey]*copyHistory
+	// isOffered is filled in advance, since a consumer can get an order before its publisher has the response.
+	isOffered     map[copyKey]bool
 	confirmations []event
 	surveyed      []entry // the orders of the latest survey
 	peers         map[int]*peerHistory
@@ -122,12 +133,15 @@ func checkHistory(events []event) verdict {
 	c := &checker{
 		verdict: verdict{times: map[float64]deliveryTimes{}},
 		orders:  map[string]entry{}, signedAt: map[string]time.Duration{}, adoptedAt: map[string]time.Duration{},
-		expiresAt: map[string]time.Duration{}, copies: map[copyKey]time.Time{}, isUnsealed: map[string]bool{},
+		expiresAt: map[string]time.Duration{}, copies: map[copyKey]*copyHistory{}, isOffered: map[copyKey]bool{}, isUnsealed: map[string]bool{},
 		generation: 1, abortedAt: never, peers: map[int]*peerHistory{}, disks: map[[2]int]*diskHistory{},
 	}
 	for _, observed := range events {
 		if observed.Kind == kindUnsealed {
 			c.isUnsealed[observed.Entry.ID] = true
+		}
+		if observed.Kind == kindPublished || observed.Kind == kindReplayed {
+			c.isOffered[copyKey{observed.Entry.ID, observed.Peer}] = true
 		}
 	}
 	for _, observed := range events {
@@ -135,6 +149,14 @@ func checkHistory(events []event) verdict {
 	}
 	c.checkDeadlines()
 	c.checkConfirmations()
+	// These rules need the whole histories of the other peers.
+	for _, observed := range events {
+		if observed.Kind == kindStatus {
+			c.checkCheckpointAge(observed)
+		} else if observed.Kind == kindHanded && observed.Detail == actuatorConsumer {
+			c.checkNeighborSuccessor(observed)
+		}
+	}
 	return c.verdict
 }
 
@@ -156,6 +178,7 @@ func (c *checker) getHistories(observed event) (*peerHistory, *diskHistory) {
 		c.disks[key] = &diskHistory{
 			peer: observed.Peer, disk: observed.Disk, seenAt: map[string]time.Duration{}, consumers: map[string]*consumerHistory{},
 			startedAt: never, resumedAt: never, recoveredAt: never, replacedAt: never, actuatedAt: map[string]time.Duration{},
+			dishonestSeenAt: map[string]time.Duration{},
 		}
 		for _, name := range []string{archiveConsumer, actuatorConsumer} {
 			c.disks[key].consumers[name] = &consumerHistory{map[string]int{}, map[string]bool{}}
@@ -168,11 +191,20 @@ func (c *checker) findPreviousDisk(disk *diskHistory) *diskHistory {
 	return c.disks[[2]int{disk.peer, disk.disk - 1}]
 }
 
+// isInUse reports whether disk is its device's disk at some time from start to end.
+func (c *checker) isInUse(disk *diskHistory, start, end time.Duration) bool {
+	previous := c.findPreviousDisk(disk)
+	return disk.disk != unknownDisk && disk.replacedAt >= start && (disk.disk == 0 || previous == nil || previous.replacedAt <= end)
+}
+
 func (c *checker) checkEvent(observed event) {
 	peer, disk := c.getHistories(observed)
 	id := observed.Entry.ID
 	for _, delivered := range observed.Log {
-		c.recordCopy(observed.Peer, delivered)
+		c.recordCopy(observed, delivered)
+		if _, isSeen := disk.dishonestSeenAt[delivered.ID]; !isSeen && observed.Kind == kindDishonestLog {
+			disk.dishonestSeenAt[delivered.ID] = observed.Time
+		}
 	}
 	switch observed.Kind {
 	case kindSigned:
@@ -188,6 +220,13 @@ func (c *checker) checkEvent(observed event) {
 		c.generation = observed.Status.Generation
 	case kindStarted:
 		disk.startedAt = min(disk.startedAt, observed.Time)
+		for index := range disk.downtimes {
+			disk.downtimes[index].end = min(disk.downtimes[index].end, observed.Time)
+		}
+	case kindStopped:
+		disk.downtimes = append(disk.downtimes, downtime{observed.Time, never})
+	case kindDiskCap:
+		peer.hasDiskCap = true
 	case kindDiskReplaced:
 		c.findPreviousDisk(disk).replacedAt = observed.Time
 		disk.isEmpty, disk.mayBeIntact = observed.Detail == diskEmpty, observed.Detail == diskTruncated
@@ -198,7 +237,7 @@ func (c *checker) checkEvent(observed event) {
 	case kindOnline:
 		disk.intervals = append(disk.intervals, onlineInterval{observed.Time, never})
 	case kindOffline:
-		disk.intervals[len(disk.intervals)-1].end = observed.Time
+		disk.intervals[len(disk.intervals)-1].end, disk.fault = observed.Time, observed.Detail
 	case kindRevoking:
 		peer.isRevoked, peer.revokedAt = true, never
 	case kindRevoked:
@@ -209,6 +248,7 @@ func (c *checker) checkEvent(observed event) {
 		c.reportViolation(ruleRunning, observed, "the process ended: %s", observed.Detail)
 	case kindStatus:
 		c.checkStatus(observed, disk)
+		c.checkHealth(observed, disk)
 	case kindResumed, kindCursorRefused, kindFollowed:
 		c.checkFollower(observed, peer, disk)
 	case kindHanded:
@@ -305,7 +345,7 @@ func (c *checker) checkFollower(observed event, peer *peerHistory, disk *diskHis
 		}
 		peer.followedDisk, disk.resumedAt = observed.Disk, min(disk.resumedAt, observed.Time)
 	default:
-		c.recordCopy(observed.Peer, observed.Entry)
+		c.recordCopy(observed, observed.Entry)
 		c.checkAuthentic(observed, observed.Entry)
 		if observed.Entry.Sequence != len(peer.followed)+1 {
 			c.reportViolation(ruleCursor, observed, "followed sequence %d, expected %d", observed.Entry.Sequence, len(peer.followed)+1)
@@ -399,7 +439,7 @@ func (c *checker) checkFinalLog(observed event, peer *peerHistory, disk *diskHis
 		if peer.isRevoked {
 			continue
 		}
-		if order.Unavailable != "" {
+		if order.Unavailable != "" && (order.Unavailable != unavailablePruned || !peer.hasDiskCap) {
 			c.reportViolation(ruleDurable, observed, "order %.8s is still %s", order.ID, order.Unavailable)
 		}
 		if targeted && !c.hasReceived(disk, archiveConsumer, order.ID) {

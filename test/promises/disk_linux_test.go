@@ -28,12 +28,12 @@ func (p *peer) removeStore() {
 	p.run.requireSuccess(os.RemoveAll(p.getStorePath()))
 }
 
-// restoreBackup copies the store, lets the peer run for backupAge, and restores that copy. It then calls changeDisk.
+// restoreBackup copies the store, calls runPeer, and restores that copy. It then calls changeDisk.
 // With keepsFiles, it overwrites the existing files in place as cp does, and leaves the newer ones.
-func (p *peer) restoreBackup(backupAge time.Duration, keepsFiles bool, changeDisk func()) {
+func (p *peer) restoreBackup(runPeer func(), keepsFiles bool, changeDisk func()) {
 	backupPath := p.directory + ".backup"
 	p.restartProcess(syscall.SIGKILL, 0, func() { p.run.requireSuccess(copyFiles(p.getStorePath(), backupPath)) })
-	sleepFor(p.run.ctx, backupAge)
+	runPeer()
 	p.restartProcess(syscall.SIGKILL, 0, func() {
 		if p.beginDisk(diskOld); !keepsFiles {
 			p.run.requireSuccess(os.RemoveAll(p.getStorePath()))

@@ -50,10 +50,14 @@ var faults = []fault{
 		sleepFor(p.run.ctx, time.Duration(random.Int64N(int64(time.Second))))
 		p.restartProcess(syscall.SIGKILL, duration, func() {})
 	}},
-	{name: "old disk", inject: func(p *peer, _ *rand.Rand, duration time.Duration) { p.restoreBackup(duration, false, func() {}) }},
-	{name: "backup over existing files", inject: func(p *peer, _ *rand.Rand, duration time.Duration) { p.restoreBackup(duration, true, func() {}) }},
+	{name: "old disk", inject: func(p *peer, _ *rand.Rand, duration time.Duration) {
+		p.restoreBackup(func() { sleepFor(p.run.ctx, duration) }, false, func() {})
+	}},
+	{name: "backup over existing files", inject: func(p *peer, _ *rand.Rand, duration time.Duration) {
+		p.restoreBackup(func() { sleepFor(p.run.ctx, duration) }, true, func() {})
+	}},
 	{name: "truncated backup", inject: func(p *peer, random *rand.Rand, duration time.Duration) {
-		p.restoreBackup(duration, random.IntN(2) == 0, func() { p.destroyLogEnd(random) })
+		p.restoreBackup(func() { sleepFor(p.run.ctx, duration) }, random.IntN(2) == 0, func() { p.destroyLogEnd(random) })
 	}},
 	{name: "truncated log", isShared: true, inject: func(p *peer, random *rand.Rand, duration time.Duration) {
 		p.restartProcess(syscall.SIGKILL, duration, func() {
@@ -61,7 +65,7 @@ var faults = []fault{
 			p.destroyLogEnd(random)
 		})
 	}},
-	{name: "full disk", inject: func(p *peer, random *rand.Rand, duration time.Duration) {
+	{name: faultFullDisk, inject: func(p *peer, random *rand.Rand, duration time.Duration) {
 		p.fillDisk(random, duration)
 		p.limitFileSize(unix.RLIM_INFINITY)
 	}},

@@ -22,19 +22,21 @@ const (
 	kindReplayed      eventKind = "replayed"       // the response to an order that the peer had delivered
 	kindForged        eventKind = "forged"         // the response to an unauthorized order
 	kindSlowLink      eventKind = "slow_link"      // the peer's downlink is limited to DownlinkKbit
+	kindDiskCap       eventKind = "disk_cap"       // the peer has storage.max_mib from now on
 	kindOnline        eventKind = "online"         // the peer runs, with a working disk, in the main partition
 	kindOffline       eventKind = "offline"        // the fault in Detail begins
 	kindStarted       eventKind = "started"        // the daemon is about to start
+	kindStopped       eventKind = "stopped"        // the daemon has ended
 	kindDiskReplaced  eventKind = "disk_replaced"  // Disk begins with the loss in Detail
 	kindDishonestLog  eventKind = "dishonest_log"  // log entries of a device to which no promise applies
 	kindCrashed       eventKind = "crashed"        // a process ended that no fault ended
-	kindStatus        eventKind = "status"         // the status changed
+	kindStatus        eventKind = "status"         // the status changed, or statusInterval has passed
 	kindResumed       eventKind = "resumed"        // the follower's cursor was accepted
 	kindCursorRefused eventKind = "cursor_refused" // the follower restarts from the first entry
 	kindFollowed      eventKind = "followed"       // the follower received Entry
 	kindHanded        eventKind = "handed"         // the consumer in Detail received Entry
 	kindAcknowledged  eventKind = "acknowledged"   // the peer confirmed the acknowledgement of Entry
-	kindLog           eventKind = "log"            // the whole log, before its disk is replaced
+	kindLog           eventKind = "log"            // the whole log, as before its disk is replaced
 	kindFinalLog      eventKind = "final_log"      // the whole log, at the end
 	kindSurveying     eventKind = "surveying"      // a survey of OrderIDs begins
 	kindSurveyed      eventKind = "surveyed"       // the coverage report for Entry has the state in Detail, and Reason
@@ -98,13 +100,18 @@ func parseEntry(line []byte) (entry, error) {
 }
 
 type peerStatus struct {
-	Generation         int  `json:"generation"`
-	OrderCount         int  `json:"order_count"`
-	RevokedDeviceCount int  `json:"revoked_device_count"`
-	Synchronized       bool `json:"synchronized"`
-	Recovering         bool `json:"recovering"`
-	SnapshotOpen       bool `json:"snapshot_open"`
-	Healthy            bool `json:"healthy"`
+	Generation         int       `json:"generation"`
+	OrderCount         int       `json:"order_count"`
+	RevokedDeviceCount int       `json:"revoked_device_count"`
+	Synchronized       bool      `json:"synchronized"`
+	Recovering         bool      `json:"recovering"`
+	SnapshotOpen       bool      `json:"snapshot_open"`
+	Healthy            bool      `json:"healthy"`
+	Problems           []problem `json:"problems,omitzero"`
+}
+
+type problem struct {
+	Code string `json:"code"`
 }
 
 // event is one observation of a client, or one action of the test.
@@ -125,11 +132,17 @@ type event struct {
 	Reason       string     `json:"reason,omitzero"`
 	ExitStatus   int        `json:"exit_status,omitzero"`
 	OrderIDs     []string   `json:"order_ids,omitzero"`
-	// RequestedAt is the Time at which a consumer asked for Entry.
+	// RequestedAt is the Time at which a client asked for Entry or Status.
 	RequestedAt time.Duration `json:"requested_at,omitzero"`
 }
 
-const unknownDisk = -1
+const (
+	unknownDisk = -1
+	// unavailablePruned is a value of entry.Unavailable.
+	unavailablePruned = "pruned"
+	// faultFullDisk is a Detail of kindOffline.
+	faultFullDisk = "full disk"
+)
 
 // getDeviceGroup returns the one group in the certificate of a peer.
 func getDeviceGroup(peerIndex int) string { return []string{"intakes", "pumps"}[peerIndex%2] }

@@ -43,7 +43,7 @@ func buildValidHistory() []event {
 				}
 			}
 		}
-		addEvent(deliveredAt, event{Kind: kindStatus, Peer: peer, Disk: disk, Status: peerStatus{Generation: 1, OrderCount: len(log), Synchronized: true}})
+		addEvent(deliveredAt, event{Kind: kindStatus, Peer: peer, Disk: disk, Status: peerStatus{Generation: 1, OrderCount: len(log), Synchronized: true, Healthy: true}, RequestedAt: time.Duration(deliveredAt) * time.Second})
 		addEvent(deliveredAt+100, event{Kind: logKind, Peer: peer, Disk: disk, Log: held})
 	}
 	addEvent(40, event{Kind: kindPublished, Entry: log[0], HTTPStatus: http.StatusOK, Status: peerStatus{Generation: 1}})
@@ -123,6 +123,17 @@ func TestCheckerAcceptsValidHistoryAndDetectsEachViolation(t *testing.T) {
 		{"confirmed order lost", ruleConfirmed, kindFollowed, 1, 1, "open", removeEvent},
 		{"healthy with an open snapshot", ruleSynchronized, kindStatus, 1, 1, "", func(e *event) { e.Status.SnapshotOpen, e.Status.Healthy = true, true }},
 		{"synchronized while recovering", ruleSynchronized, kindStatus, 1, 1, "", func(e *event) { e.Status.Recovering = true }},
+		{"synchronized behind the witnesses on an intact disk", ruleSynchronized, kindStatus, 1, 0, "", func(e *event) {
+			e.RequestedAt, e.Status.OrderCount = 42*time.Second, 2
+		}},
+		{"healthy with a problem", ruleHealthy, kindStatus, 0, 0, "", func(e *event) { e.Status.Problems = []problem{{"command_skipped"}} }},
+		{"disk problem without a fault", ruleHealthy, kindStatus, 1, 0, "", func(e *event) {
+			e.Status.Healthy, e.Status.Problems = false, []problem{{problemDiskWriteFailed}}
+		}},
+		{"order whose successor every source held", ruleStale, kindHanded, 1, 1, "close", func(e *event) {
+			e.Entry = entry{ID: "open", Subject: "intake", Attempt: 1}
+		}},
+		{"pruned without a cap", ruleDurable, kindFinalLog, 1, 1, "", func(e *event) { e.Log[0].Unavailable = unavailablePruned }},
 		{"skip reported as stored", ruleReported, kindSurveyed, 1, 1, "siren", func(e *event) { e.Detail = "stored" }},
 		{"superseded without a successor in the survey", ruleReported, kindSurveyed, 1, 1, "siren", func(e *event) { e.Entry.ID, e.Detail = "open", "superseded" }},
 		{"skip without a reason", ruleReported, kindSurveyed, 1, 1, "siren", func(e *event) { e.Reason = "" }},
@@ -262,4 +273,30 @@ func TestUnsealedOrderIsExcusedFromItsRotationOn(t *testing.T) {
 			t.Errorf("rotation at %d s: violations %+v, expected one of rule %q: %t", rotationSeconds, found, ruleSynchronized, !isExcused)
 		}
 	}
+}
+
+func requireViolation(t *testing.T, events []event, rule string) {
+	t.Helper()
+	slices.SortStableFunc(events, func(a, b event) int { return cmp.Compare(a.Time, b.Time) })
+	if found := checkHistory(events).violations; !slices.ContainsFunc(found, func(v violation) bool { return v.rule == rule }) {
+		t.Errorf("violations %+v, expected one of rule %q", found, rule)
+	}
+}
+
+// Peer 2 has only a pruned entry from 39 to 41 s, and the order is confirmed at 40 s.
+func TestPrunedEntryIsNoCopy(t *testing.T) {
+	events := buildValidHistory()
+	pruned := events[0].Entry
+	pruned.Unavailable = unavailablePruned
+	for _, at := range []time.Duration{39 * time.Second, 41 * time.Second} {
+		events = append(events, event{Kind: kindLog, Peer: 2, Time: at, WallTime: events[0].WallTime.Add(at), Log: []entry{pruned}})
+	}
+	requireViolation(t, events, ruleConfirmed)
+}
+
+func TestFullDiskThatKeepsAnOrderOutMustBeReported(t *testing.T) {
+	requireViolation(t, append(buildValidHistory(),
+		event{Kind: kindOffline, Peer: 2, Time: 500 * time.Second, Detail: faultFullDisk},
+		event{Kind: kindStatus, Peer: 2, Time: 531 * time.Second, RequestedAt: 531 * time.Second, Status: peerStatus{Generation: 1, OrderCount: 2, Healthy: true}},
+	), ruleHealthy)
 }

@@ -13,6 +13,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"reflect"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -21,11 +22,14 @@ import (
 
 const (
 	pollInterval = 100 * time.Millisecond
-	maxLineSize  = 1 << 20
+	// statusInterval is the time after which an unchanged status is recorded again.
+	statusInterval = time.Second
+	maxLineSize    = 1 << 20
 	// unacknowledgedProbability is how often a consumer asks for the next order without acknowledging, as after its crash.
 	unacknowledgedProbability = 0.1
 	// maxActuationTime is the longest time between receiving an order and acknowledging it.
 	maxActuationTime = 40 * time.Millisecond
+	resultRunning    = "running"
 )
 
 // peer is a data directory, its daemon process, and the clients on that device.
@@ -45,6 +49,10 @@ type peer struct {
 	isStopping atomic.Bool
 	// hasResumed is true once the current process has accepted the follower.
 	hasResumed atomic.Bool
+	// With isHandlerSlow, the default consumer reports each order as running, and leaves the result to the timeline.
+	isHandlerSlow atomic.Bool
+	// With keepsConsumersOpen, the consumers outlive the daemon like a bridge, and do not open their names again.
+	keepsConsumersOpen atomic.Bool
 
 	mutex       sync.Mutex // protects the fields below
 	cursor      string
@@ -73,7 +81,9 @@ func (p *peer) startProcess() {
 	p.run.requireSuccess(err)
 	command := exec.Command(p.run.executable, "run", "--data", p.directory, "--listen", p.port.listenAddress.String())
 	// The wrapper makes standard error a pipe, to which the file size limit of a full disk does not apply.
-	command.Stderr, command.SysProcAttr = struct{ io.Writer }{logFile}, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	command.Stderr = struct{ io.Writer }{logFile}
+	// Without Setsid, the kernel sends SIGHUP to the test's process group if its shell exits while a daemon is paused.
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setsid: true}
 	p.recordEvent(event{Kind: kindStarted})
 	p.run.requireSuccess(command.Start())
 	ctx, cancel := context.WithCancel(p.run.ctx)
@@ -88,7 +98,7 @@ func (p *peer) startProcess() {
 		}
 		cancel()
 	})
-	var lastStatus peerStatus
+	var lastPoll event
 	for _, runClient := range []func(){
 		func() { p.followLog(ctx) },
 		func() {
@@ -96,9 +106,10 @@ func (p *peer) startProcess() {
 		},
 		func() { p.consumeOrders(ctx, actuatorConsumer, `{}`, "applied") },
 		func() {
-			if status, ok := p.getStatus(ctx); ok && status != lastStatus {
-				lastStatus = status
-				p.recordEvent(event{Kind: kindStatus, Status: status})
+			requestedAt := time.Since(p.run.history.origin)
+			if status, ok := p.getStatus(ctx); ok && (!reflect.DeepEqual(status, lastPoll.Status) || requestedAt > lastPoll.RequestedAt+statusInterval) {
+				lastPoll = event{Kind: kindStatus, Status: status, RequestedAt: requestedAt}
+				p.recordEvent(lastPoll)
 				p.run.relay.updatePorts(func() { p.port.generation = status.Generation })
 			}
 		},
@@ -118,6 +129,7 @@ func (p *peer) stopProcess(signal syscall.Signal) {
 		_ = p.process.Signal(signal) // It fails only if the process has ended.
 		p.goroutines.Wait()
 		p.client.CloseIdleConnections()
+		p.recordEvent(event{Kind: kindStopped})
 	}
 }
 
@@ -195,8 +207,10 @@ func (p *peer) getFollowedIDs() []string {
 // consumeOrders opens a consumer and acknowledges its orders until a request fails.
 func (p *peer) consumeOrders(ctx context.Context, name, options, result string) {
 	path := "consumers/" + name
-	if code, _ := p.sendRequest(ctx, http.MethodPut, path, []byte(options)); code != http.StatusOK {
-		return
+	if !p.keepsConsumersOpen.Load() {
+		if code, _ := p.sendRequest(ctx, http.MethodPut, path, []byte(options)); code != http.StatusOK {
+			return
+		}
 	}
 	for {
 		requestedAt := time.Since(p.run.history.origin)
@@ -210,11 +224,23 @@ func (p *peer) consumeOrders(ctx context.Context, name, options, result string) 
 		if sleepFor(ctx, rand.N(maxActuationTime)); rand.Float64() < unacknowledgedProbability {
 			continue
 		}
-		if code, _ := p.sendRequest(ctx, http.MethodPost, path+"/ack", fmt.Appendf(nil, `{"id":%q,"result":%q}`, handed.ID, result)); code != http.StatusNoContent {
+		reported := result
+		if name == actuatorConsumer && p.isHandlerSlow.Load() {
+			reported = resultRunning
+		}
+		if !p.acknowledgeOrder(ctx, name, handed.ID, reported) {
 			return
 		}
-		p.recordEvent(event{Kind: kindAcknowledged, Entry: entry{ID: handed.ID}, Detail: name})
 	}
+}
+
+// acknowledgeOrder returns true if the peer has stored result.
+func (p *peer) acknowledgeOrder(ctx context.Context, consumerName, id, result string) bool {
+	code, _ := p.sendRequest(ctx, http.MethodPost, "consumers/"+consumerName+"/ack", fmt.Appendf(nil, `{"id":%q,"result":%q}`, id, result))
+	if code == http.StatusNoContent && result != resultRunning {
+		p.recordEvent(event{Kind: kindAcknowledged, Entry: entry{ID: id}, Detail: consumerName})
+	}
+	return code == http.StatusNoContent
 }
 
 // readLog uses the log command, which also works while the daemon is stopped.

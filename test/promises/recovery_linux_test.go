@@ -19,10 +19,11 @@ func checkTimeline(t *testing.T, stationCount int, timeline func(*run, *rand.Ran
 }
 
 // actuateOrder publishes a new order, and waits until the default consumer of each of stations has acknowledged it.
-func (r *run) actuateOrder(random *rand.Rand, override func(*entry), stations ...*peer) {
+func (r *run) actuateOrder(random *rand.Rand, override func(*entry), stations ...*peer) order {
 	issued := r.issueOrder(random, override)
 	r.waitUntil("the control room confirms order "+issued.ID, catchUpDeadline, func() bool { return r.offerOrder(r.peers[controlRoomIndex], issued) })
 	r.waitForActuation(issued.ID, stations...)
+	return issued
 }
 
 // waitForActuation must precede a wipe that records no kindOffline, since the order's deadline then applies to the old disk.

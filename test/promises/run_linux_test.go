@@ -45,12 +45,30 @@ const (
 
 // TestMain raises the default of -parallel on small machines, because the timelines mostly wait.
 func TestMain(m *testing.M) {
-	const minParallelCount = 4
+	const minParallelCount = 8
 	if err := flag.Set("test.parallel", fmt.Sprint(max(runtime.GOMAXPROCS(0), minParallelCount))); err != nil {
 		panic(err)
 	}
+	var err error
+	if buildDirectory, err = os.MkdirTemp("", "promise-build-"); err != nil {
+		panic(err)
+	}
 	m.Run()
+	if err := os.RemoveAll(buildDirectory); err != nil {
+		panic(err)
+	}
 }
+
+var (
+	buildDirectory  string
+	buildExecutable = sync.OnceValues(func() (string, error) {
+		executable := filepath.Join(buildDirectory, "quorumcast")
+		if output, err := exec.Command("go", "build", "-o", executable, "../../cmd/quorumcast").CombinedOutput(); err != nil {
+			return "", fmt.Errorf("build quorumcast: %w: %s", err, output)
+		}
+		return executable, nil
+	})
+)
 
 // run is one seeded execution. The seed fixes the random choices; the timing of real processes still varies.
 type run struct {
@@ -59,9 +77,11 @@ type run struct {
 	executable, directory    string
 	peerCount, slowPeerCount int
 	duration, faultInterval  time.Duration
-	history                  history
-	relay                    relay
-	actors                   sync.WaitGroup
+	// filterVerdict, if set, removes the violations of a known bug from the verdict.
+	filterVerdict func(*verdict)
+	history       history
+	relay         relay
+	actors        sync.WaitGroup
 	// devices holds peers, stolenDevice, attacker and forger.
 	devices, peers []*peer
 	// attacker offers orders of removed keys, and forger an order with an invalid signature.
@@ -197,8 +217,12 @@ func (r *run) recordFinalState() {
 		var consumers []struct {
 			UnreadCount int `json:"unread_count"`
 		}
-		return !slices.ContainsFunc(p.readLog(), func(held entry) bool { return held.Unavailable != "" }) &&
+		return !slices.ContainsFunc(p.readLog(), func(held entry) bool { return held.Unavailable != "" && held.Unavailable != unavailablePruned }) &&
 			p.getJSON(r.ctx, "consumers", &consumers) && len(consumers) == 2 && consumers[0].UnreadCount+consumers[1].UnreadCount == 0
+	})
+	r.waitForPeers("no problem outlasts its fault", func(p *peer) bool {
+		status, ok := p.getStatus(r.ctx)
+		return ok && !slices.ContainsFunc(status.Problems, problem.isTransient)
 	})
 	for ids := range slices.Chunk(r.peers[controlRoomIndex].getFollowedIDs(), maxSurveyOrderCount) {
 		r.surveyOrders(ids, r.peers)
@@ -255,7 +279,11 @@ func checkRun(t *testing.T, r *run, seed uint64, executeTimeline func(*run, *ran
 	r.relay.closePorts()
 
 	events := r.history.getEvents()
-	reportVerdict(t, events, checkHistory(events))
+	result := checkHistory(events)
+	if r.filterVerdict != nil {
+		r.filterVerdict(&result)
+	}
+	reportVerdict(t, events, result)
 	if !t.Failed() && !*keepFiles {
 		err = os.RemoveAll(directory)
 	} else {
@@ -310,12 +338,12 @@ func prepareExecutable(t *testing.T) string {
 	if testing.Short() {
 		t.Skip("the race detector does not apply to the built program")
 	}
-	executable := *executablePath
-	if executable == "" {
-		executable = filepath.Join(t.TempDir(), "quorumcast")
-		if output, err := exec.Command("go", "build", "-o", executable, "../../cmd/quorumcast").CombinedOutput(); err != nil {
-			t.Fatalf("build quorumcast: %v: %s", err, output)
-		}
+	if *executablePath != "" {
+		return *executablePath
+	}
+	executable, err := buildExecutable()
+	if err != nil {
+		t.Fatal(err)
 	}
 	return executable
 }

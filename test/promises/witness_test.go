@@ -70,20 +70,41 @@ func (c *checker) postponeForWitnesses(due obligation, disk *diskHistory) (postp
 	return due, false
 }
 
-// recordCopy notes that a device's log had an order. All devices share one wall clock.
-func (c *checker) recordCopy(peerIndex int, delivered entry) {
-	key := copyKey{delivered.ID, peerIndex}
-	if storedAt, isKnown := c.copies[key]; !isKnown || delivered.DeliveredAt.Before(storedAt) {
-		c.copies[key] = delivered.DeliveredAt
+// copyHistory is what a device's logs showed of one order. All devices share one wall clock.
+type copyHistory struct {
+	storedAt time.Time // the earliest delivered_at
+	// gaps are the periods from the first to the last of consecutive observations of a pruned or damaged entry.
+	gaps          [][2]time.Time
+	isUnavailable bool // at the latest observation
+}
+
+func (h *copyHistory) isWhole(at time.Time) bool {
+	return h != nil && !h.storedAt.After(at) && !slices.ContainsFunc(h.gaps, func(gap [2]time.Time) bool { return !at.Before(gap[0]) && !at.After(gap[1]) })
+}
+
+func (c *checker) recordCopy(observed event, delivered entry) {
+	key := copyKey{delivered.ID, observed.Peer}
+	if c.copies[key] == nil {
+		c.copies[key] = &copyHistory{storedAt: delivered.DeliveredAt}
+	}
+	held, isUnavailable := c.copies[key], delivered.Unavailable != ""
+	if delivered.DeliveredAt.Before(held.storedAt) {
+		held.storedAt = delivered.DeliveredAt
+	}
+	if isUnavailable && !held.isUnavailable {
+		held.gaps = append(held.gaps, [2]time.Time{observed.WallTime})
+	}
+	if held.isUnavailable = isUnavailable; isUnavailable {
+		held.gaps[len(held.gaps)-1][1] = observed.WallTime
 	}
 }
 
-// checkConfirmations requires that two other devices, one of them a witness, had stored each order by its confirmation.
+// checkConfirmations requires that two other devices, one of them a witness, had a whole copy of each order at its confirmation.
 func (c *checker) checkConfirmations() {
 	for _, confirmation := range c.confirmations {
 		var holders []int
 		for index := range c.peers {
-			if storedAt, isHeld := c.copies[copyKey{confirmation.Entry.ID, index}]; isHeld && index != confirmation.Peer && !storedAt.After(confirmation.WallTime) {
+			if index != confirmation.Peer && c.copies[copyKey{confirmation.Entry.ID, index}].isWhole(confirmation.WallTime) {
 				holders = append(holders, index)
 			}
 		}

@@ -9,7 +9,7 @@ import (
 
 const (
 	// snapshotMargin is how long after a start on an empty or old disk a new one-shot command may still be skipped.
-	snapshotMargin = 10 * time.Second
+	snapshotMargin = 5 * time.Second
 	// commandTimeout is how long a run goes on after a one-shot command's deadline, to tell a late one from a skipped one.
 	commandTimeout = 5 * time.Minute
 	// A verified header is on disk after headerSaveDelay and headerSyncCount syncs: two each for its file and for two queued ones.

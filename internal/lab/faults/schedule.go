@@ -73,6 +73,14 @@ func newGenerator(name string, durationSeconds float64, seed int64) *generator {
 }
 
 func generateRegional(seed int64) *scenario.Scenario {
+	g := drawRegional(seed)
+	g.endRegionalOrdersAtRotation()
+	g.keepBootstrapForEmptyDisks()
+	return g.Scenario
+}
+
+// drawRegional combines faults freely, also where no peer can meet its deadline.
+func drawRegional(seed int64) *generator {
 	g := newGenerator("faults", recoverySeconds+quietSeconds+10, seed)
 	g.Description, g.Loss = fmt.Sprintf("Random fault schedule %d.", seed), g.drawLoss()
 	g.addFleet()
@@ -85,9 +93,7 @@ func generateRegional(seed int64) *scenario.Scenario {
 	for _, index := range g.random.Perm(len(faults))[:g.drawInteger(1, maxFaultCount)] {
 		faults[index]()
 	}
-	g.endRegionalOrdersAtRotation()
-	g.keepBootstrapForEmptyDisks()
-	return g.Scenario
+	return g
 }
 
 func (g *generator) addFleet() {

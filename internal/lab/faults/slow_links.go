@@ -52,7 +52,9 @@ type slowLinkGenerator struct {
 	healSeconds float64
 }
 
-func generateSlowLinks(seed int64) *scenario.Scenario {
+func generateSlowLinks(seed int64) *scenario.Scenario { return drawSlowLinks(seed).Scenario }
+
+func drawSlowLinks(seed int64) *slowLinkGenerator {
 	g := &slowLinkGenerator{generator: newGenerator("slow-link-faults", slowLinkSeconds, seed), outages: map[string][][2]float64{}}
 	g.Description, g.Loss = fmt.Sprintf("Random fault schedule %d with slow links.", seed), scenario.NewLoss(maxLossPercent)
 	g.addPeers()
@@ -75,7 +77,7 @@ func generateSlowLinks(seed int64) *scenario.Scenario {
 		g.addOrder(float64((index+1)*orderInterval), entryNames)
 	}
 	slices.SortStableFunc(g.Events, func(x, y scenario.Event) int { return cmp.Compare(x.AtSeconds, y.AtSeconds) })
-	return g.Scenario
+	return g
 }
 
 func (g *slowLinkGenerator) addPeers() {

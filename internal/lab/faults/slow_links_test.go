@@ -2,6 +2,7 @@ package faults
 
 import (
 	"encoding/json"
+	"errors"
 	"reflect"
 	"runtime"
 	"runtime/debug"
@@ -11,11 +12,12 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/lab/checker"
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 )
 
-// Slow peers still get bodies late in some of these schedules, and small orders just after their return.
-// No other miss is allowed.
+// Every missed deadline is a violation. The known bug covers only slow peers, and their small orders only just after a return.
 func TestSlowLinkSchedulesAreSafeAndDelayNoSmallOrder(t *testing.T) {
+	var violation error
 	seedCount, checkedCount := 36, 0
 	if testing.Short() {
 		seedCount = 4
@@ -23,6 +25,7 @@ func TestSlowLinkSchedulesAreSafeAndDelayNoSmallOrder(t *testing.T) {
 	defer debug.SetGCPercent(debug.SetGCPercent(1000)) // A small fleet's heap is a few megabytes.
 	err := SlowLinks.CheckRange(t.Context(), 1, seedCount, runtime.GOMAXPROCS(0), func(result Result) {
 		checkedCount++
+		violation = errors.Join(violation, result.Failure)
 		switch {
 		case !result.IsSafe, result.Report.Misses[checker.MissSmall.String()].Count > 0,
 			result.Report.Misses[checker.MissSlowLink.String()].Count != result.MissedCount:
@@ -36,6 +39,8 @@ func TestSlowLinkSchedulesAreSafeAndDelayNoSmallOrder(t *testing.T) {
 	if err != nil || checkedCount != seedCount {
 		t.Errorf("checked %d of %d seeds: error %v", checkedCount, seedCount, err)
 	}
+	// Any change of the protocol moves the misses to other seeds.
+	knownbug.AllowFailure(t, "K50", violation)
 }
 
 // The slow peers stay up and connected here, while their neighbors fail as in the full schedule.

@@ -1,0 +1,239 @@
+package promises
+
+import (
+	"bytes"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// startupWait exceeds the 10 s for which a peer on a fast link waits for its witnesses after a start.
+const startupWait = 15 * time.Second
+
+// changeSetting replaces the line of key, which may be a comment, in the settings of a stopped peer.
+func (p *peer) changeSetting(key, value string) {
+	path, pattern := getDeviceName(p.index)+"/quorumcast.toml", regexp.MustCompile(`(?m)^(# )?`+key+` = .*$`)
+	content := p.run.readFile(path)
+	if !pattern.Match(content) {
+		p.run.requireSuccess(fmt.Errorf("%s has no line for key %s", path, key))
+	}
+	p.run.writeFile(path, pattern.ReplaceAllLiteral(content, []byte(key+" = "+value)))
+}
+
+func (p *peer) pinNeighbor(neighbor *peer) {
+	p.changeSetting("pinned", fmt.Sprintf("[%q]", neighbor.port.socket.LocalAddr()))
+}
+
+// One station is cut off and another has a full disk for longer than liveDeadline, which the random faults do not last.
+func TestStatusFollowsLongFaultsOnIntactDisks(t *testing.T) {
+	checkTimeline(t, 2, func(r *run, random *rand.Rand) {
+		full, isolated := r.peers[3], r.peers[4]
+		isolated.restartProcess(syscall.SIGTERM, 0, func() { isolated.pinNeighbor(r.attacker) })
+		r.actuateOrder(random, makeNewSetpoint, r.peers...)
+		r.waitForEqualLogs()
+		full.recordEvent(event{Kind: kindOffline, Detail: faultFullDisk})
+		full.limitFileSize(0)
+		// Nothing repeats this write, so no later success of it can end the problem.
+		if code, _ := full.sendRequest(r.ctx, http.MethodPut, "consumers/display", []byte(`{}`)); code < http.StatusInternalServerError {
+			t.Errorf("HTTP status %d for a new consumer on a full disk, expected a server error", code)
+		}
+		// With a second device in the partition, only the age of the checkpoint shows that the station is behind.
+		isolated.recordEvent(event{Kind: kindOffline, Detail: "partition"})
+		r.attacker.partitionPeer(0, false, false, func() {
+			isolated.partitionPeer(liveDeadline+3*statusInterval, false, false, func() { r.actuateOrder(random, makeNewCommand, r.peers[:witnessCount]...) })
+		})
+		isolated.recordEvent(event{Kind: kindOnline})
+		full.limitFileSize(unix.RLIM_INFINITY)
+		full.recordEvent(event{Kind: kindOnline})
+	})
+}
+
+// A station returns behind one neighbor, whose copy of the current setpoint is damaged.
+func TestNeighborWithDamagedSuccessorCausesNoStaleAction(t *testing.T) {
+	checkTimeline(t, 1, func(r *run, random *rand.Rand) {
+		gateway, station := r.peers[1], r.peers[3]
+		station.recordEvent(event{Kind: kindOffline, Detail: "kill"})
+		station.stopProcess(syscall.SIGKILL)
+		var successor order
+		for range 2 {
+			successor = r.issueOrder(random, makeNewSetpoint, func(drafted *entry) { drafted.PayloadSize = 256 })
+			r.waitUntil("order "+successor.ID+" is at every running device", catchUpDeadline, func() bool {
+				return r.offerOrder(gateway, successor) && !slices.ContainsFunc(r.devices[:r.forger.index], func(p *peer) bool {
+					return p != station && !slices.Contains(p.getFollowedIDs(), successor.ID)
+				})
+			})
+		}
+		gateway.recordEvent(event{Kind: kindOffline, Detail: "damaged log in a partition"})
+		gateway.partitionPeer(0, false, false, func() {
+			gateway.restartProcess(syscall.SIGKILL, 0, func() {
+				path := gateway.listDataFiles()[0]
+				content, err := os.ReadFile(path)
+				r.requireSuccess(err)
+				content[bytes.Index(content, successor.payload)] ^= 0xff
+				r.requireSuccess(os.WriteFile(path, content, 0o600))
+			})
+			station.partitionPeer(startupWait, false, false, station.startProcess)
+		})
+		gateway.recordEvent(event{Kind: kindOnline})
+		station.recordEvent(event{Kind: kindOnline})
+	})
+}
+
+// The history spans more than the retention window, and every peer prunes under a cap. A pruned order is then published again.
+func TestAgedAndPrunedHistoryRepeatsNothingAndConfirmsOnlyWholeCopies(t *testing.T) {
+	const day, largeOrderCount = 24 * time.Hour, 20
+	checkTimeline(t, 0, func(r *run, random *rand.Rand) {
+		r.attacker.stopProcess(syscall.SIGKILL)
+		r.stolenDevice.recordEvent(event{Kind: kindOffline, Detail: "kill"})
+		r.stolenDevice.stopProcess(syscall.SIGKILL)
+		restartPeers := func(changeDisk func(*peer)) {
+			for _, p := range r.peers {
+				p.recordEvent(event{Kind: kindOffline, Detail: "kill"})
+				p.restartProcess(syscall.SIGKILL, 0, func() { changeDisk(p) })
+				p.recordEvent(event{Kind: kindOnline})
+			}
+		}
+		recordLogs := func() {
+			for _, p := range r.peers {
+				p.recordEvent(event{Kind: kindLog, Log: p.readLog()})
+			}
+		}
+		restartPeers(func(p *peer) {
+			p.changeSetting("max_mib", "1")
+			p.recordEvent(event{Kind: kindDiskCap})
+		})
+		var pruned order
+		for _, age := range []time.Duration{70 * day, 35 * day, 0} {
+			for _, override := range []func(*entry){makeNewSetpoint, makeNewCommand} {
+				pruned = r.actuateOrder(random, func(drafted *entry) {
+					override(drafted)
+					drafted.IssuedAt = drafted.IssuedAt.Add(-age)
+				}, r.peers...)
+			}
+		}
+		for range largeOrderCount {
+			r.actuateOrder(random, func(drafted *entry) { makeNewCommand(drafted); makeLargest(drafted) }, r.peers...)
+		}
+		r.waitForPeers("every peer has pruned order "+pruned.ID, func(p *peer) bool {
+			return slices.ContainsFunc(p.readLog(), func(held entry) bool { return held.ID == pruned.ID && held.Unavailable == unavailablePruned })
+		})
+		restartPeers(func(*peer) {})
+		r.waitForEqualLogs()
+		recordLogs()
+		r.offerOrder(r.peers[controlRoomIndex], pruned)
+		recordLogs()
+	})
+}
+
+func TestBackupDuringSlowHandlerBlocksNoSubject(t *testing.T) {
+	checkTimeline(t, 1, func(r *run, random *rand.Rand) {
+		station := r.peers[3]
+		r.actuateOrder(random, makeNewCommand, r.peers...)
+		station.isHandlerSlow.Store(true)
+		running := r.actuateOrder(random, makeNewSetpoint, r.peers[:witnessCount]...)
+		r.waitUntil("the handler is running", liveDeadline, func() bool {
+			var consumers []struct {
+				RunningCount int `json:"running_count"`
+			}
+			return station.getJSON(r.ctx, "consumers", &consumers) && len(consumers) == 2 && consumers[0].RunningCount+consumers[1].RunningCount == 1
+		})
+		station.isHandlerSlow.Store(false)
+		station.keepsConsumersOpen.Store(true)
+		station.recordEvent(event{Kind: kindOffline, Detail: "old disk"})
+		station.restoreBackup(func() {
+			r.waitUntil("the handler's result is stored", liveDeadline, func() bool { return station.acknowledgeOrder(r.ctx, actuatorConsumer, running.ID, "applied") })
+		}, false, func() {})
+		station.recordEvent(event{Kind: kindOnline})
+		r.actuateOrder(random, makeNewSetpoint, station)
+	})
+}
+
+// The checker assumes fixed groups, so the time outside the station's own group counts as a fault.
+func TestStationThatJoinsAGroupGetsItsCurrentOrder(t *testing.T) {
+	checkTimeline(t, 1, func(r *run, random *rand.Rand) {
+		station := r.peers[3]
+		changeGroup := func(group string) {
+			r.runCommand("device", "enroll", "--chain", r.authority.chainPath, "--enrollment-key", "enroll", "--roster", "roster.csv",
+				"--name", getDeviceName(station.index), "--serial", strconv.Itoa(station.index), "--group", group, "--out", group)
+			station.restartProcess(syscall.SIGTERM, 0, func() { r.runCommand("device", "install", "--data", station.directory, group) })
+		}
+		station.recordEvent(event{Kind: kindOffline, Detail: "other group"})
+		changeGroup("spares")
+		r.actuateOrder(random, makeNewSetpoint, r.peers...)
+		r.waitForOrder(r.actuateOrder(random, func(drafted *entry) {
+			makeNewSetpoint(drafted)
+			drafted.TargetGroups = []string{getDeviceGroup(station.index)}
+		}).ID)
+		r.actuateOrder(random, makeNewCommand, station) // The consumer has now passed the group's order.
+		changeGroup(getDeviceGroup(station.index))
+		station.recordEvent(event{Kind: kindOnline})
+	})
+}
+
+// createImage returns a function that restores the files of a stopped peer with their inodes and creation times, as a disk image does.
+func (p *peer) createImage() (restoreImage func()) {
+	visitFiles := func(visit func(path string) error) {
+		p.run.requireSuccess(filepath.WalkDir(p.directory, func(path string, file fs.DirEntry, err error) error {
+			if err != nil || !file.Type().IsRegular() {
+				return err
+			}
+			return visit(path)
+		}))
+	}
+	linkPaths, contents := map[string]string{}, map[string][]byte{}
+	visitFiles(func(path string) (err error) {
+		linkPaths[path] = fmt.Sprintf("%s.image-%d", p.directory, p.run.fileCount.Add(1))
+		if contents[path], err = os.ReadFile(path); err != nil {
+			return err
+		}
+		return os.Link(path, linkPaths[path])
+	})
+	return func() {
+		p.beginDisk(diskOld)
+		visitFiles(os.Remove)
+		for path, linkPath := range linkPaths {
+			p.run.requireSuccess(os.Rename(linkPath, path))
+			p.run.requireSuccess(os.WriteFile(path, contents[path], 0o600))
+		}
+	}
+}
+
+func TestRestoredImageRevertsAndRepeatsNothing(t *testing.T) {
+	// statementTime lets the station's counter reach the witnesses, which no interface shows.
+	const statementTime = 10 * time.Second
+	checkTimeline(t, 1, func(r *run, random *rand.Rand) {
+		station := r.peers[3]
+		r.actuateOrder(random, makeNewSetpoint, r.peers...)
+		station.recordEvent(event{Kind: kindOffline, Detail: "disk image"})
+		var restoreImage func()
+		station.restartProcess(syscall.SIGTERM, 0, func() { restoreImage = station.createImage() })
+		for _, override := range []func(*entry){makeNewSetpoint, makeNewSetpoint, makeNewCommand} {
+			r.actuateOrder(random, override, r.peers...)
+		}
+		sleepFor(r.ctx, statementTime)
+		station.restartProcess(syscall.SIGKILL, 0, restoreImage)
+		station.recordEvent(event{Kind: kindOnline})
+	})
+}
+
+func TestDaemonsAreOutsideTheSessionOfTheShell(t *testing.T) {
+	t.Parallel()
+	checkRun(t, &run{executable: prepareExecutable(t), peerCount: witnessCount}, *firstSeed, func(r *run, _ *rand.Rand) {
+		r.createNetwork()
+		r.peers[0].startProcess()
+		if sessionID, err := unix.Getsid(r.peers[0].process.Pid); err != nil || sessionID != r.peers[0].process.Pid {
+			t.Errorf("session %d, error %v, expected the daemon's own session %d", sessionID, err, r.peers[0].process.Pid)
+		}
+	})
+}

@@ -1,0 +1,60 @@
+package promises
+
+import (
+	"math"
+	"slices"
+)
+
+const problemDiskWriteFailed = "disk_write_failed"
+
+// isTransient reports whether a problem must end by itself once all faults have. The others need an operator.
+func (p problem) isTransient() bool {
+	return !slices.Contains([]string{"command_skipped", "unsealed_orders", "successor_overdue"}, p.Code)
+}
+
+// countDueOrders counts the orders that source had liveDeadline before a status was requested, and that no seal omits.
+func (c *checker) countDueOrders(source *diskHistory, observed event) (count int) {
+	for id, seenAt := range source.seenAt {
+		if seenAt+liveDeadline < observed.RequestedAt && !c.isUnsealed[id] {
+			count++
+		}
+	}
+	return count
+}
+
+// checkCheckpointAge requires that a synchronized peer, on any disk, is at most liveDeadline behind one of its witnesses.
+func (c *checker) checkCheckpointAge(observed event) {
+	dueCount := math.MaxInt
+	for _, witness := range c.disks {
+		if isWitness(witness.peer, observed.Peer) && c.isInUse(witness, observed.RequestedAt-liveDeadline, observed.Time) {
+			dueCount = min(dueCount, c.countDueOrders(witness, observed))
+		}
+	}
+	if observed.Status.Synchronized && observed.Status.OrderCount < dueCount {
+		c.reportViolation(ruleSynchronized, observed, "synchronized with %d orders, but each witness had at least %d for %s", observed.Status.OrderCount, dueCount, liveDeadline)
+	}
+}
+
+// checkHealth requires that a problem is reported during its fault, and ends after it.
+func (c *checker) checkHealth(observed event, disk *diskHistory) {
+	status := observed.Status
+	if status.Healthy != (len(status.Problems) == 0) {
+		c.reportViolation(ruleHealthy, observed, "healthy is %t with the problems %v", status.Healthy, status.Problems)
+	}
+	for _, reported := range status.Problems {
+		timeout := catchUpDeadline
+		if reported.Code == problemDiskWriteFailed {
+			timeout = liveDeadline
+		}
+		start := observed.RequestedAt - timeout
+		isExplained := c.peers[disk.peer].isRevoked || status.Recovering && !c.canReachWitnesses(disk.peer, start, observed.Time)
+		if reported.isTransient() && disk.isOnline(start, observed.Time) && !isExplained {
+			c.reportViolation(ruleHealthy, observed, "reports %s after %s without a fault", reported.Code, timeout)
+		}
+	}
+	_, reference := c.getHistories(event{Peer: controlRoomIndex})
+	isDiskFull := disk.fault == faultFullDisk && disk.intervals[len(disk.intervals)-1].end < observed.RequestedAt-liveDeadline
+	if isDiskFull && status.OrderCount < c.countDueOrders(reference, observed) && !slices.Contains(status.Problems, problem{problemDiskWriteFailed}) {
+		c.reportViolation(ruleHealthy, observed, "a full disk has kept an order out for %s, but the problems are %v", liveDeadline, status.Problems)
+	}
+}

@@ -92,9 +92,29 @@ func (r *run) draftOrder(random *rand.Rand, authority generation, overrides ...f
 	return drafted
 }
 
-func (r *run) signRecord(path, chainPath string, keyPaths []string) {
+func (r *run) trySignRecord(path, chainPath string, keyPaths []string) error {
 	for _, keyPath := range keyPaths {
-		r.runCommand("sign", "--yes", "--chain", chainPath, "--key", keyPath, path)
+		if _, err := r.tryCommand("sign", "--yes", "--chain", chainPath, "--key", keyPath, path); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *run) signRecord(path, chainPath string, keyPaths []string) {
+	r.requireSuccess(r.trySignRecord(path, chainPath, keyPaths))
+}
+
+// signNewOrder drafts an order and passes it to sign. It drafts again if the sign command rightly refuses an order
+// that has expired meanwhile, as on a busy host. The caller holds authorityMutex.
+func (r *run) signNewOrder(random *rand.Rand, sign func(order) error, overrides ...func(*entry)) order {
+	const maxAttemptCount = 5
+	for attempt := 1; ; attempt++ {
+		drafted := r.draftOrder(random, r.authority, overrides...)
+		if err := sign(drafted); err == nil || attempt == maxAttemptCount || drafted.ExpiresAt.IsZero() || time.Now().Before(drafted.ExpiresAt) {
+			r.requireSuccess(err)
+			return drafted
+		}
 	}
 }
 
@@ -102,14 +122,16 @@ func (r *run) signRecord(path, chainPath string, keyPaths []string) {
 func (r *run) issueOrder(random *rand.Rand, overrides ...func(*entry)) order {
 	r.authorityMutex.RLock()
 	defer r.authorityMutex.RUnlock()
-	issued := r.draftOrder(random, r.authority, overrides...)
-	r.signRecord(issued.path, r.authority.chainPath, r.authority.keyPaths[:threshold])
-	replayPath := issued.path
-	if random.IntN(4) == 0 {
+	var replayPath string
+	issued := r.signNewOrder(random, func(drafted order) error {
+		replayPath = drafted.path
+		if err := r.trySignRecord(drafted.path, r.authority.chainPath, r.authority.keyPaths[:threshold]); err != nil || random.IntN(4) != 0 {
+			return err
+		}
 		replayPath += ".replay"
-		r.writeFile(replayPath, issued.unsigned)
-		r.signRecord(replayPath, r.authority.chainPath, r.authority.keyPaths[administratorCount-threshold:])
-	}
+		r.writeFile(replayPath, drafted.unsigned)
+		return r.trySignRecord(replayPath, r.authority.chainPath, r.authority.keyPaths[administratorCount-threshold:])
+	}, overrides...)
 	r.history.append(event{Kind: kindSigned, Entry: issued.entry})
 	r.orders.Store(issued.ID, issued)
 	r.replayPaths.Store(issued.ID, replayPath)
@@ -162,9 +184,12 @@ func encodeArmor(data []byte) []byte {
 // offerForgeries offers well-formed files that lack a quorum's signatures over their content.
 func (r *run) offerForgeries(random *rand.Rand) {
 	r.authorityMutex.RLock()
-	forged, donor := r.draftOrder(random, r.authority), r.draftOrder(random, r.authority)
-	r.signRecord(forged.path, r.authority.chainPath, r.authority.keyPaths[:threshold-1])
-	r.signRecord(donor.path, r.authority.chainPath, r.authority.keyPaths[:threshold])
+	createOrder := func(signerCount int) order {
+		return r.signNewOrder(random, func(drafted order) error {
+			return r.trySignRecord(drafted.path, r.authority.chainPath, r.authority.keyPaths[:signerCount])
+		})
+	}
+	forged, donor := createOrder(threshold-1), createOrder(threshold)
 	r.authorityMutex.RUnlock()
 	// A file ends with a one-byte count and the signatures.
 	splitFile := func(drafted order) (content, signatures []byte) {

@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
+	"strings"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/osutil/graceful"
@@ -32,15 +34,32 @@ type Consumer struct {
 
 // OpenConsumer creates the named consumer at the beginning of the log, or
 // resumes it with the given options. Any process that opened it earlier gets
-// CodeConsumerReplaced from then on. It waits while the daemon is down.
+// CodeConsumerReplaced from then on. It waits while the daemon is down, and refuses one that is older than this package.
 func (c *Client) OpenConsumer(ctx context.Context, name string, options ConsumerOptions) (*Consumer, error) {
 	var status ConsumerStatus
 	path := getConsumerPath(name)
-	err := c.retryWhileUnavailable(ctx, func() error { return c.Call(ctx, http.MethodPut, path, options, &status) })
+	err := c.retryWhileUnavailable(ctx, func() error {
+		if err := c.checkConsumerSupport(ctx); err != nil {
+			return err
+		}
+		return c.Call(ctx, http.MethodPut, path, options, &status)
+	})
 	if err != nil {
 		return nil, err
 	}
 	return &Consumer{client: c, path: path, epoch: status.Epoch}, nil
+}
+
+// checkConsumerSupport detects a daemon that would hand out orders and then refuse their results, by an endpoint that it lacks.
+func (c *Client) checkConsumerSupport(ctx context.Context) error {
+	err := c.Call(ctx, http.MethodGet, getConsumerPath("any")+"/subjects?subject=", nil, nil)
+	refusal, isRefusal := errors.AsType[*Error](err)
+	if !isRefusal || errors.Is(err, ErrUnavailable) {
+		return err
+	} else if refusal.Code == CodeNotFound && strings.HasPrefix(refusal.Message, "no endpoint") {
+		return fmt.Errorf("the daemon in %s is older than this program and would refuse its results; upgrade and restart the daemon first", c.dataDirectory)
+	}
+	return nil
 }
 
 // ListConsumers returns every consumer, sorted by name.
@@ -71,23 +90,33 @@ func (c *Client) ReportResult(ctx context.Context, name string, acknowledgement 
 // The daemon may be handing out an order when ctx ends, so Next then waits up to 5 s for its answer. After
 // a deadline it returns that order. After a cancellation it acknowledges it with ResultUnstarted.
 func (c *Consumer) Next(ctx context.Context) (Delivery, error) {
+	for {
+		if delivery, isFound, err := c.PollNext(ctx, time.Minute); isFound || err != nil {
+			return delivery, err
+		}
+	}
+}
+
+// PollNext is Next, but returns false if the daemon has had no order for waitTime, rounded up to seconds.
+// Unlike a deadline of ctx, waitTime never abandons a handout, however long the daemon takes to save it.
+func (c *Consumer) PollNext(ctx context.Context, waitTime time.Duration) (Delivery, bool, error) {
 	extended, cancel := graceful.ExtendContext(ctx, handoutTimeout)
 	defer cancel()
 	for returnedID := ""; ; {
 		var delivery Delivery
 		startTime, err := time.Now(), ctx.Err()
 		if err == nil {
-			err = c.client.retryWhileUnavailable(ctx, func() error { return c.requestNext(ctx, extended, &delivery) })
+			err = c.client.retryWhileUnavailable(ctx, func() error { return c.requestNext(ctx, extended, waitTime, &delivery) })
 		}
 		if err != nil {
-			return Delivery{}, cmp.Or(ctx.Err(), err)
+			return Delivery{}, false, cmp.Or(ctx.Err(), err)
 		} else if delivery.Attempt == 0 {
-			continue
+			return Delivery{}, false, ctx.Err()
 		}
 		// The log's flags ignore ConsumerOptions.Groups, so an order that is handed out again is accepted.
 		isOutdated := delivery.ID != returnedID && time.Since(startTime) > maxUncheckedAge && c.isOutdated(extended, delivery)
 		if !isOutdated && !errors.Is(ctx.Err(), context.Canceled) {
-			return delivery, nil
+			return delivery, true, nil
 		}
 		returnedID = delivery.ID
 		_ = c.Acknowledge(extended, Acknowledgement{ID: delivery.ID, Attempt: delivery.Attempt, Result: ResultUnstarted}) // After a failure, the attempt counts.
@@ -105,7 +134,7 @@ func (c *Consumer) isOutdated(ctx context.Context, delivery Delivery) bool {
 }
 
 // requestNext closes only its own direction of the connection when ctx ends, which makes the daemon answer at once.
-func (c *Consumer) requestNext(ctx, extended context.Context, delivery *Delivery) error {
+func (c *Consumer) requestNext(ctx, extended context.Context, waitTime time.Duration, delivery *Delivery) error {
 	stop := func() bool { return false }
 	defer func() { stop() }()
 	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
@@ -113,7 +142,8 @@ func (c *Consumer) requestNext(ctx, extended context.Context, delivery *Delivery
 			stop = context.AfterFunc(ctx, func() { _ = connection.CloseWrite() }) // The response may have closed it.
 		}
 	}}
-	return c.client.Call(httptrace.WithClientTrace(extended, trace), http.MethodPost, c.buildPath("next"), nil, delivery)
+	path := fmt.Sprintf("%s&wait_s=%.0f", c.buildPath("next"), math.Ceil(max(waitTime, 0).Seconds()))
+	return c.client.Call(httptrace.WithClientTrace(extended, trace), http.MethodPost, path, nil, delivery)
 }
 
 // Acknowledge durably records the result and moves the consumer past the order.

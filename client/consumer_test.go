@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 )
 
@@ -26,5 +27,17 @@ func TestOrderThatIsHandedOutDuringCancellationIsReturnedUnstarted(t *testing.T)
 	_, err := (&Consumer{client: serveHandler(t, mux.ServeHTTP), path: getConsumerPath("valve")}).Next(ctx)
 	if !errors.Is(err, context.Canceled) || len(acknowledgements) != 1 || <-acknowledgements != (Acknowledgement{ID: "0c18258d", Attempt: 1, Result: "unstarted"}) {
 		t.Errorf("error %v, expected a cancellation after the order was acknowledged as unstarted", err)
+	}
+}
+
+func TestOlderDaemonIsRefusedBeforeItsConsumerIsOpened(t *testing.T) {
+	peer := serveHandler(t, func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method != http.MethodGet {
+			t.Errorf("request %s %s, expected none that changes a consumer", request.Method, request.URL)
+		}
+		http.Error(writer, `{"code": "not_found", "error": "no endpoint GET"}`, http.StatusNotFound)
+	})
+	if _, err := peer.OpenConsumer(t.Context(), "valve", ConsumerOptions{}); err == nil || !strings.Contains(err.Error(), "upgrade") {
+		t.Errorf("error %v, expected the advice to upgrade the daemon", err)
 	}
 }

@@ -23,7 +23,7 @@ type SubjectStatus struct {
 	State string `json:"state"`
 	// HasPredecessor, with SubjectVoid, means that the consumer may have got another order that is unexpired and was not replaced.
 	HasPredecessor bool `json:"has_predecessor,omitempty"`
-	// Delivery is set only by Consumer.GetSubject, with SubjectAcknowledged. Its Attempt is 2.
+	// Delivery is set only by Consumer.GetSubject, with SubjectAcknowledged, unless a one-shot command of the subject has followed. Its Attempt is 2.
 	Delivery *Delivery `json:"delivery,omitempty"`
 }
 

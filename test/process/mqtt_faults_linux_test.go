@@ -96,7 +96,7 @@ func TestCommandWaitsForBrokerThatNoLongerAnswers(t *testing.T) {
 	t.Parallel()
 	b, c := newBroker(t, "allow_anonymous true").start(), startCluster(t, 2)
 	proxy, subscriber := startBrokerProxy(t, b), b.subscribe("-C", "1", "-V", "5", "-F", "%p %P")
-	c.startRawBridge(proxy.broker)
+	c.startRawBridge(proxy.broker).waitForOutput("connected to broker")
 	b.waitForOutput("Sending PINGRESP")
 	proxy.pattern.Store(new(""))
 	siren := c.publishSirenCommand()

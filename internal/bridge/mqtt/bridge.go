@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -50,10 +49,10 @@ type Options struct {
 type forwarder struct {
 	consumer *client.Consumer
 	options  Options
-	// doubtfulSubjects have a setpoint that was forwarded without being retained, on a connection that was then lost.
-	doubtfulSubjects map[string]bool
-	// hasReadFailed omits readRetainedIDs from the next connection, since some brokers disconnect a client that may not subscribe.
-	hasReadFailed bool
+	// forwardedSubjects have a setpoint that this process forwarded without retaining it.
+	forwardedSubjects map[string]bool
+	// mayLackPermission omits readRetainedIDs and markers from the next connection, since some brokers refuse by disconnecting.
+	mayLackPermission bool
 }
 
 // session is the forwarder during one connection.
@@ -61,10 +60,11 @@ type session struct {
 	*forwarder
 	broker      *brokerConnection
 	isRetaining bool
+	usesMarkers bool
 	// retainedIDs maps a topic to the ID of its retained order, or to "" if it has none. Other topics are unknown.
 	retainedIDs map[string]string
-	// forwardedSubjects become doubtfulSubjects when the session ends.
-	forwardedSubjects map[string]bool
+	// doubtfulSubjects have a setpoint that is not retained, and that the broker may have lost.
+	doubtfulSubjects map[string]bool
 	// revision is that of the last client.SubjectList with which the broker agrees.
 	revision   string
 	repairTime time.Time
@@ -82,7 +82,7 @@ func Run(ctx context.Context, consumer *client.Consumer, options Options) error 
 	if prefix := strings.ReplaceAll(options.TopicPrefix, "%", "_"); prefix == "" || escapeTopic(prefix) != prefix || !utf8.ValidString(prefix) {
 		return fmt.Errorf("topic prefix %q must not be empty or contain '+', '#' or unprintable characters", options.TopicPrefix)
 	}
-	b := &forwarder{consumer: consumer, options: options, doubtfulSubjects: map[string]bool{}}
+	b := &forwarder{consumer: consumer, options: options, forwardedSubjects: map[string]bool{}}
 	for delay := minReconnectDelay; ; delay = min(2*delay, maxReconnectDelay) {
 		startTime := time.Now()
 		err := b.runConnection(ctx)
@@ -113,15 +113,10 @@ func (b *forwarder) runConnection(parent context.Context) error {
 	}
 	defer func() { _ = broker.Disconnect(&paho.Disconnect{}) }() // The connection may be gone already.
 	s := &session{forwarder: b, broker: broker, isRetaining: b.options.Retain && broker.isRetainAvailable,
-		retainedIDs: map[string]string{}, forwardedSubjects: map[string]bool{}}
-	defer maps.Copy(b.doubtfulSubjects, s.forwardedSubjects)
-	if s.isRetaining && !b.hasReadFailed {
-		if s.retainedIDs, err = broker.readRetainedIDs(b.options.TopicPrefix); err != nil {
-			b.hasReadFailed = true
-			return err
-		}
+		retainedIDs: map[string]string{}, doubtfulSubjects: map[string]bool{}}
+	if err := s.readBrokerState(parent); err != nil {
+		return err
 	}
-	b.hasReadFailed = false
 	b.options.Logger.Info("connected to broker", "address", b.options.Address)
 	if b.options.Retain && !s.isRetaining {
 		b.options.Logger.Warn("the broker does not support retained messages; forwarding without --retain")
@@ -140,17 +135,29 @@ func (b *forwarder) runConnection(parent context.Context) error {
 	return err
 }
 
+// readBrokerState finds out which order of each subject the broker has got last, from the retained orders or the markers.
+func (s *session) readBrokerState(ctx context.Context) (err error) {
+	if s.broker.isRetainAvailable && !s.mayLackPermission {
+		prefix := s.options.TopicPrefix
+		if s.usesMarkers = !s.isRetaining; s.usesMarkers {
+			prefix = s.buildMarkerPrefix()
+		}
+		s.retainedIDs, err = s.broker.readRetainedIDs(prefix)
+	}
+	if s.mayLackPermission = err != nil; err != nil || s.isRetaining {
+		return err
+	}
+	return s.findDoubtfulSubjects(ctx)
+}
+
 // handleNextOrder waits for an order until ctx ends or a repair is due. Its acknowledgement outlasts parent.
 func (s *session) handleNextOrder(parent, ctx context.Context) error {
+	waitTime := time.Minute
 	if s.isRetaining || len(s.doubtfulSubjects) > 0 {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithDeadline(ctx, s.repairTime)
-		defer cancel()
+		waitTime = time.Until(s.repairTime)
 	}
-	delivery, err := s.consumer.Next(ctx)
-	if errors.Is(err, context.DeadlineExceeded) {
-		return nil
-	} else if err != nil {
+	delivery, isFound, err := s.consumer.PollNext(ctx, waitTime)
+	if !isFound {
 		return err
 	}
 	acknowledgement, failure := s.attemptDelivery(delivery)
@@ -176,10 +183,6 @@ func (s *session) attemptDelivery(delivery client.Delivery) (client.Acknowledgem
 		}
 		return client.Acknowledgement{ID: delivery.ID, Attempt: delivery.Attempt, Result: client.ResultFailed, Reason: failure.Error(), Retry: true}, failure
 	}
-	if !s.isRetaining && !delivery.OneShot {
-		s.forwardedSubjects[delivery.Subject] = true
-		delete(s.doubtfulSubjects, delivery.Subject)
-	}
 	return client.Acknowledgement{ID: delivery.ID}, nil
 }
 
@@ -190,7 +193,10 @@ func (s *session) forwardOrder(delivery client.Delivery, receiveTime time.Time) 
 		return err
 	}
 	message.Retain = message.Retain && s.isRetaining
-	if err = s.broker.publishMessage(message); !message.Retain || err != nil && !errors.Is(err, errNoSubscriber) {
+	if err = s.broker.publishMessage(message); err == nil && !s.isRetaining && !delivery.OneShot && !delivery.Superseded {
+		s.writeMarker(delivery)
+	}
+	if !message.Retain || err != nil && !errors.Is(err, errNoSubscriber) {
 		return err
 	}
 	s.retainedIDs[message.Topic] = delivery.ID

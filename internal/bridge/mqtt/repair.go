@@ -74,11 +74,12 @@ func (s *session) repairSubject(ctx context.Context, status client.SubjectStatus
 // repeatOrder publishes the current order of subject again, if the bridge has forwarded it and it is still valid.
 func (s *session) repeatOrder(ctx context.Context, subject string) (isDecided bool, err error) {
 	status, err := s.consumer.GetSubject(ctx, subject)
-	if err != nil || status.Delivery == nil {
+	if err != nil || status.State != client.SubjectAcknowledged {
 		return status.State != client.SubjectPending, err
 	}
-	err = s.forwardOrder(*status.Delivery, time.Now())
-	if err == nil || errors.Is(err, errBroker) {
+	if status.Delivery == nil {
+		err = errors.New("a one-shot command of its subject has followed it")
+	} else if err = s.forwardOrder(*status.Delivery, time.Now()); err == nil || errors.Is(err, errBroker) {
 		return true, err
 	}
 	s.options.Logger.Warn("order was not forwarded again", "order_id", status.ID, "subject", subject, "reason", err)

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/node/store"
 	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
 )
 
@@ -48,7 +49,7 @@ func (c *Consumers) GetSubject(name string, epoch uint64, subject string) (clien
 	if status.ID == "" {
 		return client.SubjectList{}, nil
 	}
-	if status.State == client.SubjectAcknowledged {
+	if status.State == client.SubjectAcknowledged && !c.log.isFollowedByCommand(state, current.entry) {
 		if order := c.log.loadPayload(current.describeOrder()); order.Unavailable == "" {
 			status.Delivery = new(c.log.buildDelivery(order, uncertainAttempt))
 		} else {
@@ -56,6 +57,18 @@ func (c *Consumers) GetSubject(name string, epoch uint64, subject string) (clien
 		}
 	}
 	return client.SubjectList{Subjects: []client.SubjectStatus{status}}, nil
+}
+
+// isFollowedByCommand reports whether a repetition of setpoint could undo a one-shot command that the consumer may have got.
+func (l *Log) isFollowedByCommand(state *consumerState, setpoint store.Entry) bool {
+	for entry := range l.iterateEntries(0) {
+		isLater := entry.Sequence > setpoint.Sequence || entry.IssuedAt > setpoint.IssuedAt // A recovery changes the sequence.
+		if entry.OneShot && isLater && entry.Subject == setpoint.Subject &&
+			(state.wasHandedOut(entry.Sequence) || state.View.matches(entry) && state.hasPassed(entry.Sequence)) {
+			return true
+		}
+	}
+	return false
 }
 
 // listPredecessorExpiries maps each subject of a consumer to the time at which all but its current setpoint have expired, or to 0.

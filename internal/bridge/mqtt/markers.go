@@ -1,0 +1,49 @@
+package mqtt
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+
+	"github.com/eclipse/paho.golang/paho"
+
+	"marrowbasin.example/quorumcast/client"
+)
+
+// markerTopicRoot starts the topic of each marker. A marker is a retained message with the ID of a subject's last forwarded
+// setpoint. The broker saves it with its queues, so it shows a bridge that retains no orders whether the broker has lost state.
+const markerTopicRoot = "quorumcast-bridge"
+
+func (s *session) buildMarkerPrefix() string { return buildTopic(markerTopicRoot, s.options.ClientID) }
+
+// buildMarkerTopic uses a digest, so that no subscriber's filter for a subject matches a marker.
+func (s *session) buildMarkerTopic(subject string) string {
+	digest := sha256.Sum256([]byte(buildTopic(s.options.TopicPrefix, subject)))
+	return fmt.Sprintf("%s/%x", s.buildMarkerPrefix(), digest[:16])
+}
+
+// writeMarker follows a setpoint that was forwarded without being retained. A failure can only cause a repetition.
+func (s *session) writeMarker(delivery client.Delivery) {
+	s.forwardedSubjects[delivery.Subject] = true
+	if delete(s.doubtfulSubjects, delivery.Subject); !s.usesMarkers {
+		return
+	}
+	err := s.broker.publishMessage(&paho.Publish{QoS: 1, Topic: s.buildMarkerTopic(delivery.Subject), Retain: true, Payload: []byte(delivery.ID),
+		Properties: &paho.PublishProperties{User: paho.UserProperties{{Key: idProperty, Value: delivery.ID}}}})
+	if err != nil && !errors.Is(err, errNoSubscriber) {
+		s.usesMarkers, s.mayLackPermission = false, errors.Is(err, errBroker)
+		s.options.Logger.Warn("a marker was not stored, so a reconnection can repeat setpoints", "topic_prefix", s.buildMarkerPrefix(), "reason", err)
+	}
+}
+
+// findDoubtfulSubjects selects the subjects whose marker names another order, or is missing although this process forwarded one.
+func (s *session) findDoubtfulSubjects(ctx context.Context) error {
+	list, err := s.consumer.ListSubjects(ctx, "")
+	for _, status := range list.Subjects {
+		if markedID, exists := s.retainedIDs[s.buildMarkerTopic(status.Subject)]; markedID != status.ID && (exists || s.forwardedSubjects[status.Subject]) {
+			s.doubtfulSubjects[status.Subject] = true
+		}
+	}
+	return err
+}

@@ -25,6 +25,7 @@ func TestDescendantOfHandlerEndsBeforeNextOrderOfItsSubject(t *testing.T) {
 		"handler is killed":             {"", "kill $$"},
 		"handler succeeds":              {"", "exit 0"},
 		"setsid and handler fails":      {"setsid", "exit 1"},
+		"own group and success":         {"timeout 600", "exit 0"},
 		"own group and timeout":         {"timeout 600", "wait"},
 		"setsid and consumer is killed": {"setsid", "sleep 0.5; kill -9 $PPID"},
 	} {

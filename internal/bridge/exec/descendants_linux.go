@@ -3,13 +3,14 @@ package exec
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"strconv"
 	"strings"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -19,12 +20,14 @@ const (
 	processPollInterval = 100 * time.Millisecond
 )
 
-// descendants identifies the processes of one attempt, by their process group, by tokenVariable, or by either.
+// descendants identifies the processes of one attempt, by their process group or by tokenVariable.
 type descendants struct {
 	groupID int
 	token   string
 	// startTime is that of the handler. Older processes are not examined.
 	startTime uint64
+	// excludesServices omits the processes that have left the session of this process with setsid.
+	excludesServices bool
 }
 
 // processStatus holds fields of /proc/PID/stat, as in proc_pid_stat(5).
@@ -46,14 +49,18 @@ func readProcessStatus(processID int) (status processStatus) {
 	return status
 }
 
+// getSessionID returns -1 for a process that does not exist, and 0 for a session that began outside the PID namespace.
+func getSessionID(processID int) int {
+	sessionID, _ := unix.Getsid(processID)
+	return sessionID
+}
+
 func (d descendants) listProcesses() (processIDs []int) {
-	if d.token == "" && errors.Is(syscall.Kill(-d.groupID, 0), syscall.ESRCH) {
-		return nil
-	}
+	ownSessionID := getSessionID(os.Getpid())
 	entries, _ := os.ReadDir("/proc") // Without it, killProcesses still signals the group.
 	for _, entry := range entries {
 		processID, err := strconv.Atoi(entry.Name())
-		if err != nil {
+		if err != nil || d.excludesServices && getSessionID(processID) != ownSessionID {
 			continue
 		}
 		status := readProcessStatus(processID)
@@ -65,9 +72,6 @@ func (d descendants) listProcesses() (processIDs []int) {
 }
 
 func (d descendants) hasToken(processID int) bool {
-	if d.token == "" {
-		return false
-	}
 	environment, _ := os.ReadFile(fmt.Sprintf("/proc/%d/environ", processID)) // That of another user is unreadable.
 	return bytes.Contains(environment, []byte(tokenVariable+"="+d.token))
 }

@@ -92,7 +92,7 @@ func lockConsumer(ctx context.Context, directory *os.File, name string, logger *
 }
 
 // runHandler runs command, which must have its own process group. The attempt includes the handler's descendants:
-// after a failure they are killed, and after a success those in its group have until the end of ctx to finish.
+// after a failure they are killed, and after a success those in its session have until the end of ctx to finish.
 func (s *supervisor) runHandler(ctx context.Context, command *exec.Cmd, subject string) error {
 	if leftovers, exists := s.getDescendants(subject); exists {
 		leftovers.killProcesses()
@@ -112,7 +112,7 @@ func (s *supervisor) runHandler(ctx context.Context, command *exec.Cmd, subject 
 	err := command.Wait()
 	if command.ProcessState == nil || !command.ProcessState.Success() {
 		attempt.killProcesses()
-	} else if group := (descendants{groupID: attempt.groupID}); !group.waitForExit(ctx) {
+	} else if attempt.excludesServices = true; !attempt.waitForExit(ctx) {
 		attempt.groupID = 0 // Another program may get that number before the subject's next order.
 		s.setDescendants(subject, &attempt)
 		return err

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/osutil/unixsocket"
 )
 
 // The time for which a request for the next order waits, in seconds.
@@ -53,6 +54,7 @@ func (s *server) serveConsumerNext(writer http.ResponseWriter, request *http.Req
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), time.Duration(min(waitSeconds, maxWaitSeconds))*time.Second)
 	defer cancel()
+	s.consumers.SetProcess(request.PathValue("name"), epoch, unixsocket.WatchPeer(getConnection(request).Conn))
 	delivery, isFound, err := s.consumers.Next(ctx, request.PathValue("name"), epoch)
 	if err != nil {
 		return err

@@ -22,6 +22,7 @@ func (d *Daemon) openDelivery(states map[string][]byte) (err error) {
 // wakeConsumers requires the lock of the core.
 func (d *Daemon) wakeConsumers() {
 	d.log.SetDiscounts(d.loop.core.GetDiscounts())
+	d.log.SetRestoreEpoch(d.loop.core.GetRestoreEpoch())
 	d.consumers.Wake()
 }
 

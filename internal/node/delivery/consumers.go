@@ -281,7 +281,7 @@ func (c *Consumers) recordRequest(name string, waitingCallDelta int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if count := c.activities[name].waitingCallCount + waitingCallDelta; count > 0 || c.states[name] != nil {
-		c.activities[name] = activity{waitingCallCount: count, lastRequestTime: now}
+		c.activities[name] = activity{waitingCallCount: count, lastRequestTime: now, isProcessAlive: c.activities[name].isProcessAlive}
 	} else {
 		delete(c.activities, name)
 	}
@@ -300,7 +300,7 @@ func (c *Consumers) copyStates() map[string]*consumerState {
 
 // refreshState returns state under the present view, and keeps the result unless state was replaced meanwhile.
 func (c *Consumers) refreshState(name string, state *consumerState) *consumerState {
-	updated := c.log.updateView(state)
+	updated := c.log.updateView(c.log.applyRestoreEpoch(state))
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.states[name] == state {

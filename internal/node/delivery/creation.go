@@ -18,16 +18,16 @@ const (
 func (c *Consumers) createState(name string, options *client.ConsumerOptions) *consumerState {
 	state, lastSequence := newConsumerState(), c.log.store.LastSequence()
 	state.Version, state.View, state.CreatedAfter = stateVersion, c.log.buildView(options), lastSequence
+	state.RestoreEpoch = c.log.restoreEpoch.Load()
 	c.tombstones.initializeState(name, state)
-	mayBeLost := c.log.config.HasLostState && c.log.config.Clock() < reopeningPeriod
+	mayBeLost := c.log.hasLostState() && c.log.config.Clock() < reopeningPeriod
 	for otherName, other := range c.copyStates() {
 		mayBeLost = mayBeLost && !other.IsPastReopeningPeriod
-		// Only a waiting call proves that the other consumer runs beside this one, and is not its earlier name.
-		if c.getActivity(otherName).waitingCallCount == 0 {
+		if !c.isServed(otherName) { // It may be the earlier name of this consumer.
 			c.log.addHandedCommands(&state.InheritedCommands, &state.InheritedAttempts, other)
 		}
 	}
-	if c.log.config.HasLostState && state.Epoch == 0 { // The epoch of a tombstone includes a gap.
+	if c.log.hasLostState() && state.Epoch == 0 { // The epoch of a tombstone includes a gap.
 		state.EpochGap = c.log.computeEpochGap()
 	}
 	if options.StartAtEnd && mayBeLost {
@@ -38,8 +38,29 @@ func (c *Consumers) createState(name string, options *client.ConsumerOptions) *c
 	return state
 }
 
+// SetProcess names the process that requests a consumer's orders, unless its epoch was replaced. An epoch of 0 is not checked.
+func (c *Consumers) SetProcess(name string, epoch uint64, isAlive func() bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if state := c.states[name]; state != nil && (epoch == 0 || epoch == state.Epoch) {
+		current := c.activities[name]
+		current.isProcessAlive = isAlive
+		c.activities[name] = current
+	}
+}
+
+// isServed reports whether a process provably serves a consumer. An attempt in progress
+// is no proof, since it outlasts a killed process. The timeout bounds the reuse of a process ID.
+func (c *Consumers) isServed(name string) bool {
+	current := c.getActivity(name)
+	return current.waitingCallCount > 0 ||
+		current.isProcessAlive != nil && c.log.config.Clock()-current.lastRequestTime < attemptTimeout && current.isProcessAlive()
+}
+
 // computeEpochGap returns a random number that is the same throughout an epoch of the log.
-func (l *Log) computeEpochGap() uint64 { return l.config.LogEpoch % maxEpochGap }
+func (l *Log) computeEpochGap() uint64 {
+	return (l.config.LogEpoch + l.restoreEpoch.Load()) % maxEpochGap
+}
 
 // addHandedCommands adds the one-shot commands on which the consumer of state may have acted, and that another could still get.
 func (l *Log) addHandedCommands(acknowledged, unacknowledged *sequenceSet, state *consumerState) {

@@ -87,6 +87,8 @@ func TestNewNameSkipsAndReportsCommandsThatAnotherWasHanded(t *testing.T) {
 		d.restart(func() {})
 		d.expectPayloads("renamed", "level", "unread")
 		if d.expectProblems(client.ProblemCommandSkipped); !isDeleted {
+			d.expectOutcome(dose, eligibility.OutcomeSkipped, ReasonInherited)
+			requireSuccess(t, d.consumers.Acknowledge("renamed", 0, client.Acknowledgement{ID: dose.ID.String(), Result: client.ResultDismissed}))
 			d.expectOutcome(dose, eligibility.OutcomeApplied, "")
 		}
 	}

@@ -131,9 +131,7 @@ func (l *Log) adaptState(state *consumerState) bool {
 	}
 	// Later sequence numbers may name other orders, and the state may be older than what the application has done.
 	state.truncate(verifiedThrough)
-	// The consumer's process may have ended these attempts long ago, and then never reports on them again.
-	l.endAttempts(state)
-	state.Reservation, state.EpochGap, state.IsPastReopeningPeriod = nil, l.computeEpochGap(), false
+	l.resetRestoredState(state)
 	state.UncertainThrough, state.RecoveredThrough = lastSequence, min(state.RecoveredThrough, lastSequence)
 	if isDiverged {
 		state.RecoveredThrough = lastSequence
@@ -150,6 +148,7 @@ func (s *consumerState) truncate(lastSequence uint64) {
 		set.removeRange(lastSequence+1, math.MaxUint64)
 	}
 	maps.DeleteFunc(s.DeferredAttempts, func(sequence uint64, _ uint32) bool { return sequence > lastSequence })
+	maps.DeleteFunc(s.LastHanded, func(_ string, sequence uint64) bool { return sequence > lastSequence })
 	s.removeResults(lastSequence+1, math.MaxUint64)
 	if s.Outstanding > lastSequence {
 		s.Outstanding, s.Attempt = 0, 0

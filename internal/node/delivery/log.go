@@ -14,6 +14,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
@@ -71,6 +72,8 @@ type Config struct {
 type Log struct {
 	store  Storage
 	config Config
+	// restoreEpoch is the value of SetRestoreEpoch.
+	restoreEpoch atomic.Uint64
 
 	// mutex guards the fields below. Readers bring the summary up to date, so it never delays a sync.
 	mutex sync.Mutex

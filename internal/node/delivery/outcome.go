@@ -78,6 +78,8 @@ func (l *Log) rankOutcome(name string, state *consumerState, sequence uint64, as
 		return rankNoMatch, ReasonNoMatch
 	case skipReason == "" && hasPassed && sequence <= state.ForgottenThrough:
 		return rankAcknowledged, ""
+	case skipReason == ReasonInherited && (state.Unresolved.contains(sequence) || !hasPassed && l.isSkipReported(decided)):
+		return rankSkipped, skipReason // Only a dismissal confirms that the other consumer was an earlier name of this one.
 	case isOlderThanConsumer && (hasPassed && state.Options.StartAtEnd || skipReason == ReasonSuperseded || skipReason == ReasonInherited):
 		return rankPassed, cmp.Or(skipReason, ReasonPassed)
 	case skipReason == ReasonSuperseded:

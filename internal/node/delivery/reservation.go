@@ -56,6 +56,8 @@ func (l *Log) restoreReservedHandout(state *consumerState) {
 	}
 	state.deferThrough(sequence)
 	state.removeDeferred(sequence)
+	entry, _ := l.store.GetEntry(sequence)
+	state.recordHandout(entry)
 	state.Outstanding, state.Attempt, state.Reservation = sequence, state.Reservation.Attempt, nil
 	state.isOutstandingAssumed, state.earlierAttempts = true, state.Attempt-1
 }

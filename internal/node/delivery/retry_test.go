@@ -89,8 +89,12 @@ func TestRunningOrdersBlockOnlyTheirSubjectsAndRetries(t *testing.T) {
 		d.expectAttempt("open", 2)
 		d.acknowledge(order, client.ResultRunning)
 	}
+	first := newOrder("start", record.Header{Subject: "pump"})
+	d.deliverOrders(first)
+	d.expectAttempt("start", 1)
+	d.acknowledge(first, client.ResultRunning)
 	failed := newOrder("failed", record.Header{})
-	d.deliverOrders(failed)
+	d.deliverOrders(newOrder("stop", record.Header{Subject: "pump", IssuedAt: 1}), failed)
 	d.expectAttempt("failed", 1)
 	d.acknowledge(failed, client.ResultFailed)
 	d.deliverOrders(newOrder("close", record.Header{Subject: fmt.Sprint(runningRetryLimit - 1), IssuedAt: 1}), newOrder("other", record.Header{}))
@@ -99,6 +103,8 @@ func TestRunningOrdersBlockOnlyTheirSubjectsAndRetries(t *testing.T) {
 	d.acknowledge(order, client.ResultFailed)
 	d.now += maxBackoff
 	d.expectPayloads("valve", "close", "failed")
+	d.acknowledge(first, client.ResultApplied)
+	d.expectPayloads("valve", "stop")
 	d.openConsumer("valve", client.ConsumerOptions{})
 	d.expectPayloads("valve", "open", "open", "open")
 }

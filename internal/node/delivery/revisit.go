@@ -36,31 +36,71 @@ func (l *Log) updateView(state *consumerState) *consumerState {
 	}
 	state = state.clone()
 	state.View, state.isRescanDue = present, true
-	for entry := range l.iterateEntries(0) {
-		if entry.OneShot || !previous.matches(entry) && !present.matches(entry) {
+	for subject, history := range l.summarizeSubjects(state, previous) {
+		sequence := history.current.Sequence
+		if sequence == 0 || !present.matches(history.current) {
 			continue
 		}
-		current, isFound := l.findCurrentEntry(entry.Subject, present.Targets)
-		if !isFound || !present.matches(current) {
-			continue
+		hasBecomeCurrent := history.hasLostSuccessor || !previous.matches(history.current) || state.Withdrawn.contains(sequence)
+		state.Withdrawn.remove(sequence)
+		lastHanded, isRecorded := state.LastHanded[subject]
+		if !isRecorded {
+			lastHanded = history.highestHanded
 		}
-		isDue := !state.wasHandedOut(current.Sequence)
-		switch comparison := new(Summary).compareEntries(entry, current); { // by signed issue times, as before any discount
-		case comparison < 0:
-			continue
-		case comparison == 0:
-			isDue = isDue && !previous.matches(entry) || state.Withdrawn.contains(entry.Sequence)
-		case state.Withdrawn.contains(entry.Sequence):
-			continue
-		default: // The entry superseded current until now.
-			state.Withdrawn.add(entry.Sequence)
-			isDue = isDue || state.wasHandedOut(entry.Sequence)
+		isSettled := state.Applied.contains(sequence) || state.Acknowledged.contains(sequence) || state.isDismissed(sequence)
+		isDue := hasBecomeCurrent && !isSettled
+		if lastHanded != sequence {
+			isDue = hasBecomeCurrent || state.wasHandedOut(sequence) && !state.Options.IncludeSuperseded
 		}
 		if isDue {
-			state.reopenEntry(current.Sequence)
+			state.reopenEntry(sequence)
+		}
+		if isDue && lastHanded != 0 {
+			state.LastHanded[subject] = lastHanded
 		}
 	}
 	return state
+}
+
+// subjectHistory describes the setpoints of one subject at a change of the view.
+type subjectHistory struct {
+	// current is the zero value if no setpoint targets the consumer.
+	current store.Entry
+	// highestHanded is the highest sequence number that was handed out under any view, or 0.
+	highestHanded uint64
+	// hasLostSuccessor means that another setpoint superseded current until this change.
+	hasLostSuccessor bool
+}
+
+// summarizeSubjects also adds the setpoints that have stopped superseding to state.Withdrawn.
+func (l *Log) summarizeSubjects(state *consumerState, previous *view) map[string]subjectHistory {
+	histories := map[string]subjectHistory{}
+	for entry := range l.iterateEntries(0) {
+		if entry.OneShot {
+			continue
+		}
+		history, exists := histories[entry.Subject]
+		if !exists {
+			history.current, _ = l.findCurrentEntry(entry.Subject, state.View.Targets)
+		}
+		if state.wasHandedOut(entry.Sequence) {
+			history.highestHanded = entry.Sequence
+		}
+		isLater := new(Summary).compareEntries(entry, history.current) > 0 // by signed issue times, as before any discount
+		if isLater && previous.matches(entry) && !state.Withdrawn.contains(entry.Sequence) {
+			state.Withdrawn.add(entry.Sequence)
+			history.hasLostSuccessor = true
+		}
+		histories[entry.Subject] = history
+	}
+	return histories
+}
+
+// recordHandout keeps LastHanded up to date.
+func (s *consumerState) recordHandout(entry store.Entry) {
+	if _, isRecorded := s.LastHanded[entry.Subject]; isRecorded && !entry.OneShot {
+		s.LastHanded[entry.Subject] = entry.Sequence
+	}
 }
 
 // reopenEntry makes a passed setpoint unread again. It may have had an attempt that left no result.

@@ -96,3 +96,36 @@ func TestOrderThatWasSkippedForUnreadSuccessorIsHandedOutAfterPin(t *testing.T) 
 	d.log.SetAbandonedOrders([]record.OrderID{forked.ID})
 	d.expectPayloads("valve", "notice", "close")
 }
+
+func TestConsumerEndsAtCurrentOrderAfterAnyPathThroughGroups(t *testing.T) {
+	d := newDevice(t)
+	d.restartWithGroups("north", "flood")
+	d.openConsumer("valve", client.ConsumerOptions{})
+	for index, group := range []string{"north", "flood"} {
+		d.deliverOrders(newOrder(group, record.Header{Subject: "intake", IssuedAt: int64(index), TargetGroups: []string{group}}))
+		d.expectPayloads("valve", group)
+	}
+	lastPayload := "flood"
+	for _, group := range []string{"maintenance", "north", "maintenance", "north", "flood", "maintenance", "flood", "north", "maintenance", "flood"} {
+		if d.restartWithGroups(group); group == "maintenance" || group == lastPayload {
+			d.expectPayloads("valve")
+		} else {
+			d.expectPayloads("valve", group)
+			lastPayload = group
+		}
+		d.openConsumer("valve", client.ConsumerOptions{}) // Saves the view.
+	}
+}
+
+func TestFailedSetpointIsRetriedAfterRejoiningItsGroup(t *testing.T) {
+	d, order := newDevice(t), newOrder("close", record.Header{TargetGroups: []string{"valves"}})
+	d.openConsumer("valve", client.ConsumerOptions{})
+	d.deliverOrders(order)
+	d.expectAttempt("close", 1)
+	d.acknowledge(order, client.ResultFailed)
+	d.restartWithGroups()
+	d.expectPayloads("valve")
+	d.openConsumer("valve", client.ConsumerOptions{})
+	d.restartWithGroups("valves")
+	d.expectPayloads("valve", "close")
+}

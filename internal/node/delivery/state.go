@@ -28,8 +28,11 @@ type consumerState struct {
 	IsPastReopeningPeriod bool `json:"past_reopening_period,omitempty"`
 	// View is the view under which the entries up to Position were passed.
 	View *view `json:"view"`
-	// Withdrawn has the setpoints that were abandoned or stopped matching View. One that becomes current is handed out again.
+	// Withdrawn has the setpoints that were abandoned or stopped matching View.
 	Withdrawn sequenceSet `json:"withdrawn,omitempty"`
+	// LastHanded has the setpoint that was handed out last, for each subject that a change of View has reopened.
+	// The setpoints of other subjects were handed out in the order of the log.
+	LastHanded map[string]uint64 `json:"last_handed,omitempty"`
 	// Preempted has the setpoints that were skipped for a successor that is not in the log yet.
 	Preempted sequenceSet `json:"preempted,omitempty"`
 	// InheritedCommands has the one-shot commands that an earlier name of this consumer has acknowledged,
@@ -39,6 +42,8 @@ type consumerState struct {
 	// LogEpoch and Anchors identify the log that the sequence numbers refer to.
 	LogEpoch uint64   `json:"log_epoch,omitempty"`
 	Anchors  []anchor `json:"anchors,omitempty"`
+	// RestoreEpoch is the last value of Log.SetRestoreEpoch to which the state was adapted.
+	RestoreEpoch uint64 `json:"restore_epoch,omitempty"`
 	// Deferred entries are held, damaged, queued, running or await a retry, so that the orders behind them need not wait.
 	Deferred sequenceSet `json:"deferred,omitempty"`
 	// Outstanding is the entry that was handed out Attempt times, or 0.
@@ -83,7 +88,7 @@ type consumerState struct {
 }
 
 func newConsumerState() *consumerState {
-	return &consumerState{isRescanDue: true, rescanBudget: wire.NewBudget(rescanRatePerSecond, rescanBurst)}
+	return &consumerState{LastHanded: map[string]uint64{}, isRescanDue: true, rescanBudget: wire.NewBudget(rescanRatePerSecond, rescanBurst)}
 }
 
 // clone returns a copy that may be modified, apart from its Options and the sets that only its creation fills.
@@ -96,6 +101,7 @@ func (s *consumerState) clone() *consumerState {
 		copied.queues[priority] = slices.Clone(queue)
 	}
 	copied.DeferredAttempts, copied.retryTimes = maps.Clone(s.DeferredAttempts), maps.Clone(s.retryTimes)
+	copied.LastHanded = maps.Clone(s.LastHanded)
 	return &copied
 }
 

@@ -26,6 +26,8 @@ const (
 type activity struct {
 	waitingCallCount int
 	lastRequestTime  time.Duration
+	// isProcessAlive is nil, or the argument of Consumers.SetProcess.
+	isProcessAlive func() bool
 }
 
 // List returns every consumer, sorted by name.

@@ -24,6 +24,9 @@ func (p *Peer) RecordHandout(now time.Duration, isOneShot bool) {
 	p.witnesses.RecordHandout(now, isOneShot)
 }
 
+// GetRestoreEpoch identifies the latest restore that only the witnesses have detected, or is 0.
+func (p *Peer) GetRestoreEpoch() uint64 { return p.witnesses.GetRestoreEpoch() }
+
 // SyncSnapshot calls onSaved once the effect of a successful CloseSnapshot is on disk, or its write has failed.
 func (p *Peer) SyncSnapshot(now time.Duration, onSaved func(error)) {
 	p.witnesses.SyncSnapshot(now, onSaved)

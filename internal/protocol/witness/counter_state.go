@@ -53,6 +53,9 @@ func decodeCounter(encoded []byte) (c savedCounter) {
 	return c
 }
 
+// GetRestoreEpoch identifies the latest loss that the store has not noticed, or is 0.
+func (s *Service) GetRestoreEpoch() uint64 { return s.counter.restoreEpoch }
+
 func (c *counter) addHolder(now time.Duration, witness linkKey) {
 	if prefix := getKeyPrefix(witness); !slices.Contains(c.holders, prefix) {
 		c.holders = append(c.holders[max(0, len(c.holders)+1-maxSnapshotNeighborCount):], prefix)

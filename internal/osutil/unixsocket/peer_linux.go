@@ -1,0 +1,38 @@
+package unixsocket
+
+import (
+	"net"
+
+	"golang.org/x/sys/unix"
+)
+
+// WatchPeer returns a function that reports whether the process at the other end of connection still runs, also after
+// connection is closed. It reports false if that is unknown, as for a process outside this PID namespace.
+func WatchPeer(connection net.Conn) (isAlive func() bool) {
+	processID := getPeerProcessID(connection)
+	return func() bool {
+		descriptor, err := unix.PidfdOpen(processID, 0)
+		if err != nil {
+			return false
+		}
+		defer func() { _ = unix.Close(descriptor) }()
+		readyCount, err := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN}}, 0) // That of a zombie is readable.
+		return err == nil && readyCount == 0
+	}
+}
+
+// getPeerProcessID returns 0 after any failure.
+func getPeerProcessID(connection net.Conn) (processID int) {
+	socket, isUnix := connection.(*net.UnixConn)
+	if !isUnix {
+		return 0
+	}
+	if raw, err := socket.SyscallConn(); err == nil {
+		_ = raw.Control(func(descriptor uintptr) {
+			if credentials, err := unix.GetsockoptUcred(int(descriptor), unix.SOL_SOCKET, unix.SO_PEERCRED); err == nil {
+				processID = int(credentials.Pid)
+			}
+		})
+	}
+	return processID
+}

@@ -7,3 +7,4 @@
 - **Test.** `TestRunningFirstAttemptsDelayNoRetry`. It fails at f9d45ab. `TestRunningOrdersBlockOnlyTheirSubjectsAndRetries` asserted the bug, and now reaches
   the limit with retries.
 - **Cost.** A fifth retry still waits while four others run, so that hanging retries cannot take every slot from new orders.
+- **Open.** `TestRetryStartsWithinMaximumBackoffBesideRunningRetries` is an expected failure. With finitely many slots, a higher limit only moves the wait.

@@ -7,3 +7,4 @@
   the log's orders `recovered`: setpoints are handed out, and commands are skipped and reported.
 - **Test.** `TestStartAtEndIgnoresNoCurrentOrderAfterLostDisk`. Its first half fails at f9d45ab.
 - **Cost.** A really new consumer gets the current setpoints in that time. A lost one that stays down for longer still counts as new.
+- **Open.** `TestLostConsumerGetsCurrentOrderAfterReopeningPeriod` is an expected failure. Without a time limit, the option would never work again on that device.

@@ -1,0 +1,70 @@
+package delivery
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// checkNextPayload takes the next order of the consumer "valve". An empty expected means that there is none.
+func (d *device) checkNextPayload(expected string) error {
+	if payload := string(d.takeNext("valve").Payload); payload != expected {
+		return fmt.Errorf("received %q, expected %q", payload, expected)
+	}
+	return nil
+}
+
+func TestRetryStartsWithinMaximumBackoffBesideRunningRetries(t *testing.T) {
+	d := newDevice(t)
+	d.openConsumer("valve", client.ConsumerOptions{})
+	for index := range runningRetryLimit + 1 {
+		order := newOrder("open", record.Header{Subject: fmt.Sprint(index)})
+		d.deliverOrders(order)
+		d.expectAttempt("open", 1)
+		d.acknowledge(order, client.ResultFailed)
+		if d.now += maxBackoff; index < runningRetryLimit {
+			d.expectAttempt("open", 2)
+			d.acknowledge(order, client.ResultRunning)
+		}
+	}
+	knownbug.ExpectFailure(t, "C12", d.checkNextPayload("open"))
+}
+
+func TestLostConsumerGetsCurrentOrderAfterReopeningPeriod(t *testing.T) {
+	d := newDevice(t)
+	d.log.config.HasLostState = true
+	d.deliverOrders(newOrder("close", record.Header{}))
+	d.now += reopeningPeriod
+	d.openConsumer("valve", client.ConsumerOptions{StartAtEnd: true})
+	knownbug.ExpectFailure(t, "C15", d.checkNextPayload("close"))
+}
+
+func TestReturnToEarlierNameRepeatsNoCommand(t *testing.T) {
+	d := newDevice(t)
+	d.openConsumer("valve", client.ConsumerOptions{})
+	d.openConsumer("renamed", client.ConsumerOptions{})
+	d.deliverOrders(newOrder("dose", record.Header{OneShot: true}))
+	d.expectPayloads("renamed", "dose")
+	d.openConsumer("valve", client.ConsumerOptions{})
+	knownbug.ExpectFailure(t, "Q11", d.checkNextPayload(""))
+}
+
+func TestResultOfLoggerHidesNoMissingResult(t *testing.T) {
+	d, order := newDevice(t), newOrder("close", record.Header{})
+	d.openConsumer("valve", client.ConsumerOptions{})
+	d.openConsumer("logger", client.ConsumerOptions{})
+	d.deliverOrders(order)
+	d.expectAttempt("close", 1)
+	d.acknowledge(order, client.ResultNone)
+	d.expectPayloads("logger", "close")
+	var violation error
+	if outcome, _ := d.consumers.FindResult(order.ID, d.log.config.Assess); outcome == eligibility.OutcomeApplied {
+		violation = errors.New("the order is applied, although the actuator has reported no result")
+	}
+	knownbug.ExpectFailure(t, "Q12", violation)
+}

@@ -20,3 +20,15 @@ Test: `TestStationAmongMintedIdentitiesGetsAnOrderWithoutWitnesses`. It starts w
 
 **K46.** No promise breaks. M current keys are the authority by definition, and nothing promises secrecy, signed releases or MQTT messages, the end of an unrevoked certificate,
 the marking of look-alike letters, or that an archive is the newest.
+
+## Verdicts of an independent judge (a model)
+
+**K41 breaks a promise in one case,** by reading. With the access link there is no honest path, and the promises on successors and on `synchronized` hold. With hostile neighbors only,
+honest peers are reachable, so delivery despite hostile peers fails. K42's known issue and test cover that case. Full standby links leave the checkpoints; their delay was not measured.
+
+**K44 breaks the catch-up in 2 minutes,** which overrules the entry above. **Open;** no new fix was attempted. The existing test's 25 orders use only 59% of what the manual promises for 25 kbit/s, and 40 orders use 94%.
+Simulated with 40, on four seeds: 85 to 93 s beside a neighbor that only withholds, 120 to 143 s with false heads (three misses), and 103 to 145 s with false timestamps (two misses).
+Test: `TestLyingNeighborCostsNoDeadlineNearThePromisedRate`, an expected failure.
+
+**K46 breaks no promise,** by reading. `sign` promises to escape invisible characters and invalid UTF-8, not look-alike letters, and the other exposures lie outside the promises.
+That an earlier certificate stays valid did break those of coverage and drafting: R5, Q4 and K18.

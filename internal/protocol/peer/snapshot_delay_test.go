@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/protocol/witness"
@@ -83,5 +84,22 @@ func TestLateWitnessCannotRepeatOldCommandWhileOthersAreDelayed(t *testing.T) {
 		f.Run(time.Minute)
 		f.requireBacklog(command, station)
 		f.requireActions(station)
+	}
+}
+
+// Regression: the report of a skip waited for every witness's verdict, although the first one had decided it.
+func TestOneVerdictEndsTheInquiryAboutAnOldCommand(t *testing.T) {
+	t.Parallel()
+	f, station, witnesses, neighbor := newEnrolledStation(t, 1, cellularClass)
+	command := f.newCommand(0)
+	f.publishAt(command, neighbor)
+	f.Run(liveDeadline)
+	witnesses[2].host.Offline = true
+	witnesses[1].filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool { return kind != witness.KindInquiry }
+	f.restore(station, nil, neighbor)
+	f.Run(10 * time.Second)
+	f.requireBacklog(command, station)
+	if hold := station.assessOrder(command.ID).Hold; hold != eligibility.HoldNone {
+		t.Errorf("hold %v after 10 s, expected none", hold)
 	}
 }

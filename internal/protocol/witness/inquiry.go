@@ -84,7 +84,7 @@ func (s *Service) finishInquiry(i *inquiry) {
 // isInquiring reports whether a verdict may still show that entry is new.
 func (s *Service) isInquiring(entry *orderset.Entry) bool {
 	index := slices.IndexFunc(s.recovery.inquiries, func(i *inquiry) bool { return i.entry.ID == entry.ID })
-	if index < 0 {
+	if index < 0 || s.snapshot.isListedAsOld(entry.Precedence()) {
 		return false
 	}
 	i := s.recovery.inquiries[index]
@@ -193,6 +193,7 @@ func (s *Service) handleVerdict(l *link.Link, body []byte) error {
 		return nil
 	} else if a.isBorderline(i.entry.Precedence()) {
 		a.undatedPrefixes = slices.DeleteFunc(a.undatedPrefixes, func(prefix uint64) bool { return prefix == v.prefix })
+		s.recovery.saveAt = wire.Past
 	}
 	// A delay, a restart or a lost disk only makes an order look older, so that does not overrule an earlier page.
 	precedesPage := v.dating != datingAbsent && i.entry.OneShot && !a.reaches(i.entry.Precedence())

@@ -128,10 +128,31 @@ func (s *selection) findNext() (decision, bool) {
 		case s.log.listRunningSubjects(s.state)[decided.entry.Subject]: // A retry that is due waits in a queue.
 			s.state.dequeueEntry(sequence)
 			s.enqueueEntry(decided)
+		case decided.action == actionDeliver && s.followsShortHold(decided.entry):
+			s.state.dequeueEntry(sequence)
 		case s.applyDecision(decided) && !s.enqueueReleasedPrerequisites(decided.entry):
 			return decided, true
 		}
 	}
+}
+
+// followsShortHold reports whether an earlier entry of the same subject has a hold that ends within seconds.
+// If entry overtook it, the actuator would end in the earlier state.
+func (s *selection) followsShortHold(entry store.Entry) bool {
+	for sequence := range s.state.Deferred.iterateElements() {
+		if sequence >= entry.Sequence {
+			break
+		} else if !s.state.awaitsRescan(sequence) {
+			continue
+		}
+		if earlier, _ := s.log.store.GetEntry(sequence); earlier.Subject == entry.Subject {
+			decided := s.decideEntry(sequence)
+			if decided.action == actionWait && (decided.Hold == eligibility.HoldCounter || decided.Hold == eligibility.HoldClock) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // enqueueReleasedPrerequisites queues the entries that entry must not overtake and whose hold has ended since the last rescan.
@@ -143,7 +164,9 @@ func (s *selection) enqueueReleasedPrerequisites(entry store.Entry) (isFound boo
 			continue
 		}
 		if earlier, _ := s.log.store.GetEntry(sequence); isOrderPreserved(earlier, entry) {
-			s.enqueueEntry(s.decideEntry(sequence))
+			if decided := s.decideEntry(sequence); decided.action != actionDeliver || !s.followsShortHold(earlier) {
+				s.enqueueEntry(decided)
+			}
 			isFound = isFound || s.state.queues.contains(sequence)
 		}
 	}

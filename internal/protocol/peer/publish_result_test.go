@@ -104,3 +104,20 @@ func TestRepeatedConfirmationCountsAWitnessThatAnswersOnce(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "L9", err)
 }
+
+// Regression: the job of an order that had come from a neighbor ended with the process.
+func TestUnconfirmedRepublicationSurvivesARestart(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	publisher, witnesses, neighbors := f.addPublisher(wiredClass)
+	setOffline(true, witnesses...)
+	order := f.publishNewOrder(neighbors[0])
+	f.requireDelivery(order, liveDeadline, publisher)
+	f.requirePublication(publisher, order.File, nil)
+	f.confirmRecord(publisher, record.Hash(order.ID))
+	f.Run(time.Second)
+	f.restart(publisher, neighbors...)
+	if ids := publisher.ListUnconfirmedOrders(); len(ids) != 1 || ids[0] != order.ID {
+		t.Errorf("unconfirmed orders %v, expected %s", ids, order.ID)
+	}
+}

@@ -8,7 +8,7 @@ import (
 	"marrowbasin.example/quorumcast/record"
 )
 
-// republicationsStateName holds the IDs of the orders that were published and stored again, and have not spread yet.
+// republicationsStateName holds the IDs of the orders that were published when the log already had them, and have not spread yet.
 // They keep their sequence numbers, so the position in PublicationsStateName cannot cover them.
 const republicationsStateName = "republications"
 
@@ -24,8 +24,12 @@ func (s *Service) AddRepublication(now time.Duration, id record.OrderID) {
 		j = s.addJob(now, record.Hash(id))
 	}
 	j.isPublication, j.wasConfirmed, j.holders = true, false, nil
-	if !slices.Contains(s.republications.ids, id) {
-		s.republications.ids = append(s.republications.ids, id)
+	s.republications.addID(id)
+}
+
+func (r *republications) addID(id record.OrderID) {
+	if !slices.Contains(r.ids, id) {
+		r.ids = append(r.ids, id)
 	}
 }
 

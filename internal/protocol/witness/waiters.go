@@ -41,6 +41,9 @@ func (s *Service) answerWaiters(now time.Duration) {
 		w.job.waiterCount--
 		if !confirmation.IsConfirmed && s.config.OrderSet.Contains(record.OrderID(w.job.id)) {
 			// The caller is told that the order still spreads, although it may have come from a neighbor.
+			if !w.job.isPublication {
+				s.republications.addID(record.OrderID(w.job.id))
+			}
 			w.job.isPublication, w.job.wasConfirmed = true, false
 		}
 		w.report(confirmation)

@@ -165,7 +165,8 @@ func (d *Daemon) openStore() (states map[string][]byte, err error) {
 	d.store, err = store.Open(store.Config{
 		Directory: d.options.Directory.StorePath(), Network: d.identity.Chain.NetworkID(),
 		FileSystem: fileSystem, MaxDiskBytes: int64(d.options.Config.Storage.MaxMiB) << 20,
-		NeverRunPath: d.options.Directory.NeverRunPath(), OnDamage: d.handleDamage, Logger: d.options.Logger,
+		NeverRunPath: d.options.Directory.NeverRunPath(), Owner: formatStoreOwner(d.identity.Certificate),
+		OnDamage: d.handleDamage, Logger: d.options.Logger,
 	})
 	if err != nil {
 		return nil, err
@@ -177,6 +178,10 @@ func (d *Daemon) openStore() (states map[string][]byte, err error) {
 	}
 	d.rebuildAbandonedState(states)
 	return states, d.openDelivery(states)
+}
+
+func formatStoreOwner(certificate *record.Certificate) string {
+	return fmt.Sprintf("%d %x", certificate.Serial, certificate.DeviceKey[:])
 }
 
 func (d *Daemon) openSocket() error {

@@ -1,10 +1,12 @@
 package daemon
 
 import (
+	"errors"
 	"os"
 	"testing"
 
 	"marrowbasin.example/quorumcast/internal/node/datadir"
+	"marrowbasin.example/quorumcast/internal/node/store"
 )
 
 // Regression: a unit that became another station's spare kept its epoch or its never-run marker, and repeated that station's commands.
@@ -38,5 +40,27 @@ func TestInstallingAnotherIdentityStartsARecovery(t *testing.T) {
 				t.Errorf("the store is in the epoch of its first enrollment: %t, expected %t", isNeverRun, expected)
 			}
 		})
+	}
+}
+
+// Regression: only an installation at a stopped daemon ended the epoch.
+func TestStoreOfAnotherDeviceStartsARecovery(t *testing.T) {
+	t.Parallel()
+	unit := enrollPeer(t, 1)
+	running := unit.start()
+	identity, err := unit.Directory.LoadIdentity()
+	requireSuccess(t, err)
+	template := *identity.Certificate
+	template.Serial = 2
+	certificate, err := network.Chain.IssueCertificate(template, network.EnrollmentKey.Signer)
+	requireSuccess(t, err)
+	err = unit.Directory.Install(datadir.Identity{DeviceKey: identity.DeviceKey, Certificate: certificate, Chain: network.Chain}, nil)
+	if !errors.Is(err, store.ErrLocked) {
+		t.Errorf("installation at a running daemon: error %v, expected %v", err, store.ErrLocked)
+	}
+	running.stop()
+	requireSuccess(t, os.WriteFile(unit.Directory.CertificatePath(), certificate.Armor(), 0o600))
+	if unit.start().Store().IsNeverRun() {
+		t.Error("the store is in the epoch of the other device, expected a new one")
 	}
 }

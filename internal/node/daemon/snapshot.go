@@ -44,6 +44,7 @@ func OpenSnapshot(directory datadir.Directory) (*Snapshot, error) {
 	}
 	orderStore, err := store.Open(store.Config{
 		Directory: directory.StorePath(), NeverRunPath: directory.NeverRunPath(), Network: enrolled.NetworkID(), ReadOnly: true,
+		Owner: formatStoreOwner(certificate),
 	})
 	if err != nil {
 		return nil, err

@@ -19,6 +19,9 @@ const epochFileSuffix = ".epoch"
 // those entries, so damage to that state starts a new epoch.
 const successorsStateName = "successors"
 
+// ownerStateName holds the Config.Owner of the latest start.
+const ownerStateName = "owner"
+
 // GetEpoch identifies the latest loss of the log. It is a random number other than 0, which Open replaces if the store is
 // new, was restored, or may have lost entries or a critical state. It is 0 for a log that predates epochs, had finished
 // its recovery and has lost nothing since.
@@ -39,6 +42,7 @@ type epochEvidence struct {
 	states            map[string]stateCondition // critical states only
 	hasEpochFile      bool
 	savedEpoch        []byte // nil if the epoch file is missing or damaged
+	savedOwner        []byte // nil if that state is missing or damaged
 	hasNeverRunFile   bool
 	hasLostSuccessors bool
 	hasDamagedInode   bool // in the state directory
@@ -70,6 +74,11 @@ func (s *Store) readEpochEvidence() (evidence epochEvidence, err error) {
 		return evidence, err
 	}
 	evidence.hasLostSuccessors = hasSuccessors && successors == nil
+	if s.config.Owner != "" {
+		if evidence.savedOwner, _, err = s.readOptionalFile(s.buildStatePath(ownerStateName)); err != nil {
+			return evidence, err
+		}
+	}
 	if s.config.NeverRunPath != "" {
 		_, evidence.hasNeverRunFile, err = s.readOptionalFile(s.config.NeverRunPath)
 	}
@@ -89,6 +98,8 @@ func (s *Store) findLoss(evidence *epochEvidence) string {
 	switch newest := evidence.markers.newest; {
 	case evidence.hasLostSuccessors:
 		return "the saved headers of successors are damaged"
+	case evidence.savedOwner != nil && string(evidence.savedOwner) != s.config.Owner:
+		return "the store belongs to another device"
 	case evidence.isLegacy:
 		return ""
 	case len(evidence.markers.names) == 0:
@@ -203,6 +214,11 @@ func (s *Store) planEpochWrites(evidence *epochEvidence, isEpochNew bool) (write
 	}
 	if evidence.hasNeverRunFile && s.isNeverRun {
 		planRemoval(s.config.NeverRunPath)
+	}
+	if string(evidence.savedOwner) != s.config.Owner {
+		writes = append(writes, func() error {
+			return writeStateFile(fileSystem, s.buildStatePath(ownerStateName), []byte(s.config.Owner))
+		})
 	}
 	return writes
 }

@@ -51,7 +51,7 @@ func (s *Store) copyStateDirectory(destination string) error {
 		switch path := filepath.Join(destination, name+stateExtension); {
 		case err == nil:
 			err = writeStateFile(fileSystem, path, data)
-		case errors.Is(err, ErrDamaged) && isIrreplaceableState(name):
+		case errors.Is(err, ErrDamaged) && (isIrreplaceableState(name) || name == counterStateName):
 			err = writeFile(fileSystem, path, nil) // stays damaged, and can be removed
 		case errors.Is(err, ErrDamaged) && !s.isStateRequired(name):
 			continue

@@ -60,6 +60,8 @@ type Config struct {
 	Network   record.NetworkID
 	// NeverRunPath, if set, names the file that a first enrollment creates. Open removes it: see IsNeverRun.
 	NeverRunPath string
+	// Owner, if set, identifies the device. A store that was last opened with another one starts a new epoch.
+	Owner string
 	// FileSystem defaults to OSFileSystem.
 	FileSystem FileSystem
 	// MaxDiskBytes is the size of the log above which Prune removes bodies

@@ -33,13 +33,13 @@ const (
 	adoptionStep = 1 << 32
 )
 
-// counter counts the starts and the handouts of a device, and keeps that count at its witnesses. A disk with a lower
-// count than a statement of the device is old, whatever its files say.
+// counter counts the starts and the handouts of a device, and keeps that count at its witnesses. A disk whose history
+// lacks a statement of the device is old, whatever its files say.
 type counter struct {
 	savedCounter
-	runID        uint32
 	runStartedAt time.Duration
-	// No earlier run stated more than startCount, unless the disk is old. Only syncedCount is ever stated, and
+	// This run counts from startCount, and is on disk once syncedCount exceeds that.
+	// Only syncedCount is ever stated, and
 	// writingCount is that of the write in progress, or 0. The witnesses are visited until they have visitCount.
 	startCount, syncedCount, writingCount, visitCount uint64
 	saveAt                                            time.Duration
@@ -62,15 +62,13 @@ type exchange struct {
 }
 
 // startCounter must precede startRecovery, because it selects the epoch.
-func (s *Service) startCounter(now time.Duration, savedState []byte) {
+func (s *Service) startCounter(now time.Duration, states map[string][]byte) {
 	c, interval := &s.counter, visitInterval
 	if !s.config.HasConsumers {
 		c.isCompared, c.holdUntil, c.roundAt = true, wire.Past, wire.Never
 		return
 	}
-	if c.savedCounter = decodeCounter(savedState); c.logEpoch != s.config.LogEpoch {
-		c.savedCounter = savedCounter{logEpoch: s.config.LogEpoch, count: c.count}
-	}
+	c.savedCounter = loadCounter(s.config.LogEpoch, states)
 	if c.restoreEpoch != 0 {
 		s.config.LogEpoch, s.config.IsNeverRun = c.restoreEpoch, false
 	}
@@ -85,9 +83,11 @@ func (s *Service) startCounter(now time.Duration, savedState []byte) {
 // startComparison begins a run: after a start, and after a gap in time, which a restored snapshot of a running machine shows.
 func (s *Service) startComparison(now time.Duration) {
 	c := &s.counter
-	c.runID = s.config.Random.Uint32() ^ uint32(s.readWallClock(now)) // Such a snapshot restores the random generator too.
+	if c.discardComparedRuns(); len(c.runs) < maxRunCount {
+		c.runs = append(c.runs, counterRun{id: s.config.Random.Uint32() ^ uint32(s.readWallClock(now))}) // Such a snapshot restores the random generator too.
+	}
 	c.runStartedAt, c.exchanges, c.isCompared = now, map[linkKey]*exchange{}, false
-	c.startCount, c.count, c.visitCount, c.saveAt = c.syncedCount, c.count+1, c.count+1, now
+	c.startCount, c.count, c.visitCount, c.saveAt = c.count, c.count+1, c.count+1, now
 	s.startCounterHold(now)
 	s.wakeAt(now)
 }
@@ -185,7 +185,10 @@ func (s *Service) advanceCounter(now time.Duration) {
 	if s.config.IsNeverRun && c.startCount == 0 {
 		readCount = 1
 	}
-	c.isCompared = c.isCompared || answerCount >= readCount || s.contacts.usesNeighbors() && len(c.holders) == 0
+	if !c.isCompared && (answerCount >= readCount || s.contacts.usesNeighbors() && len(c.holders) == 0) {
+		c.isCompared, c.saveAt = true, now
+		s.wakeAt(now)
+	}
 	if c.holdUntil != wire.Past && (c.isCompared || now >= c.holdUntil) {
 		c.holdUntil = wire.Past
 		s.config.OnEligibilityChanged()
@@ -249,11 +252,13 @@ func (s *Service) sendStatement(now time.Duration, w *contact) {
 	if e.link != w.Link {
 		e.link, e.request = w.Link, request{}
 	}
-	if !e.hasAnswered { // A higher count could replace the evidence before this device has seen it.
-		count = min(count, c.startCount+1)
+	if count <= c.startCount { // After a crash, the disk would not know this run, so this is only a query.
+		count = 0
+	} else if !e.hasAnswered { // A higher count could replace the evidence before this device has seen it.
+		count = c.baseCount + 1
 	}
 	if (!e.hasAnswered || e.storedCount < count) && e.request.sentCount < maxStatementSendCount && s.takeTurn(now, w.Link, &e.request) {
-		stated := s.authenticateStatement(statement{count: count, epoch: s.config.LogEpoch, runID: c.runID})
+		stated := s.authenticateStatement(statement{count: count, epoch: c.logEpoch, runID: c.getCurrentRun().id})
 		s.send(w.Link, link.Message{Kind: KindCounter, Body: stated.appendTo(nil), Unacknowledged: true})
 	}
 }
@@ -268,13 +273,16 @@ func (s *Service) handleCounterAnswer(now time.Duration, l *link.Link, body []by
 	}
 	switch {
 	case !s.isAuthentic(held):
-	case held.runID != c.runID && held.count > c.startCount:
+	case c.isFromOtherDisk(held):
 		s.adoptStatement(now, key, held)
-	case held.runID == c.runID && isStored && held.count > e.storedCount:
+	case held.runID == c.getCurrentRun().id && isStored && held.count > e.storedCount:
 		e.storedCount, e.request = held.count, request{}
-		if held.epoch == s.config.LogEpoch {
+		if held.epoch == c.logEpoch {
 			c.addHolder(now, key)
 		}
+	}
+	if !e.hasAnswered { // The full count follows at once.
+		e.request = request{}
 	}
 	if !c.hasAnswer {
 		s.config.OnEligibilityChanged()
@@ -285,11 +293,14 @@ func (s *Service) handleCounterAnswer(now time.Duration, l *link.Link, body []by
 }
 
 // adoptStatement continues from a statement of another disk. It starts a recovery, unless that is the disk whose loss
-// began this epoch, or a clone has made the statement after this run's comparison.
+// began this epoch, the count was lost, or a clone has made the statement after this run's comparison.
 func (s *Service) adoptStatement(now time.Duration, witness linkKey, held statement) {
 	c := &s.counter
-	followsLoss := s.config.LogEpoch != 0 && !s.config.IsNeverRun
-	isKnownLoss := followsLoss && held.epoch != s.config.LogEpoch && !slices.Contains(c.holders, getKeyPrefix(witness))
+	followsLoss := s.config.LogEpoch != 0 && !s.config.IsNeverRun && !c.predatesStatements
+	isKnownLoss := followsLoss && !slices.Contains(c.holders, getKeyPrefix(witness))
+	if held.epoch == c.logEpoch {
+		isKnownLoss = c.isCountLost
+	}
 	if !isKnownLoss && !c.exchanges[witness].hasAnswered {
 		s.config.Logger.Warn("the store may have lost data; starting a recovery",
 			"reason", "a witness has a later counter of this device", "saved_count", c.startCount, "stated_count", held.count)
@@ -298,6 +309,11 @@ func (s *Service) adoptStatement(now time.Duration, witness linkKey, held statem
 		s.reopenSnapshot(now, logAge{beganAt: c.runStartedAt, wallBeganAt: s.readWallClock(now) - (now - c.runStartedAt).Milliseconds()})
 		c.isCompared = true
 	}
-	c.startCount = max(held.count, c.count) + adoptionStep
-	c.count, c.visitCount, c.saveAt, c.roundAt = c.startCount+1, c.startCount+1, now, now
+	if !isKnownLoss || c.startCount < held.count+adoptionStep {
+		c.startCount = max(held.count, c.count) + adoptionStep
+		c.count, c.visitCount, c.saveAt, c.roundAt = c.startCount+1, c.startCount+1, now, now
+	}
+	if !isKnownLoss { // Otherwise another witness may still show that the disk is old.
+		c.baseCount = c.startCount
+	}
 }

@@ -10,8 +10,11 @@ import (
 
 const (
 	// CounterStateName names the saved counter. Without it, a witness that has a statement starts a recovery.
+	// An empty state stands for a damaged one, which starts none.
 	CounterStateName    = "counter"
-	counterStateVersion = 1
+	counterStateVersion = 2
+	// maxRunCount limits savedCounter.runs. Further starts continue the latest run.
+	maxRunCount = 256
 	// The handouts of setpoints within counterSaveDelay share one write and one statement. A slow or metered device has
 	// a longer delay for them, and a slow one lets the orders that came with a command meet their deadline first.
 	counterSaveDelay            = 2 * time.Second
@@ -27,13 +30,44 @@ type savedCounter struct {
 	logEpoch, count uint64
 	// restoreEpoch, unless it is 0, replaces logEpoch after a loss that the store has not noticed.
 	restoreEpoch uint64
+	// baseCount is the count before the latest run whose comparison has ended. runs are that run and all later ones.
+	// A statement above baseCount that none of them made is from another disk, however far count has risen.
+	baseCount uint64
+	runs      []counterRun
+	// isCountLost means that the state was damaged, and that no comparison has ended since.
+	// predatesStatements means that logEpoch began under a release without a counter.
+	isCountLost, predatesStatements bool
 	// holders are the key prefixes of the latest witnesses that have stored a statement of this epoch.
 	holders []uint64
 }
 
+// counterRun is one run of the program, and the highest count that it may have stated.
+type counterRun struct {
+	id       uint32
+	maxCount uint64
+}
+
+// isFromOtherDisk reports whether an authentic statement is outside the history of this disk.
+func (c *savedCounter) isFromOtherDisk(held statement) bool {
+	return held.count > c.baseCount &&
+		!slices.ContainsFunc(c.runs, func(run counterRun) bool { return run.id == held.runID && held.count <= run.maxCount })
+}
+
+func (c *savedCounter) getCurrentRun() *counterRun { return &c.runs[len(c.runs)-1] }
+
+// discardComparedRuns starts the history anew if the current run's comparison has ended.
+func (c *counter) discardComparedRuns() {
+	if c.isCompared {
+		c.baseCount, c.runs, c.isCountLost = c.startCount, c.runs[len(c.runs)-1:], false
+	}
+}
+
 func (c *savedCounter) encode() []byte {
-	encoded := []byte{counterStateVersion}
-	for _, field := range append([]uint64{c.logEpoch, c.count, c.restoreEpoch}, c.holders...) {
+	encoded := binary.AppendUvarint([]byte{counterStateVersion, wire.EncodeFlags(c.isCountLost, c.predatesStatements)}, uint64(len(c.runs)))
+	for _, run := range c.runs {
+		encoded = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(encoded, run.id), run.maxCount)
+	}
+	for _, field := range append([]uint64{c.logEpoch, c.count, c.restoreEpoch, c.baseCount}, c.holders...) {
 		encoded = binary.BigEndian.AppendUint64(encoded, field)
 	}
 	return encoded
@@ -43,7 +77,11 @@ func (c *savedCounter) encode() []byte {
 func decodeCounter(encoded []byte) (c savedCounter) {
 	reader := wire.NewReader(encoded)
 	version := reader.Byte()
-	c.logEpoch, c.count, c.restoreEpoch = reader.Uint64(), reader.Uint64(), reader.Uint64()
+	reader.Flags(&c.isCountLost, &c.predatesStatements)
+	for range reader.Count(maxRunCount) {
+		c.runs = append(c.runs, counterRun{reader.Uint32(), reader.Uint64()})
+	}
+	c.logEpoch, c.count, c.restoreEpoch, c.baseCount = reader.Uint64(), reader.Uint64(), reader.Uint64(), reader.Uint64()
 	for reader.Len() > 0 {
 		c.holders = append(c.holders, reader.Uint64())
 	}
@@ -56,6 +94,22 @@ func decodeCounter(encoded []byte) (c savedCounter) {
 // GetRestoreEpoch identifies the latest loss that the store has not noticed, or is 0.
 func (s *Service) GetRestoreEpoch() uint64 { return s.counter.restoreEpoch }
 
+// loadCounter returns the counter for a store in logEpoch.
+func loadCounter(logEpoch uint64, states map[string][]byte) savedCounter {
+	encoded, isSaved := states[CounterStateName]
+	c := decodeCounter(encoded)
+	switch {
+	case !isSaved:
+		snapshot := decodeSnapshot(0, states[SnapshotStateName], logEpoch, Clocks{})
+		return savedCounter{logEpoch: logEpoch, predatesStatements: snapshot != nil && snapshot.isComplete}
+	case c.count == 0:
+		return savedCounter{logEpoch: logEpoch, isCountLost: true}
+	case c.logEpoch != logEpoch:
+		return savedCounter{logEpoch: logEpoch, count: c.count, baseCount: c.count}
+	}
+	return c
+}
+
 func (c *counter) addHolder(now time.Duration, witness linkKey) {
 	if prefix := getKeyPrefix(witness); !slices.Contains(c.holders, prefix) {
 		c.holders = append(c.holders[max(0, len(c.holders)+1-maxSnapshotNeighborCount):], prefix)
@@ -67,8 +121,10 @@ func (c *counter) addHolder(now time.Duration, witness linkKey) {
 func (s *Service) saveCounter(now time.Duration) {
 	if c := &s.counter; c.writingCount == 0 {
 		if now >= c.saveAt {
-			c.writingCount, c.saveAt = c.count, wire.Never
-			s.config.SaveState(CounterStateName, c.encode())
+			c.writingCount, c.getCurrentRun().maxCount, c.saveAt = c.count, c.count, wire.Never
+			saved := *c // A late answer of this run is still compared with the whole history.
+			saved.discardComparedRuns()
+			s.config.SaveState(CounterStateName, saved.encode())
 		}
 		s.wakeAt(c.saveAt)
 	}

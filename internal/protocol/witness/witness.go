@@ -134,7 +134,7 @@ func New(now time.Duration, config Config) *Service {
 	s.config.State, s.config.Published = nil, nil
 	s.restoreDirectory(config.State[DirectoryStateName])
 	s.statements.restore(config.State)
-	s.startCounter(now, config.State[CounterStateName])
+	s.startCounter(now, config.State)
 	s.startRecovery(now, config.State[SnapshotStateName])
 	s.resetClock(now)
 	s.postdated.provisionalLeads = decodeProvisionalLeads(config.State[orderset.DiscountsStateName])

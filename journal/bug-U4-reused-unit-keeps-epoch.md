@@ -1,0 +1,13 @@
+# U4: a reused unit kept its epoch
+
+**Found by.** An independent tester (a model) of the recovery fixes.
+
+**Symptom.** A unit became another station's spare while its daemon ran, or by a copy of an enrollment directory. It repeated that station's command.
+
+**Cause.** Only `device install` ended the epoch (G2), and a running daemon could write its marker again.
+
+**Fix.** The store saves the serial and key of each start, and another pair starts an epoch. `device install` refuses another identity while a daemon has the store, which also covers a daemon of the second release.
+
+**Test.** `TestStoreOfAnotherDeviceStartsARecovery`.
+
+**Cost and limits.** One more state file. A store that only the second release has opened names no owner, so a copy over it goes unnoticed.

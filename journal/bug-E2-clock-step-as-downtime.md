@@ -17,3 +17,5 @@ device is off cannot be told from downtime.
 ## Test and cost
 
 `TestCorrectionOfTheClockIsNoDowntime`. Each step causes one write.
+
+The remaining case is a known issue, with the expected failure `TestCorrectionOfTheClockBetweenTwoBootsRepeatsNoCommand`.

@@ -17,3 +17,5 @@ log began is still skipped and reported.
 ## Test and cost
 
 `TestSlowClockOfOneWitnessSkipsNoCommand`. No cost is known.
+
+The remaining case is a known issue, with the expected failure `TestSlowClockOfOneWitnessSkipsNoCommandThatWasDraftedEarly`.

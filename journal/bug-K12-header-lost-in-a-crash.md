@@ -10,3 +10,5 @@
 before the verification would only move that window, and let any neighbor cause writes.
 
 **Test.** `TestVerifiedHeaderSurvivesAnImmediateCrash` is an expected failure.
+
+By reading, a power cut that tears one append of a predecessor and its successor falls in the same window.

@@ -11,3 +11,5 @@
 **Test.** `TestThreeClocksOutweighAnIssueTimeUnderAnHourAhead`.
 
 **Cost and limits.** With two clocks, which may be slow alike, the issue time still decides.
+
+The remaining case is a known issue, with the expected failure `TestTwoClocksOutweighAnIssueTimeUnderAnHourAhead`.

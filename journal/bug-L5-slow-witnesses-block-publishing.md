@@ -11,3 +11,5 @@
 **Test.** `TestTrustedClockAdmitsAnOrderThatSlowWitnessesCallPostdated`.
 
 **Cost and limits.** Without that setting, a majority of wrong clocks still refuses the order.
+
+The remaining case is a known issue, with the expected failure `TestSlowWitnessesRefuseNoCurrentOrder`.

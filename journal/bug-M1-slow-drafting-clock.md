@@ -11,3 +11,5 @@
 **Test.** `TestDraftTimeIsRefusedIfPeersWouldInferAnEarlierSeal`.
 
 **Cost and limits.** The orders that an existing rotation of this kind omits need a supplement.
+
+The remaining case is a known issue, with the expected failure `TestRotationOfASlowClockHoldsNoGenuineOrder`.

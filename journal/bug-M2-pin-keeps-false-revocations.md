@@ -11,3 +11,5 @@
 **Test.** `TestPinVoidsTheFalseRevocationsOfAStateWithoutGenerations`.
 
 **Cost and limits.** In such a state, a true revocation that the false head carries and the true chain omits ends with the pin, as in that release.
+
+The remaining case is a known issue, with the expected failure `TestPinKeepsTheTrueRevocationsOfAStateWithoutGenerations`.

@@ -11,3 +11,5 @@
 **Test.** `TestBackdatedOrderThatArrivedAfterARotationIsHeld`.
 
 **Cost and limits.** It needs an agreed time when the rotation arrives, and after a restart a right delivery time. `audit verify` does not use this list.
+
+The remaining cases are part of the known issue K37.

@@ -11,3 +11,5 @@
 **Test.** `TestWitnessThatIsComparingItsHeadConfirmsNone`.
 
 **Cost and limits.** With another witness down, such a station waits about 10 s. A witness with no order and no rotation sets no flag, so that a new network starts at once. Nor does one of the second release.
+
+The remaining cases are part of the known issue K37.

@@ -12,3 +12,5 @@
 
 **Cost and limits.** One more handshake for each link. The links of witnesses stay open, as do all at a peer that was online for the retirement.
 A station that cannot fetch its pages has no other neighbors. Behind the policer of the reproduction, its links to the witnesses timed out too, with and without this change.
+
+The remaining case is a known issue, with the expected failure `TestOnlinePeerGivesAnExcludedCertificateNoOrder`.

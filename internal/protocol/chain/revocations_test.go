@@ -1,12 +1,14 @@
 package chain
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -86,4 +88,20 @@ func TestPinVoidsTheFalseRevocationsOfAStateWithoutGenerations(t *testing.T) {
 	if f.waitUntil("the pin", n.IsSaved); n.IsRevoked(falseKey) {
 		t.Error("a key that only the false rotation names is revoked after the pin")
 	}
+}
+
+func TestPinKeepsTheTrueRevocationsOfAStateWithoutGenerations(t *testing.T) {
+	f := newTestFleet(t)
+	n, stolenKey := f.addNode(f.genesis), record.DeviceKey{1}
+	n.publish(f.genesis.Revoke(stolenKey))
+	_, falseRotation := f.genesis.Rotate(credentials.RotationOptions{Branch: "false", Draft: record.RotationDraft{RevokedDevices: []record.DeviceKey{stolenKey}}})
+	n.publish(falseRotation)
+	n.disk[amendmentStateName] = wire.AppendLengthPrefixed(nil, stolenKey[:])
+	n.restart()
+	f.expectError(n.Pin(f.Now(), rotateKeys(f.genesis, 1, "").Chain), nil)
+	var violation error
+	if f.waitUntil("the pin", n.IsSaved); !n.IsRevoked(stolenKey) {
+		violation = errors.New("the pin has ended a revocation of generation 1")
+	}
+	knownbug.ExpectFailure(t, "M2", violation)
 }

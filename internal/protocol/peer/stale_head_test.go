@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/chain"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 )
 
 func TestWitnessThatIsComparingItsHeadConfirmsNone(t *testing.T) {
@@ -60,4 +62,23 @@ func TestReturningPeerGivesAnExcludedCertificateNoOrder(t *testing.T) {
 			t.Errorf("page delay %v: the excluded device got %v", pageDelay, excluded.deliveries)
 		}
 	}
+}
+
+func TestOnlinePeerGivesAnExcludedCertificateNoOrder(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	witness := f.addListedPeer(wiredClass)
+	online := f.addListedPeer(cellularClass, witness)
+	excluded := f.addListedPeer(cellularClass, online)
+	f.Run(2 * time.Minute)
+	online.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool { return kind != chain.KindPages }
+	f.peers = f.peers[:2]
+	f.retireEnrollmentKeyAt(witness, 5000)
+	f.peers = append(f.peers, excluded)
+	f.requireDelivery(f.publishNewOrder(witness), liveDeadline, online)
+	var violation error
+	if f.settle(); len(excluded.deliveries) > 0 {
+		violation = fmt.Errorf("the excluded device got %v", excluded.deliveries)
+	}
+	knownbug.ExpectFailure(t, "M5", violation)
 }

@@ -276,7 +276,7 @@ func (e *Endpoint) finishClose(now time.Duration, l *Link) {
 	for priority, queuedBytes := range l.sender.queuedBytes {
 		l.accountQueuedBytes(Priority(priority), -queuedBytes)
 	}
-	l.sender = sender{delayedUntil: wire.Never, unansweredSince: wire.Never}
+	l.sender = sender{delayedUntil: wire.Never, unansweredSince: wire.Never, pausedUntil: wire.Past}
 	e.timers.remove(l.heapIndex)
 	serial := l.Certificate().Serial
 	e.bySerial[serial] = slices.DeleteFunc(e.bySerial[serial], func(other *Link) bool { return other == l })

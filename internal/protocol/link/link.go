@@ -183,6 +183,9 @@ func (l *Link) computeDeadline(now time.Duration) time.Duration {
 	if l.receiver.acknowledgeAt > now {
 		deadline = min(deadline, l.receiver.acknowledgeAt)
 	}
+	if l.sender.pausedUntil > now {
+		deadline = min(deadline, l.sender.pausedUntil)
+	}
 	if l.hasPacedFrames() {
 		for _, reserve := range [...]float64{0, l.path.bulkReserve} {
 			if readyAt := l.path.pacer.ReadyAt(now, reserve); readyAt > now {

@@ -19,8 +19,11 @@ const (
 	minDeadSilence   = 10 * time.Second
 	// maxTimeoutCount consecutive timeouts close a link that is heard but acknowledges nothing.
 	maxTimeoutCount = 30
-	// maxFrameLossCount losses of one frame close a link that acknowledges only other packets.
-	// At 70% loss, chance does that to one frame in two billion.
+	// From its pacedLossCount-th loss on, a frame waits for lossPause before each repetition. Such losses are not random:
+	// a policer drops long packets, or the remote peer acknowledges only empty ones. Neither causes a timeout.
+	pacedLossCount = deadTimeoutCount + 1
+	lossPause      = 400 * time.Millisecond
+	// maxFrameLossCount losses of one frame close the link, unless another such frame has arrived within minDeadSilence.
 	maxFrameLossCount = 2 * maxTimeoutCount
 	// maxBackoff bounds the backoff, unless the measured timeout is longer. It is the recovery time after a radio fade.
 	maxBackoff = 1500 * time.Millisecond
@@ -74,6 +77,8 @@ type sender struct {
 	lastTimeoutAt   time.Duration
 	// requestedAt is the time of the last RecordRequest, and expectedAt that of the last ExpectResponse.
 	requestedAt, expectedAt time.Duration
+	// Frames with pacedLossCount losses wait until pausedUntil. One was last acknowledged at recoveredAt.
+	pausedUntil, recoveredAt time.Duration
 }
 
 // Probe tests the link with a packet that is retransmitted until it is acknowledged or the link times out.
@@ -136,7 +141,12 @@ func (l *Link) hasPacketReady(now time.Duration, priority Priority) bool {
 			return true
 		}
 	}
-	return l.sender.queues[priority].peek() != nil && l.canSend(now, priority)
+	return l.hasFrameReady(now, priority)
+}
+
+func (l *Link) hasFrameReady(now time.Duration, priority Priority) bool {
+	f := l.sender.queues[priority].peek()
+	return f != nil && (f.lossCount < pacedLossCount || now >= l.sender.pausedUntil) && l.canSend(now, priority)
 }
 
 // fillPacket appends queued frames up to the given priority while they fit, and returns those that it took.
@@ -144,7 +154,7 @@ func (l *Link) fillPacket(now time.Duration, plaintext []byte, lastPriority Prio
 	var frames []*frame
 	for priority := PriorityControl; priority <= lastPriority && !l.mtu.needsShortPing; priority++ {
 		queue := &l.sender.queues[priority]
-		for queue.peek() != nil && l.canSend(now, priority) {
+		for l.hasFrameReady(now, priority) {
 			l.refreshFrame(now, queue.head)
 			extended := appendFrame(plaintext, queue.head)
 			if len(extended)-len(plaintext) > l.maxPlaintextSize {
@@ -313,6 +323,9 @@ func (l *Link) handlePacketAcknowledged(packet *sentPacket, inFlight bool) {
 		l.endpoint.stall.acknowledgedSentAt = max(l.endpoint.stall.acknowledgedSentAt, packet.sentAt)
 	}
 	for _, f := range packet.frames {
+		if f.lossCount >= pacedLossCount {
+			l.sender.recoveredAt = l.endpoint.now
+		}
 		l.finishFrame(f)
 	}
 	if inFlight {
@@ -331,10 +344,18 @@ func (l *Link) handlePacketLost(packet *sentPacket) {
 				f.copies = f.retryCopies
 			}
 			s.queues[f.priority].pushFront(f)
-			if f.lossCount++; f.lossCount == maxFrameLossCount {
-				l.Close(ReasonTimeout)
-			}
+			l.countFrameLoss(f)
 		}
+	}
+}
+
+func (l *Link) countFrameLoss(f *frame) {
+	s, now := &l.sender, l.endpoint.now
+	if f.lossCount = min(f.lossCount+1, maxFrameLossCount); f.lossCount >= pacedLossCount {
+		s.pausedUntil = now + lossPause
+	}
+	if f.lossCount == maxFrameLossCount && now-max(s.recoveredAt, l.OpenedAt()) > minDeadSilence {
+		l.Close(ReasonTimeout)
 	}
 }
 

@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/testutil/virtualnet"
+	"marrowbasin.example/quorumcast/record"
 )
 
 func TestNeighborThatAcknowledgesOnlyEmptyPacketsCannotKeepTheUplinkBusy(t *testing.T) {
@@ -34,5 +36,25 @@ func TestNeighborThatAcknowledgesOnlyEmptyPacketsCannotKeepTheUplinkBusy(t *test
 	repeatedBytes = 0
 	if withhold(30 * time.Second); repeatedBytes > 0 {
 		t.Errorf("%d bytes of repeated messages from 30 to 60 s, expected 0", repeatedBytes)
+	}
+}
+
+func TestLinkSurvivesAPolicerFarBelowItsEstimatedRate(t *testing.T) {
+	const bytesPerSecond = 50_000 / 8
+	class := record.LinkClass{UplinkKbit: 50000, DownlinkKbit: 50000, MTU: 1280}
+	network := virtualnet.New(1, 0)
+	server, station := newTestNode(network, 1, class), newTestNode(network, 2, class)
+	server.host.Delay, station.host.Delay = 100*time.Microsecond, 100*time.Microsecond
+	connect(t, network, station, server)
+	network.Run(2 * verificationDelay)
+	policer := wire.NewBudget(bytesPerSecond, bytesPerSecond)
+	network.Filter = func(_, to *virtualnet.Host, datagram []byte) bool {
+		return to != station.host || policer.Take(network.Now(), float64(len(datagram)))
+	}
+	l := server.FindLink(station.getSerial())
+	l.Send(Message{Kind: testKind, Priority: PriorityCatchUp, Body: make([]byte, 32<<10)})
+	network.RunUntil(30*time.Second, func() bool { return l.QueuedBytes(PriorityCatchUp) == 0 })
+	if !l.IsOpen() || l.QueuedBytes(PriorityCatchUp) > 0 {
+		t.Errorf("open %t with %d queued bytes, expected an open link that has delivered the message", l.IsOpen(), l.QueuedBytes(PriorityCatchUp))
 	}
 }

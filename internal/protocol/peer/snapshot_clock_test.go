@@ -210,3 +210,22 @@ func TestSlowClockOfOneWitnessSkipsNoCommand(t *testing.T) {
 		}
 	}
 }
+
+// Regression: a station without a past disbelieved the clocks of restarted witnesses, because its own was slow.
+func TestNewStationRunsACommandThatOnlyRestartedWitnessesDate(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	gateway, station := f.addPeer(wiredClass), f.addStation(cellularClass)
+	f.settle()
+	station.setClock(-30 * time.Second)
+	station.host.Offline = true
+	f.enrollAnew(station, gateway)
+	f.Run(10 * time.Second)
+	f.publishAt(f.newCommand(0), gateway)
+	f.Run(10 * time.Second)
+	gateway.setClock(0)
+	f.restart(gateway)
+	station.host.Offline = false
+	f.requireEndOfRecovery(time.Minute, station)
+	f.requireActions(station, "sound")
+}

@@ -153,7 +153,7 @@ func (s *Service) sendInquiries(now time.Duration) {
 				i.requests[w.key] = new(request)
 			}
 			if i.awaits(a) && s.takeTurn(now, w.Link, i.requests[w.key]) {
-				s.sendDatedRequest(now, w.Link, KindInquiry, ListingRequest{Below: i.entry.Precedence()})
+				s.sendDatedRequest(now, w.Link, KindInquiry, ListingRequest{Below: i.entry.Precedence(), IsNeverRun: s.config.IsNeverRun})
 			}
 		}
 	}

@@ -233,7 +233,9 @@ func (s *Service) dateEntry(now time.Duration, entry *orderset.Entry, request *L
 		case entry.ArrivedAt <= beganAt, entry.ArrivedAt > wallTime-age.Milliseconds(): // The wall clock may have been slow, or has gone back.
 			return DatingUnknown
 		}
-		late, unexplainedTime = datingByWallClock, 0
+		if unexplainedTime = 0; !request.IsNeverRun { // A device without a past can repeat nothing.
+			late = datingByWallClock
+		}
 	}
 	// A late neighbor can push an old order to a peer that has lost its log.
 	isWithinBound := s.snapshot != nil && s.snapshot.mayContain(entry) && (!isLive || !s.config.IsNeverRun)

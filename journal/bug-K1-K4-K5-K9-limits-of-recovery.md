@@ -13,7 +13,7 @@ disk before the statement left" and "never got the command" leave the same state
 orders. Only a station that waits for a witness before each handout could tell them apart, and it would stop whenever its
 witnesses are down.
 
-K9 is within the promise, which covers the orders of the last 30 days. The station reports the gap.
+K9 is outside the catch-up promise, which covers the orders of the last 30 days, but a consumer is also promised each current order. The station reports the gap.
 
 ## Tests
 

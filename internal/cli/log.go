@@ -64,8 +64,8 @@ func newCurrentCommand() *cobra.Command {
 				return err
 			}
 			status, err := peer.GetStatus(command.Context())
-			if err == nil && !status.Synchronized {
-				fmt.Fprintln(command.ErrOrStderr(), "warning: this peer is not synchronized, so later orders may exist; see 'quorumcast status'")
+			if err == nil {
+				reportMissingOrders(command.ErrOrStderr(), status.Synchronized, status.CatchUp.GapUntil)
 			}
 			return err
 		},
@@ -73,6 +73,16 @@ func newCurrentCommand() *cobra.Command {
 	addDataFlag(command, &dataDirectory)
 	command.Flags().BoolVar(&isJSON, "json", false, "print JSON Lines, with whole payloads")
 	return command
+}
+
+// reportMissingOrders names each reason why the log may lack a subject's current order.
+func reportMissingOrders(output io.Writer, isSynchronized bool, gapUntil client.Timestamp) {
+	if !isSynchronized {
+		fmt.Fprintln(output, "warning: this peer is not synchronized, so later orders may exist; see 'quorumcast status'")
+	}
+	if !gapUntil.IsZero() {
+		fmt.Fprintf(output, "warning: orders issued before %s were too old to fetch, so a subject without a later order may be missing or outdated\n", gapUntil)
+	}
 }
 
 // readOrders reads the log through the daemon or, if that is not running or

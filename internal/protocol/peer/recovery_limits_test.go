@@ -106,3 +106,14 @@ func TestSnapshotClosesIfEveryPeerHasPrunedTheLatestOrder(t *testing.T) {
 	f.settle()
 	f.requireActions(station, "close")
 }
+
+func TestWipedStationRegainsASetpointFromBeforeTheWindow(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	gateway, station := f.addPeer(wiredClass), f.addStation(cellularClass)
+	f.requirePublication(gateway, f.newDatedOrder("mode", 35).File, nil)
+	f.requirePublication(gateway, f.newOrder(100).File, nil)
+	f.restore(station, nil, gateway)
+	f.requireEndOfRecovery(time.Minute, station)
+	knownbug.ExpectFailure(t, "K9", station.checkSingleAction("mode"))
+}

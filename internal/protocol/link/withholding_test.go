@@ -55,6 +55,6 @@ func TestLinkSurvivesAPolicerFarBelowItsEstimatedRate(t *testing.T) {
 	l.Send(Message{Kind: testKind, Priority: PriorityCatchUp, Body: make([]byte, 32<<10)})
 	network.RunUntil(30*time.Second, func() bool { return l.QueuedBytes(PriorityCatchUp) == 0 })
 	if !l.IsOpen() || l.QueuedBytes(PriorityCatchUp) > 0 {
-		t.Errorf("open %t with %d queued bytes, expected an open link that has delivered the message", l.IsOpen(), l.QueuedBytes(PriorityCatchUp))
+		t.Errorf("open %t with %d queued bytes, expected true and 0", l.IsOpen(), l.QueuedBytes(PriorityCatchUp))
 	}
 }

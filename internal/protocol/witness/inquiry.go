@@ -110,6 +110,12 @@ func (a *answer) isBorderline(precedence orderset.Precedence) bool {
 	return a.findDating(precedence) == DatingBefore && slices.Contains(a.undatedPrefixes, precedence.Prefix)
 }
 
+// needsEveryVerdict is false for a borderline command. The first verdict usually confirms that it is old, and further
+// handshakes would delay orders on a slow link.
+func (s *snapshot) needsEveryVerdict(i *inquiry) bool {
+	return !slices.ContainsFunc(s.answers, func(a *answer) bool { return a.isBorderline(i.entry.Precedence()) })
+}
+
 func (i *inquiry) awaits(a *answer) bool {
 	r, wasAsked := i.requests[a.witness]
 	return (!wasAsked || r != nil) && (a.findDating(i.entry.Precedence()) == datingAbsent || a.isBorderline(i.entry.Precedence()))
@@ -141,8 +147,11 @@ func (s *Service) sendInquiries(now time.Duration) {
 		}
 		return !s.snapshot.hasAnswerFrom(w) && slices.ContainsFunc(open, s.needsFurtherWitness)
 	}
-	witnessCount := max(len(s.snapshot.answers), s.snapshot.quorum.recoveredCount)
-	for _, w := range s.acquireWitnesses(now, demand{count: witnessCount, progressAt: now, maxRetryDelay: inquiryTimeout, isEligible: isAwaited}) {
+	d := demand{count: 1, progressAt: open[0].startedAt, maxRetryDelay: inquiryTimeout, isEligible: isAwaited}
+	if slices.ContainsFunc(open, s.snapshot.needsEveryVerdict) {
+		d.count, d.progressAt = max(len(s.snapshot.answers), s.snapshot.quorum.recoveredCount), now
+	}
+	for _, w := range s.acquireWitnesses(now, d) {
 		a := s.snapshot.findAnswer(w.key)
 		if a == nil {
 			s.requestPage(now, w)

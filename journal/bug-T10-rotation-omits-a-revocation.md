@@ -17,3 +17,6 @@ Accepting it from witnesses was rejected without being built: one misled witness
 `TestRevocationSurvivesARotationInAnotherPartition` shows the rest.
 
 **Cost.** Such a rotation needs one more record with M signatures.
+
+**Why the rest stays open.** Take a peer that has the rotation and then gets the revocation. The same bytes reach it if a thief of the removed keys signs them afterwards, so no rule at that peer
+admits one and refuses the other, short of giving witnesses authority. A revocation whose signers all kept their keys could be accepted safely. That was not built, since the ceremony replaces every key that it can.

@@ -69,12 +69,7 @@ func TestImageOfARecoveredDiskIsNoticed(t *testing.T) {
 			}
 			f.Run(2 * time.Minute)
 			f.runCommand(neighbor, station, 1)
-			answerAt := f.Now() + 5*time.Second
-			for _, w := range witnesses[1:] {
-				w.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool {
-					return kind != witness.KindCounter || f.Now() > answerAt
-				}
-			}
+			f.delayCounterAnswers(5*time.Second, witnesses[1:])
 			restoreImage(neighbor)
 			f.Run(2 * time.Minute)
 			f.runCommand(neighbor, station, 2)
@@ -102,4 +97,28 @@ func TestDamagedCounterSkipsNoCommand(t *testing.T) {
 	restoreImage(neighbor)
 	f.Run(time.Minute)
 	f.runCommand(neighbor, station, 3)
+}
+
+// Regression: a disk without a counter passed for a first start, for which one answer suffices.
+func TestImageOfAnEarlierReleaseWaitsForAQuorum(t *testing.T) {
+	t.Parallel()
+	f, station, witnesses, neighbor := newEnrolledStation(t, 1, cellularClass)
+	delete(station.states, witness.CounterStateName)
+	restoreImage := f.takeDiskImage(station)
+	f.runCommand(neighbor, station, 1)
+	clear(witnesses[0].states)
+	f.restart(witnesses[0])
+	f.delayCounterAnswers(5*time.Second, witnesses[1:])
+	restoreImage(neighbor)
+	f.Run(2 * time.Minute)
+	f.runCommand(neighbor, station, 2)
+}
+
+func (f *testFleet) delayCounterAnswers(delay time.Duration, witnesses []*testPeer) {
+	answerAt := f.Now() + delay
+	for _, w := range witnesses {
+		w.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool {
+			return kind != witness.KindCounter || f.Now() > answerAt
+		}
+	}
 }

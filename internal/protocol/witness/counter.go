@@ -38,6 +38,8 @@ const (
 type counter struct {
 	savedCounter
 	runStartedAt time.Duration
+	// isFirstStart is false if any release, with or without a counter, has run on this disk.
+	isFirstStart bool
 	// This run counts from startCount, and is on disk once syncedCount exceeds that.
 	// Only syncedCount is ever stated, and
 	// writingCount is that of the write in progress, or 0. The witnesses are visited until they have visitCount.
@@ -68,7 +70,7 @@ func (s *Service) startCounter(now time.Duration, states map[string][]byte) {
 		c.isCompared, c.holdUntil, c.roundAt = true, wire.Past, wire.Never
 		return
 	}
-	c.savedCounter = loadCounter(s.config.LogEpoch, states)
+	c.savedCounter, c.isFirstStart = loadCounter(s.config.LogEpoch, states), states[SnapshotStateName] == nil
 	if c.restoreEpoch != 0 {
 		s.config.LogEpoch, s.config.IsNeverRun = c.restoreEpoch, false
 	}
@@ -182,7 +184,7 @@ func (s *Service) advanceCounter(now time.Duration) {
 	answerCount, holderCount := s.sendStatements(now)
 	readCount := newQuorum(s.contacts.count()).recoveredCount
 	writeCount := s.getHolderGoal(readCount)
-	if s.config.IsNeverRun && c.startCount == 0 {
+	if s.config.IsNeverRun && c.isFirstStart && c.startCount == 0 {
 		readCount = 1
 	}
 	if !c.isCompared && (answerCount >= readCount || s.contacts.usesNeighbors() && len(c.holders) == 0) {

@@ -2,12 +2,12 @@
 
 **Found by.** An independent tester (a model) of the recovery fixes.
 
-**Symptom.** A unit became another station's spare while its daemon ran, or by a copy of an enrollment directory. It repeated that station's command.
+**Symptom.** A unit became another station's spare by a copy of an enrollment directory. It repeated that station's command.
 
-**Cause.** Only `device install` ended the epoch (G2), and a running daemon could write its marker again.
+**Cause.** Only `device install` ended the epoch (G2), and, by reading, a running daemon could write its marker again.
 
-**Fix.** The store saves the serial and key of each start, and another pair starts an epoch. `device install` refuses another identity while a daemon has the store, which also covers a daemon of the second release.
+**Fix.** The store saves the serial and key of each start, and another pair starts an epoch and deletes the consumers, so that the current setpoints are handed out. `device install` refuses another identity while a daemon has the store, which also covers a daemon of the second release.
 
-**Test.** `TestStoreOfAnotherDeviceStartsARecovery`.
+**Test.** `TestStoreOfAnotherDeviceStartsARecovery` and `TestAnotherOwnerInheritsNoConsumer`.
 
 **Cost and limits.** One more state file. A store that only the second release has opened names no owner, so a copy over it goes unnoticed.

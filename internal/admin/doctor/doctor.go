@@ -269,7 +269,9 @@ func (r *report) checkCheckpoint(checkpoint *client.CheckpointStatus) {
 
 func (r *report) checkBacklog(status client.Status) {
 	catchUp := status.CatchUp
-	if !catchUp.GapUntil.IsZero() {
+	if catchUp.GapFrom.IsZero() && !catchUp.GapUntil.IsZero() {
+		r.add(checkBacklog, LevelWarning, "orders issued before %s had left the retention window when this log began; check the station's state by hand", catchUp.GapUntil)
+	} else if !catchUp.GapUntil.IsZero() {
 		r.add(checkBacklog, LevelWarning, "orders issued from %s to %s left the retention window while this peer was away; check the station's state by hand", catchUp.GapFrom, catchUp.GapUntil)
 	}
 	switch {

@@ -85,6 +85,10 @@ func (s *Store) readEpochEvidence() (evidence epochEvidence, err error) {
 	return evidence, err
 }
 
+func (s *Store) hasOtherOwner(evidence *epochEvidence) bool {
+	return evidence.savedOwner != nil && string(evidence.savedOwner) != s.config.Owner
+}
+
 // findLoss returns why the store may lack something that it once held, or "".
 func (s *Store) findLoss(evidence *epochEvidence) string {
 	for name, condition := range evidence.states {
@@ -98,7 +102,7 @@ func (s *Store) findLoss(evidence *epochEvidence) string {
 	switch newest := evidence.markers.newest; {
 	case evidence.hasLostSuccessors:
 		return "the saved headers of successors are damaged"
-	case evidence.savedOwner != nil && string(evidence.savedOwner) != s.config.Owner:
+	case s.hasOtherOwner(evidence):
 		return "the store belongs to another device"
 	case evidence.isLegacy:
 		return ""
@@ -146,6 +150,9 @@ func (s *Store) selectEpoch(evidence *epochEvidence) error {
 		s.table.get(index + 1).flags |= flagRecovered
 	}
 	for name, condition := range evidence.states {
+		if isConsumerState(name) && s.hasOtherOwner(evidence) { // What it has acknowledged never reached this device's actuator.
+			continue
+		}
 		if condition != conditionDamaged || isIrreplaceableState(name) {
 			s.criticalStates[name] = true
 		}

@@ -27,8 +27,10 @@ var stateNamePattern = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.-]{0,127}$`)
 // isCriticalState reports whether an older version of a state, or none, could make a consumer repeat an order or act on
 // one of removed keys. Its loss starts a new epoch. The peer rebuilds every other state from the network.
 func isCriticalState(name string) bool {
-	return name == "chain" || strings.HasPrefix(name, "consumer") || isIrreplaceableState(name)
+	return name == "chain" || isConsumerState(name) || isIrreplaceableState(name)
 }
+
+func isConsumerState(name string) bool { return strings.HasPrefix(name, "consumer") }
 
 // isIrreplaceableState reports whether a state records an operator's choice of a branch, which no recovery can learn.
 func isIrreplaceableState(name string) bool { return name == "fork" || name == "abandoned" }

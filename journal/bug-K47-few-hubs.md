@@ -5,3 +5,15 @@
 - **Cause.** Leaves forward only whole bodies, and headers and surplus pieces take the remaining uplink.
 - **State.** Open. No further fix was tried.
 - **Test.** `TestFewHubsServeEveryStationInTime`.
+
+## Fleet 20254 has not regressed
+
+Both of its earlier results, 2,544 and 4,765 misses, recur on one commit (a9935ea, one run each):
+
+| Variant | Misses | Sent by each hub |
+|---|---|---|
+| Unchanged | 2,461 | 164 MB |
+| Warm-up 1 s longer | 4,483 | 131 MB |
+| Hubs state their real uplink, not 0.3 of it | 2,421 | 162 MB |
+
+This fits the guess that chance decides when a sample lifts a hub's stated uplink (`rateMeter.getLimit`). The estimates themselves were not traced.

@@ -2,6 +2,9 @@
 
 - **Found by** the promise check; see [promise-check-slow.md](promise-check-slow.md), which has the earlier attempts.
 - **Symptom.** At a9935ea, 20 NB-IoT stations that restart in a burst miss 0, 24, 0 and 9 deadlines of bodies on 4 seeds (simulated).
-- **Cause.** Handshakes and the backlog share a slow link with the new orders.
+- **Cause.** In one trace, the first offers came 7.5 s after the start. They had spent 2 to 4 s on the path, so two bodies from just before the start seemed live.
+  Those took about 10 s of the downlink ahead of bodies that were due sooner. Small orders that are late after a restart were not traced.
+- **Tried without success.** Treating every body that seems older than the start as catch-up: 266 misses on 32 seeds instead of 235.
+  An offer's age omits its delay, and the youngest claim must count, or a hostile neighbor could postpone an order.
 - **State.** Open.
 - **Test.** `TestSlowStationMeetsDeadlinesJustAfterARestart`.

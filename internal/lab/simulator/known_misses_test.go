@@ -183,3 +183,12 @@ func TestUnderstatedRateDelaysNoOrder(t *testing.T) {
 	description.Groups[1].DeclaredRateFactor, description.Groups[1].NAT = 0.28, false
 	knownbug.AllowFailure(t, "K61", findMiss(t, description, 12))
 }
+
+// A public-key operation of 100 ms saturates every processor during the catch-up.
+func TestSaturatedProcessorsDelayNoOrder(t *testing.T) {
+	t.Parallel()
+	events := append(newRestart(0, 60, scenario.StopKill, scenario.DiskKept), newBurst(0, 75, 128, 128, 128, 512, 4096, 16384))
+	description := buildStationFleet(20, scenario.NewLink(2000, 8000, 35), events...)
+	description.Groups[0].VerifyMilliseconds, description.Groups[1].VerifyMilliseconds = 100, 100
+	knownbug.AllowFailure(t, "K63", findMiss(t, description, 2))
+}

@@ -1,0 +1,23 @@
+# K51: an order that is published on UHF takes over 30 s to reach a relay
+
+- **Found by** the promise check; an independent tester (a model) reproduced it on real processes.
+- **Symptom.** Six UHF peers restart and publish 4 KiB each, and most relays restart 2 s later. On real processes, 14 of 72 orders took 30 to 44 s.
+- **Causes,** from two simulated traces:
+  1. Relays presume that every neighbor holds a missing body. Their requests for the other publishers' bodies fill the room that they allow a slow source.
+     One publisher got the first request for its own body after 12 s.
+  2. A relay that has the header from another relay selects pieces of 1,100 bytes for that link. The publisher sends each in three fragments, which all arrive 51% of the time.
+  3. Handshakes and envelopes for restarted relays compete for the uplink, which then carried about one piece of 468 bytes in 1.5 s.
+  4. After a restart, the publication itself was stored only after 3 to 7 s.
+- **State.** Open. None of these attempts was kept. The figures are for the latest order of each simulated seed.
+
+| Attempt | Mean, s | Late seeds of 64 | Why it was dropped |
+|---|---|---|---|
+| None | 27.4 | 18 | |
+| A: no presumed request to a slow peer | 24.0 | 7 | If its offers are lost and a relay withholds the body, that takes 19 to 41 s instead of 5 or 6. `TestRelayGetsAWithheldBodyFromASlowPeerWhoseOffersWereLost` now guards this |
+| A, and compact pieces when the publisher is asked | 23.3 | 6 | Within the spread of A |
+| Asking the only whole holder first | 26.6 | 15 | Within the spread |
+| B: one presumed request at a time | 25.4 | 11 | On 128 fresh seeds, 14 were late instead of 43. But on real processes, 24 of 90 orders were late, which is no gain |
+
+So the simulated fleet lacks something that decides on real processes. Trace those next.
+
+- **Test.** `TestOrderPublishedOnUHFReachesWiredPeersInTime`.

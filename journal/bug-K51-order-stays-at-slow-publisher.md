@@ -21,3 +21,10 @@
 So the simulated fleet lacks something that decides on real processes. Trace those next.
 
 - **Test.** `TestOrderPublishedOnUHFReachesWiredPeersInTime`.
+
+## A small order behind bodies
+
+In [a simulated schedule](bug-K77-K51-excluded-schedules.md), an order of 512 bytes was 82 s late. Its envelope was queued for one relay at catch-up priority,
+behind live pieces, and `admitUpload` refused every live request while that copy was pending. If only copies of at least the request's priority count,
+the first relays have that order after 21 s (at a9935ea). The test is `TestQueuedCatchUpEnvelopeBlocksNoLiveRequest`.
+That change has not been applied.

@@ -62,6 +62,7 @@ func (c *Consumers) Open(name string, options client.ConsumerOptions) (client.Co
 	}
 	state.Options, state.Epoch, state.EpochGap = options, state.Epoch+state.EpochGap+1, 0
 	state = c.log.updateView(state)
+	state.handedSinceStart = nil
 	c.log.endAttempts(state)
 	c.log.reserveEntry(state, state.Position+1, 1)
 	if err := c.saveState(name, state); err != nil {

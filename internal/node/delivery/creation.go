@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
-	"marrowbasin.example/quorumcast/internal/node/store"
 )
 
 const (
@@ -62,12 +61,12 @@ func (l *Log) computeEpochGap() uint64 {
 	return (l.config.LogEpoch + l.restoreEpoch.Load()) % maxEpochGap
 }
 
-// addHandedCommands adds the one-shot commands on which the consumer of state may have acted, and that another could still get.
+// addHandedCommands adds the one-shot commands on which the consumer of state may have acted. A pruned one can be published again.
 func (l *Log) addHandedCommands(acknowledged, unacknowledged *sequenceSet, state *consumerState) {
 	for entry := range l.iterateEntries(0) {
 		mayLackResult := entry.Sequence <= state.ForgottenThrough && state.View.matches(entry)
 		switch {
-		case !entry.OneShot || entry.State == store.StatePruned:
+		case !entry.OneShot:
 		case mayLackResult || state.hasResult(entry.Sequence):
 			acknowledged.add(entry.Sequence)
 		case state.wasHandedOut(entry.Sequence):

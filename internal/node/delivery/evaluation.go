@@ -20,6 +20,8 @@ const (
 	ReasonUnknowable       = "older than the recovery snapshot"
 	ReasonPruned           = "payload pruned"
 	ReasonNoMatch          = "no consumer matches"
+	// ReasonFollowedByCommand applies to a setpoint that became current after the consumer had got a later command of its subject.
+	ReasonFollowedByCommand = "followed by a one-shot command"
 	// ReasonPassed means that the consumer started after the order, or skipped it for a cause that no longer holds.
 	ReasonPassed = "passed over by the consumer"
 )

@@ -64,6 +64,12 @@ func (l *Log) upgradeState(state *consumerState) {
 	if state.Version == 0 { // The first release ignored the orders that name a device.
 		state.View.Targets = slices.DeleteFunc(slices.Clone(state.View.Targets), record.IsDeviceTarget)
 	}
+	presentTargets := state.View.Targets
+	for entry := range l.iterateEntries(0) { // The handouts show which groups the device has left.
+		if state.wasHandedOut(entry.Sequence) && !isTargeted(entry, presentTargets) {
+			state.View.Targets = slices.Compact(slices.Sorted(slices.Values(slices.Concat(state.View.Targets, entry.TargetGroups))))
+		}
+	}
 	if state.Options.StartAtEnd {
 		state.CreatedAfter = state.Position
 	}

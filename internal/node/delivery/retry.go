@@ -108,13 +108,21 @@ func computeRetryDelay(options *client.ConsumerOptions, attempt uint32) time.Dur
 }
 
 // endAttempts handles the orders that the previous process of a consumer left unfinished, under the options of the new one.
+// Those in state.handedSinceStart belong to the present process, and continue.
 func (l *Log) endAttempts(state *consumerState) {
-	state.deferOutstanding()
+	if !state.handedSinceStart.contains(state.Outstanding) {
+		state.deferOutstanding()
+	}
+	var stillRunning sequenceSet
 	for sequence := range state.Deferred.iterateElements() {
 		if state.DeferredAttempts[sequence] == 0 {
 			continue
 		}
 		switch entry, _ := l.store.GetEntry(sequence); {
+		case state.handedSinceStart.contains(sequence):
+			if state.Running.contains(sequence) {
+				stillRunning.add(sequence)
+			}
 		case state.allowsRetry(entry):
 		case state.Failed.contains(sequence):
 			state.passEntry(entry)
@@ -123,7 +131,7 @@ func (l *Log) endAttempts(state *consumerState) {
 			state.passEntry(entry)
 		}
 	}
-	state.Running, state.isRescanDue = nil, true
+	state.Running, state.isRescanDue = stillRunning, true
 }
 
 func (s *consumerState) scheduleRetry(sequence uint64, retryTime time.Duration) {

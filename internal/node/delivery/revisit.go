@@ -28,7 +28,8 @@ func (v *view) equals(other *view) bool {
 func (v *view) matches(entry store.Entry) bool { return matchesFilters(entry, v.Subjects, v.Targets) }
 
 // updateView returns state if its view is the present one. Otherwise it returns a copy in which each setpoint that has
-// become current is unread again. The result need not be saved, since it can be derived again. It does not lock the core.
+// become current is unread again, or is a reported skip if it could undo a command.
+// The result need not be saved, since it can be derived again. It does not lock the core.
 func (l *Log) updateView(state *consumerState) *consumerState {
 	previous, present := state.View, l.buildView(&state.Options)
 	if previous.equals(present) {
@@ -45,17 +46,23 @@ func (l *Log) updateView(state *consumerState) *consumerState {
 		state.Withdrawn.remove(sequence)
 		lastHanded, isRecorded := state.LastHanded[subject]
 		if !isRecorded {
-			lastHanded = history.highestHanded
+			lastHanded = history.highestHanded.Sequence
 		}
 		isSettled := state.Applied.contains(sequence) || state.Acknowledged.contains(sequence) || state.isDismissed(sequence)
 		isDue := hasBecomeCurrent && !isSettled
 		if lastHanded != sequence {
 			isDue = hasBecomeCurrent || state.wasHandedOut(sequence) && !state.Options.IncludeSuperseded
 		}
-		if isDue {
+		if !isDue {
+			continue
+		}
+		if state.hasPassed(sequence) && history.hasCommand && l.isFollowedByCommand(state, previous, history.current, history.highestHanded) {
+			state.removeResults(sequence, sequence)
+			state.recordSkip(history.current, ReasonFollowedByCommand, true)
+		} else {
 			state.reopenEntry(sequence)
 		}
-		if isDue && lastHanded != 0 {
+		if lastHanded != 0 {
 			state.LastHanded[subject] = lastHanded
 		}
 	}
@@ -66,8 +73,10 @@ func (l *Log) updateView(state *consumerState) *consumerState {
 type subjectHistory struct {
 	// current is the zero value if no setpoint targets the consumer.
 	current store.Entry
-	// highestHanded is the highest sequence number that was handed out under any view, or 0.
-	highestHanded uint64
+	// highestHanded is the last one in the log that was handed out under any view, or the zero value.
+	highestHanded store.Entry
+	// hasCommand means that the subject also has a one-shot command.
+	hasCommand bool
 	// hasLostSuccessor means that another setpoint superseded current until this change.
 	hasLostSuccessor bool
 }
@@ -76,15 +85,17 @@ type subjectHistory struct {
 func (l *Log) summarizeSubjects(state *consumerState, previous *view) map[string]subjectHistory {
 	histories := map[string]subjectHistory{}
 	for entry := range l.iterateEntries(0) {
-		if entry.OneShot {
-			continue
-		}
 		history, exists := histories[entry.Subject]
 		if !exists {
 			history.current, _ = l.findCurrentEntry(entry.Subject, state.View.Targets)
 		}
+		if entry.OneShot {
+			history.hasCommand = true
+			histories[entry.Subject] = history
+			continue
+		}
 		if state.wasHandedOut(entry.Sequence) {
-			history.highestHanded = entry.Sequence
+			history.highestHanded = entry
 		}
 		isLater := new(Summary).compareEntries(entry, history.current) > 0 // by signed issue times, as before any discount
 		if isLater && previous.matches(entry) && !state.Withdrawn.contains(entry.Sequence) {

@@ -254,6 +254,7 @@ func (s *selection) startDelivery(decided decision) bool {
 	state.Outstanding, state.Attempt = order.Sequence, state.computeAttempt(decided)
 	state.removeDeferred(order.Sequence)
 	state.recordHandout(decided.entry)
+	state.handedSinceStart.add(order.Sequence)
 	s.delivery = s.log.buildDelivery(order, state.Attempt)
 	isReserved := s.log.findReservedEntry(state) == order.Sequence && state.earlierAttempts == 0 && state.Attempt <= state.Reservation.Attempt
 	state.isSaveDue, state.Reservation = state.isSaveDue || !isReserved, nil

@@ -71,6 +71,8 @@ type consumerState struct {
 	earlierAttempts uint32
 	// preemptedSinceStart has the Preempted entries whose successor the core has named in this process.
 	preemptedSinceStart sequenceSet
+	// handedSinceStart has the unfinished entries that this process has handed out in the present Epoch.
+	handedSinceStart sequenceSet
 	// isSaveDue is set by a change that could not be derived again after a restart, until a save succeeds.
 	isSaveDue bool
 	// markedThrough is an entry up to which the store's marker is known to be synced.
@@ -101,7 +103,7 @@ func (s *consumerState) clone() *consumerState {
 		copied.queues[priority] = slices.Clone(queue)
 	}
 	copied.DeferredAttempts, copied.retryTimes = maps.Clone(s.DeferredAttempts), maps.Clone(s.retryTimes)
-	copied.LastHanded = maps.Clone(s.LastHanded)
+	copied.LastHanded, copied.handedSinceStart = maps.Clone(s.LastHanded), slices.Clone(s.handedSinceStart)
 	return &copied
 }
 
@@ -157,6 +159,7 @@ func (s *consumerState) passEntry(entry store.Entry) {
 		s.countFailure(entry)
 	}
 	s.removeDeferred(entry.Sequence)
+	s.handedSinceStart.remove(entry.Sequence)
 }
 
 // withdrawOutstanding undoes the handout of an order that the application has not received.

@@ -49,7 +49,7 @@ func (c *Consumers) GetSubject(name string, epoch uint64, subject string) (clien
 	if status.ID == "" {
 		return client.SubjectList{}, nil
 	}
-	if status.State == client.SubjectAcknowledged && !c.log.isFollowedByCommand(state, current.entry) {
+	if status.State == client.SubjectAcknowledged && !c.log.isFollowedByCommand(state, state.View, current.entry, current.entry) {
 		if order := c.log.loadPayload(current.describeOrder()); order.Unavailable == "" {
 			status.Delivery = new(c.log.buildDelivery(order, uncertainAttempt))
 		} else {
@@ -59,12 +59,22 @@ func (c *Consumers) GetSubject(name string, epoch uint64, subject string) (clien
 	return client.SubjectList{Subjects: []client.SubjectStatus{status}}, nil
 }
 
-// isFollowedByCommand reports whether a repetition of setpoint could undo a one-shot command that the consumer may have got.
-func (l *Log) isFollowedByCommand(state *consumerState, setpoint store.Entry) bool {
+// isFollowedByCommand reports whether the consumer may have got a one-shot command of the subject after both setpoint and
+// lastSetpoint. A passed setpoint is never handed out then, since it could undo the command. Entries were passed under passedView.
+func (l *Log) isFollowedByCommand(state *consumerState, passedView *view, setpoint, lastSetpoint store.Entry) bool {
 	for entry := range l.iterateEntries(0) {
-		isLater := entry.Sequence > setpoint.Sequence || entry.IssuedAt > setpoint.IssuedAt // A recovery changes the sequence.
-		if entry.OneShot && isLater && entry.Subject == setpoint.Subject &&
-			(state.wasHandedOut(entry.Sequence) || state.View.matches(entry) && state.hasPassed(entry.Sequence)) {
+		if !entry.OneShot || entry.Subject != setpoint.Subject || l.isAbandoned(entry.ID) {
+			continue
+		}
+		isPassed := passedView.matches(entry) && state.hasPassed(entry.Sequence)
+		// A skipped command may have run under another name, or before a recovery, which changes the sequence.
+		mayHaveRun := l.hasLostState() || entry.Recovered || state.isCoveredByLostState(entry.Sequence) ||
+			state.InheritedCommands.contains(entry.Sequence) || state.InheritedAttempts.contains(entry.Sequence)
+		isLater := isPassed && mayHaveRun && entry.IssuedAt > max(setpoint.IssuedAt, lastSetpoint.IssuedAt)
+		if state.wasHandedOut(entry.Sequence) || isPassed && entry.Sequence <= state.ForgottenThrough {
+			isLater = entry.Sequence > max(setpoint.Sequence, lastSetpoint.Sequence)
+		}
+		if isLater {
 			return true
 		}
 	}

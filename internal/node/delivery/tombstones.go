@@ -5,8 +5,6 @@ import (
 	"encoding/json"
 	"maps"
 	"slices"
-
-	"marrowbasin.example/quorumcast/internal/node/store"
 )
 
 const (
@@ -27,7 +25,7 @@ type tombstones struct {
 	MergedThrough uint64 `json:"merged_through,omitempty"`
 	// EvictedThrough only raises the attempts of new consumers, since HandedCommands prevents a repeated command.
 	EvictedThrough uint64 `json:"evicted_through,omitempty"`
-	// HandedCommands has the one-shot commands on which any deleted consumer may have acted, until they are pruned.
+	// HandedCommands has the one-shot commands on which any deleted consumer may have acted.
 	HandedCommands sequenceSet `json:"handed_commands,omitempty"`
 	// LastEpoch is the highest epoch that a process of a deleted consumer may still use.
 	LastEpoch uint64 `json:"last_epoch,omitempty"`
@@ -55,11 +53,6 @@ func (t *tombstones) initializeState(name string, state *consumerState) {
 // removeState replaces the state file of a consumer with a tombstone.
 func (t *tombstones) removeState(log *Log, name string, state *consumerState) error {
 	t.LastEpoch = max(t.LastEpoch, state.Epoch+state.EpochGap)
-	for sequence := range t.HandedCommands.iterateElements() {
-		if entry, _ := log.store.GetEntry(sequence); entry.State == store.StatePruned {
-			t.HandedCommands.remove(sequence)
-		}
-	}
 	log.addHandedCommands(&t.HandedCommands, &t.HandedCommands, state)
 	t.addName(name, state)
 	encoded, err := json.Marshal(t)

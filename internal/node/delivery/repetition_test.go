@@ -1,0 +1,147 @@
+package delivery
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/node/store"
+	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
+	"marrowbasin.example/quorumcast/record"
+)
+
+func TestChangeOfViewUndoesNoCommand(t *testing.T) {
+	for _, change := range []string{"certificate", "option", "pin"} {
+		t.Run(change, func(t *testing.T) {
+			d, run := newDevice(t), newOrder("run", record.Header{Subject: "pump"})
+			slow := newOrder("slow", record.Header{Subject: "pump", IssuedAt: 1, TargetGroups: []string{"valves"}})
+			d.openConsumer("valve", client.ConsumerOptions{})
+			d.deliverOrders(run)
+			d.expectPayloads("valve", "run")
+			d.deliverOrders(slow, newOrder("stop", record.Header{Subject: "pump", IssuedAt: 2, OneShot: true}))
+			d.expectPayloads("valve", "slow", "stop")
+			switch change {
+			case "certificate":
+				d.restartWithGroups("pumps")
+			case "option":
+				d.openConsumer("valve", client.ConsumerOptions{Groups: []string{"pumps"}})
+			case "pin":
+				d.log.SetAbandonedOrders([]record.OrderID{slow.ID})
+			}
+			d.expectPayloads("valve")
+			d.expectOutcome(run, eligibility.OutcomeSkipped, "followed by a one-shot command")
+			d.expectProblems(client.ProblemCommandSkipped)
+			d.acknowledge(run, client.ResultDismissed)
+			d.expectProblems()
+		})
+	}
+}
+
+func TestAbandonedCommandBlocksNoSetpoint(t *testing.T) {
+	d := newDevice(t)
+	d.openConsumer("valve", client.ConsumerOptions{})
+	d.deliverOrders(newOrder("close", record.Header{Subject: "intake"}))
+	d.expectPayloads("valve", "close")
+	setpoint, command := newOrder("open", record.Header{Subject: "intake", IssuedAt: 1}), newOrder("flush", record.Header{Subject: "intake", IssuedAt: 2, OneShot: true})
+	d.deliverOrders(setpoint, command)
+	d.expectPayloads("valve", "open", "flush")
+	d.log.SetAbandonedOrders([]record.OrderID{setpoint.ID, command.ID})
+	d.expectPayloads("valve", "close")
+}
+
+// The consumer ends at the current setpoint or at a later command, and no setpoint directly follows a later command.
+func TestInvariantsHoldUnderRandomChangesOfGroups(t *testing.T) {
+	for seed := range uint64(500) {
+		random, groups := rand.New(rand.NewPCG(seed, 0)), []string{"north", "south", "flood"}
+		var storage memoryStorage
+		var lastHanded store.Entry
+		config := Config{Targets: groups}
+		consumers := storage.startConsumers(t, config)
+		for step := range 30 {
+			if index := random.IntN(len(groups)); random.IntN(2) == 0 {
+				config.Targets = groups[index : index+random.IntN(len(groups)-index+1)]
+				consumers = storage.startConsumers(t, config)
+			} else {
+				entry := newEntry(step+1, "pump")
+				entry.OneShot, entry.TargetGroups = random.IntN(3) == 0, groups[index:index+1]
+				storage.appendEntry(entry)
+			}
+			delivery, isFound, err := consumers.TakeNext("valve", 0)
+			if requireSuccess(t, err); isFound {
+				if lastHanded.OneShot && delivery.Sequence <= lastHanded.Sequence {
+					t.Fatalf("seed %d, step %d: entry %d follows command %d", seed, step, delivery.Sequence, lastHanded.Sequence)
+				}
+				lastHanded = storage.entries[delivery.Sequence-1]
+				requireSuccess(t, consumers.Acknowledge("valve", 0, client.Acknowledgement{ID: delivery.ID, Result: client.ResultApplied}))
+			}
+			requireSuccess(t, consumers.ReleaseReservations())
+			current, exists := consumers.log.findCurrentEntry("pump", config.Targets)
+			if exists && (lastHanded.Sequence < current.Sequence || lastHanded.Sequence > current.Sequence && !lastHanded.OneShot) {
+				t.Fatalf("seed %d, step %d: the last entry is %d, expected %d or a later command", seed, step, lastHanded.Sequence, current.Sequence)
+			}
+			_, err = consumers.Open("valve", client.ConsumerOptions{}) // Saves the position.
+			requireSuccess(t, err)
+		}
+	}
+}
+
+func TestCommandThatDidNotFollowSetpointAllowsItsRepetition(t *testing.T) {
+	d := newDevice(t)
+	d.openConsumer("valve", client.ConsumerOptions{})
+	d.deliverOrders(newOrder("flush", record.Header{Subject: "intake", IssuedAt: 60, OneShot: true}), newOrder("close", record.Header{Subject: "intake", IssuedAt: 59}),
+		newOrder("run", record.Header{Subject: "pump", IssuedAt: 60}), newOrder("expired", record.Header{Subject: "pump", ExpiresAt: 1, OneShot: true}))
+	d.expectPayloads("valve", "flush", "close", "run")
+	for _, subject := range []string{"intake", "pump"} {
+		list, err := d.consumers.GetSubject("valve", 0, subject)
+		if requireSuccess(t, err); list.Subjects[0].Delivery == nil {
+			t.Errorf("subject %q has no delivery", subject)
+		}
+	}
+}
+
+func (m *memoryStorage) RemoveState(name string) error {
+	delete(m.states, name)
+	return nil
+}
+
+func TestNewNameSkipsPrunedCommandThatIsPublishedAgain(t *testing.T) {
+	for _, deletedNames := range [][]string{nil, {"valve"}, {"valve", "display"}} {
+		var storage memoryStorage
+		consumers, command := storage.startConsumers(t, Config{}), newEntry(1, "chlorine")
+		_, err := consumers.Open("display", client.ConsumerOptions{})
+		requireSuccess(t, err)
+		command.OneShot = true
+		storage.appendEntry(command)
+		delivery, _, err := consumers.TakeNext("valve", 0)
+		requireSuccess(t, err)
+		requireSuccess(t, consumers.Acknowledge("valve", 0, client.Acknowledgement{ID: delivery.ID, Result: client.ResultApplied}))
+		storage.entries[0].State = store.StatePruned
+		for _, name := range deletedNames {
+			requireSuccess(t, consumers.Delete(name))
+		}
+		_, err = consumers.Open("renamed", client.ConsumerOptions{})
+		requireSuccess(t, err)
+		storage.entries[0].State = store.StateStored
+		if _, isFound, err := consumers.TakeNext("renamed", 0); isFound || err != nil {
+			t.Errorf("deleted names %q: found %t, error %v, expected no order", deletedNames, isFound, err)
+		}
+	}
+}
+
+func TestLateDetectionOfRestoreEndsOnlyAttemptsOfImage(t *testing.T) {
+	d, earlier, later := newDevice(t), newOrder("earlier", record.Header{}), newOrder("later", record.Header{})
+	d.openConsumer("valve", client.ConsumerOptions{OneShotRetry: client.OneShotRetryNever})
+	d.deliverOrders(earlier)
+	d.expectAttempt("earlier", 1)
+	d.acknowledge(earlier, client.ResultRunning)
+	d.restart(func() {})
+	command := newOrder("dose", record.Header{OneShot: true})
+	d.deliverOrders(later, command)
+	d.expectAttempt("later", 1)
+	d.acknowledge(later, client.ResultRunning)
+	d.expectAttempt("dose", 1)
+	d.log.SetRestoreEpoch(7)
+	d.expectProblems()
+	d.acknowledge(command, client.ResultRunning)
+	d.expectPayloads("valve", "earlier")
+}

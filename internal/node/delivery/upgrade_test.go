@@ -1,0 +1,38 @@
+package delivery
+
+import (
+	"testing"
+
+	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// upgradeWithGroups restarts the device with a state of the consumer "valve" that has no view, as in the second release.
+func (d *device) upgradeWithGroups(groups ...string) {
+	state := d.consumers.states["valve"].cloneWithoutReservation()
+	state.View = nil
+	requireSuccess(d.t, d.consumers.saveState("valve", state))
+	d.restartWithGroups(groups...)
+}
+
+func TestConsumerEndsAtCurrentOrderAfterLeavingGroupDuringUpgrade(t *testing.T) {
+	d := newDevice(t)
+	d.openConsumer("valve", client.ConsumerOptions{})
+	d.deliverOrders(newOrder("open", record.Header{Subject: "intake", TargetGroups: []string{"pumps"}}),
+		newOrder("close", record.Header{Subject: "intake", IssuedAt: 1, TargetGroups: []string{"valves"}}))
+	d.expectPayloads("valve", "close")
+	d.upgradeWithGroups("pumps", "valves")
+	d.expectPayloads("valve")
+	d.upgradeWithGroups("pumps")
+	d.expectPayloads("valve", "open")
+}
+
+func TestConsumerEndsAtCurrentOrderAfterJoiningGroupDuringUpgrade(t *testing.T) {
+	d := newDevice(t)
+	d.openConsumer("valve", client.ConsumerOptions{})
+	d.deliverOrders(newOrder("close", record.Header{TargetGroups: []string{"flood"}}))
+	d.expectPayloads("valve")
+	d.upgradeWithGroups("flood")
+	knownbug.ExpectFailure(t, "Z5", d.checkNextPayload("close"))
+}

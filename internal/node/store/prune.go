@@ -21,6 +21,9 @@ func (s *Store) Prune(windowStart int64, mustKeep func(record.OrderID) bool) (pr
 	if s.lock == nil {
 		return nil, ErrNotWritable
 	}
+	if compactionErr := s.finishCompaction(); compactionErr != nil {
+		err = fmt.Errorf("prune segment %d in %s: %w", s.compaction.sourceNumber, s.logDirectory, compactionErr)
+	}
 	listOrders := sync.OnceValue(s.groupOrdersBySegment)
 	var keptBytes int64
 	for _, index := range s.listPruningCandidates() {

@@ -48,8 +48,8 @@ func (s *Store) pruneSegmentExcept(segmentIndex int, kept []pendingRecord) ([]En
 }
 
 // compactSegment is pruneSegmentExcept without free space. It copies kept over the first records of the data file,
-// which then becomes that of a new last segment. It does nothing if that would overwrite one of kept. A crash leaves
-// each of kept readable, and the other entries of the segment at worst damaged.
+// which then becomes that of a new last segment. It does nothing if that would overwrite one of kept, or while another
+// compaction is unfinished. A crash leaves each of kept readable, and the other entries of the segment at worst damaged.
 func (s *Store) compactSegment(segmentIndex int, kept []pendingRecord) ([]Entry, error) {
 	fileSystem, lastNumber := s.config.FileSystem, s.segments[len(s.segments)-1].number
 	next, firstKeptOffset, isKept := newSegment(lastNumber+1), int(kept[0].offset), map[record.OrderID]bool{}
@@ -59,7 +59,7 @@ func (s *Store) compactSegment(segmentIndex int, kept []pendingRecord) ([]Entry,
 		pending.segment, pending.offset, isKept[pending.id] = next.number, uint32(fileHeaderSize+len(data)), true
 		data = append(append(pending.appendEncoded(data), pending.envelope...), pending.payload...)
 	}
-	if fileHeaderSize+len(data) > firstKeptOffset/blockSize*blockSize {
+	if fileHeaderSize+len(data) > firstKeptOffset/blockSize*blockSize || s.compaction != nil {
 		return nil, nil
 	}
 	if err := s.sealSegment(lastNumber); err != nil {
@@ -83,15 +83,41 @@ func (s *Store) compactSegment(segmentIndex int, kept []pendingRecord) ([]Entry,
 	s.mutex.Unlock()
 	s.markSegmentPruned(&s.segments[segmentIndex], len(encodedIndex))
 	s.commitRecords(&s.segments[len(s.segments)-1], kept, 0)
+	s.compaction = &compaction{sourceNumber: source.number, sourceIndex: encodedIndex, targetNumber: next.number}
+	return entries, s.finishCompaction()
+}
+
+// compaction is a call of compactSegment that has renamed the data file, but may not have freed its space.
+type compaction struct {
+	sourceNumber, targetNumber uint32
+	// sourceIndex is the encoded index of the pruned segment.
+	sourceIndex []byte
+}
+
+// finishCompaction completes s.compaction, if there is one. It can be repeated after a failure, also after further appends.
+func (s *Store) finishCompaction() error {
+	fileSystem, unfinished := s.config.FileSystem, s.compaction
+	if unfinished == nil {
+		return nil
+	}
 	if err := fileSystem.SyncDirectory(s.logDirectory); err != nil {
-		return entries, err
+		return err
 	}
-	err = useFile(fileSystem, nextPath, os.O_WRONLY, func(file File) error {
-		return cmp.Or(file.Truncate(int64(fileHeaderSize+len(data))), file.Sync())
-	})
-	if err != nil {
-		return entries, err
+	target := s.segments[slices.IndexFunc(s.segments, func(summary segment) bool { return summary.number == unfinished.targetNumber })]
+	var indexErr error
+	if !target.pruned {
+		err := useFile(fileSystem, s.buildSegmentPath(target.number, dataExtension), os.O_WRONLY, func(file File) error {
+			return cmp.Or(file.Truncate(int64(target.dataSize)), file.Sync())
+		})
+		if err != nil {
+			return err
+		}
+		_, _, indexErr = s.syncIndex(target)
 	}
-	_, _, err = s.syncIndex(next)
-	return entries, cmp.Or(err, writeFile(fileSystem, s.buildSegmentPath(source.number, prunedExtension), encodedIndex), fileSystem.SyncDirectory(s.logDirectory))
+	prunedPath := s.buildSegmentPath(unfinished.sourceNumber, prunedExtension)
+	err := cmp.Or(indexErr, writeFile(fileSystem, prunedPath, unfinished.sourceIndex), fileSystem.SyncDirectory(s.logDirectory))
+	if err == nil {
+		s.compaction = nil
+	}
+	return err
 }

@@ -98,6 +98,8 @@ type Store struct {
 	writeMutex   sync.Mutex
 	active       *activeSegment // nil until the next append needs one
 	unsyncedTail []recordHeader // see showUnsyncedTail
+	// compaction is nil unless the next Prune has one to finish.
+	compaction *compaction
 
 	// stateMutex serializes changes to state files. It is taken after writeMutex.
 	stateMutex sync.Mutex

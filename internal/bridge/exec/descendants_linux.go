@@ -3,6 +3,7 @@ package exec
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"strconv"
@@ -18,6 +19,8 @@ const (
 	tokenVariable = "QUORUMCAST_ATTEMPT_TOKEN"
 	// processPollInterval is the pause between two searches for a handler's descendants.
 	processPollInterval = 100 * time.Millisecond
+	// maxListingCount ends a search on a host that starts other processes without pause.
+	maxListingCount = 16
 )
 
 // descendants identifies the processes of one attempt, by their process group or by tokenVariable.
@@ -55,12 +58,33 @@ func getSessionID(processID int) int {
 	return sessionID
 }
 
+// listProcesses lists /proc again until it finds a descendant or no new process, since
+// one that forks and exits between the listing and its examination hides its child.
+// After maxListingCount listings, it returns the negated groupID if that group has a member.
 func (d descendants) listProcesses() (processIDs []int) {
+	examinedIDs := map[int]bool{}
+	for range maxListingCount {
+		examinedCount := len(examinedIDs)
+		if processIDs = d.examineNewProcesses(examinedIDs); len(processIDs) > 0 || len(examinedIDs) == examinedCount {
+			return processIDs
+		}
+	}
+	if d.groupID != 0 && !errors.Is(syscall.Kill(-d.groupID, 0), syscall.ESRCH) {
+		return []int{-d.groupID}
+	}
+	return nil
+}
+
+// examineNewProcesses returns the descendants that are not in examinedIDs, and adds every process to that set.
+func (d descendants) examineNewProcesses(examinedIDs map[int]bool) (processIDs []int) {
 	ownSessionID := getSessionID(os.Getpid())
 	entries, _ := os.ReadDir("/proc") // Without it, killProcesses still signals the group.
 	for _, entry := range entries {
 		processID, err := strconv.Atoi(entry.Name())
-		if err != nil || d.excludesServices && getSessionID(processID) != ownSessionID {
+		if err != nil || examinedIDs[processID] {
+			continue
+		}
+		if examinedIDs[processID] = true; d.excludesServices && getSessionID(processID) != ownSessionID {
 			continue
 		}
 		status := readProcessStatus(processID)

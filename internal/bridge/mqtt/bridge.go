@@ -51,8 +51,8 @@ type forwarder struct {
 	options  Options
 	// forwardedSubjects have a setpoint that this process forwarded without retaining it.
 	forwardedSubjects map[string]bool
-	// mayLackPermission omits readRetainedIDs and markers from the next connection, since some brokers refuse by disconnecting.
-	mayLackPermission bool
+	// subscriptionRefusal covers readRetainedIDs, and markerRefusal covers writeMarker.
+	subscriptionRefusal, markerRefusal refusalDetector
 }
 
 // session is the forwarder during one connection.
@@ -137,14 +137,15 @@ func (b *forwarder) runConnection(parent context.Context) error {
 
 // readBrokerState finds out which order of each subject the broker has got last, from the retained orders or the markers.
 func (s *session) readBrokerState(ctx context.Context) (err error) {
-	if s.broker.isRetainAvailable && !s.mayLackPermission {
+	if s.broker.isRetainAvailable && s.subscriptionRefusal.startConnection() {
 		prefix := s.options.TopicPrefix
-		if s.usesMarkers = !s.isRetaining; s.usesMarkers {
-			prefix = s.buildMarkerPrefix()
+		if !s.isRetaining {
+			prefix, s.usesMarkers = s.buildMarkerPrefix(), s.markerRefusal.startConnection()
 		}
 		s.retainedIDs, err = s.broker.readRetainedIDs(prefix)
+		s.subscriptionRefusal.recordRequest(err == nil)
 	}
-	if s.mayLackPermission = err != nil; err != nil || s.isRetaining {
+	if err != nil || s.isRetaining {
 		return err
 	}
 	return s.findDoubtfulSubjects(ctx)

@@ -31,8 +31,9 @@ func (s *session) writeMarker(delivery client.Delivery) {
 	}
 	err := s.broker.publishMessage(&paho.Publish{QoS: 1, Topic: s.buildMarkerTopic(delivery.Subject), Retain: true, Payload: []byte(delivery.ID),
 		Properties: &paho.PublishProperties{User: paho.UserProperties{{Key: idProperty, Value: delivery.ID}}}})
+	s.markerRefusal.recordRequest(!errors.Is(err, errBroker))
 	if err != nil && !errors.Is(err, errNoSubscriber) {
-		s.usesMarkers, s.mayLackPermission = false, errors.Is(err, errBroker)
+		s.usesMarkers = errors.Is(err, errBroker) && !s.markerRefusal.isRefused()
 		s.options.Logger.Warn("a marker was not stored, so a reconnection can repeat setpoints", "topic_prefix", s.buildMarkerPrefix(), "reason", err)
 	}
 }

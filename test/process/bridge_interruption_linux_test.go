@@ -1,0 +1,71 @@
+package process
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
+)
+
+func TestConnectionLossDuringMarkerRequestsRepeatsNoOtherSetpoint(t *testing.T) {
+	t.Parallel()
+	b, c := newBroker(t, "allow_anonymous true").start(), startCluster(t, 2)
+	proxy, subscriber := startBrokerProxy(t, b), b.subscribe()
+	c.startRawBridge(proxy.broker)
+	c.publishText("pump", "run")
+	c.waitForResults(0, 0)
+	proxy.pattern.Store(new("quorumcast-bridge/"))
+	c.publishText("intake", "open")
+	markerWrite := proxy.waitForInterception(t)
+	proxy.pattern.Store(new("/#")) // the subscription to the markers
+	requireSuccess(t, markerWrite.bridge.Close())
+	requireSuccess(t, proxy.waitForInterception(t).bridge.Close())
+	c.publishText("notice", "last")
+	if subscriber.waitForOutput("notice last"); strings.Count(subscriber.output.String(), "pump run") != 1 {
+		t.Errorf("messages %q, expected the setpoint of the pump once", &subscriber.output)
+	}
+}
+
+func TestAttemptIncludesDescendantsThatForkAndExit(t *testing.T) {
+	t.Parallel()
+	const orderCount = 5
+	const script = `[ -e "$0" ] && echo overlap
+: >"$0"; echo "started $(cat)"
+fork_child() { if [ "$1" -gt 0 ]; then fork_child $(($1 - 1)) & else rm -f "$0"; fi; }
+fork_child 100`
+	c := startCluster(t, 2)
+	for index := range orderCount {
+		c.publishText(fmt.Sprint("intake", index), fmt.Sprint(index))
+	}
+	consumer := c.startConsumer("exec", "--concurrency", "1", "sh", "-c", script, filepath.Join(t.TempDir(), "running"))
+	waitUntil(t, "every attempt", func() bool { return strings.Count(consumer.output.String(), "started") == orderCount })
+	if strings.Contains(consumer.output.String(), "overlap") {
+		t.Errorf("output %q, expected no attempt beside a descendant of the previous one", &consumer.output)
+	}
+}
+
+func TestNewNameSkipsCommandsOfBridgeThatIsShuttingDown(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 2)
+	bridge := c.startConsumer("exec", "--concurrency", "1", "sh", "-c", `[ "$(cat)" = sound ] || { echo busy; sleep 600; }`)
+	c.publishSirenCommand()
+	c.waitForResults(1, 0)
+	c.publishText("notice", "text")
+	bridge.waitForOutput("busy")
+	requireSuccess(t, bridge.command.Process.Signal(syscall.SIGTERM))
+	time.Sleep(time.Second) // The bridge does not report the signal.
+	var status client.ConsumerStatus
+	requireSuccess(t, c.Peers[0].Client.Call(t.Context(), "PUT", "/v1/consumers/renamed", client.ConsumerOptions{Subjects: []string{"siren"}}, &status))
+	_ = bridge.endWithSignal(syscall.SIGKILL)
+	var violation error
+	if status.WaitingCount != 0 {
+		violation = errors.New("the acknowledged command waits for the new name")
+	}
+	knownbug.ExpectFailure(t, "Z6", violation)
+}

@@ -11,3 +11,5 @@
 **Test.** `TestPeerReportsOnlyTheGenerationOnItsDisk`, `TestChainIsNotUsedBeforeItIsOnDisk`, `TestSavesKeepTheirOrderWhileTheDiskFails`.
 
 **Cost.** The head on a link, checkpoints and `chain export` still name the longer chain: a station behind the peer fetches a rotation only from a head that names it. So a neighbor's list of links shows that generation. After a restart the peer is one that missed the rotation, as its status said.
+
+**Open.** A second independent tester (a model) judged that this breaks the promise that a rotation is saved before it is used or announced: `/v1/chain` had the rotation, and lacked it after a restart, in 2 of 2 runs. Not using it would bring back S8. `TestServedChainSurvivesRestartWithFullDisk` is the expected failure.

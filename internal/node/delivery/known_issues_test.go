@@ -68,3 +68,14 @@ func TestResultOfLoggerHidesNoMissingResult(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "Q12", violation)
 }
+
+func TestLateDetectionOfRestoreKeepsAttemptAcrossRestart(t *testing.T) {
+	d, order := newDevice(t), newOrder("open", record.Header{})
+	d.openConsumer("valve", client.ConsumerOptions{})
+	d.deliverOrders(order)
+	d.expectAttempt("open", 1)
+	d.acknowledge(order, client.ResultRunning)
+	d.restart(func() {})
+	d.log.SetRestoreEpoch(7) // The restore preceded the first start.
+	knownbug.ExpectFailure(t, "Z9", d.checkNextPayload(""))
+}

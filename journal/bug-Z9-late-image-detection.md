@@ -1,0 +1,13 @@
+# Z9: the late detection of a disk image handed out a running order again
+
+**Found by** an independent tester (a model), in the second storage and consumer fixes.
+
+**How it showed.** When the witnesses returned, `next` gave a running order with attempt 2 in the same epoch.
+
+**Cause.** `applyRestoreEpoch` ended every attempt.
+
+**Fix.** An attempt that the running daemon handed out ends only with its result or a new epoch of the consumer.
+
+**Test.** `TestLateDetectionOfRestoreEndsOnlyAttemptsOfImage`.
+
+**Open.** If the daemon restarts between the handout and the detection, its disk does not tell that attempt from one of the image, and it still ends. `TestLateDetectionOfRestoreKeepsAttemptAcrossRestart` is the expected failure.

@@ -27,4 +27,12 @@ So the simulated fleet lacks something that decides on real processes. Trace tho
 In [a simulated schedule](bug-K77-K51-excluded-schedules.md), an order of 512 bytes was 82 s late. Its envelope was queued for one relay at catch-up priority,
 behind live pieces, and `admitUpload` refused every live request while that copy was pending. If only copies of at least the request's priority count,
 the first relays have that order after 21 s (at a9935ea). The test is `TestQueuedCatchUpEnvelopeBlocksNoLiveRequest`.
-That change has not been applied.
+That part is fixed. It costs at most one further queued copy of the envelope.
+
+Seed 27 of `TestSlowLinkSchedulesAreSafeAndDelayNoSmallOrder` then failed: a wiped NB-IoT peer waited 10 s for chain heads, and its order needed 15 s more to reach a relay.
+The trace showed two further defects, which are fixed:
+
+- A queued push, which yields to every other order and expired unsent, made the publisher refuse requests. `TestQueuedPushBlocksNoRequest` fails without the fix. Alone, it did not cure the seed.
+- A measurement of the uplink blocked it for over 3 s. A slow peer now postpones that while no relay has its publication. That seed is the test.
+
+Of 400 other seeds, 23 failed before these changes and 21 after them, which is within the spread.

@@ -258,8 +258,15 @@ func (l *Link) cancelFrames(maxSize int, isSelected func(*frame) bool) {
 }
 
 // IsPending reports whether a message of the given kind and key is unsent or unacknowledged.
-func (l *Link) IsPending(kind wire.Kind, key uint64) (isPending bool) {
-	l.visitFrames(func(f *frame) { isPending = isPending || f.kind == kind && f.key == key && !f.finished })
+func (l *Link) IsPending(kind wire.Kind, key uint64) bool {
+	return l.IsPendingAtPriority(kind, key, priorityCount-1)
+}
+
+// IsPendingAtPriority is like IsPending, but ignores messages that are less urgent than priority.
+func (l *Link) IsPendingAtPriority(kind wire.Kind, key uint64, priority Priority) (isPending bool) {
+	l.visitFrames(func(f *frame) {
+		isPending = isPending || f.kind == kind && f.key == key && f.priority <= priority && !f.finished
+	})
 	return isPending
 }
 

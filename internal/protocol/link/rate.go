@@ -61,6 +61,9 @@ const (
 // share lowers a verified estimate (queue.go, saturation.go). A first guess is unverified, and so is a rate after the routine
 // interval or heavy loss. Unless a train reaches it, it falls to the best lower bound.
 type rateMeter struct {
+	// isReserved is nil, or the argument of ReserveUplink.
+	isReserved func(now time.Duration) bool
+
 	direction  direction
 	rate, peak Rate
 	// limit is the stated rate until a sample refutes that, and then ceiling, which no estimate exceeds.
@@ -225,6 +228,11 @@ func (m *rateMeter) scorePartner(l *Link) float64 {
 	return score
 }
 
+// ReserveUplink postpones the trains of a slow uplink, each of which blocks it for seconds, while isReserved returns true.
+func (e *Endpoint) ReserveUplink(isReserved func(now time.Duration) bool) {
+	e.access.uplink.isReserved = isReserved
+}
+
 func (e *Endpoint) advanceRateMeasurement(now time.Duration, m *rateMeter) {
 	a := &e.access
 	if t := m.train; t != nil {
@@ -234,6 +242,10 @@ func (e *Endpoint) advanceRateMeasurement(now time.Duration, m *rateMeter) {
 		return
 	}
 	if !a.isDue(now, m.trainAt) || len(e.bySerial) == 0 {
+		return
+	}
+	if m.isReserved != nil && e.isSlow() && m.isReserved(now) {
+		a.wakeAt(now + time.Second)
 		return
 	}
 	if m.isVerified && m.hasSample && !m.isFaded() && m.queue.loweredAt <= m.finishedAt && a.isBusy(now) {

@@ -95,6 +95,12 @@ func (t *Transfer) expireEntries(now time.Duration) {
 	})
 }
 
+// hasEntries reports whether the whole fleet waits for an envelope that was published at this peer.
+func (t *Transfer) hasEntries(now time.Duration) bool {
+	t.expireEntries(now)
+	return len(t.entries) > 0
+}
+
 // pushEntries follows a new link to n. The first pushes may have gone to dead links, and an offer would cost a round trip.
 func (t *Transfer) pushEntries(now time.Duration, n *neighbor) {
 	t.expireEntries(now)

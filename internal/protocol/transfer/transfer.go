@@ -122,6 +122,7 @@ func New(now time.Duration, config Config) *Transfer {
 		startedAt: now, disputedUntil: now, heardAt: now, resumedAt: now, scheduleAt: wire.Never, expireAt: wire.Never,
 	}
 	config.OrderSet.Subscribe(t.handleAccepted)
+	config.Endpoint.ReserveUplink(t.hasEntries)
 	return t
 }
 

@@ -20,6 +20,8 @@ type upload struct {
 	requestedBytes int
 	// spareClient is nil, or the one further relay that is served while the relays of serials leave the uplink idle.
 	spareClient *link.Link
+	// envelopeClient is nil, or the relay whose request for the envelope was last answered.
+	envelopeClient *link.Link
 }
 
 // admitUpload reports whether the client of j may now be sent data of an order with payloadSize bytes.
@@ -32,10 +34,8 @@ func (t *Transfer) admitUpload(now time.Duration, j *job, payloadSize int) bool 
 	if index < 0 {
 		return true
 	}
-	if !j.Form.IsBody() { // A relay's timeout is shorter than the queue of a slow uplink.
-		return !l.IsPending(KindEnvelope, j.Prefix) && !slices.ContainsFunc(t.neighbors, func(n *neighbor) bool {
-			return n.link.IsResponsive() && n.link.IsPending(KindEnvelope, j.Prefix)
-		})
+	if !j.Form.IsBody() {
+		return t.recent.orders[index].upload.admitEnvelopeJob(j)
 	}
 	if !t.recent.orders[index].isForwarded && t.IsDependent(l) { // No other relay will serve it.
 		return true
@@ -52,6 +52,19 @@ func (t *Transfer) admitUpload(now time.Duration, j *job, payloadSize int) bool 
 		u.serials = append(u.serials, serial)
 	}
 	u.requestedBytes = min(u.requestedBytes+j.Count*l.MaxUnfragmentedSize(), payloadSize)
+	return true
+}
+
+// admitEnvelopeJob queues one response at a time, since a relay's timeout is shorter than the queue of a slow uplink.
+// A pending push is no substitute: it yields to all other orders, and may expire unsent.
+func (u *upload) admitEnvelopeJob(j *job) bool {
+	l, last := j.neighbor.link, u.envelopeClient
+	if last != nil && last.IsOpen() && (last == l || last.IsResponsive()) &&
+		last.IsPendingAtPriority(KindEnvelope, j.Prefix, j.priority) {
+		return false
+	}
+	u.envelopeClient = l
+	l.Cancel(KindEnvelope, j.Prefix)
 	return true
 }
 

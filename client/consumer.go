@@ -152,6 +152,12 @@ func (c *Consumer) Acknowledge(ctx context.Context, acknowledgement Acknowledgem
 	return c.client.retryWhileUnavailable(ctx, func() error { return c.client.Call(ctx, http.MethodPost, c.buildPath("ack"), acknowledgement, nil) })
 }
 
+// ReportShutdown tells the daemon that this process will request no further order, so that a new
+// name skips the one-shot commands of this consumer. It does not wait for a daemon that is down.
+func (c *Consumer) ReportShutdown(ctx context.Context) error {
+	return c.client.Call(ctx, http.MethodDelete, c.buildPath("process"), nil, nil)
+}
+
 func (c *Consumer) buildPath(operation string) string {
 	return fmt.Sprintf("%s/%s?epoch=%d", c.path, operation, c.epoch)
 }

@@ -1,4 +1,4 @@
-# Z6: a rename during the old bridge's shutdown repeats commands (open)
+# Z6: a rename during the old bridge's shutdown repeats commands
 
 **Found by** an independent tester (a model), in the second storage and consumer fixes.
 
@@ -6,6 +6,8 @@
 
 **Cause.** `isServed` counts a live process, although it will request no further order.
 
-**Open.** No fix was tried. The daemon gets the same requests from a stopping bridge as from a busy one, so a fix needs a new request. Undoing the fix of Q2 would make a new consumer beside any busy one skip its commands, while Z6 needs a rename against the manual.
+**Fix.** The daemon got the same requests from a stopping bridge as from a busy one. Both bridges now send `DELETE /v1/consumers/NAME/process` at the signal.
 
-**Test.** `TestNewNameSkipsCommandsOfBridgeThatIsShuttingDown`, an expected failure.
+**Test.** `TestNewNameSkipsCommandsOfBridgeThatIsShuttingDown`.
+
+**Cost.** One more endpoint. Another program that does not call it counts as connected until it exits.

@@ -74,6 +74,11 @@ func (f *consumerFlags) runConsumer(command *cobra.Command, consume func(context
 			return err
 		}
 		logger.Info("consumer started")
+		defer context.AfterFunc(ctx, func() {
+			if consumer.ReportShutdown(context.WithoutCancel(ctx)) == nil { // A daemon that is down has forgotten this process.
+				logger.Info("consumer is stopping")
+			}
+		})()
 		return consume(ctx, consumer, logger)
 	})
 }

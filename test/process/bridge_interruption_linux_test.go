@@ -1,16 +1,13 @@
 package process
 
 import (
-	"errors"
 	"fmt"
 	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"marrowbasin.example/quorumcast/client"
-	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 )
 
 func TestConnectionLossDuringMarkerRequestsRepeatsNoOtherSetpoint(t *testing.T) {
@@ -38,7 +35,7 @@ func TestAttemptIncludesDescendantsThatForkAndExit(t *testing.T) {
 	const script = `[ -e "$0" ] && echo overlap
 : >"$0"; echo "started $(cat)"
 fork_child() { if [ "$1" -gt 0 ]; then fork_child $(($1 - 1)) & else rm -f "$0"; fi; }
-fork_child 100`
+exec >/dev/null 2>&1; fork_child 500`
 	c := startCluster(t, 2)
 	for index := range orderCount {
 		c.publishText(fmt.Sprint("intake", index), fmt.Sprint(index))
@@ -59,13 +56,11 @@ func TestNewNameSkipsCommandsOfBridgeThatIsShuttingDown(t *testing.T) {
 	c.publishText("notice", "text")
 	bridge.waitForOutput("busy")
 	requireSuccess(t, bridge.command.Process.Signal(syscall.SIGTERM))
-	time.Sleep(time.Second) // The bridge does not report the signal.
+	bridge.waitForOutput("consumer is stopping")
 	var status client.ConsumerStatus
 	requireSuccess(t, c.Peers[0].Client.Call(t.Context(), "PUT", "/v1/consumers/renamed", client.ConsumerOptions{Subjects: []string{"siren"}}, &status))
 	_ = bridge.endWithSignal(syscall.SIGKILL)
-	var violation error
 	if status.WaitingCount != 0 {
-		violation = errors.New("the acknowledged command waits for the new name")
+		t.Error("the acknowledged command waits for the new name")
 	}
-	knownbug.ExpectFailure(t, "Z6", violation)
 }

@@ -92,6 +92,7 @@ func NewHandler(peer Peer, log *delivery.Log, consumers *delivery.Consumers) htt
 	add("GET /v1/consumers", s.serveConsumerList)
 	add("PUT /v1/consumers/{name}", s.serveConsumerOpen)
 	add("DELETE /v1/consumers/{name}", s.serveConsumerDelete)
+	add("DELETE /v1/consumers/{name}/process", s.serveConsumerShutdown, "epoch")
 	addWaiting("POST /v1/consumers/{name}/next", s.serveConsumerNext, "epoch", "wait_s")
 	add("GET /v1/consumers/{name}/subjects", s.serveConsumerSubjects, "epoch", "revision", "subject")
 	add("POST /v1/consumers/{name}/ack", s.serveConsumerAcknowledge, "epoch")

@@ -44,6 +44,16 @@ func (s *server) serveConsumerDelete(writer http.ResponseWriter, request *http.R
 	return nil
 }
 
+func (s *server) serveConsumerShutdown(writer http.ResponseWriter, request *http.Request) error {
+	epoch, err := getIntegerParameter(request, "epoch", 0)
+	if err != nil {
+		return err
+	}
+	s.consumers.SetProcess(request.PathValue("name"), epoch, nil)
+	writer.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
 func (s *server) serveConsumerNext(writer http.ResponseWriter, request *http.Request) error {
 	epoch, epochErr := getIntegerParameter(request, "epoch", 0)
 	waitSeconds, waitErr := getIntegerParameter(request, "wait_s", defaultWaitSeconds)

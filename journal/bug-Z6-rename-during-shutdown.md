@@ -11,3 +11,5 @@
 **Test.** `TestNewNameSkipsCommandsOfBridgeThatIsShuttingDown`.
 
 **Cost.** One more endpoint. Another program that does not call it counts as connected until it exits.
+
+**A second case.** The script of K13 failed again too: a live process that had read all its orders counted as connected. A live process now counts only during an attempt (`TestNewNameSkipsCommandsOfLiveProcessThatHasStoppedReading`). So a name that is created between two requests of another consumer, or while a bridge reconnects to its broker, skips and reports that consumer's commands.

@@ -22,7 +22,7 @@ func (c *Consumers) createState(name string, options *client.ConsumerOptions) *c
 	mayBeLost := c.log.hasLostState() && c.log.config.Clock() < reopeningPeriod
 	for otherName, other := range c.copyStates() {
 		mayBeLost = mayBeLost && !other.IsPastReopeningPeriod
-		if !c.isServed(otherName) { // It may be the earlier name of this consumer.
+		if !c.isServed(otherName, other) { // It may be the earlier name of this consumer.
 			c.log.addHandedCommands(&state.InheritedCommands, &state.InheritedAttempts, other)
 		}
 	}
@@ -48,11 +48,11 @@ func (c *Consumers) SetProcess(name string, epoch uint64, isAlive func() bool) {
 	}
 }
 
-// isServed reports whether a process provably serves a consumer. An attempt in progress
-// is no proof, since it outlasts a killed process. The timeout bounds the reuse of a process ID.
-func (c *Consumers) isServed(name string) bool {
+// isServed reports whether a process provably serves a consumer. Without a waiting call, that takes both an attempt, which
+// can outlast a killed process, and a live process, which may have stopped reading. The timeout bounds the reuse of a process ID.
+func (c *Consumers) isServed(name string, state *consumerState) bool {
 	current := c.getActivity(name)
-	return current.waitingCallCount > 0 ||
+	return current.waitingCallCount > 0 || (state.Outstanding != 0 || len(state.Running) > 0) &&
 		current.isProcessAlive != nil && c.log.config.Clock()-current.lastRequestTime < attemptTimeout && current.isProcessAlive()
 }
 

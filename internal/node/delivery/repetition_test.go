@@ -145,3 +145,13 @@ func TestLateDetectionOfRestoreEndsOnlyAttemptsOfImage(t *testing.T) {
 	d.acknowledge(command, client.ResultRunning)
 	d.expectPayloads("valve", "earlier")
 }
+
+func TestNewNameSkipsCommandsOfLiveProcessThatHasStoppedReading(t *testing.T) {
+	d := newDevice(t)
+	d.openConsumer("valve", client.ConsumerOptions{})
+	d.consumers.SetProcess("valve", 0, func() bool { return true })
+	d.deliverOrders(newOrder("dose", record.Header{OneShot: true}))
+	d.expectPayloads("valve", "dose")
+	d.openConsumer("renamed", client.ConsumerOptions{})
+	d.expectPayloads("renamed")
+}

@@ -46,6 +46,8 @@ type Order struct {
 	// device. One-shot orders neither supersede nor are superseded. It is also true
 	// of every order of a branch that the peer has left by a pin.
 	Superseded bool `json:"superseded"`
+	// Abandoned is true for an order of a branch that the peer has left by a pin. It supersedes no order.
+	Abandoned bool `json:"abandoned,omitempty"`
 	// Expired is true if ExpiresAt has passed according to an order issued 5 minutes after it, a trusted
 	// clock, or most of the clocks of the device and its witnesses.
 	Expired bool `json:"expired"`

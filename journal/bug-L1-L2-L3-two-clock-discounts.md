@@ -11,3 +11,5 @@
 **Test.** `TestDiscountOfSlowClocksRevertsNoSetpoint`, `TestCorrectionSupersedesAnOrderThatTwoClocksCallPostdated`, `TestEntryPeerOfAPostdatedOrderExecutesItsCorrection`, `TestCorrectionThatIsCaughtUpAfterThePostdatedTimeIsExecuted`.
 
 **Cost and limits.** A station with a provisional discount still skips a correction that it gets only after the signed time (S1).
+
+The ranking has since been [replaced by two invariants](bug-I2-I3-I4-I5-I6-I7-discount-invariants.md).

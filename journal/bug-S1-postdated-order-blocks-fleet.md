@@ -25,3 +25,5 @@ witnesses state their discounts with the time (`TestPostdatedOrderSupersedesItsP
 It may skip a missed correction instead (`TestCorrectionSupersedesAPostdatedOrderInACatchUpWithTwoClocks`, an expected failure). The API states `discount_ms`, by which coverage and the dashboard rank.
 A station that first gets it less than an hour before its date sees no fault in it.
 With no witness in reach, the order moves a peer's window until one answers.
+
+The ranking has since been [replaced by two invariants](bug-I2-I3-I4-I5-I6-I7-discount-invariants.md).

@@ -49,6 +49,7 @@ type orderView struct {
 	sequence     uint64
 	demand       demand
 	targetGroups []string
+	isAbandoned  bool
 	// isInForce means that some station may have to act on the order.
 	isInForce bool
 	// needsAttention and surveyedAt belong to Counts.
@@ -60,7 +61,7 @@ func newOrderView(order client.Order) *orderView {
 	view := &orderView{
 		ID: order.ID, Subject: order.Subject, PayloadSize: len(order.Payload), Unavailable: order.Unavailable,
 		IssuedAt: order.IssuedAt, ExpiresAt: order.ExpiresAt, OneShot: order.OneShot, generation: order.Generation, sequence: order.Sequence,
-		targetGroups: order.TargetGroups, effectiveAt: order.GetEffectiveTime(),
+		targetGroups: order.TargetGroups, effectiveAt: order.GetEffectiveTime(), isAbandoned: order.Abandoned,
 	}
 	if utf8.Valid(order.Payload) {
 		view.Text = strings.ToValidUTF8(string(order.Payload[:min(len(order.Payload), maxTextSize)]), "")
@@ -82,6 +83,8 @@ type orderList struct {
 	mutex  sync.Mutex
 	orders []*orderView // newest first
 	cursor string
+	// chainHead is the peer's head at the latest complete refreshAbandoned.
+	chainHead string
 	// addedAt is the time of the latest addition.
 	addedAt time.Time
 	// isTruncated is set once maxOrderCount has displaced an order.
@@ -123,6 +126,9 @@ func (l *orderList) removeOldOrder() {
 }
 
 func (l *orderList) readLog(ctx context.Context, peer *client.Client) error {
+	if status, err := peer.GetStatus(ctx); err == nil {
+		l.chainHead = status.ChainHead
+	}
 	for order, err := range peer.ReadOrders(ctx, "") {
 		if err != nil {
 			return err
@@ -132,21 +138,51 @@ func (l *orderList) readLog(ctx context.Context, peer *client.Client) error {
 	return nil
 }
 
-// refreshDiscounts reads the listed orders again that seem to supersede next, since their discounts may have changed.
-func (l *orderList) refreshDiscounts(ctx context.Context, peer *client.Client, next client.Order) {
+// refreshDiscounts reads the listed setpoints of next's subject again if one of them or next is postdated,
+// since the peer changes their discounts together.
+func (l *orderList) refreshDiscounts(ctx context.Context, getOrder func(context.Context, string) (client.Order, error), next client.Order) {
 	var ids []string
+	hasPostdatedOrder := next.DiscountMilliseconds > 0
 	l.mutex.Lock()
 	for _, listed := range l.orders {
-		if listed.Subject == next.Subject && listed.IssuedAt.After(next.IssuedAt.Time) && (listed.IssuedAt.After(time.Now()) || listed.IssuedAt.After(listed.effectiveAt)) {
+		if listed.Subject == next.Subject && !listed.OneShot {
 			ids = append(ids, listed.ID)
+			hasPostdatedOrder = hasPostdatedOrder || listed.IssuedAt.After(listed.effectiveAt) ||
+				listed.IssuedAt.After(next.IssuedAt.Time) && listed.IssuedAt.After(time.Now())
 		}
 	}
 	l.mutex.Unlock()
+	if !hasPostdatedOrder {
+		return
+	}
 	for _, id := range ids {
-		if order, err := peer.GetOrder(ctx, id); err == nil {
+		if order, err := getOrder(ctx, id); err == nil {
 			l.addOrder(order, demandNone)
 		}
 	}
+}
+
+// refreshAbandoned reads the listed orders again if chainHead is new, since a pin may have abandoned some.
+func (l *orderList) refreshAbandoned(ctx context.Context, getOrder func(context.Context, string) (client.Order, error), chainHead string) {
+	l.mutex.Lock()
+	isCurrent := chainHead == "" || chainHead == l.chainHead
+	l.mutex.Unlock()
+	if isCurrent {
+		return
+	}
+	orders, _ := l.listOrders()
+	isAbandoned := make([]bool, len(orders))
+	for index := range orders {
+		order, err := getOrder(ctx, orders[index].ID)
+		if err != nil && !client.HasCode(err, client.CodeNotFound) {
+			return
+		}
+		isAbandoned[index] = order.Abandoned
+	}
+	l.updateOrders(listIDs(orders), func(order *orderView, index int) { order.isAbandoned = isAbandoned[index] })
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.chainHead = chainHead
 }
 
 // followLog returns when ctx ends.
@@ -154,7 +190,7 @@ func (l *orderList) followLog(ctx context.Context, peer *client.Client) {
 	for cursor := l.cursor; ; cursor = "" {
 		for order, err := range peer.FollowOrders(ctx, cursor) {
 			if err == nil {
-				l.refreshDiscounts(ctx, peer, order)
+				l.refreshDiscounts(ctx, peer.GetOrder, order)
 				l.addOrder(order, demandAutomatic)
 			}
 		}

@@ -77,7 +77,9 @@ func setStates(orders []orderView, fleet *roster.Roster, unsealedIDs []string) {
 	bySubject := map[string]*laterTargets{}
 	for index := range orders {
 		order := &orders[index]
-		if order.State, order.isInForce = "in force", true; order.OneShot {
+		if order.State, order.isInForce = "in force", true; order.isAbandoned {
+			order.State, order.isInForce = "abandoned", false
+		} else if order.OneShot {
 			order.State = "one-shot"
 		} else {
 			if later := bySubject[order.Subject]; later != nil {

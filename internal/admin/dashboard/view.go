@@ -131,6 +131,7 @@ func (s *server) buildView(ctx context.Context, query url.Values) *view {
 	if err != nil {
 		v.addAlarm("the page uses an earlier roster, so it may omit stations: " + err.Error())
 	}
+	s.orders.refreshAbandoned(ctx, s.Peer.GetOrder, status.ChainHead)
 	orders, _ := s.orders.listOrders()
 	setStates(orders, fleet, status.UnsealedOrders)
 	shown, selected := selectOrders(orders, query)

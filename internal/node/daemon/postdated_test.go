@@ -30,7 +30,7 @@ func TestLogWithPostdatedOrderAcceptsCurrentOrdersAgain(t *testing.T) {
 		p.waitForStatus("the window to move back", func(status client.Status) bool { return status.WindowStart.UnixMilli() < credentials.Epoch })
 	}
 
-	station.publishOrders(newOrder("gate", time.Second, []byte("close")), command)
+	station.publishOrders(newOrder("gate", time.Since(startTime)+time.Second, []byte("close")), command)
 	for _, p := range []*testPeer{seed, station} {
 		p.waitForOrderCount(3)
 		if log := p.readLog(); log[0].Expired || !log[1].Superseded || log[2].Superseded || !log[1].GetEffectiveTime().Before(log[2].GetEffectiveTime()) {
@@ -43,5 +43,27 @@ func TestLogWithPostdatedOrderAcceptsCurrentOrdersAgain(t *testing.T) {
 	defer snapshot.Close()
 	if start := snapshot.GetWindowStart(); start > credentials.Epoch {
 		t.Errorf("the saved window starts at %d, expected at most %d", start, credentials.Epoch)
+	}
+}
+
+func TestPublishCallsNoCommandExpiredThatTheClocksCallValid(t *testing.T) {
+	t.Parallel()
+	startTime := time.Now()
+	start := func(p *testPeer) *testPeer {
+		p.Now = func() time.Time { return time.UnixMilli(credentials.Epoch).Add(time.Since(startTime)) }
+		p.Config.Listen = p.start().listenAddress
+		return p
+	}
+	station := start(enrollPeer(t, 2, start(enrollPeer(t, 1))))
+	command := network.SignOrder(record.Header{Subject: "siren", IssuedAt: credentials.Epoch, ExpiresAt: credentials.Epoch + (30 * time.Minute).Milliseconds()}, nil)
+	station.waitForOrderCount(0)
+	station.publishOrders(newOrder("gate", 59*time.Minute, []byte("open")), command)
+	station.waitForOrderCount(2)
+	station.waitForStatus("the clocks to answer", func(client.Status) bool {
+		order, _ := station.log.GetOrder(command.ID.String())
+		return order.Held == ""
+	})
+	if effect := station.FindEffect(record.Hash(command.ID)); effect.Status != "" {
+		t.Errorf("status %q, expected none", effect.Status)
 	}
 }

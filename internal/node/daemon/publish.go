@@ -44,13 +44,15 @@ func (d *Daemon) PublishRotation(ctx context.Context, file *record.File, options
 // FindEffect returns what keeps consumers from acting on a record now. That is nothing unless it is a stored order.
 func (d *Daemon) FindEffect(id record.Hash) client.Effect {
 	var successor record.OrderID
-	var isCovered bool
+	var isCovered, isValidByClocks bool
 	d.Call(func(now time.Duration, core *peer.Peer) {
 		successor, isCovered = core.FindSuccessor(now, record.OrderID(id))
+		// A later issue time may expire the order here, but not at stations that know more clocks.
+		isValidByClocks = core.IsValidByClocks(now, record.OrderID(id))
 	})
 	if isCovered {
 		return client.Effect{Status: client.StatusSuperseded, SupersededBy: successor.String()}
-	} else if order, _ := d.log.GetOrder(id.String()); order.Expired {
+	} else if order, _ := d.log.GetOrder(id.String()); order.Expired && !isValidByClocks {
 		return client.Effect{Status: client.StatusExpired}
 	} else if successor != (record.OrderID{}) {
 		return client.Effect{Status: client.StatusPossiblySuperseded, SupersededBy: successor.String()}

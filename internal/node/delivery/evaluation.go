@@ -41,7 +41,8 @@ type evaluation struct {
 	// isInherited means that the entry is in the reader's consumerState.InheritedCommands.
 	isInherited bool
 	// discount is the entry's element of orderset.Discounts.
-	discount int64
+	discount    int64
+	isAbandoned bool
 }
 
 // evaluateEntry evaluates entry for a reader that obeys groups. It must be called without l.mutex.
@@ -49,6 +50,7 @@ func (l *Log) evaluateEntry(entry store.Entry, groups []string, assess eligibili
 	// The assessment comes first: a successor stops being pending only after it is in the log.
 	e := evaluation{Assessment: assess(entry.ID, groups), entry: entry, isTargeted: isTargeted(entry, groups)}
 	e.isSupersededInLog, e.discount = l.isSupersededInLog(entry, groups), l.getDiscount(entry.ID)
+	e.isAbandoned = e.isSupersededInLog && l.isAbandoned(entry.ID)
 	// Signers accept an issue time up to MaxClockSkew ahead of their clocks, so
 	// without this margin its author's fast clock could expire other orders.
 	provenTime := l.FindNewestIssuedAt() - record.MaxClockSkew.Milliseconds()
@@ -132,6 +134,6 @@ func (e *evaluation) describeOrder() client.Order {
 		ExpiryUnknown: entry.ExpiresAt != 0 && !e.isExpired && e.Expiry == eligibility.ExpiryUnknown,
 		// A reader of the log that ignores Held must not take a possibly recovered order for a new one.
 		Recovered: e.isRecovered() || !e.isHistoryKnown(),
-		Held:      holdReasons[e.Hold], DiscountMilliseconds: e.discount,
+		Held:      holdReasons[e.Hold], DiscountMilliseconds: e.discount, Abandoned: e.isAbandoned,
 	}
 }

@@ -1,9 +1,22 @@
 package chain
 
 import (
+	"cmp"
+	"time"
+
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/record"
 )
+
+// HandleClocksAgreed completes a recordBackdatedOrders that lacked the time. It may change IsOmittedFromSeal.
+func (s *Synchronizer) HandleClocksAgreed(now time.Duration) {
+	if s.backdatingCheckedChain != nil {
+		s.now = now
+		s.recordBackdatedOrders(cmp.Or(s.saving, s.chain))
+		s.invalidateUnsealedOrders()
+		s.scheduleAt(now)
+	}
+}
 
 // recordBackdatedOrders precedes the write of next. It saves the held orders that claim to be older than the seal of their
 // generation, yet arrived after that seal was drafted. A delivery time counts only if the witnesses' clocks have passed it,
@@ -13,13 +26,16 @@ func (s *Synchronizer) recordBackdatedOrders(next *record.Chain) {
 		return
 	}
 	wallTime, isKnown := s.config.EstimateWallTime(s.now)
+	checked := cmp.Or(s.backdatingCheckedChain, s.chain)
 	if !isKnown {
+		s.backdatingCheckedChain = checked
 		return
 	}
+	s.backdatingCheckedChain = nil
 	var ids [][32]byte
 	for entry := range s.config.Index.Descending(orderset.Range{To: orderset.MaxKey}) {
 		sealer := next.At(entry.Generation + 1)
-		if sealer == nil || s.chain.Contains(sealer.Number, sealer.Hash) || s.backdated.Contains(entry.ID) {
+		if sealer == nil || checked.Contains(sealer.Number, sealer.Hash) || s.backdated.Contains(entry.ID) {
 			continue
 		}
 		rotation, arrivedAt := sealer.Rotation, entry.ArrivedAt

@@ -139,6 +139,7 @@ type Synchronizer struct {
 	abandoned                 []abandonedBranch
 	unexaminedOrders          []record.OrderID // of the branch that is being left
 	backdated                 record.Page      // IDs; see recordBackdatedOrders
+	backdatingCheckedChain    *record.Chain    // nil unless later rotations await HandleClocksAgreed
 	amendments                amendmentSet
 	sets                      []*pageSet
 	pageFetch, amendmentFetch outstandingFetch

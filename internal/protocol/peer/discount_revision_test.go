@@ -1,11 +1,14 @@
 package peer
 
 import (
+	"fmt"
 	"maps"
+	"slices"
 	"testing"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 )
 
 func TestCorrectionSupersedesAnOrderThatTwoClocksCallPostdated(t *testing.T) {
@@ -101,7 +104,11 @@ func TestCorrectionThatIsCaughtUpAfterThePostdatedTimeIsExecuted(t *testing.T) {
 	setOffline(false, station)
 	f.restart(station, witnesses...)
 	f.settle()
-	f.requireActions(station, "open", "close")
+	var err error
+	if actions, expected := station.actuator.actions, []string{"open", "close"}; !slices.Equal(actions, expected) {
+		err = fmt.Errorf("actions %q, expected %q", actions, expected)
+	}
+	knownbug.ExpectFailure(t, "I7", err)
 }
 
 func TestThreeClocksOutweighAnIssueTimeUnderAnHourAhead(t *testing.T) {

@@ -64,3 +64,10 @@ func (p *Peer) buildWrapper(l *link.Link, orderPrefix uint64) []byte {
 	p.witnesses.HandleOrderDataSent(p.now, orderPrefix)
 	return p.successors.BuildWrapper(l, orderPrefix)
 }
+
+// IsValidByClocks reports whether most of the clocks, and at least two, are within the lifetime of a held order that can expire.
+func (p *Peer) IsValidByClocks(now time.Duration, id record.OrderID) bool {
+	entry, isHeld := p.orderSet.Index().Find(id)
+	_, isDecisive := p.witnesses.CountClocksInLifetime(now, &entry)
+	return isHeld && isDecisive
+}

@@ -144,9 +144,11 @@ func New(now time.Duration, config Config) (*Peer, error) {
 	p.orderSet.DropAbandoned(p.chain.ListAbandonedOrders())
 	p.successors = successor.New(now, successor.Config{
 		Endpoint: p.endpoint, OrderSet: p.orderSet, Certificate: config.Certificate, Dispatch: (*linkHandler)(p).HandleMessage,
-		OnDeferred:      p.handleSuperseded,
-		ComputeDiscount: func(now time.Duration, entry *orderset.Entry) int64 { return p.witnesses.ComputeDiscount(now, entry) },
-		SavedState:      config.State[successorsName], SaveState: func(encoded []byte) { p.saveState(successorsName, encoded) },
+		OnDeferred: p.handleSuperseded,
+		ComputeDiscountChanges: func(now time.Duration, entry *orderset.Entry) orderset.Discounts {
+			return p.witnesses.ComputeDiscountChanges(now, entry)
+		},
+		SavedState: config.State[successorsName], SaveState: func(encoded []byte) { p.saveState(successorsName, encoded) },
 	})
 	p.transfer = p.newTransfer(now, random)
 	p.chain.SetScheduler(p.transfer)

@@ -56,7 +56,7 @@ func (p *Peer) newWitnessService(now time.Duration, config *Config, random *rand
 		Random: random, Logger: config.Logger, Clocks: config.Clocks, Certificate: config.Certificate, DeviceKey: config.DeviceKey,
 		Entries: config.ContactEntries, Fingerprint: config.Certificate.ComputeFingerprint(), Pins: config.WitnessPins,
 		LogEpoch: config.LogEpoch, IsNeverRun: config.IsNeverRun, HasConsumers: config.HasConsumers, Published: config.Published, State: config.State,
-		SaveState: p.saveState, IsCaughtUp: p.isCaughtUp, IsReconciled: p.reconciler.IsCaughtUp, IsResuming: p.isResuming,
+		SaveState: p.saveState, IsCaughtUp: p.isCaughtUp, IsResuming: p.isResuming,
 		Offer: p.transfer.Offer, Compare: p.reconciler.Compare, OnStored: p.transfer.HandleHolder, OnWindowChanged: p.handleWindowChanged,
 		OnEligibilityChanged: func() { p.pending.IsEligibilityChanged = true },
 	})

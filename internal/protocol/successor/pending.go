@@ -151,8 +151,8 @@ func (t *Tracker) FindPendingSuccessor(now time.Duration, entry *orderset.Entry,
 func (t *Tracker) predictDiscounts(now time.Duration, header *pendingHeader) orderset.Discounts {
 	discounts, entry := t.config.OrderSet.Index().GetDiscounts(), header.Entry
 	entry.ArrivedAt, entry.Origin, entry.IsAcceptedSinceStart = header.verifiedAt.Milliseconds(), orderset.OriginCatchUp, true
-	if discount := t.config.ComputeDiscount(now, &entry); discount > 0 && discounts[entry.ID] == 0 {
-		return discounts.Merge(orderset.Discounts{entry.ID: discount})
+	if changes := t.config.ComputeDiscountChanges(now, &entry); len(changes) > 0 {
+		return discounts.Merge(changes)
 	}
 	return discounts
 }

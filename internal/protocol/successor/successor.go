@@ -35,8 +35,8 @@ type Config struct {
 	SavedState []byte
 	// SaveState must be followed by Tracker.HandleSaved.
 	SaveState func(encoded []byte)
-	// ComputeDiscount returns the element of orderset.Discounts for an order that is not held.
-	ComputeDiscount func(now time.Duration, entry *orderset.Entry) int64
+	// ComputeDiscountChanges returns the argument of orderset.Discounts.Merge for an order that is not held.
+	ComputeDiscountChanges func(now time.Duration, entry *orderset.Entry) orderset.Discounts
 	// Dispatch processes the message inside one of KindSuperseded.
 	Dispatch func(now time.Duration, l *link.Link, kind wire.Kind, body []byte) error
 	// OnDeferred reports a message that waits for successors, and returns the time that fetching their headers may take.

@@ -209,6 +209,10 @@ func (s *Service) requestTimes(now time.Duration) {
 		}
 		c.samples, c.isAsking, c.refreshAt = fresh, false, now+wire.AddJitter(s.config.Random, interval)
 		s.reviewDiscounts(now)
+		if hasAgreement {
+			s.config.Chain.HandleClocksAgreed(now)
+			s.config.OnEligibilityChanged()
+		}
 		return
 	}
 	lacksSample := func(w *contact) bool {

@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
@@ -34,15 +35,18 @@ func (s *Service) handleDiscounts(l *link.Link, body []byte) {
 	}
 }
 
-// findStatedEffectiveTime returns the lowest effective time that a witness has stated for entry, or 0. A witness got the
-// order near its publication, which a peer that catches up cannot date.
-func (s *Service) findStatedEffectiveTime(entry *orderset.Entry) int64 {
-	var discount int64
+// findStatedEffectiveTime returns the second lowest effective time that witnesses have stated for entry, so that no single
+// witness decides it. They got the order near its publication, which a peer that catches up cannot date.
+func (s *Service) findStatedEffectiveTime(entry *orderset.Entry) (effectiveTime int64, isStated bool) {
+	var times []int64
 	for _, w := range s.contacts.list {
-		discount = max(discount, w.discounts[entry.ID])
+		if w.discounts[entry.ID] > 0 {
+			times = append(times, max(0, w.discounts.GetEffectiveTime(entry)))
+		}
 	}
-	if discount == 0 {
-		return 0
+	if len(times) < 2 {
+		return 0, false
 	}
-	return max(0, entry.IssuedAt-discount)
+	slices.Sort(times)
+	return times[1], true
 }

@@ -75,8 +75,13 @@ func (s *Service) IsNewestTimeOutvoted(now time.Duration, entry *orderset.Entry)
 	if entry.ExpiresAt == 0 || s.config.OrderSet.NewestIssuedAt() < entry.ExpiresAt {
 		return false
 	}
-	count, isDecisive := s.countClocks(now, now, func(wallTime int64) bool {
+	count, isDecisive := s.CountClocksInLifetime(now, entry)
+	return isDecisive && count >= certainClockCount && s.clock.hasAgreement(s.clock.samples, certainClockCount)
+}
+
+// CountClocksInLifetime counts the clocks between entry's issue time and expiry. isDecisive means most clocks, and at least two.
+func (s *Service) CountClocksInLifetime(now time.Duration, entry *orderset.Entry) (count int, isDecisive bool) {
+	return s.countClocks(now, now, func(wallTime int64) bool {
 		return entry.IssuedAt-record.MaxClockSkew.Milliseconds() <= wallTime && wallTime < entry.ExpiresAt
 	})
-	return isDecisive && count >= certainClockCount && s.clock.hasAgreement(s.clock.samples, certainClockCount)
 }

@@ -3,7 +3,6 @@ package witness
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
@@ -19,8 +18,6 @@ const (
 	certainClockCount = 3
 	// minDoubtInterval limits the rounds that issue times start, and thereby the share of time in which orders wait for them.
 	minDoubtInterval = time.Minute
-	// catchUpDuration is the period within which the sequence of arrival says nothing about that of publication.
-	catchUpDuration = 2 * time.Minute
 )
 
 var (
@@ -34,8 +31,6 @@ var (
 // postdatedOrders is what a peer knows about orders whose issue times are ahead of the clocks.
 type postdatedOrders struct {
 	isSaveDue bool
-	// provisionalLeads holds, for each provisional discount, the milliseconds from the order's arrival to its issue time.
-	provisionalLeads orderset.Discounts
 	// doubtedSubjects holds the subject hashes of the headers that wait for the clocks.
 	doubtedSubjects map[uint64]bool
 	// highestDoubted is the highest issue time that has started a round, so a replayed header starts none.
@@ -119,141 +114,6 @@ func (s *Service) IsWriteHeld(order *record.VerifiedOrder) bool {
 
 // IsDoubting reports whether the clocks may be about to discount an issue time.
 func (s *Service) IsDoubting(now time.Duration) bool { return now < s.clock.doubtUntil }
-
-// DiscountNewOrder assesses an order that is being accepted, unless the end of a doubt will.
-func (s *Service) DiscountNewOrder(now time.Duration, entry *orderset.Entry) {
-	s.CheckWallClock(now)
-	s.reviseProvisionalDiscounts(now, entry)
-	if s.IsDoubting(now) || s.config.OrderSet.Index().GetDiscounts()[entry.ID] > 0 {
-		return
-	}
-	if discount := s.ComputeDiscount(now, entry); discount > 0 {
-		s.classifyDiscount(now, entry)
-		s.recordDiscounts(now, orderset.Discounts{entry.ID: discount})
-	}
-}
-
-// getArrivalTime returns the latest monotonic time at which entry can have arrived.
-func (s *Service) getArrivalTime(entry *orderset.Entry) time.Duration {
-	if entry.IsAcceptedSinceStart {
-		return time.Duration(entry.ArrivedAt) * time.Millisecond
-	}
-	return s.startedAt
-}
-
-// wasAheadAtDelivery reports whether the device's clock called an order of an earlier run postdated when it was delivered.
-func wasAheadAtDelivery(entry *orderset.Entry) bool {
-	return !entry.IsAcceptedSinceStart && entry.IssuedAt > entry.ArrivedAt+maxIssueLead
-}
-
-// ComputeDiscount returns the discount of entry, or 0, by the known clocks. A postdated order ranks above those of its subject that
-// arrived before it, and below those that were issued after its arrival.
-func (s *Service) ComputeDiscount(now time.Duration, entry *orderset.Entry) int64 {
-	return s.computeDiscountAfter(now, entry, nil)
-}
-
-// computeDiscountAfter is ComputeDiscount after changes that the index does not have yet.
-func (s *Service) computeDiscountAfter(now time.Duration, entry *orderset.Entry, changes orderset.Discounts) int64 {
-	arrivedAt := s.getArrivalTime(entry)
-	clockCount := s.countLaggingClocks(now, arrivedAt, entry.IssuedAt)
-	if clockCount == 0 || clockCount < certainClockCount && !entry.IsAcceptedSinceStart && !wasAheadAtDelivery(entry) {
-		return 0
-	}
-	if s.readWallClock(now) < minPlausibleTime { // A device without a clock has only its witnesses.
-		clockCount++
-	}
-	arrivalTime := s.clock.readMedian(arrivedAt)
-	isCertain := wasAheadAtDelivery(entry) || entry.IsAcceptedSinceStart && clockCount >= certainClockCount ||
-		entry.IssuedAt > arrivalTime+orderset.Retention.Milliseconds()
-	isInSequence := !entry.IsAcceptedSinceStart || entry.Origin != orderset.OriginCatchUp
-	var effectiveTime int64
-	switch {
-	case entry.IsAcceptedSinceStart && isInSequence && (isCertain || s.config.IsReconciled(now)):
-		effectiveTime = arrivalTime - maxIssueLead
-	case !isCertain: // This keeps the sequence of all orders if the clocks are slow instead.
-		effectiveTime = arrivalTime + maxIssueLead
-	case !isInSequence:
-		effectiveTime = min(s.findStatedEffectiveTime(entry), arrivalTime)
-	}
-	limit := entry.IssuedAt - 1
-	for other := range s.config.OrderSet.Index().Descending(orderset.Range{To: orderset.MaxKey}) {
-		if other.SubjectHash != entry.SubjectHash || other.ID == entry.ID {
-			continue
-		}
-		discount, isChanged := changes[other.ID]
-		if !isChanged {
-			discount = s.config.OrderSet.Index().GetDiscounts()[other.ID]
-		}
-		// Postdated orders keep their signed sequence among themselves.
-		switch {
-		case other.IssuedAt > entry.IssuedAt && discount > 0:
-			limit = min(limit, other.IssuedAt-discount)
-		case other.IssuedAt <= entry.IssuedAt && (discount > 0 || hasArrivedBefore(other, entry, isInSequence)):
-			effectiveTime = max(effectiveTime, other.IssuedAt-discount)
-		case other.IssuedAt > arrivalTime && !s.isIssueTimeDoubtful(now, other.IssuedAt):
-			limit = min(limit, other.IssuedAt-1) // A correction has arrived before the clocks' answers.
-		}
-	}
-	return entry.IssuedAt - min(effectiveTime, limit)
-}
-
-func hasArrivedBefore(first, second *orderset.Entry, isInSequence bool) bool {
-	if first.IsAcceptedSinceStart != second.IsAcceptedSinceStart {
-		return second.IsAcceptedSinceStart
-	}
-	return first.ArrivedAt < second.ArrivedAt && isInSequence || first.ArrivedAt < second.ArrivedAt-catchUpDuration.Milliseconds()
-}
-
-// reviewDiscounts applies new samples to the held orders. It withdraws a discount only if the clocks that caused it
-// were wrong, and not because the signed time has come.
-func (s *Service) reviewDiscounts(now time.Duration) {
-	orders, changes := s.config.OrderSet, orderset.Discounts{}
-	for id := range orders.Index().GetDiscounts() {
-		entry, isHeld := orders.Index().Find(id)
-		_, isRefuted := s.countClocks(now, s.getArrivalTime(&entry), func(wallTime int64) bool { return entry.IssuedAt <= wallTime+maxIssueLead })
-		if isHeld && isRefuted && !wasAheadAtDelivery(&entry) {
-			changes[id] = 0
-		}
-	}
-	var candidates []orderset.Entry
-	from := orderset.Key{IssuedAt: s.clock.readMedian(s.startedAt) + maxIssueLead}
-	for entry := range orders.Index().Descending(orderset.Range{From: from, To: orderset.MaxKey}) {
-		if orders.Index().GetDiscounts()[entry.ID] == 0 {
-			candidates = append(candidates, *entry)
-		}
-	}
-	for _, entry := range slices.Backward(candidates) { // Each depends on those with lower issue times.
-		if discount := s.computeDiscountAfter(now, &entry, changes); discount > 0 {
-			s.classifyDiscount(now, &entry)
-			changes[entry.ID] = discount
-		}
-	}
-	if len(changes) > 0 {
-		s.recordDiscounts(now, changes)
-		s.config.OnWindowChanged(now)
-	}
-}
-
-func (s *Service) recordDiscounts(now time.Duration, changes orderset.Discounts) {
-	s.config.OrderSet.SetDiscounts(s.config.OrderSet.Index().GetDiscounts().Merge(changes))
-	s.postdated.isSaveDue = true
-	for id, discount := range changes {
-		if discount > 0 {
-			s.config.Logger.Warn("order is issued in the future, so its issue time is discounted", "order_id", id.String())
-		} else {
-			delete(s.postdated.provisionalLeads, id)
-		}
-	}
-	s.config.OnEligibilityChanged()
-	s.wakeAt(now)
-}
-
-func (s *Service) saveDiscounts() {
-	if p := &s.postdated; p.isSaveDue {
-		p.isSaveDue = false
-		s.config.SaveState(orderset.DiscountsStateName, s.encodeDiscounts())
-	}
-}
 
 // startDoubtRound asks the witnesses until certainClockCount clocks agree, unless it has lately.
 func (s *Service) startDoubtRound(now time.Duration) {

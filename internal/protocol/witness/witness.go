@@ -74,8 +74,6 @@ type Config struct {
 	SaveState func(name string, encoded []byte)
 	// IsCaughtUp reports whether the log has everything that the neighbors are known to hold.
 	IsCaughtUp func(now time.Duration) bool
-	// IsReconciled reports whether the peer holds that, on disk or not.
-	IsReconciled func(now time.Duration) bool
 	// IsResuming reports that the process has just been suspended, so the packets that arrive may be old.
 	IsResuming func(now time.Duration) bool
 	// Offer makes the remote end of l fetch a held order.
@@ -137,7 +135,6 @@ func New(now time.Duration, config Config) *Service {
 	s.startCounter(now, config.State)
 	s.startRecovery(now, config.State[SnapshotStateName])
 	s.resetClock(now)
-	s.postdated.provisionalLeads = decodeProvisionalLeads(config.State[orderset.DiscountsStateName])
 	if s.isIssueTimeDoubtful(now, config.OrderSet.NewestIssuedAt()) {
 		s.startDoubtRound(now)
 	}

@@ -1,0 +1,22 @@
+# I2 to I7: discounts made stations execute predecessors
+
+**Found by.** An independent tester (a model) of the second clock and trust fixes.
+
+**Symptom.** A predecessor became current after a restart with slow witnesses (I2), a partition (I3), a catch-up on over 8 postdated orders (I4), or the upgrade (I5).
+A postdated order outranked its correction again after a restart (I6) or a disk loss (I7).
+
+**Cause.** The effective time was one of four guesses: 0, a stated time, or the arrival plus or minus an hour. Three patches then repaired the ranking from the sequence of arrival,
+which a catch-up reverses. A restart took the start for the arrival, and withdrew single discounts.
+
+**Fix.** `witness/discount.go` has two invariants instead. An effective time is never before a time at which the order was held. The signed sequence applies unless an order is a proven correction.
+Provisional discounts, their state and all use of the sequence of arrival are gone. A restart withdraws no discount. A stated discount needs two witnesses, and also counts in the last hour before the signed time.
+
+**Tests.** `peer/discount_invariants_test.go`. All six fail without the fix; one shows that L1 had remained with three slow clocks.
+
+**Still open (I7).** After the signed time, a station cannot tell two histories apart. In one, "open" was drafted 2 hours ahead, and "close" corrected it. In the other, the clocks were 2 hours slow
+and have been corrected, and "close" is a predecessor that came late. The signed times, the saved discount and the present clocks are the same, so the signed times decide.
+The earlier code believed a discount by three clocks, which served the first history and reversed the second. `TestCorrectionThatIsCaughtUpAfterThePostdatedTimeIsExecuted` passed with it, and is now an expected failure.
+Not tried: witnesses could state the corrections that they have proven.
+
+**Cost and limits (S1).** An order that was drafted before the postdated one arrived no longer supersedes it. If the postdated one waited at a cut-off peer meanwhile, that peer ranks the two the other way.
+While a station and most of its witnesses are over an hour slow, a late predecessor whose issue time their clocks are just passing looks like a correction.

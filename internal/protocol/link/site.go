@@ -26,6 +26,9 @@ type suspendedRates struct {
 // It must be called during Handler.HandleLinkUp.
 func (l *Link) MarkLocal() { l.isLocal, l.endpoint.access.site.hasHadLocalLink = true, true }
 
+// IsLocal reports whether MarkLocal has been called.
+func (l *Link) IsLocal() bool { return l.isLocal }
+
 // handleLinkSetChange runs after a link has opened or closed.
 func (e *Endpoint) handleLinkSetChange(now time.Duration) {
 	a := &e.access

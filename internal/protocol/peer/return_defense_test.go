@@ -87,6 +87,15 @@ func TestSlowNeighborCannotMakeLeafUploadOldBodies(t *testing.T) {
 	knownbug.ExpectFailure(t, "K74", violation)
 }
 
+func TestSubscribedRelayCannotMakeLeafUploadOldBodies(t *testing.T) {
+	t.Parallel()
+	var violation error
+	if sentBytes := requireBoundedUpload(t, cellularClass, true, 1, 3*32*record.MaxPayloadSize); sentBytes > 100<<10 {
+		violation = fmt.Errorf("the metered leaf sent %d bytes in 21 minutes, expected at most %d", sentBytes, 100<<10)
+	}
+	knownbug.ExpectFailure(t, "N4", violation)
+}
+
 // A relay that subscribes may have no other path, so only its quota limits it.
 func TestSubscribedRelayDrawsOnlyItsQuotaFromALeaf(t *testing.T) {
 	t.Parallel()

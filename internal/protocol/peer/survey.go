@@ -43,6 +43,7 @@ func (p *Peer) newSurveyor(random *rand.Rand) *survey.Surveyor {
 		VerifyCertificate: p.chain.VerifyCertificate, IsRevoked: p.chain.IsRevoked, FindResult: p.findResult, GetAlarms: p.getAlarms,
 		Version: cmp.Or(p.config.Version, "unknown"), GetSavedChain: p.chain.GetSavedChain,
 		GetOfferRate: p.transfer.GetOfferRate, GetWallTime: p.getSurveyWallTime, ListAbandonedOrders: p.chain.ListAbandonedOrders,
+		MayBeOnlyPath: p.transfer.MayBeOnlyPath,
 		IsBootstrapPeer: func(l *link.Link) bool {
 			bootstrap, _ := p.overlay.ListContacts()
 			return slices.ContainsFunc(bootstrap, func(contact overlay.Contact) bool { return contact.Link == l })

@@ -49,18 +49,20 @@ func TestOperatorWithASlowClockDatesItsSurveyByItsWitnesses(t *testing.T) {
 
 func TestSurveyReachesARelayWhoseOnlyHonestNeighborsAreLeaves(t *testing.T) {
 	t.Parallel()
-	f := newTestFleet(t, 1)
-	operator := f.addOperator(wiredClass)
-	hostile, honest := f.addPeer(wiredClass, operator), f.addPeers(2, wiredClass, operator)
-	surrounded := f.addPeer(cellularClass, hostile)
-	leaves := f.addPeers(2, meteredClass, append(honest, surrounded)...)
-	f.settle()
-	hostile.filterOutgoing = func(_ *link.Link, message *link.Message) bool { return message.Kind.Protocol() != wire.KindSurvey }
-	receipts := f.runSurvey(operator, f.broadcastOrder())
-	requireStored(t, receipts, leaves...)
 	var violation error
-	if receipts[surrounded.getSerial()-1] == nil {
-		violation = errors.New("a connected station that holds the order sent no receipt")
+	for seed := range uint64(3) { // A leaf that happens to deliver the order first forwards the survey.
+		f := newTestFleet(t, seed)
+		operator := f.addOperator(wiredClass)
+		hostile, honest := f.addPeer(wiredClass, operator), f.addPeers(2, wiredClass, operator)
+		surrounded := f.addPeer(cellularClass, hostile)
+		leaves := f.addPeers(2, meteredClass, append(honest, surrounded)...)
+		f.settle()
+		hostile.filterOutgoing = func(_ *link.Link, message *link.Message) bool { return message.Kind.Protocol() != wire.KindSurvey }
+		receipts := f.runSurvey(operator, f.broadcastOrder())
+		requireStored(t, receipts, leaves...)
+		if receipts[surrounded.getSerial()-1] == nil {
+			violation = errors.New("a connected station that holds the order sent no receipt")
+		}
 	}
 	knownbug.ExpectFailure(t, "K24", violation)
 }

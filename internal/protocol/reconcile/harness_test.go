@@ -139,8 +139,10 @@ func (n *node) start() {
 	scheduler := transfer.New(n.fleet.Now(), transfer.Config{
 		Endpoint: n.endpoint, OrderSet: held, Random: random, PublicKeyCost: n.publicKeyCost, Observer: n, Witnesses: noWitnesses{},
 		Chain: emptyChainStore{}, IsBlocked: isBlocked, IsSealPendingAt: func(issuedAt int64) bool { return issuedAt <= n.sealPendingUntil },
-		IsResuming: func(time.Duration) bool { return false }, HasBetterSources: func(l *link.Link) bool { return n.HasBetterSources(l) },
-		GetNeededFrom: func(l *link.Link) int64 { return n.GetNeededFrom(l) },
+		IsResuming:       func(time.Duration) bool { return false },
+		HasBetterSources: func(now time.Duration, l *link.Link) bool { return n.HasBetterSources(now, l) },
+		SendDigest:       func(now time.Duration, l *link.Link) { n.SendDigest(now, l) },
+		GetNeededFrom:    func(l *link.Link) int64 { return n.GetNeededFrom(l) },
 	})
 	n.Reconciler = New(Config{
 		OrderSet: held, Endpoint: n.endpoint, Transfer: scheduler, Random: random, Logger: slog.New(slog.NewTextHandler(&n.log, nil)),

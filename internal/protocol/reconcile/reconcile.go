@@ -145,6 +145,13 @@ func (r *Reconciler) Compare(now time.Duration, l *link.Link) {
 	}
 }
 
+// SendDigest tells the remote peer of l what this peer holds now, even during a comparison.
+func (r *Reconciler) SendDigest(now time.Duration, l *link.Link) {
+	if p := r.partners.Get(l); p != nil {
+		r.sendDigest(now, p, StageProbe)
+	}
+}
+
 // HasReconciled reports whether a comparison with the set of l that has the given size and newest issue time
 // has ended, and has left nothing to fetch.
 func (r *Reconciler) HasReconciled(l *link.Link, count int, newestIssuedAt int64) bool {

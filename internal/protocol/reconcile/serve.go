@@ -46,7 +46,7 @@ func (r *Reconciler) handleQuery(now time.Duration, p *partner, body []byte) err
 		}
 	}
 	budget, byteCost := &p.service.answerBudget, 1/r.computeAnswerBurst()
-	if r.HasBetterSources(p.link) {
+	if r.HasBetterSources(now, p.link) {
 		p.link.ChargeWaste(len(body))
 		budget, byteCost, q.EntryLimit = &p.service.rationBudget, 1, min(q.EntryLimit, minEntryLimit)
 	}
@@ -85,8 +85,8 @@ func (r *Reconciler) GetNeededFrom(l *link.Link) int64 {
 // HasBetterSources reports whether this peer is a leaf and the client on l a relay, while most of its other relay
 // partners hold all that it holds. Serving that client would only spend a slow or metered uplink.
 // A leaf is a full source for other leaves, for relays that depend on it, and for orders that the relays lack.
-func (r *Reconciler) HasBetterSources(l *link.Link) bool {
-	if r.getAccess().IsRelay || !l.GetRemoteAccess().IsRelay || r.transfer.IsDependent(l) {
+func (r *Reconciler) HasBetterSources(now time.Duration, l *link.Link) bool {
+	if r.getAccess().IsRelay || !l.GetRemoteAccess().IsRelay || r.transfer.IsExemptFromRation(now, l) {
 		return false
 	}
 	currentCount, behindCount := 0, 0

@@ -23,6 +23,9 @@ const (
 	// A poll from minDeferralTime after the first burst schedules the second. Behind a full downlink, the next
 	// poll may come too late to leave time for a third.
 	minDeferralTime = 4 * time.Second
+	// joinDelay after its first poll, a leaf checks again whether to forward. A relay behind it may only then have
+	// shown its need, by fetching the surveyed order.
+	joinDelay = 8 * time.Second
 	// maxUrgentCopies limits the extra copies of the answer to an urgent poll.
 	maxUrgentCopies = 2
 	// maxRecipientCount is well above the neighbors of a leaf. Beyond it, the oldest entry is forgotten.
@@ -48,6 +51,9 @@ type leafSurvey struct {
 	// lacksOrder is set if answer cannot confirm the station. Its bursts have one copy, which saves the bytes for its successor.
 	lacksOrder bool
 	recipients []recipient
+	// poller is the link of the latest poll until joinAt, and then nil.
+	poller *link.Link
+	joinAt time.Duration
 }
 
 // recipient is a neighbor that has polled, or has been sent something.
@@ -82,6 +88,11 @@ func (v *leafSurvey) getRecipient(l *link.Link) *recipient {
 func (s *Surveyor) answerInBursts(now time.Duration, from *link.Link, p poll, receipt *Receipt) {
 	survey := s.getLeafSurvey(p.nonce)
 	survey.getRecipient(from).isWaiting = true
+	if survey.poller == nil {
+		survey.joinAt = now + joinDelay
+		s.joinAt = min(s.joinAt, survey.joinAt)
+	}
+	survey.poller = from
 	if answer := append(encodeNonce(p.nonce), receipt.Encoded...); !slices.Equal(answer, survey.answer) {
 		// A consumer that works through a batch changes the receipt between any two polls, so only its last step is sent at once.
 		survey.answer, survey.copyCount, survey.lacksOrder = answer, 0, receipt.Results.Contains(StateMissing)
@@ -133,6 +144,22 @@ func (s *Surveyor) sendDeferredBursts(now time.Duration) {
 			s.sendBurst(now, survey)
 		} else if survey.isDeferred {
 			s.burstAt = min(s.burstAt, dueAt)
+		}
+	}
+}
+
+// joinSurveys fetches the surveys that polled this leaf before it became a forwarder. No further poll may come.
+func (s *Surveyor) joinSurveys(now time.Duration) {
+	s.joinAt = wire.Never
+	for _, survey := range s.leafSurveys {
+		switch poller := survey.poller; {
+		case poller == nil:
+		case now < survey.joinAt:
+			s.joinAt = min(s.joinAt, survey.joinAt)
+		default:
+			if survey.poller = nil; poller.IsOpen() && s.isForwarder() {
+				s.handleOffer(now, poller, survey.nonce, 0)
+			}
 		}
 	}
 }

@@ -60,6 +60,8 @@ type Config struct {
 	GetAlarms func(now time.Duration, ids []record.OrderID) Alarms
 	// GetOfferRate returns the share of recent orders that a neighbor has offered.
 	GetOfferRate func(*link.Link) float64
+	// MayBeOnlyPath reports whether a neighboring relay seems to get orders through this leaf.
+	MayBeOnlyPath func(*link.Link) bool
 	// FindResult returns the state of an order on disk.
 	FindResult func(now time.Duration, id record.OrderID) (state State, reason string)
 
@@ -96,7 +98,7 @@ type Surveyor struct {
 	inboxBytes                             int
 	turns                                  []turn
 
-	fetchAt, verifyAt, sendAt, tickAt, burstAt time.Duration
+	fetchAt, verifyAt, sendAt, tickAt, burstAt, joinAt time.Duration
 }
 
 // linkState exists only for links that have carried a poll or an announcement.
@@ -117,7 +119,7 @@ func New(config Config) *Surveyor {
 		revision: revision{process: uint16(config.Random.Uint32())},
 		config:   config, cpuBudget: wire.NewBudget(cpuShare, cpuSlice.Seconds()), startBudget: wire.NewBudget(1/StartInterval.Seconds(), StartBurst),
 		downlinkBudget: newDownlinkBudget(config.Endpoint.GetAccessEstimate()),
-		fetchAt:        wire.Never, verifyAt: wire.Never, sendAt: wire.Never, tickAt: wire.Never, burstAt: wire.Never,
+		fetchAt:        wire.Never, verifyAt: wire.Never, sendAt: wire.Never, tickAt: wire.Never, burstAt: wire.Never, joinAt: wire.Never,
 	}
 }
 
@@ -193,6 +195,9 @@ func (s *Surveyor) HandleTimer(now time.Duration) {
 	if now >= s.burstAt {
 		s.sendDeferredBursts(now)
 	}
+	if now >= s.joinAt {
+		s.joinSurveys(now)
+	}
 	if now >= s.sendAt {
 		s.sendBatches()
 	}
@@ -200,7 +205,7 @@ func (s *Surveyor) HandleTimer(now time.Duration) {
 
 // NextDeadline returns the time at which to call HandleTimer, or wire.Never.
 func (s *Surveyor) NextDeadline() time.Duration {
-	return min(s.fetchAt, s.tickAt, s.verifyAt, s.sendAt, s.burstAt)
+	return min(s.fetchAt, s.tickAt, s.verifyAt, s.sendAt, s.burstAt, s.joinAt)
 }
 
 func (s *Surveyor) findSession(nonce uint64) *session {
@@ -231,7 +236,7 @@ func (s *Surveyor) listNeighbors() iter.Seq[*link.Link] {
 	}
 }
 
-// isForwarder reports whether this peer fetches rounds. A leaf does only where relays are scarce.
+// isForwarder reports whether this peer fetches rounds. A leaf does only where relays are scarce, or for a neighbor that may have no other path.
 func (s *Surveyor) isForwarder() bool {
 	if s.getAccess().IsRelay {
 		return true
@@ -239,7 +244,7 @@ func (s *Surveyor) isForwarder() bool {
 	relayCount := 0
 	for l := range s.listNeighbors() {
 		isRelay := l.GetRemoteAccess().IsRelay
-		if !isRelay && l.IsResponsive() {
+		if l.IsResponsive() && (!isRelay || s.config.MayBeOnlyPath(l)) {
 			return true
 		}
 		if isRelay && l.IsInitiator() {

@@ -8,13 +8,34 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 )
 
-// minOfferWait is the least time that relays have to offer a leaf an order which it has from another relay.
-const minOfferWait = 2 * time.Second
+const (
+	// minOfferWait is the least time that relays have to offer a leaf an order which it has from another relay.
+	minOfferWait = 2 * time.Second
+	// batchServiceTime is how long a relay is served in full after a batch has overflowed recentOrders.
+	batchServiceTime = 2 * liveDeadline
+	// dependenceOrderCount is the number of orders for which a bit of dependence.neededOrders counts.
+	dependenceOrderCount = 2
+)
+
+// dependence is a leaf's evidence that it is the only path between a relay and a publisher.
+type dependence struct {
+	// neededOrders has a bit, newest lowest, for each order that the relay got from this leaf before any other source.
+	// The leaf's own orders have none, and a catch-up counts as the newest.
+	neededOrders uint64
+	// hasSeenForeignOrder is set once the leaf has received a new order while the link was open.
+	hasSeenForeignOrder bool
+	// batchServedUntil is set by serveBatch, and compareAt is 0 unless a digest is due.
+	batchServedUntil, compareAt time.Duration
+}
+
+func (t *Transfer) isPinned(n *neighbor) bool {
+	return t.config.IsPinned != nil && t.config.IsPinned(n.link)
+}
 
 // mayUploadTo reports whether this leaf serves the relay n merely because n seems to need it. Any relay can seem to,
 // and on a slow link, that would cost the leaf its own deadlines.
 func (t *Transfer) mayUploadTo(n *neighbor) bool {
-	return !t.getAccess().IsSlow() || t.config.IsPinned != nil && t.config.IsPinned(n.link)
+	return !t.getAccess().IsSlow() || t.isPinned(n) || n.link.IsLocal()
 }
 
 // IsDependent reports whether the relay on l has subscribed to this leaf for lack of other sources, and is served in full.
@@ -23,14 +44,112 @@ func (t *Transfer) IsDependent(l *link.Link) bool {
 	return n != nil && n.subscription.CopyCount > 0 && t.mayUploadTo(n)
 }
 
+// IsExemptFromRation reports whether this leaf serves the relay on l in full, whatever its other relays hold.
+func (t *Transfer) IsExemptFromRation(now time.Duration, l *link.Link) bool {
+	n := t.byLink.Get(l)
+	return n != nil && (t.IsDependent(l) || l.IsLocal() || now < n.batchServedUntil)
+}
+
+// MayBeOnlyPath reports whether the relay on l seems to get orders through this leaf. Until an order arrives after l has opened,
+// that is assumed of a relay that is subscribed, pinned or on the LAN.
+func (t *Transfer) MayBeOnlyPath(l *link.Link) bool {
+	n := t.byLink.Get(l)
+	return n != nil && t.mayUploadTo(n) && (n.neededOrders&(1<<dependenceOrderCount-1) != 0 ||
+		!n.hasSeenForeignOrder && (t.IsDependent(l) || l.IsLocal() || t.isPinned(n)))
+}
+
+// recordDependence follows the admission of j.
+func (t *Transfer) recordDependence(j *job) {
+	n, index := j.neighbor, t.recent.findIndex(j.Prefix)
+	if index >= 0 && n.lateOffers>>index&1 == 1 || index < 0 && !n.isRationed {
+		n.neededOrders |= 1
+	}
+}
+
+// reportFirstDelivery follows the first copy of an envelope, which n has sent. A subscription does not tell a leaf
+// whether it is the only source of this relay or a spare one.
+func (t *Transfer) reportFirstDelivery(n *neighbor, prefix uint64) {
+	if t.getAccess().IsRelay && !n.link.GetRemoteAccess().IsRelay && n.subscribedCopies > 0 {
+		n.link.Cancel(KindFirstDelivery, 0)
+		n.link.Send(link.Message{Kind: KindFirstDelivery, Priority: link.PriorityBody, Body: Offer{Prefix: prefix}.Encode()})
+	}
+}
+
+func (t *Transfer) handleFirstDelivery(n *neighbor, body []byte) error {
+	offer, err := DecodeOffer(body)
+	if index := t.recent.findIndex(offer.Prefix); err == nil && index >= 0 && !t.recent.orders[index].isOwn {
+		n.neededOrders |= 1
+	}
+	return err
+}
+
+// findCatchUpLeaf returns the first leaf of ranked that is ahead of this relay, if orders are missing and no relay is ahead.
+// The relays that have brought orders so far may all be behind that leaf.
+func (t *Transfer) findCatchUpLeaf(ranked []*neighbor) *neighbor {
+	if !t.getAccess().IsRelay || t.CountListed() == 0 {
+		return nil
+	}
+	var leaf *neighbor
+	for _, n := range ranked {
+		switch {
+		case !n.isAhead || !n.link.IsResponsive():
+		case n.link.GetRemoteAccess().IsRelay:
+			return nil
+		case leaf == nil:
+			leaf = n
+		}
+	}
+	return leaf
+}
+
+func (t *Transfer) computeOfferWait() time.Duration {
+	return max(minOfferWait, t.GetAttemptTime()+ComputeOfferPeriod(t.getAccess().Downlink))
+}
+
 // awaitOffers follows the arrival at a leaf of a live order that a relay has sent.
 func (t *Transfer) awaitOffers(now time.Duration, prefix uint64) {
 	if index := t.recent.findIndex(prefix); index >= 0 {
 		order := &t.recent.orders[index]
 		order.awaitsOffers = true
-		order.offersDueAt = now + max(minOfferWait, t.GetAttemptTime()+ComputeOfferPeriod(t.getAccess().Downlink))
+		order.offersDueAt = now + t.computeOfferWait()
 		t.offersDueAt = min(t.offersDueAt, order.offersDueAt)
+		return
 	}
+	for _, n := range t.neighbors { // The order was evicted before its body arrived.
+		if now < n.batchServedUntil {
+			t.serveBatch(now, n)
+		}
+	}
+}
+
+// handleEviction runs before the oldest of recentOrderCount orders is removed. If that is still live, a leaf can no longer
+// offer or serve it as a new order, so it reconciles with the silent relays instead.
+func (t *Transfer) handleEviction(now time.Duration) {
+	const index = recentOrderCount - 1
+	if order := &t.recent.orders[index]; t.getAccess().IsRelay || order.isOwn || now-order.verifiedAt >= liveDeadline {
+		return
+	}
+	for _, n := range t.listSilentRelays(1 << index) {
+		t.serveBatch(now, n)
+	}
+}
+
+func (t *Transfer) serveBatch(now time.Duration, n *neighbor) {
+	n.batchServedUntil = now + batchServiceTime
+	t.scheduleComparison(now, n)
+}
+
+// handleDroppedOffer makes a leaf reconcile with n, since its next periodic digest on that link may be minutes away.
+func (t *Transfer) handleDroppedOffer(now time.Duration, n *neighbor) {
+	if !t.getAccess().IsRelay && t.mayUploadTo(n) && !n.hasFalseOffers(now) {
+		t.scheduleComparison(now, n)
+	}
+}
+
+// scheduleComparison postpones a pending comparison, so that a batch causes one.
+func (t *Transfer) scheduleComparison(now time.Duration, n *neighbor) {
+	n.compareAt = now + t.computeOfferWait()
+	t.offersDueAt = min(t.offersDueAt, n.compareAt)
 }
 
 // offerToSilentRelays passes each such order to the relays that have not offered it in time. This leaf may be their only
@@ -47,17 +166,34 @@ func (t *Transfer) offerToSilentRelays(now time.Duration) {
 			t.sendLateOffers(now, order.prefix, 1<<index)
 		}
 	}
+	for _, n := range t.neighbors {
+		switch {
+		case n.compareAt == 0:
+		case now < n.compareAt:
+			t.offersDueAt = min(t.offersDueAt, n.compareAt)
+		default:
+			n.compareAt = 0
+			t.config.SendDigest(now, n.link)
+		}
+	}
 }
 
-// sendLateOffers takes the bit of the order in source.offerHistory.
-func (t *Transfer) sendLateOffers(now time.Duration, prefix, orderBit uint64) {
+// listSilentRelays returns the relays that have not offered an order, and that this leaf may pass it to.
+// orderBit is the bit of the order in source.offerHistory.
+func (t *Transfer) listSilentRelays(orderBit uint64) []*neighbor {
 	hasReachedFleet := slices.ContainsFunc(t.neighbors, func(n *neighbor) bool {
 		return n.offerHistory&orderBit != 0 && n.link.GetRemoteAccess().IsRelay && n.subscription.CopyCount == 0
 	})
+	return slices.DeleteFunc(t.listReceivers(true), func(n *neighbor) bool {
+		return n.offerHistory&orderBit != 0 || !n.link.GetRemoteAccess().IsRelay || hasReachedFleet && !t.mayUploadTo(n)
+	})
+}
+
+// sendLateOffers includes unresponsive links, which retransmit the offer when an outage ends.
+func (t *Transfer) sendLateOffers(now time.Duration, prefix, orderBit uint64) {
 	receivers := t.listReceivers(false)
-	for _, n := range t.listReceivers(true) {
-		isSilent := n.offerHistory&orderBit == 0 && !slices.Contains(receivers, n)
-		if isSilent && n.link.IsResponsive() && (!hasReachedFleet || t.mayUploadTo(n)) {
+	for _, n := range t.listSilentRelays(orderBit) {
+		if !slices.Contains(receivers, n) {
 			n.lateOffers |= orderBit
 			t.sendOffer(now, n, t.buildOffer(now, prefix))
 		}

@@ -18,6 +18,8 @@ const (
 	KindEnvelope                                // EnvelopePart
 	KindPiece                                   // Piece
 	KindChainPart                               // EnvelopePart, with a part of what a ChainStore holds
+	// KindFirstDelivery tells a leaf that a subscribed relay got an order from it first. Its body is an Offer.
+	KindFirstDelivery
 )
 
 // Limits of the wire format.

@@ -196,6 +196,7 @@ func (t *Transfer) addOfferedItem(now time.Duration, n *neighbor, offer Offer) *
 		isQueued := slices.ContainsFunc(n.queuedOffers, func(queued queuedOffer) bool { return queued.Prefix == offer.Prefix })
 		if len(n.queuedOffers) == maxQueuedOfferCount {
 			n.chargeExcessOffer(now)
+			t.handleDroppedOffer(now, n)
 		} else if !isQueued {
 			n.queuedOffers = append(n.queuedOffers, queuedOffer{offer, now})
 			t.hasQueuedOffers = true

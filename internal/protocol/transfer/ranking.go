@@ -256,7 +256,7 @@ func (t *Transfer) updateSubscriptions(now time.Duration, ranked []*neighbor) {
 }
 
 // choosePushers returns up to linkCount of ranked. A subscription makes a leaf upload, so it is chosen only if
-// there is no relay, or if this peer is a relay to which fewer than two others bring orders.
+// there is no relay, or if this peer is a relay to which fewer than two others bring orders, or that needs it to catch up.
 func (t *Transfer) choosePushers(now time.Duration, ranked []*neighbor, linkCount int) []*neighbor {
 	var chosen []*neighbor
 	var bestLeaf *neighbor
@@ -272,6 +272,9 @@ func (t *Transfer) choosePushers(now time.Duration, ranked []*neighbor, linkCoun
 		if n.getOfferRate() > minOfferRate {
 			offeringCount++
 		}
+	}
+	if leaf := t.findCatchUpLeaf(ranked); leaf != nil {
+		return append(chosen, leaf)
 	}
 	if bestLeaf != nil && (len(chosen) == 0 || t.getAccess().IsRelay && offeringCount < 2) {
 		chosen = append(chosen, bestLeaf)

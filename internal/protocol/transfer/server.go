@@ -46,7 +46,7 @@ func (t *Transfer) handleRequest(now time.Duration, n *neighbor, body []byte) er
 	}
 	n.link.RecordRequest()
 	t.refundExpired(n)
-	n.neededFrom, n.isRationed = t.config.GetNeededFrom(n.link), t.config.HasBetterSources(n.link)
+	n.neededFrom, n.isRationed = t.config.GetNeededFrom(n.link), t.config.HasBetterSources(now, n.link)
 	if slices.ContainsFunc(message.Items, func(item RequestItem) bool { return !item.IsLive }) {
 		t.server.catchUpClientCount = t.countCatchUpClients(n)
 	}
@@ -55,7 +55,10 @@ func (t *Transfer) handleRequest(now time.Duration, n *neighbor, body []byte) er
 		j := &job{RequestItem: asked, neighbor: n, tag: message.FirstTag + uint16(index), expiresAt: expiresAt}
 		// Its client asks for copies because responses are late, and they would be later still.
 		j.IsRepeated = j.IsRepeated && !t.config.Endpoint.IsUplinkOverloaded()
-		isServed = t.startJob(now, j) || isServed
+		if t.startJob(now, j) {
+			isServed = true
+			t.recordDependence(j)
+		}
 	}
 	if isServed {
 		n.activeUntil = now + clientIdleTimeout + 4*n.link.RetransmitTimeout()

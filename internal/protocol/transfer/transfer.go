@@ -52,9 +52,11 @@ type Config struct {
 	// IsResuming reports that the process has just been suspended, so the packets that arrive may be old.
 	IsResuming func(now time.Duration) bool
 	// HasBetterSources reports that this peer is a leaf which an honest client on a link does not need.
-	HasBetterSources func(*link.Link) bool
+	HasBetterSources func(now time.Duration, l *link.Link) bool
 	// IsPinned reports whether the operator has pinned the remote peer of a link. It may be nil.
 	IsPinned func(*link.Link) bool
+	// SendDigest starts a reconciliation on a link.
+	SendDigest func(now time.Duration, l *link.Link)
 	// GetNeededFrom returns the issue time before which a client on a link claims to hold every order of this peer.
 	GetNeededFrom func(*link.Link) int64
 
@@ -73,6 +75,7 @@ type neighbor struct {
 	source
 	subscriber
 	client
+	dependence
 }
 
 // Transfer is one peer's part of the protocol.
@@ -96,7 +99,7 @@ type Transfer struct {
 	// isOutpaced is hasFasterNeighbors as of the start of the last body.
 	isOutpaced bool
 
-	// offersDueAt is the earliest recentOrder.offersDueAt.
+	// offersDueAt is the earliest recentOrder.offersDueAt or dependence.compareAt.
 	offersDueAt time.Duration
 	// heardAt is the time of the last message, and resumedAt that of the first after a silence.
 	heardAt, resumedAt time.Duration
@@ -200,6 +203,8 @@ func (t *Transfer) HandleMessage(now time.Duration, l *link.Link, kind wire.Kind
 		return t.handleEnvelopePart(now, n, body)
 	case KindChainPart:
 		return t.handleChainPart(now, n, body)
+	case KindFirstDelivery:
+		return t.handleFirstDelivery(n, body)
 	case KindPiece:
 		return t.handlePiece(now, n, body)
 	}

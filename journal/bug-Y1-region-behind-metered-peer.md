@@ -1,0 +1,8 @@
+# Y1: three relays behind a metered peer could not catch up
+
+- **Found by** an independent tester (a model) of the transport fixes.
+- **Symptom.** They had none of 20 missed orders after 150 s. On a LAN that was a regression from N10, which made the stations relays.
+- **Cause.** The leaf served only subscribers in full, and a relay did not subscribe to a leaf once two relays had offered orders, even relays behind that leaf.
+- **Fix.** A relay with missing orders subscribes to a leaf that is ahead while no relay is (`findCatchUpLeaf`). A leaf never rations a link inside its LAN.
+- **Test.** `TestRegionCatchesUpThroughAMeteredPeer`, with and without a pin, which fails without the fix.
+- **Cost.** The leaf uploads the missed orders. A neighboring relay that falsely claims to be ahead prevents this subscription (from reading).

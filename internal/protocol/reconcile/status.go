@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"cmp"
 	"encoding/binary"
 	"time"
 
@@ -50,8 +51,10 @@ type progress struct {
 	isRecheckDue bool
 	// completeUntil is the newest issue time when the peer last knew that it lacked nothing.
 	completeUntil int64
-	confirmedAt   time.Duration // of the first confirmation since the peer last had none
-	gap           *Gap
+	// isMarkSaved means that the saved state includes completeUntil, because the log has later orders.
+	isMarkSaved bool
+	confirmedAt time.Duration // of the first confirmation since the peer last had none
+	gap         *Gap
 
 	fetchedCount, queryCount int
 }
@@ -59,10 +62,32 @@ type progress struct {
 func newProgress(held *orderset.OrderSet, savedState []byte) progress {
 	p := progress{completeUntil: held.NewestIssuedAt(), confirmedAt: wire.Never}
 	reader := wire.NewReader(savedState)
-	if gap := (Gap{From: int64(reader.Uint64()), Until: int64(reader.Uint64())}); reader.Err() == nil {
+	if gap := (Gap{From: int64(reader.Uint64()), Until: int64(reader.Uint64())}); reader.Err() == nil && gap != (Gap{}) {
 		p.gap = &gap
 	}
+	if mark := int64(reader.Uint64()); reader.Err() == nil {
+		p.completeUntil, p.isMarkSaved = min(p.completeUntil, mark), true
+	}
 	return p
+}
+
+func (r *Reconciler) saveProgress() {
+	p := &r.progress
+	gap := cmp.Or(p.gap, &Gap{})
+	encoded := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(gap.From)), uint64(gap.Until))
+	if p.isMarkSaved {
+		encoded = binary.BigEndian.AppendUint64(encoded, uint64(p.completeUntil))
+	}
+	r.config.SaveState(encoded)
+}
+
+// updateMark keeps completeUntil on disk during a catch-up, which fetches the newest orders first and may be interrupted.
+func (r *Reconciler) updateMark() {
+	p := &r.progress
+	if needsMark := p.completeUntil > 0 && p.completeUntil < r.orderSet.NewestIssuedAt(); needsMark != p.isMarkSaved {
+		p.isMarkSaved = needsMark
+		r.saveProgress()
+	}
 }
 
 // detectGap runs after each accepted order. A live order at a synchronized peer is no evidence of a gap,
@@ -73,8 +98,7 @@ func (r *Reconciler) detectGap(origin orderset.Origin) {
 	if start := r.orderSet.WindowStart(); !isComplete && p.completeUntil > 0 && start > p.completeUntil {
 		if p.gap == nil || *p.gap != (Gap{p.completeUntil, start}) {
 			p.gap = &Gap{From: p.completeUntil, Until: start}
-			encoded := binary.BigEndian.AppendUint64(nil, uint64(p.gap.From))
-			r.config.SaveState(binary.BigEndian.AppendUint64(encoded, uint64(start)))
+			r.saveProgress()
 			r.config.Logger.Warn("peer was away longer than the retention window; orders issued in the gap cannot be fetched",
 				"gap_from", time.UnixMilli(p.gap.From).UTC(), "gap_until", time.UnixMilli(start).UTC())
 		}
@@ -82,6 +106,7 @@ func (r *Reconciler) detectGap(origin orderset.Origin) {
 	if p.isSynchronized {
 		p.completeUntil = r.orderSet.NewestIssuedAt()
 	}
+	r.updateMark()
 }
 
 // HandleWindowChanged forgets what followed from a window that a discount has moved back.
@@ -90,7 +115,7 @@ func (r *Reconciler) HandleWindowChanged() {
 	p.completeUntil = min(p.completeUntil, r.orderSet.NewestIssuedAt())
 	if p.gap != nil && p.gap.Until > r.orderSet.WindowStart() {
 		p.completeUntil, p.gap = min(p.completeUntil, p.gap.From), nil
-		r.config.SaveState(nil)
+		r.saveProgress()
 		r.detectGap(orderset.OriginCatchUp)
 	}
 }
@@ -127,6 +152,7 @@ func (r *Reconciler) updateProgress(now time.Duration) {
 		r.wakeAt(now + confirmationDelay/2)
 	default:
 		state.isSynchronized, state.wasSynchronized, state.completeUntil = true, true, r.orderSet.NewestIssuedAt()
+		r.updateMark()
 	}
 }
 

@@ -1,0 +1,33 @@
+package transfer
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+)
+
+func TestLeafReconcilesWithASilentRelayAfterEvictingLiveOrders(t *testing.T) {
+	class := wiredClass
+	class.Metered = true
+	f := newFixture(t, class, wiredClass, wiredClass)
+	now, sender, silent := f.network.Now(), f.links[0], f.links[1]
+	var receivers []*link.Link
+	f.config.SendDigest = func(_ time.Duration, l *link.Link) { receivers = append(receivers, l) }
+	for prefix := range uint64(100) {
+		f.addRecentOrder(recentOrder{prefix: prefix, publishedAt: now, verifiedAt: now})
+		f.creditOffer(now, f.byLink.Get(sender), prefix, true)
+		f.awaitOffers(now, prefix)
+	}
+	f.advanceTime(10 * time.Second)
+	if !slices.Equal(receivers, []*link.Link{silent}) {
+		t.Errorf("%d digests sent, expected one, to the silent relay", len(receivers))
+	}
+	if now = f.network.Now(); !f.IsExemptFromRation(now, silent) || f.IsExemptFromRation(now, sender) {
+		t.Error("expected the silent relay, and only that, to be exempt from the ration")
+	}
+	if f.IsExemptFromRation(now+batchServiceTime, silent) {
+		t.Errorf("the silent relay is still exempt after %v", batchServiceTime)
+	}
+}

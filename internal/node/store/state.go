@@ -17,7 +17,8 @@ const (
 	// MaxStateSize bounds the data of one state file.
 	MaxStateSize = 64 << 20
 
-	stateExtension = ".state"
+	stateExtension      = ".state"
+	consumerStatePrefix = "consumer"
 	// counterStateName is missing from a disk image of an earlier release, so damage must not look like its absence.
 	counterStateName = "counter"
 )
@@ -30,7 +31,7 @@ func isCriticalState(name string) bool {
 	return name == "chain" || isConsumerState(name) || isIrreplaceableState(name)
 }
 
-func isConsumerState(name string) bool { return strings.HasPrefix(name, "consumer") }
+func isConsumerState(name string) bool { return strings.HasPrefix(name, consumerStatePrefix) }
 
 // isIrreplaceableState reports whether a state records an operator's choice of a branch, which no recovery can learn.
 func isIrreplaceableState(name string) bool { return name == "fork" || name == "abandoned" }
@@ -159,6 +160,7 @@ func (s *Store) ReadStates() (map[string][]byte, error) {
 	var branchError error
 	for _, name := range names {
 		switch data, _, err := readStateFile(s.config.FileSystem, s.buildStatePath(name)); {
+		case err == nil && s.isDiscardedConsumer(name):
 		case err == nil:
 			states[name] = data
 		case errors.Is(err, fs.ErrNotExist): // removed since the listing
@@ -174,6 +176,11 @@ func (s *Store) ReadStates() (map[string][]byte, error) {
 		}
 	}
 	return states, cmp.Or(errors.Join(failures...), branchError)
+}
+
+// isDiscardedConsumer reports whether Open has discarded the state name. Its file remains while the disk fails.
+func (s *Store) isDiscardedConsumer(name string) bool {
+	return isConsumerState(name) && !s.isStateRequired(name)
 }
 
 func (s *Store) isStateRequired(name string) bool {

@@ -49,6 +49,8 @@ func (s *Store) copyStateDirectory(destination string) error {
 	for _, name := range names {
 		data, _, err := readStateFile(fileSystem, s.buildStatePath(name))
 		switch path := filepath.Join(destination, name+stateExtension); {
+		case s.isDiscardedConsumer(name):
+			continue
 		case err == nil:
 			err = writeStateFile(fileSystem, path, data)
 		case errors.Is(err, ErrDamaged) && (isIrreplaceableState(name) || name == counterStateName):

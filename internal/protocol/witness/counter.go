@@ -306,7 +306,7 @@ func (s *Service) adoptStatement(now time.Duration, witness linkKey, held statem
 	if !isKnownLoss && !c.exchanges[witness].hasAnswered {
 		s.config.Logger.Warn("the store may have lost data; starting a recovery",
 			"reason", "a witness has a later counter of this device", "saved_count", c.startCount, "stated_count", held.count)
-		c.restoreEpoch, c.holders = s.config.Random.Uint64()|1, nil
+		c.restoreEpoch, c.holders = deriveRestoreEpoch(c.logEpoch, s.config.Random.Uint64()), nil
 		s.config.LogEpoch, s.config.IsNeverRun = c.restoreEpoch, false
 		s.reopenSnapshot(now, logAge{beganAt: c.runStartedAt, wallBeganAt: s.readWallClock(now) - (now - c.runStartedAt).Milliseconds()})
 		c.isCompared = true

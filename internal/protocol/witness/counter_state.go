@@ -94,6 +94,19 @@ func decodeCounter(encoded []byte) (c savedCounter) {
 // GetRestoreEpoch identifies the latest loss that the store has not noticed, or is 0.
 func (s *Service) GetRestoreEpoch() uint64 { return s.counter.restoreEpoch }
 
+// deriveRestoreEpoch returns another epoch with the low 32 bits of logEpoch, by which findRestoreEpoch recognizes it.
+func deriveRestoreEpoch(logEpoch, random uint64) uint64 { return logEpoch ^ (random|1)<<32 }
+
+// findRestoreEpoch returns the epoch of encodedSnapshot if it was derived from logEpoch, and otherwise 0.
+func findRestoreEpoch(logEpoch uint64, encodedSnapshot []byte) uint64 {
+	reader := wire.NewReader(encodedSnapshot)
+	reader.Byte() // The epoch follows the version.
+	if epoch := reader.Uint64(); epoch != logEpoch && uint32(epoch) == uint32(logEpoch) {
+		return epoch
+	}
+	return 0
+}
+
 // loadCounter returns the counter for a store in logEpoch.
 func loadCounter(logEpoch uint64, states map[string][]byte) savedCounter {
 	encoded, isSaved := states[CounterStateName]
@@ -103,7 +116,7 @@ func loadCounter(logEpoch uint64, states map[string][]byte) savedCounter {
 		snapshot := decodeSnapshot(0, states[SnapshotStateName], logEpoch, Clocks{})
 		return savedCounter{logEpoch: logEpoch, predatesStatements: snapshot != nil && snapshot.isComplete}
 	case c.count == 0:
-		return savedCounter{logEpoch: logEpoch, isCountLost: true}
+		return savedCounter{logEpoch: logEpoch, restoreEpoch: findRestoreEpoch(logEpoch, states[SnapshotStateName]), isCountLost: true}
 	case c.logEpoch != logEpoch:
 		return savedCounter{logEpoch: logEpoch, count: c.count, baseCount: c.count}
 	}

@@ -13,7 +13,7 @@ type SavedHistory struct {
 
 // LoadSavedHistory takes the values of Config.LogEpoch, Config.IsNeverRun and Config.State.
 func LoadSavedHistory(logEpoch uint64, isNeverRun bool, states map[string][]byte) SavedHistory {
-	if c := decodeCounter(states[CounterStateName]); c.logEpoch == logEpoch && c.restoreEpoch != 0 {
+	if c := loadCounter(logEpoch, states); c.restoreEpoch != 0 {
 		logEpoch, isNeverRun = c.restoreEpoch, false
 	}
 	saved := decodeSnapshot(0, states[SnapshotStateName], logEpoch, Clocks{})

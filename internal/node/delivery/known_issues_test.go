@@ -79,3 +79,10 @@ func TestLateDetectionOfRestoreKeepsAttemptAcrossRestart(t *testing.T) {
 	d.log.SetRestoreEpoch(7) // The restore preceded the first start.
 	knownbug.ExpectFailure(t, "Z9", d.checkNextPayload(""))
 }
+
+func TestCommandPrecedesALaterSetpointThatArrivedFirst(t *testing.T) {
+	d := newDevice(t)
+	d.openConsumer("valve", client.ConsumerOptions{})
+	d.deliverOrders(newOrder("close", record.Header{Subject: "valve", IssuedAt: 1}), newOrder("open", record.Header{Subject: "valve", OneShot: true}))
+	knownbug.ExpectFailure(t, "U12", d.checkNextPayload("open"))
+}

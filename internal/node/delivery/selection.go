@@ -136,18 +136,24 @@ func (s *selection) findNext() (decision, bool) {
 	}
 }
 
-// followsShortHold reports whether an earlier entry of the same subject has a hold that ends within seconds.
-// If entry overtook it, the actuator would end in the earlier state.
+// followsShortHold reports whether entry, or one that it must not overtake, follows an entry of its subject whose hold
+// has a timeout. If it overtook that, the actuator would end in the earlier state.
 func (s *selection) followsShortHold(entry store.Entry) bool {
+	var waiting []uint64
 	for sequence := range s.state.Deferred.iterateElements() {
 		if sequence >= entry.Sequence {
 			break
-		} else if !s.state.awaitsRescan(sequence) {
-			continue
+		} else if s.state.awaitsRescan(sequence) {
+			waiting = append(waiting, sequence)
 		}
-		if earlier, _ := s.log.store.GetEntry(sequence); earlier.Subject == entry.Subject {
-			decided := s.decideEntry(sequence)
-			if decided.action == actionWait && (decided.Hold == eligibility.HoldCounter || decided.Hold == eligibility.HoldClock) {
+	}
+	subjects, hasCommand := map[string]bool{entry.Subject: true}, entry.OneShot
+	for _, sequence := range slices.Backward(waiting) {
+		if earlier, _ := s.log.store.GetEntry(sequence); subjects[earlier.Subject] || hasCommand && earlier.OneShot {
+			switch decided := s.decideEntry(sequence); {
+			case decided.action == actionDeliver:
+				subjects[earlier.Subject], hasCommand = true, hasCommand || earlier.OneShot
+			case decided.action == actionWait && decided.HasHoldTimeout() && subjects[earlier.Subject]:
 				return true
 			}
 		}

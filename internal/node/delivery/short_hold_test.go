@@ -20,3 +20,26 @@ func TestSetpointDoesNotOvertakeACommandThatWaitsAfterAStart(t *testing.T) {
 		d.expectPayloads("valve", "open", "close")
 	}
 }
+
+// Regression: only the command waited for the witnesses' verdicts, and ran last.
+func TestSetpointDoesNotOvertakeACommandUnderInquiry(t *testing.T) {
+	d, command := newDevice(t), newOrder("open", record.Header{Subject: "valve", OneShot: true})
+	d.openConsumer("valve", client.ConsumerOptions{})
+	d.setAssessment(eligibility.Assessment{Hold: eligibility.HoldSnapshotListing, IsInquiryOpen: true}, command)
+	d.deliverOrders(command, newOrder("close", record.Header{Subject: "valve"}), newOrder("notice", record.Header{}))
+	d.expectPayloads("valve", "notice")
+	d.setAssessment(eligibility.Assessment{}, command)
+	d.expectPayloads("valve", "open", "close")
+}
+
+// "stop" is not held itself, so no command may overtake it. After the inquiry's timeout, only the held order waits.
+func TestCommandDoesNotOvertakeACommandBehindAShortHold(t *testing.T) {
+	d, setpoint := newDevice(t), newOrder("open", record.Header{Subject: "valve"})
+	d.openConsumer("valve", client.ConsumerOptions{})
+	d.setAssessment(eligibility.Assessment{Hold: eligibility.HoldSnapshotListing, IsInquiryOpen: true}, setpoint)
+	d.deliverOrders(setpoint, newOrder("dose", record.Header{OneShot: true}),
+		newOrder("stop", record.Header{Subject: "valve", OneShot: true}), newOrder("siren", record.Header{OneShot: true}))
+	d.expectPayloads("valve", "dose")
+	d.setAssessment(eligibility.Assessment{Hold: eligibility.HoldSnapshotListing}, setpoint)
+	d.expectPayloads("valve", "stop", "siren")
+}

@@ -20,6 +20,13 @@ type Assessment struct {
 	Expiry             Expiry
 	// IsNewestDoubted means that the newest order in the log may be postdated, so that it expires no other yet.
 	IsNewestDoubted bool
+	// IsInquiryOpen means that Hold is HoldSnapshotListing, and that the witnesses are being asked about this order.
+	IsInquiryOpen bool
+}
+
+// HasHoldTimeout reports whether the order is held for answers of the witnesses that are awaited only until a timeout.
+func (a Assessment) HasHoldTimeout() bool {
+	return a.Hold == HoldCounter || a.Hold == HoldClock || a.IsInquiryOpen
 }
 
 // Hold is the reason why an order cannot be handed out yet.

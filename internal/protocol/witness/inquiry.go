@@ -8,6 +8,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
 )
 
 const (
@@ -50,9 +51,14 @@ func (s *Service) lacksDating(command orderset.Write) bool {
 		slices.ContainsFunc(s.snapshot.answers, func(a *answer) bool { return slices.Contains(a.undatedPrefixes, entry.ID.Prefix()) })
 }
 
+// HasInquiry reports whether an inquiry about the order id is open.
+func (s *Service) HasInquiry(id record.OrderID) bool {
+	return slices.ContainsFunc(s.recovery.inquiries, func(i *inquiry) bool { return i.entry.ID == id })
+}
+
 // addInquiry opens an inquiry about entry, unless it is a command that a witness lists as old, or maxInquiryCount is reached.
 func (s *Service) addInquiry(entry orderset.Entry) (isOpen bool) {
-	if slices.ContainsFunc(s.recovery.inquiries, func(i *inquiry) bool { return i.entry.ID == entry.ID }) {
+	if s.HasInquiry(entry.ID) {
 		return true
 	}
 	if len(s.recovery.inquiries) == maxInquiryCount || entry.OneShot && s.snapshot.isListedAsOld(entry.Precedence()) {

@@ -156,6 +156,7 @@ func checkHistory(events []event) verdict {
 		} else if observed.Kind == kindHanded && observed.Detail == actuatorConsumer {
 			c.checkNeighborSuccessor(observed)
 		}
+		c.checkPrunedEntries(observed)
 	}
 	return c.verdict
 }

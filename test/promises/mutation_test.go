@@ -300,3 +300,18 @@ func TestFullDiskThatKeepsAnOrderOutMustBeReported(t *testing.T) {
 		event{Kind: kindStatus, Peer: 2, Time: 531 * time.Second, RequestedAt: 531 * time.Second, Status: peerStatus{Generation: 1, OrderCount: 2, Healthy: true}},
 	), ruleHealthy)
 }
+
+// Peer 0 stores the order at 10 s, peer 2 at 11 s, and peer 1 at 40 s.
+func TestCappedPeerMayPruneOnlyAnOrderThatHasSpread(t *testing.T) {
+	for at, hasSpread := range map[time.Duration]bool{10500 * time.Millisecond: false, 20 * time.Second: false, 50 * time.Second: true} {
+		events := buildValidHistory()
+		log := slices.Clone(events[slices.IndexFunc(events, func(e event) bool { return e.Kind == kindFinalLog })].Log)
+		log[0].Unavailable = unavailablePruned
+		events = append(events, event{Kind: kindDiskCap}, event{Kind: kindLog, Time: at, WallTime: events[0].WallTime.Add(at), Log: log})
+		slices.SortStableFunc(events, func(a, b event) int { return cmp.Compare(a.Time, b.Time) })
+		found := checkHistory(events).violations
+		if slices.ContainsFunc(found, func(v violation) bool { return v.rule == ruleDurable }) == hasSpread {
+			t.Errorf("pruned at %v: violations %+v, expected one of rule %q: %t", at, found, ruleDurable, !hasSpread)
+		}
+	}
+}

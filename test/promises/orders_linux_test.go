@@ -111,7 +111,9 @@ func (r *run) signNewOrder(random *rand.Rand, sign func(order) error, overrides 
 	const maxAttemptCount = 5
 	for attempt := 1; ; attempt++ {
 		drafted := r.draftOrder(random, r.authority, overrides...)
-		if err := sign(drafted); err == nil || attempt == maxAttemptCount || drafted.ExpiresAt.IsZero() || time.Now().Before(drafted.ExpiresAt) {
+		err := sign(drafted)
+		isRefusedAsExpired := getExitStatus(err) > 0 && strings.Contains(err.Error(), "the order expired at ")
+		if !isRefusedAsExpired || attempt == maxAttemptCount || drafted.ExpiresAt.IsZero() || time.Now().Before(drafted.ExpiresAt) {
 			r.requireSuccess(err)
 			return drafted
 		}

@@ -108,8 +108,30 @@ func (c *checker) checkConfirmations() {
 				holders = append(holders, index)
 			}
 		}
-		if len(holders) < 2 || !isWitness(slices.Min(holders), confirmation.Peer) {
+		if !canConfirm(holders, confirmation.Peer) {
 			c.reportViolation(ruleConfirmed, confirmation, "order %.8s is confirmed while the other holders are %v", confirmation.Entry.ID, holders)
 		}
 	}
+}
+
+// checkPrunedEntries requires that each pruned order in observed has spread: two other devices, one of them a witness, have stored it.
+func (c *checker) checkPrunedEntries(observed event) {
+	for _, order := range append([]entry{observed.Entry}, observed.Log...) {
+		if order.Unavailable != unavailablePruned {
+			continue
+		}
+		var holders []int
+		for index := range c.peers {
+			if held := c.copies[copyKey{order.ID, index}]; index != observed.Peer && held != nil && !held.storedAt.After(observed.WallTime) {
+				holders = append(holders, index)
+			}
+		}
+		if !canConfirm(holders, observed.Peer) {
+			c.reportViolation(ruleDurable, observed, "order %.8s is pruned while it has spread only to %v", order.ID, holders)
+		}
+	}
+}
+
+func canConfirm(holders []int, askingIndex int) bool {
+	return len(holders) >= 2 && isWitness(slices.Min(holders), askingIndex)
 }

@@ -175,7 +175,8 @@ func TestStationThatJoinsAGroupGetsItsCurrentOrder(t *testing.T) {
 			makeNewSetpoint(drafted)
 			drafted.TargetGroups = []string{getDeviceGroup(station.index)}
 		}).ID)
-		r.actuateOrder(random, makeNewCommand, station) // The consumer has now passed the group's order.
+		// The consumer then has passed the group's order. A command of that subject would rightly keep it from being handed out.
+		r.actuateOrder(random, func(drafted *entry) { makeNewCommand(drafted); drafted.Subject = "intake/1" }, station)
 		changeGroup(getDeviceGroup(station.index))
 		station.recordEvent(event{Kind: kindOnline})
 	})

@@ -20,7 +20,7 @@ const (
 	ReasonUnknowable       = "older than the recovery snapshot"
 	ReasonPruned           = "payload pruned"
 	ReasonNoMatch          = "no consumer matches"
-	// ReasonFollowedByCommand applies to a setpoint that became current after the consumer had got a later command of its subject.
+	// ReasonFollowedByCommand applies to a setpoint that would undo a later command of its subject, which the consumer or an earlier name of it got.
 	ReasonFollowedByCommand = "followed by a one-shot command"
 	// ReasonPassed means that the consumer started after the order, or skipped it for a cause that no longer holds.
 	ReasonPassed = "passed over by the consumer"

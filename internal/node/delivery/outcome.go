@@ -73,14 +73,15 @@ func (l *Log) rankOutcome(name string, state *consumerState, sequence uint64, as
 	decided, hasPassed := l.decideEntry(state, sequence, assess), state.hasPassed(sequence)
 	skipReason := cmp.Or(findReason(state.SkippedCommands, sequence), decided.skipReason)
 	isOlderThanConsumer := sequence <= state.CreatedAfter
+	isInherited := skipReason == ReasonInherited || isOlderThanConsumer && skipReason == ReasonFollowedByCommand
 	switch {
 	case decided.action == actionIgnore:
 		return rankNoMatch, ReasonNoMatch
 	case skipReason == "" && hasPassed && sequence <= state.ForgottenThrough:
 		return rankAcknowledged, ""
-	case skipReason == ReasonInherited && (state.Unresolved.contains(sequence) || !hasPassed && l.isSkipReported(decided)):
+	case isInherited && (state.Unresolved.contains(sequence) || !hasPassed && l.isSkipReported(decided)):
 		return rankSkipped, skipReason // Only a dismissal confirms that the other consumer was an earlier name of this one.
-	case isOlderThanConsumer && (hasPassed && state.Options.StartAtEnd || skipReason == ReasonSuperseded || skipReason == ReasonInherited):
+	case isOlderThanConsumer && (hasPassed && state.Options.StartAtEnd || skipReason == ReasonSuperseded || isInherited):
 		return rankPassed, cmp.Or(skipReason, ReasonPassed)
 	case skipReason == ReasonSuperseded:
 		return rankSuperseded, skipReason

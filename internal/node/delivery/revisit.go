@@ -56,7 +56,11 @@ func (l *Log) updateView(state *consumerState) *consumerState {
 		if !isDue {
 			continue
 		}
-		if state.hasPassed(sequence) && history.hasCommand && l.isFollowedByCommand(state, previous, history.current, history.highestHanded) {
+		// The position is not saved after an entry that did not match, so such an entry counts as passed.
+		isPassed := state.hasPassed(sequence) || !state.wasHandedOut(sequence) && !previous.matches(history.current)
+		if isPassed && history.hasCommand && !state.Options.IncludeSuperseded && l.isFollowedByCommand(state, previous, history.current, history.highestHanded) {
+			state.deferThrough(sequence)
+			state.removeDeferred(sequence)
 			state.removeResults(sequence, sequence)
 			state.recordSkip(history.current, ReasonFollowedByCommand, true)
 		} else {

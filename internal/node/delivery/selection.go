@@ -66,6 +66,8 @@ func (l *Log) decideEntry(state *consumerState, sequence uint64, assess eligibil
 		d.action = actionSkip
 	} else if d.Hold != eligibility.HoldNone {
 		d.action = actionWait
+	} else if l.isFollowedByInheritedCommand(state, entry, options.Groups) {
+		d.action, d.skipReason = actionSkip, ReasonFollowedByCommand
 	}
 	return d
 }

@@ -124,7 +124,7 @@ func (d *decision) hasLapsed() bool {
 
 // isSkipReported selects the skips that leave an actuator in another state than the administrators ordered.
 func (l *Log) isSkipReported(skipped decision) bool {
-	return (skipped.entry.OneShot || skipped.hasLapsed()) && l.isRecent(skipped.entry)
+	return (skipped.entry.OneShot || skipped.hasLapsed() || skipped.skipReason == ReasonFollowedByCommand) && l.isRecent(skipped.entry)
 }
 
 // isRecent measures the age of a setpoint from its expiry, if it has one.

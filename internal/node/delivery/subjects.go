@@ -62,6 +62,17 @@ func (c *Consumers) GetSubject(name string, epoch uint64, subject string) (clien
 // isFollowedByCommand reports whether the consumer may have got a one-shot command of the subject after both setpoint and
 // lastSetpoint. A passed setpoint is never handed out then, since it could undo the command. Entries were passed under passedView.
 func (l *Log) isFollowedByCommand(state *consumerState, passedView *view, setpoint, lastSetpoint store.Entry) bool {
+	mayHaveGot := func(entry store.Entry) bool {
+		return state.wasHandedOut(entry.Sequence) ||
+			entry.Sequence <= state.ForgottenThrough && passedView.matches(entry) && state.hasPassed(entry.Sequence)
+	}
+	// Sequence numbers give the order of two handouts. Otherwise they only give the order of arrival.
+	isLater := func(command, other store.Entry) bool {
+		if mayHaveGot(command) && mayHaveGot(other) {
+			return command.Sequence > other.Sequence
+		}
+		return l.isIssuedAfter(command, other)
+	}
 	for entry := range l.iterateEntries(0) {
 		if !entry.OneShot || entry.Subject != setpoint.Subject || l.isAbandoned(entry.ID) {
 			continue
@@ -70,15 +81,39 @@ func (l *Log) isFollowedByCommand(state *consumerState, passedView *view, setpoi
 		// A skipped command may have run under another name, or before a recovery, which changes the sequence.
 		mayHaveRun := l.hasLostState() || entry.Recovered || state.isCoveredByLostState(entry.Sequence) ||
 			state.InheritedCommands.contains(entry.Sequence) || state.InheritedAttempts.contains(entry.Sequence)
-		isLater := isPassed && mayHaveRun && entry.IssuedAt > max(setpoint.IssuedAt, lastSetpoint.IssuedAt)
-		if state.wasHandedOut(entry.Sequence) || isPassed && entry.Sequence <= state.ForgottenThrough {
-			isLater = entry.Sequence > max(setpoint.Sequence, lastSetpoint.Sequence)
-		}
-		if isLater {
+		if (mayHaveGot(entry) || isPassed && mayHaveRun) && isLater(entry, setpoint) && isLater(entry, lastSetpoint) {
 			return true
 		}
 	}
 	return false
+}
+
+// isFollowedByInheritedCommand reports whether entry is an unread setpoint in the backlog of a new name that would undo
+// a later command, which that name skips because another name was handed it.
+func (l *Log) isFollowedByInheritedCommand(state *consumerState, entry store.Entry, targets []string) bool {
+	if entry.OneShot || entry.Sequence > state.CreatedAfter || state.Options.IncludeSuperseded || state.Options.IncludeRecovered ||
+		state.hasPassed(entry.Sequence) || state.LastHanded[entry.Subject] != 0 { // updateView has checked a subject of LastHanded.
+		return false
+	}
+	hasLaterCommand := func(commands sequenceSet) bool {
+		for sequence := range commands.iterateElements() {
+			command, _ := l.store.GetEntry(sequence)
+			if command.Subject == entry.Subject && isTargeted(command, targets) && !l.isAbandoned(command.ID) && l.isIssuedAfter(command, entry) {
+				return true
+			}
+		}
+		return false
+	}
+	return hasLaterCommand(state.InheritedCommands) ||
+		state.Options.OneShotRetry == client.OneShotRetryNever && hasLaterCommand(state.InheritedAttempts)
+}
+
+// isIssuedAfter compares issue times less their discounts, then signed issue times, then sequence numbers.
+func (l *Log) isIssuedAfter(a, b store.Entry) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return cmp.Or(cmp.Compare(l.summary.getEffectiveTime(a), l.summary.getEffectiveTime(b)),
+		cmp.Compare(a.IssuedAt, b.IssuedAt), cmp.Compare(a.Sequence, b.Sequence)) > 0
 }
 
 // listPredecessorExpiries maps each subject of a consumer to the time at which all but its current setpoint have expired, or to 0.

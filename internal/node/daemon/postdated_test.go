@@ -1,17 +1,31 @@
 package daemon
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
 )
 
-// Clocks in 1970 let the order in without a discount, as earlier releases did.
 func TestLogWithPostdatedOrderAcceptsCurrentOrdersAgain(t *testing.T) {
 	t.Parallel()
+	t.Run("correction issued after the restart", func(t *testing.T) {
+		t.Parallel()
+		requireSuccess(t, checkCorrectionOfStoredOrder(t, func(elapsed time.Duration) time.Duration { return elapsed + time.Second }))
+	})
+	t.Run("correction issued before the restart", func(t *testing.T) {
+		t.Parallel()
+		knownbug.ExpectFailure(t, "S1", checkCorrectionOfStoredOrder(t, func(time.Duration) time.Duration { return time.Second }))
+	})
+}
+
+// checkCorrectionOfStoredOrder returns an error if a stored postdated order supersedes its correction. Any other wrong result fails the test.
+// Clocks in 1970 let the order in without a discount, as earlier releases did.
+func checkCorrectionOfStoredOrder(t *testing.T, getIssueOffset func(elapsed time.Duration) time.Duration) (violation error) {
 	startTime := time.Now()
 	restart := func(p *testPeer, clock int64) *testPeer {
 		p.stop()
@@ -24,16 +38,19 @@ func TestLogWithPostdatedOrderAcceptsCurrentOrdersAgain(t *testing.T) {
 	command := network.SignOrder(record.Header{Subject: "siren", IssuedAt: credentials.Epoch, ExpiresAt: credentials.Epoch + time.Hour.Milliseconds()}, nil)
 	station.waitForOrderCount(0)
 	station.publishOrders(command, newOrder("gate", 365*24*time.Hour, []byte("open")))
+	time.Sleep(time.Until(startTime.Add(2 * time.Second))) // The restart follows an issue offset of 1 s on any host.
 	restart(seed, credentials.Epoch)
 	restart(station, credentials.Epoch)
 	for _, p := range []*testPeer{seed, station} {
 		p.waitForStatus("the window to move back", func(status client.Status) bool { return status.WindowStart.UnixMilli() < credentials.Epoch })
 	}
 
-	station.publishOrders(newOrder("gate", time.Since(startTime)+time.Second, []byte("close")), command)
+	station.publishOrders(newOrder("gate", getIssueOffset(time.Since(startTime)), []byte("close")), command)
 	for _, p := range []*testPeer{seed, station} {
 		p.waitForOrderCount(3)
-		if log := p.readLog(); log[0].Expired || !log[1].Superseded || log[2].Superseded || !log[1].GetEffectiveTime().Before(log[2].GetEffectiveTime()) {
+		if log := p.readLog(); !log[0].Expired && !log[1].Superseded && log[2].Superseded {
+			violation = errors.New("the postdated order supersedes its correction")
+		} else if log[0].Expired || !log[1].Superseded || log[2].Superseded || !log[1].GetEffectiveTime().Before(log[2].GetEffectiveTime()) {
 			t.Errorf("log %+v, expected a valid command, a superseded order and a current one", log)
 		}
 	}
@@ -44,6 +61,7 @@ func TestLogWithPostdatedOrderAcceptsCurrentOrdersAgain(t *testing.T) {
 	if start := snapshot.GetWindowStart(); start > credentials.Epoch {
 		t.Errorf("the saved window starts at %d, expected at most %d", start, credentials.Epoch)
 	}
+	return violation
 }
 
 func TestPublishCallsNoCommandExpiredThatTheClocksCallValid(t *testing.T) {

@@ -1,9 +1,7 @@
 package peer
 
 import (
-	"fmt"
 	"maps"
-	"slices"
 	"testing"
 	"time"
 
@@ -104,11 +102,7 @@ func TestCorrectionThatIsCaughtUpAfterThePostdatedTimeIsExecuted(t *testing.T) {
 	setOffline(false, station)
 	f.restart(station, witnesses...)
 	f.settle()
-	var err error
-	if actions, expected := station.actuator.actions, []string{"open", "close"}; !slices.Equal(actions, expected) {
-		err = fmt.Errorf("actions %q, expected %q", actions, expected)
-	}
-	knownbug.ExpectFailure(t, "I7", err)
+	knownbug.ExpectFailure(t, "I7", checkCorrectionExecuted(t, station))
 }
 
 func TestThreeClocksOutweighAnIssueTimeUnderAnHourAhead(t *testing.T) {

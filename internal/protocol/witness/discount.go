@@ -72,13 +72,14 @@ func (s *Service) isIssueTimeReached(now, at time.Duration, entry *orderset.Entr
 }
 
 // isStillAhead reports whether entry's issue time is in the future by the device's clock, which must not be outvoted.
-// A device whose clock was never set uses the median.
+// The median replaces a clock that was never set, and an untrusted one that certainClockCount lagging clocks outvote.
 func (s *Service) isStillAhead(now time.Duration, entry *orderset.Entry) bool {
-	wallTime := s.readWallClock(now)
-	if wallTime < minPlausibleTime {
+	wallTime, tolerance := s.readWallClock(now), record.MaxClockSkew.Milliseconds()
+	laggingCount, isDecisive := s.countClocks(now, now, func(clockTime int64) bool { return isLagging(clockTime, entry.IssuedAt, tolerance) })
+	if wallTime < minPlausibleTime || isDecisive && laggingCount >= certainClockCount && !s.config.IsWallClockTrusted {
 		wallTime = s.clock.readMedian(now)
 	}
-	return isLagging(wallTime, entry.IssuedAt, record.MaxClockSkew.Milliseconds()) && !s.isIssueTimeReached(now, now, entry)
+	return isLagging(wallTime, entry.IssuedAt, tolerance) && !s.isIssueTimeReached(now, now, entry)
 }
 
 // isCorrection reports whether other was issued between effectiveTime, that of postdated, and its own arrival. Once the signed

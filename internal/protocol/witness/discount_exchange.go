@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -10,6 +11,23 @@ import (
 
 // A KindDiscounts has up to maxStatedDiscountCount discounts, each of at most maxDiscountSize bytes.
 const maxStatedDiscountCount, maxDiscountSize = 8, 42
+
+// requestDiscounts starts a round if most of the clocks call issuedAt postdated, since witnesses state discounts only in a round.
+// Each signed issue time starts at most one, so a replayed header starts none.
+func (s *Service) requestDiscounts(now time.Duration, issuedAt int64) {
+	p := &s.postdated
+	if p.requestedIssueTimes[issuedAt] || s.countLaggingClocks(now, now, issuedAt) == 0 {
+		return
+	}
+	if p.requestedIssueTimes == nil {
+		p.requestedIssueTimes = map[int64]bool{}
+	}
+	medianTime := s.clock.readMedian(now)
+	maps.DeleteFunc(p.requestedIssueTimes, func(issueTime int64, _ bool) bool { return issueTime < medianTime })
+	if p.requestedIssueTimes[issuedAt] = true; !s.IsDoubting(now) {
+		s.forceDoubtRound(now)
+	}
+}
 
 // sendDiscounts precedes an answer with the time. It states the discounts of the orders that are still postdated.
 func (s *Service) sendDiscounts(now time.Duration, l *link.Link) {

@@ -35,6 +35,8 @@ type postdatedOrders struct {
 	doubtedSubjects map[uint64]bool
 	// highestDoubted is the highest issue time that has started a round, so a replayed header starts none.
 	highestDoubted int64
+	// requestedIssueTimes holds the future issue times for which requestDiscounts has run.
+	requestedIssueTimes map[int64]bool
 }
 
 // countLaggingClocks returns the number of clocks that put issuedAt over maxIssueLead after the monotonic time at,
@@ -96,6 +98,7 @@ func (s *Service) HandleIssueTime(now time.Duration, header *record.Header) {
 			p.highestDoubted = header.IssuedAt
 			s.startDoubtRound(now)
 		}
+		s.requestDiscounts(now, header.IssuedAt)
 	} else if len(c.samples) > 0 || s.config.WallClock == nil || s.readWallClock(now) >= minPlausibleTime {
 		return
 	}
@@ -117,8 +120,12 @@ func (s *Service) IsDoubting(now time.Duration) bool { return now < s.clock.doub
 
 // startDoubtRound asks the witnesses until certainClockCount clocks agree, unless it has lately.
 func (s *Service) startDoubtRound(now time.Duration) {
-	if c := &s.clock; now >= c.doubtedAt+minDoubtInterval {
-		s.startClockRound(now)
-		c.doubtedAt, c.doubtUntil = now, s.computeClockDeadline(now)
+	if now >= s.clock.doubtedAt+minDoubtInterval {
+		s.forceDoubtRound(now)
 	}
+}
+
+func (s *Service) forceDoubtRound(now time.Duration) {
+	s.startClockRound(now)
+	s.clock.doubtedAt, s.clock.doubtUntil = now, s.computeClockDeadline(now)
 }

@@ -19,6 +19,8 @@ same state whether or not the lost disk ran it. The counter does not help, becau
 Skipping every such command would skip all that reach a witness late. It stays at `attempt` 2, which the default bridges skip.
 Reports are not saved, so a witness that restarts, or sees the adoption before it answers, falls under that case.
 
+On real processes, the reproduced case still showed in 1 of 6 runs after the fix, on a busy host. That run was not traced.
+
 ## Test and cost
 
 `TestReportedCommandIsNotRepeatedAfterItsAdoption`. Each page scans the table of reports.

@@ -212,18 +212,30 @@ func (r *report) checkClock(now time.Time, snapshot *daemon.Snapshot, isTrusted 
 	}
 }
 
+type fileSystemState struct {
+	// freeBytes is the space that an unprivileged user can fill.
+	freeBytes   int64
+	isVolatile  bool
+	isReadOnly  bool
+	lacksInodes bool
+}
+
 func (r *report) checkSpace(directory datadir.Directory, logBytes int64, maxMiB uint32) {
-	freeBytes, isVolatile, err := examineFileSystem(string(directory))
-	neededBytes := int64(fullRetentionBytes)
+	fileSystem, err := examineFileSystem(string(directory))
+	freeBytes, neededBytes := fileSystem.freeBytes, int64(fullRetentionBytes)
 	if maxMiB != 0 {
 		neededBytes = min(neededBytes, int64(maxMiB)<<20)
 	}
 	switch {
 	case err != nil:
 		r.add(checkDisk, LevelFail, "examine the file system of %s: %v", directory, err)
+	case fileSystem.isReadOnly:
+		r.add(checkDisk, LevelFail, "the file system of %s is read-only, so nothing is delivered; check it, and mount it writable", directory)
+	case fileSystem.lacksInodes:
+		r.add(checkDisk, LevelFail, "the file system of %s has no free inodes, so no file can be created; delete other files", directory)
 	case freeBytes < minFreeBytes:
 		r.add(checkDisk, LevelFail, "%d KiB are free, and a full disk delivers nothing; free space, or set storage.max_mib", freeBytes>>10)
-	case isVolatile:
+	case fileSystem.isVolatile:
 		r.add(checkDisk, LevelWarning, "%s is in RAM, so a reboot loses the key and the log; move it to persistent storage", directory)
 	case freeBytes+logBytes < neededBytes:
 		r.add(checkDisk, LevelWarning, "%d MiB are free, but the log can grow to %d MiB; free space, or lower storage.max_mib", freeBytes>>20, neededBytes>>20)

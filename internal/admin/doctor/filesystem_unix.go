@@ -13,14 +13,21 @@ const (
 	ramfsType = 0x858458f6
 )
 
-// examineFileSystem returns the space that an unprivileged user can fill.
-func examineFileSystem(path string) (freeBytes int64, isVolatile bool, err error) {
+// readOnlyFlag is ST_RDONLY on Linux, and MNT_RDONLY on macOS.
+const readOnlyFlag = 1
+
+func examineFileSystem(path string) (fileSystemState, error) {
 	var statistics syscall.Statfs_t
 	if err := syscall.Statfs(path, &statistics); err != nil {
-		return 0, false, err
+		return fileSystemState{}, err
 	}
 	fileSystemType := uint32(statistics.Type)
-	return int64(statistics.Bavail * uint64(statistics.Bsize)), fileSystemType == tmpfsType || fileSystemType == ramfsType, nil
+	return fileSystemState{
+		freeBytes:   int64(statistics.Bavail * uint64(statistics.Bsize)),
+		isVolatile:  fileSystemType == tmpfsType || fileSystemType == ramfsType,
+		isReadOnly:  statistics.Flags&readOnlyFlag != 0,
+		lacksInodes: statistics.Files > 0 && statistics.Ffree == 0, // Files is 0 where inodes have no limit.
+	}, nil
 }
 
 func getOwner(file fs.FileInfo) uint32 { return file.Sys().(*syscall.Stat_t).Uid }

@@ -137,3 +137,12 @@ func TestSkipIsReportedAfterItsCauseHasEnded(t *testing.T) {
 	}
 	d.expectOutcome(command, eligibility.OutcomeSkipped, ReasonPassed)
 }
+
+func TestCurrentFailsForDamageThatItIsTheFirstToRead(t *testing.T) {
+	d := newDevice(t)
+	d.deliverOrders(newOrder("close the intake", record.Header{Subject: "intake"}))
+	d.corruptPayload("close the intake")
+	if _, err := d.log.ReadCurrentOrders(nil); !client.HasCode(err, client.CodeUnavailable) {
+		t.Errorf("ReadCurrentOrders returned error %v, expected code %s", err, client.CodeUnavailable)
+	}
+}

@@ -206,6 +206,11 @@ func (l *Log) ReadCurrentOrders(subjectPatterns []string) (iter.Seq[client.Order
 	}
 	for _, subject := range subjects {
 		current, isFound := l.evaluateLatestEntry(subject)
+		if isFound && current.entry.State == store.StateStored { // The core holds an entry only after a read has failed.
+			if _, err := l.store.Read(current.entry.Sequence); errors.Is(err, store.ErrDamaged) {
+				current.Hold = eligibility.HoldRepair
+			}
+		}
 		switch {
 		case current.Hold != eligibility.HoldNone && current.Hold != eligibility.HoldCounter: // A reader repeats nothing.
 			return nil, client.NewError(client.CodeUnavailable, "the current order of subject %q is not known yet: order %s is held (%s)",

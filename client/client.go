@@ -100,6 +100,15 @@ func (c *Client) Call(ctx context.Context, method, path string, request, respons
 
 // openResponse returns the body of a successful response.
 func (c *Client) openResponse(ctx context.Context, method, path string, content []byte) (io.ReadCloser, error) {
+	response, err := c.sendRequest(ctx, method, path, content)
+	if err != nil {
+		return nil, err
+	}
+	return response.Body, nil
+}
+
+// sendRequest returns a successful response, whose body the caller must close.
+func (c *Client) sendRequest(ctx context.Context, method, path string, content []byte) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, method, "http://localhost"+path, bytes.NewReader(content))
 	if err != nil {
 		return nil, err
@@ -112,7 +121,7 @@ func (c *Client) openResponse(ctx context.Context, method, path string, content 
 		return nil, c.wrapConnectionError(ctx, err)
 	}
 	if response.StatusCode < http.StatusMultipleChoices {
-		return response.Body, nil
+		return response, nil
 	}
 	defer func() { _ = response.Body.Close() }()
 	apiError := &Error{Code: CodeInvalidRequest, Message: fmt.Sprintf("%s %s: %s", method, path, response.Status)}

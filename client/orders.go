@@ -15,6 +15,9 @@ import (
 	"slices"
 )
 
+// GapUntilHeader accompanies status 203 of GET /v1/current. It has the value of CatchUpStatus.GapUntil.
+const GapUntilHeader = "Quorumcast-Gap-Until"
+
 // maxLineSize bounds one encoded order: a base64 payload plus metadata.
 const maxLineSize = 256 << 10
 
@@ -42,6 +45,7 @@ func (c *Client) ReadOrders(ctx context.Context, afterCursor string) iter.Seq2[O
 // ReadCurrentOrders iterates, in log order, over the order of each subject that
 // targets this device and is neither one-shot nor superseded. The subject must
 // match one of subjectPatterns, if there are any, as in ConsumerOptions.
+// An Error with CodeIncomplete follows the last order if a subject may be missing or outdated.
 func (c *Client) ReadCurrentOrders(ctx context.Context, subjectPatterns ...string) iter.Seq2[Order, error] {
 	return c.iterateOrders(ctx, "/v1/current?"+url.Values{"subject": subjectPatterns}.Encode())
 }
@@ -75,15 +79,18 @@ func (c *Client) iterateOrders(ctx context.Context, path string) iter.Seq2[Order
 // scanOrders decodes a stream of JSON Lines or server-sent events. In both,
 // one line holds one order.
 func (c *Client) scanOrders(ctx context.Context, path string, handle func(Order) bool) error {
-	body, err := c.openResponse(ctx, http.MethodGet, path, nil)
+	response, err := c.sendRequest(ctx, http.MethodGet, path, nil)
 	if err != nil {
 		return err
 	}
-	defer func() { _ = body.Close() }()
-	reader := bufio.NewReaderSize(body, maxLineSize)
+	defer func() { _ = response.Body.Close() }()
+	reader := bufio.NewReaderSize(response.Body, maxLineSize)
 	for {
 		line, err := reader.ReadSlice('\n')
 		if errors.Is(err, io.EOF) && len(line) == 0 {
+			if gapUntil := response.Header.Get(GapUntilHeader); gapUntil != "" {
+				return NewError(CodeIncomplete, "orders issued before %s were too old to fetch, so a subject without a later order may be missing or outdated", gapUntil)
+			}
 			return nil
 		} else if err != nil {
 			return c.wrapConnectionError(ctx, err)

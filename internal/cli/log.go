@@ -60,7 +60,8 @@ func newCurrentCommand() *cobra.Command {
 		Long:  "Print the latest order of each subject that targets this device. In a pattern, '*' matches any text.",
 		RunE: func(command *cobra.Command, subjectPatterns []string) error {
 			peer := client.New(dataDirectory)
-			if err := writeOrders(command.OutOrStdout(), peer.ReadCurrentOrders(command.Context(), subjectPatterns...), isJSON); err != nil {
+			err := writeOrders(command.OutOrStdout(), peer.ReadCurrentOrders(command.Context(), subjectPatterns...), isJSON)
+			if err != nil && !client.HasCode(err, client.CodeIncomplete) { // reportMissingOrders names the gap.
 				return err
 			}
 			status, err := peer.GetStatus(command.Context())

@@ -8,10 +8,14 @@ import (
 	"iter"
 	"math"
 	"net/http"
+	"slices"
+	"strings"
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/record"
 )
+
+const jsonLinesType = "application/x-ndjson"
 
 // lineBufferSize lets about a hundred small orders share one system call.
 const lineBufferSize = 64 << 10
@@ -62,17 +66,35 @@ func (s *server) serveCurrentOrders(writer http.ResponseWriter, request *http.Re
 	if s.peer.IsRecovering() {
 		return client.NewError(client.CodeUnavailable, "this peer is recovering, so its log may lack the current orders; try again when 'quorumcast status' shows that it is synchronized")
 	}
-	orders, err := s.log.ReadCurrentOrders(request.URL.Query()["subject"])
+	subjectPatterns := request.URL.Query()["subject"]
+	orders, err := s.log.ReadCurrentOrders(subjectPatterns)
 	if err != nil {
 		return err
+	}
+	if gapUntil := s.peer.GetStatus().CatchUp.GapUntil; !gapUntil.IsZero() && !hasLaterOrders(subjectPatterns, s.limitMemory(request, orders), gapUntil) {
+		writer.Header().Set(client.GapUntilHeader, gapUntil.String())
+		writer.Header().Set("Content-Type", jsonLinesType)
+		writer.WriteHeader(http.StatusNonAuthoritativeInfo)
 	}
 	writeOrderLines(writer, s.limitMemory(request, orders), math.MaxUint64)
 	return nil
 }
 
+// hasLaterOrders reports whether each of subjectPatterns names one subject, whose element of orders was not issued before gapUntil.
+func hasLaterOrders(subjectPatterns []string, orders iter.Seq[client.Order], gapUntil client.Timestamp) bool {
+	if len(subjectPatterns) == 0 || strings.Contains(strings.Join(subjectPatterns, ""), "*") {
+		return false
+	}
+	isLater := map[string]bool{}
+	for order := range orders {
+		isLater[order.Subject] = !order.IssuedAt.Before(gapUntil.Time)
+	}
+	return !slices.ContainsFunc(subjectPatterns, func(subject string) bool { return !isLater[subject] })
+}
+
 // writeOrderLines streams up to limit orders as JSON Lines.
 func writeOrderLines(writer http.ResponseWriter, orders iter.Seq[client.Order], limit uint64) {
-	writer.Header().Set("Content-Type", "application/x-ndjson")
+	writer.Header().Set("Content-Type", jsonLinesType)
 	buffer := bufio.NewWriterSize(writer, lineBufferSize)
 	encoder := json.NewEncoder(buffer)
 	for order := range orders {

@@ -291,8 +291,8 @@ func (d *Daemon) Store() *store.Store { return d.store }
 // Consumers returns the peer's durable consumers.
 func (d *Daemon) Consumers() *delivery.Consumers { return d.consumers }
 
-// GetChain returns the peer's current chain.
+// GetChain returns the chain on disk, which a restart keeps.
 func (d *Daemon) GetChain() (chain *record.Chain) {
-	d.Call(func(_ time.Duration, core *peer.Peer) { chain = core.Chain() })
+	d.Call(func(_ time.Duration, core *peer.Peer) { chain = core.GetSavedChain() })
 	return chain
 }

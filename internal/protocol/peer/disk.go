@@ -36,3 +36,6 @@ func (p *Peer) HandleDiskStalled(now time.Duration, err error) {
 	p.setTime(now)
 	p.chain.HandleSaveStalled(now, err)
 }
+
+// GetSavedChain returns the chain on disk, which is shorter than Chain while the write of a rotation fails.
+func (p *Peer) GetSavedChain() *record.Chain { return p.chain.GetSavedChain() }

@@ -278,6 +278,7 @@ func (p *Peer) Shutdown(now time.Duration) {
 	for l := range p.endpoint.Links() {
 		l.Close(link.ReasonShutdown)
 	}
+	p.successors.HandleShutdown(now)
 }
 
 // Chain returns the longest chain that the peer has verified. It is on disk, unless that write has failed.

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// maxPendingCount limits the verified headers whose orders are not held. Those of lowest precedence go first.
+	// maxPendingCount limits the verified headers whose orders are not held, apart from those that evictHeaders keeps.
 	maxPendingCount = 16384
 	// overdueDelay after its header, an order should be in the log.
 	overdueDelay = 30 * time.Second
@@ -32,6 +32,8 @@ type pendingHeader struct {
 	revision uint64
 	// subject is not saved.
 	subject string
+	// hasQueuedPredecessor means that an earlier order was accepted after this header, and so precedes its order in the write queue.
+	hasQueuedPredecessor bool
 }
 
 type pendingHeaders struct {
@@ -41,8 +43,10 @@ type pendingHeaders struct {
 	latest map[uint64][]*pendingHeader
 	// sentRevision is the last revision given to Config.SaveState, and savedRevision the last one on disk.
 	sentRevision, savedRevision uint64
-	isSaving                    bool
-	saveAt                      time.Duration
+	// keptCount is the number of headers that the last evictHeaders exempted.
+	keptCount int
+	isSaving  bool
+	saveAt    time.Duration
 }
 
 func (t *Tracker) computeGenerationTag(number uint32) uint64 {
@@ -61,7 +65,7 @@ func (t *Tracker) HandleVerified(now time.Duration, order *record.VerifiedOrder)
 
 func (t *Tracker) addHeader(now time.Duration, order *record.VerifiedOrder) {
 	if header := order.Header(); !header.OneShot {
-		t.addPending(&pendingHeader{orderset.NewEntry(order), t.computeGenerationTag(header.Generation), now, t.pending.sentRevision + 1, header.Subject})
+		t.addPending(&pendingHeader{orderset.NewEntry(order), t.computeGenerationTag(header.Generation), now, t.pending.sentRevision + 1, header.Subject, false})
 		t.hasNewHeader = true
 		t.wakeAt(now)
 	}
@@ -72,9 +76,8 @@ func (t *Tracker) addPending(header *pendingHeader) {
 	if p.byPrefix == nil {
 		p.byPrefix, p.latest = map[uint64]*pendingHeader{}, map[uint64][]*pendingHeader{}
 	}
-	if len(p.byPrefix) >= maxPendingCount {
-		median := slices.SortedFunc(maps.Values(p.byPrefix), comparePrecedence)[maxPendingCount/2]
-		t.removePending(func(other *pendingHeader) bool { return comparePrecedence(other, median) < 0 })
+	if len(p.byPrefix) >= maxPendingCount+p.keptCount {
+		t.evictHeaders()
 	}
 	p.byPrefix[header.ID.Prefix()] = header
 	if !header.Targets.Matches(t.config.Certificate.ListTargets()) {
@@ -86,6 +89,26 @@ func (t *Tracker) addPending(header *pendingHeader) {
 	} else if comparePrecedence(header, headers[index]) > 0 {
 		headers[index] = header
 	}
+}
+
+// evictHeaders forgets the headers of lowest precedence. Of each subject with a held order, it keeps the last header for
+// each target of this device, without which a consumer would get that order. The sender of any other order names its successors again.
+func (t *Tracker) evictHeaders() {
+	p, targets, isKept := &t.pending, t.config.Certificate.ListTargets(), map[*pendingHeader]bool{}
+	for subjectHash, headers := range p.latest {
+		if !t.hasOrderOfSubject(subjectHash) {
+			continue
+		}
+		for _, target := range append([]string{""}, targets...) { // Only an order for all devices matches "".
+			isOtherTarget := func(header *pendingHeader) bool { return !header.Targets.Matches([]string{target}) }
+			if matching := slices.DeleteFunc(slices.Clone(headers), isOtherTarget); len(matching) > 0 {
+				isKept[slices.MaxFunc(matching, comparePrecedence)] = true
+			}
+		}
+	}
+	lowest := slices.SortedFunc(maps.Values(p.byPrefix), comparePrecedence)[len(p.byPrefix)-maxPendingCount/2]
+	t.removePending(func(header *pendingHeader) bool { return comparePrecedence(header, lowest) < 0 && !isKept[header] })
+	p.keptCount = len(isKept)
 }
 
 func comparePrecedence(a, b *pendingHeader) int { return a.Precedence().Compare(b.Precedence()) }
@@ -194,7 +217,7 @@ func (t *Tracker) listLatest() []*pendingHeader {
 }
 
 // IsWriteHeld reports whether order must not reach the log yet, because a crash would forget its successor.
-// A successor that is held is written no later than order.
+// A successor that was accepted before order is written no later than it.
 func (t *Tracker) IsWriteHeld(order *record.VerifiedOrder) bool {
 	entry := orderset.NewEntry(order)
 	return slices.ContainsFunc(t.pending.latest[entry.SubjectHash], func(header *pendingHeader) bool {
@@ -202,8 +225,18 @@ func (t *Tracker) IsWriteHeld(order *record.VerifiedOrder) bool {
 	})
 }
 
+// markSuccessors sets hasQueuedPredecessor for an accepted order. A power cut could tear an append of both orders.
+func (t *Tracker) markSuccessors(order *record.VerifiedOrder) {
+	entry := orderset.NewEntry(order)
+	for _, header := range t.pending.latest[entry.SubjectHash] {
+		if !t.config.OrderSet.Contains(header.ID) && header.Supersedes(&entry, t.config.Certificate.ListTargets()) {
+			header.hasQueuedPredecessor = true
+		}
+	}
+}
+
 func (t *Tracker) isUnsaved(header *pendingHeader) bool {
-	return header.revision > t.pending.savedRevision && (t.config.OrderSet.AreWritesDelayed() || !t.config.OrderSet.Contains(header.ID))
+	return header.revision > t.pending.savedRevision && (header.hasQueuedPredecessor || t.config.OrderSet.AreWritesDelayed() || !t.config.OrderSet.Contains(header.ID))
 }
 
 func (t *Tracker) hasUnsavedHeader() bool {
@@ -224,7 +257,18 @@ func (t *Tracker) savePending(now time.Duration) {
 		t.wakeAt(p.saveAt)
 		return
 	}
-	encoded := []byte{stateVersion}
+	t.startSave(now)
+}
+
+// HandleShutdown saves the unsaved headers at once, even while another write is in progress. No order may be written afterwards.
+func (t *Tracker) HandleShutdown(now time.Duration) {
+	if t.hasUnsavedHeader() {
+		t.startSave(now)
+	}
+}
+
+func (t *Tracker) startSave(now time.Duration) {
+	p, encoded := &t.pending, []byte{stateVersion}
 	for _, header := range t.listLatest() {
 		encoded = binary.AppendUvarint(append(encoded, header.ID[:]...), uint64(header.Generation))
 		for _, field := range []uint64{header.generationTag, uint64(header.IssuedAt), header.SubjectHash} {

@@ -79,6 +79,7 @@ func New(now time.Duration, config Config) *Tracker {
 			t.addHeader(now, write.Order)
 		}
 		delete(t.pending.byPrefix, write.Order.ID().Prefix())
+		t.markSuccessors(write.Order)
 		t.wakeForDeferred()
 		t.rewrapPredecessors(write.Order)
 	})

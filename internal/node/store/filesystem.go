@@ -37,6 +37,8 @@ type File interface {
 	io.WriterAt
 	io.Closer
 	Truncate(size int64) error
+	// PunchHole frees a range, which then reads as zeros, and keeps the size. Not every file system can.
+	PunchHole(offset, size int64) error
 	// Sync makes the contents durable. After an error, the writes since the
 	// last successful Sync may be readable and yet never reach the disk, even
 	// if a later Sync succeeds.

@@ -10,7 +10,7 @@ import (
 )
 
 // EndEpoch makes the next Open of the store in directory start a recovery. A missing store is not an error.
-// It removes the consumers of a store that names no owner, since Open could not tell whose they are.
+// A store that names no owner then counts as another device's, since Open could not tell whose it is.
 // It fails with ErrLocked while the store is open, since that process would write its marker again.
 func EndEpoch(directory string) error {
 	lock, err := lockFileAndDirectory(filepath.Join(directory, LockFileName), os.Open)
@@ -26,11 +26,17 @@ func EndEpoch(directory string) error {
 	if err := removeFilesByPrefix(stateDirectory, markerPrefix); err != nil {
 		return err
 	}
-	_, _, err = readStateFile(OSFileSystem{}, filepath.Join(stateDirectory, ownerStateName+stateExtension))
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrDamaged) {
-		return removeFilesByPrefix(stateDirectory, consumerStatePrefix)
+	ownerPath := filepath.Join(stateDirectory, ownerStateName+stateExtension)
+	if _, _, err := readStateFile(OSFileSystem{}, ownerPath); !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, ErrDamaged) {
+		return err
 	}
-	return err
+	if err := removeFilesByPrefix(stateDirectory, consumerStatePrefix); err != nil {
+		return err
+	}
+	if err := writeStateFile(OSFileSystem{}, ownerPath, []byte(unknownOwner)); !errors.Is(err, fs.ErrNotExist) && !isUnreadable(err) {
+		return err
+	}
+	return nil
 }
 
 func removeFilesByPrefix(directory, prefix string) error {

@@ -34,6 +34,7 @@ type memoryFileSystem struct {
 	inodeCount      int64
 	isLocked        bool
 	lacksBirthTimes bool
+	lacksHoles      bool
 	capacity        int // bytes; 0 = unlimited
 	operationCount  int // of operations that change or sync something
 	syncCount       int
@@ -44,6 +45,7 @@ type memoryFileSystem struct {
 type memoryInode struct {
 	cached, durable  []byte
 	pending          []contentChange
+	holes            map[int]bool // by block index
 	birthTime        int64
 	modificationTime int64 // set by a restore; 0 = birthTime
 	badOffset        int64 // reads that cover it return EIO; 0 = none
@@ -127,6 +129,7 @@ func (m *memoryFileSystem) cutPower() {
 		} else if inode := m.durableNames[path]; inode != nil {
 			m.writeBackPartially(inode)
 			inode.cached = slices.Clone(inode.durable)
+			maps.DeleteFunc(inode.holes, func(index int, _ bool) bool { return (index+1)*blockSize > len(inode.cached) })
 		}
 	}
 	m.names = maps.Clone(m.durableNames)
@@ -161,7 +164,7 @@ func (m *memoryFileSystem) listPaths(suffix string) (paths []string) {
 func (m *memoryFileSystem) countUsedBytes() (total int) {
 	for _, inode := range m.names {
 		if inode != nil {
-			total += len(inode.cached)
+			total += len(inode.cached) - len(inode.holes)*blockSize
 		}
 	}
 	return total
@@ -211,6 +214,7 @@ func (m *memoryFileSystem) OpenFile(path string, flag int) (File, error) {
 
 func (i *memoryInode) change(change contentChange) {
 	i.cached = change.apply(i.cached)
+	maps.DeleteFunc(i.holes, func(index int, _ bool) bool { return (index+1)*blockSize > len(i.cached) })
 	i.pending = append(i.pending, change)
 }
 
@@ -320,6 +324,28 @@ func (f memoryFile) Truncate(size int64) error {
 		return err
 	}
 	f.inode.change(contentChange{offset: int(size)})
+	return nil
+}
+
+// PunchHole takes whole blocks.
+func (f memoryFile) PunchHole(offset, size int64) error {
+	f.fileSystem.mutex.Lock()
+	defer f.fileSystem.mutex.Unlock()
+	if f.fileSystem.lacksHoles {
+		return errors.ErrUnsupported
+	}
+	if err := f.fileSystem.startOperation("punch hole"); err != nil {
+		return err
+	}
+	if f.inode.holes == nil {
+		f.inode.holes = map[int]bool{}
+	}
+	for start := int(offset); start+blockSize <= min(int(offset+size), len(f.inode.cached)); start += blockSize {
+		if !f.inode.holes[start/blockSize] {
+			f.inode.change(contentChange{start, make([]byte, blockSize)})
+		}
+		f.inode.holes[start/blockSize] = true
+	}
 	return nil
 }
 

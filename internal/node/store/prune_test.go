@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -76,9 +77,34 @@ func TestNewDiskCapFreesAFullDiskWithOneSegment(t *testing.T) {
 }
 
 func TestNewDiskCapFreesAFullDiskWhoseOnlySegmentHasAnAwaitedOrder(t *testing.T) {
-	isAwaited := func(id record.OrderID) bool { return id == buildRecord(48).id || id == buildRecord(20).id }
+	requireFreedDisk(t, true, 20, 48)
+}
+
+func TestNewDiskCapFreesAFullDiskWhoseFirstOrderIsAwaited(t *testing.T) {
+	requireFreedDisk(t, false, 1, 48)
+}
+
+func TestNewDiskCapFreesAFullDiskWhoseOrdersAreMostlyAwaited(t *testing.T) {
+	var numbers []int
+	for number := 1; number <= 48; number++ {
+		if number%8 != 2 && number <= 30 || number == 48 {
+			numbers = append(numbers, number)
+		}
+	}
+	requireFreedDisk(t, false, numbers...)
+}
+
+// requireFreedDisk injects an error, a kill and a power loss at each step of the pruning.
+func requireFreedDisk(t *testing.T, lacksHoles bool, awaitedNumbers ...int) {
+	t.Parallel()
+	awaitedIDs := map[record.OrderID]bool{}
+	for _, number := range awaitedNumbers {
+		awaitedIDs[buildRecord(number).id] = true
+	}
+	isAwaited := func(id record.OrderID) bool { return awaitedIDs[id] }
 	for attempt, wasInterrupted := 0, true; wasInterrupted; attempt++ {
 		m, s := openFullStore(t)
+		m.lacksHoles = lacksHoles
 		epoch, faultNumber, isStopped := s.GetEpoch(), m.operationCount+1+attempt/3, attempt%3 != 0
 		m.injectFault = func(number int, _ string) error {
 			if isStopped && number >= faultNumber {
@@ -100,16 +126,20 @@ func TestNewDiskCapFreesAFullDiskWhoseOnlySegmentHasAnAwaitedOrder(t *testing.T)
 		_, _ = appendNumbers(s, 49) // shows whether the disk is still full
 		_, pruneErr := s.Prune(0, isAwaited)
 		_, appendErr := appendNumbers(s, 49)
-		_, firstErr := s.Read(20)
-		_, secondErr := s.Read(48)
-		if err := errors.Join(pruneErr, appendErr, firstErr, secondErr); err != nil || s.LastSequence() != 49 || s.GetEpoch() != epoch {
+		var readErr error
+		for _, number := range awaitedNumbers {
+			_, err := s.Read(uint64(number))
+			readErr = errors.Join(readErr, err)
+		}
+		if err := errors.Join(pruneErr, appendErr, readErr); err != nil || s.LastSequence() != 49 || s.GetEpoch() != epoch {
 			t.Fatalf("attempt %d: error %v, status %+v, epoch kept %t", attempt, err, s.Status(), s.GetEpoch() == epoch)
 		}
 	}
 }
 
-func TestNewDiskCapFreesAFullDiskWhoseFirstOrderIsAwaited(t *testing.T) {
-	_, s := openFullStore(t)
+func TestNewDiskCapFreesAFullDiskWithoutHolesWhoseFirstOrderIsAwaited(t *testing.T) {
+	m, s := openFullStore(t)
+	m.lacksHoles = true
 	_, err := s.Prune(0, func(id record.OrderID) bool { return id == buildRecord(1).id })
 	requireNoError(t, err)
 	_, err = s.Read(1)
@@ -140,6 +170,33 @@ func TestAwaitedOldOrdersCostNoNewOrderItsPayload(t *testing.T) {
 			if stored.Cursor() != entry.Cursor() || err != nil && (isAwaited[entry.ID] || entry.Sequence > oldCount) {
 				t.Errorf("awaits all %t: entry %d has the error %v or another cursor", awaitsAll, entry.Sequence, err)
 			}
+		}
+	}
+}
+
+func TestDiskCapKeepsTheGroupSuccessorOfAKeptOrder(t *testing.T) {
+	s := openStore(t, buildCappedConfig(newMemoryFileSystem(1)))
+	buildSetpoint := func(number int, subject string, groups ...string) pendingRecord {
+		pending := buildRecord(number)
+		pending.labels = encodeLabels(subject, groups)
+		return pending
+	}
+	records := []pendingRecord{
+		buildSetpoint(1, "gate"), buildSetpoint(2, "gate", "north"), buildSetpoint(3, "gate", "north"),
+		buildSetpoint(4, "pump"), buildSetpoint(5, "pump", "north"),
+	}
+	_, err := s.appendRecords(slices.Clone(records))
+	requireNoError(t, err)
+	for number, isAwaited := 6, true; number < 106; number++ {
+		_, appendErr := s.appendRecords([]pendingRecord{buildSizedRecord(number, 65536)})
+		_, pruneErr := s.Prune(0, func(id record.OrderID) bool { return isAwaited && id == records[0].id })
+		if requireNoError(t, errors.Join(appendErr, pruneErr)); number == 55 || number == 105 {
+			for index, isKept := range []bool{isAwaited, false, isAwaited, false, false} {
+				if entry, _ := s.FindEntry(records[index].id); (entry.State == StateStored) != isKept {
+					t.Errorf("order 1 awaited %t: order %d is in state %d, expected kept %t", isAwaited, index+1, entry.State, isKept)
+				}
+			}
+			isAwaited = false
 		}
 	}
 }

@@ -9,14 +9,14 @@ import (
 )
 
 // readForRelocation returns the records of ids, which are in summary, by ascending offset. It returns nil if one is
-// unreadable, or if they take over half of the segment, so that pruning never writes more than it frees.
+// unreadable, or if they take over half of the segment while the disk has space, so that pruning rarely writes more than it frees.
 func (s *Store) readForRelocation(summary segment, ids []record.OrderID) (records []pendingRecord) {
 	locations, size := make([]metadata, len(ids)), 0
 	for index, id := range ids {
 		locations[index], _ = s.getMetadata(s.findSequence(id))
 		size += fixedHeaderSize + len(locations[index].labels) + int(locations[index].payloadSize) + readAheadSize
 	}
-	if size > summary.dataSize/2 {
+	if size > summary.dataSize/2 && !s.mayEvacuate(summary, locations) {
 		return nil
 	}
 	for index := range locations {
@@ -40,6 +40,9 @@ func (s *Store) pruneSegmentExcept(segmentIndex int, kept []pendingRecord) ([]En
 		return nil, err
 	}
 	if _, err := s.appendToSegment(slices.Clone(kept)); isDiskFull(err) && len(s.unsyncedTail) == 0 {
+		if s.canPunchHoles(s.segments[segmentIndex]) {
+			return s.evacuateSegment(segmentIndex, kept)
+		}
 		return s.compactSegment(segmentIndex, kept)
 	} else if err != nil {
 		return nil, err
@@ -47,7 +50,7 @@ func (s *Store) pruneSegmentExcept(segmentIndex int, kept []pendingRecord) ([]En
 	return s.pruneSegment(&s.segments[segmentIndex])
 }
 
-// compactSegment is pruneSegmentExcept without free space. It copies kept over the first records of the data file,
+// compactSegment is evacuateSegment for a file system without holes. It copies kept over the first records of the data file,
 // which then becomes that of a new last segment. It does nothing if that would overwrite one of kept, or while another
 // compaction is unfinished. A crash leaves each of kept readable, and the other entries of the segment at worst damaged.
 func (s *Store) compactSegment(segmentIndex int, kept []pendingRecord) ([]Entry, error) {

@@ -1,11 +1,8 @@
 package store
 
 import (
-	"errors"
 	"syscall"
 	"testing"
-
-	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 )
 
 // Regression: the second release saves no owner, so the next device inherited its consumers.
@@ -45,14 +42,45 @@ func TestAnotherOwnerInheritsNoConsumerOnAFullDisk(t *testing.T) {
 
 // A peer fetches a missing or damaged order again, but no pruned one.
 func TestAnotherOwnerInheritsNoPrunedEntry(t *testing.T) {
-	fileSystem := newMemoryFileSystem(1)
-	config := buildCappedConfig(fileSystem)
-	config.Owner = "15"
-	appendAndPrune(t, openStore(t, config), 1, 1, 50, 65536)
-	fileSystem.restartProcess()
-	var violation error
-	if entry, _ := openStore(t, Config{Directory: testDirectory, FileSystem: fileSystem, Owner: "14"}).GetEntry(1); entry.State == StatePruned {
-		violation = errors.New("entry 1 is pruned for an owner without a disk cap")
+	for faultCount, wasInterrupted := 1, true; wasInterrupted; faultCount++ {
+		m := newMemoryFileSystem(uint64(faultCount))
+		config := buildCappedConfig(m)
+		config.Owner = "15"
+		previous := openStore(t, config)
+		appendAndPrune(t, previous, 1, 1, 20, 65536)
+		storedCount := 20 - previous.Status().PrunedCount
+		m.restartProcess()
+		config.Owner, config.MaxDiskBytes = "14", 0
+		faultNumber := m.operationCount + faultCount
+		m.injectFault = func(number int, _ string) error {
+			if number >= faultNumber {
+				return errProcessStopped
+			}
+			return nil
+		}
+		_, _ = Open(config)
+		wasInterrupted = m.operationCount >= faultNumber
+		m.cutPower()
+		s := openStore(t, config)
+		if status := s.Status(); status.PrunedCount+status.DamagedCount > 0 || int(status.EntryCount) != storedCount || storedCount == 20 {
+			t.Fatalf("power loss at operation %d: status %+v, expected only the %d stored entries", faultCount, status, storedCount)
+		}
+		appendRange(t, s, 1, 1)
+		m.cutPower()
+		restarted := openStore(t, config)
+		if entry, _ := restarted.FindEntry(buildRecord(1).id); int(entry.Sequence) != storedCount+1 || entry.State != StateStored || restarted.GetEpoch() != s.GetEpoch() {
+			t.Fatalf("power loss at operation %d: entry %+v, epoch kept %t", faultCount, entry, restarted.GetEpoch() == s.GetEpoch())
+		}
 	}
-	knownbug.ExpectFailure(t, "U13", violation)
+}
+
+func TestEndEpochDiscardsThePrunedEntriesOfAnUnknownOwner(t *testing.T) {
+	directory := t.TempDir() + "/store"
+	s := openStore(t, Config{Directory: directory, MaxDiskBytes: MinDiskCap})
+	appendAndPrune(t, s, 1, 1, 20, 65536)
+	requireNoError(t, s.Close())
+	requireNoError(t, EndEpoch(directory))
+	if entry, isFound := openStore(t, Config{Directory: directory, Owner: "14"}).FindEntry(buildRecord(1).id); isFound {
+		t.Errorf("the pruned entry %+v remains", entry)
+	}
 }

@@ -48,7 +48,7 @@ func (l *OrderSet) IsPublicationPending(id record.OrderID) bool {
 func (l *OrderSet) insertEntry(entry Entry) {
 	earlier, isKnown := l.index.Find(entry.ID)
 	if l.writes.evicted[entry.ID] {
-		l.writes.forgetEviction(entry.ID)
+		l.forgetEviction(entry.ID)
 	} else if isKnown {
 		if l.writes.replaced == nil {
 			l.writes.replaced = map[record.OrderID]Entry{}
@@ -68,8 +68,8 @@ func (l *OrderSet) removeEntry(id record.OrderID) {
 	if earlier, isReplaced := l.writes.replaced[id]; isReplaced {
 		l.index.setCondition([]record.OrderID{id}, earlier.Pruned, earlier.Damaged)
 	} else {
+		l.forgetEviction(id)
 		l.index.Remove(id)
-		l.writes.forgetEviction(id)
 	}
 	l.heldIndex = nil
 	l.dropCount++

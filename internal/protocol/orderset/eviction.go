@@ -3,6 +3,7 @@ package orderset
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"marrowbasin.example/quorumcast/record"
 )
@@ -44,6 +45,9 @@ func (l *OrderSet) selectEviction() (id record.OrderID, isFound bool) {
 			if !entry.IsAcceptedSinceStart { // a repair
 				entry.ArrivedAt = 0
 			}
+			if refetchedAt, isRefetched := l.writes.refetchedAt[id]; isRefetched {
+				entry.ArrivedAt, entry.Origin = refetchedAt.Milliseconds(), OriginLive
+			}
 			candidates = append(candidates, entry)
 		}
 	}
@@ -63,6 +67,7 @@ func (l *OrderSet) evictOldestOrder() bool {
 	if !isFound {
 		return false
 	}
+	queue.evictedBytes += int64(len(queue.unwritten[id].Payload))
 	queue.remove(queue.unwritten[id])
 	if queue.evicted == nil {
 		queue.evicted = map[record.OrderID]bool{}
@@ -72,7 +77,40 @@ func (l *OrderSet) evictOldestOrder() bool {
 	return true
 }
 
-func (q *writeQueue) forgetEviction(id record.OrderID) {
+// IsEvicted reports whether the order is neither in memory nor on disk, and is not being fetched again.
+func (l *OrderSet) IsEvicted(id record.OrderID) bool {
+	if !l.writes.evicted[id] {
+		return false
+	}
+	entry, _ := l.index.Find(id)
+	return entry.Pruned
+}
+
+// RefetchEvicted has the evicted orders among ids fetched again for a neighbor, although the disk still fails.
+// They then stay in memory as long as a new order.
+func (l *OrderSet) RefetchEvicted(now time.Duration, ids []record.OrderID) {
+	ids = slices.DeleteFunc(slices.Clone(ids), func(id record.OrderID) bool { return !l.IsEvicted(id) })
+	for _, id := range ids {
+		if l.writes.refetchedAt == nil {
+			l.writes.refetchedAt = map[record.OrderID]time.Duration{}
+		}
+		l.writes.refetchedAt[id] = now
+	}
+	l.markDamaged(ids, true)
+}
+
+// EstimateWriteBytes returns about the memory that the order of entry takes until it is written.
+func EstimateWriteBytes(entry *Entry) int { return int(entry.PayloadSize) + 2*writeOverheadBytes }
+
+// GetEvictedBytes returns the size of the payloads that this peer serves only after RefetchEvicted.
+func (l *OrderSet) GetEvictedBytes() int64 { return l.writes.evictedBytes }
+
+// forgetEviction requires the order's entry in the index.
+func (l *OrderSet) forgetEviction(id record.OrderID) {
+	q := &l.writes
+	if entry, _ := l.index.Find(id); q.evicted[id] {
+		q.evictedBytes -= int64(entry.PayloadSize)
+	}
 	delete(q.evicted, id)
 	q.evictedSinceWrite = deleteID(q.evictedSinceWrite, id)
 }

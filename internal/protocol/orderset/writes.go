@@ -55,6 +55,9 @@ type writeQueue struct {
 	// pruned until a write succeeds, and then as damaged, so that they are fetched again.
 	evicted           map[record.OrderID]bool
 	evictedSinceWrite []record.OrderID
+	evictedBytes      int64 // the payloads of evicted
+	// refetchedAt holds the time of RefetchEvicted, until the order is written or evicted again.
+	refetchedAt map[record.OrderID]time.Duration
 	// awaitingSeal holds the orders that return to queued when a seal page arrives, and are revoked at sealExpiresAt.
 	awaitingSeal  []record.OrderID
 	sealExpiresAt time.Duration
@@ -83,6 +86,7 @@ func (q *writeQueue) add(write Write, limit int) error {
 func (q *writeQueue) remove(write Write) {
 	delete(q.unwritten, write.Order.ID())
 	delete(q.replaced, write.Order.ID())
+	delete(q.refetchedAt, write.Order.ID())
 	q.byteCount -= write.estimateBytes()
 	if len(q.unwritten) == 0 {
 		q.unwritten, q.replaced = nil, nil

@@ -2,14 +2,12 @@ package peer
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/survey"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
-	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 )
 
 var errDiskFull = errors.New("no space left on device")
@@ -93,22 +91,23 @@ func TestDiskFailureOfTheDriverShowsInTheReceipt(t *testing.T) {
 
 func TestReturningStationGetsEveryOrderFromAGatewayWithFullDisk(t *testing.T) {
 	t.Parallel()
-	f := newTestFleet(t, 1)
-	center, gateway, station := f.addFullGateway()
-	station.host.Offline = true
-	const orderCount = 200
-	for range orderCount {
-		f.publishAt(f.newOrder(65536), center)
-		f.Run(time.Second)
+	for seed, orderCount := range []int{300, 200} {
+		f := newTestFleet(t, uint64(seed))
+		center, gateway, station := f.addFullGateway()
+		station.host.Offline = true
+		for range orderCount {
+			f.publishAt(f.newOrder(65536), center)
+			f.Run(time.Second)
+		}
+		station.host.Offline = false
+		f.restart(station, gateway)
+		f.RunUntil(2*time.Minute, func() bool { return len(station.deliveries) == orderCount || station.Status(f.Now()).Synchronized })
+		if len(station.deliveries) < orderCount {
+			t.Errorf("the station has %d of %d orders, and synchronized is %t", len(station.deliveries), orderCount, station.Status(f.Now()).Synchronized)
+		}
+		gateway.diskError = nil
+		if !f.RunUntil(2*time.Minute, func() bool { return len(gateway.deliveries) == orderCount }) {
+			t.Errorf("the repaired gateway has %d of %d orders", len(gateway.deliveries), orderCount)
+		}
 	}
-	station.host.Offline = false
-	f.restart(station, gateway)
-	var err error
-	if f.Run(2 * time.Minute); len(station.deliveries) < orderCount {
-		err = fmt.Errorf("the station has %d of %d orders", len(station.deliveries), orderCount)
-	}
-	if len(station.deliveries) < 180 || err != nil && station.Status(f.Now()).Synchronized {
-		t.Errorf("%v, and synchronized is %t; expected the orders in the gateway's memory, and false", err, station.Status(f.Now()).Synchronized)
-	}
-	knownbug.ExpectFailure(t, "S9", err)
 }

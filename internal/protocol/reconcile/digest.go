@@ -138,7 +138,8 @@ func (r *Reconciler) evaluateDigest(now time.Duration, p *partner) {
 	case isMatch:
 		r.endComparison(p)
 		r.setAhead(now, p, false)
-		p.isConfirmed, p.residual, p.unavailable = true, residual{}, nil
+		p.isConfirmed, p.residual = true, residual{}
+		p.forgetUnserved()
 		if digest.Until < r.orderSet.FindHighestIssuedAt() {
 			r.replyToProbe(now, p)
 		}

@@ -233,7 +233,7 @@ type RangeAnswer struct {
 	Count   int
 	Entries []ListedEntry // newest first
 
-	prunedCount int // of Entries, while they are added
+	prunedEntries []*orderset.Entry // also those that Entries omits; not encoded
 }
 
 // Answer answers a Query, range by range.

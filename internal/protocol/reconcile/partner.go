@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
-	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 )
 
@@ -47,7 +46,7 @@ type partner struct {
 	comparison            *comparison
 	backoff, backoffUntil time.Duration
 	// unavailable holds orders that it claims, and has pruned or did not serve.
-	unavailable []transfer.Listing
+	unavailable []ListedEntry
 
 	// servedUntil is when it stops counting as a client that is comparing.
 	servedUntil time.Duration
@@ -56,10 +55,16 @@ type partner struct {
 
 func (p *partner) isComparing() bool { return p.comparison != nil || p.evaluateAt != wire.Never }
 
-func (p *partner) addUnavailable(listing transfer.Listing) {
+func (p *partner) addUnavailable(listing ListedEntry) {
 	if !slices.Contains(p.unavailable, listing) {
 		p.unavailable = append(p.unavailable[max(len(p.unavailable)+1-maxUnavailableCount, 0):], listing)
 	}
+}
+
+// forgetUnserved drops the claims that a matching digest retracts. That of a pruned order stays: the partner omits an
+// order from its digest while it fetches it again.
+func (p *partner) forgetUnserved() {
+	p.unavailable = slices.DeleteFunc(p.unavailable, func(entry ListedEntry) bool { return !entry.IsPruned })
 }
 
 func (r *Reconciler) setAhead(now time.Duration, p *partner, isAhead bool) {

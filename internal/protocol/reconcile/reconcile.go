@@ -183,7 +183,7 @@ func (r *Reconciler) HandleChainChanged(now time.Duration) {
 // are repeated, so if it exists and some partner can serve it, it is listed again.
 func (r *Reconciler) HandleListingDropped(now time.Duration, l *link.Link, listing transfer.Listing) {
 	if p := r.partners.Get(l); p != nil && l.IsOpen() {
-		p.addUnavailable(listing)
+		p.addUnavailable(ListedEntry{Listing: listing})
 		p.isProvisional, p.compared = true, Digest{}
 		r.backOff(now, p, "listed orders are not served")
 	}
@@ -226,6 +226,7 @@ func (r *Reconciler) HandleTimer(now time.Duration) {
 	for _, p := range r.partners.All() {
 		r.applyAnswer(now, p)
 		r.expireQuery(now, p)
+		r.refetchEvictedOrders(now, p)
 		if now >= p.evaluateAt {
 			r.evaluateDigest(now, p)
 		}

@@ -31,6 +31,7 @@ const (
 type service struct {
 	// answerBudget is in shares of computeAnswerBurst, which grows with the order set.
 	queryBudget, answerBudget, rationBudget wire.Budget
+	refetch                                 refetch
 }
 
 // handleQuery answers from the index alone. A query over its budget is dropped, and times out at its sender.
@@ -60,6 +61,7 @@ func (r *Reconciler) handleQuery(now time.Duration, p *partner, body []byte) err
 		}
 	}
 	answer := AnswerQuery(r.orderSet.HeldIndex(), &q)
+	r.noteEvictedOrders(now, p, answer)
 	message := link.Message{Kind: KindAnswer, Priority: link.PriorityCatchUp, Body: answer.Encode()}
 	if len(message.Body) <= p.link.MaxUnfragmentedSize() { // It may repair a lost live order.
 		message.Priority, message.Copies = link.PriorityBody, p.link.ComputeCopies(len(message.Body))
@@ -143,7 +145,8 @@ func answerRange(index *orderset.Index, salt uint32, asked *QueryRange, entryLim
 
 // addEntry lists entry, unless it is one pruned order too many. It returns false if entryLimit has been reached.
 func (a *RangeAnswer) addEntry(entry *orderset.Entry, entryLimit int) bool {
-	if entry.Pruned && a.prunedCount == maxPrunedEntries {
+	if entry.Pruned && len(a.prunedEntries) >= maxPrunedEntries {
+		a.prunedEntries = append(a.prunedEntries, entry)
 		return true
 	}
 	if len(a.Entries) == entryLimit {
@@ -151,7 +154,7 @@ func (a *RangeAnswer) addEntry(entry *orderset.Entry, entryLimit int) bool {
 		return false
 	}
 	if entry.Pruned {
-		a.prunedCount++
+		a.prunedEntries = append(a.prunedEntries, entry)
 	}
 	listing := transfer.Listing{ID: entry.ID, IssuedAt: entry.IssuedAt, PayloadSize: int(entry.PayloadSize)}
 	a.Entries = append(a.Entries, ListedEntry{Listing: listing, IsPruned: entry.Pruned})

@@ -149,7 +149,7 @@ func (s *server) dismissClient(now time.Duration, n *neighbor, quota float64) {
 // computeQuota returns the bytes that one identity may draw at once.
 func (t *Transfer) computeQuota() float64 {
 	index := t.config.OrderSet.Index()
-	heldBytes := float64(index.PayloadBytes()) + float64(index.Count()+1)*typicalEnvelopeSize
+	heldBytes := float64(index.PayloadBytes()+t.config.OrderSet.GetEvictedBytes()) + float64(index.Count()+1)*typicalEnvelopeSize
 	return min(quotaFactor*heldBytes+quotaSlackBytes, maxQuotaFactor*heldBytes)
 }
 

@@ -1,0 +1,64 @@
+package reconcile
+
+import (
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/record"
+)
+
+const (
+	// maxRefetchBytes of evicted orders are fetched again for one client at a time. That is a third of what memory holds.
+	maxRefetchBytes = 4 << 20
+	// One link can have an order fetched again maxRefetchCount times, which limits what a hostile client costs the downlink.
+	maxRefetchCount = 3
+)
+
+// refetch tracks the orders that a client lacks, and that this peer has evicted because its disk has failed.
+type refetch struct {
+	dueIDs    []record.OrderID
+	byteCount int // of dueIDs
+	// lastListedID is fetched last. Digests omit an order while it is fetched, and this one shows the client that it still lacks some.
+	lastListedID record.OrderID
+	counts       map[record.OrderID]int
+}
+
+// noteEvictedOrders records the evicted orders that answer lists or omits as pruned.
+func (r *Reconciler) noteEvictedOrders(now time.Duration, p *partner, answer *Answer) {
+	state := &p.service.refetch
+	for index := range answer.Ranges {
+		for prunedIndex, entry := range answer.Ranges[index].prunedEntries {
+			if prunedIndex < maxPrunedEntries {
+				state.lastListedID = entry.ID
+			}
+			if state.byteCount < maxRefetchBytes && r.orderSet.IsEvicted(entry.ID) && state.counts[entry.ID] < maxRefetchCount && !slices.Contains(state.dueIDs, entry.ID) {
+				state.dueIDs, state.byteCount = append(state.dueIDs, entry.ID), state.byteCount+orderset.EstimateWriteBytes(entry)
+				r.wakeAt(now)
+			}
+		}
+	}
+}
+
+// refetchEvictedOrders waits until p has fetched what is in memory, since those orders make room.
+func (r *Reconciler) refetchEvictedOrders(now time.Duration, p *partner) {
+	if p.service == nil || len(p.service.refetch.dueIDs) == 0 {
+		return
+	}
+	if now < p.servedUntil || r.transfer.IsBusy(now, p.link) {
+		r.wakeAt(now + pollInterval)
+		return
+	}
+	state := &p.service.refetch
+	if state.counts == nil {
+		state.counts = map[record.OrderID]int{}
+	}
+	if len(state.dueIDs) > 1 {
+		state.dueIDs = slices.DeleteFunc(state.dueIDs, func(id record.OrderID) bool { return id == state.lastListedID })
+	}
+	for _, id := range state.dueIDs {
+		state.counts[id]++
+	}
+	r.orderSet.RefetchEvicted(now, state.dueIDs)
+	state.dueIDs, state.byteCount = nil, 0
+}

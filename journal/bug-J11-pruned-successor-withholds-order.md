@@ -6,6 +6,15 @@
 
 **Cause.** A peer takes an order only once each named successor is proved, and a pruned order has no signatures left. That protects the relay's own consumers, but stops its relaying too.
 
-**Still open.** No fix was attempted. Omitting the successor would make the relay act on a superseded order. The relay would have to store the order under a durable hold that an unproved claim sets, which a hostile neighbor could abuse, or pruning would have to keep envelopes, which changes the format.
+**Fix.** Pruning goes by age, so a successor goes before its predecessor only if that one is kept for a consumer, or lies in a later segment. Pruning now keeps such a successor
+for as long as the predecessor, unless it addresses all of that order's devices.
 
-**Test.** `TestPrunedSuccessorForARelaysGroupWithholdsNothingFromOtherGroups`, an expected failure.
+**Cost.** Those successors are moved like awaited orders, and can keep a segment above the cap.
+
+**Tests.** `TestDiskCapKeepsTheGroupSuccessorOfAKeptOrder`. `TestPrunedSuccessorForARelaysGroupWithholdsNothingFromOtherGroups` is an expected failure.
+
+## Why it stays open
+
+Failed attempt: the rule above is kept, but cannot help if the successor is already gone when the older order arrives, so that test still fails. The relay then has only an
+unproved claim. If it is true, delivering the order moves the relay's actuator to a superseded state. If it is invented, storing the order under a hold lets one neighbor suppress it.
+Keeping every envelope would take more than the smallest cap. An order that had arrived on time would have been pruned before its successor, with the same result for the relay.

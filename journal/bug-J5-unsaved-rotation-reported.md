@@ -10,6 +10,12 @@
 
 **Test.** `TestPeerReportsOnlyTheGenerationOnItsDisk`, `TestChainIsNotUsedBeforeItIsOnDisk`, `TestSavesKeepTheirOrderWhileTheDiskFails`.
 
-**Cost.** The head on a link, checkpoints and `chain export` still name the longer chain: a station behind the peer fetches a rotation only from a head that names it. So a neighbor's list of links shows that generation. After a restart the peer is one that missed the rotation, as its status said.
+**Second find.** Another independent tester (a model) saw the rotation in `/v1/chain`, and not after a restart, in 2 of 2 runs. That endpoint, and so `chain export` and the
+dashboard, now give the saved chain. `TestServedChainIsTheOneOnDisk` shows it. `TestAnnouncedChainSurvivesRestartWithFullDisk` is the expected failure.
 
-**Open.** A second independent tester (a model) judged that this breaks the promise that a rotation is saved before it is used or announced: `/v1/chain` had the rotation, and lacked it after a restart, in 2 of 2 runs. Not using it would bring back S8. `TestServedChainSurvivesRestartWithFullDisk` is the expected failure.
+## Why it stays open
+
+Proof: a gateway whose disk accepts no write is a station's only path, and hears a rotation. If it announces and uses nothing that is unsaved, the station gets no order of the new
+generation although its path is honest, which was [S8](bug-S8-full-disk-rotation.md) and breaks the brief, and the gateway goes on relaying orders of removed keys. If it does use the rotation, its disk
+is still that of a peer that never heard it, so a restart must find the earlier generation. No behavior meets both demands, and the brief's comes first. The peer delivers
+and confirms nothing under the unsaved chain. Only its head on a link and its checkpoints name it, and so a neighbor's list of links.

@@ -6,9 +6,14 @@
 
 **Cause.** Verifying and saving are not atomic.
 
-**Fix.** None. A crash before the sync leaves the same disk as a crash before the packet, after which the earlier order is due. Saving
-before the verification would only move that window, and let any neighbor cause writes.
+**Fix.** Two cases were avoidable. An orderly stop dropped the headers that waited behind another save or its rate limit; it now saves them.
+An order that was accepted after its successor's header, but before its body, preceded it in one append, which a power cut could tear. It now waits until the header
+or the successor is on disk. That can put it after the successor in the log.
 
-**Test.** `TestVerifiedHeaderSurvivesAnImmediateCrash` is an expected failure.
+**Tests.** `TestShutdownSavesEveryVerifiedHeader` and `TestNoPrefixOfAnAppendHasAnOrderWithoutItsKnownSuccessor`. `TestVerifiedHeaderSurvivesAnImmediateCrash` is an expected failure.
 
-By reading, a power cut that tears one append of a predecessor and its successor falls in the same window.
+## Why it stays open
+
+Proof: take a station with the earlier order in its log. In one history it crashes just before the header's packet, and in the other just after verifying it, before any sync
+can end. Both leave the same disk, and the same answers at every other peer. The first demands that the consumer gets the order even if no peer is in reach, and the second
+that it does not. Saving before the verification only moves that instant, and lets any neighbor cause writes.

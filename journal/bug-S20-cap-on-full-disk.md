@@ -14,4 +14,11 @@
 
 **Awaited orders.** Copying them out needs free space, so they are copied over the first records of their own data file. That file is renamed to a new last segment and truncated. `TestNewDiskCapFreesAFullDiskWhoseOnlySegmentHasAnAwaitedOrder` injects an error, a kill and a power loss at each step.
 
-**Still open.** Nothing is freed if the copy would overwrite an awaited order, since a crash would then destroy it, or if awaited orders take over half of the segment. `TestNewDiskCapFreesAFullDiskWhoseFirstOrderIsAwaited` shows that.
+**Awaited orders at the start, or over half of the segment.** That copy would overwrite them. The blocks of the other orders are now freed by punching holes. The awaited ones then move
+in batches that fit, and each batch frees its own blocks. `TestNewDiskCapFreesAFullDiskWhoseFirstOrderIsAwaited` and `TestNewDiskCapFreesAFullDiskWhoseOrdersAreMostlyAwaited` inject the same faults.
+Batches of a fixed size failed after an interruption, because other appends had taken the space; they now halve.
+
+## Why it stays open
+
+Failed attempt: both methods are kept, and neither works without holes if the first and the last order are awaited. A truncation frees only the end, so the last order must first move into the middle
+of the file. A crash then leaves records that contradict the index, which the format reads as lost entries. `TestNewDiskCapFreesAFullDiskWithoutHolesWhoseFirstOrderIsAwaited` is the expected failure.

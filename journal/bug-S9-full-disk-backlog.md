@@ -10,6 +10,10 @@
 
 **Test.** `TestGatewayWithFullDiskRelaysMoreThanItsMemoryHoldsAndDeliversEverythingLater`, `TestWitnessThatRefusesNewOrdersKeepsNoStationCurrent`.
 
-**Cost.** Evicted orders are downloaded twice. A station that is over 12 MiB behind such a gateway gets them only once its disk works.
+**A station that is over 12 MiB behind** got only what the gateway had in memory. A query now shows the gateway which evicted orders a neighbor lacks. Once that neighbor is idle, it fetches 4 MiB of them
+again, and keeps them as long as new ones. A link can ask for an order three times. `TestReturningStationGetsEveryOrderFromAGatewayWithFullDisk` shows it.
 
-**Still open.** That station. A peer without a disk can hold only what fits its memory, and the protocol has no request that a peer passes on for another. `TestReturningStationGetsEveryOrderFromAGatewayWithFullDisk` shows it.
+**Wrong guesses.** The upload quota counted only the orders in memory, so the station then got one order in 5 s. And a digest omits an order while it is fetched, so the station was `synchronized`
+with 197 of 200. It now remembers pruned listings across a matching digest, and the last listed order is fetched last.
+
+**Cost.** Evicted orders are downloaded again for each such station. In virtual time on wired links, 450 orders of 64 KiB took 62 s, so a much larger backlog takes over 2 minutes.

@@ -1,11 +1,12 @@
 package peer
 
 import (
-	"errors"
+	"fmt"
 	"testing"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/survey"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
@@ -49,8 +50,18 @@ func TestOperatorWithASlowClockDatesItsSurveyByItsWitnesses(t *testing.T) {
 
 func TestSurveyReachesARelayWhoseOnlyHonestNeighborsAreLeaves(t *testing.T) {
 	t.Parallel()
-	var violation error
-	for seed := range uint64(3) { // A leaf that happens to deliver the order first forwards the survey.
+	if err := surveySurroundedRelay(t, 20, false); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestSurveyReachesARelayWhoseHintsAreAllLost(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "K24", surveySurroundedRelay(t, 3, true))
+}
+
+func surveySurroundedRelay(t *testing.T, seedCount uint64, losesHints bool) (violation error) {
+	for seed := range seedCount { // A leaf that happens to deliver the order first forwards the survey.
 		f := newTestFleet(t, seed)
 		operator := f.addOperator(wiredClass)
 		hostile, honest := f.addPeer(wiredClass, operator), f.addPeers(2, wiredClass, operator)
@@ -58,11 +69,14 @@ func TestSurveyReachesARelayWhoseOnlyHonestNeighborsAreLeaves(t *testing.T) {
 		leaves := f.addPeers(2, meteredClass, append(honest, surrounded)...)
 		f.settle()
 		hostile.filterOutgoing = func(_ *link.Link, message *link.Message) bool { return message.Kind.Protocol() != wire.KindSurvey }
+		for _, leaf := range leaves {
+			leaf.filterOutgoing = func(_ *link.Link, message *link.Message) bool { return !losesHints || message.Kind != survey.KindHint }
+		}
 		receipts := f.runSurvey(operator, f.broadcastOrder())
 		requireStored(t, receipts, leaves...)
 		if receipts[surrounded.getSerial()-1] == nil {
-			violation = errors.New("a connected station that holds the order sent no receipt")
+			violation = fmt.Errorf("seed %d: a connected station that holds the order sent no receipt", seed)
 		}
 	}
-	knownbug.ExpectFailure(t, "K24", violation)
+	return violation
 }

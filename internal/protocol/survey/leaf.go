@@ -54,6 +54,7 @@ type leafSurvey struct {
 	// poller is the link of the latest poll until joinAt, and then nil.
 	poller *link.Link
 	joinAt time.Duration
+	hints
 }
 
 // recipient is a neighbor that has polled, or has been sent something.
@@ -93,6 +94,7 @@ func (s *Surveyor) answerInBursts(now time.Duration, from *link.Link, p poll, re
 		s.joinAt = min(s.joinAt, survey.joinAt)
 	}
 	survey.poller = from
+	s.scheduleHints(now, survey, from)
 	if answer := append(encodeNonce(p.nonce), receipt.Encoded...); !slices.Equal(answer, survey.answer) {
 		// A consumer that works through a batch changes the receipt between any two polls, so only its last step is sent at once.
 		survey.answer, survey.copyCount, survey.lacksOrder = answer, 0, receipt.Results.Contains(StateMissing)

@@ -30,6 +30,8 @@ const (
 	KindDetouredReceipt
 	// KindListRequest asks the sender of a poll to repeat it with the list of the orders.
 	KindListRequest
+	// KindHint tells a relay that a survey runs. The leaf that sends it fetches the rounds if the relay asks for one.
+	KindHint
 )
 
 // roundDomain separates the signature of a round from every other use of a device key.

@@ -111,7 +111,7 @@ func (s *Surveyor) findOffer(l *link.Link, nonce uint64) *offer {
 // handleOffer fetches a new round from l, unless another link has just been asked for it.
 func (s *Surveyor) handleOffer(now time.Duration, l *link.Link, nonce uint64, number uint8) {
 	state := s.getLinkState(l)
-	if !state.offerBudget.Take(now, 1) || !s.isForwarder() {
+	if !state.offerBudget.Take(now, 1) || !s.isForwarder() && !s.isForwardingOnRequest(nonce) {
 		return
 	}
 	held := s.findOffer(l, nonce)

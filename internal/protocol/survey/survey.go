@@ -98,7 +98,7 @@ type Surveyor struct {
 	inboxBytes                             int
 	turns                                  []turn
 
-	fetchAt, verifyAt, sendAt, tickAt, burstAt, joinAt time.Duration
+	fetchAt, verifyAt, sendAt, tickAt, burstAt, joinAt, hintAt time.Duration
 }
 
 // linkState exists only for links that have carried a poll or an announcement.
@@ -119,7 +119,7 @@ func New(config Config) *Surveyor {
 		revision: revision{process: uint16(config.Random.Uint32())},
 		config:   config, cpuBudget: wire.NewBudget(cpuShare, cpuSlice.Seconds()), startBudget: wire.NewBudget(1/StartInterval.Seconds(), StartBurst),
 		downlinkBudget: newDownlinkBudget(config.Endpoint.GetAccessEstimate()),
-		fetchAt:        wire.Never, verifyAt: wire.Never, sendAt: wire.Never, tickAt: wire.Never, burstAt: wire.Never, joinAt: wire.Never,
+		fetchAt:        wire.Never, verifyAt: wire.Never, sendAt: wire.Never, tickAt: wire.Never, burstAt: wire.Never, joinAt: wire.Never, hintAt: wire.Never,
 	}
 }
 
@@ -128,7 +128,7 @@ func (s *Surveyor) Counters() Counters { return s.counters }
 
 // HandleMessage processes one survey message.
 func (s *Surveyor) HandleMessage(now time.Duration, l *link.Link, kind wire.Kind, body []byte) error {
-	if kind > KindListRequest || !s.config.IsNeighbor(l) {
+	if kind > KindHint || !s.config.IsNeighbor(l) {
 		return nil
 	}
 	s.counters.WireBytes += uint64(l.ComputeWireSize(len(body)))
@@ -149,6 +149,10 @@ func (s *Surveyor) HandleMessage(now time.Duration, l *link.Link, kind wire.Kind
 		return s.handleRound(now, l, nonce, body)
 	case kind == KindDetour:
 		s.handleDetour(now, l, nonce, reader.Rest())
+	case kind == KindHint:
+		s.handleHint(now, l, nonce)
+	case current == nil && kind == KindFetch:
+		s.handleHintedFetch(now, l, nonce)
 	case current == nil:
 	case kind == KindDetouredReceipt:
 		s.handleDetouredReceipt(now, l, current, reader)
@@ -198,6 +202,9 @@ func (s *Surveyor) HandleTimer(now time.Duration) {
 	if now >= s.joinAt {
 		s.joinSurveys(now)
 	}
+	if now >= s.hintAt {
+		s.sendDueHints(now)
+	}
 	if now >= s.sendAt {
 		s.sendBatches()
 	}
@@ -205,7 +212,7 @@ func (s *Surveyor) HandleTimer(now time.Duration) {
 
 // NextDeadline returns the time at which to call HandleTimer, or wire.Never.
 func (s *Surveyor) NextDeadline() time.Duration {
-	return min(s.fetchAt, s.tickAt, s.verifyAt, s.sendAt, s.burstAt, s.joinAt)
+	return min(s.fetchAt, s.tickAt, s.verifyAt, s.sendAt, s.burstAt, s.joinAt, s.hintAt)
 }
 
 func (s *Surveyor) findSession(nonce uint64) *session {

@@ -1,9 +1,15 @@
-# K24: coverage can call a station that has the order `unconfirmed` (open)
+# K24: coverage can call a station that has the order `unconfirmed`
 
 - **Found by** the project's simulator and by reasoning (`journal/surveys.md`, `journal/survey-starvation.md`).
-- **Symptom.** A relay whose only honest neighbors are leaves sends no receipt if its relay neighbors withhold the survey.
-- **Cause.** Leaves do not forward rounds. They cannot know that a neighbor is still pending, and the neighbor cannot know that a survey runs.
+- **Symptom.** A relay whose only honest neighbors are leaves sent no receipt if its relay neighbors withheld the survey.
+- **Cause.** Leaves did not forward rounds. They cannot know that a neighbor is still pending, and the neighbor could not know that a survey runs.
 - **Failed attempt.** With every leaf as a forwarder, the station was confirmed. But the leaves of `TestLeavesAmongDroppersSpendUnderTwoKilobytes` spent 15,171 to 25,650 bytes
-  in virtual time, against the promised 2,000. The change was dropped. Not tried: a leaf that tells its relays only the nonce, and fetches one round for a relay that lacks it.
-- **Remaining case.** No survey of finite duration can rule out that every copy of a receipt is lost.
-- **Test.** `TestSurveyReachesARelayWhoseOnlyHonestNeighborsAreLeaves`, an expected failure.
+  in virtual time, against the promised 2,000.
+- **Fix.** A leaf sends only the nonce to up to 4 relays that have not polled it, and forwards the survey if one of them asks for a round. Earlier releases ignore that message.
+- **Cost.** Up to 4 short packets for each leaf and survey. A hostile relay can make such a leaf forward, as it already could by fetching orders from it.
+- **Tests.** `TestSurveyReachesARelayWhoseOnlyHonestNeighborsAreLeaves`. `TestSurveyReachesARelayWhoseHintsAreAllLost` is an expected failure.
+
+## Why it stays open
+
+Proof: a leaf's 2 kB allow a finite number of packets, and random loss can take them all. The operator then receives the same as from a fleet in which the station is off and lacks the order.
+That case demands `unconfirmed`, so this one gets it too.

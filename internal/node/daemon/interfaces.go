@@ -32,10 +32,14 @@ func (d *Daemon) startInterfaceWatch() {
 	var known overlay.LocalNetwork
 	updateCore := func() error {
 		addresses, err := listInterfaceAddresses()
+		addresses, omittedCount := selectAddresses(addresses)
 		local := describeLocalNetwork(addresses, listen.Port(), d.options.Config.LANDiscovery)
 		local.HasContacts = len(d.options.Config.Bootstrap)+len(d.options.Config.Pinned) > 0
 		if err == nil && !reflect.DeepEqual(local, known) {
-			known = local
+			if known = local; omittedCount > 0 {
+				d.options.Logger.Warn("the host has too many addresses; peers on their LANs are found only if pinned",
+					"omitted_count", omittedCount, "limit", maxLocalAddressCount)
+			}
 			d.Call(func(now time.Duration, core *peer.Peer) { core.SetLocalNetwork(now, local) })
 		}
 		return err
@@ -66,12 +70,25 @@ func listInterfaceAddresses() (listed []interfaceAddress, err error) {
 			return nil, err
 		}
 		for _, address := range addresses {
-			if prefix, err := netip.ParsePrefix(address.String()); err == nil && len(listed) < maxLocalAddressCount {
+			if prefix, err := netip.ParsePrefix(address.String()); err == nil {
 				listed = append(listed, interfaceAddress{prefix, networkInterface.Flags&net.FlagBroadcast != 0})
 			}
 		}
 	}
 	return listed, err
+}
+
+// selectAddresses returns up to maxLocalAddressCount usable addresses, those of IPv4 first, and the number of further ones.
+func selectAddresses(addresses []interfaceAddress) (selected []interfaceAddress, omittedCount int) {
+	usable := slices.DeleteFunc(slices.Clone(addresses), func(address interfaceAddress) bool {
+		host := address.prefix.Addr()
+		return !host.IsGlobalUnicast() && (!host.Is4() || !host.IsLinkLocalUnicast())
+	})
+	if len(usable) <= maxLocalAddressCount {
+		return usable, 0
+	}
+	slices.SortStableFunc(usable, func(a, b interfaceAddress) int { return a.prefix.Addr().BitLen() - b.prefix.Addr().BitLen() })
+	return usable[:maxLocalAddressCount], len(usable) - maxLocalAddressCount
 }
 
 func describeLocalNetwork(addresses []interfaceAddress, port uint16, searchesLANs bool) (local overlay.LocalNetwork) {

@@ -74,6 +74,7 @@ type comparison struct {
 	fetchedCount      int  // progress.fetchedCount when the digest was evaluated
 	queryCount        int
 	unproductiveCount int // queries since the last one that found an order in time
+	prunedCount       int // of the listed orders
 	emptyCount        int // consecutive answers after which no order was missing
 	// randomFactor multiplies the partner's estimated time. Attackers can afford the fastest links,
 	// so always asking the fastest partner first would mean asking all of them first.
@@ -104,6 +105,7 @@ func (r *Reconciler) endComparison(p *partner) {
 }
 
 func (r *Reconciler) completeComparison(p *partner) {
+	p.mayHaveUnlisted = p.comparison.prunedCount >= maxPrunedEntries
 	r.endComparison(p)
 	p.isConfirmed, p.isFinalDue, p.compared = true, true, p.digest
 	p.isProvisional = p.isProvisional || r.transfer.CountListed() > 0
@@ -472,6 +474,7 @@ func (r *Reconciler) addListed(now time.Duration, p *partner, entries []ListedEn
 		isRecent := r.progress.wasSynchronized && isFew && entry.IssuedAt > recentFrom
 		if entry.IsPruned {
 			p.addUnavailable(entry)
+			p.comparison.prunedCount++
 		} else if r.transfer.AddListing(now, p.link, entry.Listing, isRecent) {
 			unknownCount++
 		}

@@ -244,3 +244,20 @@ func TestRepairedOrderSpreadsOn(t *testing.T) {
 	otherSide.dial(f.nodes[0])
 	f.nodes[5].waitForOrders(len(orders)+2, 15*time.Second)
 }
+
+func TestPrunedOrdersBeyondThoseListedStayUnavailable(t *testing.T) {
+	f, orders := newFleet(t, 1), getMonth()[:100]
+	capped, station := f.addNode(cellular, orders), f.addNode(cellular, nil)
+	for _, order := range orders[:maxPrunedEntries+1] {
+		capped.orderSet.MarkPruned([]record.OrderID{order.ID})
+	}
+	station.dial(capped)
+	station.waitForOrders(len(orders)-maxPrunedEntries-1, catchUpDeadline)
+	f.Run(time.Minute)
+	station.accept(orders[1 : maxPrunedEntries+1]...) // as from a neighbor that lacks the oldest
+	if f.RunUntil(time.Minute, func() bool { return station.getStatus().Synchronized }) {
+		t.Errorf("status %+v, although the oldest order is missing", station.getStatus())
+	}
+	station.accept(orders[0])
+	f.waitUntil(5*time.Second, "synchronization", func() bool { return station.getStatus().Synchronized })
+}

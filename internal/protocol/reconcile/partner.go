@@ -47,6 +47,8 @@ type partner struct {
 	backoff, backoffUntil time.Duration
 	// unavailable holds orders that it claims, and has pruned or did not serve.
 	unavailable []ListedEntry
+	// mayHaveUnlisted means that its latest comparison listed so many pruned orders that unavailable may lack some.
+	mayHaveUnlisted bool
 
 	// servedUntil is when it stops counting as a client that is comparing.
 	servedUntil time.Duration

@@ -19,7 +19,8 @@ const (
 type refetch struct {
 	dueIDs    []record.OrderID
 	byteCount int // of dueIDs
-	// lastListedID is fetched last. Digests omit an order while it is fetched, and this one shows the client that it still lacks some.
+	// lastListedID is fetched last. Digests omit an order while it is fetched,
+	// and this one shows the client that it still lacks some.
 	lastListedID record.OrderID
 	counts       map[record.OrderID]int
 }
@@ -32,7 +33,8 @@ func (r *Reconciler) noteEvictedOrders(now time.Duration, p *partner, answer *An
 			if prunedIndex < maxPrunedEntries {
 				state.lastListedID = entry.ID
 			}
-			if state.byteCount < maxRefetchBytes && r.orderSet.IsEvicted(entry.ID) && state.counts[entry.ID] < maxRefetchCount && !slices.Contains(state.dueIDs, entry.ID) {
+			isAllowed := state.byteCount < maxRefetchBytes && state.counts[entry.ID] < maxRefetchCount
+			if isAllowed && r.orderSet.IsEvicted(entry.ID) && !slices.Contains(state.dueIDs, entry.ID) {
 				state.dueIDs, state.byteCount = append(state.dueIDs, entry.ID), state.byteCount+orderset.EstimateWriteBytes(entry)
 				r.wakeAt(now)
 			}

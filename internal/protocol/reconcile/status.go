@@ -161,7 +161,7 @@ func (r *Reconciler) updateProgress(now time.Duration) {
 func (r *Reconciler) assessUnavailable() (count int, isBelieved bool) {
 	ids, claimantCount := map[record.OrderID]struct{}{}, 0
 	for l, p := range r.partners.All() {
-		isClaimant := false
+		isClaimant := p.mayHaveUnlisted && p.digest.Count > r.orderSet.HeldIndex().Summarize(p.digest.getRange()).Count
 		for _, listing := range p.unavailable {
 			isSettled := r.orderSet.Contains(listing.ID) || r.transfer.IsRefused(listing.ID.Prefix())
 			if !isSettled && listing.IssuedAt >= r.orderSet.WindowStart() {
@@ -173,7 +173,7 @@ func (r *Reconciler) assessUnavailable() (count int, isBelieved bool) {
 			isBelieved = isBelieved || r.config.IsWitness(l) || 2*claimantCount > r.partners.Len()
 		}
 	}
-	return len(ids), isBelieved
+	return max(len(ids), min(claimantCount, 1)), isBelieved
 }
 
 // countUnlisted estimates the missing orders that have yet to be listed, from partners whose listings were true.

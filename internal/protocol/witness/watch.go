@@ -14,7 +14,8 @@ import (
 // maxWatchCount limits the records about which one link awaits an answer. The oldest is dropped first.
 const maxWatchCount = maxActiveJobCount
 
-// One answer names up to maxNamedSuccessorCount of the latest maxExaminedSuccessorCount orders of a subject.
+// One answer names up to maxNamedSuccessorCount of the latest maxExaminedSuccessorCount orders of a subject,
+// and of the earlier ones that share a target with the order.
 const maxNamedSuccessorCount, maxExaminedSuccessorCount = 4, 64
 
 // storageLevel is what a peer says about a record.
@@ -48,12 +49,16 @@ func (s *Service) appendSuccessors(encoded []byte, id record.Hash) []byte {
 		return encoded
 	}
 	var candidates []*orderset.Entry
+	targets := entry.Targets.List()
 	for later := range index.IterateLater(&entry) {
-		if candidates = append(candidates, later); len(candidates) == maxExaminedSuccessorCount {
+		isExamined := len(candidates) < maxExaminedSuccessorCount || later.Targets.Matches(targets)
+		if !isExamined || !later.IsReadable() || !s.config.Chain.IsSealed(*later) {
+			continue
+		}
+		if candidates = append(candidates, later); later.Targets == entry.Targets || later.Targets.Matches(nil) {
 			break
 		}
 	}
-	candidates = slices.DeleteFunc(candidates, func(later *orderset.Entry) bool { return !later.IsReadable() || !s.config.Chain.IsSealed(*later) })
 	successors, _ := entry.SelectOverlapping(candidates)
 	for _, successor := range successors[:min(len(successors), maxNamedSuccessorCount)] {
 		encoded = binary.BigEndian.AppendUint64(encoded, successor.ID.Prefix())

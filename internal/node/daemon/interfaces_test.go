@@ -1,0 +1,18 @@
+package daemon
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+)
+
+func TestAddressesBeyondTheLimitDisplaceNoLAN(t *testing.T) {
+	lan := interfaceAddress{netip.MustParsePrefix("192.168.1.7/24"), true}
+	for _, other := range []string{"fe80::1/64", "2001:db8::1/64"} {
+		addresses := append(slices.Repeat([]interfaceAddress{{netip.MustParsePrefix(other), true}}, maxLocalAddressCount), lan)
+		selected, omittedCount := selectAddresses(addresses)
+		if !slices.Contains(selected, lan) || len(selected) > maxLocalAddressCount || (omittedCount == 1) != (other != "fe80::1/64") {
+			t.Errorf("%s: selected %v and omitted %d, expected the LAN, and only a usable address counted", other, selected, omittedCount)
+		}
+	}
+}

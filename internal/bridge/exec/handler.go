@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
@@ -18,9 +19,8 @@ import (
 const (
 	// maxReasonSize is how much of a handler's standard error is kept.
 	maxReasonSize = 1024
-	// pipeTimeout bounds the wait for background processes that inherited the
-	// handler's output after the handler has exited.
-	pipeTimeout = time.Second
+	// killDelay is the time after which a handler that has survived the signal to its process group is killed by its ID.
+	killDelay = time.Second
 )
 
 // runAttempt returns why the handler failed, or "" if it exited with status 0.
@@ -30,16 +30,21 @@ func runAttempt(delivery client.Delivery, options Options, handlers *supervisor)
 	var errorTail tailBuffer
 	command := exec.CommandContext(ctx, options.Command[0], options.Command[1:]...)
 	command.Env = append(os.Environ(), buildEnvironment(delivery)...)
-	command.Stdin = bytes.NewReader(delivery.Payload)
-	command.Stdout, command.Stderr = options.Output, io.MultiWriter(&errorTail, options.ErrorOutput)
 	setProcessGroup(command)
-	command.WaitDelay = pipeTimeout
-	switch err := handlers.runHandler(ctx, command, delivery.Subject); {
+	command.WaitDelay = killDelay
+	var pipes streams
+	err := pipes.attachStreams(command, delivery.Payload, options.Output, io.MultiWriter(&errorTail, options.ErrorOutput))
+	if err == nil {
+		err = handlers.runHandler(ctx, command, delivery.Subject)
+	}
+	isTimedOut := errors.Is(ctx.Err(), context.DeadlineExceeded)
+	pipes.closeStreams()
+	switch {
 	case command.Process == nil:
 		return fmt.Sprint("start the handler: ", err)
 	case command.ProcessState != nil && command.ProcessState.Success():
 		return ""
-	case errors.Is(ctx.Err(), context.DeadlineExceeded):
+	case isTimedOut:
 		return fmt.Sprintf("timeout after %s", options.Timeout)
 	default:
 		return strings.TrimSuffix(fmt.Sprintf("%v: %s", err, errorTail.getLastLine()), ": ")
@@ -70,15 +75,22 @@ func buildEnvironment(delivery client.Delivery) []string {
 }
 
 // tailBuffer keeps the last maxReasonSize bytes written to it.
-type tailBuffer struct{ content []byte }
+type tailBuffer struct {
+	mutex   sync.Mutex
+	content []byte
+}
 
 func (b *tailBuffer) Write(data []byte) (int, error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
 	b.content = append(b.content, data...)
 	b.content = b.content[max(0, len(b.content)-maxReasonSize):]
 	return len(data), nil
 }
 
-func (b *tailBuffer) getLastLine() []byte {
+func (b *tailBuffer) getLastLine() string {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
 	content := bytes.TrimSpace(b.content)
-	return content[bytes.LastIndexByte(content, '\n')+1:]
+	return string(content[bytes.LastIndexByte(content, '\n')+1:])
 }

@@ -65,6 +65,8 @@ type session struct {
 	retainedIDs map[string]string
 	// doubtfulSubjects have a setpoint that is not retained, and that the broker may have lost.
 	doubtfulSubjects map[string]bool
+	// checkedSubjects had a retained setpoint for which the bridge has asked whether a one-shot command followed it.
+	checkedSubjects map[string]bool
 	// revision is that of the last client.SubjectList with which the broker agrees.
 	revision   string
 	repairTime time.Time
@@ -113,7 +115,7 @@ func (b *forwarder) runConnection(parent context.Context) error {
 	}
 	defer func() { _ = broker.Disconnect(&paho.Disconnect{}) }() // The connection may be gone already.
 	s := &session{forwarder: b, broker: broker, isRetaining: b.options.Retain && broker.isRetainAvailable,
-		retainedIDs: map[string]string{}, doubtfulSubjects: map[string]bool{}}
+		retainedIDs: map[string]string{}, doubtfulSubjects: map[string]bool{}, checkedSubjects: map[string]bool{}}
 	if err := s.readBrokerState(parent); err != nil {
 		return err
 	}
@@ -172,6 +174,9 @@ func (s *session) attemptDelivery(delivery client.Delivery) (client.Acknowledgem
 	receiveTime := time.Now()
 	if delivery.OneShot { // It is not sent twice, so it must not enter a dead connection.
 		err := s.broker.sendPing()
+		if topic := buildTopic(s.options.TopicPrefix, delivery.Subject); err == nil && s.isRetaining && s.retainedIDs[topic] != "" {
+			err = s.removeRetainedMessage(topic) // Each new subscription would get that setpoint, and undo the command.
+		}
 		if err != nil || delivery.ExpiresInSeconds != nil && *delivery.ExpiresInSeconds > 0 && computeRemainingLifetime(delivery, receiveTime) <= 0 {
 			return client.Acknowledgement{ID: delivery.ID, Attempt: delivery.Attempt, Result: client.ResultUnstarted}, err
 		}

@@ -47,8 +47,10 @@ func (s *session) repairRetainedMessages(ctx context.Context) error {
 func (s *session) repairSubject(ctx context.Context, status client.SubjectStatus) error {
 	topic := buildTopic(s.options.TopicPrefix, status.Subject)
 	retainedID, isKnown := s.retainedIDs[topic]
-	if status.State == client.SubjectPending || isKnown && retainedID == status.ID {
+	if status.State == client.SubjectPending {
 		return nil
+	} else if isKnown && retainedID == status.ID {
+		return s.removeSetpointBeforeCommand(ctx, status.Subject)
 	}
 	if retainedID != "" && !status.HasPredecessor {
 		// An order that this peer lacks comes from the bridge of another, and may be the newer one.
@@ -71,18 +73,36 @@ func (s *session) repairSubject(ctx context.Context, status client.SubjectStatus
 	return nil
 }
 
+// removeSetpointBeforeCommand deletes the retained setpoint of subject if a one-shot command has followed it. That can be
+// so only after a crash of the broker or with an earlier release, so one check for each connection suffices.
+func (s *session) removeSetpointBeforeCommand(ctx context.Context, subject string) error {
+	topic := buildTopic(s.options.TopicPrefix, subject)
+	if s.checkedSubjects[subject] || s.retainedIDs[topic] == "" {
+		return nil
+	}
+	status, err := s.consumer.GetSubject(ctx, subject)
+	if err != nil || status.State == client.SubjectPending {
+		s.revision = ""
+		return err
+	}
+	if s.checkedSubjects[subject] = true; status.State == client.SubjectAcknowledged && status.Delivery == nil {
+		return s.removeRetainedMessage(topic)
+	}
+	return nil
+}
+
 // repeatOrder publishes the current order of subject again, if the bridge has forwarded it and it is still valid.
 func (s *session) repeatOrder(ctx context.Context, subject string) (isDecided bool, err error) {
 	status, err := s.consumer.GetSubject(ctx, subject)
 	if err != nil || status.State != client.SubjectAcknowledged {
 		return status.State != client.SubjectPending, err
 	}
-	if status.Delivery == nil {
-		err = errors.New("a one-shot command of its subject has followed it")
-	} else if err = s.forwardOrder(*status.Delivery, time.Now()); err == nil || errors.Is(err, errBroker) {
-		return true, err
+	if status.Delivery != nil { // Otherwise a one-shot command has followed it.
+		if err = s.forwardOrder(*status.Delivery, time.Now()); err == nil || errors.Is(err, errBroker) {
+			return true, err
+		}
+		s.options.Logger.Warn("order was not forwarded again", "order_id", status.ID, "subject", subject, "reason", err)
 	}
-	s.options.Logger.Warn("order was not forwarded again", "order_id", status.ID, "subject", subject, "reason", err)
 	if topic := buildTopic(s.options.TopicPrefix, subject); s.retainedIDs[topic] != "" && s.retainedIDs[topic] != status.ID {
 		return true, s.removeRetainedMessage(topic)
 	}

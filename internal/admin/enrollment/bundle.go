@@ -22,11 +22,13 @@ type Bundle struct {
 	Witnesses   []record.DeviceFingerprint
 	// IsFirstEnrollment is false for a spare, a reissue, and a file of the first release.
 	IsFirstEnrollment bool
+	// IsRestoredKey is true if the enrollment undoes a replacement.
+	IsRestoredKey bool
 }
 
 // BuildIdentity returns what the device with key installs.
 func (b Bundle) BuildIdentity(key ed25519.PrivateKey) datadir.Identity {
-	return datadir.Identity{DeviceKey: key, Certificate: b.Certificate, Chain: b.Chain, IsNeverRun: b.IsFirstEnrollment}
+	return datadir.Identity{DeviceKey: key, Certificate: b.Certificate, Chain: b.Chain, IsNeverRun: b.IsFirstEnrollment, IsRestoredKey: b.IsRestoredKey}
 }
 
 type encodedBundle struct {
@@ -35,11 +37,12 @@ type encodedBundle struct {
 	Certificate       string                     `json:"certificate"`
 	Chain             string                     `json:"chain"`
 	IsFirstEnrollment bool                       `json:"first_enrollment,omitempty"`
+	IsRestoredKey     bool                       `json:"restored_key,omitempty"`
 }
 
 // Encode returns the enrollment file: JSON with an armored certificate and chain.
 func (b Bundle) Encode() ([]byte, error) {
-	content, err := json.MarshalIndent(encodedBundle{b.Bootstrap, b.Witnesses, string(b.Certificate.Armor()), string(b.Chain.Armor()), b.IsFirstEnrollment}, "", "  ")
+	content, err := json.MarshalIndent(encodedBundle{b.Bootstrap, b.Witnesses, string(b.Certificate.Armor()), string(b.Chain.Armor()), b.IsFirstEnrollment, b.IsRestoredKey}, "", "  ")
 	return append(content, '\n'), err
 }
 
@@ -64,6 +67,7 @@ func ParseBundle(content []byte) (bundle Bundle, err error) {
 		return Bundle{}, fmt.Errorf("not an enrollment file from 'quorumcast device enroll --out': %w", err)
 	}
 	bundle.Bootstrap, bundle.Witnesses, bundle.IsFirstEnrollment = encoded.Bootstrap, encoded.Witnesses, encoded.IsFirstEnrollment
+	bundle.IsRestoredKey = encoded.IsRestoredKey
 	if bundle.Chain, err = record.ParseChain([]byte(encoded.Chain)); err != nil {
 		return Bundle{}, err
 	}

@@ -182,7 +182,8 @@ func (i *Issuer) enrollOne(device roster.Device, prepare func() error, deliver f
 }
 
 func (i *Issuer) buildBundle(result Result) Bundle {
-	return Bundle{Chain: i.Chain, Certificate: result.Entry.Issued, Bootstrap: i.Bootstrap, Witnesses: i.Witnesses, IsFirstEnrollment: result.isFirstEnrollment}
+	return Bundle{Chain: i.Chain, Certificate: result.Entry.Issued, Bootstrap: i.Bootstrap, Witnesses: i.Witnesses, IsFirstEnrollment: result.isFirstEnrollment,
+		IsRestoredKey: i.MayRestoreKey && len(result.Entry.ReplacedKeys) > 0} // A rerun changes nothing in the roster, but must give the same file.
 }
 
 // encodeBundle returns the enrollment file of result. If one of earlierPaths holds the first enrollment of the same key,

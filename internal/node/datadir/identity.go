@@ -31,6 +31,8 @@ type Identity struct {
 	// IsNeverRun tells Install and InstallUnsynced that no device, including one that this one replaces, has acted for this
 	// station. They ignore it in a directory that is already enrolled. LoadIdentity does not set it.
 	IsNeverRun bool
+	// IsRestoredKey tells Install that another device may have acted for this station since this one last ran.
+	IsRestoredKey bool
 }
 
 // Validate checks that the certificate is for the device key, and that the chain verifies it.
@@ -152,11 +154,11 @@ func (d Directory) SaveDeviceKey(key ed25519.PrivateKey) error {
 	return err
 }
 
-// discardOtherHistory makes the next start a recovery, unless the directory has a certificate of the same device.
-// What another device has or has not run says nothing about this one.
+// discardOtherHistory makes the next start a recovery, unless the directory has a certificate of the same device, which no
+// other has replaced meanwhile. What another device has or has not run says nothing about this one.
 func (d Directory) discardOtherHistory(identity Identity) error {
 	installed, err := d.LoadCertificate()
-	if err == nil && installed.Serial == identity.Certificate.Serial && installed.DeviceKey == identity.Certificate.DeviceKey {
+	if err == nil && !identity.IsRestoredKey && installed.Serial == identity.Certificate.Serial && installed.DeviceKey == identity.Certificate.DeviceKey {
 		return nil
 	}
 	if !identity.IsNeverRun {

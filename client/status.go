@@ -110,6 +110,7 @@ const (
 	ProblemSuccessorOverdue   ProblemCode = "successor_overdue"
 	ProblemConsumerDead       ProblemCode = "consumer_dead"
 	ProblemOrderFailed        ProblemCode = "order_failed"
+	ProblemOrderReversed      ProblemCode = "order_reversed"
 	ProblemCommandSkipped     ProblemCode = "command_skipped"
 )
 

@@ -140,6 +140,8 @@ func (c *Client) scanUpdates(ctx context.Context, request SurveyRequest, handle 
 
 // The values of OrderResult.Reason that have a fixed meaning.
 const (
+	// ReasonReversed follows the consumer's name in the reason of a failed order that an earlier one may have undone.
+	ReasonReversed = "it was handed out, but an earlier order of its subject arrived late and followed it"
 	// ReasonNoConsumer accompanies ReceiptStored at a station that has no consumer at all.
 	ReasonNoConsumer = "no consumer"
 	// ReasonSuperseded accompanies ReceiptSkipped if the station knows a later order of the subject.

@@ -163,14 +163,14 @@ type ConsumerStatus struct {
 	Unresolved []UnresolvedOrder `json:"unresolved,omitempty"`
 }
 
-// UnresolvedOrder is a failed order that is neither superseded nor expired, a failed or skipped one-shot command
-// that was issued within 24 hours of the newest order, or a current setpoint that was skipped and has lapsed within that time.
+// UnresolvedOrder is a failed order that is neither superseded nor expired, a failed, skipped or reversed one-shot command
+// that was issued within 24 hours of the newest order, or a skipped or reversed current setpoint, unless it lapsed before that time.
 // An acknowledgement with ResultDismissed removes it.
 type UnresolvedOrder struct {
 	ID      string `json:"id"`
 	Subject string `json:"subject"`
 	OneShot bool   `json:"one_shot"`
-	// Outcome is OutcomeFailed or OutcomeSkipped.
+	// Outcome is OutcomeFailed, OutcomeSkipped or OutcomeReversed.
 	Outcome string `json:"outcome"`
 	Reason  string `json:"reason"`
 }
@@ -179,6 +179,8 @@ type UnresolvedOrder struct {
 const (
 	OutcomeFailed  = "failed"
 	OutcomeSkipped = "skipped"
+	// OutcomeReversed means that the consumer got an earlier order of the subject after this one.
+	OutcomeReversed = "reversed"
 )
 
 // Delivery is an order that was handed to a consumer.

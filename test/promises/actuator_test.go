@@ -2,6 +2,7 @@ package promises
 
 import (
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -139,17 +140,37 @@ func (c *checker) checkBacklogOrder(observed event, disk *diskHistory) {
 	}
 }
 
+func isLaterOfSubject(later, order entry) bool {
+	return later.Subject == order.Subject && later.IssuedAt.After(order.IssuedAt)
+}
+
+// mayBeReversed reports whether the default consumer got an earlier order of the subject after an order, unless both are setpoints.
+// On earlier disks, their sequence is not checked.
+func (c *checker) mayBeReversed(id string, disk *diskHistory) bool {
+	order := c.orders[id]
+	for _, other := range c.orders {
+		if (order.OneShot || other.OneShot) && isLaterOfSubject(order, other) && disk.actuatedAt[other.ID] >= disk.actuatedAt[id] &&
+			c.hasReceived(disk, actuatorConsumer, id) && c.hasReceived(disk, actuatorConsumer, other.ID) {
+			return true
+		}
+	}
+	return false
+}
+
 // findSkipTime returns the time from which the default consumer on disk may skip an order, or never.
 // It uses none of the peer's flags.
 func (c *checker) findSkipTime(id string, disk *diskHistory) time.Duration {
 	order, skipTime := c.orders[id], c.expiresAt[id]
 	_, isActuated := disk.actuatedAt[id]
-	isOldCommand := order.OneShot && disk.disk > 0 && c.signedAt[id]-startMargin < disk.resumedAt
+	mayPrecedeDisk := disk.disk > 0 && c.signedAt[id]-startMargin < disk.resumedAt
+	isOldCommand := order.OneShot && mayPrecedeDisk
 	if !isTargeted(order, disk.peer) || !isActuated && (isOldCommand || c.hasReceived(disk, actuatorConsumer, id)) {
 		return 0
 	}
 	for _, other := range c.orders {
-		if isSuccessor(other, order, disk.peer) {
+		// A setpoint that the lost disk may have handed out must not undo a later command.
+		isUndoing := mayPrecedeDisk && !order.OneShot && other.OneShot && isTargeted(other, disk.peer) && isLaterOfSubject(other, order)
+		if isUndoing || isSuccessor(other, order, disk.peer) {
 			skipTime = min(skipTime, c.signedAt[other.ID])
 		}
 	}
@@ -189,6 +210,9 @@ func (c *checker) checkCoverage(observed event, disk *diskHistory) {
 	}
 	if slices.Contains(expected, "skipped") && isSuperseded(c.orders[id], c.surveyed, observed.Peer) {
 		expected = append(expected, "superseded")
+	}
+	if c.mayBeReversed(id, disk) && strings.Contains(observed.Reason, "an earlier order of its subject") {
+		expected = append(expected, "failed")
 	}
 	if !slices.Contains(expected, observed.Detail) {
 		c.reportViolation(rule, observed, "order %.8s is reported as %q (%s), expected one of %q", id, observed.Detail, observed.Reason, expected)

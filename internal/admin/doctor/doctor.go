@@ -78,6 +78,7 @@ var checkByProblem = map[client.ProblemCode]string{
 	client.ProblemSuccessorOverdue:   checkBacklog,
 	client.ProblemConsumerDead:       checkConsumers,
 	client.ProblemOrderFailed:        checkConsumers,
+	client.ProblemOrderReversed:      checkConsumers,
 	client.ProblemCommandSkipped:     checkConsumers,
 }
 

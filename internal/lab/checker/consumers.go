@@ -112,6 +112,8 @@ func (e *evaluator) collectProgress(peerIndex int, disk diskPeriod) (isComplete 
 			p.arrivedAt = p.loggedAt
 		case p.handedAt != never:
 			p.arrivedAt = max(p.loggedAt, p.handedAt)
+		case !order.IsOneShot && mayPrecedeDisk(order, disk): // Its repetition must not undo a later command.
+			p.arrivedAt = max(p.loggedAt, min(e.supersededAt[orderIndex], e.nextCommandAt[orderIndex]))
 		case !order.IsOneShot:
 			p.arrivedAt = max(p.loggedAt, e.supersededAt[orderIndex])
 		case mayPrecedeDisk(order, disk):

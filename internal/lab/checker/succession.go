@@ -15,11 +15,13 @@ type succession struct {
 	successors [][]int32
 	// supersededAt is when the first successor was published, or scenario.Forever.
 	supersededAt []time.Duration
+	// nextCommandAt is when the first later one-shot command of the subject was published, or scenario.Forever.
+	nextCommandAt []time.Duration
 }
 
 func newSuccession(c *Checker) succession {
 	orders := c.plan.Orders
-	s := succession{make([][]int32, len(orders)), slices.Repeat([]time.Duration{scenario.Forever}, len(orders))}
+	s := succession{make([][]int32, len(orders)), slices.Repeat([]time.Duration{scenario.Forever}, len(orders)), findNextCommandTimes(orders)}
 	bySubject := map[string][]int32{}
 	for index, order := range orders {
 		if !order.IsOneShot {
@@ -38,4 +40,22 @@ func newSuccession(c *Checker) succession {
 		}
 	}
 	return s
+}
+
+func findNextCommandTimes(orders []scenario.Order) []time.Duration {
+	commandTimes := map[string][]time.Duration{}
+	for _, order := range orders {
+		if order.IsOneShot {
+			commandTimes[order.Subject] = append(commandTimes[order.Subject], order.At)
+		}
+	}
+	nextTimes := slices.Repeat([]time.Duration{scenario.Forever}, len(orders))
+	for index, order := range orders {
+		for _, at := range commandTimes[order.Subject] {
+			if at.Milliseconds() >= order.At.Milliseconds() {
+				nextTimes[index] = min(nextTimes[index], at)
+			}
+		}
+	}
+	return nextTimes
 }

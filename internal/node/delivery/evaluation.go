@@ -20,8 +20,12 @@ const (
 	ReasonUnknowable       = "older than the recovery snapshot"
 	ReasonPruned           = "payload pruned"
 	ReasonNoMatch          = "no consumer matches"
-	// ReasonFollowedByCommand applies to a setpoint that would undo a later command of its subject, which the consumer or an earlier name of it got.
+	// ReasonFollowedByCommand applies to a setpoint that would undo a later command of its subject, which may have run.
 	ReasonFollowedByCommand = "followed by a one-shot command"
+	// ReasonFollowedByOrder applies to a further attempt at a command, after a later order of its subject.
+	ReasonFollowedByOrder = "followed by a later order"
+	// ReasonReversed applies, with eligibility.OutcomeFailed, to an order that the consumer got before an earlier one.
+	ReasonReversed = client.ReasonReversed
 	// ReasonPassed means that the consumer started after the order, or skipped it for a cause that no longer holds.
 	ReasonPassed = "passed over by the consumer"
 )

@@ -80,9 +80,11 @@ func TestLateDetectionOfRestoreKeepsAttemptAcrossRestart(t *testing.T) {
 	knownbug.ExpectFailure(t, "Z9", d.checkNextPayload(""))
 }
 
-func TestCommandPrecedesALaterSetpointThatArrivedFirst(t *testing.T) {
+func TestLateCommandDoesNotFollowALaterSetpoint(t *testing.T) {
 	d := newDevice(t)
 	d.openConsumer("valve", client.ConsumerOptions{})
-	d.deliverOrders(newOrder("close", record.Header{Subject: "valve", IssuedAt: 1}), newOrder("open", record.Header{Subject: "valve", OneShot: true}))
-	knownbug.ExpectFailure(t, "U12", d.checkNextPayload("open"))
+	d.deliverOrders(newOrder("close", record.Header{Subject: "valve", IssuedAt: 1}))
+	d.expectPayloads("valve", "close")
+	d.deliverOrders(newOrder("open", record.Header{Subject: "valve", OneShot: true}))
+	knownbug.ExpectFailure(t, "U12", d.checkNextPayload(""))
 }

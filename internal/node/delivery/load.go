@@ -149,12 +149,13 @@ func (l *Log) adaptState(state *consumerState) bool {
 func (s *consumerState) truncate(lastSequence uint64) {
 	s.Position, s.ForgottenThrough = min(s.Position, lastSequence), min(s.ForgottenThrough, lastSequence)
 	s.CreatedAfter, s.ReportedBySubscriber = min(s.CreatedAfter, lastSequence), 0
-	for _, set := range []*sequenceSet{&s.Deferred, &s.Running, &s.Withdrawn, &s.Preempted, &s.InheritedCommands, &s.InheritedAttempts, &s.UnreadAtDeletion} {
+	for _, set := range []*sequenceSet{&s.Deferred, &s.Running, &s.Withdrawn, &s.Preempted, &s.InheritedCommands, &s.InheritedAttempts, &s.UnreadAtDeletion, &s.UnmatchedCommands} {
 		*set = slices.Clone(*set)
 		set.removeRange(lastSequence+1, math.MaxUint64)
 	}
 	maps.DeleteFunc(s.DeferredAttempts, func(sequence uint64, _ uint32) bool { return sequence > lastSequence })
 	maps.DeleteFunc(s.LastHanded, func(_ string, sequence uint64) bool { return sequence > lastSequence })
+	maps.DeleteFunc(s.Reversals, func(_ string, r reversal) bool { return max(r.Last, r.Latest, r.Reported) > lastSequence })
 	s.removeResults(lastSequence+1, math.MaxUint64)
 	if s.Outstanding > lastSequence {
 		s.Outstanding, s.Attempt = 0, 0

@@ -88,7 +88,7 @@ type Log struct {
 // NewLog returns the view of config.Storage for one device.
 func NewLog(config Config) *Log {
 	if config.Assess == nil {
-		config.Assess = func(record.OrderID, []string) eligibility.Assessment { return eligibility.Assessment{} }
+		config.Assess = assessWithoutCore
 	}
 	if config.Clock == nil {
 		origin := time.Now()
@@ -97,6 +97,10 @@ func NewLog(config Config) *Log {
 	history := cmp.Or(config.History, new(Summary))
 	return &Log{store: config.Storage, config: config, history: history,
 		summary: Summary{lastSequence: history.lastSequence, newestIssuedAt: history.newestIssuedAt}}
+}
+
+func assessWithoutCore(record.OrderID, []string) eligibility.Assessment {
+	return eligibility.Assessment{}
 }
 
 // SetAbandonedOrders names the orders of branches that the peer has left. They count
@@ -319,6 +323,7 @@ func (l *Log) loadPayload(order client.Order) client.Order {
 func (l *Log) updateSummary() {
 	isTarget := func(group string) bool { return slices.Contains(l.config.Targets, group) }
 	for entry := range l.iterateEntries(l.summary.lastSequence) {
+		l.summary.indexEntry(entry)
 		if l.summary.lastSequence = entry.Sequence; !l.abandoned[entry.ID] {
 			l.summary.addEntry(entry, l.store.GetEntry, isTarget)
 		}

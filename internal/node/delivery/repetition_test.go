@@ -2,6 +2,7 @@ package delivery
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"marrowbasin.example/quorumcast/client"
@@ -49,7 +50,8 @@ func TestAbandonedCommandBlocksNoSetpoint(t *testing.T) {
 	d.expectPayloads("valve", "close")
 }
 
-// The consumer ends at the current setpoint or at a later command, and no setpoint directly follows a later command.
+// The consumer ends at the current setpoint or at a later command, or reports that a later command withholds that setpoint, and
+// no setpoint directly follows a later command.
 func TestInvariantsHoldUnderRandomChangesOfGroups(t *testing.T) {
 	for seed := range uint64(500) {
 		random, groups := rand.New(rand.NewPCG(seed, 0)), []string{"north", "south", "flood"}
@@ -76,6 +78,9 @@ func TestInvariantsHoldUnderRandomChangesOfGroups(t *testing.T) {
 			}
 			requireSuccess(t, consumers.ReleaseReservations())
 			current, exists := consumers.log.findCurrentEntry("pump", config.Targets)
+			if _, reason := consumers.FindResult(current.ID, assessWithoutCore); reason == ReasonFollowedByCommand && len(consumers.ListProblems()) > 0 {
+				exists = !slices.ContainsFunc(storage.entries[current.Sequence:], func(later store.Entry) bool { return later.OneShot && isTargeted(later, config.Targets) })
+			}
 			if exists && (lastHanded.Sequence < current.Sequence || lastHanded.Sequence > current.Sequence && !lastHanded.OneShot) {
 				t.Fatalf("seed %d, step %d: the last entry is %d, expected %d or a later command", seed, step, lastHanded.Sequence, current.Sequence)
 			}
@@ -88,9 +93,11 @@ func TestInvariantsHoldUnderRandomChangesOfGroups(t *testing.T) {
 func TestCommandThatDidNotFollowSetpointAllowsItsRepetition(t *testing.T) {
 	d := newDevice(t)
 	d.openConsumer("valve", client.ConsumerOptions{})
-	d.deliverOrders(newOrder("flush", record.Header{Subject: "intake", IssuedAt: 60, OneShot: true}), newOrder("close", record.Header{Subject: "intake", IssuedAt: 59}),
+	d.deliverOrders(newOrder("flush", record.Header{Subject: "intake", IssuedAt: 60, OneShot: true}))
+	d.expectPayloads("valve", "flush")
+	d.deliverOrders(newOrder("close", record.Header{Subject: "intake", IssuedAt: 59}),
 		newOrder("run", record.Header{Subject: "pump", IssuedAt: 60}), newOrder("expired", record.Header{Subject: "pump", ExpiresAt: 1, OneShot: true}))
-	d.expectPayloads("valve", "flush", "close", "run")
+	d.expectPayloads("valve", "close", "run")
 	for _, subject := range []string{"intake", "pump"} {
 		list, err := d.consumers.GetSubject("valve", 0, subject)
 		if requireSuccess(t, err); list.Subjects[0].Delivery == nil {

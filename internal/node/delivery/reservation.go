@@ -54,9 +54,12 @@ func (l *Log) restoreReservedHandout(state *consumerState) {
 	if sequence == 0 || state.hasPassed(sequence) || state.DeferredAttempts[sequence] != 0 {
 		return
 	}
+	entry, _ := l.store.GetEntry(sequence)
+	if l.decideEntry(state, sequence, assessWithoutCore).action == actionDeliver {
+		l.recordReversal(state, entry, assessWithoutCore)
+	}
 	state.deferThrough(sequence)
 	state.removeDeferred(sequence)
-	entry, _ := l.store.GetEntry(sequence)
 	state.recordHandout(entry)
 	state.Outstanding, state.Attempt, state.Reservation = sequence, state.Reservation.Attempt, nil
 	state.isOutstandingAssumed, state.earlierAttempts = true, state.Attempt-1

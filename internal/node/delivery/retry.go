@@ -79,17 +79,22 @@ func (l *Log) applyDismissal(state *consumerState, entry store.Entry, isActive b
 	sequence := entry.Sequence
 	decided := l.decideEntry(state, sequence, l.config.Assess)
 	lacksResult := decided.action != actionIgnore && !state.Applied.contains(sequence) && !state.Acknowledged.contains(sequence)
+	isReversed := state.isReversed(entry)
 	switch {
 	case state.Failed.contains(sequence):
 		if !isActive { // Otherwise the attempt in progress is the last.
 			state.passEntry(entry)
 		}
-	case lacksResult && state.hasPassed(sequence):
+	case isReversed || lacksResult && state.hasPassed(sequence):
 	case lacksResult && !isActive && decided.action == actionSkip: // The consumer has not read it yet.
 		state.deferThrough(sequence)
 		(&selection{log: l, state: state}).applyDecision(decided)
 	default:
 		return client.NewError(client.CodeInvalidRequest, "this consumer lists order %s neither as failed nor as skipped", entry.ID)
+	}
+	if reversed := state.Reversals[entry.Subject]; isReversed {
+		reversed.Reported = 0
+		state.Reversals[entry.Subject] = reversed
 	}
 	state.dismissEntry(sequence)
 	return nil

@@ -28,7 +28,7 @@ func (v *view) equals(other *view) bool {
 func (v *view) matches(entry store.Entry) bool { return matchesFilters(entry, v.Subjects, v.Targets) }
 
 // updateView returns state if its view is the present one. Otherwise it returns a copy in which each setpoint that has
-// become current is unread again, or is a reported skip if it could undo a command.
+// become current is unread again.
 // The result need not be saved, since it can be derived again. It does not lock the core.
 func (l *Log) updateView(state *consumerState) *consumerState {
 	previous, present := state.View, l.buildView(&state.Options)
@@ -53,19 +53,16 @@ func (l *Log) updateView(state *consumerState) *consumerState {
 		if lastHanded != sequence {
 			isDue = hasBecomeCurrent || state.wasHandedOut(sequence) && !state.Options.IncludeSuperseded
 		}
-		if !isDue {
+		// The command that withheld the setpoint may no longer count.
+		if !isDue && (!state.Unresolved.contains(sequence) || findReason(state.SkippedCommands, sequence) != ReasonFollowedByCommand) {
 			continue
 		}
 		// The position is not saved after an entry that did not match, so such an entry counts as passed.
-		isPassed := state.hasPassed(sequence) || !state.wasHandedOut(sequence) && !previous.matches(history.current)
-		if isPassed && history.hasCommand && !state.Options.IncludeSuperseded && l.isFollowedByCommand(state, previous, history.current, history.highestHanded) {
+		if history.hasCommand && !state.wasHandedOut(sequence) && !previous.matches(history.current) {
 			state.deferThrough(sequence)
 			state.removeDeferred(sequence)
-			state.removeResults(sequence, sequence)
-			state.recordSkip(history.current, ReasonFollowedByCommand, true)
-		} else {
-			state.reopenEntry(sequence)
 		}
+		state.reopenEntry(sequence)
 		if lastHanded != 0 {
 			state.LastHanded[subject] = lastHanded
 		}
@@ -85,7 +82,7 @@ type subjectHistory struct {
 	hasLostSuccessor bool
 }
 
-// summarizeSubjects also adds the setpoints that have stopped superseding to state.Withdrawn.
+// summarizeSubjects also adds the setpoints that have stopped superseding to state.Withdrawn, and fills state.UnmatchedCommands.
 func (l *Log) summarizeSubjects(state *consumerState, previous *view) map[string]subjectHistory {
 	histories := map[string]subjectHistory{}
 	for entry := range l.iterateEntries(0) {
@@ -94,6 +91,9 @@ func (l *Log) summarizeSubjects(state *consumerState, previous *view) map[string
 			history.current, _ = l.findCurrentEntry(entry.Subject, state.View.Targets)
 		}
 		if entry.OneShot {
+			if state.hasPassed(entry.Sequence) && !state.wasHandedOut(entry.Sequence) && !previous.matches(entry) && state.View.matches(entry) {
+				state.UnmatchedCommands.add(entry.Sequence)
+			}
 			history.hasCommand = true
 			histories[entry.Subject] = history
 			continue

@@ -44,6 +44,17 @@ type decision struct {
 
 // decideEntry reads no payload and does not modify state.
 func (l *Log) decideEntry(state *consumerState, sequence uint64, assess eligibility.Assessor) decision {
+	d := l.applyOptions(state, sequence, assess)
+	if d.action == actionDeliver && l.wouldUndoLaterOrder(state, d, assess) {
+		if d.action, d.skipReason = actionSkip, ReasonFollowedByCommand; d.entry.OneShot {
+			d.skipReason = ReasonFollowedByOrder
+		}
+	}
+	return d
+}
+
+// applyOptions is decideEntry without regard to the other orders that the consumer got.
+func (l *Log) applyOptions(state *consumerState, sequence uint64, assess eligibility.Assessor) decision {
 	options := state.Options
 	options.Groups = l.listObeyedTargets(options.Groups)
 	entry, _ := l.store.GetEntry(sequence)
@@ -66,8 +77,6 @@ func (l *Log) decideEntry(state *consumerState, sequence uint64, assess eligibil
 		d.action = actionSkip
 	} else if d.Hold != eligibility.HoldNone {
 		d.action = actionWait
-	} else if l.isFollowedByInheritedCommand(state, entry, options.Groups) {
-		d.action, d.skipReason = actionSkip, ReasonFollowedByCommand
 	}
 	return d
 }
@@ -133,7 +142,7 @@ func (s *selection) findNext() (decision, bool) {
 		case decided.action == actionDeliver && s.followsShortHold(decided.entry):
 			s.state.dequeueEntry(sequence)
 		case s.applyDecision(decided) && !s.enqueueReleasedPrerequisites(decided.entry):
-			return decided, true
+			return s.selectEarliestIssued(decided), true
 		}
 	}
 }
@@ -141,6 +150,9 @@ func (s *selection) findNext() (decision, bool) {
 // followsShortHold reports whether entry, or one that it must not overtake, follows an entry of its subject whose hold
 // has a timeout. If it overtook that, the actuator would end in the earlier state.
 func (s *selection) followsShortHold(entry store.Entry) bool {
+	if s.awaitsLateArrival(entry) {
+		return true
+	}
 	var waiting []uint64
 	for sequence := range s.state.Deferred.iterateElements() {
 		if sequence >= entry.Sequence {
@@ -153,6 +165,8 @@ func (s *selection) followsShortHold(entry store.Entry) bool {
 	for _, sequence := range slices.Backward(waiting) {
 		if earlier, _ := s.log.store.GetEntry(sequence); subjects[earlier.Subject] || hasCommand && earlier.OneShot {
 			switch decided := s.decideEntry(sequence); {
+			case decided.action == actionDeliver && s.awaitsLateArrival(earlier):
+				return true
 			case decided.action == actionDeliver:
 				subjects[earlier.Subject], hasCommand = true, hasCommand || earlier.OneShot
 			case decided.action == actionWait && decided.HasHoldTimeout() && subjects[earlier.Subject]:
@@ -205,16 +219,28 @@ func (s *selection) rescanDeferred() {
 func (s *selection) readEntries() {
 	state := s.state
 	s.log.demoteOldEntries(&state.queues)
-	for (len(state.queues[priorityRecent]) == 0 || len(state.Running) > 0) && state.Position < s.log.store.LastSequence() && len(state.Deferred) < maxDeferredRanges {
-		decided := s.decideEntry(state.Position + 1)
-		if decided.Hold == eligibility.HoldSnapshotOpen {
+	for len(state.queues[priorityRecent]) == 0 || len(state.Running) > 0 {
+		if !s.readEntry() {
 			return
 		}
-		if state.Position++; decided.action != actionIgnore {
-			state.Deferred.add(state.Position)
-			s.enqueueEntry(decided)
-		}
 	}
+}
+
+// readEntry advances the position by one entry, and reports whether it could.
+func (s *selection) readEntry() bool {
+	state := s.state
+	if state.Position >= s.log.store.LastSequence() || len(state.Deferred) >= maxDeferredRanges {
+		return false
+	}
+	decided := s.decideEntry(state.Position + 1)
+	if decided.Hold == eligibility.HoldSnapshotOpen {
+		return false
+	}
+	if state.Position++; decided.action != actionIgnore {
+		state.Deferred.add(state.Position)
+		s.enqueueEntry(decided)
+	}
+	return true
 }
 
 func (s *selection) enqueueEntry(decided decision) {
@@ -240,7 +266,7 @@ func (s *selection) applyDecision(decided decision) bool {
 		state.recordSkip(decided.entry, decided.skipReason, s.log.isSkipReported(decided))
 	}
 	// The core forgets pending successors and the witnesses' clocks at a restart, and may later become certain of a history.
-	state.isSaveDue = state.isSaveDue || decided.skipReason == ReasonUncertain ||
+	state.isSaveDue = state.isSaveDue || decided.skipReason == ReasonUncertain || decided.skipReason == ReasonFollowedByCommand ||
 		!decided.isSupersededInLog && (decided.hasPendingSuccessor() || decided.Expiry == eligibility.ExpiryReached)
 	return false
 }
@@ -258,6 +284,7 @@ func (s *selection) startDelivery(decided decision) bool {
 	if !s.applyDecision(decided) {
 		return false
 	}
+	s.log.recordReversal(state, decided.entry, s.log.config.Assess)
 	state.earlierAttempts, state.ReportedBySubscriber = state.DeferredAttempts[order.Sequence], 0
 	state.Outstanding, state.Attempt = order.Sequence, state.computeAttempt(decided)
 	state.removeDeferred(order.Sequence)

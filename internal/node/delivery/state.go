@@ -33,6 +33,10 @@ type consumerState struct {
 	// LastHanded has the setpoint that was handed out last, for each subject that a change of View has reopened.
 	// The setpoints of other subjects were handed out in the order of the log.
 	LastHanded map[string]uint64 `json:"last_handed,omitempty"`
+	// Reversals has the subjects with a one-shot command whose last handout was not their latest order.
+	Reversals map[string]reversal `json:"reversals,omitempty"`
+	// UnmatchedCommands has the one-shot commands that were passed under a view that they did not match, and matched a later one.
+	UnmatchedCommands sequenceSet `json:"unmatched_commands,omitempty"`
 	// Preempted has the setpoints that were skipped for a successor that is not in the log yet.
 	Preempted sequenceSet `json:"preempted,omitempty"`
 	// InheritedCommands has the one-shot commands that an earlier name of this consumer has acknowledged,
@@ -90,7 +94,7 @@ type consumerState struct {
 }
 
 func newConsumerState() *consumerState {
-	return &consumerState{LastHanded: map[string]uint64{}, isRescanDue: true, rescanBudget: wire.NewBudget(rescanRatePerSecond, rescanBurst)}
+	return &consumerState{LastHanded: map[string]uint64{}, Reversals: map[string]reversal{}, isRescanDue: true, rescanBudget: wire.NewBudget(rescanRatePerSecond, rescanBurst)}
 }
 
 // clone returns a copy that may be modified, apart from its Options and the sets that only its creation fills.
@@ -104,6 +108,7 @@ func (s *consumerState) clone() *consumerState {
 	}
 	copied.DeferredAttempts, copied.retryTimes = maps.Clone(s.DeferredAttempts), maps.Clone(s.retryTimes)
 	copied.LastHanded, copied.handedSinceStart = maps.Clone(s.LastHanded), slices.Clone(s.handedSinceStart)
+	copied.Reversals, copied.UnmatchedCommands = maps.Clone(s.Reversals), slices.Clone(s.UnmatchedCommands)
 	return &copied
 }
 

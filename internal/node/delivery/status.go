@@ -54,7 +54,7 @@ func (c *Consumers) describeState(name string, state *consumerState) client.Cons
 		AppliedCount: state.AppliedCount, FailedCount: state.FailedCount, SkippedCount: state.SkippedCount,
 		FailedCommandCount: state.FailedCommandCount, SkippedCommandCount: state.SkippedCommandCount,
 		Connected: current.waitingCallCount > 0 || isWorking, IdleSeconds: uint64(idleDuration / time.Second),
-		Unresolved: append(c.log.listUnresolved(state), unread.skippedOrders...),
+		Unresolved: slices.Concat(c.log.listUnresolved(state), c.log.listReversed(state), unread.skippedOrders),
 	}
 	status.Dead = (status.WaitingCount > 0 || unread.hasMissedOrder) && !status.Connected && idleDuration >= idleTimeout
 	return status
@@ -94,21 +94,38 @@ func (l *Log) assessUnread(state *consumerState) unreadOrders {
 	return result
 }
 
-// listUnresolved omits superseded setpoints, failed ones that have expired, and the commands and skips that are not recent.
+// listUnresolved omits superseded setpoints, failed ones that have expired, and the commands and lapsed setpoints that are not recent.
 func (l *Log) listUnresolved(state *consumerState) (unresolved []client.UnresolvedOrder) {
 	for sequence := range state.Unresolved.iterateElements() {
 		entry, _ := l.store.GetEntry(sequence)
 		isFailed := state.Failed.contains(sequence)
-		if (entry.OneShot || !isFailed) && state.hasPassed(sequence) && !l.isRecent(entry) {
+		isOld := state.hasPassed(sequence) && !l.isRecent(entry)
+		if entry.OneShot && isOld {
 			continue
 		}
 		switch decided := l.decideEntry(state, sequence, l.config.Assess); {
 		case decided.action == actionIgnore || !entry.OneShot && (decided.isSuperseded() || isFailed && decided.isExpired):
+		case !isFailed && isOld && (decided.isExpired || entry.State == store.StatePruned):
 		case isFailed:
 			unresolved = append(unresolved, describeUnresolved(entry, client.OutcomeFailed, state.findFailureReason(sequence)))
 		default:
 			reason := cmp.Or(findReason(state.SkippedCommands, sequence), decided.skipReason, ReasonPassed)
 			unresolved = append(unresolved, describeUnresolved(entry, client.OutcomeSkipped, reason))
+		}
+	}
+	return unresolved
+}
+
+// listReversed omits superseded setpoints, and the commands and expired setpoints that are not recent.
+func (l *Log) listReversed(state *consumerState) (unresolved []client.UnresolvedOrder) {
+	for _, subject := range slices.Sorted(maps.Keys(state.Reversals)) {
+		entry, isFound := l.store.GetEntry(state.Reversals[subject].Reported)
+		if !isFound || !state.isReversed(entry) {
+			continue
+		}
+		decided := l.decideEntry(state, entry.Sequence, l.config.Assess)
+		if decided.action != actionIgnore && !decided.isSuperseded() && (l.isRecent(entry) || !entry.OneShot && !decided.isExpired) {
+			unresolved = append(unresolved, describeUnresolved(entry, client.OutcomeReversed, ReasonReversed))
 		}
 	}
 	return unresolved
@@ -124,7 +141,7 @@ func (d *decision) hasLapsed() bool {
 
 // isSkipReported selects the skips that leave an actuator in another state than the administrators ordered.
 func (l *Log) isSkipReported(skipped decision) bool {
-	return (skipped.entry.OneShot || skipped.hasLapsed() || skipped.skipReason == ReasonFollowedByCommand) && l.isRecent(skipped.entry)
+	return skipped.skipReason == ReasonFollowedByCommand || (skipped.entry.OneShot || skipped.hasLapsed()) && l.isRecent(skipped.entry)
 }
 
 // isRecent measures the age of a setpoint from its expiry, if it has one.
@@ -146,6 +163,7 @@ func (c *Consumers) ListProblems() (problems []client.Problem) {
 		}
 		problems = appendUnresolvedProblem(problems, consumer, client.OutcomeFailed, client.ProblemOrderFailed)
 		problems = appendUnresolvedProblem(problems, consumer, client.OutcomeSkipped, client.ProblemCommandSkipped)
+		problems = appendUnresolvedProblem(problems, consumer, client.OutcomeReversed, client.ProblemOrderReversed)
 	}
 	return problems
 }

@@ -9,7 +9,6 @@ import (
 	"slices"
 
 	"marrowbasin.example/quorumcast/client"
-	"marrowbasin.example/quorumcast/internal/node/store"
 	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
 )
 
@@ -49,7 +48,9 @@ func (c *Consumers) GetSubject(name string, epoch uint64, subject string) (clien
 	if status.ID == "" {
 		return client.SubjectList{}, nil
 	}
-	if status.State == client.SubjectAcknowledged && !c.log.isFollowedByCommand(state, state.View, current.entry, current.entry) {
+	ordered := *state // A repetition must not undo a command at any consumer.
+	ordered.Options.IncludeSuperseded = false
+	if last, _ := c.log.findLastRun(&ordered, subject, c.log.config.Assess); status.State == client.SubjectAcknowledged && !last.OneShot {
 		if order := c.log.loadPayload(current.describeOrder()); order.Unavailable == "" {
 			status.Delivery = new(c.log.buildDelivery(order, uncertainAttempt))
 		} else {
@@ -57,63 +58,6 @@ func (c *Consumers) GetSubject(name string, epoch uint64, subject string) (clien
 		}
 	}
 	return client.SubjectList{Subjects: []client.SubjectStatus{status}}, nil
-}
-
-// isFollowedByCommand reports whether the consumer may have got a one-shot command of the subject after both setpoint and
-// lastSetpoint. A passed setpoint is never handed out then, since it could undo the command. Entries were passed under passedView.
-func (l *Log) isFollowedByCommand(state *consumerState, passedView *view, setpoint, lastSetpoint store.Entry) bool {
-	mayHaveGot := func(entry store.Entry) bool {
-		return state.wasHandedOut(entry.Sequence) ||
-			entry.Sequence <= state.ForgottenThrough && passedView.matches(entry) && state.hasPassed(entry.Sequence)
-	}
-	// Sequence numbers give the order of two handouts. Otherwise they only give the order of arrival.
-	isLater := func(command, other store.Entry) bool {
-		if mayHaveGot(command) && mayHaveGot(other) {
-			return command.Sequence > other.Sequence
-		}
-		return l.isIssuedAfter(command, other)
-	}
-	for entry := range l.iterateEntries(0) {
-		if !entry.OneShot || entry.Subject != setpoint.Subject || l.isAbandoned(entry.ID) {
-			continue
-		}
-		isPassed := passedView.matches(entry) && state.hasPassed(entry.Sequence)
-		// A skipped command may have run under another name, or before a recovery, which changes the sequence.
-		mayHaveRun := l.hasLostState() || entry.Recovered || state.isCoveredByLostState(entry.Sequence) ||
-			state.InheritedCommands.contains(entry.Sequence) || state.InheritedAttempts.contains(entry.Sequence)
-		if (mayHaveGot(entry) || isPassed && mayHaveRun) && isLater(entry, setpoint) && isLater(entry, lastSetpoint) {
-			return true
-		}
-	}
-	return false
-}
-
-// isFollowedByInheritedCommand reports whether entry is an unread setpoint in the backlog of a new name that would undo
-// a later command, which that name skips because another name was handed it.
-func (l *Log) isFollowedByInheritedCommand(state *consumerState, entry store.Entry, targets []string) bool {
-	if entry.OneShot || entry.Sequence > state.CreatedAfter || state.Options.IncludeSuperseded || state.Options.IncludeRecovered ||
-		state.hasPassed(entry.Sequence) || state.LastHanded[entry.Subject] != 0 { // updateView has checked a subject of LastHanded.
-		return false
-	}
-	hasLaterCommand := func(commands sequenceSet) bool {
-		for sequence := range commands.iterateElements() {
-			command, _ := l.store.GetEntry(sequence)
-			if command.Subject == entry.Subject && isTargeted(command, targets) && !l.isAbandoned(command.ID) && l.isIssuedAfter(command, entry) {
-				return true
-			}
-		}
-		return false
-	}
-	return hasLaterCommand(state.InheritedCommands) ||
-		state.Options.OneShotRetry == client.OneShotRetryNever && hasLaterCommand(state.InheritedAttempts)
-}
-
-// isIssuedAfter compares issue times less their discounts, then signed issue times, then sequence numbers.
-func (l *Log) isIssuedAfter(a, b store.Entry) bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return cmp.Or(cmp.Compare(l.summary.getEffectiveTime(a), l.summary.getEffectiveTime(b)),
-		cmp.Compare(a.IssuedAt, b.IssuedAt), cmp.Compare(a.Sequence, b.Sequence)) > 0
 }
 
 // listPredecessorExpiries maps each subject of a consumer to the time at which all but its current setpoint have expired, or to 0.

@@ -17,6 +17,22 @@ type Summary struct {
 	newestIssuedAt  int64
 	latestSequences map[subjectKey]uint64
 	discounts       orderset.Discounts
+	// subjects also has the abandoned entries.
+	subjects map[string]subjectIndex
+}
+
+// subjectIndex lists the entries of one subject.
+type subjectIndex struct {
+	sequences  []uint64
+	hasCommand bool
+}
+
+func (s *Summary) indexEntry(entry store.Entry) {
+	if s.subjects == nil {
+		s.subjects = map[string]subjectIndex{}
+	}
+	index := s.subjects[entry.Subject]
+	s.subjects[entry.Subject] = subjectIndex{append(index.sequences, entry.Sequence), index.hasCommand || entry.OneShot}
 }
 
 type subjectKey struct{ subject, group string }
@@ -27,6 +43,7 @@ func NewSummary(entries []store.Entry) *Summary {
 	summary := new(Summary)
 	getEntry := func(sequence uint64) (store.Entry, bool) { return entries[sequence-1], true }
 	for _, entry := range entries {
+		summary.indexEntry(entry)
 		summary.addEntry(entry, getEntry, func(string) bool { return true })
 	}
 	return summary

@@ -1,0 +1,158 @@
+package delivery
+
+import (
+	"cmp"
+	"slices"
+
+	"marrowbasin.example/quorumcast/internal/node/store"
+	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
+)
+
+// The orders of one subject reach a consumer by issue time. One that would follow a later order is skipped and reported
+// if it may be a repetition. Otherwise it is owed, so it is handed out, and the later order is reported as reversed.
+// Supersession covers two setpoints, so this file applies only to subjects that have a one-shot command.
+
+// reversal records that the last handout of a subject was not the order with the highest issue time.
+type reversal struct {
+	// Last was handed out after Latest.
+	Last   uint64 `json:"last"`
+	Latest uint64 `json:"latest"`
+	// Reported is the order that Last may have undone, or 0 if there is none or the report was dismissed.
+	Reported uint64 `json:"reported,omitempty"`
+}
+
+// listOrderedSequences returns the entries of subject, or nil if it has no one-shot command or the consumer accepts outdated orders.
+func (l *Log) listOrderedSequences(state *consumerState, subject string) []uint64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.updateSummary()
+	earlier, later := l.history.subjects[subject], l.summary.subjects[subject]
+	if state.Options.IncludeSuperseded || !earlier.hasCommand && !later.hasCommand {
+		return nil
+	}
+	return slices.Concat(earlier.sequences, later.sequences)
+}
+
+// isIssuedAfter compares issue times less their discounts, then signed issue times, then sequence numbers.
+// Every entry is issued after the zero value.
+func (l *Log) isIssuedAfter(a, b store.Entry) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return cmp.Or(cmp.Compare(l.summary.getEffectiveTime(a), l.summary.getEffectiveTime(b)),
+		cmp.Compare(a.IssuedAt, b.IssuedAt), cmp.Compare(a.Sequence, b.Sequence)) > 0
+}
+
+// mayHaveRun reports whether the consumer got entry, or skips it as a command that ran on a lost disk or under another name.
+// An abandoned command does not count, or a false branch could keep its setpoint in force.
+func (l *Log) mayHaveRun(state *consumerState, entry store.Entry, assess eligibility.Assessor) bool {
+	sequence := entry.Sequence
+	switch {
+	case entry.OneShot && l.isAbandoned(entry.ID):
+		return false
+	case state.wasHandedOut(sequence) || sequence <= state.ForgottenThrough && state.View.matches(entry) && state.hasPassed(sequence):
+		return true
+	case !entry.OneShot || state.Options.IncludeRecovered:
+		return false
+	}
+	decided := l.applyOptions(state, sequence, assess)
+	isUncertain := decided.isRecovered() || decided.isInherited || decided.History == eligibility.HistoryUncertain ||
+		findReason(state.SkippedCommands, sequence) == ReasonUncertain
+	return isUncertain && decided.action != actionIgnore && (decided.action == actionSkip || state.hasPassed(sequence))
+}
+
+// findLastRun returns, of the orders of subject that may have run, the last one and the one with the highest issue time.
+// Both are the zero value if there is none, or if listOrderedSequences is empty.
+func (l *Log) findLastRun(state *consumerState, subject string, assess eligibility.Assessor) (last, latest store.Entry) {
+	for _, sequence := range slices.Backward(l.listOrderedSequences(state, subject)) {
+		if entry, _ := l.store.GetEntry(sequence); l.isIssuedAfter(entry, latest) && l.mayHaveRun(state, entry, assess) {
+			latest = entry
+		}
+	}
+	if reversed, exists := state.Reversals[subject]; exists && reversed.Latest == latest.Sequence {
+		if last, _ = l.store.GetEntry(reversed.Last); l.mayHaveRun(state, last, assess) {
+			return last, latest
+		}
+	}
+	return latest, latest
+}
+
+// wouldUndoLaterOrder reports whether the handout of an entry would be a repetition that follows a later order of its subject.
+func (l *Log) wouldUndoLaterOrder(state *consumerState, decided decision, assess eligibility.Assessor) bool {
+	entry := decided.entry
+	isRepetition := state.wasHandedOut(entry.Sequence) || !entry.OneShot && decided.isRecovered() && !state.Options.IncludeRecovered
+	hasInheritance := !entry.OneShot && entry.Sequence <= state.CreatedAfter && len(state.InheritedCommands)+len(state.InheritedAttempts) > 0
+	if state.hasPassed(entry.Sequence) || !isRepetition && !hasInheritance {
+		return false
+	}
+	if isRepetition && !entry.OneShot && !state.hasResult(entry.Sequence) && l.precedesUnmatchedCommand(state, entry) {
+		return true
+	}
+	last, _ := l.findLastRun(state, entry.Subject, assess)
+	isInherited := !state.wasHandedOut(last.Sequence) && (state.InheritedCommands.contains(last.Sequence) || state.InheritedAttempts.contains(last.Sequence))
+	return (isRepetition || isInherited) && (last.OneShot || entry.OneShot) && l.isIssuedAfter(last, entry)
+}
+
+// precedesUnmatchedCommand reports whether a later command of the setpoint's subject was passed before it matched the consumer.
+func (l *Log) precedesUnmatchedCommand(state *consumerState, setpoint store.Entry) bool {
+	return slices.ContainsFunc(l.listOrderedSequences(state, setpoint.Subject), func(sequence uint64) bool {
+		command, _ := l.store.GetEntry(sequence)
+		return state.UnmatchedCommands.contains(sequence) && state.View.matches(command) && !l.isAbandoned(command.ID) && l.isIssuedAfter(command, setpoint)
+	})
+}
+
+// recordReversal updates state.Reversals for the handout of entry.
+func (l *Log) recordReversal(state *consumerState, entry store.Entry, assess eligibility.Assessor) {
+	last, latest := l.findLastRun(state, entry.Subject, assess)
+	if !l.isIssuedAfter(latest, entry) {
+		delete(state.Reversals, entry.Subject)
+		return
+	}
+	reversed := reversal{Last: entry.Sequence, Latest: latest.Sequence}
+	if reported, isFound := l.store.GetEntry(state.Reversals[entry.Subject].Reported); isFound && l.isIssuedAfter(reported, entry) {
+		reversed.Reported = reported.Sequence
+	} else if (last.OneShot || entry.OneShot) && l.isIssuedAfter(last, entry) &&
+		state.wasHandedOut(last.Sequence) && state.View.matches(last) && !l.isAbandoned(last.ID) {
+		reversed.Reported = last.Sequence
+	}
+	state.Reversals[entry.Subject] = reversed
+}
+
+// isReversed reports whether an earlier order of its subject was handed out after entry, and nobody has dismissed that.
+func (s *consumerState) isReversed(entry store.Entry) bool {
+	reversed := s.Reversals[entry.Subject]
+	return reversed.Reported == entry.Sequence && s.wasHandedOut(reversed.Last) && s.hasPassed(entry.Sequence)
+}
+
+// listLateArrivals returns the decisions on the unread entries that were issued before entry, but follow it in the log.
+func (s *selection) listLateArrivals(entry store.Entry) (decisions []decision) {
+	for _, sequence := range s.log.listOrderedSequences(s.state, entry.Subject) {
+		_, isRetry := s.state.retryTimes[sequence]
+		if sequence <= entry.Sequence || isRetry || s.state.hasPassed(sequence) || s.damaged.contains(sequence) {
+			continue
+		}
+		if other, _ := s.log.store.GetEntry(sequence); s.log.isIssuedAfter(entry, other) {
+			decisions = append(decisions, s.decideEntry(sequence))
+		}
+	}
+	return decisions
+}
+
+// awaitsLateArrival reports whether one of the result of listLateArrivals has a hold with a timeout.
+func (s *selection) awaitsLateArrival(entry store.Entry) bool {
+	return slices.ContainsFunc(s.listLateArrivals(entry), func(late decision) bool { return late.action == actionWait && late.HasHoldTimeout() })
+}
+
+// selectEarliestIssued returns first, or the earliest of its late arrivals that can be handed out.
+func (s *selection) selectEarliestIssued(first decision) decision {
+	for _, late := range s.listLateArrivals(first.entry) {
+		if late.action == actionDeliver && s.log.isIssuedAfter(first.entry, late.entry) {
+			for s.state.Position < late.entry.Sequence {
+				if !s.readEntry() {
+					return first
+				}
+			}
+			first = late
+		}
+	}
+	return first
+}

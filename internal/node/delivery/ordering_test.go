@@ -1,0 +1,172 @@
+package delivery
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/node/store"
+	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
+	"marrowbasin.example/quorumcast/record"
+)
+
+func newPumpSetpoint(payload string, issuedAt int64, groups ...string) credentials.Order {
+	return newOrder(payload, record.Header{Subject: "pump", IssuedAt: issuedAt, TargetGroups: groups})
+}
+
+func newPumpCommand(payload string, issuedAt int64, groups ...string) credentials.Order {
+	return newOrder(payload, record.Header{Subject: "pump", IssuedAt: issuedAt, TargetGroups: groups, OneShot: true})
+}
+
+func newDeviceWithConsumer(t *testing.T) *device {
+	d := newDevice(t)
+	d.openConsumer("valve", client.ConsumerOptions{})
+	return d
+}
+
+func TestOrdersOfSubjectAreHandedOutByIssueTime(t *testing.T) {
+	d := newDeviceWithConsumer(t)
+	d.deliverOrders(newPumpCommand("stop", 2), newOrder("notice", record.Header{}), newPumpSetpoint("run", 1), newPumpCommand("prime", 0))
+	d.expectPayloads("valve", "prime", "run", "stop", "notice")
+	d.expectProblems()
+}
+
+func TestOrderWaitsForEarlierOneThatArrivedLaterAndHasShortHold(t *testing.T) {
+	d, prime := newDeviceWithConsumer(t), newPumpCommand("prime", 0)
+	d.setAssessment(eligibility.Assessment{Hold: eligibility.HoldClock}, prime)
+	d.deliverOrders(newPumpCommand("stop", 1), newOrder("siren", record.Header{OneShot: true}), prime, newOrder("notice", record.Header{}))
+	d.expectPayloads("valve", "notice")
+	d.setAssessment(eligibility.Assessment{}, prime)
+	d.expectPayloads("valve", "prime", "stop", "siren")
+}
+
+func TestOrderThatAnEarlierOneFollowedIsReported(t *testing.T) {
+	for _, orders := range [][2]credentials.Order{
+		{newPumpSetpoint("later", 1), newPumpCommand("earlier", 0)}, {newPumpCommand("later", 1), newPumpSetpoint("earlier", 0)},
+		{newPumpCommand("later", 1), newPumpCommand("earlier", 0)},
+	} {
+		for _, isDismissed := range []bool{false, true} {
+			d := newDeviceWithConsumer(t)
+			d.deliverOrders(orders[0])
+			d.expectPayloads("valve", "later")
+			d.deliverOrders(orders[1])
+			d.expectPayloads("valve", "earlier")
+			d.restart(func() {})
+			d.expectProblems(client.ProblemOrderReversed)
+			if d.expectOutcome(orders[0], eligibility.OutcomeFailed, "valve: "+ReasonReversed); isDismissed {
+				d.acknowledge(orders[0], client.ResultDismissed)
+			} else {
+				d.deliverOrders(newPumpCommand("latest", 2))
+				d.expectPayloads("valve", "latest")
+			}
+			d.expectProblems()
+			d.expectOutcome(orders[0], eligibility.OutcomeApplied, "")
+		}
+	}
+}
+
+func TestRetryUndoesNoLaterOrder(t *testing.T) {
+	for _, orders := range [][2]credentials.Order{{newPumpSetpoint("run", 0), newPumpCommand("stop", 1)}, {newPumpCommand("run", 0), newPumpSetpoint("stop", 1)}} {
+		d := newDevice(t)
+		d.openConsumer("valve", client.ConsumerOptions{OneShotRetry: client.OneShotRetryAlways})
+		d.deliverOrders(orders[0])
+		d.expectAttempt("run", 1)
+		d.acknowledge(orders[0], client.ResultFailed)
+		d.deliverOrders(orders[1])
+		d.expectPayloads("valve", "stop")
+		d.now += maxBackoff
+		d.expectPayloads("valve")
+		d.expectProblems(client.ProblemOrderFailed)
+	}
+}
+
+func TestSetpointOfRefusedSuccessorUndoesNoCommand(t *testing.T) {
+	d, run := newDeviceWithConsumer(t), newPumpSetpoint("run", 0)
+	d.setAssessment(eligibility.Assessment{PendingSuccessor: record.OrderID{1}}, run)
+	d.deliverOrders(run, newPumpCommand("stop", 1))
+	d.expectPayloads("valve", "stop")
+	d.setAssessment(eligibility.Assessment{}, run)
+	d.expectPayloads("valve")
+	d.expectProblems(client.ProblemCommandSkipped)
+}
+
+func TestRecoveredSetpointUndoesNoCommandAndIsReportedAtAnyAge(t *testing.T) {
+	d, run, stop := newDeviceWithConsumer(t), newPumpSetpoint("run", 0), newPumpCommand("stop", 1)
+	d.setAssessment(eligibility.Assessment{History: eligibility.HistoryRecovered}, run, stop)
+	d.deliverOrders(run, stop, newOrder("notice", record.Header{IssuedAt: 48 * 60}))
+	d.expectPayloads("valve", "notice")
+	d.expectOutcome(run, eligibility.OutcomeSkipped, ReasonFollowedByCommand)
+	d.expectProblems(client.ProblemCommandSkipped)
+	d.deliverOrders(newPumpSetpoint("slow", 48*60))
+	d.expectPayloads("valve", "slow")
+	d.expectProblems()
+}
+
+func TestJoinedGroupUndoesNoCommandOfThatGroup(t *testing.T) {
+	d := newDeviceWithConsumer(t)
+	d.deliverOrders(newPumpSetpoint("run", 0, "flood"), newPumpCommand("stop", 1, "flood"), newOrder("notice", record.Header{}))
+	d.expectPayloads("valve", "notice")
+	d.restartWithGroups("flood")
+	d.expectPayloads("valve")
+	d.expectProblems(client.ProblemCommandSkipped)
+}
+
+// Each command is handed out, and a subject that does not end at the latest order that the consumer got has a report.
+func TestNoReversalIsSilentUnderRandomArrivals(t *testing.T) {
+	for seed := range uint64(1000) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var storage memoryStorage
+		var now time.Duration
+		held, handed, last, latest := map[record.OrderID]bool{}, map[uint64]bool{}, map[string]store.Entry{}, map[string]store.Entry{}
+		config := Config{Clock: func() time.Duration { return now }, Assess: func(id record.OrderID, _ []string) (assessment eligibility.Assessment) {
+			if held[id] {
+				assessment.Hold = []eligibility.Hold{eligibility.HoldClock, eligibility.HoldRepair}[id[0]%2]
+			}
+			return assessment
+		}}
+		consumers := storage.startConsumers(t, config)
+		consumeOrder := func(result client.Result) {
+			now += time.Second
+			delivery, isFound, err := consumers.TakeNext("valve", 0)
+			if requireSuccess(t, err); !isFound {
+				return
+			}
+			entry := storage.entries[delivery.Sequence-1]
+			if previous := last[entry.Subject]; handed[entry.Sequence] && previous.IssuedAt > entry.IssuedAt {
+				t.Fatalf("seed %d: entry %d is repeated after the later entry %d", seed, entry.Sequence, previous.Sequence)
+			}
+			if handed[entry.Sequence], last[entry.Subject] = true, entry; entry.IssuedAt > latest[entry.Subject].IssuedAt {
+				latest[entry.Subject] = entry
+			}
+			requireSuccess(t, consumers.Acknowledge("valve", 0, client.Acknowledgement{ID: delivery.ID, Result: result, Retry: result == client.ResultFailed}))
+		}
+		for _, number := range random.Perm(12) {
+			entry := newEntry(number+1, fmt.Sprint(random.IntN(2)))
+			entry.OneShot, held[entry.ID] = random.IntN(2) == 0, random.IntN(5) == 0
+			storage.appendEntry(entry)
+			for range random.IntN(3) {
+				consumeOrder([]client.Result{client.ResultFailed, client.ResultApplied, client.ResultApplied}[random.IntN(3)])
+			}
+			if random.IntN(5) == 0 {
+				consumers = storage.startConsumers(t, config)
+			}
+		}
+		clear(held)
+		consumers.Wake()
+		for range 50 {
+			consumeOrder(client.ResultApplied)
+		}
+		isReported := map[string]bool{}
+		for _, unresolved := range consumers.List()[0].Unresolved {
+			isReported[unresolved.Subject] = true
+		}
+		for _, entry := range storage.entries {
+			if subject := entry.Subject; entry.OneShot && !handed[entry.Sequence] || last[subject].ID != latest[subject].ID && !isReported[subject] {
+				t.Fatalf("seed %d: entry %d was handed out: %t; its subject ends at %d, and the latest is %d", seed, entry.Sequence, handed[entry.Sequence], last[subject].Sequence, latest[subject].Sequence)
+			}
+		}
+	}
+}

@@ -60,10 +60,14 @@ func (c *Consumers) Open(name string, options client.ConsumerOptions) (client.Co
 		}
 		state = c.createState(name, &options)
 	}
+	if err := c.recordReplacement(name, state, isNew); err != nil {
+		return client.ConsumerStatus{}, err
+	}
+	c.inheritFromReplacements(state)
 	state.Options, state.Epoch, state.EpochGap = options, state.Epoch+state.EpochGap+1, 0
 	state = c.log.updateView(state)
-	state.handedSinceStart = nil
-	c.log.endAttempts(state)
+	state.handedSinceStart, state.HasImageAttempts = nil, false
+	c.log.endAttempts(state, nil)
 	c.log.reserveEntry(state, state.Position+1, 1)
 	if err := c.saveState(name, state); err != nil {
 		return client.ConsumerStatus{}, err
@@ -158,6 +162,7 @@ func (c *Consumers) TakeNext(name string, epoch uint64) (client.Delivery, bool, 
 	}
 	c.recordRequest(name, 0)
 	state.isRescanDue = state.isRescanDue || state.hasDamagedEntry
+	state.isSaveDue, state.Replacements = state.isSaveDue || len(state.Replacements) > 0, nil
 	search := selection{log: c.log, state: state}
 	for {
 		isFound := search.selectNext()
@@ -193,12 +198,14 @@ func (c *Consumers) FindDeadline(name string) (deadline time.Duration, exists bo
 		return 0, false
 	}
 	sequence, deadline := state.findNextRetry()
-	if state.isRescanDue {
-		if rescanTime := state.rescanBudget.ReadyAt(c.log.config.Clock(), 0); sequence == 0 || rescanTime < deadline {
-			return rescanTime, true
-		}
+	exists = sequence != 0
+	if rescanTime := state.rescanBudget.ReadyAt(c.log.config.Clock(), 0); state.isRescanDue && (!exists || rescanTime < deadline) {
+		deadline, exists = rescanTime, true
 	}
-	return deadline, sequence != 0
+	if state.HasImageAttempts && (!exists || idleTimeout < deadline) {
+		return idleTimeout, true
+	}
+	return deadline, exists
 }
 
 // Acknowledge reports on an order that was handed out. An epoch of 0 is not checked.

@@ -1,6 +1,8 @@
 package delivery
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
@@ -33,8 +35,68 @@ func (c *Consumers) createState(name string, options *client.ConsumerOptions) *c
 		state.RecoveredThrough, state.UnreadAtDeletion = lastSequence, nil
 	} else if options.StartAtEnd {
 		state.Position = lastSequence
+		if _, wasDeleted := c.tombstones.CoveredThrough[name]; c.log.hasLostState() && !wasDeleted {
+			c.log.reportCurrentSetpoints(state)
+		}
 	}
 	return state
+}
+
+// reportCurrentSetpoints makes a reported skip of each current setpoint, for a new name that may be that of a lost consumer.
+func (l *Log) reportCurrentSetpoints(state *consumerState) {
+	for _, subject := range l.listSubjects(state.View.Subjects) {
+		if entry, isFound := l.findCurrentEntry(subject, state.View.Targets); isFound && entry.Sequence <= state.Position {
+			state.recordSkip(entry, ReasonStartedAtEnd, true)
+		}
+	}
+}
+
+// recordReplacement adds name to the Replacements of each stopped consumer whose work it may continue: any if name is new,
+// and otherwise those that had replaced it. It requires c.changeMutex.
+func (c *Consumers) recordReplacement(name string, state *consumerState, isNew bool) error {
+	states := c.copyStates()
+	for _, otherName := range slices.Sorted(maps.Keys(states)) {
+		other := states[otherName]
+		if !isNew && !slices.Contains(state.Replacements, otherName) || slices.Contains(other.Replacements, name) || c.isServed(otherName, other) {
+			continue
+		}
+		other = other.clone()
+		other.Replacements = append(slices.Clip(other.Replacements), name)
+		if len(other.Replacements) > maxConsumerCount { // At least two are deleted, and one stands for all of those.
+			index := slices.IndexFunc(other.Replacements, func(replacement string) bool { return states[replacement] == nil })
+			other.Replacements = slices.Delete(other.Replacements, index, index+1)
+		}
+		if err := c.saveState(otherName, other); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// inheritFromReplacements makes a returning name skip the commands that its stopped or deleted replacements were handed.
+func (c *Consumers) inheritFromReplacements(state *consumerState) {
+	var acknowledged, unacknowledged sequenceSet
+	states := c.copyStates()
+	for _, name := range state.Replacements {
+		if other := states[name]; other == nil {
+			for sequence := range c.tombstones.HandedCommands.iterateElements() {
+				acknowledged.add(sequence)
+			}
+		} else if !c.isServed(name, other) {
+			c.log.addHandedCommands(&acknowledged, &unacknowledged, other)
+		}
+	}
+	addUnread := func(inherited, commands sequenceSet) sequenceSet {
+		inherited = slices.Clone(inherited)
+		for sequence := range commands.iterateElements() {
+			if !state.hasPassed(sequence) && !state.wasHandedOut(sequence) {
+				inherited.add(sequence)
+				state.InheritedThrough = c.log.store.LastSequence()
+			}
+		}
+		return inherited
+	}
+	state.InheritedCommands, state.InheritedAttempts = addUnread(state.InheritedCommands, acknowledged), addUnread(state.InheritedAttempts, unacknowledged)
 }
 
 // SetProcess names the process that requests a consumer's orders, unless its epoch was replaced. An epoch of 0 is not checked.

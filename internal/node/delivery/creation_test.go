@@ -134,3 +134,47 @@ func TestDeletedNameGetsCommandThatWasHeldAtItsDeletion(t *testing.T) {
 	d.expectAttempt("held", 1)
 	d.expectPayloads("valve", "held")
 }
+
+func TestReturnToEarlierNameRepeatsNoCommand(t *testing.T) {
+	for _, isDeleted := range []bool{false, true} {
+		d := newDeviceWithConsumer(t)
+		d.openConsumer("renamed", client.ConsumerOptions{})
+		d.deliverOrders(newPumpSetpoint("run", 0), newPumpCommand("stop", 1))
+		if d.expectPayloads("renamed", "run", "stop"); isDeleted {
+			requireSuccess(t, d.consumers.Delete("renamed"))
+		}
+		d.restart(func() {})
+		d.deliverOrders(newOrder("dose", record.Header{OneShot: true}))
+		d.openConsumer("valve", client.ConsumerOptions{})
+		d.expectPayloads("valve", "dose")
+		d.expectProblems(client.ProblemCommandSkipped)
+		d.openConsumer("renamed", client.ConsumerOptions{})
+		d.expectPayloads("renamed")
+	}
+}
+
+func TestNamesThatHaveRunTogetherInheritNothing(t *testing.T) {
+	d := newDeviceWithConsumer(t)
+	d.openConsumer("logger", client.ConsumerOptions{})
+	d.expectPayloads("valve")
+	d.restart(func() {})
+	d.deliverOrders(newOrder("dose", record.Header{OneShot: true}))
+	d.expectPayloads("logger", "dose")
+	d.openConsumer("valve", client.ConsumerOptions{})
+	d.expectPayloads("valve", "dose")
+}
+
+func TestStartAtEndReportsCurrentOrdersLongAfterLostDisk(t *testing.T) {
+	d, order, options := newDevice(t), newOrder("close", record.Header{}), client.ConsumerOptions{StartAtEnd: true, Subjects: []string{"close"}}
+	d.log.config.HasLostState = true
+	d.deliverOrders(order, newOrder("other", record.Header{IssuedAt: 48 * 60}))
+	d.now += reopeningPeriod
+	d.openConsumer("valve", options)
+	d.expectProblems(client.ProblemCommandSkipped)
+	d.expectOutcome(order, eligibility.OutcomeSkipped, ReasonStartedAtEnd)
+	d.acknowledge(order, client.ResultDismissed)
+	d.expectProblems()
+	requireSuccess(t, d.consumers.Delete("valve"))
+	d.openConsumer("valve", options)
+	d.expectProblems()
+}

@@ -26,6 +26,8 @@ const (
 	ReasonFollowedByOrder = "followed by a later order"
 	// ReasonReversed applies, with eligibility.OutcomeFailed, to an order that the consumer got before an earlier one.
 	ReasonReversed = client.ReasonReversed
+	// ReasonStartedAtEnd applies to a current setpoint that a new name ignores on a device that has lost its consumers.
+	ReasonStartedAtEnd = "ignored by start_at_end after a lost disk"
 	// ReasonPassed means that the consumer started after the order, or skipped it for a cause that no longer holds.
 	ReasonPassed = "passed over by the consumer"
 )

@@ -146,3 +146,18 @@ func TestCurrentFailsForDamageThatItIsTheFirstToRead(t *testing.T) {
 		t.Errorf("ReadCurrentOrders returned error %v, expected code %s", err, client.CodeUnavailable)
 	}
 }
+
+func TestResultOfLoggerHidesNoResultThatSubscriberOwes(t *testing.T) {
+	d := newDeviceWithConsumer(t)
+	d.openConsumer("logger", client.ConsumerOptions{})
+	d.deliverOrders(newOrder("open", record.Header{}))
+	d.expectPayloads("valve", "open")
+	order := newOrder("close", record.Header{})
+	d.deliverOrders(order)
+	d.expectAttempt("close", 1)
+	d.acknowledge(order, client.ResultNone)
+	d.expectPayloads("logger", "open", "close")
+	d.expectOutcome(order, eligibility.OutcomeStored, "")
+	d.acknowledge(order, client.ResultApplied)
+	d.expectOutcome(order, eligibility.OutcomeApplied, "")
+}

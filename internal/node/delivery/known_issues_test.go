@@ -44,14 +44,13 @@ func TestLostConsumerGetsCurrentOrderAfterReopeningPeriod(t *testing.T) {
 	knownbug.ExpectFailure(t, "C15", d.checkNextPayload("close"))
 }
 
-func TestReturnToEarlierNameRepeatsNoCommand(t *testing.T) {
-	d := newDevice(t)
-	d.openConsumer("valve", client.ConsumerOptions{})
-	d.openConsumer("renamed", client.ConsumerOptions{})
+func TestActuatorGetsCommandThatLoggerTookInItsAbsence(t *testing.T) {
+	d := newDeviceWithConsumer(t)
+	d.openConsumer("logger", client.ConsumerOptions{})
 	d.deliverOrders(newOrder("dose", record.Header{OneShot: true}))
-	d.expectPayloads("renamed", "dose")
+	d.expectPayloads("logger", "dose")
 	d.openConsumer("valve", client.ConsumerOptions{})
-	knownbug.ExpectFailure(t, "Q11", d.checkNextPayload(""))
+	knownbug.ExpectFailure(t, "Q11", d.checkNextPayload("dose"))
 }
 
 func TestResultOfLoggerHidesNoMissingResult(t *testing.T) {
@@ -67,17 +66,6 @@ func TestResultOfLoggerHidesNoMissingResult(t *testing.T) {
 		violation = errors.New("the order is applied, although the actuator has reported no result")
 	}
 	knownbug.ExpectFailure(t, "Q12", violation)
-}
-
-func TestLateDetectionOfRestoreKeepsAttemptAcrossRestart(t *testing.T) {
-	d, order := newDevice(t), newOrder("open", record.Header{})
-	d.openConsumer("valve", client.ConsumerOptions{})
-	d.deliverOrders(order)
-	d.expectAttempt("open", 1)
-	d.acknowledge(order, client.ResultRunning)
-	d.restart(func() {})
-	d.log.SetRestoreEpoch(7) // The restore preceded the first start.
-	knownbug.ExpectFailure(t, "Z9", d.checkNextPayload(""))
 }
 
 func TestLateCommandDoesNotFollowALaterSetpoint(t *testing.T) {

@@ -64,8 +64,11 @@ func (l *Log) upgradeState(state *consumerState) {
 	if state.Version == 0 { // The first release ignored the orders that name a device.
 		state.View.Targets = slices.DeleteFunc(slices.Clone(state.View.Targets), record.IsDeviceTarget)
 	}
+	state.upgradeVersion()
+	joinedGroups := l.listJoinedGroups(state)
+	state.View.Targets = slices.DeleteFunc(slices.Clone(state.View.Targets), func(target string) bool { return joinedGroups[target] })
 	presentTargets := state.View.Targets
-	for entry := range l.iterateEntries(0) { // The handouts show which groups the device has left.
+	for entry := range l.iterateEntries(0) { // The handouts show which other groups the device had.
 		if state.wasHandedOut(entry.Sequence) && !isTargeted(entry, presentTargets) {
 			state.View.Targets = slices.Compact(slices.Sorted(slices.Values(slices.Concat(state.View.Targets, entry.TargetGroups))))
 		}
@@ -73,7 +76,6 @@ func (l *Log) upgradeState(state *consumerState) {
 	if state.Options.StartAtEnd {
 		state.CreatedAfter = state.Position
 	}
-	state.upgradeVersion()
 	for _, reported := range slices.Concat(state.Failures, state.SkippedCommands) {
 		if !reported.IsDismissed {
 			state.Unresolved.add(reported.Sequence)
@@ -84,6 +86,24 @@ func (l *Log) upgradeState(state *consumerState) {
 			state.Unresolved.add(sequence)
 		}
 	}
+}
+
+// listJoinedGroups returns the targets of each current setpoint that the consumer has passed without a result or a report.
+// If no handout shows that the device had such a group, the device is taken to have joined it since.
+func (l *Log) listJoinedGroups(state *consumerState) map[string]bool {
+	groups, hasStarted := map[string]bool{}, !state.Options.StartAtEnd
+	for entry := range l.iterateEntries(state.ForgottenThrough) {
+		sequence := entry.Sequence
+		if state.wasHandedOut(sequence) {
+			hasStarted = true
+		} else if hasStarted && !entry.OneShot && state.hasPassed(sequence) && state.View.matches(entry) &&
+			!hasReport(state.SkippedCommands, sequence) && !l.isSupersededInLog(entry, state.View.Targets) {
+			for _, group := range entry.TargetGroups {
+				groups[group] = true
+			}
+		}
+	}
+	return groups
 }
 
 // upgradeVersion converts a state of the first release, which kept fewer results and none of client.ResultNone.
@@ -137,7 +157,7 @@ func (l *Log) adaptState(state *consumerState) bool {
 	}
 	// Later sequence numbers may name other orders, and the state may be older than what the application has done.
 	state.truncate(verifiedThrough)
-	l.resetRestoredState(state)
+	l.resetRestoredState(state, nil)
 	state.UncertainThrough, state.RecoveredThrough = lastSequence, min(state.RecoveredThrough, lastSequence)
 	if isDiverged {
 		state.RecoveredThrough = lastSequence
@@ -148,6 +168,7 @@ func (l *Log) adaptState(state *consumerState) bool {
 // truncate removes every reference to an entry after lastSequence from a state that was just decoded.
 func (s *consumerState) truncate(lastSequence uint64) {
 	s.Position, s.ForgottenThrough = min(s.Position, lastSequence), min(s.ForgottenThrough, lastSequence)
+	s.InheritedThrough = min(s.InheritedThrough, lastSequence)
 	s.CreatedAfter, s.ReportedBySubscriber = min(s.CreatedAfter, lastSequence), 0
 	for _, set := range []*sequenceSet{&s.Deferred, &s.Running, &s.Withdrawn, &s.Preempted, &s.InheritedCommands, &s.InheritedAttempts, &s.UnreadAtDeletion, &s.UnmatchedCommands} {
 		*set = slices.Clone(*set)

@@ -80,7 +80,7 @@ func (l *Log) findLastRun(state *consumerState, subject string, assess eligibili
 func (l *Log) wouldUndoLaterOrder(state *consumerState, decided decision, assess eligibility.Assessor) bool {
 	entry := decided.entry
 	isRepetition := state.wasHandedOut(entry.Sequence) || !entry.OneShot && decided.isRecovered() && !state.Options.IncludeRecovered
-	hasInheritance := !entry.OneShot && entry.Sequence <= state.CreatedAfter && len(state.InheritedCommands)+len(state.InheritedAttempts) > 0
+	hasInheritance := !entry.OneShot && entry.Sequence <= max(state.CreatedAfter, state.InheritedThrough) && len(state.InheritedCommands)+len(state.InheritedAttempts) > 0
 	if state.hasPassed(entry.Sequence) || !isRepetition && !hasInheritance {
 		return false
 	}

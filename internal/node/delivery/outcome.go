@@ -19,6 +19,8 @@ const (
 	rankPassed
 	rankAcknowledged
 	rankApplied
+	// rankUnreported is rankAcknowledged at a consumer that has reported other orders as applied, so that a result is expected.
+	rankUnreported
 	rankSuperseded
 	rankPending
 	rankHeld
@@ -30,6 +32,7 @@ var rankedOutcomes = [...]eligibility.Outcome{
 	rankNoMatch: eligibility.OutcomeSkipped, rankPassed: eligibility.OutcomeSkipped, rankAcknowledged: eligibility.OutcomeStored,
 	rankSkipped: eligibility.OutcomeSkipped, rankApplied: eligibility.OutcomeApplied, rankPending: eligibility.OutcomePending,
 	rankHeld: eligibility.OutcomeHeld, rankFailed: eligibility.OutcomeFailed, rankSuperseded: eligibility.OutcomeSkipped,
+	rankUnreported: eligibility.OutcomeStored,
 }
 
 // FindResult combines what the consumers did, or will do, with an order. The reason of a failure or of a pending order
@@ -67,6 +70,8 @@ func (l *Log) rankOutcome(name string, state *consumerState, sequence uint64, as
 		return rankFailed, name + ": " + ReasonReversed
 	case state.Applied.contains(sequence):
 		return rankApplied, ""
+	case state.Acknowledged.contains(sequence) && state.AppliedCount > 0:
+		return rankUnreported, ""
 	case state.Acknowledged.contains(sequence):
 		return rankAcknowledged, ""
 	case state.Outstanding == sequence || state.Running.contains(sequence):
@@ -83,6 +88,8 @@ func (l *Log) rankOutcome(name string, state *consumerState, sequence uint64, as
 		return rankAcknowledged, ""
 	case isInherited && (state.Unresolved.contains(sequence) || !hasPassed && l.isSkipReported(decided)):
 		return rankSkipped, skipReason // Only a dismissal confirms that the other consumer was an earlier name of this one.
+	case state.Unresolved.contains(sequence) && state.Options.StartAtEnd && isOlderThanConsumer && !decided.isSuperseded():
+		return rankSkipped, cmp.Or(skipReason, ReasonStartedAtEnd)
 	case isOlderThanConsumer && (hasPassed && state.Options.StartAtEnd || skipReason == ReasonSuperseded || isInherited):
 		return rankPassed, cmp.Or(skipReason, ReasonPassed)
 	case skipReason == ReasonSuperseded:

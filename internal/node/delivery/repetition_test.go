@@ -150,6 +150,7 @@ func TestLateDetectionOfRestoreEndsOnlyAttemptsOfImage(t *testing.T) {
 	d.log.SetRestoreEpoch(7)
 	d.expectProblems()
 	d.acknowledge(command, client.ResultRunning)
+	d.now += idleTimeout
 	d.expectPayloads("valve", "earlier")
 }
 

@@ -56,6 +56,7 @@ func (l *Log) applyAcknowledgement(state *consumerState, entry store.Entry, ackn
 			return client.NewError(client.CodeInvalidRequest,
 				`result "running" requires that order %s is outstanding, and that fewer than %d orders are running`, entry.ID, client.MaxRunningCount)
 		}
+		state.handedSinceStart.add(sequence)
 		return nil
 	case acknowledgement.Result != client.ResultNone || isActive:
 		if acknowledgement.Result == client.ResultFailed && state.hasPassed(sequence) && !state.Failed.contains(sequence) {
@@ -113,8 +114,8 @@ func computeRetryDelay(options *client.ConsumerOptions, attempt uint32) time.Dur
 }
 
 // endAttempts handles the orders that the previous process of a consumer left unfinished, under the options of the new one.
-// Those in state.handedSinceStart belong to the present process, and continue.
-func (l *Log) endAttempts(state *consumerState) {
+// Those in state.handedSinceStart belong to the present process, and continue, as do those in continuing.
+func (l *Log) endAttempts(state *consumerState, continuing sequenceSet) {
 	if !state.handedSinceStart.contains(state.Outstanding) {
 		state.deferOutstanding()
 	}
@@ -124,7 +125,7 @@ func (l *Log) endAttempts(state *consumerState) {
 			continue
 		}
 		switch entry, _ := l.store.GetEntry(sequence); {
-		case state.handedSinceStart.contains(sequence):
+		case state.handedSinceStart.contains(sequence) || continuing.contains(sequence):
 			if state.Running.contains(sequence) {
 				stillRunning.add(sequence)
 			}

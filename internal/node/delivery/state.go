@@ -43,11 +43,17 @@ type consumerState struct {
 	// and InheritedAttempts those that it was only handed.
 	InheritedCommands sequenceSet `json:"inherited_commands,omitempty"`
 	InheritedAttempts sequenceSet `json:"inherited_attempts,omitempty"`
+	// InheritedThrough is the last entry at the latest time that an existing name inherited commands.
+	InheritedThrough uint64 `json:"inherited_through,omitempty"`
+	// Replacements are the names that may have continued this consumer's work since its last request for an order.
+	Replacements []string `json:"replacements,omitempty"`
 	// LogEpoch and Anchors identify the log that the sequence numbers refer to.
 	LogEpoch uint64   `json:"log_epoch,omitempty"`
 	Anchors  []anchor `json:"anchors,omitempty"`
 	// RestoreEpoch is the last value of Log.SetRestoreEpoch to which the state was adapted.
 	RestoreEpoch uint64 `json:"restore_epoch,omitempty"`
+	// HasImageAttempts means that Running may have attempts of the restored image, on which no process will report.
+	HasImageAttempts bool `json:"image_attempts,omitempty"`
 	// Deferred entries are held, damaged, queued, running or await a retry, so that the orders behind them need not wait.
 	Deferred sequenceSet `json:"deferred,omitempty"`
 	// Outstanding is the entry that was handed out Attempt times, or 0.
@@ -75,7 +81,7 @@ type consumerState struct {
 	earlierAttempts uint32
 	// preemptedSinceStart has the Preempted entries whose successor the core has named in this process.
 	preemptedSinceStart sequenceSet
-	// handedSinceStart has the unfinished entries that this process has handed out in the present Epoch.
+	// handedSinceStart has the unfinished entries that this process has handed out, or was told are running, in the present Epoch.
 	handedSinceStart sequenceSet
 	// isSaveDue is set by a change that could not be derived again after a restart, until a save succeeds.
 	isSaveDue bool
@@ -97,7 +103,7 @@ func newConsumerState() *consumerState {
 	return &consumerState{LastHanded: map[string]uint64{}, Reversals: map[string]reversal{}, isRescanDue: true, rescanBudget: wire.NewBudget(rescanRatePerSecond, rescanBurst)}
 }
 
-// clone returns a copy that may be modified, apart from its Options and the sets that only its creation fills.
+// clone returns a copy that may be modified, apart from its Options, its Replacements and the sets that only Open fills.
 // The methods of results copy what they modify.
 func (s *consumerState) clone() *consumerState {
 	copied := *s

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
 	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -31,6 +32,29 @@ func TestConsumerEndsAtCurrentOrderAfterLeavingGroupDuringUpgrade(t *testing.T) 
 func TestConsumerEndsAtCurrentOrderAfterJoiningGroupDuringUpgrade(t *testing.T) {
 	d := newDevice(t)
 	d.openConsumer("valve", client.ConsumerOptions{})
+	d.deliverOrders(newOrder("close", record.Header{TargetGroups: []string{"flood"}}))
+	d.expectPayloads("valve")
+	d.upgradeWithGroups("flood")
+	d.expectPayloads("valve", "close")
+	d.upgradeWithGroups("flood")
+	d.expectPayloads("valve")
+}
+
+func TestUpgradeRevivesNoSetpointOfEarlierGroupOrBeforeStartAtEnd(t *testing.T) {
+	d, skipped := newDevice(t), newOrder("skipped", record.Header{TargetGroups: []string{"valves"}})
+	d.deliverOrders(newOrder("earlier", record.Header{TargetGroups: []string{"pumps"}}))
+	d.openConsumer("valve", client.ConsumerOptions{StartAtEnd: true})
+	d.setAssessment(eligibility.Assessment{PendingSuccessor: record.OrderID{1}}, skipped)
+	d.deliverOrders(newOrder("close", record.Header{TargetGroups: []string{"valves"}}), skipped)
+	d.expectPayloads("valve", "close")
+	clear(d.assessments)
+	d.upgradeWithGroups("pumps", "valves")
+	d.expectPayloads("valve")
+}
+
+func TestConsumerWithStartAtEndGetsOrderOfGroupJoinedDuringUpgrade(t *testing.T) {
+	d := newDevice(t)
+	d.openConsumer("valve", client.ConsumerOptions{StartAtEnd: true})
 	d.deliverOrders(newOrder("close", record.Header{TargetGroups: []string{"flood"}}))
 	d.expectPayloads("valve")
 	d.upgradeWithGroups("flood")

@@ -134,10 +134,10 @@ database = sqlite3.connect(sys.argv[1]); database.execute("BEGIN"); database.exe
 	}
 }
 
-func TestDetachedProcessWithoutEnvironmentEndsWithItsHandler(t *testing.T) {
+func TestDetachedProcessWithoutEnvironmentOrLimitsEndsWithItsHandler(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 2)
-	bridge := c.startConsumer("exec", "--max-attempts", "1", "sh", "-c", descendantScript, filepath.Join(t.TempDir(), "child"), "env -i setsid", "exit 1")
+	bridge := c.startConsumer("exec", "--max-attempts", "1", "sh", "-c", descendantScript, filepath.Join(t.TempDir(), "child"), "env -i setsid prlimit --locks=unlimited", "exit 1")
 	c.publishText("intake", "open")
 	bridge.waitForOutput("moving")
 	c.publishText("intake", "close")

@@ -22,12 +22,15 @@ until [ -s "$0" ]; do sleep 0.01; done; echo moving; eval "$2"`
 func TestDescendantOfHandlerEndsBeforeNextOrderOfItsSubject(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct{ launcher, ending string }{
-		"handler is killed":             {"", "kill $$"},
-		"handler succeeds":              {"", "exit 0"},
-		"setsid and handler fails":      {"setsid", "exit 1"},
-		"own group and success":         {"timeout 600", "exit 0"},
-		"own group and timeout":         {"timeout 600", "wait"},
-		"setsid and consumer is killed": {"setsid", "sleep 0.5; kill -9 $PPID"},
+		"handler is killed":                     {"", "kill $$"},
+		"handler succeeds":                      {"", "exit 0"},
+		"setsid and handler fails":              {"setsid", "exit 1"},
+		"own group and success":                 {"timeout 600", "exit 0"},
+		"own group and timeout":                 {"timeout 600", "wait"},
+		"setsid and consumer is killed":         {"setsid", "sleep 0.5; kill -9 $PPID"},
+		"no environment and handler fails":      {"env -i setsid", "exit 1"},
+		"no environment and success":            {"env -i timeout 600", "exit 0"},
+		"no environment and consumer is killed": {"env -i setsid", "sleep 0.5; kill -9 $PPID"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

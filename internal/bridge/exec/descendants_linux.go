@@ -5,9 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
+	"os/exec"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -21,16 +24,51 @@ const (
 	processPollInterval = 100 * time.Millisecond
 	// maxListingCount ends a search on a host that starts other processes without pause.
 	maxListingCount = 16
+	// A descendants.lockLimit is at least minLockLimit, and less than twice that, so that it fits 31 bits.
+	minLockLimit = 1 << 30
 )
 
-// descendants identifies the processes of one attempt, by their process group or by tokenVariable.
+// descendants identifies the processes of one attempt, by their process group, by tokenVariable or by lockLimit.
 type descendants struct {
 	groupID int
 	token   string
+	// lockLimit, unless it is 0, is a random soft value of RLIMIT_LOCKS, which Linux has not enforced since 2.4.25. Unlike
+	// the environment, it is inherited whatever a parent passes to execve, and is readable in another user's process.
+	lockLimit uint64
 	// startTime is that of the handler. Older processes are not examined.
 	startTime uint64
 	// excludesServices omits the processes that have left the session of this process with setsid.
 	excludesServices bool
+}
+
+// startMutex serializes startHandler, since a resource limit applies to the whole process.
+var startMutex sync.Mutex
+
+// startHandler starts command with a new d.lockLimit, unless the hard limit forbids that.
+func (d *descendants) startHandler(command *exec.Cmd) error {
+	startMutex.Lock()
+	defer startMutex.Unlock()
+	var original unix.Rlimit
+	if unix.Prlimit(0, unix.RLIMIT_LOCKS, nil, &original) == nil {
+		marked := unix.Rlimit{Cur: minLockLimit + rand.Uint64N(minLockLimit), Max: original.Max}
+		if unix.Prlimit(0, unix.RLIMIT_LOCKS, &marked, nil) == nil {
+			d.lockLimit = marked.Cur
+			defer func() { _ = unix.Prlimit(0, unix.RLIMIT_LOCKS, &original, nil) }() // The hard limit allowed it before.
+		}
+	}
+	return command.Start()
+}
+
+// listWatchdogTargets returns the variable, the negated group ID and the lock limit, as far as d has them.
+func (d descendants) listWatchdogTargets() []string {
+	targets := []string{tokenVariable + "=" + d.token}
+	if d.groupID != 0 {
+		targets = append(targets, fmt.Sprint(-d.groupID))
+	}
+	if d.lockLimit != 0 {
+		targets = append(targets, fmt.Sprint(d.lockLimit))
+	}
+	return targets
 }
 
 // processStatus holds fields of /proc/PID/stat, as in proc_pid_stat(5).
@@ -88,7 +126,7 @@ func (d descendants) examineNewProcesses(examinedIDs map[int]bool) (processIDs [
 			continue
 		}
 		status := readProcessStatus(processID)
-		if status.isAlive && status.startTime >= d.startTime && (d.groupID != 0 && status.groupID == d.groupID || d.hasToken(processID)) {
+		if status.isAlive && status.startTime >= d.startTime && (d.groupID != 0 && status.groupID == d.groupID || d.hasToken(processID) || d.hasLockLimit(processID)) {
 			processIDs = append(processIDs, processID)
 		}
 	}
@@ -98,6 +136,12 @@ func (d descendants) examineNewProcesses(examinedIDs map[int]bool) (processIDs [
 func (d descendants) hasToken(processID int) bool {
 	environment, _ := os.ReadFile(fmt.Sprintf("/proc/%d/environ", processID)) // That of another user is unreadable.
 	return bytes.Contains(environment, []byte(tokenVariable+"="+d.token))
+}
+
+func (d descendants) hasLockLimit(processID int) bool {
+	limits, _ := os.ReadFile(fmt.Sprintf("/proc/%d/limits", processID)) // The process may have ended.
+	_, values, _ := strings.Cut(string(limits), "Max file locks")
+	return d.lockLimit != 0 && strings.HasPrefix(strings.TrimSpace(values), fmt.Sprint(d.lockLimit, " "))
 }
 
 // waitForExit reports whether every process ended before ctx did.

@@ -20,22 +20,31 @@ import (
 
 const (
 	lockPollInterval = 20 * time.Millisecond
-	// watchdogScript is descendants.killProcesses for its last input line, once its input ends. That line has negated group IDs
-	// and environment variables. It is a shell so that a signal to every process with this program's name does not end it.
+	// watchdogScript is descendants.killProcesses for its last input line, once its input ends. That line has the results of
+	// listWatchdogTargets. It is a shell so that a signal to every process with this program's name does not end it.
 	watchdogScript = `trap '' HUP INT TERM
-read_start_time() { read -r status <"$1/stat" && set -- ${status##*) } && start_time=${20}; }
-kill_by_variable() {
+read_status() { read -r status <"$1/stat" && set -- ${status##*) } && state=$1 group=$3 start_time=${20}; }
+matches_target() {
+	case $1 in
+	-*) [ "-$group" = "$1" ] ;;
+	*=*) grep -qF "$1" "$process/environ" ;;
+	*) grep -q "^Max file locks  *$1 " "$process/limits" ;;
+	esac
+}
+kill_matches() {
 	is_found=false
 	for process in /proc/[0-9]*; do
-		read_start_time "$process" && [ "$start_time" -ge "$own_start_time" ] &&
-			grep -qF "$1" "$process/environ" && kill -9 "${process#/proc/}" && is_found=true
+		read_status "$process" && [ "$state" != Z ] && [ "$start_time" -ge "$own_start_time" ] || continue
+		for target in $targets; do
+			matches_target "$target" && is_found=true && { kill -9 "${process#/proc/}" || is_refused=true; break; }
+		done
 	done
 	$is_found
 }
-read_start_time /proc/$$; own_start_time=$start_time targets=
+read_status /proc/$$; own_start_time=$start_time targets=
 while read -r line; do targets=$line; done
 for target in $targets; do case $target in -*) kill -9 "$target" ;; esac; done
-for target in $targets; do case $target in *=*) while kill_by_variable "$target"; do :; done ;; esac; done`
+while [ -n "$targets" ] && is_refused=false && kill_matches; do ! $is_refused || sleep 1; done`
 )
 
 // supervisor keeps a handler from outliving its process, or from overlapping those of the consumer's next process.
@@ -104,7 +113,7 @@ func (s *supervisor) runHandler(ctx context.Context, command *exec.Cmd, subject 
 	command.SysProcAttr.Pdeathsig = syscall.SIGKILL
 	attempt := descendants{token: rand.Text()}
 	command.Env = append(command.Env, tokenVariable+"="+attempt.token)
-	if err := command.Start(); err != nil {
+	if err := attempt.startHandler(command); err != nil {
 		return err
 	}
 	attempt.groupID, attempt.startTime = command.Process.Pid, readProcessStatus(command.Process.Pid).startTime
@@ -137,9 +146,7 @@ func (s *supervisor) setDescendants(subject string, attempt *descendants) {
 	}
 	var targets []string
 	for _, watched := range s.attempts {
-		if targets = append(targets, tokenVariable+"="+watched.token); watched.groupID != 0 {
-			targets = append(targets, fmt.Sprint(-watched.groupID))
-		}
+		targets = append(targets, watched.listWatchdogTargets()...)
 	}
 	_, _ = fmt.Fprintln(s.watchdogInput, strings.Join(targets, " ")) // Without a watchdog, Pdeathsig remains.
 }

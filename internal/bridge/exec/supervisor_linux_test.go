@@ -1,0 +1,45 @@
+package exec
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+)
+
+// The watchdog holds the consumer's lock, so the next process starts no handler while it runs.
+func TestWatchdogWaitsForProcessThatItMayNotKill(t *testing.T) {
+	if os.Getuid() != 0 {
+		t.Skip("processes of two users need root")
+	}
+	const unprivilegedID = 65534
+	watchdog, privileged := exec.Command("/bin/sh", "-c", watchdogScript), exec.Command("sleep", "60")
+	watchdog.Dir, watchdog.SysProcAttr = "/", &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: unprivilegedID, Gid: unprivilegedID}}
+	privileged.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	input, err := watchdog.StdinPipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := watchdog.Start(); err != nil {
+		t.Skip("cannot start a process of another user:", err)
+	}
+	if err := privileged.Start(); err != nil {
+		t.Fatal(err)
+	}
+	fmt.Fprintln(input, strings.Join(descendants{groupID: privileged.Process.Pid, token: "unused"}.listWatchdogTargets(), " "))
+	_ = input.Close()
+	exit := make(chan error, 1)
+	go func() { exit <- watchdog.Wait() }()
+	select {
+	case err := <-exit:
+		t.Error("the watchdog ended before the privileged process")
+		exit <- err
+	case <-time.After(2 * time.Second):
+	}
+	_ = privileged.Process.Kill()
+	<-exit // The process is a zombie until Wait, and must not count.
+	_ = privileged.Wait()
+}

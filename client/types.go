@@ -164,7 +164,7 @@ type ConsumerStatus struct {
 }
 
 // UnresolvedOrder is a failed order that is neither superseded nor expired, a failed, skipped or reversed one-shot command
-// that was issued within 24 hours of the newest order, or a skipped or reversed current setpoint, unless it lapsed before that time.
+// until the newest issue time has advanced by 24 hours, or a skipped or reversed current setpoint, until 24 hours after its expiry.
 // An acknowledgement with ResultDismissed removes it.
 type UnresolvedOrder struct {
 	ID      string `json:"id"`

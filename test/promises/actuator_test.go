@@ -37,6 +37,11 @@ func (c *checker) checkActuation(observed event, peer *peerHistory, disk *diskHi
 	if order.Superseded || isSuperseded(order, held, observed.Peer) {
 		c.reportViolation(ruleStale, observed, "received order %.8s, whose successor the peer knew", order.ID)
 	}
+	for id := range disk.actuatedAt {
+		if command := c.orders[id]; !order.OneShot && command.OneShot && isLaterOfSubject(command, order) {
+			c.reportViolation(ruleReverted, observed, "received setpoint %.8s after the later command %.8s", order.ID, id)
+		}
+	}
 	if order.OneShot {
 		if previous, isRepeated := peer.commands[order.ID]; isRepeated && (order.Attempt == 1 || previous.isAcknowledged) {
 			c.reportUnlessOutsideAssumption(ruleRepeated, observed, previous)
@@ -144,12 +149,12 @@ func isLaterOfSubject(later, order entry) bool {
 	return later.Subject == order.Subject && later.IssuedAt.After(order.IssuedAt)
 }
 
-// mayBeReversed reports whether the default consumer got an earlier order of the subject after an order, unless both are setpoints.
+// mayBeReversed reports whether the default consumer got an earlier command of the subject after an order.
 // On earlier disks, their sequence is not checked.
 func (c *checker) mayBeReversed(id string, disk *diskHistory) bool {
 	order := c.orders[id]
 	for _, other := range c.orders {
-		if (order.OneShot || other.OneShot) && isLaterOfSubject(order, other) && disk.actuatedAt[other.ID] >= disk.actuatedAt[id] &&
+		if other.OneShot && isLaterOfSubject(order, other) && disk.actuatedAt[other.ID] >= disk.actuatedAt[id] &&
 			c.hasReceived(disk, actuatorConsumer, id) && c.hasReceived(disk, actuatorConsumer, other.ID) {
 			return true
 		}
@@ -162,14 +167,15 @@ func (c *checker) mayBeReversed(id string, disk *diskHistory) bool {
 func (c *checker) findSkipTime(id string, disk *diskHistory) time.Duration {
 	order, skipTime := c.orders[id], c.expiresAt[id]
 	_, isActuated := disk.actuatedAt[id]
-	mayPrecedeDisk := disk.disk > 0 && c.signedAt[id]-startMargin < disk.resumedAt
-	isOldCommand := order.OneShot && mayPrecedeDisk
+	mayPrecedeDisk := func(id string) bool { return disk.disk > 0 && c.signedAt[id]-startMargin < disk.resumedAt }
+	isOldCommand := order.OneShot && mayPrecedeDisk(id)
 	if !isTargeted(order, disk.peer) || !isActuated && (isOldCommand || c.hasReceived(disk, actuatorConsumer, id)) {
 		return 0
 	}
 	for _, other := range c.orders {
-		// A setpoint that the lost disk may have handed out must not undo a later command.
-		isUndoing := mayPrecedeDisk && !order.OneShot && other.OneShot && isTargeted(other, disk.peer) && isLaterOfSubject(other, order)
+		// A setpoint must not undo a later command that may have run.
+		isUndoing := !order.OneShot && other.OneShot && isTargeted(other, disk.peer) && isLaterOfSubject(other, order) &&
+			(mayPrecedeDisk(other.ID) || c.hasReceived(disk, actuatorConsumer, other.ID))
 		if isUndoing || isSuccessor(other, order, disk.peer) {
 			skipTime = min(skipTime, c.signedAt[other.ID])
 		}

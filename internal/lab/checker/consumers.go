@@ -112,10 +112,8 @@ func (e *evaluator) collectProgress(peerIndex int, disk diskPeriod) (isComplete 
 			p.arrivedAt = p.loggedAt
 		case p.handedAt != never:
 			p.arrivedAt = max(p.loggedAt, p.handedAt)
-		case !order.IsOneShot && mayPrecedeDisk(order, disk): // Its repetition must not undo a later command.
-			p.arrivedAt = max(p.loggedAt, min(e.supersededAt[orderIndex], e.nextCommandAt[orderIndex]))
 		case !order.IsOneShot:
-			p.arrivedAt = max(p.loggedAt, e.supersededAt[orderIndex])
+			p.arrivedAt = max(p.loggedAt, min(e.supersededAt[orderIndex], e.findLaterCommandTime(orderIndex, disk)))
 		case mayPrecedeDisk(order, disk):
 			p.arrivedAt = max(p.loggedAt, p.skippedAt)
 		default:
@@ -127,6 +125,19 @@ func (e *evaluator) collectProgress(peerIndex int, disk diskPeriod) (isComplete 
 		isComplete = isComplete && p.arrivedAt != never
 	}
 	return isComplete
+}
+
+// findLaterCommandTime returns the time from which a setpoint would undo a later command that may have run, or scenario.Forever.
+func (e *evaluator) findLaterCommandTime(orderIndex int, disk diskPeriod) time.Duration {
+	earliest := scenario.Forever
+	for _, index := range e.laterCommands[orderIndex] {
+		if command := &e.plan.Orders[index]; mayPrecedeDisk(command, disk) && disk.Start > 0 {
+			earliest = min(earliest, command.At)
+		} else if int(index) >= disk.historyCount {
+			earliest = min(earliest, e.progress[index].handedAt, e.progress[index].skippedAt)
+		}
+	}
+	return earliest
 }
 
 // mayPrecedeDisk reports whether a peer may assume that the disk before this one held an order.

@@ -15,13 +15,13 @@ type succession struct {
 	successors [][]int32
 	// supersededAt is when the first successor was published, or scenario.Forever.
 	supersededAt []time.Duration
-	// nextCommandAt is when the first later one-shot command of the subject was published, or scenario.Forever.
-	nextCommandAt []time.Duration
+	// laterCommands holds, for a setpoint, the one-shot commands of its subject that were not issued before it.
+	laterCommands [][]int32
 }
 
 func newSuccession(c *Checker) succession {
 	orders := c.plan.Orders
-	s := succession{make([][]int32, len(orders)), slices.Repeat([]time.Duration{scenario.Forever}, len(orders)), findNextCommandTimes(orders)}
+	s := succession{make([][]int32, len(orders)), slices.Repeat([]time.Duration{scenario.Forever}, len(orders)), listLaterCommands(orders)}
 	bySubject := map[string][]int32{}
 	for index, order := range orders {
 		if !order.IsOneShot {
@@ -42,20 +42,19 @@ func newSuccession(c *Checker) succession {
 	return s
 }
 
-func findNextCommandTimes(orders []scenario.Order) []time.Duration {
-	commandTimes := map[string][]time.Duration{}
-	for _, order := range orders {
+func listLaterCommands(orders []scenario.Order) [][]int32 {
+	commands, later := map[string][]int32{}, make([][]int32, len(orders))
+	for index, order := range orders {
 		if order.IsOneShot {
-			commandTimes[order.Subject] = append(commandTimes[order.Subject], order.At)
+			commands[order.Subject] = append(commands[order.Subject], int32(index))
 		}
 	}
-	nextTimes := slices.Repeat([]time.Duration{scenario.Forever}, len(orders))
 	for index, order := range orders {
-		for _, at := range commandTimes[order.Subject] {
-			if at.Milliseconds() >= order.At.Milliseconds() {
-				nextTimes[index] = min(nextTimes[index], at)
+		for _, command := range commands[order.Subject] {
+			if !order.IsOneShot && orders[command].At.Milliseconds() >= order.At.Milliseconds() {
+				later[index] = append(later[index], command)
 			}
 		}
 	}
-	return nextTimes
+	return later
 }

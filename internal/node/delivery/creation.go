@@ -91,7 +91,6 @@ func (c *Consumers) inheritFromReplacements(state *consumerState) {
 		for sequence := range commands.iterateElements() {
 			if !state.hasPassed(sequence) && !state.wasHandedOut(sequence) {
 				inherited.add(sequence)
-				state.InheritedThrough = c.log.store.LastSequence()
 			}
 		}
 		return inherited

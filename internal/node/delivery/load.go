@@ -168,7 +168,6 @@ func (l *Log) adaptState(state *consumerState) bool {
 // truncate removes every reference to an entry after lastSequence from a state that was just decoded.
 func (s *consumerState) truncate(lastSequence uint64) {
 	s.Position, s.ForgottenThrough = min(s.Position, lastSequence), min(s.ForgottenThrough, lastSequence)
-	s.InheritedThrough = min(s.InheritedThrough, lastSequence)
 	s.CreatedAfter, s.ReportedBySubscriber = min(s.CreatedAfter, lastSequence), 0
 	for _, set := range []*sequenceSet{&s.Deferred, &s.Running, &s.Withdrawn, &s.Preempted, &s.InheritedCommands, &s.InheritedAttempts, &s.UnreadAtDeletion, &s.UnmatchedCommands} {
 		*set = slices.Clone(*set)
@@ -177,6 +176,7 @@ func (s *consumerState) truncate(lastSequence uint64) {
 	maps.DeleteFunc(s.DeferredAttempts, func(sequence uint64, _ uint32) bool { return sequence > lastSequence })
 	maps.DeleteFunc(s.LastHanded, func(_ string, sequence uint64) bool { return sequence > lastSequence })
 	maps.DeleteFunc(s.Reversals, func(_ string, r reversal) bool { return max(r.Last, r.Latest, r.Reported) > lastSequence })
+	maps.DeleteFunc(s.ReportTimes, func(sequence uint64, _ int64) bool { return sequence > lastSequence })
 	s.removeResults(lastSequence+1, math.MaxUint64)
 	if s.Outstanding > lastSequence {
 		s.Outstanding, s.Attempt = 0, 0

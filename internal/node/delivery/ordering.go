@@ -8,8 +8,8 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
 )
 
-// The orders of one subject reach a consumer by issue time. One that would follow a later order is skipped and reported
-// if it may be a repetition. Otherwise it is owed, so it is handed out, and the later order is reported as reversed.
+// The orders of one subject reach a consumer by issue time. One that would follow a later order is skipped and reported,
+// except for the first attempt at a command: that is owed, so it is handed out, and the later order is reported as reversed.
 // Supersession covers two setpoints, so this file applies only to subjects that have a one-shot command.
 
 // reversal records that the last handout of a subject was not the order with the highest issue time.
@@ -76,20 +76,17 @@ func (l *Log) findLastRun(state *consumerState, subject string, assess eligibili
 	return latest, latest
 }
 
-// wouldUndoLaterOrder reports whether the handout of an entry would be a repetition that follows a later order of its subject.
-func (l *Log) wouldUndoLaterOrder(state *consumerState, decided decision, assess eligibility.Assessor) bool {
-	entry := decided.entry
-	isRepetition := state.wasHandedOut(entry.Sequence) || !entry.OneShot && decided.isRecovered() && !state.Options.IncludeRecovered
-	hasInheritance := !entry.OneShot && entry.Sequence <= max(state.CreatedAfter, state.InheritedThrough) && len(state.InheritedCommands)+len(state.InheritedAttempts) > 0
-	if state.hasPassed(entry.Sequence) || !isRepetition && !hasInheritance {
+// wouldUndoLaterOrder reports whether an unread setpoint, or a further attempt at a command, would follow a later order of its subject.
+func (l *Log) wouldUndoLaterOrder(state *consumerState, entry store.Entry, assess eligibility.Assessor) bool {
+	if state.hasPassed(entry.Sequence) || entry.OneShot && !state.wasHandedOut(entry.Sequence) {
 		return false
 	}
-	if isRepetition && !entry.OneShot && !state.hasResult(entry.Sequence) && l.precedesUnmatchedCommand(state, entry) {
+	if !entry.OneShot && !state.hasResult(entry.Sequence) && l.precedesUnmatchedCommand(state, entry) {
 		return true
 	}
-	last, _ := l.findLastRun(state, entry.Subject, assess)
-	isInherited := !state.wasHandedOut(last.Sequence) && (state.InheritedCommands.contains(last.Sequence) || state.InheritedAttempts.contains(last.Sequence))
-	return (isRepetition || isInherited) && (last.OneShot || entry.OneShot) && l.isIssuedAfter(last, entry)
+	last, latest := l.findLastRun(state, entry.Subject, assess)
+	isUndone := func(other store.Entry) bool { return (other.OneShot || entry.OneShot) && l.isIssuedAfter(other, entry) }
+	return last.Sequence != entry.Sequence && (isUndone(last) || isUndone(latest))
 }
 
 // precedesUnmatchedCommand reports whether a later command of the setpoint's subject was passed before it matched the consumer.
@@ -113,6 +110,7 @@ func (l *Log) recordReversal(state *consumerState, entry store.Entry, assess eli
 	} else if (last.OneShot || entry.OneShot) && l.isIssuedAfter(last, entry) &&
 		state.wasHandedOut(last.Sequence) && state.View.matches(last) && !l.isAbandoned(last.ID) {
 		reversed.Reported = last.Sequence
+		l.recordReportTime(state, last)
 	}
 	state.Reversals[entry.Subject] = reversed
 }

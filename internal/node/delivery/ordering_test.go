@@ -45,7 +45,7 @@ func TestOrderWaitsForEarlierOneThatArrivedLaterAndHasShortHold(t *testing.T) {
 
 func TestOrderThatAnEarlierOneFollowedIsReported(t *testing.T) {
 	for _, orders := range [][2]credentials.Order{
-		{newPumpSetpoint("later", 1), newPumpCommand("earlier", 0)}, {newPumpCommand("later", 1), newPumpSetpoint("earlier", 0)},
+		{newPumpSetpoint("later", 1), newPumpCommand("earlier", 0)},
 		{newPumpCommand("later", 1), newPumpCommand("earlier", 0)},
 	} {
 		for _, isDismissed := range []bool{false, true} {
@@ -66,6 +66,17 @@ func TestOrderThatAnEarlierOneFollowedIsReported(t *testing.T) {
 			d.expectOutcome(orders[0], eligibility.OutcomeApplied, "")
 		}
 	}
+}
+
+func TestLateSetpointUndoesNoCommand(t *testing.T) {
+	d, run := newDeviceWithConsumer(t), newPumpSetpoint("run", 0)
+	d.deliverOrders(newPumpCommand("stop", 1))
+	d.expectPayloads("valve", "stop")
+	d.deliverOrders(run)
+	d.restart(func() {})
+	d.expectPayloads("valve")
+	d.expectOutcome(run, eligibility.OutcomeSkipped, ReasonFollowedByCommand)
+	d.expectProblems(client.ProblemCommandSkipped)
 }
 
 func TestRetryUndoesNoLaterOrder(t *testing.T) {
@@ -135,8 +146,8 @@ func TestNoReversalIsSilentUnderRandomArrivals(t *testing.T) {
 				return
 			}
 			entry := storage.entries[delivery.Sequence-1]
-			if previous := last[entry.Subject]; handed[entry.Sequence] && previous.IssuedAt > entry.IssuedAt {
-				t.Fatalf("seed %d: entry %d is repeated after the later entry %d", seed, entry.Sequence, previous.Sequence)
+			if previous := last[entry.Subject]; (handed[entry.Sequence] || !entry.OneShot) && previous.IssuedAt > entry.IssuedAt {
+				t.Fatalf("seed %d: entry %d is a setpoint or a repetition after the later entry %d", seed, entry.Sequence, previous.Sequence)
 			}
 			if handed[entry.Sequence], last[entry.Subject] = true, entry; entry.IssuedAt > latest[entry.Subject].IssuedAt {
 				latest[entry.Subject] = entry

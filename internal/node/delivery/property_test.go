@@ -120,13 +120,7 @@ func runRandomFaults(t *testing.T, seed uint64) {
 		}
 		return assessment
 	}}
-	consumers, mayBeReserved := storage.startConsumers(t, config), map[record.OrderID]bool{}
-	restartConsumers := func() { // A crash can count one entry as handed out.
-		consumers = storage.startConsumers(t, config)
-		for sequence := range consumers.states["valve"].DeferredAttempts {
-			mayBeReserved[storage.entries[sequence-1].ID] = true
-		}
-	}
+	consumers := storage.startConsumers(t, config)
 	receiveOrder := func(order store.Entry) {
 		if entry, isLogged := storage.FindEntry(order.ID); isLogged {
 			storage.entries[entry.Sequence-1].State = store.StateStored
@@ -168,27 +162,27 @@ func runRandomFaults(t *testing.T, seed uint64) {
 		case choice < 93:
 			backup = memoryStorage{entries: slices.Clone(storage.entries), states: maps.Clone(storage.states)}
 		case choice < 97:
-			restartConsumers()
+			consumers = storage.startConsumers(t, config)
 		default: // The log and the states are each kept, restored or wiped, and the log may lose its end.
 			sources := []memoryStorage{storage, backup, {}}
 			storage = memoryStorage{entries: slices.Clone(sources[random.IntN(3)].entries), states: maps.Clone(sources[random.IntN(3)].states)}
 			storage.entries = storage.entries[:min(len(storage.entries), random.IntN(len(orders)))]
 			config.LogEpoch, snapshot = config.LogEpoch+1, maps.Clone(received)
-			restartConsumers()
+			consumers = storage.startConsumers(t, config)
 		}
 	}
 	clear(held)
 	for _, order := range orders {
 		receiveOrder(order)
 	}
-	restartConsumers()
+	consumers = storage.startConsumers(t, config)
 	for range orders {
 		consumeOrder(client.ResultApplied)
 	}
 	for _, order := range orders {
 		outcome, reason := consumers.FindResult(order.ID, config.Assess)
 		isReported := outcome == eligibility.OutcomeFailed || outcome == eligibility.OutcomeSkipped && reason == ReasonFollowedByCommand
-		wouldUndoCommand := isReported && (offered[order.ID] || snapshot[order.ID] || mayBeReserved[order.ID]) && slices.ContainsFunc(orders, func(command store.Entry) bool {
+		wouldUndoCommand := isReported && slices.ContainsFunc(orders, func(command store.Entry) bool {
 			return command.OneShot && command.Subject == order.Subject && command.IssuedAt > order.IssuedAt && (offered[command.ID] || snapshot[command.ID])
 		})
 		isMissed := order.OneShot && !snapshot[order.ID] && !offered[order.ID] || latest[order.Subject].ID == order.ID && !applied[order.ID] && !wouldUndoCommand

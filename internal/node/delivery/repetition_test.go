@@ -95,7 +95,7 @@ func TestCommandThatDidNotFollowSetpointAllowsItsRepetition(t *testing.T) {
 	d.openConsumer("valve", client.ConsumerOptions{})
 	d.deliverOrders(newOrder("flush", record.Header{Subject: "intake", IssuedAt: 60, OneShot: true}))
 	d.expectPayloads("valve", "flush")
-	d.deliverOrders(newOrder("close", record.Header{Subject: "intake", IssuedAt: 59}),
+	d.deliverOrders(newOrder("close", record.Header{Subject: "intake", IssuedAt: 61}),
 		newOrder("run", record.Header{Subject: "pump", IssuedAt: 60}), newOrder("expired", record.Header{Subject: "pump", ExpiresAt: 1, OneShot: true}))
 	d.expectPayloads("valve", "close", "run")
 	for _, subject := range []string{"intake", "pump"} {

@@ -55,9 +55,6 @@ func (l *Log) restoreReservedHandout(state *consumerState) {
 		return
 	}
 	entry, _ := l.store.GetEntry(sequence)
-	if l.decideEntry(state, sequence, assessWithoutCore).action == actionDeliver {
-		l.recordReversal(state, entry, assessWithoutCore)
-	}
 	state.deferThrough(sequence)
 	state.removeDeferred(sequence)
 	state.recordHandout(entry)

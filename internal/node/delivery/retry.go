@@ -58,11 +58,14 @@ func (l *Log) applyAcknowledgement(state *consumerState, entry store.Entry, ackn
 		}
 		state.handedSinceStart.add(sequence)
 		return nil
-	case acknowledgement.Result != client.ResultNone || isActive:
+	case acknowledgement.Result != client.ResultNone || attempt > 0:
 		if acknowledgement.Result == client.ResultFailed && state.hasPassed(sequence) && !state.Failed.contains(sequence) {
 			state.countFailure(entry)
 		}
 		state.setResult(entry, acknowledgement.Result, acknowledgement.Reason)
+		if acknowledgement.Result == client.ResultFailed {
+			l.recordReportTime(state, entry)
+		}
 	}
 	state.Running.remove(sequence)
 	if wasDismissed {
@@ -134,6 +137,7 @@ func (l *Log) endAttempts(state *consumerState, continuing sequenceSet) {
 			state.passEntry(entry)
 		case state.Options.OneShotRetry == client.OneShotRetryNever:
 			state.setResult(entry, client.ResultFailed, reasonInterrupted)
+			l.recordReportTime(state, entry)
 			state.passEntry(entry)
 		}
 	}

@@ -45,7 +45,7 @@ type decision struct {
 // decideEntry reads no payload and does not modify state.
 func (l *Log) decideEntry(state *consumerState, sequence uint64, assess eligibility.Assessor) decision {
 	d := l.applyOptions(state, sequence, assess)
-	if d.action == actionDeliver && l.wouldUndoLaterOrder(state, d, assess) {
+	if d.action == actionDeliver && l.wouldUndoLaterOrder(state, d.entry, assess) {
 		if d.action, d.skipReason = actionSkip, ReasonFollowedByCommand; d.entry.OneShot {
 			d.skipReason = ReasonFollowedByOrder
 		}
@@ -263,7 +263,10 @@ func (s *selection) applyDecision(decided decision) bool {
 	state.passEntry(decided.entry)
 	s.recordRevocableSkip(decided)
 	if decided.skipReason != "" && !state.Failed.contains(sequence) {
-		state.recordSkip(decided.entry, decided.skipReason, s.log.isSkipReported(decided))
+		isReported := s.log.isSkipReported(decided)
+		if state.recordSkip(decided.entry, decided.skipReason, isReported); isReported {
+			s.log.recordReportTime(state, decided.entry)
+		}
 	}
 	// The core forgets pending successors and the witnesses' clocks at a restart, and may later become certain of a history.
 	state.isSaveDue = state.isSaveDue || decided.skipReason == ReasonUncertain || decided.skipReason == ReasonFollowedByCommand ||

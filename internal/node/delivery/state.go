@@ -43,8 +43,6 @@ type consumerState struct {
 	// and InheritedAttempts those that it was only handed.
 	InheritedCommands sequenceSet `json:"inherited_commands,omitempty"`
 	InheritedAttempts sequenceSet `json:"inherited_attempts,omitempty"`
-	// InheritedThrough is the last entry at the latest time that an existing name inherited commands.
-	InheritedThrough uint64 `json:"inherited_through,omitempty"`
 	// Replacements are the names that may have continued this consumer's work since its last request for an order.
 	Replacements []string `json:"replacements,omitempty"`
 	// LogEpoch and Anchors identify the log that the sequence numbers refer to.
@@ -69,6 +67,8 @@ type consumerState struct {
 	// RecoveredThrough is the last entry that a lost state of this consumer may have covered, apart from UnreadAtDeletion.
 	RecoveredThrough uint64      `json:"recovered_through,omitempty"`
 	UnreadAtDeletion sequenceSet `json:"unread_at_deletion,omitempty"`
+	// ReportTimes has, for each command with a recent report, the result of Log.FindNewestIssuedAt at that report.
+	ReportTimes map[uint64]int64 `json:"report_times,omitempty"`
 	// ReportedBySubscriber is the entry, or 0, whose last attempt was ended by an acknowledgement without an epoch.
 	ReportedBySubscriber uint64 `json:"reported_by_subscriber,omitempty"`
 	// Reservation is nil while an entry is Outstanding, and whenever the disk may have another one.
@@ -100,7 +100,8 @@ type consumerState struct {
 }
 
 func newConsumerState() *consumerState {
-	return &consumerState{LastHanded: map[string]uint64{}, Reversals: map[string]reversal{}, isRescanDue: true, rescanBudget: wire.NewBudget(rescanRatePerSecond, rescanBurst)}
+	return &consumerState{LastHanded: map[string]uint64{}, Reversals: map[string]reversal{}, ReportTimes: map[uint64]int64{},
+		isRescanDue: true, rescanBudget: wire.NewBudget(rescanRatePerSecond, rescanBurst)}
 }
 
 // clone returns a copy that may be modified, apart from its Options, its Replacements and the sets that only Open fills.
@@ -115,6 +116,7 @@ func (s *consumerState) clone() *consumerState {
 	copied.DeferredAttempts, copied.retryTimes = maps.Clone(s.DeferredAttempts), maps.Clone(s.retryTimes)
 	copied.LastHanded, copied.handedSinceStart = maps.Clone(s.LastHanded), slices.Clone(s.handedSinceStart)
 	copied.Reversals, copied.UnmatchedCommands = maps.Clone(s.Reversals), slices.Clone(s.UnmatchedCommands)
+	copied.ReportTimes = maps.Clone(s.ReportTimes)
 	return &copied
 }
 

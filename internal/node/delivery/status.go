@@ -18,7 +18,7 @@ const (
 	idleTimeout    = 30 * time.Second
 	attemptTimeout = 2 * time.Minute
 	// commandReportPeriod is how long a failed or skipped one-shot command is unresolved. It is measured
-	// between issue times, which needs no clock and survives restarts.
+	// between the newest issue times at the report and now, which needs no clock and survives restarts.
 	commandReportPeriod = 24 * time.Hour
 )
 
@@ -94,18 +94,18 @@ func (l *Log) assessUnread(state *consumerState) unreadOrders {
 	return result
 }
 
-// listUnresolved omits superseded setpoints, failed ones that have expired, and the commands and lapsed setpoints that are not recent.
+// listUnresolved omits superseded setpoints, failed ones that have expired, and the commands and expired setpoints that are not recent.
 func (l *Log) listUnresolved(state *consumerState) (unresolved []client.UnresolvedOrder) {
 	for sequence := range state.Unresolved.iterateElements() {
 		entry, _ := l.store.GetEntry(sequence)
 		isFailed := state.Failed.contains(sequence)
-		isOld := state.hasPassed(sequence) && !l.isRecent(entry)
+		isOld := state.hasPassed(sequence) && !l.isReportRecent(state, entry)
 		if entry.OneShot && isOld {
 			continue
 		}
 		switch decided := l.decideEntry(state, sequence, l.config.Assess); {
 		case decided.action == actionIgnore || !entry.OneShot && (decided.isSuperseded() || isFailed && decided.isExpired):
-		case !isFailed && isOld && (decided.isExpired || entry.State == store.StatePruned):
+		case !isFailed && isOld && decided.isExpired:
 		case isFailed:
 			unresolved = append(unresolved, describeUnresolved(entry, client.OutcomeFailed, state.findFailureReason(sequence)))
 		default:
@@ -124,7 +124,7 @@ func (l *Log) listReversed(state *consumerState) (unresolved []client.Unresolved
 			continue
 		}
 		decided := l.decideEntry(state, entry.Sequence, l.config.Assess)
-		if decided.action != actionIgnore && !decided.isSuperseded() && (l.isRecent(entry) || !entry.OneShot && !decided.isExpired) {
+		if decided.action != actionIgnore && !decided.isSuperseded() && (l.isReportRecent(state, entry) || !entry.OneShot && !decided.isExpired) {
 			unresolved = append(unresolved, describeUnresolved(entry, client.OutcomeReversed, ReasonReversed))
 		}
 	}
@@ -141,16 +141,32 @@ func (d *decision) hasLapsed() bool {
 
 // isSkipReported selects the skips that leave an actuator in another state than the administrators ordered.
 func (l *Log) isSkipReported(skipped decision) bool {
-	return skipped.skipReason == ReasonFollowedByCommand || (skipped.entry.OneShot || skipped.hasLapsed()) && l.isRecent(skipped.entry)
+	switch skipped.skipReason {
+	case ReasonFollowedByCommand, ReasonFollowedByOrder, ReasonUncertain, ReasonPruned: // These orders are still in force.
+		return true
+	}
+	return (skipped.entry.OneShot || skipped.hasLapsed()) && l.isRecent(skipped.entry)
 }
 
-// isRecent measures the age of a setpoint from its expiry, if it has one.
+// isRecent measures the age of an order from its expiry, if it has one.
 func (l *Log) isRecent(entry store.Entry) bool {
-	startTime := entry.IssuedAt
-	if !entry.OneShot {
-		startTime = max(startTime, entry.ExpiresAt)
+	return l.FindNewestIssuedAt()-max(entry.IssuedAt, entry.ExpiresAt) < commandReportPeriod.Milliseconds()
+}
+
+// recordReportTime starts the commandReportPeriod of a command, and discards the times of periods that have ended.
+func (l *Log) recordReportTime(state *consumerState, entry store.Entry) {
+	if now := l.FindNewestIssuedAt(); entry.OneShot {
+		maps.DeleteFunc(state.ReportTimes, func(_ uint64, reportTime int64) bool { return now-reportTime >= commandReportPeriod.Milliseconds() })
+		state.ReportTimes[entry.Sequence] = now
 	}
-	return l.FindNewestIssuedAt()-startTime < commandReportPeriod.Milliseconds()
+}
+
+// isReportRecent uses the issue time of a command whose report has no time.
+func (l *Log) isReportRecent(state *consumerState, entry store.Entry) bool {
+	if !entry.OneShot {
+		return l.isRecent(entry)
+	}
+	return l.FindNewestIssuedAt()-max(entry.IssuedAt, state.ReportTimes[entry.Sequence]) < commandReportPeriod.Milliseconds()
 }
 
 // ListProblems returns at most one problem of each code for each consumer.

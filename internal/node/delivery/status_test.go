@@ -111,3 +111,35 @@ func TestSkippedSetpointIsProblemWhileItIsCurrent(t *testing.T) {
 	d.expectPayloads("valve", "close again")
 	d.expectProblems()
 }
+
+func TestReportOfOldCommandLastsForWholePeriod(t *testing.T) {
+	for _, problem := range []client.ProblemCode{client.ProblemOrderFailed, client.ProblemCommandSkipped} {
+		d, command := newDeviceWithConsumer(t), newOrder("dose", record.Header{OneShot: true, ExpiresAt: 72 * 60})
+		d.deliverOrders(newOrder("notice", record.Header{IssuedAt: 30 * 60}))
+		d.expectPayloads("valve", "notice")
+		if d.deliverOrders(command); problem == client.ProblemOrderFailed {
+			d.expectAttempt("dose", 1)
+			d.acknowledge(command, client.ResultFailed)
+		} else {
+			d.setAssessment(eligibility.Assessment{History: eligibility.HistoryRecovered}, command)
+		}
+		d.deliverOrders(newOrder("later", record.Header{IssuedAt: 30*60 + 1}))
+		d.expectPayloads("valve", "later")
+		d.restart(func() {})
+		d.deliverOrders(newOrder("before the end", record.Header{IssuedAt: 53 * 60}))
+		d.expectProblems(problem)
+		d.deliverOrders(newOrder("after the end", record.Header{IssuedAt: 55 * 60}))
+		d.expectProblems()
+	}
+}
+
+func TestAcknowledgementWithoutResultCountsAfterReopening(t *testing.T) {
+	d, command := newDeviceWithConsumer(t), newOrder("dose", record.Header{OneShot: true})
+	d.deliverOrders(command)
+	d.expectAttempt("dose", 1)
+	d.openConsumer("valve", client.ConsumerOptions{})
+	d.acknowledge(command, client.ResultNone)
+	d.expectOutcome(command, eligibility.OutcomeStored, "")
+	d.openConsumer("renamed", client.ConsumerOptions{})
+	d.expectPayloads("renamed")
+}

@@ -13,7 +13,7 @@ func (d *Daemon) openDelivery(states map[string][]byte) (err error) {
 	d.log = delivery.NewLog(delivery.Config{
 		Storage: d.store, LogEpoch: d.store.GetEpoch(), Targets: d.identity.Certificate.ListTargets(), Assess: d.assessOrder, OnHandout: d.recordHandout,
 		TrustedClock: getTrustedClock(d.options.Config, d.options.Now), EstimateWallTime: d.estimateWallTime,
-		HasLostState: d.store.GetEpoch() != 0 && !d.store.IsNeverRun(), ListIncompleteOrders: d.listIncompleteOrders,
+		HasLostState: d.store.GetEpoch() != 0 && !d.store.IsNeverRun(), ListIncompleteOrders: d.listIncompleteOrders, IsCaughtUp: d.isCaughtUp,
 	})
 	d.consumers, err = delivery.LoadConsumers(d.log, states)
 	return err
@@ -31,6 +31,13 @@ func (d *Daemon) listIncompleteOrders() []eligibility.IncompleteOrder {
 	d.loop.mutex.Lock()
 	defer d.loop.mutex.Unlock()
 	return d.loop.core.ListIncompleteOrders()
+}
+
+// isCaughtUp locks the core, so it must not be called within Call.
+func (d *Daemon) isCaughtUp() bool {
+	d.loop.mutex.Lock()
+	defer d.loop.mutex.Unlock()
+	return d.loop.core.IsCaughtUp(time.Since(d.loop.origin))
 }
 
 // estimateWallTime locks the core, so it must not be called within Call.

@@ -199,12 +199,15 @@ func (c *Consumers) FindDeadline(name string) (deadline time.Duration, exists bo
 	}
 	sequence, deadline := state.findNextRetry()
 	exists = sequence != 0
-	if rescanTime := state.rescanBudget.ReadyAt(c.log.config.Clock(), 0); state.isRescanDue && (!exists || rescanTime < deadline) {
-		deadline, exists = rescanTime, true
+	limitDeadline := func(isDue bool, limit time.Duration) {
+		if isDue && (!exists || limit < deadline) {
+			deadline, exists = limit, true
+		}
 	}
-	if state.HasImageAttempts && (!exists || idleTimeout < deadline) {
-		return idleTimeout, true
-	}
+	now := c.log.config.Clock()
+	limitDeadline(state.isRescanDue, state.rescanBudget.ReadyAt(now, 0))
+	limitDeadline(state.HasImageAttempts, idleTimeout)
+	limitDeadline(len(state.AwaitingCatchUp) > 0, now+catchUpPollInterval)
 	return deadline, exists
 }
 

@@ -64,6 +64,8 @@ type Config struct {
 	EstimateWallTime func() (unixMilliseconds int64, isKnown bool)
 	// ListIncompleteOrders, if set, may lock the core.
 	ListIncompleteOrders func() []eligibility.IncompleteOrder
+	// IsCaughtUp, if set, reports whether the log has every order that the neighbors are known to hold. It may lock the core.
+	IsCaughtUp func() bool
 	// History summarizes the first entries of Storage, which then need no scan.
 	History *Summary
 }

@@ -125,7 +125,7 @@ func (s *consumerState) isReversed(entry store.Entry) bool {
 func (s *selection) listLateArrivals(entry store.Entry) (decisions []decision) {
 	for _, sequence := range s.log.listOrderedSequences(s.state, entry.Subject) {
 		_, isRetry := s.state.retryTimes[sequence]
-		if sequence <= entry.Sequence || isRetry || s.state.hasPassed(sequence) || s.damaged.contains(sequence) {
+		if sequence <= entry.Sequence || isRetry || s.state.hasPassed(sequence) || s.damaged.contains(sequence) || s.state.AwaitingCatchUp.contains(sequence) {
 			continue
 		}
 		if other, _ := s.log.store.GetEntry(sequence); s.log.isIssuedAfter(entry, other) {

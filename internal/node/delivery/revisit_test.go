@@ -129,3 +129,29 @@ func TestFailedSetpointIsRetriedAfterRejoiningItsGroup(t *testing.T) {
 	d.restartWithGroups("valves")
 	d.expectPayloads("valve", "close")
 }
+
+func TestSetpointThatBecomesCurrentWaitsForCatchUp(t *testing.T) {
+	for _, ending := range []string{"successor", "catch-up", "timeout"} {
+		d, isCaughtUp := newDeviceWithConsumer(t), false
+		d.deliverOrders(newPumpSetpoint("run", 0, "flood"))
+		d.expectPayloads("valve")
+		d.restartWithGroups("flood")
+		d.log.config.IsCaughtUp = func() bool { return isCaughtUp }
+		d.deliverOrders(newOrder("notice", record.Header{}))
+		d.expectPayloads("valve", "notice")
+		if deadline, exists := d.consumers.FindDeadline("valve"); !exists || deadline > d.now+catchUpPollInterval {
+			t.Errorf("deadline %s, exists %t, expected one within %s", deadline, exists, catchUpPollInterval)
+		}
+		expected := "run"
+		switch ending {
+		case "successor":
+			expected = "slow"
+			d.deliverOrders(newPumpSetpoint(expected, 1, "flood"))
+		case "catch-up":
+			isCaughtUp = true
+		case "timeout":
+			d.now += catchUpTimeout
+		}
+		d.expectPayloads("valve", expected)
+	}
+}

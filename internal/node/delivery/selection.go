@@ -125,6 +125,7 @@ func (s *selection) selectNext() bool {
 
 // findNext advances the state to the next order for the consumer, and leaves that order in its queue. Retries come last.
 func (s *selection) findNext() (decision, bool) {
+	s.releaseAfterCatchUp()
 	s.rescanDeferred()
 	for {
 		s.readEntries()
@@ -148,9 +149,10 @@ func (s *selection) findNext() (decision, bool) {
 }
 
 // followsShortHold reports whether entry, or one that it must not overtake, follows an entry of its subject whose hold
-// has a timeout. If it overtook that, the actuator would end in the earlier state.
+// has a timeout. If it overtook that, the actuator would end in the earlier state. An entry of AwaitingCatchUp waits
+// too, but delays no other.
 func (s *selection) followsShortHold(entry store.Entry) bool {
-	if s.awaitsLateArrival(entry) {
+	if s.state.AwaitingCatchUp.contains(entry.Sequence) || s.awaitsLateArrival(entry) {
 		return true
 	}
 	var waiting []uint64

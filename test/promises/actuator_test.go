@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -146,7 +147,7 @@ func (c *checker) checkBacklogOrder(observed event, disk *diskHistory) {
 }
 
 func isLaterOfSubject(later, order entry) bool {
-	return later.Subject == order.Subject && later.IssuedAt.After(order.IssuedAt)
+	return later.Subject == order.Subject && cmp.Or(cmp.Compare(later.Generation, order.Generation), later.IssuedAt.Compare(order.IssuedAt)) > 0
 }
 
 // mayBeReversed reports whether the default consumer got an earlier command of the subject after an order.

@@ -51,7 +51,7 @@ func listLaterCommands(orders []scenario.Order) [][]int32 {
 	}
 	for index, order := range orders {
 		for _, command := range commands[order.Subject] {
-			if !order.IsOneShot && orders[command].At.Milliseconds() >= order.At.Milliseconds() {
+			if !order.IsOneShot && cmp.Or(cmp.Compare(orders[command].Generation, order.Generation), cmp.Compare(orders[command].At.Milliseconds(), order.At.Milliseconds())) >= 0 {
 				later[index] = append(later[index], command)
 			}
 		}

@@ -33,12 +33,12 @@ func (l *Log) listOrderedSequences(state *consumerState, subject string) []uint6
 	return slices.Concat(earlier.sequences, later.sequences)
 }
 
-// isIssuedAfter compares issue times less their discounts, then signed issue times, then sequence numbers.
+// isIssuedAfter compares generations, then issue times less their discounts, then signed issue times, then sequence numbers.
 // Every entry is issued after the zero value.
 func (l *Log) isIssuedAfter(a, b store.Entry) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return cmp.Or(cmp.Compare(l.summary.getEffectiveTime(a), l.summary.getEffectiveTime(b)),
+	return cmp.Or(cmp.Compare(a.Generation, b.Generation), cmp.Compare(l.summary.getEffectiveTime(a), l.summary.getEffectiveTime(b)),
 		cmp.Compare(a.IssuedAt, b.IssuedAt), cmp.Compare(a.Sequence, b.Sequence)) > 0
 }
 

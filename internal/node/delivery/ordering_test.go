@@ -181,3 +181,17 @@ func TestNoReversalIsSilentUnderRandomArrivals(t *testing.T) {
 		}
 	}
 }
+
+func TestSetpointOfLaterGenerationFollowsCommandWhateverItsIssueTime(t *testing.T) {
+	var storage memoryStorage
+	consumers, command, setpoint := storage.startConsumers(t, Config{}), newEntry(2, "pump"), newEntry(1, "pump")
+	command.OneShot, setpoint.Generation = true, 2
+	for _, entry := range []store.Entry{command, setpoint} {
+		storage.appendEntry(entry)
+		delivery, _, err := consumers.TakeNext("valve", 0)
+		if requireSuccess(t, err); delivery.ID != entry.ID.String() {
+			t.Fatalf("received order %q, expected %s", delivery.ID, entry.ID)
+		}
+		requireSuccess(t, consumers.Acknowledge("valve", 0, client.Acknowledgement{ID: delivery.ID, Result: client.ResultApplied}))
+	}
+}

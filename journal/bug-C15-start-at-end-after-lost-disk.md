@@ -7,4 +7,10 @@
   the log's orders `recovered`: setpoints are handed out, and commands are skipped and reported.
 - **Test.** `TestStartAtEndIgnoresNoCurrentOrderAfterLostDisk`. Its first half fails at f9d45ab.
 - **Cost.** A really new consumer gets the current setpoints in that time. A lost one that stays down for longer still counts as new.
-- **Open.** `TestLostConsumerGetsCurrentOrderAfterReopeningPeriod` is an expected failure. Without a time limit, the option would never work again on that device.
+- **After 24 hours.** The ignored current setpoints are now reported skips, unless the name was deleted in this epoch (`TestStartAtEndReportsCurrentOrdersLongAfterLostDisk`).
+  So a really new consumer on such a device needs a dismissal.
+
+## Why it stays open
+
+Proof: a consumer whose state was lost and a new one send the same request to the same disk. The first is owed the current setpoints, and the second has asked not to get them.
+`TestLostConsumerGetsCurrentOrderAfterReopeningPeriod` is the expected failure.

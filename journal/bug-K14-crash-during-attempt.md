@@ -7,3 +7,7 @@
   the same disk, so any rule either repeats the command in the second case or omits it in the first. Only the equipment can tell them apart.
 - **Test.** `TestCommandRunsExactlyOnceWhereverItsConsumerCrashes` is an expected failure.
 - **Cost.** None.
+
+## Why it stays open
+
+Proof: the handout is on disk, and the result is not. In one history the crash came just before the action, and in the other just after it. The disk and all later requests are the same, and the first needs a repetition that the second forbids.

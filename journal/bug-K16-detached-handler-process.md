@@ -3,8 +3,14 @@
 - **Found by** `docs/integration.md`, which stated it as a limit.
 - **Symptom.** After `setsid` or `sudo`, a process could finish after the next order.
 - **Cause.** Only the process group was killed.
-- **Fix.** Partial: the token of C14 finds a process after `setsid`. One that also clears its environment or changes its user is not found. An unprivileged
-  bridge may not signal another user's process; a cgroup for each attempt could, but needs delegation by the service manager, and was not tried. Handlers of
-  different subjects still overlap after 2 s, as the manual promises.
-- **Test.** `TestDetachedProcessWithoutEnvironmentEndsWithItsHandler` is an expected failure.
-- **Cost.** As for C14.
+- **Fix.** The token of C14 finds a process after `setsid`. A random value of `RLIMIT_LOCKS` finds one that has also cleared its environment, or is another user's.
+  The bridge, and now its watchdog too, waits for one that it may not signal. Handlers of different subjects still overlap after 2 s, as the manual promises.
+- **Options, not built.** A bridge that is a child subreaper cannot tell which of several attempts an orphan belongs to, and stops being one when it is killed. A subreaper process
+  for each attempt could, at the cost of a second process, and the bridge would no longer be the handler's parent. It would also find a process that resets its limits. A cgroup needs delegation.
+- **Test.** Three cases of `TestDescendantOfHandlerEndsBeforeNextOrderOfItsSubject`, and `TestWatchdogWaitsForProcessThatItMayNotKill`.
+- **Cost.** One more file is read for each young process. Another user's lasting process that a failed handler has started blocks its subject until it ends.
+
+## Why it stays open
+
+Failed attempt: the resource limit does not survive a process that sets it, as `pam_limits` can. `TestDetachedProcessWithoutEnvironmentOrLimitsEndsWithItsHandler` measures that, and is the expected failure.
+Work that a handler passes to another service is no descendant, so no marker, subreaper or cgroup finds it.

@@ -8,3 +8,8 @@
   MQTT's only way to delete a retained one; it is now sent only if a predecessor can exist.
 - **Test.** `TestOrderThatBrokerDropsIsReportedOrRepeated` is an expected failure.
 - **Cost.** None.
+
+## Why it stays open
+
+Proof: a broker that queues an order and one that drops it send the same PUBACK, and nothing else. The first history forbids a repetition of a command, and the second needs one.
+Likewise, a broker that has lost a command in a crash and one that delivered it before the crash return with the same retained messages.

@@ -12,3 +12,8 @@ Without a roster, a name cannot be told from a reason; the review then says that
 **Test.** `TestIgnoredColumnTakesNoTarget`, which fails without the fix.
 
 **Cost.** Such a cell cannot consist of the name of an untargeted device or group.
+
+## Why it stays open
+
+Proof: without a roster, `close,station-1,station-2` under `payload,devices,reason` is both a list that has lost a target and a row with a reason. The bytes are the same, and refusing them refuses every valid sheet of that layout.
+`TestIgnoredColumnTakesNoTargetWithoutRoster` is the expected failure.

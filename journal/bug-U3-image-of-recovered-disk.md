@@ -11,3 +11,9 @@
 **Test.** `TestImageOfARecoveredDiskIsNoticed`.
 
 **Cost and limits.** If the station was also wiped after the image, the evidence must come from a witness that the image lists as a holder (K2).
+
+## Why it stays open
+
+Proof: the disk began with a recovery, and a witness that never stored one of its statements shows a higher count of another epoch. That is either the lost disk before this one, or a later disk that this image has replaced.
+Epochs are random, and a disk that never reached that witness may have counted from anywhere, so the statements do not differ. A recovery in the first case would skip commands at an intact station.
+`TestImageFromBeforeAWipeIsNoticedByAWitnessThatItNeverReached` is the expected failure.

@@ -11,3 +11,8 @@
 **Test.** `TestStoreOfAnotherDeviceStartsARecovery` and `TestAnotherOwnerInheritsNoConsumer`.
 
 **Cost and limits.** One more state file. A store that only the second release has opened names no owner, so a copy over it goes unnoticed.
+
+## Why it stays open
+
+Proof: a store of the second release names no device. A copy of another enrollment over it and a restored copy of its own credentials leave the same store beside newer files. Only the first needs a recovery, which would skip commands in the second.
+`TestStoreThatNamesNoOwnerStartsARecoveryForAnotherDevice` is the expected failure.

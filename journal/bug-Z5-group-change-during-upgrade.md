@@ -8,8 +8,13 @@
 
 **Fix.** The assumed view also has the groups of each handed order that no longer targets the consumer.
 
-**Open.** A joined group leaves no such evidence, and no fix was tried. A passed setpoint without a result may also have been skipped for a successor that is not in the log, so handing it out could revert an actuator.
+A group counts as joined if its current setpoint was passed without a result or a report, and no handout shows that the device had the group.
 
-**Test.** `TestConsumerEndsAtCurrentOrderAfterLeavingGroupDuringUpgrade`. `TestConsumerEndsAtCurrentOrderAfterJoiningGroupDuringUpgrade` is the expected failure.
+**Test.** `upgrade_test.go`.
 
-**Cost.** The first start can hand out a setpoint that became current long before.
+**Cost.** The first start can hand out a setpoint that became current long before. In a group of which it never got an order, that may be one that it had skipped for a successor that is still missing; the wait of G24 covers most of these.
+
+## Why it stays open
+
+Proof: the earlier state records neither the groups nor the position at which a consumer with `start_at_end` began. Before its first handout, a setpoint that it was told to ignore and one that did not
+target it leave the same state. So do a forgotten result and none. `TestConsumerWithStartAtEndGetsOrderOfGroupJoinedDuringUpgrade` is the expected failure.

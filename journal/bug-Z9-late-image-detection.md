@@ -10,4 +10,7 @@
 
 **Test.** `TestLateDetectionOfRestoreEndsOnlyAttemptsOfImage`.
 
-**Open.** If the daemon restarts between the handout and the detection, its disk does not tell that attempt from one of the image, and it still ends. `TestLateDetectionOfRestoreKeepsAttemptAcrossRestart` is the expected failure.
+**A second case.** If the daemon restarts between the handout and the detection, its disk does not tell that attempt from one of the image. Its process does: it repeats `running`.
+So a running attempt now ends only if that has not come within 30 s of the start. The test is `TestLateDetectionOfRestoreKeepsAttemptAcrossRestart`.
+
+**Cost.** If the image has a running attempt and the consumer is not opened again, that subject waits until 30 s after the start. Two tests of the immediate end now advance the clock.

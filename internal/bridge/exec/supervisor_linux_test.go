@@ -31,12 +31,11 @@ func TestWatchdogWaitsForProcessThatItMayNotKill(t *testing.T) {
 	}
 	fmt.Fprintln(input, strings.Join(descendants{groupID: privileged.Process.Pid, token: "unused"}.listWatchdogTargets(), " "))
 	_ = input.Close()
-	exit := make(chan error, 1)
-	go func() { exit <- watchdog.Wait() }()
+	exit := make(chan struct{})
+	go func() { _ = watchdog.Wait(); close(exit) }()
 	select {
-	case err := <-exit:
+	case <-exit:
 		t.Error("the watchdog ended before the privileged process")
-		exit <- err
 	case <-time.After(2 * time.Second):
 	}
 	_ = privileged.Process.Kill()

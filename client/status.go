@@ -108,6 +108,7 @@ const (
 	ProblemSnapshotOpen       ProblemCode = "snapshot_open"
 	ProblemRecoveryStalled    ProblemCode = "recovery_stalled"
 	ProblemSuccessorOverdue   ProblemCode = "successor_overdue"
+	ProblemRankingDisputed    ProblemCode = "ranking_disputed"
 	ProblemConsumerDead       ProblemCode = "consumer_dead"
 	ProblemOrderFailed        ProblemCode = "order_failed"
 	ProblemOrderReversed      ProblemCode = "order_reversed"

@@ -76,6 +76,7 @@ var checkByProblem = map[client.ProblemCode]string{
 	client.ProblemCertificateRefused: checkIdentity,
 	client.ProblemSnapshotOpen:       checkBacklog,
 	client.ProblemSuccessorOverdue:   checkBacklog,
+	client.ProblemRankingDisputed:    checkBacklog,
 	client.ProblemConsumerDead:       checkConsumers,
 	client.ProblemOrderFailed:        checkConsumers,
 	client.ProblemOrderReversed:      checkConsumers,

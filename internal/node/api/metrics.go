@@ -21,7 +21,7 @@ var problemCodes = []client.ProblemCode{
 	client.ProblemCertificateRefused, client.ProblemUnsealedOrders, client.ProblemPagesMissing,
 	client.ProblemRevocationsOmitted,
 	client.ProblemConsumerDead, client.ProblemOrderFailed, client.ProblemCommandSkipped, client.ProblemOrderReversed,
-	client.ProblemClonedIdentity, client.ProblemSnapshotOpen, client.ProblemRecoveryStalled, client.ProblemSuccessorOverdue,
+	client.ProblemClonedIdentity, client.ProblemSnapshotOpen, client.ProblemRecoveryStalled, client.ProblemSuccessorOverdue, client.ProblemRankingDisputed,
 }
 
 // NewMetricsHandler serves the status in the Prometheus text format, version 0.0.4.

@@ -65,6 +65,11 @@ func describeWitnesses(status *client.Status, core *peer.Status) {
 			"%q answers at %s, where this peer remembers the witness %q; revoke a replaced witness, or name the right ones in witness_fingerprints",
 			conflict.OtherName, conflict.Address, conflict.RememberedName)})
 	}
+	if count := len(state.Disputes); count > 0 {
+		status.Problems = append(status.Problems, client.Problem{Code: client.ProblemRankingDisputed, Message: fmt.Sprintf(
+			"order %s was issued in the future and supersedes order %s, which may be its correction (%d in all); "+
+				"check the equipment, and publish a new order of that subject", state.Disputes[0].Postdated, state.Disputes[0].Superseded, count)})
+	}
 	var awaited []string
 	for index, w := range state.Witnesses {
 		status.Witnesses[index] = client.Witness{Address: w.Address.String(), Name: w.Name, Awaited: w.IsAwaited}

@@ -132,8 +132,8 @@ func (l *Log) getPrecedenceDigest() uint64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	digest := l.abandonedDigest
-	for id := range l.summary.discounts {
-		digest += binary.LittleEndian.Uint64(id[:])
+	for id, discount := range l.summary.discounts {
+		digest += (binary.LittleEndian.Uint64(id[:]) | 1) * uint64(discount)
 	}
 	return digest
 }

@@ -2,12 +2,14 @@ package peer
 
 import (
 	"bytes"
+	"maps"
 	"net/netip"
 	"slices"
 	"time"
 	"unicode/utf8"
 
 	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -18,6 +20,9 @@ type testActuator struct {
 	// position counts the examined elements of testPeer.deliveries.
 	position int
 	held     []record.OrderID
+	// As in package delivery, the superseded orders are examined again when the discounts change.
+	superseded []record.OrderID
+	discounts  orderset.Discounts
 	// actions has the payload of each order, without its padding, and with " again" unless it is a first attempt.
 	actions []string
 }
@@ -25,6 +30,9 @@ type testActuator struct {
 func (p *testPeer) runActuator(now time.Duration) {
 	a := p.actuator
 	a.held, a.position = append(a.held, p.deliveries[a.position:]...), len(p.deliveries)
+	if discounts := p.GetDiscounts(); !maps.Equal(discounts, a.discounts) {
+		a.held, a.superseded, a.discounts = append(a.held, a.superseded...), nil, discounts
+	}
 	a.held = slices.DeleteFunc(a.held, func(id record.OrderID) bool {
 		assessment := p.AssessOrder(now, id, nil)
 		entry, _ := p.orderSet.Index().Find(id)
@@ -35,7 +43,10 @@ func (p *testPeer) runActuator(now time.Duration) {
 		isSkipped := assessment.PendingSuccessor != record.OrderID{} || assessment.Expiry == eligibility.ExpiryReached ||
 			assessment.History == eligibility.HistoryUnknowable || entry.OneShot && assessment.History == eligibility.HistoryRecovered
 		for successor := range p.orderSet.Index().Successors(&entry, nil) {
-			isSkipped = isSkipped || p.orderSet.IsDurable(successor.ID)
+			if p.orderSet.IsDurable(successor.ID) {
+				a.superseded = append(a.superseded, id)
+				return true
+			}
 		}
 		action := string(bytes.TrimRight(p.stored[id][1], "\x00"))
 		if entry.OneShot && assessment.History == eligibility.HistoryUncertain {

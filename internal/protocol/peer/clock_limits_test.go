@@ -64,4 +64,9 @@ func TestCorrectionSupersedesAPostdatedOrderInACatchUpWithTwoClocks(t *testing.T
 	f.requireDelivery(correction, 2*time.Minute, station)
 	f.settle()
 	knownbug.ExpectFailure(t, "S1", station.checkSingleAction("correction"))
+	f.requireDisputeCount(station, 1)
+	setOffline(false, witnesses[1])
+	f.Run(5 * time.Minute)
+	f.requireActions(station, "postdated", "correction")
+	f.requireDisputeCount(station, 0)
 }

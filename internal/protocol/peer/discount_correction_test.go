@@ -2,7 +2,6 @@ package peer
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -10,18 +9,11 @@ import (
 	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 )
 
-// checkCorrectionExecuted returns an error if station has executed "open" but skipped "close". Any other wrong result fails the test.
-func checkCorrectionExecuted(t *testing.T, station *testPeer) error {
-	t.Helper()
-	actions, expected := station.actuator.actions, []string{"open", "close"}
-	if slices.Equal(actions, expected) {
-		return nil
+func (f *testFleet) requireDisputeCount(p *testPeer, expected int) {
+	f.t.Helper()
+	if disputes := p.Status(f.Now()).Witnesses.Disputes; len(disputes) != expected {
+		f.t.Fatalf("peer %d: disputes %v, expected %d", p.getSerial(), disputes, expected)
 	}
-	err := fmt.Errorf("actions %q, expected %q", actions, expected)
-	if !slices.Equal(actions, []string{"open"}) {
-		t.Fatal(err)
-	}
-	return err
 }
 
 func TestOutvotedFastStationExecutesACorrection(t *testing.T) {
@@ -53,7 +45,8 @@ func TestCaughtUpCorrectionFromAFastClockIsExecuted(t *testing.T) {
 	f.restart(station, witnesses...)
 	f.requireDelivery(correction, time.Minute, station)
 	f.Run(10 * time.Minute)
-	knownbug.ExpectFailure(t, "Z11", checkCorrectionExecuted(t, station))
+	f.requireActions(station, "open", "close")
+	f.requireDisputeCount(station, 0)
 }
 
 func TestSecondPostdatedOrderRequestsTheStatedDiscounts(t *testing.T) {
@@ -79,4 +72,67 @@ func TestSecondPostdatedOrderRequestsTheStatedDiscounts(t *testing.T) {
 			f.requireRanking(t, station, postdated, correction)
 		})
 	}
+}
+
+func TestCaughtUpPredecessorOfAPostdatedOrderIsSkipped(t *testing.T) {
+	t.Parallel()
+	for lead, disputeCount := range map[time.Duration]int{0: 0, 4 * time.Minute: 1} {
+		f := newTestFleet(t, 1)
+		witnesses := f.addClockedWitnesses(0, 0, 0)
+		entry := f.addPeer(wiredClass, witnesses...)
+		f.publishAt(f.newDatedAction("close", lead), entry)
+		f.settle()
+		f.publishAt(f.newDatedAction("open", 24*time.Hour), entry)
+		f.Run(30 * time.Second)
+		station := f.addClockedStation(0, witnesses...)
+		f.Run(10 * time.Minute)
+		f.requireActions(station, "open")
+		f.requireDisputeCount(station, disputeCount) // The predecessor from a fast clock has the issue time of a correction.
+	}
+}
+
+func TestCorrectionsOfABatchAreExecutedAfterThePostdatedTime(t *testing.T) {
+	t.Parallel()
+	const subjectCount = 40
+	f := newTestFleet(t, 1)
+	witnesses := f.addClockedWitnesses(0, 0)
+	entry, station := f.addPeer(wiredClass, witnesses...), f.addClockedStation(0, witnesses...)
+	var orders []credentials.Order
+	for _, lead := range []time.Duration{70 * time.Minute, 0} {
+		f.settle()
+		setOffline(lead == 0, station)
+		for index := range subjectCount {
+			orders = append(orders, f.keys.NewOrder(fmt.Sprint("intake/", index), credentials.Epoch+(f.Now()+lead).Milliseconds(), nil))
+			f.publishAt(orders[len(orders)-1], entry)
+		}
+	}
+	f.Run(75 * time.Minute)
+	setOffline(false, station)
+	f.Run(3 * time.Minute)
+	for index := range subjectCount {
+		f.requireRanking(t, station, orders[index], orders[subjectCount+index])
+	}
+	f.requireDisputeCount(station, 0)
+}
+
+// The station's own clock shows no fault in the order, so only witnesses that are hostile could be saying the same.
+func TestCorrectionIsExecutedIfThePostdatedOrderArrivesAfterItsTime(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	witnesses := f.addClockedWitnesses(0, 0, 0)
+	entry := f.addPeer(wiredClass, witnesses...)
+	f.publishAt(f.newDatedAction("open", 70*time.Minute), entry)
+	f.settle()
+	f.publishAt(f.newDatedAction("close", 0), entry)
+	f.settle()
+	setOffline(true, entry)
+	f.Run(75 * time.Minute)
+	station := f.addClockedStation(0, witnesses...)
+	f.settle()
+	knownbug.ExpectFailure(t, "I7", station.checkSingleAction("close"))
+	f.requireDisputeCount(station, 1)
+	f.publishAt(f.newDatedAction("close anew", 0), witnesses[0])
+	f.settle()
+	f.requireActions(station, "open", "close anew")
+	f.requireDisputeCount(station, 0)
 }

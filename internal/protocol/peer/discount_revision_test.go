@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
-	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 )
 
 func TestCorrectionSupersedesAnOrderThatTwoClocksCallPostdated(t *testing.T) {
@@ -102,7 +101,8 @@ func TestCorrectionThatIsCaughtUpAfterThePostdatedTimeIsExecuted(t *testing.T) {
 	setOffline(false, station)
 	f.restart(station, witnesses...)
 	f.settle()
-	knownbug.ExpectFailure(t, "I7", checkCorrectionExecuted(t, station))
+	f.requireActions(station, "open", "close")
+	f.requireDisputeCount(station, 0)
 }
 
 func TestThreeClocksOutweighAnIssueTimeUnderAnHourAhead(t *testing.T) {

@@ -18,7 +18,7 @@ func FuzzWitnessAndSuccessorMessages(fuzzer *testing.F) {
 		witness.KindListingRequest: request, witness.KindInquiry: request, witness.KindListing: (&witness.Listing{Below: orderset.MaxPrecedence}).Encode(),
 		witness.KindTime: make([]byte, 16), witness.KindStorageRequest: make([]byte, 33), witness.KindStored: make([]byte, 33),
 		witness.KindRefusal: make([]byte, 16), witness.KindCounter: make([]byte, 36), witness.KindCounterAnswer: make([]byte, 37),
-		witness.KindVerdict: make([]byte, 9), successor.KindSuperseded: {1, 0, 0, 0, 0, 0, 0, 0, 9, 0x71, 1}, successor.KindHeader: {1},
+		witness.KindVerdict: make([]byte, 9), witness.KindCorrections: {1}, successor.KindSuperseded: {1, 0, 0, 0, 0, 0, 0, 0, 9, 0x71, 1}, successor.KindHeader: {1},
 	} {
 		fuzzer.Add(byte(kind), body)
 	}

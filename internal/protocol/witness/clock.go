@@ -224,6 +224,7 @@ func (s *Service) requestTimes(now time.Duration) {
 	}
 	for _, w := range s.acquireWitnesses(now, demand{1, c.askedAt, maxRetryDelay, lacksSample}) {
 		if s.takeTurn(now, w.Link, &w.timeRequest) {
+			w.areCorrectionsAwaited = true
 			s.send(w.Link, link.Message{Kind: KindTimeRequest, Body: binary.BigEndian.AppendUint64(nil, uint64(now)), Unreliable: true})
 		}
 	}
@@ -235,6 +236,7 @@ func (s *Service) handleTimeRequest(now time.Duration, l *link.Link, body []byte
 	if reader.Finish() == nil && s.config.WallClock != nil {
 		reply = binary.BigEndian.AppendUint64(reply, uint64(s.readWallClock(now)))
 		s.sendDiscounts(now, l)
+		s.sendCorrections(now, l)
 		l.Send(link.Message{Kind: KindTime, Body: reply, Unacknowledged: true})
 	}
 	return reader.Finish()

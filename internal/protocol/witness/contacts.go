@@ -45,6 +45,10 @@ type contact struct {
 	firstPage *Listing
 	// discounts are those of its latest KindDiscounts.
 	discounts orderset.Discounts
+	// corrections are those of its latest KindCorrections, which arrived at correctionsAt, or nil.
+	corrections           orderset.Discounts
+	correctionsAt         time.Duration
+	areCorrectionsAwaited bool
 }
 
 // request is the retry state of a question.
@@ -137,7 +141,7 @@ func (s *Service) refreshContacts() {
 		if update.Link != nil && update.Link != w.Link {
 			certificate := update.Link.Certificate()
 			if w.key != certificate.LinkKey {
-				w.firstPage = nil
+				w.firstPage, w.discounts, w.corrections = nil, nil, nil
 			}
 			w.certificate, w.key, w.name, w.attemptCount = certificate, certificate.LinkKey, certificate.Name, 0
 			w.listingRequest, w.timeRequest = request{}, request{}

@@ -20,7 +20,8 @@ import (
 // DiscountNewOrder assesses an order that is being accepted, and ranks the discounted orders of its subject against it.
 func (s *Service) DiscountNewOrder(now time.Duration, entry *orderset.Entry) {
 	s.CheckWallClock(now)
-	if s.IsDoubting(now) { // Its end calls reviewDiscounts.
+	s.invalidateRanking(now)
+	if _, isCorrected := s.findCorrectedTime(now, entry); !isCorrected && s.IsDoubting(now) { // Its end calls reviewDiscounts.
 		s.recordDiscounts(now, s.computeSequenceChanges(now, entry, s.config.OrderSet.Index().GetDiscounts()[entry.ID]))
 	} else {
 		s.recordDiscounts(now, s.ComputeDiscountChanges(now, entry))
@@ -31,11 +32,15 @@ func (s *Service) DiscountNewOrder(now time.Duration, entry *orderset.Entry) {
 func (s *Service) ComputeDiscountChanges(now time.Duration, entry *orderset.Entry) orderset.Discounts {
 	index := s.config.OrderSet.Index()
 	discount := index.GetDiscounts()[entry.ID]
-	bound, isPostdated := s.findIssueTimeBound(now, entry)
-	if !isPostdated || discount > 0 {
-		return s.computeSequenceChanges(now, entry, discount)
+	effectiveTime, isCorrected := s.findCorrectedTime(now, entry)
+	if !isCorrected {
+		bound, isPostdated := s.findIssueTimeBound(now, entry)
+		if !isPostdated || discount > 0 {
+			return s.computeSequenceChanges(now, entry, discount)
+		}
+		effectiveTime = s.computeEffectiveTime(now, entry, bound, listSetpoints(index, entry)[entry.SubjectHash], index.GetDiscounts())
 	}
-	discount = entry.IssuedAt - s.computeEffectiveTime(now, entry, bound, listSetpoints(index, entry)[entry.SubjectHash], index.GetDiscounts())
+	discount = entry.IssuedAt - effectiveTime
 	changes := orderset.Discounts{}
 	if maps.Copy(changes, s.computeSequenceChanges(now, entry, discount)); discount > 0 {
 		changes[entry.ID] = discount
@@ -54,7 +59,7 @@ func (s *Service) getArrivalTime(entry *orderset.Entry) time.Duration {
 // findIssueTimeBound returns the earliest Unix time, in milliseconds, at which a postdated entry is known to have existed.
 func (s *Service) findIssueTimeBound(now time.Duration, entry *orderset.Entry) (bound int64, isPostdated bool) {
 	arrivedAt := s.getArrivalTime(entry)
-	if stated, isStated := s.findStatedEffectiveTime(entry); isStated && s.isStillAhead(now, entry) {
+	if stated, isStated := s.findStatedTime(entry, func(w *contact) orderset.Discounts { return w.discounts }); isStated && s.isStillAhead(now, entry) {
 		return min(stated, s.clock.readMedian(arrivedAt)), true
 	}
 	clockCount := s.countLaggingClocks(now, arrivedAt, entry.IssuedAt)
@@ -84,7 +89,11 @@ func (s *Service) isStillAhead(now time.Duration, entry *orderset.Entry) bool {
 
 // isCorrection reports whether other was issued between effectiveTime, that of postdated, and its own arrival. Once the signed
 // time of postdated has come, nothing proves that: effectiveTime may stem from slow clocks that have since been corrected.
+// The witnesses' statements then decide.
 func (s *Service) isCorrection(now time.Duration, other, postdated *orderset.Entry, effectiveTime int64) bool {
+	if correctedTime, isCorrected := s.findCorrectedTime(now, postdated); isCorrected && other.IssuedAt > correctedTime {
+		return true
+	}
 	arrivalTime := s.clock.readMedian(s.getArrivalTime(other))
 	latestIssueTime := arrivalTime
 	if other.IsAcceptedSinceStart && other.Origin != orderset.OriginCatchUp { // A catch-up brings predecessors last.
@@ -132,6 +141,9 @@ func listSetpoints(index *orderset.Index, entries ...*orderset.Entry) map[uint64
 	for _, entry := range entries {
 		setpoints[entry.SubjectHash] = nil
 	}
+	if len(entries) == 0 {
+		return setpoints
+	}
 	for entry := range index.Descending(orderset.Range{To: orderset.MaxKey}) {
 		if listed, isSelected := setpoints[entry.SubjectHash]; isSelected && !entry.OneShot {
 			setpoints[entry.SubjectHash] = append(listed, new(*entry))
@@ -155,17 +167,22 @@ func listPredecessorsAbove(entry *orderset.Entry, minTime int64, setpoints []*or
 
 // reviewDiscounts applies new samples to the held orders.
 func (s *Service) reviewDiscounts(now time.Duration) {
+	s.applyStatedCorrections(now)
 	if s.withdrawRefutedDiscounts(now)+s.discountHeldOrders(now) > 0 {
 		s.config.OnWindowChanged(now)
 	}
 }
 
-// withdrawRefutedDiscounts spares the orders of earlier runs, whose arrival the present clocks cannot date.
+// isDiscountRefuted is false for the orders of earlier runs, whose arrival the present clocks cannot date.
+func (s *Service) isDiscountRefuted(now time.Duration, entry *orderset.Entry) bool {
+	return entry.IsAcceptedSinceStart && s.isIssueTimeReached(now, s.getArrivalTime(entry), entry)
+}
+
 func (s *Service) withdrawRefutedDiscounts(now time.Duration) (changeCount int) {
 	index, changes := s.config.OrderSet.Index(), orderset.Discounts{}
 	var refuted []orderset.Entry
 	for id := range index.GetDiscounts() {
-		if entry, isHeld := index.Find(id); isHeld && entry.IsAcceptedSinceStart && s.isIssueTimeReached(now, s.getArrivalTime(&entry), &entry) {
+		if entry, isHeld := index.Find(id); isHeld && s.isDiscountRefuted(now, &entry) {
 			changes[id], refuted = 0, append(refuted, entry)
 		}
 	}
@@ -208,6 +225,7 @@ func (s *Service) recordDiscounts(now time.Duration, changes orderset.Discounts)
 	previous := s.config.OrderSet.Index().GetDiscounts()
 	s.config.OrderSet.SetDiscounts(previous.Merge(changes))
 	s.postdated.isSaveDue = true
+	s.invalidateRanking(now)
 	for id := range changes {
 		if previous[id] == 0 {
 			s.config.Logger.Warn("order is issued in the future, so its issue time is discounted", "order_id", id.String())

@@ -53,18 +53,17 @@ func (s *Service) handleDiscounts(l *link.Link, body []byte) {
 	}
 }
 
-// findStatedEffectiveTime returns the second lowest effective time that witnesses have stated for entry, so that no single
-// witness decides it. They got the order near its publication, which a peer that catches up cannot date.
-func (s *Service) findStatedEffectiveTime(entry *orderset.Entry) (effectiveTime int64, isStated bool) {
-	var times []int64
+// findStatedTime returns the lowest effective time of entry that requiredStatementCount witnesses have stated or undercut.
+// They got the order near its publication, which a peer that catches up cannot date.
+func (s *Service) findStatedTime(entry *orderset.Entry, getStatement func(*contact) orderset.Discounts) (effectiveTime int64, isStated bool) {
+	timesByWitness := map[linkKey]int64{} // A witness can have several addresses.
 	for _, w := range s.contacts.list {
-		if w.discounts[entry.ID] > 0 {
-			times = append(times, max(0, w.discounts.GetEffectiveTime(entry)))
+		if stated := getStatement(w); stated[entry.ID] > 0 {
+			timesByWitness[w.key] = max(0, stated.GetEffectiveTime(entry))
 		}
 	}
-	if len(times) < 2 {
+	if len(timesByWitness) < requiredStatementCount {
 		return 0, false
 	}
-	slices.Sort(times)
-	return times[1], true
+	return slices.Sorted(maps.Values(timesByWitness))[requiredStatementCount-1], true
 }

@@ -24,6 +24,7 @@ const (
 	KindCounter                                  // statement
 	KindCounterAnswer                            // flags (stored), and the highest statement of that device
 	KindDiscounts                                // orderset.Discounts
+	KindCorrections                              // orderset.Discounts that rank postdated orders directly below their corrections
 )
 
 // ListingRequest asks for one page of the orders that the receiver held when the sender's log began.

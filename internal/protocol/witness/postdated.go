@@ -37,6 +37,13 @@ type postdatedOrders struct {
 	highestDoubted int64
 	// requestedIssueTimes holds the future issue times for which requestDiscounts has run.
 	requestedIssueTimes map[int64]bool
+	// These are the results of reviewRanking, which is due at reviewAt.
+	hasDiscountedOrders bool
+	correctedOrders     []correctedOrder
+	disputes            []Dispute
+	reviewAt            time.Duration
+	// The witnesses are asked about the disputes at disputeRoundAt, and again disputeDelay later.
+	disputeRoundAt, disputeDelay time.Duration
 }
 
 // countLaggingClocks returns the number of clocks that put issuedAt over maxIssueLead after the monotonic time at,

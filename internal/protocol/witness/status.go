@@ -20,6 +20,8 @@ type Status struct {
 	// NeedsPins means that a witness has several entries, which would raise the quorum after a loss of the disk.
 	NeedsPins bool
 	Conflicts []Conflict
+	// Disputes is immutable.
+	Disputes []Dispute
 	// CoverageStart, unless it is 0, is the issue time before which the network had orders that this log cannot get.
 	CoverageStart int64
 	// UnconfirmedCount is the number of orders that too few other peers are known to have.
@@ -39,7 +41,7 @@ type Description struct {
 func (s *Service) GetStatus(now time.Duration) Status {
 	status := Status{
 		IsRecovering: s.IsRecovering(), IsSnapshotOpen: s.IsSnapshotOpen(), UsesNeighbors: s.contacts.usesNeighbors(),
-		CoverageStart: s.getCoverageStart(), UnconfirmedCount: len(s.ListUnconfirmed()),
+		CoverageStart: s.getCoverageStart(), UnconfirmedCount: len(s.ListUnconfirmed()), Disputes: s.postdated.disputes,
 	}
 	status.IsStalled = s.isStalled(now)
 	if status.UsesNeighbors {

@@ -130,6 +130,7 @@ const clientTimeout = time.Minute
 func New(now time.Duration, config Config) *Service {
 	s := &Service{config: config, startedAt: now, deadline: now, listingDebtAt: now, listingBudget: newListingBudget(totalListingFactor)}
 	s.config.State, s.config.Published = nil, nil
+	s.postdated.reviewAt, s.postdated.disputeRoundAt = now, wire.Never
 	s.restoreDirectory(config.State[DirectoryStateName])
 	s.statements.restore(config.State)
 	s.startCounter(now, config.State)
@@ -204,6 +205,8 @@ func (s *Service) HandleMessage(now time.Duration, l *link.Link, kind wire.Kind,
 		return s.handleTime(now, l, body)
 	case KindDiscounts:
 		s.handleDiscounts(l, body)
+	case KindCorrections:
+		s.handleCorrections(now, l, body)
 	case KindStorageRequest:
 		return s.handleStorageRequest(now, l, body)
 	case KindStored:
@@ -245,6 +248,7 @@ func (s *Service) HandleTimer(now time.Duration) {
 	s.saveStatements(now)
 	s.advanceCounter(now)
 	s.advanceRecovery(now)
+	s.advanceDisputes(now)
 	s.advanceClock(now)
 }
 

@@ -1,0 +1,107 @@
+package witness
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
+)
+
+const (
+	// While a dispute lasts, the witnesses are asked again after a delay that grows by disputeDelayFactor from minDisputeDelay.
+	minDisputeDelay    = 15 * time.Second
+	disputeDelayFactor = 4
+	// minRankingReviewInterval lets the orders of a catch-up share one scan of the index.
+	minRankingReviewInterval = 250 * time.Millisecond
+)
+
+// Dispute names a postdated order that is current at this device, and a superseded one that may be its correction.
+type Dispute struct{ Postdated, Superseded record.OrderID }
+
+// invalidateRanking schedules reviewRanking, unless no order is known to be postdated.
+func (s *Service) invalidateRanking(now time.Duration) {
+	p := &s.postdated
+	hasStatements := slices.ContainsFunc(s.contacts.list, func(w *contact) bool { return len(w.corrections) > 0 })
+	if len(s.config.OrderSet.Index().GetDiscounts()) > 0 || hasStatements || p.hasDiscountedOrders || len(p.disputes) > 0 {
+		p.reviewAt = min(p.reviewAt, now+minRankingReviewInterval)
+		s.wakeAt(p.reviewAt)
+	}
+}
+
+// advanceDisputes starts a round for each new dispute, and repeats it while any remains.
+func (s *Service) advanceDisputes(now time.Duration) {
+	p := &s.postdated
+	if now >= p.reviewAt {
+		s.reviewRanking(now)
+	}
+	if now >= p.disputeRoundAt {
+		if !s.IsDoubting(now) {
+			s.forceDoubtRound(now)
+		}
+		p.disputeRoundAt, p.disputeDelay = now+wire.AddJitter(s.config.Random, p.disputeDelay), min(disputeDelayFactor*p.disputeDelay, agreedClockInterval)
+	}
+	s.wakeAt(min(p.reviewAt, p.disputeRoundAt))
+}
+
+func (s *Service) reviewRanking(now time.Duration) {
+	p, disputes := &s.postdated, s.listDisputes()
+	isNew := func(dispute Dispute) bool { return !slices.Contains(p.disputes, dispute) }
+	if len(disputes) == 0 {
+		p.disputeRoundAt = wire.Never
+	} else if slices.ContainsFunc(disputes, isNew) {
+		p.disputeRoundAt, p.disputeDelay = max(now, s.clock.doubtedAt+minEscalationDelay), minDisputeDelay
+	}
+	p.disputes, p.correctedOrders, p.reviewAt = disputes, s.listCorrectedOrders(), wire.Never
+	p.hasDiscountedOrders = len(s.listDiscountedOrders(s.config.OrderSet.Index().GetDiscounts())) > 0
+}
+
+func (s *Service) listDisputes() (disputes []Dispute) {
+	index, stated, targets := s.config.OrderSet.Index(), s.listStatedCorrections(), s.config.Certificate.ListTargets()
+	if s.contacts.usesNeighbors() { // Anyone can become a neighbor.
+		stated = nil
+	}
+	discounts := index.GetDiscounts()
+	findLatest := func(setpoints []*orderset.Entry, isSelected func(*orderset.Entry) bool) (latest *orderset.Entry) {
+		for _, entry := range setpoints {
+			if entry.Targets.Matches(targets) && isSelected(entry) && (latest == nil || discounts.IsLater(entry, latest)) {
+				latest = entry
+			}
+		}
+		return latest
+	}
+	for _, setpoints := range listSetpoints(index, s.listDiscountedOrders(discounts.Merge(stated))...) {
+		current := findLatest(setpoints, func(*orderset.Entry) bool { return true })
+		other := findLatest(setpoints, func(entry *orderset.Entry) bool { return discounts[entry.ID] == 0 && stated[entry.ID] == 0 })
+		if other == nil || other == current || other.Generation < current.Generation {
+			continue
+		}
+		isStatedAsCorrected := stated[current.ID] > 0 && stated.GetEffectiveTime(current) < other.IssuedAt
+		if isStatedAsCorrected || discounts[current.ID] > 0 && s.mayBeCorrection(other, current) {
+			disputes = append(disputes, Dispute{current.ID, other.ID})
+		}
+	}
+	slices.SortFunc(disputes, func(a, b Dispute) int { return bytes.Compare(a.Postdated[:], b.Postdated[:]) })
+	return disputes
+}
+
+// mayBeCorrection reports whether nothing shows that other preceded the discounted order postdated, which supersedes it.
+func (s *Service) mayBeCorrection(other, postdated *orderset.Entry) bool {
+	isLive := func(entry *orderset.Entry) bool {
+		return entry.IsAcceptedSinceStart && entry.Origin != orderset.OriginCatchUp
+	}
+	hasArrivedLater := s.getArrivalTime(other) > s.getArrivalTime(postdated)
+	switch {
+	case s.config.OrderSet.Index().GetDiscounts().GetEffectiveTime(postdated) <= other.IssuedAt: // Only the signed sequence ranks them.
+		return true
+	case isLive(other) && hasArrivedLater:
+		return true
+	case isLive(postdated) && !hasArrivedLater:
+		return false
+	}
+	arrivedAt := max(s.getArrivalTime(other), s.getArrivalTime(postdated))
+	informed := slices.DeleteFunc(s.contacts.listDistinct(), func(w *contact) bool { return w.corrections == nil || w.correctionsAt < arrivedAt })
+	return len(informed) < min(requiredStatementCount, s.contacts.count())
+}

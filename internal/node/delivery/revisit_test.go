@@ -159,11 +159,11 @@ func TestSetpointThatBecomesCurrentWaitsForCatchUp(t *testing.T) {
 func TestSkippedCorrectionIsHandedOutWhenADiscountGrows(t *testing.T) {
 	d, postdated := newDevice(t), newOrder("open", record.Header{Subject: "intake", IssuedAt: 1000})
 	d.openConsumer("valve", client.ConsumerOptions{})
-	d.log.SetDiscounts(map[record.OrderID]int64{postdated.ID: 900})
+	d.log.SetDiscounts(map[record.OrderID]int64{postdated.ID: 900 * 60_000})
 	d.deliverOrders(postdated, newOrder("close", record.Header{Subject: "intake", IssuedAt: 100}))
 	d.expectPayloads("valve", "open")
-	d.log.SetDiscounts(map[record.OrderID]int64{postdated.ID: 901})
+	d.log.SetDiscounts(map[record.OrderID]int64{postdated.ID: 900*60_000 + 1})
 	d.expectPayloads("valve", "close")
-	d.log.SetDiscounts(map[record.OrderID]int64{postdated.ID: 902})
+	d.log.SetDiscounts(map[record.OrderID]int64{postdated.ID: 900*60_000 + 2})
 	d.expectPayloads("valve")
 }

@@ -181,6 +181,34 @@ func TestPinRevisesTheSnapshotOfTheAbandonedBranch(t *testing.T) {
 }
 
 // Regression: a witness did not list a command that it knew only from a report, so its adoption repeated it.
+// The witness dates the command by its report, although the order itself reaches it live after the station's log began.
+func TestReportedCommandIsNotRepeatedIfItsAdoptionBringsItLive(t *testing.T) {
+	t.Parallel()
+	for _, isAskedBeforeAdoption := range []bool{true, false} {
+		f := newTestFleet(t, 1)
+		gateway, holder, command := f.addPeer(wiredClass), f.addPeer(wiredClass), f.newCommand(0)
+		f.publishAt(command, holder)
+		f.settle()
+		f.rotateAt(gateway)
+		f.restart(holder, gateway)
+		f.Run(30 * time.Second)
+		station := f.addStation(cellularClass)
+		setOffline(true, holder, station)
+		f.restore(station, nil, gateway)
+		setOffline(!isAskedBeforeAdoption, station)
+		f.settle()
+		f.requirePublication(gateway, f.keys.Adopt(command.ID), nil)
+		f.requirePublication(gateway, command.File, nil)
+		f.Run(time.Minute)
+		setOffline(false, station)
+		f.requireDelivery(command, 2*time.Minute, station)
+		f.settle()
+		if actions := station.actuator.actions; len(actions) > 0 {
+			t.Errorf("asked before the adoption %t: actions %q, expected none", isAskedBeforeAdoption, actions)
+		}
+	}
+}
+
 func TestReportedCommandIsNotRepeatedAfterItsAdoption(t *testing.T) {
 	t.Parallel()
 	f := newTestFleet(t, 1)

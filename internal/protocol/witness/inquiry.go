@@ -183,6 +183,9 @@ func (s *Service) handleInquiry(now time.Duration, l *link.Link, body []byte) er
 		return err
 	}
 	s.CheckWallClock(now)
+	if report, isReported := s.adoptedReports[entry.ID]; isReported && report.precedesLog(now, &question) {
+		entry = report.Entry
+	}
 	wasHeld := func(entry *orderset.Entry) bool { return s.dateEntry(now, entry, &question) != DatingAfter }
 	successors, _ := index.ListCoveringSuccessors(&entry, l.Certificate().ListTargets(), wasHeld)
 	v := verdict{entry.ID.Prefix(), datingAbsent}

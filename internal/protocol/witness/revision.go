@@ -38,6 +38,7 @@ func (s *Service) reviseTargets(now time.Duration) {
 
 // HandleChainChanged removes from the snapshot what belongs to a branch that an operator has made the peer leave.
 func (s *Service) HandleChainChanged(now time.Duration) {
+	s.retainAdoptedReports()
 	snapshot := s.snapshot
 	if snapshot == nil {
 		return

@@ -30,6 +30,8 @@ type answer struct {
 
 func (a *answer) addEntries(entries []ListedOrder) {
 	for _, entry := range entries {
+		// A witness may know a command of an earlier generation only from a report, which a later verdict can lack.
+		entry.IsBorderline = entry.IsBorderline && entry.Generation >= a.Generation
 		if !entry.OneShot {
 			if a.bySubject == nil {
 				a.bySubject = map[uint32][]int32{}

@@ -105,6 +105,7 @@ type Service struct {
 	republications republications
 	counter        counter
 	statements     statementTable
+	adoptedReports map[record.OrderID]reportedCommand
 
 	// snapshotWrites has the callback, or nil, of each write of the snapshot that is in progress.
 	snapshotWrites []func(error)
@@ -130,6 +131,7 @@ const clientTimeout = time.Minute
 func New(now time.Duration, config Config) *Service {
 	s := &Service{config: config, startedAt: now, deadline: now, listingDebtAt: now, listingBudget: newListingBudget(totalListingFactor)}
 	s.config.State, s.config.Published = nil, nil
+	s.adoptedReports = map[record.OrderID]reportedCommand{}
 	s.postdated.reviewAt, s.postdated.disputeRoundAt = now, wire.Never
 	s.restoreDirectory(config.State[DirectoryStateName])
 	s.statements.restore(config.State)

@@ -110,7 +110,7 @@ func (f *testFleet) restore(p *testPeer, backup *orderset.Index, pinned ...*test
 	config.Index, config.Pinned, config.LogEpoch, config.IsNeverRun = p.reloadIndex(backup), nil, config.LogEpoch+1, false
 	p.published = nil
 	if p.actuator != nil {
-		p.actuator.position, p.actuator.held = len(p.deliveries), nil
+		p.actuator.position, p.actuator.held, p.actuator.superseded = len(p.deliveries), nil, nil
 	}
 	clear(p.states)
 	f.startCore(p, config, pinned)

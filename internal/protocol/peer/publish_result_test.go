@@ -2,7 +2,6 @@ package peer
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
@@ -12,7 +11,6 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/protocol/witness"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
-	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -98,11 +96,9 @@ func TestRepeatedConfirmationCountsAWitnessThatAnswersOnce(t *testing.T) {
 	}
 	setOffline(false, neighbors...)
 	f.requireDelivery(order, liveDeadline, neighbors...)
-	var err error
 	if repeated := f.confirmRecord(publisher, record.Hash(order.ID)); !repeated.IsConfirmed {
-		err = fmt.Errorf("confirmation %+v, expected a confirmed order", repeated)
+		t.Errorf("confirmation %+v, expected a confirmed order", repeated)
 	}
-	knownbug.ExpectFailure(t, "L9", err)
 }
 
 // Regression: the job of an order that had come from a neighbor ended with the process.

@@ -99,12 +99,31 @@ func TestSnapshotClosesIfEveryPeerHasPrunedTheLatestOrder(t *testing.T) {
 	f.settle()
 	gateway.orderSet.MarkPruned([]record.OrderID{latest.ID})
 	f.restart(gateway)
+	station.setClock(0)
 	f.restore(station, nil, gateway)
 	f.Run(2 * time.Minute)
-	knownbug.ExpectFailure(t, "S11", station.checkSingleAction("close"))
-	f.publishAt(f.newOrder(100), gateway)
-	f.settle()
+	if station.IsRecovering() {
+		t.Error("the recovery has not ended after 2 minutes")
+	}
 	f.requireActions(station, "close")
+}
+
+func TestPrunedLatestOrderStillHoldsItsPredecessor(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	gateway, station, predecessor, latest := f.addPeer(wiredClass), f.addStation(cellularClass), f.newAction("open", 0), f.newAction("close", 0)
+	f.publishAt(predecessor, gateway)
+	f.publishAt(latest, gateway)
+	f.settle()
+	gateway.orderSet.MarkPruned([]record.OrderID{latest.ID})
+	f.restart(gateway)
+	station.setClock(0)
+	f.restore(station, nil, gateway)
+	f.Run(2 * time.Minute)
+	if station.Status(f.Now()).Witnesses.IsSnapshotOpen {
+		t.Error("the snapshot is open after 2 minutes")
+	}
+	f.requireActions(station)
 }
 
 func TestWipedStationRegainsASetpointFromBeforeTheWindow(t *testing.T) {

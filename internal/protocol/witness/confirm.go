@@ -90,6 +90,8 @@ type job struct {
 	wasConfirmed bool
 	// wasRequested means that a caller or a client has waited for it. Only then are leaves asked, apart from witnesses.
 	wasRequested bool
+	// watchedLinks lead to witnesses that were still seeking a further holder when the previous call ended.
+	watchedLinks []*link.Link
 	// client, unless it is nil, has asked this peer to find one further holder.
 	client *link.Link
 }
@@ -189,6 +191,12 @@ func (s *Service) Confirm(now time.Duration, id record.Hash, report func(Confirm
 	if !j.wasRequested {
 		j.forgetHolders(now - confirmationTimeout)
 	} else if j.waiterCount == 0 { // A repeated call relies on no answer to an earlier one.
+		j.watchedLinks = slices.DeleteFunc(j.watchedLinks, func(l *link.Link) bool { return !l.IsOpen() })
+		for _, h := range j.holders {
+			if h.needsForward && h.level == levelStored && !slices.Contains(j.watchedLinks, h.link) {
+				j.watchedLinks = append(j.watchedLinks, h.link)
+			}
+		}
 		j.holders, j.creditedLevels = nil, nil
 	}
 	j.calledAt, j.wasRequested, j.waiterCount = now, true, j.waiterCount+1

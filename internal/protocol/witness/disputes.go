@@ -89,16 +89,13 @@ func (s *Service) listDisputes() (disputes []Dispute) {
 
 // mayBeCorrection reports whether nothing shows that other preceded the discounted order postdated, which supersedes it.
 func (s *Service) mayBeCorrection(other, postdated *orderset.Entry) bool {
-	isLive := func(entry *orderset.Entry) bool {
-		return entry.IsAcceptedSinceStart && entry.Origin != orderset.OriginCatchUp
-	}
 	hasArrivedLater := s.getArrivalTime(other) > s.getArrivalTime(postdated)
 	switch {
 	case s.config.OrderSet.Index().GetDiscounts().GetEffectiveTime(postdated) <= other.IssuedAt: // Only the signed sequence ranks them.
 		return true
-	case isLive(other) && hasArrivedLater:
+	case hasArrivedLive(other) && hasArrivedLater:
 		return true
-	case isLive(postdated) && !hasArrivedLater:
+	case hasArrivedLive(postdated) && !hasArrivedLater:
 		return false
 	}
 	arrivedAt := max(s.getArrivalTime(other), s.getArrivalTime(postdated))

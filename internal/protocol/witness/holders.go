@@ -128,6 +128,9 @@ func (s *Service) askHolder(now time.Duration, j *job, l *link.Link, needsForwar
 			h.offerAt = now
 		}
 	}
+	if h.level == levelNone && slices.Contains(j.watchedLinks, l) {
+		s.replaceSilentLink(now, h)
+	}
 	if h.level != levelNone || !s.config.OrderSet.Contains(record.OrderID(j.id)) {
 		return
 	}
@@ -140,6 +143,17 @@ func (s *Service) askHolder(now time.Duration, j *job, l *link.Link, needsForwar
 		h.offerAt = now + h.offerInterval
 	}
 	s.wakeAt(h.offerAt)
+}
+
+// replaceSilentLink closes the link of a witness that leaves a repeated request unanswered. The second release ignores
+// it on a link on which it still seeks a further holder, but answers on a new one.
+func (s *Service) replaceSilentLink(now time.Duration, h *holder) {
+	const timeoutCount = 4
+	if closeAt := h.updatedAt + max(minEscalationDelay, timeoutCount*h.link.GetEstimate().Timeout); now < closeAt {
+		s.wakeAt(closeAt)
+	} else {
+		h.link.Close(link.ReasonFinished)
+	}
 }
 
 // takeBudget reports whether one more request or offer, with its copy, may be sent on l. If not, it sets the timer.

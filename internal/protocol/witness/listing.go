@@ -219,10 +219,15 @@ func (s *Service) isProbablyNew(entry *orderset.Entry) bool {
 	return hold == eligibility.HoldNone && history != eligibility.HistoryRecovered
 }
 
+// hasArrivedLive is false for an order of an earlier run, whose origin is not saved.
+func hasArrivedLive(entry *orderset.Entry) bool {
+	return entry.IsAcceptedSinceStart && entry.Origin != orderset.OriginCatchUp
+}
+
 // dateEntry decides whether this peer held entry when the asking peer's log began. Only the monotonic clock can
 // show that it did not.
 func (s *Service) dateEntry(now time.Duration, entry *orderset.Entry, request *ListingRequest) Dating {
-	isLive := entry.IsAcceptedSinceStart && entry.Origin != orderset.OriginCatchUp
+	isLive := hasArrivedLive(entry)
 	suspendedTime, unexplainedTime := s.sumClockSteps(s.getArrivalTime(entry))
 	age, late := now-s.getArrivalTime(entry)+suspendedTime, DatingLate
 	if !entry.IsAcceptedSinceStart && age < request.MaxAge {
@@ -240,7 +245,7 @@ func (s *Service) dateEntry(now time.Duration, entry *orderset.Entry, request *L
 	// A late neighbor can push an old order to a peer that has lost its log.
 	isWithinBound := s.snapshot != nil && s.snapshot.mayContain(entry) && (!isLive || !s.config.IsNeverRun)
 	isAfterRecovery := entry.IsAcceptedSinceStart && now-age > s.recovery.completedAt
-	mayPredateOwnLog := isWithinBound && !s.isProbablyNew(entry)
+	mayPredateOwnLog := isWithinBound && !s.isProbablyNew(entry) || s.lacksEvidence(entry)
 	switch {
 	case age >= request.MaxAge:
 		return DatingBefore

@@ -25,7 +25,9 @@ func LoadSavedHistory(logEpoch uint64, isNeverRun bool, states map[string][]byte
 
 // AssessHistory is Service.AssessHistory without what the running peer has yet to save.
 func (h SavedHistory) AssessHistory(entry *orderset.Entry) (eligibility.History, eligibility.Hold) {
-	if h.snapshot == nil || !h.snapshot.mayContain(entry) {
+	if h.snapshot != nil && !h.isNeverRun && h.snapshot.lacksEvidence(entry) {
+		return eligibility.HistoryRecovered, eligibility.HoldNone
+	} else if h.snapshot == nil || !h.snapshot.mayContain(entry) {
 		return eligibility.HistoryNew, eligibility.HoldNone
 	} else if !h.snapshot.isClosed {
 		return eligibility.HistoryNew, eligibility.HoldSnapshotOpen

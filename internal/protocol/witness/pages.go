@@ -147,7 +147,7 @@ func (s *Service) admitFirstPage(now time.Duration, w *contact) error {
 		return nil
 	}
 	w.firstPage = nil
-	isValid, err := s.verifyFirstPage(listing)
+	isValid, err := s.verifyFirstPage(now, listing)
 	if earlier := s.snapshot.findAnswer(w.key); isValid && s.snapshot.isProvisional(earlier) {
 		s.snapshot.answers = slices.DeleteFunc(s.snapshot.answers, func(a *answer) bool { return a == earlier })
 	}
@@ -176,8 +176,9 @@ func (s *Service) handlePageAdded(now time.Duration, w *contact, listing *Listin
 
 // verifyFirstPage reports whether an answer counts: until an answer has closed the snapshot, a verified header must bound
 // the listing. It raises snapshot.bound. A witness cannot prove an order that it has pruned, so the header may also be
-// another witness's bound, or in this peer's log.
-func (s *Service) verifyFirstPage(listing *Listing) (isValid bool, err error) {
+// another witness's bound, or in this peer's log. If no peer has it, its issue time must have come, so that no later
+// order falls below the bound.
+func (s *Service) verifyFirstPage(now time.Duration, listing *Listing) (isValid bool, err error) {
 	snapshot := s.snapshot
 	if !snapshot.needsBound() {
 		return true, nil
@@ -195,12 +196,19 @@ func (s *Service) verifyFirstPage(listing *Listing) (isValid bool, err error) {
 		}
 	}
 	if len(listing.Entries) > 0 && listing.Entries[0].Compare(getNextPrecedence(snapshot.bound)) > 0 {
-		if held := s.findBound(); listing.Entries[0].Compare(held.Precedence()) > 0 {
+		if held := s.findBound(); listing.Entries[0].Compare(held.Precedence()) > 0 && !s.isPlausibleBound(now, &listing.Entries[0]) {
 			return false, nil
 		}
 		snapshot.bound, snapshot.boundEnvelope = listing.Entries[0].Precedence, nil
 	}
 	return true, nil
+}
+
+// isPlausibleBound reports whether listed is unavailable, and in the past by the device's clock or by most of the clocks.
+func (s *Service) isPlausibleBound(now time.Duration, listed *ListedOrder) bool {
+	isReached := func(wallTime int64) bool { return listed.IssuedAt <= wallTime }
+	_, isReachedByMost := s.countClocks(now, now, isReached)
+	return listed.IsUnavailable && listed.Generation <= s.config.OrderSet.Chain().Generation() && (isReachedByMost || isReached(s.readWallClock(now)))
 }
 
 // HandleHeaderVerified reconsiders the orders that may have waited for a listed successor.

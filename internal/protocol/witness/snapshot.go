@@ -201,10 +201,15 @@ func (s *Service) AssessHistory(entry *orderset.Entry) (eligibility.History, eli
 
 // consultWitnesses returns what the listings and verdicts of a closed snapshot say of entry, sealed or not.
 func (s *Service) consultWitnesses(entry *orderset.Entry) (eligibility.History, eligibility.Hold) {
-	if !s.snapshot.mayContain(entry) {
-		return eligibility.HistoryNew, eligibility.HoldNone
+	history, hold := eligibility.HistoryNew, eligibility.HoldNone
+	if s.snapshot.mayContain(entry) {
+		history, hold = s.snapshot.consultAnswers(entry, s.config.Successors.IsHeaderKnown)
+	} else if !s.lacksEvidence(entry) {
+		return history, hold
 	}
-	history, hold := s.snapshot.consultAnswers(entry, s.config.Successors.IsHeaderKnown)
+	if s.lacksEvidence(entry) {
+		history = eligibility.HistoryRecovered
+	}
 	if entry.OneShot && (history == eligibility.HistoryRecovered || s.snapshot.isUnlisted(entry)) && s.isInquiring(entry) {
 		hold = eligibility.HoldSnapshotListing
 	}
@@ -257,6 +262,19 @@ func (s *snapshot) mayOmit(entry *orderset.Entry, q quorum) bool {
 	return !isConclusive && s.isIssuedBeforeLog(entry)
 }
 
+// lacksEvidence reports whether entry is a command from before the log that only witnesses without a past have lacked.
+// Their silence does not make it new.
+func (s *snapshot) lacksEvidence(entry *orderset.Entry) bool {
+	isInformative := func(a *answer) bool { return !a.IsRecovering || a.findDating(entry.Precedence()) == DatingAfter }
+	return entry.OneShot && s.isClosed && !hasArrivedLive(entry) && s.isIssuedBeforeLog(entry) &&
+		s.countAnswers(isInformative) == 0 && s.quorum.totalCount > 0
+}
+
+// lacksEvidence is false for a device that has never run, which has lost nothing.
+func (s *Service) lacksEvidence(entry *orderset.Entry) bool {
+	return s.snapshot != nil && !s.config.IsNeverRun && s.snapshot.lacksEvidence(entry)
+}
+
 // isIssuedBeforeLog reports whether entry was issued before the log began, by this device's clock or a witness's.
 func (s *snapshot) isIssuedBeforeLog(entry *orderset.Entry) bool {
 	return entry.IssuedAt <= s.age.wallBeganAt || slices.ContainsFunc(s.answers, func(a *answer) bool { return entry.IssuedAt <= a.BeganAt })
@@ -265,8 +283,7 @@ func (s *snapshot) isIssuedBeforeLog(entry *orderset.Entry) bool {
 // mayHaveRunOnCopy reports whether only the never-run marker makes a one-shot command new. Every copy of an enrollment
 // directory has that marker, so it shortens the wait for witnesses, but does not vouch for an old command.
 func (s *Service) mayHaveRunOnCopy(entry *orderset.Entry, history eligibility.History) bool {
-	isLive := entry.IsAcceptedSinceStart && entry.Origin != orderset.OriginCatchUp
-	return entry.OneShot && !isLive && s.snapshot.isIssuedBeforeLog(entry) &&
+	return entry.OneShot && !hasArrivedLive(entry) && s.snapshot.isIssuedBeforeLog(entry) &&
 		(history != eligibility.HistoryNew || s.snapshot.mayOmit(entry, newQuorum(1)))
 }
 

@@ -1,0 +1,51 @@
+package peer
+
+import (
+	"testing"
+	"time"
+)
+
+// Regression: when every witness lost its disk at once, their empty answers brought each old command back as a later attempt.
+func TestLossOfEveryWitnessDiskRepeatsNoCommand(t *testing.T) {
+	t.Parallel()
+	for _, isAskedDuringRecovery := range []bool{true, false} {
+		f := newTestFleet(t, 1)
+		holder, witnesses := f.addPeer(wiredClass), []*testPeer{f.addStation(wiredClass), f.addStation(wiredClass)}
+		station := f.addStation(cellularClass)
+		wiped := []*testPeer{witnesses[0], witnesses[1], station}
+		for _, p := range wiped {
+			p.setClock(0)
+			p.setWitnesses(witnesses...)
+			f.restart(p, holder)
+		}
+		f.publishAt(f.newCommand(0), holder)
+		f.settle()
+		setOffline(true, holder)
+		setOffline(!isAskedDuringRecovery, station)
+		for _, p := range wiped {
+			f.restore(p, nil, holder)
+		}
+		f.settle()
+		setOffline(false, holder)
+		f.requireEndOfRecovery(3*time.Minute, witnesses...)
+		setOffline(false, station)
+		f.requireEndOfRecovery(3*time.Minute, station)
+		f.Run(2 * time.Minute)
+		for _, p := range wiped {
+			if err := p.checkSingleAction("sound"); err != nil {
+				t.Errorf("asked during the recovery %t, peer %d: %v", isAskedDuringRecovery, p.getSerial(), err)
+			}
+		}
+		f.publishAt(f.newCommand(0), holder)
+		f.settle()
+		f.requireActions(station, "sound", "sound")
+		setOffline(true, station)
+		f.publishAt(f.newCommand(-time.Hour), witnesses[0]) // Both witnesses can date this early draft.
+		f.Run(3 * time.Minute)
+		setOffline(false, station)
+		f.Run(3 * time.Minute)
+		if actions := station.actuator.actions; len(actions) != 3 {
+			t.Errorf("asked during the recovery %t: actions %q, expected the early draft too", isAskedDuringRecovery, actions)
+		}
+	}
+}

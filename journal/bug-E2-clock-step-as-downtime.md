@@ -19,3 +19,11 @@ device is off cannot be told from downtime.
 `TestCorrectionOfTheClockIsNoDowntime`. Each step causes one write.
 
 The remaining case is a known issue, with the expected failure `TestCorrectionOfTheClockBetweenTwoBootsRepeatsNoCommand`.
+
+## Why it stays open
+
+Proof: a recovering station has reached no witness, reboots, and finds its wall clock 10 minutes further. The witnesses got a command 5 minutes ago. In one history the device was off for 10 minutes, so the command is newer than its log and is owed
+(`TestCommandPublishedWhileRecoveringStationIsOffIsHandedOut`). In the other the reboot was instant and corrected the clock, so the lost disk ran the command. No monotonic clock spans a reboot, and the disk is the same.
+So are the witnesses, if the lost disk's last statement of its counter had not left, which can take 5 minutes. `attempt` 2 states that doubt, and the bridges skip it. Ignoring the downtime would break the first history instead.
+
+Not tried: a witness could date the last statement of the lost disk. That would narrow the case, but not remove it.

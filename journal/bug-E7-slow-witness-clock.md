@@ -19,3 +19,10 @@ log began is still skipped and reported.
 `TestSlowClockOfOneWitnessSkipsNoCommand`. No cost is known.
 
 The remaining case is a known issue, with the expected failure `TestSlowClockOfOneWitnessSkipsNoCommandThatWasDraftedEarly`.
+
+## Why it stays open
+
+Proof: a witness has rebooted, and its log has a command whose issue and delivery times precede the asking log. In one history those times are right, and the lost disk ran the command while the other witnesses were cut off.
+In the other the command was drafted early and published later, while that witness's clock was slow. Its disk is the same, and no monotonic clock spans the reboot.
+Likewise, a restarted witness whose clock disagrees with the station's may have stopped while it was off, which makes an old command look new (`TestWallClockOfARestartedWitnessNeedsAgreement`).
+The counter is only a lower bound (K5), so the station takes the reported skip.

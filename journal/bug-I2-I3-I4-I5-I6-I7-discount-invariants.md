@@ -13,10 +13,9 @@ Provisional discounts, their state and all use of the sequence of arrival are go
 
 **Tests.** `peer/discount_invariants_test.go`. All six fail without the fix; one shows that L1 had remained with three slow clocks.
 
-**Still open (I7).** After the signed time, a station cannot tell two histories apart. In one, "open" was drafted 2 hours ahead, and "close" corrected it. In the other, the clocks were 2 hours slow
-and have been corrected, and "close" is a predecessor that came late. The signed times, the saved discount and the present clocks are the same, so the signed times decide.
-The earlier code believed a discount by three clocks, which served the first history and reversed the second. `TestCorrectionThatIsCaughtUpAfterThePostdatedTimeIsExecuted` passed with it, and is now an expected failure that accepts only the action list `["open"]`.
-Not tried: witnesses could state the corrections that they have proven.
+**I7, second fix.** The invariants let the signed times decide once the postdated time has come, since slow clocks that were corrected leave the same discount.
+Witnesses now [state the corrections that they have proven](postdated-ranking.md), which fixes the case of an outage: `TestCorrectionThatIsCaughtUpAfterThePostdatedTimeIsExecuted` and
+`TestCorrectionsOfABatchAreExecutedAfterThePostdatedTime`.
 
 **Cost and limits (S1).** An order that was drafted before the postdated one arrived no longer supersedes it. If the postdated one waited at a cut-off peer meanwhile, that peer ranks the two the other way.
 While a station and most of its witnesses are over an hour slow, a late predecessor whose issue time their clocks are just passing looks like a correction.
@@ -24,3 +23,9 @@ While a station and most of its witnesses are over an hour slow, a late predeces
 **A test whose input was eased (S1).** This fix moved the correction of `TestLogWithPostdatedOrderAcceptsCurrentOrdersAgain` to after the restart. An independent tester (a model) found that the original input fails:
 an order that was stored without a discount is dated by the restart, so a correction drafted before the restart loses. The original issue time is back as a subtest, an expected failure of S1.
 The restart now comes at least 2 s after the start of the test, so the result does not depend on the host's speed.
+
+## Why it stays open
+
+Proof: (I7) a station gets both orders after the later signed time, and its witnesses state that the earlier one is a correction. In one history that is true. In the other, both orders were dated correctly, and the witnesses' keys
+are stolen. The station sees the same bytes and clocks. The first history demands the earlier order, and the second forbids it, because a witness has no authority over orders. The station follows the signed times and reports
+`ranking_disputed`. `TestCorrectionIsExecutedIfThePostdatedOrderArrivesAfterItsTime` is the expected failure, and asserts the report.

@@ -7,7 +7,9 @@
 **What changed.** Each order now has its own wait and its own attempt to reach the witnesses (S3), and samples outlast an outage. What remains is a station that has reached too few witnesses
 since its start or its last clock step, still gets orders from a neighbor, and holds no order that was issued 5 minutes after the expiry.
 
-**Why that case has no fix.** Take two stations that get the same valid-for-an-hour command from a neighbor, and whose clocks both show two hours after its issue time. At the first, the clock is right and the
+## Why it stays open
+
+Proof: take two stations that get the same valid-for-an-hour command from a neighbor, and whose clocks both show two hours after its issue time. At the first, the clock is right and the
 command was delayed. At the second, the clock is two hours fast and the command is new. They have seen the same bytes at the same clock readings. The first must skip the command, and the second must
 execute it within 30 s, because no single clock may refuse a current order and delivery must not depend on witnesses. `clock.trusted` lets the operator exclude the second case.
 

@@ -26,12 +26,15 @@ protocol](../docs/protocol.md#counter) has the rules.
 | Every order waits for a quorum of answers | A restarted UHF station had a setpoint before the answers in 25 of 30 runs of five seeds. Setpoints now wait for one answer |
 | Slow peers behave like fast ones | 3 missed deadlines in `TestConnectedSlowPeersMissNoDeadline`, and 42.7 MB a month on idle NB-IoT. With later statements and fewer visits: no miss on 40 seeds, and 38.6 to 40.5 MB on 8 seeds, against 38.7 to 39.9 MB without a counter (simulated) |
 
-## What remains impossible
+## Why it stays open
 
-A station that hears no witness with a later statement sees exactly what an intact station sees that was off since the image: the
+Proof: a station that hears no witness with a later statement sees exactly what an intact station sees that was off since the image: the
 same disk and the same packets. The intact one must run the command within its deadline, with every witness dead. So the command
 repeats if no statement since the image reached a witness, or if none that has one answers within the wait. A later answer still
 starts the recovery.
+
+With both copies of the counter damaged, an image and an intact disk hold the same files if nothing was handed out since, and a statement names only a count that neither can compare. The intact one must skip nothing (U5).
+Not tried: a statement that also names the length of the log would separate most of these cases, but witnesses refuse a longer one.
 
 ## Tests and cost
 

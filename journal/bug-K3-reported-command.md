@@ -14,13 +14,18 @@ A listing omitted the commands that its witness knew only from reports.
 
 A listing includes those that were reported before the asking log began, and the report's envelope can be its bound.
 
-The general case has no fix. If no answering witness knew of the command before the wipe, the station and the witnesses are in the
-same state whether or not the lost disk ran it. The counter does not help, because a station that is cut off cannot update it.
-Skipping every such command would skip all that reach a witness late. It stays at `attempt` 2, which the default bridges skip.
-Reports are not saved, so a witness that restarts, or sees the adoption before it answers, falls under that case.
+## Second cause
 
-On real processes, the reproduced case still showed in 1 of 6 runs after the fix, on a busy host. That run was not traced.
+On real processes, the case still showed in 1 of 6 runs, and in 1 of 24 with the daemons' logs kept. The report was under 2 minutes older than the new log, so the listing marked the command as borderline (K8), and the station asked again
+when the order arrived. By then the witness had got the order itself, live and later, and answered "new" from that entry. If it got the order by catch-up instead, the listing stood. The first guess, a request that overtook the report, was wrong.
 
-## Test and cost
+A witness now keeps an adopted report, and dates the command by it in listings and verdicts. A station takes no command of an earlier generation for borderline, which covers a witness that restarts or is not upgraded.
 
-`TestReportedCommandIsNotRepeatedAfterItsAdoption`. Each page scans the table of reports.
+## Why it stays open
+
+Proof: if no answering witness knew of the command before the wipe, the station and the witnesses are in the same state whether or not the lost disk ran it. The counter does not help, because a station that is cut off cannot update it.
+One history demands the command, and the other forbids it. It stays at `attempt` 2, which the default bridges skip. Reports are not saved, so a witness that restarts before it answers falls under that case.
+
+## Tests and cost
+
+`TestReportedCommandIsNotRepeatedAfterItsAdoption` and `TestReportedCommandIsNotRepeatedIfItsAdoptionBringsItLive`. Each page scans the table of reports, and a witness keeps the envelopes of adopted commands for 30 days.

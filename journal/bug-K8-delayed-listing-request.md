@@ -18,3 +18,9 @@ much, the command is still skipped and reported.
 ## Test and cost
 
 `TestRequestThatIsDelayedOnThePathSkipsOnlyOldCommands`. Each such command costs one round trip before its skip is reported.
+
+## Why it stays open
+
+Proof: each exchange with the witness takes 30 s, and it says that it held the command. In one history the requests were delayed, and the command came 15 s after the log began. In the other the answers were delayed, and it came 15 s before,
+and the lost disk ran it. The monotonic clocks of both ends read the same in both, since no exchange measures a one-way delay. Wall clocks would separate them only if they were known to be right. Other witnesses that got the command later do not help,
+since this one and the lost disk may have had it first. The counter is only a lower bound (K5).

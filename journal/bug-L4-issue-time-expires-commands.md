@@ -13,3 +13,8 @@
 **Cost and limits.** With two clocks, which may be slow alike, the issue time still decides.
 
 The remaining case is a known issue, with the expected failure `TestTwoClocksOutweighAnIssueTimeUnderAnHourAhead`.
+
+## Why it stays open
+
+Proof: a station and its only witness in reach read 10:00. The log has a command that expires at 10:30, and an order that was issued at 10:59. In one history both clocks are right, and the drafting clock was fast.
+In the other it is 10:59, and both clocks stopped for the same power cut (S3). The bytes and readings are the same. The first demands the command, and the second forbids it. The station asks for a third clock, and without one takes the reported skip.

@@ -6,6 +6,9 @@
 
 **Cause.** A repeated call relies on no earlier answer (S16), and that witness answers once on each link.
 
-**Fix.** None was attempted. Trusting the earlier answer would bring back S16, a false confirmation, and the error ends with the upgrade of the witness.
+**Fix.** If a witness that was still seeking a further holder leaves the repeated request unanswered for four timeouts, and at least 1 s, the peer closes that link and asks on a new one.
+Trusting the earlier answer would have brought back S16, a false confirmation.
 
-**Test.** `TestRepeatedConfirmationCountsAWitnessThatAnswersOnce`, an expected failure.
+**Test.** `TestRepeatedConfirmationCountsAWitnessThatAnswersOnce` fails without the fix.
+
+**Cost.** One handshake, and that wait.

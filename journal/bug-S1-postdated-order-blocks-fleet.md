@@ -26,4 +26,15 @@ It may skip a missed correction instead (`TestCorrectionSupersedesAPostdatedOrde
 A station that first gets it less than an hour before its date sees no fault in it.
 With no witness in reach, the order moves a peer's window until one answers.
 
-The ranking has since been [replaced by two invariants](bug-I2-I3-I4-I5-I6-I7-discount-invariants.md).
+The ranking has since been [replaced by two invariants](bug-I2-I3-I4-I5-I6-I7-discount-invariants.md), and witnesses [state their corrections](postdated-ranking.md), for up to 256 orders.
+
+## Why it stays open
+
+Proof: three pairs of histories look the same to a station, and demand opposite rankings.
+
+1. An order arrives after the postdated one, and was signed before any peer in reach is known to have held that. It is a correction if the postdated order was drafted earlier still, and otherwise a predecessor.
+   Nothing records when a machine with a wrong clock drafted it. The station reports `ranking_disputed` if the order came live (`TestLogWithPostdatedOrderAcceptsCurrentOrdersAgain`).
+2. One witness states a correction, and the others are silent. It is honest, or it reverts a setpoint. The station reports the dispute, and executes the correction when a second witness answers
+   (`TestCorrectionSupersedesAPostdatedOrderInACatchUpWithTwoClocks`).
+3. Most clocks put an order 2 hours ahead, and another arrives at its signed time. Either the clocks are right and it is a correction, or they are 2 hours slow and it is a predecessor that is 2 hours late.
+   The first is the usual case, so a report would accompany every correction.

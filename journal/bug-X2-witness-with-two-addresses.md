@@ -6,3 +6,8 @@
 - **Fix.** Every own entry is omitted, remembered certificates merge addresses, and the number of pins limits the count. A wiped peer without pins has no
   evidence that two silent addresses are one device, and a guess could lower the quorum. So `doctor` fails for that configuration while the disk is intact.
 - **Tests.** `TestPinsLimitTheQuorumOfWitnessesWithSeveralAddresses`, which fails at f9d45ab, and `TestWitnessWithSeveralAddressesFailsWithoutFingerprints`.
+
+## Why it stays open
+
+Proof: a wiped station has two answers, and two addresses that are silent. In one history they belong to one witness, and two of three suffice. In the other they are two witnesses, the only ones that got a command
+which the lost disk ran, and closing the snapshot would repeat it. The configuration and the packets are the same. Asking the witnesses that answer would let them lower their own quorum.

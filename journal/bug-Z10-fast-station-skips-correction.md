@@ -10,4 +10,4 @@
 
 **Test.** `TestOutvotedFastStationExecutesACorrection` fails without the fix.
 
-**Cost and limits (S1), by reading.** A correct station with three slow witnesses sees the same clocks, so it can now take a late predecessor for a correction. A fast station with only two witnesses still skips the correction.
+**Cost and limits (S1), by reading.** A correct station with three slow witnesses sees the same clocks, so it can now take a late predecessor for a correction. A fast station with only two witnesses still skips the correction, and reports `ranking_disputed`.

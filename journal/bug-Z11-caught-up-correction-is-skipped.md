@@ -1,4 +1,4 @@
-# Z11: a caught-up correction from a fast clock is skipped (open)
+# Z11: a caught-up correction from a fast clock is skipped
 
 **Found by.** An independent tester (a model) of the third fixes of ranking and consumers. It is a regression from the fix of I2 to I7.
 
@@ -6,7 +6,10 @@
 
 **Cause.** `isCorrection` gives a caught-up order no tolerance, although signers accept 5 minutes. The postdated order is raised above it, and stays there.
 
-**Why it is open.** No fix was run. By reading, the tolerance would make a caught-up predecessor from a fast clock pass for a correction, so the station would execute an older order, as in I3.
-The witnesses' stated discounts could tell the two apart, but the station would have to ask for them, and hold the order meanwhile.
+**Fix.** The station asks its witnesses, which [state the corrections that they have proven](postdated-ranking.md). A consumer examines a subject again when a discount changes, not only when one appears.
+A tolerance for caught-up orders was rejected, since a predecessor from a fast clock would pass for a correction.
 
-**Test.** `TestCaughtUpCorrectionFromAFastClockIsExecuted` is the expected failure.
+**Tests.** `TestCaughtUpCorrectionFromAFastClockIsExecuted` and `TestSkippedCorrectionIsHandedOutWhenADiscountGrows` fail without the fix. `TestCaughtUpPredecessorOfAPostdatedOrderIsSkipped` is the converse.
+On real processes, with a drafting clock 90 s fast, the consumer got "open" alone before the fix, and "open" and "close" after it.
+
+**Cost.** See that entry. The test actuator of package `peer` now examines skipped orders again, as package `delivery` does.

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -47,11 +48,16 @@ func checkCorrectionOfStoredOrder(t *testing.T, getIssueOffset func(elapsed time
 
 	station.publishOrders(newOrder("gate", getIssueOffset(time.Since(startTime)), []byte("close")), command)
 	for _, p := range []*testPeer{seed, station} {
-		p.waitForOrderCount(3)
+		p.waitForStatus("3 orders", func(status client.Status) bool { return status.OrderCount == 3 && status.Synchronized })
 		if log := p.readLog(); !log[0].Expired && !log[1].Superseded && log[2].Superseded {
 			violation = errors.New("the postdated order supersedes its correction")
+			p.waitForStatus("the report of the dispute", func(status client.Status) bool {
+				return slices.ContainsFunc(status.Problems, func(problem client.Problem) bool { return problem.Code == client.ProblemRankingDisputed })
+			})
 		} else if log[0].Expired || !log[1].Superseded || log[2].Superseded || !log[1].GetEffectiveTime().Before(log[2].GetEffectiveTime()) {
 			t.Errorf("log %+v, expected a valid command, a superseded order and a current one", log)
+		} else {
+			p.waitForOrderCount(3) // The peer is healthy.
 		}
 	}
 	station.stop()

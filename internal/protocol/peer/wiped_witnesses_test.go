@@ -8,7 +8,9 @@ import (
 // Regression: when every witness lost its disk at once, their empty answers brought each old command back as a later attempt.
 func TestLossOfEveryWitnessDiskRepeatsNoCommand(t *testing.T) {
 	t.Parallel()
-	for _, isAskedDuringRecovery := range []bool{true, false} {
+	for name, test := range map[string]struct{ isStationOffline, isCommandPushed bool }{
+		"catch-up": {}, "station asks afterwards": {isStationOffline: true}, "command still spreads": {isCommandPushed: true},
+	} {
 		f := newTestFleet(t, 1)
 		holder, witnesses := f.addPeer(wiredClass), []*testPeer{f.addStation(wiredClass), f.addStation(wiredClass)}
 		station := f.addStation(cellularClass)
@@ -18,12 +20,16 @@ func TestLossOfEveryWitnessDiskRepeatsNoCommand(t *testing.T) {
 			p.setWitnesses(witnesses...)
 			f.restart(p, holder)
 		}
-		f.publishAt(f.newCommand(0), holder)
+		command := f.newCommand(0)
+		f.publishAt(command, holder)
 		f.settle()
 		setOffline(true, holder)
-		setOffline(!isAskedDuringRecovery, station)
+		setOffline(test.isStationOffline, station)
 		for _, p := range wiped {
 			f.restore(p, nil, holder)
+		}
+		if f.Run(5 * time.Second); test.isCommandPushed {
+			f.publishAt(command, witnesses[0])
 		}
 		f.settle()
 		setOffline(false, holder)
@@ -33,7 +39,7 @@ func TestLossOfEveryWitnessDiskRepeatsNoCommand(t *testing.T) {
 		f.Run(2 * time.Minute)
 		for _, p := range wiped {
 			if err := p.checkSingleAction("sound"); err != nil {
-				t.Errorf("asked during the recovery %t, peer %d: %v", isAskedDuringRecovery, p.getSerial(), err)
+				t.Errorf("%s, peer %d: %v", name, p.getSerial(), err)
 			}
 		}
 		f.publishAt(f.newCommand(0), holder)
@@ -45,7 +51,7 @@ func TestLossOfEveryWitnessDiskRepeatsNoCommand(t *testing.T) {
 		setOffline(false, station)
 		f.Run(3 * time.Minute)
 		if actions := station.actuator.actions; len(actions) != 3 {
-			t.Errorf("asked during the recovery %t: actions %q, expected the early draft too", isAskedDuringRecovery, actions)
+			t.Errorf("%s: actions %q, expected the early draft too", name, actions)
 		}
 	}
 }

@@ -27,7 +27,8 @@ func LoadSavedHistory(logEpoch uint64, isNeverRun bool, states map[string][]byte
 func (h SavedHistory) AssessHistory(entry *orderset.Entry) (eligibility.History, eligibility.Hold) {
 	if h.snapshot != nil && !h.isNeverRun && h.snapshot.lacksEvidence(entry) {
 		return eligibility.HistoryRecovered, eligibility.HoldNone
-	} else if h.snapshot == nil || !h.snapshot.mayContain(entry) {
+	}
+	if h.snapshot == nil || !h.snapshot.mayContain(entry) {
 		return eligibility.HistoryNew, eligibility.HoldNone
 	} else if !h.snapshot.isClosed {
 		return eligibility.HistoryNew, eligibility.HoldSnapshotOpen

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net/netip"
 	"slices"
+	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
@@ -11,6 +12,9 @@ import (
 
 // maxListedCount limits the entries of one answer. An answer that reaches it covers no older orders.
 const maxListedCount = 32768
+
+// spreadTime is the deadline of a new order. For that long after a loss, an order of the lost disk can arrive live again.
+const spreadTime = 30 * time.Second
 
 // answer is what one witness has listed so far.
 type answer struct {
@@ -266,7 +270,8 @@ func (s *snapshot) mayOmit(entry *orderset.Entry, q quorum) bool {
 // Their silence does not make it new.
 func (s *snapshot) lacksEvidence(entry *orderset.Entry) bool {
 	isInformative := func(a *answer) bool { return !a.IsRecovering || a.findDating(entry.Precedence()) == DatingAfter }
-	return entry.OneShot && s.isClosed && !hasArrivedLive(entry) && s.isIssuedBeforeLog(entry) &&
+	isNewlyPublished := hasArrivedLive(entry) && time.Duration(entry.ArrivedAt)*time.Millisecond > s.age.beganAt+spreadTime
+	return entry.OneShot && s.isClosed && !isNewlyPublished && s.isIssuedBeforeLog(entry) &&
 		s.countAnswers(isInformative) == 0 && s.quorum.totalCount > 0
 }
 

@@ -242,11 +242,21 @@ func (t *Transfer) withdrawClaim(now time.Duration, it *item, n *neighbor) {
 	if it.wasDeferred { // The deferred message may have been that of n.
 		it.readyAt = min(it.readyAt, now)
 	}
-	if it.order != nil || it.countClaims() > 0 {
+	if it.order != nil {
 		return
 	}
-	t.removeItem(it)
-	if it.listing != nil {
-		t.config.Observer.HandleListingDropped(now, n.link, *it.listing)
+	listing := it.listing
+	switch {
+	case it.countClaims() == 0:
+		t.removeItem(it)
+	case listing != nil && !slices.ContainsFunc(it.holders, func(h holder) bool { return h.claim == claimListing }):
+		// Only offers remain, which may be false. While it is listed, no comparison would find another holder.
+		t.missing.listed, it.listing = deleteSorted(t.missing.listed, it, compareListings), nil
+		t.requeueItem(it)
+	default:
+		return
+	}
+	if listing != nil {
+		t.config.Observer.HandleListingDropped(now, n.link, *listing)
 	}
 }

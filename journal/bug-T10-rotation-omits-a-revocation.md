@@ -18,5 +18,11 @@ Accepting it from witnesses was rejected without being built: one misled witness
 
 **Cost.** Such a rotation needs one more record with M signatures.
 
-**Why the rest stays open.** Take a peer that has the rotation and then gets the revocation. The same bytes reach it if a thief of the removed keys signs them afterwards, so no rule at that peer
-admits one and refuses the other, short of giving witnesses authority. A revocation whose signers all kept their keys could be accepted safely. That was not built, since the ceremony replaces every key that it can.
+**Second fix.** Any two thresholds of a generation share a key. So `sign` records each revocation, and refuses a later rotation that omits it, whichever peer drafted that.
+The script `rotation_omits_signed_revocation` fails without it. It costs a file beside each key, and a new draft.
+
+## Why it stays open
+
+Proof: what remains is a revocation that is signed after the rotation, which is then published where the revocation is unknown. The rotation cannot name it, and refusing to sign it would keep a stolen device in the fleet.
+Take a peer that has the rotation and then gets the revocation. The same bytes reach it if a thief of the removed keys signs them afterwards, and it must admit one and refuse the other.
+Fewer than M keys survive a rotation, so the kept keys alone never prove it.

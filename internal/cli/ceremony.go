@@ -19,8 +19,8 @@ func newRotationAbandonCommand() *cobra.Command {
 	var chainPath, keyPath string
 	var isConfirmed bool
 	command := &cobra.Command{
-		Use:   "abandon --chain CHAIN --key FILE [--yes] (ROTATION_ID | RECORD)",
-		Short: "Give up a signed draft, so that this key may sign another successor",
+		Use:   "abandon --chain CHAIN --key FILE [--yes] (RECORD_ID | RECORD)",
+		Short: "Give up a signed rotation or revocation, so that this key may sign another successor",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			chain, err := readChainFile(chainPath)
@@ -41,6 +41,11 @@ func newRotationAbandonCommand() *cobra.Command {
 			}
 			defer key.Close()
 			history := locateHistories(command.ErrOrStderr(), keyPath, publicKey)
+			if listing, err := history.SelectByRevocation(id); err != nil {
+				return err
+			} else if len(listing) > 0 {
+				return abandonRevocation(command, listing, id, isConfirmed)
+			}
 			if err := checkAbandonable(chain, history, id); err != nil {
 				return err
 			}
@@ -70,6 +75,20 @@ func newRotationAbandonCommand() *cobra.Command {
 	command.Flags().BoolVarP(&isConfirmed, "yes", "y", false, "do not ask for confirmation")
 	requireFlags(command, "chain", "key")
 	return command
+}
+
+func abandonRevocation(command *cobra.Command, history ceremony.Histories, id record.Hash, isConfirmed bool) error {
+	fmt.Fprintf(command.OutOrStdout(), "If revocation %s has been published, a rotation that omits it lets some peers admit its devices.\n", id)
+	if !isConfirmed {
+		if err := newPrompter(command).confirm("Abandon it?"); err != nil {
+			return err
+		}
+	}
+	if err := history.AbandonRevocation(id); err != nil {
+		return err
+	}
+	fmt.Fprintln(command.OutOrStdout(), "Abandoned. This key may sign a rotation that omits it.")
+	return nil
 }
 
 func checkAbandonable(chain *record.Chain, history ceremony.Histories, id record.Hash) error {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -128,9 +129,12 @@ func signDocuments(command *cobra.Command, chain *record.Chain, documents []docu
 		return err
 	}
 	var history ceremony.Histories
-	if successor != nil {
+	revocations := slices.DeleteFunc(slices.Clone(items), func(item recordItem) bool { return item.file.Type() != record.TypeRevocation })
+	if successor != nil || len(revocations) > 0 {
 		history = locateHistories(command.ErrOrStderr(), options.keyPath, publicKey)
-		if err := history.Check(successor); err != nil {
+	}
+	if successor != nil {
+		if err := cmp.Or(history.Check(successor), history.CheckRevocations(successor)); err != nil {
 			return suggestAbandoning(err, options)
 		}
 	}
@@ -151,6 +155,11 @@ func signDocuments(command *cobra.Command, chain *record.Chain, documents []docu
 	if successor != nil {
 		if err := history.Add(successor, func(err error) { printHistoryWarning(command.ErrOrStderr(), err) }); err != nil {
 			return suggestAbandoning(err, options)
+		}
+	}
+	for _, item := range revocations {
+		if err := history.AddRevocation(chain, item.file); err != nil { // A read-only key directory must not delay a revocation.
+			fmt.Fprintf(command.ErrOrStderr(), "Warning: a rotation that omits %s may not be detected: %v\n", item.path, err)
 		}
 	}
 	if options.isExternal {
@@ -195,6 +204,10 @@ func suggestAbandoning(err error, options *signOptions) error {
 	if conflict, ok := errors.AsType[*ceremony.SecondSuccessorError](err); ok {
 		return fmt.Errorf("%w; if it was published, update the chain file, and otherwise run: quorumcast rotation abandon --chain %s --key %s %s",
 			err, quoteArguments(options.chainPath), quoteArguments(options.keyPath), conflict.Signed)
+	}
+	if omission, ok := errors.AsType[*ceremony.OmittedRevocationError](err); ok {
+		return fmt.Errorf("%w; publish the revocation at the drafting peer and draft the rotation again, or, if it will never be published, run: "+
+			"quorumcast rotation abandon --chain %s --key %s %s", err, quoteArguments(options.chainPath), quoteArguments(options.keyPath), omission.Revocation)
 	}
 	return err
 }

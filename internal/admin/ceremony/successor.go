@@ -51,15 +51,17 @@ func LocateHistory(keyPath string) History {
 }
 
 // ListSuccessors returns the entries. A missing file has none.
-func (h History) ListSuccessors() ([]Successor, error) {
-	successors, err := safefile.Parse(string(h), maxHistorySize, func(content []byte) (parsed []Successor, err error) {
+func (h History) ListSuccessors() ([]Successor, error) { return readEntries[Successor](string(h)) }
+
+func readEntries[Entry any](path string) ([]Entry, error) {
+	entries, err := safefile.Parse(path, maxHistorySize, func(content []byte) (parsed []Entry, err error) {
 		err = json.Unmarshal(content, &parsed)
 		return parsed, err
 	})
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
-	return successors, err
+	return entries, err
 }
 
 // Check returns a SecondSuccessorError if Add would.
@@ -74,7 +76,7 @@ func (h History) Check(rotation *record.File) error {
 // Add durably records that the key is about to sign rotation. It returns a
 // SecondSuccessorError if another successor was signed and not abandoned.
 func (h History) Add(rotation *record.File) error {
-	return h.update(func(successors []Successor) ([]Successor, error) { return addSuccessor(successors, rotation) })
+	return updateEntries(string(h), func(successors []Successor) ([]Successor, error) { return addSuccessor(successors, rotation) })
 }
 
 func addSuccessor(successors []Successor, rotation *record.File) ([]Successor, error) {
@@ -90,7 +92,7 @@ func addSuccessor(successors []Successor, rotation *record.File) ([]Successor, e
 
 // Abandon lets the key sign another successor instead of rotation.
 func (h History) Abandon(rotation record.Hash) error {
-	return h.update(func(successors []Successor) ([]Successor, error) {
+	return updateEntries(string(h), func(successors []Successor) ([]Successor, error) {
 		for index := range successors {
 			if successors[index].Rotation == rotation {
 				successors[index].IsAbandoned = true
@@ -100,25 +102,25 @@ func (h History) Abandon(rotation record.Hash) error {
 	})
 }
 
-func (h History) update(change func([]Successor) ([]Successor, error)) (err error) {
-	lock, err := safefile.LockDirectory(string(h))
+func updateEntries[Entry any](path string, change func([]Entry) ([]Entry, error)) (err error) {
+	lock, err := safefile.LockDirectory(path)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, lock.Close()) }()
-	successors, err := h.ListSuccessors()
+	entries, err := readEntries[Entry](path)
 	if err != nil {
 		return err
 	}
-	if successors, err = change(successors); err != nil {
+	if entries, err = change(entries); err != nil {
 		return err
 	}
-	content, err := json.MarshalIndent(successors, "", "  ")
+	content, err := json.MarshalIndent(entries, "", "  ")
 	if err != nil {
 		return err
 	}
-	if err := safefile.Replace(string(h), append(content, '\n'), 0o600); err != nil {
-		return fmt.Errorf("record the signed rotation: %w; that directory must be writable", err)
+	if err := safefile.Replace(path, append(content, '\n'), 0o600); err != nil {
+		return fmt.Errorf("update the history of signed records: %w; that directory must be writable", err)
 	}
 	return nil
 }

@@ -266,6 +266,7 @@ func FuzzHandleDatagram(f *testing.F) {
 		}
 	}
 	f.Add(byte(3), seeds.sender.encodeIntroduction(1))
+	f.Add(byte(2), []byte{typeCollision, 0, 0, 0, 0})
 	f.Fuzz(func(t *testing.T, mode byte, input []byte) {
 		pair := newConnectedPair(t)
 		node, from, datagram := pair.receiver, pair.sender.host.Address, bytes.Clone(input)
@@ -283,8 +284,12 @@ func FuzzHandleDatagram(f *testing.F) {
 			pair.outgoing.sendEncrypted(pair.Now(), from, typeData|input[0]&0x0c, input[1:])
 			datagram, from = pair.sender.getLastSent(), makeAddress(1, 1)
 		}
-		sentBytes := node.host.SentBytes
+		sentBytes, sentCount := node.host.SentBytes, len(node.sent)
 		node.HandleDatagram(pair.Now(), from, datagram)
+		// A cookie or collision reply, whose MAC only a host on the path can compute, repeats the initiation once.
+		if mode%5 == 2 && len(node.sent) == sentCount+1 && IsInitiation(node.getLastSent()) {
+			sentBytes = node.host.SentBytes
+		}
 		if replySize := node.host.SentBytes - sentBytes; mode%5 != 4 && replySize > len(datagram)+ipOverhead {
 			t.Errorf("reply of %d bytes to a datagram of %d", replySize-ipOverhead, len(datagram))
 		}

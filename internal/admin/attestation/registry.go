@@ -10,9 +10,10 @@ import (
 
 // Reasons why a certificate with a valid signature is not accepted.
 var (
-	ErrRevoked     = errors.New("the device key is revoked")
-	errNotIssued   = errors.New("its enrollment key is retired, and the retirement does not list the certificate")
-	errPageUnknown = errors.New("its enrollment key is retired, and the page that could list the certificate is missing; create the file again with this release")
+	ErrRevoked           = errors.New("the device key is revoked")
+	errRevocationUnknown = errors.New("the page of revoked devices that could list its key is missing; export again at a peer with the newest rotation")
+	errNotIssued         = errors.New("its enrollment key is retired, and the retirement does not list the certificate")
+	errPageUnknown       = errors.New("its enrollment key is retired, and the page that could list the certificate is missing; create the file again with this release")
 )
 
 // Registry decides offline whether peers accept a certificate, from a chain and the pages and revocations that it is given.
@@ -112,6 +113,15 @@ func (r *Registry) CheckDevice(certificate *record.Certificate) error {
 		return err
 	}
 	return r.chain.CheckSerial(certificate)
+}
+
+// CheckDeviceAtHead is CheckDevice, and also fails if the page of the newest rotation that could revoke the key is missing.
+func (r *Registry) CheckDeviceAtHead(certificate *record.Certificate) error {
+	err := r.CheckDevice(certificate)
+	if err == nil && r.chain.Generation() > 1 && !r.CanDecideRevocation(r.chain.Generation(), certificate.DeviceKey) {
+		return errRevocationUnknown
+	}
+	return err
 }
 
 func (r *Registry) checkRetirement(certificate *record.Certificate) error {

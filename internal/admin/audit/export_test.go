@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -76,5 +77,39 @@ func TestExportWaitsForAnotherAndKeepsItsChain(t *testing.T) {
 	requireNoError(t, <-results)
 	if report, err := VerifyArchive(archive, genesis.Chain.NetworkID()); err != nil || report.Generation != 2 {
 		t.Errorf("report %+v with error %v, expected generation 2", report, err)
+	}
+}
+
+func TestOrderThatPrecedesItsSealIsAttestedOnlyByADeliveryBeforeTheRotation(t *testing.T) {
+	genesis := credentials.New(1)
+	rotatedAt := time.UnixMilli(credentials.Epoch)
+	old, sealed := genesis.NewOrder("old", rotatedAt.AddDate(0, 0, -40).UnixMilli(), nil), genesis.NewOrder("new", credentials.Epoch, nil)
+	second, _ := genesis.Rotate(credentials.RotationOptions{Draft: record.RotationDraft{SealedOrders: credentials.ListSealEntries(sealed), IssuedAt: credentials.Epoch}})
+	for delay, expectedFailureCount := range map[time.Duration]int{-time.Minute: 0, time.Minute: 1} {
+		directory, archive := enrollPeer(t, genesis), t.TempDir()
+		log, err := store.Open(store.Config{Directory: directory.StorePath(), NeverRunPath: directory.NeverRunPath(), Network: genesis.Chain.NetworkID()})
+		requireNoError(t, err)
+		_, err = log.Append(rotatedAt.Add(delay), []store.Order{{Order: old.Verified}})
+		requireNoError(t, errors.Join(err, log.Close()))
+		requireNoError(t, exportPeer(directory, archive))
+		requireNoError(t, safefile.Replace(filepath.Join(archive, chainName), second.Chain.Armor(), fileMode))
+		report, err := VerifyArchive(archive, genesis.Chain.NetworkID())
+		if requireNoError(t, err); len(report.Failures) != expectedFailureCount {
+			t.Errorf("delivery %v after the rotation: failures %q, expected %d", delay, report.Failures, expectedFailureCount)
+		}
+	}
+}
+
+func TestLogIsUnverifiedWithoutThePageThatMayRevokeItsDevice(t *testing.T) {
+	genesis, archive := credentials.New(1), t.TempDir()
+	directory := enrollPeer(t, genesis)
+	certificate, err := directory.LoadCertificate()
+	requireNoError(t, err)
+	second, _ := genesis.Rotate(credentials.RotationOptions{Draft: record.RotationDraft{RevokedDevices: []record.DeviceKey{certificate.DeviceKey}}})
+	requireNoError(t, exportPeer(directory, archive))
+	requireNoError(t, safefile.Replace(filepath.Join(archive, chainName), second.Chain.Armor(), fileMode))
+	report, err := VerifyArchive(archive, genesis.Chain.NetworkID())
+	if requireNoError(t, err); len(report.Logs) != 1 || report.Logs[0].Exclusion == "" {
+		t.Errorf("logs %+v, expected one with an exclusion", report.Logs)
 	}
 }

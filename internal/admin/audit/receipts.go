@@ -124,7 +124,7 @@ func (v *archiveVerifier) addReceipts(_ string, content []byte) error {
 			return fmt.Errorf("device %q has two receipts", device.Name)
 		}
 		keys[device.DeviceKey] = true
-		remaining, isExcluded := reports, v.devices.CheckDevice(device) != nil
+		remaining, isExcluded := reports, v.devices.CheckDeviceAtHead(device) != nil
 		for _, result := range results[index] {
 			for range result.Count {
 				remaining[0].addDevice(result.State, device.Name, isExcluded)

@@ -13,6 +13,7 @@ import (
 	"sort"
 	"strings"
 	"sync"
+	"time"
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/admin/attestation"
@@ -70,8 +71,9 @@ type OrderReport struct {
 // orderListing is what the delivery logs say about one archived order.
 type orderListing struct {
 	deliveredAt, unverifiedDeliveredAt map[string]client.Timestamp
-	// isAttested and isSealed come from devices that were once valid, so that the replacement of an exporting peer does not invalidate its archive.
-	isAttested, isSealed bool
+	// attestedAt, the earliest delivery that is not backdated, and isSealed come from devices that were once valid, so that the replacement of an exporting peer does not invalidate its archive.
+	attestedAt time.Time
+	isSealed   bool
 }
 
 // addDelivery keeps the first delivery at each station.
@@ -87,7 +89,10 @@ func (l *orderListing) addDelivery(deviceName string, entry delivery, exclusion 
 		times[deviceName] = entry.DeliveredAt
 	}
 	if canAttest {
-		l.isAttested, l.isSealed = true, l.isSealed || entry.IsSealed
+		l.isSealed = l.isSealed || entry.IsSealed
+		if !entry.IsBackdated && (l.attestedAt.IsZero() || entry.DeliveredAt.Before(l.attestedAt)) {
+			l.attestedAt = entry.DeliveredAt.Time
+		}
 	}
 }
 
@@ -96,6 +101,8 @@ type archiveVerifier struct {
 	evidence        *Evidence
 	devices         *attestation.Registry
 	hasAttestingLog bool
+	// exportedAt is the time of the latest log, in Unix milliseconds.
+	exportedAt int64
 	// mutex guards report and listings while orders are verified concurrently.
 	mutex  sync.Mutex
 	report *Report
@@ -181,10 +188,11 @@ func (v *archiveVerifier) addLog(_ string, content []byte) error {
 		return err
 	}
 	summary := LogReport{Device: device.Name, DeviceKey: device.DeviceKey, ExportedAt: log.ExportedAt, DeliveryCount: len(log.Deliveries)}
-	exclusion, canAttest := v.devices.CheckDevice(device), v.devices.WasValid(device)
+	exclusion, canAttest := v.devices.CheckDeviceAtHead(device), v.devices.WasValid(device)
 	if v.hasAttestingLog = v.hasAttestingLog || canAttest; exclusion != nil {
 		summary.Exclusion = exclusion.Error()
 	}
+	v.exportedAt = max(v.exportedAt, log.ExportedAt.UnixMilli())
 	for _, entry := range log.Deliveries {
 		if !entry.IsArchived {
 			summary.UnavailableCount++
@@ -219,7 +227,7 @@ func (v *archiveVerifier) addOrder(fileName string, text []byte) error {
 		return err
 	}
 	order.Standing, err = v.evidence.findStanding(file)
-	if errors.Is(err, errNotSealed) && listing.isAttested && v.isBeforeSeal(file) || errors.Is(err, ErrSealUnknown) && listing.isSealed {
+	if errors.Is(err, errNotSealed) && v.isBeforeSeal(file, listing.attestedAt) || errors.Is(err, ErrSealUnknown) && listing.isSealed {
 		order.Standing, err = StandingAttested, nil
 	}
 	if err != nil {
@@ -235,7 +243,10 @@ func (v *archiveVerifier) addOrder(fileName string, text []byte) error {
 	return nil
 }
 
-// isBeforeSeal reports whether the order is older than the retention window that the next rotation sealed.
-func (v *archiveVerifier) isBeforeSeal(order *record.File) bool {
-	return order.IssuedAt() < orderset.ComputeSealedWindowStart(v.evidence.chain.At(order.Generation()+1).Rotation)
+// isBeforeSeal reports whether the order is older than the retention window that the next rotation sealed, and was
+// delivered before that rotation. attestedAt is zero without a delivery.
+func (v *archiveVerifier) isBeforeSeal(order *record.File, attestedAt time.Time) bool {
+	rotation := v.evidence.chain.At(order.Generation() + 1).Rotation
+	isDeliveredLater := rotation.IssuedAt != 0 && attestedAt.UnixMilli() > orderset.EstimateDraftTime(rotation, v.exportedAt)
+	return !attestedAt.IsZero() && !isDeliveredLater && order.IssuedAt() < orderset.ComputeLatestSealStart(rotation)
 }

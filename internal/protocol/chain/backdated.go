@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"bytes"
 	"cmp"
 	"time"
 
@@ -8,7 +9,7 @@ import (
 	"marrowbasin.example/quorumcast/record"
 )
 
-// HandleClocksAgreed completes a recordBackdatedOrders that lacked the time. It may change IsOmittedFromSeal.
+// HandleClocksAgreed revises a recordBackdatedOrders that had only the device's clock. It may change IsOmittedFromSeal.
 func (s *Synchronizer) HandleClocksAgreed(now time.Duration) {
 	if s.backdatingCheckedChain != nil {
 		s.now = now
@@ -18,38 +19,68 @@ func (s *Synchronizer) HandleClocksAgreed(now time.Duration) {
 	}
 }
 
+// clockReading holds the present time in Unix milliseconds. agreed equals own unless isAgreed.
+type clockReading struct {
+	own, agreed int64
+	isAgreed    bool
+}
+
 // recordBackdatedOrders precedes the write of next. It saves the held orders that claim to be older than the seal of their
-// generation, yet arrived after that seal was drafted. A delivery time counts only if the witnesses' clocks have passed it,
-// so that a fast clock holds no genuine order.
+// generation, yet arrived after that seal was drafted. Until the clocks agree, the device's clock decides.
 func (s *Synchronizer) recordBackdatedOrders(next *record.Chain) {
-	if s.config.EstimateWallTime == nil {
+	if s.config.WallClock == nil {
 		return
 	}
-	wallTime, isKnown := s.config.EstimateWallTime(s.now)
-	checked := cmp.Or(s.backdatingCheckedChain, s.chain)
-	if !isKnown {
-		s.backdatingCheckedChain = checked
-		return
-	}
+	clocks, checked := clockReading{own: s.config.WallClock(s.now)}, cmp.Or(s.backdatingCheckedChain, s.chain)
 	s.backdatingCheckedChain = nil
+	if clocks.agreed, clocks.isAgreed = s.config.EstimateWallTime(s.now); !clocks.isAgreed {
+		clocks.agreed, s.backdatingCheckedChain = clocks.own, checked
+	}
 	var ids [][32]byte
 	for entry := range s.config.Index.Descending(orderset.Range{To: orderset.MaxKey}) {
-		sealer := next.At(entry.Generation + 1)
-		if sealer == nil || checked.Contains(sealer.Number, sealer.Hash) || s.backdated.Contains(entry.ID) {
-			continue
+		sealer, isBackdated := next.At(entry.Generation+1), s.backdated.Contains(entry.ID)
+		if sealer != nil && !checked.Contains(sealer.Number, sealer.Hash) {
+			isBackdated = mayPrecedeSeal(entry, sealer.Rotation) && s.hasArrivedAfter(entry, orderset.EstimateDraftTime(sealer.Rotation, clocks.agreed), clocks)
 		}
-		rotation, arrivedAt := sealer.Rotation, entry.ArrivedAt
-		if entry.IsAcceptedSinceStart {
-			arrivedAt += wallTime - s.now.Milliseconds()
-		}
-		// No seal starts later than the window of an order that is MaxIssueLead ahead of its rotation.
-		mayPrecedeSeal := entry.IssuedAt < orderset.ComputeWindowStart(rotation.IssuedAt+orderset.MaxIssueLead.Milliseconds())
-		if mayPrecedeSeal && rotation.IssuedAt < arrivedAt && arrivedAt <= wallTime+record.MaxClockSkew.Milliseconds() {
+		if isBackdated {
 			ids = append(ids, entry.ID)
 		}
 	}
-	if len(ids) > 0 {
-		s.backdated = record.NewPage(append(ids, listPageValues(s.backdated)...))
+	for _, id := range listPageValues(s.backdated) {
+		if _, isHeld := s.config.Index.Find(id); !isHeld { // Its record may be repaired.
+			ids = append(ids, id)
+		}
+	}
+	if backdated := record.NewPage(ids); !bytes.Equal(backdated, s.backdated) {
+		s.backdated = backdated
 		s.saver.add(save{name: backdatedStateName, encode: func() []byte { return s.backdated }})
 	}
+}
+
+func mayPrecedeSeal(entry *orderset.Entry, rotation *record.Rotation) bool {
+	latestStart := orderset.ComputeWindowStart(rotation.IssuedAt + orderset.MaxIssueLead.Milliseconds())
+	return entry.IssuedAt < max(latestStart, orderset.ComputeLatestSealStart(rotation))
+}
+
+// hasArrivedAfter reports whether entry arrived after draftedAt, in Unix milliseconds. It is false for an order of an
+// earlier run whose delivery time is impossible, so that a wrong clock holds no genuine order.
+func (s *Synchronizer) hasArrivedAfter(entry *orderset.Entry, draftedAt int64, clocks clockReading) bool {
+	skew, arrivedAt := record.MaxClockSkew.Milliseconds(), entry.ArrivedAt
+	switch {
+	case entry.IsAcceptedSinceStart:
+		age := s.now.Milliseconds() - arrivedAt
+		if !clocks.isAgreed && clocks.own+skew < draftedAt { // The clock is slow. An order that came live is older than Retention.
+			return age < orderset.Retention.Milliseconds()
+		}
+		arrivedAt = clocks.agreed - age
+	case entry.IssuedAt <= arrivedAt && arrivedAt <= clocks.own+skew: // The device's clock may have had its present error.
+		arrivedAt += clocks.agreed - clocks.own
+	}
+	return draftedAt < arrivedAt && arrivedAt <= clocks.agreed+skew
+}
+
+// IsSealAwaited reports whether a verified rotation that is not in use yet ends the generation of entry. No consumer may
+// get the order until its seal can be examined.
+func (s *Synchronizer) IsSealAwaited(entry *orderset.Entry) bool {
+	return entry.Generation == s.chain.Generation() && entry.Generation < s.getTip().Generation()
 }

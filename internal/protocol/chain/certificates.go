@@ -3,7 +3,6 @@ package chain
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
@@ -148,15 +147,17 @@ func (s *Synchronizer) admitLink(l *link.Link, state *linkState) bool {
 }
 
 // recheckCertificates closes the links whose certificates are no longer valid. A link that was open
-// before its issuer was retired keeps carrying orders until the page arrives, because otherwise a
-// retirement would stop the whole fleet at once.
+// before its issuer was retired keeps supplying orders until the page arrives; see IsPageAwaited.
 func (s *Synchronizer) recheckCertificates() {
 	s.scheduleReportRefresh()
 	for l, state := range s.links.All() {
 		if state.isChainOnly {
 			continue
 		}
-		switch err := s.checkCertificate(l.Certificate(), skipSignature, s.lookUp); {
+		err, awaitedPage := s.checkCertificate(l.Certificate(), skipSignature, s.lookUp), state.awaitsPage
+		switch state.awaitsPage = !state.isProvisional && errors.Is(err, errIssuedPagePending); {
+		case err == nil && awaitedPage && !state.ignoresOrders:
+			s.config.OnUnblocked(s.now, l)
 		case err == nil && state.isProvisional && l.IsOpen():
 			state.isProvisional = false
 			state.noteClaim(s.now)
@@ -172,18 +173,9 @@ func (s *Synchronizer) recheckCertificates() {
 	}
 }
 
-// closeUnverifiedLinks follows a change of the chain. If the peer has just returned, a retirement may be older than its
-// links, so it closes those whose page is missing. Their next handshake makes them provisional. The links of
-// witnesses, or of neighbors that stand in for them, stay open to supply the pages.
-func (s *Synchronizer) closeUnverifiedLinks() {
-	witnesses := s.config.GetWitnessContact(s.now)
-	if !witnesses.IsConfigured || s.now >= s.comparison.linkedAt+2*maxComparisonTimeout {
-		return
-	}
-	for l, state := range s.links.All() {
-		if !state.isChainOnly && !state.isProvisional && !slices.Contains(witnesses.Links, l) &&
-			errors.Is(s.checkCertificate(l.Certificate(), skipSignature, (*pageSet).search), errIssuedPagePending) {
-			l.Close(link.ReasonFinished)
-		}
-	}
+// IsPageAwaited reports whether the issuer of l's certificate was retired while l was open, and the page that must list
+// it is missing. l may then supply orders, but must get none. Config.OnUnblocked follows, or l is closed.
+func (s *Synchronizer) IsPageAwaited(l *link.Link) bool {
+	state := s.links.Get(l)
+	return state != nil && state.awaitsPage
 }

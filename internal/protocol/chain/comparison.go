@@ -43,8 +43,6 @@ type WitnessContact struct {
 	Links []*link.Link
 	// HasPong means that a witness's address has answered a ping.
 	HasPong bool
-	// HasCheckpoint means that the peer has the chain of a checkpoint that a witness has issued since that time.
-	HasCheckpoint bool
 }
 
 // comparison is the period after a start or an outage in which the peer collects heads before it delivers
@@ -57,13 +55,16 @@ type comparison struct {
 	hasLink  bool
 	// confirmedTip is the chain whose head a witness has stated, or nil.
 	confirmedTip *record.Chain
+	// isConfirmed means that the witnesses have confirmed a head since startedAt, which may be after the timeout.
+	// It is false if confirmedTip only rests on neighbors, or on the exception for a new device.
+	isConfirmed bool
 }
 
 // beginComparison follows the first packet after a start or an outage. It does not extend a comparison that has had a link.
 func (s *Synchronizer) beginComparison(now time.Duration) {
 	c := &s.comparison
 	if !c.isActive {
-		*c = comparison{isActive: true, startedAt: now}
+		*c, s.wasInitial = comparison{isActive: true, startedAt: now}, s.isInitial()
 	}
 	if !c.hasLink {
 		c.hasLink, c.linkedAt = true, now
@@ -99,13 +100,39 @@ func (s *Synchronizer) IsAwaitingWitness() (isAwaiting bool, startedAt time.Dura
 	return s.comparison.isActive && s.comparison.confirmedTip != s.getTip(), s.comparison.startedAt
 }
 
-// IsHeadUnconfirmed reports whether this peer may have missed a rotation while it was away, so that it cannot vouch for its
-// head as a witness. A peer without a history has not been away, which lets a new network start at once.
+// IsHeadUnconfirmed reports whether this peer is still looking for rotations that it missed, so that it issues no
+// checkpoint. A peer without a history has not been away, which lets a new network start at once.
 func (s *Synchronizer) IsHeadUnconfirmed() bool {
 	isAwaiting, _ := s.IsAwaitingWitness()
-	hasHistory := s.config.Index.Count() > 0 || s.chain.Generation() > 1
 	return s.comparison.isActive && s.staged != nil ||
-		hasHistory && (isAwaiting || s.isIsolated()) && s.config.GetWitnessContact(s.now).IsConfigured
+		s.hasHistory() && (isAwaiting || s.isIsolated()) && s.config.GetWitnessContact(s.now).IsConfigured
+}
+
+func (s *Synchronizer) hasHistory() bool {
+	return s.config.Index.Count() > 0 || s.chain.Generation() > 1
+}
+
+// isInitial reports whether the device has never held an order or a rotation.
+func (s *Synchronizer) isInitial() bool { return s.config.IsFirstLog && !s.hasHistory() }
+
+// statesConfirmation reports whether this peer's heads have flags. A metered peer saves them and the queries that they need.
+func (s *Synchronizer) statesConfirmation() bool {
+	return !s.isInitial() && !s.config.GetAccess().IsMetered
+}
+
+// isHeadConfirmed reports whether this peer's head alone may end another peer's comparison. No timeout makes it true.
+func (s *Synchronizer) isHeadConfirmed() bool {
+	return s.comparison.isConfirmed && s.getTip() == s.chain && !s.isIsolated()
+}
+
+// answerHeadQueries sends a confirmed head on the links that have asked for one.
+func (s *Synchronizer) answerHeadQueries() {
+	for l, state := range s.links.All() {
+		if state.needsConfirmedHead && s.statesConfirmation() && s.isHeadConfirmed() {
+			state.needsConfirmedHead = false
+			s.sendHead(l, s.BuildHello())
+		}
+	}
 }
 
 // isIsolated reports whether no link could have told this peer about a rotation.
@@ -121,6 +148,9 @@ func (s *Synchronizer) isIsolated() bool {
 func (s *Synchronizer) advanceComparison() {
 	c := &s.comparison
 	if !c.isActive {
+		if !c.isConfirmed && !s.config.GetAccess().IsMetered {
+			s.consultWitnesses()
+		}
 		return
 	}
 	outboundCount, hasOpenClaim := 0, false
@@ -145,10 +175,8 @@ func (s *Synchronizer) advanceComparison() {
 func (s *Synchronizer) consultWitnesses() (timeout time.Duration) {
 	c, tip := &s.comparison, s.getTip()
 	contact, hasOpenClaim := s.config.GetWitnessContact(c.startedAt), false
-	if !contact.IsConfigured || contact.HasCheckpoint && tip == s.chain {
-		c.confirmedTip = tip
-	}
-	isAnswering, agreeingCount := contact.HasPong, 0
+	isAnswering, isConfirmed, hasUnflaggedHead := contact.HasPong, false, false
+	var agreeing []*link.Link
 	for _, l := range contact.Links {
 		isAnswering = isAnswering || l.LastHeard() >= c.startedAt
 		switch state := s.links.Get(l); {
@@ -156,15 +184,24 @@ func (s *Synchronizer) consultWitnesses() (timeout time.Duration) {
 		case s.isUnproven(state):
 			hasOpenClaim = true
 		case state.headStatedAt < c.startedAt && !state.isRequested: // Its announcements may have been lost in the outage.
-			s.sendRotationRequest(l, state)
+			s.queryHead(l, state)
 		case state.headStatedAt >= c.startedAt && state.head.Generation == tip.Generation() && state.head.isIn(tip):
-			if agreeingCount++; !state.head.isUnconfirmed || agreeingCount >= min(agreeingWitnessCount, contact.WitnessCount) {
-				c.confirmedTip = tip
-			}
+			agreeing = append(agreeing, l)
+			isConfirmed = isConfirmed || state.head.isConfirmed || len(agreeing) >= min(agreeingWitnessCount, contact.WitnessCount)
+			hasUnflaggedHead = hasUnflaggedHead || !state.head.isUnconfirmed
+		}
+	}
+	c.isConfirmed = c.isConfirmed || isConfirmed && !hasOpenClaim
+	if isConfirmed || !contact.IsConfigured || hasUnflaggedHead && s.wasInitial { // A new network starts at once.
+		c.confirmedTip = tip
+	}
+	for _, l := range agreeing {
+		if state := s.links.Get(l); !c.isConfirmed && !state.isRequested && (c.confirmedTip != tip || state.head.isUnconfirmed) && state.headQueriedAt < c.startedAt {
+			s.queryHead(l, state)
 		}
 	}
 	switch {
-	case hasOpenClaim || c.confirmedTip != tip && isAnswering && agreeingCount == 0:
+	case hasOpenClaim || c.confirmedTip != tip && isAnswering && len(agreeing) == 0:
 		return maxComparisonTimeout
 	case c.confirmedTip != tip:
 		return min(comparisonTimeout+comparisonRoundTripCount*s.witnessRoundTrip, maxComparisonTimeout)
@@ -172,13 +209,20 @@ func (s *Synchronizer) consultWitnesses() (timeout time.Duration) {
 	return comparisonTimeout
 }
 
+// queryHead asks a witness whether it has a rotation beyond the tip, and for its head once that is confirmed.
+func (s *Synchronizer) queryHead(l *link.Link, state *linkState) {
+	state.head.isConfirmed, state.headQueriedAt = false, s.now
+	s.sendRotationRequest(l, state)
+}
+
 // GetWitnessRoundTrip returns the round trip to a witness as last measured, in this run or an earlier one. It is 0 on a fast path.
 func (s *Synchronizer) GetWitnessRoundTrip() time.Duration { return s.witnessRoundTrip }
 
-// HandleWitnessLinkUp saves the round trip of a new link to a witness, if it differs much from the saved one.
+// HandleWitnessLinkUp examines the head of a new link to a witness. If this peer has dialed it, it saves the round trip
+// where that differs much from the saved one.
 func (s *Synchronizer) HandleWitnessLinkUp(now time.Duration, l *link.Link) {
 	measured := min(l.RoundTrip(), maxSavedRoundTrip).Truncate(roundTripStep)
-	if max(measured, s.witnessRoundTrip) > 2*min(measured, s.witnessRoundTrip)+roundTripStep {
+	if l.IsInitiator() && max(measured, s.witnessRoundTrip) > 2*min(measured, s.witnessRoundTrip)+roundTripStep {
 		s.witnessRoundTrip = measured
 		s.saver.add(save{name: roundTripStateName, encode: func() []byte { return binary.AppendUvarint(nil, uint64(s.witnessRoundTrip.Milliseconds())) }})
 	}

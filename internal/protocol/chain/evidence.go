@@ -27,3 +27,6 @@ func (s *Synchronizer) ListAmendments() (amendments []*record.SignedAmendment) {
 	}
 	return amendments
 }
+
+// IsBackdated reports whether the order precedes the seal of its generation, and arrived after that rotation.
+func (s *Synchronizer) IsBackdated(id record.OrderID) bool { return s.backdated.Contains(id) }

@@ -58,6 +58,7 @@ func (s *Synchronizer) examineFork(rotation *record.SignedRotation, verify recor
 	if fork.IsUndecided {
 		if s.staged = tip.Truncate(fork.Generation - 1); s.staged.Generation() == committed.Generation() {
 			s.staged = nil
+			s.noteSealChange() // for IsSealAwaited
 		}
 	}
 	s.forks.alarm = fork
@@ -80,7 +81,10 @@ func (s *Synchronizer) Pin(now time.Duration, chain *record.Chain) error {
 	case s.saving != nil:
 		return fmt.Errorf("%w: generation %d is still being saved; try again", ErrChainInDoubt, s.saving.Generation())
 	}
-	s.now, s.staged = now, nil
+	if s.now = now; s.staged != nil {
+		s.staged = nil
+		s.noteSealChange() // for IsSealAwaited
+	}
 	if !s.chain.Contains(chain.Generation(), chain.HeadHash()) {
 		if s.saving = chain; s.isLeavingBranch() {
 			s.abandonBranch()

@@ -11,6 +11,12 @@ import (
 // headHashSize is enough against second preimages; whole hashes are checked when rotations are fetched.
 const headHashSize = 16
 
+// The flags of a head.
+const (
+	unconfirmedHeadFlag = 1 << iota
+	confirmedHeadFlag
+)
+
 // Head is what a peer claims about its chain. It travels as the hello and in KindHead.
 type Head struct {
 	Generation uint32
@@ -23,8 +29,9 @@ type Head struct {
 	RevocationDigest uint32
 	// acceptsLongRequests marks a head that states RevocationDigest. Its sender accepts over maxAmendmentCount prefixes.
 	acceptsLongRequests bool
-	// isUnconfirmed is the sender's Synchronizer.IsHeadUnconfirmed.
-	isUnconfirmed bool
+	// isConfirmed and isUnconfirmed say whether the sender's own witnesses have confirmed its head. The second release, a
+	// metered peer, one without witnesses and one that has never held a record state neither.
+	isConfirmed, isUnconfirmed bool
 }
 
 // NewHead returns the head of a peer that has chain and no amendments.
@@ -33,15 +40,15 @@ func NewHead(chain *record.Chain) Head {
 	return Head{Generation: chain.Generation(), HashPrefix: [headHashSize]byte(hash[:])}
 }
 
-// Encode returns at most 34 bytes, and 18 for a young chain without amendments.
+// Encode returns at most 34 bytes, and 18 or 19 for a young chain without amendments.
 func (h Head) Encode() []byte {
 	encoded := append(binary.AppendUvarint(nil, uint64(h.Generation)), h.HashPrefix[:]...)
 	encoded = binary.AppendUvarint(encoded, uint64(h.AmendmentCount))
 	if h.AmendmentCount > 0 {
 		encoded = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(encoded, h.AmendmentDigest), h.RevocationDigest)
 	}
-	if h.isUnconfirmed {
-		encoded = append(encoded, wire.EncodeFlags(true))
+	if flags := wire.EncodeFlags(h.isUnconfirmed, h.isConfirmed); flags != 0 {
+		encoded = append(encoded, flags)
 	}
 	return encoded
 }
@@ -58,7 +65,10 @@ func decodeHead(encoded []byte) (head Head, err error) {
 			head.RevocationDigest = reader.Uint32()
 		}
 	}
-	head.isUnconfirmed = reader.Len() > 0 && reader.Byte()&1 != 0
+	if reader.Len() > 0 {
+		flags := reader.Byte()
+		head.isConfirmed, head.isUnconfirmed = flags&confirmedHeadFlag != 0, flags&unconfirmedHeadFlag != 0
+	}
 	if head.Generation == 0 {
 		reader.Fail()
 	}
@@ -75,7 +85,10 @@ func (s *Synchronizer) BuildHello() []byte {
 	head := NewHead(s.chain)
 	head.AmendmentCount = min(len(s.amendments.current), maxAmendmentCount)
 	head.AmendmentDigest, head.RevocationDigest = s.amendments.digest, s.amendments.revocationDigest
-	head.isUnconfirmed = s.IsHeadUnconfirmed()
+	if s.statesConfirmation() {
+		head.isConfirmed = s.isHeadConfirmed()
+		head.isUnconfirmed = !head.isConfirmed && (s.IsHeadUnconfirmed() || s.config.GetWitnessContact(s.now).IsConfigured)
+	}
 	return head.Encode()
 }
 
@@ -95,7 +108,7 @@ func (s *Synchronizer) announceHead() {
 	}
 }
 
-// handleHead accepts only a head that is ahead of the previous one, because messages are unordered.
+// handleHead accepts only a head that is ahead of the previous one or confirms it, because messages are unordered.
 func (s *Synchronizer) handleHead(state *linkState, body []byte) error {
 	head, err := decodeHead(body)
 	if err != nil {
@@ -111,6 +124,8 @@ func (s *Synchronizer) handleHead(state *linkState, body []byte) error {
 		head.HashPrefix = state.head.HashPrefix
 		state.head = head
 		state.noteClaim(s.now)
+	case head.Generation == state.head.Generation && head.isConfirmed:
+		state.head.isConfirmed, state.head.isUnconfirmed = true, false
 	}
 	return nil
 }

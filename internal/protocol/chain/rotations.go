@@ -100,6 +100,10 @@ func (s *Synchronizer) serveRotations(l *link.Link, state *linkState, body []byt
 		}
 		response = wire.AppendLengthPrefixed(response, encoded)
 	}
+	if first > s.chain.Generation() {
+		state.needsConfirmedHead = true
+		s.scheduleAt(s.now)
+	}
 	l.RecordRequest()
 	priority := link.PriorityOrder
 	if len(response) > maxUnpacedSize {
@@ -125,7 +129,7 @@ func (s *Synchronizer) handleRotations(l *link.Link, state *linkState, body []by
 	isHeadConfirmed := len(body) == 0 && state.isHeadQueried
 	state.isRequested, state.isStuck, s.lateRequestCount = false, len(body) == 0 && !isHeadConfirmed, 0
 	if isHeadConfirmed {
-		state.headStatedAt, state.head.isUnconfirmed = s.now, false
+		state.headStatedAt = s.now
 	}
 	if s.fetchSource == l {
 		s.nextFetchAt = s.now
@@ -250,7 +254,6 @@ func (s *Synchronizer) adoptSavedChain() {
 	s.applyEarlyPages()
 	s.unknownPeers.noteChainChange(s.now)
 	s.recheckCertificates()
-	s.closeUnverifiedLinks()
 	s.config.OnChainChanged(s.now)
 }
 

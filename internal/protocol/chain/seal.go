@@ -56,7 +56,7 @@ func (s *Synchronizer) IsOmittedFromSeal(entry *orderset.Entry) bool {
 		// An empty seal covers the window at its rotation's time, or the present one if that states no time.
 		return entry.IssuedAt >= orderset.ComputeWindowStart(cmp.Or(rotation.IssuedAt, s.config.Index.FindNewestIssuedAt()))
 	}
-	return entry.IssuedAt >= s.computeSealWindowStart(entry.Generation+1)
+	return entry.IssuedAt >= max(s.computeSealWindowStart(entry.Generation+1), orderset.ComputeLatestSealStart(s.chain.At(entry.Generation+1).Rotation))
 }
 
 // computeSealWindowStart returns the start of the retention window at the rotation to generation. Its seal lists no older order.

@@ -69,6 +69,8 @@ type Config struct {
 	IsLeaf func() bool
 	// Index is the order set's index. It is only read.
 	Index *orderset.Index
+	// IsFirstLog means that the device has had no log before Index.
+	IsFirstLog bool
 	// State holds the result of earlier SaveState calls, by name. Other names are ignored.
 	State map[string][]byte
 
@@ -80,7 +82,8 @@ type Config struct {
 	IsDialing func() bool
 	// GetWitnessContact describes the contact with the witnesses from the given time on.
 	GetWitnessContact func(since time.Duration) WitnessContact
-	// EstimateWallTime returns the Unix milliseconds on which the clocks agree. It may be nil.
+	// WallClock returns the device's Unix milliseconds, and EstimateWallTime those on which the clocks agree. Both may be nil.
+	WallClock        func(now time.Duration) int64
 	EstimateWallTime func(now time.Duration) (unixMilliseconds int64, isKnown bool)
 	// ReserveDownlink makes bulk transfers leave room for so many bytes.
 	ReserveDownlink func(size int)
@@ -132,6 +135,8 @@ type Synchronizer struct {
 	witnessRoundTrip time.Duration
 	// resumedAt is the end of the latest suspension that the monotonic clock omits, or wire.Past.
 	resumedAt time.Duration
+	// wasInitial is isInitial at the start of the latest comparison.
+	wasInitial bool
 
 	links                     link.Table[linkState]
 	comparison                comparison
@@ -156,13 +161,18 @@ type linkState struct {
 	head Head
 	// headStatedAt is when the link last showed that it has no rotation beyond the tip or head.
 	headStatedAt time.Duration
+	// headQueriedAt is the time of the latest queryHead, or wire.Past. needsConfirmedHead marks such a query of the link.
+	headQueriedAt      time.Duration
+	needsConfirmedHead bool
 	// isChainOnly marks a certificate from an unknown issuer, which proves no identity.
 	isChainOnly bool
 	// isProvisional marks a link that was opened after its issuer was retired, while the page that must list
 	// its certificate is missing.
 	isProvisional bool
-	isBlocked     bool
-	closeAt       time.Duration // while blocked
+	// awaitsPage is the result of IsPageAwaited.
+	awaitsPage bool
+	isBlocked  bool
+	closeAt    time.Duration // while blocked
 
 	// isStuck marks a head that the link has failed to prove, or that is on another branch.
 	isRequested, isStuck bool
@@ -215,7 +225,7 @@ func New(now time.Duration, config Config) *Synchronizer {
 	s.reports.refreshAt, s.reportPacer = wire.Never, newReportPacer(0)
 	s.scheduleReportRefresh()
 	s.comparison = comparison{isActive: true, startedAt: now, linkedAt: now}
-	s.deadline = now
+	s.deadline, s.wasInitial = now, s.isInitial()
 	return s
 }
 
@@ -260,6 +270,7 @@ func (s *Synchronizer) HandleLinkUp(now time.Duration, l *link.Link) {
 	wasIsolated := s.isIsolated()
 	state := s.links.Add(l)
 	state.head, state.headStatedAt, state.servingBudget = head, now, wire.NewBudget(servingRate, servingBurst)
+	state.headQueriedAt = wire.Past
 	state.noteClaim(now)
 	if !s.admitLink(l, state) {
 		return
@@ -371,6 +382,7 @@ func (s *Synchronizer) update(now time.Duration) {
 			s.requestAmendments(l, state)
 		}
 	}
+	s.answerHeadQueries()
 	s.requestPages()
 	s.fetchOfferedAmendment()
 	s.exchangeReports()

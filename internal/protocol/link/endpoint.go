@@ -65,6 +65,8 @@ type Config struct {
 	CleartextKinds []wire.Kind
 	// FilterOutgoing, if not nil, may change each message or drop it by returning false. Only test drivers set it.
 	FilterOutgoing func(*Link, *Message) bool
+	// IsWithheld, if not nil, makes Send refuse the messages of a kind that the remote peer must not get yet.
+	IsWithheld func(l *Link, kind wire.Kind) bool
 	// BuildWrapper, if not nil, sees each message that has an OrderPrefix. Unless it returns nil, the message is sent
 	// with the kind wire.KindSuccessor, after the result and its own kind. Cancel still knows it by its own kind.
 	BuildWrapper func(l *Link, orderPrefix uint64) []byte

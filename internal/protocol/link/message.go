@@ -153,7 +153,7 @@ func (q *frameQueue) postponeYielding() {
 
 // Send queues a message. It returns false if the link is closed, or the message is above a size or queue limit.
 func (l *Link) Send(message Message) bool {
-	if l.closed {
+	if isWithheld := l.endpoint.config.IsWithheld; l.closed || isWithheld != nil && isWithheld(l, message.Kind) {
 		return false
 	}
 	if filter := l.endpoint.config.FilterOutgoing; filter != nil {

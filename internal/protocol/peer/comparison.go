@@ -9,14 +9,12 @@ import (
 )
 
 func (p *Peer) getWitnessContact(since time.Duration) chain.WitnessContact {
-	contact, status := p.witnesses.GetWitnessContact(since), p.checkpoints.GetStatus(p.now)
-	contact.HasCheckpoint = status.IsCurrent && status.Age <= p.now-since
-	return contact
+	return p.witnesses.GetWitnessContact(since)
 }
 
-// reportWitnessLink tells the chain about a new link, if this peer has dialed a witness.
+// reportWitnessLink tells the chain about a new link, if it leads to a witness.
 func (p *Peer) reportWitnessLink(now time.Duration, l *link.Link) {
-	if l.IsInitiator() && slices.Contains(p.witnesses.GetWitnessContact(now).Links, l) {
+	if slices.Contains(p.witnesses.GetWitnessContact(now).Links, l) {
 		p.chain.HandleWitnessLinkUp(now, l)
 	}
 }

@@ -27,7 +27,7 @@ func (p *Peer) AssessOrder(now time.Duration, id record.OrderID, targets []strin
 	if entry.Damaged && assessment.Hold == eligibility.HoldNone && entry.IssuedAt >= p.orderSet.WindowStart() { // No peer lists an older one.
 		assessment.Hold = eligibility.HoldRepair
 	}
-	if assessment.Hold == eligibility.HoldNone && p.chain.IsOmittedFromSeal(&entry) {
+	if assessment.Hold == eligibility.HoldNone && (p.chain.IsOmittedFromSeal(&entry) || p.chain.IsSealAwaited(&entry)) {
 		assessment.Hold = eligibility.HoldUnsealed
 	}
 	if assessment.Hold == eligibility.HoldNone && p.isSuccessorBeingPublished(&entry, targets) {

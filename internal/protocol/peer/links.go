@@ -11,6 +11,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/successor"
 	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/internal/protocol/witness"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -156,6 +157,15 @@ func (p *linkHandler) dispatchMessage(now time.Duration, l *link.Link, kind wire
 		p.config.Logger.Debug("message refused", "device", l.Certificate().Name, "error", err)
 	}
 	return err
+}
+
+// isWithheld keeps the messages that offer or carry an order from a certificate that a retirement may exclude.
+func (p *Peer) isWithheld(l *link.Link, kind wire.Kind) bool {
+	switch kind {
+	case transfer.KindOffer, transfer.KindEnvelope, transfer.KindPiece, successor.KindHeader, witness.KindListing:
+		return p.chain.IsPageAwaited(l)
+	}
+	return false
 }
 
 // isKnownLeaf reports whether a measurement, or before the first one the stated class, makes this peer a leaf.

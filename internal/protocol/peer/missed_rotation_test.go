@@ -6,29 +6,18 @@ import (
 	"testing"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/protocol/witness"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
-	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
 )
 
 func TestBackdatedOrderIsHeldIfTheClocksAnswerAfterTheRotation(t *testing.T) {
 	t.Parallel()
 	f := newTestFleet(t, 1)
-	gateway := f.addClockedWitnesses(0)[0]
-	station := f.addClockedStation(0, gateway)
-	genuine, forged, sealed := f.newDatedOrder("mode", 32), f.newDatedOrder("intake", 31), f.newOrder(100)
-	f.requirePublication(gateway, genuine.File, nil)
-	f.settle()
-	setOffline(true, station)
-	f.requirePublication(gateway, sealed.File, nil)
-	draft := record.RotationDraft{SealedOrders: credentials.ListSealEntries(sealed), IssuedAt: credentials.Epoch + f.Now().Milliseconds()}
-	_, rotation := f.keys.Rotate(credentials.RotationOptions{ReplaceCount: 1, Draft: draft})
-	f.requirePublication(gateway, rotation, nil)
-	f.settle()
-	f.requirePublication(station, forged.File, nil)
+	station, gateway, genuine, forged := f.addBackdatedStation(0)
 	station.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool {
 		return kind != witness.KindTime || station.Chain().Generation() == 2
 	}
@@ -39,32 +28,128 @@ func TestBackdatedOrderIsHeldIfTheClocksAnswerAfterTheRotation(t *testing.T) {
 	f.requireUnsealed(station, genuine, false)
 }
 
-func TestWitnessWhoseComparisonTimedOutConfirmsNoHead(t *testing.T) {
+// The witness with the rotation returns 7 s after the station, which a stale witness has answered at once.
+func TestStaleWitnessDoesNotEndTheComparison(t *testing.T) {
+	t.Parallel()
+	for name, restartStale := range map[string]func(f *testFleet, stale, current *testPeer){
+		"its comparison has timed out": func(f *testFleet, stale, current *testPeer) { f.restart(stale, current) },
+		"its disk is empty":            func(f *testFleet, stale, current *testPeer) { f.restore(stale, nil, current) },
+		// Its head has no flags, like that of the second release.
+		"it has no witness": func(f *testFleet, stale, _ *testPeer) { f.restart(stale) },
+	} {
+		for _, isRestarted := range []bool{true, false} {
+			t.Run(fmt.Sprintf("%s/station restarted %v", name, isRestarted), func(t *testing.T) {
+				t.Parallel()
+				f := newTestFleet(t, 1)
+				f.LossRate = 0
+				current := f.addPeer(wiredClass)
+				stale := f.addPeer(wiredClass, current)
+				neighbor, station := f.addPeer(wiredClass, current, stale), f.addPeer(cellularClass, current, stale)
+				attackers, sealed, forged := f.addPeers(1, wiredClass, station), f.newOrder(100), f.newOrder(100)
+				f.requirePublication(current, sealed.File, nil)
+				f.settle()
+				setOffline(true, stale, neighbor, station, attackers[0])
+				f.rotateAt(current, sealed)
+				setOffline(true, current)
+				setOffline(false, stale, neighbor)
+				restartStale(f, stale, current)
+				f.restart(neighbor, current, stale)
+				f.Run(35 * time.Second)
+				if setOffline(false, station, attackers[0]); isRestarted {
+					f.restart(station, current, stale)
+				}
+				f.restart(attackers[0], station)
+				f.pushUntil(7*time.Second, forged, station, attackers)
+				setOffline(false, current)
+				if f.Run(liveDeadline); slices.Contains(station.deliveries, forged.ID) {
+					t.Errorf("deliveries %v, expected only %s", station.deliveries, sealed.ID)
+				}
+			})
+		}
+	}
+}
+
+func TestWitnessConfirmsHeadsAgainOnceItsOwnWitnessHasReturned(t *testing.T) {
 	t.Parallel()
 	f := newTestFleet(t, 1)
 	f.LossRate = 0
-	current := f.addPeer(wiredClass)
-	stale := f.addPeer(wiredClass, current)
-	neighbor, station := f.addPeer(wiredClass, current, stale), f.addPeer(cellularClass, current, stale)
-	attackers, sealed, forged := f.addPeers(1, wiredClass, station), f.newOrder(100), f.newOrder(100)
-	f.requirePublication(current, sealed.File, nil)
+	first := f.addPeer(wiredClass)
+	second := f.addPeer(wiredClass, first)
+	station := f.addPeer(cellularClass, first, second)
+	f.requirePublication(first, f.newOrder(100).File, nil)
 	f.settle()
-	setOffline(true, stale, neighbor, station, attackers[0])
-	f.rotateAt(current, sealed)
-	setOffline(true, current)
-	setOffline(false, stale, neighbor)
-	f.restart(stale, current)
-	f.restart(neighbor, current, stale)
-	f.Run(25 * time.Second)
-	setOffline(false, station, attackers[0])
-	f.restart(station, current, stale)
-	f.restart(attackers[0], station)
-	f.pushUntil(7*time.Second, forged, station, attackers)
-	setOffline(false, current)
-	f.Run(liveDeadline)
-	var err error
-	if slices.Contains(station.deliveries, forged.ID) {
-		err = fmt.Errorf("deliveries %v, expected only %s", station.deliveries, sealed.ID)
+	setOffline(true, first)
+	f.restart(second, first)
+	f.settle()
+	setOffline(false, first)
+	f.restart(first, second)
+	f.settle()
+	setOffline(true, first)
+	f.restart(station, first, second)
+	if !f.RunUntil(8*time.Second, func() bool { isAwaiting, _ := station.chain.IsAwaitingWitness(); return !isAwaiting }) {
+		t.Error("the station still awaits a witness after 8 s")
 	}
-	knownbug.ExpectFailure(t, "K37", err)
+}
+
+// addBackdatedStation returns an offline station with the given clock error, which has got a genuine order before
+// the gateway's rotation, and a backdated one after it.
+func (f *testFleet) addBackdatedStation(clockOffset time.Duration) (station, gateway *testPeer, genuine, forged credentials.Order) {
+	gateway = f.addClockedWitnesses(0)[0]
+	station = f.addClockedStation(clockOffset, gateway)
+	genuine, forged = f.newDatedOrder("mode", 32), f.newDatedOrder("intake", 31)
+	sealed := f.newOrder(100)
+	f.requirePublication(gateway, genuine.File, nil)
+	f.settle()
+	setOffline(true, station)
+	f.requirePublication(gateway, sealed.File, nil)
+	draft := record.RotationDraft{SealedOrders: credentials.ListSealEntries(sealed), IssuedAt: credentials.Epoch + f.Now().Milliseconds()}
+	_, rotation := f.keys.Rotate(credentials.RotationOptions{ReplaceCount: 1, Draft: draft})
+	f.requirePublication(gateway, rotation, nil)
+	f.settle()
+	f.requirePublication(station, forged.File, nil)
+	return station, gateway, genuine, forged
+}
+
+func TestBackdatedOrderIsHeldWithoutTheClocksOfWitnesses(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	station, gateway, genuine, forged := f.addBackdatedStation(0)
+	station.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool { return kind != witness.KindTime }
+	f.restart(station, gateway)
+	setOffline(false, station)
+	for range 2 {
+		f.settle()
+		f.requireUnsealed(station, forged, true)
+		f.requireUnsealed(station, genuine, false)
+		f.restart(station, gateway)
+	}
+}
+
+func TestSlowStationHoldsABackdatedOrderWhileTheClocksDisagree(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	station, gateway, _, forged := f.addBackdatedStation(-24 * time.Hour)
+	setOffline(false, station)
+	for range 2 {
+		f.settle()
+		f.requireUnsealed(station, forged, true)
+		f.restart(station, gateway)
+	}
+}
+
+func TestOrderIsHeldWhileItsRotationIsNotInUse(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	f.LossRate = 0
+	dead, neighbor, station := f.addPeer(wiredClass), f.addPeer(wiredClass), f.addPeer(cellularClass)
+	forged := f.newOrder(100)
+	f.requirePublication(station, forged.File, nil)
+	f.rotateAt(neighbor)
+	setOffline(true, dead)
+	station.setWitnesses(dead)
+	f.restart(station, neighbor)
+	f.Run(5 * time.Second)
+	if hold := station.assessOrder(forged.ID).Hold; hold != eligibility.HoldUnsealed || station.Chain().Generation() != 1 {
+		t.Errorf("hold %v at generation %d, expected HoldUnsealed during the comparison", hold, station.Chain().Generation())
+	}
 }

@@ -117,7 +117,7 @@ func New(now time.Duration, config Config) (*Peer, error) {
 		}
 	}
 	linkConfig.SavedState, linkConfig.SaveState = config.State[accessName], func(encoded []byte) { p.saveState(accessName, encoded) }
-	linkConfig.CleartextKinds = checkpoint.CleartextKinds
+	linkConfig.CleartextKinds, linkConfig.IsWithheld = checkpoint.CleartextKinds, p.isWithheld
 	p.endpoint = link.NewEndpoint(linkConfig, (*linkHandler)(p))
 	p.endpoint.SetTime(now)
 
@@ -132,6 +132,7 @@ func New(now time.Duration, config Config) (*Peer, error) {
 		IsDialing: p.endpoint.Sessions().IsDialing, ReserveDownlink: p.endpoint.ReserveDownlink, SaveState: p.saveState,
 		OnUnblocked: p.handleUnblocked, OnVerified: (*linkHandler)(p).handleVerifiedLink, EstimateWallTime: p.EstimateWallTime,
 		OnChainChanged: p.handleChainChanged, OnSealChanged: p.handleChainChanged, OnCertificatesChanged: p.handleCertificatesChanged,
+		IsFirstLog: config.LogEpoch == 0 || config.IsNeverRun, WallClock: config.WallClock,
 	})
 	p.orderSet = orderset.New(orderset.Config{
 		Index: config.Index, Authority: p.chain, Logger: config.Logger,

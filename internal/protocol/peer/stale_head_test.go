@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/chain"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
-	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 )
 
 func TestWitnessThatIsComparingItsHeadConfirmsNone(t *testing.T) {
@@ -76,9 +74,22 @@ func TestOnlinePeerGivesAnExcludedCertificateNoOrder(t *testing.T) {
 	f.retireEnrollmentKeyAt(witness, 5000)
 	f.peers = append(f.peers, excluded)
 	f.requireDelivery(f.publishNewOrder(witness), liveDeadline, online)
-	var violation error
 	if f.settle(); len(excluded.deliveries) > 0 {
-		violation = fmt.Errorf("the excluded device got %v", excluded.deliveries)
+		t.Errorf("the excluded device got %v", excluded.deliveries)
 	}
-	knownbug.ExpectFailure(t, "M5", violation)
+}
+
+func TestListedNeighborGetsWithheldOrdersOnceItsPageArrives(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	witness := f.addListedPeer(wiredClass)
+	online := f.addListedPeer(cellularClass, witness)
+	listed := f.addListedPeer(cellularClass, online)
+	f.Run(2 * time.Minute)
+	pagesAllowedAt := f.Now() + 10*time.Second
+	online.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool {
+		return kind != chain.KindPages || f.Now() >= pagesAllowedAt
+	}
+	f.retireEnrollmentKeyAt(witness, 5000)
+	f.requireDelivery(f.publishNewOrder(witness), liveDeadline, online, listed)
 }

@@ -2,7 +2,6 @@ package peer
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
@@ -81,9 +80,7 @@ func TestRotationOfASlowClockHoldsNoGenuineOrder(t *testing.T) {
 	_, rotation := f.keys.Rotate(credentials.RotationOptions{ReplaceCount: 1, Draft: draft})
 	f.requirePublication(entry, rotation, nil)
 	f.settle()
-	var violation error
 	if hold := station.assessOrder(genuine.ID).Hold; hold == eligibility.HoldUnsealed {
-		violation = fmt.Errorf("hold %v, expected none", hold)
+		t.Errorf("hold %v, expected none", hold)
 	}
-	knownbug.ExpectFailure(t, "M1", violation)
 }

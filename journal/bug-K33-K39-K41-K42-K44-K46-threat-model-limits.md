@@ -5,14 +5,14 @@
 **K33.** Open. It breaks the catch-up in 2 minutes, and the promise of no servers. No fix is possible: an empty disk holds only the enrolled addresses, and any lookup service is another such address.
 Test: `TestWipedStationCatchesUpWithoutBootstrapPeers`.
 
-**K39.** Open; no fix was attempted. It breaks "a confirmed order survives its entry peer" and "no answer claims more than is known". The reported skip is within the promises.
+**K39.** Open; see [the proof](bug-K39-hostile-witness.md). It breaks "a confirmed order survives its entry peer" and "no answer claims more than is known". The reported skip is within the promises.
 A peer can always discard what it has proved to hold, so only more independent witnesses help. A spur has one, and elsewhere requiring two makes one dead witness of two stop every confirmation.
 Test: `TestOrderThatAHostileWitnessConfirmsIsOnAnotherDisk`, which shows the false confirmation only.
 
 **K41.** No promise breaks if the attacker has the access link. The deadline needs an honest path, and an actuator is protected only from orders whose successor its peer or an honest
 delivering neighbor knew. The peer stops being current, as promised. An eclipse by neighbors is listed as K42.
 
-**K42.** Open; no fix was attempted. It breaks delivery despite hostile peers while no witness is in reach. Until the retirement, a minted certificate is indistinguishable from a real one,
+**K42.** Open; see [the proof](bug-K42-minted-neighbors.md). It breaks delivery despite hostile peers while no witness is in reach. Until the retirement, a minted certificate is indistinguishable from a real one,
 so no selection can prefer the real ones. Filling the table of reports with false orders also needs M old keys, which the first assumption excludes.
 Test: `TestStationAmongMintedIdentitiesGetsAnOrderWithoutWitnesses`. It starts with the station surrounded, and does not model the selection.
 

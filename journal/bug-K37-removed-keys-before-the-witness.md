@@ -7,8 +7,7 @@
 **Cause.** The comparison of heads ended as soon as no handshake was in progress, which a failed dial brings about. An outage that the links
 survived began no comparison at all.
 
-**Fix.** The comparison also needs a witness's head, from a handshake, from a question on a surviving link, or from a checkpoint issued
-since. It ends 10 s after the first link, or after up to 20 s with a long saved round trip or while a witness answers. The witness service
+**Fix.** The comparison also needs a witness's head, from a handshake or from a question on a surviving link. It ends 10 s after the first link, or after up to 20 s with a long saved round trip or while a witness answers. The witness service
 opens the links, and its questions about clocks and recovery share them.
 
 **Alternatives and wrong guesses.** The round trip was not saved anywhere, and a LAN neighbor lowered the overlay's guess below the time
@@ -21,3 +20,8 @@ rotation, where orders must flow. That case has no fix, and stays in the known i
 
 **Cost.** Without a live witness, the first delivery after a start or an outage waits 10 to 20 s instead of 1 to 10 s. An outage costs a
 handshake with a witness.
+
+## Why it stays open
+
+Proof: take two histories. In one, nobody has rotated, all witnesses are dead, and a neighbor offers a genuine order. In the other, the rotation is beyond the station's reach, and a neighbor offers
+an order of the removed keys. The station's disk and packets are the same. The first demands a delivery within 30 s, and the second forbids it. A device's first start beside a new witness, with another address silent, is the same pair with a shorter wait.

@@ -13,3 +13,8 @@ removed keys. Only the administrators can decide, by a supplement or a new order
 `TestHeaderOfRemovedKeysSupersedesNoOrderOfTheCurrentGeneration` shows the limit of the effect.
 
 **Verdict** of an independent tester (a model) of the trust fixes: K10 breaks no promise. Orders of a superseded generation may be refused, an unsealed order needs adoption, an incomplete order supersedes, and the skip is reported. This does not cover K38.
+
+## Why it stays open
+
+Proof: in one history, M administrators sign "close" in a partition before the rotation, and it misses the seal. In the other, a thief signs the same header afterwards. The station has the same sealed "open", header and chain in both.
+In the first it must not hand out "open", whose successor it has verified. In the second it must. It takes the choice that is reported and that a supplement or a new order ends.

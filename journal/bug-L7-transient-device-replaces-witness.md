@@ -7,3 +7,8 @@
 - **Test.** `TestDeviceThatLeftTheAddressOfAWitnessIsReportedAndConfirmsNothing`, which fails without that audit.
 - **Open.** The station cannot tell this from a witness that has moved while a stranger took its address, so it cannot choose the real one. It also notices
   the conflict only at an audit or a link. The end of that test is the expected failure.
+
+## Why it stays open
+
+Proof: the station has only an address, and certificates do not name a role. In one history a stranger answers there first and moves away, and the witness returns. In the other the witness answers first and moves away, and a stranger takes the address.
+The station sees the same two valid certificates in the same order, and must count the second device in one history and never in the other. Only a fingerprint from outside the network separates them.

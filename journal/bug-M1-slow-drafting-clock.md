@@ -8,8 +8,9 @@
 
 **Fix.** `rotation create` refuses that clock. Raising the rotation's time instead was rejected, since an undiscounted postdated order would then date the rotation.
 
-**Test.** `TestDraftTimeIsRefusedIfPeersWouldInferAnEarlierSeal`.
+Peers also read existing rotations differently. If a seal ends over an hour after its rotation's time, and begins inside the window of that end, either the clock was slow or the newest order was postdated.
+The orders between the two possible starts are then judged by their arrival, like backdated ones.
 
-**Cost and limits.** The orders that an existing rotation of this kind omits need a supplement.
+**Test.** `TestDraftTimeIsRefusedIfPeersWouldInferAnEarlierSeal`, and `TestRotationOfASlowClockHoldsNoGenuineOrder`, which fails without the second part.
 
-The remaining case is a known issue, with the expected failure `TestRotationOfASlowClockHoldsNoGenuineOrder`.
+**Cost.** For such a seal, an arrival counts as late only after the newest sealed issue time, once that has passed.

@@ -12,4 +12,7 @@
 
 **Cost and limits.** In such a state, a true revocation that the false head carries and the true chain omits ends with the pin, as in that release.
 
-The remaining case is a known issue, with the expected failure `TestPinKeepsTheTrueRevocationsOfAStateWithoutGenerations`.
+## Why it stays open
+
+Proof: `TestPinVoidsTheFalseRevocationsOfAStateWithoutGenerations` and the expected failure `TestPinKeepsTheTrueRevocationsOfAStateWithoutGenerations` start from the same disk: a false rotation that lists a key, and that key in the state.
+The second release deleted the signed revocation at the rotation. Both then pin the same chain. One must admit the key, which may be a witness's, and the other must refuse it. No neighbor can prove the revocation either (T10).

@@ -10,6 +10,4 @@
 
 **Test.** `TestBackdatedOrderThatArrivedAfterARotationIsHeld`.
 
-**Cost and limits.** It needs an agreed time when the rotation arrives, and after a restart a right delivery time. `audit verify` does not use this list.
-
-The remaining cases are part of the known issue K37.
+**Cost and limits.** See [I8](bug-I8-backdated-order-without-clocks.md), which removed the need for an agreed time and extended the check to `audit verify`.

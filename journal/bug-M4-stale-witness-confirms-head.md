@@ -10,6 +10,4 @@
 
 **Test.** `TestWitnessThatIsComparingItsHeadConfirmsNone`.
 
-**Cost and limits.** With another witness down, such a station waits about 10 s. A witness with no order and no rotation sets no flag, so that a new network starts at once. Nor does one of the second release.
-
-The remaining cases are part of the known issue K37.
+**Cost and limits.** With another witness down, such a station waits about 10 s. [I9](bug-I9-timed-out-witness-confirms-head.md) covers the other stale witnesses.

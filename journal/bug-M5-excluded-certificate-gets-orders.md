@@ -6,11 +6,12 @@
 
 **Cause.** A link that was open when the rotation arrived counted as older than the retirement.
 
-**Fix.** Within 40 s of its return, a peer closes the links whose page is missing. Their next handshake makes them provisional. Delaying the orders instead needs a timeout, after which they would leak.
+**Fix.** While the page that must list a certificate is missing, its open link may supply orders, but the peer sends it no offer, envelope, piece, header or listing. There is no timeout.
+When the page arrives, the peer closes the link or reconciles with it.
 
-**Test.** `TestReturningPeerGivesAnExcludedCertificateNoOrder`.
+**Wrong guess.** The first fix closed such links, only at a peer that had just returned, and not those of witnesses. It assumed that withholding needs a timeout, or would stop the fleet.
+Only the sender needs the page, and each neighbor holds its own. That special case is gone.
 
-**Cost and limits.** One more handshake for each link. The links of witnesses stay open, as do all at a peer that was online for the retirement.
-A station that cannot fetch its pages has no other neighbors. Behind the policer of the reproduction, its links to the witnesses timed out too, with and without this change.
+**Test.** `TestOnlinePeerGivesAnExcludedCertificateNoOrder`, which fails without the fix, `TestReturningPeerGivesAnExcludedCertificateNoOrder` and `TestListedNeighborGetsWithheldOrdersOnceItsPageArrives`.
 
-The remaining case is a known issue, with the expected failure `TestOnlinePeerGivesAnExcludedCertificateNoOrder`.
+**Cost.** Right after a retirement, an order waits at each hop for one page of 4 to 32 KiB.

@@ -6,9 +6,8 @@
 
 **Cause.** The new owner inherits the pruned entry, and no pruned entry is fetched again.
 
-**Fix.** A start with another owner deletes the pruned segments that reach into the retention window, so their orders come again as a recovered backlog. `device install` marks a store
-without an owner as another device's. Deleting the whole log would lose publications that have not spread. Treating the entries as damaged would hold the consumers for good if no peer has them.
+**Fix.** That of [G23](bug-G23-setpoint-pruned-before-it-is-due.md), its general form.
 
-**Cost.** The remaining entries are renumbered, and `lost_count` counts the deleted ones.
+**Replaced attempt.** A start with another owner deleted the pruned segments of the retention window. That worked, but renumbered the log, raised `lost_count`, and did not help a new consumer or group.
 
-**Tests.** `TestAnotherOwnerInheritsNoPrunedEntry`, with a power loss at each step, and `TestEndEpochDiscardsThePrunedEntriesOfAnUnknownOwner`.
+**Test.** `TestReusedUnitGetsASetpointThatItPrunedAsAnotherStation`. It replaces an expected failure of the store, which demanded that no pruned entry is inherited.

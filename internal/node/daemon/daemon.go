@@ -18,6 +18,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/node/datadir"
@@ -69,6 +70,8 @@ type Daemon struct {
 	branchError error
 	// listenErrors holds, by name, the error of each listener that is not open yet.
 	listenErrors sync.Map
+	// awaitedPruned holds the pruned orders that the core is fetching again.
+	awaitedPruned atomic.Pointer[[]record.OrderID]
 
 	socket io.Closer
 	loop   *eventLoop

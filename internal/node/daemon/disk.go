@@ -184,6 +184,7 @@ func (d *Daemon) appendOrders(writes []orderset.Write) {
 	orders, ids := make([]store.Order, len(writes)), listOrderIDs(writes)
 	for index, write := range writes {
 		orders[index] = store.Order{Order: write.Order, Payload: write.Payload, Published: write.Origin == orderset.OriginPublish}
+		orders[index].IsAwaited = slices.Contains(d.listAwaitedPruned(), ids[index])
 	}
 	entries, err := d.store.Append(d.options.Now(), orders)
 	d.Call(func(now time.Duration, core *peer.Peer) { core.HandleOrdersWritten(now, ids, markDiskError(err)) })

@@ -46,6 +46,7 @@ func (d *Daemon) GetStatus() client.Status {
 	}
 	status.Synchronized = isSynchronized(&core)
 	status.Problems = append(status.Problems, d.listStartProblems()...)
+	status.Problems = append(status.Problems, d.listPrunedProblems()...)
 	status.Problems = append(status.Problems, d.consumers.ListProblems()...)
 	d.addUnsealedReports(&status, core.Chain.Reports)
 	status.Healthy = len(status.Problems) == 0

@@ -75,6 +75,7 @@ func (l *Log) applyOptions(state *consumerState, sequence uint64, assess eligibi
 	}
 	if d.skipReason = d.findSkipReason(&options); d.skipReason != "" {
 		d.action = actionSkip
+		l.awaitPrunedSetpoint(state, &d)
 	} else if d.Hold != eligibility.HoldNone {
 		d.action = actionWait
 	}

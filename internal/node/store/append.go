@@ -27,13 +27,16 @@ type Order struct {
 	Payload []byte
 	// Published flags an order that was handed to this peer locally.
 	Published bool
+	// IsAwaited flags a pruned order that was fetched again for a consumer.
+	IsAwaited bool
 }
 
 // pendingRecord is a record before it has a sequence number and a location.
 type pendingRecord struct {
 	recordHeader
-	envelope []byte
-	payload  []byte // nil if inline
+	envelope       []byte
+	payload        []byte // nil if inline
+	replacesPruned bool
 }
 
 // activeSegment holds the open files of the last segment.
@@ -44,7 +47,7 @@ type activeSegment struct {
 }
 
 // Append delivers a batch of orders, and returns the entries that it added. An order that the log already holds adds
-// none, and is stored again under its sequence number if its record is damaged, or is pruned and the order is Published.
+// none, and is stored again under its sequence number if its record is damaged, or is pruned and the order is Published or IsAwaited.
 // So is one with other signatures, because the stored ones may be of a branch that a pin abandoned.
 // Readers see an order only after its sync. After an error they see none of the batch, or under a disk cap only the
 // returned entries, and Append may be called again.
@@ -63,7 +66,7 @@ func (s *Store) Append(deliveredAt time.Time, orders []Order) ([]Entry, error) {
 		if header.Generation < s.legacyGeneration {
 			records[index].flags |= flagRecovered
 		}
-		if order.Published {
+		if records[index].replacesPruned = order.Published || order.IsAwaited; order.Published {
 			records[index].flags |= flagPublished
 		}
 		if batchSize += records[index].bodySize(); batchSize > MaxBatchSize {
@@ -196,7 +199,7 @@ func (s *Store) assignSequences(records []pendingRecord) []pendingRecord {
 			lastSequence++
 			sequence, pending.startID = lastSequence, s.startID
 		} else {
-			if envelope, _, err := s.ReadOrder(pending.id); err == nil && bytes.Equal(envelope, pending.envelope) || errors.Is(err, ErrPruned) && pending.flags&flagPublished == 0 {
+			if envelope, _, err := s.ReadOrder(pending.id); err == nil && bytes.Equal(envelope, pending.envelope) || errors.Is(err, ErrPruned) && !pending.replacesPruned {
 				continue
 			}
 			original, _ := s.getMetadata(sequence)

@@ -10,7 +10,7 @@ import (
 )
 
 // EndEpoch makes the next Open of the store in directory start a recovery. A missing store is not an error.
-// A store that names no owner then counts as another device's, since Open could not tell whose it is.
+// It removes the consumers of a store that names no owner, since Open could not tell whose they are.
 // It fails with ErrLocked while the store is open, since that process would write its marker again.
 func EndEpoch(directory string) error {
 	lock, err := lockFileAndDirectory(filepath.Join(directory, LockFileName), os.Open)
@@ -26,17 +26,11 @@ func EndEpoch(directory string) error {
 	if err := removeFilesByPrefix(stateDirectory, markerPrefix); err != nil {
 		return err
 	}
-	ownerPath := filepath.Join(stateDirectory, ownerStateName+stateExtension)
-	if _, _, err := readStateFile(OSFileSystem{}, ownerPath); !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, ErrDamaged) {
-		return err
+	_, _, err = readStateFile(OSFileSystem{}, filepath.Join(stateDirectory, ownerStateName+stateExtension))
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrDamaged) {
+		return removeFilesByPrefix(stateDirectory, consumerStatePrefix)
 	}
-	if err := removeFilesByPrefix(stateDirectory, consumerStatePrefix); err != nil {
-		return err
-	}
-	if err := writeStateFile(OSFileSystem{}, ownerPath, []byte(unknownOwner)); !errors.Is(err, fs.ErrNotExist) && !isUnreadable(err) {
-		return err
-	}
-	return nil
+	return err
 }
 
 func removeFilesByPrefix(directory, prefix string) error {

@@ -16,7 +16,7 @@ func (s *Store) load() error {
 	if err != nil {
 		return err
 	}
-	isOriginal, err := s.loadLog(&evidence)
+	isOriginal, err := s.loadLog(&evidence.markers)
 	if err != nil {
 		return err
 	}
@@ -38,11 +38,8 @@ func (s *Store) load() error {
 
 // loadLog builds the table from the segment files and repairs what a crash left.
 // isOriginal is that of loadLastSegment, and false for an empty log.
-func (s *Store) loadLog(evidence *epochEvidence) (isOriginal bool, err error) {
+func (s *Store) loadLog(markers *markerListing) (isOriginal bool, err error) {
 	segments, err := s.listSegments()
-	if err == nil && s.hasOtherOwner(evidence) {
-		segments, err = s.discardPrunedSegments(segments)
-	}
 	if err != nil {
 		return false, err
 	}
@@ -51,7 +48,7 @@ func (s *Store) loadLog(evidence *epochEvidence) (isOriginal bool, err error) {
 		summary := &segments[index]
 		var records []recordHeader
 		if index == len(segments)-1 && !summary.pruned {
-			records, isOriginal, err = s.loadLastSegment(summary, &evidence.markers)
+			records, isOriginal, err = s.loadLastSegment(summary, markers)
 		} else {
 			records, err = s.loadSealedSegment(summary)
 		}

@@ -35,7 +35,7 @@ func TestSignedOrdersAreReadBackWithTheirMetadata(t *testing.T) {
 		t.Error("an order was appended without its payload")
 	}
 	for index, order := range orders {
-		_, err := s.Append(time.UnixMilli(7), []Order{{order.Verified, order.Payload, index == 1}})
+		_, err := s.Append(time.UnixMilli(7), []Order{{Order: order.Verified, Payload: order.Payload, Published: index == 1}})
 		requireNoError(t, err)
 	}
 	requireNoError(t, s.Close())

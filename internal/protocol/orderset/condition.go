@@ -90,13 +90,13 @@ func (l *OrderSet) markDamaged(ids []record.OrderID, isDamaged bool) {
 	}
 }
 
-// SetDamaged takes all orders that the disk cannot read now, and returns those that it can read again.
+// SetDamaged takes all orders that must be fetched again, which may be pruned ones, and returns those that it can read again.
 func (l *OrderSet) SetDamaged(isDamaged map[record.OrderID]bool) (readableIDs []record.OrderID) {
 	var damagedIDs []record.OrderID
 	for entry := range l.index.Descending(Range{To: MaxKey}) {
 		if entry.Damaged && !isDamaged[entry.ID] && l.IsDurable(entry.ID) {
 			readableIDs = append(readableIDs, entry.ID)
-		} else if entry.IsReadable() && isDamaged[entry.ID] && l.IsDurable(entry.ID) {
+		} else if !entry.Damaged && isDamaged[entry.ID] && l.IsDurable(entry.ID) {
 			damagedIDs = append(damagedIDs, entry.ID)
 		}
 	}

@@ -90,6 +90,17 @@ func TestDashboardReportsUnsurveyedOrdersAfterItsStart(t *testing.T) {
 	page.waitForText("#stations", "valve: jammed")
 }
 
+func TestDashboardReportsAnUnsurveyedCommandThatHasExpired(t *testing.T) {
+	t.Parallel()
+	c, now := startCluster(t, 2), time.Now()
+	expiryTime := now.Add(5 * time.Second)
+	c.publishOrder(c.Peers[0], c.Network.SignOrder(record.Header{Subject: "dose", IssuedAt: now.UnixMilli(), ExpiresAt: expiryTime.UnixMilli(), OneShot: true}, nil))
+	c.publishOrder(c.Peers[0], c.Network.NewOrder("drill", now.Add(2*time.Second).UnixMilli(), nil))
+	time.Sleep(time.Until(expiryTime))
+	_, url := c.startDashboard(2, nil)
+	openPage(t, url).waitForText("#other-exceptions", "Not surveyed: 1 other order that expired in the last 24 hours.")
+}
+
 func TestDashboardDatesAndClearsTheWarningsOfOtherOrders(t *testing.T) {
 	t.Parallel()
 	m := startMockPeer(t, 1, "pump-")

@@ -2,11 +2,16 @@ package process
 
 import (
 	"errors"
+	"net"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/eclipse/paho.golang/paho"
+
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -58,4 +63,34 @@ func TestReturningSubscriberGetsNoPredecessorOfAnExpiredOrder(t *testing.T) {
 		violation = errors.New("the subscriber got a superseded order")
 	}
 	knownbug.ExpectFailure(t, "B25", violation)
+}
+
+func (c *cluster) newCommand(subject, payload string) credentials.Order {
+	return c.Network.SignOrder(record.Header{Subject: subject, IssuedAt: credentials.Epoch + int64(len(c.published)), OneShot: true}, []byte(payload))
+}
+
+func TestSubscriberGetsNoSecondFirstAttemptOfACommand(t *testing.T) {
+	t.Parallel()
+	b, c := startPersistentBroker(t), startCluster(t, 2)
+	c.startConsumer("mqtt", "--broker", "mqtt://127.0.0.1:"+b.port)
+	c.publishSirenCommand()
+	c.waitForResults(0, 0)
+
+	connection, err := net.Dial("tcp", "127.0.0.1:"+b.port)
+	requireSuccess(t, err)
+	hasMessage := make(chan struct{}, 1)
+	unacknowledging := paho.NewClient(paho.ClientConfig{Conn: connection, EnableManualAcknowledgment: true,
+		OnPublishReceived: []func(paho.PublishReceived) (bool, error){func(paho.PublishReceived) (bool, error) { hasMessage <- struct{}{}; return true, nil }}})
+	_, err = unacknowledging.Connect(t.Context(), &paho.Connect{ClientID: "scada", Properties: &paho.ConnectProperties{SessionExpiryInterval: paho.Uint32(600)}})
+	requireSuccess(t, err)
+	waitUntil(t, "the command", func() bool { return len(hasMessage) > 0 })
+	requireSuccess(t, connection.Close())
+
+	subscriber := b.subscribe("-c", "-i", "scada")
+	c.publishText("notice", "last")
+	var violation error
+	if subscriber.waitForOutput("orders/notice"); regexp.MustCompile(`orders/siren .*"attempt":1\b`).MatchString(subscriber.output.String()) {
+		violation = errors.New("the subscriber got the command as attempt 1 again")
+	}
+	knownbug.ExpectFailure(t, "B36", violation)
 }

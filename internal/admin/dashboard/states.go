@@ -9,6 +9,12 @@ import (
 	"marrowbasin.example/quorumcast/record"
 )
 
+const (
+	stateExpired = "expired"
+	// recentExpiryPeriod is about as long as a station reports an order that it has missed.
+	recentExpiryPeriod = 24 * time.Hour
+)
+
 // laterTargets holds what the later orders of one subject target.
 type laterTargets struct {
 	hasEveryDevice bool
@@ -92,7 +98,7 @@ func setStates(orders []orderView, fleet *roster.Roster, unsealedIDs []string) {
 		if slices.Contains(unsealedIDs, order.ID) {
 			order.State = "missed the seal"
 		} else if order.isInForce && !order.ExpiresAt.IsZero() && time.Now().After(order.ExpiresAt.Time) {
-			order.State, order.isInForce = "expired", false
+			order.State, order.isInForce = stateExpired, false
 		}
 	}
 }

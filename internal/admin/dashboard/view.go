@@ -71,8 +71,9 @@ type batchView struct {
 // orderSummary counts orders by the results of their latest surveys.
 type orderSummary struct {
 	UnsurveyedCount int `json:"unsurveyed_count"`
-	// UncheckedCount of the unsurveyed orders are in force.
+	// UncheckedCount of the unsurveyed orders are in force, and ExpiredCount were until recentExpiryPeriod ago or later.
 	UncheckedCount int `json:"unchecked_count"`
+	ExpiredCount   int `json:"expired_count"`
 	// ExceptionCount orders would have failed "coverage --wait", and every station had skipped SupersededCount for a later one.
 	ExceptionCount  int `json:"exception_count"`
 	SupersededCount int `json:"superseded_count"`
@@ -85,6 +86,8 @@ func (s *orderSummary) addOrder(order *orderView) {
 	if order.Counts == nil {
 		if s.UnsurveyedCount++; order.isInForce {
 			s.UncheckedCount++
+		} else if order.State == stateExpired && time.Since(order.ExpiresAt.Time) < recentExpiryPeriod {
+			s.ExpiredCount++
 		}
 		return
 	}

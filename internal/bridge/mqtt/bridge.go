@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -51,8 +52,12 @@ type forwarder struct {
 	options  Options
 	// forwardedSubjects have a setpoint that this process forwarded without retaining it.
 	forwardedSubjects map[string]bool
-	// subscriptionRefusal covers readRetainedIDs, and markerRefusal covers writeMarker.
-	subscriptionRefusal, markerRefusal refusalDetector
+	// The first two cover readRetainedIDs, and markerRefusal covers writeMarker.
+	orderSubscriptionRefusal, markerSubscriptionRefusal, markerRefusal refusalDetector
+	// repairBackoffs has the subjects during whose last repair the connection ended.
+	repairBackoffs map[string]repairBackoff
+	// hasRepairFailed means that the last connection ended in that way.
+	hasRepairFailed bool
 }
 
 // session is the forwarder during one connection.
@@ -61,6 +66,8 @@ type session struct {
 	broker      *brokerConnection
 	isRetaining bool
 	usesMarkers bool
+	// hasLeftovers means that the broker retains orders although this bridge does not, as after a change of its options.
+	hasLeftovers bool
 	// retainedIDs maps a topic to the ID of its retained order, or to "" if it has none. Other topics are unknown.
 	retainedIDs map[string]string
 	// doubtfulSubjects have a setpoint that is not retained, and that the broker may have lost.
@@ -84,7 +91,7 @@ func Run(ctx context.Context, consumer *client.Consumer, options Options) error 
 	if prefix := strings.ReplaceAll(options.TopicPrefix, "%", "_"); prefix == "" || escapeTopic(prefix) != prefix || !utf8.ValidString(prefix) {
 		return fmt.Errorf("topic prefix %q must not be empty or contain '+', '#' or unprintable characters", options.TopicPrefix)
 	}
-	b := &forwarder{consumer: consumer, options: options, forwardedSubjects: map[string]bool{}}
+	b := &forwarder{consumer: consumer, options: options, forwardedSubjects: map[string]bool{}, repairBackoffs: map[string]repairBackoff{}}
 	for delay := minReconnectDelay; ; delay = min(2*delay, maxReconnectDelay) {
 		startTime := time.Now()
 		err := b.runConnection(ctx)
@@ -123,6 +130,9 @@ func (b *forwarder) runConnection(parent context.Context) error {
 	if b.options.Retain && !s.isRetaining {
 		b.options.Logger.Warn("the broker does not support retained messages; forwarding without --retain")
 	}
+	if b.hasRepairFailed { // The broker may refuse many topics by disconnecting, so new orders go first.
+		s.repairTime, b.hasRepairFailed = time.Now().Add(repairInterval), false
+	}
 	ctx, cancel := context.WithCancel(parent)
 	defer cancel()
 	defer context.AfterFunc(broker.lifetime, cancel)()
@@ -138,25 +148,32 @@ func (b *forwarder) runConnection(parent context.Context) error {
 }
 
 // readBrokerState finds out which order of each subject the broker has got last, from the retained orders or the markers.
-func (s *session) readBrokerState(ctx context.Context) (err error) {
-	if s.broker.isRetainAvailable && s.subscriptionRefusal.startConnection() {
-		prefix := s.options.TopicPrefix
-		if !s.isRetaining {
-			prefix, s.usesMarkers = s.buildMarkerPrefix(), s.markerRefusal.startConnection()
-		}
-		s.retainedIDs, err = s.broker.readRetainedIDs(prefix)
-		s.subscriptionRefusal.recordRequest(err == nil)
+func (s *session) readBrokerState(ctx context.Context) error {
+	if err := s.addRetainedIDs(s.options.TopicPrefix, &s.orderSubscriptionRefusal); err != nil || s.isRetaining {
+		return err
 	}
-	if err != nil || s.isRetaining {
+	s.hasLeftovers = len(s.retainedIDs) > 0
+	s.usesMarkers = s.broker.isRetainAvailable && !s.markerSubscriptionRefusal.isRefused() && s.markerRefusal.startConnection()
+	if err := s.addRetainedIDs(s.buildMarkerPrefix(), &s.markerSubscriptionRefusal); err != nil {
 		return err
 	}
 	return s.findDoubtfulSubjects(ctx)
 }
 
+func (s *session) addRetainedIDs(prefix string, refusal *refusalDetector) error {
+	if !s.broker.isRetainAvailable || !refusal.startConnection() {
+		return nil
+	}
+	ids, err := s.broker.readRetainedIDs(prefix)
+	refusal.recordRequest(err == nil)
+	maps.Copy(s.retainedIDs, ids)
+	return err
+}
+
 // handleNextOrder waits for an order until ctx ends or a repair is due. Its acknowledgement outlasts parent.
 func (s *session) handleNextOrder(parent, ctx context.Context) error {
 	waitTime := time.Minute
-	if s.isRetaining || len(s.doubtfulSubjects) > 0 {
+	if s.isRetaining || s.hasLeftovers || len(s.doubtfulSubjects) > 0 {
 		waitTime = time.Until(s.repairTime)
 	}
 	delivery, isFound, err := s.consumer.PollNext(ctx, waitTime)
@@ -174,8 +191,8 @@ func (s *session) attemptDelivery(delivery client.Delivery) (client.Acknowledgem
 	receiveTime := time.Now()
 	if delivery.OneShot { // It is not sent twice, so it must not enter a dead connection.
 		err := s.broker.sendPing()
-		if topic := buildTopic(s.options.TopicPrefix, delivery.Subject); err == nil && s.isRetaining && s.retainedIDs[topic] != "" {
-			err = s.removeRetainedMessage(topic) // Each new subscription would get that setpoint, and undo the command.
+		if err == nil && !s.isRepairDeferred(delivery.Subject) { // After a refusal, the command fails instead of blocking others.
+			err = s.recordRepairFailure(delivery.Subject, s.removeRetainedPredecessor(delivery))
 		}
 		if err != nil || delivery.ExpiresInSeconds != nil && *delivery.ExpiresInSeconds > 0 && computeRemainingLifetime(delivery, receiveTime) <= 0 {
 			return client.Acknowledgement{ID: delivery.ID, Attempt: delivery.Attempt, Result: client.ResultUnstarted}, err
@@ -199,6 +216,9 @@ func (s *session) forwardOrder(delivery client.Delivery, receiveTime time.Time) 
 		return err
 	}
 	message.Retain = message.Retain && s.isRetaining
+	if err := s.removeRetainedPredecessor(delivery); err != nil {
+		return err
+	}
 	if err = s.broker.publishMessage(message); err == nil && !s.isRetaining && !delivery.OneShot && !delivery.Superseded {
 		s.writeMarker(delivery)
 	}

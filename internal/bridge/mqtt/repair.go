@@ -8,8 +8,17 @@ import (
 	"marrowbasin.example/quorumcast/client"
 )
 
-// repairInterval is how often the bridge looks for orders that the peer has skipped, which it never hands out.
-const repairInterval = 2 * time.Second
+const (
+	// repairInterval is how often the bridge looks for orders that the peer has skipped, which it never hands out.
+	repairInterval = 2 * time.Second
+	// The delay after a repair that ended the connection doubles from repairInterval up to maxRepairDelay.
+	maxRepairDelay = time.Hour
+)
+
+type repairBackoff struct {
+	delay     time.Duration
+	retryTime time.Time
+}
 
 // repairBroker makes the broker hold the current orders. After a crash, a broker returns with the messages of its last save.
 func (s *session) repairBroker(ctx context.Context) error {
@@ -17,14 +26,20 @@ func (s *session) repairBroker(ctx context.Context) error {
 		return nil
 	}
 	defer func() { s.repairTime = time.Now().Add(repairInterval) }()
-	if s.isRetaining {
-		return s.repairRetainedMessages(ctx)
+	if s.isRetaining || s.hasLeftovers {
+		if err := s.repairRetainedMessages(ctx); err != nil {
+			return err
+		}
 	}
 	for subject := range s.doubtfulSubjects {
+		if s.isRepairDeferred(subject) {
+			continue
+		}
 		if isDecided, err := s.repeatOrder(ctx, subject); err != nil {
-			return err
+			return s.recordRepairFailure(subject, err)
 		} else if isDecided {
 			delete(s.doubtfulSubjects, subject)
+			delete(s.repairBackoffs, subject)
 		}
 	}
 	return nil
@@ -37,17 +52,35 @@ func (s *session) repairRetainedMessages(ctx context.Context) error {
 	}
 	s.revision = list.Revision
 	for _, status := range list.Subjects {
-		if err := s.repairSubject(ctx, status); err != nil {
-			return err
+		if s.isRepairDeferred(status.Subject) {
+			s.revision = ""
+		} else if err := s.repairSubject(ctx, status); err != nil {
+			return s.recordRepairFailure(status.Subject, err)
+		} else if s.isRetaining && status.State != client.SubjectPending {
+			delete(s.repairBackoffs, status.Subject)
 		}
 	}
 	return nil
 }
 
+func (s *session) isRepairDeferred(subject string) bool {
+	return time.Now().Before(s.repairBackoffs[subject].retryTime)
+}
+
+// recordRepairFailure returns err. The first failure of a subject causes no delay, since the broker may just have restarted.
+func (s *session) recordRepairFailure(subject string, err error) error {
+	if errors.Is(err, errBroker) {
+		delay := s.repairBackoffs[subject].delay
+		s.repairBackoffs[subject] = repairBackoff{delay: min(max(2*delay, repairInterval), maxRepairDelay), retryTime: time.Now().Add(delay)}
+		s.hasRepairFailed = s.hasRepairFailed || delay > 0 || len(s.repairBackoffs) > 1
+	}
+	return err
+}
+
 func (s *session) repairSubject(ctx context.Context, status client.SubjectStatus) error {
 	topic := buildTopic(s.options.TopicPrefix, status.Subject)
 	retainedID, isKnown := s.retainedIDs[topic]
-	if status.State == client.SubjectPending {
+	if status.State == client.SubjectPending || !s.isRetaining && retainedID == "" {
 		return nil
 	} else if isKnown && retainedID == status.ID {
 		return s.removeSetpointBeforeCommand(ctx, status.Subject)
@@ -61,7 +94,7 @@ func (s *session) repairSubject(ctx context.Context, status client.SubjectStatus
 			return ctx.Err()
 		}
 	}
-	if status.State == client.SubjectAcknowledged {
+	if status.State == client.SubjectAcknowledged && s.isRetaining {
 		isDecided, err := s.repeatOrder(ctx, status.Subject)
 		if !isDecided {
 			s.revision = ""
@@ -107,6 +140,16 @@ func (s *session) repeatOrder(ctx context.Context, subject string) (isDecided bo
 		return true, s.removeRetainedMessage(topic)
 	}
 	return true, nil
+}
+
+// removeRetainedPredecessor precedes an order that will not replace the retained setpoint of its subject. Otherwise each new
+// subscription would get that setpoint, and undo the order. It returns only an errBroker.
+func (s *session) removeRetainedPredecessor(delivery client.Delivery) error {
+	topic := buildTopic(s.options.TopicPrefix, delivery.Subject)
+	if id := s.retainedIDs[topic]; id == "" || id == delivery.ID || !delivery.OneShot && (s.isRetaining || delivery.Superseded) {
+		return nil
+	}
+	return s.removeRetainedMessage(topic)
 }
 
 // removeRetainedMessage returns only an errBroker.

@@ -110,6 +110,7 @@ function describeOtherOrders({ others, truncated }) {
   return [
     others.exception_count > 0 && `Attention was needed for ${formatQuantity(others.exception_count, "other order")} when last surveyed, up to ${formatAge(others.exception_age_s)} ago.`,
     others.unchecked_count > 0 && `Not surveyed: ${formatQuantity(others.unchecked_count, "other order")} in force.`,
+    others.expired_count > 0 && `Not surveyed: ${formatQuantity(others.expired_count, "other order")} that expired in the last 24 hours.`,
     truncated && "Older orders are neither listed nor surveyed.",
   ].filter(Boolean).join(" ");
 }

@@ -92,8 +92,9 @@ func (s *Synchronizer) BuildHello() []byte {
 	return head.Encode()
 }
 
+// sendHead lets no order overtake a head with revocations, since the receiver would pass it on to a revoked device.
 func (s *Synchronizer) sendHead(l *link.Link, head []byte) {
-	message := link.Message{Kind: KindHead, Priority: link.PriorityControl, Body: head, Copies: 1}
+	message := link.Message{Kind: KindHead, Priority: link.PriorityControl, Body: head, Copies: 1, IsBarrier: s.amendments.revocationDigest != 0}
 	if l.GetRemoteAccess().IsSlow() || s.config.GetAccess().IsSlow() { // All links announce a head at the same time.
 		message.Copies = 0
 	}

@@ -68,6 +68,9 @@ type Message struct {
 	Delay time.Duration
 	// Yields lets later order data of PriorityOrder go first, unless that yields too.
 	Yields bool
+	// IsBarrier holds back all priorities but PriorityControl until this message, or a later barrier, is acknowledged.
+	// The message must be reliable, of PriorityControl, and fit one packet.
+	IsBarrier bool
 	// Key identifies the message to Cancel.
 	Key uint64
 	// OrderPrefix is the ID prefix of the order whose envelope or payload the message carries, or 0.
@@ -215,6 +218,9 @@ func (l *Link) queueMessage(message Message) bool {
 		f.body, f.tail, body, tail = body[:bodySize], tail[:tailSize], body[bodySize:], tail[tailSize:]
 		l.accountQueuedBytes(f.priority, f.getDataSize()+frameAccountingSize)
 		queue.pushBack(f)
+	}
+	if message.IsBarrier {
+		l.sender.barrier = &frames[0]
 	}
 	if message.Priority == PriorityOrder && message.OrderPrefix != 0 && !message.Yields {
 		queue.postponeYielding()

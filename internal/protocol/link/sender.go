@@ -57,6 +57,8 @@ type sentPacket struct {
 
 // sender is the sending half of a link.
 type sender struct {
+	// barrier is the frame of the latest Message.IsBarrier, or nil.
+	barrier           *frame
 	queues            [priorityCount]frameQueue
 	queuedBytes       [priorityCount]int
 	delayed           frameQueue
@@ -145,6 +147,9 @@ func (l *Link) hasPacketReady(now time.Duration, priority Priority) bool {
 }
 
 func (l *Link) hasFrameReady(now time.Duration, priority Priority) bool {
+	if barrier := l.sender.barrier; barrier != nil && !barrier.finished && priority != PriorityControl {
+		return false
+	}
 	f := l.sender.queues[priority].peek()
 	return f != nil && (f.lossCount < pacedLossCount || now >= l.sender.pausedUntil) && l.canSend(now, priority)
 }

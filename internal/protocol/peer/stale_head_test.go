@@ -93,3 +93,24 @@ func TestListedNeighborGetsWithheldOrdersOnceItsPageArrives(t *testing.T) {
 	f.retireEnrollmentKeyAt(witness, 5000)
 	f.requireDelivery(f.publishNewOrder(witness), liveDeadline, online, listed)
 }
+
+func TestShortOutageGivesARevokedDeviceNoOrder(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(12) {
+		f := newTestFleet(t, seed)
+		relays := f.addRelays(0)
+		site := f.addPeers(4, cellularClass, relays...)
+		revoked := f.addPeer(cellularClass, site...)
+		f.settle()
+		f.separatePeers(relays, append(site, revoked))
+		f.requirePublication(relays[0], f.keys.Revoke(revoked.config.Certificate.DeviceKey), nil)
+		f.Run(4 * time.Second)
+		order := f.publishNewOrder(relays[0])
+		f.Run(4 * time.Second)
+		f.Filter = nil
+		f.requireDelivery(order, liveDeadline, site...)
+		if f.Run(5 * time.Second); len(revoked.deliveries) > 0 {
+			t.Errorf("seed %d: the revoked device got %v", seed, revoked.deliveries)
+		}
+	}
+}

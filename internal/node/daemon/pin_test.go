@@ -67,3 +67,16 @@ func TestDeletingTheLogAfterAPinRemovesForgedOrders(t *testing.T) {
 		t.Errorf("log %+v, expected only the true order, not superseded", orders)
 	}
 }
+
+func TestPinReplacesAnEnrolledChainOfTheAbandonedBranch(t *testing.T) {
+	t.Parallel()
+	falseKeys, _ := network.Rotate(credentials.RotationOptions{Branch: "false"})
+	trueKeys, _ := network.Rotate(credentials.RotationOptions{})
+	misled := enrollPeer(t, 1)
+	requireSuccess(t, os.WriteFile(misled.Directory.ChainPath(), falseKeys.Chain.Armor(), 0o600))
+	requireSuccess(t, misled.start().PinChain(t.Context(), trueKeys.Chain))
+	enrolled, err := misled.Directory.LoadChain()
+	if requireSuccess(t, err); enrolled.HeadHash() != trueKeys.Chain.HeadHash() {
+		t.Errorf("enrolled head %s, expected %s", enrolled.HeadHash(), trueKeys.Chain.HeadHash())
+	}
+}

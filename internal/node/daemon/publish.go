@@ -84,7 +84,13 @@ func (d *Daemon) Confirm(ctx context.Context, ids []record.Hash) ([]client.Publi
 // PinChain makes the peer follow chain, and returns once that is on disk.
 func (d *Daemon) PinChain(ctx context.Context, chain *record.Chain) error {
 	_, err := d.submit(ctx, func(now time.Duration, core *peer.Peer, token uint64) { core.Pin(now, token, chain) })
-	return err
+	if err != nil {
+		return err
+	}
+	if err := d.options.Directory.ReplaceAbandonedChain(chain); err != nil {
+		return fmt.Errorf("the pin is in force, but the enrolled chain may be of the abandoned branch: %w; correct that and pin again", err)
+	}
+	return nil
 }
 
 // submit calls start with a new token, and waits for the core's PublishResult.

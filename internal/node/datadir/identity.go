@@ -207,6 +207,15 @@ func isAbsent(path string) bool {
 	return errors.Is(err, fs.ErrNotExist)
 }
 
+// ReplaceAbandonedChain installs pinned if the installed chain is of another branch, to which a wipe would return the device.
+func (d Directory) ReplaceAbandonedChain(pinned *record.Chain) error {
+	installed, err := d.LoadChain()
+	if err != nil || installed.Contains(pinned.Generation(), pinned.HeadHash()) || pinned.Contains(installed.Generation(), installed.HeadHash()) {
+		return err
+	}
+	return safefile.Replace(d.ChainPath(), pinned.Armor(), publicFileMode)
+}
+
 // selectLongerChain returns whichever of chain and the installed chain extends the other.
 func (d Directory) selectLongerChain(chain *record.Chain) (*record.Chain, error) {
 	installed, err := d.LoadChain()

@@ -92,6 +92,8 @@ type OrderSet struct {
 	writes      writeQueue
 	reads       readQueue
 	dropCount   int
+	// abandoned holds the entries that DropAbandoned has removed, whose records stay on disk.
+	abandoned map[record.OrderID]Entry
 
 	newestIssuedAt        int64
 	newestDurableIssuedAt int64
@@ -314,12 +316,29 @@ func (l *OrderSet) VerifyStored(encodedEnvelope []byte) (*record.VerifiedOrder, 
 }
 
 // DropAbandoned stops holding those of ids that are on disk, and undoes their effect on the window. They are orders
-// of a branch that the peer has left. Queued ones are left to TakeWrites.
+// of a branch that the peer has left. Queued ones are left to TakeWrites. It holds again the orders of an earlier call
+// that ids omits, since the peer has returned to their branch.
 func (l *OrderSet) DropAbandoned(ids []record.OrderID) {
 	previousDropCount := l.dropCount
+	earlier := l.abandoned
+	l.abandoned = map[record.OrderID]Entry{}
 	for _, id := range ids {
-		if l.IsDurable(id) || l.writes.evicted[id] {
+		if entry, wasDropped := earlier[id]; wasDropped {
+			l.abandoned[id] = entry
+			delete(earlier, id)
+		}
+		if entry, _ := l.index.Find(id); l.IsDurable(id) {
+			l.abandoned[id] = entry
 			l.removeEntry(id)
+		} else if l.writes.evicted[id] {
+			l.removeEntry(id)
+		}
+	}
+	for id, entry := range earlier {
+		if _, isKnown := l.index.Find(id); !isKnown {
+			l.index.Insert(entry)
+			l.heldIndex = nil
+			l.dropCount++
 		}
 	}
 	if l.dropCount != previousDropCount {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/chain"
+	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
@@ -77,4 +78,23 @@ func TestTrueOrderReplacesTheSameHeaderOfAnAbandonedBranch(t *testing.T) {
 	if f.restart(misled); len(misled.ListAbandonedOrders()) > 0 {
 		t.Errorf("abandoned orders %v, expected none", misled.ListAbandonedOrders())
 	}
+}
+
+func TestUndoingAPinHoldsTheOrdersOfThatBranchAgain(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	station := f.addPeer(wiredClass)
+	otherKeys, _ := f.keys.Rotate(credentials.RotationOptions{Branch: "other"})
+	f.rotateAt(station)
+	order := f.newOrder(100)
+	f.requirePublication(station, order.File, nil)
+	station.Pin(f.Now(), 0, otherKeys.Chain)
+	if f.settle(); station.orderSet.Contains(order.ID) {
+		t.Fatal("the first pin abandoned no order")
+	}
+	f.pinTrueChain(station)
+	if hold := station.assessOrder(order.ID).Hold; hold != eligibility.HoldNone {
+		t.Errorf("hold %v, expected none", hold)
+	}
+	f.requireDelivery(order, 2*time.Minute, f.addPeer(cellularClass, station))
 }

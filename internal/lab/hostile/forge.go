@@ -62,13 +62,20 @@ func (p *forgeryPacer) selectModel(now time.Duration, v *fleetView) *record.Veri
 // signature checks each time.
 type forge struct {
 	*attacker
-	pacer        forgeryPacer
-	kept         *linkState
-	publications publicationCursor
+	// tamperedLinks have had a false part of tamperedOrder, the newest order, which was published at tamperedAt.
+	tamperedOrder *workload.Order
+	tamperedAt    time.Duration
+	tamperedLinks []*linkState
+	pacer         forgeryPacer
+	kept          *linkState
+	publications  publicationCursor
 	// largeOrder is the newest public order that has pieces. It was published at largeOrderAt.
 	largeOrder   *record.VerifiedOrder
 	largeOrderAt time.Duration
 }
+
+// tamperingPeriod is how long a false part waits for a link or for the traffic cap, which the flood keeps exhausted.
+const tamperingPeriod = time.Second
 
 func newForge(a *attacker) *forge {
 	a.dialer = dialer{dialPolicy: forgeDialing, isVictim: a.isReachableTarget}
@@ -99,11 +106,14 @@ func (f *forge) filterOutgoing(_ time.Duration, l *link.Link, message *link.Mess
 
 func (f *forge) runStep(now time.Duration) time.Duration {
 	nextAt := f.publications.visitNewOrders(now, f.fleetView, func(order *workload.Order) {
-		f.sendTamperedParts(now, order)
+		f.tamperedOrder, f.tamperedAt, f.tamperedLinks = order, now, nil
 		if order.Verified.Header().Body != nil {
 			f.largeOrder, f.largeOrderAt = order.Verified, now
 		}
 	})
+	if f.tamperedOrder != nil && now < f.tamperedAt+tamperingPeriod {
+		f.sendTamperedParts(now, f.tamperedOrder)
+	}
 	// Links that end in a ban go first, with one forgery each. The kept link takes the rest of the rate.
 	for _, state := range f.links.All() {
 		if state.isTarget && state != f.kept && f.pacer.budget.Available(now) >= 1 && f.sendForgery(now, state) {
@@ -122,8 +132,8 @@ func (f *forge) sendTamperedParts(now time.Duration, order *workload.Order) {
 	part := transfer.EnvelopePart{Offer: transfer.Offer{Prefix: order.ID.Prefix()}, Data: []byte{0}}
 	part.LastIndex = max(len(transfer.SplitEnvelope(order.Envelope))-1, 1)
 	for _, state := range f.links.All() {
-		if state.isTarget && f.group.ForgedPerSecond > 0 {
-			f.sendUnrequested(now, state, part.BuildMessage())
+		if state.isTarget && f.group.ForgedPerSecond > 0 && !slices.Contains(f.tamperedLinks, state) && f.sendUnrequested(now, state, part.BuildMessage()) {
+			f.tamperedLinks = append(f.tamperedLinks, state)
 		}
 	}
 }

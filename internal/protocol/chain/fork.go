@@ -120,16 +120,15 @@ func (s *Synchronizer) findForkGeneration() uint32 {
 // IsPinned reports whether an operator has ever pinned a chain, so that the log may hold orders of another branch.
 func (s *Synchronizer) IsPinned() bool { return s.forks.pinnedGeneration > 0 }
 
+// saveForkState encodes at once, so that an earlier write cannot record a pin before the pinned chain.
 func (s *Synchronizer) saveForkState() {
-	s.saver.add(save{name: forkStateName, encode: func() []byte {
-		encoded := binary.BigEndian.AppendUint32(nil, s.forks.pinnedGeneration)
-		if alarm := s.forks.alarm; alarm != nil {
-			encoded = binary.BigEndian.AppendUint32(encoded, alarm.Generation)
-			encoded = append(append(encoded, alarm.Hashes[0][:]...), alarm.Hashes[1][:]...)
-			encoded = wire.AppendLengthPrefixed(encoded, []byte(alarm.Source))
-		}
-		return encoded
-	}})
+	encoded := binary.BigEndian.AppendUint32(nil, s.forks.pinnedGeneration)
+	if alarm := s.forks.alarm; alarm != nil {
+		encoded = binary.BigEndian.AppendUint32(encoded, alarm.Generation)
+		encoded = append(append(encoded, alarm.Hashes[0][:]...), alarm.Hashes[1][:]...)
+		encoded = wire.AppendLengthPrefixed(encoded, []byte(alarm.Source))
+	}
+	s.saver.add(save{name: forkStateName, encode: func() []byte { return encoded }})
 }
 
 func (s *Synchronizer) loadForkState() {

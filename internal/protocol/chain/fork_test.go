@@ -131,3 +131,23 @@ func TestCrashDuringAPinNeverKeepsTheAbandonedAmendments(t *testing.T) {
 		}
 	}
 }
+
+func TestCrashDuringAPinNeverClearsTheAlarmOnTheFalseBranch(t *testing.T) {
+	f := newTestFleet(t)
+	falseBranch, trueBranch := rotateKeys(f.genesis, 1, "false"), rotateKeys(f.genesis, 1, "true")
+	misled := f.addNode(falseBranch)
+	misled.diskError = errDiskFailed
+	misled.dial(f.addNode(trueBranch))
+	f.waitUntil("the alarm", misled.HasForkAlarm)
+	f.Run(time.Second)
+	f.expectError(misled.Pin(f.Now(), trueBranch.Chain), nil)
+	disk := map[string][]byte{}
+	for _, queued := range misled.saver.queue {
+		if disk[queued.name] = queued.encode(); HasSavedPin(disk) && disk[chainStateName] == nil {
+			t.Fatalf("the write of %q records the pin before its chain", queued.name)
+		}
+	}
+	if !HasSavedPin(disk) {
+		t.Error("no write records the pin")
+	}
+}

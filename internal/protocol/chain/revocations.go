@@ -157,13 +157,14 @@ func (s *Synchronizer) updateRevocationWait(l *link.Link, state *linkState) {
 }
 
 // CheckConfirmed returns ErrChainInDoubt while a record that is published here may turn out to be superseded, or
-// may reach a device whose revocation a witness has announced.
+// may reach a device whose revocation a witness, or the supplier of the newest rotation, has announced.
 func (s *Synchronizer) CheckConfirmed(now time.Duration) error {
 	awaitsRevocations := func(l *link.Link) bool { return s.links.Get(l) != nil && s.links.Get(l).awaitsRevocations }
 	switch {
 	case s.forks.isUndecided():
 		return s.forks.alarm.toError()
-	case s.IsDeliveryHeld(), now < s.heldAt+comparisonTimeout && slices.ContainsFunc(s.config.GetWitnessContact(now).Links, awaitsRevocations):
+	case s.IsDeliveryHeld(), now < s.heldAt+comparisonTimeout &&
+		(s.supplier != nil && awaitsRevocations(s.supplier) || slices.ContainsFunc(s.config.GetWitnessContact(now).Links, awaitsRevocations)):
 		return ErrChainInDoubt
 	}
 	return nil

@@ -53,7 +53,9 @@ func (w *saver) add(next save) {
 		if queued.name == next.name && !queued.isFrozen {
 			waiting[index] = next
 			return
-		} else if next.name == chainStateName && queued.name == AbandonedStateName { // which must precede a pinned chain
+		}
+		// The abandoned orders must precede a pinned chain, and that chain the end of its alarm.
+		if next.name == chainStateName && queued.name == AbandonedStateName || next.name == forkStateName && queued.name == chainStateName {
 			break
 		}
 	}

@@ -114,3 +114,28 @@ func TestShortOutageGivesARevokedDeviceNoOrder(t *testing.T) {
 		}
 	}
 }
+
+func TestPublicationThatAwaitsARotationAlsoAwaitsItsRevocation(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	f.LossRate = 0
+	supplier, deadWitness := f.addPeer(wiredClass), f.addPeer(wiredClass)
+	entry := f.addPeer(wiredClass)
+	setOffline(true, deadWitness)
+	entry.setWitnesses(deadWitness)
+	f.restart(entry, supplier)
+	revoked := f.addPeer(wiredClass, entry)
+	f.settle()
+	f.separatePeers([]*testPeer{supplier}, []*testPeer{entry, revoked})
+	f.rotateAt(supplier)
+	f.requirePublication(supplier, f.keys.Revoke(revoked.config.Certificate.DeviceKey), nil)
+	entry.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool { return kind != chain.KindAmendment }
+	entry.Publish(f.Now(), 0, f.newOrder(100).File)
+	f.Filter = nil
+	if f.Run(6 * time.Second); entry.Chain().Generation() != 2 {
+		t.Fatal("the entry peer lacks the rotation")
+	}
+	if len(revoked.deliveries) > 0 {
+		t.Errorf("the revoked device got %v", revoked.deliveries)
+	}
+}

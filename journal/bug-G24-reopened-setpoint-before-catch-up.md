@@ -6,8 +6,8 @@
 
 **Cause.** A new order comes with what its source knows of successors. One that `updateView` reopens has no source, and a view changes just when the log is behind.
 
-**Fix.** Such a setpoint waits until the peer has caught up with its neighbors, which needs no witness, or for 2 minutes. It delays no other order.
+**Fix.** Such a setpoint waits until the peer has caught up with its neighbors, which needs no witness, or for 90 s. It delays no other order.
 
 **Test.** `TestSetpointThatBecomesCurrentWaitsForCatchUp`.
 
-**Cost.** An isolated station gets the setpoint 2 minutes late, and possibly before a successor that it lacks.
+**Cost.** An isolated station gets the setpoint 90 s late, and possibly before a successor that it lacks.

@@ -9,6 +9,7 @@
 **Fix.** One rule in `internal/node/delivery/ordering.go`, which `decideEntry` applies to every handout, replaces those checks. Unread orders of a subject go by generation and
 issue time, and wait for each other's short holds. A setpoint or a retry that would follow a later order is skipped and reported. The first attempt at a command is handed out,
 and the later order is reported as reversed. On real processes, with 12 subjects in 3 absences, 10 ended wrong after a stop and 4 after a pause of 25 s. Now none does, at 0% and at 20% loss (one run each).
+With 400 subjects at 1.5 Mbit/s, where a third of the commands had 3 KB, 87 earlier commands still came last, and all 87 were reported.
 
 **Wrong guesses.** That sorting needs a wait for the whole catch-up: in those runs, both orders were in the log before either could be handed out. That issue times suffice:
 `test/promises` showed a setpoint of a later generation from a slow clock. That a skip is final: the property test showed one that outlived its command's group, so a change of view decides it again.

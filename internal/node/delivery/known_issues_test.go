@@ -76,3 +76,13 @@ func TestLateCommandDoesNotFollowALaterSetpoint(t *testing.T) {
 	d.deliverOrders(newOrder("open", record.Header{Subject: "valve", OneShot: true}))
 	knownbug.ExpectFailure(t, "U12", d.checkNextPayload(""))
 }
+
+func TestRecoveredSetpointUndoesNoCommandOfSlowBacklog(t *testing.T) {
+	d, run := newDeviceWithConsumer(t), newPumpSetpoint("run", 0)
+	d.log.config.IsCaughtUp = func() bool { return false } // The command "stop" has yet to arrive.
+	d.setAssessment(eligibility.Assessment{History: eligibility.HistoryRecovered}, run)
+	d.deliverOrders(run)
+	d.expectPayloads("valve")
+	d.now += catchUpTimeout
+	knownbug.ExpectFailure(t, "B23", d.checkNextPayload(""))
+}

@@ -78,7 +78,8 @@ func (l *Log) findLastRun(state *consumerState, subject string, assess eligibili
 
 // wouldUndoLaterOrder reports whether an unread setpoint, or a further attempt at a command, would follow a later order of its subject.
 func (l *Log) wouldUndoLaterOrder(state *consumerState, entry store.Entry, assess eligibility.Assessor) bool {
-	if state.hasPassed(entry.Sequence) || entry.OneShot && !state.wasHandedOut(entry.Sequence) {
+	isReportedSkip := state.Unresolved.contains(entry.Sequence) && !state.hasResult(entry.Sequence) // Its reason may have been discarded.
+	if state.hasPassed(entry.Sequence) && !isReportedSkip || entry.OneShot && !state.wasHandedOut(entry.Sequence) {
 		return false
 	}
 	if !entry.OneShot && !state.hasResult(entry.Sequence) && l.precedesUnmatchedCommand(state, entry) {

@@ -195,3 +195,31 @@ func TestSetpointOfLaterGenerationFollowsCommandWhateverItsIssueTime(t *testing.
 		requireSuccess(t, consumers.Acknowledge("valve", 0, client.Acknowledgement{ID: delivery.ID, Result: client.ResultApplied}))
 	}
 }
+
+func TestRecoveredSetpointWaitsForCommandsOfBacklog(t *testing.T) {
+	for _, isTimedOut := range []bool{false, true} {
+		d, isCaughtUp := newDeviceWithConsumer(t), false
+		d.log.config.IsCaughtUp = func() bool { return isCaughtUp }
+		run, stop, level := newPumpSetpoint("run", 0), newPumpCommand("stop", 1), newOrder("level", record.Header{})
+		d.setAssessment(eligibility.Assessment{History: eligibility.HistoryRecovered}, run, stop, level)
+		d.deliverOrders(run, level, newOrder("new", record.Header{}))
+		d.expectPayloads("valve", "new")
+		if d.deliverOrders(stop); isTimedOut {
+			d.now += catchUpTimeout
+		}
+		isCaughtUp = !isTimedOut
+		d.expectPayloads("valve", "level")
+	}
+}
+
+func TestReasonOfSkippedSetpointOutlastsReportLimit(t *testing.T) {
+	d, run := newDeviceWithConsumer(t), newPumpSetpoint("run", 0)
+	orders := []credentials.Order{run}
+	for index := range maxReportCount {
+		orders = append(orders, newPumpCommand(fmt.Sprint(index), 1))
+	}
+	d.setAssessment(eligibility.Assessment{History: eligibility.HistoryRecovered}, orders...)
+	d.deliverOrders(orders...)
+	d.expectPayloads("valve")
+	d.expectOutcome(run, eligibility.OutcomeSkipped, ReasonFollowedByCommand)
+}

@@ -29,5 +29,6 @@ func (l *Log) applyRestoreEpoch(state *consumerState) *consumerState {
 func (l *Log) resetRestoredState(state *consumerState, continuing sequenceSet) {
 	// The process may have ended these attempts long ago, and then never reports on them again.
 	l.endAttempts(state, continuing)
+	state.catchUpWait = catchUpWait{}
 	state.Reservation, state.EpochGap, state.IsPastReopeningPeriod = nil, l.computeEpochGap(), false
 }

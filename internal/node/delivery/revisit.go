@@ -2,18 +2,10 @@ package delivery
 
 import (
 	"slices"
-	"time"
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/node/store"
 	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
-)
-
-const (
-	// catchUpTimeout bounds consumerState.AwaitingCatchUp at a peer that has no neighbors, or a slow link. It is the deadline of a catch-up.
-	catchUpTimeout = 2 * time.Minute
-	// catchUpPollInterval is the pause between calls of Config.IsCaughtUp, since no event reports its change.
-	catchUpPollInterval = 250 * time.Millisecond
 )
 
 // view holds what decides, besides the log's entries, which order of each subject is current for a consumer.
@@ -72,27 +64,12 @@ func (l *Log) updateView(state *consumerState) *consumerState {
 		}
 		state.reopenEntry(sequence)
 		state.AwaitingCatchUp.add(sequence)
+		state.catchUpWait = catchUpWait{}
 		if lastHanded != 0 {
 			state.LastHanded[subject] = lastHanded
 		}
 	}
 	return state
-}
-
-// releaseAfterCatchUp empties AwaitingCatchUp if its wait has ended. A view changes at a start or a pin, when successors
-// are likely to be missing, and no neighbor has delivered the setpoint together with what it knows of them.
-func (s *selection) releaseAfterCatchUp() {
-	state, config := s.state, &s.log.config
-	if len(state.AwaitingCatchUp) == 0 {
-		return
-	}
-	now := config.Clock()
-	if state.catchUpDeadline == 0 {
-		state.catchUpDeadline = now + catchUpTimeout
-	}
-	if config.IsCaughtUp == nil || now >= state.catchUpDeadline || config.IsCaughtUp() {
-		state.AwaitingCatchUp, state.catchUpDeadline, state.isRescanDue = nil, 0, true
-	}
 }
 
 // subjectHistory describes the setpoints of one subject at a change of the view.

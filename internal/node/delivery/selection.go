@@ -249,6 +249,11 @@ func (s *selection) readEntry() bool {
 func (s *selection) enqueueEntry(decided decision) {
 	if s.applyDecision(decided) {
 		isRecovered := decided.isRecovered() && !s.state.Options.IncludeRecovered
+		// If only this consumer's state was lost, the log lacks nothing.
+		followsLoss := decided.History == eligibility.HistoryRecovered || !s.state.isCoveredByLostState(decided.entry.Sequence)
+		if isRecovered && followsLoss && !decided.entry.OneShot && !s.state.Options.IncludeSuperseded && !s.hasCatchUpWaitEnded() {
+			s.state.AwaitingCatchUp.add(decided.entry.Sequence)
+		}
 		s.state.queues[s.log.findPriority(decided.entry, isRecovered)].add(decided.entry.Sequence)
 	}
 }

@@ -33,7 +33,7 @@ type consumerState struct {
 	// LastHanded has the setpoint that was handed out last, for each subject that a change of View has reopened.
 	// The setpoints of other subjects were handed out in the order of the log.
 	LastHanded map[string]uint64 `json:"last_handed,omitempty"`
-	// AwaitingCatchUp has the setpoints that a change of View has made current, until the peer has looked for their successors.
+	// AwaitingCatchUp has the setpoints that catchUpWait delays.
 	AwaitingCatchUp sequenceSet `json:"awaiting_catch_up,omitempty"`
 	// Reversals has the subjects with a one-shot command whose last handout was not their latest order.
 	Reversals map[string]reversal `json:"reversals,omitempty"`
@@ -85,8 +85,7 @@ type consumerState struct {
 	preemptedSinceStart sequenceSet
 	// handedSinceStart has the unfinished entries that this process has handed out, or was told are running, in the present Epoch.
 	handedSinceStart sequenceSet
-	// catchUpDeadline, unless it is 0, is the monotonic time at which AwaitingCatchUp is emptied anyway.
-	catchUpDeadline time.Duration
+	catchUpWait      catchUpWait
 	// isSaveDue is set by a change that could not be derived again after a restart, until a save succeeds.
 	isSaveDue bool
 	// markedThrough is an entry up to which the store's marker is known to be synced.

@@ -33,6 +33,8 @@ same disk and the same packets. The intact one must run the command within its d
 repeats if no statement since the image reached a witness, or if none that has one answers within the wait. A later answer still
 starts the recovery.
 
+A setpoint waits for only one witness that remembers an earlier run, for the deadlines above, so it also repeats if that one has missed every statement since the image.
+
 With both copies of the counter damaged, an image and an intact disk hold the same files if nothing was handed out since, and a statement names only a count that neither can compare. The intact one must skip nothing (U5).
 Not tried: a statement that also names the length of the log would separate most of these cases, but witnesses refuse a longer one.
 

@@ -180,7 +180,6 @@ func TestPinRevisesTheSnapshotOfTheAbandonedBranch(t *testing.T) {
 	}
 }
 
-// Regression: a witness did not list a command that it knew only from a report, so its adoption repeated it.
 // The witness dates the command by its report, although the order itself reaches it live after the station's log began.
 func TestReportedCommandIsNotRepeatedIfItsAdoptionBringsItLive(t *testing.T) {
 	t.Parallel()
@@ -209,6 +208,7 @@ func TestReportedCommandIsNotRepeatedIfItsAdoptionBringsItLive(t *testing.T) {
 	}
 }
 
+// Regression: a witness did not list a command that it knew only from a report, so its adoption repeated it.
 func TestReportedCommandIsNotRepeatedAfterItsAdoption(t *testing.T) {
 	t.Parallel()
 	f := newTestFleet(t, 1)
@@ -225,4 +225,27 @@ func TestReportedCommandIsNotRepeatedAfterItsAdoption(t *testing.T) {
 	f.requireDelivery(command, 2*time.Minute, station)
 	f.settle()
 	f.requireActions(station)
+}
+
+// Regression: a first page awaited the generation of a false branch for good, although its witness had left that branch.
+func TestSnapshotClosesAfterItsWitnessLeavesALongerBranch(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	gateway, falseKeys := f.addMisledPeer()
+	for range 2 {
+		keys, rotation := falseKeys.Rotate(credentials.RotationOptions{Branch: "false"})
+		f.requirePublication(gateway, rotation, nil)
+		falseKeys = keys
+	}
+	station := f.addStation(cellularClass)
+	f.pinTrueChain(station)
+	station.config.Chain = station.Chain()
+	station.setWitnesses(gateway)
+	f.restore(station, nil)
+	f.Run(10 * time.Second)
+	f.pinTrueChain(gateway)
+	f.Run(90 * time.Second)
+	f.publishAt(f.newAction("close", 0), gateway)
+	f.Run(liveDeadline)
+	f.requireActions(station, "close")
 }

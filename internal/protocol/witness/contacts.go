@@ -41,8 +41,9 @@ type contact struct {
 	attemptCount       int
 	// listingRequest and timeRequest are the questions on Link.
 	listingRequest, timeRequest request
-	// firstPage waits for the rotations that its witness has.
-	firstPage *Listing
+	// firstPage waits, since firstPageAt, for the rotations that its witness has.
+	firstPage   *Listing
+	firstPageAt time.Duration
 	// discounts are those of its latest KindDiscounts.
 	discounts orderset.Discounts
 	// corrections are those of its latest KindCorrections, which arrived at correctionsAt, or nil.

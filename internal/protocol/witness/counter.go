@@ -7,6 +7,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
 )
 
 const (
@@ -48,8 +49,10 @@ type counter struct {
 
 	exchanges map[linkKey]*exchange
 	// isCompared means that enough witnesses have answered, or that this start began a recovery anyway.
-	isCompared, hasAnswer, hasLinked, hasCommand bool
-	holdUntil                                    time.Duration
+	isCompared, hasLinked, hasCommand bool
+	// hasAnswer means that a witness remembers an earlier run, and hasEmptyAnswer that one does not, which shows nothing.
+	hasAnswer, hasEmptyAnswer bool
+	holdUntil                 time.Duration
 
 	roundAt, roundDelay time.Duration
 	visitBudget         wire.Budget
@@ -90,6 +93,7 @@ func (s *Service) startComparison(now time.Duration) {
 	}
 	c.runStartedAt, c.exchanges, c.isCompared = now, map[linkKey]*exchange{}, false
 	c.startCount, c.count, c.visitCount, c.saveAt = c.count, c.count+1, c.count+1, now
+	c.hasCommand = s.holdsUnexpiredCommand()
 	s.startCounterHold(now)
 	s.wakeAt(now)
 }
@@ -109,7 +113,7 @@ func (s *Service) handleReconnection(now time.Duration) {
 }
 
 // IsCounterAwaited reports whether an order must wait, because the witnesses may still show that the disk is old.
-// A one-shot command waits for a quorum, and any other order for one answer.
+// A one-shot command waits for a quorum, and any other order for one witness that remembers an earlier run.
 func (s *Service) IsCounterAwaited(now time.Duration, isOneShot bool) bool {
 	return now < s.counter.holdUntil && (isOneShot || !s.counter.hasAnswer)
 }
@@ -160,16 +164,41 @@ func (s *Service) getHolderGoal(readCount int) int {
 		return min(witnessCount, max(2, witnessCount-readCount+1))
 	case hasRunCommand:
 		return witnessCount
-	case s.isConstrained() && !c.hasCommand:
+	case s.isConstrained() && !c.hasCommand && (c.hasAnswer || !c.hasEmptyAnswer):
 		return 1
 	}
 	return readCount
 }
 
-// handleCommandArrival makes a slow or metered device, which has asked one witness, ask a quorum.
+func (s *Service) isOwnCommand(entry *orderset.Entry) bool {
+	return entry.OneShot && entry.Targets.Matches(s.config.Certificate.ListTargets())
+}
+
+// holdsUnexpiredCommand reports whether a consumer may still get a command of the log.
+func (s *Service) holdsUnexpiredCommand() bool {
+	orders := s.config.OrderSet
+	provenTime := orders.NewestIssuedAt() - maxIssueLead
+	for entry := range orders.Index().Descending(orderset.Range{From: orderset.Key{IssuedAt: orders.WindowStart()}, To: orderset.MaxKey}) {
+		if s.isOwnCommand(entry) && (entry.ExpiresAt == 0 || entry.ExpiresAt > provenTime) {
+			return true
+		}
+	}
+	return false
+}
+
+// handleCommandArrival makes a slow or metered device, which has asked one witness, ask a quorum. A command that an earlier
+// run can have got renews the wait for that.
 func (s *Service) handleCommandArrival(now time.Duration, write orderset.Write) {
-	if c, header := &s.counter, write.Order.Header(); !c.isCompared && header.OneShot &&
-		orderset.NewTargetSet(header.TargetGroups).Matches(s.config.Certificate.ListTargets()) && now < c.holdUntil {
+	c := &s.counter
+	if c.isCompared || c.hasCommand || !write.Order.Header().OneShot || !s.isOwnCommand(new(orderset.NewEntry(write.Order))) {
+		return
+	}
+	mayPredateRun := write.Origin == orderset.OriginCatchUp &&
+		!isLagging(s.clock.readMedian(c.runStartedAt), write.Order.Header().IssuedAt, record.MaxClockSkew.Milliseconds())
+	if mayPredateRun && c.hasAnswer && s.isConstrained() {
+		s.startCounterHold(now)
+	}
+	if now < c.holdUntil {
 		c.hasCommand, c.roundAt = true, min(c.roundAt, now)
 		s.wakeAt(now)
 	}
@@ -273,6 +302,7 @@ func (s *Service) handleCounterAnswer(now time.Duration, l *link.Link, body []by
 	if err := reader.Finish(); err != nil || e == nil || s.contacts.findByLink(l) == nil {
 		return err
 	}
+	isEmpty := len(c.holders) > 0 && (!s.isAuthentic(held) || held.runID == c.getCurrentRun().id)
 	switch {
 	case !s.isAuthentic(held):
 	case c.isFromOtherDisk(held):
@@ -286,10 +316,10 @@ func (s *Service) handleCounterAnswer(now time.Duration, l *link.Link, body []by
 	if !e.hasAnswered { // The full count follows at once.
 		e.request = request{}
 	}
-	if !c.hasAnswer {
+	if !c.hasAnswer && !isEmpty {
 		s.config.OnEligibilityChanged()
 	}
-	e.hasAnswered, c.hasAnswer = true, true
+	e.hasAnswered, c.hasAnswer, c.hasEmptyAnswer = true, c.hasAnswer || !isEmpty, c.hasEmptyAnswer || isEmpty
 	s.wakeAt(now)
 	return nil
 }

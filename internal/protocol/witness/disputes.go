@@ -41,7 +41,7 @@ func (s *Service) advanceDisputes(now time.Duration) {
 		if !s.IsDoubting(now) {
 			s.forceDoubtRound(now)
 		}
-		p.disputeRoundAt, p.disputeDelay = now+wire.AddJitter(s.config.Random, p.disputeDelay), min(disputeDelayFactor*p.disputeDelay, agreedClockInterval)
+		p.disputeRoundAt, p.disputeDelay = now+wire.AddJitter(s.config.Random, p.disputeDelay), min(disputeDelayFactor*p.disputeDelay, disputedClockInterval)
 	}
 	s.wakeAt(min(p.reviewAt, p.disputeRoundAt))
 }

@@ -58,7 +58,8 @@ func (s *Service) getNextPage(w *contact) orderset.Precedence {
 }
 
 func (s *Service) requestPage(now time.Duration, w *contact) {
-	if w.firstPage != nil {
+	if retryAt := w.firstPageAt + firstPageTimeout; w.firstPage != nil && now < retryAt {
+		s.wakeAt(retryAt)
 		return
 	}
 	request := ListingRequest{Below: s.getNextPage(w), SizeLimit: firstPageSize, NeedsBound: s.snapshot.needsBound(), IsNeverRun: s.config.IsNeverRun}
@@ -106,7 +107,7 @@ func (s *Service) handleListing(now time.Duration, l *link.Link, body []byte) er
 	a := s.findContinuedAnswer(w)
 	if a == nil {
 		listing.Bound = slices.Clone(listing.Bound)
-		w.firstPage = &listing
+		w.firstPage, w.firstPageAt = &listing, now
 		return s.admitFirstPage(now, w)
 	}
 	if s.snapshot.isProvisional(a) {

@@ -14,6 +14,8 @@ import (
 const (
 	// firstPageSize keeps the transfer that closes a snapshot independent of the history.
 	firstPageSize = 384
+	// A first page that has awaited rotations for firstPageTimeout is requested again, since its witness may have left that branch.
+	firstPageTimeout = 15 * time.Second
 	// Further pages take pageTime of the downlink each, and pageShare of it in all.
 	pageTime  = time.Second
 	pageShare = 0.25

@@ -5,5 +5,12 @@
 - **Cause.** A leaf fed at most two subscribed relays.
 - **Fix.** The limit applies only at a slow leaf, and only to relays that it does not pin.
 - **Test.** `TestMeteredPeerFeedsEveryRelayBehindIt`, which fails without the fix.
-- **Open.** A slow leaf still rations relays that it does not pin, since any relay can subscribe, and requests take the downlink that the leaf needs for its own deadlines.
-  Lifting that limit has not been tried. `TestSlowPeerFeedsEveryRelayThatItDoesNotPin` is the expected failure.
+
+## A slow leaf
+
+- **Symptom.** Behind a peer on NB-IoT or UHF that did not pin them, a third station got orders late, a catch-up took hours, and `coverage` called the station `unconfirmed`.
+- **Cause.** The first fix kept the limit and the ration there.
+- **Fix.** A subscription counts at every leaf, so the limit is gone. The ration did not protect the leaf from a hostile neighbor, which can claim to be a leaf itself (K74).
+- **Tests.** Three of the four in `internal/protocol/peer/slow_path_test.go` fail without the fix, on each of 8 fleets. The fourth covers the other direction.
+- **Cost.** A slow leaf uploads each order once for each subscribed relay, and forwards surveys for it. A hostile relay that subscribes can draw its quota there too (N4).
+  With 12 leeches beside 10 UHF peers in a burst, each of those sent 128 kB instead of 114, and 1 of 18 seeds had a miss both before and after (simulated).

@@ -1,12 +1,10 @@
 package peer
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/internal/testutil/virtualnet"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -77,30 +75,4 @@ func TestRelayCatchesUpThroughAMeteredPeer(t *testing.T) {
 		f.restart(stations[0], f.peers[len(f.peers)-1])
 		f.requireDeliveries(orders, 2*time.Minute, stations[0])
 	}
-}
-
-func TestSlowPeerFeedsEveryRelayThatItDoesNotPin(t *testing.T) {
-	t.Parallel()
-	f := newTestFleet(t, 1)
-	relays := f.addRelays(0)
-	stations := f.addPeers(3, wiredClass, append(relays, f.addPeer(narrowbandClass, relays...))...)
-	f.settle()
-	f.separatePeers(relays, stations)
-	isPassed := f.Filter
-	f.Filter = func(from, to *virtualnet.Host, datagram []byte) bool {
-		isStation := func(host *virtualnet.Host) bool {
-			return slices.ContainsFunc(stations, func(p *testPeer) bool { return p.host == host })
-		}
-		return isPassed(from, to, datagram) && (!isStation(from) || !isStation(to))
-	}
-	f.Run(5 * time.Minute)
-	var violation error
-	for index := 0; index < 10 && violation == nil; index++ {
-		order := f.newOrder(2000)
-		f.publishAt(order, relays[0])
-		if !f.RunUntil(liveDeadline, func() bool { return countHolders(order, stations...) == len(stations) }) {
-			violation = fmt.Errorf("%d of 3 stations have order %d after %v", countHolders(order, stations...), index, liveDeadline)
-		}
-	}
-	knownbug.ExpectFailure(t, "K49", violation)
 }

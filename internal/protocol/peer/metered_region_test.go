@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 )
 
@@ -94,4 +96,27 @@ func TestMeteredPeerPassesOnOrdersAfterAShortOutage(t *testing.T) {
 		f.separatePeers(relays, stations)
 		f.requireDeliveries(orders, liveDeadline, relays[0])
 	}
+}
+
+// The hostile relay states a larger set in each digest, and serves nothing.
+func TestRelayThatClaimsToBeAheadPreventsNoCatchUpThroughAMeteredPeer(t *testing.T) {
+	t.Parallel()
+	f, relays, stations, gateway := newMeteredRegion(t, false)
+	stations[1].filterOutgoing = func(_ *link.Link, message *link.Message) bool {
+		if digest, err := reconcile.DecodeDigest(message.Body); message.Kind == reconcile.KindDigest && err == nil {
+			digest.Count += 1000
+			message.Body = digest.Encode()
+		}
+		return !carriesData(message.Kind)
+	}
+	setOffline(true, gateway)
+	orders := f.publishOrders(20, 8000, relays[0])
+	f.Run(45 * time.Second)
+	setOffline(false, gateway)
+	f.restart(gateway, relays...)
+	for range 2 * time.Minute / time.Second {
+		stations[1].reconciler.SendDigest(f.Now(), stations[1].endpoint.FindLink(stations[0].getSerial()))
+		f.Run(time.Second)
+	}
+	f.requireDeliveries(orders, 0, stations[2])
 }

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -32,16 +33,16 @@ func (t *Transfer) isPinned(n *neighbor) bool {
 	return t.config.IsPinned != nil && t.config.IsPinned(n.link)
 }
 
-// mayUploadTo reports whether this leaf serves the relay n merely because n seems to need it. Any relay can seem to,
-// and on a slow link, that would cost the leaf its own deadlines.
+// mayUploadTo reports whether this leaf serves the relay n merely because n seems to need it. On a slow link, most relays
+// seem to, since their offers are late or lost, so n must have subscribed.
 func (t *Transfer) mayUploadTo(n *neighbor) bool {
-	return !t.getAccess().IsSlow() || t.isPinned(n) || n.link.IsLocal()
+	return !t.getAccess().IsSlow() || t.isPinned(n) || n.link.IsLocal() || t.IsDependent(n.link)
 }
 
 // IsDependent reports whether the relay on l has subscribed to this leaf for lack of other sources, and is served in full.
 func (t *Transfer) IsDependent(l *link.Link) bool {
 	n := t.byLink.Get(l)
-	return n != nil && n.subscription.CopyCount > 0 && t.mayUploadTo(n)
+	return n != nil && n.subscription.CopyCount > 0
 }
 
 // IsExemptFromRation reports whether this leaf serves the relay on l in full, whatever its other relays hold.
@@ -83,8 +84,8 @@ func (t *Transfer) handleFirstDelivery(n *neighbor, body []byte) error {
 	return err
 }
 
-// findCatchUpLeaf returns the first leaf of ranked that is ahead of this relay, if orders are missing and no relay is ahead.
-// The relays that have brought orders so far may all be behind that leaf.
+// findCatchUpLeaf returns the first leaf of ranked that is ahead of this relay, if orders are missing and no relay that
+// answers requests is ahead. The relays that have brought orders so far may all be behind that leaf.
 func (t *Transfer) findCatchUpLeaf(ranked []*neighbor) *neighbor {
 	if !t.getAccess().IsRelay || t.CountListed() == 0 {
 		return nil
@@ -93,10 +94,10 @@ func (t *Transfer) findCatchUpLeaf(ranked []*neighbor) *neighbor {
 	for _, n := range ranked {
 		switch {
 		case !n.isAhead || !n.link.IsResponsive():
-		case n.link.GetRemoteAccess().IsRelay:
+		case !n.link.GetRemoteAccess().IsRelay:
+			leaf = cmp.Or(leaf, n)
+		case n.silentRoundCount < minSilentRounds:
 			return nil
-		case leaf == nil:
-			leaf = n
 		}
 	}
 	return leaf

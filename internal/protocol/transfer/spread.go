@@ -21,8 +21,6 @@ const (
 	pushUplinkShare = 0.5
 	pushBurstTime   = 250 * time.Millisecond
 	pushBurstCount  = 3
-	// maxDependentCount limits the relays that can make a slow leaf upload by subscribing to it, unless it pins them.
-	maxDependentCount = 2
 	// Subscriptions on visits, such as standby links, may take visitorPushShare of the uplink at the peak rate of orders.
 	visitorPushShare = 0.05
 )
@@ -68,15 +66,12 @@ func (t *Transfer) hasRoomForVisitor() bool {
 // listReceivers returns the neighbors that get a new order from this peer. If the order is not forwarded, those are
 // the leaves, which link to a leaf when no relay is within their reach, and the relays that depend on this peer.
 func (t *Transfer) listReceivers(isForwarded bool) []*neighbor {
-	receivers, dependentCount := make([]*neighbor, 0, len(t.neighbors)), 0
+	receivers := make([]*neighbor, 0, len(t.neighbors))
 	for _, n := range t.neighbors {
 		switch {
 		case !n.isSubscribable && n.subscription.CopyCount == 0:
 		case isForwarded || !n.link.GetRemoteAccess().IsRelay || t.IsDependent(n.link):
 			receivers = append(receivers, n)
-		case n.subscription.CopyCount > 0 && dependentCount < maxDependentCount:
-			receivers = append(receivers, n)
-			dependentCount++
 		}
 	}
 	return receivers

@@ -1,0 +1,85 @@
+package peer
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/testutil/virtualnet"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// slowPathFleet has wired stations whose only path, also to each other, is a slow gateway that does not pin them.
+// relays[0] is an operator.
+type slowPathFleet struct {
+	*testFleet
+	relays, stations []*testPeer
+	gateway          *testPeer
+}
+
+func newSlowPathFleet(t *testing.T, seed uint64, class record.LinkClass, stationCount int) slowPathFleet {
+	f := slowPathFleet{testFleet: newTestFleet(t, seed)}
+	f.hasUniqueSubjects = true
+	f.relays = []*testPeer{f.addOperator(wiredClass)}
+	for range 3 {
+		f.relays = append(f.relays, f.addPeer(wiredClass, f.relays...))
+	}
+	f.gateway = f.addPeer(class, f.relays...)
+	f.stations = f.addPeers(stationCount, wiredClass, append(slices.Clone(f.relays), f.gateway)...)
+	f.settle()
+	f.Filter = func(from, to *virtualnet.Host, _ []byte) bool {
+		return from == f.gateway.host || to == f.gateway.host ||
+			!slices.ContainsFunc(f.stations, func(p *testPeer) bool { return p.host == from || p.host == to })
+	}
+	f.Run(5 * time.Minute)
+	return f
+}
+
+func runSlowPaths(t *testing.T, stationCount int, run func(*testing.T, slowPathFleet)) {
+	t.Parallel()
+	for _, class := range []record.LinkClass{narrowbandClass, uhfClass} {
+		for seed := range uint64(4) {
+			t.Run(fmt.Sprintf("%v kbit, seed %d", class.DownlinkKbit, seed), func(t *testing.T) {
+				run(t, newSlowPathFleet(t, seed, class, stationCount))
+			})
+		}
+	}
+}
+
+func TestSlowPeerFeedsEveryRelayThatItDoesNotPin(t *testing.T) {
+	runSlowPaths(t, 3, func(_ *testing.T, f slowPathFleet) {
+		for range 10 {
+			order := f.newOrder(2000 * int(f.gateway.host.DownlinkKbit) / int(narrowbandClass.DownlinkKbit))
+			f.publishAt(order, f.relays[0])
+			f.requireDelivery(order, liveDeadline, f.stations...)
+		}
+	})
+}
+
+func TestRelayCatchesUpThroughASlowPeerThatDoesNotPinIt(t *testing.T) {
+	runSlowPaths(t, 1, func(_ *testing.T, f slowPathFleet) {
+		setOffline(true, f.stations...)
+		orders := f.publishOrders(15, 2000, f.relays[0])
+		f.Run(15 * time.Minute)
+		setOffline(false, f.stations...)
+		f.restart(f.stations[0], f.gateway)
+		f.requireDeliveries(orders, 2*time.Minute, f.stations[0])
+	})
+}
+
+func TestSurveyCrossesASlowPeerThatDoesNotPinTheRelay(t *testing.T) {
+	runSlowPaths(t, 1, func(t *testing.T, f slowPathFleet) {
+		order := f.publishNewOrder(f.relays[0])
+		f.requireDelivery(order, liveDeadline, f.peers...)
+		requireStored(t, f.runSurvey(f.relays[0], order), f.peers...)
+	})
+}
+
+func TestSlowPeerPassesOnTheOrdersOfARelayThatItDoesNotPin(t *testing.T) {
+	runSlowPaths(t, 3, func(_ *testing.T, f slowPathFleet) {
+		for _, station := range f.stations {
+			f.requireDelivery(f.publishNewOrder(station), liveDeadline, f.peers...)
+		}
+	})
+}

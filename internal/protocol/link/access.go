@@ -47,6 +47,8 @@ type access struct {
 	measureAt         time.Duration
 	saveAt, saveDelay time.Duration
 	observer          func(now time.Duration, l *Link)
+	// isUplinkReserved is nil, or the argument of ReserveUplink.
+	isUplinkReserved func(now time.Duration) bool
 }
 
 // AccessStatus is an AccessEstimate with what else a status report shows. A value that is not measured is a first guess.

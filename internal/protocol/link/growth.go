@@ -31,6 +31,9 @@ type uplinkGrowth struct {
 	startedAt, minDelay    time.Duration
 	sentBytes, sampleCount int
 	loss                   lossEstimator
+	// mayHideQueue is set by a sample of a new link on a slow uplink. Handshakes alone fill its queue, and if the least
+	// delay of that link includes a full queue, no rate adds any delay.
+	mayHideQueue bool
 }
 
 func newUplinkGrowth() uplinkGrowth {
@@ -49,6 +52,7 @@ func (e *Endpoint) growUplink(now time.Duration, l *Link, sentAt, delay time.Dur
 		return
 	}
 	g.minDelay = min(g.minDelay, delay)
+	g.mayHideQueue = g.mayHideQueue || e.isSlow() && a.uplink.isMeasured && now-l.openedAt < baseDelayPeriod
 	if g.sampleCount++; g.sampleCount < periodSampleCount && (g.sampleCount < 2 || g.minDelay > span/promptDivisor) {
 		return
 	}
@@ -64,6 +68,9 @@ func (e *Endpoint) growUplink(now time.Duration, l *Link, sentAt, delay time.Dur
 		gain = min(gainStep*g.gain, maxPacingGain)
 	} else { // the packets may have been sent late in the period
 		rate /= 2
+	}
+	if g.mayHideQueue {
+		gain = 1
 	}
 	lowerBound := min(rate, g.previousRate*Rate(passedShare)) // the losses of a period show only in the next
 	*g = uplinkGrowth{gain: gain, previousRate: rate, randomLossRate: g.randomLossRate, startedAt: now, minDelay: wire.Never}

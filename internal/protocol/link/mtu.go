@@ -80,6 +80,9 @@ func (e *Endpoint) advanceMTUMeasurement(now time.Duration) {
 	if m.link != nil && m.link.IsOpen() || a.uplink.train != nil || !a.isDue(now, m.searchAt) || len(e.bySerial) == 0 {
 		return
 	}
+	if e.postponeForReservation(now) {
+		return
+	}
 	if m.searchAt == distantPast && m.size > baseMTU || m.isMeasured && m.searchAt != m.hintedAt && a.isBusy(now) {
 		m.searchAt = now + e.addJitter(verificationDelay)
 		a.wakeAt(m.searchAt)

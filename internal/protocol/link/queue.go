@@ -243,8 +243,11 @@ func (e *Endpoint) recordQueueDelay(now time.Duration, m *rateMeter, l *Link, de
 	q := &m.queue
 	packetTime := m.rate.ComputeTransmitTime(l.path.packetSize)
 	isDelayed := delay > minStandingDelay+l.path.minRoundTrip+2*packetTime
-	if !isDelayed && q.delayedCount > 0 && l.openedAt > q.startedAt-minBaseDelayAge && now-l.openedAt < baseDelayPeriod {
-		return // the least delay of this link may include the queue
+	// The least delay of a new link may include the queue, but only as much of it as its least round trip does.
+	mayHideQueue := l.openedAt > q.startedAt-minBaseDelayAge && now-l.openedAt < baseDelayPeriod &&
+		delay+l.path.minRoundTrip+minStandingDelay > q.lastDelay
+	if !isDelayed && q.delayedCount > 0 && mayHideQueue {
+		return
 	}
 	copy(q.recentDelays[1:], q.recentDelays[:])
 	q.recentDelays[0] = delay - l.path.getJitter()

@@ -61,9 +61,6 @@ const (
 // share lowers a verified estimate (queue.go, saturation.go). A first guess is unverified, and so is a rate after the routine
 // interval or heavy loss. Unless a train reaches it, it falls to the best lower bound.
 type rateMeter struct {
-	// isReserved is nil, or the argument of ReserveUplink.
-	isReserved func(now time.Duration) bool
-
 	direction  direction
 	rate, peak Rate
 	// limit is the stated rate until a sample refutes that, and then ceiling, which no estimate exceeds.
@@ -228,9 +225,20 @@ func (m *rateMeter) scorePartner(l *Link) float64 {
 	return score
 }
 
-// ReserveUplink postpones the trains of a slow uplink, each of which blocks it for seconds, while isReserved returns true.
+// ReserveUplink postpones the trains and MTU searches of a slow uplink, each of which blocks it for seconds,
+// while isReserved returns true.
 func (e *Endpoint) ReserveUplink(isReserved func(now time.Duration) bool) {
-	e.access.uplink.isReserved = isReserved
+	e.access.isUplinkReserved = isReserved
+}
+
+// postponeForReservation reports whether a measurement of the uplink must wait, and then schedules the next check.
+func (e *Endpoint) postponeForReservation(now time.Duration) bool {
+	a := &e.access
+	isReserved := a.isUplinkReserved != nil && e.isSlow() && a.isUplinkReserved(now)
+	if isReserved {
+		a.wakeAt(now + time.Second)
+	}
+	return isReserved
 }
 
 func (e *Endpoint) advanceRateMeasurement(now time.Duration, m *rateMeter) {
@@ -244,8 +252,7 @@ func (e *Endpoint) advanceRateMeasurement(now time.Duration, m *rateMeter) {
 	if !a.isDue(now, m.trainAt) || len(e.bySerial) == 0 {
 		return
 	}
-	if m.isReserved != nil && e.isSlow() && m.isReserved(now) {
-		a.wakeAt(now + time.Second)
+	if m.direction == directionUp && e.postponeForReservation(now) {
 		return
 	}
 	if m.isVerified && m.hasSample && !m.isFaded() && m.queue.loweredAt <= m.finishedAt && a.isBusy(now) {

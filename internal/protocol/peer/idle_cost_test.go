@@ -10,6 +10,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/overlay"
 	"marrowbasin.example/quorumcast/internal/protocol/transfer"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 )
 
@@ -29,20 +30,23 @@ func TestSlowStationToleratesOnlyOneLateOrderAndOnlyIfItWasOffered(t *testing.T)
 						return true
 					}
 					searchCount := f.getStatus().Counters.Searches
+					// A search sends no second query while it awaits the answer to an earlier one.
+					f.station.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool {
+						hasQueried[index] = hasQueried[index] || kind == overlay.KindAnswer && f.getStatus().Counters.Searches > searchCount
+						return true
+					}
 					f.requireDelivery(f.publishOrders(1, 128, f.relays[0])[0], liveDeadline, f.station)
 					f.Run(10 * time.Second)
-					f.station.filterOutgoing = nil
+					f.station.filterOutgoing, f.station.filterIncoming = nil, nil
 					hasSearched[index] = f.getStatus().Counters.Searches > searchCount
 					f.Run(3 * time.Minute)
 				}
 				if expected := []bool{!isOffered, true}; !slices.Equal(hasSearched, expected) {
 					t.Errorf("searches for neighbors after two late orders: %v, expected %v", hasSearched, expected)
 				}
-				var violation error
 				if !slices.Equal(hasQueried, hasSearched) {
-					violation = fmt.Errorf("queries for addresses after two late orders: %v, expected %v", hasQueried, hasSearched)
+					t.Errorf("queries for addresses after two late orders: %v, expected %v", hasQueried, hasSearched)
 				}
-				knownbug.AllowFailure(t, "K74", violation)
 			})
 		})
 	}

@@ -33,6 +33,9 @@ func TestLyingNeighborCostsNoDeadlineNearThePromisedRate(t *testing.T) {
 		if err := checkCatchUp("no lie", liarFleet{lie: func(*liarFleet, *link.Link) {}, reconnectInterval: time.Hour}, seed); err != nil {
 			t.Error(err)
 		}
+		if err := checkCatchUp("false timestamps", liarFleet{lie: feignQueue, reconnectInterval: 40 * time.Second}, seed); err != nil {
+			t.Error(err)
+		}
 		violation = errors.Join(violation, checkCatchUp("false head", liarFleet{lie: claimFalseHead, reconnectInterval: 5 * time.Second}, seed))
 	}
 	knownbug.ExpectFailure(t, "K44", violation)

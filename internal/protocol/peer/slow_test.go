@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
-	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -88,20 +86,17 @@ func TestReplaysCloseALinkOnlyOnASlowOrMeteredDownlink(t *testing.T) {
 	}
 }
 
-// About 1 seed in 40 fails.
 func TestTwentyReplaysCloseASlowOrMeteredLinkAfterPacketLoss(t *testing.T) {
 	t.Parallel()
-	var violation error
 	for seed := range uint64(41) {
 		for _, class := range []record.LinkClass{uhfClass, meteredClass} {
 			for _, isOld := range []bool{true, false} {
 				if f := newTestFleet(t, seed); f.replayOrder(class, isOld, f.LossRate, 20) {
-					violation = fmt.Errorf("seed %d, downlink of %v kbit/s, isOld %v: the link is open after 20 replays", seed, class.DownlinkKbit, isOld)
+					t.Errorf("seed %d, downlink of %v kbit/s, isOld %v: the link is open after 20 replays", seed, class.DownlinkKbit, isOld)
 				}
 			}
 		}
 	}
-	knownbug.AllowFailure(t, "K73", violation)
 }
 
 // The only neighbor that offered a small body never serves it. The peer must turn to its other neighbors

@@ -149,6 +149,7 @@ func (t *Transfer) handlePiece(now time.Duration, n *neighbor, message []byte) e
 	}
 	if !body.held.contains(piece.Index) {
 		h.pieceCredit--
+		h.hasSentPieces = true
 	}
 	r := it.findRequest(n, piece.Tag)
 	if r != nil && !r.indexes.contains(piece.Index) && body.held.contains(piece.Index) {

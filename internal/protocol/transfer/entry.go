@@ -28,7 +28,9 @@ type entry struct {
 // spreadPublication also pushes to the fastest relays: none can have the order yet, and few may have subscribed.
 func (t *Transfer) spreadPublication(now time.Duration, write orderset.Write) {
 	offer := Offer{Prefix: write.Order.ID().Prefix()}
-	t.addRecentOrder(recentOrder{prefix: offer.Prefix, publishedAt: now, verifiedAt: now, isForwarded: true, isOwn: true})
+	t.addRecentOrder(recentOrder{
+		prefix: offer.Prefix, publishedAt: now, verifiedAt: now, isForwarded: true, isOwn: true, isBodyUnshared: write.Order.Header().Body != nil,
+	})
 	t.server.addLiveOrder(write.Order)
 	t.server.cache.addWrite(now, write)
 	e := entry{offer.Prefix, write.Order}
@@ -95,10 +97,10 @@ func (t *Transfer) expireEntries(now time.Duration) {
 	})
 }
 
-// hasEntries reports whether the whole fleet waits for an envelope that was published at this peer.
+// hasEntries reports whether the whole fleet waits for an envelope or a body that was published at this peer.
 func (t *Transfer) hasEntries(now time.Duration) bool {
 	t.expireEntries(now)
-	return len(t.entries) > 0
+	return len(t.entries) > 0 || t.recent.hasUnsharedBody(now)
 }
 
 // pushEntries follows a new link to n. The first pushes may have gone to dead links, and an offer would cost a round trip.

@@ -63,13 +63,21 @@ func (it *item) estimateEnvelopeSize() int {
 	return envelopeOverhead + it.listing.PayloadSize
 }
 
-func (s *source) addDuplicateCredit() {
-	s.duplicateCredit = min(s.duplicateCredit+duplicatesPerOrder, maxDuplicateCredit)
+// getDuplicateCredit returns 0 once every response and push that the credit explains has expired.
+func (s *source) getDuplicateCredit(now time.Duration) int {
+	if now > s.duplicateCreditedAt+MaxLifetime {
+		return 0
+	}
+	return s.duplicateCredit
+}
+
+func (s *source) addDuplicateCredit(now time.Duration) {
+	s.duplicateCredit, s.duplicateCreditedAt = min(s.getDuplicateCredit(now)+duplicatesPerOrder, maxDuplicateCredit), now
 }
 
 // chargeRefusal counts a useless envelope of n against both the processor and the downlink.
 func (n *neighbor) chargeRefusal(now time.Duration, size int) {
-	if n.duplicateCredit > 0 {
+	if n.getDuplicateCredit(now) > 0 {
 		n.duplicateCredit--
 		return
 	}

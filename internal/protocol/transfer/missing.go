@@ -96,6 +96,7 @@ type holder struct {
 	wasRequested bool // it has been sent a request for the item
 	// hasOfferedWhole is set by its first offer that is not partial.
 	hasOfferedWhole bool
+	hasSentPieces   bool
 	failureCount    uint8
 	// pieceCredit is the number of pieces that it was asked for and has not sent.
 	pieceCredit int32

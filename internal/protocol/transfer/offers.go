@@ -165,6 +165,9 @@ func (t *Transfer) addOffer(now time.Duration, n *neighbor, offer Offer) *item {
 		t.creditOffer(now, n, offer.Prefix, false)
 		t.cancelResponses(n, offer, it)
 		t.HandleHolder(n.link, offer.Prefix)
+		if !offer.IsPartial && n.link.GetRemoteAccess().IsRelay {
+			t.recent.recordSharedBody(offer.Prefix)
+		}
 	}
 	if it == nil && !isHeld && !t.recent.isRefused(offer.Prefix) {
 		it = t.addOfferedItem(now, n, offer)

@@ -217,7 +217,7 @@ func (p *pass) addPieceRequest(it *item, neededCount float64, d demand) bool {
 	if p.isBodyDue(it) { // The pieces of one request are lost together.
 		r.count = min(r.count, divideRoundingUp(body.getMissingCount(), 2))
 	}
-	if p.isOnProbation(p.now, it, n) {
+	if p.isOnProbation(p.now, it, n) || it.needsProbe(n) {
 		r.count = min(r.count, 1)
 	}
 	if c.isPartial && isRelay {
@@ -236,6 +236,13 @@ func (p *pass) buildBodySelection(it *item, mayUsePartial bool) selection {
 		mayPresume: it.failureCount > 0 || it.getAge(p.now) > bodySpreadTime, mayUsePartial: mayUsePartial,
 		isDiverse: p.isBodyDue(it),
 	}
+}
+
+// needsProbe reports whether n may be asked for only one piece of the live body of it. A slow neighbor that has not
+// claimed a body seldom has it, and requests to it stay open for so long that they would displace those for its own.
+func (it *item) needsProbe(n *neighbor) bool {
+	h := it.findHolder(n)
+	return it.stage == stageLiveBody && n.link.GetRemoteAccess().IsSlow() && (h == nil || h.claim == claimNone && !h.hasSentPieces)
 }
 
 // computeConcentration returns the open pieces of it from n, as a share of those that are missing.

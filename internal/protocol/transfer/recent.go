@@ -27,8 +27,10 @@ type recentOrder struct {
 	// isForwarded says that relays get it from this peer. A leaf forwards only what no relay gave it.
 	isForwarded bool
 	// isOwn says that it was published at this peer.
-	isOwn  bool
-	upload upload
+	isOwn bool
+	// isBodyUnshared is set for an own order with a body until a relay offers it whole.
+	isBodyUnshared bool
+	upload         upload
 	// awaitsOffers is set from Transfer.awaitOffers until offersDueAt.
 	awaitsOffers bool
 	offersDueAt  time.Duration
@@ -64,6 +66,18 @@ func (r *recentOrders) isFresh(now time.Duration, prefix uint64) bool {
 func (r *recentOrders) isBurstFor(now time.Duration, downlink link.Rate) bool {
 	orderCount := (downlink * burstDownlinkShare).ComputeBytesIn(liveDeadline) / typicalEnvelopeSize
 	return orderCount < len(r.orders) && now-r.orders[orderCount].verifiedAt < liveDeadline
+}
+
+// hasUnsharedBody reports whether the whole fleet waits for a live body that was published at this peer.
+func (r *recentOrders) hasUnsharedBody(now time.Duration) bool {
+	return slices.ContainsFunc(r.orders, func(order recentOrder) bool { return order.isBodyUnshared && now < order.publishedAt+liveDeadline })
+}
+
+// recordSharedBody follows a relay's offer of the whole order with the given ID prefix.
+func (r *recentOrders) recordSharedBody(prefix uint64) {
+	if index := r.findIndex(prefix); index >= 0 {
+		r.orders[index].isBodyUnshared = false
+	}
 }
 
 func (r *recentOrders) isForwarded(prefix uint64) bool {
@@ -116,7 +130,7 @@ func (t *Transfer) recordNewOrder(now time.Duration, it *item, d delivery) {
 	t.addRecentOrder(recentOrder{prefix: it.prefix, publishedAt: it.publishedAt, verifiedAt: now, isForwarded: isForwarded})
 	for _, n := range t.neighbors {
 		if n.subscribedCopies > 0 {
-			n.addDuplicateCredit()
+			n.addDuplicateCredit(now)
 		}
 		// The subscription must have had time to arrive.
 		if n.subscribedCopies > 0 && it.isLive && it.publishedAt > n.subscribedAt+t.ranking.roundTrip {

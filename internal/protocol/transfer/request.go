@@ -92,7 +92,7 @@ func (t *Transfer) addRequest(now time.Duration, r *request) {
 		h.pieceCredit += int32(r.count)
 		n.explainedPieceCount += 2 * int64(r.count) // A deferred piece is handled twice.
 	} else {
-		n.addDuplicateCredit()
+		n.addDuplicateCredit(now)
 	}
 	if n.unsentCount == 0 {
 		t.unsentSources = append(t.unsentSources, n)
@@ -177,8 +177,9 @@ func (t *Transfer) sendRequests(now time.Duration) {
 
 // mayCopyRequest reports whether a message that starts with r may be sent more than once. For bulk data, copies must not
 // use the uplink budget that the next request needs. During a long catch-up, other requests fill the time that a lost one takes.
+// Nor may copies take a slow uplink from a publication.
 func (t *Transfer) mayCopyRequest(now time.Duration, r *request) bool {
-	hasSpareUplink := t.window.uplink.getDebt(now) <= t.GetTimeout()/2
+	hasSpareUplink := t.window.uplink.getDebt(now) <= t.GetTimeout()/2 && (!t.getAccess().IsSlow() || !t.recent.hasUnsharedBody(now))
 	return r.getPriority() == link.PriorityOrder || hasSpareUplink && (r.isLive || len(t.missing.listed) < maxSourceRequests)
 }
 

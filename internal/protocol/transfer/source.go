@@ -90,7 +90,8 @@ type source struct {
 	// pushesEndAt is when the pushes of an ended subscription have arrived.
 	pushesEndAt time.Duration
 	// duplicateCredit is the number of useless envelopes that subscriptions and requests explain.
-	duplicateCredit int
+	duplicateCredit     int
+	duplicateCreditedAt time.Duration
 	// explainedPieceCount is the same for pieces.
 	explainedPieceCount int64
 	refusals            timeBudget
@@ -273,6 +274,8 @@ func (t *Transfer) isEligible(now time.Duration, it *item, h *holder, allowed se
 		return false
 	case t.isOnProbation(now, it, n) && slices.ContainsFunc(n.requests, (*request).isAwaitingPieces):
 		return false
+	case it.needsProbe(n) && it.isRequestedFrom(n):
+		return false
 	case it.order == nil && !it.isChainData() && t.config.IsBlocked(n.link):
 		return false
 	}
@@ -308,14 +311,14 @@ func (t *Transfer) computeRoom(now time.Duration, n *neighbor) int {
 	return int(min(n.getScore(now)/max(t.ranking.bestScore, minScore), 1)*float64(limit)) + 1 - n.countOpenBytes()
 }
 
-// countOpenBytes returns the bytes that n is expected to send, in time or, if it is distant, later.
+// countOpenBytes returns the bytes that n is expected to send, in time or, if it is distant and has claimed them, later.
 func (n *neighbor) countOpenBytes() int {
 	byteCount := n.awaitedBytes
 	for _, r := range n.requests {
 		if !r.isOverdue {
 			break
 		}
-		if r.isDistant && !r.isCutThrough {
+		if r.isDistant && !r.isCutThrough && !r.isPresumed {
 			byteCount += r.getOpenCount() * r.packetSize
 		}
 	}

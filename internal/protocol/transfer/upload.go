@@ -46,13 +46,25 @@ func (t *Transfer) admitUpload(now time.Duration, j *job, payloadSize int) bool 
 	}
 	if !slices.Contains(u.serials, serial) && len(u.serials) < entryPushCount {
 		turnTime := t.getAccess().Uplink.ComputeTransmitTime(uploadTurnFactor*u.requestedBytes) + t.GetTimeout()
-		if len(u.serials)>>((now-u.startedAt)/turnTime) > 0 {
+		if t.countActiveClients(u)>>((now-u.startedAt)/turnTime) > 0 {
 			return u.admitSpareJob(j)
 		}
 		u.serials = append(u.serials, serial)
 	}
 	u.requestedBytes = min(u.requestedBytes+j.Count*l.MaxUnfragmentedSize(), payloadSize)
 	return true
+}
+
+func isActive(l *link.Link) bool { return l != nil && l.IsOpen() && l.IsResponsive() }
+
+// countActiveClients returns the number of relays that have a turn and can still use it.
+func (t *Transfer) countActiveClients(u *upload) (count int) {
+	for _, serial := range u.serials {
+		if isActive(t.config.Endpoint.FindLink(serial)) {
+			count++
+		}
+	}
+	return count
 }
 
 // admitEnvelopeJob queues one response at a time, since a relay's timeout is shorter than the queue of a slow uplink.
@@ -72,7 +84,7 @@ func (u *upload) admitEnvelopeJob(j *job) bool {
 // what it fetches, would otherwise leave the uplink idle for most of its turn.
 func (u *upload) admitSpareJob(j *job) bool {
 	l := j.neighbor.link
-	if j.priority != link.PriorityBody || u.spareClient != nil && u.spareClient != l && u.spareClient.IsOpen() {
+	if j.priority != link.PriorityBody || u.spareClient != l && isActive(u.spareClient) {
 		return false
 	}
 	u.spareClient, j.priority = l, link.PriorityCatchUp

@@ -50,3 +50,62 @@ func TestQueuedPushBlocksNoRequest(t *testing.T) {
 		t.Error("the request was not served")
 	}
 }
+
+// publishBody publishes an order of 4 KiB, and returns its ID prefix.
+func (f *fixture) publishBody() uint64 {
+	order := newOrder(0, 4096)
+	if err := f.config.OrderSet.Accept(f.network.Now(), orderset.Write{Order: order.Verified, Payload: order.Payload, Origin: orderset.OriginPublish}); err != nil {
+		f.t.Fatal(err)
+	}
+	return order.ID.Prefix()
+}
+
+func TestUploadTurnEndsWithItsLink(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, uhfClass, wiredClass, wiredClass)
+	item := RequestItem{Prefix: f.publishBody(), Form: FormCompactShards, IsLive: true, Count: 1}
+	item.Indexes.Add(0)
+	request := Request{FirstTag: 1, Lifetime: time.Second, Items: []RequestItem{item}}
+	for index, l := range f.links {
+		f.receiveMessage(index, link.Message{Kind: KindRequest, Body: request.Encode()})
+		if l.QueuedBytes(link.PriorityBody) == 0 {
+			t.Errorf("relay %d has no piece queued at live priority", index)
+		}
+		l.Close(link.ReasonTimeout)
+	}
+}
+
+func TestSlowPublisherSavesItsUplinkUntilARelayHasTheBody(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, uhfClass, wiredClass)
+	prefix := f.publishBody()
+	for _, isPartial := range []bool{true, false} {
+		f.receiveMessage(0, link.Message{Kind: KindOffer, Body: Offer{Prefix: prefix, IsPartial: isPartial}.Encode()})
+		now := f.network.Now()
+		if isReserved, isCopied := f.hasEntries(now), f.mayCopyRequest(now, &request{}); isReserved != isPartial || isCopied == isPartial {
+			t.Errorf("after an offer with IsPartial %v: uplink reserved %v, catch-up requests copied %v", isPartial, isReserved, isCopied)
+		}
+	}
+}
+
+// The slow neighbor has none of the first five bodies, which other publishers are still uploading.
+func TestPresumedRequestsLeaveRoomForTheBodyOfASlowPublisher(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, wiredClass, uhfClass, wiredClass)
+	for index := range 5 {
+		order := newOrder(index, 4096)
+		part := EnvelopePart{Offer: Offer{Prefix: order.ID.Prefix(), IsPartial: true}, Data: order.Verified.Encode()}
+		f.receiveMessage(1, part.BuildMessage())
+	}
+	f.advanceTime(4 * time.Second)
+	own := newOrder(5, 4096)
+	f.receivePush(0, own, 0)
+	f.advanceTime(time.Second)
+	counts := map[bool]int{}
+	for _, r := range f.byLink.Get(f.links[0]).requests {
+		counts[r.item.prefix == own.ID.Prefix()] += r.count
+	}
+	if neededCount := computeCompactLayout(4096).dataCount; counts[true] < neededCount || counts[false] > 5 {
+		t.Errorf("%d pieces of its own body and %d of others are requested, expected at least %d and at most 5", counts[true], counts[false], neededCount)
+	}
+}

@@ -8,3 +8,8 @@
   An offer's age omits its delay, and the youngest claim must count, or a hostile neighbor could postpone an order.
 - **State.** Open.
 - **Test.** `TestSlowStationMeetsDeadlinesJustAfterARestart`.
+
+## Why it stays open
+
+Failed attempt: the change above made it worse. Sending a slow peer's counter only once after a start saved 4% of its uplink, but 8.3% of 711 slow-link schedules still had a miss, against 8.4% (simulated).
+[The cost of the fixes](cost-of-the-fixes.md#simulated) has what else those schedules showed.

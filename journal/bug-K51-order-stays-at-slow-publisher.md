@@ -5,7 +5,7 @@
 - **Causes,** from two simulated traces:
   1. Relays presume that every neighbor holds a missing body. Their requests for the other publishers' bodies fill the room that they allow a slow source.
      One publisher got the first request for its own body after 12 s.
-  2. A relay that has the header from another relay selects pieces of 1,100 bytes for that link. The publisher sends each in three fragments, which all arrive 51% of the time.
+  2. A relay that has the header from another relay selects pieces of 1,100 bytes for that link. The publisher sends each in three fragments, and a lost one is repeated a round trip later.
   3. Handshakes and envelopes for restarted relays compete for the uplink, which then carried about one piece of 468 bytes in 1.5 s.
   4. After a restart, the publication itself was stored only after 3 to 7 s.
 - **State.** Open. None of these attempts was kept. The figures are for the latest order of each simulated seed.
@@ -18,7 +18,7 @@
 | Asking the only whole holder first | 26.6 | 15 | Within the spread |
 | B: one presumed request at a time | 25.4 | 11 | On 128 fresh seeds, 14 were late instead of 43. But on real processes, 24 of 90 orders were late, which is no gain |
 
-So the simulated fleet lacks something that decides on real processes. Trace those next.
+The simulated fleet lacked two things: its links were declared, and its relays restarted before the publication was stored. See [the traces of real processes](#traces-of-real-processes).
 
 - **Test.** `TestOrderPublishedOnUHFReachesWiredPeersInTime`.
 
@@ -36,3 +36,34 @@ The trace showed two further defects, which are fixed:
 - A measurement of the uplink blocked it for over 3 s. A slow peer now postpones that while no relay has its publication. That seed is the test.
 
 Of 400 other seeds, 23 failed before these changes and 21 after them, which is within the spread.
+
+## Traces of real processes
+
+They showed five defects, which are fixed. Each test fails without the fixes.
+
+| Defect | Fix | Test |
+|---|---|---|
+| After a restart, every link opens behind a full modem queue, so no rate adds delay. The pacing gain ran up to 4: one peer sent 37 kbit/s into 9.6 | A slow peer with a measured uplink does not probe for more on links under a minute old | `TestFullQueueBehindANewLinkRaisesNoPacingRate` |
+| Presumed requests for other bodies filled the room of a slow source for up to a minute. One witness asked for the publisher's own body, one piece at a time, after 14 s | Such a request asks for one piece, and takes no room once it is overdue | `TestPresumedRequestsLeaveRoomForTheBodyOfASlowPublisher` |
+| A relay kept its upload turn after its link had closed | Only responsive links count | `TestUploadTurnEndsWithItsLink` |
+| The publisher's own catch-up requests and their copies took a fifth of its uplink | No copies until a relay has the body | `TestSlowPublisherSavesItsUplinkUntilARelayHasTheBody` |
+| MTU probes took 7% of it | They wait as long, like trains | `TestReservedSlowUplinkSendsNoMTUProbe` |
+
+With undeclared links and relays that fail during the upload, the simulated latest order of a seed took 38.3 s on average. Adding the second, third and fourth fix gave 37.2, 36.1 and 32.8 s
+on 32 seeds, with a standard error of about 1 s. The last gave a further 1.7 s, and the first nothing there.
+
+**Cost.** A slow uplink that is underestimated grows only by trains in the first minute of its links. A slow publisher's catch-up loses more requests for up to 30 s.
+
+## Why it stays open
+
+Failed attempt: the fixes reduce the late orders, and three further changes did not remove the rest. Real processes at 20% loss, on a busy machine:
+
+| Build | Orders over 30 s |
+|---|---|
+| Before | 17 of 54 |
+| The five fixes | 6 of 72, the latest after 41 s |
+| And compact pieces whenever a slow peer is the only holder | 19 of 72. Relays cannot share those, so each needs a whole copy |
+| And proven pieces from every leaf | 16 of 72 |
+| Three of the fixes, with and without a pause of the publisher's catch-up | 10 and 7 of 36 |
+
+In the late cases that were traced, the relay with the turn had died. A round trip takes 3 to 5 s then, so the publisher sends it pieces for about 10 s before it can know.

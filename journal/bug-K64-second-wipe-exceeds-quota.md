@@ -6,5 +6,10 @@
 - **Fix.** A reconnection renews the quota, once an hour.
 - **Test.** `TestSecondCatchUpInAnHourFitsTheQuota`, which fails without the fix. `TestReconnectingDoesNotResetTheQuota` asserted the bug; its limits now apply from the renewal on.
 - **Cost.** A leech can draw twice as much.
-- **Open.** A third wipe in the hour still waits. A server sees the same messages from a wiped client as from a leech, so any finite quota leaves such a case.
-  `TestThirdCatchUpInAnHourFitsTheQuota` is the expected failure.
+- **Open.** A third wipe in the hour still waits. `TestThirdCatchUpInAnHourFitsTheQuota` is the expected failure.
+
+## Why it stays open
+
+Proof: a leech can run the honest program and delete its log after each catch-up. It then sends exactly the packets of a station that loses its disk that often.
+`TestReconnectingDoesNotResetTheQuota` is such a leech, and demands that its third copy in an hour is refused; the test above demands that it is served.
+No server can satisfy both, and allowing N copies moves the conflict to copy N+1. Without any quota, each enrolled identity could keep its neighbors' uplinks full.

@@ -17,3 +17,14 @@ The checker now owes a command from 5 s after a new log began, as the manual doe
 
 **Not changed.** A command that arrives in the 5 further minutes already fails the run as a miss. Promise 5 allows the refusal of an
 unsealed order. The exemptions for K3 and K12 stay, and each of those bugs has a deterministic expected failure in `internal/protocol/peer`.
+
+## Why it stays open
+
+Proof: for K77, each of the two cases has a history that the peer cannot tell from it, and that demands another action.
+
+- An empty disk holds only the enrolled addresses. While none answers, the station's input is the same wherever the other peers are, so it cannot know whom to dial (K33).
+  Others can dial it only if they know it and no NAT is in the way, which no protocol can ensure for a new device.
+- Without the rotation, an order of the new generation has signatures of unknown keys, exactly like a forgery. The peer must deliver and relay no forgery, so it can do neither.
+  It waits 30 s for the rotation, and then tells the operator that it has refused the order.
+
+K51 has [its own entry](bug-K51-order-stays-at-slow-publisher.md).

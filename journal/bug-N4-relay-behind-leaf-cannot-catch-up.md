@@ -9,5 +9,9 @@
 - **Cost.** A hostile relay that subscribes drew 5.4 MB from a leaf with a log of 2.1 MB in 21 minutes (simulated). It could draw that quota before, as a leaf.
 - **Review.** An independent tester (a model) of the transport fixes judged those two tests weaker against a hostile relay than the one at f9d45ab. The limit of 100 KiB holds only because the test
   filters out a subscription that any relay can send, and the subscriber's limit is 6 MiB. Neither test reconnects or requests large envelopes, so that is not the worst case.
-- **Open.** `TestSubscribedRelayCannotMakeLeafUploadOldBodies` restores the original case as an expected failure. A hostile relay can send exactly what an honest one sends that has lost its disk and its other paths,
-  so no rule at the leaf can serve only the honest one. Serving only pinned relays would bring back this bug for the others.
+- **Open.** `TestSubscribedRelayCannotMakeLeafUploadOldBodies` restores the original case as an expected failure.
+
+## Why it stays open
+
+Proof: a hostile relay can run the honest program on an empty disk behind a firewall that passes only the leaf. The leaf then receives exactly the packets of an honest relay that has lost its disk and its other paths.
+That one must get the whole log, and this test demands that the other gets at most 100 KiB. Serving only pinned relays would bring back the stall for all others, and deadlines outrank byte budgets.

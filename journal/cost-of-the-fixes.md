@@ -22,7 +22,13 @@ Seed 1 at scales of 0.02 to 1, for f9d45ab and f3de9e9. Neither has a violation.
 nor in `eclipse`, `missed-rotations` or `partition-churn` with all witnesses killed. The full sizes were not run.
 
 `slow-burst` at scale 0.2 misses 0, 8 and 6 deadlines on seeds 1 to 3 before, and 1, 6 and 11 after.
-`faults --slow-links --seed 70000 --count 400` has 19 misses in 17 seeds at f9d45ab, and 30 in 21 seeds at 794e799. That difference was not traced.
+`faults --slow-links --seed 70000 --count 400` has 19 misses in 17 seeds at f9d45ab, and 30 in 21 seeds at 794e799. That is no chance: of 1,200 seeds, 57 fail at f9d45ab and 93 at 242c3a4.
+
+- In 16 of the 93, every late order was in the log in time, and in 19 some were, against 1 before. That count rose from 0 to 12 of 300 seeds between ec94401 and a7aaaf6.
+  In 12 of the 19, the late order was issued within 2.5 s after a start on an empty or old disk. By reading, the cause is b514fff: such a command used to be skipped and reported at once.
+  It now waits for an inquiry that may show it to be new, and later orders wait with it.
+- The other 77 compare with 56, a difference of about two standard deviations. A UHF peer sends 8% more, mostly for its counter. Without the updates of that counter, as many seeds failed.
+  Builds in between showed no single cause.
 
 ## Availability
 

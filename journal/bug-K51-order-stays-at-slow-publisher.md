@@ -60,8 +60,8 @@ Failed attempt: the fixes reduce the late orders, and three further changes did 
 
 | Build | Orders over 30 s |
 |---|---|
-| Before | 17 of 54 |
-| The five fixes | 6 of 72, the latest after 41 s |
+| Before | 26 of 90 |
+| The five fixes | 9 of 108, the latest after 41 s |
 | And compact pieces whenever a slow peer is the only holder | 19 of 72. Relays cannot share those, so each needs a whole copy |
 | And proven pieces from every leaf | 16 of 72 |
 | Three of the fixes, with and without a pause of the publisher's catch-up | 10 and 7 of 36 |

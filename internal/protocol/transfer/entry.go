@@ -29,7 +29,8 @@ type entry struct {
 func (t *Transfer) spreadPublication(now time.Duration, write orderset.Write) {
 	offer := Offer{Prefix: write.Order.ID().Prefix()}
 	t.addRecentOrder(recentOrder{
-		prefix: offer.Prefix, publishedAt: now, verifiedAt: now, isForwarded: true, isOwn: true, isBodyUnshared: write.Order.Header().Body != nil,
+		prefix: offer.Prefix, publishedAt: now, verifiedAt: now, isForwarded: true, isOwn: true,
+		isBodyUnshared: write.Order.Header().Body != nil,
 	})
 	t.server.addLiveOrder(write.Order)
 	t.server.cache.addWrite(now, write)

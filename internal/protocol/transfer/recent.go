@@ -70,7 +70,9 @@ func (r *recentOrders) isBurstFor(now time.Duration, downlink link.Rate) bool {
 
 // hasUnsharedBody reports whether the whole fleet waits for a live body that was published at this peer.
 func (r *recentOrders) hasUnsharedBody(now time.Duration) bool {
-	return slices.ContainsFunc(r.orders, func(order recentOrder) bool { return order.isBodyUnshared && now < order.publishedAt+liveDeadline })
+	return slices.ContainsFunc(r.orders, func(order recentOrder) bool {
+		return order.isBodyUnshared && now < order.publishedAt+liveDeadline
+	})
 }
 
 // recordSharedBody follows a relay's offer of the whole order with the given ID prefix.

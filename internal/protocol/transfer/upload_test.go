@@ -54,7 +54,8 @@ func TestQueuedPushBlocksNoRequest(t *testing.T) {
 // publishBody publishes an order of 4 KiB, and returns its ID prefix.
 func (f *fixture) publishBody() uint64 {
 	order := newOrder(0, 4096)
-	if err := f.config.OrderSet.Accept(f.network.Now(), orderset.Write{Order: order.Verified, Payload: order.Payload, Origin: orderset.OriginPublish}); err != nil {
+	write := orderset.Write{Order: order.Verified, Payload: order.Payload, Origin: orderset.OriginPublish}
+	if err := f.config.OrderSet.Accept(f.network.Now(), write); err != nil {
 		f.t.Fatal(err)
 	}
 	return order.ID.Prefix()
@@ -82,7 +83,8 @@ func TestSlowPublisherSavesItsUplinkUntilARelayHasTheBody(t *testing.T) {
 	for _, isPartial := range []bool{true, false} {
 		f.receiveMessage(0, link.Message{Kind: KindOffer, Body: Offer{Prefix: prefix, IsPartial: isPartial}.Encode()})
 		now := f.network.Now()
-		if isReserved, isCopied := f.hasEntries(now), f.mayCopyRequest(now, &request{}); isReserved != isPartial || isCopied == isPartial {
+		isReserved, isCopied := f.hasEntries(now), f.mayCopyRequest(now, &request{})
+		if isReserved != isPartial || isCopied == isPartial {
 			t.Errorf("after an offer with IsPartial %v: uplink reserved %v, catch-up requests copied %v", isPartial, isReserved, isCopied)
 		}
 	}
@@ -106,6 +108,7 @@ func TestPresumedRequestsLeaveRoomForTheBodyOfASlowPublisher(t *testing.T) {
 		counts[r.item.prefix == own.ID.Prefix()] += r.count
 	}
 	if neededCount := computeCompactLayout(4096).dataCount; counts[true] < neededCount || counts[false] > 5 {
-		t.Errorf("%d pieces of its own body and %d of others are requested, expected at least %d and at most 5", counts[true], counts[false], neededCount)
+		t.Errorf("%d pieces of its own body and %d of others are requested, expected at least %d and at most 5",
+			counts[true], counts[false], neededCount)
 	}
 }

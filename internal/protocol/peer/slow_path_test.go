@@ -76,6 +76,19 @@ func TestSurveyCrossesASlowPeerThatDoesNotPinTheRelay(t *testing.T) {
 	})
 }
 
+func TestSurveyCrossesASlowPeerBeforeTheFirstOrderOnALink(t *testing.T) {
+	t.Parallel()
+	f := newSlowPathFleet(t, 1, narrowbandClass, 1)
+	order := f.publishNewOrder(f.relays[0])
+	f.requireDelivery(order, liveDeadline, f.peers...)
+	f.restart(f.gateway, f.relays...)
+	f.Run(3 * time.Minute)
+	if f.gateway.endpoint.FindLink(f.stations[0].getSerial()) == nil {
+		t.Fatal("the station has no link to the restarted gateway")
+	}
+	requireStored(t, f.runSurvey(f.relays[0], order), f.stations...)
+}
+
 func TestSlowPeerPassesOnTheOrdersOfARelayThatItDoesNotPin(t *testing.T) {
 	runSlowPaths(t, 3, func(_ *testing.T, f slowPathFleet) {
 		for _, station := range f.stations {

@@ -52,11 +52,11 @@ func (t *Transfer) IsExemptFromRation(now time.Duration, l *link.Link) bool {
 }
 
 // MayBeOnlyPath reports whether the relay on l seems to get orders through this leaf. Until an order arrives after l has opened,
-// that is assumed of a relay that is subscribed, pinned or on the LAN.
+// that is assumed of a relay that is pinned or on the LAN, and unless this leaf is slow, of one that is subscribed.
 func (t *Transfer) MayBeOnlyPath(l *link.Link) bool {
 	n := t.byLink.Get(l)
 	return n != nil && t.mayUploadTo(n) && (n.neededOrders&(1<<dependenceOrderCount-1) != 0 ||
-		!n.hasSeenForeignOrder && (t.IsDependent(l) || l.IsLocal() || t.isPinned(n)))
+		!n.hasSeenForeignOrder && (t.IsDependent(l) && !t.getAccess().IsSlow() || l.IsLocal() || t.isPinned(n)))
 }
 
 // recordDependence follows the admission of j.

@@ -47,3 +47,5 @@ Not tried: a statement that also names the length of the log would separate most
 With dead or released witnesses, consumers wait 10 to 20 s after a start. Each command costs a state write, and up to one
 handshake with each witness. By calculation, a witness of 60,000 stations stores 4.1 MB, and gets 200 handshakes a second for 5
 minutes after a command for all of them. Each restart of a clone can start a recovery.
+
+Beyond 256 starts without a comparison, each start used to continue the latest run, so an image and its successor shared a run. The oldest uncompared run is now dropped instead (`TestImageIsNoticedAfterMoreStartsThanTheCounterLists`).

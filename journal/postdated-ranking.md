@@ -31,5 +31,5 @@ The local rules stay, because they need no live witness. The result is more mech
 ## Cost and limits
 
 A dispute starts a clock round, for which orders that can expire wait up to 10 to 20 s if a witness is silent. A witness that holds a discounted setpoint adds 1 byte to each time answer, and about 37 for each corrected order.
-A correction that was skipped first is handed out as `attempt` 2. A station can execute P before its witnesses answer. Corrections beyond 256 for one device are neither stated nor reported.
+A correction that was skipped first is handed out as `attempt` 2. A station can execute P before its witnesses answer. Corrections beyond 256 for one device are not stated, so a full list leaves the dispute open.
 A dispute that rests on a live arrival ends at a restart, if two witnesses rank the orders alike. A survey has no alarm for a dispute, but shows O as `skipped` unless the operator's peer ranks P above it too.

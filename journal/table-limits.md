@@ -60,8 +60,9 @@ One dropped work silently: [V24](bug-V24-addresses-displace-lan.md).
 | `witness.maxInquiryCount` | 128 | The order waits for the listings | retried |  |
 | `witness.maxListedCount` | 32,768 | The answer covers no older order, which is held or skipped | reported |  |
 | `witness.maxShardSize` | 8,192 | The witness refuses the counter, and says so to the device and in its log | reported | `TestFullShardRefusesOnlyNewDevices` |
-| `witness.maxRunCount` | 256 | Starts without a comparison continue the latest run, which can hide an image (K2) | **yes** |  |
-| `witness.maxStatedDiscountCount` | 8 | Further discounts are not stated (S1) | **yes** |  |
+| `witness.maxRunCount` | 256 | The oldest uncompared run is dropped. A witness that still has its statement starts a recovery, whose skips are reported | reported | `TestImageIsNoticedAfterMoreStartsThanTheCounterLists` |
+| `witness.maxStatedDiscountCount` | 8 | The station asks for the corrections of every order that is still ahead | retried | `TestCorrectionsBeyondTheStatedLimitsAreExecutedOrDisputed` |
+| `witness.maxStatedCorrectionCount` | 256 | Further corrections are not stated. A station that got the postdated order before its signed time reports `ranking_disputed` | reported | the same |
 | `witness.maxClockStepCount` | 16 | Two steps are merged, so a command may be skipped | reported |  |
 | `witness.maxAwaitedCount` | 128 | A longer cycle of recovering witnesses is not detected, and the snapshot stays open | reported |  |
 | `witness.maxNeighborWitnessCount`, `maxSnapshotNeighborCount`, `maxAskedNeighborCount` | 8; 32; 8 | Further neighbors are not asked | reported |  |

@@ -92,3 +92,30 @@ func TestEmptyCounterAnswerReleasesNoSetpoint(t *testing.T) {
 	f.Run(2 * time.Minute)
 	f.requireActions(station, "close")
 }
+
+// Regression: beyond 256 starts without a comparison, an image and the disk that succeeded it continued the same run.
+func TestImageIsNoticedAfterMoreStartsThanTheCounterLists(t *testing.T) {
+	t.Parallel()
+	const maxRunCount = 256
+	f, station, witnesses, neighbor := newEnrolledStation(t, 1, cellularClass)
+	restartOffline := func(startCount int) {
+		for range startCount {
+			f.restart(station, neighbor)
+			f.Run(time.Second)
+		}
+	}
+	setOffline(true, station)
+	restartOffline(maxRunCount + 1)
+	restoreImage := f.takeDiskImage(station)
+	setOffline(false, station)
+	f.restart(station, neighbor)
+	if f.runCommand(neighbor, station, 1); station.witnesses.GetRestoreEpoch() != 0 {
+		t.Fatal("the intact disk has started a recovery")
+	}
+	setOffline(true, append(witnesses, station)...)
+	restoreImage(neighbor)
+	restartOffline(10) // The count overtakes that of the lost disk.
+	setOffline(false, append(witnesses, station)...)
+	f.Run(3 * time.Minute)
+	f.requireActions(station, "sound")
+}

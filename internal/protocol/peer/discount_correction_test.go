@@ -136,3 +136,45 @@ func TestCorrectionIsExecutedIfThePostdatedOrderArrivesAfterItsTime(t *testing.T
 	f.requireActions(station, "open", "close anew")
 	f.requireDisputeCount(station, 0)
 }
+
+// The station gets the orders under an hour before their signed time, so only the witnesses know that they are postdated.
+func TestCorrectionsBeyondTheStatedLimitsAreExecutedOrDisputed(t *testing.T) {
+	t.Parallel()
+	const maxStatedDiscountCount, maxStatedCorrectionCount = 8, 256
+	for _, subjectCount := range []int{maxStatedDiscountCount + 1, maxStatedCorrectionCount + 1} {
+		f := newTestFleet(t, 1)
+		witnesses := f.addClockedWitnesses(0, 0)
+		entry := f.addPeer(wiredClass, witnesses...)
+		publishBatch := func(lead time.Duration) (orders []credentials.Order) {
+			for index := range subjectCount {
+				orders = append(orders, f.keys.NewOrder(fmt.Sprint("intake/", index), credentials.Epoch+(f.Now()+lead).Milliseconds(), nil))
+				f.publishAt(orders[index], entry)
+				f.Run(20 * time.Millisecond)
+			}
+			return orders
+		}
+		f.settle()
+		postdated := publishBatch(70 * time.Minute)
+		f.Run(20 * time.Minute)
+		station := f.addClockedStation(0, witnesses...)
+		f.Run(2 * time.Minute)
+		if subjectCount > maxStatedCorrectionCount {
+			setOffline(true, station)
+		}
+		corrections := publishBatch(0)
+		f.Run(time.Minute)
+		setOffline(false, station)
+		f.Run(3 * time.Minute)
+		index, skippedCount := station.orderSet.Index(), 0
+		for subjectIndex := range subjectCount {
+			first, _ := index.Find(postdated[subjectIndex].ID)
+			if second, _ := index.Find(corrections[subjectIndex].ID); !index.GetDiscounts().IsLater(&second, &first) {
+				skippedCount++
+			}
+		}
+		if limit := max(0, subjectCount-maxStatedCorrectionCount); skippedCount > limit {
+			t.Errorf("%d subjects: %d corrections are skipped, expected at most %d", subjectCount, skippedCount, limit)
+		}
+		f.requireDisputeCount(station, skippedCount)
+	}
+}

@@ -55,3 +55,22 @@ func TestLossOfEveryWitnessDiskRepeatsNoCommand(t *testing.T) {
 		}
 	}
 }
+
+// Regression: a new station whose first answer came from a recovering witness doubted every early draft that it caught up on.
+func TestNewStationAsksAgainIfOnlyARecoveringWitnessAnswered(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	relays, station := f.addRelays(1), f.addStation(cellularClass)
+	relays[0].setWitnesses(relays[1:]...)
+	setOffline(true, relays[1:]...)
+	f.restore(relays[0], nil)
+	station.setClock(0)
+	station.config.BootID = "first"
+	f.enrollAnew(station, relays[0])
+	f.settle()
+	setOffline(false, relays...)
+	f.Run(3 * time.Minute)
+	f.requireEndOfRecovery(time.Minute, relays[0], station)
+	f.publishWhileOff(station, -time.Hour, relays)
+	f.requireActions(station, "sound")
+}

@@ -88,9 +88,10 @@ func (s *Service) startCounter(now time.Duration, states map[string][]byte) {
 // startComparison begins a run: after a start, and after a gap in time, which a restored snapshot of a running machine shows.
 func (s *Service) startComparison(now time.Duration) {
 	c := &s.counter
-	if c.discardComparedRuns(); len(c.runs) < maxRunCount {
-		c.runs = append(c.runs, counterRun{id: s.config.Random.Uint32() ^ uint32(s.readWallClock(now))}) // Such a snapshot restores the random generator too.
+	if c.discardComparedRuns(); len(c.runs) == maxRunCount {
+		c.runs = slices.Delete(c.runs, 1, 2)
 	}
+	c.runs = append(c.runs, counterRun{id: s.config.Random.Uint32() ^ uint32(s.readWallClock(now))}) // Such a snapshot restores the random generator too.
 	c.runStartedAt, c.exchanges, c.isCompared = now, map[linkKey]*exchange{}, false
 	c.startCount, c.count, c.visitCount, c.saveAt = c.count, c.count+1, c.count+1, now
 	c.hasCommand = s.holdsUnexpiredCommand()

@@ -13,7 +13,7 @@ const (
 	// An empty state stands for a damaged one, which starts none.
 	CounterStateName    = "counter"
 	counterStateVersion = 2
-	// maxRunCount limits savedCounter.runs. Further starts continue the latest run.
+	// maxRunCount limits savedCounter.runs. A further start drops the oldest uncompared run, whose statement would then start a recovery.
 	maxRunCount = 256
 	// The handouts of setpoints within counterSaveDelay share one write and one statement. A slow or metered device has
 	// a longer delay for them, and a slow one lets the orders that came with a command meet their deadline first.

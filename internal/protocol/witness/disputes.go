@@ -24,7 +24,7 @@ type Dispute struct{ Postdated, Superseded record.OrderID }
 // invalidateRanking schedules reviewRanking, unless no order is known to be postdated.
 func (s *Service) invalidateRanking(now time.Duration) {
 	p := &s.postdated
-	hasStatements := slices.ContainsFunc(s.contacts.list, func(w *contact) bool { return len(w.corrections) > 0 })
+	hasStatements := slices.ContainsFunc(s.contacts.list, func(w *contact) bool { return len(w.corrections) > 0 || len(w.discounts) > 0 })
 	if len(s.config.OrderSet.Index().GetDiscounts()) > 0 || hasStatements || p.hasDiscountedOrders || len(p.disputes) > 0 {
 		p.reviewAt = min(p.reviewAt, now+minRankingReviewInterval)
 		s.wakeAt(p.reviewAt)
@@ -47,7 +47,7 @@ func (s *Service) advanceDisputes(now time.Duration) {
 }
 
 func (s *Service) reviewRanking(now time.Duration) {
-	p, disputes := &s.postdated, s.listDisputes()
+	p, disputes := &s.postdated, s.listDisputes(now)
 	isNew := func(dispute Dispute) bool { return !slices.Contains(p.disputes, dispute) }
 	if len(disputes) == 0 {
 		p.disputeRoundAt = wire.Never
@@ -58,7 +58,20 @@ func (s *Service) reviewRanking(now time.Duration) {
 	p.hasDiscountedOrders = len(s.listDiscountedOrders(s.config.OrderSet.Index().GetDiscounts())) > 0
 }
 
-func (s *Service) listDisputes() (disputes []Dispute) {
+// listUnstatedOrders returns the orders that are still ahead, if a witness may have had no room to state their discounts.
+func (s *Service) listUnstatedOrders(now time.Duration) (entries []*orderset.Entry) {
+	if !slices.ContainsFunc(s.contacts.list, func(w *contact) bool { return len(w.discounts) >= maxStatedDiscountCount }) {
+		return nil
+	}
+	for entry := range s.config.OrderSet.Index().Descending(orderset.Range{From: orderset.Key{IssuedAt: s.clock.readMedian(now)}, To: orderset.MaxKey}) {
+		if s.isStillAhead(now, entry) {
+			entries = append(entries, new(*entry))
+		}
+	}
+	return entries
+}
+
+func (s *Service) listDisputes(now time.Duration) (disputes []Dispute) {
 	index, stated, targets := s.config.OrderSet.Index(), s.listStatedCorrections(), s.config.Certificate.ListTargets()
 	if s.contacts.usesNeighbors() { // Anyone can become a neighbor.
 		stated = nil
@@ -72,14 +85,20 @@ func (s *Service) listDisputes() (disputes []Dispute) {
 		}
 		return latest
 	}
-	for _, setpoints := range listSetpoints(index, s.listDiscountedOrders(discounts.Merge(stated))...) {
+	isUnstated, candidates := map[record.OrderID]bool{}, s.listUnstatedOrders(now)
+	for _, entry := range candidates {
+		isUnstated[entry.ID] = true
+	}
+	for _, setpoints := range listSetpoints(index, append(candidates, s.listDiscountedOrders(discounts.Merge(stated))...)...) {
 		current := findLatest(setpoints, func(*orderset.Entry) bool { return true })
-		other := findLatest(setpoints, func(entry *orderset.Entry) bool { return discounts[entry.ID] == 0 && stated[entry.ID] == 0 })
+		other := findLatest(setpoints, func(entry *orderset.Entry) bool {
+			return discounts[entry.ID] == 0 && stated[entry.ID] == 0 && !isUnstated[entry.ID]
+		})
 		if other == nil || other == current || other.Generation < current.Generation {
 			continue
 		}
 		isStatedAsCorrected := stated[current.ID] > 0 && stated.GetEffectiveTime(current) < other.IssuedAt
-		if isStatedAsCorrected || discounts[current.ID] > 0 && s.mayBeCorrection(other, current) {
+		if isStatedAsCorrected || (discounts[current.ID] > 0 || isUnstated[current.ID]) && s.mayBeCorrection(other, current) {
 			disputes = append(disputes, Dispute{current.ID, other.ID})
 		}
 	}
@@ -87,7 +106,7 @@ func (s *Service) listDisputes() (disputes []Dispute) {
 	return disputes
 }
 
-// mayBeCorrection reports whether nothing shows that other preceded the discounted order postdated, which supersedes it.
+// mayBeCorrection reports whether nothing shows that other preceded postdated, which supersedes it.
 func (s *Service) mayBeCorrection(other, postdated *orderset.Entry) bool {
 	hasArrivedLater := s.getArrivalTime(other) > s.getArrivalTime(postdated)
 	switch {
@@ -99,6 +118,8 @@ func (s *Service) mayBeCorrection(other, postdated *orderset.Entry) bool {
 		return false
 	}
 	arrivedAt := max(s.getArrivalTime(other), s.getArrivalTime(postdated))
-	informed := slices.DeleteFunc(s.contacts.listDistinct(), func(w *contact) bool { return w.corrections == nil || w.correctionsAt < arrivedAt })
+	informed := slices.DeleteFunc(s.contacts.listDistinct(), func(w *contact) bool {
+		return w.corrections == nil || w.correctionsAt < arrivedAt || len(w.corrections) >= maxStatedCorrectionCount
+	})
 	return len(informed) < min(requiredStatementCount, s.contacts.count())
 }

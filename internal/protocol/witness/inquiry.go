@@ -47,7 +47,7 @@ func (s *Service) handleAccepted(now time.Duration, write orderset.Write) {
 func (s *Service) lacksDating(command orderset.Write) bool {
 	entry := orderset.NewEntry(command.Order)
 	isRelevant := command.Origin != orderset.OriginCatchUp || entry.Targets.Matches(s.config.Certificate.ListTargets())
-	return isRelevant && (s.snapshot.mayContain(&entry) && s.snapshot.isUnlisted(&entry) || !s.IsRecovering() && s.lacksEvidence(&entry)) ||
+	return isRelevant && (s.snapshot.mayContain(&entry) && s.snapshot.isUnlisted(&entry) || !s.IsRecovering() && (s.lacksEvidence(&entry) || s.needsVerdict(&entry))) ||
 		slices.ContainsFunc(s.snapshot.answers, func(a *answer) bool { return slices.Contains(a.undatedPrefixes, entry.ID.Prefix()) })
 }
 

@@ -208,13 +208,13 @@ func (s *Service) consultWitnesses(entry *orderset.Entry) (eligibility.History, 
 	history, hold := eligibility.HistoryNew, eligibility.HoldNone
 	if s.snapshot.mayContain(entry) {
 		history, hold = s.snapshot.consultAnswers(entry, s.config.Successors.IsHeaderKnown)
-	} else if !s.lacksEvidence(entry) {
+	} else if !s.lacksEvidence(entry) && !s.needsVerdict(entry) {
 		return history, hold
 	}
 	if s.lacksEvidence(entry) {
 		history = eligibility.HistoryRecovered
 	}
-	if entry.OneShot && (history == eligibility.HistoryRecovered || s.snapshot.isUnlisted(entry)) && s.isInquiring(entry) {
+	if entry.OneShot && (history == eligibility.HistoryRecovered || s.snapshot.isUnlisted(entry) || s.needsVerdict(entry)) && s.isInquiring(entry) {
 		hold = eligibility.HoldSnapshotListing
 	}
 	return history, hold
@@ -289,7 +289,15 @@ func (s *snapshot) isIssuedBeforeLog(entry *orderset.Entry) bool {
 // directory has that marker, so it shortens the wait for witnesses, but does not vouch for an old command.
 func (s *Service) mayHaveRunOnCopy(entry *orderset.Entry, history eligibility.History) bool {
 	return entry.OneShot && !hasArrivedLive(entry) && s.snapshot.isIssuedBeforeLog(entry) &&
-		(history != eligibility.HistoryNew || s.snapshot.mayOmit(entry, newQuorum(1)))
+		(history != eligibility.HistoryNew || entry.Generation < s.snapshot.generation || s.needsVerdict(entry))
+}
+
+// needsVerdict reports whether a new device may have run entry on a copy only because its witness was recovering
+// when it answered. That witness may be able to date the command by now.
+func (s *Service) needsVerdict(entry *orderset.Entry) bool {
+	isDatedAsNew := func(a *answer) bool { return a.findVerdict(entry.ID.Prefix()) == DatingAfter }
+	return s.config.IsNeverRun && entry.OneShot && !hasArrivedLive(entry) && entry.Generation >= s.snapshot.generation &&
+		s.snapshot.mayOmit(entry, newQuorum(1)) && !slices.ContainsFunc(s.snapshot.answers, isDatedAsNew)
 }
 
 // getCoverageStart returns the issue time before which the network had orders that this log cannot get, or 0.

@@ -19,6 +19,9 @@ const (
 	diskCheckInterval = 5 * time.Second
 	// diskStallTimeout is the duration of one batch above which the disk counts as failed.
 	diskStallTimeout = 30 * time.Second
+	// One append adds about a disk cap divided by partsPerDiskCap. recordOverheadSize estimates an envelope and its record header.
+	partsPerDiskCap    = 8
+	recordOverheadSize = 512
 )
 
 // diskError marks a failed write that is reported to the core, so that it can
@@ -113,9 +116,7 @@ func (d *Daemon) runDiskWriter() {
 		}
 		d.writer.busySince.Store(new(time.Now()))
 		work := d.writer.takeWork()
-		if len(work.orders) > 0 {
-			d.appendOrders(work.orders)
-		}
+		d.appendWithinCap(work.orders)
 		d.pruneLog() // also before a state write, which may record that publications have spread
 		if isRetryDue {
 			d.retryStateWrites(failedWrites)
@@ -179,8 +180,29 @@ func listOrderIDs(writes []orderset.Write) []record.OrderID {
 	return ids
 }
 
-// appendOrders delivers writes.
-func (d *Daemon) appendOrders(writes []orderset.Write) {
+// appendWithinCap delivers writes. Under a disk cap it prunes between their parts, since the disk may have little room beyond the cap.
+func (d *Daemon) appendWithinCap(writes []orderset.Write) {
+	partSize := int64(d.options.Config.Storage.MaxMiB) << 20 / partsPerDiskCap
+	for len(writes) > 0 {
+		count := 0
+		for size := int64(0); count < len(writes) && (partSize == 0 || size < partSize); count++ {
+			size += int64(len(writes[count].Payload)) + recordOverheadSize
+		}
+		err := d.appendOrders(writes[:count])
+		if writes = writes[count:]; err != nil {
+			d.Call(func(now time.Duration, core *peer.Peer) {
+				core.HandleOrdersWritten(now, listOrderIDs(writes), markDiskError(err))
+			})
+			return
+		} else if len(writes) > 0 {
+			d.pruneLog()
+			d.writer.busySince.Store(new(time.Now()))
+		}
+	}
+}
+
+// appendOrders delivers writes, and tells the core the result.
+func (d *Daemon) appendOrders(writes []orderset.Write) error {
 	orders, ids := make([]store.Order, len(writes)), listOrderIDs(writes)
 	for index, write := range writes {
 		orders[index] = store.Order{Order: write.Order, Payload: write.Payload, Published: write.Origin == orderset.OriginPublish}
@@ -195,6 +217,7 @@ func (d *Daemon) appendOrders(writes []orderset.Write) {
 		d.consumers.Wake() // A repair ends the hold of its entry.
 	}
 	d.logDeliveries(entries)
+	return err
 }
 
 // maxLoggedDeliveries is the batch size above which deliveries are summarized.

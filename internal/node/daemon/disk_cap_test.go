@@ -2,10 +2,15 @@ package daemon
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/node/store"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -25,4 +30,41 @@ func TestDiskCapKeepsOrdersUntilTheConsumerHasAcknowledgedThem(t *testing.T) {
 	})
 	station.applyOrders(orderCount)
 	station.waitForStatus("the pruning", func(status client.Status) bool { return status.Healthy && status.Storage.DiskBytes <= 1<<20 })
+}
+
+func TestBacklogOfAFailedDiskIsWrittenWithinTheDiskCap(t *testing.T) {
+	t.Parallel()
+	const orderCount, capBytes = 64, 1 << 20
+	var isFailing atomic.Bool
+	var peakBytes atomic.Int64
+	seed := enrollPeer(t, 1).start()
+	station := enrollPeer(t, 2, seed)
+	station.Config.Storage.MaxMiB = capBytes >> 20
+	station.FileSystem = &hookedFileSystem{beforeSync: func() error {
+		if isFailing.Load() {
+			return syscall.ENOSPC
+		}
+		paths, _ := filepath.Glob(filepath.Join(station.Directory.StorePath(), store.LogDirectoryName, "*"))
+		var size int64
+		for _, path := range paths {
+			if file, err := os.Stat(path); err == nil {
+				size += file.Size()
+			}
+		}
+		for peak := peakBytes.Load(); size > peak; peak = peakBytes.Load() {
+			peakBytes.CompareAndSwap(peak, size)
+		}
+		return nil
+	}}
+	station.start().waitForOrderCount(0)
+	isFailing.Store(true)
+	for index := range orderCount {
+		seed.storeOrders(newOrder("map", time.Duration(index)*time.Second, make([]byte, record.MaxPayloadSize)))
+	}
+	station.waitForStatus("the backlog", func(status client.Status) bool { return status.Storage.UnwrittenCount == orderCount })
+	isFailing.Store(false)
+	station.waitForStatus("all orders", func(status client.Status) bool { return status.OrderCount == orderCount })
+	if peak := peakBytes.Load(); peak > capBytes*3/2 {
+		t.Errorf("the log reached %d bytes, expected about the cap of %d", peak, capBytes)
+	}
 }

@@ -67,7 +67,7 @@ func (c *Consumers) Open(name string, options client.ConsumerOptions) (client.Co
 	state.Options, state.Epoch, state.EpochGap = options, state.Epoch+state.EpochGap+1, 0
 	state = c.log.updateView(state)
 	state.handedSinceStart, state.HasImageAttempts = nil, false
-	c.log.endAttempts(state, nil)
+	c.log.interruptAttempts(state)
 	c.log.reserveEntry(state, state.Position+1, 1)
 	if err := c.saveState(name, state); err != nil {
 		return client.ConsumerStatus{}, err

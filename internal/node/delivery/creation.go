@@ -36,17 +36,32 @@ func (c *Consumers) createState(name string, options *client.ConsumerOptions) *c
 	} else if options.StartAtEnd {
 		state.Position = lastSequence
 		if _, wasDeleted := c.tombstones.CoveredThrough[name]; c.log.hasLostState() && !wasDeleted {
-			c.log.reportCurrentSetpoints(state)
+			c.log.reportIgnoredOrders(state, 0)
+		} else if coveredThrough, exists := c.findUnreplacedDeletion(); exists {
+			c.log.reportIgnoredOrders(state, coveredThrough)
 		}
 	}
 	return state
 }
 
-// reportCurrentSetpoints makes a reported skip of each current setpoint, for a new name that may be that of a lost consumer.
-func (l *Log) reportCurrentSetpoints(state *consumerState) {
-	for _, subject := range l.listSubjects(state.View.Subjects) {
-		if entry, isFound := l.findCurrentEntry(subject, state.View.Targets); isFound && entry.Sequence <= state.Position {
+// findUnreplacedDeletion returns the last entry that any deleted consumer has covered, unless a consumer was created after later entries.
+func (c *Consumers) findUnreplacedDeletion() (coveredThrough uint64, exists bool) {
+	for _, sequence := range c.tombstones.CoveredThrough {
+		coveredThrough, exists = max(coveredThrough, sequence), true
+	}
+	for _, other := range c.copyStates() {
+		exists = exists && other.CreatedAfter <= coveredThrough
+	}
+	return coveredThrough, exists
+}
+
+// reportIgnoredOrders makes a reported skip of each current setpoint and recent command after afterSequence, for a new name
+// with StartAtEnd that may replace a consumer which lacked them.
+func (l *Log) reportIgnoredOrders(state *consumerState, afterSequence uint64) {
+	for entry := range l.iterateEntries(afterSequence) {
+		if entry.Sequence <= state.Position && state.View.matches(entry) && !l.isSupersededInLog(entry, state.View.Targets) && (!entry.OneShot || l.isRecent(entry)) {
 			state.recordSkip(entry, ReasonStartedAtEnd, true)
+			l.recordReportTime(state, entry)
 		}
 	}
 }

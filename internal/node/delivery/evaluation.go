@@ -22,12 +22,12 @@ const (
 	ReasonNoMatch          = "no consumer matches"
 	// ReasonFollowedByCommand applies to a setpoint that would undo a later command of its subject, which may have run.
 	ReasonFollowedByCommand = "followed by a one-shot command"
-	// ReasonFollowedByOrder applies to a further attempt at a command, after a later order of its subject.
+	// ReasonFollowedByOrder applies to a further attempt at a command, or one of a new name's backlog, after a later order of its subject.
 	ReasonFollowedByOrder = "followed by a later order"
 	// ReasonReversed applies, with eligibility.OutcomeFailed, to an order that the consumer got before an earlier one.
 	ReasonReversed = client.ReasonReversed
-	// ReasonStartedAtEnd applies to a current setpoint that a new name ignores on a device that has lost its consumers.
-	ReasonStartedAtEnd = "ignored by start_at_end after a lost disk"
+	// ReasonStartedAtEnd applies to an order that a new name ignores, although it may replace a lost or deleted consumer.
+	ReasonStartedAtEnd = "ignored by start_at_end"
 	// ReasonPassed means that the consumer started after the order, or skipped it for a cause that no longer holds.
 	ReasonPassed = "passed over by the consumer"
 )

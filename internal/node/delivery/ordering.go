@@ -76,11 +76,18 @@ func (l *Log) findLastRun(state *consumerState, subject string, assess eligibili
 	return latest, latest
 }
 
-// wouldUndoLaterOrder reports whether an unread setpoint, or a further attempt at a command, would follow a later order of its subject.
+// wouldUndoLaterOrder reports whether an entry that is not owed would follow a later order of its subject.
 func (l *Log) wouldUndoLaterOrder(state *consumerState, entry store.Entry, assess eligibility.Assessor) bool {
 	isReportedSkip := state.Unresolved.contains(entry.Sequence) && !state.hasResult(entry.Sequence) // Its reason may have been discarded.
-	if state.hasPassed(entry.Sequence) && !isReportedSkip || entry.OneShot && !state.wasHandedOut(entry.Sequence) {
+	if state.hasPassed(entry.Sequence) && !isReportedSkip {
 		return false
+	}
+	if entry.OneShot && !state.wasHandedOut(entry.Sequence) { // A new name's backlog is not owed to it.
+		if entry.Sequence > state.CreatedAfter || len(state.InheritedCommands)+len(state.InheritedAttempts) == 0 {
+			return false
+		}
+		_, latest := l.findLastRun(state, entry.Subject, assess)
+		return latest.OneShot && !state.wasHandedOut(latest.Sequence) && l.isIssuedAfter(latest, entry)
 	}
 	if !entry.OneShot && !state.hasResult(entry.Sequence) && l.precedesUnmatchedCommand(state, entry) {
 		return true
@@ -119,7 +126,7 @@ func (l *Log) recordReversal(state *consumerState, entry store.Entry, assess eli
 // isReversed reports whether an earlier order of its subject was handed out after entry, and nobody has dismissed that.
 func (s *consumerState) isReversed(entry store.Entry) bool {
 	reversed := s.Reversals[entry.Subject]
-	return reversed.Reported == entry.Sequence && s.wasHandedOut(reversed.Last) && s.hasPassed(entry.Sequence)
+	return reversed.Reported == entry.Sequence && s.wasHandedOut(reversed.Last) && s.hasPassed(entry.Sequence) && s.hasResult(entry.Sequence)
 }
 
 // listLateArrivals returns the decisions on the unread entries that were issued before entry, but follow it in the log.

@@ -46,7 +46,8 @@ func (c *Consumers) FindResult(id record.OrderID, assess eligibility.Assessor) (
 	rank, reason := rankNoMatch, ReasonNoMatch
 	if len(states) == 0 {
 		bridge := &consumerState{Options: client.ConsumerOptions{OneShotRetry: client.OneShotRetryNever}}
-		if rank, reason = c.log.rankOutcome("", bridge, entry.Sequence, assess); rank == rankPending {
+		if rank, reason = c.log.rankOutcome("", bridge, entry.Sequence, assess); rank == rankPending ||
+			reason == ReasonExpired && len(entry.TargetGroups) == 0 { // An order to every device also reaches those that act on none.
 			rank, reason = rankAcknowledged, client.ReasonNoConsumer
 		}
 	}

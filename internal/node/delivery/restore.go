@@ -1,5 +1,13 @@
 package delivery
 
+import (
+	"slices"
+
+	"marrowbasin.example/quorumcast/internal/node/store"
+	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
+	"marrowbasin.example/quorumcast/record"
+)
+
 // SetRestoreEpoch names the latest restore that only the witnesses have detected, such as that of a disk image.
 // An epoch of 0 means none. It may be called while the core is locked.
 func (l *Log) SetRestoreEpoch(epoch uint64) { l.restoreEpoch.Store(epoch) }
@@ -31,4 +39,46 @@ func (l *Log) resetRestoredState(state *consumerState, continuing sequenceSet) {
 	l.endAttempts(state, continuing)
 	state.catchUpWait = catchUpWait{}
 	state.Reservation, state.EpochGap, state.IsPastReopeningPeriod = nil, l.computeEpochGap(), false
+	state.RestoredSetpoints = nil
+	for _, subject := range l.listSubjects(state.View.Subjects) {
+		current, _ := l.findCurrentEntry(subject, state.View.Targets)
+		if !state.Options.IncludeSuperseded && (state.Applied.contains(current.Sequence) || state.Acknowledged.contains(current.Sequence)) {
+			state.RestoredSetpoints.add(current.Sequence)
+		}
+	}
+	for entry := range l.iterateEntries(0) {
+		state.reopenRestoredSetpoint(l.findRestoredSetpoint(state, entry))
+	}
+}
+
+// findRestoredSetpoint returns the element of RestoredSetpoints that entry would have replaced under other groups, or 0.
+// The device may have had those groups between the backup and its restore.
+func (l *Log) findRestoredSetpoint(state *consumerState, entry store.Entry) uint64 {
+	hasGroup := slices.ContainsFunc(entry.TargetGroups, func(target string) bool { return !record.IsDeviceTarget(target) })
+	if len(state.RestoredSetpoints) == 0 || entry.OneShot || !hasGroup || isTargeted(entry, state.View.Targets) {
+		return 0
+	}
+	if current, _ := l.findCurrentEntry(entry.Subject, state.View.Targets); state.RestoredSetpoints.contains(current.Sequence) {
+		return current.Sequence
+	}
+	return 0
+}
+
+// reopenRestoredSetpoint does nothing for a sequence of 0.
+func (s *consumerState) reopenRestoredSetpoint(sequence uint64) {
+	if sequence != 0 {
+		s.RestoredSetpoints.remove(sequence)
+		s.reopenEntry(sequence)
+	}
+}
+
+// checkIgnoredEntry reopens the restored setpoint that entry may have replaced on the lost disk.
+func (s *selection) checkIgnoredEntry(entry store.Entry) {
+	if sequence := s.log.findRestoredSetpoint(s.state, entry); sequence != 0 {
+		other := s.log.evaluateEntry(entry, s.state.View.Targets, s.log.config.Assess)
+		if !other.isHistoryKnown() || other.History != eligibility.HistoryNew {
+			s.state.reopenRestoredSetpoint(sequence)
+			s.enqueueEntry(s.decideEntry(sequence))
+		}
+	}
 }

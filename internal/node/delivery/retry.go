@@ -2,6 +2,7 @@ package delivery
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
@@ -19,10 +20,15 @@ const (
 	// No retry starts while runningRetryLimit retries are running, so that attempts that
 	// block until their timeout leave a consumer capacity for new orders.
 	runningRetryLimit = 4
+	// After crashLoopLength interruptions, an order is reported as failed, and its attempts follow the new orders like retries.
+	crashLoopLength = 3
 )
 
 // reasonInterrupted is the reason of a failure under client.OneShotRetryNever.
 const reasonInterrupted = "the consumer stopped before it reported a result; the command may have run"
+
+// reasonCrashLoop is the reason of an order that has reached crashLoopLength.
+const reasonCrashLoop = "the consumer keeps stopping before it reports a result"
 
 // applyAcknowledgement is the retry rule. It updates state for the acknowledgement of entry.
 func (l *Log) applyAcknowledgement(state *consumerState, entry store.Entry, acknowledgement client.Acknowledgement, hasEpoch bool) error {
@@ -84,6 +90,9 @@ func (l *Log) applyDismissal(state *consumerState, entry store.Entry, isActive b
 	decided := l.decideEntry(state, sequence, l.config.Assess)
 	lacksResult := decided.action != actionIgnore && !state.Applied.contains(sequence) && !state.Acknowledged.contains(sequence)
 	isReversed := state.isReversed(entry)
+	if state.interruptionCounts[sequence] >= crashLoopLength && !state.Failed.contains(sequence) {
+		state.setResult(entry, client.ResultFailed, reasonCrashLoop)
+	}
 	switch {
 	case state.Failed.contains(sequence):
 		if !isActive { // Otherwise the attempt in progress is the last.
@@ -114,6 +123,23 @@ func computeRetryDelay(options *client.ConsumerOptions, attempt uint32) time.Dur
 		delay = min(2*delay, maxBackoff)
 	}
 	return delay
+}
+
+// interruptAttempts is endAttempts for a new process of a consumer.
+func (l *Log) interruptAttempts(state *consumerState) {
+	interrupted := slices.Clone(state.Running)
+	if state.Outstanding != 0 && !state.isOutstandingAssumed {
+		interrupted.add(state.Outstanding)
+	}
+	l.endAttempts(state, nil)
+	for sequence := range interrupted.iterateElements() {
+		if !state.Deferred.contains(sequence) {
+			continue
+		}
+		if state.interruptionCounts[sequence]++; state.interruptionCounts[sequence] >= crashLoopLength {
+			state.scheduleRetry(sequence, l.config.Clock())
+		}
+	}
 }
 
 // endAttempts handles the orders that the previous process of a consumer left unfinished, under the options of the new one.

@@ -242,6 +242,8 @@ func (s *selection) readEntry() bool {
 	if state.Position++; decided.action != actionIgnore {
 		state.Deferred.add(state.Position)
 		s.enqueueEntry(decided)
+	} else {
+		s.checkIgnoredEntry(decided.entry)
 	}
 	return true
 }

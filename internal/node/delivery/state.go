@@ -52,6 +52,8 @@ type consumerState struct {
 	Anchors  []anchor `json:"anchors,omitempty"`
 	// RestoreEpoch is the last value of Log.SetRestoreEpoch to which the state was adapted.
 	RestoreEpoch uint64 `json:"restore_epoch,omitempty"`
+	// RestoredSetpoints has the current setpoints with a result from before a restore, unless they were reopened since.
+	RestoredSetpoints sequenceSet `json:"restored_setpoints,omitempty"`
 	// HasImageAttempts means that Running may have attempts of the restored image, on which no process will report.
 	HasImageAttempts bool `json:"image_attempts,omitempty"`
 	// Deferred entries are held, damaged, queued, running or await a retry, so that the orders behind them need not wait.
@@ -86,6 +88,8 @@ type consumerState struct {
 	// handedSinceStart has the unfinished entries that this process has handed out, or was told are running, in the present Epoch.
 	handedSinceStart sequenceSet
 	catchUpWait      catchUpWait
+	// interruptionCounts has, for each unfinished entry, how often the consumer was opened during an attempt at it.
+	interruptionCounts map[uint64]int
 	// isSaveDue is set by a change that could not be derived again after a restart, until a save succeeds.
 	isSaveDue bool
 	// markedThrough is an entry up to which the store's marker is known to be synced.
@@ -103,7 +107,7 @@ type consumerState struct {
 }
 
 func newConsumerState() *consumerState {
-	return &consumerState{LastHanded: map[string]uint64{}, Reversals: map[string]reversal{}, ReportTimes: map[uint64]int64{},
+	return &consumerState{LastHanded: map[string]uint64{}, Reversals: map[string]reversal{}, ReportTimes: map[uint64]int64{}, interruptionCounts: map[uint64]int{},
 		isRescanDue: true, rescanBudget: wire.NewBudget(rescanRatePerSecond, rescanBurst)}
 }
 
@@ -120,6 +124,7 @@ func (s *consumerState) clone() *consumerState {
 	copied.LastHanded, copied.handedSinceStart = maps.Clone(s.LastHanded), slices.Clone(s.handedSinceStart)
 	copied.Reversals, copied.UnmatchedCommands = maps.Clone(s.Reversals), slices.Clone(s.UnmatchedCommands)
 	copied.ReportTimes, copied.AwaitingCatchUp = maps.Clone(s.ReportTimes), slices.Clone(s.AwaitingCatchUp)
+	copied.RestoredSetpoints, copied.interruptionCounts = slices.Clone(s.RestoredSetpoints), maps.Clone(s.interruptionCounts)
 	return &copied
 }
 
@@ -176,6 +181,7 @@ func (s *consumerState) passEntry(entry store.Entry) {
 	}
 	s.removeDeferred(entry.Sequence)
 	s.handedSinceStart.remove(entry.Sequence)
+	delete(s.interruptionCounts, entry.Sequence)
 }
 
 // withdrawOutstanding undoes the handout of an order that the application has not received.

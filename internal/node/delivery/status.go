@@ -54,7 +54,7 @@ func (c *Consumers) describeState(name string, state *consumerState) client.Cons
 		AppliedCount: state.AppliedCount, FailedCount: state.FailedCount, SkippedCount: state.SkippedCount,
 		FailedCommandCount: state.FailedCommandCount, SkippedCommandCount: state.SkippedCommandCount,
 		Connected: current.waitingCallCount > 0 || isWorking, IdleSeconds: uint64(idleDuration / time.Second),
-		Unresolved: slices.Concat(c.log.listUnresolved(state), c.log.listReversed(state), unread.skippedOrders),
+		Unresolved: slices.Concat(c.log.listUnresolved(state), c.log.listReversed(state), c.log.listCrashLoops(state), unread.skippedOrders),
 	}
 	status.Dead = (status.WaitingCount > 0 || unread.hasMissedOrder) && !status.Connected && idleDuration >= idleTimeout
 	return status
@@ -126,6 +126,16 @@ func (l *Log) listReversed(state *consumerState) (unresolved []client.Unresolved
 		decided := l.decideEntry(state, entry.Sequence, l.config.Assess)
 		if decided.action != actionIgnore && !decided.isSuperseded() && (l.isReportRecent(state, entry) || !entry.OneShot && !decided.isExpired) {
 			unresolved = append(unresolved, describeUnresolved(entry, client.OutcomeReversed, ReasonReversed))
+		}
+	}
+	return unresolved
+}
+
+func (l *Log) listCrashLoops(state *consumerState) (unresolved []client.UnresolvedOrder) {
+	for _, sequence := range slices.Sorted(maps.Keys(state.interruptionCounts)) {
+		if state.interruptionCounts[sequence] >= crashLoopLength && !state.Failed.contains(sequence) {
+			entry, _ := l.store.GetEntry(sequence)
+			unresolved = append(unresolved, describeUnresolved(entry, client.OutcomeFailed, reasonCrashLoop))
 		}
 	}
 	return unresolved

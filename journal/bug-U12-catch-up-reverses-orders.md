@@ -13,6 +13,7 @@ With 400 subjects at 1.5 Mbit/s, where a third of the commands had 3 KB, 87 earl
 
 **Wrong guesses.** That sorting needs a wait for the whole catch-up: in those runs, both orders were in the log before either could be handed out. That issue times suffice:
 `test/promises` showed a setpoint of a later generation from a slow clock. That a skip is final: the property test showed one that outlived its command's group, so a change of view decides it again.
+That each counted attempt was a handout: the other property test showed a report on an order that only a reservation had covered, so a reversal needs a result.
 
 **Test.** `ordering_test.go`. The checkers of `test/promises` and the lab accept a skipped setpoint only with a later command that the consumer got, or that precedes its disk. The first also rejects a setpoint after such a command.
 

@@ -23,6 +23,7 @@ const (
 	maxDeliveryAge = 100 * time.Millisecond
 	// heartbeatInterval is a third of the silence after which a consumer counts as stopped.
 	heartbeatInterval = 10 * time.Second
+	lockPollInterval  = 20 * time.Millisecond
 )
 
 // Options describes the executable and the limits of its attempts.
@@ -64,6 +65,7 @@ func Run(ctx context.Context, consumer *client.Consumer, options Options) error 
 	}
 	defer handlers.releaseLock()
 	ctx, stop := context.WithCancelCause(ctx)
+	defer context.AfterFunc(ctx, handlers.lockSubjects)()
 	r := &runner{consumer: consumer, options: options, handlers: handlers, stop: stop, slots: make(chan struct{}, options.Concurrency)}
 	for err == nil {
 		err = r.handleNextOrder(ctx)
@@ -117,6 +119,12 @@ func (r *runner) waitForAttempt(ctx context.Context, running client.Acknowledgem
 func (r *runner) takeNextOrder(ctx context.Context) (client.Delivery, error) {
 	for {
 		delivery, err := r.consumer.Next(ctx)
+		if err == nil && r.handlers.isSubjectLocked(delivery.Subject) {
+			if err := r.waitForOtherProcess(ctx, delivery); err != nil {
+				return client.Delivery{}, err
+			}
+			continue
+		}
 		completion, isRunning := r.completions.Load(delivery.Subject)
 		if err != nil || !isRunning {
 			return delivery, err
@@ -131,6 +139,16 @@ func (r *runner) takeNextOrder(ctx context.Context) (client.Delivery, error) {
 		}
 		<-completion.(chan struct{})
 	}
+}
+
+// waitForOtherProcess gives delivery back, since it may be superseded by the time that its subject is unlocked.
+func (r *runner) waitForOtherProcess(ctx context.Context, delivery client.Delivery) error {
+	r.options.Logger.Warn("waiting for the handler of a process that is stopping", "subject", delivery.Subject)
+	err := r.acknowledge(ctx, client.Acknowledgement{ID: delivery.ID, Attempt: delivery.Attempt, Result: client.ResultUnstarted})
+	for err == nil && ctx.Err() == nil && r.handlers.isSubjectLocked(delivery.Subject) {
+		time.Sleep(lockPollInterval)
+	}
+	return err
 }
 
 // finishAttempt reports the result of runAttempt, and releases the attempt's slot.

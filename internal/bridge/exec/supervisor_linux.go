@@ -19,7 +19,6 @@ import (
 )
 
 const (
-	lockPollInterval = 20 * time.Millisecond
 	// watchdogScript is descendants.killProcesses for its last input line, once its input ends. That line has the results of
 	// listWatchdogTargets. It is a shell so that a signal to every process with this program's name does not end it.
 	watchdogScript = `trap '' HUP INT TERM
@@ -60,6 +59,8 @@ type supervisor struct {
 	watchdogInput io.WriteCloser
 	// attempts has, for each subject, the last attempt if it may still have processes.
 	attempts map[string]descendants
+	// isStopping means that the subjects of attempts are locked.
+	isStopping bool
 }
 
 // startSupervisor waits for the consumer's previous process. The consumer must be open, so that that process gets no further order.
@@ -144,6 +145,9 @@ func (s *supervisor) setDescendants(subject string, attempt *descendants) {
 	if delete(s.attempts, subject); attempt != nil {
 		s.attempts[subject] = *attempt
 	}
+	if s.isStopping {
+		s.updateSubjectLock(subject)
+	}
 	var targets []string
 	for _, watched := range s.attempts {
 		targets = append(targets, watched.listWatchdogTargets()...)
@@ -151,7 +155,39 @@ func (s *supervisor) setDescendants(subject string, attempt *descendants) {
 	_, _ = fmt.Fprintln(s.watchdogInput, strings.Join(targets, " ")) // Without a watchdog, Pdeathsig remains.
 }
 
+// buildSubjectLock describes the byte of a subject, which follows those of the consumers.
+func buildSubjectLock(subject string, lockType int16) *unix.Flock_t {
+	return &unix.Flock_t{Type: lockType, Start: 1<<32 + int64(crc32.ChecksumIEEE([]byte(subject))), Len: 1}
+}
+
+// updateSubjectLock requires s.mutex.
+func (s *supervisor) updateSubjectLock(subject string) {
+	lock := buildSubjectLock(subject, unix.F_UNLCK)
+	if _, exists := s.attempts[subject]; exists {
+		lock.Type = unix.F_RDLCK
+	}
+	_ = unix.FcntlFlock(s.directory.Fd(), unix.F_OFD_SETLK, lock) // lockConsumer has shown that the file system supports it.
+}
+
+// lockSubjects makes every other name wait for the attempts of this process, since one of them may be its new name.
+func (s *supervisor) lockSubjects() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isStopping = true
+	for subject := range s.attempts {
+		s.updateSubjectLock(subject)
+	}
+}
+
+// isSubjectLocked reports whether another process is stopping and still has an attempt of subject.
+func (s *supervisor) isSubjectLocked(subject string) bool {
+	conflict := buildSubjectLock(subject, unix.F_WRLCK)
+	return unix.FcntlFlock(s.directory.Fd(), unix.F_OFD_GETLK, conflict) == nil && conflict.Type != unix.F_UNLCK
+}
+
 // releaseLock must be called after the last handler has ended. Its errors mean only that there is no watchdog.
 func (s *supervisor) releaseLock() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	_, _, _ = s.watchdogInput.Close(), s.watchdog.Wait(), s.directory.Close()
 }

@@ -24,4 +24,8 @@ func (*supervisor) runHandler(_ context.Context, command *exec.Cmd, _ string) er
 	return err
 }
 
+func (*supervisor) lockSubjects() {}
+
+func (*supervisor) isSubjectLocked(string) bool { return false }
+
 func (*supervisor) releaseLock() {}

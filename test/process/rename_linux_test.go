@@ -1,0 +1,28 @@
+package process
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+)
+
+func TestNewNameWaitsForHandlerOfStoppingProcess(t *testing.T) {
+	t.Parallel()
+	c, runningPath := startCluster(t, 2), filepath.Join(t.TempDir(), "running")
+	previous := c.startConsumer("exec", "sh", "-c", `touch "$0"; echo moving; while [ -e "$0" ]; do sleep 0.05; done`, runningPath)
+	c.publishText("intake", "open")
+	previous.waitForOutput("moving")
+	requireSuccess(t, previous.command.Process.Signal(syscall.SIGTERM))
+	previous.waitForOutput("consumer is stopping")
+	c.publishText("intake", "close")
+	renamed := c.startConsumer("exec", "--name", "renamed", "sh", "-c", `[ -e "$0" ] && echo "handler: overlaps" || echo "handler: alone"`, runningPath)
+	renamed.waitForOutput("consumer started")
+	time.Sleep(2 * time.Second) // Without the wait, the handler starts within this time.
+	requireSuccess(t, os.Remove(runningPath))
+	if renamed.waitForOutput("handler: "); strings.Contains(renamed.output.String(), "overlaps") {
+		t.Error("the handler of close ran beside the previous name's handler of open")
+	}
+}

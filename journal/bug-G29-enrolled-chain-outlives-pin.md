@@ -11,3 +11,6 @@
 **Test.** `TestPinReplacesAnEnrolledChainOfTheAbandonedBranch`, which fails without the fix.
 
 **Cost.** In that case the daemon must be able to write its data directory; otherwise the pin takes effect and reports an error.
+
+**The same function** also refused to replace a damaged `chain`. It now does if the new chain verifies the installed certificate.
+`TestInstallReplacesADamagedChainOnlyWithinItsNetwork` fails without that.

@@ -223,6 +223,10 @@ func (d Directory) selectLongerChain(chain *record.Chain) (*record.Chain, error)
 	case errors.Is(err, fs.ErrNotExist):
 		return chain, nil
 	case err != nil:
+		// A damaged file is replaced if the installed certificate shows that chain is of the same network.
+		if certificate, loadErr := d.LoadCertificate(); loadErr == nil && chain.VerifyCertificate(certificate, nil) == nil {
+			return chain, nil
+		}
 		return nil, err
 	case installed.Contains(chain.Generation(), chain.HeadHash()):
 		return installed, nil

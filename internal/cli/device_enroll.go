@@ -78,7 +78,7 @@ Keep the roster: coverage, revocation and retiring the enrollment key need it.`,
 		return err
 	})
 	flags.StringArrayVar(&options.groups, "group", nil, "`GROUP` that orders can target (repeatable)")
-	flags.BoolVar(&options.mayReplace, "replace", false, "with --from, accept new keys for enrolled devices; with --name, accept a key that the device replaced by mistake")
+	flags.BoolVar(&options.mayReplace, "replace", false, "with --from, accept new keys for enrolled devices; with --name, accept a key that the device replaced by mistake, and start a recovery there")
 	for _, field := range deviceFieldFlags {
 		if field.isBoolean {
 			flags.Bool(field.name, false, field.usage)

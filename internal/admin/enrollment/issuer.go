@@ -73,6 +73,8 @@ type Result struct {
 	// isFirstEnrollment is true if the roster had no entry for the station, not even one without a key. Only then
 	// is it certain that no earlier device executed commands there.
 	isFirstEnrollment bool
+	// isRestoredKey is true if the enrollment undoes a replacement, or may be the rerun of one that did.
+	isRestoredKey bool
 }
 
 // GetDefaultRosterPath returns the roster that is kept beside an enrollment key.
@@ -183,7 +185,7 @@ func (i *Issuer) enrollOne(device roster.Device, prepare func() error, deliver f
 
 func (i *Issuer) buildBundle(result Result) Bundle {
 	return Bundle{Chain: i.Chain, Certificate: result.Entry.Issued, Bootstrap: i.Bootstrap, Witnesses: i.Witnesses, IsFirstEnrollment: result.isFirstEnrollment,
-		IsRestoredKey: i.MayRestoreKey && len(result.Entry.ReplacedKeys) > 0} // A rerun changes nothing in the roster, but must give the same file.
+		IsRestoredKey: result.isRestoredKey}
 }
 
 // encodeBundle returns the enrollment file of result. If one of earlierPaths holds the first enrollment of the same key,
@@ -218,6 +220,7 @@ func (i *Issuer) register(device roster.Device) (result Result, err error) {
 	device = roster.Device{Certificate: device.Certificate, SpareColumns: device.SpareColumns, Line: device.Line}
 	if i.MayRestoreKey && existing != nil && slices.Contains(existing.ReplacedKeys, device.DeviceKey) {
 		delete(i.index.namesByReplacedKey, device.DeviceKey)
+		result.isRestoredKey = true
 	}
 	if err := i.index.checkUnique(&device); err != nil {
 		return Result{}, err
@@ -233,6 +236,7 @@ func (i *Issuer) register(device roster.Device) (result Result, err error) {
 			restoreCurrentKey(&device)
 		case i.isCurrent(existing.Issued, device.Certificate):
 			change, device.Issued, device.EarlierCertificates = ChangeNone, existing.Issued, existing.EarlierCertificates
+			result.isRestoredKey = i.MayRestoreKey && len(existing.ReplacedKeys) > 0
 		default:
 			change, device.EarlierCertificates = ChangeReissued, existing.ListCertificates()
 		}

@@ -29,7 +29,9 @@ func (s *Service) answerWaiters(now time.Duration) {
 		}
 		w.progressAt = max(w.progressAt, progressAt)
 		deadline := w.progressAt + confirmationTimeout
-		if minTimeout != wire.Never {
+		if s.isUnsealed(w.job) {
+			deadline = w.calledAt + confirmationTimeout
+		} else if minTimeout != wire.Never {
 			deadline += transferFactor * (minTimeout + s.config.Endpoint.GetAccessEstimate().Uplink.ComputeTransmitTime(byteCount))
 		}
 		confirmation := s.summarizeJob(w.job)
@@ -49,6 +51,11 @@ func (s *Service) answerWaiters(now time.Duration) {
 		w.report(confirmation)
 	}
 	c.waiters = remaining
+}
+
+// isUnsealed reports whether j's order has missed its seal, so that no upload can get it confirmed.
+func (s *Service) isUnsealed(j *job) bool {
+	return slices.Contains(s.config.Chain.ListUnsealedOrders(), record.OrderID(j.id))
 }
 
 // findMinLinkTimeout returns wire.Never if no link answers.

@@ -56,6 +56,8 @@ type clock struct {
 	// Every order that can expire waits for the current round until holdUntil and doubtUntil.
 	// The latter follows doubtedAt, when an issue time was ahead of a clock.
 	holdUntil, doubtedAt, doubtUntil time.Duration
+	// isCertaintySought means that the latest round asks for certainClockCount clocks while orders wait for it.
+	isCertaintySought bool
 	// arrivalHolds are those that have not ended, oldest first.
 	arrivalHolds []arrivalHold
 }
@@ -63,9 +65,23 @@ type clock struct {
 // arrivalHold makes the orders that have arrived since arrivedAt wait for the current round.
 type arrivalHold struct{ arrivedAt, until time.Duration }
 
+func (c *clock) isHolding(now time.Duration) bool {
+	return now < c.holdUntil || len(c.arrivalHolds) > 0
+}
+
+// isSet reports whether the clock has been set since its device started.
+func (reference clockSample) isSet() bool {
+	return reference.offset+reference.receivedAt.Milliseconds() >= minPlausibleTime
+}
+
+// countSetClocks counts those of listClocks that have been set. The others have no vote.
+func (c *clock) countSetClocks(samples []clockSample) int {
+	return len(slices.DeleteFunc(c.listClocks(samples), func(other clockSample) bool { return !other.isSet() }))
+}
+
 // listClocks returns the device's own clock and then samples.
 func (c *clock) listClocks(samples []clockSample) []clockSample {
-	return append([]clockSample{{offset: c.ownOffset}}, samples...)
+	return append([]clockSample{{offset: c.ownOffset, receivedAt: c.resetAt}}, samples...)
 }
 
 // readMedian returns the upper median of the clocks at the monotonic time at.
@@ -99,13 +115,14 @@ func (s *Service) holdForClocks(now time.Duration) {
 	} else if !s.clock.isAsking || len(s.clock.samples) > 0 && now >= s.clock.holdUntil {
 		s.startClockRound(now)
 	}
-	s.clock.holdUntil = s.computeClockDeadline(now)
+	s.clock.holdUntil, s.clock.isCertaintySought = s.computeClockDeadline(now), s.clock.isCertaintySought || s.holdsExpiringOrder()
 }
 
 // startClockRound asks the witnesses at once. The earlier samples count until new ones replace them.
 func (s *Service) startClockRound(now time.Duration) {
 	c := &s.clock
 	c.isAsking, c.askedAt, c.refreshAt = true, now, wire.Never
+	c.isCertaintySought = c.isCertaintySought && c.isHolding(now)
 	s.contacts.resetBackoff()
 	s.wakeAt(now)
 }
@@ -142,8 +159,8 @@ func (s *Service) HandleWitnessRun(now time.Duration, certificate *record.Certif
 
 // isAgreedWith reports whether most of the clocks, and at least two and minCount, agree with reference.
 func (c *clock) isAgreedWith(reference clockSample, samples []clockSample, minCount int) bool {
-	agreeing := slices.DeleteFunc(c.listClocks(samples), func(other clockSample) bool { return !reference.agreesWith(other) })
-	return isMajority(len(agreeing), len(samples)+1) && len(agreeing) >= minCount
+	agreeing := slices.DeleteFunc(c.listClocks(samples), func(other clockSample) bool { return !other.isSet() || !reference.agreesWith(other) })
+	return isMajority(len(agreeing), c.countSetClocks(samples)) && len(agreeing) >= minCount
 }
 
 // hasAgreement reports whether isAgreedWith holds for one of the clocks.
@@ -159,7 +176,7 @@ func (s *Service) advanceClock(now time.Duration) {
 		return
 	}
 	if now >= c.refreshAt {
-		c.isAsking, c.askedAt, c.refreshAt = true, now, wire.Never
+		c.isAsking, c.askedAt, c.refreshAt, c.isCertaintySought = true, now, wire.Never, false
 	}
 	if c.isAsking {
 		s.requestTimes(now)
@@ -198,7 +215,7 @@ func (s *Service) requestTimes(now time.Duration) {
 	c := &s.clock
 	fresh := slices.DeleteFunc(slices.Clone(c.samples), func(sample clockSample) bool { return sample.receivedAt < c.askedAt })
 	minAgreeingCount := 0
-	if now < c.doubtUntil || s.isIssueTimeDoubtful(now, s.config.OrderSet.NewestIssuedAt()) {
+	if now < c.doubtUntil || c.isCertaintySought && c.isHolding(now) || s.isIssueTimeDoubtful(now, s.config.OrderSet.NewestIssuedAt()) {
 		minAgreeingCount = certainClockCount
 	}
 	hasAgreement := c.hasAgreement(fresh, minAgreeingCount)
@@ -270,5 +287,5 @@ func (s *Service) countClocks(now, at time.Duration, isSelected func(wallTime in
 			count++
 		}
 	}
-	return count, isMajority(count, len(c.samples)+1) && (isSelectedHere || !s.contacts.usesNeighbors()) // Anyone can become a neighbor.
+	return count, isMajority(count, c.countSetClocks(c.samples)) && (isSelectedHere || !s.contacts.usesNeighbors()) // Anyone can become a neighbor.
 }

@@ -11,7 +11,7 @@ import (
 // HandleExpiringOrder makes a new order that can expire wait for new samples, unless the present ones are corroborated.
 func (s *Service) HandleExpiringOrder(now time.Duration, header *record.Header, origin orderset.Origin) {
 	c := &s.clock
-	if s.config.WallClock == nil || c.isAgreedWith(clockSample{offset: c.ownOffset}, c.samples, 0) {
+	if s.config.WallClock == nil {
 		return
 	}
 	// A live order that is valid by the witnesses' clocks corroborates them, so devices without a clock need not all ask.
@@ -20,13 +20,32 @@ func (s *Service) HandleExpiringOrder(now time.Duration, header *record.Header, 
 		median >= header.IssuedAt-record.MaxClockSkew.Milliseconds() && median < header.ExpiresAt {
 		return
 	}
+	// Any other order needs a third clock. One wait for it suffices, since that witness may be down.
+	needsThirdClock := !c.isCertaintySought && s.contacts.count() > len(c.samples) && !c.hasAgreement(c.samples, certainClockCount)
+	if !needsThirdClock && c.isAgreedWith(clockSample{offset: c.ownOffset}, c.samples, 0) {
+		return
+	}
 	if now >= c.askedAt+clockHoldTime {
 		s.startClockRound(now)
+	}
+	if needsThirdClock {
+		c.isAsking, c.isCertaintySought = true, true
 	}
 	if count := len(c.arrivalHolds); c.isAsking && (count == 0 || now >= c.arrivalHolds[count-1].arrivedAt+arrivalHoldStep) {
 		c.arrivalHolds = append(c.arrivalHolds, arrivalHold{now, s.computeClockDeadline(now)})
 		s.wakeAt(now)
 	}
+}
+
+// holdsExpiringOrder reports whether the clocks decide the expiry of a held order, since no later issue time does.
+func (s *Service) holdsExpiringOrder() bool {
+	expiredUntil := s.config.OrderSet.NewestIssuedAt() - record.MaxClockSkew.Milliseconds()
+	for entry := range s.config.OrderSet.Index().Descending(orderset.Range{To: orderset.MaxKey}) {
+		if entry.ExpiresAt != 0 && entry.ExpiresAt > expiredUntil {
+			return true
+		}
+	}
+	return false
 }
 
 // EstimateWallTime returns the latest Unix time, in milliseconds, that AssessExpiry takes as reached.
@@ -60,7 +79,7 @@ func (s *Service) AssessExpiry(now time.Duration, entry *orderset.Entry) (expiry
 		return eligibility.ExpiryUnknown, true
 	}
 	reachedCount, isReached := s.countClocks(now, now, func(wallTime int64) bool { return wallTime >= entry.ExpiresAt })
-	switch clockCount := len(c.samples) + 1; {
+	switch clockCount := c.countSetClocks(c.samples); {
 	case isReached:
 		return eligibility.ExpiryReached, false
 	case isMajority(clockCount-reachedCount, clockCount):

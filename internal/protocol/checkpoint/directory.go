@@ -95,6 +95,7 @@ func (s *Service) HandleChainChanged(now time.Duration) {
 		}
 		if isInvalid(w.certificate) {
 			w.certificate, s.feed.isOutdated = nil, true
+			w.forgetResidual()
 			w.dropAnchor()
 			s.scheduleHintedQuery(now, w, MaxCurrentAge/2) // Its replacement may be running already.
 		}

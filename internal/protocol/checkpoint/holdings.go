@@ -96,11 +96,18 @@ func (s *Service) hasAcceptedSince(since time.Duration) bool {
 // listRecentPrefixes returns the latest new orders that were accepted after since.
 func (s *Service) listRecentPrefixes(since time.Duration) (prefixes []uint64) {
 	for _, a := range slices.Backward(s.holdings.arrivals) {
-		if a.isNew && a.acceptedAt > since && len(prefixes) < MaxPrefixCount {
+		if a.isNew && a.acceptedAt > since && !s.isPruned(a.key.Prefix) && len(prefixes) < MaxPrefixCount {
 			prefixes = append(prefixes, a.key.Prefix)
 		}
 	}
 	return prefixes
+}
+
+// isPruned reports whether a checkpoint must not name an order, since no peer that lacks it could satisfy that checkpoint.
+func (s *Service) isPruned(prefix uint64) bool {
+	id, _ := s.config.OrderSet.FindByPrefix(prefix)
+	entry, _ := s.config.OrderSet.Index().Find(id)
+	return entry.Pruned
 }
 
 // listMissingPrefixes returns the orders that c names, and that this peer has neither verified nor refused.

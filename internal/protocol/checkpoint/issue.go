@@ -64,7 +64,8 @@ func (s *Service) issueProof(now time.Duration) (proof Proof, isIssued bool) {
 	}
 	c.Generation, c.HeadPrefix = s.describeHead()
 	c.Digest = convertSummary(s.config.OrderSet.Index().Summarize(c.getRange()))
-	if old != nil && old.Digest == c.Digest && old.HeadPrefix == c.HeadPrefix && slot-old.Slot <= ChainLength {
+	if old != nil && old.Digest == c.Digest && old.HeadPrefix == c.HeadPrefix && slot-old.Slot <= ChainLength &&
+		!slices.ContainsFunc(old.Prefixes, s.isPruned) {
 		i.proof = Proof{old, slot - old.Slot, i.chain[slot-old.Slot]}
 		return i.proof, true
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/overlay"
+	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/protocol/witness"
 	"marrowbasin.example/quorumcast/record"
@@ -31,6 +32,8 @@ type stream struct {
 	// residual is the surplus that a complete reconciliation with the witness has left: orders that one of the two
 	// refuses, or whose bodies are pruned.
 	residual Digest
+	// residualClaims is what the witness claimed in that reconciliation. It lasts until a proof needs no residual.
+	residualClaims reconcile.Claims
 
 	queries   []query
 	queriedAt time.Duration
@@ -64,6 +67,8 @@ func newStream() *stream {
 func (w *stream) dropAnchor() {
 	w.isAnchored, w.satisfied, w.pending, w.queries, w.visit.rounds = false, Proof{}, nil, nil, rounds{}
 }
+
+func (w *stream) forgetResidual() { w.residual, w.residualClaims = Digest{}, reconcile.Claims{} }
 
 // setAnchor applies an answer to a query that was sent at sentAt. The witness read its clock after that.
 func (w *stream) setAnchor(sentAt time.Duration, answer *Answer) {
@@ -180,12 +185,25 @@ func (s *Service) learnResidual(w *stream) {
 		if surplus := s.computeSurplus(c); !s.isExplainedSurplus(c, surplus, w.residual) {
 			w.residual = surplus
 		}
+		w.residualClaims = s.config.Reconciler.GetClaims(w.Link)
 	}
+}
+
+// ListResidualClaims returns the claims of the configured witnesses whose proofs count only with a residual.
+func (s *Service) ListResidualClaims() (claims []*reconcile.Claims) {
+	for _, w := range s.streams {
+		if !s.directory.usesNeighbors {
+			claims = append(claims, &w.residualClaims)
+		}
+	}
+	return claims
 }
 
 // acceptProof counts a satisfied proof as evidence, and passes it on.
 func (s *Service) acceptProof(now time.Duration, w *stream, proof Proof, isExact bool) {
-	w.satisfied = proof
+	if w.satisfied = proof; isExact {
+		w.forgetResidual()
+	}
 	issuedAt := min(w.getIssueTime(proof), now)
 	if issuedAt >= s.latest.issuedAt {
 		s.latest = evidence{

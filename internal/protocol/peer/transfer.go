@@ -34,6 +34,7 @@ func (p *Peer) newReconciler(savedState []byte, random *rand.Rand) *reconcile.Re
 		SavedState: savedState, SaveState: func(encoded []byte) { p.saveState(gapName, encoded) },
 		IsBlocked: p.chain.IsBlocked, IsChainPending: p.chain.IsDeliveryHeld, IsBehindNAT: p.config.Link.NAT,
 		IsWitness: p.isConfiguredContact, IsProvenExact: func(now time.Duration) bool { return p.checkpoints.IsExact(now) },
+		ListWitnessClaims: func() []*reconcile.Claims { return p.checkpoints.ListResidualClaims() },
 	})
 }
 

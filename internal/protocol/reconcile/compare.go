@@ -239,7 +239,7 @@ func (r *Reconciler) hasEnoughListed() bool {
 // in the round trip until the one after it.
 func (r *Reconciler) computeEntryLimit(p *partner) int {
 	limit := minEntryLimit
-	isUnexpected := r.progress.isSynchronized && r.transfer.CountProven(p.link) == 0
+	isUnexpected := r.progress.isSynchronized && r.transfer.CountProven(p.link) == 0 && p.freeListingCount == 0
 	if !r.hasEnoughListed() && !isUnexpected {
 		rate := min(r.getAccess().Downlink, p.link.GetRemoteAccess().Uplink)
 		affordable := rate.ComputeBytesIn(min(messageTime+p.link.MinRoundTrip()/2, maxListingTime)) / listedEntrySize
@@ -402,9 +402,13 @@ func (r *Reconciler) applyAnswer(now time.Duration, p *partner) {
 	}
 	c.unproductiveCount++
 	demotedCount := r.transfer.CountDemoted()
-	unknownCount := r.addListed(now, p, c.addOpenRanges(q))
-	if c.emptyCount++; r.transfer.CountListed() > 0 {
+	entries := c.addOpenRanges(q)
+	unknownCount := r.addListed(now, p, entries)
+	isFree := len(entries) >= minEntryLimit && p.freeListingCount < maxFreeListingCount && r.config.IsWitness(p.link)
+	if r.transfer.CountListed() > 0 {
 		c.emptyCount = 0
+	} else if !isFree || c.emptyCount == 0 {
+		c.emptyCount++
 	}
 	if unknownCount > max(r.transfer.CountDemoted()-demotedCount, 0) {
 		c.unproductiveCount = 0
@@ -412,7 +416,11 @@ func (r *Reconciler) applyAnswer(now time.Duration, p *partner) {
 	if q.answeredAt > q.overdueAt {
 		c.unproductiveCount += maxExclusiveQueries
 	}
-	p.exchangeBudget.Charge(now, c.computeQueryCost())
+	if isFree {
+		p.freeListingCount += len(entries)
+	} else {
+		p.exchangeBudget.Charge(now, c.computeQueryCost())
+	}
 	if len(c.pending) == 0 && !c.isRestartDue {
 		r.completeComparison(p)
 	}

@@ -145,6 +145,11 @@ func (r *Reconciler) evaluateDigest(now time.Duration, p *partner) {
 		}
 	case p.residual.explains(now, difference) && r.knowsIssueTime(digest.Until):
 	case digest.Stage != StageProbe || difference >= 0 || p.comparison != nil || !r.knowsIssueTime(digest.Until):
+		// The partner waits for a final digest, which a search through orders that this peer refuses may never reach.
+		if p.comparison != nil && digest.Stage == StageProbe && difference > 0 && p.exchangeBudget.Available(now) < 1 &&
+			now >= p.sentAt+r.computeProbeInterval() {
+			r.sendDigest(now, p, StageReply)
+		}
 		r.startComparison(now, p)
 	default:
 		r.replyToProbe(now, p)

@@ -13,6 +13,9 @@ const (
 	// for each probe interval. Each order that it lists and that proves real earns exchangeRefund more.
 	exchangeBurst  = 16
 	exchangeRefund = 2
+	// A witness may list maxFreeListingCount orders on one link at no cost, even if this peer refuses them.
+	// Its checkpoints count only once a comparison has passed all of those.
+	maxFreeListingCount = 16384
 
 	minBackoff = time.Second
 	maxBackoff = 2 * time.Minute
@@ -22,11 +25,26 @@ const (
 	maxUnavailableCount = 16
 )
 
+// Claims is what a partner says that it holds. The zero value claims nothing.
+type Claims struct {
+	digest Digest // the latest that the partner sent
+	// unavailable holds orders that it claims, and has pruned or did not serve.
+	unavailable []ListedEntry
+	// mayHaveUnlisted means that its latest comparison listed so many pruned orders that unavailable may lack some.
+	mayHaveUnlisted bool
+}
+
+// GetClaims returns a copy of the claims of the partner l.
+func (r *Reconciler) GetClaims(l *link.Link) Claims {
+	claims := r.partners.Get(l).Claims
+	claims.unavailable = slices.Clone(claims.unavailable)
+	return claims
+}
+
 // partner is the state of one link.
 type partner struct {
 	link *link.Link
 
-	digest         Digest // the latest that the partner sent
 	compared       Digest // its digest when the latest comparison ended
 	hasDigest      bool
 	isConfirmed    bool // at some time, the partner had nothing that this peer did not know
@@ -42,13 +60,12 @@ type partner struct {
 	residual       residual
 	exchangeBudget wire.Budget
 	// refundedCount is the number of its proven listings for which exchangeBudget has been refunded.
-	refundedCount         int
+	refundedCount int
+	// freeListingCount is the number of orders in its answers that exchangeBudget was not charged for.
+	freeListingCount      int
 	comparison            *comparison
 	backoff, backoffUntil time.Duration
-	// unavailable holds orders that it claims, and has pruned or did not serve.
-	unavailable []ListedEntry
-	// mayHaveUnlisted means that its latest comparison listed so many pruned orders that unavailable may lack some.
-	mayHaveUnlisted bool
+	Claims
 
 	// servedUntil is when it stops counting as a client that is comparing.
 	servedUntil time.Duration

@@ -18,7 +18,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 )
 
-// Config holds the dependencies of a Reconciler. Only SavedState and IsProvenExact may be nil.
+// Config holds the dependencies of a Reconciler. Only SavedState, IsProvenExact and ListWitnessClaims may be nil.
 type Config struct {
 	OrderSet *orderset.OrderSet
 	Endpoint *link.Endpoint
@@ -40,6 +40,8 @@ type Config struct {
 	IsWitness func(*link.Link) bool
 	// IsProvenExact reports that a witness has lately held the same orders, which makes most periodic digests needless.
 	IsProvenExact func(now time.Duration) bool
+	// ListWitnessClaims returns the claims of witnesses that still count after the end of their links.
+	ListWitnessClaims func() []*Claims
 }
 
 // Reconciler runs the protocol on every link of a peer.

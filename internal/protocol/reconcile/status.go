@@ -160,17 +160,28 @@ func (r *Reconciler) updateProgress(now time.Duration) {
 // neighbor could invent it: it is believed if a witness or most of the partners make it.
 func (r *Reconciler) assessUnavailable() (count int, isBelieved bool) {
 	ids, claimantCount := map[record.OrderID]struct{}{}, 0
-	for l, p := range r.partners.All() {
-		isClaimant := p.mayHaveUnlisted && p.digest.Count > r.orderSet.HeldIndex().Summarize(p.digest.getRange()).Count
-		for _, listing := range p.unavailable {
+	addMissing := func(c *Claims) (isClaimant bool) {
+		isClaimant = c.mayHaveUnlisted && c.digest.Until >= r.orderSet.WindowStart() &&
+			c.digest.Count > r.orderSet.HeldIndex().Summarize(c.digest.getRange()).Count
+		for _, listing := range c.unavailable {
 			isSettled := r.orderSet.Contains(listing.ID) || r.transfer.IsRefused(listing.ID.Prefix())
 			if !isSettled && listing.IssuedAt >= r.orderSet.WindowStart() {
 				ids[listing.ID], isClaimant = struct{}{}, true
 			}
 		}
-		if isClaimant {
+		return isClaimant
+	}
+	for l, p := range r.partners.All() {
+		if addMissing(&p.Claims) {
 			claimantCount++
 			isBelieved = isBelieved || r.config.IsWitness(l) || 2*claimantCount > r.partners.Len()
+		}
+	}
+	if r.config.ListWitnessClaims != nil {
+		for _, c := range r.config.ListWitnessClaims() {
+			if addMissing(c) {
+				claimantCount, isBelieved = claimantCount+1, true
+			}
 		}
 	}
 	return max(len(ids), min(claimantCount, 1)), isBelieved

@@ -99,6 +99,7 @@ const (
 	ProblemWitnessConflict    ProblemCode = "witness_conflict"
 	ProblemListenFailed       ProblemCode = "listen_failed"
 	ProblemNoNeighbors        ProblemCode = "no_neighbors"
+	ProblemNotCurrent         ProblemCode = "not_current"
 	ProblemClonedIdentity     ProblemCode = "cloned_identity"
 	ProblemFork               ProblemCode = "fork"
 	ProblemCertificateRefused ProblemCode = "certificate_refused"

@@ -7,9 +7,10 @@ import (
 
 const problemDiskWriteFailed = "disk_write_failed"
 
-// isTransient reports whether a problem must end by itself once all faults have. The others need an operator.
+// isTransient reports whether a problem must end by itself once all faults have. The others need an operator,
+// except not_current, which follows the witnesses' faults instead of the peer's own.
 func (p problem) isTransient() bool {
-	return !slices.Contains([]string{"command_skipped", "order_reversed", "unsealed_orders", "successor_overdue"}, p.Code)
+	return !slices.Contains([]string{"command_skipped", "order_reversed", "unsealed_orders", "successor_overdue", "not_current"}, p.Code)
 }
 
 // countDueOrders counts the orders that source had liveDeadline before a status was requested, and that no seal omits.

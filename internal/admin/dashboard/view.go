@@ -169,7 +169,9 @@ func (v *view) addStatus(status client.Status, err error) {
 	}
 	v.Status = &status
 	for _, problem := range status.Problems {
-		v.addAlarm(coverage.DescribeProblem(problem))
+		if problem.Code != client.ProblemNotCurrent { // The alarm below starts earlier.
+			v.addAlarm(coverage.DescribeProblem(problem))
+		}
 	}
 	if status.Checkpoint != nil && !status.Checkpoint.Current {
 		v.addAlarm("this peer has no recent checkpoint of a witness, so newer orders may exist that the page does not show")

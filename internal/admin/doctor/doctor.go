@@ -148,7 +148,9 @@ func (r *report) checkStatus(ctx context.Context, directory datadir.Directory) (
 		return status, false
 	}
 	for _, problem := range status.Problems {
-		r.add(cmp.Or(checkByProblem[problem.Code], checkDaemon), LevelFail, "%s", problem.Message)
+		if problem.Code != client.ProblemNotCurrent { // See checkCheckpoint.
+			r.add(cmp.Or(checkByProblem[problem.Code], checkDaemon), LevelFail, "%s", problem.Message)
+		}
 	}
 	if consumers, err := peer.ListConsumers(ctx); err != nil {
 		r.add(checkConsumers, LevelFail, "%v", err)

@@ -19,8 +19,9 @@ func (d *Daemon) GetStatus() client.Status {
 	var core peer.Status
 	var traffic trafficCounters
 	var newestIssuedAt int64
+	var uptime time.Duration
 	d.Call(func(now time.Duration, p *peer.Peer) {
-		core, traffic, newestIssuedAt = p.Status(now), d.loop.traffic, p.OrderSet().NewestIssuedAt()
+		core, traffic, newestIssuedAt, uptime = p.Status(now), d.loop.traffic, p.OrderSet().NewestIssuedAt(), now
 	})
 	storage, certificate := d.store.Status(), d.identity.Certificate
 	status := client.Status{
@@ -45,6 +46,7 @@ func (d *Daemon) GetStatus() client.Status {
 		Current: core.Checkpoint.IsCurrent, Witness: core.Checkpoint.WitnessName, AgeSeconds: core.Checkpoint.Age.Round(time.Millisecond).Seconds(),
 	}
 	status.Synchronized = isSynchronized(&core)
+	status.Problems = append(status.Problems, listCheckpointProblems(&core, uptime)...)
 	status.Problems = append(status.Problems, d.listStartProblems()...)
 	status.Problems = append(status.Problems, d.listPrunedProblems()...)
 	status.Problems = append(status.Problems, d.consumers.ListProblems()...)
@@ -90,6 +92,20 @@ func describeCounters(core *peer.Status, traffic trafficCounters) client.Counter
 		EstablishedSessions: core.Sessions.Established, FailedDials: core.Sessions.DialsFailed,
 		RefusedHandshakes: core.Sessions.Refused, ThrottledHandshakes: core.Sessions.Throttled,
 	}
+}
+
+// listCheckpointProblems keeps a peer from being healthy while it cannot tell whether it lacks orders.
+func listCheckpointProblems(core *peer.Status, uptime time.Duration) []client.Problem {
+	const maxCheckpointAge = time.Minute
+	age := core.Checkpoint.Age
+	if core.Checkpoint.WitnessName == "" {
+		age = uptime
+	}
+	if age <= maxCheckpointAge || core.NeighborCount == 0 { // The latter is a problem of its own.
+		return nil
+	}
+	return []client.Problem{{Code: client.ProblemNotCurrent, Message: fmt.Sprintf(
+		"for %v, no checkpoint of a witness has shown that this peer has the newest orders; unless it is catching up, check the witnesses and the path to them", age.Round(time.Second))}}
 }
 
 // listStartProblems returns the faults in spite of which the daemon has started.

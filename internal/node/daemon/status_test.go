@@ -3,6 +3,7 @@ package daemon
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"marrowbasin.example/quorumcast/client"
 )
@@ -23,4 +24,24 @@ func TestRevokedDeviceNamesItsRevocationAndNotItsLink(t *testing.T) {
 			t.Errorf("problem %s is %q, expected it to name the refused certificate", problem.Code, problem.Message)
 		}
 	}
+}
+
+func TestPeerWithoutARecentCheckpointIsNotHealthy(t *testing.T) {
+	t.Parallel()
+	witness := enrollPeer(t, 1).start()
+	neighbor, station := enrollPeer(t, 2, witness).start(), enrollPeer(t, 3, witness)
+	station.Config.Pinned = []string{neighbor.GetStatus().ListenAddress}
+	station.start().waitForStatus("a checkpoint and both neighbors", func(status client.Status) bool {
+		return status.Synchronized && status.Healthy && status.NeighborCount == 2
+	})
+	witness.Config.Listen = witness.listenAddress
+	witness.stop()
+	var status client.Status
+	for deadline := time.Now().Add(time.Minute + liveDeadline); !hasProblem(status, client.ProblemNotCurrent); time.Sleep(time.Second) {
+		if status = station.GetStatus(); time.Now().After(deadline) {
+			t.Fatalf("healthy %t with checkpoint %+v and problems %+v, expected not_current", status.Healthy, status.Checkpoint, status.Problems)
+		}
+	}
+	witness.start()
+	station.waitForStatus("the end of the problem", func(status client.Status) bool { return status.Healthy })
 }

@@ -113,3 +113,21 @@ func TestLogIsUnverifiedWithoutThePageThatMayRevokeItsDevice(t *testing.T) {
 		t.Errorf("logs %+v, expected one with an exclusion", report.Logs)
 	}
 }
+
+func TestVerdictOfAnExporterOutweighsItsFastClock(t *testing.T) {
+	genesis := credentials.New(1)
+	rotatedAt := time.UnixMilli(credentials.Epoch)
+	old, sealed := genesis.NewOrder("old", rotatedAt.AddDate(0, 0, -40).UnixMilli(), nil), genesis.NewOrder("new", credentials.Epoch, nil)
+	second, _ := genesis.Rotate(credentials.RotationOptions{Draft: record.RotationDraft{SealedOrders: credentials.ListSealEntries(sealed), IssuedAt: credentials.Epoch}})
+	directory, archive := enrollPeer(t, genesis), t.TempDir()
+	log, err := store.Open(store.Config{Directory: directory.StorePath(), NeverRunPath: directory.NeverRunPath(), Network: genesis.Chain.NetworkID()})
+	requireNoError(t, err)
+	_, err = log.Append(rotatedAt.Add(time.Minute), []store.Order{{Order: old.Verified}})
+	requireNoError(t, errors.Join(err, log.Close()))
+	requireNoError(t, safefile.Replace(directory.ChainPath(), second.Chain.Armor(), fileMode))
+	requireNoError(t, exportPeer(directory, archive))
+	report, err := VerifyArchive(archive, genesis.Chain.NetworkID())
+	if requireNoError(t, err); len(report.Failures) != 0 {
+		t.Errorf("failures %q, expected none", report.Failures)
+	}
+}

@@ -3,9 +3,11 @@ package chain
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -40,7 +42,10 @@ func (s *Synchronizer) recordBackdatedOrders(next *record.Chain) {
 	for entry := range s.config.Index.Descending(orderset.Range{To: orderset.MaxKey}) {
 		sealer, isBackdated := next.At(entry.Generation+1), s.backdated.Contains(entry.ID)
 		if sealer != nil && !checked.Contains(sealer.Number, sealer.Hash) {
-			isBackdated = mayPrecedeSeal(entry, sealer.Rotation) && s.hasArrivedAfter(entry, orderset.EstimateDraftTime(sealer.Rotation, clocks.agreed), clocks)
+			draftedAt := orderset.EstimateDraftTime(sealer.Rotation, clocks.agreed)
+			// An earlier run can have held the order by its monotonic clock, which the delivery time of a slow clock cannot refute.
+			isFinal := isBackdated && !entry.IsAcceptedSinceStart && entry.ArrivedAt <= draftedAt
+			isBackdated = isFinal || mayPrecedeSeal(entry, sealer.Rotation) && s.hasArrivedAfter(entry, draftedAt, clocks)
 		}
 		if isBackdated {
 			ids = append(ids, entry.ID)
@@ -51,9 +56,31 @@ func (s *Synchronizer) recordBackdatedOrders(next *record.Chain) {
 			ids = append(ids, id)
 		}
 	}
+	if !clocks.isAgreed && len(ids) > 0 {
+		s.saveProvisionalGeneration(checked.Generation())
+	}
 	if backdated := record.NewPage(ids); !bytes.Equal(backdated, s.backdated) {
 		s.backdated = backdated
 		s.saver.add(save{name: backdatedStateName, encode: func() []byte { return s.backdated }})
+	}
+	if clocks.isAgreed {
+		s.saveProvisionalGeneration(0)
+	}
+}
+
+// saveProvisionalGeneration lets a later run revise the holds from generation on, or with 0 makes all of them final.
+func (s *Synchronizer) saveProvisionalGeneration(generation uint32) {
+	if generation == s.provisionalGeneration {
+		return
+	}
+	s.provisionalGeneration = generation
+	s.saver.add(save{name: provisionalStateName, encode: func() []byte { return binary.AppendUvarint(nil, uint64(s.provisionalGeneration)) }})
+}
+
+func (s *Synchronizer) loadProvisionalGeneration() {
+	s.provisionalGeneration = uint32(wire.NewReader(s.config.State[provisionalStateName]).Count(int(s.chain.Generation())))
+	if s.provisionalGeneration > 0 {
+		s.backdatingCheckedChain = s.chain.Truncate(s.provisionalGeneration)
 	}
 }
 
@@ -73,8 +100,9 @@ func (s *Synchronizer) hasArrivedAfter(entry *orderset.Entry, draftedAt int64, c
 			return age < orderset.Retention.Milliseconds()
 		}
 		arrivedAt = clocks.agreed - age
-	case entry.IssuedAt <= arrivedAt && arrivedAt <= clocks.own+skew: // The device's clock may have had its present error.
-		arrivedAt += clocks.agreed - clocks.own
+	case entry.IssuedAt <= arrivedAt && arrivedAt <= clocks.own+skew:
+		// A fast clock may have been fast in that run too. A slow one may merely have stood still since.
+		arrivedAt += min(0, clocks.agreed-clocks.own)
 	}
 	return draftedAt < arrivedAt && arrivedAt <= clocks.agreed+skew
 }

@@ -15,7 +15,9 @@ const (
 	amendmentStateName = "amendments"
 	roundTripStateName = "round-trip"
 	backdatedStateName = "backdated"
-	pageStatePrefix    = "pages-"
+	// provisionalStateName holds the generation of backdatingCheckedChain.
+	provisionalStateName = "backdated-provisional"
+	pageStatePrefix      = "pages-"
 )
 
 // AbandonedStateName names the state whose write may change the result of ListAbandonedOrders.

@@ -145,6 +145,7 @@ type Synchronizer struct {
 	unexaminedOrders          []record.OrderID // of the branch that is being left
 	backdated                 record.Page      // IDs; see recordBackdatedOrders
 	backdatingCheckedChain    *record.Chain    // nil unless later rotations await HandleClocksAgreed
+	provisionalGeneration     uint32           // as in provisionalStateName, or 0
 	amendments                amendmentSet
 	sets                      []*pageSet
 	pageFetch, amendmentFetch outstandingFetch
@@ -220,6 +221,7 @@ func New(now time.Duration, config Config) *Synchronizer {
 	s.loadAbandonedBranches()
 	s.loadAmendments()
 	s.loadWitnessRoundTrip()
+	s.loadProvisionalGeneration()
 	s.loadSets()
 	s.inferRevocationGenerations()
 	s.reports.refreshAt, s.reportPacer = wire.Never, newReportPacer(0)

@@ -8,9 +8,11 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/protocol/witness"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -152,4 +154,79 @@ func TestOrderIsHeldWhileItsRotationIsNotInUse(t *testing.T) {
 	if hold := station.assessOrder(forged.ID).Hold; hold != eligibility.HoldUnsealed || station.Chain().Generation() != 1 {
 		t.Errorf("hold %v at generation %d, expected HoldUnsealed during the comparison", hold, station.Chain().Generation())
 	}
+}
+
+func TestClockThatStoodStillDuringAnOutageHoldsNoGenuineOrder(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	gateway := f.addClockedWitnesses(0, 0, 0)[0]
+	station := f.addClockedStation(0, f.peers[:3]...)
+	genuine, sealed := f.newDatedOrder("mode", 32), f.newOrder(100)
+	f.requirePublication(gateway, genuine.File, nil)
+	f.settle()
+	setOffline(true, station)
+	f.requirePublication(gateway, sealed.File, nil)
+	draft := record.RotationDraft{SealedOrders: credentials.ListSealEntries(sealed), IssuedAt: credentials.Epoch + f.Now().Milliseconds()}
+	_, rotation := f.keys.Rotate(credentials.RotationOptions{ReplaceCount: 1, Draft: draft})
+	f.requirePublication(gateway, rotation, nil)
+	const outageDuration = 20 * time.Minute
+	f.Run(outageDuration)
+	station.setClock(-outageDuration)
+	f.restart(station, f.peers[:3]...)
+	setOffline(false, station)
+	f.settle()
+	f.requireUnsealed(station, genuine, false)
+}
+
+// The witness with the rotation is within reach again 7 s after the station's start.
+func TestWitnessThatIsCutOffFromTheOthersDoesNotEndTheComparison(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	f.LossRate = 0
+	current := f.addPeer(wiredClass)
+	stale := f.addPeer(wiredClass, current)
+	f.addPeer(wiredClass, current, stale)
+	station := f.addPeer(cellularClass, current, stale)
+	attackers, sealed, forged := f.addPeers(1, wiredClass, station), f.newOrder(100), f.newOrder(100)
+	f.requirePublication(current, sealed.File, nil)
+	f.settle()
+	f.restart(stale, current)
+	f.settle()
+	setOffline(true, current, station, attackers[0])
+	f.rotateAt(current, sealed)
+	f.Run(time.Minute)
+	setOffline(false, station, attackers[0])
+	f.restart(station, current, stale)
+	f.restart(attackers[0], station)
+	f.pushUntil(7*time.Second, forged, station, attackers)
+	setOffline(false, current)
+	var violation error
+	if f.Run(liveDeadline); slices.Contains(station.deliveries, forged.ID) {
+		violation = fmt.Errorf("deliveries %v, expected only %s", station.deliveries, sealed.ID)
+	}
+	knownbug.ExpectFailure(t, "M24", violation)
+}
+
+func TestVerdictOfAFastClockIsRevisedAfterARestart(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	witnesses := f.addClockedWitnesses(0, 0)
+	station := f.addClockedStation(24*time.Hour, witnesses...)
+	genuine, sealed := f.newDatedOrder("mode", 32), f.newOrder(100)
+	f.requirePublication(witnesses[0], genuine.File, nil)
+	f.settle()
+	f.requirePublication(witnesses[0], sealed.File, nil)
+	f.settle()
+	setOffline(true, witnesses[1])
+	getDeliveryTime := func(*orderset.Entry) int64 { return credentials.Epoch + (24 * time.Hour).Milliseconds() }
+	f.restartWithDeliveryTimes(station, witnesses, getDeliveryTime)
+	draft := record.RotationDraft{SealedOrders: credentials.ListSealEntries(sealed), IssuedAt: credentials.Epoch + f.Now().Milliseconds()}
+	_, rotation := f.keys.Rotate(credentials.RotationOptions{ReplaceCount: 1, Draft: draft})
+	f.requirePublication(witnesses[0], rotation, nil)
+	f.settle()
+	f.requireUnsealed(station, genuine, true)
+	setOffline(false, witnesses[1])
+	f.restartWithDeliveryTimes(station, witnesses, getDeliveryTime)
+	f.settle()
+	f.requireUnsealed(station, genuine, false)
 }

@@ -222,4 +222,6 @@ type Acknowledgement struct {
 	// Retry, with ResultFailed, asks for the order again after a delay, until it is superseded or
 	// expires. It has no effect on a one-shot command, except with OneShotRetryAlways.
 	Retry bool `json:"retry,omitempty"`
+	// Undelivered, with ResultFailed, means that the attempt certainly had no effect, so an earlier order cannot undo it.
+	Undelivered bool `json:"undelivered,omitempty"`
 }

@@ -8,7 +8,7 @@
 
 **Fix.** The rule of U12 counts a command that may have run on the lost disk, or that was passed before the device joined its group.
 That alone left 91 of 400 subjects wrong on real processes at 1.5 Mbit/s and 20% loss, because a catch-up fetches small orders first and a third of the commands had 3 KB.
-So recovered setpoints also wait for the catch-up, as in G24.
+An independent tester (a model) found the same, as Q21. So recovered setpoints also wait for the catch-up, as in G24.
 
 **Test.** `TestRecoveredSetpointUndoesNoCommandAndIsReportedAtAnyAge`, `TestRecoveredSetpointWaitsForCommandsOfBacklog` and `TestJoinedGroupUndoesNoCommandOfThatGroup`.
 

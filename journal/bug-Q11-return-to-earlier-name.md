@@ -1,14 +1,11 @@
-# Q11: a return to an earlier consumer name repeated commands
+# Q11: a return to an earlier consumer name repeats commands (open)
 
 - **Found by** an independent tester (a model) of the consumer fixes, by reading.
-- **Symptom.** After a rename from A to B and back without a deletion, A got the commands that B ran.
-- **Cause.** An existing name kept its own position.
-- **Fix.** A stopped consumer records the names that are created in its absence, until its next request for an order. When it is opened again, it skips and reports
-  their commands, unless they are connected. Names that have run together inherit nothing.
-- **Test.** `TestReturnToEarlierNameRepeatsNoCommand`, and its control `TestNamesThatHaveRunTogetherInheritNothing`.
-- **Cost.** A new name causes one write for each stopped consumer. The silent repetition has become the reported skip below.
+- **Symptom.** After a rename from A to B and back without a deletion, A gets the commands that B ran.
+- **Cause.** An existing name keeps its own position.
+- **Test.** `TestReturnToEarlierNameRepeatsNoCommand` is an expected failure.
 
 ## Why it stays open
 
-Proof: the requests of a rename and its reversal are those of an actuator that returns after a logger was created and stopped in its absence. The first must not get the
-commands, and the second is owed them. `TestActuatorGetsCommandThatLoggerTookInItsAbsence` is the expected failure.
+Failed attempt: a stopped consumer recorded the names that were created in its absence, and skipped their commands on its return. That fixed the rename on real processes, but caused Q26, and was removed.
+The requests of a rename and its reversal are those of two applications that take turns, each of which is owed every command. So a rule for either case breaks the other.

@@ -18,7 +18,7 @@ That each counted attempt was a handout: the other property test showed a report
 **Test.** `ordering_test.go`. The checkers of `test/promises` and the lab accept a skipped setpoint only with a later command that the consumer got, or that precedes its disk. The first also rejects a setpoint after such a command.
 
 **Cost.** A setpoint that arrives after a later command, by packet loss or because it was published later, is skipped although it was never handed out, and `publish` does not predict that.
-A late command overtakes commands of other subjects that follow its subject's later order in the log. Each entry takes 8 more bytes of memory, and each subject one map entry.
+Each entry takes 8 more bytes of memory, and each subject one map entry.
 
 ## Why it stays open
 

@@ -39,7 +39,7 @@ func (c *checker) checkActuation(observed event, peer *peerHistory, disk *diskHi
 		c.reportViolation(ruleStale, observed, "received order %.8s, whose successor the peer knew", order.ID)
 	}
 	for id := range disk.actuatedAt {
-		if command := c.orders[id]; !order.OneShot && command.OneShot && isLaterOfSubject(command, order) {
+		if command := c.orders[id]; !order.OneShot && command.OneShot && isLaterOfSubject(command, order) && c.postdatedAt[id].IsZero() {
 			c.reportViolation(ruleReverted, observed, "received setpoint %.8s after the later command %.8s", order.ID, id)
 		}
 	}
@@ -150,12 +150,20 @@ func isLaterOfSubject(later, order entry) bool {
 	return later.Subject == order.Subject && cmp.Or(cmp.Compare(later.Generation, order.Generation), later.IssuedAt.Compare(order.IssuedAt)) > 0
 }
 
+// mayBeLaterOfSubject lets a postdated order count from any time since its signing, since each peer uses its arrival.
+func (c *checker) mayBeLaterOfSubject(later, order entry) bool {
+	if signedAt, isPostdated := c.postdatedAt[order.ID]; isPostdated && later.ID != order.ID {
+		order.IssuedAt = signedAt
+	}
+	return isLaterOfSubject(later, order)
+}
+
 // mayBeReversed reports whether the default consumer got an earlier command of the subject after an order.
 // On earlier disks, their sequence is not checked.
 func (c *checker) mayBeReversed(id string, disk *diskHistory) bool {
 	order := c.orders[id]
 	for _, other := range c.orders {
-		if other.OneShot && isLaterOfSubject(order, other) && disk.actuatedAt[other.ID] >= disk.actuatedAt[id] &&
+		if other.OneShot && c.mayBeLaterOfSubject(order, other) && disk.actuatedAt[other.ID] >= disk.actuatedAt[id] &&
 			c.hasReceived(disk, actuatorConsumer, id) && c.hasReceived(disk, actuatorConsumer, other.ID) {
 			return true
 		}
@@ -175,7 +183,7 @@ func (c *checker) findSkipTime(id string, disk *diskHistory) time.Duration {
 	}
 	for _, other := range c.orders {
 		// A setpoint must not undo a later command that may have run.
-		isUndoing := !order.OneShot && other.OneShot && isTargeted(other, disk.peer) && isLaterOfSubject(other, order) &&
+		isUndoing := !order.OneShot && other.OneShot && isTargeted(other, disk.peer) && c.mayBeLaterOfSubject(other, order) &&
 			(mayPrecedeDisk(other.ID) || c.hasReceived(disk, actuatorConsumer, other.ID))
 		if isUndoing || isSuccessor(other, order, disk.peer) {
 			skipTime = min(skipTime, c.signedAt[other.ID])

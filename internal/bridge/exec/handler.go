@@ -17,6 +17,8 @@ import (
 )
 
 const (
+	// startFailurePrefix starts the failure of a handler that has not run. No other failure starts with text of the handler.
+	startFailurePrefix = "start the handler: "
 	// maxReasonSize is how much of a handler's standard error is kept.
 	maxReasonSize = 1024
 	// killDelay is the time after which a handler that has survived the signal to its process group is killed by its ID.
@@ -41,7 +43,7 @@ func runAttempt(delivery client.Delivery, options Options, handlers *supervisor)
 	pipes.closeStreams()
 	switch {
 	case command.Process == nil:
-		return fmt.Sprint("start the handler: ", err)
+		return fmt.Sprint(startFailurePrefix, err)
 	case command.ProcessState != nil && command.ProcessState.Success():
 		return ""
 	case isTimedOut:

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"strings"
 	"sync"
 	"time"
 
@@ -161,6 +162,7 @@ func (r *runner) finishAttempt(ctx context.Context, delivery client.Delivery, fa
 	} else {
 		logger.Error("attempt failed", "reason", failure)
 		acknowledgement.Result, acknowledgement.Reason = client.ResultFailed, failure
+		acknowledgement.Undelivered = strings.HasPrefix(failure, startFailurePrefix)
 		acknowledgement.Retry = r.options.MaxAttempts == 0 || delivery.Attempt < r.options.MaxAttempts
 	}
 	return r.acknowledge(ctx, acknowledgement)

@@ -204,7 +204,8 @@ func (s *session) attemptDelivery(delivery client.Delivery) (client.Acknowledgem
 		if retainedID, isKnown := s.retainedIDs[buildTopic(s.options.TopicPrefix, delivery.Subject)]; !delivery.OneShot && (retainedID != "" || !isKnown) {
 			s.repairTime, s.revision = time.Time{}, ""
 		}
-		return client.Acknowledgement{ID: delivery.ID, Attempt: delivery.Attempt, Result: client.ResultFailed, Reason: failure.Error(), Retry: true}, failure
+		return client.Acknowledgement{ID: delivery.ID, Attempt: delivery.Attempt, Result: client.ResultFailed, Reason: failure.Error(),
+			Retry: true, Undelivered: !errors.Is(failure, errBroker)}, failure
 	}
 	return client.Acknowledgement{ID: delivery.ID}, nil
 }

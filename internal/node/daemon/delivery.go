@@ -12,7 +12,7 @@ import (
 func (d *Daemon) openDelivery(states map[string][]byte) (err error) {
 	d.log = delivery.NewLog(delivery.Config{
 		Storage: d.store, LogEpoch: d.store.GetEpoch(), Targets: d.identity.Certificate.ListTargets(), Assess: d.assessOrder, OnHandout: d.recordHandout,
-		TrustedClock: getTrustedClock(d.options.Config, d.options.Now), EstimateWallTime: d.estimateWallTime,
+		TrustedClock: getTrustedClock(d.options.Config, d.options.Now), EstimateWallTime: d.estimateWallTime, Now: d.options.Now,
 		HasLostState: d.store.GetEpoch() != 0 && !d.store.IsNeverRun(), ListIncompleteOrders: d.listIncompleteOrders, IsCaughtUp: d.isCaughtUp,
 		OnPrunedAwaited: func() { sendSignal(d.writer.damageSignal) },
 	})

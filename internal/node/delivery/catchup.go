@@ -1,6 +1,11 @@
 package delivery
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/node/store"
+)
 
 const (
 	// catchUpTimeout bounds a catchUpWait at a peer that has no neighbors, or a slow link. It leaves 30 s of the deadline of a catch-up.
@@ -31,4 +36,12 @@ func (s *selection) releaseAfterCatchUp() {
 	if len(s.state.AwaitingCatchUp) > 0 && s.hasCatchUpWaitEnded() {
 		s.state.AwaitingCatchUp, s.state.isRescanDue = nil, true
 	}
+}
+
+// awaitsCatchUp is false once a later command of the setpoint's subject can be handed out, since that must neither wait nor overtake it.
+func (s *selection) awaitsCatchUp(setpoint store.Entry) bool {
+	return s.state.AwaitingCatchUp.contains(setpoint.Sequence) && !slices.ContainsFunc(s.log.listOrderedSequences(s.state, setpoint.Subject), func(sequence uint64) bool {
+		command, _ := s.log.store.GetEntry(sequence)
+		return command.OneShot && !s.state.hasPassed(sequence) && s.log.isIssuedAfter(command, setpoint) && s.decideEntry(sequence).action == actionDeliver
+	})
 }

@@ -60,10 +60,6 @@ func (c *Consumers) Open(name string, options client.ConsumerOptions) (client.Co
 		}
 		state = c.createState(name, &options)
 	}
-	if err := c.recordReplacement(name, state, isNew); err != nil {
-		return client.ConsumerStatus{}, err
-	}
-	c.inheritFromReplacements(state)
 	state.Options, state.Epoch, state.EpochGap = options, state.Epoch+state.EpochGap+1, 0
 	state = c.log.updateView(state)
 	state.handedSinceStart, state.HasImageAttempts = nil, false
@@ -162,7 +158,6 @@ func (c *Consumers) TakeNext(name string, epoch uint64) (client.Delivery, bool, 
 	}
 	c.recordRequest(name, 0)
 	state.isRescanDue = state.isRescanDue || state.hasDamagedEntry
-	state.isSaveDue, state.Replacements = state.isSaveDue || len(state.Replacements) > 0, nil
 	search := selection{log: c.log, state: state}
 	for {
 		isFound := search.selectNext()
@@ -216,8 +211,8 @@ func (c *Consumers) Acknowledge(name string, epoch uint64, acknowledgement clien
 	result := acknowledgement.Result
 	if !slices.Contains([]client.Result{client.ResultNone, client.ResultApplied, client.ResultFailed, client.ResultRunning, client.ResultDismissed, client.ResultUnstarted}, result) {
 		return client.NewError(client.CodeInvalidRequest, `result is %.40q, expected "applied", "failed", "running", "unstarted", "dismissed" or none`, result)
-	} else if acknowledgement.Retry && result != client.ResultFailed {
-		return client.NewError(client.CodeInvalidRequest, `retry requires the result "failed", not %q`, result)
+	} else if (acknowledgement.Retry || acknowledgement.Undelivered) && result != client.ResultFailed {
+		return client.NewError(client.CodeInvalidRequest, `retry or undelivered requires the result "failed", not %q`, result)
 	}
 	entry, err := c.log.findEntry(acknowledgement.ID)
 	if err != nil {

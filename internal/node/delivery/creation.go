@@ -1,8 +1,6 @@
 package delivery
 
 import (
-	"maps"
-	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
@@ -64,53 +62,6 @@ func (l *Log) reportIgnoredOrders(state *consumerState, afterSequence uint64) {
 			l.recordReportTime(state, entry)
 		}
 	}
-}
-
-// recordReplacement adds name to the Replacements of each stopped consumer whose work it may continue: any if name is new,
-// and otherwise those that had replaced it. It requires c.changeMutex.
-func (c *Consumers) recordReplacement(name string, state *consumerState, isNew bool) error {
-	states := c.copyStates()
-	for _, otherName := range slices.Sorted(maps.Keys(states)) {
-		other := states[otherName]
-		if !isNew && !slices.Contains(state.Replacements, otherName) || slices.Contains(other.Replacements, name) || c.isServed(otherName, other) {
-			continue
-		}
-		other = other.clone()
-		other.Replacements = append(slices.Clip(other.Replacements), name)
-		if len(other.Replacements) > maxConsumerCount { // At least two are deleted, and one stands for all of those.
-			index := slices.IndexFunc(other.Replacements, func(replacement string) bool { return states[replacement] == nil })
-			other.Replacements = slices.Delete(other.Replacements, index, index+1)
-		}
-		if err := c.saveState(otherName, other); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// inheritFromReplacements makes a returning name skip the commands that its stopped or deleted replacements were handed.
-func (c *Consumers) inheritFromReplacements(state *consumerState) {
-	var acknowledged, unacknowledged sequenceSet
-	states := c.copyStates()
-	for _, name := range state.Replacements {
-		if other := states[name]; other == nil {
-			for sequence := range c.tombstones.HandedCommands.iterateElements() {
-				acknowledged.add(sequence)
-			}
-		} else if !c.isServed(name, other) {
-			c.log.addHandedCommands(&acknowledged, &unacknowledged, other)
-		}
-	}
-	addUnread := func(inherited, commands sequenceSet) sequenceSet {
-		inherited = slices.Clone(inherited)
-		for sequence := range commands.iterateElements() {
-			if !state.hasPassed(sequence) && !state.wasHandedOut(sequence) {
-				inherited.add(sequence)
-			}
-		}
-		return inherited
-	}
-	state.InheritedCommands, state.InheritedAttempts = addUnread(state.InheritedCommands, acknowledged), addUnread(state.InheritedAttempts, unacknowledged)
 }
 
 // SetProcess names the process that requests a consumer's orders, unless its epoch was replaced. An epoch of 0 is not checked.

@@ -135,33 +135,19 @@ func TestDeletedNameGetsCommandThatWasHeldAtItsDeletion(t *testing.T) {
 	d.expectPayloads("valve", "held")
 }
 
-func TestReturnToEarlierNameRepeatsNoCommand(t *testing.T) {
-	for _, isDeleted := range []bool{false, true} {
-		d := newDeviceWithConsumer(t)
-		d.openConsumer("renamed", client.ConsumerOptions{})
-		d.deliverOrders(newPumpSetpoint("run", 0), newPumpCommand("stop", 1))
-		if d.expectPayloads("renamed", "run", "stop"); isDeleted {
-			requireSuccess(t, d.consumers.Delete("renamed"))
+func TestPeriodicConsumersEachGetEveryCommand(t *testing.T) {
+	d := newDevice(t)
+	for index := range 4 {
+		var expected []string
+		if index > 1 {
+			expected = []string{fmt.Sprint("dose ", index)}
+			d.deliverOrders(newOrder(expected[0], record.Header{OneShot: true}))
 		}
-		d.restart(func() {})
-		d.deliverOrders(newOrder("dose", record.Header{OneShot: true}))
-		d.openConsumer("valve", client.ConsumerOptions{})
-		d.expectPayloads("valve", "dose")
-		d.expectProblems(client.ProblemCommandSkipped)
-		d.openConsumer("renamed", client.ConsumerOptions{})
-		d.expectPayloads("renamed")
+		for _, name := range []string{"display", "valve"} {
+			d.openConsumer(name, client.ConsumerOptions{})
+			d.expectPayloads(name, expected...)
+		}
 	}
-}
-
-func TestNamesThatHaveRunTogetherInheritNothing(t *testing.T) {
-	d := newDeviceWithConsumer(t)
-	d.openConsumer("logger", client.ConsumerOptions{})
-	d.expectPayloads("valve")
-	d.restart(func() {})
-	d.deliverOrders(newOrder("dose", record.Header{OneShot: true}))
-	d.expectPayloads("logger", "dose")
-	d.openConsumer("valve", client.ConsumerOptions{})
-	d.expectPayloads("valve", "dose")
 }
 
 func TestStartAtEndReportsCurrentOrdersLongAfterLostDisk(t *testing.T) {

@@ -44,13 +44,13 @@ func TestLostConsumerGetsCurrentOrderAfterReopeningPeriod(t *testing.T) {
 	knownbug.ExpectFailure(t, "C15", d.checkNextPayload("close"))
 }
 
-func TestActuatorGetsCommandThatLoggerTookInItsAbsence(t *testing.T) {
+func TestReturnToEarlierNameRepeatsNoCommand(t *testing.T) {
 	d := newDeviceWithConsumer(t)
-	d.openConsumer("logger", client.ConsumerOptions{})
+	d.openConsumer("renamed", client.ConsumerOptions{})
 	d.deliverOrders(newOrder("dose", record.Header{OneShot: true}))
-	d.expectPayloads("logger", "dose")
+	d.expectPayloads("renamed", "dose")
 	d.openConsumer("valve", client.ConsumerOptions{})
-	knownbug.ExpectFailure(t, "Q11", d.checkNextPayload("dose"))
+	knownbug.ExpectFailure(t, "Q11", d.checkNextPayload(""))
 }
 
 func TestResultOfLoggerHidesNoMissingResult(t *testing.T) {

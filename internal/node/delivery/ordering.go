@@ -3,6 +3,7 @@ package delivery
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"marrowbasin.example/quorumcast/internal/node/store"
 	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
@@ -11,6 +12,12 @@ import (
 // The orders of one subject reach a consumer by issue time. One that would follow a later order is skipped and reported,
 // except for the first attempt at a command: that is owed, so it is handed out, and the later order is reported as reversed.
 // Supersession covers two setpoints, so this file applies only to subjects that have a one-shot command.
+
+const (
+	// A lead below minClockLead may be an error of the estimate. Peers refuse or discount an order whose lead exceeds maxClockLead.
+	minClockLead = 5 * time.Second
+	maxClockLead = time.Hour
+)
 
 // reversal records that the last handout of a subject was not the order with the highest issue time.
 type reversal struct {
@@ -34,12 +41,41 @@ func (l *Log) listOrderedSequences(state *consumerState, subject string) []uint6
 }
 
 // isIssuedAfter compares generations, then issue times less their discounts, then signed issue times, then sequence numbers.
-// Every entry is issued after the zero value.
+// If only one entry was logged before its issue time, that time of arrival counts instead. Every entry is issued after the zero value.
 func (l *Log) isIssuedAfter(a, b store.Entry) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return cmp.Or(cmp.Compare(a.Generation, b.Generation), cmp.Compare(l.summary.getEffectiveTime(a), l.summary.getEffectiveTime(b)),
+	timeOfA, timeOfB := l.summary.getEffectiveTime(a), l.summary.getEffectiveTime(b)
+	if leadOfA, leadOfB := l.computeClockLead(a, timeOfA), l.computeClockLead(b, timeOfB); leadOfA == 0 || leadOfB == 0 {
+		timeOfA, timeOfB = timeOfA-leadOfA, timeOfB-leadOfB
+	}
+	return cmp.Or(cmp.Compare(a.Generation, b.Generation), cmp.Compare(timeOfA, timeOfB),
 		cmp.Compare(a.IssuedAt, b.IssuedAt), cmp.Compare(a.Sequence, b.Sequence)) > 0
+}
+
+// computeClockLead returns by how many milliseconds entry was logged before issuedAt, if that is plausible, and otherwise 0.
+func (l *Log) computeClockLead(entry store.Entry, issuedAt int64) int64 {
+	if offset := l.clockOffset.Load(); offset != nil {
+		if lead := issuedAt - entry.DeliveredAt - *offset; minClockLead.Milliseconds() < lead && lead <= maxClockLead.Milliseconds() {
+			return lead
+		}
+	}
+	return 0
+}
+
+// updateClockOffset may lock the core.
+func (l *Log) updateClockOffset() {
+	if l.config.Now == nil {
+		return
+	}
+	if now := l.estimateWallTime(); now != 0 {
+		l.clockOffset.Store(new(now - l.config.Now().UnixMilli()))
+	}
+}
+
+// isUndelivered reports whether an entry was handed out, but certainly had no effect.
+func (s *consumerState) isUndelivered(sequence uint64) bool {
+	return s.Failed.contains(sequence) && s.getUndeliveredCount(sequence) >= max(s.getLastAttempt(sequence), 1)
 }
 
 // mayHaveRun reports whether the consumer got entry, or skips it as a command that ran on a lost disk or under another name.
@@ -47,7 +83,7 @@ func (l *Log) isIssuedAfter(a, b store.Entry) bool {
 func (l *Log) mayHaveRun(state *consumerState, entry store.Entry, assess eligibility.Assessor) bool {
 	sequence := entry.Sequence
 	switch {
-	case entry.OneShot && l.isAbandoned(entry.ID):
+	case entry.OneShot && l.isAbandoned(entry.ID) || state.isUndelivered(sequence):
 		return false
 	case state.wasHandedOut(sequence) || sequence <= state.ForgottenThrough && state.View.matches(entry) && state.hasPassed(sequence):
 		return true
@@ -126,14 +162,15 @@ func (l *Log) recordReversal(state *consumerState, entry store.Entry, assess eli
 // isReversed reports whether an earlier order of its subject was handed out after entry, and nobody has dismissed that.
 func (s *consumerState) isReversed(entry store.Entry) bool {
 	reversed := s.Reversals[entry.Subject]
-	return reversed.Reported == entry.Sequence && s.wasHandedOut(reversed.Last) && s.hasPassed(entry.Sequence) && s.hasResult(entry.Sequence)
+	return reversed.Reported == entry.Sequence && s.wasHandedOut(reversed.Last) && !s.isUndelivered(reversed.Last) &&
+		s.hasPassed(entry.Sequence) && s.hasResult(entry.Sequence)
 }
 
 // listLateArrivals returns the decisions on the unread entries that were issued before entry, but follow it in the log.
 func (s *selection) listLateArrivals(entry store.Entry) (decisions []decision) {
 	for _, sequence := range s.log.listOrderedSequences(s.state, entry.Subject) {
 		_, isRetry := s.state.retryTimes[sequence]
-		if sequence <= entry.Sequence || isRetry || s.state.hasPassed(sequence) || s.damaged.contains(sequence) || s.state.AwaitingCatchUp.contains(sequence) {
+		if sequence <= entry.Sequence || isRetry || s.state.hasPassed(sequence) || s.damaged.contains(sequence) {
 			continue
 		}
 		if other, _ := s.log.store.GetEntry(sequence); s.log.isIssuedAfter(entry, other) {
@@ -161,4 +198,28 @@ func (s *selection) selectEarliestIssued(first decision) decision {
 		}
 	}
 	return first
+}
+
+// wouldOvertakeCommand reports whether late, which replaces first, must wait for its own turn behind a command of another subject.
+// If first is a command too, the log's sequence cannot be kept for both, so issue times decide.
+func (s *selection) wouldOvertakeCommand(first, late store.Entry) bool {
+	if late.Sequence == first.Sequence || !late.OneShot {
+		return false
+	}
+	for sequence := range s.state.Deferred.iterateElements() {
+		if sequence >= late.Sequence {
+			break
+		}
+		if other, _ := s.log.store.GetEntry(sequence); other.OneShot && other.Subject != late.Subject && (!first.OneShot || s.log.isIssuedAfter(late, other)) {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *selection) restorePostponed() {
+	for sequence := range s.postponed.iterateElements() {
+		s.enqueueEntry(s.decideEntry(sequence))
+	}
+	s.postponed = nil
 }

@@ -37,7 +37,7 @@ func TestOrdersOfSubjectAreHandedOutByIssueTime(t *testing.T) {
 func TestOrderWaitsForEarlierOneThatArrivedLaterAndHasShortHold(t *testing.T) {
 	d, prime := newDeviceWithConsumer(t), newPumpCommand("prime", 0)
 	d.setAssessment(eligibility.Assessment{Hold: eligibility.HoldClock}, prime)
-	d.deliverOrders(newPumpCommand("stop", 1), newOrder("siren", record.Header{OneShot: true}), prime, newOrder("notice", record.Header{}))
+	d.deliverOrders(newPumpCommand("stop", 1), newOrder("siren", record.Header{IssuedAt: 2, OneShot: true}), prime, newOrder("notice", record.Header{}))
 	d.expectPayloads("valve", "notice")
 	d.setAssessment(eligibility.Assessment{}, prime)
 	d.expectPayloads("valve", "prime", "stop", "siren")
@@ -222,4 +222,66 @@ func TestReasonOfSkippedSetpointOutlastsReportLimit(t *testing.T) {
 	d.deliverOrders(orders...)
 	d.expectPayloads("valve")
 	d.expectOutcome(run, eligibility.OutcomeSkipped, ReasonFollowedByCommand)
+}
+
+func TestUndeliveredCommandEndsNoRetry(t *testing.T) {
+	for _, isFirstAttempt := range []bool{false, true} {
+		d, run, stop := newDeviceWithConsumer(t), newPumpSetpoint("run", 0), newPumpCommand("stop", 1)
+		d.deliverOrders(run, stop)
+		d.expectAttempt("run", 1)
+		d.acknowledge(run, client.ResultFailed)
+		if d.expectAttempt("stop", 1); !isFirstAttempt {
+			d.expectAttempt("stop", 2)
+		}
+		requireSuccess(t, d.consumers.Acknowledge("valve", 0, client.Acknowledgement{ID: stop.ID.String(), Result: client.ResultFailed, Undelivered: true}))
+		if d.restart(func() {}); isFirstAttempt {
+			d.expectPayloads("valve", "run")
+		}
+		d.expectPayloads("valve")
+	}
+}
+
+func TestOrderThatWasIssuedAfterArrivalOfAPostdatedOneIsLater(t *testing.T) {
+	for _, isRead := range []bool{false, true} {
+		for name, test := range map[string]struct {
+			arrivalMinute int64
+			isPostdated   bool
+		}{"fast drafting clock": {0, true}, "slow device clock": {4, false}} {
+			t.Run(name, func(t *testing.T) {
+				d := newDeviceWithConsumer(t)
+				d.log.config.Now = time.Now
+				d.log.config.EstimateWallTime = func() (int64, bool) { return credentials.Epoch + test.arrivalMinute*time.Minute.Milliseconds(), true }
+				expected := []string{"run", "stop"}
+				if d.deliverOrders(newPumpCommand("stop", 4)); isRead {
+					d.expectPayloads("valve", "stop")
+					expected = nil
+				}
+				run := newPumpSetpoint("run", 1)
+				_, err := d.store.Append(time.Now().Add(time.Minute), []store.Order{{Order: run.Verified, Payload: run.Payload}})
+				if requireSuccess(t, err); test.isPostdated {
+					expected = append(expected[min(len(expected), 1):], "run")
+				}
+				d.expectPayloads("valve", expected...)
+			})
+		}
+	}
+}
+
+func TestLateCommandOvertakesNoEarlierCommand(t *testing.T) {
+	for _, later := range []credentials.Order{newPumpSetpoint("later", 2), newPumpCommand("later", 2)} {
+		d := newDeviceWithConsumer(t)
+		d.deliverOrders(later, newOrder("open", record.Header{OneShot: true}), newPumpCommand("start", 1))
+		d.expectPayloads("valve", "open", "start", "later")
+	}
+}
+
+func TestCommandEndsWaitOfItsSetpointForCatchUp(t *testing.T) {
+	d := newDeviceWithConsumer(t)
+	d.deliverOrders(newPumpSetpoint("speed", 0, "flood"))
+	d.expectPayloads("valve")
+	d.restartWithGroups("flood")
+	d.log.config.IsCaughtUp = func() bool { return false }
+	d.expectPayloads("valve")
+	d.deliverOrders(newPumpCommand("start", 1))
+	d.expectPayloads("valve", "speed", "start")
 }

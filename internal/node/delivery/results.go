@@ -44,6 +44,8 @@ type results struct {
 type report struct {
 	Sequence uint64 `json:"sequence"`
 	Reason   string `json:"reason"`
+	// UndeliveredCount, unless it is 0, is the number of attempts, all of which had client.Acknowledgement.Undelivered.
+	UndeliveredCount uint32 `json:"undelivered_count,omitempty"`
 	// IsDismissed is read only from a state that has no results.Unresolved.
 	IsDismissed bool `json:"dismissed,omitempty"`
 }
@@ -63,6 +65,13 @@ func findReason(reports []report, sequence uint64) string {
 		return reports[index].Reason
 	}
 	return ""
+}
+
+func (r *results) getUndeliveredCount(sequence uint64) uint32 {
+	if index := slices.IndexFunc(r.Failures, func(r report) bool { return r.Sequence == sequence }); index >= 0 {
+		return r.Failures[index].UndeliveredCount
+	}
+	return 0
 }
 
 // setResult replaces the result of entry. A failure is counted by countFailure, once it is final.

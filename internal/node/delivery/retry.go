@@ -68,8 +68,15 @@ func (l *Log) applyAcknowledgement(state *consumerState, entry store.Entry, ackn
 		if acknowledgement.Result == client.ResultFailed && state.hasPassed(sequence) && !state.Failed.contains(sequence) {
 			state.countFailure(entry)
 		}
+		undeliveredCount := state.getUndeliveredCount(sequence)
+		if acknowledgement.Undelivered && isActive && undeliveredCount+1 == attempt {
+			undeliveredCount++
+		} else if !acknowledgement.Undelivered || isActive { // Otherwise the request is a repetition.
+			undeliveredCount = 0
+		}
 		state.setResult(entry, acknowledgement.Result, acknowledgement.Reason)
 		if acknowledgement.Result == client.ResultFailed {
+			state.Failures[len(state.Failures)-1].UndeliveredCount = undeliveredCount
 			l.recordReportTime(state, entry)
 		}
 	}

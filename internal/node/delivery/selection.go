@@ -104,6 +104,8 @@ type selection struct {
 	delivery client.Delivery
 	// damaged has the entries whose payload this search could not read.
 	damaged sequenceSet
+	// postponed has the entries that findNext has taken out of their queues until it returns.
+	postponed sequenceSet
 }
 
 // selectNext advances the state to the next order for the consumer, and makes that order outstanding.
@@ -126,6 +128,8 @@ func (s *selection) selectNext() bool {
 
 // findNext advances the state to the next order for the consumer, and leaves that order in its queue. Retries come last.
 func (s *selection) findNext() (decision, bool) {
+	defer s.restorePostponed()
+	s.log.updateClockOffset()
 	s.releaseAfterCatchUp()
 	s.rescanDeferred()
 	for {
@@ -144,7 +148,12 @@ func (s *selection) findNext() (decision, bool) {
 		case decided.action == actionDeliver && s.followsShortHold(decided.entry):
 			s.state.dequeueEntry(sequence)
 		case s.applyDecision(decided) && !s.enqueueReleasedPrerequisites(decided.entry):
-			return s.selectEarliestIssued(decided), true
+			earliest := s.selectEarliestIssued(decided)
+			if !s.wouldOvertakeCommand(decided.entry, earliest.entry) {
+				return earliest, true
+			}
+			s.state.dequeueEntry(sequence)
+			s.postponed.add(sequence)
 		}
 	}
 }
@@ -153,7 +162,7 @@ func (s *selection) findNext() (decision, bool) {
 // has a timeout. If it overtook that, the actuator would end in the earlier state. An entry of AwaitingCatchUp waits
 // too, but delays no other.
 func (s *selection) followsShortHold(entry store.Entry) bool {
-	if s.state.AwaitingCatchUp.contains(entry.Sequence) || s.awaitsLateArrival(entry) {
+	if s.awaitsCatchUp(entry) || s.awaitsLateArrival(entry) {
 		return true
 	}
 	var waiting []uint64
@@ -185,7 +194,7 @@ func (s *selection) enqueueReleasedPrerequisites(entry store.Entry) (isFound boo
 	for sequence := range s.state.Deferred.iterateElements() {
 		if sequence >= entry.Sequence {
 			break
-		} else if !s.state.awaitsRescan(sequence) || s.damaged.contains(sequence) {
+		} else if !s.state.awaitsRescan(sequence) || s.damaged.contains(sequence) || s.postponed.contains(sequence) {
 			continue
 		}
 		if earlier, _ := s.log.store.GetEntry(sequence); isOrderPreserved(earlier, entry) {
@@ -314,7 +323,14 @@ func (l *Log) buildDelivery(order client.Order, attempt uint32) client.Delivery 
 	if order.ExpiresAt.IsZero() {
 		return delivery
 	}
-	var now int64
+	if now := l.estimateWallTime(); now != 0 {
+		delivery.ExpiresInSeconds = new(order.ExpiresAt.Sub(time.UnixMilli(now)).Seconds())
+	}
+	return delivery
+}
+
+// estimateWallTime returns Unix milliseconds by the witnesses' clocks or a trusted one, or 0. It may lock the core.
+func (l *Log) estimateWallTime() (now int64) {
 	if l.config.EstimateWallTime != nil {
 		if estimate, isKnown := l.config.EstimateWallTime(); isKnown {
 			now = estimate
@@ -323,10 +339,7 @@ func (l *Log) buildDelivery(order client.Order, attempt uint32) client.Delivery 
 	if l.config.TrustedClock != nil {
 		now = max(now, l.config.TrustedClock().UnixMilli())
 	}
-	if now != 0 {
-		delivery.ExpiresInSeconds = new(order.ExpiresAt.Sub(time.UnixMilli(now)).Seconds())
-	}
-	return delivery
+	return now
 }
 
 // computeAttempt returns the number of the next attempt at a deferred entry.

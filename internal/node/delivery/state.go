@@ -45,8 +45,6 @@ type consumerState struct {
 	// and InheritedAttempts those that it was only handed.
 	InheritedCommands sequenceSet `json:"inherited_commands,omitempty"`
 	InheritedAttempts sequenceSet `json:"inherited_attempts,omitempty"`
-	// Replacements are the names that may have continued this consumer's work since its last request for an order.
-	Replacements []string `json:"replacements,omitempty"`
 	// LogEpoch and Anchors identify the log that the sequence numbers refer to.
 	LogEpoch uint64   `json:"log_epoch,omitempty"`
 	Anchors  []anchor `json:"anchors,omitempty"`
@@ -111,7 +109,7 @@ func newConsumerState() *consumerState {
 		isRescanDue: true, rescanBudget: wire.NewBudget(rescanRatePerSecond, rescanBurst)}
 }
 
-// clone returns a copy that may be modified, apart from its Options, its Replacements and the sets that only Open fills.
+// clone returns a copy that may be modified, apart from its Options and the sets that only its creation fills.
 // The methods of results copy what they modify.
 func (s *consumerState) clone() *consumerState {
 	copied := *s

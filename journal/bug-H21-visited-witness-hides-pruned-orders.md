@@ -1,8 +1,8 @@
 # H21: a station was synchronized although it lacked orders that its witnesses had pruned
 
-**Found by** an independent reviewer (a model), as a lead. A simulation confirmed it. One attempt on 32 real processes did not show it.
+**Found by** an independent reviewer (a model), as a lead. A simulation confirmed it. On real processes, it showed once a cut had ended the links to the witnesses, and not among 32 peers without a cut.
 
-**How it showed.** The station lacked 1 or 6 retained orders. For 30 minutes it was `synchronized`, with `unavailable_count` 0.
+**How it showed.** In the simulation, the station lacked 1 or 6 retained orders. For 30 minutes it was `synchronized`, with `unavailable_count` 0.
 
 **Cause.** A visit to the witness taught it to excuse the difference between the two sets in every checkpoint. The list of pruned orders that explained the difference ended with that link.
 

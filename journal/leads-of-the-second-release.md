@@ -45,7 +45,7 @@ The testers' lists of untried areas, such as other brokers and 32-bit builds, ar
 | `publish --json` prints `superseded` for an unconfirmed order | Fixed (R9): a failed wait gives `local`, by reading |
 | `publish` waits for an unsealed order on a slow link | Reproduced and fixed: H23 |
 | `healthy` without `synchronized` | Reproduced and fixed: H24 |
-| `synchronized` with `missing_count` or `log_damaged` | Not run. By reading, `IsCaughtUp` ignores only the unproven claims of one neighbor, and a damaged order was delivered. |
+| `synchronized` with `missing_count` or `log_damaged` | Breaks no promise. On real processes it was true beside `log_damaged` in some polls: the order had been delivered, and the peer was not `healthy`. By reading, `missing_count` can hold one neighbor's unproven claims. |
 | A witness with a frozen disk relays a superseded order | Not reproduced: 12 simulations with failing writes, half across a rotation, and one real run with hanging syncs. The station ran only the successor. |
 | Time requests back off for an hour | Fixed (S3): `TestOrderThatExpiredDuringSiteOutageIsSkipped` |
 | A receipt omits the alarm of a hung write | Fixed (S23): `TestDiskFailureOfTheDriverShowsInTheReceipt` |
@@ -58,7 +58,7 @@ The testers' lists of untried areas, such as other brokers and 32-bit builds, ar
 |---|---|
 | Relays split a slow publisher's uplink | Known issue K51 |
 | Checkpoint queries back off for 10 to 30 minutes (K22) | Ruled out in 72 simulations: outages of 35 and 100 minutes, one-way cuts, restarted and wiped witnesses. A metered station was `synchronized` within 31 s. See also H25 and A7. |
-| Witnesses change their address while they recover (K22) | Not run |
+| Witnesses change their address while they recover (K22) | Ruled out in 8 simulations in which they came back: `synchronized` within 4 s. With one of three wiped witnesses gone for good, 1 of 8 stalled. By reading, their recoveries then need `recovery close`. |
 | A stranger at a witness's address decides expiry | Fixed (W2) by the one rule for all contacts, by reading. L7 remains. |
 | A command that is valid on both branches is skipped | Fixed (K27): `TestPinAbandonsNoOrderThatBothBranchesAuthorize` |
 | A forged header suppresses the genuine order | Known issue K38 |
@@ -90,7 +90,7 @@ The testers' lists of untried areas, such as other brokers and 32-bit builds, ar
 |---|---|
 | `TakeNext` ignores a failed save | Fixed: `TestFailedSaveOfSkipIsRepeated` |
 | `recovery close` answers before its write | Fixed (O15): `TestRecoveryCloseReportsAFailedWrite` |
-| A read error of `snapshot` or `successors` counts as absence | Fixed for `successors`: `TestLossOfTheSavedSuccessorsStartsOneEpoch`. A lost snapshot starts its recovery again; that was not run. |
+| A read error of `snapshot` or `successors` counts as absence | Fixed for `successors`: `TestLossOfTheSavedSuccessorsStartsOneEpoch`. On real processes, zeroing both copies of `snapshot` made the station skip and report a command from its downtime, and repeat none. That is the known issue K5. |
 | An order from a neighbor gets no job when it is published | Fixed: `TestUnconfirmedRepublicationSurvivesARestart` |
 | The jobs of V7 keep their segments and cost time | Not run. By reading, the cap keeps only `ListUnconfirmed`, from which V7 removed them. |
 | `synchronized` after a visit to a witness with pruned orders | Reproduced and fixed: H21 |

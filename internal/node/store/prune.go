@@ -13,7 +13,7 @@ import (
 
 // Prune removes the bodies of every segment whose orders were all issued before windowStart (Unix milliseconds).
 // While the log exceeds Config.MaxDiskBytes it then removes further segments, oldest orders first. It keeps each
-// order for which mustKeep, which may be nil, returns true, and those of addOverrides. mustKeep may read the store. Prune returns the
+// order for which mustKeep, which may be nil, returns true. mustKeep may read the store. Prune returns the
 // entries that it moved to StatePruned, also with an error. It does no I/O if there is nothing to remove.
 func (s *Store) Prune(windowStart int64, mustKeep func(record.OrderID) bool) (pruned []Entry, err error) {
 	s.writeMutex.Lock()
@@ -25,7 +25,6 @@ func (s *Store) Prune(windowStart int64, mustKeep func(record.OrderID) bool) (pr
 		err = fmt.Errorf("prune segment %d in %s: %w", s.compaction.sourceNumber, s.logDirectory, compactionErr)
 	}
 	listOrders := sync.OnceValue(s.groupOrdersBySegment)
-	getOverrides := sync.OnceValue(func() overrideIndex { return s.buildOverrideIndex(windowStart) })
 	var keptBytes int64
 	for _, index := range s.listPruningCandidates() {
 		summary := s.segments[index]
@@ -33,7 +32,6 @@ func (s *Store) Prune(windowStart int64, mustKeep func(record.OrderID) bool) (pr
 			break
 		}
 		keptIDs := slices.DeleteFunc(listOrders()[summary.number], func(id record.OrderID) bool { return mustKeep == nil || !mustKeep(id) })
-		keptIDs = s.addOverrides(getOverrides(), summary.number, keptIDs)
 		var kept []pendingRecord
 		if s.exceedsCap() {
 			kept = s.readForRelocation(summary, keptIDs)

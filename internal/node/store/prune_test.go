@@ -2,7 +2,7 @@ package store
 
 import (
 	"errors"
-	"slices"
+	"fmt"
 	"syscall"
 	"testing"
 
@@ -174,29 +174,18 @@ func TestAwaitedOldOrdersCostNoNewOrderItsPayload(t *testing.T) {
 	}
 }
 
-func TestDiskCapKeepsTheGroupSuccessorOfAKeptOrder(t *testing.T) {
+func TestSetpointsForOtherGroupsStayWithinTheDiskCap(t *testing.T) {
 	s := openStore(t, buildCappedConfig(newMemoryFileSystem(1)))
-	buildSetpoint := func(number int, subject string, groups ...string) pendingRecord {
-		pending := buildRecord(number)
-		pending.labels = encodeLabels(subject, groups)
-		return pending
-	}
-	records := []pendingRecord{
-		buildSetpoint(1, "gate"), buildSetpoint(2, "gate", "north"), buildSetpoint(3, "gate", "north"),
-		buildSetpoint(4, "pump"), buildSetpoint(5, "pump", "north"),
-	}
-	_, err := s.appendRecords(slices.Clone(records))
-	requireNoError(t, err)
-	for number, isAwaited := 6, true; number < 106; number++ {
-		_, appendErr := s.appendRecords([]pendingRecord{buildSizedRecord(number, 65536)})
-		_, pruneErr := s.Prune(0, func(id record.OrderID) bool { return isAwaited && id == records[0].id })
-		if requireNoError(t, errors.Join(appendErr, pruneErr)); number == 55 || number == 105 {
-			for index, isKept := range []bool{isAwaited, false, isAwaited, false, false} {
-				if entry, _ := s.FindEntry(records[index].id); (entry.State == StateStored) != isKept {
-					t.Errorf("order 1 awaited %t: order %d is in state %d, expected kept %t", isAwaited, index+1, entry.State, isKept)
-				}
-			}
-			isAwaited = false
+	for number := 1; number <= 90; number++ {
+		pending := buildSizedRecord(number, 60000)
+		if pending.labels = encodeLabels("schedule", nil); number > 1 {
+			pending.labels = encodeLabels("schedule", []string{fmt.Sprint("district-", number)})
+		}
+		_, appendErr := s.appendRecords([]pendingRecord{pending})
+		_, pruneErr := s.Prune(0, func(id record.OrderID) bool { return id == buildRecord(1).id })
+		_, readErr := s.Read(1)
+		if requireNoError(t, errors.Join(appendErr, pruneErr, readErr)); s.Status().IsCapUnmet {
+			t.Fatalf("after order %d: status %+v", number, s.Status())
 		}
 	}
 }

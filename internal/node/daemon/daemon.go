@@ -18,7 +18,6 @@ import (
 	"log/slog"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/node/datadir"
@@ -70,8 +69,7 @@ type Daemon struct {
 	branchError error
 	// listenErrors holds, by name, the error of each listener that is not open yet.
 	listenErrors sync.Map
-	// awaitedPruned holds the pruned orders that the core is fetching again.
-	awaitedPruned atomic.Pointer[[]record.OrderID]
+	refetcher    refetcher
 
 	socket io.Closer
 	loop   *eventLoop

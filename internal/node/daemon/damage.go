@@ -1,12 +1,9 @@
 package daemon
 
 import (
-	"fmt"
 	"math/rand/v2"
-	"slices"
 	"time"
 
-	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/node/store"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
 	"marrowbasin.example/quorumcast/record"
@@ -38,26 +35,21 @@ func (d *Daemon) runDamageTracker() {
 
 // reportDamage lists the damaged entries while the core is locked, so that no repair is reported in between.
 func (d *Daemon) reportDamage() (hasDamage bool) {
-	isDamaged, awaitedIDs := map[record.OrderID]bool{}, d.consumers.ListAwaitedPruned()
-	isUnpruned := func(id record.OrderID) bool {
-		entry, _ := d.store.FindEntry(id)
-		return entry.State != store.StatePruned
-	}
+	isDamaged := map[record.OrderID]bool{}
+	requestedIDs := d.refetcher.requestOrders(time.Now(), d.consumers.ListRefetchCandidates())
 	d.Call(func(now time.Duration, core *peer.Peer) {
 		for _, sequence := range d.store.ListDamaged() {
 			entry, _ := d.store.GetEntry(sequence)
 			isDamaged[entry.ID] = true
 		}
-		awaitedIDs = slices.DeleteFunc(awaitedIDs, isUnpruned)
-		for _, id := range awaitedIDs {
-			isDamaged[id] = true
+		for _, id := range requestedIDs {
+			if entry, _ := d.store.FindEntry(id); entry.State == store.StatePruned {
+				isDamaged[id] = true
+			}
 		}
 		core.SetDamagedOrders(now, isDamaged)
-		if previous := d.awaitedPruned.Swap(&awaitedIDs); previous != nil && len(*previous) > 0 {
-			core.OrderSet().MarkPruned(slices.DeleteFunc(slices.Clone(*previous), func(id record.OrderID) bool { return isDamaged[id] || isUnpruned(id) }))
-		}
 	})
-	return len(isDamaged) > 0
+	return len(isDamaged) > 0 || len(d.refetcher.listAwaitedIDs()) > 0
 }
 
 // rereadDamagedEntries reads in random order, so that permanent damage cannot hide the end of a transient error for good.
@@ -71,21 +63,4 @@ func (d *Daemon) rereadDamagedEntries() {
 			return
 		}
 	}
-}
-
-func (d *Daemon) listPrunedProblems() []client.Problem {
-	ids := d.listAwaitedPruned()
-	if len(ids) == 0 {
-		return nil
-	}
-	return []client.Problem{{Code: client.ProblemLogDamaged, Message: fmt.Sprintf(
-		"a consumer waits for %d current setpoints, such as %s, that storage.max_mib pruned before they were due; they are being fetched from neighbors; "+
-			"if none has them, publish them here again, or issue new ones", len(ids), ids[0])}}
-}
-
-func (d *Daemon) listAwaitedPruned() []record.OrderID {
-	if ids := d.awaitedPruned.Load(); ids != nil {
-		return *ids
-	}
-	return nil
 }

@@ -206,7 +206,7 @@ func (d *Daemon) appendOrders(writes []orderset.Write) error {
 	orders, ids := make([]store.Order, len(writes)), listOrderIDs(writes)
 	for index, write := range writes {
 		orders[index] = store.Order{Order: write.Order, Payload: write.Payload, Published: write.Origin == orderset.OriginPublish}
-		orders[index].IsAwaited = slices.Contains(d.listAwaitedPruned(), ids[index])
+		orders[index].IsAwaited = !orders[index].Published // The core takes a pruned order from a neighbor only on request.
 	}
 	entries, err := d.store.Append(d.options.Now(), orders)
 	d.Call(func(now time.Duration, core *peer.Peer) { core.HandleOrdersWritten(now, ids, markDiskError(err)) })
@@ -239,10 +239,17 @@ func (d *Daemon) pruneLog() {
 		d.Call(func(_ time.Duration, core *peer.Peer) { ids = core.ListUnconfirmedOrders() })
 		return ids
 	})
+	selectRefetched := sync.OnceValue(func() map[record.OrderID]store.Entry {
+		return d.refetcher.selectOrders(d.consumers.ListRefetchCandidates())
+	})
 	windowStart := d.computePruningStart()
 	entries, err := d.store.Prune(windowStart, func(id record.OrderID) bool {
 		entry, _ := d.store.FindEntry(id)
-		return slices.Contains(listUnconfirmed(), id) || entry.IssuedAt >= windowStart && d.consumers.IsAwaited(id)
+		isAwaited := entry.IssuedAt >= windowStart && d.consumers.IsAwaited(id)
+		if isAwaited && entry.Refetched {
+			_, isAwaited = selectRefetched()[id]
+		}
+		return isAwaited || slices.Contains(listUnconfirmed(), id)
 	})
 	if err != nil {
 		d.options.Logger.Error("pruning failed", "error", err)

@@ -8,6 +8,9 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/node/delivery"
+	"marrowbasin.example/quorumcast/internal/node/store"
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -86,4 +89,75 @@ func TestPrunedSetpointWithoutASourceIsReportedUntilItIsSuperseded(t *testing.T)
 	seed.start()
 	station.requireValveSetpoint("open")
 	station.waitForOrderCount(26)
+}
+
+// storeLargeSetpoints stores count setpoints, whose subjects begin with prefix.
+func (p *testPeer) storeLargeSetpoints(prefix string, offset time.Duration, count int) {
+	for index := range count {
+		p.storeOrders(newOrder(fmt.Sprint(prefix, index), offset+time.Duration(index)*time.Second, make([]byte, record.MaxPayloadSize)))
+	}
+}
+
+func TestPrunedSetpointsAreFetchedAgainWithinTheDiskCap(t *testing.T) {
+	t.Parallel()
+	const setpointCount = 32
+	seed, station := startPrunedStation(t)
+	seed.storeLargeSetpoints("curve/", time.Minute, setpointCount)
+	seed.storeLargeSetpoints("map/", 2*time.Minute, 20)
+	station.waitForOrderCount(25 + setpointCount + 20)
+	for _, name := range []string{"stopped", actuatorName} {
+		_, err := station.consumers.Open(name, client.ConsumerOptions{Subjects: []string{"curve/*"}})
+		requireSuccess(t, err)
+	}
+	for index := range setpointCount {
+		if station.requireValveSetpoint(string(make([]byte, record.MaxPayloadSize))); index%8 == 0 {
+			station.stop()
+			station.start()
+		}
+		if status := station.store.Status(); status.DiskBytes > 3<<20/2 {
+			t.Fatalf("after %d setpoints: storage %+v, expected about 1 MiB", index+1, status)
+		}
+	}
+}
+
+func TestPrunedSetpointThatACommandHasFollowedIsNotFetchedAgain(t *testing.T) {
+	t.Parallel()
+	seed, station := startPrunedStation(t)
+	_, err := station.consumers.Open(actuatorName, client.ConsumerOptions{Subjects: []string{"gate"}})
+	requireSuccess(t, err)
+	seed.storeOrders(network.SignOrder(record.Header{Subject: "gate", IssuedAt: credentials.Epoch + 2000, OneShot: true}, []byte("stop")))
+	station.requireValveSetpoint("stop")
+	setpoint := newOrder("gate", time.Second, []byte("open"))
+	seed.storeOrders(setpoint)
+	station.waitForStatus("the setpoint", func(status client.Status) bool { return status.OrderCount == 27 })
+	seed.storeLargeSetpoints("map/", time.Minute, 24)
+	station.waitForStatus("the pruning", func(client.Status) bool {
+		entry, _ := station.store.FindEntry(setpoint.ID)
+		return entry.State == store.StatePruned
+	})
+	if station.consumers.IsAwaited(setpoint.ID) {
+		t.Error("the consumer awaits a pruned setpoint that it would skip")
+	}
+}
+
+func TestPrunedSetpointWithoutASourceBlocksNoReader(t *testing.T) {
+	t.Parallel()
+	seed, station := startPrunedStation(t)
+	seed.stop()
+	station.openValveConsumer()
+	station.waitForStatus("the request", func(status client.Status) bool {
+		_, _, err := station.consumers.TakeNext(actuatorName, 0)
+		requireSuccess(t, err)
+		return hasProblem(status, client.ProblemLogDamaged)
+	})
+	station.reportDamage() // The problem precedes the request to the core.
+	if _, err := station.log.ReadCurrentOrders(nil); err != nil {
+		t.Error(err)
+	}
+	entries := slices.Collect(station.store.Entries(0))
+	setpoint := entries[slices.IndexFunc(entries, func(entry store.Entry) bool { return entry.Subject == "valve" })]
+	requireSuccess(t, station.consumers.Delete(actuatorName))
+	if outcome, reason := station.consumers.FindResult(setpoint.ID, station.assessOrder); reason != delivery.ReasonPruned {
+		t.Errorf("without a consumer: outcome %v, reason %q, expected %q", outcome, reason, delivery.ReasonPruned)
+	}
 }

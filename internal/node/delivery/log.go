@@ -56,7 +56,7 @@ type Config struct {
 	Assess eligibility.Assessor
 	// OnHandout, if set, is called before a consumer gets an order. Like Assess, it may lock the core.
 	OnHandout func(isOneShot bool)
-	// OnPrunedAwaited, if set, must have the orders of Consumers.ListAwaitedPruned fetched again. It must not block or lock the core.
+	// OnPrunedAwaited, if set, must have the orders of Consumers.ListRefetchCandidates fetched again. It must not block or lock the core.
 	OnPrunedAwaited func()
 	// Clock returns the monotonic time. The default is the real time since NewLog.
 	Clock func() time.Duration

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/node/store"
 	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -49,6 +50,8 @@ func (c *Consumers) FindResult(id record.OrderID, assess eligibility.Assessor) (
 		if rank, reason = c.log.rankOutcome("", bridge, entry.Sequence, assess); rank == rankPending ||
 			reason == ReasonExpired && len(entry.TargetGroups) == 0 { // An order to every device also reaches those that act on none.
 			rank, reason = rankAcknowledged, client.ReasonNoConsumer
+		} else if rank == rankHeld && entry.State == store.StatePruned { // It is fetched again only for a consumer that exists.
+			rank, reason = rankSkipped, ReasonPruned
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(states)) {

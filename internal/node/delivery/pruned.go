@@ -1,17 +1,22 @@
 package delivery
 
 import (
+	"slices"
+
 	"marrowbasin.example/quorumcast/internal/node/store"
 	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
-	"marrowbasin.example/quorumcast/record"
 )
 
 // awaitPrunedSetpoint makes a consumer wait for a current setpoint that the disk cap pruned before it was due, as before
 // the consumer's creation or a change of groups. Other peers still serve it while it is in the retention window.
-func (l *Log) awaitPrunedSetpoint(state *consumerState, d *decision) {
+func (l *Log) awaitPrunedSetpoint(state *consumerState, d *decision, assess eligibility.Assessor) {
 	if d.skipReason != ReasonPruned || l.config.OnPrunedAwaited == nil || d.entry.OneShot || d.isSuperseded() ||
 		state.hasPassed(d.entry.Sequence) || d.entry.IssuedAt < orderset.ComputeWindowStart(l.FindNewestIssuedAt()) {
+		return
+	}
+	if d.Hold == eligibility.HoldNone && l.wouldUndoLaterOrder(state, d.entry, assess) {
+		d.skipReason = ReasonFollowedByCommand
 		return
 	}
 	if d.action, d.skipReason = actionWait, ""; d.Hold == eligibility.HoldNone {
@@ -20,23 +25,33 @@ func (l *Log) awaitPrunedSetpoint(state *consumerState, d *decision) {
 	l.config.OnPrunedAwaited()
 }
 
-// ListAwaitedPruned returns the pruned orders for which a consumer waits. It may lock the core.
-func (c *Consumers) ListAwaitedPruned() (ids []record.OrderID) {
-	isListed := map[uint64]bool{}
+// RefetchCandidate is an order that a consumer awaits, and that competes for its disk space with its pruned ones.
+type RefetchCandidate struct {
+	store.Entry
+	// HasFailed means that the consumer awaits a retry.
+	HasFailed bool
+}
+
+// ListRefetchCandidates returns a list, in log order, for each consumer that awaits a pruned or refetched order: those
+// orders, and the others that it can get now. It may lock the core.
+func (c *Consumers) ListRefetchCandidates() (lists [][]RefetchCandidate) {
 	for _, state := range c.copyStates() {
-		examine := func(entry store.Entry) {
-			if entry.State == store.StatePruned && !isListed[entry.Sequence] &&
-				c.log.decideEntry(state, entry.Sequence, c.log.config.Assess).action == actionWait {
-				ids, isListed[entry.Sequence] = append(ids, entry.ID), true
+		var unpassed []RefetchCandidate
+		for sequence, last := uint64(1), c.log.store.LastSequence(); sequence <= last; sequence++ {
+			if !state.hasPassed(sequence) {
+				entry, _ := c.log.store.GetEntry(sequence)
+				unpassed = append(unpassed, RefetchCandidate{entry, state.Failed.contains(sequence)})
 			}
 		}
-		for sequence := range state.Deferred.iterateElements() {
-			entry, _ := c.log.store.GetEntry(sequence)
-			examine(entry)
+		needsRefetch := func(candidate RefetchCandidate) bool {
+			return (candidate.State == store.StatePruned || candidate.Refetched) && c.log.isAwaitedBy(state, candidate.Sequence)
 		}
-		for entry := range c.log.iterateEntries(state.Position) {
-			examine(entry)
+		if slices.ContainsFunc(unpassed, needsRefetch) {
+			lists = append(lists, slices.DeleteFunc(unpassed, func(candidate RefetchCandidate) bool {
+				return !needsRefetch(candidate) &&
+					(candidate.HasFailed || c.log.decideEntry(state, candidate.Sequence, c.log.config.Assess).action != actionDeliver)
+			}))
 		}
 	}
-	return ids
+	return lists
 }

@@ -6,12 +6,17 @@ import "marrowbasin.example/quorumcast/record"
 func (c *Consumers) IsAwaited(id record.OrderID) bool {
 	entry, isFound := c.log.store.FindEntry(id)
 	for _, state := range c.copyStates() {
-		if !isFound || state.hasPassed(entry.Sequence) {
-			continue
-		}
-		if action := c.log.decideEntry(state, entry.Sequence, c.log.config.Assess).action; action == actionDeliver || action == actionWait {
+		if isFound && c.log.isAwaitedBy(state, entry.Sequence) {
 			return true
 		}
 	}
 	return false
+}
+
+func (l *Log) isAwaitedBy(state *consumerState, sequence uint64) bool {
+	if state.hasPassed(sequence) {
+		return false
+	}
+	action := l.decideEntry(state, sequence, l.config.Assess).action
+	return action == actionDeliver || action == actionWait
 }

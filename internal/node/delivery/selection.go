@@ -75,7 +75,7 @@ func (l *Log) applyOptions(state *consumerState, sequence uint64, assess eligibi
 	}
 	if d.skipReason = d.findSkipReason(&options); d.skipReason != "" {
 		d.action = actionSkip
-		l.awaitPrunedSetpoint(state, &d)
+		l.awaitPrunedSetpoint(state, &d, assess)
 	} else if d.Hold != eligibility.HoldNone {
 		d.action = actionWait
 	}
@@ -302,6 +302,7 @@ func (s *selection) startDelivery(decided decision) bool {
 		s.damaged.add(order.Sequence)
 	case client.PayloadPruned:
 		decided.action, decided.skipReason = actionSkip, ReasonPruned
+		s.log.awaitPrunedSetpoint(state, &decided, s.log.config.Assess)
 	}
 	if !s.applyDecision(decided) {
 		return false

@@ -27,7 +27,7 @@ type Order struct {
 	Payload []byte
 	// Published flags an order that was handed to this peer locally.
 	Published bool
-	// IsAwaited flags a pruned order that was fetched again for a consumer.
+	// IsAwaited flags an order that, if it is pruned, was fetched again for a consumer.
 	IsAwaited bool
 }
 
@@ -204,6 +204,11 @@ func (s *Store) assignSequences(records []pendingRecord) []pendingRecord {
 			}
 			original, _ := s.getMetadata(sequence)
 			pending.startID, pending.deliveredAt = original.startID, original.deliveredAt
+			if pending.flags&flagPublished != 0 {
+				original.flags &^= flagRefetched
+			} else if original.state == StatePruned {
+				original.flags |= flagRefetched
+			}
 			pending.flags = original.flags &^ flagBatchStart
 		}
 		pending.entryNumber = s.numbering.findEntryNumber(sequence)

@@ -40,7 +40,9 @@ type Entry struct {
 	OneShot      bool
 	Recovered    bool
 	Published    bool
-	State        State
+	// Refetched means that the order was pruned, and then fetched from a neighbor again.
+	Refetched bool
+	State     State
 
 	startID uint32
 }
@@ -55,7 +57,7 @@ func (m *metadata) toEntry(sequence uint64) Entry {
 		IssuedAt: m.issuedAt, ExpiresAt: m.expiresAt, DeliveredAt: m.deliveredAt,
 		Subject: subject, TargetGroups: targetGroups,
 		OneShot: m.flags&flagOneShot != 0, Recovered: m.flags&flagRecovered != 0, Published: m.flags&flagPublished != 0,
-		State: m.state, startID: m.startID,
+		Refetched: m.flags&flagRefetched != 0, State: m.state, startID: m.startID,
 	}
 }
 

@@ -31,6 +31,7 @@ const (
 	// it in the segment was synced when it was written.
 	flagBatchStart
 	flagPublished
+	flagRefetched
 )
 
 var (

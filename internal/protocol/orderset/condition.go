@@ -90,17 +90,21 @@ func (l *OrderSet) markDamaged(ids []record.OrderID, isDamaged bool) {
 	}
 }
 
-// SetDamaged takes all orders that must be fetched again, which may be pruned ones, and returns those that it can read again.
-func (l *OrderSet) SetDamaged(isDamaged map[record.OrderID]bool) (readableIDs []record.OrderID) {
-	var damagedIDs []record.OrderID
+// SetDamaged takes all orders that must be fetched again, and returns those that no longer must. A pruned one stays pruned meanwhile.
+func (l *OrderSet) SetDamaged(isDamaged map[record.OrderID]bool) (releasedIDs []record.OrderID) {
+	type condition struct{ isPruned, isDamaged bool }
+	changedIDs := map[condition][]record.OrderID{}
 	for entry := range l.index.Descending(Range{To: MaxKey}) {
-		if entry.Damaged && !isDamaged[entry.ID] && l.IsDurable(entry.ID) {
-			readableIDs = append(readableIDs, entry.ID)
-		} else if !entry.Damaged && isDamaged[entry.ID] && l.IsDurable(entry.ID) {
-			damagedIDs = append(damagedIDs, entry.ID)
+		if entry.Damaged != isDamaged[entry.ID] && l.IsDurable(entry.ID) {
+			next := condition{entry.Pruned, !entry.Damaged}
+			if changedIDs[next] = append(changedIDs[next], entry.ID); entry.Damaged {
+				releasedIDs = append(releasedIDs, entry.ID)
+			}
 		}
 	}
-	l.markDamaged(damagedIDs, true)
-	l.markDamaged(readableIDs, false)
-	return readableIDs
+	for next, ids := range changedIDs {
+		l.index.setCondition(ids, next.isPruned, next.isDamaged)
+		l.heldIndex, l.dropCount = nil, l.dropCount+len(ids)
+	}
+	return releasedIDs
 }

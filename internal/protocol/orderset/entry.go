@@ -74,7 +74,7 @@ type Entry struct {
 	PayloadSize uint32
 	OneShot     bool
 	Pruned      bool // the order was delivered, and its body is gone
-	// Damaged means that the order was delivered, and its record cannot be read until it is repaired.
+	// Damaged means that the order was delivered, and its record cannot be read until it is repaired. With Pruned, it is being fetched for a consumer.
 	Damaged bool
 	// Origin is valid if IsAcceptedSinceStart.
 	Origin               Origin

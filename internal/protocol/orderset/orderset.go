@@ -241,7 +241,7 @@ func (l *OrderSet) findRemembered(id record.OrderID) int {
 // A damaged order of any age is admitted, and a pruned one in the window if it is published again.
 func (l *OrderSet) checkAdmissible(envelope *record.Envelope, origin Origin) error {
 	entry, isKnown := l.index.Find(envelope.ID())
-	if isKnown && entry.IsReadable() || entry.Pruned && origin != OriginPublish {
+	if isKnown && entry.IsReadable() || entry.Pruned && !entry.Damaged && origin != OriginPublish {
 		return ErrDuplicate
 	}
 	if issuedAt := envelope.Header().IssuedAt; issuedAt < l.WindowStart() && !entry.Damaged {

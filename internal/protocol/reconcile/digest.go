@@ -177,6 +177,7 @@ func (r *Reconciler) retractDigests(now time.Duration) {
 	}
 	r.dropCount = r.orderSet.DropCount()
 	for _, p := range r.partners.All() {
+		p.residual = residual{} // The same difference in count may now stand for other orders.
 		r.sendDigest(now, p, StageProbe)
 		r.scheduleEvaluation(p, now+4*p.link.RetransmitTimeout())
 	}

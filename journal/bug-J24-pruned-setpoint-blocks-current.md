@@ -1,0 +1,13 @@
+# J24: a pruned setpoint that no neighbor had made `current` fail
+
+**Found by** an independent tester (a model) of the storage fixes. A regression of [G23](bug-G23-setpoint-pruned-before-it-is-due.md).
+
+**How it showed.** Behind a capped gateway, `current` exited with 1 for good. Coverage showed the gateway, which has no consumer, as `held: repair`, and the manual's remedy did nothing at the control room.
+
+**Cause.** The core could not tell a requested pruned order from a damaged one, and held it for every reader. Coverage assumed a consumer that does not exist.
+
+**Fix.** The order stays pruned in the core while it is requested, so only the consumer waits, and only for that order. A peer without a consumer reports `skipped`. The remedy names the station.
+
+**Cost.** None. A station whose neighbors have all pruned the setpoint still does not get it, as before G23, and has `log_damaged`.
+
+**Test.** `TestPrunedSetpointWithoutASourceBlocksNoReader`.

@@ -7,7 +7,8 @@
 **Cause.** The late command took the setpoint's turn.
 
 **Fix.** In that case the setpoint is postponed instead. If the later order is a command too, the log's sequence cannot hold for all three, and issue times decide.
+A recent order that waits for an old late arrival also takes that one's priority, since a backlog of one subject delayed the new orders of others.
 
-**Test.** `TestLateCommandOvertakesNoEarlierCommand`.
+**Test.** `TestLateCommandOvertakesNoEarlierCommand` and `TestNewOrderDoesNotWaitForLateArrivalsOfAnotherSubject`.
 
 **Cost.** None known.

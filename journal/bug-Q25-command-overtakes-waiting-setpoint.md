@@ -1,8 +1,8 @@
-# Q25: a command overtook a setpoint that waited for the catch-up
+# Q25, Q31: a command overtook a setpoint that waited for the catch-up
 
 **Found by** an independent tester (a model) of the fixes of U12 and Q11.
 
-**How it showed.** A pump started without the setpoint of its new group, which was then skipped.
+**How it showed.** A pump started without the setpoint of its new group, which was then skipped. So did one with a recovered setpoint.
 
 **Cause.** The wait of G24 delayed no other order.
 

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -85,5 +86,20 @@ func TestCommandThatCannotBeWrittenToClientStaysFirstAttempt(t *testing.T) {
 	requireSuccess(t, err)
 	if delivery, err := consumer.Next(newContext(t, time.Minute)); err != nil || delivery.Subject != "siren" || delivery.Attempt != 1 {
 		t.Errorf("subject %q, attempt %d, error %v, expected the first attempt of siren", delivery.Subject, delivery.Attempt, err)
+	}
+}
+
+func TestServiceOfSuccessfulHandlerOutlivesItsBridge(t *testing.T) {
+	t.Parallel()
+	c, servicePath := startCluster(t, 2), filepath.Join(t.TempDir(), "service")
+	arguments := []string{"--timeout", "2s", "sh", "-c", descendantScript, servicePath, "env -i setsid", "sleep 60 >/dev/null 2>&1 &"}
+	bridge := c.startConsumer("exec", arguments...)
+	c.publishText("intake", "open")
+	c.waitForResults(1, 0)
+	requireSuccess(t, bridge.endWithSignal(syscall.SIGTERM))
+	bridge = c.startConsumer("exec", arguments...)
+	c.publishText("intake", "close")
+	if bridge.waitForOutput("child: "); !strings.Contains(bridge.output.String(), "alive") {
+		t.Error("the service was killed at the end of the bridge")
 	}
 }

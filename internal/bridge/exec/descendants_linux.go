@@ -59,9 +59,12 @@ func (d *descendants) startHandler(command *exec.Cmd) error {
 	return command.Start()
 }
 
-// listWatchdogTargets returns the variable, the negated group ID and the lock limit, as far as d has them.
+// listWatchdogTargets returns the scope, and then the variable, the negated group ID and the lock limit, as far as d has them.
 func (d descendants) listWatchdogTargets() []string {
-	targets := []string{tokenVariable + "=" + d.token}
+	targets := []string{"all", tokenVariable + "=" + d.token}
+	if d.excludesServices {
+		targets[0] = "session"
+	}
 	if d.groupID != 0 {
 		targets = append(targets, fmt.Sprint(-d.groupID))
 	}

@@ -22,8 +22,12 @@ const (
 	// watchdogScript is descendants.killProcesses for its last input line, once its input ends. That line has the results of
 	// listWatchdogTargets. It is a shell so that a signal to every process with this program's name does not end it.
 	watchdogScript = `trap '' HUP INT TERM
-read_status() { read -r status <"$1/stat" && set -- ${status##*) } && state=$1 group=$3 start_time=${20}; }
+read_status() { read -r status <"$1/stat" && set -- ${status##*) } && state=$1 group=$3 session=$4 start_time=${20}; }
 matches_target() {
+	case $1 in
+	all | session) scope=$1; return 1 ;;
+	esac
+	[ "$scope" = all ] || [ "$session" = "$own_session" ] || return 1
 	case $1 in
 	-*) [ "-$group" = "$1" ] ;;
 	*=*) grep -qF "$1" "$process/environ" ;;
@@ -40,7 +44,7 @@ kill_matches() {
 	done
 	$is_found
 }
-read_status /proc/$$; own_start_time=$start_time targets=
+read_status /proc/$$; own_start_time=$start_time own_session=$session targets=
 while read -r line; do targets=$line; done
 for target in $targets; do case $target in -*) kill -9 "$target" ;; esac; done
 while [ -n "$targets" ] && is_refused=false && kill_matches; do ! $is_refused || sleep 1; done`

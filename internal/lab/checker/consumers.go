@@ -134,7 +134,7 @@ func (e *evaluator) findLaterCommandTime(orderIndex int, disk diskPeriod) time.D
 		if command := &e.plan.Orders[index]; mayPrecedeDisk(command, disk) && disk.Start > 0 {
 			earliest = min(earliest, command.At)
 		} else if int(index) >= disk.historyCount {
-			earliest = min(earliest, e.progress[index].handedAt, e.progress[index].skippedAt)
+			earliest = min(earliest, e.progress[index].handedAt)
 		}
 	}
 	return earliest

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/node/store"
+	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
 )
 
 const (
@@ -44,4 +45,14 @@ func (s *selection) awaitsCatchUp(setpoint store.Entry) bool {
 		command, _ := s.log.store.GetEntry(sequence)
 		return command.OneShot && !s.state.hasPassed(sequence) && s.log.isIssuedAfter(command, setpoint) && s.decideEntry(sequence).action == actionDeliver
 	})
+}
+
+// markRecoveredSetpoint adds an entry to AwaitingCatchUp if the backlog of a lost disk may hold a later command, and then returns awaitsCatchUp.
+func (s *selection) markRecoveredSetpoint(decided decision) bool {
+	// If only this consumer's state was lost, the log lacks nothing.
+	followsLoss := decided.History == eligibility.HistoryRecovered || decided.isRecovered() && !s.state.isCoveredByLostState(decided.entry.Sequence)
+	if options := &s.state.Options; followsLoss && !decided.entry.OneShot && !options.IncludeRecovered && !options.IncludeSuperseded && !s.hasCatchUpWaitEnded() {
+		s.state.AwaitingCatchUp.add(decided.entry.Sequence)
+	}
+	return s.awaitsCatchUp(decided.entry)
 }

@@ -166,30 +166,39 @@ func (s *consumerState) isReversed(entry store.Entry) bool {
 		s.hasPassed(entry.Sequence) && s.hasResult(entry.Sequence)
 }
 
-// listLateArrivals returns the decisions on the unread entries that were issued before entry, but follow it in the log.
-func (s *selection) listLateArrivals(entry store.Entry) (decisions []decision) {
+// listLateArrivals returns the unread entries that were issued before entry, but follow it in the log.
+func (s *selection) listLateArrivals(entry store.Entry) (arrivals []store.Entry) {
 	for _, sequence := range s.log.listOrderedSequences(s.state, entry.Subject) {
 		_, isRetry := s.state.retryTimes[sequence]
 		if sequence <= entry.Sequence || isRetry || s.state.hasPassed(sequence) || s.damaged.contains(sequence) {
 			continue
 		}
 		if other, _ := s.log.store.GetEntry(sequence); s.log.isIssuedAfter(entry, other) {
-			decisions = append(decisions, s.decideEntry(sequence))
+			arrivals = append(arrivals, other)
 		}
 	}
-	return decisions
+	return arrivals
 }
 
 // awaitsLateArrival reports whether one of the result of listLateArrivals has a hold with a timeout.
 func (s *selection) awaitsLateArrival(entry store.Entry) bool {
-	return slices.ContainsFunc(s.listLateArrivals(entry), func(late decision) bool { return late.action == actionWait && late.HasHoldTimeout() })
+	return slices.ContainsFunc(s.listLateArrivals(entry), func(late store.Entry) bool {
+		if s.state.queues.contains(late.Sequence) { // An entry whose hold has ended needs no assessment.
+			return false
+		}
+		decided := s.decideEntry(late.Sequence)
+		return decided.action == actionWait && decided.HasHoldTimeout()
+	})
 }
 
 // selectEarliestIssued returns first, or the earliest of its late arrivals that can be handed out.
 func (s *selection) selectEarliestIssued(first decision) decision {
-	for _, late := range s.listLateArrivals(first.entry) {
-		if late.action == actionDeliver && s.log.isIssuedAfter(first.entry, late.entry) {
-			for s.state.Position < late.entry.Sequence {
+	for _, entry := range slices.Backward(s.listLateArrivals(first.entry)) { // A catch-up logs the earliest last.
+		if !s.log.isIssuedAfter(first.entry, entry) {
+			continue
+		}
+		if late := s.decideEntry(entry.Sequence); late.action == actionDeliver {
+			for s.state.Position < entry.Sequence {
 				if !s.readEntry() {
 					return first
 				}

@@ -285,3 +285,22 @@ func TestCommandEndsWaitOfItsSetpointForCatchUp(t *testing.T) {
 	d.deliverOrders(newPumpCommand("start", 1))
 	d.expectPayloads("valve", "speed", "start")
 }
+
+func TestRetryOfRecoveredSetpointWaitsForBacklog(t *testing.T) {
+	d, run := newDeviceWithConsumer(t), newPumpSetpoint("run", 0)
+	d.deliverOrders(run)
+	d.expectAttempt("run", 1)
+	d.acknowledge(run, client.ResultFailed)
+	d.createBackup()()
+	d.log.config.IsCaughtUp = func() bool { return false }
+	d.setAssessment(eligibility.Assessment{History: eligibility.HistoryRecovered}, run)
+	d.expectPayloads("valve")
+	d.now += catchUpTimeout
+	d.expectPayloads("valve", "run")
+}
+
+func TestNewOrderDoesNotWaitForLateArrivalsOfAnotherSubject(t *testing.T) {
+	d := newDeviceWithConsumer(t)
+	d.deliverOrders(newPumpCommand("stop", 60), newPumpCommand("old", 0), newOrder("notice", record.Header{IssuedAt: 60}))
+	d.expectPayloads("valve", "notice", "old", "stop")
+}

@@ -145,10 +145,15 @@ func (s *selection) findNext() (decision, bool) {
 		case s.log.listRunningSubjects(s.state)[decided.entry.Subject]: // A retry that is due waits in a queue.
 			s.state.dequeueEntry(sequence)
 			s.enqueueEntry(decided)
-		case decided.action == actionDeliver && s.followsShortHold(decided.entry):
+		case decided.action == actionDeliver && (s.markRecoveredSetpoint(decided) || s.followsShortHold(decided.entry)):
 			s.state.dequeueEntry(sequence)
 		case s.applyDecision(decided) && !s.enqueueReleasedPrerequisites(decided.entry):
 			earliest := s.selectEarliestIssued(decided)
+			if queues := &s.state.queues; queues[priorityRecent].contains(sequence) && earliest.entry.Sequence != sequence && s.log.findPriority(earliest.entry, false) == priorityOld {
+				queues[priorityRecent].remove(sequence) // It waits for an old order, which must not delay the recent ones.
+				queues[priorityOld].add(sequence)
+				continue
+			}
 			if !s.wouldOvertakeCommand(decided.entry, earliest.entry) {
 				return earliest, true
 			}
@@ -260,11 +265,6 @@ func (s *selection) readEntry() bool {
 func (s *selection) enqueueEntry(decided decision) {
 	if s.applyDecision(decided) {
 		isRecovered := decided.isRecovered() && !s.state.Options.IncludeRecovered
-		// If only this consumer's state was lost, the log lacks nothing.
-		followsLoss := decided.History == eligibility.HistoryRecovered || !s.state.isCoveredByLostState(decided.entry.Sequence)
-		if isRecovered && followsLoss && !decided.entry.OneShot && !s.state.Options.IncludeSuperseded && !s.hasCatchUpWaitEnded() {
-			s.state.AwaitingCatchUp.add(decided.entry.Sequence)
-		}
 		s.state.queues[s.log.findPriority(decided.entry, isRecovered)].add(decided.entry.Sequence)
 	}
 }

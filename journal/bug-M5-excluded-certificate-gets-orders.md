@@ -6,12 +6,18 @@
 
 **Cause.** A link that was open when the rotation arrived counted as older than the retirement.
 
-**Fix.** While the page that must list a certificate is missing, its open link may supply orders, but the peer sends it no offer, envelope, piece, header or listing. There is no timeout.
+**Fix.** While the page that must list a certificate is missing, its open link may supply orders, but the peer sends it no offer, envelope, piece, header or listing. There is no timeout at a peer that has just returned. Elsewhere the wait ends after 10 s (M26).
 When the page arrives, the peer closes the link or reconciles with it.
 
-**Wrong guess.** The first fix closed such links, only at a peer that had just returned, and not those of witnesses. It assumed that withholding needs a timeout, or would stop the fleet.
-Only the sender needs the page, and each neighbor holds its own. That special case is gone.
+**Wrong guess.** The first fix closed such links, only at a peer that had just returned, and not those of witnesses. The second had no timeout at any peer, and caused M26.
 
 **Test.** `TestOnlinePeerGivesAnExcludedCertificateNoOrder`, which fails without the fix, `TestReturningPeerGivesAnExcludedCertificateNoOrder` and `TestListedNeighborGetsWithheldOrdersOnceItsPageArrives`.
 
-**Cost.** Right after a retirement, an order waits at each hop for one page of 4 to 32 KiB.
+**Cost.** Right after a retirement, an order waits for one page of 4 to 32 KiB, or for 10 s.
+
+## Why it stays open
+
+Failed attempt: the wait without a timeout made orders over 100 s late behind a gateway of 100 kbit/s, also with repeated offers. The file of M26 has the figures.
+A peer that lacks the page cannot tell a listed neighbor, which must get the order within 30 s, from an excluded one, which must not get it.
+What remains is a link that was open before the retirement, at a peer that was online, from 10 s after the rotation until the page arrives.
+`TestOnlinePeerWithoutPagesGivesAnExcludedCertificateNoOrder` is the expected failure.

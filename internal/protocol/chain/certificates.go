@@ -25,6 +25,10 @@ const (
 	inboundPageInterval = time.Minute
 )
 
+// pageWaitTimeout bounds IsPageAwaited. A slow gateway can need minutes for the pages of all its neighbors.
+// The waits of successive hops overlap, because the rotation itself awaits no page.
+const pageWaitTimeout = 10 * time.Second
+
 var (
 	// ErrRevoked means that the administrators have revoked the device's key.
 	ErrRevoked = errors.New("device is revoked")
@@ -154,15 +158,19 @@ func (s *Synchronizer) recheckCertificates() {
 		if state.isChainOnly {
 			continue
 		}
-		err, awaitedPage := s.checkCertificate(l.Certificate(), skipSignature, s.lookUp), state.awaitsPage
-		switch state.awaitsPage = !state.isProvisional && errors.Is(err, errIssuedPagePending); {
-		case err == nil && awaitedPage && !state.ignoresOrders:
-			s.config.OnUnblocked(s.now, l)
+		switch err := s.checkCertificate(l.Certificate(), skipSignature, s.lookUp); {
+		case errors.Is(err, errIssuedPagePending):
+			if !state.isProvisional && state.pageTimeoutAt == 0 {
+				s.beginPageWait(state)
+			}
+		case err == nil && state.pageTimeoutAt != 0:
+			state.pageTimeoutAt = 0
+			s.updatePageWait(l, state)
 		case err == nil && state.isProvisional && l.IsOpen():
 			state.isProvisional = false
 			state.noteClaim(s.now)
 			s.config.OnVerified(s.now, l)
-		case err != nil && !errors.Is(err, errIssuedPagePending):
+		case err != nil:
 			s.config.Logger.Info("closing the link of an invalid certificate", "device", l.Certificate().Name, "error", err)
 			s.sendRevocation(l)
 			l.Close(link.ReasonRevoked)
@@ -173,8 +181,24 @@ func (s *Synchronizer) recheckCertificates() {
 	}
 }
 
+// beginPageWait sets no timeout at a peer that has just returned, because the retirement may be older than its links.
+func (s *Synchronizer) beginPageWait(state *linkState) {
+	state.awaitsPage, state.pageTimeoutAt = true, wire.Never
+	if s.now >= s.comparison.linkedAt+2*maxComparisonTimeout {
+		state.pageTimeoutAt = s.now + pageWaitTimeout
+		s.scheduleAt(state.pageTimeoutAt)
+	}
+}
+
+func (s *Synchronizer) updatePageWait(l *link.Link, state *linkState) {
+	if state.awaitsPage && (state.pageTimeoutAt == 0 || s.isDue(state.pageTimeoutAt)) {
+		state.awaitsPage = false
+		s.config.OnPageWaitEnded(s.now, l)
+	}
+}
+
 // IsPageAwaited reports whether the issuer of l's certificate was retired while l was open, and the page that must list
-// it is missing. l may then supply orders, but must get none. Config.OnUnblocked follows, or l is closed.
+// it is missing, up to a timeout. l may then supply orders, but must get none. Config.OnPageWaitEnded follows, or l is closed.
 func (s *Synchronizer) IsPageAwaited(l *link.Link) bool {
 	state := s.links.Get(l)
 	return state != nil && state.awaitsPage

@@ -103,6 +103,7 @@ func (n *testNode) restart() {
 		GetWitnessContact: func(time.Duration) WitnessContact { return WitnessContact{} },
 		SaveState:         func(name string, data []byte) { n.pendingName, n.pendingData = name, data },
 		OnVerified:        func(time.Duration, *link.Link) {},
+		OnPageWaitEnded:   func(time.Duration, *link.Link) {},
 		OnUnblocked:       func(time.Duration, *link.Link) {}, OnChainChanged: func(time.Duration) {}, OnSealChanged: func(time.Duration) {},
 	})
 }

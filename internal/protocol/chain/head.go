@@ -15,6 +15,7 @@ const headHashSize = 16
 const (
 	unconfirmedHeadFlag = 1 << iota
 	confirmedHeadFlag
+	largeRotationFlag
 )
 
 // Head is what a peer claims about its chain. It travels as the hello and in KindHead.
@@ -32,6 +33,8 @@ type Head struct {
 	// isConfirmed and isUnconfirmed say whether the sender's own witnesses have confirmed its head. The second release, a
 	// metered peer, one without witnesses and one that has never held a record state neither.
 	isConfirmed, isUnconfirmed bool
+	// isRotationLarge means that the rotation to Generation exceeds maxUnpacedSize, as a large roster's retirement does.
+	isRotationLarge bool
 }
 
 // NewHead returns the head of a peer that has chain and no amendments.
@@ -47,7 +50,7 @@ func (h Head) Encode() []byte {
 	if h.AmendmentCount > 0 {
 		encoded = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(encoded, h.AmendmentDigest), h.RevocationDigest)
 	}
-	if flags := wire.EncodeFlags(h.isUnconfirmed, h.isConfirmed); flags != 0 {
+	if flags := wire.EncodeFlags(h.isUnconfirmed, h.isConfirmed, h.isRotationLarge); flags != 0 {
 		encoded = append(encoded, flags)
 	}
 	return encoded
@@ -68,6 +71,7 @@ func decodeHead(encoded []byte) (head Head, err error) {
 	if reader.Len() > 0 {
 		flags := reader.Byte()
 		head.isConfirmed, head.isUnconfirmed = flags&confirmedHeadFlag != 0, flags&unconfirmedHeadFlag != 0
+		head.isRotationLarge = flags&largeRotationFlag != 0
 	}
 	if head.Generation == 0 {
 		reader.Fail()
@@ -85,6 +89,7 @@ func (s *Synchronizer) BuildHello() []byte {
 	head := NewHead(s.chain)
 	head.AmendmentCount = min(len(s.amendments.current), maxAmendmentCount)
 	head.AmendmentDigest, head.RevocationDigest = s.amendments.digest, s.amendments.revocationDigest
+	head.isRotationLarge = head.Generation > 1 && len(s.chain.Head().Encode()) > maxUnpacedSize
 	if s.statesConfirmation() {
 		head.isConfirmed = s.isHeadConfirmed()
 		head.isUnconfirmed = !head.isConfirmed && (s.IsHeadUnconfirmed() || s.config.GetWitnessContact(s.now).IsConfigured)

@@ -48,10 +48,11 @@ func (s *Synchronizer) computeScheduledUntil() time.Duration {
 }
 
 // scheduleRotation reports whether the scheduler is fetching the next rotation toward the unproven head of l.
+// The scheduler would fetch a large one from several links at once, and no link serves it the largest.
 func (s *Synchronizer) scheduleRotation(l *link.Link, state *linkState) bool {
 	next := s.getTip().Generation() + 1
 	if s.scheduler == nil || s.comparison.isActive || state.isChainOnly || state.isProvisional || state.stepBack > 0 ||
-		state.head.Generation < next || state.head.Generation >= next+maxScheduledRotationCount {
+		state.head.isRotationLarge || state.head.Generation < next || state.head.Generation >= next+maxScheduledRotationCount {
 		return false
 	}
 	if state.scheduledGeneration != next {

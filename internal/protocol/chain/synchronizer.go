@@ -95,6 +95,8 @@ type Config struct {
 	OnVerified func(now time.Duration, l *link.Link)
 	// OnUnblocked is called when a link that was blocked may carry orders.
 	OnUnblocked func(now time.Duration, l *link.Link)
+	// OnPageWaitEnded is called when IsPageAwaited has turned false for an open link.
+	OnPageWaitEnded func(now time.Duration, l *link.Link)
 	// OnChainChanged is called when Chain returns another chain.
 	OnChainChanged func(now time.Duration)
 	// OnPagesServed is called when a link gets pages of the given rotation that it has not had before. It may be nil.
@@ -170,10 +172,11 @@ type linkState struct {
 	// isProvisional marks a link that was opened after its issuer was retired, while the page that must list
 	// its certificate is missing.
 	isProvisional bool
-	// awaitsPage is the result of IsPageAwaited.
-	awaitsPage bool
-	isBlocked  bool
-	closeAt    time.Duration // while blocked
+	// awaitsPage is the result of IsPageAwaited. pageTimeoutAt is 0 unless the page is missing, and may be wire.Never.
+	awaitsPage    bool
+	pageTimeoutAt time.Duration
+	isBlocked     bool
+	closeAt       time.Duration // while blocked
 
 	// isStuck marks a head that the link has failed to prove, or that is on another branch.
 	isRequested, isStuck bool
@@ -381,6 +384,7 @@ func (s *Synchronizer) update(now time.Duration) {
 	for l, state := range s.links.All() {
 		if l.IsOpen() {
 			s.updateBlocking(l, state)
+			s.updatePageWait(l, state)
 			s.requestAmendments(l, state)
 		}
 	}

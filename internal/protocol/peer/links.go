@@ -7,6 +7,7 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
 	"marrowbasin.example/quorumcast/internal/protocol/session"
 	"marrowbasin.example/quorumcast/internal/protocol/successor"
 	"marrowbasin.example/quorumcast/internal/protocol/transfer"
@@ -160,12 +161,19 @@ func (p *linkHandler) dispatchMessage(now time.Duration, l *link.Link, kind wire
 }
 
 // isWithheld keeps the messages that offer or carry an order from a certificate that a retirement may exclude.
+// A digest would make the remote peer request those orders, and then back off.
 func (p *Peer) isWithheld(l *link.Link, kind wire.Kind) bool {
 	switch kind {
-	case transfer.KindOffer, transfer.KindEnvelope, transfer.KindPiece, successor.KindHeader, witness.KindListing:
+	case transfer.KindOffer, transfer.KindEnvelope, transfer.KindPiece, successor.KindHeader, witness.KindListing, reconcile.KindDigest:
 		return p.chain.IsPageAwaited(l)
 	}
 	return false
+}
+
+// handlePageWaitEnded makes up for the messages that isWithheld has dropped.
+func (p *Peer) handlePageWaitEnded(now time.Duration, l *link.Link) {
+	p.transfer.RepeatOffers(now, l)
+	p.reconciler.SendDigest(now, l)
 }
 
 // isKnownLeaf reports whether a measurement, or before the first one the stated class, makes this peer a leaf.

@@ -130,7 +130,7 @@ func New(now time.Duration, config Config) (*Peer, error) {
 		Index: config.Index, State: config.State, VerifySignature: config.VerifySignature, Intern: config.Intern, Logger: config.Logger,
 		DeviceKey: config.DeviceKey, ReadOrder: p.readOrder, GetWitnessContact: p.getWitnessContact, OnPagesServed: p.handlePagesServed,
 		IsDialing: p.endpoint.Sessions().IsDialing, ReserveDownlink: p.endpoint.ReserveDownlink, SaveState: p.saveState,
-		OnUnblocked: p.handleUnblocked, OnVerified: (*linkHandler)(p).handleVerifiedLink, EstimateWallTime: p.EstimateWallTime,
+		OnUnblocked: p.handleUnblocked, OnPageWaitEnded: p.handlePageWaitEnded, OnVerified: (*linkHandler)(p).handleVerifiedLink, EstimateWallTime: p.EstimateWallTime,
 		OnChainChanged: p.handleChainChanged, OnSealChanged: p.handleChainChanged, OnCertificatesChanged: p.handleCertificatesChanged,
 		IsFirstLog: config.LogEpoch == 0 || config.IsNeverRun, WallClock: config.WallClock,
 	})

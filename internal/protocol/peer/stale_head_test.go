@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,8 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/chain"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
+	"marrowbasin.example/quorumcast/record"
 )
 
 func TestWitnessThatIsComparingItsHeadConfirmsNone(t *testing.T) {
@@ -62,21 +65,39 @@ func TestReturningPeerGivesAnExcludedCertificateNoOrder(t *testing.T) {
 	}
 }
 
-func TestOnlinePeerGivesAnExcludedCertificateNoOrder(t *testing.T) {
-	t.Parallel()
+// runRetirementWithLatePages returns the orders that an excluded device gets from a neighbor that was online.
+func runRetirementWithLatePages(t *testing.T, pageDelay time.Duration) []record.OrderID {
 	f := newTestFleet(t, 1)
 	witness := f.addListedPeer(wiredClass)
 	online := f.addListedPeer(cellularClass, witness)
 	excluded := f.addListedPeer(cellularClass, online)
 	f.Run(2 * time.Minute)
-	online.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool { return kind != chain.KindPages }
+	pagesAllowedAt := f.Now() + pageDelay
+	online.filterIncoming = func(_ *link.Link, kind wire.Kind, _ []byte) bool {
+		return kind != chain.KindPages || f.Now() >= pagesAllowedAt
+	}
 	f.peers = f.peers[:2]
 	f.retireEnrollmentKeyAt(witness, 5000)
 	f.peers = append(f.peers, excluded)
 	f.requireDelivery(f.publishNewOrder(witness), liveDeadline, online)
-	if f.settle(); len(excluded.deliveries) > 0 {
-		t.Errorf("the excluded device got %v", excluded.deliveries)
+	f.settle()
+	return excluded.deliveries
+}
+
+func TestOnlinePeerGivesAnExcludedCertificateNoOrder(t *testing.T) {
+	t.Parallel()
+	if deliveries := runRetirementWithLatePages(t, 5*time.Second); len(deliveries) > 0 {
+		t.Errorf("the excluded device got %v", deliveries)
 	}
+}
+
+func TestOnlinePeerWithoutPagesGivesAnExcludedCertificateNoOrder(t *testing.T) {
+	t.Parallel()
+	var violation error
+	if deliveries := runRetirementWithLatePages(t, time.Hour); len(deliveries) > 0 {
+		violation = fmt.Errorf("the excluded device got %v", deliveries)
+	}
+	knownbug.ExpectFailure(t, "M5", violation)
 }
 
 func TestListedNeighborGetsWithheldOrdersOnceItsPageArrives(t *testing.T) {

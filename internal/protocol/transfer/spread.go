@@ -174,6 +174,13 @@ func (t *Transfer) buildOffer(now time.Duration, prefix uint64) Offer {
 	return Offer{Prefix: prefix, Age: t.recent.getAge(now, prefix), IsPartial: !t.isHeld(prefix)}
 }
 
+// RepeatOffers follows a period in which l has refused to send offers.
+func (t *Transfer) RepeatOffers(now time.Duration, l *link.Link) {
+	if n := t.byLink.Get(l); n != nil && (n.isSubscribable || n.subscription.CopyCount > 0) {
+		t.offerRecentOrders(now, n)
+	}
+}
+
 // offerRecentOrders tells a new neighbor of the orders that are still due. Reconciliation would take them for
 // orders in flight, and wait for offers that nobody is going to make.
 func (t *Transfer) offerRecentOrders(now time.Duration, n *neighbor) {

@@ -7,13 +7,13 @@
 **Cause.** The fix of G5 read only the notes column.
 
 **Fix.** Drafting also checks the ignored cell that follows a column of targets. Other ignored cells may name a station, since no list can continue there first.
-Without a roster, a name cannot be told from a reason; the review then says that the targets were not checked.
+Without a roster, a single word in that cell of a comma-separated sheet is refused. That was first thought impossible, until an independent reviewer (a model) pointed out that a refusal loses nothing.
 
-**Test.** `TestIgnoredColumnTakesNoTarget`, which fails without the fix.
+**Test.** `TestIgnoredColumnTakesNoTarget` and `TestIgnoredColumnTakesNoTargetWithoutRoster`, which fail without the fixes.
 
 **Cost.** Such a cell cannot consist of the name of an untargeted device or group.
 
 ## Why it stays open
 
-Proof: without a roster, `close,station-1,station-2` under `payload,devices,reason` is both a list that has lost a target and a row with a reason. The bytes are the same, and refusing them refuses every valid sheet of that layout.
-`TestIgnoredColumnTakesNoTargetWithoutRoster` is the expected failure.
+Proof: without a roster, `close,intake 14,intake 15` under `payload,devices,reason` is both a list that has lost a target and a row with a reason. The bytes are the same, and refusing them refuses every valid sheet of that layout.
+`TestIgnoredColumnTakesNoTargetOfTwoWordsWithoutRoster` is the expected failure.

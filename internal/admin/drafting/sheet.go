@@ -135,8 +135,10 @@ func (p *SheetParser) parseRow(cells []string, hasTargetColumn bool) (draft Draf
 
 // checkNotes refuses a note or an ignored cell that continues the row's list of targets, as after a separator in an unquoted cell.
 func (p *SheetParser) checkNotes(rows *sheet.Sheet, cells, targets []string) error {
-	if p.Fleet == nil || targets == nil {
+	if targets == nil {
 		return nil
+	} else if p.Fleet == nil {
+		return checkNotesWithoutRoster(rows, cells)
 	}
 	isOmitted := func(target string) bool { return !slices.Contains(targets, target) && p.Fleet.HasTarget(target) }
 	for _, columnIndex := range []int{groupsColumn, devicesColumn} {
@@ -148,6 +150,16 @@ func (p *SheetParser) checkNotes(rows *sheet.Sheet, cells, targets []string) err
 			if cells[columnIndex] != "" && slices.ContainsFunc(noteTargets, isOmitted) {
 				return fmt.Errorf("the note %.80q is the name of a target; enclose a list of targets in quotes, or reword the note", note)
 			}
+		}
+	}
+	return nil
+}
+
+// checkNotesWithoutRoster refuses a single word that follows a list of targets and a comma, since it may be a name.
+func checkNotesWithoutRoster(rows *sheet.Sheet, cells []string) error {
+	for _, columnIndex := range []int{groupsColumn, devicesColumn} {
+		if note := rows.GetUnusedCellAfter(columnIndex); rows.GetSeparator() == ',' && cells[columnIndex] != "" && len(strings.Fields(note)) == 1 {
+			return fmt.Errorf("the note %.80q may be a further target; give --roster, enclose a list of targets in quotes, or move that column", note)
 		}
 	}
 	return nil

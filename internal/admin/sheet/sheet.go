@@ -157,6 +157,9 @@ func (s *Sheet) GetUnusedCellAfter(columnIndex int) string {
 	return ""
 }
 
+// GetSeparator returns the character between the cells of a row.
+func (s *Sheet) GetSeparator() rune { return s.table.rows.Comma }
+
 // selectCells returns the cell of row for each element of Schema.Columns.
 func (s *Sheet) selectCells(row []string) []string {
 	cells := make([]string, len(s.cellIndexes))

@@ -6,8 +6,8 @@
 
 **Cause.** The new owner inherits the pruned entry, and no pruned entry is fetched again.
 
-**Fix.** That of [G23](bug-G23-setpoint-pruned-before-it-is-due.md), its general form.
+**Fix.** That of [G23](bug-G23-setpoint-pruned-before-it-is-due.md), its general form. A peer without a cap also fetches every pruned current setpoint, so that `current` has its payload.
 
 **Replaced attempt.** A start with another owner deleted the pruned segments of the retention window. That worked, but renumbered the log, raised `lost_count`, and did not help a new consumer or group.
 
-**Test.** `TestReusedUnitGetsASetpointThatItPrunedAsAnotherStation`. It replaces an expected failure of the store, which demanded that no pruned entry is inherited.
+**Tests.** `TestReusedUnitGetsASetpointThatItPrunedAsAnotherStation` and `TestPowerLossDuringARefetchKeepsEveryEntry`. They replace an expected failure of the store, which demanded that no pruned entry is inherited.

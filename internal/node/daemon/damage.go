@@ -36,7 +36,7 @@ func (d *Daemon) runDamageTracker() {
 // reportDamage lists the damaged entries while the core is locked, so that no repair is reported in between.
 func (d *Daemon) reportDamage() (hasDamage bool) {
 	isDamaged := map[record.OrderID]bool{}
-	requestedIDs := d.refetcher.requestOrders(time.Now(), d.consumers.ListRefetchCandidates())
+	requestedIDs := d.refetcher.requestOrders(time.Now(), d.listRefetchCandidates())
 	d.Call(func(now time.Duration, core *peer.Peer) {
 		for _, sequence := range d.store.ListDamaged() {
 			entry, _ := d.store.GetEntry(sequence)

@@ -70,7 +70,12 @@ func TestReusedUnitGetsASetpointThatItPrunedAsAnotherStation(t *testing.T) {
 	unit.stop()
 	spare := enrollPeer(t, 3, seed)
 	requireSuccess(t, os.Rename(unit.Directory.StorePath(), spare.Directory.StorePath()))
-	spare.start().openValveConsumer()
+	spare.start().waitForStatus("the payloads for a reader without a consumer", func(client.Status) bool {
+		orders, err := spare.log.ReadCurrentOrders(nil)
+		return err == nil && !slices.ContainsFunc(slices.Collect(orders), func(order client.Order) bool { return order.Unavailable != "" })
+	})
+	spare.waitForOrderCount(25)
+	spare.openValveConsumer()
 	spare.requireValveSetpoint("close")
 }
 

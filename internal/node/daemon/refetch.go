@@ -26,7 +26,7 @@ type refetcher struct {
 	diskCap int64 // bytes; 0 = unlimited
 
 	mutex sync.Mutex
-	// requests has an element for each of awaitedIDs, the pruned orders for which a consumer waits.
+	// requests has an element for each of awaitedIDs, the pruned orders among the candidates.
 	requests   map[record.OrderID]refetchRequest
 	awaitedIDs []record.OrderID
 }
@@ -96,12 +96,21 @@ func (r *refetcher) listAwaitedIDs() []record.OrderID {
 	return r.awaitedIDs
 }
 
+// listRefetchCandidates includes every current setpoint if there is no disk cap. An earlier cap, such as another owner's, has pruned those.
+func (d *Daemon) listRefetchCandidates() [][]delivery.RefetchCandidate {
+	lists := d.consumers.ListRefetchCandidates()
+	if d.refetcher.diskCap == 0 && d.store.Status().PrunedCount > 0 {
+		lists = append(lists, d.log.ListPrunedCurrent())
+	}
+	return lists
+}
+
 func (d *Daemon) listPrunedProblems() []client.Problem {
 	ids := d.refetcher.listAwaitedIDs()
 	if len(ids) == 0 {
 		return nil
 	}
 	return []client.Problem{{Code: client.ProblemLogDamaged, Message: fmt.Sprintf(
-		"a consumer waits for %d current setpoints, such as %s, that storage.max_mib pruned before they were due; they are fetched from neighbors as it proceeds; "+
+		"%d current setpoints, such as %s, are needed, and storage.max_mib pruned them earlier; they are fetched from neighbors as space allows; "+
 			"if none has them, publish them again at this peer, or issue new ones", len(ids), ids[0])}}
 }

@@ -55,3 +55,14 @@ func (c *Consumers) ListRefetchCandidates() (lists [][]RefetchCandidate) {
 	}
 	return lists
 }
+
+// ListPrunedCurrent returns the pruned orders of ReadCurrentOrders that are in the retention window.
+func (l *Log) ListPrunedCurrent() (candidates []RefetchCandidate) {
+	windowStart := orderset.ComputeWindowStart(l.FindNewestIssuedAt())
+	for _, subject := range l.listSubjects(nil) {
+		if entry, _ := l.findCurrentEntry(subject, l.config.Targets); entry.State == store.StatePruned && entry.IssuedAt >= windowStart {
+			candidates = append(candidates, RefetchCandidate{Entry: entry})
+		}
+	}
+	return candidates
+}

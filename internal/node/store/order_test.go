@@ -120,3 +120,46 @@ func TestOrderOfAGenerationBeforeALegacyRecoveryIsRecovered(t *testing.T) {
 		m.cutPower()
 	}
 }
+
+func TestPowerLossDuringARefetchKeepsEveryEntry(t *testing.T) {
+	network := credentials.New(1)
+	order := signTestOrders(network)[1]
+	orders := []Order{{Order: order.Verified, Payload: order.Payload, IsAwaited: true}}
+	for faultCount, wasInterrupted := 1, true; wasInterrupted; faultCount++ {
+		m := newMemoryFileSystem(uint64(faultCount))
+		config := buildCappedConfig(m)
+		config.Owner = "15"
+		s := openStore(t, config)
+		_, err := s.Append(time.UnixMilli(7), orders)
+		requireNoError(t, err)
+		for number := 2; number <= 20; number++ {
+			_, err = s.appendRecords([]pendingRecord{buildSizedRecord(number, 65536)})
+			requireNoError(t, err)
+		}
+		_, err = s.Prune(credentials.Epoch+2, nil)
+		requireNoError(t, err)
+		m.restartProcess()
+		config.Owner, config.MaxDiskBytes = "14", 0
+		faultNumber := m.operationCount + faultCount
+		m.injectFault = func(number int, _ string) error {
+			if number >= faultNumber {
+				return errProcessStopped
+			}
+			return nil
+		}
+		if s, err = Open(config); err == nil {
+			_, err = s.Append(time.UnixMilli(8), orders)
+		}
+		wasInterrupted = m.operationCount >= faultNumber
+		m.cutPower()
+		if s = openStore(t, config); err != nil {
+			_, err = s.Append(time.UnixMilli(9), orders)
+			requireNoError(t, err)
+		}
+		stored, err := s.Read(1)
+		if status := s.Status(); err != nil || !stored.Refetched || !bytes.Equal(stored.Payload, order.Payload) ||
+			status.EntryCount != 20 || status.DamagedCount+status.LostCount > 0 {
+			t.Fatalf("power loss at operation %d: entry %+v, error %v, status %+v", faultCount, stored.Entry, err, status)
+		}
+	}
+}

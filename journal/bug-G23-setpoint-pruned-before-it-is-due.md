@@ -9,7 +9,7 @@
 **Fix.** A consumer waits for a pruned setpoint that is current and in the retention window. The daemon derives those from the consumers' states, and the core fetches them like damaged ones.
 The entry keeps its sequence number. Keeping every current setpoint instead would make the cap unreachable wherever subjects are many.
 
-**Cost.** A second download. If no neighbor has the order, the station has `log_damaged` until the setpoint is published again, is superseded, expires or leaves the window.
+**Cost.** A second download. If the neighbors have pruned the order too, it is skipped after a minute ([J24](bug-J24-pruned-setpoint-blocks-current.md)).
 A pruned one-shot command is still skipped, and a setpoint that was skipped before the upgrade stays so.
 
 **Tests.** `TestPrunedSetpointIsFetchedAgainOnceItIsDue` and `TestPrunedSetpointWithoutASourceIsReportedUntilItIsSuperseded`.

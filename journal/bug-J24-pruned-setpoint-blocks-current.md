@@ -6,8 +6,9 @@
 
 **Cause.** The core could not tell a requested pruned order from a damaged one, and held it for every reader. Coverage assumed a consumer that does not exist.
 
-**Fix.** The order stays pruned in the core while it is requested, so only the consumer waits, and only for that order. A peer without a consumer reports `skipped`. The remedy names the station.
+**Fix.** The order stays pruned in the core while it is requested, so only the consumer waits, and only for that order. A peer without a consumer reports `skipped`. After a minute in which a peer is caught up and its neighbors list orders as pruned,
+the request fails, and the consumer reports the skip. A tester of the consumers found the same as Q28 and Q29.
 
-**Cost.** None. A station whose neighbors have all pruned the setpoint still does not get it, as before G23, and has `log_damaged`.
+**Cost.** A station whose neighbors have all pruned the setpoint does not get it, as before G23, even if a peer that has it becomes reachable later. The evidence is a count, and does not name the order.
 
-**Test.** `TestPrunedSetpointWithoutASourceBlocksNoReader`.
+**Tests.** `TestPrunedSetpointWithoutASourceBlocksNoReader` and `TestSetpointThatEveryNeighborHasPrunedIsSkippedAfterATimeout`.

@@ -15,7 +15,7 @@ func (d *Daemon) openDelivery(states map[string][]byte) (err error) {
 		Storage: d.store, LogEpoch: d.store.GetEpoch(), Targets: d.identity.Certificate.ListTargets(), Assess: d.assessOrder, OnHandout: d.recordHandout,
 		TrustedClock: getTrustedClock(d.options.Config, d.options.Now), EstimateWallTime: d.estimateWallTime, Now: d.options.Now,
 		HasLostState: d.store.GetEpoch() != 0 && !d.store.IsNeverRun(), ListIncompleteOrders: d.listIncompleteOrders, IsCaughtUp: d.isCaughtUp,
-		OnPrunedAwaited: func() { sendSignal(d.writer.damageSignal) },
+		OnPrunedAwaited: d.requestPrunedOrder,
 	})
 	d.consumers, err = delivery.LoadConsumers(d.log, states)
 	return err

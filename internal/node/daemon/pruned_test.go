@@ -166,3 +166,24 @@ func TestPrunedSetpointWithoutASourceBlocksNoReader(t *testing.T) {
 		t.Errorf("without a consumer: outcome %v, reason %q, expected %q", outcome, reason, delivery.ReasonPruned)
 	}
 }
+
+func TestSetpointThatEveryNeighborHasPrunedIsSkippedAfterATimeout(t *testing.T) {
+	t.Parallel()
+	seed, station := startPrunedStation(t)
+	seed.Config.Listen, seed.Config.Storage.MaxMiB = seed.listenAddress, 1
+	seed.stop()
+	seed.start().storeLargeSetpoints("map/", time.Minute, 4)
+	station.waitForOrderCount(29)
+	station.openValveConsumer()
+	var isSkipped bool
+	for deadline := time.Now().Add(2 * unavailableTimeout); !isSkipped && time.Now().Before(deadline); time.Sleep(time.Second) {
+		_, isFound, err := station.consumers.TakeNext(actuatorName, 0)
+		if requireSuccess(t, err); isFound {
+			t.Fatal("the seed has not pruned the setpoint")
+		}
+		isSkipped = hasProblem(station.GetStatus(), client.ProblemCommandSkipped)
+	}
+	station.waitForStatus("the reported skip", func(status client.Status) bool {
+		return isSkipped && status.Synchronized && !hasProblem(status, client.ProblemLogDamaged)
+	})
+}

@@ -19,6 +19,9 @@ const (
 	// After firstRefetchTimeout, a request yields to the other orders. The timeout doubles up to maxRefetchDoublings times.
 	firstRefetchTimeout = 30 * time.Second
 	maxRefetchDoublings = 10
+	// A request fails once neighbors have answered for unavailableTimeout that they cannot serve orders. It is not repeated for refetchBackoff.
+	unavailableTimeout = time.Minute
+	refetchBackoff     = time.Hour
 )
 
 // refetcher selects the pruned setpoints that are fetched again, and kept, at one time. It is safe for concurrent use.
@@ -29,11 +32,13 @@ type refetcher struct {
 	// requests has an element for each of awaitedIDs, the pruned orders among the candidates.
 	requests   map[record.OrderID]refetchRequest
 	awaitedIDs []record.OrderID
+	failedAt   map[record.OrderID]time.Time
 }
 
 type refetchRequest struct {
-	deadline     time.Time // zero unless the order is selected
-	timeoutCount int
+	deadline            time.Time // zero unless the order is selected
+	timeoutCount        int
+	unavailableDuration time.Duration
 }
 
 // selectOrders gives each consumer an equal share, and at least one order, so that a stopped one delays no other. It sorts each of lists.
@@ -83,11 +88,43 @@ func (r *refetcher) requestOrders(now time.Time, lists [][]delivery.RefetchCandi
 		} else if ids = append(ids, candidate.ID); request.deadline.IsZero() {
 			request.deadline = now.Add(firstRefetchTimeout << min(request.timeoutCount, maxRefetchDoublings))
 		} else if !now.Before(request.deadline) {
-			request = refetchRequest{timeoutCount: request.timeoutCount + 1}
+			request.deadline, request.timeoutCount = time.Time{}, request.timeoutCount+1
 		}
 		r.requests[candidate.ID], r.awaitedIDs = request, append(r.awaitedIDs, candidate.ID)
 	}
 	return ids
+}
+
+// recordUnavailable adds damageCheckInterval to the requests of ids, and reports whether one of them has failed.
+func (r *refetcher) recordUnavailable(now time.Time, ids []record.OrderID) (hasFailure bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.failedAt == nil {
+		r.failedAt = map[record.OrderID]time.Time{}
+	}
+	for _, id := range ids {
+		request := r.requests[id]
+		if request.unavailableDuration += damageCheckInterval; request.unavailableDuration >= unavailableTimeout {
+			r.failedAt[id], hasFailure = now, true
+		}
+		r.requests[id] = request
+	}
+	return hasFailure
+}
+
+func (r *refetcher) hasFailed(id record.OrderID) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return time.Since(r.failedAt[id]) < refetchBackoff
+}
+
+// requestPrunedOrder is delivery.Config.OnPrunedAwaited.
+func (d *Daemon) requestPrunedOrder(id record.OrderID) bool {
+	if d.refetcher.hasFailed(id) {
+		return false
+	}
+	sendSignal(d.writer.damageSignal)
+	return true
 }
 
 func (r *refetcher) listAwaitedIDs() []record.OrderID {
@@ -100,7 +137,7 @@ func (r *refetcher) listAwaitedIDs() []record.OrderID {
 func (d *Daemon) listRefetchCandidates() [][]delivery.RefetchCandidate {
 	lists := d.consumers.ListRefetchCandidates()
 	if d.refetcher.diskCap == 0 && d.store.Status().PrunedCount > 0 {
-		lists = append(lists, d.log.ListPrunedCurrent())
+		lists = append(lists, slices.DeleteFunc(d.log.ListPrunedCurrent(), func(candidate delivery.RefetchCandidate) bool { return d.refetcher.hasFailed(candidate.ID) }))
 	}
 	return lists
 }
@@ -112,5 +149,5 @@ func (d *Daemon) listPrunedProblems() []client.Problem {
 	}
 	return []client.Problem{{Code: client.ProblemLogDamaged, Message: fmt.Sprintf(
 		"%d current setpoints, such as %s, are needed, and storage.max_mib pruned them earlier; they are fetched from neighbors as space allows; "+
-			"if none has them, publish them again at this peer, or issue new ones", len(ids), ids[0])}}
+			"if the neighbors have pruned them too, they are skipped", len(ids), ids[0])}}
 }

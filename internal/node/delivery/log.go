@@ -56,8 +56,9 @@ type Config struct {
 	Assess eligibility.Assessor
 	// OnHandout, if set, is called before a consumer gets an order. Like Assess, it may lock the core.
 	OnHandout func(isOneShot bool)
-	// OnPrunedAwaited, if set, must have the orders of Consumers.ListRefetchCandidates fetched again. It must not block or lock the core.
-	OnPrunedAwaited func()
+	// OnPrunedAwaited, if set, must have the orders of Consumers.ListRefetchCandidates fetched again. It returns false if that has timed out for id.
+	// It must not block or lock the core.
+	OnPrunedAwaited func(id record.OrderID) bool
 	// Clock returns the monotonic time. The default is the real time since NewLog.
 	Clock func() time.Duration
 	// TrustedClock is nil unless the operator has declared the wall clock correct.

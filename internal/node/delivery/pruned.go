@@ -18,11 +18,12 @@ func (l *Log) awaitPrunedSetpoint(state *consumerState, d *decision, assess elig
 	if d.Hold == eligibility.HoldNone && l.wouldUndoLaterOrder(state, d.entry, assess) {
 		d.skipReason = ReasonFollowedByCommand
 		return
+	} else if !l.config.OnPrunedAwaited(d.entry.ID) {
+		return
 	}
 	if d.action, d.skipReason = actionWait, ""; d.Hold == eligibility.HoldNone {
 		d.Hold = eligibility.HoldRepair
 	}
-	l.config.OnPrunedAwaited()
 }
 
 // RefetchCandidate is an order that a consumer awaits, and that competes for its disk space with its pruned ones.

@@ -9,6 +9,6 @@
 **Fix.** The order stays pruned in the core while it is requested, so only the consumer waits, and only for that order. A peer without a consumer reports `skipped`. After a minute in which a peer is caught up and its neighbors list orders as pruned,
 the request fails, and the consumer reports the skip. A tester of the consumers found the same as Q28 and Q29.
 
-**Cost.** A station whose neighbors have all pruned the setpoint does not get it, as before G23, even if a peer that has it becomes reachable later. The evidence is a count, and does not name the order.
+**Cost.** A station whose neighbors have all pruned the setpoint does not get it, as before G23, even if a peer that has it becomes reachable later. The evidence is a count, and does not name the order. Each quarter of the cap takes its own minute: with 30 setpoints of 60 kB and a cap of 1 MiB everywhere, a real station was synchronized after 186 s.
 
 **Tests.** `TestPrunedSetpointWithoutASourceBlocksNoReader` and `TestSetpointThatEveryNeighborHasPrunedIsSkippedAfterATimeout`.

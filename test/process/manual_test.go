@@ -1,6 +1,8 @@
 package process
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"net"
 	"os"
 	"os/exec"
@@ -16,10 +18,25 @@ func TestGettingStartedPageWorks(t *testing.T) {
 	page, err := os.ReadFile("../../docs/getting-started.md")
 	requireSuccess(t, err)
 	script := strings.Join(listCodeBlocks(string(page), "sh"), "")
-	output := runManualScript(t, strings.ReplaceAll(script, "sleep 2", "until [ -S fleet/1/api.sock -a -S fleet/14/api.sock ]; do sleep 0.1; done"))
+	// A socket file exists before its daemon accepts connections, so only an answer shows that the daemon has started.
+	const waitForDaemons = "for serial in 1 14; do until quorumcast status --data fleet/$serial &> /dev/null; do sleep 0.1; done; done"
+	output := runManualScript(t, strings.ReplaceAll(script, "sleep 2", waitForDaemons))
 	for _, pattern := range []string{`intake-15 +15 +north +unconfirmed`, `intake-14 +14 +north +applied`, `intake-15 +15 +north +applied`} {
 		if !regexp.MustCompile(pattern).MatchString(output) {
 			t.Errorf("output does not match %q:\n%s", pattern, output)
+		}
+	}
+}
+
+// findUnusedAddress returns a loopback port below the ephemeral range, which no socket that binds port 0 can take meanwhile.
+func findUnusedAddress(t *testing.T) string {
+	t.Helper()
+	for attempt := 1; ; attempt++ {
+		socket, err := net.ListenPacket("udp", fmt.Sprintf("127.0.0.1:%d", 26000+rand.IntN(6000)))
+		if err == nil || attempt == 100 {
+			requireSuccess(t, err)
+			requireSuccess(t, socket.Close())
+			return socket.LocalAddr().String()
 		}
 	}
 }
@@ -28,10 +45,7 @@ func TestGettingStartedPageWorks(t *testing.T) {
 func runManualScript(t *testing.T, script string) string {
 	t.Helper()
 	script = "trap 'kill $(jobs -p) 2> /dev/null || true' EXIT\n" + script
-	socket, err := net.ListenPacket("udp", "127.0.0.1:0")
-	requireSuccess(t, err)
-	requireSuccess(t, socket.Close())
-	script = strings.ReplaceAll(script, "127.0.0.1:7450", socket.LocalAddr().String())
+	script = strings.ReplaceAll(script, "127.0.0.1:7450", findUnusedAddress(t))
 
 	programDirectory := t.TempDir()
 	requireSuccess(t, os.Symlink(executable, filepath.Join(programDirectory, "quorumcast")))

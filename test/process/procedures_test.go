@@ -14,7 +14,7 @@ quorumcast genesis create --name basin --threshold 3 --enrollment-key enroll.pub
 start_peer() {
 	quorumcast device enroll --chain chain --enrollment-key enroll --roster roster.csv --bootstrap 127.0.0.1:7450 --name $1 --data $1 --serial $2 $4
 	quorumcast run --data $1 --listen $3 2> $1.log &
-	until [ -S $1/api.sock ]; do sleep 0.05; done
+	until quorumcast status --data $1 &> /dev/null; do sleep 0.05; done
 }
 start_peer control-room 1 127.0.0.1:7450 --operator
 for serial in 14 15; do

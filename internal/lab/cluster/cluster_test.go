@@ -20,7 +20,13 @@ import (
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
 )
 
-const peerArgument = "run-cluster-peer"
+const (
+	peerArgument = "run-cluster-peer"
+	// shareStartDelay is the time in which the shares install their peers, also on a busy host.
+	shareStartDelay = 6 * time.Second
+	// shareLinger is twice the 10 s for which a restarted peer may wait for its witnesses.
+	shareLinger = 20 * time.Second
+)
 
 // TestMain lets the test binary serve as the peer process.
 func TestMain(m *testing.M) {
@@ -119,10 +125,10 @@ func TestPeerThatNeverSyncsLosesOrdersAtAPowerLoss(t *testing.T) {
 	for mode, losesOrders := range map[scenario.StopMode]bool{scenario.StopPowerLoss: true, scenario.StopKill: false} {
 		t.Run(string(mode), func(t *testing.T) {
 			t.Parallel()
-			description := buildScenario(15, "broken")
+			description := buildScenario(21, "broken")
 			description.Loss = scenario.NewLoss(0)
 			description.Events = append(description.Events, scenario.NewPublishEvent(0, "broken", 600, scenario.NewStream(2, 256)))
-			addRestart(description, "broken", 12, 12, mode, scenario.DiskKept)
+			addRestart(description, "broken", 18, 18, mode, scenario.DiskKept) // The publications may wait 10 s after a slow start.
 			record, err := runScenario(t, description, Options{UnsyncedPeers: []int{3}})
 			requireNoError(t, err)
 			if result := mergeRecords(t, record); result.Passed == losesOrders || (result.Violations.Lost == 2) != losesOrders {
@@ -198,15 +204,16 @@ func runShare(t *testing.T, description *scenario.Scenario, share *Share, direct
 // The last share exits at the power loss, and misses a rotation. Its peer's planned start is before it can resume.
 func TestShareResumesAfterAPowerCutOfItsMachine(t *testing.T) {
 	t.Parallel()
-	description := buildScenario(6, "unpowered", "wiped")
+	description := buildScenario(11, "unpowered", "wiped")
 	description.Loss = scenario.NewLoss(0)
-	rotation := scenario.NewEvent(4.5, scenario.EventRotate)
+	rotation := scenario.NewEvent(9.5, scenario.EventRotate) // The last order of the old keys has 5.5 s to enter the seal.
 	rotation.From, rotation.Replace = "core", 1
-	description.Events = append(description.Events, rotation, scenario.NewPublishEvent(0, "core", 60, scenario.NewStream(6, 256)))
+	description.Events = append(description.Events, rotation,
+		scenario.NewPublishEvent(0, "core", 60, scenario.NewStream(5, 256)), scenario.NewPublishEvent(10, "core", 60, scenario.NewStream(1, 256)))
 	addRestart(description, "unpowered", 3.5, 4, scenario.StopPowerLoss, scenario.DiskKept)
 	addRestart(description, "wiped", 3.5, 4, scenario.StopPowerLoss, scenario.DiskEmpty)
 
-	first := Share{Hosts: findFreeHosts(t, 2, 3), StartTime: time.Now().Add(time.Second), Linger: 12 * time.Second, PowerCutShareCount: 1}
+	first := Share{Hosts: findFreeHosts(t, 2, 3), StartTime: time.Now().Add(shareStartDelay), Linger: shareLinger, PowerCutShareCount: 1}
 	var steady, resumed *Record
 	var shares errgroup.Group
 	shares.Go(func() (err error) {
@@ -221,6 +228,7 @@ func TestShareResumesAfterAPowerCutOfItsMachine(t *testing.T) {
 	requireNoError(t, interrupted.Write(&saved))
 	last.Interrupted, err = ReadRecord(&saved)
 	requireNoError(t, err)
+	time.Sleep(time.Until(first.StartTime.Add(scenario.ConvertSeconds(description.WarmupSeconds + 10.5)))) // until after the rotation
 	resumed, err = runShare(t, description, &last, directory)
 	requireNoError(t, errors.Join(err, shares.Wait()))
 
@@ -257,12 +265,12 @@ func TestSharesAgreeOnRotationsAndMergeIntoOneReport(t *testing.T) {
 		scenario.NewPublishEvent(3, "core", 600, scenario.NewStream(1, 256)))
 	addRestart(description, "core", 3.000001, 3.5, scenario.StopPowerLoss, scenario.DiskKept)
 
-	hosts, startTime := findFreeHosts(t, 2, 3), time.Now().Add(time.Second)
+	hosts, startTime := findFreeHosts(t, 2, 3), time.Now().Add(shareStartDelay)
 	records := make([]*Record, len(hosts))
 	var shares errgroup.Group
 	for index := range hosts {
 		shares.Go(func() (err error) {
-			share := &Share{Hosts: hosts, Index: index, StartTime: startTime, Linger: 12 * time.Second}
+			share := &Share{Hosts: hosts, Index: index, StartTime: startTime, Linger: shareLinger}
 			records[index], err = runShare(t, description, share, "")
 			return err
 		})

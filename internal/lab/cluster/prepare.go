@@ -7,16 +7,17 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math"
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"os"
 	"path/filepath"
 	"runtime"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 
 	"marrowbasin.example/quorumcast/internal/lab/procstat"
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
@@ -54,10 +55,30 @@ func (r *runner) prepare() error {
 		}
 	}
 	err := installers.Wait()
-	if r.awaitsPowerCut() {
-		unix.Sync() // The credentials were installed without syncs.
+	if err == nil && r.awaitsPowerCut() {
+		return syncTree(r.options.Directory) // The credentials were installed without syncs.
 	}
 	return err
+}
+
+// syncTree makes root, its name and everything below it durable. Unlike sync(2), it waits for no other program's writes.
+func syncTree(root string) error {
+	syncFile := func(path string) error {
+		file, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		return errors.Join(file.Sync(), file.Close())
+	}
+	var syncs errgroup.Group
+	syncs.SetLimit(64)
+	err := filepath.WalkDir(root, func(path string, _ fs.DirEntry, err error) error {
+		if err == nil {
+			syncs.Go(func() error { return syncFile(path) })
+		}
+		return err
+	})
+	return errors.Join(err, syncs.Wait(), syncFile(filepath.Dir(root)))
 }
 
 // prepareRecord starts the share's record, or continues the one from before a power cut.

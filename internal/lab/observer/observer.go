@@ -6,6 +6,7 @@
 package observer
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -49,7 +50,9 @@ type observer struct {
 	workload *workload.Workload
 	peer     *localcluster.Peer
 	timeZero time.Duration // on the monotonic clock
-	fail     context.CancelCauseFunc
+	// startedAt is the scenario time before the enrollment and the start of the daemon, which can take seconds.
+	startedAt time.Duration
+	fail      context.CancelCauseFunc
 	// mutex orders the writes to the history.
 	mutex sync.Mutex
 }
@@ -109,7 +112,7 @@ func (o *observer) now() time.Duration { return procstat.ReadMonotonicClock() - 
 func (o *observer) recordEvent(observed Event) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	observed.PeerIndex, observed.At = o.options.PeerIndex, o.now()
+	observed.PeerIndex, observed.At = o.options.PeerIndex, cmp.Or(observed.At, o.now())
 	if err := json.NewEncoder(o.options.History).Encode(observed); err != nil {
 		o.fail(fmt.Errorf("write the history: %w", err))
 	}
@@ -122,6 +125,8 @@ func (o *observer) startDaemon(ctx context.Context) error {
 		started.TimeZero = o.options.Earlier[index].TimeZero
 	}
 	o.timeZero = started.TimeZero
+	o.startedAt = o.now()
+	started.At = o.startedAt
 	directory, device := o.options.Directory, o.workload.Enroll(o.options.PeerIndex)
 	if _, err := os.Stat(directory); errors.Is(err, fs.ErrNotExist) {
 		if started.IsNewDisk = true; len(o.options.Earlier) > 0 {
@@ -163,7 +168,7 @@ func (o *observer) followLog(ctx context.Context, onLoaded func()) error {
 
 // listOpenPublishes returns the peer's orders that have no answer and were not due before this history began.
 func (o *observer) listOpenPublishes() []scenario.Action {
-	firstAt, isAnswered := o.now(), map[string]bool{}
+	firstAt, isAnswered := o.startedAt, map[string]bool{}
 	for _, earlier := range o.options.Earlier {
 		if firstAt = min(firstAt, earlier.At); earlier.Kind == KindConfirmed || earlier.Kind == KindRefused {
 			isAnswered[earlier.ID] = true

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -107,10 +108,16 @@ func TestRunContinuesAfterAKillAndAStepOfTheClock(t *testing.T) {
 	if output, err := exec.Command("go", "build", "-o", executable, "marrowbasin.example/quorumcast/cmd/quorumcast").CombinedOutput(); err != nil {
 		t.Fatalf("build: %v: %s", err, output)
 	}
+	// The first daemon answers only after both orders are due, as on a busy host.
+	script := "#!/bin/sh\nmkdir \"$0.started\" 2> /dev/null && sleep 3\nexec \"${0%.sh}\" \"$@\"\n"
+	executable += ".sh"
+	if err := os.WriteFile(executable, []byte(script), 0o700); err != nil {
+		t.Fatal(err)
+	}
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	// A peer without neighbors compares chain heads for 10 s after each start.
-	plan, history := buildPlan(t, 0, 25), &cancellingWriter{cancel: cancel}
+	// A peer without neighbors compares chain heads for 10 s after each start. The run outlasts the deadline of 30 s.
+	plan, history := buildPlan(t, 0, 32), &cancellingWriter{cancel: cancel}
 	options := Options{
 		Executable: executable, Directory: filepath.Join(t.TempDir(), "peer"), ListenAddress: "127.0.0.1:0",
 		StartTime: time.Now().Add(2 * time.Second), History: history,

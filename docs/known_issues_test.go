@@ -15,23 +15,23 @@ var (
 	expectedFailurePattern = regexp.MustCompile(`knownbug\.\w+\([\w.]+, "([A-Z]\d+)"`)
 )
 
-func findBugIDs(t *testing.T, path string, pattern *regexp.Regexp) (bugIDs []string) {
+func findSubmatches(t *testing.T, path string, pattern *regexp.Regexp) (submatches []string) {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		t.Fatal(err)
 	}
 	for _, match := range pattern.FindAllSubmatch(text, -1) {
-		bugIDs = append(bugIDs, string(match[1]))
+		submatches = append(submatches, string(match[1]))
 	}
-	return bugIDs
+	return submatches
 }
 
 func TestKnownIssuesAreThoseWithExpectedFailures(t *testing.T) {
-	listed := findBugIDs(t, "../README.md", knownIssuePattern)
+	listed := findSubmatches(t, "../README.md", knownIssuePattern)
 	var tested []string
 	err := filepath.WalkDir("..", func(path string, _ fs.DirEntry, err error) error {
 		if strings.HasSuffix(path, "_test.go") {
-			tested = append(tested, findBugIDs(t, path, expectedFailurePattern)...)
+			tested = append(tested, findSubmatches(t, path, expectedFailurePattern)...)
 		}
 		return err
 	})

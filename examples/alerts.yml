@@ -14,11 +14,11 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} reports {{ $labels.code }}; 'quorumcast status' gives the next step."
       - alert: QuorumcastIsolated
-        expr: quorumcast_neighbors == 0
+        expr: quorumcast_problem{code="no_neighbors"} == 1
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} has no neighbors and receives no orders."
+          summary: "{{ $labels.instance }} has no neighbors, or none beyond its LAN."
       - alert: QuorumcastNeedsAttention
         expr: quorumcast_problem{code=~"log_damaged|disk_cap_exceeded|pin_damaged|listen_failed|witness_conflict|unsealed_orders|revocations_omitted|pages_missing|cloned_identity|snapshot_open|recovery_stalled|successor_overdue|ranking_disputed"} == 1
         for: 5m

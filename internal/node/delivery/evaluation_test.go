@@ -161,3 +161,14 @@ func TestResultOfLoggerHidesNoResultThatSubscriberOwes(t *testing.T) {
 	d.acknowledge(order, client.ResultApplied)
 	d.expectOutcome(order, eligibility.OutcomeApplied, "")
 }
+
+func TestDoubtedIssueTimeExpiresNoOrder(t *testing.T) {
+	for isDoubted, expected := range map[bool][]string{true: {"postdated", "siren"}, false: {"postdated"}} {
+		d := newDevice(t)
+		d.openConsumer("valve", client.ConsumerOptions{})
+		command := newOrder("siren", record.Header{OneShot: true, ExpiresAt: 10})
+		d.setAssessment(eligibility.Assessment{IsNewestDoubted: isDoubted}, command)
+		d.deliverOrders(command, newOrder("postdated", record.Header{IssuedAt: 600}))
+		d.expectPayloads("valve", expected...)
+	}
+}

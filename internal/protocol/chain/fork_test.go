@@ -151,3 +151,18 @@ func TestCrashDuringAPinNeverClearsTheAlarmOnTheFalseBranch(t *testing.T) {
 		t.Error("no write records the pin")
 	}
 }
+
+// The completion of the first save would otherwise be taken for that of the second pin.
+func TestPinIsRefusedWhileAnotherChainIsBeingSaved(t *testing.T) {
+	f := newTestFleet(t)
+	first, second := rotateKeys(f.genesis, 1, "first"), rotateKeys(f.genesis, 1, "second")
+	n := f.addNode(f.genesis)
+	f.expectError(n.Pin(f.Now(), first.Chain), nil)
+	f.expectError(n.Pin(f.Now(), second.Chain), ErrChainInDoubt)
+	f.waitUntil("the first save", n.IsSaved)
+	f.expectError(n.Pin(f.Now(), second.Chain), nil)
+	f.waitUntil("the second save", n.IsSaved)
+	if n.restart(); n.Chain().HeadHash() != second.Chain.HeadHash() {
+		t.Errorf("head %s, expected %s", n.Chain().HeadHash(), second.Chain.HeadHash())
+	}
+}

@@ -10,7 +10,7 @@
 | That test and `TestSharesAgreeOnRotationsAndMergeIntoOneReport` | Shares had 1 s to install their peers, and ended 2 s after a restarted peer's wait of 10 s | They have 6 s, and linger for 20 s instead of 12 |
 | `TestPeerThatNeverSyncsLosesOrdersAtAPowerLoss` | After a slow start, the power loss probably came before the confirmations, so nothing confirmed was lost | It comes at 18 s instead of 12 |
 
-No assertion changed. Under that load, the two tests with shares failed 10 times in about 9 runs before, and the cluster package passed 9 of 9 afterwards. The observer passed 12 of 12.
+No assertion changed. Under that load, the two tests with shares failed 13 times in 9 runs of the package before, and it passed 9 of 9 afterwards. The observer passed 12 of 12.
 
 The page's test never failed under load, in 80 runs. The refused connection showed once in 12 runs of its script, and a taken port stalled that script. The output of the original failure
 was not available, so either may have been its cause. Delaying any daemon or consumer by 2 to 8 s did no harm. A station that is paused for 12 s still makes `publish` exit with 3, as documented.

@@ -2,8 +2,13 @@
 
 **Found by** an independent tester (a model) of the fixes for backdated orders and for G26, which had caused them.
 
-**M22.** An order older than its seal failed as unsealed if its only exporter had a fast clock. The verifier compared the raw delivery time with the rotation's, although the exporter had
-judged that with its witnesses' clocks. The log now records that verdict as `precedes_rotation`, and the raw time counts only without it. `TestVerdictOfAnExporterOutweighsItsFastClock` shows it.
+**M22.** An order older than its seal fails as unsealed if its only exporter had a fast clock. The verifier compares the raw delivery time with the rotation's.
+`TestFastClockOfAnExporterFailsNoGenuineOrder` is the expected failure.
 
 **M23.** The second release exported no pages of revoked devices, so its archives now list logs as unverified once a rotation carries a revocation. That answer is true: such an archive
 is the same as one whose pages were deleted (G26). It verifies with status 0, and one export by this release adds the pages. The changelog has that upgrade step.
+
+## Why it stays open
+
+Failed attempt: the log recorded that an exporter which knew the rotation did not hold the order as backdated, and that outweighed the time. It caused
+[Y24](bug-Y24-audit-attests-unjudged-order.md), which is worse, and was undone. Not tried: saving from which generation on a device has judged its orders.

@@ -36,8 +36,6 @@ type delivery struct {
 	IsSealed bool `json:"sealed,omitempty"`
 	// IsBackdated is true if the device got the order, which precedes its seal, only after the rotation.
 	IsBackdated bool `json:"backdated,omitempty"`
-	// PrecedesRotation is true if the device knew a later generation, and does not hold the order as backdated.
-	PrecedesRotation bool `json:"precedes_rotation,omitempty"`
 	// IsAbandoned is true for an order of a branch that a pin abandoned. The archive's chain cannot verify it.
 	IsAbandoned bool `json:"abandoned,omitempty"`
 }

@@ -90,7 +90,6 @@ func Export(directory datadir.Directory, archive string, now time.Time) (ExportR
 		if entry, _ := snapshot.Store.GetEntry(uint64(index) + 1); log.Deliveries[index].IsArchived && entry.Generation < snapshot.Chain().Generation() {
 			log.Deliveries[index].IsSealed = snapshot.Authority.IsSealed(orderset.Entry{ID: entry.ID, IssuedAt: entry.IssuedAt, Generation: entry.Generation})
 			log.Deliveries[index].IsBackdated = snapshot.Authority.IsBackdated(entry.ID)
-			log.Deliveries[index].PrecedesRotation = !log.Deliveries[index].IsBackdated
 		}
 	}
 	if err := e.exportAuthority(); err != nil {

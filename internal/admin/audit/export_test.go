@@ -12,6 +12,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/node/store"
 	"marrowbasin.example/quorumcast/internal/osutil/safefile"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -114,7 +115,9 @@ func TestLogIsUnverifiedWithoutThePageThatMayRevokeItsDevice(t *testing.T) {
 	}
 }
 
-func TestVerdictOfAnExporterOutweighsItsFastClock(t *testing.T) {
+// verifyOrderLoggedAfterItsRotation returns the failures for an order that precedes its seal, and whose delivery time is
+// a minute after the rotation. The exporter knows the rotation. With hasFastClock, it also logged the sealed order then.
+func verifyOrderLoggedAfterItsRotation(t *testing.T, hasFastClock bool) []string {
 	genesis := credentials.New(1)
 	rotatedAt := time.UnixMilli(credentials.Epoch)
 	old, sealed := genesis.NewOrder("old", rotatedAt.AddDate(0, 0, -40).UnixMilli(), nil), genesis.NewOrder("new", credentials.Epoch, nil)
@@ -122,12 +125,29 @@ func TestVerdictOfAnExporterOutweighsItsFastClock(t *testing.T) {
 	directory, archive := enrollPeer(t, genesis), t.TempDir()
 	log, err := store.Open(store.Config{Directory: directory.StorePath(), NeverRunPath: directory.NeverRunPath(), Network: genesis.Chain.NetworkID()})
 	requireNoError(t, err)
-	_, err = log.Append(rotatedAt.Add(time.Minute), []store.Order{{Order: old.Verified}})
+	orders := []store.Order{{Order: old.Verified}}
+	if hasFastClock {
+		orders = append(orders, store.Order{Order: sealed.Verified})
+	}
+	_, err = log.Append(rotatedAt.Add(time.Minute), orders)
 	requireNoError(t, errors.Join(err, log.Close()))
 	requireNoError(t, safefile.Replace(directory.ChainPath(), second.Chain.Armor(), fileMode))
 	requireNoError(t, exportPeer(directory, archive))
 	report, err := VerifyArchive(archive, genesis.Chain.NetworkID())
-	if requireNoError(t, err); len(report.Failures) != 0 {
-		t.Errorf("failures %q, expected none", report.Failures)
+	requireNoError(t, err)
+	return report.Failures
+}
+
+func TestExporterWithoutAVerdictAttestsNoOrderDeliveredAfterTheRotation(t *testing.T) {
+	if failures := verifyOrderLoggedAfterItsRotation(t, false); len(failures) != 1 {
+		t.Errorf("failures %q, expected one", failures)
 	}
+}
+
+func TestFastClockOfAnExporterFailsNoGenuineOrder(t *testing.T) {
+	var violation error
+	if failures := verifyOrderLoggedAfterItsRotation(t, true); len(failures) != 0 {
+		violation = fmt.Errorf("failures %q, expected none", failures)
+	}
+	knownbug.ExpectFailure(t, "M22", violation)
 }

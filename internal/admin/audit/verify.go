@@ -72,8 +72,8 @@ type OrderReport struct {
 type orderListing struct {
 	deliveredAt, unverifiedDeliveredAt map[string]client.Timestamp
 	// attestedAt, the earliest delivery that is not backdated, and isSealed come from devices that were once valid, so that the replacement of an exporting peer does not invalidate its archive.
-	attestedAt                 time.Time
-	isSealed, precedesRotation bool
+	attestedAt time.Time
+	isSealed   bool
 }
 
 // addDelivery keeps the first delivery at each station.
@@ -89,7 +89,7 @@ func (l *orderListing) addDelivery(deviceName string, entry delivery, exclusion 
 		times[deviceName] = entry.DeliveredAt
 	}
 	if canAttest {
-		l.isSealed, l.precedesRotation = l.isSealed || entry.IsSealed, l.precedesRotation || entry.PrecedesRotation
+		l.isSealed = l.isSealed || entry.IsSealed
 		if !entry.IsBackdated && (l.attestedAt.IsZero() || entry.DeliveredAt.Before(l.attestedAt)) {
 			l.attestedAt = entry.DeliveredAt.Time
 		}
@@ -227,7 +227,7 @@ func (v *archiveVerifier) addOrder(fileName string, text []byte) error {
 		return err
 	}
 	order.Standing, err = v.evidence.findStanding(file)
-	if errors.Is(err, errNotSealed) && v.isBeforeSeal(file, listing) || errors.Is(err, ErrSealUnknown) && listing.isSealed {
+	if errors.Is(err, errNotSealed) && v.isBeforeSeal(file, listing.attestedAt) || errors.Is(err, ErrSealUnknown) && listing.isSealed {
 		order.Standing, err = StandingAttested, nil
 	}
 	if err != nil {
@@ -244,9 +244,9 @@ func (v *archiveVerifier) addOrder(fileName string, text []byte) error {
 }
 
 // isBeforeSeal reports whether the order is older than the retention window that the next rotation sealed, and was
-// delivered before that rotation. A device that knew the rotation has judged the latter itself, with its witnesses' clocks.
-func (v *archiveVerifier) isBeforeSeal(order *record.File, listing orderListing) bool {
-	rotation, attestedAt := v.evidence.chain.At(order.Generation()+1).Rotation, listing.attestedAt
-	isDeliveredLater := !listing.precedesRotation && rotation.IssuedAt != 0 && attestedAt.UnixMilli() > orderset.EstimateDraftTime(rotation, v.exportedAt)
+// delivered before that rotation. attestedAt is zero without a delivery.
+func (v *archiveVerifier) isBeforeSeal(order *record.File, attestedAt time.Time) bool {
+	rotation := v.evidence.chain.At(order.Generation() + 1).Rotation
+	isDeliveredLater := rotation.IssuedAt != 0 && attestedAt.UnixMilli() > orderset.EstimateDraftTime(rotation, v.exportedAt)
 	return !attestedAt.IsZero() && !isDeliveredLater && order.IssuedAt() < orderset.ComputeLatestSealStart(rotation)
 }

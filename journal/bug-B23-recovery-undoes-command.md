@@ -17,5 +17,5 @@ Recovered setpoints are up to 90 s later.
 
 ## Why it stays open
 
-Failed attempt: the wait ends after 90 s, so a longer catch-up can still bring the command after its setpoint was handed out. Only the command's skip is then reported, if it is recent.
+Failed attempt: the wait ends after 90 s, so a longer catch-up can still bring the command after its setpoint was handed out. The command's skip then says so, at any age (`TestCommandThatARecoveredSetpointHasUndoneIsReportedAtAnyAge`).
 Without a timeout, a spare on UHF would get no standing setpoint for hours, and a witness's listing does not name a command's subject. `TestRecoveredSetpointUndoesNoCommandOfSlowBacklog` is the expected failure.

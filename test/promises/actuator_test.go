@@ -10,6 +10,8 @@ import (
 const (
 	// startMargin is the time after the start of a new log in which a new command may be skipped as backlog.
 	startMargin = 5 * time.Second
+	// overtakingMargin covers the delay between a decision on a handout and its record in the history.
+	overtakingMargin = 2 * time.Second
 	// clockTolerance covers the delay of a witness's answer about the time.
 	clockTolerance = 5 * time.Second
 )
@@ -171,6 +173,39 @@ func (c *checker) mayBeReversed(id string, disk *diskHistory) bool {
 	return false
 }
 
+// hasOvertaken reports whether the actuator got a command although a setpoint had been available for overtakingMargin.
+func (c *checker) hasOvertaken(commandID, setpointID string, disk *diskHistory) bool {
+	archivedAt, isArchived := disk.archivedAt[setpointID]
+	return isArchived && disk.firstAttemptAt[commandID] > archivedAt+overtakingMargin
+}
+
+// mustBeReversed reports whether id is the latest order of its subject that the actuator got on its first disk, and an
+// earlier command came last. It is false if one of those orders was postdated.
+func (c *checker) mustBeReversed(id string, disk *diskHistory) (isReversed bool) {
+	order := c.orders[id]
+	for otherID, actuatedAt := range disk.actuatedAt {
+		if other := c.orders[otherID]; other.Subject == order.Subject {
+			if !c.postdatedAt[otherID].IsZero() || otherID != id && !isLaterOfSubject(order, other) {
+				return false
+			}
+			isReversed = isReversed || other.OneShot && actuatedAt > disk.actuatedAt[id]
+		}
+	}
+	return isReversed && disk.disk == 0 && disk.consumers[actuatorConsumer].acknowledged[id]
+}
+
+// checkReversalProblem requires a cause for the problem order_reversed.
+func (c *checker) checkReversalProblem(observed event, disk *diskHistory) {
+	for id := range c.orders {
+		if !disk.hasReportedReversal || c.mayBeReversed(id, disk) {
+			return
+		}
+	}
+	if disk.hasReportedReversal {
+		c.reportViolation(ruleHealthy, observed, "reported order_reversed, although no command followed a later order")
+	}
+}
+
 // findSkipTime returns the time from which the default consumer on disk may skip an order, or never.
 // It uses none of the peer's flags.
 func (c *checker) findSkipTime(id string, disk *diskHistory) time.Duration {
@@ -184,7 +219,7 @@ func (c *checker) findSkipTime(id string, disk *diskHistory) time.Duration {
 	for _, other := range c.orders {
 		// A setpoint must not undo a later command that may have run.
 		isUndoing := !order.OneShot && other.OneShot && isTargeted(other, disk.peer) && c.mayBeLaterOfSubject(other, order) &&
-			(mayPrecedeDisk(other.ID) || c.hasReceived(disk, actuatorConsumer, other.ID))
+			(mayPrecedeDisk(other.ID) || c.hasReceived(disk, actuatorConsumer, other.ID)) && !c.hasOvertaken(other.ID, id, disk)
 		if isUndoing || isSuccessor(other, order, disk.peer) {
 			skipTime = min(skipTime, c.signedAt[other.ID])
 		}
@@ -225,6 +260,9 @@ func (c *checker) checkCoverage(observed event, disk *diskHistory) {
 	}
 	if slices.Contains(expected, "skipped") && isSuperseded(c.orders[id], c.surveyed, observed.Peer) {
 		expected = append(expected, "superseded")
+	}
+	if c.mustBeReversed(id, disk) && !c.peers[observed.Peer].isRevoked {
+		expected = nil
 	}
 	if c.mayBeReversed(id, disk) && strings.Contains(observed.Reason, "an earlier order of its subject") {
 		expected = append(expected, "failed")

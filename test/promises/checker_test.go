@@ -63,7 +63,11 @@ type diskHistory struct {
 	// recovering, and the next disk. Each is never until then.
 	startedAt, resumedAt, recoveredAt, replacedAt time.Duration
 	actuatedAt                                    map[string]time.Duration // by order ID, when the actuator first had it
-	isEmpty                                       bool                     // the disk began without consumer positions
+	// archivedAt is when the other consumer first had an order, which was therefore not held.
+	// firstAttemptAt is when the actuator had attempt 1.
+	archivedAt, firstAttemptAt map[string]time.Duration
+	hasReportedReversal        bool
+	isEmpty                    bool // the disk began without consumer positions
 	// mayBeIntact is true for a truncated log that has not refused the cursor, since a second copy can make up for the loss.
 	mayBeIntact bool
 	// fault is the Detail of the latest kindOffline.
@@ -181,6 +185,7 @@ func (c *checker) getHistories(observed event) (*peerHistory, *diskHistory) {
 		c.disks[key] = &diskHistory{
 			peer: observed.Peer, disk: observed.Disk, seenAt: map[string]time.Duration{}, consumers: map[string]*consumerHistory{},
 			startedAt: never, resumedAt: never, recoveredAt: never, replacedAt: never, actuatedAt: map[string]time.Duration{},
+			archivedAt: map[string]time.Duration{}, firstAttemptAt: map[string]time.Duration{},
 			dishonestSeenAt: map[string]time.Duration{},
 		}
 		for _, name := range []string{archiveConsumer, actuatorConsumer} {
@@ -279,6 +284,7 @@ func (c *checker) checkEvent(observed event) {
 	case kindFinalLog:
 		c.checkLog(observed, peer, disk)
 		c.checkFinalLog(observed, peer, disk)
+		c.checkReversalProblem(observed, disk)
 	}
 }
 
@@ -389,6 +395,11 @@ func (c *checker) checkHandedOrder(observed event, peer *peerHistory, disk *disk
 		!isTargeted(order, observed.Peer) {
 		c.reportViolation(ruleConsumer, observed, "%s received %+v after attempt %d, acknowledged %t",
 			name, order, consumer.attempts[order.ID], consumer.acknowledged[order.ID])
+	}
+	if _, isRepeated := disk.archivedAt[order.ID]; name == archiveConsumer && !isRepeated {
+		disk.archivedAt[order.ID] = observed.Time
+	} else if name == actuatorConsumer && order.Attempt == 1 {
+		disk.firstAttemptAt[order.ID] = observed.Time
 	}
 	consumer.attempts[order.ID] = order.Attempt
 	if _, isSigned := c.orders[order.ID]; isSigned && name == actuatorConsumer {

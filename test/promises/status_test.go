@@ -43,6 +43,7 @@ func (c *checker) checkHealth(observed event, disk *diskHistory) {
 		c.reportViolation(ruleHealthy, observed, "healthy is %t with the problems %v", status.Healthy, status.Problems)
 	}
 	for _, reported := range status.Problems {
+		disk.hasReportedReversal = disk.hasReportedReversal || reported.Code == "order_reversed"
 		timeout := catchUpDeadline
 		if reported.Code == problemDiskWriteFailed {
 			timeout = liveDeadline

@@ -133,7 +133,7 @@ func (e *evaluator) findLaterCommandTime(orderIndex int, disk diskPeriod) time.D
 	for _, index := range e.laterCommands[orderIndex] {
 		if command := &e.plan.Orders[index]; mayPrecedeDisk(command, disk) && disk.Start > 0 {
 			earliest = min(earliest, command.At)
-		} else if int(index) >= disk.historyCount {
+		} else if int(index) >= disk.historyCount && !isSimultaneous(command, &e.plan.Orders[orderIndex]) {
 			earliest = min(earliest, e.progress[index].handedAt)
 		}
 	}
@@ -198,6 +198,11 @@ func (e *evaluator) checkHandouts(peerIndex int) {
 			successors := e.successors[got.orderIndex]
 			if successor, found := findEarlier(handouts, successors...); found {
 				e.found.add(&e.found.Reverted, "reverted: peer %d got order %d at %v, after its successor %d", peerIndex, got.orderIndex, got.at, successor)
+			}
+			for _, command := range e.laterCommands[got.orderIndex] {
+				if commandDisk, found := handouts[command]; found && commandDisk == diskIndex && !isSimultaneous(&e.plan.Orders[command], &e.plan.Orders[got.orderIndex]) {
+					e.found.add(&e.found.Reverted, "reverted: peer %d got setpoint %d at %v, after the later command %d", peerIndex, got.orderIndex, got.at, command)
+				}
 			}
 			if position := slices.IndexFunc(successors, func(successor int32) bool {
 				return int(successor) < disk.historyCount || scenario.MergeIntervals(slices.Clone(knownTimes[successor])).Contains(got.requestedAt-1)

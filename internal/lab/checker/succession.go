@@ -58,3 +58,8 @@ func listLaterCommands(orders []scenario.Order) [][]int32 {
 	}
 	return later
 }
+
+// isSimultaneous reports whether two orders have no sequence, so that either may have been the last one on a lost disk.
+func isSimultaneous(a, b *scenario.Order) bool {
+	return a.Generation == b.Generation && a.At.Milliseconds() == b.At.Milliseconds()
+}

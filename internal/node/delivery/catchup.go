@@ -56,3 +56,25 @@ func (s *selection) markRecoveredSetpoint(decided decision) bool {
 	}
 	return s.awaitsCatchUp(decided.entry)
 }
+
+// recordEarlyHandout fills HandedBeforeCatchUp.
+func (s *selection) recordEarlyHandout(decided decision) {
+	if isCaughtUp := s.log.config.IsCaughtUp; !decided.entry.OneShot && decided.isRecovered() && isCaughtUp != nil && !isCaughtUp() {
+		s.state.HandedBeforeCatchUp.add(decided.entry.Sequence)
+		s.state.isSaveDue = true
+	}
+}
+
+// isUndoneByEarlyHandout reports whether the last order of the command's subject is an earlier element of HandedBeforeCatchUp.
+func (s *selection) isUndoneByEarlyHandout(command store.Entry) (isUndone bool) {
+	if len(s.state.HandedBeforeCatchUp) == 0 {
+		return false
+	}
+	for _, sequence := range s.log.listOrderedSequences(s.state, command.Subject) {
+		if other, _ := s.log.store.GetEntry(sequence); s.state.wasHandedOut(sequence) && s.log.isIssuedAfter(other, command) {
+			return false
+		}
+		isUndone = isUndone || s.state.HandedBeforeCatchUp.contains(sequence)
+	}
+	return isUndone
+}

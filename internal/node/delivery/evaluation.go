@@ -28,6 +28,8 @@ const (
 	ReasonReversed = client.ReasonReversed
 	// ReasonStartedAtEnd applies to an order that a new name ignores, although it may replace a lost or deleted consumer.
 	ReasonStartedAtEnd = "ignored by start_at_end"
+	// ReasonUndone applies to a recovered command that arrived after the repetition of an earlier setpoint.
+	ReasonUndone = "recovered one-shot command that an earlier setpoint has undone"
 	// ReasonPassed means that the consumer started after the order, or skipped it for a cause that no longer holds.
 	ReasonPassed = "passed over by the consumer"
 )

@@ -87,7 +87,7 @@ func (l *Log) mayHaveRun(state *consumerState, entry store.Entry, assess eligibi
 		return false
 	case state.wasHandedOut(sequence) || sequence <= state.ForgottenThrough && state.View.matches(entry) && state.hasPassed(sequence):
 		return true
-	case !entry.OneShot || state.Options.IncludeRecovered:
+	case !entry.OneShot || state.Options.IncludeRecovered || state.queues.contains(sequence):
 		return false
 	}
 	decided := l.applyOptions(state, sequence, assess)

@@ -304,3 +304,18 @@ func TestNewOrderDoesNotWaitForLateArrivalsOfAnotherSubject(t *testing.T) {
 	d.deliverOrders(newPumpCommand("stop", 60), newPumpCommand("old", 0), newOrder("notice", record.Header{IssuedAt: 60}))
 	d.expectPayloads("valve", "notice", "old", "stop")
 }
+
+func TestCommandThatARecoveredSetpointHasUndoneIsReportedAtAnyAge(t *testing.T) {
+	d, run, stop := newDeviceWithConsumer(t), newPumpSetpoint("run", 0), newPumpCommand("stop", 1)
+	d.log.config.IsCaughtUp = func() bool { return false }
+	d.setAssessment(eligibility.Assessment{History: eligibility.HistoryRecovered}, run, stop)
+	d.deliverOrders(run, newOrder("notice", record.Header{IssuedAt: 48 * 60}))
+	d.expectPayloads("valve", "notice")
+	d.now += catchUpTimeout
+	d.expectPayloads("valve", "run")
+	d.restart(func() {})
+	d.deliverOrders(stop)
+	d.expectPayloads("valve")
+	d.expectProblems(client.ProblemCommandSkipped)
+	d.expectOutcome(stop, eligibility.OutcomeSkipped, ReasonUndone)
+}

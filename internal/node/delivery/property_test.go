@@ -107,6 +107,7 @@ func runRandomFaults(t *testing.T, seed uint64) {
 	var storage, backup memoryStorage
 	received, snapshot, held := map[record.OrderID]bool{}, map[record.OrderID]bool{}, map[record.OrderID]bool{}
 	offered, applied, latest := map[record.OrderID]bool{}, map[record.OrderID]bool{}, map[string]store.Entry{}
+	mayHaveRun := map[record.OrderID]bool{}
 	config := Config{Clock: func() time.Duration { return now }, Assess: func(id record.OrderID, _ []string) (assessment eligibility.Assessment) {
 		if snapshot[id] {
 			assessment.History = eligibility.HistoryRecovered
@@ -141,8 +142,9 @@ func runRandomFaults(t *testing.T, seed uint64) {
 			t.Fatalf("seed %d: delivery %+v is held, a repeated first attempt, a recovered command or superseded", seed, delivery)
 		}
 		offered[order.ID], applied[order.ID] = true, applied[order.ID] || result == client.ResultApplied
-		if result != client.ResultNone {
-			requireSuccess(t, consumers.Acknowledge("valve", 0, client.Acknowledgement{ID: delivery.ID, Result: result, Retry: result == client.ResultFailed}))
+		isUndelivered := result == client.ResultFailed && delivery.Attempt == 1 && order.ID[0]%2 == 0
+		if mayHaveRun[order.ID] = mayHaveRun[order.ID] || !isUndelivered; result != client.ResultNone {
+			requireSuccess(t, consumers.Acknowledge("valve", 0, client.Acknowledgement{ID: delivery.ID, Result: result, Retry: result == client.ResultFailed, Undelivered: isUndelivered}))
 		}
 	}
 	for range 200 {
@@ -183,7 +185,7 @@ func runRandomFaults(t *testing.T, seed uint64) {
 		outcome, reason := consumers.FindResult(order.ID, config.Assess)
 		isReported := outcome == eligibility.OutcomeFailed || outcome == eligibility.OutcomeSkipped && reason == ReasonFollowedByCommand
 		wouldUndoCommand := isReported && slices.ContainsFunc(orders, func(command store.Entry) bool {
-			return command.OneShot && command.Subject == order.Subject && command.IssuedAt > order.IssuedAt && (offered[command.ID] || snapshot[command.ID])
+			return command.OneShot && command.Subject == order.Subject && command.IssuedAt > order.IssuedAt && (mayHaveRun[command.ID] || snapshot[command.ID])
 		})
 		isMissed := order.OneShot && !snapshot[order.ID] && !offered[order.ID] || latest[order.Subject].ID == order.ID && !applied[order.ID] && !wouldUndoCommand
 		isMisreported := !offered[order.ID] && (outcome != eligibility.OutcomeSkipped || reason == "") || outcome == eligibility.OutcomeApplied && !applied[order.ID]

@@ -57,7 +57,13 @@ func TestInvariantsHoldUnderRandomChangesOfGroups(t *testing.T) {
 		random, groups := rand.New(rand.NewPCG(seed, 0)), []string{"north", "south", "flood"}
 		var storage memoryStorage
 		var lastHanded store.Entry
-		config := Config{Targets: groups}
+		config, handed := Config{Targets: groups}, map[uint64]bool{}
+		// Such a command was passed before the device joined its group.
+		precedesMissedCommand := func(setpoint store.Entry) bool {
+			return slices.ContainsFunc(storage.entries[setpoint.Sequence:], func(later store.Entry) bool {
+				return later.OneShot && isTargeted(later, config.Targets) && !handed[later.Sequence]
+			})
+		}
 		consumers := storage.startConsumers(t, config)
 		for step := range 30 {
 			if index := random.IntN(len(groups)); random.IntN(2) == 0 {
@@ -73,13 +79,15 @@ func TestInvariantsHoldUnderRandomChangesOfGroups(t *testing.T) {
 				if lastHanded.OneShot && delivery.Sequence <= lastHanded.Sequence {
 					t.Fatalf("seed %d, step %d: entry %d follows command %d", seed, step, delivery.Sequence, lastHanded.Sequence)
 				}
-				lastHanded = storage.entries[delivery.Sequence-1]
+				if lastHanded, handed[delivery.Sequence] = storage.entries[delivery.Sequence-1], true; !lastHanded.OneShot && precedesMissedCommand(lastHanded) {
+					t.Fatalf("seed %d, step %d: setpoint %d undoes a command of the device's groups", seed, step, delivery.Sequence)
+				}
 				requireSuccess(t, consumers.Acknowledge("valve", 0, client.Acknowledgement{ID: delivery.ID, Result: client.ResultApplied}))
 			}
 			requireSuccess(t, consumers.ReleaseReservations())
 			current, exists := consumers.log.findCurrentEntry("pump", config.Targets)
 			if _, reason := consumers.FindResult(current.ID, assessWithoutCore); reason == ReasonFollowedByCommand && len(consumers.ListProblems()) > 0 {
-				exists = !slices.ContainsFunc(storage.entries[current.Sequence:], func(later store.Entry) bool { return later.OneShot && isTargeted(later, config.Targets) })
+				exists = !precedesMissedCommand(current)
 			}
 			if exists && (lastHanded.Sequence < current.Sequence || lastHanded.Sequence > current.Sequence && !lastHanded.OneShot) {
 				t.Fatalf("seed %d, step %d: the last entry is %d, expected %d or a later command", seed, step, lastHanded.Sequence, current.Sequence)
@@ -150,7 +158,9 @@ func TestLateDetectionOfRestoreEndsOnlyAttemptsOfImage(t *testing.T) {
 	d.log.SetRestoreEpoch(7)
 	d.expectProblems()
 	d.acknowledge(command, client.ResultRunning)
-	d.now += idleTimeout
+	d.now += idleTimeout - 1
+	d.expectPayloads("valve")
+	d.now++
 	d.expectPayloads("valve", "earlier")
 }
 

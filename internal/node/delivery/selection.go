@@ -283,6 +283,9 @@ func (s *selection) applyDecision(decided decision) bool {
 	s.recordRevocableSkip(decided)
 	if decided.skipReason != "" && !state.Failed.contains(sequence) {
 		isReported := s.log.isSkipReported(decided)
+		if decided.skipReason == ReasonRecovered && s.isUndoneByEarlyHandout(decided.entry) {
+			decided.skipReason, isReported = ReasonUndone, true
+		}
 		if state.recordSkip(decided.entry, decided.skipReason, isReported); isReported {
 			s.log.recordReportTime(state, decided.entry)
 		}
@@ -307,6 +310,7 @@ func (s *selection) startDelivery(decided decision) bool {
 	if !s.applyDecision(decided) {
 		return false
 	}
+	s.recordEarlyHandout(decided)
 	s.log.recordReversal(state, decided.entry, s.log.config.Assess)
 	state.earlierAttempts, state.ReportedBySubscriber = state.DeferredAttempts[order.Sequence], 0
 	state.Outstanding, state.Attempt = order.Sequence, state.computeAttempt(decided)

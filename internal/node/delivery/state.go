@@ -35,6 +35,8 @@ type consumerState struct {
 	LastHanded map[string]uint64 `json:"last_handed,omitempty"`
 	// AwaitingCatchUp has the setpoints that catchUpWait delays.
 	AwaitingCatchUp sequenceSet `json:"awaiting_catch_up,omitempty"`
+	// HandedBeforeCatchUp has the recovered setpoints that were handed out before the peer had caught up.
+	HandedBeforeCatchUp sequenceSet `json:"handed_before_catch_up,omitempty"`
 	// Reversals has the subjects with a one-shot command whose last handout was not their latest order.
 	Reversals map[string]reversal `json:"reversals,omitempty"`
 	// UnmatchedCommands has the one-shot commands that were passed under a view that they did not match, and matched a later one.
@@ -123,6 +125,7 @@ func (s *consumerState) clone() *consumerState {
 	copied.Reversals, copied.UnmatchedCommands = maps.Clone(s.Reversals), slices.Clone(s.UnmatchedCommands)
 	copied.ReportTimes, copied.AwaitingCatchUp = maps.Clone(s.ReportTimes), slices.Clone(s.AwaitingCatchUp)
 	copied.RestoredSetpoints, copied.interruptionCounts = slices.Clone(s.RestoredSetpoints), maps.Clone(s.interruptionCounts)
+	copied.HandedBeforeCatchUp = slices.Clone(s.HandedBeforeCatchUp)
 	return &copied
 }
 

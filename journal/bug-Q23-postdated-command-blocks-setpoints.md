@@ -6,9 +6,8 @@
 
 **Cause.** The rule of U12 trusted issue times.
 
-**Fix.** An order that was logged 5 s to an hour before its issue time counts from its arrival, unless the other order was too. The witnesses' clocks correct the time of arrival,
-since a slow device clock would otherwise let an old setpoint undo a command.
+**Test.** `TestSetpointFollowsCommandOfFastDraftingClock` is an expected failure.
 
-**Test.** `TestOrderThatWasIssuedAfterArrivalOfAPostdatedOneIsLater`.
+## Why it stays open
 
-**Cost.** A station without the witnesses' time, or that got the command only after the setpoint's issue time, still skips and reports the setpoint (U12). A step of the device's clock between the arrival and the decision shifts the arrival.
+Failed attempt: an order that was logged 5 s to an hour before its issue time, by the witnesses' clocks, counted from its arrival. That passed this case on real processes, but caused the silent reversals of Z21 and Z22, and was removed.

@@ -6,9 +6,8 @@
 
 **Cause.** The late command took the setpoint's turn.
 
-**Fix.** In that case the setpoint is postponed instead. If the later order is a command too, the log's sequence cannot hold for all three, and issue times decide.
-A recent order that waits for an old late arrival also takes that one's priority, since a backlog of one subject delayed the new orders of others.
+**Fix.** The rule of Z25. Postponing the setpoint, the first fix, caused that bug.
 
-**Test.** `TestLateCommandOvertakesNoEarlierCommand` and `TestNewOrderDoesNotWaitForLateArrivalsOfAnotherSubject`.
+**Test.** `TestLateCommandOvertakesNoEarlierCommand`.
 
 **Cost.** None known.

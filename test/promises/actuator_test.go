@@ -41,7 +41,7 @@ func (c *checker) checkActuation(observed event, peer *peerHistory, disk *diskHi
 		c.reportViolation(ruleStale, observed, "received order %.8s, whose successor the peer knew", order.ID)
 	}
 	for id := range disk.actuatedAt {
-		if command := c.orders[id]; !order.OneShot && command.OneShot && isLaterOfSubject(command, order) && c.postdatedAt[id].IsZero() {
+		if command := c.orders[id]; !order.OneShot && command.OneShot && isLaterOfSubject(command, order) {
 			c.reportViolation(ruleReverted, observed, "received setpoint %.8s after the later command %.8s", order.ID, id)
 		}
 	}
@@ -152,20 +152,12 @@ func isLaterOfSubject(later, order entry) bool {
 	return later.Subject == order.Subject && cmp.Or(cmp.Compare(later.Generation, order.Generation), later.IssuedAt.Compare(order.IssuedAt)) > 0
 }
 
-// mayBeLaterOfSubject lets a postdated order count from any time since its signing, since each peer uses its arrival.
-func (c *checker) mayBeLaterOfSubject(later, order entry) bool {
-	if signedAt, isPostdated := c.postdatedAt[order.ID]; isPostdated && later.ID != order.ID {
-		order.IssuedAt = signedAt
-	}
-	return isLaterOfSubject(later, order)
-}
-
 // mayBeReversed reports whether the default consumer got an earlier command of the subject after an order.
 // On earlier disks, their sequence is not checked.
 func (c *checker) mayBeReversed(id string, disk *diskHistory) bool {
 	order := c.orders[id]
 	for _, other := range c.orders {
-		if other.OneShot && c.mayBeLaterOfSubject(order, other) && disk.actuatedAt[other.ID] >= disk.actuatedAt[id] &&
+		if other.OneShot && isLaterOfSubject(order, other) && disk.actuatedAt[other.ID] >= disk.actuatedAt[id] &&
 			c.hasReceived(disk, actuatorConsumer, id) && c.hasReceived(disk, actuatorConsumer, other.ID) {
 			return true
 		}
@@ -180,12 +172,12 @@ func (c *checker) hasOvertaken(commandID, setpointID string, disk *diskHistory) 
 }
 
 // mustBeReversed reports whether id is the latest order of its subject that the actuator got on its first disk, and an
-// earlier command came last. It is false if one of those orders was postdated.
+// earlier command came last.
 func (c *checker) mustBeReversed(id string, disk *diskHistory) (isReversed bool) {
 	order := c.orders[id]
 	for otherID, actuatedAt := range disk.actuatedAt {
 		if other := c.orders[otherID]; other.Subject == order.Subject {
-			if !c.postdatedAt[otherID].IsZero() || otherID != id && !isLaterOfSubject(order, other) {
+			if otherID != id && !isLaterOfSubject(order, other) {
 				return false
 			}
 			isReversed = isReversed || other.OneShot && actuatedAt > disk.actuatedAt[id]
@@ -218,8 +210,8 @@ func (c *checker) findSkipTime(id string, disk *diskHistory) time.Duration {
 	}
 	for _, other := range c.orders {
 		// A setpoint must not undo a later command that may have run.
-		isUndoing := !order.OneShot && other.OneShot && isTargeted(other, disk.peer) && c.mayBeLaterOfSubject(other, order) &&
-			(mayPrecedeDisk(other.ID) || c.hasReceived(disk, actuatorConsumer, other.ID)) && !c.hasOvertaken(other.ID, id, disk)
+		isUndoing := !order.OneShot && other.OneShot && isTargeted(other, disk.peer) && isLaterOfSubject(other, order) &&
+			(mayPrecedeDisk(other.ID) || c.hasReceived(disk, actuatorConsumer, other.ID)) && (mayPrecedeDisk(id) || !c.hasOvertaken(other.ID, id, disk)) // A recovered one waits (Q31).
 		if isUndoing || isSuccessor(other, order, disk.peer) {
 			skipTime = min(skipTime, c.signedAt[other.ID])
 		}

@@ -113,8 +113,6 @@ type peerHistory struct {
 }
 
 type checker struct {
-	// postdatedAt has the wall time at which each order with a future issue time was signed.
-	postdatedAt map[string]time.Time
 	verdict
 	orders    map[string]entry
 	signedAt  map[string]time.Duration
@@ -217,12 +215,6 @@ func (c *checker) checkEvent(observed event) {
 	switch observed.Kind {
 	case kindSigned:
 		c.orders[id], c.signedAt[id], c.expiresAt[id] = observed.Entry, observed.Time, never
-		if !observed.WallTime.IsZero() && observed.Entry.IssuedAt.After(observed.WallTime) {
-			if c.postdatedAt == nil {
-				c.postdatedAt = map[string]time.Time{}
-			}
-			c.postdatedAt[id] = observed.WallTime
-		}
 		if !observed.Entry.ExpiresAt.IsZero() {
 			c.expiresAt[id] = observed.Time + observed.Entry.ExpiresAt.Sub(observed.WallTime)
 		}

@@ -13,7 +13,7 @@ func (d *Daemon) openDelivery(states map[string][]byte) (err error) {
 	d.refetcher.diskCap = int64(d.options.Config.Storage.MaxMiB) << 20
 	d.log = delivery.NewLog(delivery.Config{
 		Storage: d.store, LogEpoch: d.store.GetEpoch(), Targets: d.identity.Certificate.ListTargets(), Assess: d.assessOrder, OnHandout: d.recordHandout,
-		TrustedClock: getTrustedClock(d.options.Config, d.options.Now), EstimateWallTime: d.estimateWallTime, Now: d.options.Now,
+		TrustedClock: getTrustedClock(d.options.Config, d.options.Now), EstimateWallTime: d.estimateWallTime,
 		HasLostState: d.store.GetEpoch() != 0 && !d.store.IsNeverRun(), ListIncompleteOrders: d.listIncompleteOrders, IsCaughtUp: d.isCaughtUp,
 		OnPrunedAwaited: d.requestPrunedOrder,
 	})

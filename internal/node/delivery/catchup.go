@@ -39,9 +39,14 @@ func (s *selection) releaseAfterCatchUp() {
 	}
 }
 
-// awaitsCatchUp is false once a later command of the setpoint's subject can be handed out, since that must neither wait nor overtake it.
+// awaitsCatchUp is false once a later command of the setpoint's subject can be handed out, so that it does not overtake the setpoint.
+// That does not apply to a recovered setpoint, which could undo a command of the backlog.
 func (s *selection) awaitsCatchUp(setpoint store.Entry) bool {
-	return s.state.AwaitingCatchUp.contains(setpoint.Sequence) && !slices.ContainsFunc(s.log.listOrderedSequences(s.state, setpoint.Subject), func(sequence uint64) bool {
+	if !s.state.AwaitingCatchUp.contains(setpoint.Sequence) {
+		return false
+	}
+	decided := s.decideEntry(setpoint.Sequence)
+	return decided.isRecovered() || !slices.ContainsFunc(s.log.listOrderedSequences(s.state, setpoint.Subject), func(sequence uint64) bool {
 		command, _ := s.log.store.GetEntry(sequence)
 		return command.OneShot && !s.state.hasPassed(sequence) && s.log.isIssuedAfter(command, setpoint) && s.decideEntry(sequence).action == actionDeliver
 	})

@@ -65,8 +65,6 @@ type Config struct {
 	TrustedClock func() time.Time
 	// EstimateWallTime, if set, returns the Unix milliseconds by which Assess decides on expiry. It may lock the core.
 	EstimateWallTime func() (unixMilliseconds int64, isKnown bool)
-	// Now, if set, is the wall clock that dates the entries.
-	Now func() time.Time
 	// ListIncompleteOrders, if set, may lock the core.
 	ListIncompleteOrders func() []eligibility.IncompleteOrder
 	// IsCaughtUp, if set, reports whether the log has every order that the neighbors are known to hold. It may lock the core.
@@ -81,8 +79,6 @@ type Log struct {
 	config Config
 	// restoreEpoch is the value of SetRestoreEpoch.
 	restoreEpoch atomic.Uint64
-	// clockOffset, once it is known, is the number of milliseconds by which Config.Now is slow.
-	clockOffset atomic.Pointer[int64]
 
 	// mutex guards the fields below. Readers bring the summary up to date, so it never delays a sync.
 	mutex sync.Mutex

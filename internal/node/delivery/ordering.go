@@ -3,7 +3,6 @@ package delivery
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"marrowbasin.example/quorumcast/internal/node/store"
 	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
@@ -12,12 +11,6 @@ import (
 // The orders of one subject reach a consumer by issue time. One that would follow a later order is skipped and reported,
 // except for the first attempt at a command: that is owed, so it is handed out, and the later order is reported as reversed.
 // Supersession covers two setpoints, so this file applies only to subjects that have a one-shot command.
-
-const (
-	// A lead below minClockLead may be an error of the estimate. Peers refuse or discount an order whose lead exceeds maxClockLead.
-	minClockLead = 5 * time.Second
-	maxClockLead = time.Hour
-)
 
 // reversal records that the last handout of a subject was not the order with the highest issue time.
 type reversal struct {
@@ -41,36 +34,12 @@ func (l *Log) listOrderedSequences(state *consumerState, subject string) []uint6
 }
 
 // isIssuedAfter compares generations, then issue times less their discounts, then signed issue times, then sequence numbers.
-// If only one entry was logged before its issue time, that time of arrival counts instead. Every entry is issued after the zero value.
+// Every entry is issued after the zero value.
 func (l *Log) isIssuedAfter(a, b store.Entry) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	timeOfA, timeOfB := l.summary.getEffectiveTime(a), l.summary.getEffectiveTime(b)
-	if leadOfA, leadOfB := l.computeClockLead(a, timeOfA), l.computeClockLead(b, timeOfB); leadOfA == 0 || leadOfB == 0 {
-		timeOfA, timeOfB = timeOfA-leadOfA, timeOfB-leadOfB
-	}
-	return cmp.Or(cmp.Compare(a.Generation, b.Generation), cmp.Compare(timeOfA, timeOfB),
+	return cmp.Or(cmp.Compare(a.Generation, b.Generation), cmp.Compare(l.summary.getEffectiveTime(a), l.summary.getEffectiveTime(b)),
 		cmp.Compare(a.IssuedAt, b.IssuedAt), cmp.Compare(a.Sequence, b.Sequence)) > 0
-}
-
-// computeClockLead returns by how many milliseconds entry was logged before issuedAt, if that is plausible, and otherwise 0.
-func (l *Log) computeClockLead(entry store.Entry, issuedAt int64) int64 {
-	if offset := l.clockOffset.Load(); offset != nil {
-		if lead := issuedAt - entry.DeliveredAt - *offset; minClockLead.Milliseconds() < lead && lead <= maxClockLead.Milliseconds() {
-			return lead
-		}
-	}
-	return 0
-}
-
-// updateClockOffset may lock the core.
-func (l *Log) updateClockOffset() {
-	if l.config.Now == nil {
-		return
-	}
-	if now := l.estimateWallTime(); now != 0 {
-		l.clockOffset.Store(new(now - l.config.Now().UnixMilli()))
-	}
 }
 
 // isUndelivered reports whether an entry was handed out, but certainly had no effect.
@@ -191,44 +160,44 @@ func (s *selection) awaitsLateArrival(entry store.Entry) bool {
 	})
 }
 
-// selectEarliestIssued returns first, or the earliest of its late arrivals that can be handed out.
+// mustPrecede is the rule for two unread orders: the earlier issued goes first if they have one subject, or if both are
+// commands and the log agrees. It has no cycles, since each step lowers the issue time.
+func (l *Log) mustPrecede(a, b store.Entry) bool {
+	return (a.Subject == b.Subject || a.OneShot && b.OneShot && a.Sequence < b.Sequence) && l.isIssuedAfter(b, a)
+}
+
+// selectEarliestIssued returns first, unless an entry that can be handed out must precede it. It then applies that rule to that entry.
 func (s *selection) selectEarliestIssued(first decision) decision {
-	for _, entry := range slices.Backward(s.listLateArrivals(first.entry)) { // A catch-up logs the earliest last.
-		if !s.log.isIssuedAfter(first.entry, entry) {
+	candidates := s.listLateArrivals(first.entry) // The queues have already put the earlier entries of the log first.
+	for {
+		earlier, isFound := s.findPredecessor(first.entry, candidates)
+		if !isFound {
+			return first
+		}
+		first, candidates = earlier, s.listLateArrivals(earlier.entry)
+		for sequence := range s.state.Deferred.iterateElements() {
+			if sequence < first.entry.Sequence && s.state.queues.contains(sequence) {
+				entry, _ := s.log.store.GetEntry(sequence)
+				candidates = append(candidates, entry)
+			}
+		}
+	}
+}
+
+// findPredecessor returns the earliest of candidates that must precede entry and can be handed out, and reads the log up to it.
+func (s *selection) findPredecessor(entry store.Entry, candidates []store.Entry) (earliest decision, isFound bool) {
+	runningSubjects := s.log.listRunningSubjects(s.state)
+	for _, candidate := range slices.Backward(candidates) { // A catch-up logs the earliest last.
+		if !s.log.mustPrecede(candidate, entry) || isFound && s.log.isIssuedAfter(candidate, earliest.entry) || runningSubjects[candidate.Subject] {
 			continue
 		}
-		if late := s.decideEntry(entry.Sequence); late.action == actionDeliver {
-			for s.state.Position < entry.Sequence {
-				if !s.readEntry() {
-					return first
-				}
-			}
-			first = late
+		decided := s.decideEntry(candidate.Sequence)
+		if decided.action == actionDeliver && !s.markRecoveredSetpoint(decided) && (candidate.Subject == entry.Subject || !s.followsShortHold(candidate)) {
+			earliest, isFound = decided, true
 		}
 	}
-	return first
-}
-
-// wouldOvertakeCommand reports whether late, which replaces first, must wait for its own turn behind a command of another subject.
-// If first is a command too, the log's sequence cannot be kept for both, so issue times decide.
-func (s *selection) wouldOvertakeCommand(first, late store.Entry) bool {
-	if late.Sequence == first.Sequence || !late.OneShot {
-		return false
+	for isFound && s.state.Position < earliest.entry.Sequence {
+		isFound = s.readEntry()
 	}
-	for sequence := range s.state.Deferred.iterateElements() {
-		if sequence >= late.Sequence {
-			break
-		}
-		if other, _ := s.log.store.GetEntry(sequence); other.OneShot && other.Subject != late.Subject && (!first.OneShot || s.log.isIssuedAfter(late, other)) {
-			return true
-		}
-	}
-	return false
-}
-
-func (s *selection) restorePostponed() {
-	for sequence := range s.postponed.iterateElements() {
-		s.enqueueEntry(s.decideEntry(sequence))
-	}
-	s.postponed = nil
+	return earliest, isFound
 }

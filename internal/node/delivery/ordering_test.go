@@ -241,30 +241,15 @@ func TestUndeliveredCommandEndsNoRetry(t *testing.T) {
 	}
 }
 
-func TestOrderThatWasIssuedAfterArrivalOfAPostdatedOneIsLater(t *testing.T) {
-	for _, isRead := range []bool{false, true} {
-		for name, test := range map[string]struct {
-			arrivalMinute int64
-			isPostdated   bool
-		}{"fast drafting clock": {0, true}, "slow device clock": {4, false}} {
-			t.Run(name, func(t *testing.T) {
-				d := newDeviceWithConsumer(t)
-				d.log.config.Now = time.Now
-				d.log.config.EstimateWallTime = func() (int64, bool) { return credentials.Epoch + test.arrivalMinute*time.Minute.Milliseconds(), true }
-				expected := []string{"run", "stop"}
-				if d.deliverOrders(newPumpCommand("stop", 4)); isRead {
-					d.expectPayloads("valve", "stop")
-					expected = nil
-				}
-				run := newPumpSetpoint("run", 1)
-				_, err := d.store.Append(time.Now().Add(time.Minute), []store.Order{{Order: run.Verified, Payload: run.Payload}})
-				if requireSuccess(t, err); test.isPostdated {
-					expected = append(expected[min(len(expected), 1):], "run")
-				}
-				d.expectPayloads("valve", expected...)
-			})
-		}
-	}
+// Regression: the times of arrival took part in the ranking, so a step of the clock or a fast drafting clock reversed two orders.
+func TestTimeOfArrivalReversesNoOrders(t *testing.T) {
+	d, stop := newDeviceWithConsumer(t), newPumpCommand("stop", 4)
+	d.log.config.EstimateWallTime = func() (int64, bool) { return credentials.Epoch + 10*time.Minute.Milliseconds(), true }
+	_, err := d.store.Append(time.Now().Add(-10*time.Minute), []store.Order{{Order: stop.Verified, Payload: stop.Payload}})
+	requireSuccess(t, err)
+	d.expectPayloads("valve", "stop")
+	d.deliverOrders(newPumpSetpoint("run", 3))
+	d.expectPayloads("valve")
 }
 
 func TestLateCommandOvertakesNoEarlierCommand(t *testing.T) {
@@ -299,10 +284,53 @@ func TestRetryOfRecoveredSetpointWaitsForBacklog(t *testing.T) {
 	d.expectPayloads("valve", "run")
 }
 
-func TestNewOrderDoesNotWaitForLateArrivalsOfAnotherSubject(t *testing.T) {
+func TestNewOrderWithLateArrivalOvertakesBacklog(t *testing.T) {
 	d := newDeviceWithConsumer(t)
-	d.deliverOrders(newPumpCommand("stop", 60), newPumpCommand("old", 0), newOrder("notice", record.Header{IssuedAt: 60}))
-	d.expectPayloads("valve", "notice", "old", "stop")
+	d.deliverOrders(newOrder("backlog", record.Header{}), newPumpCommand("stop", 60), newPumpSetpoint("run", 0))
+	d.expectPayloads("valve", "run", "stop", "backlog")
+}
+
+func TestNewCommandReleasesNoRecoveredSetpoint(t *testing.T) {
+	run, test := newPumpSetpoint("run", 0), newPumpCommand("test", 2)
+	for _, orders := range [][]credentials.Order{{run, test}, {test, run}} {
+		d := newDeviceWithConsumer(t)
+		d.log.config.IsCaughtUp = func() bool { return false }
+		d.setAssessment(eligibility.Assessment{History: eligibility.HistoryRecovered}, run)
+		d.deliverOrders(orders...)
+		d.expectPayloads("valve", "test")
+		d.expectProblems(client.ProblemCommandSkipped)
+	}
+}
+
+// Whatever the sequence of the log, every order is handed out, and none before one for which mustPrecede holds.
+func TestUnreadOrdersKeepTheirSequenceUnderRandomPermutations(t *testing.T) {
+	for seed := range uint64(5000) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var storage memoryStorage
+		consumers, hasSetpoint := storage.startConsumers(t, Config{}), map[string]bool{}
+		for _, number := range random.Perm(8) {
+			entry := newEntry(number+1, fmt.Sprint(random.IntN(3)))
+			entry.IssuedAt *= 4 * time.Minute.Milliseconds() // The orders span two priorities.
+			entry.OneShot = hasSetpoint[entry.Subject] || random.IntN(4) > 0
+			hasSetpoint[entry.Subject] = hasSetpoint[entry.Subject] || !entry.OneShot
+			storage.appendEntry(entry)
+		}
+		var handed []store.Entry
+		for range storage.entries {
+			delivery, isFound, err := consumers.TakeNext("valve", 0)
+			if requireSuccess(t, err); !isFound {
+				t.Fatalf("seed %d: %d of %d orders were handed out", seed, len(handed), len(storage.entries))
+			}
+			entry := storage.entries[delivery.Sequence-1]
+			for _, other := range handed {
+				if entry.IssuedAt < other.IssuedAt && (entry.Subject == other.Subject || entry.OneShot && other.OneShot && entry.Sequence < other.Sequence) {
+					t.Fatalf("seed %d: entry %d overtook entry %d", seed, other.Sequence, entry.Sequence)
+				}
+			}
+			handed = append(handed, entry)
+			requireSuccess(t, consumers.Acknowledge("valve", 0, client.Acknowledgement{ID: delivery.ID, Result: client.ResultApplied}))
+		}
+	}
 }
 
 func TestCommandThatARecoveredSetpointHasUndoneIsReportedAtAnyAge(t *testing.T) {

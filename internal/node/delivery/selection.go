@@ -104,8 +104,6 @@ type selection struct {
 	delivery client.Delivery
 	// damaged has the entries whose payload this search could not read.
 	damaged sequenceSet
-	// postponed has the entries that findNext has taken out of their queues until it returns.
-	postponed sequenceSet
 }
 
 // selectNext advances the state to the next order for the consumer, and makes that order outstanding.
@@ -128,8 +126,6 @@ func (s *selection) selectNext() bool {
 
 // findNext advances the state to the next order for the consumer, and leaves that order in its queue. Retries come last.
 func (s *selection) findNext() (decision, bool) {
-	defer s.restorePostponed()
-	s.log.updateClockOffset()
 	s.releaseAfterCatchUp()
 	s.rescanDeferred()
 	for {
@@ -148,17 +144,7 @@ func (s *selection) findNext() (decision, bool) {
 		case decided.action == actionDeliver && (s.markRecoveredSetpoint(decided) || s.followsShortHold(decided.entry)):
 			s.state.dequeueEntry(sequence)
 		case s.applyDecision(decided) && !s.enqueueReleasedPrerequisites(decided.entry):
-			earliest := s.selectEarliestIssued(decided)
-			if queues := &s.state.queues; queues[priorityRecent].contains(sequence) && earliest.entry.Sequence != sequence && s.log.findPriority(earliest.entry, false) == priorityOld {
-				queues[priorityRecent].remove(sequence) // It waits for an old order, which must not delay the recent ones.
-				queues[priorityOld].add(sequence)
-				continue
-			}
-			if !s.wouldOvertakeCommand(decided.entry, earliest.entry) {
-				return earliest, true
-			}
-			s.state.dequeueEntry(sequence)
-			s.postponed.add(sequence)
+			return s.selectEarliestIssued(decided), true
 		}
 	}
 }
@@ -199,7 +185,7 @@ func (s *selection) enqueueReleasedPrerequisites(entry store.Entry) (isFound boo
 	for sequence := range s.state.Deferred.iterateElements() {
 		if sequence >= entry.Sequence {
 			break
-		} else if !s.state.awaitsRescan(sequence) || s.damaged.contains(sequence) || s.postponed.contains(sequence) {
+		} else if !s.state.awaitsRescan(sequence) || s.damaged.contains(sequence) {
 			continue
 		}
 		if earlier, _ := s.log.store.GetEntry(sequence); isOrderPreserved(earlier, entry) {

@@ -208,10 +208,18 @@ func isAbsent(path string) bool {
 }
 
 // ReplaceAbandonedChain installs pinned if the installed chain is of another branch, to which a wipe would return the device.
+// It keeps the installed chain if pinned refuses the certificate, since LoadIdentity would then fail.
 func (d Directory) ReplaceAbandonedChain(pinned *record.Chain) error {
 	installed, err := d.LoadChain()
 	if err != nil || installed.Contains(pinned.Generation(), pinned.HeadHash()) || pinned.Contains(installed.Generation(), installed.HeadHash()) {
 		return err
+	}
+	certificate, err := d.LoadCertificate()
+	if err != nil {
+		return err
+	}
+	if isAccepted := pinned.VerifyCertificate(certificate, nil) == nil; !isAccepted {
+		return nil
 	}
 	return safefile.Replace(d.ChainPath(), pinned.Armor(), publicFileMode)
 }

@@ -88,6 +88,7 @@ func (s *Synchronizer) Pin(now time.Duration, chain *record.Chain) error {
 	if !s.chain.Contains(chain.Generation(), chain.HeadHash()) {
 		if s.saving = chain; s.isLeavingBranch() {
 			s.abandonBranch()
+			s.abandonAmendments()
 			s.saveAmendments() // Removes those of the branch first, so that no crash leaves them beside the other branch.
 		}
 		s.saveChain(chain)

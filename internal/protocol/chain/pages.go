@@ -216,6 +216,12 @@ func (s *Synchronizer) rebuildPages(set *pageSet) (rebuiltCount int) {
 		for _, key := range listPageValues(s.amendments.revoked.keys) {
 			collect(record.SetEntry{Value: key})
 		}
+		laterKeys := record.NewPage(listRevokedKeys(s.amendments.current)) // After a pin back, these may follow the rotation.
+		for pageIndex := range values {
+			if len(values[pageIndex]) > set.descriptors[pageIndex].EntryCount {
+				values[pageIndex] = slices.DeleteFunc(values[pageIndex], laterKeys.Contains)
+			}
+		}
 	}
 	for pageIndex := range values {
 		if len(values[pageIndex]) == set.descriptors[pageIndex].EntryCount && set.store(pageIndex, record.NewPage(values[pageIndex]), s.config.Intern) == nil {

@@ -105,3 +105,28 @@ func TestPinKeepsTheTrueRevocationsOfAStateWithoutGenerations(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "M2", violation)
 }
+
+func TestUndoingAPinRestoresTheAmendments(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		f := newTestFleet(t)
+		n, earlierKey, laterKey := f.addNode(f.genesis), record.DeviceKey{1}, record.DeviceKey{2}
+		second, secondRotation := sealOrders(f.genesis)
+		third, thirdRotation := second.Rotate(credentials.RotationOptions{Draft: record.RotationDraft{RevokedDevices: []record.DeviceKey{earlierKey}}})
+		adoptedID := signOrders(f.genesis, 1)[0].ID
+		for _, file := range []*record.File{secondRotation, second.Revoke(earlierKey), thirdRotation, third.Revoke(laterKey), third.Adopt(adoptedID)} {
+			n.publish(file)
+		}
+		for _, pinned := range []*credentials.Network{rotateKeys(f.genesis, 1, "false"), third} {
+			f.expectError(n.Pin(f.Now(), pinned.Chain), nil)
+			if f.waitUntil("the pin", n.IsSaved); isRestarted {
+				n.restart()
+			}
+			if expected := pinned == third; n.IsRevoked(earlierKey) != expected || n.IsRevoked(laterKey) != expected || n.isAdopted(adoptedID) != expected {
+				t.Fatalf("restarted %v: revoked devices %v and adoption %v, expected all in force: %v", isRestarted, n.Status().RevokedDevices, n.isAdopted(adoptedID), expected)
+			}
+		}
+		late := f.addNode(f.genesis)
+		late.connect(n)
+		f.waitUntil("both revocations", func() bool { return late.IsRevoked(earlierKey) && late.IsRevoked(laterKey) })
+	}
+}

@@ -239,6 +239,7 @@ func (s *Synchronizer) adoptSavedChain() {
 	}
 	s.config.Logger.Info("administrator generation changed", "generation", s.chain.Generation(), "head_hash", s.chain.HeadHash())
 	s.endAmendments(forkGeneration)
+	s.restoreAmendments()
 	for l, state := range s.links.All() {
 		// A link never learns of another branch: its head cannot move back, and the remote peer
 		// would check this peer's earlier offers against the new branch.

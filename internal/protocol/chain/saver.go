@@ -18,6 +18,8 @@ const (
 	// provisionalStateName holds the generation of backdatingCheckedChain.
 	provisionalStateName = "backdated-provisional"
 	pageStatePrefix      = "pages-"
+
+	abandonedAmendmentsStateName = "abandoned-amendments"
 )
 
 // AbandonedStateName names the state whose write may change the result of ListAbandonedOrders.

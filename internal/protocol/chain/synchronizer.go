@@ -144,6 +144,7 @@ type Synchronizer struct {
 	comparison                comparison
 	forks                     forkState
 	abandoned                 []abandonedBranch
+	abandonedAmendments       []abandonedAmendments
 	unexaminedOrders          []record.OrderID // of the branch that is being left
 	backdated                 record.Page      // IDs; see recordBackdatedOrders
 	backdatingCheckedChain    *record.Chain    // nil unless later rotations await HandleClocksAgreed
@@ -223,6 +224,8 @@ func New(now time.Duration, config Config) *Synchronizer {
 	s.loadForkState()
 	s.loadAbandonedBranches()
 	s.loadAmendments()
+	s.loadAbandonedAmendments()
+	s.restoreAmendments()
 	s.loadWitnessRoundTrip()
 	s.loadProvisionalGeneration()
 	s.loadSets()

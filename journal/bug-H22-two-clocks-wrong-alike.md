@@ -14,4 +14,9 @@
 
 **Cost.** One more time request after a start or a catch-up. If no second witness answers, orders that can expire wait 10 to 20 s, once in each round.
 
-**Limits.** Two wrong clocks against two right ones give `expiry_unknown`, as in [K11](bug-K11-expiry-without-clocks.md). If no third clock answers, the two still decide. They also do for a live order that they call valid.
+**Limits.** Two slow clocks, one of them the station's, against two right ones give `expiry_unknown`, as in [K11](bug-K11-expiry-without-clocks.md). If no third clock answers, the two still decide. They also do for a live order that they call valid.
+
+## Why it stays open
+
+Proof: the station and one witness say that an order has expired, and two witnesses say that it has not. Either the first two are fast and the order must run, or the others are slow
+and it must not ([Z26](bug-Z26-tie-runs-expired-order.md)). The readings are the same, so the station takes the reported skip. The case "fast in a tie" is the expected failure.

@@ -1,11 +1,13 @@
 package peer
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 )
 
 // The station and one witness are wrong alike, as after a power cut at their site. That witness answers first.
@@ -43,10 +45,34 @@ func TestTwoClocksThatAreWrongAlikeDecideNoExpiry(t *testing.T) {
 		station.setWitnesses(witnesses...)
 		f.restart(station, witnesses[0])
 		f.settle()
+		var violation error
 		expiries := [2]eligibility.Expiry{station.assessOrder(expired.ID).Expiry, station.assessOrder(valid.ID).Expiry}
 		if actions := slices.Sorted(slices.Values(station.actuator.actions)); expiries != test.expected || !slices.Equal(actions, test.actions) {
-			t.Errorf("%s: expiries %v and actions %q, expected %v and %q", name, expiries, actions, test.expected, test.actions)
+			violation = fmt.Errorf("%s: expiries %v and actions %q, expected %v and %q", name, expiries, actions, test.expected, test.actions)
 		}
+		if name == "fast in a tie" {
+			knownbug.ExpectFailure(t, "H22", violation)
+		} else if violation != nil {
+			t.Error(violation)
+		}
+	}
+}
+
+func TestStationWithARightClockRunsNoExpiredOrderInATie(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	f.LossRate = 0
+	witnesses := f.addClockedWitnesses(0, -10*time.Minute, -10*time.Minute)
+	station := f.addClockedStation(0, witnesses...)
+	f.settle()
+	setOffline(true, station)
+	f.publishAt(f.newExpiringOrder("expired", 10*time.Second), witnesses[0])
+	f.publishAt(f.newExpiringOrder("valid", time.Hour), witnesses[0])
+	f.Run(3 * time.Minute)
+	setOffline(false, station)
+	f.restart(station, witnesses...)
+	if f.settle(); !slices.Equal(station.actuator.actions, []string{"valid"}) {
+		t.Errorf("actions %q, expected only the valid order", station.actuator.actions)
 	}
 }
 

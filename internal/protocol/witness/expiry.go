@@ -68,7 +68,7 @@ func (s *Service) EstimateWallTime(now time.Duration) (unixMilliseconds int64, i
 }
 
 // AssessExpiry says whether most of the clocks of the device and its witnesses, and at least two, have reached
-// entry.ExpiresAt, or that they are still awaited.
+// entry.ExpiresAt, or that they are still awaited. Half suffice if the device's own clock is among them.
 func (s *Service) AssessExpiry(now time.Duration, entry *orderset.Entry) (expiry eligibility.Expiry, isAwaited bool) {
 	if entry.ExpiresAt == 0 || s.config.WallClock == nil {
 		return eligibility.ExpiryNotReached, false
@@ -80,7 +80,7 @@ func (s *Service) AssessExpiry(now time.Duration, entry *orderset.Entry) (expiry
 	}
 	reachedCount, isReached := s.countClocks(now, now, func(wallTime int64) bool { return wallTime >= entry.ExpiresAt })
 	switch clockCount := c.countSetClocks(c.samples); {
-	case isReached:
+	case isReached, reachedCount >= 2 && 2*reachedCount == clockCount && s.readWallClock(now) >= entry.ExpiresAt:
 		return eligibility.ExpiryReached, false
 	case isMajority(clockCount-reachedCount, clockCount):
 		return eligibility.ExpiryNotReached, false

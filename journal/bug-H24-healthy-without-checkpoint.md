@@ -8,6 +8,7 @@
 
 **Fix.** The problem `not_current` starts when that age, or the uptime without any checkpoint, exceeds a minute. `doctor` and the dashboard keep their own warnings.
 
-**Test.** `TestPeerWithoutARecentCheckpointIsNotHealthy`. The promise check does not require this problem to end with the peer's own faults, since it follows those of the witnesses.
+**Test.** `TestPeerWithoutARecentCheckpointIsNotHealthy`. A second reader saw it fail without the fix, and replaced the promise check's exemption of this problem by `checkNotCurrent`.
+`TestStationsWithoutWitnessesReportNotCurrent` fails that rule with a build that never reports the problem, and with one that reports it after 20 s.
 
 **Cost.** A station is unhealthy during a long outage of its witnesses, or a catch-up whose headers take over a minute.

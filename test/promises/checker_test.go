@@ -153,6 +153,7 @@ func checkHistory(events []event) verdict {
 	}
 	c.checkDeadlines()
 	c.checkConfirmations()
+	c.checkNotCurrent(events)
 	// These rules need the whole histories of the other peers.
 	for _, observed := range events {
 		if observed.Kind == kindStatus {

@@ -59,6 +59,28 @@ func TestStatusFollowsLongFaultsOnIntactDisks(t *testing.T) {
 	})
 }
 
+// Two stations keep each other as neighbors while every witness is down for longer than notCurrentDelay.
+func TestStationsWithoutWitnessesReportNotCurrent(t *testing.T) {
+	checkTimeline(t, 2, func(r *run, _ *rand.Rand) {
+		station, witnesses := r.peers[3], r.peers[:witnessCount]
+		station.restartProcess(syscall.SIGTERM, 0, func() { station.pinNeighbor(r.peers[4]) })
+		r.waitForEqualLogs()
+		for _, witness := range witnesses {
+			witness.recordEvent(event{Kind: kindOffline, Detail: "kill"})
+			witness.stopProcess(syscall.SIGKILL)
+		}
+		sleepFor(r.ctx, notCurrentDelay+3*statusInterval)
+		r.waitUntil("the station reports "+problemNotCurrent, liveDeadline, func() bool {
+			status, _ := station.getStatus(r.ctx)
+			return slices.Contains(status.Problems, problem{problemNotCurrent})
+		})
+		for _, witness := range witnesses {
+			witness.startProcess()
+			witness.recordEvent(event{Kind: kindOnline})
+		}
+	})
+}
+
 // A station returns behind one neighbor, whose copy of the current setpoint is damaged.
 func TestNeighborWithDamagedSuccessorCausesNoStaleAction(t *testing.T) {
 	checkTimeline(t, 1, func(r *run, random *rand.Rand) {

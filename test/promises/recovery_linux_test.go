@@ -6,6 +6,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 )
 
 // checkTimeline runs timeline without random faults, on the witnesses and stationCount further peers, and checks its history.
@@ -47,31 +49,42 @@ func checkOnlyEntryIsRecovered(t *testing.T, station *peer) {
 	}
 }
 
-// The slow peers lose their disks and need a minute or more for the backlog, while new orders are published.
+// The slow peers lose their disks and fetch a backlog, while new orders are published.
+// With -slow-peers, the backlog takes a minute or more, and a missed deadline fails the test.
 func TestRecoveringSlowPeersGetNewCommands(t *testing.T) {
-	if *slowPeerCount == 0 {
-		t.Skip("-slow-peers is not set")
+	if *slowPeerCount > 0 {
+		checkSeeds(t, func(r *run, random *rand.Rand) { r.recoverSlowPeers(random, 80, liveDeadline, *orderInterval) })
+		return
 	}
-	const backlogOrderCount = 80
-	checkSeeds(t, func(r *run, random *rand.Rand) {
-		r.startNetwork()
-		stations := r.peers[r.peerCount-r.slowPeerCount:]
-		for _, station := range stations {
-			station.recordEvent(event{Kind: kindOffline, Detail: "empty disk"})
-			station.stopProcess(syscall.SIGKILL)
-			station.removeStore()
-		}
-		for range backlogOrderCount {
-			r.publishOrder(random, r.issueOrder(random))
-		}
-		sleepFor(r.ctx, liveDeadline)
-		for _, station := range stations {
-			station.startProcess()
-			station.recordEvent(event{Kind: kindOnline})
-		}
-		r.repeatAction(random, *orderInterval, func(random *rand.Rand) { r.publishOrder(random, r.issueOrder(random)) })
-		r.recordFinalState()
+	t.Parallel()
+	slowRun := &run{executable: prepareExecutable(t), peerCount: witnessCount + 2, slowPeerCount: 2, duration: 12 * time.Second}
+	slowRun.filterVerdict = func(result *verdict) {
+		knownbug.AllowFailure(t, "K50", result.extractViolations(ruleDeadline, ruleArrival))
+	}
+	checkRun(t, slowRun, *firstSeed, func(r *run, random *rand.Rand) {
+		r.recoverSlowPeers(random, 10, 5*time.Second, 3*time.Second, makeNewCommand)
 	})
+}
+
+// recoverSlowPeers applies overrides to the orders that it publishes during the recovery, one in each interval.
+func (r *run) recoverSlowPeers(random *rand.Rand, backlogOrderCount int, backlogAge, interval time.Duration, overrides ...func(*entry)) {
+	r.startNetwork()
+	stations := r.peers[r.peerCount-r.slowPeerCount:]
+	for _, station := range stations {
+		station.recordEvent(event{Kind: kindOffline, Detail: "empty disk"})
+		station.stopProcess(syscall.SIGKILL)
+		station.removeStore()
+	}
+	for range backlogOrderCount {
+		r.publishOrder(random, r.issueOrder(random))
+	}
+	sleepFor(r.ctx, backlogAge)
+	for _, station := range stations {
+		station.startProcess()
+		station.recordEvent(event{Kind: kindOnline})
+	}
+	r.repeatAction(random, interval, func(random *rand.Rand) { r.publishOrder(random, r.issueOrder(random, overrides...)) })
+	r.recordFinalState()
 }
 
 // A station delivers an order that misses a seal, loses its disk, and synchronizes before the supplement

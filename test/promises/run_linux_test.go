@@ -45,7 +45,7 @@ const (
 
 // TestMain raises the default of -parallel on small machines, because the timelines mostly wait.
 func TestMain(m *testing.M) {
-	const minParallelCount = 8
+	const minParallelCount = 10
 	if err := flag.Set("test.parallel", fmt.Sprint(max(runtime.GOMAXPROCS(0), minParallelCount))); err != nil {
 		panic(err)
 	}

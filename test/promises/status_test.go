@@ -7,10 +7,9 @@ import (
 
 const problemDiskWriteFailed = "disk_write_failed"
 
-// isTransient reports whether a problem must end by itself once all faults have. The others need an operator,
-// except not_current, which follows the witnesses' faults instead of the peer's own.
+// isTransient reports whether a problem must end by itself once all faults have. The others need an operator.
 func (p problem) isTransient() bool {
-	return !slices.Contains([]string{"command_skipped", "order_reversed", "unsealed_orders", "successor_overdue", "not_current"}, p.Code)
+	return !slices.Contains([]string{"command_skipped", "order_reversed", "unsealed_orders", "successor_overdue"}, p.Code)
 }
 
 // countDueOrders counts the orders that source had liveDeadline before a status was requested, and that no seal omits.
@@ -50,7 +49,8 @@ func (c *checker) checkHealth(observed event, disk *diskHistory) {
 		}
 		start := observed.RequestedAt - timeout
 		isExplained := c.peers[disk.peer].isRevoked || status.Recovering && !c.canReachWitnesses(disk.peer, start, observed.Time)
-		if reported.isTransient() && disk.isOnline(start, observed.Time) && !isExplained {
+		// checkNotCurrent judges the problem that also follows the faults of the witnesses.
+		if reported.isTransient() && reported.Code != problemNotCurrent && disk.isOnline(start, observed.Time) && !isExplained {
 			c.reportViolation(ruleHealthy, observed, "reports %s after %s without a fault", reported.Code, timeout)
 		}
 	}

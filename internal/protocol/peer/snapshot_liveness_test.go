@@ -4,6 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/internal/protocol/witness"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -53,4 +58,33 @@ func TestSpareReplacesTheUnfinishedAnswerOfAWitness(t *testing.T) {
 	station.filterIncoming = nil
 	f.Run(2 * time.Minute)
 	f.requireActions(station, "close")
+}
+
+// Regression: after one witness had confirmed that a command was old, its inquiry stayed open for the other listings,
+// and the later orders of its subject waited until that timed out.
+func TestCommandThatIsConfirmedAsOldAwaitsNoFurtherWitness(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		f := newTestFleet(t, seed)
+		witnesses, station := f.addRelays(0)[:2], f.addStation(cellularClass)
+		oldest := f.newCommand(0)
+		f.publishAt(oldest, witnesses...)
+		for range 30 { // They fill the first page.
+			f.Run(time.Millisecond)
+			f.publishAt(f.newCommand(0), witnesses...)
+		}
+		f.Run(10 * time.Second)
+		witnesses[1].filterIncoming = func(_ *link.Link, kind wire.Kind, body []byte) bool {
+			request, _ := witness.DecodeListingRequest(body)
+			return kind != witness.KindInquiry && (kind != witness.KindListingRequest || request.Below == orderset.MaxPrecedence)
+		}
+		station.setWitnesses(witnesses...)
+		f.restore(station, nil)
+		f.Run(15 * time.Second)
+		assessment := station.assessOrder(oldest.ID)
+		if assessment.Hold != eligibility.HoldNone || assessment.History != eligibility.HistoryRecovered || station.witnesses.HasInquiry(oldest.ID) {
+			t.Errorf("seed %d: assessment %+v, expected a recovered command without a hold or an inquiry", seed, assessment)
+		}
+		f.requireActions(station)
+	}
 }

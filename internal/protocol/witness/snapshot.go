@@ -243,6 +243,8 @@ func (s *snapshot) consultAnswers(entry *orderset.Entry, isHeaderKnown func(uint
 		return hasDating(DatingBefore)(a) || a.listsSuccessor(entry, func(listed *ListedOrder) bool { return listed.Dating == DatingBefore })
 	}
 	switch {
+	case entry.OneShot && s.isListedAsOld(entry.Precedence()): // No further answer can overrule that, and a command has no successor.
+		return eligibility.HistoryRecovered, eligibility.HoldNone
 	case slices.ContainsFunc(s.answers, provesOld):
 		return eligibility.HistoryRecovered, hold
 	case hold != eligibility.HoldNone || s.hasQuorum(q, provesNew):

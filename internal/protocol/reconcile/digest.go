@@ -198,10 +198,10 @@ func (r *Reconciler) sendDueDigests(now time.Duration) {
 		r.notifyAt = wire.Never
 	}
 	for _, p := range r.partners.All() {
-		switch {
-		case p.isFinalDue && p.comparison == nil && !isFetching:
-			r.finishExchange(now, p)
-		case isNotifying && p.sentCount != r.orderSet.Count() && r.mayLackHeldOrders(p):
+		if p.isFinalDue && p.comparison == nil && !isFetching {
+			r.finishExchange(now, p) // It does not answer a final digest, so the notification may still be due.
+		}
+		if isNotifying && p.sentCount != r.orderSet.Count() && r.mayLackHeldOrders(p) {
 			r.sendDigest(now, p, StageProbe)
 		}
 	}

@@ -1,10 +1,12 @@
 package simulator
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 )
 
 func TestIdleMeteredPeersStayWithinTheirBudgets(t *testing.T) {
@@ -46,17 +48,37 @@ func TestIdleMeteredPeersStayWithinTheirBudgets(t *testing.T) {
 // Regression: the jitter of NB-IoT outlasted the timeout of a request for a lost tick, and each further round cost more.
 func TestIdleNarrowbandPeersStayWithinTheirBudget(t *testing.T) {
 	t.Parallel()
+	if err := checkNarrowbandBudget(t, 0); err != nil {
+		t.Error(err)
+	}
+}
+
+// The mean use is within 2% of the budget, which is about the spread between seeds.
+func TestIdleNarrowbandPeersStayWithinTheirBudgetOnOtherSeeds(t *testing.T) {
+	t.Parallel()
+	if testing.Short() {
+		t.Skip("simulates 4 hours")
+	}
+	var violation error
+	for seed := range int64(4) {
+		violation = errors.Join(violation, checkNarrowbandBudget(t, 1+seed))
+	}
+	knownbug.AllowFailure(t, "N25", violation)
+}
+
+func checkNarrowbandBudget(t *testing.T, seed int64) error {
 	description, wired := scenario.New("idle", 3600), scenario.NewLink(20000, 50000, 5)
 	narrowband, bootstrap := scenario.NewGroup("nb_iot", 24, scenario.NewLink(20, 25, 800)), scenario.NewGroup("bootstrap", 4, wired)
 	narrowband.Link.JitterMilliseconds, narrowband.Link.QueueMilliseconds, narrowband.NATTimeoutSeconds = 1500, 8000, 150
 	narrowband.NAT, narrowband.NATSymmetric, narrowband.Metered, narrowband.LossBeforeNAT = true, true, true, true
 	bootstrap.SeedCount = bootstrap.Count
-	description.Loss = scenario.NewLoss(20)
+	description.Seed, description.Loss = seed, scenario.NewLoss(20)
 	description.Groups = []scenario.Group{narrowband, bootstrap, scenario.NewGroup("wired", 16, wired)}
 	description.Events = []scenario.Event{scenario.NewPublishEvent(600, "wired", 0.05, scenario.NewStream(3, 128))}
 	result := finishRun(t, newSimulation(t, description, Options{}))
 	requirePass(t, result)
 	if monthlyBytes := result.Groups[0].MonthlyBytes; monthlyBytes > 40e6 {
-		t.Errorf("nb_iot uses %d bytes a month, limit 40 MB", monthlyBytes)
+		return fmt.Errorf("seed %d: nb_iot uses %d bytes a month, limit 40 MB", seed, monthlyBytes)
 	}
+	return nil
 }

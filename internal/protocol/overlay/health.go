@@ -152,8 +152,10 @@ func (o *Overlay) probeNeighbors(now time.Duration) {
 	}
 	h.stage, h.probedAllAt, h.checkAt = stageProbedAll, now, now+max(2*time.Second, 6*o.roundTrip)
 	for l, state := range o.links.All() {
-		// The many inbound links of a public relay are tested when their slots are needed.
-		if (state.role != roleInbound || o.admission.limit <= maxTranslatedInboundCount) && now-l.LastHeard() > probeInterval/4 {
+		// The many inbound links of a public relay are tested when their slots are needed. An inbound visit, such as
+		// the standby link of a metered peer, is no source of orders.
+		isExempt := state.role == roleInboundVisit || state.role == roleInbound && o.admission.limit > maxTranslatedInboundCount
+		if !isExempt && now-l.LastHeard() > probeInterval/4 {
 			l.Probe()
 		}
 	}

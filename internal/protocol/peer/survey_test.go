@@ -3,6 +3,7 @@ package peer
 import (
 	"errors"
 	"flag"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -116,29 +118,46 @@ func TestLeavesCarryTheReceiptOfARelayAmongDroppers(t *testing.T) {
 func TestLeavesAmongDroppersSpendUnderTwoKilobytes(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(*surveySeedCount) {
-		f := newTestFleet(t, seed)
-		operator := f.addOperator(wiredClass)
-		droppers, honest := f.addPeers(8, wiredClass, operator), f.addPeers(2, wiredClass, operator)
-		leaves := append(f.addPeers(4, meteredClass, append(honest, droppers...)...), f.addPeer(meteredClass, operator, honest[0]))
-		f.settle()
-		for _, p := range droppers {
-			p.filterOutgoing = func(_ *link.Link, message *link.Message) bool {
-				return message.Kind != survey.KindReceipts && message.Kind != transfer.KindOffer && !carriesData(message.Kind)
-			}
-		}
-		var order credentials.Order
-		for range 4 {
-			order = f.broadcastOrder()
-			f.Run(5 * time.Second)
-		}
-		f.addPeer(wiredClass) // It has no link, so the survey runs to its end.
-		requireStored(t, f.runSurvey(operator, order), leaves...)
-		for _, p := range leaves {
-			if wireBytes := p.Status(f.Now()).Surveys.WireBytes; wireBytes >= 2000 {
-				t.Errorf("seed %d: leaf %d spent %d bytes, expected under 2000", seed, p.getSerial(), wireBytes)
-			}
+		if err := checkSurveyCostAmongDroppers(t, seed); err != nil {
+			t.Error(err)
 		}
 	}
+}
+
+// A leaf that was the first to give a relay one of the last two orders forwards the survey.
+func TestLeafThatWasFirstWithAnOrderSpendsUnderTwoKilobytes(t *testing.T) {
+	t.Parallel()
+	var violation error
+	for seed := range uint64(16) {
+		violation = errors.Join(violation, checkSurveyCostAmongDroppers(t, 4+seed))
+	}
+	knownbug.ExpectFailure(t, "N23", violation)
+}
+
+func checkSurveyCostAmongDroppers(t *testing.T, seed uint64) (violation error) {
+	f := newTestFleet(t, seed)
+	operator := f.addOperator(wiredClass)
+	droppers, honest := f.addPeers(8, wiredClass, operator), f.addPeers(2, wiredClass, operator)
+	leaves := append(f.addPeers(4, meteredClass, append(honest, droppers...)...), f.addPeer(meteredClass, operator, honest[0]))
+	f.settle()
+	for _, p := range droppers {
+		p.filterOutgoing = func(_ *link.Link, message *link.Message) bool {
+			return message.Kind != survey.KindReceipts && message.Kind != transfer.KindOffer && !carriesData(message.Kind)
+		}
+	}
+	var order credentials.Order
+	for range 4 {
+		order = f.broadcastOrder()
+		f.Run(5 * time.Second)
+	}
+	f.addPeer(wiredClass) // It has no link, so the survey runs to its end.
+	requireStored(t, f.runSurvey(operator, order), leaves...)
+	for _, p := range leaves {
+		if wireBytes := p.Status(f.Now()).Surveys.WireBytes; wireBytes >= 2000 {
+			violation = errors.Join(violation, fmt.Errorf("seed %d: leaf %d spent %d bytes, expected under 2000", seed, p.getSerial(), wireBytes))
+		}
+	}
+	return violation
 }
 
 // The queued messages stand for the responses to a neighbor that keeps requesting old orders.

@@ -9,8 +9,7 @@
 - **Cost.** A hostile relay that subscribes drew 5.4 MB from a leaf with a log of 2.1 MB in 21 minutes (simulated). It could draw that quota before, as a leaf.
 - **Review.** An independent tester (a model) of the transport fixes judged those two tests weaker against a hostile relay than the one at f9d45ab. The limit of 100 KiB holds only because the test
   filters out a subscription that any relay can send, and the subscriber's limit is 6 MiB. Neither test reconnects or requests large envelopes, so that is not the worst case.
-- **Unexplained.** In 1 of 59 restarts of both peers on real processes, on a busy machine, the station still had 17 of 20 orders after 150 s. That run left no trace.
-  One guess is that `sendDueDigests` drops a notification that falls due together with `finishExchange`, but no test has produced that state.
+- **A further stall.** In 1 of 59 restarts of both peers on real processes, on a busy machine, the station still had 17 of 20 orders after 150 s. See [N22](bug-N22-notification-lost-after-final-digest.md).
 - **Open.** `TestSubscribedRelayCannotMakeLeafUploadOldBodies` restores the original case as an expected failure.
 
 ## Why it stays open

@@ -26,7 +26,7 @@ nor in `eclipse`, `missed-rotations` or `partition-churn` with all witnesses kil
 
 - In 16 of the 93, every late order was in the log in time, and in 19 some were, against 1 before. That count rose from 0 to 12 of 300 seeds between ec94401 and a7aaaf6.
   In 12 of the 19, the late order was issued within 2.5 s after a start on an empty or old disk. By reading, the cause is b514fff: such a command used to be skipped and reported at once.
-  It now waits for an inquiry that may show it to be new, and later orders wait with it.
+  It now waits for an inquiry that may show it to be new, and later orders wait with it. [N21](bug-N21-slow-stations-hold-logged-orders.md) has the traces.
 - The other 77 compare with 56, a difference of about two standard deviations. A UHF peer sends 8% more, mostly for its counter. Without the updates of that counter, as many seeds failed.
   Builds in between showed no single cause.
 

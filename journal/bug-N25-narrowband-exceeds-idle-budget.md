@@ -1,0 +1,12 @@
+# N25: idle NB-IoT peers exceed 40 MB a month
+
+- **Found by** running `TestIdleNarrowbandPeersStayWithinTheirBudget` on 12 seeds. All figures are simulated.
+- **Symptom.** f9d45ab uses 38.5 to 40.0 MB on 11 seeds, and 42.5 MB on one. 1c2bbce uses 38.3 to 39.7 MB on 10, 40.3 MB on seed 4, and 49.4 MB on seed 9.
+- **Cause of seed 9.** One witness tested all its neighbors every 20 s for the whole hour. That test included inbound visits, so it probed the standby links of most metered peers. Why that witness kept testing was not traced.
+- **Fix.** The test leaves out inbound visits, which are no source of orders. Seed 9 then uses 40.6 MB.
+- **Tests.** `TestSearchForNeighborsProbesNoInboundVisit` fails without the fix. `TestIdleNarrowbandPeersStayWithinTheirBudgetOnOtherSeeds` is the expected failure of the rest.
+
+## Why it stays open
+
+Failed attempt: the fix removes the one large excess, but seeds 4 and 9 remain up to 2% above the budget. The usual use is about 39 MB, as at f9d45ab, and is mostly ticks, their repetitions and keep-alives.
+Sending fewer of those was not tried, since they decide how soon a station notices that it is cut off.

@@ -14,7 +14,8 @@
 | 1c2bbce, which asks more witnesses | 90 | 15 |
 | c99970a with the fix | 101 | 28 |
 
-**The fix shows no gain in these totals.** Any change of timing moves the misses to other seeds, and the last row has 8 other commits too. On the first 218 seeds, c99970a alone failed 24 times, and with the fix 24 of 226 did.
+**The fix shows no gain in these totals.** At 1c2bbce it cures seeds 70853 and 71080, but the last row has 8 other commits too, and any change of timing moves the misses to other seeds.
+Of the first 268 seeds, c99970a fails 30 with and without the fix, 9 of them with an order that was in the log in time. 1c2bbce fails 19, with 1. Whether those commits or chance caused that was not determined.
 
 ## The waits that stay
 

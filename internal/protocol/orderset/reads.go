@@ -3,6 +3,8 @@ package orderset
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/record"
@@ -99,7 +101,7 @@ func (l *OrderSet) checkRead(result ReadResult) ReadResult {
 	case errors.Is(err, ErrPruned):
 		l.MarkPruned([]record.OrderID{id})
 	case errors.Is(err, ErrAbandonedBranch):
-		l.DropAbandoned([]record.OrderID{id})
+		l.DropAbandoned(append(slices.Collect(maps.Keys(l.abandoned)), id))
 	case l.IsStored(id):
 		l.config.Logger.Error("stored order is unreadable and will be fetched again", "order_id", id, "error", err)
 		l.markDamaged([]record.OrderID{id}, true)

@@ -19,7 +19,7 @@ Accepting it from witnesses was rejected without being built: one misled witness
 **Cost.** Such a rotation needs one more record with M signatures.
 
 **Second fix.** Any two thresholds of a generation share a key. So `sign` records each revocation, and refuses a later rotation that omits it, whichever peer drafted that.
-The script `rotation_omits_signed_revocation` fails without it. It costs a file beside each key, and a new draft.
+The script `rotation_omits_signed_revocation` fails without it. It costs a file beside each key, and a new draft. A tester noted that one `sign` call still accepted both records; it now refuses them.
 
 ## Why it stays open
 

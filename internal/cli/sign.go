@@ -134,7 +134,7 @@ func signDocuments(command *cobra.Command, chain *record.Chain, documents []docu
 		history = locateHistories(command.ErrOrStderr(), options.keyPath, publicKey)
 	}
 	if successor != nil {
-		if err := cmp.Or(history.Check(successor), history.CheckRevocations(successor)); err != nil {
+		if err := cmp.Or(history.Check(successor), history.CheckRevocations(successor), checkCarriedOver(revocations, successor)); err != nil {
 			return suggestAbandoning(err, options)
 		}
 	}
@@ -198,6 +198,18 @@ func findSuccessor(chain *record.Chain, items []recordItem, key record.PublicKey
 		successor = item.file
 	}
 	return successor, nil
+}
+
+// checkCarriedOver covers the revocations of the same call, which are not in the key's history yet.
+func checkCarriedOver(revocations []recordItem, successor *record.File) error {
+	for _, item := range revocations {
+		for _, device := range item.file.Amendment().RevokedDevices {
+			if !ceremony.ListsRevokedDevice(successor, device) {
+				return fmt.Errorf("%s revokes device key %s, which the rotation omits; sign and publish the revocation first, and draft the rotation again", item.path, device)
+			}
+		}
+	}
+	return nil
 }
 
 func suggestAbandoning(err error, options *signOptions) error {

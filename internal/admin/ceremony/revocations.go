@@ -48,14 +48,18 @@ func removeRevocation(entries []signedRevocation, id record.Hash) []signedRevoca
 	return slices.DeleteFunc(entries, func(entry signedRevocation) bool { return entry.ID == id })
 }
 
+// ListsRevokedDevice reports whether rotation carries over the revocation of device.
+func ListsRevokedDevice(rotation *record.File, device record.DeviceKey) bool {
+	return slices.ContainsFunc(rotation.Pages()[record.SetRevokedDevices], func(page record.Page) bool { return page.Contains(device) })
+}
+
 // CheckRevocations returns an OmittedRevocationError unless rotation carries over all that the key has signed in the outgoing generation.
 func (h Histories) CheckRevocations(rotation *record.File) error {
-	pages := rotation.Pages()[record.SetRevokedDevices]
 	return h.applyToEach(func(history History) error {
 		entries, err := readEntries[signedRevocation](history.getRevocationsPath())
 		for _, entry := range entries {
 			for _, device := range entry.Devices {
-				if entry.Generation == rotation.Rotation().Parent && !slices.ContainsFunc(pages, func(page record.Page) bool { return page.Contains(device) }) {
+				if entry.Generation == rotation.Rotation().Parent && !ListsRevokedDevice(rotation, device) {
 					return &OmittedRevocationError{entry.ID, device}
 				}
 			}

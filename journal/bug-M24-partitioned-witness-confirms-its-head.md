@@ -12,5 +12,6 @@ Their silence alone would show too late, since keep-alives are 28 s or more apar
 real processes started within 0.3 s of their earlier times.
 
 But `TestSlowLinkSchedulesAreSafeAndDelayNoSmallOrder` failed at two seeds that pass without the change: a small order was 6.3 s late on NB-IoT (seed 7), and a station
-skipped a command (seed 20). The causes were not traced, and the change was reverted. By design, it adds up to two round trips to a start, and 10 s while the witness has
+skipped a command (seed 20). The causes were not traced. Of the seeds 101 to 172, 10 missed a deadline with the change and 6 without it, and none skipped. The change was reverted.
+By design, it adds up to two round trips to a start, and 10 s while the witness has
 no link to another one. Two witnesses in the same partition would still confirm each other.

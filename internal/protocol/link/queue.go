@@ -177,6 +177,7 @@ func (e *Endpoint) recordArrival(now time.Duration, size int) {
 		}
 	}
 	if t.lastAt = now; t.closeCount >= closePacketCount-1 && m.isFaded() {
+		m.mayBeTooLow = true
 		e.requestTrain(max(now, m.finishedAt+m.holdoff), m)
 	}
 	e.recordLowerBound(now, m, t.addPacket(now, size), minRaiseRatio)
@@ -216,7 +217,10 @@ func (e *Endpoint) requestVerification(now time.Duration, m *rateMeter) {
 	if m.isVerified && now-m.verifiedAt >= minFadeCheck {
 		e.startVerification(m)
 		e.requestTrain(now, m)
+	} else if !m.isVerified && m.refutationCount >= maxRefutationCount {
+		e.requestTrain(now, m)
 	}
+	m.hasOverloadEvidence = true
 }
 
 // recordUplinkDelay takes the queueing delay of an acknowledged packet. The queue that an earlier, higher rate has
@@ -338,6 +342,7 @@ func (e *Endpoint) handleFade(now time.Duration, m *rateMeter, rate Rate, queueD
 func (e *Endpoint) lowerRate(now time.Duration, m *rateMeter, rate Rate, queueDelay time.Duration) {
 	m.queue.loweredAt, m.queue.confirmAt, m.queue.confirmedDelay, m.queue.delayedCount = now, wire.Never, queueDelay, 0
 	m.train, m.trainAt, m.peak, m.hasSample = nil, now+queueDelay, max(m.peak, m.rate), true
+	m.mayBeTooLow = true
 	e.access.wakeAt(m.trainAt)
 	e.setRate(now, m, rate)
 }

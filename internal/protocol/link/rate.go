@@ -73,6 +73,11 @@ type rateMeter struct {
 	lowerBound      Rate // the highest rate seen since the verification began; equal to rate after it
 	hasSample       bool // a train of full length has contributed to lowerBound
 	refutationCount int
+	// hasOverloadEvidence says that more than a train without a sample speaks against an unverified rate.
+	hasOverloadEvidence bool
+	// mayBeTooLow says that since the last train, a queue has lowered the rate or packets have arrived too fast for it.
+	// Otherwise the trains of a faded link wait while it is busy.
+	mayBeTooLow bool
 
 	train                        *train
 	trainAt, finishedAt, holdoff time.Duration
@@ -166,6 +171,7 @@ func (e *Endpoint) startVerification(m *rateMeter) {
 		l.path.trainCounts[m.direction] = 0
 	}
 	m.isVerified, m.hasSample, m.lowerBound, m.refutationCount, m.holdoff = false, false, 0, 0, minTrainHoldoff
+	m.hasOverloadEvidence = false
 }
 
 // requestTrain schedules a train for startAt, unless one is due earlier.
@@ -255,7 +261,7 @@ func (e *Endpoint) advanceRateMeasurement(now time.Duration, m *rateMeter) {
 	if m.direction == directionUp && e.postponeForReservation(now) {
 		return
 	}
-	if m.isVerified && m.hasSample && !m.isFaded() && m.queue.loweredAt <= m.finishedAt && a.isBusy(now) {
+	if m.isVerified && m.hasSample && (!m.isFaded() || !m.mayBeTooLow) && m.queue.loweredAt <= m.finishedAt && a.isBusy(now) {
 		m.trainAt = now + e.addJitter(verificationDelay)
 		a.wakeAt(m.trainAt)
 		return
@@ -314,13 +320,15 @@ func (e *Endpoint) evaluateTrain(now time.Duration, m *rateMeter, t *train) {
 	e.recordLowerBound(now, m, rate, minRaiseRatio)
 	if len(t.observations) > 0 && t.packetCount > 0 && reported < partnerLimitShare*m.getPartnerRate(t.link) {
 		m.refutationCount++
+		// A short queue drops most of an uplink train at any rate, and an idle uplink has no other lower bound.
+		m.hasOverloadEvidence = m.hasOverloadEvidence || reported > 0 || m.direction == directionDown || !m.hasFirstGuess()
 	}
-	if !m.isVerified && (m.refutationCount >= maxRefutationCount || !m.hasFirstGuess() && rate > 0) {
+	if !m.isVerified && (m.refutationCount >= maxRefutationCount && m.hasOverloadEvidence || !m.hasFirstGuess() && rate > 0) {
 		e.setRate(now, m, m.lowerBound)
 	}
 	t.link.path.trainCounts[m.direction]++
 	m.recordPartner(t.link, m.scorePartner(t.link))
-	m.train, m.peak = nil, max(m.lowerBound, peakDecay*m.peak)
+	m.train, m.peak, m.mayBeTooLow = nil, max(m.lowerBound, peakDecay*m.peak), false
 	e.scheduleNextTrain(now, m)
 }
 

@@ -48,9 +48,32 @@ func (t *Transfer) handleSubscription(now time.Duration, n *neighbor, body []byt
 		if !n.isSubscribable && n.subscription.CopyCount == 0 && !t.hasRoomForVisitor() {
 			subscription.CopyCount = 0
 		}
+		if n.subscription.Version == 0 && subscription.CopyCount > 0 {
+			t.pushOfferedOrders(now, n)
+		}
 		n.subscription = subscription
 	}
 	return err
+}
+
+// pushOfferedOrders follows the first subscription of n. On a long path, the live orders that preceded it have no time
+// left for an offer and a request. n may have them already, so their number stays within its allowance for useless
+// pushes, and a slow or metered peer gets none.
+func (t *Transfer) pushOfferedOrders(now time.Duration, n *neighbor) {
+	if remote := n.link.GetRemoteAccess(); n.link.MinRoundTrip() <= longPathRoundTrip || remote.IsSlow() || remote.IsMetered {
+		return
+	}
+	pushCount := 0
+	for _, order := range slices.Backward(t.recent.orders) {
+		if pushCount == refusalBurst || now-order.publishedAt >= liveDeadline || !n.link.IsPending(KindOffer, order.prefix) {
+			continue
+		}
+		id, _ := t.config.OrderSet.FindByPrefix(order.prefix)
+		if cached := t.server.cache.use(now, id); cached != nil {
+			t.pushEnvelope(now, n, t.buildOffer(now, order.prefix), cached.envelope, 1)
+			pushCount++
+		}
+	}
 }
 
 func (t *Transfer) hasRoomForVisitor() bool {

@@ -96,3 +96,29 @@ func TestSlowPeerPassesOnTheOrdersOfARelayThatItDoesNotPin(t *testing.T) {
 		}
 	})
 }
+
+// Regression: the stations passed the gateway's orders to each other, so all of them ended their subscriptions to it.
+func TestLinkedStationsBehindASlowPeerGetEveryOrder(t *testing.T) {
+	runSlowPaths(t, 6, func(_ *testing.T, f slowPathFleet) {
+		isStation := func(host *virtualnet.Host) bool {
+			return slices.ContainsFunc(f.stations, func(p *testPeer) bool { return p.host == host })
+		}
+		f.Filter = func(from, to *virtualnet.Host, _ []byte) bool {
+			return from == f.gateway.host || to == f.gateway.host || isStation(from) == isStation(to)
+		}
+		for index, station := range f.stations {
+			f.restart(station, append(slices.Clone(f.stations[:index]), f.gateway)...)
+		}
+		f.Run(3 * time.Minute)
+		for index := range 12 {
+			publisher := f.relays[0]
+			if index/3 == 2 { // Orders from inside the site say nothing about the gateway.
+				publisher = f.stations[index%len(f.stations)]
+			}
+			order := f.newOrder(200 + index%2*1800)
+			f.publishAt(order, publisher)
+			f.requireDelivery(order, liveDeadline, f.stations...)
+			f.Run(10 * time.Second)
+		}
+	})
+}

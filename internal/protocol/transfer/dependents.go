@@ -69,11 +69,25 @@ func (t *Transfer) recordDependence(j *job) {
 
 // reportFirstDelivery follows the first copy of an envelope, which n has sent. A subscription does not tell a leaf
 // whether it is the only source of this relay or a spare one.
-func (t *Transfer) reportFirstDelivery(n *neighbor, prefix uint64) {
-	if t.getAccess().IsRelay && !n.link.GetRemoteAccess().IsRelay && n.subscribedCopies > 0 {
+func (t *Transfer) reportFirstDelivery(now time.Duration, n *neighbor, prefix uint64, isRequested bool) {
+	if !t.getAccess().IsRelay || n.link.GetRemoteAccess().IsRelay {
+		return
+	}
+	// A leaf's own new order is no evidence, and a subscription would take the uplink that its next one needs.
+	isEvidence := n.mayPush(now) || isRequested && t.recent.getAge(now, prefix) >= minOfferWait
+	if index := t.recent.findIndex(prefix); index >= 0 && isEvidence {
+		n.firstDeliveries |= 1 << index
+	}
+	if n.subscribedCopies > 0 {
 		n.link.Cancel(KindFirstDelivery, 0)
 		n.link.Send(link.Message{Kind: KindFirstDelivery, Priority: link.PriorityBody, Body: Offer{Prefix: prefix}.Encode()})
 	}
+}
+
+// isUpstreamLeaf reports whether the leaf n has been the first source of a recent order. The relays that offer orders
+// to this one may then all have them from n, or from a publisher on their own side.
+func (n *neighbor) isUpstreamLeaf() bool {
+	return n.firstDeliveries != 0 && !n.link.GetRemoteAccess().IsRelay
 }
 
 func (t *Transfer) handleFirstDelivery(n *neighbor, body []byte) error {

@@ -257,6 +257,7 @@ func (t *Transfer) updateSubscriptions(now time.Duration, ranked []*neighbor) {
 
 // choosePushers returns up to linkCount of ranked. A subscription makes a leaf upload, so it is chosen only if
 // there is no relay, or if this peer is a relay to which fewer than two others bring orders, or that needs it to catch up.
+// A leaf that has proved to be upstream of this relay stays.
 func (t *Transfer) choosePushers(now time.Duration, ranked []*neighbor, linkCount int) []*neighbor {
 	var chosen []*neighbor
 	var bestLeaf *neighbor
@@ -274,10 +275,12 @@ func (t *Transfer) choosePushers(now time.Duration, ranked []*neighbor, linkCoun
 		}
 	}
 	if leaf := t.findCatchUpLeaf(ranked); leaf != nil {
-		return append(chosen, leaf)
-	}
-	if bestLeaf != nil && (len(chosen) == 0 || t.getAccess().IsRelay && offeringCount < 2) {
+		chosen = append(chosen, leaf)
+	} else if bestLeaf != nil && (len(chosen) == 0 || t.getAccess().IsRelay && offeringCount < 2) {
 		chosen = append(chosen, bestLeaf)
+	}
+	if index := slices.IndexFunc(ranked, (*neighbor).isUpstreamLeaf); index >= 0 && !slices.Contains(chosen, ranked[index]) {
+		chosen = append(chosen, ranked[index])
 	}
 	return chosen
 }

@@ -119,6 +119,7 @@ func (t *Transfer) addRecentOrder(order recentOrder) {
 	r.orders = slices.Insert(r.orders[:min(len(r.orders), recentOrderCount-1)], 0, order)
 	for _, n := range t.neighbors {
 		n.offerHistory, n.pushDebts, n.lateOffers = n.offerHistory<<1, n.pushDebts<<1, n.lateOffers<<1
+		n.firstDeliveries <<= 1
 		n.offerSampleCount = min(n.offerSampleCount+1, recentOrderCount)
 		if !order.isOwn {
 			n.neededOrders, n.hasSeenForeignOrder = n.neededOrders<<1, true
@@ -145,7 +146,7 @@ func (t *Transfer) recordNewOrder(now time.Duration, it *item, d delivery) {
 		t.chargePushDebts(now, 1)
 	}
 	t.creditOffer(now, d.sender, it.prefix, true)
-	t.reportFirstDelivery(d.sender, it.prefix)
+	t.reportFirstDelivery(now, d.sender, it.prefix, d.tag != 0)
 	for _, h := range it.holders {
 		if h.claim == claimOffer {
 			t.creditOffer(now, h.neighbor, it.prefix, false)

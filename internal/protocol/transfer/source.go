@@ -47,6 +47,8 @@ type source struct {
 	// offerHistory has a bit for each of the last offerSampleCount new orders that it has offered, newest lowest.
 	offerHistory     uint64
 	offerSampleCount int
+	// firstDeliveries has such a bit for each order that has shown it to be upstream. See isUpstreamLeaf.
+	firstDeliveries uint64
 	// offerPackets limits its packets with offers since its last delivery. The last came at offerArrivedAt.
 	offerPackets   timeBudget
 	offerArrivedAt time.Duration

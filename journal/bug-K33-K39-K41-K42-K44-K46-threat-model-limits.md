@@ -32,3 +32,9 @@ Test: `TestLyingNeighborCostsNoDeadlineNearThePromisedRate`, an expected failure
 
 **K46 breaks no promise,** by reading. `sign` promises to escape invisible characters and invalid UTF-8, not look-alike letters, and the other exposures lie outside the promises.
 That an earlier certificate stays valid did break those of coverage and drafting: R5, Q4 and K18.
+
+## Why it stays open
+
+Proof: of K33. A wiped device holds only its enrolled addresses, and all of them are down. Take two fleets that differ only in the address of the one live relay,
+which is outside the device's LAN. The device has the same disk and receives nothing in both, so it sends the same packets, but it must reach a different address in each.
+Only a scan of all addresses does that: 2^32 in 2 minutes for IPv4 alone. The relay cannot begin either, since the device's NAT drops packets that it has not asked for.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -11,6 +12,7 @@ import (
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/node/store"
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -66,5 +68,39 @@ func TestBacklogOfAFailedDiskIsWrittenWithinTheDiskCap(t *testing.T) {
 	station.waitForStatus("all orders", func(status client.Status) bool { return status.OrderCount == orderCount })
 	if peak := peakBytes.Load(); peak > capBytes*3/2 {
 		t.Errorf("the log reached %d bytes, expected about the cap of %d", peak, capBytes)
+	}
+}
+
+// Regression: the backlog was written in arrival order, and a consumer got the commands of its first part at once.
+func TestBacklogOfAFailedDiskRunsCommandsInSequenceUnderADiskCap(t *testing.T) {
+	t.Parallel()
+	const commandCount, syncDuration = 8, 50 * time.Millisecond
+	var isFailing atomic.Bool
+	seed := enrollPeer(t, 1).start()
+	station := enrollPeer(t, 2, seed)
+	station.Config.Storage.MaxMiB = 1
+	station.FileSystem = &hookedFileSystem{beforeSync: func() error {
+		if isFailing.Load() {
+			return syscall.ENOSPC
+		}
+		time.Sleep(syncDuration)
+		return nil
+	}}
+	station.start().waitForOrderCount(0)
+	station.openConsumer()
+	seed.storeOrders(newDoseCommand(1))
+	station.applyOrders(1) // ends the waits that follow a start
+	isFailing.Store(true)
+	expected := make([]string, commandCount)
+	for index := commandCount - 1; index >= 0; index-- {
+		header := record.Header{Subject: "gate", IssuedAt: credentials.Epoch + 1000 + int64(index), OneShot: true}
+		seed.storeOrders(network.SignOrder(header, fmt.Appendf(nil, "%-60000d", index)))
+		expected[index] = fmt.Sprintf("%-16d:1", index)
+	}
+	station.waitForStatus("the backlog", func(status client.Status) bool { return status.Storage.UnwrittenCount == commandCount })
+	isFailing.Store(false)
+	station.waitForStatus("the first part", func(status client.Status) bool { return status.OrderCount > 1 })
+	if applied := station.applyOrders(commandCount); !slices.Equal(applied, expected) {
+		t.Errorf("applied %q, expected %q", applied, expected)
 	}
 }

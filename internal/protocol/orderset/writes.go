@@ -1,8 +1,10 @@
 package orderset
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
@@ -123,7 +125,42 @@ func (l *OrderSet) TakeWrites() []Write {
 		}
 		writes = append(writes, write)
 	}
+	l.sortCommandSubjects(writes)
 	return writes
+}
+
+// sortCommandSubjects sorts the writes of each subject that has a one-shot command, earliest first, within the indexes
+// that they occupy. The driver may deliver writes in parts, and a consumer waits for no unwritten order.
+func (l *OrderSet) sortCommandSubjects(writes []Write) {
+	if len(writes) < 2 {
+		return
+	}
+	indexesBySubject := map[string][]int{}
+	for index, write := range writes {
+		subject := write.Order.Header().Subject
+		indexesBySubject[subject] = append(indexesBySubject[subject], index)
+	}
+	for _, indexes := range indexesBySubject {
+		if !slices.ContainsFunc(indexes, func(index int) bool { return writes[index].Order.Header().OneShot }) {
+			continue
+		}
+		sorted := make([]Write, len(indexes))
+		for rank, index := range indexes {
+			sorted[rank] = writes[index]
+		}
+		slices.SortStableFunc(sorted, l.compareWrites) // Consumers break a tie by the log's sequence.
+		for rank, index := range indexes {
+			writes[index] = sorted[rank]
+		}
+	}
+}
+
+// compareWrites compares by generation, effective time and signed issue time.
+func (l *OrderSet) compareWrites(a, b Write) int {
+	headerA, headerB := a.Order.Header(), b.Order.Header()
+	return cmp.Or(cmp.Compare(headerA.Generation, headerB.Generation),
+		cmp.Compare(headerA.IssuedAt-l.index.discounts[a.Order.ID()], headerB.IssuedAt-l.index.discounts[b.Order.ID()]),
+		cmp.Compare(headerA.IssuedAt, headerB.IssuedAt))
 }
 
 // HandleSealChanged makes TakeWrites check the orders that wait for a seal page again.

@@ -58,7 +58,7 @@ The testers' lists of untried areas, such as other brokers and 32-bit builds, ar
 |---|---|
 | Relays split a slow publisher's uplink | Known issue K51 |
 | Checkpoint queries back off for 10 to 30 minutes (K22) | Ruled out in 72 simulations: outages of 35 and 100 minutes, one-way cuts, restarted and wiped witnesses. A metered station was `synchronized` within 31 s. See also H25 and A7. |
-| Witnesses change their address while they recover (K22) | Ruled out in 8 simulations in which they came back: `synchronized` within 4 s. With one of three wiped witnesses gone for good, 1 of 8 stalled. By reading, their recoveries then need `recovery close`. |
+| Witnesses change their address while they recover (K22) | Ruled out in 8 simulations in which they came back: `synchronized` within 4 s. With one of three wiped witnesses gone for good, 1 of 8 stalled. That is the known issue H26. |
 | A stranger at a witness's address decides expiry | Fixed (W2) by the one rule for all contacts, by reading. L7 remains. |
 | A command that is valid on both branches is skipped | Fixed (K27): `TestPinAbandonsNoOrderThatBothBranchesAuthorize` |
 | A forged header suppresses the genuine order | Known issue K38 |
@@ -125,7 +125,7 @@ The testers' lists of untried areas, such as other brokers and 32-bit builds, ar
 | A header without a body pauses listings | Ruled out in 12 simulations with 1 or 8 such headers: a new neighbor's three old orders arrived within 3 s. |
 | Former neighbors are retried every 30 minutes | Ruled out in 20 simulations of five fleets, split for 35 or 120 minutes, one without live bootstrap peers. All had both sides' orders within 10 s. |
 | LAN searches back off to 5 minutes | Fixed (N3): `TestGroupsOfASplitLANMergeWithinADeadline`. By reading, a peer that is cut off searches every 8 s however long that lasts. |
-| LAN links are paced at the access link's rates | Fixed (N10) only while the LAN is the only path. Beside a slow uplink it still holds, by reading; that was not run. |
+| LAN links are paced at the access link's rates | Fixed (N10) only while the LAN is the only path. Beside a slow uplink it is the known issue H27. |
 | Key epochs over long one-way cuts | Ruled out in the simulations of K22: after one-way cuts of 35 and 100 minutes, a new order arrived within 14 s. |
 
 ## Trust

@@ -1,8 +1,11 @@
 package peer
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 )
 
 // Regression: when every witness lost its disk at once, their empty answers brought each old command back as a later attempt.
@@ -73,4 +76,36 @@ func TestNewStationAsksAgainIfOnlyARecoveringWitnessAnswered(t *testing.T) {
 	f.requireEndOfRecovery(time.Minute, relays[0], station)
 	f.publishWhileOff(station, -time.Hour, relays)
 	f.requireActions(station, "sound")
+}
+
+func TestIntactStationIsSynchronizedWhenAllWitnessesAreWipedAndOneNeverReturns(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	holder, witnesses, station := f.addPeer(wiredClass), f.addPeers(3, wiredClass), f.addStation(cellularClass)
+	for _, p := range append([]*testPeer{station}, witnesses...) {
+		p.setClock(0)
+		p.setWitnesses(witnesses...)
+		f.restart(p, holder)
+	}
+	f.publishOrders(3, 100, holder)
+	f.settle()
+	setOffline(true, witnesses[0])
+	for _, w := range witnesses[1:] {
+		f.restore(w, nil, holder)
+	}
+	f.Run(10 * time.Minute)
+	f.publishAt(f.newCommand(0), holder)
+	f.Run(liveDeadline)
+	f.requireActions(station, "sound")
+	var violation error
+	if !station.Status(f.Now()).Synchronized {
+		violation = fmt.Errorf("the station has all %d orders, and is not synchronized after 10 minutes", len(station.deliveries))
+	}
+	knownbug.ExpectFailure(t, "H26", violation)
+	for _, w := range witnesses[1:] {
+		if err := w.CloseSnapshot(f.Now()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	f.requireEndOfRecovery(2*time.Minute, witnesses[1], witnesses[2], station)
 }

@@ -82,9 +82,9 @@ func (l *OrderSet) MarkPruned(ids []record.OrderID) {
 	l.heldIndex = nil
 }
 
-func (l *OrderSet) markDamaged(ids []record.OrderID, isDamaged bool) {
+func (l *OrderSet) markDamaged(ids []record.OrderID) {
 	if len(ids) > 0 {
-		l.index.setCondition(ids, false, isDamaged)
+		l.index.setCondition(ids, false, true)
 		l.heldIndex = nil
 		l.dropCount += len(ids)
 	}

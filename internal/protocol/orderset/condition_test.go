@@ -13,7 +13,7 @@ func TestRevokedRepairLeavesTheOrderKnownAndDamaged(t *testing.T) {
 	f, order := newFixture(t), newOrder(credentials.Epoch, 100)
 	f.expectError(f.offer(order), nil)
 	f.flush(nil)
-	f.markDamaged([]record.OrderID{order.ID}, true)
+	f.markDamaged([]record.OrderID{order.ID})
 	f.isHeld = true
 	f.expectError(f.offer(order), nil)
 	f.isHeld, f.sealError = false, errors.New("not in the seal")

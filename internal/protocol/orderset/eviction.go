@@ -96,7 +96,7 @@ func (l *OrderSet) RefetchEvicted(now time.Duration, ids []record.OrderID) {
 		}
 		l.writes.refetchedAt[id] = now
 	}
-	l.markDamaged(ids, true)
+	l.markDamaged(ids)
 }
 
 // EstimateWriteBytes returns about the memory that the order of entry takes until it is written.

@@ -104,7 +104,7 @@ func (l *OrderSet) checkRead(result ReadResult) ReadResult {
 		l.DropAbandoned(append(slices.Collect(maps.Keys(l.abandoned)), id))
 	case l.IsStored(id):
 		l.config.Logger.Error("stored order is unreadable and will be fetched again", "order_id", id, "error", err)
-		l.markDamaged([]record.OrderID{id}, true)
+		l.markDamaged([]record.OrderID{id})
 	}
 	return ReadResult{ID: id, Err: fmt.Errorf("read order %s: %w", id, err)}
 }

@@ -210,7 +210,7 @@ func (l *OrderSet) HandleWritten(now time.Duration, ids []record.OrderID, err er
 // endWriteFailure also has the evicted orders fetched again.
 func (l *OrderSet) endWriteFailure() {
 	queue := &l.writes
-	l.markDamaged(queue.evictedSinceWrite, true)
+	l.markDamaged(queue.evictedSinceWrite)
 	queue.failure, queue.retryDelay, queue.evictedSinceWrite = nil, 0, nil
 }
 

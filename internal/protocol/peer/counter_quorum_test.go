@@ -119,3 +119,28 @@ func TestImageIsNoticedAfterMoreStartsThanTheCounterLists(t *testing.T) {
 	f.Run(3 * time.Minute)
 	f.requireActions(station, "sound")
 }
+
+// Regression: 256 starts in an outage displaced the run whose statement a witness held, so the intact disk seemed old.
+func TestStartsDuringAnOutageDisplaceNoStatedRun(t *testing.T) {
+	t.Parallel()
+	const maxRunCount = 256
+	f, station, witnesses, neighbor := newEnrolledStation(t, 1, cellularClass)
+	setOffline(true, witnesses[1:]...) // One answer ends no comparison.
+	f.restart(station, neighbor)
+	f.Run(time.Minute)
+	setOffline(true, station)
+	for range maxRunCount + 1 {
+		f.restart(station, neighbor)
+		f.Run(time.Second)
+	}
+	f.publishAt(f.newCommand(0), neighbor)
+	f.Run(time.Minute)
+	setOffline(false, station)
+	f.restart(station, neighbor)
+	f.Run(time.Minute)
+	setOffline(false, witnesses...)
+	if f.Run(2 * time.Minute); station.witnesses.GetRestoreEpoch() != 0 {
+		t.Error("the intact disk has started a recovery")
+	}
+	f.requireActions(station, "sound")
+}

@@ -12,8 +12,10 @@ const (
 	// CounterStateName names the saved counter. Without it, a witness that has a statement starts a recovery.
 	// An empty state stands for a damaged one, which starts none.
 	CounterStateName    = "counter"
-	counterStateVersion = 2
-	// maxRunCount limits savedCounter.runs. A further start drops the oldest uncompared run, whose statement would then start a recovery.
+	counterStateVersion = 3
+	// flaglessCounterStateVersion lacks counterRun.isSilent.
+	flaglessCounterStateVersion = 2
+	// maxRunCount limits savedCounter.runs. A statement of a run that was dropped starts a recovery.
 	maxRunCount = 256
 	// The handouts of setpoints within counterSaveDelay share one write and one statement. A slow or metered device has
 	// a longer delay for them, and a slow one lets the orders that came with a command meet their deadline first.
@@ -45,6 +47,14 @@ type savedCounter struct {
 type counterRun struct {
 	id       uint32
 	maxCount uint64
+	// isSilent means that the run has sent no statement, unless it ended before it could save that.
+	isSilent bool
+}
+
+// dropRun removes the oldest silent run, or else the oldest uncompared one.
+func (c *savedCounter) dropRun() {
+	index := 1 + max(0, slices.IndexFunc(c.runs[1:], func(run counterRun) bool { return run.isSilent }))
+	c.runs = slices.Delete(c.runs, index, index+1)
 }
 
 // isFromOtherDisk reports whether an authentic statement is outside the history of this disk.
@@ -66,6 +76,7 @@ func (c *savedCounter) encode() []byte {
 	encoded := binary.AppendUvarint([]byte{counterStateVersion, wire.EncodeFlags(c.isCountLost, c.predatesStatements)}, uint64(len(c.runs)))
 	for _, run := range c.runs {
 		encoded = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(encoded, run.id), run.maxCount)
+		encoded = append(encoded, wire.EncodeFlags(run.isSilent))
 	}
 	for _, field := range append([]uint64{c.logEpoch, c.count, c.restoreEpoch, c.baseCount}, c.holders...) {
 		encoded = binary.BigEndian.AppendUint64(encoded, field)
@@ -79,13 +90,17 @@ func decodeCounter(encoded []byte) (c savedCounter) {
 	version := reader.Byte()
 	reader.Flags(&c.isCountLost, &c.predatesStatements)
 	for range reader.Count(maxRunCount) {
-		c.runs = append(c.runs, counterRun{reader.Uint32(), reader.Uint64()})
+		run := counterRun{id: reader.Uint32(), maxCount: reader.Uint64()}
+		if version != flaglessCounterStateVersion {
+			reader.Flags(&run.isSilent)
+		}
+		c.runs = append(c.runs, run)
 	}
 	c.logEpoch, c.count, c.restoreEpoch, c.baseCount = reader.Uint64(), reader.Uint64(), reader.Uint64(), reader.Uint64()
 	for reader.Len() > 0 {
 		c.holders = append(c.holders, reader.Uint64())
 	}
-	if version != counterStateVersion || reader.Err() != nil {
+	if version != counterStateVersion && version != flaglessCounterStateVersion || reader.Err() != nil {
 		return savedCounter{}
 	}
 	return c

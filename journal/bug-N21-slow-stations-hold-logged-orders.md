@@ -29,5 +29,6 @@ They are part of K50.
 
 Most failed seeds, 78 of the 90, have an order that reached the log late, against 56 at f9d45ab. That increase has no known cause.
 
-**Not traced to the end.** In 2 of the 90 seeds (70082, 71104), a fast peer with an intact disk skipped and reported a command that it had never run. In 70082 it was killed 8 ms after storing the command, and
-a rotation then held the command as unsealed while later orders ran. f9d45ab has no such seed.
+**A skip that belongs to K14.** In 2 of the 90 seeds (70082, 71104), a fast peer with an intact disk skipped and reported a command that it had never run. In 70082 it was killed 8 ms after storing the command, and
+a rotation then held the command as unsealed while later orders ran. f9d45ab has no such seed. The simulated handout is saved 5 ms after the delivery, and by reading, an intact consumer skips a command in this way only
+after a handout. So the kill interrupted an attempt, whose repetition would have undone the later orders.

@@ -155,11 +155,14 @@ func (p *SheetParser) checkNotes(rows *sheet.Sheet, cells, targets []string) err
 	return nil
 }
 
-// checkNotesWithoutRoster refuses a single word that follows a list of targets and a comma, since it may be a name.
+// checkNotesWithoutRoster refuses a single word that follows one target and a separator of lists, since it may be a name.
+// A cell that holds that separator was quoted, so its list is whole.
 func checkNotesWithoutRoster(rows *sheet.Sheet, cells []string) error {
 	for _, columnIndex := range []int{groupsColumn, devicesColumn} {
-		if note := rows.GetUnusedCellAfter(columnIndex); rows.GetSeparator() == ',' && cells[columnIndex] != "" && len(strings.Fields(note)) == 1 {
-			return fmt.Errorf("the note %.80q may be a further target; give --roster, enclose a list of targets in quotes, or move that column", note)
+		note, separator := rows.GetUnusedCellAfter(columnIndex), string(rows.GetSeparator())
+		isListSeparator := len(roster.SplitGroups("a"+separator+"b")) == 2
+		if isListSeparator && cells[columnIndex] != "" && !strings.Contains(cells[columnIndex], separator) && len(strings.Fields(note)) == 1 {
+			return fmt.Errorf("the note %.80q may be a further target; if so, enclose the list in quotes; if not, give --roster or move that column", note)
 		}
 	}
 	return nil

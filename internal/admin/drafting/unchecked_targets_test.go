@@ -13,6 +13,8 @@ func TestIgnoredColumnTakesNoTargetWithoutRoster(t *testing.T) {
 		"subject,payload,groups,notes\ngate,close,north, south":            true,
 		"subject,payload,devices,reason\ngate,close,station-1,high water":  false,
 		"subject,payload,devices,reason\ngate,close,*,flood":               false,
+		"subject,payload,groups,notes\ngate,close,\"north,south\",flood":   false,
+		"subject;payload;groups;notes\ngate;close;north;south":             true,
 		"subject,devices,payload,notes\ngate,station-1,close,flood":        false,
 		"subject\tpayload\tdevices\treason\ngate\tclose\tstation-1\tflood": false,
 	} {

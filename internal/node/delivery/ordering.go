@@ -185,16 +185,22 @@ func (s *selection) selectEarliestIssued(first decision) decision {
 }
 
 // findPredecessor returns the earliest of candidates that must precede entry and can be handed out, and reads the log up to it.
+// It modifies candidates.
 func (s *selection) findPredecessor(entry store.Entry, candidates []store.Entry) (earliest decision, isFound bool) {
 	runningSubjects := s.log.listRunningSubjects(s.state)
-	for _, candidate := range slices.Backward(candidates) { // A catch-up logs the earliest last.
-		if !s.log.mustPrecede(candidate, entry) || isFound && s.log.isIssuedAfter(candidate, earliest.entry) || runningSubjects[candidate.Subject] {
-			continue
+	candidates = slices.DeleteFunc(candidates, func(candidate store.Entry) bool {
+		return !s.log.mustPrecede(candidate, entry) || runningSubjects[candidate.Subject]
+	})
+	for len(candidates) > 0 && !isFound { // The first candidate usually qualifies, and examining one can take linear time.
+		earliestIndex := 0
+		for index, candidate := range candidates {
+			if s.log.isIssuedAfter(candidates[earliestIndex], candidate) {
+				earliestIndex = index
+			}
 		}
-		decided := s.decideEntry(candidate.Sequence)
-		if decided.action == actionDeliver && !s.markRecoveredSetpoint(decided) && (candidate.Subject == entry.Subject || !s.followsShortHold(candidate)) {
-			earliest, isFound = decided, true
-		}
+		candidate := candidates[earliestIndex]
+		earliest, candidates = s.decideEntry(candidate.Sequence), slices.Delete(candidates, earliestIndex, earliestIndex+1)
+		isFound = earliest.action == actionDeliver && !s.markRecoveredSetpoint(earliest) && (candidate.Subject == entry.Subject || !s.followsShortHold(candidate))
 	}
 	for isFound && s.state.Position < earliest.entry.Sequence {
 		isFound = s.readEntry()

@@ -84,20 +84,32 @@ func (l *Log) removeBlockedEntries(state *consumerState) *entryQueues {
 	if len(state.Running) == 0 {
 		return &state.queues
 	}
-	var unblocked entryQueues
-	blockedSubjects, areCommandsBlocked := l.listRunningSubjects(state), false
-	for sequence := range state.Deferred.iterateElements() {
-		priority := state.queues.findPriority(sequence)
-		if priority < 0 {
-			continue
-		}
-		if entry, _ := l.store.GetEntry(sequence); blockedSubjects[entry.Subject] || entry.OneShot && areCommandsBlocked {
+	// A blocked command also blocks the orders of its subject that were issued after it, but precede it in the log.
+	earliestBlocked := map[string]store.Entry{}
+	for {
+		var unblocked entryQueues
+		blockedSubjects, areCommandsBlocked, isStable := l.listRunningSubjects(state), false, true
+		for sequence := range state.Deferred.iterateElements() {
+			priority := state.queues.findPriority(sequence)
+			if priority < 0 {
+				continue
+			}
+			entry, _ := l.store.GetEntry(sequence)
+			earliest, hasBlocked := earliestBlocked[entry.Subject]
+			isIssuedLater := hasBlocked && l.isIssuedAfter(entry, earliest)
+			if !blockedSubjects[entry.Subject] && !isIssuedLater && (!entry.OneShot || !areCommandsBlocked) {
+				unblocked[max(priority, l.findPriority(entry, false))].add(sequence)
+				continue
+			}
+			if entry.OneShot && areCommandsBlocked && !state.Options.IncludeSuperseded && !isIssuedLater && earliest.Sequence != sequence {
+				earliestBlocked[entry.Subject], isStable = entry, false
+			}
 			blockedSubjects[entry.Subject], areCommandsBlocked = true, areCommandsBlocked || entry.OneShot
-		} else {
-			unblocked[max(priority, l.findPriority(entry, false))].add(sequence)
+		}
+		if isStable {
+			return &unblocked
 		}
 	}
-	return &unblocked
 }
 
 // findPrerequisite returns a queued entry that sequence must not overtake, or 0.

@@ -97,19 +97,24 @@ func TestSlowPeerPassesOnTheOrdersOfARelayThatItDoesNotPin(t *testing.T) {
 	})
 }
 
+// linkStations lets the stations reach and pin each other.
+func (f slowPathFleet) linkStations() {
+	isStation := func(host *virtualnet.Host) bool {
+		return slices.ContainsFunc(f.stations, func(p *testPeer) bool { return p.host == host })
+	}
+	f.Filter = func(from, to *virtualnet.Host, _ []byte) bool {
+		return from == f.gateway.host || to == f.gateway.host || isStation(from) == isStation(to)
+	}
+	for index, station := range f.stations {
+		f.restart(station, append(slices.Clone(f.stations[:index]), f.gateway)...)
+	}
+	f.Run(3 * time.Minute)
+}
+
 // Regression: the stations passed the gateway's orders to each other, so all of them ended their subscriptions to it.
 func TestLinkedStationsBehindASlowPeerGetEveryOrder(t *testing.T) {
 	runSlowPaths(t, 6, func(_ *testing.T, f slowPathFleet) {
-		isStation := func(host *virtualnet.Host) bool {
-			return slices.ContainsFunc(f.stations, func(p *testPeer) bool { return p.host == host })
-		}
-		f.Filter = func(from, to *virtualnet.Host, _ []byte) bool {
-			return from == f.gateway.host || to == f.gateway.host || isStation(from) == isStation(to)
-		}
-		for index, station := range f.stations {
-			f.restart(station, append(slices.Clone(f.stations[:index]), f.gateway)...)
-		}
-		f.Run(3 * time.Minute)
+		f.linkStations()
 		for index := range 12 {
 			publisher := f.relays[0]
 			if index/3 == 2 { // Orders from inside the site say nothing about the gateway.

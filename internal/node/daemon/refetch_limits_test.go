@@ -1,0 +1,43 @@
+package daemon
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/node/delivery"
+	"marrowbasin.example/quorumcast/internal/node/store"
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// refetchOverSlowLink returns an error unless one of orderCount pruned orders arrives within twice its transmit time.
+// It models the core: the link serves the first request at its full rate, and an order that is no longer
+// requested loses its pieces, as in Peer.SetDamagedOrders.
+func refetchOverSlowLink(orderCount byte) error {
+	const payloadSize, bytesPerSecond = 60000, 1200
+	const timeoutSeconds = 2 * payloadSize / bytesPerSecond
+	r := refetcher{diskCap: 1 << 20}
+	var candidates []delivery.RefetchCandidate
+	for index := range orderCount {
+		candidates = append(candidates, delivery.RefetchCandidate{Entry: store.Entry{ID: record.OrderID{index}, PayloadSize: payloadSize, State: store.StatePruned}})
+	}
+	receivedBytes := map[record.OrderID]int{}
+	for second := range int64(timeoutSeconds) {
+		ids := r.requestOrders(time.Unix(second, 0), [][]delivery.RefetchCandidate{slices.Clone(candidates)})
+		maps.DeleteFunc(receivedBytes, func(id record.OrderID, _ int) bool { return !slices.Contains(ids, id) })
+		if receivedBytes[ids[0]] += bytesPerSecond; receivedBytes[ids[0]] >= payloadSize {
+			return nil
+		}
+	}
+	return fmt.Errorf("none of %d orders arrived in %d s", orderCount, timeoutSeconds)
+}
+
+func TestRefetchOnASlowLinkKeepsItsProgress(t *testing.T) {
+	if err := refetchOverSlowLink(2); err != nil {
+		t.Error(err)
+	}
+	knownbug.ExpectFailure(t, "J32", refetchOverSlowLink(20))
+}

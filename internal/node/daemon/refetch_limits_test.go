@@ -41,3 +41,37 @@ func TestRefetchOnASlowLinkKeepsItsProgress(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "J32", refetchOverSlowLink(20))
 }
+
+// retryFailedOrders returns an error unless each of orderCount failed orders is selected within an hour. Their retries
+// never succeed. A selected order is stored at once, and any other is pruned, as in Daemon.pruneLog.
+func retryFailedOrders(orderCount byte) error {
+	r := refetcher{diskCap: 1 << 20}
+	var candidates []delivery.RefetchCandidate
+	for index := range orderCount {
+		candidates = append(candidates, delivery.RefetchCandidate{Entry: store.Entry{ID: record.OrderID{index}, PayloadSize: 60000, State: store.StatePruned}, HasFailed: true})
+	}
+	retried := map[record.OrderID]store.Entry{}
+	for second := range int64(3600) {
+		lists := [][]delivery.RefetchCandidate{slices.Clone(candidates)}
+		r.requestOrders(time.Unix(second, 0), lists)
+		selected := r.selectOrders(lists)
+		maps.Copy(retried, selected)
+		for index, candidate := range candidates {
+			candidates[index].State = store.StatePruned
+			if _, isSelected := selected[candidate.ID]; isSelected {
+				candidates[index].State = store.StateStored
+			}
+		}
+	}
+	if len(retried) < len(candidates) {
+		return fmt.Errorf("%d of %d failed orders could be retried in an hour", len(retried), orderCount)
+	}
+	return nil
+}
+
+func TestEveryFailedSetpointIsRetriedUnderACap(t *testing.T) {
+	if err := retryFailedOrders(4); err != nil {
+		t.Error(err)
+	}
+	knownbug.ExpectFailure(t, "J35", retryFailedOrders(13))
+}

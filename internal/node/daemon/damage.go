@@ -35,7 +35,7 @@ func (d *Daemon) runDamageTracker() {
 
 // reportDamage lists the damaged entries while the core is locked, so that no repair is reported in between.
 func (d *Daemon) reportDamage() (hasDamage bool) {
-	isDamaged, isUnavailable := map[record.OrderID]bool{}, false
+	isDamaged, isCurrent, isUnavailable := map[record.OrderID]bool{}, false, false
 	requestedIDs := d.refetcher.requestOrders(time.Now(), d.listRefetchCandidates())
 	d.Call(func(now time.Duration, core *peer.Peer) {
 		for _, sequence := range d.store.ListDamaged() {
@@ -48,9 +48,14 @@ func (d *Daemon) reportDamage() (hasDamage bool) {
 			}
 		}
 		core.SetDamagedOrders(now, isDamaged)
-		isUnavailable = len(requestedIDs) > 0 && core.IsCaughtUp(now) && core.Status(now).CatchUp.UnavailableCount > 0
+		if len(requestedIDs) > 0 {
+			status := core.Status(now)
+			isCurrent, isUnavailable = status.Checkpoint.IsCurrent, core.IsCaughtUp(now) && status.CatchUp.UnavailableCount > 0
+		}
 	})
-	if isUnavailable && d.refetcher.recordUnavailable(time.Now(), requestedIDs) {
+	if !isCurrent { // An outage may hide the peers that hold the orders.
+		d.refetcher.resetUnavailable()
+	} else if isUnavailable && d.refetcher.recordUnavailable(time.Now(), requestedIDs) {
 		d.consumers.Wake()
 	}
 	return len(isDamaged) > 0 || len(d.refetcher.listAwaitedIDs()) > 0

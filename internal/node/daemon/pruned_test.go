@@ -187,3 +187,31 @@ func TestSetpointThatEveryNeighborHasPrunedIsSkippedAfterATimeout(t *testing.T) 
 		return isSkipped && status.Synchronized && !hasProblem(status, client.ProblemLogDamaged)
 	})
 }
+
+// Regression: the timeout also ran while only a neighbor with the same cap was in reach.
+func TestPrunedSetpointIsNotSkippedDuringAnOutage(t *testing.T) {
+	t.Parallel()
+	witness, station := startPrunedStation(t)
+	neighbor := enrollPeer(t, 3, witness)
+	neighbor.Config.Storage.MaxMiB, neighbor.Config.Pinned = 1, []string{station.listenAddress}
+	neighbor.start().waitForOrderCount(25)
+	witness.storeLargeSetpoints("map/", time.Minute, 24)
+	station.waitForOrderCount(49)
+	neighbor.waitForOrderCount(49)
+	neighbor.waitForStatus("the pruning", func(client.Status) bool { return neighbor.isSubjectPruned("valve") })
+	witness.Config.Listen = witness.listenAddress
+	witness.stop()
+	station.openValveConsumer()
+	var unavailableDuration time.Duration
+	for deadline := time.Now().Add(3 * unavailableTimeout); unavailableDuration < unavailableTimeout*5/4; time.Sleep(time.Second) {
+		_, isFound, err := station.consumers.TakeNext(actuatorName, 0)
+		requireSuccess(t, err)
+		if status := station.GetStatus(); isFound || hasProblem(status, client.ProblemCommandSkipped) || time.Now().After(deadline) {
+			t.Fatalf("setpoint found %t, status %+v, expected it to be unavailable and awaited", isFound, status)
+		} else if status.CatchUp.UnavailableCount > 0 {
+			unavailableDuration += time.Second
+		}
+	}
+	witness.start()
+	station.requireValveSetpoint("close")
+}

@@ -112,6 +112,16 @@ func (r *refetcher) recordUnavailable(now time.Time, ids []record.OrderID) (hasF
 	return hasFailure
 }
 
+// resetUnavailable restarts unavailableTimeout for every request.
+func (r *refetcher) resetUnavailable() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for id, request := range r.requests {
+		request.unavailableDuration = 0
+		r.requests[id] = request
+	}
+}
+
 func (r *refetcher) hasFailed(id record.OrderID) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

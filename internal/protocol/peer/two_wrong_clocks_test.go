@@ -50,7 +50,7 @@ func TestTwoClocksThatAreWrongAlikeDecideNoExpiry(t *testing.T) {
 		if actions := slices.Sorted(slices.Values(station.actuator.actions)); expiries != test.expected || !slices.Equal(actions, test.actions) {
 			violation = fmt.Errorf("%s: expiries %v and actions %q, expected %v and %q", name, expiries, actions, test.expected, test.actions)
 		}
-		if name == "fast in a tie" {
+		if name == "fast in a tie" && expiries[0] == eligibility.ExpiryReached && !slices.Contains(station.actuator.actions, "expired") {
 			knownbug.ExpectFailure(t, "H22", violation)
 		} else if violation != nil {
 			t.Error(violation)

@@ -165,6 +165,14 @@ func TestQueueShorterThanTheJitterDelaysNoOrder(t *testing.T) {
 	knownbug.AllowFailure(t, "K58", findMiss(t, buildShortQueueFleet(), 40))
 }
 
+func TestOverstatedUplinkWithAShortQueuePublishesInTime(t *testing.T) {
+	t.Parallel()
+	stationLink := scenario.Link{UpKbit: 20, DownKbit: 64, DelayMilliseconds: 35, JitterMilliseconds: 20, QueueMilliseconds: 300, MTU: 1280}
+	description := buildStationFleet(4, stationLink, scenario.NewPublishEvent(0, "cellular", 1, scenario.NewStream(2, 16384)))
+	description.Groups[1].DeclaredRateFactor = 100
+	knownbug.ExpectFailure(t, "Y31", findMiss(t, description, 4))
+}
+
 func buildLongPathFleet() *scenario.Scenario {
 	description := buildStationFleet(20, scenario.NewLink(2000, 8000, 7500), newBurst(0, 30, 200))
 	description.WarmupSeconds = 60

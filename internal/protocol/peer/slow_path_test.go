@@ -97,14 +97,19 @@ func TestSlowPeerPassesOnTheOrdersOfARelayThatItDoesNotPin(t *testing.T) {
 	})
 }
 
-// linkStations lets the stations reach and pin each other.
-func (f slowPathFleet) linkStations() {
+// partitionSite lets the stations reach only each other and the gateway.
+func (f slowPathFleet) partitionSite() {
 	isStation := func(host *virtualnet.Host) bool {
 		return slices.ContainsFunc(f.stations, func(p *testPeer) bool { return p.host == host })
 	}
 	f.Filter = func(from, to *virtualnet.Host, _ []byte) bool {
 		return from == f.gateway.host || to == f.gateway.host || isStation(from) == isStation(to)
 	}
+}
+
+// linkStations lets the stations reach and pin each other.
+func (f slowPathFleet) linkStations() {
+	f.partitionSite()
 	for index, station := range f.stations {
 		f.restart(station, append(slices.Clone(f.stations[:index]), f.gateway)...)
 	}

@@ -15,11 +15,28 @@ Each bug's file has its own cost. These are the totals.
 | `compare-small`, mean peak memory, MiB | 17.3 | 18.2 to 18.3 |
 | `compare-small`, mean CPU, % of a core | 0.23 to 0.24 | 0.26 to 0.28 |
 
+At 5dcabc4, in three further alternating runs of `compare-small`, the last peer of the worst order took 0.100 to 0.118 s against 0.096 to 0.104 s. Peak memory was 18.6 MiB against 17.3,
+and CPU 0.27 to 0.33% of a core against 0.25 to 0.27%.
+
 ## Simulated
+
+Missed deadlines at full size, with `quorumcast-lab simulate scenarios/NAME.json --seed N`. No run had a violation. "Dead" is `--kill-witnesses 0`.
+
+| Scenario | Seeds | f9d45ab | 2da429d |
+|---|---|---|---|
+| `slow-burst` | 1, 9101, 9102 | 0, 62, 0 | 1, 43, 1 |
+| `insiders` | 1, 9101, 9102 | 4, 8, 0 | 3, 12, not run |
+| `fading-links` | 1, 9101, 9102 | 7, 0, 3 | **21**, not run, not run |
+| `hostile-hubs`, `hostile-hubs-turning`, `undeclared-links`, `idle`, `idle-carrier-nat`, `leaked-old-keys`, `catch-up-mixed`; `missed-rotations` dead | 1 | 0 | 0 |
+| `eclipse` and `partition-churn`, also dead; `missed-rotations`, `forged-flood`, `regional-rejoin`, `max-burst`, the other two variants of `hostile-hubs`, `catch-up-max`, `machine-faults`, `smoke`, the four `compare` scenarios | the given one | 0 | not run |
+
+The 21 misses of `fading-links` lie outside the earlier spread, and were not traced. `basin-drill` and `basin-flood` were run on neither commit.
+
+### At reduced scale
 
 Seed 1 at scales of 0.02 to 1, for f9d45ab and f3de9e9. Neither has a violation. Neither misses a deadline in `basin-flood`, `catch-up-mixed`, `eclipse`, `fading-links`,
 `forged-flood`, `hostile-hubs`, `idle-carrier-nat`, `insiders`, `leaked-old-keys`, `machine-faults`, `missed-rotations`, `partition-churn`, `regional-rejoin` or `undeclared-links`,
-nor in `eclipse`, `missed-rotations` or `partition-churn` with all witnesses killed. The full sizes were not run.
+nor in `eclipse`, `missed-rotations` or `partition-churn` with all witnesses killed.
 
 `slow-burst` at scale 0.2 misses 0, 8 and 6 deadlines on seeds 1 to 3 before, and 1, 6 and 11 after.
 `faults --slow-links --seed 70000 --count 400` has 19 misses in 17 seeds at f9d45ab, and 30 in 21 seeds at 794e799. That is no chance: of 1,200 seeds, 57 fail at f9d45ab and 93 at 242c3a4.

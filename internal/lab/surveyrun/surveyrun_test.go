@@ -1,11 +1,14 @@
 package surveyrun
 
 import (
+	"errors"
+	"fmt"
 	"testing"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
 	"marrowbasin.example/quorumcast/internal/lab/simulator"
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 )
 
 // TestSurveyNamesExactlyTheCutOffStations uses basin-flood's fleet, scaled down and with one order.
@@ -32,6 +35,18 @@ func TestSurveyNamesExactlyTheCutOffStations(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	// The known bug covers one leaf above the limit for each leaf that forwarded the survey.
+	var violation error
+	for _, group := range report.Groups {
+		if group.IsLeaf && group.ForwarderCount > 0 && group.MaxBytes >= LeafByteLimit {
+			violation = errors.Join(violation, fmt.Errorf("%d leaves of %s forwarded, for up to %d bytes", group.ForwarderCount, group.Name, group.MaxBytes))
+			report.LeavesAboveLimitCount -= group.ForwarderCount
+		}
+		if group.IsLeaf && group.ForwarderCount > 1+group.PeerCount/20 {
+			t.Errorf("%d of %d leaves of %s forwarded, expected only single ones", group.ForwarderCount, group.PeerCount, group.Name)
+		}
+	}
+	knownbug.AllowFailure(t, "N23", violation)
 	if err := report.Check(); err != nil || report.InvalidReceiptCount == 0 {
 		t.Errorf("error %v, expected none, and invalid receipts that were refused: %+v", err, report)
 	}

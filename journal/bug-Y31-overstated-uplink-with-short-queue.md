@@ -2,7 +2,7 @@
 
 **Found by.** An independent tester (a model) of the link and transfer fixes, on real processes. It is a regression from the partial fix of [K58](bug-K58-short-queues.md).
 
-**Symptom.** Stations were enrolled with 2000 kbit/s, and had an uplink of 20 kbit/s with a short queue. In the worst run, their orders reached wired peers in 31 to 45 s, and each sent 1.1 to 1.6 MB.
+**Symptom.** Stations were enrolled with 2000 kbit/s, and had an uplink of 20 kbit/s with a short queue. Of their orders of 16 KiB, 7 of 16 were late, against 0 of 16 before. In the worst run, their orders reached wired peers in 31 to 45 s, and each sent 1.1 to 1.6 MB.
 Before that fix: 12 to 14 s, and under 0.1 MB. Public stations at 30 kbit/s stayed relays until a burst overloaded them.
 
 **Cause.** The queue drops most of each train. Since that fix, trains without a sample refute a stated uplink only together with heavy loss on all links.

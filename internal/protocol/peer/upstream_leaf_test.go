@@ -10,8 +10,8 @@ import (
 )
 
 // newConnectedSiteFleet returns 3 relays, an NB-IoT gateway and 6 stations of stationClass, all linked to each other.
-func newConnectedSiteFleet(t *testing.T, stationClass record.LinkClass, lossRate float64) slowPathFleet {
-	f := slowPathFleet{testFleet: newTestFleet(t, 0)}
+func newConnectedSiteFleet(t *testing.T, seed uint64, stationClass record.LinkClass, lossRate float64) slowPathFleet {
+	f := slowPathFleet{testFleet: newTestFleet(t, seed)}
 	f.hasUniqueSubjects, f.LossRate = true, lossRate
 	f.relays = []*testPeer{f.addOperator(wiredClass)}
 	for range 2 {
@@ -55,7 +55,7 @@ func (f slowPathFleet) findLateOrder(orderCount int) error {
 // The stations ignore checkpoints, which reveal the order in other simulations but did not on real processes.
 func TestFirstOrderAfterAPartitionCrossesASlowGateway(t *testing.T) {
 	t.Parallel()
-	f := newConnectedSiteFleet(t, wiredClass, 0.2)
+	f := newConnectedSiteFleet(t, 0, wiredClass, 0.2)
 	f.publishSpacedOrders(f.relays[0], 30, 200, 1500*time.Millisecond)
 	f.Run(10 * time.Second)
 	for _, station := range f.stations {
@@ -67,10 +67,40 @@ func TestFirstOrderAfterAPartitionCrossesASlowGateway(t *testing.T) {
 func TestSiteWithoutPacketLossSubscribesToItsSlowGateway(t *testing.T) {
 	t.Parallel()
 	const orderCount = 15
-	if err := newConnectedSiteFleet(t, wiredClass, 0).findLateOrder(orderCount); err != nil {
+	if err := newConnectedSiteFleet(t, 0, wiredClass, 0).findLateOrder(orderCount); err != nil {
 		t.Errorf("wired stations: %v", err)
 	}
-	knownbug.ExpectFailure(t, "Y33", newConnectedSiteFleet(t, cellularClass, 0).findLateOrder(orderCount))
+	knownbug.ExpectFailure(t, "Y33", newConnectedSiteFleet(t, 0, cellularClass, 0).findLateOrder(orderCount))
+}
+
+// The relays ignore checkpoints, which reveal the orders in other simulations but came too late on real processes.
+func TestBurstFromASiteCrossesASlowGateway(t *testing.T) {
+	t.Parallel()
+	const inboundCount, outboundCount = 2, 70
+	var violation error
+	for seed := uint64(0); seed < 6 && violation == nil; seed++ {
+		f := newConnectedSiteFleet(t, seed, wiredClass, 0.2)
+		f.restart(f.gateway)
+		for index, relay := range f.relays {
+			f.restart(relay, append(f.relays[:index:index], f.gateway)...)
+		}
+		f.Run(3 * time.Minute)
+		f.partitionSite()
+		f.Run(45 * time.Second)
+		f.publishSpacedOrders(f.relays[0], inboundCount, 200, 15*time.Second)
+		for _, relay := range f.relays {
+			relay.ignoresCheckpoints = true
+		}
+		f.publishSpacedOrders(f.stations[0], outboundCount, 100, 1200*time.Millisecond)
+		f.Run(liveDeadline)
+		if storedCount := len(f.gateway.stored); storedCount != inboundCount+outboundCount {
+			t.Fatalf("seed %d: the gateway has %d orders, expected %d", seed, storedCount, inboundCount+outboundCount)
+		}
+		if missingCount := len(f.gateway.stored) - len(f.relays[0].stored); missingCount > 0 {
+			violation = fmt.Errorf("seed %d: a relay lacks %d orders %v after the last publication", seed, missingCount, liveDeadline)
+		}
+	}
+	knownbug.ExpectFailure(t, "Y35", violation)
 }
 
 func TestSlowLeafUploadsNoMoreAfterItsOwnPublications(t *testing.T) {

@@ -62,6 +62,8 @@ type Report struct {
 	InvalidReceiptCount   uint64        `json:"invalid_receipt_count"`
 	Groups                []GroupReport `json:"groups"`
 	LeavesAboveLimitCount int           `json:"leaves_above_limit_count"`
+	// ForwardingLeafBytes has the bytes of each of those leaves that forwarded the survey.
+	ForwardingLeafBytes []uint64 `json:"forwarding_leaf_bytes,omitempty"`
 	// Delivery is the verdict on the scenario's own promises, if the run was finished.
 	Delivery string `json:"delivery,omitempty"`
 }
@@ -249,7 +251,9 @@ func (r *Run) measurePeers(report *Report, collection *survey.Collection) {
 				result.MeanBytes += counters.WireBytes
 				result.ForwarderCount += int(counters.JoinedSurveys)
 				if result.IsLeaf && counters.WireBytes >= LeafByteLimit {
-					report.LeavesAboveLimitCount++
+					if report.LeavesAboveLimitCount++; counters.JoinedSurveys > 0 {
+						report.ForwardingLeafBytes = append(report.ForwardingLeafBytes, counters.WireBytes)
+					}
 				}
 			})
 		}

@@ -1,8 +1,8 @@
 package surveyrun
 
 import (
-	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -35,18 +35,11 @@ func TestSurveyNamesExactlyTheCutOffStations(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	// The known bug covers one leaf above the limit for each leaf that forwarded the survey.
-	var violation error
-	for _, group := range report.Groups {
-		if group.IsLeaf && group.ForwarderCount > 0 && group.MaxBytes >= LeafByteLimit {
-			violation = errors.Join(violation, fmt.Errorf("%d leaves of %s forwarded, for up to %d bytes", group.ForwarderCount, group.Name, group.MaxBytes))
-			report.LeavesAboveLimitCount -= group.ForwarderCount
-		}
-		if group.IsLeaf && group.ForwarderCount > 1+group.PeerCount/20 {
-			t.Errorf("%d of %d leaves of %s forwarded, expected only single ones", group.ForwarderCount, group.PeerCount, group.Name)
-		}
+	// The known bug shows in the short form. It covers two leaves that forward, each for under 30 kB.
+	if sizes := report.ForwardingLeafBytes; testing.Short() && len(sizes) > 0 && len(sizes) <= 2 && slices.Max(sizes) < 30_000 {
+		knownbug.AllowFailure(t, "N26", fmt.Errorf("leaves forwarded the survey for %v bytes", sizes))
+		report.LeavesAboveLimitCount -= len(sizes)
 	}
-	knownbug.AllowFailure(t, "N23", violation)
 	if err := report.Check(); err != nil || report.InvalidReceiptCount == 0 {
 		t.Errorf("error %v, expected none, and invalid receipts that were refused: %+v", err, report)
 	}

@@ -16,7 +16,7 @@ Each bug's file has its own cost. These are the totals.
 | `compare-small`, mean CPU, % of a core | 0.23 to 0.24 | 0.26 to 0.28 |
 
 At 5dcabc4, in three further alternating runs of `compare-small`, the last peer of the worst order took 0.100 to 0.118 s against 0.096 to 0.104 s. Peak memory was 18.6 MiB against 17.3,
-and CPU 0.27 to 0.33% of a core against 0.25 to 0.27%.
+and CPU 0.27 to 0.33% of a core against 0.25 to 0.27%. At b5bf2af, `compare-large` took 0.878 to 0.922 s against 0.813 to 0.868 s, with the same bytes.
 
 ## Simulated
 

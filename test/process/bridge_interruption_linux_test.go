@@ -20,7 +20,7 @@ func TestConnectionLossDuringMarkerRequestsRepeatsNoOtherSetpoint(t *testing.T) 
 	proxy.pattern.Store(new("quorumcast-bridge/"))
 	c.publishText("intake", "open")
 	markerWrite := proxy.waitForInterception(t)
-	proxy.pattern.Store(new("/#")) // the subscription to the markers
+	proxy.pattern.Store(new("quorumcast-bridge/")) // the subscription to the markers
 	requireSuccess(t, markerWrite.bridge.Close())
 	requireSuccess(t, proxy.waitForInterception(t).bridge.Close())
 	c.publishText("notice", "last")

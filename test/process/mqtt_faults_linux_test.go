@@ -1,7 +1,9 @@
 package process
 
 import (
+	"bufio"
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"io"
 	"net"
@@ -18,7 +20,7 @@ import (
 // brokerProxy relays TCP connections to a broker.
 type brokerProxy struct {
 	broker *broker // with the port of the proxy
-	// pattern, once set, makes the proxy send the next client data that contains it to intercepted instead.
+	// pattern, once set, makes the proxy send the next client packet that contains it to intercepted instead.
 	pattern     atomic.Pointer[string]
 	intercepted chan interception
 	resetCount  atomic.Int32
@@ -50,20 +52,35 @@ func (p *brokerProxy) relayConnection(bridge net.Conn, address string) {
 		return
 	}
 	go func() { _, _ = io.Copy(bridge, upstream); _, _ = bridge.Close(), upstream.Close() }()
-	for buffer := make([]byte, 4096); ; {
-		size, err := bridge.Read(buffer)
+	for reader := bufio.NewReader(bridge); ; {
+		packet, err := readMQTTPacket(reader)
 		if errors.Is(err, syscall.ECONNRESET) {
 			p.resetCount.Add(1)
 		}
 		if err != nil {
 			return // As in an outage, the broker does not notice.
 		}
-		if pattern := p.pattern.Load(); pattern != nil && bytes.Contains(buffer[:size], []byte(*pattern)) && p.pattern.CompareAndSwap(pattern, nil) {
-			p.intercepted <- interception{bytes.Clone(buffer[:size]), bridge, upstream}
+		if pattern := p.pattern.Load(); pattern != nil && bytes.Contains(packet, []byte(*pattern)) && p.pattern.CompareAndSwap(pattern, nil) {
+			p.intercepted <- interception{packet, bridge, upstream}
 		} else {
-			_, _ = upstream.Write(buffer[:size])
+			_, _ = upstream.Write(packet)
 		}
 	}
+}
+
+// readMQTTPacket returns one whole packet. A client writes it in parts, and a broker that gets only some of them disconnects.
+func readMQTTPacket(reader *bufio.Reader) ([]byte, error) {
+	packetType, err := reader.ReadByte()
+	if err != nil {
+		return nil, err
+	}
+	size, err := binary.ReadUvarint(reader)
+	if err != nil {
+		return nil, err
+	}
+	body := make([]byte, size)
+	_, err = io.ReadFull(reader, body)
+	return append(binary.AppendUvarint([]byte{packetType}, size), body...), err
 }
 
 func (p *brokerProxy) waitForInterception(t *testing.T) interception {

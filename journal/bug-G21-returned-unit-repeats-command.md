@@ -3,7 +3,7 @@
 - **Found by** an independent tester (a model) of the operator's tools.
 - **Symptom.** Two units of one station each ran a one-shot command as `attempt` 1: after a replacement was undone, or if the spare had been started once in the workshop.
 - **Cause.** A unit with an intact store takes the time in which another served its station for an outage. Witnesses keep counters by key, not by serial number.
-- **Fix.** The enrollment file that undoes a replacement says so, and its installation starts a recovery.
+- **Fix.** The enrollment file that undoes a replacement says so, and its installation starts a recovery. For a spare, `device enroll` prints the remedy, which is no fix.
 - **Tests.** The script `device_restored_key`. `TestSpareThatRanBeforeTheSwapTakesNoCommandOfItsPredecessorAsNew` is the expected failure.
 - **Cost.** A unit whose spare was never installed has a needless recovery, and its daemon must be stopped for the installation.
 

@@ -11,4 +11,8 @@ is the same as one whose pages were deleted (G26). It verifies with status 0, an
 ## Why it stays open
 
 Failed attempt: the log recorded that an exporter which knew the rotation did not hold the order as backdated, and that outweighed the time. It caused
-[Y24](bug-Y24-audit-attests-unjudged-order.md), which is worse, and was undone. Not tried: saving from which generation on a device has judged its orders.
+[Y24](bug-Y24-audit-attests-unjudged-order.md), which is worse, and was undone.
+
+Proof, for a clock that has since been corrected: in one history the exporter's clock is fast when it gets a genuine order before the rotation is drafted. In the other its clock is right, and it gets an order that the
+removed keys signed afterwards. Both leave the same delivery time on the same disk, so a saved verdict would be the same too, and one of them must fail. Only a clock that is still fast at the rotation
+could be told apart, by saving from which generation on a device has judged its orders. That was not built.

@@ -17,7 +17,7 @@ The testers' lists of untried areas, such as other brokers and 32-bit builds, ar
 | Two handlers ended together after SIGTERM | Not examined. A stop no longer fails an unstarted command (C16). |
 | `DEVICE:` targets and encoded U+00A0 are undocumented | Breaks no promise. The manual now has both. |
 | The API accepts a stray brace | Fixed (F10): `TestConsumerRequestsNeitherIgnoreFieldsNorDropFilters` |
-| Status 431 is not JSON; a repeated `DELETE` gets 404 | Both seen on real processes, and now documented. The HTTP library sends the first before any handler runs. The second changes nothing. |
+| Status 431 is not JSON; a repeated `DELETE` gets 404 | Both seen on real processes. The first is [C19](bug-C19-http-refusals-are-plain-text.md). The second changes nothing, and is documented. |
 | A wipe or restore lowers a consumer's epoch | Fixed (C7): `TestEpochIsNotReusedAfterDeletionRestoreOrWipe` |
 | A child in another process group survives `--timeout` | Fixed (C14): `TestDescendantOfHandlerEndsBeforeNextOrderOfItsSubject`. K16 remains. |
 | After a pin, the current order is not handed out again | Fixed (O3): `TestOrderThatWasSkippedForUnreadSuccessorIsHandedOutAfterPin` and its neighbors |

@@ -164,7 +164,7 @@ func enrollDevice(command *cobra.Command, issuer *enrollment.Issuer, options *en
 	if result.Change == enrollment.ChangeReplaced {
 		fmt.Fprintln(output, "This device REPLACES an earlier one, whose key stays valid until it is revoked. After the swap, run:")
 		printRevocationCommands(output, options, []enrollment.Result{result})
-		warnOfMissingBootstrap(output, options)
+		printSpareWarnings(output, options)
 	}
 	fmt.Fprintf(output, "Next: %s\n", nextStep)
 	return nil
@@ -200,7 +200,7 @@ func enrollSheet(output io.Writer, issuer *enrollment.Issuer, options *enrollOpt
 	if counts[enrollment.ChangeReplaced] > 0 {
 		fmt.Fprintln(output, "Replaced keys stay valid until they are revoked. After the swap, run:")
 		printRevocationCommands(output, options, results)
-		warnOfMissingBootstrap(output, options)
+		printSpareWarnings(output, options)
 	}
 	return nil
 }
@@ -222,8 +222,9 @@ func printRevocationCommands(output io.Writer, options *enrollOptions, results [
 	}
 }
 
-// warnOfMissingBootstrap covers the one setting of enrollment that a spare cannot inherit: the roster does not hold it.
-func warnOfMissingBootstrap(output io.Writer, options *enrollOptions) {
+// printSpareWarnings covers what a spare cannot know: its predecessor's commands, and the settings that the roster does not hold.
+func printSpareWarnings(output io.Writer, options *enrollOptions) {
+	fmt.Fprintln(output, "If you start a spare before the swap, delete its directory 'store' afterwards. Otherwise it repeats the commands that its predecessor runs meanwhile.")
 	if len(options.bootstrap) == 0 {
 		fmt.Fprintln(output, "WARNING: a spare does not inherit bootstrap addresses or other settings, and no --bootstrap was given; set them in its quorumcast.toml.")
 	}

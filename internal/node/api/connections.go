@@ -26,12 +26,19 @@ type connection struct {
 	net.Conn
 	requestWaitStart, writeWaitStart atomic.Pointer[time.Time]
 	cancelRequests                   context.CancelFunc
+	// isHandled is true from the start of a handler until its response is written. Any other write is net/http's own.
+	isHandled atomic.Bool
 }
 
 func (c *connection) Write(data []byte) (int, error) {
 	c.writeWaitStart.Store(new(time.Now()))
 	defer c.writeWaitStart.Store(nil)
-	return c.Conn.Write(data)
+	if c.isHandled.Load() {
+		return c.Conn.Write(data)
+	} else if _, err := c.Conn.Write(convertRefusal(data)); err != nil {
+		return 0, err
+	}
+	return len(data), nil
 }
 
 func (c *connection) getWaitDuration() time.Duration {
@@ -167,6 +174,7 @@ func Serve(server *http.Server, listener net.Listener) error {
 		return context.WithValue(ctx, connectionKey{}, c)
 	}
 	server.ConnState = func(c net.Conn, state http.ConnState) {
+		c.(*connection).isHandled.Store(false) // No state changes while a response is being written.
 		if state == http.StateClosed {
 			c.(*connection).cancelRequests()
 			bounded.connections.release(c.(*connection))
@@ -175,6 +183,7 @@ func Serve(server *http.Server, listener net.Listener) error {
 	handler := server.Handler
 	server.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		c, tracked := getConnection(request), *request
+		c.isHandled.Store(true)
 		defer func() { c.requestWaitStart.Store(new(time.Now())) }()
 		tracked.Body = requestBody{request.Body, c}
 		if c.requestWaitStart.Store(new(time.Now())); request.ContentLength == 0 {

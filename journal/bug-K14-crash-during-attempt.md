@@ -6,6 +6,8 @@
 - **Fix.** Partial: C16 removes orderly stops, and a crash before the response. The rest has no fix. A crash just before the action and one just after it leave
   the same disk, so any rule either repeats the command in the second case or omits it in the first. Only the equipment can tell them apart.
 - **Test.** `TestCommandRunsExactlyOnceWhereverItsConsumerCrashes` is an expected failure.
+  About 1 in 600 slow-link schedules kills a peer within the 5 ms of a handout, and later skips that command. Any change of timing could therefore fail the 36 seeds of
+  `TestSlowLinkSchedulesAreSafeAndDelayNoSmallOrder`. The checker now counts exactly that case as `skipped_after_crash`, which the test reports as this bug. Every other skip still fails it.
 - **Cost.** None.
 
 ## Why it stays open

@@ -32,9 +32,10 @@ const (
 	laterAttempt
 	reportedSkip
 	silentSkip
+	interruptedHandout
 )
 
-// consumption is a Handout or a skipped one-shot command.
+// consumption is a Handout, an interrupted one, or a skipped one-shot command.
 type consumption struct {
 	requestedAt, at time.Duration
 	orderIndex      int32
@@ -72,9 +73,16 @@ func (c *Checker) RecordSkip(peerIndex int, at time.Duration, id [32]byte, isRep
 	}
 }
 
+// RecordInterruptedHandout records that a peer crashed after it had begun to hand out an order, before its consumer got it.
+func (c *Checker) RecordInterruptedHandout(peerIndex int, at time.Duration, id [32]byte) {
+	if orderIndex, found := c.indexByID[id]; found {
+		c.peers[peerIndex].consumed = append(c.peers[peerIndex].consumed, consumption{at, at, orderIndex, interruptedHandout})
+	}
+}
+
 // progress is what happened to one order on one disk. Each time is scenario.Forever until then.
 type progress struct {
-	loggedAt, handedAt, skippedAt time.Duration
+	loggedAt, handedAt, skippedAt, interruptedAt time.Duration
 	// arrivedAt is when the order was in the log, and the consumer had it or could rightly skip it.
 	arrivedAt    time.Duration
 	isSkipSilent bool
@@ -84,7 +92,7 @@ type progress struct {
 func (e *evaluator) collectProgress(peerIndex int, disk diskPeriod) (isComplete bool) {
 	const never = scenario.Forever
 	for orderIndex := disk.historyCount; orderIndex < len(e.progress); orderIndex++ {
-		e.progress[orderIndex] = progress{loggedAt: never, handedAt: never, skippedAt: never}
+		e.progress[orderIndex] = progress{loggedAt: never, handedAt: never, skippedAt: never, interruptedAt: never}
 	}
 	for _, logged := range e.peers[peerIndex].deliveries {
 		switch p := &e.progress[logged.orderIndex]; {
@@ -100,6 +108,8 @@ func (e *evaluator) collectProgress(peerIndex int, disk diskPeriod) (isComplete 
 		case !disk.contains(consumed.at):
 		case consumed.isHandout():
 			p.handedAt = min(p.handedAt, consumed.at)
+		case consumed.kind == interruptedHandout:
+			p.interruptedAt = min(p.interruptedAt, consumed.at)
 		default:
 			p.skippedAt, p.isSkipSilent = min(p.skippedAt, consumed.at), p.isSkipSilent || consumed.kind == silentSkip
 		}
@@ -114,7 +124,7 @@ func (e *evaluator) collectProgress(peerIndex int, disk diskPeriod) (isComplete 
 			p.arrivedAt = max(p.loggedAt, p.handedAt)
 		case !order.IsOneShot:
 			p.arrivedAt = max(p.loggedAt, min(e.supersededAt[orderIndex], e.findLaterCommandTime(orderIndex, disk)))
-		case mayPrecedeDisk(order, disk):
+		case mayPrecedeDisk(order, disk), e.isSkippedAfterCrash(orderIndex):
 			p.arrivedAt = max(p.loggedAt, p.skippedAt)
 		default:
 			p.arrivedAt = max(p.loggedAt, p.skippedAt, order.GetExpiry())
@@ -140,6 +150,21 @@ func (e *evaluator) findLaterCommandTime(orderIndex int, disk diskPeriod) time.D
 	return earliest
 }
 
+// isSkippedAfterCrash reports whether a crash interrupted the handout of a command, and the peer skipped and reported
+// that command once its consumer had got a later order of the subject.
+func (e *evaluator) isSkippedAfterCrash(orderIndex int) bool {
+	p, command := &e.progress[orderIndex], &e.plan.Orders[orderIndex]
+	if p.skippedAt == scenario.Forever || p.interruptedAt > p.skippedAt || p.isSkipSilent {
+		return false
+	}
+	for index := orderIndex + 1; index < len(e.progress); index++ {
+		if later := &e.plan.Orders[index]; later.Subject == command.Subject && later.At > command.At && e.progress[index].handedAt <= p.skippedAt {
+			return true
+		}
+	}
+	return false
+}
+
 // mayPrecedeDisk reports whether a peer may assume that the disk before this one held an order.
 func mayPrecedeDisk(order *scenario.Order, disk diskPeriod) bool {
 	return order.At <= disk.Start+snapshotMargin
@@ -155,6 +180,9 @@ func (e *evaluator) checkSkip(peerIndex int, disk diskPeriod, o *obligation, isR
 	case o.isSkipSilent:
 		e.found.add(&e.found.Skipped, "skipped: peer %d skipped command %d at %v without reporting it", peerIndex, o.orderIndex, o.skippedAt)
 	case isRefused || mayPrecedeDisk(order, disk) || o.arrivedAt != scenario.Forever && order.GetExpiry() <= o.skippedAt:
+	case e.isSkippedAfterCrash(o.orderIndex):
+		e.found.add(&e.found.SkippedAfterCrash, "skipped_after_crash: peer %d crashed in the handout of command %d at %v, and skipped it at %v",
+			peerIndex, o.orderIndex, o.interruptedAt, o.skippedAt)
 	case o.skippedAt != scenario.Forever:
 		e.found.add(&e.found.Skipped, "skipped: peer %d skipped command %d, published at %v, at %v", peerIndex, o.orderIndex, order.At, o.skippedAt)
 	case !verdict.isMissed || disk.End != scenario.Forever || order.GetExpiry() <= verdict.last.deadline:

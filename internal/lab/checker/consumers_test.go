@@ -46,6 +46,8 @@ func (f *fixture) recordSteps(steps ...step) {
 			f.handOut(s.orderIndex, s.seconds, stationPeer, 2)
 		case "delivery":
 			f.deliver(s.orderIndex, s.seconds, stationPeer)
+		case "interruption":
+			f.RecordInterruptedHandout(stationPeer, at, getID(s.orderIndex))
 		case "skip", "silent skip":
 			f.appendToLog(s.orderIndex, s.seconds, stationPeer)
 			f.RecordSkip(stationPeer, at, getID(s.orderIndex), s.event == "skip")
@@ -169,6 +171,31 @@ func TestConfirmationNeedsAWitnessThatStoredTheOrder(t *testing.T) {
 		f.RecordConfirmation(scenario.Action{At: 3 * time.Second, Type: scenario.ActionPublish, Peer: relayPeer})
 		if actual := f.evaluate().Violations; actual != expected {
 			t.Errorf("witness stores the order at %g s: %v, expected %v", witnessSeconds, actual, expected)
+		}
+	}
+}
+
+func TestSkipIsAttributedOnlyToACrashInItsOwnHandout(t *testing.T) {
+	const command, laterCommand, otherOrder = 0, 1, 2
+	interruption, later, skip := step{5, "interruption", command}, step{7, "delivery", laterCommand}, step{8, "skip", command}
+	other := step{6, "delivery", otherOrder}
+	for name, testCase := range map[string]struct {
+		steps    []step
+		expected Violations
+	}{
+		"crash and later order": {[]step{interruption, other, later, skip}, Violations{SkippedAfterCrash: 1}},
+		"no crash":              {[]step{other, later, skip}, Violations{Skipped: 1}},
+		"other handout":         {[]step{{5, "interruption", otherOrder}, other, later, skip}, Violations{Skipped: 1}},
+		"skip before the order": {[]step{interruption, other, skip, {9, "delivery", laterCommand}}, Violations{Skipped: 1}},
+		"silent skip":           {[]step{interruption, other, later, {8, "silent skip", command}}, Violations{Skipped: 1}},
+	} {
+		f := newFixture(t, nil, newPublish(1, 100), newPublish(2, 100), newPublish(3, 100))
+		orders := f.plan.Orders
+		orders[command].IsOneShot, orders[laterCommand].IsOneShot, orders[laterCommand].Subject = true, true, orders[command].Subject
+		f.deliverUpstream()
+		f.recordSteps(testCase.steps...)
+		if actual := f.evaluate().Violations; actual != testCase.expected {
+			t.Errorf("%s: %v, expected %v", name, actual, testCase.expected)
 		}
 	}
 }

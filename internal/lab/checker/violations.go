@@ -20,6 +20,7 @@ type Violations struct {
 	Stale             int `json:"stale"`
 	Repeated          int `json:"repeated"`
 	Skipped           int `json:"skipped"`
+	SkippedAfterCrash int `json:"skipped_after_crash"`
 	RelayedForgery    int `json:"relayed_forgery"`
 	FalseConfirmation int `json:"false_confirmation"`
 }
@@ -32,7 +33,8 @@ type namedCounter struct {
 func (v *Violations) listCounters() []namedCounter {
 	return []namedCounter{
 		{"invalid", &v.Invalid}, {"duplicate", &v.Duplicate}, {"lost", &v.Lost}, {"reverted", &v.Reverted}, {"stale", &v.Stale},
-		{"repeated", &v.Repeated}, {"skipped", &v.Skipped}, {"relayed_forgery", &v.RelayedForgery}, {"false_confirmation", &v.FalseConfirmation},
+		{"repeated", &v.Repeated}, {"skipped", &v.Skipped}, {"skipped_after_crash", &v.SkippedAfterCrash},
+		{"relayed_forgery", &v.RelayedForgery}, {"false_confirmation", &v.FalseConfirmation},
 	}
 }
 

@@ -15,9 +15,10 @@ import (
 	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 )
 
-// Every missed deadline is a violation. The known bug covers only slow peers, and their small orders only just after a return.
+// Every missed deadline is a violation. K50 covers only slow peers, and their small orders only just after a return.
+// K14 covers only a reported skip of the command whose handout a crash has interrupted.
 func TestSlowLinkSchedulesAreSafeAndDelayNoSmallOrder(t *testing.T) {
-	var violation error
+	var missViolation, skipViolation error
 	seedCount, checkedCount := 36, 0
 	if testing.Short() {
 		seedCount = 4
@@ -25,13 +26,20 @@ func TestSlowLinkSchedulesAreSafeAndDelayNoSmallOrder(t *testing.T) {
 	defer debug.SetGCPercent(debug.SetGCPercent(1000)) // A small fleet's heap is a few megabytes.
 	err := SlowLinks.CheckRange(t.Context(), 1, seedCount, runtime.GOMAXPROCS(0), func(result Result) {
 		checkedCount++
-		violation = errors.Join(violation, result.Failure)
+		if result.MissedCount > 0 {
+			missViolation = errors.Join(missViolation, result.Failure)
+		}
+		skippedCount := result.Violations.SkippedAfterCrash
+		hasOnlyCrashSkips := result.Cause == "skipped_after_crash" && result.Violations == checker.Violations{SkippedAfterCrash: skippedCount}
+		if hasOnlyCrashSkips {
+			skipViolation = errors.Join(skipViolation, result.Failure)
+		}
 		switch {
-		case !result.IsSafe, result.Report.Misses[checker.MissSmall.String()].Count > 0,
+		case !result.IsSafe && !hasOnlyCrashSkips, result.Report.Misses[checker.MissSmall.String()].Count > 0,
 			result.Report.Misses[checker.MissSlowLink.String()].Count != result.MissedCount:
 			t.Error(result.Failure)
-		case (result.Failure != nil) != (result.MissedCount > 0):
-			t.Errorf("%d missed deadlines and failure %v, expected both or neither", result.MissedCount, result.Failure)
+		case (result.Failure != nil) != (result.MissedCount+skippedCount > 0):
+			t.Errorf("%d missed deadlines, %d skips and failure %v, expected a failure if and only if a count is positive", result.MissedCount, skippedCount, result.Failure)
 		case result.Failure != nil && !strings.Contains(result.Failure.Error(), "faults --slow-links --seed"):
 			t.Errorf("failure %q, expected a command with --slow-links", result.Failure)
 		}
@@ -40,7 +48,8 @@ func TestSlowLinkSchedulesAreSafeAndDelayNoSmallOrder(t *testing.T) {
 		t.Errorf("checked %d of %d seeds: error %v", checkedCount, seedCount, err)
 	}
 	// Any change of the protocol moves the misses to other seeds.
-	knownbug.AllowFailure(t, "K50", violation)
+	knownbug.AllowFailure(t, "K50", missViolation)
+	knownbug.AllowFailure(t, "K14", skipViolation)
 }
 
 // The slow peers stay up and connected here, while their neighbors fail as in the full schedule.

@@ -145,6 +145,9 @@ func (n *node) stopProcess(mode scenario.StopMode, w *worker) {
 		n.disk.truncateLog(n.disk.syncedCount)
 		n.isPowered = false
 	}
+	if a := p.application; a != nil && a.handout != nil {
+		n.simulation.checker.RecordInterruptedHandout(n.index, n.now, a.handout.ID)
+	}
 	n.wasMisled, n.process = n.isMisled(), nil
 }
 

@@ -9,9 +9,10 @@
 **Cause.** By reading, the station's first comparison makes the gateway fetch the evicted orders again. Its digests and listings omit an order while it is fetched, which lasts as long as the outage.
 The station remembers the earlier listings only in memory.
 
-**Test.** `TestRestartedStationCountsTheOrdersThatItsIsolatedGatewayHasEvicted`, an expected failure. It requires that the station is never `synchronized` meanwhile, and gets every order once the uplink returns.
+**Fix.** When a link opens, the gateway names up to 16 of those orders in a message of their own. The station treats them like orders that are listed as pruned. How the gateway relays is unchanged.
 
-## Why it stays open
+**Not chosen.** Listing the order as pruned again after a timeout would end the fetch, so something would have to restart it when the uplink returns.
 
-No fix was attempted, and none is shown to be impossible. The gateway could list such an order as pruned again after a timeout. That changes how a gateway with a failed disk relays, for the sake of a diagnostic count,
-and was not safe to release without an independent test.
+**Test.** `TestRestartedStationCountsTheOrdersThatItsIsolatedGatewayHasEvicted`.
+
+**Cost.** One message kind, which older peers ignore. The count stays a lower bound.

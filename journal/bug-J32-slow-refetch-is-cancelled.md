@@ -7,11 +7,9 @@
 **Cause.** `requestOrders` times out a request after 30 s whatever its progress, and selects other orders. `SetDamagedOrders` then cancels the fetch, which loses its pieces.
 Every group of orders passes through 30 s, 60 s and so on, until the timeout covers a transfer.
 
-**Test.** `TestRefetchOnASlowLinkKeepsItsProgress` is the expected failure. It runs the real `refetcher` against a model of the link and the core, so a fix in the core also needs a change to that model.
+**Fix.** The core reports for each requested order whether it has a verified header and a working source, or its witness has. Such a request neither times out nor is displaced by another order.
+An offer alone does not count, since it proves nothing.
 
-## Why it stays open
+**Tests.** `TestRefetchOnASlowLinkKeepsItsProgress` and `TestNewOrderDisplacesNoTransferOfAPrunedOne`. With the tester's script, the first setpoint ran within 75 s, and the others followed at the rate of the link.
 
-No fix has been attempted, and nothing shows that none exists. It was found too late for an independent test of a fix.
-
-An untried idea: let the core report the received bytes of each fetch, and restart the timeout when they grow.
-`item.progressAt` does not suffice, because a new source advances it too, so offers alone could keep a request from yielding.
+**Cost.** A displaced transfer can exceed the consumer's share until its order is acknowledged.

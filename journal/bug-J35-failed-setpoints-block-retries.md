@@ -6,10 +6,10 @@
 
 **Cause.** `selectOrders` ranks a stored failed order before a pruned failed one, and only requests have a timeout. Five stored failures keep the consumer's whole share, and `pruneLog` drops the others.
 
-**Test.** `TestEveryFailedSetpointIsRetriedUnderACap` is the expected failure. It runs the real `refetcher` against a model of the store: 5 of 13 orders are selected in an hour.
+**Fix.** Failed orders have one rank, stored or not, and take turns with the timeout of a request: the one that timed out longest ago comes first.
 
-## Why it stays open
+**Not chosen.** Keeping every failed order would need no further download, but a new consumer with a broken handler would then fill a small disk ([J22](bug-J22-refetch-fills-the-disk.md)).
 
-No fix has been attempted, and nothing shows that none exists. It was found too late for an independent test of a fix.
+**Test.** `TestEveryFailedSetpointIsRetriedUnderACap`. With the tester's script, all 3 setpoints were applied.
 
-An untried idea: let a stored failed order yield after a timeout that doubles, as a request does. Each turn downloads the order again, which costs metered data and the quota of J36.
+**Cost.** Each turn downloads a share of the cap. Turns double from 30 s to 8.5 hours, so after the equipment's repair a retry can take about as long as the failure had lasted.

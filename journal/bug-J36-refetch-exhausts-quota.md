@@ -6,11 +6,12 @@
 
 **Cause.** The catch-up has used 1 of the 1.25 logs that `computeQuota` allows in an hour, and the refetch needs most of another. J32 then discards the slow transfers. K64 meets the same quota.
 
-**Test.** `TestRefetchAfterACatchUpFitsTheQuota` is the expected failure. In that simulation, 6 of 50 orders return in 2 minutes right after the catch-up, and all of them if the refetch begins an hour later.
+**Fix.** A client that has asked for pruned orders ([Q29](bug-Q29-pruned-setpoint-behind-capped-gateway.md)) gets the hourly renewal of a reconnection when its quota runs out.
+
+**Failed attempt.** Renewing every exhausted quota doubled what the leeches of `TestSubscribedRelayDrawsOnlyItsQuotaFromALeaf` and `TestClientThatRequestsEverythingRepeatedlyIsBounded` drew.
+
+**Test.** `TestRefetchAfterACatchUpFitsTheQuota`. With the tester's script, all 50 setpoints ran.
+
+**Cost.** A leech can have the renewal without reconnecting; its hourly total is unchanged. A third copy of the log in an hour still waits (K64).
 
 **Lead.** In 1 of the tester's 6 runs with that quota exhausted or nearly so, 8 new orders were still missing 131 s after an outage of 20 s. That has no test, and its cause is not established.
-
-## Why it stays open
-
-No fix has been attempted, and nothing shows that none exists. It was found too late for an independent test of a fix.
-A larger quota would also raise what a hostile neighbor can draw (N4 and K74).

@@ -1,7 +1,7 @@
 package daemon
 
 import (
-	"errors"
+	"fmt"
 	"net"
 	"net/netip"
 	"slices"
@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
-	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
+	"marrowbasin.example/quorumcast/record"
 )
 
 // singleRouteSocket sends only to gatewayAddress. It hides the batch methods of its connection.
@@ -31,34 +31,88 @@ func (p *testPeer) isSubjectPruned(subject string) bool {
 	})
 }
 
-func TestStationBehindACappedGatewayGetsAPrunedSetpointThatAWitnessHolds(t *testing.T) {
-	t.Parallel()
-	witness := enrollPeer(t, 1).start()
-	gateway := enrollPeer(t, 2, witness)
+// startCappedGateway returns a station whose only route is its gateway. Both have pruned the setpoint of "valve"
+// and curveCount large ones, which witness holds.
+func startCappedGateway(t *testing.T, curveCount int) (witness, gateway, station *testPeer) {
+	witness = enrollPeer(t, 1).start()
+	gateway = enrollPeer(t, 2, witness)
 	gateway.Config.Storage.MaxMiB = 1
-	station := enrollPeer(t, 3, gateway.start())
+	station = enrollPeer(t, 3, gateway.start())
 	connection, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.MustParseAddrPort(station.Config.Listen)))
 	requireSuccess(t, err)
 	station.Config.Storage.MaxMiB, station.Socket = 1, singleRouteSocket{connection, netip.MustParseAddrPort(gateway.listenAddress)}
 	station.start().waitForOrderCount(0)
 	witness.storeOrders(newOrder("valve", 0, []byte("close")))
 	station.waitForOrderCount(1)
-	for index := range 24 { // One at a time, so that the gateway prunes none before the station has it.
-		witness.storeLargeSetpoints("map/", time.Duration(index+1)*time.Second, 1)
+	for index := range curveCount + 24 { // One at a time, so that the gateway prunes none before the station has it.
+		subject := "map/0"
+		if index < curveCount {
+			subject = fmt.Sprint("curve/", index)
+		}
+		witness.storeOrders(newOrder(subject, time.Duration(index+1)*time.Second, make([]byte, record.MaxPayloadSize)))
 		station.waitForStatus("the order", func(status client.Status) bool { return status.OrderCount == uint64(index+2) })
 	}
 	station.waitForStatus("the pruning", func(client.Status) bool { return station.isSubjectPruned("valve") && gateway.isSubjectPruned("valve") })
+	return witness, gateway, station
+}
+
+func TestStationBehindACappedGatewayGetsAPrunedSetpointThatAWitnessHolds(t *testing.T) {
+	t.Parallel()
+	_, _, station := startCappedGateway(t, 0)
 	station.openValveConsumer()
-	var violation error
-	for deadline := time.Now().Add(2 * unavailableTimeout); violation == nil; time.Sleep(time.Second) {
-		_, isFound, err := station.consumers.TakeNext(actuatorName, 0)
-		if requireSuccess(t, err); isFound {
-			break
-		} else if hasProblem(station.GetStatus(), client.ProblemCommandSkipped) {
-			violation = errors.New("the station skipped a current setpoint that the witness holds")
-		} else if time.Now().After(deadline) {
-			t.Fatalf("status %+v, expected the setpoint or a reported skip", station.GetStatus())
+	station.requireValveSetpoint("close")
+}
+
+func TestCappedGatewayPassesOnMorePrunedSetpointsThanItsCapAndQuotaHold(t *testing.T) {
+	t.Parallel()
+	const curveCount = 64
+	_, gateway, station := startCappedGateway(t, curveCount)
+	gateway.waitForStatus("the pruning", func(client.Status) bool { return gateway.isSubjectPruned("curve/0") })
+	_, err := station.consumers.Open(actuatorName, client.ConsumerOptions{Subjects: []string{"curve/*"}})
+	requireSuccess(t, err)
+	for index := range curveCount {
+		station.requireValveSetpoint(string(make([]byte, record.MaxPayloadSize)))
+		if status := gateway.GetStatus(); status.Storage.DiskBytes > 3<<20/2 || hasProblem(status, client.ProblemLogDamaged) {
+			t.Fatalf("after %d setpoints: the gateway has status %+v, expected about 1 MiB and no damage", index+1, status)
 		}
 	}
-	knownbug.ExpectFailure(t, "Q29", violation)
+	gateway.waitForStatus("the end of the requests", func(status client.Status) bool { return status.Synchronized && status.Healthy })
+}
+
+func TestPrunedSetpointIsNotSkippedDuringAnOutageOfACappedGateway(t *testing.T) {
+	t.Parallel()
+	witness, _, station := startCappedGateway(t, 0)
+	witness.Config.Listen = witness.listenAddress
+	witness.stop()
+	station.openValveConsumer()
+	for deadline := time.Now().Add(unavailableTimeout * 3 / 2); time.Now().Before(deadline); time.Sleep(time.Second) {
+		_, isFound, err := station.consumers.TakeNext(actuatorName, 0)
+		if requireSuccess(t, err); isFound || hasProblem(station.GetStatus(), client.ProblemCommandSkipped) {
+			t.Fatalf("setpoint found %t, status %+v, expected it to be awaited", isFound, station.GetStatus())
+		}
+	}
+	witness.start()
+	station.requireValveSetpoint("close")
+}
+
+func TestSetpointThatAGatewayAndItsWitnessHavePrunedIsSkippedAfterATimeout(t *testing.T) {
+	t.Parallel()
+	witness, gateway, station := startCappedGateway(t, 0)
+	witness.Config.Listen, witness.Config.Storage.MaxMiB = witness.listenAddress, 1
+	witness.stop()
+	witness.start().storeLargeSetpoints("map/", time.Minute, 4)
+	witness.waitForStatus("the pruning", func(client.Status) bool { return witness.isSubjectPruned("valve") })
+	station.waitForOrderCount(29)
+	station.openValveConsumer()
+	for deadline := time.Now().Add(2 * unavailableTimeout); !hasProblem(station.GetStatus(), client.ProblemCommandSkipped); time.Sleep(time.Second) {
+		_, isFound, err := station.consumers.TakeNext(actuatorName, 0)
+		if requireSuccess(t, err); isFound || time.Now().After(deadline) {
+			t.Fatalf("setpoint found %t, status %+v, expected a reported skip", isFound, station.GetStatus())
+		}
+	}
+	witness.waitForOrderCount(29)
+	gateway.waitForOrderCount(29)
+	station.waitForStatus("the end of the wait", func(status client.Status) bool {
+		return status.Synchronized && !hasProblem(status, client.ProblemLogDamaged)
+	})
 }

@@ -2,10 +2,12 @@ package daemon
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/node/store"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
+	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -18,7 +20,7 @@ const (
 // handleDamage may be called while the core is locked.
 func (d *Daemon) handleDamage(store.Entry) { sendSignal(d.writer.damageSignal) }
 
-// runDamageTracker gives the core the store's damaged entries, and the pruned ones that a consumer awaits, for as long
+// runDamageTracker gives the core the store's damaged entries, and the pruned ones that a consumer or a neighbor awaits, for as long
 // as there are any. The core fetches them again, and learns in the same way that a read error was transient.
 func (d *Daemon) runDamageTracker() {
 	for {
@@ -35,8 +37,11 @@ func (d *Daemon) runDamageTracker() {
 
 // reportDamage lists the damaged entries while the core is locked, so that no repair is reported in between.
 func (d *Daemon) reportDamage() (hasDamage bool) {
-	isDamaged, isCurrent, isUnavailable := map[record.OrderID]bool{}, false, false
-	requestedIDs := d.refetcher.requestOrders(time.Now(), d.listRefetchCandidates())
+	isDamaged, availabilities := map[record.OrderID]bool{}, map[record.OrderID]reconcile.Availability{}
+	lists := d.listRefetchCandidates()
+	d.refetcher.setAwaitedIDs(lists)
+	lists = d.appendNeighborCandidates(lists)
+	requestedIDs := d.refetcher.requestOrders(time.Now(), lists)
 	d.Call(func(now time.Duration, core *peer.Peer) {
 		for _, sequence := range d.store.ListDamaged() {
 			entry, _ := d.store.GetEntry(sequence)
@@ -48,17 +53,14 @@ func (d *Daemon) reportDamage() (hasDamage bool) {
 			}
 		}
 		core.SetDamagedOrders(now, isDamaged)
-		if len(requestedIDs) > 0 {
-			status := core.Status(now)
-			isCurrent, isUnavailable = status.Checkpoint.IsCurrent, core.IsCaughtUp(now) && status.CatchUp.UnavailableCount > 0
+		for _, id := range requestedIDs {
+			availabilities[id] = core.GetAvailability(now, id)
 		}
 	})
-	if !isCurrent { // An outage may hide the peers that hold the orders.
-		d.refetcher.resetUnavailable()
-	} else if isUnavailable && d.refetcher.recordUnavailable(time.Now(), requestedIDs) {
+	if d.refetcher.recordAvailabilities(time.Now(), availabilities) {
 		d.consumers.Wake()
 	}
-	return len(isDamaged) > 0 || len(d.refetcher.listAwaitedIDs()) > 0
+	return len(isDamaged) > 0 || slices.ContainsFunc(slices.Concat(lists...), isPruned)
 }
 
 // rereadDamagedEntries reads in random order, so that permanent damage cannot hide the end of a transient error for good.

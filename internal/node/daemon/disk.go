@@ -240,14 +240,16 @@ func (d *Daemon) pruneLog() {
 		return ids
 	})
 	selectRefetched := sync.OnceValue(func() map[record.OrderID]store.Entry {
-		return d.refetcher.selectOrders(d.consumers.ListRefetchCandidates())
+		return d.refetcher.selectOrders(d.appendNeighborCandidates(d.consumers.ListRefetchCandidates()))
 	})
 	windowStart := d.computePruningStart()
 	entries, err := d.store.Prune(windowStart, func(id record.OrderID) bool {
 		entry, _ := d.store.FindEntry(id)
-		isAwaited := entry.IssuedAt >= windowStart && d.consumers.IsAwaited(id)
+		isAwaited := entry.IssuedAt >= windowStart
 		if isAwaited && entry.Refetched {
 			_, isAwaited = selectRefetched()[id]
+		} else if isAwaited {
+			isAwaited = d.consumers.IsAwaited(id)
 		}
 		return isAwaited || slices.Contains(listUnconfirmed(), id)
 	})

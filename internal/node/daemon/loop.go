@@ -148,6 +148,9 @@ func (l *eventLoop) performEffects() {
 	if l.effects.IsEligibilityChanged {
 		l.wakeConsumers()
 	}
+	if l.effects.HasPrunedRequest {
+		sendSignal(l.writer.damageSignal)
+	}
 	if l.isStopped {
 		return
 	}

@@ -21,6 +21,7 @@ func startPrunedStation(t *testing.T) (seed, station *testPeer) {
 	station.Config.Storage.MaxMiB = 1
 	station.start().waitForOrderCount(0)
 	seed.storeOrders(newOrder("valve", 0, []byte("close")))
+	station.waitForOrderCount(1) // If it came after the others, it would be in a segment that is not pruned.
 	const fillerCount = 24
 	for index := range fillerCount {
 		seed.storeOrders(newOrder(fmt.Sprint("pump/", index), time.Duration(index+1)*time.Second, make([]byte, record.MaxPayloadSize)))

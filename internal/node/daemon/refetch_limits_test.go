@@ -9,7 +9,7 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/node/delivery"
 	"marrowbasin.example/quorumcast/internal/node/store"
-	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
+	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -28,6 +28,11 @@ func refetchOverSlowLink(orderCount byte) error {
 	for second := range int64(timeoutSeconds) {
 		ids := r.requestOrders(time.Unix(second, 0), [][]delivery.RefetchCandidate{slices.Clone(candidates)})
 		maps.DeleteFunc(receivedBytes, func(id record.OrderID, _ int) bool { return !slices.Contains(ids, id) })
+		availabilities := map[record.OrderID]reconcile.Availability{}
+		for _, id := range ids {
+			availabilities[id] = reconcile.AvailabilityTransferring
+		}
+		r.recordAvailabilities(time.Unix(second, 0), availabilities)
 		if receivedBytes[ids[0]] += bytesPerSecond; receivedBytes[ids[0]] >= payloadSize {
 			return nil
 		}
@@ -39,7 +44,22 @@ func TestRefetchOnASlowLinkKeepsItsProgress(t *testing.T) {
 	if err := refetchOverSlowLink(2); err != nil {
 		t.Error(err)
 	}
-	knownbug.ExpectFailure(t, "J32", refetchOverSlowLink(20))
+	if err := refetchOverSlowLink(20); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestNewOrderDisplacesNoTransferOfAPrunedOne(t *testing.T) {
+	r := refetcher{diskCap: 1 << 20}
+	pruned := delivery.RefetchCandidate{Entry: store.Entry{ID: record.OrderID{1}, PayloadSize: 60000, State: store.StatePruned}}
+	stored := delivery.RefetchCandidate{Entry: store.Entry{ID: record.OrderID{2}, PayloadSize: 1 << 18}}
+	for availability, expectedCount := range map[reconcile.Availability]int{reconcile.AvailabilityTransferring: 1, reconcile.AvailabilityPending: 0} {
+		r.requestOrders(time.Unix(0, 0), [][]delivery.RefetchCandidate{{pruned}})
+		r.recordAvailabilities(time.Unix(0, 0), map[record.OrderID]reconcile.Availability{pruned.ID: availability})
+		if ids := r.requestOrders(time.Unix(1, 0), [][]delivery.RefetchCandidate{{pruned, stored}}); len(ids) != expectedCount {
+			t.Errorf("availability %d: requests %v, expected %d", availability, ids, expectedCount)
+		}
+	}
 }
 
 // retryFailedOrders returns an error unless each of orderCount failed orders is selected within an hour. Their retries
@@ -73,5 +93,7 @@ func TestEveryFailedSetpointIsRetriedUnderACap(t *testing.T) {
 	if err := retryFailedOrders(4); err != nil {
 		t.Error(err)
 	}
-	knownbug.ExpectFailure(t, "J35", retryFailedOrders(13))
+	if err := retryFailedOrders(13); err != nil {
+		t.Error(err)
+	}
 }

@@ -99,6 +99,17 @@ func (l *OrderSet) RefetchEvicted(now time.Duration, ids []record.OrderID) {
 	l.markDamaged(ids)
 }
 
+// ListRefetchingEvicted returns the newest evicted orders that are being fetched again, at most limit.
+func (l *OrderSet) ListRefetchingEvicted(limit int) (entries []Entry) {
+	for id := range l.writes.evicted {
+		if entry, _ := l.index.Find(id); entry.Damaged {
+			entries = append(entries, entry)
+		}
+	}
+	slices.SortFunc(entries, compareEntryKeys)
+	return entries[max(len(entries)-limit, 0):]
+}
+
 // EstimateWriteBytes returns about the memory that the order of entry takes until it is written.
 func EstimateWriteBytes(entry *Entry) int { return int(entry.PayloadSize) + 2*writeOverheadBytes }
 

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
 	"marrowbasin.example/quorumcast/record"
 )
 
 // SetDamagedOrders reports all orders of the log that cannot be read now. The peer fetches them again.
+// While some are pruned, it must be called about once a second, and asks the witnesses for those.
 func (p *Peer) SetDamagedOrders(now time.Duration, isDamaged map[record.OrderID]bool) {
 	p.setTime(now)
 	for _, id := range p.orderSet.SetDamaged(isDamaged) {
@@ -15,6 +17,17 @@ func (p *Peer) SetDamagedOrders(now time.Duration, isDamaged map[record.OrderID]
 		p.witnesses.Wake(now)
 		p.pending.IsEligibilityChanged = true
 	}
+	p.reconciler.PollWitnesses(now, p.witnesses.ListWitnessLinks())
+}
+
+// GetAvailability describes a pruned order of SetDamagedOrders.
+func (p *Peer) GetAvailability(now time.Duration, id record.OrderID) reconcile.Availability {
+	return p.reconciler.GetAvailability(now, id)
+}
+
+// ListPrunedRequests is reconcile.Reconciler.ListPrunedRequests.
+func (p *Peer) ListPrunedRequests(now time.Duration, isDeclined func(record.OrderID) bool) []reconcile.PrunedRequest {
+	return p.reconciler.ListPrunedRequests(now, isDeclined)
 }
 
 // findDiskFailure is the one source of that condition for the status, the receipts and relaying.

@@ -24,6 +24,8 @@ type Effects struct {
 	PublishResults []PublishResult
 	// IsEligibilityChanged means that Peer.AssessOrder may now release an order that it held. The driver wakes the consumers.
 	IsEligibilityChanged bool
+	// HasPrunedRequest means that a neighbor waits for an order of Peer.ListPrunedRequests.
+	HasPrunedRequest bool
 
 	packetData []byte // storage of Packets
 }
@@ -72,7 +74,7 @@ func (e *Effects) addPacket(to netip.AddrPort, datagram []byte) {
 
 // moveTo appends e to target and releases e's storage, which an idle peer should not hold.
 func (e *Effects) moveTo(target *Effects) {
-	if len(e.Packets)+len(e.StateWrites)+len(e.PublishResults) == 0 && !e.IsEligibilityChanged {
+	if len(e.Packets)+len(e.StateWrites)+len(e.PublishResults) == 0 && !e.IsEligibilityChanged && !e.HasPrunedRequest {
 		return
 	}
 	for _, packet := range e.Packets {
@@ -81,5 +83,6 @@ func (e *Effects) moveTo(target *Effects) {
 	target.StateWrites = append(target.StateWrites, e.StateWrites...)
 	target.PublishResults = append(target.PublishResults, e.PublishResults...)
 	target.IsEligibilityChanged = target.IsEligibilityChanged || e.IsEligibilityChanged
+	target.HasPrunedRequest = target.HasPrunedRequest || e.HasPrunedRequest
 	*e = Effects{}
 }

@@ -28,11 +28,9 @@ func TestRestartedStationCountsTheOrdersThatItsIsolatedGatewayHasEvicted(t *test
 			t.Fatalf("start %d: status %+v, expected missing orders and no synchronization", startIndex, station.Status(f.Now()))
 		}
 	}
-	var violation error
 	if catchUp := station.Status(f.Now()).CatchUp; catchUp.UnavailableCount+catchUp.MissingCount == 0 {
-		violation = fmt.Errorf("the station counts none of the %d orders that it lacks", orderCount-len(station.deliveries))
+		t.Errorf("the station counts none of the %d orders that it lacks", orderCount-len(station.deliveries))
 	}
-	knownbug.ExpectFailure(t, "J25", violation)
 	setOffline(false, center)
 	if !f.RunUntil(5*time.Minute, func() bool { return len(station.deliveries) == orderCount && station.Status(f.Now()).Synchronized }) {
 		t.Errorf("status %+v after the return of the uplink, expected synchronization at %d orders", station.Status(f.Now()), orderCount)

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -37,5 +36,7 @@ func TestRefetchAfterACatchUpFitsTheQuota(t *testing.T) {
 	if err := refetchAfterCatchUp(t, time.Hour); err != nil {
 		t.Errorf("after an hour: %v", err)
 	}
-	knownbug.ExpectFailure(t, "J36", refetchAfterCatchUp(t, 10*time.Second))
+	if err := refetchAfterCatchUp(t, 10*time.Second); err != nil {
+		t.Errorf("after 10 s: %v", err)
+	}
 }

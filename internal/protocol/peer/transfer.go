@@ -35,6 +35,8 @@ func (p *Peer) newReconciler(savedState []byte, random *rand.Rand) *reconcile.Re
 		IsBlocked: p.chain.IsBlocked, IsChainPending: p.chain.IsDeliveryHeld, IsBehindNAT: p.config.Link.NAT,
 		IsWitness: p.isConfiguredContact, IsProvenExact: func(now time.Duration) bool { return p.checkpoints.IsExact(now) },
 		ListWitnessClaims: func() []*reconcile.Claims { return p.checkpoints.ListResidualClaims() },
+		IsCurrent:         func(now time.Duration) bool { return p.checkpoints.GetStatus(now).IsCurrent },
+		OnPrunedRequest:   func() { p.pending.HasPrunedRequest = true },
 	})
 }
 

@@ -262,6 +262,9 @@ func FuzzHandleMessage(f *testing.F) {
 		(&Digest{From: 1, Until: credentials.Epoch, Count: 9}).Encode(),
 		(&Query{EntryLimit: 9, Ranges: []QueryRange{{Keys: (&Digest{Until: credentials.Epoch}).getRange(), IsList: true, ShortIDs: []uint32{1}}}}).Encode(),
 		(&Answer{Ranges: []RangeAnswer{{Entries: []ListedEntry{entry}}, {Outcome: OutcomeDifferent, Count: 3}}}).Encode(),
+		orders[0].ID[:8],
+		append(orders[0].ID[:8:8], byte(AvailabilityStored)),
+		(&Answer{Ranges: []RangeAnswer{{Entries: []ListedEntry{entry}}}}).Encode(),
 	} {
 		for _, delay := range []uint8{3, 6, 12, 30} {
 			f.Add(uint8(kind), delay, body)
@@ -278,7 +281,7 @@ func FuzzHandleMessage(f *testing.F) {
 				if c := n.partners.Get(l).comparison; c != nil && c.query != nil && len(message) >= 4 {
 					binary.BigEndian.PutUint32(message, c.query.Salt)
 				}
-				err := n.HandleMessage(network.Now(), l, wire.KindReconcile+wire.Kind(kind%3), message)
+				err := n.HandleMessage(network.Now(), l, wire.KindReconcile+wire.Kind(kind%6), message)
 				if err != nil && !errors.Is(err, wire.ErrMalformed) && !errors.Is(err, wire.ErrMisbehavior) {
 					t.Fatalf("unclassified error: %v", err)
 				}

@@ -14,9 +14,12 @@ import (
 
 // The message kinds. docs/protocol.md gives their encodings.
 const (
-	KindDigest = wire.KindReconcile + iota // Digest
-	KindQuery                              // Query
-	KindAnswer                             // Answer
+	KindDigest        = wire.KindReconcile + iota // Digest
+	KindQuery                                     // Query
+	KindAnswer                                    // Answer
+	KindPrunedRequest                             // ID prefixes
+	KindAvailability                              // an availabilityReport for each of those
+	KindEvicted                                   // Answer
 )
 
 // Limits of the wire format. A message above them is malformed.

@@ -70,6 +70,7 @@ type partner struct {
 	// servedUntil is when it stops counting as a client that is comparing.
 	servedUntil time.Duration
 	service     *service
+	poll        *prunedPoll
 }
 
 func (p *partner) isComparing() bool { return p.comparison != nil || p.evaluateAt != wire.Never }

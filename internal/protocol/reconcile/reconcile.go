@@ -16,9 +16,10 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
+	"marrowbasin.example/quorumcast/record"
 )
 
-// Config holds the dependencies of a Reconciler. Only SavedState, IsProvenExact and ListWitnessClaims may be nil.
+// Config holds the dependencies of a Reconciler. Only SavedState and the fields from IsProvenExact on may be nil.
 type Config struct {
 	OrderSet *orderset.OrderSet
 	Endpoint *link.Endpoint
@@ -42,15 +43,22 @@ type Config struct {
 	IsProvenExact func(now time.Duration) bool
 	// ListWitnessClaims returns the claims of witnesses that still count after the end of their links.
 	ListWitnessClaims func() []*Claims
+	// IsCurrent reports that this peer has everything in a recent checkpoint.
+	IsCurrent func(now time.Duration) bool
+	// OnPrunedRequest tells the driver to call ListPrunedRequests.
+	OnPrunedRequest func()
 }
 
 // Reconciler runs the protocol on every link of a peer.
 type Reconciler struct {
-	config   Config
-	orderSet *orderset.OrderSet
-	transfer *transfer.Transfer
-	partners link.Table[partner]
-	progress progress
+	config    Config
+	orderSet  *orderset.OrderSet
+	transfer  *transfer.Transfer
+	partners  link.Table[partner]
+	progress  progress
+	downloads downloadCounter
+	// awaitedIDs are the pruned orders that were being fetched again at the latest PollWitnesses, newest first.
+	awaitedIDs []record.OrderID
 
 	probeAt     time.Duration // next periodic digest
 	notifyAt    time.Duration // next digest to partners that may lack what catch-up has added
@@ -91,6 +99,7 @@ func (r *Reconciler) HandleLinkUp(now time.Duration, l *link.Link) {
 		exchangeBudget: wire.NewBudget(1/r.computeProbeInterval().Seconds(), exchangeBurst),
 	}
 	r.sendDigest(now, p, StageProbe)
+	r.sendEvictedOrders(p)
 	if r.probeAt == wire.Never {
 		r.scheduleProbe(now)
 	}
@@ -101,6 +110,7 @@ func (r *Reconciler) HandleLinkDown(now time.Duration, l *link.Link, _ link.Clos
 	if p := r.partners.Get(l); p != nil {
 		r.partners.Delete(l)
 		r.endComparison(p)
+		r.endPrunedRequests(p, nil)
 		r.wakeAt(now)
 	}
 }
@@ -118,6 +128,12 @@ func (r *Reconciler) HandleMessage(now time.Duration, l *link.Link, kind wire.Ki
 		return r.handleQuery(now, p, body)
 	case KindAnswer:
 		return r.handleAnswer(now, p, body)
+	case KindPrunedRequest:
+		return r.handlePrunedRequest(now, p, body)
+	case KindAvailability:
+		return r.handleAvailability(now, p, body)
+	case KindEvicted:
+		return p.handleEvictedOrders(body)
 	}
 	return nil
 }
@@ -200,7 +216,8 @@ func (r *Reconciler) HandleListingDropped(now time.Duration, l *link.Link, listi
 // IsBusy reports whether either side of l is still comparing or fetching, so that a visit should stay open.
 func (r *Reconciler) IsBusy(now time.Duration, l *link.Link) bool {
 	p := r.partners.Get(l)
-	return p != nil && (!p.hasDigest || p.isComparing() || p.isFinalDue || now < p.servedUntil) || r.transfer.IsBusy(now, l)
+	return p != nil && (!p.hasDigest || p.isComparing() || p.isFinalDue || now < p.servedUntil ||
+		p.poll.isPending() || p.service.hasPrunedRequests(now)) || r.transfer.IsBusy(now, l)
 }
 
 // NextDeadline returns the time at which HandleTimer must be called.

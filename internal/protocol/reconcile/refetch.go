@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -40,6 +41,30 @@ func (r *Reconciler) noteEvictedOrders(now time.Duration, p *partner, answer *An
 			}
 		}
 	}
+}
+
+// sendEvictedOrders tells a new partner of evicted orders that are being fetched again. Digests and answers omit
+// those, which lasts as long as no source is in reach.
+func (r *Reconciler) sendEvictedOrders(p *partner) {
+	var result RangeAnswer
+	for _, entry := range r.orderSet.ListRefetchingEvicted(maxUnavailableCount) {
+		result.Entries = append(result.Entries, ListedEntry{Listing: describeEntry(&entry), IsPruned: true})
+	}
+	if len(result.Entries) > 0 {
+		answer := Answer{Ranges: []RangeAnswer{result}}
+		p.link.Send(link.Message{Kind: KindEvicted, Priority: link.PriorityOrder, Body: answer.Encode()})
+	}
+}
+
+func (p *partner) handleEvictedOrders(body []byte) error {
+	answer, err := DecodeAnswer(body)
+	if err != nil || len(answer.Ranges) == 0 {
+		return err
+	}
+	for _, entry := range answer.Ranges[0].Entries {
+		p.addUnavailable(entry)
+	}
+	return nil
 }
 
 // refetchEvictedOrders waits until p has fetched what is in memory, since those orders make room.

@@ -6,7 +6,6 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
-	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 )
 
@@ -32,6 +31,19 @@ type service struct {
 	// answerBudget is in shares of computeAnswerBurst, which grows with the order set.
 	queryBudget, answerBudget, rationBudget wire.Budget
 	refetch                                 refetch
+	// prunedRequests are from its KindPrunedRequest at polledAt.
+	prunedRequests []PrunedRequest
+	polledAt       time.Duration
+}
+
+func (p *partner) getService() *service {
+	if p.service == nil {
+		p.service = &service{
+			queryBudget: wire.NewBudget(queryRate, 2*queryRate), answerBudget: wire.NewBudget(1/answerPeriod.Seconds(), 1),
+			rationBudget: wire.NewBudget(rationRate, rationBurstBytes),
+		}
+	}
+	return p.service
 }
 
 // handleQuery answers from the index alone. A query over its budget is dropped, and times out at its sender.
@@ -40,13 +52,7 @@ func (r *Reconciler) handleQuery(now time.Duration, p *partner, body []byte) err
 	if err != nil {
 		return err
 	}
-	if p.service == nil {
-		p.service = &service{
-			queryBudget: wire.NewBudget(queryRate, 2*queryRate), answerBudget: wire.NewBudget(1/answerPeriod.Seconds(), 1),
-			rationBudget: wire.NewBudget(rationRate, rationBurstBytes),
-		}
-	}
-	budget, byteCost := &p.service.answerBudget, 1/r.computeAnswerBurst()
+	budget, byteCost := &p.getService().answerBudget, 1/r.computeAnswerBurst()
 	if r.HasBetterSources(now, p.link) {
 		p.link.ChargeWaste(len(body))
 		budget, byteCost, q.EntryLimit = &p.service.rationBudget, 1, min(q.EntryLimit, minEntryLimit)
@@ -156,7 +162,6 @@ func (a *RangeAnswer) addEntry(entry *orderset.Entry, entryLimit int) bool {
 	if entry.Pruned {
 		a.prunedEntries = append(a.prunedEntries, entry)
 	}
-	listing := transfer.Listing{ID: entry.ID, IssuedAt: entry.IssuedAt, PayloadSize: int(entry.PayloadSize)}
-	a.Entries = append(a.Entries, ListedEntry{Listing: listing, IsPruned: entry.Pruned})
+	a.Entries = append(a.Entries, ListedEntry{Listing: describeEntry(entry), IsPruned: entry.Pruned})
 	return true
 }

@@ -74,6 +74,8 @@ type client struct {
 	isRationed bool
 	// wasOfferedDirectly is set once it has been offered an order that listReceivers may not have named it for.
 	wasOfferedDirectly bool
+	// isRefetching is set by AllowQuotaRenewal.
+	isRefetching bool
 }
 
 // usage is the part of its quota that one identity has drawn.
@@ -89,6 +91,29 @@ type usage struct {
 
 func (u *usage) getServedBytes(now time.Duration, quota float64) float64 {
 	return max(u.servedBytes-quota*(now-u.updatedAt).Seconds()/quotaPeriod.Seconds(), 0)
+}
+
+// renewAbove resets servedBytes if it exceeds threshold. The client may have lost its disk again, or pruned what
+// it has fetched. It cannot prove that, so this happens once in each quotaPeriod.
+func (u *usage) renewAbove(now time.Duration, threshold, quota float64) {
+	if u.getServedBytes(now, quota) > threshold && u.renewal.getDebt(now) == 0 {
+		u.servedBytes = 0
+		u.renewal.charge(now, quotaPeriod)
+	}
+}
+
+// AllowQuotaRenewal records that the client on l fetches pruned orders again. That earns the renewal of a reconnection.
+func (t *Transfer) AllowQuotaRenewal(l *link.Link) {
+	if n := t.byLink.Get(l); n != nil {
+		n.isRefetching = true
+	}
+}
+
+// RefundQuota returns byteCount bytes of its quota to the client on l.
+func (t *Transfer) RefundQuota(l *link.Link, byteCount int) {
+	if n := t.byLink.Get(l); n != nil {
+		n.usage.servedBytes -= float64(byteCount)
+	}
 }
 
 // server holds the limits that all clients share.
@@ -124,11 +149,7 @@ func (s *server) admitClient(now time.Duration, l *link.Link, quota float64) cli
 		c.liveBytes = max(c.liveBytes, c.usage.liveBytes)
 		s.formerClients = slices.Delete(s.formerClients, index, index+1)
 	}
-	// The client may have lost its disk again. It cannot prove that, so this happens once in each quotaPeriod.
-	if u := &c.usage; u.getServedBytes(now, quota) > quota*(1-1/quotaFactor) && u.renewal.getDebt(now) == 0 {
-		u.servedBytes = 0
-		u.renewal.charge(now, quotaPeriod)
-	}
+	c.usage.renewAbove(now, quota*(1-1/quotaFactor), quota)
 	return c
 }
 
@@ -219,6 +240,9 @@ func (t *Transfer) hasRoom(now time.Duration, j *job) bool {
 		return n.liveBytes < t.server.liveBytes+record.MaxPayloadSize
 	}
 	quota := t.computeQuota()
+	if n.isRefetching {
+		n.usage.renewAbove(now, quota, quota)
+	}
 	return n.usage.getServedBytes(now, quota) < quota
 }
 

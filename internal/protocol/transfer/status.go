@@ -104,6 +104,12 @@ func (t *Transfer) HasHeader(prefix uint64) bool {
 	return it != nil && it.order != nil || t.isHeld(prefix)
 }
 
+// IsReceivingBody reports whether the order with the given ID prefix has a verified header, and a source that has not failed.
+func (t *Transfer) IsReceivingBody(prefix uint64) bool {
+	it := t.missing.byPrefix[prefix]
+	return it != nil && it.order != nil && t.hasWorkingSource(it)
+}
+
 // IsBusy reports whether either end of l is still fetching from the other.
 func (t *Transfer) IsBusy(now time.Duration, l *link.Link) bool {
 	n := t.byLink.Get(l)

@@ -130,6 +130,17 @@ func (s *Service) listCurrentContacts() (current []overlay.Contact, entries [][]
 	return current, nil
 }
 
+// ListWitnessLinks returns the open links to this peer's witnesses.
+func (s *Service) ListWitnessLinks() (links []*link.Link) {
+	current, _ := s.listCurrentContacts()
+	for _, c := range current {
+		if c.Link != nil {
+			links = append(links, c.Link)
+		}
+	}
+	return links
+}
+
 func (s *Service) refreshContacts() {
 	c := &s.contacts
 	var current []overlay.Contact

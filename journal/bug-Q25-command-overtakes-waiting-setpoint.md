@@ -12,7 +12,4 @@
 
 **Cost.** That setpoint may have a successor that has not arrived.
 
-## Why it stays open
-
-Failed attempt: for a recovered setpoint (Q31), that fix caused Z23, and was removed. The backlog may or may not hold a command between the two orders, and the new one must not wait for it.
-`TestRecoveredSetpointPrecedesNewCommandDuringCatchUp` is the expected failure.
+For a recovered setpoint, this fix caused Z23. [Q31](bug-Q31-U22-command-overtakes-recovered-setpoint.md) has its replacement.

@@ -10,4 +10,4 @@
 
 **Test.** `TestNewCommandReleasesNoRecoveredSetpoint`.
 
-**Cost.** Q31 is open again, as a reported skip.
+**Cost.** That reopened [Q31](bug-Q31-U22-command-overtakes-recovered-setpoint.md), whose fix has replaced this one.

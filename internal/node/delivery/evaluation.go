@@ -37,7 +37,7 @@ const (
 var holdReasons = [...]string{
 	eligibility.HoldSnapshotOpen: client.HeldRecovery, eligibility.HoldSnapshotListing: client.HeldRecovery,
 	eligibility.HoldUnsealed: client.HeldUnsealed, eligibility.HoldClock: client.HeldClock, eligibility.HoldRepair: client.HeldRepair,
-	eligibility.HoldCounter:     client.HeldRecovery,
+	eligibility.HoldCounter: client.HeldRecovery, eligibility.HoldLaterCommand: client.HeldRecovery,
 	eligibility.HoldPublication: client.HeldPublication,
 }
 

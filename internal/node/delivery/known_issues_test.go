@@ -77,28 +77,10 @@ func TestLateCommandDoesNotFollowALaterSetpoint(t *testing.T) {
 	knownbug.ExpectFailure(t, "U12", d.checkNextPayload(""))
 }
 
-func TestRecoveredSetpointUndoesNoCommandOfSlowBacklog(t *testing.T) {
-	d, run := newDeviceWithConsumer(t), newPumpSetpoint("run", 0)
-	d.log.config.IsCaughtUp = func() bool { return false } // The command "stop" has yet to arrive.
-	d.setAssessment(eligibility.Assessment{History: eligibility.HistoryRecovered}, run)
-	d.deliverOrders(run)
-	d.expectPayloads("valve")
-	d.now += catchUpTimeout
-	knownbug.ExpectFailure(t, "B23", d.checkNextPayload(""))
-}
-
 func TestSetpointFollowsCommandOfFastDraftingClock(t *testing.T) {
 	d := newDeviceWithConsumer(t)
 	d.deliverOrders(newPumpCommand("stop", 4)) // It was drafted at minute 0.
 	d.expectPayloads("valve", "stop")
 	d.deliverOrders(newPumpSetpoint("run", 1))
 	knownbug.ExpectFailure(t, "Q23", d.checkNextPayload("run"))
-}
-
-func TestRecoveredSetpointPrecedesNewCommandDuringCatchUp(t *testing.T) {
-	d, speed := newDeviceWithConsumer(t), newPumpSetpoint("speed", 0)
-	d.log.config.IsCaughtUp = func() bool { return false }
-	d.setAssessment(eligibility.Assessment{History: eligibility.HistoryRecovered}, speed)
-	d.deliverOrders(speed, newPumpCommand("start", 1))
-	knownbug.ExpectFailure(t, "Q31", d.checkNextPayload("speed"))
 }

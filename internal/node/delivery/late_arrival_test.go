@@ -6,7 +6,6 @@ import (
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
-	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -53,5 +52,14 @@ func TestNewSetpointOvertakesTheBacklogOfANewCommand(t *testing.T) {
 	d.deliverOrders(newOrder("new dose", record.Header{Subject: "dose", IssuedAt: 1000, OneShot: true}))
 	d.deliverOldCommands(3)
 	d.deliverOrders(newOrder("close", record.Header{Subject: "gate", IssuedAt: 1001}))
-	knownbug.ExpectFailure(t, "U23", d.checkNextPayload("close"))
+	d.expectPayloads("valve", "close", "dose 0", "dose 1", "dose 2", "new dose")
+}
+
+func TestNewSetpointWaitsForNoBacklogBehindItsQueuedPredecessor(t *testing.T) {
+	d := newDeviceWithConsumer(t)
+	d.deliverOldCommands(2)
+	d.deliverOrders(newOrder("open", record.Header{Subject: "gate"}), newOrder("new dose", record.Header{Subject: "dose", IssuedAt: 1000, OneShot: true}))
+	d.expectAttempt("dose 0", 1)
+	d.deliverOrders(newOrder("close", record.Header{Subject: "gate", IssuedAt: 1001}))
+	d.expectPayloads("valve", "dose 0", "close", "dose 1", "new dose")
 }

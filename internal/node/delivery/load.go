@@ -169,7 +169,7 @@ func (l *Log) adaptState(state *consumerState) bool {
 func (s *consumerState) truncate(lastSequence uint64) {
 	s.Position, s.ForgottenThrough = min(s.Position, lastSequence), min(s.ForgottenThrough, lastSequence)
 	s.CreatedAfter, s.ReportedBySubscriber = min(s.CreatedAfter, lastSequence), 0
-	for _, set := range []*sequenceSet{&s.Deferred, &s.Running, &s.Withdrawn, &s.Preempted, &s.InheritedCommands, &s.InheritedAttempts, &s.UnreadAtDeletion, &s.UnmatchedCommands, &s.AwaitingCatchUp, &s.HandedBeforeCatchUp, &s.RestoredSetpoints} {
+	for _, set := range []*sequenceSet{&s.Deferred, &s.Running, &s.Withdrawn, &s.Preempted, &s.InheritedCommands, &s.InheritedAttempts, &s.UnreadAtDeletion, &s.UnmatchedCommands, &s.AwaitingCatchUp, &s.RepeatedSetpoints, &s.RestoredSetpoints} {
 		*set = slices.Clone(*set)
 		set.removeRange(lastSequence+1, math.MaxUint64)
 	}

@@ -8,8 +8,15 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
 )
 
-// The orders of one subject reach a consumer by issue time. One that would follow a later order is skipped and reported,
-// except for the first attempt at a command: that is owed, so it is handed out, and the later order is reported as reversed.
+// The rules for the sequence of handouts, which TestActuatorEndsAtOrderInForceUnderRandomHistories checks:
+//
+//  1. The unread orders of a subject go by issue time, and so do commands of any subject on which the log agrees (mustPrecede).
+//     An order waits for such a predecessor, unless that awaits a retry or has a hold without a timeout.
+//  2. A setpoint or a retry never follows a later order of its subject that may have run, on any disk. It is skipped and
+//     reported, and is held while that is unknown (recovered.go).
+//  3. The first attempt at a command is owed. If it follows a later order, that order is reported as reversed.
+//  4. Within these rules, a new order goes before an old one, and before a new one that must follow an old one (queues.go).
+//
 // Supersession covers two setpoints, so this file applies only to subjects that have a one-shot command.
 
 // reversal records that the last handout of a subject was not the order with the highest issue time.
@@ -81,10 +88,14 @@ func (l *Log) findLastRun(state *consumerState, subject string, assess eligibili
 	return latest, latest
 }
 
+// isUnsettled reports whether an entry is not passed, or is a reported skip, whose reason may have to be derived again.
+func (s *consumerState) isUnsettled(sequence uint64) bool {
+	return !s.hasPassed(sequence) || s.Unresolved.contains(sequence) && !s.hasResult(sequence)
+}
+
 // wouldUndoLaterOrder reports whether an entry that is not owed would follow a later order of its subject.
 func (l *Log) wouldUndoLaterOrder(state *consumerState, entry store.Entry, assess eligibility.Assessor) bool {
-	isReportedSkip := state.Unresolved.contains(entry.Sequence) && !state.hasResult(entry.Sequence) // Its reason may have been discarded.
-	if state.hasPassed(entry.Sequence) && !isReportedSkip {
+	if !state.isUnsettled(entry.Sequence) {
 		return false
 	}
 	if entry.OneShot && !state.wasHandedOut(entry.Sequence) { // A new name's backlog is not owed to it.
@@ -200,7 +211,7 @@ func (s *selection) findPredecessor(entry store.Entry, candidates []store.Entry)
 		}
 		candidate := candidates[earliestIndex]
 		earliest, candidates = s.decideEntry(candidate.Sequence), slices.Delete(candidates, earliestIndex, earliestIndex+1)
-		isFound = earliest.action == actionDeliver && !s.markRecoveredSetpoint(earliest) && (candidate.Subject == entry.Subject || !s.followsShortHold(candidate))
+		isFound = earliest.action == actionDeliver && !s.awaitsCatchUp(candidate) && (candidate.Subject == entry.Subject || !s.followsShortHold(candidate))
 	}
 	for isFound && s.state.Position < earliest.entry.Sequence {
 		isFound = s.readEntry()

@@ -196,22 +196,6 @@ func TestSetpointOfLaterGenerationFollowsCommandWhateverItsIssueTime(t *testing.
 	}
 }
 
-func TestRecoveredSetpointWaitsForCommandsOfBacklog(t *testing.T) {
-	for _, isTimedOut := range []bool{false, true} {
-		d, isCaughtUp := newDeviceWithConsumer(t), false
-		d.log.config.IsCaughtUp = func() bool { return isCaughtUp }
-		run, stop, level := newPumpSetpoint("run", 0), newPumpCommand("stop", 1), newOrder("level", record.Header{})
-		d.setAssessment(eligibility.Assessment{History: eligibility.HistoryRecovered}, run, stop, level)
-		d.deliverOrders(run, level, newOrder("new", record.Header{}))
-		d.expectPayloads("valve", "new")
-		if d.deliverOrders(stop); isTimedOut {
-			d.now += catchUpTimeout
-		}
-		isCaughtUp = !isTimedOut
-		d.expectPayloads("valve", "level")
-	}
-}
-
 func TestReasonOfSkippedSetpointOutlastsReportLimit(t *testing.T) {
 	d, run := newDeviceWithConsumer(t), newPumpSetpoint("run", 0)
 	orders := []credentials.Order{run}
@@ -271,35 +255,10 @@ func TestCommandEndsWaitOfItsSetpointForCatchUp(t *testing.T) {
 	d.expectPayloads("valve", "speed", "start")
 }
 
-func TestRetryOfRecoveredSetpointWaitsForBacklog(t *testing.T) {
-	d, run := newDeviceWithConsumer(t), newPumpSetpoint("run", 0)
-	d.deliverOrders(run)
-	d.expectAttempt("run", 1)
-	d.acknowledge(run, client.ResultFailed)
-	d.createBackup()()
-	d.log.config.IsCaughtUp = func() bool { return false }
-	d.setAssessment(eligibility.Assessment{History: eligibility.HistoryRecovered}, run)
-	d.expectPayloads("valve")
-	d.now += catchUpTimeout
-	d.expectPayloads("valve", "run")
-}
-
 func TestNewOrderWithLateArrivalOvertakesBacklog(t *testing.T) {
 	d := newDeviceWithConsumer(t)
 	d.deliverOrders(newOrder("backlog", record.Header{}), newPumpCommand("stop", 60), newPumpSetpoint("run", 0))
 	d.expectPayloads("valve", "run", "stop", "backlog")
-}
-
-func TestNewCommandReleasesNoRecoveredSetpoint(t *testing.T) {
-	run, test := newPumpSetpoint("run", 0), newPumpCommand("test", 2)
-	for _, orders := range [][]credentials.Order{{run, test}, {test, run}} {
-		d := newDeviceWithConsumer(t)
-		d.log.config.IsCaughtUp = func() bool { return false }
-		d.setAssessment(eligibility.Assessment{History: eligibility.HistoryRecovered}, run)
-		d.deliverOrders(orders...)
-		d.expectPayloads("valve", "test")
-		d.expectProblems(client.ProblemCommandSkipped)
-	}
 }
 
 // Whatever the sequence of the log, every order is handed out, and none before one for which mustPrecede holds.
@@ -333,17 +292,14 @@ func TestUnreadOrdersKeepTheirSequenceUnderRandomPermutations(t *testing.T) {
 	}
 }
 
-func TestCommandThatARecoveredSetpointHasUndoneIsReportedAtAnyAge(t *testing.T) {
-	d, run, stop := newDeviceWithConsumer(t), newPumpSetpoint("run", 0), newPumpCommand("stop", 1)
-	d.log.config.IsCaughtUp = func() bool { return false }
-	d.setAssessment(eligibility.Assessment{History: eligibility.HistoryRecovered}, run, stop)
-	d.deliverOrders(run, newOrder("notice", record.Header{IssuedAt: 48 * 60}))
+func TestLateSetpointUndoesNoInterruptedCommandThatHasExpired(t *testing.T) {
+	d, run := newDeviceWithConsumer(t), newPumpSetpoint("run", 0)
+	d.deliverOrders(newOrder("stop", record.Header{Subject: "pump", IssuedAt: 1, ExpiresAt: 2, OneShot: true}))
+	d.expectAttempt("stop", 1)
+	d.deliverOrders(newOrder("notice", record.Header{IssuedAt: 10}))
 	d.expectPayloads("valve", "notice")
-	d.now += catchUpTimeout
-	d.expectPayloads("valve", "run")
 	d.restart(func() {})
-	d.deliverOrders(stop)
+	d.deliverOrders(run)
 	d.expectPayloads("valve")
-	d.expectProblems(client.ProblemCommandSkipped)
-	d.expectOutcome(stop, eligibility.OutcomeSkipped, ReasonUndone)
+	d.expectOutcome(run, eligibility.OutcomeSkipped, ReasonFollowedByCommand)
 }

@@ -25,6 +25,10 @@ type entryQueues [priorityCount]sequenceSet
 
 func (q *entryQueues) contains(sequence uint64) bool { return q.findPriority(sequence) >= 0 }
 
+func (q *entryQueues) isEmpty() bool {
+	return !slices.ContainsFunc(q[:], func(queue sequenceSet) bool { return len(queue) > 0 })
+}
+
 // findPriority returns -1 for an entry that is in no queue.
 func (q *entryQueues) findPriority(sequence uint64) int {
 	return slices.IndexFunc(q[:], func(queue sequenceSet) bool { return queue.contains(sequence) })
@@ -39,6 +43,11 @@ func (l *Log) findPriority(entry store.Entry, isRecovered bool) int {
 		return priorityOld
 	}
 	return priorityRecent
+}
+
+// getQueuePriority accounts for the orders that were logged since entry was queued.
+func (l *Log) getQueuePriority(state *consumerState, entry store.Entry) int {
+	return max(state.queues.findPriority(entry.Sequence), l.findPriority(entry, false))
 }
 
 // demoteOldEntries moves entries out of priorityRecent until its first one is still recent.
@@ -78,33 +87,33 @@ func (l *Log) listRunningSubjects(state *consumerState) map[string]bool {
 	return subjects
 }
 
-// removeBlockedEntries returns the queues of state without the entries whose subject
-// has a running order, and without those that isOrderPreserved keeps behind such an entry.
-func (l *Log) removeBlockedEntries(state *consumerState) *entryQueues {
-	if len(state.Running) == 0 {
-		return &state.queues
+// removeBlockedEntries returns the queues of state without the entries whose subject has a running order,
+// those that isBlocked selects, and those that must follow any of them.
+func (l *Log) removeBlockedEntries(state *consumerState, isBlocked func(store.Entry) bool) *entryQueues {
+	runningSubjects, earliestBlocked := l.listRunningSubjects(state), map[string]store.Entry{}
+	mustFollow := func(entry, other store.Entry) bool {
+		if state.Options.IncludeSuperseded {
+			return entry.Sequence > other.Sequence
+		}
+		return l.isIssuedAfter(entry, other)
 	}
-	// A blocked command also blocks the orders of its subject that were issued after it, but precede it in the log.
-	earliestBlocked := map[string]store.Entry{}
-	for {
+	for { // A blocked entry can block one that precedes it in the log, which takes another pass.
 		var unblocked entryQueues
-		blockedSubjects, areCommandsBlocked, isStable := l.listRunningSubjects(state), false, true
+		areCommandsBlocked, isStable := false, true
 		for sequence := range state.Deferred.iterateElements() {
-			priority := state.queues.findPriority(sequence)
-			if priority < 0 {
+			if !state.queues.contains(sequence) {
 				continue
 			}
 			entry, _ := l.store.GetEntry(sequence)
-			earliest, hasBlocked := earliestBlocked[entry.Subject]
-			isIssuedLater := hasBlocked && l.isIssuedAfter(entry, earliest)
-			if !blockedSubjects[entry.Subject] && !isIssuedLater && (!entry.OneShot || !areCommandsBlocked) {
-				unblocked[max(priority, l.findPriority(entry, false))].add(sequence)
+			switch earliest, hasBlocked := earliestBlocked[entry.Subject]; {
+			case runningSubjects[entry.Subject] || hasBlocked && !mustFollow(earliest, entry):
+			case entry.OneShot && areCommandsBlocked || isBlocked(entry):
+				earliestBlocked[entry.Subject], isStable = entry, isStable && unblocked.isEmpty()
+			default:
+				unblocked[l.getQueuePriority(state, entry)].add(sequence)
 				continue
 			}
-			if entry.OneShot && areCommandsBlocked && !state.Options.IncludeSuperseded && !isIssuedLater && earliest.Sequence != sequence {
-				earliestBlocked[entry.Subject], isStable = entry, false
-			}
-			blockedSubjects[entry.Subject], areCommandsBlocked = true, areCommandsBlocked || entry.OneShot
+			areCommandsBlocked = areCommandsBlocked || entry.OneShot
 		}
 		if isStable {
 			return &unblocked

@@ -39,7 +39,7 @@ func (l *Log) resetRestoredState(state *consumerState, continuing sequenceSet) {
 	l.endAttempts(state, continuing)
 	state.catchUpWait = catchUpWait{}
 	state.Reservation, state.EpochGap, state.IsPastReopeningPeriod = nil, l.computeEpochGap(), false
-	state.RestoredSetpoints = nil
+	state.RestoredSetpoints, state.RepeatedSetpoints = nil, nil
 	for _, subject := range l.listSubjects(state.View.Subjects) {
 		current, _ := l.findCurrentEntry(subject, state.View.Targets)
 		if !state.Options.IncludeSuperseded && (state.Applied.contains(current.Sequence) || state.Acknowledged.contains(current.Sequence)) {

@@ -26,6 +26,8 @@ type results struct {
 	Failed  sequenceSet `json:"failed,omitempty"`
 	// Acknowledged has the entries with client.ResultNone.
 	Acknowledged sequenceSet `json:"acknowledged,omitempty"`
+	// Interrupted has the one-shot commands that were skipped after an attempt without a result, so they may have run.
+	Interrupted sequenceSet `json:"interrupted,omitempty"`
 	// Unresolved has the failed entries and the skips that Log.isSkipReported selected, unless they were dismissed.
 	Unresolved sequenceSet `json:"unresolved,omitempty"`
 	// ForgottenThrough is the last entry whose result may be missing from the sets.
@@ -89,6 +91,11 @@ func (r *results) setResult(entry store.Entry, result client.Result, reason stri
 		set, r.Failures = &r.Failed, appendReport(r.Failures, sequence, reason)
 		r.addUnresolved(sequence)
 	}
+	r.addResult(set, sequence)
+}
+
+// addResult adds sequence to one of the sets of r, which must not be shared.
+func (r *results) addResult(set *sequenceSet, sequence uint64) {
 	if set.add(sequence); len(*set) > maxResultRanges {
 		r.ForgottenThrough = max(r.ForgottenThrough, (*set)[0][1])
 		*set = (*set)[1:]
@@ -141,7 +148,7 @@ func (r *results) findFailureReason(sequence uint64) string {
 
 // removeResults removes first to last, inclusive. Afterwards r shares no slice.
 func (r *results) removeResults(first, last uint64) {
-	for _, set := range []*sequenceSet{&r.Applied, &r.Failed, &r.Acknowledged, &r.Unresolved} {
+	for _, set := range []*sequenceSet{&r.Applied, &r.Failed, &r.Acknowledged, &r.Interrupted, &r.Unresolved} {
 		*set = slices.Clone(*set)
 		set.removeRange(first, last)
 	}

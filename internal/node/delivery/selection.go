@@ -50,6 +50,9 @@ func (l *Log) decideEntry(state *consumerState, sequence uint64, assess eligibil
 			d.skipReason = ReasonFollowedByOrder
 		}
 	}
+	if d.action == actionDeliver {
+		l.awaitCommandsOfLostDisk(state, &d, assess)
+	}
 	return d
 }
 
@@ -128,9 +131,10 @@ func (s *selection) selectNext() bool {
 func (s *selection) findNext() (decision, bool) {
 	s.releaseAfterCatchUp()
 	s.rescanDeferred()
-	for {
+	for hasMetBacklog := false; ; {
 		s.readEntries()
-		sequence := s.log.findQueuedEntry(s.log.removeBlockedEntries(s.state))
+		queues := s.listCandidates(hasMetBacklog)
+		sequence := s.log.findQueuedEntry(queues)
 		if sequence == 0 {
 			var retryTime time.Duration
 			if sequence, retryTime = s.state.findNextRetry(); sequence == 0 || retryTime > s.log.config.Clock() {
@@ -141,12 +145,37 @@ func (s *selection) findNext() (decision, bool) {
 		case s.log.listRunningSubjects(s.state)[decided.entry.Subject]: // A retry that is due waits in a queue.
 			s.state.dequeueEntry(sequence)
 			s.enqueueEntry(decided)
-		case decided.action == actionDeliver && (s.markRecoveredSetpoint(decided) || s.followsShortHold(decided.entry)):
+		case decided.action == actionDeliver && s.followsShortHold(decided.entry):
 			s.state.dequeueEntry(sequence)
 		case s.applyDecision(decided) && !s.enqueueReleasedPrerequisites(decided.entry):
-			return s.selectEarliestIssued(decided), true
+			earliest := s.selectEarliestIssued(decided)
+			if hasMetBacklog || len(queues[priorityRecent]) == 0 || s.log.getQueuePriority(s.state, earliest.entry) == priorityRecent {
+				return earliest, true
+			}
+			hasMetBacklog = true // The first new order must follow an old one, so another new order may go first.
 		}
 	}
+}
+
+// listCandidates returns the queued entries that no running order blocks. With avoidsBacklog, it reads the whole log,
+// and prefers the new orders that need not follow an old one.
+func (s *selection) listCandidates(avoidsBacklog bool) *entryQueues {
+	if avoidsBacklog {
+		for isRead := true; isRead; {
+			isRead = s.readEntry()
+		}
+		queues := s.log.removeBlockedEntries(s.state, func(entry store.Entry) bool {
+			return s.log.getQueuePriority(s.state, entry) != priorityRecent &&
+				(s.state.Options.IncludeSuperseded || !s.log.isSupersededInLog(entry, s.state.View.Targets))
+		})
+		if len(queues[priorityRecent]) > 0 {
+			return queues
+		}
+	}
+	if len(s.state.Running) == 0 {
+		return &s.state.queues
+	}
+	return s.log.removeBlockedEntries(s.state, func(store.Entry) bool { return false })
 }
 
 // followsShortHold reports whether entry, or one that it must not overtake, follows an entry of its subject whose hold
@@ -269,7 +298,7 @@ func (s *selection) applyDecision(decided decision) bool {
 	s.recordRevocableSkip(decided)
 	if decided.skipReason != "" && !state.Failed.contains(sequence) {
 		isReported := s.log.isSkipReported(decided)
-		if decided.skipReason == ReasonRecovered && s.isUndoneByEarlyHandout(decided.entry) {
+		if decided.skipReason == ReasonRecovered && s.isUndoneByRepetition(decided.entry) {
 			decided.skipReason, isReported = ReasonUndone, true
 		}
 		if state.recordSkip(decided.entry, decided.skipReason, isReported); isReported {
@@ -296,7 +325,7 @@ func (s *selection) startDelivery(decided decision) bool {
 	if !s.applyDecision(decided) {
 		return false
 	}
-	s.recordEarlyHandout(decided)
+	state.recordRepetition(decided)
 	s.log.recordReversal(state, decided.entry, s.log.config.Assess)
 	state.earlierAttempts, state.ReportedBySubscriber = state.DeferredAttempts[order.Sequence], 0
 	state.Outstanding, state.Attempt = order.Sequence, state.computeAttempt(decided)

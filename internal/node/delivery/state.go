@@ -35,8 +35,8 @@ type consumerState struct {
 	LastHanded map[string]uint64 `json:"last_handed,omitempty"`
 	// AwaitingCatchUp has the setpoints that catchUpWait delays.
 	AwaitingCatchUp sequenceSet `json:"awaiting_catch_up,omitempty"`
-	// HandedBeforeCatchUp has the recovered setpoints that were handed out before the peer had caught up.
-	HandedBeforeCatchUp sequenceSet `json:"handed_before_catch_up,omitempty"`
+	// RepeatedSetpoints has the recovered setpoints that were handed out.
+	RepeatedSetpoints sequenceSet `json:"handed_before_catch_up,omitempty"`
 	// Reversals has the subjects with a one-shot command whose last handout was not their latest order.
 	Reversals map[string]reversal `json:"reversals,omitempty"`
 	// UnmatchedCommands has the one-shot commands that were passed under a view that they did not match, and matched a later one.
@@ -125,7 +125,7 @@ func (s *consumerState) clone() *consumerState {
 	copied.Reversals, copied.UnmatchedCommands = maps.Clone(s.Reversals), slices.Clone(s.UnmatchedCommands)
 	copied.ReportTimes, copied.AwaitingCatchUp = maps.Clone(s.ReportTimes), slices.Clone(s.AwaitingCatchUp)
 	copied.RestoredSetpoints, copied.interruptionCounts = slices.Clone(s.RestoredSetpoints), maps.Clone(s.interruptionCounts)
-	copied.HandedBeforeCatchUp = slices.Clone(s.HandedBeforeCatchUp)
+	copied.RepeatedSetpoints = slices.Clone(s.RepeatedSetpoints)
 	return &copied
 }
 
@@ -179,6 +179,9 @@ func (s *consumerState) dequeueEntry(sequence uint64) {
 func (s *consumerState) passEntry(entry store.Entry) {
 	if s.Deferred.contains(entry.Sequence) && s.Failed.contains(entry.Sequence) {
 		s.countFailure(entry)
+	} else if entry.OneShot && s.DeferredAttempts[entry.Sequence] > 0 && !s.hasResult(entry.Sequence) {
+		s.Interrupted = slices.Clone(s.Interrupted)
+		s.addResult(&s.Interrupted, entry.Sequence)
 	}
 	s.removeDeferred(entry.Sequence)
 	s.handedSinceStart.remove(entry.Sequence)
@@ -203,9 +206,9 @@ func (s *consumerState) getLastAttempt(sequence uint64) uint32 {
 	return s.DeferredAttempts[sequence]
 }
 
-// wasHandedOut reports whether the entry has a result or an unfinished attempt.
+// wasHandedOut reports whether the entry has a result, or an attempt without one.
 func (s *consumerState) wasHandedOut(sequence uint64) bool {
-	return s.hasResult(sequence) || s.Outstanding == sequence || s.DeferredAttempts[sequence] > 0
+	return s.hasResult(sequence) || s.Outstanding == sequence || s.DeferredAttempts[sequence] > 0 || s.Interrupted.contains(sequence)
 }
 
 // hasPassed reports whether the consumer will not get the entry again.

@@ -20,9 +20,24 @@ type Assessment struct {
 	Expiry             Expiry
 	// IsNewestDoubted means that the newest order in the log may be postdated, so that it expires no other yet.
 	IsNewestDoubted bool
-	// IsInquiryOpen means that Hold is HoldSnapshotListing, and that the witnesses are being asked about this order.
-	IsInquiryOpen bool
+	// IsInquiryOpen means that the order is held while the witnesses are being asked about it, or about its later command.
+	IsInquiryOpen  bool
+	MissingCommand MissingCommand
 }
+
+// MissingCommand says whether a lost disk may have held a later one-shot command of a setpoint's subject that the log lacks.
+type MissingCommand uint8
+
+// The values of MissingCommand.
+const (
+	MissingCommandNone MissingCommand = iota
+	// MissingCommandPossible means that the listings do not rule such a command out. It delays only a recovered setpoint.
+	MissingCommandPossible
+	// MissingCommandAwaited means that a witness has listed such a command, which the recovery has yet to fetch.
+	MissingCommandAwaited
+	// MissingCommandUnavailable means that a witness has listed such a command, and that the recovery has ended without it.
+	MissingCommandUnavailable
+)
 
 // HasHoldTimeout reports whether the order is held for answers of the witnesses that are awaited only until a timeout.
 func (a Assessment) HasHoldTimeout() bool {
@@ -50,6 +65,8 @@ const (
 	HoldCounter
 	// HoldPublication means that a successor has been published at this peer, which has neither accepted nor refused it yet.
 	HoldPublication
+	// HoldLaterCommand means that a setpoint could undo a command of the lost disk. Only package delivery sets it.
+	HoldLaterCommand
 )
 
 // History says whether a lost disk of this device may have held an order.

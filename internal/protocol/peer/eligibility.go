@@ -23,6 +23,7 @@ func (p *Peer) AssessOrder(now time.Duration, id record.OrderID, targets []strin
 	}
 	assessment.PendingSuccessor, assessment.IsSuccessorOverdue = p.successors.FindPendingSuccessor(now, &entry, targets)
 	assessment.History, assessment.Hold = p.witnesses.AssessHistory(&entry)
+	assessment.MissingCommand = p.witnesses.AssessLaterCommands(&entry)
 	assessment.IsInquiryOpen = assessment.Hold == eligibility.HoldSnapshotListing && p.witnesses.HasInquiry(id)
 	if entry.Damaged && !entry.Pruned && assessment.Hold == eligibility.HoldNone && entry.IssuedAt >= p.orderSet.WindowStart() { // No peer lists an older one.
 		assessment.Hold = eligibility.HoldRepair

@@ -34,6 +34,9 @@ func (s *Service) handleAccepted(now time.Duration, write orderset.Write) {
 	if s.snapshot == nil {
 		return
 	}
+	if write.Origin == orderset.OriginCatchUp {
+		s.recovery.fetchedAt = now
+	}
 	if s.IsRecovering() && write.Origin != orderset.OriginCatchUp || write.Order.Header().OneShot && s.lacksDating(write) {
 		s.addInquiry(orderset.NewEntry(write.Order))
 	}

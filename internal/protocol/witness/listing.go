@@ -166,9 +166,10 @@ func (s *Service) fillListing(now time.Duration, listing *Listing, request *List
 		}
 		listed := ListedOrder{Precedence: entry.Precedence(), Dating: dating, OneShot: entry.OneShot}
 		listed.IsUnavailable = !entry.IsReadable() || !s.config.Chain.IsSealed(*entry)
-		if !entry.OneShot {
+		if !entry.OneShot || request.AcceptsCommandTags {
 			listed.SubjectTag = uint32(entry.SubjectHash)
-		} else if dating == DatingBefore {
+		}
+		if entry.OneShot && dating == DatingBefore {
 			delayed := ListingRequest{MinAge: request.MinAge + maxRequestDelay, MaxAge: request.MaxAge + maxRequestDelay}
 			listed.IsBorderline = s.dateEntry(now, entry, &delayed) == DatingAfter
 		}

@@ -39,6 +39,8 @@ type ListingRequest struct {
 	// NeedsBound asks for Listing.Bound.
 	NeedsBound bool
 	IsNeverRun bool
+	// AcceptsCommandTags asks for the ListedOrder.SubjectTag of one-shot commands too. The second release cannot decode it.
+	AcceptsCommandTags bool
 }
 
 // Listing is one page of a witness's answer.
@@ -76,10 +78,13 @@ const datingShift = 3
 
 func (d Dating) isUndated() bool { return d == DatingUnknown || d == DatingDelayed }
 
+// unknownSubjectTag is the tag of a command from a witness that does not state it.
+const unknownSubjectTag = 0
+
 // ListedOrder is a one-shot command for the asking device, or its latest order of one subject.
 type ListedOrder struct {
 	orderset.Precedence
-	// SubjectTag is the low half of orderset.Entry.SubjectHash. It is 0 for a one-shot command.
+	// SubjectTag is the low half of orderset.Entry.SubjectHash. A one-shot command may have unknownSubjectTag.
 	SubjectTag uint32
 	Dating     Dating
 	OneShot    bool
@@ -140,7 +145,7 @@ func readDuration(reader *wire.Reader) time.Duration {
 
 // Encode returns the body of a message of KindListingRequest.
 func (r *ListingRequest) Encode() []byte {
-	encoded := []byte{wire.EncodeFlags(r.NeedsBound, r.IsNeverRun)}
+	encoded := []byte{wire.EncodeFlags(r.NeedsBound, r.IsNeverRun, r.AcceptsCommandTags)}
 	for _, field := range []int64{r.MinAge.Milliseconds(), (r.MaxAge - r.MinAge).Milliseconds(), r.Floor, int64(r.SizeLimit)} {
 		encoded = appendTimestamp(encoded, field)
 	}
@@ -150,7 +155,7 @@ func (r *ListingRequest) Encode() []byte {
 // DecodeListingRequest is the inverse of ListingRequest.Encode.
 func DecodeListingRequest(body []byte) (r ListingRequest, err error) {
 	reader := wire.NewReader(body)
-	reader.Flags(&r.NeedsBound, &r.IsNeverRun)
+	reader.Flags(&r.NeedsBound, &r.IsNeverRun, &r.AcceptsCommandTags)
 	r.MinAge = readDuration(reader)
 	r.MaxAge, r.Floor, r.SizeLimit = r.MinAge+readDuration(reader), readTimestamp(reader), reader.Count(maxPageSize)
 	r.Below = readPrecedence(reader)
@@ -164,15 +169,15 @@ func (l *Listing) Encode() []byte {
 	encoded = wire.AppendLengthPrefixed(encoded, l.Bound)
 	previous := l.Below
 	for _, entry := range l.Entries {
-		isSameGeneration := entry.Generation == previous.Generation
-		flags := wire.EncodeFlags(isSameGeneration, entry.OneShot, entry.IsUnavailable, false, false, false, entry.IsBorderline) | byte(entry.Dating)<<datingShift
+		isSameGeneration, hasCommandTag := entry.Generation == previous.Generation, entry.OneShot && entry.SubjectTag != unknownSubjectTag
+		flags := wire.EncodeFlags(isSameGeneration, entry.OneShot, entry.IsUnavailable, false, false, false, entry.IsBorderline, hasCommandTag) | byte(entry.Dating)<<datingShift
 		encoded = append(encoded, flags)
 		if isSameGeneration {
 			encoded = binary.BigEndian.AppendUint64(appendTimestamp(encoded, previous.IssuedAt-entry.IssuedAt), entry.Prefix)
 		} else {
 			encoded = appendPrecedence(encoded, entry.Precedence)
 		}
-		if !entry.OneShot {
+		if !entry.OneShot || hasCommandTag {
 			encoded = binary.BigEndian.AppendUint32(encoded, entry.SubjectTag)
 		}
 		previous = entry.Precedence
@@ -197,8 +202,8 @@ func DecodeListing(body []byte) (l Listing, err error) {
 }
 
 func readListedOrder(reader *wire.Reader, previous orderset.Precedence) (entry ListedOrder) {
-	var isSameGeneration, lowBit, middleBit, highBit bool
-	reader.Flags(&isSameGeneration, &entry.OneShot, &entry.IsUnavailable, &lowBit, &middleBit, &highBit, &entry.IsBorderline)
+	var isSameGeneration, lowBit, middleBit, highBit, hasCommandTag bool
+	reader.Flags(&isSameGeneration, &entry.OneShot, &entry.IsUnavailable, &lowBit, &middleBit, &highBit, &entry.IsBorderline, &hasCommandTag)
 	if entry.Dating = Dating(wire.EncodeFlags(lowBit, middleBit, highBit)); entry.Dating >= datingAbsent && entry.Dating != datingByWallClock {
 		entry.Dating = DatingUnknown
 	}
@@ -207,7 +212,7 @@ func readListedOrder(reader *wire.Reader, previous orderset.Precedence) (entry L
 	} else {
 		entry.Precedence = readPrecedence(reader)
 	}
-	if !entry.OneShot {
+	if !entry.OneShot || hasCommandTag {
 		entry.SubjectTag = reader.Uint32()
 	}
 	return entry

@@ -62,7 +62,7 @@ func (s *Service) requestPage(now time.Duration, w *contact) {
 		s.wakeAt(retryAt)
 		return
 	}
-	request := ListingRequest{Below: s.getNextPage(w), SizeLimit: firstPageSize, NeedsBound: s.snapshot.needsBound(), IsNeverRun: s.config.IsNeverRun}
+	request := ListingRequest{Below: s.getNextPage(w), SizeLimit: firstPageSize, NeedsBound: s.snapshot.needsBound(), IsNeverRun: s.config.IsNeverRun, AcceptsCommandTags: true}
 	if a := s.findContinuedAnswer(w); s.snapshot.isProvisional(a) { // The smallest page tells when the witness has recovered.
 		request.Floor, request.SizeLimit, request.NeedsBound = a.Floor, 0, false
 	} else if a != nil {

@@ -37,7 +37,9 @@ type recovery struct {
 	behindAt time.Duration
 	// fetchedAt is the last time at which the snapshot was closed, or an order arrived by catch-up.
 	fetchedAt time.Duration
-	inquiries []*inquiry
+	// isBacklogStalled means that stallTimeout has passed since fetchedAt and progressAt.
+	isBacklogStalled bool
+	inquiries        []*inquiry
 	// refusals holds, for each recovering witness that withholds a page, the devices for which it waits.
 	refusals map[linkKey][]uint64
 	// chain is the one on which the answers were last checked.
@@ -161,7 +163,9 @@ func (s *Service) advanceBacklog(now time.Duration, q quorum) {
 	if isCaughtUp && len(s.recovery.inquiries) == 0 && snapshot.hasQuorum(q, s.isAnswerHeld) {
 		snapshot.isComplete, s.recovery.saveAt, s.recovery.completedAt = true, now, now
 		s.config.Logger.Info("recovery complete", "order_count", s.config.OrderSet.Count())
+		s.config.OnEligibilityChanged()
 	} else {
+		s.updateBacklogStall(now)
 		// An answer that is still not held after the catch-up names invented orders, and another must replace it.
 		s.requestListings(now, q, func(a *answer) bool { return a.IsLast && (!isCaughtUp || s.isAnswerHeld(a)) })
 		s.wakeAt(now + min(max((now-s.startedAt)/20, minCompletionPollInterval), maxCompletionPollInterval))

@@ -59,7 +59,7 @@ func (s *Service) HandleChainChanged(now time.Duration) {
 	}
 	for _, a := range snapshot.answers {
 		entries, undatedPrefixes := a.Entries, a.undatedPrefixes
-		a.Entries, a.bySubject = nil, nil
+		a.Entries, a.bySubject, a.commandsBySubject = nil, nil, nil
 		a.addEntries(slices.DeleteFunc(entries, func(listed ListedOrder) bool { return isInvalid(listed.Precedence) }))
 		a.undatedPrefixes = undatedPrefixes
 	}

@@ -30,6 +30,8 @@ type answer struct {
 	Listing
 	// bySubject holds the indexes of the entries that are not one-shot, by SubjectTag.
 	bySubject map[uint32][]int32
+	// commandsBySubject does the same for the one-shot commands that a lost disk may have held.
+	commandsBySubject map[uint32][]int32
 }
 
 func (a *answer) addEntries(entries []ListedOrder) {
@@ -43,6 +45,12 @@ func (a *answer) addEntries(entries []ListedOrder) {
 			a.bySubject[entry.SubjectTag] = append(a.bySubject[entry.SubjectTag], int32(len(a.Entries)))
 		} else if (entry.Dating.isUndated() || entry.IsBorderline) && a.findVerdict(entry.Prefix) == datingAbsent {
 			a.undatedPrefixes = append(a.undatedPrefixes, entry.Prefix)
+		}
+		if entry.OneShot && entry.Dating != DatingAfter {
+			if a.commandsBySubject == nil {
+				a.commandsBySubject = map[uint32][]int32{}
+			}
+			a.commandsBySubject[entry.SubjectTag] = append(a.commandsBySubject[entry.SubjectTag], int32(len(a.Entries)))
 		}
 		a.Entries = append(a.Entries, entry)
 	}

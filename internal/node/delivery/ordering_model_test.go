@@ -1,0 +1,354 @@
+package delivery
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/node/store"
+	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// modelOrder is what the model knows about one order. It takes nothing from the state of the consumer.
+type modelOrder struct {
+	store.Entry
+	hold eligibility.Hold
+	// isInSnapshot means that the witnesses held the order when the disk was lost.
+	isInSnapshot, isLogged, isExpired bool
+	// precedesJoin means that the order is of the group "flood", and was logged before the device joined that.
+	precedesJoin bool
+	// hasRun covers every disk. The other fields cover the present one.
+	hasRun, isHanded, isRunning, isApplied bool
+	// handoutIndex is the length of the trace at the last handout.
+	handoutIndex int
+}
+
+func (o *modelOrder) String() string {
+	return fmt.Sprintf("%s@%d%s%s", o.Subject, o.IssuedAt/time.Minute.Milliseconds(), map[bool]string{true: "/command"}[o.OneShot], o.TargetGroups)
+}
+
+func (o *modelOrder) isLaterThan(other *modelOrder) bool {
+	return o.Subject == other.Subject && o.IssuedAt > other.IssuedAt
+}
+
+// stationModel drives the consumer "valve" as a core and an actuator, and checks the rules at the top of ordering.go.
+type stationModel struct {
+	t       *testing.T
+	random  *rand.Rand
+	orders  []*modelOrder
+	options client.ConsumerOptions
+	// lastRun is the state of the actuator.
+	lastRun               map[string]*modelOrder
+	hasJoined, isCaughtUp bool
+	now                   time.Duration
+	logEpoch              uint64
+	storage               memoryStorage
+	consumers             *Consumers
+	trace                 []string
+}
+
+func newStationModel(t *testing.T, seed uint64) *stationModel {
+	m := &stationModel{t: t, random: rand.New(rand.NewPCG(seed, 0)), lastRun: map[string]*modelOrder{}, isCaughtUp: true}
+	m.options.OneShotRetry = []string{"", client.OneShotRetryNever, client.OneShotRetryAlways}[seed%3]
+	m.record("seed %d, one_shot_retry %q", seed, m.options.OneShotRetry)
+	for index := range 4 + m.random.IntN(10) {
+		order := &modelOrder{Entry: newEntry(index+1, string(rune('a'+m.random.IntN(3))))}
+		order.IssuedAt *= 4 * time.Minute.Milliseconds() // The orders span two priorities.
+		order.OneShot, order.ExpiresAt = m.random.IntN(2) == 0, time.Hour.Milliseconds()*2
+		if m.random.IntN(5) == 0 {
+			order.TargetGroups = []string{"flood"}
+		}
+		m.orders = append(m.orders, order)
+	}
+	m.restart()
+	return m
+}
+
+func (m *stationModel) record(format string, arguments ...any) {
+	m.trace = append(m.trace, fmt.Sprintf(format, arguments...))
+}
+
+func (m *stationModel) failf(format string, arguments ...any) {
+	m.t.Helper()
+	m.t.Fatalf("%s, after:\n%s", fmt.Sprintf(format, arguments...), strings.Join(m.trace, "\n"))
+}
+
+func (m *stationModel) isTargeted(order *modelOrder) bool {
+	return m.hasJoined || len(order.TargetGroups) == 0
+}
+
+// hasOrder considers the orders that target the device.
+func (m *stationModel) hasOrder(isSelected func(*modelOrder) bool) bool {
+	return slices.ContainsFunc(m.orders, func(order *modelOrder) bool { return m.isTargeted(order) && isSelected(order) })
+}
+
+func (m *stationModel) findOrder(id string) *modelOrder {
+	return m.orders[slices.IndexFunc(m.orders, func(order *modelOrder) bool { return order.ID.String() == id })]
+}
+
+func (m *stationModel) assessOrder(id record.OrderID, _ []string) eligibility.Assessment {
+	order := m.findOrder(id.String())
+	assessment := eligibility.Assessment{Hold: order.hold, IsInquiryOpen: order.hold == eligibility.HoldSnapshotListing}
+	if order.isExpired {
+		assessment.Expiry = eligibility.ExpiryReached
+	}
+	if order.isInSnapshot {
+		assessment.History = eligibility.HistoryRecovered
+	}
+	for _, later := range m.orders {
+		switch {
+		case order.OneShot || !m.isTargeted(later) || !later.isLaterThan(order) || !later.isInSnapshot || later.isLogged:
+		case later.OneShot:
+			assessment.MissingCommand = eligibility.MissingCommandAwaited
+		default:
+			assessment.PendingSuccessor = later.ID
+		}
+	}
+	return assessment
+}
+
+// restart ends the daemon and the consumer's process.
+func (m *stationModel) restart() {
+	config := Config{Storage: &m.storage, Assess: m.assessOrder, LogEpoch: m.logEpoch, HasLostState: m.logEpoch > 0,
+		Clock: func() time.Duration { return m.now }, IsCaughtUp: func() bool { return m.isCaughtUp }}
+	if m.hasJoined {
+		config.Targets = []string{"flood"}
+	}
+	if m.storage.states == nil {
+		m.storage.states = map[string][]byte{}
+	}
+	var err error
+	m.consumers, err = LoadConsumers(NewLog(config), maps.Clone(m.storage.states))
+	requireSuccess(m.t, err)
+	_, err = m.consumers.Open("valve", m.options)
+	requireSuccess(m.t, err)
+	for _, order := range m.orders {
+		order.isRunning = false
+	}
+}
+
+func (m *stationModel) wipeDisk() {
+	m.storage, m.logEpoch, m.isCaughtUp = memoryStorage{}, m.logEpoch+1, false
+	for _, order := range m.orders {
+		isInSnapshot := order.isInSnapshot || order.isLogged || m.random.IntN(8) == 0
+		*order = modelOrder{Entry: order.Entry, isInSnapshot: isInSnapshot, isExpired: order.isExpired, hasRun: order.hasRun}
+		m.record("wipe: %s is in the snapshot: %t", order, isInSnapshot)
+	}
+	m.restart()
+}
+
+// joinGroup needs a complete log, since a core begins its recovery again after a change of groups.
+func (m *stationModel) joinGroup() {
+	if m.hasJoined || slices.ContainsFunc(m.orders, func(order *modelOrder) bool { return order.isInSnapshot && !order.isLogged }) {
+		return
+	}
+	m.consumeAll()
+	m.record("join")
+	for _, order := range m.orders {
+		order.precedesJoin = order.isLogged && len(order.TargetGroups) > 0
+	}
+	_, err := m.consumers.Open("valve", m.options) // Saves the position.
+	requireSuccess(m.t, err)
+	m.hasJoined, m.isCaughtUp = true, false
+	m.restart()
+}
+
+func (m *stationModel) logOrder(order *modelOrder) {
+	if !order.isLogged {
+		m.record("log %s", order)
+		m.storage.appendEntry(order.Entry)
+		order.isLogged, order.Sequence = true, m.storage.LastSequence()
+		m.consumers.Wake()
+	}
+}
+
+func (m *stationModel) isSuperseded(order *modelOrder) bool {
+	return !order.OneShot && m.hasOrder(func(later *modelOrder) bool {
+		return !later.OneShot && later.isLaterThan(order) && (later.isLogged || later.isInSnapshot)
+	})
+}
+
+// mayUndoCommand is the only excuse for a setpoint in force that does not run.
+func (m *stationModel) mayUndoCommand(setpoint *modelOrder) bool {
+	return m.hasOrder(func(later *modelOrder) bool {
+		return later.OneShot && later.isLaterThan(setpoint) && (later.hasRun || later.isInSnapshot || later.precedesJoin && !setpoint.isHanded)
+	})
+}
+
+// isOwed reports whether the consumer has yet to get an order of the log that can run safely.
+func (m *stationModel) isOwed(order *modelOrder) bool {
+	if !m.isTargeted(order) || !order.isLogged || order.isHanded || order.isExpired {
+		return false
+	} else if order.OneShot {
+		return !order.isInSnapshot && !order.precedesJoin
+	}
+	return !m.isSuperseded(order) && !m.mayUndoCommand(order)
+}
+
+// isReady reports whether nothing that concerns its subject, or any command, may delay an order.
+func (m *stationModel) isReady(order *modelOrder) bool {
+	isBlocking := func(other *modelOrder) bool { return other.isRunning || other.hold != eligibility.HoldNone }
+	hasCommand := m.hasOrder(func(other *modelOrder) bool {
+		return other.Subject == order.Subject && other.OneShot && other.isLogged && !other.isApplied && !other.isInSnapshot
+	})
+	return m.isOwed(order) && (m.isCaughtUp || !order.precedesJoin) &&
+		!m.hasOrder(func(other *modelOrder) bool { return isBlocking(other) && (hasCommand || other.Subject == order.Subject) })
+}
+
+func (m *stationModel) checkHandout(order *modelOrder, attempt uint32) {
+	switch {
+	case !m.isTargeted(order) || order.isExpired || order.hold != eligibility.HoldNone || m.isSuperseded(order) || order.isApplied:
+		m.failf("%s is not targeted, or is expired, held, superseded or applied", order)
+	case order.hasRun && attempt == 1 || order.OneShot && (order.isInSnapshot || order.isHanded && m.options.OneShotRetry == client.OneShotRetryNever):
+		m.failf("%s is repeated as attempt %d", order, attempt)
+	case !order.OneShot && m.mayUndoCommand(order):
+		m.failf("%s undoes a command", order)
+	}
+	newestIssuedAt := slices.MaxFunc(m.storage.entries, func(a, b store.Entry) int { return int(a.IssuedAt - b.IssuedAt) }).IssuedAt
+	isNew := func(o *modelOrder) bool { return !o.isInSnapshot && newestIssuedAt-o.IssuedAt <= 15*time.Minute.Milliseconds() }
+	for _, other := range m.orders {
+		isEarlierCommand := order.OneShot && other.OneShot && other.IssuedAt < order.IssuedAt && other.Sequence < order.Sequence
+		hasPredecessor := m.hasOrder(func(earlier *modelOrder) bool {
+			return other.isLaterThan(earlier) && (m.isOwed(earlier) || earlier.isHanded && !earlier.isApplied)
+		})
+		switch {
+		case other.Subject == order.Subject && other.isRunning:
+			m.failf("%s overlaps %s", order, other)
+		case order.isHanded && other.isLaterThan(order) && other.handoutIndex > order.handoutIndex:
+			m.failf("%s is retried after %s", order, other)
+		case !m.isOwed(other) || order.isHanded:
+		case order.isLaterThan(other) && other.hold != eligibility.HoldRepair:
+			m.failf("%s overtakes %s", order, other)
+		case isEarlierCommand && !m.hasOrder(func(held *modelOrder) bool { return held.hold != eligibility.HoldNone }):
+			m.failf("%s overtakes the command %s", order, other)
+		case !isNew(order) && isNew(other) && !other.OneShot && other.Subject != order.Subject && !hasPredecessor && m.isReady(other):
+			m.failf("the new %s waits for the old %s", other, order)
+		}
+	}
+}
+
+// consumeOrder returns false if there is no order. client.ResultNone stands for a crash during the attempt.
+func (m *stationModel) consumeOrder(result client.Result) bool {
+	delivery, isFound, err := m.consumers.TakeNext("valve", 0)
+	if requireSuccess(m.t, err); !isFound {
+		if index := slices.IndexFunc(m.orders, m.isReady); index >= 0 {
+			m.failf("%s is withheld", m.orders[index])
+		}
+		return false
+	}
+	order := m.findOrder(delivery.ID)
+	m.record("handout of %s, attempt %d, result %q", order, delivery.Attempt, result)
+	m.checkHandout(order, delivery.Attempt)
+	order.hasRun, order.isHanded, order.handoutIndex, m.lastRun[order.Subject] = true, true, len(m.trace), order
+	if result == client.ResultNone {
+		m.restart()
+	} else {
+		m.acknowledge(order, result)
+	}
+	return true
+}
+
+func (m *stationModel) acknowledge(order *modelOrder, result client.Result) {
+	order.isRunning, order.isApplied = result == client.ResultRunning, result == client.ResultApplied
+	requireSuccess(m.t, m.consumers.Acknowledge("valve", 0, client.Acknowledgement{ID: order.ID.String(), Result: result, Retry: result == client.ResultFailed}))
+}
+
+func (m *stationModel) consumeAll() {
+	for isFound := true; isFound; {
+		isFound = m.consumeOrder(client.ResultApplied)
+	}
+}
+
+func (m *stationModel) runStep() {
+	m.now += time.Second
+	results := []client.Result{client.ResultNone, client.ResultFailed, client.ResultRunning, client.ResultApplied}
+	switch order, choice := m.orders[m.random.IntN(len(m.orders))], m.random.IntN(100); {
+	case choice < 40:
+		m.logOrder(order)
+	case choice < 65:
+		m.consumeOrder(results[min(m.random.IntN(6), 3)])
+	case choice < 77:
+		if order.isRunning {
+			m.record("end of %s", order)
+			m.acknowledge(order, results[1+2*m.random.IntN(2)])
+		}
+	case choice < 89:
+		if order.hold != eligibility.HoldNone {
+			order.hold = eligibility.HoldNone
+		} else if !order.isLogged {
+			order.hold = []eligibility.Hold{eligibility.HoldClock, eligibility.HoldSnapshotListing, eligibility.HoldRepair}[m.random.IntN(3)]
+		}
+		m.record("hold %d of %s", order.hold, order)
+		m.consumers.Wake()
+	case choice < 91:
+		m.record("expiry of %s", order)
+		order.isExpired = true
+		m.consumers.Wake()
+	case choice < 94:
+		m.record("restart")
+		m.restart()
+	case choice < 96:
+		m.record("caught up")
+		m.isCaughtUp = true
+	case choice < 98:
+		m.joinGroup()
+	default:
+		m.wipeDisk()
+	}
+}
+
+// checkEnd ends every fault, and compares the actuator with the order in force.
+func (m *stationModel) checkEnd() {
+	m.record("end of the faults")
+	for _, order := range m.orders {
+		if order.hold = eligibility.HoldNone; order.isRunning {
+			m.acknowledge(order, client.ResultApplied)
+		}
+		m.logOrder(order)
+	}
+	m.now, m.isCaughtUp = m.now+maxBackoff, true
+	m.consumers.Wake()
+	m.consumeAll()
+	isReported, inForce := map[string]bool{}, map[string]*modelOrder{}
+	for _, unresolved := range m.consumers.List()[0].Unresolved {
+		isReported[unresolved.Subject] = true
+		if order := m.findOrder(unresolved.ID); order.isApplied && m.lastRun[order.Subject].IssuedAt >= order.IssuedAt {
+			m.failf("%s is reported as %s, although nothing has undone it", order, unresolved.Outcome)
+		}
+	}
+	for _, order := range m.orders {
+		if !m.isTargeted(order) {
+			continue
+		}
+		outcome, reason := m.consumers.FindResult(order.ID, m.assessOrder)
+		isAccurate := outcome == eligibility.OutcomeApplied && order.isApplied || outcome == eligibility.OutcomeFailed && order.isHanded ||
+			outcome == eligibility.OutcomeSkipped && !order.isApplied && reason != ""
+		if !isAccurate {
+			m.failf("%s has outcome %d with reason %q", order, outcome, reason)
+		}
+		if order.isHanded || !order.isExpired && !m.isSuperseded(order) && (!order.OneShot || !order.precedesJoin) {
+			inForce[order.Subject] = order
+		}
+	}
+	for subject, order := range inForce {
+		if (m.lastRun[subject] != order || !order.isApplied) && !isReported[subject] && !order.isExpired && !m.isSuperseded(order) {
+			m.failf("the actuator is at %s instead of %s, without a report", m.lastRun[subject], order)
+		}
+	}
+}
+
+func TestActuatorEndsAtOrderInForceUnderRandomHistories(t *testing.T) {
+	for seed := range uint64(5000) {
+		m := newStationModel(t, seed)
+		for range 10 + m.random.IntN(60) {
+			m.runStep()
+		}
+		m.checkEnd()
+	}
+}

@@ -1,0 +1,179 @@
+package peer
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
+	"marrowbasin.example/quorumcast/internal/protocol/witness"
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
+	"marrowbasin.example/quorumcast/record"
+)
+
+// commandBacklog is a wiped station on a slow link, which needs minutes for the commands of its backlog.
+type commandBacklog struct {
+	*testFleet
+	station   *testPeer
+	witnesses []*testPeer
+	// followed has the subject of command, and standing has another.
+	followed, standing, command credentials.Order
+}
+
+func newCommandBacklog(t *testing.T) *commandBacklog {
+	b := &commandBacklog{testFleet: newTestFleet(t, 1)}
+	b.witnesses = b.addRelays(0)
+	b.station = b.addStation(record.LinkClass{UplinkKbit: 5, DownlinkKbit: 5}, b.witnesses...)
+	b.settle()
+	setOffline(true, b.station)
+	publishOrder := func(subject string, isOneShot bool, payloadSize int) credentials.Order {
+		b.Run(time.Second)
+		payload := make([]byte, payloadSize)
+		_, _ = b.random.Read(payload)
+		order := b.keys.SignOrder(record.Header{Subject: subject, IssuedAt: credentials.Epoch + b.Now().Milliseconds(), OneShot: isOneShot}, payload)
+		b.publishAt(order, b.witnesses...)
+		return order
+	}
+	b.followed, b.standing = publishOrder("intake", false, 10), publishOrder("pump", false, 10)
+	b.command = publishOrder("intake", true, record.MaxPayloadSize)
+	publishOrder("notice", false, 10)
+	b.Run(5 * time.Minute)
+	return b
+}
+
+// wipeStation returns once the station has both setpoints.
+func (b *commandBacklog) wipeStation(pinned ...*testPeer) {
+	setOffline(false, b.station)
+	b.station.setWitnesses(b.witnesses...)
+	b.restore(b.station, nil, pinned...)
+	b.requireDelivery(b.followed, time.Minute, b.station)
+	b.requireDelivery(b.standing, time.Minute, b.station)
+	b.Run(10 * time.Second)
+}
+
+// filterListings applies modify to each listed order that witnesses send.
+func filterListings(modify func(*witness.ListedOrder), witnesses ...*testPeer) {
+	for _, w := range witnesses {
+		w.filterOutgoing = func(_ *link.Link, message *link.Message) bool {
+			if listing, err := witness.DecodeListing(message.Body); message.Kind == witness.KindListing && err == nil {
+				for index := range listing.Entries {
+					modify(&listing.Entries[index])
+				}
+				message.Body = listing.Encode()
+			}
+			return true
+		}
+	}
+}
+
+func (b *commandBacklog) requireMissingCommands(expectedFollowed, expectedStanding eligibility.MissingCommand) {
+	b.t.Helper()
+	followed, standing := b.station.assessOrder(b.followed.ID), b.station.assessOrder(b.standing.ID)
+	if followed.MissingCommand != expectedFollowed || standing.MissingCommand != expectedStanding || standing.Hold != eligibility.HoldNone {
+		b.t.Fatalf("assessments %+v and %+v, expected MissingCommand %d and %d", followed, standing, expectedFollowed, expectedStanding)
+	}
+}
+
+func TestSetpointWaitsForAListedCommandThroughAnOutageAndARestart(t *testing.T) {
+	t.Parallel()
+	for _, hasCommandTags := range []bool{true, false} {
+		b := newCommandBacklog(t)
+		expectedFollowed, expectedStanding := eligibility.MissingCommandAwaited, eligibility.MissingCommandNone
+		if !hasCommandTags { // As the second release lists.
+			expectedFollowed, expectedStanding = eligibility.MissingCommandPossible, eligibility.MissingCommandPossible
+			filterListings(func(listed *witness.ListedOrder) {
+				if listed.OneShot {
+					listed.SubjectTag = 0
+				}
+			}, b.witnesses...)
+		}
+		b.wipeStation(b.witnesses...)
+		b.requireMissingCommands(expectedFollowed, expectedStanding)
+		setOffline(true, b.station)
+		b.Run(10 * time.Minute)
+		b.restart(b.station, b.witnesses...)
+		b.Run(10 * time.Minute)
+		b.requireMissingCommands(expectedFollowed, expectedStanding)
+		setOffline(false, b.station)
+		b.requireDelivery(b.command, 20*time.Minute, b.station)
+		b.requireMissingCommands(eligibility.MissingCommandNone, eligibility.MissingCommandNone)
+	}
+}
+
+func TestCommandThatOneWitnessInventsHoldsNoSetpoint(t *testing.T) {
+	t.Parallel()
+	b := newCommandBacklog(t)
+	filterListings(func(listed *witness.ListedOrder) {
+		if listed.OneShot {
+			listed.Prefix, listed.SubjectTag = listed.Prefix+1, uint32(orderset.HashSubject("pump"))
+		}
+	}, b.witnesses[0])
+	b.wipeStation(b.witnesses...)
+	b.requireEndOfRecovery(10*time.Minute, b.station)
+	b.requireMissingCommands(eligibility.MissingCommandNone, eligibility.MissingCommandNone)
+}
+
+func TestCommandThatEveryWitnessHasPrunedIsUnavailable(t *testing.T) {
+	t.Parallel()
+	b := newCommandBacklog(t)
+	for _, w := range b.witnesses {
+		w.orderSet.MarkPruned([]record.OrderID{b.command.ID})
+	}
+	b.wipeStation(b.witnesses...)
+	b.RunUntil(10*time.Minute, func() bool { return !b.station.IsRecovering() })
+	b.requireMissingCommands(eligibility.MissingCommandUnavailable, eligibility.MissingCommandNone)
+}
+
+// closeWithoutListings makes the station recover from a neighbor, after an operator has ended the wait for its witnesses.
+func (b *commandBacklog) closeWithoutListings() {
+	neighbor := b.addPeer(wiredClass, b.witnesses...)
+	b.requireDelivery(b.command, time.Minute, neighbor)
+	setOffline(true, b.witnesses...)
+	b.wipeStation(neighbor)
+	if err := b.station.witnesses.CloseSnapshot(b.Now()); err != nil {
+		b.t.Fatal(err)
+	}
+	b.Run(30 * time.Second)
+	b.requireMissingCommands(eligibility.MissingCommandPossible, eligibility.MissingCommandPossible)
+}
+
+func TestSetpointsWaitForTheCatchUpAfterAClosureWithoutListings(t *testing.T) {
+	t.Parallel()
+	b := newCommandBacklog(t)
+	b.closeWithoutListings()
+	b.RunUntil(10*time.Minute, func() bool { return !b.station.IsRecovering() })
+	b.requireMissingCommands(eligibility.MissingCommandNone, eligibility.MissingCommandNone)
+}
+
+func TestSetpointUndoesNoCommandOfAStalledCatchUpWithoutListings(t *testing.T) {
+	t.Parallel()
+	b := newCommandBacklog(t)
+	b.closeWithoutListings()
+	setOffline(true, b.station)
+	b.Run(2 * time.Minute)
+	var violation error
+	if b.station.assessOrder(b.followed.ID).MissingCommand == eligibility.MissingCommandNone && !b.station.orderSet.IsDurable(b.command.ID) {
+		violation = errors.New("the setpoint is released before the later command has arrived")
+	}
+	knownbug.ExpectFailure(t, "B23", violation)
+}
+
+func TestCatchUpCountsAsProgressOfTheRecovery(t *testing.T) {
+	t.Parallel()
+	b := newCommandBacklog(t)
+	for index := range 20 {
+		payload := make([]byte, 8000)
+		_, _ = b.random.Read(payload)
+		b.publishAt(b.keys.NewOrder(fmt.Sprint("table/", index), credentials.Epoch+b.Now().Milliseconds(), payload), b.witnesses...)
+	}
+	b.Run(5 * time.Minute)
+	b.wipeStation(b.witnesses...)
+	b.Run(150 * time.Second)
+	if err := b.station.witnesses.CloseSnapshot(b.Now()); err == nil || !b.station.IsRecovering() {
+		t.Errorf("error %v, recovering %t, expected a refusal to close the snapshot again", err, b.station.IsRecovering())
+	}
+}

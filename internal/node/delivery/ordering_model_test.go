@@ -198,7 +198,9 @@ func (m *stationModel) isReady(order *modelOrder) bool {
 		return other.Subject == order.Subject && other.OneShot && other.isLogged && !other.isApplied && !other.isInSnapshot
 	})
 	return m.isOwed(order) && (m.isCaughtUp || !order.precedesJoin) &&
-		!m.hasOrder(func(other *modelOrder) bool { return isBlocking(other) && (hasCommand || other.Subject == order.Subject) })
+		!m.hasOrder(func(other *modelOrder) bool {
+			return isBlocking(other) && (hasCommand || other.Subject == order.Subject)
+		})
 }
 
 func (m *stationModel) checkHandout(order *modelOrder, attempt uint32) {
@@ -211,7 +213,9 @@ func (m *stationModel) checkHandout(order *modelOrder, attempt uint32) {
 		m.failf("%s undoes a command", order)
 	}
 	newestIssuedAt := slices.MaxFunc(m.storage.entries, func(a, b store.Entry) int { return int(a.IssuedAt - b.IssuedAt) }).IssuedAt
-	isNew := func(o *modelOrder) bool { return !o.isInSnapshot && newestIssuedAt-o.IssuedAt <= 15*time.Minute.Milliseconds() }
+	isNew := func(o *modelOrder) bool {
+		return !o.isInSnapshot && newestIssuedAt-o.IssuedAt <= 15*time.Minute.Milliseconds()
+	}
 	for _, other := range m.orders {
 		isEarlierCommand := order.OneShot && other.OneShot && other.IssuedAt < order.IssuedAt && other.Sequence < order.Sequence
 		hasPredecessor := m.hasOrder(func(earlier *modelOrder) bool {

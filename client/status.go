@@ -113,6 +113,7 @@ const (
 	ProblemConsumerDead       ProblemCode = "consumer_dead"
 	ProblemOrderFailed        ProblemCode = "order_failed"
 	ProblemOrderReversed      ProblemCode = "order_reversed"
+	ProblemOrderSuspect       ProblemCode = "order_suspect"
 	ProblemCommandSkipped     ProblemCode = "command_skipped"
 )
 

@@ -142,6 +142,9 @@ func (c *Client) scanUpdates(ctx context.Context, request SurveyRequest, handle 
 const (
 	// ReasonReversed follows the consumer's name in the reason of a failed order that an earlier one may have undone.
 	ReasonReversed = "it was handed out, but an earlier order of its subject arrived late and followed it"
+	// ReasonPossiblyRepeated and ReasonPossiblyExpired are like ReasonReversed, for an order with OutcomeSuspect.
+	ReasonPossiblyRepeated = "it was handed out from an old disk image, so it may have run twice"
+	ReasonPossiblyExpired  = "it was handed out, although it had expired by some of the clocks"
 	// ReasonNoConsumer accompanies ReceiptStored at a station that has no consumer at all.
 	ReasonNoConsumer = "no consumer"
 	// ReasonSuperseded accompanies ReceiptSkipped if the station knows a later order of the subject.

@@ -163,14 +163,14 @@ type ConsumerStatus struct {
 	Unresolved []UnresolvedOrder `json:"unresolved,omitempty"`
 }
 
-// UnresolvedOrder is a failed order that is neither superseded nor expired, a failed, skipped or reversed one-shot command
-// until the newest issue time has advanced by 24 hours, or a skipped or reversed current setpoint, until 24 hours after its expiry.
+// UnresolvedOrder is a failed order that is neither superseded nor expired, a failed, skipped, reversed or suspect one-shot command
+// until the newest issue time has advanced by 24 hours, or a skipped, reversed or suspect current setpoint, until 24 hours after its expiry.
 // An acknowledgement with ResultDismissed removes it.
 type UnresolvedOrder struct {
 	ID      string `json:"id"`
 	Subject string `json:"subject"`
 	OneShot bool   `json:"one_shot"`
-	// Outcome is OutcomeFailed, OutcomeSkipped or OutcomeReversed.
+	// Outcome is OutcomeFailed, OutcomeSkipped, OutcomeReversed or OutcomeSuspect.
 	Outcome string `json:"outcome"`
 	Reason  string `json:"reason"`
 }
@@ -181,6 +181,8 @@ const (
 	OutcomeSkipped = "skipped"
 	// OutcomeReversed means that the consumer got an earlier order of the subject after this one.
 	OutcomeReversed = "reversed"
+	// OutcomeSuspect means that the consumer got the order while too few witnesses answered, and probably should not have.
+	OutcomeSuspect = "suspect"
 )
 
 // Delivery is an order that was handed to a consumer.

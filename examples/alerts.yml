@@ -49,7 +49,7 @@ groups:
         annotations:
           summary: "Consumer {{ $labels.consumer }} on {{ $labels.instance }} failed to apply an order."
       - alert: QuorumcastOrderNotApplied
-        expr: quorumcast_problem{code=~"consumer_dead|order_failed|command_skipped|order_reversed"} == 1
+        expr: quorumcast_problem{code=~"consumer_dead|order_failed|command_skipped|order_reversed|order_suspect"} == 1
         for: 1m
         labels: {severity: critical}
         annotations:

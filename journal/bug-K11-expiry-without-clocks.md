@@ -7,6 +7,11 @@
 **What changed.** Each order now has its own wait and its own attempt to reach the witnesses (S3), and samples outlast an outage. What remains is a station that has reached too few witnesses
 since its start or its last clock step, still gets orders from a neighbor, and holds no order that was issued 5 minutes after the expiry.
 
+**The report.** An independent reviewer (a model) showed that the handout raised no problem, and that `--raw` MQTT messages lacked the flag. If any known clock has reached the expiry, the consumer now saves the handout,
+and the station reports `order_suspect`. That ends when the clocks agree that the order is still valid, or, within the same process, that it was valid at the handout. So a station with a fast clock
+reports valid orders only while its witnesses are absent, or for 24 hours if it restarts and they return after the expiry. If every known clock is slow, nothing is reported.
+Tests: `TestOrderThatAClockCallsExpiredIsReportedUntilItIsResolved`, `TestRawMessageStatesUnknownExpiry`.
+
 ## Why it stays open
 
 Proof: take two stations that get the same valid-for-an-hour command from a neighbor, and whose clocks both show two hours after its issue time. At the first, the clock is right and the

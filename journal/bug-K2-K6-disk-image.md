@@ -26,6 +26,17 @@ protocol](../docs/protocol.md#counter) has the rules.
 | Every order waits for a quorum of answers | A restarted UHF station had a setpoint before the answers in 25 of 30 runs of five seeds. Setpoints now wait for one answer |
 | Slow peers behave like fast ones | 3 missed deadlines in `TestConnectedSlowPeersMissNoDeadline`, and 42.7 MB a month on idle NB-IoT. With later statements and fewer visits: no miss on 40 seeds, and 38.6 to 40.5 MB on 8 seeds, against 38.7 to 39.9 MB without a counter (simulated) |
 
+## A late answer
+
+An independent reviewer (a model) showed that a command which ran before a late answer stayed `applied`, without a problem. Each consumer now saves the commands that it got since the last earlier run
+with a finished comparison (the base run). A detected restore makes them `order_suspect`, unless the snapshot shows that they are new. A setpoint that ran in that time makes the skip of a later command say that it was undone.
+Asking only whether this run had handed out a command would miss a restart before the answer, and would not name the command. The counter's state has version 4 for the base run.
+A command that the lost disk never got is reported too, since the witnesses cannot tell. One that ran in an earlier run whose comparison ended with outdated answers is not.
+
+Setpoints now wait for the quorum too, unless the link is slow or metered. So with a majority of the witnesses dead, they wait the whole 10 s after a start.
+
+Tests: `TestCommandThatRanBeforeTheDetectionOfARestoreIsReported`, `TestRestoredBaseRunCoversExactlyTheRunsSinceTheImage`, `TestOutdatedCounterAnswerReleasesNoSetpoint`.
+
 ## Why it stays open
 
 Proof: a station that hears no witness with a later statement sees exactly what an intact station sees that was off since the image: the
@@ -33,7 +44,7 @@ same disk and the same packets. The intact one must run the command within its d
 repeats if no statement since the image reached a witness, or if none that has one answers within the wait. A later answer still
 starts the recovery.
 
-A setpoint waits for only one witness that remembers an earlier run, for the deadlines above, so it also repeats if that one has missed every statement since the image.
+On a slow or metered link, a setpoint waits for only one witness that remembers an earlier run, for the deadlines above, so it also repeats if that one has missed every statement since the image.
 
 With both copies of the counter damaged, an image and an intact disk hold the same files if nothing was handed out since, and a statement names only a count that neither can compare. The intact one must skip nothing (U5).
 Not tried: a statement that also names the length of the log would separate most of these cases, but witnesses refuse a longer one.

@@ -79,6 +79,7 @@ var checkByProblem = map[client.ProblemCode]string{
 	client.ProblemRankingDisputed:    checkBacklog,
 	client.ProblemConsumerDead:       checkConsumers,
 	client.ProblemOrderFailed:        checkConsumers,
+	client.ProblemOrderSuspect:       checkConsumers,
 	client.ProblemOrderReversed:      checkConsumers,
 	client.ProblemCommandSkipped:     checkConsumers,
 }

@@ -30,6 +30,9 @@ func buildMessage(delivery client.Delivery, receiveTime time.Time, options Optio
 			{Key: "attempt", Value: strconv.FormatUint(uint64(delivery.Attempt), 10)},
 		}},
 	}
+	if delivery.ExpiryUnknown {
+		message.Properties.User.Add("expiry_unknown", "true")
+	}
 	if options.Raw {
 		return message, nil
 	}

@@ -18,3 +18,12 @@ func TestMessageExpiryIgnoresWrongDeviceClock(t *testing.T) {
 		}
 	}
 }
+
+func TestRawMessageStatesUnknownExpiry(t *testing.T) {
+	for isUnknown, expected := range map[bool]string{true: "true", false: ""} {
+		message, err := buildMessage(client.Delivery{Order: client.Order{ExpiryUnknown: isUnknown}}, time.Now(), Options{Raw: true})
+		if err != nil || message.Properties.User.Get("expiry_unknown") != expected {
+			t.Errorf("message %v, error %v, expected the property expiry_unknown to be %q", message, err, expected)
+		}
+	}
+}

@@ -20,7 +20,7 @@ var problemCodes = []client.ProblemCode{
 	client.ProblemDiskWriteFailed, client.ProblemLogDamaged, client.ProblemNoNeighbors, client.ProblemFork,
 	client.ProblemCertificateRefused, client.ProblemUnsealedOrders, client.ProblemPagesMissing,
 	client.ProblemRevocationsOmitted, client.ProblemNotCurrent,
-	client.ProblemConsumerDead, client.ProblemOrderFailed, client.ProblemCommandSkipped, client.ProblemOrderReversed,
+	client.ProblemConsumerDead, client.ProblemOrderFailed, client.ProblemCommandSkipped, client.ProblemOrderReversed, client.ProblemOrderSuspect,
 	client.ProblemClonedIdentity, client.ProblemSnapshotOpen, client.ProblemRecoveryStalled, client.ProblemSuccessorOverdue, client.ProblemRankingDisputed,
 }
 

@@ -142,6 +142,7 @@ func (d *Daemon) start() (err error) {
 	context.AfterFunc(d.ctx, timer.close)
 	d.loop = newEventLoop(core, socket, timer, d.writer, d.options.LossPercent)
 	d.loop.wakeConsumers = d.wakeConsumers
+	d.log.SetRestoredBaseRunID(core.GetRestoredBaseRunID())
 	d.log.SetRestoreEpoch(core.GetRestoreEpoch())
 	d.loop.setThreadCount, d.loop.isOperator = d.options.SetThreadCount, d.identity.Certificate.Operator
 	if err := d.startServers(); err != nil {

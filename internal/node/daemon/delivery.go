@@ -15,7 +15,7 @@ func (d *Daemon) openDelivery(states map[string][]byte) (err error) {
 		Storage: d.store, LogEpoch: d.store.GetEpoch(), Targets: d.identity.Certificate.ListTargets(), Assess: d.assessOrder, OnHandout: d.recordHandout,
 		TrustedClock: getTrustedClock(d.options.Config, d.options.Now), EstimateWallTime: d.estimateWallTime,
 		HasLostState: d.store.GetEpoch() != 0 && !d.store.IsNeverRun(), ListIncompleteOrders: d.listIncompleteOrders, IsCaughtUp: d.isCaughtUp,
-		OnPrunedAwaited: d.requestPrunedOrder,
+		OnPrunedAwaited: d.requestPrunedOrder, GetBaseRunID: d.getBaseRunID,
 	})
 	d.consumers, err = delivery.LoadConsumers(d.log, states)
 	return err
@@ -24,6 +24,7 @@ func (d *Daemon) openDelivery(states map[string][]byte) (err error) {
 // wakeConsumers requires the lock of the core.
 func (d *Daemon) wakeConsumers() {
 	d.log.SetDiscounts(d.loop.core.GetDiscounts())
+	d.log.SetRestoredBaseRunID(d.loop.core.GetRestoredBaseRunID())
 	d.log.SetRestoreEpoch(d.loop.core.GetRestoreEpoch())
 	d.consumers.Wake()
 }
@@ -54,4 +55,11 @@ func (d *Daemon) assessOrder(id record.OrderID, targets []string) eligibility.As
 	d.loop.mutex.Lock()
 	defer d.loop.mutex.Unlock()
 	return d.loop.core.AssessOrder(time.Since(d.loop.origin), id, targets)
+}
+
+// getBaseRunID locks the core, so it must not be called within Call.
+func (d *Daemon) getBaseRunID() uint32 {
+	d.loop.mutex.Lock()
+	defer d.loop.mutex.Unlock()
+	return d.loop.core.GetBaseRunID()
 }

@@ -158,6 +158,7 @@ func (c *Consumers) TakeNext(name string, epoch uint64) (client.Delivery, bool, 
 	}
 	c.recordRequest(name, 0)
 	state.isRescanDue = state.isRescanDue || state.hasDamagedEntry
+	c.log.discardResolvedSuspects(state)
 	search := selection{log: c.log, state: state}
 	for {
 		isFound := search.selectNext()

@@ -69,6 +69,8 @@ type Config struct {
 	ListIncompleteOrders func() []eligibility.IncompleteOrder
 	// IsCaughtUp, if set, reports whether the log has every order that the neighbors are known to hold. It may lock the core.
 	IsCaughtUp func() bool
+	// GetBaseRunID, if set, identifies the last earlier run whose counter the witnesses have compared. It may lock the core.
+	GetBaseRunID func() uint32
 	// History summarizes the first entries of Storage, which then need no scan.
 	History *Summary
 }
@@ -79,6 +81,8 @@ type Log struct {
 	config Config
 	// restoreEpoch is the value of SetRestoreEpoch.
 	restoreEpoch atomic.Uint64
+	// restoredBaseRunID is the value of SetRestoredBaseRunID.
+	restoredBaseRunID atomic.Uint32
 
 	// mutex guards the fields below. Readers bring the summary up to date, so it never delays a sync.
 	mutex sync.Mutex

@@ -67,11 +67,14 @@ func (c *Consumers) FindResult(id record.OrderID, assess eligibility.Assessor) (
 
 // rankOutcome derives the reason of a skip again instead of storing it, so it has one for an order of any age.
 func (l *Log) rankOutcome(name string, state *consumerState, sequence uint64, assess eligibility.Assessor) (outcomeRank, string) {
-	switch entry, _ := l.store.GetEntry(sequence); {
+	entry, _ := l.store.GetEntry(sequence)
+	switch suspectReason := l.findSuspectReason(state, entry, assess); {
 	case state.Failed.contains(sequence):
 		return rankFailed, name + ": " + state.findFailureReason(sequence)
 	case state.isReversed(entry):
 		return rankFailed, name + ": " + ReasonReversed
+	case suspectReason != "":
+		return rankFailed, name + ": " + suspectReason
 	case state.Applied.contains(sequence):
 		return rankApplied, ""
 	case state.Acknowledged.contains(sequence) && state.AppliedCount > 0:

@@ -12,6 +12,9 @@ import (
 // An epoch of 0 means none. It may be called while the core is locked.
 func (l *Log) SetRestoreEpoch(epoch uint64) { l.restoreEpoch.Store(epoch) }
 
+// SetRestoredBaseRunID must precede SetRestoreEpoch. It names the result of Config.GetBaseRunID under which that restore was detected.
+func (l *Log) SetRestoredBaseRunID(id uint32) { l.restoredBaseRunID.Store(id) }
+
 // hasLostState reports whether consumers may have existed of which the disk has no record.
 func (l *Log) hasLostState() bool { return l.config.HasLostState || l.restoreEpoch.Load() != 0 }
 
@@ -23,6 +26,7 @@ func (l *Log) applyRestoreEpoch(state *consumerState) *consumerState {
 	if epoch := l.restoreEpoch.Load(); epoch != 0 && epoch != state.RestoreEpoch {
 		state = state.clone()
 		state.RestoreEpoch, state.HasImageAttempts = epoch, len(state.Running) > 0
+		l.markRepeatedHandouts(state)
 		l.resetRestoredState(state, state.Running)
 	}
 	if state.HasImageAttempts && l.config.Clock() >= idleTimeout {

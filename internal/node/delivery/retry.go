@@ -105,7 +105,7 @@ func (l *Log) applyDismissal(state *consumerState, entry store.Entry, isActive b
 		if !isActive { // Otherwise the attempt in progress is the last.
 			state.passEntry(entry)
 		}
-	case isReversed || lacksResult && state.hasPassed(sequence):
+	case isReversed || lacksResult && state.hasPassed(sequence) || l.findSuspectReason(state, entry, l.config.Assess) != "":
 	case lacksResult && !isActive && decided.action == actionSkip: // The consumer has not read it yet.
 		state.deferThrough(sequence)
 		(&selection{log: l, state: state}).applyDecision(decided)
@@ -116,6 +116,7 @@ func (l *Log) applyDismissal(state *consumerState, entry store.Entry, isActive b
 		reversed.Reported = 0
 		state.Reversals[entry.Subject] = reversed
 	}
+	state.removeSuspect(sequence)
 	state.dismissEntry(sequence)
 	return nil
 }

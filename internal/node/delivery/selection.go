@@ -326,6 +326,7 @@ func (s *selection) startDelivery(decided decision) bool {
 		return false
 	}
 	state.recordRepetition(decided)
+	s.log.recordSuspectHandout(state, decided)
 	s.log.recordReversal(state, decided.entry, s.log.config.Assess)
 	state.earlierAttempts, state.ReportedBySubscriber = state.DeferredAttempts[order.Sequence], 0
 	state.Outstanding, state.Attempt = order.Sequence, state.computeAttempt(decided)

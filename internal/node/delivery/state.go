@@ -78,6 +78,7 @@ type consumerState struct {
 	// Reservation is nil while an entry is Outstanding, and whenever the disk may have another one.
 	Reservation *reservation `json:"reservation,omitempty"`
 	results
+	suspectHandouts
 
 	// isOutstandingAssumed means that Outstanding comes from a Reservation, so it may not have been the next order.
 	isOutstandingAssumed bool
@@ -126,6 +127,7 @@ func (s *consumerState) clone() *consumerState {
 	copied.ReportTimes, copied.AwaitingCatchUp = maps.Clone(s.ReportTimes), slices.Clone(s.AwaitingCatchUp)
 	copied.RestoredSetpoints, copied.interruptionCounts = slices.Clone(s.RestoredSetpoints), maps.Clone(s.interruptionCounts)
 	copied.RepeatedSetpoints = slices.Clone(s.RepeatedSetpoints)
+	copied.suspectHandouts = s.cloneHandouts()
 	return &copied
 }
 

@@ -54,7 +54,7 @@ func (c *Consumers) describeState(name string, state *consumerState) client.Cons
 		AppliedCount: state.AppliedCount, FailedCount: state.FailedCount, SkippedCount: state.SkippedCount,
 		FailedCommandCount: state.FailedCommandCount, SkippedCommandCount: state.SkippedCommandCount,
 		Connected: current.waitingCallCount > 0 || isWorking, IdleSeconds: uint64(idleDuration / time.Second),
-		Unresolved: slices.Concat(c.log.listUnresolved(state), c.log.listReversed(state), c.log.listCrashLoops(state), unread.skippedOrders),
+		Unresolved: slices.Concat(c.log.listUnresolved(state), c.log.listReversed(state), c.log.listSuspects(state), c.log.listCrashLoops(state), unread.skippedOrders),
 	}
 	status.Dead = (status.WaitingCount > 0 || unread.hasMissedOrder) && !status.Connected && idleDuration >= idleTimeout
 	return status
@@ -190,6 +190,7 @@ func (c *Consumers) ListProblems() (problems []client.Problem) {
 		problems = appendUnresolvedProblem(problems, consumer, client.OutcomeFailed, client.ProblemOrderFailed)
 		problems = appendUnresolvedProblem(problems, consumer, client.OutcomeSkipped, client.ProblemCommandSkipped)
 		problems = appendUnresolvedProblem(problems, consumer, client.OutcomeReversed, client.ProblemOrderReversed)
+		problems = appendUnresolvedProblem(problems, consumer, client.OutcomeSuspect, client.ProblemOrderSuspect)
 	}
 	return problems
 }

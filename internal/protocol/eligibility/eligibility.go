@@ -23,6 +23,8 @@ type Assessment struct {
 	// IsInquiryOpen means that the order is held while the witnesses are being asked about it, or about its later command.
 	IsInquiryOpen  bool
 	MissingCommand MissingCommand
+	// IsExpirySuspected means that Expiry is ExpiryUnknown, and that one of the known clocks has reached the expiry time.
+	IsExpirySuspected bool
 }
 
 // MissingCommand says whether a lost disk may have held a later one-shot command of a setpoint's subject that the log lacks.

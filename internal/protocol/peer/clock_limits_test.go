@@ -29,6 +29,9 @@ func TestExpiredOrderIsSkippedWithoutWitnesses(t *testing.T) {
 	f.restart(station, gateway)
 	f.requireDelivery(order, liveDeadline, station)
 	f.settle()
+	if assessment := station.AssessOrder(f.Now(), order.ID, nil); !assessment.IsExpirySuspected {
+		t.Errorf("assessment %+v, expected a suspected expiry", assessment)
+	}
 	knownbug.ExpectFailure(t, "K11", station.checkNoAction("open"))
 }
 

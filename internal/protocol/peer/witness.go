@@ -24,6 +24,12 @@ func (p *Peer) RecordHandout(now time.Duration, isOneShot bool) {
 	p.witnesses.RecordHandout(now, isOneShot)
 }
 
+// GetBaseRunID identifies the last earlier run whose counter the witnesses have compared, or is 0.
+func (p *Peer) GetBaseRunID() uint32 { return p.witnesses.GetBaseRunID() }
+
+// GetRestoredBaseRunID returns the result of GetBaseRunID at the detection of the restore of GetRestoreEpoch.
+func (p *Peer) GetRestoredBaseRunID() uint32 { return p.witnesses.GetRestoredBaseRunID() }
+
 // GetRestoreEpoch identifies the latest restore that only the witnesses have detected, or is 0.
 func (p *Peer) GetRestoreEpoch() uint64 { return p.witnesses.GetRestoreEpoch() }
 

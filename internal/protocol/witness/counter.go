@@ -114,9 +114,9 @@ func (s *Service) handleReconnection(now time.Duration) {
 }
 
 // IsCounterAwaited reports whether an order must wait, because the witnesses may still show that the disk is old.
-// A one-shot command waits for a quorum, and any other order for one witness that remembers an earlier run.
+// It waits for a quorum, except that a setpoint on a slow or metered link waits for one witness that remembers an earlier run.
 func (s *Service) IsCounterAwaited(now time.Duration, isOneShot bool) bool {
-	return now < s.counter.holdUntil && (isOneShot || !s.counter.hasAnswer)
+	return now < s.counter.holdUntil && (isOneShot || !s.counter.hasAnswer || !s.isConstrained())
 }
 
 // RecordHandout counts an order that a consumer has got. Only a one-shot command is worth a handshake.
@@ -342,6 +342,7 @@ func (s *Service) adoptStatement(now time.Duration, witness linkKey, held statem
 		s.config.Logger.Warn("the store may have lost data; starting a recovery",
 			"reason", "a witness has a later counter of this device", "saved_count", c.startCount, "stated_count", held.count)
 		c.restoreEpoch, c.holders = deriveRestoreEpoch(c.logEpoch, s.config.Random.Uint64()), nil
+		c.restoredBaseRunID = c.baseRunID
 		s.config.LogEpoch, s.config.IsNeverRun = c.restoreEpoch, false
 		s.reopenSnapshot(now, logAge{beganAt: c.runStartedAt, wallBeganAt: s.readWallClock(now) - (now - c.runStartedAt).Milliseconds()})
 		c.isCompared = true

@@ -12,8 +12,9 @@ const (
 	// CounterStateName names the saved counter. Without it, a witness that has a statement starts a recovery.
 	// An empty state stands for a damaged one, which starts none.
 	CounterStateName    = "counter"
-	counterStateVersion = 3
-	// flaglessCounterStateVersion lacks counterRun.isSilent.
+	counterStateVersion = 4
+	// baselessCounterStateVersion lacks the IDs of the base runs, and flaglessCounterStateVersion also counterRun.isSilent.
+	baselessCounterStateVersion = 3
 	flaglessCounterStateVersion = 2
 	// maxRunCount limits savedCounter.runs. A statement of a run that was dropped starts a recovery.
 	maxRunCount = 256
@@ -36,6 +37,9 @@ type savedCounter struct {
 	// A statement above baseCount that none of them made is from another disk, however far count has risen.
 	baseCount uint64
 	runs      []counterRun
+	// baseRunID is the ID of the run that starts at baseCount, or 0 before the first comparison.
+	// restoredBaseRunID was its value when restoreEpoch began.
+	baseRunID, restoredBaseRunID uint32
 	// isCountLost means that the state was damaged, and that no comparison has ended since.
 	// predatesStatements means that logEpoch began under a release without a counter.
 	isCountLost, predatesStatements bool
@@ -69,6 +73,7 @@ func (c *savedCounter) getCurrentRun() *counterRun { return &c.runs[len(c.runs)-
 func (c *counter) discardComparedRuns() {
 	if c.isCompared {
 		c.baseCount, c.runs, c.isCountLost = c.startCount, c.runs[len(c.runs)-1:], false
+		c.baseRunID = c.runs[0].id
 	}
 }
 
@@ -78,6 +83,7 @@ func (c *savedCounter) encode() []byte {
 		encoded = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(encoded, run.id), run.maxCount)
 		encoded = append(encoded, wire.EncodeFlags(run.isSilent))
 	}
+	encoded = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(encoded, c.baseRunID), c.restoredBaseRunID)
 	for _, field := range append([]uint64{c.logEpoch, c.count, c.restoreEpoch, c.baseCount}, c.holders...) {
 		encoded = binary.BigEndian.AppendUint64(encoded, field)
 	}
@@ -96,11 +102,14 @@ func decodeCounter(encoded []byte) (c savedCounter) {
 		}
 		c.runs = append(c.runs, run)
 	}
+	if version > baselessCounterStateVersion {
+		c.baseRunID, c.restoredBaseRunID = reader.Uint32(), reader.Uint32()
+	}
 	c.logEpoch, c.count, c.restoreEpoch, c.baseCount = reader.Uint64(), reader.Uint64(), reader.Uint64(), reader.Uint64()
 	for reader.Len() > 0 {
 		c.holders = append(c.holders, reader.Uint64())
 	}
-	if version != counterStateVersion && version != flaglessCounterStateVersion || reader.Err() != nil {
+	if version < flaglessCounterStateVersion || version > counterStateVersion || reader.Err() != nil {
 		return savedCounter{}
 	}
 	return c
@@ -108,6 +117,12 @@ func decodeCounter(encoded []byte) (c savedCounter) {
 
 // GetRestoreEpoch identifies the latest loss that the store has not noticed, or is 0.
 func (s *Service) GetRestoreEpoch() uint64 { return s.counter.restoreEpoch }
+
+// GetBaseRunID identifies the last earlier run whose comparison has ended, or is 0. A restore that the witnesses detect has followed that comparison.
+func (s *Service) GetBaseRunID() uint32 { return s.counter.baseRunID }
+
+// GetRestoredBaseRunID returns the result of GetBaseRunID at the detection of the loss of GetRestoreEpoch.
+func (s *Service) GetRestoredBaseRunID() uint32 { return s.counter.restoredBaseRunID }
 
 // deriveRestoreEpoch returns another epoch with the low 32 bits of logEpoch, by which findRestoreEpoch recognizes it.
 func deriveRestoreEpoch(logEpoch, random uint64) uint64 { return logEpoch ^ (random|1)<<32 }

@@ -88,6 +88,12 @@ func (s *Service) AssessExpiry(now time.Duration, entry *orderset.Entry) (expiry
 	return eligibility.ExpiryUnknown, false
 }
 
+// IsExpiredByAnyClock reports whether the clock of the device or of a witness has reached the expiry time of entry, which must have one.
+func (s *Service) IsExpiredByAnyClock(now time.Duration, entry *orderset.Entry) bool {
+	reachedCount, _ := s.countClocks(now, now, func(wallTime int64) bool { return wallTime >= entry.ExpiresAt })
+	return reachedCount > 0
+}
+
 // IsNewestTimeOutvoted reports whether the newest issue time, which is the reading of one clock, is past entry.ExpiresAt,
 // while most of the clocks, and at least certainClockCount that agree, are within entry's lifetime.
 func (s *Service) IsNewestTimeOutvoted(now time.Duration, entry *orderset.Entry) bool {

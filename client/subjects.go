@@ -12,6 +12,16 @@ type SubjectList struct {
 	// Revision changes whenever Subjects may have. It is empty while a subject is SubjectPending.
 	Revision string          `json:"revision"`
 	Subjects []SubjectStatus `json:"subjects"`
+	// MarkedCommands is set only by Consumer.ListSubjects without a known revision.
+	MarkedCommands []MarkedCommand `json:"marked_commands,omitempty"`
+}
+
+// MarkedCommand is a one-shot command of the last 24 hours that was acknowledged with an Acknowledgement.Marker, and has not failed.
+type MarkedCommand struct {
+	ID      string `json:"id"`
+	Subject string `json:"subject"`
+	Marker  uint64 `json:"marker"`
+	Applied bool   `json:"applied,omitempty"`
 }
 
 // SubjectStatus describes the current order of a subject for one consumer.

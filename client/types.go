@@ -115,6 +115,8 @@ type ConsumerOptions struct {
 	// OneShotRetry is OneShotRetryNever, OneShotRetryAlways or empty. If it is empty, a one-shot
 	// command is handed out until it is acknowledged, and its failure is final.
 	OneShotRetry string `json:"one_shot_retry,omitempty"`
+	// AwaitsResult means that the consumer forwards orders to an actuator. While that has reported no result, no other consumer's makes the device applied.
+	AwaitsResult bool `json:"awaits_result,omitempty"`
 }
 
 // The values of ConsumerOptions.OneShotRetry.
@@ -226,4 +228,6 @@ type Acknowledgement struct {
 	Retry bool `json:"retry,omitempty"`
 	// Undelivered, with ResultFailed, means that the attempt certainly had no effect, so an earlier order cannot undo it.
 	Undelivered bool `json:"undelivered,omitempty"`
+	// Marker, unless it is 0, adds a one-shot command to SubjectList.MarkedCommands, or with ResultFailed removes it.
+	Marker uint64 `json:"marker,omitempty"`
 }

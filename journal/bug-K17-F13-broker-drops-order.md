@@ -9,7 +9,21 @@
 - **Test.** `TestOrderThatBrokerDropsIsReportedOrRepeated` is an expected failure.
 - **Cost.** None.
 
+## Crashes
+
+An independent reviewer (a model) noted that a crash was silent only because commands had no marker. The bridge now retains a count after each command, and the peer saves it with the acknowledgement, so a power cut
+of both loses nothing. A command above the broker's count fails without a retry. An applied one fails only if the broker has an earlier setpoint of its subject. A marker that is missing counts only
+if the broker returns a probe, since an access list can withhold markers. A marker for each command would need an expiry, which looks like a loss.
+
+A lagging station repeated its older setpoint last if its bridge reconnected last. It now reads the other bridges' markers first, and waits while it is not synchronized and lacks their order. Without the first condition,
+the marker of a retired station would block a repair for good. Two bridges can both read before either writes, so each reads again 4 s after its repetitions.
+
+- **Tests.** `TestCommandThatABrokerCrashMayHaveLostOrUndoneIsReported`, `TestFirstCommandThatABrokerCrashMayHaveLostIsReported`, `TestBrokerThatLosesNothingFailsNoCommand`,
+  `TestLaggingBridgeThatReconnectsLastRevertsNoSetpointAfterBrokerCrash`, `TestSetpointThatALaggingBridgeRepeatsConcurrentlyIsReplaced`. `TestRetainedSetpointUndoesNoLaterCommand` now expects the failure of its command.
+- **Cost.** One more message for each command. A broker that returns without its state fails the commands of the last 24 hours that have no result, although most were delivered.
+- **Limits.** A lagging station still reverts a setpoint until it has caught up if it forwards its order for the first time, or if no current station's bridge is connected.
+
 ## Why it stays open
 
 Proof: a broker that queues an order and one that drops it send the same PUBACK, and nothing else. The first history forbids a repetition of a command, and the second needs one.
-Likewise, a broker that has lost a command in a crash and one that delivered it before the crash return with the same retained messages.
+Likewise, a broker that has lost a command in a crash and one that delivered it before the crash return with the same retained messages, so the command can only be reported.

@@ -7,7 +7,11 @@
 - **Test.** `TestResultOfLoggerHidesNoResultThatSubscriberOwes`.
 - **Cost.** One manual result for a display makes its station `stored` until that consumer is deleted.
 
-## Why it stays open
+## A subscriber that has never reported
 
-Proof: one consumer reports `applied`, and the other never reports a result. A logger beside an MQTT actuator and a handler beside an MQTT display send the same requests. The first station has
-confirmed nothing, and the second has applied the order. `TestResultOfLoggerHidesNoMissingResult` is the expected failure.
+That left the case in which the MQTT subscriber has no result at all. A logger beside an MQTT actuator and a handler beside an MQTT display sent the same requests, and the code resolved that doubt as success,
+as an independent reviewer (a model) noted. The MQTT bridge now opens its consumer with `awaits_result`, which ranks its acknowledgement above another's `applied`.
+Doing so for every acknowledgement without a result would let each logger hide a handler's result. A program of one's own that forwards orders must set the option itself.
+
+- **Tests.** `TestResultOfLoggerHidesNoMissingResult`, `TestMQTTBridgeAwaitsAResultByDefault`.
+- **Cost.** A handler beside an MQTT display is `stored` unless the bridge has `--awaits-result=false`. An earlier daemon refuses the option, so it must be upgraded before the bridge.

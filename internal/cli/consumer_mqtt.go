@@ -54,6 +54,7 @@ func newConsumerMQTTCommand() *cobra.Command {
 	command.Flags().StringVar(&options.TopicPrefix, "topic-prefix", "quorumcast/orders", "the topic is `PREFIX`/SUBJECT")
 	command.Flags().BoolVar(&options.Raw, "raw", false, "send the payload alone instead of the order as JSON")
 	command.Flags().BoolVar(&options.Retain, "retain", false, "make the broker retain the current order of each subject")
+	command.Flags().BoolVar(&flags.options.AwaitsResult, "awaits-result", true, "count an order as applied only after the subscriber's result; turn it off for a display")
 	command.Flags().StringVar(&options.ClientID, "client-id", "", "MQTT client identifier (default: derived from the device key and --name)")
 	command.Flags().StringVar(&options.Username, "username", "", "MQTT user name")
 	command.Flags().StringVar(&passwordPath, "password-file", "", "`FILE` that holds the MQTT password")

@@ -29,12 +29,14 @@ func TestRetainedSetpointUndoesNoLaterCommand(t *testing.T) {
 			b.waitForOutput("Saving in-memory database")
 			c.publishSirenCommand()
 			c.waitForResults(0, 0)
+			var failedCount uint64
 			if isBrokerKilled {
+				failedCount = 1 // The broker may have lost the command.
 				_ = b.endWithSignal(syscall.SIGKILL)
 				b.start()
 			}
 			c.publishText("notice", "first")
-			c.waitForResults(0, 0)
+			c.waitForResults(0, failedCount)
 			subscriber := b.subscribe()
 			c.publishText("notice", "last")
 			if subscriber.waitForOutput("notice last"); strings.Contains(subscriber.output.String(), "siren") {

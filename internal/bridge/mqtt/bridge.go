@@ -52,8 +52,8 @@ type forwarder struct {
 	options  Options
 	// forwardedSubjects have a setpoint that this process forwarded without retaining it.
 	forwardedSubjects map[string]bool
-	// The first two cover readRetainedIDs, and markerRefusal covers writeMarker.
-	orderSubscriptionRefusal, markerSubscriptionRefusal, markerRefusal refusalDetector
+	// The first three cover readRetainedIDs, and markerRefusal covers publishMarker.
+	orderSubscriptionRefusal, markerSubscriptionRefusal, otherSubscriptionRefusal, markerRefusal refusalDetector
 	// repairBackoffs has the subjects during whose last repair the connection ended.
 	repairBackoffs map[string]repairBackoff
 	// hasRepairFailed means that the last connection ended in that way.
@@ -75,8 +75,15 @@ type session struct {
 	// checkedSubjects had a retained setpoint for which the bridge has asked whether a one-shot command followed it.
 	checkedSubjects map[string]bool
 	// revision is that of the last client.SubjectList with which the broker agrees.
-	revision   string
-	repairTime time.Time
+	revision          string
+	repairTime        time.Time
+	lastCommandMarker uint64
+	// otherMarkers has the markers of other bridges, by the last level of their topic and by topic.
+	otherMarkers map[string]map[string]string
+	// repeatedIDs has, by subject, the repetitions that are checked at recheckTime. That happens once in a connection.
+	repeatedIDs map[string]string
+	recheckTime time.Time
+	isRechecked bool
 }
 
 // DeriveClientID returns an Options.ClientID for one consumer of one device, in the form that every broker accepts (MQTT 5.0, 3.1.3.1).
@@ -122,7 +129,7 @@ func (b *forwarder) runConnection(parent context.Context) error {
 	}
 	defer func() { _ = broker.Disconnect(&paho.Disconnect{}) }() // The connection may be gone already.
 	s := &session{forwarder: b, broker: broker, isRetaining: b.options.Retain && broker.isRetainAvailable,
-		retainedIDs: map[string]string{}, doubtfulSubjects: map[string]bool{}, checkedSubjects: map[string]bool{}}
+		retainedIDs: map[string]string{}, doubtfulSubjects: map[string]bool{}, checkedSubjects: map[string]bool{}, repeatedIDs: map[string]string{}}
 	if err := s.readBrokerState(parent); err != nil {
 		return err
 	}
@@ -149,15 +156,25 @@ func (b *forwarder) runConnection(parent context.Context) error {
 
 // readBrokerState finds out which order of each subject the broker has got last, from the retained orders or the markers.
 func (s *session) readBrokerState(ctx context.Context) error {
-	if err := s.addRetainedIDs(s.options.TopicPrefix, &s.orderSubscriptionRefusal); err != nil || s.isRetaining {
+	if err := s.addRetainedIDs(s.options.TopicPrefix, &s.orderSubscriptionRefusal); err != nil {
 		return err
 	}
-	s.hasLeftovers = len(s.retainedIDs) > 0
+	s.hasLeftovers = !s.isRetaining && len(s.retainedIDs) > 0
 	s.usesMarkers = s.broker.isRetainAvailable && !s.markerSubscriptionRefusal.isRefused() && s.markerRefusal.startConnection()
 	if err := s.addRetainedIDs(s.buildMarkerPrefix(), &s.markerSubscriptionRefusal); err != nil {
 		return err
 	}
-	return s.findDoubtfulSubjects(ctx)
+	list, err := s.consumer.ListSubjects(ctx, "")
+	if err == nil {
+		err = s.reportLostCommands(ctx, list.MarkedCommands)
+	}
+	if err != nil || s.isRetaining {
+		return err
+	}
+	if s.findDoubtfulSubjects(list.Subjects); len(s.doubtfulSubjects) == 0 {
+		return nil
+	}
+	return s.readOtherMarkers()
 }
 
 func (s *session) addRetainedIDs(prefix string, refusal *refusalDetector) error {
@@ -173,7 +190,7 @@ func (s *session) addRetainedIDs(prefix string, refusal *refusalDetector) error 
 // handleNextOrder waits for an order until ctx ends or a repair is due. Its acknowledgement outlasts parent.
 func (s *session) handleNextOrder(parent, ctx context.Context) error {
 	waitTime := time.Minute
-	if s.isRetaining || s.hasLeftovers || len(s.doubtfulSubjects) > 0 {
+	if s.isRetaining || s.hasLeftovers || len(s.doubtfulSubjects)+len(s.repeatedIDs) > 0 {
 		waitTime = time.Until(s.repairTime)
 	}
 	delivery, isFound, err := s.consumer.PollNext(ctx, waitTime)
@@ -207,7 +224,11 @@ func (s *session) attemptDelivery(delivery client.Delivery) (client.Acknowledgem
 		return client.Acknowledgement{ID: delivery.ID, Attempt: delivery.Attempt, Result: client.ResultFailed, Reason: failure.Error(),
 			Retry: true, Undelivered: !errors.Is(failure, errBroker)}, failure
 	}
-	return client.Acknowledgement{ID: delivery.ID}, nil
+	acknowledgement := client.Acknowledgement{ID: delivery.ID}
+	if delivery.OneShot {
+		acknowledgement.Marker = s.writeCommandMarker()
+	}
+	return acknowledgement, nil
 }
 
 // forwardOrder returns nil if the broker has a subscriber for the order or retains it.

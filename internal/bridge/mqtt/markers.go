@@ -1,7 +1,6 @@
 package mqtt
 
 import (
-	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -29,22 +28,26 @@ func (s *session) writeMarker(delivery client.Delivery) {
 	if delete(s.doubtfulSubjects, delivery.Subject); !s.usesMarkers {
 		return
 	}
-	err := s.broker.publishMessage(&paho.Publish{QoS: 1, Topic: s.buildMarkerTopic(delivery.Subject), Retain: true, Payload: []byte(delivery.ID),
-		Properties: &paho.PublishProperties{User: paho.UserProperties{{Key: idProperty, Value: delivery.ID}}}})
+	_ = s.publishMarker(s.buildMarkerTopic(delivery.Subject), delivery.ID)
+}
+
+func (s *session) publishMarker(topic, value string) error {
+	err := s.broker.publishMessage(&paho.Publish{QoS: 1, Topic: topic, Retain: true, Payload: []byte(value),
+		Properties: &paho.PublishProperties{User: paho.UserProperties{{Key: idProperty, Value: value}}}})
 	s.markerRefusal.recordRequest(!errors.Is(err, errBroker))
-	if err != nil && !errors.Is(err, errNoSubscriber) {
-		s.usesMarkers = errors.Is(err, errBroker) && !s.markerRefusal.isRefused()
-		s.options.Logger.Warn("a marker was not stored, so a reconnection can repeat setpoints", "topic_prefix", s.buildMarkerPrefix(), "reason", err)
+	if err == nil || errors.Is(err, errNoSubscriber) {
+		return nil
 	}
+	s.usesMarkers = errors.Is(err, errBroker) && !s.markerRefusal.isRefused()
+	s.options.Logger.Warn("a marker was not stored, so a reconnection can repeat setpoints and overlook lost commands", "topic_prefix", s.buildMarkerPrefix(), "reason", err)
+	return err
 }
 
 // findDoubtfulSubjects selects the subjects whose marker names another order, or is missing although this process forwarded one.
-func (s *session) findDoubtfulSubjects(ctx context.Context) error {
-	list, err := s.consumer.ListSubjects(ctx, "")
-	for _, status := range list.Subjects {
+func (s *session) findDoubtfulSubjects(subjects []client.SubjectStatus) {
+	for _, status := range subjects {
 		if markedID, exists := s.retainedIDs[s.buildMarkerTopic(status.Subject)]; markedID != status.ID && (exists || s.forwardedSubjects[status.Subject]) {
 			s.doubtfulSubjects[status.Subject] = true
 		}
 	}
-	return err
 }

@@ -26,13 +26,16 @@ func (s *session) repairBroker(ctx context.Context) error {
 		return nil
 	}
 	defer func() { s.repairTime = time.Now().Add(repairInterval) }()
+	if err := s.recheckRepetitions(ctx); err != nil {
+		return err
+	}
 	if s.isRetaining || s.hasLeftovers {
 		if err := s.repairRetainedMessages(ctx); err != nil {
 			return err
 		}
 	}
 	for subject := range s.doubtfulSubjects {
-		if s.isRepairDeferred(subject) {
+		if s.isRepairDeferred(subject) || s.mayBeLagging(ctx, subject) {
 			continue
 		}
 		if isDecided, err := s.repeatOrder(ctx, subject); err != nil {
@@ -132,6 +135,7 @@ func (s *session) repeatOrder(ctx context.Context, subject string) (isDecided bo
 	}
 	if status.Delivery != nil { // Otherwise a one-shot command has followed it.
 		if err = s.forwardOrder(*status.Delivery, time.Now()); err == nil || errors.Is(err, errBroker) {
+			s.scheduleRecheck(subject, status.ID)
 			return true, err
 		}
 		s.options.Logger.Warn("order was not forwarded again", "order_id", status.ID, "subject", subject, "reason", err)

@@ -231,6 +231,7 @@ func (c *Consumers) Acknowledge(name string, epoch uint64, acknowledgement clien
 	if err := c.log.applyAcknowledgement(state, entry, acknowledgement, epoch != 0); err != nil {
 		return err
 	}
+	c.log.recordMarker(state, entry, acknowledgement)
 	c.log.reserveNext(state)
 	defer c.signalChange() // A call of Next may wait for the subject, or need a new deadline.
 	return c.saveState(name, state)

@@ -172,3 +172,18 @@ func TestDoubtedIssueTimeExpiresNoOrder(t *testing.T) {
 		d.expectPayloads("valve", expected...)
 	}
 }
+
+func TestResultOfLoggerHidesNoMissingResult(t *testing.T) {
+	for awaitsResult, expected := range map[bool]eligibility.Outcome{true: eligibility.OutcomeStored, false: eligibility.OutcomeApplied} {
+		d, order := newDevice(t), newOrder("close", record.Header{})
+		d.openConsumer("valve", client.ConsumerOptions{AwaitsResult: awaitsResult})
+		d.openConsumer("logger", client.ConsumerOptions{})
+		d.deliverOrders(order)
+		d.expectAttempt("close", 1)
+		d.acknowledge(order, client.ResultNone)
+		d.expectPayloads("logger", "close")
+		d.expectOutcome(order, expected, "")
+		d.acknowledge(order, client.ResultApplied)
+		d.expectOutcome(order, eligibility.OutcomeApplied, "")
+	}
+}

@@ -1,7 +1,6 @@
 package delivery
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
@@ -51,21 +50,6 @@ func TestReturnToEarlierNameRepeatsNoCommand(t *testing.T) {
 	d.expectPayloads("renamed", "dose")
 	d.openConsumer("valve", client.ConsumerOptions{})
 	knownbug.ExpectFailure(t, "Q11", d.checkNextPayload(""))
-}
-
-func TestResultOfLoggerHidesNoMissingResult(t *testing.T) {
-	d, order := newDevice(t), newOrder("close", record.Header{})
-	d.openConsumer("valve", client.ConsumerOptions{})
-	d.openConsumer("logger", client.ConsumerOptions{})
-	d.deliverOrders(order)
-	d.expectAttempt("close", 1)
-	d.acknowledge(order, client.ResultNone)
-	d.expectPayloads("logger", "close")
-	var violation error
-	if outcome, _ := d.consumers.FindResult(order.ID, d.log.config.Assess); outcome == eligibility.OutcomeApplied {
-		violation = errors.New("the order is applied, although the actuator has reported no result")
-	}
-	knownbug.ExpectFailure(t, "Q12", violation)
 }
 
 func TestLateCommandDoesNotFollowALaterSetpoint(t *testing.T) {

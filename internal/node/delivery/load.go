@@ -178,6 +178,7 @@ func (s *consumerState) truncate(lastSequence uint64) {
 	maps.DeleteFunc(s.Reversals, func(_ string, r reversal) bool { return max(r.Last, r.Latest, r.Reported) > lastSequence })
 	maps.DeleteFunc(s.ReportTimes, func(sequence uint64, _ int64) bool { return sequence > lastSequence })
 	s.removeResults(lastSequence+1, math.MaxUint64)
+	maps.DeleteFunc(s.Markers, func(sequence, _ uint64) bool { return sequence > lastSequence })
 	s.truncateHandouts(lastSequence)
 	if s.Outstanding > lastSequence {
 		s.Outstanding, s.Attempt = 0, 0

@@ -20,7 +20,7 @@ const (
 	rankPassed
 	rankAcknowledged
 	rankApplied
-	// rankUnreported is rankAcknowledged at a consumer that has reported other orders as applied, so that a result is expected.
+	// rankUnreported is rankAcknowledged at a consumer that awaits a result, or has reported other orders as applied.
 	rankUnreported
 	rankSuperseded
 	rankPending
@@ -77,7 +77,7 @@ func (l *Log) rankOutcome(name string, state *consumerState, sequence uint64, as
 		return rankFailed, name + ": " + suspectReason
 	case state.Applied.contains(sequence):
 		return rankApplied, ""
-	case state.Acknowledged.contains(sequence) && state.AppliedCount > 0:
+	case state.Acknowledged.contains(sequence) && (state.AppliedCount > 0 || state.Options.AwaitsResult):
 		return rankUnreported, ""
 	case state.Acknowledged.contains(sequence):
 		return rankAcknowledged, ""

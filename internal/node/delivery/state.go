@@ -75,6 +75,8 @@ type consumerState struct {
 	ReportTimes map[uint64]int64 `json:"report_times,omitempty"`
 	// ReportedBySubscriber is the entry, or 0, whose last attempt was ended by an acknowledgement without an epoch.
 	ReportedBySubscriber uint64 `json:"reported_by_subscriber,omitempty"`
+	// Markers has the client.Acknowledgement.Marker of recent commands. It is replaced, never modified.
+	Markers map[uint64]uint64 `json:"markers,omitempty"`
 	// Reservation is nil while an entry is Outstanding, and whenever the disk may have another one.
 	Reservation *reservation `json:"reservation,omitempty"`
 	results

@@ -24,6 +24,9 @@ func (c *Consumers) ListSubjects(name string, epoch uint64, knownRevision string
 	if list.Revision == knownRevision {
 		return list, nil
 	}
+	if knownRevision == "" {
+		list.MarkedCommands = c.log.listMarkedCommands(state)
+	}
 	predecessorExpiries := c.log.listPredecessorExpiries(state)
 	for _, subject := range slices.Sorted(maps.Keys(predecessorExpiries)) {
 		status, current := c.log.describeSubject(state, subject)

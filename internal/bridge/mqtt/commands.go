@@ -1,0 +1,87 @@
+package mqtt
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strconv"
+
+	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/bridge"
+)
+
+// The command marker counts the forwarded one-shot commands. A broker that returns with a lower count has lost its state since
+// a command. Nothing tells whether it had delivered that, so the command is reported and not repeated.
+
+const (
+	reasonCommandLost   = "the broker lost its state after this command, so the subscriber may have missed it"
+	reasonCommandUndone = "the broker lost its state after this command, and returned with an earlier setpoint that may undo it"
+)
+
+func (s *session) buildCommandMarkerTopic() string { return s.buildMarkerPrefix() + "/commands" }
+
+// writeCommandMarker follows a forwarded command. It returns 0 if the broker takes no markers.
+func (s *session) writeCommandMarker() uint64 {
+	if !s.usesMarkers {
+		return 0
+	}
+	s.lastCommandMarker++
+	if err := s.publishMarker(s.buildCommandMarkerTopic(), strconv.FormatUint(s.lastCommandMarker, 10)); err != nil && !errors.Is(err, errBroker) {
+		return 0
+	}
+	return s.lastCommandMarker
+}
+
+// reportLostCommands fails the commands that followed the broker's marker, unless they were applied and nothing can undo them.
+func (s *session) reportLostCommands(ctx context.Context, commands []client.MarkedCommand) error {
+	storedMarker, _ := strconv.ParseUint(s.retainedIDs[s.buildCommandMarkerTopic()], 10, 63) // A missing marker is 0.
+	s.lastCommandMarker = storedMarker
+	commands = slices.DeleteFunc(commands, func(command client.MarkedCommand) bool { return command.Marker <= storedMarker })
+	for _, command := range commands {
+		s.lastCommandMarker = max(s.lastCommandMarker, command.Marker)
+	}
+	if len(commands) == 0 || !s.usesMarkers {
+		return nil
+	}
+	if isReadable, err := s.probeMarkers(); !isReadable {
+		return err
+	}
+	for _, command := range commands {
+		reason := reasonCommandLost
+		if isUndone, err := s.hasRevivedSetpoint(ctx, command.Subject); err != nil {
+			return err
+		} else if isUndone {
+			reason = reasonCommandUndone
+		} else if command.Applied {
+			continue
+		}
+		s.options.Logger.Error("a forwarded command is in doubt", "order_id", command.ID, "subject", command.Subject, "reason", reason)
+		failure := client.Acknowledgement{ID: command.ID, Result: client.ResultFailed, Reason: reason, Marker: command.Marker}
+		if err := bridge.AcknowledgeOrder(ctx, s.consumer, failure, s.options.Logger); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// probeMarkers reports whether the broker returns a marker that it has just stored. An access list can withhold markers silently.
+func (s *session) probeMarkers() (isReadable bool, err error) {
+	topic := s.buildMarkerPrefix() + "/probe"
+	if s.retainedIDs[topic] != "" || s.retainedIDs[s.buildCommandMarkerTopic()] != "" {
+		return true, nil
+	}
+	if err := s.publishMarker(topic, "probe"); errors.Is(err, errBroker) {
+		return false, err
+	}
+	ids, err := s.broker.readRetainedIDs(topic)
+	return ids[topic] != "", err
+}
+
+// hasRevivedSetpoint reports whether the broker may hold a setpoint of subject, although a command was its last order.
+func (s *session) hasRevivedSetpoint(ctx context.Context, subject string) (bool, error) {
+	if s.retainedIDs[buildTopic(s.options.TopicPrefix, subject)] == "" && s.retainedIDs[s.buildMarkerTopic(subject)] == "" {
+		return false, nil
+	}
+	status, err := s.consumer.GetSubject(ctx, subject)
+	return status.State == client.SubjectAcknowledged && status.Delivery == nil, err
+}

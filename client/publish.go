@@ -42,6 +42,8 @@ type PublishResult struct {
 	Status    PublishStatus `json:"status"`
 	// SupersededBy is the ID of a later order of the same subject, for StatusSuperseded and StatusPossiblySuperseded.
 	SupersededBy string `json:"superseded_by,omitempty"`
+	// PossiblyExpired is Effect.PossiblyExpired.
+	PossiblyExpired bool `json:"possibly_expired,omitempty"`
 }
 
 // Effect says what keeps default consumers from acting on an order. The zero value means that nothing is known to.
@@ -49,6 +51,8 @@ type Effect struct {
 	// Status is StatusSuperseded, StatusExpired, StatusPossiblySuperseded or empty.
 	Status       PublishStatus `json:"status,omitempty"`
 	SupersededBy string        `json:"superseded_by,omitempty"`
+	// PossiblyExpired means that the order is valid by the clocks, but that another's issue time expires it at stations that know fewer than three.
+	PossiblyExpired bool `json:"possibly_expired,omitempty"`
 }
 
 // EffectResponse has an Effect for each of ConfirmationRequest.IDs.
@@ -58,7 +62,7 @@ type EffectResponse struct {
 
 // ApplyEffect sets the status to that of effect, or to defaultStatus if effect has none.
 func (r *PublishResult) ApplyEffect(defaultStatus PublishStatus, effect Effect) {
-	r.Status, r.SupersededBy = cmp.Or(effect.Status, defaultStatus), effect.SupersededBy
+	r.Status, r.SupersededBy, r.PossiblyExpired = cmp.Or(effect.Status, defaultStatus), effect.SupersededBy, effect.PossiblyExpired
 }
 
 // ApplyConfirmation updates the status of a record that was only stored, from the result of Confirm. It returns

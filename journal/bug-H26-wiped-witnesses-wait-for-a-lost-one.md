@@ -11,5 +11,8 @@ and a station that had every order was not `synchronized`. When the third went d
 
 ## Why it stays open
 
-No fix was attempted. The remaining witnesses cannot tell a lost witness from one that is cut off with an intact disk, and that holds confirmed orders which they lack.
-A timeout would thus let them vouch for an incomplete set, so the operator decides with `recovery close`. This argument does not rule out a fix that uses the holdings of other peers.
+Failed attempt: a recovering witness issued checkpoints after 2 minutes if it held the listings of a majority of the witnesses, itself included, and every order of its neighbors. The snapshot's quorum was unchanged.
+In the simulation above, the station then became `synchronized`. But so did a station that lacked an order which all three witnesses had held, while the third was only cut off
+(`TestWipedWitnessesVouchForNoLogThatLacksAnOrderOfTheAbsentOne`: 3 of 4 orders). The attempt was not kept, and that test guards against it.
+
+The two tests also show that the holdings of other peers cannot help: every reachable peer holds the same three orders in both. Only the operator knows that the witness is gone, and says so with `recovery close`.

@@ -14,6 +14,9 @@
 
 The remaining case is a known issue, with the expected failure `TestTwoClocksOutweighAnIssueTimeUnderAnHourAhead`.
 
+`publish` was silent about it. It now warns, and the API sets `possibly_expired` (`TestPublishCallsNoCommandExpiredThatTheClocksCallValid`). The exit status stays 0, because every station with three clocks runs the order,
+and a failure would invite a second command (I1). Refusing an issue time that three clocks put over 5 minutes ahead was not built: three clocks that are slightly slow would then block every order.
+
 ## Why it stays open
 
 Proof: a station and its only witness in reach read 10:00. The log has a command that expires at 10:30, and an order that was issued at 10:59. In one history both clocks are right, and the drafting clock was fast.

@@ -37,4 +37,6 @@ Proof: three pairs of histories look the same to a station, and demand opposite 
 2. One witness states a correction, and the others are silent. It is honest, or it reverts a setpoint. The station reports the dispute, and executes the correction when a second witness answers
    (`TestCorrectionSupersedesAPostdatedOrderInACatchUpWithTwoClocks`).
 3. Most clocks put an order 2 hours ahead, and another arrives at its signed time. Either the clocks are right and it is a correction, or they are 2 hours slow and it is a predecessor that is 2 hours late.
-   The first is the usual case, so a report would accompany every correction.
+   The first is the usual case, so a report would accompany every correction. The station reports `ranking_disputed` only if its own clock had reached the first order's issue time at its arrival
+   (`TestReversalThatTheOwnClockContradictsIsDisputed`), until a further order of the subject. After a restart that lasts only until most clocks reach that time, since the order may then be an ordinary one of a catch-up.
+   If its own clock is slow too, it has no evidence, and stays silent.

@@ -139,6 +139,10 @@ func assessPublications(command *cobra.Command, peer *client.Client, publication
 			overlapCount++
 		}
 		published.problem = describeIneffectiveOrder(&published.PublishResult)
+		if published.PossiblyExpired {
+			fmt.Fprintf(command.ErrOrStderr(), "Warning: another order was issued after the expiry of order %s, which is valid by the clocks. "+
+				"Stations that know fewer than three clocks skip it; 'quorumcast coverage' shows which. Correct the drafting clock.\n", published.ID)
+		}
 	}
 	if overlapCount > 0 {
 		fmt.Fprintf(command.ErrOrStderr(), "Note: %d of these orders share their subject with a later one of them that has other targets. "+

@@ -87,7 +87,7 @@ func TestPublishCallsNoCommandExpiredThatTheClocksCallValid(t *testing.T) {
 		order, _ := station.log.GetOrder(command.ID.String())
 		return order.Held == ""
 	})
-	if effect := station.FindEffect(record.Hash(command.ID)); effect.Status != "" {
-		t.Errorf("status %q, expected none", effect.Status)
+	if effect := station.FindEffect(record.Hash(command.ID)); effect.Status != "" || !effect.PossiblyExpired {
+		t.Errorf("effect %+v, expected no status, and a possible expiry", effect)
 	}
 }

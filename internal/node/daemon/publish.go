@@ -50,14 +50,16 @@ func (d *Daemon) FindEffect(id record.Hash) client.Effect {
 		// A later issue time may expire the order here, but not at stations that know more clocks.
 		isValidByClocks = core.IsValidByClocks(now, record.OrderID(id))
 	})
+	order, _ := d.log.GetOrder(id.String())
+	isPossiblyExpired := isValidByClocks && d.log.FindNewestIssuedAt()-record.MaxClockSkew.Milliseconds() >= order.ExpiresAt.UnixMilli()
 	if isCovered {
 		return client.Effect{Status: client.StatusSuperseded, SupersededBy: successor.String()}
-	} else if order, _ := d.log.GetOrder(id.String()); order.Expired && !isValidByClocks {
+	} else if order.Expired && !isValidByClocks {
 		return client.Effect{Status: client.StatusExpired}
 	} else if successor != (record.OrderID{}) {
-		return client.Effect{Status: client.StatusPossiblySuperseded, SupersededBy: successor.String()}
+		return client.Effect{Status: client.StatusPossiblySuperseded, SupersededBy: successor.String(), PossiblyExpired: isPossiblyExpired}
 	}
-	return client.Effect{}
+	return client.Effect{PossiblyExpired: isPossiblyExpired}
 }
 
 // Confirm waits until other peers have the records, or their transfer makes no more progress.

@@ -66,9 +66,12 @@ func describeWitnesses(status *client.Status, core *peer.Status) {
 			conflict.OtherName, conflict.Address, conflict.RememberedName)})
 	}
 	if count := len(state.Disputes); count > 0 {
-		status.Problems = append(status.Problems, client.Problem{Code: client.ProblemRankingDisputed, Message: fmt.Sprintf(
-			"order %s was issued in the future and supersedes order %s, which may be its correction (%d in all); "+
-				"check the equipment, and publish a new order of that subject", state.Disputes[0].Postdated, state.Disputes[0].Superseded, count)})
+		first, format := state.Disputes[0], "order %s was issued in the future and supersedes order %s, which may be its correction (%d in all); "
+		if first.IsReversed {
+			format = "order %s was issued in the future by the witnesses' clocks but not by this device's, so the current order %s may be its predecessor (%d in all); correct the clocks, "
+		}
+		status.Problems = append(status.Problems, client.Problem{Code: client.ProblemRankingDisputed,
+			Message: fmt.Sprintf(format, first.Postdated, first.Superseded, count) + "check the equipment, and publish a new order of that subject"})
 	}
 	var awaited []string
 	for index, w := range state.Witnesses {

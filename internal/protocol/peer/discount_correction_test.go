@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 )
@@ -176,5 +177,28 @@ func TestCorrectionsBeyondTheStatedLimitsAreExecutedOrDisputed(t *testing.T) {
 			t.Errorf("%d subjects: %d corrections are skipped, expected at most %d", subjectCount, skippedCount, limit)
 		}
 		f.requireDisputeCount(station, skippedCount)
+	}
+}
+
+func TestReversalThatTheOwnClockContradictsIsDisputed(t *testing.T) {
+	t.Parallel()
+	// The witnesses are slow in the first case. In the second, all clocks are right, and the first order is postdated.
+	for clockError, expectedCount := range map[time.Duration]int{-2 * time.Hour: 1, 0: 0} {
+		f := newTestFleet(t, 1)
+		witnesses := f.addClockedWitnesses(clockError, clockError, clockError)
+		entry, station := f.addPeer(wiredClass, witnesses...), f.addClockedStation(0, witnesses...)
+		f.settle()
+		f.publishAt(f.newDatedAction("first", clockError+2*time.Hour), entry)
+		f.settle()
+		f.publishAt(f.newDatedAction("second", clockError), entry)
+		f.settle()
+		f.requireActions(station, "first", "second")
+		f.requireDisputeCount(station, expectedCount)
+		f.restartWithDeliveryTimes(station, witnesses, func(*orderset.Entry) int64 { return credentials.Epoch + f.Now().Milliseconds() })
+		f.settle()
+		f.requireDisputeCount(station, expectedCount)
+		f.publishAt(f.newDatedAction("third", 0), entry)
+		f.settle()
+		f.requireDisputeCount(station, 0)
 	}
 }

@@ -109,3 +109,32 @@ func TestIntactStationIsSynchronizedWhenAllWitnessesAreWipedAndOneNeverReturns(t
 	}
 	f.requireEndOfRecovery(2*time.Minute, witnesses[1], witnesses[2], station)
 }
+
+// The wiped witnesses and the station see the same as in the test above, but the absent witness is only cut off.
+func TestWipedWitnessesVouchForNoLogThatLacksAnOrderOfTheAbsentOne(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	holder, witnesses, station := f.addPeer(wiredClass), f.addPeers(3, wiredClass), f.addStation(cellularClass)
+	for _, p := range append([]*testPeer{station}, witnesses...) {
+		p.setClock(0)
+		p.setWitnesses(witnesses...)
+		f.restart(p, holder)
+	}
+	f.publishOrders(3, 100, holder)
+	f.settle()
+	setOffline(true, holder, station)
+	order := f.newAction("close", 0)
+	f.publishAt(order, witnesses[0])
+	f.requireDelivery(order, liveDeadline, witnesses...)
+	setOffline(true, witnesses[0])
+	for _, w := range witnesses[1:] {
+		f.restore(w, nil, holder)
+	}
+	f.settle()
+	setOffline(false, holder, station)
+	if f.Run(10 * time.Minute); station.Status(f.Now()).Synchronized || len(station.deliveries) != 3 {
+		t.Fatalf("synchronized %t with %d orders, expected false with 3 of 4", station.Status(f.Now()).Synchronized, len(station.deliveries))
+	}
+	setOffline(false, witnesses[0])
+	f.requireDelivery(order, 2*time.Minute, station)
+}

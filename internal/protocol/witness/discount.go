@@ -167,6 +167,7 @@ func listPredecessorsAbove(entry *orderset.Entry, minTime int64, setpoints []*or
 
 // reviewDiscounts applies new samples to the held orders.
 func (s *Service) reviewDiscounts(now time.Duration) {
+	s.invalidateRanking(now)
 	s.applyStatedCorrections(now)
 	if s.withdrawRefutedDiscounts(now)+s.discountHeldOrders(now) > 0 {
 		s.config.OnWindowChanged(now)

@@ -19,7 +19,11 @@ const (
 )
 
 // Dispute names a postdated order that is current at this device, and a superseded one that may be its correction.
-type Dispute struct{ Postdated, Superseded record.OrderID }
+// With IsReversed, the possible correction is current, although the device's own clock makes it a predecessor.
+type Dispute struct {
+	Postdated, Superseded record.OrderID
+	IsReversed            bool
+}
 
 // invalidateRanking schedules reviewRanking, unless no order is known to be postdated.
 func (s *Service) invalidateRanking(now time.Duration) {
@@ -94,16 +98,32 @@ func (s *Service) listDisputes(now time.Duration) (disputes []Dispute) {
 		other := findLatest(setpoints, func(entry *orderset.Entry) bool {
 			return discounts[entry.ID] == 0 && stated[entry.ID] == 0 && !isUnstated[entry.ID]
 		})
+		if other != nil && other == current {
+			previous := findLatest(setpoints, func(entry *orderset.Entry) bool { return entry != current })
+			if previous != nil && orderset.Discounts(nil).IsLater(previous, current) && s.isDiscountContradicted(now, previous) {
+				disputes = append(disputes, Dispute{Postdated: previous.ID, Superseded: current.ID, IsReversed: true})
+			}
+		}
 		if other == nil || other == current || other.Generation < current.Generation {
 			continue
 		}
 		isStatedAsCorrected := stated[current.ID] > 0 && stated.GetEffectiveTime(current) < other.IssuedAt
 		if isStatedAsCorrected || (discounts[current.ID] > 0 || isUnstated[current.ID]) && s.mayBeCorrection(other, current) {
-			disputes = append(disputes, Dispute{current.ID, other.ID})
+			disputes = append(disputes, Dispute{Postdated: current.ID, Superseded: other.ID})
 		}
 	}
 	slices.SortFunc(disputes, func(a, b Dispute) int { return bytes.Compare(a.Postdated[:], b.Postdated[:]) })
 	return disputes
+}
+
+// isDiscountContradicted reports whether the device's own clock had reached the issue time of a discounted entry at its arrival.
+// That is no contradiction for an order that may have been caught up after its issue time.
+func (s *Service) isDiscountContradicted(now time.Duration, entry *orderset.Entry) bool {
+	ownArrivalTime := entry.ArrivedAt
+	if entry.IsAcceptedSinceStart {
+		ownArrivalTime = s.readWallClock(now) - (now - s.getArrivalTime(entry)).Milliseconds()
+	}
+	return entry.IssuedAt <= ownArrivalTime+record.MaxClockSkew.Milliseconds() && (hasArrivedLive(entry) || s.clock.readMedian(now) < entry.IssuedAt-record.MaxClockSkew.Milliseconds())
 }
 
 // mayBeCorrection reports whether nothing shows that other preceded postdated, which supersedes it.

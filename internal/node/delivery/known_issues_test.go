@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"marrowbasin.example/quorumcast/client"
-	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
 	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
 )

@@ -26,8 +26,8 @@ func (l *Log) applyRestoreEpoch(state *consumerState) *consumerState {
 	if epoch := l.restoreEpoch.Load(); epoch != 0 && epoch != state.RestoreEpoch {
 		state = state.clone()
 		state.RestoreEpoch, state.HasImageAttempts = epoch, len(state.Running) > 0
-		l.markRepeatedHandouts(state)
 		l.resetRestoredState(state, state.Running)
+		l.markRepeatedHandouts(state)
 	}
 	if state.HasImageAttempts && l.config.Clock() >= idleTimeout {
 		state = state.clone()

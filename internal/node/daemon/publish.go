@@ -52,11 +52,12 @@ func (d *Daemon) FindEffect(id record.Hash) client.Effect {
 	})
 	order, _ := d.log.GetOrder(id.String())
 	isPossiblyExpired := isValidByClocks && d.log.FindNewestIssuedAt()-record.MaxClockSkew.Milliseconds() >= order.ExpiresAt.UnixMilli()
-	if isCovered {
+	switch {
+	case isCovered:
 		return client.Effect{Status: client.StatusSuperseded, SupersededBy: successor.String()}
-	} else if order.Expired && !isValidByClocks {
+	case order.Expired && !isValidByClocks:
 		return client.Effect{Status: client.StatusExpired}
-	} else if successor != (record.OrderID{}) {
+	case successor != (record.OrderID{}):
 		return client.Effect{Status: client.StatusPossiblySuperseded, SupersededBy: successor.String(), PossiblyExpired: isPossiblyExpired}
 	}
 	return client.Effect{PossiblyExpired: isPossiblyExpired}

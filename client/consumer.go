@@ -114,13 +114,19 @@ func (c *Consumer) PollNext(ctx context.Context, waitTime time.Duration) (Delive
 			return Delivery{}, false, ctx.Err()
 		}
 		// The log's flags ignore ConsumerOptions.Groups, so an order that is handed out again is accepted.
-		isOutdated := delivery.ID != returnedID && time.Since(startTime) > maxUncheckedAge && c.isOutdated(extended, delivery)
+		mayBeStale := time.Since(startTime) > maxUncheckedAge
+		isOutdated := mayBeStale && (delivery.ID != returnedID && c.isOutdated(extended, delivery) || c.isReplaced(extended))
 		if !isOutdated && !errors.Is(ctx.Err(), context.Canceled) {
 			return delivery, true, nil
 		}
 		returnedID = delivery.ID
 		_ = c.Acknowledge(extended, Acknowledgement{ID: delivery.ID, Attempt: delivery.Attempt, Result: ResultUnstarted}) // After a failure, the attempt counts.
 	}
+}
+
+// isReplaced reports whether another process has opened the consumer, and so may have got the same order.
+func (c *Consumer) isReplaced(ctx context.Context) bool {
+	return HasCode(c.CheckEpoch(ctx), CodeConsumerReplaced)
 }
 
 // isOutdated reports whether the order's flags may have changed since the daemon sent it.

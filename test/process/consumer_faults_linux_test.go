@@ -54,6 +54,24 @@ func TestBridgeThatWasPausedRunsNoExpiredCommand(t *testing.T) {
 	}
 }
 
+func TestReplacedBridgeThatWasPausedRunsNoCommand(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 2)
+	bridge := c.startConsumer("exec", "cat")
+	c.handOutWhilePaused(bridge, func() {
+		c.publishOrder(c.Peers[0], c.Network.SignOrder(record.Header{Subject: "siren", OneShot: true, IssuedAt: time.Now().UnixMilli()}, []byte("sound")))
+	})
+	consumers, err := c.Peers[0].Client.ListConsumers(t.Context())
+	requireSuccess(t, err)
+	replacement, err := c.Peers[0].Client.OpenConsumer(t.Context(), consumers[0].Name, client.ConsumerOptions{})
+	requireSuccess(t, err)
+	delivery, err := replacement.Next(t.Context())
+	requireSuccess(t, errors.Join(err, replacement.Acknowledge(t.Context(), client.Acknowledgement{ID: delivery.ID, Result: client.ResultApplied})))
+	if _ = bridge.endWithSignal(syscall.SIGCONT); bridge.output.String() != "" {
+		t.Errorf("the handler got %q, which the replacement had applied", &bridge.output)
+	}
+}
+
 func TestBridgeWithoutFreeSlotIsNotSilent(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 2)

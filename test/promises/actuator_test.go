@@ -27,8 +27,9 @@ type actuation struct {
 func (c *checker) checkActuation(observed event, peer *peerHistory, disk *diskHistory) {
 	order := observed.Entry
 	if _, isRetry := disk.actuatedAt[order.ID]; !isRetry {
-		disk.actuatedAt[order.ID] = observed.Time
+		disk.actuatedAt[order.ID], disk.decidedAfter[order.ID] = observed.Time, c.findEarliestDecision(observed, disk)
 	}
+	c.checkSubjectSequence(observed, peer, disk)
 	c.checkBacklogOrder(observed, disk)
 	c.checkExpiry(observed, disk)
 	var held []entry
@@ -40,11 +41,6 @@ func (c *checker) checkActuation(observed event, peer *peerHistory, disk *diskHi
 	if order.Superseded || isSuperseded(order, held, observed.Peer) {
 		c.reportViolation(ruleStale, observed, "received order %.8s, whose successor the peer knew", order.ID)
 	}
-	for id := range disk.actuatedAt {
-		if command := c.orders[id]; !order.OneShot && command.OneShot && isLaterOfSubject(command, order) {
-			c.reportViolation(ruleReverted, observed, "received setpoint %.8s after the later command %.8s", order.ID, id)
-		}
-	}
 	if order.OneShot {
 		if previous, isRepeated := peer.commands[order.ID]; isRepeated && (order.Attempt == 1 || previous.isAcknowledged) {
 			c.reportUnlessOutsideAssumption(ruleRepeated, observed, previous)
@@ -54,6 +50,38 @@ func (c *checker) checkActuation(observed event, peer *peerHistory, disk *diskHi
 		c.reportUnlessOutsideAssumption(ruleReverted, observed, previous)
 	} else {
 		peer.setpoints[order.Subject] = &actuation{order: order, disk: observed.Disk}
+	}
+}
+
+// findEarliestDecision returns a time before which the peer cannot have decided on the first handout of an order.
+func (c *checker) findEarliestDecision(observed event, disk *diskHistory) time.Duration {
+	earliest := c.signedAt[observed.Entry.ID]
+	if observed.Entry.Attempt == 1 { // Otherwise a response may have been lost.
+		earliest = max(earliest, observed.RequestedAt)
+		if disk.isOnline(observed.RequestedAt, observed.Time) { // Otherwise a pause may have delayed the response.
+			earliest = max(earliest, observed.Time-overtakingMargin)
+		}
+	}
+	return earliest
+}
+
+// checkSubjectSequence allows no setpoint after a later command, on any disk. It allows a command after a later order
+// only if it came too late to go first.
+func (c *checker) checkSubjectSequence(observed event, peer *peerHistory, disk *diskHistory) {
+	order := observed.Entry
+	for _, command := range peer.commands {
+		switch {
+		case order.OneShot || !isLaterOfSubject(command.order, order):
+		case command.disk == observed.Disk:
+			c.reportViolation(ruleReverted, observed, "received setpoint %.8s after the later command %.8s", order.ID, command.order.ID)
+		default:
+			c.reportUnlessOutsideAssumption(ruleReverted, observed, command)
+		}
+	}
+	for id := range disk.actuatedAt {
+		if order.OneShot && disk.actuatedAt[order.ID] == observed.Time && isLaterOfSubject(c.orders[id], order) && c.hasOvertaken(id, order.ID, disk) {
+			c.reportViolation(ruleReverted, observed, "received command %.8s after the later order %.8s, although both were unread", order.ID, id)
+		}
 	}
 }
 
@@ -165,10 +193,10 @@ func (c *checker) mayBeReversed(id string, disk *diskHistory) bool {
 	return false
 }
 
-// hasOvertaken reports whether the actuator got a command although a setpoint had been available for overtakingMargin.
-func (c *checker) hasOvertaken(commandID, setpointID string, disk *diskHistory) bool {
-	archivedAt, isArchived := disk.archivedAt[setpointID]
-	return isArchived && disk.firstAttemptAt[commandID] > archivedAt+overtakingMargin
+// hasOvertaken reports whether the actuator got an order although an earlier one was available. An unsealed one is held again.
+func (c *checker) hasOvertaken(laterID, earlierID string, disk *diskHistory) bool {
+	archivedAt, isArchived := disk.archivedAt[earlierID]
+	return isArchived && !c.isUnsealed[earlierID] && archivedAt < disk.decidedAfter[laterID]
 }
 
 // mustBeReversed reports whether id is the latest order of its subject that the actuator got on its first disk, and an
@@ -209,10 +237,17 @@ func (c *checker) findSkipTime(id string, disk *diskHistory) time.Duration {
 		return 0
 	}
 	for _, other := range c.orders {
-		// A setpoint must not undo a later command that may have run.
-		isUndoing := !order.OneShot && other.OneShot && isTargeted(other, disk.peer) && isLaterOfSubject(other, order) &&
-			(mayPrecedeDisk(other.ID) || c.hasReceived(disk, actuatorConsumer, other.ID)) && (mayPrecedeDisk(id) || !c.hasOvertaken(other.ID, id, disk)) // A recovered one waits (Q31).
-		if isUndoing || isSuccessor(other, order, disk.peer) {
+		actuatedAt, hasRunHere := disk.actuatedAt[other.ID]
+		_, isInLog := disk.seenAt[other.ID]
+		switch {
+		case isSuccessor(other, order, disk.peer):
+			skipTime = min(skipTime, c.signedAt[other.ID])
+		case order.OneShot || !other.OneShot || !isTargeted(other, disk.peer) || !isLaterOfSubject(other, order):
+		case hasRunHere: // A setpoint must not undo a later command, but must precede one that was unread too.
+			if !c.hasOvertaken(other.ID, id, disk) {
+				skipTime = min(skipTime, actuatedAt)
+			}
+		case c.hasReceived(disk, actuatorConsumer, other.ID) || mayPrecedeDisk(other.ID) && (isInLog || c.isUnsealed[other.ID]):
 			skipTime = min(skipTime, c.signedAt[other.ID])
 		}
 	}

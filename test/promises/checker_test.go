@@ -64,10 +64,10 @@ type diskHistory struct {
 	startedAt, resumedAt, recoveredAt, replacedAt time.Duration
 	actuatedAt                                    map[string]time.Duration // by order ID, when the actuator first had it
 	// archivedAt is when the other consumer first had an order, which was therefore not held.
-	// firstAttemptAt is when the actuator had attempt 1.
-	archivedAt, firstAttemptAt map[string]time.Duration
-	hasReportedReversal        bool
-	isEmpty                    bool // the disk began without consumer positions
+	// decidedAfter has the results of findEarliestDecision.
+	archivedAt, decidedAfter map[string]time.Duration
+	hasReportedReversal      bool
+	isEmpty                  bool // the disk began without consumer positions
 	// mayBeIntact is true for a truncated log that has not refused the cursor, since a second copy can make up for the loss.
 	mayBeIntact bool
 	// fault is the Detail of the latest kindOffline.
@@ -184,7 +184,7 @@ func (c *checker) getHistories(observed event) (*peerHistory, *diskHistory) {
 		c.disks[key] = &diskHistory{
 			peer: observed.Peer, disk: observed.Disk, seenAt: map[string]time.Duration{}, consumers: map[string]*consumerHistory{},
 			startedAt: never, resumedAt: never, recoveredAt: never, replacedAt: never, actuatedAt: map[string]time.Duration{},
-			archivedAt: map[string]time.Duration{}, firstAttemptAt: map[string]time.Duration{},
+			archivedAt: map[string]time.Duration{}, decidedAfter: map[string]time.Duration{},
 			dishonestSeenAt: map[string]time.Duration{},
 		}
 		for _, name := range []string{archiveConsumer, actuatorConsumer} {
@@ -391,8 +391,6 @@ func (c *checker) checkHandedOrder(observed event, peer *peerHistory, disk *disk
 	}
 	if _, isRepeated := disk.archivedAt[order.ID]; name == archiveConsumer && !isRepeated {
 		disk.archivedAt[order.ID] = observed.Time
-	} else if name == actuatorConsumer && order.Attempt == 1 {
-		disk.firstAttemptAt[order.ID] = observed.Time
 	}
 	consumer.attempts[order.ID] = order.Attempt
 	if _, isSigned := c.orders[order.ID]; isSigned && name == actuatorConsumer {

@@ -158,18 +158,22 @@ func TestAgedAndPrunedHistoryRepeatsNothingAndConfirmsOnlyWholeCopies(t *testing
 	})
 }
 
+func (r *run) waitForRunningHandler(station *peer) {
+	r.waitUntil("the handler is running", liveDeadline, func() bool {
+		var consumers []struct {
+			RunningCount int `json:"running_count"`
+		}
+		return station.getJSON(r.ctx, "consumers", &consumers) && len(consumers) == 2 && consumers[0].RunningCount+consumers[1].RunningCount == 1
+	})
+}
+
 func TestBackupDuringSlowHandlerBlocksNoSubject(t *testing.T) {
 	checkTimeline(t, 1, func(r *run, random *rand.Rand) {
 		station := r.peers[3]
 		r.actuateOrder(random, makeNewCommand, r.peers...)
 		station.isHandlerSlow.Store(true)
 		running := r.actuateOrder(random, makeNewSetpoint, r.peers[:witnessCount]...)
-		r.waitUntil("the handler is running", liveDeadline, func() bool {
-			var consumers []struct {
-				RunningCount int `json:"running_count"`
-			}
-			return station.getJSON(r.ctx, "consumers", &consumers) && len(consumers) == 2 && consumers[0].RunningCount+consumers[1].RunningCount == 1
-		})
+		r.waitForRunningHandler(station)
 		station.isHandlerSlow.Store(false)
 		station.keepsConsumersOpen.Store(true)
 		station.recordEvent(event{Kind: kindOffline, Detail: "old disk"})

@@ -83,6 +83,8 @@ func (c *Checker) RecordInterruptedHandout(peerIndex int, at time.Duration, id [
 // progress is what happened to one order on one disk. Each time is scenario.Forever until then.
 type progress struct {
 	loggedAt, handedAt, skippedAt, interruptedAt time.Duration
+	// requestedAt is Handout.RequestedAt of the first handout.
+	requestedAt time.Duration
 	// arrivedAt is when the order was in the log, and the consumer had it or could rightly skip it.
 	arrivedAt    time.Duration
 	isSkipSilent bool
@@ -92,7 +94,7 @@ type progress struct {
 func (e *evaluator) collectProgress(peerIndex int, disk diskPeriod) (isComplete bool) {
 	const never = scenario.Forever
 	for orderIndex := disk.historyCount; orderIndex < len(e.progress); orderIndex++ {
-		e.progress[orderIndex] = progress{loggedAt: never, handedAt: never, skippedAt: never, interruptedAt: never}
+		e.progress[orderIndex] = progress{loggedAt: never, handedAt: never, skippedAt: never, interruptedAt: never, requestedAt: never}
 	}
 	for _, logged := range e.peers[peerIndex].deliveries {
 		switch p := &e.progress[logged.orderIndex]; {
@@ -107,7 +109,7 @@ func (e *evaluator) collectProgress(peerIndex int, disk diskPeriod) (isComplete 
 		switch p := &e.progress[consumed.orderIndex]; {
 		case !disk.contains(consumed.at):
 		case consumed.isHandout():
-			p.handedAt = min(p.handedAt, consumed.at)
+			p.handedAt, p.requestedAt = min(p.handedAt, consumed.at), min(p.requestedAt, consumed.requestedAt)
 		case consumed.kind == interruptedHandout:
 			p.interruptedAt = min(p.interruptedAt, consumed.at)
 		default:
@@ -141,13 +143,43 @@ func (e *evaluator) collectProgress(peerIndex int, disk diskPeriod) (isComplete 
 func (e *evaluator) findLaterCommandTime(orderIndex int, disk diskPeriod) time.Duration {
 	earliest := scenario.Forever
 	for _, index := range e.laterCommands[orderIndex] {
-		if command := &e.plan.Orders[index]; mayPrecedeDisk(command, disk) && disk.Start > 0 {
-			earliest = min(earliest, command.At)
-		} else if int(index) >= disk.historyCount && !isSimultaneous(command, &e.plan.Orders[orderIndex]) {
+		command, isHistory := &e.plan.Orders[index], int(index) < disk.historyCount
+		switch {
+		case isHistory || e.progress[index].handedAt == scenario.Forever:
+			if disk.Start > 0 && mayPrecedeDisk(command, disk) && (isHistory || e.progress[index].loggedAt != scenario.Forever) {
+				earliest = min(earliest, command.At)
+			}
+		case !isSimultaneous(command, &e.plan.Orders[orderIndex]) && !e.hasOvertaken(int(index), orderIndex, disk):
 			earliest = min(earliest, e.progress[index].handedAt)
 		}
 	}
 	return earliest
+}
+
+// hasOvertaken reports whether the consumer got an order although an earlier one was in its log. That one may have been
+// held without a timeout if it needed a listing, or a seal.
+func (e *evaluator) hasOvertaken(laterIndex, earlierIndex int, disk diskPeriod) bool {
+	earlier, later := &e.plan.Orders[earlierIndex], &e.plan.Orders[laterIndex]
+	mayBeHeld := disk.Start > 0 && mayPrecedeDisk(earlier, disk) || earlier.Generation != later.Generation
+	return !mayBeHeld && e.progress[earlierIndex].loggedAt < e.progress[laterIndex].requestedAt
+}
+
+// checkCommandSequence counts the commands that followed a later order of their subject although both were unread.
+// It needs the result of collectProgress for disk.
+func (e *evaluator) checkCommandSequence(peerIndex int, disk diskPeriod) {
+	latestIndexes := map[string]int{}
+	for _, got := range e.peers[peerIndex].consumed {
+		index := int(got.orderIndex)
+		if !got.isHandout() || !disk.contains(got.at) || index < disk.historyCount || got.at != e.progress[index].handedAt {
+			continue
+		}
+		order := &e.plan.Orders[index]
+		if latest, exists := latestIndexes[order.Subject]; !exists || e.plan.Orders[latest].At.Milliseconds() <= order.At.Milliseconds() {
+			latestIndexes[order.Subject] = index
+		} else if order.IsOneShot && e.hasOvertaken(latest, index, disk) {
+			e.found.add(&e.found.Reverted, "reverted: peer %d got command %d at %v, after the later order %d, although both were unread", peerIndex, index, got.at, latest)
+		}
+	}
 }
 
 // isSkippedAfterCrash reports whether a crash interrupted the handout of a command, and the peer skipped and reported
@@ -228,7 +260,10 @@ func (e *evaluator) checkHandouts(peerIndex int) {
 				e.found.add(&e.found.Reverted, "reverted: peer %d got order %d at %v, after its successor %d", peerIndex, got.orderIndex, got.at, successor)
 			}
 			for _, command := range e.laterCommands[got.orderIndex] {
-				if commandDisk, found := handouts[command]; found && commandDisk == diskIndex && !isSimultaneous(&e.plan.Orders[command], &e.plan.Orders[got.orderIndex]) {
+				if isSimultaneous(&e.plan.Orders[command], &e.plan.Orders[got.orderIndex]) {
+					continue
+				}
+				if _, found := findEarlier(handouts, command); found {
 					e.found.add(&e.found.Reverted, "reverted: peer %d got setpoint %d at %v, after the later command %d", peerIndex, got.orderIndex, got.at, command)
 				}
 			}

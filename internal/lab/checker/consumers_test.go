@@ -211,3 +211,39 @@ func TestCommandMayBeSkippedOnlyOnceItHasExpired(t *testing.T) {
 		}
 	}
 }
+
+func TestCheckerJudgesTheSequenceOfASubject(t *testing.T) {
+	const prime, run, stop = 0, 1, 2
+	inSequence := []step{{4, "delivery", prime}, {5, "delivery", run}, {6, "delivery", stop}}
+	for name, test := range map[string]struct {
+		steps       []step
+		isWiped     bool
+		expected    Violations
+		missedCount int
+	}{
+		"in sequence":               {steps: inSequence},
+		"late setpoint skipped":     {steps: []step{inSequence[0], {5, "delivery", stop}, {6, "log", run}}},
+		"late setpoint handed out":  {steps: []step{inSequence[0], {5, "delivery", stop}, {6, "delivery", run}}, expected: Violations{Reverted: 1}},
+		"unread setpoint overtaken": {steps: []step{inSequence[0], {5, "log", run}, {6, "delivery", stop}}, missedCount: 1},
+		"late command":              {steps: []step{{4, "delivery", run}, {5, "delivery", prime}, {6, "delivery", stop}}},
+		"unread command overtaken":  {steps: []step{{4, "log", prime}, {5, "delivery", run}, {6, "handout", prime}, {7, "delivery", stop}}, expected: Violations{Reverted: 1}},
+		"recovered command":         {steps: append(inSequence[:3:3], step{61, "skip", prime}, step{62, "log", run}, step{63, "skip", stop}), isWiped: true},
+		"recovered command undone": {
+			steps: append(inSequence[:3:3], step{61, "skip", prime}, step{62, "delivery", run}, step{63, "skip", stop}), isWiped: true, expected: Violations{Reverted: 1},
+		},
+	} {
+		events := []scenario.Event{newPublish(1, 100), newPublish(2, 100), newPublish(3, 100)}
+		if test.isWiped {
+			events = append(events, newStop(50, "station"), newStart(60, "station", scenario.DiskEmpty))
+		}
+		f := newFixture(t, nil, events...)
+		for index := range f.plan.Orders {
+			f.plan.Orders[index].Subject, f.plan.Orders[index].IsOneShot = "pump", index != run
+		}
+		f.deliverUpstream()
+		f.recordSteps(test.steps...)
+		if result := f.evaluate(); result.Violations != test.expected || result.Groups[stationPeer].MissedCount != test.missedCount {
+			t.Errorf("%s: %v and %d missed, expected %v and %d", name, result.Violations, result.Groups[stationPeer].MissedCount, test.expected, test.missedCount)
+		}
+	}
+}

@@ -136,6 +136,7 @@ func (e *evaluator) evaluatePeer(peerIndex int, group *GroupResult) {
 		if e.collectProgress(peerIndex, disk) && e.isPendingOnly {
 			continue
 		}
+		e.checkCommandSequence(peerIndex, disk)
 		e.collectObligations(peerIndex, disk)
 		extendDeadlines(e.plan, e.obligations, peerIndex)
 		for index := range e.obligations {

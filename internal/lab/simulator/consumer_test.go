@@ -30,6 +30,15 @@ func TestConsumersActWronglyWithoutTheCoresAssessment(t *testing.T) {
 	}
 }
 
+// Small orders overtake large ones on the path and in the catch-up, and a slow disk leaves several unread.
+func TestConsumersKeepTheSequenceOfASubject(t *testing.T) {
+	stream := scenario.NewStream(100, 100, 20_000)
+	stream.SubjectCount, stream.OneShotPercent = 30, 50
+	description := buildFleet(4, 8, append(newRestart(100, 101, scenario.StopKill, scenario.DiskEmpty), scenario.NewPublishEvent(1, "wired", 6000, stream))...)
+	description.Groups[0].SeedCount, description.Groups[1].FsyncMilliseconds = 3, 50
+	requirePass(t, finishRun(t, newSimulation(t, description, Options{})))
+}
+
 // The order's append takes one sync. The handout of a setpoint takes another, for the marker.
 func TestLatencyIncludesTheConsumersSyncs(t *testing.T) {
 	description := buildFleet(3, 1, scenario.NewPublishEvent(1, "wired", 1, scenario.NewStream(1, 100)))

@@ -65,12 +65,27 @@ func TestPrunedSetpointIsFetchedAgainOnceItIsDue(t *testing.T) {
 	station.waitForOrderCount(25)
 }
 
-func TestReusedUnitGetsASetpointThatItPrunedAsAnotherStation(t *testing.T) {
-	t.Parallel()
+// enrollReusedUnit returns a stopped spare with the store of startPrunedStation.
+func enrollReusedUnit(t *testing.T) *testPeer {
 	seed, unit := startPrunedStation(t)
 	unit.stop()
 	spare := enrollPeer(t, 3, seed)
 	requireSuccess(t, os.Rename(unit.Directory.StorePath(), spare.Directory.StorePath()))
+	return spare
+}
+
+// Under a disk cap, only a consumer's need causes the fetch.
+func TestReusedUnitFetchesAPrunedSetpointForItsConsumer(t *testing.T) {
+	t.Parallel()
+	spare := enrollReusedUnit(t)
+	spare.Config.Storage.MaxMiB = 1
+	spare.start().openValveConsumer()
+	spare.requireValveSetpoint("close")
+}
+
+func TestReusedUnitGetsASetpointThatItPrunedAsAnotherStation(t *testing.T) {
+	t.Parallel()
+	spare := enrollReusedUnit(t)
 	spare.start().waitForStatus("the payloads for a reader without a consumer", func(client.Status) bool {
 		orders, err := spare.log.ReadCurrentOrders(nil)
 		return err == nil && !slices.ContainsFunc(slices.Collect(orders), func(order client.Order) bool { return order.Unavailable != "" })

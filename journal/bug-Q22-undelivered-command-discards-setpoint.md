@@ -10,4 +10,4 @@
 
 **Test.** `TestUndeliveredCommandEndsNoRetry`.
 
-**Cost.** One more field, which needs the new daemon. It is stored with the failure's reason, so the command counts again after 64 later failures.
+**Cost.** One more field, which needs the new daemon. [B42](bug-B42-undelivered-count-is-evicted.md) corrected where it is stored.

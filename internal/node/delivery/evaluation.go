@@ -30,6 +30,8 @@ const (
 	ReasonStartedAtEnd = "ignored by start_at_end"
 	// ReasonUndone applies to a recovered command that arrived after the repetition of an earlier setpoint.
 	ReasonUndone = "recovered one-shot command that an earlier setpoint has undone"
+	// ReasonForgotten applies to an order that may have failed or expired unread, but whose result is beyond maxResultRanges.
+	ReasonForgotten = "the result is no longer stored"
 	// ReasonPassed means that the consumer started after the order, or skipped it for a cause that no longer holds.
 	ReasonPassed = "passed over by the consumer"
 )

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"marrowbasin.example/quorumcast/internal/node/store"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -38,6 +39,7 @@ func LoadConsumers(log *Log, states map[string][]byte) (*Consumers, error) {
 		if lacksView {
 			log.upgradeState(state)
 		}
+		state.upgradeUndeliveredCounts()
 		state.earlierAttempts = max(state.Attempt, 1) - 1
 		isAhead := state.Position > log.store.LastSequence()
 		if log.adaptState(state) || lacksView {
@@ -122,6 +124,18 @@ func (s *consumerState) upgradeVersion() {
 	}
 }
 
+// upgradeUndeliveredCounts moves the counts of an older state out of its reports.
+func (s *consumerState) upgradeUndeliveredCounts() {
+	for index := range s.Failures {
+		if failure := &s.Failures[index]; failure.UndeliveredCount > 0 {
+			if s.setUndeliveredCount(failure.Sequence, failure.UndeliveredCount); s.hasPassed(failure.Sequence) {
+				s.finishAttempts(store.Entry{Sequence: failure.Sequence}, 0)
+			}
+			failure.UndeliveredCount = 0
+		}
+	}
+}
+
 // anchor is a sequence number and the fingerprint of its entry. Two logs that share an anchor are equal up to it.
 type anchor [2]uint64
 
@@ -168,6 +182,7 @@ func (l *Log) adaptState(state *consumerState) bool {
 // truncate removes every reference to an entry after lastSequence from a state that was just decoded.
 func (s *consumerState) truncate(lastSequence uint64) {
 	s.Position, s.ForgottenThrough = min(s.Position, lastSequence), min(s.ForgottenThrough, lastSequence)
+	s.ForgottenFailure = min(s.ForgottenFailure, lastSequence)
 	s.CreatedAfter, s.ReportedBySubscriber = min(s.CreatedAfter, lastSequence), 0
 	for _, set := range []*sequenceSet{&s.Deferred, &s.Running, &s.Withdrawn, &s.Preempted, &s.InheritedCommands, &s.InheritedAttempts, &s.UnreadAtDeletion, &s.UnmatchedCommands, &s.AwaitingCatchUp, &s.RepeatedSetpoints, &s.RestoredSetpoints} {
 		*set = slices.Clone(*set)

@@ -11,7 +11,7 @@ import (
 // The rules for the sequence of handouts, which TestActuatorEndsAtOrderInForceUnderRandomHistories checks:
 //
 //  1. The unread orders of a subject go by issue time, and so do commands of any subject on which the log agrees (mustPrecede).
-//     An order waits for such a predecessor, unless that awaits a retry or has a hold without a timeout.
+//     An order waits for such a predecessor unless that has a hold without a timeout, and for one retry of it if that is due.
 //  2. A setpoint or a retry never follows a later order of its subject that may have run, on any disk. It is skipped and
 //     reported, and is held while that is unknown (recovered.go).
 //  3. The first attempt at a command is owed. If it follows a later order, that order is reported as reversed.
@@ -105,7 +105,7 @@ func (l *Log) wouldUndoLaterOrder(state *consumerState, entry store.Entry, asses
 		_, latest := l.findLastRun(state, entry.Subject, assess)
 		return latest.OneShot && !state.wasHandedOut(latest.Sequence) && l.isIssuedAfter(latest, entry)
 	}
-	if !entry.OneShot && !state.hasResult(entry.Sequence) && l.precedesUnmatchedCommand(state, entry) {
+	if !entry.OneShot && !state.hasResult(entry.Sequence) && l.precedesCommandOfView(state, entry, assess) {
 		return true
 	}
 	last, latest := l.findLastRun(state, entry.Subject, assess)
@@ -113,11 +113,13 @@ func (l *Log) wouldUndoLaterOrder(state *consumerState, entry store.Entry, asses
 	return last.Sequence != entry.Sequence && (isUndone(last) || isUndone(latest))
 }
 
-// precedesUnmatchedCommand reports whether a later command of the setpoint's subject was passed before it matched the consumer.
-func (l *Log) precedesUnmatchedCommand(state *consumerState, setpoint store.Entry) bool {
+// precedesCommandOfView reports whether a later command of the setpoint's subject matches the consumer, and may have run
+// or was passed before it matched. It is in force even if a setpoint of an earlier view has followed it.
+func (l *Log) precedesCommandOfView(state *consumerState, setpoint store.Entry, assess eligibility.Assessor) bool {
 	return slices.ContainsFunc(l.listOrderedSequences(state, setpoint.Subject), func(sequence uint64) bool {
 		command, _ := l.store.GetEntry(sequence)
-		return state.UnmatchedCommands.contains(sequence) && state.View.matches(command) && !l.isAbandoned(command.ID) && l.isIssuedAfter(command, setpoint)
+		return command.OneShot && l.isIssuedAfter(command, setpoint) && state.View.matches(command) &&
+			(state.UnmatchedCommands.contains(sequence) && !l.isAbandoned(command.ID) || l.mayHaveRun(state, command, assess))
 	})
 }
 
@@ -183,7 +185,7 @@ func (s *selection) selectEarliestIssued(first decision) decision {
 	for {
 		earlier, isFound := s.findPredecessor(first.entry, candidates)
 		if !isFound {
-			return first
+			return s.selectDueRetry(first)
 		}
 		first, candidates = earlier, s.listLateArrivals(earlier.entry)
 		for sequence := range s.state.Deferred.iterateElements() {
@@ -193,6 +195,26 @@ func (s *selection) selectEarliestIssued(first decision) decision {
 			}
 		}
 	}
+}
+
+// selectDueRetry returns the earliest of first and the due retries of its subject, since the handout of first would end those.
+// An order waits for only one retry of each, or a slow consumer would never get it.
+func (s *selection) selectDueRetry(first decision) decision {
+	if sequence, _ := s.state.findNextRetry(); sequence == 0 {
+		return first
+	}
+	firstSequence := first.entry.Sequence
+	for _, sequence := range s.log.listOrderedSequences(s.state, first.entry.Subject) {
+		retryTime, isRetry := s.state.retryTimes[sequence]
+		if !isRetry || retryTime > s.log.config.Clock() || s.state.retriedThrough[sequence] >= firstSequence ||
+			s.state.interruptionCounts[sequence] >= crashLoopLength {
+			continue
+		}
+		if retry := s.decideEntry(sequence); retry.action == actionDeliver && s.log.isIssuedAfter(first.entry, retry.entry) {
+			first = retry
+		}
+	}
+	return first
 }
 
 // findPredecessor returns the earliest of candidates that must precede entry and can be handed out, and reads the log up to it.

@@ -25,8 +25,10 @@ type modelOrder struct {
 	precedesJoin bool
 	// hasRun covers every disk. The other fields cover the present one.
 	hasRun, isHanded, isRunning, isApplied bool
-	// handoutIndex is the length of the trace at the last handout.
-	handoutIndex int
+	// These are the lengths of the trace at the arrival and at the last handout.
+	logIndex, handoutIndex int
+	// failedAt is 0 unless the last attempt has failed.
+	failedAt time.Duration
 }
 
 func (o *modelOrder) String() string {
@@ -163,7 +165,7 @@ func (m *stationModel) logOrder(order *modelOrder) {
 	if !order.isLogged {
 		m.record("log %s", order)
 		m.storage.appendEntry(order.Entry)
-		order.isLogged, order.Sequence = true, m.storage.LastSequence()
+		order.isLogged, order.Sequence, order.logIndex = true, m.storage.LastSequence(), len(m.trace)
 		m.consumers.Wake()
 	}
 }
@@ -203,6 +205,10 @@ func (m *stationModel) isReady(order *modelOrder) bool {
 		})
 }
 
+func (m *stationModel) isRetryDue(order *modelOrder) bool {
+	return !order.OneShot && order.failedAt != 0 && m.now >= order.failedAt+maxBackoff && !order.isExpired && !m.isSuperseded(order) && !m.mayUndoCommand(order)
+}
+
 func (m *stationModel) checkHandout(order *modelOrder, attempt uint32) {
 	switch {
 	case !m.isTargeted(order) || order.isExpired || order.hold != eligibility.HoldNone || m.isSuperseded(order) || order.isApplied:
@@ -226,6 +232,8 @@ func (m *stationModel) checkHandout(order *modelOrder, attempt uint32) {
 			m.failf("%s overlaps %s", order, other)
 		case order.isHanded && other.isLaterThan(order) && other.handoutIndex > order.handoutIndex:
 			m.failf("%s is retried after %s", order, other)
+		case order.isLaterThan(other) && m.isRetryDue(other) && !order.isHanded && other.handoutIndex < order.logIndex:
+			m.failf("%s overtakes the due retry of %s", order, other)
 		case !m.isOwed(other) || order.isHanded:
 		case order.isLaterThan(other) && other.hold != eligibility.HoldRepair:
 			m.failf("%s overtakes %s", order, other)
@@ -250,7 +258,7 @@ func (m *stationModel) consumeOrder(result client.Result) bool {
 	m.record("handout of %s, attempt %d, result %q", order, delivery.Attempt, result)
 	m.checkHandout(order, delivery.Attempt)
 	order.hasRun, order.isHanded, order.handoutIndex, m.lastRun[order.Subject] = true, true, len(m.trace), order
-	if result == client.ResultNone {
+	if order.failedAt = 0; result == client.ResultNone {
 		m.restart()
 	} else {
 		m.acknowledge(order, result)
@@ -260,6 +268,9 @@ func (m *stationModel) consumeOrder(result client.Result) bool {
 
 func (m *stationModel) acknowledge(order *modelOrder, result client.Result) {
 	order.isRunning, order.isApplied = result == client.ResultRunning, result == client.ResultApplied
+	if result == client.ResultFailed {
+		order.failedAt = m.now
+	}
 	requireSuccess(m.t, m.consumers.Acknowledge("valve", 0, client.Acknowledgement{ID: order.ID.String(), Result: result, Retry: result == client.ResultFailed}))
 }
 

@@ -303,3 +303,41 @@ func TestLateSetpointUndoesNoInterruptedCommandThatHasExpired(t *testing.T) {
 	d.expectPayloads("valve")
 	d.expectOutcome(run, eligibility.OutcomeSkipped, ReasonFollowedByCommand)
 }
+
+func TestUndeliveredCommandEndsNoRetryBeyondTheReportLimit(t *testing.T) {
+	d, run, stop := newDeviceWithConsumer(t), newPumpSetpoint("run", 0), newPumpCommand("stop", 1)
+	orders := []credentials.Order{run, stop}
+	for index := range maxReportCount {
+		orders = append(orders, newOrder(fmt.Sprint(index), record.Header{}))
+	}
+	d.deliverOrders(orders...)
+	for index, order := range orders {
+		d.expectAttempt(string(order.Payload), 1)
+		requireSuccess(t, d.consumers.Acknowledge("valve", 0, client.Acknowledgement{ID: order.ID.String(), Result: client.ResultFailed, Retry: index == 0, Undelivered: true}))
+	}
+	d.restart(func() {})
+	d.expectPayloads("valve", "run")
+}
+
+func TestUndeliveredCountOfAnOlderStateIsKept(t *testing.T) {
+	state := newConsumerState()
+	state.Position, state.Failed, state.Failures = 2, sequenceSet{{1, 2}}, []report{{Sequence: 1, UndeliveredCount: 1}, {Sequence: 2, UndeliveredCount: 2}}
+	state.deferEntry(2, 2)
+	if state.upgradeUndeliveredCounts(); !state.isUndelivered(1) || !state.isUndelivered(2) {
+		t.Errorf("results %+v, expected two undelivered entries", state.results)
+	}
+}
+
+func TestDueRetryPrecedesALaterOrderOfItsSubjectOnce(t *testing.T) {
+	for _, result := range []client.Result{client.ResultApplied, client.ResultFailed} {
+		d, speed := newDeviceWithConsumer(t), newPumpSetpoint("speed", 0)
+		d.deliverOrders(speed, newPumpCommand("start", 1))
+		d.expectAttempt("speed", 1)
+		d.acknowledge(speed, client.ResultFailed)
+		d.now += maxBackoff
+		d.expectAttempt("speed", 2)
+		d.acknowledge(speed, result)
+		d.now += maxBackoff
+		d.expectPayloads("valve", "start")
+	}
+}

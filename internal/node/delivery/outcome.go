@@ -91,6 +91,9 @@ func (l *Log) rankOutcome(name string, state *consumerState, sequence uint64, as
 	switch {
 	case decided.action == actionIgnore:
 		return rankNoMatch, ReasonNoMatch
+	case skipReason == "" && hasPassed && sequence <= state.ForgottenFailure,
+		skipReason == ReasonExpired && hasPassed && sequence <= state.ForgottenThrough && !state.Unresolved.contains(sequence):
+		return rankSkipped, ReasonForgotten
 	case skipReason == "" && hasPassed && sequence <= state.ForgottenThrough:
 		return rankAcknowledged, ""
 	case isInherited && (state.Unresolved.contains(sequence) || !hasPassed && l.isSkipReported(decided)):

@@ -8,7 +8,7 @@ import (
 // awaitCommandsOfLostDisk holds a setpoint until it is known whether a later command of its subject may have run,
 // and skips it if that command cannot be fetched. d.action must be actionDeliver.
 func (l *Log) awaitCommandsOfLostDisk(state *consumerState, d *decision, assess eligibility.Assessor) {
-	if d.entry.OneShot || state.Options.IncludeRecovered || state.Options.IncludeSuperseded || !state.isUnsettled(d.entry.Sequence) {
+	if d.entry.OneShot || state.Options.IncludeRecovered || state.Options.IncludeSuperseded {
 		return
 	}
 	switch missing := d.MissingCommand; {

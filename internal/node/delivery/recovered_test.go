@@ -118,3 +118,20 @@ func TestCommandThatARecoveredSetpointHasUndoneIsReportedAtAnyAge(t *testing.T) 
 	d.expectProblems(client.ProblemCommandSkipped)
 	d.expectOutcome(stop, eligibility.OutcomeSkipped, ReasonUndone)
 }
+
+func TestRepetitionForABrokerWaitsForCommandsOfBacklog(t *testing.T) {
+	d, run := newDeviceWithConsumer(t), newPumpSetpoint("run", 0)
+	d.deliverOrders(run)
+	d.expectPayloads("valve", "run")
+	d.createBackup()()
+	for missing, expectedState := range map[eligibility.MissingCommand]string{
+		eligibility.MissingCommandNone: client.SubjectAcknowledged, eligibility.MissingCommandPossible: client.SubjectPending,
+		eligibility.MissingCommandAwaited: client.SubjectPending, eligibility.MissingCommandUnavailable: client.SubjectAcknowledged,
+	} {
+		d.setAssessment(newRecoveredAssessment(missing), run)
+		list, err := d.consumers.GetSubject("valve", 0, "pump")
+		if requireSuccess(t, err); list.Subjects[0].State != expectedState || (list.Subjects[0].Delivery != nil) != (missing == eligibility.MissingCommandNone) {
+			t.Errorf("MissingCommand %d: %+v, expected state %q, and a delivery only if no command is missing", missing, list.Subjects[0], expectedState)
+		}
+	}
+}

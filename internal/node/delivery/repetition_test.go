@@ -38,6 +38,17 @@ func TestChangeOfViewUndoesNoCommand(t *testing.T) {
 	}
 }
 
+func TestChangeOfGroupsUndoesNoCommandThatASetpointOfTheOldGroupHasFollowed(t *testing.T) {
+	d, run := newDeviceWithConsumer(t), newPumpSetpoint("run", 0)
+	d.deliverOrders(run)
+	d.expectPayloads("valve", "run")
+	d.deliverOrders(newPumpCommand("stop", 1), newPumpSetpoint("slow", 2, "valves"))
+	d.expectPayloads("valve", "stop", "slow")
+	d.restartWithGroups("pumps")
+	d.expectPayloads("valve")
+	d.expectOutcome(run, eligibility.OutcomeSkipped, ReasonFollowedByCommand)
+}
+
 func TestAbandonedCommandBlocksNoSetpoint(t *testing.T) {
 	d := newDevice(t)
 	d.openConsumer("valve", client.ConsumerOptions{})
@@ -50,49 +61,56 @@ func TestAbandonedCommandBlocksNoSetpoint(t *testing.T) {
 	d.expectPayloads("valve", "close")
 }
 
-// The consumer ends at the current setpoint or at a later command, or reports that a later command withholds that setpoint, and
-// no setpoint directly follows a later command.
+// The consumer gets exactly the new orders of its groups, and each setpoint that becomes current unless a later command
+// is one of its groups, or is the latest order that has run. That skip is reported.
 func TestInvariantsHoldUnderRandomChangesOfGroups(t *testing.T) {
-	for seed := range uint64(500) {
+	for seed := range uint64(2000) {
 		random, groups := rand.New(rand.NewPCG(seed, 0)), []string{"north", "south", "flood"}
 		var storage memoryStorage
-		var lastHanded store.Entry
-		config, handed := Config{Targets: groups}, map[uint64]bool{}
-		// Such a command was passed before the device joined its group.
-		precedesMissedCommand := func(setpoint store.Entry) bool {
-			return slices.ContainsFunc(storage.entries[setpoint.Sequence:], func(later store.Entry) bool {
-				return later.OneShot && isTargeted(later, config.Targets) && !handed[later.Sequence]
-			})
-		}
+		var lastSetpoint, latestRun uint64
+		config := Config{Targets: groups}
 		consumers := storage.startConsumers(t, config)
 		for step := range 30 {
+			var expected, actual []uint64
 			if index := random.IntN(len(groups)); random.IntN(2) == 0 {
 				config.Targets = groups[index : index+random.IntN(len(groups)-index+1)]
 				consumers = storage.startConsumers(t, config)
 			} else {
 				entry := newEntry(step+1, "pump")
 				entry.OneShot, entry.TargetGroups = random.IntN(3) == 0, groups[index:index+1]
-				storage.appendEntry(entry)
+				if storage.appendEntry(entry); entry.OneShot && slices.Contains(config.Targets, groups[index]) {
+					expected = append(expected, storage.LastSequence())
+				}
 			}
-			delivery, isFound, err := consumers.TakeNext("valve", 0)
-			if requireSuccess(t, err); isFound {
-				if lastHanded.OneShot && delivery.Sequence <= lastHanded.Sequence {
-					t.Fatalf("seed %d, step %d: entry %d follows command %d", seed, step, delivery.Sequence, lastHanded.Sequence)
+			var current store.Entry
+			var isFollowed bool
+			for _, entry := range storage.entries {
+				if isOwn := slices.Contains(config.Targets, entry.TargetGroups[0]); isOwn && !entry.OneShot {
+					current, isFollowed = entry, false
+				} else if entry.OneShot && (isOwn || entry.Sequence == latestRun) {
+					isFollowed = true
 				}
-				if lastHanded, handed[delivery.Sequence] = storage.entries[delivery.Sequence-1], true; !lastHanded.OneShot && precedesMissedCommand(lastHanded) {
-					t.Fatalf("seed %d, step %d: setpoint %d undoes a command of the device's groups", seed, step, delivery.Sequence)
+			}
+			isDue := current.Sequence != 0 && current.Sequence != lastSetpoint
+			if isDue && !isFollowed {
+				expected, lastSetpoint = append(expected, current.Sequence), current.Sequence
+			}
+			for {
+				delivery, isFound, err := consumers.TakeNext("valve", 0)
+				if requireSuccess(t, err); !isFound {
+					break
 				}
+				actual, latestRun = append(actual, delivery.Sequence), max(latestRun, delivery.Sequence)
 				requireSuccess(t, consumers.Acknowledge("valve", 0, client.Acknowledgement{ID: delivery.ID, Result: client.ResultApplied}))
 			}
 			requireSuccess(t, consumers.ReleaseReservations())
-			current, exists := consumers.log.findCurrentEntry("pump", config.Targets)
-			if _, reason := consumers.FindResult(current.ID, assessWithoutCore); reason == ReasonFollowedByCommand && len(consumers.ListProblems()) > 0 {
-				exists = !precedesMissedCommand(current)
+			isReported := slices.ContainsFunc(consumers.List()[0].Unresolved, func(order client.UnresolvedOrder) bool {
+				return order.ID == current.ID.String() && order.Reason == ReasonFollowedByCommand
+			})
+			if !slices.Equal(actual, expected) || isReported != (isDue && isFollowed) {
+				t.Fatalf("seed %d, step %d: received %d, expected %d; the skip of setpoint %d is reported: %t", seed, step, actual, expected, current.Sequence, isReported)
 			}
-			if exists && (lastHanded.Sequence < current.Sequence || lastHanded.Sequence > current.Sequence && !lastHanded.OneShot) {
-				t.Fatalf("seed %d, step %d: the last entry is %d, expected %d or a later command", seed, step, lastHanded.Sequence, current.Sequence)
-			}
-			_, err = consumers.Open("valve", client.ConsumerOptions{}) // Saves the position.
+			_, err := consumers.Open("valve", client.ConsumerOptions{}) // Saves the position.
 			requireSuccess(t, err)
 		}
 	}

@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"maps"
 	"slices"
 	"strings"
 
@@ -28,10 +29,16 @@ type results struct {
 	Acknowledged sequenceSet `json:"acknowledged,omitempty"`
 	// Interrupted has the one-shot commands that were skipped after an attempt without a result, so they may have run.
 	Interrupted sequenceSet `json:"interrupted,omitempty"`
+	// UndeliveredCounts has the number of attempts at a failed entry that is not passed, if all had client.Acknowledgement.Undelivered.
+	// Undelivered has those entries once they are passed.
+	UndeliveredCounts map[uint64]uint32 `json:"undelivered_counts,omitempty"`
+	Undelivered       sequenceSet       `json:"undelivered,omitempty"`
 	// Unresolved has the failed entries and the skips that Log.isSkipReported selected, unless they were dismissed.
 	Unresolved sequenceSet `json:"unresolved,omitempty"`
 	// ForgottenThrough is the last entry whose result may be missing from the sets.
-	ForgottenThrough uint64   `json:"forgotten_through,omitempty"`
+	ForgottenThrough uint64 `json:"forgotten_through,omitempty"`
+	// ForgottenFailure is the last entry that was dropped from Failed.
+	ForgottenFailure uint64   `json:"forgotten_failure,omitempty"`
 	Failures         []report `json:"failures,omitempty"`
 	SkippedCommands  []report `json:"skipped_commands,omitempty"`
 
@@ -46,7 +53,7 @@ type results struct {
 type report struct {
 	Sequence uint64 `json:"sequence"`
 	Reason   string `json:"reason"`
-	// UndeliveredCount, unless it is 0, is the number of attempts, all of which had client.Acknowledgement.Undelivered.
+	// UndeliveredCount is read only from an older state, which has no results.UndeliveredCounts.
 	UndeliveredCount uint32 `json:"undelivered_count,omitempty"`
 	// IsDismissed is read only from a state that has no results.Unresolved.
 	IsDismissed bool `json:"dismissed,omitempty"`
@@ -70,10 +77,41 @@ func findReason(reports []report, sequence uint64) string {
 }
 
 func (r *results) getUndeliveredCount(sequence uint64) uint32 {
-	if index := slices.IndexFunc(r.Failures, func(r report) bool { return r.Sequence == sequence }); index >= 0 {
-		return r.Failures[index].UndeliveredCount
+	if r.Undelivered.contains(sequence) {
+		return 1
 	}
-	return 0
+	return r.UndeliveredCounts[sequence]
+}
+
+// setUndeliveredCount must follow setResult, after which the map is not shared.
+func (r *results) setUndeliveredCount(sequence uint64, count uint32) {
+	if r.UndeliveredCounts == nil {
+		r.UndeliveredCounts = map[uint64]uint32{}
+	}
+	if count > 0 {
+		r.UndeliveredCounts[sequence] = count
+	}
+}
+
+// finishAttempts keeps what attemptCount attempts say about the effect of an entry that is being passed.
+func (r *results) finishAttempts(entry store.Entry, attemptCount uint32) {
+	sequence := entry.Sequence
+	if count, exists := r.UndeliveredCounts[sequence]; exists {
+		r.UndeliveredCounts = maps.Clone(r.UndeliveredCounts)
+		if delete(r.UndeliveredCounts, sequence); count >= attemptCount {
+			r.Undelivered = addBounded(r.Undelivered, sequence)
+		}
+	} else if entry.OneShot && attemptCount > 0 && !r.hasResult(sequence) {
+		r.Interrupted = slices.Clone(r.Interrupted)
+		r.addResult(&r.Interrupted, sequence)
+	}
+}
+
+// addBounded returns a copy of set with sequence, and without its first range if it has maxResultRanges.
+func addBounded(set sequenceSet, sequence uint64) sequenceSet {
+	set = slices.Clone(set[max(0, len(set)+1-maxResultRanges):])
+	set.add(sequence)
+	return set
 }
 
 // setResult replaces the result of entry. A failure is counted by countFailure, once it is final.
@@ -97,7 +135,9 @@ func (r *results) setResult(entry store.Entry, result client.Result, reason stri
 // addResult adds sequence to one of the sets of r, which must not be shared.
 func (r *results) addResult(set *sequenceSet, sequence uint64) {
 	if set.add(sequence); len(*set) > maxResultRanges {
-		r.ForgottenThrough = max(r.ForgottenThrough, (*set)[0][1])
+		if r.ForgottenThrough = max(r.ForgottenThrough, (*set)[0][1]); set == &r.Failed {
+			r.ForgottenFailure = max(r.ForgottenFailure, (*set)[0][1])
+		}
 		*set = (*set)[1:]
 	}
 }
@@ -124,8 +164,7 @@ func (r *results) recordSkip(entry store.Entry, reason string, isReported bool) 
 }
 
 func (r *results) addUnresolved(sequence uint64) {
-	r.Unresolved = slices.Clone(r.Unresolved[max(0, len(r.Unresolved)+1-maxResultRanges):])
-	r.Unresolved.add(sequence)
+	r.Unresolved = addBounded(r.Unresolved, sequence)
 }
 
 // dismissEntry keeps the result of an entry, but stops listing it as unresolved.
@@ -148,10 +187,12 @@ func (r *results) findFailureReason(sequence uint64) string {
 
 // removeResults removes first to last, inclusive. Afterwards r shares no slice.
 func (r *results) removeResults(first, last uint64) {
-	for _, set := range []*sequenceSet{&r.Applied, &r.Failed, &r.Acknowledged, &r.Interrupted, &r.Unresolved} {
+	for _, set := range []*sequenceSet{&r.Applied, &r.Failed, &r.Acknowledged, &r.Interrupted, &r.Undelivered, &r.Unresolved} {
 		*set = slices.Clone(*set)
 		set.removeRange(first, last)
 	}
+	r.UndeliveredCounts = maps.Clone(r.UndeliveredCounts)
+	maps.DeleteFunc(r.UndeliveredCounts, func(sequence uint64, _ uint32) bool { return first <= sequence && sequence <= last })
 	for _, reports := range []*[]report{&r.Failures, &r.SkippedCommands} {
 		*reports = slices.DeleteFunc(slices.Clone(*reports), func(r report) bool { return first <= r.Sequence && r.Sequence <= last })
 	}

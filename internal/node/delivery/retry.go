@@ -76,7 +76,7 @@ func (l *Log) applyAcknowledgement(state *consumerState, entry store.Entry, ackn
 		}
 		state.setResult(entry, acknowledgement.Result, acknowledgement.Reason)
 		if acknowledgement.Result == client.ResultFailed {
-			state.Failures[len(state.Failures)-1].UndeliveredCount = undeliveredCount
+			state.setUndeliveredCount(sequence, undeliveredCount)
 			l.recordReportTime(state, entry)
 		}
 	}

@@ -50,7 +50,7 @@ func (l *Log) decideEntry(state *consumerState, sequence uint64, assess eligibil
 			d.skipReason = ReasonFollowedByOrder
 		}
 	}
-	if d.action == actionDeliver {
+	if d.action == actionDeliver && state.isUnsettled(sequence) {
 		l.awaitCommandsOfLostDisk(state, &d, assess)
 	}
 	return d
@@ -325,8 +325,10 @@ func (s *selection) startDelivery(decided decision) bool {
 	if !s.applyDecision(decided) {
 		return false
 	}
-	state.recordRepetition(decided)
 	s.log.recordSuspectHandout(state, decided)
+	if state.recordRepetition(decided); state.Failed.contains(order.Sequence) {
+		state.retriedThrough[order.Sequence] = s.log.store.LastSequence()
+	}
 	s.log.recordReversal(state, decided.entry, s.log.config.Assess)
 	state.earlierAttempts, state.ReportedBySubscriber = state.DeferredAttempts[order.Sequence], 0
 	state.Outstanding, state.Attempt = order.Sequence, state.computeAttempt(decided)

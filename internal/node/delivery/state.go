@@ -100,6 +100,8 @@ type consumerState struct {
 	queues        entryQueues
 	// retryTimes has the monotonic time of the next attempt of each Deferred entry that failed.
 	retryTimes map[uint64]time.Duration
+	// retriedThrough has, for each unfinished entry, the last entry of the log at its latest retry in this process.
+	retriedThrough map[uint64]uint64
 	// isRescanDue means that one of the other Deferred entries may no longer wait.
 	isRescanDue bool
 	// hasDamagedEntry means that any change of the log may end the wait of one of them.
@@ -111,7 +113,7 @@ type consumerState struct {
 
 func newConsumerState() *consumerState {
 	return &consumerState{LastHanded: map[string]uint64{}, Reversals: map[string]reversal{}, ReportTimes: map[uint64]int64{}, interruptionCounts: map[uint64]int{},
-		isRescanDue: true, rescanBudget: wire.NewBudget(rescanRatePerSecond, rescanBurst)}
+		retriedThrough: map[uint64]uint64{}, isRescanDue: true, rescanBudget: wire.NewBudget(rescanRatePerSecond, rescanBurst)}
 }
 
 // clone returns a copy that may be modified, apart from its Options and the sets that only its creation fills.
@@ -128,8 +130,8 @@ func (s *consumerState) clone() *consumerState {
 	copied.Reversals, copied.UnmatchedCommands = maps.Clone(s.Reversals), slices.Clone(s.UnmatchedCommands)
 	copied.ReportTimes, copied.AwaitingCatchUp = maps.Clone(s.ReportTimes), slices.Clone(s.AwaitingCatchUp)
 	copied.RestoredSetpoints, copied.interruptionCounts = slices.Clone(s.RestoredSetpoints), maps.Clone(s.interruptionCounts)
-	copied.RepeatedSetpoints = slices.Clone(s.RepeatedSetpoints)
 	copied.suspectHandouts = s.cloneHandouts()
+	copied.RepeatedSetpoints, copied.retriedThrough = slices.Clone(s.RepeatedSetpoints), maps.Clone(s.retriedThrough)
 	return &copied
 }
 
@@ -183,13 +185,12 @@ func (s *consumerState) dequeueEntry(sequence uint64) {
 func (s *consumerState) passEntry(entry store.Entry) {
 	if s.Deferred.contains(entry.Sequence) && s.Failed.contains(entry.Sequence) {
 		s.countFailure(entry)
-	} else if entry.OneShot && s.DeferredAttempts[entry.Sequence] > 0 && !s.hasResult(entry.Sequence) {
-		s.Interrupted = slices.Clone(s.Interrupted)
-		s.addResult(&s.Interrupted, entry.Sequence)
 	}
+	s.finishAttempts(entry, s.DeferredAttempts[entry.Sequence])
 	s.removeDeferred(entry.Sequence)
 	s.handedSinceStart.remove(entry.Sequence)
 	delete(s.interruptionCounts, entry.Sequence)
+	delete(s.retriedThrough, entry.Sequence)
 }
 
 // withdrawOutstanding undoes the handout of an order that the application has not received.

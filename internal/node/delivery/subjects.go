@@ -54,10 +54,11 @@ func (c *Consumers) GetSubject(name string, epoch uint64, subject string) (clien
 	ordered := *state // A repetition must not undo a command at any consumer.
 	ordered.Options.IncludeSuperseded = false
 	if last, _ := c.log.findLastRun(&ordered, subject, c.log.config.Assess); status.State == client.SubjectAcknowledged && !last.OneShot {
-		if order := c.log.loadPayload(current.describeOrder()); order.Unavailable == "" {
-			status.Delivery = new(c.log.buildDelivery(order, uncertainAttempt))
-		} else {
+		c.log.awaitCommandsOfLostDisk(&ordered, &current, c.log.config.Assess)
+		if order := c.log.loadPayload(current.describeOrder()); current.action == actionWait || order.Unavailable != "" {
 			status.State = client.SubjectPending
+		} else if current.action == actionDeliver {
+			status.Delivery = new(c.log.buildDelivery(order, uncertainAttempt))
 		}
 	}
 	return client.SubjectList{Subjects: []client.SubjectStatus{status}}, nil

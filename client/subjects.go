@@ -22,6 +22,8 @@ type MarkedCommand struct {
 	Subject string `json:"subject"`
 	Marker  uint64 `json:"marker"`
 	Applied bool   `json:"applied,omitempty"`
+	// Last means that the consumer has got no order of the subject after this one.
+	Last bool `json:"last,omitempty"`
 }
 
 // SubjectStatus describes the current order of a subject for one consumer.

@@ -13,7 +13,7 @@
 
 An independent reviewer (a model) noted that a crash was silent only because commands had no marker. The bridge now retains a count after each command, and the peer saves it with the acknowledgement, so a power cut
 of both loses nothing. A command above the broker's count fails without a retry. An applied one fails only if the broker has an earlier setpoint of its subject. A marker that is missing counts only
-if the broker returns a probe, since an access list can withhold markers. A marker for each command would need an expiry, which looks like a loss.
+if the broker returns a probe, since an access list can withhold markers. The first version asked for the subject's state, which is pending during the holds after a start, and so missed an undone command in 1 of 10 runs of its test. A marker for each command would need an expiry, which looks like a loss.
 
 A lagging station repeated its older setpoint last if its bridge reconnected last. It now reads the other bridges' markers first, and waits while it is not synchronized and lacks their order. Without the first condition,
 the marker of a retired station would block a repair for good. Two bridges can both read before either writes, so each reads again 4 s after its repetitions.

@@ -160,3 +160,17 @@ func TestMQTTBridgeAwaitsAResultByDefault(t *testing.T) {
 	c.startRawBridge(newBroker(t, "allow_anonymous true").start())
 	c.waitForConsumer("the option awaits_result", func(status client.ConsumerStatus) bool { return status.Options.AwaitsResult })
 }
+
+func TestBridgeThatConnectsHidesNoMissingSubscriberFromAnother(t *testing.T) {
+	t.Parallel()
+	b, c, other := newBroker(t, "allow_anonymous true").start(), startCluster(t, 2), startCluster(t, 1)
+	c.startRawBridge(b).waitForOutput("connected to broker")
+	reader := other.startRawBridge(b, "--client-id", "reader")
+	waitUntil(t, "the second bridge's subscription", func() bool { return strings.Contains(b.errorOutput.String(), "reader 0 quorumcast/orders/#") })
+	reader.pauseProcess()
+	c.publishText("intake", "close")
+	c.waitForConsumer("the handout", func(status client.ConsumerStatus) bool { return status.WaitingCount > 0 || status.UnreadCount == 0 })
+	requireSuccess(t, reader.command.Process.Signal(syscall.SIGCONT))
+	reader.waitForOutput("connected to broker")
+	b.subscribe("-C", "1").expectMessages("intake close\n")
+}

@@ -54,6 +54,8 @@ type forwarder struct {
 	forwardedSubjects map[string]bool
 	// The first three cover readRetainedIDs, and markerRefusal covers publishMarker.
 	orderSubscriptionRefusal, markerSubscriptionRefusal, otherSubscriptionRefusal, markerRefusal refusalDetector
+	// readerRefusal covers announceRead and watchReaders.
+	readerRefusal refusalDetector
 	// repairBackoffs has the subjects during whose last repair the connection ended.
 	repairBackoffs map[string]repairBackoff
 	// hasRepairFailed means that the last connection ended in that way.
@@ -63,9 +65,11 @@ type forwarder struct {
 // session is the forwarder during one connection.
 type session struct {
 	*forwarder
-	broker      *brokerConnection
-	isRetaining bool
-	usesMarkers bool
+	broker         *brokerConnection
+	isRetaining    bool
+	usesMarkers    bool
+	announcesReads bool
+	readers        readerSet
 	// hasLeftovers means that the broker retains orders although this bridge does not, as after a change of its options.
 	hasLeftovers bool
 	// retainedIDs maps a topic to the ID of its retained order, or to "" if it has none. Other topics are unknown.
@@ -129,7 +133,8 @@ func (b *forwarder) runConnection(parent context.Context) error {
 	}
 	defer func() { _ = broker.Disconnect(&paho.Disconnect{}) }() // The connection may be gone already.
 	s := &session{forwarder: b, broker: broker, isRetaining: b.options.Retain && broker.isRetainAvailable,
-		retainedIDs: map[string]string{}, doubtfulSubjects: map[string]bool{}, checkedSubjects: map[string]bool{}, repeatedIDs: map[string]string{}}
+		retainedIDs: map[string]string{}, doubtfulSubjects: map[string]bool{}, checkedSubjects: map[string]bool{}, repeatedIDs: map[string]string{},
+		readers: readerSet{readers: map[string]reader{}}, announcesReads: broker.isRetainAvailable && b.readerRefusal.startConnection()}
 	if err := s.readBrokerState(parent); err != nil {
 		return err
 	}
@@ -156,7 +161,10 @@ func (b *forwarder) runConnection(parent context.Context) error {
 
 // readBrokerState finds out which order of each subject the broker has got last, from the retained orders or the markers.
 func (s *session) readBrokerState(ctx context.Context) error {
-	if err := s.addRetainedIDs(s.options.TopicPrefix, &s.orderSubscriptionRefusal); err != nil {
+	if err := s.readRetainedOrders(); err != nil {
+		return err
+	}
+	if err := s.watchReaders(); err != nil {
 		return err
 	}
 	s.hasLeftovers = !s.isRetaining && len(s.retainedIDs) > 0
@@ -205,7 +213,10 @@ func (s *session) handleNextOrder(parent, ctx context.Context) error {
 }
 
 func (s *session) attemptDelivery(delivery client.Delivery) (client.Acknowledgement, error) {
-	receiveTime := time.Now()
+	receiveTime, needsSubscriber := time.Now(), !s.isRetaining || delivery.OneShot || delivery.Superseded
+	if needsSubscriber {
+		s.waitForReaders()
+	}
 	if delivery.OneShot { // It is not sent twice, so it must not enter a dead connection.
 		err := s.broker.sendPing()
 		if err == nil && !s.isRepairDeferred(delivery.Subject) { // After a refusal, the command fails instead of blocking others.
@@ -216,13 +227,18 @@ func (s *session) attemptDelivery(delivery client.Delivery) (client.Acknowledgem
 		}
 	}
 	// The order also fails if the connection broke, since that is how some brokers refuse a message.
-	if failure := s.forwardOrder(delivery, receiveTime); failure != nil {
+	sendTime := time.Now()
+	failure := s.forwardOrder(delivery, receiveTime)
+	if _, hasRead := s.readers.getState(sendTime); failure == nil && needsSubscriber && hasRead {
+		failure = errConcurrentRead
+	}
+	if failure != nil {
 		s.options.Logger.Error("order was not forwarded", "order_id", delivery.ID, "topic", buildTopic(s.options.TopicPrefix, delivery.Subject), "reason", failure)
 		if retainedID, isKnown := s.retainedIDs[buildTopic(s.options.TopicPrefix, delivery.Subject)]; !delivery.OneShot && (retainedID != "" || !isKnown) {
 			s.repairTime, s.revision = time.Time{}, ""
 		}
 		return client.Acknowledgement{ID: delivery.ID, Attempt: delivery.Attempt, Result: client.ResultFailed, Reason: failure.Error(),
-			Retry: true, Undelivered: !errors.Is(failure, errBroker)}, failure
+			Retry: true, Undelivered: !errors.Is(failure, errBroker) && !errors.Is(failure, errConcurrentRead)}, failure
 	}
 	acknowledgement := client.Acknowledgement{ID: delivery.ID}
 	if delivery.OneShot {

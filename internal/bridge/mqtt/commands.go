@@ -48,9 +48,8 @@ func (s *session) reportLostCommands(ctx context.Context, commands []client.Mark
 	}
 	for _, command := range commands {
 		reason := reasonCommandLost
-		if isUndone, err := s.hasRevivedSetpoint(ctx, command.Subject); err != nil {
-			return err
-		} else if isUndone {
+		hasSetpoint := s.retainedIDs[buildTopic(s.options.TopicPrefix, command.Subject)] != "" || s.retainedIDs[s.buildMarkerTopic(command.Subject)] != ""
+		if hasSetpoint && command.Last {
 			reason = reasonCommandUndone
 		} else if command.Applied {
 			continue
@@ -75,13 +74,4 @@ func (s *session) probeMarkers() (isReadable bool, err error) {
 	}
 	ids, err := s.broker.readRetainedIDs(topic)
 	return ids[topic] != "", err
-}
-
-// hasRevivedSetpoint reports whether the broker may hold a setpoint of subject, although a command was its last order.
-func (s *session) hasRevivedSetpoint(ctx context.Context, subject string) (bool, error) {
-	if s.retainedIDs[buildTopic(s.options.TopicPrefix, subject)] == "" && s.retainedIDs[s.buildMarkerTopic(subject)] == "" {
-		return false, nil
-	}
-	status, err := s.consumer.GetSubject(ctx, subject)
-	return status.State == client.SubjectAcknowledged && status.Delivery == nil, err
 }

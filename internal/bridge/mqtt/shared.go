@@ -30,7 +30,7 @@ func (s *session) recheckRepetitions(ctx context.Context) error {
 	repeatedIDs, earlierMarkers := s.repeatedIDs, s.otherMarkers
 	s.repeatedIDs, s.isRechecked, s.revision = nil, true, ""
 	if s.isRetaining {
-		return s.addRetainedIDs(s.options.TopicPrefix, &s.orderSubscriptionRefusal)
+		return s.readRetainedOrders()
 	}
 	err := s.readOtherMarkers()
 	for subject, repeatedID := range repeatedIDs {

@@ -39,9 +39,16 @@ func (l *Log) listMarkedEntries(state *consumerState) (entries []store.Entry) {
 }
 
 func (l *Log) listMarkedCommands(state *consumerState) (commands []client.MarkedCommand) {
+	ordered, lastSequences := *state, map[string]uint64{}
+	ordered.Options.IncludeSuperseded = false
 	for _, entry := range l.listMarkedEntries(state) {
+		if _, exists := lastSequences[entry.Subject]; !exists {
+			last, _ := l.findLastRun(&ordered, entry.Subject, l.config.Assess)
+			lastSequences[entry.Subject] = last.Sequence
+		}
 		commands = append(commands, client.MarkedCommand{
 			ID: entry.ID.String(), Subject: entry.Subject, Marker: state.Markers[entry.Sequence], Applied: state.Applied.contains(entry.Sequence),
+			Last: lastSequences[entry.Subject] == entry.Sequence,
 		})
 	}
 	return commands

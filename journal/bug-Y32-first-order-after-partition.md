@@ -5,14 +5,17 @@
 **Symptom.** Six wired stations got 30 orders, and were then cut off except for an NB-IoT gateway that does not pin them. The next order was missing after 70 s, and they reported `not_current`.
 That showed in 2 of 3 runs, and in 1 of 9 without earlier orders.
 
-**Cause,** by reading and from a simulated trace. The fix of Y25 needs a first delivery by the gateway. Until then no station subscribes, so the gateway offers nothing, and only a checkpoint or a digest reveals the order.
-Why no checkpoint did so on real processes is unknown.
+**Cause.** A slow leaf offered an order only to relays that had subscribed, once any unsubscribed relay had offered it. A relay subscribed only after a first delivery, or with fewer than two offering relays.
+The stations offered orders to each other, so each end waited for the other. N5, T5, K49 and Y25 had each added an exception to that rule.
 
-**Test.** `TestFirstOrderAfterAPartitionCrossesASlowGateway` is the expected failure. Its stations ignore checkpoints, so it shows the missing offer and not the whole case.
-It also fails without earlier orders. With checkpoints, over 200 simulated runs met the deadline.
+**Fix.** The rule is gone (`mayUploadTo`). Every leaf offers each live order to every relay that has not offered it, and serves that offer. A subscription only makes that faster. These gaps in this principle were closed with it:
 
-## Why it stays open
+- The wait was about 10 s on NB-IoT and UHF, which left too little time for a lost packet. It is now 2 s from the envelope, plus the period of the relays' offers during a burst.
+- A relay that subscribed during the wait got neither a push nor an offer. The leaf now records per order whom it has told.
+- A gateway whose neighbors are all in the site had no way out, and a relay could give up an order for good: see [Y35](bug-Y35-site-orders-stay-at-gateway.md).
 
-No fix has been attempted, and nothing shows that none exists. It was found too late for an independent test of a fix.
+**Test.** `TestFirstOrderAfterAPartitionCrossesASlowGateway` failed in 5 of its 6 cases without the fix. Its peers ignore checkpoints, since a real site reaches no witness.
 
-With the stations pinned at the gateway, 20 orders met the deadline in one simulated run.
+**Cost.** A slow leaf offers orders to relays whose offers were lost, and to droppers. In `slow-burst` at scale 0.15, NB-IoT and UHF peers sent 11 to 18% more bytes and received up to 2% more (simulated, 4 seeds).
+They missed 17 deadlines of large orders, against 14.
+A hostile relay can now fetch a live order from a slow leaf without subscribing. It could always subscribe.

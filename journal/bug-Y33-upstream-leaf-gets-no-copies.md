@@ -4,15 +4,12 @@
 
 **Symptom.** In the site of Y25 with 4G stations and no loss, the fourth or fifth order was missing after 70 s. With wired stations, all ten met the deadline.
 
-**Cause,** by reading. `choosePushers` appends the upstream leaf after the relays, and `updateSubscriptions` divides the planned copies in that order.
-A 4G station without loss plans 4 copies for 4 relays, so the leaf gets 0, which is no subscription.
+**Cause.** `choosePushers` appends the upstream leaf after the relays, and `updateSubscriptions` divided the planned copies in that order.
+A 4G station without loss plans 4 copies for 4 relays, so the leaf got 0, which is no subscription.
 
-**Test.** `TestSiteWithoutPacketLossSubscribesToItsSlowGateway` is the expected failure, with wired stations as its control. On 8 seeds, the tenth or eleventh order was late, and later ones took up to 4 minutes.
+**Fix.** Each chosen pusher gets at least one copy. A relay also subscribes to every upstream leaf, not only the best, since it may lie between two gateways.
+With the fix of [Y32](bug-Y32-first-order-after-partition.md), a missing subscription costs seconds instead of minutes.
 
-## Why it stays open
+**Test.** `TestSiteWithoutPacketLossSubscribesToItsSlowGateway` demands the latency of a push from the second order on. On real processes, the tester's ten orders took 13 s and then at most 2.5 s.
 
-No fix has been attempted, and nothing shows that none exists. It was found too late for an independent test of a fix.
-
-An untried idea: give an upstream leaf at least one copy. That could make [Y34](bug-Y34-publishing-leaf-keeps-uploading.md) more frequent.
-
-With the stations pinned at the gateway, 20 orders met the deadline in one simulated run.
+**Cost.** One more pushed envelope for each order and upstream leaf.

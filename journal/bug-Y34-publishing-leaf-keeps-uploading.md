@@ -4,13 +4,12 @@
 
 **Symptom.** A metered NB-IoT leaf published orders. For the next 20 orders from elsewhere, it sent 22 to 23 kB instead of 6 to 8 kB. That showed in 2 of 5 runs.
 
-**Cause,** by reading. `reportFirstDelivery` takes a requested order that is at least 2 s old as evidence that the leaf is upstream. On a slow link, the leaf's own orders can be that old.
-The relay then stays subscribed for 64 orders.
+**Cause.** `reportFirstDelivery` took a requested order that is at least 2 s old as evidence that the leaf is upstream. On a slow link, the leaf's own orders can be that old.
+The relay then stayed subscribed for 64 orders.
 
-**Test.** `TestSlowLeafUploadsNoMoreAfterItsOwnPublications` is the expected failure. It shows on 2 of its 8 seeds, and on none with the fix of Y25 reverted.
+**Fix.** Only the leaf knows whose order it was. The relay reports each delivery that it counts, and the leaf answers a report of its own order with the new message `0x37`, which withdraws it.
+Earlier releases ignore the message, so both ends need the fix.
 
-## Why it stays open
+**Test.** `TestSlowLeafUploadsNoMoreAfterItsOwnPublications`, which fails without the fix. On real processes, the leaf sent 6.3 kB before its publications and 6.7 kB after (one run).
 
-No fix has been attempted, and nothing shows that none exists. It was found too late for an independent test of a fix.
-
-The fix of Y25 was kept, because Y25 was worse: a whole site got its orders minutes late. Y34 costs under 1 kB for each order of 600 bytes, and was not seen to make one late.
+**Cost.** Two short messages for each such publication, and a subscription that lasts about a round trip.

@@ -5,12 +5,14 @@
 **Symptom.** A station published 5 to 70 small orders, 50 a minute. The NB-IoT gateway had each within 10 s, and the wired fleet was late in 6 of 6 runs. Of 70 orders, 67 were missing 70 s after the last.
 At 242c3a4, 1 of 70 was missing in a single run, so the fix of Y25 may have made it worse.
 
-**Probable cause,** by reading. The wired relays offer orders to each other, so none subscribes to the gateway. A slow leaf offers and serves little to a relay that has not subscribed.
+**Cause.** That of [Y32](bug-Y32-first-order-after-partition.md): the stations had offered the order, so the gateway offered it to no unsubscribed relay. Two more causes showed after that fix:
 
-**Test.** `TestBurstFromASiteCrossesASlowGateway` is the expected failure. Its relays ignore checkpoints, so it does not show the whole case.
-It shows on 3 of its 6 seeds, and on 4 with the fix of Y25 reverted. With checkpoints, those seeds had every order 30 s after the last.
-So they had when the gateway pinned the relays; that was not run on real processes.
+- In a site of 14 stations, the gateway replaced its last neighbor outside, which had offered nothing during the burst. Only its standby links led out, and no order of 70 took them (real processes).
+- While the gateway's uplink was full, the relays gave up an offered order, and nothing offered it again (1 of 24 simulated bursts on UHF).
 
-## Why it stays open
+**Fix.** That of Y32. A leaf also offers an order on its standby links if no witness has named it, and a relay that gives up a leaf's offer reconciles with that leaf.
 
-No fix has been attempted, and nothing shows that none exists. It was found too late for an independent test of a fix.
+**Tests.** `TestBurstsCrossASlowGatewayInBothDirections`, `TestOrderFromASiteCrossesAStandbyLink` and `TestRelayFetchesAnAbandonedOrderFromItsGateway`; each fails without its part of the fix.
+On real processes, 70 orders took at most 13.8 s out of a site behind NB-IoT, and 8.4 s behind UHF (one run each). [Y41](bug-Y41-burst-through-uhf-gateway-is-late.md) remains.
+
+**Cost.** An offer to two witnesses when their notices are lost or late, and a digest for each abandoned offer, at most one in 2 s on a link.

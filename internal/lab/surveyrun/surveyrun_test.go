@@ -1,14 +1,11 @@
 package surveyrun
 
 import (
-	"fmt"
-	"slices"
 	"testing"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
 	"marrowbasin.example/quorumcast/internal/lab/simulator"
-	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 )
 
 // TestSurveyNamesExactlyTheCutOffStations uses basin-flood's fleet, scaled down and with one order.
@@ -34,11 +31,6 @@ func TestSurveyNamesExactlyTheCutOffStations(t *testing.T) {
 	report, err := run.Survey(t.Context())
 	if err != nil {
 		t.Fatal(err)
-	}
-	// The known bug shows in the short form. It covers two leaves that forward, each for under 30 kB.
-	if sizes := report.ForwardingLeafBytes; testing.Short() && len(sizes) > 0 && len(sizes) <= 2 && slices.Max(sizes) < 30_000 {
-		knownbug.AllowFailure(t, "N26", fmt.Errorf("leaves forwarded the survey for %v bytes", sizes))
-		report.LeavesAboveLimitCount -= len(sizes)
 	}
 	if err := report.Check(); err != nil || report.InvalidReceiptCount == 0 {
 		t.Errorf("error %v, expected none, and invalid receipts that were refused: %+v", err, report)

@@ -46,6 +46,8 @@ type discovery struct {
 	missingAnswerCount int
 	hasJoined          bool // the address book holds the sample of a bootstrap peer
 	hasSampleFailed    bool // see recordSampleOutcome
+	// answeredAt is the time of the last answer of a bootstrap peer, or 0.
+	answeredAt time.Duration
 
 	population                int // the largest that a bootstrap peer has reported
 	requeryAt, requeryDelay   time.Duration

@@ -152,6 +152,9 @@ func (o *Overlay) handleAnswer(now time.Duration, state *linkState, body []byte)
 	if isTrusted && reply.population >= maxDescriptorCount {
 		o.retireProvisionalLinks()
 	}
+	if index >= 0 {
+		o.retireLeafLinks(now, state)
+	}
 	o.wakeAt(now)
 	return nil
 }
@@ -178,7 +181,7 @@ func countStratum(descriptors []descriptor, s stratum) (count int) {
 func (o *Overlay) completeContact(now time.Duration, c *contact, reply *answer) (isTrusted bool) {
 	d := &o.discovery
 	c.isAnswered, c.candidate.failureCount = true, 0
-	c.needsLeaves = reply.needsLeaves
+	c.needsLeaves, d.answeredAt = reply.needsLeaves, now
 	if !d.hasJoined {
 		d.requeryAt, d.requeryDelay = wire.Never, 0
 	}

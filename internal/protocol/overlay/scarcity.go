@@ -1,6 +1,11 @@
 package overlay
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+)
 
 const (
 	// scarcityFactor multiplies the inbound limit for applicants that lack links, at a peer that finds few relays.
@@ -48,13 +53,19 @@ func (o *Overlay) needsLeaves(now time.Duration, counts stratumCounts) bool {
 
 // retireLeafLinks lets relays replace the links to leaves that have offered nothing, once relays fill most slots.
 // Relays may have been full only for the first seconds of a network, and such a link makes both leaves forward surveys.
-func (o *Overlay) retireLeafLinks() {
+// The last slots may stay empty for long, so a leaf closes such a link other than kept at once, if a bootstrap peer has
+// answered since it opened. Otherwise it may be the only path between these relays and the fleet.
+func (o *Overlay) retireLeafLinks(now time.Duration, kept *linkState) {
 	if o.hasFewRelays() || o.isUrgent() {
 		return
 	}
-	for _, state := range o.chosen {
-		if state.candidate.stratum == stratumLeaf && !o.quality.isUseful(state) {
-			state.isRetiring = true
+	for _, state := range slices.Clone(o.chosen) {
+		if state.candidate.stratum != stratumLeaf || o.quality.isUseful(state) {
+			continue
+		}
+		state.isRetiring = true
+		if state != kept && !o.access.IsRelay && o.discovery.answeredAt > state.link.OpenedAt() {
+			o.closeLink(now, state, link.ReasonEvicted)
 		}
 	}
 }

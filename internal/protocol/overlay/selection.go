@@ -218,7 +218,7 @@ func (o *Overlay) handleWelcome(now time.Duration, state *linkState, body []byte
 		c.rendezvous = rendezvous
 	}
 	o.selection.wasRefused = o.areRelaysFull()
-	o.retireLeafLinks()
+	o.retireLeafLinks(now, state)
 	o.closeSurplus(now, state)
 	o.markStateChanged(now)
 	o.wakeAt(now)

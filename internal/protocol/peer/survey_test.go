@@ -118,23 +118,54 @@ func TestLeavesCarryTheReceiptOfARelayAmongDroppers(t *testing.T) {
 func TestLeavesAmongDroppersSpendUnderTwoKilobytes(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(*surveySeedCount) {
-		if err := checkSurveyCostAmongDroppers(t, seed); err != nil {
+		if _, err := checkSurveyCostAmongDroppers(t, seed); err != nil {
 			t.Error(err)
 		}
 	}
 }
 
-// A leaf that was the first to give a relay one of the last two orders forwards the survey.
-func TestLeafThatWasFirstWithAnOrderSpendsUnderTwoKilobytes(t *testing.T) {
+// Regression: a leaf that was a relay's spare source, and was first with an order by chance, forwarded the survey.
+// A relay that lacks an order for seconds is the case of TestLeafBesideARelayThatWasLateSpendsUnderTwoKilobytes.
+func TestLeafThatIsASpareSourceSpendsUnderTwoKilobytes(t *testing.T) {
 	t.Parallel()
+	const seedCount = 16
+	checkedCount := 0
+	for seed := range uint64(seedCount) {
+		if relayDelay, err := checkSurveyCostAmongDroppers(t, 4+seed); relayDelay < 2*time.Second {
+			if checkedCount++; err != nil {
+				t.Error(err)
+			}
+		}
+	}
+	if checkedCount < seedCount*3/4 {
+		t.Errorf("%d of %d seeds had no late relay, expected three quarters", checkedCount, seedCount)
+	}
+}
+
+// One relay is cut off from the others for 5 s, in which a leaf passes it the order.
+func TestLeafBesideARelayThatWasLateSpendsUnderTwoKilobytes(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	f.LossRate = 0
+	operator := f.addOperator(wiredClass)
+	relays := f.addPeers(4, wiredClass, operator)
+	leaf := f.addPeer(meteredClass, relays...)
+	f.settle()
+	f.separatePeers([]*testPeer{operator}, relays[:1])
+	order := f.publishNewOrder(operator)
+	f.Run(5 * time.Second)
+	f.Filter = nil
+	f.addPeer(wiredClass) // It has no link, so the survey runs to its end.
+	requireStored(t, f.runSurvey(operator, order), leaf, relays[0])
 	var violation error
-	for seed := range uint64(16) {
-		violation = errors.Join(violation, checkSurveyCostAmongDroppers(t, 4+seed))
+	if wireBytes := leaf.Status(f.Now()).Surveys.WireBytes; wireBytes >= 2000 {
+		violation = fmt.Errorf("the leaf spent %d bytes, expected under 2000", wireBytes)
 	}
 	knownbug.ExpectFailure(t, "N23", violation)
 }
 
-func checkSurveyCostAmongDroppers(t *testing.T, seed uint64) (violation error) {
+// checkSurveyCostAmongDroppers also returns the longest time that a relay took for one of the orders before the survey.
+func checkSurveyCostAmongDroppers(t *testing.T, seed uint64) (relayDelay time.Duration, violation error) {
 	f := newTestFleet(t, seed)
 	operator := f.addOperator(wiredClass)
 	droppers, honest := f.addPeers(8, wiredClass, operator), f.addPeers(2, wiredClass, operator)
@@ -147,7 +178,12 @@ func checkSurveyCostAmongDroppers(t *testing.T, seed uint64) (violation error) {
 	}
 	var order credentials.Order
 	for range 4 {
-		order = f.broadcastOrder()
+		publishedAt := f.Now()
+		order = f.newOrder(100)
+		operator.Publish(publishedAt, 1, order.File)
+		f.requireDelivery(order, liveDeadline, slices.Concat(droppers, honest)...)
+		relayDelay = max(relayDelay, f.Now()-publishedAt)
+		f.requireDelivery(order, publishedAt+liveDeadline-f.Now(), f.peers...)
 		f.Run(5 * time.Second)
 	}
 	f.addPeer(wiredClass) // It has no link, so the survey runs to its end.
@@ -157,7 +193,7 @@ func checkSurveyCostAmongDroppers(t *testing.T, seed uint64) (violation error) {
 			violation = errors.Join(violation, fmt.Errorf("seed %d: leaf %d spent %d bytes, expected under 2000", seed, p.getSerial(), wireBytes))
 		}
 	}
-	return violation
+	return relayDelay, violation
 }
 
 // The queued messages stand for the responses to a neighbor that keeps requesting old orders.

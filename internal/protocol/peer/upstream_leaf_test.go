@@ -2,28 +2,54 @@ package peer
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
 )
 
-// newConnectedSiteFleet returns 3 relays, an NB-IoT gateway and 6 stations of stationClass, all linked to each other.
-func newConnectedSiteFleet(t *testing.T, seed uint64, stationClass record.LinkClass, lossRate float64) slowPathFleet {
+// newConnectedSiteFleet returns 3 relays, a gateway of gatewayClass and 6 stations of stationClass. The gateway pins nobody,
+// and of the relays only the last is its neighbor.
+func newConnectedSiteFleet(t *testing.T, seed uint64, gatewayClass, stationClass record.LinkClass, lossRate float64) slowPathFleet {
 	f := slowPathFleet{testFleet: newTestFleet(t, seed)}
 	f.hasUniqueSubjects, f.LossRate = true, lossRate
-	f.relays = []*testPeer{f.addOperator(wiredClass)}
-	for range 2 {
-		f.relays = append(f.relays, f.addPeer(wiredClass, f.relays...))
+	f.gateway = f.addPeer(gatewayClass)
+	if gatewayClass == narrowbandClass {
+		f.gateway.host.Delay = 1500 * time.Millisecond
 	}
-	f.gateway = f.addPeer(narrowbandClass, f.relays...)
-	f.gateway.host.Delay = 800 * time.Millisecond
+	f.relays = []*testPeer{f.addOperator(wiredClass)}
+	f.relays = append(f.relays, f.addPeer(wiredClass, f.relays...))
+	f.relays = append(f.relays, f.addPeer(wiredClass, f.peers...))
 	for range 6 {
 		f.stations = append(f.stations, f.addPeer(stationClass, f.peers...))
 	}
-	f.settle()
+	f.Run(3 * time.Minute)
 	return f
+}
+
+// runPartitionedSites calls run 45 s after the gateway has become the only path of a site that has had 30 orders.
+// All peers then ignore checkpoints: a real site reaches no witness, but here each pinned peer is one.
+func runPartitionedSites(t *testing.T, stationClass record.LinkClass, lossRate float64, run func(slowPathFleet)) {
+	t.Parallel()
+	for _, class := range []record.LinkClass{narrowbandClass, uhfClass} {
+		for seed := range uint64(3) {
+			t.Run(fmt.Sprintf("%v kbit, seed %d", class.DownlinkKbit, seed), func(t *testing.T) {
+				f := newConnectedSiteFleet(t, seed, class, stationClass, lossRate)
+				f.publishSpacedOrders(f.relays[0], 30, 200, 1500*time.Millisecond)
+				f.Run(10 * time.Second)
+				f.partitionSite()
+				f.Run(45 * time.Second)
+				for _, p := range f.peers {
+					p.ignoresCheckpoints = true
+				}
+				run(f)
+			})
+		}
+	}
 }
 
 // publishSpacedOrders publishes orderCount orders of payloadSize bytes at publisher, one in each interval.
@@ -34,73 +60,111 @@ func (f *testFleet) publishSpacedOrders(publisher *testPeer, orderCount, payload
 	}
 }
 
-// findLateOrder partitions the site, publishes up to orderCount orders outside it, and describes the first that
-// misses liveDeadline at a station, or returns nil. An order that does not arrive at all fails the test.
-func (f slowPathFleet) findLateOrder(orderCount int) error {
-	f.partitionSite()
-	f.Run(45 * time.Second)
-	for index := range orderCount {
-		order, publishedAt := f.newOrder(200), f.Now()
-		f.publishAt(order, f.relays[0])
-		f.requireDelivery(order, liveDeadline, f.gateway)
-		f.requireDelivery(order, time.Hour, f.stations...)
-		if latency := f.Now() - publishedAt; latency > liveDeadline {
-			return fmt.Errorf("order %d took %v, expected at most %v", index, latency, liveDeadline)
+// measureBurst publishes orderCount orders at the peak rate. It returns the longest times until all of receivers had one,
+// from its publication and from its arrival at the gateway.
+func (f slowPathFleet) measureBurst(publisher *testPeer, orderCount int, receivers []*testPeer) (total, fromGateway time.Duration) {
+	const step, interval, timeout = 100 * time.Millisecond, time.Minute / 50, 5 * time.Minute
+	publishedAt, gatewayAt := map[record.OrderID]time.Duration{}, map[record.OrderID]time.Duration{}
+	for elapsed := time.Duration(0); orderCount > 0 || len(publishedAt) > 0; elapsed += step {
+		if elapsed > timeout {
+			f.t.Fatalf("%d orders have not arrived %v after the start of the burst", len(publishedAt), timeout)
 		}
-		f.Run(3 * time.Second)
+		if orderCount > 0 && elapsed%interval == 0 {
+			publishedAt[f.publishNewOrder(publisher).ID] = elapsed
+			orderCount--
+		}
+		for id, startedAt := range publishedAt {
+			if !f.gateway.orderSet.IsDurable(id) {
+				gatewayAt[id] = elapsed
+			} else if !slices.ContainsFunc(receivers, func(p *testPeer) bool { return !p.orderSet.IsDurable(id) }) {
+				total, fromGateway = max(total, elapsed-startedAt), max(fromGateway, elapsed-gatewayAt[id])
+				delete(publishedAt, id)
+			}
+		}
+		f.Run(step)
 	}
-	return nil
+	return total, fromGateway
 }
 
-// The stations ignore checkpoints, which reveal the order in other simulations but did not on real processes.
 func TestFirstOrderAfterAPartitionCrossesASlowGateway(t *testing.T) {
-	t.Parallel()
-	f := newConnectedSiteFleet(t, 0, wiredClass, 0.2)
-	f.publishSpacedOrders(f.relays[0], 30, 200, 1500*time.Millisecond)
-	f.Run(10 * time.Second)
-	for _, station := range f.stations {
-		station.ignoresCheckpoints = true
-	}
-	knownbug.ExpectFailure(t, "Y32", f.findLateOrder(1))
+	runPartitionedSites(t, wiredClass, 0.2, func(f slowPathFleet) {
+		f.requireDelivery(f.publishNewOrder(f.relays[0]), liveDeadline, f.stations...)
+	})
 }
 
+// Only a subscription gets an order through the gateway in less than its wait for the stations' offers.
 func TestSiteWithoutPacketLossSubscribesToItsSlowGateway(t *testing.T) {
-	t.Parallel()
-	const orderCount = 15
-	if err := newConnectedSiteFleet(t, 0, wiredClass, 0).findLateOrder(orderCount); err != nil {
-		t.Errorf("wired stations: %v", err)
-	}
-	knownbug.ExpectFailure(t, "Y33", newConnectedSiteFleet(t, 0, cellularClass, 0).findLateOrder(orderCount))
+	runPartitionedSites(t, cellularClass, 0, func(f slowPathFleet) {
+		timeout := liveDeadline
+		for range 15 {
+			order := f.publishNewOrder(f.relays[0])
+			f.requireDelivery(order, liveDeadline, f.gateway)
+			f.requireDelivery(order, timeout, f.stations...)
+			f.Run(5 * time.Second)
+			timeout = f.gateway.host.Delay + 1500*time.Millisecond
+		}
+	})
 }
 
-// The relays ignore checkpoints, which reveal the orders in other simulations but came too late on real processes.
-func TestBurstFromASiteCrossesASlowGateway(t *testing.T) {
-	t.Parallel()
-	const inboundCount, outboundCount = 2, 70
-	var violation error
-	for seed := uint64(0); seed < 6 && violation == nil; seed++ {
-		f := newConnectedSiteFleet(t, seed, wiredClass, 0.2)
-		f.restart(f.gateway)
-		for index, relay := range f.relays {
-			f.restart(relay, append(f.relays[:index:index], f.gateway)...)
+func TestBurstsCrossASlowGatewayInBothDirections(t *testing.T) {
+	runPartitionedSites(t, wiredClass, 0.2, func(f slowPathFleet) {
+		_, outbound := f.measureBurst(f.stations[0], 70, f.relays)
+		_, inbound := f.measureBurst(f.relays[0], 70, f.stations)
+		if max(outbound, inbound) > liveDeadline {
+			f.t.Errorf("from the gateway, orders took up to %v outbound and %v inbound, expected at most %v", outbound, inbound, liveDeadline)
 		}
-		f.Run(3 * time.Minute)
+	})
+}
+
+func TestBurstThroughAUHFGatewayWithManyNeighborsMeetsTheDeadline(t *testing.T) {
+	t.Parallel()
+	var violation error
+	for seed := uint64(0); seed < 24 && violation == nil; seed++ {
+		f := newConnectedSiteFleet(t, seed, uhfClass, wiredClass, 0.2)
+		for range 4 {
+			f.relays = append(f.relays, f.addPeer(wiredClass, f.peers...))
+		}
+		f.settle()
+		f.publishSpacedOrders(f.relays[0], 12, 200, 1500*time.Millisecond)
 		f.partitionSite()
 		f.Run(45 * time.Second)
-		f.publishSpacedOrders(f.relays[0], inboundCount, 200, 15*time.Second)
-		for _, relay := range f.relays {
-			relay.ignoresCheckpoints = true
-		}
-		f.publishSpacedOrders(f.stations[0], outboundCount, 100, 1200*time.Millisecond)
-		f.Run(liveDeadline)
-		if storedCount := len(f.gateway.stored); storedCount != inboundCount+outboundCount {
-			t.Fatalf("seed %d: the gateway has %d orders, expected %d", seed, storedCount, inboundCount+outboundCount)
-		}
-		if missingCount := len(f.gateway.stored) - len(f.relays[0].stored); missingCount > 0 {
-			violation = fmt.Errorf("seed %d: a relay lacks %d orders %v after the last publication", seed, missingCount, liveDeadline)
+		if latency, _ := f.measureBurst(f.stations[0], 70, f.relays); latency > liveDeadline {
+			violation = fmt.Errorf("seed %d: an order took %v, expected at most %v", seed, latency, liveDeadline)
 		}
 	}
-	knownbug.ExpectFailure(t, "Y35", violation)
+	knownbug.ExpectFailure(t, "Y41", violation)
+}
+
+// The gateway's responses are lost until the relay has given up the order.
+func TestRelayFetchesAnAbandonedOrderFromItsGateway(t *testing.T) {
+	runPartitionedSites(t, wiredClass, 0, func(f slowPathFleet) {
+		f.gateway.filterOutgoing = func(_ *link.Link, message *link.Message) bool { return message.Kind != transfer.KindEnvelope }
+		order := f.publishNewOrder(f.stations[0])
+		isClaimed := func() bool { return f.relays[2].transfer.IsClaimed(order.ID.Prefix()) }
+		if !f.RunUntil(liveDeadline, isClaimed) || !f.RunUntil(10*time.Minute, func() bool { return !isClaimed() }) {
+			f.t.Fatal("the relay got no offer of the order, or never gave it up")
+		}
+		f.gateway.filterOutgoing = nil
+		f.requireDelivery(order, liveDeadline, f.relays...)
+	})
+}
+
+// The gateway's neighbors are all in the site, so its standby links are the only path out.
+func TestOrderFromASiteCrossesAStandbyLink(t *testing.T) {
+	t.Parallel()
+	runSlowSurrounded(t, func(_ *testing.T, f *surroundedFleet) {
+		f.hasUniqueSubjects = true
+		f.separatePeers(f.witnesses, f.relays)
+		f.Run(45 * time.Second)
+		for range 5 {
+			order := f.publishNewOrder(f.relays[0])
+			if !f.RunUntil(liveDeadline, func() bool {
+				return slices.ContainsFunc(f.witnesses, func(w *testPeer) bool { return w.orderSet.IsDurable(order.ID) })
+			}) {
+				f.t.Fatalf("no witness has order %s after %v", order.ID, liveDeadline)
+			}
+		}
+	})
 }
 
 func TestSlowLeafUploadsNoMoreAfterItsOwnPublications(t *testing.T) {
@@ -128,5 +192,7 @@ func TestSlowLeafUploadsNoMoreAfterItsOwnPublications(t *testing.T) {
 			violation = fmt.Errorf("seed %d: the leaf sent %d bytes for 20 orders, expected at most 1.5 times %d", seed, sentBytes, baselineBytes)
 		}
 	}
-	knownbug.ExpectFailure(t, "Y34", violation)
+	if violation != nil {
+		t.Error(violation)
+	}
 }

@@ -53,6 +53,10 @@ func (s *Surveyor) sendHints(survey *leafSurvey) {
 	})
 	message := link.Message{Kind: KindHint, Body: encodeNonce(survey.nonce), Unacknowledged: true}
 	for _, index := range s.config.Random.Perm(len(relays))[:min(len(relays), maxHintCount)] {
+		message.Copies = maxHintCount/min(len(relays), maxHintCount) - 1 // Fewer relays share the same number of packets.
+		for message.Copies > 0 && survey.wireBytes+len(relays)*computeSentSize(relays[index], message) > maxCarrierBytes {
+			message.Copies--
+		}
 		if size := computeSentSize(relays[index], message); survey.wireBytes+size <= maxCarrierBytes {
 			survey.wireBytes, survey.hintedSerials = survey.wireBytes+size, append(survey.hintedSerials, relays[index].Certificate().Serial)
 			s.sendMessage(relays[index], message)

@@ -178,6 +178,9 @@ func (t *Transfer) dropItem(now time.Duration, it *item) {
 		t.config.Observer.HandleListingDropped(now, nil, *it.listing)
 	}
 	for _, h := range it.holders {
+		if h.claim == claimOffer && it.listing == nil {
+			t.handleAbandonedOffer(now, h.neighbor)
+		}
 		if h.claim == claimNone || it.listing == nil || it.order != nil && h.isPartial {
 			continue
 		}

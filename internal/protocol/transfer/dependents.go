@@ -12,6 +12,8 @@ import (
 const (
 	// minOfferWait is the least time that relays have to offer a leaf an order which it has from another relay.
 	minOfferWait = 2 * time.Second
+	// Above maxTrialAttemptTime, a late offer and a request are too slow a test of whether a subscribed relay needs a leaf.
+	maxTrialAttemptTime = liveDeadline / 6
 	// batchServiceTime is how long a relay is served in full after a batch has overflowed recentOrders.
 	batchServiceTime = 2 * liveDeadline
 	// dependenceOrderCount is the number of orders for which a bit of dependence.neededOrders counts.
@@ -33,16 +35,18 @@ func (t *Transfer) isPinned(n *neighbor) bool {
 	return t.config.IsPinned != nil && t.config.IsPinned(n.link)
 }
 
-// mayUploadTo reports whether this leaf serves the relay n merely because n seems to need it. On a slow link, most relays
-// seem to, since their offers are late or lost, so n must have subscribed.
-func (t *Transfer) mayUploadTo(n *neighbor) bool {
-	return !t.getAccess().IsSlow() || t.isPinned(n) || n.link.IsLocal() || t.IsDependent(n.link)
-}
-
 // IsDependent reports whether the relay on l has subscribed to this leaf for lack of other sources, and is served in full.
 func (t *Transfer) IsDependent(l *link.Link) bool {
 	n := t.byLink.Get(l)
 	return n != nil && n.subscription.CopyCount > 0
+}
+
+// isImmediateReceiver reports whether this leaf passes other relays' orders to the relay n without waiting for its offers.
+// Relays also subscribe to a leaf as a spare source. A push to such a relay costs bytes, and if it arrives first,
+// it is false evidence for MayBeOnlyPath.
+func (t *Transfer) isImmediateReceiver(n *neighbor) bool {
+	isTrialTooLong := t.getAccess().IsSlow() || t.GetAttemptTime() > maxTrialAttemptTime
+	return t.IsDependent(n.link) && (n.neededOrders != 0 || n.link.IsLocal() || isTrialTooLong)
 }
 
 // IsExemptFromRation reports whether this leaf serves the relay on l in full, whatever its other relays hold.
@@ -53,10 +57,17 @@ func (t *Transfer) IsExemptFromRation(now time.Duration, l *link.Link) bool {
 
 // MayBeOnlyPath reports whether the relay on l seems to get orders through this leaf. Until an order arrives after l has opened,
 // that is assumed of a relay that is pinned or on the LAN, and unless this leaf is slow, of one that is subscribed.
+// A slow leaf also requires a subscription of any other relay.
 func (t *Transfer) MayBeOnlyPath(l *link.Link) bool {
 	n := t.byLink.Get(l)
-	return n != nil && t.mayUploadTo(n) && (n.neededOrders&(1<<dependenceOrderCount-1) != 0 ||
-		!n.hasSeenForeignOrder && (t.IsDependent(l) && !t.getAccess().IsSlow() || l.IsLocal() || t.isPinned(n)))
+	if n == nil {
+		return false
+	}
+	isConfigured, isNeeded := l.IsLocal() || t.isPinned(n), n.neededOrders&(1<<dependenceOrderCount-1) != 0
+	if !isConfigured && t.getAccess().IsSlow() {
+		return isNeeded && t.IsDependent(l)
+	}
+	return isNeeded || !n.hasSeenForeignOrder && (isConfigured || t.IsDependent(l))
 }
 
 // recordDependence follows the admission of j.
@@ -69,18 +80,30 @@ func (t *Transfer) recordDependence(j *job) {
 
 // reportFirstDelivery follows the first copy of an envelope, which n has sent. A subscription does not tell a leaf
 // whether it is the only source of this relay or a spare one.
-func (t *Transfer) reportFirstDelivery(now time.Duration, n *neighbor, prefix uint64, isRequested bool) {
-	if !t.getAccess().IsRelay || n.link.GetRemoteAccess().IsRelay {
+func (t *Transfer) reportFirstDelivery(now time.Duration, n *neighbor, it *item, isRequested bool) {
+	if !t.getAccess().IsRelay || n.link.GetRemoteAccess().IsRelay || it.isOfferedByAnsweringRelay() {
 		return
 	}
 	// A leaf's own new order is no evidence, and a subscription would take the uplink that its next one needs.
-	isEvidence := n.mayPush(now) || isRequested && t.recent.getAge(now, prefix) >= minOfferWait
-	if index := t.recent.findIndex(prefix); index >= 0 && isEvidence {
+	// The age excludes most of those, and the leaf names the others with KindOwnOrder.
+	isEvidence := n.mayPush(now) || isRequested && t.recent.getAge(now, it.prefix) >= minOfferWait
+	if index := t.recent.findIndex(it.prefix); index >= 0 && isEvidence {
 		n.firstDeliveries |= 1 << index
+		n.sendPrefix(KindFirstDelivery, it.prefix)
 	}
-	if n.subscribedCopies > 0 {
-		n.link.Cancel(KindFirstDelivery, 0)
-		n.link.Send(link.Message{Kind: KindFirstDelivery, Priority: link.PriorityBody, Body: Offer{Prefix: prefix}.Encode()})
+}
+
+// isOfferedByAnsweringRelay reports whether a relay that serves its offers has offered it, so that no leaf was needed.
+func (it *item) isOfferedByAnsweringRelay() bool {
+	return slices.ContainsFunc(it.holders, func(h holder) bool {
+		return h.claim == claimOffer && h.failureCount == 0 && h.neighbor.link.GetRemoteAccess().IsRelay && h.neighbor.isAnswering()
+	})
+}
+
+// sendPrefix sends a reliable message of the given kind that names an order, unless the same one is pending.
+func (n *neighbor) sendPrefix(kind wire.Kind, prefix uint64) {
+	if !n.link.IsPending(kind, prefix) {
+		n.link.Send(link.Message{Kind: kind, Priority: link.PriorityBody, Body: Offer{Prefix: prefix}.Encode(), Key: prefix})
 	}
 }
 
@@ -92,8 +115,21 @@ func (n *neighbor) isUpstreamLeaf() bool {
 
 func (t *Transfer) handleFirstDelivery(n *neighbor, body []byte) error {
 	offer, err := DecodeOffer(body)
-	if index := t.recent.findIndex(offer.Prefix); err == nil && index >= 0 && !t.recent.orders[index].isOwn {
+	switch index := t.recent.findIndex(offer.Prefix); {
+	case err != nil || index < 0:
+	case t.recent.orders[index].isOwn:
+		n.sendPrefix(KindOwnOrder, offer.Prefix)
+	default:
 		n.neededOrders |= 1
+	}
+	return err
+}
+
+func (t *Transfer) handleOwnOrder(now time.Duration, n *neighbor, body []byte) error {
+	offer, err := DecodeOffer(body)
+	if index := t.recent.findIndex(offer.Prefix); err == nil && index >= 0 && n.firstDeliveries>>index&1 == 1 {
+		n.firstDeliveries &^= 1 << index
+		t.scheduleReview(now)
 	}
 	return err
 }
@@ -121,12 +157,25 @@ func (t *Transfer) computeOfferWait() time.Duration {
 	return max(minOfferWait, t.GetAttemptTime()+ComputeOfferPeriod(t.getAccess().Downlink))
 }
 
-// awaitOffers follows the arrival at a leaf of a live order that a relay has sent.
-func (t *Transfer) awaitOffers(now time.Duration, prefix uint64) {
+// computeOrderOfferWait returns how long after the envelope of the recent order at index the relays' offers may arrive.
+// It does not cover a lost offer, whose retransmission would take a third of liveDeadline on a slow link.
+func (t *Transfer) computeOrderOfferWait(index int) time.Duration {
+	wait, orders := minOfferWait+t.config.Endpoint.GetDownlinkQueueDelay(), t.recent.orders[index:]
+	if len(orders) > 1 && orders[0].verifiedAt <= orders[1].verifiedAt+2*maxOfferPeriod { // See sendOffer.
+		wait += ComputeOfferPeriod(t.getAccess().Downlink)
+	}
+	return wait
+}
+
+// awaitOffers follows the arrival at a leaf of a live order that a relay has sent. receivers get it at once.
+func (t *Transfer) awaitOffers(now time.Duration, prefix uint64, receivers []*neighbor) {
 	if index := t.recent.findIndex(prefix); index >= 0 {
+		for _, n := range receivers {
+			n.immediateOffers |= 1 << index
+		}
 		order := &t.recent.orders[index]
 		order.awaitsOffers = true
-		order.offersDueAt = now + t.computeOfferWait()
+		order.offersDueAt = order.verifiedAt + t.computeOrderOfferWait(index)
 		t.offersDueAt = min(t.offersDueAt, order.offersDueAt)
 		return
 	}
@@ -156,7 +205,15 @@ func (t *Transfer) serveBatch(now time.Duration, n *neighbor) {
 
 // handleDroppedOffer makes a leaf reconcile with n, since its next periodic digest on that link may be minutes away.
 func (t *Transfer) handleDroppedOffer(now time.Duration, n *neighbor) {
-	if !t.getAccess().IsRelay && t.mayUploadTo(n) && !n.hasFalseOffers(now) {
+	if !t.getAccess().IsRelay && !n.hasFalseOffers(now) {
+		t.scheduleComparison(now, n)
+	}
+}
+
+// handleAbandonedOffer makes a relay reconcile with a leaf that has not served its offer. The leaf's uplink may have been
+// full, and no other neighbor may ever get the order.
+func (t *Transfer) handleAbandonedOffer(now time.Duration, n *neighbor) {
+	if t.getAccess().IsRelay && !n.link.GetRemoteAccess().IsRelay {
 		t.scheduleComparison(now, n)
 	}
 }
@@ -178,7 +235,7 @@ func (t *Transfer) offerToSilentRelays(now time.Duration) {
 			t.offersDueAt = min(t.offersDueAt, order.offersDueAt)
 		default:
 			order.awaitsOffers = false
-			t.sendLateOffers(now, order.prefix, 1<<index)
+			t.sendLateOffers(now, order, 1<<index)
 		}
 	}
 	for _, n := range t.neighbors {
@@ -193,24 +250,41 @@ func (t *Transfer) offerToSilentRelays(now time.Duration) {
 	}
 }
 
-// listSilentRelays returns the relays that have not offered an order, and that this leaf may pass it to.
-// orderBit is the bit of the order in source.offerHistory.
+// listSilentRelays returns the relays that have not offered an order. Offers of other relays say nothing about them,
+// since this leaf may be the only path between the two. orderBit is the bit of the order in source.offerHistory.
 func (t *Transfer) listSilentRelays(orderBit uint64) []*neighbor {
-	hasReachedFleet := slices.ContainsFunc(t.neighbors, func(n *neighbor) bool {
-		return n.offerHistory&orderBit != 0 && n.link.GetRemoteAccess().IsRelay && n.subscription.CopyCount == 0
-	})
 	return slices.DeleteFunc(t.listReceivers(true), func(n *neighbor) bool {
-		return n.offerHistory&orderBit != 0 || !n.link.GetRemoteAccess().IsRelay || hasReachedFleet && !t.mayUploadTo(n)
+		return n.offerHistory&orderBit != 0 || !n.link.GetRemoteAccess().IsRelay
 	})
 }
 
 // sendLateOffers includes unresponsive links, which retransmit the offer when an outage ends.
-func (t *Transfer) sendLateOffers(now time.Duration, prefix, orderBit uint64) {
-	receivers := t.listReceivers(false)
-	for _, n := range t.listSilentRelays(orderBit) {
-		if !slices.Contains(receivers, n) {
-			n.lateOffers |= orderBit
-			t.sendOffer(now, n, t.buildOffer(now, prefix))
+// It also includes the standby links if no witness has named the order, since all neighbors may be on the publisher's side.
+func (t *Transfer) sendLateOffers(now time.Duration, order *recentOrder, orderBit uint64) {
+	silentRelays := t.listSilentRelays(orderBit)
+	for _, n := range t.neighbors {
+		if slices.Contains(silentRelays, n) || !order.isNamed && !n.isSubscribable && t.config.Witnesses.IsWorkingStandby(n.link) {
+			t.sendLateOffer(now, n, order.prefix, orderBit)
+		}
+	}
+}
+
+// sendLateOffer does nothing if either end has offered the order to the other.
+func (t *Transfer) sendLateOffer(now time.Duration, n *neighbor, prefix, orderBit uint64) {
+	if (n.offerHistory|n.immediateOffers|n.lateOffers)&orderBit == 0 {
+		n.lateOffers |= orderBit
+		t.sendOffer(now, n, t.buildOffer(now, prefix))
+	}
+}
+
+// offerAwaitedOrders ends the wait for the offers of n, if it has become an immediate receiver.
+func (t *Transfer) offerAwaitedOrders(now time.Duration, n *neighbor) {
+	if !n.link.GetRemoteAccess().IsRelay || !t.isImmediateReceiver(n) {
+		return
+	}
+	for index, order := range slices.Backward(t.recent.orders) {
+		if order.awaitsOffers {
+			t.sendLateOffer(now, n, order.prefix, 1<<index)
 		}
 	}
 }

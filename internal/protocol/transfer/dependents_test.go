@@ -18,7 +18,7 @@ func TestLeafReconcilesWithASilentRelayAfterEvictingLiveOrders(t *testing.T) {
 	for prefix := range uint64(100) {
 		f.addRecentOrder(recentOrder{prefix: prefix, publishedAt: now, verifiedAt: now})
 		f.creditOffer(now, f.byLink.Get(sender), prefix, true)
-		f.awaitOffers(now, prefix)
+		f.awaitOffers(now, prefix, nil)
 	}
 	f.advanceTime(10 * time.Second)
 	if !slices.Equal(receivers, []*link.Link{silent}) {

@@ -118,6 +118,11 @@ func (t *Transfer) pushEntries(now time.Duration, n *neighbor) {
 
 // HandleHolder records that the remote peer of l has the envelope of the order with the given ID prefix.
 func (t *Transfer) HandleHolder(l *link.Link, prefix uint64) {
+	if !t.getAccess().IsRelay && t.config.Witnesses.IsWorkingStandby(l) {
+		if index := t.recent.findIndex(prefix); index >= 0 {
+			t.recent.orders[index].isNamed = true
+		}
+	}
 	if l.GetRemoteAccess().IsRelay {
 		t.entries = slices.DeleteFunc(t.entries, func(e entry) bool { return e.prefix == prefix })
 	}

@@ -18,8 +18,10 @@ const (
 	KindEnvelope                                // EnvelopePart
 	KindPiece                                   // Piece
 	KindChainPart                               // EnvelopePart, with a part of what a ChainStore holds
-	// KindFirstDelivery tells a leaf that a subscribed relay got an order from it first. Its body is an Offer.
+	// KindFirstDelivery tells a leaf that a relay got an order from it first, and so subscribes. Its body is an Offer.
 	KindFirstDelivery
+	// KindOwnOrder answers KindFirstDelivery for an order that was published at the leaf. Its body is an Offer.
+	KindOwnOrder
 )
 
 // Limits of the wire format.

@@ -237,7 +237,8 @@ func (t *Transfer) updateSubscriptions(now time.Duration, ranked []*neighbor) {
 	for _, n := range ranked {
 		copies := 0
 		if index := slices.Index(chosen, n); index >= 0 && !t.ranking.isPushSuspended {
-			copies = min(divideRoundingUp(copyCount-index, len(chosen)), MaxPushCopies)
+			// The leaves come in addition to linkCount relays, which may use up copyCount.
+			copies = min(max(divideRoundingUp(copyCount-index, len(chosen)), 1), MaxPushCopies)
 		}
 		if n.subscribedCopies == copies {
 			continue
@@ -257,7 +258,7 @@ func (t *Transfer) updateSubscriptions(now time.Duration, ranked []*neighbor) {
 
 // choosePushers returns up to linkCount of ranked. A subscription makes a leaf upload, so it is chosen only if
 // there is no relay, or if this peer is a relay to which fewer than two others bring orders, or that needs it to catch up.
-// A leaf that has proved to be upstream of this relay stays.
+// Each leaf that has proved to be upstream of this relay stays.
 func (t *Transfer) choosePushers(now time.Duration, ranked []*neighbor, linkCount int) []*neighbor {
 	var chosen []*neighbor
 	var bestLeaf *neighbor
@@ -279,8 +280,10 @@ func (t *Transfer) choosePushers(now time.Duration, ranked []*neighbor, linkCoun
 	} else if bestLeaf != nil && (len(chosen) == 0 || t.getAccess().IsRelay && offeringCount < 2) {
 		chosen = append(chosen, bestLeaf)
 	}
-	if index := slices.IndexFunc(ranked, (*neighbor).isUpstreamLeaf); index >= 0 && !slices.Contains(chosen, ranked[index]) {
-		chosen = append(chosen, ranked[index])
+	for _, n := range ranked {
+		if n.isUpstreamLeaf() && !slices.Contains(chosen, n) {
+			chosen = append(chosen, n)
+		}
 	}
 	return chosen
 }

@@ -31,6 +31,8 @@ type recentOrder struct {
 	// isBodyUnshared is set for an own order with a body until a relay offers it whole.
 	isBodyUnshared bool
 	upload         upload
+	// isNamed says that a witness is known to hold it.
+	isNamed bool
 	// awaitsOffers is set from Transfer.awaitOffers until offersDueAt.
 	awaitsOffers bool
 	offersDueAt  time.Duration
@@ -119,7 +121,7 @@ func (t *Transfer) addRecentOrder(order recentOrder) {
 	r.orders = slices.Insert(r.orders[:min(len(r.orders), recentOrderCount-1)], 0, order)
 	for _, n := range t.neighbors {
 		n.offerHistory, n.pushDebts, n.lateOffers = n.offerHistory<<1, n.pushDebts<<1, n.lateOffers<<1
-		n.firstDeliveries <<= 1
+		n.firstDeliveries, n.immediateOffers = n.firstDeliveries<<1, n.immediateOffers<<1
 		n.offerSampleCount = min(n.offerSampleCount+1, recentOrderCount)
 		if !order.isOwn {
 			n.neededOrders, n.hasSeenForeignOrder = n.neededOrders<<1, true
@@ -130,7 +132,10 @@ func (t *Transfer) addRecentOrder(order recentOrder) {
 // recordNewOrder notes who has offered the order of it, and who owes a push, after d has brought its envelope.
 func (t *Transfer) recordNewOrder(now time.Duration, it *item, d delivery) {
 	isForwarded := t.getAccess().IsRelay || !d.sender.link.GetRemoteAccess().IsRelay
-	t.addRecentOrder(recentOrder{prefix: it.prefix, publishedAt: it.publishedAt, verifiedAt: now, isForwarded: isForwarded})
+	t.addRecentOrder(recentOrder{
+		prefix: it.prefix, publishedAt: it.publishedAt, verifiedAt: now, isForwarded: isForwarded,
+		isNamed: t.config.Witnesses.IsNamed(it.prefix),
+	})
 	for _, n := range t.neighbors {
 		if n.subscribedCopies > 0 {
 			n.addDuplicateCredit(now)
@@ -146,7 +151,7 @@ func (t *Transfer) recordNewOrder(now time.Duration, it *item, d delivery) {
 		t.chargePushDebts(now, 1)
 	}
 	t.creditOffer(now, d.sender, it.prefix, true)
-	t.reportFirstDelivery(now, d.sender, it.prefix, d.tag != 0)
+	t.reportFirstDelivery(now, d.sender, it, d.tag != 0)
 	for _, h := range it.holders {
 		if h.claim == claimOffer {
 			t.creditOffer(now, h.neighbor, it.prefix, false)

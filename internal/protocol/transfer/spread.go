@@ -34,9 +34,10 @@ type subscriber struct {
 	hasUnacknowledgedOffers bool
 	// pushDebts has a bit like source.offerHistory for each push that it owes.
 	pushDebts uint64
-	// lateOffers has such a bit for each order that sendLateOffers has offered it.
-	lateOffers uint64
-	pushCost   float64 // as of the last review
+	// A leaf sets such a bit in immediateOffers for each order of another relay that it has passed on at its arrival,
+	// and in lateOffers for each that sendLateOffer has offered.
+	immediateOffers, lateOffers uint64
+	pushCost                    float64 // as of the last review
 }
 
 func (t *Transfer) handleSubscription(now time.Duration, n *neighbor, body []byte) error {
@@ -52,6 +53,7 @@ func (t *Transfer) handleSubscription(now time.Duration, n *neighbor, body []byt
 			t.pushOfferedOrders(now, n)
 		}
 		n.subscription = subscription
+		t.offerAwaitedOrders(now, n)
 	}
 	return err
 }
@@ -93,7 +95,7 @@ func (t *Transfer) listReceivers(isForwarded bool) []*neighbor {
 	for _, n := range t.neighbors {
 		switch {
 		case !n.isSubscribable && n.subscription.CopyCount == 0:
-		case isForwarded || !n.link.GetRemoteAccess().IsRelay || t.IsDependent(n.link):
+		case isForwarded || !n.link.GetRemoteAccess().IsRelay || t.isImmediateReceiver(n):
 			receivers = append(receivers, n)
 		}
 	}
@@ -119,7 +121,7 @@ func (t *Transfer) spreadOrder(now time.Duration, it *item, write orderset.Write
 	isForwarded := t.getAccess().IsRelay || t.recent.isForwarded(it.prefix)
 	receivers := t.listReceivers(isForwarded)
 	if !isForwarded && it.isLive {
-		t.awaitOffers(now, it.prefix)
+		t.awaitOffers(now, it.prefix, receivers)
 	}
 	if isPushed {
 		t.server.addLiveOrder(write.Order)

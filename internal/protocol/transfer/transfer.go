@@ -205,6 +205,8 @@ func (t *Transfer) HandleMessage(now time.Duration, l *link.Link, kind wire.Kind
 		return t.handleChainPart(now, n, body)
 	case KindFirstDelivery:
 		return t.handleFirstDelivery(n, body)
+	case KindOwnOrder:
+		return t.handleOwnOrder(now, n, body)
 	case KindPiece:
 		return t.handlePiece(now, n, body)
 	}

@@ -194,6 +194,7 @@ func enrollSheet(output io.Writer, issuer *enrollment.Issuer, options *enrollOpt
 	if inheritingCount > 0 {
 		fmt.Fprintf(output, "Inherited from the roster: the fields that the sheet omits, for %s\n", formatCount(inheritingCount, "device"))
 	}
+	warnOfOtherSettings(output, results)
 	if len(sheet.IgnoredColumns) > 0 {
 		fmt.Fprintf(output, "Ignored columns: %s\n", joinEscaped(sheet.IgnoredColumns))
 	}
@@ -203,6 +204,19 @@ func enrollSheet(output io.Writer, issuer *enrollment.Issuer, options *enrollOpt
 		printSpareWarnings(output, options)
 	}
 	return nil
+}
+
+func warnOfOtherSettings(output io.Writer, results []enrollment.Result) {
+	var names []string
+	for _, result := range results {
+		if result.HasOtherSettings {
+			names = append(names, result.Entry.Name)
+		}
+	}
+	if len(names) > 0 {
+		fmt.Fprintf(output, "WARNING: --bootstrap and --witness-fingerprint do not change an edited or used quorumcast.toml; edit it in the data directory of %s: %s\n",
+			formatCount(len(names), "device"), joinEscaped(names))
+	}
 }
 
 // printRevocationCommands names only the keys that results replaced. The roster's other replaced keys may be revoked, or still in service.

@@ -224,9 +224,11 @@ func suggestAbandoning(err error, options *signOptions) error {
 	return err
 }
 
-// reviewDocuments checks the targets of every order, and shows every document and, for several, an index of them.
+// reviewDocuments checks the targets of every order and each retirement, and shows every document and, for several, an index of them.
 func reviewDocuments(output io.Writer, chain *record.Chain, documents []documentFile, options *signOptions) error {
-	needsRoster := slices.ContainsFunc(documents, func(document documentFile) bool { return document.IsBatch() || hasTargets(document.Files()[0]) })
+	needsRoster := slices.ContainsFunc(documents, func(document documentFile) bool {
+		return document.IsBatch() || hasTargets(document.Files()[0]) || hasRetirements(document.Files()[0])
+	})
 	fleet, err := options.loadRoster(output, chain, options.chainPath, needsRoster)
 	if err != nil {
 		return err
@@ -241,6 +243,11 @@ func reviewDocuments(output io.Writer, chain *record.Chain, documents []document
 		return printDocument(output, chain, documents[index], fleet, options.isFull)
 	}); err != nil {
 		return err
+	}
+	for _, item := range listItems(documents...) {
+		if err := reviewRetirements(output, item, fleet); err != nil {
+			return err
+		}
 	}
 	if len(documents) > 1 {
 		for index, document := range documents {

@@ -35,7 +35,7 @@ type bulkRow struct {
 	key ed25519.PrivateKey
 	// keyDirectory already holds key, from an earlier run. It is empty for a new key.
 	keyDirectory datadir.Directory
-	result       Result
+	result       *Result
 }
 
 // EnrollAll enrolls devices and returns one Result for each. A device
@@ -63,7 +63,7 @@ func (i *Issuer) EnrollAll(devices []*roster.Device, outputDirectory string, may
 		if err != nil {
 			return nil, fmt.Errorf("line %d conflicts with %s: %w", row.device.Line, i.RosterPath, err)
 		}
-		row.result, results[index] = result, result
+		row.result, results[index] = &results[index], result
 	}
 	if err := forEachRow(rows, func(row *bulkRow) error { return i.sign(row.result.Entry) }); err != nil {
 		return nil, err
@@ -156,7 +156,7 @@ func (i *Issuer) stageRow(row *bulkRow, staging string) error {
 	path := filepath.Join(staging, row.getOutputName())
 	switch {
 	case row.key == nil:
-		content, err := i.encodeBundle(row.result, filepath.Join(filepath.Dir(staging), row.getOutputName()), path)
+		content, err := i.encodeBundle(*row.result, filepath.Join(filepath.Dir(staging), row.getOutputName()), path)
 		if err != nil {
 			return err
 		}
@@ -173,19 +173,29 @@ func (i *Issuer) stageRow(row *bulkRow, staging string) error {
 func (i *Issuer) publishRow(row *bulkRow, staging, outputDirectory string) error {
 	stagedPath, finalPath := filepath.Join(staging, row.getOutputName()), filepath.Join(outputDirectory, row.getOutputName())
 	if row.keyDirectory != "" {
-		installed, err := row.keyDirectory.LoadCertificate()
-		if err != nil || !i.isCurrent(installed, row.result.Entry.Certificate) {
-			err = row.keyDirectory.Install(i.buildIdentity(row), i.Bootstrap, i.Witnesses...)
-		}
-		if err != nil || string(row.keyDirectory) == finalPath {
+		if err := i.updateDirectory(row); err != nil || string(row.keyDirectory) == finalPath {
 			return err
 		}
 	}
 	return os.Rename(stagedPath, finalPath)
 }
 
+// updateDirectory gives the data directory of an earlier run the certificate, the chain and the settings of this one.
+func (i *Issuer) updateDirectory(row *bulkRow) error {
+	certificate, certificateErr := row.keyDirectory.LoadCertificate()
+	chain, chainErr := row.keyDirectory.LoadChain()
+	if certificateErr != nil || chainErr != nil || !i.isCurrent(certificate, row.result.Entry.Certificate) || !chain.Contains(i.Chain.Generation(), i.Chain.HeadHash()) {
+		if err := row.keyDirectory.Install(i.buildIdentity(row), i.Bootstrap, i.Witnesses...); err != nil {
+			return err
+		}
+	}
+	isCurrent, err := row.keyDirectory.UpdateUnusedConfig(i.Bootstrap, i.Witnesses...)
+	row.result.HasOtherSettings = !isCurrent
+	return err
+}
+
 func (i *Issuer) buildIdentity(row *bulkRow) datadir.Identity {
-	return i.buildBundle(row.result).BuildIdentity(row.key)
+	return i.buildBundle(*row.result).BuildIdentity(row.key)
 }
 
 // forEachRow calls process on every processor, and stops at the first error.

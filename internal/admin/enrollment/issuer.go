@@ -70,6 +70,8 @@ type Result struct {
 	Change Change
 	// InheritedColumns names the fields that the device took from its earlier roster entry.
 	InheritedColumns []string
+	// HasOtherSettings is true for a data directory whose edited or used configuration lacks Config.Bootstrap or Config.Witnesses.
+	HasOtherSettings bool
 	// isFirstEnrollment is true if the roster had no entry for the station, not even one without a key. Only then
 	// is it certain that no earlier device executed commands there.
 	isFirstEnrollment bool

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	_ "embed"
 	"fmt"
+	"slices"
 
 	"github.com/pelletier/go-toml/v2"
 
+	"marrowbasin.example/quorumcast/internal/osutil/safefile"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -37,4 +39,37 @@ func setTemplateList[T any](content []byte, key string, values []T) ([]byte, err
 		return nil, fmt.Errorf("encode %s: %w", key, err)
 	}
 	return bytes.Replace(content, []byte("# "+key+" = []\n"), line, 1), nil
+}
+
+// UpdateUnusedConfig gives the configuration file the lists that are not empty, unless the file has been edited or the
+// device has run. It reports whether the file has them afterwards.
+func (d Directory) UpdateUnusedConfig(bootstrap []string, witnesses ...record.DeviceFingerprint) (isCurrent bool, err error) {
+	if len(bootstrap)+len(witnesses) == 0 {
+		return true, nil
+	}
+	config, err := d.LoadConfig()
+	if err != nil {
+		return false, err
+	}
+	if len(bootstrap) == 0 {
+		bootstrap = config.Bootstrap
+	}
+	if len(witnesses) == 0 {
+		witnesses = config.WitnessFingerprints
+	}
+	if slices.Equal(bootstrap, config.Bootstrap) && slices.Equal(witnesses, config.WitnessFingerprints) {
+		return true, nil
+	}
+	unedited, err := RenderConfig(config.Bootstrap, config.WitnessFingerprints...)
+	if err != nil {
+		return false, err
+	}
+	if content, err := safefile.Read(d.ConfigPath(), maxConfigSize); err != nil || !bytes.Equal(content, unedited) || !isAbsent(d.StorePath()) {
+		return false, err
+	}
+	updated, err := RenderConfig(bootstrap, witnesses...)
+	if err != nil {
+		return false, err
+	}
+	return true, safefile.Replace(d.ConfigPath(), updated, publicFileMode)
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
-	"marrowbasin.example/quorumcast/internal/node/delivery"
 	"marrowbasin.example/quorumcast/internal/node/store"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
@@ -178,8 +177,8 @@ func TestPrunedSetpointWithoutASourceBlocksNoReader(t *testing.T) {
 	entries := slices.Collect(station.store.Entries(0))
 	setpoint := entries[slices.IndexFunc(entries, func(entry store.Entry) bool { return entry.Subject == "valve" })]
 	requireSuccess(t, station.consumers.Delete(actuatorName))
-	if outcome, reason := station.consumers.FindResult(setpoint.ID, station.assessOrder); reason != delivery.ReasonPruned {
-		t.Errorf("without a consumer: outcome %v, reason %q, expected %q", outcome, reason, delivery.ReasonPruned)
+	if outcome, reason := station.consumers.FindResult(setpoint.ID, station.assessOrder); reason != client.ReasonNoConsumer {
+		t.Errorf("without a consumer: outcome %v, reason %q, expected %q", outcome, reason, client.ReasonNoConsumer)
 	}
 }
 

@@ -86,6 +86,22 @@ func TestExpiryNeedsProofThatTimeHasPassed(t *testing.T) {
 	expectSelected(t, d.log.ReadOrders(0), isExpired, "short", "long")
 }
 
+func TestPrunedOrderToEveryDeviceStaysStoredWithoutConsumer(t *testing.T) {
+	d := newDevice(t)
+	broadcast, command := newOrder("boil", record.Header{Subject: "mode"}), newOrder("siren", record.Header{Subject: "siren", OneShot: true})
+	targeted := newOrder("dose", record.Header{Subject: "dose", TargetGroups: []string{"pumps"}})
+	d.deliverOrders(broadcast, command, targeted)
+	for index := range 66 { // Fills the first segment.
+		d.deliverOrders(newOrder(strings.Repeat("x", record.MaxPayloadSize), record.Header{Subject: fmt.Sprint(index)}))
+	}
+	_, err := d.store.Prune(credentials.Epoch+time.Hour.Milliseconds(), nil)
+	requireSuccess(t, err)
+	d.restart(func() {})
+	d.expectOutcome(broadcast, eligibility.OutcomeStored, client.ReasonNoConsumer)
+	d.expectOutcome(command, eligibility.OutcomeStored, client.ReasonNoConsumer)
+	d.expectOutcome(targeted, eligibility.OutcomeSkipped, ReasonPruned)
+}
+
 func TestPrunedOrderStillSupersedes(t *testing.T) {
 	d := newDevice(t)
 	d.openConsumer("valve", client.ConsumerOptions{Subjects: []string{"intake"}})

@@ -47,11 +47,12 @@ func (c *Consumers) FindResult(id record.OrderID, assess eligibility.Assessor) (
 	rank, reason := rankNoMatch, ReasonNoMatch
 	if len(states) == 0 {
 		bridge := &consumerState{Options: client.ConsumerOptions{OneShotRetry: client.OneShotRetryNever}}
-		if rank, reason = c.log.rankOutcome("", bridge, entry.Sequence, assess); rank == rankPending ||
-			reason == ReasonExpired && len(entry.TargetGroups) == 0 { // An order to every device also reaches those that act on none.
+		if rank, reason = c.log.rankOutcome("", bridge, entry.Sequence, assess); rank == rankHeld && entry.State == store.StatePruned {
+			rank, reason = rankSkipped, ReasonPruned // It is fetched again only for a consumer that exists.
+		}
+		// An order to every device also reaches those that act on none.
+		if rank == rankPending || (reason == ReasonExpired || reason == ReasonPruned) && len(entry.TargetGroups) == 0 {
 			rank, reason = rankAcknowledged, client.ReasonNoConsumer
-		} else if rank == rankHeld && entry.State == store.StatePruned { // It is fetched again only for a consumer that exists.
-			rank, reason = rankSkipped, ReasonPruned
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(states)) {

@@ -15,8 +15,8 @@ That report also replaces the count of unavailable orders as the evidence for a 
 **Wrong guess.** The first version left checkpoints alone. A station and its witness then both omitted the order from their digests, so neither was current, and the station stayed so for over 30 s after its skip.
 Awaited orders now count as held once the witness has reported.
 
-**Tests.** `TestStationBehindACappedGatewayGetsAPrunedSetpointThatAWitnessHolds`, `TestCappedGatewayPassesOnMorePrunedSetpointsThanItsCapAndQuotaHold`, `TestPrunedSetpointIsNotSkippedDuringAnOutageOfACappedGateway`,
-`TestSetpointThatAGatewayAndItsWitnessHavePrunedIsSkippedAfterATimeout` and `TestClientCanHaveAPrunedOrderFetchedOnlyAFewTimesInAnHour`.
+**Tests.** `TestStationBehindACappedGatewayGetsAPrunedSetpointThatAWitnessHolds`, `TestCappedGatewayPassesOnMorePrunedSetpointsThanItsCapHolds`, `TestPrunedSetpointIsNotSkippedDuringAnOutageOfACappedGateway`,
+`TestSetpointThatAGatewayAndItsWitnessHavePrunedIsSkippedAfterATimeout`, `TestCappedGatewayKeepsAFetchedSetpointUntilTheRequestEnds`, `TestOrdersThatAreFetchedForAClientCostItNoQuota` and `TestClientCanHaveAPrunedOrderFetchedOnlyAFewTimesInAnHour`.
 
 **Cost.** Two message kinds, which older peers ignore; behind an older gateway the setpoint is still skipped. The gateway downloads the order again, and may not be `synchronized` meanwhile.
 A hostile neighbor can make a capped peer download each pruned setpoint three times an hour, and can occupy the neighbors' share of the cap. A hostile witness can keep a consumer waiting, with `log_damaged`, for a setpoint that no neighbor has.

@@ -18,7 +18,10 @@
 in batches that fit, and each batch frees its own blocks. `TestNewDiskCapFreesAFullDiskWhoseFirstOrderIsAwaited` and `TestNewDiskCapFreesAFullDiskWhoseOrdersAreMostlyAwaited` inject the same faults.
 Batches of a fixed size failed after an interruption, because other appends had taken the space; they now halve.
 
+**Without holes.** The file is truncated after its last awaited order instead, and the batches move from the end. `TestNewDiskCapFreesAFullDiskWithoutHolesWhoseFirstOrderIsAwaited`, which was the expected failure,
+and `TestNewDiskCapFreesAFullDiskWithoutHolesWhoseOrdersAreMostlyAwaited` inject the same faults.
+
 ## Why it stays open
 
-Failed attempt: both methods are kept, and neither works without holes if the first and the last order are awaited. A truncation frees only the end, so the last order must first move into the middle
-of the file. A crash then leaves records that contradict the index, which the format reads as lost entries. `TestNewDiskCapFreesAFullDiskWithoutHolesWhoseFirstOrderIsAwaited` is the expected failure.
+Failed attempt: all three methods are kept, and none works without holes if the first and the last order are awaited. A truncation frees only the end, so the last order must first move into the middle
+of the file. A crash then leaves records that contradict the index, which the format reads as lost entries. `TestNewDiskCapFreesAFullDiskWithoutHolesWhoseFirstAndLastOrdersAreAwaited` is the expected failure.

@@ -9,6 +9,9 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/peer"
+	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -63,7 +66,7 @@ func TestStationBehindACappedGatewayGetsAPrunedSetpointThatAWitnessHolds(t *test
 	station.requireValveSetpoint("close")
 }
 
-func TestCappedGatewayPassesOnMorePrunedSetpointsThanItsCapAndQuotaHold(t *testing.T) {
+func TestCappedGatewayPassesOnMorePrunedSetpointsThanItsCapHolds(t *testing.T) {
 	t.Parallel()
 	const curveCount = 64
 	_, gateway, station := startCappedGateway(t, curveCount)
@@ -115,4 +118,35 @@ func TestSetpointThatAGatewayAndItsWitnessHavePrunedIsSkippedAfterATimeout(t *te
 	station.waitForStatus("the end of the wait", func(status client.Status) bool {
 		return status.Synchronized && !hasProblem(status, client.ProblemLogDamaged)
 	})
+}
+
+// The test sends the polls of the station, which has no consumer and so never takes the order.
+func TestCappedGatewayKeepsAFetchedSetpointUntilTheRequestEnds(t *testing.T) {
+	t.Parallel()
+	witness, gateway, station := startCappedGateway(t, 0)
+	setpoint, _ := station.store.GetEntry(1)
+	id := setpoint.ID
+	sendRequest := func(body []byte) {
+		station.Call(func(_ time.Duration, core *peer.Peer) {
+			for l := range core.Endpoint().Links() {
+				l.Send(link.Message{Kind: reconcile.KindPrunedRequest, Body: body})
+			}
+		})
+	}
+	storeFillers := func(offset time.Duration, body []byte) {
+		for index := range 24 {
+			sendRequest(body)
+			orderCount := gateway.GetStatus().OrderCount
+			witness.storeLargeSetpoints("map/", offset+time.Duration(index)*time.Second, 1)
+			gateway.waitForStatus("the order", func(status client.Status) bool { return status.OrderCount > orderCount })
+			if body != nil && gateway.isSubjectPruned("valve") {
+				t.Fatalf("the requested setpoint was pruned after %d orders", index+1)
+			}
+		}
+	}
+	sendRequest(id[:8])
+	gateway.waitForStatus("the setpoint", func(client.Status) bool { return !gateway.isSubjectPruned("valve") })
+	storeFillers(time.Minute, id[:8])
+	storeFillers(2*time.Minute, nil)
+	gateway.waitForStatus("the pruning", func(client.Status) bool { return gateway.isSubjectPruned("valve") })
 }

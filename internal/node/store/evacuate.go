@@ -25,7 +25,7 @@ func (s *Store) mayEvacuate(summary segment, kept []metadata) bool {
 		size := fixedHeaderSize + len(kept[index].labels) + int(kept[index].payloadSize)
 		otherSize, largestSize = otherSize-size, max(largestSize, size)
 	}
-	return isDiskFull(s.Status().WriteError) && otherSize >= largestSize+evacuationOverhead && s.canPunchHoles(summary)
+	return isDiskFull(s.Status().WriteError) && otherSize >= largestSize+evacuationOverhead
 }
 
 // listUnusedRanges returns the start and end of each run of whole blocks below dataSize that holds neither the
@@ -45,17 +45,29 @@ func listUnusedRanges(kept []pendingRecord, dataSize int) (ranges [][2]int, size
 	return ranges, size
 }
 
+// computeFreeableSize returns the bytes that freeUnusedBlocks can free. Without holes, those are the ones after kept.
+func computeFreeableSize(kept []pendingRecord, dataSize int, hasHoles bool) int {
+	if !hasHoles {
+		return dataSize - kept[len(kept)-1].endOffset() - blockSize
+	}
+	_, size := listUnusedRanges(kept, dataSize)
+	return size
+}
+
 // evacuateSegment is pruneSegmentExcept without free space. It frees the blocks of the other records, and moves kept in
-// batches that fit into those. It does nothing if they are too few. A crash leaves each of kept readable, and the other
-// entries of the segment at worst damaged.
+// batches that fit into those. It calls compactSegment if they are too few without holes. A crash leaves each
+// of kept readable, and the other entries of the segment at worst damaged.
 func (s *Store) evacuateSegment(segmentIndex int, kept []pendingRecord) ([]Entry, error) {
 	source, isKept, largestSize := s.segments[segmentIndex], map[record.OrderID]bool{}, 0
 	for index := range kept {
 		isKept[kept[index].id], largestSize = true, max(largestSize, kept[index].computeDiskSize())
 	}
-	_, freeSize := listUnusedRanges(kept, source.dataSize)
-	if freeSize < largestSize+evacuationOverhead {
+	hasHoles := s.canPunchHoles(source)
+	freeSize := computeFreeableSize(kept, source.dataSize, hasHoles)
+	if isTooSmall := freeSize < largestSize+evacuationOverhead; isTooSmall && hasHoles {
 		return nil, nil
+	} else if isTooSmall {
+		return s.compactSegment(segmentIndex, kept)
 	}
 	if err := s.sealSegment(source.number); err != nil {
 		return nil, err
@@ -66,20 +78,21 @@ func (s *Store) evacuateSegment(segmentIndex int, kept []pendingRecord) ([]Entry
 	}
 	entries := s.markPruned(&source, slices.DeleteFunc(contents.records, func(header recordHeader) bool { return isKept[header.id] }))
 	for len(kept) > 0 {
-		if err := s.freeUnusedBlocks(source, kept); err != nil {
+		if err := s.freeUnusedBlocks(source, kept, hasHoles); err != nil {
 			return entries, err
 		}
-		count, size := 1, kept[0].computeDiskSize()
-		for ; count < len(kept) && size+kept[count].computeDiskSize() <= freeSize/2; count++ {
-			size += kept[count].computeDiskSize()
+		// The last records move first, so that a truncation frees their blocks.
+		start, size := len(kept)-1, kept[len(kept)-1].computeDiskSize()
+		for ; start > 0 && size+kept[start-1].computeDiskSize() <= freeSize/2; start-- {
+			size += kept[start-1].computeDiskSize()
 		}
-		if _, err := s.appendToSegment(slices.Clone(kept[:count])); isDiskFull(err) && count > 1 {
+		if _, err := s.appendToSegment(slices.Clone(kept[start:])); isDiskFull(err) && start < len(kept)-1 {
 			freeSize = size // Other writes have taken some of the space.
 			continue
 		} else if err != nil {
 			return entries, err
 		}
-		kept = kept[count:]
+		kept = kept[:start]
 	}
 	remaining, err := s.pruneSegment(&s.segments[segmentIndex])
 	return append(entries, remaining...), err
@@ -88,9 +101,12 @@ func (s *Store) evacuateSegment(segmentIndex int, kept []pendingRecord) ([]Entry
 // computeDiskSize includes the record's header in the index.
 func (h *recordHeader) computeDiskSize() int { return 2*h.headerSize() + h.bodySize() }
 
-func (s *Store) freeUnusedBlocks(source segment, kept []pendingRecord) error {
+func (s *Store) freeUnusedBlocks(source segment, kept []pendingRecord, hasHoles bool) error {
 	ranges, _ := listUnusedRanges(kept, source.dataSize)
 	return useFile(s.config.FileSystem, s.buildSegmentPath(source.number, dataExtension), os.O_WRONLY, func(file File) (err error) {
+		if !hasHoles {
+			return cmp.Or(file.Truncate(int64(kept[len(kept)-1].endOffset())), file.Sync())
+		}
 		for _, unused := range ranges {
 			err = cmp.Or(err, file.PunchHole(int64(unused[0]), int64(unused[1]-unused[0])))
 		}

@@ -138,9 +138,21 @@ func requireFreedDisk(t *testing.T, lacksHoles bool, awaitedNumbers ...int) {
 }
 
 func TestNewDiskCapFreesAFullDiskWithoutHolesWhoseFirstOrderIsAwaited(t *testing.T) {
+	requireFreedDisk(t, true, 1)
+}
+
+func TestNewDiskCapFreesAFullDiskWithoutHolesWhoseOrdersAreMostlyAwaited(t *testing.T) {
+	var numbers []int
+	for number := 1; number <= 30; number++ {
+		numbers = append(numbers, number)
+	}
+	requireFreedDisk(t, true, numbers...)
+}
+
+func TestNewDiskCapFreesAFullDiskWithoutHolesWhoseFirstAndLastOrdersAreAwaited(t *testing.T) {
 	m, s := openFullStore(t)
 	m.lacksHoles = true
-	_, err := s.Prune(0, func(id record.OrderID) bool { return id == buildRecord(1).id })
+	_, err := s.Prune(0, func(id record.OrderID) bool { return id == buildRecord(1).id || id == buildRecord(48).id })
 	requireNoError(t, err)
 	_, err = s.Read(1)
 	requireNoError(t, err)

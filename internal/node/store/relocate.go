@@ -40,10 +40,7 @@ func (s *Store) pruneSegmentExcept(segmentIndex int, kept []pendingRecord) ([]En
 		return nil, err
 	}
 	if _, err := s.appendToSegment(slices.Clone(kept)); isDiskFull(err) && len(s.unsyncedTail) == 0 {
-		if s.canPunchHoles(s.segments[segmentIndex]) {
-			return s.evacuateSegment(segmentIndex, kept)
-		}
-		return s.compactSegment(segmentIndex, kept)
+		return s.evacuateSegment(segmentIndex, kept)
 	} else if err != nil {
 		return nil, err
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -38,5 +39,39 @@ func TestRefetchAfterACatchUpFitsTheQuota(t *testing.T) {
 	}
 	if err := refetchAfterCatchUp(t, 10*time.Second); err != nil {
 		t.Errorf("after 10 s: %v", err)
+	}
+}
+
+// The daemon cancels a request that is not reported as transferring for 30 s.
+func TestPrunedOrdersOnASlowLinkAreReportedAsTransferringUntilTheSourceFails(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	f.hasUniqueSubjects = true
+	relay := f.addPeer(wiredClass)
+	orders := f.publishOrders(5, 60000, relay)
+	f.settle()
+	station := f.addPeer(narrowbandClass, relay)
+	f.requireDeliveries(orders, 30*time.Minute, station)
+	isDamaged := map[record.OrderID]bool{}
+	for _, order := range orders {
+		station.orderSet.MarkPruned([]record.OrderID{order.ID})
+		delete(station.stored, order.ID)
+		isDamaged[order.ID] = true
+	}
+	station.SetDamagedOrders(f.Now(), isDamaged)
+	countTransferring := func() (count int) {
+		for _, order := range orders {
+			if station.GetAvailability(f.Now(), order.ID) == reconcile.AvailabilityTransferring {
+				count++
+			}
+		}
+		return count
+	}
+	if f.Run(25 * time.Second); len(station.stored) == len(orders) || countTransferring() != len(orders)-len(station.stored) {
+		t.Fatalf("%d orders are stored and %d transferring, expected the rest of %d to be transferring", len(station.stored), countTransferring(), len(orders))
+	}
+	setOffline(true, relay)
+	if f.Run(2 * time.Minute); countTransferring() > 0 {
+		t.Errorf("%d orders are transferring without a source", countTransferring())
 	}
 }

@@ -41,3 +41,33 @@ func TestClientCanHaveAPrunedOrderFetchedOnlyAFewTimesInAnHour(t *testing.T) {
 		t.Errorf("the request was still refused after %v", downloadPeriod)
 	}
 }
+
+func TestOrdersThatAreFetchedForAClientCostItNoQuota(t *testing.T) {
+	f, orders := newFleet(t, 1), newOrders(40, credentials.Epoch, day/24, 60000)
+	gateway, client := f.addNode(cellular, orders), f.addNode(cellular, orders)
+	gateway.config.OnPrunedRequest = func() {}
+	for _, order := range orders {
+		gateway.orderSet.MarkPruned([]record.OrderID{order.ID})
+		client.orderSet.MarkPruned([]record.OrderID{order.ID})
+	}
+	gateway.dial(f.addNode(cellular, orders))
+	client.dial(gateway)
+	f.Run(10 * time.Second)
+	for _, order := range orders { // The gateway holds one at a time.
+		isDamaged := map[record.OrderID]bool{order.ID: true}
+		client.orderSet.SetDamaged(isDamaged)
+		for second := 0; !client.orderSet.IsStored(order.ID); second++ {
+			if second == 60 {
+				t.Fatalf("order %s did not arrive in a minute, after %d served bytes", order.ID, gateway.getStatus().ServedBytes)
+			}
+			client.PollWitnesses(f.Now(), []*link.Link{client.endpoint.FindLink(gateway.serial)})
+			f.Run(time.Second)
+			for _, request := range gateway.ListPrunedRequests(f.Now(), func(record.OrderID) bool { return false }) {
+				if request.ID == order.ID && !gateway.orderSet.IsStored(order.ID) {
+					gateway.orderSet.SetDamaged(isDamaged)
+				}
+			}
+		}
+		gateway.orderSet.MarkPruned([]record.OrderID{order.ID})
+	}
+}

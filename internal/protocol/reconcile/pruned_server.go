@@ -83,12 +83,17 @@ func (r *Reconciler) servePrunedRequest(now time.Duration, p *partner, prefix ui
 	if !isKnown || r.HasBetterSources(now, p.link) {
 		return availabilityReport{}
 	}
-	request := r.admitPrunedRequest(now, p, &entry)
+	var request *PrunedRequest
+	isFetchable := !entry.OneShot && entry.IssuedAt >= r.orderSet.WindowStart() && r.orderSet.IsDurable(entry.ID)
+	if isFetchable {
+		request = r.admitPrunedRequest(now, p, &entry)
+	}
 	switch {
 	case entry.IsReadable():
 		return availabilityReport{availability: AvailabilityStored}
-	case request == nil || request.isDeclined:
+	case !isFetchable || request != nil && request.isDeclined:
 		return availabilityReport{}
+	case request == nil: // The client must not skip an order because of a limit that ends with downloadPeriod.
 	case entry.Damaged:
 		if report := r.assessAvailability(now, prefix); report.availability != AvailabilityUnknown {
 			return report
@@ -97,14 +102,13 @@ func (r *Reconciler) servePrunedRequest(now time.Duration, p *partner, prefix ui
 	return availabilityReport{availability: AvailabilityPending}
 }
 
-// admitPrunedRequest returns the request of p for entry, or nil if it is refused. A stored order has one too, since
-// it may have been fetched for another client, which then is not the only one that it must be kept for.
+// admitPrunedRequest returns the request of p for entry, or nil if p is over its limit. A stored order has one too,
+// since it may have been fetched for another client, whose request may end first.
 func (r *Reconciler) admitPrunedRequest(now time.Duration, p *partner, entry *orderset.Entry) *PrunedRequest {
 	requests := &p.service.prunedRequests
 	index := slices.IndexFunc(*requests, func(request PrunedRequest) bool { return request.ID == entry.ID })
 	if index < 0 {
-		if entry.OneShot || entry.IssuedAt < r.orderSet.WindowStart() || !r.orderSet.IsDurable(entry.ID) ||
-			!r.downloads.isAllowed(now, downloadKey{p.link.Certificate().Serial, entry.ID.Prefix()}) {
+		if !r.downloads.isAllowed(now, downloadKey{p.link.Certificate().Serial, entry.ID.Prefix()}) {
 			return nil
 		}
 		index, *requests = len(*requests), append(*requests, PrunedRequest{ID: entry.ID, RequestedAt: now})

@@ -37,6 +37,12 @@ func TestClientCanHaveAPrunedOrderFetchedOnlyAFewTimesInAnHour(t *testing.T) {
 			t.Fatalf("request %d: fetched %t, expected a limit of %d", index+1, isFetched, maxRefetchCount)
 		}
 	}
+	client.orderSet.MarkPruned([]record.OrderID{id})
+	client.orderSet.SetDamaged(map[record.OrderID]bool{id: true})
+	client.PollWitnesses(f.Now(), []*link.Link{client.endpoint.FindLink(gateway.serial)})
+	if f.Run(10 * time.Second); client.GetAvailability(f.Now(), id) != AvailabilityPending {
+		t.Errorf("availability %d above the limit, expected AvailabilityPending", client.GetAvailability(f.Now(), id))
+	}
 	if f.Run(downloadPeriod); !requestOrder() {
 		t.Errorf("the request was still refused after %v", downloadPeriod)
 	}

@@ -24,11 +24,14 @@ type Bundle struct {
 	IsFirstEnrollment bool
 	// IsRestoredKey is true if the enrollment undoes a replacement.
 	IsRestoredKey bool
+	// RestorationID is roster.Device.RestorationID. Every reissue repeats it, since no earlier file may have been installed.
+	RestorationID string
 }
 
 // BuildIdentity returns what the device with key installs.
 func (b Bundle) BuildIdentity(key ed25519.PrivateKey) datadir.Identity {
-	return datadir.Identity{DeviceKey: key, Certificate: b.Certificate, Chain: b.Chain, IsNeverRun: b.IsFirstEnrollment, IsRestoredKey: b.IsRestoredKey}
+	return datadir.Identity{DeviceKey: key, Certificate: b.Certificate, Chain: b.Chain, IsNeverRun: b.IsFirstEnrollment, IsRestoredKey: b.IsRestoredKey,
+		RestorationID: b.RestorationID}
 }
 
 type encodedBundle struct {
@@ -38,11 +41,13 @@ type encodedBundle struct {
 	Chain             string                     `json:"chain"`
 	IsFirstEnrollment bool                       `json:"first_enrollment,omitempty"`
 	IsRestoredKey     bool                       `json:"restored_key,omitempty"`
+	RestorationID     string                     `json:"restoration_id,omitempty"`
 }
 
 // Encode returns the enrollment file: JSON with an armored certificate and chain.
 func (b Bundle) Encode() ([]byte, error) {
-	content, err := json.MarshalIndent(encodedBundle{b.Bootstrap, b.Witnesses, string(b.Certificate.Armor()), string(b.Chain.Armor()), b.IsFirstEnrollment, b.IsRestoredKey}, "", "  ")
+	content, err := json.MarshalIndent(encodedBundle{b.Bootstrap, b.Witnesses, string(b.Certificate.Armor()), string(b.Chain.Armor()),
+		b.IsFirstEnrollment, b.IsRestoredKey, b.RestorationID}, "", "  ")
 	return append(content, '\n'), err
 }
 
@@ -67,7 +72,7 @@ func ParseBundle(content []byte) (bundle Bundle, err error) {
 		return Bundle{}, fmt.Errorf("not an enrollment file from 'quorumcast device enroll --out': %w", err)
 	}
 	bundle.Bootstrap, bundle.Witnesses, bundle.IsFirstEnrollment = encoded.Bootstrap, encoded.Witnesses, encoded.IsFirstEnrollment
-	bundle.IsRestoredKey = encoded.IsRestoredKey
+	bundle.IsRestoredKey, bundle.RestorationID = encoded.IsRestoredKey, encoded.RestorationID
 	if bundle.Chain, err = record.ParseChain([]byte(encoded.Chain)); err != nil {
 		return Bundle{}, err
 	}

@@ -13,7 +13,7 @@ func FuzzBundleYieldsOnlyIssuedCertificate(f *testing.F) {
 	issued := network.Enroll(record.Certificate{Name: "pump", Serial: 1}).Certificate
 	foreign := credentials.New(2).Enroll(record.Certificate{Name: "other", Serial: 1}).Certificate
 	for _, certificate := range []*record.Certificate{issued, foreign} {
-		content, err := Bundle{network.Chain, certificate, []string{"192.0.2.1:7450"}, []record.DeviceFingerprint{{1}}, true, false}.Encode()
+		content, err := Bundle{network.Chain, certificate, []string{"192.0.2.1:7450"}, []record.DeviceFingerprint{{1}}, true, false, ""}.Encode()
 		if err != nil {
 			f.Fatal(err)
 		}

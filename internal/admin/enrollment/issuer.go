@@ -9,6 +9,7 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/ed25519"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -187,7 +188,7 @@ func (i *Issuer) enrollOne(device roster.Device, prepare func() error, deliver f
 
 func (i *Issuer) buildBundle(result Result) Bundle {
 	return Bundle{Chain: i.Chain, Certificate: result.Entry.Issued, Bootstrap: i.Bootstrap, Witnesses: i.Witnesses, IsFirstEnrollment: result.isFirstEnrollment,
-		IsRestoredKey: result.isRestoredKey}
+		IsRestoredKey: result.isRestoredKey, RestorationID: result.Entry.RestorationID}
 }
 
 // encodeBundle returns the enrollment file of result. If one of earlierPaths holds the first enrollment of the same key,
@@ -222,7 +223,9 @@ func (i *Issuer) register(device roster.Device) (result Result, err error) {
 	device = roster.Device{Certificate: device.Certificate, SpareColumns: device.SpareColumns, Line: device.Line}
 	if i.MayRestoreKey && existing != nil && slices.Contains(existing.ReplacedKeys, device.DeviceKey) {
 		delete(i.index.namesByReplacedKey, device.DeviceKey)
-		result.isRestoredKey = true
+		result.isRestoredKey, device.RestorationID = true, rand.Text()
+	} else if existing != nil && existing.DeviceKey == device.DeviceKey {
+		device.RestorationID = existing.RestorationID
 	}
 	if err := i.index.checkUnique(&device); err != nil {
 		return Result{}, err

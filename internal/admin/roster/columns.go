@@ -62,6 +62,9 @@ var columns = []column{
 		},
 		format: func(d *Device) string { return formatCertificates(d.ReplacedCertificates) }},
 	{name: "inherited_fields", parse: parseSpareColumns, format: formatSpareColumns},
+	{name: "restoration_id",
+		parse:  func(d *Device, cell string) error { d.RestorationID = strings.Clone(cell); return nil },
+		format: func(d *Device) string { return d.RestorationID }},
 	{name: "request", parse: parseRequest},
 }
 

@@ -39,6 +39,8 @@ type Device struct {
 	ReplacedKeys []record.DeviceKey
 	// ReplacedCertificates are those of ReplacedKeys. Their devices may be in service until the spare is installed.
 	ReplacedCertificates []*record.Certificate
+	// RestorationID is a random identifier of the enrollment that undid a replacement and restored the current key, or "".
+	RestorationID string
 	// SpareColumns names the fields that a spare took from its predecessor, and that nobody has stated since.
 	// It is nil for a station's first device, and for a spare of a release that did not record them.
 	SpareColumns []string

@@ -20,6 +20,9 @@ func (d Directory) ChainPath() string { return d.join("chain") }
 // ConfigPath is the configuration file.
 func (d Directory) ConfigPath() string { return d.join("quorumcast.toml") }
 
+// RestorationIDPath holds the last Identity.RestorationID that was installed, if there was one.
+func (d Directory) RestorationIDPath() string { return d.join("restoration-id") }
+
 // NeverRunPath is an empty file that exists from a first enrollment until the daemon's first start.
 func (d Directory) NeverRunPath() string { return d.join("never-run") }
 

@@ -33,6 +33,8 @@ type Identity struct {
 	IsNeverRun bool
 	// IsRestoredKey tells Install that another device may have acted for this station since this one last ran.
 	IsRestoredKey bool
+	// RestorationID, unless it is "", replaces IsRestoredKey: it has that meaning in a directory that has not installed it yet.
+	RestorationID string
 }
 
 // Validate checks that the certificate is for the device key, and that the chain verifies it.
@@ -158,7 +160,7 @@ func (d Directory) SaveDeviceKey(key ed25519.PrivateKey) error {
 // other has replaced meanwhile. What another device has or has not run says nothing about this one.
 func (d Directory) discardOtherHistory(identity Identity) error {
 	installed, err := d.LoadCertificate()
-	if err == nil && !identity.IsRestoredKey && installed.Serial == identity.Certificate.Serial && installed.DeviceKey == identity.Certificate.DeviceKey {
+	if err == nil && !d.isNewRestoration(identity) && installed.Serial == identity.Certificate.Serial && installed.DeviceKey == identity.Certificate.DeviceKey {
 		return nil
 	}
 	if !identity.IsNeverRun {
@@ -167,6 +169,14 @@ func (d Directory) discardOtherHistory(identity Identity) error {
 		}
 	}
 	return store.EndEpoch(d.StorePath())
+}
+
+func (d Directory) isNewRestoration(identity Identity) bool {
+	if identity.RestorationID == "" {
+		return identity.IsRestoredKey
+	}
+	installed, err := safefile.Read(d.RestorationIDPath(), record.MaxFileSize)
+	return err != nil || string(installed) != identity.RestorationID
 }
 
 // InstallUnsynced is Install for a directory that does not exist yet, without
@@ -193,6 +203,11 @@ func (d Directory) InstallUnsynced(identity Identity, bootstrap []string, witnes
 func (d Directory) writeCredentials(identity Identity, write fileWriter) error {
 	if identity.IsNeverRun && isAbsent(d.CertificatePath()) && isAbsent(d.StorePath()) {
 		if err := write(d.NeverRunPath(), nil, publicFileMode); err != nil {
+			return err
+		}
+	}
+	if identity.RestorationID != "" {
+		if err := write(d.RestorationIDPath(), []byte(identity.RestorationID), publicFileMode); err != nil {
 			return err
 		}
 	}

@@ -26,7 +26,7 @@ const (
 )
 
 // runAttempt returns why the handler failed, or "" if it exited with status 0.
-func runAttempt(delivery client.Delivery, options Options, handlers *supervisor) (failure string) {
+func runAttempt(delivery client.Delivery, options Options, handlers *supervisor, unfinished *unfinishedAttempts) (failure string) {
 	ctx, cancel := context.WithTimeout(context.Background(), options.Timeout)
 	defer cancel()
 	var errorTail tailBuffer
@@ -37,11 +37,13 @@ func runAttempt(delivery client.Delivery, options Options, handlers *supervisor)
 	var pipes streams
 	err := pipes.attachStreams(command, delivery.Payload, options.Output, io.MultiWriter(&errorTail, options.ErrorOutput))
 	if err == nil {
-		err = handlers.runHandler(ctx, command, delivery.Subject)
+		err = unfinished.runExclusively(ctx, delivery.Subject, func() error { return handlers.runHandler(ctx, command, delivery.Subject) })
 	}
 	isTimedOut := errors.Is(ctx.Err(), context.DeadlineExceeded)
 	pipes.closeStreams()
 	switch {
+	case errors.Is(err, errProcessSurvives): // command is still in use.
+		return fmt.Sprintf("timeout after %s: %v", options.Timeout, err)
 	case command.Process == nil:
 		return fmt.Sprint(startFailurePrefix, err)
 	case command.ProcessState != nil && command.ProcessState.Success():

@@ -55,6 +55,7 @@ type runner struct {
 	background sync.WaitGroup
 	// completions maps the subject of each background attempt to a channel that is closed after its acknowledgement.
 	completions sync.Map
+	unfinished  unfinishedAttempts
 }
 
 // Run handles orders until ctx ends. Running handlers are allowed to finish.
@@ -84,7 +85,7 @@ func (r *runner) handleNextOrder(ctx context.Context) error {
 		return err
 	}
 	failures := make(chan string, 1)
-	r.background.Go(func() { failures <- runAttempt(delivery, r.options, r.handlers) })
+	r.background.Go(func() { failures <- runAttempt(delivery, r.options, r.handlers, &r.unfinished) })
 	select {
 	case failure := <-failures:
 		return r.finishAttempt(ctx, delivery, failure)

@@ -129,28 +129,56 @@ func (l *OrderSet) TakeWrites() []Write {
 	return writes
 }
 
-// sortCommandSubjects sorts the writes of each subject that has a one-shot command, earliest first, within the indexes
-// that they occupy. The driver may deliver writes in parts, and a consumer waits for no unwritten order.
+// sortCommandSubjects reorders the writes of the subjects that have a one-shot command, within the indexes that they occupy.
+// The driver may deliver writes in parts, and a consumer waits for no unwritten order. As at a consumer, a write
+// follows the earlier issued ones of its subject, and a command also the earlier issued commands that arrived before it.
 func (l *OrderSet) sortCommandSubjects(writes []Write) {
 	if len(writes) < 2 {
 		return
 	}
-	indexesBySubject := map[string][]int{}
-	for index, write := range writes {
-		subject := write.Order.Header().Subject
-		indexesBySubject[subject] = append(indexesBySubject[subject], index)
+	hasCommand := map[string]bool{}
+	for _, write := range writes {
+		if header := write.Order.Header(); header.OneShot {
+			hasCommand[header.Subject] = true
+		}
 	}
-	for _, indexes := range indexesBySubject {
-		if !slices.ContainsFunc(indexes, func(index int) bool { return writes[index].Order.Header().OneShot }) {
-			continue
+	var indexes, pendingCommands []int
+	for index, write := range writes {
+		if header := write.Order.Header(); hasCommand[header.Subject] {
+			if indexes = append(indexes, index); header.OneShot {
+				pendingCommands = append(pendingCommands, index)
+			}
 		}
-		sorted := make([]Write, len(indexes))
-		for rank, index := range indexes {
-			sorted[rank] = writes[index]
+	}
+	// ranks is 0 for a write that has been placed. The sort is stable, since consumers break a tie by the log's sequence.
+	arrived, ranks, pendingBySubject := slices.Clone(writes), make([]int, len(writes)), map[string][]int{}
+	for rank, index := range slices.SortedStableFunc(slices.Values(indexes), func(a, b int) int { return l.compareWrites(arrived[a], arrived[b]) }) {
+		subject := arrived[index].Order.Header().Subject
+		ranks[index], pendingBySubject[subject] = rank+1, append(pendingBySubject[subject], index)
+	}
+	freeIndexes := indexes
+	var placeWrite func(index int)
+	placeWrite = func(index int) {
+		header := arrived[index].Order.Header()
+		for pendingBySubject[header.Subject][0] != index {
+			placeWrite(pendingBySubject[header.Subject][0])
 		}
-		slices.SortStableFunc(sorted, l.compareWrites) // Consumers break a tie by the log's sequence.
-		for rank, index := range indexes {
-			writes[index] = sorted[rank]
+		for _, command := range pendingCommands {
+			if !header.OneShot || command >= index {
+				break
+			} else if ranks[command] != 0 && ranks[command] < ranks[index] {
+				placeWrite(command)
+			}
+		}
+		writes[freeIndexes[0]], freeIndexes = arrived[index], freeIndexes[1:]
+		ranks[index], pendingBySubject[header.Subject] = 0, pendingBySubject[header.Subject][1:]
+		for len(pendingCommands) > 0 && ranks[pendingCommands[0]] == 0 {
+			pendingCommands = pendingCommands[1:]
+		}
+	}
+	for _, index := range indexes {
+		if ranks[index] != 0 {
+			placeWrite(index)
 		}
 	}
 }

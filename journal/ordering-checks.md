@@ -7,7 +7,7 @@ An independent tester (a model) found that the checks had been loosened with eac
 | `findSkipTime` in `test/promises` | Any later command excused a setpoint that may precede the disk | A command that ran on this disk excuses it only if the setpoint was not available yet. Any other must be in the log, or unsealed |
 | `findLaterCommandTime` in the lab | Any later command that was handed out excused it | The same rule. It still excuses a setpoint that may have waited for a listing or a seal, and reads no receipt of a setpoint |
 | `reverted` in both | A setpoint after a later command of the same disk | Also of an earlier disk, and a command after a later order if both were unread |
-| `TestInvariantsHoldUnderRandomChangesOfGroups` | Any command without a handout excused the setpoint | It predicts each handout and report. That showed [Q44](bug-Q44-left-group-undoes-command.md) |
+| `TestInvariantsHoldUnderRandomChangesOfGroups` | Any command without a handout excused the setpoint | It predicts each handout and report. That showed [Q44](bug-G45-Q44-left-group-undoes-command.md) |
 | The test of a reused unit | The payloads returned before the consumer existed | A second test keeps the disk cap, so only the consumer causes the fetch |
 
 The existing runs rarely had two unread orders of a subject: the simulation with replaced disks passed the first four mutants below. So each checker has a workload for that, and a table of histories.

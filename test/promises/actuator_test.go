@@ -181,12 +181,12 @@ func isLaterOfSubject(later, order entry) bool {
 }
 
 // mayBeReversed reports whether the default consumer got an earlier command of the subject after an order.
-// On earlier disks, their sequence is not checked.
+// On earlier disks, their sequence is not checked, and a command may have run there.
 func (c *checker) mayBeReversed(id string, disk *diskHistory) bool {
 	order := c.orders[id]
 	for _, other := range c.orders {
 		if other.OneShot && isLaterOfSubject(order, other) && disk.actuatedAt[other.ID] >= disk.actuatedAt[id] &&
-			c.hasReceived(disk, actuatorConsumer, id) && c.hasReceived(disk, actuatorConsumer, other.ID) {
+			(c.hasReceived(disk, actuatorConsumer, id) || order.OneShot && c.mayPrecedeDisk(id, disk)) && c.hasReceived(disk, actuatorConsumer, other.ID) {
 			return true
 		}
 	}
@@ -226,13 +226,16 @@ func (c *checker) checkReversalProblem(observed event, disk *diskHistory) {
 	}
 }
 
+func (c *checker) mayPrecedeDisk(id string, disk *diskHistory) bool {
+	return disk.disk > 0 && c.signedAt[id]-startMargin < disk.resumedAt
+}
+
 // findSkipTime returns the time from which the default consumer on disk may skip an order, or never.
 // It uses none of the peer's flags.
 func (c *checker) findSkipTime(id string, disk *diskHistory) time.Duration {
 	order, skipTime := c.orders[id], c.expiresAt[id]
 	_, isActuated := disk.actuatedAt[id]
-	mayPrecedeDisk := func(id string) bool { return disk.disk > 0 && c.signedAt[id]-startMargin < disk.resumedAt }
-	isOldCommand := order.OneShot && mayPrecedeDisk(id)
+	isOldCommand := order.OneShot && c.mayPrecedeDisk(id, disk)
 	if !isTargeted(order, disk.peer) || !isActuated && (isOldCommand || c.hasReceived(disk, actuatorConsumer, id)) {
 		return 0
 	}
@@ -247,7 +250,7 @@ func (c *checker) findSkipTime(id string, disk *diskHistory) time.Duration {
 			if !c.hasOvertaken(other.ID, id, disk) {
 				skipTime = min(skipTime, actuatedAt)
 			}
-		case c.hasReceived(disk, actuatorConsumer, other.ID) || mayPrecedeDisk(other.ID) && (isInLog || c.isUnsealed[other.ID]):
+		case c.hasReceived(disk, actuatorConsumer, other.ID) || c.mayPrecedeDisk(other.ID, disk) && (isInLog || c.isUnsealed[other.ID]):
 			skipTime = min(skipTime, c.signedAt[other.ID])
 		}
 	}
@@ -291,7 +294,7 @@ func (c *checker) checkCoverage(observed event, disk *diskHistory) {
 	if c.mustBeReversed(id, disk) && !c.peers[observed.Peer].isRevoked {
 		expected = nil
 	}
-	if c.mayBeReversed(id, disk) && strings.Contains(observed.Reason, "an earlier order of its subject") {
+	if c.mayBeReversed(id, disk) && c.hasReceived(disk, actuatorConsumer, id) && strings.Contains(observed.Reason, "an earlier order of its subject") {
 		expected = append(expected, "failed")
 	}
 	if !slices.Contains(expected, observed.Detail) {

@@ -26,6 +26,8 @@ const (
 	ReasonFollowedByOrder = "followed by a later order"
 	// ReasonReversed applies, with eligibility.OutcomeFailed, to an order that the consumer got before an earlier one.
 	ReasonReversed = client.ReasonReversed
+	// ReasonPossiblyReversed replaces that for a command without a result, as one of a lost disk or of another name.
+	ReasonPossiblyReversed = "one-shot command that may have run, and that an earlier order of its subject followed"
 	// ReasonStartedAtEnd applies to an order that a new name ignores, although it may replace a lost or deleted consumer.
 	ReasonStartedAtEnd = "ignored by start_at_end"
 	// ReasonUndone applies to a recovered command that arrived after the repetition of an earlier setpoint.

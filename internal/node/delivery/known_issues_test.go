@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
 	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -66,4 +67,11 @@ func TestSetpointFollowsCommandOfFastDraftingClock(t *testing.T) {
 	d.expectPayloads("valve", "stop")
 	d.deliverOrders(newPumpSetpoint("run", 1))
 	knownbug.ExpectFailure(t, "Q23", d.checkNextPayload("run"))
+}
+
+func TestWipedStationUndoesNoCommandOfAFormerGroup(t *testing.T) {
+	d, run, stop := newDeviceWithConsumer(t), newPumpSetpoint("run", 0), newPumpCommand("stop", 1, "flood") // The lost disk was in that group.
+	d.setAssessment(eligibility.Assessment{History: eligibility.HistoryRecovered}, run, stop)
+	d.deliverOrders(run, stop)
+	knownbug.ExpectFailure(t, "G47", d.checkNextPayload(""))
 }

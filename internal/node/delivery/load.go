@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"maps"
@@ -190,7 +191,10 @@ func (s *consumerState) truncate(lastSequence uint64) {
 	}
 	maps.DeleteFunc(s.DeferredAttempts, func(sequence uint64, _ uint32) bool { return sequence > lastSequence })
 	maps.DeleteFunc(s.LastHanded, func(_ string, sequence uint64) bool { return sequence > lastSequence })
-	maps.DeleteFunc(s.Reversals, func(_ string, r reversal) bool { return max(r.Last, r.Latest, r.Reported) > lastSequence })
+	maps.DeleteFunc(s.Reversals, func(_ string, r reversal) bool {
+		previous := cmp.Or(r.Previous, &r)
+		return max(r.Last, r.Latest, r.Reported, previous.Last, previous.Latest, previous.Reported) > lastSequence
+	})
 	maps.DeleteFunc(s.ReportTimes, func(sequence uint64, _ int64) bool { return sequence > lastSequence })
 	s.removeResults(lastSequence+1, math.MaxUint64)
 	maps.DeleteFunc(s.Markers, func(sequence, _ uint64) bool { return sequence > lastSequence })

@@ -26,6 +26,17 @@ type reversal struct {
 	Latest uint64 `json:"latest"`
 	// Reported is the order that Last may have undone, or 0 if there is none or the report was dismissed.
 	Reported uint64 `json:"reported,omitempty"`
+	// Previous applies instead if the handout of Last had no effect. It has no Previous itself, and is immutable.
+	Previous *reversal `json:"previous,omitempty"`
+}
+
+// getReversal returns the zero value if subject has none.
+func (s *consumerState) getReversal(subject string) reversal {
+	reversed := s.Reversals[subject]
+	if reversed.Previous != nil && (!s.wasHandedOut(reversed.Last) || s.isUndelivered(reversed.Last)) {
+		return *reversed.Previous
+	}
+	return reversed
 }
 
 // listOrderedSequences returns the entries of subject, or nil if it has no one-shot command or the consumer accepts outdated orders.
@@ -40,13 +51,15 @@ func (l *Log) listOrderedSequences(state *consumerState, subject string) []uint6
 	return slices.Concat(earlier.sequences, later.sequences)
 }
 
-// isIssuedAfter compares generations, then issue times less their discounts, then signed issue times, then sequence numbers.
+func (l *Log) isIssuedAfter(a, b store.Entry) bool { return l.compareIssue(a, b) > 0 }
+
+// compareIssue compares generations, then issue times less their discounts, then signed issue times, then sequence numbers.
 // Every entry is issued after the zero value.
-func (l *Log) isIssuedAfter(a, b store.Entry) bool {
+func (l *Log) compareIssue(a, b store.Entry) int {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return cmp.Or(cmp.Compare(a.Generation, b.Generation), cmp.Compare(l.summary.getEffectiveTime(a), l.summary.getEffectiveTime(b)),
-		cmp.Compare(a.IssuedAt, b.IssuedAt), cmp.Compare(a.Sequence, b.Sequence)) > 0
+		cmp.Compare(a.IssuedAt, b.IssuedAt), cmp.Compare(a.Sequence, b.Sequence))
 }
 
 // isUndelivered reports whether an entry was handed out, but certainly had no effect.
@@ -65,6 +78,8 @@ func (l *Log) mayHaveRun(state *consumerState, entry store.Entry, assess eligibi
 		return true
 	case !entry.OneShot || state.Options.IncludeRecovered || state.queues.contains(sequence):
 		return false
+	case !isTargeted(entry, l.config.Targets): // The device has left its group.
+		return state.InheritedCommands.contains(sequence) || state.InheritedAttempts.contains(sequence)
 	}
 	decided := l.applyOptions(state, sequence, assess)
 	isUncertain := decided.isRecovered() || decided.isInherited || decided.History == eligibility.HistoryUncertain ||
@@ -80,7 +95,7 @@ func (l *Log) findLastRun(state *consumerState, subject string, assess eligibili
 			latest = entry
 		}
 	}
-	if reversed, exists := state.Reversals[subject]; exists && reversed.Latest == latest.Sequence {
+	if reversed := state.getReversal(subject); reversed.Last != 0 && reversed.Latest == latest.Sequence {
 		if last, _ = l.store.GetEntry(reversed.Last); l.mayHaveRun(state, last, assess) {
 			return last, latest
 		}
@@ -126,26 +141,30 @@ func (l *Log) precedesCommandOfView(state *consumerState, setpoint store.Entry, 
 // recordReversal updates state.Reversals for the handout of entry.
 func (l *Log) recordReversal(state *consumerState, entry store.Entry, assess eligibility.Assessor) {
 	last, latest := l.findLastRun(state, entry.Subject, assess)
-	if !l.isIssuedAfter(latest, entry) {
-		delete(state.Reversals, entry.Subject)
-		return
+	previous, reversed := state.getReversal(entry.Subject), reversal{Last: entry.Sequence, Latest: latest.Sequence}
+	if previous.Previous = nil; previous.Last != previous.Latest {
+		reversed.Previous = &previous
 	}
-	reversed := reversal{Last: entry.Sequence, Latest: latest.Sequence}
-	if reported, isFound := l.store.GetEntry(state.Reversals[entry.Subject].Reported); isFound && l.isIssuedAfter(reported, entry) {
+	if !l.isIssuedAfter(latest, entry) {
+		reversed.Latest = entry.Sequence
+	} else if reported, isFound := l.store.GetEntry(previous.Reported); isFound && l.isIssuedAfter(reported, entry) {
 		reversed.Reported = reported.Sequence
-	} else if (last.OneShot || entry.OneShot) && l.isIssuedAfter(last, entry) &&
-		state.wasHandedOut(last.Sequence) && state.View.matches(last) && !l.isAbandoned(last.ID) {
+	} else if (last.OneShot || entry.OneShot && state.wasHandedOut(last.Sequence)) && l.isIssuedAfter(last, entry) &&
+		state.View.matches(last) && !l.isAbandoned(last.ID) {
 		reversed.Reported = last.Sequence
 		l.recordReportTime(state, last)
 	}
-	state.Reversals[entry.Subject] = reversed
+	if state.Reversals[entry.Subject] = reversed; reversed.Last == reversed.Latest && reversed.Previous == nil {
+		delete(state.Reversals, entry.Subject)
+	}
 }
 
 // isReversed reports whether an earlier order of its subject was handed out after entry, and nobody has dismissed that.
+// A command needs no result, since it may have run on a lost disk or under another name.
 func (s *consumerState) isReversed(entry store.Entry) bool {
-	reversed := s.Reversals[entry.Subject]
+	reversed := s.getReversal(entry.Subject)
 	return reversed.Reported == entry.Sequence && s.wasHandedOut(reversed.Last) && !s.isUndelivered(reversed.Last) &&
-		s.hasPassed(entry.Sequence) && s.hasResult(entry.Sequence)
+		s.hasPassed(entry.Sequence) && (entry.OneShot || s.hasResult(entry.Sequence))
 }
 
 // listLateArrivals returns the unread entries that were issued before entry, but follow it in the log.
@@ -224,15 +243,16 @@ func (s *selection) findPredecessor(entry store.Entry, candidates []store.Entry)
 	candidates = slices.DeleteFunc(candidates, func(candidate store.Entry) bool {
 		return !s.log.mustPrecede(candidate, entry) || runningSubjects[candidate.Subject]
 	})
-	for len(candidates) > 0 && !isFound { // The first candidate usually qualifies, and examining one can take linear time.
-		earliestIndex := 0
-		for index, candidate := range candidates {
-			if s.log.isIssuedAfter(candidates[earliestIndex], candidate) {
-				earliestIndex = index
-			}
+	for index := 0; index < len(candidates) && !isFound; index++ {
+		if index == 0 { // The first candidate usually qualifies, which needs no sort.
+			first := slices.MinFunc(candidates, s.log.compareIssue).Sequence
+			other := slices.IndexFunc(candidates, func(candidate store.Entry) bool { return candidate.Sequence == first })
+			candidates[0], candidates[other] = candidates[other], candidates[0]
+		} else if index == 1 {
+			slices.SortFunc(candidates[1:], s.log.compareIssue)
 		}
-		candidate := candidates[earliestIndex]
-		earliest, candidates = s.decideEntry(candidate.Sequence), slices.Delete(candidates, earliestIndex, earliestIndex+1)
+		candidate := candidates[index]
+		earliest = s.decideEntry(candidate.Sequence)
 		isFound = earliest.action == actionDeliver && !s.awaitsCatchUp(candidate) && (candidate.Subject == entry.Subject || !s.followsShortHold(candidate))
 	}
 	for isFound && s.state.Position < earliest.entry.Sequence {

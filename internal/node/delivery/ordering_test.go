@@ -341,3 +341,52 @@ func TestDueRetryPrecedesALaterOrderOfItsSubjectOnce(t *testing.T) {
 		d.expectPayloads("valve", "start")
 	}
 }
+
+func TestReversalOutlastsALaterOrderThatHadNoEffect(t *testing.T) {
+	for _, acknowledgement := range []client.Acknowledgement{{Result: client.ResultFailed, Undelivered: true}, {Result: client.ResultUnstarted}} {
+		d, later, third := newDeviceWithConsumer(t), newPumpCommand("close", 1), newPumpCommand("test", 2)
+		d.deliverOrders(later)
+		d.expectPayloads("valve", "close")
+		d.deliverOrders(newPumpCommand("open", 0))
+		d.expectPayloads("valve", "open")
+		d.deliverOrders(third)
+		d.expectAttempt("test", 1)
+		acknowledgement.ID = third.ID.String()
+		requireSuccess(t, d.consumers.Acknowledge("valve", 0, acknowledgement))
+		d.restart(func() {})
+		d.expectOutcome(later, eligibility.OutcomeFailed, "valve: "+ReasonReversed)
+	}
+}
+
+func TestReversalOfACommandOfALostDiskIsReported(t *testing.T) {
+	d, later := newDeviceWithConsumer(t), newPumpCommand("close", 1)
+	d.setAssessment(eligibility.Assessment{History: eligibility.HistoryRecovered}, later)
+	d.deliverOrders(later)
+	d.expectPayloads("valve")
+	d.acknowledge(later, client.ResultDismissed)
+	d.deliverOrders(newPumpCommand("open", 0))
+	d.expectPayloads("valve", "open")
+	d.expectProblems(client.ProblemOrderReversed)
+	d.expectOutcome(later, eligibility.OutcomeSkipped, ReasonPossiblyReversed)
+	d.acknowledge(later, client.ResultDismissed)
+	d.expectProblems()
+}
+
+func TestNewNameUndoesNoCommandOfAFormerGroup(t *testing.T) {
+	d := newDeviceWithConsumer(t)
+	d.deliverOrders(newPumpSetpoint("run", 0), newPumpCommand("stop", 1, "valves"))
+	d.expectPayloads("valve", "run", "stop")
+	d.restartWithGroups("pumps")
+	requireSuccess(t, d.consumers.Delete("valve"))
+	d.openConsumer("renamed", client.ConsumerOptions{})
+	d.expectPayloads("renamed")
+	d.expectProblems(client.ProblemCommandSkipped)
+}
+
+func TestIgnoredCommandStaysPassedAfterACrashAndAChangeOfGroups(t *testing.T) {
+	d := newDeviceWithConsumer(t)
+	d.deliverOrders(newPumpCommand("dose", 0, "flood"))
+	d.expectPayloads("valve")
+	d.restartWithGroups("flood")
+	d.expectPayloads("valve")
+}

@@ -72,6 +72,8 @@ func (l *Log) rankOutcome(name string, state *consumerState, sequence uint64, as
 	switch suspectReason := l.findSuspectReason(state, entry, assess); {
 	case state.Failed.contains(sequence):
 		return rankFailed, name + ": " + state.findFailureReason(sequence)
+	case state.isReversed(entry) && !state.hasResult(sequence):
+		return rankSkipped, ReasonPossiblyReversed
 	case state.isReversed(entry):
 		return rankFailed, name + ": " + ReasonReversed
 	case suspectReason != "":

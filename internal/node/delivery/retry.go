@@ -112,8 +112,8 @@ func (l *Log) applyDismissal(state *consumerState, entry store.Entry, isActive b
 	default:
 		return client.NewError(client.CodeInvalidRequest, "this consumer lists order %s neither as failed nor as skipped", entry.ID)
 	}
-	if reversed := state.Reversals[entry.Subject]; isReversed {
-		reversed.Reported = 0
+	if reversed := state.getReversal(entry.Subject); isReversed {
+		reversed.Reported, reversed.Previous = 0, nil
 		state.Reversals[entry.Subject] = reversed
 	}
 	state.removeSuspect(sequence)

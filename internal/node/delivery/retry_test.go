@@ -142,3 +142,21 @@ func TestCommandOfUncertainHistoryIsSkippedAndReportedIfRetriesAreForbidden(t *t
 		}
 	}
 }
+
+func TestOrderThatIsDismissedDuringAnAttemptDoesNotReturnAfterACrash(t *testing.T) {
+	for _, isRunning := range []bool{false, true} {
+		d, run := newDeviceWithConsumer(t), newPumpSetpoint("run", 0)
+		d.deliverOrders(run)
+		d.expectAttempt("run", 1)
+		d.acknowledge(run, client.ResultFailed)
+		d.now += maxBackoff
+		if d.expectAttempt("run", 2); isRunning {
+			d.acknowledge(run, client.ResultRunning)
+		}
+		d.acknowledge(run, client.ResultDismissed)
+		d.restart(func() {})
+		d.openConsumer("valve", client.ConsumerOptions{})
+		d.now += maxBackoff
+		d.expectPayloads("valve")
+	}
+}

@@ -45,6 +45,9 @@ type decision struct {
 // decideEntry reads no payload and does not modify state.
 func (l *Log) decideEntry(state *consumerState, sequence uint64, assess eligibility.Assessor) decision {
 	d := l.applyOptions(state, sequence, assess)
+	if d.action != actionIgnore && state.isDismissed(sequence) && !state.hasPassed(sequence) { // The attempt during its dismissal was the last.
+		d.action = actionSkip
+	}
 	if d.action == actionDeliver && l.wouldUndoLaterOrder(state, d.entry, assess) {
 		if d.action, d.skipReason = actionSkip, ReasonFollowedByCommand; d.entry.OneShot {
 			d.skipReason = ReasonFollowedByOrder
@@ -273,6 +276,7 @@ func (s *selection) readEntry() bool {
 		s.enqueueEntry(decided)
 	} else {
 		s.checkIgnoredEntry(decided.entry)
+		state.isSaveDue = state.isSaveDue || decided.entry.OneShot // It could match after a crash and a change of the view.
 	}
 	return true
 }

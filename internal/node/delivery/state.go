@@ -37,7 +37,7 @@ type consumerState struct {
 	AwaitingCatchUp sequenceSet `json:"awaiting_catch_up,omitempty"`
 	// RepeatedSetpoints has the recovered setpoints that were handed out.
 	RepeatedSetpoints sequenceSet `json:"handed_before_catch_up,omitempty"`
-	// Reversals has the subjects with a one-shot command whose last handout was not their latest order.
+	// Reversals has the subjects with a one-shot command whose last handout, or the one before it, was not their latest order.
 	Reversals map[string]reversal `json:"reversals,omitempty"`
 	// UnmatchedCommands has the one-shot commands that were passed under a view that they did not match, and matched a later one.
 	UnmatchedCommands sequenceSet `json:"unmatched_commands,omitempty"`

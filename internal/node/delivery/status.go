@@ -119,13 +119,17 @@ func (l *Log) listUnresolved(state *consumerState) (unresolved []client.Unresolv
 // listReversed omits superseded setpoints, and the commands and expired setpoints that are not recent.
 func (l *Log) listReversed(state *consumerState) (unresolved []client.UnresolvedOrder) {
 	for _, subject := range slices.Sorted(maps.Keys(state.Reversals)) {
-		entry, isFound := l.store.GetEntry(state.Reversals[subject].Reported)
+		entry, isFound := l.store.GetEntry(state.getReversal(subject).Reported)
 		if !isFound || !state.isReversed(entry) {
 			continue
 		}
 		decided := l.decideEntry(state, entry.Sequence, l.config.Assess)
 		if decided.action != actionIgnore && !decided.isSuperseded() && (l.isReportRecent(state, entry) || !entry.OneShot && !decided.isExpired) {
-			unresolved = append(unresolved, describeUnresolved(entry, client.OutcomeReversed, ReasonReversed))
+			reason := ReasonReversed
+			if !state.hasResult(entry.Sequence) {
+				reason = ReasonPossiblyReversed
+			}
+			unresolved = append(unresolved, describeUnresolved(entry, client.OutcomeReversed, reason))
 		}
 	}
 	return unresolved

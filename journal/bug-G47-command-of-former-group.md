@@ -1,0 +1,15 @@
+# G47: a rename or a lost disk undid a command of the station's former group
+
+- **Found by** an independent tester (a model) of the operator's tools.
+- **Symptom.** After "open" for all and "emergency close" for its group, a station left that group. A new name of its consumer, or a recovery, then ran "open" again.
+- **Cause.** A command that no longer targets the device did not count as one that may have run.
+- **Fix.** It counts if an earlier name has got it.
+- **Test.** `TestNewNameUndoesNoCommandOfAFormerGroup`.
+- **Cost.** The new name skips and reports that setpoint.
+
+## Why it stays open
+
+The rename is fixed.
+
+Proof for the lost disk: a wiped station of south has "open" for all, and a later "emergency close" for north. If it was in north then, "open" must not run. If it never was, "open" is owed.
+Its certificate, its log and the witnesses' answers are the same in both histories, since no peer records the groups that a device had. `TestWipedStationUndoesNoCommandOfAFormerGroup` is the expected failure.

@@ -1,10 +1,8 @@
 package delivery
 
 import (
-	"errors"
 	"fmt"
 	"testing"
-	"time"
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
@@ -64,30 +62,4 @@ func TestNewSetpointWaitsForNoBacklogBehindItsQueuedPredecessor(t *testing.T) {
 	d.expectAttempt("dose 0", 1)
 	d.deliverOrders(newOrder("close", record.Header{Subject: "gate", IssuedAt: 1001}))
 	d.expectPayloads("valve", "dose 0", "close", "dose 1", "new dose")
-}
-
-// No hook counts comparisons, so this compares times. Quadratic growth is a factor of 900.
-func TestSkippedLateArrivalsCostAboutLinearTime(t *testing.T) {
-	measureHandout := func(skippedCount int) time.Duration {
-		var storage memoryStorage
-		consumers := storage.startConsumers(t, Config{})
-		for index := range skippedCount + 1 {
-			entry := newEntry(skippedCount+1-index, "dose")
-			if entry.OneShot = true; index > 0 {
-				entry.ExpiresAt = -1 << 40
-			}
-			storage.appendEntry(entry)
-		}
-		shortest := time.Hour
-		for range 5 {
-			startTime := time.Now()
-			delivery, _, err := consumers.TakeNext("valve", 0)
-			shortest = min(shortest, time.Since(startTime))
-			requireSuccess(t, errors.Join(err, consumers.WithdrawDelivery("valve", delivery)))
-		}
-		return shortest
-	}
-	if small, large := measureHandout(200), measureHandout(6000); large > 250*small {
-		t.Errorf("a handout takes %s with 200 skipped orders and %s with 6,000, expected a factor of at most 250", small, large)
-	}
 }

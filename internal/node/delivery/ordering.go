@@ -244,11 +244,12 @@ func (s *selection) findPredecessor(entry store.Entry, candidates []store.Entry)
 		return !s.log.mustPrecede(candidate, entry) || runningSubjects[candidate.Subject]
 	})
 	for index := 0; index < len(candidates) && !isFound; index++ {
-		if index == 0 { // The first candidate usually qualifies, which needs no sort.
+		switch index {
+		case 0: // The first candidate usually qualifies, which needs no sort.
 			first := slices.MinFunc(candidates, s.log.compareIssue).Sequence
 			other := slices.IndexFunc(candidates, func(candidate store.Entry) bool { return candidate.Sequence == first })
 			candidates[0], candidates[other] = candidates[other], candidates[0]
-		} else if index == 1 {
+		case 1:
 			slices.SortFunc(candidates[1:], s.log.compareIssue)
 		}
 		candidate := candidates[index]

@@ -58,14 +58,17 @@ func (l *Log) resetRestoredState(state *consumerState, continuing sequenceSet) {
 // findRestoredSetpoint returns the element of RestoredSetpoints that entry would have replaced under other groups, or 0.
 // The device may have had those groups between the backup and its restore.
 func (l *Log) findRestoredSetpoint(state *consumerState, entry store.Entry) uint64 {
-	hasGroup := slices.ContainsFunc(entry.TargetGroups, func(target string) bool { return !record.IsDeviceTarget(target) })
-	if len(state.RestoredSetpoints) == 0 || entry.OneShot || !hasGroup || isTargeted(entry, state.View.Targets) {
+	if len(state.RestoredSetpoints) == 0 || entry.OneShot || !hasGroupTarget(entry) || isTargeted(entry, state.View.Targets) {
 		return 0
 	}
 	if current, _ := l.findCurrentEntry(entry.Subject, state.View.Targets); state.RestoredSetpoints.contains(current.Sequence) {
 		return current.Sequence
 	}
 	return 0
+}
+
+func hasGroupTarget(entry store.Entry) bool {
+	return slices.ContainsFunc(entry.TargetGroups, func(target string) bool { return !record.IsDeviceTarget(target) })
 }
 
 // reopenRestoredSetpoint does nothing for a sequence of 0.
@@ -77,7 +80,11 @@ func (s *consumerState) reopenRestoredSetpoint(sequence uint64) {
 }
 
 // checkIgnoredEntry reopens the restored setpoint that entry may have replaced on the lost disk.
+// It has the position saved after a command that other groups or filters would match, or a crash would make that unread again.
 func (s *selection) checkIgnoredEntry(entry store.Entry) {
+	if entry.OneShot && (hasGroupTarget(entry) || isTargeted(entry, s.log.config.Targets)) {
+		s.state.isSaveDue = true
+	}
 	if sequence := s.log.findRestoredSetpoint(s.state, entry); sequence != 0 {
 		other := s.log.evaluateEntry(entry, s.state.View.Targets, s.log.config.Assess)
 		if !other.isHistoryKnown() || other.History != eligibility.HistoryNew {

@@ -57,7 +57,7 @@ func (l *Log) updateView(state *consumerState) *consumerState {
 		if !isDue && (!state.Unresolved.contains(sequence) || findReason(state.SkippedCommands, sequence) != ReasonFollowedByCommand) {
 			continue
 		}
-		// The position is not saved after an entry that did not match, so such an entry counts as passed.
+		// The position is not saved after a setpoint that did not match, so such an entry counts as passed.
 		if history.hasCommand && !state.wasHandedOut(sequence) && !previous.matches(history.current) {
 			state.deferThrough(sequence)
 			state.removeDeferred(sequence)

@@ -167,3 +167,21 @@ func TestSkippedCorrectionIsHandedOutWhenADiscountGrows(t *testing.T) {
 	d.log.SetDiscounts(map[record.OrderID]int64{postdated.ID: 900*60_000 + 2})
 	d.expectPayloads("valve")
 }
+
+func TestPassedCommandStaysPassedIfViewChangesAfterCrash(t *testing.T) {
+	for name, header := range map[string]record.Header{
+		"group":  {Subject: "dose", OneShot: true, TargetGroups: []string{"south"}},
+		"filter": {Subject: "siren", OneShot: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newDevice(t)
+			d.openConsumer("valve", client.ConsumerOptions{Subjects: []string{"dose"}})
+			d.deliverOrders(newOrder("passed", header))
+			d.expectPayloads("valve")
+			d.restartWithGroups("south")
+			d.openConsumer("valve", client.ConsumerOptions{})
+			d.deliverOrders(newOrder("new", header))
+			d.expectPayloads("valve", "new")
+		})
+	}
+}

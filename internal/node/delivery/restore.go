@@ -61,10 +61,20 @@ func (l *Log) findRestoredSetpoint(state *consumerState, entry store.Entry) uint
 	if len(state.RestoredSetpoints) == 0 || entry.OneShot || !hasGroupTarget(entry) || isTargeted(entry, state.View.Targets) {
 		return 0
 	}
-	if current, _ := l.findCurrentEntry(entry.Subject, state.View.Targets); state.RestoredSetpoints.contains(current.Sequence) {
+	if current, _ := l.findCurrentEntry(entry.Subject, state.View.Targets); state.RestoredSetpoints.contains(current.Sequence) &&
+		!l.precedesHandledCommand(state, entry) {
 		return current.Sequence
 	}
 	return 0
+}
+
+// precedesHandledCommand reports whether a later command of the setpoint's subject has a result, and may have run.
+// The consumer gets no such setpoint afterwards, whatever its groups. It does not lock the core.
+func (l *Log) precedesHandledCommand(state *consumerState, setpoint store.Entry) bool {
+	return slices.ContainsFunc(l.listOrderedSequences(state, setpoint.Subject), func(sequence uint64) bool {
+		command, _ := l.store.GetEntry(sequence)
+		return command.OneShot && state.hasResult(sequence) && !state.isUndelivered(sequence) && !l.isAbandoned(command.ID) && l.isIssuedAfter(command, setpoint)
+	})
 }
 
 func hasGroupTarget(entry store.Entry) bool {

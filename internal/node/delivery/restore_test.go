@@ -1,9 +1,12 @@
 package delivery
 
 import (
+	"fmt"
 	"testing"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -40,4 +43,27 @@ func TestLateDetectionOfRestoreKeepsAttemptAcrossRestart(t *testing.T) {
 	d.acknowledge(order, client.ResultRunning)
 	d.now += idleTimeout
 	d.expectPayloads("valve")
+}
+
+// checkRestoredResult restores a backup with an applied setpoint of minute 1, a command of minute 3, and a setpoint of another group.
+func checkRestoredResult(t *testing.T, otherIssuedAt int64) error {
+	d, setpoint := newDeviceWithConsumer(t), newPumpSetpoint("open", 1, "pumps")
+	d.deliverOrders(newPumpSetpoint("close", otherIssuedAt, "south"), setpoint, newPumpCommand("flush", 3))
+	d.expectPayloads("valve", "open", "flush")
+	d.createBackup()()
+	d.expectPayloads("valve")
+	if outcome, reason := d.consumers.FindResult(setpoint.ID, d.log.config.Assess); outcome != eligibility.OutcomeApplied {
+		return fmt.Errorf("outcome %d with reason %q, expected %d", outcome, reason, eligibility.OutcomeApplied)
+	}
+	d.expectProblems()
+	return nil
+}
+
+func TestRestoreKeepsResultIfCommandFollowedSetpointOfOtherGroup(t *testing.T) {
+	requireSuccess(t, checkRestoredResult(t, 0))
+	requireSuccess(t, checkRestoredResult(t, 2))
+}
+
+func TestRestoreKeepsResultIfSetpointOfOtherGroupFollowedCommand(t *testing.T) {
+	knownbug.ExpectFailure(t, "G48", checkRestoredResult(t, 4))
 }

@@ -276,7 +276,6 @@ func (s *selection) readEntry() bool {
 		s.enqueueEntry(decided)
 	} else {
 		s.checkIgnoredEntry(decided.entry)
-		state.isSaveDue = state.isSaveDue || decided.entry.OneShot // It could match after a crash and a change of the view.
 	}
 	return true
 }

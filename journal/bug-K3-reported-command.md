@@ -24,7 +24,7 @@ A witness now keeps an adopted report, and dates the command by it in listings a
 ## Why it stays open
 
 Proof: if no answering witness knew of the command before the wipe, the station and the witnesses are in the same state whether or not the lost disk ran it. The counter does not help, because a station that is cut off cannot update it.
-One history demands the command, and the other forbids it. It stays at `attempt` 2, which the default bridges skip. Reports are not saved, so a witness that restarts before it answers falls under that case.
+One history demands the command, and the other forbids it. It stays at `attempt` 2, which the default bridges skip, except in the cases of [A43](bug-A43-partitioned-command-is-a-first-attempt.md). Reports are not saved, so a witness that restarts before it answers falls under that case.
 
 ## Tests and cost
 

@@ -41,6 +41,8 @@ type contact struct {
 	attemptCount       int
 	// listingRequest and timeRequest are the questions on Link.
 	listingRequest, timeRequest request
+	// datedLink is the last link on which a request has stated the log's age.
+	datedLink *link.Link
 	// firstPage waits, since firstPageAt, for the rotations that its witness has.
 	firstPage   *Listing
 	firstPageAt time.Duration

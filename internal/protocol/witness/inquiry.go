@@ -38,19 +38,27 @@ func (s *Service) handleAccepted(now time.Duration, write orderset.Write) {
 		s.recovery.fetchedAt = now
 	}
 	if s.IsRecovering() && write.Origin != orderset.OriginCatchUp || write.Order.Header().OneShot && s.lacksDating(write) {
-		s.addInquiry(orderset.NewEntry(write.Order))
+		s.addInquiry(newInquiryEntry(write))
 	}
 	if s.needsAnswers() {
 		s.wakeAt(now)
 	}
 }
 
+// newInquiryEntry records only an arrival by catch-up. A live arrival must not end an inquiry, whose verdict other devices need too.
+func newInquiryEntry(write orderset.Write) orderset.Entry {
+	entry := orderset.NewEntry(write.Order)
+	entry.Origin, entry.IsAcceptedSinceStart = write.Origin, write.Origin == orderset.OriginCatchUp
+	return entry
+}
+
 // lacksDating reports whether a command would be skipped without an inquiry. A witness needs the dating of a live
 // command for other devices too.
 func (s *Service) lacksDating(command orderset.Write) bool {
-	entry := orderset.NewEntry(command.Order)
+	entry := newInquiryEntry(command)
 	isRelevant := command.Origin != orderset.OriginCatchUp || entry.Targets.Matches(s.config.Certificate.ListTargets())
-	return isRelevant && (s.snapshot.mayContain(&entry) && s.snapshot.isUnlisted(&entry) || !s.IsRecovering() && (s.lacksEvidence(&entry) || s.needsVerdict(&entry))) ||
+	return isRelevant && (s.snapshot.mayContain(&entry) && s.snapshot.isUnlisted(&entry) || s.isLackedByWitnesses(&entry) ||
+		!s.IsRecovering() && (s.lacksEvidence(&entry) || s.needsVerdict(&entry))) ||
 		slices.ContainsFunc(s.snapshot.answers, func(a *answer) bool { return slices.Contains(a.undatedPrefixes, entry.ID.Prefix()) })
 }
 
@@ -78,6 +86,17 @@ func (s *Service) inquireAboutUndatedCommands() {
 			entry, isHeld := s.config.OrderSet.Index().FindEntryByPrefix(prefix)
 			return isHeld && !s.addInquiry(entry)
 		})
+	}
+}
+
+// inquireAboutLackedCommands covers the commands above the bound that arrived while the snapshot was open.
+func (s *Service) inquireAboutLackedCommands() {
+	for entry := range s.iterateByPrecedence(orderset.MaxPrecedence, s.config.OrderSet.WindowStart()) {
+		if entry.Precedence().Compare(s.snapshot.bound) <= 0 {
+			return
+		} else if entry.Targets.Matches(s.config.Certificate.ListTargets()) && s.isLackedByWitnesses(entry) {
+			s.addInquiry(*entry)
+		}
 	}
 }
 
@@ -171,7 +190,7 @@ func (s *Service) sendInquiries(now time.Duration) {
 				i.requests[w.key] = new(request)
 			}
 			if i.awaits(a) && s.takeTurn(now, w.Link, i.requests[w.key]) {
-				s.sendDatedRequest(now, w.Link, KindInquiry, ListingRequest{Below: i.entry.Precedence(), IsNeverRun: s.config.IsNeverRun})
+				s.sendDatedRequest(now, w, KindInquiry, ListingRequest{Below: i.entry.Precedence(), IsNeverRun: s.config.IsNeverRun})
 			}
 		}
 	}

@@ -77,19 +77,19 @@ func (s *Service) requestPage(now time.Duration, w *contact) {
 		}
 	}
 	if s.takeTurn(now, w.Link, &w.listingRequest) {
-		s.sendDatedRequest(now, w.Link, KindListingRequest, request)
+		s.sendDatedRequest(now, w, KindListingRequest, request)
 	}
 }
 
 // sendDatedRequest sends request with the log's age at the time of transmission. An age from before a wait in the
 // uplink's queue would make the witness list the commands of that period as held by the lost disk.
-func (s *Service) sendDatedRequest(now time.Duration, l *link.Link, kind wire.Kind, request ListingRequest) {
+func (s *Service) sendDatedRequest(now time.Duration, w *contact, kind wire.Kind, request ListingRequest) {
 	buildBody := func(sentAt time.Duration) []byte {
 		request.MinAge, request.MaxAge = s.getAgeBounds(sentAt)
 		return request.Encode()
 	}
-	if !l.IsPending(kind, request.Below.Prefix) {
-		s.send(l, link.Message{Kind: kind, Key: request.Below.Prefix, Body: buildBody(now), RebuildBody: buildBody, Unreliable: true})
+	if w.datedLink = w.Link; !w.Link.IsPending(kind, request.Below.Prefix) {
+		s.send(w.Link, link.Message{Kind: kind, Key: request.Below.Prefix, Body: buildBody(now), RebuildBody: buildBody, Unreliable: true})
 	}
 }
 

@@ -178,6 +178,7 @@ func (s *Service) closeSnapshot(now time.Duration, q quorum) {
 		snapshot.generation = s.config.OrderSet.Chain().Generation()
 	}
 	snapshot.isClosed, snapshot.quorum, s.recovery.saveAt, s.recovery.fetchedAt = true, q, now, now
+	s.inquireAboutLackedCommands()
 	s.config.Logger.Info("recovery snapshot closed", "answer_count", len(snapshot.answers), "witness_count", s.contacts.count())
 	s.config.OnEligibilityChanged()
 }

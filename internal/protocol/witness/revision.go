@@ -4,12 +4,16 @@ import (
 	"slices"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 	"marrowbasin.example/quorumcast/record"
 )
 
 // reopenSnapshot discards the answers, and asks again what the witnesses held when the log began.
 func (s *Service) reopenSnapshot(now time.Duration, age logAge) {
+	if s.snapshot != nil && s.snapshot.age != age {
+		s.closeDatedLinks()
+	}
 	s.snapshot = &snapshot{epoch: s.config.LogEpoch, age: age, targets: s.config.Certificate.ListTargets()}
 	for _, w := range s.contacts.list {
 		w.firstPage, w.listingRequest = nil, request{}
@@ -17,6 +21,18 @@ func (s *Service) reopenSnapshot(now time.Duration, age logAge) {
 	s.resetRecovery(now)
 	s.saveSnapshot(now)
 	s.wakeAt(now)
+}
+
+// closeDatedLinks discards the answers that are still on their way. They do not say for which age of the log they hold.
+func (s *Service) closeDatedLinks() {
+	for _, w := range s.contacts.list {
+		if l := w.datedLink; l != nil {
+			l.Close(link.ReasonFinished)
+			s.contacts.forgetLink(l)
+		}
+		w.datedLink = nil
+	}
+	s.contacts.resetBackoff()
 }
 
 // reviseTargets takes a new certificate into account. An unfinished recovery starts again, and a finished one keeps the

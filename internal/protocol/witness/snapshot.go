@@ -205,7 +205,7 @@ func (s *Service) AssessHistory(entry *orderset.Entry) (eligibility.History, eli
 		history = eligibility.HistoryUncertain
 	case s.config.IsNeverRun:
 		history = eligibility.HistoryNew
-	case entry.OneShot && snapshot.mayOmit(entry, snapshot.quorum):
+	case entry.OneShot && snapshot.mayOmit(entry, snapshot.quorum), s.needsVerdict(entry):
 		history = eligibility.HistoryUncertain
 	}
 	return history, hold
@@ -302,12 +302,29 @@ func (s *Service) mayHaveRunOnCopy(entry *orderset.Entry, history eligibility.Hi
 		(history != eligibility.HistoryNew || entry.Generation < s.snapshot.generation || s.needsVerdict(entry))
 }
 
-// needsVerdict reports whether a new device may have run entry on a copy only because its witness was recovering
-// when it answered. That witness may be able to date the command by now.
+// needsVerdict reports whether a command from before the log came by catch-up, and only a witness's verdict can show that
+// it is new. A lost disk may have got it in a partition, without the witnesses that answered. A new device may have run it
+// on a copy if its witness was recovering when it answered, and that witness may be able to date the command by now.
 func (s *Service) needsVerdict(entry *orderset.Entry) bool {
-	isDatedAsNew := func(a *answer) bool { return a.findVerdict(entry.ID.Prefix()) == DatingAfter }
-	return s.config.IsNeverRun && entry.OneShot && !hasArrivedLive(entry) && entry.Generation >= s.snapshot.generation &&
-		s.snapshot.mayOmit(entry, newQuorum(1)) && !slices.ContainsFunc(s.snapshot.answers, isDatedAsNew)
+	snapshot := s.snapshot
+	switch {
+	case !entry.OneShot || hasArrivedLive(entry) || entry.Generation < snapshot.generation:
+		return false
+	case s.config.IsNeverRun:
+		isDatedAsNew := func(a *answer) bool { return a.findVerdict(entry.ID.Prefix()) == DatingAfter }
+		return snapshot.mayOmit(entry, newQuorum(1)) && !slices.ContainsFunc(snapshot.answers, isDatedAsNew)
+	}
+	isDatedAsNew := func(a *answer) bool { return a.findDating(entry.Precedence()) == DatingAfter }
+	// The origin of an earlier run's command is not saved, and a plain restart must skip none.
+	return entry.IsAcceptedSinceStart && len(snapshot.answers) > 0 && snapshot.isIssuedBeforeLog(entry) && !slices.ContainsFunc(snapshot.answers, isDatedAsNew)
+}
+
+// isLackedByWitnesses reports whether a closed snapshot calls a command of a lost disk's time new only because no answer lists it.
+func (s *Service) isLackedByWitnesses(entry *orderset.Entry) bool {
+	if s.config.IsNeverRun || !s.snapshot.isClosed || !s.needsVerdict(entry) {
+		return false
+	}
+	return !s.snapshot.mayContain(entry) || s.isProbablyNew(entry)
 }
 
 // getCoverageStart returns the issue time before which the network had orders that this log cannot get, or 0.

@@ -6,4 +6,4 @@
 - **Fix.** Each run saves whether it has sent a statement, and silent runs are dropped first. Dropping a run can never hide an old disk.
 - **Tests.** `TestStartsDuringAnOutageDisplaceNoStatedRun` fails without the fix. `TestCounterStateWithoutRunFlagsIsDecoded` covers the upgrade.
 - **Cost.** One more write of the counter in each run, and version 3 of that state. An earlier release takes it for a damaged one, which starts no recovery.
-- **Limit.** The false recovery remains if a witness holds only the statement of a run that ended before that write, and 255 uncompared starts follow. So it does if that witness misses 255 later runs that sent statements.
+- **Limit.** The false recovery remains if a witness holds only the statement of a run that ended before that write, and 255 uncompared starts follow. [G46](bug-G46-starts-with-one-witness.md) covers later runs that reach other witnesses.

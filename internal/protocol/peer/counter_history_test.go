@@ -122,3 +122,29 @@ func (f *testFleet) delayCounterAnswers(delay time.Duration, witnesses []*testPe
 		}
 	}
 }
+
+func TestStartsThatReachOneWitnessDisplaceNoRunOfAnother(t *testing.T) {
+	t.Parallel()
+	const maxRunCount = 256
+	f, station, witnesses, neighbor := newEnrolledStation(t, 1, cellularClass)
+	setOffline(true, witnesses[1:]...) // One answer ends no comparison.
+	f.restart(station, neighbor)
+	f.Run(time.Minute)
+	setOffline(true, witnesses[0])
+	setOffline(false, witnesses[1])
+	for range maxRunCount + 40 {
+		f.restart(station, neighbor)
+		f.Run(8 * time.Second)
+	}
+	setOffline(true, station)
+	f.publishAt(f.newCommand(0), neighbor)
+	f.Run(time.Minute)
+	setOffline(false, station)
+	setOffline(false, witnesses...)
+	setOffline(true, witnesses[2])
+	f.restart(station, neighbor)
+	if f.Run(2 * time.Minute); station.witnesses.GetRestoreEpoch() != 0 {
+		t.Error("the intact disk has started a recovery")
+	}
+	f.requireActions(station, "sound")
+}

@@ -91,7 +91,7 @@ func (s *Service) startComparison(now time.Duration) {
 	if c.discardComparedRuns(); len(c.runs) == maxRunCount {
 		c.dropRun()
 	}
-	c.runs = append(c.runs, counterRun{id: s.config.Random.Uint32() ^ uint32(s.readWallClock(now)), isSilent: true}) // Such a snapshot restores the random generator too.
+	c.runs = append(c.runs, counterRun{id: s.config.Random.Uint32() ^ uint32(s.readWallClock(now))}) // Such a snapshot restores the random generator too.
 	c.runStartedAt, c.exchanges, c.isCompared = now, map[linkKey]*exchange{}, false
 	c.startCount, c.count, c.visitCount, c.saveAt = c.count, c.count+1, c.count+1, now
 	c.hasCommand = s.holdsUnexpiredCommand()
@@ -290,8 +290,8 @@ func (s *Service) sendStatement(now time.Duration, w *contact) {
 		count = c.baseCount + 1
 	}
 	if (!e.hasAnswered || e.storedCount < count) && e.request.sentCount < maxStatementSendCount && s.takeTurn(now, w.Link, &e.request) {
-		if run := c.getCurrentRun(); count > 0 && run.isSilent {
-			run.isSilent, c.saveAt = false, now
+		if count > 0 && c.addRecipient(w.key) {
+			c.saveAt = now
 			s.wakeAt(now)
 		}
 		stated := s.authenticateStatement(statement{count: count, epoch: c.logEpoch, runID: c.getCurrentRun().id})

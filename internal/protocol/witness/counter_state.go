@@ -12,8 +12,10 @@ const (
 	// CounterStateName names the saved counter. Without it, a witness that has a statement starts a recovery.
 	// An empty state stands for a damaged one, which starts none.
 	CounterStateName    = "counter"
-	counterStateVersion = 4
-	// baselessCounterStateVersion lacks the IDs of the base runs, and flaglessCounterStateVersion also counterRun.isSilent.
+	counterStateVersion = 5
+	// flaggedCounterStateVersion has a flag for a run without statements instead of counterRun.recipients.
+	// baselessCounterStateVersion also lacks the IDs of the base runs, and flaglessCounterStateVersion also that flag.
+	flaggedCounterStateVersion  = 4
 	baselessCounterStateVersion = 3
 	flaglessCounterStateVersion = 2
 	// maxRunCount limits savedCounter.runs. A statement of a run that was dropped starts a recovery.
@@ -51,14 +53,36 @@ type savedCounter struct {
 type counterRun struct {
 	id       uint32
 	maxCount uint64
-	// isSilent means that the run has sent no statement, unless it ended before it could save that.
-	isSilent bool
+	// recipients are the key prefixes of the witnesses to which the run has sent a statement, unless it ended before
+	// it could save that. An element of 0 stands for the recipients that an earlier version did not record.
+	recipients []uint64
 }
 
-// dropRun removes the oldest silent run, or else the oldest uncompared one.
+// dropRun removes the uncompared run whose statement a witness is least likely to hold: the oldest without a recipient,
+// or else the one whose recipients have all been sent the most later runs.
 func (c *savedCounter) dropRun() {
-	index := 1 + max(0, slices.IndexFunc(c.runs[1:], func(run counterRun) bool { return run.isSilent }))
-	c.runs = slices.Delete(c.runs, index, index+1)
+	laterCounts, droppedIndex, droppedCount := map[uint64]int{}, 0, 0
+	for index := len(c.runs) - 1; index > 0; index-- {
+		minLaterCount := maxRunCount
+		for _, recipient := range c.runs[index].recipients {
+			minLaterCount = min(minLaterCount, laterCounts[recipient])
+			laterCounts[recipient]++
+		}
+		if minLaterCount >= droppedCount {
+			droppedIndex, droppedCount = index, minLaterCount
+		}
+	}
+	c.runs = slices.Delete(c.runs, droppedIndex, droppedIndex+1)
+}
+
+// addRecipient reports whether the current run must be saved again. A compared run is never dropped, so it needs no recipients.
+func (c *counter) addRecipient(witness linkKey) bool {
+	run, prefix := c.getCurrentRun(), getKeyPrefix(witness)
+	if c.isCompared || len(run.recipients) == maxSnapshotNeighborCount || slices.Contains(run.recipients, prefix) {
+		return false
+	}
+	run.recipients = append(run.recipients, prefix)
+	return true
 }
 
 // isFromOtherDisk reports whether an authentic statement is outside the history of this disk.
@@ -81,7 +105,10 @@ func (c *savedCounter) encode() []byte {
 	encoded := binary.AppendUvarint([]byte{counterStateVersion, wire.EncodeFlags(c.isCountLost, c.predatesStatements)}, uint64(len(c.runs)))
 	for _, run := range c.runs {
 		encoded = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(encoded, run.id), run.maxCount)
-		encoded = append(encoded, wire.EncodeFlags(run.isSilent))
+		encoded = binary.AppendUvarint(encoded, uint64(len(run.recipients)))
+		for _, recipient := range run.recipients {
+			encoded = binary.BigEndian.AppendUint64(encoded, recipient)
+		}
 	}
 	encoded = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(encoded, c.baseRunID), c.restoredBaseRunID)
 	for _, field := range append([]uint64{c.logEpoch, c.count, c.restoreEpoch, c.baseCount}, c.holders...) {
@@ -96,11 +123,7 @@ func decodeCounter(encoded []byte) (c savedCounter) {
 	version := reader.Byte()
 	reader.Flags(&c.isCountLost, &c.predatesStatements)
 	for range reader.Count(maxRunCount) {
-		run := counterRun{id: reader.Uint32(), maxCount: reader.Uint64()}
-		if version != flaglessCounterStateVersion {
-			reader.Flags(&run.isSilent)
-		}
-		c.runs = append(c.runs, run)
+		c.runs = append(c.runs, counterRun{id: reader.Uint32(), maxCount: reader.Uint64(), recipients: readRecipients(reader, version)})
 	}
 	if version > baselessCounterStateVersion {
 		c.baseRunID, c.restoredBaseRunID = reader.Uint32(), reader.Uint32()
@@ -113,6 +136,23 @@ func decodeCounter(encoded []byte) (c savedCounter) {
 		return savedCounter{}
 	}
 	return c
+}
+
+func readRecipients(reader *wire.Reader, version byte) (recipients []uint64) {
+	if version > flaggedCounterStateVersion {
+		for range reader.Count(maxSnapshotNeighborCount) {
+			recipients = append(recipients, reader.Uint64())
+		}
+		return recipients
+	}
+	var isSilent bool
+	if version != flaglessCounterStateVersion {
+		reader.Flags(&isSilent)
+	}
+	if isSilent {
+		return nil
+	}
+	return []uint64{0}
 }
 
 // GetRestoreEpoch identifies the latest loss that the store has not noticed, or is 0.

@@ -242,4 +242,7 @@ func printSpareWarnings(output io.Writer, options *enrollOptions) {
 	if len(options.bootstrap) == 0 {
 		fmt.Fprintln(output, "WARNING: a spare does not inherit bootstrap addresses or other settings, and no --bootstrap was given; set them in its quorumcast.toml.")
 	}
+	if len(options.witnesses) == 0 {
+		fmt.Fprintln(output, "WARNING: a spare does not inherit witness_fingerprints, and no --witness-fingerprint was given; if its predecessor has that setting, copy it.")
+	}
 }

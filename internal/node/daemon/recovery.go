@@ -61,9 +61,12 @@ func describeWitnesses(status *client.Status, core *peer.Status) {
 	status.Witnesses, status.NeighborsAreWitnesses = make([]client.Witness, len(state.Witnesses)), state.UsesNeighbors
 	status.NeedsWitnessFingerprints = state.NeedsPins
 	for _, conflict := range state.Conflicts {
+		nextStep := "revoke a replaced witness, or name the right ones in witness_fingerprints"
+		if conflict.IsPinned {
+			nextStep = "if it is that witness's spare, replace the fingerprint in witness_fingerprints and restart"
+		}
 		status.Problems = append(status.Problems, client.Problem{Code: client.ProblemWitnessConflict, Message: fmt.Sprintf(
-			"%q answers at %s, where this peer remembers the witness %q; revoke a replaced witness, or name the right ones in witness_fingerprints",
-			conflict.OtherName, conflict.Address, conflict.RememberedName)})
+			"%q answers at %s, where this peer remembers the witness %q; %s", conflict.OtherName, conflict.Address, conflict.RememberedName, nextStep)})
 	}
 	if count := len(state.Disputes); count > 0 {
 		first, format := state.Disputes[0], "order %s was issued in the future and supersedes order %s, which may be its correction (%d in all); "

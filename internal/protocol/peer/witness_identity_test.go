@@ -208,3 +208,31 @@ func TestDeviceThatLeftTheAddressOfAWitnessIsReportedAndConfirmsNothing(t *testi
 	}
 	knownbug.ExpectFailure(t, "L7", violation)
 }
+
+func TestSpareThatThePinsRefuseIsReportedUntilItIsPinned(t *testing.T) {
+	t.Parallel()
+	for _, isRevoked := range []bool{false, true} {
+		f := newTestFleet(t, 1)
+		relays := f.addRelays(0)
+		station := f.addPeer(cellularClass)
+		station.setWitnesses(relays[:3]...) // The pins exclude the last one on purpose.
+		pinWitnesses := func() {
+			station.config.WitnessPins = []record.DeviceFingerprint{relays[0].config.Certificate.ComputeFingerprint(), relays[1].config.Certificate.ComputeFingerprint()}
+			f.restart(station, relays[1])
+		}
+		requireConflictCount := func(expected int) {
+			t.Helper()
+			if f.Run(time.Hour); len(station.Status(f.Now()).Witnesses.Conflicts) != expected {
+				t.Fatalf("revoked %t: conflicts %+v, expected %d", isRevoked, station.Status(f.Now()).Witnesses.Conflicts, expected)
+			}
+		}
+		pinWitnesses()
+		requireConflictCount(0)
+		if earlier := f.replaceDevice(relays[0], relays[1]); isRevoked {
+			f.revokeAt(relays[1], earlier)
+		}
+		requireConflictCount(1)
+		pinWitnesses()
+		requireConflictCount(0)
+	}
+}

@@ -84,9 +84,7 @@ func (s *Service) AdmitWitness(address netip.AddrPort, certificate *record.Certi
 	remembered := s.FindWitness(address)
 	s.setOtherDevice(address, nil)
 	switch {
-	case !s.IsPermitted(certificate):
-		return false
-	case remembered != nil && !s.HasPins() && !IsSameDevice(remembered, certificate):
+	case !s.IsPermitted(certificate), remembered != nil && !s.HasPins() && !IsSameDevice(remembered, certificate):
 		s.setOtherDevice(address, certificate)
 		return false
 	case remembered == nil || !slices.Equal(remembered.Signature, certificate.Signature):
@@ -107,12 +105,15 @@ func (s *Service) setOtherDevice(address netip.AddrPort, certificate *record.Cer
 type Conflict struct {
 	Address                   netip.AddrPort
 	RememberedName, OtherName string
+	// IsPinned means that the pins name only the remembered device, so its revocation does not admit the other.
+	IsPinned bool
 }
 
 func (s *Service) listConflicts() (conflicts []Conflict) {
 	for _, w := range s.directory {
-		if w.otherDevice != nil && !w.isExcluded && !s.config.Chain.IsRevoked(w.otherDevice.DeviceKey) {
-			conflicts = append(conflicts, Conflict{w.address, w.certificate.Name, w.otherDevice.Name})
+		isPreferred := s.IsPermitted(w.certificate) && (s.HasPins() || !w.isExcluded)
+		if w.otherDevice != nil && isPreferred && !s.config.Chain.IsRevoked(w.otherDevice.DeviceKey) {
+			conflicts = append(conflicts, Conflict{w.address, w.certificate.Name, w.otherDevice.Name, s.HasPins()})
 		}
 	}
 	return conflicts
@@ -138,13 +139,13 @@ func (s *Service) rememberWitness(address netip.AddrPort, certificate *record.Ce
 }
 
 // findWitnessLink returns the link to the witness of a configured address, or nil. A witness that has moved is still one,
-// unless another device answers at its address.
+// unless another device answers at its address and no pin decides between them.
 func (s *Service) findWitnessLink(c overlay.Contact) *link.Link {
 	remembered := s.FindWitness(c.Address)
 	if c.Link != nil && (c.Link.Address() == c.Address || remembered == nil || s.HasPins()) && s.AdmitWitness(c.Address, c.Link.Certificate()) {
 		return c.Link
 	}
-	if remembered != nil && !slices.ContainsFunc(s.listConflicts(), func(conflict Conflict) bool { return conflict.Address == c.Address }) {
+	if remembered != nil && !slices.ContainsFunc(s.listConflicts(), func(conflict Conflict) bool { return conflict.Address == c.Address && !conflict.IsPinned }) {
 		l := s.config.Endpoint.FindLink(remembered.Serial)
 		if l != nil && l.IsOpen() && IsSameDevice(l.Certificate(), remembered) && !s.config.Chain.IsChainOnly(l) {
 			return l

@@ -100,6 +100,7 @@ const (
 	ProblemListenFailed       ProblemCode = "listen_failed"
 	ProblemNoNeighbors        ProblemCode = "no_neighbors"
 	ProblemNotCurrent         ProblemCode = "not_current"
+	ProblemOrdersUnavailable  ProblemCode = "orders_unavailable"
 	ProblemClonedIdentity     ProblemCode = "cloned_identity"
 	ProblemFork               ProblemCode = "fork"
 	ProblemCertificateRefused ProblemCode = "certificate_refused"

@@ -65,6 +65,7 @@ var checkByProblem = map[client.ProblemCode]string{
 	client.ProblemDiskCapExceeded:    checkDisk,
 	client.ProblemPinDamaged:         checkDisk,
 	client.ProblemWitnessConflict:    checkCheckpoint,
+	client.ProblemOrdersUnavailable:  checkBacklog,
 	client.ProblemListenFailed:       checkDaemon,
 	client.ProblemLogDamaged:         checkDisk,
 	client.ProblemNoNeighbors:        checkReachability,

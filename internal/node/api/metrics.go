@@ -19,7 +19,7 @@ var problemCodes = []client.ProblemCode{
 	client.ProblemDiskCapExceeded, client.ProblemPinDamaged, client.ProblemListenFailed, client.ProblemWitnessConflict,
 	client.ProblemDiskWriteFailed, client.ProblemLogDamaged, client.ProblemNoNeighbors, client.ProblemFork,
 	client.ProblemCertificateRefused, client.ProblemUnsealedOrders, client.ProblemPagesMissing,
-	client.ProblemRevocationsOmitted, client.ProblemNotCurrent,
+	client.ProblemRevocationsOmitted, client.ProblemNotCurrent, client.ProblemOrdersUnavailable,
 	client.ProblemConsumerDead, client.ProblemOrderFailed, client.ProblemCommandSkipped, client.ProblemOrderReversed, client.ProblemOrderSuspect,
 	client.ProblemClonedIdentity, client.ProblemSnapshotOpen, client.ProblemRecoveryStalled, client.ProblemSuccessorOverdue, client.ProblemRankingDisputed,
 }

@@ -230,3 +230,17 @@ func TestPrunedSetpointIsNotSkippedDuringAnOutage(t *testing.T) {
 	witness.start()
 	station.requireValveSetpoint("close")
 }
+
+func TestNewStationThatLacksAnOrderWhichItsWitnessHasPrunedIsNotHealthy(t *testing.T) {
+	t.Parallel()
+	seed, witness := startPrunedStation(t)
+	seed.Config.Listen = seed.listenAddress
+	seed.stop()
+	station := enrollPeer(t, 3, witness).start()
+	station.waitForStatus("the problem", func(status client.Status) bool {
+		return hasProblem(status, client.ProblemOrdersUnavailable) && !status.Healthy
+	})
+	station.stop()
+	station.Config.Pinned = []string{seed.start().listenAddress}
+	station.start().waitForStatus("every order", func(status client.Status) bool { return status.OrderCount == 25 && status.Healthy })
+}

@@ -47,6 +47,7 @@ func (d *Daemon) GetStatus() client.Status {
 	}
 	status.Synchronized = isSynchronized(&core)
 	status.Problems = append(status.Problems, listCheckpointProblems(&core, uptime)...)
+	status.Problems = append(status.Problems, listCatchUpProblems(core.CatchUp)...)
 	status.Problems = append(status.Problems, d.listStartProblems()...)
 	status.Problems = append(status.Problems, d.listPrunedProblems()...)
 	status.Problems = append(status.Problems, d.consumers.ListProblems()...)
@@ -106,6 +107,15 @@ func listCheckpointProblems(core *peer.Status, uptime time.Duration) []client.Pr
 	}
 	return []client.Problem{{Code: client.ProblemNotCurrent, Message: fmt.Sprintf(
 		"for %v, no checkpoint of a witness has shown that this peer has the newest orders; unless it is catching up, check the witnesses and the path to them", age.Round(time.Second))}}
+}
+
+// listCatchUpProblems keeps a peer from being healthy while it lacks orders. Without their headers, it cannot tell which target it.
+func listCatchUpProblems(progress reconcile.Status) []client.Problem {
+	if !progress.LacksUnavailable {
+		return nil
+	}
+	return []client.Problem{{Code: client.ProblemOrdersUnavailable, Message: fmt.Sprintf(
+		"this peer lacks at least %d orders that its witnesses or neighbors have pruned or do not serve; pin a peer that has them, or publish their files again", progress.UnavailableCount)}}
 }
 
 // listStartProblems returns the faults in spite of which the daemon has started.

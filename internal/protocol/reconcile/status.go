@@ -36,6 +36,8 @@ type Status struct {
 	TimeRemaining time.Duration
 	// UnavailableCount is a lower bound on the orders that partners claim, and that they have pruned or do not serve.
 	UnavailableCount int
+	// LacksUnavailable means that this peer has all that it can get, and that a witness or most partners claim such orders.
+	LacksUnavailable bool
 	// Gap is the latest gap, or nil.
 	Gap *Gap
 
@@ -209,7 +211,7 @@ func (r *Reconciler) Status(now time.Duration) Status {
 	unavailableCount, isIncomplete := r.assessUnavailable()
 	status := Status{
 		Synchronized:     r.IsCaughtUp(now) && !isIncomplete,
-		UnavailableCount: unavailableCount, Gap: state.gap,
+		UnavailableCount: unavailableCount, LacksUnavailable: r.IsCaughtUp(now) && isIncomplete, Gap: state.gap,
 		FetchedCount: state.fetchedCount, QueryCount: state.queryCount, ServedBytes: missing.ServedBytes,
 	}
 	if missing.MissingCount == 0 {

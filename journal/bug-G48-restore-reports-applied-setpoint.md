@@ -4,7 +4,7 @@
 - **Symptom.** A backup held an applied setpoint, a later command of its subject, and a setpoint of that subject for another group. After the restore the station had `command_skipped`, and `coverage --applied` failed.
 - **Cause.** A restore reopens a setpoint that another group's may have replaced after the backup. That removed its result, and the repetition was then skipped, since it would undo the command.
 - **Fix.** A setpoint that was issued before a command with a result cannot have run after it under any groups, so it reopens nothing.
-- **Tests.** `TestRestoreKeepsResultIfCommandFollowedSetpointOfOtherGroup`. `TestRestoreKeepsResultIfSetpointOfOtherGroupFollowedCommand` is the expected failure.
+- **Tests.** `TestRestoreKeepsResultIfCommandFollowedSetpointOfOtherGroup`, and the restore that ends each history of `TestActuatorEndsAtOrderInForceUnderRandomHistories`. `TestRestoreKeepsResultIfSetpointOfOtherGroupFollowedCommand` is the expected failure.
 - **Cost.** None.
 
 ## Why it stays open

@@ -360,6 +360,26 @@ func (m *stationModel) checkEnd() {
 	}
 }
 
+// checkRestore follows checkEnd, and restores a backup of that moment. Only a setpoint that another group's may have replaced loses its result.
+func (m *stationModel) checkRestore() {
+	m.record("restore")
+	outcomes := map[*modelOrder]eligibility.Outcome{}
+	for _, order := range m.orders {
+		outcomes[order], _ = m.consumers.FindResult(order.ID, m.assessOrder)
+	}
+	m.logEpoch++
+	m.restart()
+	for _, order := range m.orders {
+		mayBeReplaced := !order.OneShot && slices.ContainsFunc(m.orders, func(other *modelOrder) bool {
+			return other.Subject == order.Subject && !other.OneShot && !m.isTargeted(other) &&
+				!m.hasOrder(func(later *modelOrder) bool { return later.OneShot && later.isApplied && later.isLaterThan(other) })
+		})
+		if outcome, reason := m.consumers.FindResult(order.ID, m.assessOrder); order.isApplied && !mayBeReplaced && outcome != outcomes[order] {
+			m.failf("%s has outcome %d with reason %q, expected %d", order, outcome, reason, outcomes[order])
+		}
+	}
+}
+
 func TestActuatorEndsAtOrderInForceUnderRandomHistories(t *testing.T) {
 	for seed := range uint64(5000) {
 		m := newStationModel(t, seed)
@@ -367,5 +387,6 @@ func TestActuatorEndsAtOrderInForceUnderRandomHistories(t *testing.T) {
 			m.runStep()
 		}
 		m.checkEnd()
+		m.checkRestore()
 	}
 }

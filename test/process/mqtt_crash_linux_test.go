@@ -4,9 +4,11 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/cli/localcluster"
+	"marrowbasin.example/quorumcast/record"
 )
 
 func (b *broker) saveState() {
@@ -173,4 +175,24 @@ func TestBridgeThatConnectsHidesNoMissingSubscriberFromAnother(t *testing.T) {
 	requireSuccess(t, reader.command.Process.Signal(syscall.SIGCONT))
 	reader.waitForOutput("connected to broker")
 	b.subscribe("-C", "1").expectMessages("intake close\n")
+}
+
+func TestBridgeThatMayNotSubscribeDeletesAHeldSetpointBeforeACommand(t *testing.T) {
+	t.Parallel()
+	accessList := writeTemporaryFile(t, "topic read quorumcast/orders/#\nuser bridge\ntopic write quorumcast/orders/#\n")
+	b, c := startPersistentBroker(t, "acl_file "+accessList), startCluster(t, 2)
+	bridge := c.startRawBridge(b, "--retain", "--username", "bridge")
+	c.publishText("siren", "silence")
+	c.waitForResults(0, 0)
+	requireSuccess(t, bridge.endWithSignal(syscall.SIGTERM))
+	c.publishOrder(c.Peers[0], c.Network.SignOrder(record.Header{Subject: "siren", IssuedAt: time.Now().UnixMilli(), OneShot: true}, []byte("sound")))
+	c.Peers[1].Kill() // Without its witness, the station holds both orders after its restart.
+	c.restartFirstPeer()
+	c.startRawBridge(b, "--retain", "--username", "bridge")
+	b.subscribe("-c", "-i", "scada").waitForOutput("siren sound")
+	subscriber := b.subscribe()
+	c.publishText("notice", "last")
+	if subscriber.waitForOutput("notice last"); strings.Contains(subscriber.output.String(), "silence") {
+		t.Errorf("a new subscription got %q, expected no setpoint from before the command", &subscriber.output)
+	}
 }

@@ -205,14 +205,14 @@ func (s *session) handleNextOrder(parent, ctx context.Context) error {
 	if !isFound {
 		return err
 	}
-	acknowledgement, failure := s.attemptDelivery(delivery)
+	acknowledgement, failure := s.attemptDelivery(ctx, delivery)
 	if err := bridge.AcknowledgeOrder(parent, s.consumer, acknowledgement, s.options.Logger); err != nil || !errors.Is(failure, errBroker) {
 		return err
 	}
 	return failure
 }
 
-func (s *session) attemptDelivery(delivery client.Delivery) (client.Acknowledgement, error) {
+func (s *session) attemptDelivery(ctx context.Context, delivery client.Delivery) (client.Acknowledgement, error) {
 	receiveTime, needsSubscriber := time.Now(), !s.isRetaining || delivery.OneShot || delivery.Superseded
 	if needsSubscriber {
 		s.waitForReaders()
@@ -220,7 +220,7 @@ func (s *session) attemptDelivery(delivery client.Delivery) (client.Acknowledgem
 	if delivery.OneShot { // It is not sent twice, so it must not enter a dead connection.
 		err := s.broker.sendPing()
 		if err == nil && !s.isRepairDeferred(delivery.Subject) { // After a refusal, the command fails instead of blocking others.
-			err = s.recordRepairFailure(delivery.Subject, s.removeRetainedPredecessor(delivery))
+			err = s.recordRepairFailure(delivery.Subject, s.removeSetpointForCommand(ctx, delivery))
 		}
 		if err != nil || delivery.ExpiresInSeconds != nil && *delivery.ExpiresInSeconds > 0 && computeRemainingLifetime(delivery, receiveTime) <= 0 {
 			return client.Acknowledgement{ID: delivery.ID, Attempt: delivery.Attempt, Result: client.ResultUnstarted}, err

@@ -156,6 +156,18 @@ func (s *session) removeRetainedPredecessor(delivery client.Delivery) error {
 	return s.removeRetainedMessage(topic)
 }
 
+// removeSetpointForCommand is removeRetainedPredecessor, but also covers a topic that the broker may have withheld from this bridge.
+func (s *session) removeSetpointForCommand(ctx context.Context, command client.Delivery) error {
+	topic := buildTopic(s.options.TopicPrefix, command.Subject)
+	if _, isKnown := s.retainedIDs[topic]; isKnown || !s.isRetaining {
+		return s.removeRetainedPredecessor(command)
+	}
+	if status, err := s.consumer.GetSubject(ctx, command.Subject); err != nil || status.ID == "" {
+		return err
+	}
+	return s.removeRetainedMessage(topic)
+}
+
 // removeRetainedMessage returns only an errBroker.
 func (s *session) removeRetainedMessage(topic string) error {
 	switch err := s.broker.publishMessage(buildRemoval(topic)); {

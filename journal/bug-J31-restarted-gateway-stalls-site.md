@@ -7,12 +7,11 @@
 **Cause.** `beginPageWait` sets no timeout within 40 s of a start or an outage, because the retirement may be older than the peer's links (M5).
 It does so even if the head comparison had ended before the rotation existed.
 
-**Test.** `TestRetirementDelaysNoOrderBehindARestartedGateway` is the expected failure. It withholds the gateway's pages for a minute.
-In four simulated seeds, the order took 66 to 72 s after an uptime of 25 s, and 17 to 23 s after one of 60 s. With no page withheld, the simulation met the deadline.
+**Fix.** The timeout also applies once the witnesses have confirmed the adopted head, every linked witness has stated its head, and no link claims another (`hasCurrentChain`).
+A link that opens with another head withdraws that, since the witnesses that answered first may have missed the retirement too.
 
-## Why it stays open
+**Tests.** `TestRetirementDelaysNoOrderBehindARestartedGateway` withholds the gateway's pages for a minute, and fails without the fix.
+`TestPeerThatStaleWitnessesConfirmedGivesAnExcludedCertificateNoOrder` fails without the withdrawal.
 
-No fix has been attempted, and nothing shows that none exists. It was found too late for an independent test of a fix.
-
-An untried idea: save the generation that the witnesses first confirmed, and set the timeout for any later retirement.
-That relaxes the guard of M5: if the confirming witness had missed the retirement (M24), a returning peer would give orders to an excluded certificate after 10 s.
+**Cost.** Such a peer counts as online for M5. That includes one whose witnesses and neighbors had all missed the retirement (M24), and then pass it on over links that are already open.
+A retirement that comes before the confirmation, or with a new link, still has no timeout: the peer cannot tell it from an old one, for which M5 forbids a timeout.

@@ -3,6 +3,7 @@ package chain
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
@@ -181,10 +182,35 @@ func (s *Synchronizer) recheckCertificates() {
 	}
 }
 
-// beginPageWait sets no timeout at a peer that has just returned, because the retirement may be older than its links.
+func (s *Synchronizer) hasJustReturned() bool {
+	return s.now < s.comparison.linkedAt+2*maxComparisonTimeout
+}
+
+// updateCurrency sets hasCurrentChain once the witnesses have confirmed the adopted head, and no link claims another.
+func (s *Synchronizer) updateCurrency() {
+	c := &s.comparison
+	if c.isActive || !c.isConfirmed {
+		s.hasCurrentChain = false
+		return
+	}
+	if s.hasCurrentChain || !s.hasJustReturned() || s.staged != nil {
+		return
+	}
+	for _, state := range s.links.All() {
+		if !state.head.isIn(s.chain) {
+			return
+		}
+	}
+	s.hasCurrentChain = !slices.ContainsFunc(s.config.GetWitnessContact(c.startedAt).Links, func(l *link.Link) bool {
+		state := s.links.Get(l)
+		return state != nil && state.headStatedAt < c.startedAt
+	})
+}
+
+// beginPageWait sets no timeout at a peer that has just returned, if the retirement may be older than its links.
 func (s *Synchronizer) beginPageWait(state *linkState) {
 	state.awaitsPage, state.pageTimeoutAt = true, wire.Never
-	if s.now >= s.comparison.linkedAt+2*maxComparisonTimeout {
+	if s.hasCurrentChain || !s.hasJustReturned() {
 		state.pageTimeoutAt = s.now + pageWaitTimeout
 		s.scheduleAt(state.pageTimeoutAt)
 	}

@@ -140,8 +140,10 @@ type Synchronizer struct {
 	// wasInitial is isInitial at the start of the latest comparison.
 	wasInitial bool
 
-	links                     link.Table[linkState]
-	comparison                comparison
+	links      link.Table[linkState]
+	comparison comparison
+	// hasCurrentChain means that any further rotation is newer than the latest start or outage. See updateCurrency.
+	hasCurrentChain           bool
 	forks                     forkState
 	abandoned                 []abandonedBranch
 	abandonedAmendments       []abandonedAmendments
@@ -279,6 +281,7 @@ func (s *Synchronizer) HandleLinkUp(now time.Duration, l *link.Link) {
 	state := s.links.Add(l)
 	state.head, state.headStatedAt, state.servingBudget = head, now, wire.NewBudget(servingRate, servingBurst)
 	state.headQueriedAt = wire.Past
+	s.hasCurrentChain = s.hasCurrentChain && head.isIn(s.chain)
 	state.noteClaim(now)
 	if !s.admitLink(l, state) {
 		return
@@ -383,6 +386,7 @@ func (s *Synchronizer) update(now time.Duration) {
 	}
 	s.advanceComparison()
 	s.commitStaged()
+	s.updateCurrency()
 	s.requestRotations()
 	for l, state := range s.links.All() {
 		if l.IsOpen() {

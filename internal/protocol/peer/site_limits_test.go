@@ -8,7 +8,6 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
-	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -50,10 +49,44 @@ func retireAfterGatewayRestart(t *testing.T, uptime time.Duration) error {
 
 func TestRetirementDelaysNoOrderBehindARestartedGateway(t *testing.T) {
 	t.Parallel()
-	if err := retireAfterGatewayRestart(t, time.Minute); err != nil {
-		t.Errorf("with an uptime of a minute: %v", err)
+	for _, uptime := range []time.Duration{25 * time.Second, time.Minute} {
+		if err := retireAfterGatewayRestart(t, uptime); err != nil {
+			t.Errorf("with an uptime of %v: %v", uptime, err)
+		}
 	}
-	knownbug.ExpectFailure(t, "J31", retireAfterGatewayRestart(t, 25*time.Second))
+}
+
+// Three witnesses that have missed the retirement confirm the old head, before the link to a current one opens.
+func TestPeerThatStaleWitnessesConfirmedGivesAnExcludedCertificateNoOrder(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	entry := f.addListedPeer(wiredClass)
+	returning := f.addListedPeer(cellularClass, entry)
+	var site []*testPeer
+	for range 3 {
+		site = append(site, f.addListedPeer(cellularClass, append([]*testPeer{returning}, site...)...))
+	}
+	excluded := f.addListedPeer(cellularClass, returning)
+	f.Run(2 * time.Minute)
+	setOffline(true, returning)
+	f.peers = f.peers[:len(f.peers)-1]
+	f.retireEnrollmentKeyAt(entry, 20000)
+	f.peers = append(f.peers, excluded)
+	setOffline(false, returning)
+	f.separatePeers([]*testPeer{entry}, []*testPeer{returning})
+	f.restart(returning, append([]*testPeer{entry}, site...)...)
+	f.restart(excluded, returning)
+	pagesAt := f.Now() + time.Minute
+	returning.filterIncoming = func(l *link.Link, kind wire.Kind, body []byte) bool {
+		return f.Now() >= pagesAt || isNoPage(l, kind, body)
+	}
+	f.Run(15 * time.Second)
+	f.Filter = nil
+	f.Run(5 * time.Second)
+	f.requireDelivery(f.publishNewOrder(entry), liveDeadline, returning)
+	if f.Run(2 * time.Minute); len(excluded.deliveries) > 0 {
+		t.Errorf("the excluded device got %v", excluded.deliveries)
+	}
 }
 
 // 70 orders from inside the site displace the gateway's last one from neighbor.firstDeliveries, which has 64 bits.

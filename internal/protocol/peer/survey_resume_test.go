@@ -22,7 +22,11 @@ type gateFleet struct {
 
 // newGateFleet puts the last station behind a leaf, which therefore has to forward rounds.
 func newGateFleet(t *testing.T, operatorCount int) *gateFleet {
-	f := &gateFleet{testFleet: newTestFleet(t, 1), state: survey.StatePending}
+	return newSeededGateFleet(t, 1, operatorCount)
+}
+
+func newSeededGateFleet(t *testing.T, seed uint64, operatorCount int) *gateFleet {
+	f := &gateFleet{testFleet: newTestFleet(t, seed), state: survey.StatePending}
 	f.hub = f.addPeer(wiredClass)
 	f.relay = f.addPeer(wiredClass, f.hub)
 	for range operatorCount {
@@ -106,13 +110,16 @@ func TestSurveyResumesAfterAnOutage(t *testing.T) {
 	}
 }
 
+// Regression: a forwarder that had lost its parent chose the station behind it, which sent the receipts back.
 func TestSurveyResumesAfterARelayRestarts(t *testing.T) {
 	t.Parallel()
-	f := newGateFleet(t, 1)
-	running := f.startWaitingSurvey(f.operators[0])
-	f.Run(30 * time.Second)
-	f.restart(f.relay, f.hub)
-	f.applyOrder(2*time.Minute, running)
+	for seed := range uint64(20) {
+		f := newSeededGateFleet(t, 1+seed, 1)
+		running := f.startWaitingSurvey(f.operators[0])
+		f.Run(30 * time.Second)
+		f.restart(f.relay, f.hub)
+		f.applyOrder(2*time.Minute, running)
+	}
 }
 
 // Five operators have more surveys than a forwarder keeps.

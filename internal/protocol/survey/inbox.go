@@ -30,6 +30,9 @@ func (s *Surveyor) handleBatch(now time.Duration, l *link.Link, current *session
 		state.inbox, state.inboxSize = bytes.Clone(batch), len(batch)
 		s.inboxBytes += len(batch)
 		s.verifyAt = min(s.verifyAt, now)
+		if len(current.parents) == 1 && current.parents[0].link == l { // The two route through each other.
+			s.addParents(now, current, 1, current.parents)
+		}
 	}
 }
 

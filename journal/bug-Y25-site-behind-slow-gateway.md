@@ -4,7 +4,7 @@
 - **Symptom.** Six stations reach each other, and the fleet only through a peer on UHF or NB-IoT that does not pin them. After a partition, the third order was missing at all six after 90 s.
 - **Cause.** The stations passed the gateway's orders to each other. Each then counted two relays that bring orders, and `choosePushers` ended its subscription.
   A slow leaf offers nothing to a relay that has not subscribed.
-- **Fix.** A relay subscribes to a leaf that has been its first source of one of the last 64 orders. So the station through which the latest order entered the site stays subscribed.
+- **Fix.** A relay subscribes to a leaf that has been its first source of one of the last 64 orders (8 since Y41). So the station through which the latest order entered the site stays subscribed.
   Without a subscription, only a requested order that is at least 2 s old counts, so that a leaf's own publications seldom cause one.
 - **Test.** `TestLinkedStationsBehindASlowPeerGetEveryOrder`; 4 of its 8 cases fail without the fix.
 - **Cost.** After a partition heals, such a leaf may push up to 64 more envelopes to each of those relays.

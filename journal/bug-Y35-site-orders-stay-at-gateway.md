@@ -10,9 +10,10 @@ At 242c3a4, 1 of 70 was missing in a single run, so the fix of Y25 may have made
 - In a site of 14 stations, the gateway replaced its last neighbor outside, which had offered nothing during the burst. Only its standby links led out, and no order of 70 took them (real processes).
 - While the gateway's uplink was full, the relays gave up an offered order, and nothing offered it again (1 of 24 simulated bursts on UHF).
 
-**Fix.** That of Y32. A leaf also offers an order on its standby links if no witness has named it, and a relay that gives up a leaf's offer reconciles with that leaf.
+**Fix.** That of Y32. A leaf also offers an order on its standby links if no witness has named it, and a peer that gives up an offer reconciles with its sender if either is a leaf.
+A gateway with one source had given up an order in the same way.
 
-**Tests.** `TestBurstsCrossASlowGatewayInBothDirections`, `TestOrderFromASiteCrossesAStandbyLink` and `TestRelayFetchesAnAbandonedOrderFromItsGateway`; each fails without its part of the fix.
+**Tests.** `TestBurstsCrossASlowGatewayInBothDirections`, `TestOrderFromASiteCrossesAStandbyLink`, `TestRelayFetchesAnAbandonedOrderFromItsGateway` and `TestGatewayFetchesAnAbandonedOrderFromItsOnlySource`; each fails without its part of the fix.
 On real processes, 70 orders took at most 13.8 s out of a site behind NB-IoT, and 8.4 s behind UHF (one run each). [Y41](bug-Y41-burst-through-uhf-gateway-is-late.md) remains.
 
 **Cost.** An offer to two witnesses when their notices are lost or late, and a digest for each abandoned offer, at most one in 2 s on a link.

@@ -1,18 +1,22 @@
-# Y41: a burst through a UHF gateway is up to 15 s late
+# Y41: a burst through a UHF gateway can be late
 
 **Found by** the developer (a model) of the fix of Y35, in simulations and on real processes.
 
-**Symptom.** A site's only path is a gateway with 9.6 kbit/s and 20% loss, and small orders come at 50 a minute. On real processes, 2 of 70 inbound orders took up to 30.4 s, and up to 37 s in an earlier build.
-With 11 neighbors, 5 of 24 simulated outbound bursts had an order at 32 to 44 s. The tail of orders with a body of 4 KiB is also above 30 s on NB-IoT.
+**Symptom.** A site's only path is a gateway with 9.6 kbit/s and 20% loss, and small orders come at 50 a minute. On real processes, 1 of 4 runs of three bursts had an order at 32.8 s.
+With 11 neighbors, 2 of 24 simulated outbound bursts overloaded the link, and had an order at 88 and 139 s. On NB-IoT, orders of 4 KiB every 10 s took up to 34 s before the change below.
 
 **Cause.** Both directions of the link are nearly full. The gateway's one pusher may be on the side that lacks the orders, so it requests each, while all neighbors' offers share its downlink.
 Several relays of the other side subscribe and request the same order, because none knows of the others, and the gateway cannot tell which of them reach each other.
+
+**Fix, in part.** After a change of direction, the relays of the new source side stayed subscribed for 64 orders, and got their own orders back. That is now 8. A slow leaf pushes a relay one copy,
+and is no spare source for a relay that has another. On real processes, the third of three alternating bursts took 13 to 25 s in 6 runs, against 22 to 51 s in 6 runs before.
+In it, an NB-IoT gateway sent 124 to 140 kB instead of 170 to 218. `TestSiteEndsItsSubscriptionsWhenOrdersFlowOutward` fails without that.
 
 **Test.** `TestBurstThroughAUHFGatewayWithManyNeighborsMeetsTheDeadline` is the expected failure.
 
 ## Why it stays open
 
-Failed attempt: each change below was built and simulated on 24 seeds of that case, without checkpoints. None is outside the spread, so none was kept.
+Failed attempt: each change below was built and simulated on 24 seeds of that case, without checkpoints. None is outside the spread there. Only those above were kept, for their gain on real processes.
 
 | change | bursts with an order over 30 s |
 |---|---|
@@ -23,3 +27,5 @@ Failed attempt: each change below was built and simulated on 24 seeds of that ca
 | offers batched at the period of the gateway's uplink, or half of it | 7; 9 |
 | one copy of each push and response | 4 |
 | both of those | 7 |
+
+Answering a second relay once the response to the first has been queued for 5 s shortened the two overloads to 69 and 99 s, and prevented neither.

@@ -89,7 +89,7 @@ func TestPeerThatStaleWitnessesConfirmedGivesAnExcludedCertificateNoOrder(t *tes
 	}
 }
 
-// 70 orders from inside the site displace the gateway's last one from neighbor.firstDeliveries, which has 64 bits.
+// 70 orders from inside the site displace the gateway's last one from neighbor.firstDeliveries.
 func TestSiteBehindASlowPeerGetsAnOrderAfterManyOfItsOwn(t *testing.T) {
 	runSlowPaths(t, 6, func(_ *testing.T, f slowPathFleet) {
 		f.linkStations()

@@ -99,7 +99,11 @@ func TestSiteWithoutPacketLossSubscribesToItsSlowGateway(t *testing.T) {
 		for range 15 {
 			order := f.publishNewOrder(f.relays[0])
 			f.requireDelivery(order, liveDeadline, f.gateway)
-			f.requireDelivery(order, timeout, f.stations...)
+			isStored := func(p *testPeer) bool { return p.orderSet.IsDurable(order.ID) }
+			if !f.RunUntil(timeout, func() bool { return slices.ContainsFunc(f.stations, isStored) }) {
+				f.t.Fatalf("no station has order %s %v after the gateway", order.ID, timeout)
+			}
+			f.requireDelivery(order, 10*time.Second, f.stations...)
 			f.Run(5 * time.Second)
 			timeout = f.gateway.host.Delay + 1500*time.Millisecond
 		}
@@ -112,6 +116,19 @@ func TestBurstsCrossASlowGatewayInBothDirections(t *testing.T) {
 		_, inbound := f.measureBurst(f.relays[0], 70, f.stations)
 		if max(outbound, inbound) > liveDeadline {
 			f.t.Errorf("from the gateway, orders took up to %v outbound and %v inbound, expected at most %v", outbound, inbound, liveDeadline)
+		}
+	})
+}
+
+func TestSiteEndsItsSubscriptionsWhenOrdersFlowOutward(t *testing.T) {
+	runPartitionedSites(t, wiredClass, 0, func(f slowPathFleet) {
+		f.measureBurst(f.relays[0], 10, f.stations)
+		f.measureBurst(f.stations[0], 20, f.relays)
+		f.Run(10 * time.Second)
+		for _, station := range f.stations[1:] {
+			if f.gateway.transfer.IsDependent(f.gateway.endpoint.FindLink(station.getSerial())) {
+				f.t.Errorf("station %d is still subscribed to the gateway", station.getSerial())
+			}
 		}
 	})
 }
@@ -135,18 +152,26 @@ func TestBurstThroughAUHFGatewayWithManyNeighborsMeetsTheDeadline(t *testing.T) 
 	knownbug.ExpectFailure(t, "Y41", violation)
 }
 
-// The gateway's responses are lost until the relay has given up the order.
+// requireAbandonedOrder drops the envelopes of source until client has given up an order of publisher.
+// It fails unless client then gets the order within liveDeadline.
+func (f *testFleet) requireAbandonedOrder(publisher, source, client *testPeer) {
+	f.t.Helper()
+	source.filterOutgoing = func(_ *link.Link, message *link.Message) bool { return message.Kind != transfer.KindEnvelope }
+	order := f.publishNewOrder(publisher)
+	isClaimed := func() bool { return client.transfer.IsClaimed(order.ID.Prefix()) }
+	if !f.RunUntil(liveDeadline, isClaimed) || !f.RunUntil(10*time.Minute, func() bool { return !isClaimed() }) {
+		f.t.Fatalf("peer %d got no offer of the order, or never gave it up", client.getSerial())
+	}
+	source.filterOutgoing = nil
+	f.requireDelivery(order, liveDeadline, client)
+}
+
 func TestRelayFetchesAnAbandonedOrderFromItsGateway(t *testing.T) {
-	runPartitionedSites(t, wiredClass, 0, func(f slowPathFleet) {
-		f.gateway.filterOutgoing = func(_ *link.Link, message *link.Message) bool { return message.Kind != transfer.KindEnvelope }
-		order := f.publishNewOrder(f.stations[0])
-		isClaimed := func() bool { return f.relays[2].transfer.IsClaimed(order.ID.Prefix()) }
-		if !f.RunUntil(liveDeadline, isClaimed) || !f.RunUntil(10*time.Minute, func() bool { return !isClaimed() }) {
-			f.t.Fatal("the relay got no offer of the order, or never gave it up")
-		}
-		f.gateway.filterOutgoing = nil
-		f.requireDelivery(order, liveDeadline, f.relays...)
-	})
+	runPartitionedSites(t, wiredClass, 0, func(f slowPathFleet) { f.requireAbandonedOrder(f.stations[0], f.gateway, f.relays[2]) })
+}
+
+func TestGatewayFetchesAnAbandonedOrderFromItsOnlySource(t *testing.T) {
+	runPartitionedSites(t, wiredClass, 0, func(f slowPathFleet) { f.requireAbandonedOrder(f.relays[0], f.relays[2], f.gateway) })
 }
 
 // The gateway's neighbors are all in the site, so its standby links are the only path out.
@@ -167,10 +192,11 @@ func TestOrderFromASiteCrossesAStandbyLink(t *testing.T) {
 	})
 }
 
+// Lost pushes cause requests, which vary the bytes of a single seed by half.
 func TestSlowLeafUploadsNoMoreAfterItsOwnPublications(t *testing.T) {
 	t.Parallel()
-	var violation error
-	for seed := uint64(0); seed < 8 && violation == nil; seed++ {
+	baselineBytes, laterBytes := 0, 0
+	for seed := range uint64(8) {
 		f := newTestFleet(t, seed)
 		f.hasUniqueSubjects = true
 		for range 8 {
@@ -185,14 +211,21 @@ func TestSlowLeafUploadsNoMoreAfterItsOwnPublications(t *testing.T) {
 			return leaf.host.SentBytes - initialBytes
 		}
 		f.publishSpacedOrders(relay, 12, 200, 2*time.Second)
-		baselineBytes := measureSentBytes()
+		baselineBytes += measureSentBytes()
 		f.publishSpacedOrders(leaf, 15, 200, 4*time.Second)
 		f.Run(15 * time.Second)
-		if sentBytes := measureSentBytes(); sentBytes > baselineBytes*3/2 {
-			violation = fmt.Errorf("seed %d: the leaf sent %d bytes for 20 orders, expected at most 1.5 times %d", seed, sentBytes, baselineBytes)
+		envelopeCount := 0
+		leaf.filterOutgoing = func(_ *link.Link, message *link.Message) bool {
+			if message.Kind == transfer.KindEnvelope {
+				envelopeCount++
+			}
+			return true
+		}
+		if laterBytes += measureSentBytes(); envelopeCount > 0 {
+			t.Errorf("seed %d: the leaf uploaded %d envelopes of others, expected 0", seed, envelopeCount)
 		}
 	}
-	if violation != nil {
-		t.Error(violation)
+	if laterBytes > baselineBytes*5/4 {
+		t.Errorf("the leaves sent %d bytes for the later orders, expected at most 1.25 times %d", laterBytes, baselineBytes)
 	}
 }

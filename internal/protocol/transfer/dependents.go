@@ -18,6 +18,9 @@ const (
 	batchServiceTime = 2 * liveDeadline
 	// dependenceOrderCount is the number of orders for which a bit of dependence.neededOrders counts.
 	dependenceOrderCount = 2
+	// upstreamOrderCount is that number for source.firstDeliveries. When the orders change their direction, a longer
+	// subscription makes the leaf push them back to the side that they came from.
+	upstreamOrderCount = 8
 )
 
 // dependence is a leaf's evidence that it is the only path between a relay and a publisher.
@@ -110,7 +113,7 @@ func (n *neighbor) sendPrefix(kind wire.Kind, prefix uint64) {
 // isUpstreamLeaf reports whether the leaf n has been the first source of a recent order. The relays that offer orders
 // to this one may then all have them from n, or from a publisher on their own side.
 func (n *neighbor) isUpstreamLeaf() bool {
-	return n.firstDeliveries != 0 && !n.link.GetRemoteAccess().IsRelay
+	return n.firstDeliveries&(1<<upstreamOrderCount-1) != 0 && !n.link.GetRemoteAccess().IsRelay
 }
 
 func (t *Transfer) handleFirstDelivery(n *neighbor, body []byte) error {
@@ -210,10 +213,12 @@ func (t *Transfer) handleDroppedOffer(now time.Duration, n *neighbor) {
 	}
 }
 
-// handleAbandonedOffer makes a relay reconcile with a leaf that has not served its offer. The leaf's uplink may have been
-// full, and no other neighbor may ever get the order.
+// handleAbandonedOffer reconciles with n, which has not served its offer, if either end is a leaf. The leaf's link may
+// have been full or lossy, and no other neighbor may ever get the order.
 func (t *Transfer) handleAbandonedOffer(now time.Duration, n *neighbor) {
-	if t.getAccess().IsRelay && !n.link.GetRemoteAccess().IsRelay {
+	if !t.getAccess().IsRelay {
+		t.handleDroppedOffer(now, n)
+	} else if !n.link.GetRemoteAccess().IsRelay {
 		t.scheduleComparison(now, n)
 	}
 }

@@ -31,3 +31,16 @@ func TestLeafReconcilesWithASilentRelayAfterEvictingLiveOrders(t *testing.T) {
 		t.Errorf("the silent relay is still exempt after %v", batchServiceTime)
 	}
 }
+
+func TestLeafServesItsOfferAfterTheSubscriptionHasEnded(t *testing.T) {
+	f := newFixture(t, uhfClass, wiredClass, wiredClass)
+	now, offered, other := f.network.Now(), f.neighbors[0], f.neighbors[1]
+	offered.isRationed, other.isRationed = true, true
+	f.addRecentOrder(recentOrder{prefix: 1, publishedAt: now, verifiedAt: now})
+	f.awaitOffers(now, 1, []*neighbor{offered})
+	for _, n := range f.neighbors {
+		if isRationed := f.isRationed(now, &job{RequestItem: RequestItem{Prefix: 1}, neighbor: n}); isRationed != (n == other) {
+			t.Errorf("isRationed is %t for a relay whose offer is %t", isRationed, n == offered)
+		}
+	}
+}

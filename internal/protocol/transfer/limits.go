@@ -214,7 +214,7 @@ func (t *Transfer) isRationed(now time.Duration, j *job) bool {
 	}
 	isForwarded := t.recent.isForwarded(j.Prefix)
 	isReceiver := isForwarded && j.neighbor.wasOfferedDirectly || slices.Contains(t.listReceivers(isForwarded), j.neighbor)
-	if index := t.recent.findIndex(j.Prefix); index >= 0 && j.neighbor.lateOffers>>index&1 == 1 {
+	if index := t.recent.findIndex(j.Prefix); index >= 0 && (j.neighbor.lateOffers|j.neighbor.immediateOffers)>>index&1 == 1 {
 		isReceiver = true
 	}
 	return !isReceiver || !t.recent.isFresh(now, j.Prefix)

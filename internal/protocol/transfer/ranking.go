@@ -256,8 +256,17 @@ func (t *Transfer) updateSubscriptions(now time.Duration, ranked []*neighbor) {
 	}
 }
 
+// getMinOfferingCount returns the number of relays that must bring orders for a relay not to subscribe to leaf.
+// A slow uplink has no room for spare copies.
+func getMinOfferingCount(leaf *neighbor) int {
+	if leaf.link.GetRemoteAccess().IsSlow() {
+		return 1
+	}
+	return 2
+}
+
 // choosePushers returns up to linkCount of ranked. A subscription makes a leaf upload, so it is chosen only if
-// there is no relay, or if this peer is a relay to which fewer than two others bring orders, or that needs it to catch up.
+// there is no relay, or if this peer is a relay to which too few others bring orders, or that needs it to catch up.
 // Each leaf that has proved to be upstream of this relay stays.
 func (t *Transfer) choosePushers(now time.Duration, ranked []*neighbor, linkCount int) []*neighbor {
 	var chosen []*neighbor
@@ -277,7 +286,7 @@ func (t *Transfer) choosePushers(now time.Duration, ranked []*neighbor, linkCoun
 	}
 	if leaf := t.findCatchUpLeaf(ranked); leaf != nil {
 		chosen = append(chosen, leaf)
-	} else if bestLeaf != nil && (len(chosen) == 0 || t.getAccess().IsRelay && offeringCount < 2) {
+	} else if bestLeaf != nil && (len(chosen) == 0 || t.getAccess().IsRelay && offeringCount < getMinOfferingCount(bestLeaf)) {
 		chosen = append(chosen, bestLeaf)
 	}
 	for _, n := range ranked {

@@ -147,7 +147,9 @@ func (t *Transfer) hasPushBudget(now time.Duration) bool {
 
 // pushEnvelope sends up to copyCount copies of an envelope, as the budget allows. Only its offer is retransmitted.
 func (t *Transfer) pushEnvelope(now time.Duration, n *neighbor, offer Offer, envelope []byte, copyCount int) {
-	if t.config.Endpoint.IsUplinkOverloaded() {
+	// The relays that subscribe to a slow leaf usually pass the order to each other.
+	hasOneCopy := t.getAccess().IsSlow() && n.link.GetRemoteAccess().IsRelay && !t.recent.isForwarded(offer.Prefix)
+	if t.config.Endpoint.IsUplinkOverloaded() || hasOneCopy {
 		copyCount = min(copyCount, 1)
 	}
 	uplink := t.getAccess().Uplink

@@ -10,6 +10,8 @@ An independent tester (a model) found that the checks had been loosened with eac
 | `TestInvariantsHoldUnderRandomChangesOfGroups` | Any command without a handout excused the setpoint | It predicts each handout and report. That showed [Q44](bug-G45-Q44-left-group-undoes-command.md) |
 | The test of a reused unit | The payloads returned before the consumer existed | A second test keeps the disk cap, so only the consumer causes the fetch |
 
+The lab's first form of that rule allowed a wait for a listing only to orders from before the disk. Slow-link seed 132 then showed two later commands that waited for one, which is a documented hold. So it allows that to any order from before the disk's first handout.
+
 The existing runs rarely had two unread orders of a subject: the simulation with replaced disks passed the first four mutants below. So each checker has a workload for that, and a table of histories.
 
 | Mutant of the product | Fails |

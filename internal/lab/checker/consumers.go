@@ -105,11 +105,13 @@ func (e *evaluator) collectProgress(peerIndex int, disk diskPeriod) (isComplete 
 			p.loggedAt = logged.at
 		}
 	}
+	e.firstHandoutAt = never
 	for _, consumed := range e.peers[peerIndex].consumed {
 		switch p := &e.progress[consumed.orderIndex]; {
 		case !disk.contains(consumed.at):
 		case consumed.isHandout():
 			p.handedAt, p.requestedAt = min(p.handedAt, consumed.at), min(p.requestedAt, consumed.requestedAt)
+			e.firstHandoutAt = min(e.firstHandoutAt, consumed.at)
 		case consumed.kind == interruptedHandout:
 			p.interruptedAt = min(p.interruptedAt, consumed.at)
 		default:
@@ -157,10 +159,10 @@ func (e *evaluator) findLaterCommandTime(orderIndex int, disk diskPeriod) time.D
 }
 
 // hasOvertaken reports whether the consumer got an order although an earlier one was in its log. That one may have been
-// held without a timeout if it needed a listing, or a seal.
+// held without a timeout for a seal, or for a listing if it is older than the closure of the snapshot.
 func (e *evaluator) hasOvertaken(laterIndex, earlierIndex int, disk diskPeriod) bool {
 	earlier, later := &e.plan.Orders[earlierIndex], &e.plan.Orders[laterIndex]
-	mayBeHeld := disk.Start > 0 && mayPrecedeDisk(earlier, disk) || earlier.Generation != later.Generation
+	mayBeHeld := disk.Start > 0 && earlier.At <= e.firstHandoutAt || earlier.Generation != later.Generation
 	return !mayBeHeld && e.progress[earlierIndex].loggedAt < e.progress[laterIndex].requestedAt
 }
 

@@ -82,6 +82,8 @@ type evaluator struct {
 	progress      []progress // by order, on the current disk
 	obligations   []obligation
 	windows       []window
+	// firstHandoutAt belongs to the disk of progress. Its snapshot has closed by then.
+	firstHandoutAt time.Duration
 }
 
 // Evaluate judges the run up to now, which is at least plan.End.

@@ -26,6 +26,8 @@ type reversal struct {
 	Latest uint64 `json:"latest"`
 	// Reported is the order that Last may have undone, or 0 if there is none or the report was dismissed.
 	Reported uint64 `json:"reported,omitempty"`
+	// Dismissed is the value of Reported before its dismissal.
+	Dismissed uint64 `json:"dismissed,omitempty"`
 	// Previous applies instead if the handout of Last had no effect. It has no Previous itself, and is immutable.
 	Previous *reversal `json:"previous,omitempty"`
 }
@@ -154,6 +156,7 @@ func (l *Log) recordReversal(state *consumerState, entry store.Entry, assess eli
 		reversed.Reported = last.Sequence
 		l.recordReportTime(state, last)
 	}
+	state.isSaveDue = state.isSaveDue || reversed.Previous != nil // A reservation does not cover this record.
 	if state.Reversals[entry.Subject] = reversed; reversed.Last == reversed.Latest && reversed.Previous == nil {
 		delete(state.Reversals, entry.Subject)
 	}

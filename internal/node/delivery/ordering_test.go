@@ -390,3 +390,28 @@ func TestIgnoredCommandStaysPassedAfterACrashAndAChangeOfGroups(t *testing.T) {
 	d.restartWithGroups("flood")
 	d.expectPayloads("valve")
 }
+
+func TestDismissalOfAReversalCanBeRepeated(t *testing.T) {
+	d, later := newDeviceWithConsumer(t), newPumpSetpoint("close", 1)
+	d.deliverOrders(later)
+	d.expectPayloads("valve", "close")
+	d.deliverOrders(newPumpCommand("open", 0))
+	d.expectPayloads("valve", "open")
+	for range 2 {
+		d.acknowledge(later, client.ResultDismissed)
+		d.expectProblems()
+	}
+}
+
+func TestReversalEndsWithASetpointThatIsAcknowledgedAfterACrash(t *testing.T) {
+	d, latest := newDeviceWithConsumer(t), newPumpSetpoint("run", 2)
+	d.deliverOrders(newPumpCommand("close", 1))
+	d.expectPayloads("valve", "close")
+	d.deliverOrders(newPumpCommand("open", 0))
+	d.expectPayloads("valve", "open")
+	d.deliverOrders(latest)
+	d.expectAttempt("run", 1)
+	d.restart(func() {})
+	d.acknowledge(latest, client.ResultApplied)
+	d.expectProblems()
+}

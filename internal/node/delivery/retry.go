@@ -105,7 +105,7 @@ func (l *Log) applyDismissal(state *consumerState, entry store.Entry, isActive b
 		if !isActive { // Otherwise the attempt in progress is the last.
 			state.passEntry(entry)
 		}
-	case isReversed || lacksResult && state.hasPassed(sequence) || l.findSuspectReason(state, entry, l.config.Assess) != "":
+	case isReversed || state.getReversal(entry.Subject).Dismissed == sequence || lacksResult && state.hasPassed(sequence) || l.findSuspectReason(state, entry, l.config.Assess) != "":
 	case lacksResult && !isActive && decided.action == actionSkip: // The consumer has not read it yet.
 		state.deferThrough(sequence)
 		(&selection{log: l, state: state}).applyDecision(decided)
@@ -113,7 +113,7 @@ func (l *Log) applyDismissal(state *consumerState, entry store.Entry, isActive b
 		return client.NewError(client.CodeInvalidRequest, "this consumer lists order %s neither as failed nor as skipped", entry.ID)
 	}
 	if reversed := state.getReversal(entry.Subject); isReversed {
-		reversed.Reported, reversed.Previous = 0, nil
+		reversed.Reported, reversed.Dismissed, reversed.Previous = 0, sequence, nil
 		state.Reversals[entry.Subject] = reversed
 	}
 	state.removeSuspect(sequence)

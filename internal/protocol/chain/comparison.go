@@ -27,6 +27,9 @@ const (
 	agreeingWitnessCount = 3
 	// minOutageDuration without a packet on any link is an outage, even if the links survive it.
 	minOutageDuration = 30 * time.Second
+	// A witness's confirmation expires minOutageDuration after another witness has last stated its head. It asks
+	// them again after confirmationInterval, so that its handshakes carry the confirmation.
+	confirmationInterval = minOutageDuration / 3
 	// roundTripStep is the resolution of the saved round trip, so a fast path needs no state.
 	roundTripStep = 500 * time.Millisecond
 	// maxSavedRoundTrip bounds the effect of a witness that answers late on purpose.
@@ -37,6 +40,8 @@ const (
 type WitnessContact struct {
 	// IsConfigured is false if neighbors stand in for witnesses.
 	IsConfigured bool
+	// IsListed means that this peer is among its own bootstrap peers, and so a witness of the fleet.
+	IsListed bool
 	// WitnessCount is the number of witnesses other than this peer.
 	WitnessCount int
 	// Links are the open links to witnesses.
@@ -58,6 +63,8 @@ type comparison struct {
 	// isConfirmed means that the witnesses have confirmed a head since startedAt, which may be after the timeout.
 	// It is false if confirmedTip only rests on neighbors, or on the exception for a new device.
 	isConfirmed bool
+	// statedAt is the latest time at which a witness has stated a head that is in this peer's chain.
+	statedAt time.Duration
 }
 
 // beginComparison follows the first packet after a start or an outage. It does not extend a comparison that has had a link.
@@ -122,11 +129,48 @@ func (s *Synchronizer) statesConfirmation() bool {
 
 // isHeadConfirmed reports whether this peer's head alone may end another peer's comparison. No timeout makes it true.
 func (s *Synchronizer) isHeadConfirmed() bool {
-	return s.comparison.isConfirmed && s.getTip() == s.chain && !s.isIsolated()
+	return s.comparison.isConfirmed && s.getTip() == s.chain && !s.isIsolated() &&
+		(s.now < s.comparison.statedAt+minOutageDuration || s.config.GetWitnessContact(s.now).WitnessCount == 0)
+}
+
+// renewConfirmation keeps a witness comparing heads with the other witnesses. Their silence in a partition would
+// otherwise go unnoticed while any neighbor answers. A peer that is not listed does so only while a link awaits its head.
+func (s *Synchronizer) renewConfirmation() {
+	c := &s.comparison
+	if !c.isConfirmed || !s.statesConfirmation() {
+		return
+	}
+	contact := s.config.GetWitnessContact(s.now)
+	for _, l := range contact.Links {
+		if state := s.links.Get(l); state != nil && state.head.isIn(s.chain) {
+			c.statedAt = max(c.statedAt, state.headStatedAt)
+		}
+	}
+	if !contact.IsListed && !s.hasHeadQuery() {
+		return
+	} else if s.now < c.statedAt+confirmationInterval {
+		s.scheduleAt(c.statedAt + confirmationInterval)
+		return
+	}
+	for _, l := range contact.Links {
+		if state := s.links.Get(l); state != nil && !state.isRequested && !state.isStuck && state.head.isIn(s.getTip()) {
+			s.sendRotationRequest(l, state)
+		}
+	}
+}
+
+func (s *Synchronizer) hasHeadQuery() bool {
+	for _, state := range s.links.All() {
+		if state.needsConfirmedHead {
+			return true
+		}
+	}
+	return false
 }
 
 // answerHeadQueries sends a confirmed head on the links that have asked for one.
 func (s *Synchronizer) answerHeadQueries() {
+	s.renewConfirmation()
 	for l, state := range s.links.All() {
 		if state.needsConfirmedHead && s.statesConfirmation() && s.isHeadConfirmed() {
 			state.needsConfirmedHead = false

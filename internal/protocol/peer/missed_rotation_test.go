@@ -12,7 +12,6 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 	"marrowbasin.example/quorumcast/internal/protocol/witness"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
-	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -200,11 +199,9 @@ func TestWitnessThatIsCutOffFromTheOthersDoesNotEndTheComparison(t *testing.T) {
 	f.restart(attackers[0], station)
 	f.pushUntil(7*time.Second, forged, station, attackers)
 	setOffline(false, current)
-	var violation error
 	if f.Run(liveDeadline); slices.Contains(station.deliveries, forged.ID) {
-		violation = fmt.Errorf("deliveries %v, expected only %s", station.deliveries, sealed.ID)
+		t.Errorf("deliveries %v, expected only %s", station.deliveries, sealed.ID)
 	}
-	knownbug.ExpectFailure(t, "M24", violation)
 }
 
 func TestVerdictOfAFastClockIsRevisedAfterARestart(t *testing.T) {

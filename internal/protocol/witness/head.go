@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/chain"
+	"marrowbasin.example/quorumcast/internal/protocol/overlay"
 )
 
 // maxHeadRetryDelay is the longest delay between two attempts to reach a witness while delivery waits for its head.
@@ -16,7 +17,9 @@ func (s *Service) GetWitnessContact(since time.Duration) chain.WitnessContact {
 	if usesNeighbors {
 		return chain.WitnessContact{}
 	}
-	result := chain.WitnessContact{IsConfigured: true, WitnessCount: s.contacts.count()}
+	bootstrap, _ := s.config.Overlay.ListContacts()
+	isListed := slices.ContainsFunc(bootstrap, func(c overlay.Contact) bool { return c.IsOwn })
+	result := chain.WitnessContact{IsConfigured: true, IsListed: isListed, WitnessCount: s.contacts.count()}
 	for _, c := range contacts {
 		if c.Link != nil && !slices.Contains(result.Links, c.Link) {
 			result.Links = append(result.Links, c.Link)

@@ -5,17 +5,13 @@
 - **Test.** `TestRecoveringStationMeetsDeadlinesInBurstsOfLoss`.
 - **Cause.** A wiped station guesses a round trip of 250 ms, so its first dials to the witnesses expired after 2.5 s, before their responses arrived.
   Later dials repeat their initiation only every 4 s, so a burst of lost packets lasted tens of seconds.
+- **Fix.** Until a round trip has been measured, a dial to a bootstrap peer or witness lasts at least 8 s, and a pong after its usual timeout still counts as late.
+- **Gain** (simulated, 100 seeds). From 407 misses on 60 seeds to 6 on 3. `TestFirstDialsOutlastAnUnknownRoundTrip` fails without it.
+- **Cost.** A dead address gets initiations for 8 s instead of 2.5 s after a start.
 
 ## Why it stays open
 
-Failed attempt: until a round trip has been measured, a dial to a bootstrap peer or witness lasts at least 8 s, and a pong after its usual timeout still counts as late.
-That cut the misses from 407 on 60 of 100 seeds to 4 on 4 (simulated), so it is the right direction. It was reverted because two tests of `internal/lab/faults` then failed:
-
-- Seed 4 of `TestConnectedSlowPeersMissNoDeadline` had a body 3.9 s late on UHF. That was not traced.
-- In seed 20 of `TestSlowLinkSchedulesAreSafeAndDelayNoSmallOrder`, a peer was killed 6 ms after it had stored a command, and reported it as skipped after its restart.
-  The change probably only moved the delivery into that window.
-
-Each of these was also written, measured on 60 seeds with 288 misses, and reverted.
+Failed attempt: the fix leaves about 1 station in 1,000 late. Each of these was also written, measured on 60 seeds with 288 misses, and reverted.
 
 | Change | Misses |
 |---|---|

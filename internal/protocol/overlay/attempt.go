@@ -41,6 +41,7 @@ type attempt struct {
 	candidate   *candidate
 	address     netip.AddrPort
 	startedAt   time.Duration
+	pingedAt    time.Duration // the latest round
 	nextRoundAt time.Duration
 	dialTimeout time.Duration
 	applicant   applicant
@@ -49,6 +50,8 @@ type attempt struct {
 	roundCount  uint8
 	hasPong     bool
 	isDialing   bool
+	// isDialExtended says that the dial lasts minFirstDialTimeout. A pong after dialTimeout still counts as late.
+	isDialExtended bool
 	// wasContacted says that the candidate's NAT may have a mapping for this peer, even if the candidate has restarted since.
 	wasContacted bool
 }
@@ -56,7 +59,7 @@ type attempt struct {
 func (a *attempt) isOverdue() bool { return !a.hasPong && a.roundCount > overdueRoundCount }
 
 func (o *Overlay) startAttempt(now time.Duration, c *candidate, linkRole role) {
-	a := &attempt{candidate: c, address: c.address, startedAt: now, nonce: o.config.Random.Uint32(), role: linkRole, applicant: o.describeSelf(c, linkRole)}
+	a := &attempt{candidate: c, address: c.address, startedAt: now, pingedAt: now, nonce: o.config.Random.Uint32(), role: linkRole, applicant: o.describeSelf(c, linkRole)}
 	a.wasContacted = linkRole != roleBootstrap && (c.isFormer || c.heardAt != 0 || o.reachability.isContacted(c.address))
 	if c.inUse = true; c.isContested {
 		c.isContested, o.clones.contestedAt = false, now
@@ -110,6 +113,7 @@ func (o *Overlay) runRound(now time.Duration, a *attempt) {
 		o.dialCandidate(now, a)
 	}
 	if !a.isDialing || a.roundCount > 1 || a.role == roleWitness { // Only a ping reveals this peer's own address.
+		a.pingedAt = now
 		o.sendPings(a)
 	}
 }
@@ -207,6 +211,10 @@ func (o *Overlay) dialCandidate(now time.Duration, a *attempt) {
 		roundTrip = max(roundTrip, timeout/3)
 	}
 	a.isDialing, a.dialTimeout = true, timeout
+	// The response to an expired dial is discarded, and the first guess of the round trip may be far too short.
+	if !o.hasRoundTripSample && (a.role == roleWitness || a.role == roleBootstrap) && timeout < minFirstDialTimeout {
+		a.isDialExtended, timeout = true, minFirstDialTimeout
+	}
 	o.reachability.markContacted(a.address)
 	err := o.config.Endpoint.Dial(now, session.DialRequest{
 		Address: a.address, Purpose: o.getPurpose(a), Token: uint64(a.nonce),

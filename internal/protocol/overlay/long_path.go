@@ -13,6 +13,8 @@ const (
 	maxRoundTrip = 20 * time.Second
 	// At longRoundTrip, one lost message makes a join take a whole deadline.
 	longRoundTrip = 4 * time.Second
+	// minFirstDialTimeout covers a cookie and a response at longRoundTrip. On a longer path, a late pong replaces the dial.
+	minFirstDialTimeout = 2 * longRoundTrip
 	// maxExpiredAttemptCount limits the failed attempts whose pongs are still recognized.
 	maxExpiredAttemptCount = 64
 )
@@ -47,7 +49,8 @@ func (o *Overlay) handleLatePong(now time.Duration, from netip.AddrPort, nonce u
 		return
 	}
 	expired := o.expiredAttempts[index]
-	c, sample := expired.candidate, now-expired.startedAt
+	// The pong may answer the last ping, as it does after an outage. A longer estimate would delay all further attempts.
+	c, sample := expired.candidate, now-expired.pingedAt
 	o.expiredAttempts = slices.DeleteFunc(o.expiredAttempts, func(a *attempt) bool { return a.candidate == c })
 	// One slow or hostile peer must not lengthen the timers of a peer whose links answer quickly.
 	for l := range o.config.Endpoint.Links() {

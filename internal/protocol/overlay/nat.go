@@ -140,6 +140,9 @@ func (o *Overlay) dispatchPong(now time.Duration, from netip.AddrPort, nonce uin
 		o.noteSource(now, from)
 	case a == nil:
 		o.handleLatePong(now, from, nonce, hasSlot)
+	case !a.hasPong && a.isDialExtended && now-a.startedAt > a.dialTimeout:
+		o.rememberAttempt(now, a)
+		o.handleLatePong(now, from, nonce, hasSlot)
 	case !a.hasPong && !slices.Contains(a.candidate.rendezvous, from):
 		o.handlePong(now, from, a, hasSlot)
 	}

@@ -61,8 +61,9 @@ func (s *Service) pollWitnesses(now time.Duration) {
 		return
 	}
 	for _, w := range s.streams {
-		if s.isDue(now, w.hintAt) {
+		if s.isDue(now, w.hintAt) || s.awaitsRecovery(w) && s.isDue(now, w.queriedAt+MaxCurrentAge/2) {
 			s.sendQuery(now, w)
+			s.wakeAt(now + MaxCurrentAge/2)
 		}
 	}
 	p, timeout := &s.polling, s.getTimeout(2*QuerySize)
@@ -94,6 +95,13 @@ func (s *Service) pollWitnesses(now time.Duration) {
 	}
 }
 
+// awaitsRecovery reports whether this peer lacks a proof, and has a fast link to a witness that has refused one. The rounds
+// take minutes to return to that witness, and no proof spreads before a peer has asked for it.
+func (s *Service) awaitsRecovery(w *stream) bool {
+	access := s.config.Endpoint.GetAccessEstimate()
+	return w.hasRefused && s.polling.rounds.count > 0 && w.Link != nil && w.Link.IsResponsive() && !access.IsMetered && !access.IsSlow()
+}
+
 // selectWitness returns the next eligible witness to query, of which there must be one.
 func (s *Service) selectWitness(isEligible func(*stream) bool) (best *stream) {
 	for _, w := range s.streams {
@@ -113,9 +121,10 @@ func (s *Service) rankWitness(w *stream) int {
 	rank := 2 * min(w.failureCount, 1) // Old failures must not keep a witness from its turn.
 	if s.isDiscredited(w) {
 		rank = 2
-	} else if w.Link != nil && (w.failureCount < introductionCount || w.Link.IsResponsive() && s.polling.rounds.count%2 == 1) {
+	} else if w.Link != nil && w.Link.LastHeard() > w.Link.OpenedAt() && // A full witness may be refusing a newer link.
+		(w.failureCount < introductionCount || w.Link.IsResponsive() && s.polling.rounds.count%2 == 1) {
 		rank -= 3
-		if w.hasWorkingStandby() { // A newer link may be one that a full witness is refusing.
+		if w.hasWorkingStandby() {
 			rank--
 		}
 	}
@@ -208,8 +217,13 @@ func (s *Service) takeQuery(nonce uint64) (*stream, query) {
 
 // handleRefusal shortens the backoff, since the witness is alive and will answer soon.
 func (s *Service) handleRefusal(now time.Duration, body []byte) {
-	if w, _ := s.takeQuery(wire.NewReader(body).Uint64()); w != nil && s.polling.rounds.count > 0 && !s.polling.rounds.isRefused {
-		r := &s.polling.rounds
+	w, _ := s.takeQuery(wire.NewReader(body).Uint64())
+	if w == nil {
+		return
+	}
+	w.hasRefused = true
+	s.wakeAt(w.queriedAt + MaxCurrentAge/2)
+	if r := &s.polling.rounds; r.count > 0 && !r.isRefused {
 		r.isRefused, r.startedAt, r.nextAt = true, now, min(r.nextAt, now+SlotDuration)
 		s.wakeAt(r.nextAt)
 	}
@@ -255,6 +269,7 @@ func (s *Service) handleAnswer(now time.Duration, l *link.Link, body []byte) err
 			other.failureCount = 0
 		}
 	}
+	w.hasRefused = false
 	w.failureCount, s.polling.roundTrip = 0, min(now-q.sentAt, cmp.Or(2*s.polling.roundTrip, maxRoundTrip))
 	if l == nil && s.isUnserved() { // Idle links do not show that the access link has slowed down.
 		s.polling.roundTrip = min(now-q.sentAt, maxRoundTrip)

@@ -39,6 +39,8 @@ type stream struct {
 	queriedAt time.Duration
 	// failureCount is the number of queries since the latest answer.
 	failureCount int
+	// hasRefused means that its latest reply was a refusal.
+	hasRefused bool
 	// hintBudget limits the queries that relayed proofs of an unknown run cause, since anybody can replay one.
 	hintBudget wire.Budget
 	hintAt     time.Duration

@@ -70,8 +70,7 @@ func (o *Overlay) CarriesBroadcast(l *link.Link) bool {
 // isKeptAsVisit reports whether the visit l is worth more than a further neighbor. A handshake for a neighbor link
 // would end it, even if the witness then has no slot. A slow peer would also lose a whole attempt of each request there.
 func (o *Overlay) isKeptAsVisit(now time.Duration, l *link.Link) bool {
-	isPusher := o.access.IsSlow() && o.neighborCount > 0 && o.config.IsSubscribed(l)
-	return (o.neighborCount >= minLinkCount || isPusher || o.access.IsSlow() && o.isReplacingVisit(now)) && o.isWitnessing(now, l)
+	return (o.neighborCount >= minLinkCount || o.access.IsSlow() && (o.neighborCount > 0 || o.isReplacingVisit(now))) && o.isWitnessing(now, l)
 }
 
 // isReplacingVisit reports whether an attempt is about to end a visit to a witness. A slow peer risks only one at a time.

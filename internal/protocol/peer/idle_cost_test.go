@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/overlay"
 	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
-	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 )
 
 func TestSlowStationToleratesOnlyOneLateOrderAndOnlyIfItWasOffered(t *testing.T) {
@@ -72,19 +70,17 @@ func TestSlowStationStaysCurrentWhenItsFeederFallsSilentAfterALoneOrder(t *testi
 	})
 }
 
-// About 1 seed in 40 fails.
+// Regression: the query went to a witness that was refusing a new link, and not to a standby link. About 1 seed in 40 failed.
 func TestSlowStationStaysCurrentWithASilentFeederOnFurtherSeeds(t *testing.T) {
 	t.Parallel()
-	var violation error
-	for seed := uint64(100); seed < 108 && violation == nil; seed++ {
+	for _, seed := range []uint64{100, 101, 102, 103, 104, 105, 106, 107, 115, 171, 184} {
 		f := newSurroundedFleet(t, seed, slowStationClass, 1500*time.Millisecond, 4)
 		f.LossRate = 0
 		f.requireDelivery(f.publishOrders(1, 128, f.relays[0])[0], liveDeadline, f.station)
 		f.Run(30 * time.Second)
 		f.filterRelays(hidesProofs)
 		if f.RunUntil(time.Minute, func() bool { return !f.getStatus().IsCurrent }) {
-			violation = fmt.Errorf("seed %d: status %+v, expected IsCurrent", seed, f.getStatus())
+			t.Errorf("seed %d: status %+v, expected IsCurrent", seed, f.getStatus())
 		}
 	}
-	knownbug.AllowFailure(t, "K68", violation)
 }

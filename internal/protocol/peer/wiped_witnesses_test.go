@@ -138,3 +138,32 @@ func TestWipedWitnessesVouchForNoLogThatLacksAnOrderOfTheAbsentOne(t *testing.T)
 	setOffline(false, witnesses[0])
 	f.requireDelivery(order, 2*time.Minute, station)
 }
+
+// Regression: the queries had backed off, and half went to the witness that was down. Synchronization took up to 5 minutes.
+func TestPeersSynchronizeSoonAfterALongRecoveryOfTheirWitnesses(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		f := newTestFleet(t, seed)
+		holder, witnesses, station := f.addPeer(wiredClass), f.addPeers(3, wiredClass), f.addStation(cellularClass)
+		for _, p := range append([]*testPeer{station}, witnesses...) {
+			p.setClock(0)
+			p.setWitnesses(witnesses...)
+			f.restart(p, holder)
+		}
+		f.publishOrders(3, 100, holder)
+		f.settle()
+		setOffline(true, witnesses[0])
+		for _, w := range witnesses[1:] {
+			f.restore(w, nil, holder)
+		}
+		f.Run(10 * time.Minute)
+		f.publishAt(f.newCommand(0), holder)
+		f.Run(liveDeadline)
+		for _, w := range witnesses[1:] {
+			if err := w.CloseSnapshot(f.Now()); err != nil {
+				t.Fatal(err)
+			}
+		}
+		f.requireEndOfRecovery(2*time.Minute, witnesses[1], witnesses[2], station)
+	}
+}

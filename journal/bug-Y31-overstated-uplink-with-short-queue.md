@@ -7,11 +7,21 @@ Before that fix: 12 to 14 s, and under 0.1 MB. Public stations at 30 kbit/s stay
 
 **Cause.** The queue drops most of each train. Since that fix, trains without a sample refute a stated uplink only together with heavy loss on all links.
 
-**Test.** `TestOverstatedUplinkWithAShortQueuePublishesInTime` is the expected failure. It misses on 3 of its 4 seeds, on none with a queue of 2 s, and on none with the link changes of that commit reverted.
+**Fix.** After such a train, the next is paced at the guessed rate. A queue passes that if the rate is right, whatever the jitter. From the second one that loses two thirds of its echoes,
+each divides the rate by 3, until a train is short enough to give a sample. Heavy loss now also lets a train go ahead of a slow leaf's own upload.
 
-## Why it stays open
+**Test.** `TestOverstatedUplinkWithAShortQueuePublishesInTime`. On real processes, the tester's four orders took 11 to 14 s.
 
-No fix has been attempted, and nothing shows that none exists. It was found too late for an independent test of a fix.
+| Failed seeds (simulated) | Before | After |
+|---|---|---|
+| Rate overstated 100 times | 3 of 4 | 1 of 100 |
+| 10 times | 7 of 40 | 1 of 100 |
+| K58's fleet | 5 of 100 | 3 of 100 |
+| K58's fleet, overstated 3.2 times | 4 of 100 | 6 of 100 |
 
-The fix of K58 was kept, because K58 was judged worse. It delayed orders to correctly enrolled stations on 78 of 100 seeds (simulated).
-Y31 needs an enrolled rate far above the real one, and the late orders that were seen were large ones from that station. The smallest ratio that causes it is unknown.
+In the two remaining seeds of the first rows, the rate had been corrected before the publication.
+
+**Cost.** The correction takes 6 to 8 trains, about 40 kB and 30 s.
+
+**Wrong guesses.** Falling to the lower bound after two paced trains brought back K58 at 3.2 times the rate, on 8 of 40 seeds. Taking a paced train that passes as a verification left a rate of 74 kbit/s
+on a link of 20, because the queue held half of that short train.

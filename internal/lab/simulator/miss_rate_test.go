@@ -43,6 +43,19 @@ func TestFirstSubscriptionOnALongPathGetsEarlierOrders(t *testing.T) {
 	requireRareMisses(t, buildLongPathFleet(), 40, 6)
 }
 
+// Regression: trains without a sample left the uplink at 100 times its rate. 3 of 4 seeds failed. About 1 in 100 still does,
+// with the rate corrected.
+func TestOverstatedUplinkWithAShortQueuePublishesInTime(t *testing.T) {
+	t.Parallel()
+	requireRareMisses(t, buildOverstatedUplinkFleet(), 20, 2)
+}
+
+// Regression: the first dials to the witnesses expired before their responses arrived. 60% of seeds failed.
+func TestFirstDialsOutlastAnUnknownRoundTrip(t *testing.T) {
+	t.Parallel()
+	requireRareMisses(t, buildRecoveringFleet(), 20, 5)
+}
+
 // Regression: a faded peer measured its rates every 10 s, also while orders filled its downlink.
 func TestFadedPeerPostponesTrainsDuringABurst(t *testing.T) {
 	t.Parallel()

@@ -16,6 +16,8 @@ const (
 	decisiveTrainDuration = time.Second
 	// An unverified rate is given up after maxRefutationCount trains below it.
 	maxRefutationCount = 3
+	// A paced train of which one part in droppedTrainRatio arrives shows a rate that is at least so many times too high.
+	droppedTrainRatio = 3
 	// A train that reaches partnerLimitShare of the partner's own rate refutes nothing.
 	partnerLimitShare = 0.6
 	// Round trips below negligibleRoundTrip hardly affect the choice of a partner.
@@ -75,6 +77,8 @@ type rateMeter struct {
 	refutationCount int
 	// hasOverloadEvidence says that more than a train without a sample speaks against an unverified rate.
 	hasOverloadEvidence bool
+	// droppedTrainCount counts the uplink trains that a queue may have dropped since one has passed. All but the first are paced.
+	droppedTrainCount int
 	// mayBeTooLow says that since the last train, a queue has lowered the rate or packets have arrived too fast for it.
 	// Otherwise the trains of a faded link wait while it is busy.
 	mayBeTooLow bool
@@ -171,7 +175,7 @@ func (e *Endpoint) startVerification(m *rateMeter) {
 		l.path.trainCounts[m.direction] = 0
 	}
 	m.isVerified, m.hasSample, m.lowerBound, m.refutationCount, m.holdoff = false, false, 0, 0, minTrainHoldoff
-	m.hasOverloadEvidence = false
+	m.hasOverloadEvidence, m.droppedTrainCount = false, 0
 }
 
 // requestTrain schedules a train for startAt, unless one is due earlier.
@@ -252,13 +256,16 @@ func (e *Endpoint) advanceRateMeasurement(now time.Duration, m *rateMeter) {
 	if t := m.train; t != nil {
 		if !t.link.IsOpen() || a.isDue(now, t.deadline) {
 			e.evaluateTrain(now, m, t)
+		} else if t.packetGap > 0 {
+			t.link.sendUplinkTrain(now, t)
 		}
 		return
 	}
 	if !a.isDue(now, m.trainAt) || len(e.bySerial) == 0 {
 		return
 	}
-	if m.direction == directionUp && e.postponeForReservation(now) {
+	// A publication at a rate that heavy loss has put in doubt loses more time than a train takes.
+	if m.direction == directionUp && (m.isVerified || !m.hasOverloadEvidence) && e.postponeForReservation(now) {
 		return
 	}
 	if m.isVerified && m.hasSample && (!m.isFaded() || !m.mayBeTooLow) && m.queue.loweredAt <= m.finishedAt && a.isBusy(now) {
@@ -289,6 +296,10 @@ func (m *rateMeter) getFirstTrainBytes(l *Link) int {
 
 // evaluateTrain applies the result of t. If t was too short for the rate that it suggests, a longer one follows.
 func (e *Endpoint) evaluateTrain(now time.Duration, m *rateMeter, t *train) {
+	if t.packetGap > 0 {
+		e.evaluatePacedTrain(now, m, t)
+		return
+	}
 	reported, spread := t.computeRate()
 	reported = min(reported, m.getLimit(reported))
 	rate, duration := min(reported, t.computeProvenRate()), m.getRequiredDuration(t, reported)
@@ -321,6 +332,9 @@ func (e *Endpoint) evaluateTrain(now time.Duration, m *rateMeter, t *train) {
 	if len(t.observations) > 0 && t.packetCount > 0 && reported < partnerLimitShare*m.getPartnerRate(t.link) {
 		m.refutationCount++
 		// A short queue drops most of an uplink train at any rate, and an idle uplink has no other lower bound.
+		if reported == 0 && m.direction == directionUp {
+			m.droppedTrainCount = max(m.droppedTrainCount, 1)
+		}
 		m.hasOverloadEvidence = m.hasOverloadEvidence || reported > 0 || m.direction == directionDown || !m.hasFirstGuess()
 	}
 	if !m.isVerified && (m.refutationCount >= maxRefutationCount && m.hasOverloadEvidence || !m.hasFirstGuess() && rate > 0) {
@@ -329,6 +343,27 @@ func (e *Endpoint) evaluateTrain(now time.Duration, m *rateMeter, t *train) {
 	t.link.path.trainCounts[m.direction]++
 	m.recordPartner(t.link, m.scorePartner(t.link))
 	m.train, m.peak, m.mayBeTooLow = nil, max(m.lowerBound, peakDecay*m.peak), false
+	e.scheduleNextTrain(now, m)
+}
+
+// evaluatePacedTrain lowers the rate if such trains keep losing two thirds of their echoes. One that keeps half of them
+// verifies nothing, since a queue may hold much of it, so an unpaced train follows.
+func (e *Endpoint) evaluatePacedTrain(now time.Duration, m *rateMeter, t *train) {
+	echoCount := len(t.observations)
+	e.logDebug("paced train ended", "partner", t.link.Certificate().Serial, "echo_count", echoCount, "expected_count", t.expectedCount)
+	switch {
+	case m.isVerified || len(t.tokens) < t.packetCount:
+	case 2*echoCount >= t.expectedCount:
+		m.droppedTrainCount = 0
+	case droppedTrainRatio*echoCount <= t.expectedCount && !e.IsDownlinkBusy(): // A busy downlink may have dropped the echoes.
+		m.refutationCount++
+		if m.droppedTrainCount++; m.droppedTrainCount >= maxRefutationCount && echoCount > 0 { // Otherwise the partner may be down.
+			m.rate, m.holdoff = max(m.rate/droppedTrainRatio, m.lowerBound, minRate), minTrainHoldoff
+			e.updateAccess(now)
+		}
+	}
+	t.link.path.trainCounts[m.direction]++
+	m.train = nil
 	e.scheduleNextTrain(now, m)
 }
 

@@ -58,9 +58,12 @@ type train struct {
 	startedAt, deadline     time.Duration
 	duration                time.Duration // the time that the train should last
 	jitter                  time.Duration // of the path, before the train
+	// packetGap, unless it is 0, spaces an uplink train at the unverified rate. A short queue then drops it only if that
+	// rate is too high. Such a train gives no sample.
+	packetGap time.Duration
 	// fallbackRate is what a shorter train has shown, in case a short queue drops most of this one.
 	fallbackRate Rate
-	// tokens holds the random value that the echo of each packet of an uplink train must repeat, or 0.
+	// tokens holds, for each packet of an uplink train that has been sent, the random value that its echo must repeat, or 0.
 	tokens       []uint32
 	observations []trainObservation
 }
@@ -119,6 +122,9 @@ func (e *Endpoint) startTrain(now time.Duration, m *rateMeter, l *Link, byteCoun
 	m.train = t
 	a.wakeAt(t.deadline)
 	if m.direction == directionUp {
+		if m.isVerifying() && m.droppedTrainCount > 0 && !m.hasOverloadEvidence {
+			t.packetGap = m.rate.ComputeTransmitTime(packetSize)
+		}
 		l.sendUplinkTrain(now, t)
 	} else {
 		l.sendLinkMessage(kindTrainRequest, binary.AppendUvarint([]byte{t.id, byte(t.packetCount)}, uint64(packetSize)))
@@ -126,9 +132,10 @@ func (e *Endpoint) startTrain(now time.Duration, m *rateMeter, l *Link, byteCoun
 	return true
 }
 
+// sendUplinkTrain sends the packets of t that are due.
 func (l *Link) sendUplinkTrain(now time.Duration, t *train) {
-	t.tokens = make([]uint32, t.packetCount)
-	for index := range t.packetCount {
+	for index := len(t.tokens); index < t.packetCount && l.endpoint.access.isDue(now, t.startedAt+time.Duration(index)*t.packetGap); index++ {
+		t.tokens = append(t.tokens, 0)
 		plaintext := l.endpoint.plaintext[:0]
 		if index < edgeEchoCount || index >= t.packetCount-edgeEchoCount || index%(t.packetCount/innerEchoCount) == 0 {
 			t.tokens[index] = l.endpoint.config.Session.Random.Uint32() | 1

@@ -7,8 +7,9 @@ It was not run on real processes.
 
 **Cause.** A peer has one estimate of its rates. It measures that on LAN links only while it has no others (`link/site.go`).
 
-**Test.** `TestCatchUpOverALANIsNotPacedAtTheSlowUplinkOfItsSource`, an expected failure. It requires the deadline with the uplink down.
+**Fix.** A local link whose least round trip is shorter than an empty packet takes on the uplink cannot be passing that uplink. Its packets bypass the uplink's pacer, and obey only the link's
+congestion window and the receiver's downlink rate. A local address behind a slow radio fails that condition, and is paced as before. So is every link if `link.uplink_kbit` is set.
 
-## Why it stays open
+**Tests.** `TestCatchUpOverALANIsNotPacedAtTheSlowUplinkOfItsSource` and `TestLocalLinkBypassesTheUplinkOnlyIfItsRoundTripProvesAnotherPath`.
 
-No fix was attempted, and none is shown to be impossible. LAN links need their own estimates and pacing, since a local address may lie behind a slow radio too. That was too large a change to release without an independent test.
+**Cost.** A policer that covers both the LAN and the uplink, and adds no delay, now sees LAN traffic above its rate until the window shrinks. A receiver that has a slow link of its own still requests at that link's rate.

@@ -99,7 +99,8 @@ func (s *Service) pollWitnesses(now time.Duration) {
 // take minutes to return to that witness, and no proof spreads before a peer has asked for it.
 func (s *Service) awaitsRecovery(w *stream) bool {
 	access := s.config.Endpoint.GetAccessEstimate()
-	return w.hasRefused && s.polling.rounds.count > 0 && w.Link != nil && w.Link.IsResponsive() && !access.IsMetered && !access.IsSlow()
+	return w.hasRefused && s.polling.rounds.count > 0 && w.Link != nil && w.Link.IsResponsive() &&
+		!access.IsMetered && !access.IsSlow()
 }
 
 // selectWitness returns the next eligible witness to query, of which there must be one.

@@ -106,8 +106,10 @@ type Endpoint struct {
 	refreshedAt               time.Duration // see RefreshMappings
 
 	isSendingPadded bool
-	plaintext       []byte
-	bitmap          [numberWindowSize / 8]byte
+	// isSendingBesideUplink exempts the packets of sendBesideUplink from the pacer.
+	isSendingBesideUplink bool
+	plaintext             []byte
+	bitmap                [numberWindowSize / 8]byte
 }
 
 // NewEndpoint returns an Endpoint without links.
@@ -183,6 +185,15 @@ func (e *Endpoint) LossRate() float64 { return e.loss.getRate() }
 func (e *Endpoint) ProbeAll() {
 	for l := range e.Links() {
 		l.Probe()
+	}
+}
+
+// HandleOutageEnded probes the links that have become unresponsive while this peer was cut off.
+func (e *Endpoint) HandleOutageEnded(now time.Duration) {
+	for l := range e.Links() {
+		if l.lastHeardAt < now {
+			l.endBackoff(now)
+		}
 	}
 }
 
@@ -324,7 +335,7 @@ func (h sessionHost) SendDatagram(to netip.AddrPort, datagram []byte) {
 	if e.isSendingPadded {
 		maxDebt = max(maxDebt, e.access.estimate.Uplink.ComputeBytesIn(maxTrainDebt))
 	}
-	if e.pacer.Available(e.now) > -float64(maxDebt) {
+	if !e.isSendingBesideUplink && e.pacer.Available(e.now) > -float64(maxDebt) {
 		size := len(datagram) + getHeaderSize(to)
 		if !e.isSendingPadded {
 			e.access.growth.sentBytes += size

@@ -36,6 +36,7 @@ type Link struct {
 	trainBudget     wire.Budget
 	isRestricted    bool          // see SetRestricted
 	isLocal         bool          // see MarkLocal
+	bypassesUplink  bool          // see isBesideUplink
 	isUnreachable   bool          // see MarkUnreachable
 	bodyPublishedAt time.Duration // see SetBodyPublicationTime
 
@@ -152,7 +153,11 @@ func (l *Link) close(reason CloseReason, notifyRemote bool) {
 
 // applyEstimates derives the link's limits from the current estimates of both ends.
 func (l *Link) applyEstimates(now time.Duration) {
-	l.path.setLimits(now, l.endpoint.access.estimate, l.claims.remote, l.computePacketSize())
+	local := l.endpoint.access.estimate
+	if l.bypassesUplink = l.isBesideUplink(); l.bypassesUplink {
+		local.Uplink = max(local.Uplink, l.claims.remote.Downlink)
+	}
+	l.path.setLimits(now, local, l.claims.remote, l.computePacketSize())
 	l.maxPlaintextSize = l.path.packetSize - l.getPacketOverhead() - timestampFrameSize
 	l.scheduleKeepAlives(now)
 	l.endpoint.considerPartner(now, l)

@@ -180,6 +180,7 @@ func (l *Link) handleStale(now time.Duration) {
 		return
 	}
 	if l.liveness.staleCount < maxStaleCount {
+		l.endBackoff(now)
 		l.Probe()
 	}
 	if !l.endpoint.access.estimate.IsPublic && l.endpoint.probeAllBudget.Take(now, 1) {

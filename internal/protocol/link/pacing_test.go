@@ -31,3 +31,19 @@ func TestBulkPacketsToASlowDownlinkNeverLeaveBackToBack(t *testing.T) {
 		t.Errorf("message count %d, expected 5", len(receiver.messages))
 	}
 }
+
+// A local address may lie behind the slow link itself.
+func TestLocalLinkBypassesTheUplinkOnlyIfItsRoundTripProvesAnotherPath(t *testing.T) {
+	for delay, expected := range map[time.Duration]bool{time.Millisecond: true, 100 * time.Millisecond: false} {
+		network := virtualnet.New(1, 0)
+		sender, receiver, outside := newTestNode(network, 1, radio), newTestNode(network, 2, cellular), newTestNode(network, 3, radio)
+		sender.host.Delay, receiver.host.Delay, sender.host.DownlinkKbit = delay, delay, cellular.DownlinkKbit
+		connect(t, network, sender, outside)
+		l := connect(t, network, sender, receiver)
+		l.MarkLocal()
+		uplinkTime := ComputeTransmitTime(32<<10, radio.UplinkKbit)
+		if duration := sendBulk(t, network, l, receiver, 1); duration < uplinkTime/2 != expected {
+			t.Errorf("delay %v: %v on the uplink took %v, expected a bypass: %t", delay, uplinkTime, duration, expected)
+		}
+	}
+}

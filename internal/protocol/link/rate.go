@@ -254,11 +254,7 @@ func (e *Endpoint) postponeForReservation(now time.Duration) bool {
 func (e *Endpoint) advanceRateMeasurement(now time.Duration, m *rateMeter) {
 	a := &e.access
 	if t := m.train; t != nil {
-		if !t.link.IsOpen() || a.isDue(now, t.deadline) {
-			e.evaluateTrain(now, m, t)
-		} else if t.packetGap > 0 {
-			t.link.sendUplinkTrain(now, t)
-		}
+		e.advanceTrain(now, m, t)
 		return
 	}
 	if !a.isDue(now, m.trainAt) || len(e.bySerial) == 0 {
@@ -287,6 +283,17 @@ func (e *Endpoint) advanceRateMeasurement(now time.Duration, m *rateMeter) {
 	}
 }
 
+func (e *Endpoint) advanceTrain(now time.Duration, m *rateMeter, t *train) {
+	switch hasEnded, isPaced := !t.link.IsOpen() || e.access.isDue(now, t.deadline), t.packetGap > 0; {
+	case hasEnded && isPaced:
+		e.evaluatePacedTrain(now, m, t)
+	case hasEnded:
+		e.evaluateTrain(now, m, t)
+	case isPaced:
+		t.link.sendUplinkTrain(now, t)
+	}
+}
+
 func (m *rateMeter) getFirstTrainBytes(l *Link) int {
 	if !m.hasFirstGuess() || m.isFaded() || m.isMeasured && !m.isVerified {
 		return minTrainBytes
@@ -296,10 +303,6 @@ func (m *rateMeter) getFirstTrainBytes(l *Link) int {
 
 // evaluateTrain applies the result of t. If t was too short for the rate that it suggests, a longer one follows.
 func (e *Endpoint) evaluateTrain(now time.Duration, m *rateMeter, t *train) {
-	if t.packetGap > 0 {
-		e.evaluatePacedTrain(now, m, t)
-		return
-	}
 	reported, spread := t.computeRate()
 	reported = min(reported, m.getLimit(reported))
 	rate, duration := min(reported, t.computeProvenRate()), m.getRequiredDuration(t, reported)
@@ -350,7 +353,7 @@ func (e *Endpoint) evaluateTrain(now time.Duration, m *rateMeter, t *train) {
 // verifies nothing, since a queue may hold much of it, so an unpaced train follows.
 func (e *Endpoint) evaluatePacedTrain(now time.Duration, m *rateMeter, t *train) {
 	echoCount := len(t.observations)
-	e.logDebug("paced train ended", "partner", t.link.Certificate().Serial, "echo_count", echoCount, "expected_count", t.expectedCount)
+	e.logDebug("paced train ended", "partner", t.link.Certificate().Serial, "echo_count", echoCount)
 	switch {
 	case m.isVerified || len(t.tokens) < t.packetCount:
 	case 2*echoCount >= t.expectedCount:

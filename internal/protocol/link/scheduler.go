@@ -21,6 +21,12 @@ func (e *Endpoint) Flush(now time.Duration) {
 	e.runMeasurements(now)
 
 	for _, l := range e.dirty {
+		if !l.closed && l.bypassesUplink != l.isBesideUplink() {
+			l.applyEstimates(now)
+		}
+		if l.bypassesUplink {
+			e.sendBesideUplink(now, l)
+		}
 		e.scheduleLink(now, l)
 	}
 	e.sendAt = wire.Never

@@ -91,6 +91,19 @@ func (l *Link) Probe() {
 	}
 }
 
+// endBackoff probes an unresponsive link at once, after a sign that its path works again. The backoff lasts longer than
+// a timeout, which on a slow link is a large part of a deadline.
+func (l *Link) endBackoff(now time.Duration) {
+	if l.IsResponsive() {
+		return
+	}
+	for s := &l.sender; s.lostCount < len(s.packets) && now-s.packets[s.lostCount].sentAt > l.path.minRoundTrip/2; {
+		s.lostCount++
+		l.handlePacketLost(&s.packets[s.lostCount-1])
+	}
+	l.Probe()
+}
+
 // RecordRequest lets the response to a request pass an unresponsive link, until the next timeout. Acknowledgements
 // are often lost together, and the request shows that the remote peer is up and has room.
 func (l *Link) RecordRequest() {
@@ -128,10 +141,10 @@ func (l *Link) IsResponseQueued() bool {
 func (l *Link) isProbingOnly(priority Priority) bool {
 	s := &l.sender
 	switch {
-	case l.IsResponsive():
+	case l.IsResponsive(), s.requestedAt > s.lastTimeoutAt:
 		return false
 	case priority != PriorityControl:
-		return s.requestedAt <= s.lastTimeoutAt
+		return true
 	}
 	return l.lastHeardAt <= s.lastTimeoutAt || !l.endpoint.isSlow() && s.expectedAt <= s.lastTimeoutAt
 }

@@ -29,6 +29,28 @@ func (l *Link) MarkLocal() { l.isLocal, l.endpoint.access.site.hasHadLocalLink =
 // IsLocal reports whether MarkLocal has been called.
 func (l *Link) IsLocal() bool { return l.isLocal }
 
+// isBesideUplink reports whether the packets of a local link cannot be passing the uplink, since a round trip has been
+// shorter than the time of one packet there. A local address may lie behind a slow radio too.
+// A configured limit applies to all links.
+func (l *Link) isBesideUplink() bool {
+	e := l.endpoint
+	return l.isLocal && e.access.site.suspended == nil && !e.config.IsUplinkCapped &&
+		l.path.minRoundTrip < e.access.estimate.Uplink.ComputeTransmitTime(l.getPacketOverhead())
+}
+
+// sendBesideUplink sends what the window of l and the remote downlink allow.
+func (e *Endpoint) sendBesideUplink(now time.Duration, l *Link) {
+	for priority := PriorityControl; priority < priorityCount; {
+		if l.discardExpired(now, priority); !l.hasPacketReady(now, priority) {
+			priority++
+			continue
+		}
+		e.isSendingBesideUplink = true
+		l.sendPacket(now, priority)
+		e.isSendingBesideUplink, priority = false, PriorityControl
+	}
+}
+
 // handleLinkSetChange runs after a link has opened or closed.
 func (e *Endpoint) handleLinkSetChange(now time.Duration) {
 	a := &e.access

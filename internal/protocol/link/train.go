@@ -134,7 +134,8 @@ func (e *Endpoint) startTrain(now time.Duration, m *rateMeter, l *Link, byteCoun
 
 // sendUplinkTrain sends the packets of t that are due.
 func (l *Link) sendUplinkTrain(now time.Duration, t *train) {
-	for index := len(t.tokens); index < t.packetCount && l.endpoint.access.isDue(now, t.startedAt+time.Duration(index)*t.packetGap); index++ {
+	a := &l.endpoint.access
+	for index := len(t.tokens); index < t.packetCount && a.isDue(now, t.startedAt+time.Duration(index)*t.packetGap); index++ {
 		t.tokens = append(t.tokens, 0)
 		plaintext := l.endpoint.plaintext[:0]
 		if index < edgeEchoCount || index >= t.packetCount-edgeEchoCount || index%(t.packetCount/innerEchoCount) == 0 {

@@ -40,3 +40,21 @@ func TestResponseBehindAShortPingCausesNoEmptyPackets(t *testing.T) {
 		t.Errorf("%d messages for %d bytes, expected 1 for at most %d", len(receiver.messages), sender.host.SentBytes, maxSentBytes)
 	}
 }
+
+// Regression: a witness's answers waited for the backoff of its link to a slow station that kept asking.
+func TestControlResponsePassesAnUnresponsiveLink(t *testing.T) {
+	network := virtualnet.New(1, 0)
+	sender, receiver := newTestNode(network, 1, cellular), newTestNode(network, 2, cellular)
+	l := connect(t, network, sender, receiver)
+	network.Run(2 * time.Minute)
+	l.sender.timeoutCount = unresponsiveTimeoutCount
+	for range probePacketCount {
+		l.Probe()
+		sender.Flush(network.Now())
+	}
+	l.RecordRequest()
+	l.Send(Message{Kind: testKind, Body: make([]byte, 16), Unacknowledged: true})
+	if network.Run(60 * time.Millisecond); len(receiver.messages) != 1 {
+		t.Errorf("%d messages arrived within the one-way delay, expected 1", len(receiver.messages))
+	}
+}

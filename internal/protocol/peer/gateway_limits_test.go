@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/overlay"
-	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 )
 
 func TestRestartedStationCountsTheOrdersThatItsIsolatedGatewayHasEvicted(t *testing.T) {
@@ -76,5 +75,7 @@ func TestCatchUpOverALANIsNotPacedAtTheSlowUplinkOfItsSource(t *testing.T) {
 	if err := catchUpOverLAN(t, true); err != nil {
 		t.Errorf("with the LAN as the only path: %v", err)
 	}
-	knownbug.ExpectFailure(t, "H27", catchUpOverLAN(t, false))
+	if err := catchUpOverLAN(t, false); err != nil {
+		t.Errorf("beside a slow uplink: %v", err)
+	}
 }

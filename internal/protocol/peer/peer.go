@@ -146,6 +146,9 @@ func New(now time.Duration, config Config) (*Peer, error) {
 	p.successors = successor.New(now, successor.Config{
 		Endpoint: p.endpoint, OrderSet: p.orderSet, Certificate: config.Certificate, Dispatch: (*linkHandler)(p).HandleMessage,
 		OnDeferred: p.handleSuperseded,
+		PushPublication: func(now time.Duration, l *link.Link, prefix uint64) bool {
+			return p.transfer.PushEntry(now, l, prefix)
+		},
 		ComputeDiscountChanges: func(now time.Duration, entry *orderset.Entry) orderset.Discounts {
 			return p.witnesses.ComputeDiscountChanges(now, entry)
 		},
@@ -191,6 +194,7 @@ func (p *Peer) HandlePacket(now time.Duration, from netip.AddrPort, datagram []b
 	wasInOutage := p.chain.IsInOutage(now, p.isResuming(now))
 	p.endpoint.HandleDatagram(now, netip.AddrPortFrom(from.Addr().Unmap(), from.Port()), datagram)
 	if wasInOutage && !p.chain.IsInOutage(now, p.isResuming(now)) {
+		p.endpoint.HandleOutageEnded(now)
 		p.chain.HandleOutageEnded(now)
 		p.witnesses.Wake(now)
 	}

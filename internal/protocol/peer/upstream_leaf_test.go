@@ -95,6 +95,9 @@ func TestFirstOrderAfterAPartitionCrossesASlowGateway(t *testing.T) {
 // Only a subscription gets an order through the gateway in less than its wait for the stations' offers.
 func TestSiteWithoutPacketLossSubscribesToItsSlowGateway(t *testing.T) {
 	runPartitionedSites(t, cellularClass, 0, func(f slowPathFleet) {
+		for _, station := range f.stations { // A virtual downlink queues in the order of sending, so behind the gateway's delay.
+			station.host.DownlinkKbit = 0
+		}
 		timeout := liveDeadline
 		for range 15 {
 			order := f.publishNewOrder(f.relays[0])

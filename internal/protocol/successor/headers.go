@@ -62,8 +62,10 @@ func (t *Tracker) advanceRequests(now time.Duration, l *link.Link, state *linkSt
 	}
 	for _, request := range state.requests {
 		if now >= request.sendAt {
-			l.Send(link.Message{Kind: KindHeaderRequest, Body: binary.BigEndian.AppendUint64(nil, request.prefix)})
-			state.answerCredit = min(state.answerCredit+1, maxRequestCount)
+			if !l.IsPending(KindHeaderRequest, request.prefix) { // Each copy that an outage collects would fetch the header.
+				l.Send(link.Message{Kind: KindHeaderRequest, Key: request.prefix, Body: binary.BigEndian.AppendUint64(nil, request.prefix)})
+				state.answerCredit = min(state.answerCredit+1, maxRequestCount)
+			}
 			request.sendAt = now + max(minRequestInterval, 4*l.GetEstimate().Timeout)<<request.attemptCount
 			request.attemptCount++
 		}
@@ -99,7 +101,9 @@ func (t *Tracker) handleHeaderRequest(now time.Duration, l *link.Link, body []by
 	if err := reader.Finish(); err != nil || !isHeld || state == nil || state.requestCredit == 0 {
 		return err
 	}
-	state.requestCredit--
+	if state.requestCredit--; t.config.PushPublication(now, l, id.Prefix()) {
+		return nil
+	}
 	t.config.OrderSet.Read(now, id, func(_ time.Duration, result orderset.ReadResult) {
 		if result.Err == nil { // The copy releases the payload, which may share its storage.
 			l.Send(link.Message{Kind: KindHeader, Body: slices.Clone(result.Envelope)})

@@ -39,6 +39,8 @@ type Config struct {
 	ComputeDiscountChanges func(now time.Duration, entry *orderset.Entry) orderset.Discounts
 	// Dispatch processes the message inside one of KindSuperseded.
 	Dispatch func(now time.Duration, l *link.Link, kind wire.Kind, body []byte) error
+	// PushPublication sends the envelope of an order that only this peer holds, and reports whether it is such an order.
+	PushPublication func(now time.Duration, l *link.Link, prefix uint64) bool
 	// OnDeferred reports a message that waits for successors, and returns the time that fetching their headers may take.
 	OnDeferred func(now time.Duration, l *link.Link, kind wire.Kind, body []byte, successors []uint64) time.Duration
 }

@@ -116,6 +116,24 @@ func (t *Transfer) pushEntries(now time.Duration, n *neighbor) {
 	}
 }
 
+// PushEntry answers a relay's request for the header of an entry at a slow peer, and reports whether it has. A header takes
+// the uplink as long as the envelope does, but no relay passes it on, so each would request it ahead of that envelope.
+func (t *Transfer) PushEntry(now time.Duration, l *link.Link, prefix uint64) bool {
+	t.expireEntries(now)
+	n, index := t.byLink.Get(l), slices.IndexFunc(t.entries, func(e entry) bool { return e.prefix == prefix })
+	if n == nil || index < 0 || !t.getAccess().IsSlow() || !l.GetRemoteAccess().IsRelay {
+		return false
+	}
+	l.Cancel(KindEnvelope, prefix)
+	j := &job{RequestItem: RequestItem{Prefix: prefix, Form: FormEnvelopeParts}, neighbor: n}
+	for _, part := range j.listParts(t.buildOffer(now, prefix), t.entries[index].order.Encode()) {
+		message := part.BuildMessage()
+		message.Priority = link.PriorityOrder
+		l.Send(message)
+	}
+	return true
+}
+
 // HandleHolder records that the remote peer of l has the envelope of the order with the given ID prefix.
 func (t *Transfer) HandleHolder(l *link.Link, prefix uint64) {
 	if !t.getAccess().IsRelay && t.config.Witnesses.IsWorkingStandby(l) {

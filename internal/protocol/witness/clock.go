@@ -84,6 +84,11 @@ func (c *clock) listClocks(samples []clockSample) []clockSample {
 	return append([]clockSample{{offset: c.ownOffset, receivedAt: c.resetAt}}, samples...)
 }
 
+// listFreshSamples returns the samples of the current round.
+func (c *clock) listFreshSamples() []clockSample {
+	return slices.DeleteFunc(slices.Clone(c.samples), func(sample clockSample) bool { return sample.receivedAt < c.askedAt })
+}
+
 // readMedian returns the upper median of the clocks at the monotonic time at.
 func (c *clock) readMedian(at time.Duration) int64 {
 	clocks := c.listClocks(c.samples)
@@ -213,7 +218,7 @@ func (s *Service) endClockHolds(now time.Duration) {
 
 func (s *Service) requestTimes(now time.Duration) {
 	c := &s.clock
-	fresh := slices.DeleteFunc(slices.Clone(c.samples), func(sample clockSample) bool { return sample.receivedAt < c.askedAt })
+	fresh := c.listFreshSamples()
 	minAgreeingCount := 0
 	if now < c.doubtUntil || c.isCertaintySought && c.isHolding(now) || s.isIssueTimeDoubtful(now, s.config.OrderSet.NewestIssuedAt()) {
 		minAgreeingCount = certainClockCount
@@ -270,6 +275,10 @@ func (s *Service) handleTime(now time.Duration, l *link.Link, body []byte) error
 	c.samples = slices.DeleteFunc(c.samples, w.isSourceOf)
 	uncertainty := min(now-sentAt, maxClockHoldTime).Milliseconds()
 	c.samples = append(c.samples, clockSample{w.key, w.Address, wallTime - now.Milliseconds(), uncertainty, now})
+	if c.isHolding(now) {
+		s.config.OnEligibilityChanged()
+		s.WakeWaiters(now)
+	}
 	s.wakeAt(now)
 	return nil
 }

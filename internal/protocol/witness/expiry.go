@@ -14,10 +14,7 @@ func (s *Service) HandleExpiringOrder(now time.Duration, header *record.Header, 
 	if s.config.WallClock == nil {
 		return
 	}
-	// A live order that is valid by the witnesses' clocks corroborates them, so devices without a clock need not all ask.
-	median := c.readMedian(now)
-	if origin != orderset.OriginCatchUp && c.hasAgreement(c.samples, 0) &&
-		median >= header.IssuedAt-record.MaxClockSkew.Milliseconds() && median < header.ExpiresAt {
+	if origin != orderset.OriginCatchUp && c.isCorroborated(now, c.samples, header.IssuedAt, header.ExpiresAt) {
 		return
 	}
 	// Any other order needs a third clock. One wait for it suffices, since that witness may be down.
@@ -35,6 +32,25 @@ func (s *Service) HandleExpiringOrder(now time.Duration, header *record.Header, 
 		c.arrivalHolds = append(c.arrivalHolds, arrivalHold{now, s.computeClockDeadline(now)})
 		s.wakeAt(now)
 	}
+}
+
+// isCorroborated reports whether samples agree, and the clocks are within the lifetime of an order that has come live.
+// That order corroborates them, so it needs no third clock, and devices without a clock need not all ask.
+func (c *clock) isCorroborated(now time.Duration, samples []clockSample, issuedAt, expiresAt int64) bool {
+	median := c.readMedian(now)
+	return c.hasAgreement(samples, 0) && median >= issuedAt-record.MaxClockSkew.Milliseconds() && median < expiresAt
+}
+
+// isHeld reports whether entry waits for the current round. A live order waits only until the first clocks agree,
+// even if other orders keep the round open for a third.
+func (c *clock) isHeld(now time.Duration, entry *orderset.Entry) bool {
+	samples := c.samples
+	if now < c.holdUntil {
+		samples = c.listFreshSamples()
+	} else if len(c.arrivalHolds) == 0 || !entry.IsAcceptedSinceStart || entry.ArrivedAt < c.arrivalHolds[0].arrivedAt.Milliseconds() {
+		return false
+	}
+	return !hasArrivedLive(entry) || entry.ArrivedAt < c.resetAt.Milliseconds() || !c.isCorroborated(now, samples, entry.IssuedAt, entry.ExpiresAt)
 }
 
 // holdsExpiringOrder reports whether the clocks decide the expiry of a held order, since no later issue time does.
@@ -74,8 +90,7 @@ func (s *Service) AssessExpiry(now time.Duration, entry *orderset.Entry) (expiry
 		return eligibility.ExpiryNotReached, false
 	}
 	c := &s.clock
-	hasArrivalHold := len(c.arrivalHolds) > 0 && entry.IsAcceptedSinceStart && entry.ArrivedAt >= c.arrivalHolds[0].arrivedAt.Milliseconds()
-	if hasArrivalHold || now < max(c.holdUntil, c.doubtUntil) || s.hasClockStepped(now) {
+	if c.isHeld(now, entry) || now < c.doubtUntil || s.hasClockStepped(now) {
 		return eligibility.ExpiryUnknown, true
 	}
 	reachedCount, isReached := s.countClocks(now, now, func(wallTime int64) bool { return wallTime >= entry.ExpiresAt })

@@ -186,6 +186,9 @@ func (s *Service) hasResponsiveLink(excluded *link.Link) bool {
 
 // HandleMessage processes one message. It ignores unknown kinds.
 func (s *Service) HandleMessage(now time.Duration, l *link.Link, kind wire.Kind, body []byte) error {
+	if kind == KindListingRequest || kind == KindInquiry || kind == KindCounter || kind == KindTimeRequest {
+		l.RecordRequest()
+	}
 	switch kind {
 	case KindListingRequest:
 		return s.handleListingRequest(now, l, body)

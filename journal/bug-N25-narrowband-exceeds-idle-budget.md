@@ -5,6 +5,7 @@
 - **Cause of seed 9.** One witness tested all its neighbors every 20 s for the whole hour. That test included inbound visits, so it probed the standby links of most metered peers. Why that witness kept testing was not traced.
 - **Fix.** The test leaves out inbound visits, which are no source of orders. Seed 9 then uses 40.6 MB.
 - **Tests.** `TestSearchForNeighborsProbesNoInboundVisit` fails without the fix. `TestIdleNarrowbandPeersStayWithinTheirBudgetOnOtherSeeds` is the expected failure of the rest.
+  About 1 seed in 4 is above 40 MB, so any change of timing could fail `TestIdleNarrowbandPeersStayWithinTheirBudget`. It reports an excess of up to 2% as this bug, and fails on a larger one.
 
 ## Why it stays open
 

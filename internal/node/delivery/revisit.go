@@ -128,7 +128,7 @@ func (s *consumerState) reopenEntry(sequence uint64) {
 	}
 }
 
-// recordRevocableSkip notes a setpoint that was skipped as superseded for a cause that can end.
+// recordRevocableSkip notes a setpoint that was skipped as superseded or expired for a cause that can end.
 func (s *selection) recordRevocableSkip(decided decision) {
 	switch sequence := decided.entry.Sequence; {
 	case decided.entry.OneShot:
@@ -139,6 +139,8 @@ func (s *selection) recordRevocableSkip(decided decision) {
 	case decided.hasPendingSuccessor():
 		s.state.Preempted.add(sequence)
 		s.state.preemptedSinceStart.add(sequence)
+	case decided.skipReason == ReasonExpired:
+		s.state.Lapsed.add(sequence)
 	}
 }
 

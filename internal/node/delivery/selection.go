@@ -242,6 +242,7 @@ func (s *selection) rescanDeferred() {
 	}
 	state.isRescanDue, state.hasDamagedEntry = false, false
 	s.rescanPreempted()
+	s.rescanLapsed()
 	for sequence := range state.Deferred.iterateElements() {
 		if state.awaitsRescan(sequence) {
 			state.rescanBudget.Charge(now, 1)

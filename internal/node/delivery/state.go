@@ -43,6 +43,8 @@ type consumerState struct {
 	UnmatchedCommands sequenceSet `json:"unmatched_commands,omitempty"`
 	// Preempted has the setpoints that were skipped for a successor that is not in the log yet.
 	Preempted sequenceSet `json:"preempted,omitempty"`
+	// Lapsed has the setpoints that were skipped, or whose retries ended, because they had expired.
+	Lapsed sequenceSet `json:"lapsed,omitempty"`
 	// InheritedCommands has the one-shot commands that an earlier name of this consumer has acknowledged,
 	// and InheritedAttempts those that it was only handed.
 	InheritedCommands sequenceSet `json:"inherited_commands,omitempty"`
@@ -120,7 +122,7 @@ func newConsumerState() *consumerState {
 // The methods of results copy what they modify.
 func (s *consumerState) clone() *consumerState {
 	copied := *s
-	copied.Deferred, copied.Running = slices.Clone(s.Deferred), slices.Clone(s.Running)
+	copied.Deferred, copied.Running, copied.Lapsed = slices.Clone(s.Deferred), slices.Clone(s.Running), slices.Clone(s.Lapsed)
 	copied.Withdrawn, copied.Preempted, copied.preemptedSinceStart = slices.Clone(s.Withdrawn), slices.Clone(s.Preempted), slices.Clone(s.preemptedSinceStart)
 	for priority, queue := range s.queues {
 		copied.queues[priority] = slices.Clone(queue)

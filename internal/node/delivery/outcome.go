@@ -56,7 +56,11 @@ func (c *Consumers) FindResult(id record.OrderID, assess eligibility.Assessor) (
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(states)) {
-		if consumerRank, consumerReason := c.log.rankOutcome(name, states[name], entry.Sequence, assess); consumerRank > rank {
+		state := states[name]
+		if state.RestoredSetpoints.contains(entry.Sequence) {
+			state = c.log.applyUnreadEntries(state, assess)
+		}
+		if consumerRank, consumerReason := c.log.rankOutcome(name, state, entry.Sequence, assess); consumerRank > rank {
 			rank, reason = consumerRank, consumerReason
 		}
 	}

@@ -95,11 +95,37 @@ func (s *selection) checkIgnoredEntry(entry store.Entry) {
 	if entry.OneShot && (hasGroupTarget(entry) || isTargeted(entry, s.log.config.Targets)) {
 		s.state.isSaveDue = true
 	}
-	if sequence := s.log.findRestoredSetpoint(s.state, entry); sequence != 0 {
-		other := s.log.evaluateEntry(entry, s.state.View.Targets, s.log.config.Assess)
-		if !other.isHistoryKnown() || other.History != eligibility.HistoryNew {
-			s.state.reopenRestoredSetpoint(sequence)
-			s.enqueueEntry(s.decideEntry(sequence))
+	if sequence := s.log.findReplacedSetpoint(s.state, entry, s.log.config.Assess); sequence != 0 {
+		s.state.reopenRestoredSetpoint(sequence)
+		s.enqueueEntry(s.decideEntry(sequence))
+	}
+}
+
+// findReplacedSetpoint is findRestoredSetpoint for an entry that has arrived since the restore, and that the lost disk may have held.
+func (l *Log) findReplacedSetpoint(state *consumerState, entry store.Entry, assess eligibility.Assessor) uint64 {
+	sequence := l.findRestoredSetpoint(state, entry)
+	if sequence != 0 {
+		if other := l.evaluateEntry(entry, state.View.Targets, assess); other.isHistoryKnown() && other.History == eligibility.HistoryNew {
+			return 0
 		}
 	}
+	return sequence
+}
+
+// applyUnreadEntries returns state, or a copy in which the restored setpoints are reopened that checkIgnoredEntry would
+// reopen now. Reports use it, so that they do not depend on a running consumer.
+func (l *Log) applyUnreadEntries(state *consumerState, assess eligibility.Assessor) *consumerState {
+	if len(state.RestoredSetpoints) == 0 {
+		return state
+	}
+	updated := state
+	for entry := range l.iterateEntries(state.Position) {
+		if sequence := l.findReplacedSetpoint(updated, entry, assess); sequence != 0 {
+			if updated == state {
+				updated = state.clone()
+			}
+			updated.reopenRestoredSetpoint(sequence)
+		}
+	}
+	return updated
 }

@@ -67,3 +67,21 @@ func TestRestoreKeepsResultIfCommandFollowedSetpointOfOtherGroup(t *testing.T) {
 func TestRestoreKeepsResultIfSetpointOfOtherGroupFollowedCommand(t *testing.T) {
 	knownbug.ExpectFailure(t, "G48", checkRestoredResult(t, 4))
 }
+
+func TestRestoredSetpointIsPendingWhileItsConsumerIsDown(t *testing.T) {
+	for _, history := range []eligibility.History{eligibility.HistoryNew, eligibility.HistoryRecovered} {
+		d, own, other := newDeviceWithConsumer(t), newPumpSetpoint("close", 0, "pumps"), newPumpSetpoint("open", 1, "south")
+		d.deliverOrders(own)
+		d.expectPayloads("valve", "close")
+		d.createBackup()()
+		d.setAssessment(eligibility.Assessment{History: history}, other)
+		d.deliverOrders(other)
+		if d.now += idleTimeout; history == eligibility.HistoryRecovered {
+			d.expectOutcome(own, eligibility.OutcomePending, "valve")
+			d.expectProblems(client.ProblemConsumerDead)
+			d.expectPayloads("valve", "close")
+		}
+		d.expectOutcome(own, eligibility.OutcomeApplied, "")
+		d.expectProblems()
+	}
+}

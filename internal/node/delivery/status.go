@@ -41,6 +41,7 @@ func (c *Consumers) List() []client.ConsumerStatus {
 }
 
 func (c *Consumers) describeState(name string, state *consumerState) client.ConsumerStatus {
+	state = c.log.applyUnreadEntries(state, c.log.config.Assess)
 	current, unread := c.getActivity(name), c.log.assessUnread(state)
 	var idleDuration time.Duration
 	if current.waitingCallCount == 0 {

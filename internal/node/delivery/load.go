@@ -68,12 +68,23 @@ func (l *Log) upgradeState(state *consumerState) {
 		state.View.Targets = slices.DeleteFunc(slices.Clone(state.View.Targets), record.IsDeviceTarget)
 	}
 	state.upgradeVersion()
-	joinedGroups := l.listJoinedGroups(state)
+	passed, joinedGroups := l.listPassedSetpoints(state), map[string]bool{}
+	for _, entry := range passed { // If no handout shows that the device had such a group, it is taken to have joined it since.
+		for _, group := range entry.TargetGroups {
+			joinedGroups[group] = true
+		}
+	}
 	state.View.Targets = slices.DeleteFunc(slices.Clone(state.View.Targets), func(target string) bool { return joinedGroups[target] })
 	presentTargets := state.View.Targets
 	for entry := range l.iterateEntries(0) { // The handouts show which other groups the device had.
 		if state.wasHandedOut(entry.Sequence) && !isTargeted(entry, presentTargets) {
 			state.View.Targets = slices.Compact(slices.Sorted(slices.Values(slices.Concat(state.View.Targets, entry.TargetGroups))))
+		}
+	}
+	for _, entry := range passed {
+		if entry.State == store.StatePruned && state.View.matches(entry) { // Earlier releases skipped it silently. updateView reopens the others.
+			state.reopenEntry(entry.Sequence)
+			state.AwaitingCatchUp.add(entry.Sequence)
 		}
 	}
 	if state.Options.StartAtEnd {
@@ -91,22 +102,19 @@ func (l *Log) upgradeState(state *consumerState) {
 	}
 }
 
-// listJoinedGroups returns the targets of each current setpoint that the consumer has passed without a result or a report.
-// If no handout shows that the device had such a group, the device is taken to have joined it since.
-func (l *Log) listJoinedGroups(state *consumerState) map[string]bool {
-	groups, hasStarted := map[string]bool{}, !state.Options.StartAtEnd
+// listPassedSetpoints returns each current setpoint that the consumer has passed without a result or a report.
+func (l *Log) listPassedSetpoints(state *consumerState) (passed []store.Entry) {
+	hasStarted := !state.Options.StartAtEnd
 	for entry := range l.iterateEntries(state.ForgottenThrough) {
 		sequence := entry.Sequence
 		if state.wasHandedOut(sequence) {
 			hasStarted = true
 		} else if hasStarted && !entry.OneShot && state.hasPassed(sequence) && state.View.matches(entry) &&
 			!hasReport(state.SkippedCommands, sequence) && !l.isSupersededInLog(entry, state.View.Targets) {
-			for _, group := range entry.TargetGroups {
-				groups[group] = true
-			}
+			passed = append(passed, entry)
 		}
 	}
-	return groups
+	return passed
 }
 
 // upgradeVersion converts a state of the first release, which kept fewer results and none of client.ResultNone.

@@ -1,10 +1,14 @@
 package delivery
 
 import (
+	"fmt"
+	"strings"
 	"testing"
+	"time"
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -59,4 +63,23 @@ func TestConsumerWithStartAtEndGetsOrderOfGroupJoinedDuringUpgrade(t *testing.T)
 	d.expectPayloads("valve")
 	d.upgradeWithGroups("flood")
 	knownbug.ExpectFailure(t, "Z5", d.checkNextPayload("close"))
+}
+
+func TestUpgradeReopensSetpointThatWasSkippedAsPruned(t *testing.T) {
+	d, applied, skipped := newDeviceWithConsumer(t), newOrder("applied", record.Header{}), newOrder("close", record.Header{})
+	d.deliverOrders(applied)
+	d.expectPayloads("valve", "applied")
+	d.deliverOrders(skipped)
+	for index := range 66 { // Fills the first segment.
+		d.deliverOrders(newOrder(strings.Repeat("x", record.MaxPayloadSize), record.Header{Subject: fmt.Sprint(index), TargetGroups: []string{"tablets"}}))
+	}
+	_, err := d.store.Prune(credentials.Epoch+time.Hour.Milliseconds(), nil)
+	requireSuccess(t, err)
+	d.consumers.states["valve"].Position = d.store.LastSequence() // The second release left no report.
+	d.upgradeWithGroups("pumps", "valves")
+	d.log.config.OnPrunedAwaited = func(record.OrderID) bool { return true }
+	if lists := d.consumers.ListRefetchCandidates(); len(lists) != 1 || len(lists[0]) != 1 || lists[0][0].ID != skipped.ID {
+		t.Fatalf("refetch candidates %+v, expected only the skipped setpoint", lists)
+	}
+	d.expectOutcome(applied, eligibility.OutcomeApplied, "")
 }

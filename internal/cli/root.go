@@ -73,6 +73,7 @@ func newRootCommand() *cobra.Command {
 		newLogCommand(), newCurrentCommand(), newConsumerCommand())
 
 	addUsageToArgumentErrors(root)
+	refuseSecondRoster(root)
 	return root
 }
 

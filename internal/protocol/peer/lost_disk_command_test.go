@@ -52,22 +52,40 @@ func TestCommandFromAPartitionIsNoFirstAttemptAfterAWipe(t *testing.T) {
 	}
 }
 
-// A command can be drafted long before its publication.
-func TestCommandDraftedBeforeAWipeIsAFirstAttemptIfAWitnessGetsItLater(t *testing.T) {
+// A command can be drafted long before its publication, and a recovered station must not depend on its witnesses.
+func TestCommandDraftedBeforeAWipeIsAFirstAttemptIfItIsPublishedLater(t *testing.T) {
 	t.Parallel()
-	f, station, _, neighbor := newEnrolledStation(t, 1, cellularClass)
-	command := f.newCommand(0)
-	station.setClock(0)
-	f.settle()
-	f.restore(station, nil, neighbor)
-	f.requireEndOfRecovery(time.Minute, station)
-	station.host.Offline = true
-	f.settle()
-	f.publishAt(command, neighbor)
-	f.Run(10 * time.Minute)
-	station.host.Offline = false
-	f.Run(3 * time.Minute)
-	f.requireActions(station, "sound")
+	for name, disturb := range map[string]func(f *testFleet, witnesses []*testPeer){
+		"running witnesses": func(*testFleet, []*testPeer) {},
+		"dead witnesses":    func(_ *testFleet, witnesses []*testPeer) { setOffline(true, witnesses...) },
+		"restarted witnesses": func(f *testFleet, witnesses []*testPeer) {
+			for index, w := range witnesses {
+				f.restart(w, witnesses[:index]...)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, station, witnesses, neighbor := newEnrolledStation(t, 1, cellularClass)
+			command := f.newCommand(0)
+			for _, p := range append(slices.Clone(witnesses), station) {
+				p.setClock(0)
+			}
+			for index, w := range witnesses {
+				f.restart(w, witnesses[:index]...)
+			}
+			f.settle()
+			f.restore(station, nil, neighbor)
+			f.requireEndOfRecovery(time.Minute, station)
+			station.host.Offline = true
+			f.settle()
+			f.publishAt(command, neighbor)
+			f.Run(10 * time.Minute)
+			disturb(f, witnesses)
+			station.host.Offline = false
+			f.Run(3 * time.Minute)
+			f.requireActions(station, "sound")
+		})
+	}
 }
 
 // The backlog keeps the recovery open, and only the catch-up brings the command.

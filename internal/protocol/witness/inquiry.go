@@ -235,6 +235,12 @@ func (s *Service) handleVerdict(l *link.Link, body []byte) error {
 		a.undatedPrefixes = slices.DeleteFunc(a.undatedPrefixes, func(prefix uint64) bool { return prefix == v.prefix })
 		s.recovery.saveAt = wire.Past
 	}
+	if v.dating < DatingAfter && !s.config.IsNeverRun && s.needsVerdict(&i.entry) {
+		if s.recovery.isDoubted == nil {
+			s.recovery.isDoubted = map[record.OrderID]bool{}
+		}
+		s.recovery.isDoubted[i.entry.ID] = true
+	}
 	// A delay, a restart or a lost disk only makes an order look older, so that does not overrule an earlier page.
 	precedesPage := v.dating != datingAbsent && i.entry.OneShot && !a.reaches(i.entry.Precedence())
 	if (v.dating == DatingAfter || precedesPage) && len(a.verdicts) < maxListedCount {

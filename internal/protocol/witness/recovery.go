@@ -40,6 +40,8 @@ type recovery struct {
 	// isBacklogStalled means that stallTimeout has passed since fetchedAt and progressAt.
 	isBacklogStalled bool
 	inquiries        []*inquiry
+	// isDoubted holds the commands that need a verdict, and that a witness has had for long or has not got live either.
+	isDoubted map[record.OrderID]bool
 	// refusals holds, for each recovering witness that withholds a page, the devices for which it waits.
 	refusals map[linkKey][]uint64
 	// chain is the one on which the answers were last checked.

@@ -205,7 +205,7 @@ func (s *Service) AssessHistory(entry *orderset.Entry) (eligibility.History, eli
 		history = eligibility.HistoryUncertain
 	case s.config.IsNeverRun:
 		history = eligibility.HistoryNew
-	case entry.OneShot && snapshot.mayOmit(entry, snapshot.quorum), s.needsVerdict(entry):
+	case entry.OneShot && snapshot.mayOmit(entry, snapshot.quorum), s.needsVerdict(entry) && s.recovery.isDoubted[entry.ID]:
 		history = eligibility.HistoryUncertain
 	}
 	return history, hold
@@ -302,7 +302,7 @@ func (s *Service) mayHaveRunOnCopy(entry *orderset.Entry, history eligibility.Hi
 		(history != eligibility.HistoryNew || entry.Generation < s.snapshot.generation || s.needsVerdict(entry))
 }
 
-// needsVerdict reports whether a command from before the log came by catch-up, and only a witness's verdict can show that
+// needsVerdict reports whether a command from before the log came by catch-up, and no witness's verdict has shown that
 // it is new. A lost disk may have got it in a partition, without the witnesses that answered. A new device may have run it
 // on a copy if its witness was recovering when it answered, and that witness may be able to date the command by now.
 func (s *Service) needsVerdict(entry *orderset.Entry) bool {

@@ -145,3 +145,17 @@ The testers' lists of untried areas, such as other brokers and 32-bit builds, ar
 | `rotation confirm` does not require the pages | Fixed: `TestPeerWithoutThePagesOfTheRotationDoesNotConfirm` |
 | An outage that the links survive starts no comparison | Fixed for a suspension: `TestSuspensionThatStopsTheMonotonicClockStartsAComparison`. A tester has shown a short outage as A6. |
 | U+2800 counts as visible | Fixed, with a case in the tests of `display.Escape` |
+
+## Operator's tools after the fixes
+
+A later tester (a model) left these at 631e980.
+
+| Lead | Verdict |
+|---|---|
+| The upgrade does not fetch a setpoint that was skipped as pruned | Reproduced and fixed: [Z41](bug-Z41-upgrade-keeps-pruned-skip.md) |
+| A new station that lacks a setpoint which all peers have pruned is `healthy` | Reproduced and fixed: [Z43](bug-Z43-healthy-without-pruned-orders.md) |
+| Publishing that order again exits with 4 | Seen on real processes, and breaks no promise: the station then ran the order, and no witness had more than a pruned copy. |
+| The dashboard has no receipts 20 s after a restore of its peer | In five restores on real processes, it had them after 5 s or showed its wait for the limit of one survey in 30 s. No false count. |
+| A spare does not inherit `--witness-fingerprint` | Reproduced. `device enroll` and the manual now say so, as for `--bootstrap`: [Z42](bug-Z42-pins-hide-refused-spare.md) |
+| Pins refuse a revoked witness's spare without a problem | Reproduced and fixed: Z42 |
+| Any unavailable order counts against every refetch | Fixed by J32's rule, by reading: `recordAvailabilities` counts each order by itself. |

@@ -60,6 +60,11 @@ type clock struct {
 	isCertaintySought bool
 	// arrivalHolds are those that have not ended, oldest first.
 	arrivalHolds []arrivalHold
+	// thirdClockDelay is the least time between askedAt and a round that handleUnsampledWitness starts.
+	thirdClockDelay time.Duration
+	// reachedOffset is the result of findReachedOffset before the latest step, until a round ends, or else 0.
+	// It stays a lower bound, since the monotonic clock only omits time.
+	reachedOffset int64
 }
 
 // arrivalHold makes the orders that have arrived since arrivedAt wait for the current round.
@@ -145,8 +150,10 @@ func (s *Service) hasClockStepped(now time.Duration) bool {
 // CheckWallClock asks the witnesses again if the wall clock has stepped, as it does after a suspension.
 func (s *Service) CheckWallClock(now time.Duration) {
 	if s.hasClockStepped(now) {
+		reachedOffset := s.findReachedOffset()
 		s.recordClockStep(now)
 		s.resetClock(now)
+		s.clock.reachedOffset = reachedOffset
 	}
 }
 
@@ -160,6 +167,7 @@ func (s *Service) HandleWitnessRun(now time.Duration, certificate *record.Certif
 		c.refreshAt = min(c.refreshAt, max(now, c.askedAt+clockHoldTime))
 		s.wakeAt(c.refreshAt)
 	}
+	s.handleUnsampledWitness(now, certificate.LinkKey)
 }
 
 // isAgreedWith reports whether most of the clocks, and at least two and minCount, agree with reference.
@@ -223,17 +231,23 @@ func (s *Service) requestTimes(now time.Duration) {
 	if now < c.doubtUntil || c.isCertaintySought && c.isHolding(now) || s.isIssueTimeDoubtful(now, s.config.OrderSet.NewestIssuedAt()) {
 		minAgreeingCount = certainClockCount
 	}
+	if deadline, isAwaited := s.findThirdClockDeadline(now); isAwaited {
+		minAgreeingCount = certainClockCount
+		s.wakeAt(deadline)
+	}
 	hasAgreement := c.hasAgreement(fresh, minAgreeingCount)
 	if hasAgreement || len(fresh) >= max(1, min(maxClockSampleCount, s.contacts.count())) {
 		interval := disputedClockInterval
 		if hasAgreement {
 			interval = agreedClockInterval
 		}
-		c.samples, c.isAsking, c.refreshAt = fresh, false, now+wire.AddJitter(s.config.Random, interval)
+		c.samples, c.isAsking, c.refreshAt, c.reachedOffset = fresh, false, now+wire.AddJitter(s.config.Random, interval), 0
+		s.updateThirdClockDelay()
 		s.reviewDiscounts(now)
 		if hasAgreement {
 			s.config.Chain.HandleClocksAgreed(now)
 			s.config.OnEligibilityChanged()
+			s.WakeWaiters(now)
 		}
 		return
 	}
@@ -272,10 +286,11 @@ func (s *Service) handleTime(now time.Duration, l *link.Link, body []byte) error
 		return err
 	}
 	w.timeRequest = request{}
+	_, wasThirdAwaited := s.findThirdClockDeadline(now)
 	c.samples = slices.DeleteFunc(c.samples, w.isSourceOf)
 	uncertainty := min(now-sentAt, maxClockHoldTime).Milliseconds()
 	c.samples = append(c.samples, clockSample{w.key, w.Address, wallTime - now.Milliseconds(), uncertainty, now})
-	if c.isHolding(now) {
+	if c.isHolding(now) || wasThirdAwaited {
 		s.config.OnEligibilityChanged()
 		s.WakeWaiters(now)
 	}

@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
@@ -93,14 +94,43 @@ func (s *Service) AssessExpiry(now time.Duration, entry *orderset.Entry) (expiry
 	if c.isHeld(now, entry) || now < c.doubtUntil || s.hasClockStepped(now) {
 		return eligibility.ExpiryUnknown, true
 	}
-	reachedCount, isReached := s.countClocks(now, now, func(wallTime int64) bool { return wallTime >= entry.ExpiresAt })
+	reachedCount, _ := s.countClocks(now, now, func(wallTime int64) bool { return wallTime >= entry.ExpiresAt })
+	isReachedHere := s.readWallClock(now) >= entry.ExpiresAt
+	isReached := s.isReachedByEnough(reachedCount, isReachedHere)
+	_, isThirdAwaited := s.findThirdClockDeadline(now)
 	switch clockCount := c.countSetClocks(c.samples); {
-	case isReached, reachedCount >= 2 && 2*reachedCount == clockCount && s.readWallClock(now) >= entry.ExpiresAt:
+	case isThirdAwaited && isReached != isReachedHere:
+		return eligibility.ExpiryUnknown, true
+	case isReached:
 		return eligibility.ExpiryReached, false
 	case isMajority(clockCount-reachedCount, clockCount):
 		return eligibility.ExpiryNotReached, false
+	case c.reachedOffset+now.Milliseconds() >= entry.ExpiresAt:
+		return eligibility.ExpiryReached, false
 	}
 	return eligibility.ExpiryUnknown, false
+}
+
+// isReachedByEnough reports whether a time counts as reached if reachedCount clocks have reached it, with or without the device's own.
+func (s *Service) isReachedByEnough(reachedCount int, includesOwn bool) bool {
+	clockCount := s.clock.countSetClocks(s.clock.samples)
+	if includesOwn {
+		return reachedCount >= 2 && 2*reachedCount >= clockCount
+	}
+	return isMajority(reachedCount, clockCount) && !s.contacts.usesNeighbors()
+}
+
+// findReachedOffset returns the highest offset from the monotonic time that isReachedByEnough accepts, and at least clock.reachedOffset.
+func (s *Service) findReachedOffset() int64 {
+	c := &s.clock
+	offset := c.reachedOffset
+	for _, candidate := range c.listClocks(c.samples) {
+		reached := slices.DeleteFunc(c.listClocks(c.samples), func(other clockSample) bool { return other.offset < candidate.offset })
+		if s.isReachedByEnough(len(reached), c.ownOffset >= candidate.offset) {
+			offset = max(offset, candidate.offset)
+		}
+	}
+	return offset
 }
 
 // IsExpiredByAnyClock reports whether the clock of the device or of a witness has reached the expiry time of entry, which must have one.

@@ -1,0 +1,111 @@
+package peer
+
+import (
+	"testing"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
+	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/witness"
+)
+
+func TestTwoWitnessesOutvoteNoStationWhileAThirdAnswers(t *testing.T) {
+	t.Parallel()
+	for _, offset := range []time.Duration{2 * time.Hour, -2 * time.Hour} {
+		for seed := range uint64(8) {
+			f := newTestFleet(t, seed)
+			witnesses := f.addClockedWitnesses(0, 0, 0)
+			witnesses[2].host.Delay = 300 * time.Millisecond
+			station := f.addClockedStation(0, witnesses...)
+			f.settle()
+			lifetime, wrongExpiry := time.Hour, eligibility.ExpiryReached
+			if offset < 0 {
+				lifetime, wrongExpiry = 20*time.Second, eligibility.ExpiryNotReached
+			}
+			order := f.newExpiringOrder("close", lifetime)
+			f.publishAt(order, witnesses[0])
+			f.settle()
+			for _, w := range witnesses[:2] {
+				w.setClock(offset)
+				f.restart(w, witnesses[2])
+			}
+			if f.RunUntil(30*time.Minute, func() bool { return station.assessOrder(order.ID).Expiry == wrongExpiry }) {
+				t.Errorf("offset %v, seed %d: two witnesses have decided expiry %d", offset, seed, wrongExpiry)
+			} else if hold := station.assessOrder(order.ID).Hold; hold != eligibility.HoldNone {
+				t.Errorf("offset %v, seed %d: hold %d, expected none", offset, seed, hold)
+			}
+		}
+	}
+}
+
+// The station cannot learn whether the two witnesses have been corrected.
+func TestStationThatTwoWitnessesOutvoteAsksAThirdOnceItServes(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	witnesses := f.addClockedWitnesses(0, -4*time.Minute, -4*time.Minute)
+	setOffline(true, witnesses[0])
+	relay, station := f.addPeer(wiredClass, witnesses...), f.addClockedStation(0)
+	station.setWitnesses(witnesses...)
+	f.restart(station, relay) // Without another neighbor, the change of witnesses would be an outage.
+	f.settle()
+	setOffline(false, witnesses[0])
+	setOffline(true, witnesses[1:]...)
+	f.Run(3 * time.Minute)
+	order := f.newExpiringOrder("flush", 15*time.Second)
+	f.publishAt(order, witnesses[0])
+	if f.Run(30 * time.Second); station.assessOrder(order.ID).Expiry != eligibility.ExpiryReached {
+		t.Errorf("%+v, expected an expired order", station.assessOrder(order.ID))
+	}
+}
+
+func TestThirdWitnessThatTellsNoTimeCausesFewRoundsAndNoLastingHold(t *testing.T) {
+	t.Parallel()
+	f, answerCount := newTestFleet(t, 1), 0
+	f.LossRate = 0
+	witnesses := f.addClockedWitnesses(0, 0, 0)
+	for index, w := range witnesses {
+		w.filterOutgoing = func(l *link.Link, message *link.Message) bool {
+			if message.Kind == witness.KindTime && index == 1 && l.Certificate().Serial > witnesses[2].getSerial() {
+				answerCount++
+			}
+			return message.Kind != witness.KindTime || index > 0
+		}
+	}
+	station := f.addClockedStation(year, witnesses...)
+	f.Run(3 * time.Hour)
+	f.publishAt(f.newExpiringOrder("close", time.Hour), witnesses[1])
+	f.Run(liveDeadline)
+	if f.requireActions(station, "close"); answerCount == 0 || answerCount > 20 {
+		t.Errorf("%d rounds in 3 hours, expected 1 to 20", answerCount)
+	}
+}
+
+func TestStepOfTheOwnClockInAnOutageRevivesNoExpiredOrder(t *testing.T) {
+	t.Parallel()
+	for _, step := range []time.Duration{-8 * time.Second, 8 * time.Second, -year} {
+		f, offset := newTestFleet(t, 1), time.Duration(0)
+		witnesses := f.addClockedWitnesses(0, 0, 0)
+		station := f.addClockedStation(0)
+		readClock := station.config.WallClock
+		station.config.WallClock = func(now time.Duration) int64 { return readClock(now + offset) }
+		f.restart(station, witnesses...)
+		f.settle()
+		expiring, valid := f.newExpiringOrder("flush", 90*time.Second), f.newExpiringOrder("close", time.Hour)
+		f.publishAt(expiring, witnesses[0])
+		f.publishAt(valid, witnesses[0])
+		f.requireDelivery(valid, liveDeadline, station)
+		f.requireDelivery(expiring, liveDeadline, station)
+		setOffline(true, station)
+		for range 2 {
+			f.settle()
+			offset += step
+		}
+		f.settle()
+		if expiry := station.assessOrder(expiring.ID).Expiry; expiry != eligibility.ExpiryReached {
+			t.Errorf("step %v: expiry %d, expected an expired order", step, expiry)
+		}
+		if expiry := station.assessOrder(valid.ID).Expiry; expiry == eligibility.ExpiryReached {
+			t.Errorf("step %v: the valid order has expired", step)
+		}
+	}
+}

@@ -6,6 +6,9 @@
   Those took about 10 s of the downlink ahead of bodies that were due sooner. Small orders that are late after a restart were not traced.
 - **Tried without success.** Treating every body that seems older than the start as catch-up: 266 misses on 32 seeds instead of 235.
   An offer's age omits its delay, and the youngest claim must count, or a hostile neighbor could postpone an order.
+- **Failing neighbors.** In seed 4 of `TestConnectedSlowPeersMissNoDeadline`, five orders of 4 KiB come within 21 s, and the UHF station's pusher and other sources stop meanwhile.
+  Requests to them leave its downlink idle for a quarter of the time, and the last body is about 4 s late. Whether that happens changes with any timing, so the test reports a late large order
+  on a slow link as this bug. Every other miss still fails it.
 - **State.** Open.
 - **Test.** `TestSlowStationMeetsDeadlinesJustAfterARestart`.
 

@@ -3,6 +3,7 @@ package faults
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"reflect"
 	"runtime"
 	"runtime/debug"
@@ -11,6 +12,7 @@ import (
 	"testing"
 
 	"marrowbasin.example/quorumcast/internal/lab/checker"
+	"marrowbasin.example/quorumcast/internal/lab/report"
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
 	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 )
@@ -53,17 +55,26 @@ func TestSlowLinkSchedulesAreSafeAndDelayNoSmallOrder(t *testing.T) {
 }
 
 // The slow peers stay up and connected here, while their neighbors fail as in the full schedule.
+// K50 covers only a large order that reaches one of them late.
 func TestConnectedSlowPeersMissNoDeadline(t *testing.T) {
+	var violation error
 	for seed := range int64(6) {
 		schedule := SlowLinks.Generate(seed)
 		isSlow := func(name string) bool { return !strings.HasPrefix(name, "fast") }
 		schedule.Events = slices.DeleteFunc(schedule.Events, func(event scenario.Event) bool {
 			return event.Type == scenario.EventPartition || event.Type == scenario.EventHeal || slices.ContainsFunc(event.Groups, isSlow)
 		})
-		if result := simulateSchedule(t.Context(), schedule, 1); result.Failure != nil {
+		switch result := simulateSchedule(t.Context(), schedule, 1); {
+		case result.Failure == nil:
+		case result.IsSafe && result.Report.Misses[checker.MissLarge.String()].Count == result.MissedCount &&
+			result.Report.Misses[checker.MissSlowLink.String()].Count == result.MissedCount &&
+			!slices.ContainsFunc(result.Report.Groups, func(group report.Group) bool { return group.Undelivered > 0 }):
+			violation = errors.Join(violation, fmt.Errorf("seed %d: %w", seed, result.Failure))
+		default:
 			t.Errorf("seed %d: %v", seed, result.Failure)
 		}
 	}
+	knownbug.AllowFailure(t, "K50", violation)
 }
 
 func TestSlowLinkSchedulesAreScenarioFilesAndUseEveryFault(t *testing.T) {

@@ -7,9 +7,12 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"marrowbasin.example/quorumcast/client"
 )
 
 // A client may pause for any time, as a pager does. The server closes a stalled connection only to give its slot to another.
@@ -161,6 +164,8 @@ func (b requestBody) Read(buffer []byte) (int, error) {
 	count, err := b.ReadCloser.Read(buffer)
 	if errors.Is(err, io.EOF) {
 		b.connection.requestWaitStart.Store(nil)
+	} else if _, isNetworkError := errors.AsType[net.Error](err); err != nil && !isNetworkError {
+		err = client.NewError(client.CodeInvalidRequest, "request body: %v", err)
 	}
 	return count, err
 }
@@ -188,6 +193,10 @@ func Serve(server *http.Server, listener net.Listener) error {
 		tracked.Body = requestBody{request.Body, c}
 		if c.requestWaitStart.Store(new(time.Now())); request.ContentLength == 0 {
 			c.requestWaitStart.Store(nil)
+		}
+		if !strings.HasPrefix(request.URL.Path, "/") { // http.ServeMux would answer in plain text.
+			writeError(writer, client.NewError(client.CodeInvalidRequest, "the request target %.200q is no path", request.RequestURI))
+			return
 		}
 		handler.ServeHTTP(writer, &tracked)
 	})

@@ -28,7 +28,11 @@ func dialTestServer(t *testing.T) net.Conn {
 	}
 	server := &http.Server{
 		MaxHeaderBytes: 1024, ReadHeaderTimeout: time.Minute, BaseContext: func(net.Listener) context.Context { return t.Context() },
-		Handler: http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if _, err := readBody(request, maxJSONRequestSize); err != nil {
+				writeError(writer, err)
+				return
+			}
 			writer.Header().Set("Content-Length", strconv.Itoa(len(refusalText)))
 			_ = http.NewResponseController(writer).Flush()
 			_, _ = io.WriteString(writer, refusalText)
@@ -69,6 +73,9 @@ func TestRefusalsOfTheHTTPServerAreErrorObjects(t *testing.T) {
 	}{
 		"oversized header":    {start + "Padding: " + strings.Repeat("x", 16384) + "\r\n\r\n", http.StatusRequestHeaderFieldsTooLarge, client.CodeTooLarge},
 		"space in the target": {"GET /v1/current?subject=intake 14 HTTP/1.1\r\nHost: peer\r\n\r\n", http.StatusBadRequest, client.CodeInvalidRequest},
+		"bad chunk length":    {start + "Transfer-Encoding: chunked\r\n\r\nxyz\r\n", http.StatusBadRequest, client.CodeInvalidRequest},
+		"asterisk":            {"GET * HTTP/1.1\r\nHost: peer\r\n\r\n", http.StatusBadRequest, client.CodeInvalidRequest},
+		"tunnel":              {"CONNECT peer:1 HTTP/1.1\r\nHost: peer:1\r\n\r\n", http.StatusBadRequest, client.CodeInvalidRequest},
 		"missing host":        {"GET / HTTP/1.1\r\n\r\n", http.StatusBadRequest, client.CodeInvalidRequest},
 		"unknown encoding":    {start + "Transfer-Encoding: gzip\r\n\r\n", http.StatusNotImplemented, client.CodeInvalidRequest},
 		"unknown expectation": {start + "Expect: nothing\r\n\r\n", http.StatusExpectationFailed, client.CodeInvalidRequest},

@@ -18,4 +18,6 @@ The stations offered orders to each other, so each end waited for the other. N5,
 
 **Cost.** A slow leaf offers orders to relays whose offers were lost, and to droppers. In `slow-burst` at scale 0.15, NB-IoT and UHF peers sent 11 to 18% more bytes and received up to 2% more (simulated, 4 seeds).
 They missed 17 deadlines of large orders, against 14.
+Silent insiders drew one packet and its acknowledgement for each order, so a slow leaf now sends a relay all waiting offers together. In a smaller form of `insiders` with 60 UHF peers and 4 seeds,
+those received 2 to 4% more than before the fix without that, and up to 2% more with it. They missed 10 and 4 deadlines, against 4 (`TestSlowLeafSendsASilentRelayItsLateOffersTogether`).
 A hostile relay can now fetch a live order from a slow leaf without subscribing. It could always subscribe.

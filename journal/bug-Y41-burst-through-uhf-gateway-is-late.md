@@ -16,7 +16,7 @@ In it, an NB-IoT gateway sent 124 to 140 kB instead of 170 to 218. `TestSiteEnds
 
 ## Why it stays open
 
-Failed attempt: each change below was built and simulated on 24 seeds of that case, without checkpoints. None is outside the spread there. Only those above were kept, for their gain on real processes.
+Failed attempt: each change below was built and simulated on 24 seeds of that case, without checkpoints. None is outside the spread there. Only those above were kept, for their gain on real processes, and the shared packets for Y32.
 
 | change | bursts with an order over 30 s |
 |---|---|

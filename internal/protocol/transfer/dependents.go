@@ -269,24 +269,26 @@ func (t *Transfer) sendLateOffers(now time.Duration, order *recentOrder, orderBi
 	silentRelays := t.listSilentRelays(orderBit)
 	for _, n := range t.neighbors {
 		if slices.Contains(silentRelays, n) || !order.isNamed && !n.isSubscribable && t.config.Witnesses.IsWorkingStandby(n.link) {
-			t.sendLateOffer(now, n, order.prefix, orderBit)
+			// On a slow link, the later orders share the packet, since each acknowledgement takes the downlink.
+			if t.sendLateOffer(now, n, order.prefix, orderBit) && t.getAccess().IsSlow() && n.isSubscribable {
+				t.offerAwaitedOrders(now, n)
+			}
 		}
 	}
 }
 
-// sendLateOffer does nothing if either end has offered the order to the other.
-func (t *Transfer) sendLateOffer(now time.Duration, n *neighbor, prefix, orderBit uint64) {
-	if (n.offerHistory|n.immediateOffers|n.lateOffers)&orderBit == 0 {
-		n.lateOffers |= orderBit
-		t.sendOffer(now, n, t.buildOffer(now, prefix))
+// sendLateOffer returns false, and does nothing, if either end has offered the order to the other.
+func (t *Transfer) sendLateOffer(now time.Duration, n *neighbor, prefix, orderBit uint64) bool {
+	if (n.offerHistory|n.immediateOffers|n.lateOffers)&orderBit != 0 {
+		return false
 	}
+	n.lateOffers |= orderBit
+	t.sendOffer(now, n, t.buildOffer(now, prefix))
+	return true
 }
 
-// offerAwaitedOrders ends the wait for the offers of n, if it has become an immediate receiver.
+// offerAwaitedOrders ends the wait for the offers of the relay n.
 func (t *Transfer) offerAwaitedOrders(now time.Duration, n *neighbor) {
-	if !n.link.GetRemoteAccess().IsRelay || !t.isImmediateReceiver(n) {
-		return
-	}
 	for index, order := range slices.Backward(t.recent.orders) {
 		if order.awaitsOffers {
 			t.sendLateOffer(now, n, order.prefix, 1<<index)

@@ -44,3 +44,16 @@ func TestLeafServesItsOfferAfterTheSubscriptionHasEnded(t *testing.T) {
 		}
 	}
 }
+
+func TestSlowLeafSendsASilentRelayItsLateOffersTogether(t *testing.T) {
+	f := newFixture(t, uhfClass, wiredClass)
+	for prefix := range uint64(2) {
+		now := f.network.Now()
+		f.addRecentOrder(recentOrder{prefix: prefix, publishedAt: now, verifiedAt: now})
+		f.awaitOffers(now, prefix, nil)
+		f.advanceTime(minOfferWait * 3 / 4)
+	}
+	if lateOffers := f.neighbors[0].lateOffers; lateOffers != 0b11 {
+		t.Errorf("lateOffers is %b when the first order is due, expected 11", lateOffers)
+	}
+}

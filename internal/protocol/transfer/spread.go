@@ -52,8 +52,9 @@ func (t *Transfer) handleSubscription(now time.Duration, n *neighbor, body []byt
 		if n.subscription.Version == 0 && subscription.CopyCount > 0 {
 			t.pushOfferedOrders(now, n)
 		}
-		n.subscription = subscription
-		t.offerAwaitedOrders(now, n)
+		if n.subscription = subscription; n.link.GetRemoteAccess().IsRelay && t.isImmediateReceiver(n) {
+			t.offerAwaitedOrders(now, n)
+		}
 	}
 	return err
 }

@@ -20,4 +20,5 @@ The stations offered orders to each other, so each end waited for the other. N5,
 They missed 17 deadlines of large orders, against 14.
 Silent insiders drew one packet and its acknowledgement for each order, so a slow leaf now sends a relay all waiting offers together. In a smaller form of `insiders` with 60 UHF peers and 4 seeds,
 those received 2 to 4% more than before the fix without that, and up to 2% more with it. They missed 10 and 4 deadlines, against 4 (`TestSlowLeafSendsASilentRelayItsLateOffersTogether`).
+A leech's request for a late offer made a UHF leaf forward a survey in `TestSurveyNamesExactlyTheCutOffStations`, so a slow leaf takes that as no evidence.
 A hostile relay can now fetch a live order from a slow leaf without subscribing. It could always subscribe.

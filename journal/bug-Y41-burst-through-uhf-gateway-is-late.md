@@ -3,7 +3,8 @@
 **Found by** the developer (a model) of the fix of Y35, in simulations and on real processes.
 
 **Symptom.** A site's only path is a gateway with 9.6 kbit/s and 20% loss, and small orders come at 50 a minute. On real processes, 1 of 4 runs of three bursts had an order at 32.8 s.
-With 11 neighbors, 2 of 24 simulated outbound bursts overloaded the link, and had an order at 88 and 139 s. On NB-IoT, orders of 4 KiB every 10 s took up to 34 s before the change below.
+With 11 neighbors, 2 of 24 simulated outbound bursts overloaded the link, and had an order at 88 and 139 s.
+Since late offers share a packet (Y32), none of those 24 is late, but with 16 neighbors the first seed has an order at 118 s. On NB-IoT, orders of 4 KiB every 10 s took up to 34 s before the change below.
 
 **Cause.** Both directions of the link are nearly full. The gateway's one pusher may be on the side that lacks the orders, so it requests each, while all neighbors' offers share its downlink.
 Several relays of the other side subscribe and request the same order, because none knows of the others, and the gateway cannot tell which of them reach each other.

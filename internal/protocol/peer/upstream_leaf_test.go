@@ -141,7 +141,7 @@ func TestBurstThroughAUHFGatewayWithManyNeighborsMeetsTheDeadline(t *testing.T) 
 	var violation error
 	for seed := uint64(0); seed < 24 && violation == nil; seed++ {
 		f := newConnectedSiteFleet(t, seed, uhfClass, wiredClass, 0.2)
-		for range 4 {
+		for range 9 {
 			f.relays = append(f.relays, f.addPeer(wiredClass, f.peers...))
 		}
 		f.settle()

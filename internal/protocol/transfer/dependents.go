@@ -73,10 +73,12 @@ func (t *Transfer) MayBeOnlyPath(l *link.Link) bool {
 	return isNeeded || !n.hasSeenForeignOrder && (isConfigured || t.IsDependent(l))
 }
 
-// recordDependence follows the admission of j.
+// recordDependence follows the admission of j. A slow leaf sends late offers to most relays, and a leech requests
+// each, so it waits for KindFirstDelivery unless the relay is pinned or on its LAN.
 func (t *Transfer) recordDependence(j *job) {
 	n, index := j.neighbor, t.recent.findIndex(j.Prefix)
-	if index >= 0 && n.lateOffers>>index&1 == 1 || index < 0 && !n.isRationed {
+	isLateOffer := index >= 0 && n.lateOffers>>index&1 == 1
+	if isLateOffer && (!t.getAccess().IsSlow() || n.link.IsLocal() || t.isPinned(n)) || index < 0 && !n.isRationed {
 		n.neededOrders |= 1
 	}
 }

@@ -6,4 +6,4 @@
 - **Fix.** It is saved after an ignored command that a group or filter could match. A command that names only other devices needs no write.
 - **Tests.** `TestPassedCommandStaysPassedIfViewChangesAfterCrash` and `TestIgnoredCommandStaysPassedAfterACrashAndAChangeOfGroups`. The model of `TestActuatorEndsAtOrderInForceUnderRandomHistories` had saved the position before each join, which hid the bug.
 - **Cost.** One synced write for each consumer and batch of such commands. If that write fails, as on a full disk, the next request repeats it.
-- **Seen on the way.** After a crash, a reserved setpoint counts as handed out even if it arrived superseded. A change of groups at that start then repeats its successor as attempt 2.
+- **Seen on the way.** After a crash, a reserved setpoint counts as handed out even if it arrived superseded. A change of groups at that start then repeats its successor as attempt 2. That is [Q51](bug-Q51-reserved-setpoint-repeats-successor.md).

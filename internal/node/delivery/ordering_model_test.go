@@ -155,10 +155,6 @@ func (m *stationModel) joinGroup() {
 	for _, order := range m.orders {
 		order.precedesJoin = order.isLogged && len(order.TargetGroups) > 0
 	}
-	// After a crash, a reserved setpoint counts as handed out, so a change of the view would repeat its successor.
-	if m.hasOrder(func(order *modelOrder) bool { return order.isLogged && !order.isHanded && m.isSuperseded(order) }) {
-		requireSuccess(m.t, m.consumers.ReleaseReservations())
-	}
 	m.hasJoined, m.isCaughtUp = true, false
 	m.restart()
 }

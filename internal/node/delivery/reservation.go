@@ -1,12 +1,18 @@
 package delivery
 
-import "errors"
+import (
+	"errors"
+	"slices"
+
+	"marrowbasin.example/quorumcast/internal/node/store"
+)
 
 // reservation is a write-ahead record of a consumer's next handout, which then needs no write of its own. It covers
 // the first entry from FirstSequence on that matches the consumer's subjects and Targets, which may not exist yet.
 //
 // After a crash that entry counts as handed out, whether it was or not. For a setpoint that only raises the attempt.
-// A one-shot command could be lost, so it is never covered.
+// A one-shot command could be lost, so it is never covered. Nor is a setpoint that arrived superseded: its successor would
+// no longer be the last handout, and a change of the view would repeat that.
 type reservation struct {
 	FirstSequence uint64 `json:"first_sequence"`
 	// Targets is saved because the next start may have another certificate.
@@ -39,13 +45,28 @@ func (l *Log) findReservedEntry(state *consumerState) uint64 {
 	}
 	for entry := range l.iterateEntries(state.Reservation.FirstSequence - 1) {
 		if matchesFilters(entry, state.Options.Subjects, state.Reservation.Targets) {
-			if entry.OneShot {
+			if entry.OneShot || !state.Options.IncludeSuperseded && l.hasArrivedSuperseded(entry, state.Reservation.Targets) {
 				break
 			}
 			return entry.Sequence
 		}
 	}
 	return 0
+}
+
+// hasArrivedSuperseded reports whether a setpoint for targets with a later signed issue time precedes entry in the log.
+// Discounts, pins and later entries do not affect the result, so it is the same before and after a crash.
+func (l *Log) hasArrivedSuperseded(entry store.Entry, targets []string) bool {
+	if l.getPrecedenceDigest() == 0 && !l.isSupersededInLog(entry, targets) {
+		return false
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.updateSummary()
+	return slices.ContainsFunc(slices.Concat(l.history.subjects[entry.Subject].sequences, l.summary.subjects[entry.Subject].sequences), func(sequence uint64) bool {
+		other, _ := l.store.GetEntry(sequence)
+		return sequence < entry.Sequence && !other.OneShot && matchesFilters(other, nil, targets) && new(Summary).compareEntries(other, entry) > 0
+	})
 }
 
 // restoreReservedHandout makes the reserved entry of a state that was just decoded outstanding.

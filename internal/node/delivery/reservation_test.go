@@ -83,3 +83,47 @@ func TestFailedWriteInvalidatesReservation(t *testing.T) {
 		consumers = storage.startConsumers(t, Config{})
 	}
 }
+
+func TestAppliedSetpointDoesNotReturnAfterACrashAndAChangeOfGroups(t *testing.T) {
+	for name, change := range map[string]func(*device){
+		"consumer is down":            func(*device) {},
+		"consumer skips":              func(d *device) { d.expectPayloads("valve") },
+		"successor for the old group": func(d *device) { d.deliverOrders(newPumpSetpoint("fast", 2, "pumps")) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newDeviceWithConsumer(t)
+			d.deliverOrders(newPumpSetpoint("run", 1))
+			d.expectPayloads("valve", "run")
+			d.deliverOrders(newPumpSetpoint("slow", 0))
+			change(d)
+			d.restartWithGroups("south")
+			d.expectPayloads("valve")
+		})
+	}
+}
+
+func TestCorrectionDoesNotReturnAfterACrashThatFollowsAPostdatedOrder(t *testing.T) {
+	d, postdated := newDeviceWithConsumer(t), newPumpSetpoint("run", 1000)
+	discounts := map[record.OrderID]int64{postdated.ID: 999 * 60_000}
+	d.deliverOrders(newPumpSetpoint("stop", 2))
+	d.expectPayloads("valve", "stop")
+	d.log.SetDiscounts(discounts)
+	d.deliverOrders(postdated)
+	d.expectPayloads("valve")
+	d.restart(func() {})
+	d.log.SetDiscounts(discounts)
+	d.expectPayloads("valve")
+}
+
+func TestCrashRaisesTheAttemptOfACorrection(t *testing.T) {
+	d, postdated := newDeviceWithConsumer(t), newPumpSetpoint("run", 1000)
+	discounts := map[record.OrderID]int64{postdated.ID: 999 * 60_000}
+	d.log.SetDiscounts(discounts)
+	d.deliverOrders(postdated)
+	d.expectPayloads("valve", "run")
+	d.deliverOrders(newPumpSetpoint("stop", 2))
+	d.expectAttempt("stop", 1)
+	d.restart(func() {}) // The daemon also sets the discounts after LoadConsumers.
+	d.log.SetDiscounts(discounts)
+	d.expectAttempt("stop", 2)
+}

@@ -310,8 +310,10 @@ func (s *selection) applyDecision(decided decision) bool {
 		}
 	}
 	// The core forgets pending successors and the witnesses' clocks at a restart, and may later become certain of a history.
+	// A reservation may cover an entry that only its discount supersedes.
 	state.isSaveDue = state.isSaveDue || decided.skipReason == ReasonUncertain || decided.skipReason == ReasonFollowedByCommand ||
-		!decided.isSupersededInLog && (decided.hasPendingSuccessor() || decided.Expiry == eligibility.ExpiryReached)
+		!decided.isSupersededInLog && (decided.hasPendingSuccessor() || decided.Expiry == eligibility.ExpiryReached) ||
+		decided.isSupersededInLog && s.log.getDiscount(decided.entry.ID) != 0
 	return false
 }
 

@@ -8,3 +8,5 @@
 - **Tests.** `TestStartsThatReachOneWitnessDisplaceNoRunOfAnother` fails without the fix. `TestCounterStateWithRunFlagsIsDecodedAndSavedAgain` covers the upgrade.
 - **Cost.** Up to one write of the counter for each witness of a comparison, and version 5 of that state.
 - **Limit.** A witness must store one of its share of the statements that were sent on open links: the last 85 with three witnesses.
+- **Regression.** Each write repeated the statements in flight, so the added writes cost traffic, and `TestConnectedSlowPeersMissNoDeadline` missed one deadline by 3.6 s.
+  Only a write that raises the count repeats them now. That simulation sent 18,256 statements before the fix, 18,428 with it, and 18,179 with both changes.

@@ -217,7 +217,7 @@ func (s *Service) handleCounterSaved(now time.Duration, err error) {
 	c := &s.counter
 	if err != nil {
 		c.saveAt = now + saveRetryDelay
-	} else {
+	} else if c.writingCount > c.syncedCount { // Otherwise the statements in flight are still the latest.
 		c.syncedCount = c.writingCount
 		for _, e := range c.exchanges {
 			if e.hasAnswered {

@@ -10,6 +10,6 @@ The relay then stayed subscribed for 64 orders.
 **Fix.** Only the leaf knows whose order it was. The relay reports each delivery that it counts, and the leaf answers a report of its own order with the new message `0x37`, which withdraws it.
 Earlier releases ignore the message, so both ends need the fix.
 
-**Test.** `TestSlowLeafUploadsNoMoreAfterItsOwnPublications`, which fails without the fix. It counts uploaded envelopes, since lost pushes alone raised one seed's bytes by half. On real processes, the leaf sent 6.3 kB before its publications and 6.7 kB after (one run).
+**Test.** `TestSlowLeafUploadsNoMoreAfterItsOwnPublications`, which fails without the fix. It bounds the bytes of each seed, and allows no uploaded envelope. On real processes, the leaf sent 6.3 kB before its publications and 6.7 kB after (one run).
 
 **Cost.** Two short messages for each such publication, and a subscription that lasts about a round trip.

@@ -60,11 +60,10 @@ func (f *testFleet) publishSpacedOrders(publisher *testPeer, orderCount, payload
 	}
 }
 
-// measureBurst publishes orderCount orders at the peak rate. It returns the longest times until all of receivers had one,
-// from its publication and from its arrival at the gateway.
-func (f slowPathFleet) measureBurst(publisher *testPeer, orderCount int, receivers []*testPeer) (total, fromGateway time.Duration) {
+// measureBurst publishes orderCount orders at the peak rate. It returns the longest time until all of receivers had one.
+func (f slowPathFleet) measureBurst(publisher *testPeer, orderCount int, receivers []*testPeer) (latency time.Duration) {
 	const step, interval, timeout = 100 * time.Millisecond, time.Minute / 50, 5 * time.Minute
-	publishedAt, gatewayAt := map[record.OrderID]time.Duration{}, map[record.OrderID]time.Duration{}
+	publishedAt := map[record.OrderID]time.Duration{}
 	for elapsed := time.Duration(0); orderCount > 0 || len(publishedAt) > 0; elapsed += step {
 		if elapsed > timeout {
 			f.t.Fatalf("%d orders have not arrived %v after the start of the burst", len(publishedAt), timeout)
@@ -74,16 +73,14 @@ func (f slowPathFleet) measureBurst(publisher *testPeer, orderCount int, receive
 			orderCount--
 		}
 		for id, startedAt := range publishedAt {
-			if !f.gateway.orderSet.IsDurable(id) {
-				gatewayAt[id] = elapsed
-			} else if !slices.ContainsFunc(receivers, func(p *testPeer) bool { return !p.orderSet.IsDurable(id) }) {
-				total, fromGateway = max(total, elapsed-startedAt), max(fromGateway, elapsed-gatewayAt[id])
+			if !slices.ContainsFunc(receivers, func(p *testPeer) bool { return !p.orderSet.IsDurable(id) }) {
+				latency = max(latency, elapsed-startedAt)
 				delete(publishedAt, id)
 			}
 		}
 		f.Run(step)
 	}
-	return total, fromGateway
+	return latency
 }
 
 func TestFirstOrderAfterAPartitionCrossesASlowGateway(t *testing.T) {
@@ -92,33 +89,45 @@ func TestFirstOrderAfterAPartitionCrossesASlowGateway(t *testing.T) {
 	})
 }
 
+// requirePushedOrders fails unless each order meets liveDeadline, and all but the first go from the gateway to every
+// station within timeout.
+func (f slowPathFleet) requirePushedOrders(timeout time.Duration) {
+	for index := range 15 {
+		dueAt := f.Now() + liveDeadline
+		order := f.publishNewOrder(f.relays[0])
+		f.requireDelivery(order, dueAt-f.Now(), f.gateway)
+		if index > 0 {
+			dueAt = min(dueAt, f.Now()+timeout)
+		}
+		f.requireDelivery(order, dueAt-f.Now(), f.stations...)
+		f.Run(5 * time.Second)
+	}
+}
+
 // Only a subscription gets an order through the gateway in less than its wait for the stations' offers.
+// A virtual downlink queues in the order of sending, so any packet of the gateway holds up the stations' packets to each
+// other for its delay. This test removes that queue, and the next allows for it once.
 func TestSiteWithoutPacketLossSubscribesToItsSlowGateway(t *testing.T) {
 	runPartitionedSites(t, cellularClass, 0, func(f slowPathFleet) {
-		for _, station := range f.stations { // A virtual downlink queues in the order of sending, so behind the gateway's delay.
+		for _, station := range f.stations {
 			station.host.DownlinkKbit = 0
 		}
-		timeout := liveDeadline
-		for range 15 {
-			order := f.publishNewOrder(f.relays[0])
-			f.requireDelivery(order, liveDeadline, f.gateway)
-			isStored := func(p *testPeer) bool { return p.orderSet.IsDurable(order.ID) }
-			if !f.RunUntil(timeout, func() bool { return slices.ContainsFunc(f.stations, isStored) }) {
-				f.t.Fatalf("no station has order %s %v after the gateway", order.ID, timeout)
-			}
-			f.requireDelivery(order, 10*time.Second, f.stations...)
-			f.Run(5 * time.Second)
-			timeout = f.gateway.host.Delay + 1500*time.Millisecond
-		}
+		f.requirePushedOrders(f.gateway.host.Delay + 1500*time.Millisecond)
+	})
+}
+
+func TestSiteWithLimitedDownlinksSubscribesToItsSlowGateway(t *testing.T) {
+	runPartitionedSites(t, cellularClass, 0, func(f slowPathFleet) {
+		f.requirePushedOrders(2*f.gateway.host.Delay + 1500*time.Millisecond)
 	})
 }
 
 func TestBurstsCrossASlowGatewayInBothDirections(t *testing.T) {
 	runPartitionedSites(t, wiredClass, 0.2, func(f slowPathFleet) {
-		_, outbound := f.measureBurst(f.stations[0], 70, f.relays)
-		_, inbound := f.measureBurst(f.relays[0], 70, f.stations)
+		outbound := f.measureBurst(f.stations[0], 70, f.relays)
+		inbound := f.measureBurst(f.relays[0], 70, f.stations)
 		if max(outbound, inbound) > liveDeadline {
-			f.t.Errorf("from the gateway, orders took up to %v outbound and %v inbound, expected at most %v", outbound, inbound, liveDeadline)
+			f.t.Errorf("orders took up to %v outbound and %v inbound, expected at most %v", outbound, inbound, liveDeadline)
 		}
 	})
 }
@@ -148,7 +157,7 @@ func TestBurstThroughAUHFGatewayWithManyNeighborsMeetsTheDeadline(t *testing.T) 
 		f.publishSpacedOrders(f.relays[0], 12, 200, 1500*time.Millisecond)
 		f.partitionSite()
 		f.Run(45 * time.Second)
-		if latency, _ := f.measureBurst(f.stations[0], 70, f.relays); latency > liveDeadline {
+		if latency := f.measureBurst(f.stations[0], 70, f.relays); latency > liveDeadline {
 			violation = fmt.Errorf("seed %d: an order took %v, expected at most %v", seed, latency, liveDeadline)
 		}
 	}
@@ -156,8 +165,8 @@ func TestBurstThroughAUHFGatewayWithManyNeighborsMeetsTheDeadline(t *testing.T) 
 }
 
 // requireAbandonedOrder drops the envelopes of source until client has given up an order of publisher.
-// It fails unless client then gets the order within liveDeadline.
-func (f *testFleet) requireAbandonedOrder(publisher, source, client *testPeer) {
+// It fails unless client and others then get the order within liveDeadline.
+func (f *testFleet) requireAbandonedOrder(publisher, source, client *testPeer, others ...*testPeer) {
 	f.t.Helper()
 	source.filterOutgoing = func(_ *link.Link, message *link.Message) bool { return message.Kind != transfer.KindEnvelope }
 	order := f.publishNewOrder(publisher)
@@ -166,11 +175,13 @@ func (f *testFleet) requireAbandonedOrder(publisher, source, client *testPeer) {
 		f.t.Fatalf("peer %d got no offer of the order, or never gave it up", client.getSerial())
 	}
 	source.filterOutgoing = nil
-	f.requireDelivery(order, liveDeadline, client)
+	f.requireDelivery(order, liveDeadline, append(slices.Clone(others), client)...)
 }
 
 func TestRelayFetchesAnAbandonedOrderFromItsGateway(t *testing.T) {
-	runPartitionedSites(t, wiredClass, 0, func(f slowPathFleet) { f.requireAbandonedOrder(f.stations[0], f.gateway, f.relays[2]) })
+	runPartitionedSites(t, wiredClass, 0, func(f slowPathFleet) {
+		f.requireAbandonedOrder(f.stations[0], f.gateway, f.relays[2], f.relays...)
+	})
 }
 
 func TestGatewayFetchesAnAbandonedOrderFromItsOnlySource(t *testing.T) {
@@ -195,10 +206,8 @@ func TestOrderFromASiteCrossesAStandbyLink(t *testing.T) {
 	})
 }
 
-// Lost pushes cause requests, which vary the bytes of a single seed by half.
 func TestSlowLeafUploadsNoMoreAfterItsOwnPublications(t *testing.T) {
 	t.Parallel()
-	baselineBytes, laterBytes := 0, 0
 	for seed := range uint64(8) {
 		f := newTestFleet(t, seed)
 		f.hasUniqueSubjects = true
@@ -214,7 +223,7 @@ func TestSlowLeafUploadsNoMoreAfterItsOwnPublications(t *testing.T) {
 			return leaf.host.SentBytes - initialBytes
 		}
 		f.publishSpacedOrders(relay, 12, 200, 2*time.Second)
-		baselineBytes += measureSentBytes()
+		baselineBytes := measureSentBytes()
 		f.publishSpacedOrders(leaf, 15, 200, 4*time.Second)
 		f.Run(15 * time.Second)
 		envelopeCount := 0
@@ -224,11 +233,11 @@ func TestSlowLeafUploadsNoMoreAfterItsOwnPublications(t *testing.T) {
 			}
 			return true
 		}
-		if laterBytes += measureSentBytes(); envelopeCount > 0 {
+		if sentBytes := measureSentBytes(); sentBytes > baselineBytes*3/2 {
+			t.Errorf("seed %d: the leaf sent %d bytes for 20 orders, expected at most 1.5 times %d", seed, sentBytes, baselineBytes)
+		}
+		if envelopeCount > 0 {
 			t.Errorf("seed %d: the leaf uploaded %d envelopes of others, expected 0", seed, envelopeCount)
 		}
-	}
-	if laterBytes > baselineBytes*5/4 {
-		t.Errorf("the leaves sent %d bytes for the later orders, expected at most 1.25 times %d", laterBytes, baselineBytes)
 	}
 }

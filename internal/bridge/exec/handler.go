@@ -37,7 +37,7 @@ func runAttempt(delivery client.Delivery, options Options, handlers *supervisor,
 	var pipes streams
 	err := pipes.attachStreams(command, delivery.Payload, options.Output, io.MultiWriter(&errorTail, options.ErrorOutput))
 	if err == nil {
-		err = unfinished.runExclusively(ctx, delivery.Subject, func() error { return handlers.runHandler(ctx, command, delivery.Subject) })
+		err = unfinished.runWithDeadline(ctx, delivery.Subject, func() error { return handlers.runHandler(ctx, command, delivery.Subject) })
 	}
 	isTimedOut := errors.Is(ctx.Err(), context.DeadlineExceeded)
 	pipes.closeStreams()

@@ -4,6 +4,7 @@ package exec
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"strings"
@@ -50,7 +51,7 @@ type runner struct {
 	handlers *supervisor
 	// stop ends the loop with an error.
 	stop context.CancelCauseFunc
-	// slots has an element for each attempt in progress.
+	// slots has an element for each attempt that is in progress or still has a process.
 	slots      chan struct{}
 	background sync.WaitGroup
 	// completions maps the subject of each background attempt to a channel that is closed after its acknowledgement.
@@ -79,8 +80,12 @@ func Run(ctx context.Context, consumer *client.Consumer, options Options) error 
 
 // handleNextOrder returns when the attempt is acknowledged, or continues in the background.
 func (r *runner) handleNextOrder(ctx context.Context) error {
-	r.slots <- struct{}{}
-	delivery, err := r.takeNextOrder(ctx)
+	select {
+	case r.slots <- struct{}{}:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	delivery, err := r.takeStartableOrder(ctx)
 	if err != nil {
 		return err
 	}
@@ -117,16 +122,28 @@ func (r *runner) waitForAttempt(ctx context.Context, running client.Acknowledgem
 	}
 }
 
+// takeStartableOrder returns an order whose subject has no process. Orders wait only at the peer, which knows whether they are still valid.
+func (r *runner) takeStartableOrder(ctx context.Context) (delivery client.Delivery, err error) {
+	for err == nil {
+		switch delivery, err = r.takeNextOrder(ctx); {
+		case err != nil:
+		case r.unfinished.getCompletion(delivery.Subject) != nil || r.handlers.hasInheritedProcess(delivery.Subject):
+			err = r.failBlockedOrder(ctx, delivery)
+		case r.handlers.isSubjectLocked(delivery.Subject):
+			err = r.waitForOtherProcess(ctx, delivery)
+		case r.handlers.hasLeftovers(delivery.Subject):
+			err = r.killLeftovers(ctx, delivery)
+		default:
+			return delivery, nil
+		}
+	}
+	return client.Delivery{}, err
+}
+
 // takeNextOrder returns no order of a subject that has a running attempt. A peer that has lost its disk could offer one.
 func (r *runner) takeNextOrder(ctx context.Context) (client.Delivery, error) {
 	for {
 		delivery, err := r.consumer.Next(ctx)
-		if err == nil && r.handlers.isSubjectLocked(delivery.Subject) {
-			if err := r.waitForOtherProcess(ctx, delivery); err != nil {
-				return client.Delivery{}, err
-			}
-			continue
-		}
 		completion, isRunning := r.completions.Load(delivery.Subject)
 		if err != nil || !isRunning {
 			return delivery, err
@@ -136,26 +153,59 @@ func (r *runner) takeNextOrder(ctx context.Context) (client.Delivery, error) {
 			return delivery, nil
 		case <-time.After(maxDeliveryAge):
 		}
-		if err := r.acknowledge(ctx, client.Acknowledgement{ID: delivery.ID, Attempt: delivery.Attempt, Result: client.ResultUnstarted}); err != nil {
+		if err := r.returnOrder(ctx, delivery); err != nil {
 			return client.Delivery{}, err
 		}
 		<-completion.(chan struct{})
 	}
 }
 
+func (r *runner) returnOrder(ctx context.Context, delivery client.Delivery) error {
+	return r.acknowledge(ctx, client.Acknowledgement{ID: delivery.ID, Attempt: delivery.Attempt, Result: client.ResultUnstarted})
+}
+
+// failBlockedOrder asks for a retry whatever Options.MaxAttempts is, since no handler has run. With returnOrder,
+// the peer would offer delivery again at once, and no later command of another subject.
+func (r *runner) failBlockedOrder(ctx context.Context, delivery client.Delivery) error {
+	reason := fmt.Sprint(startFailurePrefix, errSubjectBlocked)
+	r.options.Logger.Error("attempt failed", "order_id", delivery.ID, "subject", delivery.Subject, "attempt", delivery.Attempt, "reason", reason)
+	return r.acknowledge(ctx, client.Acknowledgement{
+		ID: delivery.ID, Attempt: delivery.Attempt, Result: client.ResultFailed, Reason: reason, Retry: true, Undelivered: true,
+	})
+}
+
+// killLeftovers gives delivery back, and waits up to killTimeout for the processes that a successful attempt of its subject has left.
+func (r *runner) killLeftovers(ctx context.Context, delivery client.Delivery) error {
+	err := r.returnOrder(ctx, delivery)
+	expired, cancel := context.WithCancel(ctx)
+	cancel()
+	// After errProcessSurvives, the subject has a completion.
+	_ = r.unfinished.runWithDeadline(expired, delivery.Subject, func() error { r.handlers.killLeftovers(delivery.Subject); return nil })
+	return err
+}
+
 // waitForOtherProcess gives delivery back, since it may be superseded by the time that its subject is unlocked.
 func (r *runner) waitForOtherProcess(ctx context.Context, delivery client.Delivery) error {
 	r.options.Logger.Warn("waiting for the handler of a process that is stopping", "subject", delivery.Subject)
-	err := r.acknowledge(ctx, client.Acknowledgement{ID: delivery.ID, Attempt: delivery.Attempt, Result: client.ResultUnstarted})
+	err := r.returnOrder(ctx, delivery)
 	for err == nil && ctx.Err() == nil && r.handlers.isSubjectLocked(delivery.Subject) {
 		time.Sleep(lockPollInterval)
 	}
 	return err
 }
 
+// releaseSlot keeps the slot of subject's attempt occupied for as long as that has a process.
+func (r *runner) releaseSlot(subject string) {
+	if completion := r.unfinished.getCompletion(subject); completion != nil {
+		go func() { <-completion; <-r.slots }()
+	} else {
+		<-r.slots
+	}
+}
+
 // finishAttempt reports the result of runAttempt, and releases the attempt's slot.
 func (r *runner) finishAttempt(ctx context.Context, delivery client.Delivery, failure string) error {
-	defer func() { <-r.slots }()
+	defer r.releaseSlot(delivery.Subject)
 	logger := r.options.Logger.With("order_id", delivery.ID, "subject", delivery.Subject, "attempt", delivery.Attempt)
 	acknowledgement := client.Acknowledgement{ID: delivery.ID, Attempt: delivery.Attempt, Result: client.ResultApplied}
 	if failure == "" {

@@ -3,10 +3,10 @@ package exec
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
-	"log/slog"
 	"os"
 	"os/exec"
 	"runtime"
@@ -50,13 +50,25 @@ for target in $targets; do case $target in -*) kill -9 "$target" ;; esac; done
 while [ -n "$targets" ] && is_refused=false && kill_matches; do ! $is_refused || sleep 1; done`
 )
 
+// The ranges of the data directory's locks start at these offsets. That of the consumers starts at 0.
+const (
+	stoppingSubjectLockBase = 1 << 32
+	processLockBase         = 2 << 32
+	// Each consumer has attemptLockCount bytes, and locks one for each subject that may have a process.
+	attemptLockBase  = 1 << 60
+	attemptLockCount = 1 << 28
+)
+
 // supervisor keeps a handler from outliving its process, or from overlapping those of the consumer's next process.
 //
 // The process and its watchdog share a read lock on the consumer's byte of the data directory, which needs no write access.
 // So the lock ends only after every handler has finished or was killed.
 type supervisor struct {
-	directory *os.File
-	watchdog  *exec.Cmd
+	// directory is shared with the watchdog, and privateDirectory is not.
+	directory, privateDirectory *os.File
+	watchdog                    *exec.Cmd
+	// consumerOffset is the consumer's byte. The offsets of the other locks are derived from it.
+	consumerOffset int64
 
 	// mutex guards the fields below.
 	mutex         sync.Mutex
@@ -73,13 +85,17 @@ func startSupervisor(ctx context.Context, options Options) (*supervisor, error) 
 	if err != nil {
 		return nil, err
 	}
-	s := &supervisor{directory: directory, watchdog: exec.Command("/bin/sh", "-c", watchdogScript), attempts: map[string]descendants{}}
+	s := &supervisor{directory: directory, watchdog: exec.Command("/bin/sh", "-c", watchdogScript), attempts: map[string]descendants{},
+		consumerOffset: int64(crc32.ChecksumIEEE([]byte(options.ConsumerName)))}
 	s.watchdog.ExtraFiles, s.watchdog.SysProcAttr = []*os.File{directory}, &syscall.SysProcAttr{Setpgid: true}
-	if err = lockConsumer(ctx, directory, options.ConsumerName, options.Logger); err == nil {
+	if s.privateDirectory, err = os.Open(options.DataDirectory); err == nil {
+		err = s.lockConsumer(ctx, options)
+	}
+	if err == nil {
 		s.watchdogInput, err = s.watchdog.StdinPipe()
 	}
 	if err != nil {
-		_ = directory.Close() // Nothing was written.
+		_, _ = directory.Close(), s.privateDirectory.Close() // Nothing was written.
 		return nil, fmt.Errorf("lock consumer %q in %s: %w", options.ConsumerName, options.DataDirectory, err)
 	}
 	if err := s.watchdog.Start(); err != nil {
@@ -89,29 +105,56 @@ func startSupervisor(ctx context.Context, options Options) (*supervisor, error) 
 }
 
 // lockConsumer need not test and lock atomically: of two processes that pass the test together, the peer serves only one.
-func lockConsumer(ctx context.Context, directory *os.File, name string, logger *slog.Logger) error {
-	offset := int64(crc32.ChecksumIEEE([]byte(name)))
-	logWait := sync.OnceFunc(func() { logger.Warn("waiting for the previous process of this consumer and its handlers to end") })
-	for ; ctx.Err() == nil; time.Sleep(lockPollInterval) {
-		conflict := unix.Flock_t{Type: unix.F_WRLCK, Start: offset, Len: 1}
-		if err := unix.FcntlFlock(directory.Fd(), unix.F_OFD_GETLK, &conflict); err != nil {
-			return err
+// If only the previous watchdog remains, it waits as long as for an attempt, and then leaves the rest to hasInheritedProcess.
+func (s *supervisor) lockConsumer(ctx context.Context, options Options) error {
+	logWait := sync.OnceFunc(func() {
+		options.Logger.Warn("waiting for the previous process of this consumer and its handlers to end")
+	})
+	for exitTime := time.Now(); ctx.Err() == nil; time.Sleep(lockPollInterval) {
+		// The watchdog of a release without attempt locks does not say which subjects it waits for.
+		if s.isLocked(processLockBase+s.consumerOffset, 1) || !s.isLocked(s.getAttemptLockBase(), attemptLockCount) {
+			exitTime = time.Now()
 		}
-		if conflict.Type == unix.F_UNLCK {
-			return unix.FcntlFlock(directory.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_RDLCK, Start: offset, Len: 1})
+		if !s.isLocked(s.consumerOffset, 1) || options.Concurrency > 1 && time.Since(exitTime)-killTimeout > options.Timeout {
+			return errors.Join(setLock(s.privateDirectory, processLockBase+s.consumerOffset, true), setLock(s.directory, s.consumerOffset, true))
 		}
 		logWait()
 	}
 	return ctx.Err()
 }
 
-// runHandler runs command, which must have its own process group. The attempt includes the handler's descendants:
-// after a failure they are killed, and after a success those in its session have until the end of ctx to finish.
-func (s *supervisor) runHandler(ctx context.Context, command *exec.Cmd, subject string) error {
+// isLocked reports whether a file other than s.directory has a lock in the range. setLock reports a file system without locks.
+func (s *supervisor) isLocked(offset, length int64) bool {
+	conflict := unix.Flock_t{Type: unix.F_WRLCK, Start: offset, Len: length}
+	return unix.FcntlFlock(s.directory.Fd(), unix.F_OFD_GETLK, &conflict) == nil && conflict.Type != unix.F_UNLCK
+}
+
+// setLock takes or releases a read lock on one byte.
+func setLock(file *os.File, offset int64, isHeld bool) error {
+	lock := unix.Flock_t{Type: unix.F_UNLCK, Start: offset, Len: 1}
+	if isHeld {
+		lock.Type = unix.F_RDLCK
+	}
+	return unix.FcntlFlock(file.Fd(), unix.F_OFD_SETLK, &lock)
+}
+
+// hasLeftovers requires that subject has no attempt in progress.
+func (s *supervisor) hasLeftovers(subject string) bool {
+	_, exists := s.getDescendants(subject)
+	return exists
+}
+
+// killLeftovers returns once the last attempt of subject has no process.
+func (s *supervisor) killLeftovers(subject string) {
 	if leftovers, exists := s.getDescendants(subject); exists {
 		leftovers.killProcesses()
 		s.setDescendants(subject, nil)
 	}
+}
+
+// runHandler runs command, which must have its own process group. The attempt includes the handler's descendants:
+// after a failure they are killed, and after a success those in its session have until the end of ctx to finish.
+func (s *supervisor) runHandler(ctx context.Context, command *exec.Cmd, subject string) error {
 	// Pdeathsig covers the time until the watchdog knows the group. It is sent when the starting thread ends.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
@@ -149,9 +192,7 @@ func (s *supervisor) setDescendants(subject string, attempt *descendants) {
 	if delete(s.attempts, subject); attempt != nil {
 		s.attempts[subject] = *attempt
 	}
-	if s.isStopping {
-		s.updateSubjectLock(subject)
-	}
+	s.updateSubjectLocks(subject)
 	var targets []string
 	for _, watched := range s.attempts {
 		targets = append(targets, watched.listWatchdogTargets()...)
@@ -159,18 +200,27 @@ func (s *supervisor) setDescendants(subject string, attempt *descendants) {
 	_, _ = fmt.Fprintln(s.watchdogInput, strings.Join(targets, " ")) // Without a watchdog, Pdeathsig remains.
 }
 
-// buildSubjectLock describes the byte of a subject, which follows those of the consumers.
-func buildSubjectLock(subject string, lockType int16) *unix.Flock_t {
-	return &unix.Flock_t{Type: lockType, Start: 1<<32 + int64(crc32.ChecksumIEEE([]byte(subject))), Len: 1}
+func hashSubject(subject string) int64 { return int64(crc32.ChecksumIEEE([]byte(subject))) }
+
+func (s *supervisor) getAttemptLockBase() int64 {
+	return attemptLockBase + s.consumerOffset*attemptLockCount
 }
 
-// updateSubjectLock requires s.mutex.
-func (s *supervisor) updateSubjectLock(subject string) {
-	lock := buildSubjectLock(subject, unix.F_UNLCK)
-	if _, exists := s.attempts[subject]; exists {
-		lock.Type = unix.F_RDLCK
+func (s *supervisor) getAttemptLockOffset(subject string) int64 {
+	return s.getAttemptLockBase() + hashSubject(subject)%attemptLockCount
+}
+
+// updateSubjectLocks requires s.mutex. lockConsumer has shown that the file system supports locks.
+func (s *supervisor) updateSubjectLocks(subject string) {
+	_, exists := s.attempts[subject]
+	if _ = setLock(s.directory, s.getAttemptLockOffset(subject), exists); s.isStopping {
+		_ = setLock(s.directory, stoppingSubjectLockBase+hashSubject(subject), exists)
 	}
-	_ = unix.FcntlFlock(s.directory.Fd(), unix.F_OFD_SETLK, lock) // lockConsumer has shown that the file system supports it.
+}
+
+// hasInheritedProcess reports whether an earlier process of this consumer had an attempt of subject, and its watchdog still waits.
+func (s *supervisor) hasInheritedProcess(subject string) bool {
+	return s.isLocked(s.getAttemptLockOffset(subject), 1)
 }
 
 // lockSubjects makes every other name wait for the attempts of this process, since one of them may be its new name.
@@ -179,19 +229,26 @@ func (s *supervisor) lockSubjects() {
 	defer s.mutex.Unlock()
 	s.isStopping = true
 	for subject := range s.attempts {
-		s.updateSubjectLock(subject)
+		s.updateSubjectLocks(subject)
 	}
 }
 
 // isSubjectLocked reports whether another process is stopping and still has an attempt of subject.
 func (s *supervisor) isSubjectLocked(subject string) bool {
-	conflict := buildSubjectLock(subject, unix.F_WRLCK)
-	return unix.FcntlFlock(s.directory.Fd(), unix.F_OFD_GETLK, conflict) == nil && conflict.Type != unix.F_UNLCK
+	return s.isLocked(stoppingSubjectLockBase+hashSubject(subject), 1)
 }
 
-// releaseLock must be called after the last handler has ended. Its errors mean only that there is no watchdog.
+// releaseLock must be called after the last attempt was reported. Its errors mean only that there is no watchdog.
+// A watchdog that outlasts killTimeout keeps the locks of s.directory.
 func (s *supervisor) releaseLock() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	_, _, _ = s.watchdogInput.Close(), s.watchdog.Wait(), s.directory.Close()
+	exit := make(chan struct{})
+	_ = s.watchdogInput.Close()
+	go func() { _ = s.watchdog.Wait(); close(exit) }()
+	select {
+	case <-exit:
+	case <-time.After(killTimeout):
+	}
+	_, _ = s.directory.Close(), s.privateDirectory.Close()
 }

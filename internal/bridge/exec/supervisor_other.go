@@ -24,6 +24,12 @@ func (*supervisor) runHandler(_ context.Context, command *exec.Cmd, _ string) er
 	return err
 }
 
+func (*supervisor) hasLeftovers(string) bool { return false }
+
+func (*supervisor) killLeftovers(string) {}
+
+func (*supervisor) hasInheritedProcess(string) bool { return false }
+
 func (*supervisor) lockSubjects() {}
 
 func (*supervisor) isSubjectLocked(string) bool { return false }

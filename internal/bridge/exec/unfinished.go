@@ -15,22 +15,21 @@ var (
 	errSubjectBlocked  = errors.New("a process of the subject's previous attempt cannot be killed")
 )
 
-// unfinishedAttempts lets an attempt be reported while its processes survive, and keeps its subject's next attempts from starting.
+// unfinishedAttempts lets an attempt be reported while its processes survive.
 type unfinishedAttempts struct {
 	// completions maps a subject to a channel that is closed once its last attempt has no process.
 	completions sync.Map
 }
 
-// runExclusively calls run after the subject's previous call has returned, or returns errSubjectBlocked when ctx ends.
-// It returns errProcessSurvives if run outlasts ctx by killTimeout. Calls of one subject must not overlap.
-func (u *unfinishedAttempts) runExclusively(ctx context.Context, subject string, run func() error) error {
-	if previous, exists := u.completions.Load(subject); exists {
-		select {
-		case <-previous.(chan struct{}):
-		case <-ctx.Done():
-			return errSubjectBlocked
-		}
-	}
+// getCompletion returns nil if no call of run is in progress for subject.
+func (u *unfinishedAttempts) getCompletion(subject string) chan struct{} {
+	value, _ := u.completions.Load(subject)
+	completion, _ := value.(chan struct{})
+	return completion
+}
+
+// runWithDeadline calls run, and returns errProcessSurvives if that outlasts ctx by killTimeout. subject must have no completion.
+func (u *unfinishedAttempts) runWithDeadline(ctx context.Context, subject string, run func() error) error {
 	var err error
 	completion := make(chan struct{})
 	u.completions.Store(subject, completion)

@@ -15,15 +15,20 @@ func TestSurvivingProcessFailsItsAttemptAndBlocksOnlyItsSubject(t *testing.T) {
 			t.Helper()
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
-			if err := attempts.runExclusively(ctx, subject, run); !errors.Is(err, expected) {
+			if err := attempts.runWithDeadline(ctx, subject, run); !errors.Is(err, expected) {
 				t.Errorf("subject %q: error %v, expected %v", subject, err, expected)
 			}
 		}
 		exit, succeed := make(chan error), func() error { return nil }
 		expectResult("valve", func() error { return <-exit }, errProcessSurvives)
 		expectResult("pump", succeed, nil)
-		expectResult("valve", succeed, errSubjectBlocked)
-		time.AfterFunc(time.Second, func() { close(exit) })
+		if attempts.getCompletion("valve") == nil || attempts.getCompletion("pump") != nil {
+			t.Fatal("expected only the valve to be unfinished")
+		}
+		close(exit)
+		if synctest.Wait(); attempts.getCompletion("valve") != nil {
+			t.Error("the valve is unfinished after the exit of its process")
+		}
 		expectResult("valve", succeed, nil)
 	})
 }

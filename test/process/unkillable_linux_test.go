@@ -1,0 +1,104 @@
+package process
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"marrowbasin.example/quorumcast/client"
+)
+
+// unkillableFixture runs bridges without CAP_KILL. The payloads "hang" and "leave" start a process of another user.
+type unkillableFixture struct {
+	*cluster
+	// lifetime is the only writer of a FIFO. Those processes end once it is closed.
+	lifetime *os.File
+}
+
+func newUnkillableFixture(t *testing.T) unkillableFixture {
+	if exec.Command(requireProgram(t, "setpriv"), "--bounding-set=-kill", "--reuid=65534", "true").Run() != nil {
+		t.Skip("processes of two users need root")
+	}
+	path := filepath.Join(t.TempDir(), "lifetime")
+	requireSuccess(t, syscall.Mkfifo(path, 0o600))
+	lifetime, err := os.OpenFile(path, os.O_RDWR, 0)
+	requireSuccess(t, err)
+	t.Cleanup(func() { _ = lifetime.Close() })
+	return unkillableFixture{startCluster(t, 2), lifetime}
+}
+
+func (f unkillableFixture) startBridge(arguments ...string) *process {
+	const script = `payload=$(cat); echo "started $payload"
+case $payload in hang | leave) setpriv --reuid=65534 cat <"$0" >/dev/null 2>&1 & ;; esac
+[ "$payload" = leave ] || wait`
+	return startProcess(f.t, exec.Command("setpriv", slices.Concat(
+		[]string{"--bounding-set=-kill", "--inh-caps=-kill", executable, "consumer", "exec", "--data", f.Peers[0].Directory, "--name", "test", "--timeout", "5s"},
+		arguments, []string{"sh", "-c", script, f.lifetime.Name()})...))
+}
+
+func (f unkillableFixture) publishCommand(subject, payload string) {
+	f.publishOrder(f.Peers[0], f.newCommand(subject, payload))
+}
+
+func TestNoOrderWaitsInsideTheBridgeForAnUnkillableProcess(t *testing.T) {
+	t.Parallel()
+	for payload, appliedCount := range map[string]uint64{"hang": 0, "leave": 1} {
+		t.Run(payload, func(t *testing.T) {
+			t.Parallel()
+			f := newUnkillableFixture(t)
+			bridge := f.startBridge()
+			f.publishCommand("valve", payload)
+			f.waitForResults(appliedCount, 1-appliedCount)
+			f.publishCommand("valve", "flush")
+			f.waitForConsumer("the handout", func(status client.ConsumerStatus) bool { return status.RunningCount > 0 || status.UnreadCount == 0 })
+			f.publishText("valve", "close")
+			requireSuccess(t, f.lifetime.Close())
+			if bridge.waitForOutput("started close"); strings.Contains(bridge.output.String(), "flush") {
+				t.Errorf("output %q, expected the command to fail unstarted", &bridge.output)
+			}
+		})
+	}
+}
+
+func TestUnkillableProcessKeepsItsSlot(t *testing.T) {
+	t.Parallel()
+	f := newUnkillableFixture(t)
+	bridge := f.startBridge("--concurrency", "1")
+	f.publishCommand("valve", "hang")
+	f.waitForResults(0, 1)
+	f.publishText("pump", "stop")
+	if time.Sleep(2 * time.Second); strings.Contains(bridge.output.String(), "stop") {
+		t.Errorf("output %q, expected no handler beside the process", &bridge.output)
+	}
+	requireSuccess(t, f.lifetime.Close())
+	bridge.waitForOutput("started stop")
+}
+
+func TestUnkillableProcessBlocksOnlyItsSubjectAfterARestart(t *testing.T) {
+	t.Parallel()
+	for _, signal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL} {
+		t.Run(signal.String(), func(t *testing.T) {
+			t.Parallel()
+			f := newUnkillableFixture(t)
+			first := f.startBridge()
+			f.publishCommand("valve", "hang")
+			f.waitForResults(0, 1)
+			requireSuccess(t, first.command.Process.Signal(signal))
+			bridge := f.startBridge()
+			bridge.waitForOutput("waiting for the previous process")
+			f.publishText("valve", "close")
+			f.publishCommand("pump", "stop")
+			bridge.waitForOutput("started stop")
+			if bridge.waitForOutput("cannot be killed"); strings.Contains(bridge.output.String(), "close") {
+				t.Errorf("output %q, expected no handler beside the process of its subject", &bridge.output)
+			}
+			requireSuccess(t, f.lifetime.Close())
+			bridge.waitForOutput("started close")
+		})
+	}
+}

@@ -3,6 +3,7 @@ package process
 import (
 	"fmt"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -20,7 +21,7 @@ func TestConnectionLossDuringMarkerRequestsRepeatsNoOtherSetpoint(t *testing.T) 
 	proxy.pattern.Store(new("quorumcast-bridge/"))
 	c.publishText("intake", "open")
 	markerWrite := proxy.waitForInterception(t)
-	proxy.pattern.Store(new("quorumcast-bridge/")) // the subscription to the markers
+	proxy.pattern.Store(new(regexp.MustCompile(`quorumcast-bridge/[^/]+/`).FindString(string(markerWrite.data)) + "#")) // the subscription to the markers
 	requireSuccess(t, markerWrite.bridge.Close())
 	requireSuccess(t, proxy.waitForInterception(t).bridge.Close())
 	c.publishText("notice", "last")

@@ -140,7 +140,7 @@ func TestSetpointThatALaggingBridgeRepeatsConcurrentlyIsReplaced(t *testing.T) {
 			_ = b.endWithSignal(syscall.SIGKILL)
 			subscriber := b.start().subscribe()
 			// The lagging bridge is paused once the broker has answered its last subscription.
-			lastFilter := map[string]string{"--retain=true": "quorumcast/orders/#", "--retain=false": "quorumcast-bridge/#"}[flag]
+			lastFilter := map[string]string{"--retain=true": "quorumcast-bridge/lagging/#", "--retain=false": "quorumcast-bridge/#"}[flag]
 			requireSuccess(t, laggingBridge.command.Process.Signal(syscall.SIGCONT))
 			waitUntil(t, "the lagging bridge's read", func() bool {
 				_, log, _ := strings.Cut(b.errorOutput.String(), "lagging 0 "+lastFilter)
@@ -165,16 +165,84 @@ func TestMQTTBridgeAwaitsAResultByDefault(t *testing.T) {
 
 func TestBridgeThatConnectsHidesNoMissingSubscriberFromAnother(t *testing.T) {
 	t.Parallel()
+	for _, flag := range []string{"--retain=true", "--retain=false"} {
+		t.Run(flag, func(t *testing.T) {
+			t.Parallel()
+			b, c, other := newBroker(t, "allow_anonymous true").start(), startCluster(t, 2), startCluster(t, 1)
+			bridge, proxy := c.startRawBridge(b), startBrokerProxy(t, b)
+			bridge.waitForOutput("connected to broker")
+			const unsubscribeHeader = "\xa2"
+			proxy.pattern.Store(new(unsubscribeHeader))
+			reader := other.startRawBridge(proxy.broker, flag, "--client-id", "reader")
+			proxy.waitForInterception(t)
+			reader.pauseProcess() // The broker keeps its subscription.
+			c.publishText("intake", "close")
+			bridge.waitForOutput("no MQTT subscriber")
+			b.subscribe("-C", "1").expectMessages("intake close\n")
+		})
+	}
+}
+
+func TestCommandIsNotFailedWhileAnotherBridgeConnects(t *testing.T) {
+	t.Parallel()
 	b, c, other := newBroker(t, "allow_anonymous true").start(), startCluster(t, 2), startCluster(t, 1)
-	c.startRawBridge(b).waitForOutput("connected to broker")
-	reader := other.startRawBridge(b, "--client-id", "reader")
-	waitUntil(t, "the second bridge's subscription", func() bool { return strings.Contains(b.errorOutput.String(), "reader 0 quorumcast/orders/#") })
-	reader.pauseProcess()
-	c.publishText("intake", "close")
-	c.waitForConsumer("the handout", func(status client.ConsumerStatus) bool { return status.WaitingCount > 0 || status.UnreadCount == 0 })
-	requireSuccess(t, reader.command.Process.Signal(syscall.SIGCONT))
-	reader.waitForOutput("connected to broker")
-	b.subscribe("-C", "1").expectMessages("intake close\n")
+	proxy, subscriber := startBrokerProxy(t, b), b.subscribe("-C", "1")
+	proxy.pattern.Store(new("sound"))
+	c.startRawBridge(proxy.broker)
+	c.publishSirenCommand()
+	delayed := proxy.waitForInterception(t)
+	other.startRawBridge(b).waitForOutput("connected to broker")
+	_, _ = delayed.broker.Write(delayed.data)
+	subscriber.expectMessages("siren sound\n")
+	c.waitForResults(0, 0)
+}
+
+func TestRetainedOrderWithoutItsMarkerUndoesNoCommand(t *testing.T) {
+	t.Parallel()
+	b, c := startPersistentBroker(t), startCluster(t, 2)
+	proxy := startBrokerProxy(t, b)
+	bridge := c.startRawBridge(proxy.broker, "--retain")
+	c.publishText("siren", "test")
+	c.publishOrder(c.Peers[0], c.newCommand("siren", "first"))
+	c.waitForResults(0, 0)
+	proxy.pattern.Store(new("silence"))
+	c.publishText("siren", "silence")
+	delayed := proxy.waitForInterception(t)
+	bridge.pauseProcess()
+	subscriber := b.subscribe()
+	_, _ = delayed.broker.Write(delayed.data)
+	subscriber.waitForOutput("silence")
+	b.saveState()
+	requireSuccess(t, bridge.command.Process.Signal(syscall.SIGCONT))
+	c.publishOrder(c.Peers[0], c.newCommand("siren", "second"))
+	c.waitForResults(0, 0)
+	_ = b.endWithSignal(syscall.SIGKILL)
+	c.expectUnresolvedSubjects(b.start(), "siren")
+	c.expectNoRetainedSetpoint(b, "silence")
+}
+
+func (c *cluster) expectNoRetainedSetpoint(b *broker, payload string) {
+	c.t.Helper()
+	subscriber := b.subscribe()
+	c.publishText("notice", "last")
+	if subscriber.waitForOutput("notice last"); strings.Contains(subscriber.output.String(), payload) {
+		c.t.Errorf("a new subscription got %q, expected no setpoint from before the command", &subscriber.output)
+	}
+}
+
+func TestBridgeThatMayNotSubscribeDeletesASetpointThatABrokerCrashRestores(t *testing.T) {
+	t.Parallel()
+	accessList := writeTemporaryFile(t, "topic read quorumcast/orders/#\nuser bridge\ntopic write quorumcast/orders/#\n")
+	b, c := startPersistentBroker(t, "acl_file "+accessList), startCluster(t, 2)
+	c.startRawBridge(b, "--retain", "--username", "bridge")
+	c.publishText("siren", "silence")
+	c.waitForResults(0, 0)
+	b.saveState()
+	c.publishOrder(c.Peers[0], c.newCommand("siren", "sound"))
+	c.waitForResults(0, 0)
+	_ = b.endWithSignal(syscall.SIGKILL)
+	c.expectUnresolvedSubjects(b.start(), "")
+	c.expectNoRetainedSetpoint(b, "silence")
 }
 
 func TestBridgeThatMayNotSubscribeDeletesAHeldSetpointBeforeACommand(t *testing.T) {
@@ -190,9 +258,5 @@ func TestBridgeThatMayNotSubscribeDeletesAHeldSetpointBeforeACommand(t *testing.
 	c.restartFirstPeer()
 	c.startRawBridge(b, "--retain", "--username", "bridge")
 	b.subscribe("-c", "-i", "scada").waitForOutput("siren sound")
-	subscriber := b.subscribe()
-	c.publishText("notice", "last")
-	if subscriber.waitForOutput("notice last"); strings.Contains(subscriber.output.String(), "silence") {
-		t.Errorf("a new subscription got %q, expected no setpoint from before the command", &subscriber.output)
-	}
+	c.expectNoRetainedSetpoint(b, "silence")
 }

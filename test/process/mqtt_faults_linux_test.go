@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"strings"
@@ -141,7 +142,7 @@ func TestStopOfMQTTBridgeFailsNoCommand(t *testing.T) {
 func TestLostPubackKeepsResultOfSubscriberAndRetainedOrder(t *testing.T) {
 	t.Parallel()
 	b, c := newBroker(t, "allow_anonymous true").start(), startCluster(t, 2)
-	proxy, subscriber := startBrokerProxy(t, b), b.subscribe("-C", "2")
+	proxy, subscriber := startBrokerProxy(t, b), b.subscribe("-C", "3", "-V", "5", "-F", "%p %P")
 	proxy.pattern.Store(new("close"))
 	bridge := c.startRawBridge(proxy.broker, "--retain")
 	order := c.publishText("intake", "close")
@@ -152,8 +153,9 @@ func TestLostPubackKeepsResultOfSubscriberAndRetainedOrder(t *testing.T) {
 	subscriber.waitForOutput("close")
 	requireSuccess(t, c.Peers[0].Client.Call(t.Context(), "POST", "/v1/consumers/test/ack", client.Acknowledgement{ID: order.ID.String(), Result: client.ResultApplied}, nil))
 	requireSuccess(t, bridge.command.Process.Signal(syscall.SIGCONT))
-	c.publishText("marker", "last")
-	subscriber.expectMessages("intake close\nmarker last\n")
+	last := c.publishText("marker", "last")
+	// The order has no marker, as after a crash of the broker, so it is repeated once. A deletion would be an empty message.
+	subscriber.expectMessages(fmt.Sprintf("close id:%[1]s attempt:1\nclose id:%[1]s attempt:2\nlast id:%s attempt:1\n", order.ID, last.ID))
 	c.waitForResults(1, 0)
 }
 

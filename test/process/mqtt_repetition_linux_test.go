@@ -116,7 +116,7 @@ func TestBridgeWithRestrictedAccessRepeatsNoSetpointAfterCommand(t *testing.T) {
 			subscriber := b.start().subscribe("-c", "-i", "scada")
 			c.publishText("notice", "last")
 			subscriber.waitForOutput("notice last")
-			if regexp.MustCompile("Received PUBLISH.*orders/siren").MatchString(b.errorOutput.String()) {
+			if regexp.MustCompile(`Received PUBLISH.*orders/siren.*\([1-9]\d* bytes`).MatchString(b.errorOutput.String()) { // A deletion has 0 bytes.
 				t.Errorf("messages %q, expected no repetition after the command", &subscriber.output)
 			}
 		})

@@ -56,7 +56,7 @@ func (b *broker) start() *broker {
 // subscribe starts a stock MQTT 3.1.1 client that prints topics and payloads.
 func (b *broker) subscribe(arguments ...string) *process {
 	arguments = slices.Concat([]string{"-h", "127.0.0.1", "-p", b.port, "-q", "1", "-v", "-t", "quorumcast/orders/#"}, arguments)
-	const logLine = " 1 quorumcast/orders/#" // The bridge subscribes with QoS 0.
+	const logLine = " 1 quorumcast/orders/#"
 	earlierCount := strings.Count(b.errorOutput.String(), logLine)
 	subscriber := startProcess(b.t, exec.Command(requireProgram(b.t, "mosquitto_sub"), arguments...))
 	waitUntil(b.t, "the subscription", func() bool { return strings.Count(b.errorOutput.String(), logLine) > earlierCount })

@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -52,10 +51,8 @@ type forwarder struct {
 	options  Options
 	// forwardedSubjects have a setpoint that this process forwarded without retaining it.
 	forwardedSubjects map[string]bool
-	// The first three cover readRetainedIDs, and markerRefusal covers publishMarker.
-	orderSubscriptionRefusal, markerSubscriptionRefusal, otherSubscriptionRefusal, markerRefusal refusalDetector
-	// readerRefusal covers announceRead and watchReaders.
-	readerRefusal refusalDetector
+	// These cover readMarkers, readOtherMarkers and publishMarker.
+	markerSubscriptionRefusal, otherSubscriptionRefusal, markerRefusal refusalDetector
 	// repairBackoffs has the subjects during whose last repair the connection ended.
 	repairBackoffs map[string]repairBackoff
 	// hasRepairFailed means that the last connection ended in that way.
@@ -65,15 +62,13 @@ type forwarder struct {
 // session is the forwarder during one connection.
 type session struct {
 	*forwarder
-	broker         *brokerConnection
-	isRetaining    bool
-	usesMarkers    bool
-	announcesReads bool
-	readers        readerSet
+	broker      *brokerConnection
+	isRetaining bool
+	usesMarkers bool
 	// hasLeftovers means that the broker retains orders although this bridge does not, as after a change of its options.
 	hasLeftovers bool
-	// retainedIDs maps a topic to the ID of its retained order, or to "" if it has none. Other topics are unknown.
-	retainedIDs map[string]string
+	// markers maps the topic of a marker to its value. A marker that is missing says nothing.
+	markers map[string]string
 	// doubtfulSubjects have a setpoint that is not retained, and that the broker may have lost.
 	doubtfulSubjects map[string]bool
 	// checkedSubjects had a retained setpoint for which the bridge has asked whether a one-shot command followed it.
@@ -133,8 +128,7 @@ func (b *forwarder) runConnection(parent context.Context) error {
 	}
 	defer func() { _ = broker.Disconnect(&paho.Disconnect{}) }() // The connection may be gone already.
 	s := &session{forwarder: b, broker: broker, isRetaining: b.options.Retain && broker.isRetainAvailable,
-		retainedIDs: map[string]string{}, doubtfulSubjects: map[string]bool{}, checkedSubjects: map[string]bool{}, repeatedIDs: map[string]string{},
-		readers: readerSet{readers: map[string]reader{}}, announcesReads: broker.isRetainAvailable && b.readerRefusal.startConnection()}
+		markers: map[string]string{}, doubtfulSubjects: map[string]bool{}, checkedSubjects: map[string]bool{}, repeatedIDs: map[string]string{}}
 	if err := s.readBrokerState(parent); err != nil {
 		return err
 	}
@@ -159,19 +153,15 @@ func (b *forwarder) runConnection(parent context.Context) error {
 	return err
 }
 
-// readBrokerState finds out which order of each subject the broker has got last, from the retained orders or the markers.
+// readBrokerState finds out from the markers which order of each subject the broker has got last.
 func (s *session) readBrokerState(ctx context.Context) error {
-	if err := s.readRetainedOrders(); err != nil {
-		return err
-	}
-	if err := s.watchReaders(); err != nil {
-		return err
-	}
-	s.hasLeftovers = !s.isRetaining && len(s.retainedIDs) > 0
 	s.usesMarkers = s.broker.isRetainAvailable && !s.markerSubscriptionRefusal.isRefused() && s.markerRefusal.startConnection()
-	if err := s.addRetainedIDs(s.buildMarkerPrefix(), &s.markerSubscriptionRefusal); err != nil {
-		return err
+	if s.broker.isRetainAvailable && s.markerSubscriptionRefusal.startConnection() {
+		if err := s.readMarkers(s.buildRetainedMarkerPrefix(), s.buildMarkerPrefix()); err != nil {
+			return err
+		}
 	}
+	s.hasLeftovers = !s.isRetaining && s.hasRetainedOrder()
 	list, err := s.consumer.ListSubjects(ctx, "")
 	if err == nil {
 		err = s.reportLostCommands(ctx, list.MarkedCommands)
@@ -183,16 +173,6 @@ func (s *session) readBrokerState(ctx context.Context) error {
 		return nil
 	}
 	return s.readOtherMarkers()
-}
-
-func (s *session) addRetainedIDs(prefix string, refusal *refusalDetector) error {
-	if !s.broker.isRetainAvailable || !refusal.startConnection() {
-		return nil
-	}
-	ids, err := s.broker.readRetainedIDs(prefix)
-	refusal.recordRequest(err == nil)
-	maps.Copy(s.retainedIDs, ids)
-	return err
 }
 
 // handleNextOrder waits for an order until ctx ends or a repair is due. Its acknowledgement outlasts parent.
@@ -213,10 +193,7 @@ func (s *session) handleNextOrder(parent, ctx context.Context) error {
 }
 
 func (s *session) attemptDelivery(ctx context.Context, delivery client.Delivery) (client.Acknowledgement, error) {
-	receiveTime, needsSubscriber := time.Now(), !s.isRetaining || delivery.OneShot || delivery.Superseded
-	if needsSubscriber {
-		s.waitForReaders()
-	}
+	receiveTime := time.Now()
 	if delivery.OneShot { // It is not sent twice, so it must not enter a dead connection.
 		err := s.broker.sendPing()
 		if err == nil && !s.isRepairDeferred(delivery.Subject) { // After a refusal, the command fails instead of blocking others.
@@ -227,18 +204,13 @@ func (s *session) attemptDelivery(ctx context.Context, delivery client.Delivery)
 		}
 	}
 	// The order also fails if the connection broke, since that is how some brokers refuse a message.
-	sendTime := time.Now()
-	failure := s.forwardOrder(delivery, receiveTime)
-	if _, hasRead := s.readers.getState(sendTime); failure == nil && needsSubscriber && hasRead {
-		failure = errConcurrentRead
-	}
-	if failure != nil {
+	if failure := s.forwardOrder(delivery, receiveTime); failure != nil {
 		s.options.Logger.Error("order was not forwarded", "order_id", delivery.ID, "topic", buildTopic(s.options.TopicPrefix, delivery.Subject), "reason", failure)
-		if retainedID, isKnown := s.retainedIDs[buildTopic(s.options.TopicPrefix, delivery.Subject)]; !delivery.OneShot && (retainedID != "" || !isKnown) {
+		if retainedID, isKnown := s.getRetainedID(delivery.Subject); !delivery.OneShot && (retainedID != "" || !isKnown) {
 			s.repairTime, s.revision = time.Time{}, ""
 		}
 		return client.Acknowledgement{ID: delivery.ID, Attempt: delivery.Attempt, Result: client.ResultFailed, Reason: failure.Error(),
-			Retry: true, Undelivered: !errors.Is(failure, errBroker) && !errors.Is(failure, errConcurrentRead)}, failure
+			Retry: true, Undelivered: !errors.Is(failure, errBroker)}, failure
 	}
 	acknowledgement := client.Acknowledgement{ID: delivery.ID}
 	if delivery.OneShot {
@@ -257,13 +229,18 @@ func (s *session) forwardOrder(delivery client.Delivery, receiveTime time.Time) 
 	if err := s.removeRetainedPredecessor(delivery); err != nil {
 		return err
 	}
+	if message.Retain {
+		if err := s.removeEmptyMarker(delivery.Subject); err != nil {
+			return err
+		}
+	}
 	if err = s.broker.publishMessage(message); err == nil && !s.isRetaining && !delivery.OneShot && !delivery.Superseded {
 		s.writeMarker(delivery)
 	}
 	if !message.Retain || err != nil && !errors.Is(err, errNoSubscriber) {
 		return err
 	}
-	s.retainedIDs[message.Topic] = delivery.ID
+	s.writeRetainedMarker(delivery.Subject, delivery.ID, message.Properties.MessageExpiry)
 	// An empty message is never retained, and one with the minimum expiry is gone at once.
 	if expiry := message.Properties.MessageExpiry; len(message.Payload) == 0 || expiry != nil && *expiry == 1 {
 		return err

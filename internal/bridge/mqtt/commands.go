@@ -26,7 +26,7 @@ func (s *session) writeCommandMarker() uint64 {
 		return 0
 	}
 	s.lastCommandMarker++
-	if err := s.publishMarker(s.buildCommandMarkerTopic(), strconv.FormatUint(s.lastCommandMarker, 10)); err != nil && !errors.Is(err, errBroker) {
+	if err := s.publishMarker(s.buildCommandMarkerTopic(), strconv.FormatUint(s.lastCommandMarker, 10), nil); err != nil && !errors.Is(err, errBroker) {
 		return 0
 	}
 	return s.lastCommandMarker
@@ -34,7 +34,7 @@ func (s *session) writeCommandMarker() uint64 {
 
 // reportLostCommands fails the commands that followed the broker's marker, unless they were applied and nothing can undo them.
 func (s *session) reportLostCommands(ctx context.Context, commands []client.MarkedCommand) error {
-	storedMarker, _ := strconv.ParseUint(s.retainedIDs[s.buildCommandMarkerTopic()], 10, 63) // A missing marker is 0.
+	storedMarker, _ := strconv.ParseUint(s.markers[s.buildCommandMarkerTopic()], 10, 63) // A missing marker is 0.
 	s.lastCommandMarker = storedMarker
 	commands = slices.DeleteFunc(commands, func(command client.MarkedCommand) bool { return command.Marker <= storedMarker })
 	for _, command := range commands {
@@ -48,8 +48,8 @@ func (s *session) reportLostCommands(ctx context.Context, commands []client.Mark
 	}
 	for _, command := range commands {
 		reason := reasonCommandLost
-		hasSetpoint := s.retainedIDs[buildTopic(s.options.TopicPrefix, command.Subject)] != "" || s.retainedIDs[s.buildMarkerTopic(command.Subject)] != ""
-		if hasSetpoint && command.Last {
+		retainedID, _ := s.getRetainedID(command.Subject)
+		if hasSetpoint := retainedID != "" || s.markers[s.buildMarkerTopic(command.Subject)] != ""; hasSetpoint && command.Last {
 			reason = reasonCommandUndone
 		} else if command.Applied {
 			continue
@@ -66,10 +66,10 @@ func (s *session) reportLostCommands(ctx context.Context, commands []client.Mark
 // probeMarkers reports whether the broker returns a marker that it has just stored. An access list can withhold markers silently.
 func (s *session) probeMarkers() (isReadable bool, err error) {
 	topic := s.buildMarkerPrefix() + "/probe"
-	if s.retainedIDs[topic] != "" || s.retainedIDs[s.buildCommandMarkerTopic()] != "" {
+	if s.markers[topic] != "" || s.markers[s.buildCommandMarkerTopic()] != "" {
 		return true, nil
 	}
-	if err := s.publishMarker(topic, "probe"); errors.Is(err, errBroker) {
+	if err := s.publishMarker(topic, "probe", nil); errors.Is(err, errBroker) {
 		return false, err
 	}
 	ids, err := s.broker.readRetainedIDs(topic)

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"maps"
 
 	"github.com/eclipse/paho.golang/paho"
 
@@ -28,12 +29,21 @@ func (s *session) writeMarker(delivery client.Delivery) {
 	if delete(s.doubtfulSubjects, delivery.Subject); !s.usesMarkers {
 		return
 	}
-	_ = s.publishMarker(s.buildMarkerTopic(delivery.Subject), delivery.ID)
+	_ = s.publishMarker(s.buildMarkerTopic(delivery.Subject), delivery.ID, nil)
 }
 
-func (s *session) publishMarker(topic, value string) error {
+// readMarkers adds the markers below prefixes to s.markers.
+func (s *session) readMarkers(prefixes ...string) error {
+	markers, err := s.broker.readRetainedIDs(prefixes...)
+	s.markerSubscriptionRefusal.recordRequest(err == nil)
+	maps.Copy(s.markers, markers)
+	return err
+}
+
+// publishMarker deletes the marker if value is empty. With a nil expiry, the marker never expires.
+func (s *session) publishMarker(topic, value string, expiry *uint32) error {
 	err := s.broker.publishMessage(&paho.Publish{QoS: 1, Topic: topic, Retain: true, Payload: []byte(value),
-		Properties: &paho.PublishProperties{User: paho.UserProperties{{Key: idProperty, Value: value}}}})
+		Properties: &paho.PublishProperties{MessageExpiry: expiry, User: paho.UserProperties{{Key: idProperty, Value: value}}}})
 	s.markerRefusal.recordRequest(!errors.Is(err, errBroker))
 	if err == nil || errors.Is(err, errNoSubscriber) {
 		return nil
@@ -46,7 +56,7 @@ func (s *session) publishMarker(topic, value string) error {
 // findDoubtfulSubjects selects the subjects whose marker names another order, or is missing although this process forwarded one.
 func (s *session) findDoubtfulSubjects(subjects []client.SubjectStatus) {
 	for _, status := range subjects {
-		if markedID, exists := s.retainedIDs[s.buildMarkerTopic(status.Subject)]; markedID != status.ID && (exists || s.forwardedSubjects[status.Subject]) {
+		if markedID, exists := s.markers[s.buildMarkerTopic(status.Subject)]; markedID != status.ID && (exists || s.forwardedSubjects[status.Subject]) {
 			s.doubtfulSubjects[status.Subject] = true
 		}
 	}

@@ -81,8 +81,7 @@ func (s *session) recordRepairFailure(subject string, err error) error {
 }
 
 func (s *session) repairSubject(ctx context.Context, status client.SubjectStatus) error {
-	topic := buildTopic(s.options.TopicPrefix, status.Subject)
-	retainedID, isKnown := s.retainedIDs[topic]
+	retainedID, isKnown := s.getRetainedID(status.Subject)
 	if status.State == client.SubjectPending || !s.isRetaining && retainedID == "" {
 		return nil
 	} else if isKnown && retainedID == status.ID {
@@ -104,7 +103,7 @@ func (s *session) repairSubject(ctx context.Context, status client.SubjectStatus
 		}
 		return err
 	} else if retainedID != "" || !isKnown && status.HasPredecessor {
-		return s.removeRetainedMessage(topic)
+		return s.removeRetainedMessage(status.Subject)
 	}
 	return nil
 }
@@ -112,8 +111,7 @@ func (s *session) repairSubject(ctx context.Context, status client.SubjectStatus
 // removeSetpointBeforeCommand deletes the retained setpoint of subject if a one-shot command has followed it. That can be
 // so only after a crash of the broker or with an earlier release, so one check for each connection suffices.
 func (s *session) removeSetpointBeforeCommand(ctx context.Context, subject string) error {
-	topic := buildTopic(s.options.TopicPrefix, subject)
-	if s.checkedSubjects[subject] || s.retainedIDs[topic] == "" {
+	if id, _ := s.getRetainedID(subject); s.checkedSubjects[subject] || id == "" {
 		return nil
 	}
 	status, err := s.consumer.GetSubject(ctx, subject)
@@ -122,7 +120,7 @@ func (s *session) removeSetpointBeforeCommand(ctx context.Context, subject strin
 		return err
 	}
 	if s.checkedSubjects[subject] = true; status.State == client.SubjectAcknowledged && status.Delivery == nil {
-		return s.removeRetainedMessage(topic)
+		return s.removeRetainedMessage(subject)
 	}
 	return nil
 }
@@ -140,8 +138,8 @@ func (s *session) repeatOrder(ctx context.Context, subject string) (isDecided bo
 		}
 		s.options.Logger.Warn("order was not forwarded again", "order_id", status.ID, "subject", subject, "reason", err)
 	}
-	if topic := buildTopic(s.options.TopicPrefix, subject); s.retainedIDs[topic] != "" && s.retainedIDs[topic] != status.ID {
-		return true, s.removeRetainedMessage(topic)
+	if id, isKnown := s.getRetainedID(subject); id != "" && id != status.ID || !isKnown && s.isRetaining && status.Delivery == nil {
+		return true, s.removeRetainedMessage(subject)
 	}
 	return true, nil
 }
@@ -149,32 +147,31 @@ func (s *session) repeatOrder(ctx context.Context, subject string) (isDecided bo
 // removeRetainedPredecessor precedes an order that will not replace the retained setpoint of its subject. Otherwise each new
 // subscription would get that setpoint, and undo the order. It returns only an errBroker.
 func (s *session) removeRetainedPredecessor(delivery client.Delivery) error {
-	topic := buildTopic(s.options.TopicPrefix, delivery.Subject)
-	if id := s.retainedIDs[topic]; id == "" || id == delivery.ID || !delivery.OneShot && (s.isRetaining || delivery.Superseded) {
+	if id, _ := s.getRetainedID(delivery.Subject); id == "" || id == delivery.ID || !delivery.OneShot && (s.isRetaining || delivery.Superseded) {
 		return nil
 	}
-	return s.removeRetainedMessage(topic)
+	return s.removeRetainedMessage(delivery.Subject)
 }
 
-// removeSetpointForCommand is removeRetainedPredecessor, but also covers a topic that the broker may have withheld from this bridge.
+// removeSetpointForCommand is removeRetainedPredecessor, but also covers a topic that has no marker.
 func (s *session) removeSetpointForCommand(ctx context.Context, command client.Delivery) error {
-	topic := buildTopic(s.options.TopicPrefix, command.Subject)
-	if _, isKnown := s.retainedIDs[topic]; isKnown || !s.isRetaining {
+	if _, isKnown := s.getRetainedID(command.Subject); isKnown || !s.isRetaining {
 		return s.removeRetainedPredecessor(command)
 	}
 	if status, err := s.consumer.GetSubject(ctx, command.Subject); err != nil || status.ID == "" {
 		return err
 	}
-	return s.removeRetainedMessage(topic)
+	return s.removeRetainedMessage(command.Subject)
 }
 
 // removeRetainedMessage returns only an errBroker.
-func (s *session) removeRetainedMessage(topic string) error {
+func (s *session) removeRetainedMessage(subject string) error {
+	topic := buildTopic(s.options.TopicPrefix, subject)
 	switch err := s.broker.publishMessage(buildRemoval(topic)); {
 	case errors.Is(err, errBroker):
 		return err
 	case err == nil || errors.Is(err, errNoSubscriber):
-		s.retainedIDs[topic] = ""
+		s.writeRetainedMarker(subject, emptyMarker, nil)
 	default:
 		s.options.Logger.Error("a superseded retained message was not deleted", "topic", topic, "reason", err)
 	}

@@ -15,9 +15,9 @@ const (
 	maxRetainedCount = 1 << 16
 )
 
-// readRetainedIDs maps the topics below prefix to the IDs of their retained orders. A topic that is
+// readRetainedIDs maps the topics below prefixes to the values of their markers. A topic that is
 // missing may still have one, since a broker may refuse the subscription or withhold messages.
-func (b *brokerConnection) readRetainedIDs(prefix string) (map[string]string, error) {
+func (b *brokerConnection) readRetainedIDs(prefixes ...string) (map[string]string, error) {
 	var mutex sync.Mutex
 	ids, isComplete := map[string]string{}, false
 	countIDs := func() int { mutex.Lock(); defer mutex.Unlock(); return len(ids) }
@@ -32,10 +32,15 @@ func (b *brokerConnection) readRetainedIDs(prefix string) (map[string]string, er
 		}
 		return true, nil
 	})
-	filter := prefix + "/#"
-	response, err := b.Subscribe(b.lifetime, &paho.Subscribe{Subscriptions: []paho.SubscribeOptions{{Topic: filter}}})
+	var filters []string
+	var request paho.Subscribe
+	for _, prefix := range prefixes {
+		filters = append(filters, prefix+"/#")
+		request.Subscriptions = append(request.Subscriptions, paho.SubscribeOptions{Topic: prefix + "/#"})
+	}
+	response, err := b.Subscribe(b.lifetime, &request)
 	if response == nil {
-		return nil, fmt.Errorf("%w did not answer the subscription to %q: %w", errBroker, filter, err)
+		return nil, fmt.Errorf("%w did not answer the subscription to %q: %w", errBroker, filters, err)
 	}
 	if err := b.sendPing(); err != nil {
 		return nil, err
@@ -43,9 +48,8 @@ func (b *brokerConnection) readRetainedIDs(prefix string) (map[string]string, er
 	for count := -1; count != countIDs(); time.Sleep(retainedQuietPeriod) {
 		count = countIDs()
 	}
-	// While the subscription lasts, the broker would never report that an order has no subscriber.
-	if _, err := b.Unsubscribe(b.lifetime, &paho.Unsubscribe{Topics: []string{filter}}); err != nil {
-		return nil, fmt.Errorf("%w did not end the subscription to %q: %w", errBroker, filter, err)
+	if _, err := b.Unsubscribe(b.lifetime, &paho.Unsubscribe{Topics: filters}); err != nil {
+		return nil, fmt.Errorf("%w did not end the subscription to %q: %w", errBroker, filters, err)
 	}
 	return ids, nil
 }

@@ -30,7 +30,10 @@ func (s *session) recheckRepetitions(ctx context.Context) error {
 	repeatedIDs, earlierMarkers := s.repeatedIDs, s.otherMarkers
 	s.repeatedIDs, s.isRechecked, s.revision = nil, true, ""
 	if s.isRetaining {
-		return s.readRetainedOrders()
+		if !s.usesMarkers {
+			return nil
+		}
+		return s.readMarkers(s.buildRetainedMarkerPrefix())
 	}
 	err := s.readOtherMarkers()
 	for subject, repeatedID := range repeatedIDs {

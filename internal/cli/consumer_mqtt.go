@@ -43,7 +43,8 @@ func newConsumerMQTTCommand() *cobra.Command {
 			}
 			return flags.runConsumer(command, func(ctx context.Context, consumer *client.Consumer, logger *slog.Logger) error {
 				options.Peer, options.Logger = client.New(flags.dataDirectory), logger
-				options.ClientID = cmp.Or(options.ClientID, mqtt.DeriveClientID(flags.certificate.DeviceKey[:], flags.name))
+				options.ConsumerID = mqtt.DeriveClientID(flags.certificate.DeviceKey[:], flags.name)
+				options.ClientID = cmp.Or(options.ClientID, options.ConsumerID)
 				return mqtt.Run(ctx, consumer, options)
 			})
 		},

@@ -84,6 +84,31 @@ func TestBrokerThatLosesNothingFailsNoCommand(t *testing.T) {
 	}
 }
 
+func TestChangeOfClientIDFailsOnlyALostCommand(t *testing.T) {
+	t.Parallel()
+	b, c := startPersistentBroker(t), startCluster(t, 2)
+	bridge := c.startRawBridge(b, "--client-id", "first")
+	c.publishOrder(c.Peers[0], c.newCommand("saved", "close"))
+	c.waitForResults(0, 0)
+	b.saveState()
+	c.publishOrder(c.Peers[0], c.newCommand("lost", "close"))
+	c.waitForResults(0, 0)
+	_, _ = bridge.endWithSignal(syscall.SIGTERM), b.endWithSignal(syscall.SIGKILL)
+	c.startRawBridge(b.start(), "--client-id", "second")
+	c.expectUnresolvedSubjects(b, "lost")
+}
+
+func TestCrashOfBrokerWithTheManualsSettingsFailsNoEarlierCommand(t *testing.T) {
+	t.Parallel()
+	b, c := startPersistentBroker(t, "autosave_on_changes true", "autosave_interval 1", "max_queued_messages 0"), startCluster(t, 2)
+	c.startRawBridge(b)
+	c.publishSirenCommand()
+	c.waitForResults(0, 0)
+	c.expectUnresolvedSubjects(b, "")
+	_ = b.endWithSignal(syscall.SIGKILL)
+	c.expectUnresolvedSubjects(b.start(), "")
+}
+
 func TestFirstCommandThatABrokerCrashMayHaveLostIsReported(t *testing.T) {
 	t.Parallel()
 	b, c := startPersistentBroker(t), startCluster(t, 2)

@@ -78,7 +78,7 @@ func TestRetainingBridgeWaitsForSlowHandout(t *testing.T) {
 	consumer, err := peer.OpenConsumer(t.Context(), "test", client.ConsumerOptions{})
 	requireSuccess(t, err)
 	go func(ctx context.Context) {
-		_ = mqtt.Run(ctx, consumer, mqtt.Options{Peer: peer, Address: "127.0.0.1:" + b.port, ClientID: "bridge",
+		_ = mqtt.Run(ctx, consumer, mqtt.Options{Peer: peer, Address: "127.0.0.1:" + b.port, ClientID: "bridge", ConsumerID: "bridge",
 			TopicPrefix: "quorumcast/orders", Retain: true, Logger: slog.New(slog.DiscardHandler)})
 	}(t.Context())
 	subscriber.waitForOutput("0c18258d")

@@ -35,7 +35,9 @@ type Options struct {
 	// TLS is nil for plain TCP.
 	TLS *tls.Config
 	// ClientID must not be empty, so that the broker closes an earlier connection before it serves the next (MQTT 5.0, 3.1.4).
-	ClientID           string
+	ClientID string
+	// ConsumerID is the result of DeriveClientID. It names the count of commands, which must outlast a change of ClientID.
+	ConsumerID         string
 	Username, Password string
 	// TopicPrefix and a slash precede the order's subject in the topic.
 	TopicPrefix string
@@ -157,7 +159,7 @@ func (b *forwarder) runConnection(parent context.Context) error {
 func (s *session) readBrokerState(ctx context.Context) error {
 	s.usesMarkers = s.broker.isRetainAvailable && !s.markerSubscriptionRefusal.isRefused() && s.markerRefusal.startConnection()
 	if s.broker.isRetainAvailable && s.markerSubscriptionRefusal.startConnection() {
-		if err := s.readMarkers(s.buildRetainedMarkerPrefix(), s.buildMarkerPrefix()); err != nil {
+		if err := s.readMarkers(slices.Compact([]string{s.buildRetainedMarkerPrefix(), s.buildCommandMarkerPrefix(), s.buildMarkerPrefix()})...); err != nil {
 			return err
 		}
 	}

@@ -18,7 +18,11 @@ const (
 	reasonCommandUndone = "the broker lost its state after this command, and returned with an earlier setpoint that may undo it"
 )
 
-func (s *session) buildCommandMarkerTopic() string { return s.buildMarkerPrefix() + "/commands" }
+func (s *session) buildCommandMarkerPrefix() string {
+	return buildTopic(markerTopicRoot, s.options.ConsumerID)
+}
+
+func (s *session) buildCommandMarkerTopic() string { return s.buildCommandMarkerPrefix() + "/commands" }
 
 // writeCommandMarker follows a forwarded command. It returns 0 if the broker takes no markers.
 func (s *session) writeCommandMarker() uint64 {
@@ -65,7 +69,7 @@ func (s *session) reportLostCommands(ctx context.Context, commands []client.Mark
 
 // probeMarkers reports whether the broker returns a marker that it has just stored. An access list can withhold markers silently.
 func (s *session) probeMarkers() (isReadable bool, err error) {
-	topic := s.buildMarkerPrefix() + "/probe"
+	topic := s.buildCommandMarkerPrefix() + "/probe"
 	if s.markers[topic] != "" || s.markers[s.buildCommandMarkerTopic()] != "" {
 		return true, nil
 	}

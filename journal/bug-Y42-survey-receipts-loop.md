@@ -9,6 +9,6 @@ On a lossy link, it often got only one round of each window in which that statio
 
 **Fix.** A forwarder that gets receipts from its only parent adds a second one.
 
-**Test.** That test now has 20 seeds, and fails without the fix. Of 40 seeds, 1 still fails: the station missed most rounds, and the route was repaired late.
+**Test.** That test now has 40 seeds, and fails without the fix. With this fix alone, 5 of 100 seeds still failed. Their cause was [Y51](bug-Y51-refresh-ends-unanswered.md), and since its fix none of 200 fails.
 
 **Cost.** A parent that sends receipts can make a forwarder send its own on one more link.

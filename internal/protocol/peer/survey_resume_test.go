@@ -113,7 +113,7 @@ func TestSurveyResumesAfterAnOutage(t *testing.T) {
 // Regression: a forwarder that had lost its parent chose the station behind it, which sent the receipts back.
 func TestSurveyResumesAfterARelayRestarts(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(20) {
+	for seed := range uint64(40) {
 		f := newSeededGateFleet(t, 1+seed, 1)
 		running := f.startWaitingSurvey(f.operators[0])
 		f.Run(30 * time.Second)

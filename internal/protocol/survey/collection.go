@@ -1,6 +1,7 @@
 package survey
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -10,7 +11,7 @@ import (
 )
 
 // A station whose receipt is not final is pending again after half as long as the survey has run,
-// and then for as long as it has run, within these bounds.
+// and then for at least as long as it has run, within these bounds.
 const (
 	minRefreshDelay  = time.Second
 	maxRefreshDelay  = time.Minute
@@ -65,8 +66,10 @@ type stationState struct {
 	hasReachedGoal, isFinal, isChanged bool
 	// isAcknowledged is set once a round has shown the arrival of receipt.
 	isAcknowledged bool
-	receipt        []byte
-	refreshAt      time.Duration
+	// isRefreshing is set while the rounds ask for a newer receipt, and isRepeated once the same one has then arrived.
+	isRefreshing, isRepeated bool
+	receipt                  []byte
+	refreshAt                time.Duration
 	// replaced is the last revision of the station's other process. Their sequence is unknown, so it may return, but only if it is final.
 	replaced revision
 }
@@ -125,7 +128,8 @@ func (c *Collection) TakeChangedSerials(limit int) (serials []uint32) {
 }
 
 // selectPending keeps a station pending for a whole refresh window, unless a newer receipt arrives.
-// Otherwise a relay could hide its progress by replaying its earlier receipt.
+// Otherwise a relay could hide its progress by replaying its earlier receipt. The window stays open until
+// the station has answered, since rounds and receipts may take longer than that on a lossy route.
 func (c *Collection) selectPending(now time.Duration) (pending serialSet) {
 	for index := range c.stations {
 		station := &c.stations[index]
@@ -133,9 +137,11 @@ func (c *Collection) selectPending(now time.Duration) (pending serialSet) {
 		case station.isFinal:
 		case station.receipt == nil:
 			pending.add(station.Serial)
-		case !station.isAcknowledged || now >= station.refreshAt+min(max(station.refreshAt-c.startedAt, minRefreshWindow), maxRefreshWindow):
+		case !station.isAcknowledged || station.isRepeated && now >= station.refreshAt+min(max(station.refreshAt-c.startedAt, minRefreshWindow), maxRefreshWindow):
+			station.isRefreshing, station.isRepeated = false, false
 			station.isAcknowledged, station.refreshAt = true, now+min(max((now-c.startedAt)/2, minRefreshDelay), maxRefreshDelay)
 		case now >= station.refreshAt:
+			station.isRefreshing = true
 			pending.add(station.Serial)
 		}
 	}
@@ -146,15 +152,23 @@ func (c *Collection) findStation(serial uint32) (index int, isFound bool) {
 	return slices.BinarySearchFunc(c.stations, serial, func(s stationState, serial uint32) int { return cmp.Compare(s.Serial, serial) })
 }
 
-// findOutdated returns the index of the station with serial, and whether the unverified receipt would replace the one that it has.
-func (c *Collection) findOutdated(serial uint32, receipt []byte) (index int, isOutdated bool) {
+// recordArrival records an unverified receipt that repeats the one held. It returns the index of the station with serial,
+// and whether receipt would replace the one that it has.
+func (c *Collection) recordArrival(serial uint32, receipt []byte) (index int, isOutdated bool) {
 	index, isFound := c.findStation(serial)
-	return index, isFound && !c.isFinished && (c.stations[index].receipt == nil || getRevision(receipt).supersedes(getRevision(c.stations[index].receipt)))
+	if !isFound || c.isFinished {
+		return index, false
+	}
+	station := &c.stations[index]
+	if station.isRefreshing && bytes.Equal(receipt, station.receipt) {
+		station.isRepeated = true
+	}
+	return index, station.receipt == nil || getRevision(receipt).supersedes(getRevision(station.receipt))
 }
 
 // addReceipt records a receipt that key has signed.
 func (c *Collection) addReceipt(serial uint32, key record.DeviceKey, receipt *Receipt) {
-	index, isOutdated := c.findOutdated(serial, receipt.Encoded)
+	index, isOutdated := c.recordArrival(serial, receipt.Encoded)
 	if !isOutdated || c.stations[index].Key != key {
 		return
 	}

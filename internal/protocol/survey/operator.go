@@ -133,7 +133,7 @@ func (s *Surveyor) issueRound(now time.Duration, current *session, number uint8)
 
 // collectEntry verifies against the pinned key. A failure may come from a replaced device, through an honest forwarder.
 func (s *Surveyor) collectEntry(now time.Duration, current *session, entry Entry) {
-	index, isOutdated := current.collection.findOutdated(entry.Serial, entry.Receipt)
+	index, isOutdated := current.collection.recordArrival(entry.Serial, entry.Receipt)
 	if !isOutdated {
 		return
 	}

@@ -153,6 +153,26 @@ func TestReplayedReceiptDoesNotEndARefresh(t *testing.T) {
 	}
 }
 
+// Regression: the refresh ended on a timer, so a station whose route had lost those rounds was not asked until the next one.
+func TestRefreshLastsUntilTheStationAnswers(t *testing.T) {
+	c, receipt := newTestCollection(t), newTestReceipt(1, 1, StatePending)
+	c.addReceipt(1, testDeviceKey, receipt)
+	now := time.Second
+	c.selectPending(now)
+	for refreshIndex := range 2 {
+		c.addReceipt(1, testDeviceKey, receipt) // A copy from before the refresh is no answer.
+		now += maxRefreshDelay
+		for end := now + 3*maxRefreshWindow; now < end; now += minRoundInterval {
+			if !c.selectPending(now).contains(1) {
+				t.Fatalf("refresh %d ended at %v without an answer", refreshIndex, now)
+			}
+		}
+		if c.addReceipt(1, testDeviceKey, receipt); c.selectPending(now).contains(1) {
+			t.Fatalf("refresh %d continues after its window and an answer", refreshIndex)
+		}
+	}
+}
+
 func TestLatestReceiptPrevails(t *testing.T) {
 	c := newTestCollection(t)
 	for _, step := range []struct {

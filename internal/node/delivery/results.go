@@ -27,6 +27,8 @@ type results struct {
 	Failed  sequenceSet `json:"failed,omitempty"`
 	// Acknowledged has the entries with client.ResultNone.
 	Acknowledged sequenceSet `json:"acknowledged,omitempty"`
+	// ForwardedAttempts has the last attempt at recent entries of Acknowledged, unless that was the first. It is replaced, never modified.
+	ForwardedAttempts map[uint64]uint32 `json:"forwarded_attempts,omitempty"`
 	// Interrupted has the one-shot commands that were skipped after an attempt without a result, so they may have run.
 	Interrupted sequenceSet `json:"interrupted,omitempty"`
 	// UndeliveredCounts has the number of attempts at a failed entry that is not passed, if all had client.Acknowledgement.Undelivered.

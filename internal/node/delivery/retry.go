@@ -2,6 +2,7 @@ package delivery
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -53,6 +54,10 @@ func (l *Log) applyAcknowledgement(state *consumerState, entry store.Entry, ackn
 	if state.Outstanding == sequence {
 		state.deferOutstanding()
 	}
+	if acknowledgement.Retry && state.hasPassed(sequence) && state.Acknowledged.contains(sequence) && state.allowsRetry(entry) {
+		// A bridge has forwarded the order, so this is the result of that attempt.
+		state.deferEntry(sequence, max(state.ForwardedAttempts[sequence], 1))
+	}
 	attempt, wasDismissed := state.DeferredAttempts[sequence], state.isDismissed(sequence)
 	switch {
 	case sequence > state.Position || attempt == 0 && state.Deferred.contains(sequence):
@@ -80,6 +85,9 @@ func (l *Log) applyAcknowledgement(state *consumerState, entry store.Entry, ackn
 			l.recordReportTime(state, entry)
 		}
 	}
+	if acknowledgement.Result == client.ResultNone && attempt > 1 {
+		state.recordForwardedAttempt(sequence, attempt)
+	}
 	state.Running.remove(sequence)
 	if wasDismissed {
 		state.dismissEntry(sequence)
@@ -90,6 +98,18 @@ func (l *Log) applyAcknowledgement(state *consumerState, entry store.Entry, ackn
 		state.passEntry(entry)
 	}
 	return nil
+}
+
+// recordForwardedAttempt keeps at most maxReportCount entries. The earliest is forgotten first.
+func (s *consumerState) recordForwardedAttempt(sequence uint64, attempt uint32) {
+	attempts := map[uint64]uint32{}
+	sequences := slices.Sorted(maps.Keys(s.ForwardedAttempts))
+	for _, earlier := range sequences[max(0, len(sequences)+1-maxReportCount):] {
+		if s.Acknowledged.contains(earlier) {
+			attempts[earlier] = s.ForwardedAttempts[earlier]
+		}
+	}
+	attempts[sequence], s.ForwardedAttempts = attempt, attempts
 }
 
 func (l *Log) applyDismissal(state *consumerState, entry store.Entry, isActive bool) error {

@@ -47,6 +47,30 @@ nor in `eclipse`, `missed-rotations` or `partition-churn` with all witnesses kil
 - The other 77 compare with 56, a difference of about two standard deviations. A UHF peer sends 8% more, mostly for its counter. Without the updates of that counter, as many seeds failed.
   Builds in between showed no single cause.
 
+### Causes on slow links
+
+All figures are for `faults --slow-links --seed 70000 --count 1200`. The count of failed seeds varies by about 9 with any change of timing.
+
+| Build | Failed seeds | Misses | Listed as in the log in time | Slow peers with a small order over 20 s, of 4,800 | kB sent by an NB-IoT peer |
+|---|---|---|---|---|---|
+| f9d45ab | 57 | | | | |
+| 631e980 | 87 | 121 | 28 | 562 | 152 |
+| fc91bfe, with the fixes of M24, K60 and [N42](bug-N42-needless-waits-on-slow-links.md) | 82 | 133 | 22 | 432 | 170 |
+
+**The totals are no better than at 631e980, and still worse than at f9d45ab.** On 400 seeds, nearly all of those fixes together left the bytes at 154 kB, so other commits in between probably caused that growth.
+Of the 82 seeds, two showed [N44](bug-N44-seal-hides-a-timed-hold.md) and one K14. A script classified the trace of one late order for each seed and peer, 80 in all:
+
+| Cause | Count | Defect |
+|---|---|---|
+| A live order was late on a downlink that was over 70% busy | 26 | None was found. On UHF, 16% of the bytes are duplicates |
+| A catch-up was late | 19 | None was found |
+| The downlink was under 70% busy | 14 | Two waits of N42 were of this kind. Other traces showed dead sources and runs of lost packets |
+| The order was in the log, and waited for an inquiry (8), a clock (3), the snapshot (1) or something else, such as an earlier order (9) | 21 | One wait of N42. [N21](bug-N21-slow-stations-hold-logged-orders.md) has the waits that stay |
+
+`fading-links` at full size misses 16 and 13 deadlines on seeds 1 and 9101 at 631e980, against 7 and 0. A tenth of that fleet does not separate the builds: each run had 0 to 2 misses.
+In one trace of 20 faded relays at fc91bfe, each queued 225 offers in 40 s against 95 at f9d45ab, since a leaf now offers every order to the relays that have not offered it. It also sent 14 counters.
+Its uplink estimate fell within 4 s, so Y31 is not the cause there. Whether those packets explain the misses was not tested.
+
 ## Availability
 
-Without a witness in reach, deliveries and publications wait 10 to 20 s after a start or an outage. So do consumers after a start, while the witnesses still run f9d45ab.
+Without a witness in reach, deliveries and publications wait 10 to 20 s after a start or an outage. So they do while only one of several witnesses has been up for 30 s. So do consumers after a start, while the witnesses still run f9d45ab.

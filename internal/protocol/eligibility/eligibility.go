@@ -20,6 +20,8 @@ type Assessment struct {
 	Expiry             Expiry
 	// IsNewestDoubted means that the newest order in the log may be postdated, so that it expires no other yet.
 	IsNewestDoubted bool
+	// IsTimedHoldMasked means that Hold is HoldUnsealed, and that HoldClock or HoldCounter applies too.
+	IsTimedHoldMasked bool
 	// IsInquiryOpen means that the order is held while the witnesses are being asked about it, or about its later command.
 	IsInquiryOpen  bool
 	MissingCommand MissingCommand
@@ -43,7 +45,7 @@ const (
 
 // HasHoldTimeout reports whether the order is held for answers of the witnesses that are awaited only until a timeout.
 func (a Assessment) HasHoldTimeout() bool {
-	return a.Hold == HoldCounter || a.Hold == HoldClock || a.IsInquiryOpen
+	return a.Hold == HoldCounter || a.Hold == HoldClock || a.IsInquiryOpen || a.IsTimedHoldMasked
 }
 
 // Hold is the reason why an order cannot be handed out yet.

@@ -41,9 +41,11 @@ func (p *Peer) AssessOrder(now time.Duration, id record.OrderID, targets []strin
 	if isClockAwaited && assessment.Hold == eligibility.HoldNone {
 		assessment.Hold = eligibility.HoldClock
 	}
-	if assessment.Hold == eligibility.HoldNone && p.witnesses.IsCounterAwaited(now, entry.OneShot) {
+	isCounterAwaited := p.witnesses.IsCounterAwaited(now, entry.OneShot)
+	if assessment.Hold == eligibility.HoldNone && isCounterAwaited {
 		assessment.Hold = eligibility.HoldCounter
 	}
+	assessment.IsTimedHoldMasked = assessment.Hold == eligibility.HoldUnsealed && (isClockAwaited || isCounterAwaited)
 	return assessment
 }
 

@@ -4,29 +4,52 @@ import (
 	"testing"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/protocol/chain"
 	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/successor"
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 )
 
-func TestLiveOrderDoesNotShareTheWaitOfOthersForAThirdClock(t *testing.T) {
-	t.Parallel()
-	f := newTestFleet(t, 1)
+// newThirdClockWait returns a station that holds caughtUp for a third clock, and its only witness that is up.
+func newThirdClockWait(t *testing.T) (f *testFleet, station, remote *testPeer, caughtUp credentials.Order) {
+	f = newTestFleet(t, 1)
 	f.LossRate = 0
 	witnesses := f.addClockedWitnesses(0, 0, 0)
-	station := f.addClockedStation(0, witnesses...)
+	station = f.addClockedStation(0, witnesses...)
 	station.setWitnesses(witnesses...)
 	f.settle()
 	setOffline(true, station)
-	caughtUp := f.newExpiringOrder("caught up", time.Hour)
+	caughtUp = f.newExpiringOrder("caught up", time.Hour)
 	f.publishAt(caughtUp, witnesses[0])
 	f.Run(3 * time.Minute)
 	setOffline(true, witnesses[1:]...)
 	setOffline(false, station)
 	f.restart(station, witnesses[0])
 	f.requireDelivery(caughtUp, liveDeadline, station)
+	return f, station, witnesses[0], caughtUp
+}
+
+// Regression: a later order of its subject overtook a command while the page of a new seal was on its way.
+func TestMissingSealDoesNotHideAHoldWithATimeout(t *testing.T) {
+	t.Parallel()
+	f, station, remote, caughtUp := newThirdClockWait(t)
+	_, rotation := f.keys.Rotate(credentials.RotationOptions{ReplaceCount: 1})
+	remote.PublishRotation(f.Now(), 0, rotation, chain.RotationOptions{AbandonsOrders: true})
+	f.Run(time.Second)
+	if assessment := station.assessOrder(caughtUp.ID); assessment.Hold != eligibility.HoldUnsealed || !assessment.HasHoldTimeout() {
+		t.Errorf("assessment %+v, expected HoldUnsealed and a timeout", assessment)
+	}
+	if f.Run(liveDeadline); station.assessOrder(caughtUp.ID).HasHoldTimeout() {
+		t.Errorf("assessment %+v after %v, expected the timeout to have passed", station.assessOrder(caughtUp.ID), liveDeadline)
+	}
+}
+
+func TestLiveOrderDoesNotShareTheWaitOfOthersForAThirdClock(t *testing.T) {
+	t.Parallel()
+	f, station, remote, caughtUp := newThirdClockWait(t)
 	live := f.newExpiringOrder("live", time.Hour)
-	f.publishAt(live, witnesses[0])
+	f.publishAt(live, remote)
 	f.requireDelivery(live, time.Second, station)
 	f.Run(time.Second)
 	if holds := [2]eligibility.Hold{station.assessOrder(caughtUp.ID).Hold, station.assessOrder(live.ID).Hold}; holds[0] != eligibility.HoldClock || holds[1] == eligibility.HoldClock {

@@ -15,8 +15,8 @@
 ## The skip was final
 
 - **Cause.** An expiry by the clocks can be withdrawn, but nothing looked at a passed order again.
-- **Fix.** A consumer keeps the setpoints that it passed as expired, until they are superseded, dismissed or a day past their expiry. It reopens one once a majority calls it valid and no known clock calls it expired.
-  A mere majority would let two slow witnesses revive a setpoint that has expired. A command stays skipped and reported, since an operator may have issued it again.
+- **Fix.** A consumer keeps the setpoints that it passed as expired, until they are superseded, dismissed or a day past their expiry. It reopens one once three clocks agree and no known clock calls it expired.
+  The first version accepted two, which caused [E44](bug-E44-two-slow-clocks-revive-setpoint.md). A command stays skipped and reported, since an operator may have issued it again.
 - **Tests.** `TestSetpointIsHandedOutOnceEveryClockWithdrawsItsExpiry` fails without the fix. `TestWithdrawnExpiryRevivesNoCommandAndNoSettledSetpoint` guards its limits.
 - **Cost.** A rescan assesses those setpoints too. A reopened one comes as attempt 2.
 - **Measured.** With this half alone, 2 of the 4 stations that had misjudged the expiry ran the setpoint. The other 2 still called it expired.

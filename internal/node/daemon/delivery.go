@@ -15,7 +15,7 @@ func (d *Daemon) openDelivery(states map[string][]byte) (err error) {
 		Storage: d.store, LogEpoch: d.store.GetEpoch(), Targets: d.identity.Certificate.ListTargets(), Assess: d.assessOrder, OnHandout: d.recordHandout,
 		TrustedClock: getTrustedClock(d.options.Config, d.options.Now), EstimateWallTime: d.estimateWallTime,
 		HasLostState: d.store.GetEpoch() != 0 && !d.store.IsNeverRun(), ListIncompleteOrders: d.listIncompleteOrders, IsCaughtUp: d.isCaughtUp,
-		OnPrunedAwaited: d.requestPrunedOrder, GetBaseRunID: d.getBaseRunID,
+		OnPrunedAwaited: d.requestPrunedOrder, GetBaseRunID: d.getBaseRunID, IsCertainlyBefore: d.isCertainlyBefore,
 	})
 	d.consumers, err = delivery.LoadConsumers(d.log, states)
 	return err
@@ -48,6 +48,12 @@ func (d *Daemon) estimateWallTime() (unixMilliseconds int64, isKnown bool) {
 	d.loop.mutex.Lock()
 	defer d.loop.mutex.Unlock()
 	return d.loop.core.EstimateWallTime(time.Since(d.loop.origin))
+}
+
+func (d *Daemon) isCertainlyBefore(expiresAt int64) bool {
+	d.loop.mutex.Lock()
+	defer d.loop.mutex.Unlock()
+	return d.loop.core.IsCertainlyBefore(time.Since(d.loop.origin), expiresAt)
 }
 
 // assessOrder locks the core, so it must not be called within Call. An assessment has no effects to perform.

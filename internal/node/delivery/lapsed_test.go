@@ -21,13 +21,11 @@ func TestSetpointIsHandedOutOnceEveryClockWithdrawsItsExpiry(t *testing.T) {
 		d.setAssessment(expiredByClocks, order)
 		d.expectPayloads("valve")
 		d.restart(func() {})
-		for _, inconclusive := range []eligibility.Assessment{
-			{Expiry: eligibility.ExpiryUnknown}, {Expiry: eligibility.ExpiryNotReached, IsExpirySuspected: true},
-		} {
-			d.setAssessment(inconclusive, order)
+		for _, isCertain := range []bool{false, true} {
 			d.expectPayloads("valve")
+			d.log.config.IsCertainlyBefore = func(int64) bool { return isCertain }
+			d.setAssessment(eligibility.Assessment{Expiry: eligibility.ExpiryNotReached}, order)
 		}
-		d.setAssessment(eligibility.Assessment{Expiry: eligibility.ExpiryNotReached}, order)
 		d.expectPayloads("valve", "close")
 		d.expectProblems()
 		d.restart(func() {})
@@ -45,6 +43,7 @@ func TestWithdrawnExpiryRevivesNoCommandAndNoSettledSetpoint(t *testing.T) {
 	d.acknowledge(dismissed, client.ResultDismissed)
 	d.deliverOrders(newOrder("successor", record.Header{Subject: "gate", IssuedAt: 1}), newPumpCommand("stop", 2))
 	d.expectPayloads("valve", "successor", "stop")
+	d.log.config.IsCertainlyBefore = func(int64) bool { return true }
 	d.setAssessment(eligibility.Assessment{Expiry: eligibility.ExpiryNotReached}, command, dismissed, superseded, followed)
 	d.expectPayloads("valve")
 }

@@ -65,6 +65,8 @@ type Config struct {
 	TrustedClock func() time.Time
 	// EstimateWallTime, if set, returns the Unix milliseconds by which Assess decides on expiry. It may lock the core.
 	EstimateWallTime func() (unixMilliseconds int64, isKnown bool)
+	// IsCertainlyBefore, if set, reports whether three clocks agree, and no known one has reached expiresAt. It may lock the core.
+	IsCertainlyBefore func(expiresAt int64) bool
 	// ListIncompleteOrders, if set, may lock the core.
 	ListIncompleteOrders func() []eligibility.IncompleteOrder
 	// IsCaughtUp, if set, reports whether the log has every order that the neighbors are known to hold. It may lock the core.

@@ -25,7 +25,7 @@ type Assessment struct {
 	// IsInquiryOpen means that the order is held while the witnesses are being asked about it, or about its later command.
 	IsInquiryOpen  bool
 	MissingCommand MissingCommand
-	// IsExpirySuspected means that Expiry is not ExpiryReached, and that one of the known clocks has reached the expiry time.
+	// IsExpirySuspected means that Expiry is ExpiryUnknown, and that one of the known clocks has reached the expiry time.
 	IsExpirySuspected bool
 }
 

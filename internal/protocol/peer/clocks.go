@@ -42,3 +42,8 @@ func (p *Peer) handleWindowChanged(now time.Duration) {
 		p.reconciler.Compare(now, l)
 	}
 }
+
+// IsCertainlyBefore is witness.Service.IsCertainlyBefore.
+func (p *Peer) IsCertainlyBefore(now time.Duration, expiresAt int64) bool {
+	return p.witnesses.IsCertainlyBefore(now, expiresAt)
+}

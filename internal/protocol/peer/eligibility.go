@@ -36,7 +36,7 @@ func (p *Peer) AssessOrder(now time.Duration, id record.OrderID, targets []strin
 	}
 	var isClockAwaited bool
 	assessment.Expiry, isClockAwaited = p.witnesses.AssessExpiry(now, &entry)
-	assessment.IsExpirySuspected = entry.ExpiresAt != 0 && assessment.Expiry != eligibility.ExpiryReached && !isClockAwaited && p.witnesses.IsExpiredByAnyClock(now, &entry)
+	assessment.IsExpirySuspected = assessment.Expiry == eligibility.ExpiryUnknown && !isClockAwaited && p.witnesses.IsExpiredByAnyClock(now, &entry)
 	assessment.IsNewestDoubted = isClockAwaited && p.witnesses.IsDoubting(now) || p.witnesses.IsNewestTimeOutvoted(now, &entry)
 	if isClockAwaited && assessment.Hold == eligibility.HoldNone {
 		assessment.Hold = eligibility.HoldClock

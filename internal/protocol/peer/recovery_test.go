@@ -70,9 +70,7 @@ func (f *testFleet) enrollAnew(p *testPeer, pinned ...*testPeer) {
 func (f *testFleet) requireLive(order credentials.Order, timeout time.Duration, p *testPeer) {
 	f.t.Helper()
 	if !f.RunUntil(timeout, func() bool {
-		assessment := p.assessOrder(order.ID)
-		assessment.IsExpirySuspected = false // An outvoted clock changes no handout.
-		return p.orderSet.IsDurable(order.ID) && assessment == eligibility.Assessment{}
+		return p.orderSet.IsDurable(order.ID) && p.assessOrder(order.ID) == eligibility.Assessment{}
 	}) {
 		f.t.Fatalf("peer %d after %v: delivered %t, %+v, expected a live order", p.getSerial(), timeout, p.orderSet.IsDurable(order.ID), p.assessOrder(order.ID))
 	}

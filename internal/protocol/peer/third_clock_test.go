@@ -109,3 +109,35 @@ func TestStepOfTheOwnClockInAnOutageRevivesNoExpiredOrder(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyThreeClocksWithdrawAnExpiry(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	witnesses := f.addClockedWitnesses(0, 0, 0)
+	relay, station := f.addPeer(wiredClass, witnesses...), f.addClockedStation(0)
+	setOffline(true, witnesses[2])
+	station.setWitnesses(witnesses...)
+	f.restart(station, relay)
+	order := f.newExpiringOrder("close", time.Hour)
+	f.publishAt(order, relay)
+	expiresAt := order.Verified.Header().ExpiresAt
+	for _, offset := range []time.Duration{2 * time.Hour, 0} {
+		f.settle()
+		for _, w := range witnesses[:2] {
+			w.setClock(offset)
+			f.restart(w, relay)
+		}
+		if f.Run(5 * time.Minute); station.IsCertainlyBefore(f.Now(), expiresAt) != (offset == 0) {
+			t.Errorf("two witnesses with offset %v: certainty is %t, expected the opposite", offset, offset != 0)
+		}
+	}
+	f.Run(time.Hour)
+	setOffline(true, witnesses[1])
+	for _, p := range []*testPeer{witnesses[0], station} {
+		p.setClock(-time.Hour)
+		f.restart(p, relay)
+	}
+	if f.settle(); station.assessOrder(order.ID).Expiry != eligibility.ExpiryNotReached || station.IsCertainlyBefore(f.Now(), expiresAt) {
+		t.Errorf("%+v, expected that two slow clocks call the order valid without certainty", station.assessOrder(order.ID))
+	}
+}

@@ -62,6 +62,8 @@ type clock struct {
 	arrivalHolds []arrivalHold
 	// thirdClockDelay is the least time between askedAt and a round that handleUnsampledWitness starts.
 	thirdClockDelay time.Duration
+	// wasOutvoted means that the last round has ended against the device's clock.
+	wasOutvoted bool
 	// reachedOffset is the result of findReachedOffset before the latest step, until a round ends, or else 0.
 	// It stays a lower bound, since the monotonic clock only omits time.
 	reachedOffset int64
@@ -235,6 +237,10 @@ func (s *Service) requestTimes(now time.Duration) {
 		minAgreeingCount = certainClockCount
 		s.wakeAt(deadline)
 	}
+	if deadline := s.computeClockDeadline(c.askedAt); c.wasOutvoted && now < deadline { // Fewer clocks withdraw no expiry.
+		minAgreeingCount = certainClockCount
+		s.wakeAt(deadline)
+	}
 	hasAgreement := c.hasAgreement(fresh, minAgreeingCount)
 	if hasAgreement || len(fresh) >= max(1, min(maxClockSampleCount, s.contacts.count())) {
 		interval := disputedClockInterval
@@ -242,7 +248,7 @@ func (s *Service) requestTimes(now time.Duration) {
 			interval = agreedClockInterval
 		}
 		c.samples, c.isAsking, c.refreshAt, c.reachedOffset = fresh, false, now+wire.AddJitter(s.config.Random, interval), 0
-		s.updateThirdClockDelay()
+		s.recordRoundResult()
 		s.reviewDiscounts(now)
 		if hasAgreement {
 			s.config.Chain.HandleClocksAgreed(now)

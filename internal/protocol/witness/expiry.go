@@ -155,3 +155,9 @@ func (s *Service) CountClocksInLifetime(now time.Duration, entry *orderset.Entry
 		return entry.IssuedAt-record.MaxClockSkew.Milliseconds() <= wallTime && wallTime < entry.ExpiresAt
 	})
 }
+
+// IsCertainlyBefore reports whether certainClockCount clocks agree, and no known clock has reached expiresAt.
+func (s *Service) IsCertainlyBefore(now time.Duration, expiresAt int64) bool {
+	reachedCount, _ := s.countClocks(now, now, func(wallTime int64) bool { return wallTime >= expiresAt })
+	return reachedCount == 0 && !s.hasClockStepped(now) && s.clock.hasAgreement(s.clock.samples, certainClockCount)
+}

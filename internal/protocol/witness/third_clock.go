@@ -39,9 +39,12 @@ func (s *Service) handleUnsampledWitness(now time.Duration, key linkKey) {
 	}
 }
 
-// updateThirdClockDelay follows the end of a round.
-func (s *Service) updateThirdClockDelay() {
-	if c := &s.clock; s.lacksThirdClock(c.samples) {
+// recordRoundResult follows the end of a round.
+func (s *Service) recordRoundResult() {
+	c := &s.clock
+	own := c.listClocks(nil)[0]
+	c.wasOutvoted = own.isSet() && !c.isAgreedWith(own, c.samples, 0)
+	if s.lacksThirdClock(c.samples) {
 		c.thirdClockDelay = min(max(2*c.thirdClockDelay, clockHoldTime), disputedClockInterval)
 	} else {
 		c.thirdClockDelay = 0

@@ -74,9 +74,9 @@ func (f *fixture) appendToLog(orderIndex int, seconds float64, peerIndex int) {
 	f.RecordDelivery(peerIndex, scenario.ConvertSeconds(seconds), getID(orderIndex), getID(orderIndex))
 }
 
-func (f *fixture) handOut(orderIndex int, seconds float64, peerIndex int, attempt uint32) {
+func (f *fixture) handOut(orderIndex int, seconds float64, peerIndex int, attempt uint32, heldIDs ...[32]byte) {
 	at := scenario.ConvertSeconds(seconds)
-	f.RecordHandout(peerIndex, Handout{at, at, getID(orderIndex), getID(orderIndex), attempt})
+	f.RecordHandout(peerIndex, Handout{at, at, getID(orderIndex), getID(orderIndex), attempt, heldIDs})
 }
 
 // deliverUpstream delivers every published order at once at the entry and the relay peer.

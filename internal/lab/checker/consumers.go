@@ -23,6 +23,8 @@ type Handout struct {
 	RequestedAt, At time.Duration
 	ID, PayloadHash [32]byte
 	Attempt         uint32
+	// HeldIDs has the orders that awaited a witness's listing, without a timeout, during the request. Only the simulator knows them.
+	HeldIDs [][32]byte
 }
 
 type consumptionKind uint8
@@ -33,9 +35,11 @@ const (
 	reportedSkip
 	silentSkip
 	interruptedHandout
+	// listingHold marks an element of Handout.HeldIDs.
+	listingHold
 )
 
-// consumption is a Handout, an interrupted one, or a skipped one-shot command.
+// consumption is a Handout, an interrupted one, a hold, or a skipped one-shot command.
 type consumption struct {
 	requestedAt, at time.Duration
 	orderIndex      int32
@@ -59,6 +63,11 @@ func (c *Checker) RecordHandout(peerIndex int, handout Handout) {
 	}
 	if orderIndex, isValid := c.checkValidity(peerIndex, handout.At, handout.ID, handout.PayloadHash); isValid {
 		c.peers[peerIndex].consumed = append(c.peers[peerIndex].consumed, consumption{handout.RequestedAt, handout.At, orderIndex, kind})
+		for _, id := range handout.HeldIDs {
+			if heldIndex, found := c.indexByID[id]; found && c.plan.Orders[heldIndex].Subject == c.plan.Orders[orderIndex].Subject {
+				c.peers[peerIndex].consumed = append(c.peers[peerIndex].consumed, consumption{handout.RequestedAt, handout.At, heldIndex, listingHold})
+			}
+		}
 	}
 }
 
@@ -85,6 +94,8 @@ type progress struct {
 	loggedAt, handedAt, skippedAt, interruptedAt time.Duration
 	// requestedAt is Handout.RequestedAt of the first handout.
 	requestedAt time.Duration
+	// heldAt is the Handout.RequestedAt of the last handout that had the order in its HeldIDs, or 0.
+	heldAt time.Duration
 	// arrivedAt is when the order was in the log, and the consumer had it or could rightly skip it.
 	arrivedAt    time.Duration
 	isSkipSilent bool
@@ -112,6 +123,8 @@ func (e *evaluator) collectProgress(peerIndex int, disk diskPeriod) (isComplete 
 		case consumed.isHandout():
 			p.handedAt, p.requestedAt = min(p.handedAt, consumed.at), min(p.requestedAt, consumed.requestedAt)
 			e.firstHandoutAt = min(e.firstHandoutAt, consumed.at)
+		case consumed.kind == listingHold:
+			p.heldAt = consumed.requestedAt
 		case consumed.kind == interruptedHandout:
 			p.interruptedAt = min(p.interruptedAt, consumed.at)
 		default:
@@ -159,10 +172,12 @@ func (e *evaluator) findLaterCommandTime(orderIndex int, disk diskPeriod) time.D
 }
 
 // hasOvertaken reports whether the consumer got an order although an earlier one was in its log. That one may have been
-// held without a timeout for a seal, or for a listing if it is older than the closure of the snapshot.
+// held without a timeout for a seal, or for a listing. If it cannot precede the disk, it must have been seen in that hold,
+// and be older than the closure of the snapshot.
 func (e *evaluator) hasOvertaken(laterIndex, earlierIndex int, disk diskPeriod) bool {
 	earlier, later := &e.plan.Orders[earlierIndex], &e.plan.Orders[laterIndex]
-	mayBeHeld := disk.Start > 0 && earlier.At <= e.firstHandoutAt || earlier.Generation != later.Generation
+	wasHeld := earlier.At <= e.firstHandoutAt && e.progress[earlierIndex].heldAt >= e.progress[laterIndex].requestedAt
+	mayBeHeld := disk.Start > 0 && (mayPrecedeDisk(earlier, disk) || wasHeld) || earlier.Generation != later.Generation
 	return !mayBeHeld && e.progress[earlierIndex].loggedAt < e.progress[laterIndex].requestedAt
 }
 

@@ -249,15 +249,21 @@ func TestCheckerJudgesTheSequenceOfASubject(t *testing.T) {
 }
 
 // The station is wiped at 60 s. Only an order from before the closure of its snapshot can wait for a listing.
-func TestOnlyAnOrderThatMayAwaitAListingMayBeOvertaken(t *testing.T) {
+func TestOnlyAnOrderThatAwaitsAListingMayBeOvertaken(t *testing.T) {
 	const notice, earlier, later = 0, 1, 2
-	for noticeSeconds, expected := range map[float64]Violations{69: {Reverted: 1}, 72: {}} {
+	for _, test := range []struct {
+		noticeSeconds float64
+		heldIDs       [][32]byte
+		expected      Violations
+	}{{69, [][32]byte{getID(earlier)}, Violations{Reverted: 1}}, {72, nil, Violations{Reverted: 1}}, {72, [][32]byte{getID(earlier)}, Violations{}}} {
 		f := newFixture(t, nil, newStop(50, "station"), newStart(60, "station", scenario.DiskEmpty), newPublish(68, 100), newPublish(70, 100), newPublish(71, 100))
 		f.plan.Orders[earlier].Subject, f.plan.Orders[earlier].IsOneShot = f.plan.Orders[later].Subject, true
 		f.deliverUpstream()
-		f.recordSteps(step{noticeSeconds, "delivery", notice}, step{73, "log", earlier}, step{74, "delivery", later}, step{75, "handout", earlier})
-		if actual := f.evaluate().Violations; actual != expected {
-			t.Errorf("first handout at %g s: %v, expected %v", noticeSeconds, actual, expected)
+		f.recordSteps(step{test.noticeSeconds, "delivery", notice}, step{73, "log", earlier}, step{73.5, "log", later})
+		f.handOut(later, 74, stationPeer, 1, test.heldIDs...)
+		f.recordSteps(step{75, "handout", earlier})
+		if actual := f.evaluate().Violations; actual != test.expected {
+			t.Errorf("first handout at %g s, %d held orders: %v, expected %v", test.noticeSeconds, len(test.heldIDs), actual, test.expected)
 		}
 	}
 }

@@ -24,6 +24,8 @@ type application struct {
 	// handout is the result of the request that began at requestedAt, until that request has returned.
 	handout     *consumer.Handout
 	requestedAt time.Duration
+	// heldIDs becomes checker.Handout.HeldIDs.
+	heldIDs [][32]byte
 }
 
 func (a *application) getNextTime() time.Duration {
@@ -55,7 +57,11 @@ func (n *node) startApplication(p *process, states map[string][]byte) {
 		if n.simulation.options.Defects[n.index] == DefectNoAssessment {
 			return eligibility.Assessment{}
 		}
-		return p.honestCore.AssessOrder(readClock(), id, targets)
+		assessment := p.honestCore.AssessOrder(readClock(), id, targets)
+		if assessment.Hold == eligibility.HoldSnapshotListing && !assessment.HasHoldTimeout() {
+			a.heldIDs = append(a.heldIDs, id)
+		}
+		return assessment
 	}
 	var err error
 	a.consumers, err = delivery.LoadConsumers(delivery.NewLog(delivery.Config{
@@ -93,13 +99,15 @@ func (n *node) runApplication() {
 		a.Consumer, err = a.openConsumer()
 	case a.handout != nil:
 		orderIndex, payloadHash, _ := n.simulation.identifyOrder(a.handout.ID, a.handout.Payload)
-		runChecker.RecordHandout(n.index, checker.Handout{RequestedAt: a.requestedAt, At: n.now, ID: a.handout.ID, PayloadHash: payloadHash, Attempt: a.handout.Attempt})
+		runChecker.RecordHandout(n.index, checker.Handout{
+			RequestedAt: a.requestedAt, At: n.now, ID: a.handout.ID, PayloadHash: payloadHash, Attempt: a.handout.Attempt, HeldIDs: a.heldIDs,
+		})
 		if n.logger != nil {
 			n.logger.Info("consumer got an order", "order", orderIndex, "attempt", a.handout.Attempt)
 		}
 		err, a.handout = a.Acknowledge(a.handout), nil
 	default:
-		a.requestedAt = n.now
+		a.requestedAt, a.heldIDs = n.now, a.heldIDs[:0]
 		if a.handout, err = a.TakeNext(); a.handout != nil {
 			break
 		}

@@ -12,3 +12,6 @@
 Proof: let the other group's setpoint be later than the command. In one history the station kept its groups after the backup, and nothing is wrong. In the other it joined that group,
 ran that setpoint, and lost its disk; the restore brings back the earlier certificate. Its actuator is then at an order that no longer targets it, and the repetition that
 would correct this could undo the command, so only a report is right. The restored directory and the orders are the same in both, and the witnesses' answers name no groups.
+
+A reviewer (a model) who had not written this proof accepts it, with one addition. A counter statement that named the groups would not close the case: in the second history the station may have got the setpoint
+from a neighbor while it reached no witness, and the witnesses then hold the same statement in both. It would only let a station that has heard of other groups be sure.

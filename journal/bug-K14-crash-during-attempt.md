@@ -8,6 +8,7 @@
 - **Test.** `TestCommandRunsExactlyOnceWhereverItsConsumerCrashes` is an expected failure.
   About 1 in 600 slow-link schedules kills a peer within the 5 ms of a handout, and later skips that command. Any change of timing could therefore fail the 36 seeds of
   `TestSlowLinkSchedulesAreSafeAndDelayNoSmallOrder`. The checker now counts exactly that case as `skipped_after_crash`, which the test reports as this bug. Every other skip still fails it.
+  A reviewer (a model) called that test weaker by exactly this case. `TestCommandRunsAfterACrashInItsHandoutAndALaterOrder` shows the case in every run, as an expected failure.
 - **Cost.** None.
 
 ## Why it stays open

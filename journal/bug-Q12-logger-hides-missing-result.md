@@ -15,3 +15,9 @@ Doing so for every acknowledgement without a result would let each logger hide a
 
 - **Tests.** `TestResultOfLoggerHidesNoMissingResult`, `TestMQTTBridgeAwaitsAResultByDefault`.
 - **Cost.** A handler beside an MQTT display is `stored` unless the bridge has `--awaits-result=false`. An earlier daemon refuses the option, so it must be upgraded before the bridge.
+
+## Why it stays open
+
+Proof: take a consumer without `awaits_result` that has never reported `applied`, and acknowledges an order without a result, beside one that reports `applied`. In one history the first is a logger and the second
+drives the actuator, so the station is `applied`. In the other the first forwards to a silent actuator and the second is the logger, so it is `stored`. Their requests are the same.
+Reversing the default would only move the wrong answer to the first history. An independent tester (a model) noticed that this case had left the README; `TestResultOfLoggerHidesNoMissingResult` has it as an expected failure again.

@@ -181,12 +181,13 @@ func isLaterOfSubject(later, order entry) bool {
 }
 
 // mayBeReversed reports whether the default consumer got an earlier command of the subject after an order.
-// On earlier disks, their sequence is not checked, and a command may have run there.
+// On earlier disks, their sequence is not checked, and a command that is in the log may have run there.
 func (c *checker) mayBeReversed(id string, disk *diskHistory) bool {
 	order := c.orders[id]
+	_, isInLog := disk.seenAt[id]
 	for _, other := range c.orders {
 		if other.OneShot && isLaterOfSubject(order, other) && disk.actuatedAt[other.ID] >= disk.actuatedAt[id] &&
-			(c.hasReceived(disk, actuatorConsumer, id) || order.OneShot && c.mayPrecedeDisk(id, disk)) && c.hasReceived(disk, actuatorConsumer, other.ID) {
+			(c.hasReceived(disk, actuatorConsumer, id) || order.OneShot && isInLog && c.mayPrecedeDisk(id, disk)) && c.hasReceived(disk, actuatorConsumer, other.ID) {
 			return true
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -174,15 +175,18 @@ func TestDoubtedIssueTimeExpiresNoOrder(t *testing.T) {
 }
 
 func TestResultOfLoggerHidesNoMissingResult(t *testing.T) {
-	for awaitsResult, expected := range map[bool]eligibility.Outcome{true: eligibility.OutcomeStored, false: eligibility.OutcomeApplied} {
+	for _, awaitsResult := range []bool{true, false} {
 		d, order := newDevice(t), newOrder("close", record.Header{})
 		d.openConsumer("valve", client.ConsumerOptions{AwaitsResult: awaitsResult})
 		d.openConsumer("logger", client.ConsumerOptions{})
 		d.deliverOrders(order)
 		d.expectAttempt("close", 1)
 		d.acknowledge(order, client.ResultNone)
-		d.expectPayloads("logger", "close")
-		d.expectOutcome(order, expected, "")
+		if d.expectPayloads("logger", "close"); awaitsResult {
+			d.expectOutcome(order, eligibility.OutcomeStored, "")
+		} else {
+			knownbug.ExpectFailure(t, "Q12", d.checkOutcome(order, eligibility.OutcomeStored))
+		}
 		d.acknowledge(order, client.ResultApplied)
 		d.expectOutcome(order, eligibility.OutcomeApplied, "")
 	}

@@ -6,6 +6,7 @@ import (
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -14,6 +15,20 @@ import (
 func (d *device) checkNextPayload(expected string) error {
 	if payload := string(d.takeNext("valve").Payload); payload != expected {
 		return fmt.Errorf("received %q, expected %q", payload, expected)
+	}
+	return nil
+}
+
+func (d *device) checkOutcome(order credentials.Order, expected eligibility.Outcome) error {
+	if outcome, reason := d.consumers.FindResult(order.ID, d.log.config.Assess); outcome != expected {
+		return fmt.Errorf("order %q: outcome %d with reason %q, expected %d", order.Payload, outcome, reason, expected)
+	}
+	return nil
+}
+
+func (d *device) checkNoProblem() error {
+	if problems := d.consumers.ListProblems(); len(problems) > 0 {
+		return fmt.Errorf("problems %+v, expected none", problems)
 	}
 	return nil
 }
@@ -74,4 +89,65 @@ func TestWipedStationUndoesNoCommandOfAFormerGroup(t *testing.T) {
 	d.setAssessment(eligibility.Assessment{History: eligibility.HistoryRecovered}, run, stop)
 	d.deliverOrders(run, stop)
 	knownbug.ExpectFailure(t, "G47", d.checkNextPayload(""))
+}
+
+// The slow-link schedules count this case as skipped_after_crash.
+func TestCommandRunsAfterACrashInItsHandoutAndALaterOrder(t *testing.T) {
+	d, flush := newDeviceWithConsumer(t), newPumpCommand("flush", 0)
+	d.deliverOrders(flush)
+	d.expectAttempt("flush", 1) // The response never reaches the consumer.
+	d.restart(func() {})
+	d.openConsumer("valve", client.ConsumerOptions{})
+	d.setAssessment(eligibility.Assessment{Hold: eligibility.HoldRepair}, flush)
+	d.deliverOrders(newPumpSetpoint("run", 1))
+	d.expectPayloads("valve", "run")
+	d.setAssessment(eligibility.Assessment{}, flush)
+	knownbug.ExpectFailure(t, "K14", d.checkNextPayload("flush"))
+	d.expectOutcome(flush, eligibility.OutcomeSkipped, ReasonFollowedByOrder)
+}
+
+func TestSetpointRunsIfTheLaterCommandNeverRanAtTheStation(t *testing.T) {
+	run, flush := newPumpSetpoint("run", 0, "flood"), newPumpCommand("flush", 1, "flood")
+	for name, prepare := range map[string]func(*device){
+		"off before a lost disk": func(d *device) {
+			d.restartWithGroups("flood")
+			d.setAssessment(eligibility.Assessment{History: eligibility.HistoryRecovered}, run, flush)
+			d.deliverOrders(run, flush)
+		},
+		"joined group": func(d *device) {
+			d.deliverOrders(run, flush)
+			d.expectPayloads("valve")
+			d.restartWithGroups("flood")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newDeviceWithConsumer(t)
+			prepare(d)
+			knownbug.ExpectFailure(t, "Q52", d.checkNextPayload("run"))
+			d.expectOutcome(run, eligibility.OutcomeSkipped, ReasonFollowedByCommand)
+		})
+	}
+}
+
+func TestCommandThatNeverRanIsNotReportedAsReversed(t *testing.T) {
+	d, later := newDeviceWithConsumer(t), newPumpCommand("close", 1) // The station was off at its publication.
+	d.setAssessment(eligibility.Assessment{History: eligibility.HistoryRecovered}, later)
+	d.deliverOrders(later)
+	d.expectPayloads("valve")
+	d.acknowledge(later, client.ResultDismissed)
+	d.expectProblems()
+	d.deliverOrders(newPumpCommand("open", 0))
+	d.expectPayloads("valve", "open")
+	knownbug.ExpectFailure(t, "Q53", d.checkNoProblem())
+}
+
+func TestCommandThatRanOnlyBeforeTheImageIsNotSuspect(t *testing.T) {
+	d, command := newDeviceWithConsumer(t), newPumpCommand("dose", 0)
+	d.restartWithBaseRun(1) // This run reaches no witness, and the image follows it.
+	d.deliverOrders(command)
+	d.expectPayloads("valve", "dose")
+	d.restartWithBaseRun(1)
+	d.setAssessment(eligibility.Assessment{History: eligibility.HistoryRecovered}, command)
+	d.detectRestore(1)
+	knownbug.ExpectFailure(t, "K2", d.checkNoProblem())
 }

@@ -103,15 +103,12 @@ func TestInvariantsHoldUnderRandomChangesOfGroups(t *testing.T) {
 				actual, latestRun = append(actual, delivery.Sequence), max(latestRun, delivery.Sequence)
 				requireSuccess(t, consumers.Acknowledge("valve", 0, client.Acknowledgement{ID: delivery.ID, Result: client.ResultApplied}))
 			}
-			requireSuccess(t, consumers.ReleaseReservations())
 			isReported := slices.ContainsFunc(consumers.List()[0].Unresolved, func(order client.UnresolvedOrder) bool {
 				return order.ID == current.ID.String() && order.Reason == ReasonFollowedByCommand
 			})
 			if !slices.Equal(actual, expected) || isReported != (isDue && isFollowed) {
 				t.Fatalf("seed %d, step %d: received %d, expected %d; the skip of setpoint %d is reported: %t", seed, step, actual, expected, current.Sequence, isReported)
 			}
-			_, err := consumers.Open("valve", client.ConsumerOptions{}) // Saves the position.
-			requireSuccess(t, err)
 		}
 	}
 }

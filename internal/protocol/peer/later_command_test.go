@@ -128,6 +128,24 @@ func TestCommandThatEveryWitnessHasPrunedIsUnavailable(t *testing.T) {
 	b.requireMissingCommands(eligibility.MissingCommandUnavailable, eligibility.MissingCommandNone)
 }
 
+func TestPrunedCommandOfUnknownSubjectIsUnavailableForEveryEarlierSetpoint(t *testing.T) {
+	t.Parallel()
+	for earlierReleaseCount, expectedStanding := range map[int]eligibility.MissingCommand{1: eligibility.MissingCommandNone, 3: eligibility.MissingCommandUnavailable} {
+		b := newCommandBacklog(t)
+		for _, w := range b.witnesses {
+			w.orderSet.MarkPruned([]record.OrderID{b.command.ID})
+		}
+		filterListings(func(listed *witness.ListedOrder) {
+			if listed.OneShot {
+				listed.SubjectTag = 0
+			}
+		}, b.witnesses[:earlierReleaseCount]...)
+		b.wipeStation(b.witnesses...)
+		b.RunUntil(10*time.Minute, func() bool { return !b.station.IsRecovering() })
+		b.requireMissingCommands(eligibility.MissingCommandUnavailable, expectedStanding)
+	}
+}
+
 // closeWithoutListings makes the station recover from a neighbor, after an operator has ended the wait for its witnesses.
 func (b *commandBacklog) closeWithoutListings() {
 	neighbor := b.addPeer(wiredClass, b.witnesses...)

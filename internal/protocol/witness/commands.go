@@ -38,7 +38,12 @@ func (s *Service) AssessLaterCommands(setpoint *orderset.Entry) eligibility.Miss
 	}
 	switch {
 	case snapshot.isComplete:
-		if slices.ContainsFunc(snapshot.answers, func(a *answer) bool { return listsMissing(a, subjectTag, selectUnavailable) }) {
+		mayHaveAnySubject := func(listed *ListedOrder) bool {
+			return listed.IsUnavailable && !s.isEndMarker(listed) && !snapshot.hasSubjectTag(listed.Precedence)
+		}
+		if slices.ContainsFunc(snapshot.answers, func(a *answer) bool {
+			return listsMissing(a, subjectTag, selectUnavailable) || listsMissing(a, unknownSubjectTag, mayHaveAnySubject)
+		}) {
 			return eligibility.MissingCommandUnavailable
 		}
 	case snapshot.isUnlisted(setpoint):
@@ -52,6 +57,20 @@ func (s *Service) AssessLaterCommands(setpoint *orderset.Entry) eligibility.Miss
 		return eligibility.MissingCommandPossible
 	}
 	return eligibility.MissingCommandNone
+}
+
+// isEndMarker reports whether listed is the entry, just above its bound, with which a recovering witness ends a page.
+func (s *Service) isEndMarker(listed *ListedOrder) bool {
+	_, isHeld := s.config.OrderSet.FindByPrefix(listed.Prefix - 1)
+	return isHeld || listed.Precedence == getNextPrecedence(s.snapshot.bound)
+}
+
+// hasSubjectTag reports whether an answer lists a command as unavailable, and names its subject.
+func (s *snapshot) hasSubjectTag(precedence orderset.Precedence) bool {
+	return slices.ContainsFunc(s.answers, func(a *answer) bool {
+		index, isListed := a.findEntry(precedence)
+		return isListed && a.Entries[index].IsUnavailable && a.Entries[index].SubjectTag != unknownSubjectTag
+	})
 }
 
 func (s *Service) isMissingFromLog(listed *ListedOrder) bool {

@@ -93,13 +93,17 @@ func (a *answer) listsSuccessor(entry *orderset.Entry, isSelected func(*ListedOr
 }
 
 func (a *answer) findDating(precedence orderset.Precedence) Dating {
-	index, isListed := slices.BinarySearchFunc(a.Entries, precedence, func(listed ListedOrder, target orderset.Precedence) int {
-		return target.Compare(listed.Precedence)
-	})
+	index, isListed := a.findEntry(precedence)
 	if dating := a.findVerdict(precedence.Prefix); dating != datingAbsent || !isListed {
 		return dating
 	}
 	return a.Entries[index].Dating
+}
+
+func (a *answer) findEntry(precedence orderset.Precedence) (index int, isListed bool) {
+	return slices.BinarySearchFunc(a.Entries, precedence, func(listed ListedOrder, target orderset.Precedence) int {
+		return target.Compare(listed.Precedence)
+	})
 }
 
 // quorum says which sets of answers suffice.

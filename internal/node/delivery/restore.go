@@ -62,18 +62,23 @@ func (l *Log) findRestoredSetpoint(state *consumerState, entry store.Entry) uint
 		return 0
 	}
 	if current, _ := l.findCurrentEntry(entry.Subject, state.View.Targets); state.RestoredSetpoints.contains(current.Sequence) &&
-		!l.precedesHandledCommand(state, entry) {
+		!l.precedesHandledCommand(state, entry, current) {
 		return current.Sequence
 	}
 	return 0
 }
 
 // precedesHandledCommand reports whether a later command of the setpoint's subject has a result, and may have run.
-// The consumer gets no such setpoint afterwards, whatever its groups. It does not lock the core.
-func (l *Log) precedesHandledCommand(state *consumerState, setpoint store.Entry) bool {
+// That command must also follow current, or target each group of the setpoint, so that it withholds the setpoint under any groups.
+// It does not lock the core.
+func (l *Log) precedesHandledCommand(state *consumerState, setpoint, current store.Entry) bool {
 	return slices.ContainsFunc(l.listOrderedSequences(state, setpoint.Subject), func(sequence uint64) bool {
 		command, _ := l.store.GetEntry(sequence)
-		return command.OneShot && state.hasResult(sequence) && !state.isUndelivered(sequence) && !l.isAbandoned(command.ID) && l.isIssuedAfter(command, setpoint)
+		isOmitted := func(target string) bool {
+			return !record.IsDeviceTarget(target) && !isTargeted(command, []string{target})
+		}
+		return command.OneShot && state.hasResult(sequence) && !state.isUndelivered(sequence) && !l.isAbandoned(command.ID) && l.isIssuedAfter(command, setpoint) &&
+			(l.isIssuedAfter(command, current) || !slices.ContainsFunc(setpoint.TargetGroups, isOmitted))
 	})
 }
 

@@ -85,3 +85,25 @@ func TestRestoredSetpointIsPendingWhileItsConsumerIsDown(t *testing.T) {
 		d.expectProblems()
 	}
 }
+
+func TestRestoreRepeatsSetpointIfOnlyACommandOfItsOwnGroupFollowedTheOtherSetpoint(t *testing.T) {
+	d := newDeviceWithConsumer(t)
+	d.deliverOrders(newPumpSetpoint("open", 0, "south"), newPumpCommand("flush", 1, "pumps"), newPumpSetpoint("close", 2, "pumps"))
+	d.expectPayloads("valve", "flush", "close")
+	d.createBackup()() // In south, the consumer would have got "open".
+	d.expectPayloads("valve", "close")
+}
+
+func TestSkipAfterARestoreCanBeDismissedWhileItsConsumerIsDown(t *testing.T) {
+	d, own, other := newDeviceWithConsumer(t), newPumpSetpoint("open", 0, "pumps"), newPumpSetpoint("close", 2, "south")
+	d.deliverOrders(own, newPumpCommand("flush", 1))
+	d.expectPayloads("valve", "open", "flush")
+	d.createBackup()()
+	d.setAssessment(eligibility.Assessment{History: eligibility.HistoryRecovered}, other)
+	d.deliverOrders(other)
+	d.expectProblems(client.ProblemCommandSkipped)
+	d.acknowledge(own, client.ResultDismissed)
+	d.expectProblems()
+	d.expectPayloads("valve")
+	d.expectProblems()
+}

@@ -108,6 +108,11 @@ func (e *evaluation) isRecovered() bool {
 	return e.entry.Recovered || e.History == eligibility.HistoryRecovered || e.History == eligibility.HistoryUnknowable
 }
 
+// mayHaveRunElsewhere reports whether a lost disk, a lost state or an earlier name of the reader may have covered the order.
+func (e *evaluation) mayHaveRunElsewhere() bool {
+	return e.isRecovered() || e.isInherited || e.History == eligibility.HistoryUncertain
+}
+
 // findSkipReason returns why a consumer with options will not get the order, or "".
 func (e *evaluation) findSkipReason(options *client.ConsumerOptions) string {
 	isBacklog := e.isHistoryKnown() && e.isRecovered() && !options.IncludeRecovered

@@ -61,3 +61,46 @@ func TestIncludeSupersededGetsSetpointDespiteLaterCommand(t *testing.T) {
 	d.expectPayloads("archive", "run")
 	d.expectProblems()
 }
+
+func TestLeavingAGroupUndoesNoRecoveredCommand(t *testing.T) {
+	d, run, stop := newDeviceWithConsumer(t), newPumpSetpoint("run", 0), newPumpCommand("stop", 1, "valves")
+	d.setAssessment(eligibility.Assessment{History: eligibility.HistoryRecovered}, run, stop)
+	d.deliverOrders(run, stop)
+	d.expectPayloads("valve")
+	d.restartWithGroups("south")
+	d.expectPayloads("valve")
+	d.expectOutcome(run, eligibility.OutcomeSkipped, ReasonFollowedByCommand)
+	d.expectProblems(client.ProblemCommandSkipped)
+}
+
+func TestIncludeRecoveredUndoesNoCommandThatItCannotRepeat(t *testing.T) {
+	recovered := eligibility.Assessment{History: eligibility.HistoryRecovered}
+	expired := eligibility.Assessment{History: eligibility.HistoryRecovered, Expiry: eligibility.ExpiryReached}
+	for _, isExpired := range []bool{false, true} {
+		d, run, stop := newDevice(t), newPumpSetpoint("run", 0), newOrder("stop", record.Header{Subject: "pump", IssuedAt: 1, ExpiresAt: 60, OneShot: true})
+		d.openConsumer("valve", client.ConsumerOptions{IncludeRecovered: true})
+		d.setAssessment(eligibility.Assessment{History: eligibility.HistoryRecovered, MissingCommand: eligibility.MissingCommandAwaited}, run)
+		d.deliverOrders(run)
+		d.expectPayloads("valve")
+		d.setAssessment(eligibility.Assessment{History: eligibility.HistoryRecovered, Hold: eligibility.HoldClock}, stop)
+		d.deliverOrders(stop)
+		d.setAssessment(recovered, run)
+		if d.expectPayloads("valve"); isExpired {
+			d.setAssessment(expired, stop)
+			d.expectPayloads("valve")
+			d.expectOutcome(run, eligibility.OutcomeSkipped, ReasonFollowedByCommand)
+		} else {
+			d.setAssessment(recovered, stop)
+			d.expectPayloads("valve", "run", "stop")
+		}
+	}
+}
+
+func TestNewNameWithIncludeRecoveredUndoesNoExpiredCommand(t *testing.T) {
+	d, stop := newDeviceWithConsumer(t), newOrder("stop", record.Header{Subject: "pump", IssuedAt: 1, ExpiresAt: 60, OneShot: true})
+	d.deliverOrders(newPumpSetpoint("run", 0), stop)
+	d.expectPayloads("valve", "run", "stop")
+	d.setAssessment(eligibility.Assessment{Expiry: eligibility.ExpiryReached}, stop)
+	d.openConsumer("renamed", client.ConsumerOptions{IncludeRecovered: true})
+	d.expectPayloads("renamed")
+}

@@ -82,6 +82,11 @@ func (l *Log) upgradeState(state *consumerState) {
 		}
 	}
 	for _, entry := range passed {
+		for _, sequence := range l.listOrderedSequences(state, entry.Subject) { // Earlier releases kept no record of other names.
+			if command, _ := l.store.GetEntry(sequence); command.OneShot && state.hasPassed(sequence) && !state.wasHandedOut(sequence) && state.View.matches(command) {
+				state.UncertainCommands.add(sequence)
+			}
+		}
 		if entry.State == store.StatePruned && state.View.matches(entry) { // Earlier releases skipped it silently. updateView reopens the others.
 			state.reopenEntry(entry.Sequence)
 			state.AwaitingCatchUp.add(entry.Sequence)
@@ -193,7 +198,7 @@ func (s *consumerState) truncate(lastSequence uint64) {
 	s.Position, s.ForgottenThrough = min(s.Position, lastSequence), min(s.ForgottenThrough, lastSequence)
 	s.ForgottenFailure = min(s.ForgottenFailure, lastSequence)
 	s.CreatedAfter, s.ReportedBySubscriber = min(s.CreatedAfter, lastSequence), 0
-	for _, set := range []*sequenceSet{&s.Deferred, &s.Running, &s.Withdrawn, &s.Preempted, &s.Lapsed, &s.InheritedCommands, &s.InheritedAttempts, &s.UnreadAtDeletion, &s.UnmatchedCommands, &s.AwaitingCatchUp, &s.RepeatedSetpoints, &s.RestoredSetpoints} {
+	for _, set := range []*sequenceSet{&s.Deferred, &s.Running, &s.Withdrawn, &s.Preempted, &s.Lapsed, &s.InheritedCommands, &s.InheritedAttempts, &s.UnreadAtDeletion, &s.UnmatchedCommands, &s.UncertainCommands, &s.AwaitingCatchUp, &s.RepeatedSetpoints, &s.RestoredSetpoints} {
 		*set = slices.Clone(*set)
 		set.removeRange(lastSequence+1, math.MaxUint64)
 	}

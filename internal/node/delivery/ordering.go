@@ -76,16 +76,15 @@ func (l *Log) mayHaveRun(state *consumerState, entry store.Entry, assess eligibi
 	switch {
 	case entry.OneShot && l.isAbandoned(entry.ID) || state.isUndelivered(sequence):
 		return false
-	case state.wasHandedOut(sequence) || sequence <= state.ForgottenThrough && state.View.matches(entry) && state.hasPassed(sequence):
+	case state.wasHandedOut(sequence) || state.UncertainCommands.contains(sequence) || sequence <= state.ForgottenThrough && state.View.matches(entry) && state.hasPassed(sequence):
 		return true
-	case !entry.OneShot || state.Options.IncludeRecovered || state.queues.contains(sequence):
+	case !entry.OneShot || state.queues.contains(sequence):
 		return false
 	case !isTargeted(entry, l.config.Targets): // The device has left its group.
 		return state.InheritedCommands.contains(sequence) || state.InheritedAttempts.contains(sequence)
 	}
 	decided := l.applyOptions(state, sequence, assess)
-	isUncertain := decided.isRecovered() || decided.isInherited || decided.History == eligibility.HistoryUncertain ||
-		findReason(state.SkippedCommands, sequence) == ReasonUncertain
+	isUncertain := decided.mayHaveRunElsewhere() || findReason(state.SkippedCommands, sequence) == ReasonUncertain
 	return isUncertain && decided.action != actionIgnore && (decided.action == actionSkip || state.hasPassed(sequence))
 }
 

@@ -48,23 +48,28 @@ type stationModel struct {
 	// lastRun is the state of the actuator.
 	lastRun               map[string]*modelOrder
 	hasJoined, isCaughtUp bool
-	now                   time.Duration
-	logEpoch              uint64
-	storage               memoryStorage
-	consumers             *Consumers
-	trace                 []string
+	// hasLeft means that the device has left the group "home", to which it belongs from the start.
+	hasLeft   bool
+	now       time.Duration
+	logEpoch  uint64
+	storage   memoryStorage
+	consumers *Consumers
+	trace     []string
 }
 
 func newStationModel(t *testing.T, seed uint64) *stationModel {
 	m := &stationModel{t: t, random: rand.New(rand.NewPCG(seed, 0)), lastRun: map[string]*modelOrder{}, isCaughtUp: true}
 	m.options.OneShotRetry = []string{"", client.OneShotRetryNever, client.OneShotRetryAlways}[seed%3]
 	m.record("seed %d, one_shot_retry %q", seed, m.options.OneShotRetry)
+	homeRandom := rand.New(rand.NewPCG(seed, 1))
 	for index := range 4 + m.random.IntN(10) {
 		order := &modelOrder{Entry: newEntry(index+1, string(rune('a'+m.random.IntN(3))))}
 		order.IssuedAt *= 4 * time.Minute.Milliseconds() // The orders span two priorities.
 		order.OneShot, order.ExpiresAt = m.random.IntN(2) == 0, time.Hour.Milliseconds()*2
 		if m.random.IntN(5) == 0 {
 			order.TargetGroups = []string{"flood"}
+		} else if homeRandom.IntN(2) == 0 {
+			order.TargetGroups = []string{"home"}
 		}
 		m.orders = append(m.orders, order)
 	}
@@ -82,7 +87,17 @@ func (m *stationModel) failf(format string, arguments ...any) {
 }
 
 func (m *stationModel) isTargeted(order *modelOrder) bool {
-	return m.hasJoined || len(order.TargetGroups) == 0
+	return len(order.TargetGroups) == 0 || slices.Contains(m.listGroups(), order.TargetGroups[0])
+}
+
+func (m *stationModel) listGroups() (groups []string) {
+	if m.hasJoined {
+		groups = append(groups, "flood")
+	}
+	if !m.hasLeft {
+		groups = append(groups, "home")
+	}
+	return groups
 }
 
 // hasOrder considers the orders that target the device.
@@ -119,9 +134,7 @@ func (m *stationModel) assessOrder(id record.OrderID, _ []string) eligibility.As
 func (m *stationModel) restart() {
 	config := Config{Storage: &m.storage, Assess: m.assessOrder, LogEpoch: m.logEpoch, HasLostState: m.logEpoch > 0,
 		Clock: func() time.Duration { return m.now }, IsCaughtUp: func() bool { return m.isCaughtUp }}
-	if m.hasJoined {
-		config.Targets = []string{"flood"}
-	}
+	config.Targets = m.listGroups()
 	if m.storage.states == nil {
 		m.storage.states = map[string][]byte{}
 	}
@@ -153,7 +166,7 @@ func (m *stationModel) joinGroup() {
 	m.consumeAll()
 	m.record("join")
 	for _, order := range m.orders {
-		order.precedesJoin = order.isLogged && len(order.TargetGroups) > 0
+		order.precedesJoin = order.isLogged && !m.isTargeted(order)
 	}
 	m.hasJoined, m.isCaughtUp = true, false
 	m.restart()
@@ -368,12 +381,70 @@ func (m *stationModel) checkRestore() {
 	for _, order := range m.orders {
 		mayBeReplaced := !order.OneShot && slices.ContainsFunc(m.orders, func(other *modelOrder) bool {
 			return other.Subject == order.Subject && !other.OneShot && !m.isTargeted(other) &&
-				!m.hasOrder(func(later *modelOrder) bool { return later.OneShot && later.isApplied && later.isLaterThan(other) })
+				!m.hasOrder(func(later *modelOrder) bool {
+					return later.OneShot && later.isApplied && later.isLaterThan(other) && (len(later.TargetGroups) == 0 || later.isLaterThan(order))
+				})
 		})
 		if outcome, reason := m.consumers.FindResult(order.ID, m.assessOrder); order.isApplied && !mayBeReplaced && outcome != outcomes[order] {
 			m.failf("%s has outcome %d with reason %q, expected %d", order, outcome, reason, outcomes[order])
 		}
 	}
+}
+
+// consumeWithoutUndoing applies every order after checkEnd, and returns the last one of each subject that got one.
+// No subject may end at a setpoint that undoes its last order, if that is a command.
+func (m *stationModel) consumeWithoutUndoing() map[string]*modelOrder {
+	lastOrders := map[string]*modelOrder{}
+	for {
+		delivery, isFound, err := m.consumers.TakeNext("valve", 0)
+		if requireSuccess(m.t, err); !isFound {
+			break
+		}
+		order := m.findOrder(delivery.ID)
+		m.record("handout of %s", order)
+		requireSuccess(m.t, m.consumers.Acknowledge("valve", 0, client.Acknowledgement{ID: delivery.ID, Result: client.ResultApplied}))
+		lastOrders[order.Subject] = order
+	}
+	for subject, order := range lastOrders {
+		if last := m.lastRun[subject]; last != nil && last.OneShot && !order.OneShot && last.isLaterThan(order) &&
+			!slices.ContainsFunc(m.orders, func(later *modelOrder) bool { return !later.OneShot && later.hasRun && later.isLaterThan(last) }) {
+			m.failf("%s undoes %s", order, last)
+		}
+	}
+	return lastOrders
+}
+
+// checkMove follows checkEnd. The device moves from "home" to "flood", and is then restored from before that move.
+// No setpoint that another group's has replaced meanwhile may stay applied.
+func (m *stationModel) checkMove() {
+	backup, hasJoined := maps.Clone(m.storage.states), m.hasJoined
+	m.record("move")
+	m.hasJoined, m.hasLeft = true, true
+	m.restart()
+	moved := m.consumeWithoutUndoing()
+	m.record("restore from before the move")
+	m.hasJoined, m.hasLeft, m.storage.states, m.logEpoch = hasJoined, false, maps.Clone(backup), m.logEpoch+1
+	m.restart()
+	for _, order := range m.orders {
+		replacement := moved[order.Subject]
+		if outcome, _ := m.consumers.FindResult(order.ID, m.assessOrder); outcome == eligibility.OutcomeApplied &&
+			!order.OneShot && !m.isSuperseded(order) && replacement != nil && !m.isTargeted(replacement) {
+			m.failf("%s stays applied after %s", order, replacement)
+		}
+	}
+	m.storage.states, m.logEpoch = backup, m.logEpoch-1
+	m.restart()
+}
+
+// checkReplay follows checkEnd, and replaces the consumer with one that repeats the commands of a lost disk.
+func (m *stationModel) checkReplay() {
+	m.record("replay with include_recovered")
+	m.storage.states, m.logEpoch, m.options.IncludeRecovered = nil, m.logEpoch+1, true
+	for _, order := range m.orders {
+		order.isInSnapshot, order.isExpired = true, order.isExpired || order.OneShot && m.random.IntN(2) == 0
+	}
+	m.restart()
+	m.consumeWithoutUndoing()
 }
 
 func TestActuatorEndsAtOrderInForceUnderRandomHistories(t *testing.T) {
@@ -383,6 +454,8 @@ func TestActuatorEndsAtOrderInForceUnderRandomHistories(t *testing.T) {
 			m.runStep()
 		}
 		m.checkEnd()
+		m.checkMove()
 		m.checkRestore()
+		m.checkReplay()
 	}
 }

@@ -5,10 +5,10 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
 )
 
-// awaitCommandsOfLostDisk holds a setpoint until it is known whether a later command of its subject may have run,
+// awaitCommandsOfLostDisk holds a setpoint until it is known whether a later command of its subject may have run and will not run again,
 // and skips it if that command cannot be fetched. d.action must be actionDeliver.
 func (l *Log) awaitCommandsOfLostDisk(state *consumerState, d *decision, assess eligibility.Assessor) {
-	if d.entry.OneShot || state.Options.IncludeRecovered || state.Options.IncludeSuperseded {
+	if d.entry.OneShot || state.Options.IncludeSuperseded {
 		return
 	}
 	switch missing := d.MissingCommand; {
@@ -20,8 +20,8 @@ func (l *Log) awaitCommandsOfLostDisk(state *consumerState, d *decision, assess 
 		for _, sequence := range l.listOrderedSequences(state, d.entry.Subject) {
 			if command, _ := l.store.GetEntry(sequence); command.OneShot && !state.hasPassed(sequence) && l.isIssuedAfter(command, d.entry) {
 				later := l.applyOptions(state, sequence, assess)
-				if later.action == actionWait && !later.isHistoryKnown() && (later.isRecovered() || later.History == eligibility.HistoryUncertain) {
-					d.action, d.Hold, d.IsInquiryOpen = actionWait, eligibility.HoldLaterCommand, later.IsInquiryOpen
+				if later.action == actionWait && later.mayHaveRunElsewhere() && (!later.isHistoryKnown() || later.HasHoldTimeout()) {
+					d.action, d.Hold, d.IsInquiryOpen = actionWait, eligibility.HoldLaterCommand, later.HasHoldTimeout()
 					return
 				}
 			}

@@ -300,6 +300,9 @@ func (s *selection) applyDecision(decided decision) bool {
 	}
 	state.passEntry(decided.entry)
 	s.recordRevocableSkip(decided)
+	if decided.entry.OneShot && decided.action == actionSkip && decided.isHistoryKnown() && decided.mayHaveRunElsewhere() {
+		state.UncertainCommands, state.isSaveDue = addBounded(state.UncertainCommands, sequence), true
+	}
 	if decided.skipReason != "" && !state.Failed.contains(sequence) {
 		isReported := s.log.isSkipReported(decided)
 		if decided.skipReason == ReasonRecovered && s.isUndoneByRepetition(decided.entry) {

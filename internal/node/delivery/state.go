@@ -41,6 +41,9 @@ type consumerState struct {
 	Reversals map[string]reversal `json:"reversals,omitempty"`
 	// UnmatchedCommands has the one-shot commands that were passed under a view that they did not match, and matched a later one.
 	UnmatchedCommands sequenceSet `json:"unmatched_commands,omitempty"`
+	// UncertainCommands has the one-shot commands that were skipped, and may have run on a lost disk or under another name.
+	// It outlasts the view that they matched. It is replaced, never modified.
+	UncertainCommands sequenceSet `json:"uncertain_commands,omitempty"`
 	// Preempted has the setpoints that were skipped for a successor that is not in the log yet.
 	Preempted sequenceSet `json:"preempted,omitempty"`
 	// Lapsed has the setpoints that were skipped, or whose retries ended, because they had expired.

@@ -65,21 +65,37 @@ func TestConsumerWithStartAtEndGetsOrderOfGroupJoinedDuringUpgrade(t *testing.T)
 	knownbug.ExpectFailure(t, "Z5", d.checkNextPayload("close"))
 }
 
+// pruneAndUpgrade prunes the present orders, and upgrades a consumer that has passed them.
+func (d *device) pruneAndUpgrade() {
+	for index := range 66 { // Fills the first segment.
+		d.deliverOrders(newOrder(strings.Repeat("x", record.MaxPayloadSize), record.Header{Subject: fmt.Sprint(index), TargetGroups: []string{"tablets"}}))
+	}
+	_, err := d.store.Prune(credentials.Epoch+time.Hour.Milliseconds(), nil)
+	requireSuccess(d.t, err)
+	d.consumers.states["valve"].Position = d.store.LastSequence() // The second release left no report.
+	d.upgradeWithGroups("pumps", "valves")
+	d.log.config.OnPrunedAwaited = func(record.OrderID) bool { return true }
+}
+
 func TestUpgradeReopensSetpointThatWasSkippedAsPruned(t *testing.T) {
 	d, applied, skipped := newDeviceWithConsumer(t), newOrder("applied", record.Header{}), newOrder("close", record.Header{})
 	d.deliverOrders(applied)
 	d.expectPayloads("valve", "applied")
 	d.deliverOrders(skipped)
-	for index := range 66 { // Fills the first segment.
-		d.deliverOrders(newOrder(strings.Repeat("x", record.MaxPayloadSize), record.Header{Subject: fmt.Sprint(index), TargetGroups: []string{"tablets"}}))
-	}
-	_, err := d.store.Prune(credentials.Epoch+time.Hour.Milliseconds(), nil)
-	requireSuccess(t, err)
-	d.consumers.states["valve"].Position = d.store.LastSequence() // The second release left no report.
-	d.upgradeWithGroups("pumps", "valves")
-	d.log.config.OnPrunedAwaited = func(record.OrderID) bool { return true }
+	d.pruneAndUpgrade()
 	if lists := d.consumers.ListRefetchCandidates(); len(lists) != 1 || len(lists[0]) != 1 || lists[0][0].ID != skipped.ID {
 		t.Fatalf("refetch candidates %+v, expected only the skipped setpoint", lists)
 	}
 	d.expectOutcome(applied, eligibility.OutcomeApplied, "")
+}
+
+func TestUpgradeUndoesNoPassedCommandWithAPrunedSetpoint(t *testing.T) {
+	d, run := newDeviceWithConsumer(t), newPumpSetpoint("run", 0)
+	d.deliverOrders(run, newPumpCommand("stop", 1)) // An earlier name of the consumer ran both.
+	d.pruneAndUpgrade()
+	if lists := d.consumers.ListRefetchCandidates(); len(lists) != 0 {
+		t.Errorf("refetch candidates %+v, expected none", lists)
+	}
+	d.expectPayloads("valve")
+	d.expectOutcome(run, eligibility.OutcomeSkipped, ReasonFollowedByCommand)
 }

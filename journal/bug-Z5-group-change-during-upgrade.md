@@ -17,4 +17,4 @@ A group counts as joined if its current setpoint was passed without a result or 
 ## Why it stays open
 
 Proof: the earlier state records neither the groups nor the position at which a consumer with `start_at_end` began. Before its first handout, a setpoint that it was told to ignore and one that did not
-target it leave the same state. So do a forgotten result and none. `TestConsumerWithStartAtEndGetsOrderOfGroupJoinedDuringUpgrade` is the expected failure.
+target it leave the same state. So do a forgotten result and none. And between two handouts of a group, so do a setpoint that was skipped for a successor and one that was published while the station was in another group. `TestConsumerWithStartAtEndGetsOrderOfGroupJoinedDuringUpgrade` is the expected failure.

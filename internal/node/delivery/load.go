@@ -31,9 +31,7 @@ func LoadConsumers(log *Log, states map[string][]byte) (*Consumers, error) {
 		state := newConsumerState()
 		err := json.Unmarshal(states[stateName], state)
 		if delete(states, stateName); err != nil {
-			lost := &consumerState{Position: log.store.LastSequence(), EpochGap: log.computeEpochGap(), View: &view{Targets: log.config.Targets}}
-			lost.ForgottenThrough = lost.Position
-			_ = c.tombstones.removeState(log, name, lost) // After a failure, the next start repeats it.
+			_ = c.tombstones.removeState(log, name, log.buildLostState(log.store.LastSequence())) // After a failure, the next start repeats it.
 			continue
 		}
 		lacksView := state.View == nil
@@ -68,17 +66,18 @@ func (l *Log) upgradeState(state *consumerState) {
 		state.View.Targets = slices.DeleteFunc(slices.Clone(state.View.Targets), record.IsDeviceTarget)
 	}
 	state.upgradeVersion()
-	passed, joinedGroups := l.listPassedSetpoints(state), map[string]bool{}
-	for _, entry := range passed { // If no handout shows that the device had such a group, it is taken to have joined it since.
+	passed, firstPassed := l.listPassedSetpoints(state), map[string]uint64{}
+	for _, entry := range passed { // If no earlier handout shows that the device had such a group, it is taken to have joined it since.
 		for _, group := range entry.TargetGroups {
-			joinedGroups[group] = true
+			firstPassed[group] = cmp.Or(firstPassed[group], entry.Sequence)
 		}
 	}
-	state.View.Targets = slices.DeleteFunc(slices.Clone(state.View.Targets), func(target string) bool { return joinedGroups[target] })
+	state.View.Targets = slices.DeleteFunc(slices.Clone(state.View.Targets), func(target string) bool { return firstPassed[target] != 0 })
 	presentTargets := state.View.Targets
 	for entry := range l.iterateEntries(0) { // The handouts show which other groups the device had.
 		if state.wasHandedOut(entry.Sequence) && !isTargeted(entry, presentTargets) {
-			state.View.Targets = slices.Compact(slices.Sorted(slices.Values(slices.Concat(state.View.Targets, entry.TargetGroups))))
+			groups := slices.DeleteFunc(slices.Clone(entry.TargetGroups), func(group string) bool { return firstPassed[group] != 0 && firstPassed[group] < entry.Sequence })
+			state.View.Targets = slices.Compact(slices.Sorted(slices.Values(slices.Concat(state.View.Targets, groups))))
 		}
 	}
 	for _, entry := range passed {
@@ -203,6 +202,7 @@ func (s *consumerState) truncate(lastSequence uint64) {
 		set.removeRange(lastSequence+1, math.MaxUint64)
 	}
 	maps.DeleteFunc(s.DeferredAttempts, func(sequence uint64, _ uint32) bool { return sequence > lastSequence })
+	maps.DeleteFunc(s.EndedAttempts, func(sequence uint64, _ uint32) bool { return sequence > lastSequence })
 	maps.DeleteFunc(s.LastHanded, func(_ string, sequence uint64) bool { return sequence > lastSequence })
 	maps.DeleteFunc(s.Reversals, func(_ string, r reversal) bool {
 		previous := cmp.Or(r.Previous, &r)

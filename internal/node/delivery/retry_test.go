@@ -160,3 +160,17 @@ func TestOrderThatIsDismissedDuringAnAttemptDoesNotReturnAfterACrash(t *testing.
 		d.expectPayloads("valve")
 	}
 }
+
+func TestAttemptRisesWhenALapsedSetpointIsReopened(t *testing.T) {
+	d, order := newDeviceWithConsumer(t), newOrder("close", record.Header{ExpiresAt: 10})
+	d.deliverOrders(order)
+	for attempt := uint32(1); attempt <= 3; attempt++ {
+		d.expectAttempt("close", attempt)
+		d.acknowledge(order, client.ResultFailed)
+		d.now += maxBackoff
+	}
+	d.setAssessment(eligibility.Assessment{Expiry: eligibility.ExpiryReached}, order)
+	d.expectPayloads("valve")
+	d.restart(func() { clear(d.assessments) })
+	d.expectAttempt("close", 4)
+}

@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"maps"
 	"slices"
 
 	"marrowbasin.example/quorumcast/client"
@@ -124,7 +125,7 @@ func (s *consumerState) recordHandout(entry store.Entry) {
 func (s *consumerState) reopenEntry(sequence uint64) {
 	if s.Withdrawn.remove(sequence); s.hasPassed(sequence) {
 		s.removeResults(sequence, sequence)
-		s.deferEntry(sequence, uncertainAttempt-1)
+		s.deferEntry(sequence, max(s.EndedAttempts[sequence], uncertainAttempt-1))
 	}
 }
 
@@ -141,6 +142,14 @@ func (s *selection) recordRevocableSkip(decided decision) {
 		s.state.preemptedSinceStart.add(sequence)
 	case decided.skipReason == ReasonExpired:
 		s.state.Lapsed.add(sequence)
+	}
+}
+
+// recordEndedAttempt must follow recordRevocableSkip. It also discards the elements of EndedAttempts that are no longer needed.
+func (s *consumerState) recordEndedAttempt(sequence uint64, attempt uint32) {
+	if attempt >= uncertainAttempt {
+		s.EndedAttempts[sequence] = attempt
+		maps.DeleteFunc(s.EndedAttempts, func(ended uint64, _ uint32) bool { return !s.Lapsed.contains(ended) && !s.Preempted.contains(ended) })
 	}
 }
 

@@ -298,8 +298,10 @@ func (s *selection) applyDecision(decided decision) bool {
 		state.dequeueEntry(sequence)
 		return false
 	}
+	lastAttempt := state.DeferredAttempts[sequence]
 	state.passEntry(decided.entry)
 	s.recordRevocableSkip(decided)
+	state.recordEndedAttempt(sequence, lastAttempt)
 	if decided.entry.OneShot && decided.action == actionSkip && decided.isHistoryKnown() && decided.mayHaveRunElsewhere() {
 		state.UncertainCommands, state.isSaveDue = addBounded(state.UncertainCommands, sequence), true
 	}

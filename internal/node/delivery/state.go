@@ -48,6 +48,8 @@ type consumerState struct {
 	Preempted sequenceSet `json:"preempted,omitempty"`
 	// Lapsed has the setpoints that were skipped, or whose retries ended, because they had expired.
 	Lapsed sequenceSet `json:"lapsed,omitempty"`
+	// EndedAttempts has the last attempt at entries of Preempted and Lapsed, from which their reopening continues.
+	EndedAttempts map[uint64]uint32 `json:"ended_attempts,omitempty"`
 	// InheritedCommands has the one-shot commands that an earlier name of this consumer has acknowledged,
 	// and InheritedAttempts those that it was only handed.
 	InheritedCommands sequenceSet `json:"inherited_commands,omitempty"`
@@ -118,7 +120,7 @@ type consumerState struct {
 
 func newConsumerState() *consumerState {
 	return &consumerState{LastHanded: map[string]uint64{}, Reversals: map[string]reversal{}, ReportTimes: map[uint64]int64{}, interruptionCounts: map[uint64]int{},
-		retriedThrough: map[uint64]uint64{}, isRescanDue: true, rescanBudget: wire.NewBudget(rescanRatePerSecond, rescanBurst)}
+		EndedAttempts: map[uint64]uint32{}, retriedThrough: map[uint64]uint64{}, isRescanDue: true, rescanBudget: wire.NewBudget(rescanRatePerSecond, rescanBurst)}
 }
 
 // clone returns a copy that may be modified, apart from its Options and the sets that only its creation fills.
@@ -135,7 +137,7 @@ func (s *consumerState) clone() *consumerState {
 	copied.Reversals, copied.UnmatchedCommands = maps.Clone(s.Reversals), slices.Clone(s.UnmatchedCommands)
 	copied.ReportTimes, copied.AwaitingCatchUp = maps.Clone(s.ReportTimes), slices.Clone(s.AwaitingCatchUp)
 	copied.RestoredSetpoints, copied.interruptionCounts = slices.Clone(s.RestoredSetpoints), maps.Clone(s.interruptionCounts)
-	copied.suspectHandouts = s.cloneHandouts()
+	copied.suspectHandouts, copied.EndedAttempts = s.cloneHandouts(), maps.Clone(s.EndedAttempts)
 	copied.RepeatedSetpoints, copied.retriedThrough = slices.Clone(s.RepeatedSetpoints), maps.Clone(s.retriedThrough)
 	return &copied
 }

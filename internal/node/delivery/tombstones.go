@@ -40,7 +40,19 @@ func (l *Log) decodeTombstones(encoded []byte) tombstones {
 	if decoded.LogEpoch != l.config.LogEpoch {
 		return tombstones{LogEpoch: l.config.LogEpoch}
 	}
+	if decoded.LastEpoch == 0 { // Earlier releases recorded only positions.
+		for _, coveredThrough := range decoded.CoveredThrough {
+			l.addHandedCommands(&decoded.HandedCommands, &decoded.HandedCommands, l.buildLostState(coveredThrough))
+		}
+	}
 	return decoded
+}
+
+// buildLostState describes a consumer of which nothing is known, except that it may have acted on each entry up to position.
+func (l *Log) buildLostState(position uint64) *consumerState {
+	lost := &consumerState{Position: position, EpochGap: l.computeEpochGap(), View: &view{Targets: l.config.Targets}}
+	lost.ForgottenThrough = position
+	return lost
 }
 
 // initializeState tells the new state of name what deleted consumers have done.

@@ -99,3 +99,26 @@ func TestUpgradeUndoesNoPassedCommandWithAPrunedSetpoint(t *testing.T) {
 	d.expectPayloads("valve")
 	d.expectOutcome(run, eligibility.OutcomeSkipped, ReasonFollowedByCommand)
 }
+
+func TestUpgradeReopensSetpointOfJoinedGroupDespiteALaterOrderOfThatGroup(t *testing.T) {
+	d, flood := newDeviceWithConsumer(t), []string{"flood"}
+	d.deliverOrders(newOrder("close", record.Header{TargetGroups: flood}))
+	d.expectPayloads("valve")
+	requireSuccess(t, d.consumers.ReleaseReservations())
+	d.restartWithGroups("flood")
+	d.consumers.states["valve"].View = d.log.buildView(&client.ConsumerOptions{}) // The second release reopened nothing.
+	d.deliverOrders(newOrder("run", record.Header{TargetGroups: flood}))
+	d.expectPayloads("valve", "run")
+	d.upgradeWithGroups("flood")
+	d.expectPayloads("valve", "close")
+}
+
+func TestNewNameInheritsCommandsOfANameDeletedBeforeTheUpgrade(t *testing.T) {
+	d, stop := newDevice(t), newPumpCommand("stop", 1)
+	d.deliverOrders(newPumpSetpoint("run", 0), stop, newOrder("dose", record.Header{OneShot: true}))
+	requireSuccess(t, d.store.WriteState(tombstonesStateName, fmt.Appendf(nil, `{"log_epoch":%d,"covered_through":{"gate":2}}`, d.store.GetEpoch())))
+	d.restart(func() {})
+	d.openConsumer("valve", client.ConsumerOptions{})
+	d.expectPayloads("valve", "dose")
+	d.expectOutcome(stop, eligibility.OutcomeSkipped, ReasonInherited)
+}

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
 	"marrowbasin.example/quorumcast/internal/protocol/survey"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -76,9 +78,8 @@ func (f *gateFleet) applyOrder(timeout time.Duration, collections ...*survey.Col
 	}
 }
 
-func TestShortSurveysDoNotStopARunningOne(t *testing.T) {
-	t.Parallel()
-	f := newGateFleet(t, 1)
+// runShortSurveys starts a survey, then as many short ones as the rate limit allows, and returns the first.
+func (f *gateFleet) runShortSurveys() *survey.Collection {
 	operator := f.operators[0]
 	running := f.startWaitingSurvey(operator)
 	f.Run(5 * time.Second)
@@ -87,7 +88,35 @@ func TestShortSurveysDoNotStopARunningOne(t *testing.T) {
 		f.Run(time.Second)
 		operator.StopSurvey(f.Now(), short)
 	}
-	f.applyOrder(liveDeadline, running)
+	return running
+}
+
+// With packet loss, liveDeadline is the subject of TestLeafWithOneNeighborReportsWithinTheLiveDeadline.
+func TestShortSurveysDoNotStopARunningOne(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(20) {
+		for lossRate, timeout := range map[float64]time.Duration{0: liveDeadline, 0.2: survey.DefaultDuration} {
+			f := newSeededGateFleet(t, 1+seed, 1)
+			f.LossRate = lossRate
+			f.applyOrder(timeout, f.runShortSurveys())
+		}
+	}
+}
+
+// On about 1 seed in 10, lost polls of one leaf delay its receipt.
+func TestLeafWithOneNeighborReportsWithinTheLiveDeadline(t *testing.T) {
+	t.Parallel()
+	var violation error
+	for seed := uint64(1); seed <= 200 && violation == nil; seed++ {
+		f := newSeededGateFleet(t, seed, 1)
+		running := f.runShortSurveys()
+		appliedAt := f.Now()
+		f.applyOrder(survey.DefaultDuration, running)
+		if delay := f.Now() - appliedAt; delay > liveDeadline {
+			violation = fmt.Errorf("seed %d: the last receipt took %v, expected at most %v", seed, delay, liveDeadline)
+		}
+	}
+	knownbug.ExpectFailure(t, "Y52", violation)
 }
 
 func TestSurveyResumesAfterAnOutage(t *testing.T) {

@@ -8,6 +8,8 @@
 - **Side effect.** The races had hidden lost hints: 1 of 20 seeds of `TestSurveyReachesARelayWhoseOnlyHonestNeighborsAreLeaves` failed. A leaf with fewer than 4 silent relays now sends copies of its hint, and 150 seeds pass.
 - **Cost.** The first order reaches a relay behind a metered peer about 2 s later.
 - **Tests.** `TestLeafThatIsASpareSourceSpendsUnderTwoKilobytes` fails without the fix. `TestLeafBesideARelayThatWasLateSpendsUnderTwoKilobytes` is the expected failure.
+- **Review of the changed tests,** by an independent reviewer (a model). The first test was weaker than this bug allows: it discarded the result of a seed on which a relay was late with any of four orders.
+  Now only the last two orders exempt a seed, and its excess is reported as this bug (seed 11). The scripted expected failure is sound. Of 40 seeds, one more fails, by [Y53](bug-Y53-lost-train-keeps-a-low-uplink.md).
 
 ## Why it stays open
 

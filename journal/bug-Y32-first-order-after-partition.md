@@ -22,3 +22,6 @@ Silent insiders drew one packet and its acknowledgement for each order, so a slo
 those received 2 to 4% more than before the fix without that, and up to 2% more with it. They missed 10 and 4 deadlines, against 4 (`TestSlowLeafSendsASilentRelayItsLateOffersTogether`).
 A leech's request for a late offer made a UHF leaf forward a survey in `TestSurveyNamesExactlyTheCutOffStations`, so a slow leaf takes that as no evidence.
 A hostile relay can now fetch a live order from a slow leaf without subscribing. It could always subscribe.
+
+**Review of the changed tests,** by an independent reviewer (a model). The new test keeps the deadline and has six cases instead of one, but lost the gateway that pins three relays.
+That case passes, and is restored as `TestFirstOrderAfterAPartitionCrossesAGatewayThatPinsItsRelays`.

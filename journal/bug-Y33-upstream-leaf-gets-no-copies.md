@@ -13,3 +13,7 @@ With the fix of [Y32](bug-Y32-first-order-after-partition.md), a missing subscri
 **Test.** `TestSiteWithoutPacketLossSubscribesToItsSlowGateway` demands the latency of a push from the second order on. On real processes, the tester's ten orders took 13 s and then at most 2.5 s.
 
 **Cost.** One more pushed envelope for each order and upstream leaf.
+
+**Review of the changed tests,** by an independent reviewer (a model). The rewrite lost the wired stations without packet loss, and the site that has had no orders. Both pass, and are restored as `TestSiteWithoutEarlierOrdersGetsOrdersThroughItsGateway`.
+The split into a test without a downlink limit and one with a longer timeout is justified. `virtualnet` reserves a downlink when a packet is sent, so a packet of the distant gateway delays later ones that would arrive first.
+The unsplit test failed on 3 of 30 seeds with NB-IoT, and on none in a copy of `virtualnet` that queues by arrival. Both halves demand delivery at every station, and the deadline from the publication.

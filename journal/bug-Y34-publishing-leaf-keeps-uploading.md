@@ -13,3 +13,5 @@ Earlier releases ignore the message, so both ends need the fix.
 **Test.** `TestSlowLeafUploadsNoMoreAfterItsOwnPublications`, which fails without the fix. It bounds the bytes of each seed, and allows no uploaded envelope. On real processes, the leaf sent 6.3 kB before its publications and 6.7 kB after (one run).
 
 **Cost.** Two short messages for each such publication, and a subscription that lasts about a round trip.
+
+**Review of the changed tests,** by an independent reviewer (a model). The test again has its original bound for each seed, and also forbids uploaded envelopes. It is not weaker.

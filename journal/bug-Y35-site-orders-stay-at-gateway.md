@@ -17,3 +17,6 @@ A gateway with one source had given up an order in the same way.
 On real processes, 70 orders took at most 13.8 s out of a site behind NB-IoT, and 8.4 s behind UHF (one run each). [Y41](bug-Y41-burst-through-uhf-gateway-is-late.md) remains.
 
 **Cost.** An offer to two witnesses when their notices are lost or late, and a digest for each abandoned offer, at most one in 2 s on a link.
+
+**Review of the changed tests,** by an independent reviewer (a model). The new burst test is stricter, since it times each order from its publication to every relay. It lost the gateway with three relays and only two earlier orders.
+That case passes the stricter check, and is restored as `TestBurstFromASiteWithFewEarlierOrdersCrossesItsGateway`.

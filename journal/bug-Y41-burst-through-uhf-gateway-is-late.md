@@ -15,6 +15,9 @@ In it, an NB-IoT gateway sent 124 to 140 kB instead of 170 to 218. `TestSiteEnds
 
 **Test.** `TestBurstThroughAUHFGatewayWithManyNeighborsMeetsTheDeadline` is the expected failure.
 
+**Review of the changed tests,** by an independent reviewer (a model). The expected failure shows the bug, but its change from 11 to 16 neighbors left the first case untested. That case is not fixed: of 72 seeds, 1 has an order at 38.9 s.
+It is restored as `TestBurstThroughAUHFGatewayWithElevenNeighborsMeetsTheDeadline`, which allows the failure.
+
 ## Why it stays open
 
 Failed attempt: each change below was built and simulated on 24 seeds of that case, without checkpoints. None is outside the spread there. Only those above were kept, for their gain on real processes, and the shared packets for Y32.

@@ -130,13 +130,17 @@ func TestLeafThatIsASpareSourceSpendsUnderTwoKilobytes(t *testing.T) {
 	t.Parallel()
 	const seedCount = 16
 	checkedCount := 0
+	var lateRelayViolation error
 	for seed := range uint64(seedCount) {
 		if relayDelay, err := checkSurveyCostAmongDroppers(t, 4+seed); relayDelay < 2*time.Second {
 			if checkedCount++; err != nil {
 				t.Error(err)
 			}
+		} else {
+			lateRelayViolation = errors.Join(lateRelayViolation, err)
 		}
 	}
+	knownbug.AllowFailure(t, "N23", lateRelayViolation)
 	if checkedCount < seedCount*3/4 {
 		t.Errorf("%d of %d seeds had no late relay, expected three quarters", checkedCount, seedCount)
 	}
@@ -164,7 +168,7 @@ func TestLeafBesideARelayThatWasLateSpendsUnderTwoKilobytes(t *testing.T) {
 	knownbug.ExpectFailure(t, "N23", violation)
 }
 
-// checkSurveyCostAmongDroppers also returns the longest time that a relay took for one of the orders before the survey.
+// checkSurveyCostAmongDroppers also returns the longest time that a relay took for one of the last two orders before the survey.
 func checkSurveyCostAmongDroppers(t *testing.T, seed uint64) (relayDelay time.Duration, violation error) {
 	f := newTestFleet(t, seed)
 	operator := f.addOperator(wiredClass)
@@ -177,12 +181,14 @@ func checkSurveyCostAmongDroppers(t *testing.T, seed uint64) (relayDelay time.Du
 		}
 	}
 	var order credentials.Order
-	for range 4 {
+	for index := range 4 {
 		publishedAt := f.Now()
 		order = f.newOrder(100)
 		operator.Publish(publishedAt, 1, order.File)
 		f.requireDelivery(order, liveDeadline, slices.Concat(droppers, honest)...)
-		relayDelay = max(relayDelay, f.Now()-publishedAt)
+		if index >= 2 {
+			relayDelay = max(relayDelay, f.Now()-publishedAt)
+		}
 		f.requireDelivery(order, publishedAt+liveDeadline-f.Now(), f.peers...)
 		f.Run(5 * time.Second)
 	}

@@ -147,10 +147,21 @@ func TestSiteEndsItsSubscriptionsWhenOrdersFlowOutward(t *testing.T) {
 
 func TestBurstThroughAUHFGatewayWithManyNeighborsMeetsTheDeadline(t *testing.T) {
 	t.Parallel()
-	var violation error
+	knownbug.ExpectFailure(t, "Y41", findLateUHFBurst(t, 9))
+}
+
+// About 1 seed in 70 has a late order. One that does not arrive fails the test.
+func TestBurstThroughAUHFGatewayWithElevenNeighborsMeetsTheDeadline(t *testing.T) {
+	t.Parallel()
+	knownbug.AllowFailure(t, "Y41", findLateUHFBurst(t, 4))
+}
+
+// findLateUHFBurst describes the first seed on which an outbound burst misses liveDeadline, or returns nil.
+// The gateway has extraRelayCount neighbors besides its 7.
+func findLateUHFBurst(t *testing.T, extraRelayCount int) (violation error) {
 	for seed := uint64(0); seed < 24 && violation == nil; seed++ {
 		f := newConnectedSiteFleet(t, seed, uhfClass, wiredClass, 0.2)
-		for range 9 {
+		for range extraRelayCount {
 			f.relays = append(f.relays, f.addPeer(wiredClass, f.peers...))
 		}
 		f.settle()
@@ -161,7 +172,7 @@ func TestBurstThroughAUHFGatewayWithManyNeighborsMeetsTheDeadline(t *testing.T) 
 			violation = fmt.Errorf("seed %d: an order took %v, expected at most %v", seed, latency, liveDeadline)
 		}
 	}
-	knownbug.ExpectFailure(t, "Y41", violation)
+	return violation
 }
 
 // requireAbandonedOrder drops the envelopes of source until client has given up an order of publisher.

@@ -172,5 +172,6 @@ func TestAttemptRisesWhenALapsedSetpointIsReopened(t *testing.T) {
 	d.setAssessment(eligibility.Assessment{Expiry: eligibility.ExpiryReached}, order)
 	d.expectPayloads("valve")
 	d.restart(func() { clear(d.assessments) })
+	d.log.config.IsCertainlyBefore = func(int64) bool { return true }
 	d.expectAttempt("close", 4)
 }

@@ -228,7 +228,7 @@ func (c *Consumers) Acknowledge(name string, epoch uint64, acknowledgement clien
 	if acknowledgement.Result != client.ResultDismissed && !state.hasPassed(entry.Sequence) { // Others come from operators and subscribers.
 		c.recordRequest(name, 0)
 	}
-	if result == client.ResultDismissed && state.RestoredSetpoints.contains(entry.Sequence) {
+	if result == client.ResultDismissed {
 		state = c.log.applyUnreadEntries(state, c.log.config.Assess)
 	}
 	if err := c.log.applyAcknowledgement(state, entry, acknowledgement, epoch != 0); err != nil {

@@ -32,10 +32,14 @@ type reversal struct {
 	Previous *reversal `json:"previous,omitempty"`
 }
 
+func (s *consumerState) mayHaveHadEffect(sequence uint64) bool {
+	return (s.wasHandedOut(sequence) || s.UncertainCommands.contains(sequence)) && !s.isUndelivered(sequence)
+}
+
 // getReversal returns the zero value if subject has none.
 func (s *consumerState) getReversal(subject string) reversal {
 	reversed := s.Reversals[subject]
-	if reversed.Previous != nil && (!s.wasHandedOut(reversed.Last) || s.isUndelivered(reversed.Last)) {
+	if reversed.Previous != nil && !s.mayHaveHadEffect(reversed.Last) {
 		return *reversed.Previous
 	}
 	return reversed
@@ -148,7 +152,7 @@ func (l *Log) recordReversal(state *consumerState, entry store.Entry, assess eli
 	}
 	if !l.isIssuedAfter(latest, entry) {
 		reversed.Latest = entry.Sequence
-	} else if reported, isFound := l.store.GetEntry(previous.Reported); isFound && l.isIssuedAfter(reported, entry) {
+	} else if reported, isFound := l.store.GetEntry(previous.Reported); isFound && l.isIssuedAfter(reported, entry) && l.mayHaveRun(state, reported, assess) {
 		reversed.Reported = reported.Sequence
 	} else if (last.OneShot || entry.OneShot && state.wasHandedOut(last.Sequence)) && l.isIssuedAfter(last, entry) &&
 		state.View.matches(last) && !l.isAbandoned(last.ID) {
@@ -165,7 +169,7 @@ func (l *Log) recordReversal(state *consumerState, entry store.Entry, assess eli
 // A command needs no result, since it may have run on a lost disk or under another name.
 func (s *consumerState) isReversed(entry store.Entry) bool {
 	reversed := s.getReversal(entry.Subject)
-	return reversed.Reported == entry.Sequence && s.wasHandedOut(reversed.Last) && !s.isUndelivered(reversed.Last) &&
+	return reversed.Reported == entry.Sequence && s.mayHaveHadEffect(reversed.Last) &&
 		s.hasPassed(entry.Sequence) && (entry.OneShot || s.hasResult(entry.Sequence))
 }
 

@@ -436,6 +436,20 @@ func (m *stationModel) checkMove() {
 	m.restart()
 }
 
+// checkLostReversal follows a restore. The lost disk has run a command that was issued before every other order of subject.
+func (m *stationModel) checkLostReversal(subject string) {
+	last, late := m.lastRun[subject], &modelOrder{Entry: newEntry(len(m.orders)+1, subject), isInSnapshot: true}
+	if last == nil || !last.isApplied || m.isSuperseded(last) ||
+		m.hasOrder(func(later *modelOrder) bool { return later.isLaterThan(last) && (later.hasRun || later.isInSnapshot) }) {
+		return
+	}
+	last.isInSnapshot, late.OneShot, m.orders = true, true, append(m.orders, late)
+	m.logOrder(late)
+	if outcome, _ := m.consumers.FindResult(last.ID, m.assessOrder); outcome == eligibility.OutcomeApplied {
+		m.failf("%s stays applied after %s", last, late)
+	}
+}
+
 // checkReplay follows checkEnd, and replaces the consumer with one that repeats the commands of a lost disk.
 func (m *stationModel) checkReplay() {
 	m.record("replay with include_recovered")
@@ -456,6 +470,7 @@ func TestActuatorEndsAtOrderInForceUnderRandomHistories(t *testing.T) {
 		m.checkEnd()
 		m.checkMove()
 		m.checkRestore()
+		m.checkLostReversal("a")
 		m.checkReplay()
 	}
 }

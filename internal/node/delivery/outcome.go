@@ -57,7 +57,7 @@ func (c *Consumers) FindResult(id record.OrderID, assess eligibility.Assessor) (
 	}
 	for _, name := range slices.Sorted(maps.Keys(states)) {
 		state := states[name]
-		if state.RestoredSetpoints.contains(entry.Sequence) {
+		if state.hasResult(entry.Sequence) {
 			state = c.log.applyUnreadEntries(state, assess)
 		}
 		if consumerRank, consumerReason := c.log.rankOutcome(name, state, entry.Sequence, assess); consumerRank > rank {

@@ -29,6 +29,29 @@ func (l *Log) awaitCommandsOfLostDisk(state *consumerState, d *decision, assess 
 	}
 }
 
+// isNewUncertainCommand reports whether a decision skips a command that UncertainCommands should have, and lacks.
+func (s *consumerState) isNewUncertainCommand(d decision) bool {
+	return d.entry.OneShot && d.action == actionSkip && d.isHistoryKnown() && d.mayHaveRunElsewhere() && !s.UncertainCommands.contains(d.entry.Sequence)
+}
+
+// recordUncertainCommand fills UncertainCommands. If a lost disk ran the command, it did so after each order whose result
+// a restore has brought back, so a later one of those is reported as reversed.
+func (l *Log) recordUncertainCommand(state *consumerState, decided decision, assess eligibility.Assessor) {
+	command := decided.entry
+	state.UncertainCommands, state.isSaveDue = addBounded(state.UncertainCommands, command.Sequence), true
+	if !state.IsRestored || decided.isInherited || state.wasHandedOut(command.Sequence) {
+		return
+	}
+	_, latest := l.findLastRun(state, command.Subject, assess)
+	if !l.isIssuedAfter(latest, command) || !state.hasResult(latest.Sequence) {
+		return
+	}
+	if evaluated := l.evaluateEntry(latest, state.View.Targets, assess); state.RestoredSetpoints.contains(latest.Sequence) ||
+		latest.OneShot && evaluated.isRecovered() && !state.Options.IncludeRecovered {
+		l.recordReversal(state, command, assess)
+	}
+}
+
 // recordRepetition fills RepeatedSetpoints.
 func (s *consumerState) recordRepetition(decided decision) {
 	if !decided.entry.OneShot && decided.isRecovered() {

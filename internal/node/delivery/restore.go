@@ -43,7 +43,7 @@ func (l *Log) resetRestoredState(state *consumerState, continuing sequenceSet) {
 	l.endAttempts(state, continuing)
 	state.catchUpWait = catchUpWait{}
 	state.Reservation, state.EpochGap, state.IsPastReopeningPeriod = nil, l.computeEpochGap(), false
-	state.RestoredSetpoints, state.RepeatedSetpoints = nil, nil
+	state.IsRestored, state.RestoredSetpoints, state.RepeatedSetpoints = true, nil, nil
 	for _, subject := range l.listSubjects(state.View.Subjects) {
 		current, _ := l.findCurrentEntry(subject, state.View.Targets)
 		if !state.Options.IncludeSuperseded && (state.Applied.contains(current.Sequence) || state.Acknowledged.contains(current.Sequence)) {
@@ -117,20 +117,36 @@ func (l *Log) findReplacedSetpoint(state *consumerState, entry store.Entry, asse
 	return sequence
 }
 
-// applyUnreadEntries returns state, or a copy in which the restored setpoints are reopened that checkIgnoredEntry would
-// reopen now. Reports use it, so that they do not depend on a running consumer.
+// applyUnreadEntries returns state, or a copy with what checkIgnoredEntry and recordUncertainCommand would now conclude
+// from its unread entries. Reports use it, so that they do not depend on a running consumer.
 func (l *Log) applyUnreadEntries(state *consumerState, assess eligibility.Assessor) *consumerState {
-	if len(state.RestoredSetpoints) == 0 {
+	if !state.IsRestored {
 		return state
 	}
 	updated := state
+	getCopy := func() *consumerState {
+		if updated == state {
+			updated = state.clone()
+		}
+		return updated
+	}
+	applyCommand := func(entry store.Entry) {
+		if !entry.OneShot {
+			return
+		}
+		if decided := l.applyOptions(updated, entry.Sequence, assess); updated.isNewUncertainCommand(decided) {
+			l.recordUncertainCommand(getCopy(), decided, assess)
+		}
+	}
+	for sequence := range state.Deferred.iterateElements() {
+		entry, _ := l.store.GetEntry(sequence)
+		applyCommand(entry)
+	}
 	for entry := range l.iterateEntries(state.Position) {
 		if sequence := l.findReplacedSetpoint(updated, entry, assess); sequence != 0 {
-			if updated == state {
-				updated = state.clone()
-			}
-			updated.reopenRestoredSetpoint(sequence)
+			getCopy().reopenRestoredSetpoint(sequence)
 		}
+		applyCommand(entry)
 	}
 	return updated
 }

@@ -107,3 +107,33 @@ func TestSkipAfterARestoreCanBeDismissedWhileItsConsumerIsDown(t *testing.T) {
 	d.expectPayloads("valve")
 	d.expectProblems()
 }
+
+func TestRestoreHidesNoReversalByACommandOfTheLostDisk(t *testing.T) {
+	for _, isOneShot := range []bool{false, true} {
+		d, later, late := newDeviceWithConsumer(t), newOrder("close", record.Header{Subject: "pump", IssuedAt: 1, OneShot: isOneShot}), newPumpCommand("open", 0)
+		d.deliverOrders(later)
+		d.expectPayloads("valve", "close")
+		d.createBackup()()
+		d.setAssessment(eligibility.Assessment{History: eligibility.HistoryRecovered}, later, late)
+		d.deliverOrders(late)
+		d.expectOutcome(later, eligibility.OutcomeFailed, "valve: "+ReasonReversed) // The consumer is down.
+		d.expectPayloads("valve")
+		d.restart(func() {})
+		d.acknowledge(late, client.ResultDismissed)
+		d.expectProblems(client.ProblemOrderReversed)
+		d.acknowledge(later, client.ResultDismissed)
+		d.expectPayloads("valve")
+		d.expectProblems()
+	}
+}
+
+func TestRecoveredCommandReversesNoSetpointThatWasRepeatedAfterTheLoss(t *testing.T) {
+	d, setpoint, command := newDeviceWithConsumer(t), newPumpSetpoint("close", 1), newPumpCommand("open", 0)
+	d.createBackup()()
+	d.setAssessment(eligibility.Assessment{History: eligibility.HistoryRecovered}, setpoint, command)
+	d.deliverOrders(setpoint)
+	d.expectPayloads("valve", "close")
+	d.deliverOrders(command)
+	d.expectPayloads("valve")
+	d.expectOutcome(setpoint, eligibility.OutcomeApplied, "")
+}

@@ -302,8 +302,8 @@ func (s *selection) applyDecision(decided decision) bool {
 	state.passEntry(decided.entry)
 	s.recordRevocableSkip(decided)
 	state.recordEndedAttempt(sequence, lastAttempt)
-	if decided.entry.OneShot && decided.action == actionSkip && decided.isHistoryKnown() && decided.mayHaveRunElsewhere() {
-		state.UncertainCommands, state.isSaveDue = addBounded(state.UncertainCommands, sequence), true
+	if state.isNewUncertainCommand(decided) {
+		s.log.recordUncertainCommand(state, decided, s.log.config.Assess)
 	}
 	if decided.skipReason != "" && !state.Failed.contains(sequence) {
 		isReported := s.log.isSkipReported(decided)

@@ -59,6 +59,8 @@ type consumerState struct {
 	Anchors  []anchor `json:"anchors,omitempty"`
 	// RestoreEpoch is the last value of Log.SetRestoreEpoch to which the state was adapted.
 	RestoreEpoch uint64 `json:"restore_epoch,omitempty"`
+	// IsRestored means that the state has come from a backup or an image at some time.
+	IsRestored bool `json:"restored,omitempty"`
 	// RestoredSetpoints has the current setpoints with a result from before a restore, unless they were reopened since.
 	RestoredSetpoints sequenceSet `json:"restored_setpoints,omitempty"`
 	// HasImageAttempts means that Running may have attempts of the restored image, on which no process will report.

@@ -104,3 +104,10 @@ func TestNewNameWithIncludeRecoveredUndoesNoExpiredCommand(t *testing.T) {
 	d.openConsumer("renamed", client.ConsumerOptions{IncludeRecovered: true})
 	d.expectPayloads("renamed")
 }
+
+func TestPeerWithoutConsumersAnswersForASetpointThatACommandFollows(t *testing.T) {
+	d, run, stop := newDevice(t), newPumpSetpoint("run", 0), newPumpCommand("stop", 1)
+	d.deliverOrders(run, stop)
+	d.expectOutcome(run, eligibility.OutcomeStored, client.ReasonNoConsumer)
+	d.expectOutcome(stop, eligibility.OutcomeStored, client.ReasonNoConsumer)
+}

@@ -141,6 +141,11 @@ func (m *stationModel) restart() {
 	var err error
 	m.consumers, err = LoadConsumers(NewLog(config), maps.Clone(m.storage.states))
 	requireSuccess(m.t, err)
+	for _, order := range m.orders { // After a wipe, the peer has no consumer yet.
+		if outcome, _ := m.consumers.FindResult(order.ID, m.assessOrder); outcome == eligibility.OutcomeApplied && !order.hasRun && !m.hasLeft {
+			m.failf("%s is applied, although it has not run", order)
+		}
+	}
 	_, err = m.consumers.Open("valve", m.options)
 	requireSuccess(m.t, err)
 	for _, order := range m.orders {

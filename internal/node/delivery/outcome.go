@@ -46,7 +46,9 @@ func (c *Consumers) FindResult(id record.OrderID, assess eligibility.Assessor) (
 	states := c.copyStates()
 	rank, reason := rankNoMatch, ReasonNoMatch
 	if len(states) == 0 {
-		bridge := &consumerState{Options: client.ConsumerOptions{OneShotRetry: client.OneShotRetryNever}}
+		bridge := newConsumerState()
+		bridge.Options.OneShotRetry = client.OneShotRetryNever
+		bridge.View = c.log.buildView(&bridge.Options)
 		if rank, reason = c.log.rankOutcome("", bridge, entry.Sequence, assess); rank == rankHeld && entry.State == store.StatePruned {
 			rank, reason = rankSkipped, ReasonPruned // It is fetched again only for a consumer that exists.
 		}

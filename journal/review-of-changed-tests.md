@@ -1,0 +1,41 @@
+# Review of changed tests and narrowed promises
+
+An independent reviewer (a model), who wrote none of the changes, checked them at a6c017e. Rows that name cae7888 were checked there.
+Mutants are changes of the product in a separate clone. Only the MQTT test and the promise check ran on real processes; all other figures are simulated.
+
+## Tests
+
+| Test and change | Verdict | Evidence, and the edit that restores it | Action |
+|---|---|---|---|
+| `TestFirstAppendTakesTwoSyncs`, `TestAppendTakesTwoSyncsAndDuplicatesTakeNone` (f5c21e5) | Asserted a bug, rightly replaced | One sync was K15. The count is still exact: both fail with one sync and with three. | None needed. |
+| Both `TestLateDetectionOfRestore...` (df36b8e, 32dcd0d) | Asserted a bug, rightly replaced | The immediate end of an attempt was Z9's second case. Both fail if it ends at once, or if no attempt continues. The first also fails if it ends 1 ns late. | None needed. |
+| `TestSurveyNamesExactlyTheCutOffStations` (1ea43dd, cb08a1e, db8bb74) | As strict | The exceptions are gone, and the file equals that of f9d45ab. The short form fails without the fix of N26. | None needed. |
+| The MQTT proxy relays whole packets (631e980) | As strict | It removes a fault of the harness, and changes no limit. | None needed. |
+| `TestConnectionLossDuringMarkerRequestsRepeatsNoOtherSetpoint` (631e980) | **Weaker** | Its second pattern became `quorumcast-bridge/`. That now intercepts the `preparing` message of 504713c, not the subscription. The test passes if one lost request counts as a refusal, which is Z4. A pattern for the subscription alone passes 3 of 3 runs, and fails two such mutants. | The second pattern matches only the subscription again (2c42bfd). |
+| `TestMostSlowPeersGetRotationAndSealWithoutRetransmission` (N24) | As strict; no promise is broken | It is unchanged, and no document promises its 75%. 7 of 24 seeds miss that figure, but on all 24 the last peer has the rotation and its seal within 17.8 s. It needs no known issue. | None needed. |
+| Both checkers' ordering rules (4305cea) | As strict, and mostly stricter | They add other disks and overtaken commands. The one new excuse in the promise check is an unsealed order, which is held. The lab fails if a late setpoint is handed out, and both fail if unread orders go by the log. | The lab's rule was relaxed after this review, and then [tightened again](ordering-checks.md). |
+| `TestSlowLinkSchedulesAreSafeAndDelayNoSmallOrder` (b6d3907) | **Weaker**, by the known issue K14 only | It now allows a reported skip after a crash in that command's handout, and seed 20 has one. Its table rejects four similar cases. This is an expected failure of an open bug, not an equally strict test, and can stay as that. To restore it, replace `!result.IsSafe && !hasOnlyCrashSkips` with `!result.IsSafe`; seed 20 then fails. | It stays, marked as K14. `TestCommandRunsAfterACrashInItsHandoutAndALaterOrder` shows the case in every run, as an expected failure. |
+| Tests of recovered setpoints (25a6d4f) | Asserted a bug, rightly replaced | The release after 90 s was B23. None was dropped: they moved to `recovered_test.go` and `peer/later_command_test.go`, and U23 is now asserted. At least three fail without the hold. | None needed. |
+| `TestInvariantsHoldUnderRandomChangesOfGroups` and the actuator model (329618f) | As strict, and stricter | It predicts each handout on four times the seeds, and fails without `precedesCommandOfView`. Its closing `Open` saves the position, which can hide bugs such as G49; it passes without that call, so delete it. | The `Open` is deleted, and so is the orderly stop of each step. |
+| `TestWritesAreSortedOnlyWithinASubjectThatHasACommand` (79c4033) | Asserted a bug, rightly replaced | It expected a later command before the earlier `siren` that had arrived first. It is still exact, and fails on the earlier code. | None needed. |
+| `mayBeReversed` in the promise check (a37bdd0) | **Weaker** | It accepts `order_reversed` for any command that may precede the disk, even one that is not in its log. B48 needs only those in the log. That restriction passes the checker's tables and the timeline of sequences. | The command must be in the log. |
+| `TestSkippedLateArrivalsCostAboutLinearTime` (585df0e) | As strict | The sizes and the factor are the same, and a quadratic mutant fails it. It now runs only on Linux. | None needed. |
+| `joinGroup` of the actuator model (6c88150) | Stricter than before, but **it hides an open bug** | It now fails without the fix of G49. Its `ReleaseReservations` avoids a case that breaks P73, and seed 256 fails without it. | The bug is fixed as [Q51](bug-Q51-reserved-setpoint-repeats-successor.md), and the orderly stop is gone. |
+| b8860d0, a01a031 | As strict | Neither changes an existing test. Three tests fail without the remaining fix of G49. | None needed. |
+| Tests of Y32, Y33 and Y34 (db8bb74) | As strict | Expected failures became assertions. The earlier tests of Y32 and Y33 pass as assertions too. | None needed. |
+| The test of Y35, now `TestBurstsCrossASlowGatewayInBothDirections` (db8bb74) | **Weaker** | It counts from the gateway, so the way to the gateway may take 5 minutes. The earlier test counted from the last publication, and passes as an assertion. At a6c017e the new one hid inbound orders at 34.9 s on NB-IoT and 33.6 s on UHF. At cae7888 the worst is 28.6 s, so counting from the publication passes. | It counts from the publication again (253c567). |
+| Tests of N23 (db8bb74) | As strict | The expected failure is now deterministic. The new assertion omits seeds with a late relay, at most a quarter; it omits 1 of 16, which is N23. | The test no longer discards the result of those seeds (d4d9c33). |
+| `upstream_leaf_test.go` at cae7888 (003e235, 14a37cb) | **Weaker**; only the earlier form was run | `TestSiteWithoutPacketLossSubscribesToItsSlowGateway` lost the stations' downlink limit, and only one station must now meet its timeout. Its earlier form fails at 25 kbit/s, seed 2, on the 3 s limit, which is no promise. The abandoned order is required at one relay instead of all, and the bytes of Y34 are summed over seeds. Both of those pass in their earlier form, so restore those assertions. | Every relay and station is required again, the bytes are bounded for each seed, and a second test has the downlink limit, with a timeout that allows for the gateway's delay twice (253c567). |
+
+## Promises
+
+| Promise | Promised less now? | Cover | Action |
+|---|---|---|---|
+| P25 | Yes. A peer that cannot save a rotation uses and announces it, and goes back after a restart. | Listed as J5. Without it, a full disk would cut off the stations behind that peer (S8). | None needed. |
+| P71 | No. "Only the current order" stands. | That this order may be withheld belongs to P72. | None needed. |
+| P72 | Yes. A current setpoint is skipped if a later command has run or may have. | If it has run, the rule is needed for `reverted`; U12, Q23 and Q31 list cases. **No row** covers a command that never ran at the station. | [Q52](bug-Q52-setpoint-is-skipped-for-unrun-command.md) has a row, a proof and an expected failure. |
+| P73 | Yes. An acknowledged setpoint returns, from `attempt` 2, after a pin, a change of groups or filters, or a lost or restored disk. | The rule is needed, or the actuator would not end at the current order (P72). K17 and B36 cover MQTT. **No row**, and none of these exceptions, covers a repetition after a crash and a change of groups. | That case is fixed as [Q51](bug-Q51-reserved-setpoint-repeats-successor.md). |
+| P83 | Yes. At most four retries run at once, and none follows a later order of its subject. | The first is C12. The second is needed for `reverted`, and the order stays `failed`. | None needed. |
+| P115 | Yes. A leaf also forwards for a relay that may have no other path. The manual's run has 20 of 1,440 leaves at up to 29 kB, against none above 1.6 kB. | The rule is needed, or coverage would be wrong (Y2). Needless forwarding is N23. | None needed. |
+
+The reviewer also missed a row for B48's false `order_reversed`, which is now [Q53](bug-Q53-unrun-command-is-reported-as-reversed.md). Q51, Q52 and Q53 were then reproduced on real processes; Q52 and Q53 pass without their triggers.

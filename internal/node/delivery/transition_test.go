@@ -1,10 +1,12 @@
 package delivery
 
 import (
+	"fmt"
 	"testing"
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -88,4 +90,27 @@ func TestExpiredOrderToEveryDeviceStaysStoredWithoutConsumer(t *testing.T) {
 	d.deliverOrders(broadcast, targeted, newOrder("notice", record.Header{IssuedAt: 60}))
 	d.expectOutcome(broadcast, eligibility.OutcomeStored, client.ReasonNoConsumer)
 	d.expectOutcome(targeted, eligibility.OutcomeSkipped, ReasonExpired)
+}
+
+// Regression: the result of a setpoint that a command had followed ended a daemon without consumers.
+func TestEverySequenceHasResultsWithoutConsumer(t *testing.T) {
+	const orderCount = 3
+	headers := []record.Header{{}, {OneShot: true}, {TargetGroups: []string{"pumps"}}, {OneShot: true, TargetGroups: []string{"elsewhere"}}}
+	for combination := range len(headers) * len(headers) * len(headers) {
+		for _, direction := range []int{1, -1} {
+			d := newDevice(t)
+			var orders []credentials.Order
+			for index, remainder := 0, combination; index < orderCount; index, remainder = index+1, remainder/len(headers) {
+				header := headers[remainder%len(headers)]
+				header.Subject, header.IssuedAt = "intake", int64(orderCount+direction*index)
+				orders = append(orders, newOrder(fmt.Sprint(index), header))
+				d.deliverOrders(orders[index])
+			}
+			for index, order := range orders {
+				if outcome, reason := d.consumers.FindResult(order.ID, d.log.config.Assess); outcome != eligibility.OutcomeStored && outcome != eligibility.OutcomeSkipped {
+					t.Errorf("combination %d, direction %d, order %d: outcome %d with reason %q, expected stored or skipped", combination, direction, index, outcome, reason)
+				}
+			}
+		}
+	}
 }

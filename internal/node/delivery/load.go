@@ -34,9 +34,13 @@ func LoadConsumers(log *Log, states map[string][]byte) (*Consumers, error) {
 			_ = c.tombstones.removeState(log, name, log.buildLostState(log.store.LastSequence())) // After a failure, the next start repeats it.
 			continue
 		}
+		c.states[name] = state
+	}
+	for _, name := range slices.Sorted(maps.Keys(c.states)) {
+		state := c.states[name]
 		lacksView := state.View == nil
 		if lacksView {
-			log.upgradeState(state)
+			c.upgradeState(state)
 		}
 		state.upgradeUndeliveredCounts()
 		state.earlierAttempts = max(state.Attempt, 1) - 1
@@ -54,13 +58,14 @@ func LoadConsumers(log *Log, states map[string][]byte) (*Consumers, error) {
 				state.scheduleRetry(sequence, now)
 			}
 		}
-		c.states[name], c.activities[name] = state, activity{lastRequestTime: now}
+		c.activities[name] = activity{lastRequestTime: now}
 	}
 	return c, nil
 }
 
 // upgradeState converts a state that has no view, and that lists unresolved orders only in its reports.
-func (l *Log) upgradeState(state *consumerState) {
+func (c *Consumers) upgradeState(state *consumerState) {
+	l := c.log
 	state.View = &view{Subjects: state.Options.Subjects, Targets: l.listObeyedTargets(state.Options.Groups)}
 	if state.Version == 0 { // The first release ignored the orders that name a device.
 		state.View.Targets = slices.DeleteFunc(slices.Clone(state.View.Targets), record.IsDeviceTarget)
@@ -76,16 +81,15 @@ func (l *Log) upgradeState(state *consumerState) {
 	presentTargets := state.View.Targets
 	for entry := range l.iterateEntries(0) { // The handouts show which other groups the device had.
 		if state.wasHandedOut(entry.Sequence) && !isTargeted(entry, presentTargets) {
-			groups := slices.DeleteFunc(slices.Clone(entry.TargetGroups), func(group string) bool { return firstPassed[group] != 0 && firstPassed[group] < entry.Sequence })
+			groups := slices.DeleteFunc(slices.Clone(entry.TargetGroups), func(group string) bool {
+				// An order with several targets does not show which of them the device had.
+				return firstPassed[group] != 0 && (firstPassed[group] < entry.Sequence || len(entry.TargetGroups) > 1)
+			})
 			state.View.Targets = slices.Compact(slices.Sorted(slices.Values(slices.Concat(state.View.Targets, groups))))
 		}
 	}
+	c.markUncertainCommands(state)
 	for _, entry := range passed {
-		for _, sequence := range l.listOrderedSequences(state, entry.Subject) { // Earlier releases kept no record of other names.
-			if command, _ := l.store.GetEntry(sequence); command.OneShot && state.hasPassed(sequence) && !state.wasHandedOut(sequence) && state.View.matches(command) {
-				state.UncertainCommands.add(sequence)
-			}
-		}
 		if entry.State == store.StatePruned && state.View.matches(entry) { // Earlier releases skipped it silently. updateView reopens the others.
 			state.reopenEntry(entry.Sequence)
 			state.AwaitingCatchUp.add(entry.Sequence)
@@ -104,6 +108,46 @@ func (l *Log) upgradeState(state *consumerState) {
 			state.Unresolved.add(sequence)
 		}
 	}
+}
+
+// markUncertainCommands fills the UncertainCommands of an older state, since earlier releases kept no record of what other names ran.
+// It omits the subjects whose current setpoint the consumer was handed or has yet to read.
+func (c *Consumers) markUncertainCommands(state *consumerState) {
+	targets, setpointSubjects := c.log.listObeyedTargets(state.Options.Groups), map[string]bool{}
+	for entry := range c.log.iterateEntries(0) {
+		if !entry.OneShot {
+			setpointSubjects[entry.Subject] = true
+		}
+	}
+	for subject := range setpointSubjects {
+		if current, isFound := c.log.findCurrentEntry(subject, targets); isFound && !state.isPassedWithoutHandout(current.Sequence) {
+			continue
+		}
+		for _, sequence := range c.log.listOrderedSequences(state, subject) {
+			if command, _ := c.log.store.GetEntry(sequence); command.OneShot && state.isPassedWithoutHandout(sequence) &&
+				(state.View.matches(command) || hasReport(state.SkippedCommands, sequence) || c.mayHaveBeenHandedOut(command)) {
+				state.UncertainCommands.add(sequence)
+			}
+		}
+	}
+}
+
+// mayHaveBeenHandedOut reports whether any consumer got command, or a deleted one may have got it under an earlier group of the device.
+func (c *Consumers) mayHaveBeenHandedOut(command store.Entry) bool {
+	coveredThrough := max(c.tombstones.MergedThrough, c.tombstones.EvictedThrough)
+	for _, sequence := range c.tombstones.CoveredThrough {
+		coveredThrough = max(coveredThrough, sequence)
+	}
+	for _, state := range c.states {
+		if state.wasHandedOut(command.Sequence) {
+			return true
+		}
+	}
+	return command.Sequence <= coveredThrough && hasGroupTarget(command)
+}
+
+func (s *consumerState) isPassedWithoutHandout(sequence uint64) bool {
+	return s.hasPassed(sequence) && !s.wasHandedOut(sequence)
 }
 
 // listPassedSetpoints returns each current setpoint that the consumer has passed without a result or a report.

@@ -122,3 +122,62 @@ func TestNewNameInheritsCommandsOfANameDeletedBeforeTheUpgrade(t *testing.T) {
 	d.expectPayloads("valve", "dose")
 	d.expectOutcome(stop, eligibility.OutcomeSkipped, ReasonInherited)
 }
+
+// renameBeforeUpgrade replaces the consumer "gate" with "valve", and leaves only what the second release recorded of that.
+// The new name has passed the whole log.
+func (d *device) renameBeforeUpgrade(options client.ConsumerOptions, isDeleted bool) {
+	d.openConsumer("valve", options)
+	state := d.consumers.states["valve"]
+	state.Position, state.CreatedAfter, state.InheritedCommands = d.store.LastSequence(), 0, nil
+	if isDeleted {
+		requireSuccess(d.t, d.consumers.Delete("gate"))
+		requireSuccess(d.t, d.store.WriteState(tombstonesStateName,
+			fmt.Appendf(nil, `{"log_epoch":%d,"covered_through":{"gate":%d}}`, d.store.GetEpoch(), state.Position)))
+	}
+}
+
+// newDeviceWithForeignSetpoint returns a device whose consumer "gate" has passed a setpoint of the group "flood"
+// and the later command "close" for commandGroups.
+func newDeviceWithForeignSetpoint(t *testing.T, commandGroups []string, expectedPayloads ...string) (*device, credentials.Order) {
+	d, setpoint := newDevice(t), newOrder("open", record.Header{Subject: "intake", TargetGroups: []string{"flood"}})
+	d.openConsumer("gate", client.ConsumerOptions{})
+	d.deliverOrders(setpoint, newOrder("close", record.Header{Subject: "intake", IssuedAt: 1, OneShot: true, TargetGroups: commandGroups}))
+	d.expectPayloads("gate", expectedPayloads...)
+	return d, setpoint
+}
+
+func TestGroupChangeUndoesNoCommandOfANameFromBeforeTheUpgrade(t *testing.T) {
+	for _, isDeleted := range []bool{false, true} {
+		d, setpoint := newDeviceWithForeignSetpoint(t, nil, "close")
+		d.renameBeforeUpgrade(client.ConsumerOptions{StartAtEnd: true}, isDeleted)
+		d.upgradeWithGroups("pumps")
+		d.restartWithGroups("flood")
+		d.expectPayloads("valve")
+		d.expectOutcome(setpoint, eligibility.OutcomeSkipped, ReasonFollowedByCommand)
+	}
+}
+
+func TestUpgradeUndoesNoCommandOfAnEarlierNameAndGroup(t *testing.T) {
+	for _, isDeleted := range []bool{false, true} {
+		d, setpoint := newDeviceWithForeignSetpoint(t, []string{"pumps"}, "close")
+		d.renameBeforeUpgrade(client.ConsumerOptions{}, isDeleted)
+		d.upgradeWithGroups("flood")
+		d.expectPayloads("valve")
+		d.expectOutcome(setpoint, eligibility.OutcomeSkipped, ReasonFollowedByCommand)
+	}
+}
+
+func TestUpgradeWithholdsNoSetpointForACommandThatNoConsumerGot(t *testing.T) {
+	d, _ := newDeviceWithForeignSetpoint(t, []string{"tablets"})
+	d.renameBeforeUpgrade(client.ConsumerOptions{}, false)
+	d.upgradeWithGroups("flood")
+	d.expectPayloads("valve", "open")
+}
+
+func TestUpgradeReopensSetpointOfJoinedGroupDespiteAnOrderForBothGroups(t *testing.T) {
+	d := newDeviceWithConsumer(t)
+	d.deliverOrders(newOrder("run", record.Header{TargetGroups: []string{"flood", "pumps"}}), newOrder("close", record.Header{TargetGroups: []string{"flood"}}))
+	d.expectPayloads("valve", "run")
+	d.upgradeWithGroups("flood")
+	d.expectPayloads("valve", "close")
+}

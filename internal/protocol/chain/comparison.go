@@ -89,15 +89,23 @@ func (s *Synchronizer) IsInOutage(now time.Duration, isResuming bool) bool {
 	return true
 }
 
+// BeginPacket must be called before each packet, and returns IsInOutage. The packet that ends an outage is
+// processed before HandleOutageEnded, and its answers must not state the confirmation from before the outage.
+func (s *Synchronizer) BeginPacket(now time.Duration, isResuming bool) (isInOutage bool) {
+	s.wasInOutage = s.IsInOutage(now, isResuming)
+	return s.wasInOutage
+}
+
 // HandleSuspension takes a time that the monotonic clock may have omitted until now. The links then only seem alive.
 func (s *Synchronizer) HandleSuspension(now, omittedTime time.Duration) {
 	if omittedTime >= minOutageDuration {
-		s.resumedAt = now
+		s.resumedAt, s.wasInOutage = now, true
 	}
 }
 
 // HandleOutageEnded must be called when IsInOutage has turned false, before any order is delivered.
 func (s *Synchronizer) HandleOutageEnded(now time.Duration) {
+	s.wasInOutage = false
 	s.beginComparison(now)
 	s.update(now)
 }
@@ -129,7 +137,7 @@ func (s *Synchronizer) statesConfirmation() bool {
 
 // isHeadConfirmed reports whether this peer's head alone may end another peer's comparison. No timeout makes it true.
 func (s *Synchronizer) isHeadConfirmed() bool {
-	return s.comparison.isConfirmed && s.getTip() == s.chain && !s.isIsolated() &&
+	return s.comparison.isConfirmed && s.getTip() == s.chain && !s.wasInOutage && !s.isIsolated() &&
 		(s.now < s.comparison.statedAt+minOutageDuration || s.config.GetWitnessContact(s.now).WitnessCount == 0)
 }
 
@@ -231,7 +239,9 @@ func (s *Synchronizer) consultWitnesses() (timeout time.Duration) {
 			s.queryHead(l, state)
 		case state.headStatedAt >= c.startedAt && state.head.Generation == tip.Generation() && state.head.isIn(tip):
 			agreeing = append(agreeing, l)
-			isConfirmed = isConfirmed || state.head.isConfirmed || len(agreeing) >= min(agreeingWitnessCount, contact.WitnessCount)
+			// An answer to an earlier request renews headStatedAt, but may leave or bring a flag from before the outage.
+			hasFreshFlag := state.head.isConfirmed && max(l.OpenedAt(), state.headQueriedAt) >= c.startedAt
+			isConfirmed = isConfirmed || hasFreshFlag || len(agreeing) >= min(agreeingWitnessCount, contact.WitnessCount)
 			hasUnflaggedHead = hasUnflaggedHead || !state.head.isUnconfirmed
 		}
 	}

@@ -137,6 +137,8 @@ type Synchronizer struct {
 	witnessRoundTrip time.Duration
 	// resumedAt is the end of the latest suspension that the monotonic clock omits, or wire.Past.
 	resumedAt time.Duration
+	// wasInOutage means that an outage was seen, and that HandleOutageEnded has not followed yet.
+	wasInOutage bool
 	// wasInitial is isInitial at the start of the latest comparison.
 	wasInitial bool
 

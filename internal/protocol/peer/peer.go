@@ -191,7 +191,7 @@ func (p *Peer) isResuming(now time.Duration) bool { return now < p.resumedUntil 
 func (p *Peer) HandlePacket(now time.Duration, from netip.AddrPort, datagram []byte) {
 	p.setTime(now)
 	p.witnesses.CheckWallClock(now)
-	wasInOutage := p.chain.IsInOutage(now, p.isResuming(now))
+	wasInOutage := p.chain.BeginPacket(now, p.isResuming(now))
 	p.endpoint.HandleDatagram(now, netip.AddrPortFrom(from.Addr().Unmap(), from.Port()), datagram)
 	if wasInOutage && !p.chain.IsInOutage(now, p.isResuming(now)) {
 		p.endpoint.HandleOutageEnded(now)

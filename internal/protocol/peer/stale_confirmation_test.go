@@ -1,0 +1,63 @@
+package peer
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
+)
+
+// addListedWitnesses returns count witnesses that list all of them, and an order that they have delivered.
+func (f *testFleet) addListedWitnesses(count int) ([]*testPeer, credentials.Order) {
+	witnesses, order := f.addPeers(count, wiredClass), f.newOrder(100)
+	for _, w := range witnesses {
+		w.setWitnesses(witnesses...)
+		f.restart(w)
+	}
+	f.settle()
+	f.requirePublication(witnesses[0], order.File, nil)
+	f.settle()
+	for _, w := range witnesses {
+		f.restart(w)
+		f.settle()
+	}
+	return witnesses, order
+}
+
+// The witness with the rotation is within reach again 7 s after the two others have returned.
+func TestReturningWitnessesDoNotConfirmEachOther(t *testing.T) {
+	t.Parallel()
+	for _, isSuspended := range []bool{true, false} {
+		for seed := range uint64(4) {
+			t.Run(fmt.Sprintf("suspended %v/seed %d", isSuspended, seed), func(t *testing.T) {
+				t.Parallel()
+				f := newTestFleet(t, seed)
+				f.LossRate = 0
+				witnesses, sealed := f.addListedWitnesses(3)
+				current, stale := witnesses[0], witnesses[1:]
+				attackers, forged := f.addPeers(1, wiredClass, stale[0]), f.newOrder(100)
+				f.Run(time.Minute + time.Duration(seed)*2500*time.Millisecond)
+				setOffline(true, stale[0], stale[1], attackers[0])
+				var resumes []func()
+				if isSuspended {
+					resumes = []func(){f.suspend(stale[0]), f.suspend(stale[1])}
+				}
+				f.rotateAt(current, sealed)
+				f.Run(50 * time.Second)
+				setOffline(true, current)
+				setOffline(false, stale[0], stale[1], attackers[0])
+				for _, resume := range resumes {
+					resume()
+				}
+				f.restart(attackers[0], stale[0])
+				f.pushUntil(7*time.Second, forged, stale[0], attackers)
+				setOffline(false, current)
+				if f.Run(liveDeadline); slices.Contains(stale[0].deliveries, forged.ID) {
+					t.Errorf("deliveries %v, expected only %s", stale[0].deliveries, sealed.ID)
+				}
+			})
+		}
+	}
+}

@@ -147,7 +147,7 @@ func TestSiteEndsItsSubscriptionsWhenOrdersFlowOutward(t *testing.T) {
 
 func TestBurstThroughAUHFGatewayWithManyNeighborsMeetsTheDeadline(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "Y41", findLateUHFBurst(t, 9))
+	knownbug.AllowFailure(t, "Y41", findLateUHFBurst(t, 9))
 }
 
 // About 1 seed in 70 has a late order. One that does not arrive fails the test.

@@ -367,6 +367,9 @@ func classifyError(state *linkState, err error) error {
 	return fmt.Errorf("%w: %w", wire.ErrMisbehavior, err)
 }
 
+// SetTime must be called before each event of the peer, for the methods that take no time, such as BuildHello.
+func (s *Synchronizer) SetTime(now time.Duration) { s.now = now }
+
 // HandleTimer runs the work that is due.
 func (s *Synchronizer) HandleTimer(now time.Duration) {
 	if now >= s.deadline {

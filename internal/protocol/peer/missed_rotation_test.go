@@ -80,6 +80,7 @@ func TestWitnessConfirmsHeadsAgainOnceItsOwnWitnessHasReturned(t *testing.T) {
 	f.requirePublication(first, f.newOrder(100).File, nil)
 	f.settle()
 	setOffline(true, first)
+	second.setWitnesses(first, second) // Only a listed witness renews its confirmation unasked.
 	f.restart(second, first)
 	f.settle()
 	setOffline(false, first)

@@ -183,6 +183,7 @@ func (p *Peer) setTime(now time.Duration) {
 		p.resumedUntil = now + resumeDuration
 	}
 	p.endpoint.SetTime(now)
+	p.chain.SetTime(now)
 }
 
 func (p *Peer) isResuming(now time.Duration) bool { return now < p.resumedUntil }

@@ -61,3 +61,29 @@ func TestReturningWitnessesDoNotConfirmEachOther(t *testing.T) {
 		}
 	}
 }
+
+// No link opens or closes at the stale witness between its last renewal and the station's handshake.
+func TestConfirmationExpiresAtAWitnessWithoutEvents(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	f.LossRate = 0
+	witnesses, sealed := f.addListedWitnesses(2)
+	current, stale := witnesses[0], witnesses[1]
+	f.addPeer(wiredClass, stale)
+	station := f.addPeer(cellularClass, current, stale)
+	attackers, forged := f.addPeers(1, wiredClass, station), f.newOrder(100)
+	f.settle()
+	setOffline(true, station, attackers[0])
+	f.Run(10 * time.Minute)
+	setOffline(true, current)
+	f.rotateAt(current, sealed)
+	f.Run(45 * time.Second)
+	setOffline(false, station, attackers[0])
+	f.restart(station, current, stale)
+	f.restart(attackers[0], station)
+	f.pushUntil(7*time.Second, forged, station, attackers)
+	setOffline(false, current)
+	if f.Run(liveDeadline); slices.Contains(station.deliveries, forged.ID) {
+		t.Errorf("deliveries %v, expected only %s", station.deliveries, sealed.ID)
+	}
+}

@@ -6,4 +6,5 @@
 - **Fix.** The assessment keeps a wait for clocks or the counter visible behind that hold. Both seeds pass with it at that commit.
 - **Test.** `TestMissingSealDoesNotHideAHoldWithATimeout`.
 - **Cost.** An unsealed order can delay its subject for as long as such a wait lasts, at most 20 s each.
-- **Limit.** Once that wait has ended, a later order no longer waits for a command whose page is still missing.
+- **Limit.** Once that wait has ended, a later order no longer waits for a command whose page is still missing. The command then runs last, and the station reports `order_reversed`, so this is a case of U12.
+  `TestCommandThatIsSealedAfterALaterOrderReportsTheReversal` shows it for a later setpoint and a later command. It was not run on real processes.

@@ -3,6 +3,7 @@ package reconcile
 import (
 	"cmp"
 	"encoding/binary"
+	"maps"
 	"slices"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 )
 
 const (
-	// A client's requests end prunedRequestLifetime after its last poll.
+	// A client's requests end prunedRequestLifetime after its last poll, even if its link closes earlier.
 	prunedRequestLifetime = 3 * maxPollInterval
 	// One identity can have a pruned order fetched maxRefetchCount times in each downloadPeriod. No further order is
 	// fetched in a period that has counted maxDownloadRecords pairs of an identity and an order.
@@ -23,10 +24,23 @@ const (
 
 // PrunedRequest is a client's request for an order that this peer has pruned, or has fetched again.
 type PrunedRequest struct {
-	ID          record.OrderID
+	ID record.OrderID
+	// ClientSerial is the serial number of the client.
+	ClientSerial uint32
+	// RequestedAt is also set whenever the client ends another request after its download.
 	RequestedAt time.Duration
-	// wasPruned means that serving the request takes a download, and wasStored that the download has ended.
-	wasPruned, wasStored, isDeclined bool
+	// polledAt is the time of the last poll that named the order, or minTime if a later one did not.
+	polledAt time.Duration
+	// wasPruned means that serving the request takes a download, and wasFetched that a download has ended.
+	wasPruned, wasFetched, isDeclined bool
+}
+
+func (request *PrunedRequest) isPolled(now time.Duration) bool {
+	return now < request.polledAt+prunedRequestLifetime
+}
+
+func (request *PrunedRequest) getDownloadKey() downloadKey {
+	return downloadKey{request.ClientSerial, request.ID.Prefix()}
 }
 
 // downloadCounter counts the orders that were fetched for each client since startedAt. It outlasts their links.
@@ -64,8 +78,7 @@ func (r *Reconciler) handlePrunedRequest(now time.Duration, p *partner, body []b
 		return err
 	}
 	r.transfer.AllowQuotaRenewal(p.link)
-	r.endPrunedRequests(p, prefixes)
-	p.service.polledAt = now
+	r.withdrawPrunedRequests(now, p, prefixes)
 	var reports []byte
 	for _, prefix := range prefixes {
 		report := r.servePrunedRequest(now, p, prefix)
@@ -83,17 +96,13 @@ func (r *Reconciler) servePrunedRequest(now time.Duration, p *partner, prefix ui
 	if !isKnown || r.HasBetterSources(now, p.link) {
 		return availabilityReport{}
 	}
-	var request *PrunedRequest
-	isFetchable := !entry.OneShot && entry.IssuedAt >= r.orderSet.WindowStart() && r.orderSet.IsDurable(entry.ID)
-	if isFetchable {
-		request = r.admitPrunedRequest(now, p, &entry)
-	}
+	isFetchable := !entry.OneShot && entry.IssuedAt >= r.orderSet.WindowStart() && r.orderSet.IsDurable(entry.ID) &&
+		!r.addPrunedRequest(now, p, &entry).isDeclined
 	switch {
 	case entry.IsReadable():
 		return availabilityReport{availability: AvailabilityStored}
-	case !isFetchable || request != nil && request.isDeclined:
+	case !isFetchable:
 		return availabilityReport{}
-	case request == nil: // The client must not skip an order because of a limit that ends with downloadPeriod.
 	case entry.Damaged:
 		if report := r.assessAvailability(now, prefix); report.availability != AvailabilityUnknown {
 			return report
@@ -102,18 +111,18 @@ func (r *Reconciler) servePrunedRequest(now time.Duration, p *partner, prefix ui
 	return availabilityReport{availability: AvailabilityPending}
 }
 
-// admitPrunedRequest returns the request of p for entry, or nil if p is over its limit. A stored order has one too,
-// since it may have been fetched for another client, whose request may end first.
-func (r *Reconciler) admitPrunedRequest(now time.Duration, p *partner, entry *orderset.Entry) *PrunedRequest {
-	requests := &p.service.prunedRequests
-	index := slices.IndexFunc(*requests, func(request PrunedRequest) bool { return request.ID == entry.ID })
+// addPrunedRequest returns the request of p for entry. A stored order has one too, since it may have been fetched for
+// another client, whose request may end first.
+func (r *Reconciler) addPrunedRequest(now time.Duration, p *partner, entry *orderset.Entry) *PrunedRequest {
+	serial := p.link.Certificate().Serial
+	index := slices.IndexFunc(r.prunedRequests[serial], func(request *PrunedRequest) bool { return request.ID == entry.ID })
 	if index < 0 {
-		if !r.downloads.isAllowed(now, downloadKey{p.link.Certificate().Serial, entry.ID.Prefix()}) {
-			return nil
-		}
-		index, *requests = len(*requests), append(*requests, PrunedRequest{ID: entry.ID, RequestedAt: now})
+		index = len(r.prunedRequests[serial])
+		request := &PrunedRequest{ID: entry.ID, ClientSerial: serial, RequestedAt: now}
+		r.prunedRequests[serial] = append(r.prunedRequests[serial], request)
 	}
-	request := &(*requests)[index]
+	request := r.prunedRequests[serial][index]
+	request.polledAt = now
 	if entry.Pruned && !request.isDeclined && r.config.OnPrunedRequest != nil {
 		request.wasPruned = true
 		r.config.OnPrunedRequest()
@@ -121,40 +130,61 @@ func (r *Reconciler) admitPrunedRequest(now time.Duration, p *partner, entry *or
 	return request
 }
 
-// endPrunedRequests ends the requests of p other than those for keptPrefixes. An order that was fetched for p does not
-// count against its quota, which covers only what this peer holds at one time.
-func (r *Reconciler) endPrunedRequests(p *partner, keptPrefixes []uint64) {
-	if p.service == nil {
-		return
-	}
-	p.service.prunedRequests = slices.DeleteFunc(p.service.prunedRequests, func(request PrunedRequest) bool {
-		prefix := request.ID.Prefix()
-		if slices.Contains(keptPrefixes, prefix) {
-			return false
+// withdrawPrunedRequests withdraws the requests of p other than those for keptPrefixes. An order that was fetched for p
+// does not count against its quota, which covers only what this peer holds at one time.
+func (r *Reconciler) withdrawPrunedRequests(now time.Duration, p *partner, keptPrefixes []uint64) {
+	requests := r.prunedRequests[p.link.Certificate().Serial]
+	for _, request := range requests {
+		if slices.Contains(keptPrefixes, request.ID.Prefix()) {
+			continue
 		}
-		entry, _ := r.orderSet.Index().Find(request.ID)
-		if request.wasPruned && (request.wasStored || entry.IsReadable() || r.transfer.IsReceivingBody(prefix)) {
-			r.downloads.addDownload(downloadKey{p.link.Certificate().Serial, prefix})
+		if request.wasFetched {
+			entry, _ := r.orderSet.Index().Find(request.ID)
 			r.transfer.RefundQuota(p.link, int(entry.PayloadSize))
+			for _, other := range requests {
+				other.RequestedAt = now
+			}
 		}
-		return true
-	})
+		request.polledAt, request.wasFetched = minTime, false
+	}
+	r.deleteEndedRequests(now)
+}
+
+// deleteEndedRequests keeps a request until its download has ended. Otherwise the pieces would be lost, and a client
+// could cause any number of partial downloads.
+func (r *Reconciler) deleteEndedRequests(now time.Duration) {
+	for serial, requests := range r.prunedRequests {
+		r.prunedRequests[serial] = slices.DeleteFunc(requests, func(request *PrunedRequest) bool {
+			return !request.isPolled(now) && !r.transfer.IsReceivingBody(request.ID.Prefix())
+		})
+		if len(r.prunedRequests[serial]) == 0 {
+			delete(r.prunedRequests, serial)
+		}
+	}
+}
+
+// countDownload charges the arrival of the order id to each client that has requested it.
+func (r *Reconciler) countDownload(id record.OrderID) {
+	for _, requests := range r.prunedRequests {
+		for _, request := range requests {
+			if request.ID == id {
+				request.wasFetched = true
+				r.downloads.addDownload(request.getDownloadKey())
+			}
+		}
+	}
 }
 
 // ListPrunedRequests returns the requests of clients, oldest first. The driver has those orders fetched, and keeps them
 // while they are listed. It omits those for which isDeclined returns true, and reports them as AvailabilityNone.
+// It also omits a pruned order whose downloads the client has used up. The client then waits, since that limit ends.
 func (r *Reconciler) ListPrunedRequests(now time.Duration, isDeclined func(record.OrderID) bool) (requests []PrunedRequest) {
-	for _, p := range r.partners.All() {
-		if p.service == nil {
-			continue
-		}
-		if now >= p.service.polledAt+prunedRequestLifetime {
-			r.endPrunedRequests(p, nil)
-		}
-		for index := range p.service.prunedRequests {
-			request := &p.service.prunedRequests[index]
-			request.wasStored = request.wasStored || request.wasPruned && r.orderSet.IsStored(request.ID)
-			if request.isDeclined = isDeclined(request.ID); !request.isDeclined {
+	r.deleteEndedRequests(now)
+	for _, serial := range slices.Sorted(maps.Keys(r.prunedRequests)) {
+		for _, request := range r.prunedRequests[serial] {
+			entry, _ := r.orderSet.Index().Find(request.ID)
+			request.isDeclined = isDeclined(request.ID)
+			if isAllowed := r.downloads.isAllowed(now, request.getDownloadKey()); !request.isDeclined && (isAllowed || !entry.Pruned) {
 				requests = append(requests, *request)
 			}
 		}
@@ -163,7 +193,9 @@ func (r *Reconciler) ListPrunedRequests(now time.Duration, isDeclined func(recor
 	return requests
 }
 
-func (s *service) hasPrunedRequests(now time.Duration) bool {
-	return s != nil && now < s.polledAt+prunedRequestLifetime &&
-		slices.ContainsFunc(s.prunedRequests, func(request PrunedRequest) bool { return request.wasPruned && !request.isDeclined })
+// hasPrunedRequests reports whether the client on l awaits an order that this peer fetches, or has fetched, for it.
+func (r *Reconciler) hasPrunedRequests(now time.Duration, l *link.Link) bool {
+	return slices.ContainsFunc(r.prunedRequests[l.Certificate().Serial], func(request *PrunedRequest) bool {
+		return request.isPolled(now) && request.wasPruned && !request.isDeclined
+	})
 }

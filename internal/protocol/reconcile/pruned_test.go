@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/link"
+	"marrowbasin.example/quorumcast/internal/protocol/transfer"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -75,5 +76,82 @@ func TestOrdersThatAreFetchedForAClientCostItNoQuota(t *testing.T) {
 			}
 		}
 		gateway.orderSet.MarkPruned([]record.OrderID{order.ID})
+	}
+}
+
+// prunedSite is a client whose witness is gateway. Both have pruned the order id, which source holds.
+type prunedSite struct {
+	*fleet
+	source, gateway, client *node
+	id                      record.OrderID
+}
+
+func newPrunedSite(t *testing.T, gatewayClass, otherClass record.LinkClass) *prunedSite {
+	f, orders := newFleet(t, 1), newOrders(1, credentials.Epoch, 1, 60000)
+	s := &prunedSite{f, f.addNode(otherClass, orders), f.addNode(gatewayClass, orders), f.addNode(otherClass, orders), orders[0].ID}
+	s.gateway.config.OnPrunedRequest = func() {}
+	s.gateway.orderSet.MarkPruned([]record.OrderID{s.id})
+	s.gateway.dial(s.source)
+	s.restartClient()
+	return s
+}
+
+func (s *prunedSite) restartClient() {
+	s.client.start()
+	s.client.orderSet.MarkPruned([]record.OrderID{s.id})
+	s.client.orderSet.SetDamaged(map[record.OrderID]bool{s.id: true})
+	s.client.dial(s.gateway)
+}
+
+// runDrivers acts as the drivers of client and gateway until condition holds, and reports whether it did within timeout.
+func (s *prunedSite) runDrivers(timeout time.Duration, condition func() bool) bool {
+	for deadline := s.Now() + timeout; s.Now() < deadline && !condition(); s.Run(time.Second) {
+		s.client.PollWitnesses(s.Now(), []*link.Link{s.client.endpoint.FindLink(s.gateway.serial)})
+		isDamaged := map[record.OrderID]bool{}
+		for _, request := range s.gateway.ListPrunedRequests(s.Now(), func(record.OrderID) bool { return false }) {
+			isDamaged[request.ID] = !s.gateway.orderSet.IsStored(request.ID)
+		}
+		for _, id := range s.gateway.orderSet.SetDamaged(isDamaged) {
+			s.gateway.transfer.CancelFetch(s.Now(), id.Prefix())
+		}
+	}
+	return condition()
+}
+
+func (s *prunedSite) isStoredAtGateway() bool { return s.gateway.orderSet.IsStored(s.id) }
+func (s *prunedSite) isStoredAtClient() bool  { return s.client.orderSet.IsStored(s.id) }
+
+func TestRestartsOfAClientDoNotUseUpItsDownloads(t *testing.T) {
+	s := newPrunedSite(t, radio, cellular)
+	for index := range maxRefetchCount + 1 {
+		isReceiving := func() bool { return s.gateway.transfer.IsReceivingBody(s.id.Prefix()) }
+		if !s.runDrivers(time.Minute, isReceiving) {
+			t.Fatalf("after %d restarts, the gateway is not fetching the order", index)
+		}
+		s.restartClient()
+		s.runDrivers(5*time.Second, s.isStoredAtClient)
+	}
+	if !s.runDrivers(5*time.Minute, s.isStoredAtClient) {
+		t.Error("the order did not arrive in 5 minutes")
+	}
+}
+
+func TestRequestThatNeverEndsCausesOnlyAFewDownloads(t *testing.T) {
+	s := newPrunedSite(t, cellular, cellular)
+	s.client.filter = func(_ *link.Link, message *link.Message) bool { return message.Kind != transfer.KindRequest }
+	for index := range maxRefetchCount + 2 {
+		if isFetched := s.runDrivers(time.Minute, s.isStoredAtGateway); isFetched != (index < maxRefetchCount) {
+			t.Fatalf("download %d: fetched %t, expected a limit of %d", index+1, isFetched, maxRefetchCount)
+		}
+		s.gateway.orderSet.MarkPruned([]record.OrderID{s.id})
+	}
+}
+
+func TestWitnessReportsItsTransferOfAPrunedOrder(t *testing.T) {
+	s := newPrunedSite(t, radio, cellular)
+	isReported := func() bool { return s.client.GetAvailability(s.Now(), s.id) == AvailabilityTransferring }
+	if !s.runDrivers(time.Minute, isReported) || s.isStoredAtGateway() {
+		t.Errorf("availability %d, stored at the gateway %t, expected AvailabilityTransferring before the gateway has the order",
+			s.client.GetAvailability(s.Now(), s.id), s.isStoredAtGateway())
 	}
 }

@@ -57,6 +57,8 @@ type Reconciler struct {
 	partners  link.Table[partner]
 	progress  progress
 	downloads downloadCounter
+	// prunedRequests has the requests of each client by its serial number.
+	prunedRequests map[uint32][]*PrunedRequest
 	// awaitedIDs are the pruned orders that were being fetched again at the latest PollWitnesses, newest first.
 	awaitedIDs []record.OrderID
 
@@ -83,7 +85,7 @@ func New(config Config) *Reconciler {
 		config: config, orderSet: config.OrderSet, transfer: config.Transfer,
 		progress: newProgress(config.OrderSet, config.SavedState),
 		probeAt:  wire.Never, notifyAt: wire.Never, lastLiveAt: minTime, deadline: wire.Never,
-		warnBudget: wire.NewBudget(0.1, 5),
+		warnBudget: wire.NewBudget(0.1, 5), prunedRequests: map[uint32][]*PrunedRequest{},
 	}
 	config.OrderSet.Subscribe(r.handleAccepted)
 	return r
@@ -110,7 +112,6 @@ func (r *Reconciler) HandleLinkDown(now time.Duration, l *link.Link, _ link.Clos
 	if p := r.partners.Get(l); p != nil {
 		r.partners.Delete(l)
 		r.endComparison(p)
-		r.endPrunedRequests(p, nil)
 		r.wakeAt(now)
 	}
 }
@@ -217,7 +218,7 @@ func (r *Reconciler) HandleListingDropped(now time.Duration, l *link.Link, listi
 func (r *Reconciler) IsBusy(now time.Duration, l *link.Link) bool {
 	p := r.partners.Get(l)
 	return p != nil && (!p.hasDigest || p.isComparing() || p.isFinalDue || now < p.servedUntil ||
-		p.poll.isPending() || p.service.hasPrunedRequests(now)) || r.transfer.IsBusy(now, l)
+		p.poll.isPending() || r.hasPrunedRequests(now, l)) || r.transfer.IsBusy(now, l)
 }
 
 // NextDeadline returns the time at which HandleTimer must be called.
@@ -262,6 +263,7 @@ func (r *Reconciler) HandleTimer(now time.Duration) {
 // handleAccepted is called for every order that the order set accepts, from any origin.
 func (r *Reconciler) handleAccepted(now time.Duration, write orderset.Write) {
 	r.detectGap(write.Origin)
+	r.countDownload(write.Order.ID())
 	if write.Origin != orderset.OriginCatchUp {
 		r.lastLiveAt = now
 		return

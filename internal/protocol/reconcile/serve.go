@@ -31,9 +31,6 @@ type service struct {
 	// answerBudget is in shares of computeAnswerBurst, which grows with the order set.
 	queryBudget, answerBudget, rationBudget wire.Budget
 	refetch                                 refetch
-	// prunedRequests are from its KindPrunedRequest at polledAt.
-	prunedRequests []PrunedRequest
-	polledAt       time.Duration
 }
 
 func (p *partner) getService() *service {

@@ -93,7 +93,7 @@ func (r *Reconciler) handlePrunedRequest(now time.Duration, p *partner, body []b
 
 func (r *Reconciler) servePrunedRequest(now time.Duration, p *partner, prefix uint64) availabilityReport {
 	entry, isKnown := r.orderSet.Index().FindEntryByPrefix(prefix)
-	if !isKnown || r.HasBetterSources(now, p.link) {
+	if !isKnown {
 		return availabilityReport{}
 	}
 	isFetchable := !entry.OneShot && entry.IssuedAt >= r.orderSet.WindowStart() && r.orderSet.IsDurable(entry.ID) &&

@@ -155,3 +155,16 @@ func TestWitnessReportsItsTransferOfAPrunedOrder(t *testing.T) {
 			s.client.GetAvailability(s.Now(), s.id), s.isStoredAtGateway())
 	}
 }
+
+func TestMeteredWitnessFetchesAPrunedOrderForARelay(t *testing.T) {
+	metered, wired := cellular, record.LinkClass{UplinkKbit: 100000, DownlinkKbit: 100000, MTU: 1280}
+	metered.Metered = true
+	s := newPrunedSite(t, metered, wired)
+	s.gateway.dial(s.addNode(wired, newOrders(1, credentials.Epoch, 1, 60000)))
+	if s.Run(10 * time.Second); !s.gateway.HasBetterSources(s.Now(), s.gateway.endpoint.FindLink(s.client.serial)) {
+		t.Fatal("the gateway does not ration the client")
+	}
+	if !s.runDrivers(time.Minute, s.isStoredAtClient) {
+		t.Error("the order did not arrive in a minute")
+	}
+}

@@ -90,8 +90,11 @@ func (r *Reconciler) GetNeededFrom(l *link.Link) int64 {
 // HasBetterSources reports whether this peer is a leaf and the client on l a relay, while most of its other relay
 // partners hold all that it holds. Serving that client would only spend a slow or metered uplink.
 // A leaf is a full source for other leaves, for relays that depend on it, and for orders that the relays lack.
+// A relay that polls it about pruned orders has named it as a witness, and may have no other source.
 func (r *Reconciler) HasBetterSources(now time.Duration, l *link.Link) bool {
-	if r.getAccess().IsRelay || !l.GetRemoteAccess().IsRelay || r.transfer.IsExemptFromRation(now, l) {
+	isPolled := func(request *PrunedRequest) bool { return request.isPolled(now) }
+	if r.getAccess().IsRelay || !l.GetRemoteAccess().IsRelay || r.transfer.IsExemptFromRation(now, l) ||
+		slices.ContainsFunc(r.prunedRequests[l.Certificate().Serial], isPolled) {
 		return false
 	}
 	currentCount, behindCount := 0, 0

@@ -71,6 +71,7 @@ type partner struct {
 	servedUntil time.Duration
 	service     *service
 	poll        *prunedPoll
+	hasReported bool // it has answered a poll
 }
 
 func (p *partner) isComparing() bool { return p.comparison != nil || p.evaluateAt != wire.Never }

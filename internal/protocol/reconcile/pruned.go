@@ -111,7 +111,7 @@ func (r *Reconciler) handleAvailability(now time.Duration, p *partner, body []by
 	if err := reader.Finish(); err != nil || p.poll == nil || r.config.IsBlocked(p.link) {
 		return err
 	}
-	if !maps.Equal(reports, p.poll.reports) {
+	if p.hasReported = true; !maps.Equal(reports, p.poll.reports) {
 		p.poll.reports, p.poll.interval = reports, minPollInterval
 	}
 	for _, prefix := range p.poll.prefixes {
@@ -158,15 +158,16 @@ func (r *Reconciler) assessAvailability(now time.Duration, prefix uint64) (best 
 	if r.transfer.IsReceivingBody(prefix) {
 		return availabilityReport{availability: AvailabilityTransferring}
 	}
-	isUnasked := false
+	isReportDue := now < r.reportsDueUntil
 	for _, p := range r.partners.All() {
-		if p.poll == nil || !p.link.IsResponsive() {
+		if p.poll == nil {
 			continue
 		}
-		report := p.poll.reports[prefix]
-		isUnasked = isUnasked || !slices.Contains(p.poll.prefixes, prefix)
-		if report.availability == AvailabilityStored {
-			report.availability = AvailabilityPending
+		report, isReported := p.poll.reports[prefix]
+		// A witness of an earlier release never reports.
+		isReportDue = isReportDue || !isReported && (p.hasReported || !slices.Contains(p.poll.prefixes, prefix))
+		if report.availability == AvailabilityStored || !p.link.IsResponsive() {
+			report.availability = min(report.availability, AvailabilityPending)
 		}
 		if report.hopCount++; report.hopCount <= maxHopCount &&
 			(report.availability > best.availability || report.availability == best.availability && report.hopCount < best.hopCount) {
@@ -177,7 +178,7 @@ func (r *Reconciler) assessAvailability(now time.Duration, prefix uint64) (best 
 	case best.availability != AvailabilityNone:
 	case r.config.IsCurrent == nil || !r.config.IsCurrent(now):
 		return availabilityReport{availability: AvailabilityUnknown}
-	case isUnasked || !r.IsCaughtUp(now):
+	case isReportDue || !r.IsCaughtUp(now):
 		return availabilityReport{availability: AvailabilityPending}
 	}
 	return best

@@ -168,3 +168,28 @@ func TestMeteredWitnessFetchesAPrunedOrderForARelay(t *testing.T) {
 		t.Error("the order did not arrive in a minute")
 	}
 }
+
+// The daemon skips an order once it has been AvailabilityNone for a minute in all.
+func TestPrunedOrderKeepsItsSourceDuringShortOutagesOfAWitness(t *testing.T) {
+	s := newPrunedSite(t, cellular, cellular)
+	s.client.config.IsCurrent = func(time.Duration) bool { return true }
+	s.client.dial(s.addNode(cellular, nil))
+	s.gateway.config.IsBlocked = func(l *link.Link) bool { return l.Certificate().Serial == s.source.serial }
+	isSourceless := func() bool { return s.client.GetAvailability(s.Now(), s.id) == AvailabilityNone }
+	if s.runDrivers(30*time.Second, s.isStoredAtClient) || isSourceless() || !s.client.IsCaughtUp(s.Now()) {
+		t.Fatalf("status %+v, expected the client to wait for the gateway", s.client.getStatus())
+	}
+	s.gateway.host.Offline = true
+	if s.runDrivers(45*time.Second, isSourceless) {
+		t.Fatal("the order has no source while the link is unresponsive")
+	}
+	if l := s.client.endpoint.FindLink(s.gateway.serial); l != nil {
+		l.Close(link.ReasonTimeout)
+	}
+	if s.runDrivers(15*time.Second, isSourceless) {
+		t.Fatal("the order has no source right after the link has closed")
+	}
+	if !s.runDrivers(prunedRequestLifetime, isSourceless) {
+		t.Errorf("the report of the witness outlasted its link by over %v", prunedRequestLifetime)
+	}
+}

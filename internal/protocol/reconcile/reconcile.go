@@ -61,6 +61,8 @@ type Reconciler struct {
 	prunedRequests map[uint32][]*PrunedRequest
 	// awaitedIDs are the pruned orders that were being fetched again at the latest PollWitnesses, newest first.
 	awaitedIDs []record.OrderID
+	// Until reportsDueUntil, a witness whose link has closed may still be fetching one of those.
+	reportsDueUntil time.Duration
 
 	probeAt     time.Duration // next periodic digest
 	notifyAt    time.Duration // next digest to partners that may lack what catch-up has added
@@ -112,6 +114,9 @@ func (r *Reconciler) HandleLinkDown(now time.Duration, l *link.Link, _ link.Clos
 	if p := r.partners.Get(l); p != nil {
 		r.partners.Delete(l)
 		r.endComparison(p)
+		if p.poll.isPending() {
+			r.reportsDueUntil = now + prunedRequestLifetime
+		}
 		r.wakeAt(now)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/peer"
 	"marrowbasin.example/quorumcast/internal/protocol/reconcile"
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -34,6 +35,14 @@ func (p *testPeer) isSubjectPruned(subject string) bool {
 	})
 }
 
+// startBehindGateway starts p with a cap of 1 MiB, and a route only to gateway.
+func (p *testPeer) startBehindGateway(gateway *testPeer) *testPeer {
+	connection, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.MustParseAddrPort(p.Config.Listen)))
+	requireSuccess(p.t, err)
+	p.Config.Storage.MaxMiB, p.Socket = 1, singleRouteSocket{connection, netip.MustParseAddrPort(gateway.listenAddress)}
+	return p.start()
+}
+
 // startCappedGateway returns a station whose only route is its gateway. Both have pruned the setpoint of "valve"
 // and curveCount large ones, which witness holds.
 func startCappedGateway(t *testing.T, curveCount int) (witness, gateway, station *testPeer) {
@@ -41,10 +50,7 @@ func startCappedGateway(t *testing.T, curveCount int) (witness, gateway, station
 	gateway = enrollPeer(t, 2, witness)
 	gateway.Config.Storage.MaxMiB = 1
 	station = enrollPeer(t, 3, gateway.start())
-	connection, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.MustParseAddrPort(station.Config.Listen)))
-	requireSuccess(t, err)
-	station.Config.Storage.MaxMiB, station.Socket = 1, singleRouteSocket{connection, netip.MustParseAddrPort(gateway.listenAddress)}
-	station.start().waitForOrderCount(0)
+	station.startBehindGateway(gateway).waitForOrderCount(0)
 	witness.storeOrders(newOrder("valve", 0, []byte("close")))
 	station.waitForOrderCount(1)
 	for index := range curveCount + 24 { // One at a time, so that the gateway prunes none before the station has it.
@@ -149,4 +155,25 @@ func TestCappedGatewayKeepsAFetchedSetpointUntilTheRequestEnds(t *testing.T) {
 	storeFillers(time.Minute, id[:8])
 	storeFillers(2*time.Minute, nil)
 	gateway.waitForStatus("the pruning", func(client.Status) bool { return gateway.isSubjectPruned("valve") })
+}
+
+// The pruned commands are newer than the setpoint, and more than one answer lists.
+func TestNewStationBehindACappedGatewayGetsTheOrdersThatTheGatewayHasPruned(t *testing.T) {
+	t.Parallel()
+	const commandCount, fillerCount = 6, 20
+	witness, gateway, _ := startCappedGateway(t, 0)
+	for index := range int64(commandCount) {
+		witness.storeOrders(network.SignOrder(record.Header{Subject: "gate", IssuedAt: credentials.Epoch + 30000 + index, OneShot: true}, []byte("stop")))
+	}
+	gateway.waitForOrderCount(25 + commandCount)
+	witness.storeLargeSetpoints("pump/", time.Minute, fillerCount)
+	gateway.waitForOrderCount(25 + commandCount + fillerCount)
+	gateway.waitForStatus("the pruning", func(client.Status) bool { return gateway.isSubjectPruned("gate") })
+	station := enrollPeer(t, 4, gateway).startBehindGateway(gateway)
+	station.openValveConsumer()
+	for orderCount := uint64(1); orderCount <= 25+commandCount+fillerCount; orderCount++ {
+		station.waitForStatus("the next order", func(status client.Status) bool { return status.OrderCount >= orderCount })
+	}
+	station.requireValveSetpoint("close")
+	station.waitForStatus("the end of the catch-up", func(status client.Status) bool { return status.Synchronized && status.Healthy })
 }

@@ -52,7 +52,7 @@ func (d *Daemon) reportDamage() (hasDamage bool) {
 				isDamaged[id] = true
 			}
 		}
-		core.SetDamagedOrders(now, isDamaged)
+		hasDamage = core.SetDamagedOrders(now, isDamaged)
 		for _, id := range requestedIDs {
 			availabilities[id] = core.GetAvailability(now, id)
 		}
@@ -60,7 +60,7 @@ func (d *Daemon) reportDamage() (hasDamage bool) {
 	if d.refetcher.recordAvailabilities(time.Now(), availabilities) {
 		d.consumers.Wake()
 	}
-	return len(isDamaged) > 0 || slices.ContainsFunc(slices.Concat(lists...), isPruned)
+	return hasDamage || len(isDamaged) > 0 || slices.ContainsFunc(slices.Concat(lists...), isPruned)
 }
 
 // rereadDamagedEntries reads in random order, so that permanent damage cannot hide the end of a transient error for good.

@@ -9,15 +9,15 @@ import (
 )
 
 // SetDamagedOrders reports all orders of the log that cannot be read now. The peer fetches them again.
-// While some are pruned, it must be called about once a second, and asks the witnesses for those.
-func (p *Peer) SetDamagedOrders(now time.Duration, isDamaged map[record.OrderID]bool) {
+// It also asks the witnesses for pruned orders. While some are pruned or it returns true, it must be called about once a second.
+func (p *Peer) SetDamagedOrders(now time.Duration, isDamaged map[record.OrderID]bool) (isPolling bool) {
 	p.setTime(now)
 	for _, id := range p.orderSet.SetDamaged(isDamaged) {
 		p.transfer.CancelFetch(now, id.Prefix())
 		p.witnesses.Wake(now)
 		p.pending.IsEligibilityChanged = true
 	}
-	p.reconciler.PollWitnesses(now, p.witnesses.ListWitnessLinks())
+	return p.reconciler.PollWitnesses(now, p.witnesses.ListWitnessLinks())
 }
 
 // GetAvailability describes a pruned order of SetDamagedOrders.

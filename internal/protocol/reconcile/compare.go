@@ -481,7 +481,7 @@ func (r *Reconciler) addListed(now time.Duration, p *partner, entries []ListedEn
 	for _, entry := range entries {
 		isRecent := r.progress.wasSynchronized && isFew && entry.IssuedAt > recentFrom
 		if entry.IsPruned {
-			p.addUnavailable(entry)
+			r.addUnavailable(p, entry)
 			p.comparison.prunedCount++
 		} else if r.transfer.AddListing(now, p.link, entry.Listing, isRecent) {
 			unknownCount++

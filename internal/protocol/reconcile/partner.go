@@ -72,14 +72,25 @@ type partner struct {
 	service     *service
 	poll        *prunedPoll
 	hasReported bool // it has answered a poll
+	// It is not polled about sourcelessPrefixes until missingPollAt.
+	sourcelessPrefixes []uint64
+	missingPollAt      time.Duration
 }
 
 func (p *partner) isComparing() bool { return p.comparison != nil || p.evaluateAt != wire.Never }
 
-func (p *partner) addUnavailable(listing ListedEntry) {
+// addUnavailable keeps the newest orders, since an older one may wait for the header of its successor.
+func (r *Reconciler) addUnavailable(p *partner, listing ListedEntry) {
 	if !slices.Contains(p.unavailable, listing) {
-		p.unavailable = append(p.unavailable[max(len(p.unavailable)+1-maxUnavailableCount, 0):], listing)
+		p.unavailable = append(slices.DeleteFunc(p.unavailable, r.isSettled), listing)
+		slices.SortStableFunc(p.unavailable, func(a, b ListedEntry) int { return b.Key().Compare(a.Key()) })
+		p.unavailable = p.unavailable[:min(len(p.unavailable), maxUnavailableCount)]
 	}
+}
+
+// isSettled reports whether this peer holds or has refused the order of entry, or that has left the window.
+func (r *Reconciler) isSettled(entry ListedEntry) bool {
+	return r.orderSet.Contains(entry.ID) || r.transfer.IsRefused(entry.ID.Prefix()) || entry.IssuedAt < r.orderSet.WindowStart()
 }
 
 // forgetUnserved drops the claims that a matching digest retracts. That of a pruned order stays: the partner omits an

@@ -14,7 +14,8 @@ import (
 )
 
 // A peer that fetches pruned orders again polls its witnesses about them. One that has pruned them too fetches them
-// for the peer, and so polls its own witnesses. This file has the asking side, and pruned_server.go the other.
+// for the peer, and so polls its own witnesses. A peer also polls a witness about the orders that it has never held, and
+// that the witness lists as pruned. This file has the asking side, and pruned_server.go the other.
 const (
 	// MaxPrunedRequests limits the orders of a KindPrunedRequest or a KindAvailability.
 	MaxPrunedRequests = 64
@@ -23,6 +24,8 @@ const (
 	maxPollInterval = 20 * time.Second
 	// maxHopCount ends the wait of witnesses that only wait for each other.
 	maxHopCount = 4
+	// A witness that has no source of the missing orders is not polled about them for missingPollBackoff.
+	missingPollBackoff = time.Hour
 )
 
 // Availability tells how the fetch of a pruned order stands.
@@ -49,11 +52,15 @@ type prunedPoll struct {
 	prefixes         []uint64 // of the latest request
 	reports          map[uint64]availabilityReport
 	sentAt, interval time.Duration
+	// missingPrefixes are those of prefixes that this peer has never held.
+	missingPrefixes []uint64
+	// pendingAt is the last time at which one of those was added, or the witness had or sought one.
+	pendingAt time.Duration
 }
 
-// PollWitnesses asks the witnesses for the pruned orders that are being fetched again. Call it about once a second
-// while there are any, and once more afterwards.
-func (r *Reconciler) PollWitnesses(now time.Duration, witnessLinks []*link.Link) {
+// PollWitnesses asks the witnesses for the pruned orders that are being fetched again, and for the missing ones that they
+// have pruned. Call it after Config.OnPrunedRequest, and about once a second while it returns true or any is being fetched.
+func (r *Reconciler) PollWitnesses(now time.Duration, witnessLinks []*link.Link) (isPolling bool) {
 	r.awaitedIDs = nil
 	for entry := range r.orderSet.Index().Descending(orderset.Range{To: orderset.MaxKey}) {
 		if entry.Pruned && entry.Damaged {
@@ -67,14 +74,59 @@ func (r *Reconciler) PollWitnesses(now time.Duration, witnessLinks []*link.Link)
 	for l, p := range r.partners.All() {
 		var prefixes []uint64
 		if slices.Contains(witnessLinks, l) {
-			prefixes = awaited
-		}
-		if p.poll == nil && len(prefixes) > 0 {
-			p.poll = &prunedPoll{sentAt: minTime}
+			if p.poll == nil && (len(awaited) > 0 || r.isMissingPollDue(now, p)) {
+				p.poll = &prunedPoll{sentAt: minTime}
+			}
+			if p.poll != nil {
+				r.updateMissingPrefixes(now, p)
+				prefixes = slices.Concat(awaited, p.poll.missingPrefixes)
+			}
 		}
 		if p.poll != nil {
-			r.pollWitness(now, p, prefixes)
+			r.pollWitness(now, p, prefixes[:min(len(prefixes), MaxPrunedRequests)])
 		}
+		isPolling = isPolling || p.poll != nil
+	}
+	return isPolling
+}
+
+// listMissingPruned returns the orders that p has listed as pruned, and that this peer has never held.
+func (r *Reconciler) listMissingPruned(p *partner) (prefixes []uint64) {
+	for _, entry := range p.unavailable {
+		if _, isKnown := r.orderSet.Index().Find(entry.ID); entry.IsPruned && !isKnown && !r.isSettled(entry) {
+			prefixes = append(prefixes, entry.ID.Prefix())
+		}
+	}
+	return prefixes
+}
+
+// isMissingPollDue reports whether to begin polling p about listMissingPruned. Other partners may serve those during a catch-up.
+func (r *Reconciler) isMissingPollDue(now time.Duration, p *partner) bool {
+	return slices.ContainsFunc(r.listMissingPruned(p), func(prefix uint64) bool {
+		return now >= p.missingPollAt || !slices.Contains(p.sourcelessPrefixes, prefix)
+	}) && r.IsCaughtUp(now)
+}
+
+func (r *Reconciler) updateMissingPrefixes(now time.Duration, p *partner) {
+	poll, missing := p.poll, r.listMissingPruned(p)
+	if slices.ContainsFunc(poll.missingPrefixes, func(prefix uint64) bool { return !slices.Contains(missing, prefix) }) {
+		// An answer lists only maxPrunedEntries, so the next comparison finds older ones. The digests of p change with each
+		// order that it fetches, which may have used up the budget.
+		p.residual = residual{}
+		if slices.ContainsFunc(poll.missingPrefixes, r.transfer.HasHeader) {
+			p.exchangeBudget.Charge(now, -exchangeBurst)
+		}
+		r.scheduleEvaluation(p, now)
+	} else if len(poll.missingPrefixes) == 0 && !r.isMissingPollDue(now, p) {
+		return
+	}
+	if slices.ContainsFunc(missing, func(prefix uint64) bool {
+		return !slices.Contains(poll.missingPrefixes, prefix) || poll.reports[prefix].availability != AvailabilityNone
+	}) {
+		poll.pendingAt = now
+	}
+	if poll.missingPrefixes = missing; now >= poll.pendingAt+prunedRequestLifetime {
+		poll.missingPrefixes, p.sourcelessPrefixes, p.missingPollAt = nil, missing, now+missingPollBackoff
 	}
 }
 
@@ -114,12 +166,19 @@ func (r *Reconciler) handleAvailability(now time.Duration, p *partner, body []by
 	if p.hasReported = true; !maps.Equal(reports, p.poll.reports) {
 		p.poll.reports, p.poll.interval = reports, minPollInterval
 	}
-	for _, prefix := range p.poll.prefixes {
-		entry, _ := r.orderSet.Index().FindEntryByPrefix(prefix)
-		if reports[prefix].availability == AvailabilityStored && entry.Damaged {
-			r.transfer.AddListing(now, p.link, describeEntry(&entry), false)
+	addIfStored := func(listing transfer.Listing) {
+		if reports[listing.ID.Prefix()].availability == AvailabilityStored {
+			r.transfer.AddListing(now, p.link, listing, false)
 			r.wakeAt(now)
 		}
+	}
+	for _, prefix := range p.poll.prefixes {
+		if entry, _ := r.orderSet.Index().FindEntryByPrefix(prefix); entry.Damaged {
+			addIfStored(describeEntry(&entry))
+		}
+	}
+	for _, entry := range p.unavailable {
+		addIfStored(entry.Listing)
 	}
 	return nil
 }

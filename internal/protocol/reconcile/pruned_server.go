@@ -96,7 +96,7 @@ func (r *Reconciler) servePrunedRequest(now time.Duration, p *partner, prefix ui
 	if !isKnown {
 		return availabilityReport{}
 	}
-	isFetchable := !entry.OneShot && entry.IssuedAt >= r.orderSet.WindowStart() && r.orderSet.IsDurable(entry.ID) &&
+	isFetchable := entry.IssuedAt >= r.orderSet.WindowStart() && r.orderSet.IsDurable(entry.ID) &&
 		!r.addPrunedRequest(now, p, &entry).isDeclined
 	switch {
 	case entry.IsReadable():

@@ -193,3 +193,29 @@ func TestPrunedOrderKeepsItsSourceDuringShortOutagesOfAWitness(t *testing.T) {
 		t.Errorf("the report of the witness outlasted its link by over %v", prunedRequestLifetime)
 	}
 }
+
+func TestPollsAboutMissingOrdersWithoutASourcePause(t *testing.T) {
+	f, orders := newFleet(t, 1), newOrders(1, credentials.Epoch, 1, 128)
+	witness, client := f.addNode(cellular, orders), f.addNode(cellular, nil)
+	witness.orderSet.MarkPruned([]record.OrderID{orders[0].ID})
+	isSignaled := false
+	client.config.IsWitness, client.config.OnPrunedRequest = func(*link.Link) bool { return true }, func() { isSignaled = true }
+	client.dial(witness)
+	for _, timeout := range []time.Duration{time.Minute, missingPollBackoff} {
+		f.waitUntil(timeout, "the signal to the driver", func() bool { return isSignaled })
+		startedAt := f.Now()
+		for ; client.PollWitnesses(f.Now(), []*link.Link{client.endpoint.FindLink(witness.serial)}); f.Run(time.Second) {
+			witness.ListPrunedRequests(f.Now(), func(record.OrderID) bool { return true })
+			if f.Now() > startedAt+2*prunedRequestLifetime {
+				t.Fatal("the polls did not end")
+			}
+		}
+		if witness.receivedCounts[KindPrunedRequest] == 0 {
+			t.Fatal("the witness was not polled")
+		}
+		witness.resetCounters()
+		if isSignaled = false; f.RunUntil(missingPollBackoff/2, func() bool { return isSignaled }) {
+			t.Fatalf("the polls resumed after %v", f.Now()-startedAt)
+		}
+	}
+}

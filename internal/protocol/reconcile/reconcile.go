@@ -45,7 +45,7 @@ type Config struct {
 	ListWitnessClaims func() []*Claims
 	// IsCurrent reports that this peer has everything in a recent checkpoint.
 	IsCurrent func(now time.Duration) bool
-	// OnPrunedRequest tells the driver to call ListPrunedRequests.
+	// OnPrunedRequest tells the driver to call ListPrunedRequests and PollWitnesses.
 	OnPrunedRequest func()
 }
 
@@ -139,7 +139,7 @@ func (r *Reconciler) HandleMessage(now time.Duration, l *link.Link, kind wire.Ki
 	case KindAvailability:
 		return r.handleAvailability(now, p, body)
 	case KindEvicted:
-		return p.handleEvictedOrders(body)
+		return r.handleEvictedOrders(p, body)
 	}
 	return nil
 }
@@ -207,7 +207,7 @@ func (r *Reconciler) HandleChainChanged(now time.Duration) {
 // are repeated, so if it exists and some partner can serve it, it is listed again.
 func (r *Reconciler) HandleListingDropped(now time.Duration, l *link.Link, listing transfer.Listing) {
 	if p := r.partners.Get(l); p != nil && l.IsOpen() {
-		p.addUnavailable(ListedEntry{Listing: listing})
+		r.addUnavailable(p, ListedEntry{Listing: listing})
 		p.isProvisional, p.compared = true, Digest{}
 		r.backOff(now, p, "listed orders are not served")
 	}
@@ -260,6 +260,11 @@ func (r *Reconciler) HandleTimer(now time.Duration) {
 	r.advanceComparisons(now)
 	r.sendDueDigests(now)
 	r.updateProgress(now)
+	for l, p := range r.partners.All() {
+		if p.poll == nil && r.config.OnPrunedRequest != nil && r.isMissingPollDue(now, p) && r.config.IsWitness(l) {
+			r.config.OnPrunedRequest()
+		}
+	}
 	if r.transfer.CountListed() > 0 {
 		r.wakeAt(now + pollInterval)
 	}

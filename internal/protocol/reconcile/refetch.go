@@ -56,13 +56,13 @@ func (r *Reconciler) sendEvictedOrders(p *partner) {
 	}
 }
 
-func (p *partner) handleEvictedOrders(body []byte) error {
+func (r *Reconciler) handleEvictedOrders(p *partner, body []byte) error {
 	answer, err := DecodeAnswer(body)
 	if err != nil || len(answer.Ranges) == 0 {
 		return err
 	}
 	for _, entry := range answer.Ranges[0].Entries {
-		p.addUnavailable(entry)
+		r.addUnavailable(p, entry)
 	}
 	return nil
 }

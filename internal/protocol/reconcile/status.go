@@ -166,8 +166,7 @@ func (r *Reconciler) assessUnavailable() (count int, isBelieved bool) {
 		isClaimant = c.mayHaveUnlisted && c.digest.Until >= r.orderSet.WindowStart() &&
 			c.digest.Count > r.orderSet.HeldIndex().Summarize(c.digest.getRange()).Count
 		for _, listing := range c.unavailable {
-			isSettled := r.orderSet.Contains(listing.ID) || r.transfer.IsRefused(listing.ID.Prefix())
-			if !isSettled && listing.IssuedAt >= r.orderSet.WindowStart() {
+			if !r.isSettled(listing) {
 				ids[listing.ID], isClaimant = struct{}{}, true
 			}
 		}

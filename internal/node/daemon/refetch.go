@@ -71,7 +71,7 @@ func (r *refetcher) selectOrders(lists [][]delivery.RefetchCandidate) map[record
 			return cmp.Or(cmp.Compare(getRank(a), getRank(b)), r.requests[a.ID].timedOutAt.Compare(r.requests[b.ID].timedOutAt))
 		})
 		remainingBytes := r.diskCap / refetchCapDivisor / int64(len(lists))
-		for index, candidate := range candidates {
+		for index, candidate := range interleaveNeighbors(candidates) {
 			// A transfer is not displaced, since it would lose its pieces.
 			if r.diskCap == 0 || index == 0 || remainingBytes > 0 || r.requests[candidate.ID].isTransferring {
 				selected[candidate.ID] = candidate.Entry
@@ -80,6 +80,25 @@ func (r *refetcher) selectOrders(lists [][]delivery.RefetchCandidate) map[record
 		}
 	}
 	return selected
+}
+
+// interleaveNeighbors returns the first order of each neighbor, then the second of each, and so on, without duplicates.
+// So a slow neighbor cannot keep the whole share from the others.
+func interleaveNeighbors(candidates []delivery.RefetchCandidate) []delivery.RefetchCandidate {
+	var rounds [][]delivery.RefetchCandidate
+	counts, isListed := map[uint32]int{}, map[record.OrderID]bool{}
+	for _, candidate := range candidates {
+		index := counts[candidate.NeighborSerial]
+		if counts[candidate.NeighborSerial]++; index == len(rounds) {
+			rounds = append(rounds, nil)
+		}
+		rounds[index] = append(rounds[index], candidate)
+	}
+	return slices.DeleteFunc(slices.Concat(rounds...), func(candidate delivery.RefetchCandidate) bool {
+		isDuplicate := isListed[candidate.ID]
+		isListed[candidate.ID] = true
+		return isDuplicate
+	})
 }
 
 // requestOrders returns the pruned orders of selectOrders, and counts the timeouts.
@@ -182,11 +201,11 @@ func (d *Daemon) listRefetchCandidates() [][]delivery.RefetchCandidate {
 func (d *Daemon) appendNeighborCandidates(lists [][]delivery.RefetchCandidate) [][]delivery.RefetchCandidate {
 	var candidates []delivery.RefetchCandidate
 	d.Call(func(now time.Duration, core *peer.Peer) {
-		isListed := map[record.OrderID]bool{}
 		for _, request := range core.ListPrunedRequests(now, d.refetcher.hasFailed) {
-			if entry, _ := d.store.FindEntry(request.ID); !isListed[request.ID] && (entry.State == store.StatePruned || entry.Refetched) {
-				candidates = append(candidates, delivery.RefetchCandidate{Entry: entry, HasFailed: now >= request.RequestedAt+neighborTimeout})
-				isListed[request.ID] = true
+			if entry, _ := d.store.FindEntry(request.ID); entry.State == store.StatePruned || entry.Refetched {
+				candidates = append(candidates, delivery.RefetchCandidate{
+					Entry: entry, HasFailed: now >= request.RequestedAt+neighborTimeout, NeighborSerial: request.ClientSerial,
+				})
 			}
 		}
 	})

@@ -97,3 +97,24 @@ func TestEveryFailedSetpointIsRetriedUnderACap(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestSlowNeighborDoesNotKeepTheShareFromAnother(t *testing.T) {
+	r := refetcher{diskCap: 1 << 20}
+	var candidates []delivery.RefetchCandidate
+	for index := range byte(8) {
+		candidates = append(candidates, delivery.RefetchCandidate{Entry: store.Entry{ID: record.OrderID{index}, PayloadSize: 60000}, NeighborSerial: 1})
+		if index >= 5 {
+			candidates[index].State = store.StatePruned
+		}
+	}
+	shared := candidates[7]
+	shared.NeighborSerial = 2
+	other := delivery.RefetchCandidate{Entry: store.Entry{ID: record.OrderID{8}, PayloadSize: 60000, State: store.StatePruned}, NeighborSerial: 3}
+	lists := [][]delivery.RefetchCandidate{append(candidates, shared, other)}
+	if ids := r.requestOrders(time.Unix(0, 0), lists); !slices.Equal(ids, []record.OrderID{shared.ID, other.ID}) {
+		t.Errorf("requests %v, expected those of neighbors 2 and 3", ids)
+	}
+	if selected := r.selectOrders(lists); len(selected) != 5 {
+		t.Errorf("%d orders are selected, expected the 5 of the share", len(selected))
+	}
+}

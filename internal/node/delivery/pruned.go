@@ -31,6 +31,8 @@ type RefetchCandidate struct {
 	store.Entry
 	// HasFailed means that the consumer awaits a retry.
 	HasFailed bool
+	// NeighborSerial is set if a neighbor awaits the order, and not a consumer.
+	NeighborSerial uint32
 }
 
 // ListRefetchCandidates returns a list, in log order, for each consumer that awaits a pruned or refetched order: those
@@ -41,7 +43,7 @@ func (c *Consumers) ListRefetchCandidates() (lists [][]RefetchCandidate) {
 		for sequence, last := uint64(1), c.log.store.LastSequence(); sequence <= last; sequence++ {
 			if !state.hasPassed(sequence) {
 				entry, _ := c.log.store.GetEntry(sequence)
-				unpassed = append(unpassed, RefetchCandidate{entry, state.Failed.contains(sequence)})
+				unpassed = append(unpassed, RefetchCandidate{Entry: entry, HasFailed: state.Failed.contains(sequence)})
 			}
 		}
 		needsRefetch := func(candidate RefetchCandidate) bool {

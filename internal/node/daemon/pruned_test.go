@@ -223,7 +223,7 @@ func TestPrunedSetpointIsNotSkippedDuringAnOutage(t *testing.T) {
 		requireSuccess(t, err)
 		if status := station.GetStatus(); isFound || hasProblem(status, client.ProblemCommandSkipped) || time.Now().After(deadline) {
 			t.Fatalf("setpoint found %t, status %+v, expected it to be unavailable and awaited", isFound, status)
-		} else if status.CatchUp.UnavailableCount > 0 {
+		} else if status.CatchUp.UnavailableCount > 0 && !status.Synchronized {
 			unavailableDuration += time.Second
 		}
 	}

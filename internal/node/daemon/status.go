@@ -45,7 +45,7 @@ func (d *Daemon) GetStatus() client.Status {
 	status.Checkpoint = &client.CheckpointStatus{
 		Current: core.Checkpoint.IsCurrent, Witness: core.Checkpoint.WitnessName, AgeSeconds: core.Checkpoint.Age.Round(time.Millisecond).Seconds(),
 	}
-	status.Synchronized = isSynchronized(&core)
+	status.Synchronized = d.isSynchronized(&core)
 	status.Problems = append(status.Problems, listCheckpointProblems(&core, uptime)...)
 	status.Problems = append(status.Problems, listCatchUpProblems(core.CatchUp)...)
 	status.Problems = append(status.Problems, d.listStartProblems()...)
@@ -69,8 +69,10 @@ func (d *Daemon) GetStatus() client.Status {
 	return status
 }
 
-// isSynchronized is stricter than the core, for which an order in memory is held.
-func isSynchronized(core *peer.Status) bool { return core.Synchronized && core.UnwrittenCount == 0 }
+// isSynchronized is stricter than the core, for which an order in memory is held, and so is a pruned one that a reader awaits.
+func (d *Daemon) isSynchronized(core *peer.Status) bool {
+	return core.Synchronized && core.UnwrittenCount == 0 && len(d.refetcher.listAwaitedIDs()) == 0
+}
 
 func describeCatchUp(progress reconcile.Status) client.CatchUpStatus {
 	status := client.CatchUpStatus{

@@ -208,6 +208,16 @@ func (r *Reconciler) AddAwaitedOrders(summary *orderset.Summary, l *link.Link, k
 	}
 }
 
+// countAwaited returns the number of pruned orders in keys that have yet to be fetched again.
+func (r *Reconciler) countAwaited(keys orderset.Range) (count int) {
+	for _, id := range r.awaitedIDs {
+		if entry, _ := r.orderSet.Index().Find(id); entry.Damaged && keys.Contains(entry.Key()) {
+			count++
+		}
+	}
+	return count
+}
+
 // GetAvailability describes a pruned order that is being fetched again. It does not return AvailabilityStored.
 func (r *Reconciler) GetAvailability(now time.Duration, id record.OrderID) Availability {
 	return r.assessAvailability(now, id.Prefix()).availability

@@ -219,3 +219,21 @@ func TestPollsAboutMissingOrdersWithoutASourcePause(t *testing.T) {
 		}
 	}
 }
+
+func TestPeerStaysSynchronizedWhileItSeeksOrdersThatAllHavePruned(t *testing.T) {
+	f, orders := newFleet(t, 1), newOrders(2*maxPrunedEntries, credentials.Epoch, 1, 128)
+	witness, other := f.addNode(cellular, orders), f.addNode(cellular, orders)
+	isDamaged := map[record.OrderID]bool{}
+	for _, order := range orders {
+		witness.orderSet.MarkPruned([]record.OrderID{order.ID})
+		other.orderSet.MarkPruned([]record.OrderID{order.ID})
+		isDamaged[order.ID] = true
+	}
+	witness.dial(other)
+	f.Run(10 * time.Second)
+	witness.orderSet.SetDamaged(isDamaged)
+	witness.PollWitnesses(f.Now(), nil)
+	if f.Run(30 * time.Second); !witness.getStatus().Synchronized || witness.getStatus().UnavailableCount == 0 {
+		t.Errorf("status %+v, expected it to be synchronized, with unavailable orders", witness.getStatus())
+	}
+}

@@ -3,6 +3,7 @@ package reconcile
 import (
 	"cmp"
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/orderset"
@@ -159,15 +160,16 @@ func (r *Reconciler) updateProgress(now time.Duration) {
 }
 
 // assessUnavailable counts the orders that partners claim and do not serve. Nothing proves such a claim, so one
-// neighbor could invent it: it is believed if a witness or most of the partners make it.
+// neighbor could invent it: it is believed if a witness or most of the partners make it. An order that this peer has
+// pruned itself is no gap in its log, even while it fetches that again.
 func (r *Reconciler) assessUnavailable() (count int, isBelieved bool) {
 	ids, claimantCount := map[record.OrderID]struct{}{}, 0
 	addMissing := func(c *Claims) (isClaimant bool) {
 		isClaimant = c.mayHaveUnlisted && c.digest.Until >= r.orderSet.WindowStart() &&
-			c.digest.Count > r.orderSet.HeldIndex().Summarize(c.digest.getRange()).Count
+			c.digest.Count > r.orderSet.HeldIndex().Summarize(c.digest.getRange()).Count+r.countAwaited(c.digest.getRange())
 		for _, listing := range c.unavailable {
 			if !r.isSettled(listing) {
-				ids[listing.ID], isClaimant = struct{}{}, true
+				ids[listing.ID], isClaimant = struct{}{}, isClaimant || !slices.Contains(r.awaitedIDs, listing.ID)
 			}
 		}
 		return isClaimant

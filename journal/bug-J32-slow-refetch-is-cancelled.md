@@ -10,6 +10,6 @@ Every group of orders passes through 30 s, 60 s and so on, until the timeout cov
 **Fix.** The core reports for each requested order whether it has a verified header and a working source, or its witness has. Such a request neither times out nor is displaced by another order.
 An offer alone does not count, since it proves nothing.
 
-**Tests.** `TestRefetchOnASlowLinkKeepsItsProgress`, `TestPrunedOrdersOnASlowLinkAreReportedAsTransferringUntilTheSourceFails` and `TestNewOrderDisplacesNoTransferOfAPrunedOne`. With the tester's script, 5 setpoints ran in 300 s, which is the rate of the link.
+**Tests.** `TestRefetchOnASlowLinkKeepsItsProgress`, `TestPrunedOrdersOnASlowLinkAreReportedAsTransferringUntilTheSourceFails` and `TestNewOrderDisplacesNoTransferOfAPrunedOne`. `TestRefetcherLearnsThatAPrunedSetpointIsBeingTransferred` and `TestWitnessReportsItsTransferOfAPrunedOrder` cover the way of that state to the daemon and to a client. With the tester's script, 5 setpoints ran in 300 s, which is the rate of the link.
 
 **Cost.** A displaced transfer can exceed the consumer's share until its order is acknowledged.

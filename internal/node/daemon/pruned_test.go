@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/node/delivery"
 	"marrowbasin.example/quorumcast/internal/node/store"
+	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -243,4 +245,45 @@ func TestNewStationThatLacksAnOrderWhichItsWitnessHasPrunedIsNotHealthy(t *testi
 	station.stop()
 	station.Config.Pinned = []string{seed.start().listenAddress}
 	station.start().waitForStatus("every order", func(status client.Status) bool { return status.OrderCount == 25 && status.Healthy })
+}
+
+func TestTargetedPrunedSetpointIsReportedAsSkippedWithoutAConsumer(t *testing.T) {
+	t.Parallel()
+	seed, station := startPrunedStation(t)
+	setpoint := network.SignOrder(record.Header{Subject: "gate", IssuedAt: credentials.Epoch + 30000, TargetGroups: []string{record.FormatDeviceTarget("device-2")}}, []byte("open"))
+	seed.storeOrders(setpoint)
+	station.waitForOrderCount(26)
+	seed.storeLargeSetpoints("map/", time.Minute, 24)
+	station.waitForOrderCount(50)
+	station.waitForStatus("the pruning", func(client.Status) bool { return station.isSubjectPruned("gate") })
+	requireSuccess(t, station.consumers.Delete(actuatorName))
+	if outcome, reason := station.consumers.FindResult(setpoint.ID, station.assessOrder); outcome != eligibility.OutcomeSkipped || reason != delivery.ReasonPruned {
+		t.Errorf("outcome %v, reason %q, expected a skip with reason %q", outcome, reason, delivery.ReasonPruned)
+	}
+}
+
+// refetchOverSlowLink shows what follows from that state.
+func TestRefetcherLearnsThatAPrunedSetpointIsBeingTransferred(t *testing.T) {
+	t.Parallel()
+	seed, station := startPrunedStation(t)
+	setpoint := newOrder("valve", 30*time.Second, make([]byte, record.MaxPayloadSize))
+	seed.storeOrders(setpoint)
+	station.waitForOrderCount(26)
+	seed.storeLargeSetpoints("map/", time.Minute, 24)
+	station.waitForOrderCount(50)
+	station.waitForStatus("the pruning", func(client.Status) bool {
+		entry, _ := station.store.FindEntry(setpoint.ID)
+		return entry.State == store.StatePruned
+	})
+	seed.Config.Listen, seed.Config.Link.UplinkKbit = seed.listenAddress, new(50.0)
+	seed.stop()
+	seed.start()
+	station.openValveConsumer()
+	station.waitForStatus("the transfer", func(client.Status) bool {
+		_, _, err := station.consumers.TakeNext(actuatorName, 0)
+		requireSuccess(t, err)
+		station.refetcher.mutex.Lock()
+		defer station.refetcher.mutex.Unlock()
+		return station.refetcher.requests[setpoint.ID].isTransferring
+	})
 }

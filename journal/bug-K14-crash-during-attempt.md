@@ -11,6 +11,12 @@
   A reviewer (a model) called that test weaker by exactly this case. `TestCommandRunsAfterACrashInItsHandoutAndALaterOrder` shows the case in every run, as an expected failure.
 - **Cost.** None.
 
+## Review of the changed test
+
+An independent reviewer (a model) ran the strict form on the seeds 1 to 60 (simulated). No command is skipped at f9d45ab or 631e980. At d4d9c33, seed 20 skips one, after a kill in its handout.
+One event cannot show a higher rate, and the commit that moved that seed was not sought. The excuse needs an interrupted handout, a later order of the subject and a report, so it matches only this bug.
+It allowed any number of such skips; more than two now fail the test. Seeds with a late order, which K50 already covered: 2 at f9d45ab, 0 at 631e980 and 3 at d4d9c33.
+
 ## Why it stays open
 
 Proof: the handout is on disk, and the result is not. In one history the crash came just before the action, and in the other just after it. The disk and all later requests are the same, and the first needs a repetition that the second forbids.

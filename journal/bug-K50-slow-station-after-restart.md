@@ -12,6 +12,12 @@
 - **State.** Open.
 - **Test.** `TestSlowStationMeetsDeadlinesJustAfterARestart`.
 
+## Review of the changed test
+
+An independent reviewer (a model) ran the strict form of `TestConnectedSlowPeersMissNoDeadline` (simulated). Its six seeds pass at f9d45ab and 631e980, and seed 4 fails at d4d9c33.
+One large order is late in 1 of 131 seeds at f9d45ab, 0 of 105 at 631e980 and 1 of 103 at d4d9c33. The bug is therefore old, and these counts show no rise.
+The excuse was too wide: it allowed any number of late large orders by any delay. It now allows one in all six seeds, at most 10 s late.
+
 ## Why it stays open
 
 Failed attempt: the change above made it worse. Sending a slow peer's counter only once after a start saved 4% of its uplink, but 8.3% of 711 slow-link schedules still had a miss, against 8.4% (simulated).

@@ -12,16 +12,16 @@ import (
 	"testing"
 
 	"marrowbasin.example/quorumcast/internal/lab/checker"
-	"marrowbasin.example/quorumcast/internal/lab/report"
 	"marrowbasin.example/quorumcast/internal/lab/scenario"
 	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 )
 
 // Every missed deadline is a violation. K50 covers only slow peers, and their small orders only just after a return.
-// K14 covers only a reported skip of the command whose handout a crash has interrupted.
+// K14 covers only a reported skip of the command whose handout a crash has interrupted, which about 1 seed in 600 shows.
 func TestSlowLinkSchedulesAreSafeAndDelayNoSmallOrder(t *testing.T) {
+	const maxCrashSkipCount = 2
 	var missViolation, skipViolation error
-	seedCount, checkedCount := 36, 0
+	seedCount, checkedCount, crashSkipCount := 36, 0, 0
 	if testing.Short() {
 		seedCount = 4
 	}
@@ -34,7 +34,7 @@ func TestSlowLinkSchedulesAreSafeAndDelayNoSmallOrder(t *testing.T) {
 		skippedCount := result.Violations.SkippedAfterCrash
 		hasOnlyCrashSkips := result.Cause == "skipped_after_crash" && result.Violations == checker.Violations{SkippedAfterCrash: skippedCount}
 		if hasOnlyCrashSkips {
-			skipViolation = errors.Join(skipViolation, result.Failure)
+			skipViolation, crashSkipCount = errors.Join(skipViolation, result.Failure), crashSkipCount+skippedCount
 		}
 		switch {
 		case !result.IsSafe && !hasOnlyCrashSkips, result.Report.Misses[checker.MissSmall.String()].Count > 0,
@@ -49,13 +49,16 @@ func TestSlowLinkSchedulesAreSafeAndDelayNoSmallOrder(t *testing.T) {
 	if err != nil || checkedCount != seedCount {
 		t.Errorf("checked %d of %d seeds: error %v", checkedCount, seedCount, err)
 	}
+	if crashSkipCount > maxCrashSkipCount {
+		t.Errorf("%d commands were skipped after a crash, expected at most %d: %v", crashSkipCount, maxCrashSkipCount, skipViolation)
+	}
 	// Any change of the protocol moves the misses to other seeds.
 	knownbug.AllowFailure(t, "K50", missViolation)
 	knownbug.AllowFailure(t, "K14", skipViolation)
 }
 
 // The slow peers stay up and connected here, while their neighbors fail as in the full schedule.
-// K50 covers only a large order that reaches one of them late.
+// K50 covers only a large order that reaches one of them a few seconds late, which about 1 seed in 100 shows.
 func TestConnectedSlowPeersMissNoDeadline(t *testing.T) {
 	var violation error
 	for seed := range int64(6) {
@@ -66,15 +69,23 @@ func TestConnectedSlowPeersMissNoDeadline(t *testing.T) {
 		})
 		switch result := simulateSchedule(t.Context(), schedule, 1); {
 		case result.Failure == nil:
-		case result.IsSafe && result.Report.Misses[checker.MissLarge.String()].Count == result.MissedCount &&
-			result.Report.Misses[checker.MissSlowLink.String()].Count == result.MissedCount &&
-			!slices.ContainsFunc(result.Report.Groups, func(group report.Group) bool { return group.Undelivered > 0 }):
-			violation = errors.Join(violation, fmt.Errorf("seed %d: %w", seed, result.Failure))
+		case violation == nil && hasOnlyOneLateLargeOrder(result):
+			violation = fmt.Errorf("seed %d: %w", seed, result.Failure)
 		default:
 			t.Errorf("seed %d: %v", seed, result.Failure)
 		}
 	}
 	knownbug.AllowFailure(t, "K50", violation)
+}
+
+// hasOnlyOneLateLargeOrder reports whether the only failure in result is a large order that one slow peer got at most maxLatenessSeconds late.
+func hasOnlyOneLateLargeOrder(result Result) bool {
+	const maxLatenessSeconds = 10
+	if !result.IsSafe || result.MissedCount != 1 || result.Report.Misses[checker.MissSlowLink.String()].Count != 1 {
+		return false
+	}
+	late := result.Report.Misses[checker.MissLarge.String()].Examples
+	return len(late) == 1 && late[0].IsDelivered && late[0].LatenessSeconds <= maxLatenessSeconds
 }
 
 func TestSlowLinkSchedulesAreScenarioFilesAndUseEveryFault(t *testing.T) {

@@ -48,7 +48,7 @@ func TestIdleMeteredPeersStayWithinTheirBudgets(t *testing.T) {
 // Regression: the jitter of NB-IoT outlasted the timeout of a request for a lost tick, and each further round cost more.
 func TestIdleNarrowbandPeersStayWithinTheirBudget(t *testing.T) {
 	t.Parallel()
-	knownbug.AllowFailure(t, "N25", checkNarrowbandBudget(t, 0, true))
+	checkNarrowbandBudget(t, 0)
 }
 
 // The mean use is within 2% of the budget, which is about the spread between seeds.
@@ -57,15 +57,26 @@ func TestIdleNarrowbandPeersStayWithinTheirBudgetOnOtherSeeds(t *testing.T) {
 	if testing.Short() {
 		t.Skip("simulates 4 hours")
 	}
+	checkNarrowbandBudget(t, 1, 2, 3, 4)
+}
+
+// checkNarrowbandBudget reports any excess as N25, and fails the test if the mean over seeds is more than 2% above the budget.
+func checkNarrowbandBudget(t *testing.T, seeds ...int64) {
 	var violation error
-	for seed := range int64(4) {
-		violation = errors.Join(violation, checkNarrowbandBudget(t, 1+seed, false))
+	var meanBytes int64
+	for _, seed := range seeds {
+		monthlyBytes := measureNarrowbandBytes(t, seed)
+		if meanBytes += monthlyBytes / int64(len(seeds)); monthlyBytes > 40e6 {
+			violation = errors.Join(violation, fmt.Errorf("seed %d: nb_iot uses %d bytes a month, limit 40 MB", seed, monthlyBytes))
+		}
+	}
+	if meanBytes > 40.8e6 {
+		t.Errorf("seeds %v: nb_iot uses a mean of %d bytes a month, over 2%% above the limit of 40 MB", seeds, meanBytes)
 	}
 	knownbug.AllowFailure(t, "N25", violation)
 }
 
-// checkNarrowbandBudget returns any excess. With isExcessLimited, one above the 2% of N25 fails the test.
-func checkNarrowbandBudget(t *testing.T, seed int64, isExcessLimited bool) error {
+func measureNarrowbandBytes(t *testing.T, seed int64) int64 {
 	description, wired := scenario.New("idle", 3600), scenario.NewLink(20000, 50000, 5)
 	narrowband, bootstrap := scenario.NewGroup("nb_iot", 24, scenario.NewLink(20, 25, 800)), scenario.NewGroup("bootstrap", 4, wired)
 	narrowband.Link.JitterMilliseconds, narrowband.Link.QueueMilliseconds, narrowband.NATTimeoutSeconds = 1500, 8000, 150
@@ -76,10 +87,5 @@ func checkNarrowbandBudget(t *testing.T, seed int64, isExcessLimited bool) error
 	description.Events = []scenario.Event{scenario.NewPublishEvent(600, "wired", 0.05, scenario.NewStream(3, 128))}
 	result := finishRun(t, newSimulation(t, description, Options{}))
 	requirePass(t, result)
-	if monthlyBytes := result.Groups[0].MonthlyBytes; monthlyBytes > 40.8e6 && isExcessLimited {
-		t.Errorf("seed %d: nb_iot uses %d bytes a month, over 2%% above the limit of 40 MB", seed, monthlyBytes)
-	} else if monthlyBytes > 40e6 {
-		return fmt.Errorf("seed %d: nb_iot uses %d bytes a month, limit 40 MB", seed, monthlyBytes)
-	}
-	return nil
+	return result.Groups[0].MonthlyBytes
 }

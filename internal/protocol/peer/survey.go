@@ -51,6 +51,7 @@ func (p *Peer) newSurveyor(random *rand.Rand) *survey.Surveyor {
 		IsNeighbor: func(l *link.Link) bool {
 			return l.Purpose()&overlay.PurposeNeighbor != 0 && !p.chain.IsChainOnly(l)
 		},
+		IsWitnessLink: func(l *link.Link) bool { return p.isWitnessing(p.now, l) && !p.chain.IsChainOnly(l) },
 	})
 }
 

@@ -50,6 +50,8 @@ type Config struct {
 	IsBootstrapPeer   func(*link.Link) bool
 	VerifyCertificate func(*record.Certificate) error
 	IsRevoked         func(record.DeviceKey) bool
+	// IsWitnessLink reports whether a link serves a witness, as a standby link does. It may be the only path to a slow peer's site.
+	IsWitnessLink func(*link.Link) bool
 	// GetWallTime returns the Unix time in milliseconds, or 0.
 	GetWallTime func(now time.Duration) int64
 	// ListAbandonedOrders returns the orders that are on disk, but that a pin has removed from OrderSet.
@@ -128,7 +130,7 @@ func (s *Surveyor) Counters() Counters { return s.counters }
 
 // HandleMessage processes one survey message.
 func (s *Surveyor) HandleMessage(now time.Duration, l *link.Link, kind wire.Kind, body []byte) error {
-	if kind > KindHint || !s.config.IsNeighbor(l) {
+	if kind > KindHint || !s.carriesSurveys(l) {
 		return nil
 	}
 	s.counters.WireBytes += uint64(l.ComputeWireSize(len(body)))
@@ -233,10 +235,16 @@ func (s *Surveyor) getLinkState(l *link.Link) *linkState {
 	return state
 }
 
+// carriesSurveys reports whether l is a neighbor link, or a link between a slow peer and its witness.
+func (s *Surveyor) carriesSurveys(l *link.Link) bool {
+	return s.config.IsNeighbor(l) || (s.getAccess().IsSlow() || l.GetRemoteAccess().IsSlow()) && s.config.IsWitnessLink(l)
+}
+
+// listNeighbors returns the links that carry surveys.
 func (s *Surveyor) listNeighbors() iter.Seq[*link.Link] {
 	return func(yield func(*link.Link) bool) {
 		for l := range s.config.Endpoint.Links() {
-			if s.config.IsNeighbor(l) && !yield(l) {
+			if s.carriesSurveys(l) && !yield(l) {
 				return
 			}
 		}
@@ -250,6 +258,9 @@ func (s *Surveyor) isForwarder() bool {
 	}
 	relayCount := 0
 	for l := range s.listNeighbors() {
+		if !s.config.IsNeighbor(l) {
+			continue
+		}
 		isRelay := l.GetRemoteAccess().IsRelay
 		if l.IsResponsive() && (!isRelay || s.config.MayBeOnlyPath(l)) {
 			return true

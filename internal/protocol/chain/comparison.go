@@ -27,6 +27,8 @@ const (
 	agreeingWitnessCount = 3
 	// minOutageDuration without a packet on any link is an outage, even if the links survive it.
 	minOutageDuration = 30 * time.Second
+	// outageLinkCount failed links make such a silence an outage although other links are idle. Packet loss often fails one.
+	outageLinkCount = 2
 	// A witness's confirmation expires minOutageDuration after another witness has last stated its head. It asks
 	// them again after confirmationInterval, so that its handshakes carry the confirmation.
 	confirmationInterval = minOutageDuration / 3
@@ -78,15 +80,30 @@ func (s *Synchronizer) beginComparison(now time.Duration) {
 	}
 }
 
-// IsInOutage reports whether every link has failed for minOutageDuration. isResuming means that the process has
-// just been suspended, so that silent links have had no time to become unresponsive.
+// IsInOutage reports whether no link has been heard for minOutageDuration, and all or outageLinkCount of them have
+// failed. A link on which nothing is sent never fails. isResuming means that the process has just been suspended,
+// so that silent links have had no time to become unresponsive.
 func (s *Synchronizer) IsInOutage(now time.Duration, isResuming bool) bool {
+	lastHeardAt, failedCount, hasIdleLink := wire.Past, 0, false
 	for l, state := range s.links.All() {
-		if !state.isChainOnly && l.LastHeard() >= s.resumedAt && (l.IsResponsive() && !isResuming || now-l.LastHeard() < minOutageDuration) {
+		switch {
+		case state.isChainOnly || l.LastHeard() < s.resumedAt:
+			continue
+		case now-l.LastHeard() < minOutageDuration:
 			return false
+		case l.IsResponsive() && !isResuming:
+			hasIdleLink = true
+		default:
+			failedCount++
+		}
+		lastHeardAt = max(lastHeardAt, l.LastHeard())
+	}
+	for _, closedAt := range s.failedLinkTimes {
+		if closedAt > lastHeardAt {
+			failedCount++
 		}
 	}
-	return true
+	return !hasIdleLink || failedCount >= outageLinkCount
 }
 
 // BeginPacket must be called before each packet, and returns IsInOutage. The packet that ends an outage is

@@ -137,6 +137,8 @@ type Synchronizer struct {
 	witnessRoundTrip time.Duration
 	// resumedAt is the end of the latest suspension that the monotonic clock omits, or wire.Past.
 	resumedAt time.Duration
+	// failedLinkTimes are the times at which the latest outageLinkCount unresponsive links have closed.
+	failedLinkTimes []time.Duration
 	// wasInOutage means that an outage was seen, and that HandleOutageEnded has not followed yet.
 	wasInOutage bool
 	// wasInitial is isInitial at the start of the latest comparison.
@@ -312,6 +314,9 @@ func (s *Synchronizer) HandleLinkDown(now time.Duration, l *link.Link, _ link.Cl
 	}
 	if s.amendmentFetch.source == l {
 		s.amendmentFetch.source = nil
+	}
+	if !l.IsResponsive() && !s.IsChainOnly(l) {
+		s.failedLinkTimes = append(s.failedLinkTimes[max(0, len(s.failedLinkTimes)-outageLinkCount+1):], now)
 	}
 	s.links.Delete(l)
 	s.update(now)

@@ -1,12 +1,16 @@
 package peer
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
+	"marrowbasin.example/quorumcast/record"
 )
 
 // addListedWitnesses returns count witnesses that list all of them, and an order that they have delivered.
@@ -86,4 +90,58 @@ func TestConfirmationExpiresAtAWitnessWithoutEvents(t *testing.T) {
 	if f.Run(liveDeadline); slices.Contains(station.deliveries, forged.ID) {
 		t.Errorf("deliveries %v, expected only %s", station.deliveries, sealed.ID)
 	}
+}
+
+// findHiddenOutage reports a metered station that delivers an order of removed keys in the 7 s after an outage of 45 s,
+// in which it has missed the rotation. failedCount is the number of its links that became unresponsive in that outage.
+func findHiddenOutage(t *testing.T, class record.LinkClass, seed uint64) (failedCount int, violation error) {
+	f := newTestFleet(t, seed)
+	f.LossRate = 0
+	witnesses, sealed := f.addListedWitnesses(3)
+	relays, station := f.addPeers(4, wiredClass, witnesses...), f.addPeer(class)
+	station.setWitnesses(witnesses...)
+	f.restart(station, relays[0])
+	forged := f.newOrder(100)
+	f.Run(3*time.Minute + time.Duration(seed)*7*time.Second)
+	setOffline(true, station, relays[0])
+	f.rotateAt(witnesses[0], sealed)
+	failed := map[*link.Link]bool{}
+	f.RunUntil(45*time.Second, func() bool {
+		for l := range station.endpoint.Links() {
+			if !l.IsResponsive() {
+				failed[l] = true
+			}
+		}
+		return false
+	})
+	setOffline(true, f.peers...)
+	setOffline(false, station, relays[0])
+	f.pushUntil(7*time.Second, forged, station, relays[:1])
+	if slices.Contains(station.deliveries, forged.ID) {
+		violation = fmt.Errorf("seed %d: the station delivered a forged order after its outage", seed)
+	}
+	return len(failed), violation
+}
+
+func TestIdleLinkDoesNotHideAnOutage(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		if failedCount, violation := findHiddenOutage(t, slowStationClass, seed); violation != nil {
+			t.Errorf("%v, in which %d links have failed", violation, failedCount)
+		}
+	}
+}
+
+// L42 covers only an outage in which fewer than two links have failed.
+func TestStationWaitsAfterAnOutageInWhichItsLinksWereIdle(t *testing.T) {
+	t.Parallel()
+	var idleViolation error
+	for seed := range uint64(8) {
+		if failedCount, violation := findHiddenOutage(t, meteredClass, seed); failedCount < 2 {
+			idleViolation = errors.Join(idleViolation, violation)
+		} else if violation != nil {
+			t.Error(violation)
+		}
+	}
+	knownbug.AllowFailure(t, "L42", idleViolation)
 }

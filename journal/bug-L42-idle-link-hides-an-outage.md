@@ -1,0 +1,14 @@
+# L42: an idle link hid an outage
+
+- **Found by** an independent tester (a model) of the link, gateway and start changes. f9d45ab has it too.
+- **Symptom.** Stations were offline for 40 to 60 s during a rotation. Some ran an order of the removed keys 3 to 5 s after their return, without a wait for a witness.
+- **Cause.** An outage needed every link to be unresponsive. A link on which nothing is sent has no timeouts, so it stays responsive.
+- **Fix.** Partial. 30 s without a packet on any link is also an outage if two links have failed in that silence, including links that have closed since.
+- **Tests.** `TestIdleLinkDoesNotHideAnOutage`; 7 of its 8 seeds fail without the fix. `TestStationWaitsAfterAnOutageInWhichItsLinksWereIdle` is the expected failure of the rest.
+- **Cost.** An idle peer that loses two neighbors at once may wait for a witness as after an outage. Idle NB-IoT peers at 20% loss use 39.9 MB a month instead of 39.8
+  (simulated, mean of 12 seeds). The largest of those seeds rose from 40.7 to 41.1 MB.
+
+## Why it stays open
+
+Failed attempt: counting every silence of 30 s as an outage raised that use to 58.7 MB, against a budget of 40, since a metered peer is often silent for that long. It would also hold the first order after each such silence.
+Counting one failed link raised it to 41.1 MB, since packet loss often fails one (simulated, 5 seeds each). A station that sends nothing while it is offline sees the same as one in a quiet network.

@@ -5,4 +5,5 @@
 - **Cause.** A peer without consumers judges an order with a stand-in state, which had no view. The fix of Q44 began to read the view.
 - **Fix.** The stand-in is built like any other state.
 - **Tests.** `TestPeerWithoutConsumersAnswersForASetpointThatACommandFollows`. `TestActuatorEndsAtOrderInForceUnderRandomHistories` now also asks for each result before the consumer is opened.
+  The promise check had missed it, since each peer had consumers. Each run now ends with a survey without them, and `TestOrdersOfASubjectKeepTheirSequenceAgainstTheLog` fails on a build with the bug.
 - **Cost.** None.

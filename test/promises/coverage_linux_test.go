@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 )
 
@@ -43,8 +44,8 @@ func (report *coverageReport) findState(serial int, id string) (state, reason st
 	return "", ""
 }
 
-// surveyOrders runs the coverage command with the rows of devices, and records the state of each order that targets one.
-func (r *run) surveyOrders(ids []string, devices []*peer) {
+// runCoverage runs the coverage command with the rows of devices.
+func (r *run) runCoverage(ids []string, devices []*peer) (report coverageReport, exitStatus int) {
 	rows := slices.Collect(bytes.Lines(r.readFile("roster.csv"))) // the header, and then the devices in the order of enrollment
 	selected := slices.Clone(rows[0])
 	for _, device := range devices {
@@ -53,13 +54,43 @@ func (r *run) surveyOrders(ids []string, devices []*peer) {
 	rosterPath := fmt.Sprintf("roster-%d.csv", r.fileCount.Add(1))
 	r.writeFile(rosterPath, selected)
 
-	r.history.append(event{Kind: kindSurveying, OrderIDs: ids})
 	output, failure := r.tryCommand(append([]string{"coverage", "--wait", "--json", "--data", r.peers[controlRoomIndex].directory, "--roster", rosterPath}, ids...)...)
-	var report coverageReport
 	if err := json.Unmarshal(output, &report); err != nil {
 		r.requireSuccess(errors.Join(failure, err))
 	}
-	observed := event{Kind: kindSurveyed, ExitStatus: getExitStatus(failure)}
+	return report, getExitStatus(failure)
+}
+
+// surveyWithoutConsumers deletes every consumer, and surveys every order again. Most witnesses and relays have none.
+func (r *run) surveyWithoutConsumers() {
+	r.waitForPeers("every consumer is deleted", func(p *peer) bool {
+		p.areConsumersDeleted.Store(true)
+		for _, name := range []string{actuatorConsumer, archiveConsumer} {
+			p.sendRequest(r.ctx, http.MethodDelete, "consumers/"+name, nil)
+		}
+		var consumers []struct{}
+		return p.getJSON(r.ctx, "consumers", &consumers) && len(consumers) == 0
+	})
+	expected := []string{"stored", "skipped", "superseded"}
+	for ids := range slices.Chunk(r.peers[controlRoomIndex].getFollowedIDs(), maxSurveyOrderCount) {
+		report, _ := r.runCoverage(ids, r.peers)
+		for _, p := range r.peers {
+			for _, id := range ids {
+				if issued, isSigned := r.orders.Load(id); isSigned && isTargeted(issued.(order).entry, p.index) {
+					if state, reason := report.findState(p.index, id); !slices.Contains(expected, state) {
+						r.requireSuccess(fmt.Errorf("%s has no consumer, and reports order %.8s as %q (%s), expected one of %q", getDeviceName(p.index), id, state, reason, expected))
+					}
+				}
+			}
+		}
+	}
+}
+
+// surveyOrders records the state of each order that targets one of devices.
+func (r *run) surveyOrders(ids []string, devices []*peer) {
+	r.history.append(event{Kind: kindSurveying, OrderIDs: ids})
+	report, exitStatus := r.runCoverage(ids, devices)
+	observed := event{Kind: kindSurveyed, ExitStatus: exitStatus}
 	for _, device := range devices {
 		for _, id := range ids {
 			if issued, isSigned := r.orders.Load(id); isSigned && isTargeted(issued.(order).entry, device.index) {

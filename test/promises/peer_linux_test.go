@@ -53,6 +53,8 @@ type peer struct {
 	isHandlerSlow atomic.Bool
 	// With keepsConsumersOpen, the consumers outlive the daemon like a bridge, and do not open their names again.
 	keepsConsumersOpen atomic.Bool
+	// With areConsumersDeleted, the consumers do not open their names again either.
+	areConsumersDeleted atomic.Bool
 
 	mutex       sync.Mutex // protects the fields below
 	cursor      string
@@ -207,7 +209,7 @@ func (p *peer) getFollowedIDs() []string {
 // consumeOrders opens a consumer and acknowledges its orders until a request fails.
 func (p *peer) consumeOrders(ctx context.Context, name, options, result string) {
 	path := "consumers/" + name
-	if !p.keepsConsumersOpen.Load() {
+	if !p.keepsConsumersOpen.Load() && !p.areConsumersDeleted.Load() {
 		if code, _ := p.sendRequest(ctx, http.MethodPut, path, []byte(options)); code != http.StatusOK {
 			return
 		}

@@ -234,6 +234,7 @@ func (r *run) recordFinalState() {
 			break
 		}
 	}
+	r.surveyWithoutConsumers()
 	// The final logs are read from the files, after a kill.
 	for _, p := range r.peers {
 		p.stopProcess(syscall.SIGKILL)

@@ -10,7 +10,7 @@
   [A45](bug-A45-samples-of-corrected-clocks.md) is the same rule for a third witness that answers later.
 - **Test.** `TestTwoWitnessesOutvoteNoStationWhileAThirdAnswers` fails without the fix. On real processes, none of 24 stations misjudged the expiry after a step in either direction.
 - **Cost.** A device whose clock is set and over 5 s wrong visits a third witness in each round. If that is down, the round lasts 10 to 20 s.
-- **Limit.** A device whose clock is not set has nothing to compare, and believes two witnesses.
+- **Remainder.** [E53](bug-E53-unset-clock-keeps-stale-samples.md) extends the rule to a clock that is not set, and to witnesses that disagree.
 
 ## The skip was final
 

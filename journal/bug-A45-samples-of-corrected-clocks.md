@@ -7,4 +7,4 @@
 - **Rejected.** Asking at each order that can expire: every device with a wrong clock would visit its witnesses for each order.
 - **Tests.** `TestStationThatTwoWitnessesOutvoteAsksAThirdOnceItServes` fails without the fix. `TestThirdWitnessThatTellsNoTimeCausesFewRoundsAndNoLastingHold` bounds the cost.
 - **Cost.** If that witness answers only through relays, such a device repeats the round with a delay that doubles up to an hour.
-- **Limit.** A device whose clock is not set, or that three witnesses outvote, learns of a correction only when it next queries a sampled witness.
+- **Limit.** A device that three witnesses outvote learns of a correction only when it next queries a sampled witness. One whose clock is not set was [E53](bug-E53-unset-clock-keeps-stale-samples.md).

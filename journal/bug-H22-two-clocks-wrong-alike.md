@@ -20,3 +20,6 @@
 
 Proof: the station and one witness say that an order has expired, and two witnesses say that it has not. Either the first two are fast and the order must run, or the others are slow
 and it must not ([Z26](bug-Z26-tie-runs-expired-order.md)). The readings are the same, so the station takes the reported skip. The case "fast in a tie" is the expected failure.
+
+The same holds after the station's clock steps back in an outage. Either the step corrected it and the witness is fast too, or the step made it wrong and the order has expired
+([A46](bug-A46-own-clock-step-revives-command.md)). It keeps the reported skip until a witness answers. An independent tester (a model) found this by reading; it was not run on real processes.

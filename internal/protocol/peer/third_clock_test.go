@@ -141,3 +141,71 @@ func TestOnlyThreeClocksWithdrawAnExpiry(t *testing.T) {
 		t.Errorf("%+v, expected that two slow clocks call the order valid without certainty", station.assessOrder(order.ID))
 	}
 }
+
+func TestStationWithoutAClockLearnsThatTwoWitnessesWereCorrected(t *testing.T) {
+	t.Parallel()
+	for _, isThirdSampled := range []bool{false, true} {
+		f := newTestFleet(t, 1)
+		witnesses := f.addClockedWitnesses(0, -4*time.Minute, -4*time.Minute)
+		setOffline(!isThirdSampled, witnesses[0])
+		relay, station := f.addPeer(wiredClass, witnesses...), f.addClockedStation(-50*year)
+		station.setWitnesses(witnesses...)
+		f.restart(station, relay)
+		f.Run(10 * time.Minute)
+		setOffline(false, witnesses[0])
+		setOffline(true, witnesses[1:]...)
+		f.Run(3 * time.Minute)
+		for _, w := range witnesses[1:] {
+			w.setClock(0)
+			setOffline(false, w)
+			f.restart(w, relay)
+		}
+		f.Run(2 * time.Minute)
+		order := f.newExpiringOrder("flush", 15*time.Second)
+		f.publishAt(order, witnesses[0])
+		if f.Run(45 * time.Second); station.assessOrder(order.ID).Expiry != eligibility.ExpiryReached {
+			t.Errorf("third witness sampled %t: %+v, expected an expired order", isThirdSampled, station.assessOrder(order.ID))
+		}
+	}
+}
+
+func TestTwoFastWitnessesExpireNoOrderAtAStationWithoutAClockWhileOthersAnswer(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		f := newTestFleet(t, seed)
+		witnesses := f.addClockedWitnesses(0, 0, 0, 0)
+		station := f.addClockedStation(-50*year, witnesses...)
+		f.settle()
+		order := f.newExpiringOrder("close", time.Hour)
+		f.publishAt(order, witnesses[0])
+		f.settle()
+		for _, w := range witnesses[:2] {
+			w.setClock(2 * time.Hour)
+			f.restart(w, witnesses[2])
+		}
+		if f.RunUntil(30*time.Minute, func() bool { return station.assessOrder(order.ID).Expiry == eligibility.ExpiryReached }) {
+			t.Errorf("seed %d: the valid order has expired", seed)
+		}
+	}
+}
+
+func TestTwoWitnessesWithDifferentErrorsOutvoteNoStationWhileAThirdAnswers(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		f := newTestFleet(t, seed)
+		witnesses := f.addClockedWitnesses(0, 0, 0)
+		witnesses[2].host.Delay = 300 * time.Millisecond
+		station := f.addClockedStation(0, witnesses...)
+		f.settle()
+		order := f.newExpiringOrder("close", time.Hour)
+		f.publishAt(order, witnesses[0])
+		f.settle()
+		for index, w := range witnesses[:2] {
+			w.setClock(time.Duration(2+index) * time.Hour)
+			f.restart(w, witnesses[2])
+		}
+		if f.RunUntil(30*time.Minute, func() bool { return station.assessOrder(order.ID).Expiry == eligibility.ExpiryReached }) {
+			t.Errorf("seed %d: the valid order has expired", seed)
+		}
+	}
+}

@@ -244,10 +244,10 @@ func (s *Service) requestTimes(now time.Duration) {
 	hasAgreement := c.hasAgreement(fresh, minAgreeingCount)
 	if hasAgreement || len(fresh) >= max(1, min(maxClockSampleCount, s.contacts.count())) {
 		interval := disputedClockInterval
-		if hasAgreement {
+		if c.samples = fresh; hasAgreement && !c.isContested() {
 			interval = agreedClockInterval
 		}
-		c.samples, c.isAsking, c.refreshAt, c.reachedOffset = fresh, false, now+wire.AddJitter(s.config.Random, interval), 0
+		c.isAsking, c.refreshAt, c.reachedOffset = false, now+wire.AddJitter(s.config.Random, interval), 0
 		s.recordRoundResult()
 		s.reviewDiscounts(now)
 		if hasAgreement {

@@ -25,3 +25,6 @@ In the two remaining seeds of the first rows, the rate had been corrected before
 
 **Wrong guesses.** Falling to the lower bound after two paced trains brought back K58 at 3.2 times the rate, on 8 of 40 seeds. Taking a paced train that passes as a verification left a rate of 74 kbit/s
 on a link of 20, because the queue held half of that short train.
+
+**Review of the changed test,** by an independent reviewer (a model), by reading only. It allows 2 late seeds of 20, which the bug (3 of 4) far exceeds, so it detects a regression.
+The remaining 1 seed in 100 had no known issue. It is now named in the row of K58, since it has a short queue and a correct rate; its cause was not traced.

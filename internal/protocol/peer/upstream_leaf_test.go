@@ -156,6 +156,29 @@ func TestBurstThroughAUHFGatewayWithElevenNeighborsMeetsTheDeadline(t *testing.T
 	knownbug.AllowFailure(t, "Y41", findLateUHFBurst(t, 4))
 }
 
+func TestBatchThroughAnNBIoTGatewayMeetsTheDeadline(t *testing.T) {
+	t.Parallel()
+	var violation error
+	for seed := uint64(0); seed < 8 && violation == nil; seed++ {
+		f := newConnectedSiteFleet(t, seed, narrowbandClass, wiredClass, 0.2)
+		f.partitionSite()
+		f.Run(45 * time.Second)
+		const orderCount = 50
+		publishedAt := f.Now()
+		f.publishSpacedOrders(f.relays[0], orderCount, 200, 0)
+		isComplete := func() bool {
+			return !slices.ContainsFunc(f.stations, func(p *testPeer) bool { return len(p.stored) < orderCount })
+		}
+		if !f.RunUntil(5*time.Minute, isComplete) {
+			t.Fatalf("seed %d: a station lacks an order after 5 minutes", seed)
+		}
+		if latency := f.Now() - publishedAt; latency > liveDeadline {
+			violation = fmt.Errorf("seed %d: the batch took %v, expected at most %v", seed, latency, liveDeadline)
+		}
+	}
+	knownbug.ExpectFailure(t, "Y41", violation)
+}
+
 // findLateUHFBurst describes the first seed on which an outbound burst misses liveDeadline, or returns nil.
 // The gateway has extraRelayCount neighbors besides its 7.
 func findLateUHFBurst(t *testing.T, extraRelayCount int) (violation error) {

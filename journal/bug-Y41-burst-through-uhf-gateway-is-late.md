@@ -18,11 +18,6 @@ In it, an NB-IoT gateway sent 124 to 140 kB instead of 170 to 218. `TestSiteEnds
 **Review of the changed tests,** by an independent reviewer (a model). The expected failure shows the bug, but its change from 11 to 16 neighbors left the first case untested. That case is not fixed: of 72 seeds, 1 has an order at 38.9 s.
 It is restored as `TestBurstThroughAUHFGatewayWithElevenNeighborsMeetsTheDeadline`, which allows the failure.
 
-## The same behind an NB-IoT gateway (L44)
-
-An independent tester (a model) of the link, gateway and start changes published 50 orders of 200 bytes at once, at 20% loss. Six stations behind an NB-IoT gateway had all after 38 to 45 s (real processes, 3 runs).
-30 orders took 20 to 28 s. The cause was not traced, no fix was tried, and this case has no test of its own.
-
 ## Why it stays open
 
 Failed attempt: each change below was built and simulated on 24 seeds of that case, without checkpoints. None is outside the spread there. Only those above were kept, for their gain on real processes, and the shared packets for Y32.

@@ -8,3 +8,8 @@
   A marker is recognized by the order just below it. If no peer can serve that order, and it is not the station's own bound, the earlier setpoints are still skipped and reported.
 - **Tests.** `TestPrunedCommandOfUnknownSubjectIsUnavailableForEveryEarlierSetpoint`.
 - **Cost.** Until a witness is upgraded, such a station skips and reports the earlier setpoints of other subjects too, since no answer tells them apart. The README lists that with Q31.
+
+## Why it stays open
+
+Failed attempt: counting the commands of ended generations too caused [F46 and F48](bug-F46-F48-abandoned-command-withholds-setpoints.md), which take only plain use.
+Those witnesses list a pruned command and an abandoned one alike. `TestUnavailableCommandOfAnEndedGenerationWithholdsOnlyItsSubject` has the expected failure.

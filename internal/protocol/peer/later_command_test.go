@@ -21,7 +21,7 @@ type commandBacklog struct {
 	station   *testPeer
 	witnesses []*testPeer
 	// followed has the subject of command, and standing has another.
-	followed, standing, command credentials.Order
+	followed, standing, command, newest credentials.Order
 }
 
 func newCommandBacklog(t *testing.T) *commandBacklog {
@@ -40,7 +40,7 @@ func newCommandBacklog(t *testing.T) *commandBacklog {
 	}
 	b.followed, b.standing = publishOrder("intake", false, 10), publishOrder("pump", false, 10)
 	b.command = publishOrder("intake", true, record.MaxPayloadSize)
-	publishOrder("notice", false, 10)
+	b.newest = publishOrder("notice", false, 10)
 	b.Run(5 * time.Minute)
 	return b
 }
@@ -144,6 +144,59 @@ func TestPrunedCommandOfUnknownSubjectIsUnavailableForEveryEarlierSetpoint(t *te
 		b.RunUntil(10*time.Minute, func() bool { return !b.station.IsRecovering() })
 		b.requireMissingCommands(eligibility.MissingCommandUnavailable, expectedStanding)
 	}
+}
+
+// hideCommand makes the witnesses list the command as those of the second release list a pruned or unsealed one.
+func (b *commandBacklog) hideCommand() {
+	for _, w := range b.witnesses {
+		w.orderSet.MarkPruned([]record.OrderID{b.command.ID})
+	}
+	filterListings(func(listed *witness.ListedOrder) {
+		if listed.OneShot {
+			listed.SubjectTag = 0
+		}
+	}, b.witnesses...)
+}
+
+// requireCompleteSnapshot does not wait for the station to be synchronized, which it is not without the command.
+func (b *commandBacklog) requireCompleteSnapshot() {
+	b.t.Helper()
+	if !b.RunUntil(10*time.Minute, func() bool { return !b.station.IsRecovering() }) {
+		b.t.Fatal("the station is still recovering after 10 minutes")
+	}
+}
+
+func TestUnavailableCommandOfUnknownSubjectWithholdsNothingFromANewStation(t *testing.T) {
+	t.Parallel()
+	b := newCommandBacklog(t)
+	b.hideCommand()
+	setOffline(false, b.station)
+	b.station.setWitnesses(b.witnesses...)
+	clear(b.station.states)
+	b.enrollAnew(b.station, b.witnesses...)
+	b.requireCompleteSnapshot()
+	b.requireMissingCommands(eligibility.MissingCommandNone, eligibility.MissingCommandNone)
+}
+
+// The listings of an abandoned command and of a pruned one are the same after a rotation.
+func TestUnavailableCommandOfAnEndedGenerationWithholdsOnlyItsSubject(t *testing.T) {
+	t.Parallel()
+	b := newCommandBacklog(t)
+	b.rotateAt(b.witnesses[0], b.followed, b.standing, b.command, b.newest)
+	b.settle()
+	b.hideCommand()
+	setOffline(false, b.station)
+	b.station.setWitnesses(b.witnesses...)
+	b.restore(b.station, nil, b.witnesses...)
+	b.requireCompleteSnapshot()
+	if standing := b.station.assessOrder(b.standing.ID); standing.MissingCommand != eligibility.MissingCommandNone || standing.Hold != eligibility.HoldNone {
+		t.Errorf("assessment %+v of another subject's setpoint, expected no missing command and no hold", standing)
+	}
+	var violation error
+	if followed := b.station.assessOrder(b.followed.ID); followed.MissingCommand != eligibility.MissingCommandUnavailable {
+		violation = fmt.Errorf("assessment %+v of the setpoint before the command, expected an unavailable command", followed)
+	}
+	knownbug.ExpectFailure(t, "E47", violation)
 }
 
 // closeWithoutListings makes the station recover from a neighbor, after an operator has ended the wait for its witnesses.

@@ -38,8 +38,10 @@ func (s *Service) AssessLaterCommands(setpoint *orderset.Entry) eligibility.Miss
 	}
 	switch {
 	case snapshot.isComplete:
+		// A command of unknown subject withholds every setpoint, so it counts only if a lost disk may have had both, and it cannot be an abandoned one.
 		mayHaveAnySubject := func(listed *ListedOrder) bool {
-			return listed.IsUnavailable && !s.isEndMarker(listed) && !snapshot.hasSubjectTag(listed.Precedence)
+			return !s.config.IsNeverRun && !snapshot.isUnlisted(setpoint) && listed.Generation >= snapshot.generation &&
+				listed.IsUnavailable && !s.isEndMarker(listed) && !snapshot.hasSubjectTag(listed.Precedence)
 		}
 		if slices.ContainsFunc(snapshot.answers, func(a *answer) bool {
 			return listsMissing(a, subjectTag, selectUnavailable) || listsMissing(a, unknownSubjectTag, mayHaveAnySubject)

@@ -9,4 +9,9 @@
   `TestTwoFastWitnessesExpireNoOrderAtAStationWithoutAClockWhileOthersAnswer` and `TestTwoWitnessesWithDifferentErrorsOutvoteNoStationWhileAThirdAnswers`.
   On real processes, none of the 4 stations ran the command.
 - **Cost.** A device without a set clock visits a third witness in each round. If one of only three witnesses is wrong, it repeats the round up to once a minute while orders that can expire arrive.
-- **Limit.** A correction that follows an order's arrival is noticed within an hour, or at the next such order.
+
+## Why it stays open
+
+The fix above is partial. A correction that follows an order's arrival is noticed only within an hour, or at the next order that can expire.
+No further fix was attempted, for lack of time, and there is no proof that none exists: the station could ask more often while it holds an unexpired order.
+`TestStationWithoutAClockLearnsOfACorrectionAfterTheArrivalOfAnOrder` is the expected failure. It is a simulation; the remainder was not run on real processes.

@@ -8,4 +8,4 @@
 - **Option rejected, by reasoning.** After `unstarted`, the peer offers the same order again, and no later command of another subject, which is B46.
 - **Tests.** `TestNoOrderWaitsInsideTheBridgeForAnUnkillableProcess`, `TestUnkillableProcessKeepsItsSlot`, `TestUnkillableProcessBlocksOnlyItsSubjectAfterARestart`. They need root.
 - **Cost.** A command of that subject fails even if the process ends a moment later. With `--concurrency 1`, every order waits for the process.
-- **Limits.** After a restart, every subject that had a process at the stop stays blocked until the last of them ends, and those processes take no slot. A bridge of another name still waits for such a process.
+- **Limits.** After a restart, every subject that had a process at the stop stays blocked until the last of them ends, and those processes take no slot. A bridge of another name waited for such a process, which was [T45](bug-T45-stopped-bridge-stalls-other-consumer.md).

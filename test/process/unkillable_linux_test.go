@@ -1,6 +1,7 @@
 package process
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -11,9 +12,10 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 )
 
-// unkillableFixture runs bridges without CAP_KILL. The payloads "hang" and "leave" start a process of another user.
+// unkillableFixture runs bridges without CAP_KILL. The payloads "hang" and "leave" start a process of another user, and "fail" exits with 1.
 type unkillableFixture struct {
 	*cluster
 	// lifetime is the only writer of a FIFO. Those processes end once it is closed.
@@ -34,7 +36,7 @@ func newUnkillableFixture(t *testing.T) unkillableFixture {
 
 func (f unkillableFixture) startBridge(arguments ...string) *process {
 	const script = `payload=$(cat); echo "started $payload"
-case $payload in hang | leave) setpriv --reuid=65534 cat <"$0" >/dev/null 2>&1 & ;; esac
+case $payload in hang | leave) setpriv --reuid=65534 cat <"$0" >/dev/null 2>&1 & ;; fail) exit 1 ;; esac
 [ "$payload" = leave ] || wait`
 	return startProcess(f.t, exec.Command("setpriv", slices.Concat(
 		[]string{"--bounding-set=-kill", "--inh-caps=-kill", executable, "consumer", "exec", "--data", f.Peers[0].Directory, "--name", "test", "--timeout", "5s"},
@@ -101,4 +103,78 @@ func TestUnkillableProcessBlocksOnlyItsSubjectAfterARestart(t *testing.T) {
 			bridge.waitForOutput("started close")
 		})
 	}
+}
+
+func TestBlockedAttemptsDoNotCountTowardMaxAttempts(t *testing.T) {
+	t.Parallel()
+	for name, isRestarted := range map[string]bool{"one process": false, "restart": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newUnkillableFixture(t)
+			bridge := f.startBridge("--max-attempts", "2")
+			f.publishCommand("valve", "hang")
+			f.waitForResults(0, 1)
+			f.publishText("valve", "fail")
+			bridge.waitForOutput("previous attempt cannot be killed")
+			if isRestarted {
+				requireSuccess(t, bridge.command.Process.Signal(syscall.SIGKILL))
+			}
+			if requireSuccess(t, f.lifetime.Close()); isRestarted {
+				bridge = f.startBridge("--max-attempts", "2")
+			}
+			bridge.waitForOutput("started fail")
+			f.waitForConsumer("the final failure", func(status client.ConsumerStatus) bool {
+				return status.RetryingCount == 0 && status.RunningCount == 0 && status.UnreadCount == 0
+			})
+			f.publishText("pump", "stop")
+			bridge.waitForOutput("started stop")
+			var violation error
+			if runCount := strings.Count(bridge.output.String(), "started fail"); runCount != 2 {
+				violation = fmt.Errorf("the handler ran %d times, expected 2", runCount)
+			}
+			if isRestarted {
+				knownbug.ExpectFailure(t, "T48", violation)
+			} else {
+				requireSuccess(t, violation)
+			}
+		})
+	}
+}
+
+func TestUnkillableProcessOfAStoppedBridgeBlocksOnlyItsSubjectAtAnotherConsumer(t *testing.T) {
+	t.Parallel()
+	f := newUnkillableFixture(t)
+	first := f.startBridge()
+	f.publishCommand("valve", "hang")
+	f.waitForResults(0, 1)
+	requireSuccess(t, first.command.Process.Signal(syscall.SIGTERM))
+	first.waitForOutput("consumer is stopping")
+	bridge := f.startBridge("--name", "other")
+	bridge.waitForOutput("consumer started")
+	f.publishText("valve", "close")
+	f.publishCommand("pump", "stop")
+	bridge.waitForOutput("started stop")
+	if bridge.waitForOutput("cannot be killed"); strings.Contains(bridge.output.String(), "close") {
+		t.Errorf("output %q, expected no handler beside the process of its subject", &bridge.output)
+	}
+	requireSuccess(t, f.lifetime.Close())
+	bridge.waitForOutput("started close")
+}
+
+func TestCommandWaitsForTheRunningHandlerOfAStoppingBridgeBeyondItsOwnTimeout(t *testing.T) {
+	t.Parallel()
+	f := newUnkillableFixture(t)
+	first := f.startBridge("--timeout", "5m")
+	f.publishCommand("valve", "hang")
+	first.waitForOutput("started hang")
+	f.waitForConsumer("the result running", func(status client.ConsumerStatus) bool { return status.RunningCount > 0 })
+	requireSuccess(t, first.command.Process.Signal(syscall.SIGTERM))
+	first.waitForOutput("consumer is stopping")
+	bridge := f.startBridge("--name", "other")
+	bridge.waitForOutput("consumer started")
+	f.publishCommand("valve", "flush")
+	bridge.waitForOutput("a process that is stopping")
+	time.Sleep(9 * time.Second)
+	requireSuccess(t, f.lifetime.Close())
+	bridge.waitForOutput("started flush")
 }

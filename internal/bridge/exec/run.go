@@ -36,7 +36,7 @@ type Options struct {
 	Command []string
 	// Timeout limits one attempt. The handler's process group is then killed.
 	Timeout time.Duration
-	// MaxAttempts is the attempt at which a failure is final, or 0 for no limit.
+	// MaxAttempts is the attempt at which a failure is final, or 0 for no limit. Attempts that a surviving process blocks do not count.
 	MaxAttempts uint32
 	// Concurrency, at least 1, bounds the attempts that run at once. They have different subjects.
 	Concurrency int
@@ -57,6 +57,10 @@ type runner struct {
 	// completions maps the subject of each background attempt to a channel that is closed after its acknowledgement.
 	completions sync.Map
 	unfinished  unfinishedAttempts
+	// blockedCounts maps an order's ID to the uint32 number of its attempts that failBlockedOrder has failed.
+	blockedCounts sync.Map
+	// timedOutSubjects has the subjects whose last waitForOtherProcess timed out. Only the loop uses it.
+	timedOutSubjects map[string]bool
 }
 
 // Run handles orders until ctx ends. Running handlers are allowed to finish.
@@ -69,7 +73,8 @@ func Run(ctx context.Context, consumer *client.Consumer, options Options) error 
 	defer handlers.releaseLock()
 	ctx, stop := context.WithCancelCause(ctx)
 	defer context.AfterFunc(ctx, handlers.lockSubjects)()
-	r := &runner{consumer: consumer, options: options, handlers: handlers, stop: stop, slots: make(chan struct{}, options.Concurrency)}
+	r := &runner{consumer: consumer, options: options, handlers: handlers, stop: stop, slots: make(chan struct{}, options.Concurrency),
+		timedOutSubjects: map[string]bool{}}
 	for err == nil {
 		err = r.handleNextOrder(ctx)
 	}
@@ -127,7 +132,7 @@ func (r *runner) takeStartableOrder(ctx context.Context) (delivery client.Delive
 	for err == nil {
 		switch delivery, err = r.takeNextOrder(ctx); {
 		case err != nil:
-		case r.unfinished.getCompletion(delivery.Subject) != nil || r.handlers.hasInheritedProcess(delivery.Subject):
+		case r.unfinished.getCompletion(delivery.Subject) != nil || r.handlers.hasInheritedProcess(delivery.Subject) || r.isLockTimedOut(delivery.Subject):
 			err = r.failBlockedOrder(ctx, delivery)
 		case r.handlers.isSubjectLocked(delivery.Subject):
 			err = r.waitForOtherProcess(ctx, delivery)
@@ -167,11 +172,20 @@ func (r *runner) returnOrder(ctx context.Context, delivery client.Delivery) erro
 // failBlockedOrder asks for a retry whatever Options.MaxAttempts is, since no handler has run. With returnOrder,
 // the peer would offer delivery again at once, and no later command of another subject.
 func (r *runner) failBlockedOrder(ctx context.Context, delivery client.Delivery) error {
+	if r.options.MaxAttempts > 0 {
+		r.blockedCounts.Store(delivery.ID, r.getBlockedCount(delivery.ID)+1)
+	}
 	reason := fmt.Sprint(startFailurePrefix, errSubjectBlocked)
 	r.options.Logger.Error("attempt failed", "order_id", delivery.ID, "subject", delivery.Subject, "attempt", delivery.Attempt, "reason", reason)
 	return r.acknowledge(ctx, client.Acknowledgement{
 		ID: delivery.ID, Attempt: delivery.Attempt, Result: client.ResultFailed, Reason: reason, Retry: true, Undelivered: true,
 	})
+}
+
+func (r *runner) getBlockedCount(orderID string) uint32 {
+	value, _ := r.blockedCounts.Load(orderID)
+	count, _ := value.(uint32)
+	return count
 }
 
 // killLeftovers gives delivery back, and waits up to killTimeout for the processes that a successful attempt of its subject has left.
@@ -185,13 +199,27 @@ func (r *runner) killLeftovers(ctx context.Context, delivery client.Delivery) er
 }
 
 // waitForOtherProcess gives delivery back, since it may be superseded by the time that its subject is unlocked.
+// It times out killTimeout after the exit of the stopping process, whose watchdog then waits for a process that it cannot kill.
 func (r *runner) waitForOtherProcess(ctx context.Context, delivery client.Delivery) error {
 	r.options.Logger.Warn("waiting for the handler of a process that is stopping", "subject", delivery.Subject)
 	err := r.returnOrder(ctx, delivery)
-	for err == nil && ctx.Err() == nil && r.handlers.isSubjectLocked(delivery.Subject) {
-		time.Sleep(lockPollInterval)
+	for exitTime := time.Now(); err == nil && ctx.Err() == nil && r.handlers.isSubjectLocked(delivery.Subject); time.Sleep(lockPollInterval) {
+		if r.handlers.hasStoppingProcess(delivery.Subject) {
+			exitTime = time.Now()
+		} else if time.Since(exitTime) > killTimeout {
+			r.timedOutSubjects[delivery.Subject] = true
+			break
+		}
 	}
 	return err
+}
+
+// isLockTimedOut reports whether subject still has the lock at which waitForOtherProcess timed out.
+func (r *runner) isLockTimedOut(subject string) bool {
+	if r.timedOutSubjects[subject] && (!r.handlers.isSubjectLocked(subject) || r.handlers.hasStoppingProcess(subject)) {
+		delete(r.timedOutSubjects, subject)
+	}
+	return r.timedOutSubjects[subject]
 }
 
 // releaseSlot keeps the slot of subject's attempt occupied for as long as that has a process.
@@ -214,7 +242,10 @@ func (r *runner) finishAttempt(ctx context.Context, delivery client.Delivery, fa
 		logger.Error("attempt failed", "reason", failure)
 		acknowledgement.Result, acknowledgement.Reason = client.ResultFailed, failure
 		acknowledgement.Undelivered = strings.HasPrefix(failure, startFailurePrefix)
-		acknowledgement.Retry = r.options.MaxAttempts == 0 || delivery.Attempt < r.options.MaxAttempts
+		acknowledgement.Retry = r.options.MaxAttempts == 0 || uint64(delivery.Attempt) < uint64(r.options.MaxAttempts)+uint64(r.getBlockedCount(delivery.ID))
+	}
+	if !acknowledgement.Retry {
+		r.blockedCounts.Delete(delivery.ID)
 	}
 	return r.acknowledge(ctx, acknowledgement)
 }

@@ -54,6 +54,7 @@ while [ -n "$targets" ] && is_refused=false && kill_matches; do ! $is_refused ||
 const (
 	stoppingSubjectLockBase = 1 << 32
 	processLockBase         = 2 << 32
+	stoppingProcessLockBase = 3 << 32
 	// Each consumer has attemptLockCount bytes, and locks one for each subject that may have a process.
 	attemptLockBase  = 1 << 60
 	attemptLockCount = 1 << 28
@@ -214,6 +215,7 @@ func (s *supervisor) getAttemptLockOffset(subject string) int64 {
 func (s *supervisor) updateSubjectLocks(subject string) {
 	_, exists := s.attempts[subject]
 	if _ = setLock(s.directory, s.getAttemptLockOffset(subject), exists); s.isStopping {
+		_ = setLock(s.privateDirectory, stoppingProcessLockBase+hashSubject(subject), exists)
 		_ = setLock(s.directory, stoppingSubjectLockBase+hashSubject(subject), exists)
 	}
 }
@@ -236,6 +238,11 @@ func (s *supervisor) lockSubjects() {
 // isSubjectLocked reports whether another process is stopping and still has an attempt of subject.
 func (s *supervisor) isSubjectLocked(subject string) bool {
 	return s.isLocked(stoppingSubjectLockBase+hashSubject(subject), 1)
+}
+
+// hasStoppingProcess is isSubjectLocked without the watchdogs of processes that have exited.
+func (s *supervisor) hasStoppingProcess(subject string) bool {
+	return s.isLocked(stoppingProcessLockBase+hashSubject(subject), 1)
 }
 
 // releaseLock must be called after the last attempt was reported. Its errors mean only that there is no watchdog.

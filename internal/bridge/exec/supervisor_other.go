@@ -30,6 +30,8 @@ func (*supervisor) killLeftovers(string) {}
 
 func (*supervisor) hasInheritedProcess(string) bool { return false }
 
+func (*supervisor) hasStoppingProcess(string) bool { return false }
+
 func (*supervisor) lockSubjects() {}
 
 func (*supervisor) isSubjectLocked(string) bool { return false }

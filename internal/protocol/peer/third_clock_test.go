@@ -1,12 +1,14 @@
 package peer
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/witness"
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 )
 
 func TestTwoWitnessesOutvoteNoStationWhileAThirdAnswers(t *testing.T) {
@@ -207,5 +209,36 @@ func TestTwoWitnessesWithDifferentErrorsOutvoteNoStationWhileAThirdAnswers(t *te
 		if f.RunUntil(30*time.Minute, func() bool { return station.assessOrder(order.ID).Expiry == eligibility.ExpiryReached }) {
 			t.Errorf("seed %d: the valid order has expired", seed)
 		}
+	}
+}
+
+func TestStationWithoutAClockLearnsOfACorrectionAfterTheArrivalOfAnOrder(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	witnesses := f.addClockedWitnesses(0, -4*time.Minute, -4*time.Minute)
+	relay, station := f.addPeer(wiredClass, witnesses...), f.addClockedStation(-50*year)
+	station.setWitnesses(witnesses...)
+	f.restart(station, relay)
+	f.Run(10 * time.Minute)
+	setOffline(true, witnesses[1:]...)
+	f.Run(3 * time.Minute) // The station now polls only the first witness.
+	setOffline(false, witnesses[1:]...)
+	f.Run(2 * time.Minute)
+	order := f.newExpiringOrder("flush", 5*time.Minute)
+	f.publishAt(order, witnesses[0])
+	f.requireDelivery(order, liveDeadline, station)
+	f.Run(2 * time.Minute)
+	for _, w := range witnesses[1:] {
+		w.setClock(0)
+		f.restart(w, relay)
+	}
+	f.Run(4 * time.Minute)
+	var violation error
+	if assessment := station.assessOrder(order.ID); assessment.Expiry != eligibility.ExpiryReached {
+		violation = fmt.Errorf("%+v a minute after the expiry, although all witnesses have right clocks", assessment)
+	}
+	knownbug.ExpectFailure(t, "E53", violation)
+	if f.Run(4 * time.Minute); station.assessOrder(order.ID).Expiry != eligibility.ExpiryReached {
+		t.Errorf("%+v, expected an expiry that is late by at most the former error of the clocks", station.assessOrder(order.ID))
 	}
 }

@@ -108,6 +108,19 @@ func (c *Consumers) upgradeState(state *consumerState) {
 			state.Unresolved.add(sequence)
 		}
 	}
+	if state.Options.StartAtEnd { // The view is only inferred, so its change must reopen nothing that StartAtEnd may have excluded.
+		*state = *l.updateViewAfter(state, l.findLatestStart(state))
+	}
+}
+
+// findLatestStart returns the highest position at which a consumer with StartAtEnd can have been created.
+func (l *Log) findLatestStart(state *consumerState) uint64 {
+	for entry := range l.iterateEntries(0) {
+		if state.wasHandedOut(entry.Sequence) {
+			return entry.Sequence - 1
+		}
+	}
+	return state.Position
 }
 
 // markUncertainCommands fills the UncertainCommands of an older state, since earlier releases kept no record of what other names ran.

@@ -31,7 +31,10 @@ func (v *view) matches(entry store.Entry) bool { return matchesFilters(entry, v.
 // updateView returns state if its view is the present one. Otherwise it returns a copy in which each setpoint that has
 // become current is unread again.
 // The result need not be saved, since it can be derived again. It does not lock the core.
-func (l *Log) updateView(state *consumerState) *consumerState {
+func (l *Log) updateView(state *consumerState) *consumerState { return l.updateViewAfter(state, 0) }
+
+// updateViewAfter is like updateView, but reopens no entry up to ignoredThrough.
+func (l *Log) updateViewAfter(state *consumerState, ignoredThrough uint64) *consumerState {
 	previous, present := state.View, l.buildView(&state.Options)
 	if previous.equals(present) {
 		return state
@@ -40,7 +43,7 @@ func (l *Log) updateView(state *consumerState) *consumerState {
 	state.View, state.isRescanDue = present, true
 	for subject, history := range l.summarizeSubjects(state, previous) {
 		sequence := history.current.Sequence
-		if sequence == 0 || !present.matches(history.current) {
+		if sequence <= ignoredThrough || !present.matches(history.current) {
 			continue
 		}
 		hasBecomeCurrent := history.hasLostSuccessor || !previous.matches(history.current) || state.Withdrawn.contains(sequence)

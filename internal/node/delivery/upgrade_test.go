@@ -181,3 +181,18 @@ func TestUpgradeReopensSetpointOfJoinedGroupDespiteAnOrderForBothGroups(t *testi
 	d.upgradeWithGroups("flood")
 	d.expectPayloads("valve", "close")
 }
+
+func TestUpgradeReopensNoSetpointFromBeforeStartAtEnd(t *testing.T) {
+	d, valves := newDevice(t), []string{"valves"}
+	expired := newOrder("boost", record.Header{TargetGroups: valves, ExpiresAt: 10})
+	d.deliverOrders(newOrder("ignored", record.Header{TargetGroups: valves}))
+	d.openConsumer("valve", client.ConsumerOptions{StartAtEnd: true})
+	d.setAssessment(eligibility.Assessment{Expiry: eligibility.ExpiryReached}, expired)
+	d.deliverOrders(newOrder("first", record.Header{}), expired, newOrder("close", record.Header{TargetGroups: []string{"flood"}}))
+	d.expectPayloads("valve", "first")
+	d.consumers.states["valve"].SkippedCommands = nil // The second release reported no expired setpoint.
+	d.upgradeWithGroups("flood", "valves")
+	d.expectPayloads("valve", "close")
+	d.restart(func() {})
+	d.expectPayloads("valve")
+}

@@ -27,7 +27,9 @@ type results struct {
 	Failed  sequenceSet `json:"failed,omitempty"`
 	// Acknowledged has the entries with client.ResultNone.
 	Acknowledged sequenceSet `json:"acknowledged,omitempty"`
-	// ForwardedAttempts has the last attempt at recent entries of Acknowledged, unless that was the first. It is replaced, never modified.
+	// FailedBySubscriber has the entries of Failed whose retry was requested without an epoch, as a bridge's subscriber does.
+	FailedBySubscriber sequenceSet `json:"failed_by_subscriber,omitempty"`
+	// ForwardedAttempts has the last attempt at recent forwarded entries, unless that was the first. It is replaced, never modified.
 	ForwardedAttempts map[uint64]uint32 `json:"forwarded_attempts,omitempty"`
 	// Interrupted has the one-shot commands that were skipped after an attempt without a result, so they may have run.
 	Interrupted sequenceSet `json:"interrupted,omitempty"`
@@ -189,7 +191,7 @@ func (r *results) findFailureReason(sequence uint64) string {
 
 // removeResults removes first to last, inclusive. Afterwards r shares no slice.
 func (r *results) removeResults(first, last uint64) {
-	for _, set := range []*sequenceSet{&r.Applied, &r.Failed, &r.Acknowledged, &r.Interrupted, &r.Undelivered, &r.Unresolved} {
+	for _, set := range []*sequenceSet{&r.Applied, &r.Failed, &r.FailedBySubscriber, &r.Acknowledged, &r.Interrupted, &r.Undelivered, &r.Unresolved} {
 		*set = slices.Clone(*set)
 		set.removeRange(first, last)
 	}

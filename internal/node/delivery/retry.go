@@ -54,7 +54,7 @@ func (l *Log) applyAcknowledgement(state *consumerState, entry store.Entry, ackn
 	if state.Outstanding == sequence {
 		state.deferOutstanding()
 	}
-	if acknowledgement.Retry && state.hasPassed(sequence) && state.Acknowledged.contains(sequence) && state.allowsRetry(entry) {
+	if acknowledgement.Retry && state.hasPassed(sequence) && state.isForwarded(sequence) && state.allowsRetry(entry) {
 		// A bridge has forwarded the order, so this is the result of that attempt.
 		state.deferEntry(sequence, max(state.ForwardedAttempts[sequence], 1))
 	}
@@ -69,6 +69,8 @@ func (l *Log) applyAcknowledgement(state *consumerState, entry store.Entry, ackn
 		}
 		state.handedSinceStart.add(sequence)
 		return nil
+	case hasEpoch && state.FailedBySubscriber.contains(sequence) && (acknowledgement.Retry || acknowledgement.Result == client.ResultNone):
+		// The forwarding of a retry does not replace the subscriber's failure.
 	case acknowledgement.Result != client.ResultNone || attempt > 0:
 		if acknowledgement.Result == client.ResultFailed && state.hasPassed(sequence) && !state.Failed.contains(sequence) {
 			state.countFailure(entry)
@@ -83,6 +85,9 @@ func (l *Log) applyAcknowledgement(state *consumerState, entry store.Entry, ackn
 		if acknowledgement.Result == client.ResultFailed {
 			state.setUndeliveredCount(sequence, undeliveredCount)
 			l.recordReportTime(state, entry)
+			if !hasEpoch && acknowledgement.Retry && attempt > 0 {
+				state.FailedBySubscriber = addBounded(state.FailedBySubscriber, sequence)
+			}
 		}
 	}
 	if acknowledgement.Result == client.ResultNone && attempt > 1 {
@@ -100,12 +105,18 @@ func (l *Log) applyAcknowledgement(state *consumerState, entry store.Entry, ackn
 	return nil
 }
 
+// isForwarded reports whether a subscriber can still request a retry of the entry, once that is passed.
+func (s *consumerState) isForwarded(sequence uint64) bool {
+	return s.Acknowledged.contains(sequence) ||
+		s.FailedBySubscriber.contains(sequence) && s.Failed.contains(sequence) && !s.isDismissed(sequence)
+}
+
 // recordForwardedAttempt keeps at most maxReportCount entries. The earliest is forgotten first.
 func (s *consumerState) recordForwardedAttempt(sequence uint64, attempt uint32) {
 	attempts := map[uint64]uint32{}
 	sequences := slices.Sorted(maps.Keys(s.ForwardedAttempts))
 	for _, earlier := range sequences[max(0, len(sequences)+1-maxReportCount):] {
-		if s.Acknowledged.contains(earlier) {
+		if s.isForwarded(earlier) {
 			attempts[earlier] = s.ForwardedAttempts[earlier]
 		}
 	}

@@ -47,3 +47,41 @@ func TestFailureOfAForwardedOrderRepeatsNoCommandAndUndoesNoLaterOrder(t *testin
 		}
 	}
 }
+
+func TestForwardingOfARetryKeepsTheFailureOfTheSubscriber(t *testing.T) {
+	d, order := newDevice(t), newOrder("open", record.Header{Subject: "intake"})
+	d.openConsumer("valve", client.ConsumerOptions{})
+	d.deliverOrders(order)
+	report := func(result client.Result) {
+		t.Helper()
+		if err := d.consumers.Acknowledge("valve", 0, client.Acknowledgement{ID: order.ID.String(), Result: result, Reason: "torque limit", Retry: result == client.ResultFailed}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	forward := func(attempt uint32, result client.Result) {
+		t.Helper()
+		d.now += maxBackoff
+		d.expectAttempt("open", attempt)
+		if err := d.consumers.Acknowledge("valve", d.consumers.List()[0].Epoch, client.Acknowledgement{ID: order.ID.String(), Result: result, Retry: result == client.ResultFailed}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	forward(1, client.ResultNone)
+	report(client.ResultFailed)
+	forward(2, client.ResultFailed) // The broker is down.
+	for attempt := uint32(3); attempt <= 4; attempt++ {
+		forward(attempt, client.ResultNone)
+		d.restart(func() {})
+		d.expectOutcome(order, eligibility.OutcomeFailed, "valve: torque limit")
+		d.now += maxBackoff
+		d.expectPayloads("valve")
+		report(client.ResultFailed)
+	}
+	forward(5, client.ResultNone)
+	report(client.ResultDismissed)
+	report(client.ResultFailed)
+	d.now += maxBackoff
+	d.expectPayloads("valve")
+	report(client.ResultApplied)
+	d.expectOutcome(order, eligibility.OutcomeApplied, "")
+}

@@ -15,6 +15,7 @@ import (
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -142,7 +143,7 @@ func TestStopOfMQTTBridgeFailsNoCommand(t *testing.T) {
 func TestLostPubackKeepsResultOfSubscriberAndRetainedOrder(t *testing.T) {
 	t.Parallel()
 	b, c := newBroker(t, "allow_anonymous true").start(), startCluster(t, 2)
-	proxy, subscriber := startBrokerProxy(t, b), b.subscribe("-C", "3", "-V", "5", "-F", "%p %P")
+	proxy, subscriber := startBrokerProxy(t, b), b.subscribe("-V", "5", "-F", "%p %P")
 	proxy.pattern.Store(new("close"))
 	bridge := c.startRawBridge(proxy.broker, "--retain")
 	order := c.publishText("intake", "close")
@@ -154,8 +155,17 @@ func TestLostPubackKeepsResultOfSubscriberAndRetainedOrder(t *testing.T) {
 	requireSuccess(t, c.Peers[0].Client.Call(t.Context(), "POST", "/v1/consumers/test/ack", client.Acknowledgement{ID: order.ID.String(), Result: client.ResultApplied}, nil))
 	requireSuccess(t, bridge.command.Process.Signal(syscall.SIGCONT))
 	last := c.publishText("marker", "last")
-	// The order has no marker, as after a crash of the broker, so it is repeated once. A deletion would be an empty message.
-	subscriber.expectMessages(fmt.Sprintf("close id:%[1]s attempt:1\nclose id:%[1]s attempt:2\nlast id:%s attempt:1\n", order.ID, last.ID))
+	lastMessage := fmt.Sprintf("last id:%s attempt:1\n", last.ID)
+	subscriber.waitForOutput(lastMessage)
+	before, after, isRepeated := strings.Cut(subscriber.output.String(), fmt.Sprintf("close id:%s attempt:2\n", order.ID))
+	if expected := fmt.Sprintf("close id:%s attempt:1\n", order.ID) + lastMessage; before+after != expected || isRepeated && after != lastMessage {
+		t.Errorf("messages %q, expected %q", &subscriber.output, expected) // A deletion would be an empty message.
+	}
+	var violation error
+	if isRepeated {
+		violation = errors.New("the order was repeated although the subscriber had applied it")
+	}
+	knownbug.ExpectFailure(t, "T49", violation)
 	c.waitForResults(1, 0)
 }
 

@@ -116,7 +116,11 @@ func TestBridgeWithRestrictedAccessRepeatsNoSetpointAfterCommand(t *testing.T) {
 			subscriber := b.start().subscribe("-c", "-i", "scada")
 			c.publishText("notice", "last")
 			subscriber.waitForOutput("notice last")
-			if regexp.MustCompile(`Received PUBLISH.*orders/siren.*\([1-9]\d* bytes`).MatchString(b.errorOutput.String()) { // A deletion has 0 bytes.
+			forbiddenPattern := "Received PUBLISH.*orders/siren"
+			if flag == "--retain=true" { // It may repeat a deletion, which has 0 bytes.
+				forbiddenPattern += `.*\([1-9]\d* bytes`
+			}
+			if regexp.MustCompile(forbiddenPattern).MatchString(b.errorOutput.String()) {
 				t.Errorf("messages %q, expected no repetition after the command", &subscriber.output)
 			}
 		})

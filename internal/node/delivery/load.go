@@ -43,6 +43,7 @@ func LoadConsumers(log *Log, states map[string][]byte) (*Consumers, error) {
 			c.upgradeState(state)
 		}
 		state.upgradeUndeliveredCounts()
+		state.markReportedCommands()
 		state.earlierAttempts = max(state.Attempt, 1) - 1
 		isAhead := state.Position > log.store.LastSequence()
 		if log.adaptState(state) || lacksView {
@@ -141,6 +142,15 @@ func (c *Consumers) markUncertainCommands(state *consumerState) {
 				(state.View.matches(command) || hasReport(state.SkippedCommands, sequence) || c.mayHaveBeenHandedOut(command)) {
 				state.UncertainCommands.add(sequence)
 			}
+		}
+	}
+}
+
+// markReportedCommands adds to UncertainCommands what a state from before that field has only in SkippedCommands.
+func (s *consumerState) markReportedCommands() {
+	for _, skipped := range s.SkippedCommands {
+		if slices.Contains([]string{ReasonRecovered, ReasonUndone, ReasonUncertain, ReasonInherited}, skipped.Reason) {
+			s.UncertainCommands.add(skipped.Sequence)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package delivery
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -195,4 +196,32 @@ func TestUpgradeReopensNoSetpointFromBeforeStartAtEnd(t *testing.T) {
 	d.expectPayloads("valve", "close")
 	d.restart(func() {})
 	d.expectPayloads("valve")
+}
+
+// newDeviceWithUnrecordedRecovery returns a device that has skipped the setpoint "run" and a later recovered command of the group "valves",
+// with a state that has a view but no UncertainCommands.
+func newDeviceWithUnrecordedRecovery(t *testing.T, isCommandReported bool) (*device, credentials.Order) {
+	d, run, stop := newDeviceWithConsumer(t), newPumpSetpoint("run", 0), newPumpCommand("stop", 1, "valves")
+	d.setAssessment(eligibility.Assessment{History: eligibility.HistoryRecovered}, run, stop)
+	d.deliverOrders(run, stop)
+	d.expectPayloads("valve")
+	state := d.consumers.states["valve"].cloneWithoutReservation()
+	if state.UncertainCommands = nil; !isCommandReported {
+		state.SkippedCommands = slices.DeleteFunc(slices.Clone(state.SkippedCommands), func(r report) bool { return r.Reason == ReasonRecovered })
+	}
+	requireSuccess(t, d.consumers.saveState("valve", state))
+	return d, run
+}
+
+func TestLeavingAGroupUndoesNoCommandReportedBeforeTheUpgrade(t *testing.T) {
+	d, run := newDeviceWithUnrecordedRecovery(t, true)
+	d.restartWithGroups("south")
+	d.expectPayloads("valve")
+	d.expectOutcome(run, eligibility.OutcomeSkipped, ReasonFollowedByCommand)
+}
+
+func TestLeavingAGroupUndoesNoUnreportedCommandRecoveredBeforeTheUpgrade(t *testing.T) {
+	d, _ := newDeviceWithUnrecordedRecovery(t, false)
+	d.restartWithGroups("south")
+	knownbug.ExpectFailure(t, "F43", d.checkNextPayload(""))
 }

@@ -225,3 +225,22 @@ func TestLeavingAGroupUndoesNoUnreportedCommandRecoveredBeforeTheUpgrade(t *test
 	d.restartWithGroups("south")
 	knownbug.ExpectFailure(t, "F43", d.checkNextPayload(""))
 }
+
+func TestNewNameGetsCommandThatANameDeletedBeforeTheUpgradeFilteredOut(t *testing.T) {
+	d := newDevice(t)
+	d.openConsumer("gate", client.ConsumerOptions{Subjects: []string{"test/*"}})
+	d.deliverOrders(newOrder("dose", record.Header{Subject: "dosing/1", OneShot: true}), newOrder("on", record.Header{Subject: "test/lamp"}))
+	d.expectPayloads("gate", "on")
+	requireSuccess(t, d.consumers.Delete("gate"))
+	requireSuccess(t, d.store.WriteState(tombstonesStateName, fmt.Appendf(nil, `{"log_epoch":%d,"covered_through":{"gate":2}}`, d.store.GetEpoch())))
+	d.restart(func() {})
+	d.openConsumer("valve", client.ConsumerOptions{Subjects: []string{"dosing/*"}})
+	knownbug.ExpectFailure(t, "F45", d.checkNextPayload("dose"))
+}
+
+func TestUpgradeWithholdsNoSetpointForACommandThatNoDeletedNameGot(t *testing.T) {
+	d, _ := newDeviceWithForeignSetpoint(t, []string{"tablets"})
+	d.renameBeforeUpgrade(client.ConsumerOptions{}, true)
+	d.upgradeWithGroups("flood")
+	knownbug.ExpectFailure(t, "F47", d.checkNextPayload("open"))
+}

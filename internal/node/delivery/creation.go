@@ -88,7 +88,8 @@ func (l *Log) computeEpochGap() uint64 {
 	return (l.config.LogEpoch + l.restoreEpoch.Load()) % maxEpochGap
 }
 
-// addHandedCommands adds the one-shot commands on which the consumer of state may have acted. A pruned one can be published again.
+// addHandedCommands adds the one-shot commands on which the consumer of state may have acted, also on a lost disk.
+// A pruned one can be published again.
 func (l *Log) addHandedCommands(acknowledged, unacknowledged *sequenceSet, state *consumerState) {
 	for entry := range l.iterateEntries(0) {
 		mayLackResult := entry.Sequence <= state.ForgottenThrough && state.View.matches(entry)
@@ -96,7 +97,7 @@ func (l *Log) addHandedCommands(acknowledged, unacknowledged *sequenceSet, state
 		case !entry.OneShot:
 		case mayLackResult || state.hasResult(entry.Sequence):
 			acknowledged.add(entry.Sequence)
-		case state.wasHandedOut(entry.Sequence):
+		case state.wasHandedOut(entry.Sequence) || state.UncertainCommands.contains(entry.Sequence):
 			unacknowledged.add(entry.Sequence)
 		}
 	}

@@ -111,3 +111,22 @@ func TestPeerWithoutConsumersAnswersForASetpointThatACommandFollows(t *testing.T
 	d.expectOutcome(run, eligibility.OutcomeStored, client.ReasonNoConsumer)
 	d.expectOutcome(stop, eligibility.OutcomeStored, client.ReasonNoConsumer)
 }
+
+func TestNewNameUndoesNoRecoveredCommandOfAFormerGroup(t *testing.T) {
+	for _, test := range []struct {
+		name      string
+		isDeleted bool
+	}{{"renamed", false}, {"renamed", true}, {"valve", true}} {
+		d, run, stop := newDeviceWithConsumer(t), newPumpSetpoint("run", 0), newPumpCommand("stop", 1, "valves")
+		d.setAssessment(eligibility.Assessment{History: eligibility.HistoryRecovered}, run, stop)
+		d.deliverOrders(run, stop)
+		d.expectPayloads("valve")
+		if d.restartWithGroups("south"); test.isDeleted {
+			requireSuccess(t, d.consumers.Delete("valve"))
+		}
+		d.openConsumer(test.name, client.ConsumerOptions{})
+		d.restart(func() {})
+		d.expectPayloads(test.name)
+		d.expectOutcome(run, eligibility.OutcomeSkipped, ReasonFollowedByCommand)
+	}
+}

@@ -75,6 +75,8 @@ type session struct {
 	doubtfulSubjects map[string]bool
 	// checkedSubjects had a retained setpoint for which the bridge has asked whether a one-shot command followed it.
 	checkedSubjects map[string]bool
+	// emptiedSubjects have a topic whose last change by this connection was a deletion.
+	emptiedSubjects map[string]bool
 	// revision is that of the last client.SubjectList with which the broker agrees.
 	revision          string
 	repairTime        time.Time
@@ -130,7 +132,8 @@ func (b *forwarder) runConnection(parent context.Context) error {
 	}
 	defer func() { _ = broker.Disconnect(&paho.Disconnect{}) }() // The connection may be gone already.
 	s := &session{forwarder: b, broker: broker, isRetaining: b.options.Retain && broker.isRetainAvailable,
-		markers: map[string]string{}, doubtfulSubjects: map[string]bool{}, checkedSubjects: map[string]bool{}, repeatedIDs: map[string]string{}}
+		markers: map[string]string{}, doubtfulSubjects: map[string]bool{}, checkedSubjects: map[string]bool{}, repeatedIDs: map[string]string{},
+		emptiedSubjects: map[string]bool{}}
 	if err := s.readBrokerState(parent); err != nil {
 		return err
 	}

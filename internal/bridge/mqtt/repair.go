@@ -138,7 +138,7 @@ func (s *session) repeatOrder(ctx context.Context, subject string) (isDecided bo
 		}
 		s.options.Logger.Warn("order was not forwarded again", "order_id", status.ID, "subject", subject, "reason", err)
 	}
-	if id, isKnown := s.getRetainedID(subject); id != "" && id != status.ID || !isKnown && s.isRetaining && status.Delivery == nil {
+	if id, _ := s.getRetainedID(subject); id != "" && id != status.ID || !s.emptiedSubjects[subject] && s.isRetaining && status.Delivery == nil {
 		return true, s.removeRetainedMessage(subject)
 	}
 	return true, nil
@@ -153,9 +153,9 @@ func (s *session) removeRetainedPredecessor(delivery client.Delivery) error {
 	return s.removeRetainedMessage(delivery.Subject)
 }
 
-// removeSetpointForCommand is removeRetainedPredecessor, but also covers a topic that has no marker.
+// removeSetpointForCommand is removeRetainedPredecessor, but also covers a topic whose marker is missing or is emptyMarker.
 func (s *session) removeSetpointForCommand(ctx context.Context, command client.Delivery) error {
-	if _, isKnown := s.getRetainedID(command.Subject); isKnown || !s.isRetaining {
+	if id, _ := s.getRetainedID(command.Subject); id != "" || !s.isRetaining {
 		return s.removeRetainedPredecessor(command)
 	}
 	if status, err := s.consumer.GetSubject(ctx, command.Subject); err != nil || status.ID == "" {

@@ -12,6 +12,7 @@ import (
 // A marker can therefore lag behind its topic. That causes a needless repetition or deletion, but hides no order.
 
 // emptyMarker is the value for a topic whose retained order was deleted. Any other value is the ID of that order.
+// A bridge of an earlier release writes no markers, so it may have retained an order since.
 const emptyMarker = "none"
 
 // buildRetainedMarkerPrefix has a level that escapeTopic returns for no client identifier.
@@ -46,6 +47,7 @@ func (s *session) hasRetainedOrder() bool {
 // writeRetainedMarker follows a change of the retained order of subject, and takes the expiry of its message.
 func (s *session) writeRetainedMarker(subject, value string, expiry *uint32) {
 	topic := s.buildRetainedMarkerTopic(subject)
+	s.emptiedSubjects[subject] = value == emptyMarker
 	if s.markers[topic] = value; s.usesMarkers {
 		_ = s.publishMarker(topic, value, expiry) // The next connection finds the earlier marker, and repairs the topic.
 	}

@@ -1,0 +1,71 @@
+package process
+
+import (
+	"fmt"
+	"os/exec"
+	"strings"
+	"syscall"
+	"testing"
+
+	"marrowbasin.example/quorumcast/client"
+)
+
+// retainMessage publishes as a bridge of an earlier release does, without a marker. An empty payload deletes the message.
+func (b *broker) retainMessage(topic, payload string) {
+	b.t.Helper()
+	requireSuccess(b.t, exec.Command(requireProgram(b.t, "mosquitto_pub"), "-h", "127.0.0.1", "-p", b.port, "-q", "1", "-r", "-t", topic, "-m", payload).Run())
+}
+
+// removeMarkers leaves the broker as a bridge of an earlier release would have.
+func (b *broker) removeMarkers() {
+	b.t.Helper()
+	const lastTopic = "last-marker"
+	b.retainMessage(lastTopic, "last")
+	reader := startProcess(b.t, exec.Command(requireProgram(b.t, "mosquitto_sub"), "-h", "127.0.0.1", "-p", b.port, "-F", "%t", "-t", "quorumcast-bridge/#", "-t", lastTopic))
+	reader.waitForOutput(lastTopic)
+	_ = reader.endWithSignal(syscall.SIGKILL)
+	for _, topic := range strings.Fields(reader.output.String()) {
+		b.retainMessage(topic, "")
+	}
+}
+
+// readRetainedOrders returns what a new subscription gets once the bridge has checked the broker.
+func (c *cluster) readRetainedOrders(b *broker) string {
+	c.t.Helper()
+	c.publishText("checked", "checked")
+	b.waitForOutput("'quorumcast/orders/checked'")
+	subscriber := b.subscribe()
+	c.publishText("last", "last")
+	subscriber.waitForOutput("last last")
+	return subscriber.output.String()
+}
+
+func (c *cluster) reportSubscriberResult(id fmt.Stringer, result client.Result) {
+	c.t.Helper()
+	requireSuccess(c.t, c.Peers[0].Client.ReportResult(c.t.Context(), "test", client.Acknowledgement{ID: id.String(), Result: result}))
+}
+
+func TestSetpointThatAnEarlierReleaseRetainsAfterADeletionIsDeleted(t *testing.T) {
+	t.Parallel()
+	for _, trigger := range []string{"connection", "command"} {
+		t.Run(trigger, func(t *testing.T) {
+			t.Parallel()
+			b, c := startPersistentBroker(t), startCluster(t, 2)
+			bridge := c.startRawBridge(b, "--retain")
+			c.publishText("valve", "open")
+			c.waitForResults(0, 0)
+			c.publishOrder(c.Peers[0], c.newCommand("valve", "close"))
+			c.waitForResults(0, 0)
+			b.retainMessage("quorumcast/orders/valve", "open")
+			if trigger == "command" {
+				c.publishOrder(c.Peers[0], c.newCommand("valve", "close again"))
+			} else {
+				_ = bridge.endWithSignal(syscall.SIGTERM)
+				c.startRawBridge(b, "--retain")
+			}
+			if messages := c.readRetainedOrders(b); strings.Contains(messages, "valve open") {
+				t.Errorf("a new subscription got %q, expected no setpoint from before the command", messages)
+			}
+		})
+	}
+}

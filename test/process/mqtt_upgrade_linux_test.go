@@ -69,3 +69,20 @@ func TestSetpointThatAnEarlierReleaseRetainsAfterADeletionIsDeleted(t *testing.T
 		})
 	}
 }
+
+func TestAppliedCommandThatASetpointWithoutAMarkerMayUndoIsReported(t *testing.T) {
+	t.Parallel()
+	b, c := startPersistentBroker(t), startCluster(t, 2)
+	bridge := c.startRawBridge(b, "--retain")
+	c.publishText("valve", "open")
+	c.waitForResults(0, 0)
+	b.removeMarkers()
+	b.saveState()
+	command := c.publishOrder(c.Peers[0], c.newCommand("valve", "close"))
+	c.waitForResults(0, 0)
+	c.reportSubscriberResult(command.ID, client.ResultApplied)
+	_, _ = bridge.endWithSignal(syscall.SIGKILL), b.endWithSignal(syscall.SIGKILL)
+	c.restartFirstPeer()
+	c.startRawBridge(b.start(), "--retain")
+	c.expectUnresolvedSubjects(b, "valve")
+}

@@ -14,8 +14,9 @@ import (
 // a command. Nothing tells whether it had delivered that, so the command is reported and not repeated.
 
 const (
-	reasonCommandLost   = "the broker lost its state after this command, so the subscriber may have missed it"
-	reasonCommandUndone = "the broker lost its state after this command, and returned with an earlier setpoint that may undo it"
+	reasonCommandLost     = "the broker lost its state after this command, so the subscriber may have missed it"
+	reasonCommandUndone   = "the broker lost its state after this command, and returned with an earlier setpoint that may undo it"
+	reasonCommandUnmarked = "the broker lost its state after this command, and may hold an earlier setpoint that undoes it"
 )
 
 func (s *session) buildCommandMarkerPrefix() string {
@@ -52,11 +53,20 @@ func (s *session) reportLostCommands(ctx context.Context, commands []client.Mark
 	}
 	for _, command := range commands {
 		reason := reasonCommandLost
-		retainedID, _ := s.getRetainedID(command.Subject)
+		retainedID, isKnown := s.getRetainedID(command.Subject)
 		if hasSetpoint := retainedID != "" || s.markers[s.buildMarkerTopic(command.Subject)] != ""; hasSetpoint && command.Last {
 			reason = reasonCommandUndone
 		} else if command.Applied {
-			continue
+			if isKnown || !s.isRetaining || !command.Last {
+				continue
+			}
+			// The broker's last save may have a setpoint without its marker.
+			if status, err := s.consumer.GetSubject(ctx, command.Subject); err != nil {
+				return err
+			} else if status.ID == "" {
+				continue
+			}
+			reason = reasonCommandUnmarked
 		}
 		s.options.Logger.Error("a forwarded command is in doubt", "order_id", command.ID, "subject", command.Subject, "reason", reason)
 		failure := client.Acknowledgement{ID: command.ID, Result: client.ResultFailed, Reason: reason, Marker: command.Marker}

@@ -86,3 +86,30 @@ func TestAppliedCommandThatASetpointWithoutAMarkerMayUndoIsReported(t *testing.T
 	c.startRawBridge(b.start(), "--retain")
 	c.expectUnresolvedSubjects(b, "valve")
 }
+
+func TestFailedSetpointIsDeletedOnlyAfterACommand(t *testing.T) {
+	t.Parallel()
+	for _, hasMarkers := range []bool{true, false} {
+		t.Run(fmt.Sprint("markers=", hasMarkers), func(t *testing.T) {
+			t.Parallel()
+			b, c := startPersistentBroker(t), startCluster(t, 2)
+			bridge := c.startRawBridge(b, "--retain")
+			valve, pump := c.publishText("valve", "open"), c.publishText("pump", "run")
+			c.waitForResults(0, 0)
+			c.reportSubscriberResult(valve.ID, client.ResultFailed)
+			c.reportSubscriberResult(pump.ID, client.ResultFailed)
+			if !hasMarkers {
+				b.removeMarkers()
+			}
+			b.saveState()
+			c.publishOrder(c.Peers[0], c.newCommand("valve", "close"))
+			c.waitForResults(0, 2)
+			_, _ = bridge.endWithSignal(syscall.SIGKILL), b.endWithSignal(syscall.SIGKILL)
+			c.restartFirstPeer()
+			c.startRawBridge(b.start(), "--retain")
+			if messages := c.readRetainedOrders(b); strings.Contains(messages, "valve open") || !strings.Contains(messages, "pump run") {
+				t.Errorf("a new subscription got %q, expected only the setpoint that no command has followed", messages)
+			}
+		})
+	}
+}

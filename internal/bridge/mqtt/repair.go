@@ -105,13 +105,13 @@ func (s *session) repairSubject(ctx context.Context, status client.SubjectStatus
 	} else if retainedID != "" || !isKnown && status.HasPredecessor {
 		return s.removeRetainedMessage(status.Subject)
 	}
-	return nil
+	return s.removeSetpointBeforeCommand(ctx, status.Subject)
 }
 
 // removeSetpointBeforeCommand deletes the retained setpoint of subject if a one-shot command has followed it. That can be
 // so only after a crash of the broker or with an earlier release, so one check for each connection suffices.
 func (s *session) removeSetpointBeforeCommand(ctx context.Context, subject string) error {
-	if id, _ := s.getRetainedID(subject); s.checkedSubjects[subject] || id == "" {
+	if id, _ := s.getRetainedID(subject); s.checkedSubjects[subject] || id == "" && s.emptiedSubjects[subject] {
 		return nil
 	}
 	status, err := s.consumer.GetSubject(ctx, subject)
@@ -119,7 +119,7 @@ func (s *session) removeSetpointBeforeCommand(ctx context.Context, subject strin
 		s.revision = ""
 		return err
 	}
-	if s.checkedSubjects[subject] = true; status.State == client.SubjectAcknowledged && status.Delivery == nil {
+	if s.checkedSubjects[subject] = true; status.HasLaterCommand || status.State == client.SubjectAcknowledged && status.Delivery == nil {
 		return s.removeRetainedMessage(subject)
 	}
 	return nil

@@ -60,6 +60,8 @@ func (c *Consumers) GetSubject(name string, epoch uint64, subject string) (clien
 		} else if current.action == actionDeliver {
 			status.Delivery = new(c.log.buildDelivery(order, uncertainAttempt))
 		}
+	} else if status.State == client.SubjectVoid && last.OneShot {
+		status.HasLaterCommand = !current.isExpired && c.log.isIssuedAfter(last, current.entry)
 	}
 	return client.SubjectList{Subjects: []client.SubjectStatus{status}}, nil
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 )
 
 // retainMessage publishes as a bridge of an earlier release does, without a marker. An empty payload deletes the message.
@@ -112,4 +113,37 @@ func TestFailedSetpointIsDeletedOnlyAfterACommand(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestUpgradeKeepsACurrentSetpointThatTheSubscriberHasFailed(t *testing.T) {
+	t.Parallel()
+	b, c := startPersistentBroker(t), startCluster(t, 2)
+	bridge := c.startRawBridge(b, "--retain")
+	c.publishText("valve", "open")
+	c.waitForResults(0, 0)
+	current := c.publishText("valve", "close")
+	c.waitForResults(0, 0)
+	c.reportSubscriberResult(current.ID, client.ResultFailed)
+	_ = bridge.endWithSignal(syscall.SIGTERM)
+	b.removeMarkers()
+	c.startRawBridge(b, "--retain")
+	var violation error
+	if messages := c.readRetainedOrders(b); !strings.Contains(messages, "valve close") {
+		violation = fmt.Errorf("a new subscription got %q, expected the current setpoint", messages)
+	}
+	knownbug.ExpectFailure(t, "T44", violation)
+}
+
+func TestUpgradeOfALaggingBridgeRevertsNoRetainedSetpoint(t *testing.T) {
+	t.Parallel()
+	b := startPersistentBroker(t)
+	lagging, laggingBridge, currentBridge := startLaggingBridges(t, b, "--retain")
+	_, _ = laggingBridge.endWithSignal(syscall.SIGTERM), currentBridge.endWithSignal(syscall.SIGTERM)
+	b.removeMarkers()
+	lagging.startRawBridge(b, "--retain", "--client-id", "lagging")
+	var violation error
+	if messages := lagging.readRetainedOrders(b); !strings.Contains(messages, "intake close") {
+		violation = fmt.Errorf("a new subscription got %q, expected the newer setpoint", messages)
+	}
+	knownbug.ExpectFailure(t, "T43", violation)
 }

@@ -47,14 +47,20 @@ func (s *consumerState) getReversal(subject string) reversal {
 
 // listOrderedSequences returns the entries of subject, or nil if it has no one-shot command or the consumer accepts outdated orders.
 func (l *Log) listOrderedSequences(state *consumerState, subject string) []uint64 {
+	earlier, later, hasCommand := l.getSubjectSequences(subject)
+	if state.Options.IncludeSuperseded || !hasCommand {
+		return nil
+	}
+	return slices.Concat(earlier, later)
+}
+
+// getSubjectSequences returns the entries of subject in two ascending parts, which must not be modified.
+func (l *Log) getSubjectSequences(subject string) (earlier, later []uint64, hasCommand bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.updateSummary()
-	earlier, later := l.history.subjects[subject], l.summary.subjects[subject]
-	if state.Options.IncludeSuperseded || !earlier.hasCommand && !later.hasCommand {
-		return nil
-	}
-	return slices.Concat(earlier.sequences, later.sequences)
+	history, summary := l.history.subjects[subject], l.summary.subjects[subject]
+	return history.sequences, summary.sequences, history.hasCommand || summary.hasCommand
 }
 
 func (l *Log) isIssuedAfter(a, b store.Entry) bool { return l.compareIssue(a, b) > 0 }

@@ -58,10 +58,7 @@ func (c *Consumers) FindResult(id record.OrderID, assess eligibility.Assessor) (
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(states)) {
-		state := states[name]
-		if state.hasResult(entry.Sequence) {
-			state = c.log.applyUnreadEntries(state, assess)
-		}
+		state := c.log.applyUnreadEntriesOfSubject(states[name], entry, assess)
 		if consumerRank, consumerReason := c.log.rankOutcome(name, state, entry.Sequence, assess); consumerRank > rank {
 			rank, reason = consumerRank, consumerReason
 		}

@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"iter"
 	"slices"
 
 	"marrowbasin.example/quorumcast/internal/node/store"
@@ -123,6 +124,61 @@ func (l *Log) applyUnreadEntries(state *consumerState, assess eligibility.Assess
 	if !state.IsRestored {
 		return state
 	}
+	return l.applyEntries(state, state.Deferred.iterateElements(), l.iterateEntries(state.Position), assess)
+}
+
+// applyUnreadEntriesOfSubject is applyUnreadEntries for a report on entry alone. A survey calls it for each of its orders
+// with the core locked, so it reads only the subject of entry, and only for the few orders that dependsOnUnreadEntries accepts.
+func (l *Log) applyUnreadEntriesOfSubject(state *consumerState, entry store.Entry, assess eligibility.Assessor) *consumerState {
+	if !state.IsRestored || !state.hasResult(entry.Sequence) || !l.dependsOnUnreadEntries(state, entry, assess) {
+		return state
+	}
+	var deferred []uint64
+	var unread []store.Entry
+	earlier, later, _ := l.getSubjectSequences(entry.Subject)
+	for _, sequence := range slices.Concat(earlier, later) {
+		if state.Deferred.contains(sequence) {
+			deferred = append(deferred, sequence)
+		} else if sequence > state.Position {
+			other, _ := l.store.GetEntry(sequence)
+			unread = append(unread, other)
+		}
+	}
+	return l.applyEntries(state, slices.Values(deferred), slices.Values(unread), assess)
+}
+
+// dependsOnUnreadEntries reports whether an unread entry could reopen entry, which has a result, or start or end its reversal.
+// recordReversal concerns only the orders of a subject's present reversal, and the latest one that has run.
+func (l *Log) dependsOnUnreadEntries(state *consumerState, entry store.Entry, assess eligibility.Assessor) bool {
+	if state.RestoredSetpoints.contains(entry.Sequence) {
+		return true
+	}
+	present := state.Reversals[entry.Subject]
+	for reversed := &present; reversed != nil; reversed = reversed.Previous {
+		if reversed.Last == entry.Sequence || reversed.Reported == entry.Sequence {
+			return true
+		}
+	}
+	if !entry.OneShot { // recordUncertainCommand requires that the latest order is a restored setpoint or a command.
+		return false
+	}
+	earlier, later, _ := l.getSubjectSequences(entry.Subject)
+	for _, sequences := range [][]uint64{later, earlier} {
+		readCount, _ := slices.BinarySearch(sequences, state.Position+1)
+		for _, sequence := range slices.Backward(sequences[:readCount]) {
+			if !state.hasResult(sequence) || state.RestoredSetpoints.contains(sequence) { // Its reopening would remove the result.
+				continue
+			}
+			if other, _ := l.store.GetEntry(sequence); l.isIssuedAfter(other, entry) && l.mayHaveRun(state, other, assess) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// applyEntries applies the commands of deferred, and then the entries of unread, which follow state.Position.
+func (l *Log) applyEntries(state *consumerState, deferred iter.Seq[uint64], unread iter.Seq[store.Entry], assess eligibility.Assessor) *consumerState {
 	updated := state
 	getCopy := func() *consumerState {
 		if updated == state {
@@ -138,11 +194,11 @@ func (l *Log) applyUnreadEntries(state *consumerState, assess eligibility.Assess
 			l.recordUncertainCommand(getCopy(), decided, assess)
 		}
 	}
-	for sequence := range state.Deferred.iterateElements() {
+	for sequence := range deferred {
 		entry, _ := l.store.GetEntry(sequence)
 		applyCommand(entry)
 	}
-	for entry := range l.iterateEntries(state.Position) {
+	for entry := range unread {
 		if sequence := l.findReplacedSetpoint(updated, entry, assess); sequence != 0 {
 			getCopy().reopenRestoredSetpoint(sequence)
 		}

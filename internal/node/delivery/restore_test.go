@@ -2,10 +2,12 @@ package delivery
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
 )
@@ -136,4 +138,35 @@ func TestRecoveredCommandReversesNoSetpointThatWasRepeatedAfterTheLoss(t *testin
 	d.deliverOrders(command)
 	d.expectPayloads("valve")
 	d.expectOutcome(setpoint, eligibility.OutcomeApplied, "")
+}
+
+func TestSurveyAfterARestoreAssessesUnreadCommandsIndependentlyOfItsOrderCount(t *testing.T) {
+	const orderCount = 40
+	for _, subjectCount := range []int{1, orderCount} {
+		d := newDeviceWithConsumer(t)
+		var applied, unread []credentials.Order
+		for index := range orderCount {
+			subject := fmt.Sprint(index % subjectCount)
+			applied = append(applied, newOrder("dose", record.Header{Subject: subject, IssuedAt: int64(index), OneShot: true}))
+			unread = append(unread, newOrder("flush", record.Header{Subject: subject, IssuedAt: int64(orderCount + index), OneShot: true}))
+		}
+		d.deliverOrders(applied...)
+		d.expectPayloads("valve", slices.Repeat([]string{"dose"}, orderCount)...)
+		d.createBackup()()
+		d.setAssessment(eligibility.Assessment{History: eligibility.HistoryRecovered}, slices.Concat(applied, unread)...)
+		d.deliverOrders(unread...)
+		assessmentCount := 0
+		for _, order := range applied {
+			outcome, _ := d.consumers.FindResult(order.ID, func(id record.OrderID, _ []string) eligibility.Assessment {
+				assessmentCount++
+				return d.assessments[id]
+			})
+			if outcome != eligibility.OutcomeApplied {
+				t.Errorf("outcome %d, expected applied", outcome)
+			}
+		}
+		if limit := 5 * orderCount; assessmentCount > limit {
+			t.Errorf("%d subjects: %d assessments, expected at most %d", subjectCount, assessmentCount, limit)
+		}
+	}
 }

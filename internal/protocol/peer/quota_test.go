@@ -7,6 +7,7 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
+	"marrowbasin.example/quorumcast/internal/testutil/virtualnet"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -74,4 +75,47 @@ func TestSmallBodyOvertakesABacklogOfLargerOnes(t *testing.T) {
 		f.publishAt(order, relays[0])
 		f.requireDelivery(order, liveDeadline, station)
 	}
+}
+
+// A relay fetches orders that are seconds old with proofs and margins, and a new link has no live credit for them.
+func TestCatchUpRightAfterABurstFitsTheQuota(t *testing.T) {
+	t.Parallel()
+	const orderCount = 50
+	f := newTestFleet(t, 1)
+	f.hasUniqueSubjects = true
+	relay := f.addPeer(wiredClass)
+	for range orderCount {
+		f.publishAt(f.newOrder(60000), relay)
+	}
+	f.Run(time.Second)
+	station := f.addPeer(wiredClass, relay)
+	if !f.RunUntil(2*time.Minute, func() bool { return station.orderSet.Count() == orderCount }) {
+		t.Errorf("the catch-up brought %d of %d orders in 2 minutes", station.orderSet.Count(), orderCount)
+	}
+}
+
+// Losses above 30% stand in for the saturated processors that make real peers repeat their requests.
+func TestCatchUpWithManyRepeatedRequestsFitsTheQuota(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	f.hasUniqueSubjects = true
+	relay := f.addPeer(wiredClass)
+	orders := f.publishOrders(50, 60000, relay)
+	f.Run(2 * time.Minute)
+	station := f.addPeer(wiredClass, relay)
+	packetCount := 0
+	f.LossRate, f.Filter = 0, func(_, to *virtualnet.Host, datagram []byte) bool {
+		if to != station.host || len(datagram) < 400 {
+			return true
+		}
+		packetCount++
+		return packetCount%5 < 2
+	}
+	f.Run(2 * time.Minute)
+	f.Filter = nil
+	var violation error
+	if !f.RunUntil(2*time.Minute, func() bool { return station.orderSet.Count() == len(orders) }) {
+		violation = fmt.Errorf("the station has %d of %d orders 2 minutes after the losses ended", station.orderSet.Count(), len(orders))
+	}
+	knownbug.ExpectFailure(t, "J63", violation)
 }

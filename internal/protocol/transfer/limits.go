@@ -76,6 +76,9 @@ type client struct {
 	wasOfferedDirectly bool
 	// isRefetching is set by AllowQuotaRenewal.
 	isRefetching bool
+	// hasExceededLiveCredit is set once a live request for a fresh body has been charged to its quota, as on a new link.
+	// The proofs and margins of such requests can exceed quotaFactor, so that earns the renewal of a reconnection too.
+	hasExceededLiveCredit bool
 }
 
 // usage is the part of its quota that one identity has drawn.
@@ -190,6 +193,9 @@ func (t *Transfer) admitJob(now time.Duration, j *job, issuedAt int64) bool {
 	isLive := j.IsLive && n.liveBytes < t.server.liveBytes &&
 		(issuedAt > t.config.OrderSet.NewestIssuedAt()-maxLiveSpan.Milliseconds() || t.recent.isFresh(now, j.Prefix))
 	j.priority = getPriority(j.Form, isLive)
+	if j.IsLive && !isLive && j.Form.IsBody() && t.recent.isFresh(now, j.Prefix) {
+		n.hasExceededLiveCredit = true
+	}
 	return (isLive || issuedAt >= n.neededFrom) && t.hasRoom(now, j)
 }
 
@@ -240,7 +246,7 @@ func (t *Transfer) hasRoom(now time.Duration, j *job) bool {
 		return n.liveBytes < t.server.liveBytes+record.MaxPayloadSize
 	}
 	quota := t.computeQuota()
-	if n.isRefetching {
+	if n.isRefetching || n.hasExceededLiveCredit {
 		n.usage.renewAbove(now, quota, quota)
 	}
 	return n.usage.getServedBytes(now, quota) < quota

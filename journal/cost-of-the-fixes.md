@@ -17,6 +17,7 @@ Each bug's file has its own cost. These are the totals.
 
 At 5dcabc4, in three further alternating runs of `compare-small`, the last peer of the worst order took 0.100 to 0.118 s against 0.096 to 0.104 s. Peak memory was 18.6 MiB against 17.3,
 and CPU 0.27 to 0.33% of a core against 0.25 to 0.27%. At b5bf2af, `compare-large` took 0.878 to 0.922 s against 0.813 to 0.868 s, with the same bytes.
+At 3ba1814, `compare-small` took 0.105 to 0.138 s against 0.096 to 0.099 s, with 18.6 MiB against 17.3, and 0.27 to 0.29% of a core against 0.24 to 0.27%.
 
 ## Simulated
 
@@ -30,7 +31,20 @@ Missed deadlines at full size, with `quorumcast-lab simulate scenarios/NAME.json
 | `hostile-hubs`, `hostile-hubs-turning`, `undeclared-links`, `idle`, `idle-carrier-nat`, `leaked-old-keys`, `catch-up-mixed`; `missed-rotations` dead | 1 | 0 | 0 |
 | `eclipse` and `partition-churn`, also dead; `missed-rotations`, `forged-flood`, `regional-rejoin`, `max-burst`, the other two variants of `hostile-hubs`, `catch-up-max`, `machine-faults`, `smoke`, the four `compare` scenarios | the given one | 0 | not run |
 
-The 21 misses of `fading-links` lie outside the earlier spread, and were not traced. `basin-drill` and `basin-flood` were run on neither commit.
+Later builds ran these:
+
+| Scenario | Seeds | f9d45ab | Build | Misses |
+|---|---|---|---|---|
+| `fading-links` | 1, 9101 | 7, 0 | 631e980 | **16, 13** |
+| `fading-links` | 1 | 7 | d64971d | **14** |
+| `insiders` | 1 | 4 | d64971d | **14**, of which 12 are small orders, against 1 |
+| `slow-burst` | 1, 9101, 9102 | 0, 62, 0 | d64971d | 2, 57, 1 |
+| `hostile-hubs`, `idle`, `idle-carrier-nat` | 1 | 0 | d64971d | 0 |
+| `missed-rotations` and `partition-churn`, dead | 1 | 0 | 3ba1814 | 0 |
+| `basin-drill` | 1 | 123 | | not run |
+
+**`fading-links` and `insiders` lie outside the spread of f9d45ab,** and neither was traced at full size. Nearly all misses of `fading-links` are 64 KiB at public relays that have faded to 60 kbit/s (K56).
+`insiders` had 3 misses at 2da429d, so its rise came later.
 
 ### At reduced scale
 

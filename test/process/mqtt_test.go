@@ -36,13 +36,24 @@ func writeTemporaryFile(t testing.TB, content string) string {
 	return path
 }
 
-func newBroker(t testing.TB, settings string) *broker {
+// reserveTCPPort returns a port without a listener. An open connection keeps the kernel from
+// assigning it to another socket until the test ends, while a server with SO_REUSEADDR can bind it.
+func reserveTCPPort(t testing.TB) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	requireSuccess(t, err)
+	outgoing, err := net.Dial("tcp", listener.Addr().String())
+	requireSuccess(t, err)
+	accepted, err := listener.Accept()
+	requireSuccess(t, err)
+	t.Cleanup(func() { _, _ = outgoing.Close(), accepted.Close() })
 	requireSuccess(t, listener.Close())
+	return fmt.Sprint(listener.Addr().(*net.TCPAddr).Port)
+}
+
+func newBroker(t testing.TB, settings string) *broker {
 	account, err := user.Current()
 	requireSuccess(t, err)
-	port := fmt.Sprint(listener.Addr().(*net.TCPAddr).Port)
+	port := reserveTCPPort(t)
 	config := fmt.Sprintf("user %s\nlog_type all\nlistener %s 127.0.0.1\n%s\n", account.Username, port, settings)
 	return &broker{t: t, port: port, configPath: writeTemporaryFile(t, config)}
 }
@@ -86,6 +97,7 @@ func TestMQTTBridgeLosesNothingWhileBrokerOrDaemonIsDown(t *testing.T) {
 	bridge := c.startConsumer("mqtt", "--broker", "mqtt://127.0.0.1:"+b.port, "--raw", "--retain")
 	bridge.waitForOutput("connected to broker")
 	_ = b.endWithSignal(syscall.SIGKILL)
+	bridge.waitForOutput("reconnecting to broker") // An order that enters the closed connection would fail.
 	c.publishText("intake/14", "open")
 	c.publishText("intake/14", "close")
 	c.restartFirstPeer()

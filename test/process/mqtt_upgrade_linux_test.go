@@ -115,6 +115,25 @@ func TestFailedSetpointIsDeletedOnlyAfterACommand(t *testing.T) {
 	}
 }
 
+func TestSetpointThatACommandHasFollowedIsDeletedWhileItIsHeld(t *testing.T) {
+	t.Parallel()
+	b, c := startPersistentBroker(t), startCluster(t, 2)
+	bridge := c.startRawBridge(b, "--retain")
+	c.publishText("valve", "open")
+	c.publishText("pump", "run")
+	c.waitForResults(0, 0)
+	b.saveState()
+	c.publishOrder(c.Peers[0], c.newCommand("valve", "close"))
+	c.waitForResults(0, 0)
+	_, _ = bridge.endWithSignal(syscall.SIGKILL), b.endWithSignal(syscall.SIGKILL)
+	c.Peers[1].Kill() // Without its witness, the station holds its orders after its restart.
+	c.restartFirstPeer()
+	c.startRawBridge(b.start(), "--retain")
+	if messages := c.readRetainedOrders(b); strings.Contains(messages, "valve open") || !strings.Contains(messages, "pump run") {
+		t.Errorf("a new subscription got %q, expected only the setpoint that no command has followed", messages)
+	}
+}
+
 func TestUpgradeKeepsACurrentSetpointThatTheSubscriberHasFailed(t *testing.T) {
 	t.Parallel()
 	b, c := startPersistentBroker(t), startCluster(t, 2)

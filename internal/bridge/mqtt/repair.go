@@ -80,9 +80,14 @@ func (s *session) recordRepairFailure(subject string, err error) error {
 	return err
 }
 
+// isUndecided reports whether the repair of a subject must wait. A setpoint that a command has followed is deleted even while it is held.
+func isUndecided(status client.SubjectStatus) bool {
+	return status.State == client.SubjectPending && !status.HasLaterCommand
+}
+
 func (s *session) repairSubject(ctx context.Context, status client.SubjectStatus) error {
 	retainedID, isKnown := s.getRetainedID(status.Subject)
-	if status.State == client.SubjectPending || !s.isRetaining && retainedID == "" {
+	if isUndecided(status) || !s.isRetaining && retainedID == "" {
 		return nil
 	} else if isKnown && retainedID == status.ID {
 		return s.removeSetpointBeforeCommand(ctx, status.Subject)
@@ -95,6 +100,9 @@ func (s *session) repairSubject(ctx context.Context, status client.SubjectStatus
 		} else if err != nil {
 			return ctx.Err()
 		}
+	}
+	if status.State == client.SubjectPending {
+		return s.removeSetpointBeforeCommand(ctx, status.Subject)
 	}
 	if status.State == client.SubjectAcknowledged && s.isRetaining {
 		isDecided, err := s.repeatOrder(ctx, status.Subject)
@@ -115,7 +123,7 @@ func (s *session) removeSetpointBeforeCommand(ctx context.Context, subject strin
 		return nil
 	}
 	status, err := s.consumer.GetSubject(ctx, subject)
-	if err != nil || status.State == client.SubjectPending {
+	if err != nil || isUndecided(status) {
 		s.revision = ""
 		return err
 	}

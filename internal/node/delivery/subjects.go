@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"marrowbasin.example/quorumcast/client"
+	"marrowbasin.example/quorumcast/internal/node/store"
 	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
 )
 
@@ -53,7 +54,7 @@ func (c *Consumers) GetSubject(name string, epoch uint64, subject string) (clien
 	}
 	ordered := *state // A repetition must not undo a command at any consumer.
 	ordered.Options.IncludeSuperseded = false
-	if last, _ := c.log.findLastRun(&ordered, subject, c.log.config.Assess); status.State == client.SubjectAcknowledged && !last.OneShot {
+	if last := c.log.findLastHandout(state, subject); status.State == client.SubjectAcknowledged && !last.OneShot {
 		c.log.awaitCommandsOfLostDisk(&ordered, &current, c.log.config.Assess)
 		if order := c.log.loadPayload(current.describeOrder()); current.action == actionWait || order.Unavailable != "" {
 			status.State = client.SubjectPending
@@ -109,5 +110,17 @@ func (l *Log) describeSubject(state *consumerState, subject string) (client.Subj
 	default:
 		status.State = client.SubjectPending
 	}
+	if status.State == client.SubjectPending && !current.isExpired { // No end of a hold can undo the handout of a command.
+		last := l.findLastHandout(state, subject)
+		status.HasLaterCommand = last.OneShot && state.wasHandedOut(last.Sequence) && l.isIssuedAfter(last, entry)
+	}
 	return status, current
+}
+
+// findLastHandout is the first result of findLastRun, also for a consumer that accepts outdated orders.
+func (l *Log) findLastHandout(state *consumerState, subject string) store.Entry {
+	ordered := *state
+	ordered.Options.IncludeSuperseded = false
+	last, _ := l.findLastRun(&ordered, subject, l.config.Assess)
+	return last
 }

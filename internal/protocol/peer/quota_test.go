@@ -113,9 +113,7 @@ func TestCatchUpWithManyRepeatedRequestsFitsTheQuota(t *testing.T) {
 	}
 	f.Run(2 * time.Minute)
 	f.Filter = nil
-	var violation error
 	if !f.RunUntil(2*time.Minute, func() bool { return station.orderSet.Count() == len(orders) }) {
-		violation = fmt.Errorf("the station has %d of %d orders 2 minutes after the losses ended", station.orderSet.Count(), len(orders))
+		t.Errorf("the station has %d of %d orders 2 minutes after the losses ended", station.orderSet.Count(), len(orders))
 	}
-	knownbug.ExpectFailure(t, "J63", violation)
 }

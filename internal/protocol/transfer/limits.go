@@ -105,7 +105,16 @@ func (u *usage) renewAbove(now time.Duration, threshold, quota float64) {
 	}
 }
 
-// AllowQuotaRenewal records that the client on l fetches pruned orders again. That earns the renewal of a reconnection.
+// requestQuotaRenewal follows a stall of the catch-up from n. Responses that were late or lost may have exhausted the quota
+// at n, which sends no refusal. The request holds for the life of the link, and has no effect until the quota is exhausted.
+func (n *neighbor) requestQuotaRenewal() {
+	if n.hasDelivered && !n.hasRequestedRenewal {
+		n.hasRequestedRenewal = n.link.Send(link.Message{Kind: KindQuotaRenewal})
+	}
+}
+
+// AllowQuotaRenewal records that the client on l fetches orders again, because it has pruned them or its responses were lost.
+// That earns the renewal of a reconnection.
 func (t *Transfer) AllowQuotaRenewal(l *link.Link) {
 	if n := t.byLink.Get(l); n != nil {
 		n.isRefetching = true

@@ -22,6 +22,8 @@ const (
 	KindFirstDelivery
 	// KindOwnOrder answers KindFirstDelivery for an order that was published at the leaf. Its body is an Offer.
 	KindOwnOrder
+	// KindQuotaRenewal asks for the renewal that a reconnection earns. Its body is empty.
+	KindQuotaRenewal
 )
 
 // Limits of the wire format.

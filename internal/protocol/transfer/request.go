@@ -319,6 +319,7 @@ func (t *Transfer) judgeRequest(now time.Duration, r *request) {
 	}
 	if !r.isJudged && !r.isLive && !r.isPresumed && r.getOpenCount() > 0 && n.score < initialScore {
 		t.config.Observer.HandleSourceStalled(now, n.link)
+		n.requestQuotaRenewal()
 	}
 	r.isJudged = true
 }

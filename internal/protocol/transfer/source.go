@@ -62,6 +62,8 @@ type source struct {
 	queuedOffers    []queuedOffer
 	// hasDelivered is set once requested or subscribed data has arrived from it.
 	hasDelivered bool
+	// hasRequestedRenewal is set once KindQuotaRenewal has been queued for it.
+	hasRequestedRenewal bool
 	// isDoubted is set from the withdrawal of its listings until one proves real.
 	isDoubted bool
 	// isDemoted is set once refusedCount has exceeded provenCount.

@@ -207,6 +207,9 @@ func (t *Transfer) HandleMessage(now time.Duration, l *link.Link, kind wire.Kind
 		return t.handleFirstDelivery(n, body)
 	case KindOwnOrder:
 		return t.handleOwnOrder(now, n, body)
+	case KindQuotaRenewal:
+		t.AllowQuotaRenewal(l)
+		return wire.NewReader(body).Finish()
 	case KindPiece:
 		return t.handlePiece(now, n, body)
 	}

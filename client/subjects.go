@@ -35,8 +35,7 @@ type SubjectStatus struct {
 	State string `json:"state"`
 	// HasPredecessor, with SubjectVoid, means that the consumer may have got another order that is unexpired and was not replaced.
 	HasPredecessor bool `json:"has_predecessor,omitempty"`
-	// HasLaterCommand means that a one-shot command has followed the order, which is unexpired.
-	// It is set with SubjectPending, and by Consumer.GetSubject also with SubjectVoid.
+	// HasLaterCommand, with SubjectPending or SubjectVoid, means that a one-shot command has followed the order, which is unexpired.
 	HasLaterCommand bool `json:"has_later_command,omitempty"`
 	// Delivery is set only by Consumer.GetSubject, with SubjectAcknowledged, unless a one-shot command of the subject has followed. Its Attempt is 2.
 	Delivery *Delivery `json:"delivery,omitempty"`

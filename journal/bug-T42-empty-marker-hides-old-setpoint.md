@@ -5,4 +5,4 @@
 - **Cause.** The fix of U43 and U45 trusted the marker, which an old bridge does not update.
 - **Fix.** A bridge with `--retain` deletes the topic before every command of a subject that has a setpoint, and once in each connection if a command has followed the setpoint.
 - **Test.** `TestSetpointThatAnEarlierReleaseRetainsAfterADeletionIsDeleted`.
-- **Cost.** More empty messages. While old bridges share the topics, a lagging station can delete their newer setpoint until it has caught up (T43).
+- **Cost.** More empty messages.

@@ -3,8 +3,5 @@
 - **Found by** an independent tester (a model) of the MQTT markers and retries.
 - **Symptom.** A repaired subscriber gets nothing. The failure stays reported.
 - **Cause.** Since the fix of U43 and U45, a topic without a marker is taken to hold the predecessor of a failed order.
-- **Test.** `TestUpgradeKeepsACurrentSetpointThatTheSubscriberHasFailed`, an expected failure.
-
-## Why it stays open
-
-No attempt was made, for lack of time. The bridge would have to know whether the failed order had reached the broker.
+- **Fix.** The bridge reads the topic first; see T43.
+- **Test.** `TestUpgradeKeepsACurrentSetpointThatTheSubscriberHasFailed`.

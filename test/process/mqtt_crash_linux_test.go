@@ -165,7 +165,7 @@ func TestSetpointThatALaggingBridgeRepeatsConcurrentlyIsReplaced(t *testing.T) {
 			_ = b.endWithSignal(syscall.SIGKILL)
 			subscriber := b.start().subscribe()
 			// The lagging bridge is paused once the broker has answered its last subscription.
-			lastFilter := map[string]string{"--retain=true": "quorumcast-bridge/lagging/#", "--retain=false": "quorumcast-bridge/#"}[flag]
+			lastFilter := map[string]string{"--retain=true": "quorumcast/orders/intake", "--retain=false": "quorumcast-bridge/#"}[flag]
 			requireSuccess(t, laggingBridge.command.Process.Signal(syscall.SIGCONT))
 			waitUntil(t, "the lagging bridge's read", func() bool {
 				_, log, _ := strings.Cut(b.errorOutput.String(), "lagging 0 "+lastFilter)

@@ -15,7 +15,6 @@ import (
 
 	"marrowbasin.example/quorumcast/client"
 	"marrowbasin.example/quorumcast/internal/testutil/credentials"
-	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -157,15 +156,9 @@ func TestLostPubackKeepsResultOfSubscriberAndRetainedOrder(t *testing.T) {
 	last := c.publishText("marker", "last")
 	lastMessage := fmt.Sprintf("last id:%s attempt:1\n", last.ID)
 	subscriber.waitForOutput(lastMessage)
-	before, after, isRepeated := strings.Cut(subscriber.output.String(), fmt.Sprintf("close id:%s attempt:2\n", order.ID))
-	if expected := fmt.Sprintf("close id:%s attempt:1\n", order.ID) + lastMessage; before+after != expected || isRepeated && after != lastMessage {
+	if expected := fmt.Sprintf("close id:%s attempt:1\n", order.ID) + lastMessage; subscriber.output.String() != expected {
 		t.Errorf("messages %q, expected %q", &subscriber.output, expected) // A deletion would be an empty message.
 	}
-	var violation error
-	if isRepeated {
-		violation = errors.New("the order was repeated although the subscriber had applied it")
-	}
-	knownbug.ExpectFailure(t, "T49", violation)
 	c.waitForResults(1, 0)
 }
 

@@ -8,13 +8,13 @@ import (
 	"testing"
 
 	"marrowbasin.example/quorumcast/client"
-	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 )
 
 // retainMessage publishes as a bridge of an earlier release does, without a marker. An empty payload deletes the message.
-func (b *broker) retainMessage(topic, payload string) {
+func (b *broker) retainMessage(topic, payload string, options ...string) {
 	b.t.Helper()
-	requireSuccess(b.t, exec.Command(requireProgram(b.t, "mosquitto_pub"), "-h", "127.0.0.1", "-p", b.port, "-q", "1", "-r", "-t", topic, "-m", payload).Run())
+	arguments := append([]string{"-h", "127.0.0.1", "-p", b.port, "-q", "1", "-r", "-t", topic, "-m", payload}, options...)
+	requireSuccess(b.t, exec.Command(requireProgram(b.t, "mosquitto_pub"), arguments...).Run())
 }
 
 // removeMarkers leaves the broker as a bridge of an earlier release would have.
@@ -146,23 +146,39 @@ func TestUpgradeKeepsACurrentSetpointThatTheSubscriberHasFailed(t *testing.T) {
 	_ = bridge.endWithSignal(syscall.SIGTERM)
 	b.removeMarkers()
 	c.startRawBridge(b, "--retain")
-	var violation error
 	if messages := c.readRetainedOrders(b); !strings.Contains(messages, "valve close") {
-		violation = fmt.Errorf("a new subscription got %q, expected the current setpoint", messages)
+		t.Errorf("a new subscription got %q, expected the current setpoint", messages)
 	}
-	knownbug.ExpectFailure(t, "T44", violation)
 }
 
 func TestUpgradeOfALaggingBridgeRevertsNoRetainedSetpoint(t *testing.T) {
 	t.Parallel()
-	b := startPersistentBroker(t)
-	lagging, laggingBridge, currentBridge := startLaggingBridges(t, b, "--retain")
-	_, _ = laggingBridge.endWithSignal(syscall.SIGTERM), currentBridge.endWithSignal(syscall.SIGTERM)
-	b.removeMarkers()
-	lagging.startRawBridge(b, "--retain", "--client-id", "lagging")
-	var violation error
-	if messages := lagging.readRetainedOrders(b); !strings.Contains(messages, "intake close") {
-		violation = fmt.Errorf("a new subscription got %q, expected the newer setpoint", messages)
+	for _, lastEvent := range []string{"setpoint", "failure", "command"} {
+		t.Run(lastEvent, func(t *testing.T) {
+			t.Parallel()
+			b := startPersistentBroker(t)
+			lagging, laggingBridge, currentBridge := startLaggingBridges(t, b, "--retain")
+			_ = currentBridge.endWithSignal(syscall.SIGTERM)
+			var failedCount uint64
+			switch lastEvent {
+			case "failure":
+				failed := lagging.publishText("intake", "half open")
+				lagging.waitForResults(0, 0)
+				lagging.reportSubscriberResult(failed.ID, client.ResultFailed)
+				failedCount = 1
+			case "command":
+				lagging.publishOrder(lagging.Peers[0], lagging.newCommand("intake", "flush"))
+			}
+			lagging.waitForResults(0, failedCount)
+			_ = laggingBridge.endWithSignal(syscall.SIGTERM)
+			if lastEvent != "setpoint" { // The other station's order has followed that event.
+				b.retainMessage("quorumcast/orders/intake", "close", "-V", "5", "-D", "publish", "user-property", "id", lagging.newOrder("intake", []byte("close")).ID.String())
+			}
+			b.removeMarkers()
+			lagging.startRawBridge(b, "--retain", "--client-id", "lagging")
+			if messages := lagging.readRetainedOrders(b); !strings.Contains(messages, "intake close") {
+				t.Errorf("a new subscription got %q, expected the newer setpoint", messages)
+			}
+		})
 	}
-	knownbug.ExpectFailure(t, "T43", violation)
 }

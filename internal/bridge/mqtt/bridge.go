@@ -53,8 +53,8 @@ type forwarder struct {
 	options  Options
 	// forwardedSubjects have a setpoint that this process forwarded without retaining it.
 	forwardedSubjects map[string]bool
-	// These cover readMarkers, readOtherMarkers and publishMarker.
-	markerSubscriptionRefusal, otherSubscriptionRefusal, markerRefusal refusalDetector
+	// These cover readMarkers, readOtherMarkers, publishMarker and updateRetainedMarkers.
+	markerSubscriptionRefusal, otherSubscriptionRefusal, markerRefusal, orderSubscriptionRefusal refusalDetector
 	// repairBackoffs has the subjects during whose last repair the connection ended.
 	repairBackoffs map[string]repairBackoff
 	// hasRepairFailed means that the last connection ended in that way.
@@ -75,8 +75,12 @@ type session struct {
 	doubtfulSubjects map[string]bool
 	// checkedSubjects had a retained setpoint for which the bridge has asked whether a one-shot command followed it.
 	checkedSubjects map[string]bool
-	// emptiedSubjects have a topic whose last change by this connection was a deletion.
+	// emptiedSubjects has the subjects whose marker this connection has written. The value is true after a deletion.
 	emptiedSubjects map[string]bool
+	// readSubjects have a topic that updateRetainedMarkers has read.
+	readSubjects map[string]bool
+	// hasDeletionNoSubscriber means that the broker had no subscriber for the last deletion.
+	hasDeletionNoSubscriber bool
 	// revision is that of the last client.SubjectList with which the broker agrees.
 	revision          string
 	repairTime        time.Time
@@ -133,7 +137,7 @@ func (b *forwarder) runConnection(parent context.Context) error {
 	defer func() { _ = broker.Disconnect(&paho.Disconnect{}) }() // The connection may be gone already.
 	s := &session{forwarder: b, broker: broker, isRetaining: b.options.Retain && broker.isRetainAvailable,
 		markers: map[string]string{}, doubtfulSubjects: map[string]bool{}, checkedSubjects: map[string]bool{}, repeatedIDs: map[string]string{},
-		emptiedSubjects: map[string]bool{}}
+		emptiedSubjects: map[string]bool{}, readSubjects: map[string]bool{}}
 	if err := s.readBrokerState(parent); err != nil {
 		return err
 	}
@@ -200,6 +204,7 @@ func (s *session) handleNextOrder(parent, ctx context.Context) error {
 func (s *session) attemptDelivery(ctx context.Context, delivery client.Delivery) (client.Acknowledgement, error) {
 	receiveTime := time.Now()
 	if delivery.OneShot { // It is not sent twice, so it must not enter a dead connection.
+		s.hasDeletionNoSubscriber = false
 		err := s.broker.sendPing()
 		if err == nil && !s.isRepairDeferred(delivery.Subject) { // After a refusal, the command fails instead of blocking others.
 			err = s.recordRepairFailure(delivery.Subject, s.removeSetpointForCommand(ctx, delivery))
@@ -233,6 +238,15 @@ func (s *session) forwardOrder(delivery client.Delivery, receiveTime time.Time) 
 	message.Retain = message.Retain && s.isRetaining
 	if err := s.removeRetainedPredecessor(delivery); err != nil {
 		return err
+	}
+	// Another bridge's read of this topic counts as a subscriber for a moment, so a command needs one for two consecutive messages.
+	// A broker may forward no deletion at all, which an empty message that is not retained rules out.
+	if delivery.OneShot && s.hasDeletionNoSubscriber {
+		probe := buildRemoval(message.Topic)
+		probe.Retain = false
+		if err := s.broker.publishMessage(probe); errors.Is(err, errNoSubscriber) || errors.Is(err, errBroker) {
+			return err
+		}
 	}
 	if message.Retain {
 		if err := s.removeEmptyMarker(delivery.Subject); err != nil {

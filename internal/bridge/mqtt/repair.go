@@ -53,7 +53,11 @@ func (s *session) repairRetainedMessages(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	s.revision = list.Revision
+	if s.revision = list.Revision; s.isRetaining {
+		if err := s.updateRetainedMarkers(list.Subjects); err != nil {
+			return err
+		}
+	}
 	for _, status := range list.Subjects {
 		if s.isRepairDeferred(status.Subject) {
 			s.revision = ""
@@ -92,12 +96,12 @@ func (s *session) repairSubject(ctx context.Context, status client.SubjectStatus
 	} else if isKnown && retainedID == status.ID {
 		return s.removeSetpointBeforeCommand(ctx, status.Subject)
 	}
-	if retainedID != "" && !status.HasPredecessor {
+	if retainedID != "" {
 		// An order that this peer lacks comes from the bridge of another, and may be the newer one.
-		if _, err := s.options.Peer.GetOrder(ctx, retainedID); errors.Is(err, client.ErrUnavailable) {
+		if _, err := s.options.Peer.GetOrder(ctx, retainedID); errors.Is(err, client.ErrUnavailable) || err != nil && status.HasPredecessor && !s.isPeerSynchronized(ctx) {
 			s.revision = ""
 			return nil
-		} else if err != nil {
+		} else if err != nil && !status.HasPredecessor {
 			return ctx.Err()
 		}
 	}
@@ -179,6 +183,7 @@ func (s *session) removeRetainedMessage(subject string) error {
 	case errors.Is(err, errBroker):
 		return err
 	case err == nil || errors.Is(err, errNoSubscriber):
+		s.hasDeletionNoSubscriber = err != nil
 		s.writeRetainedMarker(subject, emptyMarker, nil)
 	default:
 		s.options.Logger.Error("a superseded retained message was not deleted", "topic", topic, "reason", err)

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+
+	"marrowbasin.example/quorumcast/client"
 )
 
-// A bridge never subscribes to the topics of orders: the broker would then accept other bridges' orders that no application gets.
+// A bridge keeps no subscription to the topics of orders: the broker would then accept other bridges' orders that no application gets.
 // Instead, each change of a retained order is followed by a marker, which all bridges with that topic prefix share.
-// A marker can therefore lag behind its topic. That causes a needless repetition or deletion, but hides no order.
+// A marker can therefore lag behind its topic. That hides no order, and updateRetainedMarkers corrects it before a repair.
 
 // emptyMarker is the value for a topic whose retained order was deleted. Any other value is the ID of that order.
 // A bridge of an earlier release writes no markers, so it may have retained an order since.
@@ -51,6 +53,35 @@ func (s *session) writeRetainedMarker(subject, value string, expiry *uint32) {
 	if s.markers[topic] = value; s.usesMarkers {
 		_ = s.publishMarker(topic, value, expiry) // The next connection finds the earlier marker, and repairs the topic.
 	}
+}
+
+// updateRetainedMarkers reads the topics that a repair may change, unless this connection has read or changed them.
+// A marker can be missing or outdated after a lost connection, or if an earlier release has retained the order. It returns only an errBroker.
+func (s *session) updateRetainedMarkers(statuses []client.SubjectStatus) error {
+	var subjects, topics []string
+	for _, status := range statuses {
+		id, _ := s.getRetainedID(status.Subject)
+		_, isChanged := s.emptiedSubjects[status.Subject]
+		mayChange := status.State == client.SubjectAcknowledged || status.HasPredecessor || status.HasLaterCommand || id != ""
+		if mayChange && id != status.ID && !isChanged && !s.readSubjects[status.Subject] && !isUndecided(status) && !s.isRepairDeferred(status.Subject) {
+			subjects, topics = append(subjects, status.Subject), append(topics, buildTopic(s.options.TopicPrefix, status.Subject))
+		}
+	}
+	if len(topics) == 0 || s.orderSubscriptionRefusal.isRefused() {
+		return nil
+	}
+	messages, err := s.broker.readRetainedOrders(topics)
+	if s.orderSubscriptionRefusal.recordRequest(err == nil); err != nil {
+		return err
+	}
+	for index, subject := range subjects {
+		s.readSubjects[subject] = true
+		markedID, _ := s.getRetainedID(subject)
+		if message, isFound := messages[topics[index]]; isFound && message.id != markedID {
+			s.writeRetainedMarker(subject, message.id, message.expiry)
+		}
+	}
+	return nil
 }
 
 // removeEmptyMarker precedes a retained order, which an emptyMarker would hide after a crash. It returns only an errBroker.

@@ -70,9 +70,13 @@ func (s *session) readOtherMarkers() error {
 func (s *session) mayBeLagging(ctx context.Context, subject string) bool {
 	for _, id := range s.otherMarkers[path.Base(s.buildMarkerTopic(subject))] {
 		if _, err := s.options.Peer.GetOrder(ctx, id); client.HasCode(err, client.CodeNotFound) || errors.Is(err, client.ErrUnavailable) {
-			status, err := s.options.Peer.GetStatus(ctx)
-			return err != nil || !status.Synchronized
+			return !s.isPeerSynchronized(ctx)
 		}
 	}
 	return false
+}
+
+func (s *session) isPeerSynchronized(ctx context.Context) bool {
+	status, err := s.options.Peer.GetStatus(ctx)
+	return err == nil && status.Synchronized
 }

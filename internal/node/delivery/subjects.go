@@ -61,8 +61,6 @@ func (c *Consumers) GetSubject(name string, epoch uint64, subject string) (clien
 		} else if current.action == actionDeliver {
 			status.Delivery = new(c.log.buildDelivery(order, uncertainAttempt))
 		}
-	} else if status.State == client.SubjectVoid && last.OneShot {
-		status.HasLaterCommand = !current.isExpired && c.log.isIssuedAfter(last, current.entry)
 	}
 	return client.SubjectList{Subjects: []client.SubjectStatus{status}}, nil
 }
@@ -110,9 +108,9 @@ func (l *Log) describeSubject(state *consumerState, subject string) (client.Subj
 	default:
 		status.State = client.SubjectPending
 	}
-	if status.State == client.SubjectPending && !current.isExpired { // No end of a hold can undo the handout of a command.
+	if status.State != client.SubjectAcknowledged && !current.isExpired { // No end of a hold can undo the handout of a command.
 		last := l.findLastHandout(state, subject)
-		status.HasLaterCommand = last.OneShot && state.wasHandedOut(last.Sequence) && l.isIssuedAfter(last, entry)
+		status.HasLaterCommand = last.OneShot && (status.State == client.SubjectVoid || state.wasHandedOut(last.Sequence)) && l.isIssuedAfter(last, entry)
 	}
 	return status, current
 }

@@ -6,4 +6,4 @@
 - **Fix.** The deletion needs no witness, since the consumer's own state shows the command's handout. A `pending` subject now has `has_later_command`, and the bridge acts on it. A retained order that the station lacks stays protected by its marker.
 - **Tests.** `TestSetpointThatACommandHasFollowedIsDeletedWhileItIsHeld` stops the witness, and failed in both runs without the fix. `TestHeldSetpointHasALaterCommandOnlyAfterItsHandout`.
 - **Cost.** One search of the subject's orders for each `pending` subject that has a command.
-- **Also fixed, in the tests.** Another socket could take a broker's port before its start or during its restart, as in 1 of 240 runs under load. `reserveTCPPort` keeps it. `TestMQTTBridgeLosesNothingWhileBrokerOrDaemonIsDown` waits until the bridge has noticed the broker's end.
+- **Also fixed, in the tests.** A broker's port was in use in 1 of 240 runs under load. `reserveTCPPort` keeps it from other sockets. That alone failed once more, so it also waits for the end of its listener, which another test's child shares until its exec. `TestMQTTBridgeLosesNothingWhileBrokerOrDaemonIsDown` waits until the bridge has noticed the broker's end.

@@ -7,6 +7,7 @@ import (
 	"crypto/x509"
 	"encoding/json"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -47,6 +48,13 @@ func reserveTCPPort(t testing.TB) string {
 	requireSuccess(t, err)
 	t.Cleanup(func() { _, _ = outgoing.Close(), accepted.Close() })
 	requireSuccess(t, listener.Close())
+	waitUntil(t, "the end of the listener, which a child process shares between its fork and exec", func() bool {
+		connection, err := net.Dial("tcp", listener.Addr().String())
+		if err == nil {
+			_ = connection.Close()
+		}
+		return errors.Is(err, syscall.ECONNREFUSED)
+	})
 	return fmt.Sprint(listener.Addr().(*net.TCPAddr).Port)
 }
 

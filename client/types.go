@@ -193,6 +193,8 @@ type Delivery struct {
 	// Attempt is 1 if the consumer has certainly not seen this order before. A
 	// larger value means that an earlier attempt may have taken effect.
 	Attempt uint32 `json:"attempt"`
+	// BlockedCount is the number of earlier attempts that were acknowledged with Acknowledgement.Blocked.
+	BlockedCount uint32 `json:"blocked_count,omitempty"`
 	// ExpiresInSeconds is the time until ExpiresAt by the clocks that decide Expired, which may differ from
 	// this device's. It is nil if the order never expires, or if too few clocks have answered.
 	ExpiresInSeconds *float64 `json:"expires_in_s,omitempty"`
@@ -228,6 +230,8 @@ type Acknowledgement struct {
 	Retry bool `json:"retry,omitempty"`
 	// Undelivered, with ResultFailed, means that the attempt certainly had no effect, so an earlier order cannot undo it.
 	Undelivered bool `json:"undelivered,omitempty"`
+	// Blocked, with Undelivered, adds the attempt to Delivery.BlockedCount, so that a limit on attempts can exclude it.
+	Blocked bool `json:"blocked,omitempty"`
 	// Marker, unless it is 0, adds a one-shot command to SubjectList.MarkedCommands, or with ResultFailed removes it.
 	Marker uint64 `json:"marker,omitempty"`
 }

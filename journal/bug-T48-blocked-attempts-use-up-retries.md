@@ -3,11 +3,8 @@
 - **Found by** an independent tester (a model) of the marker, retry and unkillable-process fixes. It came from the fix of [U41](bug-U41-U42-U48-order-waits-inside-the-bridge.md).
 - **Symptom.** With `--max-attempts 3`, a block of 4 s took three attempts. The handler then ran once, and its first failure was final.
 - **Cause.** The limit was compared with the peer's attempt number, which includes the attempts that failed unstarted.
-- **Fix.** The bridge counts each order's blocked attempts, and adds them to the limit.
-- **Test.** `TestBlockedAttemptsDoNotCountTowardMaxAttempts` fails without the fix. It needs root.
-- **Cost.** `QUORUMCAST_ATTEMPT` can exceed `--max-attempts`. The count of a blocked order that never runs stays in memory until the bridge ends.
-
-## Why it stays open
-
-The fix is partial: the count is in memory, so the attempts that were blocked before a restart of the bridge still count. The test's case "restart" is the expected failure.
-The peer would have to store the count and hand it out, which changes the API and the consumer's state. That was not attempted, for lack of time.
+- **Fix.** The bridge acknowledges such an attempt with `blocked`. The peer counts those in the consumer's state, and hands out the count, which the bridge adds to the limit.
+- **First attempt.** The bridge kept the count in memory, so the attempts that were blocked before its restart still counted.
+- **Tests.** `TestBlockedAttemptsDoNotCountTowardMaxAttempts`, which needs root, and `TestBlockedCountOutlastsARestartAndIgnoresRepeatedRequests`.
+  The case "restart" now restarts the daemon too, and waits for the acknowledgement before it kills the bridge: an interrupted attempt may have run, and counts.
+- **Cost.** `QUORUMCAST_ATTEMPT` can exceed `--max-attempts`. Two optional fields in the API, and one in the state. A daemon of an earlier build refuses `blocked`.

@@ -1,7 +1,6 @@
 package process
 
 import (
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -12,7 +11,6 @@ import (
 	"time"
 
 	"marrowbasin.example/quorumcast/client"
-	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
 )
 
 // unkillableFixture runs bridges without CAP_KILL. The payloads "hang" and "leave" start a process of another user, and "fail" exits with 1.
@@ -111,13 +109,19 @@ func TestBlockedAttemptsDoNotCountTowardMaxAttempts(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := newUnkillableFixture(t)
-			bridge := f.startBridge("--max-attempts", "2")
+			arguments := []string{"--max-attempts", "2"}
+			if isRestarted { // The signal must not interrupt a second attempt.
+				arguments = append(arguments, "--retry-delay", "1h")
+			}
+			bridge := f.startBridge(arguments...)
 			f.publishCommand("valve", "hang")
 			f.waitForResults(0, 1)
 			f.publishText("valve", "fail")
 			bridge.waitForOutput("previous attempt cannot be killed")
 			if isRestarted {
-				requireSuccess(t, bridge.command.Process.Signal(syscall.SIGKILL))
+				f.waitForConsumer("the blocked attempt", func(status client.ConsumerStatus) bool { return status.RetryingCount == 1 })
+				_ = bridge.endWithSignal(syscall.SIGKILL)
+				f.restartFirstPeer() // This makes the retry due.
 			}
 			if requireSuccess(t, f.lifetime.Close()); isRestarted {
 				bridge = f.startBridge("--max-attempts", "2")
@@ -128,14 +132,8 @@ func TestBlockedAttemptsDoNotCountTowardMaxAttempts(t *testing.T) {
 			})
 			f.publishText("pump", "stop")
 			bridge.waitForOutput("started stop")
-			var violation error
 			if runCount := strings.Count(bridge.output.String(), "started fail"); runCount != 2 {
-				violation = fmt.Errorf("the handler ran %d times, expected 2", runCount)
-			}
-			if isRestarted {
-				knownbug.ExpectFailure(t, "T48", violation)
-			} else {
-				requireSuccess(t, violation)
+				t.Errorf("the handler ran %d times, expected 2", runCount)
 			}
 		})
 	}

@@ -57,8 +57,6 @@ type runner struct {
 	// completions maps the subject of each background attempt to a channel that is closed after its acknowledgement.
 	completions sync.Map
 	unfinished  unfinishedAttempts
-	// blockedCounts maps an order's ID to the uint32 number of its attempts that failBlockedOrder has failed.
-	blockedCounts sync.Map
 	// timedOutSubjects has the subjects whose last waitForOtherProcess timed out. Only the loop uses it.
 	timedOutSubjects map[string]bool
 }
@@ -172,20 +170,11 @@ func (r *runner) returnOrder(ctx context.Context, delivery client.Delivery) erro
 // failBlockedOrder asks for a retry whatever Options.MaxAttempts is, since no handler has run. With returnOrder,
 // the peer would offer delivery again at once, and no later command of another subject.
 func (r *runner) failBlockedOrder(ctx context.Context, delivery client.Delivery) error {
-	if r.options.MaxAttempts > 0 {
-		r.blockedCounts.Store(delivery.ID, r.getBlockedCount(delivery.ID)+1)
-	}
 	reason := fmt.Sprint(startFailurePrefix, errSubjectBlocked)
 	r.options.Logger.Error("attempt failed", "order_id", delivery.ID, "subject", delivery.Subject, "attempt", delivery.Attempt, "reason", reason)
 	return r.acknowledge(ctx, client.Acknowledgement{
-		ID: delivery.ID, Attempt: delivery.Attempt, Result: client.ResultFailed, Reason: reason, Retry: true, Undelivered: true,
+		ID: delivery.ID, Attempt: delivery.Attempt, Result: client.ResultFailed, Reason: reason, Retry: true, Undelivered: true, Blocked: true,
 	})
-}
-
-func (r *runner) getBlockedCount(orderID string) uint32 {
-	value, _ := r.blockedCounts.Load(orderID)
-	count, _ := value.(uint32)
-	return count
 }
 
 // killLeftovers gives delivery back, and waits up to killTimeout for the processes that a successful attempt of its subject has left.
@@ -242,10 +231,7 @@ func (r *runner) finishAttempt(ctx context.Context, delivery client.Delivery, fa
 		logger.Error("attempt failed", "reason", failure)
 		acknowledgement.Result, acknowledgement.Reason = client.ResultFailed, failure
 		acknowledgement.Undelivered = strings.HasPrefix(failure, startFailurePrefix)
-		acknowledgement.Retry = r.options.MaxAttempts == 0 || uint64(delivery.Attempt) < uint64(r.options.MaxAttempts)+uint64(r.getBlockedCount(delivery.ID))
-	}
-	if !acknowledgement.Retry {
-		r.blockedCounts.Delete(delivery.ID)
+		acknowledgement.Retry = r.options.MaxAttempts == 0 || uint64(delivery.Attempt) < uint64(r.options.MaxAttempts)+uint64(delivery.BlockedCount)
 	}
 	return r.acknowledge(ctx, acknowledgement)
 }

@@ -269,6 +269,7 @@ func (s *consumerState) truncate(lastSequence uint64) {
 		set.removeRange(lastSequence+1, math.MaxUint64)
 	}
 	maps.DeleteFunc(s.DeferredAttempts, func(sequence uint64, _ uint32) bool { return sequence > lastSequence })
+	maps.DeleteFunc(s.BlockedCounts, func(sequence uint64, _ uint32) bool { return sequence > lastSequence })
 	maps.DeleteFunc(s.EndedAttempts, func(sequence uint64, _ uint32) bool { return sequence > lastSequence })
 	maps.DeleteFunc(s.LastHanded, func(_ string, sequence uint64) bool { return sequence > lastSequence })
 	maps.DeleteFunc(s.Reversals, func(_ string, r reversal) bool {

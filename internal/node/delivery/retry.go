@@ -75,6 +75,9 @@ func (l *Log) applyAcknowledgement(state *consumerState, entry store.Entry, ackn
 		if acknowledgement.Result == client.ResultFailed && state.hasPassed(sequence) && !state.Failed.contains(sequence) {
 			state.countFailure(entry)
 		}
+		if acknowledgement.Blocked && isActive {
+			state.setBlockedCount(sequence, state.BlockedCounts[sequence]+1)
+		}
 		undeliveredCount := state.getUndeliveredCount(sequence)
 		if acknowledgement.Undelivered && isActive && undeliveredCount+1 == attempt {
 			undeliveredCount++
@@ -103,6 +106,17 @@ func (l *Log) applyAcknowledgement(state *consumerState, entry store.Entry, ackn
 		state.passEntry(entry)
 	}
 	return nil
+}
+
+// setBlockedCount also discards the elements of BlockedCounts that are no longer needed.
+func (s *consumerState) setBlockedCount(sequence uint64, count uint32) {
+	counts := map[uint64]uint32{sequence: count}
+	for other, otherCount := range s.BlockedCounts {
+		if other != sequence && (!s.hasPassed(other) || s.EndedAttempts[other] != 0) {
+			counts[other] = otherCount
+		}
+	}
+	s.BlockedCounts = counts
 }
 
 // isForwarded reports whether a subscriber can still request a retry of the entry, once that is passed.

@@ -127,6 +127,9 @@ func (s *consumerState) recordHandout(entry store.Entry) {
 // reopenEntry makes a passed setpoint unread again. It may have had an attempt that left no result.
 func (s *consumerState) reopenEntry(sequence uint64) {
 	if s.Withdrawn.remove(sequence); s.hasPassed(sequence) {
+		if s.BlockedCounts[sequence] != 0 && s.EndedAttempts[sequence] == 0 { // The attempts start again.
+			s.setBlockedCount(sequence, 0)
+		}
 		s.removeResults(sequence, sequence)
 		s.deferEntry(sequence, max(s.EndedAttempts[sequence], uncertainAttempt-1))
 	}

@@ -347,6 +347,7 @@ func (s *selection) startDelivery(decided decision) bool {
 	state.recordHandout(decided.entry)
 	state.handedSinceStart.add(order.Sequence)
 	s.delivery = s.log.buildDelivery(order, state.Attempt)
+	s.delivery.BlockedCount = state.BlockedCounts[order.Sequence]
 	isReserved := s.log.findReservedEntry(state) == order.Sequence && state.earlierAttempts == 0 && state.Attempt <= state.Reservation.Attempt
 	state.isSaveDue, state.Reservation = state.isSaveDue || !isReserved, nil
 	return true

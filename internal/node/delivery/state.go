@@ -72,6 +72,8 @@ type consumerState struct {
 	Attempt     uint32 `json:"attempt,omitempty"`
 	// DeferredAttempts has the attempts of the Deferred entries that were once Outstanding.
 	DeferredAttempts map[uint64]uint32 `json:"deferred_attempts,omitempty"`
+	// BlockedCounts has the client.Delivery.BlockedCount of entries whose attempts can continue. It is replaced, never modified.
+	BlockedCounts map[uint64]uint32 `json:"blocked_counts,omitempty"`
 	// Running has the Deferred entries that were acknowledged with client.ResultRunning.
 	Running sequenceSet `json:"running,omitempty"`
 	// UncertainThrough is the last entry that may have been handed out without a

@@ -10,8 +10,13 @@
   On real processes, none of the 4 stations ran the command.
 - **Cost.** A device without a set clock visits a third witness in each round. If one of only three witnesses is wrong, it repeats the round up to once a minute while orders that can expire arrive.
 
-## Why it stays open
+## Second fix
 
-The fix above is partial. A correction that follows an order's arrival is noticed only within an hour, or at the next order that can expire.
-No further fix was attempted, for lack of time, and there is no proof that none exists: the station could ask more often while it holds an unexpired order.
-`TestStationWithoutAClockLearnsOfACorrectionAfterTheArrivalOfAnOrder` is the expected failure. It is a simulation; the remainder was not run on real processes.
+A correction that followed an order's arrival was still noticed only within an hour.
+
+- **Fix.** Such a station also asks when its fastest sample reaches the expiry of an order for it. That serves the readers of the log. A correction can come later still, so
+  a consumer gets an order that this sample calls expired only if a round has begun within the last minute. Otherwise it starts one, and waits 10 to 20 s at most.
+- **Rejected.** Asking once a minute while the expiry is disputed: one witness that is days fast would make every station without a clock do so all day.
+- **Tests.** `TestStationWithoutAClockLearnsOfACorrectionAfterTheArrivalOfAnOrder`, `TestHandoutOfAContestedOrderWaitsForNewSamples` and `TestOrderAndItsSuccessorWaitForRenewedClocks`.
+- **Cost.** While one of only three witnesses disagrees with the others: one more round for each order that can expire, and one a minute while a consumer takes disputed orders.
+- **Limit.** For a minute after a round in which most witnesses were slow, their time decides. For the flag `expired` in the log, that lasts up to an hour if they were still slow at the order's expiry.

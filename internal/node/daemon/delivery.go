@@ -5,6 +5,7 @@ import (
 
 	"marrowbasin.example/quorumcast/internal/node/delivery"
 	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
+	"marrowbasin.example/quorumcast/internal/protocol/peer"
 	"marrowbasin.example/quorumcast/record"
 )
 
@@ -15,7 +16,7 @@ func (d *Daemon) openDelivery(states map[string][]byte) (err error) {
 		Storage: d.store, LogEpoch: d.store.GetEpoch(), Targets: d.identity.Certificate.ListTargets(), Assess: d.assessOrder, OnHandout: d.recordHandout,
 		TrustedClock: getTrustedClock(d.options.Config, d.options.Now), EstimateWallTime: d.estimateWallTime,
 		HasLostState: d.store.GetEpoch() != 0 && !d.store.IsNeverRun(), ListIncompleteOrders: d.listIncompleteOrders, IsCaughtUp: d.isCaughtUp,
-		OnPrunedAwaited: d.requestPrunedOrder, GetBaseRunID: d.getBaseRunID, IsCertainlyBefore: d.isCertainlyBefore,
+		OnPrunedAwaited: d.requestPrunedOrder, GetBaseRunID: d.getBaseRunID, IsCertainlyBefore: d.isCertainlyBefore, RenewClocks: d.renewClocks,
 	})
 	d.consumers, err = delivery.LoadConsumers(d.log, states)
 	return err
@@ -54,6 +55,11 @@ func (d *Daemon) isCertainlyBefore(expiresAt int64) bool {
 	d.loop.mutex.Lock()
 	defer d.loop.mutex.Unlock()
 	return d.loop.core.IsCertainlyBefore(time.Since(d.loop.origin), expiresAt)
+}
+
+func (d *Daemon) renewClocks(expiresAt int64) (isAwaited bool) {
+	d.Call(func(now time.Duration, core *peer.Peer) { isAwaited = core.RenewClocks(now, expiresAt) })
+	return isAwaited
 }
 
 // assessOrder locks the core, so it must not be called within Call. An assessment has no effects to perform.

@@ -67,6 +67,9 @@ type Config struct {
 	EstimateWallTime func() (unixMilliseconds int64, isKnown bool)
 	// IsCertainlyBefore, if set, reports whether three clocks agree, and no known one has reached expiresAt. It may lock the core.
 	IsCertainlyBefore func(expiresAt int64) bool
+	// RenewClocks, if set, is called before a consumer gets an order that has not reached expiresAt. It may lock the core.
+	// If it returns true, Assess holds that order for new samples of the clocks, and Consumers.Wake follows.
+	RenewClocks func(expiresAt int64) (isAwaited bool)
 	// ListIncompleteOrders, if set, may lock the core.
 	ListIncompleteOrders func() []eligibility.IncompleteOrder
 	// IsCaughtUp, if set, reports whether the log has every order that the neighbors are known to hold. It may lock the core.

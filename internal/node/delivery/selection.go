@@ -322,10 +322,20 @@ func (s *selection) applyDecision(decided decision) bool {
 	return false
 }
 
-// startDelivery makes a deferred entry outstanding. It returns false if the payload is unavailable.
+// awaitsRenewedClocks applies Config.RenewClocks to an entry that can be handed out.
+func (s *selection) awaitsRenewedClocks(decided decision) bool {
+	renewClocks, expiresAt := s.log.config.RenewClocks, decided.entry.ExpiresAt
+	return renewClocks != nil && expiresAt != 0 && !decided.isExpired && renewClocks(expiresAt)
+}
+
+// startDelivery makes a deferred entry outstanding. It returns false if the payload is unavailable, or the entry must wait for the clocks.
 func (s *selection) startDelivery(decided decision) bool {
 	state, order := s.state, s.log.loadPayload(decided.describeOrder())
 	switch order.Unavailable {
+	case "":
+		if s.awaitsRenewedClocks(decided) {
+			decided.action = actionWait
+		}
 	case client.PayloadDamaged:
 		decided.action, state.hasDamagedEntry = actionWait, true
 		s.damaged.add(order.Sequence)

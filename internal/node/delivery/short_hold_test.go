@@ -43,3 +43,17 @@ func TestCommandDoesNotOvertakeACommandBehindAShortHold(t *testing.T) {
 	d.setAssessment(eligibility.Assessment{Hold: eligibility.HoldSnapshotListing}, setpoint)
 	d.expectPayloads("valve", "stop", "siren")
 }
+
+func TestOrderAndItsSuccessorWaitForRenewedClocks(t *testing.T) {
+	for expiry, expected := range map[eligibility.Expiry][]string{eligibility.ExpiryReached: {"stop"}, eligibility.ExpiryNotReached: {"flush", "stop"}} {
+		d, flush := newDeviceWithConsumer(t), newOrder("flush", record.Header{Subject: "pump", OneShot: true, ExpiresAt: 10})
+		d.log.config.RenewClocks = func(int64) bool {
+			d.assessments[flush.ID], d.log.config.RenewClocks = eligibility.Assessment{Hold: eligibility.HoldClock}, nil
+			return true
+		}
+		d.deliverOrders(flush, newOrder("stop", record.Header{Subject: "pump", OneShot: true, IssuedAt: 1}))
+		d.expectPayloads("valve")
+		d.setAssessment(eligibility.Assessment{Expiry: expiry}, flush)
+		d.expectPayloads("valve", expected...)
+	}
+}

@@ -47,3 +47,9 @@ func (p *Peer) handleWindowChanged(now time.Duration) {
 func (p *Peer) IsCertainlyBefore(now time.Duration, expiresAt int64) bool {
 	return p.witnesses.IsCertainlyBefore(now, expiresAt)
 }
+
+// RenewClocks is witness.Service.RenewClocks.
+func (p *Peer) RenewClocks(now time.Duration, expiresAt int64) (isAwaited bool) {
+	p.setTime(now)
+	return p.witnesses.RenewClocks(now, expiresAt)
+}

@@ -1,14 +1,13 @@
 package peer
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"marrowbasin.example/quorumcast/internal/protocol/eligibility"
 	"marrowbasin.example/quorumcast/internal/protocol/link"
 	"marrowbasin.example/quorumcast/internal/protocol/witness"
-	"marrowbasin.example/quorumcast/internal/testutil/knownbug"
+	"marrowbasin.example/quorumcast/internal/testutil/credentials"
 )
 
 func TestTwoWitnessesOutvoteNoStationWhileAThirdAnswers(t *testing.T) {
@@ -212,9 +211,9 @@ func TestTwoWitnessesWithDifferentErrorsOutvoteNoStationWhileAThirdAnswers(t *te
 	}
 }
 
-func TestStationWithoutAClockLearnsOfACorrectionAfterTheArrivalOfAnOrder(t *testing.T) {
-	t.Parallel()
-	f := newTestFleet(t, 1)
+// startContestedExpiry returns a station without a clock that polls only the first witness, and an order that expires in 5 minutes.
+// The other two witnesses are 4 minutes slow until the call of correctClocks.
+func (f *testFleet) startContestedExpiry() (station *testPeer, order credentials.Order, correctClocks func()) {
 	witnesses := f.addClockedWitnesses(0, -4*time.Minute, -4*time.Minute)
 	relay, station := f.addPeer(wiredClass, witnesses...), f.addClockedStation(-50*year)
 	station.setWitnesses(witnesses...)
@@ -224,21 +223,47 @@ func TestStationWithoutAClockLearnsOfACorrectionAfterTheArrivalOfAnOrder(t *test
 	f.Run(3 * time.Minute) // The station now polls only the first witness.
 	setOffline(false, witnesses[1:]...)
 	f.Run(2 * time.Minute)
-	order := f.newExpiringOrder("flush", 5*time.Minute)
+	order = f.newExpiringOrder("flush", 5*time.Minute)
 	f.publishAt(order, witnesses[0])
 	f.requireDelivery(order, liveDeadline, station)
+	return station, order, func() {
+		for _, w := range witnesses[1:] {
+			w.setClock(0)
+			f.restart(w, relay)
+		}
+	}
+}
+
+func TestStationWithoutAClockLearnsOfACorrectionAfterTheArrivalOfAnOrder(t *testing.T) {
+	t.Parallel()
+	f := newTestFleet(t, 1)
+	station, order, correctClocks := f.startContestedExpiry()
 	f.Run(2 * time.Minute)
-	for _, w := range witnesses[1:] {
-		w.setClock(0)
-		f.restart(w, relay)
-	}
+	correctClocks()
 	f.Run(4 * time.Minute)
-	var violation error
 	if assessment := station.assessOrder(order.ID); assessment.Expiry != eligibility.ExpiryReached {
-		violation = fmt.Errorf("%+v a minute after the expiry, although all witnesses have right clocks", assessment)
+		t.Errorf("%+v a minute after the expiry, although all witnesses have right clocks", assessment)
 	}
-	knownbug.ExpectFailure(t, "E53", violation)
-	if f.Run(4 * time.Minute); station.assessOrder(order.ID).Expiry != eligibility.ExpiryReached {
-		t.Errorf("%+v, expected an expiry that is late by at most the former error of the clocks", station.assessOrder(order.ID))
+}
+
+func TestHandoutOfAContestedOrderWaitsForNewSamples(t *testing.T) {
+	t.Parallel()
+	for isCorrected, expected := range map[bool]eligibility.Expiry{true: eligibility.ExpiryReached, false: eligibility.ExpiryNotReached} {
+		f := newTestFleet(t, 1)
+		station, order, correctClocks := f.startContestedExpiry()
+		renewClocks := func() bool { return station.RenewClocks(f.Now(), order.Verified.Header().ExpiresAt) }
+		if f.Run(3 * time.Minute); renewClocks() {
+			t.Error("an order that no clock calls expired waits for a round")
+		}
+		if f.Run(3 * time.Minute); isCorrected {
+			correctClocks()
+		}
+		if f.Run(time.Minute); !renewClocks() || station.assessOrder(order.ID).Hold != eligibility.HoldClock {
+			t.Errorf("corrected %t: %+v, expected a hold for the clocks", isCorrected, station.assessOrder(order.ID))
+		}
+		f.Run(20 * time.Second)
+		if assessment := station.assessOrder(order.ID); assessment.Expiry != expected || assessment.Hold != eligibility.HoldNone || renewClocks() {
+			t.Errorf("corrected %t: %+v, expected expiry %d and no further wait", isCorrected, assessment, expected)
+		}
 	}
 }

@@ -249,6 +249,7 @@ func (s *Service) requestTimes(now time.Duration) {
 		}
 		c.isAsking, c.refreshAt, c.reachedOffset = false, now+wire.AddJitter(s.config.Random, interval), 0
 		s.recordRoundResult()
+		s.refreshAtNextExpiry(now)
 		s.reviewDiscounts(now)
 		if hasAgreement {
 			s.config.Chain.HandleClocksAgreed(now)

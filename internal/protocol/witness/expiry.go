@@ -15,8 +15,8 @@ func (s *Service) HandleExpiringOrder(now time.Duration, header *record.Header, 
 	if s.config.WallClock == nil {
 		return
 	}
+	s.refreshContestedSamples(now)
 	if origin != orderset.OriginCatchUp && c.isCorroborated(now, c.samples, header.IssuedAt, header.ExpiresAt) {
-		s.refreshContestedSamples(now)
 		return
 	}
 	// Any other order needs a third clock. One wait for it suffices, since that witness may be down.

@@ -1,8 +1,11 @@
 package witness
 
 import (
+	"cmp"
 	"slices"
 	"time"
+
+	"marrowbasin.example/quorumcast/internal/protocol/orderset"
 )
 
 // Two clocks can be wrong alike, so two witnesses outvote the device's clock only while no third can be asked.
@@ -28,12 +31,40 @@ func (c *clock) isContested() bool {
 	return c.hasAgreement(c.samples, 0) && c.isOutvotedWithoutCertainty(c.samples, certainClockCount)
 }
 
-// refreshContestedSamples schedules a round for which no order waits.
-func (s *Service) refreshContestedSamples(now time.Duration) {
+// refreshContestedSamples schedules a round for the monotonic time at. No order waits for it.
+func (s *Service) refreshContestedSamples(at time.Duration) {
 	if c := &s.clock; !c.isAsking && c.isContested() {
-		c.refreshAt = min(c.refreshAt, max(now, c.askedAt+contestedSampleMaxAge))
+		c.refreshAt = min(c.refreshAt, max(at, c.askedAt+contestedSampleMaxAge))
 		s.wakeAt(c.refreshAt)
 	}
+}
+
+// refreshAtNextExpiry calls refreshContestedSamples for the time at which the fastest clock reaches the expiry of a further order.
+func (s *Service) refreshAtNextExpiry(now time.Duration) {
+	c := &s.clock
+	if !c.isContested() {
+		return
+	}
+	fastest := slices.MaxFunc(c.samples, func(a, b clockSample) int { return cmp.Compare(a.offset, b.offset) })
+	targets := s.config.Certificate.ListTargets()
+	delay := disputedClockInterval.Milliseconds() * 2 // This is later than the regular round.
+	for entry := range s.config.OrderSet.Index().Descending(orderset.Range{To: orderset.MaxKey}) {
+		if remaining := entry.ExpiresAt - fastest.offset - now.Milliseconds(); entry.ExpiresAt != 0 && remaining > 0 && entry.Targets.Matches(targets) {
+			delay = min(delay, remaining)
+		}
+	}
+	s.refreshContestedSamples(now + time.Duration(delay)*time.Millisecond)
+}
+
+// RenewClocks precedes the handout of an order. If one witness calls that expired and two old samples outvote it,
+// it starts a round and returns true. AssessExpiry then holds the order until the round ends or times out.
+func (s *Service) RenewClocks(now time.Duration, expiresAt int64) (isAwaited bool) {
+	c := &s.clock
+	if now < c.askedAt+contestedSampleMaxAge || !c.isContested() || !s.IsExpiredByAnyClock(now, &orderset.Entry{ExpiresAt: expiresAt}) {
+		return false
+	}
+	s.holdForClocks(now)
+	return true
 }
 
 // findThirdClockDeadline returns until when the current round waits for a third clock, if it does.

@@ -97,7 +97,7 @@ func (l *Log) addHandedCommands(acknowledged, unacknowledged *sequenceSet, state
 		case !entry.OneShot:
 		case mayLackResult || state.hasResult(entry.Sequence):
 			acknowledged.add(entry.Sequence)
-		case state.wasHandedOut(entry.Sequence) || state.UncertainCommands.contains(entry.Sequence):
+		case state.wasHandedOut(entry.Sequence) || l.isUncertainCommand(state, entry, l.config.Assess):
 			unacknowledged.add(entry.Sequence)
 		}
 	}

@@ -43,7 +43,11 @@ func LoadConsumers(log *Log, states map[string][]byte) (*Consumers, error) {
 			c.upgradeState(state)
 		}
 		state.upgradeUndeliveredCounts()
-		state.markReportedCommands()
+		if state.Version < stateVersion {
+			state.markReportedCommands()
+			log.markUnassessedCommands(state)
+			state.Version = stateVersion
+		}
 		state.earlierAttempts = max(state.Attempt, 1) - 1
 		isAhead := state.Position > log.store.LastSequence()
 		if log.adaptState(state) || lacksView {
@@ -155,6 +159,16 @@ func (s *consumerState) markReportedCommands() {
 	}
 }
 
+// markUnassessedCommands fills UnassessedCommands under the saved view. The core, which knows their history, does not exist yet.
+func (l *Log) markUnassessedCommands(state *consumerState) {
+	for entry := range l.iterateEntries(0) {
+		if sequence := entry.Sequence; entry.OneShot && state.View.matches(entry) && state.isPassedWithoutHandout(sequence) &&
+			!state.UnmatchedCommands.contains(sequence) && !state.UncertainCommands.contains(sequence) {
+			state.UnassessedCommands.add(sequence)
+		}
+	}
+}
+
 // mayHaveBeenHandedOut reports whether any consumer got command, or a deleted one may have got it under an earlier group of the device.
 func (c *Consumers) mayHaveBeenHandedOut(command store.Entry) bool {
 	coveredThrough := max(c.tombstones.MergedThrough, c.tombstones.EvictedThrough)
@@ -193,7 +207,6 @@ func (s *consumerState) upgradeVersion() {
 	if s.Version != 0 {
 		return
 	}
-	s.Version = stateVersion
 	for _, failure := range s.Failures {
 		s.Failed.add(failure.Sequence)
 	}
@@ -264,7 +277,7 @@ func (s *consumerState) truncate(lastSequence uint64) {
 	s.Position, s.ForgottenThrough = min(s.Position, lastSequence), min(s.ForgottenThrough, lastSequence)
 	s.ForgottenFailure = min(s.ForgottenFailure, lastSequence)
 	s.CreatedAfter, s.ReportedBySubscriber = min(s.CreatedAfter, lastSequence), 0
-	for _, set := range []*sequenceSet{&s.Deferred, &s.Running, &s.Withdrawn, &s.Preempted, &s.Lapsed, &s.InheritedCommands, &s.InheritedAttempts, &s.UnreadAtDeletion, &s.UnmatchedCommands, &s.UncertainCommands, &s.AwaitingCatchUp, &s.RepeatedSetpoints, &s.RestoredSetpoints} {
+	for _, set := range []*sequenceSet{&s.Deferred, &s.Running, &s.Withdrawn, &s.Preempted, &s.Lapsed, &s.InheritedCommands, &s.InheritedAttempts, &s.UnreadAtDeletion, &s.UnmatchedCommands, &s.UncertainCommands, &s.UnassessedCommands, &s.AwaitingCatchUp, &s.RepeatedSetpoints, &s.RestoredSetpoints} {
 		*set = slices.Clone(*set)
 		set.removeRange(lastSequence+1, math.MaxUint64)
 	}

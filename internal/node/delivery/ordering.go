@@ -86,7 +86,7 @@ func (l *Log) mayHaveRun(state *consumerState, entry store.Entry, assess eligibi
 	switch {
 	case entry.OneShot && l.isAbandoned(entry.ID) || state.isUndelivered(sequence):
 		return false
-	case state.wasHandedOut(sequence) || state.UncertainCommands.contains(sequence) || sequence <= state.ForgottenThrough && state.View.matches(entry) && state.hasPassed(sequence):
+	case state.wasHandedOut(sequence) || l.isUncertainCommand(state, entry, assess) || sequence <= state.ForgottenThrough && state.View.matches(entry) && state.hasPassed(sequence):
 		return true
 	case !entry.OneShot || state.queues.contains(sequence):
 		return false

@@ -29,6 +29,16 @@ func (l *Log) awaitCommandsOfLostDisk(state *consumerState, d *decision, assess 
 	}
 }
 
+// isUncertainCommand reports whether entry is in UncertainCommands, or would be if this version had skipped it.
+func (l *Log) isUncertainCommand(state *consumerState, entry store.Entry, assess eligibility.Assessor) bool {
+	if state.UnassessedCommands.contains(entry.Sequence) {
+		if evaluated := l.evaluateForConsumer(state, entry, state.View.Targets, assess); evaluated.mayHaveRunElsewhere() {
+			return true
+		}
+	}
+	return state.UncertainCommands.contains(entry.Sequence)
+}
+
 // isNewUncertainCommand reports whether a decision skips a command that UncertainCommands should have, and lacks.
 func (s *consumerState) isNewUncertainCommand(d decision) bool {
 	return d.entry.OneShot && d.action == actionSkip && d.isHistoryKnown() && d.mayHaveRunElsewhere() && !s.UncertainCommands.contains(d.entry.Sequence)

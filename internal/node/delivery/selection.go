@@ -70,12 +70,7 @@ func (l *Log) applyOptions(state *consumerState, sequence uint64, assess eligibi
 	if !options.IncludeSuperseded && l.isSupersededInLog(entry, options.Groups) { // Most of a backlog need not lock the core.
 		return decision{evaluation: evaluation{entry: entry, isSupersededInLog: true}, action: actionSkip, skipReason: ReasonSuperseded}
 	}
-	d := decision{evaluation: l.evaluateEntry(entry, options.Groups, assess), action: actionDeliver}
-	d.entry.Recovered = d.entry.Recovered || state.isCoveredByLostState(sequence)
-	d.isInherited = state.InheritedCommands.contains(sequence)
-	if d.History == eligibility.HistoryNew && state.InheritedAttempts.contains(sequence) {
-		d.History = eligibility.HistoryUncertain
-	}
+	d := decision{evaluation: l.evaluateForConsumer(state, entry, options.Groups, assess), action: actionDeliver}
 	if state.Failed.contains(sequence) { // Otherwise its retries would never end.
 		options.IncludeSuperseded, options.IncludeExpired = false, false
 	}
@@ -86,6 +81,17 @@ func (l *Log) applyOptions(state *consumerState, sequence uint64, assess eligibi
 		d.action = actionWait
 	}
 	return d
+}
+
+// evaluateForConsumer adds what state says about lost states and earlier names to the result of evaluateEntry.
+func (l *Log) evaluateForConsumer(state *consumerState, entry store.Entry, groups []string, assess eligibility.Assessor) evaluation {
+	e := l.evaluateEntry(entry, groups, assess)
+	e.entry.Recovered = e.entry.Recovered || state.isCoveredByLostState(entry.Sequence)
+	e.isInherited = state.InheritedCommands.contains(entry.Sequence)
+	if e.History == eligibility.HistoryNew && state.InheritedAttempts.contains(entry.Sequence) {
+		e.History = eligibility.HistoryUncertain
+	}
+	return e
 }
 
 func matchesFilters(entry store.Entry, subjectPatterns, targets []string) bool {

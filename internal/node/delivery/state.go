@@ -10,8 +10,8 @@ import (
 	"marrowbasin.example/quorumcast/internal/protocol/wire"
 )
 
-// stateVersion is consumerState.Version. The first release wrote none.
-const stateVersion = 2
+// stateVersion is consumerState.Version. The first release wrote none, and version 2 may lack UncertainCommands.
+const stateVersion = 3
 
 // consumerState is the state of a consumer; the exported fields are persisted. Every entry up to
 // Position has been acknowledged or skipped, unless it is Outstanding or Deferred.
@@ -44,6 +44,8 @@ type consumerState struct {
 	// UncertainCommands has the one-shot commands that were skipped, and may have run on a lost disk or under another name.
 	// It outlasts the view that they matched. It is replaced, never modified.
 	UncertainCommands sequenceSet `json:"uncertain_commands,omitempty"`
+	// UnassessedCommands has the commands that an earlier Version has skipped, which Log.isUncertainCommand assesses. It is never modified.
+	UnassessedCommands sequenceSet `json:"unassessed_commands,omitempty"`
 	// Preempted has the setpoints that were skipped for a successor that is not in the log yet.
 	Preempted sequenceSet `json:"preempted,omitempty"`
 	// Lapsed has the setpoints that were skipped, or whose retries ended, because they had expired.

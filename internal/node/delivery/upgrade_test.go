@@ -17,7 +17,7 @@ import (
 // upgradeWithGroups restarts the device with a state of the consumer "valve" that has no view, as in the second release.
 func (d *device) upgradeWithGroups(groups ...string) {
 	state := d.consumers.states["valve"].cloneWithoutReservation()
-	state.View = nil
+	state.Version, state.View = 2, nil
 	requireSuccess(d.t, d.consumers.saveState("valve", state))
 	d.restartWithGroups(groups...)
 }
@@ -206,7 +206,7 @@ func newDeviceWithUnrecordedRecovery(t *testing.T, isCommandReported bool) (*dev
 	d.deliverOrders(run, stop)
 	d.expectPayloads("valve")
 	state := d.consumers.states["valve"].cloneWithoutReservation()
-	if state.UncertainCommands = nil; !isCommandReported {
+	if state.Version, state.UncertainCommands = 2, nil; !isCommandReported {
 		state.SkippedCommands = slices.DeleteFunc(slices.Clone(state.SkippedCommands), func(r report) bool { return r.Reason == ReasonRecovered })
 	}
 	requireSuccess(t, d.consumers.saveState("valve", state))
@@ -221,9 +221,27 @@ func TestLeavingAGroupUndoesNoCommandReportedBeforeTheUpgrade(t *testing.T) {
 }
 
 func TestLeavingAGroupUndoesNoUnreportedCommandRecoveredBeforeTheUpgrade(t *testing.T) {
-	d, _ := newDeviceWithUnrecordedRecovery(t, false)
+	d, run := newDeviceWithUnrecordedRecovery(t, false)
+	for _, group := range []string{"south", "east"} { // The second start reads a state of this version.
+		d.restartWithGroups(group)
+		d.openConsumer("valve", client.ConsumerOptions{})
+		d.expectPayloads("valve")
+		d.expectOutcome(run, eligibility.OutcomeSkipped, ReasonFollowedByCommand)
+	}
+	requireSuccess(t, d.consumers.Delete("valve"))
+	d.openConsumer("gate", client.ConsumerOptions{})
+	d.expectPayloads("gate")
+}
+
+func TestCommandThatExpiredBeforeTheUpgradeWithholdsNoSetpoint(t *testing.T) {
+	d, stop := newDeviceWithConsumer(t), newOrder("stop", record.Header{Subject: "pump", IssuedAt: 1, ExpiresAt: 2, OneShot: true, TargetGroups: []string{"valves"}})
+	d.setAssessment(eligibility.Assessment{Expiry: eligibility.ExpiryReached}, stop)
+	d.deliverOrders(newOrder("run", record.Header{Subject: "pump", TargetGroups: []string{"south"}}), stop)
+	d.expectPayloads("valve")
+	d.consumers.states["valve"].Version = 2
+	requireSuccess(t, d.consumers.saveState("valve", d.consumers.states["valve"]))
 	d.restartWithGroups("south")
-	knownbug.ExpectFailure(t, "F43", d.checkNextPayload(""))
+	d.expectPayloads("valve", "run")
 }
 
 func TestNewNameGetsCommandThatANameDeletedBeforeTheUpgradeFilteredOut(t *testing.T) {

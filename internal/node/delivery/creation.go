@@ -23,7 +23,7 @@ func (c *Consumers) createState(name string, options *client.ConsumerOptions) *c
 	for otherName, other := range c.copyStates() {
 		mayBeLost = mayBeLost && !other.IsPastReopeningPeriod
 		if !c.isServed(otherName, other) { // It may be the earlier name of this consumer.
-			c.log.addHandedCommands(&state.InheritedCommands, &state.InheritedAttempts, other)
+			c.log.addHandedCommands(&state.InheritedCommands, &state.InheritedAttempts, &state.InheritedUndelivered, other)
 		}
 	}
 	if c.log.hasLostState() && state.Epoch == 0 { // The epoch of a tombstone includes a gap.
@@ -89,12 +89,14 @@ func (l *Log) computeEpochGap() uint64 {
 }
 
 // addHandedCommands adds the one-shot commands on which the consumer of state may have acted, also on a lost disk.
-// A pruned one can be published again.
-func (l *Log) addHandedCommands(acknowledged, unacknowledged *sequenceSet, state *consumerState) {
+// A pruned one can be published again. undelivered gets the commands that it has failed without any effect.
+func (l *Log) addHandedCommands(acknowledged, unacknowledged, undelivered *sequenceSet, state *consumerState) {
 	for entry := range l.iterateEntries(0) {
 		mayLackResult := entry.Sequence <= state.ForgottenThrough && state.View.matches(entry)
 		switch {
 		case !entry.OneShot:
+		case state.isUndelivered(entry.Sequence):
+			undelivered.add(entry.Sequence)
 		case mayLackResult || state.hasResult(entry.Sequence):
 			acknowledged.add(entry.Sequence)
 		case state.wasHandedOut(entry.Sequence) || l.isUncertainCommand(state, entry, l.config.Assess):

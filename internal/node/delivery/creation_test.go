@@ -164,3 +164,30 @@ func TestStartAtEndReportsCurrentOrdersLongAfterLostDisk(t *testing.T) {
 	d.openConsumer("valve", options)
 	d.expectProblems()
 }
+
+func TestUndeliveredCommandOfAnEarlierNameWithholdsNoSetpoint(t *testing.T) {
+	for _, test := range []struct {
+		name                     string
+		isDeleted, isUndelivered bool
+		expected                 []string
+	}{
+		{"gate", false, true, []string{"run"}}, {"gate", true, true, []string{"run"}}, {"valve", true, true, []string{"run"}},
+		{"gate", true, false, nil}, {"valve", true, false, nil},
+	} {
+		d, stop := newDeviceWithConsumer(t), newPumpCommand("stop", 1)
+		d.deliverOrders(newPumpSetpoint("run", 0), stop)
+		for range 2 {
+			requireSuccess(t, d.consumers.Acknowledge("valve", 0,
+				client.Acknowledgement{ID: d.takeNext("valve").ID, Result: client.ResultFailed, Undelivered: test.isUndelivered}))
+		}
+		if test.isDeleted {
+			requireSuccess(t, d.consumers.Delete("valve"))
+		}
+		d.restart(func() {})
+		d.openConsumer(test.name, client.ConsumerOptions{})
+		d.expectPayloads(test.name, test.expected...)
+		if !d.consumers.states[test.name].Unresolved.contains(2) {
+			t.Errorf("%+v: the command is not reported", test)
+		}
+	}
+}

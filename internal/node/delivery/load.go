@@ -76,28 +76,19 @@ func (c *Consumers) upgradeState(state *consumerState) {
 		state.View.Targets = slices.DeleteFunc(slices.Clone(state.View.Targets), record.IsDeviceTarget)
 	}
 	state.upgradeVersion()
-	passed, firstPassed := l.listPassedSetpoints(state), map[string]uint64{}
-	for _, entry := range passed { // If no earlier handout shows that the device had such a group, it is taken to have joined it since.
-		for _, group := range entry.TargetGroups {
-			firstPassed[group] = cmp.Or(firstPassed[group], entry.Sequence)
-		}
-	}
-	state.View.Targets = slices.DeleteFunc(slices.Clone(state.View.Targets), func(target string) bool { return firstPassed[target] != 0 })
-	presentTargets := state.View.Targets
-	for entry := range l.iterateEntries(0) { // The handouts show which other groups the device had.
-		if state.wasHandedOut(entry.Sequence) && !isTargeted(entry, presentTargets) {
-			groups := slices.DeleteFunc(slices.Clone(entry.TargetGroups), func(group string) bool {
-				// An order with several targets does not show which of them the device had.
-				return firstPassed[group] != 0 && (firstPassed[group] < entry.Sequence || len(entry.TargetGroups) > 1)
-			})
-			state.View.Targets = slices.Compact(slices.Sorted(slices.Values(slices.Concat(state.View.Targets, groups))))
-		}
-	}
+	passed := l.listPassedSetpoints(state)
+	certainTargets, unmatchedAfter := l.inferTargets(state, passed), l.findUnmatchedBound(state)
+	// A setpoint that can expire may have been skipped for that, so it shows no change of groups. It is reopened by itself.
+	state.View.Targets = l.inferTargets(state, slices.DeleteFunc(slices.Clone(passed), func(entry store.Entry) bool { return entry.ExpiresAt != 0 }))
 	c.markUncertainCommands(state)
+	var unexplained []store.Entry
 	for _, entry := range passed {
-		if entry.State == store.StatePruned && state.View.matches(entry) { // Earlier releases skipped it silently. updateView reopens the others.
-			state.reopenEntry(entry.Sequence)
-			state.AwaitingCatchUp.add(entry.Sequence)
+		switch {
+		case !state.View.matches(entry): // updateView reopens it.
+		case entry.State == store.StatePruned || !isTargeted(entry, certainTargets) || entry.Sequence > unmatchedAfter:
+			l.reopenPassedSetpoint(state, entry)
+		case state.Version != 0: // The first release kept too few results.
+			unexplained = append(unexplained, entry)
 		}
 	}
 	if state.Options.StartAtEnd {
@@ -113,9 +104,55 @@ func (c *Consumers) upgradeState(state *consumerState) {
 			state.Unresolved.add(sequence)
 		}
 	}
+	for _, entry := range unexplained { // It was outside the filter, or was rightly skipped, as for a successor that is still missing.
+		state.recordSkip(entry, ReasonPassed, true)
+	}
 	if state.Options.StartAtEnd { // The view is only inferred, so its change must reopen nothing that StartAtEnd may have excluded.
 		*state = *l.updateViewAfter(state, l.findLatestStart(state))
 	}
+}
+
+// inferTargets returns the targets that the consumer had, given its present ones in state.View and the setpoints that it has passed.
+func (l *Log) inferTargets(state *consumerState, passed []store.Entry) []string {
+	firstPassed := map[string]uint64{}
+	for _, entry := range passed { // If no earlier handout shows that the device had such a group, it is taken to have joined it since.
+		for _, group := range entry.TargetGroups {
+			firstPassed[group] = cmp.Or(firstPassed[group], entry.Sequence)
+		}
+	}
+	presentTargets := slices.DeleteFunc(slices.Clone(state.View.Targets), func(target string) bool { return firstPassed[target] != 0 })
+	targets := presentTargets
+	for entry := range l.iterateEntries(0) { // The handouts show which other groups the device had.
+		if state.wasHandedOut(entry.Sequence) && !isTargeted(entry, presentTargets) {
+			groups := slices.DeleteFunc(slices.Clone(entry.TargetGroups), func(group string) bool {
+				// An order with several targets does not show which of them the device had.
+				return firstPassed[group] != 0 && (firstPassed[group] < entry.Sequence || len(entry.TargetGroups) > 1)
+			})
+			targets = slices.Compact(slices.Sorted(slices.Values(slices.Concat(targets, groups))))
+		}
+	}
+	return targets
+}
+
+// findUnmatchedBound returns the entry after which a setpoint without a result can only have been outside the consumer's filters.
+// Before it, the cause may be a skip, an earlier StartAtEnd, or a client.ResultNone that the first release did not store.
+func (l *Log) findUnmatchedBound(state *consumerState) uint64 {
+	if state.Version == 0 || state.SkippedCount > state.SkippedCommandCount {
+		return state.Position
+	}
+	return max(l.findLatestStart(state), state.Acknowledged.findNext(0))
+}
+
+// reopenPassedSetpoint does for one element of listPassedSetpoints what updateView does at a change of the view.
+func (l *Log) reopenPassedSetpoint(state *consumerState, setpoint store.Entry) {
+	earlier, later, _ := l.getSubjectSequences(setpoint.Subject)
+	for _, sequence := range slices.Concat(earlier, later) {
+		if other, _ := l.store.GetEntry(sequence); !other.OneShot && state.wasHandedOut(sequence) {
+			state.LastHanded[setpoint.Subject] = sequence
+		}
+	}
+	state.reopenEntry(setpoint.Sequence)
+	state.AwaitingCatchUp.add(setpoint.Sequence)
 }
 
 // findLatestStart returns the highest position at which a consumer with StartAtEnd can have been created.
@@ -277,7 +314,7 @@ func (s *consumerState) truncate(lastSequence uint64) {
 	s.Position, s.ForgottenThrough = min(s.Position, lastSequence), min(s.ForgottenThrough, lastSequence)
 	s.ForgottenFailure = min(s.ForgottenFailure, lastSequence)
 	s.CreatedAfter, s.ReportedBySubscriber = min(s.CreatedAfter, lastSequence), 0
-	for _, set := range []*sequenceSet{&s.Deferred, &s.Running, &s.Withdrawn, &s.Preempted, &s.Lapsed, &s.InheritedCommands, &s.InheritedAttempts, &s.UnreadAtDeletion, &s.UnmatchedCommands, &s.UncertainCommands, &s.UnassessedCommands, &s.AwaitingCatchUp, &s.RepeatedSetpoints, &s.RestoredSetpoints} {
+	for _, set := range []*sequenceSet{&s.Deferred, &s.Running, &s.Withdrawn, &s.Preempted, &s.Lapsed, &s.InheritedCommands, &s.InheritedAttempts, &s.InheritedUndelivered, &s.UnreadAtDeletion, &s.UnmatchedCommands, &s.UncertainCommands, &s.UnassessedCommands, &s.AwaitingCatchUp, &s.RepeatedSetpoints, &s.RestoredSetpoints} {
 		*set = slices.Clone(*set)
 		set.removeRange(lastSequence+1, math.MaxUint64)
 	}

@@ -74,7 +74,10 @@ func (l *Log) applyOptions(state *consumerState, sequence uint64, assess eligibi
 	if state.Failed.contains(sequence) { // Otherwise its retries would never end.
 		options.IncludeSuperseded, options.IncludeExpired = false, false
 	}
-	if d.skipReason = d.findSkipReason(&options); d.skipReason != "" {
+	if d.skipReason = d.findSkipReason(&options); d.skipReason == "" && state.InheritedUndelivered.contains(sequence) && !options.IncludeRecovered {
+		d.skipReason = ReasonInherited // Its failure was reported, so the administrators may have issued it again.
+	}
+	if d.skipReason != "" {
 		d.action = actionSkip
 		l.awaitPrunedSetpoint(state, &d, assess)
 	} else if d.Hold != eligibility.HoldNone {

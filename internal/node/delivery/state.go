@@ -56,6 +56,8 @@ type consumerState struct {
 	// and InheritedAttempts those that it was only handed.
 	InheritedCommands sequenceSet `json:"inherited_commands,omitempty"`
 	InheritedAttempts sequenceSet `json:"inherited_attempts,omitempty"`
+	// InheritedUndelivered has those whose attempts certainly had no effect. They are skipped too, but withhold no other order.
+	InheritedUndelivered sequenceSet `json:"inherited_undelivered,omitempty"`
 	// LogEpoch and Anchors identify the log that the sequence numbers refer to.
 	LogEpoch uint64   `json:"log_epoch,omitempty"`
 	Anchors  []anchor `json:"anchors,omitempty"`

@@ -27,6 +27,8 @@ type tombstones struct {
 	EvictedThrough uint64 `json:"evicted_through,omitempty"`
 	// HandedCommands has the one-shot commands on which any deleted consumer may have acted.
 	HandedCommands sequenceSet `json:"handed_commands,omitempty"`
+	// UndeliveredCommands has those that a deleted consumer has failed without any effect.
+	UndeliveredCommands sequenceSet `json:"undelivered_commands,omitempty"`
 	// LastEpoch is the highest epoch that a process of a deleted consumer may still use.
 	LastEpoch uint64 `json:"last_epoch,omitempty"`
 }
@@ -42,7 +44,7 @@ func (l *Log) decodeTombstones(encoded []byte) tombstones {
 	}
 	if decoded.LastEpoch == 0 { // Earlier releases recorded only positions.
 		for _, coveredThrough := range decoded.CoveredThrough {
-			l.addHandedCommands(&decoded.HandedCommands, &decoded.HandedCommands, l.buildLostState(coveredThrough))
+			l.addHandedCommands(&decoded.HandedCommands, &decoded.HandedCommands, &decoded.UndeliveredCommands, l.buildLostState(coveredThrough))
 		}
 	}
 	return decoded
@@ -59,13 +61,13 @@ func (l *Log) buildLostState(position uint64) *consumerState {
 func (t *tombstones) initializeState(name string, state *consumerState) {
 	state.Epoch, state.InheritedCommands = t.LastEpoch, slices.Clone(t.HandedCommands)
 	state.RecoveredThrough, state.UnreadAtDeletion = max(t.MergedThrough, t.CoveredThrough[name]), t.Unread[name]
-	state.UncertainThrough = t.EvictedThrough
+	state.UncertainThrough, state.InheritedUndelivered = t.EvictedThrough, slices.Clone(t.UndeliveredCommands)
 }
 
 // removeState replaces the state file of a consumer with a tombstone.
 func (t *tombstones) removeState(log *Log, name string, state *consumerState) error {
 	t.LastEpoch = max(t.LastEpoch, state.Epoch+state.EpochGap)
-	log.addHandedCommands(&t.HandedCommands, &t.HandedCommands, state)
+	log.addHandedCommands(&t.HandedCommands, &t.HandedCommands, &t.UndeliveredCommands, state)
 	t.addName(name, state)
 	encoded, err := json.Marshal(t)
 	if err != nil {
@@ -88,6 +90,11 @@ func (t *tombstones) addName(name string, state *consumerState) {
 	unread.removeRange(0, state.Position)
 	for sequence := range state.Deferred.iterateElements() {
 		if !state.wasHandedOut(sequence) && !state.isCoveredByLostState(sequence) && sequence > state.UncertainThrough {
+			unread.add(sequence)
+		}
+	}
+	for sequence := range t.UndeliveredCommands.iterateElements() { // As recovered commands, they would count as possibly run.
+		if !t.HandedCommands.contains(sequence) && !state.isCoveredByLostState(sequence) && sequence > state.UncertainThrough {
 			unread.add(sequence)
 		}
 	}

@@ -262,3 +262,60 @@ func TestUpgradeWithholdsNoSetpointForACommandThatNoDeletedNameGot(t *testing.T)
 	d.upgradeWithGroups("flood")
 	knownbug.ExpectFailure(t, "F47", d.checkNextPayload("open"))
 }
+
+func TestUpgradeTakesNoExpiredSetpointForAJoinedGroup(t *testing.T) {
+	d, valves := newDeviceWithConsumer(t), []string{"valves"}
+	expired, failed := newOrder("boost", record.Header{TargetGroups: valves, ExpiresAt: 10}), newOrder("close", record.Header{TargetGroups: valves})
+	d.setAssessment(eligibility.Assessment{Expiry: eligibility.ExpiryReached}, expired)
+	d.deliverOrders(expired, failed)
+	d.expectAttempt("close", 1)
+	d.consumers.states["valve"].SkippedCommands, d.consumers.states["valve"].Unresolved = nil, nil // The second release reported no expired setpoint.
+	requireSuccess(t, d.consumers.Acknowledge("valve", 0, client.Acknowledgement{ID: failed.ID.String(), Result: client.ResultFailed}))
+	d.upgradeWithGroups("valves")
+	d.expectPayloads("valve")
+	d.expectOutcome(failed, eligibility.OutcomeFailed, "valve: ")
+}
+
+func TestUpgradeReopensExpiringSetpointOfJoinedGroup(t *testing.T) {
+	d := newDeviceWithConsumer(t)
+	d.deliverOrders(newOrder("close", record.Header{Subject: "intake", IssuedAt: 1, ExpiresAt: 100, TargetGroups: []string{"flood"}}),
+		newOrder("open", record.Header{Subject: "intake", TargetGroups: []string{"pumps"}}))
+	d.expectPayloads("valve", "open")
+	d.upgradeWithGroups("flood", "pumps")
+	d.expectPayloads("valve", "close")
+	d.restartWithGroups("pumps")
+	d.expectPayloads("valve", "open")
+}
+
+// upgradeWithWidenedFilter returns a device whose consumer has read orders under the filter "pump", and lost that filter under the second release.
+func upgradeWithWidenedFilter(t *testing.T, orders ...credentials.Order) *device {
+	d := newDevice(t)
+	d.openConsumer("valve", client.ConsumerOptions{Subjects: []string{"pump"}})
+	d.deliverOrders(orders...)
+	d.expectPayloads("valve", "run")
+	d.consumers.states["valve"].Options.Subjects, d.consumers.states["valve"].Position = nil, d.store.LastSequence()
+	d.upgradeWithGroups("pumps")
+	return d
+}
+
+func TestUpgradeReopensSetpointOfWidenedFilter(t *testing.T) {
+	run, setpoint := newPumpSetpoint("run", 1), newOrder("close", record.Header{Subject: "intake"})
+	d := upgradeWithWidenedFilter(t, run, setpoint)
+	d.expectPayloads("valve", "close")
+	d = upgradeWithWidenedFilter(t, run, setpoint, newOrder("open", record.Header{Subject: "intake", IssuedAt: 1, OneShot: true}))
+	d.expectPayloads("valve")
+	d.expectOutcome(setpoint, eligibility.OutcomeSkipped, ReasonFollowedByCommand)
+}
+
+func TestUpgradeReportsSetpointOfWidenedFilterThatMayHaveBeenSkipped(t *testing.T) {
+	run, setpoint := newPumpSetpoint("run", 1), newOrder("close", record.Header{})
+	for _, orders := range [][]credentials.Order{{setpoint, run}, {newPumpSetpoint("superseded", 0), run, setpoint}} {
+		d := upgradeWithWidenedFilter(t, orders...)
+		d.expectProblems(client.ProblemCommandSkipped)
+		d.expectOutcome(setpoint, eligibility.OutcomeSkipped, ReasonPassed)
+		knownbug.ExpectFailure(t, "Q73", d.checkNextPayload("close"))
+		d.acknowledge(setpoint, client.ResultDismissed)
+		d.restart(func() {})
+		d.expectProblems()
+	}
+}

@@ -258,7 +258,10 @@ func TestHandoutOfAContestedOrderWaitsForNewSamples(t *testing.T) {
 		if f.Run(3 * time.Minute); isCorrected {
 			correctClocks()
 		}
-		if f.Run(time.Minute); !renewClocks() || station.assessOrder(order.ID).Hold != eligibility.HoldClock {
+		if f.Run(time.Minute); station.assessOrder(order.ID).Expiry != eligibility.ExpiryUnknown {
+			t.Errorf("corrected %t: %+v, expected that old samples deny no expiry", isCorrected, station.assessOrder(order.ID))
+		}
+		if !renewClocks() || station.assessOrder(order.ID).Hold != eligibility.HoldClock {
 			t.Errorf("corrected %t: %+v, expected a hold for the clocks", isCorrected, station.assessOrder(order.ID))
 		}
 		f.Run(20 * time.Second)

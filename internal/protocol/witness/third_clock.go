@@ -56,11 +56,15 @@ func (s *Service) refreshAtNextExpiry(now time.Duration) {
 	s.refreshContestedSamples(now + time.Duration(delay)*time.Millisecond)
 }
 
+// hasStaleMajority reports whether isContested holds for samples that are too old to deny an expiry.
+func (c *clock) hasStaleMajority(now time.Duration) bool {
+	return now >= c.askedAt+contestedSampleMaxAge && c.isContested()
+}
+
 // RenewClocks precedes the handout of an order. If one witness calls that expired and two old samples outvote it,
 // it starts a round and returns true. AssessExpiry then holds the order until the round ends or times out.
 func (s *Service) RenewClocks(now time.Duration, expiresAt int64) (isAwaited bool) {
-	c := &s.clock
-	if now < c.askedAt+contestedSampleMaxAge || !c.isContested() || !s.IsExpiredByAnyClock(now, &orderset.Entry{ExpiresAt: expiresAt}) {
+	if !s.clock.hasStaleMajority(now) || !s.IsExpiredByAnyClock(now, &orderset.Entry{ExpiresAt: expiresAt}) {
 		return false
 	}
 	s.holdForClocks(now)

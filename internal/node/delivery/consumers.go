@@ -214,7 +214,8 @@ func (c *Consumers) Acknowledge(name string, epoch uint64, acknowledgement clien
 		return client.NewError(client.CodeInvalidRequest, `result is %.40q, expected "applied", "failed", "running", "unstarted", "dismissed" or none`, result)
 	} else if (acknowledgement.Retry || acknowledgement.Undelivered) && result != client.ResultFailed {
 		return client.NewError(client.CodeInvalidRequest, `retry or undelivered requires the result "failed", not %q`, result)
-	} else if acknowledgement.Blocked && !acknowledgement.Undelivered {
+	}
+	if acknowledgement.Blocked && !acknowledgement.Undelivered {
 		return client.NewError(client.CodeInvalidRequest, "blocked requires undelivered")
 	}
 	entry, err := c.log.findEntry(acknowledgement.ID)

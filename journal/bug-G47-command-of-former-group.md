@@ -9,7 +9,11 @@
 
 ## Why it stays open
 
-The rename is fixed.
+Failed attempt: counting each recovered command of any group as possibly run made the expected failure below pass. But on real processes, a wiped station that had always been in south
+then skipped its setpoint for a command of north, and `TestActuatorEndsAtOrderInForceUnderRandomHistories` failed. That takes no change of groups, so it was reverted. The rename is fixed.
 
 Proof for the lost disk: a wiped station of south has "open" for all, and a later "emergency close" for north. If it was in north then, "open" must not run. If it never was, "open" is owed.
 Its certificate, its log and the witnesses' answers are the same in both histories, since no peer records the groups that a device had. `TestWipedStationUndoesNoCommandOfAFormerGroup` is the expected failure.
+
+The proof holds for the present protocol. Not tried: witnesses or certificates could record a device's earlier groups, which would cover the changes that are made after an upgrade.
+A station that recovered under an earlier build and left the group before the upgrade has no record of it either ([F43](bug-F43-earlier-recovery-is-forgotten.md)).

@@ -14,5 +14,5 @@
 
 ## Why it stays open
 
-Proof: a store of the second release names no device. A copy of another enrollment over it and a restored copy of its own credentials leave the same store beside newer files. Only the first needs a recovery, which would skip commands in the second.
+Proof: a store of the second release names no device, apart from a consumer's reservation, which a clean stop removes. A copy of another enrollment over it and a restored copy of its own credentials leave the same store beside newer files. Only the first needs a recovery, which would skip commands in the second.
 `TestStoreThatNamesNoOwnerStartsARecoveryForAnotherDevice` is the expected failure.
